@@ -25,9 +25,6 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 )
 
-// savedPollInterval is how often WaitUntilSaved checks.
-const savedPollInterval = 20 * time.Millisecond
-
 // sharedModels gives the devices of a process one copy of each model.
 var sharedModels modelpool.Pool
 
@@ -58,6 +55,8 @@ type Device struct {
 	warning   error
 	qualities []Quality
 	values    []Value
+	// syncedLostCount is the number of rows lost since Open, as of the last call of Sync.
+	syncedLostCount uint64
 }
 
 // Open recovers the spool and starts connecting. It does not wait for a gateway: readings can be
@@ -220,30 +219,6 @@ func (d *Device) poll() {
 		d.gateways.Poll(now)
 		d.sender.Poll(now)
 	})
-}
-
-// WaitUntilSaved waits until shore has saved, at nominal bounds, everything that was written
-// before the call, in earlier runs too, and until each channel's newest sample of this run is its
-// live value. If readings are lost meanwhile, it returns the cause: ErrSpoolFull, ErrSpoolWrite or ErrSpoolDamaged.
-func (d *Device) WaitUntilSaved(ctx context.Context) error {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	endIndex, lostCount := d.spool.EndIndex(), d.spool.GetLostRowCount()
-	for d.spool.GetFirstPending() < endIndex || d.sender.HasPendingLiveValue(endIndex) {
-		if d.isClosed {
-			return ErrClosed
-		}
-		if err := ctx.Err(); err != nil {
-			return errors.Join(err, d.getRefusal())
-		}
-		d.mutex.Unlock()
-		clock.Sleep(ctx, savedPollInterval)
-		d.mutex.Lock()
-	}
-	if count := d.spool.GetLostRowCount() - lostCount; count > 0 {
-		return fmt.Errorf("%d rows were lost: %w", count, d.spool.GetLossCause())
-	}
-	return nil
 }
 
 // InjectDivergence corrupts one lane's predictor, for fault tests. Shore rejects the lane's next

@@ -40,14 +40,15 @@ func acquireSyncSlot(ctx context.Context) chan struct{} {
 	}
 }
 
+// syncPeriodically starts at once, so that a power loss does not make the next start use this boot count again.
 func (d *Device) syncPeriodically(ctx context.Context, interval time.Duration) {
-	for due := clock.Now().Truncate(interval) + interval; clock.Sleep(ctx, due-clock.Now()); {
+	for due := clock.Now(); clock.Sleep(ctx, due-clock.Now()); {
 		due = clock.Now().Truncate(interval) + interval
 		slot := acquireSyncSlot(ctx)
 		if slot == nil {
 			return
 		}
-		err := d.Sync()
+		err := d.syncSpool()
 		<-slot
 		if err != nil && !errors.Is(err, ErrClosed) {
 			d.update(func(time.Duration) { d.setWarning(err) })
@@ -56,8 +57,22 @@ func (d *Device) syncPeriodically(ctx context.Context, interval time.Duration) {
 }
 
 // Sync makes all written samples survive a power loss. Without it they do within a second.
-// Writes and live frames continue while it runs.
+// Writes and live frames continue while it runs. It fails if unsaved rows were lost since the last call, or while
+// the disk lacks one.
 func (d *Device) Sync() error {
+	err := d.syncSpool()
+	if errors.Is(err, ErrClosed) {
+		return err
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if count, lossErr := d.spool.GetRunLoss(); count > d.syncedLostCount {
+		d.syncedLostCount, err = count, errors.Join(err, lossErr)
+	}
+	return errors.Join(err, d.spool.CheckPendingRowsWritten())
+}
+
+func (d *Device) syncSpool() error {
 	d.syncMutex.Lock()
 	defer d.syncMutex.Unlock()
 	d.mutex.Lock()

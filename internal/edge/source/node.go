@@ -102,8 +102,9 @@ func (n *Node) Reload(ctx context.Context) error {
 // Run returns when ctx ends, or when standard input has ended and shore has saved its readings.
 func (n *Node) Run(ctx context.Context) error {
 	setup, err := n.loadSetup()
+	sink := &deviceSink{logger: n.logger}
 	for previous := (*nodeSetup)(nil); setup != nil && err == nil; {
-		sink, openErr := openDeviceSink(setup)
+		openErr := sink.open(setup)
 		if openErr != nil && previous == nil {
 			return openErr
 		} else if openErr != nil {
@@ -113,8 +114,10 @@ func (n *Node) Run(ctx context.Context) error {
 		}
 		n.logger.Info("device started", "channel_count", len(setup.listed))
 		previous = setup
-		setup, err = n.runSource(ctx, setup.source, sink)
-		err = errors.Join(err, sink.Close())
+		if setup, err = n.runSource(ctx, setup.source, sink); setup == nil {
+			return errors.Join(err, sink.Close())
+		}
+		sink.closeForRestart()
 	}
 	return err
 }
@@ -138,7 +141,7 @@ func (n *Node) runSource(ctx context.Context, source *Source, sink *deviceSink) 
 		return nil, err
 	}
 	n.logger.Info("standard input has ended; waiting until shore has saved the readings")
-	if err := sink.WaitUntilSaved(ctx); err != nil {
+	if err := errors.Join(sink.earlierLossErr, sink.WaitUntilSaved(ctx)); err != nil {
 		return nil, fmt.Errorf("not all readings are saved; the next start sends what the spool holds: %w", err)
 	}
 	if count := n.input.GetSkippedCount(); count > 0 {

@@ -1,7 +1,9 @@
 package source
 
 import (
+	"cmp"
 	"context"
+	"log/slog"
 	"time"
 
 	"twinsync.example/twinsync/device"
@@ -16,18 +18,29 @@ const restartSaveTimeout = 15 * time.Second
 // therefore reach the twin unchanged, unless the device has to correct its clock.
 type deviceSink struct {
 	*device.Device
+	logger                *slog.Logger
 	setup                 *nodeSetup
 	start, startTimestamp time.Time
+	// earlierLossErr is the first loss of the devices that restarts have closed.
+	earlierLossErr error
 }
 
-func openDeviceSink(setup *nodeSetup) (*deviceSink, error) {
-	s := &deviceSink{setup: setup}
+func (s *deviceSink) open(setup *nodeSetup) error {
+	s.setup = setup
 	if err := s.openDevice(setup.source.ListChannels()); err != nil {
-		return nil, err
+		return err
 	}
 	s.start = time.Now()
 	s.startTimestamp = s.GetTimestamp(s.start)
-	return s, nil
+	return nil
+}
+
+// closeForRestart does not fail, because live data continues on a full disk. The next device repeats a failed sync.
+func (s *deviceSink) closeForRestart() {
+	if err := s.Close(); err != nil {
+		s.logger.Warn("spool error", "error", err)
+	}
+	s.earlierLossErr = cmp.Or(s.earlierLossErr, s.GetLossError())
 }
 
 func (s *deviceSink) openDevice(channels []schema.Channel) error {
@@ -55,18 +68,14 @@ func (s *deviceSink) WriteScan(scan *assembler.Scan, isPeerTime bool) error {
 // SetChannels restarts the device. The spool keeps the earlier rows with their own channel list.
 func (s *deviceSink) SetChannels(channels []schema.Channel) error {
 	if err := s.setup.source.saveAdaptations(s.setup.device.DataDirectory, s.setup.listed); err != nil {
-		return err
+		s.logger.Warn("the next start will use the listed types and intervals", "error", err)
 	}
 	// A closed device leaves its rows to backfill, and a file need not repeat a channel to make it live.
 	if !s.setup.source.reconnects {
 		ctx, cancel := context.WithTimeout(context.Background(), restartSaveTimeout)
 		defer cancel()
-		if err := s.WaitUntilSaved(ctx); err != nil && ctx.Err() == nil {
-			return err
-		}
+		_ = s.WaitUntilSaved(ctx) // The spool keeps what is unsaved, and closeForRestart any loss.
 	}
-	if err := s.Close(); err != nil {
-		return err
-	}
+	s.closeForRestart()
 	return s.openDevice(channels)
 }

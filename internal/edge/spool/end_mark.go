@@ -31,6 +31,8 @@ type endMark struct {
 	hasFailedWrite bool
 	// isClosed means that no row follows the mark, and no restart is unrecorded.
 	isClosed bool
+	// syncedEnd is the index below which every row that the disk took is durable. It is endIndex unless a sync failed.
+	syncedEnd uint64
 }
 
 func (s *Spool) newEndMark() endMark {
@@ -53,7 +55,8 @@ func (m *endMark) encode() []byte {
 	dst = binary.AppendVarint(binary.AppendVarint(dst, m.originMs), m.lastTimeMs)
 	dst = wire.AppendBool(binary.AppendUvarint(dst, m.lostRowCount), m.hasFailedWrite)
 	dst = finishRecord(wire.AppendBool(dst, m.isClosed), 0)
-	return append(dst, make([]byte, endMarkSize-len(dst))...)
+	dst = finishRecord(binary.AppendUvarint(beginRecord(dst, kindSyncedEnd), m.syncedEnd), len(dst))
+	return append(dst, make([]byte, max(endMarkSize-len(dst), 0))...)
 }
 
 func (m *endMark) store(directory Directory, isSynced bool) error {
@@ -97,7 +100,16 @@ func readEndMark(directory Directory, size int64) (*endMark, error) {
 		hasFailedWrite: reader.ReadBool(),
 		isClosed:       reader.ReadBool(),
 	}
-	return mark, reader.Finish()
+	if err := reader.Finish(); err != nil {
+		return nil, err
+	}
+	// The mark of an earlier release lacks the second record.
+	if kind, body, err := records.readRecord(); err == nil && kind == kindSyncedEnd {
+		mark.syncedEnd = wire.NewReader(body).ReadUvarint()
+	} else if !mark.hasFailedWrite {
+		mark.syncedEnd = mark.endIndex
+	}
+	return mark, nil
 }
 
 // applyEndMark adds to the recovered log what only mark knows, and reports the missing tail as lost.
@@ -141,6 +153,9 @@ func (s *Spool) applyEndMark(mark *endMark) {
 			fromMs = newest.lastTimeMs + 1
 		}
 		newest.rows.End, newest.lastTimeMs = missing.End, lastTimeMs
+		if newest.readErr != nil {
+			return // A Reader finds out whether the error persists.
+		}
 	}
 	s.recordLoss(missing, fromMs, lastTimeMs, cause)
 }

@@ -3,6 +3,7 @@ package spool_test
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -138,7 +139,26 @@ func TestRowsThatWereEvictedBeforeARefillAreNotDamagedAfterARestart(t *testing.T
 	expect.NoError(t, s.StartEpoch(secondEpoch, protocol.Checkpoint{}, 0), s.Close(0))
 	s = openSpool(t, directory, smallOptions)
 	drainLane(t, s, schema.High)
-	if err := s.GetLossCause(); !errors.Is(err, spool.ErrFull) {
+	if _, err := s.GetRunLoss(); !errors.Is(err, spool.ErrFull) {
 		t.Errorf("the cause of the loss is %v, expected ErrFull", err)
 	}
+}
+
+func TestRowsThatAwaitARefillDoNotExpire(t *testing.T) {
+	const expiryTime = spool.DefaultRetention + time.Hour
+	directory := spooltest.NewDirectory(vfs.NewMem(), "")
+	s := openInFirstEpoch(t, directory)
+	saveRows(t, s, 0, 600)
+	expect.NoError(t, s.StartEpoch(secondEpoch, protocol.Checkpoint{}, 0))
+	expectRefill(t, s, 0, 600)
+	expect.NoError(t, s.Close(expiryTime))
+	s = openSpool(t, directory, smallOptions)
+	expect.NoError(t, s.PrepareSync(0).Run())
+	if percent := s.GetFillPercent(); percent > 50 {
+		t.Errorf("GetFillPercent() = %d, expected the share of the size limit", percent)
+	}
+	expectRows(t, drainLane(t, s, schema.Low), 0, 600, 10)
+	markAllSaved(s)
+	expect.NoError(t, s.PrepareSync(expiryTime).Run())
+	expect.Equal(t, "file count after the refill", len(listFiles(directory)), 1)
 }

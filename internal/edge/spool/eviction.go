@@ -93,8 +93,15 @@ func (s *Spool) releaseSpace(err error) bool {
 	return len(names) > 0 && s.removeFiles(names) == nil
 }
 
+// isRefilling reports whether rows that StartEpoch made pending still are. Shore had confirmed them, and later rows
+// wait behind them, so no pending row expires meanwhile.
+func (s *Spool) isRefilling() bool { return s.hasPending(s.refilledRows) }
+
 // enforceRetention gives up the pending rows of the files that are older than the retention.
 func (s *Spool) enforceRetention() (result error) {
+	if s.isRefilling() {
+		return nil
+	}
 	for _, f := range s.files[:len(s.files)-1] {
 		if !s.isExpired(f) {
 			break

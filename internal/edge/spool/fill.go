@@ -13,7 +13,7 @@ func (s *Spool) GetFillPercent() uint64 {
 			continue
 		}
 		sizeShare += float64(f.size) * float64(pendingCount) / float64(f.rows.Count()) / float64(s.options.MaxBytes)
-		if index < len(s.files)-1 {
+		if index < len(s.files)-1 && !s.isRefilling() {
 			ageShare = max(ageShare, float64(s.uptime-f.sealedAt)/float64(s.options.Retention))
 		}
 	}

@@ -2,6 +2,7 @@ package spool
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -58,6 +59,7 @@ func (s *Spool) recordLoss(rows rangeset.Range, fromMs, toMs int64, cause error)
 	}
 	s.discardDigests(rows)
 	s.lostRowCount += count
+	s.run.lostRowCount += count
 	s.lossCause, s.hasUntakenLoss = cause, true
 	lost := protocol.LostRange{
 		FromMs: cmp.Or(fromMs, s.checkpoint.TimeMs, s.originMs), ToMs: toMs, End: s.locateRow(rows.End),
@@ -105,9 +107,29 @@ func (s *Spool) addLostRange(lost protocol.LostRange) {
 // GetLostRowCount returns the number of unsaved rows that the spool has lost since it was created.
 func (s *Spool) GetLostRowCount() uint64 { return s.lostRowCount }
 
-// GetLossCause returns an error that wraps ErrFull, ErrWrite or ErrDamaged, for the last loss since
-// Open, or nil.
-func (s *Spool) GetLossCause() error { return s.lossCause }
+// GetRunLoss returns the number of unsaved rows that were lost since Open, and an error that wraps the last cause:
+// ErrFull, ErrWrite or ErrDamaged. Losses that an earlier run left unreported give an error without a count.
+func (s *Spool) GetRunLoss() (rowCount uint64, err error) {
+	if s.run.lostRowCount > 0 {
+		err = fmt.Errorf("%d rows were lost: %w", s.run.lostRowCount, s.lossCause)
+	} else if s.run.hasEarlierLoss {
+		err = errors.New("rows were lost from the spool before this start")
+	}
+	return s.run.lostRowCount, err
+}
+
+// CheckPendingRowsWritten returns an ErrWrite if the disk has refused a row that is still pending.
+func (s *Spool) CheckPendingRowsWritten() error {
+	if slices.ContainsFunc(s.unwrittenRows, s.hasPending) {
+		return fmt.Errorf("unsaved rows are not on disk: %w", ErrWrite)
+	}
+	return nil
+}
+
+// IsSettledBefore reports whether shore has saved each row below endIndex, or the report of its loss.
+func (s *Spool) IsSettledBefore(endIndex uint64) bool {
+	return s.GetFirstPending() >= endIndex && !s.HasUnreportedLoss(rangeset.Range{End: endIndex})
+}
 
 // TakeLossError describes, once, a loss that no call has returned: one that Open, a Reader or
 // StartEpoch found.

@@ -58,7 +58,9 @@ func (r *Reader) GetTags() []protocol.RowTag { return r.tags }
 // that are missing or damaged, which it reports as lost. It stops at the end of a file, at the next missing row and at
 // rowLimit rows. Rows without a sample in the lane are left out of block. Refused samples get a row of their own,
 // with a tag, so block can exceed rowLimit by one row.
-func (r *Reader) Read(requested rangeset.Range, rowLimit int, block *schema.RowTable) (rangeset.Range, error) {
+//
+// A block that the disk cannot read is an error for unreadableTimeout, and then damage.
+func (r *Reader) Read(requested rangeset.Range, rowLimit int, block *schema.RowTable) (rows rangeset.Range, err error) {
 	f := r.spool.findFile(requested.Start)
 	r.tags = r.tags[:0]
 	block.Reset(len(r.spool.GetSchemaAt(requested.Start).Lanes[r.lane].Channels))
@@ -73,12 +75,31 @@ func (r *Reader) Read(requested rangeset.Range, rowLimit int, block *schema.RowT
 		r.consumedEnd = f.rows.Start
 		r.nextTimeMs = r.spool.getStartTime(f)
 	}
+	r.rows.isStrict = !r.spool.hasPersistentError(f)
+	if f.readErr != nil {
+		// No row is returned, because the caller has asked for their schema and scope before.
+		rows, err = rangeset.Range{Start: requested.Start, End: requested.Start}, r.spool.reloadHeader(f, r.rows.isStrict)
+	} else {
+		rows, err = r.readRows(f, requested, rowLimit, block)
+	}
+	if r.rows.isStrict {
+		r.spool.recordRead(f, err)
+	}
+	if err != nil {
+		return rangeset.Range{}, fmt.Errorf("read spool file %s: %w", f.name, err)
+	}
+	return rows, nil
+}
+
+func (r *Reader) readRows(
+	f *file, requested rangeset.Range, rowLimit int, block *schema.RowTable,
+) (rangeset.Range, error) {
 	start, index, end := requested.Start, requested.Start, min(requested.End, f.rows.End)
 	for index < end && len(block.Times) < rowLimit {
 		found, err := r.seek(index)
 		switch {
 		case err != nil:
-			return rangeset.Range{}, fmt.Errorf("read spool file %s: %w", f.name, err)
+			return rangeset.Range{}, err
 		case index > start && (!found || r.next.index > index):
 			end = index
 		case !found || f.schema == nil:

@@ -35,6 +35,8 @@ const (
 	kindRow
 	kindDigests
 	kindEndMark
+	kindSyncedEnd
+	kindShifts
 )
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
@@ -102,7 +104,7 @@ type progress struct {
 	uptime time.Duration
 	// pending holds, per lane, a superset of the rows that are not saved at nominal bounds.
 	pending [schema.PriorityCount]rangeset.Set
-	// shifts ascend by endIndex.
+	// shifts ascend by endIndex. The first can be a placeholder for those in shift files.
 	shifts []timeShift
 	// lost holds the ranges that shore has not been told of yet.
 	lost []protocol.LostRange
@@ -139,15 +141,7 @@ func (p *progress) appendProgress(dst []byte) []byte {
 	for _, ranges := range p.pending {
 		dst = appendRanges(dst, ranges)
 	}
-	dst = binary.AppendUvarint(dst, uint64(len(p.shifts)))
-	var estimateMask uint64
-	for index, shift := range p.shifts {
-		if shift.isEstimate {
-			estimateMask |= 1 << index
-		}
-		dst = binary.AppendVarint(binary.AppendVarint(dst, shift.fromMs), shift.toMs)
-		dst = binary.AppendUvarint(binary.AppendVarint(dst, shift.shiftMs), shift.endIndex)
-	}
+	dst, estimateMask := appendShifts(dst, p.shifts)
 	dst = binary.AppendUvarint(dst, uint64(len(p.lost)))
 	for _, lost := range p.lost {
 		dst = binary.AppendVarint(binary.AppendVarint(dst, lost.FromMs), lost.ToMs)
@@ -167,6 +161,35 @@ func (p *progress) appendProgress(dst []byte) []byte {
 	}
 	dst = appendLostRanges(appendLostRanges(dst, p.sentOnly), p.unsynced)
 	return finishRecord(binary.LittleEndian.AppendUint32(dst, p.hostBootID), start)
+}
+
+// appendShifts appends at most maxListLength shifts. estimateMask has one bit for the isEstimate of each.
+func appendShifts(dst []byte, shifts []timeShift) (_ []byte, estimateMask uint64) {
+	dst = binary.AppendUvarint(dst, uint64(len(shifts)))
+	for index, shift := range shifts {
+		if shift.isEstimate {
+			estimateMask |= 1 << index
+		}
+		dst = binary.AppendVarint(binary.AppendVarint(dst, shift.fromMs), shift.toMs)
+		dst = binary.AppendUvarint(binary.AppendVarint(dst, shift.shiftMs), shift.endIndex)
+	}
+	return dst, estimateMask
+}
+
+func readShifts(reader *wire.Reader) (shifts []timeShift) {
+	for range reader.ReadUvarintMax(maxListLength) {
+		shifts = append(shifts, timeShift{
+			fromMs: reader.ReadVarint(), toMs: reader.ReadVarint(), shiftMs: reader.ReadVarint(),
+			endIndex: reader.ReadUvarint(),
+		})
+	}
+	return shifts
+}
+
+func applyEstimateMask(shifts []timeShift, estimateMask uint64) {
+	for index := range shifts {
+		shifts[index].isEstimate = estimateMask>>index&1 != 0
+	}
 }
 
 func appendLostRanges(dst []byte, ranges []protocol.LostRange) []byte {
@@ -208,22 +231,14 @@ func parseProgress(body []byte) (progress, error) {
 	for lane := range parsed.pending {
 		parsed.pending[lane] = readRanges(reader, maxPendingRangeCount, parsed.endIndex)
 	}
-	for range reader.ReadUvarintMax(maxListLength) {
-		parsed.shifts = append(parsed.shifts, timeShift{
-			fromMs: reader.ReadVarint(), toMs: reader.ReadVarint(), shiftMs: reader.ReadVarint(),
-			endIndex: reader.ReadUvarint(),
-		})
-	}
+	parsed.shifts = readShifts(reader)
 	for range reader.ReadUvarintMax(maxListLength) {
 		parsed.lost = append(parsed.lost, protocol.LostRange{FromMs: reader.ReadVarint(), ToMs: reader.ReadVarint()})
 	}
 	if reader.Len() > 0 {
 		parsed.epoch = protocol.Epoch(reader.ReadUint64())
 		parsed.lostRowCount, parsed.originMs = reader.ReadUvarint(), reader.ReadVarint()
-		estimateMask := reader.ReadUvarint()
-		for index := range parsed.shifts {
-			parsed.shifts[index].isEstimate = estimateMask>>index&1 != 0
-		}
+		applyEstimateMask(parsed.shifts, reader.ReadUvarint())
 		parsed.refilledRows = rangeset.Range{Start: reader.ReadUvarint(), End: reader.ReadUvarint()}
 		parsed.liveLimitMs, parsed.earlierEpochsLiveMs = reader.ReadVarint(), reader.ReadVarint()
 		parsed.disputedRows = readRanges(reader, maxListLength, maxRowIndex)

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"slices"
+	"syscall"
 	"time"
 
 	"twinsync.example/twinsync/internal/base/rangeset"
@@ -15,9 +17,6 @@ import (
 
 // unknownUptime is the creation time of a file whose header is damaged.
 const unknownUptime = -1
-
-// maxUnsyncedFileCount limits the files of earlier runs that the first sync writes again.
-const maxUnsyncedFileCount = 4
 
 // Open recovers the spool in directory and starts a file for rows of current. It never appends
 // to an older file, so a torn tail needs no repair. now is the process's monotonic time.
@@ -32,13 +31,13 @@ func Open(directory Directory, current *schema.Schema, options Options, now time
 	if err := s.load(); err != nil {
 		return nil, fmt.Errorf("open spool: %w", err)
 	}
-	s.startBoot()
 	s.newestLiveMs = s.liveLimitMs
 	s.uptimeOffset = s.uptime - now
 	s.run.firstIndex, s.run.startUptime = s.endIndex, s.uptime
 	// A full disk must not keep live readings from flowing: Append reports it.
 	err := s.StartTimestampScope()
-	if s.writer == nil {
+	// A directory that this program may not write is a mistake in its configuration, and no fault of the disk.
+	if s.writer == nil && (errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) && len(s.files) == 1) {
 		return nil, fmt.Errorf("open spool: %w", err)
 	}
 	s.hasUntakenLoss = s.hasUntakenLoss || errors.Is(err, ErrFull)
@@ -62,9 +61,17 @@ func (s *Spool) load() error {
 	if err := s.loadFiles(sizes); err != nil {
 		return err
 	}
+	// Without its identity, the spool would give new rows the positions of those that it has.
+	isUnreadable := !slices.ContainsFunc(s.files, func(f *file) bool {
+		return f.readErr == nil || f.createdAt != unknownUptime
+	})
+	if mark == nil && len(s.files) > 0 && isUnreadable {
+		return fmt.Errorf("no file is readable: %w", s.files[0].readErr)
+	}
 	if err := s.loadProgress(); err != nil {
 		return err
 	}
+	s.loadShiftFiles(sizes)
 	s.loadOrigin()
 	if s.options.SkipRepeats {
 		if err := s.loadDigests(sizes); err != nil {
@@ -76,19 +83,26 @@ func (s *Spool) load() error {
 		_ = createEndMark(s.directory) // Each sync reports a mark that cannot be written.
 	}
 	// A process that crashed, or whose sync failed, has left rows that are only in the page cache.
+	s.backlog.syncedEnd = min(mark.syncedEnd, s.endIndex)
 	for _, f := range s.files {
-		if f.rows.End > mark.endIndex || mark.hasFailedWrite {
+		if f.rows.Count() > 0 && f.rows.End > mark.syncedEnd {
 			s.backlog.unsyncedNames = append(s.backlog.unsyncedNames, f.name)
 		}
 	}
-	s.backlog.unsyncedNames = s.backlog.unsyncedNames[max(len(s.backlog.unsyncedNames)-maxUnsyncedFileCount, 0):]
+	for _, f := range s.shiftFiles {
+		if f.writtenAtIndex >= mark.syncedEnd {
+			s.backlog.unsyncedNames = append(s.backlog.unsyncedNames, f.name)
+		}
+	}
+	s.run.hasEarlierLoss = len(s.lost) > 0
 	s.applyEndMark(mark)
 	s.recordPowerLoss(mark.isClosed)
 	s.run.hasUnrecordedRestart = !mark.isClosed
-	if mark.isClosed {
-		mark.isClosed = false
-		_ = mark.store(s.directory, true) // Each sync reports a mark that cannot be written.
-	}
+	s.startBoot()
+	// The mark keeps the boot count if the disk is full. The first job syncs it, and reports any error.
+	mark.Identity, mark.isClosed, mark.syncedEnd = s.identity, false, s.backlog.syncedEnd
+	_ = mark.store(s.directory, false)
+	s.backlog.needsMarkSync = true
 	return nil
 }
 
@@ -139,7 +153,9 @@ func (s *Spool) loadFiles(sizes map[string]int64) error {
 
 // loadHeader fails on a header of another version, whose rows a newer build could still send.
 func (s *Spool) loadHeader(f *file, hash string, schemas map[string]*schema.Schema) error {
-	record, err := (&scanner{directory: s.directory, file: f}).peekRecord()
+	records := scanner{directory: s.directory, file: f}
+	record, err := records.peekRecord()
+	f.readErr = records.readErr
 	if err != nil {
 		return err
 	} else if record == nil || record[prefixSize] != kindHeader {
@@ -150,13 +166,16 @@ func (s *Spool) loadHeader(f *file, hash string, schemas map[string]*schema.Sche
 		return err
 	}
 	s.identity = parsed.Identity
-	f.scope, f.bootCount = parsed.scope, parsed.BootCount
-	f.createdAt = parsed.createdAt
-	f.previousTimeMs = parsed.previousTimeMs
+	f.applyHeader(&parsed)
 	if schemas[hash] == nil {
 		schemas[hash], err = schema.Parse(parsed.encodedSchema)
 	}
 	return err
+}
+
+func (f *file) applyHeader(parsed *header) {
+	f.scope, f.bootCount = parsed.scope, parsed.BootCount
+	f.createdAt, f.previousTimeMs = parsed.createdAt, parsed.previousTimeMs
 }
 
 // recoverHeader takes the boot count and the scope of a file with a damaged header from any of its progress records.
@@ -219,7 +238,7 @@ func (s *Spool) scanForProgress(f *file) (found bool, err error) {
 		kind, body, err := records.readRecord()
 		switch {
 		case errors.Is(err, io.EOF):
-			s.damagedBytes += records.skippedBytes
+			s.damagedBytes, f.readErr = s.damagedBytes+records.skippedBytes, cmp.Or(f.readErr, records.readErr)
 			if isNewest && records.damagedRowCount > 0 {
 				s.damagedEndIndex = f.rows.End + records.damagedRowCount
 			}

@@ -10,7 +10,11 @@ import (
 	"slices"
 )
 
-const readChunkSize = 16 << 10
+const (
+	readChunkSize = 16 << 10
+	// blockSize is the unit in which a file system fails to read.
+	blockSize = 4 << 10
+)
 
 // scanner reads the valid records of one file in order and skips whatever lies between them,
 // so damage costs only the records that it touches.
@@ -24,6 +28,9 @@ type scanner struct {
 	skippedBytes int64
 	// damagedRowCount counts the row records that have their whole length and a wrong checksum.
 	damagedRowCount uint64
+	// isStrict makes an unreadable block an error. Otherwise it is damage, and readErr holds its error.
+	isStrict bool
+	readErr  error
 }
 
 // peek returns the buffered bytes from offset on: at least size, unless the file ends first.
@@ -35,12 +42,32 @@ func (s *scanner) peek(size int) ([]byte, error) {
 	}
 	length := int(min(int64(max(size-buffered, readChunkSize)), unread))
 	s.buffer, s.position = slices.Grow(append(s.buffer[:0], s.buffer[s.position:]...), length), 0
-	count, err := s.directory.ReadAt(s.file.name, s.buffer[buffered:buffered+length], s.offset+int64(buffered))
+	count, err := s.readAt(s.buffer[buffered:buffered+length], s.offset+int64(buffered))
 	s.buffer = s.buffer[:buffered+count]
 	if errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}
 	return s.buffer, err
+}
+
+// readAt repeats a read that the medium failed block by block. Unless isStrict, a block that fails again reads as zeros.
+func (s *scanner) readAt(buffer []byte, offset int64) (int, error) {
+	total, err := s.directory.ReadAt(s.file.name, buffer, offset)
+	if !isMediumError(err) {
+		return total, err
+	}
+	for total < len(buffer) {
+		start := offset + int64(total)
+		block := buffer[total:min(len(buffer), total+int(blockSize-start%blockSize))]
+		if count, err := s.directory.ReadAt(s.file.name, block, start); isMediumError(err) && !s.isStrict {
+			clear(block[count:])
+			s.readErr = err
+		} else if err != nil {
+			return total + count, err
+		}
+		total += len(block)
+	}
+	return total, nil
 }
 
 func (s *scanner) advance(size int) {

@@ -10,7 +10,6 @@ package spool
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"hash/crc32"
 	"slices"
 	"time"
@@ -82,6 +81,11 @@ type file struct {
 	previousTimeMs, lastTimeMs int64
 	// firstTimeMs is the time of row Start if this process appended it, and otherwise 0.
 	firstTimeMs int64
+	// readErr is the error of a block that Open could not read. The header's fields can then be guesses.
+	readErr error
+	// isFailing means that a Reader's last attempt failed, as all have since the uptime failingSince.
+	isFailing    bool
+	failingSince time.Duration
 }
 
 const fileNameFormat = "%010d-%d-%x.spool"
@@ -105,10 +109,14 @@ type Spool struct {
 		firstTimeMs int64
 		// hasUnrecordedRestart means that the previous run did not close the spool, and restartTimesMs lacks that.
 		hasUnrecordedRestart bool
+		// lostRowCount counts the losses that this run has found. hasEarlierLoss means that it has taken over
+		// the unreported ones of an earlier run.
+		lostRowCount   uint64
+		hasEarlierLoss bool
 	}
 	// uptimeOffset is the uptime minus the process's monotonic time.
 	uptimeOffset time.Duration
-	// files ascends by number. The last is open as writer.
+	// files ascends by number. The last is open as writer, which is nil until the disk has taken its header.
 	files     []*file
 	sizeBytes int64
 	writer    File
@@ -133,6 +141,8 @@ type Spool struct {
 	// damagedEndIndex follows the damaged rows with which Open found the log to end, or is 0.
 	damagedEndIndex uint64
 	buffer          []byte
+	// shiftFiles ascends by rows.
+	shiftFiles []*shiftFile
 	// repeats is nil unless Options.SkipRepeats is set.
 	repeats *repeatFilter
 }
@@ -152,7 +162,8 @@ func (s *Spool) StartTimestampScope() error {
 	seed := wire.AppendUint64(wire.AppendUint64(wire.AppendUint64(nil, s.options.InstallationID), s.identity.BootCount),
 		uint64(s.scope))
 	s.scope = max(crc32.Checksum(seed, checksumTable), 1)
-	if err := s.createFile(); err != nil {
+	s.activateFile(s.newFile())
+	if err := s.writeHeader(); err != nil {
 		return err
 	}
 	return s.reserveRowSpace()
@@ -186,9 +197,9 @@ func (s *Spool) getFileSizeLimit() int64 { return min(maxFileSize, s.options.Max
 func (s *Spool) Append(now time.Duration, row *Row) (uint64, error) {
 	s.uptime = now + s.uptimeOffset
 	var rotateErr error
-	if active := s.getActiveFile(); active.rows.Count() > 0 &&
+	if active := s.getActiveFile(); s.writer != nil && active.rows.Count() > 0 &&
 		(active.size >= s.getFileSizeLimit() || s.uptime-active.createdAt >= s.options.Retention/minFileCount) {
-		rotateErr = errors.Join(s.enforceSizeLimit(), s.createFile())
+		rotateErr = errors.Join(s.enforceSizeLimit(), s.rotateFile())
 	}
 	rotateErr = errors.Join(rotateErr, s.reserveRowSpace())
 	index, active := s.endIndex, s.getActiveFile()
@@ -229,60 +240,6 @@ func (s *Spool) markPending(lane int, index uint64) {
 	pending.Add(added)
 	pending.LimitLength(maxPendingRangeCount)
 	s.laneEnds[lane] = added.End
-}
-
-// writeBuffer appends s.buffer to the active file. On a full disk, saved rows make way for it.
-func (s *Spool) writeBuffer() error {
-	s.progressChanged = true
-	for {
-		count, err := s.writer.Write(s.buffer)
-		s.getActiveFile().size += int64(count)
-		s.sizeBytes += int64(count)
-		if err == nil {
-			return nil
-		}
-		if !s.releaseSpace(err) {
-			return fmt.Errorf("%w: %w", ErrWrite, err)
-		}
-	}
-}
-
-func (s *Spool) writeProgress() error {
-	s.buffer, s.storedLiveLimitMs = s.appendProgress(s.buffer[:0]), s.liveLimitMs
-	return s.writeBuffer()
-}
-
-// createFile starts a new active file, which describes the spool without any older file.
-func (s *Spool) createFile() error {
-	next := &file{
-		rows: rangeset.Range{Start: s.endIndex, End: s.endIndex}, schema: s.schema, scope: s.scope,
-		bootCount: s.identity.BootCount, createdAt: s.uptime, previousTimeMs: s.previousTimeMs,
-		lastTimeMs: s.previousTimeMs,
-	}
-	if len(s.files) > 0 {
-		s.getActiveFile().sealedAt = s.uptime
-		next.number = s.getActiveFile().number + 1
-	}
-	next.name = fmt.Sprintf(fileNameFormat, next.number, next.rows.Start, s.schema.Hash[:])
-	writer, err := s.directory.Create(next.name)
-	for s.releaseSpace(err) {
-		writer, err = s.directory.Create(next.name)
-	}
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrWrite, err)
-	}
-	s.sealDigests()
-	if s.writer != nil {
-		s.sealedFiles = append(s.sealedFiles, s.getOpenFile())
-	}
-	s.files, s.writer = append(s.files, next), writer
-	s.hasCreatedFile, s.fileScope = true, s.scope
-	first := header{
-		Identity: s.identity, scope: s.scope, createdAt: s.uptime, previousTimeMs: next.previousTimeMs,
-		encodedSchema: s.schema.Append(nil),
-	}
-	s.buffer = s.appendProgress(first.append(s.buffer[:0]))
-	return s.writeBuffer()
 }
 
 // GetPending returns the rows of a lane that are not known to be saved at nominal bounds. The

@@ -3,7 +3,6 @@ package spool
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"slices"
 	"time"
@@ -24,6 +23,9 @@ type syncBacklog struct {
 	digestSets         []*digestSet
 	needsDirectorySync bool
 	obsoleteNames      []string
+	// syncedEnd is the endMark.syncedEnd of the last job.
+	syncedEnd     uint64
+	needsMarkSync bool
 }
 
 // SyncJob is the slow part of a sync. It may run while the Spool is in use, but jobs run one at
@@ -35,6 +37,7 @@ type SyncJob struct {
 	active         openFile
 	sealed         []openFile
 	digestSets     []*digestSet
+	hasProgress    bool
 	hasCreatedFile bool
 	obsoleteNames  []string
 	mark           endMark
@@ -46,17 +49,17 @@ type SyncJob struct {
 // earlier writes durable and then deletes the files that are no longer kept.
 func (s *Spool) PrepareSync(now time.Duration) *SyncJob {
 	s.uptime = now + s.uptimeOffset
-	job := &SyncJob{
-		directory: s.directory, backlog: &s.backlog, sealed: s.sealedFiles, hasCreatedFile: s.hasCreatedFile,
-	}
-	s.sealedFiles, s.hasCreatedFile = nil, false
+	job := &SyncJob{directory: s.directory, backlog: &s.backlog}
 	job.err = s.enforceRetention()
-	job.obsoleteNames, s.obsoleteNames = append(s.evictAtSync(), s.obsoleteNames...), nil
-	if s.progressChanged {
+	job.obsoleteNames, s.obsoleteNames = slices.Concat(s.evictAtSync(), s.pruneShifts(), s.obsoleteNames), nil
+	job.err = errors.Join(job.err, s.writeShiftFiles())
+	if job.hasProgress = s.progressChanged; job.hasProgress {
 		err := s.writeProgress()
 		s.progressChanged = err != nil
 		job.active, job.err = s.getOpenFile(), errors.Join(job.err, err)
 	}
+	job.sealed, job.hasCreatedFile = s.sealedFiles, s.hasCreatedFile
+	s.sealedFiles, s.hasCreatedFile = nil, false
 	job.mark = s.newEndMark()
 	if f := s.repeats; f != nil {
 		job.digestSets, job.obsoleteNames = f.unstored, append(job.obsoleteNames, f.obsoleteNames...)
@@ -77,10 +80,14 @@ func (j *SyncJob) Run() error {
 		err = backlog.storeDigests(j.directory)
 	}
 	err = errors.Join(err, backlog.syncDirectory(j.directory))
+	if len(backlog.unsyncedNames) == 0 {
+		backlog.syncedEnd = j.mark.endIndex
+	}
 	// The mark follows the sync, so that it is ahead of the log only if rows are really missing.
-	if j.active.File != nil || j.isLast {
-		j.mark.hasFailedWrite = j.mark.hasFailedWrite || err != nil
-		err = errors.Join(err, j.mark.store(j.directory, j.isLast || j.mark.hasFailedWrite))
+	if j.hasProgress || j.isLast || backlog.needsMarkSync {
+		j.mark.hasFailedWrite, j.mark.syncedEnd = j.mark.hasFailedWrite || err != nil, backlog.syncedEnd
+		markErr := j.mark.store(j.directory, j.isLast || j.mark.hasFailedWrite || backlog.needsMarkSync)
+		backlog.needsMarkSync, err = markErr != nil, errors.Join(err, markErr)
 	}
 	// Deleting after the sync keeps a recovery from finding pending rows whose file is gone.
 	// Deleting in spite of an error lets a full disk recover.
@@ -131,10 +138,11 @@ func rewriteFile(directory Directory, name string, size int64) error {
 	if size == 0 {
 		return nil
 	}
-	data := make([]byte, size)
-	count, err := directory.ReadAt(name, data, 0)
-	if err == nil || errors.Is(err, io.EOF) {
-		err = directory.Overwrite(name, data[:count], true)
+	content := scanner{directory: directory, file: &file{name: name, size: size}, isStrict: true}
+	data, err := content.peek(int(size))
+	// An unreadable block is in no cache, so no attempt could write it again.
+	if err == nil || isMediumError(err) {
+		err = directory.Overwrite(name, data, true)
 	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil // The file was evicted meanwhile.
@@ -186,5 +194,9 @@ func (s *Spool) Close(now time.Duration) error {
 	s.liveLimitMs = s.newestLiveMs
 	job := s.PrepareSync(now)
 	job.isLast, job.mark.isClosed = true, !s.run.hasUnrecordedRestart
-	return errors.Join(job.Run(), s.writer.Close())
+	err := job.Run()
+	if s.writer != nil {
+		err = errors.Join(err, s.writer.Close())
+	}
+	return err
 }

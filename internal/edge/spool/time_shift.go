@@ -1,10 +1,10 @@
 package spool
 
 import (
-	"cmp"
 	"errors"
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"twinsync.example/twinsync/internal/base/clock"
@@ -35,11 +35,17 @@ func (s *Spool) resolveRowTime(row *storedRow) (timeMs int64, isEstimate bool) {
 	if !row.provisional {
 		return row.timeMs, false
 	}
-	index := slices.IndexFunc(s.shifts, func(shift timeShift) bool { return row.index < shift.endIndex })
-	if index < 0 || row.timeMs < s.shifts[index].fromMs || row.timeMs > s.shifts[index].toMs {
+	shifts := s.shifts
+	if index := sort.Search(len(s.shiftFiles), func(index int) bool {
+		return row.index < s.shiftFiles[index].rows.End
+	}); index < len(s.shiftFiles) && s.shiftFiles[index].rows.Start <= row.index {
+		shifts = s.shiftFiles[index].shifts
+	}
+	index := slices.IndexFunc(shifts, func(shift timeShift) bool { return row.index < shift.endIndex })
+	if index < 0 || row.timeMs < shifts[index].fromMs || row.timeMs > shifts[index].toMs {
 		return row.timeMs, true
 	}
-	return row.timeMs + s.shifts[index].shiftMs, s.shifts[index].isEstimate
+	return row.timeMs + shifts[index].shiftMs, shifts[index].isEstimate
 }
 
 func (s *Spool) getRowTime(row *storedRow) int64 {
@@ -63,43 +69,31 @@ func (s *Spool) ShiftProvisionalTimes(now time.Duration, nowMs, shiftMs int64) e
 		s.shiftFileTimes(shiftMs)
 		s.recordRestart(s.run.firstTimeMs + shiftMs)
 	}
-	s.shifts = slices.DeleteFunc(s.shifts, func(old timeShift) bool { return old.endIndex <= s.files[0].rows.Start })
-	var names []string
-	if excess := len(s.shifts) - maxListLength; excess > 0 {
-		// A refill without its shift would give a row another time than it was saved with.
-		endIndex := s.shifts[excess-1].endIndex
-		names = s.detachSavedFiles(func(f *file) bool { return f.rows.Start < endIndex })
-		// The next shift covers the rows that are still pending.
-		s.shifts = s.shifts[excess:]
-		s.shifts[0].isEstimate = s.shifts[0].isEstimate || s.files[0].rows.Start < endIndex
-	}
-	return errors.Join(s.writeProgress(), s.removeFiles(names))
+	s.obsoleteNames = append(s.obsoleteNames, s.pruneShifts()...)
+	s.moveShiftsToFiles()
+	return errors.Join(s.writeShiftFiles(), s.writeProgress())
 }
 
 // estimateEarlierShifts returns a shift for each earlier run without one, oldest first. Such a run
 // is one scope. This run began at startMs, and its clock needed ownShiftMs.
 func (s *Spool) estimateEarlierShifts(startMs, ownShiftMs int64) (estimates []timeShift) {
-	var shiftedEnd uint64
-	if len(s.shifts) > 0 {
-		shiftedEnd = s.shifts[len(s.shifts)-1].endIndex
-	}
-	var scope uint32
-	var shiftMs int64
-	for _, f := range slices.Backward(s.files) {
-		if f.rows.Count() == 0 || f.rows.End <= shiftedEnd || f.rows.Start >= s.run.firstIndex {
-			continue
-		}
-		firstMs, endMs, found := s.readTimes(f)
-		if found && f.scope != scope {
+	for _, files := range slices.Backward(s.listUnshiftedRuns()) {
+		firstMs, endMs, found := s.readTimes(files)
+		var shiftMs int64
+		if found {
 			shiftMs = estimateShift(endMs, startMs, ownShiftMs)
 			if len(estimates) > 0 && endMs+shiftMs >= startMs {
 				// Both runs have estimated times, which keep the order of their rows.
 				shiftMs = startMs - endMs - 1
 			}
-			estimates = append(estimates, newTimeShift(f.rows.End, shiftMs, true))
-			scope, startMs = f.scope, endMs+shiftMs
+			estimates = append(estimates, newTimeShift(files[len(files)-1].rows.End, shiftMs, true))
+			startMs = endMs + shiftMs
 		}
-		startMs -= max(f.sealedAt-max(f.createdAt, 0), 0).Milliseconds()
+		var duration time.Duration
+		for _, f := range files {
+			duration += max(f.sealedAt-max(f.createdAt, 0), 0)
+		}
+		startMs -= duration.Milliseconds()
 		if found && !clock.IsFuture(startMs, firstMs+shiftMs) {
 			// A kill loses the uptime since the last sync. A row that is much earlier has a caller's wrong time.
 			startMs = min(startMs, firstMs+shiftMs)
@@ -109,14 +103,50 @@ func (s *Spool) estimateEarlierShifts(startMs, ownShiftMs int64) (estimates []ti
 	return estimates
 }
 
-// readTimes returns the uncorrected times of the first and the last intact row of f. f.lastTimeMs comes from the next
-// file's header, and after damage is 0 or of another run's clock.
-func (s *Spool) readTimes(f *file) (firstMs, lastMs int64, found bool) {
-	rows := scanner{directory: s.directory, file: f}
-	for row, err := rows.readRow(); err == nil; row, err = rows.readRow() {
-		firstMs, lastMs, found = cmp.Or(firstMs, row.timeMs), row.timeMs, true
+// listUnshiftedRuns returns the files of earlier runs that have rows after the last shift, grouped by scope.
+func (s *Spool) listUnshiftedRuns() (runs [][]*file) {
+	var shiftedEnd uint64
+	if len(s.shifts) > 0 {
+		shiftedEnd = s.shifts[len(s.shifts)-1].endIndex
 	}
-	return firstMs, lastMs, found
+	for _, f := range s.files {
+		switch last := len(runs) - 1; {
+		case f.rows.Count() == 0 || f.rows.End <= shiftedEnd || f.rows.Start >= s.run.firstIndex:
+		case last >= 0 && runs[last][0].scope == f.scope:
+			runs[last] = append(runs[last], f)
+		default:
+			runs = append(runs, []*file{f})
+		}
+	}
+	return runs
+}
+
+// readTimes returns the uncorrected times of the first and the last intact row of files. It reads only their two
+// ends, because writes wait for it. file.lastTimeMs comes from the next file's header, and after damage is 0 or of
+// another run's clock.
+func (s *Spool) readTimes(files []*file) (firstMs, lastMs int64, found bool) {
+	for index := 0; index < len(files) && !found; index++ {
+		row, err := (&scanner{directory: s.directory, file: files[index]}).readRow()
+		firstMs, found = row.timeMs, err == nil
+	}
+	for index := len(files) - 1; index >= 0 && found; index-- {
+		if lastMs, hasRow := s.readLastTime(files[index]); hasRow {
+			return firstMs, lastMs, true
+		}
+	}
+	return 0, 0, false
+}
+
+// readLastTime scans ever longer tails of f for its last intact row.
+func (s *Spool) readLastTime(f *file) (timeMs int64, found bool) {
+	for size, offset := int64(readChunkSize), f.size; offset > 0 && !found; size *= 4 {
+		offset = max(f.size-size, 0)
+		rows := scanner{directory: s.directory, file: f, offset: offset}
+		for row, err := rows.readRow(); err == nil; row, err = rows.readRow() {
+			timeMs, found = row.timeMs, true
+		}
+	}
+	return timeMs, found
 }
 
 // estimateShift returns the shift of a run that ended at endMs by its own clock, and before

@@ -60,7 +60,7 @@ var plantedBugs = map[string]plantedBug{
 	"ignore a loss":                  {"shore/twin/positions.go", "target.ledger.AddLoss(loss.Rows)", ""},
 	"ignore a checkpoint":            {"shore/twin/positions.go", "device.lanes[priority].ledger.CloseRows(end)", ""},
 	"store a saved row again":        {"shore/twin/positions.go", "if !hasRepeat {", "if true {"},
-	"leave estimated times unmarked": {"edge/spool/time_shift.go", ", s.shifts[index].isEstimate", ", false"},
+	"leave estimated times unmarked": {"edge/spool/time_shift.go", ", shifts[index].isEstimate", ", false"},
 }
 
 // readSource returns the path and the text of b.file, and asserts that b.correct occurs in it once.

@@ -1,0 +1,54 @@
+package device
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"twinsync.example/twinsync/internal/base/clock"
+)
+
+// savedPollInterval is how often WaitUntilSaved checks.
+const savedPollInterval = 20 * time.Millisecond
+
+// WaitUntilSaved waits until shore has saved, at nominal bounds, everything that was written
+// before the call, in earlier runs too, and until each channel's newest sample of this run is its
+// live value. If rows are lost, also before the call, it waits for the others and returns GetLossError.
+func (d *Device) WaitUntilSaved(ctx context.Context) error {
+	err := d.waitForShore(ctx)
+	if lossErr := d.GetLossError(); lossErr != nil {
+		return errors.Join(err, lossErr)
+	}
+	return err
+}
+
+func (d *Device) waitForShore(ctx context.Context) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	endIndex := d.spool.EndIndex()
+	for !d.spool.IsSettledBefore(endIndex) || d.sender.HasPendingLiveValue(endIndex) {
+		if d.isClosed {
+			return ErrClosed
+		}
+		if err := ctx.Err(); err != nil {
+			return errors.Join(err, d.getRefusal())
+		}
+		d.mutex.Unlock()
+		clock.Sleep(ctx, savedPollInterval)
+		d.mutex.Lock()
+	}
+	return nil
+}
+
+// GetLossError returns nil unless unsaved rows have been lost since Open, or Open found losses of an earlier run that
+// shore did not know yet. In the first case, the error wraps the last cause: ErrSpoolFull, ErrSpoolWrite or
+// ErrSpoolDamaged. After Close, it covers the unsaved rows that the disk has refused too.
+func (d *Device) GetLossError() error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	_, err := d.spool.GetRunLoss()
+	if d.isClosed {
+		return errors.Join(err, d.spool.CheckPendingRowsWritten())
+	}
+	return err
+}

@@ -1,0 +1,61 @@
+package source_test
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"twinsync.example/twinsync/client"
+	"twinsync.example/twinsync/device"
+	"twinsync.example/twinsync/internal/testutil/expect"
+	"twinsync.example/twinsync/internal/testutil/peertest"
+)
+
+func (s *testSite) waitForBrakeState(input io.Writer, state int) {
+	s.t.Helper()
+	go func() { fmt.Fprintf(input, "{\"yaw_brake_state\": %d}\n", state) }()
+	s.waitForTwin("yaw_brake_state", func(v *client.Value) bool { return v.GetFloat() == float64(state) })
+}
+
+func (s *testSite) waitForStarts(count int) {
+	s.t.Helper()
+	s.WaitUntil(s.t, "the start", func() bool { return strings.Count(s.GetLog(), "device started") == count })
+}
+
+func TestLossBeforeAReloadFailsTheRun(t *testing.T) {
+	site := startSite(t, "")
+	settings := expect.Must(device.LoadConfig(filepath.Join(site.deviceDirectory, "config.yaml")))
+	settings.Gateways = []string{"127.0.0.1:" + peertest.ReservePort(t)}
+	offline := expect.Must(device.Open(settings))
+	expect.NoError(t, offline.Write(device.Float("rotor_speed", 1)), offline.Close())
+	expect.NoError(t, os.Truncate(expect.Must(filepath.Glob(filepath.Join(settings.DataDirectory, "*.spool")))[0], 0))
+
+	reader, writer := io.Pipe()
+	node, result := site.startNode(reader)
+	for count := 1; count <= 2; count++ {
+		site.waitForBrakeState(writer, count)
+		expect.NoError(t, node.Reload(t.Context()))
+		site.waitForStarts(count + 1)
+	}
+	expect.NoError(t, writer.Close())
+	if err := <-result; !errors.Is(err, device.ErrSpoolDamaged) {
+		t.Fatalf("Run = %v, expected ErrSpoolDamaged", err)
+	}
+}
+
+func TestFailedSyncDoesNotEndAReload(t *testing.T) {
+	site := startSite(t, "")
+	reader, writer := io.Pipe()
+	node, result := site.startNode(reader)
+	site.waitForBrakeState(writer, 1)
+	// Each sync fails to write the end mark, which now links to a directory.
+	markPath := filepath.Join(site.deviceDirectory, "data", "end.mark")
+	expect.NoError(t, os.Symlink(".", markPath+".link"), os.Rename(markPath+".link", markPath), node.Reload(t.Context()))
+	site.waitForStarts(2)
+	site.waitForBrakeState(writer, 2)
+	expect.NoError(t, os.Remove(markPath), writer.Close(), <-result)
+}
