@@ -54,7 +54,8 @@ func TestFailedSyncDoesNotEndAReload(t *testing.T) {
 	site.waitForBrakeState(writer, 1)
 	// Each sync fails to write the end mark, which now links to a directory.
 	markPath := filepath.Join(site.deviceDirectory, "data", "end.mark")
-	expect.NoError(t, os.Symlink(".", markPath+".link"), os.Rename(markPath+".link", markPath), node.Reload(t.Context()))
+	expect.NoError(t, os.Symlink(".", markPath+".link"), os.Rename(markPath+".link", markPath))
+	expect.NoError(t, node.Reload(t.Context()))
 	site.waitForStarts(2)
 	site.waitForBrakeState(writer, 2)
 	expect.NoError(t, os.Remove(markPath), writer.Close(), <-result)

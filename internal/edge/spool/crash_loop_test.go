@@ -194,7 +194,7 @@ func TestFirstMappingReadsOnlyTheEndsOfAnEarlierRun(t *testing.T) {
 	directory.readBytes = 0
 	expect.NoError(t, s.ShiftProvisionalTimes(0, newRow(rowCount).TimeMs, shiftMs))
 	if directory.readBytes > 64<<10 {
-		t.Errorf("read %d of the spool's %d bytes, expected at most 64 KiB", directory.readBytes, s.GetUsage().SizeBytes)
+		t.Errorf("read %d of %d bytes, expected at most 64 KiB", directory.readBytes, s.GetUsage().SizeBytes)
 	}
 	expectRows(t, drainLane(t, s, schema.High), 0, rowCount, 1)
 }

@@ -78,7 +78,8 @@ func (r *Reader) Read(requested rangeset.Range, rowLimit int, block *schema.RowT
 	r.rows.isStrict = !r.spool.hasPersistentError(f)
 	if f.readErr != nil {
 		// No row is returned, because the caller has asked for their schema and scope before.
-		rows, err = rangeset.Range{Start: requested.Start, End: requested.Start}, r.spool.reloadHeader(f, r.rows.isStrict)
+		rows = rangeset.Range{Start: requested.Start, End: requested.Start}
+		err = r.spool.reloadHeader(f, r.rows.isStrict)
 	} else {
 		rows, err = r.readRows(f, requested, rowLimit, block)
 	}

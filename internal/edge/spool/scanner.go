@@ -50,7 +50,7 @@ func (s *scanner) peek(size int) ([]byte, error) {
 	return s.buffer, err
 }
 
-// readAt repeats a read that the medium failed block by block. Unless isStrict, a block that fails again reads as zeros.
+// readAt repeats a failed read block by block. Unless isStrict, a block that fails again reads as zeros.
 func (s *scanner) readAt(buffer []byte, offset int64) (int, error) {
 	total, err := s.directory.ReadAt(s.file.name, buffer, offset)
 	if !isMediumError(err) {

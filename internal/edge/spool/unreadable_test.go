@@ -54,7 +54,8 @@ func drainWithRetries(t *testing.T, s *spool.Spool, duration time.Duration) (row
 }
 
 func TestUnreadableFileCostsOnlyItsOwnRows(t *testing.T) {
-	for prefix, lostCount := range map[string]int{"0000000000": 1000, "0000000001": 1000, "0000000002": 1000, "end": 0} {
+	lostCounts := map[string]int{"0000000000": 1000, "0000000001": 1000, "0000000002": 1000, "end": 0}
+	for prefix, lostCount := range lostCounts {
 		for _, endAtOpen := range []int64{0, 1 << 20} {
 			directory, _ := writeThreeRuns(t)
 			directory.prefix, directory.end = prefix, endAtOpen
