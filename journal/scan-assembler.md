@@ -65,7 +65,7 @@ One scan of 80 tags, half of them held, takes 23 to 29 µs and allocates nothing
 ## When a value may be held
 
 No protocol bounds the time from a source's timestamp to its server, so silence is never proof. The rules make a wrong held sample
-rare, and the last one repairs it.
+rare, and the last one repairs it. [A later fix](bug-connector-held-value-exceeds-bound.md) requires more evidence.
 
 1. With the `StatusValueTimestamp` trigger, a server that restamps reports every tag in every scan. Such a tag is never held, and its scan
    waits for nothing. One repeated value does not show that: an operator may write a setpoint twice, which would then be stale for

@@ -1,0 +1,59 @@
+# A held OPC UA value was live outside its bound
+
+A review of the journal and the documents found that a late change corrected only history. Clients had seen the held
+value, good and fresh. The tests compared only history with the server's log. Compared live, a simulated turbine with one
+moving tag, whose source was once 2 s late, had 360 wrong samples in 15 s through node-opcua and 298 through asyncua.
+Through node-opcua, 169 stayed wrong in history.
+
+## Cause
+
+A keep-alive was the only evidence. It says that the server has noticed no change, and nothing about the source behind it.
+Only a source with three changes in every scan was suspected when it fell silent.
+
+## Fix
+
+A held sample now needs all of these.
+
+| Evidence | Excludes |
+| --- | --- |
+| The server has published for the margin since, not counting its own delays. | A change in the server's queue |
+| A later Read with a `MaxAge` of 0 has returned the same value, or the tag's next change has come. | A subscription that lags behind the server's value or its data source |
+| Some tag has a later timestamp, if the source has had one at least every 1.25 s. The wait ends after 5 s, but never on a source that restamps most tags. | A source that is late or has stopped as a whole |
+| The tag's own recent lateness, up to 5 s, has passed. Each punctual change halves that. | A tag that is late again. It no longer shares the limit of 700 ms for which a scan waits. |
+
+The same runs have no wrong sample, live or in history.
+
+## What remains
+
+A server can answer a Read with the old value, and later report a change with an earlier timestamp. If that is the first
+delay of one tag alone, or of a source that has been quiet, or if it exceeds 5 s, the held value was live, and is
+corrected afterwards. Until that change, such a run equals one with a true constant in every message. No rule can
+therefore keep the constant fresh within 2 s and withhold the other value.
+
+- Waiting 5 s for every held sample makes all constant `high` streams stale for good.
+- Marking every held value as unconfirmed leaves every alarm and condition on a constant undetermined, and needs a fifth
+  quality in each format.
+- Dating a late change at its arrival contradicts nothing, but gives history a time that the source did not report.
+
+None of these was built.
+
+## Tests
+
+`TestNoValueIsHeldWhileAnActiveSourceIsLate`, `TestLateTagWaitsForItsOwnLatenessUntilItIsPunctual` and
+`TestValueIsHeldOnlyUpToItsLastRead` run in virtual time. `TestOPCUAValueThatAReadContradictsIsNotHeld` and the
+`TestScansThrough` tests use real servers, and the latter now compare live samples with the log too.
+
+## Cost
+
+The server gets a Read of the held tags five times a second, in place of up to twelve of its state. When the last moving
+tag of a source comes to rest, its held `high` streams are stale for about 3 s.
+
+These are single runs of 15 s on a shared machine, at 27bcaae and with the fix, for a source that stamps only changes.
+Payload is a multiple of the same readings as rows.
+
+| Server | Timestamps | Idle | At `max_bound` | Median delay, ms |
+| --- | --- | --- | --- | --- |
+| asyncua | Per scan | 1.00, 1.00 | 1.00, 1.00 | 226, 239 |
+| asyncua | Per tag, resolution of 50 ms | 1.00, 1.02 | 1.00, 1.04 | 190, 218 |
+| node-opcua | Per scan | 1.04, 1.00 | 1.07, 1.00 | 325, 330 |
+| node-opcua | Per tag, resolution of 50 ms | 1.02, 1.12 | 1.04, 1.48 | 313, 331 |
