@@ -57,3 +57,5 @@ Payload is a multiple of the same readings as rows.
 | asyncua | Per tag, resolution of 50 ms | 1.00, 1.02 | 1.00, 1.04 | 190, 218 |
 | node-opcua | Per scan | 1.04, 1.00 | 1.07, 1.00 | 325, 330 |
 | node-opcua | Per tag, resolution of 50 ms | 1.02, 1.12 | 1.04, 1.48 | 313, 331 |
+
+Four more runs of the last row with the fix gave 1.00 to 1.06 idle, and 1.00 to 1.22 at `max_bound`.

@@ -213,3 +213,16 @@ func TestResolutionKeepsRowsOutOfTheFuture(t *testing.T) {
 		}
 	}
 }
+
+// The bug is open; see "What remains" in journal/bug-connector-held-value-exceeds-bound.md.
+func TestFirstLateChangeContradictsNoLiveSample(t *testing.T) {
+	s := newScriptedSource(true)
+	readValue := func(timeMs int64) { s.ConfirmValue(0, startMs+timeMs) }
+	s.runUntil(10_000, readValue)
+	s.addChange(0, 7000, 1)
+	s.runUntil(20_000, readValue)
+	if s.correctedCount == 0 {
+		t.Fatal("the expected failure is gone; assert that no sample is corrected, and remove the known issue")
+	}
+	t.Skipf("expected failure: %d live samples were contradicted", s.correctedCount)
+}
