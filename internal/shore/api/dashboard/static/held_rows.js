@@ -9,7 +9,6 @@ export class HeldRows {
   /** @type {string[]} */
   #keys = [];
   #pointerMovedMs = -Infinity;
-  #body;
   #rows;
 
   /**
@@ -17,7 +16,6 @@ export class HeldRows {
    * @param {() => HTMLTableRowElement} createRow
    */
   constructor(body, createRow) {
-    this.#body = body;
     this.#rows = new KeyedChildren(body, createRow);
     body.onpointermove = () => (this.#pointerMovedMs = getNowMs());
     body.onpointerleave = () => (this.#pointerMovedMs = -Infinity);
