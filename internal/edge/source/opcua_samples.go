@@ -194,6 +194,10 @@ func (s *subscriptionState) addNotification(channelIndex int, value, newest *ua.
 		s.writer.warn(clockWarning, "a source timestamp disagrees with the server's clock, which is used instead; "+
 			"if the server passes on old values, set source.timestamps to source", nil,
 			"channel", channel.Name, "skew", (time.Duration(skewMs) * time.Millisecond).String())
+	} else if delay := time.Duration(times.previousMs-item.samplingMs-c.Time.Ms) * time.Millisecond; previous != nil &&
+		!s.trustsSourceTime && delay > assembler.MaxMargin {
+		s.writer.warn(delayWarning, "a change is late, or its source's clock is behind; that counts toward its age",
+			nil, "channel", channel.Name, "delay", delay.String())
 	}
 	item.countChange(c.Time.Ms)
 	item.latest, s.changes = value, append(s.changes, c)

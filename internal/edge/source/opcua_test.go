@@ -124,12 +124,12 @@ func TestLateChangeCorrectsTheValuesThatWereConfirmed(t *testing.T) {
 		sample{noonMs + 210, "2"}, sample{noonMs + 310, "2"})
 }
 
-func TestSourceThatStaysLateHasAClockOfItsOwn(t *testing.T) {
+func TestSourceThatStaysLateKeepsItsTimestamps(t *testing.T) {
 	s := newScriptedServer(t, 0)
 	for timeMs := int64(100); timeMs <= 6000; timeMs += 100 {
 		s.publish(timeMs, timeMs, false, [2]int64{timeMs - 2000, timeMs})
 	}
-	expect.Equal(t, "the latest sample", s.getLatest("a"), sample{noonMs + 6000, "6000"})
+	expect.Equal(t, "the latest sample", s.getLatest("a"), sample{noonMs + 4000, "6000"})
 }
 
 func TestRareChangesThatAreLateKeepTheirTimestamps(t *testing.T) {

@@ -28,9 +28,8 @@ type itemClock struct {
 	startMs, lastMs int64
 	// samplingMs is how long the server may take to notice a change.
 	samplingMs int64
-	// lateSinceMs is the first of the consecutive responses in which the item's timestamp was very late, or 0. Two
-	// that are far apart show two delays and no clock. changePublishMs is the last response with a change.
-	lateSinceMs, changePublishMs int64
+	// changePublishMs is the last response with a change.
+	changePublishMs int64
 	// sourceOffsetMs moves the timestamps of a source with a clock of its own to the sink's clock. It is the
 	// least difference that was seen between a publish and the newest timestamp in it.
 	sourceOffsetMs int64
@@ -58,7 +57,7 @@ func (c *itemClock) findFirstTime(timestamp time.Time, times publishTimes) (time
 // findChangeTime returns the time of value, which follows previous. newest is the item's last value in the same
 // response. The other results are 0 unless the timestamp was replaced.
 //
-// A timestamp that lies in the future, or that stays far behind, comes from another clock than the server's
+// A timestamp that lies in the future, or beyond MaxLateness, comes from another clock than the server's
 // (OPC 10000-4, section 7.11.3), and would date the value to a time at which the server exposed another one.
 func (c *itemClock) findChangeTime(
 	previous, value, newest *ua.DataValue, times publishTimes,
@@ -67,11 +66,6 @@ func (c *itemClock) findChangeTime(
 	reportedMs := max(times.previousMs, c.startMs) - c.samplingMs
 	timestamp := getTimestamp(value)
 	timeMs = times.convertTime(timestamp)
-	if reportedMs-timeMs <= assembler.MaxMargin.Milliseconds() {
-		c.lateSinceMs = 0
-	} else if c.lateSinceMs == 0 || times.publishMs-c.changePublishMs > assembler.MaxLateness.Milliseconds() {
-		c.lateSinceMs = times.publishMs
-	}
 	c.changePublishMs = times.publishMs
 	// A change that has waited for longer than the lead is not in the future. Only one that is too early for the lead
 	// shows that the clock has been corrected.
@@ -80,8 +74,8 @@ func (c *itemClock) findChangeTime(
 	} else if timeMs-c.leadMs < reportedMs-min(c.leadMs/4, maxJitterMs) {
 		c.leadMs = 0
 	}
-	isWrongClock := timeMs > times.publishMs+toleranceMs || c.leadMs > toleranceMs || c.lateSinceMs != 0 &&
-		times.publishMs-min(timeMs, c.lateSinceMs) > assembler.MaxLateness.Milliseconds()
+	isWrongClock := timeMs > times.publishMs+toleranceMs || c.leadMs > toleranceMs ||
+		reportedMs-timeMs > assembler.MaxLateness.Milliseconds()
 	switch {
 	case timestamp.IsZero(), timestamp.Equal(getTimestamp(previous)):
 		timeMs = times.publishMs

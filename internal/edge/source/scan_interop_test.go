@@ -67,6 +67,8 @@ type delivery struct {
 	resolution                          time.Duration
 	// lateMs delays one scan in 100, and those behind it.
 	lateMs int64
+	// staysLate applies lateMs to all later scans too.
+	staysLate bool
 	// hasMixedRates gives every third tag a reading in each tenth scan only.
 	hasMixedRates bool
 	// isCalm changes only the first tag in every scan, and the others in each tenth.
@@ -85,6 +87,7 @@ var deliveries = []delivery{
 	{name: "changes_late", stampsOnlyChanges: true, lateMs: 350},
 	{name: "changes_very_late", stampsOnlyChanges: true, lateMs: 2000},
 	{name: "changes_calm_very_late", stampsOnlyChanges: true, isCalm: true, lateMs: 2000},
+	{name: "changes_always_late", stampsOnlyChanges: true, staysLate: true, lateMs: 2000},
 }
 
 // turbine holds the readings of one delivery, and what a source has made of them.
@@ -128,7 +131,7 @@ func (u *turbine) deliverScans(ctx context.Context, startMs int64, send func([]t
 			}
 		}
 		dueMs := scanMs + updateDelayMs
-		if scanIndex%100 == 80 {
+		if scanIndex%100 == 80 || u.staysLate && scanIndex > 80 {
 			dueMs += u.lateMs
 		}
 		if u.rows = append(u.rows, row); !clock.Sleep(ctx, time.Until(time.UnixMilli(dueMs))) {
