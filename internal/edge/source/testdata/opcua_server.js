@@ -56,7 +56,7 @@ function runCommand(server, folder, command) {
   const variable = /** @type {import("node-opcua").UAVariable} */ (namespace.findNode(nodeId) ?? createVariable());
   const { clockErrorMs, timeMs } = command;
   if (command.isUnreported) {
-    variable.removeAllListeners("value_changed");
+    variable.removeAllListeners();
   }
   if (clockErrorMs === undefined) {
     variable.setValueFromSource({ dataType, value: command.value }, StatusCodes.Good, new Date(timeMs ?? Date.now()));
