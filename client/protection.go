@@ -167,8 +167,17 @@ func (c *Client) WatchCondition(ctx context.Context, text string, handle func(*C
 
 // GetAggregate returns the bounded sum, mean, minimum and maximum of streams with one unit.
 func (c *Client) GetAggregate(ctx context.Context, patterns ...string) (*apiv1.GetAggregateResponse, error) {
+	sentAt := clock.Now()
 	response, err := call(ctx, c, failover.Stub.GetAggregate, &apiv1.GetAggregateRequest{Streams: patterns},
 		patterns...)
+	if response.GetFreshFor() != nil {
+		// The members age on their way here, as a Value does.
+		delay := clock.Now() - sentAt
+		delay += clock.GetDriftMargin(delay)
+		response.MaxAge = durationpb.New(clock.RoundAge(response.MaxAge.AsDuration() + delay))
+		response.FreshFor = durationpb.New(max(response.FreshFor.AsDuration()-delay, 0))
+		response.Stale = response.Stale || response.FreshFor.AsDuration() == 0
+	}
 	return response, checkComplete(response, err)
 }
 

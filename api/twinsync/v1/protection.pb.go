@@ -544,7 +544,7 @@ type GetAggregateResponse struct {
 	MeanStatus MeanStatus           `protobuf:"varint,14,opt,name=mean_status,json=meanStatus,proto3,enum=twinsync.v1.MeanStatus" json:"mean_status,omitempty"`
 	// The members' period, or 0 if they are not circular.
 	Period float64 `protobuf:"fixed64,15,opt,name=period,proto3" json:"period,omitempty"`
-	// With a period and a mean: the ends of the shortest arc that holds all values. arc_start <= arc_end.
+	// With a period and a mean: the ends of the shortest arc that holds all intervals. arc_start <= arc_end.
 	ArcStart float64 `protobuf:"fixed64,16,opt,name=arc_start,json=arcStart,proto3" json:"arc_start,omitempty"`
 	ArcEnd   float64 `protobuf:"fixed64,17,opt,name=arc_end,json=arcEnd,proto3" json:"arc_end,omitempty"`
 	// True if the lane of any member in the statistics is decimated.

@@ -33,7 +33,7 @@ func newAggregator() *aggregator {
 }
 
 func (a *aggregator) checkUnit(unit string, period float64) error {
-	if a.hasUnit && unit != a.response.Unit {
+	if a.hasUnit && !schema.IsSameUnit(unit, a.response.Unit) {
 		return apierror.New(connect.CodeInvalidArgument,
 			"the patterns select streams with the units %q and %q; an aggregate needs one unit", a.response.Unit, unit)
 	}
@@ -61,7 +61,7 @@ func (a *aggregator) finish() *apiv1.GetAggregateResponse {
 		r.Sum, r.Mean = convertInterval(a.sum), convertInterval(a.sum.Divide(r.MemberCount))
 		r.Minimum, r.Maximum = convertInterval(a.minimum), convertInterval(a.maximum)
 		r.MeanStatus = apiv1.MeanStatus_MEAN_STATUS_LINEAR
-		a.circular.replaceMean(r, r.Minimum.Value, r.Maximum.Value)
+		a.circular.replaceMean(r, a.minimum.Low, a.maximum.High)
 	}
 	r.Stale = r.MemberCount == 0 || len(r.StaleMembers)+len(r.BadMembers)+len(r.UnavailableSites) > 0
 	return r
@@ -115,8 +115,8 @@ func GetAggregate(s *Site, t *selection.Target) (*apiv1.GetAggregateResponse, er
 		reading := getInterval(&value)
 		a.add(1, reading, reading, reading)
 		if period := a.response.Period; period != 0 {
-			number := value.Value.Value.ToFloat(value.Channel.Kind)
-			a.circular.add(1, reading, circular.Arc{Low: number, High: number}, period)
+			// An arc of the values alone can lie in another half circle than that of the readings.
+			a.circular.add(1, reading, circular.Arc(reading), period)
 		}
 		asOfMs, originMs = min(asOfMs, value.AsOfMs), min(originMs, value.OriginMs)
 		freshFor = min(freshFor, s.getFreshDuration(&value, state.NowMs))

@@ -42,7 +42,7 @@ func (c *circularMean) addPart(part *apiv1.GetAggregateResponse) {
 	c.add(part.MemberCount, parseEstimate(part.Mean).Add(shift), arc, part.Period)
 }
 
-// replaceMean unwraps the mean of response if its values, from minimum to maximum, need that.
+// replaceMean unwraps the mean of response if its readings, between minimum and maximum, can need that.
 func (c *circularMean) replaceMean(response *apiv1.GetAggregateResponse, minimum, maximum float64) {
 	switch {
 	case !circular.NeedsUnwrapping(minimum, maximum, response.Period):
@@ -52,7 +52,7 @@ func (c *circularMean) replaceMean(response *apiv1.GetAggregateResponse, minimum
 	default:
 		mean := c.sum.Divide(c.count)
 		value, _ := mean.GetEstimate()
-		response.Mean = convertInterval(mean.Add(getShiftInterval(circular.GetWrapShift(value, minimum,
+		response.Mean = convertInterval(mean.Add(getShiftInterval(circular.GetWrapShift(value, response.Minimum.Value,
 			response.Period))))
 		response.MeanStatus = apiv1.MeanStatus_MEAN_STATUS_CIRCULAR
 	}
