@@ -80,7 +80,7 @@ func Start(settings config.Twin, logger *slog.Logger) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.directory.Store(newDirectory(n.credential.Node, n.Cluster.GetTopology(), n.Cluster.Groups()))
+	n.directory.Store(newDirectory(n.credential.Node, n.Cluster.GetServingTopology(), n.Cluster.Groups()))
 	n.setAlarmPlan(settings)
 	if err := n.listen(settings); err != nil {
 		return nil, errors.Join(err, n.Cluster.Close())
@@ -117,7 +117,7 @@ func (n *Node) followGroups(ctx context.Context) {
 	maintained := map[*cluster.Group]context.CancelFunc{}
 	for ticks := time.Tick(directoryInterval); ; {
 		groups := n.Cluster.Groups()
-		n.directory.Store(newDirectory(n.credential.Node, n.Cluster.GetTopology(), groups))
+		n.directory.Store(newDirectory(n.credential.Node, n.Cluster.GetServingTopology(), groups))
 		for group, cancel := range maintained {
 			if !slices.Contains(groups, group) {
 				cancel()

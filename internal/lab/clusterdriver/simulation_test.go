@@ -61,6 +61,9 @@ type simulation struct {
 	receivedBytes map[string]int
 	checker       *checker
 	hasWorkload   bool
+	// bulkBytesPerSecond, if set, limits the one path that all chunks share, which is busy until bulkIdleAt.
+	bulkBytesPerSecond int
+	bulkIdleAt         time.Duration
 	// editOptions, if set, changes the options of each node that starts.
 	editOptions func(*core.Options)
 }
@@ -186,6 +189,12 @@ func (s *simulation) send(from *host, message core.Message) {
 	s.receivedBytes[message.To] += len(message.Data)
 	to := s.findHost(message.To)
 	s.sentCount++
+	if message.Bulk && s.bulkBytesPerSecond > 0 {
+		duration := time.Duration(len(message.Data)) * time.Second / time.Duration(s.bulkBytesPerSecond)
+		s.bulkIdleAt = max(s.bulkIdleAt, s.now) + duration
+		s.packets = append(s.packets, packet{from: from, to: to, data: message.Data, dueAt: s.bulkIdleAt})
+		return
+	}
 	for isSent := s.random.Float64() >= s.lossRate &&
 		!s.blocked[[2]*host{from, to}]; isSent; isSent = s.random.Float64() < s.lossRate {
 		delay := time.Duration(s.random.Int64N(int64(maxDelay)))

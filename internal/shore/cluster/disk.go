@@ -12,9 +12,8 @@ import (
 )
 
 const (
-	memtableBytes = 16 << 20
-	// minFreeBytes stops a node before a write fails, and leaves Pebble the space to reopen.
-	minFreeBytes      = 256 << 20
+	memtableBytes     = 16 << 20
+	minFreeBytes      = storage.MinFreeBytes
 	freeSpaceInterval = time.Second
 )
 

@@ -246,6 +246,13 @@ func (n *Node) GetTopology() config.Topology {
 	return n.core.GetTopology()
 }
 
+// GetServingTopology is GetTopology with the nodes that still serve a site that is moving away from them.
+func (n *Node) GetServingTopology() config.Topology {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.core.GetServingTopology()
+}
+
 // SetTopology adopts topology if its generation is higher, and spreads it to the peers. The
 // sites' leaders then move the replicas.
 func (n *Node) SetTopology(topology config.Topology) (err error) {

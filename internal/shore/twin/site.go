@@ -287,9 +287,10 @@ func (s *Site) runParallel(taskCount, workerCount int, task func(w *worker, inde
 	var tasks sync.WaitGroup
 	tasks.Add(taskCount)
 	var nextIndex atomic.Int64
+	var failure taskPanic
 	runTasks := func(w *worker) {
 		for index := int(nextIndex.Add(1)) - 1; index < taskCount; index = int(nextIndex.Add(1)) - 1 {
-			task(w, index)
+			failure.runTask(task, w, index)
 			tasks.Done()
 			// Go preempts only after 10 ms, and the sites of a node decode at the same time, on all processors.
 			// Timers, reads and Raft's messages would wait for that; see journal/fleet-stalls.md.
@@ -303,6 +304,7 @@ func (s *Site) runParallel(taskCount, workerCount int, task func(w *worker, inde
 	}
 	runTasks(s.workers[0])
 	tasks.Wait()
+	failure.propagatePanic()
 }
 
 // iterateUpdates yields the entry's live frames in message order, except those of removed devices.

@@ -138,7 +138,7 @@ func (a *applier) applyMembershipChange(entry *raftpb.Entry) error {
 func (a *applier) submitUpdate(target storage.Snapshot, update func() error, complete func()) {
 	n := a.replica.node
 	n.clock.Advance(n.now, target.TimeMs)
-	n.submit(&a.queue, update, func() {
+	a.replica.submitMachineJob(&a.queue, update, func() {
 		a.index, a.timeMs, a.agreement = target.Index, target.TimeMs, a.jobAgreement
 		complete()
 		a.replica.reads.releaseApplied()

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"errors"
 	"fmt"
 	"time"
 )
@@ -26,9 +27,13 @@ func (n *Node) submit(queue *jobQueue, run func() error, complete func()) {
 	}
 }
 
-// Complete reports that job.Run has returned err. An error stops the node.
+// Complete reports that job.Run has returned err. An error stops the node, or after a panic the replica.
 func (n *Node) Complete(now time.Duration, job *Job, err error) {
 	n.now = now
+	if cause, isPanic := errors.AsType[*machinePanic](err); isPanic {
+		cause.stopReplica()
+		return
+	}
 	if err != nil {
 		n.Fail(fmt.Errorf("%s: %w", job.queue.name, err))
 	}

@@ -29,7 +29,7 @@ func (l lineageTracker) findBootstrapVoters() (voters []uint64, reason string) {
 		switch isReplica := slices.Contains(r.getReplicaNames(), node.Name); {
 		case report.last.Index > 0:
 			return nil, fmt.Sprintf("waiting for a leader to send the site's data, which %s has", node.Name)
-		case report.has(flagWasDiscarded):
+		case report.has(flagWasDiscarded) && (report.lineage != storage.Lineage{} || !l.hasIntactMajority()):
 			reason = fmt.Sprintf("has no data, and %s has lost its copy; if no other node has one, restore a backup",
 				node.Name)
 		case !isRecent || isReplica && report.memberID == 0:
@@ -43,6 +43,24 @@ func (l lineageTracker) findBootstrapVoters() (voters []uint64, reason string) {
 	}
 	slices.Sort(voters)
 	return voters, "the site is being created"
+}
+
+// hasIntactMajority reports whether most of the site's nodes hold other sites' data and have discarded none of this
+// one. Their denial then outweighs a node that has set its database aside and cannot tell which sites that held.
+func (l lineageTracker) hasIntactMajority() bool {
+	r, n := l.replica, l.replica.node
+	names, intactCount := r.getReplicaNames(), 0
+	for _, name := range names {
+		isIntact := !r.log.WasDiscarded && slices.ContainsFunc(n.replicas, (*replica).hasData)
+		if p := n.findPeer(name); p != nil {
+			isIntact = !p.findReport(r.site).has(flagWasDiscarded) &&
+				slices.ContainsFunc(p.reports, func(other report) bool { return other.last.Index > 0 })
+		}
+		if isIntact {
+			intactCount++
+		}
+	}
+	return 2*intactCount > len(names)
 }
 
 // bootstrapIfNew creates a new site on its first replica.
@@ -117,7 +135,7 @@ func (l lineageTracker) discardIfSuperseded(peer report) {
 	r.reads.failAll(r.newUnavailableError())
 }
 
-// discardLog makes the replica a new member without data. Its store stays until a snapshot replaces it.
+// discardLog makes the replica a new member without data. Its store stays until a leader sends a snapshot.
 func (l lineageTracker) discardLog(lineage storage.Lineage) {
 	r := l.replica
 	l.reset(lineage, storage.Snapshot{})

@@ -67,7 +67,7 @@ func (a *logAppender) becomeInstalling(m *raftpb.Message) {
 	a.state, a.deferred = installingSnapshot, []*raftpb.Message{m}
 	staged, startedAt := r.receiver.takeImport(), r.node.now
 	r.applier.setDispatched(staged.Snapshot)
-	r.applier.restoreState(staged.Snapshot, staged.Install, func() {
+	r.applier.restoreState(staged.Snapshot, func() error { return r.log.InstallStore(staged) }, func() {
 		duration := (r.node.now - startedAt).Round(time.Millisecond)
 		r.logger.Info("snapshot installed", "index", staged.Snapshot.Index, "duration", duration)
 		r.counters.InstalledSnapshotCount++

@@ -79,7 +79,9 @@ func (n *Node) getReplica(now time.Duration, site string) (*replica, error) {
 	if n.err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, n.err)
 	}
-	if r := n.findReplica(site); r != nil {
+	if r := n.findReplica(site); r != nil && r.err != nil {
+		return nil, r.newUnavailableError()
+	} else if r != nil {
 		return r, nil
 	}
 	return nil, fmt.Errorf("%w: node %s holds no replica of site %s", ErrUnavailable, n.options.Name, site)

@@ -3,7 +3,10 @@ package core
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
+
+	"twinsync.example/twinsync/internal/shore/cluster/clustertime"
 )
 
 // envelopeBytes is the size at which an envelope ends and the next one begins.
@@ -22,6 +25,7 @@ type peer struct {
 	// reports describes all replicas on the peer, as of the uptime reportedAt.
 	reports      []report
 	hasReported  bool
+	isForeign    bool
 	reportedAt   time.Duration
 	nextTopology time.Duration
 	outbox       []byte
@@ -109,12 +113,47 @@ func (n *Node) Receive(now time.Duration, from string, data []byte) error {
 	if p == nil || !n.acceptHeader(p, h) {
 		return err
 	}
+	isObserved := n.observeClock(p, h.reading)
 	for _, i := range items {
 		if itemErr := n.receiveItem(p, i); itemErr != nil {
 			return fmt.Errorf("item of kind %d: %w", i.kind, itemErr)
 		}
 	}
+	if !isObserved {
+		n.observeClock(p, h.reading) // the envelope can hold the session's first reports
+	}
 	return err
+}
+
+// observeClock takes p's reading, and returns true, if p's reports show that it belongs to this deployment.
+func (n *Node) observeClock(p *peer, reading clustertime.Stamp) bool {
+	if !p.hasReported || p.isForeign {
+		return false
+	}
+	n.clock.Observe(n.now, p.name, reading)
+	return true
+}
+
+// isPeerForeign reports whether p shares no site's origin with this node, and has a site of another origin than this
+// node or a third one.
+func (n *Node) isPeerForeign(p *peer) (isForeign bool) {
+	for _, reported := range p.reports {
+		if !reported.has(flagHasCommitted) {
+			continue
+		}
+		if r := n.findReplica(reported.site); r != nil && r.hasData() {
+			if !r.lineage.isForeign(reported) {
+				return false
+			}
+			isForeign = true
+		}
+		isForeign = isForeign || slices.ContainsFunc(n.peers, func(third *peer) bool {
+			other := third.findReport(reported.site)
+			return n.uptime-third.reportedAt <= reportLifetime && other.has(flagHasCommitted) &&
+				other.lineage.Origin != reported.lineage.Origin
+		})
+	}
+	return isForeign
 }
 
 func (n *Node) receiveTopology(payload []byte) error {
@@ -139,11 +178,7 @@ func (n *Node) acceptHeader(p *peer, h header) bool {
 		n.sealEnvelope(p)
 		n.sendReports(p)
 	}
-	if h.echo != p.challenge {
-		return false
-	}
-	n.clock.Observe(n.now, p.name, h.reading)
-	return true
+	return h.echo == p.challenge
 }
 
 func (n *Node) receiveItem(p *peer, i item) error {
@@ -151,7 +186,7 @@ func (n *Node) receiveItem(p *peer, i item) error {
 		return n.receiveReports(p, i.payload)
 	}
 	r := n.findReplica(i.site)
-	if r == nil || !r.lineage.accept(i.lineage) {
+	if r == nil || r.err != nil || !r.lineage.accept(i.lineage) {
 		return nil
 	}
 	switch i.kind {
@@ -173,6 +208,7 @@ func (n *Node) receiveReports(p *peer, payload []byte) error {
 	}
 	p.reports, p.hasReported = reports, true
 	p.reportedAt = n.uptime
+	p.isForeign = n.isPeerForeign(p)
 	for _, r := range n.replicas {
 		received := p.findReport(r.site)
 		r.lineage.discardIfSuperseded(received)

@@ -9,6 +9,7 @@ import (
 
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/protocol/topology"
+	"twinsync.example/twinsync/internal/shore/cluster/storage"
 )
 
 // A stored topology can have versionWithoutRemovedSites.
@@ -39,6 +40,36 @@ func (n *Node) getNodeName(member uint64) string {
 
 // GetTopology returns the topology with the highest generation seen. The caller must not modify it.
 func (n *Node) GetTopology() topology.Topology { return n.topology }
+
+// GetServingTopology returns the topology with each planned site's replicas followed by the other nodes that are still
+// its voters. Those serve the site until the planned ones have copied it.
+func (n *Node) GetServingTopology() topology.Topology {
+	result := n.topology
+	result.Sites = slices.Clone(result.Sites)
+	for index := range result.Sites {
+		site := &result.Sites[index]
+		for _, voter := range n.findNewestMembership(site.Name).GetAllVoters() {
+			name := n.getNodeName(voter)
+			if _, isListed := result.FindNode(name); isListed && !slices.Contains(site.Replicas, name) {
+				site.Replicas = append(slices.Clip(site.Replicas), name)
+			}
+		}
+	}
+	return result
+}
+
+// findNewestMembership returns the newest membership of site on this node or in a peer's report.
+func (n *Node) findNewestMembership(site string) (newest storage.Membership) {
+	if r := n.findReplica(site); r != nil {
+		newest = r.getMembership()
+	}
+	for _, p := range n.peers {
+		if membership := p.findReport(site).membership; membership.Index > newest.Index {
+			newest = membership
+		}
+	}
+	return newest
+}
 
 // SetTopology adopts next if its generation is higher than the current one, and spreads it
 // to the peers. A lower generation is ignored, because a peer may have supplied a newer one.

@@ -80,7 +80,7 @@ func (i *raftInstance) getProgress(member uint64) (result tracker.Progress) {
 
 func (i *raftInstance) processOutput() {
 	r := i.replica
-	for i.mayHaveOutput && r.node.err == nil {
+	for i.mayHaveOutput && r.node.err == nil && r.err == nil {
 		if !i.rawNode.HasReady() {
 			i.mayHaveOutput = false
 			return
@@ -157,7 +157,7 @@ func (i *raftInstance) routeMessage(m *raftpb.Message) {
 func (i *raftInstance) newResponder(m *raftpb.Message) func() {
 	origin := i.rawNode
 	return func() {
-		if i.rawNode != origin {
+		if i.rawNode != origin || i.replica.err != nil {
 			return
 		}
 		for _, response := range m.GetResponses() {

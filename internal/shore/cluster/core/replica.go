@@ -15,6 +15,8 @@ type replica struct {
 	logger   *slog.Logger
 	log      *storage.Log
 	counters Counters
+	// err is the panic that has stopped the replica, or nil.
+	err error
 	// isWriting means that the node's write in flight includes log.
 	isWriting bool
 	// transferQueue reads and stages the chunks of sender and receiver.
@@ -84,6 +86,9 @@ func (n *Node) addReplica(log *storage.Log) {
 
 // tick runs every TickInterval.
 func (r *replica) tick() {
+	if r.err != nil {
+		return
+	}
 	r.raft.processOutput()
 	if r.raft.isLeader() {
 		r.raft.getForInput().Tick()
@@ -99,6 +104,9 @@ func (r *replica) tick() {
 
 // maintain runs every reportInterval.
 func (r *replica) maintain() {
+	if r.err != nil {
+		return
+	}
 	r.lineage.bootstrapIfNew()
 	r.snapshots.startIfDue()
 	r.sender.checkTimeouts()
@@ -112,6 +120,7 @@ func (r *replica) maintain() {
 // flush sends what the calls since the last flush have queued.
 func (r *replica) flush() {
 	r.lineage.discardIfDiverged() // under load, the replica is idle only right after an apply job
+	r.receiver.discardLogForSpace()
 	r.raft.processOutput()
 	r.proposer.forwardCommands()
 	r.reads.requestReadIndex()

@@ -89,7 +89,7 @@ func (r *replica) getReport() report {
 	}
 	isReady := r.isReady()
 	result.flags.set(flagLeader, r.raft.isLeader())
-	result.flags.set(flagRecovered, r.recovery.state == recovered)
+	result.flags.set(flagRecovered, r.recovery.state == recovered && r.err == nil)
 	result.flags.set(flagReady, isReady)
 	result.flags.set(flagCanLead, isReady && !r.node.stopping && !r.isDiskSlow() && r.applier.index >= lastChangeIndex)
 	result.flags.set(flagHasCommitted, r.log.Commit > bootstrapIndex)

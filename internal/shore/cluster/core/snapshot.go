@@ -97,8 +97,8 @@ func (s *snapshotter) start() {
 		}
 		return err
 	}
-	n.submit(&r.applier.queue, capture, func() {
-		n.submit(&s.queue, write, func() { s.finish(snapshot, exports) })
+	r.submitMachineJob(&r.applier.queue, capture, func() {
+		r.submitMachineJob(&s.queue, write, func() { s.finish(snapshot, exports) })
 	})
 }
 

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -28,6 +29,8 @@ type snapshotReceiver struct {
 	nextSequence uint64
 	staged       *storage.Import
 	heardAt      time.Duration // an uptime
+	// spaceErr is the storage.ErrNoSpace of an earlier transfer, until the replica has caught up.
+	spaceErr error
 }
 
 func (s *snapshotReceiver) isActive() bool { return s.state != receiverIdle }
@@ -90,14 +93,18 @@ func (s *snapshotReceiver) receiveChunk(p *peer, payload []byte) error {
 		s.start(chunk.transferID)
 	}
 	s.heardAt = r.node.uptime
-	if s.state == awaitingChunk && chunk.sequence == s.nextSequence {
+	switch {
+	case s.state != awaitingChunk || chunk.sequence != s.nextSequence:
+	case chunk.isQuery:
+		r.send(chunk.from, itemChunkAck, payload)
+	default:
 		s.becomeWritingChunk(chunk)
 	}
 	return nil
 }
 
 func (s *snapshotReceiver) acknowledge(chunk transferMessage, refusal string) {
-	chunk.data = []byte(refusal)
+	chunk.isQuery, chunk.data = false, []byte(refusal)
 	s.replica.send(chunk.from, itemChunkAck, chunk.appendTo(nil))
 }
 
@@ -106,8 +113,17 @@ func (s *snapshotReceiver) becomeWritingChunk(chunk transferMessage) {
 	s.state = writingChunk
 	var isComplete bool
 	var err error
+	// The chunk is for the new member ID, so the discard is durable.
+	isStoreObsolete := chunk.sequence == 0 && !r.hasData() && r.log.WasDiscarded
 	r.node.submit(&r.transferQueue, func() error {
-		isComplete, err = staged.WriteChunk(chunk.data)
+		if isStoreObsolete {
+			if err := r.log.DeleteStore(); err != nil {
+				return err
+			}
+		}
+		if err = staged.CheckSpace(r.site); err == nil {
+			isComplete, err = staged.WriteChunk(chunk.data)
+		}
 		if err == nil && staged.Site != r.site {
 			err = fmt.Errorf("the snapshot is of site %q", staged.Site)
 		}
@@ -122,6 +138,9 @@ func (s *snapshotReceiver) becomeWritingChunk(chunk transferMessage) {
 func (s *snapshotReceiver) finishChunk(chunk transferMessage, isComplete bool, err error) {
 	r := s.replica
 	if err != nil {
+		if errors.Is(err, storage.ErrNoSpace) {
+			s.spaceErr = err
+		}
 		s.acknowledge(chunk, err.Error())
 		s.abort()
 		return
@@ -131,6 +150,7 @@ func (s *snapshotReceiver) finishChunk(chunk transferMessage, isComplete bool, e
 	if !isComplete {
 		return
 	}
+	s.spaceErr = nil
 	// If Raft accepts the snapshot, its output makes the logAppender take the import.
 	r.raft.step(&raftpb.Message{
 		Type: raftpb.MsgSnap.Enum(), From: new(chunk.from), To: new(chunk.to), Term: new(chunk.term),
@@ -138,4 +158,18 @@ func (s *snapshotReceiver) finishChunk(chunk transferMessage, isComplete bool, e
 	})
 	r.raft.processOutput()
 	s.becomeIdle()
+}
+
+// discardLogForSpace gives up a log and store that a snapshot must replace, if the disk cannot hold both stores.
+func (s *snapshotReceiver) discardLogForSpace() {
+	r := s.replica
+	switch {
+	case s.spaceErr == nil:
+	case r.isReady():
+		s.spaceErr = nil // another leader had the entries
+	case r.hasData() && r.mayDiscardLog(func(uint64) reportFlags { return flagReady }):
+		r.logger.Warn("deleting the outdated replica to make room for a snapshot", "error", s.spaceErr)
+		s.spaceErr = nil
+		r.lineage.discardLog(r.log.Lineage)
+	}
 }

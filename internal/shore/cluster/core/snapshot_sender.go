@@ -81,7 +81,15 @@ func (s *snapshotSender) becomeAwaitingAck(t *outgoingTransfer, data []byte, isL
 
 func (s *snapshotSender) sendChunk(t *outgoingTransfer) {
 	t.sentAt = s.replica.node.uptime
+	t.chunk.sendCount++
 	s.replica.send(t.chunk.to, itemChunk, t.chunk.appendTo(nil))
+}
+
+func (s *snapshotSender) sendQuery(t *outgoingTransfer) {
+	t.sentAt = s.replica.node.uptime
+	query := t.chunk
+	query.isQuery, query.data = true, nil
+	s.replica.send(query.to, itemChunk, query.appendTo(nil))
 }
 
 func (s *snapshotSender) receiveAck(payload []byte) error {
@@ -94,6 +102,12 @@ func (s *snapshotSender) receiveAck(payload []byte) error {
 		return err
 	}
 	t := s.transfers[index]
+	if ack.isQuery {
+		if ack.sendCount == t.chunk.sendCount {
+			s.sendChunk(t)
+		}
+		return nil
+	}
 	t.chunk.data = nil
 	t.chunk.sequence++
 	switch {
@@ -122,7 +136,7 @@ func (s *snapshotSender) stopMatching(shouldStop func(*outgoingTransfer) bool) {
 
 func (s *snapshotSender) stopAll() { s.stopMatching(func(*outgoingTransfer) bool { return true }) }
 
-// checkTimeouts repeats lost chunks, and ends the transfers that are over.
+// checkTimeouts asks for overdue acknowledgements, and ends the transfers that are over.
 func (s *snapshotSender) checkTimeouts() {
 	r, uptime := s.replica, s.replica.node.uptime
 	s.stopMatching(func(t *outgoingTransfer) bool {
@@ -135,10 +149,14 @@ func (s *snapshotSender) checkTimeouts() {
 			if t.state == transferDelivered {
 				status = raft.SnapshotFinish
 			}
+			if t.state == awaitingAck {
+				r.logger.Warn("the snapshot transfer restarts, because a chunk was not acknowledged",
+					"node", r.node.getNodeName(t.chunk.to), "timeout", transferTimeout)
+			}
 			r.raft.getForInput().ReportSnapshot(t.chunk.to, status)
 			return true
 		case t.state == awaitingAck && uptime-t.sentAt >= chunkRetryInterval:
-			s.sendChunk(t)
+			s.sendQuery(t)
 		}
 		return false
 	})

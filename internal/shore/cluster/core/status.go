@@ -64,7 +64,7 @@ func (r *replica) getRole() string {
 // mayServe reports whether a barrier has a chance to pass soon. The state machine must have
 // entered the clock's era, or its ages would be differences between two eras.
 func (r *replica) mayServe() bool {
-	if r.applier.isSuspended && r.isPlanned() {
+	if r.err != nil || r.applier.isSuspended && r.isPlanned() {
 		return false
 	}
 	clock := r.node.clock
@@ -98,6 +98,8 @@ type statusExplainer struct{ replica *replica }
 func (e statusExplainer) explainUnready() string {
 	r := e.replica
 	switch foreign := e.findForeignPeer(); {
+	case r.err != nil:
+		return r.err.Error()
 	case foreign != "" && (!r.raft.hasLeader() || !r.hasRedundancy()):
 		return fmt.Sprintf("this node and %s hold data of different deployments; "+
 			"empty the data directory that is wrong", foreign)
@@ -105,6 +107,8 @@ func (e statusExplainer) explainUnready() string {
 		return fmt.Sprintf("restarted, and cannot verify its disk until %s answers; "+
 			"if that machine is lost, replace it in the topology",
 			strings.Join(r.recovery.listMissingAnswers(), " and "))
+	case r.receiver.spaceErr != nil:
+		return "the last snapshot transfer failed: " + r.receiver.spaceErr.Error()
 	case r.receiver.isActive() || r.appender.state == installingSnapshot:
 		return "receiving a snapshot with the site's history"
 	case r.recovery.state == catchingUp:

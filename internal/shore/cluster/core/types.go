@@ -44,7 +44,7 @@ type Epoch struct {
 }
 
 // StateMachine is one site's replicated state. Its methods are never called concurrently, and
-// an error stops the node.
+// an error stops the node. A panic stops the replica.
 //
 // After a restart the entries since the last snapshot are applied again to a store that may
 // already hold their effects and those of later entries, so writes to the store must be

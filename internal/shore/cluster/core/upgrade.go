@@ -66,26 +66,23 @@ func (a *applier) isDiverged() bool {
 // can lose one log at a time, so diverged voters go in the order of their member IDs.
 func (l lineageTracker) discardIfDiverged() {
 	r := l.replica
-	if !r.applier.isDiverged() {
-		return
+	getRequiredFlag := func(voter uint64) reportFlags {
+		if voter < r.log.MemberID {
+			return flagReady
+		}
+		return flagRecovered
 	}
-	r.raft.processOutput()
-	if !r.isIdle() || !r.hasMemberFlag(r.raft.leader, flagReady) || !r.isLogRedundant() {
-		return
+	if r.applier.isDiverged() && r.mayDiscardLog(getRequiredFlag) {
+		r.logger.Warn("copying the site from the leader, because the states can differ after the upgrade")
+		l.discardLog(r.log.Lineage)
 	}
-	mayGoFirst := func(voter uint64) bool { return voter < r.log.MemberID && !r.hasMemberFlag(voter, flagReady) }
-	membership := r.getMembership()
-	if membership.IsVoter(r.log.MemberID) && slices.ContainsFunc(membership.GetAllVoters(), mayGoFirst) {
-		return
-	}
-	r.logger.Warn("copying the site from the leader, because the states can differ after the upgrade")
-	l.discardLog(r.log.Lineage)
 }
 
-// isLogRedundant reports whether the site keeps a quorum without this replica's log: it is no voter, or at least
-// two other voters exist, and all of them are running in the leader's membership.
-func (r *replica) isLogRedundant() bool {
-	if !r.hasMemberFlag(r.raft.leader, flagLeader) {
+// mayDiscardLog reports whether the replica is idle, has a ready leader, and is not needed for a quorum: it is no
+// voter, or there are at least two others, and each reports the leader's membership and its required flag.
+func (r *replica) mayDiscardLog(getRequiredFlag func(voter uint64) reportFlags) bool {
+	r.raft.processOutput()
+	if !r.isIdle() || !r.hasMemberFlag(r.raft.leader, flagLeader) || !r.hasMemberFlag(r.raft.leader, flagReady) {
 		return false
 	}
 	membership := r.node.findMemberPeer(r.raft.leader).findReport(r.site).membership
@@ -93,7 +90,7 @@ func (r *replica) isLogRedundant() bool {
 		return true
 	}
 	isUnavailable := func(voter uint64) bool {
-		return voter != r.log.MemberID && (!r.hasMemberFlag(voter, flagRecovered) ||
+		return voter != r.log.MemberID && (!r.hasMemberFlag(voter, getRequiredFlag(voter)) ||
 			r.node.findMemberPeer(voter).findReport(r.site).membership.Index != membership.Index)
 	}
 	return len(membership.Voters) > 2 && len(membership.Outgoing) == 0 &&

@@ -8,13 +8,11 @@ import (
 	"hash/crc32"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinsync.example/twinsync/internal/base/wire"
-	"twinsync.example/twinsync/internal/shore/store"
 )
 
 // tableBytes is the size at which a staged table ends.
@@ -126,8 +124,7 @@ func (i *Import) closeFiles() error {
 // any crash does.
 func (i *Import) Install() error {
 	i.disk.resources.Delete(i)
-	prefix := getSitePrefix(keyStore, i.Site)
-	span := pebble.KeyRange{Start: prefix, End: store.GetPrefixEnd(prefix)}
+	span := getStoreSpan(i.Site)
 	if len(i.tableIDs) == 0 {
 		return i.disk.db.Excise(context.Background(), span)
 	}
