@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/shore/cluster/clustertest"
 	"twinsync.example/twinsync/internal/shore/cluster/core"
 	"twinsync.example/twinsync/internal/shore/cluster/storage"
@@ -133,4 +134,17 @@ func TestForcedRecoveryReplacesALostAgreedState(t *testing.T) {
 	s.start(s.hosts...)
 	s.waitForConvergence()
 	s.requireRecordedCommands(leader)
+}
+
+// An earlier release dropped a removed site from the topology, so no leader would admit a new member.
+func TestUpgradeDiscardsNoReplicaOfAnUnplacedSite(t *testing.T) {
+	s := newSimulation(t, 1, 3, clustertest.NewSite("south", 0, 1, 2), clustertest.NewSite(site, 0, 1, 2))
+	s.start(s.hosts...)
+	s.run(5 * time.Second)
+	s.changeTopology(s.hosts[0], func(topology *config.Topology) { topology.Sites = topology.Sites[:1] })
+	s.upgradeNodes(100)
+	s.run(10 * time.Second)
+	for _, h := range s.hosts {
+		expect.Equal(t, "rejoin count of "+h.name, s.getStatus(h, site).RejoinCount, 0)
+	}
 }

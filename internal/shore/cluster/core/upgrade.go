@@ -81,6 +81,9 @@ func (l lineageTracker) discardIfDiverged() {
 // mayDiscardLog reports whether the replica is idle, has a ready leader, and is not needed for a quorum: it is no
 // voter, or there are at least two others, and each reports the leader's membership and its required flag.
 func (r *replica) mayDiscardLog(getRequiredFlag func(voter uint64) reportFlags) bool {
+	if !slices.Contains(r.getReplicaNames(), r.node.options.Name) {
+		return false // no leader would send it a copy
+	}
 	r.raft.processOutput()
 	if !r.isIdle() || !r.hasMemberFlag(r.raft.leader, flagLeader) || !r.hasMemberFlag(r.raft.leader, flagReady) {
 		return false
