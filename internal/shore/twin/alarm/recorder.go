@@ -86,17 +86,22 @@ func (p *point) reportRaise(r *recorder, change transition, isLate, isSummarized
 	}
 	shown := p.status.Raise
 	p.status.Raise = raise
+	record := r.recordNotice
 	if p.status.IsSilenced() {
-		r.record(p, EventRaised, change.timeMs, Author{})
-	} else {
-		r.recordNotice(p, EventRaised, change.timeMs, Author{})
+		record = r.record
 	}
+	// Like a summarized transition, the event has the true activity, even while another episode holds the alarm.
+	record(p, EventRaised, change.timeMs, Author{}).Alarm.IsActive = p.status.IsActive
 	if isSuperseded {
 		// The raise has no sequence until the end of the log entry.
 		p.status.Raise = shown
 		p.status.Raise.Sequence = 0
 	} else if p.chatter != nil {
 		p.chatter.raise = Raise{}
+	}
+	if p.isHeldActive() && !p.status.IsActive {
+		// Watchers learn that the hold continues.
+		r.record(p, EventChattered, change.timeMs, Author{})
 	}
 	p.countOnset(r, getRaiseAspect(isLate), change.timeMs)
 }
