@@ -24,8 +24,8 @@ var (
 	// ErrTimestampFuture means that the timestamp is ahead of shore's clock. The samples reach
 	// history and do not become live values.
 	ErrTimestampFuture = session.ErrTimestampFuture
-	// ErrBeyondRetention means that a timestamp is older than the site's retention. Shore acknowledges
-	// the samples, but keeps them only until the site has been up for that long. It can concern a write
+	// ErrBeyondRetention means that a timestamp is older than the site's retention. Its clock may be wrong.
+	// Shore keeps the samples for the retention after their arrival. It can concern a write
 	// from before shore was reached.
 	ErrBeyondRetention = session.ErrBeyondRetention
 	// ErrRepeated means that Config.SkipRepeats left out samples that the device has already taken.

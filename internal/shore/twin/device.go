@@ -189,12 +189,21 @@ func (d *deviceState) findSchema(hash schema.Hash) *schema.Schema {
 	return d.schemas[index]
 }
 
+// hasReachedSchemaLimit reports whether the device may get no further channel list.
+func (d *deviceState) hasReachedSchemaLimit() bool {
+	channelCount := 0
+	for _, channels := range d.schemas {
+		channelCount += len(channels.Channels)
+	}
+	return len(d.schemas) >= schema.MaxListCount || channelCount >= schema.MaxTotalChannelCount
+}
+
 // addSchema adds channels to the device's schemas, unless it has too many.
 func (d *deviceState) addSchema(channels *schema.Schema) bool {
 	if d.findSchema(channels.Hash) != nil {
 		return true
 	}
-	if len(d.schemas) >= maxSchemaCount {
+	if d.hasReachedSchemaLimit() {
 		return false
 	}
 	d.schemas = append(d.schemas, channels)

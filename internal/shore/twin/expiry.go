@@ -16,7 +16,7 @@ type expiredReadings struct {
 	newestMs, savedMs int64
 }
 
-// countExpiredReadings counts the samples of w.rows that no read will return.
+// countExpiredReadings counts the samples of w.rows whose time is before the horizon, which suggests a wrong clock.
 func (w *worker) countExpiredReadings(device *deviceState) {
 	for row, timeMs := range w.rows.Times {
 		if timeMs >= w.site.retention.horizonMs {
@@ -42,7 +42,7 @@ func countSamples(qualities []schema.Quality) (count uint64) {
 
 // describe returns the Refusal that reports e to operators.
 func (e *expiredReadings) describe(device string, retentionMs int64) Refusal {
-	reason := fmt.Sprintf("%d readings up to %s were older than the retention of %s on arrival, and are not in history",
+	reason := fmt.Sprintf("%d readings up to %s were older than the retention of %s on arrival: check their clock",
 		e.count, time.UnixMilli(e.newestMs).UTC().Format(time.RFC3339),
 		duration.Format(time.Duration(retentionMs)*time.Millisecond))
 	return Refusal{Device: device, Reason: reason, TimeMs: e.savedMs}

@@ -28,7 +28,8 @@ const (
 type retentionClock struct {
 	// horizonMs is a multiple of history.RollupLength and never decreases.
 	horizonMs int64
-	marks     []retentionMark
+	// marks ascends. Those before the horizon are dropped, so the first tells the uptime at the horizon.
+	marks []retentionMark
 }
 
 type retentionMark struct {
@@ -39,8 +40,10 @@ func (c *retentionClock) advance(uptimeMs, timeMs, retentionMs int64) {
 	if len(c.marks) == 0 || uptimeMs-c.marks[len(c.marks)-1].uptimeMs >= retentionMs/retentionMarkCount {
 		c.marks = append(c.marks, retentionMark{uptimeMs, timeMs})
 	}
-	for len(c.marks) > 0 && uptimeMs-c.marks[0].uptimeMs >= retentionMs {
-		c.horizonMs, c.marks = history.GetRollupStart(c.marks[0].timeMs), c.marks[1:]
+	for index := 0; index < len(c.marks) && uptimeMs-c.marks[index].uptimeMs >= retentionMs; index++ {
+		if horizonMs := history.GetRollupStart(c.marks[index].timeMs); horizonMs != c.horizonMs {
+			c.horizonMs, c.marks, index = horizonMs, c.marks[index:], 0
+		}
 	}
 }
 
@@ -60,7 +63,12 @@ func (c *retentionClock) readState(reader *wire.Reader) {
 // getExpiredUptimeMs returns an uptime so early that the horizon has passed every row that was saved before it, unless
 // the row's timestamp was in the future.
 func (s *Site) getExpiredUptimeMs() int64 {
-	return s.uptimeMs - s.retentionMs - 2*s.retentionMs/retentionMarkCount - deletionDelayMs
+	if len(s.retention.marks) == 0 {
+		return 0
+	}
+	// Uptime advances no faster than cluster time.
+	first := s.retention.marks[0]
+	return first.uptimeMs - max(first.timeMs-s.retention.horizonMs, 0) - deletionDelayMs
 }
 
 // RunMaintenance deletes history and alarm events beyond retention and rebuilds the rollups that backfill made

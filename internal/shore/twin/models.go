@@ -40,7 +40,7 @@ type modelRecord struct {
 	stage      modelStage
 	// stageUptimeMs is the uptime at which stage began.
 	stageUptimeMs int64
-	// newestRowMs is the latest row time of the closed spans that need the model.
+	// newestRowMs is the latest history.Span.GetExpiryMs of the closed spans that need the model.
 	newestRowMs int64
 	// parsed spares the first frames a second parse. It is nil after a Restore, and once retired.
 	parsed *codec.Model
@@ -60,7 +60,7 @@ type modelState struct {
 	samples []sampleRecord
 }
 
-// modelUse states that a closed span with rows up to newestRowMs needs the model with hash.
+// modelUse states that a closed span that expires after newestRowMs needs the model with hash.
 type modelUse struct {
 	hash        codec.ModelHash
 	newestRowMs int64
@@ -198,7 +198,7 @@ func (w *worker) continueSpan(target *segment, spanID history.SpanID, decoder *c
 // change only in commitModelUses.
 func (w *worker) recordModelUses(target *segment) {
 	for _, hash := range target.models {
-		w.modelUses = append(w.modelUses, modelUse{hash, target.span.GetNewestRowMs()})
+		w.modelUses = append(w.modelUses, modelUse{hash, target.span.GetExpiryMs()})
 	}
 }
 

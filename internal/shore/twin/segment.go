@@ -120,6 +120,7 @@ func (w *worker) applyMessage(device *deviceState, index int) bool {
 	w.counters.FrameBytes += uint64(len(frame))
 	frame = device.markRepeatedRows(target, frame)
 	w.writer.AppendFrame(&target.span, target.decoder.MakeSelfContained(frame), w.rows.Times)
+	target.span.RecordArrival(w.rows.Times, w.site.timeMs)
 	w.countExpiredReadings(device)
 	w.positions = w.countRows(device, target, frame, &parameters)
 	if device.alarms != nil {

@@ -17,7 +17,7 @@ import (
 
 const (
 	// A snapshot of an earlier version can be in a data directory or a backup.
-	snapshotVersion, secondReleaseVersion, versionWithoutEpoch = 3, 2, 1
+	snapshotVersion, thirdReleaseVersion, secondReleaseVersion, versionWithoutEpoch = 4, 3, 2, 1
 	// recordHeaderSize is the size of a record's little-endian length.
 	recordHeaderSize = 4
 )
@@ -118,7 +118,7 @@ func (s *state) appendHeader(dst []byte) []byte {
 
 func (s *state) readHeader(reader *wire.Reader) (version uint8, deviceCount int) {
 	switch version = reader.ReadUint8(); version {
-	case snapshotVersion, secondReleaseVersion:
+	case snapshotVersion, thirdReleaseVersion, secondReleaseVersion:
 		s.epoch = protocol.Epoch(reader.ReadUint64())
 		s.era = clock.Era(reader.ReadUint32())
 		readTimes(reader, &s.lastLossMs)

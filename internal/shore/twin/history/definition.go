@@ -19,12 +19,12 @@ type Definition struct {
 	period         float64
 	kind           schema.Kind
 	// schemaIndex is the index of the channel list in DeviceState.Schemas.
-	schemaIndex uint8
+	schemaIndex uint16
 }
 
 // NewDefinition returns the Definition of channel in the device's channel list at schemaIndex.
 func NewDefinition(channel *schema.Channel, schemaIndex int) Definition {
-	definition := Definition{period: channel.GetPeriod(), kind: channel.Kind, schemaIndex: uint8(schemaIndex)}
+	definition := Definition{period: channel.GetPeriod(), kind: channel.Kind, schemaIndex: uint16(schemaIndex)}
 	if channel.Interval > 0 {
 		definition.intervalMs = max(channel.Interval.Milliseconds(), 1)
 		definition.gapThresholdMs = definition.intervalMs + max(definition.intervalMs/2, sampleJitterMs)
@@ -65,18 +65,22 @@ type definedChannel struct {
 // resolution and Definition share the first one's element, so equal schemaIndex values mean equal definitions.
 func listDefinitions(schemas []*schema.Schema, name string) []definedChannel {
 	definitions := make([]definedChannel, len(schemas))
+	var distinct []definedChannel
 	for schemaIndex, channels := range schemas {
 		index, found := channels.FindChannel(name)
 		if !found {
 			continue
 		}
 		channel := &channels.Channels[index]
-		definitions[schemaIndex] = definedChannel{NewDefinition(channel, schemaIndex), channel}
-		first := slices.IndexFunc(definitions, func(other definedChannel) bool {
-			return other.channel != nil && other.channel.SharesSeries(channel) &&
+		first := slices.IndexFunc(distinct, func(other definedChannel) bool {
+			return other.channel.SharesSeries(channel) &&
 				other.Definition == NewDefinition(channel, int(other.schemaIndex))
 		})
-		definitions[schemaIndex] = definitions[first]
+		if first < 0 {
+			first = len(distinct)
+			distinct = append(distinct, definedChannel{NewDefinition(channel, schemaIndex), channel})
+		}
+		definitions[schemaIndex] = distinct[first]
 	}
 	return definitions
 }

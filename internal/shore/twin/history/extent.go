@@ -2,6 +2,7 @@ package history
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"twinsync.example/twinsync/internal/schema"
@@ -43,22 +44,25 @@ func (r *Reader) newExtent(ctx context.Context, fromMs, toMs int64, isAligned bo
 			slowStreams = append(slowStreams, stream)
 		}
 	}
+	floorMs := int64(math.MinInt64)
 	widenRange := func(marginMs int64) (int64, int64) {
 		startMs, endMs := fromMs-marginMs, toMs+marginMs
 		if isAligned || len(slowStreams) > 0 {
 			startMs, endMs = GetRollupStart(startMs), ceilTime(endMs, rollupMs)
 		}
-		return max(startMs, r.state.HorizonMs), max(endMs, r.state.HorizonMs)
+		return max(startMs, floorMs), max(endMs, floorMs)
 	}
 	e := &extent{
 		reader: r, before: make([]*Summary, len(r.state.Streams)), after: make([]*Summary, len(r.state.Streams)),
 	}
-	e.fromMs, e.toMs = widenRange(min(marginMs, maxScanMarginMs))
-	e.outerFromMs, e.outerToMs = widenRange(marginMs)
 	var err error
-	if e.spans, err = r.listStreamSpans(e.outerFromMs, e.outerToMs); err != nil {
+	if e.spans, err = r.listStreamSpans(widenRange(marginMs)); err != nil {
 		return nil, err
 	}
+	// Only rows that arrived late are retained before the horizon.
+	floorMs = min(r.state.HorizonMs, GetRollupStart(e.getRowRange().minMs))
+	e.fromMs, e.toMs = widenRange(min(marginMs, maxScanMarginMs))
+	e.outerFromMs, e.outerToMs = widenRange(marginMs)
 	if e.holes, err = r.listHoles(e.outerFromMs, e.outerToMs); err != nil {
 		return nil, err
 	}

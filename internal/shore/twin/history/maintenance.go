@@ -113,29 +113,43 @@ func (r *Reader) findUnweightedEnd(beforeMs int64) (int64, error) {
 // closed after closedBeforeMs of uptime. The Reader must select all of the device's channels.
 func (r *Reader) DeleteExpired(closedBeforeMs int64) error {
 	writer := r.archive.NewWriter()
+	// Holes stay from the oldest retained row on.
+	horizonMs, oldestMs := r.state.HorizonMs, r.state.HorizonMs
+	for index := range r.state.OpenSpans {
+		oldestMs = min(oldestMs, r.state.OpenSpans[index].getRetainedRows(horizonMs).minMs)
+	}
 	spans := getPrefixRange(r.archive.newKey(tableSpans, r.state.Name))
 	err := iterate(r.openIterator, spans, func(key []byte, value *wire.Reader) error {
-		closedMs, newestMs := value.ReadVarint(), readKeyTime(key[len(spans.lower):])
-		if closedMs >= closedBeforeMs || newestMs >= r.state.HorizonMs && closedMs >= r.state.ExpiredUptimeMs {
+		closedMs := value.ReadVarint()
+		// While the log is applied again, the Store has spans of channel lists that the state lacks.
+		if readSpanID(new(*value)).Index > r.state.Index {
 			return nil
 		}
 		span := ReadSpan(value, r.state.Schemas)
+		if rows := span.getRetainedRows(horizonMs); rows != emptyRange && closedMs >= r.state.ExpiredUptimeMs {
+			oldestMs = min(oldestMs, rows.minMs)
+			return nil
+		}
+		if closedMs >= closedBeforeMs {
+			return nil
+		}
 		for part := range span.chunkCount + 1 {
 			writer.deleteKey(r.archive.getPartKey(span.id, part))
 		}
 		writer.deleteKey(key)
 		return nil
 	})
-	prefixes := [][]byte{
-		r.archive.newKey(tableLostRanges, r.state.Name), r.archive.newKey(tableDeliveredRows, r.state.Name),
-		r.archive.newKey(tableAnnouncements),
+	ranges := []keyRange{
+		getRangeBefore(r.archive.newKey(tableLostRanges, r.state.Name), oldestMs),
+		getRangeBefore(r.archive.newKey(tableDeliveredRows, r.state.Name), oldestMs),
+		getRangeBefore(r.archive.newKey(tableAnnouncements), horizonMs),
 	}
 	for _, stream := range r.state.Streams {
-		prefixes = append(prefixes, r.archive.newKey(tableRollups, r.state.Name, stream.Channel.Name),
-			r.archive.newKey(tableLostSkips, r.state.Name, stream.Channel.Name))
+		ranges = append(ranges,
+			getRangeBefore(r.archive.newKey(tableRollups, r.state.Name, stream.Channel.Name), horizonMs),
+			getRangeBefore(r.archive.newKey(tableLostSkips, r.state.Name, stream.Channel.Name), oldestMs))
 	}
-	for _, prefix := range prefixes {
-		expired := getRangeBefore(prefix, r.state.HorizonMs)
+	for _, expired := range ranges {
 		err = errors.Join(err, iterate(r.openIterator, expired, func(key []byte, _ *wire.Reader) error {
 			writer.deleteKey(key)
 			return nil

@@ -93,5 +93,5 @@ func classifyDecodeError(class, err error) error {
 	return fmt.Errorf("%w: %w", class, err)
 }
 
-// GetNewestRowMs returns the latest time of the span's rows, or math.MinInt64 if it has none.
-func (s *Span) GetNewestRowMs() int64 { return s.rows.maxMs }
+// GetExpiryMs returns the last horizon at which the span has a row within retention.
+func (s *Span) GetExpiryMs() int64 { return s.rows.limit().maxMs + s.delayMs }

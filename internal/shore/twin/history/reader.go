@@ -78,7 +78,7 @@ type DeviceState struct {
 	HorizonMs int64
 	// A span that was closed before ExpiredUptimeMs is beyond retention, whatever its timestamps.
 	ExpiredUptimeMs int64
-	// Schemas holds at most 256 channel lists, and is only ever appended to.
+	// Schemas holds at most schema.MaxListCount channel lists, and is only ever appended to.
 	Schemas   []*schema.Schema
 	OpenSpans []Span
 	Streams   []Stream
@@ -132,7 +132,8 @@ func checkRange(fromMs, toMs int64) (int64, int64, error) {
 	return min(max(fromMs, -maxTimeMs), maxTimeMs-1), min(max(toMs, 1-maxTimeMs), maxTimeMs), nil
 }
 
-// listSpans returns the spans that overlap a range, ordered by their oldest row.
+// listSpans returns the spans that overlap a range, ordered by their oldest row. Their times leave out the
+// rows that are beyond retention.
 func (r *Reader) listSpans(fromMs, toMs int64) ([]*Span, error) {
 	return r.listLaneSpans(fromMs, toMs, math.MaxUint8)
 }
@@ -153,10 +154,14 @@ func (r *Reader) listStreamSpans(fromMs, toMs int64) ([]*Span, error) {
 // listLaneSpans is listSpans without the stored spans whose priority has no bit in lanes.
 func (r *Reader) listLaneSpans(fromMs, toMs int64, lanes uint8) ([]*Span, error) {
 	var spans []*Span
-	for index := range r.state.OpenSpans {
-		if span := &r.state.OpenSpans[index]; span.rows.overlaps(fromMs, toMs) {
-			spans = append(spans, span)
+	addSpan := func(span Span) {
+		span.rows = span.getRetainedRows(r.state.HorizonMs)
+		if span.rows.overlaps(fromMs, toMs) {
+			spans = append(spans, new(span))
 		}
+	}
+	for index := range r.state.OpenSpans {
+		addSpan(r.state.OpenSpans[index])
 	}
 	keys := getRangeFrom(r.archive.newKey(tableSpans, r.state.Name), fromMs)
 	err := iterate(r.openIterator, keys, func(_ []byte, value *wire.Reader) error {
@@ -174,9 +179,7 @@ func (r *Reader) listLaneSpans(fromMs, toMs int64, lanes uint8) ([]*Span, error)
 		if id.Index > r.state.Index || isOpen {
 			return nil
 		}
-		if span := ReadSpan(value, r.state.Schemas); span.rows.overlaps(fromMs, toMs) {
-			spans = append(spans, &span)
-		}
+		addSpan(ReadSpan(value, r.state.Schemas))
 		return nil
 	})
 	slices.SortFunc(spans, func(a, b *Span) int { return cmp.Or(compareStarts(a.rows, b.rows), a.id.compare(b.id)) })
@@ -190,7 +193,7 @@ func (r *Reader) FindSavedStreams(fromMs, toMs int64) ([]bool, error) {
 	for stream := range r.state.Streams {
 		marginMs = max(marginMs, r.getMarginMs(stream))
 	}
-	spans, err := r.listStreamSpans(max(fromMs, r.state.HorizonMs+marginMs)-marginMs, toMs)
+	spans, err := r.listStreamSpans(max(fromMs, -maxTimeMs)-marginMs, toMs)
 	isSaved := make([]bool, len(r.state.Streams))
 	for index, stream := range r.state.Streams {
 		isSaved[index] = slices.ContainsFunc(spans, func(span *Span) bool {

@@ -158,13 +158,19 @@ func (r *Reader) checkDefinition(stream int, summary *Summary) error {
 // markStale marks the rollups whose live summaries may lack samples, or may hold a sample across a hole.
 func (e *extent) markStale(target *rollupRange) {
 	name := e.reader.state.Streams[target.stream].Channel.Name
+	horizonMs := e.reader.state.HorizonMs
 	for _, span := range e.spans {
-		if !span.unsummarized.overlaps(target.fromMs, target.getEndMs()) {
+		if !span.unsummarized.overlaps(target.fromMs, target.getEndMs()) && span.rows.minMs >= horizonMs {
 			continue
 		}
 		if _, found := findColumn(span.Schema, span.Priority, name); found {
 			target.markStale(span.unsummarized,
 				wire.AppendUint64(span.id.appendKey([]byte{mergeVersion}), span.unsummarizedCount))
+			// Live summaries expire at the horizon, and rows that arrived late outlive them.
+			if span.rows.minMs < horizonMs {
+				target.markStale(timeRange{minMs: span.rows.minMs, maxMs: min(span.rows.maxMs, horizonMs-1)},
+					span.rows.append(wire.AppendUint64(span.id.appendKey([]byte{mergeVersion}), span.rowCount)))
+			}
 		}
 	}
 	for _, missing := range e.holes[target.stream] {
@@ -196,6 +202,7 @@ func (r *Reader) loadRollups(target *rollupRange) error {
 	if stream.Live.getCount() > 0 {
 		storedEndMs = stream.Live.firstMs
 	}
+	liveFromMs := max(target.fromMs, r.state.HorizonMs)
 	rebuiltValues := map[*rollup][]byte{}
 	prefix := r.archive.newKey(tableRollups, r.state.Name, stream.Channel.Name)
 	keys := keyRange{lower: appendKeyTime(prefix, target.fromMs), upper: appendKeyTime(prefix, target.getEndMs())}
@@ -210,12 +217,12 @@ func (r *Reader) loadRollups(target *rollupRange) error {
 		case rollupRebuilt:
 			rebuiltValues[window] = slices.Clone(value.ReadRest())
 		}
-		if summary.getCount() > 0 && summary.lastMs < storedEndMs {
+		if summary.getCount() > 0 && summary.lastMs >= liveFromMs && summary.lastMs < storedEndMs {
 			window.addLive(&summary)
 		}
 		return nil
 	})
-	if live := &stream.Live; live.getCount() > 0 && live.lastMs >= target.fromMs && live.lastMs < target.getEndMs() {
+	if live := &stream.Live; live.getCount() > 0 && live.lastMs >= liveFromMs && live.lastMs < target.getEndMs() {
 		target.getRollup(live.lastMs).addLive(live)
 	}
 	for window, value := range rebuiltValues {

@@ -26,6 +26,8 @@ func finishPause(err error) error {
 // gapFinder collects one stream's gaps between fromMs and toMs.
 type gapFinder struct {
 	fromMs, toMs int64
+	// Before horizonMs, any gap can have had samples that have expired.
+	horizonMs int64
 	// presentMs ends all gaps, except the lost ones between two later samples.
 	presentMs   int64
 	definitions []definedChannel
@@ -35,7 +37,7 @@ type gapFinder struct {
 }
 
 // addSample adds the gaps before the stream's next sample.
-func (f *gapFinder) addSample(timeMs int64, schemaIndex uint8) {
+func (f *gapFinder) addSample(timeMs int64, schemaIndex uint16) {
 	definition := &f.definitions[schemaIndex]
 	if !f.coverage.hasSample {
 		f.coverage.definition = definition
@@ -52,6 +54,10 @@ func (f *gapFinder) addStretch(measured stretch) {
 
 // addGap adds the part of gap that is in the range, or extends an adjacent gap with the same reason.
 func (f *gapFinder) addGap(gap Gap) {
+	if gap.FromMs < f.horizonMs && gap.Reason != GapBeyondRetention {
+		f.addGap(Gap{FromMs: gap.FromMs, ToMs: min(gap.ToMs, f.horizonMs), Reason: GapBeyondRetention})
+		gap.FromMs = f.horizonMs
+	}
 	gap.FromMs, gap.ToMs = max(gap.FromMs, f.fromMs), min(gap.ToMs, f.toMs)
 	if gap.Reason != GapLost || !f.coverage.hasSample || f.coverage.lastMs < f.presentMs {
 		gap.ToMs = min(gap.ToMs, f.presentMs)
@@ -77,13 +83,13 @@ func (r *Reader) ReadSamples(ctx context.Context, fromMs, toMs int64, visit func
 	if err != nil {
 		return err
 	}
-	startMs := min(max(fromMs, r.state.HorizonMs), toMs)
+	startMs := min(max(fromMs, e.fromMs), toMs)
 	finders := make([]gapFinder, len(r.state.Streams))
 	for stream := range finders {
 		finder := &finders[stream]
 		*finder = gapFinder{
 			fromMs: startMs, toMs: toMs, presentMs: max(r.state.TimeMs, r.state.Streams[stream].AsOfMs),
-			definitions: r.definitions[stream], coverage: e.newCoverage(stream),
+			horizonMs: r.state.HorizonMs, definitions: r.definitions[stream], coverage: e.newCoverage(stream),
 		}
 		if fromMs < startMs {
 			finder.gaps = []Gap{{FromMs: fromMs, ToMs: startMs, Reason: GapBeyondRetention}}

@@ -44,7 +44,7 @@ type selection struct {
 	// columns[i] is the lane index of the scan's stream at indexes[i].
 	// schemaIndexes[i] is the Sample.schemaIndex of that stream's samples in the span.
 	columns, indexes []int
-	schemaIndexes    []uint8
+	schemaIndexes    []uint16
 	samples          [][]Sample
 }
 
@@ -198,7 +198,7 @@ func (s *selection) collectRows(frame decodedFrame, start, end sampleKey) bool {
 			}
 			sample.IsTimeEstimated = sample.IsTimeEstimated || tag.IsTimeEstimated
 		}
-		if at := sample.getKey(); at.isBefore(start) || !at.isBefore(end) {
+		if at := sample.getKey(); at.isBefore(start) || !at.isBefore(end) || timeMs < s.span.rows.minMs {
 			continue
 		}
 		for index, column := range s.columns {

@@ -25,6 +25,8 @@ const (
 	maxSpanRowCount = 6000
 	minSpanRowCount = 600
 	spanSampleCount = 300_000
+	// minDelayMs is above the default lag limits, so the span of an ordinary live segment records no delay.
+	minDelayMs = 15_000
 )
 
 // SpanID is the log position of a span's first frame: an entry and a message in it.
@@ -91,6 +93,9 @@ type Span struct {
 	// rowCount counts a frame without rows as one, so that it bounds the frame count too.
 	rowCount, chunkCount uint64
 	rows                 timeRange
+	// delayMs is the longest time from a row's timestamp to its arrival, or 0 if that is below minDelayMs. The span's
+	// rows expire that much later than their timestamps say.
+	delayMs int64
 	// unsummarized covers the rows with a sample that is in no live Summary.
 	unsummarized      timeRange
 	unsummarizedCount uint64
@@ -138,6 +143,23 @@ func (s *Span) IsFull() bool {
 	return s.rowCount >= limit
 }
 
+// RecordArrival records that rows with times were saved at cluster time savedMs.
+func (s *Span) RecordArrival(times []int64, savedMs int64) {
+	for _, timeMs := range times {
+		if delayMs := savedMs - max(timeMs, 0); delayMs >= minDelayMs {
+			s.delayMs = max(s.delayMs, delayMs)
+		}
+	}
+}
+
+// getRetainedRows returns the times of the rows that have not expired at the horizon horizonMs.
+func (s *Span) getRetainedRows(horizonMs int64) timeRange {
+	if s.GetExpiryMs() < horizonMs {
+		return emptyRange
+	}
+	return timeRange{minMs: max(s.rows.minMs, horizonMs-s.delayMs), maxMs: s.rows.maxMs}
+}
+
 // MarkUnsummarized records that a sample of the row at timeMs is in no live Summary, so that
 // the rollup of its time must be rebuilt from frames.
 func (s *Span) MarkUnsummarized(timeMs int64) {
@@ -165,6 +187,7 @@ func (s *Span) Append(dst []byte) []byte {
 const (
 	flagBackfill = 1 << iota
 	flagTimestampScope
+	flagDelay
 )
 
 func (s *Span) appendSource(dst []byte) []byte {
@@ -172,10 +195,17 @@ func (s *Span) appendSource(dst []byte) []byte {
 	if s.IsBackfill {
 		flags = flagBackfill
 	}
-	if s.TimestampScope == 0 {
-		return append(dst, flags)
+	flagsIndex := len(dst)
+	dst = append(dst, flags)
+	if s.TimestampScope != 0 {
+		dst[flagsIndex] |= flagTimestampScope
+		dst = binary.LittleEndian.AppendUint32(dst, s.TimestampScope)
 	}
-	return binary.LittleEndian.AppendUint32(append(dst, flags|flagTimestampScope), s.TimestampScope)
+	if s.delayMs != 0 {
+		dst[flagsIndex] |= flagDelay
+		dst = binary.AppendUvarint(dst, uint64(s.delayMs))
+	}
+	return dst
 }
 
 // ReadSpan reads what Append wrote. schemas must hold the span's schema.
@@ -183,10 +213,13 @@ func ReadSpan(reader *wire.Reader, schemas []*schema.Schema) Span {
 	span := Span{id: readSpanID(reader)}
 	hash := schema.ReadHash(reader)
 	span.Priority = schema.Priority(reader.ReadUvarintMax(schema.PriorityCount - 1))
-	flags := reader.ReadUvarintMax(flagBackfill | flagTimestampScope)
+	flags := reader.ReadUvarintMax(flagBackfill | flagTimestampScope | flagDelay)
 	span.IsBackfill = flags&flagBackfill != 0
 	if flags&flagTimestampScope != 0 {
 		span.TimestampScope = reader.ReadUint32()
+	}
+	if flags&flagDelay != 0 {
+		span.delayMs = int64(reader.ReadUvarintMax(maxTimeMs))
 	}
 	span.identity = reader.ReadUint64()
 	span.hasCheckpoint, span.isUnordered = reader.ReadBool(), reader.ReadBool()

@@ -21,7 +21,7 @@ type Summary struct {
 	held weightedValues
 	// last has the good samples at lastMs, each with weight 1.
 	last        weightedValues
-	schemaIndex uint8
+	schemaIndex uint16
 	flags       uint8
 	// run has the good samples, except for a first one at the very start of a rollup window. That
 	// boundary sample is kept apart, because it belongs to the range that ends there.
@@ -39,6 +39,8 @@ const (
 	summaryEndsWithEstimatedTime
 	summaryHasRun
 	summaryHasBoundary
+	// summaryHasWideIndex occurs only in the encoding, where the high byte of schemaIndex then follows the flags.
+	summaryHasWideIndex
 )
 
 func (s *Summary) isUnweighted() bool { return s.flags&summaryIsUnweighted != 0 }
@@ -101,7 +103,12 @@ func convertInteger(value schema.Value, kind schema.Kind) (number, bound float64
 func (s *Summary) Append(dst []byte) []byte {
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, s.goodCount), s.badCount)
 	dst = binary.AppendVarint(binary.AppendVarint(binary.AppendVarint(dst, s.firstMs), s.lastMs), s.gapMs)
-	dst = append(wire.AppendFloat64(dst, s.maxBound), s.schemaIndex, s.flags)
+	dst = append(wire.AppendFloat64(dst, s.maxBound), byte(s.schemaIndex))
+	if high := byte(s.schemaIndex >> 8); high > 0 {
+		dst = append(dst, s.flags|summaryHasWideIndex, high)
+	} else {
+		dst = append(dst, s.flags)
+	}
 	return s.appendRun(s.last.append(s.held.append(dst)))
 }
 
@@ -117,8 +124,12 @@ func readSummaryStart(reader *wire.Reader) Summary {
 func ReadSummary(reader *wire.Reader) Summary {
 	summary := readSummaryStart(reader)
 	summary.maxBound = reader.ReadFloat64()
-	summary.schemaIndex = reader.ReadUint8()
+	summary.schemaIndex = uint16(reader.ReadUint8())
 	summary.flags = reader.ReadUint8()
+	if summary.flags&summaryHasWideIndex != 0 {
+		summary.flags &^= summaryHasWideIndex
+		summary.schemaIndex |= uint16(reader.ReadUint8()) << 8
+	}
 	summary.held.read(reader)
 	summary.last.read(reader)
 	if summary.hasRun() {

@@ -22,14 +22,14 @@ type Sample struct {
 	// IsTimeEstimated means that the device lost power before it had measured the clock of TimeMs, or took
 	// TimeMs from a cluster time that it knew to be wrong.
 	IsTimeEstimated bool
-	// schemaIndex selects the sample's element of Reader.definitions.
-	schemaIndex uint8
-	// The rest is set only while a scan merges the sample. origin is the segment's scope, plus the
+	// The next three are set only while a scan merges the sample. origin is the segment's scope, plus the
 	// spool index of a row that is tagged.
 	source sampleSource
+	origin uint32
 	// correctionIndex is a correction's spool index, big-endian. 48 bits last 89 years at 100,000 rows a second.
 	correctionIndex [6]byte
-	origin          uint32
+	// schemaIndex selects the sample's element of Reader.definitions.
+	schemaIndex uint16
 }
 
 // sampleSource holds the flags that decide how a Sample is merged.

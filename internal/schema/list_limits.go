@@ -1,0 +1,9 @@
+package schema
+
+// Limits on the different channel lists that one device has had.
+const (
+	// MaxListCount follows from the 16 bits with which history names a list.
+	MaxListCount = 1 << 16
+	// MaxTotalChannelCount limits the sum of their lengths, and so their memory on shore.
+	MaxTotalChannelCount = 1 << 20
+)

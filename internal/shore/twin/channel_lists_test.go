@@ -1,0 +1,43 @@
+package twin
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/twin/history"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+func TestSamplesKeepTheirUnitsThrough300ChannelLists(t *testing.T) {
+	const listCount = 300
+	f := newFixture(t, Options{})
+	device := f.addDevice("a")
+	for index := range listCount {
+		channels := newTestChannels()
+		channels[0].Unit = fmt.Sprint("unit", index)
+		device = device.restart(t, channels)
+		expect.Equal(t, "status", f.register(device).Status, protocol.Accepted)
+		f.runLive(device.startSegment(schema.High, false), tickMs)
+	}
+	f.restoreSnapshot(f.takeSnapshot())
+	query := history.Query{Device: "a", Channels: []string{"speed"}, FromMs: startMs, ToMs: f.nowMs}
+	series := expect.Must(f.site.ReadWindows(t.Context(), query, history.RollupLength))
+	expect.Equal(t, "series count", len(series), listCount)
+	for index := range series {
+		expect.Equal(t, "unit", series[index].Definition.Unit, fmt.Sprint("unit", index))
+	}
+}
+
+func TestChannelListsAreLimitedByTheirTotalSize(t *testing.T) {
+	f := newFixture(t, Options{})
+	device := f.addDevice("a")
+	state, large := f.site.deviceByName["a"], &schema.Schema{Channels: make([]schema.Channel, 4096)}
+	state.schemas = append(state.schemas, slices.Repeat([]*schema.Schema{large}, 256)...)
+	expect.Equal(t, "status of a new list", f.register(device.restart(t, newTestChannels()[:1])).Status,
+		protocol.Refused)
+	expect.Equal(t, "status of a known list", f.register(device.restart(t, newTestChannels())).Status,
+		protocol.Accepted)
+}
