@@ -51,6 +51,8 @@ type CoreOptions struct {
 	BatchRows     bool
 	BackfillSpeed float64
 	Logger        *slog.Logger
+	// GetWallMs returns the wall clock for heartbeats. It may be nil.
+	GetWallMs func() int64
 }
 
 // Core is the gateway's deterministic logic. It is not safe for concurrent use.

@@ -200,6 +200,9 @@ func (d *device) sendHeartbeat(now time.Duration) {
 		BackfillCredit:     d.backfill.credit,
 		Saved:              message.Saved[:0],
 	}
+	if core.options.GetWallMs != nil {
+		message.WallMs = core.options.GetWallMs()
+	}
 	for priority := range d.lanes {
 		message.Allocations[priority] = d.lanes[priority].takeAllocation(core.allocation.Schedules[priority])
 		// Requests are spread out too, so the phase need not be kept.

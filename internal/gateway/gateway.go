@@ -68,6 +68,7 @@ func Start(options Options) (*Gateway, error) {
 	g.core = NewCore(CoreOptions{
 		Name: options.Credential.Node, SenderOptions: senderOptions, Logger: options.Logger,
 		BatchRows: options.Config.BatchRows, BackfillSpeed: options.Config.BackfillSpeed,
+		GetWallMs: func() int64 { return time.Now().UnixMilli() },
 	}, (*socketOutput)(g))
 	g.Reload(options.Config)
 	g.workers.Go(g.acceptDevices)

@@ -9,7 +9,8 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 )
 
-// Control is a payload of the control segment: *Register, *SchemaUpload, *LostRange, *Checkpoint or *Restart.
+// Control is a payload of the control segment: *Register, *SchemaUpload, *LostRange, *Checkpoint, *Restart or
+// *Keepalive.
 type Control interface {
 	// Append appends the versioned encoding that ParseControl reads.
 	Append(dst []byte) []byte
@@ -21,6 +22,7 @@ const (
 	kindLostRange
 	kindCheckpoint
 	kindRestart
+	kindKeepalive
 )
 
 // MaxEarlierBootCount limits Register.EarlierBoots.
@@ -188,6 +190,8 @@ func ParseControl(payload []byte) (Control, error) {
 		message = &checkpoint
 	case kindRestart:
 		message = &Restart{FirstMs: reader.ReadVarint()}
+	case kindKeepalive:
+		message = &Keepalive{}
 	default:
 		reader.Fail(fmt.Errorf("kind %d is unknown", kind))
 	}

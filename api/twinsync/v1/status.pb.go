@@ -424,7 +424,7 @@ type Counters struct {
 	RefusedClaimants  uint64 `protobuf:"varint,13,opt,name=refused_claimants,json=refusedClaimants,proto3" json:"refused_claimants,omitempty"`
 	MalformedMessages uint64 `protobuf:"varint,14,opt,name=malformed_messages,json=malformedMessages,proto3" json:"malformed_messages,omitempty"`
 	Announcements     uint64 `protobuf:"varint,15,opt,name=announcements,proto3" json:"announcements,omitempty"`
-	// Samples that arrived with a time beyond retention. They were acknowledged, but cannot be read.
+	// Samples that arrived with a time beyond retention. Their clock may be wrong.
 	ExpiredReadings uint64 `protobuf:"varint,16,opt,name=expired_readings,json=expiredReadings,proto3" json:"expired_readings,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache

@@ -44,6 +44,9 @@ type control struct {
 	// restartMs is the last of the spool's restart times that was sent, and restartEnd follows its sequence number.
 	restartMs  int64
 	restartEnd uint64
+	// activeAt is when a frame was last sent or unsaved. keepaliveEnd follows the last Keepalive.
+	activeAt     time.Duration
+	keepaliveEnd uint64
 	modelState
 }
 
@@ -87,6 +90,7 @@ func (s *Sender) updateControl(now time.Duration) {
 		return
 	}
 	s.sendCheckpoint(now)
+	s.sendKeepalive(now)
 	// Each incarnation sends all of them, so none needs a confirmation and a restored twin gets them again.
 	timesMs := s.spool.ListRestartTimes()
 	for index := len(timesMs); index > 0 && timesMs[index-1] != c.restartMs; index-- {

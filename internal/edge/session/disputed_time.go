@@ -14,6 +14,8 @@ type timeDispute struct {
 	errorMs int64
 	// hasSeenNewEra means that the timeline's first era has ended.
 	hasSeenNewEra bool
+	// restsOnWallClocks means that the only evidence is the wall clock, with which that of the gateway has agreed.
+	restsOnWallClocks bool
 	// usesTimeline means that this run has stamped a row itself.
 	usesTimeline bool
 }
@@ -28,9 +30,11 @@ func (d *timeDispute) marksRows() bool { return d.usesTimeline && exceedsMaxSkew
 // updateDispute follows a change of the timeline. wallMs is the wall clock.
 func (s *Sender) updateDispute(now time.Duration, wallMs int64, change mappingChange) {
 	d, wallErrorMs := &s.dispute, s.timeline.getTimeMs(now)-wallMs
+	isRefutedByWallClocks := exceedsMaxSkew(wallErrorMs) &&
+		!exceedsMaxSkew(wallMs-s.timeline.getLowerMs(now)-s.timeline.gatewayLeadMs)
 	if change.isFirst {
-		if s.spool.AreTimesDisputed() && exceedsMaxSkew(wallErrorMs) {
-			d.errorMs = wallErrorMs
+		if isRefutedByWallClocks || s.spool.AreTimesDisputed() && exceedsMaxSkew(wallErrorMs) {
+			d.errorMs, d.restsOnWallClocks = wallErrorMs, isRefutedByWallClocks
 		} else if s.timeline.isFuture(s.spool.GetPastClusterTimeMs(), now) {
 			// The amount is unknown, so any step forward by more than clock.MaxSkew ends the dispute.
 			d.errorMs = -2 * clock.MaxSkew.Milliseconds()
@@ -46,6 +50,11 @@ func (s *Sender) updateDispute(now time.Duration, wallMs int64, change mappingCh
 	// A step forward is the repair of slow clocks, unless the wall clock confirms the earlier time.
 	if change.stepMs > 0 && d.errorMs > 0 && exceedsMaxSkew(d.errorMs-wallErrorMs) {
 		d.errorMs = 0
+	}
+	if isRefutedByWallClocks && !exceedsMaxSkew(d.errorMs) {
+		d.errorMs, d.restsOnWallClocks = wallErrorMs, true
+	} else if d.restsOnWallClocks && !exceedsMaxSkew(wallErrorMs) {
+		d.errorMs, d.restsOnWallClocks = 0, false
 	}
 	s.recordDispute()
 }

@@ -61,6 +61,6 @@ func (c *control) needsCheckpoint(next *protocol.Checkpoint) bool {
 // HasUnsavedReport reports whether a loss or a checkpoint is still to be saved. Until then, shore can take rows to be
 // pending that the spool does not have.
 func (s *Sender) HasUnsavedReport() bool {
-	return len(s.control.segment.unsaved) > 0 || len(s.spool.ListUnreportedLosses()) > 0 ||
+	return s.control.hasUnsavedReport() || len(s.spool.ListUnreportedLosses()) > 0 ||
 		s.control.needsCheckpoint(new(s.spool.GetCheckpoint()))
 }

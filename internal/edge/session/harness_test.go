@@ -63,6 +63,8 @@ type harness struct {
 	wallLeadMs int64
 	// clusterLagMs is how far cluster time is behind true time.
 	clusterLagMs int64
+	// gatewaySharesWallClock makes heartbeats state the wall clock of the device.
+	gatewaySharesWallClock bool
 	// write takes each row of the generated signal. It is nil to pause the signal.
 	write    func(qualities []schema.Quality, values []schema.Value) (int64, error)
 	readings []reading
@@ -190,6 +192,9 @@ func (h *harness) runGateway() {
 	}
 	heartbeat := h.heartbeat
 	heartbeat.ClusterTimeLowerMs = h.getTrueMs() - h.clusterLagMs - oneWayDelay.Milliseconds() - h.random.Int64N(20)
+	if h.gatewaySharesWallClock {
+		heartbeat.WallMs = h.getWallMs()
+	}
 	heartbeat.Saved = h.connection.TakeSaved()
 	h.deliver(&heartbeat)
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // ErrBeyondRetention is a warning of WriteAt.
-var ErrBeyondRetention = errors.New("timestamp is older than the site's retention: the clock that stamped it may be wrong")
+var ErrBeyondRetention = errors.New("timestamp is older than the site's retention: its clock may be wrong")
 
 // healthState holds the device's health as of measuredAt, and the oldest timestamp that was not yet compared with
 // the site's retention, or 0.

@@ -20,6 +20,8 @@ const wholeBuffer = time.Duration(math.MaxInt64 / 2)
 type lane struct {
 	schema.Lane
 	priority schema.Priority
+	// ownerTimeout is the protocol.GetOwnerTimeout of the channels.
+	ownerTimeout time.Duration
 	// topLevel is the lowest level at which every channel is at max_bound.
 	topLevel   uint8
 	allocation lan.Allocation
@@ -95,7 +97,7 @@ func newLane(now time.Duration, priority schema.Priority, channels schema.Lane, 
 		Lane: channels, priority: priority, claimedEnd: endIndex, cost: newCostEstimator(now, channels.Channels),
 		latest: make([]latestSample, width), sentValues: make([]schema.QualifiedValue, width),
 		skip: schema.SkipInterruption, hasUnsentSample: make([]bool, width),
-		omissionEnds: make([]uint64, width),
+		omissionEnds: make([]uint64, width), ownerTimeout: protocol.GetOwnerTimeout(channels.Channels),
 	}
 	for index := range l.Channels {
 		for channel := &l.Channels[index]; channel.BoundAt(l.topLevel) < channel.MaxBound; {

@@ -109,7 +109,7 @@ func (s *Sender) sendFrame(now time.Duration, g *segment, frame unsavedFrame) {
 	frame.Class = g.class
 	frame.Segment = g.number
 	frame.Sequence = g.nextSequence
-	frame.sentAt = now
+	frame.sentAt, s.control.activeAt = now, now
 	g.nextSequence++
 	g.unsaved, g.unsavedBytes = append(g.unsaved, frame), g.unsavedBytes+len(frame.Payload)
 	s.send(&g.unsaved[len(g.unsaved)-1].Frame)

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// maxCallerLeadMs limits the wall clock error that is charged to a caller's timestamps. A
-	// caller that used a clock any further ahead would have its timestamps refused as future.
+	// maxCallerLeadMs limits the wall clock error that is charged to a caller's timestamps. A caller that used a
+	// clock any further ahead, of cluster time and of the gateway's clock, would have its timestamps refused as future.
 	maxCallerLeadMs = 60_000
 	// maxUnmappedOffsetCount bounds the memory of timeline.unmappedRowCounts.
 	maxUnmappedOffsetCount = 4096
@@ -27,6 +27,8 @@ type timeline struct {
 	mapped  bool
 	era     clock.Era
 	cluster clock.Interval
+	// gatewayLeadMs is how far the wall clock of the gateway is ahead of the lower bound of cluster time.
+	gatewayLeadMs int64
 	// heard is what the latest heartbeats say. It becomes the mapping of a new era once it has settled.
 	heard heardTime
 	// callerOffsetMs is that of the caller's last timestamp. callerWallOffsetMs is the wall clock as
@@ -90,6 +92,7 @@ func (t *timeline) observeHeartbeat(now time.Duration, wallMs int64, heartbeat *
 	}
 	t.mapped = true
 	t.era, t.cluster = t.heard.era, t.heard.interval
+	t.gatewayLeadMs = heartbeat.WallMs - heartbeat.ClusterTimeLowerMs
 
 	// A wall clock within the interval is more precise than the midpoint of a link's round trip.
 	timeMs, targetMs := t.getTimeMs(now), t.cluster.GetMidpointMs()
@@ -150,7 +153,7 @@ func (t *timeline) getLeadMs(timeMs int64, writtenAt time.Duration, isCallerTime
 	lowerMs := t.getLowerMs(writtenAt)
 	leadMs := max(timeMs, t.getTimeMs(writtenAt)) - lowerMs
 	wallLeadMs := writtenAt.Milliseconds() + t.callerWallOffsetMs - lowerMs
-	if isCallerTime && wallLeadMs <= maxCallerLeadMs {
+	if isCallerTime && wallLeadMs <= maxCallerLeadMs+max(t.gatewayLeadMs, 0) {
 		leadMs = max(leadMs, wallLeadMs)
 	}
 	return max(leadMs, 0)

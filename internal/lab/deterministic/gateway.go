@@ -66,7 +66,7 @@ func (g *gatewayProcess) boot() {
 		return
 	}
 	g.markStarted()
-	options := gateway.CoreOptions{Name: g.name, Logger: g.newLogger()}
+	options := gateway.CoreOptions{Name: g.name, Logger: g.newLogger(), GetWallMs: g.getWallMs}
 	options.RateKbps, options.LagLimits = int(g.Scenario.Link.RateKbps), schema.DefaultLagLimits()
 	binary.LittleEndian.PutUint64(options.Seed[:], g.random.Uint64())
 	g.core = gateway.NewCore(options, g)

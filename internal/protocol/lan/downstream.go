@@ -54,6 +54,8 @@ type Heartbeat struct {
 	ClusterTimeLowerMs int64
 	UncertaintyMs      uint32
 	Era                clock.Era
+	// WallMs is the wall clock of the gateway, or 0. With that of the device it can refute cluster time.
+	WallMs int64
 	// LinkUp is false while nothing is being saved on shore.
 	LinkUp        bool
 	LeasesAllowed bool
@@ -70,6 +72,7 @@ func (m *Heartbeat) appendBody(dst []byte) []byte {
 	dst = binary.AppendUvarint(append(dst, kindHeartbeat), uint64(max(m.ClusterTimeLowerMs, 0)))
 	dst = binary.AppendUvarint(dst, uint64(m.UncertaintyMs))
 	dst = binary.LittleEndian.AppendUint32(dst, uint32(m.Era))
+	dst = binary.AppendUvarint(dst, uint64(min(max(m.WallMs, 0), clock.MaxClusterTimeMs)))
 	dst = wire.AppendBool(wire.AppendBool(dst, m.LinkUp), m.LeasesAllowed)
 	dst = binary.AppendUvarint(dst, uint64(m.DeviceCount))
 	for _, allocation := range m.Allocations {
@@ -88,6 +91,7 @@ func (m *Heartbeat) appendBody(dst []byte) []byte {
 func (m *Heartbeat) readBody(reader *wire.Reader) {
 	m.ClusterTimeLowerMs, m.UncertaintyMs = int64(reader.ReadUvarintMax(clock.MaxClusterTimeMs)), reader.ReadUvarint32()
 	m.Era = clock.Era(reader.ReadUint32())
+	m.WallMs = int64(reader.ReadUvarintMax(clock.MaxClusterTimeMs))
 	m.LinkUp, m.LeasesAllowed = reader.ReadBool(), reader.ReadBool()
 	m.DeviceCount = reader.ReadUvarint32()
 	for lane := range m.Allocations {

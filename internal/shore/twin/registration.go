@@ -3,7 +3,6 @@ package twin
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"twinsync.example/twinsync/internal/codec"
 	"twinsync.example/twinsync/internal/protocol"
@@ -12,8 +11,6 @@ import (
 
 const (
 	maxDeviceCount = 1 << 16
-	// maxSchemaCount limits the channel lists of one device.
-	maxSchemaCount = 256
 	maxFormerCount = 4
 	// schemaTimeoutMs is the uptime after which another device is asked for a schema.
 	schemaTimeoutMs = 5000
@@ -21,8 +18,6 @@ const (
 	schemaRetryMs = 60_000
 	// refusalIntervalMs is the traffic time between refusals to a replaced incarnation that still sends.
 	refusalIntervalMs = 2000
-	// maxOwnerTimeout is the silence after which any incarnation can be replaced.
-	maxOwnerTimeout = time.Minute
 )
 
 // registration is a Register message with its sender.
@@ -55,13 +50,8 @@ func (s *Site) routeMessage(index int) {
 		s.applyControl(device, index)
 		return
 	}
-	if !device.isOwner(incarnation) && s.trafficMs-device.lastRefusalMs >= refusalIntervalMs &&
-		device.findRegistration(incarnation) != nil {
-		// The incarnation was replaced after a timeout but still sends. A refusal makes it register again.
-		device.lastRefusalMs = s.trafficMs
-		s.sendDirective(device, incarnation, protocol.Directive{
-			Status: protocol.Refused, Reason: describeNameConflict(name),
-		})
+	if !device.isOwner(incarnation) {
+		s.refuseReplacedIncarnation(device, incarnation)
 	}
 	if s.bindFormerLane(device, message) {
 		// The device sends the rows again, with the guards.
@@ -71,6 +61,16 @@ func (s *Site) routeMessage(index int) {
 	device.queue = append(device.queue, index)
 	s.entry.workBytes += frameOverheadBytes + len(message.Payload)
 	s.markTouched(device)
+}
+
+// refuseReplacedIncarnation makes an incarnation that was replaced after a timeout, but still sends, register again.
+func (s *Site) refuseReplacedIncarnation(device *deviceState, incarnation uint64) {
+	if s.trafficMs-device.lastRefusalMs >= refusalIntervalMs && device.findRegistration(incarnation) != nil {
+		device.lastRefusalMs = s.trafficMs
+		s.sendDirective(device, incarnation, protocol.Directive{
+			Status: protocol.Refused, Reason: describeNameConflict(device.name),
+		})
+	}
 }
 
 func (s *state) addDevice(device *deviceState) {
@@ -98,6 +98,10 @@ func (s *Site) applyControl(device *deviceState, index int) {
 		}
 	case *protocol.Checkpoint:
 		s.applyCheckpoint(device, message.Segment.Incarnation, *control)
+	case *protocol.Keepalive:
+		if !device.isOwner(message.Segment.Incarnation) {
+			s.refuseReplacedIncarnation(device, message.Segment.Incarnation)
+		}
 	default:
 		s.counters.MalformedMessages++
 		s.refuseIncarnation(device, message.Segment.Incarnation, err.Error())
@@ -128,9 +132,10 @@ func (s *Site) answerRegistration(device *deviceState, request registration, ind
 			s.counters.NameConflicts++
 		}
 		s.refuseIncarnation(device, request.incarnation, describeNameConflict(device.name))
-	case len(device.schemas) >= maxSchemaCount && device.findSchema(request.SchemaHash) == nil:
+	case device.findSchema(request.SchemaHash) == nil && device.hasReachedSchemaLimit():
 		s.refuseIncarnation(device, request.incarnation,
-			fmt.Sprintf("device %q has reached the limit of %d channel lists", device.name, maxSchemaCount))
+			fmt.Sprintf("device %q has reached the limit of %d channel lists, or of %d channels in all its lists",
+				device.name, schema.MaxListCount, schema.MaxTotalChannelCount))
 	case channels == nil:
 		s.requestSchema(device, request)
 	default:
@@ -150,10 +155,10 @@ func (d *deviceState) mayRegister(request registration, trafficMs int64) bool {
 		request.InstallationID == d.owner.InstallationID && isLater {
 		return true
 	}
-	timeout := maxOwnerTimeout
-	for _, channel := range d.info.Schema.Channels {
-		if !d.lanes[channel.Priority].Shed {
-			timeout = min(timeout, channel.StaleAfter(schema.DefaultLagLimits())+time.Second)
+	timeout := protocol.MaxOwnerTimeout
+	for priority := range d.lanes {
+		if !d.lanes[priority].Shed {
+			timeout = min(timeout, protocol.GetOwnerTimeout(d.info.Schema.Lanes[priority].Channels))
 		}
 	}
 	return trafficMs-d.lastMessageMs >= timeout.Milliseconds()

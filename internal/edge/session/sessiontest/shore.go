@@ -159,7 +159,7 @@ func (s *Shore) applyControl(incarnation uint64, payload []byte) (lan.Message, e
 		s.registered[incarnation] = control.SchemaHash
 	case *protocol.SchemaUpload:
 		s.Schemas[control.Schema.Hash] = control.Schema
-	case *protocol.Checkpoint:
+	case *protocol.Checkpoint, *protocol.Keepalive:
 		return nil, nil
 	case *protocol.Restart:
 		s.Restarts = append(s.Restarts, *control)
