@@ -35,6 +35,9 @@ const (
 	minFullRetryDelay, maxFullRetryDelay = time.Minute, time.Hour
 )
 
+// errNoValidResponse is wrapped if a new connection ends, or delivers a malformed response, on its first request.
+var errNoValidResponse = errors.New("no valid response")
+
 // requestState is what the last response to a request says about its points.
 type requestState uint8
 
@@ -54,7 +57,7 @@ type modbusRequest struct {
 	points     []modbusPoint
 	state      requestState
 	sentAt     time.Time
-	// isUnanswered means that the last attempt, or the request that this is a half of, timed out.
+	// isUnanswered means that the last attempt, or the request that this is a half of, had no valid response.
 	isUnanswered bool
 	// fullRetryAt is when a failed request gets the whole timeout again, and fullRetryDelay how long it has waited.
 	fullRetryAt    time.Time
@@ -159,22 +162,33 @@ func (c *modbusConnection) close() {
 	}
 }
 
+// read repeats a request once if a used connection fails, because that need not be due to the request.
 func (c *modbusConnection) read(request *modbusRequest, timeout time.Duration) ([]uint16, error) {
-	if c.client == nil || c.timeout != timeout {
+	isNew := c.client == nil || c.timeout != timeout
+	if isNew {
 		if err := c.open(timeout); err != nil {
 			return nil, err
 		}
 	}
 	registers, err := readRegisters(c.client, request)
-	if errors.Is(err, modbus.ErrRequestTimedOut) {
-		// The library may have consumed part of a response.
-		c.close()
+	if err == nil {
+		return registers, nil
 	}
-	return registers, err
+	if _, isException := classifyException(err); isException {
+		return nil, err
+	}
+	c.close() // The library may have consumed part of a response.
+	switch {
+	case errors.Is(err, modbus.ErrRequestTimedOut):
+		return nil, err
+	case isNew:
+		return nil, fmt.Errorf("%w: %w", errNoValidResponse, err)
+	}
+	return c.read(request, timeout)
 }
 
-// modbusPoller holds the requests for one server. It halves a request that gets an exception or times out, so that
-// one wrong address does not affect its neighbours, and merges the halves when they succeed again.
+// modbusPoller holds the requests for one server. It halves a request that gets an exception or no response, so
+// that one wrong address does not affect its neighbours, and merges the halves when they succeed again.
 type modbusPoller struct {
 	writer            *rowWriter
 	read              func(request *modbusRequest, timeout time.Duration) ([]uint16, error)
@@ -286,7 +300,7 @@ func (p *modbusPoller) send(request *modbusRequest) ([]modbusRequest, error) {
 	}
 	timeout := p.chooseTimeout(request)
 	registers, err := p.read(request, timeout)
-	request.isUnanswered = errors.Is(err, modbus.ErrRequestTimedOut)
+	request.isUnanswered = errors.Is(err, modbus.ErrRequestTimedOut) || errors.Is(err, errNoValidResponse)
 	if err == nil {
 		responseTime := p.writer.sink.Now().Sub(request.sentAt)
 		p.slowestResponse = max(p.slowestResponse, responseTime)

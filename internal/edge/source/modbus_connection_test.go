@@ -10,14 +10,16 @@ import (
 
 	"github.com/simonvetter/modbus"
 
+	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
 // serveRegisters answers a read of one register with its address, but sends only half a response for address 0.
+// It closes the connection on any other request, and for address 9.
 func serveRegisters(connection net.Conn) {
 	defer func() { _ = connection.Close() }()
 	for request := make([]byte, 12); ; {
-		if _, err := io.ReadFull(connection, request); err != nil {
+		if _, err := io.ReadFull(connection, request); err != nil || request[11] != 1 || request[9] == 9 {
 			return
 		}
 		response := []byte{request[0], request[1], 0, 0, 0, 5, request[6], request[7], 2, request[8], request[9]}
@@ -28,16 +30,28 @@ func serveRegisters(connection net.Conn) {
 	}
 }
 
-func TestModbusConnectionContinuesAfterATimeoutWithinAResponse(t *testing.T) {
+func startRegisterServer(t *testing.T) (address string) {
 	listener := expect.Must(net.Listen("tcp", "127.0.0.1:0"))
-	defer func() { _ = listener.Close() }()
+	t.Cleanup(func() { _ = listener.Close() })
 	go func() {
 		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
 			go serveRegisters(connection)
 		}
 	}()
+	return listener.Addr().String()
+}
+
+func TestAddressThatClosesTheConnectionSparesItsNeighbours(t *testing.T) {
+	r, _ := startSource(t, Options{Settings: config.Source{URL: "modbus://" + startRegisterServer(t)}},
+		",address,data_type\na,0,0,low,holding:8,int16\nb,0,0,low,holding:9,int16\nc,0,0,low,holding:10,int16")
+	r.waitForValue(t, "a", "8")
+	r.waitForValue(t, "c", "10")
+	r.checkSamples(t, "b")
+}
+
+func TestModbusConnectionContinuesAfterATimeoutWithinAResponse(t *testing.T) {
 	connection := &modbusConnection{
-		adapter: &modbusAdapter{address: listener.Addr().String()}, logger: slog.New(slog.DiscardHandler),
+		adapter: &modbusAdapter{address: startRegisterServer(t)}, logger: slog.New(slog.DiscardHandler),
 	}
 	defer connection.close()
 	for address := 1; address <= 2; address++ {
