@@ -44,7 +44,8 @@ type mqttAdapter struct {
 type retainedMessage struct {
 	hash    uint64
 	arrival time.Time
-	isNew   bool
+	// runLength counts it and the messages before it that were at most maxRetainedGap apart, within one session.
+	runLength int
 }
 
 func newMQTTAdapter(s *Source, options Options, address *url.URL) (*mqttAdapter, error) {
@@ -109,6 +110,7 @@ func (a *mqttAdapter) runSession(ctx context.Context, writer *rowWriter) (err er
 		return err
 	}
 	defer client.Close()
+	a.resetRetainedRuns()
 	writer.reportConnected("mqtt_version", client.Version)
 	scans := newScanWriter(writer, 0)
 	defer scans.drain()
@@ -190,13 +192,23 @@ func (a *mqttAdapter) mayBeRetained(message mqtt.Message, version string) bool {
 		return false
 	}
 	current := retainedMessage{hash: maphash.Bytes(a.seed, message.Payload), arrival: message.Arrival}
-	current.isNew = message.Arrival.Sub(previous.arrival) <= maxRetainedGap &&
-		(current.hash != previous.hash || previous.isNew)
+	if message.Arrival.Sub(previous.arrival) <= maxRetainedGap {
+		current.runLength = previous.runLength
+	}
+	current.runLength++
 	if len(a.retained) >= maxTopicCount {
 		clear(a.retained)
 	}
 	a.retained[message.Topic] = current
-	return !current.isNew
+	// One stored message can come twice: after the subscription, and from a bridge.
+	return current.runLength == 1 || current.runLength == 2 && current.hash == previous.hash
+}
+
+// resetRetainedRuns keeps the stored messages of sessions in quick succession from looking like a publisher's.
+func (a *mqttAdapter) resetRetainedRuns() {
+	for topic := range a.retained {
+		a.retained[topic] = retainedMessage{}
+	}
 }
 
 // reportIgnoredTopic only tells a probe, because a filter may cover many topics of other devices.
