@@ -128,11 +128,12 @@ func (d *Device) openSpool(config Config, channels *schema.Schema) (err error) {
 //
 // See IsWarning for errors after which the samples were taken.
 func (d *Device) Write(samples ...Sample) error {
+	calledAt := clock.Now() // Backfill can hold the mutex while it reads a slow disk.
 	return d.write(func(now time.Duration) error {
 		if err := fillRow(d.spool.Schema(), samples, d.qualities, d.values); err != nil {
 			return err
 		}
-		_, err := d.sender.Write(now, d.qualities, d.values)
+		_, err := d.sender.WriteDelayed(now, calledAt, d.qualities, d.values)
 		return err
 	})
 }

@@ -17,3 +17,6 @@ existing spool.
 **Tests.** `TestFirstMappingReadsOnlyTheEndsOfAnEarlierRun`.
 
 **Cost and limits.** About 32 KiB are still read for each run that never learned cluster time.
+
+`Write` also reads the clock before it takes the mutex, so no wait moves its timestamp
+(`TestDelayedWriteHasTheTimeOfItsCall`).

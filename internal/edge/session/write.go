@@ -30,10 +30,17 @@ var (
 // first mapping to cluster time the timestamp is provisional. A second sample of a channel within
 // one millisecond gets the next millisecond.
 func (s *Sender) Write(now time.Duration, qualities []schema.Quality, values []schema.Value) (int64, error) {
+	return s.WriteDelayed(now, now, qualities, values)
+}
+
+// WriteDelayed is Write for a call that has waited since the monotonic time calledAt, which gives the timestamp.
+func (s *Sender) WriteDelayed(
+	now, calledAt time.Duration, qualities []schema.Quality, values []schema.Value,
+) (int64, error) {
 	if err := s.loadRow(qualities, values); err != nil {
 		return 0, err
 	}
-	s.row.TimeMs, s.row.Provisional = max(s.timeline.getTimeMs(now), s.lastWriteMs), !s.timeline.mapped
+	s.row.TimeMs, s.row.Provisional = max(s.timeline.getTimeMs(calledAt), s.lastWriteMs), !s.timeline.mapped
 	for channel, quality := range s.row.Qualities {
 		if quality != schema.Absent && s.writeTimesMs[channel] == s.row.TimeMs {
 			s.row.TimeMs++
