@@ -138,6 +138,8 @@ type outcome struct {
 	update LaneUpdate
 	// isRestated means that the lane of update belongs in Batch.Restated.
 	isRestated bool
+	// hasExpiredValues is the result of expireSupersededValues.
+	hasExpiredValues bool
 }
 
 // New returns the empty state of the site called name, whose history is in siteStore.

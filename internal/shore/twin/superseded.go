@@ -1,0 +1,55 @@
+package twin
+
+import (
+	"math"
+
+	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// expireSupersededValues makes the live values stale that a later sample in w.rows contradicts, and reports whether
+// there were any. payload is that frame, which is not live. A device that has restarted leaves its earlier samples to
+// backfill, which does not state their age, so they cannot become live themselves.
+func (w *worker) expireSupersededValues(device *deviceState, source *segment, payload []byte) (hasExpired bool) {
+	// decodeFrame has split the same payload without an error.
+	tags, _, _ := source.span.SplitPayload(payload)
+	limits := schema.DefaultLagLimits()
+	for column := range source.span.Schema.Lanes[source.span.Priority].Channels {
+		sent := &source.span.Schema.Lanes[source.span.Priority].Channels[column]
+		index, found := device.info.Schema.FindChannel(sent.Name)
+		if !found {
+			continue
+		}
+		channel := &device.info.Schema.Channels[index]
+		target, targetColumn := device.locateStream(index)
+		value, staleAfter := &target.values[targetColumn], channel.StaleAfter(limits)
+		// A faster channel is sampled again or stale about as soon as a live frame is due.
+		isSlow := staleAfter > 2*limits[channel.Priority]
+		if isSlow && value.GetFreshDuration(staleAfter, w.site.timeMs) > 0 &&
+			w.isSuperseded(value, column, tags, channel.Kind == schema.Float) {
+			value.OriginMs, target.isChanged, hasExpired = clock.UnknownOriginMs, true, true
+		}
+	}
+	return hasExpired
+}
+
+// isSuperseded reports whether column of w.rows has an accepted sample that is later than value and differs from it.
+func (w *worker) isSuperseded(value *Value, column int, tags []protocol.RowTag, isFloat bool) bool {
+	for row, timeMs := range w.rows.Times {
+		isAccepted := true
+		if len(tags) > 0 && tags[0].Row == uint64(row) {
+			isAccepted, tags = tags[0].IsTimeEstimated && !tags[0].IsRepeat, tags[1:]
+		}
+		cell := row*w.rows.Width + column
+		quality, number := w.rows.Qualities[cell], w.rows.Values[cell]
+		if !isAccepted || quality == schema.Absent || timeMs <= value.AsOfMs || clock.IsFuture(timeMs, w.site.timeMs) {
+			continue
+		}
+		isWithinBound := number == value.Value || isFloat && math.Abs(number.Float()-value.Value.Float()) <= value.Bound
+		if quality != value.Quality || !isWithinBound {
+			return true
+		}
+	}
+	return false
+}
