@@ -14,8 +14,8 @@ import (
 const decimatedLagCount = 2
 
 // The ridge gives each input a noise of minNoise squared units, priorScanCount scans' worth of one unit,
-// priorShare of one scan's variance, and the relative roundingError of the sums.
-const minNoise, priorScanCount, priorShare, roundingError = 0.003, 20, 0.1, 1e-7
+// priorShare of one scan's variance, and the relative rounding error of the sums, which is at least minRoundingError.
+const minNoise, priorScanCount, priorShare, minRoundingError = 0.003, 20, 0.1, 1e-7
 
 // normalEquations holds the weighted sums of products between a regression's columns: a constant, the
 // inputs from the filter, those from the reference lane, and the changes that they predict.
@@ -108,6 +108,16 @@ func (l *laneTrainer) fitDynamics(ctx context.Context, r *regime, usesLevel []bo
 // treats each input as if it had noise: a little in any case, and more the fewer scans there are.
 func (n *normalEquations) factorize(inputCount int, scanCount float64) []float64 {
 	factor := make([]float64, inputCount*n.columnCount)
+	for roundingError := minRoundingError; !n.fillFactor(factor, inputCount, scanCount, roundingError) &&
+		roundingError < 1; {
+		roundingError *= 4
+	}
+	return factor
+}
+
+// fillFactor returns false if a pivot is so negative that the sums have more than roundingError. The factor's
+// later rows would then grow until they overflow.
+func (n *normalEquations) fillFactor(factor []float64, inputCount int, scanCount, roundingError float64) bool {
 	totalWeight := n.products[0]
 	for row := range inputCount {
 		current, products := factor[row*n.columnCount:][:row+1], n.products[row*n.columnCount:]
@@ -119,14 +129,17 @@ func (n *normalEquations) factorize(inputCount int, scanCount float64) []float64
 			for index, number := range factor[column*n.columnCount:][:column] {
 				sum -= number * current[index]
 			}
-			if column < row {
+			switch {
+			case column < row:
 				current[column] = sum / factor[column*n.columnCount+column]
-			} else {
+			case sum < -ridge:
+				return false
+			default:
 				current[column] = math.Sqrt(max(sum, 0) + ridge)
 			}
 		}
 	}
-	return factor
+	return true
 }
 
 // solve returns the weights, a row per input, with which the first inputCount columns predict the
