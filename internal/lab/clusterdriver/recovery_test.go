@@ -162,3 +162,18 @@ func TestCatchUpUnderReadsDoesNotFloodTheFollower(t *testing.T) {
 		t.Errorf("the follower was sent %d bytes, expected at most %d", received, limit)
 	}
 }
+
+// The replica cannot rejoin without the third voter, so the term must end. Until then it rejects every probe.
+func TestRolledBackReplicaServesIfAVoterFailsAfterItsAnswer(t *testing.T) {
+	s, leader, second, third := startSite(t, 1)
+	oldDisk := second.driver.CopyDisk()
+	s.run(time.Second)
+	s.crash(second)
+	second.fs, s.blocked[[2]*host{leader, second}] = oldDisk, true
+	s.start(second)
+	s.run(time.Second)
+	s.kill(third)
+	s.run(20 * time.Millisecond)
+	clear(s.blocked)
+	s.commit(leader)
+}

@@ -145,6 +145,8 @@ func (c *recovery) mayStep(m *raftpb.Message) bool {
 		return c.replica.raft.isLeader() // a follower would forward it under its origin's member ID
 	case raftpb.MsgHeartbeat:
 		return c.checkHeartbeat(m)
+	case raftpb.MsgAppResp:
+		return !c.rejectsAcknowledgedEntry(m)
 	default:
 		return true
 	}
@@ -155,6 +157,14 @@ func (c *recovery) mayVote(m *raftpb.Message) bool {
 	// Raft rejects a stale pre-vote with the current term, which the candidate needs to learn.
 	isNewTerm := m.GetTerm() > c.abstainTerm || m.GetType() == raftpb.MsgPreVote
 	return isNewTerm && (c.state == recovered || candidate.Compare(c.floor) >= 0)
+}
+
+// rejectsAcknowledgedEntry reports whether m is a rejection that is stale, or from a disk that has lost entries. Raft
+// would answer the latter with the same probe at once, and count the sender toward its quorum, without end.
+func (c *recovery) rejectsAcknowledgedEntry(m *raftpb.Message) bool {
+	instance := &c.replica.raft
+	return m.GetReject() && instance.isLeader() && m.GetTerm() == instance.term &&
+		m.GetIndex() <= instance.getProgress(m.GetFrom()).Match
 }
 
 // addCommitTerm lets the receiver of a heartbeat verify that it holds the entry at the commit
