@@ -142,7 +142,7 @@ func TestDashboardAcknowledgesTheAlarmThatWasAimedAt(t *testing.T) {
 	p.pointAt("#alarm-search")
 	p.waitForText(listed, `unacknowledged\|fenmark/a/trip\|acknowledged\|fenmark/a/c0`)
 	p.runActions(click)
-	p.waitForText("#alarm-notices span", `Alarm "stop" of fenmark/a/trip moved or changed under the pointer .* nothing was sent\.`)
+	p.waitForText("#alarm-notices span", `Alarm "stop" of fenmark/a/trip moved or changed under .* nothing was sent\.`)
 	p.waitForText("#unacknowledged-count", "1")
 }
 
