@@ -45,9 +45,6 @@ func writeMixedSite(c *apitest.Cluster) (startMs int64) {
 		}
 	}
 	c.Advance(time.Duration(startMs+mixedSiteMs-c.NowMs()) * time.Millisecond)
-	// The twin still saves what a removed device sends.
-	removal := twin.Removal{Generation: 1, Devices: []string{"removed"}}
-	c.Commit(apitest.Site, twin.Input{Removals: [][]byte{removal.Append(nil)}})
 	for _, source := range []struct {
 		name                        string
 		intervalMs, jitterMs, endMs int64
@@ -96,6 +93,8 @@ func writeMixedSite(c *apitest.Cluster) (startMs int64) {
 			c.Commit(apitest.Site, twin.Input{Messages: []protocol.Message{backfill}})
 		}
 	}
+	removal := twin.Removal{Generation: 1, Devices: []string{"removed"}}
+	c.Commit(apitest.Site, twin.Input{Removals: [][]byte{removal.Append(nil)}})
 	return startMs
 }
 
