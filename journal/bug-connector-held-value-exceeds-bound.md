@@ -21,7 +21,8 @@ A held sample now needs all of these.
 | Some tag has a later timestamp, if the source has had one at least every 1.25 s. The wait ends after 5 s, but never on a source that restamps most tags. | A source that is late or has stopped as a whole |
 | The tag's own recent lateness, up to 5 s, has passed. Each punctual change halves that. | A tag that is late again. It no longer shares the limit of 700 ms for which a scan waits. |
 
-The same runs have no wrong sample, live or in history.
+The same runs have no wrong sample, live or in history. Nor had about 2,000 reads of a whole site's API through each
+server, while a simulated source was 0.6 to 4.5 s late, and the server and the device were each paused for 3 s.
 
 ## What remains
 
