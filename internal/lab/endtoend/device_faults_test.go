@@ -172,7 +172,7 @@ func TestFullSpoolLeavesExactlyALostGap(t *testing.T) {
 	})
 	lostCount := int(samples[0].TimeMs-s.start.UnixMilli()) / 100
 	s.waitForStatus(fmt.Sprint(lostCount, " rows lost"))
-	s.expectHistory(speedStream, p.finish()[lostCount:])
+	s.expectHistory(speedStream, p.finishWithLoss("spool is full")[lostCount:])
 	_, gaps = s.readHistory(s.client, speedStream)
 	if gap := gaps[0]; gap.GetReason() != apiv1.GapReason_GAP_REASON_LOST ||
 		gap.GetFrom().AsTime().UnixMilli() != s.start.UnixMilli() ||
@@ -181,4 +181,16 @@ func TestFullSpoolLeavesExactlyALostGap(t *testing.T) {
 			samples[0])
 	}
 	t.Logf("%d rows were lost", lostCount)
+}
+
+// finishWithLoss ends the input of a device that has lost rows. It must exit with status 1 and name cause.
+func (p *producer) finishWithLoss(cause string) []reading {
+	p.t.Helper()
+	p.stopStream()
+	p.requireSuccess(p.input.Close())
+	if err := p.waitForExit(p.node); fmt.Sprint(err) != "exit status 1" {
+		p.t.Fatalf("the device ended with %v, expected exit status 1", err)
+	}
+	p.waitForLog(p.node, " rows were lost: "+cause)
+	return p.readings
 }

@@ -166,7 +166,7 @@ func TestRowsThatTheSpoolCannotRefillAreALostGap(t *testing.T) {
 	s.waitForStatus(" 0 rows lost")
 	restore()
 	s.waitForLog(deviceNode, "shore was restored to a state before the rows that the spool has kept")
-	readings := p.finish()
+	readings := p.finishWithLoss("shore was restored")
 
 	samples, gaps := s.readHistory(s.client, speedStream)
 	missing := listMissing(samples, readings)
@@ -213,7 +213,7 @@ func TestTruncatedSpoolIsALostGapAndStaysCounted(t *testing.T) {
 	s.requireSuccess(os.Truncate(path, expect.Must(os.Stat(path)).Size()/2))
 
 	s.startNode("gateway", gatewayNode, nil)
-	for range 2 {
+	for run := range 2 {
 		restarted := s.startProducer(deviceNode, "speed")
 		restarted.startStream(0)
 		s.waitUntilFresh(speedStream, "the device's start")
@@ -226,7 +226,11 @@ func TestTruncatedSpoolIsALostGapAndStaysCounted(t *testing.T) {
 			}
 			return findText(s.runCommand("status"), fmt.Sprint(" ", len(missing), " rows lost"))
 		})
-		restarted.finish()
+		if run == 0 {
+			restarted.finishWithLoss("spool is damaged")
+		} else {
+			restarted.finish()
+		}
 	}
 	if log := expect.Must(os.ReadFile(s.getPath(deviceNode, "log"))); strings.Contains(string(log), "spool is full") {
 		t.Errorf("the log blames a full spool:\n%s", log)
