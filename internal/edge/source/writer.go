@@ -88,10 +88,11 @@ func (w *rowWriter) widenKind(channelIndex int, kind schema.Kind) {
 	}
 }
 
-// adaptKind widens the channel's type if reading needs that.
+// adaptKind changes the channel's type if reading needs that. Neither Int nor Uint contains the other, so a negative
+// integer changes a Uint back.
 func (w *rowWriter) adaptKind(channelIndex int, reading record.Reading) {
 	if scaled := w.channels[channelIndex].Scale(reading); scaled.Quality == schema.Good && scaled.Number.IsFinite() &&
-		scaled.Number.Kind != schema.Int {
+		(scaled.Number.Kind != schema.Int || scaled.Number.Float() < 0) {
 		w.widenKind(channelIndex, scaled.Number.Kind)
 	}
 }

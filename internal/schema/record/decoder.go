@@ -64,13 +64,20 @@ type Decoder struct {
 	// takesBareValue means that a value without a name belongs to the only selected channel.
 	takesBareValue bool
 
-	numbers   table.NumberFormat
-	times     timeFormat
-	qualities qualityFormat
+	conventions
+	// conventionsByName holds the conventions of DecodeMessage, whose names can have different publishers.
+	conventionsByName map[string]conventions
 	// machineByChannel holds the first machine that a field has named for each channel's values.
 	machineByChannel map[int]string
 	// channelByID holds the tags that channels with an array index in their address have been tied to.
 	channelByID map[string]int
+}
+
+// conventions holds the settings for an input's spelling, and what the input has shown about it.
+type conventions struct {
+	numbers   table.NumberFormat
+	times     timeFormat
+	qualities qualityFormat
 }
 
 // NewDecoder returns a Decoder. It fails if two of the selected channels have one address.
@@ -87,9 +94,11 @@ func NewDecoder(options Options) (*Decoder, error) {
 	d := &Decoder{
 		format: options.Format, isTrace: options.IsTrace, names: map[string]*nameInfo{},
 		ignore: options.Ignore, isIgnored: map[string]bool{}, channelByID: map[string]int{},
-		machineByChannel: map[int]string{},
-		numbers:          table.NewNumberFormat(options.Format.DecimalMark),
-		qualities:        qualityFormat{goodValues: options.Format.GoodQuality},
+		machineByChannel: map[int]string{}, conventionsByName: map[string]conventions{},
+	}
+	d.conventions = conventions{
+		numbers:   table.NewNumberFormat(options.Format.DecimalMark),
+		qualities: qualityFormat{goodValues: options.Format.GoodQuality},
 		times: timeFormat{
 			dates: table.NewDateFormat(options.Format.DateOrder), location: location, sequences: map[string]sequence{},
 		},
@@ -128,6 +137,9 @@ type binding struct {
 type scope struct {
 	fields []int
 	parent *scope
+	// nestedTimes holds the JSON fields at any depth that have the name and the text of a time. One in a tag or an
+	// array element may describe something else, so only Format.TimeField selects it.
+	nestedTimes []int
 	// key identifies the sequence of times that the scope's time continues.
 	key string
 	// isShared means that fields come from several JSON objects; see jsonPosition.shared.
@@ -298,10 +310,16 @@ func (d *Decoder) checkRepeats(samples []Sample) error {
 	return nil
 }
 
-// DecodeMessage reads a complete payload: JSON, or CSV with a header. name identifies it in errors.
+// DecodeMessage reads a complete payload: JSON, or CSV with a header. name identifies it in errors, and only
+// payloads with one name share their conventions.
 // If isDedicated is set and one channel is selected, the payload can be its value without a name.
 func (d *Decoder) DecodeMessage(name string, payload []byte, arrival time.Time, isDedicated bool) []Record {
 	d.takesBareValue = isDedicated && len(d.addresses.selection) == 1
+	initial := d.conventions
+	learned, isKnown := d.conventionsByName[name]
+	if isKnown {
+		d.conventions = learned
+	}
 	var records []Record
 	stream := NewStream(d, name, func(r Record) error {
 		records = append(records, r)
@@ -310,6 +328,10 @@ func (d *Decoder) DecodeMessage(name string, payload []byte, arrival time.Time, 
 	if err := stream.pushMessage(payload, arrival); err != nil {
 		records = append(records, Record{Err: err})
 	}
+	if isKnown || stream.hasMatch && len(d.conventionsByName) < maxCachedNameCount {
+		d.conventionsByName[name] = d.conventions
+	}
+	d.conventions = initial
 	return records
 }
 

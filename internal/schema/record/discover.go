@@ -89,7 +89,7 @@ func (d *discovery) readLine(lines *table.LineReader) (line string, err error) {
 // addField adds a JSON field that holds a reading.
 func (d *discovery) addField(r *rawRecord, unused unusedField) {
 	f, text := &r.fields[unused.index], r.texts[unused.index]
-	isDescription := f.info.qualityRank >= 0 && f.info.qualityRank < recordQualityCount ||
+	isDescription := f.info.isRecordQuality() ||
 		f.info.qualifier == machineQualifier || d.decoder.isExplicitTime(f.name) ||
 		f.info.timeRank > notTime && resemblesTime(text)
 	if !isDescription && (isNumeric(text) || text == "true" || text == "false") {

@@ -22,8 +22,10 @@ func (d *Decoder) isSelected(r *rawRecord) (bool, error) {
 			return false, nil
 		} else if index < 0 {
 			r.bindings = slices.DeleteFunc(r.bindings, func(b binding) bool {
-				inner := findNamedFields(r.fields, b.scope.listEnclosingFields(), name)
-				return len(inner) == 0 || !strings.EqualFold(r.texts[inner[0]], expected)
+				inner := b.scope.findNearestField(func(index int) bool {
+					return len(findNamedFields(r.fields, []int{index}, name)) > 0
+				})
+				return inner < 0 || !strings.EqualFold(r.texts[inner], expected)
 			})
 		}
 	}
@@ -35,7 +37,9 @@ func (d *Decoder) checkMachine(r *rawRecord) error {
 	index := -1
 	for position, b := range r.bindings {
 		if position == 0 || b.scope != r.bindings[position-1].scope {
-			index = r.findField(r.listQualifiers(b.scope), machineQualifier)
+			index = b.scope.findNearestField(func(index int) bool {
+				return r.fields[index].info.qualifier == machineQualifier && r.texts[index] != ""
+			})
 		}
 		if index < 0 {
 			continue

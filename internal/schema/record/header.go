@@ -12,7 +12,8 @@ import (
 )
 
 // tagColumn is a column that describes the tag in its prefix, such as "wind Quality".
-var tagColumn = regexp.MustCompile(`(?i)^(.+?)[ ._/-]+(value|valuey|quality|status|time|timestamp)$`)
+var tagColumn = regexp.MustCompile(`(?i)^(.+?)[ ._/-]+` +
+	`(valuey?|(?:quality|status)(?:[ _]?code)?|validity|(?:(?:source|sample)[ _]?)?(?:time|timestamp|ts))$`)
 
 // header is the layout of the rows below one header row. A wide table has a column for each channel.
 // A long table has a row for each sample, with the tag in a column.
@@ -29,6 +30,8 @@ type header struct {
 	timeColumn int
 	// timeUnit is what a row of units states for timeColumn, or 0.
 	timeUnit time.Duration
+	// units holds, by column, the members of unitFamilies that rows of units have stated.
+	units map[int][]string
 	// hasData and hasTime mean that a row has had values, and a time.
 	hasData, hasTime bool
 }
@@ -109,7 +112,7 @@ func (d *Decoder) isTimeValue(cell string) bool {
 
 // newHeader assigns the columns to channels.
 func (d *Decoder) newHeader(columns []string) (*header, error) {
-	h := &header{timeColumn: -1}
+	h := &header{timeColumn: -1, units: map[int][]string{}}
 	var bindings []binding
 	for index, column := range columns {
 		name, found := column, d.addresses.findChannel(column)
@@ -131,7 +134,9 @@ func (d *Decoder) newHeader(columns []string) (*header, error) {
 		}
 		columnByChannel[b.channel] = b.field
 	}
-	d.assignOtherColumns(h, columnByChannel)
+	if err := d.assignOtherColumns(h, columnByChannel); err != nil {
+		return nil, err
+	}
 	for _, index := range h.unbound {
 		f := &h.fields[index]
 		if !utf8.ValidString(f.name) && len(h.bindings) < len(d.addresses.selection) {
@@ -151,12 +156,12 @@ func (d *Decoder) newHeader(columns []string) (*header, error) {
 const encodingAdvice = "for Excel's default CSV, set encoding to windows-1252"
 
 // assignOtherColumns gives each binding its quality and time columns.
-func (d *Decoder) assignOtherColumns(h *header, columnByChannel map[int]int) {
+func (d *Decoder) assignOtherColumns(h *header, columnByChannel map[int]int) error {
 	isBound := map[int]bool{}
 	for _, column := range columnByChannel {
 		isBound[column] = true
 	}
-	ownColumns := map[int][]int{}
+	ownColumns, isSeen := map[int][]int{}, map[string]bool{}
 	for index := range h.fields {
 		f := &h.fields[index]
 		if parts := tagColumn.FindStringSubmatch(f.name); parts != nil && !isBound[index] {
@@ -165,6 +170,10 @@ func (d *Decoder) assignOtherColumns(h *header, columnByChannel map[int]int) {
 				continue
 			}
 		}
+		if base := repeatSuffix.ReplaceAllString(f.name, ""); isSeen[base] && !isBound[index] {
+			f.info = d.describeName(base)
+		}
+		isSeen[f.name] = true
 		isTime := d.isTimeName(f.name) && (!isBound[index] || d.isExplicitTime(f.name))
 		if !isBound[index] || isTime {
 			h.unbound = append(h.unbound, index)
@@ -174,11 +183,25 @@ func (d *Decoder) assignOtherColumns(h *header, columnByChannel map[int]int) {
 		}
 	}
 	h.tag = findTagFields(h.fields, h.unbound, false)
-	shared, repeated := &scope{fields: h.unbound}, h.findRepeatedColumns()
+	if len(h.bindings) == 0 {
+		return nil
+	}
+	repeated, err := h.findRepeatedQualities(isBound)
+	if err != nil {
+		return err
+	}
+	shared := &scope{fields: slices.DeleteFunc(slices.Clone(h.unbound), func(index int) bool {
+		return slices.ContainsFunc(repeated, func(c repeatedColumns) bool { return slices.Contains(c.indexes, index) })
+	})}
+	h.tag.quality = findRole(h.fields, shared.fields, recordQualityCount, func(n *nameInfo) int { return n.qualityRank })
+	repeated = append(repeated, h.findRepeatedTimes())
 	for position := range h.bindings {
 		b := &h.bindings[position]
 		b.quality, b.scope = h.tag.quality, shared
-		own := slices.Concat(ownColumns[b.channel], repeated.listOwnColumns(b.field, h.bindings[0].field))
+		own := ownColumns[b.channel]
+		for _, columns := range repeated {
+			own = append(own, columns.listOwnColumns(b.field)...)
+		}
 		if len(own) > 0 {
 			b.scope = &scope{fields: own, parent: shared, key: h.fields[b.field].name}
 			if quality := findTagFields(h.fields, own, false).quality; quality >= 0 {
@@ -186,55 +209,5 @@ func (d *Decoder) assignOtherColumns(h *header, columnByChannel map[int]int) {
 			}
 		}
 	}
-}
-
-// repeatedColumns holds the columns of a header that has a time or a quality for each tag, as in
-// "Time, wind, Time, power". A slice is empty unless its columns repeat a name.
-type repeatedColumns struct{ times, qualities []int }
-
-func (h *header) findRepeatedColumns() repeatedColumns {
-	var times, qualities []int
-	for _, index := range h.unbound {
-		switch info := h.fields[index].info; {
-		case info.timeRank == plainTime:
-			times = append(times, index)
-		case info.qualityRank >= 0 && info.qualityRank < recordQualityCount:
-			qualities = append(qualities, index)
-		}
-	}
-	keepIfRepeated := func(indexes []int) []int {
-		isSeen := map[string]bool{}
-		for _, index := range indexes {
-			// pandas numbers a repeated name as "Time.1".
-			name := strings.TrimRight(table.NormalizeName(h.fields[index].name), ".0123456789")
-			if isSeen[name] {
-				return indexes
-			}
-			isSeen[name] = true
-		}
-		return nil
-	}
-	return repeatedColumns{keepIfRepeated(times), keepIfRepeated(qualities)}
-}
-
-// listOwnColumns returns the adjacent time columns that belong to column, and the quality after it. Times
-// precede their values if the header has one before firstValueColumn, and follow them otherwise.
-func (c repeatedColumns) listOwnColumns(column, firstValueColumn int) []int {
-	var own []int
-	position, _ := slices.BinarySearch(c.times, column)
-	step := 1
-	if len(c.times) > 0 && c.times[0] < firstValueColumn {
-		position, step = position-1, -1
-	}
-	for ; position >= 0 && position < len(c.times); position += step {
-		if len(own) > 0 && c.times[position] != own[len(own)-1]+step {
-			break
-		}
-		own = append(own, c.times[position])
-	}
-	slices.Sort(own)
-	if _, found := slices.BinarySearch(c.qualities, column+1); found {
-		own = append(own, column+1)
-	}
-	return own
+	return nil
 }

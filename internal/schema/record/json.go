@@ -206,8 +206,9 @@ func (b *jsonBinder) addObject(members map[string]any, position jsonPosition) js
 
 // visitObject gives the object a scope, so that its own time and quality apply to its values.
 func (b *jsonBinder) visitObject(members map[string]any, position jsonPosition, isElement bool) error {
-	b.flattenQualities(members)
+	b.distributeQualities(members, position)
 	rows := b.extractRows(members)
+	b.flattenQualities(members, position)
 	o, objectAlias := b.addObject(members, position), position.alias
 	hasValue := o.tag.value >= 0 ||
 		slices.ContainsFunc(o.nestedKeys, func(key string) bool { return b.describeName(key).valueRank >= 0 })
@@ -220,6 +221,9 @@ func (b *jsonBinder) visitObject(members map[string]any, position jsonPosition, 
 		o.tag.id = -1
 	}
 	position.scope = &scope{parent: position.scope, key: position.alias}
+	if b.hasReactivePower(o, position, objectAlias) {
+		o.tag.quality = -1
+	}
 	if o.tag.quality >= 0 {
 		position.quality = o.tag.quality
 	}
@@ -245,14 +249,27 @@ func (b *jsonBinder) visitObject(members map[string]any, position jsonPosition, 
 	return nil
 }
 
+// isChannelMember reports whether a channel reads the member key of the object at position.
+func (b *jsonBinder) isChannelMember(key string, position jsonPosition, objectAlias string) bool {
+	return slices.ContainsFunc([]string{position.path, position.alias, objectAlias}, func(prefix string) bool {
+		return b.addresses.findChannel(joinPath(prefix, key)).channel >= 0
+	})
+}
+
+// hasReactivePower reports whether the apparent quality of o is a number Q in a record of named channels.
+func (b *jsonBinder) hasReactivePower(o jsonObject, position jsonPosition, objectAlias string) bool {
+	offset := slices.Index(o.scalars, o.tag.quality)
+	return offset >= 0 && b.format.QualityField == "" && strings.EqualFold(o.scalarKeys[offset], "q") &&
+		isNumeric(b.record.texts[o.tag.quality]) && slices.ContainsFunc(o.scalarKeys, func(key string) bool {
+		info := b.describeName(key)
+		return info.valueRank < 0 && info.qualityRank < 0 && b.isChannelMember(key, position, objectAlias)
+	})
+}
+
 // bindScalars assigns the scalars of the object at position. A member such as "wind_quality" that is no
 // channel describes its sibling "wind", as it does in a table.
 func (b *jsonBinder) bindScalars(o jsonObject, position jsonPosition, objectAlias string) {
-	isChannel := func(key string) bool {
-		return slices.ContainsFunc([]string{position.path, position.alias, objectAlias}, func(prefix string) bool {
-			return b.addresses.findChannel(joinPath(prefix, key)).channel >= 0
-		})
-	}
+	isChannel := func(key string) bool { return b.isChannelMember(key, position, objectAlias) }
 	ownFields := map[string][]int{}
 	var describing []int
 	for offset, index := range o.scalars {
@@ -292,6 +309,11 @@ func (b *jsonBinder) bindMember(index int, key string, tag tagFields, position j
 		}
 	}
 	isBound := b.bindField(index, inner, aliases...)
+	if !isBound && index == tag.value {
+		b.addNestedTime(index, position.alias, position.scope)
+	} else if !isBound {
+		b.addNestedTime(index, inner.alias, position.scope)
+	}
 	switch {
 	case index == tag.value && !isBound:
 		b.markUnused(index, cmp.Or(position.alias, key))
@@ -304,6 +326,21 @@ func (b *jsonBinder) bindMember(index int, key string, tag tagFields, position j
 		if !isBound && (b.record.fields[index].info.timeRank == notTime || !resemblesTime(b.record.texts[index])) {
 			b.markUnused(index, inner.alias)
 		}
+	}
+}
+
+// addNestedTime adds the field at index to the nestedTimes of s and its parents, if alias and text denote a time.
+func (b *jsonBinder) addNestedTime(index int, alias string, s *scope) {
+	key := alias[strings.LastIndex(alias, ".")+1:]
+	info := b.describeName(key)
+	if info.timeRank == notTime && !b.isTimeName(key) || !resemblesTime(b.record.texts[index]) {
+		return
+	}
+	if f := &b.record.fields[index]; f.info.valueRank >= 0 {
+		f.name, f.info = alias, info
+	}
+	for ; s != nil; s = s.parent {
+		s.nestedTimes = append(s.nestedTimes, index)
 	}
 }
 

@@ -1,54 +1,10 @@
 package record
 
 import (
-	"encoding/json"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 )
-
-// qualityKeys name the member that holds a structured quality's code, the surest first.
-var qualityKeys = []string{"code", "value", "validity", "symbol", "name"}
-
-// findMember returns the member of node whose key is name in any letter case, or nil.
-func findMember(node any, name string) any {
-	members, _ := node.(map[string]any)
-	for key, member := range members {
-		if strings.EqualFold(key, name) {
-			return member
-		}
-	}
-	return nil
-}
-
-// flattenQualities replaces a quality that is an object by its code. OPC UA writes {"Code": 2147483648},
-// IEC 61850 {"validity": "invalid"}, and Sparkplug a typed value among the metric's properties.
-func (b *jsonBinder) flattenQualities(members map[string]any) {
-	isTag := false
-	for key := range members {
-		isTag = isTag || b.describeName(key).valueRank >= 0
-	}
-	if quality := findMember(members["properties"], "quality"); isTag && quality != nil && members["quality"] == nil {
-		members["quality"] = quality
-		maps.DeleteFunc(members["properties"].(map[string]any), func(key string, _ any) bool {
-			return strings.EqualFold(key, "quality")
-		})
-	}
-	for key, member := range members {
-		status, isObject := member.(map[string]any)
-		if _, hasCode := status["Code"].(json.Number); !isObject || b.describeName(key).qualityRank < 0 ||
-			!isTag && !hasCode {
-			continue
-		}
-		for _, name := range qualityKeys {
-			if code := findMember(status, name); code != nil && isScalar(code) {
-				members[key] = code
-				break
-			}
-		}
-	}
-}
 
 func isScalar(node any) bool {
 	switch node.(type) {

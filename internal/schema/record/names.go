@@ -51,7 +51,7 @@ var (
 		"metric", "parameter", "point", "item", "sensor", "field", "key", "name", "tagid", "id", "n",
 	}
 	valueNames   = []string{"value", "val", "v", "varvalue", "valuey", "reading", "wert"}
-	qualityNames = []string{"opcquality", "quality", "qualitycode", "statuscode", "validity", "q", "qc", "status"}
+	qualityNames = []string{"opcquality", "quality", "qualitycode", "validity", "statuscode", "q", "qc", "status"}
 
 	unitSuffix  = regexp.MustCompile(`^(.+?)\s*(?:\(([^()]*)\)|\[([^\[\]]*)\])$`)
 	nameFiller  = regexp.MustCompile(`[^\pL\d]`)
@@ -65,8 +65,8 @@ const (
 		`yyyymmdd(hhmm(ss)?)?)`
 	timeSuffix = `(local|iso|unix|epoch|ms|us|ns|s|secs?|(in)?seconds|min|h|(utc|gmt)\d*)?\d*$`
 	// recordQualityCount is the number of qualityNames that also apply to a record with several channels,
-	// where q can be reactive power and status a machine's state.
-	recordQualityCount = 2
+	// where q can be reactive power and a status or its code a machine's state.
+	recordQualityCount = 4
 )
 
 // These are indexes into calendarPatterns.
@@ -91,6 +91,11 @@ type nameInfo struct {
 	tagParts []string
 	// These are indexes into calendarPatterns, idNames, valueNames and qualityNames, or -1.
 	calendarPart, idRank, valueRank, qualityRank int
+}
+
+// isRecordQuality reports whether the name denotes a quality in any record.
+func (n *nameInfo) isRecordQuality() bool {
+	return n.qualityRank >= 0 && n.qualityRank < recordQualityCount
 }
 
 // splitUnit separates "wind (m/s)" into its name and unit. Without a unit it returns name itself.

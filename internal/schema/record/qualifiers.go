@@ -20,6 +20,8 @@ const (
 	invalidFlag
 	// statusText can be a machine's state, so it counts only if it is a quality of OPC.
 	statusText
+	// statusCode is a statusText that can also be the number of an OPC UA status.
+	statusCode
 	unitQualifier
 	zoneQualifier
 	machineQualifier
@@ -32,6 +34,7 @@ var (
 		validFlag:     regexp.MustCompile(`^(is)?(good|valid)$`),
 		invalidFlag:   regexp.MustCompile(`^(is)?(questionable|invalid|null|stale)$`),
 		statusText:    regexp.MustCompile(`^status$`),
+		statusCode:    regexp.MustCompile(`^statuscode$`),
 		unitQualifier: regexp.MustCompile(`^((eng|engineering)?units?|unitsabbreviation|uom|eu|u|einheit)$`),
 		zoneQualifier: regexp.MustCompile(`^(timezone|tz|tzcd|zeitzone|(utc|gmt|tz)offset)$`),
 		machineQualifier: regexp.MustCompile(
@@ -66,6 +69,22 @@ func (s *scope) listEnclosingFields() []int {
 	return indexes
 }
 
+// findNearestField returns a field that isMatch accepts, or -1. The enclosing fields come before those of sibling
+// objects, such as "tags.turbine".
+func (s *scope) findNearestField(isMatch func(index int) bool) int {
+	for _, isShared := range []bool{false, true} {
+		for outer := s; outer != nil; outer = outer.parent {
+			if outer.isShared != isShared {
+				continue
+			}
+			if position := slices.IndexFunc(outer.fields, isMatch); position >= 0 {
+				return outer.fields[position]
+			}
+		}
+	}
+	return -1
+}
+
 // listQualifiers returns those enclosing fields of s that are qualifiers and not empty.
 func (r *rawRecord) listQualifiers(s *scope) []int {
 	return slices.DeleteFunc(s.listEnclosingFields(), func(index int) bool {
@@ -90,13 +109,9 @@ func (d *Decoder) applyQualifiers(r *rawRecord, b binding, indexes []int, readin
 		var isInvalid bool
 		switch role {
 		case validFlag, invalidFlag:
-			flag, isFlag := commonWords[strings.ToLower(text)]
-			if text == "0" || text == "1" {
-				flag, isFlag = NewReading(table.NewInt(int64(text[0]-'0'))), true
-			}
-			isInvalid = isFlag && flag.Quality == schema.Good && (flag.Number.Float() == 0) == (role == validFlag)
-		case statusText:
-			isInvalid = badStatus.MatchString(text)
+			isInvalid, _ = parseFlag(role, text)
+		case statusText, statusCode:
+			isInvalid = badStatus.MatchString(text) || role == statusCode && isBadOPCUACode(text)
 			if !isInvalid {
 				continue
 			}
@@ -119,6 +134,16 @@ func (d *Decoder) applyQualifiers(r *rawRecord, b binding, indexes []int, readin
 	return reading, nil
 }
 
+// parseFlag reads the text of a validFlag or an invalidFlag.
+func parseFlag(role qualifier, text string) (isInvalid, isFlag bool) {
+	flag := commonWords[strings.ToLower(text)]
+	if text == "0" || text == "1" {
+		flag = NewReading(table.NewInt(int64(text[0] - '0')))
+	}
+	isFlag = flag.Quality == schema.Good && (role == validFlag || role == invalidFlag)
+	return isFlag && (flag.Number.Float() == 0) == (role == validFlag), isFlag
+}
+
 func (r *rawRecord) markUsed(indexes ...int) {
 	r.unused = slices.DeleteFunc(r.unused, func(f unusedField) bool { return slices.Contains(indexes, f.index) })
 }
@@ -130,12 +155,15 @@ func (c *Channel) checkUnit(unit string) error {
 	if c.isScaled() || isSameUnit(c.Unit, unit) {
 		return nil
 	}
-	for _, family := range unitFamilies {
-		if strings.Contains(family, " "+unitAliases.Replace(unit)+" ") &&
-			strings.Contains(family, " "+unitAliases.Replace(c.Unit)+" ") {
-			return &SettingError{fmt.Sprintf("the input has the unit %q, but the channel %q has %q; "+
-				"set the channel's scale, or change its unit", unit, c.Name, c.Unit)}
-		}
+	if family := findUnitFamily(unit); family >= 0 && family == findUnitFamily(c.Unit) {
+		return &SettingError{fmt.Sprintf("the input has the unit %q, but the channel %q has %q; "+
+			"set the channel's scale, or change its unit", unit, c.Name, c.Unit)}
 	}
 	return nil
+}
+
+// findUnitFamily returns an index into unitFamilies, or -1.
+func findUnitFamily(unit string) int {
+	word := " " + unitAliases.Replace(unit) + " "
+	return slices.IndexFunc(unitFamilies, func(family string) bool { return strings.Contains(family, word) })
 }

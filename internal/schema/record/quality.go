@@ -2,6 +2,7 @@ package record
 
 import (
 	"fmt"
+	"math"
 	"regexp"
 	"slices"
 	"strings"
@@ -25,6 +26,14 @@ var (
 		`(?i)^(bad.*|uncertain.*|(config.*)?error.*|fault.*|fail.*|.*failure|false|invalid|questionable|suspect|` +
 			`stale|schlecht|not.?connected|out.?of.?service|last.?(known|usable).*|(good.?)?no.?data)$`)
 )
+
+// isBadOPCUACode reports whether text is a 32-bit status, signed or unsigned, with the severity Uncertain or Bad.
+func isBadOPCUACode(text string) bool {
+	number, err := table.ParsePlainNumber(text)
+	code := number.Float()
+	return err == nil &&
+		(code >= minUncertainOPCUA && code <= math.MaxUint32 || code >= math.MinInt32 && code < -minUncertainOPCUA)
+}
 
 // qualityFormat reads quality fields. Their numbers have no common meaning: 0 is bad in OPC DA and
 // good in OPC UA and in several historians.

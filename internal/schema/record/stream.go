@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"regexp"
 	"strings"
 	"time"
@@ -82,6 +83,10 @@ func (s *Stream) Resume(decoder *Decoder, emit func(Record) error) error {
 	}
 	decoder.times.statedLocation, decoder.times.sequences = previous.times.statedLocation, previous.times.sequences
 	decoder.qualities.isOPCDA, decoder.times.unknownZone = previous.qualities.isOPCDA, previous.times.unknownZone
+	if decoder.format.TimeFormat == previous.format.TimeFormat && decoder.format.TimeField == previous.format.TimeField {
+		decoder.times.numberKind = previous.times.numberKind
+	}
+	decoder.copyChannelState(previous)
 	if s.heldErr != nil || s.header == nil {
 		return s.heldErr
 	}
@@ -90,7 +95,32 @@ func (s *Stream) Resume(decoder *Decoder, emit func(Record) error) error {
 		return s.newError(s.lineNumber, err)
 	}
 	s.header.hasData, s.header.hasTime = previousHeader.hasData, previousHeader.hasTime
+	s.header.units = previousHeader.units
+	if s.header.timeColumn == previousHeader.timeColumn {
+		s.header.timeUnit = previousHeader.timeUnit
+	}
+	if err := decoder.checkUnits(s.header); err != nil {
+		return s.newError(s.lineNumber, err)
+	}
 	return nil
+}
+
+// copyChannelState keeps the tag and the machine of each address that previous also read. Another filter may select
+// another machine.
+func (d *Decoder) copyChannelState(previous *Decoder) {
+	for id, index := range previous.channelByID {
+		channel := &previous.addresses.channels[index]
+		found, exists := d.addresses.exact[channel.Address]
+		if exists && d.addresses.channels[found.channel].Name == channel.Name {
+			d.channelByID[id] = found.channel
+		}
+	}
+	for index, machine := range previous.machineByChannel {
+		found, exists := d.addresses.exact[previous.addresses.channels[index].Address]
+		if exists && maps.Equal(d.format.Filter, previous.format.Filter) {
+			d.machineByChannel[found.channel] = machine
+		}
+	}
 }
 
 // ReadAll pushes every line of input, which has Format.Encoding, and finishes the Stream.

@@ -71,9 +71,19 @@ func (d *Decoder) observeAnnotation(h *header, cells []string) error {
 		h.timeUnit = cmp.Or(h.timeUnit, parseTimeUnit(cells[h.timeColumn]))
 		d.times.statedLocation = cmp.Or(findZone(cells[h.timeColumn]), d.times.statedLocation)
 	}
+	for column, cell := range cells[:min(len(cells), len(h.fields))] {
+		cell = strings.Trim(cell, "[]()")
+		if !h.hasData && findUnitFamily(cell) >= 0 && !slices.Contains(h.units[column], cell) {
+			h.units[column] = append(h.units[column], cell)
+		}
+	}
+	return d.checkUnits(h)
+}
+
+func (d *Decoder) checkUnits(h *header) error {
 	for _, b := range h.bindings {
-		if b.field < len(cells) && !h.hasData {
-			if err := d.addresses.channels[b.channel].checkUnit(cells[b.field]); err != nil {
+		for _, unit := range h.units[b.field] {
+			if err := d.addresses.channels[b.channel].checkUnit(unit); err != nil {
 				return err
 			}
 		}

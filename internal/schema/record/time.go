@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -97,12 +98,15 @@ func (d *Decoder) findTime(r *rawRecord, s *scope) (Time, error) {
 		}
 	}
 	if d.format.TimeField != "" {
+		if indexes := d.findNestedTime(r, s); len(indexes) > 0 {
+			return d.parseTimeFields(r, indexes, s)
+		}
 		return Time{}, &SettingError{
 			fmt.Sprintf("the record has no field %q, which time_field names", d.format.TimeField),
 		}
 	}
 	for outer := s; outer != nil; outer = outer.parent {
-		for _, index := range outer.fields {
+		for _, index := range slices.Concat(outer.fields, outer.nestedTimes) {
 			if text := r.texts[index]; resemblesTime(text) ||
 				r.header != nil && r.fields[index].info.calendarPart == yearPart {
 				return Time{}, r.newError(index, &SettingError{fmt.Sprintf("%.40q may be the record's time; "+

@@ -102,18 +102,51 @@ func findCalendarFields(fields []field, candidates []int, firstPart int) []int {
 	return parts
 }
 
+// Of several times, the one with the highest preference is taken. A time with a stated zone has one reading.
+const (
+	noPreference = iota
+	receiptPreference
+	zonedReceiptPreference
+	possiblePreference
+	samplePreference
+	plainPreference
+	zonedPreference
+)
+
+func (n *nameInfo) getTimePreference() int {
+	switch {
+	case n.location != nil && n.timeRank == receiptTime:
+		return zonedReceiptPreference
+	case n.location != nil && n.timeRank > receiptTime:
+		return zonedPreference
+	}
+	return [...]int{
+		receiptTime: receiptPreference, possibleTime: possiblePreference,
+		sampleTime: samplePreference, plainTime: plainPreference,
+	}[n.timeRank]
+}
+
+// findNestedTime returns the nested time of the innermost scope that has one with the name in Format.TimeField. It
+// returns nil if there is none, or if that scope has several.
+func (d *Decoder) findNestedTime(r *rawRecord, s *scope) []int {
+	for ; s != nil; s = s.parent {
+		if indexes := findNamedFields(r.fields, s.nestedTimes, d.format.TimeField); len(indexes) > 0 {
+			rest := s.nestedTimes[slices.Index(s.nestedTimes, indexes[0])+1:]
+			if len(findNamedFields(r.fields, rest, d.format.TimeField)) > 0 {
+				return nil
+			}
+			return indexes
+		}
+	}
+	return nil
+}
+
 // selectAmongTimes returns the best of the fields at indexes, or a date and a time of day.
 func (d *Decoder) selectAmongTimes(r *rawRecord, indexes []int) ([]int, error) {
 	if len(indexes) == 1 {
 		return indexes, nil
 	}
-	getPreference := func(index int) timeRank {
-		info := r.fields[index].info
-		if info.location != nil && info.timeRank > possibleTime {
-			return plainTime + 1 // A time with a stated zone has one reading.
-		}
-		return info.timeRank
-	}
+	getPreference := func(index int) int { return r.fields[index].info.getTimePreference() }
 	slices.SortStableFunc(indexes, func(a, b int) int { return cmp.Compare(getPreference(b), getPreference(a)) })
 	shapes := make([]timeShape, len(indexes))
 	for position, index := range indexes {
@@ -121,16 +154,16 @@ func (d *Decoder) selectAmongTimes(r *rawRecord, indexes []int) ([]int, error) {
 	}
 	whole, date := slices.Index(shapes, wholeShape), slices.Index(shapes, dateShape)
 	switch clock := slices.Index(shapes, clockShape); {
-	case whole == 0 && shapes[1] == wholeShape && getPreference(indexes[0]) == notTime:
+	case whole == 0 && shapes[1] == wholeShape && getPreference(indexes[0]) == noPreference:
 		return nil, &SettingError{fmt.Sprintf("either %q or %q may be the record's time; set time_field",
 			r.fields[indexes[0]].name, r.fields[indexes[1]].name)}
 	case whole == 0, d.isTrace && date < 0 && isNumeric(r.texts[indexes[0]]) && !r.fields[indexes[0]].info.isDate:
 		return indexes[:1], nil
 	case date >= 0 && clock >= 0:
 		return []int{indexes[date], indexes[clock]}, nil
-	case whole > 0 && getPreference(indexes[whole]) > notTime:
+	case whole > 0 && getPreference(indexes[whole]) > noPreference:
 		return []int{indexes[whole]}, nil
-	case getPreference(indexes[1]) < plainTime:
+	case getPreference(indexes[1]) < plainPreference:
 		return indexes[:1], nil
 	case date == 1:
 		return []int{indexes[1], indexes[0]}, nil

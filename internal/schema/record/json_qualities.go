@@ -1,0 +1,136 @@
+package record
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// qualityKeys name the member that holds a structured quality's code, the surest first.
+var qualityKeys = []string{"code", "value", "validity", "symbol", "name"}
+
+// findMember returns the member of node whose key is name in any letter case, or nil.
+func findMember(node any, name string) any {
+	members, _ := node.(map[string]any)
+	for key, member := range members {
+		if strings.EqualFold(key, name) {
+			return member
+		}
+	}
+	return nil
+}
+
+// flattenQualities replaces a structured quality by its code. OPC UA writes {"Code": 2147483648},
+// IEC 61850 {"validity": "invalid"}, and Sparkplug a typed value among the metric's properties.
+func (b *jsonBinder) flattenQualities(members map[string]any, position jsonPosition) {
+	isTag := false
+	for key := range members {
+		isTag = isTag || b.describeName(key).valueRank >= 0
+	}
+	if quality := findMember(members["properties"], "quality"); isTag && quality != nil && members["quality"] == nil {
+		members["quality"] = quality
+		maps.DeleteFunc(members["properties"].(map[string]any), func(key string, _ any) bool {
+			return strings.EqualFold(key, "quality")
+		})
+	}
+	for key, member := range members {
+		if isScalar(member) {
+			continue
+		}
+		info := b.describeName(key)
+		if parts := info.tagParts; parts != nil && info.qualityRank < 0 && members[parts[1]] != nil {
+			info = b.describeName(parts[2])
+		}
+		if info.qualityRank < 0 || !isTag && b.containsChannel(member, position.enter(key)) {
+			continue
+		}
+		status, isObject := member.(map[string]any)
+		_, hasCode := status["Code"].(json.Number)
+		switch code := b.reduceQuality(member); {
+		case code != nil && (info.isRecordQuality() || isObject && (isTag || hasCode || info.qualifier == statusCode)):
+			members[key] = code
+		case info.isRecordQuality():
+			text, _ := json.Marshal(member) // As an unknown quality, it asks for a setting.
+			members[key] = string(text)
+		}
+	}
+}
+
+// reduceQuality returns the scalar that a structured quality amounts to, or nil if that is unknown.
+func (b *jsonBinder) reduceQuality(node any) any {
+	var code any
+	switch node := node.(type) {
+	case []any:
+		for _, element := range node {
+			if inner := b.reduceQuality(element); inner == nil || badQuality.MatchString(fmt.Sprint(inner)) {
+				return inner
+			} else if code == nil || goodQuality.MatchString(fmt.Sprint(code)) {
+				code = inner
+			} else if code != inner {
+				return nil
+			}
+		}
+		if len(node) == 0 {
+			return ""
+		}
+	case map[string]any:
+		for key, member := range node {
+			if isInvalid, isFlag := parseFlag(b.describeName(key).qualifier, fmt.Sprint(member)); isInvalid {
+				return "Bad"
+			} else if isFlag {
+				code = "Good"
+			}
+		}
+		for _, name := range qualityKeys {
+			if member := findMember(node, name); member != nil && isScalar(member) {
+				return member
+			}
+		}
+		if len(node) == 0 {
+			return "" // OPC UA omits the code of Good.
+		}
+	default:
+		return node
+	}
+	return code
+}
+
+// containsChannel reports whether a channel has the address of node or of one of its members.
+func (b *jsonBinder) containsChannel(node any, position jsonPosition) bool {
+	isChannel := func(p jsonPosition) bool {
+		return b.addresses.findChannel(p.path).channel >= 0 || b.addresses.findChannel(p.alias).channel >= 0
+	}
+	members, _ := node.(map[string]any)
+	for key := range members {
+		if isChannel(position.enter(key)) {
+			return true
+		}
+	}
+	return isChannel(position)
+}
+
+// distributeQualities moves each member of "quality": {"wind": "Bad"} to the sibling that it names.
+func (b *jsonBinder) distributeQualities(members map[string]any, position jsonPosition) {
+	for key, member := range members {
+		qualities, _ := member.(map[string]any)
+		if len(qualities) == 0 || !b.describeName(key).isRecordQuality() ||
+			b.containsChannel(member, position.enter(key)) {
+			continue
+		}
+		for name, quality := range qualities {
+			sibling, exists := members[name]
+			if !exists || name == key || slices.Contains(qualityKeys, strings.ToLower(name)) ||
+				b.describeName(name).qualifier != noQualifier {
+				continue
+			}
+			if tag, isObject := sibling.(map[string]any); !isObject {
+				members[name+".quality"] = quality
+			} else if tag[key] == nil {
+				tag[key] = quality
+			}
+			delete(qualities, name)
+		}
+	}
+}
