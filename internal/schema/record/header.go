@@ -193,7 +193,8 @@ func (d *Decoder) assignOtherColumns(h *header, columnByChannel map[int]int) err
 	shared := &scope{fields: slices.DeleteFunc(slices.Clone(h.unbound), func(index int) bool {
 		return slices.ContainsFunc(repeated, func(c repeatedColumns) bool { return slices.Contains(c.indexes, index) })
 	})}
-	h.tag.quality = findRole(h.fields, shared.fields, recordQualityCount, func(n *nameInfo) int { return n.qualityRank })
+	h.tag.quality = findRole(h.fields, shared.fields, recordQualityCount,
+		func(n *nameInfo) int { return n.qualityRank })
 	repeated = append(repeated, h.findRepeatedTimes())
 	for position := range h.bindings {
 		b := &h.bindings[position]

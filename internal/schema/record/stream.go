@@ -83,7 +83,8 @@ func (s *Stream) Resume(decoder *Decoder, emit func(Record) error) error {
 	}
 	decoder.times.statedLocation, decoder.times.sequences = previous.times.statedLocation, previous.times.sequences
 	decoder.qualities.isOPCDA, decoder.times.unknownZone = previous.qualities.isOPCDA, previous.times.unknownZone
-	if decoder.format.TimeFormat == previous.format.TimeFormat && decoder.format.TimeField == previous.format.TimeField {
+	if decoder.format.TimeFormat == previous.format.TimeFormat &&
+		decoder.format.TimeField == previous.format.TimeField {
 		decoder.times.numberKind = previous.times.numberKind
 	}
 	decoder.copyChannelState(previous)
