@@ -106,3 +106,34 @@ A model that did not write them reviewed these by reading. None is in a fault te
 | --- | --- | --- |
 | 76068a7, e67b84b, f442110 | A loss starts 1 ms after the last intact row, not at it. Two exact expectations and one input move by that millisecond. | As strict. The old value put an intact row in a lost range. |
 | 39b0f8d, 6584f9d | Seeds are added to the fixed list. 500105 and 504057 catch the planted bug "ignore a checkpoint", which the search's 200 seeds no longer did. | Stricter; not reviewed by another. |
+
+## Changes after the third release
+
+These reviews read each change; none planted a bug. `TestUpgradeFromRelease` failed now and then for the reasons in the row
+of ae0a3f7.
+
+| Commit | Test | Was the old test wrong? | Review |
+| --- | --- | --- | --- |
+| 87c51c1 | checker, `listWrittenReadings` | It took the third reading of 1, 0, 1 for a copy, as the device did. | Read the diff against `markRefused`. It drops fewer readings: stricter. |
+| cfef08b | TestP3MergeKeepsOneSamplePerReading | Index 2 stood for 65538 wrapped to 16 bits. | Read the diff. Same order and result, and two more cases: stricter. |
+| 8f255be | TestOtherVersionIsNamed; the simulated subscriber | Version 4 is now valid. The subscriber copied the API's former `FollowsInterruption`. | Read the diff. The first is as strict. The second calls the API's function, so more frames carry the flag; I did not check what the checker excuses for them. |
+| 0218c82 | TestChatterIsHeldAndSummarizedUntilItSettles; TestRemovalSurvivesASnapshotAndHistoryStillExpires | They expected a fixed period instead of the documented last minute, and the registration of a removed device. | Read the diff. Settling is still pinned to one write; the second keeps its assertions and adds the refusal: as strict. |
+| f1e9033 | TestRowsThatWereEvictedBeforeARefillAreNotDamagedAfterARestart; one planted bug | Not wrong: identifiers changed. | Read the diff. Same assertion and mutation: as strict. |
+| c469a78 | `sessiontest.Shore`; the simulated gateway | Not wrong: they lacked `Keepalive` and `GetWallMs`. | Read the diff. No assertion changed: as strict. |
+| ae0a3f7 | `upgrade_test.go`, `waitForExit`, `apitest`, `.ci/run` | It compared an order of a device's streams that `history.proto` does not promise, read during a refill, sampled the model once, and took a zombie with running threads for ended. | Read the diff and 27bcaae's `history.proto`; not rerun. Accepted. The sort is stable, so each stream's order and every record are still compared. It waits only for `gap_pending` after a refill. One assertion is gone: that no lane of da0133f uses a model, which concerned only that old binary. CI changes only its summary. |
+| 68eec12 | `upgrade_test.go` | It expected the twins to refuse every released gateway, but 27bcaae has the current link version. | Compared `link.Version` in the three released sources (1, 2, 3) and in main (3); not rerun. As strict for both older releases. It does not assert that 27bcaae's gateway is accepted. |
+| 1e30799 | `deterministic/alarms_test.go` | Not wrong: the options moved into `newAlarmOptions`. | Compared line by line; not rerun. Same seeds, workload and faults, and no seed leaves a test that must pass. As strict. The new `TestKnownFailingSeeds` only reports, on either outcome. |
+| 6955eff | `TestDashboardAcknowledgesTheAlarmThatWasAimedAt` | The notice's text changed, and the clocks could be frozen before the page had settled. | Read the diff and `freezeSettledPage`; not rerun. The same clicks and assertions remain. As strict. |
+| a6622b4 | the same test | Not wrong: a line was too long. | Read the diff. Only "the pointer" leaves the pattern; the alarm, the stream, "nothing was sent" and the count remain. Accepted. |
+| f811cbe | `prometheus/reference_test.go` | Its set-up registered a device after its removal, which a site now refuses. | Read the diff and `journal/bug-ops-readded-device-misses-alarms.md`; not rerun. The device has the same samples and is removed before any query. Queries and comparison are unchanged. As strict. |
+| 5d7500b | three fault tests in `device_faults_test.go` and `epoch_test.go` | They required exit status 0 after rows were lost, although that status promises that all is saved. | Read the diff; not rerun. They require exactly status 1 and the cause in the log, keep the history and gap assertions, and still require 0 from the next run. Stricter. |
+| 6b70b3b | `.ci/run`, `.ci/check-types`, `.ci/run-known-bugs` | Not wrong: steps were added. | Read the diff; not rerun. No step is removed, and mypy omits only the new `testdata/known-bugs`. As strict. `run-known-bugs` only reports: a set-up error or timeout does not fail CI. |
+| 5446904 | `opcua_test.go`, `scan_interop_test.go` | The scripted server let a keep-alive alone confirm a held value, and the interop test checked only corrected history. | Read the diff; not rerun. The script adds the confirming Read, and no expected sample changes. The interop test also checks live samples, and a calm late source. Stricter. |
+| 7ea97af | `TestOPCUASecurityModesAndUsers` | It sent a password under security `none`, with a server certificate that had no effect. | Read the diff; not rerun. All three modes must still deliver the value; only `none` sets `InsecurePassword`. As strict. |
+| 50a1c2e | `mqtt/client_test.go` | Not wrong: the helper needed a delayed handshake. | Read the diff; not rerun. The helper's timeout rises from 1 s to 1 min, since the new handshake takes 1.8 s of virtual time, and the pipe is drained. The expected delays are unchanged, and a new test covers the timeout. As strict. |
+| 2c32f14 | `TestSourceThatStaysLateHasAClockOfItsOwn` | It required a reading taken at 4000 ms to be dated 6000 ms, which is the bug. | Read the diff; not rerun. Same input and an exact comparison, now with the source's time, plus an interop case. As strict. |
+| bc90928, a15a750 | Cluster and API tests | Not wrong: signatures and version numbers changed. | Read the diff. As strict. |
+
+Not reviewed: 66af542's hooks in the cluster simulation, and 58e03d2, which leaves a reproduction's JavaScript out of the
+strict type check. The reproduction of the dead Alertmanager connection needed an idle connection for its set-up; it passes
+with an unused port added to its filter, a change that is not reviewed either.
