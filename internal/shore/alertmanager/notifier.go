@@ -27,7 +27,7 @@ const (
 	// separates the empty posts that test the connection and read Alertmanager's clock.
 	refreshInterval = time.Minute
 	// listInterval separates the listings that find an alert which a late post has revived.
-	listInterval = 10 * time.Minute
+	listInterval = refreshInterval
 	maxBatchSize = 1000
 	// Beside one post of a refresh, changes get maxPostCount concurrent posts. Those up to maxCriticalPostCount are
 	// only for critical raises, which therefore wait for no other alert.

@@ -150,7 +150,7 @@ func TestOnlyALeaderWithAQuorumEndsAnAlert(t *testing.T) {
 		server.startNotifier(standing, alarm.Status{}, newRaise(3, 0))
 		server.expectFiring(time.Second, "wtg0 1", "wtg2 3")
 		// The former leader has not noticed that it is replaced.
-		for range 2 * listInterval / (refreshInterval / 2) {
+		for range 20 * time.Minute / (refreshInterval / 2) {
 			server.expectFiring(refreshInterval/2, "wtg0 1", "wtg2 3")
 		}
 		former.isFollower.Store(true)
@@ -242,4 +242,16 @@ func TestSummaryIsTheMessageOrElseTheCondition(t *testing.T) {
 		converted := convertAlarm("fenmark", &alarm.Alarm{Condition: "oil_temp > 90", Message: message})
 		expect.Equal(t, "summary", converted.Annotations.Summary, expected)
 	}
+}
+
+func TestAlertThatALatePostRevivesEndsWithinAMinute(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := newFakeServer(t)
+		server.startNotifier()
+		server.expectFiring(time.Second)
+		former := server.startNotifier(newRaise(1, 0))
+		server.expectFiring(time.Second, "wtg0 1")
+		former.stop()
+		server.expectFiring(time.Minute)
+	})
 }

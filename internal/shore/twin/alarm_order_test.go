@@ -53,8 +53,8 @@ func (o *orderFixture) backfill(writer *testDevice, fromMs, toMs int64, number f
 	}
 }
 
-func (o *orderFixture) sendCheckpoint() Output {
-	return o.apply(o.device.encodeControl(&protocol.Checkpoint{
+func (o *orderFixture) sendCheckpoint() {
+	o.apply(o.device.encodeControl(&protocol.Checkpoint{
 		BootCount: o.device.register.BootCount, EndIndex: getRowIndex(o.nowMs),
 	}))
 }
@@ -141,8 +141,9 @@ func TestFormerChannelKeepsItsLateAlarmUntilAcknowledged(t *testing.T) {
 			o.sendCheckpoint()
 			o.expectEvents("raised 1100")
 			expect.Equal(t, "unit", o.getAlarm("a", "overspeed").Unit, "rpm")
-			o.executeAlarmCommand(alarm.Command{Action: alarm.Acknowledge, Streams: []string{"site/a/speed"}})
-			expect.Equal(t, "guards at the end", parseDirective(t, o.sendCheckpoint().Replies[0]).FormerGuards, nil)
+			acknowledge := alarm.Command{Action: alarm.Acknowledge, Streams: []string{"site/a/speed"}}
+			output := o.applyInput(Input{Commands: o.encodeAlarmCommand(acknowledge)})
+			expect.Equal(t, "guards at the end", parseDirective(t, output.Replies[0]).FormerGuards, nil)
 			o.expectEvents("raised 1100", "removed 3100")
 		})
 	}

@@ -40,7 +40,7 @@ func (s alarmStreams) GetLiveValue(channelIndex int) alarm.LiveValue {
 	value := &source.values[column]
 	live := alarm.LiveValue{
 		Sample:   alarm.Sample{TimeMs: value.AsOfMs, Value: value.Value, Bound: value.Bound, Quality: value.Quality},
-		OriginMs: value.OriginMs, End: source.ledger.GetEnd(),
+		OriginMs: value.OriginMs, IsShed: source.Shed, End: source.ledger.GetEnd(),
 	}
 	for _, candidate := range s.device.segments {
 		if source == &s.device.lanes[candidate.span.Priority] && s.device.isLive(candidate) {
@@ -149,6 +149,11 @@ func (s *Site) executeAlarmCommand(command *alarm.Command) Result {
 	host := alarmHost{site: s}
 	count, err := s.alarms.Execute(&host, command, s.timeMs)
 	s.sendAllControls(host.changed)
+	for _, device := range s.devices {
+		if command.Action == alarm.Acknowledge && device.alarms.HasExpiredPoints() {
+			s.bindAlarms(device, true)
+		}
+	}
 	switch {
 	case errors.Is(err, alarm.ErrNotFound):
 		return newFailure(NotFound, "%v", err)

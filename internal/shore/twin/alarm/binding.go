@@ -40,8 +40,17 @@ func (e *Engine) BindDevices(host Host, infos []DeviceInfo, nowMs int64) {
 			!slices.EqualFunc(b.device.points, b.matches, func(p *point, m match) bool {
 				return p.rule == m.rule && p.channelIndex == m.channel
 			})
+		var edited []*point
 		if b.isChanged {
-			e.replacePoints(host, b.device, &b.info, b.matches, nowMs)
+			edited = e.replacePoints(host, b.device, &b.info, b.matches, nowMs)
+		}
+		streams := host.GetStreams(b.info.Name)
+		for _, p := range b.device.points {
+			b.device.newEvaluation(p).updateStaleLimit(e.lagLimits,
+				func() LiveValue { return streams.GetLiveValue(p.channelIndex) }, nowMs)
+		}
+		for _, p := range edited {
+			b.device.newEvaluation(p).reevaluate(new(streams.GetLiveValue(p.channelIndex)), nowMs)
 		}
 		if len(b.device.points) > 0 {
 			b.device.setLagLimits(e.lagLimits)
@@ -69,12 +78,16 @@ func (e *Engine) addDevice(info DeviceInfo, nowMs int64) *Device {
 			recorder: recorder{deviceName: info.Name, engine: e},
 			silence:  &point{rule: deviceRule}, heardMs: nowMs,
 		})
+		if e.link.status.IsActive {
+			e.devices[index].lastSilentMs = nowMs
+		}
 	}
 	return e.devices[index]
 }
 
 // replacePoints gives d the points of matches on the channel list of info, and retires or removes its other ones.
-func (e *Engine) replacePoints(host Host, d *Device, info *DeviceInfo, matches []match, nowMs int64) {
+// It returns those whose condition has changed.
+func (e *Engine) replacePoints(host Host, d *Device, info *DeviceInfo, matches []match, nowMs int64) (edited []*point) {
 	channels := info.Schema
 	points, isKept := make([]*point, len(matches)), make([]bool, len(d.points))
 	addedCount := len(matches)
@@ -104,6 +117,9 @@ func (e *Engine) replacePoints(host Host, d *Device, info *DeviceInfo, matches [
 			if p.isRetired() {
 				p.staleAtMs, p.sampleCause = nowMs+p.staleAfterMs, CauseStale
 			}
+			if p.rule.Condition != m.rule.Condition || p.rule.Deadband != m.rule.Deadband {
+				edited = append(edited, p)
+			}
 			p.setRule(m.rule)
 			p.bind(channels, m)
 			continue
@@ -120,6 +136,7 @@ func (e *Engine) replacePoints(host Host, d *Device, info *DeviceInfo, matches [
 	}
 	d.schema = channels
 	d.setPoints(append(slices.DeleteFunc(points, func(p *point) bool { return p == nil }), retired...))
+	return edited
 }
 
 // findPoint returns the index of the point that m, on channels, continues. That is mostly likelyIndex.

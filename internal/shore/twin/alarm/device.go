@@ -21,7 +21,7 @@ type Device struct {
 	points []*point
 	lanes  [schema.PriorityCount][]*point
 	// silence is the built-in alarm. The device is silent from silentAfterMs past heardMs, the cluster time of
-	// its last live row. It was last found silent at cluster time lastSilentMs.
+	// its last live row. An alarm last explained its silence at cluster time lastSilentMs.
 	silence                              *point
 	silentAfterMs, heardMs, lastSilentMs int64
 }

@@ -222,3 +222,37 @@ func (p *point) isGuarded(parameters *schema.Parameters, column int) bool {
 func (p *point) setLagLimits(limits schema.LagLimits) {
 	p.staleAfterMs = clock.GetDeadlineMs(0, p.channel.StaleAfter(limits))
 }
+
+// updateStaleLimit is setLagLimits for a point that has a live value. getValue returns that.
+func (e *evaluation) updateStaleLimit(limits schema.LagLimits, getValue func() LiveValue, nowMs int64) {
+	previousMs := e.staleAfterMs
+	e.setLagLimits(limits)
+	if e.staleAfterMs == previousMs || e.isRetired() {
+		return
+	}
+	// Shedding or a new epoch makes a value stale whatever its age.
+	if nowMs >= e.staleAtMs && (e.staleAfterMs < previousMs || getValue().IsShed ||
+		e.staleAtMs != getValue().OriginMs+previousMs) {
+		return
+	}
+	e.staleAtMs += e.staleAfterMs - previousMs
+	if nowMs < e.staleAtMs && e.status.Cause == CauseStale {
+		e.setCause(e.recorder, e.sampleCause, nowMs)
+	}
+}
+
+// reevaluate applies an edited rule to the stream's live value, if that is fresh at cluster time nowMs.
+func (e *evaluation) reevaluate(value *LiveValue, nowMs int64) {
+	if e.isStale(nowMs) || value.Quality == schema.Absent {
+		return
+	}
+	e.updateLastSpan()
+	class := e.classify(&value.Sample)
+	// A later reading, whose timestamp was refused, would decide the state instead.
+	if e.last.timeMs == value.TimeMs {
+		var live summary
+		e.addSample(&live, &e.last.sortKey, &value.Sample, class.zone)
+		e.tail = live.tail
+	}
+	e.setSampleCause(class, e.sampleCause == CauseDecimated)
+}

@@ -51,8 +51,11 @@ func (e *Engine) Advance(nowMs int64) {
 	// After a jump of cluster time, the delays of all scopes end together, and the link's is checked first.
 	isLinkStable := nowMs-e.lastLinkDownMs >= recoveryMs
 	for _, d := range e.devices {
-		d.checkSilence(nowMs, isLinkStable)
-		d.checkPoints(nowMs, isLinkStable)
+		// The link alarm explains nothing of a device that was still heard long after its raise.
+		isIndependent := isLinkStable || isLinkDown && d.heardMs-e.link.getNewestRaise().TimeMs >= recoveryMs &&
+			(d.heardMs-d.lastSilentMs >= recoveryMs || d.silence.status.IsActive)
+		d.checkSilence(nowMs, isIndependent)
+		d.checkPoints(nowMs, isIndependent)
 		e.CollectEvents(d)
 	}
 }
@@ -62,7 +65,7 @@ func (d *Device) getSilenceMs(nowMs int64) int64 { return nowMs - d.heardMs - d.
 
 func (d *Device) checkSilence(nowMs int64, isLinkStable bool) {
 	silenceMs := d.getSilenceMs(nowMs)
-	if silenceMs >= linkDelayMs {
+	if silenceMs >= linkDelayMs && !isLinkStable || d.silence.status.IsActive {
 		d.lastSilentMs = nowMs
 	}
 	isSilent := silenceMs >= narrowDelayMs && isLinkStable || silenceMs >= 0 && d.silence.status.IsActive

@@ -45,6 +45,7 @@ type LiveValue struct {
 	Sample
 	// OriginMs is the lower bound of its cluster time.
 	OriginMs int64
+	IsShed   bool
 	// TimestampScope is that of the lane's live frames. End follows the newest row that the lane has covered.
 	TimestampScope uint32
 	End            position.Position
