@@ -121,8 +121,9 @@ func (c *Client) WatchAlarms(ctx context.Context, handle func(*AlarmUpdate) erro
 	return c.runPerSite(ctx, parsed, func(ctx context.Context, r route) error {
 		f := follower[apiv1.WatchAlarmsRequest, apiv1.WatchAlarmsResponse]{
 			method: failover.Stub.WatchAlarms, getProgress: (*apiv1.WatchAlarmsResponse).GetProgress,
+			emptySnapshot: &apiv1.WatchAlarmsResponse{Progress: &apiv1.Progress{Snapshot: true}},
 			newRequest: func(cursors [][]byte) *apiv1.WatchAlarmsRequest {
-				return &apiv1.WatchAlarmsRequest{Streams: patterns, Cursors: cursors}
+				return &apiv1.WatchAlarmsRequest{Streams: r.patterns, Cursors: cursors}
 			},
 			handle: func(message *apiv1.WatchAlarmsResponse, _ time.Duration) error {
 				progress := message.GetProgress()
@@ -134,6 +135,6 @@ func (c *Client) WatchAlarms(ctx context.Context, handle func(*AlarmUpdate) erro
 			},
 			handleOutage: func(err error) error { return deliver(&AlarmUpdate{Site: r.site, Unavailable: err}) },
 		}
-		return f.run(ctx, r.pool)
+		return f.run(ctx, r)
 	})
 }

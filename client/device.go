@@ -76,7 +76,7 @@ func (r *Row) GetValue(index int) Value {
 	sample := r.At(index)
 	value := r.Device.newValue(sample.Channel, heldSample{
 		sample.Number, sample.Bound, r.AsOfMs, r.row.OriginMs, sample.Quality,
-	}, clock.Now())
+	}, clock.GetElapsed())
 	value.Decimated = r.row.Decimated
 	return value
 }
@@ -102,9 +102,10 @@ type laneState struct {
 }
 
 // newDevice returns a device that continues the streams of previous, which may be nil.
-// That is previous itself unless its channels have changed.
+// That is previous itself unless its channels or their stale limits have changed.
 func newDevice(site *siteState, name string, layout *layout, previous *Device) *Device {
-	if previous != nil && previous.layout.Hash == layout.Hash {
+	if previous != nil && previous.layout.Hash == layout.Hash &&
+		slices.Equal(previous.layout.staleAfter, layout.staleAfter) {
 		return previous
 	}
 	device := &Device{
@@ -155,6 +156,15 @@ func (d *Device) discardOrigins() {
 		for column := range lane.samples {
 			lane.samples[column].originMs = 0
 		}
+	}
+}
+
+// expireValue makes the held value of the channel called name stale, if the device has that channel.
+func (d *Device) expireValue(name string) {
+	if index, found := d.layout.FindChannel(name); found {
+		sample := d.getSample(index)
+		sample.originMs = clock.UnknownOriginMs
+		d.lanes[d.Channels[index].Priority].holdSample(d.layout.LaneIndexes[index], sample)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
@@ -34,10 +35,11 @@ func (c *Client) runPerSite(
 	hasWildcard := slices.ContainsFunc(patterns, func(p pattern.Pattern) bool { return !p.Site.IsLiteral() })
 	group, ctx := errgroup.WithContext(ctx)
 	started := map[string]bool{}
-	for {
+	for isFirstRound := true; ; isFirstRound = false {
 		for _, r := range routes {
 			if !started[r.site] {
-				started[r.site] = true
+				// The nodes learn of an added site at different times.
+				started[r.site], r.isOptional = true, !isFirstRound
 				group.Go(func() error { return run(c.restrictToSite(ctx, r.site), r) })
 			}
 		}
@@ -57,6 +59,8 @@ type follower[Request, Message any] struct {
 	method      failover.StreamMethod[Request, Message]
 	newRequest  func(cursors [][]byte) *Request
 	getProgress func(*Message) *apiv1.Progress
+	// emptySnapshot is handled in place of a message when the site has left the plan.
+	emptySnapshot *Message
 	// handle receives each message with a lower bound of the monotonic time of its creation.
 	handle func(message *Message, createdAt time.Duration) error
 	// handleOutage is called once each time that every node has failed.
@@ -65,22 +69,24 @@ type follower[Request, Message any] struct {
 
 var errRenew = errors.New("the stream is due for renewal")
 
-func (f *follower[Request, Message]) run(ctx context.Context, pool *failover.Pool) error {
-	stream := failover.Follower[Request, Message]{Pool: pool, Method: f.method, Timeout: failover.SilenceTimeout}
+func (f *follower[Request, Message]) run(ctx context.Context, r route) error {
+	stream := failover.Follower[Request, Message]{Pool: r.pool, Method: f.method, Timeout: failover.SilenceTimeout}
 	stream.HasGap = func(message *Message) bool { return f.getProgress(message).GetMissed() != nil }
 	var cursors [][]byte
 	isOutageReported := false
 	for {
+		// A node checks no pattern of a request with a cursor, so only the site can then be missing.
+		r.isOptional = r.isOptional || r.hasOtherSites && cursors != nil
 		var handlerErr error
-		sentAt := clock.Now()
+		sentAt := clock.GetElapsed()
 		// lastOnTimeAt is when a message last arrived within maxMessageAge.
 		lastOnTimeAt := sentAt
 		err := stream.Receive(ctx, f.newRequest(cursors), func(message *Message) error {
-			progress, now := f.getProgress(message), clock.Now()
+			progress, now := f.getProgress(message), clock.GetElapsed()
 			elapsed := time.Duration(progress.GetElapsedUs()) * time.Microsecond
 			createdAt := sentAt + elapsed - clock.GetDriftMargin(elapsed)
 			if createdAt > now {
-				// This machine's clock stood still, as in a suspend, so sentAt is no longer a valid base for ages.
+				// This machine's clock stood still, as in a paused VM, so sentAt is no longer a valid base for ages.
 				return errRenew
 			}
 			cursors, isOutageReported = [][]byte{progress.GetCursor()}, false
@@ -98,6 +104,16 @@ func (f *follower[Request, Message]) run(ctx context.Context, pool *failover.Poo
 		switch {
 		case handlerErr != nil:
 			return handlerErr
+		case connect.CodeOf(err) == connect.CodeNotFound && r.isOptional:
+			if cursors != nil {
+				if err := f.reportRemoval(err); err != nil {
+					return err
+				}
+			}
+			cursors, isOutageReported = nil, true
+			if !clock.Sleep(ctx, discoveryInterval) {
+				return ctx.Err()
+			}
 		case err != nil && !errors.Is(err, errRenew) && !failover.IsUnavailable(err):
 			return err
 		case stream.HasTriedAll() && !isOutageReported:
@@ -107,4 +123,12 @@ func (f *follower[Request, Message]) run(ctx context.Context, pool *failover.Poo
 			}
 		}
 	}
+}
+
+// reportRemoval ends all that the handler holds of the site, and reports cause as an outage.
+func (f *follower[Request, Message]) reportRemoval(cause error) error {
+	if err := f.handle(f.emptySnapshot, clock.GetElapsed()); err != nil {
+		return err
+	}
+	return f.handleOutage(cause)
 }

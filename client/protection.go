@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"crypto/rand"
+	"maps"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -93,7 +95,7 @@ func convertResults(messages []*apiv1.ConditionResult, measuredAt time.Duration)
 
 // EvaluateCondition evaluates a condition such as "fenmark/*/rotor_speed > 13.2" for each stream.
 func (c *Client) EvaluateCondition(ctx context.Context, text string) ([]ConditionResult, error) {
-	sentAt := clock.Now()
+	sentAt := clock.GetElapsed()
 	response, err := call(ctx, c, failover.Stub.EvaluateCondition, &apiv1.EvaluateConditionRequest{Condition: text},
 		strings.TrimSpace(text))
 	results := convertResults(response.GetResults(), sentAt)
@@ -114,8 +116,8 @@ type ConditionUpdate struct {
 	Unavailable error
 	// Delay is an upper bound of the time since the node created the update.
 	Delay time.Duration
-	// Snapshot means that Events holds every stream's result instead of changes. A stream that it
-	// omits has left the site.
+	// Snapshot means that Events holds every stream's result instead of changes. A stream that has
+	// left the plan since the previous update has the cause Removed.
 	Snapshot bool
 	// Missed is set on a snapshot that replaces events which no node could reproduce any longer.
 	Missed *apiv1.Missed
@@ -124,6 +126,33 @@ type ConditionUpdate struct {
 	EpochChanged bool
 	// Events holds each change of a stream's Truth or Cause, in order. A heartbeat has none.
 	Events []ConditionResult
+}
+
+// watchedStreams holds the streams of one site that have a result, other than Removed.
+type watchedStreams map[string]bool
+
+// completeUpdate records update's results. To a snapshot it adds a result for each stream that is missing.
+func (w watchedStreams) completeUpdate(update *ConditionUpdate) {
+	if update.Snapshot {
+		for _, event := range update.Events {
+			delete(w, event.Stream)
+		}
+		cause := Removed
+		if update.EpochChanged {
+			cause = Stale // A restored site can lack devices that are about to register again.
+		}
+		for _, stream := range slices.Sorted(maps.Keys(w)) {
+			update.Events = append(update.Events, ConditionResult{Stream: stream, Truth: Undetermined, Cause: cause})
+		}
+	}
+	for _, event := range update.Events {
+		// A pattern stands for the unknown channels of a planned device.
+		if event.Cause != Removed && pattern.Glob(event.Stream).IsLiteral() {
+			w[event.Stream] = true
+		} else {
+			delete(w, event.Stream)
+		}
+	}
 }
 
 // WatchCondition evaluates a condition for every sample until ctx ends, handle fails or a node
@@ -142,37 +171,53 @@ func (c *Client) WatchCondition(ctx context.Context, text string, handle func(*C
 			return err
 		}
 	}
-	deliver := serializeHandler(&sync.Mutex{}, handle)
+	var units condition.UnitCheck
+	deliver := serializeHandler(&sync.Mutex{}, func(update *ConditionUpdate) error {
+		for index := range update.Events {
+			units.Add(parsed, update.Events[index].Value.Unit)
+		}
+		if units.Err != nil {
+			return connect.NewError(connect.CodeInvalidArgument, units.Err)
+		}
+		if handle == nil {
+			return nil
+		}
+		return handle(update)
+	})
 	return c.runPerSite(ctx, []pattern.Pattern{parsed.Pattern}, func(ctx context.Context, r route) error {
+		streams := watchedStreams{}
 		f := follower[apiv1.WatchConditionRequest, apiv1.WatchConditionResponse]{
 			method: failover.Stub.WatchCondition, getProgress: (*apiv1.WatchConditionResponse).GetProgress,
+			emptySnapshot: &apiv1.WatchConditionResponse{Progress: &apiv1.Progress{Snapshot: true}},
 			newRequest: func(cursors [][]byte) *apiv1.WatchConditionRequest {
 				return &apiv1.WatchConditionRequest{Condition: text, Cursors: cursors}
 			},
 			handle: func(message *apiv1.WatchConditionResponse, createdAt time.Duration) error {
-				return deliver(&ConditionUpdate{
+				update := &ConditionUpdate{
 					Site:         r.site,
-					Delay:        clock.Now() - createdAt,
+					Delay:        clock.GetElapsed() - createdAt,
 					Snapshot:     message.GetProgress().GetSnapshot(),
 					Missed:       message.GetProgress().GetMissed(),
 					EpochChanged: message.GetProgress().GetEpochChanged(),
 					Events:       convertResults(message.GetEvents(), createdAt),
-				})
+				}
+				streams.completeUpdate(update)
+				return deliver(update)
 			},
 			handleOutage: func(err error) error { return deliver(&ConditionUpdate{Site: r.site, Unavailable: err}) },
 		}
-		return f.run(ctx, r.pool)
+		return f.run(ctx, r)
 	})
 }
 
 // GetAggregate returns the bounded sum, mean, minimum and maximum of streams with one unit.
 func (c *Client) GetAggregate(ctx context.Context, patterns ...string) (*apiv1.GetAggregateResponse, error) {
-	sentAt := clock.Now()
+	sentAt := clock.GetElapsed()
 	response, err := call(ctx, c, failover.Stub.GetAggregate, &apiv1.GetAggregateRequest{Streams: patterns},
 		patterns...)
 	if response.GetFreshFor() != nil {
 		// The members age on their way here, as a Value does.
-		delay := clock.Now() - sentAt
+		delay := clock.GetElapsed() - sentAt
 		delay += clock.GetDriftMargin(delay)
 		response.MaxAge = durationpb.New(clock.RoundAge(response.MaxAge.AsDuration() + delay))
 		response.FreshFor = durationpb.New(max(response.FreshFor.AsDuration()-delay, 0))

@@ -27,6 +27,10 @@ const (
 type route struct {
 	site string
 	pool *failover.Pool
+	// patterns holds those that select the site. Another site's pattern would fail once that site is removed.
+	patterns []string
+	// isOptional means that the site's absence is no error, and hasOtherSites that it becomes so after a message.
+	isOptional, hasOtherSites bool
 }
 
 // routeTable holds the pools of unary calls. It is immutable.
@@ -76,7 +80,7 @@ func (c *Client) findPool(selections []string) *failover.Pool {
 			return c.pool
 		}
 	}
-	now := clock.Now()
+	now := clock.GetElapsed()
 	refreshAt := c.routes.refreshAt.Load()
 	if int64(now) >= refreshAt && c.routes.refreshAt.CompareAndSwap(refreshAt, int64(now+discoveryInterval)) {
 		go c.refreshRoutes()
@@ -90,7 +94,7 @@ func (c *Client) findPool(selections []string) *failover.Pool {
 
 // refreshRoutes keeps the pools whose nodes are unchanged, and with them their preferred node.
 func (c *Client) refreshRoutes() {
-	table := &routeTable{listedAt: clock.Now(), poolBySite: map[string]*failover.Pool{}}
+	table := &routeTable{listedAt: clock.GetElapsed(), poolBySite: map[string]*failover.Pool{}}
 	ctx, cancel := context.WithTimeout(context.Background(), discoveryInterval)
 	defer cancel()
 	sites, err := c.ListSites(ctx)
@@ -132,11 +136,19 @@ func (c *Client) findRoutes(ctx context.Context, patterns []pattern.Pattern) ([]
 	}
 	var routes []route
 	for _, site := range sites {
-		if !slices.ContainsFunc(patterns, func(p pattern.Pattern) bool { return p.Site.Match(site.GetName()) }) {
+		r := route{site: site.GetName()}
+		for _, p := range patterns {
+			if p.Site.Match(r.site) {
+				r.patterns = append(r.patterns, p.String())
+			}
+			r.hasOtherSites = r.hasOtherSites || string(p.Site) != r.site
+		}
+		if len(r.patterns) == 0 {
 			continue
 		}
 		// A stream can outlast all of the site's present hosts, and any node forwards it.
-		routes = append(routes, route{site.GetName(), failover.NewPool(c.transport, slices.Concat(c.splitURLs(site)))})
+		r.pool = failover.NewPool(c.transport, slices.Concat(c.splitURLs(site)))
+		routes = append(routes, r)
 	}
 	return routes, nil
 }

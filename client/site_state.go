@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
@@ -76,18 +77,29 @@ func (s *siteState) applyMessage(message *apiv1.SubscribeResponse, createdAt tim
 	for _, device := range update.Devices {
 		device.inheritSamples()
 	}
+	for _, stream := range message.GetExpiredStreams() {
+		name, channel, _ := strings.Cut(strings.TrimPrefix(stream, s.name+"/"), "/")
+		if device := s.deviceByName[name]; device != nil {
+			device.expireValue(channel)
+		}
+	}
+	update.Removed = append(update.Removed, s.removeDevices(message.GetRemovedDevices())...)
 	update.Rows = s.rows
 	return update, err
 }
 
 // removeOtherDevices marks the devices that are not in listed as removed, and returns those that were not yet.
-func (s *siteState) removeOtherDevices(listed []*Device) (removed []*Device) {
+func (s *siteState) removeOtherDevices(listed []*Device) []*Device {
 	others := maps.Clone(s.deviceByName)
 	for _, device := range listed {
 		delete(others, device.Name)
 	}
-	for _, name := range slices.Sorted(maps.Keys(others)) {
-		if device := others[name]; !device.isRemoved {
+	return s.removeDevices(slices.Sorted(maps.Keys(others)))
+}
+
+func (s *siteState) removeDevices(names []string) (removed []*Device) {
+	for _, name := range names {
+		if device := s.deviceByName[name]; device != nil && !device.isRemoved {
 			device.isRemoved = true
 			device.discardOrigins()
 			removed = append(removed, device)

@@ -34,10 +34,9 @@ type Update struct {
 	// Missed is set on a snapshot that replaces samples which no node held any longer.
 	Missed *apiv1.Missed
 	// Devices holds the devices that are new, or that replace one with the same name because its
-	// channels changed. A snapshot lists every device.
+	// channels or stale limits changed. A snapshot lists every device.
 	Devices []*Device
-	// Removed holds the devices that a snapshot no longer lists, because they have left the site's plan
-	// or have no selected channel left.
+	// Removed holds the devices that have left the plan, alone or with their site, or have no selected channel left.
 	Removed       []*Device
 	Announcements []*apiv1.Announcement
 	// Rows holds every saved sample. Each stream's samples ascend in time.
@@ -79,8 +78,9 @@ func (s *Subscription) Run(ctx context.Context, handle func(*Update) error) erro
 		s.mutex.Unlock()
 		f := follower[apiv1.SubscribeRequest, apiv1.SubscribeResponse]{
 			method: failover.Stub.Subscribe, getProgress: (*apiv1.SubscribeResponse).GetProgress,
+			emptySnapshot: &apiv1.SubscribeResponse{Progress: &apiv1.Progress{Snapshot: true}},
 			newRequest: func(cursors [][]byte) *apiv1.SubscribeRequest {
-				return &apiv1.SubscribeRequest{Streams: s.patterns, Cursors: cursors, Packed: true}
+				return &apiv1.SubscribeRequest{Streams: r.patterns, Cursors: cursors, Packed: true}
 			},
 			handle: func(message *apiv1.SubscribeResponse, createdAt time.Duration) error {
 				s.mutex.Lock()
@@ -93,7 +93,7 @@ func (s *Subscription) Run(ctx context.Context, handle func(*Update) error) erro
 			},
 			handleOutage: func(err error) error { return deliver(&Update{Site: r.site, Unavailable: err}) },
 		}
-		return f.run(ctx, r.pool)
+		return f.run(ctx, r)
 	})
 }
 
@@ -113,7 +113,7 @@ func serializeHandler[T any](mutex *sync.Mutex, handle func(T) error) func(T) er
 func (s *Subscription) GetValue(device *Device, channel int) Value {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return device.getValue(channel, clock.Now())
+	return device.getValue(channel, clock.GetElapsed())
 }
 
 // FindValue returns the held value of a stream, if the subscription includes it.
@@ -124,7 +124,7 @@ func (s *Subscription) FindValue(stream string) (Value, bool) {
 	if site := s.sites[string(name.Site)]; err == nil && site != nil {
 		if device := site.deviceByName[string(name.Device)]; device != nil && !device.isRemoved {
 			if channel, found := device.layout.FindChannel(string(name.Channel)); found {
-				return device.getValue(channel, clock.Now()), true
+				return device.getValue(channel, clock.GetElapsed()), true
 			}
 		}
 	}

@@ -76,7 +76,7 @@ func (v *Value) GetAge() time.Duration {
 	if v.Quality == Absent {
 		return math.MaxInt64
 	}
-	elapsed := clock.Now() - v.measuredAt
+	elapsed := clock.GetElapsed() - v.measuredAt
 	return clock.RoundAge(v.age + elapsed + clock.GetDriftMargin(elapsed))
 }
 
@@ -147,7 +147,7 @@ func (c *Client) GetValues(ctx context.Context, patterns ...string) ([]Value, er
 }
 
 func (c *Client) requestValues(ctx context.Context, patterns []string) ([]Value, error) {
-	sentAt := clock.Now()
+	sentAt := clock.GetElapsed()
 	response, err := call(ctx, c, failover.Stub.GetSnapshot, &apiv1.GetValuesRequest{Streams: patterns}, patterns...)
 	var values []Value
 	for _, message := range response.GetSites() {

@@ -17,5 +17,5 @@ twice.
 
 **Tests.** `TestValueIsStaleOnceBackfillContradictsIt`.
 
-**Cost and limits.** The newer sample is in history only. The site's subscribers get a new snapshot, because they
-compute ages themselves.
+**Cost and limits.** The newer sample is in history only. Subscribers compute ages themselves, so a message names
+the stream in `expired_streams`.

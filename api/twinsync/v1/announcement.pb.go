@@ -501,7 +501,9 @@ type Decision struct {
 	// The sequence of the group's newest announcement.
 	LastSequence uint64 `protobuf:"varint,5,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
 	// The announcement of each of devices, in their order.
-	Members       []*DecisionMember `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
+	Members []*DecisionMember `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
+	// The changes of first are not those of every device. ListAnnouncements has each device's.
+	ChangesDiffer bool `protobuf:"varint,7,opt,name=changes_differ,json=changesDiffer,proto3" json:"changes_differ,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -576,6 +578,13 @@ func (x *Decision) GetMembers() []*DecisionMember {
 		return x.Members
 	}
 	return nil
+}
+
+func (x *Decision) GetChangesDiffer() bool {
+	if x != nil {
+		return x.ChangesDiffer
+	}
+	return false
 }
 
 // DecisionMember holds what differs between the announcements of a Decision.
@@ -798,14 +807,15 @@ const file_twinsync_v1_announcement_proto_rawDesc = "" +
 	"page_token\x18\x06 \x01(\tR\tpageToken\"\x84\x01\n" +
 	"\x19ListAnnouncementsResponse\x12?\n" +
 	"\rannouncements\x18\x01 \x03(\v2\x19.twinsync.v1.AnnouncementR\rannouncements\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x8d\x02\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xb4\x02\n" +
 	"\bDecision\x12/\n" +
 	"\x05first\x18\x01 \x01(\v2\x19.twinsync.v1.AnnouncementR\x05first\x127\n" +
 	"\tlast_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\blastTime\x12\x18\n" +
 	"\adevices\x18\x03 \x03(\tR\adevices\x12!\n" +
 	"\fchange_count\x18\x04 \x01(\rR\vchangeCount\x12#\n" +
 	"\rlast_sequence\x18\x05 \x01(\x04R\flastSequence\x125\n" +
-	"\amembers\x18\x06 \x03(\v2\x1b.twinsync.v1.DecisionMemberR\amembers\"o\n" +
+	"\amembers\x18\x06 \x03(\v2\x1b.twinsync.v1.DecisionMemberR\amembers\x12%\n" +
+	"\x0echanges_differ\x18\a \x01(\bR\rchangesDiffer\"o\n" +
 	"\x0eDecisionMember\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12A\n" +
 	"\x0eeffective_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\reffectiveTime\"\xb7\x01\n" +

@@ -529,10 +529,15 @@ type SubscribeResponse struct {
 	Devices       []*Device              `protobuf:"bytes,3,rep,name=devices,proto3" json:"devices,omitempty"`
 	Announcements []*Announcement        `protobuf:"bytes,4,rep,name=announcements,proto3" json:"announcements,omitempty"`
 	// Samples in the packed row format of docs/format/api.md.
-	Rows          []byte   `protobuf:"bytes,5,opt,name=rows,proto3" json:"rows,omitempty"`
-	Values        []*Value `protobuf:"bytes,6,rep,name=values,proto3" json:"values,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Rows   []byte   `protobuf:"bytes,5,opt,name=rows,proto3" json:"rows,omitempty"`
+	Values []*Value `protobuf:"bytes,6,rep,name=values,proto3" json:"values,omitempty"`
+	// The streams whose newest value is stale until their next sample, whatever its age: backfill
+	// contradicts it, or the channel has left its device's list or changed its unit, kind or resolution.
+	ExpiredStreams []string `protobuf:"bytes,7,rep,name=expired_streams,json=expiredStreams,proto3" json:"expired_streams,omitempty"`
+	// With packed: the names of the devices whose new channel list has no selected channel.
+	RemovedDevices []string `protobuf:"bytes,8,rep,name=removed_devices,json=removedDevices,proto3" json:"removed_devices,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SubscribeResponse) Reset() {
@@ -603,6 +608,20 @@ func (x *SubscribeResponse) GetRows() []byte {
 func (x *SubscribeResponse) GetValues() []*Value {
 	if x != nil {
 		return x.Values
+	}
+	return nil
+}
+
+func (x *SubscribeResponse) GetExpiredStreams() []string {
+	if x != nil {
+		return x.ExpiredStreams
+	}
+	return nil
+}
+
+func (x *SubscribeResponse) GetRemovedDevices() []string {
+	if x != nil {
+		return x.RemovedDevices
 	}
 	return nil
 }
@@ -706,14 +725,16 @@ const file_twinsync_v1_subscription_proto_rawDesc = "" +
 	"\x10SubscribeRequest\x12\x18\n" +
 	"\astreams\x18\x01 \x03(\tR\astreams\x12\x18\n" +
 	"\acursors\x18\x02 \x03(\fR\acursors\x12\x16\n" +
-	"\x06packed\x18\x03 \x01(\bR\x06packed\"\xa5\x02\n" +
+	"\x06packed\x18\x03 \x01(\bR\x06packed\"\xf7\x02\n" +
 	"\x11SubscribeResponse\x121\n" +
 	"\bprogress\x18\x01 \x01(\v2\x15.twinsync.v1.ProgressR\bprogress\x12-\n" +
 	"\alayouts\x18\x02 \x03(\v2\x13.twinsync.v1.LayoutR\alayouts\x12-\n" +
 	"\adevices\x18\x03 \x03(\v2\x13.twinsync.v1.DeviceR\adevices\x12?\n" +
 	"\rannouncements\x18\x04 \x03(\v2\x19.twinsync.v1.AnnouncementR\rannouncements\x12\x12\n" +
 	"\x04rows\x18\x05 \x01(\fR\x04rows\x12*\n" +
-	"\x06values\x18\x06 \x03(\v2\x12.twinsync.v1.ValueR\x06values\"\x90\x01\n" +
+	"\x06values\x18\x06 \x03(\v2\x12.twinsync.v1.ValueR\x06values\x12'\n" +
+	"\x0fexpired_streams\x18\a \x03(\tR\x0eexpiredStreams\x12'\n" +
+	"\x0fremoved_devices\x18\b \x03(\tR\x0eremovedDevices\"\x90\x01\n" +
 	"\x13GetSnapshotResponse\x124\n" +
 	"\x05sites\x18\x01 \x03(\v2\x1e.twinsync.v1.SubscribeResponseR\x05sites\x12C\n" +
 	"\x11unavailable_sites\x18\x02 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSitesB6Z4twinsync.example/twinsync/api/twinsync/v1;twinsyncv1b\x06proto3"

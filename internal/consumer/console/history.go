@@ -65,7 +65,11 @@ func (p *Printer) PrintDecisions(ctx context.Context, c *client.Client, query cl
 		p.printAnnouncementHeader()
 	}
 	for _, decision := range slices.Backward(decisions) {
-		p.printRow(decision, formatAnnouncement(decision.First, formatNames(decision.Devices))...)
+		cells := formatAnnouncement(decision.First, formatNames(decision.Devices))
+		if decision.ChangesDiffer {
+			cells[len(cells)-1] = "differ by device; see --lanes"
+		}
+		p.printRow(decision, cells...)
 	}
 	return err
 }

@@ -3,6 +3,7 @@ package console
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -52,8 +53,7 @@ func formatTimeResolution(resolution *durationpb.Duration) string {
 	return " ± " + resolution.AsDuration().String()
 }
 
-func (p *Printer) printValue(value *client.Value) {
-	message := value.GetProto()
+func (p *Printer) printValue(message *apiv1.Value) {
 	p.printRow(message, message.Stream, formatValue(message), message.Unit,
 		formatTime(message.AsOf)+formatTimeResolution(message.TimeResolution), formatDuration(message.Age),
 		formatState(message))
@@ -65,7 +65,7 @@ func (p *Printer) PrintValues(values []client.Value) {
 		p.printText("STREAM", "VALUE", "UNIT", "AS OF", "AGE", "STATE")
 	}
 	for index := range values {
-		p.printValue(&values[index])
+		p.printValue(values[index].GetProto())
 	}
 }
 
@@ -87,14 +87,10 @@ func (p *Printer) printInterruption(site string, unavailable error, missed *apiv
 }
 
 // Watch prints every sample and announcement until ctx ends, and a stream's last value once more
-// when it turns stale.
+// when it turns stale or the stream is removed.
 func (p *Printer) Watch(ctx context.Context, subscription *client.Subscription) error {
-	type stream struct {
-		device  *client.Device
-		channel int
-	}
-	// fresh holds the streams whose last line said so. All is printed from this goroutine.
-	fresh := map[stream]bool{}
+	// fresh holds the last line of each stream for which that said so. All is printed from this goroutine.
+	fresh := map[string]client.Value{}
 	updates := make(chan *client.Update)
 	handled := make(chan error)
 	finished := make(chan error, 1)
@@ -113,22 +109,39 @@ func (p *Printer) Watch(ctx context.Context, subscription *client.Subscription) 
 			for _, row := range update.Rows {
 				for index := range row.Len() {
 					value := row.GetValue(index)
-					fresh[stream{row.Device, row.At(index).Channel}] = !value.IsStale()
-					p.printValue(&value)
+					if value.IsStale() {
+						delete(fresh, value.Stream)
+					} else {
+						fresh[value.Stream] = value
+					}
+					p.printValue(value.GetProto())
 				}
 			}
 			handled <- p.Flush()
 		case <-ticks:
-			for _, device := range subscription.ListDevices() {
-				for channel := range device.Channels {
-					if value := subscription.GetValue(device, channel); fresh[stream{device, channel}] &&
-						value.IsStale() {
-						delete(fresh, stream{device, channel})
-						p.printValue(&value)
-					}
-				}
-			}
+			p.printStaleValues(subscription, fresh)
 			_ = p.Flush() // The error is sticky, so the next update returns it.
 		}
+	}
+}
+
+// printStaleValues prints the streams of fresh that are stale or removed, and deletes them from it.
+func (p *Printer) printStaleValues(subscription *client.Subscription, fresh map[string]client.Value) {
+	var messages []*apiv1.Value
+	for stream, printed := range fresh {
+		value, isHeld := subscription.FindValue(stream)
+		if !isHeld {
+			value = printed
+		} else if !value.IsStale() {
+			continue
+		}
+		message := value.GetProto()
+		message.Stale = true
+		messages = append(messages, message)
+		delete(fresh, stream)
+	}
+	slices.SortFunc(messages, func(a, b *apiv1.Value) int { return strings.Compare(a.Stream, b.Stream) })
+	for _, message := range messages {
+		p.printValue(message)
 	}
 }

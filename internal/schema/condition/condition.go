@@ -134,12 +134,17 @@ type UnitCheck struct {
 
 // Add notes that c selects a stream with unit. A stream without a unit agrees with any.
 func (u *UnitCheck) Add(c *Condition, unit string) {
-	if u.unit = cmp.Or(u.unit, unit); u.Err == nil && c.Unit == "" && unit != "" &&
-		!schema.IsSameUnit(unit, u.unit) {
+	if c.Unit != "" {
+		return
+	}
+	if u.unit = cmp.Or(u.unit, unit); u.Err == nil && unit != "" && !schema.IsSameUnit(unit, u.unit) {
 		u.Err = fmt.Errorf("the condition on %s meets the units %q and %q; write one of them after the threshold",
 			c.Pattern, min(unit, u.unit), max(unit, u.unit))
 	}
 }
+
+// GetUnit returns the first unit that was added for a Condition without one.
+func (u *UnitCheck) GetUnit() string { return u.unit }
 
 // GetThreshold returns the threshold as a guard would state it.
 func (c *Condition) GetThreshold() float64 { return c.threshold }

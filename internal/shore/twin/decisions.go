@@ -31,6 +31,8 @@ type Decision struct {
 	Members []DecisionMember
 	// ChangeCount is the total number of BoundChanges.
 	ChangeCount int
+	// HasDifferentChanges means that the Changes of First are not those of every member.
+	HasDifferentChanges bool
 }
 
 // DecisionMember holds what differs between the announcements of a Decision.
@@ -137,6 +139,7 @@ func (g *decisionGrouper) addOlder(a Announcement) bool {
 		g.decisions = append(g.decisions, Decision{First: a, LastTimeMs: a.TimeMs, LastSequence: a.Sequence})
 	}
 	group := &g.decisions[index]
+	group.HasDifferentChanges = group.HasDifferentChanges || !a.hasChangesOf(&group.First)
 	if a.EffectiveMs <= group.First.EffectiveMs {
 		group.First = a
 	}
@@ -145,4 +148,12 @@ func (g *decisionGrouper) addOlder(a Announcement) bool {
 	group.firstTimeMs, g.oldestMs = a.TimeMs, a.TimeMs
 	g.minIndexes[lane] = index + 1
 	return true
+}
+
+// hasChangesOf reports whether a and other change the same bounds of channels with the same names and units.
+func (a *Announcement) hasChangesOf(other *Announcement) bool {
+	return slices.EqualFunc(a.Changes, other.Changes, func(x, y BoundChange) bool {
+		first, second := &a.Device.Schema.Channels[x.Channel], &other.Device.Schema.Channels[y.Channel]
+		return x.Old == y.Old && x.New == y.New && first.Name == second.Name && first.Unit == second.Unit
+	})
 }

@@ -60,6 +60,7 @@ func (r *ring) push(batch *Batch) {
 
 func (b *Batch) estimateSize() int {
 	size := int(unsafe.Sizeof(*b)) + b.Updates.getSize() + cap(b.AlarmEvents)*int(unsafe.Sizeof(alarm.Event{}))
+	size += cap(b.Expired) * int(unsafe.Sizeof(ExpiredValue{}))
 	for index := range b.Announcements {
 		size += int(unsafe.Sizeof(Announcement{})) +
 			cap(b.Announcements[index].Changes)*int(unsafe.Sizeof(BoundChange{}))

@@ -130,7 +130,7 @@ func (w *worker) applyMessage(device *deviceState, index int) bool {
 		w.applyLiveRows(device, target, parameters, &w.site.entry.outcomes[index])
 	} else {
 		w.applyHistoricRows(target)
-		w.site.entry.outcomes[index].hasExpiredValues = w.expireSupersededValues(device, target, frame)
+		w.site.entry.outcomes[index].expired = w.expireSupersededValues(device, target, frame)
 	}
 	return true
 }

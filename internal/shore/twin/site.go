@@ -138,8 +138,8 @@ type outcome struct {
 	update LaneUpdate
 	// isRestated means that the lane of update belongs in Batch.Restated.
 	isRestated bool
-	// hasExpiredValues is the result of expireSupersededValues.
-	hasExpiredValues bool
+	// expired is the result of expireSupersededValues.
+	expired []Stream
 }
 
 // New returns the empty state of the site called name, whose history is in siteStore.
@@ -344,6 +344,7 @@ func (s *Site) gatherBatch() *Batch {
 			batch.Restated = append(batch.Restated,
 				s.deviceByName[result.update.Device.Name].copyLaneValues(result.update.Priority))
 		}
+		s.addExpiredValues(batch, result.expired)
 	}
 	for _, device := range batch.Devices {
 		for priority := range schema.Priority(schema.PriorityCount) {

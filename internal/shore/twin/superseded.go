@@ -8,10 +8,10 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 )
 
-// expireSupersededValues makes the live values stale that a later sample in w.rows contradicts, and reports whether
-// there were any. payload is that frame, which is not live. A device that has restarted leaves its earlier samples to
+// expireSupersededValues makes the live values stale that a later sample in w.rows contradicts, and returns their
+// streams. payload is that frame, which is not live. A device that has restarted leaves its earlier samples to
 // backfill, which does not state their age, so they cannot become live themselves.
-func (w *worker) expireSupersededValues(device *deviceState, source *segment, payload []byte) (hasExpired bool) {
+func (w *worker) expireSupersededValues(device *deviceState, source *segment, payload []byte) (expired []Stream) {
 	// decodeFrame has split the same payload without an error.
 	tags, _, _ := source.span.SplitPayload(payload)
 	limits := schema.DefaultLagLimits()
@@ -28,10 +28,31 @@ func (w *worker) expireSupersededValues(device *deviceState, source *segment, pa
 		isSlow := staleAfter > 2*limits[channel.Priority]
 		if isSlow && value.GetFreshDuration(staleAfter, w.site.timeMs) > 0 &&
 			w.isSuperseded(value, column, tags, channel.Kind == schema.Float) {
-			value.OriginMs, target.isChanged, hasExpired = clock.UnknownOriginMs, true, true
+			value.OriginMs, target.isChanged = clock.UnknownOriginMs, true
+			expired = append(expired, Stream{Device: device.name, Channel: channel.Name})
 		}
 	}
-	return hasExpired
+	return expired
+}
+
+// addExpiredValues adds to batch those of streams that no later message of the entry has renewed, and their lanes.
+func (s *Site) addExpiredValues(batch *Batch, streams []Stream) {
+	var isRestated [schema.PriorityCount]bool
+	for _, stream := range streams {
+		device := s.deviceByName[stream.Device]
+		index, found := device.info.Schema.FindChannel(stream.Channel)
+		if !found || device.isRemoved {
+			continue
+		}
+		if source, column := device.locateStream(index); source.values[column].OriginMs != clock.UnknownOriginMs {
+			continue
+		}
+		batch.Expired = append(batch.Expired, ExpiredValue{Device: device.info, Channel: index})
+		if priority := device.info.Schema.Channels[index].Priority; !isRestated[priority] {
+			isRestated[priority] = true
+			batch.Restated = append(batch.Restated, device.copyLaneValues(priority))
+		}
+	}
 }
 
 // isSuperseded reports whether column of w.rows has an accepted sample that is later than value and differs from it.

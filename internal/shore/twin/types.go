@@ -69,7 +69,7 @@ type Value struct {
 }
 
 // Batch holds what one log entry changed. It is immutable and identical on all replicas.
-// A subscriber must pass on Devices, then Announcements, then Updates.
+// A subscriber must pass on Devices, then Announcements, then Updates, then Expired.
 type Batch struct {
 	Index  uint64
 	TimeMs int64
@@ -79,10 +79,18 @@ type Batch struct {
 	Updates           Updates
 	// Restated holds, as of the entry's end, the lanes whose earlier values change their meaning without a
 	// new sample: those that stopped shedding, started or ended decimation, or changed their guards while
-	// decimated, and those of Devices.
+	// decimated, and those of Devices and Expired.
 	Restated []LaneValues
+	// Expired holds the values whose age is unknown at the entry's end, because its backfill contradicts them.
+	Expired []ExpiredValue
 	// AlarmEvents holds the entry's part of the alarm journal.
 	AlarmEvents []alarm.Event
+}
+
+// ExpiredValue identifies the live value of Device.Schema.Channels[Channel].
+type ExpiredValue struct {
+	Device  *Device
+	Channel int
 }
 
 // LaneValues holds the live value of each of Device.Schema.Lanes[Priority].Channels.

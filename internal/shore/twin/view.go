@@ -154,8 +154,8 @@ func (s *Site) publishBatch(batch *Batch) {
 	s.viewMutex.Lock()
 	defer s.viewMutex.Unlock()
 	s.view.update(&s.state, s.entry.touched)
-	if s.entry.isNewEra || slices.ContainsFunc(s.entry.outcomes, func(o outcome) bool { return o.hasExpiredValues }) {
-		// Subscribers hold origins that are no longer valid, so they start again from the View.
+	if s.entry.isNewEra {
+		// Subscribers hold origins of the previous era, so they start again from the View.
 		s.ring.reset(s.index)
 		return
 	}

@@ -72,9 +72,10 @@ func (s *Site) convertDecisions(t *selection.Target, decisions []twin.Decision) 
 		message := &apiv1.Decision{
 			First: convert.Announcement(s.Name, &decision.First,
 				selector.Project(decision.First.Device).Channels),
-			LastTime:     convert.Time(decision.LastTimeMs),
-			LastSequence: decision.LastSequence,
-			ChangeCount:  uint32(decision.ChangeCount),
+			LastTime:      convert.Time(decision.LastTimeMs),
+			LastSequence:  decision.LastSequence,
+			ChangeCount:   uint32(decision.ChangeCount),
+			ChangesDiffer: decision.HasDifferentChanges,
 		}
 		for _, member := range decision.Members {
 			message.Devices = append(message.Devices, member.Device)

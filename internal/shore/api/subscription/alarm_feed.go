@@ -34,10 +34,10 @@ func NewAlarmFeed(site *Site, t *selection.Target) Feed[apiv1.WatchAlarmsRespons
 
 func (f *alarmFeed) close() {}
 
-func (f *alarmFeed) resume(previous *cursor) bool {
+func (f *alarmFeed) resume(previous *cursor, isHeld bool) bool {
 	reader := wire.NewReader(previous.state)
 	f.sequence = reader.ReadUvarint()
-	return reader.Finish() == nil
+	return isHeld && reader.Finish() == nil
 }
 
 func (f *alarmFeed) addSnapshot(*live.Snapshot) error {

@@ -291,9 +291,10 @@ func (f *conditionFeed) flush(progress *apiv1.Progress) (*apiv1.WatchConditionRe
 	return message, f.encodeState()
 }
 
-// encodeState writes, for each device, its ID and each stream's verdict and deadline. A deadline
-// is the difference from the previous one.
+// encodeState writes the threshold's unit and, for each device, its ID and each stream's verdict and deadline.
+// A deadline is the difference from the previous one.
 func (f *conditionFeed) encodeState() (state []byte) {
+	state = wire.AppendString(state, f.units.GetUnit())
 	previousMs := int64(0)
 	for id, device := range f.devices {
 		if device == nil {
@@ -310,7 +311,12 @@ func (f *conditionFeed) encodeState() (state []byte) {
 	return state
 }
 
-func (f *conditionFeed) resume(previous *cursor) bool {
+func (f *conditionFeed) resume(previous *cursor, isHeld bool) bool {
+	reader, previousMs := wire.NewReader(previous.state), int64(0)
+	f.units.Add(f.condition, reader.ReadString())
+	if !isHeld {
+		return false
+	}
 	deviceByID := map[uint32]*twin.Device{}
 	f.site.Twin.View(func(view *twin.View) {
 		for _, device := range view.Devices() {
@@ -324,7 +330,6 @@ func (f *conditionFeed) resume(previous *cursor) bool {
 			deviceByID[device.ID] = device
 		}
 	}
-	reader, previousMs := wire.NewReader(previous.state), int64(0)
 	for f.earliestMs = math.MinInt64; reader.Len() > 0; {
 		device := deviceByID[reader.ReadUvarint32()]
 		if device == nil {

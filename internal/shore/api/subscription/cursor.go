@@ -3,17 +3,19 @@ package subscription
 import (
 	"encoding/binary"
 	"hash/fnv"
+	"time"
 
 	"connectrpc.com/connect"
 
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/api/apierror"
 	"twinsync.example/twinsync/internal/shore/api/live"
 )
 
-// A subscriber can hold a cursor of versionWithoutEpoch through an upgrade.
-const cursorVersion, versionWithoutEpoch = 2, 1
+// A subscriber can hold a cursor of an earlier version through an upgrade. It then gets a snapshot.
+const cursorVersion, versionWithoutLagLimits, versionWithoutEpoch = 3, 2, 1
 
 // cursor holds all that another node needs to continue one site's subscription.
 type cursor struct {
@@ -21,6 +23,8 @@ type cursor struct {
 	// requestHash binds the cursor to the request that produced it.
 	requestHash uint64
 	live.Position
+	// lagLimits determined the stale limits that the subscriber holds.
+	lagLimits schema.LagLimits
 	// state belongs to the subscription's feed.
 	state []byte
 }
@@ -37,24 +41,33 @@ func HashRequest(parts ...string) uint64 {
 func (c *cursor) encode() []byte {
 	dst := wire.AppendUint64([]byte{cursorVersion}, uint64(c.Epoch))
 	dst = wire.AppendUint64(wire.AppendString(dst, c.site), c.requestHash)
+	for _, limit := range c.lagLimits {
+		dst = binary.AppendVarint(dst, int64(limit))
+	}
 	return append(binary.AppendVarint(binary.AppendUvarint(dst, c.Index), c.TimeMs), c.state...)
 }
 
 // parseCursor decodes a cursor, and fails unless it belongs to the request with requestHash.
 func parseCursor(data []byte, requestHash uint64) (*cursor, error) {
 	reader := wire.NewReader(data)
-	var epoch protocol.Epoch
-	if len(data) > 0 && data[0] == versionWithoutEpoch {
-		reader.ReadUint8()
+	c, version := &cursor{}, uint8(cursorVersion)
+	if len(data) > 0 && (data[0] == versionWithoutEpoch || data[0] == versionWithoutLagLimits) {
+		version = reader.ReadUint8()
 	} else {
 		reader.ExpectVersion("cursor", cursorVersion)
-		epoch = protocol.Epoch(reader.ReadUint64())
 	}
-	c := &cursor{
-		site:        reader.ReadString(),
-		requestHash: reader.ReadUint64(),
-		Position:    live.Position{Epoch: epoch, Index: reader.ReadUvarint(), TimeMs: reader.ReadVarint()},
-		state:       reader.ReadRest(),
+	if version != versionWithoutEpoch {
+		c.Epoch = protocol.Epoch(reader.ReadUint64())
+	}
+	c.site, c.requestHash = reader.ReadString(), reader.ReadUint64()
+	if version == cursorVersion {
+		for priority := range c.lagLimits {
+			c.lagLimits[priority] = time.Duration(reader.ReadVarint())
+		}
+	}
+	c.Index, c.TimeMs = reader.ReadUvarint(), reader.ReadVarint()
+	if state := reader.ReadRest(); version == cursorVersion {
+		c.state = append(c.state, state...)
 	}
 	if err := reader.Err(); err != nil {
 		return nil, apierror.New(connect.CodeInvalidArgument, "a cursor is malformed: %w", err)

@@ -1,10 +1,15 @@
 package subscription
 
 import (
+	"slices"
+
 	"connectrpc.com/connect"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/protocol/packed"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/pattern"
 	"twinsync.example/twinsync/internal/shore/api/apierror"
 	"twinsync.example/twinsync/internal/shore/api/convert"
 	"twinsync.example/twinsync/internal/shore/api/live"
@@ -41,7 +46,7 @@ func NewSampleFeed(local *Site, t *selection.Target, isPacked bool) Feed[apiv1.S
 }
 
 // resume needs no state: the log position determines what the subscriber holds.
-func (f *sampleFeed) resume(*cursor) bool { return true }
+func (f *sampleFeed) resume(_ *cursor, isHeld bool) bool { return isHeld }
 
 func (f *sampleFeed) close() { f.site.releaseEncoder(f.encoder) }
 
@@ -88,19 +93,61 @@ func (f *sampleFeed) addBatches(batches []*twin.Batch) (count int, hasChanges bo
 	defer f.encoder.mutex.Unlock()
 	for _, batch := range batches {
 		// A message's devices and announcements precede all of its samples, so they must not
-		// join the samples of an earlier batch.
+		// join the samples of an earlier batch. Its expired streams follow all of its samples.
 		mustLead := len(batch.Devices)+len(batch.Announcements) > 0
-		if (mustLead && f.hasSamples()) || len(f.rows) >= maxMessageSize ||
+		if (mustLead && f.hasSamples()) || len(f.message.ExpiredStreams) > 0 || len(f.rows) >= maxMessageSize ||
 			len(f.values)+len(f.message.Announcements) >= maxUnpackedStreamCount {
 			break
 		}
 		f.addBatch(batch)
 		count++
 	}
-	return count, f.hasSamples() || len(f.message.Devices)+len(f.message.Announcements) > 0, nil
+	changeCount := len(f.message.Devices) + len(f.message.Announcements) + len(f.message.ExpiredStreams)
+	return count, f.hasSamples() || changeCount > 0, nil
+}
+
+// addExpiredStreams names the selected streams whose values the subscriber must stop ageing after batch.
+func (f *sampleFeed) addExpiredStreams(batch *twin.Batch) {
+	addStream := func(device *twin.Device, channel int) {
+		f.message.ExpiredStreams = append(f.message.ExpiredStreams,
+			pattern.JoinStream(f.site.Name, device.Name, device.Schema.Channels[channel].Name))
+	}
+	for _, value := range batch.Expired {
+		if _, isSelected := slices.BinarySearch(f.encoder.Project(value.Device).Channels, value.Channel); isSelected {
+			addStream(value.Device, value.Channel)
+		}
+	}
+	if len(batch.Replaced) == 0 {
+		return
+	}
+	lanesByDevice := map[string][schema.PriorityCount]*twin.LaneValues{}
+	for index, lane := range batch.Restated {
+		lanes := lanesByDevice[lane.Device.Name]
+		lanes[lane.Priority] = &batch.Restated[index]
+		lanesByDevice[lane.Device.Name] = lanes
+	}
+	for _, old := range batch.Replaced {
+		lanes, isListed := lanesByDevice[old.Name]
+		channels := f.encoder.Project(old).Channels
+		if !isListed || len(channels) == 0 {
+			continue
+		}
+		device := lanes[schema.High].Device
+		for _, channel := range channels {
+			index, found := device.Schema.FindChannel(old.Schema.Channels[channel].Name)
+			if !found || lanes[device.Schema.Channels[index].Priority].
+				Values[device.Schema.LaneIndexes[index]].OriginMs == clock.UnknownOriginMs {
+				addStream(old, channel)
+			}
+		}
+		if f.isPacked && len(f.encoder.Project(device).Channels) == 0 {
+			f.message.RemovedDevices = append(f.message.RemovedDevices, old.Name)
+		}
+	}
 }
 
 func (f *sampleFeed) addBatch(batch *twin.Batch) {
+	f.addExpiredStreams(batch)
 	for _, device := range batch.Devices {
 		if p := f.encoder.Project(device); f.isPacked && len(p.Channels) > 0 {
 			f.site.DescribeDevice(f.message, f.isLayoutSent, selection.Member{Device: device, Projection: p})

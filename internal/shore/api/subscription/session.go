@@ -16,8 +16,9 @@ import (
 // Feed turns one site's log into the messages of one subscription. It collects changes, and
 // flush takes them.
 type Feed[Message any] interface {
-	// resume restores previous.state, which flush returned, or reports false if a snapshot is needed.
-	resume(previous *cursor) bool
+	// resume restores previous.state, which flush returned, or reports false if a snapshot is needed. Without
+	// isHeld, one is, and the feed restores only what outlasts a snapshot.
+	resume(previous *cursor, isHeld bool) bool
 	// addSnapshot replaces the feed's state and adds all of it to the next message.
 	addSnapshot(state *live.Snapshot) error
 	// addBatches adds a prefix of batches, at least one. It returns the prefix's length, and
@@ -50,7 +51,7 @@ type Session[Message any] struct {
 // Run sends messages until it fails. encodedCursor is nil for a new subscription.
 func (s *Session[Message]) Run(ctx context.Context, encodedCursor []byte) error {
 	defer s.Feed.close()
-	s.cursor = cursor{site: s.Site.Name, requestHash: s.RequestHash}
+	s.cursor = cursor{site: s.Site.Name, requestHash: s.RequestHash, lagLimits: s.Site.LagLimits}
 	var previous *cursor
 	if encodedCursor != nil {
 		var err error
@@ -96,7 +97,7 @@ func (s *Session[Message]) start(ctx context.Context, previous *cursor) error {
 	if previous == nil {
 		return s.sendSnapshot(nil)
 	}
-	if !s.Site.holdsPosition(previous.Position) || !s.Feed.resume(previous) {
+	if !s.Feed.resume(previous, previous.lagLimits == s.Site.LagLimits && s.Site.holdsPosition(previous.Position)) {
 		return s.sendSnapshot(&previous.Position)
 	}
 	s.cursor.Position = previous.Position
