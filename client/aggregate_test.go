@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -8,6 +9,12 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/api/twinsync/v1/twinsyncv1connect"
+	"twinsync.example/twinsync/client"
 	"twinsync.example/twinsync/internal/shore/api/apitest"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
@@ -28,5 +35,23 @@ func TestP2DelayedAggregateIsAged(t *testing.T) {
 	aggregate := expect.Must(reader.GetAggregate(t.Context(), "fenmark/*/speed"))
 	if !aggregate.Stale || aggregate.FreshFor.AsDuration() != 0 || aggregate.MaxAge.AsDuration() < 2*time.Second {
 		t.Errorf("the aggregate is %v, expected a stale one with an age of at least 2 s", aggregate)
+	}
+}
+
+func TestOverviewAgesOnItsWayToTheClient(t *testing.T) {
+	const delay = 20 * time.Millisecond
+	server := httptest.NewServer(connect.NewUnaryHandlerSimple(twinsyncv1connect.TwinServiceGetOverviewProcedure,
+		func(context.Context, *apiv1.GetOverviewRequest) (*apiv1.GetOverviewResponse, error) {
+			time.Sleep(delay)
+			return &apiv1.GetOverviewResponse{Devices: []*apiv1.DeviceOverview{{
+				FreshFor: durationpb.New(delay), MaxAge: durationpb.New(0),
+			}}}, nil
+		}))
+	defer server.Close()
+	reader := expect.Must(client.New(client.Options{URLs: []string{server.URL}}))
+	defer reader.Close()
+	device := expect.Must(reader.GetOverview(t.Context(), site))[0]
+	if device.FreshFor.AsDuration() != 0 || device.MaxAge.AsDuration() < delay || device.HighLag != nil {
+		t.Errorf("overview is %v, expected one that has aged by %v", device, delay)
 	}
 }

@@ -17,8 +17,11 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	"twinsync.example/twinsync/api"
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/protocol/failover"
 )
 
@@ -120,6 +123,14 @@ func (e *PartialError) Error() string {
 		e.Sites[0].GetReason())
 }
 
+// getError returns e, or nil if it names no site.
+func (e *PartialError) getError() error {
+	if len(e.Sites) == 0 {
+		return nil
+	}
+	return e
+}
+
 // checkComplete returns err, or else a PartialError if response lacks a site.
 func checkComplete(response interface{ GetUnavailableSites() []*apiv1.SiteError }, err error) error {
 	if sites := response.GetUnavailableSites(); len(sites) > 0 {
@@ -141,8 +152,26 @@ func (c *Client) GetStatus(ctx context.Context, site string) ([]*apiv1.SiteStatu
 	return response.GetSites(), checkComplete(response, err)
 }
 
-// GetOverview returns each device's stream counts by state, for the sites that match site.
+// GetOverview returns each device's stream counts by state, for the sites that match site. Its durations
+// include the reply's delay. If FreshFor is 0, more streams than StaleCount can be stale.
 func (c *Client) GetOverview(ctx context.Context, site string) ([]*apiv1.DeviceOverview, error) {
+	sentAt := clock.GetElapsed()
 	response, err := call(ctx, c, failover.Stub.GetOverview, &apiv1.GetOverviewRequest{Site: site}, site)
+	for _, device := range response.GetDevices() {
+		addDelay(sentAt, &device.MaxAge, &device.FreshFor)
+		addDelay(sentAt, &device.HighLag, &device.HighFreshFor)
+	}
 	return response.GetDevices(), checkComplete(response, err)
+}
+
+// addDelay adds the time since sentAt to a reply's age, and subtracts it from freshFor. Absent fields stay so.
+func addDelay(sentAt time.Duration, age, freshFor **durationpb.Duration) {
+	delay := clock.GetElapsed() - sentAt
+	delay += clock.GetDriftMargin(delay)
+	if *age != nil {
+		*age = durationpb.New(clock.RoundAge((*age).AsDuration() + delay))
+	}
+	if *freshFor != nil {
+		*freshFor = durationpb.New(max((*freshFor).AsDuration()-delay, 0))
+	}
 }

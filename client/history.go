@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -47,23 +48,30 @@ type Series struct {
 }
 
 // ReadHistory passes the saved samples and the gaps of a query to visit, one device after
-// another, in bounded memory. It continues on another node if one fails.
+// another, in bounded memory. It continues on another node if one fails. If only some
+// sites are unavailable, it reads the others and returns a PartialError.
 func (c *Client) ReadHistory(ctx context.Context, query Query, visit func(*Series) error) error {
 	patterns, err := pattern.ParseList(query.Patterns)
 	if err != nil {
 		return err
 	}
 	routes, err := c.findRoutes(ctx, patterns)
+	var partial PartialError
 	for index, r := range routes {
 		reader := historyReader{series: Series{Site: r.site}, visit: func(series *Series) error {
 			series.Progress = (float64(index) + series.Progress) / float64(len(routes))
 			return visit(series)
 		}}
-		if err := reader.run(c.restrictToSite(ctx, r.site), r.pool, query); err != nil {
+		err := reader.run(c.restrictToSite(ctx, r.site), r.pool, query)
+		if err == nil {
+			continue
+		}
+		if reader.visitErr != nil || !failover.IsUnavailable(err) || len(partial.Sites) == len(routes)-1 {
 			return err
 		}
+		partial.Sites = append(partial.Sites, &apiv1.SiteError{Site: r.site, Reason: failover.GetMessage(err)})
 	}
-	return err
+	return cmp.Or(err, partial.getError())
 }
 
 // historyReader reads one site. After a failure it reads the current device again and drops
@@ -71,6 +79,7 @@ func (c *Client) ReadHistory(ctx context.Context, query Query, visit func(*Serie
 type historyReader struct {
 	visit      func(*Series) error
 	visitCount int
+	visitErr   error
 	series     Series
 	// delivered holds, for each channel of series.Device, where its samples and gaps end.
 	delivered map[string]deliveredRange
@@ -103,7 +112,6 @@ func (r *historyReader) run(ctx context.Context, pool *failover.Pool, query Quer
 		Pool: pool, Method: failover.Stub.StreamHistory, Timeout: failover.QueryTimeout,
 	}
 	for attemptCount := 1; ; attemptCount++ {
-		var visitErr error
 		visitCount := r.visitCount
 		for channel, end := range r.delivered {
 			end.receivedCount = 0
@@ -114,14 +122,14 @@ func (r *historyReader) run(ctx context.Context, pool *failover.Pool, query Quer
 			FirstDevice: r.series.Device,
 		}
 		err := stream.Receive(ctx, request, func(message *apiv1.StreamHistoryResponse) error {
-			visitErr = r.handleMessage(message)
-			return visitErr
+			r.visitErr = r.handleMessage(message)
+			return r.visitErr
 		})
 		if r.visitCount > visitCount {
 			attemptCount = 0
 		}
 		// Every node gets one attempt to deliver something new.
-		if visitErr != nil || !failover.IsUnavailable(err) || attemptCount == pool.Len() {
+		if r.visitErr != nil || !failover.IsUnavailable(err) || attemptCount == pool.Len() {
 			return err
 		}
 	}
@@ -207,6 +215,7 @@ func (c *Client) GetWindows(ctx context.Context, query Query, length time.Durati
 // ReadAnnouncements passes the announcements of a query to visit, site by site, oldest first.
 // Every field of query is optional.
 func (c *Client) ReadAnnouncements(ctx context.Context, query Query, visit func(*apiv1.Announcement) error) error {
+	var partial PartialError
 	for token := ""; ; {
 		response, err := callWithDelay(ctx, c, failover.QueryTimeout, failover.Stub.ListAnnouncements,
 			&apiv1.ListAnnouncementsRequest{
@@ -218,8 +227,9 @@ func (c *Client) ReadAnnouncements(ctx context.Context, query Query, visit func(
 			}
 		}
 		token = response.GetNextPageToken()
+		partial.Sites = append(partial.Sites, response.GetUnavailableSites()...)
 		if token == "" {
-			return err
+			return cmp.Or(err, partial.getError())
 		}
 	}
 }

@@ -155,7 +155,7 @@ func (w watchedStreams) completeUpdate(update *ConditionUpdate) {
 	}
 }
 
-// WatchCondition evaluates a condition for every sample until ctx ends, handle fails or a node
+// WatchCondition evaluates a condition for every live sample until ctx ends, handle fails or a node
 // refuses the request. It calls handle for one update at a time. Across a failover no event is
 // lost or repeated, unless ConditionUpdate.Missed says so. While a lane is decimated, its results are
 // undetermined unless the threshold is an applied guard; see AddGuard.
@@ -217,10 +217,7 @@ func (c *Client) GetAggregate(ctx context.Context, patterns ...string) (*apiv1.G
 		patterns...)
 	if response.GetFreshFor() != nil {
 		// The members age on their way here, as a Value does.
-		delay := clock.GetElapsed() - sentAt
-		delay += clock.GetDriftMargin(delay)
-		response.MaxAge = durationpb.New(clock.RoundAge(response.MaxAge.AsDuration() + delay))
-		response.FreshFor = durationpb.New(max(response.FreshFor.AsDuration()-delay, 0))
+		addDelay(sentAt, &response.MaxAge, &response.FreshFor)
 		response.Stale = response.Stale || response.FreshFor.AsDuration() == 0
 	}
 	return response, checkComplete(response, err)

@@ -39,7 +39,7 @@ type Update struct {
 	// Removed holds the devices that have left the plan, alone or with their site, or have no selected channel left.
 	Removed       []*Device
 	Announcements []*apiv1.Announcement
-	// Rows holds every saved sample. Each stream's samples ascend in time.
+	// Rows holds every sample that became live; backfill is in history only. Each stream's samples ascend in time.
 	Rows []Row
 }
 

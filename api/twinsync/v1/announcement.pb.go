@@ -442,8 +442,10 @@ type ListAnnouncementsResponse struct {
 	Announcements []*Announcement `protobuf:"bytes,1,rep,name=announcements,proto3" json:"announcements,omitempty"`
 	// Empty on the last page.
 	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The page's site, if it is unavailable and the request spans sites. The next page skips its rest.
+	UnavailableSites []*SiteError `protobuf:"bytes,3,rep,name=unavailable_sites,json=unavailableSites,proto3" json:"unavailable_sites,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListAnnouncementsResponse) Reset() {
@@ -488,6 +490,13 @@ func (x *ListAnnouncementsResponse) GetNextPageToken() string {
 		return x.NextPageToken
 	}
 	return ""
+}
+
+func (x *ListAnnouncementsResponse) GetUnavailableSites() []*SiteError {
+	if x != nil {
+		return x.UnavailableSites
+	}
+	return nil
 }
 
 // Decision groups the announcements that one gateway decision caused in lanes of one priority.
@@ -804,10 +813,11 @@ const file_twinsync_v1_announcement_proto_rawDesc = "" +
 	"\fnewest_first\x18\x04 \x01(\bR\vnewestFirst\x12\x1b\n" +
 	"\tpage_size\x18\x05 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x06 \x01(\tR\tpageToken\"\x84\x01\n" +
+	"page_token\x18\x06 \x01(\tR\tpageToken\"\xc9\x01\n" +
 	"\x19ListAnnouncementsResponse\x12?\n" +
 	"\rannouncements\x18\x01 \x03(\v2\x19.twinsync.v1.AnnouncementR\rannouncements\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xb4\x02\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12C\n" +
+	"\x11unavailable_sites\x18\x03 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites\"\xb4\x02\n" +
 	"\bDecision\x12/\n" +
 	"\x05first\x18\x01 \x01(\v2\x19.twinsync.v1.AnnouncementR\x05first\x127\n" +
 	"\tlast_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\blastTime\x12\x18\n" +
@@ -884,19 +894,20 @@ var file_twinsync_v1_announcement_proto_depIdxs = []int32{
 	10, // 6: twinsync.v1.ListAnnouncementsRequest.from:type_name -> google.protobuf.Timestamp
 	10, // 7: twinsync.v1.ListAnnouncementsRequest.to:type_name -> google.protobuf.Timestamp
 	3,  // 8: twinsync.v1.ListAnnouncementsResponse.announcements:type_name -> twinsync.v1.Announcement
-	3,  // 9: twinsync.v1.Decision.first:type_name -> twinsync.v1.Announcement
-	10, // 10: twinsync.v1.Decision.last_time:type_name -> google.protobuf.Timestamp
-	7,  // 11: twinsync.v1.Decision.members:type_name -> twinsync.v1.DecisionMember
-	10, // 12: twinsync.v1.DecisionMember.effective_time:type_name -> google.protobuf.Timestamp
-	10, // 13: twinsync.v1.ListDecisionsRequest.from:type_name -> google.protobuf.Timestamp
-	10, // 14: twinsync.v1.ListDecisionsRequest.to:type_name -> google.protobuf.Timestamp
-	6,  // 15: twinsync.v1.ListDecisionsResponse.decisions:type_name -> twinsync.v1.Decision
-	12, // 16: twinsync.v1.ListDecisionsResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	12, // 9: twinsync.v1.ListAnnouncementsResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	3,  // 10: twinsync.v1.Decision.first:type_name -> twinsync.v1.Announcement
+	10, // 11: twinsync.v1.Decision.last_time:type_name -> google.protobuf.Timestamp
+	7,  // 12: twinsync.v1.Decision.members:type_name -> twinsync.v1.DecisionMember
+	10, // 13: twinsync.v1.DecisionMember.effective_time:type_name -> google.protobuf.Timestamp
+	10, // 14: twinsync.v1.ListDecisionsRequest.from:type_name -> google.protobuf.Timestamp
+	10, // 15: twinsync.v1.ListDecisionsRequest.to:type_name -> google.protobuf.Timestamp
+	6,  // 16: twinsync.v1.ListDecisionsResponse.decisions:type_name -> twinsync.v1.Decision
+	12, // 17: twinsync.v1.ListDecisionsResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_twinsync_v1_announcement_proto_init() }

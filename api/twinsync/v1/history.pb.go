@@ -403,7 +403,8 @@ func (x *Series) GetTimeResolution() *durationpb.Duration {
 type GetHistoryRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Streams []string               `protobuf:"bytes,1,rep,name=streams,proto3" json:"streams,omitempty"`
-	// from is inclusive and required; to is exclusive and defaults to the present.
+	// from is inclusive and required; to is exclusive. By default the range includes the present and
+	// the newest live value.
 	From *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
 	To   *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
 	// The most samples and gaps in the page. 0 selects 50,000; at most 200,000.
@@ -484,8 +485,10 @@ type GetHistoryResponse struct {
 	Series []*Series `protobuf:"bytes,1,rep,name=series,proto3" json:"series,omitempty"`
 	// Empty on the last page.
 	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The page's site, if it is unavailable and the request spans sites. The next page skips its rest.
+	UnavailableSites []*SiteError `protobuf:"bytes,3,rep,name=unavailable_sites,json=unavailableSites,proto3" json:"unavailable_sites,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetHistoryResponse) Reset() {
@@ -530,6 +533,13 @@ func (x *GetHistoryResponse) GetNextPageToken() string {
 		return x.NextPageToken
 	}
 	return ""
+}
+
+func (x *GetHistoryResponse) GetUnavailableSites() []*SiteError {
+	if x != nil {
+		return x.UnavailableSites
+	}
+	return nil
 }
 
 type StreamHistoryRequest struct {
@@ -1149,10 +1159,11 @@ const file_twinsync_v1_history_proto_rawDesc = "" +
 	"\x02to\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\x12\x1b\n" +
 	"\tpage_size\x18\x04 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x05 \x01(\tR\tpageToken\"i\n" +
+	"page_token\x18\x05 \x01(\tR\tpageToken\"\xae\x01\n" +
 	"\x12GetHistoryResponse\x12+\n" +
 	"\x06series\x18\x01 \x03(\v2\x13.twinsync.v1.SeriesR\x06series\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xaf\x01\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12C\n" +
+	"\x11unavailable_sites\x18\x03 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites\"\xaf\x01\n" +
 	"\x14StreamHistoryRequest\x12\x18\n" +
 	"\astreams\x18\x01 \x03(\tR\astreams\x12.\n" +
 	"\x04from\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12*\n" +
@@ -1251,9 +1262,9 @@ var file_twinsync_v1_history_proto_goTypes = []any{
 	(*timestamppb.Timestamp)(nil), // 14: google.protobuf.Timestamp
 	(Quality)(0),                  // 15: twinsync.v1.Quality
 	(*durationpb.Duration)(nil),   // 16: google.protobuf.Duration
-	(Kind)(0),                     // 17: twinsync.v1.Kind
-	(*Estimate)(nil),              // 18: twinsync.v1.Estimate
-	(*SiteError)(nil),             // 19: twinsync.v1.SiteError
+	(*SiteError)(nil),             // 17: twinsync.v1.SiteError
+	(Kind)(0),                     // 18: twinsync.v1.Kind
+	(*Estimate)(nil),              // 19: twinsync.v1.Estimate
 }
 var file_twinsync_v1_history_proto_depIdxs = []int32{
 	14, // 0: twinsync.v1.Sample.time:type_name -> google.protobuf.Timestamp
@@ -1267,31 +1278,32 @@ var file_twinsync_v1_history_proto_depIdxs = []int32{
 	14, // 8: twinsync.v1.GetHistoryRequest.from:type_name -> google.protobuf.Timestamp
 	14, // 9: twinsync.v1.GetHistoryRequest.to:type_name -> google.protobuf.Timestamp
 	4,  // 10: twinsync.v1.GetHistoryResponse.series:type_name -> twinsync.v1.Series
-	14, // 11: twinsync.v1.StreamHistoryRequest.from:type_name -> google.protobuf.Timestamp
-	14, // 12: twinsync.v1.StreamHistoryRequest.to:type_name -> google.protobuf.Timestamp
-	17, // 13: twinsync.v1.Chunk.kind:type_name -> twinsync.v1.Kind
-	3,  // 14: twinsync.v1.Chunk.gaps:type_name -> twinsync.v1.Gap
-	16, // 15: twinsync.v1.Chunk.time_resolution:type_name -> google.protobuf.Duration
-	8,  // 16: twinsync.v1.StreamHistoryResponse.chunks:type_name -> twinsync.v1.Chunk
-	14, // 17: twinsync.v1.Window.from:type_name -> google.protobuf.Timestamp
-	14, // 18: twinsync.v1.Window.to:type_name -> google.protobuf.Timestamp
-	18, // 19: twinsync.v1.Window.mean:type_name -> twinsync.v1.Estimate
-	18, // 20: twinsync.v1.Window.minimum:type_name -> twinsync.v1.Estimate
-	18, // 21: twinsync.v1.Window.maximum:type_name -> twinsync.v1.Estimate
-	1,  // 22: twinsync.v1.Window.mean_status:type_name -> twinsync.v1.MeanStatus
-	10, // 23: twinsync.v1.WindowSeries.windows:type_name -> twinsync.v1.Window
-	17, // 24: twinsync.v1.WindowSeries.kind:type_name -> twinsync.v1.Kind
-	16, // 25: twinsync.v1.WindowSeries.time_resolution:type_name -> google.protobuf.Duration
-	14, // 26: twinsync.v1.GetWindowsRequest.from:type_name -> google.protobuf.Timestamp
-	14, // 27: twinsync.v1.GetWindowsRequest.to:type_name -> google.protobuf.Timestamp
-	16, // 28: twinsync.v1.GetWindowsRequest.length:type_name -> google.protobuf.Duration
-	11, // 29: twinsync.v1.GetWindowsResponse.series:type_name -> twinsync.v1.WindowSeries
-	19, // 30: twinsync.v1.GetWindowsResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	17, // 11: twinsync.v1.GetHistoryResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	14, // 12: twinsync.v1.StreamHistoryRequest.from:type_name -> google.protobuf.Timestamp
+	14, // 13: twinsync.v1.StreamHistoryRequest.to:type_name -> google.protobuf.Timestamp
+	18, // 14: twinsync.v1.Chunk.kind:type_name -> twinsync.v1.Kind
+	3,  // 15: twinsync.v1.Chunk.gaps:type_name -> twinsync.v1.Gap
+	16, // 16: twinsync.v1.Chunk.time_resolution:type_name -> google.protobuf.Duration
+	8,  // 17: twinsync.v1.StreamHistoryResponse.chunks:type_name -> twinsync.v1.Chunk
+	14, // 18: twinsync.v1.Window.from:type_name -> google.protobuf.Timestamp
+	14, // 19: twinsync.v1.Window.to:type_name -> google.protobuf.Timestamp
+	19, // 20: twinsync.v1.Window.mean:type_name -> twinsync.v1.Estimate
+	19, // 21: twinsync.v1.Window.minimum:type_name -> twinsync.v1.Estimate
+	19, // 22: twinsync.v1.Window.maximum:type_name -> twinsync.v1.Estimate
+	1,  // 23: twinsync.v1.Window.mean_status:type_name -> twinsync.v1.MeanStatus
+	10, // 24: twinsync.v1.WindowSeries.windows:type_name -> twinsync.v1.Window
+	18, // 25: twinsync.v1.WindowSeries.kind:type_name -> twinsync.v1.Kind
+	16, // 26: twinsync.v1.WindowSeries.time_resolution:type_name -> google.protobuf.Duration
+	14, // 27: twinsync.v1.GetWindowsRequest.from:type_name -> google.protobuf.Timestamp
+	14, // 28: twinsync.v1.GetWindowsRequest.to:type_name -> google.protobuf.Timestamp
+	16, // 29: twinsync.v1.GetWindowsRequest.length:type_name -> google.protobuf.Duration
+	11, // 30: twinsync.v1.GetWindowsResponse.series:type_name -> twinsync.v1.WindowSeries
+	17, // 31: twinsync.v1.GetWindowsResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_twinsync_v1_history_proto_init() }

@@ -24,7 +24,7 @@ var File_twinsync_v1_service_proto protoreflect.FileDescriptor
 
 const file_twinsync_v1_service_proto_rawDesc = "" +
 	"\n" +
-	"\x19twinsync/v1/service.proto\x12\vtwinsync.v1\x1a\x17twinsync/v1/alarm.proto\x1a\x1etwinsync/v1/announcement.proto\x1a\x16twinsync/v1/cost.proto\x1a\x18twinsync/v1/health.proto\x1a\x19twinsync/v1/history.proto\x1a\x1ctwinsync/v1/protection.proto\x1a\x18twinsync/v1/status.proto\x1a\x17twinsync/v1/steps.proto\x1a\x1etwinsync/v1/subscription.proto\x1a\x17twinsync/v1/value.proto2\xba\x14\n" +
+	"\x19twinsync/v1/service.proto\x12\vtwinsync.v1\x1a\x17twinsync/v1/alarm.proto\x1a\x1etwinsync/v1/announcement.proto\x1a\x16twinsync/v1/cost.proto\x1a\x18twinsync/v1/health.proto\x1a\x19twinsync/v1/history.proto\x1a\x1ctwinsync/v1/protection.proto\x1a\x18twinsync/v1/status.proto\x1a\x17twinsync/v1/steps.proto\x1a\x1etwinsync/v1/subscription.proto\x1a\x17twinsync/v1/value.proto2\xaa\x15\n" +
 	"\vTwinService\x12J\n" +
 	"\tGetValues\x12\x1d.twinsync.v1.GetValuesRequest\x1a\x1e.twinsync.v1.GetValuesResponse\x12N\n" +
 	"\vGetSnapshot\x12\x1d.twinsync.v1.GetValuesRequest\x1a .twinsync.v1.GetSnapshotResponse\x12L\n" +
@@ -34,7 +34,8 @@ const file_twinsync_v1_service_proto_rawDesc = "" +
 	"\rStreamHistory\x12!.twinsync.v1.StreamHistoryRequest\x1a\".twinsync.v1.StreamHistoryResponse0\x01\x12M\n" +
 	"\n" +
 	"GetWindows\x12\x1e.twinsync.v1.GetWindowsRequest\x1a\x1f.twinsync.v1.GetWindowsResponse\x12P\n" +
-	"\vListStreams\x12\x1f.twinsync.v1.ListStreamsRequest\x1a .twinsync.v1.ListStreamsResponse\x12G\n" +
+	"\vListStreams\x12\x1f.twinsync.v1.ListStreamsRequest\x1a .twinsync.v1.ListStreamsResponse\x12n\n" +
+	"\x15ListUnmatchedPatterns\x12).twinsync.v1.ListUnmatchedPatternsRequest\x1a*.twinsync.v1.ListUnmatchedPatternsResponse\x12G\n" +
 	"\bGetSteps\x12\x1c.twinsync.v1.GetStepsRequest\x1a\x1d.twinsync.v1.GetStepsResponse\x12\\\n" +
 	"\x0fGetChannelCosts\x12#.twinsync.v1.GetChannelCostsRequest\x1a$.twinsync.v1.GetChannelCostsResponse\x12b\n" +
 	"\x11ListAnnouncements\x12%.twinsync.v1.ListAnnouncementsRequest\x1a&.twinsync.v1.ListAnnouncementsResponse\x12V\n" +
@@ -64,65 +65,67 @@ const file_twinsync_v1_service_proto_rawDesc = "" +
 	"\x0eGetFleetHealth\x12\".twinsync.v1.GetFleetHealthRequest\x1a#.twinsync.v1.GetFleetHealthResponseB6Z4twinsync.example/twinsync/api/twinsync/v1;twinsyncv1b\x06proto3"
 
 var file_twinsync_v1_service_proto_goTypes = []any{
-	(*GetValuesRequest)(nil),          // 0: twinsync.v1.GetValuesRequest
-	(*SubscribeRequest)(nil),          // 1: twinsync.v1.SubscribeRequest
-	(*GetHistoryRequest)(nil),         // 2: twinsync.v1.GetHistoryRequest
-	(*StreamHistoryRequest)(nil),      // 3: twinsync.v1.StreamHistoryRequest
-	(*GetWindowsRequest)(nil),         // 4: twinsync.v1.GetWindowsRequest
-	(*ListStreamsRequest)(nil),        // 5: twinsync.v1.ListStreamsRequest
-	(*GetStepsRequest)(nil),           // 6: twinsync.v1.GetStepsRequest
-	(*GetChannelCostsRequest)(nil),    // 7: twinsync.v1.GetChannelCostsRequest
-	(*ListAnnouncementsRequest)(nil),  // 8: twinsync.v1.ListAnnouncementsRequest
-	(*ListDecisionsRequest)(nil),      // 9: twinsync.v1.ListDecisionsRequest
-	(*EvaluateConditionRequest)(nil),  // 10: twinsync.v1.EvaluateConditionRequest
-	(*WatchConditionRequest)(nil),     // 11: twinsync.v1.WatchConditionRequest
-	(*GetAggregateRequest)(nil),       // 12: twinsync.v1.GetAggregateRequest
-	(*GuardRequest)(nil),              // 13: twinsync.v1.GuardRequest
-	(*ListGuardsRequest)(nil),         // 14: twinsync.v1.ListGuardsRequest
-	(*RequestLeaseRequest)(nil),       // 15: twinsync.v1.RequestLeaseRequest
-	(*ReleaseLeaseRequest)(nil),       // 16: twinsync.v1.ReleaseLeaseRequest
-	(*ListLeasesRequest)(nil),         // 17: twinsync.v1.ListLeasesRequest
-	(*SetAlarmRulesRequest)(nil),      // 18: twinsync.v1.SetAlarmRulesRequest
-	(*RemoveAlarmRulesRequest)(nil),   // 19: twinsync.v1.RemoveAlarmRulesRequest
-	(*ListAlarmRulesRequest)(nil),     // 20: twinsync.v1.ListAlarmRulesRequest
-	(*ListAlarmsRequest)(nil),         // 21: twinsync.v1.ListAlarmsRequest
-	(*WatchAlarmsRequest)(nil),        // 22: twinsync.v1.WatchAlarmsRequest
-	(*UpdateAlarmsRequest)(nil),       // 23: twinsync.v1.UpdateAlarmsRequest
-	(*ListAlarmEventsRequest)(nil),    // 24: twinsync.v1.ListAlarmEventsRequest
-	(*ListSitesRequest)(nil),          // 25: twinsync.v1.ListSitesRequest
-	(*GetStatusRequest)(nil),          // 26: twinsync.v1.GetStatusRequest
-	(*GetOverviewRequest)(nil),        // 27: twinsync.v1.GetOverviewRequest
-	(*GetFleetHealthRequest)(nil),     // 28: twinsync.v1.GetFleetHealthRequest
-	(*GetValuesResponse)(nil),         // 29: twinsync.v1.GetValuesResponse
-	(*GetSnapshotResponse)(nil),       // 30: twinsync.v1.GetSnapshotResponse
-	(*SubscribeResponse)(nil),         // 31: twinsync.v1.SubscribeResponse
-	(*GetHistoryResponse)(nil),        // 32: twinsync.v1.GetHistoryResponse
-	(*StreamHistoryResponse)(nil),     // 33: twinsync.v1.StreamHistoryResponse
-	(*GetWindowsResponse)(nil),        // 34: twinsync.v1.GetWindowsResponse
-	(*ListStreamsResponse)(nil),       // 35: twinsync.v1.ListStreamsResponse
-	(*GetStepsResponse)(nil),          // 36: twinsync.v1.GetStepsResponse
-	(*GetChannelCostsResponse)(nil),   // 37: twinsync.v1.GetChannelCostsResponse
-	(*ListAnnouncementsResponse)(nil), // 38: twinsync.v1.ListAnnouncementsResponse
-	(*ListDecisionsResponse)(nil),     // 39: twinsync.v1.ListDecisionsResponse
-	(*EvaluateConditionResponse)(nil), // 40: twinsync.v1.EvaluateConditionResponse
-	(*WatchConditionResponse)(nil),    // 41: twinsync.v1.WatchConditionResponse
-	(*GetAggregateResponse)(nil),      // 42: twinsync.v1.GetAggregateResponse
-	(*GuardResponse)(nil),             // 43: twinsync.v1.GuardResponse
-	(*ListGuardsResponse)(nil),        // 44: twinsync.v1.ListGuardsResponse
-	(*RequestLeaseResponse)(nil),      // 45: twinsync.v1.RequestLeaseResponse
-	(*ReleaseLeaseResponse)(nil),      // 46: twinsync.v1.ReleaseLeaseResponse
-	(*ListLeasesResponse)(nil),        // 47: twinsync.v1.ListLeasesResponse
-	(*SetAlarmRulesResponse)(nil),     // 48: twinsync.v1.SetAlarmRulesResponse
-	(*RemoveAlarmRulesResponse)(nil),  // 49: twinsync.v1.RemoveAlarmRulesResponse
-	(*ListAlarmRulesResponse)(nil),    // 50: twinsync.v1.ListAlarmRulesResponse
-	(*ListAlarmsResponse)(nil),        // 51: twinsync.v1.ListAlarmsResponse
-	(*WatchAlarmsResponse)(nil),       // 52: twinsync.v1.WatchAlarmsResponse
-	(*UpdateAlarmsResponse)(nil),      // 53: twinsync.v1.UpdateAlarmsResponse
-	(*ListAlarmEventsResponse)(nil),   // 54: twinsync.v1.ListAlarmEventsResponse
-	(*ListSitesResponse)(nil),         // 55: twinsync.v1.ListSitesResponse
-	(*GetStatusResponse)(nil),         // 56: twinsync.v1.GetStatusResponse
-	(*GetOverviewResponse)(nil),       // 57: twinsync.v1.GetOverviewResponse
-	(*GetFleetHealthResponse)(nil),    // 58: twinsync.v1.GetFleetHealthResponse
+	(*GetValuesRequest)(nil),              // 0: twinsync.v1.GetValuesRequest
+	(*SubscribeRequest)(nil),              // 1: twinsync.v1.SubscribeRequest
+	(*GetHistoryRequest)(nil),             // 2: twinsync.v1.GetHistoryRequest
+	(*StreamHistoryRequest)(nil),          // 3: twinsync.v1.StreamHistoryRequest
+	(*GetWindowsRequest)(nil),             // 4: twinsync.v1.GetWindowsRequest
+	(*ListStreamsRequest)(nil),            // 5: twinsync.v1.ListStreamsRequest
+	(*ListUnmatchedPatternsRequest)(nil),  // 6: twinsync.v1.ListUnmatchedPatternsRequest
+	(*GetStepsRequest)(nil),               // 7: twinsync.v1.GetStepsRequest
+	(*GetChannelCostsRequest)(nil),        // 8: twinsync.v1.GetChannelCostsRequest
+	(*ListAnnouncementsRequest)(nil),      // 9: twinsync.v1.ListAnnouncementsRequest
+	(*ListDecisionsRequest)(nil),          // 10: twinsync.v1.ListDecisionsRequest
+	(*EvaluateConditionRequest)(nil),      // 11: twinsync.v1.EvaluateConditionRequest
+	(*WatchConditionRequest)(nil),         // 12: twinsync.v1.WatchConditionRequest
+	(*GetAggregateRequest)(nil),           // 13: twinsync.v1.GetAggregateRequest
+	(*GuardRequest)(nil),                  // 14: twinsync.v1.GuardRequest
+	(*ListGuardsRequest)(nil),             // 15: twinsync.v1.ListGuardsRequest
+	(*RequestLeaseRequest)(nil),           // 16: twinsync.v1.RequestLeaseRequest
+	(*ReleaseLeaseRequest)(nil),           // 17: twinsync.v1.ReleaseLeaseRequest
+	(*ListLeasesRequest)(nil),             // 18: twinsync.v1.ListLeasesRequest
+	(*SetAlarmRulesRequest)(nil),          // 19: twinsync.v1.SetAlarmRulesRequest
+	(*RemoveAlarmRulesRequest)(nil),       // 20: twinsync.v1.RemoveAlarmRulesRequest
+	(*ListAlarmRulesRequest)(nil),         // 21: twinsync.v1.ListAlarmRulesRequest
+	(*ListAlarmsRequest)(nil),             // 22: twinsync.v1.ListAlarmsRequest
+	(*WatchAlarmsRequest)(nil),            // 23: twinsync.v1.WatchAlarmsRequest
+	(*UpdateAlarmsRequest)(nil),           // 24: twinsync.v1.UpdateAlarmsRequest
+	(*ListAlarmEventsRequest)(nil),        // 25: twinsync.v1.ListAlarmEventsRequest
+	(*ListSitesRequest)(nil),              // 26: twinsync.v1.ListSitesRequest
+	(*GetStatusRequest)(nil),              // 27: twinsync.v1.GetStatusRequest
+	(*GetOverviewRequest)(nil),            // 28: twinsync.v1.GetOverviewRequest
+	(*GetFleetHealthRequest)(nil),         // 29: twinsync.v1.GetFleetHealthRequest
+	(*GetValuesResponse)(nil),             // 30: twinsync.v1.GetValuesResponse
+	(*GetSnapshotResponse)(nil),           // 31: twinsync.v1.GetSnapshotResponse
+	(*SubscribeResponse)(nil),             // 32: twinsync.v1.SubscribeResponse
+	(*GetHistoryResponse)(nil),            // 33: twinsync.v1.GetHistoryResponse
+	(*StreamHistoryResponse)(nil),         // 34: twinsync.v1.StreamHistoryResponse
+	(*GetWindowsResponse)(nil),            // 35: twinsync.v1.GetWindowsResponse
+	(*ListStreamsResponse)(nil),           // 36: twinsync.v1.ListStreamsResponse
+	(*ListUnmatchedPatternsResponse)(nil), // 37: twinsync.v1.ListUnmatchedPatternsResponse
+	(*GetStepsResponse)(nil),              // 38: twinsync.v1.GetStepsResponse
+	(*GetChannelCostsResponse)(nil),       // 39: twinsync.v1.GetChannelCostsResponse
+	(*ListAnnouncementsResponse)(nil),     // 40: twinsync.v1.ListAnnouncementsResponse
+	(*ListDecisionsResponse)(nil),         // 41: twinsync.v1.ListDecisionsResponse
+	(*EvaluateConditionResponse)(nil),     // 42: twinsync.v1.EvaluateConditionResponse
+	(*WatchConditionResponse)(nil),        // 43: twinsync.v1.WatchConditionResponse
+	(*GetAggregateResponse)(nil),          // 44: twinsync.v1.GetAggregateResponse
+	(*GuardResponse)(nil),                 // 45: twinsync.v1.GuardResponse
+	(*ListGuardsResponse)(nil),            // 46: twinsync.v1.ListGuardsResponse
+	(*RequestLeaseResponse)(nil),          // 47: twinsync.v1.RequestLeaseResponse
+	(*ReleaseLeaseResponse)(nil),          // 48: twinsync.v1.ReleaseLeaseResponse
+	(*ListLeasesResponse)(nil),            // 49: twinsync.v1.ListLeasesResponse
+	(*SetAlarmRulesResponse)(nil),         // 50: twinsync.v1.SetAlarmRulesResponse
+	(*RemoveAlarmRulesResponse)(nil),      // 51: twinsync.v1.RemoveAlarmRulesResponse
+	(*ListAlarmRulesResponse)(nil),        // 52: twinsync.v1.ListAlarmRulesResponse
+	(*ListAlarmsResponse)(nil),            // 53: twinsync.v1.ListAlarmsResponse
+	(*WatchAlarmsResponse)(nil),           // 54: twinsync.v1.WatchAlarmsResponse
+	(*UpdateAlarmsResponse)(nil),          // 55: twinsync.v1.UpdateAlarmsResponse
+	(*ListAlarmEventsResponse)(nil),       // 56: twinsync.v1.ListAlarmEventsResponse
+	(*ListSitesResponse)(nil),             // 57: twinsync.v1.ListSitesResponse
+	(*GetStatusResponse)(nil),             // 58: twinsync.v1.GetStatusResponse
+	(*GetOverviewResponse)(nil),           // 59: twinsync.v1.GetOverviewResponse
+	(*GetFleetHealthResponse)(nil),        // 60: twinsync.v1.GetFleetHealthResponse
 }
 var file_twinsync_v1_service_proto_depIdxs = []int32{
 	0,  // 0: twinsync.v1.TwinService.GetValues:input_type -> twinsync.v1.GetValuesRequest
@@ -132,63 +135,65 @@ var file_twinsync_v1_service_proto_depIdxs = []int32{
 	3,  // 4: twinsync.v1.TwinService.StreamHistory:input_type -> twinsync.v1.StreamHistoryRequest
 	4,  // 5: twinsync.v1.TwinService.GetWindows:input_type -> twinsync.v1.GetWindowsRequest
 	5,  // 6: twinsync.v1.TwinService.ListStreams:input_type -> twinsync.v1.ListStreamsRequest
-	6,  // 7: twinsync.v1.TwinService.GetSteps:input_type -> twinsync.v1.GetStepsRequest
-	7,  // 8: twinsync.v1.TwinService.GetChannelCosts:input_type -> twinsync.v1.GetChannelCostsRequest
-	8,  // 9: twinsync.v1.TwinService.ListAnnouncements:input_type -> twinsync.v1.ListAnnouncementsRequest
-	9,  // 10: twinsync.v1.TwinService.ListDecisions:input_type -> twinsync.v1.ListDecisionsRequest
-	10, // 11: twinsync.v1.TwinService.EvaluateCondition:input_type -> twinsync.v1.EvaluateConditionRequest
-	11, // 12: twinsync.v1.TwinService.WatchCondition:input_type -> twinsync.v1.WatchConditionRequest
-	12, // 13: twinsync.v1.TwinService.GetAggregate:input_type -> twinsync.v1.GetAggregateRequest
-	13, // 14: twinsync.v1.TwinService.AddGuard:input_type -> twinsync.v1.GuardRequest
-	13, // 15: twinsync.v1.TwinService.RemoveGuard:input_type -> twinsync.v1.GuardRequest
-	14, // 16: twinsync.v1.TwinService.ListGuards:input_type -> twinsync.v1.ListGuardsRequest
-	15, // 17: twinsync.v1.TwinService.RequestLease:input_type -> twinsync.v1.RequestLeaseRequest
-	16, // 18: twinsync.v1.TwinService.ReleaseLease:input_type -> twinsync.v1.ReleaseLeaseRequest
-	17, // 19: twinsync.v1.TwinService.ListLeases:input_type -> twinsync.v1.ListLeasesRequest
-	18, // 20: twinsync.v1.TwinService.SetAlarmRules:input_type -> twinsync.v1.SetAlarmRulesRequest
-	19, // 21: twinsync.v1.TwinService.RemoveAlarmRules:input_type -> twinsync.v1.RemoveAlarmRulesRequest
-	20, // 22: twinsync.v1.TwinService.ListAlarmRules:input_type -> twinsync.v1.ListAlarmRulesRequest
-	21, // 23: twinsync.v1.TwinService.ListAlarms:input_type -> twinsync.v1.ListAlarmsRequest
-	22, // 24: twinsync.v1.TwinService.WatchAlarms:input_type -> twinsync.v1.WatchAlarmsRequest
-	23, // 25: twinsync.v1.TwinService.UpdateAlarms:input_type -> twinsync.v1.UpdateAlarmsRequest
-	24, // 26: twinsync.v1.TwinService.ListAlarmEvents:input_type -> twinsync.v1.ListAlarmEventsRequest
-	25, // 27: twinsync.v1.TwinService.ListSites:input_type -> twinsync.v1.ListSitesRequest
-	26, // 28: twinsync.v1.TwinService.GetStatus:input_type -> twinsync.v1.GetStatusRequest
-	27, // 29: twinsync.v1.TwinService.GetOverview:input_type -> twinsync.v1.GetOverviewRequest
-	28, // 30: twinsync.v1.TwinService.GetFleetHealth:input_type -> twinsync.v1.GetFleetHealthRequest
-	29, // 31: twinsync.v1.TwinService.GetValues:output_type -> twinsync.v1.GetValuesResponse
-	30, // 32: twinsync.v1.TwinService.GetSnapshot:output_type -> twinsync.v1.GetSnapshotResponse
-	31, // 33: twinsync.v1.TwinService.Subscribe:output_type -> twinsync.v1.SubscribeResponse
-	32, // 34: twinsync.v1.TwinService.GetHistory:output_type -> twinsync.v1.GetHistoryResponse
-	33, // 35: twinsync.v1.TwinService.StreamHistory:output_type -> twinsync.v1.StreamHistoryResponse
-	34, // 36: twinsync.v1.TwinService.GetWindows:output_type -> twinsync.v1.GetWindowsResponse
-	35, // 37: twinsync.v1.TwinService.ListStreams:output_type -> twinsync.v1.ListStreamsResponse
-	36, // 38: twinsync.v1.TwinService.GetSteps:output_type -> twinsync.v1.GetStepsResponse
-	37, // 39: twinsync.v1.TwinService.GetChannelCosts:output_type -> twinsync.v1.GetChannelCostsResponse
-	38, // 40: twinsync.v1.TwinService.ListAnnouncements:output_type -> twinsync.v1.ListAnnouncementsResponse
-	39, // 41: twinsync.v1.TwinService.ListDecisions:output_type -> twinsync.v1.ListDecisionsResponse
-	40, // 42: twinsync.v1.TwinService.EvaluateCondition:output_type -> twinsync.v1.EvaluateConditionResponse
-	41, // 43: twinsync.v1.TwinService.WatchCondition:output_type -> twinsync.v1.WatchConditionResponse
-	42, // 44: twinsync.v1.TwinService.GetAggregate:output_type -> twinsync.v1.GetAggregateResponse
-	43, // 45: twinsync.v1.TwinService.AddGuard:output_type -> twinsync.v1.GuardResponse
-	43, // 46: twinsync.v1.TwinService.RemoveGuard:output_type -> twinsync.v1.GuardResponse
-	44, // 47: twinsync.v1.TwinService.ListGuards:output_type -> twinsync.v1.ListGuardsResponse
-	45, // 48: twinsync.v1.TwinService.RequestLease:output_type -> twinsync.v1.RequestLeaseResponse
-	46, // 49: twinsync.v1.TwinService.ReleaseLease:output_type -> twinsync.v1.ReleaseLeaseResponse
-	47, // 50: twinsync.v1.TwinService.ListLeases:output_type -> twinsync.v1.ListLeasesResponse
-	48, // 51: twinsync.v1.TwinService.SetAlarmRules:output_type -> twinsync.v1.SetAlarmRulesResponse
-	49, // 52: twinsync.v1.TwinService.RemoveAlarmRules:output_type -> twinsync.v1.RemoveAlarmRulesResponse
-	50, // 53: twinsync.v1.TwinService.ListAlarmRules:output_type -> twinsync.v1.ListAlarmRulesResponse
-	51, // 54: twinsync.v1.TwinService.ListAlarms:output_type -> twinsync.v1.ListAlarmsResponse
-	52, // 55: twinsync.v1.TwinService.WatchAlarms:output_type -> twinsync.v1.WatchAlarmsResponse
-	53, // 56: twinsync.v1.TwinService.UpdateAlarms:output_type -> twinsync.v1.UpdateAlarmsResponse
-	54, // 57: twinsync.v1.TwinService.ListAlarmEvents:output_type -> twinsync.v1.ListAlarmEventsResponse
-	55, // 58: twinsync.v1.TwinService.ListSites:output_type -> twinsync.v1.ListSitesResponse
-	56, // 59: twinsync.v1.TwinService.GetStatus:output_type -> twinsync.v1.GetStatusResponse
-	57, // 60: twinsync.v1.TwinService.GetOverview:output_type -> twinsync.v1.GetOverviewResponse
-	58, // 61: twinsync.v1.TwinService.GetFleetHealth:output_type -> twinsync.v1.GetFleetHealthResponse
-	31, // [31:62] is the sub-list for method output_type
-	0,  // [0:31] is the sub-list for method input_type
+	6,  // 7: twinsync.v1.TwinService.ListUnmatchedPatterns:input_type -> twinsync.v1.ListUnmatchedPatternsRequest
+	7,  // 8: twinsync.v1.TwinService.GetSteps:input_type -> twinsync.v1.GetStepsRequest
+	8,  // 9: twinsync.v1.TwinService.GetChannelCosts:input_type -> twinsync.v1.GetChannelCostsRequest
+	9,  // 10: twinsync.v1.TwinService.ListAnnouncements:input_type -> twinsync.v1.ListAnnouncementsRequest
+	10, // 11: twinsync.v1.TwinService.ListDecisions:input_type -> twinsync.v1.ListDecisionsRequest
+	11, // 12: twinsync.v1.TwinService.EvaluateCondition:input_type -> twinsync.v1.EvaluateConditionRequest
+	12, // 13: twinsync.v1.TwinService.WatchCondition:input_type -> twinsync.v1.WatchConditionRequest
+	13, // 14: twinsync.v1.TwinService.GetAggregate:input_type -> twinsync.v1.GetAggregateRequest
+	14, // 15: twinsync.v1.TwinService.AddGuard:input_type -> twinsync.v1.GuardRequest
+	14, // 16: twinsync.v1.TwinService.RemoveGuard:input_type -> twinsync.v1.GuardRequest
+	15, // 17: twinsync.v1.TwinService.ListGuards:input_type -> twinsync.v1.ListGuardsRequest
+	16, // 18: twinsync.v1.TwinService.RequestLease:input_type -> twinsync.v1.RequestLeaseRequest
+	17, // 19: twinsync.v1.TwinService.ReleaseLease:input_type -> twinsync.v1.ReleaseLeaseRequest
+	18, // 20: twinsync.v1.TwinService.ListLeases:input_type -> twinsync.v1.ListLeasesRequest
+	19, // 21: twinsync.v1.TwinService.SetAlarmRules:input_type -> twinsync.v1.SetAlarmRulesRequest
+	20, // 22: twinsync.v1.TwinService.RemoveAlarmRules:input_type -> twinsync.v1.RemoveAlarmRulesRequest
+	21, // 23: twinsync.v1.TwinService.ListAlarmRules:input_type -> twinsync.v1.ListAlarmRulesRequest
+	22, // 24: twinsync.v1.TwinService.ListAlarms:input_type -> twinsync.v1.ListAlarmsRequest
+	23, // 25: twinsync.v1.TwinService.WatchAlarms:input_type -> twinsync.v1.WatchAlarmsRequest
+	24, // 26: twinsync.v1.TwinService.UpdateAlarms:input_type -> twinsync.v1.UpdateAlarmsRequest
+	25, // 27: twinsync.v1.TwinService.ListAlarmEvents:input_type -> twinsync.v1.ListAlarmEventsRequest
+	26, // 28: twinsync.v1.TwinService.ListSites:input_type -> twinsync.v1.ListSitesRequest
+	27, // 29: twinsync.v1.TwinService.GetStatus:input_type -> twinsync.v1.GetStatusRequest
+	28, // 30: twinsync.v1.TwinService.GetOverview:input_type -> twinsync.v1.GetOverviewRequest
+	29, // 31: twinsync.v1.TwinService.GetFleetHealth:input_type -> twinsync.v1.GetFleetHealthRequest
+	30, // 32: twinsync.v1.TwinService.GetValues:output_type -> twinsync.v1.GetValuesResponse
+	31, // 33: twinsync.v1.TwinService.GetSnapshot:output_type -> twinsync.v1.GetSnapshotResponse
+	32, // 34: twinsync.v1.TwinService.Subscribe:output_type -> twinsync.v1.SubscribeResponse
+	33, // 35: twinsync.v1.TwinService.GetHistory:output_type -> twinsync.v1.GetHistoryResponse
+	34, // 36: twinsync.v1.TwinService.StreamHistory:output_type -> twinsync.v1.StreamHistoryResponse
+	35, // 37: twinsync.v1.TwinService.GetWindows:output_type -> twinsync.v1.GetWindowsResponse
+	36, // 38: twinsync.v1.TwinService.ListStreams:output_type -> twinsync.v1.ListStreamsResponse
+	37, // 39: twinsync.v1.TwinService.ListUnmatchedPatterns:output_type -> twinsync.v1.ListUnmatchedPatternsResponse
+	38, // 40: twinsync.v1.TwinService.GetSteps:output_type -> twinsync.v1.GetStepsResponse
+	39, // 41: twinsync.v1.TwinService.GetChannelCosts:output_type -> twinsync.v1.GetChannelCostsResponse
+	40, // 42: twinsync.v1.TwinService.ListAnnouncements:output_type -> twinsync.v1.ListAnnouncementsResponse
+	41, // 43: twinsync.v1.TwinService.ListDecisions:output_type -> twinsync.v1.ListDecisionsResponse
+	42, // 44: twinsync.v1.TwinService.EvaluateCondition:output_type -> twinsync.v1.EvaluateConditionResponse
+	43, // 45: twinsync.v1.TwinService.WatchCondition:output_type -> twinsync.v1.WatchConditionResponse
+	44, // 46: twinsync.v1.TwinService.GetAggregate:output_type -> twinsync.v1.GetAggregateResponse
+	45, // 47: twinsync.v1.TwinService.AddGuard:output_type -> twinsync.v1.GuardResponse
+	45, // 48: twinsync.v1.TwinService.RemoveGuard:output_type -> twinsync.v1.GuardResponse
+	46, // 49: twinsync.v1.TwinService.ListGuards:output_type -> twinsync.v1.ListGuardsResponse
+	47, // 50: twinsync.v1.TwinService.RequestLease:output_type -> twinsync.v1.RequestLeaseResponse
+	48, // 51: twinsync.v1.TwinService.ReleaseLease:output_type -> twinsync.v1.ReleaseLeaseResponse
+	49, // 52: twinsync.v1.TwinService.ListLeases:output_type -> twinsync.v1.ListLeasesResponse
+	50, // 53: twinsync.v1.TwinService.SetAlarmRules:output_type -> twinsync.v1.SetAlarmRulesResponse
+	51, // 54: twinsync.v1.TwinService.RemoveAlarmRules:output_type -> twinsync.v1.RemoveAlarmRulesResponse
+	52, // 55: twinsync.v1.TwinService.ListAlarmRules:output_type -> twinsync.v1.ListAlarmRulesResponse
+	53, // 56: twinsync.v1.TwinService.ListAlarms:output_type -> twinsync.v1.ListAlarmsResponse
+	54, // 57: twinsync.v1.TwinService.WatchAlarms:output_type -> twinsync.v1.WatchAlarmsResponse
+	55, // 58: twinsync.v1.TwinService.UpdateAlarms:output_type -> twinsync.v1.UpdateAlarmsResponse
+	56, // 59: twinsync.v1.TwinService.ListAlarmEvents:output_type -> twinsync.v1.ListAlarmEventsResponse
+	57, // 60: twinsync.v1.TwinService.ListSites:output_type -> twinsync.v1.ListSitesResponse
+	58, // 61: twinsync.v1.TwinService.GetStatus:output_type -> twinsync.v1.GetStatusResponse
+	59, // 62: twinsync.v1.TwinService.GetOverview:output_type -> twinsync.v1.GetOverviewResponse
+	60, // 63: twinsync.v1.TwinService.GetFleetHealth:output_type -> twinsync.v1.GetFleetHealthResponse
+	32, // [32:64] is the sub-list for method output_type
+	0,  // [0:32] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

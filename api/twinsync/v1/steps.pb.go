@@ -352,6 +352,105 @@ func (x *ListStreamsResponse) GetUnavailableSites() []*SiteError {
 	return nil
 }
 
+type ListUnmatchedPatternsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The patterns must select one site.
+	Streams []string `protobuf:"bytes,1,rep,name=streams,proto3" json:"streams,omitempty"`
+	// Former channels and removed devices match too.
+	IncludeFormer bool `protobuf:"varint,2,opt,name=include_former,json=includeFormer,proto3" json:"include_former,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListUnmatchedPatternsRequest) Reset() {
+	*x = ListUnmatchedPatternsRequest{}
+	mi := &file_twinsync_v1_steps_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListUnmatchedPatternsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListUnmatchedPatternsRequest) ProtoMessage() {}
+
+func (x *ListUnmatchedPatternsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsync_v1_steps_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListUnmatchedPatternsRequest.ProtoReflect.Descriptor instead.
+func (*ListUnmatchedPatternsRequest) Descriptor() ([]byte, []int) {
+	return file_twinsync_v1_steps_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ListUnmatchedPatternsRequest) GetStreams() []string {
+	if x != nil {
+		return x.Streams
+	}
+	return nil
+}
+
+func (x *ListUnmatchedPatternsRequest) GetIncludeFormer() bool {
+	if x != nil {
+		return x.IncludeFormer
+	}
+	return false
+}
+
+type ListUnmatchedPatternsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A site without devices may still match a pattern that names no device, so it omits those.
+	Streams       []string `protobuf:"bytes,1,rep,name=streams,proto3" json:"streams,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListUnmatchedPatternsResponse) Reset() {
+	*x = ListUnmatchedPatternsResponse{}
+	mi := &file_twinsync_v1_steps_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListUnmatchedPatternsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListUnmatchedPatternsResponse) ProtoMessage() {}
+
+func (x *ListUnmatchedPatternsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsync_v1_steps_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListUnmatchedPatternsResponse.ProtoReflect.Descriptor instead.
+func (*ListUnmatchedPatternsResponse) Descriptor() ([]byte, []int) {
+	return file_twinsync_v1_steps_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ListUnmatchedPatternsResponse) GetStreams() []string {
+	if x != nil {
+		return x.Streams
+	}
+	return nil
+}
+
 // The number of steps times the number of selected streams must not exceed 65,536.
 type GetStepsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -376,7 +475,7 @@ type GetStepsRequest struct {
 
 func (x *GetStepsRequest) Reset() {
 	*x = GetStepsRequest{}
-	mi := &file_twinsync_v1_steps_proto_msgTypes[4]
+	mi := &file_twinsync_v1_steps_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -388,7 +487,7 @@ func (x *GetStepsRequest) String() string {
 func (*GetStepsRequest) ProtoMessage() {}
 
 func (x *GetStepsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_steps_proto_msgTypes[4]
+	mi := &file_twinsync_v1_steps_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -401,7 +500,7 @@ func (x *GetStepsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStepsRequest.ProtoReflect.Descriptor instead.
 func (*GetStepsRequest) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_steps_proto_rawDescGZIP(), []int{4}
+	return file_twinsync_v1_steps_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetStepsRequest) GetSite() string {
@@ -491,7 +590,7 @@ type StepSeries struct {
 
 func (x *StepSeries) Reset() {
 	*x = StepSeries{}
-	mi := &file_twinsync_v1_steps_proto_msgTypes[5]
+	mi := &file_twinsync_v1_steps_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -503,7 +602,7 @@ func (x *StepSeries) String() string {
 func (*StepSeries) ProtoMessage() {}
 
 func (x *StepSeries) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_steps_proto_msgTypes[5]
+	mi := &file_twinsync_v1_steps_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -516,7 +615,7 @@ func (x *StepSeries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepSeries.ProtoReflect.Descriptor instead.
 func (*StepSeries) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_steps_proto_rawDescGZIP(), []int{5}
+	return file_twinsync_v1_steps_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StepSeries) GetDevice() string {
@@ -573,7 +672,7 @@ type DeferredDevice struct {
 
 func (x *DeferredDevice) Reset() {
 	*x = DeferredDevice{}
-	mi := &file_twinsync_v1_steps_proto_msgTypes[6]
+	mi := &file_twinsync_v1_steps_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +684,7 @@ func (x *DeferredDevice) String() string {
 func (*DeferredDevice) ProtoMessage() {}
 
 func (x *DeferredDevice) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_steps_proto_msgTypes[6]
+	mi := &file_twinsync_v1_steps_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +697,7 @@ func (x *DeferredDevice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeferredDevice.ProtoReflect.Descriptor instead.
 func (*DeferredDevice) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_steps_proto_rawDescGZIP(), []int{6}
+	return file_twinsync_v1_steps_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DeferredDevice) GetDevice() string {
@@ -627,7 +726,7 @@ type GetStepsResponse struct {
 
 func (x *GetStepsResponse) Reset() {
 	*x = GetStepsResponse{}
-	mi := &file_twinsync_v1_steps_proto_msgTypes[7]
+	mi := &file_twinsync_v1_steps_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -639,7 +738,7 @@ func (x *GetStepsResponse) String() string {
 func (*GetStepsResponse) ProtoMessage() {}
 
 func (x *GetStepsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_steps_proto_msgTypes[7]
+	mi := &file_twinsync_v1_steps_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +751,7 @@ func (x *GetStepsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStepsResponse.ProtoReflect.Descriptor instead.
 func (*GetStepsResponse) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_steps_proto_rawDescGZIP(), []int{7}
+	return file_twinsync_v1_steps_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetStepsResponse) GetSeries() []*StepSeries {
@@ -696,7 +795,12 @@ const file_twinsync_v1_steps_proto_rawDesc = "" +
 	"\x02to\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\"\x91\x01\n" +
 	"\x13ListStreamsResponse\x125\n" +
 	"\adevices\x18\x01 \x03(\v2\x1b.twinsync.v1.DeviceChannelsR\adevices\x12C\n" +
-	"\x11unavailable_sites\x18\x02 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites\"\xb4\x02\n" +
+	"\x11unavailable_sites\x18\x02 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites\"_\n" +
+	"\x1cListUnmatchedPatternsRequest\x12\x18\n" +
+	"\astreams\x18\x01 \x03(\tR\astreams\x12%\n" +
+	"\x0einclude_former\x18\x02 \x01(\bR\rincludeFormer\"9\n" +
+	"\x1dListUnmatchedPatternsResponse\x12\x18\n" +
+	"\astreams\x18\x01 \x03(\tR\astreams\"\xb4\x02\n" +
 	"\x0fGetStepsRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
 	"\adevices\x18\x02 \x03(\tR\adevices\x12\x1a\n" +
@@ -754,32 +858,34 @@ func file_twinsync_v1_steps_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsync_v1_steps_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinsync_v1_steps_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_twinsync_v1_steps_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_twinsync_v1_steps_proto_goTypes = []any{
-	(Statistic)(0),                // 0: twinsync.v1.Statistic
-	(*ChannelDefinition)(nil),     // 1: twinsync.v1.ChannelDefinition
-	(*DeviceChannels)(nil),        // 2: twinsync.v1.DeviceChannels
-	(*ListStreamsRequest)(nil),    // 3: twinsync.v1.ListStreamsRequest
-	(*ListStreamsResponse)(nil),   // 4: twinsync.v1.ListStreamsResponse
-	(*GetStepsRequest)(nil),       // 5: twinsync.v1.GetStepsRequest
-	(*StepSeries)(nil),            // 6: twinsync.v1.StepSeries
-	(*DeferredDevice)(nil),        // 7: twinsync.v1.DeferredDevice
-	(*GetStepsResponse)(nil),      // 8: twinsync.v1.GetStepsResponse
-	(*durationpb.Duration)(nil),   // 9: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 10: google.protobuf.Timestamp
-	(*SiteError)(nil),             // 11: twinsync.v1.SiteError
+	(Statistic)(0),                        // 0: twinsync.v1.Statistic
+	(*ChannelDefinition)(nil),             // 1: twinsync.v1.ChannelDefinition
+	(*DeviceChannels)(nil),                // 2: twinsync.v1.DeviceChannels
+	(*ListStreamsRequest)(nil),            // 3: twinsync.v1.ListStreamsRequest
+	(*ListStreamsResponse)(nil),           // 4: twinsync.v1.ListStreamsResponse
+	(*ListUnmatchedPatternsRequest)(nil),  // 5: twinsync.v1.ListUnmatchedPatternsRequest
+	(*ListUnmatchedPatternsResponse)(nil), // 6: twinsync.v1.ListUnmatchedPatternsResponse
+	(*GetStepsRequest)(nil),               // 7: twinsync.v1.GetStepsRequest
+	(*StepSeries)(nil),                    // 8: twinsync.v1.StepSeries
+	(*DeferredDevice)(nil),                // 9: twinsync.v1.DeferredDevice
+	(*GetStepsResponse)(nil),              // 10: twinsync.v1.GetStepsResponse
+	(*durationpb.Duration)(nil),           // 11: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),         // 12: google.protobuf.Timestamp
+	(*SiteError)(nil),                     // 13: twinsync.v1.SiteError
 }
 var file_twinsync_v1_steps_proto_depIdxs = []int32{
-	9,  // 0: twinsync.v1.ChannelDefinition.time_resolution:type_name -> google.protobuf.Duration
+	11, // 0: twinsync.v1.ChannelDefinition.time_resolution:type_name -> google.protobuf.Duration
 	1,  // 1: twinsync.v1.DeviceChannels.channels:type_name -> twinsync.v1.ChannelDefinition
-	10, // 2: twinsync.v1.ListStreamsRequest.from:type_name -> google.protobuf.Timestamp
-	10, // 3: twinsync.v1.ListStreamsRequest.to:type_name -> google.protobuf.Timestamp
+	12, // 2: twinsync.v1.ListStreamsRequest.from:type_name -> google.protobuf.Timestamp
+	12, // 3: twinsync.v1.ListStreamsRequest.to:type_name -> google.protobuf.Timestamp
 	2,  // 4: twinsync.v1.ListStreamsResponse.devices:type_name -> twinsync.v1.DeviceChannels
-	11, // 5: twinsync.v1.ListStreamsResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	13, // 5: twinsync.v1.ListStreamsResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
 	0,  // 6: twinsync.v1.GetStepsRequest.statistic:type_name -> twinsync.v1.Statistic
 	1,  // 7: twinsync.v1.StepSeries.channel:type_name -> twinsync.v1.ChannelDefinition
-	6,  // 8: twinsync.v1.GetStepsResponse.series:type_name -> twinsync.v1.StepSeries
-	7,  // 9: twinsync.v1.GetStepsResponse.deferred_devices:type_name -> twinsync.v1.DeferredDevice
+	8,  // 8: twinsync.v1.GetStepsResponse.series:type_name -> twinsync.v1.StepSeries
+	9,  // 9: twinsync.v1.GetStepsResponse.deferred_devices:type_name -> twinsync.v1.DeferredDevice
 	10, // [10:10] is the sub-list for method output_type
 	10, // [10:10] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
@@ -799,7 +905,7 @@ func file_twinsync_v1_steps_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsync_v1_steps_proto_rawDesc), len(file_twinsync_v1_steps_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -42,10 +42,11 @@ func NeedsUnwrapping(minimum, maximum, period float64) bool {
 }
 
 // GetWrapShift returns the multiple of period that moves mean into the convention of its values:
-// from 0 to period, or from -period/2 to period/2 if their minimum is negative.
-func GetWrapShift(mean, minimum, period float64) float64 {
+// from 0 to period, or from -period/2 to period/2 if the range from minimum to maximum exceeds that one
+// less. A value can be outside its convention by its bound, so a negative minimum alone does not decide.
+func GetWrapShift(mean, minimum, maximum, period float64) float64 {
 	turns := mean / period
-	if minimum < 0 {
+	if minimum < 0 && -minimum > maximum-period/2 {
 		turns += 0.5
 	}
 	return -float64(math.Floor(turns) * period)

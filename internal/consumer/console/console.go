@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"regexp"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -122,6 +123,9 @@ func formatNames(names []string) string {
 	return fmt.Sprintf("%s and %d more", strings.Join(names[:shownCount], ", "), len(names)-shownCount)
 }
 
+// ambiguousAgePattern matches a duration that can mean the future, or months.
+var ambiguousAgePattern = regexp.MustCompile(`\+|(^|-)[0-9.]+M$`)
+
 // ParseTime reads a timestamp with a zone, a date, which starts at midnight UTC, "now", or a duration that counts
 // back from now. "" is the zero time.
 func ParseTime(text string, now time.Time) (time.Time, error) {
@@ -133,6 +137,10 @@ func ParseTime(text string, now time.Time) (time.Time, error) {
 		return now, nil
 	}
 	if age, err := duration.Parse(strings.TrimPrefix(strings.ToLower(text), "now-")); err == nil {
+		if ambiguousAgePattern.MatchString(text) {
+			return time.Time{}, fmt.Errorf("time %q is ambiguous: a duration counts back from now, in m (minutes), "+
+				"h or d, as in 90m or 30d", text)
+		}
 		return now.Add(-age.Abs()), nil
 	}
 	var dates table.DateFormat

@@ -57,3 +57,14 @@ func TestProgressBarEndsItsLineWhenComplete(t *testing.T) {
 	expect.Equal(t, "output", output.String(), "\r[###############               ]  50%  10 "+
 		"records\r[##############################] 100%  20 records\n")
 }
+
+func TestParseTimeRefusesAmbiguousDurations(t *testing.T) {
+	for _, text := range []string{"+1h", "now+1h", "1M", "now-6M"} {
+		if parsed, err := ParseTime(text, time.Now()); err == nil {
+			t.Errorf("%q parses as %v, expected an error", text, parsed)
+		}
+	}
+	for _, text := range []string{"1H30M", "500MS", "NOW-7D"} {
+		expect.Must(ParseTime(text, time.Now()))
+	}
+}

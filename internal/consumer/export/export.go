@@ -3,7 +3,9 @@
 package export
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -46,6 +48,7 @@ var encoders = map[string]func(io.Writer) encoder{
 
 // Write reads query and writes it to output in format, a key of encoders. It calls report with
 // the share that is complete, which is 1 only in the last call, and the number of records so far.
+// With a client.PartialError, the output is complete for the other sites.
 func Write(
 	ctx context.Context, c *client.Client, query client.Query, format string, output io.Writer,
 	report func(float64, int64),
@@ -60,11 +63,11 @@ func Write(
 		report(min(series.Progress, math.Nextafter(1, 0)), recordCount)
 		return encodeSeries(target, series)
 	})
-	if err != nil {
+	if _, isPartial := errors.AsType[*client.PartialError](err); err != nil && !isPartial {
 		return err
 	}
 	report(1, recordCount)
-	return target.close()
+	return cmp.Or(target.close(), err)
 }
 
 // encodeSeries merges the samples and gaps by time.

@@ -95,3 +95,17 @@ sensor_fault null null null null false 0
 good null -5 null 0 false 50
 good null null 18446744073709551615 0 false 0`))
 }
+
+// A search of the earlier rows would compare 10^12 cells, and exceed the test's timeout.
+func TestWideCSVTakesLinearTimeInTheReadingsOfOneTime(t *testing.T) {
+	const rowCount = 1_000_000
+	var output bytes.Buffer
+	target := newWideEncoder(&output)
+	for index := range 2 * rowCount {
+		if err := target.encode(&record{stream: []string{"a", "b"}[index/rowCount], label: "x"}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	expect.NoError(t, target.close())
+	expect.Equal(t, "row count", bytes.Count(output.Bytes(), []byte(",x,,x,\n")), rowCount)
+}

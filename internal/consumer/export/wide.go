@@ -72,15 +72,18 @@ func (e *wideEncoder) close() error {
 	writer := csv.NewWriter(e.output)
 	// An error of Write is sticky, and Error reports it.
 	_ = writer.Write(e.header)
+	// rowCounts holds the rows of the present time that each column has filled.
+	rowCounts := make([]int, len(e.header))
 	for cells := e.cells; len(cells) > 0; {
 		var rows [][]string
+		clear(rowCounts)
 		timeMs := cells[0].timeMs
 		// A stream with several readings of one time takes a row for each.
 		for ; len(cells) > 0 && cells[0].timeMs == timeMs; cells = cells[1:] {
 			cell := &cells[0]
-			index := slices.IndexFunc(rows, func(row []string) bool { return row[cell.column] == "" })
-			if index < 0 {
-				index = len(rows)
+			index := rowCounts[cell.column]
+			rowCounts[cell.column]++
+			if index == len(rows) {
 				rows = append(rows, make([]string, len(e.header)))
 				rows[index][0] = formatTime(timeMs)
 			}

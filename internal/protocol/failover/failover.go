@@ -3,6 +3,7 @@
 package failover
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -84,7 +85,8 @@ func (p *Pool) classifyError(index int, err error) error {
 type Method[Request, Response any] func(Stub, context.Context, *Request) (*Response, error)
 
 // Call sends an idempotent request to the preferred node, and to one more node each time that one
-// is unavailable or hedgeDelay passes. It returns the first answer.
+// is unavailable or hedgeDelay passes. It returns the first answer, or an error once every node has failed.
+// While the last nodes are silent, it repeats the failed ones, one per hedgeDelay.
 func Call[Request, Response any](
 	ctx context.Context, pool *Pool, hedgeDelay time.Duration, method Method[Request, Response], request *Request,
 ) (*Response, error) {
@@ -98,11 +100,16 @@ func Call[Request, Response any](
 	results := make(chan result, len(pool.stubs))
 	hedge := time.NewTimer(hedgeDelay)
 	defer hedge.Stop()
-	var failures []string
-	for first, started := int(pool.preferred.Load()), 0; len(failures) < len(pool.stubs); {
-		if started < len(pool.stubs) {
-			index := (first + started) % len(pool.stubs)
-			started++
+	// idle holds the nodes without a request in flight, in the order of their next attempt.
+	idle, failures := make([]int, len(pool.stubs)), make([]string, len(pool.stubs))
+	first := int(pool.preferred.Load())
+	for offset := range idle {
+		idle[offset] = (first + offset) % len(idle)
+	}
+	for isDue := false; slices.Contains(failures, ""); {
+		if len(idle) > 0 && (isDue || failures[idle[0]] == "") {
+			index := idle[0]
+			idle, isDue = idle[1:], false
 			hedge.Reset(hedgeDelay)
 			go func() {
 				response, err := method(pool.stubs[index], ctx, request)
@@ -111,6 +118,7 @@ func Call[Request, Response any](
 		}
 		select {
 		case <-hedge.C:
+			isDue = true
 		case outcome := <-results:
 			if outcome.err == nil {
 				pool.preferred.Store(int32(outcome.index))
@@ -120,7 +128,8 @@ func Call[Request, Response any](
 			if !IsUnavailable(err) {
 				return nil, err
 			}
-			failures = append(failures, GetMessage(err))
+			idle = append(idle, outcome.index)
+			failures[outcome.index] = cmp.Or(failures[outcome.index], GetMessage(err))
 		}
 	}
 	return nil, connect.NewError(connect.CodeUnavailable, errors.New(strings.Join(failures, "; ")))

@@ -30,6 +30,11 @@ func (s *Server) ListAnnouncements(
 	if err = cmp.Or(sizeErr, spanErr, err); err != nil {
 		return nil, err
 	}
+	if request.PageToken == "" {
+		if err := s.checkSpanningPatterns(ctx, request.Streams, recordedStreams); err != nil {
+			return nil, err
+		}
+	}
 	filter := twin.AnnouncementQuery{FromMs: span.FromMs, ToMs: span.ToMs, NewestFirst: request.NewestFirst}
 	response, err := siteCall[apiv1.ListAnnouncementsRequest, apiv1.ListAnnouncementsResponse]{
 		request: request, method: failover.Stub.ListAnnouncements, kind: logCall,
@@ -40,6 +45,10 @@ func (s *Server) ListAnnouncements(
 			return local.queries.ListAnnouncements(t, filter, p.Start, size)
 		},
 	}.run(ctx, s, p.Target)
+	if failover.IsUnavailable(err) && len(targets) > 1 {
+		unavailable := appendSiteError(nil, p.Target.Site, err)
+		response, err = &apiv1.ListAnnouncementsResponse{UnavailableSites: unavailable}, nil
+	}
 	if err == nil {
 		response.NextPageToken = cmp.Or(response.NextPageToken, p.NextSiteToken)
 	}

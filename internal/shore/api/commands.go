@@ -18,6 +18,7 @@ import (
 	"twinsync.example/twinsync/internal/shore/api/convert"
 	"twinsync.example/twinsync/internal/shore/api/selection"
 	"twinsync.example/twinsync/internal/shore/api/subscription"
+	"twinsync.example/twinsync/internal/shore/cluster/core"
 	"twinsync.example/twinsync/internal/shore/twin"
 )
 
@@ -128,10 +129,24 @@ func (s *localSite) execute(
 	if err := command.Validate(); err != nil {
 		return twin.Result{}, connect.NewError(connect.CodeInvalidArgument, err)
 	}
+	encoded := command.Append(nil)
+	if len(encoded) > core.MaxCommandBytes {
+		return twin.Result{}, apierror.New(connect.CodeInvalidArgument,
+			"the command takes %d bytes with the names of its streams, and the limit is %d; select fewer at a time",
+			len(encoded), core.MaxCommandBytes)
+	}
+	release, err := s.queries.Admission.AdmitCommand(ctx, s.Name, len(encoded))
+	if err != nil {
+		return twin.Result{}, err
+	}
+	defer release()
+	if err := s.Twin.CheckResultQuota(command); err != nil {
+		return twin.Result{}, connect.NewError(connect.CodeResourceExhausted, err)
+	}
 	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()
 	var result twin.Result
-	if err = s.Replica.Propose(command.Append(nil)); err == nil {
+	if err = s.Replica.Propose(encoded); err == nil {
 		result, err = s.Twin.WaitForResult(ctx, command)
 	}
 	switch {
@@ -185,6 +200,9 @@ func (s *Server) ListGuards(ctx context.Context, request *apiv1.ListGuardsReques
 	responses, unavailable, err := siteCall[apiv1.ListGuardsRequest, apiv1.ListGuardsResponse]{
 		request: request, method: failover.Stub.ListGuards, answer: listGuards,
 	}.gather(ctx, s, targets)
+	if err == nil {
+		err = s.checkSpanningPatterns(ctx, request.Streams, recordedStreams, unavailable...)
+	}
 	return &apiv1.ListGuardsResponse{
 		Guards: concatenate(responses, (*apiv1.ListGuardsResponse).GetGuards), UnavailableSites: unavailable,
 	}, err

@@ -28,7 +28,7 @@ func (s *Server) GetHistory(ctx context.Context, request *apiv1.GetHistoryReques
 		return nil, err
 	}
 	if request.PageToken == "" {
-		if err := s.checkSpanningPatterns(ctx, request.Streams); err != nil {
+		if err := s.checkSpanningPatterns(ctx, request.Streams, recordedStreams); err != nil {
 			return nil, err
 		}
 	}
@@ -43,6 +43,9 @@ func (s *Server) GetHistory(ctx context.Context, request *apiv1.GetHistoryReques
 			return local.queries.ReadPage(ctx, t, span, p.Start, size)
 		},
 	}.run(ctx, s, p.Target)
+	if failover.IsUnavailable(err) && len(targets) > 1 {
+		response, err = &apiv1.GetHistoryResponse{UnavailableSites: appendSiteError(nil, p.Target.Site, err)}, nil
+	}
 	if err == nil {
 		response.NextPageToken = cmp.Or(response.NextPageToken, p.NextSiteToken)
 	}
@@ -55,7 +58,7 @@ func (s *Server) StreamHistory(
 ) error {
 	t, err := s.findSingleTarget(ctx, request.Streams)
 	if err == nil && request.FirstDevice == "" {
-		err = s.checkSpanningPatterns(ctx, request.Streams)
+		err = s.checkSpanningPatterns(ctx, request.Streams, recordedStreams)
 	}
 	if err != nil {
 		return err
@@ -64,6 +67,9 @@ func (s *Server) StreamHistory(
 	return serveStream(ctx, s, s.historyStreams, t.Site, stream,
 		func(ctx context.Context, write func(*apiv1.StreamHistoryResponse) error) error {
 			send := func(message *apiv1.StreamHistoryResponse) error {
+				if len(message.Chunks) == 0 {
+					return write(message) // A heartbeat must not wait for a core.
+				}
 				if err := c.admission.Reserve(admission.Streams, t.Site,
 					streamBytes+c.measureMessage(message)); err != nil {
 					return err
@@ -123,6 +129,9 @@ func (s *Server) GetWindows(ctx context.Context, request *apiv1.GetWindowsReques
 			return &apiv1.GetWindowsResponse{Series: series}, query.ConvertError(err)
 		},
 	}.gather(ctx, s, targets)
+	if err == nil {
+		err = s.checkSpanningPatterns(ctx, request.Streams, recordedStreams, unavailable...)
+	}
 	if err != nil {
 		return nil, err
 	}

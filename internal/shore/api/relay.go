@@ -120,7 +120,7 @@ func (r *relay[Request, Message]) serve(
 			group, ctx := errgroup.WithContext(ctx)
 			if len(cursors) == 0 {
 				// The sites do not wait for the check, because an unavailable one delays it.
-				group.Go(func() error { return r.server.checkSpanningPatterns(ctx, r.patterns) })
+				group.Go(func() error { return r.server.checkSpanningPatterns(ctx, r.patterns, liveStreams) })
 			}
 			for _, t := range targets {
 				group.Go(func() error { return r.followSite(ctx, t, cursorBySite[t.Site], len(targets) > 1, send) })

@@ -4,6 +4,7 @@ package api
 
 import (
 	"cmp"
+	"container/list"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -36,9 +37,10 @@ import (
 
 // Limits on requests. docs/api.md lists them with those of the single methods.
 const (
-	maxRequestSize = 1 << 20
-	maxHeaderSize  = 64 << 10
-	readTimeout    = 30 * time.Second
+	maxRequestSize          = 1 << 20
+	maxAnonymousRequestSize = 4 << 10
+	maxHeaderSize           = 64 << 10
+	readTimeout             = 30 * time.Second
 	// sendTimeout disconnects a client that accepts no data. A history stream gets less, because
 	// it pins a view of the store.
 	sendTimeout        = 2 * time.Minute
@@ -57,6 +59,8 @@ type Options struct {
 	LagLimits schema.LagLimits
 	// MemoryBytes is the budget of all requests. It defaults to config.DefaultAPIMemoryMiB.
 	MemoryBytes int64
+	// AnonymousConnectionLimit defaults to maxAnonymousConnectionCount.
+	AnonymousConnectionLimit int
 	// Fallback serves every other path, without authentication; see Server.RequireRole.
 	Fallback http.Handler
 	// IsConnected, if set, must also be true for the node to be ready.
@@ -88,6 +92,7 @@ type Server struct {
 	// sites maps a site's name to its *site, and forwarders to its *forwarder.
 	sites, forwarders sync.Map
 
+	anonymous                     anonymousConnections
 	subscriptions, historyStreams streamLimits
 	admission                     *admission.Controller
 }
@@ -106,6 +111,8 @@ func New(options Options) *Server {
 			cmp.Or(options.MemoryBytes, config.DefaultAPIMemoryMiB<<20)),
 	}
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
+	s.anonymous.limit = cmp.Or(options.AnonymousConnectionLimit, maxAnonymousConnectionCount)
+	s.anonymous.elements = map[net.Conn]*list.Element{}
 	s.metrics = newMetrics(s)
 	s.SetTokens(options.Tokens)
 	s.SetPlannedNodes(nil)
@@ -120,6 +127,7 @@ func New(options Options) *Server {
 		Handler:        s,
 		Protocols:      protocols,
 		ConnContext:    admission.WithConnection,
+		ConnState:      s.anonymous.trackState,
 		ReadTimeout:    readTimeout,
 		WriteTimeout:   admission.RequestTimeout,
 		IdleTimeout:    2 * time.Minute,
@@ -144,6 +152,8 @@ func (s *Server) addRoutes(fallback http.Handler) {
 	s.prometheus = prometheus.NewHandler(s, s.getClusterTime)
 	s.mux.Handle(prometheus.PathPrefix, s.RequireRole(config.RoleRead, s.prometheus))
 
+	// These services take no token, so no budget covers their requests.
+	options = connect.WithHandlerOptions(options, connect.WithReadMaxBytes(maxAnonymousRequestSize))
 	reflector := grpcreflect.NewStaticReflector(twinsyncv1connect.TwinServiceName, grpchealth.HealthV1ServiceName)
 	s.mux.Handle(grpcreflect.NewHandlerV1(reflector, options))
 	s.mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, options))

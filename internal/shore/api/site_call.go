@@ -5,9 +5,12 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
+
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/internal/protocol/failover"
 	"twinsync.example/twinsync/internal/shore/api/admission"
+	"twinsync.example/twinsync/internal/shore/api/apierror"
 	"twinsync.example/twinsync/internal/shore/api/live"
 	"twinsync.example/twinsync/internal/shore/api/selection"
 )
@@ -38,7 +41,26 @@ type siteCall[Request, Response any] struct {
 	getMemory func(streamCount int64) int64
 }
 
+// scanTimeout limits a call that scans. It leaves time to write the error before the server's own timeout.
+const scanTimeout = admission.RequestTimeout - 2*time.Second
+
+func (k callKind) isScan() bool { return k == logCall || k == historyCall }
+
 func (c siteCall[Request, Response]) run(ctx context.Context, s *Server, t *selection.Target) (*Response, error) {
+	if !c.kind.isScan() {
+		return c.routeCall(ctx, s, t)
+	}
+	scanCtx, cancel := context.WithTimeout(ctx, scanTimeout)
+	defer cancel()
+	response, err := c.routeCall(scanCtx, s, t)
+	if err != nil && scanCtx.Err() != nil && ctx.Err() == nil {
+		return nil, apierror.New(connect.CodeUnavailable,
+			"site %q did not answer within %v; select fewer streams or a shorter range", t.Site, scanTimeout)
+	}
+	return response, err
+}
+
+func (c siteCall[Request, Response]) routeCall(ctx context.Context, s *Server, t *selection.Target) (*Response, error) {
 	if local, found := s.findSite(t.Site); found {
 		response, err := c.runLocally(ctx, s, local, t)
 		if !shouldForward(ctx, err) {
@@ -100,10 +122,10 @@ func (c siteCall[Request, Response]) forward(ctx context.Context, s *Server, t *
 		}
 		defer release()
 	}
-	hedgeDelay := failover.SilenceTimeout
-	if c.kind == logCall || c.kind == historyCall {
-		hedgeDelay = failover.QueryTimeout
+	if c.kind.isScan() {
+		return failover.Call(ctx, pool, failover.QueryTimeout, c.method, c.request)
 	}
+	const hedgeDelay = failover.SilenceTimeout
 	ctx, cancel := context.WithTimeout(ctx, time.Duration(len(s.getSiteURLs(t.Site)))*(hedgeDelay+live.BarrierTimeout))
 	defer cancel()
 	return failover.Call(ctx, pool, hedgeDelay, c.method, c.request)
@@ -131,11 +153,14 @@ func (c siteCall[Request, Response]) gather(
 		case !failover.IsUnavailable(err) || len(unavailable) == len(targets)-1:
 			return nil, nil, err
 		default:
-			unavailable = append(unavailable,
-				&apiv1.SiteError{Site: targets[index].Site, Reason: failover.GetMessage(err)})
+			unavailable = appendSiteError(unavailable, targets[index].Site, err)
 		}
 	}
 	return answered, unavailable, nil
+}
+
+func appendSiteError(dst []*apiv1.SiteError, site string, err error) []*apiv1.SiteError {
+	return append(dst, &apiv1.SiteError{Site: site, Reason: failover.GetMessage(err)})
 }
 
 // concatenate joins one list of each response.

@@ -30,6 +30,9 @@ func (s *Server) ListStreams(
 			return &apiv1.ListStreamsResponse{Devices: devices}, err
 		},
 	}.gather(ctx, s, targets)
+	if err == nil {
+		err = s.checkSpanningPatterns(ctx, request.Streams, recordedStreams, unavailable...)
+	}
 	return &apiv1.ListStreamsResponse{
 		Devices: concatenate(responses, (*apiv1.ListStreamsResponse).GetDevices), UnavailableSites: unavailable,
 	}, err

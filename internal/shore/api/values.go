@@ -20,6 +20,9 @@ func (s *Server) GetAggregate(
 		request: request, method: failover.Stub.GetAggregate, answer: answerLive(live.GetAggregate),
 		getMemory: chargePerStream(bytesPerPackedValue),
 	}.gather(ctx, s, targets)
+	if err == nil {
+		err = s.checkSpanningPatterns(ctx, request.Streams, liveStreams, unavailable...)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -59,6 +62,9 @@ func (s *Server) GetSnapshot(ctx context.Context, request *apiv1.GetValuesReques
 		request: request, method: failover.Stub.GetSnapshot, answer: answerLive(live.GetSnapshot),
 		getMemory: chargePerStream(bytesPerPackedValue),
 	}.gather(ctx, s, targets)
+	if err == nil {
+		err = s.checkSpanningPatterns(ctx, request.Streams, liveStreams, unavailable...)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -82,6 +88,9 @@ func (s *Server) GetValues(ctx context.Context, request *apiv1.GetValuesRequest)
 		request: request, method: failover.Stub.GetValues, answer: answerLive(live.GetValues),
 		getMemory: chargePerStream(bytesPerValue),
 	}.gather(ctx, s, targets)
+	if err == nil {
+		err = s.checkSpanningPatterns(ctx, request.Streams, liveStreams, unavailable...)
+	}
 	if err != nil {
 		return nil, err
 	}

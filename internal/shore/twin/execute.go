@@ -22,6 +22,8 @@ type resultLog struct {
 	byKey map[resultKey]Result
 	// records is in order of execution.
 	records []resultRecord
+	// countByIssuer counts records.
+	countByIssuer map[string]int
 }
 
 // resultKey gives each issuer its own request IDs.
@@ -53,17 +55,35 @@ type resultRecord struct {
 func (l *resultLog) add(record resultRecord, result Result) {
 	l.records = append(l.records, record)
 	l.byKey[record.key] = result
+	if l.countByIssuer == nil {
+		l.countByIssuer = map[string]int{}
+	}
+	l.countByIssuer[record.key.issuer]++
 }
 
 func (l *resultLog) expire(timeMs int64) {
 	for len(l.records) > 0 && timeMs-l.records[0].timeMs > 2*commandWindowMs {
 		delete(l.byKey, l.records[0].key)
+		l.countByIssuer[l.records[0].key.issuer]--
 		l.records = l.records[1:]
 	}
 }
 
 func newFailure(outcome Outcome, format string, arguments ...any) Result {
 	return Result{Outcome: outcome, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// CheckResultQuota fails if command is new, and its issuer holds two thirds of the results that the other issuers
+// leave. Call it before proposing command. The last third also covers the commands in flight.
+func (s *Site) CheckResultQuota(command *Command) error {
+	s.stateMutex.Lock()
+	defer s.stateMutex.Unlock()
+	count := s.results.countByIssuer[command.Issuer]
+	if _, isRepeated := s.results.find(command); isRepeated || count < 2*(maxResultCount-len(s.results.records)) {
+		return nil
+	}
+	return fmt.Errorf("token %q has sent %d commands within 10 minutes, which is its share of the site's %d; "+
+		"select several streams per command, or wait", command.Issuer, count, maxResultCount)
 }
 
 // WaitForResult returns the result of the first command with command's Issuer and RequestID once it is applied.

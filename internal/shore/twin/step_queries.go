@@ -21,6 +21,15 @@ func (s *Site) ReadSteps(
 	return steps, err
 }
 
+// FilterUnsummarizedTimes is that of history.Reader.
+func (s *Site) FilterUnsummarizedTimes(device string, channels []string, timesMs []int64) ([]int64, error) {
+	err := s.useReader(device, channels, func(reader *history.Reader) (err error) {
+		timesMs, err = reader.FilterUnsummarizedTimes(timesMs)
+		return err
+	})
+	return timesMs, err
+}
+
 // listRecentSamples returns the ring's samples of channels under the device's newest channel list.
 func (s *Site) listRecentSamples(deviceName string, channels []string) history.RecentSamples {
 	s.viewMutex.RLock()

@@ -48,6 +48,9 @@ const (
 	TwinServiceGetWindowsProcedure = "/twinsync.v1.TwinService/GetWindows"
 	// TwinServiceListStreamsProcedure is the fully-qualified name of the TwinService's ListStreams RPC.
 	TwinServiceListStreamsProcedure = "/twinsync.v1.TwinService/ListStreams"
+	// TwinServiceListUnmatchedPatternsProcedure is the fully-qualified name of the TwinService's
+	// ListUnmatchedPatterns RPC.
+	TwinServiceListUnmatchedPatternsProcedure = "/twinsync.v1.TwinService/ListUnmatchedPatterns"
 	// TwinServiceGetStepsProcedure is the fully-qualified name of the TwinService's GetSteps RPC.
 	TwinServiceGetStepsProcedure = "/twinsync.v1.TwinService/GetSteps"
 	// TwinServiceGetChannelCostsProcedure is the fully-qualified name of the TwinService's
@@ -118,7 +121,7 @@ type TwinServiceClient interface {
 	GetValues(context.Context, *v1.GetValuesRequest) (*v1.GetValuesResponse, error)
 	// GetSnapshot is GetValues in the packed form, which is several times faster for many streams.
 	GetSnapshot(context.Context, *v1.GetValuesRequest) (*v1.GetSnapshotResponse, error)
-	// Subscribe sends a snapshot and then every sample and announcement, in order.
+	// Subscribe sends a snapshot and then every live sample and announcement, in order.
 	Subscribe(context.Context, *v1.SubscribeRequest) (*connect.ServerStreamForClient[v1.SubscribeResponse], error)
 	// GetHistory returns one page of saved samples and gaps.
 	GetHistory(context.Context, *v1.GetHistoryRequest) (*v1.GetHistoryResponse, error)
@@ -128,6 +131,9 @@ type TwinServiceClient interface {
 	GetWindows(context.Context, *v1.GetWindowsRequest) (*v1.GetWindowsResponse, error)
 	// ListStreams returns the streams that are live or have history.
 	ListStreams(context.Context, *v1.ListStreamsRequest) (*v1.ListStreamsResponse, error)
+	// ListUnmatchedPatterns returns the patterns that match no stream of one site. Nodes use it to
+	// check a pattern that spans sites.
+	ListUnmatchedPatterns(context.Context, *v1.ListUnmatchedPatternsRequest) (*v1.ListUnmatchedPatternsResponse, error)
 	// GetSteps returns a sample, or a statistic of a sliding range, at equally spaced times.
 	GetSteps(context.Context, *v1.GetStepsRequest) (*v1.GetStepsResponse, error)
 	// Measures which channels cost the most, and what doubling their bounds would save.
@@ -138,7 +144,7 @@ type TwinServiceClient interface {
 	ListDecisions(context.Context, *v1.ListDecisionsRequest) (*v1.ListDecisionsResponse, error)
 	// EvaluateCondition compares each stream's value, bound included, with a threshold.
 	EvaluateCondition(context.Context, *v1.EvaluateConditionRequest) (*v1.EvaluateConditionResponse, error)
-	// WatchCondition evaluates every sample and sends each change of a result.
+	// WatchCondition evaluates every live sample and sends each change of a result.
 	WatchCondition(context.Context, *v1.WatchConditionRequest) (*connect.ServerStreamForClient[v1.WatchConditionResponse], error)
 	// GetAggregate returns the bounded sum, mean, minimum and maximum of the streams' values.
 	GetAggregate(context.Context, *v1.GetAggregateRequest) (*v1.GetAggregateResponse, error)
@@ -229,6 +235,12 @@ func NewTwinServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+TwinServiceListStreamsProcedure,
 			connect.WithSchema(twinServiceMethods.ByName("ListStreams")),
+			connect.WithClientOptions(opts...),
+		),
+		listUnmatchedPatterns: connect.NewClient[v1.ListUnmatchedPatternsRequest, v1.ListUnmatchedPatternsResponse](
+			httpClient,
+			baseURL+TwinServiceListUnmatchedPatternsProcedure,
+			connect.WithSchema(twinServiceMethods.ByName("ListUnmatchedPatterns")),
 			connect.WithClientOptions(opts...),
 		),
 		getSteps: connect.NewClient[v1.GetStepsRequest, v1.GetStepsResponse](
@@ -380,37 +392,38 @@ func NewTwinServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 
 // twinServiceClient implements TwinServiceClient.
 type twinServiceClient struct {
-	getValues         *connect.Client[v1.GetValuesRequest, v1.GetValuesResponse]
-	getSnapshot       *connect.Client[v1.GetValuesRequest, v1.GetSnapshotResponse]
-	subscribe         *connect.Client[v1.SubscribeRequest, v1.SubscribeResponse]
-	getHistory        *connect.Client[v1.GetHistoryRequest, v1.GetHistoryResponse]
-	streamHistory     *connect.Client[v1.StreamHistoryRequest, v1.StreamHistoryResponse]
-	getWindows        *connect.Client[v1.GetWindowsRequest, v1.GetWindowsResponse]
-	listStreams       *connect.Client[v1.ListStreamsRequest, v1.ListStreamsResponse]
-	getSteps          *connect.Client[v1.GetStepsRequest, v1.GetStepsResponse]
-	getChannelCosts   *connect.Client[v1.GetChannelCostsRequest, v1.GetChannelCostsResponse]
-	listAnnouncements *connect.Client[v1.ListAnnouncementsRequest, v1.ListAnnouncementsResponse]
-	listDecisions     *connect.Client[v1.ListDecisionsRequest, v1.ListDecisionsResponse]
-	evaluateCondition *connect.Client[v1.EvaluateConditionRequest, v1.EvaluateConditionResponse]
-	watchCondition    *connect.Client[v1.WatchConditionRequest, v1.WatchConditionResponse]
-	getAggregate      *connect.Client[v1.GetAggregateRequest, v1.GetAggregateResponse]
-	addGuard          *connect.Client[v1.GuardRequest, v1.GuardResponse]
-	removeGuard       *connect.Client[v1.GuardRequest, v1.GuardResponse]
-	listGuards        *connect.Client[v1.ListGuardsRequest, v1.ListGuardsResponse]
-	requestLease      *connect.Client[v1.RequestLeaseRequest, v1.RequestLeaseResponse]
-	releaseLease      *connect.Client[v1.ReleaseLeaseRequest, v1.ReleaseLeaseResponse]
-	listLeases        *connect.Client[v1.ListLeasesRequest, v1.ListLeasesResponse]
-	setAlarmRules     *connect.Client[v1.SetAlarmRulesRequest, v1.SetAlarmRulesResponse]
-	removeAlarmRules  *connect.Client[v1.RemoveAlarmRulesRequest, v1.RemoveAlarmRulesResponse]
-	listAlarmRules    *connect.Client[v1.ListAlarmRulesRequest, v1.ListAlarmRulesResponse]
-	listAlarms        *connect.Client[v1.ListAlarmsRequest, v1.ListAlarmsResponse]
-	watchAlarms       *connect.Client[v1.WatchAlarmsRequest, v1.WatchAlarmsResponse]
-	updateAlarms      *connect.Client[v1.UpdateAlarmsRequest, v1.UpdateAlarmsResponse]
-	listAlarmEvents   *connect.Client[v1.ListAlarmEventsRequest, v1.ListAlarmEventsResponse]
-	listSites         *connect.Client[v1.ListSitesRequest, v1.ListSitesResponse]
-	getStatus         *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
-	getOverview       *connect.Client[v1.GetOverviewRequest, v1.GetOverviewResponse]
-	getFleetHealth    *connect.Client[v1.GetFleetHealthRequest, v1.GetFleetHealthResponse]
+	getValues             *connect.Client[v1.GetValuesRequest, v1.GetValuesResponse]
+	getSnapshot           *connect.Client[v1.GetValuesRequest, v1.GetSnapshotResponse]
+	subscribe             *connect.Client[v1.SubscribeRequest, v1.SubscribeResponse]
+	getHistory            *connect.Client[v1.GetHistoryRequest, v1.GetHistoryResponse]
+	streamHistory         *connect.Client[v1.StreamHistoryRequest, v1.StreamHistoryResponse]
+	getWindows            *connect.Client[v1.GetWindowsRequest, v1.GetWindowsResponse]
+	listStreams           *connect.Client[v1.ListStreamsRequest, v1.ListStreamsResponse]
+	listUnmatchedPatterns *connect.Client[v1.ListUnmatchedPatternsRequest, v1.ListUnmatchedPatternsResponse]
+	getSteps              *connect.Client[v1.GetStepsRequest, v1.GetStepsResponse]
+	getChannelCosts       *connect.Client[v1.GetChannelCostsRequest, v1.GetChannelCostsResponse]
+	listAnnouncements     *connect.Client[v1.ListAnnouncementsRequest, v1.ListAnnouncementsResponse]
+	listDecisions         *connect.Client[v1.ListDecisionsRequest, v1.ListDecisionsResponse]
+	evaluateCondition     *connect.Client[v1.EvaluateConditionRequest, v1.EvaluateConditionResponse]
+	watchCondition        *connect.Client[v1.WatchConditionRequest, v1.WatchConditionResponse]
+	getAggregate          *connect.Client[v1.GetAggregateRequest, v1.GetAggregateResponse]
+	addGuard              *connect.Client[v1.GuardRequest, v1.GuardResponse]
+	removeGuard           *connect.Client[v1.GuardRequest, v1.GuardResponse]
+	listGuards            *connect.Client[v1.ListGuardsRequest, v1.ListGuardsResponse]
+	requestLease          *connect.Client[v1.RequestLeaseRequest, v1.RequestLeaseResponse]
+	releaseLease          *connect.Client[v1.ReleaseLeaseRequest, v1.ReleaseLeaseResponse]
+	listLeases            *connect.Client[v1.ListLeasesRequest, v1.ListLeasesResponse]
+	setAlarmRules         *connect.Client[v1.SetAlarmRulesRequest, v1.SetAlarmRulesResponse]
+	removeAlarmRules      *connect.Client[v1.RemoveAlarmRulesRequest, v1.RemoveAlarmRulesResponse]
+	listAlarmRules        *connect.Client[v1.ListAlarmRulesRequest, v1.ListAlarmRulesResponse]
+	listAlarms            *connect.Client[v1.ListAlarmsRequest, v1.ListAlarmsResponse]
+	watchAlarms           *connect.Client[v1.WatchAlarmsRequest, v1.WatchAlarmsResponse]
+	updateAlarms          *connect.Client[v1.UpdateAlarmsRequest, v1.UpdateAlarmsResponse]
+	listAlarmEvents       *connect.Client[v1.ListAlarmEventsRequest, v1.ListAlarmEventsResponse]
+	listSites             *connect.Client[v1.ListSitesRequest, v1.ListSitesResponse]
+	getStatus             *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
+	getOverview           *connect.Client[v1.GetOverviewRequest, v1.GetOverviewResponse]
+	getFleetHealth        *connect.Client[v1.GetFleetHealthRequest, v1.GetFleetHealthResponse]
 }
 
 // GetValues calls twinsync.v1.TwinService.GetValues.
@@ -462,6 +475,15 @@ func (c *twinServiceClient) GetWindows(ctx context.Context, req *v1.GetWindowsRe
 // ListStreams calls twinsync.v1.TwinService.ListStreams.
 func (c *twinServiceClient) ListStreams(ctx context.Context, req *v1.ListStreamsRequest) (*v1.ListStreamsResponse, error) {
 	response, err := c.listStreams.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListUnmatchedPatterns calls twinsync.v1.TwinService.ListUnmatchedPatterns.
+func (c *twinServiceClient) ListUnmatchedPatterns(ctx context.Context, req *v1.ListUnmatchedPatternsRequest) (*v1.ListUnmatchedPatternsResponse, error) {
+	response, err := c.listUnmatchedPatterns.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -682,7 +704,7 @@ type TwinServiceHandler interface {
 	GetValues(context.Context, *v1.GetValuesRequest) (*v1.GetValuesResponse, error)
 	// GetSnapshot is GetValues in the packed form, which is several times faster for many streams.
 	GetSnapshot(context.Context, *v1.GetValuesRequest) (*v1.GetSnapshotResponse, error)
-	// Subscribe sends a snapshot and then every sample and announcement, in order.
+	// Subscribe sends a snapshot and then every live sample and announcement, in order.
 	Subscribe(context.Context, *v1.SubscribeRequest, *connect.ServerStream[v1.SubscribeResponse]) error
 	// GetHistory returns one page of saved samples and gaps.
 	GetHistory(context.Context, *v1.GetHistoryRequest) (*v1.GetHistoryResponse, error)
@@ -692,6 +714,9 @@ type TwinServiceHandler interface {
 	GetWindows(context.Context, *v1.GetWindowsRequest) (*v1.GetWindowsResponse, error)
 	// ListStreams returns the streams that are live or have history.
 	ListStreams(context.Context, *v1.ListStreamsRequest) (*v1.ListStreamsResponse, error)
+	// ListUnmatchedPatterns returns the patterns that match no stream of one site. Nodes use it to
+	// check a pattern that spans sites.
+	ListUnmatchedPatterns(context.Context, *v1.ListUnmatchedPatternsRequest) (*v1.ListUnmatchedPatternsResponse, error)
 	// GetSteps returns a sample, or a statistic of a sliding range, at equally spaced times.
 	GetSteps(context.Context, *v1.GetStepsRequest) (*v1.GetStepsResponse, error)
 	// Measures which channels cost the most, and what doubling their bounds would save.
@@ -702,7 +727,7 @@ type TwinServiceHandler interface {
 	ListDecisions(context.Context, *v1.ListDecisionsRequest) (*v1.ListDecisionsResponse, error)
 	// EvaluateCondition compares each stream's value, bound included, with a threshold.
 	EvaluateCondition(context.Context, *v1.EvaluateConditionRequest) (*v1.EvaluateConditionResponse, error)
-	// WatchCondition evaluates every sample and sends each change of a result.
+	// WatchCondition evaluates every live sample and sends each change of a result.
 	WatchCondition(context.Context, *v1.WatchConditionRequest, *connect.ServerStream[v1.WatchConditionResponse]) error
 	// GetAggregate returns the bounded sum, mean, minimum and maximum of the streams' values.
 	GetAggregate(context.Context, *v1.GetAggregateRequest) (*v1.GetAggregateResponse, error)
@@ -789,6 +814,12 @@ func NewTwinServiceHandler(svc TwinServiceHandler, opts ...connect.HandlerOption
 		TwinServiceListStreamsProcedure,
 		svc.ListStreams,
 		connect.WithSchema(twinServiceMethods.ByName("ListStreams")),
+		connect.WithHandlerOptions(opts...),
+	)
+	twinServiceListUnmatchedPatternsHandler := connect.NewUnaryHandlerSimple(
+		TwinServiceListUnmatchedPatternsProcedure,
+		svc.ListUnmatchedPatterns,
+		connect.WithSchema(twinServiceMethods.ByName("ListUnmatchedPatterns")),
 		connect.WithHandlerOptions(opts...),
 	)
 	twinServiceGetStepsHandler := connect.NewUnaryHandlerSimple(
@@ -951,6 +982,8 @@ func NewTwinServiceHandler(svc TwinServiceHandler, opts ...connect.HandlerOption
 			twinServiceGetWindowsHandler.ServeHTTP(w, r)
 		case TwinServiceListStreamsProcedure:
 			twinServiceListStreamsHandler.ServeHTTP(w, r)
+		case TwinServiceListUnmatchedPatternsProcedure:
+			twinServiceListUnmatchedPatternsHandler.ServeHTTP(w, r)
 		case TwinServiceGetStepsProcedure:
 			twinServiceGetStepsHandler.ServeHTTP(w, r)
 		case TwinServiceGetChannelCostsProcedure:
@@ -1034,6 +1067,10 @@ func (UnimplementedTwinServiceHandler) GetWindows(context.Context, *v1.GetWindow
 
 func (UnimplementedTwinServiceHandler) ListStreams(context.Context, *v1.ListStreamsRequest) (*v1.ListStreamsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsync.v1.TwinService.ListStreams is not implemented"))
+}
+
+func (UnimplementedTwinServiceHandler) ListUnmatchedPatterns(context.Context, *v1.ListUnmatchedPatternsRequest) (*v1.ListUnmatchedPatternsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsync.v1.TwinService.ListUnmatchedPatterns is not implemented"))
 }
 
 func (UnimplementedTwinServiceHandler) GetSteps(context.Context, *v1.GetStepsRequest) (*v1.GetStepsResponse, error) {

@@ -24,14 +24,21 @@ const (
 	MaxSmallStreamCount = 2000
 	// SiteScanCount and nodeScanCount limit the scans of one kind that hold decoded samples at one time.
 	SiteScanCount, nodeScanCount = 6, 8
+	// TokenScanCount leaves a scan to another token.
+	TokenScanCount = SiteScanCount - 1
 	// decodingQueueName, which is no site's name, takes turns with the sites for the spans of all scans.
 	decodingQueueName = "*/history"
 )
+
+// These limit the commands in flight. A replica drops the oldest ones, of any token, beyond 8 MiB.
+const tokenCommandBytes, siteCommandBytes, commandOverheadBytes = 2 << 20, 6 << 20, 1 << 10
 
 // Controller bounds the CPU and memory that requests take, so that they delay neither ingestion nor
 // the requests of other sites and tokens. Small reads never wait for large ones.
 type Controller struct {
 	smallReads *Limiter
+	// commands has a slot per byte.
+	commands *Limiter
 	// A scan of StreamHistory runs at its client's pace, so no unary read waits for its slot.
 	scans, StreamScans *Limiter
 	// cores is held only while a large request computes, never while it waits for a peer or a client.
@@ -43,10 +50,11 @@ type Controller struct {
 
 // New returns a controller that gives large requests coreCount cores, and all requests memoryBytes.
 func New(coreCount int, memoryBytes int64) *Controller {
-	scanCounts := SlotCounts{Token: SiteScanCount, Site: SiteScanCount, Node: nodeScanCount}
+	scanCounts := SlotCounts{Token: TokenScanCount, Site: SiteScanCount, Node: nodeScanCount}
 	cores := int64(coreCount)
 	return &Controller{
 		smallReads:  NewLimiter("reads", SlotCounts{Token: SmallReadSlotCount, Site: SmallReadSlotCount}),
+		commands:    NewLimiter("commands", SlotCounts{Token: tokenCommandBytes, Site: siteCommandBytes}),
 		scans:       NewLimiter("history reads", scanCounts),
 		StreamScans: NewLimiter("history streams", scanCounts),
 		cores:       NewLimiter("large reads", SlotCounts{Token: cores, Site: cores, Node: cores}),
@@ -71,6 +79,11 @@ func (c *Controller) AdmitSmallRead(ctx context.Context, site string, streamCoun
 	return c.smallReads.Admit(ctx, site, 1+streamCount/streamsPerSlot)
 }
 
+// AdmitCommand takes site's slots for a command of byteCount bytes, until its result is known.
+func (c *Controller) AdmitCommand(ctx context.Context, site string, byteCount int) (release func(), err error) {
+	return c.commands.Admit(ctx, site, int64(byteCount)+commandOverheadBytes)
+}
+
 // RunOnCore calls compute, which must not block, once the site has one of the cores for large requests.
 func (c *Controller) RunOnCore(ctx context.Context, site string, compute func() error) error {
 	release, err := c.cores.Admit(ctx, site, 1)
@@ -89,12 +102,14 @@ func (c *Controller) RunScan(ctx context.Context, site string, read func(context
 		return err
 	}
 	defer release()
-	return read(c.NewScanContext(ctx))
+	return read(c.NewScanContext(ctx, func() {}))
 }
 
-// NewScanContext returns a context whose history reads decode on the cores for large requests.
-func (c *Controller) NewScanContext(ctx context.Context) context.Context {
+// NewScanContext returns a context whose history reads decode on the cores for large requests. They call
+// reportProgress, from any goroutine, for each span.
+func (c *Controller) NewScanContext(ctx context.Context, reportProgress func()) context.Context {
 	return history.WithAdmission(ctx, func(ctx context.Context) (func(), error) {
+		reportProgress()
 		return c.cores.Acquire(ctx, decodingQueueName, 1, RequestTimeout)
 	})
 }

@@ -24,7 +24,8 @@ const (
 
 // SlotCounts holds a Limiter's slots at each level. A Node of 0 means that sites do not compete.
 type SlotCounts struct {
-	// Token applies to each token within one site.
+	// Token applies to each token within one site. Over all sites, a token leaves the others as many of the
+	// node's slots as it does of one site's.
 	Token, Site, Node int64
 }
 
@@ -39,7 +40,7 @@ type Limiter struct {
 	queues sync.Map
 }
 
-// queueKey has no token for a site's queue, and neither field for the node's.
+// queueKey has no token for a site's queue, no site for a token's on the whole node, and neither for the node's.
 type queueKey struct {
 	site, token string
 }
@@ -64,9 +65,12 @@ func (l *Limiter) getQueue(key queueKey, slotCount int64) *queue {
 
 // listQueues returns the queues that the request of ctx passes for site, in order.
 func (l *Limiter) listQueues(ctx context.Context, site string) []*queue {
-	queues := append(make([]*queue, 0, 3),
-		l.getQueue(queueKey{site, "token " + GetRequest(ctx).tokenName}, l.counts.Token),
-		l.getQueue(queueKey{site: site}, l.counts.Site))
+	token := "token " + GetRequest(ctx).tokenName
+	queues := append(make([]*queue, 0, 4), l.getQueue(queueKey{site, token}, l.counts.Token))
+	if spareCount := l.counts.Site - l.counts.Token; spareCount > 0 && l.counts.Node > 0 {
+		queues = append(queues, l.getQueue(queueKey{token: token}, l.counts.Node-spareCount))
+	}
+	queues = append(queues, l.getQueue(queueKey{site: site}, l.counts.Site))
 	if l.counts.Node > 0 {
 		queues = append(queues, l.getQueue(queueKey{}, l.counts.Node))
 	}
@@ -131,15 +135,15 @@ func (l *Limiter) StartWrite(
 		case <-done:
 			return results, false
 		case <-timer.C:
-			if l.hasWaitingRequest(site) {
+			if l.HasWaitingRequest(site) {
 				return results, true
 			}
 		}
 	}
 }
 
-// hasWaitingRequest reports whether a request waits in one of site's queues or in the node's.
-func (l *Limiter) hasWaitingRequest(site string) bool {
+// HasWaitingRequest reports whether a request waits in one of site's queues or in the node's.
+func (l *Limiter) HasWaitingRequest(site string) bool {
 	for key, q := range l.queues.Range {
 		if queueSite := key.(queueKey).site; (queueSite == site || queueSite == "") &&
 			q.(*queue).waitingCount.Load() > 0 {

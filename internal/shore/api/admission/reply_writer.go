@@ -28,7 +28,8 @@ func WithConnection(ctx context.Context, connection net.Conn) context.Context {
 	return context.WithValue(ctx, connectionKey{}, connection)
 }
 
-func getConnection(ctx context.Context) net.Conn {
+// GetConnection returns the connection of WithConnection, or nil.
+func GetConnection(ctx context.Context) net.Conn {
 	connection, _ := ctx.Value(connectionKey{}).(net.Conn)
 	return connection
 }

@@ -35,7 +35,7 @@ func (c *Controller) StartRequest(
 ) (context.Context, *Request) {
 	r := &Request{controller: c, tokenName: tokenName}
 	r.writer.ResponseWriter = w
-	r.writer.connection = getConnection(ctx)
+	r.writer.connection = GetConnection(ctx)
 	c.memory.mutex.Lock()
 	defer c.memory.mutex.Unlock()
 	r.token = c.memory.getToken(tokenName)

@@ -39,8 +39,11 @@ func (Codec) Marshal(message any) ([]byte, error) {
 			return marshalValues(response.Values), nil
 		}
 	case *apiv1.GetHistoryResponse:
-		dst := appendList([]byte(`{"series":`), response.Series, appendSeries)
-		return append(appendString(append(dst, `,"nextPageToken":`...), response.NextPageToken), '}'), nil
+		if len(response.UnavailableSites) == 0 {
+			dst := appendList([]byte(`{"series":`), response.Series, appendSeries)
+			dst = appendString(append(dst, `,"nextPageToken":`...), response.NextPageToken)
+			return append(dst, `,"unavailableSites":[]}`...), nil
+		}
 	}
 	return protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(message.(proto.Message))
 }

@@ -53,7 +53,7 @@ func (c *circularMean) replaceMean(response *apiv1.GetAggregateResponse, minimum
 		mean := c.sum.Divide(c.count)
 		value, _ := mean.GetEstimate()
 		response.Mean = convertInterval(mean.Add(getShiftInterval(circular.GetWrapShift(value, response.Minimum.Value,
-			response.Period))))
+			response.Maximum.Value, response.Period))))
 		response.MeanStatus = apiv1.MeanStatus_MEAN_STATUS_CIRCULAR
 	}
 	response.ArcStart, response.ArcEnd = c.arc.Low, c.arc.High

@@ -17,6 +17,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/prometheus/prometheus/promql"
 
+	publicapi "twinsync.example/twinsync/api"
 	"twinsync.example/twinsync/internal/base/build"
 	"twinsync.example/twinsync/internal/shore/api/admission"
 	"twinsync.example/twinsync/internal/shore/api/apierror"
@@ -128,6 +129,7 @@ func (h *Handler) runQuery(w http.ResponseWriter, r *http.Request) (status int, 
 	request.Header = http.Header{
 		"Authorization": r.Header["Authorization"], "Content-Type": {"application/x-www-form-urlencoded"},
 		engine.CoreCountHeader: {strconv.Itoa(runtime.GOMAXPROCS(0))},
+		publicapi.SiteHeader:   r.Header[publicapi.SiteHeader],
 	}
 	err = h.workers.Do(request, func(response *http.Response) error {
 		if err := admission.GetRequest(ctx).ReserveReply(ctx, queueName, response.ContentLength); err != nil {

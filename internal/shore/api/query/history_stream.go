@@ -24,6 +24,9 @@ const (
 // It exceeds the time to decode the current spans again.
 const scanStallTimeout = 100 * time.Millisecond
 
+// scanTimeSlice is how long a stream that is not stalled keeps its scan while another waits.
+const scanTimeSlice = 2 * time.Second
+
 // StreamHistory sends the history of t's streams, device after device.
 func (s *Site) StreamHistory(
 	ctx context.Context, t *selection.Target, request *apiv1.StreamHistoryRequest,
@@ -37,6 +40,8 @@ func (s *Site) StreamHistory(
 	if err != nil {
 		return err
 	}
+	sender := startHistorySender(send)
+	defer sender.stop()
 	for index, device := range devices {
 		if device.name < request.FirstDevice {
 			continue
@@ -44,12 +49,15 @@ func (s *Site) StreamHistory(
 		writer := chunkWriter{
 			device: &device, span: span, reachedMs: make([]int64, len(device.channels)), sentAt: clock.Now(),
 		}
+		sender.position.Store(&apiv1.StreamHistoryResponse{
+			Device: device.name, Progress: float64(index) / float64(len(devices)),
+		})
 		writer.send = func(chunks []*apiv1.Chunk, share float64) error {
-			return send(&apiv1.StreamHistoryResponse{
+			return sender.sendMessage(&apiv1.StreamHistoryResponse{
 				Device: device.name, Chunks: chunks, Progress: (float64(index) + share) / float64(len(devices)),
 			})
 		}
-		if err := s.streamDevice(ctx, &writer); err != nil {
+		if err := s.streamDevice(ctx, &writer, sender); err != nil {
 			return err
 		}
 		if err := writer.send(writer.chunks, 1); err != nil {
@@ -59,12 +67,18 @@ func (s *Site) StreamHistory(
 	return nil
 }
 
-// streamDevice sends all of a device's history but the last message. While the client is stalled and
-// another stream waits, the scan gives up its slot and its decoded samples.
-func (s *Site) streamDevice(ctx context.Context, writer *chunkWriter) error {
+// streamDevice sends all of a device's history but the last message. If another stream waits, the scan gives up
+// its slot and its decoded samples when the client is stalled, or after scanTimeSlice.
+func (s *Site) streamDevice(ctx context.Context, writer *chunkWriter, sender *historySender) error {
 	slots := s.Admission.StreamScans
+	var acquiredAt time.Duration
+	acquireSlot := func() (func(), error) {
+		sender.isQueued.Store(true)
+		defer func() { sender.isQueued.Store(false); acquiredAt = clock.Now() }()
+		return slots.Acquire(ctx, s.Name, 1, admission.RequestTimeout)
+	}
 	// release is nil after a failed acquire.
-	release, err := slots.Acquire(ctx, s.Name, 1, admission.RequestTimeout)
+	release, err := acquireSlot()
 	if err != nil {
 		return err
 	}
@@ -73,14 +87,15 @@ func (s *Site) streamDevice(ctx context.Context, writer *chunkWriter) error {
 			release()
 		}
 	}()
-	return s.Twin.ReadHistory(s.Admission.NewScanContext(ctx), writer.device.newQuery(writer.span),
+	scanCtx := s.Admission.NewScanContext(ctx, sender.reportProgress)
+	return s.Twin.ReadHistory(scanCtx, writer.device.newQuery(writer.span),
 		func(page history.Page) error {
 			writer.addPage(page)
 			if writer.sampleCount < historyMessageSize && clock.Now()-writer.sentAt < historyFlushInterval {
 				return nil
 			}
 			result, isStalled := slots.StartWrite(s.Name, scanStallTimeout, writer.flush)
-			if !isStalled {
+			if !isStalled && (clock.Now()-acquiredAt < scanTimeSlice || !slots.HasWaitingRequest(s.Name)) {
 				return <-result
 			}
 			return &history.Pause{Wait: func() (err error) {
@@ -88,7 +103,7 @@ func (s *Site) streamDevice(ctx context.Context, writer *chunkWriter) error {
 				release = nil
 				err = <-result
 				if err == nil {
-					release, err = slots.Acquire(ctx, s.Name, 1, admission.RequestTimeout)
+					release, err = acquireSlot()
 				}
 				return err
 			}}

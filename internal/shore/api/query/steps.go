@@ -1,7 +1,9 @@
 package query
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -38,6 +40,8 @@ type stepDevice struct {
 type liveValue struct {
 	twin.Value
 	definition *schema.Channel
+	// saved, if not nil, is the last good sample that history has at AsOfMs.
+	saved *history.Point
 }
 
 // stepReply collects the answer to one request.
@@ -56,6 +60,7 @@ func (s *Site) ReadSteps(ctx context.Context, request *apiv1.GetStepsRequest) (*
 	reply.query = history.StepQuery{
 		StartMs: request.StartMs, StepMs: request.StepMs, StepCount: int(request.StepCount), RangeMs: request.RangeMs,
 		Statistic: history.Statistic(request.Statistic), IsOfBounds: request.OfBounds, MayDecode: request.Decode,
+		LagLimits: s.LagLimits,
 	}
 	if err := reply.query.Validate(); err != nil {
 		return nil, ConvertError(err)
@@ -114,7 +119,9 @@ func (r *stepReply) copyLiveValues(devices []*stepDevice) (err error) {
 			info, isLive := view.FindDevice(device.name)
 			for position := 0; isLive && position < len(device.channels); position++ {
 				if index, found := info.Schema.FindChannel(device.channels[position]); found {
-					device.lives[position] = liveValue{view.GetValue(info, index), &info.Schema.Channels[index]}
+					device.lives[position] = liveValue{
+						Value: view.GetValue(info, index), definition: &info.Schema.Channels[index],
+					}
 				}
 			}
 		}
@@ -157,7 +164,11 @@ func (r *stepReply) addDevice(ctx context.Context, device *stepDevice) (err erro
 			return err
 		}
 	}
-	if steps.DeferredReadingCount > 0 {
+	deferredCount, err := r.replaceRepeatedValues(ctx, device)
+	if err != nil {
+		return err
+	}
+	if steps.DeferredReadingCount += deferredCount; steps.DeferredReadingCount > 0 {
 		r.response.DeferredDevices = append(r.response.DeferredDevices,
 			&apiv1.DeferredDevice{Device: device.name, ReadingCount: steps.DeferredReadingCount})
 		return nil
@@ -179,12 +190,50 @@ func (r *stepReply) addDevice(ctx context.Context, device *stepDevice) (err erro
 	return nil
 }
 
+// replaceRepeatedValues gives each live value, which is the first reading of its timestamp, the last one, as history
+// does. It returns the number of readings whose decoding was deferred.
+func (r *stepReply) replaceRepeatedValues(ctx context.Context, device *stepDevice) (deferredCount uint64, err error) {
+	livesByTime := map[int64][]*liveValue{}
+	for position := range device.lives {
+		if live := &device.lives[position]; r.findLiveStep(live) < r.query.StepCount {
+			livesByTime[live.AsOfMs] = append(livesByTime[live.AsOfMs], live)
+		}
+	}
+	if len(livesByTime) == 0 {
+		return 0, nil
+	}
+	timesMs, err := r.site.Twin.FilterUnsummarizedTimes(device.name, device.channels,
+		slices.Sorted(maps.Keys(livesByTime)))
+	if err != nil {
+		return 0, err
+	}
+	for _, timeMs := range timesMs {
+		var channels []string
+		for _, live := range livesByTime[timeMs] {
+			channels, live.Quality = append(channels, live.definition.Name), schema.NoData
+		}
+		steps, err := r.site.Twin.ReadSteps(ctx, device.name, channels, history.StepQuery{
+			StartMs: timeMs, StepMs: 1, StepCount: 1, Statistic: history.StatisticSample, MayDecode: r.query.MayDecode,
+		})
+		if err != nil {
+			return 0, err
+		}
+		deferredCount += steps.DeferredReadingCount
+		for _, series := range steps.Series {
+			live := livesByTime[timeMs][series.Channel]
+			live.Quality, live.definition, live.saved = schema.Good, series.Definition, &series.Values[0].Point
+		}
+	}
+	return deferredCount, nil
+}
+
 func (r *stepReply) listLiveValues(live *liveValue) (values []history.StepValue) {
 	point := history.Point{Value: 1}
 	if r.query.Statistic == history.StatisticSample {
 		point = history.NewPoint(history.Sample{
 			TimeMs: live.AsOfMs, Value: live.Value.Value, Bound: live.Bound, Kind: live.definition.Kind,
 		})
+		point = *cmp.Or(live.saved, &point)
 	}
 	for index, end := r.findLiveStep(live), r.query.FindStep(r.nowMs+futureHold.Milliseconds()); index < end; index++ {
 		values = append(values, history.StepValue{Index: index, Point: point})

@@ -31,6 +31,12 @@ const (
 func (s *Site) ReadWindows(
 	ctx context.Context, t *selection.Target, span TimeRange, length time.Duration,
 ) ([]*apiv1.WindowSeries, error) {
+	lengthMs := length.Milliseconds()
+	getStartMs := func(timeMs int64) int64 { return timeMs - (timeMs%lengthMs+lengthMs)%lengthMs }
+	if !convert.Time(getStartMs(span.FromMs)).IsValid() || !convert.Time(getStartMs(span.ToMs-1)+lengthMs).IsValid() {
+		return nil, apierror.New(connect.CodeInvalidArgument,
+			"windows of %v over the range reach beyond the years 1 to 9999", length)
+	}
 	devices, err := s.listHistoryDevices(t, span)
 	if err != nil {
 		return nil, err
@@ -39,7 +45,7 @@ func (s *Site) ReadWindows(
 	for _, device := range devices {
 		streamCount += int64(len(device.channels))
 	}
-	count := (span.ToMs-span.FromMs)/length.Milliseconds() + 1
+	count := (span.ToMs-span.FromMs)/lengthMs + 1
 	if count > maxWindowCount/max(streamCount, 1) {
 		return nil, apierror.New(connect.CodeInvalidArgument, "%d windows of %v for each of %d streams exceed the "+
 			"limit of %d; shorten the range or lengthen the windows",
@@ -59,7 +65,7 @@ func (s *Site) ReadWindows(
 			}
 			var allSeries []history.WindowSeries
 			err := s.Admission.RunScan(ctx, s.Name, func(ctx context.Context) (err error) {
-				allSeries, err = s.Twin.ReadWindows(ctx, device.newQuery(span), length)
+				allSeries, err = s.readDeviceWindows(ctx, device.newQuery(span), length)
 				return err
 			})
 			for _, series := range allSeries {
@@ -77,6 +83,29 @@ func (s *Site) ReadWindows(
 	}
 	err = group.Wait()
 	return slices.Concat(seriesByDevice...), err
+}
+
+// readDeviceWindows reads as many channels at a time as history.MaxWindowCount allows, which counts rollups.
+func (s *Site) readDeviceWindows(
+	ctx context.Context, query history.Query, length time.Duration,
+) (allSeries []history.WindowSeries, err error) {
+	rollupCount := (query.ToMs-query.FromMs+2*length.Milliseconds())/history.RollupLength.Milliseconds() + 1
+	channels, batchSize := query.Channels, len(query.Channels)
+	if length%history.RollupLength == 0 {
+		batchSize = int(max(history.MaxWindowCount/rollupCount, 1))
+	}
+	for first := 0; first < len(channels); first += batchSize {
+		query.Channels = channels[first:min(first+batchSize, len(channels))]
+		batch, err := s.Twin.ReadWindows(ctx, query, length)
+		if err != nil {
+			return nil, err
+		}
+		for _, series := range batch {
+			series.Channel += first
+			allSeries = append(allSeries, series)
+		}
+	}
+	return allSeries, nil
 }
 
 func convertWindows(windows []history.Window) []*apiv1.Window {

@@ -47,3 +47,21 @@ func (s *Selector) ListFormerStreams(devices []*twin.Device) (streams []twin.Str
 	}
 	return streams
 }
+
+// ListUnmatched returns the patterns that CheckRequired refuses for site. With includeFormer, former channels and
+// removed devices match too.
+func ListUnmatched(patterns []pattern.Pattern, site *twin.Site, includeFormer bool) []pattern.Pattern {
+	patterns = slices.Clone(patterns)
+	var devices []*twin.Device
+	if includeFormer {
+		for _, device := range site.ListRecordedDevices() {
+			devices = append(devices, device.Device)
+			patterns = DropMatched(patterns, device.Name, device.ListFormerChannels())
+		}
+	} else {
+		site.View(func(view *twin.View) { devices = view.Devices() })
+	}
+	return slices.DeleteFunc(patterns, func(p pattern.Pattern) bool {
+		return CheckRequired([]pattern.Pattern{p}, devices) == nil
+	})
+}

@@ -81,7 +81,7 @@ func (v *weightedValues) getMean(valueCount uint64, isExact bool, period float64
 	bound := meanBound + float64(relativeError*magnitude) + float64(relativeError*meanBound) + underflowError
 	switch {
 	case isCircular:
-		mean += circular.GetWrapShift(mean, v.minimum, period)
+		mean += circular.GetWrapShift(mean, v.minimum, v.maximum, period)
 		return Estimate{Value: mean, Bound: bound + float64(relativeError*period)}, MeanCircular
 	case v.minimum == v.maximum && isExact:
 		bound = 0

@@ -1,6 +1,10 @@
 package history
 
-import "slices"
+import (
+	"slices"
+
+	"twinsync.example/twinsync/internal/schema"
+)
 
 // stepBuilder turns one stream's Summaries, in order of time, into the values of steps.
 type stepBuilder struct {
@@ -151,7 +155,11 @@ func (b *stepBuilder) evaluateRanges(series *stepSeriesState, end int) {
 // finish appends the stream's series to all. It has no further sample before endMs.
 func (b *stepBuilder) finish(all []StepSeries, stream int, endMs int64) []StepSeries {
 	if b.heldSeries != nil {
-		b.addHold(b.coverage.measureEnd(endMs).gapStartMs)
+		holdEndMs := b.coverage.measureEnd(endMs).gapStartMs
+		if limits := b.query.LagLimits; limits != (schema.LagLimits{}) {
+			holdEndMs = min(holdEndMs, b.coverage.lastMs+b.heldSeries.Definition.StaleAfter(limits).Milliseconds())
+		}
+		b.addHold(holdEndMs)
 	}
 	for _, series := range b.series {
 		b.evaluateRanges(series, b.query.StepCount)

@@ -42,6 +42,8 @@ type StepQuery struct {
 	IsOfBounds bool
 	// MayDecode allows the read to decode the frames that the rollups cannot stand in for.
 	MayDecode bool
+	// LagLimits, unless it is zero, ends the hold of a stream's last sample where that turns stale.
+	LagLimits schema.LagLimits
 }
 
 // Validate reports the first wrong field, with ErrInvalidQuery.

@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/annotations"
 
+	publicapi "twinsync.example/twinsync/api"
 	"twinsync.example/twinsync/api/twinsync/v1/twinsyncv1connect"
 )
 
@@ -85,7 +86,7 @@ func NewHandler(transport http.RoundTripper, baseURL string) http.Handler {
 			coreCount, _ := strconv.Atoi(r.Header.Get(CoreCountHeader)) // 0 gives one call at a time.
 			state := &request{
 				Request: r, parser: expressionParser, engine: engine, callCount: min(max(coreCount/2, 1), maxCallCount),
-				api: twinsyncv1connect.NewTwinServiceClient(tokenClient{transport, r.Header["Authorization"]}, baseURL,
+				api: twinsyncv1connect.NewTwinServiceClient(tokenClient{transport, r.Header}, baseURL,
 					connect.WithAcceptCompression("gzip", nil, nil)),
 			}
 			var data any
@@ -107,14 +108,16 @@ func NewHandler(transport http.RoundTripper, baseURL string) http.Handler {
 	return mux
 }
 
-// tokenClient is a connect.HTTPClient that adds an Authorization header.
+// tokenClient is a connect.HTTPClient that adds the token and the site of a query's header.
 type tokenClient struct {
-	transport     http.RoundTripper
-	authorization []string
+	transport http.RoundTripper
+	header    http.Header
 }
 
 func (c tokenClient) Do(r *http.Request) (*http.Response, error) {
-	r.Header["Authorization"] = c.authorization
+	for _, name := range []string{"Authorization", publicapi.SiteHeader} {
+		r.Header[name] = c.header[name]
+	}
 	return c.transport.RoundTrip(r)
 }
 

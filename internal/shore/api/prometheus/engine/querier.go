@@ -109,7 +109,7 @@ func (r *selectorRead) readSeries(
 }
 
 // getScanCount returns how many devices the query decodes at one time.
-func (r *request) getScanCount() int { return min(r.callCount, admission.SiteScanCount) }
+func (r *request) getScanCount() int { return min(r.callCount, admission.TokenScanCount) }
 
 // chargeDecoding adds to the readings that the query decodes, and fails once they exceed its limit.
 func (r *selectorRead) chargeDecoding(readingCount uint64) error {
