@@ -11,4 +11,5 @@ message of a new topic is read by itself.
 
 **Test:** `TestEachTopicHasItsOwnDecimalMark`.
 
-**Cost:** a topic that is ambiguous by itself needs a setting. Speed was not measured.
+**Cost:** a topic that is ambiguous by itself needs a setting. Speed was not measured. The assumed 1.25 can be
+wrong too, so [that reading is now skipped](bug-source-mqtt-topic-forgets-decimal-comma.md).

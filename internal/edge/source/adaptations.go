@@ -33,23 +33,17 @@ type adaptation struct {
 	Type       string `json:"type,omitempty"`
 	IntervalMs int64  `json:"interval_ms,omitempty"`
 	RestampMs  int64  `json:"restamp_ms,omitempty"`
+	TagID      string `json:"tag_id,omitempty"`
 }
 
 // learnedPeriods is what an OPC UA source knows about its tags beyond one session.
 type learnedPeriods struct {
-	// listed holds the channels before the source has changed any.
-	listed []schema.Channel
 	// restampPeriods holds each channel's assembler.GetRestampPeriod.
 	restampPeriods []time.Duration
-	// directory holds the adaptations. It is empty for a probe.
-	directory string
-	isUnsaved bool
 }
 
 func (s *Source) loadAdaptations(directory string) error {
-	if s.learned != nil {
-		s.learned.directory = directory
-	}
+	s.directory = directory
 	path := filepath.Join(directory, adaptationsName)
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -67,6 +61,7 @@ func (s *Source) loadAdaptations(directory string) error {
 		if saved.Address != channel.Address {
 			continue
 		}
+		channel.TagID = saved.TagID
 		if kind := slices.Index(table.KindNames, saved.Type); kind >= 0 && !channel.HasType &&
 			channel.Kind == schema.Int {
 			channel.Kind = schema.Kind(kind)
@@ -76,14 +71,29 @@ func (s *Source) loadAdaptations(directory string) error {
 			s.learned.restampPeriods[index] = time.Duration(saved.RestampMs) * time.Millisecond
 		}
 	}
+	for _, decoder := range s.decoders {
+		decoder.RestoreTies()
+	}
 	return nil
+}
+
+// flushAdaptations saves what the source has learned since the last successful call.
+func (w *rowWriter) flushAdaptations() {
+	if !w.hasUnsavedAdaptations || w.directory == "" || time.Since(w.saveFailedAt) < adaptationInterval {
+		return
+	}
+	err := w.saveAdaptations(w.directory, w.listed)
+	if w.hasUnsavedAdaptations = err != nil; err != nil {
+		w.saveFailedAt = time.Now()
+		w.warn(adaptationWarning, "cannot save "+adaptationsName+"; retrying", err)
+	}
 }
 
 // saveAdaptations writes how the channels differ from listed.
 func (s *Source) saveAdaptations(directory string, listed []schema.Channel) error {
 	file := adaptations{Version: adaptationsVersion, Channels: map[string]adaptation{}}
 	for index, channel := range s.channels {
-		saved := adaptation{Address: channel.Address}
+		saved := adaptation{Address: channel.Address, TagID: channel.TagID}
 		if channel.Kind != listed[index].Kind {
 			saved.Type = table.KindNames[channel.Kind]
 		}

@@ -16,6 +16,8 @@ const (
 	// ambiguityTimeout is how long an input may be idle in total while its records wait for a later one
 	// to decide their reading. A file is never idle, and a live pipe must not be held for long.
 	ambiguityTimeout = 5 * time.Second
+	// lookAheadTimeout is the part of ambiguityTimeout after which 1.250 is taken as a fraction where that is usual.
+	lookAheadTimeout = 500 * time.Millisecond
 )
 
 // Input reads CSV or JSON from a file or pipe. It serves one Source at a time.
@@ -83,16 +85,26 @@ func (a *inputAdapter) runSession(ctx context.Context, writer *rowWriter) error 
 	}
 	for idleTime := time.Duration(0); ; {
 		var timeout <-chan time.Time
-		if input.stream.GetAmbiguity() == nil && !input.stream.HasOpenRow() {
-			idleTime = 0
-		} else {
+		switch {
+		case input.stream.IsLookingAhead():
+			timeout = time.After(lookAheadTimeout - idleTime)
+		case input.stream.GetAmbiguity() != nil || input.stream.HasOpenRow():
 			timeout = time.After(ambiguityTimeout - idleTime)
+		default:
+			idleTime = 0
 		}
 		waitStart := time.Now()
 		select {
 		case <-ctx.Done():
-			return nil
+			return input.stream.EndLookAhead()
 		case <-timeout:
+			if input.stream.IsLookingAhead() {
+				if err := input.stream.EndLookAhead(); err != nil {
+					return err
+				}
+				idleTime += time.Since(waitStart)
+				continue
+			}
 			if !input.stream.HasOpenRow() {
 				return input.stream.GetAmbiguity()
 			}

@@ -40,3 +40,27 @@ func TestPlaceholderTimeIsSkipped(t *testing.T) {
 		}
 	}
 }
+
+func TestIndexedAddressKeepsItsTagAfterRestart(t *testing.T) {
+	directory := t.TempDir()
+	for _, tags := range []string{"", `{"id": "Generator.speed", "v": 1500}, `} {
+		text := `{"time": 1799323200, "values": [` + tags + `{"id": "Rotor.speed", "v": 12}]}`
+		s, r := newSource(t, Options{Input: NewInput(strings.NewReader(text))}, ",address\nspeed,1,1,low,values.0.v")
+		expect.NoError(t, s.loadAdaptations(directory))
+		expect.Equal(t, "the result of Run", s.Run(t.Context(), r), io.EOF)
+		r.checkSamples(t, "speed", sample{noonMs, "12"})
+	}
+}
+
+func TestLookAheadEndsOnAnIdlePipe(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reader, writer := io.Pipe()
+		t.Cleanup(func() { _ = writer.Close() })
+		r, _ := startSource(t, Options{Input: NewInput(reader)}, "\nspeed,1,1,low")
+		startMs := time.Now().UnixMilli()
+		fmt.Fprint(writer, "note,speed\ncalm,1.250\n")
+		time.Sleep(lookAheadTimeout)
+		synctest.Wait()
+		r.checkSamples(t, "speed", sample{startMs, "1.25"})
+	})
+}

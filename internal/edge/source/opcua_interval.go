@@ -19,16 +19,10 @@ func (s *subscriptionState) saveRestampPeriods() {
 	learned := s.writer.learned
 	for index, saved := range learned.restampPeriods {
 		if period := s.scans.measured.GetRestampPeriod(index); (period - saved).Abs() > saved/4 {
-			learned.restampPeriods[index], learned.isUnsaved = period, true
+			learned.restampPeriods[index], s.writer.hasUnsavedAdaptations = period, true
 		}
 	}
-	if !learned.isUnsaved || learned.directory == "" {
-		return
-	}
-	err := s.writer.saveAdaptations(learned.directory, learned.listed)
-	if learned.isUnsaved = err != nil; err != nil {
-		s.writer.warn(adaptationWarning, "cannot save which tags the source restamps; retrying", err)
-	}
+	s.writer.flushAdaptations()
 }
 
 // adaptChannels derives each channel's interval from the channel list, the server's grant and the period of the
@@ -38,7 +32,7 @@ func (s *subscriptionState) adaptChannels() {
 	w := s.writer
 	for index := range s.items {
 		channel := &w.channels[index]
-		interval := max(w.learned.listed[index].Interval, s.items[index].grantedInterval)
+		interval := max(w.listed[index].Interval, s.items[index].grantedInterval)
 		if period := w.learned.restampPeriods[index]; period > max(interval*3/2, minRaisedInterval) {
 			if period = period.Round(w.scanInterval); channel.Priority == schema.High && period > maxHighInterval {
 				w.warn(slowTagWarning, "a high channel can go stale between its timestamps; if their period is "+

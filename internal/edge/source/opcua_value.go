@@ -49,7 +49,7 @@ func convertDataValue(value *ua.DataValue, channel *record.Channel) record.Readi
 		return record.NewReading(table.NewFloat(scalar.Float()))
 	case scalar.Kind() == reflect.Bool || scalar.Kind() == reflect.String:
 		reading, err := channel.ParseText(strings.TrimSpace(fmt.Sprint(scalar)),
-			&table.NumberFormat{PrefersPoint: true})
+			&table.NumberFormat{AssumedMark: '.'})
 		if err != nil {
 			return record.NewFault(fmt.Errorf("the text %.40q has two readings as a number", scalar))
 		}

@@ -54,7 +54,7 @@ type ChannelReport struct {
 	GoodCount   int      `json:"good_count"`
 	// RateHz is measured between the earliest and the latest timestamp.
 	RateHz float64 `json:"rate_hz"`
-	// Problem is the last explanation of a quality that was not good.
+	// Problem is the last explanation of a quality that was not good, or else names timestamps out of order.
 	Problem string `json:"problem,omitempty"`
 
 	earliestMs, latestMs int64
@@ -131,6 +131,9 @@ func (r *Report) addSample(w *rowWriter, sample record.Sample, quality schema.Qu
 	}
 	if sample.Time.Kind == record.UnixTime {
 		r.setSkew(sample.Channel, timeMs-w.sink.Now().UnixMilli())
+		if timeMs <= c.latestMs && c.Problem == "" {
+			c.Problem = "a timestamp is not later than an earlier one; if the input has several machines, set filter"
+		}
 	}
 	c.SampleCount++
 	c.earliestMs, c.latestMs = min(cmp.Or(c.earliestMs, timeMs), timeMs), max(c.latestMs, timeMs)

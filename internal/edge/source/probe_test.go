@@ -1,6 +1,7 @@
 package source
 
 import (
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -35,4 +36,14 @@ Ignored: column "Wnd"$`)
 	}
 	expect.Equal(t, "the verdict", report.Check().Error(), "1 of 2 channels had no good value")
 	expect.Equal(t, "the number of files", len(expect.Must(os.ReadDir(directory))), 2)
+}
+
+func TestProbeReportsRepeatedTimestamps(t *testing.T) {
+	input := NewInput(strings.NewReader("time,unit_code,power\n1799323200,1,0\n1799323200,2,850\n"))
+	s, r := newSource(t, Options{Input: input}, "\npower,1,1,low")
+	report := s.startProbe()
+	expect.Equal(t, "the result of Run", s.Run(t.Context(), r), io.EOF)
+	if problem := report.Channels[0].Problem; !strings.Contains(problem, "set filter") {
+		t.Errorf("the problem is %q, expected a request for a filter", problem)
+	}
 }

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"slices"
 	"time"
 
 	"twinsync.example/twinsync/internal/edge/assembler"
@@ -57,10 +58,22 @@ func (w *scanWriter) addRecords(records []record.Record) {
 	w.addChanges(changes)
 }
 
+// addChanges splits changes into batches in which each channel has one type.
 func (w *scanWriter) addChanges(changes []change) {
-	for index := range changes {
-		w.adaptKind(changes[index].Channel, changes[index].Reading)
+	start := 0
+	for index, c := range changes {
+		kind := chooseKind(&w.channels[c.Channel], c.Reading)
+		isSameChannel := func(earlier change) bool { return earlier.Channel == c.Channel }
+		if kind != w.channels[c.Channel].Kind && slices.ContainsFunc(changes[start:index], isSameChannel) {
+			w.addBatch(changes[start:index])
+			start = index
+		}
+		w.widenKind(c.Channel, kind)
 	}
+	w.addBatch(changes[start:])
+}
+
+func (w *scanWriter) addBatch(changes []change) {
 	if w.hasNewChannels {
 		// The pending changes have the types that the sink has now.
 		if w.drain(); w.sinkError != nil || w.updateChannels() != nil {

@@ -67,7 +67,13 @@ type Source struct {
 	IgnoredColumns []string
 
 	channels []record.Channel
-	adapter  adapter
+	// listed holds the channels before the peer has changed any.
+	listed []schema.Channel
+	// directory holds the adaptations, and is empty for a probe. hasUnsavedAdaptations means that its file is outdated.
+	directory             string
+	hasUnsavedAdaptations bool
+	adapter               adapter
+	decoders              []*record.Decoder
 	// scanInterval is the configured interval, and minInterval the Interval that it gives to every channel.
 	scanInterval, minInterval time.Duration
 	// reconnects is false for standard input.
@@ -107,7 +113,7 @@ func New(options Options) (*Source, error) {
 	default:
 		s.adapter, err = newInputAdapter(s, options)
 	}
-	s.IgnoredColumns = table.ListIgnoredColumns(options.Channels)
+	s.IgnoredColumns, s.listed = table.ListIgnoredColumns(options.Channels), s.ListChannels()
 	return s, err
 }
 
@@ -141,8 +147,12 @@ func (s *Source) setMinInterval(interval time.Duration) {
 
 // newDecoder returns a decoder for the channels at the indexes in selection, or for all if it is nil.
 func (s *Source) newDecoder(format table.Format, selection []int) (*record.Decoder, error) {
-	return record.NewDecoder(
-		record.Options{Format: format, Channels: s.channels, Selection: selection, Ignore: s.reportIgnored})
+	decoder, err := record.NewDecoder(record.Options{
+		Format: format, Channels: s.channels, Selection: selection, Ignore: s.reportIgnored,
+		TieChannel: func(index int, tagID string) { s.channels[index].TagID, s.hasUnsavedAdaptations = tagID, true },
+	})
+	s.decoders = append(s.decoders, decoder)
+	return decoder, err
 }
 
 func (s *Source) reportIgnored(description string) {

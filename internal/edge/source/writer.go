@@ -48,6 +48,8 @@ type rowWriter struct {
 	// hasSourceError means that the sink holds the error of an earlier session.
 	hasSourceError bool
 	sinkError      error
+	// saveFailedAt is the time of the last failure of flushAdaptations.
+	saveFailedAt time.Time
 	// arrivalTimesMs holds each channel's last time that was derived from an arrival.
 	arrivalTimesMs []int64
 	warnings       map[int]warningState
@@ -79,22 +81,31 @@ func (w *rowWriter) setSourceError(err error) {
 	w.sink.SetSourceError(err)
 }
 
-// widenKind gives kind to an exact channel whose type the channel list leaves open. A Float stays one.
+// canChangeKind reports whether the channel list leaves the type open, and that is neither kind nor Float.
+func canChangeKind(channel *record.Channel, kind schema.Kind) bool {
+	return !channel.HasType && channel.Kind != schema.Float && channel.Kind != kind
+}
+
 func (w *rowWriter) widenKind(channelIndex int, kind schema.Kind) {
 	channel := &w.channels[channelIndex]
-	if !channel.HasType && channel.Kind != schema.Float && channel.Kind != kind {
+	if canChangeKind(channel, kind) {
 		channel.Kind, w.hasNewChannels = kind, true
 		w.logger.Info("the source has decided a channel's type", "channel", channel.Name, "type", table.KindNames[kind])
 	}
 }
 
-// adaptKind changes the channel's type if reading needs that. Neither Int nor Uint contains the other, so a negative
+// chooseKind returns the channel's type after reading. Neither Int nor Uint contains the other, so a negative
 // integer changes a Uint back.
-func (w *rowWriter) adaptKind(channelIndex int, reading record.Reading) {
-	if scaled := w.channels[channelIndex].Scale(reading); scaled.Quality == schema.Good && scaled.Number.IsFinite() &&
-		(scaled.Number.Kind != schema.Int || scaled.Number.Float() < 0) {
-		w.widenKind(channelIndex, scaled.Number.Kind)
+func chooseKind(channel *record.Channel, reading record.Reading) schema.Kind {
+	if scaled := channel.Scale(reading); scaled.Quality == schema.Good && scaled.Number.IsFinite() &&
+		(scaled.Number.Kind != schema.Int || scaled.Number.Float() < 0) && canChangeKind(channel, scaled.Number.Kind) {
+		return scaled.Number.Kind
 	}
+	return channel.Kind
+}
+
+func (w *rowWriter) adaptKind(channelIndex int, reading record.Reading) {
+	w.widenKind(channelIndex, chooseKind(&w.channels[channelIndex], reading))
 }
 
 // convertSample scales a reading. A number that does not fit the channel is a sensor fault.
@@ -131,6 +142,7 @@ func (w *rowWriter) writeScan(scan *assembler.Scan, isPeerTime bool) error {
 	} else {
 		w.sinkError = err
 	}
+	w.flushAdaptations()
 	return w.sinkError
 }
 

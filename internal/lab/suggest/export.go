@@ -76,7 +76,7 @@ func (r *Recordings) readExport(input io.Reader, path string, format table.Forma
 func (e *exportReader) addRow(cells []string) error {
 	columns := e.splitter.Columns
 	cells = append(cells, make([]string, max(len(columns)-len(cells), 0))...)
-	e.numbers.PrefersPoint = e.splitter.Separator == ','
+	e.numbers.AssumedMark = table.GetAssumedMark(e.splitter.Separator)
 	if isLongExport(columns) {
 		return e.addSample(cells[0], cells[4], cells[1], cells[2], cells[3])
 	}

@@ -60,7 +60,9 @@ type Channel struct {
 	// HasType is false if the channel list leaves the type open.
 	HasType bool
 	// Address is where the source holds the channel: its address column, or else its name.
-	Address       string
+	Address string
+	// TagID is the tag to which an array index in Address has been tied, or empty; see Options.TieChannel.
+	TagID         string
 	scale, offset table.Number
 	faultValues   []table.Number
 	// states is keyed by lower-case text.

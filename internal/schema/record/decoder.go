@@ -49,6 +49,8 @@ type Options struct {
 	IsTrace bool
 	// Ignore, if set, is called once for each field or row that is left out, with a description.
 	Ignore func(description string)
+	// TieChannel, if set, is called when the input decides the Channel.TagID of the channel at index.
+	TieChannel func(index int, tagID string)
 }
 
 // Decoder holds the channels of one input and what the input has shown about its spelling.
@@ -65,19 +67,24 @@ type Decoder struct {
 	takesBareValue bool
 
 	conventions
+	qualities qualityFormat
+	// assumedMark is the table.NumberFormat.AssumedMark of the records that allow one. It is 0 during a look-ahead.
+	assumedMark byte
+	// hasMark holds the decimal marks that any payload of DecodeMessage has shown.
+	hasMark map[byte]bool
 	// conventionsByName holds the conventions of DecodeMessage, whose names can have different publishers.
 	conventionsByName map[string]conventions
 	// machineByChannel holds the first machine that a field has named for each channel's values.
 	machineByChannel map[int]string
 	// channelByID holds the tags that channels with an array index in their address have been tied to.
 	channelByID map[string]int
+	tieChannel  func(index int, tagID string)
 }
 
 // conventions holds the settings for an input's spelling, and what the input has shown about it.
 type conventions struct {
-	numbers   table.NumberFormat
-	times     timeFormat
-	qualities qualityFormat
+	numbers table.NumberFormat
+	times   timeFormat
 }
 
 // NewDecoder returns a Decoder. It fails if two of the selected channels have one address.
@@ -94,17 +101,27 @@ func NewDecoder(options Options) (*Decoder, error) {
 	d := &Decoder{
 		format: options.Format, isTrace: options.IsTrace, names: map[string]*nameInfo{},
 		ignore: options.Ignore, isIgnored: map[string]bool{}, channelByID: map[string]int{},
-		machineByChannel: map[int]string{}, conventionsByName: map[string]conventions{},
+		machineByChannel: map[int]string{}, conventionsByName: map[string]conventions{}, hasMark: map[byte]bool{},
+		qualities: qualityFormat{goodValues: options.Format.GoodQuality, hasOPCDACode: map[string]bool{}},
 	}
+	d.tieChannel = options.TieChannel
 	d.conventions = conventions{
-		numbers:   table.NewNumberFormat(options.Format.DecimalMark),
-		qualities: qualityFormat{goodValues: options.Format.GoodQuality},
+		numbers: table.NewNumberFormat(options.Format.DecimalMark),
 		times: timeFormat{
 			dates: table.NewDateFormat(options.Format.DateOrder), location: location, sequences: map[string]sequence{},
 		},
 	}
 	d.addresses, err = newAddressIndex(options.Channels, options.Selection, options.IsTrace)
 	return d, err
+}
+
+// RestoreTies makes each selected channel follow the Channel.TagID that Options.Channels has now.
+func (d *Decoder) RestoreTies() {
+	for _, index := range d.addresses.selection {
+		if id := d.addresses.channels[index].TagID; id != "" {
+			d.channelByID[id] = index
+		}
+	}
 }
 
 // valueKind distinguishes the JSON values whose spelling is fixed from text.
@@ -140,6 +157,8 @@ type scope struct {
 	// nestedTimes holds the JSON fields at any depth that have the name and the text of a time. One in a tag or an
 	// array element may describe something else, so only Format.TimeField selects it.
 	nestedTimes []int
+	// ownsTimes means that nestedTimes date the scope's own value or event, and are no candidates in its parents.
+	ownsTimes bool
 	// key identifies the sequence of times that the scope's time continues.
 	key string
 	// isShared means that fields come from several JSON objects; see jsonPosition.shared.
@@ -155,8 +174,8 @@ type rawRecord struct {
 	header  *header
 	line    int
 	arrival time.Time
-	// prefersPoint is the table.NumberFormat.PrefersPoint of the record.
-	prefersPoint bool
+	// allowsAssumedMark holds for JSON and between commas or spaces, where thousands separators are unusual.
+	allowsAssumedMark bool
 	// unused holds the fields to report as ignored. markUsed removes those that are read.
 	unused []unusedField
 }
@@ -205,7 +224,7 @@ func (d *Decoder) reportUnused(r *rawRecord) {
 func (d *Decoder) countDecisions() int {
 	count := 0
 	for _, isDecided := range []bool{
-		d.numbers.IsDecided(), d.times.dates.IsDecided(), d.times.numberKind.isDecided(), d.qualities.isOPCDA,
+		d.numbers.IsDecided(), d.times.dates.IsDecided(), d.times.numberKind.isDecided(), d.qualities.isOPCDA(),
 	} {
 		if isDecided {
 			count++
@@ -232,7 +251,9 @@ func (d *Decoder) decode(r *rawRecord) ([]Sample, error) {
 }
 
 func (d *Decoder) parseFields(r *rawRecord) ([]Sample, map[*scope]Time, error) {
-	d.numbers.PrefersPoint = r.prefersPoint
+	if d.numbers.AssumedMark = 0; r.allowsAssumedMark {
+		d.numbers.AssumedMark = d.assumedMark
+	}
 	samples, times := make([]Sample, 0, len(r.bindings)), map[*scope]Time{}
 	var firstErr error
 	noteError := func(err error) {
@@ -269,8 +290,9 @@ func (d *Decoder) parseFields(r *rawRecord) ([]Sample, map[*scope]Time, error) {
 
 // parseReading returns an Absent reading for an empty cell that has no bad quality.
 func (d *Decoder) parseReading(r *rawRecord, b binding) (Reading, error) {
-	if b.quality >= 0 {
-		reading, err := d.qualities.parse(r.texts[b.quality], r.fields[b.quality].name)
+	channel := &d.addresses.channels[b.channel]
+	if b.quality >= 0 && (r.texts[b.quality] != "" || r.texts[b.field] != "") {
+		reading, err := d.qualities.parse(r.texts[b.quality], r.fields[b.quality].name, channel.Address)
 		if err != nil || reading.Quality != schema.Good {
 			return reading, r.newError(b.quality, err)
 		}
@@ -287,7 +309,7 @@ func (d *Decoder) parseReading(r *rawRecord, b binding) (Reading, error) {
 		}
 		return NewReading(number), nil
 	default:
-		reading, err := d.addresses.channels[b.channel].ParseText(text, &d.numbers)
+		reading, err := channel.ParseText(text, &d.numbers)
 		return reading, r.newError(b.field, err)
 	}
 }
@@ -311,7 +333,7 @@ func (d *Decoder) checkRepeats(samples []Sample) error {
 }
 
 // DecodeMessage reads a complete payload: JSON, or CSV with a header. name identifies it in errors, and only
-// payloads with one name share their conventions.
+// payloads with one name share their conventions. The other names only select the assumed decimal mark.
 // If isDedicated is set and one channel is selected, the payload can be its value without a name.
 func (d *Decoder) DecodeMessage(name string, payload []byte, arrival time.Time, isDedicated bool) []Record {
 	d.takesBareValue = isDedicated && len(d.addresses.selection) == 1
@@ -325,13 +347,19 @@ func (d *Decoder) DecodeMessage(name string, payload []byte, arrival time.Time, 
 		records = append(records, r)
 		return nil
 	})
+	if d.hasMark[','] {
+		if stream.defaultMark = ','; d.hasMark['.'] {
+			stream.defaultMark = 0
+		}
+	}
 	if err := stream.pushMessage(payload, arrival); err != nil {
 		records = append(records, Record{Err: err})
 	}
 	if isKnown || stream.hasMatch && len(d.conventionsByName) < maxCachedNameCount {
 		d.conventionsByName[name] = d.conventions
 	}
-	d.conventions = initial
+	d.hasMark[d.numbers.GetDecimalMark()] = true
+	d.conventions, d.assumedMark = initial, 0
 	return records
 }
 

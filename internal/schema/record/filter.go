@@ -38,7 +38,11 @@ func (d *Decoder) checkMachine(r *rawRecord) error {
 	for position, b := range r.bindings {
 		if position == 0 || b.scope != r.bindings[position-1].scope {
 			index = b.scope.findNearestField(func(index int) bool {
-				return r.fields[index].info.qualifier == machineQualifier && r.texts[index] != ""
+				f := &r.fields[index]
+				// In another object than a header, as in "last_alarm.device", only a turbine is the record's machine.
+				return f.info.qualifier == machineQualifier && r.texts[index] != "" &&
+					(slices.Contains(b.scope.listEnclosingFields(), index) || headerPath.MatchString(f.name) ||
+						turbineName.MatchString(f.name))
 			})
 		}
 		if index < 0 {
@@ -46,7 +50,7 @@ func (d *Decoder) checkMachine(r *rawRecord) error {
 		}
 		machine, name := r.texts[index], r.fields[index].name
 		if r.header == nil {
-			name = name[strings.LastIndex(name, ".")+1:]
+			name = getLastKey(name)
 		}
 		if first, exists := d.machineByChannel[b.channel]; !exists {
 			d.machineByChannel[b.channel] = strings.Clone(machine)

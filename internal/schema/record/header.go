@@ -34,6 +34,8 @@ type header struct {
 	units map[int][]string
 	// hasData and hasTime mean that a row has had values, and a time.
 	hasData, hasTime bool
+	// hasSplitTime means that the separator has split a row's timestamp; see joinTimeCells.
+	hasSplitTime bool
 }
 
 func (h *header) isLong() bool { return len(h.bindings) == 0 && h.tag.id >= 0 && h.tag.value >= 0 }

@@ -78,6 +78,8 @@ func joinPath(prefix, key string) string {
 	return prefix + "." + key
 }
 
+func getLastKey(path string) string { return path[strings.LastIndex(path, ".")+1:] }
+
 func (p jsonPosition) enter(key string) jsonPosition {
 	p.path, p.alias = joinPath(p.path, key), joinPath(p.alias, key)
 	p.depth++
@@ -220,7 +222,14 @@ func (b *jsonBinder) visitObject(members map[string]any, position jsonPosition, 
 	} else {
 		o.tag.id = -1
 	}
+	if isElement { // An element with other members than a time is an event, unless its array is a header.
+		position.shared.parent.ownsTimes = !hasValue && len(members) > 1 && !headerPath.MatchString(objectAlias)
+	}
 	position.scope = &scope{parent: position.scope, key: position.alias}
+	position.scope.ownsTimes = hasValue && !b.hasTimeName(position.alias) ||
+		slices.ContainsFunc(o.scalarKeys, func(key string) bool {
+			return b.isChannelMember(key, position, objectAlias)
+		})
 	if b.hasReactivePower(o, position, objectAlias) {
 		o.tag.quality = -1
 	}
@@ -331,17 +340,23 @@ func (b *jsonBinder) bindMember(index int, key string, tag tagFields, position j
 
 // addNestedTime adds the field at index to the nestedTimes of s and its parents, if alias and text denote a time.
 func (b *jsonBinder) addNestedTime(index int, alias string, s *scope) {
-	key := alias[strings.LastIndex(alias, ".")+1:]
-	info := b.describeName(key)
-	if info.timeRank == notTime && !b.isTimeName(key) || !resemblesTime(b.record.texts[index]) {
+	if !b.hasTimeName(alias) || !resemblesTime(b.record.texts[index]) {
 		return
 	}
 	if f := &b.record.fields[index]; f.info.valueRank >= 0 {
-		f.name, f.info = alias, info
+		f.name, f.info = alias, b.describeName(getLastKey(alias))
 	}
 	for ; s != nil; s = s.parent {
 		s.nestedTimes = append(s.nestedTimes, index)
+		if s.ownsTimes {
+			break
+		}
 	}
+}
+
+func (b *jsonBinder) hasTimeName(path string) bool {
+	key := getLastKey(path)
+	return b.describeName(key).timeRank > notTime || b.isTimeName(key)
 }
 
 func (b *jsonBinder) markUnused(index int, name string) {
@@ -381,7 +396,7 @@ func (b *jsonBinder) findElementChannel(byIndex match, position jsonPosition) ma
 	channel, id := &b.addresses.channels[byIndex.channel], position.elementID
 	if !strings.EqualFold(id[strings.LastIndexAny(id, "./:=")+1:], channel.Name) {
 		address := position.alias
-		if b.describeName(address[strings.LastIndex(address, ".")+1:]).valueRank >= 0 {
+		if b.describeName(getLastKey(address)).valueRank >= 0 {
 			address = id
 		}
 		b.positionErr = &SettingError{fmt.Sprintf("the address %q of the channel %q selects by index from tags that "+
@@ -390,5 +405,8 @@ func (b *jsonBinder) findElementChannel(byIndex match, position jsonPosition) ma
 		return noMatch
 	}
 	b.channelByID[position.alias] = byIndex.channel
+	if b.tieChannel != nil {
+		b.tieChannel(byIndex.channel, position.alias)
+	}
 	return byIndex
 }

@@ -4,12 +4,17 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 )
 
 // qualityKeys name the member that holds a structured quality's code, the surest first.
 var qualityKeys = []string{"code", "value", "validity", "symbol", "name"}
+
+// codeKey matches the keys under which a number can be a quality.
+var codeKey = regexp.MustCompile(
+	`(?i)^(q|qc|ok|level|bits|raw|id)$|code|flag|stat(e|us)|qual|valid|good|bad|err|fault|fail|severity`)
 
 // findMember returns the member of node whose key is name in any letter case, or nil.
 func findMember(node any, name string) any {
@@ -51,11 +56,29 @@ func (b *jsonBinder) flattenQualities(members map[string]any, position jsonPosit
 		switch code := b.reduceQuality(member); {
 		case code != nil && (info.isRecordQuality() || isObject && (isTag || hasCode || info.qualifier == statusCode)):
 			members[key] = code
-		case info.isRecordQuality():
+		case info.isRecordQuality() && (isTag || resemblesQuality(member)):
 			text, _ := json.Marshal(member) // As an unknown quality, it asks for a setting.
 			members[key] = string(text)
 		}
 	}
+}
+
+// resemblesQuality tells an unknown structure of codes, flags or verdicts from measurements such as {"thd": 3.1}.
+func resemblesQuality(node any) bool {
+	switch node := node.(type) {
+	case []any:
+		return slices.ContainsFunc(node, resemblesQuality)
+	case map[string]any:
+		for key, member := range node {
+			if _, isNumber := member.(json.Number); codeKey.MatchString(key) || !isNumber && resemblesQuality(member) {
+				return true
+			}
+		}
+		return false
+	case json.Number:
+		return !strings.Contains(node.String(), ".")
+	}
+	return goodQuality.MatchString(fmt.Sprint(node)) || badQuality.MatchString(fmt.Sprint(node))
 }
 
 // reduceQuality returns the scalar that a structured quality amounts to, or nil if that is unknown.

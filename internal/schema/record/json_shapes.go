@@ -2,9 +2,14 @@ package record
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 )
+
+// headerPath matches a path in an object or array that describes the whole record.
+var headerPath = regexp.MustCompile(`(?i)(^|\.)(head(ers?)?|hdr|meta(data)?|info|context|envelope|source|origin|` +
+	`tags|labels|attributes|properties)(\.|$)`)
 
 func isScalar(node any) bool {
 	switch node.(type) {

@@ -54,23 +54,26 @@ func (f *timeFormat) recordTime(key string, t Time) {
 func (f *timeFormat) loadZone(name string) *time.Location {
 	if f.fieldZone != name {
 		f.fieldZone = strings.Clone(name)
-		f.fieldLocation, _ = table.ParseTimezone(f.fieldZone)
+		f.fieldLocation = parseZone(f.fieldZone).location
 	}
 	return f.fieldLocation
 }
 
-// findLocation returns the time zone of a timestamp in s. named is the zone in the time field's name, or nil.
+// findLocation returns the time zone of a timestamp in s. named is the zone in the time field's name.
 // A zone that the input states is never replaced by the default.
-func (d *Decoder) findLocation(r *rawRecord, s *scope, named *time.Location, hasZone bool) (*time.Location, error) {
-	f, unknownZone := &d.times, d.times.unknownZone
-	if index := r.findField(r.listQualifiers(s), zoneQualifier); index >= 0 && named == nil {
+func (d *Decoder) findLocation(
+	r *rawRecord, s *scope, named statedZone, timestamp *table.Timestamp,
+) (*time.Location, error) {
+	f, unknownZone := &d.times, cmp.Or(named.unknownZone, d.times.unknownZone)
+	if index := r.findField(r.listQualifiers(s), zoneQualifier); index >= 0 && named.location == nil {
 		r.markUsed(index)
-		named, unknownZone = f.loadZone(r.texts[index]), r.texts[index]
+		named.location, unknownZone = f.loadZone(r.texts[index]), r.texts[index]
 	}
-	switch location := cmp.Or(named, f.location, f.statedLocation); {
+	switch location := cmp.Or(named.location, f.location, f.statedLocation); {
 	case location != nil:
 		return location, nil
-	case unknownZone != "" && !hasZone:
+	case unknownZone != "" && timestamp.Zone == "" &&
+		(d.isTrace || timestamp.Wall.Local().Format("MST") != unknownZone):
 		return nil, &SettingError{fmt.Sprintf("the input's time zone %.40q does not say which offset applies; "+
 			"set timezone, such as Europe/Berlin or +01:00", unknownZone)}
 	case d.isTrace:

@@ -55,7 +55,7 @@ var (
 
 	unitSuffix  = regexp.MustCompile(`^(.+?)\s*(?:\(([^()]*)\)|\[([^\[\]]*)\])$`)
 	nameFiller  = regexp.MustCompile(`[^\pL\d]`)
-	zoneInName  = regexp.MustCompile(`(?:UTC|GMT)(?:\s?[-+]\d\d?(?::?\d\d)?)?`)
+	clockWord   = regexp.MustCompile(`time|zeit|tijd|tid`)
 	elapsedUnit = regexp.MustCompile(`(?i)(?:^|[ _/(\[])(ms|s|secs?|seconds|min|minutes|h|hours)[)\]]?$`)
 	unitLengths = map[string]time.Duration{"ms": time.Millisecond, "s": time.Second, "m": time.Minute, "h": time.Hour}
 )
@@ -84,8 +84,10 @@ type nameInfo struct {
 	qualifier qualifier
 	// isDate means that a time's name mentions a date, so that a number cannot be elapsed seconds.
 	isDate bool
-	// location and timeUnit are what a time's name states, as in "Time (UTC)" or "t [ms]", or zero.
-	location *time.Location
+	// isDateOnly means that it does not also mention a time of day.
+	isDateOnly bool
+	// statedZone and timeUnit are what a time's name states, as in "Time (UTC)" or "t [ms]", or zero.
+	statedZone
 	timeUnit time.Duration
 	// tagParts is the match of tagColumn, or nil.
 	tagParts []string
@@ -115,12 +117,6 @@ func parseTimeUnit(text string) time.Duration {
 	return cmp.Or(unitLengths[match[1]], unitLengths[match[1][:1]])
 }
 
-// findZone returns the UTC offset that text states, or nil.
-func findZone(text string) *time.Location {
-	location, _ := table.ParseTimezone(zoneInName.FindString(strings.ToUpper(text)))
-	return location
-}
-
 // describeName classifies a name. A field that a setting names is the only one with that role.
 func (d *Decoder) describeName(name string) *nameInfo {
 	if info := d.names[name]; info != nil {
@@ -138,7 +134,8 @@ func (d *Decoder) describeName(name string) *nameInfo {
 		qualifier:    findQualifier(key),
 		tagParts:     tagColumn.FindStringSubmatch(strings.Clone(name)),
 		isDate:       strings.Contains(key, "dat"),
-		location:     findZone(name),
+		isDateOnly:   strings.Contains(key, "dat") && !strings.Contains(key, "update") && !clockWord.MatchString(key),
+		statedZone:   d.findZone(name),
 		timeUnit:     parseTimeUnit(name),
 		calendarPart: slices.IndexFunc(calendarPatterns[:], func(p *regexp.Regexp) bool { return p.MatchString(key) }),
 		idRank:       findRole(d.format.IDField, idNames),
@@ -150,8 +147,7 @@ func (d *Decoder) describeName(name string) *nameInfo {
 			info.timeRank = rank
 		}
 	}
-	// A name such as "Time (CET)" leaves open whether summer time applies, so the setting comes first.
-	if info.timeRank > notTime && info.location == nil && d.format.Timezone == "" {
+	if info.timeRank > notTime && info.statedZone == (statedZone{}) && d.format.Timezone == "" {
 		info.location, _ = table.ParseTimezone(unit)
 	}
 	if len(d.names) >= maxCachedNameCount {

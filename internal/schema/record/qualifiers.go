@@ -28,7 +28,10 @@ const (
 	nanosecondQualifier
 )
 
+const turbineWords = `(wind)?turbine|wtg|wec|wea|anlage`
+
 var (
+	turbineName = regexp.MustCompile(`(?i)` + turbineWords)
 	// qualifierPatterns apply to the same form of a name as timePatterns.
 	qualifierPatterns = [...]*regexp.Regexp{
 		validFlag:     regexp.MustCompile(`^(is)?(good|valid)$`),
@@ -38,15 +41,15 @@ var (
 		unitQualifier: regexp.MustCompile(`^((eng|engineering)?units?|unitsabbreviation|uom|eu|u|einheit)$`),
 		zoneQualifier: regexp.MustCompile(`^(timezone|tz|tzcd|zeitzone|(utc|gmt|tz)offset)$`),
 		machineQualifier: regexp.MustCompile(
-			`^((wind)?turbine|wtg|wec|wea|anlage|device|asset|machine|station|logger)(name|id|no|nr|number)?$`),
+			`^(` + turbineWords + `|device|asset|machine|station|logger)(name|id|no|nr|num|number|nummer|idx|index)?$`),
 		nanosecondQualifier: regexp.MustCompile(`^(offsetin)?(nanos|nanosec|nanoseconds|nsecs?)$`),
 	}
 	badStatus = regexp.MustCompile(`(?i)^(bad|uncertain|invalid)`)
 
 	// unitFamilies holds units of one quantity that differ in size, spelled as by unitAliases.
 	unitFamilies = []string{
-		" W kW MW GW ", " Wh kWh MWh GWh ", " var kvar Mvar ", " VA kVA MVA ", " mV V kV ", " mA A kA ",
-		" Pa hPa kPa MPa bar psi ", " m/s km/h mph kn ft/s ", " degC degF K ", " rpm rad/s ", " deg rad ",
+		" mW W kW MW GW ", " mWh Wh kWh MWh GWh ", " var kvar Mvar ", " VA kVA MVA ", " mV V kV ", " mA A kA ",
+		" Pa hPa kPa MPa bar psi ", " mm/s cm/s m/s km/h mph kn ft/s ", " degC degF K ", " rpm rad/s ", " deg rad ",
 		" Nm kNm MNm ", " N kN MN ", " mm cm m ft ", " ms s min h ",
 	}
 )

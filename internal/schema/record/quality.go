@@ -39,12 +39,15 @@ func isBadOPCUACode(text string) bool {
 // good in OPC UA and in several historians.
 type qualityFormat struct {
 	goodValues []string
-	// isOPCDA means that the input has shown a good code of OPC DA.
-	isOPCDA bool
+	// hasOPCDACode holds the addresses of the channels that have shown a good code of OPC DA.
+	hasOPCDACode map[string]bool
 }
 
-// parse returns a Good reading without a number, or a sensor fault. name is that of the field.
-func (f *qualityFormat) parse(text, name string) (Reading, error) {
+func (f *qualityFormat) isOPCDA() bool { return len(f.hasOPCDACode) > 0 }
+
+// parse returns a Good reading without a number, or a sensor fault. name is that of the field, and address that
+// of its channel.
+func (f *qualityFormat) parse(text, name, address string) (Reading, error) {
 	number, err := table.ParsePlainNumber(text)
 	code, isCode := number.Float(), err == nil
 	var isGood bool
@@ -54,11 +57,11 @@ func (f *qualityFormat) parse(text, name string) (Reading, error) {
 	case text == "" || goodQuality.MatchString(text) && !badQuality.MatchString(text):
 		isGood = true
 	case isCode && code >= minGoodOPCDA && code <= maxGoodOPCDA:
-		isGood, f.isOPCDA = true, true
-	case badQuality.MatchString(text), isCode && (f.isOPCDA || code >= minUncertainOPCUA || code < 0),
-		isCode && code == staleSparkplug:
+		isGood, f.hasOPCDACode[address] = true, true
 	case isCode && code == 0 && strings.HasSuffix(table.NormalizeName(name), "statuscode"):
-		isGood = true
+		isGood = !f.hasOPCDACode[address]
+	case badQuality.MatchString(text), isCode && (f.isOPCDA() || code >= minUncertainOPCUA || code < 0),
+		isCode && code == staleSparkplug:
 	default:
 		return Reading{}, &table.AmbiguityError{
 			Problem: fmt.Sprintf("the quality %.40q is good in some systems and bad in others", text),

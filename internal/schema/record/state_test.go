@@ -64,11 +64,53 @@ func TestEachTopicHasItsOwnDecimalMark(t *testing.T) {
 	decoder := expect.Must(NewDecoder(Options{Channels: channels}))
 	var output strings.Builder
 	for _, message := range [][2]string{
-		{"gearbox", `{"oil": "57,5"}`}, {"hydraulics", `{"pressure": "1.250"}`}, {"gearbox", `{"oil": "57,125"}`},
+		{"gearbox", `{"oil": "57,5"}`}, {"hydraulics", `{"pressure": "0.5"}`},
+		{"hydraulics", `{"pressure": "1.250"}`}, {"gearbox", `{"oil": "57,125"}`},
 	} {
 		for _, r := range decoder.DecodeMessage(message[0], []byte(message[1]), time.Time{}, false) {
 			formatRecord(&output, channels, r)
 		}
 	}
-	expect.Equal(t, "the samples", output.String(), "arrival oil=57.5\narrival pressure=1.25\narrival oil=57.125\n")
+	expect.Equal(t, "the samples", output.String(),
+		"arrival oil=57.5\narrival pressure=0.5\narrival pressure=1.25\narrival oil=57.125\n")
+}
+
+func TestOtherTopicsRuleOutAssumptions(t *testing.T) {
+	channels := parseChannels(t, "channel,bound,max_bound,priority\noil,1,1,high\npressure,1,1,high")
+	decoder := expect.Must(NewDecoder(Options{Channels: channels}))
+	for _, message := range []struct{ topic, payload, expected string }{
+		{"hydraulics", `{"pressure": "1.125"}`, "pressure=1.125"},
+		{"gearbox", `{"oil": "12,5", "quality": 192}`, "oil=12.5"},
+		{"hydraulics", `{"pressure": "1.250"}`, "set decimal_mark"},
+		{"hydraulics", `{"pressure": "1,375"}`, "pressure=1.375"},
+		{"hydraulics", `{"pressure": 2, "quality": 0}`, "pressure=sensor_fault"},
+		{"brake", `{"pressure": "0.5"}`, "pressure=0.5"},
+		{"brake", `{"pressure": "1.250"}`, "pressure=1.25"},
+		{"hydraulics", `{"pressure": "1,375"}`, "set decimal_mark"},
+	} {
+		var output strings.Builder
+		for _, r := range decoder.DecodeMessage(message.topic, []byte(message.payload), time.Time{}, false) {
+			formatRecord(&output, channels, r)
+		}
+		if !strings.Contains(output.String(), message.expected) {
+			t.Errorf("%s on %s gives %q, expected %q", message.payload, message.topic, &output, message.expected)
+		}
+	}
+}
+
+func TestDisprovedAssumptionNamesTheEmittedLines(t *testing.T) {
+	channels := parseChannels(t, "channel,bound,max_bound,priority\noil,1,1,high")
+	recordCount := 0
+	stream := NewStream(expect.Must(NewDecoder(Options{Channels: channels})), "input", func(r Record) error {
+		recordCount++
+		return r.Err
+	})
+	for _, line := range []string{"other,oil", "1,980", "1,1.500", "1,1.750"} {
+		expect.NoError(t, stream.Push(line, time.Time{}))
+		expect.NoError(t, stream.EndLookAhead())
+	}
+	expect.Equal(t, "the record count", recordCount, 3)
+	if err := stream.Push(`1,"7,5"`, time.Time{}); err == nil || !strings.Contains(err.Error(), "in lines 3 to 4") {
+		t.Errorf("the error is %v, expected one that names lines 3 to 4", err)
+	}
 }

@@ -2,7 +2,6 @@ package record
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -31,7 +30,7 @@ var quotedThousands = regexp.MustCompile(`"[^"\d,]*[1-9]\d{0,2}\.\d{3}([^"\d,][^
 // Stream reads one input line by line: JSON documents or a table, either of them after any title.
 //
 // A record with two readings is held, with all that follow it, until another record decides the reading.
-// Nothing that is undecided is emitted.
+// Nothing that is undecided is emitted, except with defaultMark after EndLookAhead.
 type Stream struct {
 	decoder *Decoder
 	name    string
@@ -60,11 +59,14 @@ type Stream struct {
 	held     []*rawRecord
 	heldErr  error
 	heldSize int
+	// defaultMark becomes the decoder's assumedMark at the end of the look-ahead, from assumptionLine on.
+	defaultMark    byte
+	assumptionLine int
 }
 
 // NewStream returns a Stream that passes each record to emit. name identifies the input in errors.
 func NewStream(decoder *Decoder, name string, emit func(Record) error) *Stream {
-	s := &Stream{decoder: decoder, name: name, emit: emit}
+	s := &Stream{decoder: decoder, name: name, emit: emit, defaultMark: '.'}
 	s.splitter.IsHeader = func(cells []string, separator rune) bool {
 		return s.decoder.isHeader(cells, separator, s.header)
 	}
@@ -82,7 +84,8 @@ func (s *Stream) Resume(decoder *Decoder, emit func(Record) error) error {
 		decoder.times.dates = previous.times.dates
 	}
 	decoder.times.statedLocation, decoder.times.sequences = previous.times.statedLocation, previous.times.sequences
-	decoder.qualities.isOPCDA, decoder.times.unknownZone = previous.qualities.isOPCDA, previous.times.unknownZone
+	decoder.qualities.hasOPCDACode = previous.qualities.hasOPCDACode
+	decoder.times.unknownZone, decoder.assumedMark = previous.times.unknownZone, previous.assumedMark
 	if decoder.format.TimeFormat == previous.format.TimeFormat &&
 		decoder.format.TimeField == previous.format.TimeField {
 		decoder.times.numberKind = previous.times.numberKind
@@ -156,7 +159,10 @@ func (s *Stream) pushMessage(payload []byte, arrival time.Time) error {
 	if err != nil {
 		return s.newError(1, err)
 	}
-	return cmp.Or(s.pushRecord(r, 1, arrival), s.heldErr)
+	if err := s.pushRecord(r, 1, arrival); err != nil {
+		return err
+	}
+	return s.flushHeld()
 }
 
 // Push takes the next line. After an error the Stream is unusable. A problem of a single record is
@@ -169,10 +175,12 @@ func (s *Stream) Push(line string, arrival time.Time) error {
 	if s.heldErr != nil {
 		s.heldSize += len(line)
 	}
-	switch {
-	case s.heldSize > maxHeldSize:
-		return s.heldErr
-	case s.isJSON:
+	if s.heldSize > maxHeldSize {
+		if err := s.flushHeld(); err != nil {
+			return err
+		}
+	}
+	if s.isJSON {
 		return s.pushJSONLine(inputLine{line, s.lineNumber, arrival})
 	}
 	return s.pushTableLine(inputLine{line, s.lineNumber, arrival})
@@ -181,11 +189,35 @@ func (s *Stream) Push(line string, arrival time.Time) error {
 // GetAmbiguity returns why records are held, or nil.
 func (s *Stream) GetAmbiguity() error { return s.heldErr }
 
+// IsLookingAhead reports whether records are held that EndLookAhead may release.
+func (s *Stream) IsLookingAhead() bool { return s.heldErr != nil && s.assumptionLine == 0 }
+
+// EndLookAhead reads 1.250 as a fraction in the held and all later records that allow it, until the input shows its
+// decimal mark. It does nothing unless IsLookingAhead.
+func (s *Stream) EndLookAhead() error {
+	if !s.IsLookingAhead() {
+		return nil
+	}
+	s.decoder.assumedMark, s.assumptionLine = s.defaultMark, s.held[0].line
+	return s.emitHeld()
+}
+
+// flushHeld emits the held records, or returns why they are undecided.
+func (s *Stream) flushHeld() error {
+	if err := s.EndLookAhead(); err != nil {
+		return err
+	}
+	return s.heldErr
+}
+
 // Finish reports what the end of the input leaves unread.
 func (s *Stream) Finish() error {
-	switch err := s.SkipOpenRow(); {
-	case err != nil || s.heldErr != nil:
-		return cmp.Or(err, s.heldErr)
+	if err := s.SkipOpenRow(); err != nil {
+		return err
+	}
+	switch err := s.flushHeld(); {
+	case err != nil:
+		return err
 	case len(s.openBrackets) > 0:
 		return s.newError(s.openLines[0].number, errors.New("a bracket is not closed"))
 	case s.titleCount > 0 && !s.isJSON && s.header == nil, s.hasRecord && !s.hasMatch:
@@ -213,6 +245,9 @@ func (s *Stream) newError(line int, err error) error {
 	rowError := &table.RowError{File: s.name, Line: line, Err: err}
 	if cause, isFieldError := errors.AsType[*fieldError](err); isFieldError {
 		rowError.Field, rowError.Err = cause.name, cause.err
+	}
+	if errors.Is(err, table.ErrWrongAssumption) && s.assumptionLine > 0 {
+		rowError.Err = fmt.Errorf("%w in lines %d to %d; set decimal_mark", rowError.Err, s.assumptionLine, line-1)
 	}
 	return rowError
 }
@@ -248,12 +283,13 @@ func (s *Stream) pushRow(row table.Row, line string, arrival time.Time) error {
 	if s.splitter.Separator == ' ' {
 		s.header.joinTimeCells(&row)
 	}
-	if err := s.splitter.CheckWidth(&row, s.decoder.isTrace); err != nil {
+	// Between spaces, the cell that a short row lacks can be any.
+	if err := s.splitter.CheckWidth(&row, s.decoder.isTrace && s.splitter.Separator != ' '); err != nil {
 		return s.skipRecord(row.Line, err)
 	}
 	r := s.decoder.bindRow(s.header, row.Cells)
 	hasQuotedThousands := strings.Contains(line, `"`) && quotedThousands.MatchString(line)
-	r.prefersPoint = (s.splitter.Separator == ',' || s.splitter.Separator == ' ') && !hasQuotedThousands
+	r.allowsAssumedMark = (s.splitter.Separator == ',' || s.splitter.Separator == ' ') && !hasQuotedThousands
 	return s.pushRecord(r, row.Line, arrival)
 }
 
@@ -281,7 +317,7 @@ func (s *Stream) startHeader() (err error) {
 // pushRecord emits r, or holds it. A held record is parsed at once too, for what it shows.
 func (s *Stream) pushRecord(r *rawRecord, line int, arrival time.Time) error {
 	r.line, r.arrival = line, arrival
-	r.prefersPoint = r.prefersPoint || r.header == nil
+	r.allowsAssumedMark = r.allowsAssumedMark || r.header == nil
 	s.hasRecord = true
 	isSelected, err := s.decoder.isSelected(r)
 	if isSelected && len(r.bindings) > 0 {

@@ -13,20 +13,23 @@ import (
 var (
 	// summaryLabel starts a row of statistics, or the first line of a logger's file.
 	summaryLabel = regexp.MustCompile(`(?i)^(#( |$)|TOA5$|` + table.SummaryWords + `\b)`)
-	statedZone   = regexp.MustCompile(
+	zoneInTitle  = regexp.MustCompile(
 		`(?i)(?:time ?zone|zeitzone|(?:UTC|GMT)[ _]offset)(\s*[:=,;\t]|\s)[\s:=,;"]*` +
-			`((?:UTC|GMT)?\s?[-+][\d:]+|\([^)]*\)|[\w/]+)`)
+			`((?:UTC|GMT)? *[-+−–] *[\d:]+(?:\.\d+)?|\([^)]*\)|[\w/]+)`)
 )
 
 // observeTitle takes the time zone from a line such as "# Time zone: UTC".
 func (d *Decoder) observeTitle(line string) {
-	if match := statedZone.FindStringSubmatch(line); match != nil {
-		location, err := table.ParseTimezone(match[2])
-		if err != nil && match[1] != " " && !strings.EqualFold(match[2], "local") {
-			d.times.unknownZone = strings.Clone(match[2])
+	if match := zoneInTitle.FindStringSubmatch(line); match != nil {
+		zone := parseZone(match[2])
+		if zone.location != nil || match[1] != " " && !strings.EqualFold(match[2], "local") {
+			d.times.observeZone(zone)
 		}
-		d.times.statedLocation = cmp.Or(location, d.times.statedLocation)
 	}
+}
+
+func (f *timeFormat) observeZone(zone statedZone) {
+	f.statedLocation, f.unknownZone = cmp.Or(zone.location, f.statedLocation), cmp.Or(zone.unknownZone, f.unknownZone)
 }
 
 // isAnnotation reports whether a row below the header holds units, a comment or statistics.
@@ -69,7 +72,7 @@ func (d *Decoder) observeAnnotation(h *header, cells []string) error {
 	d.observeTitle(strings.Join(cells, " "))
 	if h.timeColumn >= 0 && h.timeColumn < len(cells) && !h.hasData {
 		h.timeUnit = cmp.Or(h.timeUnit, parseTimeUnit(cells[h.timeColumn]))
-		d.times.statedLocation = cmp.Or(findZone(cells[h.timeColumn]), d.times.statedLocation)
+		d.times.observeZone(d.findZone(cells[h.timeColumn]))
 	}
 	for column, cell := range cells[:min(len(cells), len(h.fields))] {
 		cell = strings.Trim(cell, "[]()")
@@ -93,8 +96,16 @@ func (d *Decoder) checkUnits(h *header) error {
 
 // joinTimeCells undoes the split of a timestamp at its space, in a table whose separator is a space.
 func (h *header) joinTimeCells(row *table.Row) {
-	if column := h.timeColumn; column >= 0 && len(row.Cells) == len(h.fields)+1 &&
-		getTimeShape(row.Cells[column]) == dateShape && getTimeShape(row.Cells[column+1]) == clockShape {
+	column := h.timeColumn
+	if column < 0 || column+1 >= len(row.Cells) {
+		return
+	}
+	// A split row that lacks a cell has the header's width.
+	isSplit := h.hasSplitTime || len(row.Cells) > len(h.fields) ||
+		slices.ContainsFunc(h.bindings, func(b binding) bool { return b.field == column+1 })
+	if isSplit && getTimeShape(row.Cells[column]) == dateShape && getTimeShape(row.Cells[column+1]) == clockShape {
+		h.hasSplitTime = true
+		row.CellCount--
 		row.Cells = slices.Replace(row.Cells, column, column+2, row.Cells[column]+" "+row.Cells[column+1])
 	}
 }

@@ -150,22 +150,27 @@ func (d *Decoder) parseTimeFields(r *rawRecord, indexes []int, s *scope) (Time, 
 		extraMs, indexes = int64(number.Float()), indexes[:len(indexes)-1]
 	}
 	parts := make([]string, len(indexes))
-	var location *time.Location
+	var zone statedZone
 	for position, index := range indexes {
-		parts[position], location = r.texts[index], cmp.Or(location, r.fields[index].info.location)
+		parts[position], zone = r.texts[index], cmp.Or(zone, r.fields[index].info.statedZone)
 		if parts[position] == "" {
 			return Time{}, r.newError(index, errors.New("the time is missing"))
 		}
 	}
-	text := joinTimeParts(parts, len(parts) > 1 && r.fields[indexes[1]].info.calendarPart == hourPart)
+	var dateZone string
+	if date, suffix, found := r.cutMidnight(indexes[0]); found && len(parts) > 1 {
+		parts[0], dateZone = date, suffix
+	}
+	text := joinTimeParts(parts, len(parts) > 1 && r.fields[indexes[1]].info.calendarPart == hourPart) + dateZone
 	if name := text[strings.LastIndex(text, " ")+1:]; zoneName.MatchString(name) {
 		if stated := d.times.loadZone(name); stated != nil {
-			text, location = strings.TrimSuffix(text, " "+name), stated
+			text, zone.location = strings.TrimSuffix(text, " "+name), stated
 		}
 	}
 	result, timestamp, err := d.parseTime(text, r, r.fields[indexes[0]].info)
 	if timestamp != nil {
-		if location, err = d.findLocation(r, s, location, timestamp.Zone != ""); err != nil {
+		var location *time.Location
+		if location, err = d.findLocation(r, s, zone, timestamp); err != nil {
 			return Time{}, err
 		}
 		result, err = d.times.convertTimestamp(timestamp, location, s.key, r.arrival)

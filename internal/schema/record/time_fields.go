@@ -3,6 +3,7 @@ package record
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -152,6 +153,15 @@ func (d *Decoder) selectAmongTimes(r *rawRecord, indexes []int) ([]int, error) {
 	for position, index := range indexes {
 		shapes[position] = getTimeShape(r.texts[index])
 	}
+	for position, index := range indexes {
+		if _, _, isDate := r.cutMidnight(index); isDate && slices.ContainsFunc(indexes, func(other int) bool {
+			shape := getTimeShape(r.texts[other])
+			return other != index &&
+				(shape == clockShape || shape == wholeShape && getPreference(other) >= samplePreference)
+		}) {
+			shapes[position] = dateShape
+		}
+	}
 	whole, date := slices.Index(shapes, wholeShape), slices.Index(shapes, dateShape)
 	switch clock := slices.Index(shapes, clockShape); {
 	case whole == 0 && shapes[1] == wholeShape && getPreference(indexes[0]) == noPreference:
@@ -170,6 +180,22 @@ func (d *Decoder) selectAmongTimes(r *rawRecord, indexes []int) ([]int, error) {
 	}
 	// The second field has a spelling that is no time by itself. Leaving it out would move the record to midnight.
 	return indexes[:2], nil
+}
+
+// midnightSuffix captures the date and the zone of a date that was exported with the time of day 0.
+var midnightSuffix = regexp.MustCompile(
+	`(?i)^([^:]+?)[T ]+(?:00?:00(?::00(?:[.,]0+)?)?|12:00(?::00(?:[.,]0+)?)? ?AM)(Z| ?[-+][\d:]+)?$`)
+
+// cutMidnight splits the field at index if it has the name of a date alone, and the time of day 0.
+func (r *rawRecord) cutMidnight(index int) (date, zone string, found bool) {
+	if !r.fields[index].info.isDateOnly {
+		return "", "", false
+	}
+	match := midnightSuffix.FindStringSubmatch(r.texts[index])
+	if match == nil {
+		return "", "", false
+	}
+	return match[1], match[2], true
 }
 
 // completeTime adds, from candidates, the time of day to a lone date, and a field of milliseconds.

@@ -192,7 +192,7 @@ func splitChannelRows(lines *LineReader, name string) ([]ChannelRow, error) {
 		switch {
 		case err != nil:
 		case row.Kind == HeaderRow:
-			numbers.PrefersPoint = splitter.Separator == ','
+			numbers.AssumedMark = GetAssumedMark(splitter.Separator)
 			list = &channelList{name: name, columns: row.Cells, isUsed: make([]bool, len(row.Cells)), numbers: numbers}
 			err = list.indexColumns()
 		case row.Kind != BodyRow || len(row.Cells) == 1 && strings.HasPrefix(row.Cells[0], "#"):

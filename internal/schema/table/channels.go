@@ -60,7 +60,7 @@ func (c *ChannelRow) ParseNumber(text string) (Number, error) {
 // MayHaveDecimalComma reports whether the channel list's numbers and separator allow a decimal comma.
 func (c *ChannelRow) MayHaveDecimalComma() bool {
 	numbers := c.list.numbers
-	return numbers.decimalMark == ',' || !numbers.IsDecided() && !numbers.PrefersPoint
+	return numbers.decimalMark == ',' || !numbers.IsDecided() && numbers.AssumedMark == 0
 }
 
 // ParseField is ParseExactField, rounded to a float64.

@@ -14,6 +14,9 @@ import (
 // ErrContradiction is wrapped by the errors after which no earlier decision about an input is certain.
 var ErrContradiction = errors.New("the input contradicts itself")
 
+// ErrWrongAssumption is wrapped by the ErrContradiction that disproves NumberFormat.AssumedMark.
+var ErrWrongAssumption = errors.New("such numbers have already been taken as fractions")
+
 var (
 	// groupedNumber captures the thousands separator in one of its groups. The decimal mark is another character.
 	groupedNumber = regexp.MustCompile(`^[-+]?[1-9]\d{0,2}(?:` +
@@ -24,9 +27,10 @@ var (
 
 // NumberFormat learns the decimal mark of one input from the numbers that have only one reading.
 type NumberFormat struct {
-	// PrefersPoint makes 1.250 a fraction unless the input has shown a decimal comma. It is right for
-	// JSON and between commas, which no locale with a decimal comma uses as the separator.
-	PrefersPoint bool
+	// AssumedMark, unless it is 0, makes a number such as 1.250 with that mark a fraction while decimalMark is unknown.
+	AssumedMark byte
+	// assumption is the first number that AssumedMark has decided. It is no evidence for other numbers.
+	assumption string
 	// decimalMark is 0 until it is known. evidence is the number that showed it, or empty for a setting.
 	decimalMark byte
 	evidence    string
@@ -37,8 +41,19 @@ func NewNumberFormat(decimalMark string) NumberFormat {
 	return NumberFormat{decimalMark: map[string]byte{"point": '.', "comma": ','}[decimalMark]}
 }
 
+// GetAssumedMark returns the NumberFormat.AssumedMark of a table. Locales with a decimal comma use another separator.
+func GetAssumedMark(separator rune) byte {
+	if separator == ',' {
+		return '.'
+	}
+	return 0
+}
+
 // IsDecided reports whether the decimal mark is known.
 func (f *NumberFormat) IsDecided() bool { return f.decimalMark != 0 }
+
+// GetDecimalMark returns the decimal mark, or 0 if it is unknown.
+func (f *NumberFormat) GetDecimalMark() byte { return f.decimalMark }
 
 // Parse is ParsePlainNumber for either decimal mark and for thousands separators. It returns an
 // *AmbiguityError for 1,250 while the decimal mark is unknown.
@@ -62,6 +77,10 @@ func (f *NumberFormat) Parse(original string) (Number, error) {
 		return number, err
 	case f.decimalMark == 0:
 		f.decimalMark, f.evidence = mark, strings.Clone(original)
+		if f.assumption != "" && strings.IndexByte(f.assumption, mark) < 0 {
+			return Number{}, fmt.Errorf("%w: %q shows that %q has a thousands separator, but %w",
+				ErrContradiction, original, f.assumption, ErrWrongAssumption)
+		}
 		return number, nil
 	case f.evidence == "":
 		return Number{}, fmt.Errorf("%w: %q does not have the mark that decimal_mark names", ErrContradiction, original)
@@ -96,8 +115,11 @@ func (f *NumberFormat) removeGrouping(text string) (string, byte, error) {
 	}
 	ungrouped := strings.ReplaceAll(text, separator, "")
 	if markCount == 1 && f.decimalMark == 0 {
-		if f.PrefersPoint && mark == '.' {
-			return text, mark, nil
+		if mark == f.AssumedMark {
+			if f.assumption == "" {
+				f.assumption = strings.Clone(text)
+			}
+			return text, 0, nil
 		}
 		return "", 0, &AmbiguityError{
 			Problem: fmt.Sprintf("%q is %s or %s", text, ungrouped, trimFraction(text)),

@@ -106,7 +106,7 @@ func TestNumbersAreReadOrRefusedAsAmbiguous(t *testing.T) {
 		{';', "1_000", "is not a number"},
 		{';', "1e999", "too large"},
 	} {
-		format := NumberFormat{PrefersPoint: test.separator == ','}
+		format := NumberFormat{AssumedMark: GetAssumedMark(test.separator)}
 		var results []string
 		for cell := range strings.SplitSeq(test.cells, "|") {
 			number, err := format.Parse(cell)

@@ -1,0 +1,58 @@
+package record
+
+import (
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+
+	"twinsync.example/twinsync/internal/schema/table"
+)
+
+// These patterns are wider than what can be parsed, so that a zone in an unknown spelling is refused and not ignored.
+var (
+	offsetInName = regexp.MustCompile(`(?:UTC|GMT)(?:\s*[-+−–]\s*\d+(?:[:.,]\d+)?)?`)
+	zoneInName   = regexp.MustCompile(`(?:^|[ _(\[])(` +
+		`(?i:[ECMP][SD]T|[CEW]ES?T|MES?Z|[ABGHIJKS]ST|A[CEKW][SD]T|NZ[SD]T|MSK|SAST|BRT|SGT|HKT)|` +
+		`(?:Africa|America|Asia|Atlantic|Australia|Europe|Pacific|US)/[\w/-]+|[-+−–]\d\d?:?\d\d|` +
+		`(?i:[\pL. ]*(?:standard|daylight|summer|winter|eastern|central|mountain|pacific|european) time)` +
+		`)[)\]]?$|[(\[]([A-Z]{1,4}T|Eastern|Central|Mountain|Pacific)[)\]]`)
+	offsetSpelling = strings.NewReplacer("−", "-", "–", "-", " ", "")
+)
+
+// statedZone is a time zone in an input. It is zero if the input states none.
+type statedZone struct {
+	location *time.Location
+	// unknownZone is the text of a zone that could not be parsed.
+	unknownZone string
+}
+
+// parseZone reads text as a zone. An offset such as -300 is unknown, because it can count minutes.
+func parseZone(text string) statedZone {
+	const offsetStepMinutes, maxOffsetMinutes = 15, 14 * 60
+	name := strings.Clone(strings.TrimSuffix(offsetSpelling.Replace(text), ".0"))
+	minutes, err := strconv.Atoi(name)
+	canBeMinutes := err == nil && len(name) == len("-300") && minutes != 0 && minutes%offsetStepMinutes == 0 &&
+		max(minutes, -minutes) <= maxOffsetMinutes
+	location, err := table.ParseTimezone(name)
+	if err != nil || canBeMinutes {
+		return statedZone{unknownZone: strings.Clone(text)}
+	}
+	return statedZone{location: location}
+}
+
+// findZone returns the zone in the name or the unit of a field.
+func (d *Decoder) findZone(text string) statedZone {
+	if offset := offsetInName.FindString(strings.ToUpper(text)); offset != "" {
+		return parseZone(offset)
+	}
+	// A name such as "Time (CET)" leaves open whether summer time applies, so the setting comes first.
+	if match := zoneInName.FindStringSubmatch(text); match != nil && d.format.Timezone == "" {
+		name := match[1] + match[2]
+		if !strings.ContainsAny(name, "/ ") {
+			name = strings.ToUpper(name)
+		}
+		return parseZone(name)
+	}
+	return statedZone{}
+}
