@@ -20,9 +20,8 @@ func (s *Sender) updateMapping(now time.Duration, wallMs int64, heartbeat *lan.H
 		s.unreportedFutureCount = s.timeline.takeUnmappedFutureCount(now)
 		s.counters.RefusedTimestampCount += s.unreportedFutureCount
 	}
-	if s.lastWriteMs != 0 {
-		s.lastWriteMs += change.stepMs
-		for channel := range s.writeTimesMs {
+	for channel, timeMs := range s.writeTimesMs {
+		if timeMs != 0 {
 			s.writeTimesMs[channel] += change.stepMs
 		}
 	}

@@ -76,10 +76,8 @@ type Sender struct {
 	readyUntil time.Duration
 	refusal    string
 
-	// row is the row being written. lastWriteMs and writeTimesMs hold the last timestamp that Write
-	// chose, overall and by channel.
+	// row is the row being written. writeTimesMs holds the last timestamp that Write chose for each channel, or 0.
 	row          spool.Row
-	lastWriteMs  int64
 	writeTimesMs []int64
 	isInScan     bool
 	// unreportedFutureCount counts the rows from before the first mapping that the writer has yet to hear of.

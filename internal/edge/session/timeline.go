@@ -23,6 +23,9 @@ const (
 type timeline struct {
 	// offsetMs gives the timestamps of Write. It comes from the wall clock until mapped.
 	offsetMs int64
+	// adjustments holds the newest small changes of offsetMs. newestSampledAt is the latest time of a WriteSampled.
+	adjustments     []adjustment
+	newestSampledAt time.Duration
 	// cluster bounds cluster time of era, once mapped.
 	mapped  bool
 	era     clock.Era
@@ -105,8 +108,13 @@ func (t *timeline) observeHeartbeat(now time.Duration, wallMs int64, heartbeat *
 	case change.isFirst || isBehind || t.isFuture(timeMs, now):
 		change.stepMs = targetMs - timeMs
 		t.offsetMs += change.stepMs
+		if !change.isFirst && !exceedsMaxSkew(change.stepMs) {
+			t.recordAdjustment(now, change.stepMs)
+		}
 	default:
-		t.offsetMs += int64(cmp.Compare(targetMs, timeMs))
+		slewMs := int64(cmp.Compare(targetMs, timeMs))
+		t.offsetMs += slewMs
+		t.recordAdjustment(now, slewMs)
 	}
 	return change
 }

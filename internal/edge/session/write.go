@@ -40,11 +40,10 @@ func (s *Sender) WriteDelayed(
 	if err := s.loadRow(qualities, values); err != nil {
 		return 0, err
 	}
-	s.row.TimeMs, s.row.Provisional = max(s.timeline.getTimeMs(calledAt), s.lastWriteMs), !s.timeline.mapped
+	s.row.TimeMs, s.row.Provisional = s.timeline.getTimeMs(calledAt), !s.timeline.mapped
 	for channel, quality := range s.row.Qualities {
-		if quality != schema.Absent && s.writeTimesMs[channel] == s.row.TimeMs {
-			s.row.TimeMs++
-			break
+		if quality != schema.Absent {
+			s.row.TimeMs = max(s.row.TimeMs, s.writeTimesMs[channel]+1)
 		}
 	}
 	for channel, quality := range s.row.Qualities {
@@ -52,7 +51,6 @@ func (s *Sender) WriteDelayed(
 			s.writeTimesMs[channel] = s.row.TimeMs
 		}
 	}
-	s.lastWriteMs = s.row.TimeMs
 	return s.row.TimeMs, s.acceptRow(now, false)
 }
 
