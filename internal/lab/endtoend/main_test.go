@@ -5,6 +5,7 @@ package endtoend_test
 import (
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -52,17 +53,40 @@ func newCommand(t testing.TB, arguments ...string) *exec.Cmd {
 // lasts 120 s; scenario sets the length of the run.
 func writeTrace(t *testing.T, scenario string) string {
 	t.Helper()
+	return writeTraceWithLoads(t, scenario, 1200, 0)
+}
+
+// writeTraceWithLoads adds loadCount channels. The last is the sum of the others, which are random. A trained model
+// predicts that far better than the adaptive predictor.
+func writeTraceWithLoads(t *testing.T, scenario string, rowCount, loadCount int) string {
+	t.Helper()
 	files := map[string]string{
 		"scenario.json": scenario,
 		"channels.csv": "channel,unit,bound,max_bound,priority\n" +
 			"speed,rpm,0.02,0.08,high\nstate,,0,0,normal\noil,degC,0.1,1.6,low\n",
 	}
+	header := "time,speed,state,oil"
+	for index := range loadCount {
+		header += fmt.Sprint(",load", index)
+		files["channels.csv"] += fmt.Sprintf("load%d,kN,0.1,0.4,normal\n", index)
+	}
 	for deviceIndex, name := range []string{"a", "b", "c"} {
 		var text strings.Builder
-		text.WriteString("time,speed,state,oil\n")
-		for row := range 1200 {
-			fmt.Fprintf(&text, "%.1f,%v,%d,%s\n", float64(row)/10, getSpeed(deviceIndex, row), row/7,
+		text.WriteString(header + "\n")
+		random := rand.New(rand.NewPCG(uint64(rowCount), uint64(deviceIndex)))
+		for row := range rowCount {
+			fmt.Fprintf(&text, "%.1f,%v,%d,%s", float64(row)/10, getSpeed(deviceIndex, row), row/7,
 				[]string{"61.4", "", "NaN", "", "70"}[row%5])
+			sum := 0.0
+			for index := range loadCount {
+				load := 100 * random.Float64()
+				if index == loadCount-1 {
+					load = sum
+				}
+				sum += load
+				fmt.Fprintf(&text, ",%.3f", load)
+			}
+			text.WriteString("\n")
 		}
 		files[filepath.Join("devices", name+".csv")] = text.String()
 	}

@@ -9,11 +9,15 @@ import (
 	"slices"
 	"time"
 
+	"twinsync.example/twinsync/internal/lab/localcluster"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
 // peakThreshold is within the bound of a speed of device a, so only a guard decides the rule.
 const peakThreshold = 6.05
+
+// summaryInterval is how long the journal can lack the raises of an alarm that chatters.
+const summaryInterval = time.Minute
 
 // journalEvent holds the fields of an alarm event that the upgrade test compares.
 type journalEvent struct {
@@ -57,6 +61,26 @@ func (a *upgradedAlarms) listEvents(program string) (events []journalEvent) {
 	return events
 }
 
+// listRaisedRows returns the row of each raise of the rule "peak" before end. The rule chatters after about 30 s, and
+// the journal then has its raises in summaries.
+func (a *upgradedAlarms) listRaisedRows(end time.Time) (rows []int) {
+	for line := range bytes.Lines(a.waitForOutput(executable, "alarm", "journal", "--json", "--transitions")) {
+		var event struct {
+			journalEvent
+			Transitions []journalEvent
+		}
+		expect.NoError(a, json.Unmarshal(line, &event))
+		for _, transition := range append(event.Transitions, event.journalEvent) {
+			if transition.Kind == "ALARM_EVENT_KIND_RAISED" && event.Alarm.Rule == "peak" &&
+				!transition.EffectiveTime.Before(a.guardedFrom) && transition.EffectiveTime.Before(end) {
+				rows = append(rows, a.getRow(transition.EffectiveTime))
+			}
+		}
+	}
+	slices.Sort(rows)
+	return rows
+}
+
 func (a *upgradedAlarms) readJournal() {
 	if !a.isFirst {
 		a.journal = a.listEvents(a.released)
@@ -75,21 +99,13 @@ func (a *upgradedAlarms) expectContinuation(end time.Time) {
 			expectedRows = append(expectedRows, row)
 		}
 	}
-	var events []journalEvent
-	waitUntil(a, func() error {
-		events = a.listEvents(executable)
-		var rows []int
-		for _, event := range events {
-			if event.Kind == "ALARM_EVENT_KIND_RAISED" && event.Alarm.Rule == "peak" &&
-				!event.EffectiveTime.Before(a.guardedFrom) && event.EffectiveTime.Before(end) {
-				rows = append(rows, a.getRow(event.EffectiveTime))
-			}
-		}
-		if slices.Sort(rows); !slices.Equal(rows, expectedRows) {
+	expect.NoError(a, localcluster.WaitUntil(a.Context(), summaryInterval+time.Minute, func() error {
+		if rows := a.listRaisedRows(end); !slices.Equal(rows, expectedRows) {
 			return fmt.Errorf("the rows %v have raised an alarm, expected %v", rows, expectedRows)
 		}
 		return nil
-	})
+	}))
+	events := a.listEvents(executable)
 	expect.Equal(a, "the start of the journal", events[:len(a.journal)], a.journal)
 	expect.Equal(a, "that start in the release's client", a.listEvents(a.released)[:len(a.journal)], a.journal)
 	waitUntil(a, func() error {
