@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/device"
+	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/edge/session/sessiontest"
 	"twinsync.example/twinsync/internal/ops/pki"
 	"twinsync.example/twinsync/internal/protocol/lan"
@@ -122,7 +123,7 @@ func (g *testGateway) serve(stream net.Conn) {
 				if connection.IsActive && !g.isPaused {
 					send(&lan.Heartbeat{
 						ClusterTimeLowerMs: time.Now().UnixMilli(), LinkUp: true, BackfillCredit: 1 << 40,
-						Saved: connection.TakeSaved(),
+						DeviceTimeMs: clock.Now().Milliseconds(), Saved: connection.TakeSaved(),
 					})
 				}
 			})

@@ -45,6 +45,9 @@ type device struct {
 	// heartbeatDue keeps its phase through extra heartbeats, so that the devices stay spread out.
 	heardTime, heartbeatDue time.Duration
 	heartbeat               lan.Heartbeat
+	// ping is the last one, which arrived at pingTime.
+	ping     lan.Ping
+	pingTime time.Duration
 	// sharingStartTime is when the device's frames may share checksums again after a rejection.
 	sharingStartTime time.Duration
 }
@@ -75,6 +78,8 @@ func (d *device) handleMessage(now time.Duration, message lan.Message) error {
 		for priority := range d.lanes {
 			d.lanes[priority].handleReport(now, &message.Lanes[priority])
 		}
+	case *lan.Ping:
+		d.ping, d.pingTime = *message, now
 	case *lan.ModelRequest:
 		d.modelRequest = *message
 	case *lan.Status:
@@ -199,6 +204,9 @@ func (d *device) sendHeartbeat(now time.Duration) {
 		DeviceCount:        uint32(len(core.devices)),
 		BackfillCredit:     d.backfill.credit,
 		Saved:              message.Saved[:0],
+	}
+	if d.ping.SentMs != 0 {
+		message.DeviceTimeMs = d.ping.SentMs + (now - d.pingTime).Milliseconds()
 	}
 	if core.options.GetWallMs != nil {
 		message.WallMs = core.options.GetWallMs()

@@ -195,6 +195,7 @@ func (h *harness) runGateway() {
 	if h.gatewaySharesWallClock {
 		heartbeat.WallMs = h.getWallMs()
 	}
+	heartbeat.DeviceTimeMs = h.now.Milliseconds()
 	heartbeat.Saved = h.connection.TakeSaved()
 	h.deliver(&heartbeat)
 }

@@ -8,8 +8,15 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 )
 
+// pingInterval keeps the drift between the clocks of the device and the gateway out of timeline.maxDelay.
+const pingInterval = 10 * time.Second
+
 // updateMapping takes cluster time from a heartbeat, and corrects what was derived from the previous mapping.
 func (s *Sender) updateMapping(now time.Duration, wallMs int64, heartbeat *lan.Heartbeat) {
+	if now >= s.pingDue {
+		s.pingDue = now + pingInterval
+		s.send(&lan.Ping{SentMs: max(now.Milliseconds(), 1)})
+	}
 	change := s.timeline.observeHeartbeat(now, wallMs, heartbeat)
 	s.updateDispute(now, wallMs, change)
 	if !change.isFirst && !change.isNewEra && change.stepMs >= 0 {

@@ -101,6 +101,8 @@ type connection struct {
 	backfillCredit, backfillSent uint64
 	reported                     lan.Status
 	reportedAt                   time.Duration
+	// pingDue is the earliest time of the next lan.Ping.
+	pingDue time.Duration
 	// modelRequest has no Hash unless it waits for an answer.
 	modelRequest lan.ModelRequest
 	reporter

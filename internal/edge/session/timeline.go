@@ -30,6 +30,8 @@ type timeline struct {
 	mapped  bool
 	era     clock.Era
 	cluster clock.Interval
+	// maxDelay is the longest that the last heartbeat can have travelled. Cluster time can exceed cluster by it.
+	maxDelay time.Duration
 	// gatewayLeadMs is how far the wall clock of the gateway is ahead of the lower bound of cluster time.
 	gatewayLeadMs int64
 	// heard is what the latest heartbeats say. It becomes the mapping of a new era once it has settled.
@@ -78,7 +80,7 @@ func (t *timeline) getLowerMs(at time.Duration) int64 {
 
 // isFuture reports whether timeMs was certainly more than clock.MaxSkew ahead at monotonic time at.
 func (t *timeline) isFuture(timeMs int64, at time.Duration) bool {
-	return t.mapped && clock.IsFuture(timeMs, t.cluster.Extrapolate(at).Upper.Milliseconds())
+	return t.mapped && clock.IsFuture(timeMs, (t.cluster.Extrapolate(at).Upper+t.maxDelay).Milliseconds())
 }
 
 // observeHeartbeat refines the mapping, and steers the timeline toward cluster time.
@@ -93,18 +95,27 @@ func (t *timeline) observeHeartbeat(now time.Duration, wallMs int64, heartbeat *
 	if (change.isFirst || change.isNewEra) && now-t.heard.jumpedAt < clock.Tolerance {
 		return mappingChange{}
 	}
+	// A timeline that seems ahead may be right, and the heartbeat late.
+	timeMs := t.getTimeMs(now)
+	leadMs := timeMs - t.heard.interval.Upper.Milliseconds() - toleranceMs
+	if heartbeat.DeviceTimeMs != 0 {
+		t.maxDelay = max(now-time.Duration(heartbeat.DeviceTimeMs)*time.Millisecond, 0)
+	} else if (change.isFirst || change.isNewEra) && leadMs > 0 {
+		return mappingChange{}
+	}
 	t.mapped = true
 	t.era, t.cluster = t.heard.era, t.heard.interval
 	t.gatewayLeadMs = heartbeat.WallMs - heartbeat.ClusterTimeLowerMs
 
 	// A wall clock within the interval is more precise than the midpoint of a link's round trip.
-	timeMs, targetMs := t.getTimeMs(now), t.cluster.GetMidpointMs()
+	targetMs := t.cluster.GetMidpointMs()
 	if t.cluster.Contains(wallMs) {
 		targetMs = wallMs
 	}
 	isBehind := timeMs < targetMs && !t.cluster.Contains(timeMs)
 	switch {
 	case getMagnitude(targetMs-timeMs) <= toleranceMs:
+	case 0 < leadMs && leadMs <= t.maxDelay.Milliseconds():
 	case change.isFirst || isBehind || t.isFuture(timeMs, now):
 		change.stepMs = targetMs - timeMs
 		t.offsetMs += change.stepMs

@@ -103,6 +103,9 @@ func TestHeartbeatsThatWaitedDuringAPauseDoNotDateProvisionalRows(t *testing.T) 
 	for sentAt := time.Duration(0); !change.isFirst; sentAt += lan.HeartbeatInterval {
 		now := max(sentAt, pause)
 		heartbeat := lan.Heartbeat{ClusterTimeLowerMs: trueStartMs + sentAt.Milliseconds() - 300, UncertaintyMs: 600}
+		if sentAt > pause {
+			heartbeat.DeviceTimeMs = sentAt.Milliseconds()
+		}
 		change = line.observeHeartbeat(now, trueStartMs+45_000+now.Milliseconds(), &heartbeat)
 	}
 	if getMagnitude(change.stepMs+45_000) > toleranceMs {
@@ -215,4 +218,24 @@ func TestSampleIsSentOnlyUnderTheScopeThatItWasWrittenIn(t *testing.T) {
 		}
 	}
 	expect.Equal(t, "whether the sample was sent", copyCount > 0, true)
+}
+
+func TestDelayOfTheSiteNetworkRefutesOnlyAClockThatLeadsByMore(t *testing.T) {
+	const trueStartMs, delay = 1_800_000_000_000, 3 * time.Second
+	for leadMs, expectedStepMs := range map[int64]int64{0: 0, 45_000: -45_000 - delay.Milliseconds()} {
+		line := newTimeline(0, trueStartMs+leadMs)
+		var stepMs int64
+		for now := delay; now < 10*time.Second; now += lan.HeartbeatInterval {
+			sentAt := now - delay
+			heartbeat := lan.Heartbeat{ClusterTimeLowerMs: trueStartMs + sentAt.Milliseconds() - 300, UncertaintyMs: 600}
+			if sentAt > delay { // The ping follows the first heartbeat.
+				heartbeat.DeviceTimeMs = sentAt.Milliseconds()
+			}
+			stepMs += line.observeHeartbeat(now, trueStartMs+leadMs+now.Milliseconds(), &heartbeat).stepMs
+		}
+		if !line.mapped || stepMs != expectedStepMs || line.getTimeMs(0) != trueStartMs+leadMs+stepMs ||
+			line.isFuture(trueStartMs+10_000, 10*time.Second) {
+			t.Errorf("a lead of %d ms gave a step of %d ms, expected %d ms: %+v", leadMs, stepMs, expectedStepMs, line)
+		}
+	}
 }

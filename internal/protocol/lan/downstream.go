@@ -56,6 +56,9 @@ type Heartbeat struct {
 	Era                clock.Era
 	// WallMs is the wall clock of the gateway, or 0. With that of the device it can refute cluster time.
 	WallMs int64
+	// DeviceTimeMs is the SentMs of the last Ping plus the time since its arrival, or 0 without one. The device's
+	// monotonic clock showed at least that when the heartbeat was sent.
+	DeviceTimeMs int64
 	// LinkUp is false while nothing is being saved on shore.
 	LinkUp        bool
 	LeasesAllowed bool
@@ -73,6 +76,7 @@ func (m *Heartbeat) appendBody(dst []byte) []byte {
 	dst = binary.AppendUvarint(dst, uint64(m.UncertaintyMs))
 	dst = binary.LittleEndian.AppendUint32(dst, uint32(m.Era))
 	dst = binary.AppendUvarint(dst, uint64(min(max(m.WallMs, 0), clock.MaxClusterTimeMs)))
+	dst = binary.AppendUvarint(dst, uint64(min(m.DeviceTimeMs, clock.MaxClusterTimeMs)))
 	dst = wire.AppendBool(wire.AppendBool(dst, m.LinkUp), m.LeasesAllowed)
 	dst = binary.AppendUvarint(dst, uint64(m.DeviceCount))
 	for _, allocation := range m.Allocations {
@@ -92,6 +96,7 @@ func (m *Heartbeat) readBody(reader *wire.Reader) {
 	m.ClusterTimeLowerMs, m.UncertaintyMs = int64(reader.ReadUvarintMax(clock.MaxClusterTimeMs)), reader.ReadUvarint32()
 	m.Era = clock.Era(reader.ReadUint32())
 	m.WallMs = int64(reader.ReadUvarintMax(clock.MaxClusterTimeMs))
+	m.DeviceTimeMs = int64(reader.ReadUvarintMax(clock.MaxClusterTimeMs))
 	m.LinkUp, m.LeasesAllowed = reader.ReadBool(), reader.ReadBool()
 	m.DeviceCount = reader.ReadUvarint32()
 	for lane := range m.Allocations {

@@ -38,9 +38,10 @@ const (
 	kindLinkAnswer
 	kindModelRequest
 	kindModelPart
+	kindPing
 )
 
-// Message is *Hello, *Frame, *Report, *Close, *Status, *LinkQuery or *ModelRequest from a device, and
+// Message is *Hello, *Frame, *Report, *Close, *Status, *LinkQuery, *Ping or *ModelRequest from a device, and
 // *Heartbeat, *Reject, *Directive, *LinkAnswer, *ModelPart or *Refuse from a gateway.
 type Message interface {
 	appendBody(dst []byte) []byte
@@ -112,6 +113,8 @@ func parseRareBody(kind uint8, body []byte) (Message, error) {
 		message = &Refuse{}
 	case kindModelRequest:
 		message = &ModelRequest{}
+	case kindPing:
+		message = &Ping{}
 	case kindModelPart:
 		message = &ModelPart{}
 	case kindLinkQuery:
