@@ -157,12 +157,6 @@ func (d *Device) WriteRow(timeMs int64, qualities []Quality, values []Value) err
 	})
 }
 
-// StartSession states that the source has reconnected, and may deliver any row so far again. It has
-// no effect without Config.SkipRepeats.
-func (d *Device) StartSession() {
-	d.update(func(time.Duration) { d.spool.StartSession() })
-}
-
 func (d *Device) write(writeRow func(now time.Duration) error) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

@@ -34,6 +34,8 @@ type digestSet struct {
 	// digests is in row order until the set is sealed. Afterwards it ascends, and is valid if isLoaded.
 	digests  []uint64
 	isLoaded bool
+	// storedRows is nil unless they are loaded.
+	storedRows *earlierRows
 	// record is the file's content until a SyncJob has stored it.
 	record atomic.Pointer[[]byte]
 	// isObsolete keeps a SyncJob that repeats earlier work from storing a set whose file was deleted.

@@ -23,6 +23,8 @@ type repeatFilter struct {
 	// The rows of earlier sessions have indexes below sessionStart, and times up to earlierMaxMs.
 	sessionStart uint64
 	earlierMaxMs int64
+	// maxToleranceMs is the largest of any call of HasEarlierSample.
+	maxToleranceMs int64
 	// lastSamples maps a channel's key to the digest of its last sample, and earlierSamples is its copy
 	// from the session's start. They outlive the sets and a changed channel list, as a retained message does.
 	lastSamples, earlierSamples map[uint64]uint64
@@ -82,8 +84,8 @@ func (s *Spool) StartSession() {
 }
 
 // RemoveRepeats makes all samples of row Absent if an earlier session appended an equal row, and
-// otherwise those that equal their channel's last sample before this session. It reports whether it
-// removed any, which requires Options.SkipRepeats.
+// otherwise those that equal their channel's last sample before this session, or a stored one. It reports whether
+// it removed any, which requires Options.SkipRepeats.
 func (s *Spool) RemoveRepeats(row *Row) (hasRemoved bool) {
 	f := s.repeats
 	if f == nil {
@@ -110,26 +112,37 @@ func (s *Spool) RemoveRepeats(row *Row) (hasRemoved bool) {
 		clear(row.Values)
 		return true
 	}
-	return hasRemoved
+	return s.removeStoredRepeats(row) || hasRemoved
 }
 
-// hasEarlierRow keeps in memory only the sets that cover timeMs, so a replay loads each set once.
-func (s *Spool) hasEarlierRow(timeMs int64, digest uint64) (found bool) {
-	if timeMs > s.repeats.earlierMaxMs {
-		return false
+// selectEarlierSets returns the sets of earlier sessions that can have a row within toleranceMs of timeMs. Only sets
+// near timeMs stay in memory, so a replay loads each once.
+func (s *Spool) selectEarlierSets(timeMs, toleranceMs int64) (sets []*digestSet) {
+	f := s.repeats
+	if timeMs-toleranceMs > f.earlierMaxMs {
+		return nil
 	}
-	for _, set := range s.repeats.sets {
-		if timeMs < set.minMs || timeMs > set.maxMs || set.rows.Start >= s.repeats.sessionStart {
-			set.digests, set.isLoaded = nil, false
-		} else if !found {
-			if !set.isLoaded {
-				set.digests, _ = set.readDigests(s.directory)
-				set.isLoaded = true
-			}
-			_, found = slices.BinarySearch(set.digests, digest)
+	f.maxToleranceMs = max(f.maxToleranceMs, toleranceMs)
+	for _, set := range f.sets {
+		distanceMs := max(set.minMs-timeMs, timeMs-set.maxMs)
+		if distanceMs > 2*f.maxToleranceMs || set.rows.Start >= f.sessionStart {
+			set.digests, set.isLoaded, set.storedRows = nil, false, nil
+		} else if distanceMs <= toleranceMs {
+			sets = append(sets, set)
 		}
 	}
-	return found
+	return sets
+}
+
+func (s *Spool) hasEarlierRow(timeMs int64, digest uint64) bool {
+	return slices.ContainsFunc(s.selectEarlierSets(timeMs, 0), func(set *digestSet) bool {
+		if !set.isLoaded {
+			set.digests, _ = set.readDigests(s.directory)
+			set.isLoaded = true
+		}
+		_, found := slices.BinarySearch(set.digests, digest)
+		return found
+	})
 }
 
 // discardDigests lets a source write lost rows again, and with them the other rows of their sets.

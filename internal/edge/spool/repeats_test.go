@@ -143,3 +143,46 @@ func TestTruncatedDigestFileIsRebuilt(t *testing.T) {
 		expect.NoError(t, s.Close(0))
 	}
 }
+
+func TestStoredSampleIsARepeatWhateverItsRowHolds(t *testing.T) {
+	directory := spooltest.NewDirectory(vfs.NewMem(), "")
+	s := openSpool(t, directory, repeatOptions)
+	expect.NoError(t, appendRows(s, 0, 100), s.Close(0))
+	const absent, good = schema.Absent, schema.Good
+	fast, slow := testSchema.Channels[0], testSchema.Channels[1]
+	slowFloat, slowInWatts := slow, slow
+	slowFloat.Kind, slowInWatts.Unit = schema.Float, "W"
+	for name, test := range map[string]struct {
+		second   schema.Channel
+		number   int
+		quality  schema.Quality
+		value    schema.Value
+		expected []schema.Quality
+	}{
+		"a neighbour less":        {slow, 10, absent, 0, []schema.Quality{absent, absent}},
+		"a neighbour more":        {slow, 11, good, 5, []schema.Quality{absent, good}},
+		"a neighbour's type":      {slowFloat, 10, good, schema.FloatValue(10), []schema.Quality{absent, absent}},
+		"a neighbour's unit":      {slowInWatts, 10, good, 10, []schema.Quality{absent, good}},
+		"a neighbour's new value": {slow, 10, good, 11, []schema.Quality{good, good}},
+	} {
+		channels := expect.Must(schema.New([]schema.Channel{fast, test.second}))
+		s = expect.Must(spool.Open(directory, channels, repeatOptions, 0))
+		row := newRow(test.number)
+		row.Qualities[1], row.Values[1] = test.quality, test.value
+		s.RemoveRepeats(row)
+		expect.Equal(t, "the qualities with "+name, row.Qualities, test.expected)
+		expect.NoError(t, s.Close(0))
+	}
+}
+
+func TestMovedSampleIsFoundWithinItsTolerance(t *testing.T) {
+	s := openSpool(t, spooltest.NewDirectory(vfs.NewMem(), ""), repeatOptions)
+	expect.NoError(t, appendRows(s, 0, 100))
+	hasSample := func(offsetMs int64, value schema.Value) bool {
+		return s.HasEarlierSample(0, startMs+offsetMs, 50, schema.QualifiedValue{Quality: schema.Good, Value: value})
+	}
+	expect.Equal(t, "found within the session", hasSample(500, 5), false)
+	s.StartSession()
+	expect.Equal(t, "found", []bool{hasSample(450, 5), hasSample(9950, 99), hasSample(449, 5), hasSample(500, 6)},
+		[]bool{true, true, false, false})
+}

@@ -1,0 +1,25 @@
+package device
+
+import (
+	"time"
+
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// StartSession states that the source has reconnected, and may deliver any row so far again. It has
+// no effect without Config.SkipRepeats.
+func (d *Device) StartSession() {
+	d.update(func(time.Duration) { d.spool.StartSession() })
+}
+
+// HasEarlierSample reports whether an earlier session wrote an equal sample within tolerance of timeMs. It is for a
+// source that moves timestamps before it writes them, whose repeats Config.SkipRepeats cannot recognize alone.
+// channelIndex is an index of Config.Channels.
+func (d *Device) HasEarlierSample(
+	channelIndex int, timeMs int64, tolerance time.Duration, quality Quality, value Value,
+) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	sample := schema.QualifiedValue{Quality: quality, Value: value}
+	return !d.isClosed && d.spool.HasEarlierSample(channelIndex, timeMs, tolerance.Milliseconds(), sample)
+}

@@ -1,0 +1,110 @@
+package spool
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// earlierRows holds the rows of a digestSet that are still on disk. Unlike their digests, they match a sample whose
+// neighbours or type have changed.
+type earlierRows struct {
+	schema *schema.Schema
+	// channels maps a channel of schema to the one with its name and unit in the spool's schema, or to -1.
+	channels []int
+	// rows ascends by time.
+	rows []storedRow
+}
+
+// loadEarlierRows leaves out what is unreadable, which can repeat a reading but not lose one.
+func (s *Spool) loadEarlierRows(set *digestSet) *earlierRows {
+	loaded := new(earlierRows)
+	index := slices.IndexFunc(s.files, func(f *file) bool { return f.schema != nil && f.rows.Overlaps(set.rows) })
+	if index < 0 {
+		return loaded
+	}
+	loaded.schema = s.files[index].schema
+	for _, channel := range loaded.schema.Channels {
+		current, isListed := s.schema.FindChannel(channel.Name)
+		if !isListed || s.schema.Channels[current].Unit != channel.Unit {
+			current = -1
+		}
+		loaded.channels = append(loaded.channels, current)
+	}
+	records := scanner{directory: s.directory, file: s.files[index]}
+	for row, err := records.readRow(); err == nil; row, err = records.readRow() {
+		if set.rows.Start <= row.index && row.index < set.rows.End && !row.provisional {
+			loaded.rows = append(loaded.rows, storedRow{timeMs: row.timeMs, samples: slices.Clone(row.samples)})
+		}
+	}
+	slices.SortFunc(loaded.rows, func(a, b storedRow) int { return cmp.Compare(a.timeMs, b.timeMs) })
+	return loaded
+}
+
+// compareWithEarlierRows reports for each sample of row whether an earlier session has a sample of its channel within
+// toleranceMs of its time, and whether one of those is equal. Both results are nil if no row is that close.
+func (s *Spool) compareWithEarlierRows(row *Row, toleranceMs int64) (isSampled, isRepeat []bool) {
+	for _, set := range s.selectEarlierSets(row.TimeMs, toleranceMs) {
+		if set.storedRows == nil {
+			set.storedRows = s.loadEarlierRows(set)
+		}
+		earlier := set.storedRows
+		rows := earlier.rows
+		rows = rows[sort.Search(len(rows), func(index int) bool { return rows[index].timeMs >= row.TimeMs-toleranceMs }):]
+		for ; len(rows) > 0 && rows[0].timeMs <= row.TimeMs+toleranceMs; rows = rows[1:] {
+			if isSampled == nil {
+				isSampled, isRepeat = make([]bool, len(row.Qualities)), make([]bool, len(row.Qualities))
+			}
+			// The record's checksum is valid, so it decodes.
+			_ = rows[0].decodeSamples(len(earlier.channels), func(index int, quality schema.Quality, value schema.Value) {
+				channel := earlier.channels[index]
+				if channel < 0 || quality == schema.Absent || row.Qualities[channel] == schema.Absent {
+					return
+				}
+				isSampled[channel] = true
+				isRepeat[channel] = isRepeat[channel] || quality == row.Qualities[channel] && isSameNumber(
+					value, earlier.schema.Channels[index].Kind, row.Values[channel], s.schema.Channels[channel].Kind)
+			})
+		}
+	}
+	return isSampled, isRepeat
+}
+
+func isSameNumber(a schema.Value, aKind schema.Kind, b schema.Value, bKind schema.Kind) bool {
+	if aKind == bKind {
+		return a == b
+	}
+	const maxExactInteger = 1 << 53
+	number := a.ToFloat(aKind)
+	isExact := max(number, -number) < maxExactInteger || aKind != schema.Float && bKind != schema.Float && a == b
+	return isExact && number == b.ToFloat(bKind)
+}
+
+// removeStoredRepeats removes the samples of row that an earlier session has. If that session has only another value
+// of one channel at this time, row is a further reading with the same timestamp, and stays whole.
+func (s *Spool) removeStoredRepeats(row *Row) (hasRemoved bool) {
+	isSampled, isRepeat := s.compareWithEarlierRows(row, 0)
+	if !slices.Equal(isSampled, isRepeat) {
+		return false
+	}
+	for channel := range isRepeat {
+		if isRepeat[channel] {
+			row.Qualities[channel], row.Values[channel], hasRemoved = schema.Absent, 0, true
+		}
+	}
+	return hasRemoved
+}
+
+// HasEarlierSample reports whether an earlier session has an equal sample within toleranceMs of timeMs.
+func (s *Spool) HasEarlierSample(channel int, timeMs, toleranceMs int64, sample schema.QualifiedValue) bool {
+	if s.repeats == nil || len(s.selectEarlierSets(timeMs, toleranceMs)) == 0 {
+		return false
+	}
+	count := len(s.schema.Channels)
+	row := Row{TimeMs: timeMs, Qualities: make([]schema.Quality, count), Values: make([]schema.Value, count)}
+	row.Qualities[channel], row.Values[channel] = sample.Quality, sample.Value
+	_, isRepeat := s.compareWithEarlierRows(&row, toleranceMs)
+	return slices.Contains(isRepeat, true)
+}
