@@ -227,7 +227,9 @@ func TestDelayOfTheSiteNetworkRefutesOnlyAClockThatLeadsByMore(t *testing.T) {
 		var stepMs int64
 		for now := delay; now < 10*time.Second; now += lan.HeartbeatInterval {
 			sentAt := now - delay
-			heartbeat := lan.Heartbeat{ClusterTimeLowerMs: trueStartMs + sentAt.Milliseconds() - 300, UncertaintyMs: 600}
+			heartbeat := lan.Heartbeat{
+				ClusterTimeLowerMs: trueStartMs + sentAt.Milliseconds() - 300, UncertaintyMs: 600,
+			}
 			if sentAt > delay { // The ping follows the first heartbeat.
 				heartbeat.DeviceTimeMs = sentAt.Milliseconds()
 			}

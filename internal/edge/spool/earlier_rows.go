@@ -43,33 +43,35 @@ func (s *Spool) loadEarlierRows(set *digestSet) *earlierRows {
 	return loaded
 }
 
-// compareWithEarlierRows reports for each sample of row whether an earlier session has a sample of its channel within
-// toleranceMs of its time, and whether one of those is equal. Both results are nil if no row is that close.
-func (s *Spool) compareWithEarlierRows(row *Row, toleranceMs int64) (isSampled, isRepeat []bool) {
+// comparison describes the samples that earlier sessions have of one channel at about the time of a new one.
+type comparison struct{ hasEqual, hasOther bool }
+
+// compareWithEarlierRows returns a comparison per channel of row, or nil if no earlier row lies within toleranceMs.
+func (s *Spool) compareWithEarlierRows(row *Row, toleranceMs int64) (results []comparison) {
 	for _, set := range s.selectEarlierSets(row.TimeMs, toleranceMs) {
 		if set.storedRows == nil {
 			set.storedRows = s.loadEarlierRows(set)
 		}
-		earlier := set.storedRows
-		rows := earlier.rows
-		rows = rows[sort.Search(len(rows), func(index int) bool { return rows[index].timeMs >= row.TimeMs-toleranceMs }):]
-		for ; len(rows) > 0 && rows[0].timeMs <= row.TimeMs+toleranceMs; rows = rows[1:] {
-			if isSampled == nil {
-				isSampled, isRepeat = make([]bool, len(row.Qualities)), make([]bool, len(row.Qualities))
+		earlier, rows := set.storedRows, set.storedRows.rows
+		compareSample := func(index int, quality schema.Quality, value schema.Value) {
+			switch channel := earlier.channels[index]; {
+			case channel < 0 || quality == schema.Absent || row.Qualities[channel] == schema.Absent:
+			case quality == row.Qualities[channel] && isSameNumber(
+				value, earlier.schema.Channels[index].Kind, row.Values[channel], s.schema.Channels[channel].Kind):
+				results[channel].hasEqual = true
+			default:
+				results[channel].hasOther = true
 			}
-			// The record's checksum is valid, so it decodes.
-			_ = rows[0].decodeSamples(len(earlier.channels), func(index int, quality schema.Quality, value schema.Value) {
-				channel := earlier.channels[index]
-				if channel < 0 || quality == schema.Absent || row.Qualities[channel] == schema.Absent {
-					return
-				}
-				isSampled[channel] = true
-				isRepeat[channel] = isRepeat[channel] || quality == row.Qualities[channel] && isSameNumber(
-					value, earlier.schema.Channels[index].Kind, row.Values[channel], s.schema.Channels[channel].Kind)
-			})
+		}
+		first := sort.Search(len(rows), func(index int) bool { return rows[index].timeMs >= row.TimeMs-toleranceMs })
+		for index := first; index < len(rows) && rows[index].timeMs <= row.TimeMs+toleranceMs; index++ {
+			if results == nil {
+				results = make([]comparison, len(row.Qualities))
+			}
+			_ = rows[index].decodeSamples(len(earlier.channels), compareSample) // The record's checksum is valid.
 		}
 	}
-	return isSampled, isRepeat
+	return results
 }
 
 func isSameNumber(a schema.Value, aKind schema.Kind, b schema.Value, bKind schema.Kind) bool {
@@ -85,19 +87,20 @@ func isSameNumber(a schema.Value, aKind schema.Kind, b schema.Value, bKind schem
 // removeStoredRepeats removes the samples of row that an earlier session has. If that session has only another value
 // of one channel at this time, row is a further reading with the same timestamp, and stays whole.
 func (s *Spool) removeStoredRepeats(row *Row) (hasRemoved bool) {
-	isSampled, isRepeat := s.compareWithEarlierRows(row, 0)
-	if !slices.Equal(isSampled, isRepeat) {
+	results := s.compareWithEarlierRows(row, 0)
+	if slices.Contains(results, comparison{hasOther: true}) {
 		return false
 	}
-	for channel := range isRepeat {
-		if isRepeat[channel] {
+	for channel, result := range results {
+		if result.hasEqual {
 			row.Qualities[channel], row.Values[channel], hasRemoved = schema.Absent, 0, true
 		}
 	}
 	return hasRemoved
 }
 
-// HasEarlierSample reports whether an earlier session has an equal sample within toleranceMs of timeMs.
+// HasEarlierSample reports whether earlier sessions have sample within toleranceMs of timeMs, and no other value of
+// channel, from which sample could be a return.
 func (s *Spool) HasEarlierSample(channel int, timeMs, toleranceMs int64, sample schema.QualifiedValue) bool {
 	if s.repeats == nil || len(s.selectEarlierSets(timeMs, toleranceMs)) == 0 {
 		return false
@@ -105,6 +108,5 @@ func (s *Spool) HasEarlierSample(channel int, timeMs, toleranceMs int64, sample 
 	count := len(s.schema.Channels)
 	row := Row{TimeMs: timeMs, Qualities: make([]schema.Quality, count), Values: make([]schema.Value, count)}
 	row.Qualities[channel], row.Values[channel] = sample.Quality, sample.Value
-	_, isRepeat := s.compareWithEarlierRows(&row, toleranceMs)
-	return slices.Contains(isRepeat, true)
+	return slices.Contains(s.compareWithEarlierRows(&row, toleranceMs), comparison{hasEqual: true})
 }

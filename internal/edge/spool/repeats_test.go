@@ -183,6 +183,7 @@ func TestMovedSampleIsFoundWithinItsTolerance(t *testing.T) {
 	}
 	expect.Equal(t, "found within the session", hasSample(500, 5), false)
 	s.StartSession()
-	expect.Equal(t, "found", []bool{hasSample(450, 5), hasSample(9950, 99), hasSample(449, 5), hasSample(500, 6)},
+	expect.Equal(t, "found", []bool{hasSample(451, 5), hasSample(9950, 99), hasSample(9951, 99), hasSample(500, 6)},
 		[]bool{true, true, false, false})
+	expect.Equal(t, "found beside another value", hasSample(550, 5), false)
 }
