@@ -27,6 +27,9 @@ type Input struct {
 	lines        chan inputLine
 	stream       *record.Stream
 	skippedCount int
+	// queued holds the lines of startReadAhead, and has taken queuedBytes since it was last empty.
+	queued      chan inputLine
+	queuedBytes int
 }
 
 // inputLine is a line, or the error that has ended the input.
@@ -112,7 +115,7 @@ func (a *inputAdapter) runSession(ctx context.Context, writer *rowWriter) error 
 				return err
 			}
 			idleTime = 0
-		case line, isOpen := <-input.lines:
+		case line, isOpen := <-input.getLines():
 			idleTime += time.Since(waitStart)
 			if !isOpen || line.err != nil {
 				return cmp.Or(line.err, input.stream.Finish(), io.EOF)

@@ -102,7 +102,9 @@ func (n *Node) Reload(ctx context.Context) error {
 // Run returns when ctx ends, or when standard input has ended and shore has saved its readings.
 func (n *Node) Run(ctx context.Context) error {
 	setup, err := n.loadSetup()
-	sink := &deviceSink{logger: n.logger}
+	sink := &deviceSink{logger: n.logger, input: n.input}
+	stopReadAhead := func() {}
+	defer func() { stopReadAhead() }()
 	for previous := (*nodeSetup)(nil); setup != nil && err == nil; {
 		openErr := sink.open(setup)
 		if openErr != nil && previous == nil {
@@ -114,9 +116,11 @@ func (n *Node) Run(ctx context.Context) error {
 		}
 		n.logger.Info("device started", "channel_count", len(setup.listed))
 		previous = setup
+		stopReadAhead()
 		if setup, err = n.runSource(ctx, setup.source, sink); setup == nil {
 			return errors.Join(err, sink.Close())
 		}
+		stopReadAhead = n.input.startReadAhead()
 		sink.closeForRestart()
 	}
 	return err

@@ -208,6 +208,10 @@ func (discardSink) WriteScan(*assembler.Scan, bool) error { return nil }
 
 func (discardSink) StartSession() {}
 
+func (discardSink) HasEarlierSample(int, int64, time.Duration, schema.Quality, schema.Value) bool {
+	return false
+}
+
 func (discardSink) SetSourceError(error) {}
 
 func (discardSink) SetResolutionAdvice(time.Duration, uint64) {}

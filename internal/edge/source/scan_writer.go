@@ -25,6 +25,8 @@ type scanWriter struct {
 	measured, peer *assembler.Assembler
 	// kinds holds the type of each channel's values in the assemblers.
 	kinds []schema.Kind
+	// lastPeerChanges holds each channel's last change with the peer's own timestamp.
+	lastPeerChanges []assembler.Change
 }
 
 // newScanWriter takes the ConfirmInterval of measured.
@@ -32,7 +34,7 @@ func newScanWriter(writer *rowWriter, confirmInterval time.Duration) *scanWriter
 	options := assembler.Options{Channels: writer.ListChannels(), Interval: writer.scanInterval}
 	w := &scanWriter{rowWriter: writer, peer: assembler.New(options), kinds: make([]schema.Kind, len(writer.channels))}
 	options.ConfirmInterval, options.NeedsReads = confirmInterval, true
-	w.measured = assembler.New(options)
+	w.measured, w.lastPeerChanges = assembler.New(options), make([]assembler.Change, len(writer.channels))
 	w.applyChannels()
 	return w
 }
@@ -89,11 +91,24 @@ func (w *scanWriter) addBatch(changes []change) {
 		case c.isInitial:
 			w.measured.Hold(converted)
 		case c.Time.Kind == record.UnixTime:
-			w.peer.Add(nowMs, converted)
+			if !w.isMovedRepeat(converted) {
+				w.peer.Add(nowMs, converted)
+			}
+			w.lastPeerChanges[c.Channel] = converted
 		default:
 			w.measured.Add(nowMs, converted)
 		}
 	}
+}
+
+// isMovedRepeat reports whether c repeats a reading whose timestamp a time resolution has moved. The copies would get
+// different timestamps, so neither the device nor history could match them.
+func (w *scanWriter) isMovedRepeat(c assembler.Change) bool {
+	channel := &w.channels[c.Channel]
+	// Half an interval keeps the next reading of a constant channel from matching.
+	tolerance := min(channel.TimeResolution, max(channel.Interval, w.scanInterval)/2)
+	return channel.TimeResolution > 0 && (c == w.lastPeerChanges[c.Channel] ||
+		w.sink.HasEarlierSample(c.Channel, c.TimeMs, tolerance, c.Quality, c.Value))
 }
 
 // writeScans writes the scans that are complete.

@@ -19,6 +19,7 @@ const restartSaveTimeout = 15 * time.Second
 type deviceSink struct {
 	*device.Device
 	logger                *slog.Logger
+	input                 *Input
 	setup                 *nodeSetup
 	start, startTimestamp time.Time
 	// earlierLossErr is the first loss of the devices that restarts have closed.
@@ -67,6 +68,7 @@ func (s *deviceSink) WriteScan(scan *assembler.Scan, isPeerTime bool) error {
 
 // SetChannels restarts the device. The spool keeps the earlier rows with their own channel list.
 func (s *deviceSink) SetChannels(channels []schema.Channel) error {
+	defer s.input.startReadAhead()()
 	if err := s.setup.source.saveAdaptations(s.setup.device.DataDirectory, s.setup.listed); err != nil {
 		s.logger.Warn("the next start will use the listed types and intervals", "error", err)
 	}

@@ -35,6 +35,8 @@ type Sink interface {
 	WriteScan(scan *assembler.Scan, isPeerTime bool) error
 	// StartSession precedes each connection attempt.
 	StartSession()
+	// HasEarlierSample is that of device.Device.
+	HasEarlierSample(channel int, timeMs int64, tolerance time.Duration, q schema.Quality, v schema.Value) bool
 	// SetSourceError receives why a session has ended, and nil with the first row of a later one.
 	SetSourceError(err error)
 	// SetResolutionAdvice receives what a time resolution would save, or zeros unless that is most of the payload.

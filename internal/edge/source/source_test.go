@@ -51,6 +51,10 @@ func (r *Recorder) Now() time.Time {
 
 func (r *Recorder) StartSession() {}
 
+func (r *Recorder) HasEarlierSample(int, int64, time.Duration, schema.Quality, schema.Value) bool {
+	return false
+}
+
 func (r *Recorder) SetSourceError(error) {}
 
 func (r *Recorder) SetResolutionAdvice(resolution time.Duration, _ uint64) {
