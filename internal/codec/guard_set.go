@@ -51,7 +51,7 @@ func (s GuardSet) parse(channelCount int) (overrides []schema.Override, err erro
 		if len(overrides) > 0 && override.Channel <= overrides[len(overrides)-1].Channel {
 			return nil, errors.New("the channels of a guard set do not ascend")
 		}
-		for range reader.ReadUvarintMax(schema.MaxGuardCount) {
+		for range reader.ReadUvarintMax(schema.MaxSentGuardCount) {
 			override.Guards = append(override.Guards, reader.ReadFloat64())
 		}
 		overrides = append(overrides, override)

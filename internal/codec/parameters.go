@@ -17,7 +17,7 @@ const levelBits, reasonBits, guardCountBits = 3, 2, 4
 const (
 	_ uint = 1<<levelBits - 1 - schema.MaxLevel
 	_ uint = 1<<reasonBits - uint(schema.ReasonCount)
-	_ uint = 1<<guardCountBits - 1 - schema.MaxGuardCount
+	_ uint = 1<<guardCountBits - 1 - schema.MaxSentGuardCount
 )
 
 // parameterModel codes Parameters as changes from those of the previous frame.
@@ -95,11 +95,11 @@ func (l *lane) codeOverride(previous, next schema.Override) schema.Override {
 	if c.CodeFlag(&model.hasLease, math.Float64bits(next.LeaseBound) != 0) {
 		result.LeaseBound = model.codeNumber(c, next.LeaseBound)
 	}
-	guardCount := c.CheckLimit("guard count", int64(len(next.Guards)), schema.MaxGuardCount)
+	guardCount := c.CheckLimit("guard count", int64(len(next.Guards)), schema.MaxSentGuardCount)
 	guardCount = int64(c.CodeSymbol(model.guardCount[:], int(guardCount)))
 	// Thresholds ascend, so those that are kept come in their previous order.
 	keepable := previous.Guards
-	for index := range c.CheckLimit("guard count", guardCount, schema.MaxGuardCount) {
+	for index := range c.CheckLimit("guard count", guardCount, schema.MaxSentGuardCount) {
 		var threshold float64
 		if !c.IsDecoding {
 			threshold = next.Guards[index]

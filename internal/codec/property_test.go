@@ -46,7 +46,7 @@ func drawParameters(t *rapid.T, channels []schema.Channel) schema.Parameters {
 				LeaseBound: channel.Bound * rapid.SampledFrom([]float64{0, 0.3, 1e-9, 1}).Draw(t, "lease"),
 			}
 			threshold := rapid.OneOf(rapid.SampledFrom(extremeNumbers), rapid.Float64Range(-2, 2))
-			override.Guards = slices.Sorted(slices.Values(rapid.SliceOfN(threshold, 0, schema.MaxGuardCount).Draw(t,
+			override.Guards = slices.Sorted(slices.Values(rapid.SliceOfN(threshold, 0, schema.MaxSentGuardCount).Draw(t,
 				"guards")))
 			p.Overrides = append(p.Overrides, override)
 		}

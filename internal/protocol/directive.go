@@ -117,7 +117,7 @@ func appendGuards(dst []byte, guards []float64) []byte {
 }
 
 func readGuards(reader *wire.Reader) (guards []float64) {
-	for range reader.ReadUvarintMax(schema.MaxGuardCount) {
+	for range reader.ReadUvarintMax(schema.MaxSentGuardCount) {
 		guards = append(guards, reader.ReadFloat64())
 	}
 	return guards

@@ -33,6 +33,10 @@ const (
 // MaxGuardCount limits the guard thresholds of one channel.
 const MaxGuardCount = 8
 
+// MaxSentGuardCount limits them in a directive and a frame. The difference is for guards that cannot be refused: those
+// of planned alarm rules, and of rules that an edit has replaced.
+const MaxSentGuardCount = 15
+
 // Override changes how one Float channel is encoded.
 type Override struct {
 	// Channel is an index into the lane's channels.

@@ -69,7 +69,7 @@ func VisitOverrides(v *entropy.StateVisitor, overrides *[]schema.Override, chann
 		override := &(*overrides)[index]
 		entropy.VisitUnsigned(v, &override.Channel, channelCount-1)
 		v.VisitFloat64(&override.LeaseBound)
-		entropy.VisitLength(v, &override.Guards, schema.MaxGuardCount)
+		entropy.VisitLength(v, &override.Guards, schema.MaxSentGuardCount)
 		for guard := range override.Guards {
 			v.VisitFloat64(&override.Guards[guard])
 		}
