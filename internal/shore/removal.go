@@ -38,7 +38,10 @@ func (n *Node) proposeRemovals(ctx context.Context) {
 				Generation: removed.generation, Devices: removed.bySite[site],
 				RetentionMs: removed.retention.Milliseconds(),
 			}
-			if group.Status().Ready && getMachine(group).Twin.GetRemovalGeneration() < removal.Generation {
+			// After a rollback any generation is accepted, so an outdated configuration would undo a later one.
+			inForce := getMachine(group).Twin.GetRemovalGeneration()
+			if group.Status().Ready && inForce < removal.Generation &&
+				(inForce > 0 || removal.Generation >= n.Cluster.GetTopology().Generation) {
 				group.Propose(removal.Append([]byte{kindRemoval}))
 			}
 		}

@@ -171,6 +171,9 @@ const (
 	AlarmEventKind_ALARM_EVENT_KIND_CHATTERED AlarmEventKind = 15
 	// The alarm is no longer held active, or no longer held undetermined.
 	AlarmEventKind_ALARM_EVENT_KIND_SETTLED AlarmEventKind = 16
+	// Backfill has shown that an excursion began before its RAISED event, which the comment names. effective_time is
+	// the true time. It is no new raise, and needs no acknowledgement.
+	AlarmEventKind_ALARM_EVENT_KIND_CORRECTED AlarmEventKind = 17
 )
 
 // Enum value maps for AlarmEventKind.
@@ -193,6 +196,7 @@ var (
 		14: "ALARM_EVENT_KIND_RESTORED",
 		15: "ALARM_EVENT_KIND_CHATTERED",
 		16: "ALARM_EVENT_KIND_SETTLED",
+		17: "ALARM_EVENT_KIND_CORRECTED",
 	}
 	AlarmEventKind_value = map[string]int32{
 		"ALARM_EVENT_KIND_UNSPECIFIED":  0,
@@ -212,6 +216,7 @@ var (
 		"ALARM_EVENT_KIND_RESTORED":     14,
 		"ALARM_EVENT_KIND_CHATTERED":    15,
 		"ALARM_EVENT_KIND_SETTLED":      16,
+		"ALARM_EVENT_KIND_CORRECTED":    17,
 	}
 )
 
@@ -767,7 +772,7 @@ type Alarm struct {
 	RaiseSequence uint64 `protobuf:"varint,11,opt,name=raise_sequence,json=raiseSequence,proto3" json:"raise_sequence,omitempty"`
 	// The time of the readings at which the on delay ended.
 	RaiseTime *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=raise_time,json=raiseTime,proto3" json:"raise_time,omitempty"`
-	// The readings arrived by backfill, or were stale on arrival.
+	// The readings arrived by backfill, had refused timestamps, or were stale on arrival.
 	Late bool `protobuf:"varint,13,opt,name=late,proto3" json:"late,omitempty"`
 	// The newest reading that met the condition at that time. It is absent for a built-in alarm.
 	Value *float64 `protobuf:"fixed64,14,opt,name=value,proto3,oneof" json:"value,omitempty"`
@@ -1884,7 +1889,7 @@ const file_twinsync_v1_alarm_proto_rawDesc = "" +
 	"\x1aALARM_STATE_UNACKNOWLEDGED\x10\x04\x12\x1c\n" +
 	"\x18ALARM_STATE_UNDETERMINED\x10\x05\x12\x17\n" +
 	"\x13ALARM_STATE_SHELVED\x10\x06\x12\x1a\n" +
-	"\x16ALARM_STATE_SUPPRESSED\x10\a*\xb3\x04\n" +
+	"\x16ALARM_STATE_SUPPRESSED\x10\a*\xd3\x04\n" +
 	"\x0eAlarmEventKind\x12 \n" +
 	"\x1cALARM_EVENT_KIND_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17ALARM_EVENT_KIND_RAISED\x10\x01\x12\x1c\n" +
@@ -1903,7 +1908,8 @@ const file_twinsync_v1_alarm_proto_rawDesc = "" +
 	"\x1aALARM_EVENT_KIND_COMMENTED\x10\r\x12\x1d\n" +
 	"\x19ALARM_EVENT_KIND_RESTORED\x10\x0e\x12\x1e\n" +
 	"\x1aALARM_EVENT_KIND_CHATTERED\x10\x0f\x12\x1c\n" +
-	"\x18ALARM_EVENT_KIND_SETTLED\x10\x10*\xb5\x01\n" +
+	"\x18ALARM_EVENT_KIND_SETTLED\x10\x10\x12\x1e\n" +
+	"\x1aALARM_EVENT_KIND_CORRECTED\x10\x11*\xb5\x01\n" +
 	"\vAlarmAction\x12\x1c\n" +
 	"\x18ALARM_ACTION_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18ALARM_ACTION_ACKNOWLEDGE\x10\x01\x12\x17\n" +

@@ -14,8 +14,8 @@ import (
 )
 
 // checkAlarmRules refuses each rule of site that cannot fire on its planned devices, and rules that are too large
-// for a twin to apply in any generation.
-func checkAlarmRules(site *Site, lagLimits schema.LagLimits) error {
+// for a twin to apply in any generation. It records the rules' units in the next state.
+func (r *renderer) checkAlarmRules(site *Site, lagLimits schema.LagLimits) error {
 	if err := shore.CheckAlarmPlanSize(site.Alarms, math.MaxUint64, lagLimits); err != nil {
 		return fmt.Errorf("site %q: %w", site.Name, err)
 	}
@@ -25,7 +25,7 @@ func checkAlarmRules(site *Site, lagLimits schema.LagLimits) error {
 	}
 	reaches := make([]*alarmrule.Reach, len(rules))
 	for index, rule := range rules {
-		reaches[index] = rule.NewReach()
+		reaches[index] = rule.NewReach(r.previous.AlarmUnits[getAlarmUnitKey(site, rule)])
 	}
 	var devices []alarm.DeviceInfo
 	for _, group := range site.Devices {
@@ -50,10 +50,18 @@ func checkAlarmRules(site *Site, lagLimits schema.LagLimits) error {
 	if err := alarm.CheckGuards(rules, devices); err != nil {
 		problems = append(problems, fmt.Errorf("site %q: %w", site.Name, err))
 	}
-	for _, reach := range reaches {
+	for index, reach := range reaches {
+		if unit := reach.GetUnit(); unit != "" {
+			r.next.AlarmUnits[getAlarmUnitKey(site, rules[index])] = unit
+		}
 		if err := reach.Check(); err != nil {
 			problems = append(problems, fmt.Errorf("site %q: %w", site.Name, err))
 		}
 	}
 	return errors.Join(problems...)
+}
+
+// getAlarmUnitKey includes the pattern, because a rule keeps its unit only while it selects the same streams.
+func getAlarmUnitKey(site *Site, rule *alarmrule.Compiled) string {
+	return fmt.Sprintf("%s/%s/%v", site.Name, rule.Name, rule.Set.Pattern)
 }

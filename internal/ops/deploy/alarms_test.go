@@ -2,9 +2,12 @@ package deploy
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/testutil/expect"
@@ -85,4 +88,35 @@ func TestApplyRefusesRulesBeyondTheLimitOfGuards(t *testing.T) {
 		_, err := prepareEdit(t, nil, "  link_kbps:", "  alarms: ["+rules.String()+"]\n  link_kbps:")
 		expect.Equal(t, fmt.Sprint(err, " has ", expected), strings.Contains(fmt.Sprint(err), expected), true)
 	}
+}
+
+func TestApplyRefusesARuleThatKeepsAFormerUnit(t *testing.T) {
+	directory := expect.Must(createDeployment(t, "channel,unit,bound,max_bound,priority\npower,kW,0.5,2,high\n"))
+	path := filepath.Join(directory, PlanName)
+	editFile(t, path, "  link_kbps:", "  alarms: [{name: limit, condition: power > 5000}]\n  link_kbps:")
+	expect.Must(Apply(directory, nil))
+	editFile(t, filepath.Join(directory, channelsName), "kW", "MW")
+	editFile(t, path, "> 5000", "> 5")
+	_, err := Apply(directory, nil)
+	expect.Equal(t, "refused", strings.Contains(fmt.Sprint(err), `keeps its unit "kW"`), true)
+	editFile(t, path, "> 5", "> 5 MW")
+	expect.Must(Apply(directory, nil))
+}
+
+func TestDirectoryFromABackupReusesNoGeneration(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory, backupDirectory := expect.Must(createDeployment(t, channelList)), t.TempDir()
+		expect.NoError(t, os.CopyFS(backupDirectory, os.DirFS(directory)))
+		addRule := func(directory string) (generation uint64) {
+			time.Sleep(time.Second)
+			editFile(t, filepath.Join(directory, PlanName), "  link_kbps:",
+				"  alarms: [{name: fast, condition: rotor_speed > 1}]\n  link_kbps:")
+			expect.Must(Apply(directory, nil))
+			_, topology, err := Load(directory)
+			expect.NoError(t, err)
+			return topology.Generation
+		}
+		first := addRule(directory)
+		expect.Equal(t, "generation has risen", addRule(backupDirectory) > first, true)
+	})
 }

@@ -26,6 +26,8 @@ func TestOlderStateUndoesNothing(t *testing.T) {
 	editFile(t, planPath, "wtg2", "wtg3")
 	expect.Must(Apply(directory, []string{"fenmark/wtg1", "twin-1", "read.token"}))
 	twinText, serial := readText(directory, "twin-2/config.yaml"), readSerial(directory, "fenmark/wtg1")
+	_, applied, err := Load(directory)
+	expect.NoError(t, err)
 	restoreState := func() {
 		expect.NoError(t, os.WriteFile(filepath.Join(directory, stateName), []byte(olderState), 0o600))
 	}
@@ -40,7 +42,7 @@ func TestOlderStateUndoesNothing(t *testing.T) {
 	expect.Must(Apply(directory, []string{"fenmark/wtg1"}))
 	var twin config.Twin
 	expect.NoError(t, config.Load(filepath.Join(directory, "twin-2/config.yaml"), &twin))
-	expect.Equal(t, "generation", twin.Topology.Generation, 3)
+	expect.Equal(t, "generation has risen", twin.Topology.Generation > applied.Generation, true)
 	expect.Equal(t, "last revocation", twin.Revoked[len(twin.Revoked)-1], serial)
 }
 

@@ -10,6 +10,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"time"
 
 	"twinsync.example/twinsync/internal/edge/source"
 	"twinsync.example/twinsync/internal/ops/config"
@@ -86,7 +87,7 @@ func (r *renderer) render(plan *Plan) error {
 		if err := errors.Join(r.renderGateways(plan, site), r.renderDevices(site)); err != nil {
 			return err
 		}
-		if err := checkAlarmRules(&site, plan.LagLimits.Resolve()); err != nil {
+		if err := r.checkAlarmRules(&site, plan.LagLimits.Resolve()); err != nil {
 			return err
 		}
 	}
@@ -204,6 +205,10 @@ func (r *renderer) updateTopology(plan *Plan) {
 	if !reflect.DeepEqual(topology, r.previous.Topology) || !hasSameDevices || !hasSameRules ||
 		r.next.Retention != cmp.Or(r.previous.Retention, config.DefaultRetention) {
 		topology.Generation++
+		// The previous state can be from a backup, so only the clock exceeds every generation that twins have seen.
+		if topology.Generation > 1 {
+			topology.Generation = max(topology.Generation, uint64(time.Now().UnixMilli()))
+		}
 	}
 	r.next.Topology = topology
 }

@@ -35,6 +35,8 @@ type state struct {
 	RemovedDevices map[string][]string `yaml:"removed_devices,omitempty"`
 	// AlarmRules is config.Twin.AlarmRules.
 	AlarmRules map[string][]alarmrule.Rule `yaml:"alarm_rules,omitempty"`
+	// AlarmUnits holds the unit that each planned rule has on the twins, by getAlarmUnitKey.
+	AlarmUnits map[string]string `yaml:"alarm_units,omitempty"`
 	// Retention and AlarmRetention are the plan's, with their defaults, or 0 if they are unknown. Devices learn of a
 	// change of Retention with the next topology generation.
 	Retention      time.Duration `yaml:"retention,omitempty"`
@@ -62,7 +64,7 @@ func resolveSpoolLimits(retention time.Duration, maxBytes int64) spoolLimits {
 func newState() state {
 	return state{
 		Credentials: map[string]issuedCredential{}, RevokedRoles: map[string]pki.Role{},
-		Spools: map[string]spoolLimits{}, TokenHashes: map[string]string{},
+		Spools: map[string]spoolLimits{}, TokenHashes: map[string]string{}, AlarmUnits: map[string]string{},
 	}
 }
 

@@ -15,11 +15,21 @@ type Reach struct {
 	hasDevice, hasChannel, hasUnit, canFire bool
 	// otherUnit is that of the first selected stream without the condition's.
 	otherUnit string
-	units     condition.UnitCheck
+	// inheritedUnit stands in for the condition's unit. firstUnit is that of the first stream that the rule compares.
+	inheritedUnit, firstUnit string
+	units                    condition.UnitCheck
 }
 
-// NewReach returns the Reach of c on no devices.
-func (c *Compiled) NewReach() *Reach { return &Reach{rule: c} }
+// NewReach returns the Reach of c on no devices. inheritedUnit is that of the rule which c replaces, if any.
+func (c *Compiled) NewReach(inheritedUnit string) *Reach {
+	if c.Set.Unit != "" {
+		inheritedUnit = ""
+	}
+	return &Reach{rule: c, inheritedUnit: inheritedUnit}
+}
+
+// GetUnit returns the unit of the rule's threshold on the devices so far.
+func (r *Reach) GetUnit() string { return cmp.Or(r.rule.Set.Unit, r.inheritedUnit, r.firstUnit) }
 
 // SelectsDevice reports whether the rule concerns the device called name.
 func (r *Reach) SelectsDevice(name string) bool { return r.rule.Set.Pattern.Device.Match(name) }
@@ -35,7 +45,9 @@ func (r *Reach) AddChannels(channels []schema.Channel) {
 		}
 		r.hasChannel = true
 		r.units.Add(set, channel.Unit)
-		if set.AppliesTo(channel.Unit) {
+		if set.AppliesTo(channel.Unit) &&
+			(r.inheritedUnit == "" || channel.Unit == "" || schema.IsSameUnit(channel.Unit, r.inheritedUnit)) {
+			r.firstUnit = cmp.Or(r.firstUnit, channel.Unit)
 			r.hasUnit, r.canFire = true, r.canFire || set.CanHold(channel.Kind)
 		} else {
 			r.otherUnit = cmp.Or(r.otherUnit, channel.Unit)
@@ -59,6 +71,9 @@ func (r *Reach) Check() error {
 		problem = fmt.Errorf("no device matches %q", set.Pattern.Device)
 	case !r.hasChannel:
 		problem = fmt.Errorf("no channel of the selected devices matches %q", set.Pattern.Channel)
+	case !r.hasUnit && r.inheritedUnit != "":
+		problem = fmt.Errorf("it keeps its unit %q, and the selected streams have %q; write the unit after the "+
+			"threshold", r.inheritedUnit, r.otherUnit)
 	case !r.hasUnit:
 		problem = fmt.Errorf("no selected stream has the unit %q; the first has %q", set.Unit, r.otherUnit)
 	case !r.canFire:

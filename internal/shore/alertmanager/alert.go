@@ -3,6 +3,7 @@ package alertmanager
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"strconv"
 	"time"
 
@@ -76,7 +77,16 @@ func convertAlarm(site string, source *alarm.Alarm) alert {
 	a.Annotations.Raised = a.StartsAt.Format(time.RFC3339Nano)
 	a.Annotations.Late = strconv.FormatBool(source.Raise.IsLate)
 	if source.Channel != "" {
-		a.Annotations.Value = fmt.Sprintf("%.12g ± %.3g %s", source.Raise.Value, source.Raise.Bound, source.Unit)
+		a.Annotations.Value = fmt.Sprintf("%s ± %s %s", formatNumber(source.Raise.Value),
+			formatNumber(source.Raise.Bound), source.Unit)
 	}
 	return a
+}
+
+// formatNumber does not round, and gives every digit of a 64-bit integer.
+func formatNumber(number float64) string {
+	if number == math.Trunc(number) && math.Abs(number) <= math.MaxUint64 {
+		return strconv.FormatFloat(number, 'f', 0, 64)
+	}
+	return strconv.FormatFloat(number, 'g', -1, 64)
 }

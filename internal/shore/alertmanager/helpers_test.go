@@ -1,6 +1,7 @@
 package alertmanager
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,6 +26,28 @@ const testSite = `fen "mark", {a\b}`
 type fakeSource struct {
 	isFollower, lacksQuorum atomic.Bool
 	view                    atomic.Pointer[alarm.View]
+	events                  atomic.Pointer[[]alarm.Event]
+}
+
+func (s *fakeSource) ReadAlarmEvents(afterSequence uint64, _ time.Duration, visit func(*alarm.Event) bool) error {
+	for _, event := range *cmp.Or(s.events.Load(), new([]alarm.Event)) {
+		if event.Sequence > afterSequence && !visit(&event) {
+			break
+		}
+	}
+	return nil
+}
+
+// setJournal gives wtg0 one event for each of statuses, and the last as its status.
+func (s *fakeSource) setJournal(statuses ...alarm.Status) {
+	var events []alarm.Event
+	view := new(alarm.View)
+	for _, status := range statuses {
+		view.Sequence, view.Devices = view.Sequence+1, []*alarm.DeviceView{newDeviceView(0, alarmrule.High, status)}
+		events = append(events, alarm.Event{Sequence: view.Sequence, Alarm: *view.Devices[0].Alarms[0]})
+	}
+	s.events.Store(&events)
+	s.view.Store(view)
 }
 
 func (s *fakeSource) IsLeader() bool         { return !s.isFollower.Load() }

@@ -2,7 +2,8 @@
 //
 // An alert is a function of an alarm's present status, and fires until the alarm is both clear and acknowledged.
 // So a short or late excursion is not lost while Alertmanager is down, and a new leader needs no position: it posts
-// what fires, and resolves whatever else Alertmanager lists for the site.
+// what fires, and resolves whatever else Alertmanager lists for the site. The journal adds the raises that a
+// later one has replaced.
 package alertmanager
 
 import (
@@ -42,6 +43,9 @@ type Source interface {
 	// Barrier returns nil once GetAlarms includes everything that was committed before the call.
 	Barrier(ctx context.Context) error
 	GetAlarms() *alarm.View
+	// ReadAlarmEvents calls visit with the events after afterSequence, until it returns false. A positive maxAge
+	// leaves out those that were saved earlier.
+	ReadAlarmEvents(afterSequence uint64, maxAge time.Duration, visit func(*alarm.Event) bool) error
 }
 
 // Notifier posts one site's alarms to one Alertmanager. Only the goroutine of Run uses its fields.
@@ -62,7 +66,7 @@ type Notifier struct {
 	listed                              []alert
 	batchSize, postCount                int
 	isRefreshing, isListing             bool
-	postErr, listErr                    error
+	postErr, listErr, journalErr        error
 	retryAt, probeAt, refreshAt, listAt time.Time
 }
 
@@ -134,7 +138,7 @@ func (n *Notifier) startRequests(ctx context.Context) {
 func (n *Notifier) updateTable(ctx context.Context) bool {
 	t, now := n.table, time.Now()
 	if t.view == n.source.GetAlarms() && len(t.changed)+len(t.refresh)+len(t.superseded)+len(n.listed) == 0 &&
-		now.Before(n.refreshAt) && now.Before(n.listAt) {
+		now.Before(n.refreshAt) && now.Before(n.listAt) && t.journal.sequence == t.view.Sequence {
 		return false
 	}
 	// A leader that was paused or cut off would revive and resolve alerts from an old state.
@@ -144,6 +148,9 @@ func (n *Notifier) updateTable(ctx context.Context) bool {
 		return false
 	}
 	t.update(n.source.GetAlarms())
+	err := t.readJournal(n.source)
+	n.logTransition("reading the alarm journal", n.journalErr, err)
+	n.journalErr = err
 	t.reconcile(n.listed)
 	t.resolveSuperseded()
 	n.listed = nil

@@ -65,6 +65,7 @@ type table struct {
 	changed map[*entry]bool
 	// refresh holds the rest of the round that posts every alert again, the most urgent first.
 	refresh []*entry
+	journal journalReader
 }
 
 func newTable(site string) *table {
@@ -175,7 +176,7 @@ func (t *table) resolveSuperseded() {
 	now := time.Now()
 	for e, endsAt := range t.superseded {
 		present := t.findPresentAlarm(e.Labels.alarmID)
-		if present == nil || !present.IsUnacknowledged || !now.Before(endsAt) {
+		if present == nil || !present.IsUnacknowledged || !e.isNew && !now.Before(endsAt) {
 			t.resolve(e)
 		}
 	}
@@ -210,7 +211,7 @@ func (t *table) takeChanges(limit int, isCriticalOnly bool) (batch []*entry) {
 func (t *table) takeRefresh(limit int) (batch []*entry) {
 	for ; len(t.refresh) > 0 && len(batch) < limit; t.refresh = t.refresh[1:] {
 		e := t.refresh[0]
-		if _, isSuperseded := t.superseded[e]; !e.isPosting && !e.isResolved && !isSuperseded {
+		if _, isSuperseded := t.superseded[e]; !e.isPosting && !e.isResolved && (!isSuperseded || e.isNew) {
 			batch = append(batch, e)
 		}
 	}
@@ -245,6 +246,10 @@ func (t *table) startPost(batch []*entry, clock serverClock) []alert {
 // finishPost follows startPost. A failed entry of a refresh returns to its round.
 func (t *table) finishPost(batch []*entry, isRefresh, hasSucceeded bool) {
 	for _, e := range batch {
+		// The lifetime starts when Alertmanager has the alert.
+		if _, isSuperseded := t.superseded[e]; isSuperseded && e.isNew {
+			t.superseded[e] = time.Now().Add(supersededLifetime)
+		}
 		e.isPosting, e.isNew = false, e.isNew && !hasSucceeded
 		if !hasSucceeded && !isRefresh {
 			t.changed[e] = true

@@ -78,7 +78,7 @@ func checkAlarmRules(local *localSite, rules []*alarmrule.Compiled) (warnings []
 	var devices []*twin.Device
 	local.Twin.View(func(view *twin.View) { devices = view.Devices() })
 	for _, rule := range rules {
-		reach := rule.NewReach()
+		reach := rule.NewReach(local.Twin.FindInheritedAlarmUnit(rule))
 		var added schema.Hash
 		for _, device := range devices {
 			if device.Schema.Hash != added && reach.SelectsDevice(device.Name) {

@@ -142,6 +142,10 @@ func (s *Server) ListAlarmEvents(
 		request: request, method: failover.Stub.ListAlarmEvents, kind: logCall,
 		getMemory: chargeFixed((size + maxAlarmEventWeight) * bytesPerAnnouncement),
 		answer: func(_ context.Context, local *localSite, t *selection.Target) (*apiv1.ListAlarmEventsResponse, error) {
+			if last := local.Twin.GetAlarms().Sequence; request.AfterSequence > last {
+				return nil, connect.NewError(connect.CodeOutOfRange,
+					alarm.NewUnknownSequenceError("after_sequence", request.AfterSequence, last))
+			}
 			response, weight := &apiv1.ListAlarmEventsResponse{}, 0
 			var err error
 			response.NextAfterSequence, err = local.Twin.SearchAlarmEvents(twin.AlarmQuery{

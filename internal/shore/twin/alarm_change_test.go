@@ -88,3 +88,58 @@ func TestPausesWithoutAnAlarmHideNoDeadChannel(t *testing.T) {
 	expect.Equal(t, "device alarm", f.hasEvent(alarm.EventRaised, "d0", ""), false)
 	expect.Equal(t, "dead channel reported", f.hasEvent(alarm.EventUndetermined, "d0", "c1"), true)
 }
+
+func TestAlarmOfASlowChannelIsAsFreshAsItsValue(t *testing.T) {
+	makeSlow := func(channels []schema.Channel) []schema.Channel {
+		channels[0].Interval = time.Hour
+		return channels
+	}
+	for name, test := range map[string]struct {
+		change   func(*orderFixture)
+		expected alarm.Cause
+	}{
+		"shedding ends": {change: func(o *orderFixture) {
+			for _, o.live.parameters.Shed = range []bool{true, false} {
+				o.save(o.live.encodeTimes())
+				o.advance(1000)
+			}
+		}},
+		"channel returns": {change: func(o *orderFixture) {
+			o.restart(func(channels []schema.Channel) []schema.Channel { return channels[1:] })
+			o.restart(makeSlow)
+		}},
+		"backfill supersedes it": {expected: alarm.CauseStale, change: func(o *orderFixture) {
+			o.advance(1000)
+			o.backfill(o.device, o.nowMs, o.nowMs+tickMs, 12)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := newOrderFixture(t, 0)
+			o.restart(makeSlow)
+			o.runNumber(10, time.Second, o.live)
+			test.change(o)
+			expect.Equal(t, "cause", o.getAlarm("a", "overspeed").Cause, test.expected)
+		})
+	}
+}
+
+func TestBoundOfARaiseContainsALargeInteger(t *testing.T) {
+	o := newOrderFixture(t, 0)
+	o.setCondition("counter > 1e15")
+	rows := schema.RowTable{Width: len(o.live.channels)}
+	o.nowMs += tickMs
+	qualities, values := rows.AppendRow(o.nowMs)
+	qualities[2], values[2] = schema.Good, 1<<60+1
+	o.save(o.live.encodeRows(&rows))
+	raise := o.getAlarm("a", "overspeed").Raise
+	expect.Equal(t, "value and bound", []float64{raise.Value, raise.Bound}, []float64{1 << 60, 128})
+}
+
+func TestSequenceBeyondTheJournalAcknowledgesNothing(t *testing.T) {
+	o := newOrderFixture(t, 0)
+	o.runNumber(25, time.Second, o.live)
+	o.executeAlarmCommand(alarm.Command{
+		Action: alarm.Acknowledge, Streams: []string{"site/a/speed"}, ThroughSequence: o.site.GetAlarms().Sequence + 1,
+	})
+	expect.Equal(t, "unacknowledged", o.getAlarm("a", "overspeed").IsUnacknowledged, true)
+}

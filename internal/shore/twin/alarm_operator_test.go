@@ -149,7 +149,7 @@ func TestChatterIsNotLimitedBeforeACommandOfVersion2(t *testing.T) {
 	f.write(20, hot, cold)
 	f.expectEvents(slices.Repeat(oneExcursion, 20)...)
 	f.executeAlarmCommand(alarm.Command{Action: alarm.SetPlan})
-	expect.Equal(t, "chatter is limited", f.site.GetAlarms().LimitsChatter, true)
+	expect.Equal(t, "chatter is limited", f.site.GetAlarms().IsUpgraded, true)
 }
 
 func TestSilencingIsNoAcknowledgement(t *testing.T) {

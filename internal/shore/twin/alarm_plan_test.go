@@ -36,3 +36,40 @@ func TestExcessGuardsOfOneStreamDoNotBlockARuleOnAnother(t *testing.T) {
 	})
 	expect.Equal(t, "rules", len(f.site.GetAlarms().ListRules()), 10)
 }
+
+func TestGuardsOfJobsLeaveRoomForAPlannedRule(t *testing.T) {
+	o := newOrderFixture(t, 0)
+	for threshold := range 7 {
+		command := Command{
+			RequestID: fmt.Sprint("guard", threshold), IssuedMs: o.nowMs, Operation: SetGuard,
+			Streams: []Stream{{"a", "speed"}}, Threshold: float64(threshold),
+		}
+		o.applyInput(Input{Commands: [][]byte{command.Append(nil)}})
+	}
+	o.executeAlarmCommand(alarm.Command{
+		Action: alarm.SetPlan, Generation: 1,
+		Rules: []alarmrule.Rule{{Name: "trip", Condition: "speed > 30", Deadband: 1}},
+	})
+	expect.Equal(t, "guards", o.register(o.device).Controls[0].Guards, []float64{0, 1, 2, 3, 4, 5, 6, 20, 29, 30})
+}
+
+func TestFirstPlanAfterARestoreCoversTheRefill(t *testing.T) {
+	o := newOrderFixture(t, 0)
+	o.executeAlarmCommand(alarm.Command{Action: alarm.RemoveRules, RuleNames: []string{"overspeed"}})
+	o.nowMs += 5000
+	o.applyInput(Input{Epoch: firstEpoch + 1, IsRollback: true})
+	o.executeAlarmCommand(alarm.Command{Action: alarm.SetPlan, Generation: 2, Rules: []alarmrule.Rule{overspeedRule}})
+	o.register(o.device)
+	o.backfillExcursions(o.device, o.nowMs, []int64{3})
+	o.expectEvents("raised 3000", "cleared 4000")
+}
+
+func TestDeviceOfAnEarlierEpochMakesAnEmptySiteSkipSequences(t *testing.T) {
+	o := newOrderFixture(t, 0)
+	o.device.register.Epoch = firstEpoch + 1
+	for range 2 {
+		o.register(o.device)
+		expect.Equal(t, "sequence", o.site.GetAlarms().Sequence, (startMs+1100)*1000+1)
+		o.nowMs += tickMs
+	}
+}

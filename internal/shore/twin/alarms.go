@@ -8,6 +8,7 @@ import (
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/alarmrule"
 	"twinsync.example/twinsync/internal/shore/twin/alarm"
 	"twinsync.example/twinsync/internal/shore/twin/position"
 )
@@ -45,6 +46,7 @@ func (s alarmStreams) GetLiveValue(channelIndex int) alarm.LiveValue {
 	for _, candidate := range s.device.segments {
 		if source == &s.device.lanes[candidate.span.Priority] && s.device.isLive(candidate) {
 			live.TimestampScope = candidate.span.TimestampScope
+			live.HasTimestampScope = live.End.Lineage == 0 || candidate.boot.SharesBoot(live.End)
 		}
 	}
 	return live
@@ -120,6 +122,18 @@ func (w *worker) evaluateAlarms(device *deviceState, source *segment, payload []
 	device.alarms.AddFrame(&frame)
 }
 
+// lacksGuards reports whether w.rows, a frame of source, is backfill that the device must send again with its guards.
+func (w *worker) lacksGuards(device *deviceState, source *segment, parameters *schema.Parameters) bool {
+	span := &source.span
+	if device.alarms == nil || !span.IsBackfill || !device.isOwner(source.incarnation) {
+		return false
+	}
+	frame := alarm.Frame{Schema: span.Schema, Priority: span.Priority, Rows: &w.rows, Parameters: parameters}
+	return device.alarms.LacksGuards(&frame, func(channelIndex int) []float64 {
+		return device.selectSentGuards(nil, channelIndex)
+	})
+}
+
 // settleAlarms follows a checkpoint: the device has nothing left to send before end.
 func (s *Site) settleAlarms(device *deviceState, end position.Position) {
 	if device.alarms == nil {
@@ -132,6 +146,9 @@ func (s *Site) settleAlarms(device *deviceState, end position.Position) {
 	if device.alarms.HasExpiredPoints() {
 		s.bindAlarms(device, true)
 	}
+	if device.alarms.TakeDirectiveRequest() {
+		s.sendControls(device)
+	}
 }
 
 // advanceAlarms follows the entry's frames.
@@ -139,8 +156,15 @@ func (s *Site) advanceAlarms() {
 	if s.alarms.IsIdle() {
 		return
 	}
+	var outdated []*deviceState
 	for _, device := range s.entry.touched {
 		s.alarms.CollectEvents(device.alarms)
+		if device.alarms.TakeDirectiveRequest() {
+			outdated = append(outdated, device)
+		}
+	}
+	if len(outdated) > 0 {
+		s.sendAllControls(outdated)
 	}
 	s.alarms.Advance(s.timeMs)
 }
@@ -199,4 +223,11 @@ func (s *Site) ListOpenAlarmSummaries() []alarm.Event {
 	s.stateMutex.Lock()
 	defer s.stateMutex.Unlock()
 	return s.alarms.ListOpenSummaries()
+}
+
+// FindInheritedAlarmUnit returns what alarm.Engine.FindInheritedUnit does.
+func (s *Site) FindInheritedAlarmUnit(definition *alarmrule.Compiled) string {
+	s.stateMutex.Lock()
+	defer s.stateMutex.Unlock()
+	return s.alarms.FindInheritedUnit(definition)
 }

@@ -105,6 +105,7 @@ func (s *Site) refuseOtherEpoch(device *deviceState, candidate *registration) bo
 	if candidate.Epoch == 0 || candidate.Epoch == s.epoch {
 		return false
 	}
+	s.alarms.RecordEarlierEpoch(s.timeMs)
 	if device.isOwner(candidate.incarnation) {
 		// It registered without an epoch, and has learned one from another cluster since.
 		s.workers[0].resetDevice(device)

@@ -112,12 +112,10 @@ func (d *deviceState) listThresholds(channel string) []float64 {
 	return d.alarms.AppendThresholds(slices.Clone(d.guards[channel]), d.findChannelIndex(channel))
 }
 
-// selectSentGuards overwrites thresholds with a channel's ascending ones for the device. Only planned rules, and rules
-// on a device that came later, can exceed the limit.
+// selectSentGuards overwrites thresholds with a channel's ascending ones for the device.
 func (d *deviceState) selectSentGuards(thresholds []float64, channelIndex int) []float64 {
 	thresholds = append(thresholds[:0], d.guards[d.info.Schema.Channels[channelIndex].Name]...)
-	thresholds = d.alarms.AppendThresholds(thresholds, channelIndex)
-	thresholds = thresholds[:min(len(thresholds), schema.MaxGuardCount)]
+	thresholds = d.alarms.AppendSentThresholds(thresholds, channelIndex)
 	slices.Sort(thresholds)
 	return thresholds
 }

@@ -55,9 +55,13 @@ func (w *worker) applyLiveRows(device *deviceState, source *segment, parameters 
 			}
 		}
 	}
+	endsShedding := target.Shed && !parameters.Shed
 	result.isRestated = target.needsRestatement(&parameters)
 	result.announcements = target.announceParameters(&result.update, previousNewestMs, w.site.timeMs)
 	target.isChanged = true
+	if endsShedding {
+		device.alarms.FollowValues(alarmStreams{device}, priority, w.site.timeMs)
+	}
 }
 
 // keepTighterValues gives a sample that is supplied again, in a new epoch or era, its earlier value and bound if those

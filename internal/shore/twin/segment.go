@@ -114,6 +114,10 @@ func (w *worker) applyMessage(device *deviceState, index int) bool {
 		w.removeSegment(device, target)
 		return false
 	}
+	if w.lacksGuards(device, target, &parameters) {
+		w.removeSegment(device, target)
+		return false
+	}
 	target.nextSequence++
 	target.activeMs = w.site.uptimeMs
 	w.counters.Frames++

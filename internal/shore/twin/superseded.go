@@ -32,6 +32,11 @@ func (w *worker) expireSupersededValues(device *deviceState, source *segment, pa
 			expired = append(expired, Stream{Device: device.name, Channel: channel.Name})
 		}
 	}
+	if len(expired) > 0 {
+		for priority := range device.lanes {
+			device.alarms.FollowValues(alarmStreams{device}, schema.Priority(priority), w.site.timeMs)
+		}
+	}
 	return expired
 }
 

@@ -2,7 +2,6 @@ package subscription
 
 import (
 	"encoding/binary"
-	"slices"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/internal/base/wire"
@@ -42,7 +41,7 @@ func (f *alarmFeed) resume(previous *cursor, isHeld bool) bool {
 
 func (f *alarmFeed) addSnapshot(*live.Snapshot) error {
 	view := f.site.Twin.GetAlarms()
-	f.alarms = convert.Alarms(f.site.Name, slices.Collect(view.IterateAlarms(f.selection, false)))
+	f.alarms = convert.Alarms(f.site.Name, view.ListJournaledAlarms(f.selection))
 	f.sequence = view.Sequence
 	return nil
 }

@@ -14,6 +14,8 @@ const (
 	restoreToken = "(restore)"
 	// sequencesPerMs exceeds any site's rate of events, and keeps sequences below 2^53.
 	sequencesPerMs = 1000
+	// minSkippedSequence exceeds any sequence that counts from 1.
+	minSkippedSequence = 1 << 40
 )
 
 // recordedPoint is a point with the recorder of its events.
@@ -30,6 +32,9 @@ func (e *Engine) updateAlarms(command *Command, nowMs int64) (changedCount int, 
 	}
 	if command.Action == Shelve && (command.Duration < time.Second || command.Duration > maxShelvingDuration) {
 		return 0, fmt.Errorf("shelving duration %v must be from 1s to %v", command.Duration, maxShelvingDuration)
+	}
+	if command.ThroughSequence > e.sequence && !command.isVersion1 && !command.isVersion2 {
+		return 0, NewUnknownSequenceError("through_sequence", command.ThroughSequence, e.sequence)
 	}
 	var selected []recordedPoint
 	skipsBuiltIn := command.isVersion1 && len(command.RuleNames) == 0 &&
@@ -115,6 +120,9 @@ func (p *point) applyAction(r *recorder, command *Command, nowMs int64) bool {
 	}
 	wasSilenced, kind := p.status.IsSilenced(), EventAcknowledged+EventKind(command.Action)
 	p.status = status
+	if !wasSilenced && status.IsSilenced() {
+		p.silencedMs = nowMs
+	}
 	if wasSilenced && !status.IsSilenced() && (status.IsUnacknowledged || p.getShownStatus().IsActive) {
 		r.recordNotice(p, kind, nowMs, command.Author)
 	} else {
@@ -125,12 +133,10 @@ func (p *point) applyAction(r *recorder, command *Command, nowMs int64) bool {
 
 // RecordRollback follows a restore or a forced recovery, at the start of the new epoch's first log entry. It lifts all
 // silencing, which operators can have ended since, and lets any plan replace the present one.
-//
-// The lost part of the journal has an unknown length, so the sequence continues from cluster time.
 func (e *Engine) RecordRollback(nowMs int64) {
 	author := Author{Token: restoreToken}
-	e.record(&point{rule: restoreRule}, EventRestored, nowMs, Author{restoreToken, DescribeRollback(e.sequence)})
-	e.sequence, e.planGeneration = max(e.sequence, uint64(max(nowMs, 0))*sequencesPerMs), 0
+	e.skipSequences(nowMs)
+	e.planGeneration = 0
 	for r, p := range e.iteratePoints(SelectAll()) {
 		p.applyAction(r, &Command{Action: Unshelve, Author: author}, nowMs)
 		p.applyAction(r, &Command{Action: Unsuppress, Author: author}, nowMs)
@@ -139,6 +145,26 @@ func (e *Engine) RecordRollback(nowMs int64) {
 		e.CollectEvents(d)
 	}
 	e.InvalidateValues(nowMs)
+}
+
+// RecordEarlierEpoch follows a sign that the site has run before, although its twins started empty. Clients can hold
+// sequences of that journal. After a rollback, or an earlier call, it does nothing.
+func (e *Engine) RecordEarlierEpoch(nowMs int64) {
+	if e.sequence < minSkippedSequence {
+		e.skipSequences(nowMs)
+	}
+}
+
+// skipSequences continues the sequence from cluster time, because the lost part of a journal has an unknown length.
+func (e *Engine) skipSequences(nowMs int64) {
+	e.record(&point{rule: restoreRule}, EventRestored, nowMs, Author{restoreToken, DescribeRollback(e.sequence)})
+	e.sequence = max(e.sequence, uint64(max(nowMs, 0))*sequencesPerMs, minSkippedSequence)
+}
+
+// NewUnknownSequenceError refuses the sequence in a request's field, because it is above the journal's lastSequence.
+func NewUnknownSequenceError(field string, sequence, lastSequence uint64) error {
+	return fmt.Errorf("%s %d is above the alarm journal's last sequence %d, so it is of another site or from before "+
+		"a restore; read the alarms again", field, sequence, lastSequence)
 }
 
 // DescribeRollback returns the comment of an EventRestored that follows the event with lastSequence.

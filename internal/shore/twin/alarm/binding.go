@@ -19,6 +19,11 @@ type binding struct {
 // BindDevices applies the rules to devices that are new or have a new channel list. A nil Schema removes
 // the device. A point keeps its state while its rule's name stays, and the rule can compare the channel's samples.
 func (e *Engine) BindDevices(host Host, infos []DeviceInfo, nowMs int64) {
+	e.bindRules(host, infos, nowMs, 0)
+}
+
+// bindRules is BindDevices after a change of the rules, which covers the readings after editMs.
+func (e *Engine) bindRules(host Host, infos []DeviceInfo, nowMs, editMs int64) {
 	var bindings []binding
 	for _, info := range infos {
 		var matches []match
@@ -40,17 +45,15 @@ func (e *Engine) BindDevices(host Host, infos []DeviceInfo, nowMs int64) {
 			!slices.EqualFunc(b.device.points, b.matches, func(p *point, m match) bool {
 				return p.rule == m.rule && p.channelIndex == m.channel
 			})
-		var edited []*point
-		if b.isChanged {
-			edited = e.replacePoints(host, b.device, &b.info, b.matches, nowMs)
-		}
 		streams := host.GetStreams(b.info.Name)
-		for _, p := range b.device.points {
-			b.device.newEvaluation(p).updateStaleLimit(e.lagLimits,
-				func() LiveValue { return streams.GetLiveValue(p.channelIndex) }, nowMs)
+		if b.isChanged {
+			e.replacePoints(streams, b.device, &b.info, b.matches, nowMs, editMs)
 		}
-		for _, p := range edited {
-			b.device.newEvaluation(p).reevaluate(new(streams.GetLiveValue(p.channelIndex)), nowMs)
+		for _, p := range b.device.points {
+			previousMs := p.staleAfterMs
+			if p.setLagLimits(e.lagLimits); p.staleAfterMs != previousMs && !p.isRetired() {
+				b.device.newEvaluation(p).followValue(new(streams.GetLiveValue(p.channelIndex)), nowMs)
+			}
 		}
 		if len(b.device.points) > 0 {
 			b.device.setLagLimits(e.lagLimits)
@@ -86,8 +89,7 @@ func (e *Engine) addDevice(info DeviceInfo, nowMs int64) *Device {
 }
 
 // replacePoints gives d the points of matches on the channel list of info, and retires or removes its other ones.
-// It returns those whose condition has changed.
-func (e *Engine) replacePoints(host Host, d *Device, info *DeviceInfo, matches []match, nowMs int64) (edited []*point) {
+func (e *Engine) replacePoints(streams Streams, d *Device, info *DeviceInfo, matches []match, nowMs, editMs int64) {
 	channels := info.Schema
 	points, isKept := make([]*point, len(matches)), make([]bool, len(d.points))
 	addedCount := len(matches)
@@ -102,26 +104,24 @@ func (e *Engine) replacePoints(host Host, d *Device, info *DeviceInfo, matches [
 		switch {
 		case isKept[index]:
 		case d.retirePoint(p, info, nowMs):
+			d.newEvaluation(p).setRule(e.rules.byName[p.rule.Name], editMs)
 			retired = append(retired, p)
 		default:
 			d.removePoint(p, nowMs)
 		}
 	}
 	added := make([]point, addedCount)
-	var streams Streams
-	if addedCount > 0 {
-		streams = host.GetStreams(d.deviceName)
-	}
 	for index, m := range matches {
 		if p := points[index]; p != nil {
-			if p.isRetired() {
+			hasReturned := p.isRetired()
+			if hasReturned {
 				p.staleAtMs, p.sampleCause = nowMs+p.staleAfterMs, CauseStale
 			}
-			if p.rule.Condition != m.rule.Condition || p.rule.Deadband != m.rule.Deadband {
-				edited = append(edited, p)
+			isEdited := d.newEvaluation(p).setRule(m.rule, editMs)
+			if p.bind(channels, m); isEdited || hasReturned {
+				p.setLagLimits(e.lagLimits)
+				d.newEvaluation(p).followValue(new(streams.GetLiveValue(m.channel)), nowMs)
 			}
-			p.setRule(m.rule)
-			p.bind(channels, m)
 			continue
 		}
 		if findRetiredPoint(retired, m.rule, channels.Channels[m.channel].Name) >= 0 {
@@ -131,12 +131,14 @@ func (e *Engine) replacePoints(host Host, d *Device, info *DeviceInfo, matches [
 		points[index], added = p, added[1:]
 		p.bind(channels, m)
 		p.setLagLimits(e.lagLimits)
+		if m.rule.createdMs < editMs {
+			d.newEvaluation(p).endRevision(nil, editMs)
+		}
 		value := streams.GetLiveValue(m.channel)
 		d.newEvaluation(p).start(&value, nowMs)
 	}
 	d.schema = channels
 	d.setPoints(append(slices.DeleteFunc(points, func(p *point) bool { return p == nil }), retired...))
-	return edited
 }
 
 // findPoint returns the index of the point that m, on channels, continues. That is mostly likelyIndex.

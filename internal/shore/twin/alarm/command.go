@@ -43,6 +43,8 @@ const (
 	RemoveRules
 	// SetPlan replaces all planned rules by Rules, unless a plan of at least Generation is in force.
 	SetPlan
+	// SetLagLimits changes only LagLimits.
+	SetLagLimits
 )
 
 // Command changes rules or alarms.
@@ -60,14 +62,15 @@ type Command struct {
 	// LagLimits accompanies Rules, and then applies to all rules.
 	LagLimits  schema.LagLimits
 	Generation uint64
-	// isVersion1 selects the behaviour of that version; see Engine.limitsChatter.
-	isVersion1 bool
+	// isVersion1 and isVersion2 select the behaviour of those versions; see Engine.limitsChatter.
+	isVersion1, isVersion2 bool
 }
 
 // Execute applies all of command or, with an error, nothing. It returns the number of alarms that an action
 // has changed, or the number of streams of the rules that it has set.
 func (e *Engine) Execute(host Host, command *Command, nowMs int64) (count int, err error) {
 	e.limitsChatter = e.limitsChatter || !command.isVersion1
+	e.isUpgraded = e.isUpgraded || !command.isVersion1 && !command.isVersion2
 	if err := alarmrule.ValidateText("comment", command.Comment); err != nil {
 		return 0, err
 	}
@@ -82,14 +85,21 @@ func (e *Engine) Execute(host Host, command *Command, nowMs int64) (count int, e
 		return e.updateAlarms(command, nowMs)
 	case command.Action == SetPlan && command.Generation <= e.planGeneration:
 		return 0, nil
+	case command.Action == SetLagLimits:
+		e.lagLimits = command.LagLimits
+		e.BindDevices(host, host.ListDevices(), nowMs)
+		return 0, nil
 	}
 	return e.changeRules(host, command, nowMs)
 }
 
 func (e *Engine) changeRules(host Host, command *Command, nowMs int64) (streamCount int, err error) {
 	devices, createdMs := host.ListDevices(), nowMs
-	// Devices can write before their site first starts.
-	if command.Action == SetPlan && e.planGeneration == 0 && len(devices) == 0 && !command.isVersion1 {
+	// Devices can write before their site first starts. After a rollback, the plan dates from an unknown time since
+	// the restored state. So the first plan covers all readings that the state lacks.
+	isFirstPlan := command.Action == SetPlan && e.planGeneration == 0 && !command.isVersion1 &&
+		(len(devices) == 0 || !command.isVersion2)
+	if isFirstPlan {
 		createdMs = 0
 	}
 	byName, err := e.buildRules(command, createdMs)
@@ -97,8 +107,7 @@ func (e *Engine) changeRules(host Host, command *Command, nowMs int64) (streamCo
 		return 0, err
 	}
 	rules := newRuleSet(byName)
-	// CheckGuards has passed a plan before it was written. A threshold that jobs' guards displace makes its alarm
-	// undetermined whenever a reading straddles it.
+	// CheckGuards has passed a plan before it was written, and schema.MaxSentGuardCount leaves room for jobs' guards.
 	if command.Action == SetRules && len(command.Rules) > 0 {
 		if err := cmp.Or(e.checkLimits(host, &rules, devices), e.checkUnits(&rules, devices)); err != nil {
 			return 0, err
@@ -112,7 +121,7 @@ func (e *Engine) changeRules(host Host, command *Command, nowMs int64) (streamCo
 	if command.Action == SetPlan {
 		e.planGeneration = command.Generation
 	}
-	e.BindDevices(host, devices, nowMs)
+	e.bindRules(host, devices, nowMs, createdMs)
 	streamCounts := e.countStreams()
 	for _, definition := range command.Rules {
 		streamCount += streamCounts[byName[definition.Name]]

@@ -1,6 +1,7 @@
 package alarm
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 )
@@ -39,7 +40,9 @@ func (e *evaluation) addDecision(key *sortKey, change transition) {
 		}
 	}
 	if change.isActive != e.status.IsActive {
+		eventCount := len(e.recorder.pending)
 		e.applyTransition(e.recorder, change, e.isLate)
+		e.describeRaises(eventCount, key.revision)
 		added.isRaised = change.isActive
 	}
 	if t != nil {
@@ -47,8 +50,20 @@ func (e *evaluation) addDecision(key *sortKey, change transition) {
 	}
 }
 
+// describeRaises gives the condition of revision to the pending raises from startIndex on.
+func (e *evaluation) describeRaises(startIndex int, revision uint32) {
+	for index := startIndex; index < len(e.recorder.pending); index++ {
+		if event, r := &e.recorder.pending[index], e.findRule(revision); r != nil && event.Kind == EventRaised {
+			event.Alarm.Condition = r.Condition
+		}
+	}
+}
+
 func (t *timeline) findDecisionAfter(key *sortKey) int {
-	return sort.Search(len(t.decisions), func(index int) bool { return t.decisions[index].key.compare(key) > 0 })
+	return sort.Search(len(t.decisions), func(index int) bool {
+		other := &t.decisions[index].key
+		return cmp.Or(other.compare(key), cmp.Compare(other.revision, key.revision)) > 0
+	})
 }
 
 // appendDecision keeps only the first and each start's last of equal decisions that backfill repeats. Otherwise
@@ -101,7 +116,9 @@ func (e *evaluation) raiseLateAlarms() {
 		}
 		if end > start && !isRaised {
 			decisions[start].isRaised = true
+			eventCount := len(e.recorder.pending)
 			e.raise(e.recorder, decisions[start].transition, true)
+			e.describeRaises(eventCount, decisions[start].key.revision)
 		}
 		start = end + 1
 	}
@@ -109,7 +126,8 @@ func (e *evaluation) raiseLateAlarms() {
 
 // compactDecisions keeps at most three of the decisions within s, between which no other can arrive: the excursions
 // at its two ends, and one inactive decision. It follows raiseLateAlarms.
-func (t *timeline) compactDecisions(s *summary) {
+func (e *evaluation) compactDecisions(s *summary) {
+	t := e.timeline
 	start := sort.Search(len(t.decisions), func(index int) bool {
 		return index > 0 && t.decisions[index].key.compare(&s.first.sortKey) >= 0
 	})
@@ -121,7 +139,7 @@ func (t *timeline) compactDecisions(s *summary) {
 	for _, next := range t.decisions[start:end] {
 		switch last := len(kept) - 1; {
 		case last >= 0 && kept[last].isActive == next.isActive:
-			kept[last].isRaised = kept[last].isRaised || next.isRaised
+			e.mergeDecisions(&kept[last], &next)
 		case last >= 1 && !next.isActive:
 			kept = kept[:last]
 		default:
@@ -130,4 +148,21 @@ func (t *timeline) compactDecisions(s *summary) {
 		}
 	}
 	t.decisions = slices.Delete(t.decisions, start+len(kept), end)
+}
+
+// mergeDecisions makes first stand for next too, which continues its state. If the journal has their excursion with a
+// later time than its true one, it gets a correction.
+func (e *evaluation) mergeDecisions(first, next *decision) {
+	earlier, later := *first, *next
+	if next.timeMs < first.timeMs && next.key.compare(&first.key) == 0 {
+		earlier, later = later, earlier
+	}
+	first.transition, first.isRaised = earlier.transition, first.isRaised || next.isRaised
+	switch {
+	case !first.isActive || earlier.isRaised || !later.isRaised:
+	case earlier.timeMs < later.timeMs && earlier.key.end.Lineage != 0 && e.recorder.engine.isUpgraded:
+		e.correctRaise(e.recorder, later.timeMs, earlier.transition)
+	default:
+		first.transition = later.transition
+	}
 }

@@ -24,6 +24,25 @@ type Device struct {
 	// its last live row. An alarm last explained its silence at cluster time lastSilentMs.
 	silence                              *point
 	silentAfterMs, heardMs, lastSilentMs int64
+	// needsDirective lasts until TakeDirectiveRequest, within one log entry.
+	needsDirective bool
+}
+
+// listFramePoints returns the points that can have a column in frame.
+func (d *Device) listFramePoints(frame *Frame) []*point {
+	if frame.Schema != d.schema {
+		return d.points
+	}
+	return d.lanes[frame.Priority]
+}
+
+// FollowValues makes a lane's alarms as stale or fresh as its live values. d can be nil.
+func (d *Device) FollowValues(streams Streams, priority schema.Priority, nowMs int64) {
+	if d != nil {
+		for _, p := range d.lanes[priority] {
+			d.newEvaluation(p).followValue(new(streams.GetLiveValue(p.channelIndex)), nowMs)
+		}
+	}
 }
 
 // AddFrame evaluates the readings of frame that are new.
@@ -35,13 +54,9 @@ func (d *Device) AddFrame(frame *Frame) {
 	if frame.IsLive && hasRows {
 		d.heardMs = frame.TimeMs
 	}
-	points := d.lanes[frame.Priority]
-	if frame.Schema != d.schema {
-		points = d.points
-	}
 	rows := &frame.Positions
 	isPlain := frame.IsLive && rows.IsComplete
-	for _, p := range points {
+	for _, p := range d.listFramePoints(frame) {
 		// A nominal frame extends the saved rows, and a widened one a gap.
 		if isPlain && p.end == rows.Start && rows.IsNominal == (p.timeline == nil || p.extendsSpan) &&
 			p.passClearSamples(frame) == len(frame.Rows.Times) {
@@ -51,6 +66,12 @@ func (d *Device) AddFrame(frame *Frame) {
 		}
 		if frame.IsLive && frame.Parameters.Shed {
 			p.staleAtMs = min(p.staleAtMs, frame.TimeMs)
+		}
+		if len(p.formerRules) > 0 {
+			if frame.IsLive {
+				p.locateEdits(frame)
+			}
+			d.releaseFormerRules(p)
 		}
 	}
 }
@@ -82,6 +103,7 @@ func (d *Device) AddCheckpoint(settled position.Position, hasLost func(position.
 			e.isLate = true
 			e.closeSettledGaps(hasLost)
 			p.releaseTimeline()
+			d.releaseFormerRules(p)
 		}
 	}
 }

@@ -21,6 +21,8 @@ type coder struct {
 	reader *wire.Reader
 	// version is that of the fields.
 	version uint8
+	// formerRules holds those that were read, which many points share.
+	formerRules map[alarmrule.Rule]*alarmrule.Compiled
 }
 
 func (c *coder) hasFailed() bool { return c.reader != nil && c.reader.Err() != nil }
@@ -151,6 +153,9 @@ func (c *coder) codeHeader(e *Engine) {
 	if c.version >= 2 {
 		c.codeBools(&e.limitsChatter)
 	}
+	if c.version >= 3 {
+		c.codeBools(&e.isUpgraded)
+	}
 }
 
 // GetDeviceCount returns the number of devices that have alarms.
@@ -182,7 +187,7 @@ func (e *Engine) AppendSiteState(dst []byte) []byte {
 // ReadEngine reads what AppendSiteState and AppendDeviceState wrote. findSchema returns a device's
 // channel list at that time, or nil.
 func ReadEngine(reader *wire.Reader, findSchema func(device string) *schema.Schema) *Engine {
-	c, e := &coder{reader: reader}, NewEngine()
+	c, e := &coder{reader: reader, formerRules: map[alarmrule.Rule]*alarmrule.Compiled{}}, NewEngine()
 	c.codeHeader(e)
 	byName := map[string]*rule{}
 	for count := reader.ReadCount(); count > 0 && !c.hasFailed(); count-- {

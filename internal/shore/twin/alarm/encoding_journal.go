@@ -8,9 +8,9 @@ import (
 func (c *coder) codeCommand(command *Command) {
 	c.codeVersion("alarm command")
 	if c.reader != nil {
-		command.isVersion1 = c.version == 1
+		command.isVersion1, command.isVersion2 = c.version == 1, c.version == 2
 	}
-	codeEnum(c, &command.Action, SetPlan)
+	codeEnum(c, &command.Action, SetLagLimits)
 	c.codeStrings(&command.Token, &command.Comment)
 	codeList(c, &command.Streams, func(text *string) { c.codeStrings(text) })
 	codeList(c, &command.RuleNames, func(name *string) { c.codeStrings(name) })
@@ -55,13 +55,13 @@ func (c *coder) codeEvent(event *Event) {
 	c.codeVersion("alarm event")
 	c.codeUvarints(&event.Sequence)
 	c.codeVarints(&event.TimeMs, &event.EffectiveMs)
-	codeEnum(c, &event.Kind, EventSettled)
+	codeEnum(c, &event.Kind, EventCorrected)
 	alarm := &event.Alarm
 	c.codeStrings(&event.Token, &event.Comment, &alarm.Rule, &alarm.Device, &alarm.Channel, &alarm.Condition,
 		&alarm.Message, &alarm.Unit)
 	codeEnum(c, &alarm.Severity, alarmrule.Critical)
 	c.codeStatus(&alarm.Status)
-	if event.Kind >= EventChattered {
+	if event.Kind == EventChattered || event.Kind == EventSettled {
 		c.codeStrings((*string)(&event.Summary))
 	}
 }
@@ -84,6 +84,9 @@ func (c *coder) codeOperatorState(p *point) {
 	c.codeStatus(&p.status)
 	if c.version < 2 {
 		return
+	}
+	if c.version >= 3 {
+		c.codeVarints(&p.silencedMs)
 	}
 	hasChatter := p.chatter != nil
 	c.codeBools(&hasChatter)

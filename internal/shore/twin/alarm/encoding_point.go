@@ -6,6 +6,7 @@ import (
 
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/alarmrule"
 	"twinsync.example/twinsync/internal/shore/twin/position"
 )
 
@@ -31,6 +32,41 @@ func (c *coder) codeSortKey(key *sortKey) {
 	c.codeVarints(&key.acceptedMs)
 	c.codeScope(&key.scope)
 	c.codeBools(&key.isRefused, &key.isEstimated)
+	if c.version >= 3 {
+		c.codeBools(&key.isScopeUnknown)
+		c.codeRevision(&key.revision)
+	}
+}
+
+func (c *coder) codeRevision(field *uint32) {
+	revision := int64(*field)
+	c.codeVarints(&revision)
+	*field = uint32(revision)
+}
+
+// codeFormerRule codes only those fields of the rule that evaluate readings. A nil rule has an empty condition.
+func (c *coder) codeFormerRule(former *formerRule, name string) {
+	c.codeVarints(&former.untilMs)
+	c.codePositions(&former.end)
+	definition, firstUnit := alarmrule.Rule{Name: name}, ""
+	if former.rule != nil {
+		definition, firstUnit = former.rule.Rule, former.rule.firstUnit
+	}
+	c.codeStrings(&definition.Condition, &firstUnit)
+	c.codeDurations(&definition.OnDelay, &definition.OffDelay)
+	c.codeFloats(&definition.Deadband)
+	if c.reader == nil || definition.Condition == "" {
+		return
+	}
+	if c.formerRules[definition] == nil {
+		compiled, err := definition.Compile()
+		if err != nil {
+			c.reader.Fail(err)
+			return
+		}
+		c.formerRules[definition] = compiled
+	}
+	former.rule = &rule{Compiled: c.formerRules[definition], firstUnit: firstUnit}
 }
 
 func (c *coder) codeReading(r *reading) {
@@ -41,7 +77,11 @@ func (c *coder) codeReading(r *reading) {
 
 func (c *coder) codeRun(r *run) {
 	codeEnum(c, &r.zone, zoneAlarm)
-	c.codeBools(&r.isDecided)
+	if c.codeBools(&r.isDecided); c.version >= 3 {
+		c.codeBools(&r.wasSuspended)
+	} else {
+		r.wasSuspended = true
+	}
 	if r.zone >= zoneClear && !r.isDecided {
 		c.codeVarints(&r.heldMs, &r.startMs, &r.endMs)
 		c.codeFloats(&r.value, &r.bound)
@@ -103,6 +143,10 @@ func (c *coder) codePoint(p *point) {
 	c.codeDifference(&p.staleAtMs, p.asOfMs)
 	codeEnum(c, &p.sampleCause, CauseOtherUnit)
 	c.codeOperatorState(p)
+	if c.version >= 3 {
+		c.codeRevision(&p.revision)
+		codeList(c, &p.formerRules, func(former *formerRule) { c.codeFormerRule(former, p.rule.Name) })
+	}
 	hasTimeline := p.timeline != nil
 	if c.codeBools(&hasTimeline); !hasTimeline {
 		return

@@ -25,6 +25,9 @@ type Engine struct {
 	// limitsChatter is false until the log has a Command of version 2. Replicas restart from different snapshots, so
 	// they must apply the entries of version 1 as that version did.
 	limitsChatter bool
+	// isUpgraded is the same for version 3. The frames in an earlier log are acknowledged, so none may be rejected, and
+	// they name the guard sets that their release derived.
+	isUpgraded bool
 	// view is the last one that Publish returned.
 	view *View
 }

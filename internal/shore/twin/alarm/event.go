@@ -21,12 +21,14 @@ const (
 	EventRestored
 	EventChattered
 	EventSettled
+	EventCorrected
 )
 
 func (k EventKind) String() string {
 	return [...]string{
 		"raised", "cleared", "undetermined", "determined", "acknowledged", "shelved", "unshelved", "suppressed",
 		"unsuppressed", "removed", "rule_set", "rule_removed", "commented", "restored", "chattered", "settled",
+		"corrected",
 	}[k]
 }
 

@@ -1,8 +1,6 @@
 package alarm
 
 import (
-	"slices"
-
 	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin/position"
@@ -35,6 +33,11 @@ type point struct {
 	// last is the newest reading. tail is as much of its run as has arrived without a gap.
 	last reading
 	tail run
+	// silencedMs is the cluster time at which the alarm was last shelved or suppressed.
+	silencedMs int64
+	// revision counts the edits of the rule. formerRules holds the revisions before it, the oldest first.
+	revision    uint32
+	formerRules []formerRule
 }
 
 // evaluation is the application of one frame or checkpoint to a point.
@@ -45,6 +48,10 @@ type evaluation struct {
 	kind schema.Kind
 	// settled is that of the Device.
 	settled *position.Position
+	// frameStart precedes the rows of the frame.
+	frameStart position.Position
+	// undeterminedMs is the timestamp of a reading that may meet the condition without deciding it, or 0.
+	undeterminedMs int64
 	// isLate means that the present sample is no fresh live value, and isRepeated that backfill brings it again.
 	isLate, isRepeated bool
 	// restartsAtBadSamples applies the log of an earlier release as that release did.
@@ -59,7 +66,8 @@ type evaluation struct {
 // continues the point's rows and leaves it in that state, and returns their number.
 func (p *point) passClearSamples(frame *Frame) (rowCount int) {
 	if p.tail.zone != zoneClear || !p.tail.isDecided && (p.timeline != nil || p.status.IsActive) ||
-		p.sampleCause != CauseNone || p.status.Cause != CauseNone || p.last.scope != frame.TimestampScope {
+		p.sampleCause != CauseNone || p.status.Cause != CauseNone || p.last.scope != frame.TimestampScope ||
+		p.last.revision != p.revision {
 		return 0
 	}
 	p.tail.isDecided = true
@@ -94,7 +102,7 @@ func (p *point) passClearSamples(frame *Frame) (rowCount int) {
 func (e *evaluation) addFrame(frame *Frame, column int) {
 	e.updateLastSpan()
 	rows := &frame.Positions
-	e.kind = frame.Schema.Lanes[frame.Priority].Channels[column].Kind
+	e.kind, e.frameStart = frame.Schema.Lanes[frame.Priority].Channels[column].Kind, rows.Start
 	// Backfill never repeats the frames of a replaced spool. The earlier release's rows can only extend the first span.
 	isSaved := rows.IsNominal && (!rows.IsInferred || rows.IsBackfill || e.timeline == nil) ||
 		rows.IsComplete && rows.End.Lineage < e.end.Lineage
@@ -116,6 +124,11 @@ func (e *evaluation) addFrame(frame *Frame, column int) {
 	if isSaved {
 		e.isLate = true
 		e.finishSpan(e.addSavedFrame(frame, column))
+		// No better copy of the reading follows, and no live value has shown it.
+		if e.undeterminedMs != 0 && !frame.IsLive && e.status.Cause == CauseNone && e.recorder.engine.isUpgraded {
+			e.setCause(e.recorder, CauseStraddle, e.undeterminedMs)
+			e.setCause(e.recorder, CauseNone, e.undeterminedMs)
+		}
 	}
 	e.raiseLateAlarms()
 	e.releaseTimeline()
@@ -145,6 +158,7 @@ func (e *evaluation) addLiveFrame(frame *Frame, column int, isNewest bool) {
 		row = e.passClearSamples(frame)
 	}
 	live := summary{last: e.last, tail: e.tail}
+	var fresh Sample
 	for ; row < len(frame.Rows.Times); row++ {
 		sample := frame.getSample(row, column)
 		isFuture := clock.IsFuture(sample.TimeMs, frame.TimeMs)
@@ -168,11 +182,15 @@ func (e *evaluation) addLiveFrame(frame *Frame, column int, isNewest bool) {
 		if isLiveValue {
 			e.setSampleCause(class, isUnguarded)
 		}
+		if !e.isLate {
+			fresh = sample
+		}
 	}
 	if isNewest && lacksSamples {
 		live.interrupt()
 	}
 	e.last, e.tail = live.last, live.tail
+	e.applyPresentRule(&fresh)
 }
 
 // setSampleCause follows a new live value.
@@ -190,30 +208,16 @@ func (e *evaluation) setSampleCause(class classification, isUnguarded bool) {
 
 // start evaluates the stream's live value for a new point, if that value is fresh at cluster time nowMs.
 func (e *evaluation) start(value *LiveValue, nowMs int64) {
-	// The stream's first frame is not overdue until the channel's value would be stale.
 	e.asOfMs, e.staleAtMs, e.sampleCause = value.TimeMs, nowMs+e.staleAfterMs, CauseStale
 	if value.End.Lineage != 0 {
 		e.end = value.End
 	}
-	if value.Quality == schema.Absent || nowMs >= value.OriginMs+e.staleAfterMs {
-		return
-	}
-	e.staleAtMs = value.OriginMs + e.staleAfterMs
-	var live summary
-	class := e.classify(&value.Sample)
-	e.addSample(&live, &sortKey{end: e.end, acceptedMs: value.TimeMs, scope: value.TimestampScope}, &value.Sample,
-		class.zone)
-	e.last, e.tail = live.last, live.tail
-	e.setSampleCause(class, false)
+	e.followValue(value, nowMs)
 }
 
 // isGuarded reports whether a decimated frame with parameters has every crossing of the rule's thresholds in column.
 func (p *point) isGuarded(parameters *schema.Parameters, column int) bool {
-	var guards []float64
-	if index, found := slices.BinarySearchFunc(parameters.Overrides, column,
-		func(override schema.Override, column int) int { return override.Channel - column }); found {
-		guards = parameters.Overrides[index].Guards
-	}
+	guards := findGuards(parameters, column)
 	return p.channel.SendsCrossings(p.rule.Set.GetThreshold(), guards) &&
 		p.channel.SendsCrossings(p.rule.Hold.GetThreshold(), guards)
 }
@@ -223,36 +227,29 @@ func (p *point) setLagLimits(limits schema.LagLimits) {
 	p.staleAfterMs = clock.GetDeadlineMs(0, p.channel.StaleAfter(limits))
 }
 
-// updateStaleLimit is setLagLimits for a point that has a live value. getValue returns that.
-func (e *evaluation) updateStaleLimit(limits schema.LagLimits, getValue func() LiveValue, nowMs int64) {
-	previousMs := e.staleAfterMs
-	e.setLagLimits(limits)
-	if e.staleAfterMs == previousMs || e.isRetired() {
+// followValue takes the staleness of the stream's live value, which something other than a sample has changed at
+// cluster time nowMs. If the value is fresh, the present rule evaluates it.
+func (e *evaluation) followValue(value *LiveValue, nowMs int64) {
+	e.recorder.isChanged = true
+	staleAtMs := value.OriginMs + e.staleAfterMs
+	if value.Quality == schema.Absent || value.IsShed || nowMs >= staleAtMs {
+		if e.sampleCause == CauseStale {
+			// The stream's first frame is not overdue until the channel's value would be stale.
+			nowMs += e.staleAfterMs
+		}
+		e.staleAtMs = min(e.staleAtMs, nowMs)
 		return
 	}
-	// Shedding or a new epoch makes a value stale whatever its age.
-	if nowMs >= e.staleAtMs && (e.staleAfterMs < previousMs || getValue().IsShed ||
-		e.staleAtMs != getValue().OriginMs+previousMs) {
-		return
-	}
-	e.staleAtMs += e.staleAfterMs - previousMs
-	if nowMs < e.staleAtMs && e.status.Cause == CauseStale {
-		e.setCause(e.recorder, e.sampleCause, nowMs)
-	}
-}
-
-// reevaluate applies an edited rule to the stream's live value, if that is fresh at cluster time nowMs.
-func (e *evaluation) reevaluate(value *LiveValue, nowMs int64) {
-	if e.isStale(nowMs) || value.Quality == schema.Absent {
-		return
-	}
-	e.updateLastSpan()
+	e.asOfMs, e.staleAtMs = value.TimeMs, staleAtMs
 	class := e.classify(&value.Sample)
-	// A later reading, whose timestamp was refused, would decide the state instead.
-	if e.last.timeMs == value.TimeMs {
+	if !e.last.exists() {
 		var live summary
-		e.addSample(&live, &e.last.sortKey, &value.Sample, class.zone)
-		e.tail = live.tail
+		e.addSample(&live, &sortKey{
+			end: e.end, acceptedMs: value.TimeMs, scope: value.TimestampScope, isScopeUnknown: !value.HasTimestampScope,
+			revision: e.revision,
+		}, &value.Sample, class.zone)
+		e.last, e.tail = live.last, live.tail
 	}
+	e.applyPresentRule(&value.Sample)
 	e.setSampleCause(class, e.sampleCause == CauseDecimated)
 }

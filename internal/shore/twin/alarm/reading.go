@@ -17,7 +17,11 @@ type sortKey struct {
 	// acceptedMs is the reading's timestamp or, if the device has refused that, the last accepted one of the scope.
 	acceptedMs int64
 	scope      uint32
-	isRefused  bool
+	// revision is that of the rule that has evaluated the reading. It orders only the decisions of one reading.
+	revision  uint32
+	isRefused bool
+	// isScopeUnknown marks a new point's first reading, which only its timestamp orders within the start of end.
+	isScopeUnknown bool
 	// isEstimated means that the start ended before it had measured its clock. It has no effect on the order.
 	isEstimated bool
 }
@@ -26,7 +30,7 @@ func (k *sortKey) compare(other *sortKey) int {
 	switch {
 	case k.end.Lineage == 0 || other.end.Lineage == 0:
 		return cmp.Compare(k.acceptedMs, other.acceptedMs)
-	case k.scope != other.scope || !k.end.SharesBoot(other.end):
+	case k.scope != other.scope && !k.isScopeUnknown && !other.isScopeUnknown || !k.end.SharesBoot(other.end):
 		return k.end.Compare(other.end)
 	case k.acceptedMs != other.acceptedMs:
 		return cmp.Compare(k.acceptedMs, other.acceptedMs)
@@ -73,16 +77,18 @@ type classification struct {
 	straddlesSet, straddlesHold bool
 }
 
-func (e *evaluation) classify(sample *Sample) classification {
-	if sample.Quality != schema.Good || !e.rule.appliesTo(e.channel.Unit) {
+func (e *evaluation) classify(sample *Sample) classification { return e.classifyByRule(e.rule, sample) }
+
+func (e *evaluation) classifyByRule(r *rule, sample *Sample) classification {
+	if sample.Quality != schema.Good || !r.appliesTo(e.channel.Unit) {
 		return classification{zone: zoneBad}
 	}
-	canHold, canFail := e.rule.Hold.Evaluate(e.kind, sample.Value, sample.Bound)
+	canHold, canFail := r.Hold.Evaluate(e.kind, sample.Value, sample.Bound)
 	if !canHold {
 		return classification{zone: zoneClear}
 	}
 	result := classification{zone: zoneNeutral, straddlesHold: canFail}
-	canHold, canFail = e.rule.Set.Evaluate(e.kind, sample.Value, sample.Bound)
+	canHold, canFail = r.Set.Evaluate(e.kind, sample.Value, sample.Bound)
 	result.straddlesSet = canHold && canFail
 	if !canFail {
 		result.zone = zoneAlarm

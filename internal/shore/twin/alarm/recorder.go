@@ -1,6 +1,9 @@
 package alarm
 
-import "cmp"
+import (
+	"cmp"
+	"time"
+)
 
 // recorder collects the events of one device, or of the site. They get their sequences in Engine.TakeEvents.
 type recorder struct {
@@ -89,6 +92,8 @@ func (p *point) reportRaise(r *recorder, change transition, isLate, isSummarized
 	record := r.recordNotice
 	if p.status.IsSilenced() {
 		record = r.record
+		// An excursion from before the silencing needs its acknowledgement afterwards.
+		p.status.IsUnacknowledged = p.status.IsUnacknowledged || isLate && change.timeMs < p.silencedMs
 	}
 	// Like a summarized transition, the event has the true activity, even while another episode holds the alarm.
 	record(p, EventRaised, change.timeMs, Author{}).Alarm.IsActive = p.status.IsActive
@@ -104,6 +109,19 @@ func (p *point) reportRaise(r *recorder, change transition, isLate, isSummarized
 		r.record(p, EventChattered, change.timeMs, Author{})
 	}
 	p.countOnset(r, getRaiseAspect(isLate), change.timeMs)
+}
+
+// correctRaise reports that the excursion which was raised at raisedMs began with change.
+func (p *point) correctRaise(r *recorder, raisedMs int64, change transition) {
+	shown := &p.status.Raise
+	if p.chatter != nil && p.chatter.raise.TimeMs == raisedMs {
+		shown = &p.chatter.raise
+	}
+	if shown.TimeMs == raisedMs {
+		shown.TimeMs, shown.IsLate, shown.Value, shown.Bound = change.timeMs, true, change.value, change.bound
+	}
+	raised := time.UnixMilli(raisedMs).UTC().Format(time.RFC3339Nano)
+	r.record(p, EventCorrected, change.timeMs, Author{Comment: "the true time of the raise at " + raised})
 }
 
 func (p *point) applyTransition(r *recorder, change transition, isLate bool) {

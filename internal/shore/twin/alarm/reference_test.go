@@ -138,6 +138,11 @@ func checkEvents(t *rapid.T, events []Event, instants []modelInstant) {
 			}
 			raiseCounts[excursion]++
 		}
+		if event.Kind == EventCorrected && !slices.ContainsFunc(instants, func(i modelInstant) bool {
+			return i.timeMs == event.EffectiveMs && i.isActive
+		}) {
+			t.Fatalf("the correction to %d contradicts the readings", event.EffectiveMs-startMs)
+		}
 		if event.Kind <= EventCleared && !slices.ContainsFunc(instants, func(i modelInstant) bool {
 			return i.timeMs == event.EffectiveMs && i.isActive == isRaised && (!isRaised || i.excursion == excursion)
 		}) {

@@ -37,7 +37,6 @@ func (d *Device) retirePoint(p *point, info *DeviceInfo, nowMs int64) bool {
 	if !p.isRetired() {
 		p.channelIndex, d.retiredBefore = retiredIndex, info.Start
 	}
-	p.setRule(present)
 	isKept := d.settled.IsBefore(d.retiredBefore) || p.status.IsUnacknowledged
 	if isKept && hasOtherUnit {
 		p.staleAtMs, p.sampleCause = math.MaxInt64, CauseOtherUnit
@@ -53,8 +52,8 @@ type FormerLane struct {
 	Boot, Settled position.Position
 }
 
-// AddRetiredPoints gives points to the channels of lane that were added and removed between two registrations of the
-// device. It reports whether it has added one with guards, which the device then lacks.
+// AddRetiredPoints gives points to the channels of lane that existed, in a rule's unit, only between two registrations
+// of the device. It reports whether it has added one with guards, which the device then lacks.
 func (e *Engine) AddRetiredPoints(host Host, info DeviceInfo, lane *FormerLane, nowMs int64) (needsGuards bool) {
 	nextStart := position.Position{Lineage: lane.Boot.Lineage, BootCount: lane.Boot.BootCount + 1}
 	// An earlier release states no positions, and its log must be applied as that release did.
@@ -65,15 +64,14 @@ func (e *Engine) AddRetiredPoints(host Host, info DeviceInfo, lane *FormerLane, 
 	rules, retired := e.rules.listDeviceRules(info.Name), e.GetDevice(info.Name).listRetiredPoints()
 	for index := range lane.Channels {
 		channel := &lane.Channels[index]
-		if _, found := info.Schema.FindChannel(channel.Name); found {
-			continue
-		}
+		presentIndex, isListed := info.Schema.FindChannel(channel.Name)
 		for _, r := range rules {
 			if !r.Set.Pattern.Channel.Match(channel.Name) {
 				continue
 			}
 			r.firstUnit = cmp.Or(r.firstUnit, channel.Unit)
-			if r.appliesTo(channel.Unit) && findRetiredPoint(retired, r, channel.Name) < 0 {
+			if r.appliesTo(channel.Unit) && findRetiredPoint(retired, r, channel.Name) < 0 &&
+				(!isListed || !r.canCompare(channel, &info.Schema.Channels[presentIndex])) {
 				added = append(added, &point{
 					rule: r, channel: channel, channelIndex: retiredIndex, end: lane.Settled, sampleCause: CauseStale,
 				})
@@ -88,10 +86,23 @@ func (e *Engine) AddRetiredPoints(host Host, info DeviceInfo, lane *FormerLane, 
 	d := e.addDevice(info, nowMs)
 	d.schema, d.settled = info.Schema, position.Max(d.settled, lane.Settled)
 	d.retiredBefore = position.Max(d.retiredBefore, nextStart)
+	for _, p := range added {
+		d.replacePresentPoint(p)
+	}
 	d.setPoints(append(d.points, added...))
 	d.setLagLimits(e.lagLimits)
 	host.SetAlarms(info.Name, d)
 	return needsGuards
+}
+
+// replacePresentPoint removes any point that the rule of retired has on its channel's name, in another unit. Operators
+// see retired in its place.
+func (d *Device) replacePresentPoint(retired *point) {
+	if index := findRetiredPoint(d.points, retired.rule, retired.channel.Name); index >= 0 {
+		retired.status, retired.chatter = d.points[index].status, d.points[index].chatter
+		retired.staleAtMs, retired.sampleCause = math.MaxInt64, CauseOtherUnit
+		d.points = slices.Delete(d.points, index, index+1)
+	}
 }
 
 // findRetiredPoint returns the index in retired of the point of r on the channel called name, or -1.
@@ -111,7 +122,7 @@ func (d *Device) ListFormerGuards() (guards []protocol.FormerGuards) {
 		if index < 0 {
 			index, guards = len(guards), append(guards, protocol.FormerGuards{Channel: p.channel.Name})
 		}
-		thresholds := p.rule.appendThresholds(guards[index].Guards)
+		thresholds := p.appendAllThresholds(guards[index].Guards)
 		guards[index].Guards = thresholds[:min(len(thresholds), schema.MaxGuardCount)]
 	}
 	return guards

@@ -41,6 +41,15 @@ func (r *rule) inherit(old *rule) {
 	}
 }
 
+// FindInheritedUnit returns the unit that definition takes over if it replaces the rule with its name.
+func (e *Engine) FindInheritedUnit(definition *alarmrule.Compiled) string {
+	r := rule{Compiled: definition}
+	if old := e.rules.byName[r.Name]; old != nil {
+		r.inherit(old)
+	}
+	return r.firstUnit
+}
+
 func (r *rule) describe() Alarm {
 	return Alarm{Rule: r.Name, Condition: r.Condition, Message: r.Message, Severity: r.Severity}
 }

@@ -11,6 +11,8 @@ type run struct {
 	zone zone
 	// isDecided means that the run has lasted for its delay, and that its decision is recorded.
 	isDecided bool
+	// wasSuspended means that a bad sample or a clock step has suspended the delay.
+	wasSuspended bool
 	// heldMs counts the milliseconds in which a good reading held. The last consecutive ones are from startMs through
 	// endMs.
 	heldMs, startMs, endMs int64
@@ -45,15 +47,25 @@ func (s *summary) startRun(next run) {
 // interrupt makes delays restart after the summary's readings.
 func (s *summary) interrupt() { s.startRun(run{zone: zoneNeutral}) }
 
-// addSample appends a sample in zone z, whose key follows that of s.last.
+// addSample appends a sample whose key follows that of s.last. z is its zone under the present rule.
 func (e *evaluation) addSample(s *summary, key *sortKey, sample *Sample, z zone) {
+	revision := max(key.revision, s.last.revision, e.findRevision(max(sample.TimeMs, key.acceptedMs)))
+	if r := e.findRule(revision); r == nil && z == zoneAlarm {
+		z, e.undeterminedMs = zoneNeutral, cmp.Or(e.undeterminedMs, sample.TimeMs)
+	} else if r != nil && (r != e.rule || z == zoneNeutral) {
+		class := e.classifyByRule(r, sample)
+		if z = class.zone; class.straddlesSet {
+			e.undeterminedMs = cmp.Or(e.undeterminedMs, sample.TimeMs)
+		}
+	}
 	if z == zoneBad && e.restartsAtBadSamples {
 		z = zoneNeutral
 	}
 	next := reading{sortKey: *key, timeMs: sample.TimeMs, isBad: z == zoneBad}
+	next.revision = revision
 	e.appendRun(s, &next, &run{
 		zone: z, heldMs: 1, startMs: sample.TimeMs, endMs: sample.TimeMs,
-		value: sample.Value.ToFloat(e.kind), bound: sample.Bound,
+		value: sample.Value.ToFloat(e.kind), bound: sample.getFloatBound(e.kind),
 	})
 	s.last = next
 }
@@ -80,6 +92,12 @@ func (e *evaluation) appendRun(s *summary, first *reading, next *run) {
 	case zoneBad:
 		return
 	case tail.zone:
+		if !tail.isDecided && (next.wasSuspended || !first.exists() || first.isBad || tail.endMs+1 != first.timeMs) {
+			tail.wasSuspended = true
+		}
+		if next.zone == zoneAlarm && next.isDecided && !next.wasSuspended && !tail.isDecided && !first.isBad {
+			e.completeDelay(tail, first)
+		}
 		tail.heldMs, tail.isDecided = tail.heldMs+next.heldMs, tail.isDecided || next.isDecided
 		if tail.endMs+1 != next.startMs {
 			tail.startMs = next.startMs
@@ -95,7 +113,7 @@ func (e *evaluation) appendRun(s *summary, first *reading, next *run) {
 func (e *evaluation) holdLastReading(s *summary, next *reading, nextZone zone) {
 	distanceMs, isHeld := e.measureDistance(&s.last, next)
 	switch {
-	case !isHeld:
+	case !isHeld || s.last.revision != next.revision:
 		s.interrupt()
 	case s.last.isBad:
 	case distanceMs > 0:
@@ -127,13 +145,24 @@ func (p *point) measureDistance(previous, next *reading) (distanceMs int64, isHe
 
 // checkDelay records the decision of r once it has lasted for its delay. key is that of a reading of r.
 func (e *evaluation) checkDelay(r *run, key *sortKey) {
-	if r.isDecided || r.zone < zoneClear {
+	inForce := e.findRule(key.revision)
+	if r.isDecided || r.zone < zoneClear || inForce == nil {
 		return
 	}
-	if excessMs := r.heldMs - 1 - getDelayMs(e.rule.Compiled, r.zone); excessMs >= 0 {
+	if excessMs := r.heldMs - 1 - getDelayMs(inForce.Compiled, r.zone); excessMs >= 0 {
 		r.isDecided = true
 		e.addDecision(key, transition{
 			isActive: r.zone == zoneAlarm, timeMs: max(r.endMs-excessMs, r.startMs), value: r.value, bound: r.bound,
 		})
+	}
+}
+
+// completeDelay decides r, which the readings from first on continue for a whole on delay. Their own decision is later
+// than the true one.
+func (e *evaluation) completeDelay(r *run, first *reading) {
+	if inForce := e.findRule(first.revision); inForce != nil && r.endMs+1 == first.timeMs {
+		extensionMs := inForce.OnDelay.Milliseconds() + 1
+		r.heldMs, r.endMs = r.heldMs+extensionMs, r.endMs+extensionMs
+		e.checkDelay(r, &first.sortKey)
 	}
 }

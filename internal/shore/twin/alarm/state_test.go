@@ -10,7 +10,7 @@ import (
 // derivedFields lists the fields that a restored Engine rebuilds, or needs no longer.
 var derivedFields = []string{
 	"Engine.view", "recorder.engine", "recorder.view", "recorder.isChanged", "Device.lanes", "Device.schema",
-	"point.rule",
+	"point.rule", "Device.needsDirective", "formerRule.rule",
 	"ruleSet.byDevice", "ruleSet.wildcards", "ruleSet.lastRules", "ruleSet.lastSchema", "ruleSet.lastMatches",
 }
 

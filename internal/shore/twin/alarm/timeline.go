@@ -1,6 +1,7 @@
 package alarm
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 
@@ -75,6 +76,12 @@ func (e *evaluation) addSavedSample(index int, frame *Frame, sample *Sample, row
 		}
 	}
 	previous := t.findLastReading(index)
+	// The last reading of an earlier release has no position. The next accepted timestamp, or else its own, tells
+	// whether a refused sample precedes that reading.
+	if isRefused && previous.end.Lineage == 0 &&
+		cmp.Or(frame.findAcceptedMs(row, column), sample.TimeMs+1) <= previous.acceptedMs {
+		return
+	}
 	if hasPosition && (isRefused || !previous.precedes(&key)) {
 		key.isRefused, key.acceptedMs = true, 0
 		if previous.scope == key.scope || previous.end.Lineage == 0 {
@@ -176,7 +183,7 @@ func (e *evaluation) closeSettledGaps(hasLost func(position.Range) bool) {
 func (e *evaluation) finishSpan(index int) {
 	e.raiseLateAlarms()
 	s := &e.timeline.spans[index]
-	e.timeline.compactDecisions(&s.summary)
+	e.compactDecisions(&s.summary)
 	if !s.last.exists() || s.last.precedes(&e.last.sortKey) && e.last.exists() {
 		return
 	}
@@ -209,17 +216,5 @@ func (p *point) updateLastSpan() {
 	if p.extendsSpan {
 		s := &p.timeline.spans[len(p.timeline.spans)-1]
 		s.End, s.last, p.extendsSpan = p.end, p.last, false
-	}
-}
-
-// setRule ends all runs if the rule changes, since their readings were classified under its former thresholds.
-func (p *point) setRule(r *rule) {
-	if p.rule == r {
-		return
-	}
-	p.rule, p.tail = r, run{zone: zoneNeutral}
-	for index := 0; p.timeline != nil && index < len(p.timeline.spans); index++ {
-		s := &p.timeline.spans[index]
-		s.head, s.tail, s.hasSeveralRuns = p.tail, p.tail, true
 	}
 }

@@ -7,6 +7,7 @@
 package alarm
 
 import (
+	"math"
 	"slices"
 
 	"twinsync.example/twinsync/internal/protocol"
@@ -40,15 +41,24 @@ type Sample struct {
 	Quality schema.Quality
 }
 
+// getFloatBound returns the bound of the sample's value as a float64, which rounds integers from 2^53 on.
+func (s *Sample) getFloatBound(kind schema.Kind) float64 {
+	if magnitude := math.Abs(s.Value.ToFloat(kind)); kind != schema.Float && magnitude >= 1<<53 {
+		return (math.Nextafter(magnitude, math.Inf(1)) - magnitude) / 2
+	}
+	return s.Bound
+}
+
 // LiveValue is the newest sample of a stream.
 type LiveValue struct {
 	Sample
 	// OriginMs is the lower bound of its cluster time.
 	OriginMs int64
 	IsShed   bool
-	// TimestampScope is that of the lane's live frames. End follows the newest row that the lane has covered.
-	TimestampScope uint32
-	End            position.Position
+	// End follows the newest row that the lane has covered. TimestampScope is that row's, if HasTimestampScope.
+	TimestampScope    uint32
+	HasTimestampScope bool
+	End               position.Position
 }
 
 func (f *Frame) getSample(row, column int) Sample {

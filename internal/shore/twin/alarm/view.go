@@ -16,8 +16,10 @@ type View struct {
 	Sequence uint64
 	// PlanGeneration is the Generation of the plan that is in force.
 	PlanGeneration uint64
-	// LimitsChatter is false after an upgrade, until the Engine has executed a Command.
-	LimitsChatter bool
+	// LagLimits are those from which the alarms derive staleness.
+	LagLimits schema.LagLimits
+	// IsUpgraded is false until the Engine has executed a Command of the present version.
+	IsUpgraded bool
 	// Devices is ordered by name. The first has no name, and holds the link alarm.
 	Devices []*DeviceView
 	rules   map[string]*rule
@@ -37,7 +39,9 @@ type pointView struct {
 	rule    *rule
 	channel *schema.Channel
 	// alarm is nil if the point has had no event.
-	alarm              *Alarm
+	alarm *Alarm
+	// journalCause is the alarm's Cause as the journal has it, which can lack CauseStale.
+	journalCause       Cause
 	isStale, isRetired bool
 }
 
@@ -54,7 +58,8 @@ func describeAlarm(device string, r *rule, channel *schema.Channel, status Statu
 // previous one if nothing has changed.
 func (e *Engine) Publish(nowMs int64) *View {
 	isChanged := e.publish(e.link, nil, nowMs) || len(e.view.Devices) != 1+len(e.devices) ||
-		e.view.PlanGeneration != e.planGeneration || e.view.LimitsChatter != e.limitsChatter
+		e.view.PlanGeneration != e.planGeneration || e.view.IsUpgraded != e.isUpgraded ||
+		e.view.LagLimits != e.lagLimits
 	for _, d := range e.devices {
 		// A stream turns fresh with its frame. Advance finds those that turn stale.
 		if !d.isChanged && d.heardMs == nowMs && d.view.staleCount > 0 {
@@ -72,8 +77,8 @@ func (e *Engine) Publish(nowMs int64) *View {
 		devices = append(devices, d.view)
 	}
 	e.view = &View{
-		Sequence: e.sequence, PlanGeneration: e.planGeneration, LimitsChatter: e.limitsChatter, Devices: devices,
-		rules: e.rules.byName,
+		Sequence: e.sequence, PlanGeneration: e.planGeneration, IsUpgraded: e.isUpgraded, Devices: devices,
+		LagLimits: e.lagLimits, rules: e.rules.byName,
 	}
 	return e.view
 }
@@ -111,7 +116,7 @@ func (r *recorder) publish(builtIn *point, points []*point, nowMs int64) bool {
 		if status == (Status{}) {
 			continue
 		}
-		if published.isStale {
+		if published.journalCause = status.Cause; published.isStale {
 			status.Cause = CauseStale
 		}
 		if index < len(previous) && previous[index].rule == p.rule && previous[index].channel == p.channel &&
@@ -148,6 +153,27 @@ func (v *View) IterateAlarms(selection Selection, includesAll bool) iter.Seq[*Al
 			}
 		}
 	}
+}
+
+// ListJournaledAlarms returns the selected alarms that are not normal, as their last events show them. Later events
+// keep these current.
+func (v *View) ListJournaledAlarms(selection Selection) (alarms []*Alarm) {
+	var channels channelFilter
+	for _, d := range v.Devices {
+		if len(d.Alarms) == 0 || !channels.selectDevice(selection, d.Name) {
+			continue
+		}
+		for _, p := range d.points {
+			if p.alarm != nil && p.alarm.Cause != p.journalCause {
+				p.alarm = new(*p.alarm)
+				p.alarm.Cause = p.journalCause
+			}
+			if p.alarm != nil && p.alarm.GetState() != StateNormal && channels.includes(p.alarm.Channel) {
+				alarms = append(alarms, p.alarm)
+			}
+		}
+	}
+	return alarms
 }
 
 func (d *DeviceView) listAllAlarms() []*Alarm {

@@ -22,8 +22,6 @@ export class Demo {
     this.#token = token;
     getElement("demo").hidden = false;
     for (const button of getElement("demo").querySelectorAll("button")) {
-      button.disabled = false;
-      setText(button.children[0], "");
       button.onclick = () => this.#startAction(button);
     }
   }

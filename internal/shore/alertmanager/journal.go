@@ -1,0 +1,74 @@
+package alertmanager
+
+import (
+	"time"
+
+	"twinsync.example/twinsync/internal/shore/twin/alarm"
+)
+
+const (
+	// maxReadCount limits the events of one read, which delays the posts of new raises.
+	maxReadCount = 5000
+	// maxEarlierRaiseCount limits the earlier raises in memory. Further ones wait in the journal.
+	maxEarlierRaiseCount = 100_000
+)
+
+// journalReader finds the raises that a later raise of their alarm has replaced before any view could show them.
+type journalReader struct {
+	// sequence is that of the last event that was read.
+	sequence uint64
+	// hasStarted is false until the first read, which covers what a former leader may have left unposted.
+	hasStarted bool
+	// raises holds those that no event up to sequence has acknowledged, and raiseCount at least their number.
+	raises     map[alarmID][]*alarm.Alarm
+	raiseCount int
+}
+
+// readJournal gives an alert to each unacknowledged raise before the present one of its alarm.
+func (t *table) readJournal(source Source) error {
+	j, maxAge, readCount := &t.journal, time.Duration(0), 0
+	if j.sequence == t.view.Sequence && j.hasStarted || len(t.superseded) >= maxEarlierRaiseCount {
+		return nil
+	}
+	if !j.hasStarted {
+		maxAge, j.raises = supersededLifetime, map[alarmID][]*alarm.Alarm{}
+	}
+	err := source.ReadAlarmEvents(j.sequence, maxAge, func(event *alarm.Event) bool {
+		if event.Sequence > t.view.Sequence {
+			return false
+		}
+		t.addEvent(event)
+		readCount++
+		return readCount < maxReadCount
+	})
+	if err != nil {
+		return err
+	}
+	if j.hasStarted = true; readCount < maxReadCount {
+		j.sequence = t.view.Sequence
+	}
+	if j.sequence < t.view.Sequence && j.raiseCount < maxEarlierRaiseCount {
+		return nil
+	}
+	for id, raises := range j.raises {
+		for _, raise := range raises {
+			if t.entries[convertAlarm(t.site, raise).Labels] == nil {
+				t.supersede(t.setFiring(raise), t.findPresentAlarm(id))
+			}
+		}
+	}
+	clear(j.raises)
+	j.raiseCount = 0
+	return nil
+}
+
+func (t *table) addEvent(event *alarm.Event) {
+	j, id := &t.journal, getAlarmID(&event.Alarm)
+	j.sequence = event.Sequence
+	switch present := t.findPresentAlarm(id); {
+	case !event.Alarm.IsUnacknowledged:
+		delete(j.raises, id)
+	case event.Alarm.NoticeSequence == event.Sequence && present != nil && event.Sequence < present.NoticeSequence:
+		j.raises[id], j.raiseCount = append(j.raises[id], new(event.Alarm)), j.raiseCount+1
+	}
+}

@@ -1,0 +1,49 @@
+package alertmanager
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"twinsync.example/twinsync/internal/shore/twin/alarm"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+func TestEachRaiseBetweenTwoViewsGetsAnAlert(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := newFakeServer(t)
+		notifier, acknowledged := server.startNotifier(), newRaise(1, 0)
+		server.expectFiring(time.Second)
+		acknowledged.IsUnacknowledged = false
+		notifier.setJournal(newRaise(1, 0), acknowledged, newRaise(3, 0), newRaise(4, 0), newRaise(5, 0))
+		server.expectFiring(time.Second, "wtg0 3", "wtg0 4", "wtg0 5")
+		server.expectFiring(supersededLifetime+time.Second, "wtg0 5")
+	})
+}
+
+func TestEachRaiseOutlastsALongOutageOfAlertmanager(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := newFakeServer(t)
+		notifier := server.startNotifier()
+		server.expectFiring(time.Second)
+		server.setDown(true)
+		notifier.setJournal(newRaise(1, 0))
+		server.expectFiring(time.Minute)
+		notifier.setJournal(newRaise(1, 0), newRaise(2, 0))
+		server.expectFiring(2 * supersededLifetime)
+		server.setDown(false)
+		server.expectFiring(supersededLifetime/2, "wtg0 1", "wtg0 2")
+		server.expectFiring(supersededLifetime, "wtg0 2")
+	})
+}
+
+func TestAlertDoesNotRoundItsValueOrBound(t *testing.T) {
+	for expected, raise := range map[string]alarm.Raise{
+		"1152921504606846976 ± 128 kW": {Value: 1 << 60, Bound: 128},
+		"1000000000001 ± 0 kW":         {Value: 1e12 + 1},
+		"90.25 ± 0.12345 kW":           {Value: 90.25, Bound: 0.12345},
+	} {
+		source := alarm.Alarm{Channel: "power", Unit: "kW", Status: alarm.Status{IsActive: true, Raise: raise}}
+		expect.Equal(t, "value", convertAlarm(testSite, &source).Annotations.Value, expected)
+	}
+}

@@ -1,0 +1,120 @@
+package alarm
+
+import (
+	"slices"
+
+	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/shore/twin/position"
+)
+
+// A reading is evaluated by the rule that was in force when it was written. So a point numbers the edits of its rule,
+// and keeps each former revision until the readings from before that edit have arrived.
+
+const (
+	// maxFormerRuleCount limits a point's former revisions. The oldest then stands for several, and has no rule.
+	maxFormerRuleCount = 32
+	// maxLiveDelayMs, beyond its channels' stale limit, exceeds the time for which a live frame can be in transit.
+	maxLiveDelayMs = 60_000
+)
+
+// formerRule is a revision that an edit has ended.
+type formerRule struct {
+	// rule is nil if it did not select the stream, or was discarded.
+	rule *rule
+	// untilMs is the last timestamp that the revision covers.
+	untilMs int64
+	// end, unless it is zero, precedes only rows that were written after the edit, whatever their timestamps.
+	end position.Position
+}
+
+func (f *formerRule) hasEnd() bool { return f.end != position.Position{} }
+
+// endRevision starts the point's next revision after cluster time editMs. former was the rule until then.
+func (e *evaluation) endRevision(former *rule, editMs int64) {
+	e.revision++
+	if !e.recorder.engine.isUpgraded {
+		return
+	}
+	e.formerRules = append(e.formerRules, formerRule{rule: former, untilMs: editMs})
+	if len(e.formerRules) > maxFormerRuleCount {
+		e.formerRules = slices.Delete(e.formerRules, 0, 1)
+		e.formerRules[0].rule = nil
+	}
+}
+
+// setRule reports whether r can evaluate a reading differently than the point's rule, which it replaces.
+func (e *evaluation) setRule(r *rule, editMs int64) (isEdited bool) {
+	old := e.rule
+	e.rule = r
+	isEdited = old.Condition != r.Condition || old.Deadband != r.Deadband || old.OnDelay != r.OnDelay ||
+		old.OffDelay != r.OffDelay
+	if isEdited {
+		e.endRevision(old, editMs)
+	}
+	return isEdited
+}
+
+// findRule returns the rule of revision, or nil.
+func (p *point) findRule(revision uint32) *rule {
+	switch age := int(p.revision - revision); {
+	case age == 0:
+		return p.rule
+	case age <= len(p.formerRules):
+		return p.formerRules[len(p.formerRules)-age].rule
+	}
+	return nil
+}
+
+// findRevision returns the revision that was in force at timeMs, for a reading of the present frame.
+func (e *evaluation) findRevision(timeMs int64) uint32 {
+	for index, former := range e.formerRules {
+		if timeMs <= former.untilMs && (!former.hasEnd() || e.frameStart.IsBefore(former.end)) {
+			return e.revision - uint32(len(e.formerRules)-index)
+		}
+	}
+	return e.revision
+}
+
+// applyPresentRule evaluates sample, the fresh live value, again if it precedes an edit and the present rule gives
+// another state. That rule then covers all later readings, so that those in transit do not reverse the state.
+func (e *evaluation) applyPresentRule(sample *Sample) {
+	// A later reading, whose timestamp was refused, would decide the state instead.
+	if e.last.revision == e.revision || e.last.timeMs != sample.TimeMs || e.last.isRefused {
+		return
+	}
+	z := e.classify(sample).zone
+	if z < zoneClear || (z == zoneAlarm) == e.status.IsActive {
+		return
+	}
+	for index := range e.formerRules {
+		e.formerRules[index].untilMs = min(e.formerRules[index].untilMs, sample.TimeMs)
+	}
+	e.updateLastSpan()
+	var live summary
+	e.last.revision, e.isLate, e.isRepeated = e.revision, false, false
+	e.addSample(&live, &e.last.sortKey, sample, z)
+	e.tail = live.tail
+}
+
+// locateEdits gives an end to the former revisions that frame, a live one, follows.
+func (p *point) locateEdits(frame *Frame) {
+	writtenMs := frame.TimeMs - p.staleAfterMs - maxLiveDelayMs
+	for _, timeMs := range frame.Rows.Times {
+		if !clock.IsFuture(timeMs, frame.TimeMs) {
+			writtenMs = max(writtenMs, timeMs)
+		}
+	}
+	for index := range p.formerRules {
+		if former := &p.formerRules[index]; !former.hasEnd() && former.untilMs < writtenMs {
+			former.end = frame.Positions.End
+		}
+	}
+}
+
+// releaseFormerRules frees the former revisions of p whose readings are all evaluated.
+func (d *Device) releaseFormerRules(p *point) {
+	for len(p.formerRules) > 0 && p.formerRules[0].hasEnd() &&
+		(p.timeline == nil || !d.settled.IsBefore(p.formerRules[0].end)) {
+		p.formerRules, d.needsDirective = slices.Delete(p.formerRules, 0, 1), true
+	}
+}
