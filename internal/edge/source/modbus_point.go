@@ -162,7 +162,7 @@ func (p *modbusPoint) decode(registers []uint16, channel *record.Channel) record
 		}
 		value = value<<16 | uint64(word)
 	}
-	if channel.IsFaultValue(table.NewUint(value)) {
+	if channel.IsExactFaultValue(table.NewUint(value)) {
 		return record.Reading{Quality: schema.SensorFault}
 	}
 	return record.NewReading(p.convert(value))

@@ -64,7 +64,8 @@ type Channel struct {
 	// TagID is the tag to which an array index in Address has been tied, or empty; see Options.TieChannel.
 	TagID         string
 	scale, offset table.Number
-	faultValues   []table.Number
+	// roundedFaultValues holds what a 32-bit float makes of faultValues.
+	faultValues, roundedFaultValues []table.Number
 	// states is keyed by lower-case text.
 	states map[string]table.Number
 }
@@ -110,7 +111,8 @@ func (c *Channel) parseFaultValues(row *table.ChannelRow) error {
 		// A source that holds -999.9 in 32 bits reports -999.9000244140625, or the shortest text of that float32.
 		rounded := float64(float32(number.Float()))
 		printed, _ := strconv.ParseFloat(strconv.FormatFloat(rounded, 'g', -1, 32), 64)
-		c.faultValues = append(c.faultValues, number, table.NewFloat(rounded), table.NewFloat(printed))
+		c.faultValues = append(c.faultValues, number)
+		c.roundedFaultValues = append(c.roundedFaultValues, table.NewFloat(rounded), table.NewFloat(printed))
 	}
 	return nil
 }
@@ -129,8 +131,14 @@ func (c *Channel) parseStates(row *table.ChannelRow) error {
 	return nil
 }
 
-// IsFaultValue reports whether the fault_values column lists the raw number.
+// IsFaultValue is IsExactFaultValue for a source that may hold a 32-bit float, unless the type is an integer.
 func (c *Channel) IsFaultValue(number table.Number) bool {
+	return c.IsExactFaultValue(number) ||
+		(!c.HasType || c.Kind == schema.Float) && slices.Contains(c.roundedFaultValues, number)
+}
+
+// IsExactFaultValue reports whether the fault_values column lists the raw number.
+func (c *Channel) IsExactFaultValue(number table.Number) bool {
 	return slices.Contains(c.faultValues, number)
 }
 

@@ -50,3 +50,9 @@ func TestAmbiguousFaultValueListIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestFaultValueOfAnIntegerChannelIsExact(t *testing.T) {
+	channel := parseChannels(t, "channel,bound,max_bound,priority,type,fault_values\nword,0,0,low,uint,0x7FFFFFFF")[0]
+	expect.Equal(t, "0x7FFFFFFF", channel.IsFaultValue(table.NewInt(0x7FFFFFFF)), true)
+	expect.Equal(t, "0x80000000", channel.IsFaultValue(table.NewInt(0x80000000)), false)
+}

@@ -188,7 +188,7 @@ func (d *Decoder) assignOtherColumns(h *header, columnByChannel map[int]int) err
 	if len(h.bindings) == 0 {
 		return nil
 	}
-	repeated, err := h.findRepeatedQualities(isBound)
+	repeated, times, err := h.findRepeatedColumns(isBound)
 	if err != nil {
 		return err
 	}
@@ -197,7 +197,7 @@ func (d *Decoder) assignOtherColumns(h *header, columnByChannel map[int]int) err
 	})}
 	h.tag.quality = findRole(h.fields, shared.fields, recordQualityCount,
 		func(n *nameInfo) int { return n.qualityRank })
-	repeated = append(repeated, h.findRepeatedTimes())
+	repeated = append(repeated, times)
 	for position := range h.bindings {
 		b := &h.bindings[position]
 		b.quality, b.scope = h.tag.quality, shared

@@ -222,8 +222,8 @@ func (b *jsonBinder) visitObject(members map[string]any, position jsonPosition, 
 	} else {
 		o.tag.id = -1
 	}
-	if isElement { // An element with other members than a time is an event, unless its array is a header.
-		position.shared.parent.ownsTimes = !hasValue && len(members) > 1 && !headerPath.MatchString(objectAlias)
+	if isElement { // An element that is no tag is an event, unless its array is a header.
+		position.shared.parent.ownsTimes = !hasValue && !headerPath.MatchString(objectAlias)
 	}
 	position.scope = &scope{parent: position.scope, key: position.alias}
 	position.scope.ownsTimes = hasValue && !b.hasTimeName(position.alias) ||
@@ -236,14 +236,14 @@ func (b *jsonBinder) visitObject(members map[string]any, position jsonPosition, 
 	if o.tag.quality >= 0 {
 		position.quality = o.tag.quality
 	}
-	b.bindScalars(o, position, objectAlias)
+	ownFields := b.bindScalars(o, position, objectAlias)
 	if len(rows) > 0 {
 		if err := b.visit(rows, position); err != nil {
 			return err
 		}
 	}
 	for _, key := range o.nestedKeys {
-		inner := position.enter(key)
+		inner := b.applySiblings(position, key, ownFields[key]).enter(key)
 		if o.tag.id >= 0 && b.describeName(key).valueRank >= 0 {
 			inner.alias = position.alias // {"id": ..., "value": {"value": ..., "time": ...}}
 		}
@@ -276,35 +276,42 @@ func (b *jsonBinder) hasReactivePower(o jsonObject, position jsonPosition, objec
 }
 
 // bindScalars assigns the scalars of the object at position. A member such as "wind_quality" that is no
-// channel describes its sibling "wind", as it does in a table.
-func (b *jsonBinder) bindScalars(o jsonObject, position jsonPosition, objectAlias string) {
+// channel describes its sibling "wind", as it does in a table. It returns those fields by their sibling's key.
+func (b *jsonBinder) bindScalars(o jsonObject, position jsonPosition, objectAlias string) map[string][]int {
 	isChannel := func(key string) bool { return b.isChannelMember(key, position, objectAlias) }
 	ownFields := map[string][]int{}
 	var describing []int
 	for offset, index := range o.scalars {
 		parts, text := b.record.fields[index].info.tagParts, b.record.texts[index]
-		if parts == nil || !isChannel(parts[1]) || isChannel(o.scalarKeys[offset]) {
+		if parts == nil || isChannel(o.scalarKeys[offset]) ||
+			!isChannel(parts[1]) && !slices.Contains(o.nestedKeys, parts[1]) {
 			continue
 		}
 		// "run_time" can be a duration. The copy leaves the member a candidate for the other values' time.
-		if b.describeName(parts[2]).qualityRank >= 0 || resemblesTime(text) {
+		if b.describeName(parts[2]).qualityRank >= 0 || resemblesTime(text) && isChannel(parts[1]) {
 			own := b.addField(text, b.record.fields[index].name, parts[2])
 			ownFields[parts[1]], describing = append(ownFields[parts[1]], own), append(describing, index)
 		}
 	}
 	for offset, index := range o.scalars {
-		key, inner := o.scalarKeys[offset], position
-		if own := ownFields[key]; len(own) > 0 {
-			inner.scope = &scope{fields: own, parent: position.scope, key: joinPath(position.alias, key)}
-			if quality := findTagFields(b.record.fields, own, false).quality; quality >= 0 {
-				inner.quality = quality
-			}
-		}
-		b.bindMember(index, key, o.tag, inner, objectAlias)
+		key := o.scalarKeys[offset]
+		b.bindMember(index, key, o.tag, b.applySiblings(position, key, ownFields[key]), objectAlias)
 	}
 	if len(describing) > 0 {
 		b.record.markUsed(describing...)
 	}
+	return ownFields
+}
+
+// applySiblings returns position with the scope and the quality of the fields that describe its member key.
+func (b *jsonBinder) applySiblings(position jsonPosition, key string, fields []int) jsonPosition {
+	if len(fields) > 0 {
+		position.scope = &scope{fields: fields, parent: position.scope, key: joinPath(position.alias, key)}
+		if quality := findTagFields(b.record.fields, fields, false).quality; quality >= 0 {
+			position.quality = quality
+		}
+	}
+	return position
 }
 
 // bindMember assigns a scalar of the object at position. objectAlias is the object's alias without its ID.

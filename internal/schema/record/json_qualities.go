@@ -99,10 +99,18 @@ func (b *jsonBinder) reduceQuality(node any) any {
 			return ""
 		}
 	case map[string]any:
+		flagCount := 0
 		for key, member := range node {
-			if isInvalid, isFlag := parseFlag(b.describeName(key).qualifier, fmt.Sprint(member)); isInvalid {
+			info, text := b.describeName(key), fmt.Sprint(member)
+			isInvalid, isFlag := parseFlag(info.qualifier, text)
+			if isInvalid || info.qualityRank >= 0 && badStatus.MatchString(text) {
 				return "Bad"
-			} else if isFlag {
+			}
+			if isFlag {
+				flagCount++
+			}
+			// An unset flag such as "stale" says nothing about the other members.
+			if isFlag && info.qualifier == validFlag || flagCount == len(node) {
 				code = "Good"
 			}
 		}

@@ -57,5 +57,20 @@ func (b *jsonBinder) extractRows(members map[string]any) []any {
 			rows[index].(map[string]any)[key] = cell
 		}
 	}
+	// A scalar such as "wind_quality" describes each row's wind.
+	for key, member := range members {
+		parts := b.describeName(key).tagParts
+		if parts == nil || !isScalar(member) || b.describeName(parts[2]).qualityRank < 0 ||
+			b.addresses.findChannel(key).channel >= 0 {
+			continue
+		}
+		for _, row := range rows {
+			cells := row.(map[string]any)
+			if _, exists := cells[parts[1]]; !exists {
+				break
+			}
+			cells[key] = member
+		}
+	}
 	return rows
 }

@@ -9,95 +9,146 @@ import (
 	"twinsync.example/twinsync/internal/schema/table"
 )
 
-// repeatSuffix is what pandas appends to a repeated name, as in "Quality.1".
-var repeatSuffix = regexp.MustCompile(`\.\d+$`)
+var (
+	// repeatSuffix is what pandas appends to a repeated name, as in "Quality.1".
+	repeatSuffix = regexp.MustCompile(`\.\d+$`)
+	// rowNumberName matches a column that numbers the rows.
+	rowNumberName = regexp.MustCompile(`(?i)^(|id|index|idx|record|row|n[or]\.?|unnamed: 0)$`)
+)
 
 // repeatedColumns holds the columns of one role in a header that has them for each tag, as in
 // "Time, wind, Time, power".
 type repeatedColumns struct {
-	indexes        []int
-	precedesValues bool
+	indexes []int
+	// step leads from a value to its columns, and is -1 or 1.
+	step int
+	// values holds the only columns that have one of indexes. It is nil if those apply to groups of values.
+	values []int
 }
 
-// listRepeatedColumns returns the unbound columns that hasRole accepts, if they repeat a name.
-func (h *header) listRepeatedColumns(hasRole func(*nameInfo) bool) []int {
-	var indexes []int
-	isSeen := map[string]bool{}
+func getBaseName(name string) string {
+	return strings.TrimRight(table.NormalizeName(name), ".0123456789")
+}
+
+// listColumns returns the unbound columns that hasRole accepts, and those of them whose name repeats.
+func (h *header) listColumns(hasRole func(*nameInfo) bool) (indexes, repeated []int) {
+	counts := map[string]int{}
 	for _, index := range h.unbound {
 		if f := h.fields[index]; hasRole(f.info) {
 			indexes = append(indexes, index)
-			isSeen[strings.TrimRight(table.NormalizeName(f.name), ".0123456789")] = true
+			counts[getBaseName(f.name)]++
 		}
 	}
-	if len(isSeen) == len(indexes) {
-		return nil
-	}
-	return indexes
+	return indexes, slices.DeleteFunc(slices.Clone(indexes), func(index int) bool {
+		return counts[getBaseName(h.fields[index].name)] == 1
+	})
 }
 
-// findRepeatedTimes returns the surest times that repeat. They precede their values if one precedes the first channel.
-func (h *header) findRepeatedTimes() repeatedColumns {
+// listRepeatedTimes returns the columns of the surest times that repeat.
+func (h *header) listRepeatedTimes() []int {
 	ranks := []timeRank{plainTime, sampleTime, possibleTime}
 	if !slices.ContainsFunc(h.unbound, func(index int) bool { return h.fields[index].info.timeRank > receiptTime }) {
 		ranks = append(ranks, receiptTime)
 	}
 	for _, rank := range ranks {
-		if indexes := h.listRepeatedColumns(func(n *nameInfo) bool { return n.timeRank == rank }); indexes != nil {
-			return repeatedColumns{indexes, indexes[0] < h.bindings[0].field}
+		if indexes, repeated := h.listColumns(func(n *nameInfo) bool { return n.timeRank == rank }); len(repeated) > 0 {
+			return indexes
 		}
 	}
-	return repeatedColumns{}
+	return nil
 }
 
-// findRepeatedQualities returns the repeated qualities, statuses and flags. They follow their values unless no value
-// stands before the first.
-func (h *header) findRepeatedQualities(isBound map[int]bool) ([]repeatedColumns, error) {
-	var groups []repeatedColumns
-	attributes := h.findRepeatedTimes().indexes
+// columnLayout tells the values of a header from the repeated columns that describe them.
+type columnLayout struct {
+	*header
+	isBound, isRepeated map[int]bool
+}
+
+// findRepeatedColumns returns the repeated qualities, statuses and flags, and the repeated times.
+func (h *header) findRepeatedColumns(isBound map[int]bool) ([]repeatedColumns, repeatedColumns, error) {
+	groups := []repeatedColumns{{indexes: h.listRepeatedTimes()}}
 	for _, role := range []qualifier{noQualifier, validFlag, invalidFlag, statusText, statusCode} {
-		indexes := h.listRepeatedColumns(func(n *nameInfo) bool {
+		_, indexes := h.listColumns(func(n *nameInfo) bool {
 			return n.qualifier == role && (role != noQualifier || n.isRecordQuality())
 		})
-		if indexes != nil {
-			groups, attributes = append(groups, repeatedColumns{indexes: indexes}), append(attributes, indexes...)
+		groups = append(groups, repeatedColumns{indexes: indexes})
+	}
+	layout := columnLayout{h, isBound, map[int]bool{}}
+	for _, group := range groups {
+		for _, index := range group.indexes {
+			layout.isRepeated[index] = true
 		}
 	}
-	// findValue returns the value column next to the attributes around column, in the direction of step, or -1.
-	findValue := func(column, step int) int {
-		for slices.Contains(attributes, column) {
-			column += step
+	for position := range groups {
+		group, isTime := &groups[position], position == 0
+		if len(group.indexes) == 0 {
+			continue
 		}
-		if column < 0 || column >= len(h.fields) {
-			return -1
-		}
-		if n := h.fields[column].info; !isBound[column] && (n.timeRank > possibleTime || column == h.timeColumn ||
-			n.qualifier == machineQualifier) {
-			return -1
-		}
-		return column
-	}
-	for position, group := range groups {
-		before, after := findValue(group.indexes[0], -1), findValue(slices.Max(group.indexes), 1)
-		if before >= 0 && group.indexes[0] < h.bindings[0].field && isBound[after] {
+		if group.step = layout.chooseStep(group.indexes, isTime); group.step == 0 {
 			name := h.fields[group.indexes[0]].name
-			return nil, fmt.Errorf("each column %q may belong to the value before or after it; name them as in %q",
-				name, h.fields[after].name+" "+name)
+			return nil, repeatedColumns{}, fmt.Errorf(
+				"each column %q may belong to the value before or after it; name them as in %q",
+				name, h.fields[h.bindings[len(h.bindings)-1].field].name+" "+name)
 		}
-		groups[position].precedesValues = before < 0
+		if !isTime {
+			group.values = layout.listSingleValues(group)
+		}
 	}
-	return groups, nil
+	return groups[1:], groups[0], nil
+}
+
+// findValue returns the next column of values from column in the direction of step, or -1.
+func (l columnLayout) findValue(column, step int) int {
+	for column += step; column >= 0 && column < len(l.fields); column += step {
+		switch f := l.fields[column]; {
+		case l.isBound[column]:
+			return column
+		case l.isRepeated[column], f.info.qualifier != noQualifier, f.info.isRecordQuality():
+		case f.info.timeRank > possibleTime, column == l.timeColumn, rowNumberName.MatchString(f.name):
+		default:
+			return column
+		}
+	}
+	return -1
+}
+
+// chooseStep returns the repeatedColumns.step of indexes, or 0 if either side fits.
+func (l columnLayout) chooseStep(indexes []int, isTime bool) int {
+	first, last := indexes[0], slices.Max(indexes)
+	startsWithValue, endsWithValue := l.findValue(first, -1) >= 0, l.findValue(last, 1) >= 0
+	startsWithChannel, endsWithChannel := l.bindings[0].field < first, l.bindings[len(l.bindings)-1].field > last
+	switch {
+	case startsWithChannel, startsWithValue && !endsWithValue, startsWithValue && !isTime && !endsWithChannel:
+		return 1
+	case endsWithValue && !startsWithValue, isTime && endsWithChannel:
+		return -1
+	}
+	return 0
+}
+
+// listSingleValues returns the value next to each column of group, or nil if each of those has another beside it.
+func (l columnLayout) listSingleValues(group *repeatedColumns) []int {
+	var values []int
+	for _, index := range group.indexes {
+		values = append(values, l.findValue(index, -group.step))
+	}
+	for _, value := range values {
+		if other := l.findValue(value, -group.step); other < 0 || slices.Contains(values, other) {
+			return values
+		}
+	}
+	return nil
 }
 
 // listOwnColumns returns the nearest run of adjacent columns on the side that belongs to the value at column.
 func (c repeatedColumns) listOwnColumns(column int) []int {
+	if c.values != nil && !slices.Contains(c.values, column) {
+		return nil
+	}
 	var own []int
 	position, _ := slices.BinarySearch(c.indexes, column)
-	step := 1
-	if c.precedesValues {
-		position, step = position-1, -1
-	}
-	for ; position >= 0 && position < len(c.indexes); position += step {
-		if len(own) > 0 && c.indexes[position] != own[len(own)-1]+step {
+	for position += min(c.step, 0); position >= 0 && position < len(c.indexes); position += c.step {
+		if len(own) > 0 && c.indexes[position] != own[len(own)-1]+c.step {
 			break
 		}
 		own = append(own, c.indexes[position])
