@@ -1,10 +1,14 @@
 package api_test
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net"
+	"runtime"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -87,4 +91,46 @@ func TestConnectionsWithoutATokenEvictOnlyEachOther(t *testing.T) {
 	expect.Equal(t, "error of the oldest connection", err, io.EOF)
 	device.Write(readings{"speed": 1.0})
 	receiveUntil(t, stream, func(message *apiv1.SubscribeResponse) bool { return len(message.Values) > 0 })
+}
+
+// blockingBackend blocks each subscription while it builds a message, until ctx ends.
+type blockingBackend struct {
+	api.Backend
+	api.Replica
+	ctx          context.Context
+	blockedCount *atomic.Int32
+}
+
+func (b blockingBackend) GetReplica(site string) (_ api.Replica, found bool) {
+	b.Replica, found = b.Backend.GetReplica(site)
+	return b, found
+}
+
+func (b blockingBackend) NowMs() (int64, bool) {
+	b.blockedCount.Add(1)
+	<-b.ctx.Done()
+	return 0, false
+}
+
+func TestSubscriptionsOfOneTokenUseHalfOfTheCores(t *testing.T) {
+	var blockedCount atomic.Int32
+	c := apitest.NewFleet(t, 1, map[string][]int{site: {0}}, func(_ int, options *api.Options) {
+		options.Backend = blockingBackend{Backend: options.Backend, ctx: t.Context(), blockedCount: &blockedCount}
+	})
+	var calls sync.WaitGroup
+	t.Cleanup(calls.Wait)
+	startSubscriptions := func(token string, count, expectedCount int32) {
+		ctx, stub := c.Nodes[0].NewStub(token)
+		for range count {
+			calls.Go(func() {
+				_ = receiveError(stub.Subscribe(ctx, &apiv1.SubscribeRequest{Streams: []string{"*/*/*"}}))
+			})
+		}
+		expect.WaitUntil(t, func() bool { return blockedCount.Load() == expectedCount }, func() string {
+			return fmt.Sprint(blockedCount.Load(), " subscriptions are computing, expected ", expectedCount)
+		})
+	}
+	coreCount := int32(max(runtime.GOMAXPROCS(0)/2, 1))
+	startSubscriptions(apitest.ReadToken, coreCount+50, coreCount)
+	startSubscriptions(apitest.ControlToken, 1, coreCount+1)
 }

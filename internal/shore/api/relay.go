@@ -74,6 +74,11 @@ func serveStream[Message any](
 			}
 			checkedTokens = tokens
 		}
+		if limits == s.subscriptions {
+			if err := c.admission.AcquireFeedSlot(ctx); err != nil {
+				return err
+			}
+		}
 		// Without deadline support, the subscriber is merely never disconnected.
 		_ = http.NewResponseController(c.admission.GetWriter()).SetWriteDeadline(time.Now().Add(limits.sendTimeout))
 		return stream.Send(message)
@@ -199,6 +204,7 @@ func (r *relay[Request, Message]) serveLocally(
 	s := &subscription.Session[Message]{
 		Site: local.subscriptions, Target: t, Feed: r.newFeed(local, t),
 		ReceivedAt: c.receivedAt, Send: send, RequestHash: r.requestHash,
+		RunStep: func(compute func() error) error { return r.server.admission.RunFeedStep(ctx, compute) },
 		AdmitSnapshot: func() error {
 			return c.admission.ReserveReply(ctx, t.Site, t.CountStreams(local.Twin)*r.snapshotBytesPerStream)
 		},

@@ -28,6 +28,7 @@ const (
 	TokenScanCount = SiteScanCount - 1
 	// decodingQueueName, which is no site's name, takes turns with the sites for the spans of all scans.
 	decodingQueueName = "*/history"
+	feedQueueName     = "*"
 )
 
 // These limit the commands in flight. A replica drops the oldest ones, of any token, beyond 8 MiB.
@@ -43,6 +44,8 @@ type Controller struct {
 	scans, StreamScans *Limiter
 	// cores is held only while a large request computes, never while it waits for a peer or a client.
 	cores *Limiter
+	// feeds is held while a subscription builds or encodes a message. All sites share one queue.
+	feeds *Limiter
 
 	memory       budget
 	refusalCount atomic.Int64
@@ -58,6 +61,7 @@ func New(coreCount int, memoryBytes int64) *Controller {
 		scans:       NewLimiter("history reads", scanCounts),
 		StreamScans: NewLimiter("history streams", scanCounts),
 		cores:       NewLimiter("large reads", SlotCounts{Token: cores, Site: cores, Node: cores}),
+		feeds:       NewLimiter("subscriptions", SlotCounts{Token: cores, Site: cores + 1}),
 		memory: budget{
 			totalBytes: memoryBytes, tokens: map[string]*tokenAccounts{}, waiting: map[*Request]int{},
 		},
@@ -87,6 +91,16 @@ func (c *Controller) AdmitCommand(ctx context.Context, site string, byteCount in
 // RunOnCore calls compute, which must not block, once the site has one of the cores for large requests.
 func (c *Controller) RunOnCore(ctx context.Context, site string, compute func() error) error {
 	release, err := c.cores.Admit(ctx, site, 1)
+	if err != nil {
+		return err
+	}
+	defer release()
+	return compute()
+}
+
+// RunFeedStep calls compute, a part of a subscription's work that does not block, in the turn of its token.
+func (c *Controller) RunFeedStep(ctx context.Context, compute func() error) error {
+	release, err := c.feeds.Acquire(ctx, feedQueueName, 1, RequestTimeout)
 	if err != nil {
 		return err
 	}

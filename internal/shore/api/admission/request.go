@@ -161,3 +161,10 @@ func (r *Request) AcquireEncodingCore(ctx context.Context, site string) (err err
 	r.writer.releaseCore, err = r.controller.cores.Admit(ctx, site, 1)
 	return err
 }
+
+// AcquireFeedSlot is AcquireEncodingCore for a message of a subscription.
+func (r *Request) AcquireFeedSlot(ctx context.Context) (err error) {
+	r.writer.finishEncoding()
+	r.writer.releaseCore, err = r.controller.feeds.Acquire(ctx, feedQueueName, 1, RequestTimeout)
+	return err
+}

@@ -43,6 +43,8 @@ type Session[Message any] struct {
 	Send        func(*Message) error
 	// AdmitSnapshot returns once there is memory for a snapshot.
 	AdmitSnapshot func() error
+	// RunStep calls compute, which does not block, once the subscription may use a core.
+	RunStep func(compute func() error) error
 
 	cursor cursor
 	sentAt time.Duration
@@ -126,10 +128,13 @@ func (s *Session[Message]) sendSnapshot(previous *live.Position) error {
 		// The patterns were accepted before; a channel that has since gone must not end the stream.
 		t.Required = nil
 	}
-	state, err := s.Site.CopySnapshot(&t, true)
-	if err == nil {
-		err = s.Feed.addSnapshot(state)
-	}
+	var state *live.Snapshot
+	err := s.RunStep(func() (err error) {
+		if state, err = s.Site.CopySnapshot(&t, true); err != nil {
+			return err
+		}
+		return s.Feed.addSnapshot(state)
+	})
 	if err != nil {
 		return err
 	}
@@ -156,8 +161,10 @@ func (s *Session[Message]) sendChanges(isHeartbeatDue bool) (<-chan struct{}, er
 	hasChanges := false
 	if len(batches) > 0 {
 		var count int
-		var err error
-		count, hasChanges, err = s.Feed.addBatches(batches)
+		err := s.RunStep(func() (err error) {
+			count, hasChanges, err = s.Feed.addBatches(batches)
+			return err
+		})
 		if err != nil {
 			return nil, err
 		}
@@ -173,11 +180,19 @@ func (s *Session[Message]) sendChanges(isHeartbeatDue bool) (<-chan struct{}, er
 }
 
 func (s *Session[Message]) flush(progress *apiv1.Progress) error {
+	var message *Message
+	if err := s.RunStep(func() (err error) { message, err = s.buildMessage(progress); return err }); err != nil {
+		return err
+	}
+	return s.Send(message)
+}
+
+func (s *Session[Message]) buildMessage(progress *apiv1.Progress) (*Message, error) {
 	// Elapsed time is read before cluster time, so a pause between them makes values look older.
 	s.sentAt = clock.Now()
 	nowMs, err := s.Site.GetNowMs()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	progress.Site = s.Site.Name
 	progress.Epoch, progress.Index = s.cursor.Epoch.String(), s.cursor.Index
@@ -186,5 +201,5 @@ func (s *Session[Message]) flush(progress *apiv1.Progress) error {
 	message, state := s.Feed.flush(progress)
 	s.cursor.state = state
 	progress.Cursor = s.cursor.encode()
-	return s.Send(message)
+	return message, nil
 }
