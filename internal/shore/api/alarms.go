@@ -83,6 +83,9 @@ func (s *Server) ListAlarms(ctx context.Context, request *apiv1.ListAlarmsReques
 			return response, nil
 		},
 	}.gather(ctx, s, targets)
+	if err == nil {
+		err = s.checkSpanningPatterns(ctx, request.Streams, recordedStreams, unavailable...)
+	}
 	response := &apiv1.ListAlarmsResponse{
 		Alarms: concatenate(responses, (*apiv1.ListAlarmsResponse).GetAlarms), UnavailableSites: unavailable,
 	}
@@ -145,6 +148,9 @@ func (s *Server) ListAlarmEvents(
 			if last := local.Twin.GetAlarms().Sequence; request.AfterSequence > last {
 				return nil, connect.NewError(connect.CodeOutOfRange,
 					alarm.NewUnknownSequenceError("after_sequence", request.AfterSequence, last))
+			}
+			if err := local.checkAlarmPatterns(t); err != nil {
+				return nil, err
 			}
 			response, weight := &apiv1.ListAlarmEventsResponse{}, 0
 			var err error

@@ -112,6 +112,7 @@ func (s *localSite) execute(
 	case err != nil || command.Operation == twin.ReleaseLease:
 	case command.Operation == twin.ChangeAlarms:
 		command.Alarm.LagLimits = s.LagLimits
+		err = s.checkAlarmPatterns(t)
 	case command.Operation == twin.RemoveGuard:
 		command.Streams, err = s.ListGuardedStreams(t)
 	default:

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
@@ -33,7 +34,7 @@ func TestEachPatternThatSpansSitesMustMatch(t *testing.T) {
 	from := fmt.Sprintf(`, "from": %q`, query.From.Format(time.RFC3339))
 	for method, fields := range map[string]string{
 		"GetValues": "", "GetSnapshot": "", "GetAggregate": "", "ListGuards": "", "ListAnnouncements": "",
-		"ListStreams": from, "GetWindows": from, "GetHistory": from,
+		"ListAlarms": "", "ListStreams": from, "GetWindows": from, "GetHistory": from,
 	} {
 		getCode := func(last string) any {
 			return postJSON(t, c.Nodes[0], apitest.ReadToken, method,
@@ -79,5 +80,24 @@ func TestWindowsBeyondTheRangeOfTimestampsAreRefused(t *testing.T) {
 	} {
 		expect.Equal(t, span, postJSON(t, c.Nodes[0], apitest.ReadToken, "GetWindows",
 			`{"streams": ["fenmark/wtg1/speed"], "length": "604800s", `+span+"}")["code"], "invalid_argument")
+	}
+}
+
+func TestAlarmJournalAndActionsRefuseAMisspelledPattern(t *testing.T) {
+	c, _ := newTwoSites(t)
+	ctx, stub := c.Nodes[0].NewStub(apitest.ControlToken)
+	expect.Must(stub.SetAlarmRules(ctx,
+		&apiv1.SetAlarmRulesRequest{Rules: []*apiv1.AlarmRule{{Name: "hot", Condition: "holm/*/b > 90"}}}))
+	for last, isTypo := range map[string]bool{"holm/WTG1/*": true, "holm/wtg1/B": true, "holm/wtg1/former": false} {
+		streams := []string{"holm/wtg1/b", last}
+		_, journalErr := stub.ListAlarmEvents(ctx, &apiv1.ListAlarmEventsRequest{Streams: streams})
+		_, actionErr := stub.UpdateAlarms(ctx,
+			&apiv1.UpdateAlarmsRequest{Action: apiv1.AlarmAction_ALARM_ACTION_SUPPRESS, Streams: streams})
+		if isTypo {
+			apitest.ExpectError(t, journalErr, connect.CodeNotFound, last)
+			apitest.ExpectError(t, actionErr, connect.CodeNotFound, last)
+		} else {
+			expect.NoError(t, journalErr, actionErr)
+		}
 	}
 }

@@ -249,17 +249,15 @@ func (f *conditionFeed) addLaneValues(device *watchedDevice, lane twin.LaneValue
 func (f *conditionFeed) addUpdate(device *watchedDevice, batch *twin.Batch, update *twin.LaneUpdate) {
 	// The readings that the frame follows are unknown, even if they were too few for the stream to become stale.
 	var isResumed []bool
-	if update.Parameters.Skip != schema.SkipNone {
+	hasSkip, omitted := update.Parameters.Skip != schema.SkipNone, update.Parameters.Omissions.Channels
+	if hasSkip || len(omitted) > 0 {
 		isResumed = make([]bool, len(device.streams))
 	}
 	for position, value := range iterateSamples(batch, update, device.Projection) {
-		if isResumed != nil && !isResumed[position] {
-			isResumed[position] = true
-			f.markStale(device, position)
-		}
 		column := device.Schema.LaneIndexes[device.Channels[position]]
-		// A reading that is in history only can precede any of the channel's samples in the frame.
-		if update.Parameters.Omissions.Channels.Contains(uint64(column)) {
+		if isOmitted := omitted.Contains(uint64(column)); (hasSkip || isOmitted) && !isResumed[position] {
+			// A refused reading within the frame's rows can precede any of the channel's samples.
+			isResumed[position] = !isOmitted || !update.Parameters.Rows.LacksSamples
 			f.markStale(device, position)
 		}
 		// The last samples before shedding still count, so that no excursion is missed.
