@@ -132,7 +132,8 @@ func (p *Printer) printStaleValues(subscription *client.Subscription, fresh map[
 		value, isHeld := subscription.FindValue(stream)
 		if !isHeld {
 			value = printed
-		} else if !value.IsStale() {
+		} else if !value.IsStale() || !value.AsOf.Equal(printed.AsOf) {
+			// The subscription can be one update ahead, whose earlier samples are not printed yet.
 			continue
 		}
 		message := value.GetProto()

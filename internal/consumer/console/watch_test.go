@@ -59,3 +59,25 @@ func TestDecisionsShowOnlyBoundsThatAllDevicesShare(t *testing.T) {
 			[]bool{true, secondBound == 1})
 	}
 }
+
+func TestWatchPrintsNoValueAheadOfItsUpdate(t *testing.T) {
+	c := apitest.New(t)
+	device := c.AddDevice(apitest.Site, "wtg1")
+	device.Write(apitest.Readings{"speed": 1.0})
+	const stream = "fenmark/wtg1/speed"
+	reader := c.NewClient(apitest.ReadToken)
+	fresh := map[string]client.Value{stream: expect.Must(reader.GetValues(t.Context(), stream))[0]}
+	device.Write(apitest.Readings{"speed": 2.0})
+	c.Advance(time.Minute)
+	var output strings.Builder
+	printer, subscription := NewPrinter(&output, false), reader.NewSubscription(stream)
+	expect.Equal(t, "error", subscription.Run(t.Context(), func(update *client.Update) error {
+		if !update.Snapshot {
+			return nil
+		}
+		printer.printStaleValues(subscription, fresh)
+		return io.EOF
+	}), io.EOF)
+	expect.NoError(t, printer.Flush())
+	expect.Equal(t, "output before the update's rows", output.String(), "")
+}
