@@ -139,12 +139,17 @@ func (d *deployment) addTwins() (_ []config.Node, err error) {
 	}
 	var token config.Token
 	token, d.Token = config.NewToken("demo", config.RoleAdmin, nil)
+	var planned config.PlannedNodes
+	for index := range gatewayCount {
+		planned.Gateways = append(planned.Gateways, getGatewayName(index))
+	}
 	for _, twin := range topology.Nodes {
 		d.addNode(twin.Name, RoleTwin, "twin", config.Twin{
 			Credential:    d.issueCredential(pki.Name{Role: pki.RoleTwin, Node: twin.Name}),
 			DataDirectory: d.getPath(twin.Name),
 			Topology:      topology,
 			Tokens:        []config.Token{token},
+			Planned:       map[string]config.PlannedNodes{d.Site: planned},
 			InitialModels: d.modelPaths,
 			DemoURL:       d.options.ControlURL,
 		})
@@ -165,12 +170,14 @@ func (d *deployment) addLink(twins []config.Node) {
 	})
 }
 
+func getGatewayName(index int) string { return fmt.Sprintf("gateway-%d", index+1) }
+
 func (d *deployment) addGateways() {
 	for range gatewayCount {
 		d.gatewayAddresses = append(d.gatewayAddresses, d.ports.reserveRandom("tcp"))
 	}
 	for index, address := range d.gatewayAddresses {
-		name := fmt.Sprintf("gateway-%d", index+1)
+		name := getGatewayName(index)
 		d.addNode(name, RoleGateway, "gateway", config.Gateway{
 			Credential: d.issueCredential(pki.Name{Role: pki.RoleGateway, Site: d.Site, Node: name}),
 			Listen:     address,

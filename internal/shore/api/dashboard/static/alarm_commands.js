@@ -1,6 +1,7 @@
 import { describeError, hasCode } from "./api.js";
 import { getElapsedMs, getNowMs } from "./clock.js";
 import { KeyedChildren, createElement, getElement, getTypedElement, setText } from "./dom.js";
+import { describeEnum } from "./messages.js";
 
 /** @import {Alarm} from "./alarms.js" */
 /** @import {NodePool} from "./api.js" */
@@ -9,6 +10,7 @@ import { KeyedChildren, createElement, getElement, getTypedElement, setText } fr
  * @property {string} text It names the alarm.
  * @property {string} [outage] Why no replica answered, which is shown only until one does.
  * @property {() => void} [retry]
+ * @property {string} [token] The only token with which retry cannot apply twice, if that matters.
  */
 
 /** The twins recognize a repeated request ID for 10 minutes. The margin covers the request's transit. */
@@ -30,7 +32,7 @@ function describeAlarm({ rule, stream }) {
   return `Alarm "${rule}" of ${stream.replaceAll("/*", "")}`;
 }
 
-/** Sends the operator's commands, and shows what became of each. */
+/** Sends the operator's commands, and shows what became of each in every view, site and sign-in. */
 export class AlarmCommands {
   /** @type {Map<string, Notice>} By request ID. */
   #notices = new Map();
@@ -44,6 +46,14 @@ export class AlarmCommands {
 
   /** @param {NodePool} pool */
   constructor(pool) {
+    this.#pool = pool;
+  }
+
+  /**
+   * @param {NodePool} pool That of a new sign-in.
+   * @returns {void}
+   */
+  setPool(pool) {
     this.#pool = pool;
   }
 
@@ -85,6 +95,8 @@ export class AlarmCommands {
       this.#notices.set(requestId, { text });
       return;
     }
+    // The twins recognize a repeated request ID only from the same token. An acknowledgement names its raise.
+    const token = action === "ACKNOWLEDGE" ? undefined : this.#pool.token;
     this.#notices.delete("moved");
     this.#notices.set(requestId, { text: `${name} is being ${participle}…` });
     try {
@@ -98,7 +110,10 @@ export class AlarmCommands {
         requestId,
       });
       const saved = comment === "" ? "" : " Your comment was saved.";
-      if (action === "ACKNOWLEDGE" && unacknowledgedCount > 0) {
+      const silencing = action === "ACKNOWLEDGE" && alarmCount === 0 && (await this.#findSilencing(alarm));
+      if (silencing) {
+        this.#notices.set(requestId, { text: `${name} is ${silencing}, so it was not acknowledged.${saved}` });
+      } else if (action === "ACKNOWLEDGE" && unacknowledgedCount > 0) {
         this.#notices.set(requestId, { text: `${name} was raised again, and is not acknowledged.${saved}` });
       } else if (alarmCount === 0) {
         this.#notices.set(requestId, { text: `${name} was already ${participle}.${saved}` });
@@ -110,8 +125,21 @@ export class AlarmCommands {
       const notice = hasCode(error, "unavailable")
         ? { text: `${name} was not confirmed as ${participle}.${unsaved}`, outage: describeError(error) }
         : { text: `${name} was not ${participle}: ${describeError(error)}.${unsaved}` };
-      this.#notices.set(requestId, { ...notice, retry });
+      this.#notices.set(requestId, { ...notice, retry, token });
     }
+  }
+
+  /**
+   * @param {Alarm} alarm
+   * @returns {Promise<string | undefined>} Its present state, if that is one in which it cannot be acknowledged.
+   */
+  async #findSilencing({ rule, stream }) {
+    const states = ["ALARM_STATE_SHELVED", "ALARM_STATE_SUPPRESSED"];
+    // The stream of a site's or a removed channel's alarm is no valid pattern, so it is a search word.
+    const request = { streams: [`${stream.split("/")[0]}/*/*`], states, words: [rule, stream] };
+    const { alarms } = await this.#pool.call("ListAlarms", request);
+    const silenced = alarms.find((other) => other.rule === rule && other.stream === stream);
+    return silenced && describeEnum(silenced.state);
   }
 
   /**
@@ -126,7 +154,8 @@ export class AlarmCommands {
         notice.outage = undefined;
       }
       setText(item.children[0], notice.outage ? `${notice.text} (${notice.outage})` : notice.text);
-      item.children[1].toggleAttribute("hidden", !notice.retry);
+      const hasOtherToken = notice.token !== undefined && notice.token !== this.#pool.token;
+      item.children[1].toggleAttribute("hidden", !notice.retry || hasOtherToken);
     });
   }
 }

@@ -1,4 +1,3 @@
-import { AlarmCommands } from "./alarm_commands.js";
 import { describeError } from "./api.js";
 import { ClickGuard } from "./click_guard.js";
 import { createElement, getElement, setBadge, setText } from "./dom.js";
@@ -9,6 +8,7 @@ import { Poller } from "./poller.js";
 import { getParameter, selectDevice, setParameter } from "./route.js";
 import { parseSearch } from "./search.js";
 
+/** @import {AlarmCommands} from "./alarm_commands.js" */
 /** @import {NodePool} from "./api.js" */
 /** @import {State} from "./dom.js" */
 /** @import {Replies} from "./messages.js" */
@@ -92,19 +92,24 @@ function createRow() {
 
 /**
  * @param {string} text
- * @returns {object} The filters of ListAlarms. The twin applies them, because the page has only some alarms.
+ * @returns {object[]} The filters of ListAlarms for each meaning of text, the preferred one first. A tag among other
+ *   words can be part of a message. The twin applies them, because the page has only some alarms.
  */
 function createFilters(text) {
-  const { tags, words } = parseSearch(text, [...FLAG_TAGS, ...STATE_TAGS, ...SEVERITY_TAGS]);
+  const { tags } = parseSearch(text, [...FLAG_TAGS, ...STATE_TAGS, ...SEVERITY_TAGS]);
+  // The twin converts the letter case, because JavaScript's rules differ from its own.
+  const typedWords = text.split(" ").filter(Boolean);
+  const words = typedWords.filter((word) => !tags.includes(word.toLowerCase()));
   /** @type {(known: string[], prefix: string) => string[]} */
   const listEnums = (known, prefix) =>
     tags.filter((tag) => known.includes(tag)).map((tag) => prefix + tag.toUpperCase());
-  return {
+  const filters = {
     ...Object.fromEntries(tags.filter((tag) => FLAG_TAGS.includes(tag)).map((tag) => [tag, true])),
     states: listEnums(STATE_TAGS, "ALARM_STATE_"),
     severities: listEnums(SEVERITY_TAGS, "SEVERITY_"),
     words,
   };
+  return tags.length > 0 && words.length > 0 ? [{ words: [typedWords.join(" ")] }, filters] : [filters];
 }
 
 /** Shows the alarms that are not normal, the most urgent first. */
@@ -121,12 +126,13 @@ export class AlarmList {
   /**
    * @param {NodePool} pool
    * @param {string} site
+   * @param {AlarmCommands} commands
    */
-  constructor(pool, site) {
+  constructor(pool, site, commands) {
     this.#pool = pool;
     this.#streams = [`${site}/*/*`];
-    this.#counts = this.#startPoller({ limit: 1 });
-    this.#commands = new AlarmCommands(pool);
+    this.#counts = this.#startPoller([{}], 1);
+    this.#commands = commands;
   }
 
   /** @returns {void} */
@@ -136,11 +142,17 @@ export class AlarmList {
   }
 
   /**
-   * @param {object} request
+   * @param {object[]} alternatives The first of these filters with a match applies.
+   * @param {number} limit
    * @returns {Poller<Replies["ListAlarms"]>}
    */
-  #startPoller(request) {
-    return new Poller(() => this.#pool.call("ListAlarms", { streams: this.#streams, ...request }), ALARM_INTERVAL_MS);
+  #startPoller(alternatives, limit) {
+    /** @type {(remaining: object[]) => Promise<Replies["ListAlarms"]>} */
+    const listAlarms = async ([filters, ...others]) => {
+      const reply = await this.#pool.call("ListAlarms", { streams: this.#streams, ...filters, limit });
+      return reply.totalCount === 0 && others.length > 0 ? listAlarms(others) : reply;
+    };
+    return new Poller(() => listAlarms(alternatives), ALARM_INTERVAL_MS);
   }
 
   /**
@@ -155,7 +167,7 @@ export class AlarmList {
     if (search !== this.#list?.search) {
       this.#list?.alarms.stop();
       this.#rows.clear();
-      const follow = () => this.#startPoller({ ...createFilters(search ?? ""), limit: MAX_ROW_COUNT });
+      const follow = () => this.#startPoller(createFilters(search ?? ""), MAX_ROW_COUNT);
       this.#list = search === undefined ? undefined : { search, alarms: follow() };
     }
     if (this.#list) {

@@ -5,6 +5,9 @@ const LIVE_LIMITS = { hedgeMs: 400, timeoutMs: 3000 };
 const QUERY_LIMITS = { hedgeMs: 3000, timeoutMs: 30_000 };
 const QUERY_METHODS = ["GetHistory", "GetWindows", "ListAnnouncements", "ListDecisions", "GetChannelCosts"];
 
+/** A browser opens six HTTP/1.1 connections to a node. Reads of history must leave some to live reads. */
+const MAX_HISTORY_CALL_COUNT = 3;
+
 /** An error that a server returned. */
 export class ApiError extends Error {
   /**
@@ -54,6 +57,9 @@ export async function fetchJson(url, token, options) {
 
 /** Calls the API on the node that answered last, and moves to another when it fails or is silent. */
 export class NodePool {
+  /** @type {(() => void)[]} Starts each call of callHistory that has not ended. The first ones are running. */
+  #historyCalls = [];
+
   /**
    * @param {string[]} urls Base URLs, in order of preference. The owner may replace them.
    * @param {string} token
@@ -62,6 +68,25 @@ export class NodePool {
     this.urls = urls;
     this.token = token;
     this.currentUrl = urls[0];
+  }
+
+  /**
+   * Runs call once fewer than MAX_HISTORY_CALL_COUNT earlier calls of this method are running.
+   * @template {"GetHistory" | "GetWindows"} Method
+   * @param {Method} method
+   * @param {object} request
+   * @returns {Promise<Replies[Method]>}
+   */
+  async callHistory(method, request) {
+    await new Promise((resolve) => {
+      if (this.#historyCalls.push(() => resolve(undefined)) <= MAX_HISTORY_CALL_COUNT) {
+        resolve(undefined);
+      }
+    });
+    return this.call(method, request).finally(() => {
+      this.#historyCalls.shift();
+      this.#historyCalls[MAX_HISTORY_CALL_COUNT - 1]?.();
+    });
   }
 
   /**

@@ -1,6 +1,7 @@
 // The trend's export.
 
 import { describeEnum, parseDuration, toTimestamp } from "./messages.js";
+import { NO_DATA_LABEL, clipSpans } from "./series.js";
 
 /** @import {HistoryWindow, Reading} from "./messages.js" */
 /** @import {Series, Span, Trace} from "./series.js" */
@@ -26,13 +27,17 @@ function quoteText(text) {
 /**
  * History has no gap until a sample is overdue, but an export must account for all of its range.
  * @param {Series} series
- * @returns {Span[]} Its gaps, and the end of its range if the twin has nothing on it yet.
+ * @returns {Span[]} Its gaps within its range, and the end of that if its samples can be in transit.
  */
-function listGaps({ points, gaps, fromMs, toMs }) {
+function listGaps({ points, gaps, fromMs, toMs, transitFromMs = -Infinity }) {
   const last = points.findLast(({ reading, window }) => reading ?? window);
   const pointEndMs = last?.window ? Date.parse(last.window.to) : (last?.timeMs ?? -Infinity) + 1;
-  const knownMs = gaps.reduce((endMs, gap) => Math.max(endMs, gap.toMs), Math.max(pointEndMs, fromMs));
-  return knownMs < toMs ? [...gaps, { fromMs: knownMs, toMs, label: "not received yet" }] : gaps;
+  const lastGap = gaps.at(-1);
+  const isInTransit = lastGap?.label === NO_DATA_LABEL && lastGap.fromMs >= Math.max(transitFromMs, pointEndMs);
+  const known = clipSpans(isInTransit ? gaps.slice(0, -1) : gaps, { fromMs, toMs });
+  const knownMs = known.reduce((endMs, gap) => Math.max(endMs, gap.toMs), Math.max(pointEndMs, fromMs));
+  const tail = { fromMs: knownMs, toMs, label: "not received yet" };
+  return Math.max(knownMs, transitFromMs) < toMs ? [...known, tail] : known;
 }
 
 /**

@@ -22,6 +22,8 @@ export class Demo {
     this.#token = token;
     getElement("demo").hidden = false;
     for (const button of getElement("demo").querySelectorAll("button")) {
+      button.disabled = false;
+      setText(button.children[0], "");
       button.onclick = () => this.#startAction(button);
     }
   }

@@ -1,3 +1,4 @@
+import { AlarmCommands } from "./alarm_commands.js";
 import { NodePool, describeError, hasCode } from "./api.js";
 import { Chart } from "./chart.js";
 import { Demo } from "./demo.js";
@@ -13,6 +14,7 @@ import { Trend } from "./trend.js";
 const TOKEN_KEY = "twinsync-token";
 const RENDER_INTERVAL_MS = 200;
 const SITES_INTERVAL_MS = 2000;
+const SETTINGS_TIMEOUT_MS = 3000;
 const LOOPBACK_HOSTS = ["localhost", "127.0.0.1", "[::1]"];
 
 /**
@@ -53,6 +55,7 @@ class Dashboard {
   #pool;
   #demo;
   #historyViews;
+  #commands;
   #onSignOut;
   #sites;
   #renderTimer;
@@ -61,11 +64,13 @@ class Dashboard {
    * @param {NodePool} pool
    * @param {string} demoUrl
    * @param {HistoryViews} historyViews
+   * @param {AlarmCommands} commands
    * @param {(reason: string) => void} onSignOut
    */
-  constructor(pool, demoUrl, historyViews, onSignOut) {
+  constructor(pool, demoUrl, historyViews, commands, onSignOut) {
     this.#pool = pool;
     this.#historyViews = historyViews;
+    this.#commands = commands;
     this.#onSignOut = onSignOut;
     this.#demo = demoUrl === "" ? undefined : new Demo(demoUrl, pool.token);
     this.#sites = new Poller(() => pool.call("ListSites", {}), SITES_INTERVAL_MS);
@@ -132,7 +137,7 @@ class Dashboard {
     this.#pool.urls = [...new Set([...urls, location.origin])];
     if (this.#view?.site !== placement.name) {
       this.#view?.stop();
-      this.#view = new SiteView(this.#pool, placement.name);
+      this.#view = new SiteView(this.#pool, placement.name, this.#commands);
       this.#siteSelect.value = placement.name;
     }
     this.#view.replicas.setUrls(urls);
@@ -161,13 +166,20 @@ function promptForToken(reason) {
   });
 }
 
+/**
+ * @param {AbortSignal} [signal]
+ * @returns {Promise<string>} It is empty outside the demo, and changes when the demo restarts.
+ */
+async function fetchDemoUrl(signal) {
+  return (await (await fetch("settings.json", { signal })).json()).demoUrl;
+}
+
 // Opening a URL with another token changes only the fragment, which does not load the page again.
 addEventListener("hashchange", () => getParameter("token") && location.reload());
 let token = getParameter("token") ?? sessionStorage.getItem(TOKEN_KEY);
 // The token must not remain in the address bar or in a bookmark.
 setParameter("token");
-/** @type {{demoUrl: string}} */
-const settings = await (await fetch("settings.json")).json();
+let demoUrl = await fetchDemoUrl();
 token ??= await promptForToken("");
 for (const [id, name] of /** @type {const} */ ([
   ["device-search", "filter"],
@@ -183,14 +195,20 @@ for (const name of /** @type {const} */ (["power", "colour"])) {
 }
 const range = new TimeRange();
 const historyViews = { range, chart: new Chart(range), trend: new Trend(range) };
+const commands = new AlarmCommands(new NodePool([location.origin], token));
 for (let urls = [location.origin]; ; ) {
   const pool = new NodePool(urls, token);
+  commands.setPool(pool);
   sessionStorage.setItem(TOKEN_KEY, token);
   getElement("dashboard").hidden = false;
   /** @type {string} */
-  const reason = await new Promise((resolve) => new Dashboard(pool, settings.demoUrl, historyViews, resolve));
+  const reason = await new Promise((resolve) => new Dashboard(pool, demoUrl, historyViews, commands, resolve));
   sessionStorage.removeItem(TOKEN_KEY);
   getElement("dashboard").hidden = true;
   urls = pool.urls;
   token = await promptForToken(reason);
+  if (demoUrl !== "") {
+    // The node that served the page can be down.
+    demoUrl = await fetchDemoUrl(AbortSignal.timeout(SETTINGS_TIMEOUT_MS)).catch(() => demoUrl);
+  }
 }

@@ -20,6 +20,12 @@ const AXIS_PADDING_PX = 12;
 /** A shorter drag is a click during which the pointer moved. */
 const MIN_DRAG_PX = 8;
 const DAY_MS = 86_400_000;
+/** uPlot's own steps between value ticks end at 1e32, and it draws nothing for a greater range. */
+const VALUE_TICK_STEPS = [...Array(340).keys()].flatMap((index) =>
+  [1, 2, 2.5, 5].map((significand) => Number(`${significand}e${index - 32}`)),
+);
+/** The length of a padded range within this limit is finite. */
+const MAX_PLOTTED_VALUE = 1e307;
 
 /**
  * @param {uPlot} plot
@@ -79,10 +85,11 @@ function findIsolatedPoints(plot, seriesIndex) {
  */
 function formatTicks(_plot, timesMs) {
   const hasDate = timesMs[timesMs.length - 1] - timesMs[0] > DAY_MS;
+  const timeEnd = timesMs.some((timeMs) => timeMs % 1000 !== 0) ? 23 : 19;
   return timesMs.map((timeMs) =>
     new Date(timeMs)
       .toISOString()
-      .slice(hasDate ? 5 : 11, hasDate ? 16 : 19)
+      .slice(hasDate ? 5 : 11, hasDate ? 16 : timeEnd)
       .replace("T", " "),
   );
 }
@@ -114,7 +121,8 @@ function getValueRange({ data }) {
       max = Math.max(max, value ?? max);
     }
   }
-  return min <= max ? uPlot.rangeNum(min, max, 0.1, true) : [0, 1];
+  const [low, high] = [min, max].map((value) => Math.min(Math.max(value, -MAX_PLOTTED_VALUE), MAX_PLOTTED_VALUE));
+  return min <= max ? uPlot.rangeNum(low, high, 0.1, true) : [0, 1];
 }
 
 /**
@@ -244,7 +252,7 @@ export function createPlot(container, options) {
     scales: { x: { auto: false }, y: { range: getValueRange } },
     axes: [
       { ...AXIS, size: hasTimeAxis ? 26 : 0, space: 90, values: hasTimeAxis ? formatTicks : () => [] },
-      { ...AXIS, size: getAxisWidth, space: 22, values: formatValueTicks },
+      { ...AXIS, size: getAxisWidth, space: 22, incrs: VALUE_TICK_STEPS, values: formatValueTicks },
     ],
     series: [{}, ...series],
     bands,

@@ -1,7 +1,7 @@
 // The texts beside the chart: the value under the cursor, and the comparison with the true readings.
 
 import { formatCount, formatReading, formatSampleTime, formatTime, formatTimeBound } from "./format.js";
-import { describeEnum } from "./messages.js";
+import { describeEnum, parseDuration } from "./messages.js";
 
 /** @import {Estimate, HistoryWindow, Reading} from "./messages.js" */
 /** @import {Point, Series} from "./series.js" */
@@ -11,16 +11,29 @@ const MEAN_RESOLUTION = 1e-3;
 
 /**
  * @param {Series} series
- * @returns {string} How many of the samples contain their true reading.
+ * @returns {string} How many of the samples contain a true reading from within their time resolution.
  */
 export function describeTruth({ points, truth }) {
-  const truthByTime = new Map(truth.map(({ timeMs, value }) => [timeMs, value]));
+  let start = 0;
   const results = points.flatMap(({ timeMs, value, reading }) => {
-    const trueValue = truthByTime.get(timeMs);
-    return reading && value !== null && typeof trueValue === "number"
-      ? [Math.abs(trueValue - value) <= reading.bound]
-      : [];
+    if (!reading || value === null) {
+      return [];
+    }
+    const resolutionMs = parseDuration(reading.timeResolution ?? "0s");
+    while (truth[start]?.timeMs < timeMs - resolutionMs) {
+      start++;
+    }
+    const errors = [];
+    for (let index = start; truth[index]?.timeMs <= timeMs + resolutionMs; index++) {
+      errors.push(Math.abs((truth[index].value ?? Infinity) - value));
+    }
+    // At the ends of the range, the sample's own reading can be one that was not loaded.
+    const isCovered = truth[0]?.timeMs <= timeMs - resolutionMs && timeMs + resolutionMs <= (truth.at(-1)?.timeMs ?? 0);
+    return isCovered && errors.some(Number.isFinite) ? [Math.min(...errors) <= reading.bound] : [];
   });
+  if (results.length === 0) {
+    return "True reading";
+  }
   const insideCount = results.filter(Boolean).length;
   const share = insideCount === results.length ? "all" : `${insideCount} of`;
   return `True reading: ${share} ${formatCount(results.length, "sample")} in the band`;

@@ -1,4 +1,5 @@
 import { NodePool, describeError } from "./api.js";
+import { getNowMs } from "./clock.js";
 import { KeyedChildren, createElement, getElement, setAttribute, setBadge, setText } from "./dom.js";
 import { Poller } from "./poller.js";
 
@@ -13,6 +14,8 @@ export class ReplicaMonitor {
   #rows = new KeyedChildren(getElement("replicas"), () =>
     createElement("li", "", createElement("span"), createElement("span", "badge")),
   );
+  /** The newest log entry, and cluster time less the page's time when that was first seen. */
+  #clock = { entryTimeMs: 0, offsetMs: 0 };
   #site;
   #token;
 
@@ -72,6 +75,15 @@ export class ReplicaMonitor {
       }
     }
     return newest;
+  }
+
+  /** @returns {number} Cluster time, which runs on while the log stands still, or 0 if it is unknown. */
+  estimateClusterTimeMs() {
+    const newest = this.getNewestStatus();
+    if (newest && newest.entryTimeMs !== this.#clock.entryTimeMs) {
+      this.#clock = { entryTimeMs: newest.entryTimeMs, offsetMs: newest.clusterTimeMs - getNowMs() };
+    }
+    return newest ? getNowMs() + this.#clock.offsetMs : 0;
   }
 
   /** @returns {void} */

@@ -24,6 +24,7 @@ import { describeEnum, parseDuration, toTimestamp } from "./messages.js";
  * @property {{timeMs: number, value: number | null}[]} truth The true readings, in the demo.
  * @property {number} fromMs The start of the range that was loaded.
  * @property {number} toMs Its end.
+ * @property {number} [transitFromMs] Samples from before this time are no longer in transit.
  * @property {number} windowMs 0 if the points are samples. The windows at the ends of the range can be shorter.
  * @property {boolean} isInteger Integers are states or counts, so no value between two of them is shown.
  *
@@ -45,9 +46,12 @@ const WINDOW_RELOAD_MS = 30_000;
 /** The next sample leaves no gap within this many of the channel's intervals, which staleAfter exceeds. */
 const MAX_SAMPLE_SPACING = 1.5;
 const OTHER_UNIT_LABEL = "other unit";
-const NO_DATA_LABEL = "no data";
-/** Each takes a request. */
-const MAX_EXPLAINED_GAP_COUNT = 8;
+export const NO_DATA_LABEL = "no data";
+const BAD_SAMPLES_LABEL = "bad samples";
+/** The most samples that are read to learn why a range's windows have no number. */
+const MAX_EXPLAINED_SAMPLE_COUNT = 20_000;
+/** A missing sample counts as in transit for this long, or until its stream is stale. */
+const MAX_TRANSIT_MS = 10_000;
 
 /**
  * @param {number} timeMs
@@ -76,17 +80,31 @@ export function joinSpans(spans) {
 }
 
 /**
+ * @param {Span[]} spans
+ * @param {{fromMs: number, toMs: number}} range
+ * @returns {Span[]} Their parts within range.
+ */
+export function clipSpans(spans, { fromMs, toMs }) {
+  return spans
+    .map((span) => ({ ...span, fromMs: Math.max(span.fromMs, fromMs), toMs: Math.min(span.toMs, toMs) }))
+    .filter((span) => span.fromMs < span.toMs);
+}
+
+/**
  * @param {Sample[]} samples
  * @param {Gap[]} gaps
+ * @param {number} [endMs] The end of the range that was read.
  * @returns {Pick<Series, "points" | "gaps">}
  */
-export function convertSamples(samples, gaps) {
+export function convertSamples(samples, gaps, endMs) {
   const spans = gaps.map(({ from, to, reason }) => ({
     fromMs: Date.parse(from),
     toMs: Date.parse(to),
     label: describeEnum(reason),
   }));
   const points = spans.map(({ fromMs, toMs }) => createBreak((fromMs + toMs) / 2));
+  const gapStartsMs = spans.map(({ fromMs }) => fromMs).sort((a, b) => a - b);
+  let gapIndex = 0;
   samples.forEach((reading, index) => {
     const timeMs = Date.parse(reading.time);
     const value = Number(reading.value ?? reading.intValue);
@@ -95,11 +113,12 @@ export function convertSamples(samples, gaps) {
       return;
     }
     points.push({ ...createBreak(timeMs), reading });
-    spans.push({
-      fromMs: timeMs,
-      toMs: Date.parse(samples[index + 1]?.time ?? reading.time),
-      label: describeEnum(reading.quality),
-    });
+    while (gapStartsMs[gapIndex] < timeMs) {
+      gapIndex++;
+    }
+    const nextMs = index + 1 < samples.length ? Date.parse(samples[index + 1].time) : (endMs ?? timeMs);
+    const toMs = Math.min(nextMs, gapStartsMs[gapIndex] ?? Infinity);
+    spans.push({ fromMs: timeMs, toMs, label: describeEnum(reading.quality) });
   });
   return { points: points.sort((a, b) => a.timeMs - b.timeMs), gaps: spans.sort((a, b) => a.fromMs - b.fromMs) };
 }
@@ -108,9 +127,10 @@ export function convertSamples(samples, gaps) {
  * Samples in another unit cannot share the axis, so their time is marked instead.
  * @param {SampleSeries[]} parts
  * @param {string} unit
+ * @param {number} [endMs] The end of the range that was read.
  * @returns {Pick<Series, "points" | "gaps">}
  */
-export function convertSampleSeries(parts, unit) {
+export function convertSampleSeries(parts, unit, endMs) {
   const gaps = parts.flatMap((part) => {
     const [first, last] = [part.samples[0], part.samples.at(-1)];
     if (part.unit === unit || !last) {
@@ -127,6 +147,7 @@ export function convertSampleSeries(parts, unit) {
       .filter((part) => part.unit === unit)
       .flatMap(({ samples, timeResolution }) => samples.map((sample) => ({ ...sample, timeResolution }))),
     gaps,
+    endMs,
   );
 }
 
@@ -160,14 +181,16 @@ export function convertWindows(allSeries, unit) {
     if (!window || !band) {
       const hasOtherUnit = allSeries.some(({ windows }) => getBand(windows[index]));
       result.points.push(createBreak(fromMs));
-      result.gaps.push({ fromMs, toMs, label: hasOtherUnit ? OTHER_UNIT_LABEL : NO_DATA_LABEL });
+      const isCovered = allSeries.some(({ windows }) => windows[index].completeness > 0);
+      const label = hasOtherUnit ? OTHER_UNIT_LABEL : isCovered ? BAD_SAMPLES_LABEL : NO_DATA_LABEL;
+      result.gaps.push({ fromMs, toMs, label });
       return;
     }
     const mean = window.mean ? Number(window.mean.value) : null;
     const step = { ...band, value: result.isInteger ? null : mean, window };
     result.points.push({ timeMs: fromMs, ...step }, { timeMs: toMs - 0.5, ...step });
     if (window.completeness < 1 || window.badCount !== "0") {
-      result.gaps.push({ fromMs, toMs, label: "incomplete" });
+      result.gaps.push({ fromMs, toMs, label: window.completeness < 1 ? "incomplete" : `some ${BAD_SAMPLES_LABEL}` });
     }
   });
   return result;
@@ -218,6 +241,7 @@ export class SeriesLoader {
    */
   constructor(pool, demo, { stream, unit, staleAfter }, lengthMs) {
     this.marginMs = Math.ceil(MAX_SAMPLE_SPACING * parseDuration(staleAfter));
+    this.transitMs = Math.min(parseDuration(staleAfter), MAX_TRANSIT_MS);
     this.unit = unit;
     this.pool = pool;
     this.demo = demo;
@@ -243,7 +267,24 @@ export class SeriesLoader {
       const tailMs = this.#series.points.findLast(({ reading }) => reading)?.timeMs ?? margins.fromMs;
       this.#series = await this.#loadSamples(fromMs, toMs, { ...margins, fromMs: tailMs });
     }
+    this.#series.transitFromMs ??= range.nowMs - this.transitMs;
     return this.#series;
+  }
+
+  /**
+   * @param {number} fromMs
+   * @param {number} toMs
+   * @returns {Promise<Pick<Series, "points" | "gaps">>}
+   */
+  async #readHistory(fromMs, toMs) {
+    const pages = [];
+    const request = { streams: [this.stream], from: toTimestamp(fromMs), to: toTimestamp(toMs), pageToken: "" };
+    do {
+      const reply = await this.pool.callHistory("GetHistory", request);
+      pages.push(...reply.series);
+      request.pageToken = reply.nextPageToken;
+    } while (request.pageToken !== "");
+    return convertSampleSeries(pages, this.unit, toMs);
   }
 
   /**
@@ -253,15 +294,7 @@ export class SeriesLoader {
    * @returns {Promise<Series>}
    */
   async #loadSamples(fromMs, toMs, { fromMs: tailMs, toMs: endMs }) {
-    const pages = [];
-    const to = toTimestamp(Math.max(endMs, toMs));
-    const request = { streams: [this.stream], from: toTimestamp(tailMs), to, pageToken: "" };
-    do {
-      const reply = await this.pool.call("GetHistory", request);
-      pages.push(...reply.series);
-      request.pageToken = reply.nextPageToken;
-    } while (request.pageToken !== "");
-    const tail = convertSampleSeries(pages, this.unit);
+    const tail = await this.#readHistory(tailMs, Math.max(endMs, toMs));
     const { points = [], gaps = [], truth = [] } = this.#series ?? {};
     // True readings never change. Without the demo's reply, the chart still shows the twin's data.
     const newTruth = await this.demo
@@ -293,12 +326,16 @@ export class SeriesLoader {
       splitRange(fromMs, toMs, lengthsMs).map(async (part) => {
         const range = { from: toTimestamp(part.fromMs), to: toTimestamp(part.toMs) };
         const request = { streams: [this.stream], ...range, length: `${part.lengthMs / SECOND_MS}s` };
-        return convertWindows((await this.pool.call("GetWindows", request)).series, this.unit);
+        const { series } = await this.pool.callHistory("GetWindows", request);
+        return { ...convertWindows(series, this.unit), windows: series.flatMap(({ windows }) => windows) };
       }),
     );
     return {
       points: parts.flatMap(({ points }) => points),
-      gaps: await this.#explainGaps(parts.flatMap(({ gaps }) => gaps)),
+      gaps: await this.#explainGaps(
+        parts.flatMap(({ gaps }) => gaps),
+        parts.flatMap(({ windows }) => windows),
+      ),
       isInteger: parts.some(({ isInteger }) => isInteger),
       truth: [],
       fromMs,
@@ -308,25 +345,29 @@ export class SeriesLoader {
   }
 
   /**
-   * A window does not say why it is empty. History does, and has no samples to return for such a range.
+   * A window does not say why it has no number. History does, and has no good samples to return for such a range.
    * @param {Span[]} gaps
-   * @returns {Promise<Span[]>} gaps, with history's reasons in the longest ones without data.
+   * @param {HistoryWindow[]} windows
+   * @returns {Promise<Span[]>} gaps, with history's reasons and qualities. Too many bad samples keep their label.
    */
-  async #explainGaps(gaps) {
-    const joined = joinSpans(gaps);
-    const longest = joined
-      .filter(({ label }) => label === NO_DATA_LABEL)
-      .sort((a, b) => b.toMs - b.fromMs - (a.toMs - a.fromMs))
-      .slice(0, MAX_EXPLAINED_GAP_COUNT);
-    const parts = joined.map(async (gap) => {
-      if (!longest.includes(gap)) {
-        return [gap];
+  async #explainGaps(gaps, windows) {
+    const explained = [];
+    let remainingCount = MAX_EXPLAINED_SAMPLE_COUNT;
+    for (const gap of joinSpans(gaps)) {
+      const badCount = windows
+        .filter(({ from }) => gap.fromMs <= Date.parse(from) && Date.parse(from) < gap.toMs)
+        .reduce((count, window) => count + Number(window.badCount), 0);
+      const isBad = gap.label === BAD_SAMPLES_LABEL;
+      if (isBad ? badCount > remainingCount : gap.label !== NO_DATA_LABEL) {
+        explained.push(gap);
+        continue;
       }
-      const range = { from: toTimestamp(gap.fromMs), to: toTimestamp(gap.toMs) };
-      const { series } = await this.pool.call("GetHistory", { streams: [this.stream], ...range, pageSize: 1000 });
-      const explained = convertSampleSeries(series, this.unit).gaps;
-      return explained.length > 0 ? explained : [gap];
-    });
-    return (await Promise.all(parts)).flat();
+      remainingCount -= badCount;
+      // A bad sample from before the range can hold in it.
+      const history = await this.#readHistory(gap.fromMs - (isBad ? this.marginMs : 0), gap.toMs);
+      const spans = joinSpans(clipSpans(history.gaps, gap));
+      explained.push(...(spans.length > 0 ? spans : [gap]));
+    }
+    return joinSpans(explained);
   }
 }

@@ -14,6 +14,7 @@ import { getParameter } from "./route.js";
 import { LinkView, findPowerChannel, getLinkSilenceMs, renderPower } from "./summary.js";
 import { addToTrend } from "./trend.js";
 
+/** @import {AlarmCommands} from "./alarm_commands.js" */
 /** @import {NodePool} from "./api.js" */
 /** @import {Chart} from "./chart.js" */
 /** @import {Demo} from "./demo.js" */
@@ -52,8 +53,9 @@ export class SiteView {
   /**
    * @param {NodePool} pool
    * @param {string} site
+   * @param {AlarmCommands} commands
    */
-  constructor(pool, site) {
+  constructor(pool, site, commands) {
     this.site = site;
     this.replicas = new ReplicaMonitor(site, pool.token);
     this.#pool = pool;
@@ -63,7 +65,7 @@ export class SiteView {
       ({ devices }) => devices.flatMap(({ freshFor, highFreshFor }) => [freshFor, highFreshFor]),
     );
     this.#health = new HealthTable(pool, site);
-    this.#alarms = new AlarmList(pool, site);
+    this.#alarms = new AlarmList(pool, site, commands);
     this.#costs = new CostTable(pool, site);
     this.#log = new AnnouncementLog(pool, site);
     this.#selectDevice(undefined);
@@ -119,7 +121,6 @@ export class SiteView {
     const channel = getParameter("channel") ?? [...values.keys()][0];
     const newest = this.replicas.getNewestStatus();
     this.#renderConnection(getLinkSilenceMs(newest));
-    setText(getElement("clock"), newest ? `${formatTime(newest.clusterTimeMs)} UTC` : "");
     this.replicas.render();
     this.#followEpoch(newest?.status.epoch);
     const filteredNames = this.#farm.render(this.#overview, device, this.#renderColouring(values, view));
@@ -131,7 +132,9 @@ export class SiteView {
     this.#alarms.render(view === "alarms");
     this.#costs.render(view === "costs", newest?.clusterTimeMs);
 
-    range.render(newest?.clusterTimeMs ?? 0, getElement(view === "trend" ? "trend-toolbar" : "chart-toolbar"));
+    const toolbar = getElement(view === "trend" ? "trend-toolbar" : "chart-toolbar");
+    range.render(this.replicas.estimateClusterTimeMs(), toolbar);
+    setText(getElement("clock"), newest ? `${formatTime(range.nowMs)} UTC` : "");
     const value = newest && view === "farm" ? values.get(channel) : undefined;
     const problem = values.size > 0 && !values.has(channel) ? `${device} has no channel "${channel}"` : "";
     chart.render(value && { pool: this.#pool, demo, value }, problem);
