@@ -11,6 +11,7 @@ import (
 
 	"twinsync.example/twinsync/client"
 	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/api"
@@ -153,4 +154,22 @@ func TestWatchRefusesAnotherUnitOnAnotherSite(t *testing.T) {
 	err := c.NewClient(apitest.ReadToken).WatchCondition(ctx, "*/*/power > 5000",
 		func(*client.ConditionUpdate) error { addDevice(); return nil })
 	apitest.ExpectError(t, err, connect.CodeInvalidArgument, `"MW" and "kW"`)
+}
+
+func TestWatchFollowsPlannedDevices(t *testing.T) {
+	c := apitest.New(t)
+	c.AddDevice(site, "wtg1")
+	results := watchCondition(t, c.NewClient(apitest.ReadToken), "fenmark/*/spe* > 13")
+	setPlan := func(devices ...string) {
+		for _, node := range c.Nodes {
+			node.Server.SetPlannedNodes(map[string]config.PlannedNodes{site: {Devices: devices}})
+		}
+	}
+	setPlan("wtg1", "wtg2", "wtg3")
+	waitForCause(t, results, "fenmark/wtg2/spe*", client.Stale)
+	c.Nodes[0].Stop()
+	c.AddDevice(site, "wtg2")
+	waitForCause(t, results, "fenmark/wtg2/spe*", client.Removed)
+	setPlan("wtg1", "wtg2")
+	waitForCause(t, results, "fenmark/wtg3/spe*", client.Removed)
 }

@@ -137,17 +137,17 @@ func (w watchedStreams) completeUpdate(update *ConditionUpdate) {
 		for _, event := range update.Events {
 			delete(w, event.Stream)
 		}
-		cause := Removed
-		if update.EpochChanged {
-			cause = Stale // A restored site can lack devices that are about to register again.
-		}
 		for _, stream := range slices.Sorted(maps.Keys(w)) {
+			cause := Removed
+			// A restored site can lack devices that are about to register again. A pattern stood for a planned one.
+			if update.EpochChanged && pattern.Glob(stream).IsLiteral() {
+				cause = Stale
+			}
 			update.Events = append(update.Events, ConditionResult{Stream: stream, Truth: Undetermined, Cause: cause})
 		}
 	}
 	for _, event := range update.Events {
-		// A pattern stands for the unknown channels of a planned device.
-		if event.Cause != Removed && pattern.Glob(event.Stream).IsLiteral() {
+		if event.Cause != Removed {
 			w[event.Stream] = true
 		} else {
 			delete(w, event.Stream)

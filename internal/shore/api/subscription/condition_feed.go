@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -22,7 +23,7 @@ import (
 // maxConditionStreamCount limits one site's streams in a WatchCondition, and so its cursor's size.
 const maxConditionStreamCount = 10_000
 
-// conditionFeed is the feed of WatchCondition. Its events are a function of the log alone:
+// conditionFeed is the feed of WatchCondition. Its streams' events are a function of the log alone:
 // staleness is judged at each entry's time, not on a clock. The cursor holds its whole state, so
 // any replica continues with exactly the events that this one would have sent. After each entry that
 // state equals a snapshot's, so later events do not depend on where a watch started.
@@ -31,6 +32,7 @@ type conditionFeed struct {
 	condition *condition.Condition
 	selector  *selection.Selector
 	units     condition.UnitCheck
+	plannedDevices
 
 	// devices is indexed by device ID, with nil for a device that is replaced or not selected.
 	devices []*watchedDevice
@@ -106,9 +108,12 @@ func (f *conditionFeed) addSnapshot(state *live.Snapshot) error {
 	for _, stream := range state.FormerStreams {
 		f.events = append(f.events, conditionEvent{missingResult: live.NewRemovedResult(stream)})
 	}
+	f.plannedDevices = plannedDevices{}
 	for _, stream := range state.UnregisteredStreams {
+		f.unregistered = append(f.unregistered, strings.Split(stream, "/")[1])
 		f.events = append(f.events, conditionEvent{missingResult: live.VerdictStale.NewResult(stream, nil)})
 	}
+	slices.Sort(f.unregistered)
 	return f.checkUnits()
 }
 
@@ -202,6 +207,7 @@ func (f *conditionFeed) expireStreams(timeMs int64) {
 // replaceDevice handles a new device or a new channel list. Streams keep their state by channel
 // name, as their values do. One that is added is reported stale, and one that is gone as removed.
 func (f *conditionFeed) replaceDevice(device *twin.Device, timeMs int64) {
+	f.markRegistered(device)
 	kept := map[string]watchedStream{}
 	if id := slices.IndexFunc(f.devices, func(old *watchedDevice) bool {
 		return old != nil && old.Name == device.Name
@@ -272,6 +278,7 @@ func (f *conditionFeed) addUpdate(device *watchedDevice, batch *twin.Batch, upda
 }
 
 func (f *conditionFeed) flush(progress *apiv1.Progress) (*apiv1.WatchConditionResponse, []byte) {
+	f.followPlan()
 	message := &apiv1.WatchConditionResponse{Progress: progress}
 	builder := live.ValueBuilder{Site: f.site.Site, NowMs: progress.ClusterTimeMs}
 	for _, event := range f.events {
@@ -289,10 +296,14 @@ func (f *conditionFeed) flush(progress *apiv1.Progress) (*apiv1.WatchConditionRe
 	return message, f.encodeState()
 }
 
-// encodeState writes the threshold's unit and, for each device, its ID and each stream's verdict and deadline.
-// A deadline is the difference from the previous one.
+// encodeState writes the threshold's unit, the unregistered devices and, for each other device, its ID and each
+// stream's verdict and deadline. A deadline is the difference from the previous one.
 func (f *conditionFeed) encodeState() (state []byte) {
 	state = wire.AppendString(state, f.units.GetUnit())
+	state = binary.AppendUvarint(state, uint64(len(f.unregistered)))
+	for _, name := range f.unregistered {
+		state = wire.AppendString(state, name)
+	}
 	previousMs := int64(0)
 	for id, device := range f.devices {
 		if device == nil {
@@ -314,6 +325,9 @@ func (f *conditionFeed) resume(previous *cursor, isHeld bool) bool {
 	f.units.Add(f.condition, reader.ReadString())
 	if !isHeld {
 		return false
+	}
+	for range reader.ReadCount() {
+		f.unregistered = append(f.unregistered, reader.ReadString())
 	}
 	deviceByID := map[uint32]*twin.Device{}
 	f.site.Twin.View(func(view *twin.View) {
