@@ -2,6 +2,8 @@ package main
 
 import (
 	"log/slog"
+	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -45,6 +47,13 @@ func newSparkplugCommand() *cobra.Command {
 		"historical samples per second and site that fill the gaps of live data; 0 sends none")
 	flags.DurationVar(&options.HostKeepAlive, "host-keep-alive", sparkplug.DefaultHostKeepAlive,
 		"the host's MQTT keep-alive, which says how far before its outage backfill starts")
+	flags.DurationVar(&options.HostStartTimeout, "host-start-timeout", sparkplug.DefaultHostStartTimeout,
+		"how long after a crashed broker the primary host may return and still get all of its backfill")
+	if directory, err := os.UserConfigDir(); err == nil {
+		options.StateDirectory = filepath.Join(directory, "twinsync", "sparkplug")
+	}
+	flags.StringVar(&options.StateDirectory, "state-dir", options.StateDirectory,
+		"directory that records what the host has, so that backfill covers a restart; empty stores nothing")
 	cobra.CheckErr(flags.MarkHidden("json"))
 	cobra.CheckErr(command.MarkFlagRequired("broker"))
 	return command

@@ -3,12 +3,15 @@ package sparkplug
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
+	"connectrpc.com/connect"
+
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/client"
 	"twinsync.example/twinsync/internal/base/clock"
-	"twinsync.example/twinsync/internal/consumer/sparkplug/payload"
 )
 
 // DefaultBackfillRate is a fifth of a full site's live samples.
@@ -17,6 +20,8 @@ const DefaultBackfillRate = 100_000
 const (
 	backfillPollInterval  = 500 * time.Millisecond
 	maxBackfillRetryDelay = 30 * time.Second
+	// staleBirthInterval is the least time between two births of a stale device, whose samples can keep arriving late.
+	staleBirthInterval = 10 * time.Second
 	// maxBackfillCredit is how much of the time spent on queries and the mutex counts toward the rate.
 	maxBackfillCredit = 500 * time.Millisecond
 	// pendingRowTolerance is the accuracy of DeviceHealth.RowsPending.
@@ -29,8 +34,22 @@ const (
 
 // backfillState is one device's schedule.
 type backfillState struct {
+	// deferred holds the names of the channels that wait until retryAt, after a pending gap or an error.
+	deferred   map[string]bool
 	retryAt    time.Time
 	retryDelay time.Duration
+	// mayRetry means that the previous window excluded deferred.
+	mayRetry bool
+	// windowDoublingCount is how often windowMs is doubled for the next window.
+	windowDoublingCount int
+}
+
+func (s *backfillState) deferChannel(name string) {
+	if len(s.deferred) == 0 {
+		s.retryDelay = min(2*s.retryDelay+backfillPollInterval, maxBackfillRetryDelay)
+		s.retryAt, s.deferred = time.Now().Add(s.retryDelay), map[string]bool{}
+	}
+	s.deferred[name] = true
 }
 
 // backfiller publishes the samples that live messages left out, from history.
@@ -52,6 +71,7 @@ func newBackfiller(publisher *sitePublisher, c *client.Client, rate int) *backfi
 func (b *backfiller) run(ctx context.Context) {
 	for previous := ""; ctx.Err() == nil; {
 		hasProgress, err := b.publishRound(ctx)
+		err = cmp.Or(err, b.findTails(ctx))
 		if err != nil && ctx.Err() == nil && err.Error() != previous {
 			previous = err.Error()
 			b.publisher.node.logger.Warn("cannot read history for backfill; retrying", "error", err)
@@ -62,12 +82,17 @@ func (b *backfiller) run(ctx context.Context) {
 	}
 }
 
-// listDevices returns the born devices that have a missed range.
+// listDevices returns the devices that have a missed range and can be born.
 func (b *backfiller) listDevices() (devices []*device) {
 	b.publisher.mutex.Lock()
 	defer b.publisher.mutex.Unlock()
 	for _, d := range b.publisher.node.devices {
-		if d.state == born && slices.ContainsFunc(d.metrics, func(m metric) bool { return len(m.missed) > 0 }) {
+		hasMissed := false
+		for c := range d.listCoverages() {
+			hasMissed = hasMissed || len(c.missed) > 0
+		}
+		if hasMissed && b.publisher.node.broker != nil && d.state != oversized &&
+			(d.state == born || time.Since(d.staleBirthAt) >= staleBirthInterval) {
 			devices = append(devices, d)
 		} else {
 			delete(b.states, d.source.Name)
@@ -76,7 +101,7 @@ func (b *backfiller) listDevices() (devices []*device) {
 	return devices
 }
 
-// publishRound publishes at most one window of each device.
+// publishRound publishes one window of each fresh device, and all that are complete of each stale one.
 func (b *backfiller) publishRound(ctx context.Context) (hasProgress bool, firstErr error) {
 	devices := b.listDevices()
 	if len(devices) == 0 {
@@ -88,7 +113,8 @@ func (b *backfiller) publishRound(ctx context.Context) (hasProgress bool, firstE
 	}
 	hasBacklog := map[string]bool{}
 	for _, d := range health.GetDevices() {
-		hasBacklog[d.GetDevice()] = d.GetRowsPending() > pendingRowTolerance
+		hasBacklog[d.GetDevice()] = d.GetRowsPending() > pendingRowTolerance &&
+			d.GetState() != apiv1.ConnectionState_CONNECTION_STATE_DISCONNECTED
 	}
 	for _, d := range devices {
 		state := cmp.Or(b.states[d.source.Name], &backfillState{})
@@ -97,39 +123,64 @@ func (b *backfiller) publishRound(ctx context.Context) (hasProgress bool, firstE
 			*state = backfillState{}
 			continue
 		}
-		if time.Now().Before(state.retryAt) || ctx.Err() != nil {
-			continue
-		}
-		isComplete, err := b.publishWindow(ctx, d)
-		firstErr = cmp.Or(firstErr, err)
-		if isComplete {
-			hasProgress, state.retryDelay = true, 0
-		} else {
-			state.retryDelay = min(2*state.retryDelay+backfillPollInterval, maxBackfillRetryDelay)
-			state.retryAt = time.Now().Add(state.retryDelay)
+		for isBornForBackfill := true; isBornForBackfill && ctx.Err() == nil; {
+			hasAdvanced, err := b.publishWindow(ctx, d, state)
+			hasProgress, firstErr = hasProgress || hasAdvanced, cmp.Or(firstErr, err)
+			b.publisher.updateNode(func() {
+				d.isBornForBackfill = d.isBornForBackfill && hasAdvanced
+				isBornForBackfill = d.isBornForBackfill
+			})
 		}
 	}
 	return hasProgress, firstErr
 }
 
-// publishWindow publishes the oldest missed samples of d, unless some of them have yet to reach shore.
-func (b *backfiller) publishWindow(ctx context.Context, d *device) (isComplete bool, err error) {
+// publishWindow publishes the oldest missed samples of d, but for the channels of which some have yet to reach shore.
+func (b *backfiller) publishWindow(ctx context.Context, d *device, state *backfillState) (hasProgress bool, err error) {
+	// A round can outlast retryDelay, so the other channels get a window before each retry.
+	if state.mayRetry && !time.Now().Before(state.retryAt) {
+		state.deferred, state.windowDoublingCount = nil, 0
+	}
+	state.mayRetry = len(state.deferred) > 0
 	var w *window
 	b.publisher.updateNode(func() {
-		w = newWindow(d)
+		w = newWindow(d, int64(windowMs)<<state.windowDoublingCount, state.deferred)
 		w.rewindCount = b.publisher.node.rewindCount
 	})
 	if len(w.parts) == 0 {
 		return false, nil
 	}
-	if err := b.client.ReadHistory(ctx, w.query, w.addSeries); err != nil {
-		return false, err
+	err = b.client.ReadHistory(ctx, w.query, w.addSeries)
+	if w.isOfRemovedChannel && connect.CodeOf(err) == connect.CodeNotFound {
+		err = nil
 	}
+	w.samples = slices.DeleteFunc(w.samples, func(sample missedSample) bool {
+		return err != nil || w.parts[sample.channel.Name].hasPendingGap
+	})
 	b.waitForRate(ctx, w.readCount-len(w.samples), 0)
-	if w.hasPendingGap {
-		b.waitForRate(ctx, len(w.samples), 0)
-		return false, nil
+	switch {
+	case errors.Is(err, errWindowTooLong):
+		state.windowDoublingCount--
+		return true, nil
+	case err != nil || w.readCount >= sparseSampleCount:
+		state.windowDoublingCount = 0
+	default:
+		state.windowDoublingCount = min(state.windowDoublingCount+1, maxWindowDoublingCount)
 	}
+	for name, part := range w.parts {
+		if err != nil || part.hasPendingGap {
+			state.deferChannel(name)
+			delete(w.parts, name)
+		}
+	}
+	if len(state.deferred) == 0 {
+		state.retryDelay = 0
+	}
+	return err == nil && b.publishSamples(ctx, d, w), err
+}
+
+// publishSamples publishes w in batches, and reports whether it completed.
+func (b *backfiller) publishSamples(ctx context.Context, d *device, w *window) bool {
 	slices.SortStableFunc(w.samples, func(a, b missedSample) int { return cmp.Compare(a.TimeMs, b.TimeMs) })
 	for samples, isBorn := w.samples, true; isBorn && ctx.Err() == nil; {
 		count := min(backfillBatchSize, len(samples))
@@ -149,10 +200,10 @@ func (b *backfiller) publishWindow(ctx context.Context, d *device) (isComplete b
 		b.waitForRate(ctx, count, backfillIdleFactor*time.Since(startedAt))
 		samples = samples[count:]
 		if len(samples) == 0 {
-			return isBorn, nil
+			return isBorn
 		}
 	}
-	return false, nil
+	return false
 }
 
 func (b *backfiller) waitForRate(ctx context.Context, sampleCount int, minimum time.Duration) {
@@ -161,36 +212,4 @@ func (b *backfiller) waitForRate(ctx context.Context, sampleCount int, minimum t
 	}
 	b.readyAt = b.readyAt.Add(time.Duration(sampleCount) * time.Second / time.Duration(b.rate))
 	clock.Sleep(ctx, max(time.Until(b.readyAt), minimum))
-}
-
-// publishHistorical sends samples, which complete w up to lastMs, and reports true, unless d is not born or w
-// precedes a rewind.
-func (n *edgeNode) publishHistorical(d *device, w *window, samples []missedSample, lastMs int64) bool {
-	if d.state != born || w.rewindCount != n.rewindCount {
-		return false
-	}
-	var list metricList
-	for _, sample := range samples {
-		channel := &d.source.Channels[sample.channel]
-		encoded := payload.Metric{
-			Alias: d.metrics[sample.channel].alias, TimestampMs: sample.TimeMs, IsHistorical: true,
-			Value: payload.Value{Type: dataTypes[channel.Kind], Bits: uint64(sample.Number)},
-		}
-		// Both properties are stated, because a host could take a missing one from the live value.
-		quality, bound := uint64(qualityGood), sample.Bound
-		if sample.Quality != client.Good {
-			quality, bound = qualityBad, channel.Bound
-			encoded.IsNull = true
-		}
-		encoded.Properties = []payload.Property{newQualityProperty(quality), newBoundProperty("Bound", bound)}
-		if sample.timeResolution != channel.TimeResolution {
-			encoded.Properties = append(encoded.Properties, newTimeResolutionProperty(sample.timeResolution))
-		}
-		list.add(sample.TimeMs, encoded.Append(list.data))
-	}
-	n.sendMetrics(&list, d.dataTopic)
-	for _, part := range w.parts {
-		d.metrics[part.channel].removeMissed(min(lastMs, part.missed[len(part.missed)-1].beforeMs-1))
-	}
-	return true
 }

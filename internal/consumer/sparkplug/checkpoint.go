@@ -29,15 +29,30 @@ type checkpoint struct {
 
 // takeCheckpoints records every metric's coverage, if that is due at now.
 func (n *edgeNode) takeCheckpoints(now time.Time) {
-	if !n.hasBackfill || now.Sub(n.checkpointAt) < n.detectionTime/(checkpointCount-1) {
+	if !n.hasBackfill || now.Sub(n.checkpointAt) < n.getCheckpointInterval() {
 		return
 	}
 	n.checkpointAt = now
+	n.visitCoverages(func(c *coverage) {
+		copy(c.checkpoints[:], c.checkpoints[1:])
+		c.checkpoints[checkpointCount-1] = checkpoint{c.deliveredMs, slices.Clone(c.missed)}
+	})
+	n.expireFallback(now)
+}
+
+func (n *edgeNode) getCheckpointInterval() time.Duration {
+	return n.detectionTime / (checkpointCount - 1)
+}
+
+func (n *edgeNode) visitCoverages(visit func(*coverage)) {
 	for _, d := range n.devices {
-		for channel := range d.metrics {
-			c := &d.metrics[channel].coverage
-			copy(c.checkpoints[:], c.checkpoints[1:])
-			c.checkpoints[checkpointCount-1] = checkpoint{c.deliveredMs, slices.Clone(c.missed)}
+		for c := range d.listCoverages() {
+			visit(c)
+		}
+	}
+	for _, coverages := range n.restored {
+		for index := range coverages {
+			visit(&coverages[index])
 		}
 	}
 }
@@ -46,15 +61,21 @@ func (n *edgeNode) takeCheckpoints(now time.Time) {
 // historical, counts as missed again from each device's next birth.
 func (n *edgeNode) rewind() {
 	n.rewindCount++
-	for _, d := range n.devices {
-		for channel := range d.metrics {
-			c := &d.metrics[channel].coverage
-			oldest := c.checkpoints[0]
-			c.deliveredMs, c.missed = oldest.deliveredMs, slices.Clone(oldest.missed)
-			c.isIncomplete = c.seenMs != c.deliveredMs
-			c.resetCheckpoints(oldest)
-		}
+	n.visitCoverages(func(c *coverage) {
+		oldest := c.checkpoints[0]
+		c.deliveredMs, c.missed = oldest.deliveredMs, slices.Clone(oldest.missed)
+		c.isIncomplete = c.seenMs != c.deliveredMs
+		c.resetCheckpoints(oldest)
+	})
+}
+
+// getResumeMs returns the time up to which the host has every sample, by the oldest checkpoint.
+func (c *coverage) getResumeMs() int64 {
+	oldest := c.checkpoints[0]
+	if len(oldest.missed) > 0 {
+		return oldest.missed[0].afterMs
 	}
+	return oldest.deliveredMs
 }
 
 func (c *coverage) resetCheckpoints(state checkpoint) {

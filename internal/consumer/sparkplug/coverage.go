@@ -1,6 +1,11 @@
 package sparkplug
 
-import "twinsync.example/twinsync/client"
+import (
+	"iter"
+	"time"
+
+	"twinsync.example/twinsync/client"
+)
 
 // maxMissedRangeCount limits a metric's memory. Beyond it the newest range grows, so the live samples within that
 // range are repeated as historical ones.
@@ -11,7 +16,9 @@ type missedRange struct{ afterMs, beforeMs int64 }
 
 // coverage records where a metric's live messages can have left samples out.
 type coverage struct {
-	// seenMs is the time of the newest sample, and deliveredMs of the newest that the host has, or 0.
+	channelName string
+	// seenMs is the time of the newest sample. The host needs none up to deliveredMs but those in missed. Both are 0
+	// until the coverage starts.
 	seenMs, deliveredMs int64
 	// isIncomplete means that samples between deliveredMs and seenMs can exist, and expectsSkip that some can exist
 	// between seenMs and the next sample.
@@ -20,11 +27,34 @@ type coverage struct {
 	missed []missedRange
 	// checkpoints begins with the oldest, and none of them is ever modified.
 	checkpoints [checkpointCount]checkpoint
+	// fallbackMs holds two earlier results of getResumeMs, the older first, while the host's session is unconfirmed.
+	fallbackMs [2]int64
+}
+
+// startAfter makes the host need every sample after afterMs.
+func (c *coverage) startAfter(afterMs int64) {
+	c.seenMs, c.deliveredMs, c.expectsSkip = afterMs, afterMs, true
+	c.fallbackMs = [2]int64{afterMs, afterMs}
+	c.resetCheckpoints(checkpoint{deliveredMs: afterMs})
+}
+
+// getStartMs returns the time after which the host needs a stream's samples, given the first one that the publisher
+// sees. It converts startedAt by that sample's age, because timestamps can be in any clock.
+func getStartMs(first *client.Value, startedAt time.Time) int64 {
+	timeMs := getTimestampMs(first.AsOf)
+	sinceStart := time.Since(startedAt) - first.GetAge()
+	if sinceStart < 0 && first.IsStale() {
+		return timeMs
+	}
+	return max(timeMs-max(sinceStart, 0).Milliseconds()-1, 1)
 }
 
 // addSample records a live sample. It ignores one that is not newer than seenMs.
-func (c *coverage) addSample(value *client.Value) {
+func (c *coverage) addSample(value *client.Value, startedAt time.Time) {
 	timeMs := getTimestampMs(value.AsOf)
+	if c.seenMs == 0 && timeMs > 0 {
+		c.startAfter(getStartMs(value, startedAt))
+	}
 	if timeMs <= c.seenMs {
 		return
 	}
@@ -34,19 +64,27 @@ func (c *coverage) addSample(value *client.Value) {
 
 // markDelivered records that the host has the newest sample.
 func (c *coverage) markDelivered() {
-	if c.seenMs == c.deliveredMs {
-		return
-	}
-	switch {
-	case c.deliveredMs == 0:
-		c.resetCheckpoints(checkpoint{deliveredMs: c.seenMs - 1})
-	case !c.isIncomplete || c.seenMs == c.deliveredMs+1:
-	case len(c.missed) == maxMissedRangeCount:
-		c.missed[len(c.missed)-1].beforeMs = c.seenMs
-	default:
-		c.missed = append(c.missed, missedRange{c.deliveredMs, c.seenMs})
+	if c.isIncomplete {
+		c.addMissed(c.seenMs)
 	}
 	c.deliveredMs, c.isIncomplete = c.seenMs, false
+}
+
+// markMissed leaves the samples up to the newest to backfill.
+func (c *coverage) markMissed() {
+	c.addMissed(c.seenMs + 1)
+	c.deliveredMs, c.isIncomplete = c.seenMs, false
+}
+
+// addMissed adds the times between deliveredMs and beforeMs to missed.
+func (c *coverage) addMissed(beforeMs int64) {
+	switch count := len(c.missed); {
+	case beforeMs <= c.deliveredMs+1:
+	case count == maxMissedRangeCount || count > 0 && c.missed[count-1].beforeMs > c.deliveredMs:
+		c.missed[count-1].beforeMs = beforeMs
+	default:
+		c.missed = append(c.missed, missedRange{c.deliveredMs, beforeMs})
+	}
 }
 
 // removeMissed removes the times up to lastMs, inclusive, from missed.
@@ -59,4 +97,46 @@ func (c *coverage) removeMissed(lastMs int64) {
 		return
 	}
 	c.missed[0].afterMs = max(c.missed[0].afterMs, lastMs)
+}
+
+// listCoverages yields the coverage of each present and each removed channel.
+func (d *device) listCoverages() iter.Seq[*coverage] {
+	return func(yield func(*coverage) bool) {
+		for channel := range d.metrics {
+			if !yield(&d.metrics[channel].coverage) {
+				return
+			}
+		}
+		for index := range d.removed {
+			if !yield(&d.removed[index]) {
+				return
+			}
+		}
+	}
+}
+
+// inheritCoverage takes over previous, which is from another channel list or from the state file.
+func (d *device) inheritCoverage(previous coverage) {
+	previous.expectsSkip = true
+	if channel, found := d.channelByName[previous.channelName]; found {
+		d.metrics[channel].coverage = previous
+	} else if previous.seenMs != 0 {
+		d.removed = append(d.removed, previous)
+	}
+}
+
+// markRemovedMissed leaves the rest of each removed channel to backfill. Its last samples need not have been live, but
+// they precede the newest of a fresh device.
+func (d *device) markRemovedMissed(isFresh bool) {
+	for index := range d.removed {
+		c := &d.removed[index]
+		if c.expectsSkip && isFresh {
+			for channel := range d.metrics {
+				if seenMs := d.metrics[channel].seenMs; seenMs > c.seenMs {
+					c.seenMs, c.expectsSkip = seenMs, false
+				}
+			}
+		}
+		c.markMissed()
+	}
 }

@@ -51,6 +51,15 @@ func (m *metric) setValue(value *client.Value) {
 	m.isStale = m.value.IsStaleWithin(staleLead)
 }
 
+// markPublished records that the host has value. That is not the newest sample if history has a later one.
+func (m *metric) markPublished() {
+	if m.seenMs > getTimestampMs(m.value.AsOf) {
+		m.markMissed()
+	} else {
+		m.markDelivered()
+	}
+}
+
 func (m *metric) getState() state {
 	current := state{
 		isNull: m.value.Quality != client.Good, bound: m.value.NominalBound, quality: qualityGood,

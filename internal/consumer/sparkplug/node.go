@@ -45,6 +45,14 @@ type edgeNode struct {
 	detectionTime time.Duration
 	checkpointAt  time.Time
 	rewindCount   int
+	// startedAt is the publisher's first start, from which on the host needs every sample.
+	startedAt time.Time
+	// restored holds the state file's coverages, by device, until the subscription lists that device.
+	restored         map[string][]coverage
+	host             hostSession
+	hostStartTimeout time.Duration
+	// needsRebirth means that backfill waits for an NBIRTH.
+	needsRebirth bool
 	// devices is indexed by client.Device.Index.
 	devices []*device
 	// aliasCount counts the aliases after heartbeatAlias. None is reused, so none changes its meaning.
@@ -64,7 +72,7 @@ type deviceState uint8
 
 const (
 	unborn deviceState = iota
-	// born lasts while the node is born and one of the device's metrics is fresh.
+	// born lasts while the node is born and one of the device's metrics is fresh, or while isBornForBackfill.
 	born
 	// dead has had a DDEATH. A host can keep its aliases until the next NBIRTH, and Eclipse Tahu then
 	// rejects a DBIRTH that defines them again, so the next DBIRTH gets new ones.
@@ -77,13 +85,22 @@ const (
 
 // device is a Sparkplug device.
 type device struct {
-	source    *client.Device
-	dataTopic string
-	metrics   []metric
+	source        *client.Device
+	dataTopic     string
+	metrics       []metric
+	channelByName map[string]int
 	// pending holds the metrics of the next message.
-	pending     metricList
-	state       deviceState
-	hasBackfill bool
+	pending metricList
+	state   deviceState
+	// removed holds the coverage of the channels that only earlier channel lists have.
+	removed []coverage
+	// formerMetrics holds the definitions that backfill has needed beside metrics.
+	formerMetrics []formerMetric
+	// isBornForBackfill keeps a device born that has not been fresh since its DBIRTH at staleBirthAt.
+	isBornForBackfill bool
+	staleBirthAt      time.Time
+	// tail belongs to the backfiller, which needs no mutex for it.
+	tail tailSchedule
 }
 
 // applyUpdate publishes the samples of update that change a metric.
@@ -110,7 +127,7 @@ func (n *edgeNode) applyUpdate(update *client.Update) {
 			if row.FollowsInterruption() || len(resumed) > 0 && resumed[d.getLane(channel)] {
 				d.metrics[channel].expectsSkip = true
 			}
-			d.setValue(channel, &value)
+			n.setValue(d, channel, &value)
 		}
 		if len(d.pending.data) >= maxDataSize {
 			n.publishData(d)
@@ -161,51 +178,49 @@ func (n *edgeNode) setDevice(source *client.Device) {
 	}
 	d := &device{
 		source: source, dataTopic: FormatTopic(n.group, DeviceData, n.site, source.Name),
-		metrics: make([]metric, len(source.Channels)), hasBackfill: n.hasBackfill,
+		metrics: make([]metric, len(source.Channels)), channelByName: map[string]int{},
 	}
+	for channel := range d.metrics {
+		d.channelByName[source.Channels[channel].Name] = channel
+		d.metrics[channel].channelName = source.Channels[channel].Name
+		d.metrics[channel].value = n.subscription.GetValue(source, channel)
+	}
+	for _, c := range n.restored[source.Name] {
+		d.inheritCoverage(c)
+	}
+	delete(n.restored, source.Name)
 	if previous != nil {
 		n.publishDeviceDeath(previous)
 		d.state = replaced
-		d.inheritCoverage(previous)
-	}
-	for channel := range d.metrics {
-		d.metrics[channel].value = n.subscription.GetValue(source, channel)
+		for c := range previous.listCoverages() {
+			d.inheritCoverage(*c)
+		}
 	}
 	n.assignAliases(d)
 	n.devices[source.Index] = d
 }
 
-// inheritCoverage keeps the missed ranges of the channels that previous has too.
-func (d *device) inheritCoverage(previous *device) {
-	indexByName := map[string]int{}
-	for index, channel := range previous.source.Channels {
-		indexByName[channel.Name] = index
-	}
-	for index, channel := range d.source.Channels {
-		if previousIndex, found := indexByName[channel.Name]; found {
-			d.metrics[index].coverage = previous.metrics[previousIndex].coverage
-			d.metrics[index].expectsSkip = true
-		}
-	}
-}
-
 func (n *edgeNode) assignAliases(d *device) {
 	for channel := range d.metrics {
-		n.aliasCount++
-		d.metrics[channel].alias = heartbeatAlias + n.aliasCount
+		d.metrics[channel].alias = n.newAlias()
 	}
 }
 
-func (d *device) setValue(channel int, value *client.Value) {
+func (n *edgeNode) newAlias() uint64 {
+	n.aliasCount++
+	return heartbeatAlias + n.aliasCount
+}
+
+func (n *edgeNode) setValue(d *device, channel int, value *client.Value) {
 	m := &d.metrics[channel]
 	m.setValue(value)
-	if d.hasBackfill {
-		m.addSample(&m.value)
+	if n.hasBackfill {
+		m.addSample(&m.value, n.startedAt)
 	}
 	if d.state == born {
 		// A historian would hold the range's last historical sample, so the one that ends it is sent even if unchanged.
 		endsMissedRange := m.isIncomplete && m.seenMs != m.deliveredMs
-		m.markDelivered()
+		m.markPublished()
 		d.pending.add(getTimestampMs(m.value.AsOf), m.appendChange(d.pending.data, endsMissedRange))
 	}
 }
@@ -215,16 +230,19 @@ func (n *edgeNode) refresh() {
 	n.takeCheckpoints(time.Now())
 	for _, d := range n.devices {
 		switch isFresh := n.refreshDevice(d); {
-		case !isFresh:
+		case !isFresh && !d.isBornForBackfill:
 			n.publishData(d)
 			n.publishDeviceDeath(d)
 		case d.state == born:
 			n.publishData(d)
 		case d.state == unborn || d.state == dead:
 			n.publishDeviceBirth(d)
-		case d.state == replaced && time.Since(n.bornAt) >= rebirthInterval:
-			n.publishBirths()
+		case d.state == replaced:
+			n.needsRebirth = true
 		}
+	}
+	if n.needsRebirth && time.Since(n.bornAt) >= rebirthInterval {
+		n.publishBirths()
 	}
 	if time.Since(n.heartbeatAt) >= heartbeatInterval {
 		n.send(FormatTopic(n.group, NodeData, n.site), n.appendHeartbeat(nil, ""))
@@ -242,7 +260,8 @@ func (n *edgeNode) appendHeartbeat(dst []byte, name string) []byte {
 	return heartbeat.Append(dst)
 }
 
-// refreshDevice evaluates the staleness of d's metrics, and reports whether one is fresh.
+// refreshDevice evaluates the staleness of d's metrics, and reports whether one is fresh. It leaves the samples that no
+// live message will carry to backfill.
 func (n *edgeNode) refreshDevice(d *device) (isFresh bool) {
 	for channel := range d.metrics {
 		m, value := &d.metrics[channel], n.subscription.GetValue(d.source, channel)
@@ -250,9 +269,16 @@ func (n *edgeNode) refreshDevice(d *device) (isFresh bool) {
 			// The subscription is one update ahead. Taking its value would skip that update's samples.
 			value = m.value
 		}
-		d.setValue(channel, &value)
+		n.setValue(d, channel, &value)
 		isFresh = isFresh || !m.isStale
 	}
+	d.isBornForBackfill = d.isBornForBackfill && !isFresh
+	if !isFresh && d.state != born {
+		for channel := range d.metrics {
+			d.metrics[channel].markMissed()
+		}
+	}
+	d.markRemovedMissed(isFresh)
 	return isFresh
 }
 
@@ -281,7 +307,7 @@ func (n *edgeNode) publishRebirth() {
 // publishBirths publishes NBIRTH and the DBIRTHs. It includes a born device that has just become
 // stale, because a host need not reset the devices that a rebirth leaves out.
 func (n *edgeNode) publishBirths() {
-	n.sequence, n.bornAt = 0, time.Now()
+	n.sequence, n.bornAt, n.needsRebirth = 0, time.Now(), false
 	metrics := AppendNodeBirthMetrics(nil, n.birthSequence, n.bornAt.UnixMilli())
 	n.send(FormatTopic(n.group, NodeBirth, n.site), n.appendHeartbeat(metrics, heartbeatName))
 	for _, d := range n.devices {
@@ -304,16 +330,18 @@ func (n *edgeNode) publishDeviceBirth(d *device) {
 		d.pending.add(getTimestampMs(m.value.AsOf), m.appendBirth(d.pending.data, &d.source.Channels[channel]))
 	}
 	topic := FormatTopic(n.group, DeviceBirth, n.site, d.source.Name)
-	if excess := len(d.pending.data) + maxEnvelopeSize - n.broker.GetMaxPayloadSize(topic); excess > 0 {
+	maxSize := n.broker.GetMaxPayloadSize(topic) - maxEnvelopeSize
+	if excess := len(d.pending.data) - maxSize; excess > 0 {
 		n.logger.Error("not publishing a device, because its DBIRTH exceeds the broker's maximum packet size; "+
 			"raise that limit or select fewer streams", "device", d.source.Name, "excess_bytes", excess)
 		d.state = oversized
 		d.pending.reset()
 		return
 	}
+	n.addFormerBirths(d, maxSize)
 	d.state = born
 	for channel := range d.metrics {
-		d.metrics[channel].markDelivered()
+		d.metrics[channel].markPublished()
 	}
 	n.sendMetrics(&d.pending, topic)
 }

@@ -36,13 +36,21 @@ func listSlowChannels() []schema.Channel {
 
 func startFixture(t *testing.T, isNewestOnly bool) *fixture {
 	t.Parallel()
-	f := &fixture{testHost: newTestHost(t), cluster: apitest.New(t)}
+	return startPublisherFixture(t, apitest.New(t), isNewestOnly, func(*sitePublisher) {})
+}
+
+// startPublisherFixture calls configure before the first update.
+func startPublisherFixture(
+	t *testing.T, cluster *apitest.Cluster, isNewestOnly bool, configure func(*sitePublisher),
+) *fixture {
+	f := &fixture{testHost: newTestHost(t), cluster: cluster}
 	node := &f.publisher.node
 	subscription := f.cluster.NewClient(apitest.ReadToken).NewSubscription("*/*/*")
 	*node = edgeNode{group: "group", site: apitest.Site, subscription: subscription, isNewestOnly: isNewestOnly}
-	node.hasBackfill = !isNewestOnly
+	node.hasBackfill, node.startedAt, node.hostStartTimeout = !isNewestOnly, time.Now(), DefaultHostStartTimeout
 	node.logger = slog.New(slog.NewTextHandler(t.Output(), nil))
 	node.startSession(0, f.testHost)
+	configure(&f.publisher)
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	running.Go(func() {
@@ -53,7 +61,11 @@ func startFixture(t *testing.T, isNewestOnly bool) *fixture {
 	})
 	running.Go(func() {
 		for ; t.Context().Err() == nil; time.Sleep(10 * time.Millisecond) {
-			f.publisher.updateNode(node.refresh)
+			f.publisher.updateNode(func() {
+				if node.broker != nil {
+					node.refresh()
+				}
+			})
 		}
 	})
 	return f

@@ -137,12 +137,10 @@ func (p *sitePublisher) connect(ctx context.Context) (*mqtt.Client, error) {
 
 func (p *sitePublisher) handleMessage(message mqtt.Message, host *primaryHost, isBorn bool) error {
 	if message.Topic != p.getTopic(NodeCommand) {
-		previousMs := host.timestampMs
+		previous := *host
 		err := host.applyState(message.Payload)
-		// A broker need not publish the will of a host that reconnects within its keep-alive.
-		if isBorn && host.isOnline && host.timestampMs != previousMs {
-			p.node.logger.Info("the primary host has reconnected")
-			p.updateNode(p.node.publishRebirth)
+		if *host != previous {
+			p.updateNode(func() { p.node.applyHostState(*host, message.IsRetained, time.Now()) })
 		}
 		return err
 	}

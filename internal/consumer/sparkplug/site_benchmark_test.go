@@ -114,7 +114,7 @@ func startDemo(b *testing.B, workloadName string) *siteDemo {
 
 func (d *siteDemo) startPublisher(b *testing.B, m *peertest.Mosquitto, options ...string) func() *os.ProcessState {
 	return startProgram(b, d.binary, append([]string{
-		"sparkplug", "--data-dir", d.directory, "--broker", "mqtts://127.0.0.1:" + m.Port,
+		"sparkplug", "--state-dir=", "--data-dir", d.directory, "--broker", "mqtts://127.0.0.1:" + m.Port,
 		"--broker-ca", m.CertificatePath, "--broker-username", m.Username, "--broker-password-file", m.PasswordPath,
 	}, options...)...)
 }

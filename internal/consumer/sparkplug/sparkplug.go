@@ -39,7 +39,12 @@ type Options struct {
 	// HostKeepAlive is the host's MQTT keep-alive, and defaults to DefaultHostKeepAlive. With too low a value, backfill
 	// lacks the start of an outage. With too high a one, it repeats more samples.
 	HostKeepAlive time.Duration
-	Logger        *slog.Logger
+	// HostStartTimeout is how long after a crashed broker the primary host may return, and defaults to
+	// DefaultHostStartTimeout; see hostSession.
+	HostStartTimeout time.Duration
+	// StateDirectory, if set, holds the files with which backfill continues after a restart.
+	StateDirectory string
+	Logger         *slog.Logger
 }
 
 // Run publishes until ctx ends or the API refuses the subscription. It reconnects to both sides by itself.
@@ -56,6 +61,16 @@ func Run(ctx context.Context, options Options) error {
 	if options.HostKeepAlive < 0 {
 		return fmt.Errorf("the host's keep-alive %v is negative", options.HostKeepAlive)
 	}
+	if options.HostStartTimeout < 0 {
+		return fmt.Errorf("the host's start timeout %v is negative", options.HostStartTimeout)
+	}
+	startedAt, hasBackfill := time.Now(), options.BackfillRate > 0 && !options.NewestOnly
+	if hasBackfill && options.PrimaryHost == "" {
+		options.Logger.Warn("without --primary-host, backfill cannot cover a long outage of the host")
+	}
+	if hasBackfill && options.StateDirectory == "" {
+		options.Logger.Warn("without --state-dir, backfill cannot cover a restart of the publisher")
+	}
 	var running sync.WaitGroup
 	defer running.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -65,14 +80,22 @@ func Run(ctx context.Context, options Options) error {
 		site, exists := sites[update.Site]
 		if !exists {
 			site = &sitePublisher{options: &options, node: edgeNode{
-				group:         options.Group,
-				site:          update.Site,
-				subscription:  subscription,
-				isNewestOnly:  options.NewestOnly,
-				logger:        options.Logger.With("site", update.Site),
-				detectionTime: getDetectionTime(cmp.Or(options.HostKeepAlive, DefaultHostKeepAlive)),
-				hasBackfill:   options.BackfillRate > 0 && !options.NewestOnly,
+				group:            options.Group,
+				site:             update.Site,
+				subscription:     subscription,
+				isNewestOnly:     options.NewestOnly,
+				logger:           options.Logger.With("site", update.Site),
+				detectionTime:    getDetectionTime(cmp.Or(options.HostKeepAlive, DefaultHostKeepAlive)),
+				hasBackfill:      hasBackfill,
+				startedAt:        startedAt,
+				hostStartTimeout: cmp.Or(options.HostStartTimeout, DefaultHostStartTimeout),
 			}}
+			if hasBackfill && options.StateDirectory != "" {
+				if err := site.loadState(); err != nil {
+					return err
+				}
+				defer running.Go(func() { site.runStateWriter(ctx) })
+			}
 			sites[update.Site] = site
 			defer running.Go(func() { site.run(ctx) })
 			if site.node.hasBackfill {

@@ -1,6 +1,7 @@
 package sparkplug
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -10,60 +11,78 @@ import (
 	"twinsync.example/twinsync/internal/schema/pattern"
 )
 
-// windowMs is the longest time range of one history query.
-const windowMs = 60_000
+const (
+	// windowMs is the time range of one history query. It doubles after each query that returns fewer than
+	// sparseSampleCount samples, and halves after a longer one that exceeds maxLongWindowSampleCount.
+	windowMs                 = 60_000
+	maxWindowDoublingCount   = 20
+	sparseSampleCount        = 100
+	maxLongWindowSampleCount = 10_000
+)
+
+var errWindowTooLong = errors.New("the window has too many samples")
 
 // window collects the history of one device's oldest missed ranges.
 type window struct {
-	source *client.Device
-	query  client.Query
+	query client.Query
+	// isLong means that query spans more than windowMs, and isOfRemovedChannel that it selects one removed channel.
+	isLong, isOfRemovedChannel bool
 	// parts is keyed by channel name.
 	parts map[string]*windowPart
 	// samples holds the missed ones of the readCount samples that the query returned.
 	samples   []missedSample
 	readCount int
-	// hasPendingGap means that the device has yet to send some of the missed samples.
-	hasPendingGap bool
 	// rewindCount is the node's when parts was copied.
 	rewindCount int
 }
 
 // windowPart holds one channel's missed ranges that start within the window.
 type windowPart struct {
-	channel int
-	missed  []missedRange
+	coverage *coverage
+	missed   []missedRange
+	// hasPendingGap means that the device has yet to send some of the missed samples.
+	hasPendingGap bool
 }
 
 type missedSample struct {
 	client.HistorySample
-	channel        int
-	timeResolution time.Duration
+	// channel has the name, unit, kind and time resolution under which the sample was written.
+	channel *client.Channel
 }
 
-// newWindow copies the oldest missed ranges of d.
-func newWindow(d *device) *window {
-	fromMs, toMs := int64(math.MaxInt64), int64(0)
-	for index := range d.metrics {
-		if missed := d.metrics[index].missed; len(missed) > 0 {
-			fromMs = min(fromMs, missed[0].afterMs+1)
+// newWindow copies lengthMs of the oldest missed ranges of d, without those of the channels in excluded.
+func newWindow(d *device, lengthMs int64, excluded map[string]bool) *window {
+	w := &window{parts: map[string]*windowPart{}}
+	var coverages []*coverage
+	for c := range d.listCoverages() {
+		if len(c.missed) > 0 && !excluded[c.channelName] {
+			coverages = append(coverages, c)
 		}
 	}
-	w := &window{source: d.source, parts: map[string]*windowPart{}}
-	for index := range d.metrics {
-		m, channel := &d.metrics[index], &d.source.Channels[index]
-		part := &windowPart{channel: index}
-		for _, r := range m.missed {
-			if r.afterMs+1 < fromMs+windowMs {
+	// The API refuses a whole query for one channel that it no longer knows.
+	for index := range d.removed {
+		if c := &d.removed[index]; slices.Contains(coverages, c) {
+			coverages, w.isOfRemovedChannel = []*coverage{c}, true
+		}
+	}
+	fromMs, toMs := int64(math.MaxInt64), int64(0)
+	for _, c := range coverages {
+		fromMs = min(fromMs, c.missed[0].afterMs+1)
+	}
+	for _, c := range coverages {
+		part := &windowPart{coverage: c}
+		for _, r := range c.missed {
+			if r.afterMs+1 < fromMs+lengthMs {
 				part.missed = append(part.missed, r)
-				toMs = max(toMs, min(r.beforeMs, fromMs+windowMs))
+				toMs = max(toMs, min(r.beforeMs, fromMs+lengthMs))
 			}
 		}
 		if len(part.missed) > 0 {
-			w.parts[channel.Name] = part
-			w.query.Patterns = append(w.query.Patterns, pattern.JoinStream(d.source.Site, d.source.Name, channel.Name))
+			w.parts[c.channelName] = part
+			w.query.Patterns = append(w.query.Patterns, pattern.JoinStream(d.source.Site, d.source.Name, c.channelName))
 		}
 	}
-	w.query.From, w.query.To = time.UnixMilli(fromMs), time.UnixMilli(toMs)
+	w.query.From, w.query.To, w.isLong = time.UnixMilli(fromMs), time.UnixMilli(toMs), toMs-fromMs > windowMs
 	return w
 }
 
@@ -74,24 +93,25 @@ func (p *windowPart) overlaps(fromMs, toMs int64) bool {
 
 func (w *window) addSeries(series *client.Series) error {
 	w.readCount += len(series.Samples)
+	if w.isLong && w.readCount > maxLongWindowSampleCount {
+		return errWindowTooLong
+	}
 	part := w.parts[series.Channel]
 	if part == nil {
 		return nil
 	}
-	channel := &w.source.Channels[part.channel]
+	channel := &client.Channel{
+		Name: series.Channel, Unit: series.Unit, Kind: series.Kind, TimeResolution: series.TimeResolution,
+	}
 	for _, sample := range series.Samples {
-		if !part.overlaps(sample.TimeMs, sample.TimeMs+1) {
-			continue
-		}
-		// The metric's definition does not describe a sample with another unit or kind.
-		if series.Unit == channel.Unit && series.Kind == channel.Kind {
-			w.samples = append(w.samples, missedSample{sample, part.channel, series.TimeResolution})
+		if part.overlaps(sample.TimeMs, sample.TimeMs+1) {
+			w.samples = append(w.samples, missedSample{sample, channel})
 		}
 	}
 	for _, gap := range series.Gaps {
 		if gap.GetReason() == apiv1.GapReason_GAP_REASON_PENDING &&
 			part.overlaps(gap.GetFrom().AsTime().UnixMilli(), gap.GetTo().AsTime().UnixMilli()) {
-			w.hasPendingGap = true
+			part.hasPendingGap = true
 		}
 	}
 	return nil
