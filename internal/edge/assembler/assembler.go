@@ -69,16 +69,20 @@ type Assembler struct {
 	needsReads   bool
 	// hasContradiction means that a pending change may precede a held sample.
 	hasContradiction bool
+	// backward holds the arguments of AddBackward that are in no scan yet.
+	backward []sample
 
 	// intervalMs is Options.Interval, and periodMs the estimated scan period.
 	intervalMs, periodMs int64
 	scanCount            int
-	// busyCount is the number of consecutive scans with a change, up to the latest such scan.
+	// busyCount rises with each scan with a change, falls with a short pause and starts anew after a longer one.
 	busyCount int
 	// suspectEndMs is the time up to which a silence counts as a stall of the source.
 	suspectEndMs int64
 	// latest and previous are those of the latest scan.
 	latest, previous arrival
+	// lateRun spans the regular arrivals of the tag that has last had one with more latency than the margin.
+	lateRun span
 	// isIdle means that the latest scan had no change.
 	isIdle bool
 	// restampMs is the shortest period of a restamped tag if more tags are restamped than are irregular, and else 0.
@@ -145,16 +149,24 @@ func (a *Assembler) Hold(change Change) {
 func (a *Assembler) Add(nowMs int64, change Change) {
 	t := &a.tags[change.Channel]
 	a.observeLateness(t, change.TimeMs)
-	a.progress.observeChange(&change, a.intervalMs)
+	a.observeLatency(t, nowMs, change.TimeMs)
+	a.progress.observeChange(&change, a.intervalMs, a.evidence.publishMs-change.TimeMs-t.samplingMs)
 	silenceMs := min(change.TimeMs, a.previous.timeMs) - cmp.Or(t.cadence.lastMs, t.changedMs, change.TimeMs)
 	isRepeat := t.cadence.observe(change.TimeMs, change.getValue())
 	a.classifyTag(t, silenceMs, isRepeat)
 	// A sampled tag that has a new timestamp and its old value may have had another value in between.
-	if isRepeat && t.samplingMs > 0 {
-		change.UncertaintyMs = Never
+	if isRepeat && t.samplingMs > 0 || t.isSuperseded {
+		change.UncertaintyMs, t.isSuperseded = Never, false
 	}
 	a.hasContradiction = a.hasContradiction || t.isContradictedAt(change.TimeMs)
 	t.queue = append(t.queue, pendingChange{change, nowMs})
+}
+
+// AddBackward takes a change whose time precedes that of an earlier one. It becomes a sample after the channel's
+// pending changes, and neither it nor they are held.
+func (a *Assembler) AddBackward(change Change) {
+	a.backward = append(a.backward, sample{change.TimeMs, change.Channel, change.getValue()})
+	a.tags[change.Channel].isSuperseded = true
 }
 
 // NextScan returns the next scan that is complete, or nil. The scan is valid until the next call.
@@ -169,12 +181,25 @@ func (a *Assembler) NextScan(nowMs int64) *Scan {
 			return a.buildScan(true, count)
 		}
 	}
-	for len(a.samples) == 0 {
+	for len(a.samples) == 0 && !a.takeBackwardSample() {
 		if !a.assembleScan(nowMs) {
 			return nil
 		}
 	}
 	return a.buildScan(false, 0)
+}
+
+// takeBackwardSample moves the first backward sample to a.samples, once the change that it precedes is in a scan.
+func (a *Assembler) takeBackwardSample() bool {
+	if len(a.backward) == 0 {
+		return false
+	}
+	next := a.backward[0]
+	if t := &a.tags[next.channel]; len(t.queue) > 0 && t.changedMs <= next.timeMs {
+		return false
+	}
+	a.samples, a.backward = append(a.samples, next), a.backward[1:]
+	return true
 }
 
 // GetDeadlineMs returns when NextScan has a scan without further input. It is valid after NextScan has returned nil.

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// MaxLateness is how long after its timestamp a change can still correct held samples.
+	// MaxLateness is how long after its timestamp a change is expected at most. A later one shows a backlog.
 	MaxLateness = 5 * time.Second
 	// MaxMargin is the largest lateness for which a whole scan waits.
 	MaxMargin = 700 * time.Millisecond
@@ -21,6 +21,11 @@ const (
 	maxMarginMs = int64(MaxMargin / time.Millisecond)
 	// latenessDecayMs is the time in which a remembered lateness falls by 1 ms.
 	latenessDecayMs = 400
+	// isolatedLatenessMs is how long a tag waits for a lateness that has not recurred. It then falls by 1 ms in
+	// isolatedDecayMs, so that the held samples catch up without a gap.
+	isolatedLatenessMs, isolatedDecayMs = 30_000, 4
+	// maxCorrectionMs is how long held samples are remembered for a change that contradicts them.
+	maxCorrectionMs = 60_000
 	// silenceMarginMs is added to the margin while no tag changes, which is also what a stalled source looks like.
 	silenceMarginMs = 300
 	// maxActivePauseMs is the longest time between timestamps that can keep held values within the lag limit of high.
@@ -30,15 +35,23 @@ const (
 )
 
 // lateness is the largest recent time by which a change preceded a Confirm that did not include it.
-type lateness struct{ peakMs, observedMs int64 }
+type lateness struct {
+	peakMs, observedMs int64
+	// isIsolated means that only one change was late.
+	isIsolated bool
+}
 
 func (l *lateness) getRemainderMs(publishMs int64) int64 {
-	return max(l.peakMs-(publishMs-l.observedMs)/latenessDecayMs, 0)
+	decayMs := (publishMs - l.observedMs) / latenessDecayMs
+	if l.isIsolated {
+		decayMs += max(publishMs-l.observedMs-isolatedLatenessMs, 0) / isolatedDecayMs
+	}
+	return max(l.peakMs-decayMs, 0)
 }
 
 func (l *lateness) observeDelay(publishMs, delayMs int64) {
 	if delayMs > l.getRemainderMs(publishMs) {
-		*l = lateness{delayMs, publishMs}
+		*l = lateness{peakMs: delayMs, observedMs: publishMs}
 	}
 }
 
@@ -117,7 +130,25 @@ func (a *Assembler) observeLateness(t *tag, timeMs int64) {
 	case delayMs <= minMarginMs:
 		t.lateness.peakMs /= 2
 	case delayMs > maxMarginMs && (timeMs <= a.scanEndMs || t.lateness.getRemainderMs(e.publishMs) > 0):
+		t.lateness.isIsolated = false
+		isFirst := t.lateness.getRemainderMs(e.publishMs) <= minMarginMs
 		t.lateness.observeDelay(e.publishMs, min(delayMs, maxLatenessMs))
+		t.lateness.isIsolated = isFirst
+	}
+}
+
+// observeLatency takes a change of t that has arrived at nowMs.
+func (a *Assembler) observeLatency(t *tag, nowMs, timeMs int64) {
+	e, latencyMs := &a.evidence, nowMs-timeMs
+	if timeMs-t.cadence.lastMs > a.intervalMs*3/2 ||
+		max(latencyMs-t.latencyMs, t.latencyMs-latencyMs) > t.samplingMs+e.intervalMs+e.roundTripMs {
+		t.regularSinceMs = nowMs
+	} else if latencyMs > minMarginMs+e.roundTripMs {
+		a.lateRun = span{t.regularSinceMs, nowMs}
+	}
+	t.latencyMs, t.backlogEndMs = latencyMs, 0
+	if delayMs := e.publishMs - timeMs - t.samplingMs; delayMs > maxLatenessMs {
+		t.backlogEndMs = e.publishMs + delayMs
 	}
 }
 
@@ -144,19 +175,30 @@ type progress struct {
 	// activeCount rises with each scan and falls with each pause above maxActivePauseMs. countedMs is its last rise.
 	activeCount int
 	countedMs   int64
+	// delayMs is the lateness of the change at latestMs.
+	delayMs int64
+	// restMs sums the pauses of an active source between punctual changes, which have lost no scans. It starts anew
+	// maxPeriodMs after restEndMs, the end of the last pause.
+	restMs, restEndMs int64
 }
 
-func (p *progress) observeChange(change *Change, intervalMs int64) {
+func (p *progress) observeChange(change *Change, intervalMs, delayMs int64) {
 	if change.TimeMs <= p.latestMs {
 		return
 	}
-	if change.TimeMs-p.latestMs > maxActivePauseMs {
+	if pauseMs := change.TimeMs - p.latestMs; pauseMs > maxActivePauseMs {
+		if p.restEndMs = change.TimeMs; p.activeCount >= steadyCount && max(p.delayMs, delayMs) <= maxMarginMs {
+			p.restMs += pauseMs
+		}
 		// One pause of an active source is a stall, which may recur at once.
 		p.activeCount = min(p.activeCount, 2*steadyCount) / 2
 	} else if change.TimeMs-p.countedMs > intervalMs/2 {
 		p.activeCount, p.countedMs = p.activeCount+1, change.TimeMs
 	}
-	p.latestMs, p.channel = change.TimeMs, change.Channel
+	if change.TimeMs-p.restEndMs > maxPeriodMs {
+		p.restMs = 0
+	}
+	p.latestMs, p.channel, p.delayMs = change.TimeMs, change.Channel, max(delayMs, 0)
 }
 
 // getSilenceWatermarkMs returns the time up to which values are held although no tag has a later timestamp. The
@@ -166,7 +208,7 @@ func (a *Assembler) getSilenceWatermarkMs() int64 {
 	watermarkMs := min(e.getWatermarkMs(silenceMarginMs),
 		e.publishMs-a.tags[p.channel].lateness.getMarginMs(e.publishMs))
 	switch {
-	case p.activeCount >= steadyCount && watermarkMs <= p.latestMs+maxLatenessMs:
+	case p.activeCount >= steadyCount && p.restMs < maxLatenessMs && watermarkMs <= p.latestMs+p.delayMs+maxLatenessMs:
 		return min(watermarkMs, p.latestMs)
 	case a.restampMs > 0:
 		return min(watermarkMs, p.latestMs+a.restampMs-a.getStepMs()/2)

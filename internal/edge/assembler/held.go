@@ -29,8 +29,8 @@ const (
 
 // findHeldTime returns the time of t's held sample in g.
 func (a *Assembler) findHeldTime(t *tag, g *group) (timeMs int64, state heldState) {
-	if a.evidence.intervalMs == 0 || t.held.Quality == schema.Absent ||
-		t.held.Quality == schema.Good && t.restampMs > 0 {
+	if a.evidence.intervalMs == 0 || t.held.Quality == schema.Absent || a.evidence.publishMs < t.backlogEndMs ||
+		t.isSuperseded || t.held.Quality == schema.Good && t.restampMs > 0 {
 		return 0, notHeld
 	}
 	timeMs = g.timeMs
@@ -40,10 +40,11 @@ func (a *Assembler) findHeldTime(t *tag, g *group) (timeMs int64, state heldStat
 	stepMs, watermarkMs := a.getStepMs(), a.getTagWatermarkMs(t)
 	dueMs, delayMs := t.writtenMs+stepMs-min(a.periodMs, stepMs)/2, t.samplingMs+a.evidence.intervalMs
 	isSlow := delayMs > maxScanDelayMs || a.evidence.getWatermarkMs(t.samplingMs)-watermarkMs > maxScanDelayMs
-	switch {
-	case isSlow:
-		// Waiting would delay the other tags. The channel's interval includes the delay.
+	if isSlow { // Waiting would delay the other tags.
 		timeMs = min(timeMs, watermarkMs)
+	}
+	switch {
+	case delayMs > maxScanDelayMs: // The channel's interval includes the delay.
 		dueMs = t.writtenMs + max(t.intervalMs-delayMs-a.evidence.intervalMs-stepMs, maxScanDelayMs)
 	case t.intervalMs > a.intervalMs:
 		dueMs = max(dueMs, t.writtenMs+t.intervalMs-stepMs/2)
@@ -90,6 +91,11 @@ func (a *Assembler) mayHaveMissedChange(t *tag, g *group) bool {
 		return arrivalGapMs <= minGapMs || max(errorMs, -errorMs) > t.samplingMs+a.evidence.intervalMs
 	}
 	next := arrival{t.queue[0].TimeMs, t.queue[0].arrivalMs}
+	// The scans of a tag that is always late say nothing about a punctual change, while they arrive regularly.
+	if a.lateRun.startMs <= g.timeMs && a.lateRun.endMs >= next.arrivalMs-a.intervalMs-t.samplingMs &&
+		next.arrivalMs-next.timeMs <= minMarginMs+a.evidence.roundTripMs {
+		return false
+	}
 	return t.samplingMs > 0 && (isBunched(g.latest, next, t.samplingMs*5/4) ||
 		g.previous != arrival{} && isBunched(g.previous, g.latest, t.samplingMs/2))
 }
@@ -102,7 +108,7 @@ func (a *Assembler) addHeldSample(channel int, g *group) {
 	}
 	a.samples = append(a.samples, sample{timeMs, channel, t.held})
 	if len(t.heldTimesMs) == cap(t.heldTimesMs) {
-		t.heldTimesMs = removeThrough(t.heldTimesMs, timeMs-maxLatenessMs)
+		t.heldTimesMs = removeThrough(t.heldTimesMs, timeMs-maxCorrectionMs)
 	}
 	t.writtenMs, t.heldTimesMs = max(t.writtenMs, timeMs), append(t.heldTimesMs, timeMs)
 }
@@ -148,6 +154,13 @@ func (t *tag) isContradictedAt(timeMs int64) bool {
 func (a *Assembler) correctHeldSamples() (correctedCount int) {
 	for channel := range a.tags {
 		t := &a.tags[channel]
+		if len(t.queue) == 0 || !t.isContradictedAt(t.queue[0].TimeMs) {
+			continue
+		}
+		if t.backlogEndMs > 0 {
+			correctedCount += a.withdrawHeldSamples(channel)
+			continue
+		}
 		for _, timeMs := range t.heldTimesMs {
 			value := t.held
 			for index := 0; index < len(t.queue) && t.queue[index].TimeMs <= timeMs; index++ {
@@ -168,6 +181,18 @@ func (a *Assembler) correctHeldSamples() (correctedCount int) {
 		}
 	}
 	return correctedCount
+}
+
+// withdrawHeldSamples replaces by NoData the held samples that the head of a backlog contradicts. Their true values are
+// yet to come, and each of those would otherwise correct all of them again.
+func (a *Assembler) withdrawHeldSamples(channel int) (withdrawnCount int) {
+	t := &a.tags[channel]
+	timesMs := removeThrough(t.heldTimesMs, t.queue[0].TimeMs-1)
+	for _, timeMs := range timesMs {
+		a.samples = append(a.samples, sample{timeMs, channel, schema.QualifiedValue{Quality: schema.NoData}})
+	}
+	t.heldTimesMs, t.writtenMs = nil, t.queue[0].TimeMs-1
+	return len(timesMs)
 }
 
 // removeThrough removes the times up to limitMs from the ascending timesMs.

@@ -22,17 +22,29 @@ func (a *Assembler) SetRestampPeriods(periods []time.Duration) {
 	a.classifySource()
 }
 
+// GetRest returns the longest time in which only other channels had timestamps, up to the longest that matters.
+func (a *Assembler) GetRest(channel int) time.Duration {
+	return time.Duration(min(a.tags[channel].restMs, steadyCount*maxPeriodMs)) * time.Millisecond
+}
+
+// SetRest restores a channel's GetRest from an earlier session, so that its movement is not taken for restamping.
+func (a *Assembler) SetRest(channel int, rest time.Duration) {
+	a.tags[channel].restMs = rest.Milliseconds()
+}
+
 // classifyTag follows each notification of t. silenceMs is for how long before it only other tags had timestamps.
 // Neither irregular timestamps nor their absence end the classification, because a failing source has both.
 func (a *Assembler) classifyTag(t *tag, silenceMs int64, isRepeat bool) {
 	c := &t.cadence
 	isRegular, periodMs := c.runCount >= steadyCount/2, int64(math.Round(c.runPeriodMs))
 	t.restMs = max(t.restMs, silenceMs)
+	// A tag with a slow heartbeat also has a timestamp for each change.
+	isMovement := periodMs < t.restampMs*3/4 && int64(c.runCount)*periodMs < maxPeriodMs
 	switch {
-	case isRegular && (c.repeatCount >= minRepeatCount || t.restampMs > 0):
+	case isRegular && (c.repeatCount >= minRepeatCount || t.restampMs > 0 && !isMovement):
 		t.restampMs, t.restMs = periodMs, 0
 	// A noisy tag never repeats its value. Unlike one that is only moving, it never rests either.
-	case a.restampMs > 0 && c.isSteady() && t.restMs < steadyCount*periodMs:
+	case a.restampMs > 0 && c.isSteady() && t.restMs < steadyCount*periodMs && !isMovement:
 		t.restampMs = periodMs
 	case !isRepeat && silenceMs >= steadyCount*t.restampMs:
 		t.restampMs = 0

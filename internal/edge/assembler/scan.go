@@ -102,10 +102,13 @@ func (a *Assembler) takeChanges(g *group) {
 		t.writtenMs, t.heldTimesMs = s.timeMs, removeThrough(t.heldTimesMs, t.changedMs)
 	}
 	a.spreadMs = max(g.lastMs-g.firstMs, a.spreadMs-int64(a.scanCount&1))
-	if a.isIdle {
-		a.busyCount, a.isIdle = 0, false
+	if a.isIdle && g.lastMs-g.previous.timeMs <= maxScanDelayMs+a.periodMs {
+		// A sampling server that has missed one scan is likely to miss more.
+		a.busyCount = max(min(a.busyCount, 2*steadyCount)-2, 0)
+	} else if a.isIdle {
+		a.busyCount = 0
 	}
-	a.suspectEndMs = 0
+	a.suspectEndMs, a.isIdle = 0, false
 	if a.busyCount++; a.busyCount >= steadyCount && len(a.samples) >= minBusyTagCount {
 		a.suspectEndMs = g.lastMs + maxLatenessMs
 	}

@@ -34,8 +34,15 @@ type tag struct {
 	// readMs is the argument of the last ConfirmValue.
 	readMs   int64
 	lateness lateness
+	// backlogEndMs is the publish before which the tag is not held, because its last change exceeded MaxLateness.
+	backlogEndMs int64
+	// latencyMs is the time from the last change's timestamp to its arrival. Since the arrival at regularSinceMs, a
+	// change has come in each step with about that latency.
+	latencyMs, regularSinceMs int64
 	// restampMs is GetRestampPeriod's result, and restMs the longest time in which only other tags had timestamps.
 	restampMs, restMs int64
+	// isSuperseded means that the last change came through AddBackward.
+	isSuperseded bool
 	// isMember means that the head of queue belongs to the scan that is being assembled.
 	isMember bool
 }
@@ -78,7 +85,8 @@ func (c *cadence) observe(timeMs int64, value schema.QualifiedValue) (isRepeat b
 	} else {
 		c.runPeriodMs, c.runCount, c.repeatCount = intervalMs, 0, 0
 	}
-	if isRepeat {
+	// Samples that are not good have lost their numbers, and a server stamps each failed poll.
+	if isRepeat && value.Quality == schema.Good {
 		c.repeatCount++
 	}
 	return isRepeat

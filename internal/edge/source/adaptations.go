@@ -33,13 +33,14 @@ type adaptation struct {
 	Type       string `json:"type,omitempty"`
 	IntervalMs int64  `json:"interval_ms,omitempty"`
 	RestampMs  int64  `json:"restamp_ms,omitempty"`
+	RestMs     int64  `json:"rest_ms,omitempty"`
 	TagID      string `json:"tag_id,omitempty"`
 }
 
 // learnedPeriods is what an OPC UA source knows about its tags beyond one session.
 type learnedPeriods struct {
-	// restampPeriods holds each channel's assembler.GetRestampPeriod.
-	restampPeriods []time.Duration
+	// restampPeriods holds each channel's assembler.GetRestampPeriod, and rests its GetRest.
+	restampPeriods, rests []time.Duration
 }
 
 func (s *Source) loadAdaptations(directory string) error {
@@ -69,6 +70,7 @@ func (s *Source) loadAdaptations(directory string) error {
 		if s.learned != nil { // The interval applies until a subscription derives it anew.
 			channel.Interval = max(channel.Interval, time.Duration(saved.IntervalMs)*time.Millisecond)
 			s.learned.restampPeriods[index] = time.Duration(saved.RestampMs) * time.Millisecond
+			s.learned.rests[index] = time.Duration(saved.RestMs) * time.Millisecond
 		}
 	}
 	for _, decoder := range s.decoders {
@@ -102,6 +104,7 @@ func (s *Source) saveAdaptations(directory string, listed []schema.Channel) erro
 		}
 		if s.learned != nil {
 			saved.RestampMs = s.learned.restampPeriods[index].Milliseconds()
+			saved.RestMs = s.learned.rests[index].Milliseconds()
 		}
 		if saved != (adaptation{Address: channel.Address}) {
 			file.Channels[channel.Name] = saved

@@ -64,7 +64,9 @@ func newOPCUAAdapter(s *Source, options Options, address *url.URL) (*opcuaAdapte
 	}
 	s.canRepeat = a.settings.Timestamps == config.TimestampsSource
 	s.setMinInterval(getConfirmationInterval(a.settings.Interval, a.settings.Interval, 1))
-	s.learned = &learnedPeriods{restampPeriods: make([]time.Duration, len(s.channels))}
+	s.learned = &learnedPeriods{
+		restampPeriods: make([]time.Duration, len(s.channels)), rests: make([]time.Duration, len(s.channels)),
+	}
 	for index := range options.Channels {
 		row := &options.Channels[index]
 		node, err := parseOPCUANode(cmp.Or(row.GetField("address"), "ns=1;s="+row.Name))

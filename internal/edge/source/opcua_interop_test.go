@@ -50,6 +50,7 @@ func TestOPCUAKeepsToTheItemLimitInOneSession(t *testing.T) {
 func TestOPCUAValueIsStoredWhenTheServerExposedItWhateverTheSourceClockShows(t *testing.T) {
 	options, _ := startFaultyOPCUAServer(t,
 		`{"name": "behind", "clockErrorMs": -30000}`, `{"name": "ahead", "clockErrorMs": 30000}`)
+	options.Settings.Timestamps = config.TimestampsServer
 	r, _ := startSource(t, options, ",type\nbehind,0,0,low,float\nahead,0,0,low,float")
 	for _, name := range []string{"behind", "ahead"} {
 		r.WaitUntil(t, "30 samples", func() bool { return len(r.getSamples(name)) > 30 })

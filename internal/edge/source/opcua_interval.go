@@ -21,6 +21,12 @@ func (s *subscriptionState) saveRestampPeriods() {
 		if period := s.scans.measured.GetRestampPeriod(index); (period - saved).Abs() > saved/4 {
 			learned.restampPeriods[index], s.writer.hasUnsavedAdaptations = period, true
 		}
+		rest := s.scans.measured.GetRest(index)
+		if learned.restampPeriods[index] > 0 {
+			learned.rests[index] = 0
+		} else if rest > max(2*learned.rests[index], time.Second) {
+			learned.rests[index], s.writer.hasUnsavedAdaptations = rest, true
+		}
 	}
 	s.writer.flushAdaptations()
 }

@@ -27,7 +27,8 @@ const (
 // readResult is one read of the held values and of the server's state.
 type readResult struct {
 	// sentMs precedes the read, on the sink's clock.
-	sentMs    int64
+	sentMs int64
+	// roundTrip is 0 for a read of failed items.
 	roundTrip time.Duration
 	// values holds one value for each of channels.
 	channels []int
@@ -42,6 +43,9 @@ type valueReader struct {
 	client *opcua.Client
 	// batchSize is the number of nodes in one request.
 	batchSize int
+	interval  time.Duration
+	// readsFailed selects the items with hasFailedRead, for which the server may wait for its source's timeout.
+	readsFailed bool
 
 	mutex sync.Mutex
 	// nodes has nil for each channel that is not to be read.
@@ -50,9 +54,16 @@ type valueReader struct {
 	result *readResult
 }
 
+func newValueReader(client *opcua.Client, channelCount int, scanInterval time.Duration, readsFailed bool) *valueReader {
+	return &valueReader{
+		client: client, batchSize: maxNodesPerRead, nodes: make([]*ua.NodeID, channelCount), readsFailed: readsFailed,
+		interval: min(max(scanInterval/4, minReadInterval), maxReadInterval),
+	}
+}
+
 // run reads once per interval, until ctx ends or the server is not running.
-func (r *valueReader) run(ctx context.Context, getTime func() time.Time, interval time.Duration) {
-	ticker := time.NewTicker(interval)
+func (r *valueReader) run(ctx context.Context, getTime func() time.Time) {
+	ticker := time.NewTicker(r.interval)
 	defer ticker.Stop()
 	var roundTrips []time.Duration
 	for {
@@ -60,7 +71,9 @@ func (r *valueReader) run(ctx context.Context, getTime func() time.Time, interva
 		result := &readResult{sentMs: sentAt.UnixMilli()}
 		result.channels, result.values, result.err = r.readValues(ctx)
 		roundTrips = append(roundTrips[max(len(roundTrips)+1-roundTripCount, 0):], getTime().Sub(sentAt))
-		result.roundTrip = slices.Min(roundTrips)
+		if !r.readsFailed {
+			result.roundTrip = slices.Min(roundTrips)
+		}
 		r.mutex.Lock()
 		r.result = result
 		r.mutex.Unlock()
@@ -84,6 +97,9 @@ func (r *valueReader) readValues(ctx context.Context) (channels []int, values []
 		}
 	}
 	r.mutex.Unlock()
+	if r.readsFailed && len(nodes) == 0 {
+		return nil, nil, nil
+	}
 	// A suspended server keeps sending keep-alives, and need not report its state as a change.
 	nodes = append(nodes, newReadValueID(ua.NewNumericNodeID(0, id.Server_ServerStatus_State), ua.AttributeIDValue))
 	for len(nodes) > 0 {
@@ -106,14 +122,21 @@ func (r *valueReader) takeResult(state *subscriptionState) *readResult {
 	defer r.mutex.Unlock()
 	for index := range state.items {
 		r.nodes[index] = nil
-		if item := &state.items[index]; item.state == monitored && !state.trustsSourceTime &&
-			state.scans.measured.GetRestampPeriod(index) == 0 {
+		if item := &state.items[index]; item.hasFailedRead == r.readsFailed && state.needsRead(index, r.interval) {
 			r.nodes[index] = item.node
 		}
 	}
 	result := r.result
 	r.result = nil
 	return result
+}
+
+// needsRead reports whether a channel is read at interval. That includes a restamped one unless its timestamps come
+// faster, because the Reads may be what causes them.
+func (s *subscriptionState) needsRead(channelIndex int, interval time.Duration) bool {
+	item, period := &s.items[channelIndex], s.scans.measured.GetRestampPeriod(channelIndex)
+	return item.state == monitored && !s.trustsSourceTime && item.latest != nil && hasGoodStatus(item.latest) &&
+		(period == 0 || period > interval*3/4)
 }
 
 // handleRead confirms each value that equals its channel's last notification.
@@ -127,8 +150,11 @@ func (s *subscriptionState) handleRead(result *readResult) error {
 		s.writer.warn(readWarning, "cannot confirm unchanged values, which go stale", result.err)
 		return nil
 	}
-	s.scans.measured.SetRoundTrip(result.roundTrip)
+	if result.roundTrip > 0 {
+		s.scans.measured.SetRoundTrip(result.roundTrip)
+	}
 	for position, channel := range result.channels {
+		s.items[channel].hasFailedRead = !hasGoodStatus(result.values[position])
 		if latest, value := s.items[channel].latest, result.values[position]; latest != nil &&
 			latest.Status&subCodeMask == value.Status&subCodeMask && reflect.DeepEqual(latest.Value, value.Value) {
 			s.scans.measured.ConfirmValue(channel, result.sentMs)

@@ -13,6 +13,8 @@ import (
 	"twinsync.example/twinsync/internal/schema/record"
 )
 
+const slowClockAdvice = "if the source's clock is behind, correct it or set source.timestamps to server"
+
 // itemState says whether the server samples a channel.
 type itemState uint8
 
@@ -36,6 +38,10 @@ type monitoredItem struct {
 	hasNoFilter bool
 	// latest is the last notification, or nil before the first.
 	latest *ua.DataValue
+	// backward is set while latest is out of order.
+	backward *backwardValue
+	// hasFailedRead means that the last Read has returned a status that is not good.
+	hasFailedRead bool
 	itemClock
 	itemRate
 }
@@ -56,6 +62,8 @@ type subscriptionState struct {
 	changes []change
 	// trustsSourceTime writes changes at their source timestamps, whatever those are, and confirms nothing.
 	trustsSourceTime bool
+	// replacesOldTimes is that of publishTimes.
+	replacesOldTimes bool
 }
 
 func convertMilliseconds(milliseconds float64) time.Duration {
@@ -76,6 +84,9 @@ func newSubscriptionState(
 	holdTime := s.publishingInterval * time.Duration(s.keepAliveCount)
 	s.clock.maxHoldMs, s.scans = holdTime.Milliseconds(), newScanWriter(writer, holdTime)
 	s.scans.measured.SetRestampPeriods(writer.learned.restampPeriods)
+	for index, rest := range writer.learned.rests {
+		s.scans.measured.SetRest(index, rest)
+	}
 	return s
 }
 
@@ -145,10 +156,14 @@ func (s *subscriptionState) handlePublish(sentMs, arrivedMs int64, response *ua.
 		}
 		newest[notification.ClientHandle] = notification.Value
 	}
-	times := publishTimes{clock: &s.clock, previousMs: s.publishMs, publishMs: publishMs, arrivedMs: arrivedMs}
+	times := publishTimes{
+		clock: &s.clock, previousMs: s.publishMs, publishMs: publishMs, arrivedMs: arrivedMs,
+		replacesOldTimes: s.replacesOldTimes,
+	}
 	for _, notification := range notifications {
 		s.addNotification(int(notification.ClientHandle), notification.Value, newest[notification.ClientHandle], times)
 	}
+	s.settleBackwardValues()
 	s.scans.addChanges(s.changes)
 	if s.changes = s.changes[:0]; !response.MoreNotifications {
 		s.publishMs = publishMs
@@ -196,11 +211,18 @@ func (s *subscriptionState) addNotification(channelIndex int, value, newest *ua.
 			"channel", channel.Name, "skew", (time.Duration(skewMs) * time.Millisecond).String())
 	} else if delay := time.Duration(times.previousMs-item.samplingMs-c.Time.Ms) * time.Millisecond; previous != nil &&
 		!s.trustsSourceTime && delay > assembler.MaxMargin {
-		s.writer.warn(delayWarning, "a change is late, or its source's clock is behind; that counts toward its age",
+		s.writer.warn(delayWarning, "a change is late, which counts toward its age; "+slowClockAdvice,
 			nil, "channel", channel.Name, "delay", delay.String())
 	}
+	if item.latest = value; hasGoodStatus(value) {
+		item.goodTimestamp = getTimestamp(value)
+	}
+	if previous != nil && !s.trustsSourceTime && c.Time.Ms < item.lastMs {
+		s.addBackwardSample(c.Sample, times.publishMs)
+		return
+	}
 	item.countChange(c.Time.Ms)
-	item.latest, s.changes = value, append(s.changes, c)
+	item.backward, s.changes = nil, append(s.changes, c)
 }
 
 // listNotifications fails on a gap in the sequence, after which no value could be confirmed.

@@ -1,9 +1,12 @@
 package source
 
 import (
+	"slices"
 	"strconv"
 	"testing"
 	"time"
+
+	"github.com/gopcua/opcua/ua"
 
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/testutil/expect"
@@ -103,5 +106,97 @@ func TestSourceClockThatIsAheadIsNotBelievedAfterADelay(t *testing.T) {
 		s.checkTimeErrors()
 		s.publish(4500, 4500, false, [2]int64{4470, 4470})
 		expect.Equal(t, "the sample of the corrected clock", s.getLatest("a"), sample{noonMs + 4470, "4470"})
+	}
+}
+
+// publishStatus delivers a notification without a value, which the server has stamped with its own time.
+func (s *scriptedServer) publishStatus(timeMs int64, status ua.StatusCode) {
+	value := &ua.DataValue{Status: status, SourceTimestamp: time.UnixMilli(noonMs + timeMs)}
+	s.state.addNotification(0, value, value,
+		publishTimes{clock: &s.state.clock, previousMs: s.state.publishMs, publishMs: noonMs + timeMs})
+	s.publish(timeMs, timeMs, false)
+}
+
+// publishTimestamps publishes every 100 ms from fromMs to toMs, with a value that equals its timestamp.
+func (s *scriptedServer) publishTimestamps(fromMs, toMs, latencyMs int64) {
+	for timeMs := fromMs; timeMs <= toMs; timeMs += 100 {
+		s.publish(timeMs, timeMs, false, [2]int64{timeMs - latencyMs, timeMs - latencyMs})
+	}
+}
+
+func (s *scriptedServer) checkContains(timeMs int64, text string) {
+	s.t.Helper()
+	if !slices.Contains(s.getSamples("a"), sample{noonMs + timeMs, text}) {
+		s.t.Errorf("no sample is %s at %d ms: %v", text, timeMs, s.getSamples("a"))
+	}
+}
+
+func TestLateChangesKeepTheirTimesAfterABadStatus(t *testing.T) {
+	s := newScriptedServer(t, 0)
+	s.publishTimestamps(500, 4900, 420)
+	s.publishStatus(5000, ua.StatusBadCommunicationError)
+	s.publishTimestamps(5100, 9000, 420)
+	for timeMs := int64(4680); timeMs < 8000; timeMs += 100 {
+		if timeMs != 4980 { // Within the clocks' tolerance, it follows the status.
+			s.checkContains(timeMs, strconv.FormatInt(timeMs, 10))
+		}
+	}
+}
+
+func TestRestingValueIsHeldAgainAfterABadStatus(t *testing.T) {
+	for _, timestampMs := range []int64{10, 900} { // The value is restored, or was in transit.
+		s := newScriptedServer(t, 0)
+		s.publish(100, 100, false, [2]int64{10, 10})
+		s.keepAlive(200, 900)
+		s.publishStatus(1000, ua.StatusBadCommunicationError)
+		s.keepAlive(1100, 1900)
+		s.publish(2000, 2000, false, [2]int64{timestampMs, timestampMs})
+		s.keepAlive(2100, 9000)
+		s.checkContains(1200, "no_data")
+		latest := s.getLatest("a")
+		if latest.timeMs < noonMs+5000 || latest.text != strconv.FormatInt(timestampMs, 10) {
+			t.Errorf("the latest sample is %v, expected a held %d", latest, timestampMs)
+		}
+	}
+}
+
+func TestBacklogKeepsItsTimestampsAndIsNotHeld(t *testing.T) {
+	s := newScriptedServer(t, 0)
+	s.publishTimestamps(100, 3000, 0)
+	s.keepAlive(3100, 23_000)
+	s.publishTimestamps(23_100, 50_000, 20_000)
+	expect.Equal(t, "the latest sample", s.getLatest("a"), sample{noonMs + 30_000, "30000"})
+	for _, sample := range s.getSamples("a") {
+		if sample.text != "no_data" && sample.text != strconv.FormatInt(sample.timeMs-noonMs, 10) {
+			t.Fatalf("the source did not have %v", sample)
+		}
+	}
+}
+
+func TestFailingItemsDelayNoOtherRead(t *testing.T) {
+	s := newScriptedServer(t, 0)
+	s.state.items[0].node = ua.NewNumericNodeID(1, 1)
+	listSelections := func() (isSelected [2]bool) {
+		for index := range isSelected {
+			reader := newValueReader(nil, 1, 100*time.Millisecond, index == 1)
+			reader.takeResult(s.state)
+			isSelected[index] = reader.nodes[0] != nil
+		}
+		return isSelected
+	}
+	s.publish(100, 100, false, [2]int64{10, 1})
+	expect.Equal(t, "the readers of a good item", listSelections(), [2]bool{true, false})
+	expect.NoError(t, s.state.handleRead(
+		&readResult{channels: []int{0}, values: []*ua.DataValue{{Status: ua.StatusBadCommunicationError}}}))
+	expect.Equal(t, "the readers after a failed Read", listSelections(), [2]bool{false, true})
+	s.publishStatus(200, ua.StatusBadCommunicationError)
+	expect.Equal(t, "the readers of a bad item", listSelections(), [2]bool{})
+}
+
+func TestTagThatReadsRestampIsStillRead(t *testing.T) {
+	for periodMs, expected := range map[int64]bool{100: false, 200: true} {
+		s := newScriptedServer(t, 0)
+		s.restampValue(100, 5000, periodMs)
+		expect.Equal(t, "needsRead", s.state.needsRead(0, minReadInterval), expected)
 	}
 }

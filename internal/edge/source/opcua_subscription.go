@@ -54,6 +54,7 @@ func (a *opcuaAdapter) runSubscription(ctx context.Context, client *opcua.Client
 		opcuaAdapter: a, client: client, id: created.SubscriptionID, batchSize: maxItemsPerRequest,
 		state: newSubscriptionState(created, writer, a.settings.Timestamps == config.TimestampsSource),
 	}
+	s.state.replacesOldTimes = a.settings.Timestamps == config.TimestampsServer
 	defer s.state.saveRestampPeriods()
 	defer s.state.scans.drain()
 	if holdTime := time.Duration(s.state.clock.maxHoldMs) * time.Millisecond; holdTime > a.maxHoldTime {
@@ -78,15 +79,16 @@ func (a *opcuaAdapter) runSubscription(ctx context.Context, client *opcua.Client
 
 func (s *opcuaSubscription) receiveNotifications(ctx context.Context) error {
 	sink, request := s.state.writer.sink, &ua.PublishRequest{}
-	reader := &valueReader{client: s.client, batchSize: maxNodesPerRead, nodes: make([]*ua.NodeID, len(s.nodes))}
-	reader.takeResult(s.state)
 	readContext, stopReader := context.WithCancel(ctx)
 	var reading sync.WaitGroup
 	defer reading.Wait()
 	defer stopReader()
-	reading.Go(func() {
-		reader.run(readContext, sink.Now, min(max(s.settings.Interval/4, minReadInterval), maxReadInterval))
-	})
+	var readers []*valueReader
+	for _, readsFailed := range []bool{false, true} {
+		reader := newValueReader(s.client, len(s.nodes), s.settings.Interval, readsFailed)
+		readers = append(readers, reader)
+		reading.Go(func() { reader.run(readContext, sink.Now) })
+	}
 	var adaptedAt time.Time
 	for retryAt := time.Now().Add(itemRetryInterval); ; {
 		sentMs := sink.Now().UnixMilli()
@@ -95,8 +97,10 @@ func (s *opcuaSubscription) receiveNotifications(ctx context.Context) error {
 			return fmt.Errorf("wait for a notification: %w", err)
 		}
 		arrivedMs := sink.Now().UnixMilli()
-		if err := s.state.handleRead(reader.takeResult(s.state)); err != nil {
-			return err
+		for _, reader := range readers {
+			if err := s.state.handleRead(reader.takeResult(s.state)); err != nil {
+				return err
+			}
 		}
 		if time.Since(adaptedAt) >= adaptationInterval {
 			s.state.adaptChannels()

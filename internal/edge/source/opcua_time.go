@@ -16,6 +16,8 @@ type publishTimes struct {
 	clock *serverClock
 	// previousMs is the publishMs of the last complete response, or 0.
 	previousMs, publishMs, arrivedMs int64
+	// replacesOldTimes means that a timestamp beyond MaxLateness, or out of order, comes from a wrong clock.
+	replacesOldTimes bool
 }
 
 func (t publishTimes) convertTime(timestamp time.Time) int64 {
@@ -35,6 +37,8 @@ type itemClock struct {
 	sourceOffsetMs int64
 	// leadMs is how far the source's clock is ahead at least, or 0.
 	leadMs int64
+	// goodTimestamp is that of the last value with a Good status.
+	goodTimestamp time.Time
 }
 
 // findFirstTime returns the time of an item's first value. isInitial means that the value is older than that.
@@ -55,10 +59,10 @@ func (c *itemClock) findFirstTime(timestamp time.Time, times publishTimes) (time
 }
 
 // findChangeTime returns the time of value, which follows previous. newest is the item's last value in the same
-// response. The other results are 0 unless the timestamp was replaced.
+// response. The other results are 0 unless the timestamp was replaced. A time before lastMs is out of order.
 //
-// A timestamp that lies in the future, or beyond MaxLateness, comes from another clock than the server's
-// (OPC 10000-4, section 7.11.3), and would date the value to a time at which the server exposed another one.
+// A timestamp in the future comes from another clock than the server's (OPC 10000-4, section 7.11.3). An old one can
+// also come from a backlog, in which replacing it would make an old value fresh.
 func (c *itemClock) findChangeTime(
 	previous, value, newest *ua.DataValue, times publishTimes,
 ) (timeMs, uncertaintyMs, skewMs int64) {
@@ -74,13 +78,18 @@ func (c *itemClock) findChangeTime(
 	} else if timeMs-c.leadMs < reportedMs-min(c.leadMs/4, maxJitterMs) {
 		c.leadMs = 0
 	}
-	isWrongClock := timeMs > times.publishMs+toleranceMs || c.leadMs > toleranceMs ||
-		reportedMs-timeMs > assembler.MaxLateness.Milliseconds()
+	isOld, isBackward := reportedMs-timeMs > assembler.MaxLateness.Milliseconds(), timeMs < c.lastMs-toleranceMs
+	// A server that has regained its source reports a resting value with the time of its last change.
+	isRestored := isBackward && !hasGoodStatus(previous) &&
+		(isOld && c.goodTimestamp.IsZero() || timestamp.Equal(c.goodTimestamp))
 	switch {
-	case timestamp.IsZero(), timestamp.Equal(getTimestamp(previous)):
+	case timestamp.IsZero(), timestamp.Equal(getTimestamp(previous)), isRestored, isBackward && !hasGoodStatus(value):
 		timeMs = times.publishMs
-	case isWrongClock || timeMs < c.lastMs-toleranceMs:
+	case timeMs > times.publishMs+toleranceMs || c.leadMs > toleranceMs,
+		times.replacesOldTimes && (isOld || isBackward):
 		skewMs, timeMs = timeMs-times.publishMs, c.findExposureTime(value, newest, reportedMs, times)
+	case isBackward:
+		return timeMs, 0, 0
 	default:
 		c.lastMs = max(c.lastMs+1, timeMs)
 		return c.lastMs, 0, 0

@@ -35,7 +35,7 @@ func convertDataValue(value *ua.DataValue, channel *record.Channel) record.Readi
 	switch {
 	case slices.Contains(noDataCodes, value.Status&subCodeMask):
 		return record.Reading{Quality: schema.NoData, Problem: value.Status & subCodeMask}
-	case value.Status&severityMask != ua.StatusGood:
+	case !hasGoodStatus(value):
 		return record.NewFault(value.Status & subCodeMask)
 	case value.Value == nil || value.Value.Value() == nil:
 		return record.Reading{Quality: schema.NoData}
@@ -68,6 +68,8 @@ func getTimestamp(value *ua.DataValue) time.Time {
 func isSameDataValue(a, b *ua.DataValue) bool {
 	return a.SourceTimestamp.Equal(b.SourceTimestamp) && a.Status == b.Status && reflect.DeepEqual(a.Value, b.Value)
 }
+
+func hasGoodStatus(value *ua.DataValue) bool { return value.Status&severityMask == ua.StatusGood }
 
 func hasFloatType(value *ua.DataValue) bool {
 	return value.Value != nil && (value.Value.Type() == ua.TypeIDFloat || value.Value.Type() == ua.TypeIDDouble)

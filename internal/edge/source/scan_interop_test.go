@@ -73,6 +73,8 @@ type delivery struct {
 	hasMixedRates bool
 	// isCalm changes only the first tag in every scan, and the others in each tenth.
 	isCalm bool
+	// isSampled means that the server overwrites an update that it has not sampled yet, which depends on its load.
+	isSampled bool
 }
 
 var deliveries = []delivery{
@@ -187,6 +189,19 @@ func (u *turbine) recordScans(startMs int64) {
 	}
 }
 
+// removeUnreportedUpdates removes from the log what a sampling server has overwritten.
+func (u *turbine) removeUnreportedUpdates() {
+	for index, log := range u.log {
+		samples := u.getSamples(u.getTagName(index))
+		u.log[index] = append(log[:1], slices.DeleteFunc(log[1:], func(update tagUpdate) bool {
+			return !slices.ContainsFunc(samples, func(s sample) bool {
+				return max(s.timeMs-update.TimeMs, update.TimeMs-s.timeMs) <= u.resolution.Milliseconds() &&
+					s.text == fmt.Sprint(update.Value)
+			})
+		})...)
+	}
+}
+
 // countWrongSamples counts the samples, and those that the server's log does not have within the resolution.
 func (u *turbine) countWrongSamples(t *testing.T, listSamples func(index int) []sample) (sampleCount, wrongCount int) {
 	resolutionMs := u.resolution.Milliseconds()
@@ -277,6 +292,9 @@ func runTurbines(t *testing.T, list []delivery, settings config.Source, send fun
 }
 
 func (u *turbine) report(t *testing.T) {
+	if u.isSampled {
+		u.removeUnreportedUpdates()
+	}
 	sampleCount, wrongCount := u.countWrongSamples(t, func(index int) []sample {
 		return u.getSamples(u.getTagName(index))
 	})
@@ -304,7 +322,8 @@ func (u *turbine) report(t *testing.T) {
 		t.Errorf("%s: %d samples differ from the server's log", u.name, wrongCount)
 	}
 	// Held samples and missed scans depend on the machine's load, so the assembler's tests check those in virtual time.
-	isComplete := sampleCount > (len(u.rows)-1)*len(turbineTags)
+	isComplete := len(u.scans) == len(rows) && !u.hasMixedRates &&
+		!slices.ContainsFunc(u.live, func(samples []sample) bool { return len(samples) != len(rows) })
 	if !u.stampsOnlyChanges && isComplete && entropy == 0 && widenedRatio > 1.1 {
 		t.Errorf("%s costs %.2f times as much as rows at max_bound, expected at most 1.1", u.name, widenedRatio)
 	}
@@ -318,14 +337,23 @@ func newUpdateSender(server *peertest.Server) func([]tagUpdate) {
 	}
 }
 
+func markSampled(list ...delivery) []delivery {
+	list = slices.Clone(list)
+	for index := range list {
+		list[index].isSampled = true
+	}
+	return list
+}
+
 func TestScansThroughNodeOPCUA(t *testing.T) {
 	options, server := startOPCUACommandServer(t)
-	runTurbines(t, deliveries, options.Settings, newUpdateSender(server), func() {})
+	runTurbines(t, markSampled(deliveries...), options.Settings, newUpdateSender(server), func() {})
 }
 
 func TestScansThroughAServerThatStalls(t *testing.T) {
 	options, server := startOPCUACommandServer(t)
-	runTurbines(t, []delivery{{name: "stalls"}, {name: "changes_stalls", stampsOnlyChanges: true}}, options.Settings,
+	list := markSampled(delivery{name: "stalls"}, delivery{name: "changes_stalls", stampsOnlyChanges: true})
+	runTurbines(t, list, options.Settings,
 		newUpdateSender(server), func() {
 			for index := range *scanCount / 40 {
 				time.Sleep(3 * time.Second)

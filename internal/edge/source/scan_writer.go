@@ -14,6 +14,8 @@ type change struct {
 	record.Sample
 	// isInitial means that the value is older than its time, which is the start of the subscription.
 	isInitial bool
+	// isBackward means that the time precedes an earlier change of the channel, so that the value is not held.
+	isBackward bool
 	// uncertaintyMs is that of assembler.Change.
 	uncertaintyMs int64
 }
@@ -88,6 +90,8 @@ func (w *scanWriter) addBatch(changes []change) {
 		converted := assembler.Change{Channel: c.Channel, TimeMs: c.Time.Ms, UncertaintyMs: c.uncertaintyMs}
 		converted.Quality, converted.Value = w.convertSample(c.Sample)
 		switch {
+		case c.isBackward:
+			w.measured.AddBackward(converted)
 		case c.isInitial:
 			w.measured.Hold(converted)
 		case c.Time.Kind == record.UnixTime:

@@ -30,12 +30,13 @@ const (
 	SecurityNone           = "none"
 )
 
-// The values of Source.Retained and Source.Timestamps. The first of each pair is the default.
+// The values of Source.Retained and Source.Timestamps. The first of each is the default.
 const (
-	RetainedChecked  = "checked"
-	RetainedLive     = "live"
-	TimestampsServer = "server"
-	TimestampsSource = "source"
+	RetainedChecked   = "checked"
+	RetainedLive      = "live"
+	TimestampsChecked = "checked"
+	TimestampsServer  = "server"
+	TimestampsSource  = "source"
 )
 
 // DevicePlaceholder stands for the name of a device.
@@ -162,8 +163,8 @@ func (s *Source) Complete(directory string) error {
 			"use mqtts:// or another source.security, or set source.insecure_password")
 	case !slices.Contains([]string{"", RetainedChecked, RetainedLive}, s.Retained):
 		return fmt.Errorf("source.retained is %q; expected checked or live", s.Retained)
-	case !slices.Contains([]string{"", TimestampsServer, TimestampsSource}, s.Timestamps):
-		return fmt.Errorf("source.timestamps is %q; expected server or source", s.Timestamps)
+	case !slices.Contains([]string{"", TimestampsChecked, TimestampsServer, TimestampsSource}, s.Timestamps):
+		return fmt.Errorf("source.timestamps is %q; expected checked, server or source", s.Timestamps)
 	}
 	return s.Validate("source.")
 }

@@ -1,0 +1,116 @@
+package assembler
+
+import (
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+func TestSourceThatRestsKeepsItsConstantsFresh(t *testing.T) {
+	s := newScriptedSource(false)
+	s.runUntil(40_000, func(timeMs int64) {
+		if timeMs%8000 < 2000 {
+			s.addChange(0, timeMs, timeMs)
+		}
+		if timeMs > 8000 {
+			s.checkFresh(t, 1)
+		}
+	})
+	s.runUntil(110_000, func(timeMs int64) { s.addChange(0, timeMs, timeMs) })
+	s.runUntil(114_000, nil)
+	expect.Equal(t, "the age in a silence after a long activity", s.getAgeMs(1), 4000)
+}
+
+func TestMovementKeepsThePeriodOfAHeartbeat(t *testing.T) {
+	s := newScriptedSource(false)
+	s.runUntil(20_000, func(timeMs int64) {
+		if timeMs%1000 == 0 {
+			s.addChange(0, timeMs, 0)
+		}
+	})
+	move := func(timeMs int64) { s.addChange(0, timeMs, timeMs) }
+	s.runUntil(30_000, move)
+	expect.Equal(t, "the period after 10 s", s.GetRestampPeriod(0), time.Second)
+	s.runUntil(90_000, move)
+	expect.Equal(t, "the period after 70 s", s.GetRestampPeriod(0), 100*time.Millisecond)
+}
+
+func TestLateTagLeavesNoGapInAPunctualOne(t *testing.T) {
+	for _, latencyMs := range []int64{300, 2000, 30_000} {
+		s := newScriptedSource(false)
+		for channel := range 3 {
+			s.SetSamplingInterval(channel, 50*time.Millisecond)
+		}
+		s.runUntil(40_000, func(timeMs int64) {
+			if s.addChange(0, timeMs-latencyMs, timeMs); timeMs%700 == 0 {
+				s.addChange(1, timeMs, timeMs)
+			}
+		})
+		expect.Equal(t, "the number of samples in 20 s", s.countSamples(1, 15_000, 35_000), 200)
+	}
+}
+
+func TestOneLateChangeDelaysItsTagOnlyBriefly(t *testing.T) {
+	s := newScriptedSource(false)
+	s.runUntil(55_000, func(timeMs int64) {
+		if s.addChange(0, timeMs, timeMs); timeMs == 10_000 {
+			s.addChange(1, 8000, 1)
+		}
+	})
+	s.checkFresh(t, 1)
+	if count := s.countSamples(1, 15_000, 35_000); count < 195 {
+		t.Errorf("the late tag has %d samples in 20 s, expected about 200", count)
+	}
+}
+
+func TestBadSamplesDoNotShowRestamping(t *testing.T) {
+	s := newScriptedSource(false)
+	s.runUntil(20_000, func(timeMs int64) {
+		if s.addChange(0, timeMs, timeMs); timeMs < 3000 {
+			s.Add(startMs+timeMs, Change{Channel: 1, TimeMs: startMs + timeMs, Quality: schema.SensorFault})
+		} else if timeMs == 3000 {
+			s.addChange(1, timeMs, 1)
+		}
+	})
+	s.checkFresh(t, 1)
+}
+
+func TestTagThatRestedInAnEarlierSessionIsHeld(t *testing.T) {
+	var rest time.Duration
+	for _, movementMs := range []int64{5000, 0} {
+		s := newScriptedSource(false)
+		s.SetRest(2, rest)
+		s.runUntil(20_000, func(timeMs int64) {
+			s.addChange(0, timeMs, 0)
+			if s.addChange(1, timeMs, 0); timeMs >= movementMs && timeMs < 8000 {
+				s.addChange(2, timeMs, timeMs)
+			}
+		})
+		s.checkFresh(t, 2)
+		rest = s.GetRest(2)
+	}
+}
+
+func TestNoValueIsHeldAheadOfABacklog(t *testing.T) {
+	s := newScriptedSource(false)
+	s.runUntil(40_000, func(timeMs int64) {
+		if timeMs <= 5000 {
+			s.addChange(0, timeMs, timeMs)
+		} else if timeMs%200 == 0 {
+			s.addChange(0, 2500+timeMs/2, timeMs)
+		}
+	})
+	expect.Equal(t, "the number of samples after the source's time", s.countSamples(1, 22_501, 40_000), 0)
+}
+
+func TestBusySourceStaysSuspectAfterAMissedScan(t *testing.T) {
+	s := newScriptedSource(false)
+	s.runUntil(10_000, func(timeMs int64) {
+		for channel := 0; channel < 3 && (timeMs < 3000 || timeMs%500 != 0); channel++ {
+			s.addChange(channel, timeMs, timeMs)
+		}
+	})
+	expect.Equal(t, "the number of samples in 50 scans, 10 of them missed", s.countSamples(0, 3000, 8000), 40)
+}

@@ -1,0 +1,40 @@
+package source
+
+import (
+	"time"
+
+	"twinsync.example/twinsync/internal/edge/assembler"
+	"twinsync.example/twinsync/internal/schema/record"
+)
+
+// backwardValue is an item's current value, whose timestamp precedes the item's previous sample. That happens when a
+// server dates a bad status by its own clock while readings are in transit, and when a source's clock steps back.
+type backwardValue struct {
+	record.Reading
+	// publishMs is the response that had it. By settledMs, every change up to publishMs would have arrived.
+	publishMs, settledMs int64
+}
+
+// addBackwardSample gives sample to history alone. Nothing is held until a change is in order again, or the value has
+// settled.
+func (s *subscriptionState) addBackwardSample(sample record.Sample, publishMs int64) {
+	settledMs := publishMs + (publishMs - sample.Time.Ms) + assembler.MaxMargin.Milliseconds()
+	s.items[sample.Channel].backward = &backwardValue{sample.Reading, publishMs, settledMs}
+	s.changes = append(s.changes, change{Sample: sample, isBackward: true})
+	s.writer.warn(clockWarning, "a source timestamp precedes its channel's previous sample; "+slowClockAdvice, nil,
+		"channel", s.writer.channels[sample.Channel].Name,
+		"delay", (time.Duration(publishMs-sample.Time.Ms) * time.Millisecond).String())
+}
+
+// settleBackwardValues makes a change of each backward value that the source still had when the server published it.
+func (s *subscriptionState) settleBackwardValues() {
+	for index := range s.items {
+		if item := &s.items[index]; item.backward != nil && s.publishMs >= item.backward.settledMs {
+			item.lastMs = max(item.backward.publishMs, item.lastMs+1)
+			s.changes = append(s.changes, change{uncertaintyMs: assembler.Never, Sample: record.Sample{
+				Channel: index, Reading: item.backward.Reading, Time: record.Time{Ms: item.lastMs},
+			}})
+			item.backward = nil
+		}
+	}
+}

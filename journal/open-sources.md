@@ -1,0 +1,39 @@
+# Open questions of the sources
+
+## A held value and a first late change (J11, W2)
+
+No device can keep both P1 and P2 for a server that stamps only changes. Take two runs of one tag that is 0 from the start.
+In the first it stays 0. In the second it becomes 1 at 7 s, which the server learns at 10 s; until then it answers each
+Read with 0. Up to 10 s, the device receives the same bytes in both runs, so it sends the same samples. P2 needs a sample
+from 8 s or later in the first run, and P1 forbids that sample in the second. The argument holds for any finite wait, since
+OPC UA bounds no delay behind a server. A mark would have to be on every held value, and would then say nothing but that
+all conditions on constants are undetermined.
+
+`timestamps: source` chooses P1, and the default P2 with a later correction. A server that restamps gives both.
+`TestFirstLateChangeContradictsNoLiveSample` stays an expected failure.
+
+## A change that a sampling server never reports (J12)
+
+The same argument applies: the run equals one in which the tag kept its value for that scan. Only a busy source or
+bunched arrivals show it. A correction also cannot reach the held samples of an earlier session, because a new
+subscription reports only the current value.
+
+## A tag that has moved since the first connection
+
+On a server that restamps its other tags, a position that comes to rest sends the same messages as a noisy sensor whose
+driver has stopped. Holding it would make the second fresh and wrong for good, so it is stale during its first rest
+(`source-opcua-tag-moving-at-connection-stays-stale`). The rest is then saved as `rest_ms`, so that later sessions hold
+it (`TestTagThatRestedInAnEarlierSessionIsHeld`).
+
+## Others
+
+| Item | State |
+| --- | --- |
+| A silent Modbus address holds the others for one `timeout` (J64) | Open. On one connection, a dead address cannot be told from a slow one sooner, and many controllers take only one. The others go stale, not wrong. |
+| A Read that is slow but succeeds | Open. It delays the held values of its whole request, which does not show the slow tag. They go stale, not wrong. |
+| A future OPC UA timestamp (W4) | It is replaced by the time of exposure, with a warning at the device only. |
+| Passwords (D26), `server_certificate` with `mqtt://`, the source error of a suspended server | Fixed earlier. |
+| A Good status with a limit bit or a local override (J9) | No bug: it is the value that the source states. |
+
+163 variants of a wide table, a long table and a JSON document, as spreadsheets and editors save them, gave no silent
+misread. A spreadsheet's day number beside a time column is refused with a message that names the field.
