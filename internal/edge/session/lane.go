@@ -30,9 +30,10 @@ type lane struct {
 	inFlight rangeset.Set
 
 	// isLive means that new rows enter buffer. Otherwise they only update latest.
-	isLive bool
-	latest []latestSample
-	buffer rowBuffer
+	isLive  bool
+	latest  []latestSample
+	buffer  rowBuffer
+	earlier earlierScope
 	// skip is what the samples that the lane resumes with will state.
 	skip schema.Skip
 	// hasUnsentSample marks the channels whose next live sample follows one that the lane cannot resume with.
@@ -172,6 +173,9 @@ func (s *Sender) sendLiveFrame(now time.Duration, l *lane, step lan.Step, rowCou
 		header := protocol.SegmentHeader{
 			Priority: l.priority, TimestampScope: s.spool.GetTimestampScope(), Era: s.timeline.era,
 		}
+		if l.earlier.end > 0 {
+			header.TimestampScope = l.earlier.scope
+		}
 		l.live = s.openSegment(lan.Class(l.priority), header, l.Channels)
 		s.counters.KeyframeCount++
 	}
@@ -204,6 +208,8 @@ func (s *Sender) sendLiveFrame(now time.Duration, l *lane, step lan.Step, rowCou
 	l.sentEnd = max(l.sentEnd, rows.endIndex)
 	if l.isLive && l.buffer.getRowCount() == 0 {
 		l.sentEnd = l.claimedEnd
+	} else if rowCount > 0 && l.buffer.getRowCount() == 0 {
+		l.sentEnd = max(l.sentEnd, l.earlier.end)
 	}
 	frame.rows, frame.sentEnd = rows.spoolRows, l.sentEnd
 	frame.isNominal = step.Level == 0 && !step.Decimated && rows.isComplete && rows.skip == schema.SkipNone
@@ -244,7 +250,7 @@ func (s *Sender) updateLane(now time.Duration, l *lane) {
 	}
 	if l.allocation.Shed && l.isLive {
 		l.suspend(schema.SkipShedding)
-	} else if !l.allocation.Shed && !l.isLive {
+	} else if !l.allocation.Shed && !l.isLive && !s.resumeEarlierScope(now, l) {
 		s.resume(now, l)
 	}
 	if l.priority == schema.High && l.isSheddingUnannounced() && !s.areLowerLanesAnnounced() {

@@ -38,7 +38,7 @@ func (s *Sender) updateMapping(now time.Duration, wallMs int64, heartbeat *lan.H
 	}
 	if hasFutureSample {
 		s.discardedLiveMs = s.spool.GetNewestLiveMs()
-		s.startTimestampScope()
+		s.startTimestampScope(change.isFirst)
 	}
 	if change.isNewEra {
 		// Shore knows no age from another era, so each channel's latest sample is sent again.
@@ -50,17 +50,18 @@ func (s *Sender) updateMapping(now time.Duration, wallMs int64, heartbeat *lan.H
 	}
 }
 
-// startTimestampScope follows the discard of a latest sample, after which untagged timestamps can repeat. The
-// other latest samples keep only their times: sent live in the new scope, each would be a second
-// reading beside its backfilled copy.
-func (s *Sender) startTimestampScope() {
-	s.reportError(s.spool.StartTimestampScope())
+// startTimestampScope follows the discard of a latest sample, after which untagged timestamps can repeat.
+func (s *Sender) startTimestampScope(isFirstMapping bool) {
 	for priority := range s.lanes {
-		s.lanes[priority].markUnsentSamples()
-		for channel, sample := range s.lanes[priority].latest {
-			s.lanes[priority].latest[channel] = latestSample{timeMs: sample.timeMs}
+		l := &s.lanes[priority]
+		l.markUnsentSamples()
+		if isFirstMapping {
+			l.earlier = earlierScope{scope: s.spool.GetTimestampScope(), end: l.claimedEnd}
+		} else {
+			l.discardSamplesBefore(s.spool.EndIndex())
 		}
 	}
+	s.reportError(s.spool.StartTimestampScope())
 }
 
 // remapLatestSamples gives each channel's latest sample its lead under the present mapping. It

@@ -21,16 +21,25 @@ func (s *Sender) resume(now time.Duration, l *lane) {
 			l.hasUnsentSample[channel] = true
 		}
 	}
+	s.bufferResumedSamples(now, l, channels, l.claimedEnd)
+	l.skip = schema.SkipNone
+	// The lane is due at once, but not overdue.
+	l.isLive, l.sentAt = true, now-l.allocation.MaxInterval
+	s.isReportDue = true
+}
+
+// bufferResumedSamples buffers the latest samples of channels, whose rows precede the spool index lastEnd.
+func (s *Sender) bufferResumedSamples(now time.Duration, l *lane, channels []int, lastEnd uint64) {
 	for len(channels) > 0 {
 		// A group's position follows its samples and precedes the refused ones after them. If damage destroys the row
 		// of a resumed sample, that position is all by which shore can order the two.
-		end := l.claimedEnd
+		end := lastEnd
 		for _, channel := range channels {
 			end = min(end, cmp.Or(l.latest[channel].refusedIndex, end))
 		}
 		var group, later []int
 		for _, channel := range channels {
-			if sample := &l.latest[channel]; sample.index < end || cmp.Or(sample.refusedIndex, l.claimedEnd) == end {
+			if sample := &l.latest[channel]; sample.index < end || cmp.Or(sample.refusedIndex, lastEnd) == end {
 				group = append(group, channel)
 			} else {
 				later = append(later, channel)
@@ -39,10 +48,6 @@ func (s *Sender) resume(now time.Duration, l *lane) {
 		s.bufferResumedGroup(now, l, group, end)
 		channels = later
 	}
-	l.skip = schema.SkipNone
-	// The lane is due at once, but not overdue.
-	l.isLive, l.sentAt = true, now-l.allocation.MaxInterval
-	s.isReportDue = true
 }
 
 // bufferResumedGroup buffers the latest samples of channels, whose rows precede the spool index end.
@@ -65,9 +70,10 @@ func (s *Sender) bufferResumedGroup(now time.Duration, l *lane, channels []int, 
 	}
 }
 
-// hasRefusalAfterResumedGroup reports whether the buffer starts with resumed samples that a refused one follows.
+// hasRefusalAfterResumedGroup reports whether the buffer starts with resumed samples that a refused one, or the end
+// of their scope, follows.
 func (l *lane) hasRefusalAfterResumedGroup() bool {
-	return l.buffer.startsWithResumedSamples() && l.buffer.infos[0].resumedEnd < l.refusedEnd
+	return l.buffer.startsWithResumedSamples() && (l.buffer.infos[0].resumedEnd < l.refusedEnd || l.earlier.end > 0)
 }
 
 // limitToResumedGroup returns how many of the first rowCount buffered rows can share the position of a frame.
