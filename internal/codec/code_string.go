@@ -2,7 +2,6 @@ package codec
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 
 	"twinsync.example/twinsync/internal/base/wire"
@@ -88,6 +87,6 @@ func (d *Decoder) decodeNextCode(codes *CodeString, out *schema.RowTable) ([]byt
 	copy(frame, rest)
 	last := &frame[len(frame)-1]
 	*last = *last&^(0xff>>(bitCount%8)) | 0x80>>(bitCount%8)
-	frame = binary.LittleEndian.AppendUint16(frame, d.checksum.GetDigest())
+	frame = d.appendChecksum(frame)
 	return frame, w.table.Expand(out, GetRowLimit(len(d.channels)))
 }

@@ -60,7 +60,7 @@ func TestHighFrameWithAMovedEndMarkIsInvalid(t *testing.T) {
 			continue
 		}
 		if _, _, err := NewDecoder(s.channels, testIdentity).DecodeBody(body, new(schema.RowTable)); err == nil &&
-			GetCodeBitCount(append(body, 0, 0)) != GetCodeBitCount(frame) {
+			GetCodeBitCount(append(body, make([]byte, ChecksumSize)...)) != GetCodeBitCount(frame) {
 			t.Fatalf("the body %x of the frame %x decodes, expected an error", body, frame)
 		}
 	}

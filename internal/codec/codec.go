@@ -7,8 +7,8 @@
 package codec
 
 import (
+	"bytes"
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -34,7 +34,10 @@ const (
 	// MaxSampleCount limits the rows of one frame times the lane's channels.
 	MaxSampleCount = 1 << 16
 	// ChecksumSize is the length of the little-endian checksum that follows a frame's body.
-	ChecksumSize = 2
+	ChecksumSize = 4
+	// shortChecksumSize replaces ChecksumSize in the segments of earlier releases, whose version lacks longChecksumFlag.
+	shortChecksumSize = 2
+	longChecksumFlag  = 0x80
 	// FrameOverhead is the typical number of a frame's bytes that do not depend on its rows.
 	FrameOverhead = ChecksumSize + 1
 )
@@ -110,7 +113,7 @@ func (e *Encoder) Encode(dst []byte, rows *schema.RowTable, p schema.Parameters)
 	} else {
 		dst = e.coder.FinishEncoding()
 	}
-	return binary.LittleEndian.AppendUint16(dst, e.checksum.GetDigest())
+	return e.appendChecksum(dst)
 }
 
 // CorrectionCount returns how many Good samples of the segment were not suppressed.
@@ -151,12 +154,15 @@ func (d *Decoder) StartSegment(identity uint64) { d.startSegment(identity) }
 // is that of the level or the lease, or narrower next to a guard threshold. After an error out is
 // empty and every later call fails.
 func (d *Decoder) Decode(frame []byte, out *schema.RowTable) (schema.Parameters, error) {
-	if d.frozen == nil && !d.hasKeyframe && len(frame) > 0 && frame[0] == v1.Version {
-		d.frozen, d.lane = v1.NewDecoder(d.channels, d.identity), lane{channels: d.channels}
+	if d.frozen == nil && !d.hasKeyframe && len(frame) > 0 {
+		d.setVersion(frame[0])
+		if frame[0] == v1.Version {
+			d.frozen, d.lane = v1.NewDecoder(d.channels, d.identity), lane{channels: d.channels}
+		}
 	}
 	out.Reset(len(d.channels))
 	var p schema.Parameters
-	switch end := len(frame) - ChecksumSize; {
+	switch end := len(frame) - getChecksumSize(d.hasShortChecksum); {
 	case d.err != nil:
 	case d.frozen != nil:
 		p, d.err = d.frozen.Decode(frame, out)
@@ -164,7 +170,7 @@ func (d *Decoder) Decode(frame []byte, out *schema.RowTable) (schema.Parameters,
 		d.err = wire.ErrTruncated
 	default:
 		p, d.err = d.decodeBody(frame[:end], out)
-		if d.err == nil && d.checksum.GetDigest() != binary.LittleEndian.Uint16(frame[end:]) {
+		if d.err == nil && !bytes.Equal(frame[end:], d.appendChecksum(make([]byte, 0, ChecksumSize))) {
 			d.err = ErrChecksum
 		}
 	}
@@ -184,16 +190,16 @@ func (d *Decoder) DecodeBody(body []byte, out *schema.RowTable) (schema.Paramete
 		p, d.err = d.decodeBody(body, out)
 	}
 	p, err := d.finishFrame(p, out)
-	return p, binary.LittleEndian.AppendUint16(slices.Clip(body), d.checksum.GetDigest()), err
+	return p, d.appendChecksum(slices.Clip(body)), err
 }
 
 func (d *Decoder) decodeBody(body []byte, out *schema.RowTable) (schema.Parameters, error) {
 	if !d.hasKeyframe {
 		if len(body) == 0 {
 			return schema.Parameters{}, wire.ErrTruncated
-		} else if body[0] < versionWithoutRows || body[0] > Version {
+		} else if version := body[0] &^ longChecksumFlag; version < versionWithoutRows || version > Version {
 			return schema.Parameters{}, fmt.Errorf(
-				"codec version %d is not supported: this build reads versions %d to %d", body[0], v1.Version, Version)
+				"codec version %d is not supported: this build reads versions %d to %d", version, v1.Version, Version)
 		}
 		d.setVersion(body[0])
 		body = body[1:]

@@ -28,7 +28,7 @@ func sendSteppedSensor(
 		}
 		p := getParameters(frame)
 		p.Rows = schema.FrameRows{IsStated: true, Start: uint64(first), End: uint64(first + frameRowCount)}
-		bitCount += s.sendFrame(t, &rows, p) - 8*ChecksumSize
+		bitCount += s.sendFrame(t, &rows, p) - 8*shortChecksumSize
 	}
 	return s, float64(bitCount) / (frameCount * frameRowCount)
 }

@@ -47,7 +47,7 @@ func newFloatChannel(bound float64) schema.Channel {
 	return schema.Channel{Bound: bound, MaxBound: min(16*bound, math.MaxFloat64)}
 }
 
-// sendFrame returns the frame's length in bits.
+// sendFrame returns the frame's length in bits, of which the cost limits allot 16 to the checksum.
 func (s *segment) sendFrame(t failer, rows *schema.RowTable, p schema.Parameters) int {
 	t.Helper()
 	if s.high != nil {
@@ -79,7 +79,7 @@ func (s *segment) sendFrame(t failer, rows *schema.RowTable, p schema.Parameters
 	if s.isRestoring {
 		s.restoreDecoder(t)
 	}
-	return 8 * (len(frame) - 1)
+	return 8 * (len(frame) - 1 - ChecksumSize + shortChecksumSize)
 }
 
 // restoreDecoder replaces the decoder with a restored one, which must equal it in every field that

@@ -23,17 +23,18 @@ const AuditRowCount = 512
 
 // lane is the state that the encoder and the decoder of one segment keep identical.
 type lane struct {
-	coder           entropy.Coder
-	identity        uint64
-	checksum        entropy.Checksum
-	correctionCount uint64
-	hasKeyframe     bool
-	statesRows      bool
-	statesOmissions bool
-	unauditedCount  int64
-	channels        []schema.Channel
-	exactChannels   []exact.Channel
-	bounds          field.Bounds
+	coder            entropy.Coder
+	identity         uint64
+	checksum         entropy.Checksum
+	correctionCount  uint64
+	hasKeyframe      bool
+	statesRows       bool
+	statesOmissions  bool
+	hasShortChecksum bool
+	unauditedCount   int64
+	channels         []schema.Channel
+	exactChannels    []exact.Channel
+	bounds           field.Bounds
 
 	parameters parameterModel
 	scans      scan.Model

@@ -146,7 +146,7 @@ func (d *Decoder) MakeSelfContained(frame []byte) []byte {
 	if len(attachment) == 0 {
 		return frame
 	}
-	end := len(frame) - ChecksumSize
+	end := len(frame) - getChecksumSize(d.hasShortChecksum)
 	trailer := binary.LittleEndian.AppendUint32(nil, uint32(len(attachment)))
 	return slices.Concat(frame[:end], attachment, trailer, frame[end:])
 }

@@ -18,18 +18,25 @@ func (d *Decoder) AppendState(dst []byte) []byte {
 	return entropy.AppendState(dst, d.getVersion(), d.visitState)
 }
 
+// getVersion returns the first byte of the keyframe and of the state.
 func (l *lane) getVersion() byte {
+	var flags byte
+	if !l.hasShortChecksum {
+		flags = longChecksumFlag
+	}
 	switch {
 	case l.statesOmissions:
-		return Version
+		return flags | Version
 	case l.statesRows:
-		return versionWithoutOmissions
+		return flags | versionWithoutOmissions
 	}
-	return versionWithoutRows
+	return flags | versionWithoutRows
 }
 
 // setVersion treats an unknown version as the newest.
 func (l *lane) setVersion(version byte) {
+	l.hasShortChecksum = version&longChecksumFlag == 0
+	version &^= longChecksumFlag
 	l.statesRows = version != versionWithoutRows
 	l.statesOmissions = l.statesRows && version != versionWithoutOmissions
 }

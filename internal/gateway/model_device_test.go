@@ -13,7 +13,7 @@ import (
 
 const (
 	testRowPeriod     = 100 * time.Millisecond
-	testFrameOverhead = 3
+	testFrameOverhead = 5
 	// testLevelFactor is what a level leaves of a row's size, and testDecimatedFactor the size of a decimated
 	// frame relative to that of a nominal row.
 	testLevelFactor     = 0.7
@@ -120,7 +120,7 @@ func (d *testDevice) sendFrame(now time.Duration, priority int) {
 	}
 	// The body's last byte has an end mark in its middle.
 	payload := append(make([]byte, int(item.carry), int(item.carry)+testFrameOverhead), 0x08)
-	payload = binary.LittleEndian.AppendUint16(payload, uint16(item.sentTime/TickInterval))
+	payload = binary.LittleEndian.AppendUint32(payload, uint32(item.sentTime/TickInterval))
 	item.unsaved = append(item.unsaved, lan.Frame{
 		Class: lan.Class(priority), Segment: item.segment, Sequence: item.sequence, RowCount: uint32(rowCount),
 		Payload: payload,

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"twinsync.example/twinsync/internal/codec"
 	"twinsync.example/twinsync/internal/lab/linkemu"
 	"twinsync.example/twinsync/internal/lab/linksim"
 	"twinsync.example/twinsync/internal/link/send"
@@ -143,13 +144,13 @@ func (s *testSite) deliver(message protocol.Message) {
 		s.backfillBytes += len(message.Payload)
 	case number != protocol.ControlSegment:
 		item := &s.byName[message.Segment.Device].lanes[(number-1)%schema.PriorityCount]
-		tickCount := binary.LittleEndian.Uint16(message.Payload[len(message.Payload)-2:])
+		tickCount := binary.LittleEndian.Uint32(message.Payload[len(message.Payload)-codec.ChecksumSize:])
 		item.shoreTime = max(item.shoreTime, time.Duration(tickCount)*TickInterval)
 	}
 }
 
 // completeFrames is the protocol.FrameVerifier of a twin that takes each frame from its device.
-func (s *testSite) completeFrames(_, frames []protocol.Message, _ []byte, _ uint16) bool {
+func (s *testSite) completeFrames(_, frames []protocol.Message, _ []byte, _ codec.SharedChecksum) bool {
 	for index, frame := range frames {
 		unsaved := s.byName[frame.Segment.Device].lanes[(frame.Segment.Number-1)%schema.PriorityCount].unsaved
 		position := slices.IndexFunc(unsaved, func(sent lan.Frame) bool {

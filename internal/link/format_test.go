@@ -10,6 +10,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"twinsync.example/twinsync/internal/codec"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
@@ -37,7 +38,7 @@ func TestBlockRoundTrip(t *testing.T) {
 				item.IsShared, item.Index = true, 0
 				width := rapid.IntRange(0, MaxIndexSumWidth).Draw(t, "index sum width")
 				b.Sharing = &Sharing{
-					Checksum: rapid.Uint16().Draw(t, "checksum"),
+					Checksum: checksumGenerator.Draw(t, "checksum"),
 					IndexSum: rapid.Uint64Max(1<<width-1).Draw(t, "index sum"), IndexSumWidth: width,
 				}
 				if b.Class == High {
@@ -72,3 +73,10 @@ func TestGoldenPacket(t *testing.T) {
 		t.Errorf("packet is %s, expected %s", actual, expected)
 	}
 }
+
+var checksumGenerator = rapid.Map(rapid.Make[codec.SharedChecksum](), func(c codec.SharedChecksum) codec.SharedChecksum {
+	if c.IsShort {
+		c.Value &= 0xffff
+	}
+	return c
+})

@@ -44,7 +44,7 @@ const (
 	// MaxPacketSize limits a packet.
 	MaxPacketSize = MaxMTU - PacketOverhead
 	// MaxBlockSize limits a block in slices. Repeated with a checksum and an index per chunk, it can exceed a packet.
-	MaxBlockSize = 5 * MaxPacketSize
+	MaxBlockSize = 7 * MaxPacketSize
 	// MinFragmentSize is the least that a chunk holds unless it ends its message.
 	MinFragmentSize = 256
 )

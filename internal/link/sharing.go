@@ -11,6 +11,10 @@ import (
 // indexSumWidthBits is the number of bits that state Sharing.IndexSumWidth.
 const indexSumWidthBits = 5
 
+// longChecksumMarker follows the low half of a 32-bit checksum. In a block of an earlier release, which a log or a
+// snapshot can hold, IndexSumWidth has its position.
+const longChecksumMarker = 1<<indexSumWidthBits - 1
+
 // codesSizeBits is the number of bits that state the length of Sharing.Codes, which fit a packet.
 const codesSizeBits = 11
 
@@ -19,8 +23,8 @@ const MaxIndexSumWidth = 24
 
 // Sharing holds what the shared chunks of a block carry once, in place of a checksum and an index each.
 type Sharing struct {
-	// Checksum is the codec.SharedChecksum of their frames, in the block's order.
-	Checksum uint16
+	// Checksum is that of their frames, in the block's order.
+	Checksum codec.SharedChecksum
 	// IndexSum is the sum of their indexes, of which the low IndexSumWidth bits are sent. No flow's next undelivered
 	// index exceeds that of its chunk, and the differences add up to less than 2^IndexSumWidth. The sums of both
 	// therefore agree only if every shared chunk is its flow's next.
@@ -54,7 +58,7 @@ func (b *Block) GetSharedForm(getSavedIndex func(handle uint16) uint64) Block {
 		}
 	}
 	shared.Sharing = &Sharing{
-		Checksum: uint16(checksum), IndexSum: indexSum, IndexSumWidth: bits.Len64(unsavedSum), Codes: codes.Data,
+		Checksum: checksum, IndexSum: indexSum, IndexSumWidth: bits.Len64(unsavedSum), Codes: codes.Data,
 	}
 	return shared
 }
@@ -91,7 +95,11 @@ func (b *Block) writeSharing(table *bitWriter) {
 			table.writeNumber(gap, parameter)
 		}
 	}
-	table.writeBits(uint32(b.Sharing.Checksum), 16)
+	table.writeBits(b.Sharing.Checksum.Value, 16)
+	if !b.Sharing.Checksum.IsShort {
+		table.writeBits(longChecksumMarker, indexSumWidthBits)
+		table.writeBits(b.Sharing.Checksum.Value>>16, 16)
+	}
 	table.writeBits(uint32(b.Sharing.IndexSumWidth), indexSumWidthBits)
 	table.writeBits(uint32(b.Sharing.IndexSum), b.Sharing.IndexSumWidth)
 	if b.Class == High {
@@ -114,8 +122,14 @@ func (b *Block) readSharing(table *bitReader) (codesSize int) {
 			rest[gap].IsShared, rest = false, rest[gap+1:]
 		}
 	}
-	b.Sharing = &Sharing{Checksum: uint16(table.readBits(16)), IndexSumWidth: int(table.readBits(indexSumWidthBits))}
-	if width := b.Sharing.IndexSumWidth; width > MaxIndexSumWidth {
+	checksum := codec.SharedChecksum{Value: table.readBits(16), IsShort: true}
+	width := table.readBits(indexSumWidthBits)
+	if width == longChecksumMarker {
+		checksum = codec.SharedChecksum{Value: checksum.Value | table.readBits(16)<<16}
+		width = table.readBits(indexSumWidthBits)
+	}
+	b.Sharing = &Sharing{Checksum: checksum, IndexSumWidth: int(width)}
+	if width > MaxIndexSumWidth {
 		table.source.Fail(fmt.Errorf("index sum width %d exceeds the limit %d", width, MaxIndexSumWidth))
 		return 0
 	}

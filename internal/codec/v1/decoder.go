@@ -88,7 +88,7 @@ func (d *Decoder) Decode(frame []byte, out *schema.RowTable) (schema.Parameters,
 	}
 	d.unauditedRows += d.rowCount
 	d.checksum.Add(uint64(d.rowCount))
-	if c.CodeRawBits(0, checksumBits) != uint64(d.checksum.GetDigest()) {
+	if c.CodeRawBits(0, checksumBits) != uint64(d.checksum.GetShortDigest()) {
 		c.Fail(entropy.ErrChecksum)
 	}
 	if c.IsPastEnd() {

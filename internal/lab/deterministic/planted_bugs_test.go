@@ -15,7 +15,7 @@ var plantedBugs = map[string]plantedBug{
 		"shore/cluster/storage/disk.go", "w.batch.Commit(pebble.Sync)", "w.batch.Commit(pebble.NoSync)",
 	},
 	"skip the sequence check":  {"shore/twin/segment.go", "message.Sequence != target.nextSequence", "false"},
-	"skip the shared checksum": {"shore/twin/shared_checksum.go", "uint16(actual) == expected", "true"},
+	"skip the shared checksum": {"shore/twin/shared_checksum.go", "actual == expected", "true"},
 	"read without the barrier": {
 		"shore/cluster/core/barrier.go", "b.waiting = append(b.waiting, &barrier{",
 		"callback(nil); _ = append(b.waiting, &barrier{",

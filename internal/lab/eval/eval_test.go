@@ -53,8 +53,8 @@ func TestCodecBeatsEveryBaselineInAStorm(t *testing.T) {
 
 func TestFramesInABlockPayForItsHeaderAndOneChecksum(t *testing.T) {
 	// This frame's code has 12 bits.
-	frame := []byte{0xab, 0xc8, 1, 2}
-	for interval, limits := range map[time.Duration][2]float64{time.Second: {12.1, 13}, time.Millisecond: {33, 36}} {
+	frame := []byte{0xab, 0xc8, 1, 2, 3, 4}
+	for interval, limits := range map[time.Duration][2]float64{time.Second: {12.1, 13}, time.Millisecond: {49, 53}} {
 		meter, byteCount := newBlockMeter(schema.High, interval), 0
 		for range 1000 {
 			byteCount += meter.addFrame(frame)

@@ -38,7 +38,9 @@ type sharedFrame struct {
 var rowTables = sync.Pool{New: func() any { return new(schema.RowTable) }}
 
 // verifyFrames is the protocol.FrameVerifier of the present entry.
-func (s *Site) verifyFrames(delivered, messages []protocol.Message, codes []byte, checksum uint16) bool {
+func (s *Site) verifyFrames(
+	delivered, messages []protocol.Message, codes []byte, checksum codec.SharedChecksum,
+) bool {
 	s.routeMessages(delivered)
 	frames := s.locateFrames(messages)
 	if frames == nil {
@@ -114,15 +116,15 @@ func (s *Site) decodeSharedFrames(frames []sharedFrame, codes []byte, isRebuilt 
 	})
 }
 
-func matchesChecksum(frames []sharedFrame, expected uint16) bool {
-	var actual codec.SharedChecksum
+func matchesChecksum(frames []sharedFrame, expected codec.SharedChecksum) bool {
+	actual := codec.SharedChecksum{IsShort: expected.IsShort}
 	for index := range frames {
-		if frames[index].payload == nil {
+		if frames[index].payload == nil || frames[index].target.decoder.HasShortChecksum() != expected.IsShort {
 			return false
 		}
 		actual.AddFrame(frames[index].payload)
 	}
-	return uint16(actual) == expected
+	return actual == expected
 }
 
 // decodeSharedFrame decodes frame, from codes unless that is nil. If needsPrevious, it first sets frame.previous.

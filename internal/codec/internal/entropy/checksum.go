@@ -19,6 +19,9 @@ func (h *Checksum) Add(word uint64) {
 }
 
 // GetDigest returns the bits that a frame carries.
-func (h Checksum) GetDigest() uint16 {
-	return uint16((uint64(h) ^ uint64(h)>>32) * 0xd6e8feb86659fd93 >> 48)
+func (h Checksum) GetDigest() uint32 {
+	return uint32((uint64(h) ^ uint64(h)>>32) * 0xd6e8feb86659fd93 >> 32)
 }
+
+// GetShortDigest returns the bits that a frame of an earlier release carries.
+func (h Checksum) GetShortDigest() uint16 { return uint16(h.GetDigest() >> 16) }
