@@ -2,8 +2,8 @@ package link
 
 import "time"
 
-// maxBurst is how much sending time a Pacer makes up for after a late Poll.
-const maxBurst = 3 * PollInterval
+// MaxBurstTime is how much sending time a Pacer makes up for after a late Poll.
+const MaxBurstTime = 3 * PollInterval
 
 // maxDebt, in bytes, keeps datagrams that bypass a Pacer for hours from delaying those after a takeover.
 const maxDebt = 2 * MaxMTU
@@ -16,7 +16,7 @@ type Pacer struct {
 
 // Refill adds the tokens since the last call. rate is in bytes per second.
 func (p *Pacer) Refill(now time.Duration, rate float64) {
-	p.tokens = min(p.tokens+rate*(now-p.refillTime).Seconds(), rate*maxBurst.Seconds())
+	p.tokens = min(p.tokens+rate*(now-p.refillTime).Seconds(), rate*MaxBurstTime.Seconds())
 	p.refillTime = now
 }
 

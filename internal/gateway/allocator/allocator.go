@@ -50,6 +50,9 @@ type Lane struct {
 type Input struct {
 	// Rate is the bytes per second that frames can get.
 	Rate float64
+	// UnusedShare is the share of Rate, below 1, that late ticks have lately left unused. It can be gone at the next
+	// tick, so it lengthens frames and degrades no lane.
+	UnusedShare float64
 	// ChunkOverhead is what the link adds to each frame.
 	ChunkOverhead float64
 	LossRate      float64

@@ -96,6 +96,8 @@ func (p *plan) getLoad(c criterion) (load float64) {
 	// No step shrinks the burst of a repair, so queued frames get a lag limit more.
 	load = max(load, getHighSize(highSeconds)/(p.rate*highSeconds)+
 		queued[schema.High]/(p.rate*(highSeconds+p.limits[schema.High].Seconds())))
+	// The tolerance is for reports that overstate the cost, so frames that exceed their reports use it up.
+	tolerance := max(c.tolerance-max(p.input.SizeError, 0), 0)
 	for share := c.start; share <= c.end; share += 1.0 / bucketCount {
 		seconds := share * p.getLongestInterval()
 		size := queued[schema.High] + getHighSize(seconds)
@@ -106,7 +108,7 @@ func (p *plan) getLoad(c criterion) (load float64) {
 			size += queued[priority] +
 				p.demands[priority].getDueSize(seconds+slack, interval, c.span*interval, p.input.SizeError)
 		}
-		load = max(load, size/(p.rate*seconds*(1+c.tolerance*(share-c.start))))
+		load = max(load, size/(p.rate*seconds*(1+tolerance*(share-c.start))))
 	}
 	return load
 }

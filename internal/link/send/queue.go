@@ -18,7 +18,7 @@ const (
 	// ChunkOverhead is the typical size of a chunk's entry in its block's table.
 	ChunkOverhead = 1
 	// blockOverhead is the typical size of a block's header.
-	blockOverhead = 13
+	blockOverhead = 10
 )
 
 type queuedMessage struct {
