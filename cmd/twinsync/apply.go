@@ -42,7 +42,7 @@ func newApplyCommand() *cobra.Command {
 				return err
 			}
 			printDeployResult(output, directory, change.Result)
-			return nil
+			return change.MarkReported()
 		},
 	}
 	addDeploymentFlag(command, &directory)

@@ -56,6 +56,7 @@ func newRootCommand() *cobra.Command {
 		newAlarmCommand(),
 		newGuardCommand(),
 		newHistoryCommand(),
+		newIdentifyCommand(),
 		newInitCommand(),
 		newLeaseCommand(),
 		newLinkCommand(),

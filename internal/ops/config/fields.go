@@ -109,8 +109,10 @@ func checkNode(node *yaml.Node, expected reflect.Type, path string) error {
 	return fmt.Errorf("line %d: %s is %s; expected %s", node.Line, path, describeNode(node), describeType(expected))
 }
 
+// isEmptyList does not count blank items, which the library drops.
 func isEmptyList(node *yaml.Node) bool {
-	return node.ShortTag() == "!!null" || node.Kind == yaml.SequenceNode && len(node.Content) == 0
+	hasValue := func(node *yaml.Node) bool { return node.ShortTag() != "!!null" }
+	return !hasValue(node) || node.Kind == yaml.SequenceNode && !slices.ContainsFunc(node.Content, hasValue)
 }
 
 // hasFraction reports whether the library would truncate node to make it an integer.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"twinsync.example/twinsync/internal/base/atomicfile"
 	"twinsync.example/twinsync/internal/ops/config"
@@ -17,6 +18,7 @@ import (
 const (
 	authorityName       = "authority.pem"
 	clientAuthorityName = "ca.pem"
+	unreportedName      = ".unreported-changes"
 )
 
 // Result lists the effects of a change.
@@ -74,7 +76,7 @@ func Create(directory string, plan *Plan, channelLists map[string]string) (Resul
 	if err != nil {
 		return Result{}, err
 	}
-	return change.Result, change.Write()
+	return change.writeForCaller()
 }
 
 // Prepare returns the change that brings the files in directory up to date with its plan. It revokes the
@@ -108,7 +110,7 @@ func Apply(directory string, replaced []string) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	return change.Result, change.Write()
+	return change.writeForCaller()
 }
 
 // prepare renders every file in memory, so that an invalid plan changes nothing.
@@ -134,13 +136,42 @@ func (r *renderer) prepare(directory string, plan *Plan) (*Change, error) {
 			change.Changed = append(change.Changed, path)
 		}
 	}
-	change.Changed = slices.Compact(change.Changed)
-	return change, nil
+	unreported, err := r.listUnreported(directory)
+	change.Changed = slices.Compact(slices.Sorted(slices.Values(append(change.Changed, unreported...))))
+	return change, err
+}
+
+// listUnreported returns the elements of an interrupted run's Result.Changed that are still planned.
+func (r *renderer) listUnreported(directory string) ([]string, error) {
+	text, err := os.ReadFile(filepath.Join(directory, unreportedName))
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	}
+	return slices.DeleteFunc(strings.Split(string(text), "\n"), func(name string) bool {
+		_, isNode := r.next.Credentials[name]
+		_, isToken := r.next.TokenHashes[name]
+		return !isNode && !isToken && name != clientAuthorityName
+	}), err
+}
+
+// MarkReported follows Write once the operator has been told c.Changed. Until then, later runs list those paths too.
+func (c *Change) MarkReported() error { return os.Remove(filepath.Join(c.directory, unreportedName)) }
+
+// writeForCaller is Write for a caller that receives the result.
+func (c *Change) writeForCaller() (Result, error) {
+	if err := c.Write(); err != nil {
+		return c.Result, err
+	}
+	return c.Result, c.MarkReported()
 }
 
 // Write writes the secrets, then the configurations that refer to them, and the state last, so that the next run
 // completes an interrupted one.
 func (c *Change) Write() error {
+	err := atomicfile.Write(filepath.Join(c.directory, unreportedName), []byte(strings.Join(c.Changed, "\n")))
+	if err != nil {
+		return err
+	}
 	for _, isConfig := range []bool{false, true} {
 		for path, content := range c.files {
 			if (filepath.Base(path) == configName) != isConfig {

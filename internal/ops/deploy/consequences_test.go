@@ -64,6 +64,7 @@ func TestPrepareRefusesWhatANodeWouldRefuse(t *testing.T) {
 		`sites lists "Fenmark"`:                        {"role: read", "role: read\n  sites: [Fenmark]"},
 		"tokens[0].sites is empty":                     {"role: read", "role: read\n  sites: []"},
 		"tokens[1].sites is empty":                     {"role: control", "role: control\n  sites:"},
+		"tokens[2].sites is empty":                     {"role: admin", "role: admin\n  sites:\n  - # north"},
 		"api_memory_mib is 2":                          {"tokens:", "api_memory_mib: 2\ntokens:"},
 	} {
 		if _, err := prepareEdit(t, nil, pairs...); err == nil || !strings.Contains(err.Error(), expected) {

@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"cmp"
 	"io/fs"
 	"os"
 	"path"
@@ -17,10 +18,22 @@ func (s *state) mergeGeneratedFiles(directory string, authority *pki.Authority) 
 	// The patterns are valid, and Glob has no other error.
 	twins, _ := fs.Glob(os.DirFS(directory), "*/"+configName)
 	siteNodes, _ := fs.Glob(os.DirFS(directory), "*/*/"+configName)
+	var twinSettings []*config.Twin
 	for _, file := range twins {
 		if settings := new(config.Twin); config.Load(filepath.Join(directory, file), settings) == nil {
-			s.mergeTwin(settings)
+			s.addRevoked(settings.Revoked...)
+			// A copy under another name is not what apply wrote last.
+			if _, isNode := settings.Topology.FindNode(path.Dir(file)); isNode {
+				twinSettings = append(twinSettings, settings)
+			}
 		}
+	}
+	// The newest generation comes first, so that older files are never compared with each other.
+	slices.SortStableFunc(twinSettings, func(a, b *config.Twin) int {
+		return cmp.Compare(b.Topology.Generation, a.Topology.Generation)
+	})
+	for _, settings := range twinSettings {
+		s.mergeTwin(settings)
 	}
 	for _, file := range siteNodes {
 		var device config.Device
@@ -44,9 +57,11 @@ func (s *state) mergeGeneratedFiles(directory string, authority *pki.Authority) 
 }
 
 func (s *state) mergeTwin(settings *config.Twin) {
-	s.addRevoked(settings.Revoked...)
 	if settings.Topology.Generation < s.Topology.Generation {
 		return
+	}
+	for _, token := range settings.Tokens {
+		s.mergeToken(token.Name+tokenExtension, token.SHA256, settings.Topology.Generation > s.Topology.Generation)
 	}
 	if settings.Topology.Generation > s.Topology.Generation {
 		s.Topology, s.RemovedDevices, s.AlarmRules = settings.Topology, settings.RemovedDevices, settings.AlarmRules
@@ -54,12 +69,17 @@ func (s *state) mergeTwin(settings *config.Twin) {
 	}
 	s.Retention = max(s.Retention, settings.Retention)
 	s.AlarmRetention = max(s.AlarmRetention, settings.AlarmRetention)
-	// Revocations only grow, so a file that lacks one is older.
-	if len(settings.Revoked) < len(s.Revoked) {
-		return
-	}
-	for _, token := range settings.Tokens {
-		s.TokenHashes[token.Name+tokenExtension] = token.SHA256
+}
+
+// mergeToken takes the hash that a twin's file has for the token called name. Earlier releases replaced a token without
+// a revocation or a new generation, so of two valid hashes in one generation either can be the replaced one.
+func (s *state) mergeToken(name, hash string, isNewer bool) {
+	switch known, isKnown := s.TokenHashes[name]; {
+	case known == hash || s.isRevoked(hash):
+	case !isKnown || isNewer || s.isRevoked(known):
+		s.TokenHashes[name] = hash
+	default:
+		s.addRevoked(known, hash)
 	}
 }
 

@@ -1,29 +1,28 @@
 package deploy
 
 import (
+	"maps"
 	"path"
 	"slices"
 	"strings"
 )
 
-// listRemovedDevices returns, by site, the devices that an earlier plan had and plan does not. A
-// gateway shares its site's namespace, so a removed one is listed too, where it matches no device.
-func (r *renderer) listRemovedDevices(plan *Plan) map[string][]string {
-	removed := map[string][]string{}
-	for _, site := range plan.Sites {
-		names := slices.Clone(r.previous.RemovedDevices[site.Name])
-		for node := range r.previous.Credentials {
-			if name, isInSite := strings.CutPrefix(node, site.Name+"/"); isInSite {
-				names = append(names, name)
-			}
+// listRemovedDevices returns, by site, the devices that an earlier plan had and the present one does not. That includes
+// a removed site's, because the twins keep its data for its return. A gateway shares its site's namespace, so a
+// removed one is listed too, where it matches no device.
+func (r *renderer) listRemovedDevices() map[string][]string {
+	nodes := slices.Collect(maps.Keys(r.previous.Credentials))
+	for site, names := range r.previous.RemovedDevices {
+		for _, name := range names {
+			nodes = append(nodes, path.Join(site, name))
 		}
-		names = slices.DeleteFunc(names, func(name string) bool {
-			_, isPlanned := r.next.Credentials[path.Join(site.Name, name)]
-			return isPlanned
-		})
-		if len(names) > 0 {
-			slices.Sort(names)
-			removed[site.Name] = slices.Compact(names)
+	}
+	slices.Sort(nodes)
+	removed := map[string][]string{}
+	for _, node := range slices.Compact(nodes) {
+		_, isPlanned := r.next.Credentials[node]
+		if site, name, isInSite := strings.Cut(node, "/"); isInSite && !isPlanned {
+			removed[site] = append(removed[site], name)
 		}
 	}
 	return removed

@@ -197,7 +197,7 @@ func (r *renderer) updateTopology(plan *Plan) {
 		}
 	}
 	topology.Sites, topology.RemovedSites = placeSites(siteNames, plan.listActiveTwins(), &r.previous.Topology)
-	r.next.RemovedDevices = r.listRemovedDevices(plan)
+	r.next.RemovedDevices = r.listRemovedDevices()
 	hasSameDevices := maps.EqualFunc(r.next.RemovedDevices, r.previous.RemovedDevices, slices.Equal)
 	hasSameRules := maps.EqualFunc(r.next.AlarmRules, r.previous.AlarmRules, slices.Equal)
 	r.next.Retention = cmp.Or(plan.Retention, config.DefaultRetention)
