@@ -34,6 +34,9 @@ func WrapLinkCommand(command []byte) []byte { return append([]byte{kindLink}, co
 // WrapTwinCommand returns the log command for an encoded twin.Command.
 func WrapTwinCommand(command []byte) []byte { return append([]byte{kindTwin}, command...) }
 
+// WrapModelCommand returns the log command for an element of twin.Input.ModelCommands.
+func WrapModelCommand(command []byte) []byte { return append([]byte{kindModel}, command...) }
+
 // GetLinkState returns what a replica tells gateways about itself.
 func GetLinkState(status cluster.Status, timeMs int64, isTimeValid bool) link.ReplicaState {
 	state := link.ReplicaState{Ready: status.Ready, Leader: status.IsLeader}

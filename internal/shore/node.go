@@ -91,8 +91,7 @@ func Start(settings config.Twin, logger *slog.Logger) (*Node, error) {
 	n.alertMetrics = alertmanager.NewMetrics(n.api.GetMetricsRegisterer())
 	n.workers.Go(func() { n.followGroups(ctx) })
 	n.workers.Go(func() { n.proposeRemovals(ctx) })
-	n.workers.Go(func() { n.importModels(ctx, initialModels) })
-	n.workers.Go(func() { n.trainModels(ctx, settings.Training) })
+	n.workers.Go(func() { n.trainModels(ctx, settings.Training, initialModels) })
 	return n, nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/shore/cluster"
 	"twinsync.example/twinsync/internal/shore/training"
+	"twinsync.example/twinsync/internal/shore/twin"
 )
 
 // termTrainer is the trainer of a site for the Raft term in which the node leads it.
@@ -17,14 +18,14 @@ type termTrainer struct {
 
 // NewTrainer returns the trainer of m's site. propose submits a log command, and may lose it.
 func (m *Machine) NewTrainer(propose func(command []byte), options training.Options) *training.Trainer {
-	return training.New(m.Twin, func(command []byte) { propose(append([]byte{kindModel}, command...)) }, options)
+	return training.New(m.Twin, func(command []byte) { propose(WrapModelCommand(command)) }, options)
 }
 
-// trainModels trains for the sites that the node leads.
-func (n *Node) trainModels(ctx context.Context, settings config.Training) {
+// trainModels imports and trains for the sites that the node leads.
+func (n *Node) trainModels(ctx context.Context, settings config.Training, imports []*twin.ModelUpload) {
 	options := training.Options{
 		Node: n.credential.Node, IsDisabled: settings.Disabled, MinHistory: settings.MinHistory,
-		Effort: settings.Effort, Logger: n.logger,
+		Effort: settings.Effort, Imports: imports, Logger: n.logger,
 	}
 	var worker training.Worker
 	defer worker.Stop()

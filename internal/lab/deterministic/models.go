@@ -100,7 +100,11 @@ func (r *replicaProcess) importModels(machine *shore.Machine) {
 	if status := r.getStatus(); !status.IsLeader || !status.Ready {
 		return
 	}
-	if command := machine.GetImportCommand(r.uploads); command != nil {
-		r.driver.Propose(r.getNow(), siteName, command)
+	upload := twin.FindNeededImport(machine.Twin.ListModels(), r.uploads)
+	if upload == nil {
+		return
+	}
+	if command, isNeeded := machine.Twin.AppendNextModelPart(nil, upload); isNeeded {
+		r.driver.Propose(r.getNow(), siteName, shore.WrapModelCommand(command))
 	}
 }

@@ -201,7 +201,7 @@ func (t *Trainer) saveResult(list *channelList, uploads []*twin.ModelUpload, rea
 	}
 	t.options.Logger.Info("trained a model", "model", uploads[0].Hash.String(), "reason", reason)
 	for _, upload := range uploads {
-		t.commands = append(t.commands, func() ([]byte, bool) { return t.site.AppendNextModelPart(nil, upload) })
+		t.queueUpload(upload)
 	}
 	t.report(list, twin.TrainingIdle, "")
 	return nil

@@ -39,6 +39,8 @@ type Options struct {
 	MinHistory time.Duration
 	// Effort is that of train.Options.
 	Effort float64
+	// Imports holds the models from files. A site has one partial upload, so the Trainer proposes these too.
+	Imports []*twin.ModelUpload
 	Logger *slog.Logger
 }
 
@@ -102,13 +104,22 @@ func (t *Trainer) GetJob() (next *Job) {
 	return next
 }
 
+func (t *Trainer) queueUpload(upload *twin.ModelUpload) {
+	t.commands = append(t.commands, func() ([]byte, bool) { return t.site.AppendNextModelPart(nil, upload) })
+}
+
 func (t *Trainer) poll(now time.Duration) {
+	models := t.site.ListModels()
+	if upload := twin.FindNeededImport(models, t.options.Imports); upload != nil {
+		t.queueUpload(upload)
+		return
+	}
 	known := map[schema.Hash]*channelList{}
 	for _, list := range t.lists {
 		known[list.model.Schema.Hash] = list
 	}
 	t.lists, t.deviceCount = nil, 0
-	for _, model := range t.site.ListModels() {
+	for _, model := range models {
 		list, isKnown := known[model.Schema.Hash]
 		if !isKnown {
 			list = &channelList{layout: train.GetLayoutHash(model.Schema)}

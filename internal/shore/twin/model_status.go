@@ -91,3 +91,13 @@ func (s *Site) ListFormerModels() (models []ModelStatus) {
 func (m *ModelStatus) NeedsImport(upload *ModelUpload) bool {
 	return m.Schema.Hash == upload.SchemaHash && m.Hash != upload.Hash && (m.Hash == 0 || m.Origin.IsImported)
 }
+
+// FindNeededImport returns an element of uploads that one of models should import, or nil.
+func FindNeededImport(models []ModelStatus, uploads []*ModelUpload) *ModelUpload {
+	for _, model := range models {
+		if index := slices.IndexFunc(uploads, model.NeedsImport); index >= 0 {
+			return uploads[index]
+		}
+	}
+	return nil
+}
