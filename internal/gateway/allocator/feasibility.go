@@ -70,8 +70,13 @@ func (d *demand) getDueSize(seconds, interval, span, sizeError float64) (size fl
 		age, frameCount := interval-deadline, 1+math.Floor((seconds-deadline)/span)
 		reportedSize := bucket.firstSize + bucket.overhead*frameCount +
 			bucket.pastRate*min(frameCount*span, age) + bucket.rate*max(seconds-interval, 0)
-		// A device corrects its estimate after each frame, so a young lane has little of the error.
-		size += reportedSize * (1 + sizeError*age/interval)
+		// A device corrects its estimate after each frame, so a young lane has little of the error. One beyond
+		// maxEstimateError shows that no such correction takes place.
+		if 1+sizeError > maxEstimateError {
+			size += reportedSize * (1 + sizeError)
+		} else {
+			size += reportedSize * (1 + sizeError*age/interval)
+		}
 		size += bucket.decimatedSize * (1 + math.Floor((seconds-deadline)/interval))
 	}
 	return size
@@ -96,8 +101,6 @@ func (p *plan) getLoad(c criterion) (load float64) {
 	// No step shrinks the burst of a repair, so queued frames get a lag limit more.
 	load = max(load, getHighSize(highSeconds)/(p.rate*highSeconds)+
 		queued[schema.High]/(p.rate*(highSeconds+p.limits[schema.High].Seconds())))
-	// The tolerance is for reports that overstate the cost, so frames that exceed their reports use it up.
-	tolerance := max(c.tolerance-max(p.input.SizeError, 0), 0)
 	for share := c.start; share <= c.end; share += 1.0 / bucketCount {
 		seconds := share * p.getLongestInterval()
 		size := queued[schema.High] + getHighSize(seconds)
@@ -108,7 +111,7 @@ func (p *plan) getLoad(c criterion) (load float64) {
 			size += queued[priority] +
 				p.demands[priority].getDueSize(seconds+slack, interval, c.span*interval, p.input.SizeError)
 		}
-		load = max(load, size/(p.rate*seconds*(1+tolerance*(share-c.start))))
+		load = max(load, size/(p.rate*seconds*(1+c.tolerance*(share-c.start))))
 	}
 	return load
 }
