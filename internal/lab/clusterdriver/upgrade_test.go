@@ -148,3 +148,24 @@ func TestUpgradeDiscardsNoReplicaOfAnUnplacedSite(t *testing.T) {
 		expect.Equal(t, "rejoin count of "+h.name, s.getStatus(h, site).RejoinCount, 0)
 	}
 }
+
+func TestDivergedLeaderHandsOverWhileTheSiteMovesAway(t *testing.T) {
+	s := newSimulation(t, 1, 6, clustertest.NewSite(site, 0, 1, 2))
+	s.start(s.hosts...)
+	s.waitForConvergence()
+	s.run(30 * time.Second)
+	s.crash(s.hosts[3:]...)
+	s.changeTopology(s.hosts[0], func(topology *config.Topology) {
+		topology.Sites[0] = clustertest.NewSite(site, 3, 4, 5)
+	})
+	s.run(2 * time.Second)
+	s.upgradeNodes(100)
+	s.crash(s.hosts[3:]...)
+	s.run(3 * time.Second)
+	leader := s.findLeader(site)
+	s.setIsolated(leader, true)
+	s.run(time.Second)
+	s.setIsolated(leader, false)
+	s.start(s.hosts[3:]...)
+	s.runUntil("the site has moved", time.Minute, s.isSettled)
+}

@@ -85,7 +85,14 @@ func (h *handover) findSuccessor() uint64 {
 	if r.applier.dispatched.Index >= lastChangeIndex {
 		lastChangeIndex = r.getMembership().Index
 	}
-	for _, name := range r.getReplicaNames() {
+	names := slices.Clone(r.getReplicaNames())
+	if r.applier.isDiverged() {
+		// No replica can copy a diverged leader, so even a voter that the site is moving away from is better.
+		for _, member := range r.membership.listMembers() {
+			names = append(names, member.Node)
+		}
+	}
+	for _, name := range names {
 		if !h.canLead(name) {
 			continue
 		}
