@@ -16,6 +16,7 @@ import (
 	"twinsync.example/twinsync/internal/link/send"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
 // stream is a segment with what was written to it and what came back.
@@ -291,4 +292,18 @@ func TestVersionMismatchIsNamedAtBothEnds(t *testing.T) {
 			t.Errorf("error %v does not name the version", err)
 		}
 	}
+}
+
+func TestUploadIsPartialOnlyWhileItsGatewayDeliversIt(t *testing.T) {
+	f := newFixture(t, linkemu.Conditions{RateKbps: 4000, DelayMs: 300}, 1)
+	f.write(f.openStream(link.Control), 1<<20)
+	isPartial := func(delay time.Duration) bool {
+		return f.shore.Demux.HasPartialUpload(linksim.StartTimeMs + (f.now + delay).Milliseconds())
+	}
+	f.run(2 * time.Second)
+	expect.Equal(t, "is partial now and after a silence", []bool{isPartial(0), isPartial(time.Minute)}, []bool{true, false})
+	for f.open[0].deliveredCount == 0 && f.now < time.Minute {
+		f.run(100 * time.Millisecond)
+	}
+	expect.Equal(t, "is partial after the delivery", isPartial(0), false)
 }

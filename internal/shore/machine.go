@@ -76,6 +76,7 @@ func (m *Machine) Apply(entry cluster.Entry) error {
 		Epoch:      protocol.Epoch(entry.Epoch.ID),
 		IsRollback: entry.Epoch.IsRollback,
 	}
+	input.HasPartialUpload = m.Demux.HasPartialUpload
 	if input.IsRollback && input.Epoch != m.Twin.GetEpoch() {
 		m.logger.Warn("starting a new epoch; devices will send again what it lacks", "epoch", input.Epoch.String(),
 			"index", entry.Index)

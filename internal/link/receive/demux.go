@@ -183,6 +183,21 @@ func (d *Demux) Send(reply protocol.Reply) {
 	}
 }
 
+// HasPartialUpload reports whether a gateway that is live at timeMs has delivered a part of a device's control message.
+func (d *Demux) HasPartialUpload(timeMs int64) bool {
+	for _, session := range d.sessions {
+		if timeMs-session.heardMs > sessionLiveMs {
+			continue
+		}
+		for _, flow := range session.flows {
+			if flow.isCurrent && !flow.isRejected && len(flow.partial) > 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // TakeStatuses returns the gateway statuses that arrived since the last call.
 func (d *Demux) TakeStatuses() []protocol.GatewayStatus {
 	statuses := d.statuses

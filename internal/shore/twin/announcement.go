@@ -49,7 +49,7 @@ type BoundChange struct {
 
 // Announcement reports a change of one lane. It precedes the first value that the change affects.
 type Announcement struct {
-	// Sequence counts the site's announcements from 1.
+	// Sequence counts the site's announcements from 1, and jumps at a rollback.
 	Sequence uint64
 	// TimeMs is the cluster time at which the announcement was saved.
 	TimeMs int64
@@ -67,6 +67,19 @@ type Announcement struct {
 	Decision uint16
 	// Changes lists every channel whose bound changed. It is empty for shedding and decimation.
 	Changes []BoundChange
+}
+
+// announcementsPerMs exceeds any site's rate of announcements, and keeps sequences below 2^53.
+const announcementsPerMs = 1000
+
+func (s *state) getLastAnnouncementSequence() uint64 {
+	return s.counters.Announcements + s.skippedSequenceCount
+}
+
+// skipLostAnnouncements continues the sequence from cluster time, because a rollback loses an unknown number.
+func (s *state) skipLostAnnouncements() {
+	lastSequence := max(s.getLastAnnouncementSequence(), uint64(max(s.timeMs, 0))*announcementsPerMs)
+	s.skippedSequenceCount = lastSequence - s.counters.Announcements
 }
 
 func appendAnnouncement(dst []byte, a Announcement) []byte {

@@ -45,7 +45,7 @@ type DecisionMember struct {
 // ListAnnouncements calls visit for each selected announcement until it returns false.
 func (s *Site) ListAnnouncements(query AnnouncementQuery, visit func(Announcement) bool) error {
 	s.stateMutex.Lock()
-	schemas, lastSequence := maps.Clone(s.schemas), s.counters.Announcements
+	schemas, lastSequence := maps.Clone(s.schemas), s.getLastAnnouncementSequence()
 	query.FromMs, query.ToMs = max(query.FromMs, s.retention.horizonMs), min(query.ToMs, s.timeMs+1)
 	s.stateMutex.Unlock()
 	return s.archive.ReadAnnouncements(query.FromMs, query.ToMs, query.NewestFirst, func(reader *wire.Reader) bool {

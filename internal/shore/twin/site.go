@@ -65,7 +65,9 @@ type state struct {
 	// lastLossMs is the cluster time at which a device last reported lost readings, or 0.
 	lastLossMs int64
 	counters   Counters
-	schemas    map[schema.Hash]*schema.Schema
+	// skippedSequenceCount counts the announcement sequences that rollbacks have left out.
+	skippedSequenceCount uint64
+	schemas              map[schema.Hash]*schema.Schema
 	// devices is in order of creation. It includes those that were never accepted.
 	devices      []*deviceState
 	deviceByName map[string]*deviceState
@@ -212,6 +214,9 @@ func (s *Site) startEntry(input Input) {
 	previousUptimeMs := s.uptimeMs
 	s.uptimeMs += min(max(input.TimeMs-s.timeMs, 0), maxUptimeStepMs)
 	s.index, s.timeMs = input.Index, max(s.timeMs, input.TimeMs)
+	if input.IsRollback && input.Epoch != s.epoch {
+		s.skipLostAnnouncements()
+	}
 	s.startEpoch(&input)
 	s.startEra(input.Era)
 	if s.uptimeMs/sweepIntervalMs == previousUptimeMs/sweepIntervalMs {
@@ -220,7 +225,9 @@ func (s *Site) startEntry(input Input) {
 	for _, device := range s.devices {
 		s.workers[0].expireSegments(device)
 	}
-	s.repeatSchemaRequests()
+	if input.HasPartialUpload == nil || !input.HasPartialUpload(input.TimeMs) {
+		s.repeatSchemaRequests()
+	}
 	s.results.expire(s.timeMs)
 	s.retention.advance(s.uptimeMs, s.timeMs, s.retentionMs)
 	if s.alarmRetentionMs > 0 {
@@ -336,7 +343,7 @@ func (s *Site) gatherBatch() *Batch {
 		}
 		for _, announcement := range result.announcements {
 			s.counters.Announcements++
-			announcement.Sequence, announcement.TimeMs = s.counters.Announcements, s.timeMs
+			announcement.Sequence, announcement.TimeMs = s.getLastAnnouncementSequence(), s.timeMs
 			s.deviceByName[announcement.Device.Name].lanes[announcement.Priority].recordCause(&announcement)
 			batch.Announcements = append(batch.Announcements, announcement)
 		}

@@ -109,6 +109,7 @@ func (s *state) appendHeader(dst []byte) []byte {
 	for _, counter := range s.counters.listFields() {
 		dst = binary.AppendUvarint(dst, *counter)
 	}
+	dst = binary.AppendUvarint(dst, s.skippedSequenceCount)
 	hashes := slices.SortedFunc(maps.Keys(s.schemas), func(a, b schema.Hash) int { return bytes.Compare(a[:], b[:]) })
 	dst = appendList(dst, hashes, func(dst []byte, hash schema.Hash) []byte {
 		return wire.AppendBytes(dst, s.schemas[hash].Append(nil))
@@ -135,6 +136,9 @@ func (s *state) readHeader(reader *wire.Reader) (version uint8, deviceCount int)
 	s.retention.readState(reader)
 	for _, counter := range s.counters.listFields() {
 		*counter = reader.ReadUvarint()
+	}
+	if version > thirdReleaseVersion {
+		s.skippedSequenceCount = reader.ReadUvarint()
 	}
 	readEach(reader, func() {
 		channels, err := schema.Parse(reader.ReadBytes())

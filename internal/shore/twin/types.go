@@ -9,6 +9,9 @@ import (
 
 // Input is one committed log entry, after the link has reassembled its datagrams.
 type Input struct {
+	// HasPartialUpload reports whether a control message is on its way, which can be a requested channel list or
+	// delay one. It may be nil.
+	HasPartialUpload func(timeMs int64) bool
 	// Index rises with every Input; it may skip numbers.
 	Index uint64
 	// TimeMs is cluster time. It never decreases.

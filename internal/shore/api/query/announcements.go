@@ -25,7 +25,7 @@ func (s *Site) ListAnnouncements(
 	if _, err := s.FindMembers(t); err != nil {
 		return nil, err
 	}
-	// Announcements share times, so the token's time narrows the scan and its sequence decides.
+	// Announcements share times, so the token's time narrows the scan and its sequence decides within that time.
 	isBeforeStart := func(sequence uint64) bool { return sequence < start.sequence }
 	if start.sequence > 0 && filter.NewestFirst {
 		filter.ToMs, isBeforeStart = start.timeMs+1, func(sequence uint64) bool { return sequence > start.sequence }
@@ -36,7 +36,7 @@ func (s *Site) ListAnnouncements(
 	cache := selection.ProjectionCache{Selector: selection.NewSelector(t.Patterns)}
 	scanCount := 0
 	err := s.Twin.ListAnnouncements(filter, func(announcement twin.Announcement) bool {
-		if isBeforeStart(announcement.Sequence) {
+		if announcement.TimeMs == start.timeMs && isBeforeStart(announcement.Sequence) {
 			return true
 		}
 		scanCount++
