@@ -78,7 +78,11 @@ func checkBackupReplacement(path string, sites []string) error {
 		return err
 	}
 	defer func() { _ = previous.Close() }()
-	previousSites, _ := cluster.ListBackupSites(previous) // what cannot be read cannot be restored either
+	previousSites, err := cluster.ListBackupSites(previous)
+	// A malformed file cannot be restored, but one whose read has failed can be whole.
+	if _, isReadError := errors.AsType[*os.PathError](err); isReadError {
+		return fmt.Errorf("%s is unchanged, because its sites are unknown: %w", path, err)
+	}
 	for _, site := range previousSites {
 		if !slices.Contains(sites, site) {
 			return fmt.Errorf("%s is unchanged, because it holds site %s and this node has no ready replica of it; "+
