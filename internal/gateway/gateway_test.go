@@ -20,6 +20,7 @@ import (
 	"twinsync.example/twinsync/internal/ops/pki/pkitest"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/protocol/lan"
+	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
 const socketTimeout = 30 * time.Second
@@ -225,4 +226,23 @@ func TestDialChecksTheReplicaName(t *testing.T) {
 	if err == nil || !strings.Contains(err.Error(), "twin-2") {
 		t.Errorf("Dial() = %v, expected an error that names twin-2", err)
 	}
+}
+
+func TestRefusedGatewayBacksOff(t *testing.T) {
+	t.Parallel()
+	issuer, logger := pkitest.NewIssuer(t), slog.New(slog.DiscardHandler)
+	twin, credential := issuer.Issue(pki.RoleTwin, "", "twin-1"), issuer.Issue(pki.RoleGateway, "fenmark", "gateway-1")
+	twin.SetRevoked([]string{credential.Serial})
+	listener := expect.Must(dtls.Listen(dtls.ListenerOptions{Address: "127.0.0.1:0", Credential: twin, Logger: logger}))
+	start := time.Now()
+	gateway := expect.Must(Start(Options{Credential: credential, Logger: logger, Config: config.Gateway{
+		Listen: "127.0.0.1:0", LinkKbps: 100, Replicas: []config.Endpoint{{Name: "twin-1", Address: listener.GetAddress()}},
+	}}))
+	defer func() { expect.NoError(t, gateway.Close(), listener.Close()) }()
+	expect.WaitUntil(t, func() bool {
+		gateway.mutex.Lock()
+		defer gateway.mutex.Unlock()
+		return gateway.replicas[0].refusalBackoff >= 8*redialCheckInterval
+	}, func() string { return "the gateway has not counted four refusals" })
+	expect.Equal(t, "has waited for three backoffs", time.Since(start) >= 7*redialCheckInterval, true)
 }

@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"context"
+	"errors"
+	"net"
 	"slices"
 	"time"
 
@@ -15,6 +17,10 @@ const (
 	redialCheckInterval = 250 * time.Millisecond
 	// dialTimeout covers a handshake of three round trips with a few losses.
 	dialTimeout = 8 * time.Second
+	// maxRefusalBackoff limits the pause between dials to a replica that ends each session at once.
+	maxRefusalBackoff = 16 * time.Second
+	// timeReportCount is how often a new session carries the gateway's time, since a datagram may be lost.
+	timeReportCount = 3
 )
 
 // replicaSession keeps a DTLS session to one replica. A restarted replica sends no error, so
@@ -27,6 +33,9 @@ type replicaSession struct {
 	cancel   context.CancelFunc
 	// connection is guarded by the Gateway's lock. It is nil while there is no session.
 	connection *dtls.Connection
+	// The same lock guards the rest. refusalBackoff is 0 once the replica has answered in a session.
+	refusalBackoff, dialTime time.Duration
+	unsentTimeReportCount    int
 }
 
 // listReplicas returns the nodes that host the site. A configured address takes precedence over
@@ -102,6 +111,27 @@ func (s *replicaSession) needsDial() bool {
 	return !s.gateway.isIsolated && (s.connection == nil || s.gateway.core.IsReplicaSilent(clock.Now(), s.index))
 }
 
+func (s *replicaSession) isDialDue() bool {
+	s.gateway.mutex.Lock()
+	defer s.gateway.mutex.Unlock()
+	return clock.Now() >= s.dialTime
+}
+
+// reportTime tells a replica that may be starting how far cluster time has come, if the wall clock agrees.
+func (s *replicaSession) reportTime() {
+	g := s.gateway
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if s.unsentTimeReportCount == 0 || s.connection == nil || g.isIsolated {
+		return
+	}
+	s.unsentTimeReportCount--
+	interval, _ := g.core.sender.GetClusterTime(clock.Now())
+	if timeMs := interval.GetMidpointMs(); time.Since(time.UnixMilli(timeMs)).Abs() <= clock.MaxSkew/2 {
+		s.connection.SendGatewayTime(timeMs)
+	}
+}
+
 func (g *Gateway) isLinkUp() bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -113,9 +143,10 @@ func (s *replicaSession) maintain(ctx context.Context) {
 	defer ticker.Stop()
 	// The first dial is unconditional: any configured node can say where the site is now.
 	for isFirst := true; ; isFirst = false {
-		if isFirst || s.needsDial() && !s.stopIfUnlisted(ctx) {
+		if isFirst || s.needsDial() && !s.stopIfUnlisted(ctx) && s.isDialDue() {
 			s.dial(ctx, ticker.C)
 		}
+		s.reportTime()
 		select {
 		case <-ctx.Done():
 			return
@@ -147,6 +178,12 @@ func (s *replicaSession) dial(ctx context.Context, ticks <-chan time.Time) {
 		if ctx.Err() == nil && s.needsDial() {
 			g.logger.Warn("cannot connect to a replica", "replica", s.endpoint.Name, "error", err)
 		}
+		// A network error or a timeout has cost little, and the link's return must be noticed at once.
+		if _, isNetworkError := errors.AsType[*net.OpError](err); !isNetworkError && dialContext.Err() == nil {
+			g.mutex.Lock()
+			s.delayNextDial()
+			g.mutex.Unlock()
+		}
 		return
 	}
 	g.mutex.Lock()
@@ -157,13 +194,16 @@ func (s *replicaSession) dial(ctx context.Context, ticks <-chan time.Time) {
 	}
 	g.logger.Info("connected to a replica", "replica", s.endpoint.Name)
 	s.setConnection(connection)
+	s.unsentTimeReportCount = timeReportCount
 	g.workers.Go(func() { s.readAcks(ctx, connection) })
 }
 
 func (s *replicaSession) readAcks(ctx context.Context, connection *dtls.Connection) {
 	g := s.gateway
 	defer context.AfterFunc(ctx, connection.Close)()
+	isAnswered := false
 	connection.Serve(g.logger, func(datagram []byte) error {
+		isAnswered = true
 		g.mutex.Lock()
 		defer g.mutex.Unlock()
 		if s.connection != connection || g.isIsolated {
@@ -173,9 +213,20 @@ func (s *replicaSession) readAcks(ctx context.Context, connection *dtls.Connecti
 	})
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	if isAnswered {
+		s.refusalBackoff = 0
+	} else if s.connection == connection {
+		s.delayNextDial()
+	}
 	if s.connection == connection {
 		s.setConnection(nil)
 	}
+}
+
+// delayNextDial follows a refusal, which costs the link a whole handshake. The caller holds the lock.
+func (s *replicaSession) delayNextDial() {
+	s.refusalBackoff = min(max(2*s.refusalBackoff, redialCheckInterval), maxRefusalBackoff)
+	s.dialTime = clock.Now() + s.refusalBackoff
 }
 
 // handleDatagram takes an acknowledgement or a placement. The caller holds the lock.

@@ -72,7 +72,7 @@ func Start(settings config.Twin, logger *slog.Logger) (*Node, error) {
 	}
 	n.Cluster, err = cluster.Open(cluster.Options{
 		DataDirectory: settings.DataDirectory, Topology: settings.Topology, Credential: credential,
-		ListenAddress: settings.Listen.Peer, Clock: &n.Clock, Logger: logger,
+		ListenAddress: settings.Listen.Peer, Clock: &n.Clock, Logger: logger, ExpectsGatewayTimes: true,
 		NewStateMachine: func(site string, storage store.Store) cluster.StateMachine {
 			return NewMachine(site, storage, twinOptions, logger)
 		},
@@ -100,7 +100,8 @@ func (n *Node) listen(settings config.Twin) (err error) {
 	n.settings = settings
 	n.link, err = dtls.Listen(dtls.ListenerOptions{
 		Address: settings.Listen.Link, Credential: n.credential, Logger: n.logger,
-		FindSite: n.findLinkSite, GetTopology: func() config.Topology { return n.directory.Load().topology },
+		ObserveGatewayTime: n.Cluster.ObserveGatewayTime,
+		FindSite:           n.findLinkSite, GetTopology: func() config.Topology { return n.directory.Load().topology },
 	})
 	if err != nil {
 		return err

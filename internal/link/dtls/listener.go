@@ -47,7 +47,9 @@ type ListenerOptions struct {
 	FindSite func(name string) (Site, bool)
 	// GetTopology returns the current topology, of which each gateway is told its site's part.
 	GetTopology func() config.Topology
-	Logger      *slog.Logger
+	// ObserveGatewayTime, which may be nil, receives what a gateway passes to SendGatewayTime.
+	ObserveGatewayTime func(timeMs int64)
+	Logger             *slog.Logger
 }
 
 // Listener is a shore node's end of the link, for all of its sites.
@@ -181,6 +183,12 @@ func (l *Listener) serveGateway(connection *Connection) {
 	defer l.removeSession(session)
 	placementTime := clock.Now() - placementInterval
 	connection.Serve(l.options.Logger, func(packet []byte) error {
+		if timeMs, isTime := parseGatewayTime(packet); isTime {
+			if l.options.ObserveGatewayTime != nil {
+				l.options.ObserveGatewayTime(timeMs)
+			}
+			return nil
+		}
 		if now := clock.Now(); now-placementTime >= placementInterval {
 			placementTime = now
 			session.hasDatagram.Store(true)

@@ -49,6 +49,8 @@ type Options struct {
 	// NewStateMachine is called when a replica is opened or created. It must be quick, must not
 	// call the node, and must return a pointer.
 	NewStateMachine func(site string, store store.Store) StateMachine
+	// ExpectsGatewayTimes promises calls to ObserveGatewayTime.
+	ExpectsGatewayTimes bool
 	// SnapshotInterval and RetainedEntryCount are as in core.Options.
 	SnapshotInterval   time.Duration
 	RetainedEntryCount uint64
@@ -111,6 +113,9 @@ func (n *Node) start(address string) (err error) {
 	n.core, err = core.New(options, n.disk, clock.Now(), n.options.Clock.NowMs())
 	if err != nil {
 		return err
+	}
+	if n.options.ExpectsGatewayTimes {
+		n.core.GetClock().ExpectGatewayTimes()
 	}
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
@@ -261,6 +266,11 @@ func (n *Node) SetTopology(topology config.Topology) (err error) {
 		n.followTopology()
 	})
 	return err
+}
+
+// ObserveGatewayTime is clustertime.Clock.ObserveGatewayTime.
+func (n *Node) ObserveGatewayTime(timeMs int64) {
+	n.run(func(now time.Duration) { n.core.GetClock().ObserveGatewayTime(now, timeMs) })
 }
 
 // SetIsolated drops every message to and from the peers while isolated is true. It injects a fault.

@@ -41,7 +41,7 @@ type Options struct {
 	Effort float64
 	// Imports holds the models from files. A site has one partial upload, so the Trainer proposes these too.
 	Imports []*twin.ModelUpload
-	Logger *slog.Logger
+	Logger  *slog.Logger
 }
 
 // Trainer serves one site for one period of leadership. It is not safe for concurrent use.

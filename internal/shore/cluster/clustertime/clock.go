@@ -86,6 +86,7 @@ type Clock struct {
 	lastTick            time.Duration
 	start               startState
 	step                stepState
+	witness             startWitness
 	// wallTimesMs is the buffer of listWallTimes.
 	wallTimesMs []int64
 }
@@ -228,6 +229,7 @@ func (c *Clock) Tick(now time.Duration, wallMs int64) Lead {
 		return c.correctOffset(now, elapsed)
 	}
 	if wallTimesMs := c.findStableWallTimes(now, elapsed); wallTimesMs != nil {
+		c.witness.waited += elapsed
 		c.beginEra(now, wallTimesMs)
 	}
 	return Lead{}
@@ -284,8 +286,15 @@ func (c *Clock) beginEra(now time.Duration, wallTimesMs []int64) {
 	for len(candidatesMs) > 1 && isRefuted(candidatesMs[0]) && c.state.ErrorMs <= clock.MaxSkew.Milliseconds() {
 		candidatesMs = candidatesMs[1:]
 	}
-	c.step.deadline = now + stepPeriod
-	c.synchronize(now, time.Duration(candidatesMs[0])*time.Millisecond, c.ownEra)
+	timeMs, isDecided := c.chooseStartTime(now, candidatesMs[0])
+	if !isDecided {
+		return
+	}
+	// An era never steps to the wall clocks that gateways have contradicted.
+	if timeMs == candidatesMs[0] {
+		c.step.deadline = now + stepPeriod
+	}
+	c.synchronize(now, time.Duration(timeMs)*time.Millisecond, c.ownEra)
 }
 
 // correctOffset corrects only an error that both middle clocks agree on: with two nodes up, one is correct.
