@@ -13,14 +13,14 @@ const removalInterval = 500 * time.Millisecond
 
 // removedDevices holds the names of each site's removed devices and the retention, as of one topology generation.
 type removedDevices struct {
-	generation uint64
-	bySite     map[string][]string
-	retention  time.Duration
+	topology  config.Topology
+	bySite    map[string][]string
+	retention time.Duration
 }
 
 func (n *Node) setRemovedDevices(settings config.Twin) {
 	n.removed.Store(&removedDevices{
-		generation: settings.Topology.Generation, bySite: settings.RemovedDevices, retention: settings.Retention,
+		topology: settings.Topology, bySite: settings.RemovedDevices, retention: settings.Retention,
 	})
 }
 
@@ -34,8 +34,12 @@ func (n *Node) proposeRemovals(ctx context.Context) {
 		}
 		removed := n.removed.Load()
 		for site, group := range n.directory.Load().groups {
+			// A peer can have brought a newer topology than this node's configuration has.
+			if _, isPlanned := removed.topology.FindSite(site); !isPlanned {
+				continue
+			}
 			removal := twin.Removal{
-				Generation: removed.generation, Devices: removed.bySite[site],
+				Generation: removed.topology.Generation, Devices: removed.bySite[site],
 				RetentionMs: removed.retention.Milliseconds(),
 			}
 			// After a rollback any generation is accepted, so an outdated configuration would undo a later one.
