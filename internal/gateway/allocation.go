@@ -54,7 +54,7 @@ func (c *Core) reallocate(now time.Duration) {
 		SizeError: c.requester.sizeMeter.getError(), HighSizeError: c.requester.highSizeMeter.getError(),
 		Queued: c.measureQueues(now), Lanes: input.Lanes,
 	}
-	input.UnusedShare = 1 - link.MaxBurstTime.Seconds()/max(c.requester.tickTime, link.MaxBurstTime).Seconds()
+	input.UnusedShare = c.tickMeter.unusedShare
 	input.HasBackfill = c.isBackfillLimitedByLink()
 	for priority := range input.Lanes {
 		input.Lanes[priority] = input.Lanes[priority][:0]

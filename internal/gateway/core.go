@@ -66,6 +66,7 @@ type Core struct {
 	allocatorInput allocator.Input
 	allocation     allocator.Result
 	requester      requester
+	tickMeter      tickMeter
 	models         []*cachedModel
 
 	// connections includes the standby connections. devices holds the others, in order of activation.
@@ -212,6 +213,7 @@ func (c *Core) HandleDatagram(now time.Duration, index int, datagram []byte) err
 
 // Tick allocates, sends heartbeats and transmits. Call it every TickInterval.
 func (c *Core) Tick(now time.Duration) {
+	c.tickMeter.recordTick(now)
 	c.sender.SetDeviceCount(len(c.devices))
 	if isUp := c.sender.IsUp(now); isUp != c.isLinkUp {
 		c.isLinkUp = isUp

@@ -30,8 +30,8 @@ var plantedBugs = map[string]plantedBug{
 		"edge/session/timeline.go", "h.era, h.interval = heartbeat.Era, clock.Interval{}", "h.era = heartbeat.Era",
 	},
 	"add the stored clock error": {
-		"shore/cluster/clustertime/clock.go", "time.Duration(candidatesMs[0])",
-		"time.Duration(candidatesMs[0]+c.state.ErrorMs)",
+		"shore/cluster/clustertime/clock.go", "now, time.Duration(timeMs)",
+		"now, time.Duration(timeMs+c.state.ErrorMs)",
 	},
 	"refuse skew only on shore": {
 		"shore/twin/live.go", "clock.IsFuture(timeMs, w.site.timeMs)", "timeMs > w.site.timeMs+100",
