@@ -35,7 +35,7 @@ const (
 	MaxSampleCount = 1 << 16
 	// ChecksumSize is the length of the little-endian checksum that follows a frame's body.
 	ChecksumSize = 4
-	// shortChecksumSize replaces ChecksumSize in the segments of earlier releases, whose version lacks longChecksumFlag.
+	// shortChecksumSize replaces ChecksumSize in segments of earlier releases, whose version lacks longChecksumFlag.
 	shortChecksumSize = 2
 	longChecksumFlag  = 0x80
 	// FrameOverhead is the typical number of a frame's bytes that do not depend on its rows.

@@ -17,7 +17,8 @@ type SharedChecksum struct {
 func (s *SharedChecksum) AddFrame(frame []byte) (body []byte) {
 	end := len(frame) - getChecksumSize(s.IsShort)
 	if s.IsShort {
-		s.Value = s.Value<<1&0xffff ^ s.Value>>15*shortChecksumPolynomial ^ uint32(binary.LittleEndian.Uint16(frame[end:]))
+		s.Value = s.Value<<1&0xffff ^ s.Value>>15*shortChecksumPolynomial ^
+			uint32(binary.LittleEndian.Uint16(frame[end:]))
 	} else {
 		s.Value = s.Value<<1 ^ s.Value>>31*sharedChecksumPolynomial ^ binary.LittleEndian.Uint32(frame[end:])
 	}

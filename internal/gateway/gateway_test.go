@@ -236,7 +236,8 @@ func TestRefusedGatewayBacksOff(t *testing.T) {
 	listener := expect.Must(dtls.Listen(dtls.ListenerOptions{Address: "127.0.0.1:0", Credential: twin, Logger: logger}))
 	start := time.Now()
 	gateway := expect.Must(Start(Options{Credential: credential, Logger: logger, Config: config.Gateway{
-		Listen: "127.0.0.1:0", LinkKbps: 100, Replicas: []config.Endpoint{{Name: "twin-1", Address: listener.GetAddress()}},
+		Listen: "127.0.0.1:0", LinkKbps: 100,
+		Replicas: []config.Endpoint{{Name: "twin-1", Address: listener.GetAddress()}},
 	}}))
 	defer func() { expect.NoError(t, gateway.Close(), listener.Close()) }()
 	expect.WaitUntil(t, func() bool {

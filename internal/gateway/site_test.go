@@ -150,7 +150,7 @@ func (s *testSite) deliver(message protocol.Message) {
 }
 
 // completeFrames is the protocol.FrameVerifier of a twin that takes each frame from its device.
-func (s *testSite) completeFrames(_, frames []protocol.Message, _ []byte, _ codec.SharedChecksum) bool {
+func (s *testSite) completeFrames(_, frames []protocol.Message, _ []byte, _ uint32, _ bool) bool {
 	for index, frame := range frames {
 		unsaved := s.byName[frame.Segment.Device].lanes[(frame.Segment.Number-1)%schema.PriorityCount].unsaved
 		position := slices.IndexFunc(unsaved, func(sent lan.Frame) bool {

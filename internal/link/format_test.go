@@ -38,7 +38,7 @@ func TestBlockRoundTrip(t *testing.T) {
 				item.IsShared, item.Index = true, 0
 				width := rapid.IntRange(0, MaxIndexSumWidth).Draw(t, "index sum width")
 				b.Sharing = &Sharing{
-					Checksum: checksumGenerator.Draw(t, "checksum"),
+					Checksum: anyChecksum.Draw(t, "checksum"),
 					IndexSum: rapid.Uint64Max(1<<width-1).Draw(t, "index sum"), IndexSumWidth: width,
 				}
 				if b.Class == High {
@@ -74,7 +74,7 @@ func TestGoldenPacket(t *testing.T) {
 	}
 }
 
-var checksumGenerator = rapid.Map(rapid.Make[codec.SharedChecksum](), func(c codec.SharedChecksum) codec.SharedChecksum {
+var anyChecksum = rapid.Map(rapid.Make[codec.SharedChecksum](), func(c codec.SharedChecksum) codec.SharedChecksum {
 	if c.IsShort {
 		c.Value &= 0xffff
 	}

@@ -301,7 +301,7 @@ func TestUploadIsPartialOnlyWhileItsGatewayDeliversIt(t *testing.T) {
 		return f.shore.Demux.HasPartialUpload(linksim.StartTimeMs + (f.now + delay).Milliseconds())
 	}
 	f.run(2 * time.Second)
-	expect.Equal(t, "is partial now and after a silence", []bool{isPartial(0), isPartial(time.Minute)}, []bool{true, false})
+	expect.Equal(t, "is partial now and later", []bool{isPartial(0), isPartial(time.Minute)}, []bool{true, false})
 	for f.open[0].deliveredCount == 0 && f.now < time.Minute {
 		f.run(100 * time.Millisecond)
 	}

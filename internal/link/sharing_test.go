@@ -14,7 +14,7 @@ import (
 )
 
 // verifyFrames is the fixture's protocol.FrameVerifier. A frame from its stream's rejectSequence on fails.
-func (f *fixture) verifyFrames(_, frames []protocol.Message, codes []byte, checksum codec.SharedChecksum) bool {
+func (f *fixture) verifyFrames(_, frames []protocol.Message, codes []byte, checksum uint32, _ bool) bool {
 	var expected codec.SharedChecksum
 	var expectedCodes codec.CodeString
 	for _, frame := range frames {
@@ -30,7 +30,7 @@ func (f *fixture) verifyFrames(_, frames []protocol.Message, codes []byte, check
 			f.t.Fatalf("%v: the body of frame %d is wrong or out of order", s.id, frame.Sequence)
 		}
 	}
-	expect.Equal(f.t, "shared checksum", checksum, expected)
+	expect.Equal(f.t, "shared checksum", checksum, expected.Value)
 	expect.Equal(f.t, "codes", codes, expectedCodes.Data)
 	for index, frame := range frames {
 		frames[index].Payload = f.streams[frame.Segment].payloads[frame.Sequence]

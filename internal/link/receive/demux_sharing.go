@@ -26,7 +26,8 @@ func (d *delivery) applySharedBlock(b link.EncodedBlock) bool {
 		len(session.deferred[b.Class]) < maxDeferredBlockCount:
 		session.deferBlock(b.Data)
 		return false
-	case !isInOrder || verify == nil || !verify(d.messages, frames, b.Sharing.Codes, b.Sharing.Checksum):
+	case !isInOrder || verify == nil ||
+		!verify(d.messages, frames, b.Sharing.Codes, b.Sharing.Checksum.Value, b.Sharing.Checksum.IsShort):
 		session.refuseBlock(b.Class, b.Number)
 		return false
 	}

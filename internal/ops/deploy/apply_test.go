@@ -15,7 +15,8 @@ func TestChangesOfAnInterruptedRunAreListedAgain(t *testing.T) {
 	editFile(t, filepath.Join(directory, "channels.csv"), "0.02", "0.03")
 	interrupted := expect.Must(Prepare(directory, nil))
 	expect.NoError(t, interrupted.Write())
-	expect.Equal(t, "changed paths", expect.Must(Apply(directory, nil)).Changed, []string{"fenmark/wtg1", "fenmark/wtg2"})
+	expect.Equal(t, "changed paths", expect.Must(Apply(directory, nil)).Changed,
+		[]string{"fenmark/wtg1", "fenmark/wtg2"})
 	expect.Equal(t, "count after a complete run", len(expect.Must(Apply(directory, nil)).Changed), 0)
 }
 

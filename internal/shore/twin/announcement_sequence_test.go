@@ -14,7 +14,8 @@ func TestRollbackReusesNoAnnouncementSequence(t *testing.T) {
 	announce := func() uint64 {
 		channels[0].Bound /= 2
 		device = device.restart(t, channels)
-		f.apply(device.encodeControl(&device.register), device.encodeControl(&protocol.SchemaUpload{Schema: device.schema}))
+		f.apply(device.encodeControl(&device.register),
+			device.encodeControl(&protocol.SchemaUpload{Schema: device.schema}))
 		return f.getLastBatch().Announcements[0].Sequence
 	}
 	backup := f.takeSnapshot()

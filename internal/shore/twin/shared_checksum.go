@@ -39,8 +39,9 @@ var rowTables = sync.Pool{New: func() any { return new(schema.RowTable) }}
 
 // verifyFrames is the protocol.FrameVerifier of the present entry.
 func (s *Site) verifyFrames(
-	delivered, messages []protocol.Message, codes []byte, checksum codec.SharedChecksum,
+	delivered, messages []protocol.Message, codes []byte, value uint32, isShort bool,
 ) bool {
+	checksum := codec.SharedChecksum{Value: value, IsShort: isShort}
 	s.routeMessages(delivered)
 	frames := s.locateFrames(messages)
 	if frames == nil {

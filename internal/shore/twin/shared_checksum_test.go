@@ -28,7 +28,7 @@ func (f *fixture) applyShared(earlier []protocol.Message, frames ...protocol.Mes
 		}
 	}
 	readLink := func(verify protocol.FrameVerifier) ([]protocol.Message, []protocol.GatewayStatus) {
-		if isVerified = verify(earlier, bodies, codes.Data, checksum); isVerified {
+		if isVerified = verify(earlier, bodies, codes.Data, checksum.Value, false); isVerified {
 			expect.Equal(f.t, "completed frames", bodies, frames)
 			return slices.Concat(earlier, bodies), nil
 		}
