@@ -174,7 +174,7 @@ func (s *Site) executeAlarmCommand(command *alarm.Command) Result {
 	count, err := s.alarms.Execute(&host, command, s.timeMs)
 	s.sendAllControls(host.changed)
 	for _, device := range s.devices {
-		if command.Action == alarm.Acknowledge && device.alarms.HasExpiredPoints() {
+		if command.Action == alarm.Acknowledge && s.GetAlarms().IsUpgraded && device.alarms.HasExpiredPoints() {
 			s.bindAlarms(device, true)
 		}
 	}

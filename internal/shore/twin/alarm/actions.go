@@ -150,7 +150,7 @@ func (e *Engine) RecordRollback(nowMs int64) {
 // RecordEarlierEpoch follows a sign that the site has run before, although its twins started empty. Clients can hold
 // sequences of that journal. After a rollback, or an earlier call, it does nothing.
 func (e *Engine) RecordEarlierEpoch(nowMs int64) {
-	if e.sequence < minSkippedSequence {
+	if e.sequence < minSkippedSequence && (e.isUpgraded || e.sequence == 0) {
 		e.skipSequences(nowMs)
 	}
 }

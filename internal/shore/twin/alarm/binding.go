@@ -81,7 +81,7 @@ func (e *Engine) addDevice(info DeviceInfo, nowMs int64) *Device {
 			recorder: recorder{deviceName: info.Name, engine: e},
 			silence:  &point{rule: deviceRule}, heardMs: nowMs,
 		})
-		if e.link.status.IsActive {
+		if e.link.status.IsActive && e.isUpgraded {
 			e.devices[index].lastSilentMs = nowMs
 		}
 	}

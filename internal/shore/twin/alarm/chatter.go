@@ -45,9 +45,15 @@ type limiter struct {
 // addOnset reports whether the onset overflows the bucket.
 func (l *limiter) addOnset(timeMs int64) bool {
 	lastMs := l.onsetsMs[chatterRate-1]
-	levelMs := max(l.levelMs-max(timeMs-lastMs, lastMs-timeMs), 0) + chatterCostMs
 	copy(l.onsetsMs[:], l.onsetsMs[1:])
-	l.onsetsMs[chatterRate-1], l.levelMs, l.settleAtMs = timeMs, min(levelMs, chatterBurst*chatterCostMs), 0
+	l.onsetsMs[chatterRate-1], l.settleAtMs = timeMs, 0
+	return l.fillBucket(timeMs - lastMs)
+}
+
+// fillBucket adds an onset at distanceMs from the last one, and reports whether the bucket overflows.
+func (l *limiter) fillBucket(distanceMs int64) bool {
+	levelMs := max(l.levelMs-max(distanceMs, -distanceMs), 0) + chatterCostMs
+	l.levelMs = min(levelMs, chatterBurst*chatterCostMs)
 	return levelMs > chatterBurst*chatterCostMs
 }
 
@@ -110,14 +116,18 @@ func (p *point) countOnset(r *recorder, aspect int, timeMs int64) {
 	if p.chatter == nil {
 		p.chatter = new(chatter)
 	}
-	c, l := p.chatter, &p.chatter.limiters[aspect]
-	if !l.addOnset(timeMs) {
-		return
+	if l := &p.chatter.limiters[aspect]; l.addOnset(timeMs) {
+		l.startMs = slices.Min(l.onsetsMs[:])
+		p.startEpisode(r, aspect, timeMs)
 	}
+}
+
+func (p *point) startEpisode(r *recorder, aspect int, timeMs int64) {
+	c := p.chatter
 	if !p.isChattering() {
 		c.dueMs = 0
 	}
-	l.isExceeded, l.startMs = true, slices.Min(l.onsetsMs[:])
+	c.limiters[aspect].isExceeded = true
 	if aspect == aspectCause {
 		c.cause = p.status.Cause
 	}
@@ -138,6 +148,10 @@ func (p *point) summarizeTransition(r *recorder, kind EventKind, timeMs int64, i
 
 // checkChatter ends the episodes and records the summary that are due at cluster time nowMs.
 func (p *point) checkChatter(r *recorder, nowMs int64) {
+	if !r.engine.isUpgraded {
+		p.checkChatterV2(r, nowMs)
+		return
+	}
 	c, hasRecentOnset := p.chatter, false
 	for aspect := range c.limiters {
 		l := &c.limiters[aspect]
@@ -183,7 +197,11 @@ func (p *point) settleEpisode(r *recorder, aspect int, effectiveMs int64) {
 		}
 		c.raise, needsNotice = Raise{}, true
 	}
-	if needsNotice && p.status.IsActive && !p.status.IsSilenced() {
+	p.recordSettling(r, needsNotice, effectiveMs)
+}
+
+func (p *point) recordSettling(r *recorder, needsNotice bool, effectiveMs int64) {
+	if c := p.chatter; needsNotice && p.status.IsActive && !p.status.IsSilenced() {
 		r.recordNotice(p, EventSettled, effectiveMs, Author{}).Summary = c.takeSummary()
 	} else {
 		r.record(p, EventSettled, effectiveMs, Author{}).Summary = c.takeSummary()

@@ -70,7 +70,9 @@ type Command struct {
 // has changed, or the number of streams of the rules that it has set.
 func (e *Engine) Execute(host Host, command *Command, nowMs int64) (count int, err error) {
 	e.limitsChatter = e.limitsChatter || !command.isVersion1
-	e.isUpgraded = e.isUpgraded || !command.isVersion1 && !command.isVersion2
+	if !e.isUpgraded && !command.isVersion1 && !command.isVersion2 {
+		e.upgradeState(host)
+	}
 	if err := alarmrule.ValidateText("comment", command.Comment); err != nil {
 		return 0, err
 	}

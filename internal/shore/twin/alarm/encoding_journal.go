@@ -122,15 +122,12 @@ func (c *coder) codeLimiters(state *chatter) {
 	}
 }
 
-// readLimitersV2 reads the two limiters that live and late onsets shared. An episode continues from its last onset.
+// readLimitersV2 reads the two limiters that live and late onsets shared.
 func (c *coder) readLimitersV2(state *chatter) {
 	for _, aspect := range []int{aspectActivity, aspectCause} {
 		l := &state.limiters[aspect]
-		var liveMs, lateMs int64
-		c.codeVarints(&l.levelMs, &liveMs, &lateMs)
-		c.reader.ReadUvarint() // The number of onsets in a fixed period.
+		c.codeVarints(&l.levelMs, &l.onsetsMs[liveIndexV2], &l.onsetsMs[lateIndexV2])
+		l.onsetsMs[countIndexV2] = int64(c.reader.ReadUvarint())
 		c.codeBools(&l.isExceeded)
-		l.startMs = max(liveMs, lateMs)
-		l.onsetsMs = [...]int64{l.startMs, l.startMs, l.startMs}
 	}
 }

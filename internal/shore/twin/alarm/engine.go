@@ -26,7 +26,7 @@ type Engine struct {
 	// they must apply the entries of version 1 as that version did.
 	limitsChatter bool
 	// isUpgraded is the same for version 3. The frames in an earlier log are acknowledged, so none may be rejected, and
-	// they name the guard sets that their release derived.
+	// they name the guard sets that their release derived. Clients have read its events, so they must stay the same.
 	isUpgraded bool
 	// view is the last one that Publish returned.
 	view *View

@@ -212,7 +212,7 @@ func (e *evaluation) start(value *LiveValue, nowMs int64) {
 	if value.End.Lineage != 0 {
 		e.end = value.End
 	}
-	e.followValue(value, nowMs)
+	e.adoptValue(value, nowMs)
 }
 
 // isGuarded reports whether a decimated frame with parameters has every crossing of the rule's thresholds in column.
@@ -230,6 +230,12 @@ func (p *point) setLagLimits(limits schema.LagLimits) {
 // followValue takes the staleness of the stream's live value, which something other than a sample has changed at
 // cluster time nowMs. If the value is fresh, the present rule evaluates it.
 func (e *evaluation) followValue(value *LiveValue, nowMs int64) {
+	if e.recorder.engine.isUpgraded {
+		e.adoptValue(value, nowMs)
+	}
+}
+
+func (e *evaluation) adoptValue(value *LiveValue, nowMs int64) {
 	e.recorder.isChanged = true
 	staleAtMs := value.OriginMs + e.staleAfterMs
 	if value.Quality == schema.Absent || value.IsShed || nowMs >= staleAtMs {

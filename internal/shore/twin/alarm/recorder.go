@@ -58,6 +58,10 @@ func (r *recorder) recordNotice(p *point, kind EventKind, effectiveMs int64, aut
 // raise reports an excursion that does not change status.IsActive. An active alarm keeps the time and value of a
 // later one.
 func (p *point) raise(r *recorder, change transition, isLate bool) {
+	if !r.engine.isUpgraded {
+		p.reportTransitionV2(r, EventRaised, change, isLate)
+		return
+	}
 	isSummarized := p.continueEpisode(r, getRaiseAspect(isLate), change.timeMs)
 	p.reportRaise(r, change, isLate, isSummarized, p.status.IsActive && change.timeMs < p.getNewestRaise().TimeMs)
 }
@@ -125,8 +129,11 @@ func (p *point) correctRaise(r *recorder, raisedMs int64, change transition) {
 }
 
 func (p *point) applyTransition(r *recorder, change transition, isLate bool) {
-	isSummarized := change.isActive && p.continueEpisode(r, getRaiseAspect(isLate), change.timeMs)
+	isSummarized := change.isActive && r.engine.isUpgraded &&
+		p.continueEpisode(r, getRaiseAspect(isLate), change.timeMs)
 	switch p.status.IsActive = change.isActive; {
+	case change.isActive && !r.engine.isUpgraded:
+		p.raise(r, change, isLate)
 	case change.isActive:
 		p.reportRaise(r, change, isLate, isSummarized, false)
 	case p.isHeldActive():
@@ -142,9 +149,13 @@ func (p *point) setCause(r *recorder, cause Cause, effectiveMs int64) {
 	}
 	kind, isSummarized := EventDetermined, p.isHeldUndetermined()
 	if cause != CauseNone {
-		kind, isSummarized = EventUndetermined, p.continueEpisode(r, aspectCause, effectiveMs)
+		kind, isSummarized = EventUndetermined, r.engine.isUpgraded && p.continueEpisode(r, aspectCause, effectiveMs)
 	}
-	if p.status.Cause = cause; isSummarized {
+	if p.status.Cause = cause; !r.engine.isUpgraded {
+		p.reportTransitionV2(r, kind, transition{timeMs: effectiveMs}, false)
+		return
+	}
+	if isSummarized {
 		p.summarizeTransition(r, kind, effectiveMs, false)
 		return
 	}
@@ -183,7 +194,7 @@ func (e *Engine) TakeEvents(nowMs int64) []Event {
 		e.sequence++
 		event.Sequence, event.TimeMs = e.sequence, nowMs
 		status := &event.source.status
-		if event.Kind == EventRaised || event.isNotice {
+		if event.Kind == EventRaised || event.isNotice && e.isUpgraded {
 			raiseSequences[event.source], status.Raise.Sequence = e.sequence, e.sequence
 		}
 		if event.isNotice {

@@ -71,7 +71,7 @@ func (e *Engine) AddRetiredPoints(host Host, info DeviceInfo, lane *FormerLane, 
 			}
 			r.firstUnit = cmp.Or(r.firstUnit, channel.Unit)
 			if r.appliesTo(channel.Unit) && findRetiredPoint(retired, r, channel.Name) < 0 &&
-				(!isListed || !r.canCompare(channel, &info.Schema.Channels[presentIndex])) {
+				(!isListed || e.isUpgraded && !r.canCompare(channel, &info.Schema.Channels[presentIndex])) {
 				added = append(added, &point{
 					rule: r, channel: channel, channelIndex: retiredIndex, end: lane.Settled, sampleCause: CauseStale,
 				})

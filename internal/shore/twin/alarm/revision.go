@@ -47,7 +47,7 @@ func (e *evaluation) setRule(r *rule, editMs int64) (isEdited bool) {
 	old := e.rule
 	e.rule = r
 	isEdited = old.Condition != r.Condition || old.Deadband != r.Deadband || old.OnDelay != r.OnDelay ||
-		old.OffDelay != r.OffDelay
+		old.OffDelay != r.OffDelay || old != r && !e.recorder.engine.isUpgraded
 	if isEdited {
 		e.endRevision(old, editMs)
 	}
@@ -83,7 +83,7 @@ func (e *evaluation) applyPresentRule(sample *Sample) {
 		return
 	}
 	z := e.classify(sample).zone
-	if z < zoneClear || (z == zoneAlarm) == e.status.IsActive {
+	if z < zoneClear || (z == zoneAlarm) == e.status.IsActive || !e.recorder.engine.isUpgraded {
 		return
 	}
 	for index := range e.formerRules {

@@ -32,6 +32,8 @@ type scenario struct {
 	devices []DeviceInfo
 	nowMs   int64
 	output  strings.Builder
+	// isVersion2 is that of each Command.
+	isVersion2 bool
 	// ledgers holds those of each device's lanes.
 	ledgers map[string]*[schema.PriorityCount]position.Ledger
 }
@@ -68,6 +70,7 @@ func (s *scenario) restoreEngine() error {
 //	checkpoint DEVICE row=S [lineage=N] [boot=N]
 //	load at=S, with a stored state in base64 as input
 //	intervals S, before devices
+//	version N, of the later commands
 //	wait until=S
 //	acknowledge|shelve|unshelve|suppress|unsuppress PATTERN [for=S] [through=SEQUENCE]
 func TestScenarios(t *testing.T) {
@@ -110,6 +113,8 @@ func (s *scenario) runCommand(data *datadriven.TestData) error {
 			s.devices = append(s.devices, DeviceInfo{Name: name, Schema: s.schema})
 			s.engine.BindDevices(s, s.devices[len(s.devices)-1:], s.nowMs)
 		}
+	case "version":
+		s.isVersion2 = names[0] == "2"
 	case "intervals":
 		channels := slices.Clone(s.schema.Channels)
 		for index := range channels {
@@ -131,7 +136,7 @@ func (s *scenario) runCommand(data *datadriven.TestData) error {
 		command := Command{
 			Action: scenarioActions[data.Cmd], Author: Author{Token: "anna"}, Streams: names,
 			Duration: getDuration("for"), ThroughSequence: uint64(numbers["through"]),
-			LagLimits: schema.DefaultLagLimits(),
+			LagLimits: schema.DefaultLagLimits(), isVersion2: s.isVersion2,
 		}
 		if command.Action == SetRules {
 			command.Rules = []alarmrule.Rule{{

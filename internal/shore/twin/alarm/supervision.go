@@ -52,7 +52,8 @@ func (e *Engine) Advance(nowMs int64) {
 	isLinkStable := nowMs-e.lastLinkDownMs >= recoveryMs
 	for _, d := range e.devices {
 		// The link alarm explains nothing of a device that was still heard long after its raise.
-		isIndependent := isLinkStable || isLinkDown && d.heardMs-e.link.getNewestRaise().TimeMs >= recoveryMs &&
+		isIndependent := isLinkStable || e.isUpgraded && isLinkDown &&
+			d.heardMs-e.link.getNewestRaise().TimeMs >= recoveryMs &&
 			(d.heardMs-d.lastSilentMs >= recoveryMs || d.silence.status.IsActive)
 		d.checkSilence(nowMs, isIndependent)
 		d.checkPoints(nowMs, isIndependent)
@@ -65,7 +66,11 @@ func (d *Device) getSilenceMs(nowMs int64) int64 { return nowMs - d.heardMs - d.
 
 func (d *Device) checkSilence(nowMs int64, isLinkStable bool) {
 	silenceMs := d.getSilenceMs(nowMs)
-	if silenceMs >= linkDelayMs && !isLinkStable || d.silence.status.IsActive {
+	isExplained := silenceMs >= linkDelayMs
+	if d.engine.isUpgraded {
+		isExplained = isExplained && !isLinkStable || d.silence.status.IsActive
+	}
+	if isExplained {
 		d.lastSilentMs = nowMs
 	}
 	isSilent := silenceMs >= narrowDelayMs && isLinkStable || silenceMs >= 0 && d.silence.status.IsActive
