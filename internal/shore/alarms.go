@@ -77,10 +77,16 @@ func (n *Node) startAlarms(ctx context.Context, group *cluster.Group) {
 			}
 		}
 	})
+	source := alarmSource{Group: group, isRemoved: func() bool { return !n.isSitePlanned(group.Site()) }}
 	for _, settings := range n.settings.Alertmanagers {
-		notifier := alertmanager.NewNotifier(group.Site(), alarmSource{group}, settings, n.alertMetrics, n.logger)
+		notifier := alertmanager.NewNotifier(group.Site(), source, settings, n.alertMetrics, n.logger)
 		n.workers.Go(func() { notifier.Run(ctx) })
 	}
+}
+
+func (n *Node) isSitePlanned(site string) bool {
+	_, found := new(n.Cluster.GetTopology()).FindSite(site)
+	return found
 }
 
 func (n *Node) proposeAlarmPlan(group *cluster.Group) {
@@ -88,7 +94,7 @@ func (n *Node) proposeAlarmPlan(group *cluster.Group) {
 	nowMs, isTimeValid := group.NowMs()
 	view, status, limits := getMachine(group).Twin.GetAlarms(), group.Status(), n.settings.LagLimits.Resolve()
 	switch {
-	case !isTimeValid || !status.Ready:
+	case !isTimeValid || !status.Ready || !n.isSitePlanned(group.Site()):
 	case plan.canReplace(group.Site(), view, n.Cluster.GetTopology().Generation):
 		group.Propose(encodeAlarmPlan(plan.bySite[group.Site()], plan.generation, limits, nowMs))
 	case status.IsLeader && (view.LagLimits != limits || !view.IsUpgraded):
@@ -149,14 +155,30 @@ func (n *Node) awaitsFirstAlarmPlan(group *cluster.Group) bool {
 // alarmSource adapts a group to alertmanager.Source.
 type alarmSource struct {
 	*cluster.Group
+	isRemoved func() bool
+}
+
+// removedSiteView stands for the alarms of a site that has left the plan, which nobody can acknowledge.
+var removedSiteView = new(alarm.View)
+
+func (s alarmSource) Barrier(ctx context.Context) error {
+	if s.isRemoved() {
+		return nil
+	}
+	return s.Group.Barrier(ctx)
 }
 
 func (s alarmSource) IsLeader() bool {
 	status := s.Status()
-	return status.IsLeader && status.Ready
+	return status.IsLeader && (status.Ready || s.isRemoved())
 }
 
-func (s alarmSource) GetAlarms() *alarm.View { return getMachine(s.Group).Twin.GetAlarms() }
+func (s alarmSource) GetAlarms() *alarm.View {
+	if s.isRemoved() {
+		return removedSiteView
+	}
+	return getMachine(s.Group).Twin.GetAlarms()
+}
 
 func (s alarmSource) ReadAlarmEvents(afterSequence uint64, maxAge time.Duration, visit func(*alarm.Event) bool) error {
 	fromMs := int64(math.MinInt64)

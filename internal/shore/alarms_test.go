@@ -48,3 +48,9 @@ func TestIgnoredRulesAreReported(t *testing.T) {
 	newAlarmPlan(alarmrule.Rule{Name: "hot", Condition: "x > 1"}).reportIgnoredRules("known", view, logger)
 	expect.Equal(t, "reported", strings.Contains(output.String(), "not applied"), true)
 }
+
+func TestRemovedSiteHasNoAlerts(t *testing.T) {
+	source := alarmSource{isRemoved: func() bool { return true }}
+	expect.NoError(t, source.Barrier(t.Context()))
+	expect.Equal(t, "devices", source.GetAlarms().Devices, nil)
+}

@@ -27,7 +27,7 @@ type journalReader struct {
 // readJournal gives an alert to each unacknowledged raise before the present one of its alarm.
 func (t *table) readJournal(source Source) error {
 	j, maxAge, readCount := &t.journal, time.Duration(0), 0
-	if j.sequence == t.view.Sequence && j.hasStarted || len(t.superseded) >= maxEarlierRaiseCount {
+	if j.sequence >= t.view.Sequence && j.hasStarted || len(t.superseded) >= maxEarlierRaiseCount {
 		return nil
 	}
 	if !j.hasStarted {

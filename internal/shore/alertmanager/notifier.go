@@ -138,7 +138,7 @@ func (n *Notifier) startRequests(ctx context.Context) {
 func (n *Notifier) updateTable(ctx context.Context) bool {
 	t, now := n.table, time.Now()
 	if t.view == n.source.GetAlarms() && len(t.changed)+len(t.refresh)+len(t.superseded)+len(n.listed) == 0 &&
-		now.Before(n.refreshAt) && now.Before(n.listAt) && t.journal.sequence == t.view.Sequence {
+		now.Before(n.refreshAt) && now.Before(n.listAt) && t.journal.sequence >= t.view.Sequence {
 		return false
 	}
 	// A leader that was paused or cut off would revive and resolve alerts from an old state.

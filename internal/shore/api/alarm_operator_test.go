@@ -128,3 +128,18 @@ func TestJournalSummarizesChatterWithItsTransitions(t *testing.T) {
 	expect.Equal(t, "raise times", actual, expected)
 	expect.Equal(t, "summarized raises", summarizedCount, 19)
 }
+
+func TestSetAlarmRulesWarnsOfAKeptUnit(t *testing.T) {
+	c := apitest.New(t)
+	twins := c.NewClient(apitest.ControlToken)
+	c.AddDevice(site, "a", schema.Channel{Name: "power", Unit: "MW"}).Write(apitest.Readings{"power": 6.0})
+	expect.Must(twins.SendAlarmRules(t.Context(), "", &apiv1.AlarmRule{Name: "x", Condition: "power > 5000 kW"}))
+	response := expect.Must(twins.SendAlarmRules(t.Context(), "", &apiv1.AlarmRule{Name: "x", Condition: "power > 5"}))
+	expect.Equal(t, "warned", strings.Contains(strings.Join(response.Warnings, ""), `keeps its unit "kW"`), true)
+}
+
+func TestListAlarmEventsRefusesASequenceBeyondTheJournal(t *testing.T) {
+	err := apitest.New(t).NewClient(apitest.ControlToken).ReadAlarmEvents(t.Context(),
+		&apiv1.ListAlarmEventsRequest{AfterSequence: 1}, func([]*apiv1.AlarmEvent) error { return nil })
+	apitest.ExpectError(t, err, connect.CodeOutOfRange, "after_sequence 1")
+}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema/alarmrule"
@@ -72,4 +73,17 @@ func TestDeviceOfAnEarlierEpochMakesAnEmptySiteSkipSequences(t *testing.T) {
 		expect.Equal(t, "sequence", o.site.GetAlarms().Sequence, (startMs+1100)*1000+1)
 		o.nowMs += tickMs
 	}
+}
+
+func TestReaddedDeviceRepeatsNoAlarmInItsRefill(t *testing.T) {
+	o := newOrderFixture(t, 0)
+	for _, number := range []float64{10, 25, 25, 10} {
+		o.runNumber(number, time.Second, o.live)
+	}
+	o.sendCheckpoint()
+	o.applyInput(Input{Removals: [][]byte{(&Removal{Generation: 2, Devices: []string{"a"}}).Append(nil)}})
+	o.advance(5000)
+	o.applyInput(Input{Removals: [][]byte{(&Removal{Generation: 3}).Append(nil)}})
+	o.backfillExcursions(o.device, o.nowMs, []int64{3, 7})
+	expect.Equal(t, "raises", o.listEventTimes("raised"), []int64{2100, 7000})
 }

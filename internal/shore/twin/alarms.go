@@ -42,6 +42,7 @@ func (s alarmStreams) GetLiveValue(channelIndex int) alarm.LiveValue {
 	live := alarm.LiveValue{
 		Sample:   alarm.Sample{TimeMs: value.AsOfMs, Value: value.Value, Bound: value.Bound, Quality: value.Quality},
 		OriginMs: value.OriginMs, IsShed: source.Shed, End: source.ledger.GetEnd(),
+		HasPendingRows: len(source.ledger.GetPending()) > 0,
 	}
 	for _, candidate := range s.device.segments {
 		if source == &s.device.lanes[candidate.span.Priority] && s.device.isLive(candidate) {

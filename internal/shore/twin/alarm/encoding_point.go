@@ -144,6 +144,7 @@ func (c *coder) codePoint(p *point) {
 	codeEnum(c, &p.sampleCause, CauseOtherUnit)
 	c.codeOperatorState(p)
 	if c.version >= 3 {
+		c.codeVarints(&p.priorMs)
 		c.codeRevision(&p.revision)
 		codeList(c, &p.formerRules, func(former *formerRule) { c.codeFormerRule(former, p.rule.Name) })
 	}

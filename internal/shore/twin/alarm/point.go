@@ -33,6 +33,8 @@ type point struct {
 	// last is the newest reading. tail is as much of its run as has arrived without a gap.
 	last reading
 	tail run
+	// priorMs is the timestamp up to which all readings were saved before the point existed, or 0.
+	priorMs int64
 	// silencedMs is the cluster time at which the alarm was last shelved or suppressed.
 	silencedMs int64
 	// revision counts the edits of the rule. formerRules holds the revisions before it, the oldest first.
@@ -211,6 +213,9 @@ func (e *evaluation) start(value *LiveValue, nowMs int64) {
 	e.asOfMs, e.staleAtMs, e.sampleCause = value.TimeMs, nowMs+e.staleAfterMs, CauseStale
 	if value.End.Lineage != 0 {
 		e.end = value.End
+	}
+	if !value.HasPendingRows && e.recorder.engine.isUpgraded {
+		e.priorMs = value.TimeMs
 	}
 	e.adoptValue(value, nowMs)
 }

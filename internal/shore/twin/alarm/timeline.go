@@ -89,8 +89,9 @@ func (e *evaluation) addSavedSample(index int, frame *Frame, sample *Sample, row
 		}
 	}
 	isNew := hasPosition && t.spans[index].End.IsBefore(key.end) || !hasPosition && previous.precedes(&key)
-	// Until the stream has a reading, only the timestamp tells whether one is from before the rule.
-	if isNew && (previous.exists() || frame.IsLive || sample.TimeMs > e.rule.createdMs) {
+	// Until the stream has a reading, only the timestamp tells whether one is from before the rule or the point.
+	isPrior := sample.TimeMs <= e.priorMs && frame.Positions.Start.IsBefore(t.spans[0].End)
+	if isNew && (previous.exists() || frame.IsLive || sample.TimeMs > e.rule.createdMs && !isPrior) {
 		// Only the frame's first sample can follow a gap.
 		if key.isRefused && !frame.Positions.Start.IsBefore(t.spans[index].last.end) {
 			e.followLiveReadings(&key, frame.findAcceptedMs(row, column))

@@ -54,7 +54,8 @@ type LiveValue struct {
 	Sample
 	// OriginMs is the lower bound of its cluster time.
 	OriginMs int64
-	IsShed   bool
+	// HasPendingRows means that rows of the lane before End wait for backfill.
+	IsShed, HasPendingRows bool
 	// End follows the newest row that the lane has covered. TimestampScope is that row's, if HasTimestampScope.
 	TimestampScope    uint32
 	HasTimestampScope bool
