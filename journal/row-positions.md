@@ -155,13 +155,4 @@ one that registered last, and any answer replaces the refusal in the status.
 
 ## What stays inexact
 
-- A loss is of rows, not channels. A slow channel has a gap around a damaged row even if it had no sample in it.
-- Damage to the marker, length or kind of the last row that a killed device had not synced looks like a cut write, and reads `no_data`.
-- A channel that only a start within an outage had gets no gap there until backfill reaches that start.
-- A replaced or rolled-back spool cannot say what it had, so the time from its last frame reads as lost. So does a power loss
-  that a restore follows, even if it took no row. On systems other than Linux that one reads `no_data`.
-- Pending rows with refused timestamps are in no gap if the clock is right again by the next live sample.
-- After a step back, a pending gap is an upper bound, and can cover times at which no further sample arrives.
-- A disk that is rolled back can use a boot count again before it registers. The end that shore has received names no nonce, so the
-  spool takes it for that of its own start, and the time between that start and the next reads as lost. This is alarm seed 520313,
-  the only one that fails among 520000 to 520399.
+See [open-rows.md](open-rows.md).

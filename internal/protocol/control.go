@@ -9,8 +9,8 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 )
 
-// Control is a payload of the control segment: *Register, *SchemaUpload, *LostRange, *Checkpoint, *Restart or
-// *Keepalive.
+// Control is a payload of the control segment: *Register, *SchemaUpload, *LostRange, *Checkpoint, *Restart,
+// *Keepalive or *RefusedRows.
 type Control interface {
 	// Append appends the versioned encoding that ParseControl reads.
 	Append(dst []byte) []byte
@@ -23,6 +23,7 @@ const (
 	kindCheckpoint
 	kindRestart
 	kindKeepalive
+	kindRefusedRows
 )
 
 // MaxEarlierBootCount limits Register.EarlierBoots.
@@ -45,8 +46,11 @@ func AppendBoots(dst []byte, boots []Boot) []byte {
 }
 
 // ReadBoots reads at most MaxEarlierBootCount starts.
-func ReadBoots(reader *wire.Reader) (boots []Boot) {
-	for range reader.ReadUvarintMax(MaxEarlierBootCount) {
+func ReadBoots(reader *wire.Reader) []Boot { return ReadBootsUpTo(reader, MaxEarlierBootCount) }
+
+// ReadBootsUpTo reads at most maxCount starts.
+func ReadBootsUpTo(reader *wire.Reader, maxCount uint64) (boots []Boot) {
+	for range reader.ReadUvarintMax(maxCount) {
 		boots = append(boots, Boot{Count: reader.ReadUvarint(), Nonce: reader.ReadUint32()})
 	}
 	return boots
@@ -67,6 +71,9 @@ type Register struct {
 	// Epoch is the one in which the device's rows count as saved, or 0 if it has not learned any.
 	Epoch      Epoch
 	StartTimes StartTimes
+	// CleanFromCount is the BootCount of the last start, up to this one, that found the spool new or not closed. Rows
+	// of unknown number can be missing before it. It is 0 if an earlier release made that start; see Restart.
+	CleanFromCount uint64
 }
 
 // StartTimes shows whether a clock has stepped back between a start and the earlier ones. Pending rows then lie among
@@ -92,7 +99,7 @@ func (m *Register) Append(dst []byte) []byte {
 	dst = wire.AppendUint64(append(dst, Version, kindRegister, m.CodecVersion), m.InstallationID)
 	dst = append(binary.AppendUvarint(dst, m.BootCount), m.SchemaHash[:]...)
 	dst = binary.LittleEndian.AppendUint32(wire.AppendUint64(dst, uint64(m.Epoch)), m.BootNonce)
-	return m.StartTimes.Append(AppendBoots(dst, m.EarlierBoots))
+	return binary.AppendUvarint(m.StartTimes.Append(AppendBoots(dst, m.EarlierBoots)), m.CleanFromCount)
 }
 
 // SchemaUpload carries a schema that the twin asked for, or that a backfill segment will name.
@@ -142,8 +149,8 @@ func (m *LostRange) Append(dst []byte) []byte {
 	return m.End.Append(m.Start.Append(dst))
 }
 
-// Restart reports that a run began without proof that its spool has the previous run's last rows. FirstMs is the
-// time of its first row.
+// Restart reports that a run of an earlier release began without proof that its spool has the previous run's last
+// rows. FirstMs is the time of its first row.
 type Restart struct{ FirstMs int64 }
 
 // Append implements Control.
@@ -169,6 +176,9 @@ func ParseControl(payload []byte) (Control, error) {
 			register.BootNonce, register.EarlierBoots = reader.ReadUint32(), ReadBoots(reader)
 			register.StartTimes = ReadStartTimes(reader)
 		}
+		if version > versionWithoutCleanCount {
+			register.CleanFromCount = reader.ReadUvarint()
+		}
 		message = register
 	case kindSchemaUpload:
 		parsed, err := schema.Parse(reader.ReadRest())
@@ -192,6 +202,8 @@ func ParseControl(payload []byte) (Control, error) {
 		message = &Restart{FirstMs: reader.ReadVarint()}
 	case kindKeepalive:
 		message = &Keepalive{}
+	case kindRefusedRows:
+		message = new(ReadRefusedRows(reader))
 	default:
 		reader.Fail(fmt.Errorf("kind %d is unknown", kind))
 	}

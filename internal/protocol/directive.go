@@ -3,6 +3,7 @@ package protocol
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/schema"
@@ -40,6 +41,10 @@ type FormerGuards struct {
 	Channel string
 	Guards  []float64
 }
+
+// AbandonedIndex is the ReceivedEnd.Index if a rollback has taken the start that wrote the newest row from the spool.
+// ReceivedEnd.BootCount is then that of the last start before the rollback that the spool still has.
+const AbandonedIndex = math.MaxUint64
 
 // ReceivedEnd follows the newest row that the twin has received from the earlier starts of an installation.
 type ReceivedEnd struct {

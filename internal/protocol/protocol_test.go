@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/schema"
 )
@@ -25,6 +26,11 @@ func listTestControls(t testing.TB) []Control {
 		&Register{BootCount: 3, BootNonce: 1 << 31, EarlierBoots: []Boot{{Count: 2, Nonce: 9}}},
 		&Register{StartTimes: StartTimes{EarlierRowsLastMs: 1 << 41, FirstRowMs: 7}},
 		&Checkpoint{TimestampScope: 3, EndIndex: 1 << 40, BootCount: 2, TimeMs: 1 << 41},
+		&Register{CleanFromCount: 300},
+		&RefusedRows{
+			Start: RowPosition{1, 2}, LaneEnds: [schema.PriorityCount]RowPosition{1: {3, 4}}, FromMs: 5, ToMs: 1 << 41,
+			SchemaHash: uploaded.Hash, Channels: rangeset.Set{{Start: 1, End: 3}, {Start: 7, End: 8}},
+		},
 		&LostRange{Start: RowPosition{1, 2}, End: RowPosition{3, 1 << 40}},
 		&SchemaUpload{Schema: uploaded}, &LostRange{FromMs: -5, ToMs: 1 << 41},
 	}
@@ -43,6 +49,10 @@ func TestMessagesSurviveEncoding(t *testing.T) {
 	for _, header := range []SegmentHeader{{Priority: schema.Low},
 		{Priority: schema.Normal, Backfill: true, SchemaHash: schema.Hash{1, 2}},
 		{Priority: schema.Low, TimestampScope: 1 << 31},
+		{
+			Priority: schema.Low, Backfill: true, TimestampScope: 1, Era: 2,
+			BootCount: 3, BootNonce: 4, CleanFromCount: 2,
+		},
 		{Backfill: true, SchemaHash: schema.Hash{3}, TimestampScope: 1, BootCount: 300}} {
 		if parsed, frame, err := ParseSegmentHeader(append(header.Append(nil), 42)); err != nil || parsed != header ||
 			!bytes.Equal(frame, []byte{42}) {
@@ -62,7 +72,7 @@ func TestMessagesSurviveEncoding(t *testing.T) {
 func TestOtherVersionIsRefused(t *testing.T) {
 	payload := listTestControls(t)[0].Append(nil)
 	payload[0]++
-	if _, err := ParseControl(payload); err == nil || !strings.Contains(err.Error(), "version 4 is not supported") {
+	if _, err := ParseControl(payload); err == nil || !strings.Contains(err.Error(), "version 5 is not supported") {
 		t.Errorf("err = %v", err)
 	}
 }

@@ -13,10 +13,10 @@ import (
 )
 
 // Version is the version of the formats in this package.
-const Version = 3
+const Version = 4
 
 // The log of an upgraded twin can hold Control messages of these versions.
-const versionWithoutEpoch, versionWithoutPositions = 1, 2
+const versionWithoutEpoch, versionWithoutPositions, versionWithoutCleanCount = 1, 2, 3
 
 // MaxPayloadSize limits the payload of one Message.
 const MaxPayloadSize = 1 << 20
@@ -72,6 +72,10 @@ type SegmentHeader struct {
 	// BootCount is that of the start that wrote a backfill segment's rows. A live segment has that of its
 	// incarnation, and states 0.
 	BootCount uint64
+	// BootNonce and CleanFromCount are those of the Register of that start. A live segment states neither.
+	// BootNonce is 0 if damage has destroyed it.
+	BootNonce      uint32
+	CleanFromCount uint64
 }
 
 // The first byte of a header is the priority plus any of these.
@@ -80,6 +84,7 @@ const (
 	scopeOffset    = 2 * schema.PriorityCount
 	eraOffset      = 4 * schema.PriorityCount
 	bootOffset     = 8 * schema.PriorityCount
+	nonceOffset    = 16 * schema.PriorityCount
 )
 
 // HasRowTags reports whether each frame of the segment follows a list of RowTag.
@@ -105,13 +110,17 @@ func (h SegmentHeader) Append(dst []byte) []byte {
 		dst[class] += bootOffset
 		dst = binary.AppendUvarint(dst, h.BootCount)
 	}
+	if h.BootNonce != 0 || h.CleanFromCount != 0 {
+		dst[class] += nonceOffset
+		dst = binary.AppendUvarint(binary.LittleEndian.AppendUint32(dst, h.BootNonce), h.CleanFromCount)
+	}
 	return dst
 }
 
 // ParseSegmentHeader splits a segment's first payload into its header and its keyframe.
 func ParseSegmentHeader(payload []byte) (SegmentHeader, []byte, error) {
 	reader := wire.NewReader(payload)
-	class := reader.ReadUvarintMax(2*bootOffset - 1)
+	class := reader.ReadUvarintMax(2*nonceOffset - 1)
 	header := SegmentHeader{
 		Priority: schema.Priority(class % schema.PriorityCount), Backfill: class%scopeOffset >= backfillOffset,
 	}
@@ -124,8 +133,11 @@ func ParseSegmentHeader(payload []byte) (SegmentHeader, []byte, error) {
 	if class%bootOffset >= eraOffset {
 		header.Era = clock.Era(reader.ReadUint32())
 	}
-	if class >= bootOffset {
+	if class%nonceOffset >= bootOffset {
 		header.BootCount = reader.ReadUvarint()
+	}
+	if class >= nonceOffset {
+		header.BootNonce, header.CleanFromCount = reader.ReadUint32(), reader.ReadUvarint()
 	}
 	if err := reader.Err(); err != nil {
 		return SegmentHeader{}, nil, fmt.Errorf("parse segment header: %w", err)

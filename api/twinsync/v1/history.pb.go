@@ -261,10 +261,13 @@ func (*Sample_IntValue) isSample_Number() {}
 
 // Gap is a range in which no sample holds: from is inclusive, to exclusive.
 type Gap struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
-	To            *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
-	Reason        GapReason              `protobuf:"varint,3,opt,name=reason,proto3,enum=twinsync.v1.GapReason" json:"reason,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	From   *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To     *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	Reason GapReason              `protobuf:"varint,3,opt,name=reason,proto3,enum=twinsync.v1.GapReason" json:"reason,omitempty"`
+	// Present, and true, only if the gap spans a crash, a replaced spool or a restore. Those can destroy
+	// readings together with the evidence of them, so reason is only the likelier of NO_DATA and LOST.
+	Uncertain     *bool `protobuf:"varint,4,opt,name=uncertain,proto3,oneof" json:"uncertain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -318,6 +321,13 @@ func (x *Gap) GetReason() GapReason {
 		return x.Reason
 	}
 	return GapReason_GAP_REASON_UNSPECIFIED
+}
+
+func (x *Gap) GetUncertain() bool {
+	if x != nil && x.Uncertain != nil {
+		return *x.Uncertain
+	}
+	return false
 }
 
 // Series is a part of one stream's history. Samples and gaps each ascend in time. Samples have
@@ -1142,11 +1152,14 @@ const file_twinsync_v1_history_proto_rawDesc = "" +
 	"\aquality\x18\x05 \x01(\x0e2\x14.twinsync.v1.QualityR\aquality\x12*\n" +
 	"\x0etime_estimated\x18\x06 \x01(\bH\x01R\rtimeEstimated\x88\x01\x01B\b\n" +
 	"\x06numberB\x11\n" +
-	"\x0f_time_estimated\"\x91\x01\n" +
+	"\x0f_time_estimated\"\xc2\x01\n" +
 	"\x03Gap\x12.\n" +
 	"\x04from\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12*\n" +
 	"\x02to\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\x12.\n" +
-	"\x06reason\x18\x03 \x01(\x0e2\x16.twinsync.v1.GapReasonR\x06reason\"\xcd\x01\n" +
+	"\x06reason\x18\x03 \x01(\x0e2\x16.twinsync.v1.GapReasonR\x06reason\x12!\n" +
+	"\tuncertain\x18\x04 \x01(\bH\x00R\tuncertain\x88\x01\x01B\f\n" +
+	"\n" +
+	"_uncertain\"\xcd\x01\n" +
 	"\x06Series\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x12\n" +
 	"\x04unit\x18\x02 \x01(\tR\x04unit\x12-\n" +
@@ -1316,6 +1329,7 @@ func file_twinsync_v1_history_proto_init() {
 		(*Sample_Value)(nil),
 		(*Sample_IntValue)(nil),
 	}
+	file_twinsync_v1_history_proto_msgTypes[1].OneofWrappers = []any{}
 	file_twinsync_v1_history_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -130,6 +130,7 @@ func (s *Sender) sendBackfillFrame(now time.Duration, l *lane, requested rangese
 			Priority: l.priority, Backfill: true, SchemaHash: b.schema.Hash, TimestampScope: b.scope,
 			BootCount: s.spool.GetBootCountAt(rows.Start),
 		}
+		header.BootNonce, header.CleanFromCount = s.spool.DescribeBootAt(requested.Start)
 		b.segment, b.endIndex = s.openSegment(lan.ClassBackfill, header, channels), l.backfilledEnd
 		// Shore knows only the guard sets that it has derived from a registered channel list.
 		b.segment.namesGuards = b.segment.namesGuards && b.schema.Hash == s.spool.Schema().Hash

@@ -47,6 +47,7 @@ type control struct {
 	// activeAt is when a frame was last sent or unsaved. keepaliveEnd follows the last Keepalive.
 	activeAt     time.Duration
 	keepaliveEnd uint64
+	refused      refusedRowsState
 	modelState
 }
 
@@ -77,12 +78,13 @@ func (s *Sender) updateControl(now time.Duration) {
 		return
 	}
 	if c.needsRegister || !c.isAccepted() && now >= c.retryAt && len(c.segment.unsaved) == 0 {
+		s.reportError(s.spool.RecordRegistration())
 		identity := s.spool.Identity()
 		nonce, earlierBoots := s.spool.DescribeBoots()
 		s.sendControl(now, &protocol.Register{
 			CodecVersion: codec.Version, InstallationID: identity.InstallationID, BootCount: identity.BootCount,
 			BootNonce: nonce, EarlierBoots: earlierBoots, SchemaHash: s.spool.Schema().Hash, Epoch: s.spool.GetEpoch(),
-			StartTimes: s.spool.GetStartTimes(),
+			StartTimes: s.spool.GetStartTimes(), CleanFromCount: s.spool.GetCleanFromCount(),
 		})
 		c.needsRegister, c.retryAt = false, now+unansweredRetryDelay
 	}
@@ -91,6 +93,7 @@ func (s *Sender) updateControl(now time.Duration) {
 	}
 	s.sendCheckpoint(now)
 	s.sendKeepalive(now)
+	s.sendRefusedRows(now)
 	// Each incarnation sends all of them, so none needs a confirmation and a restored twin gets them again.
 	timesMs := s.spool.ListRestartTimes()
 	for index := len(timesMs); index > 0 && timesMs[index-1] != c.restartMs; index-- {

@@ -164,19 +164,37 @@ func TestBackfillFrameStatesALossThatShoreHasNotSaved(t *testing.T) {
 
 func TestRestartIsReportedUnlessTheSpoolWasClosed(t *testing.T) {
 	h := newLiveHarness(t)
-	expected := []protocol.Restart{{FirstMs: epochMs + 100}}
-	for _, isClosed := range []bool{true, false, true} {
+	expected := uint64(1)
+	for index, isClosed := range []bool{true, false, true} {
 		if isClosed {
 			h.check(h.sender.spool.Close(h.now))
 		} else {
-			expected = slices.Insert(expected, 0, protocol.Restart{FirstMs: h.getTrueMs() + 100})
+			expected = uint64(index) + 2
 		}
-		h.shore.Restarts = nil
 		h.start(testChannels)
 		h.connect()
 		h.run(3 * time.Second)
-		expect.Equal(t, "restarts", h.shore.Restarts, expected)
+		expect.Equal(t, "last start after a crash", h.shore.LastRegister.CleanFromCount, expected)
 	}
+}
+
+func TestEveryCrashOfAnOutageIsReported(t *testing.T) {
+	const crashCount = 100
+	h := newHarness(t, 1)
+	for range crashCount {
+		h.run(time.Second)
+		h.start(testChannels)
+	}
+	h.connect()
+	h.run(3 * time.Minute)
+	cleanFromCounts := map[uint64]bool{}
+	for _, frame := range h.shore.Frames {
+		if frame.Backfill && frame.BootCount <= crashCount {
+			expect.Equal(t, "last start after a crash", frame.CleanFromCount, frame.BootCount)
+			cleanFromCounts[frame.CleanFromCount] = true
+		}
+	}
+	expect.Equal(t, "crash count", len(cleanFromCounts), crashCount)
 }
 
 func TestBackfillWaitsForTheSamplesThatALaneResumesWith(t *testing.T) {

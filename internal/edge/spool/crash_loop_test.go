@@ -1,6 +1,7 @@
 package spool_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -43,6 +44,7 @@ func TestEarlierBootsStartWithTheLastAcceptedOne(t *testing.T) {
 	disk := newFaultyDisk()
 	for count := 1; count <= 20; count++ {
 		s := openSpool(t, disk, smallOptions)
+		expect.NoError(t, s.RecordRegistration())
 		if count == 2 {
 			s.RecordAcceptance(protocol.ReceivedEnd{})
 		}
@@ -197,4 +199,17 @@ func TestFirstMappingReadsOnlyTheEndsOfAnEarlierRun(t *testing.T) {
 		t.Errorf("read %d of %d bytes, expected at most 64 KiB", directory.readBytes, s.GetUsage().SizeBytes)
 	}
 	expectRows(t, drainLane(t, s, schema.High), 0, rowCount, 1)
+}
+
+func TestEarlierBootsKeepAStartWhoseRegistrationGotNoAnswer(t *testing.T) {
+	directory := newFaultyDisk()
+	for count := 1; count <= 30; count++ {
+		if s := openSpool(t, directory, spool.Options{}); count == 12 {
+			expect.NoError(t, s.RecordRegistration())
+		}
+	}
+	_, earlier := openSpool(t, directory, spool.Options{}).DescribeBoots()
+	if !slices.ContainsFunc(earlier, func(boot protocol.Boot) bool { return boot.Count == 12 }) {
+		t.Errorf("the earlier starts are %v, expected start 12 among them", earlier)
+	}
 }

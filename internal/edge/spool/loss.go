@@ -90,17 +90,23 @@ func (s *Spool) addLostRange(lost protocol.LostRange) {
 		return
 	}
 	last := &s.lost[length-1]
-	isAdjacent := last.HasPositions() && lost.Start.Index <= last.End.Index && last.Start.Index <= lost.End.Index
+	isAdjacent := last.HasPositions() && lost.Start.Compare(last.End) <= 0 && last.Start.Compare(lost.End) <= 0
 	if !isAdjacent && length < maxListLength {
 		s.lost = append(s.lost, lost)
 		return
 	}
-	last.FromMs, last.ToMs = min(last.FromMs, lost.FromMs), max(last.ToMs, lost.ToMs)
-	if lost.Start.Compare(last.Start) < 0 || !last.HasPositions() {
-		last.Start = lost.Start
+	joinLostRange(last, lost)
+}
+
+// joinLostRange widens target to include other.
+func joinLostRange(target *protocol.LostRange, other protocol.LostRange) {
+	target.FromMs = min(cmp.Or(target.FromMs, target.ToMs), cmp.Or(other.FromMs, other.ToMs))
+	target.ToMs = max(target.ToMs, other.ToMs)
+	if other.Start.Compare(target.Start) < 0 || !target.HasPositions() {
+		target.Start = other.Start
 	}
-	if lost.End.Compare(last.End) > 0 {
-		last.End = lost.End
+	if other.End.Compare(target.End) > 0 {
+		target.End = other.End
 	}
 }
 

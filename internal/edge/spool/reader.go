@@ -51,6 +51,12 @@ func (s *Spool) GetTimestampScopeAt(index uint64) uint32 { return s.findFile(ind
 // GetBootCountAt returns the boot count of the rows that Read returns from index on.
 func (s *Spool) GetBootCountAt(index uint64) uint64 { return s.findFile(index).bootCount }
 
+// DescribeBootAt returns the protocol.SegmentHeader.BootNonce and CleanFromCount of the rows from index on.
+func (s *Spool) DescribeBootAt(index uint64) (nonce uint32, cleanFromCount uint64) {
+	f := s.findFile(index)
+	return f.bootNonce, f.cleanFromCount
+}
+
 // GetTags returns the tags of the last Read's block. They are valid until the next Read.
 func (r *Reader) GetTags() []protocol.RowTag { return r.tags }
 

@@ -13,8 +13,8 @@ import (
 )
 
 // Version 2 has no end mark, and its progress records end before the epoch. Those of version 3 end before the
-// start that wrote them.
-const formatVersion, versionWithoutPositions, versionWithoutEpoch = 4, 3, 2
+// start that wrote them, and those of version 4 before cleanFromCount.
+const formatVersion, versionWithoutPositions, versionWithoutEpoch = 5, 3, 2
 
 // A record is the marker, a CRC-32C of all that follows it, the body's length, and the body.
 const (
@@ -133,6 +133,12 @@ type progress struct {
 	unsynced []protocol.LostRange
 	// hostBootID is Options.HostBootID of the start that wrote the record.
 	hostBootID uint32
+	// cleanFromCount is protocol.Register.CleanFromCount of that start.
+	cleanFromCount uint64
+	// isUnregistered means that it has sent no registration, so shore cannot take it for the newest start.
+	isUnregistered bool
+	// refused describes the kept rows with refused timestamps, and ascends by position.
+	refused []protocol.RefusedRows
 }
 
 func (p *progress) appendProgress(dst []byte) []byte {
@@ -160,7 +166,12 @@ func (p *progress) appendProgress(dst []byte) []byte {
 		dst = lost.End.Append(lost.Start.Append(dst))
 	}
 	dst = appendLostRanges(appendLostRanges(dst, p.sentOnly), p.unsynced)
-	return finishRecord(binary.LittleEndian.AppendUint32(dst, p.hostBootID), start)
+	dst = binary.AppendUvarint(binary.LittleEndian.AppendUint32(dst, p.hostBootID), p.cleanFromCount)
+	dst = binary.AppendUvarint(wire.AppendBool(dst, p.isUnregistered), uint64(len(p.refused)))
+	for index := range p.refused {
+		dst = p.refused[index].AppendFields(dst)
+	}
+	return finishRecord(dst, start)
 }
 
 // appendShifts appends at most maxListLength shifts. estimateMask has one bit for the isEstimate of each.
@@ -256,6 +267,12 @@ func parseProgress(body []byte) (progress, error) {
 		parsed.sentOnly, parsed.unsynced = readLostRanges(reader), readLostRanges(reader)
 		parsed.hostBootID = reader.ReadUint32()
 	}
+	if reader.Len() > 0 {
+		parsed.cleanFromCount, parsed.isUnregistered = reader.ReadUvarint(), reader.ReadBool()
+		for range reader.ReadUvarintMax(maxRefusedRangeCount) {
+			parsed.refused = append(parsed.refused, protocol.ReadRefusedRows(reader))
+		}
+	}
 	return parsed, reader.Finish()
 }
 
@@ -320,6 +337,16 @@ type storedRow struct {
 
 func (r *storedRow) isRefused(channel int) bool {
 	return channel/8 < len(r.refused) && r.refused[channel/8]>>(channel%8)&1 != 0
+}
+
+// listRefused returns the Row.Refused of a row with channelCount channels.
+func (r *storedRow) listRefused(channelCount int) (channels []int) {
+	for channel := range min(8*len(r.refused), channelCount) {
+		if r.isRefused(channel) {
+			channels = append(channels, channel)
+		}
+	}
+	return channels
 }
 
 func parseRow(body []byte) (storedRow, error) {

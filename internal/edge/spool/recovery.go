@@ -97,8 +97,7 @@ func (s *Spool) load() error {
 	s.run.hasEarlierLoss = len(s.lost) > 0
 	s.applyEndMark(mark)
 	s.recordPowerLoss(mark.isClosed)
-	s.run.hasUnrecordedRestart = !mark.isClosed
-	s.startBoot()
+	s.startBoot(mark.isClosed)
 	// The mark keeps the boot count if the disk is full. The first job syncs it, and reports any error.
 	mark.Identity, mark.isClosed, mark.syncedEnd = s.identity, false, s.backlog.syncedEnd
 	_ = mark.store(s.directory, false)
@@ -159,7 +158,8 @@ func (s *Spool) loadHeader(f *file, hash string, schemas map[string]*schema.Sche
 	if err != nil {
 		return err
 	} else if record == nil || record[prefixSize] != kindHeader {
-		return s.recoverHeader(f)
+		f.bootCount = 1
+		return s.loadBoot(&records)
 	}
 	parsed, err := parseHeader(record[prefixSize+1:])
 	if err != nil {
@@ -170,7 +170,7 @@ func (s *Spool) loadHeader(f *file, hash string, schemas map[string]*schema.Sche
 	if schemas[hash] == nil {
 		schemas[hash], err = schema.Parse(parsed.encodedSchema)
 	}
-	return err
+	return errors.Join(err, s.loadBoot(&records))
 }
 
 func (f *file) applyHeader(parsed *header) {
@@ -178,19 +178,24 @@ func (f *file) applyHeader(parsed *header) {
 	f.createdAt, f.previousTimeMs = parsed.createdAt, parsed.previousTimeMs
 }
 
-// recoverHeader takes the boot count and the scope of a file with a damaged header from any of its progress records.
-func (s *Spool) recoverHeader(f *file) error {
-	f.bootCount = 1
-	records := scanner{directory: s.directory, file: f}
+// loadBoot takes the start and the scope of records.file from its first intact progress record. Without one, nothing
+// shows that the start before it closed the spool.
+func (s *Spool) loadBoot(records *scanner) error {
+	f := records.file
+	f.cleanFromCount = f.bootCount
 	for {
 		kind, body, err := records.readRecord()
-		if errors.Is(err, io.EOF) {
+		switch {
+		case errors.Is(err, io.EOF):
 			return nil
-		} else if err != nil {
+		case err != nil:
 			return err
+		case kind != kindProgress:
+			continue
 		}
-		if parsed, err := parseProgress(body); kind == kindProgress && err == nil {
-			f.bootCount, f.scope = max(parsed.boot.Count, 1), cmp.Or(parsed.fileScope, f.scope)
+		if parsed, err := parseProgress(body); err == nil {
+			f.bootCount, f.scope = cmp.Or(parsed.boot.Count, f.bootCount), cmp.Or(parsed.fileScope, f.scope)
+			f.bootNonce, f.cleanFromCount = parsed.boot.Nonce, parsed.cleanFromCount
 			s.identity.BootCount = max(s.identity.BootCount, parsed.boot.Count)
 			return nil
 		}
@@ -253,6 +258,9 @@ func (s *Spool) scanForProgress(f *file) (found bool, err error) {
 			if row, err := parseRow(body); err == nil {
 				f.rows.End, f.lastTimeMs = max(f.rows.End, row.index+1), s.getRowTime(&row)
 				records.damagedRowCount = 0
+				if !row.provisional && f.schema != nil {
+					s.recordRefusedRow(f, row.index, row.timeMs, row.listRefused(len(f.schema.Channels)))
+				}
 			}
 		}
 	}

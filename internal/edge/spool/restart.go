@@ -12,22 +12,15 @@ import (
 // maxRestartCount limits progress.restartTimesMs, progress.sentOnly and progress.unsynced.
 const maxRestartCount = 8
 
-// ListRestartTimes returns the times of the first rows of the last runs that found the spool new or not closed.
-// Rows of unknown number can be missing before each.
+// ListRestartTimes returns the protocol.Restart.FirstMs that earlier releases have recorded.
 func (s *Spool) ListRestartTimes() []int64 { return s.restartTimesMs }
 
-// recordRestart notes the final time of this run's first row.
-func (s *Spool) recordRestart(firstMs int64) {
-	if s.run.hasUnrecordedRestart {
-		s.run.hasUnrecordedRestart = false
-		s.restartTimesMs = appendRecent(s.restartTimesMs, firstMs)
-		s.progressChanged = true
-	}
-}
+// GetCleanFromCount returns the CleanFromCount of a protocol.Register.
+func (s *Spool) GetCleanFromCount() uint64 { return s.cleanFromCount }
 
-// startBoot counts this start.
-func (s *Spool) startBoot() {
-	if s.boot.Count != 0 {
+// startBoot counts this start. isClosed means that the previous one closed the spool.
+func (s *Spool) startBoot(isClosed bool) {
+	if s.boot.Count != 0 && (!s.isUnregistered || len(s.earlierBoots) < protocol.MaxEarlierBootCount) {
 		s.earlierBoots = append(s.earlierBoots, s.boot)
 	}
 	// The first is the last accepted start, by which shore detects a rollback.
@@ -37,11 +30,39 @@ func (s *Spool) startBoot() {
 	s.identity.BootCount++
 	random := s.options.InstallationID
 	s.boot = protocol.Boot{Count: s.identity.BootCount, Nonce: max(uint32(random^random>>32), 1)}
+	s.isUnregistered = true
+	if !isClosed {
+		s.cleanFromCount, s.run.hasUnrecordedRestart = s.boot.Count, true
+	}
+}
+
+// relistEarlierBoots lists the starts from that of the first pending row on. A restored shore does not know the start
+// that it accepted last, and can know others with the same counts.
+func (s *Spool) relistEarlierBoots() {
+	var boots []protocol.Boot
+	firstPending := s.GetFirstPending()
+	for _, f := range s.files {
+		if f.rows.End >= firstPending && f.bootNonce != 0 && f.bootCount < s.boot.Count {
+			boots = append(boots, protocol.Boot{Count: f.bootCount, Nonce: f.bootNonce})
+		}
+	}
+	if boots = slices.Compact(boots); len(boots) > 0 {
+		s.earlierBoots = boots[:min(len(boots), protocol.MaxEarlierBootCount)]
+	}
 }
 
 // DescribeBoots returns the BootNonce and the EarlierBoots of a protocol.Register.
 func (s *Spool) DescribeBoots() (nonce uint32, earlier []protocol.Boot) {
 	return s.boot.Nonce, s.earlierBoots
+}
+
+// RecordRegistration must precede each protocol.Register, which shore can accept after this start has ended.
+func (s *Spool) RecordRegistration() error {
+	if !s.isUnregistered {
+		return nil
+	}
+	s.isUnregistered = false
+	return s.writeProgress()
 }
 
 // GetStartTimes returns the StartTimes of a protocol.Register.
@@ -70,16 +91,21 @@ func (s *Spool) recordPowerLoss(isClosed bool) {
 	if s.liveLimitMs <= s.previousTimeMs {
 		return
 	}
-	s.unsynced = appendRecent(s.unsynced, protocol.LostRange{
+	s.unsynced = appendOrJoin(s.unsynced, protocol.LostRange{
 		FromMs: cmp.Or(s.previousTimeMs, s.liveLimitMs-1) + 1, ToMs: s.liveLimitMs,
 		Start: protocol.RowPosition{BootCount: s.identity.BootCount, Index: s.endIndex},
 		End:   protocol.RowPosition{BootCount: s.identity.BootCount, Index: s.endIndex + 1},
 	})
 }
 
-// appendRecent appends element, and keeps the last maxRestartCount.
-func appendRecent[T any](list []T, element T) []T {
-	return append(list[max(len(list)+1-maxRestartCount, 0):], element)
+// appendOrJoin appends lost, and joins the two oldest ranges beyond maxRestartCount. The intact rows between those
+// read as lost until they are saved.
+func appendOrJoin(list []protocol.LostRange, lost protocol.LostRange) []protocol.LostRange {
+	if len(list) >= maxRestartCount {
+		joinLostRange(&list[1], list[0])
+		list = list[1:]
+	}
+	return append(list, lost)
 }
 
 // RecordAcceptance follows shore's acceptance of this start. It reports the rows of earlier starts that shore has
@@ -98,7 +124,7 @@ func (s *Spool) RecordAcceptance(received protocol.ReceivedEnd) {
 		FromMs: s.files[next].previousTimeMs + 1, ToMs: received.NewestMs, End: received.RowPosition,
 		Start: protocol.RowPosition{BootCount: received.BootCount, Index: s.files[next].rows.Start},
 	}
-	if next == 0 || s.files[next-1].bootCount != received.BootCount {
+	if next == 0 || s.files[next-1].bootCount != received.BootCount || received.Index == protocol.AbandonedIndex {
 		// The disk was rolled back to before that run, or has lost all of its files.
 		lost.Start, lost.End = protocol.RowPosition{}, s.locateRow(s.files[next].rows.Start)
 		if next > 0 {
@@ -109,7 +135,7 @@ func (s *Spool) RecordAcceptance(received protocol.ReceivedEnd) {
 		lost.FromMs = 0
 	}
 	if !slices.ContainsFunc(s.sentOnly, func(other protocol.LostRange) bool { return other.End == lost.End }) {
-		s.sentOnly = appendRecent(s.sentOnly, lost)
+		s.sentOnly = appendOrJoin(s.sentOnly, lost)
 		// Shore has them in one lane, and the others can have lagged.
 		s.addLostRange(lost)
 	}

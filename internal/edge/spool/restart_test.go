@@ -1,11 +1,13 @@
 package spool_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinsync.example/twinsync/internal/base/rangeset"
+	"twinsync.example/twinsync/internal/edge/spool"
 	"twinsync.example/twinsync/internal/edge/spool/spooltest"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
@@ -56,4 +58,29 @@ func TestStartTimesCoverOnlyPendingRowsOfEarlierStarts(t *testing.T) {
 		s.MarkSaved(lane, rangeset.Range{End: 10})
 	}
 	expect.Equal(t, "last time of the earlier rows", s.GetStartTimes().EarlierRowsLastMs, 0)
+}
+
+func TestEveryPowerLossIsReportedInALaterEpoch(t *testing.T) {
+	const lossCount = 30
+	directory := spooltest.NewDirectory(vfs.NewMem(), "")
+	s := openSpool(t, directory, spool.Options{})
+	expect.NoError(t, s.StartEpoch(firstEpoch, protocol.Checkpoint{}, 0))
+	for run := range lossCount {
+		expect.NoError(t, appendRows(s, run, run+1), s.PrepareSync(0).Run())
+		s = openSpool(t, directory, spool.Options{})
+		s.RecordAcceptance(protocol.ReceivedEnd{
+			RowPosition: protocol.RowPosition{BootCount: uint64(run + 1), Index: uint64(run + 2)},
+			NewestMs:    newRow(run).TimeMs + 50,
+		})
+		s.ConfirmLoss(s.ListUnreportedLosses()[0])
+	}
+	expect.NoError(t, s.StartEpoch(secondEpoch, protocol.Checkpoint{}, 0))
+	for run := range uint64(lossCount) {
+		row := protocol.RowPosition{BootCount: run + 1, Index: run + 1}
+		if !slices.ContainsFunc(s.ListUnreportedLosses(), func(lost protocol.LostRange) bool {
+			return lost.Start.Compare(row) <= 0 && row.Compare(lost.End) < 0
+		}) {
+			t.Fatalf("%v is in none of the losses %v", row, s.ListUnreportedLosses())
+		}
+	}
 }

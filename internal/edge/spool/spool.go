@@ -73,8 +73,9 @@ type file struct {
 	// schema is nil if every header that describes it is damaged.
 	schema *schema.Schema
 	scope  uint32
-	// bootCount is that of the start that created the file.
-	bootCount uint64
+	// bootCount, cleanFromCount and bootNonce are those of the start that created the file. bootNonce is 0 if unknown.
+	bootCount, cleanFromCount uint64
+	bootNonce                 uint32
 	// createdAt and sealedAt are uptimes. All of the file's rows were appended between them.
 	createdAt, sealedAt time.Duration
 	// previousTimeMs and lastTimeMs are the times of rows Start-1 and End-1, or 0 if unknown.
@@ -107,7 +108,7 @@ type Spool struct {
 		hasProvisionalRows bool
 		// firstTimeMs is the uncorrected time of the first row.
 		firstTimeMs int64
-		// hasUnrecordedRestart means that the previous run did not close the spool, and restartTimesMs lacks that.
+		// hasUnrecordedRestart means that the previous run did not close the spool, and no file states that yet.
 		hasUnrecordedRestart bool
 		// lostRowCount counts the losses that this run has found. hasEarlierLoss means that it has taken over
 		// the unreported ones of an earlier run.
@@ -141,6 +142,8 @@ type Spool struct {
 	// damagedEndIndex follows the damaged rows with which Open found the log to end, or is 0.
 	damagedEndIndex uint64
 	buffer          []byte
+	// sealedRefusedEnd is the last result of SealRefusedRows.
+	sealedRefusedEnd uint64
 	// shiftFiles ascends by rows.
 	shiftFiles []*shiftFile
 	// repeats is nil unless Options.SkipRepeats is set.
@@ -209,15 +212,15 @@ func (s *Spool) Append(now time.Duration, row *Row) (uint64, error) {
 	s.previousTimeMs = row.TimeMs
 	s.run.hasProvisionalRows = s.run.hasProvisionalRows || row.Provisional
 	s.run.firstTimeMs = cmp.Or(s.run.firstTimeMs, row.TimeMs)
-	if !s.run.hasProvisionalRows {
-		s.recordRestart(row.TimeMs)
-	}
 	for lane := range s.schema.Lanes {
 		if slices.ContainsFunc(s.schema.Lanes[lane].Indexes, func(channel int) bool {
 			return row.Qualities[channel] != schema.Absent
 		}) {
 			s.markPending(lane, index)
 		}
+	}
+	if !row.Provisional {
+		s.recordRefusedRow(active, index, row.TimeMs, row.Refused)
 	}
 	s.buffer = row.append(s.buffer[:0], index)
 	err := s.writeBuffer()

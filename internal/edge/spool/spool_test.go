@@ -362,14 +362,14 @@ func TestOpenRefusesAnotherVersion(t *testing.T) {
 	directory := spooltest.NewDirectory(vfs.NewMem(), "")
 	expect.NoError(t, openSpool(t, directory, smallOptions).Close(0))
 	editFile(directory, listFiles(directory)[0], func(data []byte) []byte {
-		data[11] = 5
+		data[11] = 6
 		end := 10 + binary.LittleEndian.Uint32(data[6:])
 		binary.LittleEndian.PutUint32(data[2:], crc32.Checksum(data[6:end], crc32.MakeTable(crc32.Castagnoli)))
 		return data
 	})
 	if _, err := spool.Open(directory, testSchema, smallOptions, 0); err == nil ||
-		!strings.Contains(err.Error(), "spool version 5") {
-		t.Fatalf("Open() = %v, expected an error that names version 5", err)
+		!strings.Contains(err.Error(), "spool version 6") {
+		t.Fatalf("Open() = %v, expected an error that names version 6", err)
 	}
 }
 

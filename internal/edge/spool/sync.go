@@ -53,6 +53,7 @@ func (s *Spool) PrepareSync(now time.Duration) *SyncJob {
 	job.err = s.enforceRetention()
 	job.obsoleteNames, s.obsoleteNames = slices.Concat(s.evictAtSync(), s.pruneShifts(), s.obsoleteNames), nil
 	job.err = errors.Join(job.err, s.writeShiftFiles())
+	s.pruneRefusedRows()
 	if job.hasProgress = s.progressChanged; job.hasProgress {
 		err := s.writeProgress()
 		s.progressChanged = err != nil

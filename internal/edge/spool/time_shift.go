@@ -67,7 +67,6 @@ func (s *Spool) ShiftProvisionalTimes(now time.Duration, nowMs, shiftMs int64) e
 	}
 	if s.run.hasProvisionalRows {
 		s.shiftFileTimes(shiftMs)
-		s.recordRestart(s.run.firstTimeMs + shiftMs)
 	}
 	s.obsoleteNames = append(s.obsoleteNames, s.pruneShifts()...)
 	s.moveShiftsToFiles()

@@ -43,7 +43,8 @@ func (s *Spool) hasPersistentError(f *file) bool {
 
 // reloadHeader replaces what Open had to guess about f, if its header has become readable.
 func (s *Spool) reloadHeader(f *file, isStrict bool) error {
-	record, err := (&scanner{directory: s.directory, file: f, isStrict: isStrict}).peekRecord()
+	records := scanner{directory: s.directory, file: f, isStrict: isStrict}
+	record, err := records.peekRecord()
 	if err != nil {
 		return err
 	}
@@ -59,5 +60,5 @@ func (s *Spool) reloadHeader(f *file, isStrict bool) error {
 	if f.schema == nil {
 		f.schema, err = schema.Parse(parsed.encodedSchema)
 	}
-	return err
+	return errors.Join(err, s.loadBoot(&records))
 }

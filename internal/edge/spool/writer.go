@@ -48,7 +48,7 @@ func (s *Spool) newFile() *file {
 	next := &file{
 		rows: rangeset.Range{Start: s.endIndex, End: s.endIndex}, schema: s.schema, scope: s.scope,
 		bootCount: s.identity.BootCount, createdAt: s.uptime, previousTimeMs: s.previousTimeMs,
-		lastTimeMs: s.previousTimeMs,
+		lastTimeMs: s.previousTimeMs, bootNonce: s.boot.Nonce, cleanFromCount: s.cleanFromCount,
 	}
 	if len(s.files) > 0 {
 		next.number = s.getActiveFile().number + 1
@@ -102,7 +102,7 @@ func (s *Spool) writeHeader() error {
 		if err := s.appendBytes(writer, records); err != nil {
 			return errors.Join(err, writer.Close())
 		}
-		s.writer, s.hasCreatedFile = writer, true
+		s.writer, s.hasCreatedFile, s.run.hasUnrecordedRestart = writer, true, false
 		return nil
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/lab/linkemu"
+	"twinsync.example/twinsync/internal/lab/truth"
 	"twinsync.example/twinsync/internal/lab/workload"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
@@ -37,4 +38,19 @@ func TestRowsThatOnlyShoreHadAreLostAfterARestore(t *testing.T) {
 		expect.Equal(t, "whether rows are lost", result.Status.LastLossMs != 0, test.isLossStated)
 		expect.Equal(t, "whether history lacks readings", result.ReadingsDestroyed > 0, test.isLossStated)
 	}
+}
+
+func TestAlarmsCoverTheRowsOfANewerDiskCopyThatReturns(t *testing.T) {
+	t.Parallel()
+	farm := expect.Must(workload.Open(workload.Options{Name: "storm", DeviceCount: 2, Duration: 30 * time.Second}))
+	downS := workload.Seconds(0.5)
+	scenario := workload.Scenario{DurationS: 30, Link: linkemu.DefaultConditions(), Events: []workload.Event{
+		{AtS: 8, Action: workload.ActionLinkDown, Direction: "both", ForS: new(workload.Seconds(5))},
+		{AtS: 12, Action: workload.ActionRollback, Target: "device:wtg0001", AgeS: 8, ForS: &downS},
+		{AtS: 20, Action: workload.ActionRollback, Target: "device:wtg0001", AgeS: 8.5, ForS: &downS},
+	}}
+	result, err := Run(t.Context(), Options{
+		Workload: farm, Scenario: scenario, Alarms: truth.AlarmLevel{Quantile: 0.7, DeviceCount: 1},
+	})
+	expect.NoError(t, err, result.Err(), farm.Close())
 }

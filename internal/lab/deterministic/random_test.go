@@ -21,8 +21,9 @@ var (
 
 // TestRandomFaults checks P1 to P5. With -seeds 1 it prints the faults and the nodes' logs.
 func TestRandomFaults(t *testing.T) {
-	// In 310140 a channel's last sample arrives by backfill, and later rows are lost.
-	seeds := []uint64{310140}
+	// In 310140 a channel's last sample arrives by backfill, and later rows are lost. In 9400376 two losses share
+	// indexes. In 9400650 a power loss takes less than an interval.
+	seeds := []uint64{310140, 9400212, 9400376, 9400650}
 	if *seedCount == 1 {
 		seeds = nil
 	}
@@ -52,7 +53,7 @@ func TestRandomFaultsUnderDecimation(t *testing.T) {
 		}
 	})
 	// In 5020761 a restarted device's first live frame of a new epoch follows samples of a replaced segment.
-	seeds := []uint64{5020761}
+	seeds := []uint64{5020761, 9400220}
 	for offset := range fadeSeedCount {
 		seeds = append(seeds, *firstSeed+offset)
 	}

@@ -100,7 +100,7 @@ func (s *Site) bindFormerLane(device *deviceState, message *protocol.Message) (l
 	host := alarmHost{site: s}
 	lacksGuards = s.alarms.AddRetiredPoints(&host, device.describeForAlarms(), &alarm.FormerLane{
 		Channels: channels.Lanes[header.Priority].Channels,
-		Boot:     device.locateRow(sender, protocol.RowPosition{BootCount: header.BootCount}),
+		Boot:     device.locateBoot(sender, &header),
 		Settled:  device.lanes[header.Priority].ledger.GetClosedEnd(),
 	}, s.timeMs)
 	s.sendAllControls(host.changed)

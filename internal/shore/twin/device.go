@@ -33,6 +33,10 @@ type deviceState struct {
 	lastMessageMs, lastRefusalMs int64
 	refill                       refillState
 	lineages                     position.Lineages
+	// listStart is history.Frame.ListStart.
+	listStart position.Position
+	// refusedRows holds what the owner's spool has stated, for as long as a lane awaits the rows.
+	refusedRows []protocol.RefusedRows
 	// receivedEnd is what the owner is told of its earlier starts.
 	receivedEnd protocol.ReceivedEnd
 	// revision is that of the last Directive to any incarnation.

@@ -16,6 +16,8 @@ type refillState struct {
 	checkpoint protocol.Checkpoint
 	// isInherited means that checkpoint is from before the last rollback.
 	isInherited bool
+	// rollbackMs is the cluster time of that rollback, or 0.
+	rollbackMs int64
 }
 
 // GetEpoch returns the epoch of the last applied entry.
@@ -57,7 +59,7 @@ func (w *worker) resetDevice(device *deviceState) {
 	// The owner's installation keeps its precedence over another device with the name.
 	device.owner.incarnation, device.lastMessageMs = noIncarnation, w.site.trafficMs
 	device.former = nil
-	device.refill.isInherited = true
+	device.refill.isInherited, device.refill.rollbackMs = true, w.site.timeMs
 	if device.refill.checkpoint == (protocol.Checkpoint{}) {
 		device.refill.checkpoint.TimeMs = device.getOldestLaneTime()
 	}

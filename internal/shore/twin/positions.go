@@ -22,6 +22,7 @@ func (w *worker) countRows(
 	frame := history.Frame{
 		Span: &source.span, Rows: &w.rows, SavedMs: w.site.timeMs, IsDecimated: parameters.Decimated,
 		FollowsSkip: followsSkip, OmitsSamples: !isBackfill && (parameters.Decimated || lacksSamples),
+		CleanFromCount: source.cleanFromCount, ListStart: device.listStart,
 	}
 	if device.isLive(source) {
 		frame.LiveValues = target
@@ -60,11 +61,11 @@ func (l *lane) GetAsOfMs(column int) int64 { return l.values[column].AsOfMs }
 // have lost the measurement of its clock, and then sends saved rows again with estimated times.
 func (d *deviceState) markRepeatedRows(source *segment, payload []byte) []byte {
 	tags, frame, _ := source.span.SplitPayload(payload)
-	hasRepeat := false
+	ledger, hasRepeat := &d.lanes[source.span.Priority].ledger, false
 	for index := range tags {
 		tag := &tags[index]
 		row := position.Range{Start: source.boot.WithIndex(tag.Index), End: source.boot.WithIndex(tag.Index + 1)}
-		tag.IsRepeat = tag.IsTimeEstimated && row.Start.Lineage > 0 && d.lanes[source.span.Priority].ledger.IsSaved(row)
+		tag.IsRepeat = tag.IsTimeEstimated && row.Start.Lineage > 0 && ledger.IsSaved(row) && !ledger.HasUnreported(row)
 		hasRepeat = hasRepeat || tag.IsRepeat
 	}
 	if !hasRepeat {
@@ -105,6 +106,30 @@ func (d *deviceState) locateRow(sender *registration, row protocol.RowPosition) 
 	return d.lineages.Locate(sender.lineage, row.BootCount, row.Index)
 }
 
+// locateBoot returns the position of index 0 of the start that wrote the rows of a segment of sender.
+func (d *deviceState) locateBoot(sender *registration, header *protocol.SegmentHeader) position.Position {
+	if header.BootNonce == 0 || header.BootCount >= sender.BootCount || sender.lineage == 0 {
+		return d.locateRow(sender, protocol.RowPosition{BootCount: header.BootCount})
+	}
+	return d.lineages.LocateBoot(sender.lineage, protocol.Boot{Count: header.BootCount, Nonce: header.BootNonce})
+}
+
+// getOwnerStart returns the position of index 0 of the owner's start.
+func (d *deviceState) getOwnerStart() position.Position {
+	if d.owner.lineage == 0 {
+		return position.Position{}
+	}
+	return position.Position{Lineage: d.owner.lineage, BootCount: d.owner.BootCount}
+}
+
+// startList follows the owner's registration of another channel list.
+func (d *deviceState) startList() {
+	d.listStart = d.getOwnerStart()
+	for priority := range schema.Priority(schema.PriorityCount) {
+		d.lanes[priority].missing.SetFirstList(d.info.Schema, priority)
+	}
+}
+
 // assignLineage sets the lineage of request, which is about to become the owner. A new start learns how far shore has
 // the rows of earlier ones.
 func (d *deviceState) assignLineage(request *registration) {
@@ -129,6 +154,15 @@ func (d *deviceState) assignLineage(request *registration) {
 		}
 	}
 	request.lineage = d.lineages.AddBoot(&request.Register)
+	if request.lineage == owner.lineage {
+		return
+	}
+	d.refusedRows = nil
+	// The spool can have another start with the count of the one that wrote the newest row.
+	end := &d.receivedEnd.RowPosition
+	if end.BootCount != 0 && d.locateRow(request, *end) != d.locateRow(owner, *end) {
+		end.BootCount, end.Index = d.lineages.GetLastSharedCount(request.lineage), protocol.AbandonedIndex
+	}
 }
 
 // applyLoss records that the spool of an incarnation lacks rows.
@@ -158,6 +192,7 @@ func (s *Site) applyLoss(device *deviceState, incarnation uint64, lost *protocol
 			s.lastLossMs = s.timeMs
 		}
 		target.ledger.AddLoss(loss.Rows)
+		s.workers[0].writeLostRefusedRows(device, priority, loss)
 		if lost.HasPositions() || target.ledger.GetEnd().Lineage == 0 && !target.missing.IsEmpty() {
 			target.missing.AddLoss(loss)
 		}
@@ -175,17 +210,10 @@ func (s *Site) closeRows(device *deviceState, checkpoint *protocol.Checkpoint) {
 		protocol.RowPosition{BootCount: checkpoint.BootCount, Index: checkpoint.EndIndex})
 	for priority := range schema.Priority(schema.PriorityCount) {
 		device.lanes[priority].ledger.CloseRows(end)
+		if !end.IsBefore(device.listStart) {
+			device.lanes[priority].missing.EndFormerList(device.info.Schema, device.describeLane(priority, s.timeMs))
+		}
 		s.workers[0].updateMissingRows(device, priority)
 	}
 	s.settleAlarms(device, end)
-}
-
-// listMissingTimes returns the times in which channel can lack samples, in any of the device's lanes.
-func (d *deviceState) listMissingTimes(channel *schema.Channel) (times []history.MissingTimes) {
-	for priority := range schema.Priority(schema.PriorityCount) {
-		source := &d.lanes[priority]
-		times = source.missing.AppendTimes(times, priority, channel, d.refill.checkpoint.TimeMs,
-			source.ledger.GetClosedEnd())
-	}
-	return times
 }

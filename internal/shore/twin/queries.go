@@ -117,7 +117,7 @@ func (s *Site) openReader(deviceName string, channels []string) (*history.Reader
 		if !found {
 			return nil, fmt.Errorf("%w: %s", ErrUnknownStream, s.formatStream(Stream{deviceName, name}))
 		}
-		stream.Missing = device.listMissingTimes(stream.Channel)
+		stream.Missing = device.listMissingTimes(stream.Channel, s.timeMs)
 		captured.Streams = append(captured.Streams, stream)
 	}
 	for _, candidate := range device.segments {

@@ -91,6 +91,8 @@ func (s *Site) applyControl(device *deviceState, index int) {
 		s.applySchemaUpload(device, control.Schema, index)
 	case *protocol.LostRange:
 		s.applyLoss(device, message.Segment.Incarnation, control)
+	case *protocol.RefusedRows:
+		device.addRefusedRows(message.Segment.Incarnation, control)
 	case *protocol.Restart:
 		// Nothing precedes a device's first start, and a restart costs a rebuild of its rollups.
 		if len(device.former) > 0 || device.owner.BootCount > 1 {
@@ -194,6 +196,7 @@ func (s *Site) acceptRegistration(device *deviceState, request registration, cha
 			s.entry.replacedDevices = append(s.entry.replacedDevices, device.info)
 		}
 		device.replaceSchema(info)
+		device.startList()
 		s.bindAlarms(device, false)
 		s.entry.addSpareDecoders(device)
 		s.entry.newDevices = append(s.entry.newDevices, info)

@@ -30,6 +30,8 @@ type segment struct {
 	nextSequence uint64
 	// boot is the position of index 0 in the start that wrote its rows.
 	boot position.Position
+	// cleanFromCount is the protocol.Register.CleanFromCount of that start.
+	cleanFromCount uint64
 	// activeMs is the uptime of its last saved frame.
 	activeMs int64
 	// span holds the newest frames. If decoder is nil the segment is idle: span is closed, and
@@ -193,6 +195,7 @@ func (w *worker) startSegment(
 	}
 	if !header.Backfill {
 		header.SchemaHash, header.BootCount = sender.SchemaHash, sender.BootCount
+		header.BootNonce, header.CleanFromCount = 0, sender.CleanFromCount
 	}
 	channels := w.site.schemas[header.SchemaHash]
 	if channels == nil || len(channels.Lanes[header.Priority].Channels) == 0 || !device.addSchema(channels) {
@@ -200,11 +203,12 @@ func (w *worker) startSegment(
 	}
 	identity := message.Segment.Hash()
 	started := &segment{
-		incarnation: sender.incarnation,
-		number:      message.Segment.Number,
-		boot:        device.locateRow(sender, protocol.RowPosition{BootCount: header.BootCount}),
-		span:        history.NewSpan(spanID, identity, channels, header.Priority),
-		decoder:     device.newDecoder(channels, header.Priority, identity),
+		incarnation:    sender.incarnation,
+		number:         message.Segment.Number,
+		boot:           device.locateBoot(sender, &header),
+		cleanFromCount: header.CleanFromCount,
+		span:           history.NewSpan(spanID, identity, channels, header.Priority),
+		decoder:        device.newDecoder(channels, header.Priority, identity),
 	}
 	started.span.IsBackfill, started.span.TimestampScope = header.Backfill, header.TimestampScope
 	if !header.Backfill {

@@ -99,7 +99,9 @@ func (d *deviceState) appendState(dst []byte) []byte {
 		target := &d.lanes[priority]
 		dst = target.missing.Append(target.ledger.Append(target.appendState(dst)))
 	}
-	dst = d.receivedEnd.Append(d.lineages.Append(dst))
+	dst = d.listStart.Append(d.receivedEnd.Append(d.lineages.Append(dst)))
+	dst = appendList(appendTimes(dst, d.refill.rollbackMs), d.refusedRows,
+		func(dst []byte, rows protocol.RefusedRows) []byte { return rows.AppendFields(dst) })
 	dst = appendMap(dst, d.retired, func(dst []byte, stream streamState) []byte {
 		return wire.AppendString(append(stream.summary.Append(appendValue(dst, &stream.value)), byte(stream.kind)),
 			stream.unit)
@@ -139,11 +141,17 @@ func (s *state) readDeviceState(reader *wire.Reader, version uint8) {
 	d.allocateLanes()
 	for priority := range d.lanes {
 		d.lanes[priority].readState(reader, version)
-		d.readRowState(history.LaneReader{Reader: reader, Schemas: d.schemas, Priority: schema.Priority(priority)},
-			version)
+		d.readRowState(history.LaneReader{
+			Reader: reader, Schemas: d.schemas, Priority: schema.Priority(priority),
+			HasCleanCounts: version > thirdReleaseVersion,
+		}, version)
 	}
-	if version > secondReleaseVersion {
+	if version > thirdReleaseVersion {
 		d.lineages, d.receivedEnd = position.ReadLineages(reader), protocol.ReadReceivedEnd(reader)
+		d.listStart, d.refill.rollbackMs = position.Read(reader), reader.ReadVarint()
+		d.refusedRows = readList(reader, protocol.ReadRefusedRows)
+	} else if version == thirdReleaseVersion {
+		d.lineages, d.receivedEnd = position.ReadLineagesWithoutParents(reader), protocol.ReadReceivedEnd(reader)
 	}
 	readMap(reader, d.retired, func(reader *wire.Reader) streamState {
 		return streamState{
@@ -161,7 +169,11 @@ func (s *state) readDeviceState(reader *wire.Reader, version uint8) {
 func (d *deviceState) readRowState(reader history.LaneReader, version uint8) {
 	target := &d.lanes[reader.Priority]
 	if version > secondReleaseVersion {
-		target.ledger, target.missing = position.ReadLedger(reader.Reader), reader.ReadMissingRows()
+		readLedger := position.ReadLedger
+		if version == thirdReleaseVersion {
+			readLedger = position.ReadLedgerOfVersion3
+		}
+		target.ledger, target.missing = readLedger(reader.Reader), reader.ReadMissingRows()
 		return
 	}
 	if version == secondReleaseVersion {
@@ -179,7 +191,7 @@ func appendRegistration(dst []byte, c registration) []byte {
 	dst = wire.AppendUint64(append(dst, c.CodecVersion), c.InstallationID)
 	dst = wire.AppendUint64(append(binary.AppendUvarint(dst, c.BootCount), c.SchemaHash[:]...), c.incarnation)
 	dst = protocol.AppendBoots(binary.LittleEndian.AppendUint32(dst, c.BootNonce), c.EarlierBoots)
-	return c.StartTimes.Append(binary.AppendUvarint(dst, uint64(c.lineage)))
+	return binary.AppendUvarint(c.StartTimes.Append(binary.AppendUvarint(dst, uint64(c.lineage))), c.CleanFromCount)
 }
 
 func readRegistration(reader *wire.Reader, version uint8) (c registration) {
@@ -188,6 +200,9 @@ func readRegistration(reader *wire.Reader, version uint8) (c registration) {
 	if version > secondReleaseVersion {
 		c.BootNonce, c.EarlierBoots, c.lineage = reader.ReadUint32(), protocol.ReadBoots(reader), reader.ReadUvarint32()
 		c.StartTimes = protocol.ReadStartTimes(reader)
+	}
+	if version > thirdReleaseVersion {
+		c.CleanFromCount = reader.ReadUvarint()
 	}
 	return c
 }
@@ -260,7 +275,7 @@ func readValue(reader *wire.Reader) Value {
 func (s *segment) appendState(dst []byte) []byte {
 	dst = binary.AppendUvarint(wire.AppendUint64(dst, s.incarnation), uint64(s.number))
 	dst = s.span.Append(appendTimes(binary.AppendUvarint(dst, s.nextSequence), s.activeMs))
-	return s.boot.Append(appendList(dst, s.models, appendModelHash))
+	return binary.AppendUvarint(s.boot.Append(appendList(dst, s.models, appendModelHash)), s.cleanFromCount)
 }
 
 func readSegment(reader *wire.Reader, schemas []*schema.Schema, version uint8) *segment {
@@ -273,6 +288,9 @@ func readSegment(reader *wire.Reader, schemas []*schema.Schema, version uint8) *
 	}
 	if version > secondReleaseVersion {
 		s.boot = position.Read(reader)
+	}
+	if version > thirdReleaseVersion {
+		s.cleanFromCount = reader.ReadUvarint()
 	}
 	decoderState := reader.ReadRaw(int(min(reader.ReadUint64(), uint64(reader.Len())+1)))
 	if len(decoderState) > 0 {

@@ -38,12 +38,13 @@ type Shore struct {
 	// Epoch is that of every directive.
 	Epoch protocol.Epoch
 	// Live and History are indexed by channel name; History then by time.
-	Live     map[string]Sample
-	History  map[string]map[int64]Sample
-	Frames   []Frame
-	Lost     []protocol.LostRange
-	Restarts []protocol.Restart
-	Schemas  map[schema.Hash]*schema.Schema
+	Live         map[string]Sample
+	History      map[string]map[int64]Sample
+	Frames       []Frame
+	Lost         []protocol.LostRange
+	LastRegister protocol.Register
+	Refused      []protocol.RefusedRows
+	Schemas      map[schema.Hash]*schema.Schema
 
 	registered map[uint64]schema.Hash
 	segments   map[protocol.SegmentID]*segment
@@ -156,13 +157,13 @@ func (s *Shore) applyControl(incarnation uint64, payload []byte) (lan.Message, e
 	control, err := protocol.ParseControl(payload)
 	switch control := control.(type) {
 	case *protocol.Register:
-		s.registered[incarnation] = control.SchemaHash
+		s.registered[incarnation], s.LastRegister = control.SchemaHash, *control
 	case *protocol.SchemaUpload:
 		s.Schemas[control.Schema.Hash] = control.Schema
-	case *protocol.Checkpoint, *protocol.Keepalive:
+	case *protocol.Checkpoint, *protocol.Keepalive, *protocol.Restart:
 		return nil, nil
-	case *protocol.Restart:
-		s.Restarts = append(s.Restarts, *control)
+	case *protocol.RefusedRows:
+		s.Refused = append(s.Refused, *control)
 		return nil, nil
 	case *protocol.LostRange:
 		s.Lost = append(s.Lost, *control)

@@ -59,7 +59,11 @@ func Sample(sample *history.Sample) *apiv1.Sample {
 
 // Gap converts a gap of history.
 func Gap(gap history.Gap) *apiv1.Gap {
-	return &apiv1.Gap{From: Time(gap.FromMs), To: Time(gap.ToMs), Reason: apiv1.GapReason(gap.Reason) + 1}
+	converted := &apiv1.Gap{From: Time(gap.FromMs), To: Time(gap.ToMs), Reason: apiv1.GapReason(gap.Reason) + 1}
+	if gap.IsUncertain {
+		converted.Uncertain = new(true)
+	}
+	return converted
 }
 
 // Priority converts a priority.

@@ -102,7 +102,11 @@ func appendSample(dst []byte, sample *apiv1.Sample) []byte {
 
 func appendGap(dst []byte, gap *apiv1.Gap) []byte {
 	dst = appendTime(append(appendTime(append(dst, `{"from":`...), gap.From), `,"to":`...), gap.To)
-	return append(appendString(append(dst, `,"reason":`...), gap.Reason.String()), '}')
+	dst = appendString(append(dst, `,"reason":`...), gap.Reason.String())
+	if gap.Uncertain != nil {
+		dst = strconv.AppendBool(append(dst, `,"uncertain":`...), *gap.Uncertain)
+	}
+	return append(dst, '}')
 }
 
 func appendValue(dst []byte, value *apiv1.Value) []byte {

@@ -22,7 +22,8 @@ type sortKey struct {
 	isRefused bool
 	// isScopeUnknown marks a new point's first reading, which only its timestamp orders within the start of end.
 	isScopeUnknown bool
-	// isEstimated means that the start ended before it had measured its clock. It has no effect on the order.
+	// isEstimated means that the start ended before it had measured its clock.
+	// After a rollback, its other readings can have measured times, with which an estimate does not compare.
 	isEstimated bool
 }
 
@@ -30,7 +31,8 @@ func (k *sortKey) compare(other *sortKey) int {
 	switch {
 	case k.end.Lineage == 0 || other.end.Lineage == 0:
 		return cmp.Compare(k.acceptedMs, other.acceptedMs)
-	case k.scope != other.scope && !k.isScopeUnknown && !other.isScopeUnknown || !k.end.SharesBoot(other.end):
+	case k.scope != other.scope && !k.isScopeUnknown && !other.isScopeUnknown || !k.end.SharesBoot(other.end),
+		k.isEstimated != other.isEstimated:
 		return k.end.Compare(other.end)
 	case k.acceptedMs != other.acceptedMs:
 		return cmp.Compare(k.acceptedMs, other.acceptedMs)

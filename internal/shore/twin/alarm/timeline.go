@@ -10,7 +10,7 @@ import (
 	"twinsync.example/twinsync/internal/shore/twin/position"
 )
 
-// maxFormerSpanCount limits the spans of replaced spools, whose gaps stay open in case such a spool returns.
+// maxFormerSpanCount limits the spans of replaced and rolled-back spools, whose gaps stay open in case one returns.
 const maxFormerSpanCount = 16
 
 // timeline is what a point remembers while rows before its newest one can still arrive.
@@ -139,7 +139,8 @@ func (e *evaluation) closeGap(index int, frame *Frame, hasLost func(position.Ran
 	from, to := before.End, e.timeline.spans[index+1].Start
 	gap := position.Range{Start: from, End: to}
 	// The rows of an earlier release are in the first spool that states positions.
-	isOneSpool := max(from.Lineage, 1) == to.Lineage
+	// A start that uses indexes again is on an older copy of the disk, and the newer one can return with further rows.
+	isOneSpool := max(from.Lineage, 1) == to.Lineage && from.Index <= to.Index
 	// A start can use indexes again, so an equal one continues another start only if nothing is pending before it.
 	isAdjacent := gap.IsEmpty() || isOneSpool && from.Index == to.Index &&
 		(to.Index == 0 || frame != nil && frame.Positions.IsBackfill && frame.Positions.Start == to)
@@ -170,13 +171,14 @@ func (e *evaluation) closeGapsAfter(index int, frame *Frame, hasLost func(positi
 // closeSettledGaps closes the gaps that the device has nothing to send for, and the oldest ones of replaced spools.
 func (e *evaluation) closeSettledGaps(hasLost func(position.Range) bool) {
 	t := e.timeline
-	for len(t.spans) > maxFormerSpanCount && t.spans[maxFormerSpanCount].End.Lineage < e.settled.Lineage {
-		t.spans[0].interrupt()
-		e.mergeSpans(0)
-	}
 	for index := 0; index < len(t.spans); index++ { //nolint:intrange // The length changes.
 		e.closeGapsAfter(index, nil, hasLost)
 		e.finishSpan(index)
+	}
+	for len(t.spans) > maxFormerSpanCount && t.spans[maxFormerSpanCount].End.IsBefore(e.settled.WithIndex(0)) {
+		t.spans[0].interrupt()
+		e.mergeSpans(0)
+		e.finishSpan(0)
 	}
 }
 

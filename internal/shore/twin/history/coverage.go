@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"sync"
@@ -13,8 +14,8 @@ import (
 // maxUndeclaredIntervalMs is the longest interval at which a channel need not declare one.
 const maxUndeclaredIntervalMs = 1000
 
-// hole is a range in which readings are known to be missing, for GapLost or GapPending. With GapNoData it is
-// the last millisecond before a run of the device that cannot tell how many rows its predecessor wrote.
+// hole is a range in which readings are known to be missing, for GapLost or GapPending. With GapNoData it
+// spans a crash if isUncertain. Otherwise it is the last millisecond before a run of an earlier release after one.
 type hole struct {
 	timeRange
 	reason GapReason
@@ -22,8 +23,8 @@ type hole struct {
 	// it. frameMs is then its FrameMs.
 	isSkipped bool
 	frameMs   int64
-	// endsAtSample and isBetweenSamples are those of MissingTimes.
-	endsAtSample, isBetweenSamples bool
+	// The rest are those of MissingTimes.
+	endsAtSample, isBetweenSamples, isUncertain, isLabel, isInTransit bool
 }
 
 // getStartMs returns when readings can first be missing between consecutive samples at lastMs and nextMs. A frame has
@@ -45,10 +46,10 @@ func (h *hole) getStartMs(lastMs, nextMs, intervalMs int64) int64 {
 func (h *hole) interrupts(lastMs, nextMs int64, definition *Definition) bool {
 	distanceMs, endsBetween := nextMs-lastMs, h.maxMs < nextMs
 	switch {
-	case !h.overlaps(lastMs+1, nextMs) || distanceMs <= 1:
+	case !h.overlaps(lastMs+1, nextMs) || distanceMs <= 1 || h.isLabel:
 		return false
 	case h.reason == GapNoData:
-		return distanceMs > definition.intervalMs*3/2 && distanceMs <= definition.gapThresholdMs
+		return distanceMs <= definition.gapThresholdMs && h.hasDowntime(lastMs, nextMs, definition.intervalMs)
 	case h.isSkipped || h.minMs > lastMs && endsBetween:
 		return true
 	case definition.intervalMs == 0:
@@ -61,6 +62,18 @@ func (h *hole) interrupts(lastMs, nextMs int64, definition *Definition) bool {
 	return distanceMs > definition.intervalMs*3/2
 }
 
+// hasDowntime reports whether a sample was due during the crash of h, between consecutive ones at lastMs and nextMs.
+func (h *hole) hasDowntime(lastMs, nextMs, intervalMs int64) bool {
+	switch {
+	case h.isUncertain && lastMs < h.minMs && h.maxMs < nextMs:
+		return lastMs+intervalMs <= h.maxMs
+	case h.isUncertain && !h.endsAtSample:
+		// h holds samples with refused timestamps, and the crash can lie between any two.
+		return nextMs-lastMs > cmp.Or(intervalMs*3/2, sampleJitterMs)
+	}
+	return nextMs-lastMs > intervalMs*3/2
+}
+
 // WriteLostRange records a loss without positions, of readings from fromMs to toMs, inclusive.
 func (w *Writer) WriteLostRange(device string, fromMs, toMs int64) {
 	w.writeHole(device, timeRange{minMs: fromMs, maxMs: toMs}, nil)
@@ -71,21 +84,30 @@ func (w *Writer) WriteRestart(device string, firstMs int64) {
 	w.writeHole(device, timeRange{minMs: firstMs - 1, maxMs: firstMs - 1}, []byte{1})
 }
 
-// writeLostTimes stores lost, of the device's channel.
-func (w *Writer) writeLostTimes(device, channel string, lost MissingTimes) {
+// WriteMissingTimes stores lost, of the device's channel. It must not be pending.
+func (w *Writer) WriteMissingTimes(device, channel string, lost MissingTimes) {
 	key := appendKeyTime(appendKeyTime(w.archive.newKey(tableLostSkips, device, channel), lost.LastMs), lost.FirstMs)
 	value := binary.AppendVarint(timeRange{lost.FirstMs, lost.LastMs}.append(nil), lost.FrameMs)
 	value = wire.AppendBool(wire.AppendBool(value, lost.EndsAtSample), lost.IsBetweenSamples)
-	w.setValue(key, wire.AppendBool(append(lost.rows.Append(value), byte(lost.priority)), lost.HasAcceptedSamples))
+	value = wire.AppendBool(append(lost.rows.Append(value), byte(lost.priority)), lost.HasAcceptedSamples)
+	if !lost.IsLost {
+		key = append(key, 0) // Another lane can have a loss with the same times.
+	}
+	w.setValue(key, wire.AppendBool(wire.AppendBool(value, lost.IsLost), lost.IsUncertain))
 }
 
 // writeHole stores rows, followed by suffix, and queues their rollups.
 func (w *Writer) writeHole(device string, rows timeRange, suffix []byte) {
-	getKey := func(table byte) []byte {
-		return appendKeyTime(appendKeyTime(w.archive.newKey(table, device), rows.maxMs), rows.minMs)
-	}
-	w.setValue(getKey(tableLostRanges), append(rows.append(nil), suffix...))
-	w.setValue(getKey(tableRebuildQueue), rows.append(nil))
+	w.setValue(w.getRangeKey(tableLostRanges, device, rows), append(rows.append(nil), suffix...))
+	w.queueRebuild(device, rows)
+}
+
+func (w *Writer) queueRebuild(device string, rows timeRange) {
+	w.setValue(w.getRangeKey(tableRebuildQueue, device, rows), rows.append(nil))
+}
+
+func (w *Writer) getRangeKey(table byte, device string, rows timeRange) []byte {
+	return appendKeyTime(appendKeyTime(w.archive.newKey(table, device), rows.maxMs), rows.minMs)
 }
 
 // listHoles returns, for each stream, the holes that overlap a range, ordered by start.
@@ -126,6 +148,9 @@ func (r *Reader) appendSkips(
 			lost.rows, lost.priority = position.ReadRange(value), schema.Priority(value.ReadUint8())
 			lost.HasAcceptedSamples = value.ReadBool()
 		}
+		if value.Len() > 0 {
+			lost.IsLost, lost.IsUncertain = value.ReadBool(), value.ReadBool()
+		}
 		if lost.FirstMs < toMs {
 			all = append(all, lost)
 		}
@@ -140,12 +165,15 @@ func (r *Reader) appendSkips(
 			rows, reason := timeRange{minMs: missing.FirstMs, maxMs: missing.LastMs}, GapPending
 			if missing.IsLost {
 				reason = GapLost
+			} else if missing.IsUncertain {
+				reason = GapNoData
 			}
 			if rows.overlaps(fromMs, toMs) {
 				dst = append(dst, hole{
 					timeRange: rows.limit(), reason: reason, isSkipped: !missing.HasAcceptedSamples,
 					frameMs: missing.FrameMs, endsAtSample: missing.EndsAtSample,
-					isBetweenSamples: missing.IsBetweenSamples,
+					isBetweenSamples: missing.IsBetweenSamples, isUncertain: missing.IsUncertain,
+					isLabel: missing.IsLabel, isInTransit: missing.IsInTransit,
 				})
 			}
 		}
@@ -215,26 +243,4 @@ func (c *coverage) measureEnd(endMs int64) stretch {
 		result.gapStartMs = c.lastMs + 1
 	}
 	return result
-}
-
-// visitGaps divides the gap of the stretch that was measured last by reason. A hole absorbs up to
-// gapThresholdMs on either side of it, which is the ordinary distance to the neighbouring samples.
-func (c *coverage) visitGaps(measured stretch, visit func(Gap)) {
-	startMs, reason := measured.gapStartMs, GapNoData
-	for _, missing := range c.active {
-		if missing.maxMs < startMs || missing.reason == GapNoData {
-			continue
-		}
-		if missing.minMs-startMs >= c.definition.gapThresholdMs {
-			visit(Gap{FromMs: startMs, ToMs: missing.minMs, Reason: GapNoData})
-			startMs = missing.minMs
-		}
-		endMs := min(missing.maxMs+1, measured.endMs)
-		visit(Gap{FromMs: startMs, ToMs: endMs, Reason: missing.reason})
-		startMs, reason = endMs, missing.reason
-	}
-	if measured.endMs-startMs >= c.definition.gapThresholdMs {
-		reason = GapNoData
-	}
-	visit(Gap{FromMs: startMs, ToMs: measured.endMs, Reason: reason})
 }

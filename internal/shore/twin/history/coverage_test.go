@@ -157,7 +157,8 @@ func TestWindowsAgreeWithGapsInAnyRange(t *testing.T) {
 			if isGap(gaps, timeMs) != isGap(allGaps, timeMs) {
 				t.Fatalf("the gaps %v of a window differ from all gaps %v at %d ms", gaps, allGaps, timeMs)
 			}
-			if isGap(allGaps, timeMs) {
+			// The time after the last sample's interval is not complete before the next one arrives.
+			if isGap(allGaps, timeMs) || timeMs >= slices.Max(timesMs)+intervalMs {
 				continue
 			}
 			coveredMs += stepMs

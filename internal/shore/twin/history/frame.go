@@ -23,6 +23,10 @@ type Frame struct {
 	LiveValues interface{ GetAsOfMs(column int) int64 }
 	// StartTimes is the zero value unless the start that sends the frame has also written its rows.
 	StartTimes protocol.StartTimes
+	// CleanFromCount is the protocol.Register.CleanFromCount of the start that wrote the rows.
+	CleanFromCount uint64
+	// ListStart is the position from which all rows are known to have the device's present channel list.
+	ListStart position.Position
 	// SavedMs is cluster time.
 	SavedMs int64
 }

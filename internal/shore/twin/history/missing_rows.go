@@ -13,7 +13,7 @@ import (
 const (
 	// maxRangeCount limits the ranges of MissingRows, each of which takes 32 bytes per channel.
 	maxRangeCount = 32
-	// maxLossCount limits its reports of losses.
+	// maxLossCount is the number of its reports of losses from which those of adjacent rows are joined.
 	maxLossCount = 64
 )
 
@@ -49,6 +49,8 @@ type missingRange struct {
 	plausibleMs int64
 	// start describes the start of the device that lies within rows, if there is one.
 	start protocol.StartTimes
+	// cleanFromCount is the Frame.CleanFromCount of the start in which rows ends.
+	cleanFromCount uint64
 	// hasSamples means that history can have samples between the neighbours.
 	hasSamples, isLost bool
 	// hasAcceptedSamples means that its frames have omitted only samples with refused timestamps.
@@ -151,7 +153,10 @@ func (m *MissingRows) addRows(frame *Frame) {
 		}
 		added := missingRange{
 			rows: rows, schema: channels, frameMs: frameMs, plausibleMs: m.plausibleMs,
-			hasAcceptedSamples: hasAcceptedSamples,
+			hasAcceptedSamples: hasAcceptedSamples, cleanFromCount: frame.CleanFromCount,
+		}
+		if channels != frame.Span.Schema && rows.Start.IsBefore(frame.ListStart) {
+			added.rows.End = position.Min(rows.End, frame.ListStart)
 		}
 		if !m.end.SharesBoot(frame.End) {
 			added.start = frame.StartTimes
@@ -316,6 +321,7 @@ func (r *missingRange) startAfter(frame *Frame) {
 // cutBefore returns the part of r that precedes frame.
 func (r missingRange) cutBefore(frame *Frame) missingRange {
 	r.rows.End, r.columns = frame.Start, slices.Clone(r.columns)
+	r.cleanFromCount = frame.CleanFromCount
 	if r.rows.Start.SharesBoot(r.rows.End) {
 		r.start = protocol.StartTimes{}
 	}
@@ -343,6 +349,12 @@ func (r missingRange) cutBefore(frame *Frame) missingRange {
 	return r
 }
 
+// isUncertain reports whether r spans a crash or the replacement of a spool, which can have destroyed unknown rows.
+func (r *missingRange) isUncertain() bool {
+	start := r.rows.Start
+	return start.BootCount < r.cleanFromCount || 0 < start.Lineage && start.Lineage < r.rows.End.Lineage
+}
+
 // getBeforeMs returns a time that follows the missing samples of column. Without a later neighbour, all that
 // is known is that none was in the future when the next frame was saved.
 func (r *missingRange) getBeforeMs(column int) int64 {
@@ -356,13 +368,46 @@ func (r *missingRange) getBeforeMs(column int) int64 {
 func (m *MissingRows) AddLoss(loss Loss) {
 	// A device reports a loss again once it has grown.
 	m.losses = append(slices.DeleteFunc(m.losses, func(other Loss) bool {
-		return other.Rows.Intersect(loss.Rows) == other.Rows
+		return other.Rows.Intersect(loss.Rows) == other.Rows && loss.FromMs <= other.FromMs && other.ToMs <= loss.ToMs
 	}), loss)
 	slices.SortStableFunc(m.losses, func(a, b Loss) int { return a.Rows.End.Compare(b.Rows.End) })
-	if len(m.losses) > maxLossCount {
-		// The rows stay lost in the ledger, and read as pending until backfill has reached them.
-		m.losses = slices.Delete(m.losses, maxLossCount/2, maxLossCount/2+1)
+	for index := len(m.losses) - 1; index > 0 && len(m.losses) > maxLossCount; index-- {
+		earlier, later := &m.losses[index-1], m.losses[index]
+		if !earlier.Rows.End.IsBefore(later.Rows.Start) {
+			earlier.Rows.Start, earlier.Rows.End = position.Min(earlier.Rows.Start, later.Rows.Start), later.Rows.End
+			earlier.FromMs, earlier.ToMs = min(earlier.FromMs, later.FromMs), max(earlier.ToMs, later.ToMs)
+			m.losses = slices.Delete(m.losses, index, index+1)
+		}
 	}
+}
+
+// SetFirstList gives a lane without frames the channel list of its first rows.
+func (m *MissingRows) SetFirstList(channels *schema.Schema, priority schema.Priority) {
+	if m.schema == nil {
+		m.schema, m.lastMs = channels, make([]int64, len(channels.Lanes[priority].Channels))
+	}
+}
+
+// EndFormerList follows a checkpoint past lane.ListStart. The channels that have left the lane lack none of its later
+// rows, and it may never have another frame.
+func (m *MissingRows) EndFormerList(channels *schema.Schema, lane *LaneState) {
+	if m.schema == nil || m.schema == channels || !m.end.IsBefore(lane.ListStart) {
+		return
+	}
+	last := missingRange{
+		rows: position.Range{Start: m.end, End: lane.ListStart}, schema: m.schema, savedMs: lane.TimeMs,
+		cleanFromCount: min(lane.Owner.CleanFromCount, lane.ListStart.BootCount),
+	}
+	for column, timeMs := range m.lastMs {
+		times := neighbours{afterMs: timeMs, hasPrevious: timeMs != 0}
+		if _, isKept := convertColumn(column, m.schema, channels, lane.Priority); isKept {
+			times = neighbours{hasPrevious: true} // The lane's next frame gives it a range with both neighbours.
+		}
+		last.columns = append(last.columns, times)
+	}
+	m.ranges = append(m.ranges, last)
+	m.lastMs = m.listLastTimes(channels, lane.Priority)
+	m.schema = channels
 }
 
 // UpdateMissingRows brings missing in line with the lane's ledger. Beyond maxRangeCount, it moves lost ranges to the
@@ -376,6 +421,7 @@ func (w *Writer) UpdateMissingRows(
 		case ledger.HasLost(r.rows):
 			r.isLost = true
 		default:
+			w.writeCrashTimes(device, priority, r)
 			missing.ranges = slices.Delete(missing.ranges, index, index+1)
 		}
 	}
@@ -388,7 +434,7 @@ func (w *Writer) UpdateMissingRows(
 		r := &missing.ranges[index]
 		for column, channel := range r.schema.Lanes[priority].Channels {
 			for _, lost := range missing.appendTimes(nil, priority, r, column, 0) {
-				w.writeLostTimes(device, channel.Name, lost)
+				w.WriteMissingTimes(device, channel.Name, lost)
 			}
 		}
 		missing.ranges = slices.Delete(missing.ranges, index, index+1)

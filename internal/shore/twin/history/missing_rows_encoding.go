@@ -31,7 +31,7 @@ func (m *MissingRows) Append(dst []byte) []byte {
 		dst = r.start.Append(binary.AppendVarint(binary.AppendVarint(r.rows.Append(dst), r.frameMs), r.savedMs))
 		dst = wire.AppendBool(wire.AppendBool(dst, r.hasSamples), r.isLost)
 		dst = binary.AppendVarint(wire.AppendBool(dst, r.hasAcceptedSamples), r.plausibleMs)
-		dst = append(dst, r.schema.Hash[:]...)
+		dst = append(binary.AppendUvarint(dst, r.cleanFromCount), r.schema.Hash[:]...)
 		for _, times := range r.columns {
 			dst = binary.AppendVarint(binary.AppendVarint(dst, r.savedMs-times.afterMs), r.savedMs-times.beforeMs)
 			dst = binary.AppendVarint(wire.AppendBool(dst, times.hasPrevious), times.joinedMs)
@@ -45,6 +45,8 @@ type LaneReader struct {
 	*wire.Reader
 	Schemas  []*schema.Schema
 	Priority schema.Priority
+	// HasCleanCounts is false for a snapshot before version 4.
+	HasCleanCounts bool
 }
 
 // readSchema returns a channel list and its lane's number of channels.
@@ -91,6 +93,9 @@ func (r LaneReader) ReadMissingRows() MissingRows {
 			rows: position.ReadRange(r.Reader), frameMs: r.ReadVarint(), savedMs: r.ReadVarint(),
 			start: protocol.ReadStartTimes(r.Reader), hasSamples: r.ReadBool(), isLost: r.ReadBool(),
 			hasAcceptedSamples: r.ReadBool(), plausibleMs: r.ReadVarint(),
+		}
+		if r.HasCleanCounts {
+			next.cleanFromCount = r.ReadUvarint()
 		}
 		var width int
 		next.schema, width = r.readSchema()

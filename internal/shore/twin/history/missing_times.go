@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin/position"
 )
@@ -16,6 +17,12 @@ type MissingTimes struct {
 	FrameMs int64
 	// IsLost means that the device has nothing left to send for the range.
 	IsLost bool
+	// IsUncertain is Gap.IsUncertain. Unless IsLost, no row is known to be missing, and none is pending.
+	IsUncertain bool
+	// IsLabel means that the range makes no gap, and only gives its reason to those that are there anyway.
+	IsLabel bool
+	// IsInTransit means that the range is pending only because of its lane's ordinary lag.
+	IsInTransit bool
 	// EndsAtSample means that the missing rows are consecutive, so any sample from FirstMs on is of another row and
 	// ends the range.
 	EndsAtSample bool
@@ -29,35 +36,43 @@ type MissingTimes struct {
 	priority schema.Priority
 }
 
-// AppendTimes appends the times in which channel can lack samples. priority is that of m's lane, and
-// checkpointMs a time at or before that of the device's first pending row, or 0. closedEnd is from the lane's ledger.
-func (m *MissingRows) AppendTimes(
-	dst []MissingTimes, priority schema.Priority, channel *schema.Channel, checkpointMs int64,
-	closedEnd position.Position,
-) []MissingTimes {
+// LaneState is what the times of a lane's missing rows depend on besides its frames.
+type LaneState struct {
+	Priority schema.Priority
+	// TimeMs is cluster time, and CheckpointMs a time at or before that of the device's first pending row, or 0.
+	TimeMs, CheckpointMs int64
+	// ClosedEnd is from the lane's ledger. ListStart is Frame.ListStart.
+	ClosedEnd, ListStart position.Position
+	// Owner is the registration of the device's newest start, whose rows begin at OwnerStart.
+	Owner      *protocol.Register
+	OwnerStart position.Position
+}
+
+// AppendTimes appends the times in which channel can lack samples of m's lane.
+func (m *MissingRows) AppendTimes(dst []MissingTimes, channel *schema.Channel, lane *LaneState) []MissingTimes {
 	for index := range m.ranges {
-		if column, found := findColumn(m.ranges[index].schema, priority, channel.Name); found {
-			dst = m.appendTimes(dst, priority, &m.ranges[index], column, checkpointMs)
+		if column, found := findColumn(m.ranges[index].schema, lane.Priority, channel.Name); found {
+			dst = m.appendTimes(dst, lane.Priority, &m.ranges[index], column, lane.CheckpointMs)
 		}
 	}
-	lastMs, isInLane := int64(0), channel.Priority == priority
+	lastMs, isInLane := int64(0), channel.Priority == lane.Priority
 	if m.schema != nil {
-		if column, found := findColumn(m.schema, priority, channel.Name); found {
+		if column, found := findColumn(m.schema, lane.Priority, channel.Name); found {
 			lastMs, isInLane = m.lastMs[column], true
+		} else if !lane.ClosedEnd.IsBefore(lane.ListStart) && lane.ListStart.Lineage > 0 {
+			isInLane = false // m.schema is the present list.
 		}
 	}
 	if !isInLane {
 		return dst
 	}
-	return m.appendTrailingTimes(dst, lastMs, checkpointMs, closedEnd)
+	return m.appendTrailingTimes(dst, lastMs, lane)
 }
 
-// appendTrailingTimes appends the times of the reported losses that no frame has passed, for a channel whose last
-// sample is at lastMs. The rows between the lane's last frame and a loss are pending until closedEnd has passed them.
-func (m *MissingRows) appendTrailingTimes(
-	dst []MissingTimes, lastMs, checkpointMs int64, closedEnd position.Position,
-) []MissingTimes {
-	next, pendingMs := position.Max(m.end, closedEnd), checkpointMs
+// appendTrailingTimes appends the times of the rows that no frame has passed, for a channel whose last sample is at
+// lastMs. Those before a reported loss, and those of earlier starts, are pending until a checkpoint has passed them.
+func (m *MissingRows) appendTrailingTimes(dst []MissingTimes, lastMs int64, lane *LaneState) []MissingTimes {
+	next, pendingMs := position.Max(m.end, lane.ClosedEnd), lane.CheckpointMs
 	if lastMs != 0 {
 		pendingMs = lastMs + 1
 	}
@@ -74,6 +89,10 @@ func (m *MissingRows) appendTrailingTimes(
 			MissingTimes{FirstMs: max(loss.FromMs, lastMs+1), LastMs: loss.ToMs, IsLost: true, EndsAtSample: true})
 		next, pendingMs = position.Max(next, loss.Rows.End), max(pendingMs, loss.ToMs+1)
 	}
+	if pendingMs != 0 && next.IsBefore(lane.OwnerStart) {
+		dst = appendUnlessEmpty(dst,
+			MissingTimes{FirstMs: pendingMs, LastMs: lane.Owner.StartTimes.EarlierRowsLastMs, IsLabel: true})
+	}
 	return dst
 }
 
@@ -84,7 +103,7 @@ func (m *MissingRows) appendTimes(
 ) []MissingTimes {
 	times := r.columns[column]
 	if r.isLost {
-		dst = m.appendReportedTimes(dst, r, times)
+		dst = m.appendReportedTimes(dst, r, column)
 	}
 	if !times.hasPrevious {
 		dst = m.appendLeadingTimes(dst, r, cmp.Or(times.afterMs, times.beforeMs, r.savedMs), checkpointMs)
@@ -99,7 +118,7 @@ func (m *MissingRows) appendTimes(
 	if r.isLost {
 		rest.FirstMs = max(rest.FirstMs, times.joinedMs+1)
 		rest.IsLost, rest.EndsAtSample = true, !r.hasSamples || times.beforeMs < times.afterMs
-		rest.HasAcceptedSamples = r.hasAcceptedSamples
+		rest.HasAcceptedSamples, rest.IsUncertain = r.hasAcceptedSamples, times.hasPrevious && r.isUncertain()
 		return appendUnlessEmpty(dst, rest)
 	}
 	dst = r.appendSteppedTimes(dst, times)
@@ -124,10 +143,11 @@ func (m *MissingRows) appendTimes(
 }
 
 // appendReportedTimes appends the times that the device has reported for the lost range r. They are those of the rows
-// next to it in the spool, which differ from times if their timestamps were refused.
-func (m *MissingRows) appendReportedTimes(dst []MissingTimes, r *missingRange, times neighbours) []MissingTimes {
+// next to it in the spool, which differ from the neighbours of column if their timestamps were refused.
+func (m *MissingRows) appendReportedTimes(dst []MissingTimes, r *missingRange, column int) []MissingTimes {
 	for _, loss := range m.losses {
-		if loss.Rows.Overlaps(r.rows) && loss.FromMs > 0 && loss.FromMs != times.afterMs+1 {
+		isBetweenNeighbours := loss.FromMs == r.columns[column].afterMs+1 && loss.FromMs < r.getBeforeMs(column)
+		if loss.Rows.Overlaps(r.rows) && loss.FromMs > 0 && !isBetweenNeighbours {
 			dst = appendUnlessEmpty(dst,
 				MissingTimes{FirstMs: loss.FromMs, LastMs: loss.ToMs, IsLost: true, IsBetweenSamples: true})
 		}

@@ -174,6 +174,11 @@ func (e *extent) markStale(target *rollupRange) {
 		}
 	}
 	for _, missing := range e.holes[target.stream] {
+		if missing.isLabel {
+			continue
+		} else if missing.reason == GapNoData {
+			missing.maxMs = missing.minMs // It interrupts only the sample before it.
+		}
 		// A pending range changes with every frame. Only its part in a window identifies it there, so that
 		// the other windows stay valid.
 		endMs := min(missing.maxMs+1, target.getEndMs())

@@ -28,7 +28,7 @@ type gapFinder struct {
 	fromMs, toMs int64
 	// Before horizonMs, any gap can have had samples that have expired.
 	horizonMs int64
-	// presentMs ends all gaps, except the lost ones between two later samples.
+	// presentMs ends all gaps, except the lost or uncertain ones between two later samples.
 	presentMs   int64
 	definitions []definedChannel
 	coverage    coverage
@@ -59,12 +59,13 @@ func (f *gapFinder) addGap(gap Gap) {
 		gap.FromMs = f.horizonMs
 	}
 	gap.FromMs, gap.ToMs = max(gap.FromMs, f.fromMs), min(gap.ToMs, f.toMs)
-	if gap.Reason != GapLost || !f.coverage.hasSample || f.coverage.lastMs < f.presentMs {
+	if gap.Reason != GapLost && !gap.IsUncertain || !f.coverage.hasSample || f.coverage.lastMs < f.presentMs {
 		gap.ToMs = min(gap.ToMs, f.presentMs)
 	}
 	switch last := len(f.gaps) - 1; {
 	case gap.FromMs >= gap.ToMs:
-	case last >= 0 && f.gaps[last].ToMs == gap.FromMs && f.gaps[last].Reason == gap.Reason:
+	case last >= 0 && f.gaps[last].ToMs == gap.FromMs && f.gaps[last].Reason == gap.Reason &&
+		f.gaps[last].IsUncertain == gap.IsUncertain:
 		f.gaps[last].ToMs = gap.ToMs
 	default:
 		f.gaps = append(f.gaps, gap)
@@ -73,7 +74,7 @@ func (f *gapFinder) addGap(gap Gap) {
 
 // ReadSamples calls visit with the samples and gaps of a range. It decodes each span once for
 // all streams, and gives each at least one Page. No gap extends past cluster time, or past the
-// stream's live value if that is later, except a lost one between two samples that are dated later still.
+// stream's live value if that is later, except a lost or uncertain one between two samples that are later still.
 func (r *Reader) ReadSamples(ctx context.Context, fromMs, toMs int64, visit func(Page) error) error {
 	fromMs, toMs, err := checkRange(fromMs, toMs)
 	if err != nil {

@@ -80,7 +80,8 @@ func (r *Reader) deferDecoding(spans []*Span, streams []int, fromMs, toMs int64)
 func (e *extent) listIncompleteStreams(query *StepQuery) (streams []int) {
 	for stream := 0; e != nil && stream < len(e.holes); stream++ {
 		if slices.ContainsFunc(e.holes[stream], func(missing hole) bool {
-			return missing.reason != GapNoData && query.overlaps(missing.minMs, missing.maxMs)
+			// Rows that are only in transit are no cause for a warning.
+			return missing.reason != GapNoData && !missing.isInTransit && query.overlaps(missing.minMs, missing.maxMs)
 		}) {
 			streams = append(streams, stream)
 		}

@@ -52,7 +52,7 @@ func (s *Sample) isCorrection() bool { return s.source&sourceCorrection != 0 }
 type GapReason uint8
 
 const (
-	// GapNoData means that nothing is saved: the channel was not sampled, or backfill is pending.
+	// GapNoData means that nothing is saved: the channel was not sampled, or its device not heard since.
 	GapNoData GapReason = iota
 	// GapLost means that the device's spool dropped readings of the range.
 	GapLost
@@ -70,6 +70,9 @@ func (r GapReason) String() string {
 type Gap struct {
 	FromMs, ToMs int64
 	Reason       GapReason
+	// IsUncertain means that the gap spans a crash, a replaced spool or a restore. Those can destroy readings together
+	// with the evidence of them, so Reason is only the likelier of GapNoData and GapLost.
+	IsUncertain bool
 }
 
 // Page is the next part of one channel's history. Samples and Gaps each ascend in time, and

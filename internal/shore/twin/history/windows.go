@@ -237,7 +237,10 @@ func (b *windowBuilder) addStretch(measured stretch) {
 
 // finish appends the stream's series to all. A stream without samples has one, with its newest definition.
 func (b *windowBuilder) finish(all []WindowSeries, stream int, e *extent) []WindowSeries {
-	b.addStretch(b.coverage.measureEnd(e.getEndMs()))
+	// Only the next sample can show that the time after the last one's hold lacks no reading.
+	last := b.coverage.measureEnd(e.getEndMs())
+	last.gapStartMs = min(last.gapStartMs, last.holdEndMs)
+	b.addStretch(last)
 	if len(b.series) == 0 {
 		b.getWindows(e.newCoverage(stream).definition)
 	}

@@ -34,8 +34,8 @@ type Frame struct {
 // closesEarlierRows reports whether the device has nothing left to send before the frame.
 func (f *Frame) closesEarlierRows() bool { return f.IsBackfill || f.Start.Index == 0 && !f.IsEmpty() }
 
-// Ledger holds the state of each row of one lane. A position before GetEnd that is neither pending nor lost is saved
-// at nominal bounds, or has no sample in the lane. The zero value knows no row.
+// Ledger holds the state of each row of one lane. A position before GetEnd that is not pending, lost or unreported
+// is saved at nominal bounds, or has no sample in the lane. The zero value knows no row.
 type Ledger struct {
 	end Position
 	// closedEnd follows the positions for which the device has nothing left to send. It can be past end.
@@ -45,6 +45,9 @@ type Ledger struct {
 	// bootEnds holds, ascending, the value that end had when a later start replaced it, if the row before it was
 	// pending. That row exists, unlike the positions that follow it in its start.
 	bootEnds []Position
+	// unreported holds the closed positions after the last row that a spool had of each start. Another copy of the
+	// disk can have rows there. Beyond maxBootCount ranges, the oldest are joined.
+	unreported Set
 }
 
 // NewLedger returns a Ledger whose rows before end are saved, except for pending.
@@ -70,10 +73,23 @@ func (l *Ledger) GetFirstPending() Position {
 // HasPending reports whether a row of rows is pending.
 func (l *Ledger) HasPending(rows Range) bool { return l.pending.Overlaps(rows) }
 
+// AwaitsRows reports whether a row of rows is pending, or is neither reached by a frame nor settled.
+func (l *Ledger) AwaitsRows(rows Range) bool {
+	var unreached Set
+	unreached.Add(Range{Max(rows.Start, Max(l.end, l.closedEnd)), rows.End})
+	for _, lost := range l.lost.Intersect(rows) {
+		unreached.Remove(lost)
+	}
+	return l.HasPending(rows) || len(unreached) > 0
+}
+
 // HasLost reports whether a row of rows is lost.
 func (l *Ledger) HasLost(rows Range) bool { return l.lost.Overlaps(rows) }
 
-// IsSaved reports whether every row of rows is saved at nominal bounds.
+// HasUnreported reports whether rows has a position at which no spool so far has had a row.
+func (l *Ledger) HasUnreported(rows Range) bool { return l.unreported.Overlaps(rows) }
+
+// IsSaved reports whether every known row of rows is saved at nominal bounds.
 func (l *Ledger) IsSaved(rows Range) bool {
 	return !l.end.IsBefore(rows.End) && !l.HasPending(rows) && !l.HasLost(rows)
 }
@@ -90,6 +106,7 @@ func (l *Ledger) AddFrame(frame *Frame) {
 	if frame.IsNominal {
 		l.pending.Remove(frame.Range)
 		l.lost.Remove(frame.Range)
+		l.unreported.Remove(frame.Range)
 	}
 	if frame.closesEarlierRows() {
 		l.closeRowsBefore(frame.Start, frame.FollowsLoss)
@@ -142,6 +159,10 @@ func (l *Ledger) closeRowsBefore(end Position, followsLoss bool) {
 		}
 	}
 	for _, passed := range l.pending.Intersect(Range{End: end}) {
+		l.unreported.Add(Range{passed.Start, passed.End.WithIndex(0)})
+		if len(l.unreported) > maxBootCount {
+			l.unreported.Add(Range{l.unreported[0].End, l.unreported[1].Start})
+		}
 		// A pending range that a saved row of its start has ended has a sample in its last row.
 		if followsLoss || !passed.End.SharesBoot(end) && passed.End.Lineage > 0 {
 			l.AddLoss(passed)
@@ -171,11 +192,18 @@ func (l *Ledger) Append(dst []byte) []byte {
 	for _, bootEnd := range l.bootEnds {
 		dst = bootEnd.Append(dst)
 	}
-	return dst
+	return l.unreported.Append(dst)
 }
 
 // ReadLedger reads what Ledger.Append wrote.
 func ReadLedger(reader *wire.Reader) Ledger {
+	l := ReadLedgerOfVersion3(reader)
+	l.unreported = ReadSet(reader)
+	return l
+}
+
+// ReadLedgerOfVersion3 reads the ledger in a snapshot of that version.
+func ReadLedgerOfVersion3(reader *wire.Reader) Ledger {
 	l := Ledger{end: Read(reader), closedEnd: Read(reader), pending: ReadSet(reader), lost: ReadSet(reader)}
 	for count := reader.ReadCount(); count > 0 && reader.Err() == nil; count-- {
 		l.bootEnds = append(l.bootEnds, Read(reader))

@@ -1,6 +1,7 @@
 package position
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -9,63 +10,132 @@ import (
 	"twinsync.example/twinsync/internal/protocol"
 )
 
+// maxBootCount limits the starts that a lineage remembers, at 8 bytes each. The rows of a forgotten start get new
+// positions if a rollback brings them back, and never those of other rows.
+const maxBootCount = 1 << 16
+
 // lineage is a sequence of starts of one installation, each of which continued the spool of the one before.
 type lineage struct {
 	installationID uint64
-	firstCount     uint64
-	// recent holds its last starts that registrations have named, the newest last.
-	recent []protocol.Boot
+	// The starts before firstCount are those of the earlier lineage with the number parent, unless that is 0.
+	firstCount uint64
+	parent     uint32
+	// boots holds its starts that a registration or a segment has named, ascending by count. It is not empty.
+	boots []protocol.Boot
 }
 
 // Lineages numbers the spools that have held a device name, in the order in which they registered. A replaced spool
 // that returns and a spool that was rolled back each get a new number, so new rows always follow all earlier ones.
+//
+// A start is identified by its random nonce, and keeps the lineage in which it was first named. A lineage grows only by
+// descendants of its newest start. So a row has one position, and a position one row.
 type Lineages []lineage
 
 // AddBoot returns the Position.Lineage of a start that has become the owner of the name.
 func (l *Lineages) AddBoot(register *protocol.Register) uint32 {
-	boots := append(slices.Clone(register.EarlierBoots),
-		protocol.Boot{Count: register.BootCount, Nonce: register.BootNonce})
-	next := lineage{installationID: register.InstallationID, firstCount: register.BootCount}
-	if count := len(*l); count > 0 && (*l)[count-1].installationID == next.installationID {
-		present := &(*l)[count-1]
-		newest := present.recent[len(present.recent)-1]
-		// A paused gateway can deliver the registration of an earlier start late.
-		if slices.Contains(present.recent, boots[len(boots)-1]) {
-			return uint32(count)
+	own, number := protocol.Boot{Count: register.BootCount, Nonce: register.BootNonce}, uint32(len(*l))
+	boots := append(slices.Clone(register.EarlierBoots), own)
+	if number == 0 || !(*l)[number-1].isContinuedBy(register.InstallationID, boots) {
+		next := lineage{installationID: register.InstallationID, firstCount: own.Count}
+		// A start lists no others once it was accepted, or if damage has destroyed their records.
+		if len(register.EarlierBoots) == 0 {
+			next.parent = cmp.Or(l.findBoot(next.installationID, own), l.findInstallation(next.installationID))
 		}
-		// boots can omit starts after its first, so only a listed start shows that the spool continues newest.
-		if newest.Count < boots[0].Count || slices.Contains(boots, newest) {
-			present.addBoots(boots)
-			return uint32(count)
-		}
-		// The disk was rolled back to the first of boots, or to a later one that shore knows of.
-		for index, boot := range register.EarlierBoots {
-			if index == 0 || slices.Contains(present.recent, boot) {
-				next.firstCount = boot.Count + 1
-			}
-		}
+		*l, number = append(*l, next), number+1
 	}
-	next.addBoots(boots)
-	*l = append(*l, next)
-	return uint32(len(*l))
+	// A start that was replaced while it ran continues in the new lineage.
+	(*l)[number-1].addBoot(own)
+	for _, boot := range register.EarlierBoots {
+		l.adoptAncestor(number, boot)
+	}
+	for _, boot := range register.EarlierBoots {
+		l.LocateBoot(number, boot)
+	}
+	return number
 }
 
-func (l *lineage) addBoots(boots []protocol.Boot) {
-	l.recent = slices.DeleteFunc(l.recent, func(boot protocol.Boot) bool { return boot.Count >= boots[0].Count })
-	l.recent = append(l.recent, boots...)
-	l.recent = l.recent[max(len(l.recent)-protocol.MaxEarlierBootCount, 0):]
+// isContinuedBy reports whether the last of boots, which follows the others, is a start of l.
+func (l *lineage) isContinuedBy(installationID uint64, boots []protocol.Boot) bool {
+	newest := l.boots[len(l.boots)-1]
+	// A paused gateway can deliver the registration of an earlier start late. boots can omit starts after its first, so
+	// only a listed start shows that the spool continues newest.
+	return l.installationID == installationID &&
+		(l.hasBoot(boots[len(boots)-1]) || newest.Count < boots[0].Count || slices.Contains(boots, newest))
+}
+
+func (l *lineage) findCount(count uint64) (index int, found bool) {
+	return slices.BinarySearchFunc(l.boots, count, func(boot protocol.Boot, count uint64) int {
+		return cmp.Compare(boot.Count, count)
+	})
+}
+
+func (l *lineage) hasBoot(boot protocol.Boot) bool {
+	index, found := l.findCount(boot.Count)
+	return found && l.boots[index] == boot
+}
+
+func (l *lineage) addBoot(boot protocol.Boot) {
+	if index, found := l.findCount(boot.Count); !found {
+		l.boots = slices.Insert(l.boots, index, boot)
+		l.boots = l.boots[max(len(l.boots)-maxBootCount, 0):]
+	}
+}
+
+// findNewest returns the number of the newest lineage for which isMatch holds, or 0.
+func (l Lineages) findNewest(isMatch func(*lineage) bool) uint32 {
+	for index := range slices.Backward(l) {
+		if isMatch(&l[index]) {
+			return uint32(index + 1)
+		}
+	}
+	return 0
+}
+
+func (l Lineages) findInstallation(installationID uint64) uint32 {
+	return l.findNewest(func(other *lineage) bool { return other.installationID == installationID })
+}
+
+func (l Lineages) findBoot(installationID uint64, boot protocol.Boot) uint32 {
+	return l.findNewest(func(other *lineage) bool {
+		return other.installationID == installationID && other.hasBoot(boot)
+	})
+}
+
+// adoptAncestor records that the spool of lineage number has had boot. It returns the result of findBoot.
+func (l Lineages) adoptAncestor(number uint32, boot protocol.Boot) uint32 {
+	child := &l[number-1]
+	known := l[:number].findBoot(child.installationID, boot)
+	if known != 0 && known < number && (child.parent == 0 || boot.Count >= child.firstCount) {
+		child.parent, child.firstCount = known, boot.Count+1
+	}
+	return known
+}
+
+// LocateBoot returns the position of index 0 of a start in the spool of lineage number, and remembers the start.
+func (l Lineages) LocateBoot(number uint32, boot protocol.Boot) Position {
+	if known := l.adoptAncestor(number, boot); known != 0 {
+		return Position{Lineage: known, BootCount: boot.Count}
+	}
+	start := l.Locate(number, boot.Count, 0)
+	l[start.Lineage-1].addBoot(boot)
+	return start
 }
 
 // GetFirstBootCount returns the count of the first start that registered. l must not be empty.
 func (l Lineages) GetFirstBootCount() uint64 { return l[0].firstCount }
 
-// Locate returns the position of a row in the spool of lineage number, which is at most len(l). A start from before
-// that lineage belongs to the installation's earlier one, if there is any.
+// GetLastSharedCount returns the count of the last start that lineage number shares with an earlier one, or 0.
+func (l Lineages) GetLastSharedCount(number uint32) uint64 {
+	if l[number-1].parent == 0 {
+		return 0
+	}
+	return l[number-1].firstCount - 1
+}
+
+// Locate returns the position of a row in the spool of lineage number, which is at most len(l).
 func (l Lineages) Locate(number uint32, bootCount, index uint64) Position {
-	for earlier := int(number) - 1; earlier > 0 && bootCount < l[number-1].firstCount; earlier-- {
-		if l[earlier-1].installationID == l[number-1].installationID {
-			number = uint32(earlier)
-		}
+	for number > 0 && bootCount < l[number-1].firstCount && l[number-1].parent != 0 {
+		number = l[number-1].parent
 	}
 	return Position{Lineage: number, BootCount: bootCount, Index: index}
 }
@@ -75,20 +145,34 @@ func (l Lineages) Append(dst []byte) []byte {
 	dst = binary.AppendUvarint(dst, uint64(len(l)))
 	for _, entry := range l {
 		dst = wire.AppendUint64(binary.AppendUvarint(dst, entry.firstCount), entry.installationID)
-		dst = protocol.AppendBoots(dst, entry.recent)
+		dst = protocol.AppendBoots(dst, entry.boots)
+	}
+	for _, entry := range l {
+		dst = binary.AppendUvarint(dst, uint64(entry.parent))
 	}
 	return dst
 }
 
 // ReadLineages reads what Lineages.Append wrote.
-func ReadLineages(reader *wire.Reader) (l Lineages) {
+func ReadLineages(reader *wire.Reader) Lineages {
+	l := ReadLineagesWithoutParents(reader)
+	for index := range l {
+		l[index].parent = uint32(reader.ReadUvarintMax(uint64(index)))
+	}
+	return l
+}
+
+// ReadLineagesWithoutParents reads those of a snapshot of version 3, each of which continues its installation's last.
+func ReadLineagesWithoutParents(reader *wire.Reader) (l Lineages) {
 	for count := reader.ReadCount(); count > 0 && reader.Err() == nil; count-- {
 		next := lineage{
-			firstCount: reader.ReadUvarint(), installationID: reader.ReadUint64(), recent: protocol.ReadBoots(reader),
+			firstCount: reader.ReadUvarint(), installationID: reader.ReadUint64(),
+			boots: protocol.ReadBootsUpTo(reader, maxBootCount),
 		}
-		if len(next.recent) == 0 {
+		if len(next.boots) == 0 {
 			reader.Fail(errors.New("a lineage has no start"))
 		}
+		next.parent = l.findInstallation(next.installationID)
 		l = append(l, next)
 	}
 	return l

@@ -1,0 +1,235 @@
+package twin
+
+import (
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/base/rangeset"
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/twin/history"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+// crashDevice registers the start that follows a crash of device.
+func (f *fixture) crashDevice(device *testDevice, channels []schema.Channel) *testDevice {
+	next := device.restart(f.t, channels)
+	next.register.CleanFromCount = next.register.BootCount
+	f.register(next)
+	return next
+}
+
+func (f *fixture) saveCheckpoint(device *testDevice) {
+	f.t.Helper()
+	f.save(device.encodeControl(
+		&protocol.Checkpoint{BootCount: device.register.BootCount, EndIndex: getRowIndex(f.nowMs)}))
+}
+
+// expectGaps compares the gaps of a channel of device "a" from startMs to toMs, after a restart of the site.
+func (f *fixture) expectGaps(channel string, toMs int64, expected ...history.Gap) {
+	f.t.Helper()
+	f.restoreSnapshot(f.takeSnapshot())
+	_, gaps := f.readHistory("a", channel, startMs, toMs)
+	expect.Equal(f.t, "gaps of "+channel, gaps, expected)
+}
+
+func TestEachChannelHasItsCrashGapWhereItsOwnSamplesStop(t *testing.T) {
+	f := newFixture(t, Options{})
+	channels := []schema.Channel{{Name: "speed"}, {Name: "delayed", Priority: schema.Low}}
+	device := f.addCountingDevice("a", channels...)
+	var expected, expectedDelayed []history.Gap
+	const delayMs = 6000
+	f.nowMs += delayMs
+	for range 100 {
+		delayed := device.startSegment(schema.Low, false)
+		delayed.nextRows = schema.FrameRows{
+			IsStated: true, Start: getRowIndex(f.nowMs), End: getRowIndex(f.nowMs + 1000),
+		}
+		f.saveCheckpoint(device)
+		f.save(delayed.encodeRange(f.nowMs-delayMs, f.nowMs-delayMs+1000)...)
+		f.runLive(device.startSegment(schema.High, false), 1000)
+		gap := history.Gap{FromMs: f.nowMs - 99, ToMs: f.nowMs + 500, IsUncertain: true}
+		expected = append(expected, gap)
+		gap.FromMs, gap.ToMs = gap.FromMs-delayMs, gap.ToMs-delayMs
+		expectedDelayed = append(expectedDelayed, gap)
+		f.nowMs += 500
+		device = f.crashDevice(device, channels)
+	}
+	f.expectGaps("speed", f.nowMs-1000,
+		append([]history.Gap{{FromMs: startMs, ToMs: startMs + delayMs}}, expected[:99]...)...)
+	f.expectGaps("delayed", f.nowMs-1000-delayMs, expectedDelayed[:99]...)
+}
+
+func TestCrashMakesAGapOnlyIfASampleWasDue(t *testing.T) {
+	f := newFixture(t, Options{})
+	channels := []schema.Channel{
+		{Name: "speed", Interval: 100 * time.Millisecond}, {Name: "slow", Interval: time.Minute},
+	}
+	device := f.addCountingDevice("a", channels...)
+	f.runLive(device.startSegment(schema.High, false), 1000)
+	device = f.crashDevice(device, channels)
+	f.nowMs += 30
+	f.saveCheckpoint(device)
+	f.runLive(device.startSegment(schema.High, false), 1000)
+	f.expectGaps("speed", f.nowMs, history.Gap{FromMs: startMs + 1000, ToMs: startMs + 1030, IsUncertain: true})
+	f.expectGaps("slow", f.nowMs)
+}
+
+func TestRollbackOfSavedRowsLeavesOnlyAnUncertainGap(t *testing.T) {
+	f := newFixture(t, Options{})
+	device := f.addCountingDevice("a")
+	f.runLive(device.startSegment(schema.High, false), 1000)
+	device = device.restart(t, newTestChannels())
+	device.register.BootCount, device.register.BootNonce = 1, 2
+	for f.register(device).Status != protocol.Accepted {
+		f.nowMs += 1000
+	}
+	f.saveCheckpoint(device)
+	f.runLive(device.startSegment(schema.High, false), 1000)
+	f.expectGaps("speed", f.nowMs,
+		history.Gap{FromMs: startMs + 901, ToMs: f.nowMs - 1000, Reason: history.GapLost, IsUncertain: true})
+}
+
+func TestRowsOfAShedLaneArePending(t *testing.T) {
+	f := newFixture(t, Options{})
+	live := f.addCountingDevice("a").startSegment(schema.High, false)
+	f.runLive(live, 1000)
+	live.parameters.Shed = true
+	f.save(live.encodeTimes())
+	f.advance(60_000)
+	f.expectGaps("speed", f.nowMs, history.Gap{FromMs: startMs + 1000, ToMs: f.nowMs, Reason: history.GapPending})
+}
+
+func TestRowsOfALaggingLaneArePending(t *testing.T) {
+	f := newFixture(t, Options{})
+	device := f.addCountingDevice("a")
+	f.save(device.startSegment(schema.Low, false).encodeTimes(startMs))
+	f.runLive(device.startSegment(schema.High, false), 4000)
+	f.expectGaps("temperature", f.nowMs, history.Gap{FromMs: startMs + 100, ToMs: f.nowMs, Reason: history.GapPending})
+}
+
+func newChannelsWithHighTemperature() []schema.Channel {
+	channels := newTestChannels()
+	channels[1].Priority = schema.High
+	return channels
+}
+
+func TestRowsOfAnEmptiedLaneArePendingUntilACheckpointPassesThem(t *testing.T) {
+	f := newFixture(t, Options{})
+	device := f.addCountingDevice("a")
+	f.runLive(device.startSegment(schema.Low, false), 1000)
+	f.nowMs += 60_000
+	device = device.restart(t, newChannelsWithHighTemperature())
+	device.register.StartTimes.EarlierRowsLastMs = f.nowMs - tickMs
+	f.register(device)
+	f.expectGaps("temperature", f.nowMs, history.Gap{FromMs: startMs + 1000, ToMs: f.nowMs, Reason: history.GapPending})
+	f.saveCheckpoint(device)
+	f.expectGaps("temperature", f.nowMs, history.Gap{FromMs: startMs + 1000, ToMs: f.nowMs})
+}
+
+func TestLossInAFormerLaneDoesNotConcernAChannelThatHadLeftIt(t *testing.T) {
+	for _, hasEarlyCheckpoint := range []bool{false, true} {
+		f := newFixture(t, Options{})
+		kept := schema.Channel{Name: "kept", Priority: schema.Low}
+		device := f.addCountingDevice("a", append(newTestChannels(), kept)...)
+		f.save(device.startSegment(schema.High, false).encodeRange(startMs, startMs+1000)...)
+		f.runLive(device.startSegment(schema.Low, false), 1000)
+		f.nowMs += 60_000
+		device = device.restart(t, append(newChannelsWithHighTemperature(), kept))
+		if f.register(device); hasEarlyCheckpoint {
+			f.saveCheckpoint(device)
+		}
+		f.runLive(device.startSegment(schema.High, false), 1000)
+		f.nowMs += 1000
+		f.save(device.encodeLoss(f.nowMs-1000, f.nowMs-tickMs))
+		f.runLive(device.startSegment(schema.Low, false), 1000)
+		f.saveCheckpoint(device)
+		f.expectGaps("temperature", startMs+62_000, history.Gap{FromMs: startMs + 1000, ToMs: startMs + 61_000})
+	}
+}
+
+func TestEveryLossBeforeTheFirstSampleOutlastsALaterReportFromPositionZero(t *testing.T) {
+	f := newFixture(t, Options{})
+	device := f.addCountingDevice("a")
+	for range 200 {
+		f.nowMs += 1000
+		f.save(device.encodeLoss(f.nowMs-1000, f.nowMs-tickMs))
+	}
+	firstMs := f.nowMs
+	f.runLive(device.startSegment(schema.High, false), 1000)
+	f.saveCheckpoint(device)
+	f.nowMs += 1000
+	f.save(device.encodeControl(&protocol.LostRange{
+		FromMs: f.nowMs - 1000, ToMs: f.nowMs, End: protocol.RowPosition{BootCount: 1, Index: getRowIndex(f.nowMs)},
+	}))
+	f.expectGaps("speed", firstMs, history.Gap{FromMs: startMs, ToMs: firstMs, Reason: history.GapLost})
+}
+
+func TestTimeBeforeARestoreIsUncertainUntilItsDeviceRegisters(t *testing.T) {
+	f := newFixture(t, Options{})
+	f.applyInput(Input{Epoch: firstEpoch})
+	f.runLive(f.addCountingDevice("a").startSegment(schema.High, false), 1000)
+	f.nowMs += 60_000
+	f.applyInput(Input{Epoch: secondEpoch, IsRollback: true})
+	expected := history.Gap{FromMs: startMs + 1000, ToMs: f.nowMs, IsUncertain: true}
+	f.expectGaps("speed", f.nowMs, expected)
+	f.applyInput(Input{Removals: [][]byte{(&Removal{Generation: 1, Devices: []string{"a"}}).Append(nil)}})
+	expected.Reason = history.GapLost
+	f.expectGaps("speed", f.nowMs, expected)
+}
+
+func TestStatedTimesOfRefusedSamplesArePendingUntilTheyAreSavedOrLost(t *testing.T) {
+	for _, isLost := range []bool{false, true} {
+		f := newFixture(t, Options{})
+		device := f.addCountingDevice("a")
+		f.runLive(device.startSegment(schema.High, false), 10_000)
+		start, end := protocol.RowPosition{BootCount: 1, Index: 100}, protocol.RowPosition{BootCount: 1, Index: 102}
+		f.save(device.encodeControl(&protocol.RefusedRows{
+			Start: start, LaneEnds: [schema.PriorityCount]protocol.RowPosition{end}, FromMs: startMs + 50,
+			ToMs: startMs + 150, SchemaHash: device.schema.Hash, Channels: rangeset.Set{{End: 1}},
+		}))
+		expected := []history.Gap{
+			{FromMs: startMs + 50, ToMs: startMs + 100, Reason: history.GapPending},
+			{FromMs: startMs + 101, ToMs: startMs + 200, Reason: history.GapPending},
+		}
+		f.expectGaps("speed", f.nowMs, expected...)
+		f.expectGaps("power", f.nowMs)
+		if isLost {
+			f.save(device.encodeControl(
+				&protocol.LostRange{FromMs: startMs + 50, ToMs: startMs + 150, Start: start, End: end}))
+			expected[0].Reason, expected[1].Reason = history.GapLost, history.GapLost
+		} else {
+			backfill := device.startSegment(schema.High, true)
+			backfill.nextRows = schema.FrameRows{IsStated: true, Start: start.Index, End: end.Index}
+			f.save(backfill.encodeTimes(startMs+50, startMs+150))
+			expected = nil
+		}
+		f.expectGaps("speed", f.nowMs, expected...)
+	}
+}
+
+func TestWindowIsNotCompleteBeforeItsLastSamplesArrive(t *testing.T) {
+	f := newFixture(t, Options{})
+	device := f.addCountingDevice("a", schema.Channel{Name: "speed", Priority: schema.Low})
+	live := device.startSegment(schema.Low, false)
+	f.runLive(live, 7000)
+	f.advance(3300)
+	expect.Equal(t, "completeness", f.readWindow(startMs, 10*time.Second).Completeness, 0.715)
+	f.save(live.encodeTimes(f.nowMs))
+	expect.Equal(t, "completeness", f.readWindow(startMs, 10*time.Second).Completeness, 1.0)
+}
+
+func TestRowThatOnlyANewerCopyOfTheDiskHasIsNoRepeat(t *testing.T) {
+	f := newFixture(t, Options{})
+	device := f.addCountingDevice("a")
+	f.runLive(device.startSegment(schema.High, false), 1000)
+	f.nowMs += 1000
+	device = f.crashDevice(device, newTestChannels())
+	f.saveCheckpoint(device)
+	f.runLive(device.startSegment(schema.High, false), 1000)
+	backfill := device.startSegment(schema.High, true)
+	backfill.header.BootCount, backfill.nextRows = 1, schema.FrameRows{IsStated: true, Start: 10, End: 11}
+	f.save(backfill.encodeTagged(protocol.RowTag{Index: 10, IsTimeEstimated: true}, startMs+1000))
+	samples, _ := f.readHistory("a", "speed", startMs, startMs+2000)
+	expect.Equal(t, "sample count", len(samples), 11)
+}
