@@ -7,8 +7,8 @@
 
 **Cause.** Shore remembered 8 starts, and placed a row by its boot count, which a rollback uses again.
 
-**Fix.** A backfill segment names its start's random nonce. Shore remembers each start with the lineage in which it was
-first named, and each lineage's parent. After a restore, a device lists the starts from its first refilled row on. Shore
+**Fix.** A backfill segment names its start's random nonce. Shore remembers each start with the lineage of its
+first segment, and each lineage's parent. After a restore, a device lists the starts from its first refilled row on. Shore
 says so if the newest row that it has is of a start that the spool lacks. Losses are adjacent by position, not by index
 (seed 9400376). An estimated time is ordered against a measured one by position (seed 500091).
 

@@ -108,7 +108,10 @@ func (d *deviceState) locateRow(sender *registration, row protocol.RowPosition) 
 
 // locateBoot returns the position of index 0 of the start that wrote the rows of a segment of sender.
 func (d *deviceState) locateBoot(sender *registration, header *protocol.SegmentHeader) position.Position {
-	if header.BootNonce == 0 || header.BootCount >= sender.BootCount || sender.lineage == 0 {
+	switch {
+	case sender.lineage != 0 && header.BootCount == sender.BootCount:
+		return d.lineages.AddSegment(sender.lineage, protocol.Boot{Count: sender.BootCount, Nonce: sender.BootNonce})
+	case sender.lineage == 0 || header.BootNonce == 0 || header.BootCount > sender.BootCount:
 		return d.locateRow(sender, protocol.RowPosition{BootCount: header.BootCount})
 	}
 	return d.lineages.LocateBoot(sender.lineage, protocol.Boot{Count: header.BootCount, Nonce: header.BootNonce})

@@ -195,7 +195,7 @@ func (w *worker) startSegment(
 	}
 	if !header.Backfill {
 		header.SchemaHash, header.BootCount = sender.SchemaHash, sender.BootCount
-		header.BootNonce, header.CleanFromCount = 0, sender.CleanFromCount
+		header.CleanFromCount = sender.CleanFromCount
 	}
 	channels := w.site.schemas[header.SchemaHash]
 	if channels == nil || len(channels.Lanes[header.Priority].Channels) == 0 || !device.addSchema(channels) {

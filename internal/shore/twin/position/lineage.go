@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"math"
 	"slices"
 
+	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/protocol"
 )
@@ -22,12 +24,14 @@ type lineage struct {
 	parent     uint32
 	// boots holds its starts that a registration or a segment has named, ascending by count. It is not empty.
 	boots []protocol.Boot
+	// usedCounts holds the counts of those that a segment has named.
+	usedCounts rangeset.Set
 }
 
 // Lineages numbers the spools that have held a device name, in the order in which they registered. A replaced spool
 // that returns and a spool that was rolled back each get a new number, so new rows always follow all earlier ones.
 //
-// A start is identified by its random nonce, and keeps the lineage in which it was first named. A lineage grows only by
+// A start is identified by its random nonce, and keeps the lineage of its first segment. A lineage grows only by
 // descendants of its newest start. So a row has one position, and a position one row.
 type Lineages []lineage
 
@@ -49,7 +53,9 @@ func (l *Lineages) AddBoot(register *protocol.Register) uint32 {
 		l.adoptAncestor(number, boot)
 	}
 	for _, boot := range register.EarlierBoots {
-		l.LocateBoot(number, boot)
+		if l.findBoot(register.InstallationID, boot) == 0 {
+			(*l)[l.Locate(number, boot.Count, 0).Lineage-1].addBoot(boot)
+		}
 	}
 	return number
 }
@@ -78,6 +84,7 @@ func (l *lineage) addBoot(boot protocol.Boot) {
 	if index, found := l.findCount(boot.Count); !found {
 		l.boots = slices.Insert(l.boots, index, boot)
 		l.boots = l.boots[max(len(l.boots)-maxBootCount, 0):]
+		l.usedCounts.Remove(rangeset.Range{End: l.boots[0].Count})
 	}
 }
 
@@ -95,30 +102,38 @@ func (l Lineages) findInstallation(installationID uint64) uint32 {
 	return l.findNewest(func(other *lineage) bool { return other.installationID == installationID })
 }
 
+// findBoot returns the newest lineage in which boot has a segment, or else the newest that has it, or 0.
 func (l Lineages) findBoot(installationID uint64, boot protocol.Boot) uint32 {
-	return l.findNewest(func(other *lineage) bool {
-		return other.installationID == installationID && other.hasBoot(boot)
-	})
+	hasBoot := func(other *lineage) bool { return other.installationID == installationID && other.hasBoot(boot) }
+	hasSegment := func(other *lineage) bool { return hasBoot(other) && other.usedCounts.Contains(boot.Count) }
+	return cmp.Or(l.findNewest(hasSegment), l.findNewest(hasBoot))
 }
 
-// adoptAncestor records that the spool of lineage number has had boot. It returns the result of findBoot.
-func (l Lineages) adoptAncestor(number uint32, boot protocol.Boot) uint32 {
+// adoptAncestor records that the spool of lineage number has had boot.
+func (l Lineages) adoptAncestor(number uint32, boot protocol.Boot) {
 	child := &l[number-1]
 	known := l[:number].findBoot(child.installationID, boot)
 	if known != 0 && known < number && (child.parent == 0 || boot.Count >= child.firstCount) {
 		child.parent, child.firstCount = known, boot.Count+1
 	}
-	return known
 }
 
-// LocateBoot returns the position of index 0 of a start in the spool of lineage number, and remembers the start.
+// LocateBoot returns the position of index 0 of the start of a segment from the spool of lineage number. All later
+// segments of that start get the same one.
 func (l Lineages) LocateBoot(number uint32, boot protocol.Boot) Position {
-	if known := l.adoptAncestor(number, boot); known != 0 {
+	known := l[:number].findBoot(l[number-1].installationID, boot)
+	if known != 0 && l[known-1].usedCounts.Contains(boot.Count) {
+		l.adoptAncestor(number, boot)
 		return Position{Lineage: known, BootCount: boot.Count}
 	}
-	start := l.Locate(number, boot.Count, 0)
-	l[start.Lineage-1].addBoot(boot)
-	return start
+	return l.AddSegment(l.Locate(number, boot.Count, 0).Lineage, boot)
+}
+
+// AddSegment records that boot has a segment in lineage number, and returns the position of its index 0.
+func (l Lineages) AddSegment(number uint32, boot protocol.Boot) Position {
+	l[number-1].addBoot(boot)
+	l[number-1].usedCounts.AddIndex(boot.Count)
+	return Position{Lineage: number, BootCount: boot.Count}
 }
 
 // GetFirstBootCount returns the count of the first start that registered. l must not be empty.
@@ -148,7 +163,10 @@ func (l Lineages) Append(dst []byte) []byte {
 		dst = protocol.AppendBoots(dst, entry.boots)
 	}
 	for _, entry := range l {
-		dst = binary.AppendUvarint(dst, uint64(entry.parent))
+		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(entry.parent)), uint64(len(entry.usedCounts)))
+		for _, counts := range entry.usedCounts {
+			dst = binary.AppendUvarint(binary.AppendUvarint(dst, counts.Start), counts.End)
+		}
 	}
 	return dst
 }
@@ -157,7 +175,10 @@ func (l Lineages) Append(dst []byte) []byte {
 func ReadLineages(reader *wire.Reader) Lineages {
 	l := ReadLineagesWithoutParents(reader)
 	for index := range l {
-		l[index].parent = uint32(reader.ReadUvarintMax(uint64(index)))
+		l[index].parent, l[index].usedCounts = uint32(reader.ReadUvarintMax(uint64(index))), nil
+		for count := reader.ReadCount(); count > 0 && reader.Err() == nil; count-- {
+			l[index].usedCounts.Add(rangeset.Range{Start: reader.ReadUvarint(), End: reader.ReadUvarint()})
+		}
 	}
 	return l
 }
@@ -167,7 +188,7 @@ func ReadLineagesWithoutParents(reader *wire.Reader) (l Lineages) {
 	for count := reader.ReadCount(); count > 0 && reader.Err() == nil; count-- {
 		next := lineage{
 			firstCount: reader.ReadUvarint(), installationID: reader.ReadUint64(),
-			boots: protocol.ReadBootsUpTo(reader, maxBootCount),
+			boots: protocol.ReadBootsUpTo(reader, maxBootCount), usedCounts: rangeset.Set{{End: math.MaxUint64}},
 		}
 		if len(next.boots) == 0 {
 			reader.Fail(errors.New("a lineage has no start"))
