@@ -111,7 +111,8 @@ func (d *Device) openSpool(config Config, channels *schema.Schema) (err error) {
 	}
 	options := spool.Options{
 		Retention: config.SpoolRetention, MaxBytes: config.SpoolMaxBytes, SavedMaxBytes: config.SpoolSavedMaxBytes,
-		InstallationID: rand.Uint64(), HostBootID: spool.ReadHostBootID(), SkipRepeats: config.SkipRepeats,
+		InstallationID: rand.Uint64(), HostBootID: spool.ReadHostBootID(), HostUptime: spool.ReadHostUptime(),
+		SkipRepeats: config.SkipRepeats,
 	}
 	d.spool, err = spool.Open(d.directory, channels, options, clock.Now())
 	if err != nil {

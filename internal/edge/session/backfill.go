@@ -50,8 +50,12 @@ func (s *Sender) findBackfill(now time.Duration) (*lane, rangeset.Range) {
 		if g := l.backfill.segment; now < l.backfill.retryAt || g != nil && g.unsavedBytes > maxUnsavedBytes/2 {
 			continue
 		}
-		if rows, found := s.spool.GetPending(l.priority).FindFirstOutside(l.inFlight); found &&
-			rows.Start < l.getFirstUnsavedLiveIndex() {
+		rows, found := s.spool.GetPending(l.priority).FindFirstOutside(l.inFlight)
+		// A row that is not on disk would be lost in every lane, so the live frames of all go first.
+		for other := 0; found && other < len(s.lanes) && s.spool.IsUnwritten(rows.Start); other++ {
+			rows.End = min(rows.End, s.lanes[other].getFirstUnsavedLiveIndex())
+		}
+		if found && rows.Start < min(rows.End, l.getFirstUnsavedLiveIndex()) {
 			return l, rows
 		}
 	}

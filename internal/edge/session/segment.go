@@ -26,6 +26,8 @@ type unsavedFrame struct {
 	rows rangeset.Range
 	// isNominal means that saving the frame saves all of rows at nominal bounds.
 	isNominal bool
+	// hasAllSamples means that it has every sample of rows at nominal bounds. After a skip, it is not isNominal.
+	hasAllSamples bool
 	// hasResumedSamples means that the lane resumed with this frame.
 	hasResumedSamples bool
 	// sentEnd is the lane's sentEnd after a live frame.
@@ -101,7 +103,10 @@ func (s *Sender) encodeFrame(
 		codec.MergeRows(&merged)
 	}
 	s.scratch = g.encoder.Encode(s.scratch, &merged, parameters)
-	return unsavedFrame{Frame: lan.Frame{RowCount: uint32(len(rows.Times)), Payload: slices.Clone(s.scratch)}}
+	return unsavedFrame{
+		Frame:         lan.Frame{RowCount: uint32(len(rows.Times)), Payload: slices.Clone(s.scratch)},
+		hasAllSamples: parameters.Level == 0 && !parameters.Decimated && !parameters.Rows.LacksSamples,
+	}
 }
 
 // sendFrame numbers frame, keeps it until it is saved, and sends it.
@@ -133,6 +138,8 @@ func (s *Sender) confirmFrames(l *lane, g *segment, nextSequence uint64) {
 		}
 		if frame.isNominal {
 			s.spool.MarkSaved(l.priority, frame.rows)
+		} else if frame.hasAllSamples {
+			s.spool.MarkDelivered(l.priority, frame.rows)
 		}
 	})
 }

@@ -57,7 +57,9 @@ func OpenDiskDirectory(path string) (*DiskDirectory, error) {
 		return nil, errors.Join(fmt.Errorf("lock %s, which another running device may be using: %w", path, err),
 			handle.Close())
 	}
-	return &DiskDirectory{handle: handle}, nil
+	directory := &DiskDirectory{handle: handle}
+	_ = disableCopyOnWrite(directory.getPath(endMarkName)) // Each sync reports a mark that cannot be written.
+	return directory, nil
 }
 
 func (d *DiskDirectory) getPath(name string) string { return filepath.Join(d.handle.Name(), name) }

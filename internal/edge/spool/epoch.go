@@ -45,6 +45,7 @@ func (s *Spool) StartEpoch(epoch protocol.Epoch, held protocol.Checkpoint, nowMs
 	oldest, hasSavedRows := s.files[0], s.epoch != 0
 	s.epoch, s.checkpoint = epoch, protocol.Checkpoint{}
 	s.earlierEpochsLiveMs = s.newestLiveMs
+	clear(s.deliveredRows[:])
 	if !hasSavedRows && held == (protocol.Checkpoint{}) {
 		return s.writeProgress()
 	}

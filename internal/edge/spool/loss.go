@@ -48,19 +48,15 @@ func (s *Spool) recordMissingRows(rows rangeset.Range, fromMs, toMs int64) {
 // recordLoss removes rows from every lane. Their times lie between fromMs and toMs, either of
 // which is 0 if it is unknown.
 func (s *Spool) recordLoss(rows rangeset.Range, fromMs, toMs int64, cause error) {
-	var count uint64
-	for lane := range s.pending {
-		count = max(count, s.pending[lane].CountWithin(rows))
-		s.pending[lane].Remove(rows)
-		s.pending[lane].LimitLength(maxPendingRangeCount)
-	}
-	if count == 0 {
+	if !s.hasPending(rows) {
 		return
 	}
-	s.discardDigests(rows)
-	s.lostRowCount += count
-	s.run.lostRowCount += count
-	s.lossCause, s.hasUntakenLoss = cause, true
+	if count := s.removeLostRows(rows); count > 0 {
+		s.discardDigests(rows)
+		s.lostRowCount += count
+		s.run.lostRowCount += count
+		s.lossCause, s.hasUntakenLoss = cause, true
+	}
 	lost := protocol.LostRange{
 		FromMs: cmp.Or(fromMs, s.checkpoint.TimeMs, s.originMs), ToMs: toMs, End: s.locateRow(rows.End),
 	}
@@ -68,6 +64,24 @@ func (s *Spool) recordLoss(rows rangeset.Range, fromMs, toMs int64, cause error)
 		lost.Start = s.locateRow(rows.Start)
 	}
 	s.addLostRange(lost)
+}
+
+// removeLostRows removes rows from every lane, and returns how many of them any lane has not delivered.
+func (s *Spool) removeLostRows(rows rangeset.Range) uint64 {
+	var undelivered rangeset.Set
+	for lane := range s.pending {
+		lost := slices.Clone(s.pending[lane])
+		for _, delivered := range s.deliveredRows[lane] {
+			lost.Remove(delivered)
+		}
+		for _, pending := range lost {
+			undelivered.Add(pending)
+		}
+		s.deliveredRows[lane].Remove(rows)
+		s.pending[lane].Remove(rows)
+		s.pending[lane].LimitLength(maxPendingRangeCount)
+	}
+	return undelivered.CountWithin(rows)
 }
 
 // locateRow returns the position of the row at index, which is at most EndIndex. A row whose file is gone gets the
@@ -131,6 +145,9 @@ func (s *Spool) CheckPendingRowsWritten() error {
 	}
 	return nil
 }
+
+// IsUnwritten reports whether the disk can have refused the row at index since Open.
+func (s *Spool) IsUnwritten(index uint64) bool { return s.unwrittenRows.Contains(index) }
 
 // IsSettledBefore reports whether shore has saved each row below endIndex, or the report of its loss.
 func (s *Spool) IsSettledBefore(endIndex uint64) bool {

@@ -80,6 +80,8 @@ func (s *Spool) load() error {
 	}
 	if mark == nil || mark.InstallationID != s.identity.InstallationID {
 		mark = &endMark{}
+	}
+	if sizes[endMarkName] < endMarkSize {
 		_ = createEndMark(s.directory) // Each sync reports a mark that cannot be written.
 	}
 	// A process that crashed, or whose sync failed, has left rows that are only in the page cache.
@@ -100,7 +102,11 @@ func (s *Spool) load() error {
 	s.startBoot(mark.isClosed)
 	// The mark keeps the boot count if the disk is full. The first job syncs it, and reports any error.
 	mark.Identity, mark.isClosed, mark.syncedEnd = s.identity, false, s.backlog.syncedEnd
-	_ = mark.store(s.directory, false)
+	if mark.store(s.directory, false) != nil {
+		// The next start reads the same count. Shore would take it for a second device unless its own is higher.
+		s.identity.BootCount += uint64(s.options.HostUptime.Milliseconds())
+		s.boot.Count, s.cleanFromCount = s.identity.BootCount, s.identity.BootCount
+	}
 	s.backlog.needsMarkSync = true
 	return nil
 }

@@ -5,6 +5,9 @@ import (
 	"hash/crc32"
 	"os"
 	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"twinsync.example/twinsync/internal/protocol"
 )
@@ -145,4 +148,11 @@ func (s *Spool) RecordAcceptance(received protocol.ReceivedEnd) {
 func ReadHostBootID() uint32 {
 	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // The checksum of no bytes is 0.
 	return crc32.Checksum(id, checksumTable)
+}
+
+// ReadHostUptime returns the Options.HostUptime of this host.
+func ReadHostUptime() time.Duration {
+	var uptime unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &uptime) // It fails only for an unknown clock.
+	return time.Duration(uptime.Nano())
 }

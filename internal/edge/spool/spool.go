@@ -59,6 +59,8 @@ type Options struct {
 	InstallationID uint64
 	// HostBootID changes whenever the operating system starts, and so tells a power loss from a crash. 0 is unknown.
 	HostBootID uint32
+	// HostUptime is the time since then.
+	HostUptime time.Duration
 	// SkipRepeats keeps the digests that RemoveRepeats needs.
 	SkipRepeats bool
 }
@@ -135,7 +137,9 @@ type Spool struct {
 	// newestLiveMs is liveLimitMs without this run's margin. storedLiveLimitMs is liveLimitMs in the last record.
 	newestLiveMs, storedLiveLimitMs int64
 	// unwrittenRows holds the rows that the disk refused. It explains a missing row.
-	unwrittenRows  rangeset.Set
+	unwrittenRows rangeset.Set
+	// deliveredRows holds, per lane, the arguments of MarkDelivered that are still pending.
+	deliveredRows  [schema.PriorityCount]rangeset.Set
 	lossCause      error
 	hasUntakenLoss bool
 	damagedBytes   int64
@@ -264,6 +268,13 @@ func (s *Spool) GetFirstPending() uint64 {
 // persists it; after a crash before that, the rows are pending again.
 func (s *Spool) MarkSaved(lane schema.Priority, rows rangeset.Range) {
 	s.pending[lane].Remove(rows)
+	s.deliveredRows[lane].Remove(rows)
 	s.pending[lane].LimitLength(maxPendingRangeCount)
 	s.progressChanged = true
+}
+
+// MarkDelivered records that history has a lane's samples in rows at nominal bounds, although backfill has to repeat
+// them. Their loss is then reported to shore, but not counted.
+func (s *Spool) MarkDelivered(lane schema.Priority, rows rangeset.Range) {
+	s.deliveredRows[lane].Add(rows)
 }
