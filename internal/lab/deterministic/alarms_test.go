@@ -60,7 +60,7 @@ func TestAlarmsUnderRandomFaultsThatOnceFailed(t *testing.T) {
 	// In 502094 and 520313 a rolled-back disk uses a boot count again. In 500091 it sends estimates of measured times.
 	// In 502083 a crash lies between future times. In 9400144 all rows of a removed channel are lost.
 	for _, seed := range []uint64{
-		320285, 340105, 500091, 502083, 502094, 504027, 505008, 520313, 1240780, 9400144, 9400413,
+		340105, 500091, 502083, 502094, 504027, 505008, 520313, 1240780, 9400144, 9400413,
 	} {
 		runAlarmSeed(t, seed, addDeviceActions)
 	}

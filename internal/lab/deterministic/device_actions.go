@@ -161,6 +161,9 @@ func (d *deviceProcess) damageSpool(maxAge time.Duration) {
 
 // locateLastRow records where the spool holds the row that was just written, if the scenario damages a spool.
 func (d *deviceProcess) locateLastRow() {
+	if d.hasSpoolLimit() {
+		d.workloadTimesMs = append(d.workloadTimesMs[:d.spool.EndIndex()-1], d.rowAt.Milliseconds())
+	}
 	if !d.hasAction(ActionDamageSpool) {
 		return
 	}
@@ -168,5 +171,19 @@ func (d *deviceProcess) locateLastRow() {
 	d.disk.rows = append(d.disk.rows, row)
 	if d.disk.files[row.name].isHeaderDamaged {
 		d.damagedRows[row.workloadMs] = true
+	}
+}
+
+func (s *simulation) hasSpoolLimit() bool { return s.SpoolMaxBytes != 0 || s.SpoolRetention != 0 }
+
+// markDroppedRows lets history lack the rows that the spool is about to report as lost, but only within a lost gap.
+func (d *deviceProcess) markDroppedRows() {
+	if !d.hasSpoolLimit() {
+		return
+	}
+	for _, lost := range d.spool.ListUnreportedLosses() {
+		for index := lost.Start.Index; index < min(lost.End.Index, uint64(len(d.workloadTimesMs))); index++ {
+			d.damagedRows[d.workloadTimesMs[index]] = true
+		}
 	}
 }

@@ -67,6 +67,9 @@ type Options struct {
 	// between replicas, frequent snapshots, devices that leave timestamps to their own clock, and one
 	// whose caller repeats timestamps.
 	Stress bool
+	// SpoolMaxBytes and SpoolRetention are each device's limits, or 0 for the defaults.
+	SpoolMaxBytes  int64
+	SpoolRetention time.Duration
 	// Parallelism is the number of goroutines that run devices, decode and compare history. It does
 	// not change the result. The default is 1.
 	Parallelism int
