@@ -7,3 +7,6 @@ const (
 	// MaxTotalChannelCount limits the sum of their lengths, and so their memory on shore.
 	MaxTotalChannelCount = 1 << 20
 )
+
+// MaxEncodedSize limits the encoding of a list, which a device uploads as one message with a header.
+const MaxEncodedSize = 1<<20 - 8

@@ -55,6 +55,19 @@ type Schema struct {
 
 // New validates channels and groups them into lanes.
 func New(channels []Channel) (*Schema, error) {
+	s, err := buildSchema(channels)
+	if err != nil {
+		return nil, err
+	}
+	if size := len(s.Append(nil)); size > MaxEncodedSize {
+		return nil, fmt.Errorf("the channel list takes %d bytes, and the limit is %d; shorten its names or units",
+			size, MaxEncodedSize)
+	}
+	return s, nil
+}
+
+// buildSchema is New without MaxEncodedSize, which a list in the spool of an earlier release can exceed.
+func buildSchema(channels []Channel) (*Schema, error) {
 	if len(channels) == 0 || len(channels) > MaxChannelCount {
 		return nil, fmt.Errorf("a device must have 1 to %d channels, not %d", MaxChannelCount, len(channels))
 	}
@@ -136,7 +149,7 @@ func Parse(data []byte) (*Schema, error) {
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("parse schema: %w", err)
 	}
-	return New(channels)
+	return buildSchema(channels)
 }
 
 // ReadHash reads a schema hash.
