@@ -16,6 +16,14 @@ groups:
         for: 10s
         labels: {severity: critical}
         annotations: {summary: "No shore node answers."}
+      - alert: TwinsyncDiskFilling
+        expr: >
+          twinsync_disk_free_bytes < 2^30
+          or (predict_linear(twinsync_disk_free_bytes[6h], 3 * 86400) < 0 and twinsync_disk_free_bytes offset 1h)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is about to fill. Enlarge it, or shorten 'retention'."
       # The second term covers a site whose nodes are all down, so that it has no series.
       - alert: TwinsyncSiteUnavailable
         expr: >

@@ -456,3 +456,21 @@ tests:
       - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
         eval_time: 8m
         exp_samples: []
+
+  - name: one disk is nearly full, one fills within three days, and one is stable
+    interval: 1m
+    input_series:
+      - series: 'up{job="twinsync", instance="a"}'
+        values: '1x90'
+      - series: 'twinsync_disk_free_bytes{instance="a"}'
+        values: '500000000x90'
+      - series: 'twinsync_disk_free_bytes{instance="b"}'
+        values: '30000000000-10000000x90'
+      - series: 'twinsync_disk_free_bytes{instance="c"}'
+        values: '30000000000x90'
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 80m
+        exp_samples:
+          - {labels: '{alertname="TwinsyncDiskFilling", instance="a"}', value: 1}
+          - {labels: '{alertname="TwinsyncDiskFilling", instance="b"}', value: 1}

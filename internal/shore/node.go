@@ -73,6 +73,7 @@ func Start(settings config.Twin, logger *slog.Logger) (*Node, error) {
 	n.Cluster, err = cluster.Open(cluster.Options{
 		DataDirectory: settings.DataDirectory, Topology: settings.Topology, Credential: credential,
 		ListenAddress: settings.Listen.Peer, Clock: &n.Clock, Logger: logger, ExpectsGatewayTimes: true,
+		Retention: settings.Retention,
 		NewStateMachine: func(site string, storage store.Store) cluster.StateMachine {
 			return NewMachine(site, storage, twinOptions, logger)
 		},
@@ -88,6 +89,7 @@ func Start(settings config.Twin, logger *slog.Logger) (*Node, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	n.stop = stop
 	n.setRemovedDevices(settings)
+	n.registerDiskMetric()
 	n.alertMetrics = alertmanager.NewMetrics(n.api.GetMetricsRegisterer())
 	n.workers.Go(func() { n.followGroups(ctx) })
 	n.workers.Go(func() { n.proposeRemovals(ctx) })

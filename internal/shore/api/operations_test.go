@@ -87,8 +87,8 @@ func TestAlertRulesUseExportedMetrics(t *testing.T) {
 	rules, err := os.ReadFile("../../../deploy/prometheus/alerts.yml")
 	expect.NoError(t, err)
 	for _, name := range regexp.MustCompile(`twinsync_\w+`).FindAllString(string(rules), -1) {
-		// Package alertmanager exports those, and has the same test.
-		if !strings.HasPrefix(name, "twinsync_alertmanager_") {
+		// Package alertmanager exports those, and has the same test. Package shore exports the free space.
+		if !strings.HasPrefix(name, "twinsync_alertmanager_") && name != "twinsync_disk_free_bytes" {
 			expect.Equal(t, "presence of "+name, strings.Contains(metrics, "# TYPE "+name+" "), true)
 		}
 	}

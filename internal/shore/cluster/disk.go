@@ -4,21 +4,17 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinsync.example/twinsync/internal/shore/cluster/storage"
 )
 
-const (
-	memtableBytes     = 16 << 20
-	minFreeBytes      = storage.MinFreeBytes
-	freeSpaceInterval = time.Second
-)
+const memtableBytes = 16 << 20
 
 func (n *Node) openDisk() (err error) {
 	directory := n.options.DataDirectory
+	n.loadRecordedRetention()
 	if err := n.checkFreeSpace(); err != nil {
 		return err
 	}
@@ -74,27 +70,4 @@ func (n *Node) reportDiskError(err error) {
 func (n *Node) stopDisk(err error) {
 	n.reportDiskError(err)
 	select {}
-}
-
-func (n *Node) checkFreeSpace() error {
-	// The directory may not exist yet, and a file system in memory has no usage.
-	if usage, err := n.options.FS.GetDiskUsage(n.options.DataDirectory); err == nil && usage.AvailBytes < minFreeBytes {
-		return fmt.Errorf(
-			"the disk of %s is full: %d MiB are free and the node needs %d; free some space and restart the node",
-			n.options.DataDirectory, usage.AvailBytes>>20, minFreeBytes>>20)
-	}
-	return nil
-}
-
-func (n *Node) watchFreeSpace() {
-	for {
-		select {
-		case <-time.After(freeSpaceInterval):
-			if err := n.checkFreeSpace(); err != nil {
-				n.fail(err)
-			}
-		case <-n.done:
-			return
-		}
-	}
 }

@@ -49,6 +49,8 @@ type Options struct {
 	// NewStateMachine is called when a replica is opened or created. It must be quick, must not
 	// call the node, and must return a pointer.
 	NewStateMachine func(site string, store store.Store) StateMachine
+	// Retention is that of history. A shorter one lets a node with a full disk start.
+	Retention time.Duration
 	// ExpectsGatewayTimes promises calls to ObserveGatewayTime.
 	ExpectsGatewayTimes bool
 	// SnapshotInterval and RetainedEntryCount are as in core.Options.
@@ -67,6 +69,8 @@ type Node struct {
 	diskErr   chan error
 	done      chan struct{}
 	closeOnce func() error
+	// recordedRetention is the longest one since the disk last had recoveredFreeBytes. checkFreeSpace owns it.
+	recordedRetention time.Duration
 
 	// The clock's offset and validity for Group.NowMs, and the last time that it returned.
 	timeOffset, timeValidUntil, lastTimeMs atomic.Int64

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -146,6 +147,33 @@ func TestNodeStopsBeforeItsDiskIsFull(t *testing.T) {
 	fs.freeBytes.Store(minFreeBytes)
 	c.start(0)
 	c.requireCommands(0, expected)
+}
+
+func TestOnlyAShorterRetentionReleasesTheReservedSpace(t *testing.T) {
+	t.Parallel()
+	fs := &limitedFS{FS: vfs.Default}
+	options := Options{FS: fs, DataDirectory: t.TempDir()}
+	for index, start := range []struct {
+		retention time.Duration
+		freeBytes uint64
+		isAllowed bool
+	}{
+		{3 * time.Hour, minFreeBytes, true},
+		{3 * time.Hour, minFreeBytes - 1, false},
+		{2 * time.Hour, minFreeBytes - 1, true},
+		{2 * time.Hour, minExpiringFreeBytes, true},
+		{2 * time.Hour, minExpiringFreeBytes - 1, false},
+		{2 * time.Hour, recoveredFreeBytes, true},
+		{2 * time.Hour, minFreeBytes - 1, false},
+	} {
+		fs.freeBytes.Store(start.freeBytes)
+		options.Retention = start.retention
+		node := &Node{options: options}
+		node.loadRecordedRetention()
+		if err := node.checkFreeSpace(); (err == nil) != start.isAllowed {
+			t.Errorf("start %d, %+v, gives the error %v", index, start, err)
+		}
+	}
 }
 
 func TestFailedWriteStopsNode(t *testing.T) {

@@ -1,0 +1,20 @@
+package shore
+
+import (
+	"math"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+func (n *Node) registerDiskMetric() {
+	promauto.With(n.api.GetMetricsRegisterer()).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "twinsync_disk_free_bytes", Help: "Space that is available in the data directory.",
+	}, func() float64 {
+		freeBytes, err := n.Cluster.GetFreeBytes()
+		if err != nil {
+			return math.NaN()
+		}
+		return float64(freeBytes)
+	})
+}
