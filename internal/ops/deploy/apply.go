@@ -40,6 +40,8 @@ type Change struct {
 	// files maps the relative path of each file that differs to its new content.
 	files map[string][]byte
 	state state
+	// interimState is the previous state with the new revocations.
+	interimState state
 }
 
 // Create writes a new deployment into directory, which must be empty or absent. channelLists maps
@@ -119,7 +121,8 @@ func (r *renderer) prepare(directory string, plan *Plan) (*Change, error) {
 		return nil, err
 	}
 	change := &Change{directory: directory, files: map[string][]byte{}, state: r.next}
-	change.Warnings = r.warnings
+	change.Warnings, change.interimState = r.warnings, r.previous
+	change.interimState.Revoked, change.interimState.RevokedRoles = r.next.Revoked, r.next.RevokedRoles
 	change.Revoked, change.Irreversible = r.revoked, r.listIrreversible()
 	for _, path := range slices.Sorted(maps.Keys(r.files)) {
 		existing, err := os.ReadFile(filepath.Join(directory, path))
@@ -165,12 +168,17 @@ func (c *Change) writeForCaller() (Result, error) {
 	return c.Result, c.MarkReported()
 }
 
-// Write writes the secrets, then the configurations that refer to them, and the state last, so that the next run
-// completes an interrupted one.
+// Write records the revocations, and writes the secrets, the configurations that refer to them, and the state, so that
+// the next run completes an interrupted one.
 func (c *Change) Write() error {
 	err := atomicfile.Write(filepath.Join(c.directory, unreportedName), []byte(strings.Join(c.Changed, "\n")))
 	if err != nil {
 		return err
+	}
+	if len(c.Revoked) > 0 {
+		if err := config.Save(filepath.Join(c.directory, stateName), &c.interimState); err != nil {
+			return err
+		}
 	}
 	for _, isConfig := range []bool{false, true} {
 		for path, content := range c.files {

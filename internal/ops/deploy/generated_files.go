@@ -87,13 +87,18 @@ func (s *state) mergeToken(name, hash string, isNewer bool) {
 // so this one has replaced any that s has.
 func (s *state) mergeCredential(node string, credential *pki.Credential) {
 	known, isKnown := s.Credentials[node]
-	if s.isRevoked(credential.Serial) || known.Serial == credential.Serial {
+	if s.isRevoked(credential.Serial) {
+		return
+	}
+	if known.Serial == credential.Serial {
+		known.Role = credential.Role
+		s.Credentials[node] = known
 		return
 	}
 	if isKnown {
 		s.addRevoked(known.Serial)
 	}
-	issued, leaf := issuedCredential{Serial: credential.Serial}, credential.Certificate.Leaf
+	issued, leaf := issuedCredential{Serial: credential.Serial, Role: credential.Role}, credential.Certificate.Leaf
 	if len(leaf.DNSNames) > 0 {
 		issued.Host = leaf.DNSNames[0]
 	} else if len(leaf.IPAddresses) > 0 {

@@ -145,7 +145,8 @@ func (r *renderer) mayKeepSecret(name, id string) bool {
 // issueCredential keeps the node's credential unless it is revoked, is being replaced or names another host.
 func (r *renderer) issueCredential(name pki.Name, host string) error {
 	node := path.Join(name.Site, name.Node)
-	if old, exists := r.previous.Credentials[node]; exists && old.Host == host && r.mayKeepSecret(node, old.Serial) {
+	old, exists := r.previous.Credentials[node]
+	if exists && old.Host == host && (old.Role == "" || old.Role == name.Role) && r.mayKeepSecret(node, old.Serial) {
 		r.next.Credentials[node] = old
 		return nil
 	}
@@ -158,7 +159,7 @@ func (r *renderer) issueCredential(name pki.Name, host string) error {
 		return err
 	}
 	r.files[path.Join(node, credentialName)] = text
-	r.next.Credentials[node] = issuedCredential{Serial: credential.Serial, Host: host}
+	r.next.Credentials[node] = issuedCredential{Serial: credential.Serial, Host: host, Role: name.Role}
 	return nil
 }
 

@@ -50,6 +50,8 @@ type state struct {
 type issuedCredential struct {
 	Serial string `yaml:"serial"`
 	Host   string `yaml:"host,omitempty"`
+	// Role is empty for a credential of an earlier release whose file is absent.
+	Role pki.Role `yaml:"role,omitempty"`
 }
 
 type spoolLimits struct {
