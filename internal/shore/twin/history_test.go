@@ -12,6 +12,7 @@ import (
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/store"
+	"twinsync.example/twinsync/internal/shore/twin/alarm"
 	"twinsync.example/twinsync/internal/shore/twin/history"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
@@ -259,6 +260,7 @@ func TestReadingsBeyondRetentionAreReported(t *testing.T) {
 
 func TestRemovalSurvivesASnapshotAndHistoryStillExpires(t *testing.T) {
 	f := newFixture(t, Options{})
+	f.executeAlarmCommand(alarm.Command{Action: alarm.SetLagLimits}) // A leader proposes it at once.
 	f.addDevice("b")
 	registered := f.addDevice("a")
 	f.applyInput(Input{Removals: [][]byte{(&Removal{Generation: 5, Devices: []string{"b", "a", "c"}}).Append(nil)}})

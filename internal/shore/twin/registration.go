@@ -124,8 +124,9 @@ func (s *Site) answerRegistration(device *deviceState, request registration, ind
 		s.refuseIncarnation(device, request.incarnation,
 			fmt.Sprintf("codec version %d is not supported: the twin decodes up to version %d", request.CodecVersion,
 				codec.Version))
-	case device.isRemoved:
-		// No rule would evaluate its readings. It keeps them until a plan that has it again is in force.
+	case device.isRemoved && s.GetAlarms().IsUpgraded:
+		// No rule would evaluate its readings. It keeps them until a plan that has it again is in force. An earlier
+		// release has accepted it, and acknowledged the rows that follow in its log.
 		s.refuseIncarnation(device, request.incarnation,
 			fmt.Sprintf("device %q was removed from the plan; if it was added again, reload the twins", device.name))
 	case !device.mayRegister(request, s.trafficMs):
