@@ -8,6 +8,10 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 )
 
+// A comparison reads and decodes on average at most readCreditFactor times the size of a full row, and at once at most
+// maxReadCreditBytes. A replay needs less. Where timestamps jump between files, only digests recognize repeats.
+const readCreditFactor, maxReadCreditBytes = 16, 8 * maxFileSize
+
 // earlierRows holds the rows of a digestSet that are still on disk. Unlike their digests, they match a sample whose
 // neighbours or type have changed.
 type earlierRows struct {
@@ -18,14 +22,40 @@ type earlierRows struct {
 	rows []storedRow
 }
 
+// findFileOfSet returns nil if the rows of set are deleted.
+func (s *Spool) findFileOfSet(set *digestSet) *file {
+	index := sort.Search(len(s.files), func(index int) bool { return s.files[index].rows.End > set.rows.Start })
+	if index == len(s.files) || s.files[index].schema == nil || !s.files[index].rows.Overlaps(set.rows) {
+		return nil
+	}
+	return s.files[index]
+}
+
+// takeReadCredit reports whether a comparison may load sets.
+func (s *Spool) takeReadCredit(sets []*digestSet) bool {
+	f, rowSize := s.repeats, int64(prefixSize+8*len(s.schema.Channels))
+	f.readDebtBytes = max(f.readDebtBytes-readCreditFactor*rowSize, 0)
+	debtBytes := f.readDebtBytes
+	for _, set := range sets {
+		if source := s.findFileOfSet(set); source != nil && set.storedRows == nil {
+			debtBytes += source.size
+		}
+		if debtBytes > maxReadCreditBytes {
+			return false
+		}
+	}
+	f.readDebtBytes = debtBytes
+	return true
+}
+
 // loadEarlierRows leaves out what is unreadable, which can repeat a reading but not lose one.
 func (s *Spool) loadEarlierRows(set *digestSet) *earlierRows {
 	loaded := new(earlierRows)
-	index := slices.IndexFunc(s.files, func(f *file) bool { return f.schema != nil && f.rows.Overlaps(set.rows) })
-	if index < 0 {
+	source := s.findFileOfSet(set)
+	if source == nil {
 		return loaded
 	}
-	loaded.schema = s.files[index].schema
+	loaded.schema = source.schema
 	for _, channel := range loaded.schema.Channels {
 		current, isListed := s.schema.FindChannel(channel.Name)
 		if !isListed || s.schema.Channels[current].Unit != channel.Unit {
@@ -33,7 +63,7 @@ func (s *Spool) loadEarlierRows(set *digestSet) *earlierRows {
 		}
 		loaded.channels = append(loaded.channels, current)
 	}
-	records := scanner{directory: s.directory, file: s.files[index]}
+	records := scanner{directory: s.directory, file: source}
 	for row, err := records.readRow(); err == nil; row, err = records.readRow() {
 		if set.rows.Start <= row.index && row.index < set.rows.End && !row.provisional {
 			loaded.rows = append(loaded.rows, storedRow{timeMs: row.timeMs, samples: slices.Clone(row.samples)})
@@ -48,7 +78,11 @@ type comparison struct{ hasEqual, hasOther bool }
 
 // compareWithEarlierRows returns a comparison per channel of row, or nil if no earlier row lies within toleranceMs.
 func (s *Spool) compareWithEarlierRows(row *Row, toleranceMs int64) (results []comparison) {
-	for _, set := range s.selectEarlierSets(row.TimeMs, toleranceMs) {
+	sets := s.selectEarlierSets(row.TimeMs, toleranceMs)
+	if !s.takeReadCredit(sets) {
+		return nil
+	}
+	for _, set := range sets {
 		if set.storedRows == nil {
 			set.storedRows = s.loadEarlierRows(set)
 		}
@@ -68,6 +102,7 @@ func (s *Spool) compareWithEarlierRows(row *Row, toleranceMs int64) (results []c
 			if results == nil {
 				results = make([]comparison, len(row.Qualities))
 			}
+			s.repeats.readDebtBytes += int64(len(rows[index].samples))
 			_ = rows[index].decodeSamples(len(earlier.channels), compareSample) // The record's checksum is valid.
 		}
 	}
@@ -87,6 +122,9 @@ func isSameNumber(a schema.Value, aKind schema.Kind, b schema.Value, bKind schem
 // removeStoredRepeats removes the samples of row that an earlier session has. If that session has only another value
 // of one channel at this time, row is a further reading with the same timestamp, and stays whole.
 func (s *Spool) removeStoredRepeats(row *Row) (hasRemoved bool) {
+	if slices.Max(row.Qualities) == schema.Absent {
+		return false
+	}
 	results := s.compareWithEarlierRows(row, 0)
 	if slices.Contains(results, comparison{hasOther: true}) {
 		return false

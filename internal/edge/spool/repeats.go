@@ -25,6 +25,8 @@ type repeatFilter struct {
 	earlierMaxMs int64
 	// maxToleranceMs is the largest of any call of HasEarlierSample.
 	maxToleranceMs int64
+	// readDebtBytes is the used part of maxReadCreditBytes.
+	readDebtBytes int64
 	// lastSamples maps a channel's key to the digest of its last sample, and earlierSamples is its copy
 	// from the session's start. They outlive the sets and a changed channel list, as a retained message does.
 	lastSamples, earlierSamples map[uint64]uint64

@@ -187,3 +187,29 @@ func TestMovedSampleIsFoundWithinItsTolerance(t *testing.T) {
 		[]bool{true, true, false, false})
 	expect.Equal(t, "found beside another value", hasSample(550, 5), false)
 }
+
+// readCounter counts the bytes that are read from spool files.
+type readCounter struct {
+	spool.Directory
+	byteCount int
+}
+
+func (c *readCounter) ReadAt(name string, buffer []byte, offset int64) (int, error) {
+	if strings.HasSuffix(name, ".spool") {
+		c.byteCount += len(buffer)
+	}
+	return c.Directory.ReadAt(name, buffer, offset)
+}
+
+func TestAlternatingOldTimestampsDoNotReadTheSpoolForEachRow(t *testing.T) {
+	directory := &readCounter{Directory: spooltest.NewDirectory(vfs.NewMem(), "")}
+	s := openSpool(t, directory, repeatOptions)
+	expect.NoError(t, appendRows(s, 0, 100_000))
+	s.StartSession()
+	for index := range 100 {
+		row := newRow(index % 2 * 50_000)
+		row.Values[0]++
+		expect.Equal(t, "a new value is a repeat", s.RemoveRepeats(row), false)
+	}
+	expect.Equal(t, fmt.Sprint(directory.byteCount, " read bytes are below 10 MB"), directory.byteCount < 10e6, true)
+}
