@@ -222,6 +222,36 @@ func TestDashboardMovesBetweenReplicasAndTurnsStaleWithoutThem(t *testing.T) {
 	}
 }
 
+// dispatchClick clicks an element that updates can move or replace, in one task of the page. It returns its text.
+func (p *page) dispatchClick(selector string) string {
+	p.t.Helper()
+	return evaluate[string](p, fmt.Sprintf(
+		`((element, text = element.innerText) => (element.click(), text))(document.querySelector(%q))`, selector))
+}
+
+func TestDashboardKeepsAnAnnouncementOpenWhenTheLogArrives(t *testing.T) {
+	p := openPage(startBrowser(t), t, getDashboardURL(startTraceDemo(t), 0))
+	p.waitForText("#device-count", "3 turbines")
+	// The page learns that a widening is in force before the log has it.
+	evaluate[bool](p, `((send, time) => (window.fetch = async (url, options) => {
+		if (!String(url).endsWith("/ListDecisions")) return send(url, options);
+		const createDecision = (sequence, device, newLevel) => {
+			const first = {sequence, device, newLevel, effectiveTime: time, kind: "ANNOUNCEMENT_KIND_WIDEN",
+				priority: "PRIORITY_LOW", reason: "REASON_OVERLOAD", changes: []};
+			return {first, lastTime: time, devices: [device], members: [first]};
+		};
+		const decisions = JSON.parse(options.body).inForce ? [createDecision("9001", "a", 6)] :
+			window.hasLog ? [createDecision("9002", "b", 5), createDecision("9001", "a", 6)] : [];
+		return Response.json({decisions});
+	}))(fetch, "2001-01-01T00:00:00Z"), true`)
+	p.waitForText("#announcements details:last-child summary", `.*Set low bounds to ×64 .* in force`)
+	p.dispatchClick("#announcements details:last-child summary")
+	p.waitForText("#announcements details[open] button", "a")
+	evaluate[bool](p, "window.hasLog = true")
+	p.waitForText("#announcements summary", `.*Widened low bounds to ×32 .*`)
+	p.waitForText("#announcements details[open] button", "a")
+}
+
 func TestDashboardFollowsTheDemoActions(t *testing.T) {
 	run := startDemoUntilCleanup(t, "--devices", "12", "--link-kbps", "20")
 	browser := startBrowser(t)
@@ -230,10 +260,9 @@ func TestDashboardFollowsTheDemoActions(t *testing.T) {
 
 	p.click("[name=storm]")
 	p.waitForText("#announcements summary", `.*Widened \w+ bounds to .* \d+ turbines .*`)
-	p.click("#announcements details:last-child summary")
+	p.dispatchClick("#announcements details:last-child summary")
 	p.waitForText("#announcements details[open] div", `wtg00.* On wtg00\d\d: \w+ ± .*`)
-	device := evaluate[string](p, `document.querySelector("#announcements details[open] button").innerText`)
-	p.click("#announcements details[open] button")
+	device := p.dispatchClick("#announcements details[open] button")
 	p.waitForText("#log-state, #announcements summary", device+`: .*\|.*bounds to .* in force.*`)
 
 	p.click("[name=link_cut]")

@@ -86,3 +86,27 @@ export function createRows(logged, standing, siteDevices) {
   }
   return rows.reverse();
 }
+
+/** Gives a row the same key while it has one of its earlier changes, so that it stays open as the log grows. */
+export class RowKeys {
+  /** @type {Map<number, string>} */
+  #keyBySequence = new Map();
+  #keyCount = 0;
+
+  /**
+   * @param {Row[]} rows
+   * @returns {string[]} Distinct.
+   */
+  assignKeys(rows) {
+    const previous = this.#keyBySequence;
+    const unusedKeys = new Set(previous.values());
+    this.#keyBySequence = new Map();
+    return rows.map(({ changes }) => {
+      const earlierKeys = changes.map(({ sequence }) => previous.get(sequence) ?? "");
+      const key = earlierKeys.find((key) => unusedKeys.has(key)) ?? String(this.#keyCount++);
+      unusedKeys.delete(key);
+      changes.forEach(({ sequence }) => this.#keyBySequence.set(sequence, key));
+      return key;
+    });
+  }
+}

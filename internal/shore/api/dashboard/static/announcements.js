@@ -1,4 +1,4 @@
-import { createRows, isDeviation, listChanges } from "./announcement_rows.js";
+import { RowKeys, createRows, isDeviation, listChanges } from "./announcement_rows.js";
 import { KeyedChildren, createElement, getElement, setBadge, setText } from "./dom.js";
 import { formatCount, formatTime } from "./format.js";
 import { describeEnum } from "./messages.js";
@@ -106,6 +106,7 @@ export class AnnouncementLog {
   #selected;
   /** @type {{inputs: unknown[], rows: Row[]}} The rows, and what they were made of. */
   #cache = { inputs: [], rows: [] };
+  #rowKeys = new RowKeys();
   #pool;
   #site;
   #log;
@@ -194,7 +195,7 @@ export class AnnouncementLog {
     setText(getElement("log-state"), `${scope}: ${state}`);
     getElement("log-scope").hidden = !getParameter("device");
     setText(getElement("log-scope"), device ? "Show all" : "Show selected");
-    const keys = rows.map(({ changes: [{ sequence, isState }] }) => `${sequence} ${isState}`);
+    const keys = this.#rowKeys.assignKeys(rows);
     this.#elements.update(keys).forEach((element, index) => this.#renderRow(element, rows[index]));
   }
 

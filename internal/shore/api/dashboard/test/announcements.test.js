@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { createRows } from "../static/announcement_rows.js";
+import { RowKeys, createRows } from "../static/announcement_rows.js";
 import { extendLog } from "../static/announcements.js";
 
 /** @import {Change, Row} from "../static/announcement_rows.js" */
@@ -57,4 +57,14 @@ test("an overlapping read adds nothing twice, and a truncated one leaves no hole
   const log = extendLog({ changes: [first], isTruncated: false }, { changes: [first, second], isTruncated: false });
   assert.deepEqual(log.changes, [second, first]);
   assert.deepEqual(extendLog(log, { changes: [third], isTruncated: true }).changes, [third]);
+});
+
+test("a row keeps its key when the log restates it or adds an earlier change", () => {
+  const [earlier, later, other] = [createChange(1, "a", 1), createChange(2, "b", 1), createChange(3, "c", 2)];
+  const rowKeys = new RowKeys();
+  const [key] = rowKeys.assignKeys(createRows([], [later], DEVICES));
+  assert.deepEqual(rowKeys.assignKeys(createRows([later], [later], DEVICES)), [key]);
+  const [otherKey, grownKey] = rowKeys.assignKeys(createRows([earlier, later, other], [later], DEVICES));
+  assert.equal(grownKey, key);
+  assert.notEqual(otherKey, key);
 });
