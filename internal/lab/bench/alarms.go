@@ -15,7 +15,6 @@ import (
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/client"
 	"twinsync.example/twinsync/internal/lab/check"
-	"twinsync.example/twinsync/internal/lab/localcluster"
 	"twinsync.example/twinsync/internal/lab/truth"
 	"twinsync.example/twinsync/internal/lab/workload"
 )
@@ -131,7 +130,7 @@ func (a *alarmLoad) verify(ctx context.Context) error {
 	request := &apiv1.ListAlarmEventsRequest{
 		Streams: []string{a.table.formatStream("*", "*")}, PageSize: 10_000, Transitions: true,
 	}
-	err := localcluster.WaitUntil(ctx, retryTimeout, func() error {
+	err := retryWhileUnavailable(ctx, func() error {
 		journal = nil
 		return a.client.ReadAlarmEvents(ctx, request, func(events []*apiv1.AlarmEvent) error {
 			journal = append(journal, events...)
@@ -158,7 +157,7 @@ func (a *alarmLoad) removeRules(ctx context.Context) error {
 	for _, rule := range a.rules {
 		names = append(names, rule.Name)
 	}
-	return localcluster.WaitUntil(ctx, retryTimeout, func() error {
+	return retryWhileUnavailable(ctx, func() error {
 		// The run can have ended before the rules were set.
 		err := a.client.RemoveAlarmRules(ctx, a.table.site, "", names...)
 		if connect.CodeOf(err) != connect.CodeNotFound {

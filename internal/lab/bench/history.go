@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -97,19 +98,22 @@ func (r *run) compareHistory(ctx context.Context) error {
 	return group.Wait()
 }
 
-// compareDevice also checks windows if isExact, which means that truth has no optional readings.
+// compareDevice also checks gaps and windows if isExact, which means that truth has no optional readings.
 func (r *run) compareDevice(ctx context.Context, deviceIndex int, truth *check.Truth, isExact bool) error {
 	replica := r.servingReplicas[deviceIndex%len(r.servingReplicas)]
-	var columns [][]check.Sample
-	err := localcluster.WaitUntil(ctx, retryTimeout, func() (err error) {
+	var columns []check.StreamHistory
+	err := retryWhileUnavailable(ctx, func() (err error) {
 		columns, err = r.readHistory(ctx, replica, deviceIndex)
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	for channel, samples := range columns {
-		r.checker.CheckHistory(check.Stream{Device: deviceIndex, Channel: channel}, truth, samples)
+	for channel, column := range columns {
+		r.checker.CheckHistory(check.Stream{Device: deviceIndex, Channel: channel}, truth, column.Samples)
+	}
+	if isExact {
+		r.checker.CheckGaps(deviceIndex, truth, columns, check.Interruptions{StartIndexes: []uint32{0}})
 	}
 	if r.protection != nil && isExact {
 		return r.protection.checkWindows(ctx, replica, deviceIndex, truth)
@@ -123,8 +127,8 @@ func (r *run) getHistoryRange() (from, to *timestamppb.Timestamp) {
 	return timestamppb.New(start), timestamppb.New(r.cluster.StartTime.Add(r.duration + time.Hour))
 }
 
-// readHistory returns the samples of each of a device's channels.
-func (r *run) readHistory(ctx context.Context, replica, deviceIndex int) ([][]check.Sample, error) {
+// readHistory returns the samples and gaps of each of a device's channels.
+func (r *run) readHistory(ctx context.Context, replica, deviceIndex int) ([]check.StreamHistory, error) {
 	device := r.table.devices[deviceIndex]
 	request := &apiv1.StreamHistoryRequest{Streams: []string{r.table.formatStream(device.Name, "*")}}
 	request.From, request.To = r.getHistoryRange()
@@ -132,16 +136,28 @@ func (r *run) readHistory(ctx context.Context, replica, deviceIndex int) ([][]ch
 	if err != nil {
 		return nil, err
 	}
-	columns := make([][]check.Sample, len(device.Channels))
+	columns := make([]check.StreamHistory, len(device.Channels))
 	for err == nil && responses.Receive() {
 		for _, chunk := range responses.Msg().GetChunks() {
 			if stream, isKnown := r.table.streams[r.table.formatStream(device.Name, chunk.GetChannel())]; isKnown &&
 				err == nil {
-				columns[stream.Channel], err = appendChunk(columns[stream.Channel], chunk)
+				column := &columns[stream.Channel]
+				column.Samples, err = appendChunk(column.Samples, chunk)
+				column.Gaps = appendGaps(column.Gaps, chunk)
 			}
 		}
 	}
 	return columns, errors.Join(err, responses.Err(), responses.Close())
+}
+
+func appendGaps(gaps []check.Gap, chunk *apiv1.Chunk) []check.Gap {
+	for _, gap := range chunk.GetGaps() {
+		gaps = append(gaps, check.Gap{
+			FromMs: gap.GetFrom().AsTime().UnixMilli(), ToMs: gap.GetTo().AsTime().UnixMilli(),
+			Reason: strings.ToLower(strings.TrimPrefix(gap.GetReason().String(), "GAP_REASON_")),
+		})
+	}
+	return gaps
 }
 
 func appendChunk(samples []check.Sample, chunk *apiv1.Chunk) ([]check.Sample, error) {
@@ -169,7 +185,7 @@ func (r *run) readAnnouncements(ctx context.Context, replicas []int) error {
 	request := &apiv1.ListAnnouncementsRequest{Streams: []string{r.table.formatStream("*", "*")}, PageSize: pageSize}
 	for {
 		var page *apiv1.ListAnnouncementsResponse
-		err := localcluster.WaitUntil(ctx, retryTimeout, func() (err error) {
+		err := retryWhileUnavailable(ctx, func() (err error) {
 			pageCtx, cancel := context.WithTimeout(ctx, pageTimeout)
 			defer cancel()
 			page, err = r.cluster.Replicas[replicas[failureCount%len(replicas)]].ListAnnouncements(pageCtx, request)

@@ -116,9 +116,10 @@ func (p *protection) formatCondition() string {
 func (p *protection) start(ctx context.Context, group *errgroup.Group) {
 	group.Go(func() error { return p.watchCondition(ctx) })
 	group.Go(func() error {
-		p.addGuards(ctx)
-		p.requestLease(ctx)
-		return nil
+		if err := p.addGuards(ctx); err != nil {
+			return err
+		}
+		return p.requestLease(ctx)
 	})
 	requestCount := 0
 	group.Go(func() error {
@@ -201,29 +202,35 @@ func (p *protection) watchCondition(ctx context.Context) error {
 	return fmt.Errorf("watch a condition: %w", err)
 }
 
-// retryOnReplicas calls request on each replica in turn, until it succeeds or ctx ends.
-func (p *protection) retryOnReplicas(ctx context.Context, request func(context.Context, int) error) {
+// retryOnReplicas calls request on each replica in turn, until it succeeds, ctx ends or a reply shows a defect.
+func (p *protection) retryOnReplicas(ctx context.Context, request func(context.Context, int) error) error {
 	for attempt := 0; p.cluster.SleepUntil(ctx, time.Since(p.cluster.StartTime)+queryInterval); attempt++ {
 		requestCtx, cancel := context.WithTimeout(ctx, 4*readTimeout)
 		err := request(requestCtx, attempt%len(p.cluster.Replicas))
 		cancel()
+		if isServerDefect(err) {
+			return fmt.Errorf("a command of the protection job: %w", err)
+		}
 		if err == nil {
-			return
+			break
 		}
 	}
+	return nil
 }
 
 // addGuards holds each guard to its promise from when the twin reports it applied.
-func (p *protection) addGuards(ctx context.Context) {
+func (p *protection) addGuards(ctx context.Context) error {
 	request := &apiv1.GuardRequest{Threshold: &p.threshold, RequestId: fmt.Sprint("bench-guard-", p.startMs)}
 	for index := 0; index < len(p.streams); index += 2 {
 		request.Streams = append(request.Streams, p.table.getName(p.streams[index]))
 	}
-	p.retryOnReplicas(ctx, func(ctx context.Context, replica int) error {
+	if err := p.retryOnReplicas(ctx, func(ctx context.Context, replica int) error {
 		_, err := p.cluster.Replicas[replica].AddGuard(ctx, request)
 		return err
-	})
-	p.retryOnReplicas(ctx, func(ctx context.Context, replica int) error {
+	}); err != nil {
+		return err
+	}
+	return p.retryOnReplicas(ctx, func(ctx context.Context, replica int) error {
 		response, err := p.cluster.Replicas[replica].ListGuards(ctx,
 			&apiv1.ListGuardsRequest{Streams: []string{p.pattern}})
 		if err != nil {
@@ -245,12 +252,12 @@ func (p *protection) addGuards(ctx context.Context) {
 }
 
 // requestLease asks until the link has spare capacity. The subscribers check the lease's announcements.
-func (p *protection) requestLease(ctx context.Context) {
+func (p *protection) requestLease(ctx context.Context) error {
 	request := &apiv1.RequestLeaseRequest{
 		Streams: []string{p.table.getName(p.streams[0])}, Bound: p.table.getChannel(p.streams[0]).Bound / leaseDivisor,
 		Duration: durationpb.New(min(p.duration/2, time.Hour)),
 	}
-	p.retryOnReplicas(ctx, func(ctx context.Context, replica int) error {
+	return p.retryOnReplicas(ctx, func(ctx context.Context, replica int) error {
 		_, err := p.cluster.Replicas[replica].RequestLease(ctx, request)
 		return err
 	})
