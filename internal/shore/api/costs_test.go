@@ -6,7 +6,9 @@ import (
 	"math"
 	"math/rand/v2"
 	"runtime"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -133,9 +135,13 @@ func TestChannelCostsEncodeOnlyOnAdmittedCores(t *testing.T) {
 	c := apitest.NewFleet(t, 1, map[string][]int{site: {0}})
 	startMs := writeNoise(c, 40_000)
 	var requests sync.WaitGroup
+	var successCount atomic.Int64
 	for range 4 {
 		requests.Go(func() {
-			if _, err := getCosts(c, startMs); err != nil {
+			// On a slow CPU, the queue for the core outlasts the admission timeout.
+			if _, err := getCosts(c, startMs); err == nil {
+				successCount.Add(1)
+			} else if !strings.Contains(err.Error(), "no slot was free after a wait of") {
 				t.Error(err)
 			}
 		})
@@ -149,6 +155,10 @@ func TestChannelCostsEncodeOnlyOnAdmittedCores(t *testing.T) {
 		case <-done:
 			if maxCount > 1 {
 				t.Errorf("%d requests encoded at once, expected 1", maxCount)
+			}
+			if successCount.Load() < 4 {
+				_, err := getCosts(c, startMs) // It is refused too if a request has kept the core.
+				expect.NoError(t, err)
 			}
 			return
 		}
