@@ -41,6 +41,8 @@ type adaptation struct {
 type learnedPeriods struct {
 	// restampPeriods holds each channel's assembler.GetRestampPeriod, and rests its GetRest.
 	restampPeriods, rests []time.Duration
+	// numbers holds the decimal mark of each channel's texts.
+	numbers []table.NumberFormat
 }
 
 func (s *Source) loadAdaptations(directory string) error {

@@ -20,6 +20,7 @@ import (
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/record"
+	"twinsync.example/twinsync/internal/schema/table"
 )
 
 const (
@@ -66,6 +67,7 @@ func newOPCUAAdapter(s *Source, options Options, address *url.URL) (*opcuaAdapte
 	s.setMinInterval(getConfirmationInterval(a.settings.Interval, a.settings.Interval, 1))
 	s.learned = &learnedPeriods{
 		restampPeriods: make([]time.Duration, len(s.channels)), rests: make([]time.Duration, len(s.channels)),
+		numbers: slices.Repeat([]table.NumberFormat{{AssumedMark: '.'}}, len(s.channels)),
 	}
 	for index := range options.Channels {
 		row := &options.Channels[index]
@@ -178,7 +180,7 @@ func checkServerState(ctx context.Context, client *opcua.Client) error {
 
 // checkStateValue accepts a server that does not expose its state.
 func checkStateValue(value *ua.DataValue) error {
-	reading := convertDataValue(value, &record.Channel{})
+	reading := convertDataValue(value, &record.Channel{}, &table.NumberFormat{})
 	state := ua.ServerState(reading.Number.Float())
 	if reading.Quality == schema.Good && state != ua.ServerStateRunning {
 		return fmt.Errorf("%w: its state is %v", errNotRunning, state)
@@ -192,7 +194,7 @@ func readServerInteger(ctx context.Context, client *opcua.Client, node uint32) (
 	if err != nil {
 		return 0, false, fmt.Errorf("read %s: %w", id.Name(node), err)
 	}
-	reading := convertDataValue(values[0], &record.Channel{})
+	reading := convertDataValue(values[0], &record.Channel{}, &table.NumberFormat{})
 	return int(reading.Number.Float()), reading.Quality == schema.Good, nil
 }
 

@@ -158,14 +158,10 @@ func (b *browser) listRows(ctx context.Context, root *ua.NodeID) ([][]string, er
 // readUnit returns "" if the property cannot be read.
 func (b *browser) readUnit(ctx context.Context, property *ua.NodeID) string {
 	values, err := readAttributes(ctx, b.client, property, ua.AttributeIDValue)
-	if err != nil || values[0].Value == nil || values[0].Value.ExtensionObject() == nil {
+	if err != nil {
 		return ""
 	}
-	information, isUnit := values[0].Value.ExtensionObject().Value.(*ua.EUInformation)
-	if !isUnit || information.DisplayName == nil {
-		return ""
-	}
-	return cleanCell(information.DisplayName.Text, "")
+	return getUnitName(values[0])
 }
 
 func (b *browser) readKind(ctx context.Context, node *ua.NodeID) (kind schema.Kind, isNumeric bool, err error) {

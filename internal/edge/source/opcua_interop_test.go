@@ -160,3 +160,15 @@ func TestBrowsedChannelListReadsTheServer(t *testing.T) {
 	r, _ = startSource(t, options, ",unused\n"+list.String())
 	r.waitForValue(t, "Turbine.Oil_Temp", "61.5")
 }
+
+func TestOPCUAValueWithAnotherUnitIsAFault(t *testing.T) {
+	options, runCommand := startFaultyOPCUAServer(t,
+		`{"name": "a", "value": 1, "unit": "kilowatt"}`, `{"name": "b", "value": 1, "unit": "watt"}`)
+	r, _ := startSource(t, options, ",unit\na,1,1,low,kW\nb,1,1,low,kW")
+	r.waitForValue(t, "a", "1")
+	r.waitForValue(t, "b", "sensor_fault")
+	runCommand(`{"name": "a", "value": 2, "unit": "watt"}`)
+	r.waitForValue(t, "a", "sensor_fault")
+	runCommand(`{"name": "a", "value": 3, "unit": "kilowatt"}`)
+	r.waitForValue(t, "a", "3")
+}

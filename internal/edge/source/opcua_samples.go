@@ -42,6 +42,8 @@ type monitoredItem struct {
 	backward *backwardValue
 	// hasFailedRead means that the last Read has returned a status that is not good.
 	hasFailedRead bool
+	// unitErr says why the unit of latest is not the channel's. nextUnitErr is that of the last check.
+	unitErr, nextUnitErr error
 	itemClock
 	itemRate
 }
@@ -151,7 +153,7 @@ func (s *subscriptionState) handlePublish(sentMs, arrivedMs int64, response *ua.
 	publishMs := min(s.clock.convertTime(cmp.Or(message.PublishTime, sendTime), sendMs), sendMs)
 	newest := make(map[uint32]*ua.DataValue, len(notifications))
 	for _, notification := range notifications {
-		if notification == nil || notification.Value == nil || notification.ClientHandle >= uint32(len(s.items)) {
+		if notification.ClientHandle >= uint32(len(s.items)) {
 			return errors.New("the server sent a notification for an unknown item")
 		}
 		newest[notification.ClientHandle] = notification.Value
@@ -180,7 +182,14 @@ func (s *subscriptionState) addNotification(channelIndex int, value, newest *ua.
 	if previous != nil && isSameDataValue(previous, value) {
 		return
 	}
-	c := change{Sample: record.Sample{Channel: channelIndex, Reading: convertDataValue(value, channel)}}
+	c := change{Sample: record.Sample{Channel: channelIndex}}
+	c.Reading = convertDataValue(value, channel, &s.writer.learned.numbers[channelIndex])
+	if item.needsUnitCheck(value) {
+		item.unitErr = item.nextUnitErr
+	}
+	if item.unitErr != nil && c.Quality == schema.Good {
+		c.Reading = record.NewFault(item.unitErr)
+	}
 	if hasFloatType(value) {
 		s.writer.widenKind(channelIndex, schema.Float)
 	}
@@ -230,8 +239,9 @@ func (s *subscriptionState) addNotification(channelIndex int, value, newest *ua.
 func (s *subscriptionState) listNotifications(
 	message *ua.NotificationMessage,
 ) ([]*ua.MonitoredItemNotification, error) {
-	if message == nil {
-		return nil, errors.New("the server sent a response without a notification message")
+	notifications, err := listDataChanges(message)
+	if err != nil {
+		return nil, err
 	}
 	if message.SequenceNumber != s.nextSequence {
 		return nil, fmt.Errorf("the server sent notification message %d, expected %d", message.SequenceNumber,
@@ -239,6 +249,13 @@ func (s *subscriptionState) listNotifications(
 	}
 	if len(message.NotificationData) > 0 {
 		s.nextSequence = max(1, s.nextSequence+1) // The sequence wraps to 1.
+	}
+	return notifications, nil
+}
+
+func listDataChanges(message *ua.NotificationMessage) ([]*ua.MonitoredItemNotification, error) {
+	if message == nil {
+		return nil, errors.New("the server sent a response without a notification message")
 	}
 	var notifications []*ua.MonitoredItemNotification
 	for _, data := range message.NotificationData {
@@ -249,6 +266,11 @@ func (s *subscriptionState) listNotifications(
 			return nil, fmt.Errorf("the server ended the subscription: %w", value.Status)
 		default:
 			return nil, fmt.Errorf("the server sent a notification of type %T", value)
+		}
+	}
+	for _, notification := range notifications {
+		if notification == nil || notification.Value == nil {
+			return nil, errors.New("the server sent a notification without a value")
 		}
 	}
 	return notifications, nil

@@ -111,7 +111,11 @@ func TestSourceClockThatIsAheadIsNotBelievedAfterADelay(t *testing.T) {
 
 // publishStatus delivers a notification without a value, which the server has stamped with its own time.
 func (s *scriptedServer) publishStatus(timeMs int64, status ua.StatusCode) {
-	value := &ua.DataValue{Status: status, SourceTimestamp: time.UnixMilli(noonMs + timeMs)}
+	s.publishDataValue(timeMs, &ua.DataValue{Status: status})
+}
+
+func (s *scriptedServer) publishDataValue(timeMs int64, value *ua.DataValue) {
+	value.SourceTimestamp = time.UnixMilli(noonMs + timeMs)
 	s.state.addNotification(0, value, value,
 		publishTimes{clock: &s.state.clock, previousMs: s.state.publishMs, publishMs: noonMs + timeMs})
 	s.publish(timeMs, timeMs, false)
@@ -199,4 +203,13 @@ func TestTagThatReadsRestampIsStillRead(t *testing.T) {
 		s.restampValue(100, 5000, periodMs)
 		expect.Equal(t, "needsRead", s.state.needsRead(0, minReadInterval), expected)
 	}
+}
+
+func TestTextNodeKeepsItsDecimalMark(t *testing.T) {
+	s := newScriptedServer(t, 0)
+	for index, text := range []string{"980,5", "1.250"} {
+		timeMs := 100 * int64(index+1)
+		s.publishDataValue(timeMs, &ua.DataValue{Value: ua.MustVariant(text)})
+	}
+	s.checkContains(200, "1250")
 }

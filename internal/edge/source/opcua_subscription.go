@@ -97,6 +97,7 @@ func (s *opcuaSubscription) receiveNotifications(ctx context.Context) error {
 			return fmt.Errorf("wait for a notification: %w", err)
 		}
 		arrivedMs := sink.Now().UnixMilli()
+		s.checkUnits(ctx, response.NotificationMessage)
 		for _, reader := range readers {
 			if err := s.state.handleRead(reader.takeResult(s.state)); err != nil {
 				return err

@@ -31,7 +31,7 @@ var noDataCodes = []ua.StatusCode{
 }
 
 // convertDataValue gives a number only for a Good status: an Uncertain value has no known bound.
-func convertDataValue(value *ua.DataValue, channel *record.Channel) record.Reading {
+func convertDataValue(value *ua.DataValue, channel *record.Channel, numbers *table.NumberFormat) record.Reading {
 	switch {
 	case slices.Contains(noDataCodes, value.Status&subCodeMask):
 		return record.Reading{Quality: schema.NoData, Problem: value.Status & subCodeMask}
@@ -48,10 +48,9 @@ func convertDataValue(value *ua.DataValue, channel *record.Channel) record.Readi
 	case scalar.CanFloat():
 		return record.NewReading(table.NewFloat(scalar.Float()))
 	case scalar.Kind() == reflect.Bool || scalar.Kind() == reflect.String:
-		reading, err := channel.ParseText(strings.TrimSpace(fmt.Sprint(scalar)),
-			&table.NumberFormat{AssumedMark: '.'})
+		reading, err := channel.ParseText(strings.TrimSpace(fmt.Sprint(scalar)), numbers)
 		if err != nil {
-			return record.NewFault(fmt.Errorf("the text %.40q has two readings as a number", scalar))
+			return record.NewFault(fmt.Errorf("the text %.40q has no certain decimal mark", scalar))
 		}
 		return reading
 	default:

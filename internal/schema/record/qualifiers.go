@@ -123,7 +123,7 @@ func (d *Decoder) applyQualifiers(r *rawRecord, b binding, indexes []int, readin
 			if r.fields[b.field].info.valueRank < 0 {
 				continue
 			}
-			if err := d.addresses.channels[b.channel].checkUnit(text); err != nil {
+			if err := d.addresses.channels[b.channel].CheckUnit(text); err != nil {
 				return Reading{}, r.newError(index, err)
 			}
 		default:
@@ -151,9 +151,9 @@ func (r *rawRecord) markUsed(indexes ...int) {
 	r.unused = slices.DeleteFunc(r.unused, func(f unusedField) bool { return slices.Contains(indexes, f.index) })
 }
 
-// checkUnit refuses a unit that is known to differ in size from the channel's, unless scale or offset
+// CheckUnit refuses a unit that is known to differ in size from the channel's, unless scale or offset
 // converts it. An unknown unit may be another spelling of the same one.
-func (c *Channel) checkUnit(unit string) error {
+func (c *Channel) CheckUnit(unit string) error {
 	unit = strings.Trim(unit, "[]()")
 	if c.isScaled() || isSameUnit(c.Unit, unit) {
 		return nil

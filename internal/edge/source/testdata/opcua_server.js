@@ -54,6 +54,10 @@ function runCommand(server, folder, command) {
           ...options, engineeringUnits: standardUnits[command.unit], engineeringUnitsRange: { low: 0, high: 100 },
         });
   const variable = /** @type {import("node-opcua").UAVariable} */ (namespace.findNode(nodeId) ?? createVariable());
+  if (command.unit !== undefined) {
+    const property = /** @type {import("node-opcua").UAVariable} */ (variable.getPropertyByName("EngineeringUnits"));
+    property.setValueFromSource({ dataType: "ExtensionObject", value: standardUnits[command.unit] });
+  }
   const { clockErrorMs, timeMs } = command;
   if (command.isUnreported) {
     variable.removeAllListeners();
