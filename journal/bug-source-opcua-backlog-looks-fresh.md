@@ -10,6 +10,9 @@
 wait while the backlog advances, and the held samples that it contradicts become `no_data`. Correcting those to each new
 value would take quadratic traffic.
 
+A timestamp that is over a year old shows a clock that was never set, and is still replaced
+(`TestClockThatWasNeverSetIsReplaced`).
+
 **Test:** `TestBacklogKeepsItsTimestampsAndIsNotHeld`, `TestNoValueIsHeldAheadOfABacklog`.
 
 **Cost:** a controller whose clock is over 5 s behind is stale until the clock or `timestamps` is set. A held tag

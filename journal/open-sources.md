@@ -31,6 +31,9 @@ it (`TestTagThatRestedInAnEarlierSessionIsHeld`).
 | --- | --- |
 | A silent Modbus address holds the others for one `timeout` (J64) | Open. On one connection, a dead address cannot be told from a slow one sooner, and many controllers take only one. The others go stale, not wrong. |
 | A Read that is slow but succeeds | Open. It delays the held values of its whole request, which does not show the slow tag. They go stale, not wrong. |
+| `interval: 1s` gives `high` a stale limit of 4 s | Documented, and stated in `staleAfter`. By calculation a held value is then up to 1.8 s old before it is sent, so 2 s would make it stale in each period. |
+| A late change with a resolution dropped a reading | Not reproduced in 1,000 seeds of 2,000 scans. |
+| A changed unit of a node whose channel has `scale` or `offset` (J9) | Open. The unit that the scale converts from is not stated. |
 | A future OPC UA timestamp (W4) | It is replaced by the time of exposure, with a warning at the device only. |
 | Passwords (D26), `server_certificate` with `mqtt://`, the source error of a suspended server | Fixed earlier. |
 | A Good status with a limit bit or a local override (J9) | No bug: it is the value that the source states. |

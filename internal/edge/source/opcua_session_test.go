@@ -213,3 +213,12 @@ func TestTextNodeKeepsItsDecimalMark(t *testing.T) {
 	}
 	s.checkContains(200, "1250")
 }
+
+func TestClockThatWasNeverSetIsReplaced(t *testing.T) {
+	s := newScriptedServer(t, 0)
+	for timeMs := int64(100); timeMs <= 2000; timeMs += 100 {
+		s.publish(timeMs, timeMs, false, [2]int64{timeMs - noonMs - 1000, timeMs})
+	}
+	s.checkContains(2000, "2000")
+	s.checkTimeErrors()
+}

@@ -11,6 +11,9 @@ import (
 // maxJitterMs is how much later than its earliest a source with a clock of its own may deliver a change.
 const maxJitterMs = 150
 
+// maxBacklogMs is the age beyond which the timestamp of a change shows a clock that was never set.
+const maxBacklogMs = int64(365 * 24 * time.Hour / time.Millisecond)
+
 // publishTimes holds the times of one response, on the sink's clock.
 type publishTimes struct {
 	clock *serverClock
@@ -85,7 +88,7 @@ func (c *itemClock) findChangeTime(
 	switch {
 	case timestamp.IsZero(), timestamp.Equal(getTimestamp(previous)), isRestored, isBackward && !hasGoodStatus(value):
 		timeMs = times.publishMs
-	case timeMs > times.publishMs+toleranceMs || c.leadMs > toleranceMs,
+	case timeMs > times.publishMs+toleranceMs || c.leadMs > toleranceMs, reportedMs-timeMs > maxBacklogMs,
 		times.replacesOldTimes && (isOld || isBackward):
 		skewMs, timeMs = timeMs-times.publishMs, c.findExposureTime(value, newest, reportedMs, times)
 	case isBackward:
