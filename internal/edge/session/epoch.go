@@ -2,6 +2,7 @@ package session
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"twinsync.example/twinsync/internal/protocol"
@@ -46,10 +47,26 @@ func (s *Sender) sendCheckpoint(now time.Duration) {
 		return
 	}
 	c.checkpointAt = now + minCheckpointInterval
-	if checkpoint := s.spool.GetCheckpoint(); c.needsCheckpoint(&checkpoint) {
+	if checkpoint := s.spool.GetCheckpoint(); c.needsCheckpoint(&checkpoint) &&
+		!s.hasUnsavedFrameBefore(checkpoint.EndIndex) {
 		c.checkpoint = checkpoint
 		s.sendControl(now, &checkpoint)
 	}
+}
+
+// hasUnsavedFrameBefore reports whether a frame is in flight whose rows end by endIndex, which the spool has dropped
+// since. A checkpoint would overtake it, and alarms would take its rows to be evaluated.
+func (s *Sender) hasUnsavedFrameBefore(endIndex uint64) bool {
+	for priority := range s.lanes {
+		for _, g := range [...]*segment{s.lanes[priority].live, s.lanes[priority].backfill.segment} {
+			if g != nil && slices.ContainsFunc(g.unsaved, func(frame unsavedFrame) bool {
+				return frame.rows.Count() > 0 && frame.rows.End <= endIndex
+			}) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (c *control) needsCheckpoint(next *protocol.Checkpoint) bool {

@@ -120,7 +120,8 @@ func (s *Spool) RecordAcceptance(received protocol.ReceivedEnd) {
 	next := slices.IndexFunc(s.files, func(f *file) bool {
 		return f.bootCount > received.BootCount || f.bootCount == s.identity.BootCount
 	})
-	if received.Index <= s.files[next].rows.Start {
+	// The rows are this start's own if the late registration of an earlier one has replaced it for a while.
+	if received.Index <= s.files[next].rows.Start || received.BootCount == s.identity.BootCount {
 		return
 	}
 	lost := protocol.LostRange{

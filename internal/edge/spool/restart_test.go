@@ -84,3 +84,10 @@ func TestEveryPowerLossIsReportedInALaterEpoch(t *testing.T) {
 		}
 	}
 }
+
+func TestRowsOfTheRunningStartAreNoLoss(t *testing.T) {
+	s := openSpool(t, spooltest.NewDirectory(vfs.NewMem(), ""), smallOptions)
+	expect.NoError(t, appendRows(s, 0, 10))
+	s.RecordAcceptance(protocol.ReceivedEnd{RowPosition: protocol.RowPosition{BootCount: 1, Index: 10}})
+	expect.Equal(t, "loss count", len(s.ListUnreportedLosses()), 0)
+}

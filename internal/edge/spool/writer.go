@@ -60,6 +60,7 @@ func (s *Spool) newFile() *file {
 // activateFile seals the active file, and assigns later rows to next.
 func (s *Spool) activateFile(next *file) {
 	s.sealDigests()
+	s.SealRefusedRows() // A full spool drops whole files.
 	if len(s.files) > 0 {
 		s.getActiveFile().sealedAt = s.uptime
 	}

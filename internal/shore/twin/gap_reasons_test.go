@@ -233,3 +233,17 @@ func TestRowThatOnlyANewerCopyOfTheDiskHasIsNoRepeat(t *testing.T) {
 	samples, _ := f.readHistory("a", "speed", startMs, startMs+2000)
 	expect.Equal(t, "sample count", len(samples), 11)
 }
+
+func TestRefusedSampleAmongLostRowsDoesNotEndTheirGap(t *testing.T) {
+	f := newFixture(t, Options{})
+	device := f.addCountingDevice("a")
+	f.runLive(device.startSegment(schema.High, false), 1000)
+	f.nowMs += 2000
+	f.save(device.encodeLoss(startMs+1000, startMs+2900))
+	f.runLive(device.startSegment(schema.High, false), 1000)
+	backfill := device.startSegment(schema.High, true)
+	backfill.nextRows = schema.FrameRows{IsStated: true, Start: 40, End: 41}
+	f.save(backfill.encodeTagged(protocol.RowTag{Index: 40}, startMs+1500))
+	f.expectGaps("speed", f.nowMs, history.Gap{FromMs: startMs + 901, ToMs: startMs + 1500, Reason: history.GapLost},
+		history.Gap{FromMs: startMs + 1600, ToMs: startMs + 3000, Reason: history.GapLost})
+}

@@ -115,20 +115,18 @@ func (d *deviceState) addRefusedRows(incarnation uint64, added *protocol.Refused
 	}
 }
 
-// writeLostRefusedRows stores the times of the refused samples that loss has taken from a lane. A full spool drops the
-// oldest rows, which can be only the first of a statement. Damage within one has the reported times.
+// writeLostRefusedRows stores the times of each statement whose rows loss has taken from a lane, or the last of them.
+// The times do not tell which part of a statement is lost, so such a loss has only those of its report.
 func (w *worker) writeLostRefusedRows(device *deviceState, priority schema.Priority, loss history.Loss) {
+	ledger := &device.lanes[priority].ledger
 	for index := range device.refusedRows {
 		refused := &device.refusedRows[index]
 		rows := device.locateRefusedRows(refused, priority)
-		lost := history.MissingTimes{FirstMs: refused.FromMs, LastMs: refused.ToMs + 1, IsLost: true}
-		if rows.Intersect(loss.Rows) != rows {
-			lost.FirstMs, lost.LastMs = max(lost.FirstMs, loss.FromMs), min(lost.LastMs, loss.ToMs)
-		}
-		if rows.Start.IsBefore(loss.Rows.Start) || lost.FirstMs > lost.LastMs ||
-			!device.lanes[priority].ledger.HasLost(rows.Intersect(loss.Rows)) {
+		isWhole := rows.Intersect(loss.Rows) == rows || slices.Contains(ledger.GetLost().Intersect(rows), rows)
+		if !isWhole || !ledger.HasLost(rows.Intersect(loss.Rows)) {
 			continue
 		}
+		lost := history.MissingTimes{FirstMs: refused.FromMs, LastMs: refused.ToMs + 1, IsLost: true}
 		channels := cmp.Or(device.findSchema(refused.SchemaHash), device.info.Schema)
 		for _, channel := range channels.Lanes[priority].Channels {
 			if _, found := device.findRefusedLane(refused, &channel); found {

@@ -25,6 +25,8 @@ type hole struct {
 	frameMs   int64
 	// The rest are those of MissingTimes.
 	endsAtSample, isBetweenSamples, isUncertain, isLabel, isInTransit bool
+	// isVoid means that a sample outside the read has ended the hole, and hasNoSample that none has.
+	isVoid, hasNoSample bool
 }
 
 // getStartMs returns when readings can first be missing between consecutive samples at lastMs and nextMs. A frame has
@@ -90,10 +92,11 @@ func (w *Writer) WriteMissingTimes(device, channel string, lost MissingTimes) {
 	value := binary.AppendVarint(timeRange{lost.FirstMs, lost.LastMs}.append(nil), lost.FrameMs)
 	value = wire.AppendBool(wire.AppendBool(value, lost.EndsAtSample), lost.IsBetweenSamples)
 	value = wire.AppendBool(append(lost.rows.Append(value), byte(lost.priority)), lost.HasAcceptedSamples)
-	if !lost.IsLost {
-		key = append(key, 0) // Another lane can have a loss with the same times.
+	if !lost.IsLost || lost.IsLabel {
+		key = wire.AppendBool(key, lost.IsLabel) // A loss can have the same times.
 	}
-	w.setValue(key, wire.AppendBool(wire.AppendBool(value, lost.IsLost), lost.IsUncertain))
+	value = wire.AppendBool(wire.AppendBool(value, lost.IsLost), lost.IsUncertain)
+	w.setValue(key, wire.AppendBool(value, lost.IsLabel))
 }
 
 // writeHole stores rows, followed by suffix, and queues their rollups.
@@ -149,7 +152,7 @@ func (r *Reader) appendSkips(
 			lost.HasAcceptedSamples = value.ReadBool()
 		}
 		if value.Len() > 0 {
-			lost.IsLost, lost.IsUncertain = value.ReadBool(), value.ReadBool()
+			lost.IsLost, lost.IsUncertain, lost.IsLabel = value.ReadBool(), value.ReadBool(), value.ReadBool()
 		}
 		if lost.FirstMs < toMs {
 			all = append(all, lost)
@@ -222,8 +225,8 @@ func (c *coverage) measure(nextMs int64) stretch {
 	}
 	c.active = slices.DeleteFunc(c.active, func(passed hole) bool {
 		followsSample := c.hasSample && passed.minMs <= c.lastMs
-		return passed.maxMs <= c.lastMs || passed.endsAtSample && followsSample ||
-			passed.isBetweenSamples && (!c.hasSample || followsSample || passed.maxMs >= nextMs)
+		return passed.isVoid || passed.maxMs <= c.lastMs || passed.endsAtSample && followsSample ||
+			passed.isBetweenSamples && !passed.hasNoSample && (!c.hasSample || followsSample || passed.maxMs >= nextMs)
 	})
 	for index := range c.active {
 		if missing := &c.active[index]; missing.interrupts(c.lastMs, nextMs, &c.definition.Definition) {

@@ -174,3 +174,22 @@ func TestWindowsAgreeWithGapsInAnyRange(t *testing.T) {
 		}
 	})
 }
+
+func TestSubrangeHasTheGapReasonsOfTheWholeRange(t *testing.T) {
+	s := newLiveStream(t, 100*time.Millisecond, []int64{0, 1000, 3000, 3100, 4000}, rollupMs)
+	s.state.Streams[0].Missing = []MissingTimes{
+		{FirstMs: 1, LastMs: 2999, IsLost: true, EndsAtSample: true},
+		{FirstMs: 3101, LastMs: 3999, IsLost: true, IsBetweenSamples: true},
+	}
+	allGaps, _ := s.read(t, 0, 4000, time.Second)
+	expect.Equal(t, "gaps", allGaps, []Gap{
+		{FromMs: 1, ToMs: 1000, Reason: GapLost}, {FromMs: 1100, ToMs: 3000},
+		{FromMs: 3101, ToMs: 4000, Reason: GapLost},
+	})
+	for _, gap := range allGaps {
+		for _, timeMs := range []int64{gap.FromMs, (gap.FromMs + gap.ToMs) / 2, gap.ToMs - 1} {
+			gaps, _ := s.read(t, timeMs, timeMs+1, time.Second)
+			expect.Equal(t, "gaps", gaps, []Gap{{FromMs: timeMs, ToMs: timeMs + 1, Reason: gap.Reason}})
+		}
+	}
+}

@@ -66,6 +66,9 @@ func (r *Reader) newExtent(ctx context.Context, fromMs, toMs int64, isAligned bo
 	if e.holes, err = r.listHoles(e.outerFromMs, e.outerToMs); err != nil {
 		return nil, err
 	}
+	if err := e.resolveOuterHoles(ctx); err != nil {
+		return nil, err
+	}
 	if len(slowStreams) == 0 || len(e.spans) == 0 {
 		return e, nil
 	}

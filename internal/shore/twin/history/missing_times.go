@@ -119,6 +119,12 @@ func (m *MissingRows) appendTimes(
 		rest.FirstMs = max(rest.FirstMs, times.joinedMs+1)
 		rest.IsLost, rest.EndsAtSample = true, !r.hasSamples || times.beforeMs < times.afterMs
 		rest.HasAcceptedSamples, rest.IsUncertain = r.hasAcceptedSamples, times.hasPrevious && r.isUncertain()
+		// A sample with a refused timestamp can lie among the lost ones, and the gaps after it are still lost.
+		if label := rest; rest.EndsAtSample && times.beforeMs > times.afterMs {
+			label.EndsAtSample, label.IsLabel = false, true
+			label.LastMs = min(label.LastMs, r.savedMs+clock.MaxSkew.Milliseconds())
+			dst = appendUnlessEmpty(dst, label)
+		}
 		return appendUnlessEmpty(dst, rest)
 	}
 	dst = r.appendSteppedTimes(dst, times)

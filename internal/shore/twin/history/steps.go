@@ -81,7 +81,8 @@ func (e *extent) listIncompleteStreams(query *StepQuery) (streams []int) {
 	for stream := 0; e != nil && stream < len(e.holes); stream++ {
 		if slices.ContainsFunc(e.holes[stream], func(missing hole) bool {
 			// Rows that are only in transit are no cause for a warning.
-			return missing.reason != GapNoData && !missing.isInTransit && query.overlaps(missing.minMs, missing.maxMs)
+			return missing.reason != GapNoData && !missing.isInTransit && !missing.isVoid &&
+				query.overlaps(missing.minMs, missing.maxMs)
 		}) {
 			streams = append(streams, stream)
 		}

@@ -1,0 +1,65 @@
+package history
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sort"
+)
+
+// maxProbedSpanCount limits the spans that a read decodes to find the first sample in a hole.
+const maxProbedSpanCount = 8
+
+// outerHole is a hole of stream whose effect depends on its samples in probed, which the read does not visit.
+type outerHole struct {
+	*hole
+	stream int
+	probed timeRange
+}
+
+// resolveOuterHoles sets isVoid and hasNoSample, so that a range has the gaps that a wider read would give it.
+func (e *extent) resolveOuterHoles(ctx context.Context) error {
+	var outer []outerHole
+	for stream := range e.holes {
+		for index := range e.holes[stream] {
+			if h := &e.holes[stream][index]; h.isBetweenSamples && (h.minMs < e.fromMs || h.maxMs >= e.toMs) {
+				outer = append(outer, outerHole{h, stream, h.timeRange})
+			} else if h.endsAtSample && h.minMs < e.fromMs {
+				outer = append(outer, outerHole{h, stream, timeRange{h.minMs, min(h.maxMs, e.fromMs-1)}})
+			}
+		}
+	}
+	slices.SortFunc(outer, func(a, b outerHole) int { return compareStarts(a.probed, b.probed) })
+	for len(outer) > 0 {
+		// The holes of one fault start at nearly the same time in all streams, and share a scan.
+		count := sort.Search(len(outer), func(index int) bool { return outer[index].minMs > outer[0].minMs+1000 })
+		if err := e.reader.probeHoles(ctx, outer[:count]); err != nil {
+			return err
+		}
+		outer = outer[count:]
+	}
+	return nil
+}
+
+func (r *Reader) probeHoles(ctx context.Context, group []outerHole) error {
+	times, byStream := emptyRange, map[int][]outerHole{}
+	for _, outer := range group {
+		times.include(outer.probed.minMs)
+		times.include(outer.probed.maxMs)
+		outer.hasNoSample, byStream[outer.stream] = true, append(byStream[outer.stream], outer)
+	}
+	spans, err := r.listStreamSpans(times.minMs, times.maxMs+1)
+	if err != nil {
+		return err
+	}
+	spans, streams := spans[:min(len(spans), maxProbedSpanCount)], slices.Sorted(maps.Keys(byStream))
+	return r.scanRange(ctx, spans, streams, times.minMs, times.maxMs+1, func(stream int, samples []Sample) error {
+		for _, outer := range byStream[stream] {
+			first := countBefore(samples, sampleKey{timeMs: outer.probed.minMs})
+			if first < len(samples) && samples[first].TimeMs <= outer.probed.maxMs {
+				outer.isVoid, outer.hasNoSample = true, false
+			}
+		}
+		return nil
+	})
+}
