@@ -94,7 +94,7 @@ type lane struct {
 	// ledger holds the state of each row, and missing the times of those that history lacks.
 	ledger  position.Ledger
 	missing history.MissingRows
-	// refusedColumns holds the channels whose last sample in a live frame was late or future.
+	// refusedColumns holds the channels whose last sample in a live frame was late, future or of a former spool.
 	refusedColumns rangeset.Set
 	// guardSets holds the guards of the last directives that changed them, the newest last.
 	guardSets []codec.GuardSet

@@ -15,3 +15,13 @@ func (u *LaneUpdate) FollowsInterruption() bool {
 	}
 	return u.Parameters.Skip == schema.SkipInterruption
 }
+
+// markReplacedSpool makes the next live sample of each stream with a value follow an interruption. The first start of a
+// spool cannot state one, because it does not know that it has a predecessor.
+func (d *deviceState) markReplacedSpool() {
+	for index := range d.info.Schema.Channels {
+		if target, column := d.locateStream(index); target.values[column].Quality != schema.Absent {
+			target.refusedColumns.AddIndex(uint64(column))
+		}
+	}
+}

@@ -169,6 +169,7 @@ func (d *deviceState) mayRegister(request registration, trafficMs int64) bool {
 
 func (s *Site) acceptRegistration(device *deviceState, request registration, channels *schema.Schema, index int) {
 	s.workers[0].applyQueue(device)
+	hasNewSpool := request.InstallationID != device.owner.InstallationID
 	if !device.isOwner(request.incarnation) {
 		device.former = slices.DeleteFunc(device.former, func(old registration) bool {
 			return old.incarnation == request.incarnation
@@ -202,6 +203,9 @@ func (s *Site) acceptRegistration(device *deviceState, request registration, cha
 		s.entry.addSpareDecoders(device)
 		s.entry.newDevices = append(s.entry.newDevices, info)
 		s.markTouched(device)
+	}
+	if hasNewSpool {
+		device.markReplacedSpool()
 	}
 	s.sendControls(device)
 }

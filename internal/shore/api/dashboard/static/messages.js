@@ -26,7 +26,7 @@
  * @typedef {{replica: {node: string, role: string, ready: boolean, reason: string}, time?: string, epoch: string,
  *   deviceCount: number, lanes: {priority: string, decimated: number, shed: number}[], gateways: {age: string}[],
  *   gatewayTotals?: GatewayTotals}} SiteStatus
- * @typedef {{from: string, to: string, reason: string}} Gap
+ * @typedef {{from: string, to: string, reason: string, uncertain?: boolean}} Gap
  * @typedef {{unit: string, timeResolution?: string, samples: Sample[], gaps: Gap[]}} SampleSeries
  * @typedef {{from: string, to: string, mean?: Estimate, minimum?: Estimate, maximum?: Estimate,
  *   meanStatus: string, badCount: string, completeness: number, timeResolution?: string,

@@ -97,10 +97,10 @@ export function clipSpans(spans, { fromMs, toMs }) {
  * @returns {Pick<Series, "points" | "gaps">}
  */
 export function convertSamples(samples, gaps, endMs) {
-  const spans = gaps.map(({ from, to, reason }) => ({
+  const spans = gaps.map(({ from, to, reason, uncertain }) => ({
     fromMs: Date.parse(from),
     toMs: Date.parse(to),
-    label: describeEnum(reason),
+    label: describeEnum(reason) + (uncertain ? " (uncertain)" : ""),
   }));
   const points = spans.map(({ fromMs, toMs }) => createBreak((fromMs + toMs) / 2));
   const gapStartsMs = spans.map(({ fromMs }) => fromMs).sort((a, b) => a - b);

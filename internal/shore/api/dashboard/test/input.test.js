@@ -69,3 +69,8 @@ test("a tag that no item has matches no longer word", () => {
   const searches = ["connected", "STALE", "partly  stale", "disc"];
   assert.deepEqual(searches.map(find), [[], [], ["Partly stale"], ["Disconnected"]]);
 });
+
+test("a gap whose reason is uncertain says so", () => {
+  const gap = { from: "1970-01-01T00:00:02Z", to: "1970-01-01T00:00:03Z", reason: "GAP_REASON_LOST", uncertain: true };
+  assert.equal(convertSamples([], [gap]).gaps[0].label, "lost (uncertain)");
+});
