@@ -108,11 +108,15 @@ func (p *page) expectContinuousLine() {
 // exportTrend returns the lines of the trend's export, without a download.
 func (p *page) exportTrend() []string {
 	p.t.Helper()
-	evaluate[bool](p, `window.exported = new Promise((resolve) => {
+	evaluate[bool](p, `window.exported = new Promise((resolve, reject) => {
+		const problem = document.querySelector("#trend-problem");
+		new MutationObserver(() => reject(new Error(problem.textContent))).observe(problem, {childList: true});
 		URL.createObjectURL = (blob) => (resolve(blob.text()), "");
 	});
 	HTMLAnchorElement.prototype.click = () => {}, true`)
-	p.click("#trend-export")
+	// On a busy machine, a banner can move the button away from a pointer.
+	p.waitForText("#trend-export", "Export CSV")
+	evaluate[bool](p, `document.querySelector("#trend-export").click(), true`)
 	return strings.Split(strings.TrimSpace(evaluate[string](p, "exported")), "\r\n")
 }
 

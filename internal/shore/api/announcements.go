@@ -45,7 +45,7 @@ func (s *Server) ListAnnouncements(
 			return local.queries.ListAnnouncements(t, filter, p.Start, size)
 		},
 	}.run(ctx, s, p.Target)
-	if failover.IsUnavailable(err) && len(targets) > 1 {
+	if failover.IsUnavailable(err) && s.maySkipSite(ctx, p.Target.Site, targets) {
 		unavailable := appendSiteError(nil, p.Target.Site, err)
 		response, err = &apiv1.ListAnnouncementsResponse{UnavailableSites: unavailable}, nil
 	}

@@ -43,7 +43,7 @@ func (s *Server) GetHistory(ctx context.Context, request *apiv1.GetHistoryReques
 			return local.queries.ReadPage(ctx, t, span, p.Start, size)
 		},
 	}.run(ctx, s, p.Target)
-	if failover.IsUnavailable(err) && len(targets) > 1 {
+	if failover.IsUnavailable(err) && s.maySkipSite(ctx, p.Target.Site, targets) {
 		response, err = &apiv1.GetHistoryResponse{UnavailableSites: appendSiteError(nil, p.Target.Site, err)}, nil
 	}
 	if err == nil {

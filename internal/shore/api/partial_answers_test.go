@@ -101,3 +101,14 @@ func TestAlarmJournalAndActionsRefuseAMisspelledPattern(t *testing.T) {
 		}
 	}
 }
+
+func TestPagedReadsFailOverFromANodeWithoutAQuorum(t *testing.T) {
+	c := apitest.NewFleet(t, 2, map[string][]int{site: {0, 1}, "holm": {0, 1}})
+	for _, name := range []string{site, "holm"} {
+		c.Nodes[0].SetMode(name, apitest.Isolated)
+		for _, method := range []string{"GetHistory", "ListAnnouncements"} {
+			expect.Equal(t, method+" without "+name, postJSON(t, c.Nodes[0], apitest.ReadToken, method,
+				`{"streams": ["*/*/*"], "from": "2020-01-01T00:00:00Z"}`)["code"], "unavailable")
+		}
+	}
+}

@@ -93,10 +93,12 @@ export class NodePool {
    * @template {keyof Replies} Method
    * @param {Method} method
    * @param {object} request
+   * @param {boolean} [isPartOfQuery] A live read then has the timeout of a query.
    * @returns {Promise<Replies[Method]>}
    */
-  call(method, request) {
-    const { hedgeMs, timeoutMs } = QUERY_METHODS.includes(method) ? QUERY_LIMITS : LIVE_LIMITS;
+  call(method, request, isPartOfQuery = false) {
+    const limits = QUERY_METHODS.includes(method) ? QUERY_LIMITS : LIVE_LIMITS;
+    const [hedgeMs, timeoutMs] = [limits.hedgeMs, (isPartOfQuery ? QUERY_LIMITS : limits).timeoutMs];
     const start = Math.max(this.urls.indexOf(this.currentUrl), 0);
     const untriedUrls = [...this.urls.slice(start), ...this.urls.slice(0, start)];
     const attempts = new AbortController();

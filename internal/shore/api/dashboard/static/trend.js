@@ -58,7 +58,7 @@ function createLegendItem(name) {
  * @returns {Promise<SeriesLoader>}
  */
 async function createLoader({ pool, site }, name, lengthMs) {
-  const { values } = await pool.call("GetValues", { streams: [`${site}/${name}`] });
+  const { values } = await pool.call("GetValues", { streams: [`${site}/${name}`] }, true);
   return new SeriesLoader(pool, undefined, values[0], lengthMs);
 }
 
