@@ -60,3 +60,15 @@ Payload is a multiple of the same readings as rows.
 | node-opcua | Per tag, resolution of 50 ms | 1.02, 1.12 | 1.04, 1.48 | 313, 331 |
 
 Four more runs of the last row with the fix gave 1.00 to 1.06 idle, and 1.00 to 1.22 at `max_bound`.
+
+With the later fixes of the sources, three runs of each version gave these ranges, at 27bcaae and then now. The versions
+ran side by side on 32 cores with a load of 80 to 380, which makes servers stall and both versions leave out held samples.
+
+| Simulated source | Payload | Median delay, ms |
+| --- | --- | --- |
+| A whole site, timestamps per scan | 472 to 478, 474 to 482 bit/s | Not measured |
+| A whole site, timestamps per tag | 1,150 to 1,157, 1,156 to 1,163 bit/s | Not measured |
+| Only changes, per scan, asyncua | 1.59 to 1.93, 1.75 to 1.84 times rows at `max_bound` | 240 to 244, 290 to 640 |
+| Only changes, per scan, node-opcua | 1.40 to 1.56, 1.29 to 1.83 times rows at `max_bound` | 328 to 337, 322 to 532 |
+
+No sample of the whole site's history differed from the server's log.

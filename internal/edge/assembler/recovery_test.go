@@ -114,3 +114,18 @@ func TestBusySourceStaysSuspectAfterAMissedScan(t *testing.T) {
 	})
 	expect.Equal(t, "the number of samples in 50 scans, 10 of them missed", s.countSamples(0, 3000, 8000), 40)
 }
+
+// The bug is open; see journal/open-sources.md.
+func TestNoValueIsHeldOverAnUnreportedChange(t *testing.T) {
+	s := newScriptedSource(false)
+	s.SetSamplingInterval(0, 50*time.Millisecond)
+	s.runUntil(10_000, func(timeMs int64) {
+		if timeMs != 5000 {
+			s.addChange(0, timeMs, timeMs)
+		}
+	})
+	if s.countSamples(0, 5000, 5100) == 0 {
+		t.Fatal("the expected failure is gone; assert that there is no sample, and remove the known issue")
+	}
+	t.Skip("expected failure: the previous value is held in the scan that the server missed")
+}
