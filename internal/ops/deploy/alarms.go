@@ -8,7 +8,6 @@ import (
 
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/alarmrule"
-	"twinsync.example/twinsync/internal/schema/table"
 	"twinsync.example/twinsync/internal/shore"
 	"twinsync.example/twinsync/internal/shore/twin/alarm"
 )
@@ -29,11 +28,7 @@ func (r *renderer) checkAlarmRules(site *Site, lagLimits schema.LagLimits) error
 	}
 	var devices []alarm.DeviceInfo
 	for _, group := range site.Devices {
-		channels, err := table.ReadChannels(group.Channels, group.ChannelsEncoding)
-		if err != nil {
-			return err
-		}
-		list, err := schema.New(channels)
+		list, err := group.readSchema()
 		if err != nil {
 			return err
 		}
@@ -42,7 +37,7 @@ func (r *renderer) checkAlarmRules(site *Site, lagLimits schema.LagLimits) error
 		}
 		for _, reach := range reaches {
 			if slices.ContainsFunc(group.Names, reach.SelectsDevice) {
-				reach.AddChannels(channels)
+				reach.AddChannels(list.Channels)
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -45,4 +46,13 @@ func TestTwinFileWithAnotherTokenHashRevivesNoToken(t *testing.T) {
 		expect.Equal(t, node+": the token is replaced", nextHash != hash, isAmbiguous)
 		expect.Equal(t, node+": needs consent", len(change.Irreversible) > 0, isAmbiguous)
 	}
+}
+
+func TestCreateRefusesAChannelListThatIsTooLargeToUpload(t *testing.T) {
+	lines := []string{channelList}
+	for index := range 4000 {
+		lines = append(lines, fmt.Sprintf("c%0127d,%s,1,4,low\n", index, strings.Repeat("u", 128)))
+	}
+	_, err := createDeployment(t, strings.Join(lines, ""))
+	expect.Equal(t, fmt.Sprint(err), strings.Contains(fmt.Sprint(err), "shorten its names or units"), true)
 }

@@ -15,6 +15,7 @@ import (
 	"twinsync.example/twinsync/internal/edge/source"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/ops/pki"
+	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/alarmrule"
 	"twinsync.example/twinsync/internal/schema/table"
 )
@@ -242,6 +243,18 @@ func (r *renderer) renderGateways(plan *Plan, site Site) error {
 	return nil
 }
 
+func (g *DeviceGroup) readSchema() (*schema.Schema, error) {
+	channels, err := table.ReadChannels(g.Channels, g.ChannelsEncoding)
+	if err != nil {
+		return nil, err
+	}
+	list, err := schema.New(channels)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", g.Channels, err)
+	}
+	return list, nil
+}
+
 func (r *renderer) renderDevices(site Site) error {
 	revoked := r.next.listRevoked(pki.RoleGateway)
 	var gateways []string
@@ -251,6 +264,9 @@ func (r *renderer) renderDevices(site Site) error {
 	for _, group := range site.Devices {
 		rows, err := table.ReadChannelRows(group.Channels, group.ChannelsEncoding)
 		if err != nil {
+			return err
+		}
+		if _, err := group.readSchema(); err != nil {
 			return err
 		}
 		channels, err := os.ReadFile(group.Channels)
