@@ -41,6 +41,9 @@ func ForceRecovery(directory, site string) error {
 		if log == nil || log.Snapshot.Index == 0 {
 			return fmt.Errorf("%s holds no data of site %q", directory, site)
 		}
+		if err := disk.VerifyState(log.Snapshot.FileID); err != nil {
+			return fmt.Errorf("the snapshot of site %q is unusable; use another twin, or a backup: %w", site, err)
+		}
 		return core.ForceRecovery(log, time.Now().UnixMilli(), rand.Uint32())
 	})
 }

@@ -183,5 +183,5 @@ func OpenStream(ctx context.Context, credential *pki.Credential, name, address s
 	if err != nil {
 		return nil, err
 	}
-	return connection, nil
+	return streamReader{connection, streamIdleTimeout}, nil
 }

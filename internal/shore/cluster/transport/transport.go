@@ -126,7 +126,8 @@ func (t *Transport) serveConnection(raw net.Conn) error {
 		})
 		return t.receiveMessages(reader, remote.Node)
 	case purposeStream:
-		return errors.Join(t.options.ServeStream(ctx, connection), connection.Close())
+		writer := streamWriter{connection, t.options.Credential, remote}
+		return errors.Join(t.options.ServeStream(ctx, writer), connection.Close())
 	default:
 		return fmt.Errorf("connection purpose %d is unknown", purpose)
 	}
