@@ -128,3 +128,18 @@ func (d *Driver) Crash() *vfs.MemFS {
 	_ = d.disk.Close() // only stops Pebble's goroutines: the files are discarded
 	return fs
 }
+
+// Stop ends the node cleanly, and returns its disk.
+func (d *Driver) Stop() (*vfs.MemFS, error) {
+	d.Fail(fmt.Errorf("node %s has stopped", d.options.Name))
+	var err error
+	for _, scheduled := range d.jobs {
+		if scheduled.Kind == core.JobLogWrite {
+			err = scheduled.Run()
+		}
+	}
+	if err == nil {
+		err = d.SealCleanStop().Commit()
+	}
+	return d.Crash(), err
+}

@@ -310,16 +310,30 @@ func (n *Node) shutDown() error {
 	closed := make(chan error, 1)
 	go func() {
 		n.workers.Wait()
-		closed <- n.disk.Close()
+		closed <- errors.Join(n.writeCleanStop(), n.disk.Close())
 	}()
 	var timeout <-chan time.Time
+	diskErr := n.diskErr
 	if n.Err() != nil {
+		diskErr = nil
 		timeout = time.After(drainTimeout) // a write may be blocked for good; the process's exit releases the disk
 	}
 	select {
 	case err := <-closed:
 		return err
+	case err := <-diskErr:
+		return err // the failed write never returns
 	case <-timeout:
 		return nil
 	}
+}
+
+func (n *Node) writeCleanStop() error {
+	if n.Err() == nil && len(n.diskErr) == 0 {
+		n.mutex.Lock()
+		write := n.core.SealCleanStop()
+		n.mutex.Unlock()
+		return write.Commit()
+	}
+	return nil
 }

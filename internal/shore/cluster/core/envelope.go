@@ -39,7 +39,9 @@ type header struct {
 	// challenge is the sender's nonce for the receiver, and echo the receiver's for the sender.
 	challenge, echo uint64
 	generation      uint64
-	reading         clustertime.Stamp
+	// processCount is the sender's peer.processCount for the receiver.
+	processCount uint64
+	reading      clustertime.Stamp
 }
 
 type item struct {
@@ -52,7 +54,7 @@ type item struct {
 func (h header) appendTo(dst []byte) []byte {
 	dst = wire.AppendUint64(append(dst, envelopeVersion), h.bootID)
 	dst = wire.AppendUint64(wire.AppendUint64(dst, h.challenge), h.echo)
-	dst = binary.AppendUvarint(dst, h.generation)
+	dst = wire.AppendUint64(binary.AppendUvarint(dst, h.generation), h.processCount)
 	dst = binary.AppendVarint(binary.AppendVarint(dst, int64(h.reading.Monotonic)), int64(h.reading.Echo))
 	dst = binary.AppendVarint(binary.AppendVarint(dst, h.reading.WallMs), int64(h.reading.Time))
 	dst = binary.LittleEndian.AppendUint32(dst, uint32(h.reading.Era))
@@ -72,7 +74,7 @@ func parseEnvelope(data []byte) (header, []item, error) {
 	reader.ExpectVersion("peer protocol", envelopeVersion)
 	h := header{
 		bootID: reader.ReadUint64(), challenge: reader.ReadUint64(), echo: reader.ReadUint64(),
-		generation: reader.ReadUvarint(),
+		generation: reader.ReadUvarint(), processCount: reader.ReadUint64(),
 		reading: clustertime.Stamp{
 			Monotonic: time.Duration(reader.ReadVarint()), Echo: time.Duration(reader.ReadVarint()),
 			WallMs: reader.ReadVarint(), Time: time.Duration(reader.ReadVarint()), Era: clock.Era(reader.ReadUint32()),

@@ -22,6 +22,8 @@ type peer struct {
 	bootID          uint64
 	challenge, echo uint64
 	generation      uint64
+	// processCount counts the changes of bootID, from a random start. ownProcessCount is the peer's for this node.
+	processCount, ownProcessCount uint64
 	// reports describes all replicas on the peer, as of the uptime reportedAt.
 	reports      []report
 	hasReported  bool
@@ -52,7 +54,7 @@ func (n *Node) findMemberPeer(member uint64) *peer {
 func (n *Node) newEnvelope(p *peer) []byte {
 	h := header{
 		bootID: n.bootID, challenge: p.challenge, echo: p.echo, generation: n.topology.Generation,
-		reading: n.clock.GetReading(n.now, p.name),
+		processCount: p.processCount, reading: n.clock.GetReading(n.now, p.name),
 	}
 	return h.appendTo(make([]byte, 0, 256))
 }
@@ -113,6 +115,7 @@ func (n *Node) Receive(now time.Duration, from string, data []byte) error {
 	if p == nil || !n.acceptHeader(p, h) {
 		return err
 	}
+	p.ownProcessCount = h.processCount
 	isObserved := n.observeClock(p, h.reading)
 	for _, i := range items {
 		if itemErr := n.receiveItem(p, i); itemErr != nil {
@@ -169,6 +172,7 @@ func (n *Node) acceptHeader(p *peer, h header) bool {
 	restarted := h.bootID != p.bootID
 	if restarted {
 		p.bootID, p.nextTopology = h.bootID, 0
+		p.processCount++
 		n.clock.RemovePeer(p.name)
 		n.endSession(p)
 	}

@@ -95,6 +95,7 @@ func (n *Node) adoptTopology(next topology.Topology) {
 	for _, node := range next.Nodes {
 		if node.Name != n.options.Name && n.findPeer(node.Name) == nil {
 			added := &peer{name: node.Name, key: getNodeKey(node.Name), challenge: n.random.Uint64()}
+			added.processCount = added.challenge
 			n.peers = append(n.peers, added)
 		}
 	}

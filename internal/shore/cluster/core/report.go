@@ -38,13 +38,16 @@ type report struct {
 	term       uint64
 	last       storage.Position
 	membership storage.Membership
+	// lastChangeIndex is that of the last membership change in the log, committed or not.
+	lastChangeIndex uint64
 }
 
 func (r report) has(flag reportFlags) bool { return r.flags&flag != 0 }
 
 func (r report) appendTo(dst []byte) []byte {
 	dst = append(wire.AppendUint64(r.lineage.AppendTo(wire.AppendString(dst, r.site)), r.memberID), byte(r.flags))
-	return r.membership.AppendTo(r.last.AppendTo(binary.AppendUvarint(dst, r.term)))
+	dst = r.membership.AppendTo(r.last.AppendTo(binary.AppendUvarint(dst, r.term)))
+	return binary.AppendUvarint(dst, r.lastChangeIndex)
 }
 
 func parseReports(payload []byte) ([]report, error) {
@@ -52,13 +55,14 @@ func parseReports(payload []byte) ([]report, error) {
 	var reports []report
 	for reader.Len() > 0 {
 		reports = append(reports, report{
-			site:       reader.ReadString(),
-			lineage:    storage.ReadLineage(reader),
-			memberID:   reader.ReadUint64(),
-			flags:      reportFlags(reader.ReadUint8()),
-			term:       reader.ReadUvarint(),
-			last:       storage.ReadPosition(reader),
-			membership: storage.ReadMembership(reader),
+			site:            reader.ReadString(),
+			lineage:         storage.ReadLineage(reader),
+			memberID:        reader.ReadUint64(),
+			flags:           reportFlags(reader.ReadUint8()),
+			term:            reader.ReadUvarint(),
+			last:            storage.ReadPosition(reader),
+			membership:      storage.ReadMembership(reader),
+			lastChangeIndex: reader.ReadUvarint(),
 		})
 	}
 	return reports, reader.Err()
@@ -83,6 +87,7 @@ func (r *replica) getReport() report {
 	dispatched, lastChangeIndex := r.applier.dispatched, r.log.LastChangeIndex
 	result := report{
 		site: r.site, lineage: r.log.Lineage, term: r.raft.term, last: r.log.Last, membership: dispatched.Membership,
+		lastChangeIndex: lastChangeIndex,
 	}
 	if r.recovery.isMemberIDDurable {
 		result.memberID = r.log.MemberID

@@ -30,12 +30,13 @@ const maxOpenFiles = 74
 
 // The first byte of each key.
 const (
-	keyApplied  = 'a'
-	keyClock    = 'c'
-	keyLog      = 'l'
-	keyMetadata = 'm'
-	keyStore    = 's'
-	keyTopology = 't'
+	keyApplied   = 'a'
+	keyClock     = 'c'
+	keyLog       = 'l'
+	keyMetadata  = 'm'
+	keyStore     = 's'
+	keyTopology  = 't'
+	keyCleanStop = 'w'
 )
 
 // Options configure Open.
@@ -199,7 +200,7 @@ func (d *Disk) load() error {
 		metadata, err := parseMetadata(value)
 		log := &Log{Metadata: metadata, Site: string(site), disk: d, durableIndex: metadata.Last.Index}
 		d.logs = append(d.logs, log)
-		return true, errors.Join(err, log.loadMarkedIndex())
+		return true, errors.Join(err, log.loadMarkedIndex(), log.loadCleanStop())
 	})
 	if err != nil {
 		return err
@@ -255,6 +256,7 @@ func (d *Disk) DeleteLog(log *Log) {
 	d.deletePrefix(getSitePrefix(keyLog, log.Site))
 	d.deletePrefix(getSitePrefix(keyStore, log.Site))
 	d.deletePrefix(getSitePrefix(keyApplied, log.Site))
+	d.deletePrefix(getSitePrefix(keyCleanStop, log.Site))
 	_ = d.batch.Delete(getMetadataKey(log.Site), nil) // a batch without an index cannot fail
 }
 

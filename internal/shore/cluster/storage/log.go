@@ -24,7 +24,9 @@ const (
 type Log struct {
 	// A caller that assigns to Metadata calls MarkChanged, unless the change may be lost.
 	Metadata
-	Site string
+	// CleanStop is what was stored when the disk was opened.
+	CleanStop CleanStop
+	Site      string
 
 	disk *Disk
 	// cache holds a suffix of the log that includes every entry after durableIndex.
