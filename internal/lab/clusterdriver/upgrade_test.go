@@ -150,10 +150,16 @@ func TestUpgradeDiscardsNoReplicaOfAnUnplacedSite(t *testing.T) {
 }
 
 func TestDivergedLeaderHandsOverWhileTheSiteMovesAway(t *testing.T) {
-	s := newSimulation(t, 1, 6, clustertest.NewSite(site, 0, 1, 2))
+	for seed := range uint64(8) {
+		changeLeaderOfUpgradedMovingSite(t, seed)
+	}
+}
+
+func changeLeaderOfUpgradedMovingSite(t *testing.T, seed uint64) {
+	s := newSimulation(t, seed, 6, clustertest.NewSite(site, 0, 1, 2))
 	s.start(s.hosts...)
 	s.waitForConvergence()
-	s.run(30 * time.Second)
+	s.run(time.Duration(seed) * 700 * time.Millisecond)
 	s.crash(s.hosts[3:]...)
 	s.changeTopology(s.hosts[0], func(topology *config.Topology) {
 		topology.Sites[0] = clustertest.NewSite(site, 3, 4, 5)
