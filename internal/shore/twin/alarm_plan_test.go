@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/alarmrule"
 	"twinsync.example/twinsync/internal/shore/twin/alarm"
 	"twinsync.example/twinsync/internal/testutil/expect"
@@ -86,4 +87,14 @@ func TestReaddedDeviceRepeatsNoAlarmInItsRefill(t *testing.T) {
 	o.applyInput(Input{Removals: [][]byte{(&Removal{Generation: 3}).Append(nil)}})
 	o.backfillExcursions(o.device, o.nowMs, []int64{3, 7})
 	expect.Equal(t, "raises", o.listEventTimes("raised"), []int64{2100, 7000})
+}
+
+func TestGuardIsPendingWhileAnEarlierValueStraddlesIt(t *testing.T) {
+	o := newOrderFixture(t, 0)
+	o.runNumber(20.001, time.Second, o.live)
+	o.live.parameters.Overrides = []schema.Override{{Guards: []float64{20}}}
+	o.save(o.live.encodeTimes())
+	expect.Equal(t, "applied without a new sample", o.site.ListGuards()[0].Applied, false)
+	o.runNumber(20.001, time.Second, o.live)
+	expect.Equal(t, "applied", o.site.ListGuards()[0].Applied, true)
 }

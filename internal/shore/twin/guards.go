@@ -12,8 +12,8 @@ import (
 type Guard struct {
 	Stream
 	Threshold float64
-	// Applied means that the device encoded its newest live frame with the threshold, or that
-	// the channel needs no guard.
+	// Applied means that the device encoded its newest live frame with the threshold and the live value does not
+	// straddle it, or that the channel needs no guard.
 	Applied bool
 	// Rules names the alarm rules that own the guard.
 	Rules []string
@@ -142,6 +142,10 @@ func (d *deviceState) isGuardApplied(channel string, threshold float64) bool {
 		return false
 	}
 	source, column := d.locateStream(index)
+	// A slow channel's value can be older than the guard.
+	value := &source.values[column]
+	isStraddled := value.Quality == schema.Good && value.Bound > 0 &&
+		value.Value.Float()-value.Bound < threshold && threshold < value.Value.Float()+value.Bound
 	return !d.info.Schema.Channels[index].NeedsGuards() ||
-		slices.Contains(source.findOverride(column).Guards, threshold)
+		slices.Contains(source.findOverride(column).Guards, threshold) && !isStraddled
 }
