@@ -215,3 +215,31 @@ func TestLateRaiseFromBeforeSilencingNeedsAnAcknowledgement(t *testing.T) {
 		expect.Equal(t, "unacknowledged", o.getAlarm("a", "overspeed").IsUnacknowledged, expected)
 	}
 }
+
+func TestEditThatClearsTheAlarmHidesNoEarlierExcursion(t *testing.T) {
+	o := newOrderFixture(t, 0)
+	o.runNumber(25, time.Second, o.live)
+	o.advance(1000)
+	o.setCondition("speed > 30")
+	for index, number := range []float64{25, 10, 25, 10} {
+		timeMs := startMs + 2100 + int64(index)*tickMs
+		o.backfill(o.device, timeMs, timeMs+tickMs, number)
+	}
+	o.expectEvents("raised 1100", "cleared 2000", "raised 2300", "cleared 2400")
+}
+
+func TestReadingsInTransitDoNotReverseAnEdit(t *testing.T) {
+	for _, isDecimated := range []bool{false, true} {
+		o := newOrderFixture(t, 0)
+		o.nowMs += 500
+		o.setCondition("speed > 5")
+		if isDecimated {
+			o.live.parameters.Level, o.live.parameters.Decimated = schema.MaxLevel, true
+		}
+		for index := range int64(8) {
+			o.save(o.live.encodeNumber(startMs+1100+index*tickMs, 10))
+			o.nowMs += tickMs
+		}
+		o.expectEvents("raised 1000")
+	}
+}

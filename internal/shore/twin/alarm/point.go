@@ -175,7 +175,8 @@ func (e *evaluation) addLiveFrame(frame *Frame, column int, isNewest bool) {
 		class := e.classify(&sample)
 		key := sortKey{end: frame.Positions.End, acceptedMs: sample.TimeMs, scope: frame.TimestampScope}
 		if isNewest && live.last.precedes(&key) {
-			if hidesCrossings {
+			// A reading from before an edit needs only the former rule's guards.
+			if lacksSamples || isUnguarded && e.findRevision(sample.TimeMs) == e.revision {
 				live.interrupt()
 			}
 			e.timeline.noteLiveReading(class.zone)

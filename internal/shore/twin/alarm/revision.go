@@ -76,7 +76,7 @@ func (e *evaluation) findRevision(timeMs int64) uint32 {
 }
 
 // applyPresentRule evaluates sample, the fresh live value, again if it precedes an edit and the present rule gives
-// another state. That rule then covers all later readings, so that those in transit do not reverse the state.
+// another state.
 func (e *evaluation) applyPresentRule(sample *Sample) {
 	// A later reading, whose timestamp was refused, would decide the state instead.
 	if e.last.revision == e.revision || e.last.timeMs != sample.TimeMs || e.last.isRefused {
@@ -86,14 +86,19 @@ func (e *evaluation) applyPresentRule(sample *Sample) {
 	if z < zoneClear || (z == zoneAlarm) == e.status.IsActive || !e.recorder.engine.isUpgraded {
 		return
 	}
+	e.updateLastSpan()
+	var live summary
+	key := e.last.sortKey
+	key.revision, e.isLate, e.isRepeated = e.revision, false, false
+	if e.addSample(&live, &key, sample, z); live.tail.isDecided {
+		// Readings in transit continue the former rule's run, and reverse the state only by a transition of their own.
+		return
+	}
+	// The delay runs from sample on, so the present rule covers all later readings.
+	e.last.revision, e.tail = e.revision, live.tail
 	for index := range e.formerRules {
 		e.formerRules[index].untilMs = min(e.formerRules[index].untilMs, sample.TimeMs)
 	}
-	e.updateLastSpan()
-	var live summary
-	e.last.revision, e.isLate, e.isRepeated = e.revision, false, false
-	e.addSample(&live, &e.last.sortKey, sample, z)
-	e.tail = live.tail
 }
 
 // locateEdits gives an end to the former revisions that frame, a live one, follows.

@@ -1,0 +1,31 @@
+# Alarms: what stays open, and what is no bug
+
+## Open
+
+- **A narrowed pattern.** If an edit takes a stream out of a rule during an outage, its earlier readings are not
+  evaluated, as after the rule's removal. Not attempted: a retired alarm would have to read frames of the present channel
+  list up to the edit.
+- **An edit that starts a delay.** It covers the readings between the fresh live value and the edit.
+- **A re-added device** can repeat alarms after a restore if its lane had pending rows at the removal.
+- **A change of leader** during an outage of Alertmanager keeps each alarm's last raise and those of the last 10 minutes.
+  Earlier ones are only in the journal. The position of each Alertmanager would have to be replicated.
+- **A lease of 1e-9** once widened other `high` streams. Not investigated.
+
+## No bug
+
+- Removing a rule or a device ends its alarms and alerts. An operator asks for that, and the journal has the event.
+- A guard's pattern is resolved once, and any job can remove it. The watch is then undetermined, never wrong.
+- Two deployments with one site name and one Alertmanager have the same labels. The manual requires different names.
+- Two restores reuse a sequence only if their cluster times differ by less than 1 ms per 1,000 events.
+- `ConditionUpdate.Delay` counts from the update's creation, as its comment says. Each value has its own age and flag.
+
+## Not reproduced
+
+- Four excursions once gave seven raises across restarts, and an alarm once stayed inactive after its on delay. Five audit
+  runs of 36 simulated devices, three of them with only restarts and list changes as device faults, showed neither. One
+  reported a missing raise on a device with clock steps, but the journal had it at the right time. Another reported no
+  `device` alarm for devices that had not registered since all twins started empty.
+- Missed delayed alarms after an overflow or a wipe did not recur in the two runs with those faults. Lost rows restart a
+  delay by design.
+- A new site's missed excursions have a reproduction only for an added site, which is fixed.
+- Differing sequences of two watchers, and leases that outlasted a widening by 1.2 s, were not examined again.
