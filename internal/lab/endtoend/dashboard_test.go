@@ -222,11 +222,13 @@ func TestDashboardMovesBetweenReplicasAndTurnsStaleWithoutThem(t *testing.T) {
 	}
 }
 
-// dispatchClick clicks an element that updates can move or replace, in one task of the page. It returns its text.
-func (p *page) dispatchClick(selector string) string {
+// dispatchClick clicks the last match of selector that contains substring, and returns its text. It takes one task
+// of the page, because updates can move or replace the element.
+func (p *page) dispatchClick(selector, substring string) string {
 	p.t.Helper()
 	return evaluate[string](p, fmt.Sprintf(
-		`((element, text = element.innerText) => (element.click(), text))(document.querySelector(%q))`, selector))
+		`((element, text = element.innerText) => (element.click(), text))(
+			[...document.querySelectorAll(%q)].findLast((e) => e.innerText.includes(%q)))`, selector, substring))
 }
 
 func TestDashboardKeepsAnAnnouncementOpenWhenTheLogArrives(t *testing.T) {
@@ -245,7 +247,7 @@ func TestDashboardKeepsAnAnnouncementOpenWhenTheLogArrives(t *testing.T) {
 		return Response.json({decisions});
 	}))(fetch, "2001-01-01T00:00:00Z"), true`)
 	p.waitForText("#announcements details:last-child summary", `.*Set low bounds to ×64 .* in force`)
-	p.dispatchClick("#announcements details:last-child summary")
+	p.dispatchClick("#announcements summary", "×64")
 	p.waitForText("#announcements details[open] button", "a")
 	evaluate[bool](p, "window.hasLog = true")
 	p.waitForText("#announcements summary", `.*Widened low bounds to ×32 .*`)
@@ -260,9 +262,9 @@ func TestDashboardFollowsTheDemoActions(t *testing.T) {
 
 	p.click("[name=storm]")
 	p.waitForText("#announcements summary", `.*Widened \w+ bounds to .* \d+ turbines .*`)
-	p.dispatchClick("#announcements details:last-child summary")
+	p.dispatchClick("#announcements summary", "Widened") // A row of shedding or decimation lists no bounds.
 	p.waitForText("#announcements details[open] div", `wtg00.* On wtg00\d\d: \w+ ± .*`)
-	device := p.dispatchClick("#announcements details[open] button")
+	device := p.dispatchClick("#announcements details[open] button", "wtg")
 	p.waitForText("#log-state, #announcements summary", device+`: .*\|.*bounds to .* in force.*`)
 
 	p.click("[name=link_cut]")

@@ -214,7 +214,7 @@ export class AnnouncementLog {
     setText(extent, this.#selected ? "" : formatCount(changes.length, "turbine"));
     const inForce = `${inForceCount < changes.length ? `${inForceCount} ` : ""}in force`;
     setText(status, inForceCount > 0 ? inForce : isDeviation(changes[0]) ? "ended" : "");
-    const detailsKey = element.open ? changes.map(({ sequence }) => sequence).join(" ") : "";
+    const detailsKey = element.open ? changes.map(({ sequence, isState }) => `${sequence} ${isState}`).join(" ") : "";
     if (details.getAttribute("data-key") !== detailsKey) {
       details.setAttribute("data-key", detailsKey);
       details.replaceChildren(...(element.open ? createDetails(row) : []));
