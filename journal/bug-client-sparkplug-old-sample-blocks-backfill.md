@@ -6,7 +6,7 @@
 
 **Cause.** The oldest range was read first, in windows of 60 s. A pending gap of one channel likewise held up all.
 
-**Fix.** The window doubles over sparse history, and halves when it meets dense history. A pending gap defers only its
+**Fix.** The window doubles over sparse history, and ends where dense history begins. A pending gap defers only its
 own channel.
 
 **Test.** `TestRangeOfAYearDoesNotBlockBackfill` and `TestPendingGapDoesNotBlockOtherChannels` fail without the fix. The

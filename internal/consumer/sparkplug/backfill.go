@@ -40,8 +40,8 @@ type backfillState struct {
 	retryDelay time.Duration
 	// mayRetry means that the previous window excluded deferred.
 	mayRetry bool
-	// windowDoublingCount is how often windowMs is doubled for the next window.
-	windowDoublingCount int
+	// windowLengthMs is the length of the next window, if it exceeds windowMs.
+	windowLengthMs int64
 }
 
 func (s *backfillState) deferChannel(name string) {
@@ -139,12 +139,12 @@ func (b *backfiller) publishRound(ctx context.Context) (hasProgress bool, firstE
 func (b *backfiller) publishWindow(ctx context.Context, d *device, state *backfillState) (hasProgress bool, err error) {
 	// A round can outlast retryDelay, so the other channels get a window before each retry.
 	if state.mayRetry && !time.Now().Before(state.retryAt) {
-		state.deferred, state.windowDoublingCount = nil, 0
+		state.deferred, state.windowLengthMs = nil, 0
 	}
 	state.mayRetry = len(state.deferred) > 0
 	var w *window
 	b.publisher.updateNode(func() {
-		w = newWindow(d, int64(windowMs)<<state.windowDoublingCount, state.deferred)
+		w = newWindow(d, max(state.windowLengthMs, windowMs), state.deferred)
 		w.rewindCount = b.publisher.node.rewindCount
 	})
 	if len(w.parts) == 0 {
@@ -160,12 +160,12 @@ func (b *backfiller) publishWindow(ctx context.Context, d *device, state *backfi
 	b.waitForRate(ctx, w.readCount-len(w.samples), 0)
 	switch {
 	case errors.Is(err, errWindowTooLong):
-		state.windowDoublingCount--
+		state.windowLengthMs = w.firstSampleMs - w.query.From.UnixMilli()
 		return true, nil
 	case err != nil || w.readCount >= sparseSampleCount:
-		state.windowDoublingCount = 0
+		state.windowLengthMs = 0
 	default:
-		state.windowDoublingCount = min(state.windowDoublingCount+1, maxWindowDoublingCount)
+		state.windowLengthMs = min(2*max(state.windowLengthMs, windowMs), maxWindowMs)
 	}
 	for name, part := range w.parts {
 		if err != nil || part.hasPendingGap {

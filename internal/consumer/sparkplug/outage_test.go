@@ -162,14 +162,25 @@ func TestSamplesOfAnEarlierChannelListAreBackfilled(t *testing.T) {
 }
 
 func TestRangeOfAYearDoesNotBlockBackfill(t *testing.T) {
-	f := startOutageFixture(t)
+	f := &outageFixture{fixture: startFixture(t, false)}
 	f.disconnectHost()
+	f.device, f.originMs = f.cluster.AddDevice(apitest.Site, "wtg1", codeChannel), f.cluster.NowMs()
 	f.cluster.Advance(20 * time.Minute)
+	f.commitCodes(0, 0)
 	for first := int64(1); first < maxLongWindowSampleCount+1000; first += 1000 {
 		f.commitCodes(first, first+999)
 	}
 	f.publisher.updateNode(func() { f.publisher.node.devices[0].metrics[0].deliveredMs -= 365 * 86_400_000 })
 	f.connectHost()
+	b := newBackfiller(&f.publisher, f.cluster.NewClient(apitest.ReadToken), DefaultBackfillRate)
+	for roundCount := 0; len(b.listDevices()) > 0; roundCount++ {
+		// As in run, a failed query is repeated after backfillPollInterval.
+		if hasProgress, err := b.publishRound(t.Context()); roundCount == 200 {
+			t.Fatalf("backfill is incomplete after %d rounds; the last error is %v", roundCount, err)
+		} else if !hasProgress {
+			time.Sleep(backfillPollInterval)
+		}
+	}
 	f.expectHistoricalCodes(f.originMs, 0, maxLongWindowSampleCount+999)
 }
 

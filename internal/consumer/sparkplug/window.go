@@ -13,9 +13,9 @@ import (
 
 const (
 	// windowMs is the time range of one history query. It doubles after each query that returns fewer than
-	// sparseSampleCount samples, and halves after a longer one that exceeds maxLongWindowSampleCount.
+	// sparseSampleCount samples. A longer one that exceeds maxLongWindowSampleCount is repeated up to its first sample.
 	windowMs                 = 60_000
-	maxWindowDoublingCount   = 20
+	maxWindowMs              = windowMs << 20
 	sparseSampleCount        = 100
 	maxLongWindowSampleCount = 10_000
 )
@@ -32,6 +32,8 @@ type window struct {
 	// samples holds the missed ones of the readCount samples that the query returned.
 	samples   []missedSample
 	readCount int
+	// firstSampleMs is the time of the oldest of them.
+	firstSampleMs int64
 	// rewindCount is the node's when parts was copied.
 	rewindCount int
 }
@@ -52,7 +54,7 @@ type missedSample struct {
 
 // newWindow copies lengthMs of the oldest missed ranges of d, without those of the channels in excluded.
 func newWindow(d *device, lengthMs int64, excluded map[string]bool) *window {
-	w := &window{parts: map[string]*windowPart{}}
+	w := &window{parts: map[string]*windowPart{}, firstSampleMs: math.MaxInt64}
 	var coverages []*coverage
 	for c := range d.listCoverages() {
 		if len(c.missed) > 0 && !excluded[c.channelName] {
@@ -93,6 +95,9 @@ func (p *windowPart) overlaps(fromMs, toMs int64) bool {
 
 func (w *window) addSeries(series *client.Series) error {
 	w.readCount += len(series.Samples)
+	if len(series.Samples) > 0 {
+		w.firstSampleMs = min(w.firstSampleMs, series.Samples[0].TimeMs)
+	}
 	if w.isLong && w.readCount > maxLongWindowSampleCount {
 		return errWindowTooLong
 	}
