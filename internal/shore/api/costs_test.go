@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -47,7 +48,8 @@ func TestChannelCostsRankNoiseFirst(t *testing.T) {
 
 func getCosts(c *apitest.Cluster, fromMs int64) (*apiv1.GetChannelCostsResponse, error) {
 	ctx, stub := c.Nodes[0].NewStub(apitest.ReadToken)
-	return stub.GetChannelCosts(ctx, &apiv1.GetChannelCostsRequest{
+	// Encoding takes seconds of CPU time with -race, so only the server's timeout applies.
+	return stub.GetChannelCosts(context.WithoutCancel(ctx), &apiv1.GetChannelCostsRequest{
 		Streams: []string{"fenmark/*/*"}, From: timestamppb.New(time.UnixMilli(fromMs)),
 	})
 }
@@ -149,9 +151,11 @@ func TestChannelCostsEncodeOnlyOnAdmittedCores(t *testing.T) {
 	done := make(chan struct{})
 	go func() { requests.Wait(); close(done) }()
 	for stacks, maxCount := make([]byte, 1<<20), 0; ; {
+		startedAt := time.Now()
 		maxCount = max(maxCount, bytes.Count(stacks[:runtime.Stack(stacks, true)], []byte("cost.(*Table).AddDevice(")))
 		select {
-		case <-time.After(time.Millisecond):
+		// A stack dump stops the world, and takes longer on a loaded machine. The requests get nine tenths of the time.
+		case <-time.After(9 * time.Since(startedAt)):
 		case <-done:
 			if maxCount > 1 {
 				t.Errorf("%d requests encoded at once, expected 1", maxCount)
