@@ -23,7 +23,7 @@ func TestOldNodeWithoutReplicasDoesNotMoveClusterTime(t *testing.T) {
 	s.start(h)
 	s.run(5 * time.Second)
 	if timeMs, _ := s.hosts[0].driver.NowMs(s.getLocalTime(s.hosts[0])); timeMs > s.getWallMs(h)+maxTimeErrorMs {
-		t.Skipf("expected failure: cluster time is %d ms ahead", timeMs-s.getWallMs(h))
+		t.Errorf("cluster time is %d ms ahead", timeMs-s.getWallMs(h))
 	}
 }
 

@@ -49,7 +49,12 @@ func New(options Options, disk *storage.Disk, now time.Duration, wallMs int64) (
 		writer:   logWriter{queue: jobQueue{kind: JobLogWrite, name: "write the log"}},
 	}
 	n.bootID = n.random.Uint64()
-	n.clock = clustertime.New(disk.Clock, uint32(n.bootID), now, wallMs)
+	// Without data, the node holds nothing that was served, and no origin shows which deployment its time is from.
+	var stored clustertime.State
+	if slices.ContainsFunc(disk.GetLogs(), func(log *storage.Log) bool { return log.Last.Index > 0 }) {
+		stored = disk.Clock
+	}
+	n.clock = clustertime.New(stored, uint32(n.bootID), now, wallMs)
 	chosen, err := chooseTopology(options.Topology, disk.Topology)
 	if err != nil {
 		return nil, err
