@@ -1,0 +1,26 @@
+# Open points of the cluster and the link
+
+## No fix exists
+
+| Point | Reason |
+| --- | --- |
+| A replica that crashes while another is down stays unavailable (J17, D11) | The survivor sees the same whether that disk is current or old; see [the fix for clean stops](bug-known-restart-with-one-twin-down-stops-site.md). |
+| A new deployment waits while one twin has a damaged database | Its disks equal those of a site with one damaged and two emptied copies, which must not start empty. The operator empties the damaged directory. |
+| Two damaged databases need `recover` (J18) | The third copy can lack saved entries, so only the operator can accept their loss. |
+| `recover` drops entries beyond the known commit index | It does so only if the survivor led or had begun an election. Those entries cannot be told from a deposed leader's. Devices refill the rows in the new epoch. |
+| A missing `db/synced-logs` disables that check | The directories of earlier releases lack the file too. A log that is also damaged then counts as an old disk, which peers repair. |
+| Late readings look fresh if gateway and twins are equally behind | The device sees the same as when only its own clock is ahead. |
+
+## Not attempted
+
+These come from reading, and were not reproduced.
+
+| Point | What a fix needs |
+| --- | --- |
+| After an upgrade, the only replica with the agreed state dies before the others have copied it | The site waits for it, or for `recover`. Adopting another state automatically needs a new epoch, because the agreed one was served. |
+| A slow channel's reading can have a widened bound before the effective time (D38) | Repeating the announcement, as decimation does. It needs the lane's earlier levels, or each lagging channel would announce a widening from level 0. |
+| Unfinished handshakes can use up a listener's slots (D21) | Evicting the oldest, in all three listeners. |
+| A leader does not truncate its log during a transfer | A limit would keep a slow transfer from ever finishing. |
+| Clocks that jump ahead within 30 minutes of a start move cluster time after 5 minutes (J19) | Gateways would have to state their time periodically. |
+
+J13, J20, J52 to J62, D15, D16 and D36 were not examined.
