@@ -85,6 +85,7 @@ type Sender struct {
 	// discardedLiveMs is an upper bound of the timestamps that were sent live, and that can be later than their
 	// channel's latest sample: those of earlier runs, and those that a new mapping showed to be future.
 	discardedLiveMs int64
+	earlierRuns     earlierRuns
 
 	counters        Counters
 	health          healthState
@@ -126,6 +127,7 @@ func New(options Options, now time.Duration, wallMs int64) *Sender {
 		writeTimesMs: make([]int64, width),
 	}
 	s.discardedLiveMs = s.spool.GetNewestLiveMs()
+	s.earlierRuns.liveMs = s.discardedLiveMs
 	for priority := range s.lanes {
 		s.lanes[priority] = newLane(now, schema.Priority(priority), current.Lanes[priority], s.firstIndex)
 		if s.spool.Identity().BootCount > 1 {

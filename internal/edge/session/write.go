@@ -112,7 +112,7 @@ func (s *Sender) acceptRow(now time.Duration, isCallerTime bool) error {
 	s.updateReadiness(now)
 	s.dispute.usesTimeline = s.dispute.usesTimeline || !isCallerTime
 	s.recordDispute()
-	isFuture, isRefused := s.timeline.isFuture(s.row.TimeMs, now), false
+	isFuture, isRefused := s.timeline.isFuture(s.row.TimeMs, now), isCallerTime && s.precedesEarlierRun()
 	s.markRefused(isFuture)
 	index, err := s.spool.Append(now, &s.row)
 	sample := latestSample{timeMs: s.row.TimeMs, index: index, writtenAt: now, isCallerTime: isCallerTime}
