@@ -9,4 +9,4 @@ closed the alarm's gap.
 
 **Fix.** A checkpoint waits until no frame with only earlier rows is unsaved.
 
-**Tests.** `TestCapacitiesUnderRandomFaults`, seed 22.
+**Tests.** `TestCheckpointWaitsForTheFramesOfDroppedRows`.

@@ -10,4 +10,6 @@ read `lost`.
 **Fix.** A start records that it sends a registration. One that has sent none does not displace another from a full
 list.
 
-**Tests.** `TestEarlierBootsKeepAStartWhoseRegistrationGotNoAnswer`.
+An acceptance is also written at once, which simulated crash loops of 100 starts showed to be needed.
+
+**Tests.** `TestAcceptanceSurvivesAKillBeforeTheNextSync`, `TestEarlierBootsKeepAStartWhoseRegistrationGotNoAnswer`.

@@ -27,3 +27,16 @@ In each case, two executions leave the same bytes on the device and on shore.
 - A channel that only a start within an outage had gets no gap there until backfill reaches that start.
 - A saved row with a refused timestamp that the spool has evicted, and that a restore then discards, is counted, but its time is not marked.
 - A `pending` gap is an upper bound under decimation and after a step back of the clock.
+- If only part of a stated range of refused samples is lost, the gap has the reported times, and is void if it holds a sample.
+- A sample that a lane resumes with has no position. If a power loss takes only its row, a `lost` gap precedes it
+  (`TestPowerLossOfARowThatALaneResumedWithLeavesNoGap`). For that reason `TestCapacitiesUnderRandomFaults` draws only kills.
+- A start that was accepted without learning so, and 8 more whose registrations were lost, still look like a rollback.
+- Alarm seed 320285 reports one repeat. A review attributes it to the checker, which drops a repeated reading that the device keeps in a new scope.
+- Expired channel lists still count toward a device's limit. Rollups name a list by its index, and replicas can differ in their retention,
+  so a removal needs a replicated horizon and stable indexes. It was not attempted.
+
+## Leads that were only read
+
+- A row that has expired between two retained late ones leaves no gap if they are within the gap threshold.
+- After a failed sync, `rewriteFile` stops at an unreadable block, so later rows of that file can stay undurable. A power loss then
+  takes them, and a reader reports them as lost.

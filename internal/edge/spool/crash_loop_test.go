@@ -213,3 +213,11 @@ func TestEarlierBootsKeepAStartWhoseRegistrationGotNoAnswer(t *testing.T) {
 		t.Errorf("the earlier starts are %v, expected start 12 among them", earlier)
 	}
 }
+
+func TestAcceptanceSurvivesAKillBeforeTheNextSync(t *testing.T) {
+	disk := newFaultyDisk()
+	openSpool(t, disk, smallOptions)
+	openSpool(t, disk, smallOptions).RecordAcceptance(protocol.ReceivedEnd{})
+	_, earlier := openSpool(t, disk, smallOptions).DescribeBoots()
+	expect.Equal(t, "count of the last accepted start", earlier[0].Count, 2)
+}

@@ -115,7 +115,9 @@ func appendOrJoin(list []protocol.LostRange, lost protocol.LostRange) []protocol
 // received and the spool lacks. A live frame leaves before its rows are synced, so only shore knows of them.
 func (s *Spool) RecordAcceptance(received protocol.ReceivedEnd) {
 	if len(s.earlierBoots) > 0 || len(s.unsynced) > 0 {
-		s.earlierBoots, s.unsynced, s.progressChanged = nil, nil, true
+		s.earlierBoots, s.unsynced = nil, nil
+		// Frames follow at once, so later starts must list this one even after a kill. The next sync repeats a failure.
+		defer func() { _ = s.writeProgress() }()
 	}
 	next := slices.IndexFunc(s.files, func(f *file) bool {
 		return f.bootCount > received.BootCount || f.bootCount == s.identity.BootCount

@@ -1,0 +1,28 @@
+package session
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/edge/spool"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+func TestCheckpointWaitsForTheFramesOfDroppedRows(t *testing.T) {
+	h := newHarness(t, 1)
+	h.options.Retention = 4 * time.Second
+	h.start(testChannels)
+	h.connect()
+	h.run(6 * time.Second)
+	sent := h.sender.control.checkpoint
+	// The rows of the frames in flight expire.
+	expect.Equal(t, "whether rows were dropped",
+		errors.Is(h.sender.spool.PrepareSync(h.now+time.Minute).Run(), spool.ErrFull), true)
+	for _, lost := range slices.Clone(h.sender.spool.ListUnreportedLosses()) {
+		h.sender.spool.ConfirmLoss(lost)
+	}
+	h.sender.sendCheckpoint(h.now + time.Minute)
+	expect.Equal(t, "last checkpoint", h.sender.control.checkpoint, sent)
+}
