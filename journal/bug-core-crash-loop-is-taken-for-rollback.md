@@ -10,6 +10,7 @@ read `lost`.
 **Fix.** A start records that it sends a registration. One that has sent none does not displace another from a full
 list.
 
-An acceptance is also written at once, which simulated crash loops of 100 starts showed to be needed.
+Simulated loops of 100 starts still overflowed the list. So an acceptance is written at once, and shore continues a
+lineage past an omitted start that has no segment, whose positions no row uses.
 
-**Tests.** `TestAcceptanceSurvivesAKillBeforeTheNextSync`, `TestEarlierBootsKeepAStartWhoseRegistrationGotNoAnswer`.
+**Tests.** `TestOmittedStartWithoutASegmentIsNoRollback`, `TestAcceptanceSurvivesAKillBeforeTheNextSync`, `TestEarlierBootsKeepAStartWhoseRegistrationGotNoAnswer`.

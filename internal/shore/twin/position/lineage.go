@@ -39,6 +39,9 @@ type Lineages []lineage
 func (l *Lineages) AddBoot(register *protocol.Register) uint32 {
 	own, number := protocol.Boot{Count: register.BootCount, Nonce: register.BootNonce}, uint32(len(*l))
 	boots := append(slices.Clone(register.EarlierBoots), own)
+	if number > 0 && (*l)[number-1].installationID == register.InstallationID {
+		(*l)[number-1].forgetOmittedBoots(boots)
+	}
 	if number == 0 || !(*l)[number-1].isContinuedBy(register.InstallationID, boots) {
 		next := lineage{installationID: register.InstallationID, firstCount: own.Count}
 		// A start lists no others once it was accepted, or if damage has destroyed their records.
@@ -58,6 +61,19 @@ func (l *Lineages) AddBoot(register *protocol.Register) uint32 {
 		}
 	}
 	return number
+}
+
+// forgetOmittedBoots forgets the newest starts if they have no segment and boots, which begins with a start of l, omits
+// their counts. The spool may or may not have had them, and no row has their positions.
+func (l *lineage) forgetOmittedBoots(boots []protocol.Boot) {
+	for l.hasBoot(boots[0]) {
+		count := l.boots[len(l.boots)-1].Count
+		if l.usedCounts.Contains(count) || count > boots[len(boots)-1].Count ||
+			slices.ContainsFunc(boots, func(boot protocol.Boot) bool { return boot.Count == count }) {
+			return
+		}
+		l.boots = l.boots[:len(l.boots)-1]
+	}
 }
 
 // isContinuedBy reports whether the last of boots, which follows the others, is a start of l.

@@ -45,3 +45,13 @@ func TestEachStartKeepsOnePositionOfItsOwn(t *testing.T) {
 		}
 	}
 }
+
+func TestOmittedStartWithoutASegmentIsNoRollback(t *testing.T) {
+	var lineages Lineages
+	first := protocol.Boot{Count: 1, Nonce: 1}
+	lineages.AddSegment(lineages.AddBoot(&protocol.Register{BootCount: 1, BootNonce: 1}), first)
+	lineages.AddBoot(&protocol.Register{BootCount: 2, BootNonce: 2, EarlierBoots: []protocol.Boot{first}})
+	expect.Equal(t, "lineage", lineages.AddBoot(&protocol.Register{
+		BootCount: 14, BootNonce: 14, EarlierBoots: []protocol.Boot{first, {Count: 13, Nonce: 13}},
+	}), 1)
+}

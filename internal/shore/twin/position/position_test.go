@@ -158,6 +158,7 @@ func TestOmittedStartsDoNotHideARollback(t *testing.T) {
 	for count := uint64(1); count <= 3; count++ {
 		lineages.AddBoot(&protocol.Register{BootCount: count, BootNonce: 1, EarlierBoots: earlier})
 		earlier = []protocol.Boot{{Count: count, Nonce: 1}}
+		lineages.AddSegment(1, earlier[0])
 	}
 	// The disk returns to start 1. The registration omits the new starts 2 to 12.
 	number := lineages.AddBoot(&protocol.Register{
