@@ -73,7 +73,7 @@ func (d *Decoder) findLocation(
 	case location != nil:
 		return location, nil
 	case unknownZone != "" && timestamp.Zone == "" &&
-		(d.isTrace || timestamp.Wall.Local().Format("MST") != unknownZone):
+		(d.isTrace || !matchesLocalZone(unknownZone, timestamp.Wall)):
 		return nil, &SettingError{fmt.Sprintf("the input's time zone %.40q does not say which offset applies; "+
 			"set timezone, such as Europe/Berlin or +01:00", unknownZone)}
 	case d.isTrace:

@@ -2,6 +2,7 @@ package record
 
 import (
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -9,14 +10,18 @@ import (
 	"twinsync.example/twinsync/internal/schema/table"
 )
 
+const zoneAbbreviations = `(?i:[ECMP][SD]T|[CEW]ES?T|MES?Z|[ABGHIJKS]ST|A[CEKW][SD]T|NZ[SD]T|MSK|SAST|BRT|SGT|HKT)`
+
 // These patterns are wider than what can be parsed, so that a zone in an unknown spelling is refused and not ignored.
 var (
 	offsetInName = regexp.MustCompile(`(?:UTC|GMT)(?:\s*[-+−–]\s*\d+(?:[:.,]\d+)?)?`)
-	zoneInName   = regexp.MustCompile(`(?:^|[ _(\[])(` +
-		`(?i:[ECMP][SD]T|[CEW]ES?T|MES?Z|[ABGHIJKS]ST|A[CEKW][SD]T|NZ[SD]T|MSK|SAST|BRT|SGT|HKT)|` +
+	zoneInName   = regexp.MustCompile(`(?:^|[ _(\[])(` + zoneAbbreviations + `|` +
 		`(?:Africa|America|Asia|Atlantic|Australia|Europe|Pacific|US)/[\w/-]+|[-+−–]\d\d?:?\d\d|` +
 		`(?i:[\pL. ]*(?:standard|daylight|summer|winter|eastern|central|mountain|pacific|european) time)` +
 		`)[)\]]?$|[(\[]([A-Z]{1,4}T|Eastern|Central|Mountain|Pacific)[)\]]`)
+	abbreviationInName = regexp.MustCompile(`\b` + zoneAbbreviations + `\b`)
+	// seasonalZone matches the abbreviations that are also IANA zones with daylight saving time.
+	seasonalZone   = regexp.MustCompile(`^[CEW]ET$`)
 	offsetSpelling = strings.NewReplacer("−", "-", "–", "-", " ", "")
 )
 
@@ -47,12 +52,36 @@ func (d *Decoder) findZone(text string) statedZone {
 		return parseZone(offset)
 	}
 	// A name such as "Time (CET)" leaves open whether summer time applies, so the setting comes first.
-	if match := zoneInName.FindStringSubmatch(text); match != nil && d.format.Timezone == "" {
+	if d.format.Timezone != "" {
+		return statedZone{}
+	}
+	abbreviations := abbreviationInName.FindAllString(strings.ToUpper(strings.ReplaceAll(text, "_", " ")), -1)
+	if len(abbreviations) > 1 {
+		return statedZone{unknownZone: strings.Join(abbreviations, "/")}
+	}
+	if match := zoneInName.FindStringSubmatch(text); match != nil {
 		name := match[1] + match[2]
 		if !strings.ContainsAny(name, "/ ") {
 			name = strings.ToUpper(name)
 		}
+		// "Zeit MEZ" can denote a fixed offset or the local time of all seasons.
+		if slices.Contains(abbreviations, name) && !seasonalZone.MatchString(name) &&
+			!strings.ContainsAny(match[0], "([") {
+			return statedZone{unknownZone: name}
+		}
 		return parseZone(name)
 	}
 	return statedZone{}
+}
+
+// matchesLocalZone reports whether one of abbreviations, which slashes separate, has the offset of time.Local at wall.
+func matchesLocalZone(abbreviations string, wall time.Time) bool {
+	localInstants, _ := (&table.Timestamp{Wall: wall}).ListInstants(time.Local)
+	return slices.ContainsFunc(strings.Split(abbreviations, "/"), func(abbreviation string) bool {
+		if abbreviation == "" || strings.ContainsAny(abbreviation, "0123456789") {
+			return false
+		}
+		instants, err := (&table.Timestamp{Wall: wall, Zone: abbreviation}).ListInstants(time.Local)
+		return err == nil && slices.Contains(localInstants, instants[0])
+	})
 }
