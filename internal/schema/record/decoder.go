@@ -102,7 +102,10 @@ func NewDecoder(options Options) (*Decoder, error) {
 		format: options.Format, isTrace: options.IsTrace, names: map[string]*nameInfo{},
 		ignore: options.Ignore, isIgnored: map[string]bool{}, channelByID: map[string]int{},
 		machineByChannel: map[int]string{}, conventionsByName: map[string]conventions{}, hasMark: map[byte]bool{},
-		qualities: qualityFormat{goodValues: options.Format.GoodQuality, hasOPCDACode: map[string]bool{}},
+		qualities: qualityFormat{
+			goodValues: options.Format.GoodQuality, hasOPCDACode: map[string]bool{},
+			isOPCDAField: map[string]bool{}, hasGoodZero: map[string]bool{},
+		},
 	}
 	d.tieChannel = options.TieChannel
 	d.conventions = conventions{

@@ -78,6 +78,11 @@ func joinPath(prefix, key string) string {
 	return prefix + "." + key
 }
 
+var arrayIndex = regexp.MustCompile(`(^|\.)(\d+\.)+`)
+
+// removeArrayIndexes returns the name that the field at path has in every element of its arrays.
+func removeArrayIndexes(path string) string { return arrayIndex.ReplaceAllString(path, "$1") }
+
 func getLastKey(path string) string { return path[strings.LastIndex(path, ".")+1:] }
 
 func (p jsonPosition) enter(key string) jsonPosition {

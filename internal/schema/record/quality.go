@@ -41,6 +41,10 @@ type qualityFormat struct {
 	goodValues []string
 	// hasOPCDACode holds the addresses of the channels that have shown a good code of OPC DA.
 	hasOPCDACode map[string]bool
+	// isOPCDAField holds the quality fields that have shown one, by removeArrayIndexes of their names.
+	isOPCDAField map[string]bool
+	// hasGoodZero holds the addresses of the channels that had the status code 0 before any code of OPC DA.
+	hasGoodZero map[string]bool
 }
 
 func (f *qualityFormat) isOPCDA() bool { return len(f.hasOPCDACode) > 0 }
@@ -58,8 +62,20 @@ func (f *qualityFormat) parse(text, name, address string) (Reading, error) {
 		isGood = true
 	case isCode && code >= minGoodOPCDA && code <= maxGoodOPCDA:
 		isGood, f.hasOPCDACode[address] = true, true
+		if len(f.isOPCDAField) < maxCachedNameCount {
+			f.isOPCDAField[removeArrayIndexes(name)] = true
+		}
 	case isCode && code == 0 && strings.HasSuffix(table.NormalizeName(name), "statuscode"):
-		isGood = !f.hasOPCDACode[address]
+		if f.hasOPCDACode[address] || f.isOPCDAField[removeArrayIndexes(name)] {
+			break
+		}
+		if f.isOPCDA() && !f.hasGoodZero[address] {
+			return Reading{}, &table.AmbiguityError{
+				Problem: "the status code 0 is good in OPC UA and bad in OPC DA, whose codes another field has",
+				Setting: "good_quality", Choices: "the list of good values",
+			}
+		}
+		isGood, f.hasGoodZero[address] = true, true
 	case badQuality.MatchString(text), isCode && (f.isOPCDA() || code >= minUncertainOPCUA || code < 0),
 		isCode && code == staleSparkplug:
 	default:
