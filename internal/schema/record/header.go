@@ -188,7 +188,7 @@ func (d *Decoder) assignOtherColumns(h *header, columnByChannel map[int]int) err
 	if len(h.bindings) == 0 {
 		return nil
 	}
-	repeated, times, err := h.findRepeatedColumns(isBound)
+	repeated, times, err := h.findRepeatedColumns(isBound, d.format.QualityField == table.NoField)
 	if err != nil {
 		return err
 	}

@@ -22,8 +22,6 @@ type repeatedColumns struct {
 	indexes []int
 	// step leads from a value to its columns, and is -1 or 1.
 	step int
-	// values holds the only columns that have one of indexes. It is nil if those apply to groups of values.
-	values []int
 }
 
 func getBaseName(name string) string {
@@ -65,11 +63,13 @@ type columnLayout struct {
 }
 
 // findRepeatedColumns returns the repeated qualities, statuses and flags, and the repeated times.
-func (h *header) findRepeatedColumns(isBound map[int]bool) ([]repeatedColumns, repeatedColumns, error) {
+func (h *header) findRepeatedColumns(
+	isBound map[int]bool, ignoresQualities bool,
+) ([]repeatedColumns, repeatedColumns, error) {
 	groups := []repeatedColumns{{indexes: h.listRepeatedTimes()}}
 	for _, role := range []qualifier{noQualifier, validFlag, invalidFlag, statusText, statusCode} {
 		_, indexes := h.listColumns(func(n *nameInfo) bool {
-			return n.qualifier == role && (role != noQualifier || n.isRecordQuality())
+			return !ignoresQualities && n.qualifier == role && (role != noQualifier || n.isRecordQuality())
 		})
 		groups = append(groups, repeatedColumns{indexes: indexes})
 	}
@@ -84,15 +84,22 @@ func (h *header) findRepeatedColumns(isBound map[int]bool) ([]repeatedColumns, r
 		if len(group.indexes) == 0 {
 			continue
 		}
-		if group.step = layout.chooseStep(group.indexes, isTime); group.step == 0 {
-			name := h.fields[group.indexes[0]].name
-			return nil, repeatedColumns{}, fmt.Errorf(
-				"each column %q may belong to the value before or after it; name them as in %q",
-				name, h.fields[h.bindings[len(h.bindings)-1].field].name+" "+name)
+		column, advice := h.bindings[len(h.bindings)-1].field, ""
+		if group.step = layout.chooseStep(group.indexes, isTime); group.step != 0 {
+			if column = layout.findAmbiguousChannel(group); isTime || column < 0 {
+				continue
+			}
 		}
 		if !isTime {
-			group.values = layout.listSingleValues(group)
+			advice = ", or set quality_field to " + table.NoField
 		}
+		name := h.fields[group.indexes[0]].name
+		problem := "may belong to the value before or after it"
+		if group.step != 0 {
+			problem = "may belong to one value or to all values before or after it"
+		}
+		return nil, repeatedColumns{}, fmt.Errorf("each column %q %s; name them as in %q%s",
+			name, problem, h.fields[column].name+" "+name, advice)
 	}
 	return groups[1:], groups[0], nil
 }
@@ -115,7 +122,14 @@ func (l columnLayout) findValue(column, step int) int {
 // chooseStep returns the repeatedColumns.step of indexes, or 0 if either side fits.
 func (l columnLayout) chooseStep(indexes []int, isTime bool) int {
 	first, last := indexes[0], slices.Max(indexes)
-	startsWithValue, endsWithValue := l.findValue(first, -1) >= 0, l.findValue(last, 1) >= 0
+	// A tag can have a qualifier's name, such as Status or U, unless that name repeats.
+	qualifiers, repeated := l.listColumns(func(n *nameInfo) bool {
+		return n.qualifier != noQualifier &&
+			(!isTime || n.qualifier != machineQualifier && n.qualifier != zoneQualifier)
+	})
+	tags := slices.DeleteFunc(qualifiers, func(index int) bool { return slices.Contains(repeated, index) })
+	startsWithValue := l.findValue(first, -1) >= 0 || len(tags) > 0 && tags[0] < first
+	endsWithValue := l.findValue(last, 1) >= 0 || len(tags) > 0 && slices.Max(tags) > last
 	startsWithChannel, endsWithChannel := l.bindings[0].field < first, l.bindings[len(l.bindings)-1].field > last
 	switch {
 	case startsWithChannel, startsWithValue && !endsWithValue, startsWithValue && !isTime && !endsWithChannel:
@@ -124,6 +138,18 @@ func (l columnLayout) chooseStep(indexes []int, isTime bool) int {
 		return -1
 	}
 	return 0
+}
+
+// findAmbiguousChannel returns the column of a channel that group may or may not describe, or -1. Another value
+// separates it from its column of group, in a header in which such a column also describes a single value.
+func (l columnLayout) findAmbiguousChannel(group *repeatedColumns) int {
+	values := l.listSingleValues(group)
+	for _, b := range l.bindings {
+		if values != nil && !slices.Contains(values, b.field) && len(group.listOwnColumns(b.field)) > 0 {
+			return b.field
+		}
+	}
+	return -1
 }
 
 // listSingleValues returns the value next to each column of group, or nil if each of those has another beside it.
@@ -142,9 +168,6 @@ func (l columnLayout) listSingleValues(group *repeatedColumns) []int {
 
 // listOwnColumns returns the nearest run of adjacent columns on the side that belongs to the value at column.
 func (c repeatedColumns) listOwnColumns(column int) []int {
-	if c.values != nil && !slices.Contains(c.values, column) {
-		return nil
-	}
 	var own []int
 	position, _ := slices.BinarySearch(c.indexes, column)
 	for position += min(c.step, 0); position >= 0 && position < len(c.indexes); position += c.step {
