@@ -225,7 +225,7 @@ func (d *Decoder) reportUnused(r *rawRecord) {
 
 // countDecisions returns how many of the input's conventions are known. It never decreases.
 func (d *Decoder) countDecisions() int {
-	count := 0
+	count := len(d.times.hasTimeOfDay)
 	for _, isDecided := range []bool{
 		d.numbers.IsDecided(), d.times.dates.IsDecided(), d.times.numberKind.isDecided(), d.qualities.isOPCDA(),
 	} {

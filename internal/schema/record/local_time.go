@@ -28,6 +28,9 @@ type timeFormat struct {
 	fieldLocation          *time.Location
 	numberKind             numberKind
 	sequences              map[string]sequence
+	// hasTimeOfDay holds the date fields that have shown a time other than midnight. A key also names the record's
+	// other time fields.
+	hasTimeOfDay map[string]bool
 }
 
 // sequence is the end of a series of times. step is the last difference that was not 0.

@@ -154,11 +154,12 @@ func (d *Decoder) selectAmongTimes(r *rawRecord, indexes []int) ([]int, error) {
 		shapes[position] = getTimeShape(r.texts[index])
 	}
 	for position, index := range indexes {
-		if _, _, isDate := r.cutMidnight(index); isDate && slices.ContainsFunc(indexes, func(other int) bool {
-			shape := getTimeShape(r.texts[other])
-			return other != index &&
-				(shape == clockShape || shape == wholeShape && getPreference(other) >= samplePreference)
-		}) {
+		if shapes[position] != wholeShape || !r.fields[index].info.isDateOnly {
+			continue
+		}
+		if isDate, err := d.isPaddedDate(r, index, indexes); err != nil {
+			return nil, err
+		} else if isDate {
 			shapes[position] = dateShape
 		}
 	}
@@ -180,6 +181,47 @@ func (d *Decoder) selectAmongTimes(r *rawRecord, indexes []int) ([]int, error) {
 	}
 	// The second field has a spelling that is no time by itself. Leaving it out would move the record to midnight.
 	return indexes[:2], nil
+}
+
+// isPaddedDate reports whether the timestamp at index, which has the name of a date, leaves the time of day to
+// another of indexes. Those are sorted by preference.
+func (d *Decoder) isPaddedDate(r *rawRecord, index int, indexes []int) (bool, error) {
+	name := r.fields[index].name
+	names := []string{removeArrayIndexes(name)}
+	for _, other := range indexes {
+		names = append(names, getLastKey(r.fields[other].name))
+	}
+	key := strings.Join(names, "\n")
+	_, _, isMidnight := r.cutMidnight(index)
+	if !isMidnight && len(d.times.hasTimeOfDay) < maxCachedNameCount {
+		if d.times.hasTimeOfDay == nil {
+			d.times.hasTimeOfDay = map[string]bool{}
+		}
+		d.times.hasTimeOfDay[key] = true
+	}
+	if !isMidnight || d.times.hasTimeOfDay[key] {
+		return false, nil
+	}
+	var err error
+	for _, other := range indexes {
+		f, shape := r.fields[other], getTimeShape(r.texts[other])
+		switch {
+		case other == index:
+		case shape != clockShape && (shape != wholeShape || f.info.getTimePreference() < samplePreference):
+		case f.info.timeRank == plainTime, other == indexes[0]:
+			return true, nil
+		case !strings.HasSuffix(r.texts[index], r.texts[other]):
+			choice := f.name
+			if shape == clockShape {
+				choice = name + "+" + f.name
+			}
+			err = &table.AmbiguityError{
+				Problem: fmt.Sprintf("%.40q is midnight or a date without a time of day", r.texts[index]),
+				Setting: "time_field", Choices: fmt.Sprintf("%q or %q", name, choice),
+			}
+		}
+	}
+	return false, r.newError(index, err)
 }
 
 // midnightSuffix captures the date and the zone of a date that was exported with the time of day 0.
