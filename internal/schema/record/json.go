@@ -231,7 +231,10 @@ func (b *jsonBinder) visitObject(members map[string]any, position jsonPosition, 
 		position.shared.parent.ownsTimes = !hasValue && !headerPath.MatchString(objectAlias)
 	}
 	position.scope = &scope{parent: position.scope, key: position.alias}
-	position.scope.ownsTimes = hasValue && !b.hasTimeName(position.alias) ||
+	// In {"meta": {"v": 2, "timestamp": ...}}, v can be a version and the time that of the record.
+	canBeHeader := headerPath.MatchString(getLastKey(position.path)) &&
+		b.addresses.findChannel(position.alias).channel < 0
+	position.scope.ownsTimes = hasValue && !canBeHeader && !b.hasTimeName(position.alias) ||
 		slices.ContainsFunc(o.scalarKeys, func(key string) bool {
 			return b.isChannelMember(key, position, objectAlias)
 		})

@@ -56,7 +56,7 @@ func (b *jsonBinder) flattenQualities(members map[string]any, position jsonPosit
 		switch code := b.reduceQuality(member); {
 		case code != nil && (info.isRecordQuality() || isObject && (isTag || hasCode || info.qualifier == statusCode)):
 			members[key] = code
-		case info.isRecordQuality() && (isTag || resemblesQuality(member)):
+		case info.isRecordQuality() && (isTag || b.format.QualityField != "" || b.resemblesQuality(member)):
 			text, _ := json.Marshal(member) // As an unknown quality, it asks for a setting.
 			members[key] = string(text)
 		}
@@ -64,13 +64,14 @@ func (b *jsonBinder) flattenQualities(members map[string]any, position jsonPosit
 }
 
 // resemblesQuality tells an unknown structure of codes, flags or verdicts from measurements such as {"thd": 3.1}.
-func resemblesQuality(node any) bool {
+func (b *jsonBinder) resemblesQuality(node any) bool {
 	switch node := node.(type) {
 	case []any:
-		return slices.ContainsFunc(node, resemblesQuality)
+		return slices.ContainsFunc(node, b.resemblesQuality)
 	case map[string]any:
 		for key, member := range node {
-			if _, isNumber := member.(json.Number); codeKey.MatchString(key) || !isNumber && resemblesQuality(member) {
+			_, isNumber := member.(json.Number)
+			if codeKey.MatchString(key) || b.resemblesQuality(member) && (!isNumber || b.isChannelKey(key)) {
 				return true
 			}
 		}
@@ -79,6 +80,13 @@ func resemblesQuality(node any) bool {
 		return !strings.Contains(node.String(), ".")
 	}
 	return goodQuality.MatchString(fmt.Sprint(node)) || badQuality.MatchString(fmt.Sprint(node))
+}
+
+// isChannelKey reports whether key is the last key of a selected channel's address.
+func (b *jsonBinder) isChannelKey(key string) bool {
+	return slices.ContainsFunc(b.addresses.selection, func(index int) bool {
+		return strings.EqualFold(getLastKey(b.addresses.channels[index].Address), key)
+	})
 }
 
 // reduceQuality returns the scalar that a structured quality amounts to, or nil if that is unknown.
