@@ -75,6 +75,7 @@ type Directive struct {
 	// rollback until the device's next Checkpoint.
 	Checkpoint Checkpoint
 	// ReceivedEnd shows an accepted device which rows a power loss took after they were sent. It can be zero.
+	// With OtherEpoch it has only a BootCount, that of the newest start that the twin knows.
 	ReceivedEnd ReceivedEnd
 	// ModelHash names the codec model of the registered schema that is saved in Epoch, or is 0.
 	ModelHash uint64

@@ -15,6 +15,9 @@ const minCheckpointInterval = time.Second
 // Everything that shore has confirmed ends here. The error, if there is one, ends the connection.
 func (s *Sender) changeEpoch(now time.Duration, directive *protocol.Directive) error {
 	previous := s.spool.GetEpoch()
+	if directive.Status == protocol.OtherEpoch {
+		s.spool.RelistEarlierBoots(directive.ReceivedEnd.BootCount)
+	}
 	s.reportError(s.spool.StartEpoch(directive.Epoch, directive.Checkpoint, s.timeline.getTimeMs(now)))
 	if previous == 0 {
 		// Nothing was confirmed yet, and shore takes the incarnation into whichever epoch it is in.

@@ -73,7 +73,6 @@ func (s *Spool) StartEpoch(epoch protocol.Epoch, held protocol.Checkpoint, nowMs
 	if untilMs := cmp.Or(s.getStartTime(oldest), nowMs); !isOwn && held.TimeMs != 0 && held.TimeMs < untilMs {
 		s.addLostRange(protocol.LostRange{FromMs: held.TimeMs, ToMs: untilMs, End: s.locateRow(oldest.rows.Start)})
 	}
-	s.relistEarlierBoots()
 	// The epoch that could have said which rows it had received is gone.
 	for _, lost := range s.unsynced {
 		s.sentOnly = appendOrJoin(s.sentOnly, lost)

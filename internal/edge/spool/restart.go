@@ -39,18 +39,17 @@ func (s *Spool) startBoot(isClosed bool) {
 	}
 }
 
-// relistEarlierBoots lists the starts from that of the first pending row on. A restored shore does not know the start
-// that it accepted last, and can know others with the same counts.
-func (s *Spool) relistEarlierBoots() {
+// RelistEarlierBoots must precede StartEpoch. It lists the last starts up to newestCount, that of the newest one that
+// the epoch knows, or else the oldest. The epoch need not know the start that was accepted last. 0 changes nothing.
+func (s *Spool) RelistEarlierBoots(newestCount uint64) {
 	var boots []protocol.Boot
-	firstPending := s.GetFirstPending()
 	for _, f := range s.files {
-		if f.rows.End >= firstPending && f.bootNonce != 0 && f.bootCount < s.boot.Count {
+		if f.bootNonce != 0 && f.bootCount < s.boot.Count && (f.bootCount <= newestCount || len(boots) == 0) {
 			boots = append(boots, protocol.Boot{Count: f.bootCount, Nonce: f.bootNonce})
 		}
 	}
-	if boots = slices.Compact(boots); len(boots) > 0 {
-		s.earlierBoots = boots[:min(len(boots), protocol.MaxEarlierBootCount)]
+	if boots = slices.Compact(boots); len(boots) > 0 && newestCount != 0 {
+		s.earlierBoots = boots[max(len(boots)-protocol.MaxEarlierBootCount, 0):]
 	}
 }
 

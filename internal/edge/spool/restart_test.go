@@ -91,3 +91,17 @@ func TestRowsOfTheRunningStartAreNoLoss(t *testing.T) {
 	s.RecordAcceptance(protocol.ReceivedEnd{RowPosition: protocol.RowPosition{BootCount: 1, Index: 10}})
 	expect.Equal(t, "loss count", len(s.ListUnreportedLosses()), 0)
 }
+
+func TestEarlierBootsIncludeTheNewestStartOfARestoredShore(t *testing.T) {
+	disk := newFaultyDisk()
+	for run := range 30 {
+		expect.NoError(t, appendRows(openSpool(t, disk, spool.Options{}), run, run+1))
+	}
+	s := openSpool(t, disk, spool.Options{})
+	for _, newestCount := range []uint64{1, 13, 30} {
+		s.RelistEarlierBoots(newestCount)
+		expect.NoError(t, s.StartEpoch(protocol.Epoch(newestCount), protocol.Checkpoint{}, 0))
+		_, earlier := s.DescribeBoots()
+		expect.Equal(t, "count of the last listed start", earlier[len(earlier)-1].Count, newestCount)
+	}
+}

@@ -113,7 +113,9 @@ func (s *Site) refuseOtherEpoch(device *deviceState, candidate *registration) bo
 		s.workers[0].resetDevice(device)
 		s.markTouched(device)
 	}
-	s.sendDirective(device, candidate.incarnation, protocol.Directive{Status: protocol.OtherEpoch})
+	directive := protocol.Directive{Status: protocol.OtherEpoch}
+	directive.ReceivedEnd.BootCount = device.lineages.GetNewestBootCount()
+	s.sendDirective(device, candidate.incarnation, directive)
 	return true
 }
 

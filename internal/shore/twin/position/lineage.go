@@ -155,6 +155,15 @@ func (l Lineages) AddSegment(number uint32, boot protocol.Boot) Position {
 // GetFirstBootCount returns the count of the first start that registered. l must not be empty.
 func (l Lineages) GetFirstBootCount() uint64 { return l[0].firstCount }
 
+// GetNewestBootCount returns the count of the start that a registration must list to continue the lineage, or 0.
+func (l Lineages) GetNewestBootCount() uint64 {
+	if len(l) == 0 {
+		return 0
+	}
+	boots := l[len(l)-1].boots
+	return boots[len(boots)-1].Count
+}
+
 // GetLastSharedCount returns the count of the last start that lineage number shares with an earlier one, or 0.
 func (l Lineages) GetLastSharedCount(number uint32) uint64 {
 	if l[number-1].parent == 0 {
