@@ -55,7 +55,7 @@ func selectRuns(
 	windowScanCount := min(runScanCount, maxRunSampleCount/len(channels.Channels))
 	s.windowMs = max(int64(float64(windowScanCount)/scanRate), 1)
 	readLimit := maxReadFactor * (1 + scanBudget/windowScanCount)
-	if err := s.readWindows(ctx, s.listWindows(history.spans, readLimit), scanBudget/2); err != nil {
+	if err := s.readWindows(ctx, s.listWindows(s.trimSpans(history.spans), readLimit), scanBudget/2); err != nil {
 		return nil, err
 	}
 	spans := slices.Clone(history.spans)
@@ -88,6 +88,18 @@ func (s *selector) measureScanRate(ctx context.Context, spans []span) (float64, 
 		}
 	}
 	return 0, nil
+}
+
+// trimSpans shortens each span by up to half a window at both ends, since a window that lies mostly outside a span
+// need not be as expensive.
+func (s *selector) trimSpans(spans []span) []span {
+	spans = slices.Clone(spans)
+	for index := range spans {
+		trimmed := &spans[index]
+		marginMs := min(s.windowMs, trimmed.LastMs-trimmed.FirstMs) / 2
+		trimmed.FirstMs, trimmed.LastMs = trimmed.FirstMs+marginMs, trimmed.LastMs-marginMs
+	}
+	return spans
 }
 
 // listWindows returns about limit unread windows that overlap spans, in their order.
