@@ -50,9 +50,14 @@ func TestOPCUAKeepsToTheItemLimitInOneSession(t *testing.T) {
 func TestOPCUAValueIsStoredWhenTheServerExposedItWhateverTheSourceClockShows(t *testing.T) {
 	options, _ := startFaultyOPCUAServer(t,
 		`{"name": "behind", "clockErrorMs": -30000}`, `{"name": "ahead", "clockErrorMs": 30000}`)
+	defaultRecorder, _ := startSource(t, options, ",type\nahead,0,0,low,float")
 	options.Settings.Timestamps = config.TimestampsServer
 	r, _ := startSource(t, options, ",type\nbehind,0,0,low,float\nahead,0,0,low,float")
-	for _, name := range []string{"behind", "ahead"} {
+	for _, test := range []struct {
+		r    *Recorder
+		name string
+	}{{r, "behind"}, {r, "ahead"}, {defaultRecorder, "ahead"}} {
+		r, name := test.r, test.name
 		r.WaitUntil(t, "30 samples", func() bool { return len(r.getSamples(name)) > 30 })
 		for _, s := range r.getSamples(name) {
 			// The value is the time at which the server got it. The clock offset is rounded down.

@@ -49,6 +49,7 @@ func TestAlarmsUnderRandomFaultsThatOnceFailed(t *testing.T) {
 	}
 	// In 100151 the last row of a live frame is damaged, and refused ones follow it.
 	runAlarmSeed(t, 100151, addDeviceActions)
+	runAlarmSeed(t, 320285, addDeviceActions)
 	// In 330219 refused rows follow a lost live row. 500105 and 504057 fail if shore ignores checkpoints.
 	for _, seed := range []uint64{330219, 500105, 504057} {
 		runAlarmSeed(t, seed, addDeviceActions)

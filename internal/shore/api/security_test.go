@@ -139,7 +139,7 @@ func TestUnreadLargeRepliesYieldTheirMemory(t *testing.T) {
 	c.AddDevice("holm", "wtg1")
 	channels := make([]schema.Channel, schema.MaxChannelCount)
 	for index := range channels {
-		channels[index] = schema.Channel{Name: fmt.Sprintf("%0128d", index), Unit: strings.Repeat("u", 128)}
+		channels[index] = schema.Channel{Name: fmt.Sprintf("%0128d", index), Unit: strings.Repeat("u", 104)}
 	}
 	for index := range 8 {
 		c.AddDevice(site, fmt.Sprintf("%0128d", index), channels...)
