@@ -247,3 +247,25 @@ func TestRefusedSampleAmongLostRowsDoesNotEndTheirGap(t *testing.T) {
 	f.expectGaps("speed", f.nowMs, history.Gap{FromMs: startMs + 901, ToMs: startMs + 1500, Reason: history.GapLost},
 		history.Gap{FromMs: startMs + 1600, ToMs: startMs + 3000, Reason: history.GapLost})
 }
+
+func TestCrashAndListEditInAnOutageLeaveOneGap(t *testing.T) {
+	for _, edited := range []schema.Channel{
+		{Name: "speed", Priority: schema.Low, Bound: 1, MaxBound: 1}, {Name: "speed", Priority: schema.Normal},
+	} {
+		f := newFixture(t, Options{})
+		first := f.addCountingDevice("a", schema.Channel{Name: "speed", Priority: schema.Low})
+		f.save(first.startSegment(schema.Low, false).encodeTimes(startMs))
+		f.nowMs += 6000
+		second := f.crashDevice(first, []schema.Channel{edited})
+		f.save(second.startSegment(edited.Priority, false).encodeTimes(f.nowMs))
+		first.incarnation, first.segmentCount = second.incarnation, 10
+		earlier := first.startSegment(schema.Low, true)
+		earlier.nextRows = schema.FrameRows{IsStated: true, Start: 1, End: 21}
+		f.save(earlier.encodeTimes(startMs+1000, startMs+2000))
+		later := second.startSegment(edited.Priority, true)
+		later.header.CleanFromCount = second.register.CleanFromCount
+		f.save(later.encodeTimes(startMs+4000, startMs+5000))
+		f.saveCheckpoint(second)
+		f.expectGaps("speed", f.nowMs, history.Gap{FromMs: startMs + 2001, ToMs: startMs + 4000, IsUncertain: true})
+	}
+}

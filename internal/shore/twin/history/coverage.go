@@ -1,7 +1,6 @@
 package history
 
 import (
-	"cmp"
 	"encoding/binary"
 	"slices"
 	"sync"
@@ -69,9 +68,9 @@ func (h *hole) hasDowntime(lastMs, nextMs, intervalMs int64) bool {
 	switch {
 	case h.isUncertain && lastMs < h.minMs && h.maxMs < nextMs:
 		return lastMs+intervalMs <= h.maxMs
-	case h.isUncertain && !h.endsAtSample:
-		// h holds samples with refused timestamps, and the crash can lie between any two.
-		return nextMs-lastMs > cmp.Or(intervalMs*3/2, sampleJitterMs)
+	case h.isUncertain && !h.endsAtSample && intervalMs == 0:
+		// h holds samples. Without an interval, no distance between two of those shows that one is missing.
+		return lastMs < h.minMs && nextMs-lastMs > sampleJitterMs
 	}
 	return nextMs-lastMs > intervalMs*3/2
 }

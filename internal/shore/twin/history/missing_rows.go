@@ -63,7 +63,7 @@ type neighbours struct {
 	afterMs, beforeMs int64
 	// hasPrevious means that afterMs is of a sample before the range. Otherwise it is of the first one in it, or 0.
 	hasPrevious bool
-	// joinedMs is the lane's last time before the range if the channel was not in the lane then, and otherwise 0.
+	// joinedMs is the lane's last time before the range, or 1, if the channel was not in the lane then, else 0.
 	// Its former lane decides whether it has lost samples up to then.
 	joinedMs int64
 }
@@ -165,8 +165,8 @@ func (m *MissingRows) addRows(frame *Frame) {
 			// A channel that is new to the lane lacks nothing before its live value, or else the lane's last sample.
 			var joinedMs int64
 			if timeMs == 0 && !m.end.SharesBoot(frame.End) {
-				joinedMs = m.getNewestMs()
-				timeMs = cmp.Or(frame.getAsOfMs(channels, column), joinedMs)
+				joinedMs = max(m.getNewestMs(), 1)
+				timeMs = cmp.Or(frame.getAsOfMs(channels, column), m.getNewestMs())
 			}
 			added.columns = append(added.columns, neighbours{timeMs, timeMs, timeMs != 0, joinedMs})
 		}
