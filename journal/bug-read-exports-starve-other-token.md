@@ -6,8 +6,8 @@
 
 **Cause.** One token could hold all six scans of a site, each for a device's whole range.
 
-**Fix.** A token holds at most five. A stream yields its scan after 2 s if another waits, and a waiting stream sends
-heartbeats.
+**Fix.** A token holds at most five. A waiting stream sends heartbeats. A time slice of 2 s per scan was removed
+again: where a decode took that long, concurrent exports sent one message per decode.
 
 **Tests.** `TestHistoryStreamSendsHeartbeatsWhileItsTokenHasNoScanSlot`.
 

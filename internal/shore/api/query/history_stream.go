@@ -24,9 +24,6 @@ const (
 // It exceeds the time to decode the current spans again.
 const scanStallTimeout = 100 * time.Millisecond
 
-// scanTimeSlice is how long a stream that is not stalled keeps its scan while another waits.
-const scanTimeSlice = 2 * time.Second
-
 // StreamHistory sends the history of t's streams, device after device.
 func (s *Site) StreamHistory(
 	ctx context.Context, t *selection.Target, request *apiv1.StreamHistoryRequest,
@@ -68,13 +65,13 @@ func (s *Site) StreamHistory(
 }
 
 // streamDevice sends all of a device's history but the last message. If another stream waits, the scan gives up
-// its slot and its decoded samples when the client is stalled, or after scanTimeSlice.
+// its slot and its decoded samples when the client is stalled. It keeps them otherwise, because each pause costs a
+// decode of the current spans.
 func (s *Site) streamDevice(ctx context.Context, writer *chunkWriter, sender *historySender) error {
 	slots := s.Admission.StreamScans
-	var acquiredAt time.Duration
 	acquireSlot := func() (func(), error) {
 		sender.isQueued.Store(true)
-		defer func() { sender.isQueued.Store(false); acquiredAt = clock.Now() }()
+		defer sender.isQueued.Store(false)
 		return slots.Acquire(ctx, s.Name, 1, admission.RequestTimeout)
 	}
 	// release is nil after a failed acquire.
@@ -95,7 +92,7 @@ func (s *Site) streamDevice(ctx context.Context, writer *chunkWriter, sender *hi
 				return nil
 			}
 			result, isStalled := slots.StartWrite(s.Name, scanStallTimeout, writer.flush)
-			if !isStalled && (clock.Now()-acquiredAt < scanTimeSlice || !slots.HasWaitingRequest(s.Name)) {
+			if !isStalled {
 				return <-result
 			}
 			return &history.Pause{Wait: func() (err error) {
