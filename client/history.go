@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -221,6 +222,9 @@ func (c *Client) ReadAnnouncements(ctx context.Context, query Query, visit func(
 			&apiv1.ListAnnouncementsRequest{
 				Streams: query.Patterns, From: convertTime(query.From), To: convertTime(query.To), PageToken: token,
 			}, query.Patterns...)
+		if connect.CodeOf(err) == connect.CodeAborted && len(partial.Sites) > 0 {
+			return partial.getError() // All other sites are complete.
+		}
 		for _, announcement := range response.GetAnnouncements() {
 			if err := visit(announcement); err != nil {
 				return err

@@ -46,11 +46,12 @@ func (s *Server) ListAnnouncements(
 		},
 	}.run(ctx, s, p.Target)
 	if failover.IsUnavailable(err) && s.maySkipSite(ctx, p.Target.Site, targets) {
+		p.SkippedSite = cmp.Or(p.SkippedSite, p.Target.Site)
 		unavailable := appendSiteError(nil, p.Target.Site, err)
 		response, err = &apiv1.ListAnnouncementsResponse{UnavailableSites: unavailable}, nil
 	}
 	if err == nil {
-		response.NextPageToken = cmp.Or(response.NextPageToken, p.NextSiteToken)
+		response.NextPageToken = p.BuildNextToken(response.NextPageToken)
 	}
 	return response, err
 }

@@ -44,10 +44,11 @@ func (s *Server) GetHistory(ctx context.Context, request *apiv1.GetHistoryReques
 		},
 	}.run(ctx, s, p.Target)
 	if failover.IsUnavailable(err) && s.maySkipSite(ctx, p.Target.Site, targets) {
+		p.SkippedSite = cmp.Or(p.SkippedSite, p.Target.Site)
 		response, err = &apiv1.GetHistoryResponse{UnavailableSites: appendSiteError(nil, p.Target.Site, err)}, nil
 	}
 	if err == nil {
-		response.NextPageToken = cmp.Or(response.NextPageToken, p.NextSiteToken)
+		response.NextPageToken = p.BuildNextToken(response.NextPageToken)
 	}
 	return response, err
 }

@@ -112,3 +112,21 @@ func TestPagedReadsFailOverFromANodeWithoutAQuorum(t *testing.T) {
 		}
 	}
 }
+
+func TestPagedReadsThatSkipASiteEndWithAnError(t *testing.T) {
+	for index, skippedSite := range []string{site, "holm"} {
+		c, query := newTwoSites(t)
+		c.Nodes[index].SetMode(skippedSite, apitest.Isolated)
+		for _, method := range []string{"GetHistory", "ListAnnouncements"} {
+			for token := ""; ; {
+				page := postJSON(t, c.Nodes[1-index], apitest.ReadToken, method,
+					fmt.Sprintf(`{"streams": ["*/*/*"], "from": %q, "pageSize": 1, "pageToken": %q}`,
+						query.From.Format(time.RFC3339), token))
+				if token, _ = page["nextPageToken"].(string); token == "" {
+					expect.Equal(t, "last code of "+method+" without "+skippedSite, page["code"], "aborted")
+					break
+				}
+			}
+		}
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"strings"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -20,6 +21,9 @@ import (
 )
 
 const pageTokenVersion = 1
+
+// skippedSiteSeparator, which is not in the base64 alphabet, precedes the first skipped site in a page token.
+const skippedSiteSeparator = "."
 
 // TimeRange runs from fromMs, inclusive, to toMs, exclusive.
 type TimeRange struct {
@@ -125,10 +129,28 @@ type Page struct {
 	Start  PageToken
 	// NextSiteToken continues the request once target is exhausted. It is empty for the last site.
 	NextSiteToken string
+	// SkippedSite is the first site that the request skipped because it was unavailable.
+	SkippedSite string
+}
+
+// BuildNextToken returns the next page's token from siteToken, the one in the target's response. A request with a
+// SkippedSite never gets an empty token: its last one fails, so a partial result cannot pass as complete.
+func (p *Page) BuildNextToken(siteToken string) string {
+	token, _, _ := strings.Cut(siteToken, skippedSiteSeparator) // A forwarded response has the suffix.
+	token = cmp.Or(token, p.NextSiteToken)
+	if p.SkippedSite == "" {
+		return token
+	}
+	return token + skippedSiteSeparator + p.SkippedSite
 }
 
 // FindPage returns the page that the token text names, or the first page if text is empty.
 func FindPage(targets []*selection.Target, text string) (Page, error) {
+	text, skippedSite, hasSkipped := strings.Cut(text, skippedSiteSeparator)
+	if hasSkipped && text == "" {
+		return Page{}, apierror.New(connect.CodeAborted,
+			"the result is incomplete: site %q was unavailable; repeat the request without page_token", skippedSite)
+	}
 	start, index := PageToken{site: targets[0].Site}, 0
 	if text != "" {
 		var err error
@@ -144,7 +166,7 @@ func FindPage(targets []*selection.Target, text string) (Page, error) {
 				"page_token belongs to a request with other patterns")
 		}
 	}
-	result := Page{Target: targets[index], Start: start}
+	result := Page{Target: targets[index], Start: start, SkippedSite: skippedSite}
 	if index+1 < len(targets) {
 		result.NextSiteToken = (&PageToken{site: targets[index+1].Site}).encode()
 	}
