@@ -2,8 +2,11 @@ package query_test
 
 import (
 	"context"
+	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -54,4 +57,69 @@ func TestHistoryStreamSendsHeartbeatsWhileItsTokenHasNoScanSlot(t *testing.T) {
 		}))
 		expect.Equal(t, "sample count", sampleCount, 1)
 	}
+}
+
+// hookContext calls onDone whenever an operation prepares to wait for its cancellation.
+type hookContext struct {
+	context.Context
+	onDone func()
+}
+
+func (c *hookContext) Done() <-chan struct{} {
+	c.onDone()
+	return c.Context.Done()
+}
+
+func TestHistoryStreamKeepsItsScanSlotAfterASlowDecode(t *testing.T) {
+	c := apitest.NewFleet(t, 1, map[string][]int{apitest.Site: {0}})
+	channels, row := make([]schema.Channel, 200), apitest.Readings{}
+	for index := range channels {
+		channels[index].Name = fmt.Sprint("c", index)
+		row[channels[index].Name] = 1.0
+	}
+	request := &apiv1.StreamHistoryRequest{From: timestamppb.New(time.UnixMilli(c.NowMs()))}
+	device := c.AddDevice(apitest.Site, "wtg1", channels...)
+	for range 200 {
+		request.To = timestamppb.New(time.UnixMilli(device.Write(row) + 1))
+	}
+	replica, _ := c.Nodes[0].GetReplica(apitest.Site)
+	target := &selection.Target{Patterns: expect.Must(pattern.ParseList([]string{"fenmark/wtg1/*"}))}
+	// In virtual time, no write reaches the stall timeout.
+	synctest.Test(t, func(t *testing.T) {
+		site := query.Site{
+			Site:      live.NewSite(apitest.Site, replica, schema.DefaultLagLimits(), nil),
+			Admission: admission.New(1, 1<<30),
+		}
+		slots := admission.NewLimiter("history streams", admission.SlotCounts{Token: 1, Site: 1})
+		site.Admission.StreamScans = slots
+		ctx, _ := site.Admission.StartRequest(t.Context(), "reader", nil)
+		var isDelayed, hasYielded atomic.Bool
+		// Once the stream holds the slot, another request queues and the scan takes 3 s.
+		slowCtx := &hookContext{Context: ctx, onDone: func() {
+			if release, err := slots.Acquire(ctx, apitest.Site, 1, 0); err == nil {
+				release()
+			} else if !isDelayed.Swap(true) {
+				go func() {
+					release := expect.Must(slots.Acquire(ctx, apitest.Site, 1, time.Hour))
+					hasYielded.Store(true)
+					release()
+				}()
+				time.Sleep(3 * time.Second)
+			}
+		}}
+		sampleCount := 0
+		expect.NoError(t, site.StreamHistory(slowCtx, target, request, func(m *apiv1.StreamHistoryResponse) error {
+			for _, chunk := range m.Chunks {
+				if !hasYielded.Load() {
+					sampleCount += len(chunk.Values)
+				}
+			}
+			return nil
+		}))
+		synctest.Wait()
+		expect.Equal(t, "the queued request got the slot", hasYielded.Load(), true)
+		if sampleCount < 32_768 {
+			t.Errorf("the stream yielded after %d of 40,000 samples, expected at least a full message", sampleCount)
+		}
+	})
 }
