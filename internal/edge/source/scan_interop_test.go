@@ -73,8 +73,6 @@ type delivery struct {
 	hasMixedRates bool
 	// isCalm changes only the first tag in every scan, and the others in each tenth.
 	isCalm bool
-	// isSampled means that the server overwrites an update that it has not sampled yet, which depends on its load.
-	isSampled bool
 }
 
 var deliveries = []delivery{
@@ -189,19 +187,6 @@ func (u *turbine) recordScans(startMs int64) {
 	}
 }
 
-// removeUnreportedUpdates removes from the log what a sampling server has overwritten.
-func (u *turbine) removeUnreportedUpdates() {
-	for index, log := range u.log {
-		samples := u.getSamples(u.getTagName(index))
-		u.log[index] = append(log[:1], slices.DeleteFunc(log[1:], func(update tagUpdate) bool {
-			return !slices.ContainsFunc(samples, func(s sample) bool {
-				return max(s.timeMs-update.TimeMs, update.TimeMs-s.timeMs) <= u.resolution.Milliseconds() &&
-					s.text == fmt.Sprint(update.Value)
-			})
-		})...)
-	}
-}
-
 // countWrongSamples counts the samples, and those that the server's log does not have within the resolution.
 func (u *turbine) countWrongSamples(t *testing.T, listSamples func(index int) []sample) (sampleCount, wrongCount int) {
 	resolutionMs := u.resolution.Milliseconds()
@@ -292,9 +277,6 @@ func runTurbines(t *testing.T, list []delivery, settings config.Source, send fun
 }
 
 func (u *turbine) report(t *testing.T) {
-	if u.isSampled {
-		u.removeUnreportedUpdates()
-	}
 	sampleCount, wrongCount := u.countWrongSamples(t, func(index int) []sample {
 		return u.getSamples(u.getTagName(index))
 	})
@@ -337,22 +319,14 @@ func newUpdateSender(server *peertest.Server) func([]tagUpdate) {
 	}
 }
 
-func markSampled(list ...delivery) []delivery {
-	list = slices.Clone(list)
-	for index := range list {
-		list[index].isSampled = true
-	}
-	return list
-}
-
 func TestScansThroughNodeOPCUA(t *testing.T) {
 	options, server := startOPCUACommandServer(t)
-	runTurbines(t, markSampled(deliveries...), options.Settings, newUpdateSender(server), func() {})
+	runTurbines(t, deliveries, options.Settings, newUpdateSender(server), func() {})
 }
 
 func TestScansThroughAServerThatStalls(t *testing.T) {
 	options, server := startOPCUACommandServer(t)
-	list := markSampled(delivery{name: "stalls"}, delivery{name: "changes_stalls", stampsOnlyChanges: true})
+	list := []delivery{{name: "stalls"}, {name: "changes_stalls", stampsOnlyChanges: true}}
 	runTurbines(t, list, options.Settings,
 		newUpdateSender(server), func() {
 			for index := range *scanCount / 40 {
