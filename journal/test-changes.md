@@ -137,3 +137,51 @@ of ae0a3f7.
 Not reviewed: 66af542's hooks in the cluster simulation, and 58e03d2, which leaves a reproduction's JavaScript out of the
 strict type check. The reproduction of the dead Alertmanager connection needed an idle connection for its set-up; it passes
 with an unused port added to its filter, a change that is not reviewed either.
+
+## Changes from 98fb00c to 1b624c4
+
+A model that wrote none of these changes reviewed them. New tests, new cases and `testdata/known-bugs` are not listed.
+
+### Weaker
+
+| Commit | Change | Was the old test wrong? | Review |
+| --- | --- | --- | --- |
+| 40a0ac4 | `TestP5CollapseOfTheRateWidensAtOnce` skips on a lag of exactly 2.1 s and a capacity of exactly 262 kbps. | No. The 32-bit checksum made it fail. | Ran it: both cases skip. Any other miss still fails. Not accepted as a correction of the test: it is an [open regression](bug-diverged-frame-passes-checksum.md) of P2. |
+| 8b257e8 | For node-opcua, the scan tests remove from the reference log each update that has no sample. | Partly: a sampling server can overwrite an update. | Weaker than needed, since the product's output now trims its own reference. A mutant that discards 1 in 20 notifications of one tag had 18 wrong samples by the old check and passed the new one. A second run timed out while it waited for that tag's last value. The asyncua test passed with the mutant twice. Without the mutant, the old check found no wrong sample in one run. |
+| 8b257e8 | Their cost limit applies only if every measured scan is complete. | It depended on the machine's load. | Logged both conditions in one run: they agreed in 10 of 10 cases. Slightly weaker; accepted, since the same limit is asserted in virtual time. |
+| 8b257e8 | `TestOPCUAValueIsStoredWhenTheServerExposedItWhateverTheSourceClockShows` sets `timestamps: server`. | For a clock that is behind, since the default changed. Not for one that is ahead. | Ran the clock that is 30 s ahead with the default setting: it passes. That case lost its coverage of the default without need. 1b624c4 restores it. |
+| 6e62b73 | Alarm seed 320285 returns from the seeds that must pass to `TestKnownFailingSeeds`. | No. It was believed to report a repeat. | Ran it: it passes at 6e62b73, and 3 of 3 times at 49a4145. Weaker without need. 1b624c4 restores it. |
+| 6bc5ec5 | `TestRestartIsReportedUnlessTheSpoolWasClosed` asserts `CleanFromCount` instead of `Restart` messages. | No: the protocol changed. | As strict for a new spool. An upgraded spool still sends `Restart`, and package `session` passes with a panic planted there. |
+| 6bc5ec5 | `TestRollbackOfSavedRowsLosesNone`, an expected failure, is deleted. | It required an answer that [the evidence cannot give](open-rows.md). | Read only. Its replacement asserts the exact gap as `lost` and `uncertain`. The promise is weaker; accepted on that argument. |
+| 0fc3e0e | The alarm state test exempts `formerRule.rule` and `Device.needsDirective`. | No: the fields are new. | A mutant that restores a former rule without its delays and deadband passes package `alarm`, but fails `TestChangeOfThresholdRestartsTheOnDelay`. Accepted. |
+| 6466b45, 452a682, db3a764 | Two clicks on announcements and the click on "Export CSV" go through the DOM. The announcement is chosen by its text. | Updates could move the element, and the export could wait without a timeout. | Read only. The assertions remain, but an element that covers these controls would pass. Accepted. The cause of the export's one hang is not known. |
+
+### As strict or stricter
+
+| Commit | Change | Was the old test wrong? | Review |
+| --- | --- | --- | --- |
+| 9a80db8, e40a9b3 | Five golden files, a CRC and the checksum tests follow the 32-bit checksum. | No: the format changed. | Compared the golden files by script: apart from checksums, only the first frame and the state hash differ. `short_checksum.golden` equals the old `segment.golden`, and its test passes. As strict. |
+| 9a80db8 | The codec's cost limits count 16 checksum bits. An unshared frame's limits rise from 33–36 to 49–53 bits. | The same. | Read only. As strict for a frame's body. The upper limit rises by 17 bits, one more than the checksum. |
+| 40a0ac4 | `deadlines.txt` decimates 7 lanes instead of 6. | It recorded the discounted underestimate of frame sizes. | Read only. Still exact. |
+| 7a9a114, ff4e3ac | The upgrade test has a longer, wider trace and damages three times the bytes. It counts summarized raises, and waits 2 minutes for them instead of 1. | [Yes, in three ways](upgrade-test-duration.md). | Read only. The raised rows are still compared exactly, and the added minute is the summary interval. As strict. The width was not neutral: with one intact row, a lost gap briefly read `pending`, which is not tested. |
+| 2899af4 | A notifier test waits a literal 20 minutes. A directive is expected at the acknowledgement. | The second expected the delay that was the bug. | Read only. As strict, and stricter. |
+| 0fc3e0e | The scenarios `late` and `replaced` gain a `corrected` event, which the reference model checks. `TestOlderStateUndoesNothing` expects a higher generation instead of 3. | They kept a wrong time. Generations are now timestamps. | Read only. Stricter, and as strict. |
+| 9755fd1 | `TestEachTopicHasItsOwnDecimalMark` first sends `0.5`. Lines of `tables.txt` change their order. | It expected a guess for an ambiguous `1.250`. | Read only. As strict for the separation of topics. The old input is now skipped with a message. |
+| 534cfc7 | `TestMovedSampleIsFoundWithinItsTolerance` tests the tolerance at the last sample. | It took a possible return from another value for a repeat. | Read only. Both sides of the upper limit are tested, but no longer the lower limit. Accepted. |
+| 6bc5ec5 | `TestWindowsAgreeWithGapsInAnyRange` ends coverage one interval after the last sample. | Its model had the bug. | Read only. Still exact. |
+| 6bc5ec5, c8aaa9a | Two expected failures become assertions, one with 100 crashes instead of 12. Fourteen seeds must now pass. | No: bugs were fixed. | Read only. Every seed is still in a list. Stricter. |
+| 6e62b73 | The simulation excuses rows that a limited spool reports as lost. | No: the option is new. | Read only. Runs without the option are unchanged. |
+| 555b5d7 | `TestRemovalSurvivesASnapshotAndHistoryStillExpires` first applies an alarm command. | Its log now counted as an earlier release's. | Read only. Same assertions, and a new test covers the other log. As strict. |
+| 613185f, 4fc3ce0 | `TestAlertRulesUseExportedMetrics` exempts `twinsync_disk_free_bytes`. | No: another package exports the new metric. | Read only. `TestNodeExportsItsFreeSpace` checks it instead. As strict. |
+| b2f78fa, ee6393a | `TestChannelCostsEncodeOnlyOnAdmittedCores` accepts the admission timeout, has no client timeout and samples stacks less often. | It depended on CPU speed. | A mutant that releases the core before encoding fails it with 4 encoders. Accepted. |
+| a6174d6, 2305e9a | `TestDivergedLeaderHandsOverWhileTheSiteMovesAway` has 8 seeds and shorter waits. | Its replicas did not reliably diverge. | Ran the original seed and timing at a6174d6: they pass, so no failure is hidden. The final test fails without the fix of 42a4ef3. Accepted. |
+| a02918c | `TestOmittedStartsDoNotHideARollback` gives each start a segment. | It required a rollback for starts without rows, which a crash loop also produces. | The old input now fails, so the requirement is narrower. No row has those positions, and a new test asserts that case. Accepted. |
+| d81e88e | `TestRangeOfAYearDoesNotBlockBackfill` runs at most 200 rounds itself. | It depended on CPU speed. | Read only. Same expected samples. As strict. |
+| ac7dcec, 73ff8c7, 7d55719 | `bench` checks gaps and retries fewer errors. CI adds packages under `-race`, a lag check and a check for the releases' commits; the linter accepts an empty glob. | No. | Read only. No step is removed. Stricter. |
+| c32b450, 8df9d72, ed13d2b, cb52c1d, 0f4d62f, 0bc2404, 70e4ab1, 251f9a9, fc7104f, 6bc5ec5, 3f3c947, ecf9160, 0decdeb, 0d235ff | Fixtures, planted bugs and version numbers follow the product. `waitForExit` also waits during cleanup. | No. | Read only. As strict. |
+| 0fc3e0e, d546e27, 129c6fa | Dashboard and watch tests were deleted by accident, and restored. | No. | `git diff ccf6bb3 129c6fa` is empty for those tests. |
+| 3c78289, f69ac59 | One input each of `ambiguities.txt` and `siblings.txt` changes, with the same results for the remaining rows. | Each expected a guess that saved bad readings as good in other inputs. | Ran the old inputs: both are now refused, with the setting that resolves them. Accepted. |
+| 1b624c4 | `TestUnreadLargeRepliesYieldTheirMemory` has units of 104 characters instead of 128. | Its channel list exceeded the new size limit. | Read only. The replies are slightly smaller, and no assertion changes. Accepted. |
+
+After this review, 793242c removed the trimming of the log in the node-opcua tests, which restores their former check. Both
+then passed 20 of 20 runs. A server that is starved of CPU can still overwrite a scan, and fail them.
