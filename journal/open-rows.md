@@ -31,7 +31,7 @@ In each case, two executions leave the same bytes on the device and on shore.
 - A sample that a lane resumes with has no position. If a power loss takes only its row, a `lost` gap precedes it
   (`TestPowerLossOfARowThatALaneResumedWithLeavesNoGap`). For that reason `TestCapacitiesUnderRandomFaults` draws only kills.
 - After a run on a read-only spool, the first start on the repaired disk has a lower boot count. It spools its rows until the name is free.
-- Alarm seed 320285 reports one repeat. A review attributes it to the checker, which drops a repeated reading that the device keeps in a new scope.
+- Alarm seed 320285 passes, but reported one repeat with other timing. A review attributes it to the checker, which drops a repeated reading that the device keeps in a new scope.
 - Expired channel lists still count toward a device's limit. Rollups name a list by its index, and replicas can differ in their retention,
   so a removal needs a replicated horizon and stable indexes. It was not attempted.
 
