@@ -39,6 +39,8 @@ type Change struct {
 	// UncertaintyMs is how long before TimeMs the channel's previous value may have ended, apart from sampling.
 	// It is Never if the source may have dropped changes.
 	UncertaintyMs int64
+	// IsHeld means that the value is older than TimeMs, so that a late change can contradict it like a held sample.
+	IsHeld bool
 }
 
 func (c *Change) getValue() schema.QualifiedValue {
@@ -71,6 +73,8 @@ type Assembler struct {
 	hasContradiction bool
 	// backward holds the arguments of AddBackward that are in no scan yet.
 	backward []sample
+	// withdrawn holds the NoData samples that are yet to replace held ones.
+	withdrawn []sample
 
 	// intervalMs is Options.Interval, and periodMs the estimated scan period.
 	intervalMs, periodMs int64
@@ -180,6 +184,10 @@ func (a *Assembler) NextScan(nowMs int64) *Scan {
 		if count := a.correctHeldSamples(); len(a.samples) > 0 {
 			return a.buildScan(true, count)
 		}
+	}
+	if len(a.withdrawn) > 0 {
+		a.samples, a.withdrawn = append(a.samples, a.withdrawn...), nil
+		return a.buildScan(true, len(a.samples))
 	}
 	for len(a.samples) == 0 && !a.takeBackwardSample() {
 		if !a.assembleScan(nowMs) {

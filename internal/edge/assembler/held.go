@@ -157,8 +157,10 @@ func (a *Assembler) correctHeldSamples() (correctedCount int) {
 		if len(t.queue) == 0 || !t.isContradictedAt(t.queue[0].TimeMs) {
 			continue
 		}
+		// The true values of a backlog are yet to come, and each of them would correct all held samples again.
 		if t.backlogEndMs > 0 {
-			correctedCount += a.withdrawHeldSamples(channel)
+			a.withdrawSamples(channel, t.heldTimesMs, t.queue[0].TimeMs)
+			t.heldTimesMs, t.writtenMs = nil, t.queue[0].TimeMs-1
 			continue
 		}
 		for _, timeMs := range t.heldTimesMs {
@@ -183,16 +185,22 @@ func (a *Assembler) correctHeldSamples() (correctedCount int) {
 	return correctedCount
 }
 
-// withdrawHeldSamples replaces by NoData the held samples that the head of a backlog contradicts. Their true values are
-// yet to come, and each of those would otherwise correct all of them again.
-func (a *Assembler) withdrawHeldSamples(channel int) (withdrawnCount int) {
+// Withdraw states that a channel's held number ended at fromMs, and that its values since then are unknown.
+func (a *Assembler) Withdraw(channel int, fromMs int64) {
 	t := &a.tags[channel]
-	timesMs := removeThrough(t.heldTimesMs, t.queue[0].TimeMs-1)
-	for _, timeMs := range timesMs {
-		a.samples = append(a.samples, sample{timeMs, channel, schema.QualifiedValue{Quality: schema.NoData}})
+	t.queue = slices.DeleteFunc(t.queue, func(c pendingChange) bool { return c.IsHeld && c.TimeMs >= fromMs })
+	a.withdrawSamples(channel, t.preFailureTimesMs, fromMs)
+	if t.preFailureTimesMs = nil; t.held.Quality == schema.Good {
+		a.withdrawSamples(channel, t.heldTimesMs, fromMs)
+		t.heldTimesMs = nil
 	}
-	t.heldTimesMs, t.writtenMs = nil, t.queue[0].TimeMs-1
-	return len(timesMs)
+}
+
+// withdrawSamples replaces the samples at timesMs from fromMs on by NoData. It overwrites timesMs.
+func (a *Assembler) withdrawSamples(channel int, timesMs []int64, fromMs int64) {
+	for _, timeMs := range removeThrough(timesMs, fromMs-1) {
+		a.withdrawn = append(a.withdrawn, sample{timeMs, channel, schema.QualifiedValue{Quality: schema.NoData}})
+	}
 }
 
 // removeThrough removes the times up to limitMs from the ascending timesMs.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/schema"
 )
 
 const (
@@ -89,8 +90,14 @@ func (a *Assembler) takeChanges(g *group) {
 	for index := range a.samples {
 		s := &a.samples[index]
 		t := &a.tags[s.channel]
+		isHeld := t.queue[0].IsHeld
 		t.queue = slices.Delete(t.queue, 0, 1)
 		isBackward := s.timeMs <= t.changedMs
+		if s.Quality != schema.Good && t.held.Quality == schema.Good {
+			t.preFailureTimesMs = slices.Clone(t.heldTimesMs)
+		} else if s.Quality == schema.Good && !isHeld {
+			t.preFailureTimesMs = nil
+		}
 		t.held, t.changedMs = s.QualifiedValue, s.timeMs
 		if t.phaseMs += g.advanceMs; !g.hasTagJitter || !a.isJitter(s.timeMs-t.phaseMs) {
 			t.phaseMs = s.timeMs
@@ -100,6 +107,9 @@ func (a *Assembler) takeChanges(g *group) {
 			s.timeMs = max(g.timeMs, t.writtenMs+1)
 		}
 		t.writtenMs, t.heldTimesMs = s.timeMs, removeThrough(t.heldTimesMs, t.changedMs)
+		if isHeld {
+			t.heldTimesMs = append(t.heldTimesMs, s.timeMs)
+		}
 	}
 	a.spreadMs = max(g.lastMs-g.firstMs, a.spreadMs-int64(a.scanCount&1))
 	if a.isIdle && g.lastMs-g.previous.timeMs <= maxScanDelayMs+a.periodMs {

@@ -29,6 +29,8 @@ type tag struct {
 	phaseMs int64
 	// heldTimesMs holds the ascending times of the held samples that a late change can still contradict.
 	heldTimesMs []int64
+	// preFailureTimesMs is what heldTimesMs was when the tag failed. It lasts until a good change is in order.
+	preFailureTimesMs []int64
 	// unobservedMs is the end of the last time in which the source may have missed a change.
 	unobservedMs int64
 	// readMs is the argument of the last ConfirmValue.

@@ -15,15 +15,23 @@ type backwardValue struct {
 	publishMs, settledMs int64
 }
 
-// addBackwardSample gives sample to history alone. Nothing is held until a change is in order again, or the value has
+// addBackwardSample gives c to history alone. Nothing is held until a change is in order again, or the value has
 // settled.
-func (s *subscriptionState) addBackwardSample(sample record.Sample, publishMs int64) {
+func (s *subscriptionState) addBackwardSample(c change, publishMs int64) {
+	sample := c.Sample
 	settledMs := publishMs + (publishMs - sample.Time.Ms) + assembler.MaxMargin.Milliseconds()
 	s.items[sample.Channel].backward = &backwardValue{sample.Reading, publishMs, settledMs}
-	s.changes = append(s.changes, change{Sample: sample, isBackward: true})
+	c.isBackward = true
+	s.changes = append(s.changes, c)
 	s.writer.warn(clockWarning, "a source timestamp precedes its channel's previous sample; "+slowClockAdvice, nil,
 		"channel", s.writer.channels[sample.Channel].Name,
 		"delay", (time.Duration(publishMs-sample.Time.Ms) * time.Millisecond).String())
+}
+
+// deferRestoredValue keeps the bad status until a backlog would have continued. A backlog is no longer than the failure.
+func (i *monitoredItem) deferRestoredValue(reading record.Reading, times publishTimes) {
+	waitMs := min(times.publishMs-i.failedMs+max(i.lateMs, 0), maxLatenessMs) + assembler.MaxMargin.Milliseconds()
+	i.backward = &backwardValue{reading, times.publishMs, times.publishMs + waitMs}
 }
 
 // settleBackwardValues makes a change of each backward value that the source still had when the server published it.
@@ -31,7 +39,7 @@ func (s *subscriptionState) settleBackwardValues() {
 	for index := range s.items {
 		if item := &s.items[index]; item.backward != nil && s.publishMs >= item.backward.settledMs {
 			item.lastMs = max(item.backward.publishMs, item.lastMs+1)
-			s.changes = append(s.changes, change{uncertaintyMs: assembler.Never, Sample: record.Sample{
+			s.changes = append(s.changes, change{uncertaintyMs: assembler.Never, isHeld: true, Sample: record.Sample{
 				Channel: index, Reading: item.backward.Reading, Time: record.Time{Ms: item.lastMs},
 			}})
 			item.backward = nil

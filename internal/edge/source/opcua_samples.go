@@ -207,6 +207,10 @@ func (s *subscriptionState) addNotification(channelIndex int, value, newest *ua.
 	case previous == nil:
 		c.Time.Ms, c.isInitial = item.findFirstTime(timestamp, times)
 		c.isInitial = c.isInitial && !s.trustsSourceTime
+	case !s.trustsSourceTime && !s.replacesOldTimes && item.isRestored(previous, value, times):
+		item.latest, item.goodTimestamp = value, timestamp
+		item.deferRestoredValue(c.Reading, times)
+		return
 	default:
 		c.Time.Ms, c.uncertaintyMs, skewMs = item.findChangeTime(previous, value, newest, times)
 	}
@@ -223,11 +227,15 @@ func (s *subscriptionState) addNotification(channelIndex int, value, newest *ua.
 		s.writer.warn(delayWarning, "a change is late, which counts toward its age; "+slowClockAdvice,
 			nil, "channel", channel.Name, "delay", delay.String())
 	}
+	c.endsHeldValue = getTimestamp(value).After(item.goodTimestamp)
 	if item.latest = value; hasGoodStatus(value) {
 		item.goodTimestamp = getTimestamp(value)
+	} else if previous != nil && hasGoodStatus(previous) {
+		// A server notices a failure only after a timeout, so the status is no evidence for the value before it.
+		item.failedMs, c.uncertaintyMs = c.Time.Ms, assembler.Never
 	}
 	if previous != nil && !s.trustsSourceTime && c.Time.Ms < item.lastMs {
-		s.addBackwardSample(c.Sample, times.publishMs)
+		s.addBackwardSample(c, times.publishMs)
 		return
 	}
 	item.countChange(c.Time.Ms)

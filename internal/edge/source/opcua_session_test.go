@@ -222,3 +222,60 @@ func TestClockThatWasNeverSetIsReplaced(t *testing.T) {
 	s.checkContains(2000, "2000")
 	s.checkTimeErrors()
 }
+
+// checkValuesEqualTimes expects each number in history to be its own timestamp, to a millisecond.
+func (s *scriptedServer) checkValuesEqualTimes() {
+	s.t.Helper()
+	for _, sample := range s.getSamples("a") {
+		value, err := strconv.ParseInt(sample.text, 10, 64)
+		if errorMs := sample.timeMs - noonMs - value; err == nil && max(errorMs, -errorMs) > 1 {
+			s.t.Fatalf("the time of %v is wrong by %d ms", sample, errorMs)
+		}
+	}
+}
+
+func TestBacklogAfterABadStatusKeepsItsTimestamps(t *testing.T) {
+	for _, startsBad := range []bool{false, true} {
+		for _, pauseMs := range []int64{0, 4000, 9000} { // After 9 s, the first value has been held.
+			s := newScriptedServer(t, 0)
+			if !startsBad {
+				s.publishTimestamps(100, 3000, 0)
+			}
+			s.publishStatus(3500, ua.StatusBadNoCommunication)
+			s.keepAlive(3600, 14_900)
+			s.publishTimestamps(15_000, 15_000, 12_000)
+			if s.keepAlive(15_100, 15_000+pauseMs); pauseMs < 5000 {
+				s.checkValuesEqualTimes()
+			}
+			s.publishTimestamps(15_100+pauseMs, 50_000, 12_000+pauseMs)
+			s.checkValuesEqualTimes()
+			s.checkContains(3100, "3100")
+			s.checkContains(28_000, "28000")
+		}
+	}
+}
+
+func TestLateReadingThatIsAmendedKeepsItsTimestamp(t *testing.T) {
+	for _, status := range []ua.StatusCode{ua.StatusUncertain, ua.StatusGood} {
+		s := newScriptedServer(t, 0)
+		s.publishTimestamps(13_000, 15_000, 12_000)
+		first := &ua.DataValue{
+			Status: status, Value: ua.MustVariant(int64(3099)), SourceTimestamp: time.UnixMilli(noonMs + 3100),
+		}
+		s.state.addNotification(0, first, first,
+			publishTimes{clock: &s.state.clock, previousMs: s.state.publishMs, publishMs: noonMs + 15_100})
+		s.keepAlive(15_100, 15_400)
+		s.publishTimestamps(15_500, 18_000, 12_400)
+		s.checkValuesEqualTimes()
+		s.checkContains(3101, "3100")
+	}
+}
+
+func TestChangesUnderAConstantTimestampGetThePublishTime(t *testing.T) {
+	s := newScriptedServer(t, 0)
+	for timeMs := int64(100); timeMs <= 9000; timeMs += 100 {
+		s.publish(timeMs, timeMs, false, [2]int64{-60_000, timeMs})
+	}
+	s.checkValuesEqualTimes()
+	s.checkContains(9000, "9000")
+}

@@ -14,6 +14,8 @@ const maxJitterMs = 150
 // maxBacklogMs is the age beyond which the timestamp of a change shows a clock that was never set.
 const maxBacklogMs = int64(365 * 24 * time.Hour / time.Millisecond)
 
+const maxLatenessMs = int64(assembler.MaxLateness / time.Millisecond)
+
 // publishTimes holds the times of one response, on the sink's clock.
 type publishTimes struct {
 	clock *serverClock
@@ -42,6 +44,28 @@ type itemClock struct {
 	leadMs int64
 	// goodTimestamp is that of the last value with a Good status.
 	goodTimestamp time.Time
+	// failedMs is the time of the first status since then that is not good, or 0 if there has been no Good one.
+	failedMs int64
+	// lateMs is how late the last new timestamp that was kept has reached the server, in the response of latePublishMs.
+	lateMs, latePublishMs int64
+}
+
+// isAmendment reports whether value repeats a late timestamp within its lateness, and so is as late itself.
+func (c *itemClock) isAmendment(previous, value *ua.DataValue, publishMs int64) bool {
+	return hasGoodStatus(value) && getTimestamp(value).Equal(getTimestamp(previous)) &&
+		publishMs < c.latePublishMs+c.lateMs
+}
+
+// isRestored reports whether value ends a bad status without a new timestamp. A server that has regained its source
+// reports a resting value like that, but also the start of a backlog.
+func (c *itemClock) isRestored(previous, value *ua.DataValue, times publishTimes) bool {
+	timestamp := getTimestamp(value)
+	if previous == nil || hasGoodStatus(previous) || !hasGoodStatus(value) || timestamp.IsZero() {
+		return false
+	}
+	isOld := times.convertTime(timestamp) < min(c.lastMs-toleranceMs, times.publishMs-maxLatenessMs)
+	return timestamp.Equal(c.goodTimestamp) || isOld && c.goodTimestamp.IsZero() ||
+		timestamp.Equal(getTimestamp(previous)) && !c.isAmendment(previous, value, times.publishMs)
 }
 
 // findFirstTime returns the time of an item's first value. isInitial means that the value is older than that.
@@ -81,21 +105,27 @@ func (c *itemClock) findChangeTime(
 	} else if timeMs-c.leadMs < reportedMs-min(c.leadMs/4, maxJitterMs) {
 		c.leadMs = 0
 	}
-	isOld, isBackward := reportedMs-timeMs > assembler.MaxLateness.Milliseconds(), timeMs < c.lastMs-toleranceMs
-	// A server that has regained its source reports a resting value with the time of its last change.
-	isRestored := isBackward && !hasGoodStatus(previous) &&
-		(isOld && c.goodTimestamp.IsZero() || timestamp.Equal(c.goodTimestamp))
+	isOld, isBackward := reportedMs-timeMs > maxLatenessMs, timeMs < c.lastMs-toleranceMs
+	isRepeated := timestamp.Equal(getTimestamp(previous))
 	switch {
-	case timestamp.IsZero(), timestamp.Equal(getTimestamp(previous)), isRestored, isBackward && !hasGoodStatus(value):
+	case timestamp.IsZero(), isRepeated && !c.isAmendment(previous, value, times.publishMs),
+		c.isRestored(previous, value, times):
 		timeMs = times.publishMs
 	case timeMs > times.publishMs+toleranceMs || c.leadMs > toleranceMs, reportedMs-timeMs > maxBacklogMs,
 		times.replacesOldTimes && (isOld || isBackward):
 		skewMs, timeMs = timeMs-times.publishMs, c.findExposureTime(value, newest, reportedMs, times)
-	case isBackward:
-		return timeMs, 0, 0
+		c.lateMs = 0
 	default:
-		c.lastMs = max(c.lastMs+1, timeMs)
-		return c.lastMs, 0, 0
+		if !isRepeated {
+			c.lateMs, c.latePublishMs = reportedMs-timeMs, times.publishMs
+		}
+		if !isBackward {
+			c.lastMs = max(c.lastMs+1, timeMs)
+			return c.lastMs, 0, 0
+		} else if hasGoodStatus(value) {
+			return timeMs, 0, 0
+		}
+		timeMs = times.publishMs
 	}
 	c.lastMs = max(c.lastMs+1, timeMs)
 	return c.lastMs, max(c.lastMs-reportedMs, 0), skewMs

@@ -16,8 +16,11 @@ type change struct {
 	isInitial bool
 	// isBackward means that the time precedes an earlier change of the channel, so that the value is not held.
 	isBackward bool
-	// uncertaintyMs is that of assembler.Change.
+	// endsHeldValue means that the source stamped a backward change later than the value that it follows.
+	endsHeldValue bool
+	// These are the fields of assembler.Change.
 	uncertaintyMs int64
+	isHeld        bool
 }
 
 // scanWriter assembles the changes of one session, and writes the scans. Errors are kept in sinkError.
@@ -87,11 +90,15 @@ func (w *scanWriter) addBatch(changes []change) {
 	}
 	nowMs := w.sink.Now().UnixMilli()
 	for _, c := range changes {
-		converted := assembler.Change{Channel: c.Channel, TimeMs: c.Time.Ms, UncertaintyMs: c.uncertaintyMs}
+		converted := assembler.Change{
+			Channel: c.Channel, TimeMs: c.Time.Ms, UncertaintyMs: c.uncertaintyMs, IsHeld: c.isHeld,
+		}
 		converted.Quality, converted.Value = w.convertSample(c.Sample)
 		switch {
 		case c.isBackward:
-			w.measured.AddBackward(converted)
+			if w.measured.AddBackward(converted); c.endsHeldValue {
+				w.measured.Withdraw(c.Channel, c.Time.Ms)
+			}
 		case c.isInitial:
 			w.measured.Hold(converted)
 		case c.Time.Kind == record.UnixTime:
