@@ -35,6 +35,13 @@ func (d *Device) CorrectRowsSampled(origin time.Time, originMs int64, rows *Rows
 	})
 }
 
+// SetTimesEstimated states whether the timestamps of the following writes are estimates, which history then marks.
+func (d *Device) SetTimesEstimated(isEstimated bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.sender.SetTimesEstimated(isEstimated)
+}
+
 func convertRowTime(origin time.Time, originMs, timeMs int64) time.Duration {
 	return clock.Convert(origin) + time.Duration(timeMs-originMs)*time.Millisecond
 }

@@ -18,6 +18,8 @@ type timeDispute struct {
 	restsOnWallClocks bool
 	// usesTimeline means that this run has stamped a row itself.
 	usesTimeline bool
+	// isStatedByCaller is the argument of SetTimesEstimated, and wasStatedByCaller means that it has ever been true.
+	isStatedByCaller, wasStatedByCaller bool
 }
 
 func exceedsMaxSkew(differenceMs int64) bool {
@@ -25,7 +27,14 @@ func exceedsMaxSkew(differenceMs int64) bool {
 }
 
 // marksRows reports whether the rows that are written now have estimated times.
-func (d *timeDispute) marksRows() bool { return d.usesTimeline && exceedsMaxSkew(d.errorMs) }
+func (d *timeDispute) marksRows() bool {
+	return d.isStatedByCaller || d.usesTimeline && exceedsMaxSkew(d.errorMs)
+}
+
+// SetTimesEstimated states whether the caller has estimated the timestamps of the rows that it writes from now on.
+func (s *Sender) SetTimesEstimated(isEstimated bool) {
+	s.dispute.isStatedByCaller, s.dispute.wasStatedByCaller = isEstimated, s.dispute.wasStatedByCaller || isEstimated
+}
 
 // updateDispute follows a change of the timeline. wallMs is the wall clock.
 func (s *Sender) updateDispute(now time.Duration, wallMs int64, change mappingChange) {
@@ -39,7 +48,7 @@ func (s *Sender) updateDispute(now time.Duration, wallMs int64, change mappingCh
 			// The amount is unknown, so any step forward by more than clock.MaxSkew ends the dispute.
 			d.errorMs = -2 * clock.MaxSkew.Milliseconds()
 		}
-		s.reportError(s.spool.SetTimesDisputed(d.marksRows(), s.firstIndex))
+		s.reportError(s.spool.SetTimesDisputed(d.marksRows() || d.wasStatedByCaller, s.firstIndex))
 		return
 	}
 	d.hasSeenNewEra = d.hasSeenNewEra || change.isNewEra

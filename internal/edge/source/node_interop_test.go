@@ -121,3 +121,30 @@ func TestRetainedMessageLeavesOneSample(t *testing.T) {
 	expect.NoError(t, config.Save(settingsPath, &settings), node.Reload(t.Context()), <-result)
 	expect.Equal(t, "speeds", site.listSpeeds(start), expected)
 }
+
+func TestReplacedOPCUATimestampIsMarkedAsEstimated(t *testing.T) {
+	t.Parallel()
+	const name = "gearbox_oil_temperature"
+	port, start := peertest.ReservePort(t), time.Now()
+	server := source.StartOPCUAServer(t, port, t.TempDir())
+	site := startSite(t, "opc.tcp://127.0.0.1:"+port)
+	site.startNode(nil)
+	listMarks := func(value float64) (marks []bool) {
+		query := client.Query{Patterns: []string{"plant/wtg1/" + name}, From: start}
+		expect.NoError(t, site.reader.ReadHistory(t.Context(), query, func(series *client.Series) error {
+			for _, sample := range series.Samples {
+				if math.Abs(sample.Number.Float()-value) < 2 {
+					marks = append(marks, sample.IsTimeEstimated)
+				}
+			}
+			return nil
+		}))
+		return slices.Compact(marks)
+	}
+	site.waitForTwin(name, func(v *client.Value) bool { return v.Quality == schema.Good })
+	site.WaitUntil(t, "unmarked samples", func() bool { return slices.Equal(listMarks(61.4), []bool{false}) })
+	fmt.Fprintf(server.Input, `{"name": %q, "value": 80, "time": %d}`+"\n", name, start.Add(time.Hour).UnixMilli())
+	site.WaitUntil(t, "a marked change, and then unmarked held samples", func() bool {
+		return slices.Equal(listMarks(80), []bool{true, false})
+	})
+}

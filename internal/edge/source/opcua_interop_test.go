@@ -177,3 +177,13 @@ func TestOPCUAValueWithAnotherUnitIsAFault(t *testing.T) {
 	runCommand(`{"name": "a", "value": 3, "unit": "kilowatt"}`)
 	r.waitForValue(t, "a", "3")
 }
+
+func TestScaledOPCUAValueWithAChangedUnitIsAFault(t *testing.T) {
+	options, runCommand := startFaultyOPCUAServer(t, `{"name": "a", "value": 1000, "unit": "watt"}`)
+	r, _ := startSource(t, options, ",unit,scale\na,1,1,low,kW,0.001")
+	r.waitForValue(t, "a", "1")
+	runCommand(`{"name": "a", "value": 2, "unit": "kilowatt"}`)
+	r.waitForValue(t, "a", "sensor_fault")
+	runCommand(`{"name": "a", "value": 3000, "unit": "watt"}`)
+	r.waitForValue(t, "a", "3")
+}

@@ -219,6 +219,8 @@ func (s *subscriptionState) addNotification(channelIndex int, value, newest *ua.
 		s.writer.warn(recordWarning, "the server's queue overflowed and dropped samples", nil, "channel", channel.Name)
 	}
 	if skewMs != 0 {
+		// The mark outlasts the change, because each start and end of it costs a frame and a write to the spool.
+		s.writer.estimatedEndMs = times.publishMs + maxLatenessMs
 		s.writer.warn(clockWarning, "a source timestamp disagrees with the server's clock, which is used instead; "+
 			"if the server passes on old values, set source.timestamps to source", nil,
 			"channel", channel.Name, "skew", (time.Duration(skewMs) * time.Millisecond).String())

@@ -216,3 +216,17 @@ func TestWeakerEndpointIsNeverSelected(t *testing.T) {
 		t.Errorf("selected %v with %s", endpoint.SecurityMode, endpoint.SecurityPolicyURI)
 	}
 }
+
+func TestSourceUnitOutlastsARestartButNotANewScale(t *testing.T) {
+	directory := t.TempDir()
+	for _, run := range []struct {
+		scale, unit string
+		isAccepted  bool
+	}{{"0.001", "W", true}, {"0.001", "MW", false}, {"1000", "MW", true}, {"1000", "W", false}} {
+		source, _ := newSource(t, Options{Settings: config.Source{URL: "opc.tcp://127.0.0.1"}},
+			",unit,scale\na,1,1,low,kW,"+run.scale)
+		expect.NoError(t, source.loadAdaptations(directory))
+		expect.Equal(t, fmt.Sprintf("%+v", run), source.channels[0].CheckUnit(run.unit) == nil, run.isAccepted)
+		expect.NoError(t, source.saveAdaptations(directory, source.listed))
+	}
+}

@@ -65,7 +65,11 @@ func (s *opcuaSubscription) readUnits(ctx context.Context, channels []int) error
 	values, err := readNodes(ctx, s.client, properties)
 	for position, value := range values {
 		index := owners[position]
-		s.state.items[index].nextUnitErr = s.state.writer.channels[index].CheckUnit(getUnitName(value))
+		channel := &s.state.writer.channels[index]
+		savedUnit := channel.SourceUnit
+		if s.state.items[index].nextUnitErr = channel.CheckUnit(getUnitName(value)); channel.SourceUnit != savedUnit {
+			s.state.writer.hasUnsavedAdaptations = true
+		}
 	}
 	return err
 }

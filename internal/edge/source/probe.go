@@ -214,6 +214,8 @@ func (discardSink) HasEarlierSample(int, int64, time.Duration, schema.Quality, s
 
 func (discardSink) SetSourceError(error) {}
 
+func (discardSink) SetTimesEstimated(bool) {}
+
 func (discardSink) SetResolutionAdvice(time.Duration, uint64) {}
 
 func (discardSink) SetChannels([]schema.Channel) error { return nil }

@@ -33,6 +33,8 @@ type Sink interface {
 	// WriteScan takes a scan whose storage is reused. Its times are the peer's Unix times if isPeerTime, and are
 	// otherwise derived from Now.
 	WriteScan(scan *assembler.Scan, isPeerTime bool) error
+	// SetTimesEstimated precedes each WriteScan.
+	SetTimesEstimated(isEstimated bool)
 	// StartSession precedes each connection attempt.
 	StartSession()
 	// HasEarlierSample is that of device.Device.

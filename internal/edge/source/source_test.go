@@ -51,6 +51,8 @@ func (r *Recorder) Now() time.Time {
 
 func (r *Recorder) StartSession() {}
 
+func (r *Recorder) SetTimesEstimated(bool) {}
+
 func (r *Recorder) HasEarlierSample(int, int64, time.Duration, schema.Quality, schema.Value) bool {
 	return false
 }

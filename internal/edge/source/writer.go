@@ -51,6 +51,8 @@ type rowWriter struct {
 	sinkError      error
 	// saveFailedAt is the time of the last failure of flushAdaptations.
 	saveFailedAt time.Time
+	// estimatedEndMs is the time before which scans are marked as estimated.
+	estimatedEndMs int64
 	// arrivalTimesMs holds each channel's last time that was derived from an arrival.
 	arrivalTimesMs []int64
 	warnings       map[int]warningState
@@ -138,6 +140,7 @@ func (w *rowWriter) writeScan(scan *assembler.Scan, isPeerTime bool) error {
 	if w.hasSourceError {
 		w.setSourceError(nil)
 	}
+	w.sink.SetTimesEstimated(!isPeerTime && scan.Times[0] < w.estimatedEndMs)
 	if err := w.sink.WriteScan(scan, isPeerTime); device.IsWarning(err) {
 		w.warn(sinkWarning, "the device took a row with a warning", err)
 	} else {

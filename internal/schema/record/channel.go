@@ -62,7 +62,9 @@ type Channel struct {
 	// Address is where the source holds the channel: its address column, or else its name.
 	Address string
 	// TagID is the tag to which an array index in Address has been tied, or empty; see Options.TieChannel.
-	TagID         string
+	TagID string
+	// SourceUnit is the first known unit that the source has stated for a channel with a scale or offset, or empty.
+	SourceUnit    string
 	scale, offset table.Number
 	// roundedFaultValues holds what a 32-bit float makes of faultValues.
 	faultValues, roundedFaultValues []table.Number
@@ -183,6 +185,11 @@ func (c *Channel) Scale(raw Reading) Reading {
 		return NewReading(c.scaleExactly(raw.Number))
 	}
 	return NewReading(table.NewFloat(scaled + offset))
+}
+
+// FormatConversion returns the scale, offset and unit, for which SourceUnit is valid.
+func (c *Channel) FormatConversion() string {
+	return fmt.Sprintf("*%v+%v %s", c.scale, c.offset, c.Unit)
 }
 
 func (c *Channel) isScaled() bool { return c.scale != table.NewInt(1) || c.offset != table.NewInt(0) }

@@ -151,14 +151,18 @@ func (r *rawRecord) markUsed(indexes ...int) {
 	r.unused = slices.DeleteFunc(r.unused, func(f unusedField) bool { return slices.Contains(indexes, f.index) })
 }
 
-// CheckUnit refuses a unit that is known to differ in size from the channel's, unless scale or offset
+// CheckUnit refuses a unit that is known to differ in size from the channel's, or from SourceUnit if scale or offset
 // converts it. An unknown unit may be another spelling of the same one.
 func (c *Channel) CheckUnit(unit string) error {
 	unit = strings.Trim(unit, "[]()")
-	if c.isScaled() || isSameUnit(c.Unit, unit) {
-		return nil
-	}
-	if family := findUnitFamily(unit); family >= 0 && family == findUnitFamily(c.Unit) {
+	switch family := findUnitFamily(unit); {
+	case family < 0:
+	case c.isScaled() && c.SourceUnit == "":
+		c.SourceUnit = strings.Clone(unit)
+	case c.isScaled() && family == findUnitFamily(c.SourceUnit) && !isSameUnit(c.SourceUnit, unit):
+		return &SettingError{fmt.Sprintf("the input's unit for the channel %q has changed from %q to %q; "+
+			"change the channel's scale or offset", c.Name, c.SourceUnit, unit)}
+	case !c.isScaled() && family == findUnitFamily(c.Unit) && !isSameUnit(c.Unit, unit):
 		return &SettingError{fmt.Sprintf("the input has the unit %q, but the channel %q has %q; "+
 			"set the channel's scale, or change its unit", unit, c.Name, c.Unit)}
 	}
