@@ -28,7 +28,8 @@ func (s *subscriptionState) addBackwardSample(c change, publishMs int64) {
 		"delay", (time.Duration(publishMs-sample.Time.Ms) * time.Millisecond).String())
 }
 
-// deferRestoredValue keeps the bad status until a backlog would have continued. A backlog is no longer than the failure.
+// deferRestoredValue keeps the bad status until a backlog would have continued. That lags by at most the duration
+// of the failure.
 func (i *monitoredItem) deferRestoredValue(reading record.Reading, times publishTimes) {
 	waitMs := min(times.publishMs-i.failedMs+max(i.lateMs, 0), maxLatenessMs) + assembler.MaxMargin.Milliseconds()
 	i.backward = &backwardValue{reading, times.publishMs, times.publishMs + waitMs}

@@ -104,7 +104,7 @@ func NewDecoder(options Options) (*Decoder, error) {
 		machineByChannel: map[int]string{}, conventionsByName: map[string]conventions{}, hasMark: map[byte]bool{},
 		qualities: qualityFormat{
 			goodValues: options.Format.GoodQuality, hasOPCDACode: map[string]bool{},
-			isOPCDAField: map[string]bool{}, hasGoodZero: map[string]bool{},
+			isOPCDAField: map[string]bool{}, hasGoodZero: map[string]bool{}, isAssumedField: map[string]bool{},
 		},
 	}
 	d.tieChannel = options.TieChannel
@@ -179,6 +179,7 @@ type rawRecord struct {
 	arrival time.Time
 	// allowsAssumedMark holds for JSON and between commas or spaces, where thousands separators are unusual.
 	allowsAssumedMark bool
+	isCommaSeparated  bool
 	// unused holds the fields to report as ignored. markUsed removes those that are read.
 	unused []unusedField
 }
@@ -225,9 +226,9 @@ func (d *Decoder) reportUnused(r *rawRecord) {
 
 // countDecisions returns how many of the input's conventions are known. It never decreases.
 func (d *Decoder) countDecisions() int {
-	count := len(d.times.hasTimeOfDay)
+	count := len(d.times.hasTimeOfDay) + len(d.qualities.isOPCDAField)
 	for _, isDecided := range []bool{
-		d.numbers.IsDecided(), d.times.dates.IsDecided(), d.times.numberKind.isDecided(), d.qualities.isOPCDA(),
+		d.numbers.IsDecided(), d.times.dates.IsDecided(), d.times.numberKind.isDecided(), d.numbers.HasAssumption(),
 	} {
 		if isDecided {
 			count++
@@ -254,9 +255,13 @@ func (d *Decoder) decode(r *rawRecord) ([]Sample, error) {
 }
 
 func (d *Decoder) parseFields(r *rawRecord) ([]Sample, map[*scope]Time, error) {
+	if err := d.checkAmbiguousColumns(r); err != nil {
+		return nil, nil, err
+	}
 	if d.numbers.AssumedMark = 0; r.allowsAssumedMark {
 		d.numbers.AssumedMark = d.assumedMark
 	}
+	d.numbers.ExtendsAssumption = r.isCommaSeparated
 	samples, times := make([]Sample, 0, len(r.bindings)), map[*scope]Time{}
 	var firstErr error
 	noteError := func(err error) {
@@ -296,6 +301,12 @@ func (d *Decoder) parseReading(r *rawRecord, b binding) (Reading, error) {
 	channel := &d.addresses.channels[b.channel]
 	if b.quality >= 0 && (r.texts[b.quality] != "" || r.texts[b.field] != "") {
 		reading, err := d.qualities.parse(r.texts[b.quality], r.fields[b.quality].name, channel.Address)
+		if errors.Is(err, errUndecidedZero) { // The number may decide the decimal mark of an earlier record.
+			_, numberErr := d.parseReading(r, binding{match: b.match, field: b.field, quality: -1})
+			if errors.Is(numberErr, table.ErrContradiction) {
+				return Reading{}, numberErr
+			}
+		}
 		if err != nil || reading.Quality != schema.Good {
 			return reading, r.newError(b.quality, err)
 		}
@@ -362,7 +373,7 @@ func (d *Decoder) DecodeMessage(name string, payload []byte, arrival time.Time, 
 		d.conventionsByName[name] = d.conventions
 	}
 	d.hasMark[d.numbers.GetDecimalMark()] = true
-	d.conventions, d.assumedMark = initial, 0
+	d.conventions, d.assumedMark, d.qualities.assumesOPCUA = initial, 0, false
 	return records
 }
 

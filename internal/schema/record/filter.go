@@ -2,10 +2,20 @@ package record
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
 	"twinsync.example/twinsync/internal/schema/table"
+)
+
+var (
+	// machineObject matches the key of an object that describes a machine, and identityKey a member that names it.
+	machineObject = regexp.MustCompile(`(?i)^(end[_-]?)?(` + machineWords + `)[_-]?` +
+		`(info(rmation)?|details|ids|identity|meta(data)?|data|properties)?$`)
+	identityKey = regexp.MustCompile(`(?i)^(id|name|number|serial([_-]?(no|number))?)$`)
+	// collectorName matches a field that names something which can serve several machines.
+	collectorName = regexp.MustCompile(`(?i)station|logger`)
 )
 
 // isSelected reports whether r has the values that Format.Filter asks for. A JSON document can hold the
@@ -37,19 +47,15 @@ func (d *Decoder) checkMachine(r *rawRecord) error {
 	index := -1
 	for position, b := range r.bindings {
 		if position == 0 || b.scope != r.bindings[position-1].scope {
-			index = b.scope.findNearestField(func(index int) bool {
-				f := &r.fields[index]
-				// In another object than a header, as in "last_alarm.device", only a turbine is the record's machine.
-				return f.info.qualifier == machineQualifier && r.texts[index] != "" &&
-					(slices.Contains(b.scope.listEnclosingFields(), index) || headerPath.MatchString(f.name) ||
-						turbineName.MatchString(f.name))
-			})
+			index = r.findMachineField(b)
 		}
 		if index < 0 {
 			continue
 		}
 		machine, name := r.texts[index], r.fields[index].name
-		if r.header == nil {
+		if r.fields[index].info.qualifier != machineQualifier {
+			name = joinPath(getLastKey(getParentPath(name)), getLastKey(name))
+		} else if r.header == nil {
 			name = getLastKey(name)
 		}
 		if first, exists := d.machineByChannel[b.channel]; !exists {
@@ -60,4 +66,35 @@ func (d *Decoder) checkMachine(r *rawRecord) error {
 		}
 	}
 	return nil
+}
+
+// findMachineField returns the field that names the machine of b's value, or -1.
+func (r *rawRecord) findMachineField(b binding) int {
+	isMachine := func(index int) bool {
+		f := &r.fields[index]
+		isQualifier := f.info.qualifier == machineQualifier
+		if r.texts[index] == "" || !isQualifier && (r.header != nil || !identityKey.MatchString(getLastKey(f.name))) {
+			return false
+		}
+		// In another object than a header, as in "last_alarm.device", only a turbine is the record's machine.
+		if isQualifier && (slices.Contains(b.scope.listEnclosingFields(), index) || headerPath.MatchString(f.name) ||
+			turbineName.MatchString(f.name)) {
+			return true
+		}
+		// An object such as "deviceInfo" describes the values of the object that holds it.
+		object := getParentPath(f.name)
+		key := getLastKey(object)
+		return machineObject.MatchString(key) &&
+			strings.HasPrefix(r.fields[b.field].name, strings.TrimSuffix(object, key))
+	}
+	nearest := b.scope.findNearestField(isMachine)
+	if nearest < 0 || !collectorName.MatchString(r.fields[nearest].name) {
+		return nearest
+	}
+	if index := b.scope.findNearestField(func(index int) bool {
+		return isMachine(index) && !collectorName.MatchString(r.fields[index].name)
+	}); index >= 0 {
+		return index
+	}
+	return nearest
 }

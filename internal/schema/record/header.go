@@ -32,6 +32,8 @@ type header struct {
 	timeUnit time.Duration
 	// units holds, by column, the members of unitFamilies that rows of units have stated.
 	units map[int][]string
+	// ambiguities holds the repeated columns of which it is not known which values they describe.
+	ambiguities []columnAmbiguity
 	// hasData and hasTime mean that a row has had values, and a time.
 	hasData, hasTime bool
 	// hasSplitTime means that the separator has split a row's timestamp; see joinTimeCells.
@@ -136,9 +138,7 @@ func (d *Decoder) newHeader(columns []string) (*header, error) {
 		}
 		columnByChannel[b.channel] = b.field
 	}
-	if err := d.assignOtherColumns(h, columnByChannel); err != nil {
-		return nil, err
-	}
+	d.assignOtherColumns(h, columnByChannel)
 	for _, index := range h.unbound {
 		f := &h.fields[index]
 		if !utf8.ValidString(f.name) && len(h.bindings) < len(d.addresses.selection) {
@@ -158,7 +158,7 @@ func (d *Decoder) newHeader(columns []string) (*header, error) {
 const encodingAdvice = "for Excel's default CSV, set encoding to windows-1252"
 
 // assignOtherColumns gives each binding its quality and time columns.
-func (d *Decoder) assignOtherColumns(h *header, columnByChannel map[int]int) error {
+func (d *Decoder) assignOtherColumns(h *header, columnByChannel map[int]int) {
 	isBound := map[int]bool{}
 	for _, column := range columnByChannel {
 		isBound[column] = true
@@ -186,12 +186,9 @@ func (d *Decoder) assignOtherColumns(h *header, columnByChannel map[int]int) err
 	}
 	h.tag = findTagFields(h.fields, h.unbound, false)
 	if len(h.bindings) == 0 {
-		return nil
+		return
 	}
-	repeated, times, err := h.findRepeatedColumns(isBound, d.format.QualityField == table.NoField)
-	if err != nil {
-		return err
-	}
+	repeated, times := h.findRepeatedColumns(isBound, d.format.QualityField == table.NoField)
 	shared := &scope{fields: slices.DeleteFunc(slices.Clone(h.unbound), func(index int) bool {
 		return slices.ContainsFunc(repeated, func(c repeatedColumns) bool { return slices.Contains(c.indexes, index) })
 	})}
@@ -212,5 +209,4 @@ func (d *Decoder) assignOtherColumns(h *header, columnByChannel map[int]int) err
 			}
 		}
 	}
-	return nil
 }

@@ -85,6 +85,8 @@ func removeArrayIndexes(path string) string { return arrayIndex.ReplaceAllString
 
 func getLastKey(path string) string { return path[strings.LastIndex(path, ".")+1:] }
 
+func getParentPath(path string) string { return path[:max(strings.LastIndex(path, "."), 0)] }
+
 func (p jsonPosition) enter(key string) jsonPosition {
 	p.path, p.alias = joinPath(p.path, key), joinPath(p.alias, key)
 	p.depth++

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"math"
 	"regexp"
 	"slices"
 	"strings"
@@ -150,26 +151,59 @@ func (b *jsonBinder) containsChannel(node any, position jsonPosition) bool {
 	return isChannel(position)
 }
 
-// distributeQualities moves each member of "quality": {"wind": "Bad"} to the sibling that it names.
+// distributeQualities moves each member of "quality": {"wind": "Bad"} to the value that it names: a sibling, or else a
+// member of a sibling such as "values".
 func (b *jsonBinder) distributeQualities(members map[string]any, position jsonPosition) {
 	for key, member := range members {
 		qualities, _ := member.(map[string]any)
-		if len(qualities) == 0 || !b.describeName(key).isRecordQuality() ||
+		isPlural := strings.EqualFold(key, "qualities") && b.format.QualityField == ""
+		if len(qualities) == 0 || !isPlural && !b.describeName(key).isRecordQuality() ||
 			b.containsChannel(member, position.enter(key)) {
 			continue
 		}
 		for name, quality := range qualities {
-			sibling, exists := members[name]
-			if !exists || name == key || slices.Contains(qualityKeys, strings.ToLower(name)) ||
-				b.describeName(name).qualifier != noQualifier {
+			if name == key || slices.Contains(qualityKeys, strings.ToLower(name)) ||
+				b.describeName(name).qualifier != noQualifier || b.isMeasurement(quality) {
 				continue
 			}
-			if tag, isObject := sibling.(map[string]any); !isObject {
-				members[name+".quality"] = quality
-			} else if tag[key] == nil {
-				tag[key] = quality
+			for _, owner := range b.listOwners(members, position, key, name) {
+				if tag, isObject := owner[name].(map[string]any); !isObject {
+					owner[name+".quality"] = quality
+				} else if isPlural && tag["quality"] == nil {
+					tag["quality"] = quality
+				} else if !isPlural && tag[key] == nil {
+					tag[key] = quality
+				}
+				delete(qualities, name)
 			}
-			delete(qualities, name)
 		}
 	}
+}
+
+// isMeasurement reports whether node is a fraction, which is no quality unless a setting says so.
+func (b *jsonBinder) isMeasurement(node any) bool {
+	text, _ := node.(json.Number)
+	number, _ := text.Float64()
+	return number != math.Trunc(number) && b.format.QualityField == "" && len(b.format.GoodQuality) == 0
+}
+
+// listOwners returns members if it has name, or else those of its objects, other than qualityKey, that have it or in
+// which a channel expects it.
+func (b *jsonBinder) listOwners(
+	members map[string]any, position jsonPosition, qualityKey, name string,
+) (owners []map[string]any) {
+	if _, exists := members[name]; exists {
+		return append(owners, members)
+	}
+	for key, member := range members {
+		object, isObject := member.(map[string]any)
+		if !isObject || key == qualityKey {
+			continue
+		}
+		inner := position.enter(key)
+		if _, exists := object[name]; exists || b.containsChannel(nil, inner.enter(name)) {
+			owners = append(owners, object)
+		}
+	}
+	return owners
 }

@@ -28,7 +28,10 @@ const (
 	nanosecondQualifier
 )
 
-const turbineWords = `(wind)?turbine|wtg|wec|wea|anlage`
+const (
+	turbineWords = `(wind)?turbine|wtg|wec|wea|anlage`
+	machineWords = turbineWords + `|device|asset|machine|station|logger`
+)
 
 var (
 	turbineName = regexp.MustCompile(`(?i)` + turbineWords)
@@ -41,7 +44,7 @@ var (
 		unitQualifier: regexp.MustCompile(`^((eng|engineering)?units?|unitsabbreviation|uom|eu|u|einheit)$`),
 		zoneQualifier: regexp.MustCompile(`^(timezone|tz|tzcd|zeitzone|(utc|gmt|tz)offset)$`),
 		machineQualifier: regexp.MustCompile(
-			`^(` + turbineWords + `|device|asset|machine|station|logger)(name|id|no|nr|num|number|nummer|idx|index)?$`),
+			`^(` + machineWords + `)(name|id|no|nr|num|number|nummer|idx|index)?$`),
 		nanosecondQualifier: regexp.MustCompile(`^(offsetin)?(nanos|nanosec|nanoseconds|nsecs?)$`),
 	}
 	badStatus = regexp.MustCompile(`(?i)^(bad|uncertain|invalid)`)
@@ -114,8 +117,7 @@ func (d *Decoder) applyQualifiers(r *rawRecord, b binding, indexes []int, readin
 		case validFlag, invalidFlag:
 			isInvalid, _ = parseFlag(role, text)
 		case statusText, statusCode:
-			isInvalid = badStatus.MatchString(text) || role == statusCode && isBadOPCUACode(text)
-			if !isInvalid {
+			if isInvalid = isBadStatus(role, text); !isInvalid {
 				continue
 			}
 		case unitQualifier:
@@ -135,6 +137,11 @@ func (d *Decoder) applyQualifiers(r *rawRecord, b binding, indexes []int, readin
 		}
 	}
 	return reading, nil
+}
+
+// isBadStatus reads the text of a statusText or a statusCode.
+func isBadStatus(role qualifier, text string) bool {
+	return badStatus.MatchString(text) || role == statusCode && isBadOPCUACode(text)
 }
 
 // parseFlag reads the text of a validFlag or an invalidFlag.

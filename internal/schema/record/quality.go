@@ -45,6 +45,17 @@ type qualityFormat struct {
 	isOPCDAField map[string]bool
 	// hasGoodZero holds the addresses of the channels that had the status code 0 before any code of OPC DA.
 	hasGoodZero map[string]bool
+	// assumesOPCUA means that the status code 0 no longer waits for what later records show about its field.
+	assumesOPCUA bool
+	// isAssumedField holds the fields in which 0 has been good. disprovedErr is set when one shows a code of OPC DA.
+	isAssumedField map[string]bool
+	disprovedErr   error
+}
+
+// errUndecidedZero lasts until qualityFormat.assumesOPCUA.
+var errUndecidedZero = &table.AmbiguityError{
+	Problem: "the status code 0 is good in OPC UA and bad in OPC DA",
+	Setting: "good_quality", Choices: "the list of good values",
 }
 
 func (f *qualityFormat) isOPCDA() bool { return len(f.hasOPCDACode) > 0 }
@@ -62,11 +73,17 @@ func (f *qualityFormat) parse(text, name, address string) (Reading, error) {
 		isGood = true
 	case isCode && code >= minGoodOPCDA && code <= maxGoodOPCDA:
 		isGood, f.hasOPCDACode[address] = true, true
+		name = removeArrayIndexes(name)
 		if len(f.isOPCDAField) < maxCachedNameCount {
-			f.isOPCDAField[removeArrayIndexes(name)] = true
+			f.isOPCDAField[name] = true
+		}
+		if f.isAssumedField[name] {
+			delete(f.isAssumedField, name)
+			f.disprovedErr = fmt.Errorf("the field %.80q has a code of OPC DA, in which 0 is bad, but its earlier "+
+				"values with 0 have been taken as good; set good_quality", name)
 		}
 	case isCode && code == 0 && strings.HasSuffix(table.NormalizeName(name), "statuscode"):
-		if f.hasOPCDACode[address] || f.isOPCDAField[removeArrayIndexes(name)] {
+		if name = removeArrayIndexes(name); f.hasOPCDACode[address] || f.isOPCDAField[name] {
 			break
 		}
 		if f.isOPCDA() && !f.hasGoodZero[address] {
@@ -75,7 +92,12 @@ func (f *qualityFormat) parse(text, name, address string) (Reading, error) {
 				Setting: "good_quality", Choices: "the list of good values",
 			}
 		}
-		isGood, f.hasGoodZero[address] = true, true
+		if isGood, f.hasGoodZero[address] = true, true; !f.assumesOPCUA {
+			return Reading{}, errUndecidedZero
+		}
+		if len(f.isAssumedField) < maxCachedNameCount {
+			f.isAssumedField[name] = true
+		}
 	case badQuality.MatchString(text), isCode && (f.isOPCDA() || code >= minUncertainOPCUA || code < 0),
 		isCode && code == staleSparkplug:
 	default:

@@ -63,9 +63,8 @@ type columnLayout struct {
 }
 
 // findRepeatedColumns returns the repeated qualities, statuses and flags, and the repeated times.
-func (h *header) findRepeatedColumns(
-	isBound map[int]bool, ignoresQualities bool,
-) ([]repeatedColumns, repeatedColumns, error) {
+// It sets h.ambiguities.
+func (h *header) findRepeatedColumns(isBound map[int]bool, ignoresQualities bool) ([]repeatedColumns, repeatedColumns) {
 	groups := []repeatedColumns{{indexes: h.listRepeatedTimes()}}
 	for _, role := range []qualifier{noQualifier, validFlag, invalidFlag, statusText, statusCode} {
 		_, indexes := h.listColumns(func(n *nameInfo) bool {
@@ -85,23 +84,26 @@ func (h *header) findRepeatedColumns(
 			continue
 		}
 		column, advice := h.bindings[len(h.bindings)-1].field, ""
-		if group.step = layout.chooseStep(group.indexes, isTime); group.step != 0 {
-			if column = layout.findAmbiguousChannel(group); isTime || column < 0 {
-				continue
+		ambiguity, problem := columnAmbiguity{}, "may belong to the value before or after it"
+		if group.step = layout.chooseStep(group.indexes, isTime); group.step == 0 {
+			group.step, ambiguity.equalIndexes = -1, group.indexes
+		} else if channels := layout.listAmbiguousChannels(group); isTime || len(channels) == 0 {
+			continue
+		} else {
+			column, problem = channels[0], "may belong to one value or to all values before or after it"
+			for _, channel := range channels {
+				ambiguity.goodIndexes = append(ambiguity.goodIndexes, group.listOwnColumns(channel)...)
 			}
 		}
 		if !isTime {
 			advice = ", or set quality_field to " + table.NoField
 		}
 		name := h.fields[group.indexes[0]].name
-		problem := "may belong to the value before or after it"
-		if group.step != 0 {
-			problem = "may belong to one value or to all values before or after it"
-		}
-		return nil, repeatedColumns{}, fmt.Errorf("each column %q %s; name them as in %q%s",
-			name, problem, h.fields[column].name+" "+name, advice)
+		ambiguity.err = &SettingError{fmt.Sprintf("each column %q %s; name them as in %q%s",
+			name, problem, h.fields[column].name+" "+name, advice)}
+		h.ambiguities = append(h.ambiguities, ambiguity)
 	}
-	return groups[1:], groups[0], nil
+	return groups[1:], groups[0]
 }
 
 // findValue returns the next column of values from column in the direction of step, or -1.
@@ -136,20 +138,23 @@ func (l columnLayout) chooseStep(indexes []int, isTime bool) int {
 		return 1
 	case endsWithValue && !startsWithValue, isTime && endsWithChannel:
 		return -1
+	// Two times around several values belong to the row, which takes its first time as it does under two names.
+	case isTime && !startsWithValue && len(indexes) == 2 && l.findValue(first, 1) < l.findValue(last, -1):
+		return -1
 	}
 	return 0
 }
 
-// findAmbiguousChannel returns the column of a channel that group may or may not describe, or -1. Another value
+// listAmbiguousChannels returns the column of each channel that group may or may not describe. Another value
 // separates it from its column of group, in a header in which such a column also describes a single value.
-func (l columnLayout) findAmbiguousChannel(group *repeatedColumns) int {
+func (l columnLayout) listAmbiguousChannels(group *repeatedColumns) (columns []int) {
 	values := l.listSingleValues(group)
 	for _, b := range l.bindings {
 		if values != nil && !slices.Contains(values, b.field) && len(group.listOwnColumns(b.field)) > 0 {
-			return b.field
+			columns = append(columns, b.field)
 		}
 	}
-	return -1
+	return columns
 }
 
 // listSingleValues returns the value next to each column of group, or nil if each of those has another beside it.

@@ -114,3 +114,23 @@ func TestDisprovedAssumptionNamesTheEmittedLines(t *testing.T) {
 		t.Errorf("the error is %v, expected one that names lines 3 to 4", err)
 	}
 }
+
+func TestLocalTimeInAColumnNameIsNoZone(t *testing.T) {
+	decoder := expect.Must(NewDecoder(Options{}))
+	expect.Equal(t, "the zone of Time (LT)", decoder.describeName("Time (LT)").statedZone, statedZone{})
+}
+
+func TestOPCDACodeAfterTheLookAheadNamesTheMisreadLines(t *testing.T) {
+	channels, output := parseChannels(t, "channel,bound,max_bound,priority\nwind,0,0,high\n"), &strings.Builder{}
+	stream := NewStream(expect.Must(NewDecoder(Options{Channels: channels})), "input", func(r Record) error {
+		formatRecord(output, channels, r)
+		return nil
+	})
+	for _, line := range []string{"Tag,Value,StatusCode", "wind,1,0", "wind,2,192", "wind,3,0", "wind,4,192"} {
+		expect.NoError(t, stream.Push(line, time.Time{}), stream.EndLookAhead())
+	}
+	expect.Equal(t, "the output", output.String(), "arrival wind=1\n"+
+		`skipped: input, line 3: the field "StatusCode" has a code of OPC DA, in which 0 is bad, but its earlier `+
+		"values with 0 have been taken as good; set good_quality\n"+
+		"arrival wind=2\narrival wind=sensor_fault\narrival wind=4\n")
+}

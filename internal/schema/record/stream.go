@@ -17,6 +17,8 @@ import (
 const (
 	// maxHeldSize limits the text that waits for a later row to decide how it is read.
 	maxHeldSize = 64 << 20
+	// maxZeroLookAheadSize limits it for the status code 0, which every record of an OPC UA export has.
+	maxZeroLookAheadSize = 1 << 20
 	// An input has no header if this many lines, or this many that start with a digit, precede it.
 	maxTitleCount, maxNumericTitleCount = 5000, 100
 )
@@ -84,7 +86,8 @@ func (s *Stream) Resume(decoder *Decoder, emit func(Record) error) error {
 		decoder.times.dates = previous.times.dates
 	}
 	decoder.times.statedLocation, decoder.times.sequences = previous.times.statedLocation, previous.times.sequences
-	decoder.qualities.hasOPCDACode = previous.qualities.hasOPCDACode
+	decoder.qualities = previous.qualities
+	decoder.qualities.goodValues = decoder.format.GoodQuality
 	decoder.times.unknownZone, decoder.assumedMark = previous.times.unknownZone, previous.assumedMark
 	if decoder.format.TimeFormat == previous.format.TimeFormat &&
 		decoder.format.TimeField == previous.format.TimeField {
@@ -175,6 +178,12 @@ func (s *Stream) Push(line string, arrival time.Time) error {
 	if s.heldErr != nil {
 		s.heldSize += len(line)
 	}
+	if s.heldSize > maxZeroLookAheadSize && errors.Is(s.heldErr, errUndecidedZero) {
+		s.decoder.qualities.assumesOPCUA = true
+		if err := s.emitHeld(); err != nil {
+			return err
+		}
+	}
 	if s.heldSize > maxHeldSize {
 		if err := s.flushHeld(); err != nil {
 			return err
@@ -193,12 +202,19 @@ func (s *Stream) GetAmbiguity() error { return s.heldErr }
 func (s *Stream) IsLookingAhead() bool { return s.heldErr != nil && s.assumptionLine == 0 }
 
 // EndLookAhead reads 1.250 as a fraction in the held and all later records that allow it, until the input shows its
-// decimal mark. It does nothing unless IsLookingAhead.
+// decimal mark. It reads the status code 0 as good likewise. It does nothing unless IsLookingAhead.
 func (s *Stream) EndLookAhead() error {
 	if !s.IsLookingAhead() {
 		return nil
 	}
+	s.decoder.qualities.assumesOPCUA = true
+	if err := s.emitHeld(); err != nil || s.heldErr == nil {
+		return err
+	}
 	s.decoder.assumedMark, s.assumptionLine = s.defaultMark, s.held[0].line
+	for index := 0; index < len(s.held) && !s.decoder.numbers.HasAssumption(); index++ {
+		_, _, _ = s.decoder.parseFields(s.held[index]) // emitHeld reports the errors.
+	}
 	return s.emitHeld()
 }
 
@@ -289,7 +305,8 @@ func (s *Stream) pushRow(row table.Row, line string, arrival time.Time) error {
 	}
 	r := s.decoder.bindRow(s.header, row.Cells)
 	hasQuotedThousands := strings.Contains(line, `"`) && quotedThousands.MatchString(line)
-	r.allowsAssumedMark = (s.splitter.Separator == ',' || s.splitter.Separator == ' ') && !hasQuotedThousands
+	r.isCommaSeparated = s.splitter.Separator == ','
+	r.allowsAssumedMark = (r.isCommaSeparated || s.splitter.Separator == ' ') && !hasQuotedThousands
 	return s.pushRecord(r, row.Line, arrival)
 }
 
@@ -347,6 +364,12 @@ func (s *Stream) emitHeld() error {
 	for ; len(s.held) > 0; s.held = s.held[1:] {
 		r := s.held[0]
 		samples, err := s.decoder.decode(r)
+		if disprovedErr := s.decoder.qualities.disprovedErr; disprovedErr != nil {
+			s.decoder.qualities.disprovedErr = nil
+			if err := s.skipRecord(r.line, disprovedErr); err != nil {
+				return err
+			}
+		}
 		switch {
 		case isAmbiguous(err):
 			s.heldErr = s.newError(r.line, err)

@@ -125,7 +125,7 @@ func (d *Decoder) bindRow(h *header, cells []string) *rawRecord {
 		return r
 	}
 	others := slices.DeleteFunc(slices.Clone(h.unbound), func(index int) bool {
-		return index == h.tag.id || index == h.tag.value
+		return index == h.tag.id || index == h.tag.value || index == h.tag.quality
 	})
 	tagScope := &scope{fields: others, key: d.addresses.channels[found.channel].Name}
 	r.bindings = []binding{{match: found, field: h.tag.value, quality: h.tag.quality, scope: tagScope}}

@@ -20,6 +20,8 @@ var (
 		`(?i:[\pL. ]*(?:standard|daylight|summer|winter|eastern|central|mountain|pacific|european) time)` +
 		`)[)\]]?$|[(\[]([A-Z]{1,4}T|Eastern|Central|Mountain|Pacific)[)\]]`)
 	abbreviationInName = regexp.MustCompile(`\b` + zoneAbbreviations + `\b`)
+	// zonelessWord matches what only resembles an abbreviation of a zone. LT is local time.
+	zonelessWord = regexp.MustCompile(`^(LT|DT|START|FIRST|LAST|EVENT|PLANT|UNIT|HOST|TEXT|INT|FLOAT)$`)
 	// seasonalZone matches the abbreviations that are also IANA zones with daylight saving time.
 	seasonalZone   = regexp.MustCompile(`^[CEW]ET$`)
 	offsetSpelling = strings.NewReplacer("−", "-", "–", "-", " ", "")
@@ -63,6 +65,9 @@ func (d *Decoder) findZone(text string) statedZone {
 		name := match[1] + match[2]
 		if !strings.ContainsAny(name, "/ ") {
 			name = strings.ToUpper(name)
+		}
+		if zonelessWord.MatchString(name) {
+			return statedZone{}
 		}
 		// "Zeit MEZ" can denote a fixed offset or the local time of all seasons.
 		if slices.Contains(abbreviations, name) && !seasonalZone.MatchString(name) &&
