@@ -96,9 +96,12 @@ func (a *inputAdapter) runSession(ctx context.Context, writer *rowWriter) error 
 		default:
 			idleTime = 0
 		}
-		waitStart := time.Now()
+		waitStart, done := time.Now(), ctx.Done()
+		if len(input.queued) > 0 {
+			done = nil // These lines have left the pipe, so no later process could read them.
+		}
 		select {
-		case <-ctx.Done():
+		case <-done:
 			return input.stream.EndLookAhead()
 		case <-timeout:
 			if input.stream.IsLookingAhead() {
