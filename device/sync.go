@@ -48,7 +48,7 @@ func (d *Device) syncPeriodically(ctx context.Context, interval time.Duration) {
 		if slot == nil {
 			return
 		}
-		err := d.syncSpool()
+		err := d.syncSpool(true)
 		<-slot
 		if err != nil && !errors.Is(err, ErrClosed) {
 			d.update(func(time.Duration) { d.setWarning(err) })
@@ -60,7 +60,7 @@ func (d *Device) syncPeriodically(ctx context.Context, interval time.Duration) {
 // Writes and live frames continue while it runs. It fails if unsaved rows were lost since the last call, or while
 // the disk lacks one.
 func (d *Device) Sync() error {
-	err := d.syncSpool()
+	err := d.syncSpool(false)
 	if errors.Is(err, ErrClosed) {
 		return err
 	}
@@ -72,9 +72,21 @@ func (d *Device) Sync() error {
 	return errors.Join(err, d.spool.CheckPendingRowsWritten())
 }
 
-func (d *Device) syncSpool() error {
+// DeferSync prepares for a Close that an Open follows at once, so that a slow disk does not delay the restart. It
+// returns when no sync is running. Until cancel is called, the periodic syncs and that of Close are left to that Open.
+func (d *Device) DeferSync() (cancel func()) {
+	d.isSyncDeferred.Store(true)
 	d.syncMutex.Lock()
 	defer d.syncMutex.Unlock()
+	return func() { d.isSyncDeferred.Store(false) }
+}
+
+func (d *Device) syncSpool(isPeriodic bool) error {
+	d.syncMutex.Lock()
+	defer d.syncMutex.Unlock()
+	if isPeriodic && d.isSyncDeferred.Load() {
+		return nil
+	}
 	d.mutex.Lock()
 	if d.isClosed {
 		d.mutex.Unlock()

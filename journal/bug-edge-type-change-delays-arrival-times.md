@@ -12,4 +12,4 @@ it full, and a signal would then discard lines that had left the pipe.
 
 **Test:** `TestLinesKeepTheirArrivalTimesWhileTheDeviceRestarts`.
 
-**Still open:** values are stale, and flagged so, during such a restart.
+**Still open:** values are stale, and flagged so, while a change of type waits for shore.

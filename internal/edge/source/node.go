@@ -135,10 +135,12 @@ func (n *Node) runSource(ctx context.Context, source *Source, sink *deviceSink) 
 	var err error
 	select {
 	case next := <-n.reloads:
+		cancelDeferral := sink.deferSync()
 		stop()
 		if err = <-result; err == nil {
 			return next, nil
 		}
+		cancelDeferral()
 	case err = <-result:
 	}
 	if !errors.Is(err, io.EOF) {

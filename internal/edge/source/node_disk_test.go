@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
+	"syscall"
 	"testing"
 
 	"twinsync.example/twinsync/client"
@@ -59,4 +61,44 @@ func TestFailedSyncDoesNotEndAReload(t *testing.T) {
 	site.waitForStarts(2)
 	site.waitForBrakeState(writer, 2)
 	expect.NoError(t, os.Remove(markPath), writer.Close(), <-result)
+}
+
+// countDescriptors returns how often this process has the file at path open.
+func countDescriptors(path string) (count int) {
+	for _, descriptor := range expect.Must(filepath.Glob("/dev/fd/*")) {
+		if info, err := os.Stat(descriptor); err == nil && os.SameFile(info, expect.Must(os.Stat(path))) {
+			count++
+		}
+	}
+	return count
+}
+
+func TestLiveDataContinuesWhileAReloadWaitsForASync(t *testing.T) {
+	site := startSite(t, "")
+	reader, writer := io.Pipe()
+	node, result := site.startNode(reader)
+	site.waitForBrakeState(writer, 1)
+
+	// One sync blocks when it writes the end mark, which is a full FIFO until that sync has opened it.
+	markPath, fifoPath := filepath.Join(site.deviceDirectory, "data", "end.mark"), filepath.Join(t.TempDir(), "fifo")
+	expect.NoError(t, syscall.Mkfifo(fifoPath, 0o600))
+	fifo := expect.Must(syscall.Open(fifoPath, syscall.O_RDWR|syscall.O_NONBLOCK|syscall.O_CLOEXEC, 0))
+	endSync := sync.OnceValue(func() error { return syscall.Close(fifo) })
+	defer func() { expect.NoError(t, endSync()) }()
+	for err := error(nil); err == nil; {
+		_, err = syscall.Write(fifo, make([]byte, 128))
+	}
+	expect.NoError(t, os.Link(markPath, markPath+".real"), os.Symlink(fifoPath, markPath+".link"),
+		os.Rename(markPath+".link", markPath))
+	site.waitForBrakeState(writer, 2)
+	site.WaitUntil(t, "the sync", func() bool { return countDescriptors(fifoPath) == 2 })
+	expect.NoError(t, os.Rename(markPath+".real", markPath), node.Reload(t.Context()))
+
+	for state := 3; state <= 5; state++ {
+		site.waitForBrakeState(writer, state)
+	}
+	expect.NoError(t, endSync())
+	site.waitForStarts(2)
+	site.waitForBrakeState(writer, 6)
+	expect.NoError(t, writer.Close(), <-result)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"sync"
 	"time"
 
 	"twinsync.example/twinsync/device"
@@ -18,6 +19,8 @@ const restartSaveTimeout = 15 * time.Second
 // therefore reach the twin unchanged, unless the device has to correct its clock.
 type deviceSink struct {
 	*device.Device
+	// deviceMutex guards Device between the source, which replaces it, and deferSync.
+	deviceMutex           sync.Mutex
 	logger                *slog.Logger
 	input                 *Input
 	setup                 *nodeSetup
@@ -36,8 +39,16 @@ func (s *deviceSink) open(setup *nodeSetup) error {
 	return nil
 }
 
-// closeForRestart does not fail, because live data continues on a full disk. The next device repeats a failed sync.
+// deferSync is DeferSync for a goroutine other than the source's.
+func (s *deviceSink) deferSync() (cancel func()) {
+	s.deviceMutex.Lock()
+	defer s.deviceMutex.Unlock()
+	return s.DeferSync()
+}
+
+// closeForRestart does not fail, because live data continues on a full disk. The next device syncs the rows.
 func (s *deviceSink) closeForRestart() {
+	s.DeferSync()
 	if err := s.Close(); err != nil {
 		s.logger.Warn("spool error", "error", err)
 	}
@@ -48,6 +59,8 @@ func (s *deviceSink) openDevice(channels []schema.Channel) error {
 	s.setup.device.Channels = channels
 	opened, err := device.Open(s.setup.device)
 	if err == nil {
+		s.deviceMutex.Lock()
+		defer s.deviceMutex.Unlock()
 		s.Device = opened
 	}
 	return err

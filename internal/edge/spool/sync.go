@@ -191,13 +191,31 @@ func removeFile(directory Directory, name string) error {
 
 // Close syncs and closes the spool. No SyncJob may be running.
 func (s *Spool) Close(now time.Duration) error {
+	return errors.Join(s.prepareLastSync(now).Run(), s.closeWriter())
+}
+
+// CloseWithoutSync is Close, but leaves the slow part to the first SyncJob after the next Open, as a crash does.
+func (s *Spool) CloseWithoutSync(now time.Duration) error {
+	job := s.prepareLastSync(now)
+	job.mark.syncedEnd = s.backlog.syncedEnd
+	err := errors.Join(job.err, job.mark.store(s.directory, false))
+	for _, sealed := range job.sealed {
+		err = errors.Join(err, sealed.Close())
+	}
+	return errors.Join(err, s.closeWriter())
+}
+
+func (s *Spool) prepareLastSync(now time.Duration) *SyncJob {
 	s.progressChanged = s.progressChanged || s.liveLimitMs != s.newestLiveMs
 	s.liveLimitMs = s.newestLiveMs
 	job := s.PrepareSync(now)
 	job.isLast, job.mark.isClosed = true, !s.run.hasUnrecordedRestart
-	err := job.Run()
-	if s.writer != nil {
-		err = errors.Join(err, s.writer.Close())
+	return job
+}
+
+func (s *Spool) closeWriter() error {
+	if s.writer == nil {
+		return nil
 	}
-	return err
+	return s.writer.Close()
 }
