@@ -28,8 +28,9 @@ type record struct {
 	client.HistorySample
 	// label is the sample's quality, followed by "_time_estimated" if that applies, or "gap_" and
 	// the gap's reason.
-	label    string
-	gapEndMs int64
+	label          string
+	gapEndMs       int64
+	isGapUncertain bool
 }
 
 func (r *record) isGap() bool { return r.Quality == client.Absent }
@@ -79,6 +80,7 @@ func encodeSeries(target encoder, series *client.Series) error {
 		if len(gaps) > 0 && (len(samples) == 0 || gaps[0].GetFrom().AsTime().UnixMilli() < samples[0].TimeMs) {
 			r.HistorySample = client.HistorySample{TimeMs: gaps[0].GetFrom().AsTime().UnixMilli()}
 			r.gapEndMs, r.timeResolutionMs = gaps[0].GetTo().AsTime().UnixMilli(), 0
+			r.isGapUncertain = gaps[0].GetUncertain()
 			r.label, gaps = strings.ToLower(strings.Replace(gaps[0].GetReason().String(), "_REASON", "", 1)), gaps[1:]
 		} else {
 			r.HistorySample, samples = samples[0], samples[1:]

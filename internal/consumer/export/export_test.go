@@ -12,6 +12,7 @@ import (
 
 	"github.com/parquet-go/parquet-go"
 
+	twinsyncv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/client"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/api/apitest"
@@ -45,12 +46,12 @@ func listLines(text string) []string {
 
 func TestCSV(t *testing.T) {
 	expect.Equal(t, "lines", listLines(exportExample(t, "CSV").String()), listLines(`
-stream,time,value,bound,unit,quality,gap_end,time_resolution_ms
-"fenmark/wtg1/a,""b""",T,0,0,'=1+1,good,,0
-"fenmark/wtg1/a,""b""",T,,,'=1+1,gap_no_data,T,0
-"fenmark/wtg1/a,""b""",T,,,'=1+1,sensor_fault,,0
-fenmark/wtg1/i,T,-5,0,,good,,50
-fenmark/wtg1/u,T,18446744073709551615,0,,good,,0`))
+stream,time,value,bound,unit,quality,gap_end,time_resolution_ms,gap_uncertain
+"fenmark/wtg1/a,""b""",T,0,0,'=1+1,good,,0,
+"fenmark/wtg1/a,""b""",T,,,'=1+1,gap_no_data,T,0,false
+"fenmark/wtg1/a,""b""",T,,,'=1+1,sensor_fault,,0,
+fenmark/wtg1/i,T,-5,0,,good,,50,
+fenmark/wtg1/u,T,18446744073709551615,0,,good,,0,`))
 }
 
 func TestWideCSV(t *testing.T) {
@@ -94,6 +95,28 @@ gap_no_data null null null null true 0
 sensor_fault null null null null false 0
 good null -5 null 0 false 50
 good null null 18446744073709551615 0 false 0`))
+}
+
+func TestEveryFormatMarksAnUncertainGap(t *testing.T) {
+	series := &client.Series{
+		Gaps: []*twinsyncv1.Gap{{Uncertain: new(true)}, {}}, Samples: []client.HistorySample{{TimeMs: 1}},
+	}
+	series.Samples[0].Quality = client.Good
+	exportSeries := func(format string) []byte {
+		var output bytes.Buffer
+		target := encoders[format](&output)
+		expect.NoError(t, encodeSeries(target, series), target.close())
+		return output.Bytes()
+	}
+	for format, mark := range map[string]string{"csv": ",true", "wide-csv": ",uncertain", "jsonl": `"gap_uncertain":true`} {
+		expect.Equal(t, "the number of marks in "+format, bytes.Count(exportSeries(format), []byte(mark)), 1)
+	}
+	data := exportSeries("parquet")
+	var marks []bool
+	for _, row := range expect.Must(parquet.Read[parquetRow](bytes.NewReader(data), int64(len(data)))) {
+		marks = append(marks, row.IsGapUncertain)
+	}
+	expect.Equal(t, "the marks in parquet", marks, []bool{true, false, false})
 }
 
 // A search of the earlier rows would compare 10^12 cells, and exceed the test's timeout.

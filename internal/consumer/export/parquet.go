@@ -26,6 +26,7 @@ type parquetRow struct {
 	Quality          string   `parquet:"quality,dict"`
 	GapEnd           *int64   `parquet:"gap_end,timestamp(millisecond)"`
 	TimeResolutionMs int64    `parquet:"time_resolution_ms,dict"`
+	IsGapUncertain   bool     `parquet:"gap_uncertain"`
 }
 
 type parquetEncoder struct {
@@ -46,7 +47,7 @@ func (e *parquetEncoder) encode(r *record) error {
 	}
 	switch {
 	case r.isGap():
-		row.GapEnd = new(r.gapEndMs)
+		row.GapEnd, row.IsGapUncertain = new(r.gapEndMs), r.isGapUncertain
 	case r.Quality != client.Good:
 	case r.kind == client.Int:
 		row.IntValue, row.Bound = new(int64(r.Number)), new(r.Bound)

@@ -18,20 +18,22 @@ type csvEncoder struct {
 func newCSVEncoder(output io.Writer) encoder {
 	writer := csv.NewWriter(output)
 	// The header stays in the buffer, so it cannot fail, and an error is sticky anyway.
-	_ = writer.Write([]string{"stream", "time", "value", "bound", "unit", "quality", "gap_end", "time_resolution_ms"})
+	_ = writer.Write([]string{
+		"stream", "time", "value", "bound", "unit", "quality", "gap_end", "time_resolution_ms", "gap_uncertain",
+	})
 	return csvEncoder{writer}
 }
 
 func (e csvEncoder) encode(r *record) error {
-	var value, bound, gapEnd string
+	var value, bound, gapEnd, gapUncertain string
 	if r.Quality == client.Good {
 		value, bound = r.Number.Format(r.kind), strconv.FormatFloat(r.Bound, 'g', -1, 64)
 	} else if r.isGap() {
-		gapEnd = formatTime(r.gapEndMs)
+		gapEnd, gapUncertain = formatTime(r.gapEndMs), strconv.FormatBool(r.isGapUncertain)
 	}
 	return e.writer.Write([]string{
 		table.EscapeFormula(r.stream), formatTime(r.TimeMs), value, bound, table.EscapeFormula(r.unit), r.label, gapEnd,
-		strconv.FormatInt(r.timeResolutionMs, 10),
+		strconv.FormatInt(r.timeResolutionMs, 10), gapUncertain,
 	})
 }
 
@@ -61,13 +63,14 @@ func (e jsonEncoder) encode(r *record) error {
 		Quality          string      `json:"quality"`
 		GapEnd           string      `json:"gap_end,omitempty"`
 		TimeResolutionMs int64       `json:"time_resolution_ms,omitempty"`
+		IsGapUncertain   bool        `json:"gap_uncertain,omitempty"`
 	}{
 		Stream: r.stream, Time: formatTime(r.TimeMs), Unit: r.unit, Quality: r.label,
 		TimeResolutionMs: r.timeResolutionMs,
 	}
 	switch {
 	case r.isGap():
-		line.GapEnd = formatTime(r.gapEndMs)
+		line.GapEnd, line.IsGapUncertain = formatTime(r.gapEndMs), r.isGapUncertain
 	case r.Quality != client.Good:
 	case r.kind == client.Float:
 		line.Value, line.Bound = json.Number(r.Number.Format(r.kind)), &r.Bound

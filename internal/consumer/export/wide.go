@@ -63,6 +63,9 @@ func (e *wideEncoder) encode(r *record) error {
 	if r.Quality == client.Good && r.timeResolutionMs > 0 {
 		cell.bound += fmt.Sprintf(" time_resolution_ms=%d", r.timeResolutionMs)
 	}
+	if r.isGap() && r.isGapUncertain {
+		cell.bound = "uncertain"
+	}
 	e.cells = append(e.cells, cell)
 	return nil
 }
