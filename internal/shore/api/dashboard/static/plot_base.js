@@ -191,12 +191,30 @@ export function createValueSeries(color, isInteger) {
 }
 
 /**
+ * uPlot.join keeps one value per time, and readings can share a timestamp. So it joins their row numbers.
  * @param {uPlot.AlignedData[]} tables
  * @returns {uPlot.AlignedData}
  */
 export function joinTables(tables) {
   const modes = tables.map((columns) => columns.map(() => EXPAND_NULLS));
-  return uPlot.join(tables, modes);
+  /** @type {number[]} */
+  const timesMs = [];
+  /** @type {number[][]} */
+  const rows = tables.map(() => []);
+  /** @type {(table: uPlot.AlignedData, index: number) => number} */
+  const getNextMs = ([times], index) => times[rows[index].length] ?? Infinity;
+  for (let timeMs; (timeMs = Math.min(...tables.map(getNextMs))) < Infinity; timesMs.push(timeMs)) {
+    for (const [index, table] of tables.entries()) {
+      if (getNextMs(table, index) === timeMs) {
+        rows[index].push(timesMs.length);
+      }
+    }
+  }
+  const [, ...columns] = uPlot.join(
+    tables.map(([, ...values], index) => [rows[index], ...values]),
+    modes,
+  );
+  return [timesMs, ...columns];
 }
 
 /**

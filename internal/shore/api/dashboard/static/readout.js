@@ -2,6 +2,7 @@
 
 import { formatCount, formatReading, formatSampleTime, formatTime, formatTimeBound } from "./format.js";
 import { describeEnum, parseDuration } from "./messages.js";
+import { CHANGED_CHANNEL_STATUS } from "./series.js";
 
 /** @import {Estimate, HistoryWindow, Reading} from "./messages.js" */
 /** @import {Point, Series} from "./series.js" */
@@ -71,7 +72,8 @@ function describeEstimate(estimate, minBound = 0) {
 function describeWindow({ mean, minimum, maximum, meanStatus }, isInteger, unit) {
   const extremes = minimum && maximum ? `, min ${describeEstimate(minimum)}, max ${describeEstimate(maximum)}` : "";
   if (!mean) {
-    return `no mean: the values fit in no half circle${extremes} ${unit}`;
+    const reason = meanStatus === CHANGED_CHANNEL_STATUS ? meanStatus : "the values fit in no half circle";
+    return `no mean: ${reason}${extremes} ${unit}`;
   }
   const [low, high] = [Number((minimum ?? mean).value), Number((maximum ?? mean).value)];
   if (isInteger && Number((maximum ?? mean).bound) === 0) {

@@ -47,6 +47,8 @@ const WINDOW_RELOAD_MS = 30_000;
 const MAX_SAMPLE_SPACING = 1.5;
 const OTHER_UNIT_LABEL = "other unit";
 export const NO_DATA_LABEL = "no data";
+/** The meanStatus of a window that has readings of several series. */
+export const CHANGED_CHANNEL_STATUS = "the channel was changed";
 const BAD_SAMPLES_LABEL = "bad samples";
 /** The most samples that are read to learn why a range's windows have no number. */
 const MAX_EXPLAINED_SAMPLE_COUNT = 20_000;
@@ -163,6 +165,36 @@ function getBand({ mean, minimum = mean, maximum = mean }) {
 }
 
 /**
+ * @param {HistoryWindow[]} parts One window in each series of a stream.
+ * @returns {HistoryWindow | undefined} The window of all their readings. Several means do not state their weights, so
+ *   it then has none.
+ */
+function mergeWindows(parts) {
+  const [first, ...others] = parts.filter(getBand);
+  /** @type {(estimates: (Estimate | undefined)[], select: (...values: number[]) => number) => Estimate} */
+  const mergeExtremes = (estimates, select) => ({
+    value: select(...estimates.map((estimate) => Number(estimate?.value))),
+    bound: Math.max(...estimates.map((estimate) => Number(estimate?.bound))),
+  });
+  /** @type {(window: HistoryWindow) => number} */
+  const getResolutionMs = ({ timeResolution }) => parseDuration(timeResolution ?? "0s");
+  const merged = others.reduce(
+    (a, b) => ({
+      ...(getResolutionMs(a) > getResolutionMs(b) ? a : b),
+      mean: undefined,
+      meanStatus: CHANGED_CHANNEL_STATUS,
+      minimum: mergeExtremes([a.minimum, b.minimum], Math.min),
+      maximum: mergeExtremes([a.maximum, b.maximum], Math.max),
+      timeEstimated: a.timeEstimated ?? b.timeEstimated,
+    }),
+    first,
+  );
+  const completeness = Number(parts.reduce((sum, part) => sum + part.completeness, 0).toPrecision(15));
+  const badCount = String(parts.reduce((sum, part) => sum + Number(part.badCount), 0));
+  return parts.length > 1 && merged ? { ...merged, completeness: Math.min(completeness, 1), badCount } : merged;
+}
+
+/**
  * Each window is a flat step whose band contains every reading in it.
  * @param {WindowSeries[]} allSeries One for each unit and kind that the stream had.
  * @param {string} unit
@@ -171,12 +203,10 @@ function getBand({ mean, minimum = mean, maximum = mean }) {
 export function convertWindows(allSeries, unit) {
   const matching = allSeries.filter((series) => series.unit === unit);
   /** @type {Pick<Series, "points" | "gaps" | "isInteger">} */
-  const result = { points: [], gaps: [], isInteger: matching.some(({ kind }) => kind !== "KIND_FLOAT") };
+  const result = { points: [], gaps: [], isInteger: matching.every(({ kind }) => kind !== "KIND_FLOAT") };
   allSeries[0]?.windows.forEach(({ from, to }, index) => {
     const [fromMs, toMs] = [Date.parse(from), Date.parse(to)];
-    const window = matching
-      .map(({ windows, timeResolution }) => ({ ...windows[index], timeResolution }))
-      .findLast(getBand);
+    const window = mergeWindows(matching.map(({ windows, timeResolution }) => ({ ...windows[index], timeResolution })));
     const band = window && getBand(window);
     if (!window || !band) {
       const hasOtherUnit = allSeries.some(({ windows }) => getBand(windows[index]));
@@ -203,8 +233,8 @@ export function convertWindows(allSeries, unit) {
  * @returns {Point[]} The points in the range and the nearest one on each side, to which the line leads.
  */
 export function trimPoints(points, fromMs, toMs) {
-  const start = points.findLastIndex(({ timeMs }) => timeMs <= fromMs);
-  const end = points.findIndex(({ timeMs }) => timeMs >= toMs);
+  const start = points.findLastIndex(({ timeMs }) => timeMs < fromMs);
+  const end = points.findIndex(({ timeMs }) => timeMs > toMs);
   return points.slice(Math.max(start, 0), end < 0 ? undefined : end + 1);
 }
 
@@ -336,7 +366,7 @@ export class SeriesLoader {
         parts.flatMap(({ gaps }) => gaps),
         parts.flatMap(({ windows }) => windows),
       ),
-      isInteger: parts.some(({ isInteger }) => isInteger),
+      isInteger: parts.every(({ isInteger }) => isInteger),
       truth: [],
       fromMs,
       toMs,
