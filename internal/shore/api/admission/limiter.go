@@ -48,6 +48,8 @@ type queueKey struct {
 type queue struct {
 	slots        *semaphore.Weighted
 	waitingCount atomic.Int64
+	// In a token's queue for a site, these count its requests before and after they have passed all queues.
+	queuedCount, admittedCount atomic.Int64
 }
 
 // NewLimiter returns a limiter whose slots are all free.
@@ -63,9 +65,11 @@ func (l *Limiter) getQueue(key queueKey, slotCount int64) *queue {
 	return existing.(*queue)
 }
 
+func getTokenKey(ctx context.Context) string { return "token " + GetRequest(ctx).tokenName }
+
 // listQueues returns the queues that the request of ctx passes for site, in order.
 func (l *Limiter) listQueues(ctx context.Context, site string) []*queue {
-	token := "token " + GetRequest(ctx).tokenName
+	token := getTokenKey(ctx)
 	queues := append(make([]*queue, 0, 4), l.getQueue(queueKey{site, token}, l.counts.Token))
 	if spareCount := l.counts.Site - l.counts.Token; spareCount > 0 && l.counts.Node > 0 {
 		queues = append(queues, l.getQueue(queueKey{token: token}, l.counts.Node-spareCount))
@@ -90,13 +94,36 @@ func (l *Limiter) Acquire(
 	if queues[0].waitingCount.Load() >= maxWaitingCount {
 		return nil, l.newBusyError(site, fmt.Sprint(maxWaitingCount, " others of this token are waiting"))
 	}
+	queues[0].queuedCount.Add(1)
+	defer queues[0].queuedCount.Add(-1)
 	for index, q := range queues {
 		if !q.acquireBefore(ctx, deadline, slotCount) {
 			releaseSlots(queues[:index], slotCount)
 			return nil, l.newBusyError(site, fmt.Sprint("no slot was free after a wait of ", timeout))
 		}
 	}
-	return func() { releaseSlots(queues, slotCount) }, nil
+	queues[0].admittedCount.Add(1)
+	return func() {
+		queues[0].admittedCount.Add(-1)
+		releaseSlots(queues, slotCount)
+	}, nil
+}
+
+// IsStarvingOtherToken reports whether the token of ctx holds several slots, while one that holds none waits for
+// a slot of site or of the node.
+func (l *Limiter) IsStarvingOtherToken(ctx context.Context, site string) bool {
+	isNodeFull := l.getQueue(queueKey{}, l.counts.Node).waitingCount.Load() > 0
+	admittedCounts := map[string]int64{}
+	var waitingTokens []string
+	for key, value := range l.queues.Range {
+		key, q := key.(queueKey), value.(*queue)
+		admittedCounts[key.token] += q.admittedCount.Load()
+		if q.queuedCount.Load() > 0 && (key.site == site || isNodeFull) {
+			waitingTokens = append(waitingTokens, key.token)
+		}
+	}
+	return admittedCounts[getTokenKey(ctx)] > 1 &&
+		slices.ContainsFunc(waitingTokens, func(token string) bool { return admittedCounts[token] == 0 })
 }
 
 // releaseSlots starts with the last queue, so that a request that already waits there precedes the one

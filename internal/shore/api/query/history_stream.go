@@ -65,8 +65,8 @@ func (s *Site) StreamHistory(
 }
 
 // streamDevice sends all of a device's history but the last message. If another stream waits, the scan gives up
-// its slot and its decoded samples when the client is stalled. It keeps them otherwise, because each pause costs a
-// decode of the current spans.
+// its slot and its decoded samples when the client is stalled, or its token starves another. It keeps them otherwise,
+// because each pause costs a decode of the current spans.
 func (s *Site) streamDevice(ctx context.Context, writer *chunkWriter, sender *historySender) error {
 	slots := s.Admission.StreamScans
 	acquireSlot := func() (func(), error) {
@@ -92,7 +92,7 @@ func (s *Site) streamDevice(ctx context.Context, writer *chunkWriter, sender *hi
 				return nil
 			}
 			result, isStalled := slots.StartWrite(s.Name, scanStallTimeout, writer.flush)
-			if !isStalled {
+			if !isStalled && !slots.IsStarvingOtherToken(ctx, s.Name) {
 				return <-result
 			}
 			return &history.Pause{Wait: func() (err error) {

@@ -70,7 +70,8 @@ func (c *hookContext) Done() <-chan struct{} {
 	return c.Context.Done()
 }
 
-func TestHistoryStreamKeepsItsScanSlotAfterASlowDecode(t *testing.T) {
+// writeLongHistory saves 40,000 samples, which take two messages, and returns the request for them.
+func writeLongHistory(t *testing.T) (*apitest.Cluster, *selection.Target, *apiv1.StreamHistoryRequest) {
 	c := apitest.NewFleet(t, 1, map[string][]int{apitest.Site: {0}})
 	channels, row := make([]schema.Channel, 200), apitest.Readings{}
 	for index := range channels {
@@ -82,8 +83,13 @@ func TestHistoryStreamKeepsItsScanSlotAfterASlowDecode(t *testing.T) {
 	for range 200 {
 		request.To = timestamppb.New(time.UnixMilli(device.Write(row) + 1))
 	}
-	replica, _ := c.Nodes[0].GetReplica(apitest.Site)
 	target := &selection.Target{Patterns: expect.Must(pattern.ParseList([]string{"fenmark/wtg1/*"}))}
+	return c, target, request
+}
+
+func TestHistoryStreamKeepsItsScanSlotAfterASlowDecode(t *testing.T) {
+	c, target, request := writeLongHistory(t)
+	replica, _ := c.Nodes[0].GetReplica(apitest.Site)
 	// In virtual time, no write reaches the stall timeout.
 	synctest.Test(t, func(t *testing.T) {
 		site := query.Site{
@@ -120,6 +126,48 @@ func TestHistoryStreamKeepsItsScanSlotAfterASlowDecode(t *testing.T) {
 		expect.Equal(t, "the queued request got the slot", hasYielded.Load(), true)
 		if sampleCount < 32_768 {
 			t.Errorf("the stream yielded after %d of 40,000 samples, expected at least a full message", sampleCount)
+		}
+	})
+}
+
+func TestHistoryStreamYieldsItsTokensSecondSlotToATokenWithoutOne(t *testing.T) {
+	c, target, request := writeLongHistory(t)
+	replica, _ := c.Nodes[0].GetReplica(apitest.Site)
+	synctest.Test(t, func(t *testing.T) {
+		site := query.Site{
+			Site:      live.NewSite(apitest.Site, replica, schema.DefaultLagLimits(), nil),
+			Admission: admission.New(1, 1<<30),
+		}
+		slots := admission.NewLimiter("history streams", admission.SlotCounts{Token: 2, Site: 3})
+		site.Admission.StreamScans = slots
+		acquireSlot := func(token string) (release func()) {
+			ctx, _ := site.Admission.StartRequest(t.Context(), token, nil)
+			return expect.Must(slots.Acquire(ctx, apitest.Site, 1, time.Hour))
+		}
+		defer acquireSlot("first")()
+		defer acquireSlot("second")()
+		// The third token queues during the stream's first message, and counts the samples up to its turn.
+		var sampleCount atomic.Int64
+		earlierCount := make(chan int64, 1)
+		queueThirdToken := sync.OnceFunc(func() {
+			go func() {
+				defer acquireSlot("third")()
+				time.Sleep(time.Second)
+				earlierCount <- sampleCount.Load()
+			}()
+			synctest.Wait()
+		})
+		ctx, _ := site.Admission.StartRequest(t.Context(), "first", nil)
+		expect.NoError(t, site.StreamHistory(ctx, target, request, func(m *apiv1.StreamHistoryResponse) error {
+			for _, chunk := range m.Chunks {
+				sampleCount.Add(int64(len(chunk.Values)))
+				queueThirdToken()
+			}
+			return nil
+		}))
+		expect.Equal(t, "sample count", sampleCount.Load(), 40_000)
+		if <-earlierCount == 40_000 {
+			t.Error("the third token waited for the whole stream")
 		}
 	})
 }
