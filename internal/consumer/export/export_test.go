@@ -108,7 +108,8 @@ func TestEveryFormatMarksAnUncertainGap(t *testing.T) {
 		expect.NoError(t, encodeSeries(target, series), target.close())
 		return output.Bytes()
 	}
-	for format, mark := range map[string]string{"csv": ",true", "wide-csv": ",uncertain", "jsonl": `"gap_uncertain":true`} {
+	markByFormat := map[string]string{"csv": ",true", "wide-csv": ",uncertain", "jsonl": `"gap_uncertain":true`}
+	for format, mark := range markByFormat {
 		expect.Equal(t, "the number of marks in "+format, bytes.Count(exportSeries(format), []byte(mark)), 1)
 	}
 	data := exportSeries("parquet")
