@@ -53,7 +53,8 @@ type FrameRows struct {
 	Start, End uint64
 	// IsStated is the same in all frames of a segment. It is false in those of earlier releases.
 	IsStated bool
-	// LacksSamples means that the frame omits a sample whose timestamp the device has refused.
+	// LacksSamples means that the frame omits a sample whose timestamp the device has refused. With an empty
+	// range, further frames can have other channels' samples from before it.
 	LacksSamples bool
 }
 

@@ -24,6 +24,8 @@ type rowInfo struct {
 	// skip states why samples before those of the row are in no live frame.
 	skip            schema.Skip
 	isTimeEstimated bool
+	// startsResumption marks the first resumed row, if the resumed samples include all of the lane's last skipped row.
+	startsResumption bool
 }
 
 // rowBuffer holds a lane's rows until the gateway requests them.
@@ -80,6 +82,14 @@ func (b *rowBuffer) countRowsUntil(end time.Duration) int {
 // startsWithResumedSamples reports whether the first row holds samples that the lane resumes with.
 func (b *rowBuffer) startsWithResumedSamples() bool {
 	return len(b.infos) > 0 && b.infos[0].endIndex == 0
+}
+
+// countResumedRows returns the number of leading rows with samples that the lane resumes with.
+func (b *rowBuffer) countResumedRows() (count int) {
+	for count < len(b.infos) && b.infos[count].endIndex == 0 {
+		count++
+	}
+	return count
 }
 
 // limitToOneFrame returns how many of the first rowCount rows can share the parameters of a frame.

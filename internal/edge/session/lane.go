@@ -151,6 +151,7 @@ func (s *Sender) flush(now time.Duration, l *lane, span time.Duration) {
 		if span != wholeBuffer {
 			rowCount = s.countReferencedRows(l, rowCount)
 		}
+		rowCount = max(rowCount, l.buffer.countResumedRows())
 		covered = l.buffer.getPrefix(rowCount).activity
 	}
 	hadSentRow, size := l.hasSentRow, 0
@@ -223,12 +224,17 @@ func (l *lane) describeRows(rows *prefix) schema.FrameRows {
 	switch {
 	case len(rows.Times) == 0:
 		covered = rangeset.Range{Start: l.sent.Rows.End, End: l.sent.Rows.End}
-	case l.hasRefusalAfterResumedGroup():
-		// Shore must not hold a resumed sample across the refused ones that follow it.
+	case l.hasRefusalAfterResumedGroup() || len(rows.Times) < l.buffer.countResumedRows():
+		// Shore must not hold a resumed sample across the refused ones that follow it, nor take a channel whose resumed
+		// sample is in a later frame to have had none.
 		end := l.buffer.infos[0].resumedEnd
 		covered, lacksSamples = rangeset.Range{Start: end, End: end}, true
 	case l.buffer.spoolRows.Count() == 0:
 		covered = rangeset.Range{Start: l.claimedEnd, End: l.claimedEnd}
+	}
+	// A loss of the last skipped row leaves no gap if this frame has all of its samples.
+	if len(rows.Times) > 0 && !lacksSamples && rows.skip != schema.SkipNone && l.buffer.infos[0].startsResumption {
+		covered.Start--
 	}
 	return schema.FrameRows{
 		IsStated: true, Start: covered.Start, End: covered.End, LacksSamples: len(rows.Times) > 0 && lacksSamples,

@@ -162,3 +162,16 @@ func TestRowsThatAwaitARefillDoNotExpire(t *testing.T) {
 	expect.NoError(t, s.PrepareSync(expiryTime).Run())
 	expect.Equal(t, "file count after the refill", len(listFiles(directory)), 1)
 }
+
+func TestLossOfTheFirstRowsCoversAChannelWithEarlierTimestamps(t *testing.T) {
+	directory := spooltest.NewDirectory(vfs.NewMem(), "")
+	s, delayed := openInFirstEpoch(t, directory), newRow(0)
+	delayed.Qualities[0] = schema.Absent
+	saveRows(t, s, 1, 2)
+	expect.Must(s.Append(0, delayed))
+	expect.NoError(t, s.Close(0))
+	s = openSpool(t, directory, smallOptions)
+	saveRows(t, s, 2, 5000)
+	expect.NoError(t, s.StartEpoch(secondEpoch, protocol.Checkpoint{}, 0))
+	expect.Equal(t, "start of the loss", s.ListUnreportedLosses()[0].FromMs, delayed.TimeMs)
+}

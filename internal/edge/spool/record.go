@@ -111,7 +111,7 @@ type progress struct {
 	// epoch is the one that pending and lost refer to.
 	epoch        protocol.Epoch
 	lostRowCount uint64
-	// originMs is the time of the first row that was ever appended, or 0.
+	// originMs is the earliest accepted time in the first file that ever had a row, or 0.
 	originMs int64
 	// refilledRows holds the rows that StartEpoch made pending. It explains a missing row.
 	refilledRows rangeset.Range

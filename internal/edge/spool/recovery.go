@@ -119,7 +119,9 @@ func (s *Spool) loadOrigin() {
 	}
 	rows := scanner{directory: s.directory, file: s.findFile(0)}
 	if row, err := rows.readRow(); err == nil && (row.index == 0 || s.originMs == 0) {
-		s.originMs = s.getRowTime(&row)
+		if timeMs := s.getRowTime(&row); row.provisional || s.originMs == 0 || timeMs < s.originMs {
+			s.originMs = timeMs
+		}
 	}
 }
 

@@ -82,7 +82,8 @@ type file struct {
 	createdAt, sealedAt time.Duration
 	// previousTimeMs and lastTimeMs are the times of rows Start-1 and End-1, or 0 if unknown.
 	previousTimeMs, lastTimeMs int64
-	// firstTimeMs is the time of row Start if this process appended it, and otherwise 0.
+	// firstTimeMs is the time of row Start if this process appended it, and otherwise 0. In the first file it is
+	// progress.originMs.
 	firstTimeMs int64
 	// readErr is the error of a block that Open could not read. The header's fields can then be guesses.
 	readErr error
@@ -213,6 +214,10 @@ func (s *Spool) Append(now time.Duration, row *Row) (uint64, error) {
 	s.endIndex++
 	active.rows.End, active.lastTimeMs = s.endIndex, row.TimeMs
 	active.firstTimeMs, s.originMs = cmp.Or(active.firstTimeMs, row.TimeMs), cmp.Or(s.originMs, row.TimeMs)
+	if active.rows.Start == 0 && len(row.Refused) == 0 {
+		// The first sample of a channel with timestamps of its own can precede the first row.
+		active.firstTimeMs, s.originMs = min(active.firstTimeMs, row.TimeMs), min(s.originMs, row.TimeMs)
+	}
 	s.previousTimeMs = row.TimeMs
 	s.run.hasProvisionalRows = s.run.hasProvisionalRows || row.Provisional
 	s.run.firstTimeMs = cmp.Or(s.run.firstTimeMs, row.TimeMs)

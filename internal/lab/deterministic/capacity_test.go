@@ -57,3 +57,30 @@ func TestCapacitiesUnderRandomFaults(t *testing.T) {
 		})
 	}
 }
+
+func TestCapacitiesWithPowerLossesUnderRandomFaults(t *testing.T) {
+	for offset := range (*seedCount + 19) / 20 {
+		t.Run(fmt.Sprint(*firstSeed+offset), func(t *testing.T) {
+			t.Parallel()
+			_, err := runStressed(t.Context(), newPowerLossOptions(*firstSeed+offset))
+			expect.NoError(t, err)
+		})
+	}
+}
+
+// newPowerLossOptions returns the run of newCapacityOptions, in which about half of the crashes are power losses.
+func newPowerLossOptions(seed uint64) Options {
+	options, random := newCapacityOptions(seed, false), rand.New(rand.NewPCG(seed, 6))
+	for index := range options.Scenario.Events {
+		if event := &options.Scenario.Events[index]; event.Action == workload.ActionKill && random.IntN(2) == 0 {
+			event.Action, event.AgeS = workload.ActionRollback, 0.001
+		}
+	}
+	return options
+}
+
+func TestPowerLossOfARowThatALaneResumedWithLeavesNoGap(t *testing.T) {
+	t.Parallel()
+	_, err := runStressed(t.Context(), newCapacityOptions(72, true))
+	expect.NoError(t, err)
+}

@@ -20,10 +20,3 @@ func TestKnownFailingSeeds(t *testing.T) {
 		})
 	}
 }
-
-func TestPowerLossOfARowThatALaneResumedWithLeavesNoGap(t *testing.T) {
-	if _, err := runStressed(t.Context(), newCapacityOptions(72, true)); err != nil {
-		t.Skipf("expected failure: %.200q", err)
-	}
-	t.Log("unexpected pass")
-}

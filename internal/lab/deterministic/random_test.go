@@ -22,8 +22,8 @@ var (
 // TestRandomFaults checks P1 to P5. With -seeds 1 it prints the faults and the nodes' logs.
 func TestRandomFaults(t *testing.T) {
 	// In 310140 a channel's last sample arrives by backfill, and later rows are lost. In 9400376 two losses share
-	// indexes. In 9400650 a power loss takes less than an interval.
-	seeds := []uint64{310140, 9400212, 9400376, 9400650}
+	// indexes. In 9400650 a power loss takes less than an interval. In 7000313 a loss report starts among saved rows.
+	seeds := []uint64{310140, 9400212, 9400376, 9400650, 7000313}
 	if *seedCount == 1 {
 		seeds = nil
 	}

@@ -17,7 +17,7 @@ func (d *deviceState) describeLane(priority schema.Priority, nowMs int64) *histo
 	return &history.LaneState{
 		Priority: priority, TimeMs: nowMs, CheckpointMs: d.refill.checkpoint.TimeMs,
 		ClosedEnd: d.lanes[priority].ledger.GetClosedEnd(), ListStart: d.listStart,
-		Owner: &d.owner.Register, OwnerStart: d.getOwnerStart(),
+		Owner: &d.owner.Register, OwnerStart: d.getOwnerStart(), Lists: d.schemas,
 	}
 }
 

@@ -22,7 +22,7 @@ func (w *worker) countRows(
 	frame := history.Frame{
 		Span: &source.span, Rows: &w.rows, SavedMs: w.site.timeMs, IsDecimated: parameters.Decimated,
 		FollowsSkip: followsSkip, OmitsSamples: !isBackfill && (parameters.Decimated || lacksSamples),
-		CleanFromCount: source.cleanFromCount, ListStart: device.listStart,
+		CleanFromCount: source.cleanFromCount, ListStart: device.listStart, LacksSamples: parameters.Rows.LacksSamples,
 	}
 	if device.isLive(source) {
 		frame.LiveValues = target
@@ -94,7 +94,7 @@ func inferRange(frame *history.Frame, end position.Position) (rows position.Rang
 
 func (w *worker) updateMissingRows(device *deviceState, priority schema.Priority) {
 	if target := &device.lanes[priority]; !target.missing.IsEmpty() {
-		w.writer.UpdateMissingRows(device.name, priority, &target.missing, &target.ledger)
+		w.writer.UpdateMissingRows(device.name, priority, &target.missing, &target.ledger, device.schemas)
 	}
 }
 

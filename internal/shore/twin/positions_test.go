@@ -379,7 +379,7 @@ func TestRowsOfAShortInterruptionArePending(t *testing.T) {
 	f.expectCompleteHistory(startMs, f.nowMs, 0.02)
 }
 
-func TestRowsBeforeTheFirstLiveSampleArePendingOnceBackfillHasBegun(t *testing.T) {
+func TestRowsBeforeTheFirstLiveSampleArePending(t *testing.T) {
 	for _, laterRunCount := range []int{0, 40} {
 		f := newFixture(t, Options{})
 		device := f.addCountingDevice("a")
@@ -391,7 +391,7 @@ func TestRowsBeforeTheFirstLiveSampleArePendingOnceBackfillHasBegun(t *testing.T
 		}
 		f.restoreSnapshot(f.takeSnapshot())
 		expect.Equal(t, "gaps before backfill", f.measureGaps(startMs-5000, startMs+2000),
-			map[history.GapReason]int64{history.GapNoData: 7000})
+			map[history.GapReason]int64{history.GapPending: 7000})
 		f.save(backfill.encodeRange(startMs, startMs+1900)...)
 		expect.Equal(t, "gaps during backfill", f.measureGaps(startMs-5000, startMs+2001),
 			map[history.GapReason]int64{history.GapNoData: 5000, history.GapPending: 199})

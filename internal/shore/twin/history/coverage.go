@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"sync"
@@ -51,6 +52,9 @@ func (h *hole) interrupts(lastMs, nextMs int64, definition *Definition) bool {
 		return false
 	case h.reason == GapNoData:
 		return distanceMs <= definition.gapThresholdMs && h.hasDowntime(lastMs, nextMs, definition.intervalMs)
+	case h.isUncertain && h.endsAtSample && !endsBetween:
+		// The sample that ends h early can be the next one, from a copy of the disk that has returned.
+		return distanceMs > cmp.Or(definition.intervalMs*3/2, sampleJitterMs)
 	case h.isSkipped || h.minMs > lastMs && endsBetween:
 		return true
 	case definition.intervalMs == 0:
@@ -225,7 +229,7 @@ func (c *coverage) measure(nextMs int64) stretch {
 	c.active = slices.DeleteFunc(c.active, func(passed hole) bool {
 		followsSample := c.hasSample && passed.minMs <= c.lastMs
 		return passed.isVoid || passed.maxMs <= c.lastMs || passed.endsAtSample && followsSample ||
-			passed.isBetweenSamples && !passed.hasNoSample && (!c.hasSample || followsSample || passed.maxMs >= nextMs)
+			passed.isBetweenSamples && !passed.hasNoSample && (followsSample || passed.maxMs >= nextMs)
 	})
 	for index := range c.active {
 		if missing := &c.active[index]; missing.interrupts(c.lastMs, nextMs, &c.definition.Definition) {

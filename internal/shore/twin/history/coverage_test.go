@@ -193,3 +193,36 @@ func TestSubrangeHasTheGapReasonsOfTheWholeRange(t *testing.T) {
 		}
 	}
 }
+
+func TestSubrangeHasTheGapsOfTheWholeRangeWithAnyMissingTimes(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		const endMs = 20_000
+		drawTime := rapid.Map(rapid.Int64Range(1, endMs/100-1), func(tick int64) int64 { return tick * 100 })
+		timesMs := slices.Sorted(slices.Values(rapid.SliceOfNDistinct(drawTime, 1, 12, rapid.ID).Draw(t, "times")))
+		interval := rapid.SampledFrom([]time.Duration{0, 100 * time.Millisecond, time.Second}).Draw(t, "interval")
+		s := newLiveStream(t, interval, timesMs, rollupMs)
+		for range rapid.IntRange(1, 3).Draw(t, "range count") {
+			missing := rapid.SampledFrom([]MissingTimes{
+				{}, {IsLost: true}, {IsLost: true, EndsAtSample: true}, {IsLost: true, IsBetweenSamples: true},
+				{IsLost: true, IsLabel: true}, {IsLabel: true}, {IsUncertain: true}, {FrameMs: 300},
+				{IsUncertain: true, EndsAtSample: true}, {IsLost: true, HasAcceptedSamples: true},
+				{IsLost: true, IsUncertain: true, EndsAtSample: true},
+			}).Draw(t, "kind")
+			missing.FirstMs = drawTime.Draw(t, "start") + 1
+			missing.LastMs = missing.FirstMs + drawTime.Draw(t, "length") - 2
+			s.state.Streams[0].Missing = append(s.state.Streams[0].Missing, missing)
+		}
+		allGaps, _ := s.read(t, 0, endMs, time.Minute)
+		for timeMs := int64(50); timeMs < endMs; timeMs += 300 {
+			var expected []Gap
+			for _, gap := range allGaps {
+				if gap.FromMs <= timeMs && timeMs < gap.ToMs {
+					expected = []Gap{{timeMs, timeMs + 1, gap.Reason, gap.IsUncertain}}
+				}
+			}
+			if gaps, _ := s.read(t, timeMs, timeMs+1, time.Minute); !slices.Equal(gaps, expected) {
+				t.Fatalf("gaps at %d ms are %v, expected %v of %v", timeMs, gaps, expected, allGaps)
+			}
+		}
+	})
+}

@@ -19,6 +19,8 @@ type Frame struct {
 	// IsDecimated and FollowsSkip are what a live frame states. OmitsSamples means that it lacks samples of its own
 	// rows, because it is decimated or a timestamp was refused.
 	IsDecimated, FollowsSkip, OmitsSamples bool
+	// LacksSamples is that of schema.FrameRows.
+	LacksSamples bool
 	// LiveValues is nil unless the frame updates the live values of its lane.
 	LiveValues interface{ GetAsOfMs(column int) int64 }
 	// StartTimes is the zero value unless the start that sends the frame has also written its rows.
@@ -30,6 +32,9 @@ type Frame struct {
 	// SavedMs is cluster time.
 	SavedMs int64
 }
+
+// isPartialResumption reports whether f can have only some of the samples that its lane resumes with.
+func (f *Frame) isPartialResumption() bool { return f.FollowsSkip && f.LacksSamples && f.IsEmpty() }
 
 // findSampleTime returns the time of the first or the last sample of column, or 0. A tagged row has a timestamp that
 // is out of order, unless it is only an estimate.

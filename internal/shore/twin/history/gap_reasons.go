@@ -1,36 +1,56 @@
 package history
 
-// visitGaps divides the gap of the stretch that was measured last by reason. A hole absorbs up to
-// gapThresholdMs on either side of it, which is the ordinary distance to the neighbouring samples.
-func (c *coverage) visitGaps(measured stretch, visit func(Gap)) {
-	whole := Gap{FromMs: measured.gapStartMs, ToMs: measured.endMs}
-	c.divideGap(whole, func(h *hole) bool { return h.reason != GapNoData }, func(part Gap) {
-		if part.Reason == GapNoData {
-			c.divideGap(part, func(h *hole) bool { return h.reason == GapNoData && h.isUncertain }, visit)
-		} else {
-			visit(part)
-		}
-	})
+// The ranks of holes. A hole gives its reason only to the parts of a gap that none of a lower rank explains.
+const (
+	rankMissingRows = iota
+	rankLabel
+	rankCrash
+	rankNoReason
+)
+
+func (h *hole) getRank() int {
+	switch {
+	case h.reason == GapNoData && h.isUncertain:
+		return rankCrash
+	case h.reason == GapNoData:
+		return rankNoReason
+	case h.isLabel:
+		return rankLabel
+	}
+	return rankMissingRows
 }
 
-// divideGap gives the parts of gap the reasons of the active holes that isSelected accepts, and otherwise GapNoData.
-func (c *coverage) divideGap(gap Gap, isSelected func(*hole) bool, visit func(Gap)) {
-	part := Gap{ToMs: gap.FromMs}
+// visitGaps divides the gap of the stretch that was measured last by reason. A hole absorbs the time up to a sample or
+// another hole within gapThresholdMs of it, which is the ordinary distance between samples. So the reason at a time
+// depends on nothing further away than that, which is all that a read sees beyond its range.
+func (c *coverage) visitGaps(measured stretch, visit func(Gap)) {
+	c.divideGap(Gap{FromMs: measured.gapStartMs, ToMs: measured.endMs}, c.lastMs+1, rankMissingRows, visit)
+}
+
+// divideGap gives the parts of gap the reasons of the active holes from rank on, and otherwise GapNoData.
+// previousEndMs follows the sample or the hole before gap.
+func (c *coverage) divideGap(gap Gap, previousEndMs int64, rank int, visit func(Gap)) {
+	if rank == rankNoReason {
+		visit(gap)
+		return
+	}
+	part, hasHole := Gap{ToMs: gap.FromMs}, false
 	for index := range c.active {
 		missing := &c.active[index]
-		if missing.maxMs < part.ToMs || missing.minMs >= gap.ToMs || !isSelected(missing) {
+		if missing.maxMs < previousEndMs || missing.minMs >= gap.ToMs || missing.getRank() != rank {
 			continue
 		}
-		if missing.minMs-part.ToMs >= c.definition.gapThresholdMs {
-			part = Gap{FromMs: part.ToMs, ToMs: missing.minMs}
-			visit(part)
+		if missing.minMs > part.ToMs && missing.minMs-previousEndMs >= c.definition.gapThresholdMs {
+			c.divideGap(Gap{FromMs: part.ToMs, ToMs: missing.minMs}, previousEndMs, rank+1, visit)
+			part.ToMs = missing.minMs
 		}
-		part = Gap{part.ToMs, min(missing.maxMs+1, gap.ToMs), missing.reason, missing.isUncertain}
+		previousEndMs, hasHole = min(missing.maxMs+1, gap.ToMs), true
+		part = Gap{part.ToMs, max(previousEndMs, part.ToMs), missing.reason, missing.isUncertain}
 		visit(part)
 	}
-	if gap.ToMs-part.ToMs >= c.definition.gapThresholdMs {
-		part.Reason, part.IsUncertain = GapNoData, false
+	if hasHole && gap.ToMs-previousEndMs < c.definition.gapThresholdMs {
+		visit(Gap{part.ToMs, gap.ToMs, part.Reason, part.IsUncertain})
+	} else {
+		c.divideGap(Gap{FromMs: part.ToMs, ToMs: gap.ToMs}, previousEndMs, rank+1, visit)
 	}
-	part.FromMs, part.ToMs = part.ToMs, gap.ToMs
-	visit(part)
 }

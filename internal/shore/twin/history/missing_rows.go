@@ -176,7 +176,7 @@ func (m *MissingRows) addRows(frame *Frame) {
 }
 
 // extend makes r end at frame. A live frame that is not complete has each channel's last sample of its start, so a
-// channel without one lacks nothing, unless mayLackAny.
+// channel without one lacks nothing, unless mayLackAny or the lane resumes in further frames, which need not arrive.
 func (r *missingRange) extend(frame *Frame, mayLackAny bool) {
 	r.savedMs, r.hasSamples = frame.SavedMs, r.hasSamples || frame.OmitsSamples
 	newestMs := frame.getNewestMs()
@@ -189,6 +189,8 @@ func (r *missingRange) extend(frame *Frame, mayLackAny bool) {
 			times.beforeMs = timeMs
 		} else if mayLackAny {
 			times.beforeMs = newestMs
+		} else if frame.isPartialResumption() {
+			times.beforeMs = 0
 		}
 	}
 }
@@ -411,9 +413,9 @@ func (m *MissingRows) EndFormerList(channels *schema.Schema, lane *LaneState) {
 }
 
 // UpdateMissingRows brings missing in line with the lane's ledger. Beyond maxRangeCount, it moves lost ranges to the
-// Store and then joins pending ones.
+// Store and then joins pending ones. lists is LaneState.Lists.
 func (w *Writer) UpdateMissingRows(
-	device string, priority schema.Priority, missing *MissingRows, ledger *position.Ledger,
+	device string, priority schema.Priority, missing *MissingRows, ledger *position.Ledger, lists []*schema.Schema,
 ) {
 	for index := len(missing.ranges) - 1; index >= 0; index-- {
 		switch r := &missing.ranges[index]; {
@@ -437,6 +439,7 @@ func (w *Writer) UpdateMissingRows(
 				w.WriteMissingTimes(device, channel.Name, lost)
 			}
 		}
+		w.writeLaneLabels(device, priority, missing, r, lists)
 		missing.ranges = slices.Delete(missing.ranges, index, index+1)
 	}
 	missing.losses = slices.DeleteFunc(missing.losses, func(loss Loss) bool {

@@ -46,13 +46,20 @@ type LaneState struct {
 	// Owner is the registration of the device's newest start, whose rows begin at OwnerStart.
 	Owner      *protocol.Register
 	OwnerStart position.Position
+	// Lists holds all known channel lists of the device.
+	Lists []*schema.Schema
 }
 
 // AppendTimes appends the times in which channel can lack samples of m's lane.
 func (m *MissingRows) AppendTimes(dst []MissingTimes, channel *schema.Channel, lane *LaneState) []MissingTimes {
 	for index := range m.ranges {
-		if column, found := findColumn(m.ranges[index].schema, lane.Priority, channel.Name); found {
-			dst = m.appendTimes(dst, lane.Priority, &m.ranges[index], column, lane.CheckpointMs)
+		r := &m.ranges[index]
+		if column, found := findColumn(r.schema, lane.Priority, channel.Name); found {
+			dst = m.appendTimes(dst, lane.Priority, r, column, lane.CheckpointMs)
+		} else if label, exists := m.getLaneLabel(r, lane.CheckpointMs); exists &&
+			!m.hasNeighbours(r, lane.Priority, channel.Name) &&
+			(!r.isLost || hasLaneChannel(lane.Lists, lane.Priority, channel.Name)) {
+			dst = append(dst, label)
 		}
 	}
 	lastMs, isInLane := int64(0), channel.Priority == lane.Priority
@@ -63,10 +70,22 @@ func (m *MissingRows) AppendTimes(dst []MissingTimes, channel *schema.Channel, l
 			isInLane = false // m.schema is the present list.
 		}
 	}
-	if !isInLane {
+	if isInLane {
+		return m.appendTrailingTimes(dst, lastMs, lane)
+	}
+	if hasIntermediateStart(position.Max(m.end, lane.ClosedEnd), lane.OwnerStart) {
+		dst = lane.appendEarlierStarts(dst, max(m.getNewestMs(), lane.CheckpointMs))
+	}
+	return dst
+}
+
+// appendEarlierStarts appends a label from pendingMs, unless that is 0, to the last pending row of an earlier start.
+func (l *LaneState) appendEarlierStarts(dst []MissingTimes, pendingMs int64) []MissingTimes {
+	if pendingMs == 0 {
 		return dst
 	}
-	return m.appendTrailingTimes(dst, lastMs, lane)
+	return appendUnlessEmpty(dst,
+		MissingTimes{FirstMs: pendingMs, LastMs: l.Owner.StartTimes.EarlierRowsLastMs, IsLabel: true})
 }
 
 // appendTrailingTimes appends the times of the rows that no frame has passed, for a channel whose last sample is at
@@ -89,9 +108,8 @@ func (m *MissingRows) appendTrailingTimes(dst []MissingTimes, lastMs int64, lane
 			MissingTimes{FirstMs: max(loss.FromMs, lastMs+1), LastMs: loss.ToMs, IsLost: true, EndsAtSample: true})
 		next, pendingMs = position.Max(next, loss.Rows.End), max(pendingMs, loss.ToMs+1)
 	}
-	if pendingMs != 0 && next.IsBefore(lane.OwnerStart) {
-		dst = appendUnlessEmpty(dst,
-			MissingTimes{FirstMs: pendingMs, LastMs: lane.Owner.StartTimes.EarlierRowsLastMs, IsLabel: true})
+	if next.IsBefore(lane.OwnerStart) {
+		dst = lane.appendEarlierStarts(dst, pendingMs)
 	}
 	return dst
 }
@@ -153,7 +171,9 @@ func (m *MissingRows) appendTimes(
 func (m *MissingRows) appendReportedTimes(dst []MissingTimes, r *missingRange, column int) []MissingTimes {
 	for _, loss := range m.losses {
 		isBetweenNeighbours := loss.FromMs == r.columns[column].afterMs+1 && loss.FromMs < r.getBeforeMs(column)
-		if loss.Rows.Overlaps(r.rows) && loss.FromMs > 0 && !isBetweenNeighbours {
+		// The times of a report that starts earlier are also those of rows that the lane has saved.
+		startsInRange := loss.Rows.Overlaps(r.rows) && !loss.Rows.Start.IsBefore(r.rows.Start)
+		if startsInRange && loss.FromMs > 0 && !isBetweenNeighbours {
 			dst = appendUnlessEmpty(dst,
 				MissingTimes{FirstMs: loss.FromMs, LastMs: loss.ToMs, IsLost: true, IsBetweenSamples: true})
 		}
@@ -179,11 +199,11 @@ func (r *missingRange) appendSteppedTimes(dst []MissingTimes, times neighbours) 
 }
 
 // appendLeadingTimes appends the times of r before a channel's first sample, at firstMs. No sample tells when they
-// start, but the device's reports do.
+// start, but the device's reports do. A live frame can overtake those, and any earlier time is pending until then.
 func (m *MissingRows) appendLeadingTimes(
 	dst []MissingTimes, r *missingRange, firstMs, checkpointMs int64,
 ) []MissingTimes {
-	pendingMs := checkpointMs
+	pendingMs := max(checkpointMs, 1)
 	for _, loss := range m.losses {
 		if loss.Rows.Overlaps(r.rows) && loss.FromMs > 0 {
 			dst = appendUnlessEmpty(dst,
@@ -194,7 +214,7 @@ func (m *MissingRows) appendLeadingTimes(
 		}
 	}
 	// A channel's first sample is an event, so decimation has skipped none before it.
-	if r.isLost || pendingMs == 0 || r.frameMs > 0 {
+	if r.isLost || r.frameMs > 0 {
 		return dst
 	}
 	return appendUnlessEmpty(dst, MissingTimes{FirstMs: pendingMs, LastMs: firstMs - 1})
