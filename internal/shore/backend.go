@@ -93,6 +93,9 @@ func (r apiReplica) Barrier(ctx context.Context) error {
 	if errors.Is(err, cluster.ErrDiskSlow) {
 		return fmt.Errorf("%w; %w", err, live.ErrUsePeer)
 	}
+	if errors.Is(err, cluster.ErrPeerReady) {
+		return fmt.Errorf("%w; %w", err, live.ErrPeerReady)
+	}
 	return err
 }
 

@@ -82,7 +82,7 @@ func (s *Server) StreamHistory(
 			}
 			if local, found := s.findSite(t.Site); found {
 				// Only its barrier, which precedes the first message, can fail in this way.
-				if err := local.queries.StreamHistory(ctx, t, request, send); !shouldForward(ctx, err) {
+				if err := local.queries.StreamHistory(ctx, t, request, send); !shouldForward(ctx, t, err) {
 					return query.ConvertError(err)
 				}
 			}

@@ -130,3 +130,23 @@ func TestPagedReadsThatSkipASiteEndWithAnError(t *testing.T) {
 		}
 	}
 }
+
+func TestReadAcrossSitesGetsARebuildingSiteFromItsPeer(t *testing.T) {
+	c := apitest.NewFleet(t, 2, map[string][]int{site: {0, 1}, "holm": {0, 1}})
+	for _, name := range []string{site, "holm"} {
+		c.AddDevice(name, "wtg1").Write(apitest.Readings{"speed": 1.0})
+	}
+	c.Nodes[0].SetMode(site, apitest.Rebuilding)
+	ctx, stub := c.Nodes[0].NewStub(apitest.ReadToken)
+	streams := []string{"*/wtg1/speed"}
+	values := expect.Must(stub.GetValues(ctx, &apiv1.GetValuesRequest{Streams: streams}))
+	expect.Equal(t, "value count", len(values.Values), 2)
+
+	subscription := expect.Must(stub.Subscribe(ctx, &apiv1.SubscribeRequest{Streams: streams}))
+	defer func() { _ = subscription.Close() }()
+	var progress *apiv1.Progress
+	for progress.GetSite() != site && subscription.Receive() {
+		progress = subscription.Msg().GetProgress()
+	}
+	expect.Equal(t, "the site's first message is a snapshot", progress.GetSnapshot(), true)
+}

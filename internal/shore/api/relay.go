@@ -176,7 +176,7 @@ func (r *relay[Request, Message]) followSite(
 		if found {
 			err = r.serveLocally(ctx, local, t, cursor, sendAndTrack)
 		}
-		if !found || shouldForward(ctx, err) {
+		if !found || shouldForward(ctx, t, err) {
 			err = r.forward(ctx, t, &cursor, sendAndTrack)
 		}
 		if !hasOtherSites || !failover.IsUnavailable(err) || r.server.recheckToken(c) != nil {

@@ -51,6 +51,9 @@ func (s *Server) findTargets(ctx context.Context, texts []string) ([]*selection.
 		return nil, apierror.New(connect.CodeNotFound, "no pattern selects site %q of the header %s", c.site,
 			publicapi.SiteHeader)
 	}
+	for _, t := range targets {
+		t.HasOtherSites = len(targets) > 1
+	}
 	return targets, nil
 }
 

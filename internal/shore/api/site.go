@@ -6,6 +6,7 @@ import (
 
 	"twinsync.example/twinsync/internal/shore/api/live"
 	"twinsync.example/twinsync/internal/shore/api/query"
+	"twinsync.example/twinsync/internal/shore/api/selection"
 	"twinsync.example/twinsync/internal/shore/api/subscription"
 )
 
@@ -38,8 +39,9 @@ func (s *Server) findSite(name string) (*localSite, bool) {
 }
 
 // shouldForward reports whether a request that the local replica failed with err goes to its peers.
-func shouldForward(ctx context.Context, err error) bool {
-	return errors.Is(err, live.ErrUsePeer) && !getCaller(ctx).isForwarded
+func shouldForward(ctx context.Context, t *selection.Target, err error) bool {
+	return (errors.Is(err, live.ErrUsePeer) || t.HasOtherSites && errors.Is(err, live.ErrPeerReady)) &&
+		!getCaller(ctx).isForwarded
 }
 
 // listLocalSites returns the sites that have a replica on this node.

@@ -63,7 +63,7 @@ func (c siteCall[Request, Response]) run(ctx context.Context, s *Server, t *sele
 func (c siteCall[Request, Response]) routeCall(ctx context.Context, s *Server, t *selection.Target) (*Response, error) {
 	if local, found := s.findSite(t.Site); found {
 		response, err := c.runLocally(ctx, s, local, t)
-		if !shouldForward(ctx, err) {
+		if !shouldForward(ctx, t, err) {
 			return response, err
 		}
 	}

@@ -27,6 +27,9 @@ type (
 // ErrUnavailable means that a replica cannot confirm that it is up to date. Errors wrap it with the reason.
 var ErrUnavailable = core.ErrUnavailable
 
+// ErrPeerReady is the ErrUnavailable of a replica whose peer has lately reported that it serves the site.
+var ErrPeerReady = core.ErrPeerReady
+
 // ErrDiskSlow is the ErrUnavailable of a replica that leaves reads to a peer with a much faster disk.
 var ErrDiskSlow = core.ErrDiskSlow
 

@@ -29,8 +29,12 @@ type Replica interface {
 	GetStatus() *apiv1.ReplicaStatus
 }
 
-// ErrUsePeer marks an error of Barrier after which another replica is known to serve.
-var ErrUsePeer = errors.New("a peer can serve")
+// These mark an error of Barrier after which another replica is known to serve. ErrUsePeer forwards any request.
+// ErrPeerReady forwards only one that spans sites, whose client would otherwise take a partial answer.
+var (
+	ErrUsePeer   = errors.New("a peer can serve")
+	ErrPeerReady = errors.New("a peer is ready")
+)
 
 // BarrierTimeout is above an election, so a read usually waits through one.
 const BarrierTimeout = time.Second

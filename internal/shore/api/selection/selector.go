@@ -20,6 +20,8 @@ type Target struct {
 	Patterns []pattern.Pattern
 	// Required holds the patterns that select no other site, so they must match a stream here.
 	Required []pattern.Pattern
+	// HasOtherSites means that the request has other targets.
+	HasOtherSites bool
 }
 
 // ProjectionCache finds the projection of each of a log's updates without matching a pattern.

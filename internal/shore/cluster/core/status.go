@@ -88,6 +88,11 @@ func (r *replica) newUnavailableError() error {
 	cause := ErrUnavailable
 	if r.isDiskSlow() {
 		cause = ErrDiskSlow
+	} else if slices.ContainsFunc(r.node.peers, func(p *peer) bool {
+		report, _ := r.getRecentReport(p)
+		return report.has(flagReady) && !(lineageTracker{r}).isForeign(report)
+	}) {
+		cause = ErrPeerReady
 	}
 	return fmt.Errorf("%w: site %s on %s: %s", cause, r.site, r.node.options.Name, reason)
 }

@@ -16,6 +16,9 @@ import (
 // ErrUnavailable means that a replica cannot confirm that it is up to date. Errors wrap it with the reason.
 var ErrUnavailable = errors.New("unavailable")
 
+// ErrPeerReady is the ErrUnavailable of a replica whose peer has lately reported that it serves the site.
+var ErrPeerReady = fmt.Errorf("%w", ErrUnavailable)
+
 // ErrDiskSlow is the ErrUnavailable of a replica that leaves reads to a peer with a much faster disk.
 var ErrDiskSlow = fmt.Errorf("%w, because its disk is slow", ErrUnavailable)
 
