@@ -15,8 +15,10 @@ import (
 )
 
 const (
-	// maxConnectionCount limits the device connections, standbys and handshakes included.
+	// maxConnectionCount limits the device connections, standbys included, and separately the handshakes.
 	maxConnectionCount = 16384
+	// maxConnectionsPerDevice keeps one credential from using up maxConnectionCount.
+	maxConnectionsPerDevice = 64
 	// handshakeTimeout allows for a whole site that connects at once.
 	handshakeTimeout = 30 * time.Second
 	// maxPendingBytes disconnects a device that has stopped reading.
@@ -33,7 +35,6 @@ type connection struct {
 
 func (g *Gateway) acceptDevices() {
 	tlsConfig := g.credential.NewTLSConfig(pki.Name{Role: pki.RoleDevice, Site: g.credential.Site})
-	slots := make(chan struct{}, maxConnectionCount)
 	for g.ctx.Err() == nil {
 		socket, err := g.listener.Accept()
 		if err != nil {
@@ -43,17 +44,9 @@ func (g *Gateway) acceptDevices() {
 			}
 			continue
 		}
-		select {
-		case slots <- struct{}{}:
-			g.workers.Go(func() {
-				g.serveDevice(lan.NewSocket(socket.(*net.TCPConn), maxPendingBytes), tlsConfig)
-				<-slots
-			})
-		default:
-			g.logger.Warn("refusing a device connection", "address", socket.RemoteAddr(),
-				"connection_limit", maxConnectionCount)
-			_ = socket.Close()
-		}
+		buffered := lan.NewSocket(socket.(*net.TCPConn), maxPendingBytes)
+		g.handshakes.Add(buffered)
+		g.workers.Go(func() { g.serveDevice(buffered, tlsConfig) })
 	}
 }
 
@@ -65,18 +58,34 @@ func (g *Gateway) serveDevice(socket *lan.Socket, tlsConfig *tls.Config) {
 	ctx, cancel := context.WithTimeout(g.ctx, handshakeTimeout)
 	err := stream.HandshakeContext(ctx)
 	cancel()
+	g.handshakes.Remove(socket)
 	if err != nil {
 		g.logger.Warn("device handshake failed", "address", stream.RemoteAddr(), "error", err)
 		return
 	}
 	item.peer = pki.GetPeer(stream.ConnectionState().PeerCertificates[0])
-	id := g.addConnection(item)
+	id, err := g.addConnection(item)
+	if err != nil {
+		g.logger.Warn("refusing a device connection", "device", item.peer.Node, "address", stream.RemoteAddr(),
+			"error", err)
+		return
+	}
 	g.removeConnection(id, g.readMessages(id, item))
 }
 
-func (g *Gateway) addConnection(item *connection) ConnectionID {
+func (g *Gateway) addConnection(item *connection) (ConnectionID, error) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	ownCount := 0
+	for _, other := range g.connections {
+		if other.peer.Node == item.peer.Node {
+			ownCount++
+		}
+	}
+	if ownCount >= maxConnectionsPerDevice || len(g.connections) >= g.handshakes.Limit {
+		return 0, fmt.Errorf("the device has %d of at most %d connections, and the gateway %d of at most %d",
+			ownCount, maxConnectionsPerDevice, len(g.connections), g.handshakes.Limit)
+	}
 	g.lastID++
 	g.connections[g.lastID] = item
 	g.core.Connect(g.lastID, item.peer.Node)
@@ -84,7 +93,7 @@ func (g *Gateway) addConnection(item *connection) ConnectionID {
 	if g.credential.IsRevoked(item.peer) {
 		g.core.Refuse(g.lastID, fmt.Errorf("credential %s is revoked", item.peer.Serial))
 	}
-	return g.lastID
+	return g.lastID, nil
 }
 
 func (g *Gateway) readMessages(id ConnectionID, item *connection) error {

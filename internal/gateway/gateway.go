@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"twinsync.example/twinsync/internal/base/anonymous"
 	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/link/dtls"
 	"twinsync.example/twinsync/internal/link/send"
@@ -22,6 +24,8 @@ type Options struct {
 	Config     config.Gateway
 	Credential *pki.Credential
 	Logger     *slog.Logger
+	// connectionLimit defaults to maxConnectionCount.
+	connectionLimit int
 }
 
 // Gateway runs a Core on sockets. Each connection's reader calls the Core under one lock, one timer
@@ -33,6 +37,8 @@ type Gateway struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	workers    sync.WaitGroup
+	// handshakes holds the connections that have not authenticated. Its Limit also applies to connections.
+	handshakes anonymous.Connections
 	// flushQueue holds each outbox with unsent messages once.
 	flushQueue chan *outbox
 	// handshakeBytes counts what handshakes have sent since the last tick.
@@ -60,6 +66,7 @@ func Start(options Options) (*Gateway, error) {
 		credential: options.Credential, logger: options.Logger, listener: listener,
 		connections: map[ConnectionID]*connection{}, flushQueue: make(chan *outbox, maxConnectionCount),
 	}
+	g.handshakes.Limit = cmp.Or(options.connectionLimit, maxConnectionCount)
 	g.ctx, g.cancel = context.WithCancel(context.Background())
 	senderOptions := send.SenderOptions{
 		RateKbps: options.Config.LinkKbps, LagLimits: options.Config.LagLimits.Resolve(),

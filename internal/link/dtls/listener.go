@@ -12,6 +12,7 @@ import (
 
 	"github.com/pion/dtls/v4"
 
+	"twinsync.example/twinsync/internal/base/anonymous"
 	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/link"
 	"twinsync.example/twinsync/internal/link/receive"
@@ -152,7 +153,7 @@ func (l *Listener) Close() error {
 }
 
 func (l *Listener) acceptGateways() {
-	slots := make(chan struct{}, maxHandshakeCount)
+	handshakes := anonymous.Connections{Limit: maxHandshakeCount}
 	for {
 		session, err := l.listener.Accept()
 		if err != nil {
@@ -161,12 +162,12 @@ func (l *Listener) acceptGateways() {
 			}
 			return
 		}
-		slots <- struct{}{}
+		handshakes.Add(session)
 		l.workers.Go(func() {
 			ctx, cancel := context.WithTimeout(l.ctx, handshakeTimeout)
 			connection, err := establish(ctx, session.(*dtls.Conn))
 			cancel()
-			<-slots
+			handshakes.Remove(session)
 			if err == nil {
 				l.serveGateway(connection)
 			} else if l.ctx.Err() == nil {

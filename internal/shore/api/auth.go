@@ -104,7 +104,7 @@ func (s *Server) RequireRole(role config.Role, next http.Handler) http.Handler {
 		var err error
 		c.token, err = s.findToken(c.authorization)
 		if err == nil {
-			s.anonymous.removeConnection(admission.GetConnection(r.Context()))
+			s.anonymous.Remove(admission.GetConnection(r.Context()))
 			err = c.checkRole(role)
 		}
 		if err != nil {

@@ -4,7 +4,6 @@ package api
 
 import (
 	"cmp"
-	"container/list"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -25,6 +24,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"twinsync.example/twinsync/api/twinsync/v1/twinsyncv1connect"
+	"twinsync.example/twinsync/internal/base/anonymous"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/protocol/failover"
 	"twinsync.example/twinsync/internal/schema"
@@ -92,7 +92,7 @@ type Server struct {
 	// sites maps a site's name to its *site, and forwarders to its *forwarder.
 	sites, forwarders sync.Map
 
-	anonymous                     anonymousConnections
+	anonymous                     anonymous.Connections
 	subscriptions, historyStreams streamLimits
 	admission                     *admission.Controller
 }
@@ -111,8 +111,7 @@ func New(options Options) *Server {
 			cmp.Or(options.MemoryBytes, config.DefaultAPIMemoryMiB<<20)),
 	}
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
-	s.anonymous.limit = cmp.Or(options.AnonymousConnectionLimit, maxAnonymousConnectionCount)
-	s.anonymous.elements = map[net.Conn]*list.Element{}
+	s.anonymous.Limit = cmp.Or(options.AnonymousConnectionLimit, maxAnonymousConnectionCount)
 	s.metrics = newMetrics(s)
 	s.SetTokens(options.Tokens)
 	s.SetPlannedNodes(nil)
@@ -127,7 +126,7 @@ func New(options Options) *Server {
 		Handler:        s,
 		Protocols:      protocols,
 		ConnContext:    admission.WithConnection,
-		ConnState:      s.anonymous.trackState,
+		ConnState:      s.trackConnectionState,
 		ReadTimeout:    readTimeout,
 		WriteTimeout:   admission.RequestTimeout,
 		IdleTimeout:    2 * time.Minute,

@@ -18,6 +18,7 @@ import (
 	"sync"
 	"time"
 
+	"twinsync.example/twinsync/internal/base/anonymous"
 	"twinsync.example/twinsync/internal/ops/pki"
 )
 
@@ -31,9 +32,9 @@ const (
 	handshakeTimeout  = 5 * time.Second
 	keepaliveInterval = time.Second
 	// keepaliveTimeout replaces a connection across a partition, on which TCP would back off for minutes.
-	keepaliveTimeout   = 3 * time.Second
-	maxConnectionCount = 1024
-	bufferBytes        = 64 << 10
+	keepaliveTimeout  = 3 * time.Second
+	maxHandshakeCount = 1024
+	bufferBytes       = 64 << 10
 )
 
 // Options configure a transport. The callbacks run concurrently on its goroutines.
@@ -58,11 +59,14 @@ type Transport struct {
 	workers sync.WaitGroup
 	mutex   sync.Mutex
 	peers   map[string]*peer
+	// handshakes holds the accepted connections that have not authenticated.
+	handshakes anonymous.Connections
 }
 
 // New returns a transport that closes options.Listener when it is closed.
 func New(options Options) *Transport {
 	t := &Transport{options: options, peers: map[string]*peer{}}
+	t.handshakes.Limit = maxHandshakeCount
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	return t
 }
@@ -80,7 +84,6 @@ func (t *Transport) Close() {
 }
 
 func (t *Transport) acceptConnections() {
-	slots := make(chan struct{}, maxConnectionCount)
 	for t.ctx.Err() == nil {
 		raw, err := t.options.Listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -91,16 +94,10 @@ func (t *Transport) acceptConnections() {
 			time.Sleep(minRedialDelay)
 			continue
 		}
-		select {
-		case slots <- struct{}{}:
-		default:
-			_ = raw.Close()
-			continue
-		}
+		t.handshakes.Add(raw)
 		t.workers.Go(func() {
 			err := t.serveConnection(raw)
 			t.options.Logger.Debug("peer connection ended", "remote", raw.RemoteAddr(), "error", err)
-			<-slots
 		})
 	}
 }
@@ -113,6 +110,7 @@ func (t *Transport) serveConnection(raw net.Conn) error {
 	reader := bufio.NewReaderSize(connection, bufferBytes)
 	_ = raw.SetDeadline(time.Now().Add(handshakeTimeout)) // fails only if raw is closed
 	purpose, err := reader.ReadByte()
+	t.handshakes.Remove(raw)
 	if err != nil {
 		return err
 	}

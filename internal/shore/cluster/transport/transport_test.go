@@ -11,6 +11,7 @@ import (
 
 	"twinsync.example/twinsync/internal/ops/pki"
 	"twinsync.example/twinsync/internal/ops/pki/pkitest"
+	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
 const testMessageBytes = 100
@@ -130,4 +131,17 @@ func FuzzReadFrame(f *testing.F) {
 			t.Errorf("read %x from %x", data, input)
 		}
 	})
+}
+
+func TestUnfinishedHandshakesDoNotExcludeAPeer(t *testing.T) {
+	issuer := pkitest.NewIssuer(t)
+	server := startTestNode(t, issuer.Issue(pki.RoleTwin, "", "b"))
+	for range maxHandshakeCount + 10 {
+		idle := expect.Must(net.Dial("tcp", server.address))
+		t.Cleanup(func() { _ = idle.Close() })
+	}
+	connection, err := OpenStream(t.Context(), issuer.Issue(pki.RoleTwin, "", "a"), "b", server.address)
+	expect.NoError(t, err)
+	t.Cleanup(func() { _ = connection.Close() })
+	expect.Equal(t, "data", string(expect.Must(io.ReadAll(connection))), "backup")
 }

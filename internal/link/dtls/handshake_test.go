@@ -1,0 +1,52 @@
+package dtls
+
+import (
+	"context"
+	"net"
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/ops/pki"
+	"twinsync.example/twinsync/internal/ops/pki/pkitest"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+// captureClientHello returns the first datagram of a handshake.
+func captureClientHello(t *testing.T, credential *pki.Credential) []byte {
+	socket := expect.Must(net.ListenPacket("udp", "127.0.0.1:0"))
+	t.Cleanup(func() { _ = socket.Close() })
+	go func() {
+		_, _ = Dial(t.Context(), config.Endpoint{Address: socket.LocalAddr().String()}, credential, DialOptions{})
+	}()
+	buffer := make([]byte, readBufferSize)
+	size, _, err := socket.ReadFrom(buffer)
+	expect.NoError(t, err)
+	return buffer[:size]
+}
+
+func TestUnfinishedHandshakesDoNotExcludeAGateway(t *testing.T) {
+	issuer := pkitest.NewIssuer(t)
+	gateway := issuer.Issue(pki.RoleGateway, "north", "gateway-1")
+	replica, proposals := startListener(t, issuer.Issue(pki.RoleTwin, "", "twin-1"))
+	established := expect.Must(Dial(t.Context(), replica, gateway, DialOptions{}))
+	defer established.Close()
+	hello := captureClientHello(t, gateway)
+	for index := range maxHandshakeCount + 10 {
+		socket := expect.Must(net.Dial("udp", replica.Address))
+		t.Cleanup(func() { _ = socket.Close() })
+		expect.NoError(t, socket.SetDeadline(time.Now().Add(handshakeTimeout*2/3)))
+		expect.Must(socket.Write(hello))
+		if _, err := socket.Read(make([]byte, readBufferSize)); err != nil {
+			t.Fatalf("no answer after %d unfinished handshakes: %v", index, err)
+		}
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), handshakeTimeout)
+	defer cancel()
+	connection := expect.Must(Dial(ctx, replica, gateway, DialOptions{}))
+	defer connection.Close()
+	connection.Send(newPacket(t, "new"))
+	expectProposal(t, proposals, "north", "new")
+	established.Send(newPacket(t, "established"))
+	expectProposal(t, proposals, "north", "established")
+}
