@@ -204,6 +204,14 @@ func convertTime(t time.Time) *timestamppb.Timestamp {
 	return timestamppb.New(t)
 }
 
+// ListStreams returns the streams of query that are live, or have history in its range, which is optional.
+func (c *Client) ListStreams(ctx context.Context, query Query) ([]*apiv1.DeviceChannels, error) {
+	response, err := callWithDelay(ctx, c, failover.QueryTimeout, failover.Stub.ListStreams, &apiv1.ListStreamsRequest{
+		Streams: query.Patterns, From: convertTime(query.From), To: convertTime(query.To),
+	}, query.Patterns...)
+	return response.GetDevices(), checkComplete(response, err)
+}
+
 // GetWindows returns each stream's bounded mean, minimum and maximum per window of length.
 func (c *Client) GetWindows(ctx context.Context, query Query, length time.Duration) ([]*apiv1.WindowSeries, error) {
 	response, err := callWithDelay(ctx, c, failover.QueryTimeout, failover.Stub.GetWindows, &apiv1.GetWindowsRequest{

@@ -118,7 +118,7 @@ func (b *backfiller) publishRound(ctx context.Context) (hasProgress bool, firstE
 	}
 	for _, d := range devices {
 		state := cmp.Or(b.states[d.source.Name], &backfillState{})
-		b.states[d.source.Name] = state
+		b.states[d.source.Name], d.tail.delay = state, min(d.tail.delay, busyTailDelay)
 		if hasBacklog[d.source.Name] {
 			*state = backfillState{}
 			continue

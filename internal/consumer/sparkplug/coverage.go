@@ -107,8 +107,8 @@ func (d *device) listCoverages() iter.Seq[*coverage] {
 				return
 			}
 		}
-		for index := range d.removed {
-			if !yield(&d.removed[index]) {
+		for _, c := range d.removed {
+			if !yield(c) {
 				return
 			}
 		}
@@ -121,22 +121,30 @@ func (d *device) inheritCoverage(previous coverage) {
 	if channel, found := d.channelByName[previous.channelName]; found {
 		d.metrics[channel].coverage = previous
 	} else if previous.seenMs != 0 {
-		d.removed = append(d.removed, previous)
+		d.removed[previous.channelName] = &previous
 	}
 }
 
-// markRemovedMissed leaves the rest of each removed channel to backfill. Its last samples need not have been live, but
-// they precede the newest of a fresh device.
-func (d *device) markRemovedMissed(isFresh bool) {
-	for index := range d.removed {
-		c := &d.removed[index]
-		if c.expectsSkip && isFresh {
-			for channel := range d.metrics {
-				if seenMs := d.metrics[channel].seenMs; seenMs > c.seenMs {
-					c.seenMs, c.expectsSkip = seenMs, false
-				}
-			}
-		}
+// findCoverage returns the coverage of a present or removed channel, or nil.
+func (d *device) findCoverage(channelName string) *coverage {
+	if channel, found := d.channelByName[channelName]; found {
+		return &d.metrics[channel].coverage
+	}
+	return d.removed[channelName]
+}
+
+// addTail leaves a channel's samples up to lastMs to backfill. They begin after startMs if it has never been live.
+func (d *device) addTail(channelName string, startMs, lastMs int64) {
+	c := d.findCoverage(channelName)
+	if c == nil {
+		c = &coverage{channelName: channelName}
+		d.removed[channelName] = c
+	}
+	if c.seenMs == 0 {
+		c.startAfter(startMs)
+	}
+	if lastMs > c.seenMs {
+		c.seenMs, c.expectsSkip = lastMs, true
 		c.markMissed()
 	}
 }

@@ -93,12 +93,14 @@ type device struct {
 	pending metricList
 	state   deviceState
 	// removed holds the coverage of the channels that only earlier channel lists have.
-	removed []coverage
+	removed map[string]*coverage
 	// formerMetrics holds the definitions that backfill has needed beside metrics.
 	formerMetrics []formerMetric
 	// isBornForBackfill keeps a device born that has not been fresh since its DBIRTH at staleBirthAt.
 	isBornForBackfill bool
 	staleBirthAt      time.Time
+	// awaitsRefill lasts from a restore or recovery of the site until the device's next row.
+	awaitsRefill bool
 	// tail belongs to the backfiller, which needs no mutex for it.
 	tail tailSchedule
 }
@@ -111,8 +113,12 @@ func (n *edgeNode) applyUpdate(update *client.Update) {
 	if n.isNewestOnly {
 		return
 	}
+	if update.EpochChanged {
+		n.rewind() // Backfill can have read the restored history before this update.
+	}
 	resumed := findResumedLanes(update.Announcements)
 	for _, d := range n.devices {
+		d.awaitsRefill = d.awaitsRefill || update.EpochChanged
 		d.expectSkips(update.Missed != nil, resumed)
 	}
 	for index := range update.Rows {
@@ -121,6 +127,7 @@ func (n *edgeNode) applyUpdate(update *client.Update) {
 		if d.source != row.Device {
 			continue // The row has the channel list that this update replaced.
 		}
+		d.awaitsRefill = d.awaitsRefill && update.Snapshot
 		for column := range row.Len() {
 			value, channel := row.GetValue(column), row.At(column).Channel
 			// An update does not say which of its rows follow the resumption.
@@ -179,6 +186,7 @@ func (n *edgeNode) setDevice(source *client.Device) {
 	d := &device{
 		source: source, dataTopic: FormatTopic(n.group, DeviceData, n.site, source.Name),
 		metrics: make([]metric, len(source.Channels)), channelByName: map[string]int{},
+		removed: map[string]*coverage{},
 	}
 	for channel := range d.metrics {
 		d.channelByName[source.Channels[channel].Name] = channel
@@ -278,7 +286,9 @@ func (n *edgeNode) refreshDevice(d *device) (isFresh bool) {
 			d.metrics[channel].markMissed()
 		}
 	}
-	d.markRemovedMissed(isFresh)
+	for _, c := range d.removed {
+		c.markMissed()
+	}
 	return isFresh
 }
 

@@ -44,6 +44,7 @@ func startPublisherFixture(
 	t *testing.T, cluster *apitest.Cluster, isNewestOnly bool, configure func(*sitePublisher),
 ) *fixture {
 	f := &fixture{testHost: newTestHost(t), cluster: cluster}
+	f.publisher.options = &Options{Patterns: []string{"*/*/*"}}
 	node := &f.publisher.node
 	subscription := f.cluster.NewClient(apitest.ReadToken).NewSubscription("*/*/*")
 	*node = edgeNode{group: "group", site: apitest.Site, subscription: subscription, isNewestOnly: isNewestOnly}

@@ -44,6 +44,12 @@ func (p *sitePublisher) getStatePath() string {
 	return filepath.Join(p.options.StateDirectory, name+".json")
 }
 
+func isSelected(patterns []pattern.Pattern, site, device, channel string) bool {
+	return slices.ContainsFunc(patterns, func(p pattern.Pattern) bool {
+		return p.Site.Match(site) && p.Device.Match(device) && p.Channel.Match(channel)
+	})
+}
+
 // loadState must precede the first update.
 func (p *sitePublisher) loadState() error {
 	data, err := os.ReadFile(p.getStatePath())
@@ -71,10 +77,7 @@ func (p *sitePublisher) loadState() error {
 		n.startedAt = file.StartedAt
 	}
 	for _, stream := range file.Streams {
-		if slices.ContainsFunc(patterns, func(selected pattern.Pattern) bool {
-			return selected.Site.Match(n.site) && selected.Device.Match(stream.Device) &&
-				selected.Channel.Match(stream.Channel)
-		}) {
+		if isSelected(patterns, n.site, stream.Device, stream.Channel) {
 			c := coverage{channelName: stream.Channel}
 			c.startAfter(stream.ResumeMs)
 			c.fallbackMs = stream.FallbackMs

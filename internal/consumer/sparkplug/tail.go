@@ -3,6 +3,7 @@ package sparkplug
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
@@ -10,28 +11,34 @@ import (
 	"twinsync.example/twinsync/internal/schema/pattern"
 )
 
-// The delay between two searches of a stale device's history grows while it stays connected.
+// The delay between two searches of a device's history grows while it stays connected. It is at most busyTailDelay
+// while the device has missed ranges.
 const (
-	minTailDelay = 2 * time.Second
-	maxTailDelay = 10 * time.Minute
+	minTailDelay  = 2 * time.Second
+	busyTailDelay = 10 * time.Second
+	maxTailDelay  = 10 * time.Minute
 )
 
-// tailSchedule says when to search a stale device's history next.
+// tailSchedule says when to search a device's history next.
 type tailSchedule struct {
-	dueAt time.Time
-	delay time.Duration
+	// checkedAt is when the device was last due, and searchedAt the start of its last complete search.
+	checkedAt, searchedAt time.Time
+	delay                 time.Duration
+	isBorn                bool
 }
 
-// findTails looks for samples that follow the live values of stale devices. A device that restarts during an outage
-// and then reads nothing sends its last rows as backfill only, so no live sample ends their range.
+// findTails looks for samples whose range no live sample ends: those of removed channels, and those that follow the
+// live values of a stale device. They reach shore as backfill only, at any later time.
 func (b *backfiller) findTails(ctx context.Context) error {
-	due := map[string]*device{}
+	due, now := map[string]*device{}, time.Now()
 	b.publisher.updateNode(func() {
 		for _, d := range b.publisher.node.devices {
-			if d.state == born || d.state == oversized || b.publisher.node.broker == nil {
-				d.tail = tailSchedule{}
-			} else if !time.Now().Before(d.tail.dueAt) {
-				due[d.source.Name], d.tail.dueAt = d, time.Now().Add(minTailDelay)
+			if isBorn := d.state == born; isBorn != d.tail.isBorn {
+				d.tail = tailSchedule{isBorn: isBorn}
+			}
+			if d.state != oversized && b.publisher.node.broker != nil &&
+				now.Sub(d.tail.checkedAt) >= max(d.tail.delay, minTailDelay) {
+				due[d.source.Name], d.tail.checkedAt = d, now
 			}
 		}
 	})
@@ -40,28 +47,74 @@ func (b *backfiller) findTails(ctx context.Context) error {
 	}
 	health, err := b.client.GetFleetHealth(ctx, b.publisher.node.site)
 	for _, reported := range health.GetDevices() {
-		switch d := due[reported.GetDevice()]; {
-		case d == nil:
-		case reported.GetState() != apiv1.ConnectionState_CONNECTION_STATE_CONNECTED ||
-			reported.GetRowsPending() > pendingRowTolerance:
-			d.tail.delay = 0
-		default:
-			err = cmp.Or(err, b.findTail(ctx, d))
-			d.tail.delay = min(2*d.tail.delay+minTailDelay, maxTailDelay)
-			d.tail.dueAt = time.Now().Add(d.tail.delay)
+		d := due[reported.GetDevice()]
+		if d == nil {
+			continue
 		}
+		// minTailDelay covers the time between a message's timestamp and its commit.
+		hasNoNewRows := reported.GetState() != apiv1.ConnectionState_CONNECTION_STATE_CONNECTED &&
+			reported.GetLastHeard().AsDuration()-minTailDelay > time.Since(d.tail.searchedAt)
+		if hasNoNewRows || reported.GetRowsPending() > pendingRowTolerance {
+			d.tail.delay = 0
+			continue
+		}
+		if searchErr := b.findTail(ctx, d); searchErr != nil {
+			err = cmp.Or(err, searchErr)
+		} else {
+			d.tail.searchedAt = now
+		}
+		d.tail.delay = min(2*d.tail.delay+minTailDelay, maxTailDelay)
 	}
 	return err
 }
 
-// findTail leaves the saved samples after each metric's newest to backfill.
+// getStartMs returns the time after which the host needs the samples of a channel of d that has never been live.
+func (d *device) getStartMs(startedAt time.Time) int64 {
+	var startMs int64
+	for channel := range d.metrics {
+		if value := &d.metrics[channel].value; !value.AsOf.IsZero() {
+			startMs = max(startMs, getStartMs(value, startedAt))
+		}
+	}
+	return cmp.Or(startMs, startedAt.UnixMilli())
+}
+
+// listChannels returns the selected channels of d that are live or have history.
+func (b *backfiller) listChannels(ctx context.Context, d *device) (names []string, err error) {
+	patterns, err := pattern.ParseList(b.publisher.options.Patterns)
+	if err != nil {
+		return nil, err
+	}
+	query := client.Query{Patterns: []string{pattern.JoinStream(d.source.Site, d.source.Name, "*")}}
+	devices, err := b.client.ListStreams(ctx, query)
+	for _, listed := range devices {
+		for _, channel := range listed.GetChannels() {
+			if isSelected(patterns, d.source.Site, d.source.Name, channel.GetName()) {
+				names = append(names, channel.GetName())
+			}
+		}
+	}
+	return slices.Compact(names), err
+}
+
+// findTail leaves the saved samples after each channel's newest to backfill, unless the channel is born.
 func (b *backfiller) findTail(ctx context.Context, d *device) error {
+	names, err := b.listChannels(ctx, d)
+	if err != nil {
+		return err
+	}
+	var startMs int64
 	patternsBySeenMs := map[int64][]string{}
 	b.publisher.updateNode(func() {
-		for channel := range d.metrics {
-			if m := &d.metrics[channel]; m.seenMs != 0 {
-				patternsBySeenMs[m.seenMs] = append(patternsBySeenMs[m.seenMs],
-					pattern.JoinStream(d.source.Site, d.source.Name, m.channelName))
+		startMs = d.getStartMs(b.publisher.node.startedAt)
+		for _, name := range names {
+			seenMs := startMs
+			if c := d.findCoverage(name); c != nil {
+				seenMs = cmp.Or(c.seenMs, startMs)
+			}
+			if _, isListed := d.channelByName[name]; !isListed || d.state != born {
+				patternsBySeenMs[seenMs] = append(patternsBySeenMs[seenMs],
+					pattern.JoinStream(d.source.Site, d.source.Name, name))
 			}
 		}
 	})
@@ -78,11 +131,8 @@ func (b *backfiller) findTail(ctx context.Context, d *device) error {
 		}
 	}
 	b.publisher.updateNode(func() {
-		for channel := range d.metrics {
-			if m := &d.metrics[channel]; lastMsByChannel[m.channelName] > m.seenMs {
-				m.seenMs, m.expectsSkip = lastMsByChannel[m.channelName], true
-				m.markMissed()
-			}
+		for name, lastMs := range lastMsByChannel {
+			d.addTail(name, startMs, lastMs)
 		}
 	})
 	b.waitForRate(ctx, readCount, 0)

@@ -27,6 +27,8 @@ type window struct {
 	query client.Query
 	// isLong means that query spans more than windowMs, and isOfRemovedChannel that it selects one removed channel.
 	isLong, isOfRemovedChannel bool
+	// awaitsRefill is the device's. Until it answers a restore, history has an uncertain gap for its discarded rows.
+	awaitsRefill bool
 	// parts is keyed by channel name.
 	parts map[string]*windowPart
 	// samples holds the missed ones of the readCount samples that the query returned.
@@ -54,7 +56,7 @@ type missedSample struct {
 
 // newWindow copies lengthMs of the oldest missed ranges of d, without those of the channels in excluded.
 func newWindow(d *device, lengthMs int64, excluded map[string]bool) *window {
-	w := &window{parts: map[string]*windowPart{}, firstSampleMs: math.MaxInt64}
+	w := &window{parts: map[string]*windowPart{}, firstSampleMs: math.MaxInt64, awaitsRefill: d.awaitsRefill}
 	var coverages []*coverage
 	for c := range d.listCoverages() {
 		if len(c.missed) > 0 && !excluded[c.channelName] {
@@ -62,8 +64,8 @@ func newWindow(d *device, lengthMs int64, excluded map[string]bool) *window {
 		}
 	}
 	// The API refuses a whole query for one channel that it no longer knows.
-	for index := range d.removed {
-		if c := &d.removed[index]; slices.Contains(coverages, c) {
+	for _, c := range d.removed {
+		if slices.Contains(coverages, c) {
 			coverages, w.isOfRemovedChannel = []*coverage{c}, true
 		}
 	}
@@ -114,7 +116,7 @@ func (w *window) addSeries(series *client.Series) error {
 		}
 	}
 	for _, gap := range series.Gaps {
-		if gap.GetReason() == apiv1.GapReason_GAP_REASON_PENDING &&
+		if (gap.GetReason() == apiv1.GapReason_GAP_REASON_PENDING || w.awaitsRefill && gap.GetUncertain()) &&
 			part.overlaps(gap.GetFrom().AsTime().UnixMilli(), gap.GetTo().AsTime().UnixMilli()) {
 			part.hasPendingGap = true
 		}

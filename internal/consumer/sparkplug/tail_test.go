@@ -1,0 +1,83 @@
+package sparkplug
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/client"
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/api/apitest"
+	"twinsync.example/twinsync/internal/shore/twin"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+func (f *outageFixture) renameChannel(name string) {
+	f.device.Restart([]schema.Channel{{Name: name, Kind: schema.Int, Interval: time.Hour}})
+}
+
+// encodeLateCode returns the backfill of a code 1, which follows code 0.
+func (f *outageFixture) encodeLateCode() twin.Input {
+	rows := schema.RowTable{Width: 1}
+	qualities, values := rows.AppendRow(f.cluster.NowMs())
+	qualities[0], values[0] = schema.Good, 1
+	return twin.Input{Messages: []protocol.Message{f.device.EncodeBackfill(10, schema.High, &rows)}}
+}
+
+func (f *outageFixture) waitForLateCode(metricName string) {
+	f.t.Helper()
+	f.waitUntil("code 1 in "+metricName, func() bool {
+		for _, sample := range f.historical {
+			if sample.name == metricName && sample.value.Bits == 1 {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+func TestRemovedChannelOfAStaleDeviceIsBackfilled(t *testing.T) {
+	f := startOutageFixture(t)
+	f.cluster.Commit(apitest.Site, f.encodeLateCode())
+	f.renameChannel("status")
+	f.waitForLateCode("Former/code/int")
+}
+
+func TestChannelThatWasNeverLiveIsBackfilled(t *testing.T) {
+	for lastName, metricName := range map[string]string{"second": "second", "third": "Former/second/int"} {
+		t.Run(lastName, func(t *testing.T) {
+			f := startOutageFixture(t)
+			f.renameChannel("second")
+			f.cluster.Commit(apitest.Site, f.encodeLateCode())
+			f.renameChannel(lastName)
+			f.waitForLateCode(metricName)
+		})
+	}
+}
+
+func TestRangeThatARestoreHasDiscardedWaitsForItsRefill(t *testing.T) {
+	f := &outageFixture{fixture: startFixture(t, false)}
+	restored := apitest.New(t)
+	f.originMs = min(f.cluster.NowMs(), restored.NowMs())
+	for _, cluster := range []*apitest.Cluster{restored, f.cluster} {
+		cluster.Commit(apitest.Site, twin.Input{Epoch: 0xa})
+		f.device = cluster.AddDevice(apitest.Site, "wtg1", schema.Channel{Name: "code", Kind: schema.Int})
+		cluster.Advance(time.Minute)
+		commitCodes(cluster, f.device, f.originMs, 0, 0)
+	}
+	restored.Commit(apitest.Site, twin.Input{Epoch: 0xb, IsRollback: true})
+	f.waitForSample(f.originMs)
+	f.commitCodes(1, 100)
+	node := &f.publisher.node
+	f.publisher.updateNode(func() {
+		node.applyUpdate(&client.Update{EpochChanged: true})
+		node.devices[0].metrics[0].missed = []missedRange{{f.originMs, f.originMs + 10_000}}
+	})
+
+	b := newBackfiller(&f.publisher, restored.NewClient(apitest.ReadToken), DefaultBackfillRate)
+	expect.Must(b.publishRound(t.Context()))
+	var missed []missedRange
+	f.publisher.updateNode(func() { missed = slices.Clone(node.devices[0].metrics[0].missed) })
+	expect.Equal(t, "the range is still missed", len(missed) > 0 && missed[0].afterMs == f.originMs, true)
+}
