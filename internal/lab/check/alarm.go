@@ -14,6 +14,8 @@ type AlarmTransition struct {
 	IsRaised bool
 	// IsActive is the alarm's state after the event. A late alarm need not change it.
 	IsActive bool
+	// MayBeRepeat means that the journal marks the raise as a possible repeat.
+	MayBeRepeat bool
 }
 
 // AlarmJournal is what the site has recorded for one rule on one stream.
@@ -61,7 +63,10 @@ func (c *Checker) checkAlarms(
 		clears: listDelayEnds(readings, journal.Rule.OffDelayMs, func(r *ruleReading) bool { return r.isClear }),
 	}
 	raises := check.locateTransitions()
-	check.checkRepeats(raises)
+	// Only a fault that can destroy rows leaves their order unknown.
+	check.checkRepeats(slices.DeleteFunc(slices.Clone(raises), func(raise locatedRaise) bool {
+		return raise.mayBeRepeat && len(truth.optional) > 0
+	}))
 	check.checkFinalState()
 	return check.checkExcursions(raises)
 }
@@ -69,8 +74,9 @@ func (c *Checker) checkAlarms(
 // locatedRaise is a raise of the journal, with the indexes of the readings that can have caused it. There are several
 // if timestamps repeat.
 type locatedRaise struct {
-	timeMs  int64
-	indexes []int
+	timeMs      int64
+	indexes     []int
+	mayBeRepeat bool
 }
 
 // locateTransitions returns the raises that the readings justify. A clear that only one reading can have caused
@@ -91,7 +97,7 @@ func (c *alarmCheck) locateTransitions() (raises []locatedRaise) {
 		case len(indexes) == 0:
 			c.fail("the readings do not justify %+v", event)
 		case event.IsRaised:
-			raises = append(raises, locatedRaise{event.TimeMs, indexes})
+			raises = append(raises, locatedRaise{event.TimeMs, indexes, event.MayBeRepeat})
 		case len(indexes) == 1:
 			c.clears[indexes[0]].isCertain = true
 		}

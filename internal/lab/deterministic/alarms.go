@@ -22,6 +22,8 @@ type AlarmCounts struct {
 	// Raised and Late count the alarms of rules. Link and Device count the built-in ones.
 	Raised, Late, Link, Device int
 	Undetermined               int
+	// PossibleRepeats counts the raises that are marked so.
+	PossibleRepeats int
 }
 
 // setAlarmRules returns once every replica has a rule on each stream.
@@ -73,6 +75,13 @@ func (s *simulation) logAlarms(site *twin.Site) (counts AlarmCounts, err error) 
 	events = expandSummaries(append(events, site.ListOpenAlarmSummaries()...))
 	type pointKey struct{ rule, device string }
 	journals := map[pointKey]check.AlarmJournal{}
+	markedTimesMs := map[pointKey][]int64{}
+	for _, event := range events {
+		if key := (pointKey{event.Alarm.Rule, event.Alarm.Device}); event.Comment == alarm.PossibleRepeatComment {
+			markedTimesMs[key] = append(markedTimesMs[key], event.EffectiveMs)
+			counts.PossibleRepeats++
+		}
+	}
 	for index := range events {
 		event := &events[index]
 		counts.add(event)
@@ -82,6 +91,7 @@ func (s *simulation) logAlarms(site *twin.Site) (counts AlarmCounts, err error) 
 		case alarm.EventRaised, alarm.EventCleared:
 			journal.IsRemoved, journal.Transitions = false, append(journal.Transitions, check.AlarmTransition{
 				TimeMs: event.EffectiveMs, IsRaised: event.Kind == alarm.EventRaised, IsActive: event.Alarm.IsActive,
+				MayBeRepeat: slices.Contains(markedTimesMs[key], event.EffectiveMs),
 			})
 		case alarm.EventRemoved:
 			journal.IsRemoved = true

@@ -65,6 +65,10 @@ func TestAlarmsUnderRandomFaultsThatOnceFailed(t *testing.T) {
 	} {
 		runAlarmSeed(t, seed, addDeviceActions)
 	}
+	// In these a device runs on two copies of its disk in turn.
+	for _, seed := range []uint64{200050, 509063} {
+		runAlarmSeed(t, seed, addDeviceActions)
+	}
 	// These were drawn without clock steps, guards and device actions.
 	// In 950047 a disk fault destroys the end of an excursion. In 950050 and 950189 only backfill brings a
 	// stream's last readings. In 950267 an unsaved live frame precedes the rows that wait for backfill.

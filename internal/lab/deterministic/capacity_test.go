@@ -84,3 +84,10 @@ func TestPowerLossOfARowThatALaneResumedWithLeavesNoGap(t *testing.T) {
 	_, err := runStressed(t.Context(), newCapacityOptions(72, true))
 	expect.NoError(t, err)
 }
+
+// A full spool drops rows of a decimated frame, and refused timestamps follow them in that frame.
+func TestRefusedRowsAfterDroppedLiveRowsRepeatNoAlarmUnmarked(t *testing.T) {
+	t.Parallel()
+	_, err := runStressed(t.Context(), newCapacityOptions(7000002, false))
+	expect.NoError(t, err)
+}

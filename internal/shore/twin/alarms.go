@@ -116,9 +116,16 @@ func (w *worker) evaluateAlarms(device *deviceState, source *segment, payload []
 		TimestampScope: span.TimestampScope, Positions: w.positions, Ledger: &device.lanes[span.Priority].ledger,
 		IsLive: device.isLive(source), TimeMs: w.site.timeMs,
 	}
+	if lineage := device.owner.lineage; lineage > 1 && device.lineages.GetLastSharedCount(lineage) > 0 {
+		frame.SenderStart = device.getOwnerStart()
+	}
 	if span.IsBackfill {
 		// decodeFrame has split the same payload without an error.
 		frame.Tags, _, _ = span.SplitPayload(payload)
+		if 0 < source.boot.Lineage && source.boot.Lineage < frame.SenderStart.Lineage &&
+			device.isOwner(source.incarnation) {
+			frame.UnexpectedRows = w.unexpectedRows
+		}
 	}
 	device.alarms.AddFrame(&frame)
 }

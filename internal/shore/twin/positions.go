@@ -40,6 +40,9 @@ func (w *worker) countRows(
 		IsBackfill: isBackfill, FollowsLoss: isBackfill && followsSkip, IsInferred: !parameters.Rows.IsStated,
 	}
 	frame.IsNominal = frame.IsComplete && parameters.Level == 0
+	if isBackfill {
+		w.unexpectedRows = target.ledger.FindUnexpected(frame.Range)
+	}
 	hasRows := len(w.rows.Times) > 0
 	if frame.IsInferred {
 		frame.Range, hasRows = inferRange(&frame, target.ledger.GetEnd())

@@ -53,8 +53,10 @@ type worker struct {
 	// rows and positions are those of the frame that is being applied.
 	rows      schema.RowTable
 	positions position.Frame
-	arena     arena
-	buffer    []byte
+	// unexpectedRows is its position.Ledger.FindUnexpected.
+	unexpectedRows position.Range
+	arena          arena
+	buffer         []byte
 	// controls and thresholds are the storage of encodeControls.
 	controls   []protocol.ChannelControl
 	thresholds [][]float64

@@ -39,14 +39,22 @@ func (e *evaluation) addDecision(key *sortKey, change transition) {
 			return
 		}
 	}
+	eventCount := len(e.recorder.pending)
 	if change.isActive != e.status.IsActive {
-		eventCount := len(e.recorder.pending)
 		e.applyTransition(e.recorder, change, e.isLate)
 		e.describeRaises(eventCount, key.revision)
 		added.isRaised = change.isActive
 	}
-	if t != nil {
-		t.appendDecision(&added)
+	if t == nil {
+		return
+	}
+	t.appendDecision(&added)
+	index := len(t.decisions) - 1
+	if added.isRaised {
+		e.checkOrder(e.findUnknownOrder(), index, eventCount)
+	}
+	if key.end.Lineage > 0 && !key.end.SharesBoot(t.decisions[index-1].key.end) {
+		e.noteInsertion(index) // raiseLateAlarms decides whether an excursion spans two starts.
 	}
 }
 
@@ -105,13 +113,21 @@ func (e *evaluation) raiseLateAlarms() {
 		return
 	}
 	e.hasInsertion = false
-	decisions, start := e.timeline.decisions, e.firstInsertion
+	decisions, start, unknown := e.timeline.decisions, e.firstInsertion, e.findUnknownOrder()
+	if start < unknown.endIndex {
+		start = 0
+	}
 	for start > 0 && decisions[start-1].isActive {
 		start--
 	}
 	for start < len(decisions) && start <= len(decisions)-e.laterDecisionCount {
 		end, isRaised := start, false
 		for ; end < len(decisions) && decisions[end].isActive; end++ {
+			if end > start && unknown.separates(decisions, end) {
+				break
+			} else if end > start && !decisions[end-1].key.end.SharesBoot(decisions[end].key.end) {
+				e.recordJoin(decisions[start:end], decisions[end:])
+			}
 			isRaised = isRaised || decisions[end].isRaised
 		}
 		if end > start && !isRaised {
@@ -119,8 +135,9 @@ func (e *evaluation) raiseLateAlarms() {
 			eventCount := len(e.recorder.pending)
 			e.raise(e.recorder, decisions[start].transition, true)
 			e.describeRaises(eventCount, decisions[start].key.revision)
+			e.checkOrder(unknown, start, eventCount)
 		}
-		start = end + 1
+		start = max(end, start+1)
 	}
 }
 
@@ -145,6 +162,10 @@ func (e *evaluation) compactDecisions(s *summary) {
 		default:
 			next.isRepeated = false
 			kept = append(kept, next)
+		}
+		if last := &kept[len(kept)-1]; !next.isActive {
+			// The latest one tells whether the order of the next excursion is known.
+			last.key, last.transition = next.key, next.transition
 		}
 	}
 	t.decisions = slices.Delete(t.decisions, start+len(kept), end)

@@ -15,6 +15,8 @@ type Device struct {
 	schema *schema.Schema
 	// settled is the last checkpoint: the spool has no pending row before it, in any lane.
 	settled position.Position
+	// firstSender is the first Frame.SenderStart of the newest lineage that has one.
+	firstSender position.Position
 	// retiredBefore follows the last row that can have a reading of a retired point.
 	retiredBefore position.Position
 	// points is ordered by channel index and rule name. lanes holds those that are not retired, by priority.
@@ -55,6 +57,9 @@ func (d *Device) AddFrame(frame *Frame) {
 		d.heardMs = frame.TimeMs
 	}
 	rows := &frame.Positions
+	if frame.SenderStart.Lineage > d.firstSender.Lineage {
+		d.firstSender = frame.SenderStart
+	}
 	isPlain := frame.IsLive && rows.IsComplete
 	for _, p := range d.listFramePoints(frame) {
 		// A nominal frame extends the saved rows, and a widened one a gap.
@@ -77,7 +82,9 @@ func (d *Device) AddFrame(frame *Frame) {
 }
 
 func (d *Device) newEvaluation(p *point) *evaluation {
-	return &evaluation{point: p, recorder: &d.recorder, settled: &d.settled, kind: p.channel.Kind}
+	return &evaluation{
+		point: p, recorder: &d.recorder, settled: &d.settled, firstSender: d.firstSender, kind: p.channel.Kind,
+	}
 }
 
 // findColumn returns the index of p's channel in frame, which can have an earlier channel list, or -1.

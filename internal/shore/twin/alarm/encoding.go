@@ -13,7 +13,7 @@ import (
 )
 
 // formatVersion starts a Command, an Event and an Engine's state; see docs/format/alarms.md.
-const formatVersion = 3
+const formatVersion = 4
 
 // coder writes fields to data, or reads them from reader if that is set, so each layout is stated once.
 type coder struct {
@@ -128,6 +128,9 @@ func (c *coder) codeLagLimits(limits *schema.LagLimits) {
 func (c *coder) codeDevice(d *Device) {
 	if c.version >= 2 {
 		c.codePositions(&d.settled, &d.retiredBefore)
+		if c.version >= 4 {
+			c.codePositions(&d.firstSender)
+		}
 		c.codeRetiredPoints(d)
 	} else {
 		// Version 1 had the installation ID.

@@ -148,6 +148,16 @@ func (c *coder) codePoint(p *point) {
 		c.codeRevision(&p.revision)
 		codeList(c, &p.formerRules, func(former *formerRule) { c.codeFormerRule(former, p.rule.Name) })
 	}
+	hasJoined := p.joined != nil
+	if c.version >= 4 {
+		c.codeBools(&hasJoined)
+	}
+	if hasJoined {
+		if c.reader != nil {
+			p.joined = new(decision)
+		}
+		c.codeDecision(p.joined)
+	}
 	hasTimeline := p.timeline != nil
 	if c.codeBools(&hasTimeline); !hasTimeline {
 		return

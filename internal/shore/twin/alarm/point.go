@@ -33,6 +33,9 @@ type point struct {
 	// last is the newest reading. tail is as much of its run as has arrived without a gap.
 	last reading
 	tail run
+	// joined is the part without a raise of the last excursion that spans a restart, or nil. Its key is from before
+	// that restart. Rows that a newer copy of the disk has there can show it to be an excursion of its own.
+	joined *decision
 	// priorMs is the timestamp up to which all readings were saved before the point existed, or 0.
 	priorMs int64
 	// silencedMs is the cluster time at which the alarm was last shelved or suppressed.
@@ -52,6 +55,11 @@ type evaluation struct {
 	settled *position.Position
 	// frameStart precedes the rows of the frame.
 	frameStart position.Position
+	// firstSender is that of the Device, and frameTimeMs is Frame.TimeMs.
+	firstSender position.Position
+	frameTimeMs int64
+	// hasUnorderedSample means that the key of one of the frame's samples is a guess.
+	hasUnorderedSample bool
 	// undeterminedMs is the timestamp of a reading that may meet the condition without deciding it, or 0.
 	undeterminedMs int64
 	// isLate means that the present sample is no fresh live value, and isRepeated that backfill brings it again.
@@ -105,6 +113,7 @@ func (e *evaluation) addFrame(frame *Frame, column int) {
 	e.updateLastSpan()
 	rows := &frame.Positions
 	e.kind, e.frameStart = frame.Schema.Lanes[frame.Priority].Channels[column].Kind, rows.Start
+	e.frameTimeMs = frame.TimeMs
 	// Backfill never repeats the frames of a replaced spool. The earlier release's rows can only extend the first span.
 	isSaved := rows.IsNominal && (!rows.IsInferred || rows.IsBackfill || e.timeline == nil) ||
 		rows.IsComplete && rows.End.Lineage < e.end.Lineage
@@ -125,6 +134,9 @@ func (e *evaluation) addFrame(frame *Frame, column int) {
 	}
 	if isSaved {
 		e.isLate = true
+		if !frame.UnexpectedRows.IsEmpty() {
+			e.addRowsOfClosedGap(frame, column)
+		}
 		e.finishSpan(e.addSavedFrame(frame, column))
 		// No better copy of the reading follows, and no live value has shown it.
 		if e.undeterminedMs != 0 && !frame.IsLive && e.status.Cause == CauseNone && e.recorder.engine.isUpgraded {

@@ -51,6 +51,7 @@ func (e *evaluation) addSavedFrame(frame *Frame, column int) int {
 	for index > 0 && e.closeGap(index-1, frame, frame.Ledger.HasLost) {
 		index--
 	}
+	e.checkFirstRun(&t.spans[index], frame)
 	return index
 }
 
@@ -94,10 +95,27 @@ func (e *evaluation) addSavedSample(index int, frame *Frame, sample *Sample, row
 	if isNew && (previous.exists() || frame.IsLive || sample.TimeMs > e.rule.createdMs && !isPrior) {
 		// Only the frame's first sample can follow a gap.
 		if key.isRefused && !frame.Positions.Start.IsBefore(t.spans[index].last.end) {
+			e.hasUnorderedSample = e.hasUnorderedSample || e.followsLossInLiveFrame(&key, frame.Ledger)
 			e.followLiveReadings(&key, frame.findAcceptedMs(row, column))
 		}
 		e.addSample(&t.spans[index].summary, &key, sample, e.classify(sample).zone)
 	}
+}
+
+// followsLossInLiveFrame reports whether a live frame with a decision can have both the row of key, a refused sample,
+// and a lost row before it. No position orders that decision and the sample.
+func (e *evaluation) followsLossInLiveFrame(key *sortKey, ledger *position.Ledger) bool {
+	start, isCovered := key.end.WithIndex(0), false
+	for index := 0; len(ledger.GetLost()) > 0 && index < len(e.timeline.decisions); index++ {
+		switch live := &e.timeline.decisions[index].key; {
+		case live.isRefused || !live.end.SharesBoot(key.end):
+		case live.end.IsBefore(key.end):
+			start = position.Max(start, live.end)
+		default:
+			isCovered = true
+		}
+	}
+	return isCovered && ledger.HasLost(position.Range{Start: start, End: key.end})
 }
 
 // followLiveReadings orders key, of a refused sample after a gap, after the live readings that precede its row. The

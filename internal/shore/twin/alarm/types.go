@@ -27,6 +27,10 @@ type Frame struct {
 	Positions      position.Frame
 	// Ledger is that of the lane, and includes the frame.
 	Ledger *position.Ledger
+	// SenderStart precedes the rows of the device's newest start, if its spool is a copy of an earlier lineage's.
+	// UnexpectedRows covers the rows of the frame that an earlier spool has lost or never had.
+	SenderStart    position.Position
+	UnexpectedRows position.Range
 	// IsLive means that the frame updates live values, so Schema is the device's present channel list.
 	IsLive bool
 	// TimeMs is the cluster time of the log entry.

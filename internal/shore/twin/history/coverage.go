@@ -72,9 +72,9 @@ func (h *hole) hasDowntime(lastMs, nextMs, intervalMs int64) bool {
 	switch {
 	case h.isUncertain && lastMs < h.minMs && h.maxMs < nextMs:
 		return lastMs+intervalMs <= h.maxMs
-	case h.isUncertain && !h.endsAtSample && intervalMs == 0:
-		// h holds samples. Without an interval, no distance between two of those shows that one is missing.
-		return lastMs < h.minMs && nextMs-lastMs > sampleJitterMs
+	case h.isUncertain && !h.endsAtSample:
+		// h holds samples, which follow the crash.
+		return lastMs < h.minMs && nextMs-lastMs > cmp.Or(intervalMs*3/2, sampleJitterMs)
 	}
 	return nextMs-lastMs > intervalMs*3/2
 }

@@ -226,3 +226,10 @@ func TestSubrangeHasTheGapsOfTheWholeRangeWithAnyMissingTimes(t *testing.T) {
 		}
 	})
 }
+
+func TestCrashMakesNoGapAtLaterJitter(t *testing.T) {
+	s := newLiveStream(t, 100*time.Millisecond, []int64{0, 100, 400, 500, 700, 800, 1000}, rollupMs)
+	s.state.Streams[0].Missing = []MissingTimes{{FirstMs: 101, LastMs: 999, IsUncertain: true}}
+	gaps, _ := s.read(t, 0, 1000, time.Second)
+	expect.Equal(t, "gaps", gaps, []Gap{{FromMs: 200, ToMs: 400, IsUncertain: true}})
+}

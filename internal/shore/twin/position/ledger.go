@@ -89,6 +89,18 @@ func (l *Ledger) HasLost(rows Range) bool { return l.lost.Overlaps(rows) }
 // HasUnreported reports whether rows has a position at which no spool so far has had a row.
 func (l *Ledger) HasUnreported(rows Range) bool { return l.unreported.Overlaps(rows) }
 
+// FindUnexpected returns the shortest range that has each lost or unreported position of rows.
+func (l *Ledger) FindUnexpected(rows Range) Range {
+	unexpected := l.lost.Intersect(rows)
+	for _, unreported := range l.unreported.Intersect(rows) {
+		unexpected.Add(unreported)
+	}
+	if len(unexpected) == 0 {
+		return Range{}
+	}
+	return Range{unexpected[0].Start, unexpected[len(unexpected)-1].End}
+}
+
 // IsSaved reports whether every known row of rows is saved at nominal bounds.
 func (l *Ledger) IsSaved(rows Range) bool {
 	return !l.end.IsBefore(rows.End) && !l.HasPending(rows) && !l.HasLost(rows)

@@ -1,0 +1,148 @@
+package alarm
+
+import (
+	"math"
+	"slices"
+
+	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/twin/position"
+)
+
+// PossibleRepeatComment marks a raise that can belong to the excursion of another. If the raise is summarized, an
+// EventCommented with its time has the comment.
+const PossibleRepeatComment = "possible repeat: the order of the readings is unknown"
+
+// unknownOrder selects the decisions from fromMs on that precede endIndex. The zero value selects none.
+//
+// Positions order two copies of a disk as they reached shore. If timestamps contradict that order, either the copies
+// ran in turn or a clock was wrong. Each start of that time then raises its own excursions.
+type unknownOrder struct {
+	fromMs   int64
+	endIndex int
+}
+
+func (u unknownOrder) contains(decisions []decision, index int) bool {
+	return index < u.endIndex && decisions[index].timeMs >= u.fromMs
+}
+
+// separates reports whether the decision at index, which is positive, need not follow the one before it.
+func (u unknownOrder) separates(decisions []decision, index int) bool {
+	return u.contains(decisions, index) && !decisions[index-1].key.end.SharesBoot(decisions[index].key.end)
+}
+
+// findUnknownOrder selects the decisions that are out of order, and those that can follow one of them.
+func (e *evaluation) findUnknownOrder() unknownOrder {
+	result := unknownOrder{fromMs: math.MaxInt64}
+	for index := 0; e.firstSender.Lineage > 1 && index < len(e.timeline.decisions); index++ {
+		if key := &e.timeline.decisions[index].key; key.acceptedMs > 0 && e.isOutOfOrder(key.end, key.acceptedMs) {
+			result = unknownOrder{fromMs: min(result.fromMs, key.acceptedMs), endIndex: index + 2}
+		}
+	}
+	return result
+}
+
+// isOutOfOrder reports whether the reading before end, at timeMs, is of a start that never reached shore, and can
+// precede one of an earlier lineage.
+func (e *evaluation) isOutOfOrder(end position.Position, timeMs int64) bool {
+	if end.Lineage != e.firstSender.Lineage || !end.IsBefore(e.firstSender) {
+		return false
+	}
+	for index := 0; index < len(e.timeline.spans) && e.timeline.spans[index].Start.Lineage < end.Lineage; index++ {
+		last := &e.timeline.spans[index].last
+		isOfEarlierLineage := 0 < last.end.Lineage && last.end.Lineage < end.Lineage
+		if isOfEarlierLineage && timeMs <= last.timeMs && !clock.IsFuture(last.timeMs, e.frameTimeMs) {
+			return true
+		}
+	}
+	return false
+}
+
+// checkOrder follows the raise of the decision at index. Its events start at the pending one at startIndex.
+func (e *evaluation) checkOrder(unknown unknownOrder, index, startIndex int) {
+	if e.hasUnorderedSample || unknown.contains(e.timeline.decisions, index) {
+		e.markPossibleRepeat(e.timeline.decisions[index].timeMs, startIndex)
+	}
+}
+
+func (e *evaluation) markPossibleRepeat(timeMs int64, startIndex int) {
+	events := e.recorder.pending[startIndex:]
+	if offset := slices.IndexFunc(events, func(p pendingEvent) bool { return p.Kind == EventRaised }); offset >= 0 {
+		events[offset].Comment = PossibleRepeatComment
+		return
+	}
+	e.recorder.record(e.point, EventCommented, timeMs, Author{Comment: PossibleRepeatComment})
+}
+
+// checkFirstRun makes the alarm undetermined if frame has begun s, out of order, with a run in the alarm zone that is
+// too short by itself. It can continue readings that are no longer at the end of a span.
+func (e *evaluation) checkFirstRun(s *span, frame *Frame) {
+	if head := s.getHead(); head.zone == zoneAlarm && !head.isDecided && frame.Positions.Start.IsBefore(s.first.end) &&
+		e.undeterminedMs == 0 && e.isOutOfOrder(s.first.end, s.first.timeMs) {
+		e.undeterminedMs = s.first.timeMs
+	}
+}
+
+// addRowsOfClosedGap evaluates the readings in column that frame has for a gap which a span has closed. A summary cannot
+// be split, so they get the same boot count and indexes in the sender's lineage, where no row has those.
+func (e *evaluation) addRowsOfClosedGap(frame *Frame, column int) {
+	t := e.timeline
+	index := slices.IndexFunc(t.spans, func(s span) bool {
+		return s.Overlaps(frame.UnexpectedRows) && !s.last.end.IsBefore(frame.UnexpectedRows.End)
+	})
+	if index < 0 {
+		return
+	}
+	rows, moved := t.spans[index].Intersect(frame.UnexpectedRows), *frame
+	moved.Rows = frame.selectSamples(rows, column, e.rule.createdMs)
+	rows.Start.Lineage, rows.End.Lineage = frame.SenderStart.Lineage, frame.SenderStart.Lineage
+	// No reading holds across the rows between two such frames.
+	moved.Positions.Range, moved.Ledger = rows, new(position.Ledger)
+	moved.Ledger.AddLoss(position.Range{End: frame.SenderStart})
+	// Later readings have decided the alarm's state, so that decision stays the last.
+	next := position.Position{Lineage: rows.End.Lineage, BootCount: rows.End.BootCount + 1}
+	if last := t.decisions[len(t.decisions)-1]; last.key.end.IsBefore(next) {
+		t.decisions = append(t.decisions, decision{key: sortKey{end: next}, transition: last.transition, isRaised: true})
+	}
+	e.end, e.hasUnorderedSample = position.Max(e.end, rows.End), true
+	e.finishSpan(e.addSavedFrame(&moved, 0))
+	hasClear := slices.ContainsFunc(t.decisions, func(d decision) bool {
+		return !d.isActive && d.key.end.SharesBoot(rows.End)
+	})
+	// The first decision of a timeline has no key.
+	if joined := e.joined; hasClear && joined != nil &&
+		(joined.key.end.Lineage == 0 || joined.key.end.SharesBoot(frame.Positions.End)) {
+		eventCount := len(e.recorder.pending)
+		e.raise(e.recorder, joined.transition, true)
+		e.markPossibleRepeat(joined.timeMs, eventCount)
+		e.joined = nil
+	}
+}
+
+// recordJoin follows the continuation of the active decisions in earlier by the first of later, of another start.
+func (e *evaluation) recordJoin(earlier, later []decision) {
+	e.joined = &decision{key: earlier[len(earlier)-1].key, transition: later[0].transition}
+	index := slices.IndexFunc(later, func(d decision) bool { return d.isRaised || !d.isActive })
+	if index >= 0 && later[index].isActive && !earlier[0].isRaised {
+		e.joined.transition = earlier[0].transition
+	}
+}
+
+// selectSamples returns a table of one column with the samples of column after afterMs that can lie in rows.
+func (f *Frame) selectSamples(rows position.Range, column int, afterMs int64) *schema.RowTable {
+	count := len(f.Rows.Times)
+	selected := &schema.RowTable{
+		Width: 1, Times: f.Rows.Times, Qualities: make([]schema.Quality, count), Values: make([]schema.Value, count),
+		Bounds: make([]float64, count),
+	}
+	// A position has at most one row, and a second one that is tagged.
+	first := count - len(f.Tags) - int(f.Positions.End.Index-rows.Start.Index)
+	end := len(f.Tags) + int(rows.End.Index-f.Positions.Start.Index)
+	for row := max(first, 0); row < min(end, count); row++ {
+		if sample := f.getSample(row, column); sample.TimeMs > afterMs {
+			selected.Qualities[row], selected.Values[row] = sample.Quality, sample.Value
+			selected.Bounds[row] = sample.Bound
+		}
+	}
+	return selected
+}

@@ -1,0 +1,67 @@
+package twin
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/twin/alarm"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+// startOtherCopy replaces the present start by one with the same boot count.
+func (o *orderFixture) startOtherCopy() {
+	o.device = o.device.restart(o.t, newTestChannels())
+	o.device.register.BootCount--
+	o.device.register.BootNonce++
+	o.device.register.EarlierBoots = []protocol.Boot{{Count: 1, Nonce: 1}}
+	for o.register(o.device).Status != protocol.Accepted {
+		o.nowMs += 1000
+	}
+	o.live = o.device.startSegment(schema.High, false)
+}
+
+func (o *orderFixture) listPossibleRepeats() (timesMs []int64) {
+	for _, event := range o.readAlarmJournal() {
+		if event.Comment == alarm.PossibleRepeatComment {
+			timesMs = append(timesMs, event.EffectiveMs-startMs)
+		}
+	}
+	return timesMs
+}
+
+// The older copy has every row that shore has, so its start looks like one after a kill.
+func TestFurtherRowsOfANewerDiskCopyRaiseTheirAlarms(t *testing.T) {
+	o := newOrderFixture(t, 0)
+	first := o.device
+	o.nowMs += 2000
+	o.restart(slices.Clone)
+	o.live.nextRows = schema.FrameRows{IsStated: true, Start: 11, End: 12}
+	o.runNumber(10, time.Second, o.live)
+	o.runNumber(25, time.Second, o.live)
+	o.sendCheckpoint()
+	o.startOtherCopy()
+	o.backfill(first, startMs+500, startMs+1500, 10)
+	o.backfill(first, startMs+1500, startMs+2000, 25)
+	o.backfill(first, startMs+2000, startMs+2500, 10)
+	o.expectEvents("raised 4100", "raised 1500")
+	expect.Equal(t, "possible repeats", o.listPossibleRepeats(), []int64{1500})
+	expect.Equal(t, "whether the later excursion is active", o.getAlarm("a", "overspeed").IsActive, true)
+}
+
+func TestFurtherRowsOfANewerDiskCopySplitAnExcursion(t *testing.T) {
+	o := newOrderFixture(t, 0)
+	first := o.device
+	o.runNumber(25, time.Second, o.live)
+	o.nowMs += 2000
+	o.restart(slices.Clone)
+	o.live.nextRows = schema.FrameRows{IsStated: true, Start: 21, End: 22}
+	o.runNumber(25, time.Second, o.live)
+	o.sendCheckpoint()
+	o.startOtherCopy()
+	o.backfill(first, startMs+2100, startMs+2500, 10)
+	o.expectEvents("raised 1100", "raised 4100")
+	expect.Equal(t, "possible repeats", o.listPossibleRepeats(), []int64{4100})
+}

@@ -1,0 +1,19 @@
+# Two copies of a disk missed alarms, and repeated others unmarked
+
+**Found by.** The simulation: alarm seeds 200050 and 509063, and a design review.
+
+**Symptom.** A disk was rolled back, and the newer copy returned. Its further rows raised no alarm if the older copy had
+every row that shore had. Its starts that had never reached shore raised excursions twice, or joined two.
+
+**Cause.** The older copy's start looked like one after a kill, so alarms closed the gap before it. An unknown start was
+evaluated after the other copy's, as if that were its true order.
+
+**Fix.** Rows of a closed gap are evaluated in the sender's lineage, before the decision that gives the present state.
+An alarm remembers its last excursion across a restart, which such rows can split. Where timestamps contradict the order
+of two lineages, each start raises its own excursions. All these raises are marked as possible repeats.
+
+**Tests.** `TestFurtherRowsOfANewerDiskCopyRaiseTheirAlarms`, `TestFurtherRowsOfANewerDiskCopySplitAnExcursion`, and
+both seeds.
+
+**Cost and limits.** Alarm state has version 4. Ordering the starts by time would be exact with right clocks, but would
+miss alarms with wrong ones. Keeping every crash's gap open would lose the correction of a raise's time.
