@@ -7,6 +7,7 @@ import (
 
 	"twinsync.example/twinsync/internal/edge/spool"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
@@ -68,4 +69,13 @@ func TestOpenRefusesADirectoryThatWasNeverWritable(t *testing.T) {
 			t.Errorf("Open() = %v, expected %v", err, cause)
 		}
 	}
+}
+
+func TestStartOnAReadOnlyDiskKeepsListingTheStoredStarts(t *testing.T) {
+	disk := newFaultyDisk()
+	expect.NoError(t, openSpool(t, disk, smallOptions).Close(0))
+	s := openSpool(t, readOnlyDisk{disk}, smallOptions)
+	s.RecordAcceptance(protocol.ReceivedEnd{})
+	_, earlier := s.DescribeBoots()
+	expect.Equal(t, "earlier start count", len(earlier), 1)
 }

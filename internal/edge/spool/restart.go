@@ -114,7 +114,10 @@ func appendOrJoin(list []protocol.LostRange, lost protocol.LostRange) []protocol
 // received and the spool lacks. A live frame leaves before its rows are synced, so only shore knows of them.
 func (s *Spool) RecordAcceptance(received protocol.ReceivedEnd) {
 	if len(s.earlierBoots) > 0 || len(s.unsynced) > 0 {
-		s.earlierBoots, s.unsynced = nil, nil
+		// Until a file records this start, the next one lists the same starts, by which shore recognizes it.
+		if s.unsynced = nil; s.writer != nil {
+			s.earlierBoots = nil
+		}
 		// Frames follow at once, so later starts must list this one even after a kill. The next sync repeats a failure.
 		defer func() { _ = s.writeProgress() }()
 	}

@@ -153,7 +153,8 @@ func describeNameConflict(name string) string {
 // mayRegister reports whether request is the owner, is its restart, or may replace it because
 // it has been silent for longer than any of its streams stays fresh.
 func (d *deviceState) mayRegister(request registration, trafficMs int64) bool {
-	isLater := request.BootCount > d.owner.BootCount || d.owner.incarnation == noIncarnation
+	isLater := request.BootCount > d.owner.BootCount || d.owner.incarnation == noIncarnation ||
+		request.followsUnstoredCount(&d.owner)
 	if d.info == nil || d.isOwner(request.incarnation) ||
 		request.InstallationID == d.owner.InstallationID && isLater {
 		return true
@@ -165,6 +166,18 @@ func (d *deviceState) mayRegister(request registration, trafficMs int64) bool {
 		}
 	}
 	return trafficMs-d.lastMessageMs >= timeout.Milliseconds()
+}
+
+// followsUnstoredCount reports whether r continues the starts that owner lists with a count that owner has skipped. A
+// start that cannot store its count skips ahead, so the first one on the repaired disk has a lower count.
+func (r *registration) followsUnstoredCount(owner *registration) bool {
+	stored, boots := owner.EarlierBoots, append(slices.Clone(r.EarlierBoots), protocol.Boot{Count: r.BootCount})
+	if len(stored) == 0 {
+		return false
+	}
+	last := stored[len(stored)-1]
+	index := slices.Index(r.EarlierBoots, last)
+	return index >= 0 && boots[index+1].Count == last.Count+1 && r.BootCount < owner.BootCount
 }
 
 func (s *Site) acceptRegistration(device *deviceState, request registration, channels *schema.Schema, index int) {
