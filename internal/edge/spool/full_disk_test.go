@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"twinsync.example/twinsync/internal/edge/spool"
-	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 

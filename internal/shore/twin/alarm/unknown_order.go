@@ -83,8 +83,8 @@ func (e *evaluation) checkFirstRun(s *span, frame *Frame) {
 	}
 }
 
-// addRowsOfClosedGap evaluates the readings in column that frame has for a gap which a span has closed. A summary cannot
-// be split, so they get the same boot count and indexes in the sender's lineage, where no row has those.
+// addRowsOfClosedGap evaluates the readings in column that frame has for a gap which a span has closed. A summary
+// cannot be split, so they get the same boot count and indexes in the sender's lineage, where no row has those.
 func (e *evaluation) addRowsOfClosedGap(frame *Frame, column int) {
 	t := e.timeline
 	index := slices.IndexFunc(t.spans, func(s span) bool {
@@ -102,7 +102,8 @@ func (e *evaluation) addRowsOfClosedGap(frame *Frame, column int) {
 	// Later readings have decided the alarm's state, so that decision stays the last.
 	next := position.Position{Lineage: rows.End.Lineage, BootCount: rows.End.BootCount + 1}
 	if last := t.decisions[len(t.decisions)-1]; last.key.end.IsBefore(next) {
-		t.decisions = append(t.decisions, decision{key: sortKey{end: next}, transition: last.transition, isRaised: true})
+		t.decisions = append(t.decisions,
+			decision{key: sortKey{end: next}, transition: last.transition, isRaised: true})
 	}
 	e.end, e.hasUnorderedSample = position.Max(e.end, rows.End), true
 	e.finishSpan(e.addSavedFrame(&moved, 0))
