@@ -22,19 +22,3 @@ func TestLateReadingsKeepTheirAgeWithoutConfirmationByTheGatewayClock(t *testing
 		t.Skipf("expected failure: ClockErrorMs is %d, expected at least %d", errorMs, lagMs)
 	}
 }
-
-func TestCorrectionGetsTheTimestampOfItsSampleAcrossAStepOfClusterTime(t *testing.T) {
-	h := newLiveHarness(t)
-	h.write = nil
-	h.run(time.Second)
-	qualities, values := []schema.Quality{schema.Good, 0, 0, 0}, make([]schema.Value, len(testChannels))
-	sampledAt := h.now
-	h.check(h.sender.WriteSampled(h.now, sampledAt, qualities, values))
-	timeMs := h.sender.row.TimeMs
-	h.clusterLagMs = -10_000
-	h.run(2 * time.Second)
-	h.check(h.sender.WriteCorrection(h.now, sampledAt, qualities, values))
-	if h.sender.row.TimeMs != timeMs {
-		t.Skipf("expected failure: the correction has timestamp %d, expected %d", h.sender.row.TimeMs, timeMs)
-	}
-}

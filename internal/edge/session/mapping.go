@@ -18,6 +18,9 @@ func (s *Sender) updateMapping(now time.Duration, wallMs int64, heartbeat *lan.H
 		s.send(&lan.Ping{SentMs: max(now.Milliseconds(), 1)})
 	}
 	change := s.timeline.observeHeartbeat(now, wallMs, heartbeat)
+	if !change.isFirst && exceedsMaxSkew(change.stepMs) {
+		s.steps.addStep(change.stepMs, exceedsMaxSkew(s.dispute.errorMs))
+	}
 	s.updateDispute(now, wallMs, change)
 	if !change.isFirst && !change.isNewEra && change.stepMs >= 0 {
 		return

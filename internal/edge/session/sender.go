@@ -63,6 +63,7 @@ type Sender struct {
 	// firstIndex is the spool index of this start's first row.
 	firstIndex        uint64
 	timeline          timeline
+	steps             stepHistory
 	dispute           timeDispute
 	control           control
 	lanes             [schema.PriorityCount]lane
@@ -121,6 +122,7 @@ func New(options Options, now time.Duration, wallMs int64) *Sender {
 		pathCount:    cmp.Or(options.PathCount, codec.DefaultPathCount),
 		firstIndex:   options.Spool.EndIndex(),
 		timeline:     newTimeline(now, wallMs),
+		steps:        newStepHistory(width),
 		control:      newControl(),
 		health:       newHealthState(now),
 		row:          spool.Row{Qualities: make([]schema.Quality, width), Values: make([]schema.Value, width)},

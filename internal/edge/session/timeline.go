@@ -30,7 +30,8 @@ type timeline struct {
 	mapped  bool
 	era     clock.Era
 	cluster clock.Interval
-	// maxDelay is the longest that the last heartbeat can have travelled. Cluster time can exceed cluster by it.
+	// maxDelay is the longest that the last heartbeat can have travelled, less what cluster includes of that. Cluster
+	// time can exceed cluster by it.
 	maxDelay time.Duration
 	// gatewayLeadMs is how far the wall clock of the gateway is ahead of the lower bound of cluster time.
 	gatewayLeadMs int64
@@ -99,7 +100,8 @@ func (t *timeline) observeHeartbeat(now time.Duration, wallMs int64, heartbeat *
 	timeMs := t.getTimeMs(now)
 	leadMs := timeMs - t.heard.interval.Upper.Milliseconds() - toleranceMs
 	if heartbeat.DeviceTimeMs != 0 {
-		t.maxDelay = max(now-time.Duration(heartbeat.DeviceTimeMs)*time.Millisecond, 0)
+		compensated := t.heard.interval.Lower - time.Duration(heartbeat.ClusterTimeLowerMs)*time.Millisecond
+		t.maxDelay = max(now-time.Duration(heartbeat.DeviceTimeMs)*time.Millisecond-compensated, 0)
 	} else if (change.isFirst || change.isNewEra) && leadMs > 0 {
 		return mappingChange{}
 	}

@@ -1,7 +1,9 @@
 package session
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"twinsync.example/twinsync/internal/schema"
@@ -16,6 +18,11 @@ func (s *Sender) WriteSampled(now, sampledAt time.Duration, qualities []schema.Q
 		return err
 	}
 	s.timeline.newestSampledAt = max(s.timeline.newestSampledAt, sampledAt)
+	for channel, quality := range qualities {
+		if quality != schema.Absent {
+			s.steps.newestSampledAt[channel] = max(s.steps.newestSampledAt[channel], sampledAt)
+		}
+	}
 	s.row.TimeMs, s.row.Provisional = s.timeline.getSampleTimeMs(sampledAt), !s.timeline.mapped
 	return s.acceptRow(now, false)
 }
@@ -28,7 +35,40 @@ func (s *Sender) WriteCorrection(
 		return fmt.Errorf("%w: the timestamp of the corrected sample is unknown after %d adjustments of the clock",
 			ErrInvalidRow, maxAdjustmentCount)
 	}
-	s.row.IsCorrection = true
-	defer func() { s.row.IsCorrection = false }()
-	return s.WriteSampled(now, sampledAt, qualities, values)
+	if err := s.loadRow(qualities, values); err != nil {
+		return err
+	}
+	// A step can lie between the writes of two channels' samples, which then need a row each.
+	var groups []laterSteps
+	for channel, quality := range qualities {
+		switch later := s.steps.findLaterSteps(channel, sampledAt); {
+		case quality == schema.Absent || slices.Contains(groups, later):
+		case later.isUnknown:
+			return fmt.Errorf("%w: the timestamp of the corrected sample is unknown after %d steps of the clock",
+				ErrInvalidRow, maxStepCount)
+		default:
+			groups = append(groups, later)
+		}
+	}
+	s.timeline.newestSampledAt = max(s.timeline.newestSampledAt, sampledAt)
+	var result error
+	for _, group := range groups {
+		_ = s.loadRow(qualities, values) // It has succeeded above.
+		result = errors.Join(result, s.acceptCorrection(now, sampledAt, group))
+	}
+	return result
+}
+
+// acceptCorrection takes those samples of s.row whose originals later describes.
+func (s *Sender) acceptCorrection(now, sampledAt time.Duration, later laterSteps) error {
+	for channel := range s.row.Qualities {
+		if s.steps.findLaterSteps(channel, sampledAt) != later {
+			s.row.Qualities[channel], s.row.Values[channel] = schema.Absent, 0
+		}
+	}
+	s.row.TimeMs, s.row.Provisional = s.timeline.getSampleTimeMs(sampledAt)-later.sumMs, !s.timeline.mapped
+	isStated := s.dispute.isStatedByCaller
+	s.row.IsCorrection, s.dispute.isStatedByCaller = true, isStated || later.wasDisputed
+	defer func() { s.row.IsCorrection, s.dispute.isStatedByCaller = false, isStated }()
+	return s.acceptRow(now, false)
 }

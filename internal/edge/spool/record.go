@@ -37,6 +37,7 @@ const (
 	kindEndMark
 	kindSyncedEnd
 	kindShifts
+	kindNewestTimes
 )
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)

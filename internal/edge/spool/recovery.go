@@ -28,6 +28,7 @@ func Open(directory Directory, current *schema.Schema, options Options, now time
 		return nil, err
 	}
 	s := &Spool{directory: directory, options: options, schema: current}
+	s.newest.runMs = make([]int64, len(current.Channels))
 	if err := s.load(); err != nil {
 		return nil, fmt.Errorf("open spool: %w", err)
 	}

@@ -153,6 +153,7 @@ type Spool struct {
 	shiftFiles []*shiftFile
 	// repeats is nil unless Options.SkipRepeats is set.
 	repeats *repeatFilter
+	newest  newestTimes
 }
 
 // Schema returns the schema of appended rows.
@@ -230,6 +231,7 @@ func (s *Spool) Append(now time.Duration, row *Row) (uint64, error) {
 	}
 	if !row.Provisional {
 		s.recordRefusedRow(active, index, row.TimeMs, row.Refused)
+		s.newest.addRow(row)
 	}
 	s.buffer = row.append(s.buffer[:0], index)
 	err := s.writeBuffer()

@@ -82,6 +82,7 @@ func (s *Spool) rotateFile() error {
 	}
 	_ = empty.Close() // Nothing was written.
 	s.activateFile(next)
+	s.storeNewestTimes()
 	return s.writeHeader()
 }
 

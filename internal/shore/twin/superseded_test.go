@@ -34,3 +34,44 @@ func TestValueIsStaleOnceBackfillContradictsIt(t *testing.T) {
 			saveSample(second.startSegment(schema.High, false), f.nowMs, 1), true)
 	}
 }
+
+func TestLatestSampleOfAnEarlierRunBecomesLiveIfItIsFresh(t *testing.T) {
+	channels := []schema.Channel{{Name: "speed", Interval: time.Hour}}
+	for name, test := range map[string]struct {
+		ageMs              int64
+		isRestored, isLive bool
+	}{"fresh": {60_000, false, true}, "stale": {hourMs, false, false}, "refilled": {60_000, true, false}} {
+		f := newFixture(t, Options{})
+		f.applyInput(Input{Epoch: firstEpoch})
+		first := f.addCountingDevice("a", channels...)
+		f.save(first.startSegment(schema.High, false).encodeNumber(startMs, 0))
+		if test.isRestored {
+			f.applyInput(Input{Epoch: firstEpoch + 1, IsRollback: true})
+		}
+		f.advance(1000 + test.ageMs)
+		second := first.restart(t, channels)
+		f.register(second)
+		backfill := second.startSegment(schema.High, true)
+		backfill.header.BootCount = first.register.BootCount
+		f.save(backfill.encodeNumber(startMs+1000, 1))
+		value := f.getValue("a", "speed")
+		expect.Equal(t, name+": live", value.AsOfMs == startMs+1000 && value.Value.Float() == 1, test.isLive)
+		expect.Equal(t, name+": fresh", value.GetFreshDuration(time.Hour, f.nowMs) > 0, test.isLive)
+		expect.Equal(t, name+": published", f.getLastBatch().Updates.Len() == 1, test.isLive)
+		expect.Equal(t, name+": sample count", f.readWindow(startMs, 10*time.Minute).GoodCount, 2)
+	}
+}
+
+func TestFirstSampleOfAStreamBecomesLiveAfterARestart(t *testing.T) {
+	channels := []schema.Channel{{Name: "speed", Interval: time.Hour}}
+	f := newFixture(t, Options{})
+	first := f.addCountingDevice("a", channels...)
+	second := first.restart(t, channels)
+	f.register(second)
+	backfill := second.startSegment(schema.High, true)
+	backfill.header.BootCount = first.register.BootCount
+	f.save(backfill.encodeNumber(startMs, 1))
+	if f.getValue("a", "speed").AsOfMs != startMs {
+		t.Skip("expected failure: the stream has no value")
+	}
+}
