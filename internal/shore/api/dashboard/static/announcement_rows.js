@@ -9,6 +9,7 @@ import { describeEnum } from "./messages.js";
  * @property {string} device
  * @property {number} effectiveMs
  * @property {Announcement} first The first announcement of its decision, which can be another turbine's.
+ * @property {boolean} [changesDiffer] The channels of first can be others than its own.
  * @property {boolean} [isState] It stands for the lane's present state, not for a step in the log.
  *
  * @typedef {object} Row Equal changes of different lanes.
@@ -24,19 +25,20 @@ const ROW_SPAN_MS = 10_000;
  * @returns {Change[]}
  */
 export function listChanges(decisions) {
-  return decisions.flatMap(({ first, devices, members }) =>
+  return decisions.flatMap(({ first, devices, members, changesDiffer }) =>
     members.map(({ sequence, effectiveTime }, index) => ({
       sequence: Number(sequence),
       device: devices[index],
       effectiveMs: Date.parse(effectiveTime),
       first,
+      changesDiffer,
     })),
   );
 }
 
 /**
  * @param {Change} change
- * @returns {string} What it sets. A later change with the same subject ends it. A new channel list ends leases.
+ * @returns {string} What it sets. A new channel list ends leases.
  */
 function getSubject({ device, first: { kind, priority } }) {
   const aspect = /WIDEN|NARROW/.test(kind) ? "level" : /SHED|RESUME/.test(kind) ? "shed" : "lease";
@@ -53,6 +55,28 @@ export function isDeviation({ first: { kind, newLevel } }) {
 }
 
 /**
+ * @param {Change[]} changes By sequence.
+ * @returns {Set<Change>} Those that no later one with their subject has ended. A lease's ends only its own channels.
+ */
+function findCurrentChanges(changes) {
+  /** @type {Map<string, {change: Change, channels: string[]}[]>} */
+  const currentBySubject = new Map();
+  for (const change of changes) {
+    const channels = change.first.changes.map(({ channel }) => channel);
+    const isPartial = change.first.kind.includes("LEASE") && !change.changesDiffer;
+    const earlier = (isPartial ? (currentBySubject.get(getSubject(change)) ?? []) : [])
+      .map((entry) => ({
+        ...entry,
+        // A state lists the channels that are still leased.
+        channels: entry.channels.filter((name) => channels.includes(name) === Boolean(change.isState)),
+      }))
+      .filter((entry) => entry.channels.length > 0 && !entry.change.changesDiffer);
+    currentBySubject.set(getSubject(change), [...earlier, { change, channels }]);
+  }
+  return new Set([...currentBySubject.values()].flat().map(({ change }) => change));
+}
+
+/**
  * @param {Change[]} logged The newest changes of the log.
  * @param {Change[]} standing What was in force at a recent time, however old.
  * @param {Set<string>} siteDevices Nothing is in force on a turbine that was removed.
@@ -63,7 +87,7 @@ export function createRows(logged, standing, siteDevices) {
   const states = standing.filter(({ sequence }) => !loggedSequences.has(sequence));
   const changes = [...logged, ...states.map((change) => ({ ...change, isState: true }))];
   changes.sort((a, b) => a.sequence - b.sequence);
-  const newestBySubject = new Map(changes.map((change) => [getSubject(change), change]));
+  const current = findCurrentChanges(changes);
   /** @type {Row[]} */
   const rows = [];
   /** @type {Map<string, number>[]} */
@@ -79,7 +103,7 @@ export function createRows(logged, standing, siteDevices) {
       index = rows.push({ changes: [], inForceCount: 0 }) - 1;
     }
     rows[index].changes.push(change);
-    const isCurrent = newestBySubject.get(subject) === change && siteDevices.has(change.device);
+    const isCurrent = current.has(change) && siteDevices.has(change.device);
     rows[index].inForceCount += Number(isCurrent && isDeviation(change));
     indexByKind.set(kind, index);
     indexBySubject.set(subject, index);

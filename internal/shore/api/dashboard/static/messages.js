@@ -35,7 +35,7 @@
  * @typedef {{sequence: string, effectiveTime: string, kind: string, device: string, priority: string, newLevel: number,
  *   reason: string, decision: number,
  *   changes: {channel: string, oldBound: number, newBound: number}[]}} Announcement
- * @typedef {{first: Announcement, lastTime: string, devices: string[],
+ * @typedef {{first: Announcement, lastTime: string, devices: string[], changesDiffer?: boolean,
  *   members: {sequence: string, effectiveTime: string}[]}} Decision
  * @typedef {{name: string, urls: string[]}} Placement
  *

@@ -68,3 +68,14 @@ test("a row keeps its key when the log restates it or adds an earlier change", (
   assert.equal(grownKey, key);
   assert.notEqual(otherKey, key);
 });
+
+test("a lease stays in force while others start and end on other channels of its lane", () => {
+  const changes = ["START x", "START y", "END y", "END x"].map((text, index) => {
+    const [step, channel] = text.split(" ");
+    const change = createChange(20 * index, "a", 0, `LEASE_${step}`);
+    return { ...change, first: { ...change.first, changes: [{ channel, oldBound: 1, newBound: 1 }] } };
+  });
+  /** @type {(count: number) => number[]} */
+  const listCounts = (count) => createRows(changes.slice(0, count), [], DEVICES).map((row) => row.inForceCount);
+  assert.deepEqual([2, 3, 4].map(listCounts).map(String), ["1,1", "0,0,1", "0,0,0,0"]);
+});
