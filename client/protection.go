@@ -114,7 +114,7 @@ type ConditionUpdate struct {
 	// Unavailable, if not nil, says why no node serves the site. Treat all of its results as
 	// undetermined until the next update, which continues where the previous one ended.
 	Unavailable error
-	// Delay is an upper bound of the time since the node created the update.
+	// Delay is an upper bound of the time since the log entry at which the results, and their staleness, hold.
 	Delay time.Duration
 	// Snapshot means that Events holds every stream's result instead of changes. A stream that has
 	// left the plan since the previous update has the cause Removed.
@@ -193,9 +193,10 @@ func (c *Client) WatchCondition(ctx context.Context, text string, handle func(*C
 				return &apiv1.WatchConditionRequest{Condition: text, Cursors: cursors}
 			},
 			handle: func(message *apiv1.WatchConditionResponse, createdAt time.Duration) error {
+				lagMs := max(message.GetProgress().GetClusterTimeMs()-message.GetProgress().GetEntryTimeMs(), 0)
 				update := &ConditionUpdate{
 					Site:         r.site,
-					Delay:        clock.GetElapsed() - createdAt,
+					Delay:        clock.GetElapsed() - createdAt + time.Duration(lagMs)*time.Millisecond,
 					Snapshot:     message.GetProgress().GetSnapshot(),
 					Missed:       message.GetProgress().GetMissed(),
 					EpochChanged: message.GetProgress().GetEpochChanged(),

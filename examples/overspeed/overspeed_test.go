@@ -8,13 +8,16 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/lab/localcluster"
 	"twinsync.example/twinsync/internal/lab/workload"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/api/apitest"
+	"twinsync.example/twinsync/internal/shore/twin"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
@@ -68,7 +71,15 @@ func runExamples(
 func TestExamplesMissNoExcursionAcrossFailures(t *testing.T) {
 	runExamples(t, func(t *testing.T, start func([]string, string, ...string), readLine func() string) {
 		c := apitest.New(t)
-		device := c.AddDevice(apitest.Site, "wtg1")
+		device := c.AddDevice(apitest.Site, "wtg1", schema.Channel{Name: "exact", Interval: time.Hour})
+		// As a leader does, so that the results stay current.
+		var idleEntries sync.WaitGroup
+		t.Cleanup(idleEntries.Wait)
+		idleEntries.Go(func() {
+			for clock.Sleep(t.Context(), 100*time.Millisecond) {
+				c.Commit(apitest.Site, twin.Input{})
+			}
+		})
 		start(c.ListURLs(), apitest.ControlToken, "--streams", "fenmark/*/exact", "--limit", "13.2")
 		expectEvent(t, readLine, "UNKNOWN fenmark/wtg1/exact CAUSE_STALE")
 		c.Nodes[0].SetMode(apitest.Site, apitest.Frozen)
