@@ -3,6 +3,7 @@ package console
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -113,7 +114,7 @@ func (p *Printer) PrintWindows(allSeries []*apiv1.WindowSeries) {
 				formatMean(window.Mean, window.MeanStatus, ""),
 				formatOptionalEstimate(window.Minimum), formatOptionalEstimate(window.Maximum), series.Unit,
 				fmt.Sprint(window.GoodCount), fmt.Sprint(window.BadCount),
-				fmt.Sprintf("%.1f%%", 100*window.Completeness))
+				fmt.Sprintf("%.1f%%", math.Floor(1000*window.Completeness)/10))
 		}
 	}
 }

@@ -79,8 +79,11 @@ func Parse(text string) (*Condition, error) {
 			text, parts[3])
 	}
 	exact := big.NewFloat(threshold)
-	if integer, isInteger := new(big.Int).SetString(parts[3], 10); isInteger {
-		exact = new(big.Float).SetInt(integer)
+	if math.Abs(threshold) >= maxExactInteger {
+		// A decimal digit takes under 4 bits.
+		if exact, _, err = big.ParseFloat(parts[3], 0, 4*maxLength, big.ToNearestEven); err != nil {
+			return nil, fmt.Errorf("condition %q: threshold %q: %w", text, parts[3], err)
+		}
 	}
 	return &Condition{
 		Pattern: streams, Unit: parts[4], accepted: operators[parts[2]], threshold: threshold, exactThreshold: exact,

@@ -88,3 +88,12 @@ func TestUnknownOperatorIsNoPartOfThePattern(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestLargeThresholdIsExactInEveryNotation(t *testing.T) {
+	expected := evaluate(t, "x > 1", schema.Uint, math.MaxUint64, 0)
+	for _, threshold := range []string{"18446744073709551614.5", "18446744073709551614.0", "1.8446744073709551614e19"} {
+		if actual := evaluate(t, "x > "+threshold, schema.Uint, math.MaxUint64, 0); actual != expected {
+			t.Errorf("the largest uint64 > %s is %s", threshold, actual)
+		}
+	}
+}
