@@ -34,9 +34,10 @@ type Input struct {
 
 // inputLine is a line, or the error that has ended the input.
 type inputLine struct {
-	text    string
-	arrival time.Time
-	err     error
+	text           string
+	arrival        time.Time
+	mayBeTruncated bool
+	err            error
 }
 
 // NewInput returns an Input that starts to read from reader when a Source first runs on it.
@@ -48,11 +49,14 @@ func (i *Input) GetSkippedCount() int { return i.skippedCount }
 // readLines runs in its own goroutine, because a read of standard input cannot be cancelled.
 func (i *Input) readLines(encoding string) {
 	defer close(i.lines)
-	lines, err := table.NewLineReader(i.reader, encoding)
+	reader := &meteredReader{reader: i.reader}
+	lines, err := table.NewLineReader(reader, encoding)
 	for err == nil {
 		var text string
 		if text, err = lines.ReadLine(); err == nil {
-			i.lines <- inputLine{text: text, arrival: time.Now()}
+			i.lines <- inputLine{
+				text: text, arrival: time.Now(), mayBeTruncated: lines.IsUnterminated && reader.mayBeTruncated(),
+			}
 		}
 	}
 	if !errors.Is(err, io.EOF) {
@@ -123,7 +127,11 @@ func (a *inputAdapter) runSession(ctx context.Context, writer *rowWriter) error 
 			if !isOpen || line.err != nil {
 				return cmp.Or(line.err, input.stream.Finish(), io.EOF)
 			}
-			if err := input.stream.Push(line.text, line.arrival); err != nil {
+			push := input.stream.Push
+			if line.mayBeTruncated {
+				push = input.stream.PushTruncated
+			}
+			if err := push(line.text, line.arrival); err != nil {
 				return err
 			}
 		}

@@ -64,3 +64,31 @@ func TestLookAheadEndsOnAnIdlePipe(t *testing.T) {
 		r.checkSamples(t, "speed", sample{startMs, "1.25"})
 	})
 }
+
+func TestLastLineOfAKilledWriterIsSkipped(t *testing.T) {
+	for _, test := range []struct {
+		text, expected string
+		pause          time.Duration
+		skippedCount   int
+	}{
+		{"speed\n1500\n150", "150", 0, 0},
+		{"speed\n1500\n150\n", "150", 3 * time.Second, 0},
+		{`{"speed": 150}`, "150", 3 * time.Second, 0},
+		{"speed\n1500\n150", "1500", 3 * time.Second, 1},
+		{strings.Repeat("\n", writeBlockSize-14) + "speed\n1500\n150", "1500", 0, 1},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			reader, writer := io.Pipe()
+			go func() {
+				fmt.Fprint(writer, test.text)
+				time.Sleep(test.pause)
+				_ = writer.Close()
+			}()
+			input := NewInput(reader)
+			s, r := newSource(t, Options{Input: input}, "\nspeed,1,1,low")
+			expect.Equal(t, "the result of Run", s.Run(t.Context(), r), io.EOF)
+			expect.Equal(t, "the last value", r.getLatest("speed").text, test.expected)
+			expect.Equal(t, "the skipped line count", input.GetSkippedCount(), test.skippedCount)
+		})
+	}
+}

@@ -13,7 +13,7 @@ import (
 
 // tagColumn is a column that describes the tag in its prefix, such as "wind Quality".
 var tagColumn = regexp.MustCompile(`(?i)^(.+?)[ ._/-]+` +
-	`(valuey?|(?:quality|status)(?:[ _]?code)?|validity|(?:(?:source|sample)[ _]?)?(?:time|timestamp|ts))$`)
+	`(valuey?|(?:quality|status)(?:[ _]?code)?|valid(?:ity)?|(?:(?:source|sample)[ _]?)?(?:time|timestamp|ts))$`)
 
 // header is the layout of the rows below one header row. A wide table has a column for each channel.
 // A long table has a row for each sample, with the tag in a column.

@@ -215,6 +215,7 @@ func (b *jsonBinder) addObject(members map[string]any, position jsonPosition) js
 
 // visitObject gives the object a scope, so that its own time and quality apply to its values.
 func (b *jsonBinder) visitObject(members map[string]any, position jsonPosition, isElement bool) error {
+	b.hoistHeaderQualities(members, position)
 	b.distributeQualities(members, position)
 	rows := b.extractRows(members)
 	b.flattenQualities(members, position)
@@ -246,6 +247,7 @@ func (b *jsonBinder) visitObject(members map[string]any, position jsonPosition, 
 	if o.tag.quality >= 0 {
 		position.quality = o.tag.quality
 	}
+	bindingCount := len(b.record.bindings)
 	ownFields := b.bindScalars(o, position, objectAlias)
 	if len(rows) > 0 {
 		if err := b.visit(rows, position); err != nil {
@@ -264,6 +266,9 @@ func (b *jsonBinder) visitObject(members map[string]any, position jsonPosition, 
 		if b.describeName(key).timeRank > notTime { // {"timestamp": {"seconds": ...}}
 			position.scope.fields = append(position.scope.fields, position.shared.fields[sharedCount:]...)
 		}
+	}
+	if o.tag.quality >= 0 && !hasValue && len(b.record.bindings) == bindingCount {
+		b.markUnused(o.tag.quality, joinPath(position.alias, getLastKey(b.record.fields[o.tag.quality].name)))
 	}
 	return nil
 }
@@ -298,7 +303,8 @@ func (b *jsonBinder) bindScalars(o jsonObject, position jsonPosition, objectAlia
 			continue
 		}
 		// "run_time" can be a duration. The copy leaves the member a candidate for the other values' time.
-		if b.describeName(parts[2]).qualityRank >= 0 || resemblesTime(text) && isChannel(parts[1]) {
+		if info := b.describeName(parts[2]); info.qualityRank >= 0 || info.qualifier == validFlag ||
+			resemblesTime(text) && isChannel(parts[1]) {
 			own := b.addField(text, b.record.fields[index].name, parts[2])
 			ownFields[parts[1]], describing = append(ownFields[parts[1]], own), append(describing, index)
 		}

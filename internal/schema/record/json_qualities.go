@@ -151,28 +151,53 @@ func (b *jsonBinder) containsChannel(node any, position jsonPosition) bool {
 	return isChannel(position)
 }
 
+// hoistHeaderQualities moves the quality and the flags of a member such as "meta" to the object that it describes.
+func (b *jsonBinder) hoistHeaderQualities(members map[string]any, position jsonPosition) {
+	for key, member := range members {
+		header, _ := member.(map[string]any)
+		if header == nil || !headerPath.MatchString(key) {
+			continue
+		}
+		for name, quality := range header {
+			if !isScalar(quality) {
+				continue
+			}
+			info, text := b.describeName(name), fmt.Sprint(quality)
+			isInvalid, isFlag := parseFlag(info.qualifier, text)
+			if (isFlag || info.isRecordQuality() && !b.isMeasurement(quality)) &&
+				(members[name] == nil || isInvalid || !isFlag && badQuality.MatchString(text)) &&
+				!b.containsChannel(header, position.enter(key)) && !b.containsChannel(nil, position.enter(name)) {
+				members[name] = quality
+				delete(header, name)
+			}
+		}
+	}
+}
+
 // distributeQualities moves each member of "quality": {"wind": "Bad"} to the value that it names: a sibling, or else a
 // member of a sibling such as "values".
 func (b *jsonBinder) distributeQualities(members map[string]any, position jsonPosition) {
 	for key, member := range members {
 		qualities, _ := member.(map[string]any)
-		isPlural := strings.EqualFold(key, "qualities") && b.format.QualityField == ""
-		if len(qualities) == 0 || !isPlural && !b.describeName(key).isRecordQuality() ||
+		qualityKey, isStatus := key, b.describeName(key).qualifier == statusText && b.format.QualityField == ""
+		if isStatus || strings.EqualFold(key, "qualities") && b.format.QualityField == "" {
+			qualityKey = "quality"
+		}
+		if len(qualities) == 0 || !b.describeName(qualityKey).isRecordQuality() ||
 			b.containsChannel(member, position.enter(key)) {
 			continue
 		}
 		for name, quality := range qualities {
 			if name == key || slices.Contains(qualityKeys, strings.ToLower(name)) ||
-				b.describeName(name).qualifier != noQualifier || b.isMeasurement(quality) {
+				b.describeName(name).qualifier != noQualifier || b.isMeasurement(quality) ||
+				isStatus && !badStatus.MatchString(fmt.Sprint(quality)) {
 				continue
 			}
 			for _, owner := range b.listOwners(members, position, key, name) {
 				if tag, isObject := owner[name].(map[string]any); !isObject {
 					owner[name+".quality"] = quality
-				} else if isPlural && tag["quality"] == nil {
-					tag["quality"] = quality
-				} else if !isPlural && tag[key] == nil {
-					tag[key] = quality
+				} else if tag[qualityKey] == nil {
+					tag[qualityKey] = quality
 				}
 				delete(qualities, name)
 			}

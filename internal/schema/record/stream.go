@@ -195,6 +195,16 @@ func (s *Stream) Push(line string, arrival time.Time) error {
 	return s.pushTableLine(inputLine{line, s.lineNumber, arrival})
 }
 
+// PushTruncated is Push for a last line that may lack its end. JSON shows that by its brackets, but a row is skipped.
+func (s *Stream) PushTruncated(line string, arrival time.Time) error {
+	if s.header == nil || strings.TrimSpace(line) == "" {
+		return s.Push(line, arrival)
+	}
+	s.lineNumber++
+	return s.skipRecord(s.lineNumber,
+		errors.New("the input ends within this line, as if its writer was killed; a complete row needs a line ending"))
+}
+
 // GetAmbiguity returns why records are held, or nil.
 func (s *Stream) GetAmbiguity() error { return s.heldErr }
 

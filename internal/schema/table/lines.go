@@ -25,6 +25,8 @@ type LineReader struct {
 	afterCR bool
 	// searchedSize is the length of the remaining input's prefix that is known to have no line ending.
 	searchedSize int
+	// IsUnterminated means that the last line that was read had no ending.
+	IsUnterminated bool
 }
 
 // NewLineReader returns a LineReader for input in the encoding that Format.Encoding describes.
@@ -50,7 +52,7 @@ func (l *LineReader) splitLine(data []byte, atEOF bool) (advance int, line []byt
 		return advance + end + 1, data[:end], nil
 	}
 	if atEOF && len(data) > 0 {
-		l.searchedSize = 0
+		l.searchedSize, l.IsUnterminated = 0, true
 		return advance + len(data), data, nil
 	}
 	l.searchedSize = len(data)
