@@ -29,10 +29,6 @@ const (
 	// A gateway answers for an unreachable device only after its own timeout. Such requests get one part
 	// in failureTimeDivisor of the time, so that the other channels keep their rate.
 	failureTimeDivisor = 5
-	// A request that has timed out is retried with responseTimeFactor times the slowest response, or one interval.
-	// It gets the whole timeout, in case it is only slow, after delays that double between these limits.
-	responseTimeFactor                   = 4
-	minFullRetryDelay, maxFullRetryDelay = time.Minute, time.Hour
 )
 
 // errNoValidResponse is wrapped if a new connection ends, or delivers a malformed response, on its first request.
@@ -59,7 +55,7 @@ type modbusRequest struct {
 	sentAt     time.Time
 	// isUnanswered means that the last attempt, or the request that this is a half of, had no valid response.
 	isUnanswered bool
-	// fullRetryAt is when a failed request gets the whole timeout again, and fullRetryDelay how long it has waited.
+	// fullRetryAt is when a failed request gets maxResponseDelay again, and fullRetryDelay how long it has waited.
 	fullRetryAt    time.Time
 	fullRetryDelay time.Duration
 }
@@ -123,7 +119,7 @@ func (r *modbusRequest) canAppend(point modbusPoint) bool {
 func (a *modbusAdapter) runSession(ctx context.Context, writer *rowWriter) error {
 	connection := &modbusConnection{adapter: a, logger: writer.logger}
 	defer connection.close()
-	if err := connection.open(a.settings.Timeout); err != nil {
+	if err := connection.open(a.poller.chooseTimeout(&modbusRequest{})); err != nil {
 		return err
 	}
 	a.poller.writer, a.poller.read = writer, connection.read
@@ -193,9 +189,8 @@ type modbusPoller struct {
 	writer            *rowWriter
 	read              func(request *modbusRequest, timeout time.Duration) ([]uint16, error)
 	interval, timeout time.Duration
-	// slowestResponse is the longest time that a successful request has taken.
-	slowestResponse time.Duration
-	requests        []modbusRequest
+	responseTimes
+	requests []modbusRequest
 	// rowTime is when the first request of the writer's current row was sent.
 	rowTime time.Time
 	// mergeAt is when the healthy requests are merged next, and retryAt when others may be sent again.
@@ -263,19 +258,6 @@ func (p *modbusPoller) isRetryDue(request *modbusRequest) bool {
 	return !now.Before(p.retryAt) && (!isDead || now.Sub(request.sentAt) >= mergeInterval)
 }
 
-// chooseTimeout keeps a request that may be dead from holding the healthy ones for the whole timeout.
-func (p *modbusPoller) chooseTimeout(request *modbusRequest) time.Duration {
-	if !request.isUnanswered || !p.hasHealthyRequest() {
-		return p.timeout
-	}
-	if request.state == failed && !request.sentAt.Before(request.fullRetryAt) {
-		request.fullRetryDelay = min(max(2*request.fullRetryDelay, minFullRetryDelay), maxFullRetryDelay)
-		request.fullRetryAt = request.sentAt.Add(request.fullRetryDelay)
-		return p.timeout
-	}
-	return min(p.timeout, max(p.interval, responseTimeFactor*p.slowestResponse))
-}
-
 func (p *modbusPoller) mergeHealthyRequests() {
 	var points []modbusPoint
 	p.requests = slices.DeleteFunc(p.requests, func(request modbusRequest) bool {
@@ -301,9 +283,9 @@ func (p *modbusPoller) send(request *modbusRequest) ([]modbusRequest, error) {
 	timeout := p.chooseTimeout(request)
 	registers, err := p.read(request, timeout)
 	request.isUnanswered = errors.Is(err, modbus.ErrRequestTimedOut) || errors.Is(err, errNoValidResponse)
+	responseTime := p.writer.sink.Now().Sub(request.sentAt)
 	if err == nil {
-		responseTime := p.writer.sink.Now().Sub(request.sentAt)
-		p.slowestResponse = max(p.slowestResponse, responseTime)
+		p.observeResponse(request.sentAt, responseTime)
 		if request.state == failed {
 			p.mergeAt = time.Time{}
 		}
@@ -319,16 +301,21 @@ func (p *modbusPoller) send(request *modbusRequest) ([]modbusRequest, error) {
 		}
 		return nil, nil
 	}
-	if request.isUnanswered && timeout < p.timeout {
+	if request.isUnanswered {
+		p.unansweredCount++
+		if !p.hasHealthyRequest() && timeout == p.timeout {
+			return p.handleTimeout(request), err
+		}
+		p.writer.warn(readWarning, "the Modbus server did not answer a request", err, "address",
+			fmt.Sprintf("%s:%d", modbusTableNames[request.table], request.start), "count", request.end-request.start)
 		return p.handleTimeout(request), nil
-	} else if request.isUnanswered {
-		return p.handleTimeout(request), err
 	}
 	quality, isException := classifyException(err)
 	if !isException {
 		return nil, err
 	}
-	p.delayRetries(request)
+	p.observeResponse(request.sentAt, responseTime)
+	p.delayRetries(request, p.interval)
 	if len(request.points) > 1 {
 		return request.split(), nil
 	}
@@ -346,7 +333,7 @@ func (p *modbusPoller) send(request *modbusRequest) ([]modbusRequest, error) {
 // while other requests succeed, so that they do not prolong an outage of the whole server.
 func (p *modbusPoller) handleTimeout(request *modbusRequest) []modbusRequest {
 	if request.state != healthy && p.hasHealthyRequest() {
-		p.delayRetries(request)
+		p.delayRetries(request, max(p.interval, maxHalvingTime))
 	}
 	if len(request.points) > 1 {
 		return request.split()
@@ -356,10 +343,10 @@ func (p *modbusPoller) handleTimeout(request *modbusRequest) []modbusRequest {
 }
 
 // delayRetries accounts for the time that request has taken to fail. Failures that together take less
-// than an interval do not delay the next retry.
-func (p *modbusPoller) delayRetries(request *modbusRequest) {
+// than allowance do not delay the next retry.
+func (p *modbusPoller) delayRetries(request *modbusRequest, allowance time.Duration) {
 	failureTime := p.writer.sink.Now().Sub(request.sentAt)
-	if earliest := request.sentAt.Add(-p.interval * (failureTimeDivisor - 1)); p.retryAt.Before(earliest) {
+	if earliest := request.sentAt.Add(-allowance * (failureTimeDivisor - 1)); p.retryAt.Before(earliest) {
 		p.retryAt = earliest
 	}
 	p.retryAt = p.retryAt.Add(failureTime * failureTimeDivisor)

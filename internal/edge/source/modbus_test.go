@@ -207,3 +207,51 @@ func TestLateResponseGivesNoSample(t *testing.T) {
 		expect.Equal(t, "the number of samples", sampleCount, f.requestCount-1)
 	})
 }
+
+func TestSilentAddressMakesNoOtherChannelStale(t *testing.T) {
+	for _, address := range []int{0, 40, 79} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newModbusFixture(t)
+			f.poller.timeout = 5 * time.Second
+			f.run(t, time.Second, nil, -1)
+			f.run(t, 5*time.Minute, modbus.ErrRequestTimedOut, address)
+			for index := range 80 {
+				samples := append(f.getSamples(fmt.Sprint("c", index)), sample{timeMs: time.Now().UnixMilli()})
+				for position := 1; position < len(samples) && index != address; position++ {
+					if pauseMs := samples[position].timeMs - samples[position-1].timeMs; pauseMs > 1600 {
+						t.Fatalf("address %d holds channel %d for %d ms", address, index, pauseMs)
+					}
+				}
+			}
+		})
+	}
+}
+
+// A serial gateway executes one request at a time, and finishes one that its client has abandoned.
+func TestGatewayThatWaitsForOneAddressServesTheOthers(t *testing.T) {
+	for _, delay := range []time.Duration{300 * time.Millisecond, 800 * time.Millisecond, 3 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newModbusFixture(t)
+			var idleAt time.Time
+			f.poller.timeout = 5 * time.Second
+			f.poller.read = func(request *modbusRequest, timeout time.Duration) ([]uint16, error) {
+				wait, err := max(time.Until(idleAt), 0)+10*time.Millisecond, f.getException(request)
+				if err != nil {
+					wait += delay
+				}
+				idleAt = time.Now().Add(wait)
+				if time.Sleep(min(wait, timeout)); wait > timeout {
+					err = modbus.ErrRequestTimedOut
+				}
+				return make([]uint16, request.end-request.start), err
+			}
+			f.run(t, time.Second, nil, -1)
+			f.run(t, 3*time.Minute, modbus.ErrGWTargetFailedToRespond, 40)
+			sampleCount := f.run(t, 10*time.Minute, modbus.ErrGWTargetFailedToRespond, 40)
+			if sampleCount < 4500 || len(f.getSamples("c41")) < 4500 {
+				t.Errorf("with a delay of %v, a neighbour has %d of 6,000 samples", delay, sampleCount)
+			}
+			expect.Equal(t, "the address's quality", f.getLatest("c40").text, "no_data")
+		})
+	}
+}
