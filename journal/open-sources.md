@@ -12,29 +12,33 @@ all conditions on constants are undetermined.
 `timestamps: source` chooses P1, and the default P2 with a later correction. A server that restamps gives both.
 `TestFirstLateChangeContradictsNoLiveSample` stays an expected failure.
 
+The proof needs a server that confirms a value which it later contradicts. One that states the time of its last poll
+does not, and is [held only up to that](bug-source-opcua-cached-read-confirms-value.md).
+
 ## A change that a sampling server never reports (J12)
 
-The same argument applies: the run equals one in which the tag kept its value for that scan. Only a busy source or
-bunched arrivals show it. A correction also cannot reach the held samples of an earlier session, because a new
-subscription reports only the current value.
+The same argument applies to the first jitter of a punctual source, if it hides a change of a resting tag: the run equals
+one in which the tag kept its value for that scan (`TestRestingTagIsNotHeldOverAFirstUnreportedChange`). Never holding
+the 250 ms before a change would only move the limit to a jitter of 250 ms.
+[The other cases](bug-source-opcua-value-held-over-missed-scan.md) are fixed.
+
+A correction does not reach held samples from before a reload or restart of the device. History matches a correction
+only within one run, and the spool does not say which samples were held.
 
 ## A tag that has moved since the first connection
 
 On a server that restamps its other tags, a position that comes to rest sends the same messages as a noisy sensor whose
 driver has stopped. Holding it would make the second fresh and wrong for good, so it is stale during its first rest
 (`source-opcua-tag-moving-at-connection-stays-stale`). The rest is then saved as `rest_ms`, so that later sessions hold
-it (`TestTagThatRestedInAnEarlierSessionIsHeld`).
+it (`TestTagThatRestedInAnEarlierSessionIsHeld`). A Read does not separate the two, because a server that is fed by
+writes answers both from the last one.
 
 ## Others
 
 | Item | State |
 | --- | --- |
-| A silent Modbus address holds the others for one `timeout` (J64) | Open. On one connection, a dead address cannot be told from a slow one sooner, and many controllers take only one. The others go stale, not wrong. |
-| A Read that is slow but succeeds | Open. It delays the held values of its whole request, which does not show the slow tag. They go stale, not wrong. |
 | `interval: 1s` gives `high` a stale limit of 4 s | Documented, and stated in `staleAfter`. By calculation a held value is then up to 1.8 s old before it is sent, so 2 s would make it stale in each period. |
 | A late change with a resolution dropped a reading | Not reproduced in 1,000 seeds of 2,000 scans. |
-| A changed unit of a node whose channel has `scale` or `offset` (J9) | Open. The unit that the scale converts from is not stated. |
-| A future OPC UA timestamp (W4) | It is replaced by the time of exposure, with a warning at the device only. |
 | Passwords (D26), `server_certificate` with `mqtt://`, the source error of a suspended server | Fixed earlier. |
 | A Good status with a limit bit or a local override (J9) | No bug: it is the value that the source states. |
 

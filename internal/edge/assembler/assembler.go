@@ -154,8 +154,10 @@ func (a *Assembler) Add(nowMs int64, change Change) {
 	t := &a.tags[change.Channel]
 	a.observeLateness(t, change.TimeMs)
 	a.observeLatency(t, nowMs, change.TimeMs)
+	a.observeJitter(t, nowMs, change.TimeMs)
 	a.progress.observeChange(&change, a.intervalMs, a.evidence.publishMs-change.TimeMs-t.samplingMs)
 	silenceMs := min(change.TimeMs, a.previous.timeMs) - cmp.Or(t.cadence.lastMs, t.changedMs, change.TimeMs)
+	followsRun := t.cadence.isSteady() && t.cadence.runPeriodMs < 1.5*float64(a.getStepMs())
 	isRepeat := t.cadence.observe(change.TimeMs, change.getValue())
 	a.classifyTag(t, silenceMs, isRepeat)
 	// A sampled tag that has a new timestamp and its old value may have had another value in between.
@@ -163,7 +165,7 @@ func (a *Assembler) Add(nowMs int64, change Change) {
 		change.UncertaintyMs, t.isSuperseded = Never, false
 	}
 	a.hasContradiction = a.hasContradiction || t.isContradictedAt(change.TimeMs)
-	t.queue = append(t.queue, pendingChange{change, nowMs})
+	t.queue = append(t.queue, pendingChange{change, nowMs, followsRun})
 }
 
 // AddBackward takes a change whose time precedes that of an earlier one. It becomes a sample after the channel's
@@ -181,12 +183,14 @@ func (a *Assembler) NextScan(nowMs int64) *Scan {
 	}
 	if a.hasContradiction {
 		a.hasContradiction = false
-		if count := a.correctHeldSamples(); len(a.samples) > 0 {
+		count := a.correctHeldSamples()
+		if sortSamples(a.withdrawn); len(a.samples) > 0 {
 			return a.buildScan(true, count)
 		}
 	}
 	if len(a.withdrawn) > 0 {
-		a.samples, a.withdrawn = append(a.samples, a.withdrawn...), nil
+		count := min(len(a.withdrawn), maxWithdrawalCount)
+		a.samples, a.withdrawn = append(a.samples, a.withdrawn[:count]...), a.withdrawn[count:]
 		return a.buildScan(true, len(a.samples))
 	}
 	for len(a.samples) == 0 && !a.takeBackwardSample() {

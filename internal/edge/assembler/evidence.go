@@ -24,12 +24,17 @@ const (
 	// isolatedLatenessMs is how long a tag waits for a lateness that has not recurred. It then falls by 1 ms in
 	// isolatedDecayMs, so that the held samples catch up without a gap.
 	isolatedLatenessMs, isolatedDecayMs = 30_000, 4
-	// maxCorrectionMs is how long held samples are remembered for a change that contradicts them.
-	maxCorrectionMs = 60_000
+	// Held samples are remembered for a change that contradicts them: heldSampleCount of all tags together, or those of
+	// minCorrectionMs if that is more.
+	heldSampleCount, minCorrectionMs = 1 << 20, 60_000
+	// maxWithdrawalCount limits the size of a scan that withdraws held samples.
+	maxWithdrawalCount = 1024
 	// silenceMarginMs is added to the margin while no tag changes, which is also what a stalled source looks like.
 	silenceMarginMs = 300
 	// maxActivePauseMs is the longest time between timestamps that can keep held values within the lag limit of high.
 	maxActivePauseMs = 1250
+	// jitterMemoryMs is how long jitter is expected to recur.
+	jitterMemoryMs = 60_000
 	// maxStallMs is the longest delay of a Confirm, beyond the round trip, across which a value is held.
 	maxStallMs = 500
 )
@@ -68,6 +73,8 @@ type evidence struct {
 	// delays holds the recent spans in which a Confirm was overdue, in ascending order.
 	delays   []span
 	lateness lateness
+	// jitterEndMs is the publish up to which a server that samples is expected to miss scans.
+	jitterEndMs int64
 }
 
 type span struct{ startMs, endMs int64 }
@@ -149,6 +156,37 @@ func (a *Assembler) observeLatency(t *tag, nowMs, timeMs int64) {
 	t.latencyMs, t.backlogEndMs = latencyMs, 0
 	if delayMs := e.publishMs - timeMs - t.samplingMs; delayMs > maxLatenessMs {
 		t.backlogEndMs = e.publishMs + delayMs
+	}
+}
+
+// getToleranceMs returns the largest delay with which a server that samples t misses no scan.
+func (a *Assembler) getToleranceMs(t *tag) int64 {
+	return max(t.samplingMs, a.getStepMs()-t.samplingMs)
+}
+
+// isUnsampledAt reports whether timeMs lies between two publishes that are so far apart that a scan of t fits between
+// the server's samples.
+func (a *Assembler) isUnsampledAt(t *tag, timeMs int64) bool {
+	e := &a.evidence
+	return t.samplingMs > 0 && slices.ContainsFunc(e.delays, func(delay span) bool {
+		return timeMs > delay.startMs-e.intervalMs && timeMs <= delay.endMs &&
+			delay.endMs-delay.startMs-e.roundTripMs > a.getToleranceMs(t)
+	})
+}
+
+// observeJitter takes a change of t that has arrived at nowMs. If it reached the server's queue later than sampling
+// explains, and by so much that two scans can fall into one sampling interval, the server may miss scans.
+func (a *Assembler) observeJitter(t *tag, nowMs, timeMs int64) {
+	if t.samplingMs == 0 {
+		return
+	}
+	e, toleranceMs := &a.evidence, a.getToleranceMs(t)
+	hasJitter := t.cadence.lastMs != 0 && e.publishMs-timeMs > t.minLatencyMs+toleranceMs
+	if hasJitter || e.hasSamplingDelay(timeMs, toleranceMs) {
+		e.jitterEndMs = e.publishMs + jitterMemoryMs
+	}
+	if hasJitter || t.cadence.lastMs == 0 || nowMs-timeMs < t.minLatencyMs {
+		t.minLatencyMs = nowMs - timeMs
 	}
 }
 

@@ -13,6 +13,8 @@ const (
 	maxEvidenceWaitMs = maxMarginMs + steadyMarginMs + maxScanDelayMs
 	// maxScanDelayMs is the longest delay of a tag's evidence, beyond the margin, for which a scan waits.
 	maxScanDelayMs = 300
+	// maxSkipMs is how long before a change another may have been overwritten by it. History has no gap for that long.
+	maxSkipMs = 250
 	// minBusyTagCount tags do not stop changing in the same scan unless their source has stalled.
 	minBusyTagCount = 3
 )
@@ -49,7 +51,7 @@ func (a *Assembler) findHeldTime(t *tag, g *group) (timeMs int64, state heldStat
 	case t.intervalMs > a.intervalMs:
 		dueMs = max(dueMs, t.writtenMs+t.intervalMs-stepMs/2)
 	}
-	if timeMs < dueMs || timeMs <= t.unobservedMs || g.isSuspect {
+	if timeMs < dueMs || timeMs <= t.unobservedMs || g.isSuspect || a.isUnsampledAt(t, timeMs) {
 		return 0, notHeld
 	}
 	if len(t.queue) > 0 {
@@ -91,6 +93,10 @@ func (a *Assembler) mayHaveMissedChange(t *tag, g *group) bool {
 		return arrivalGapMs <= minGapMs || max(errorMs, -errorMs) > t.samplingMs+a.evidence.intervalMs
 	}
 	next := arrival{t.queue[0].TimeMs, t.queue[0].arrivalMs}
+	if next.timeMs-g.timeMs <= maxSkipMs &&
+		(a.evidence.publishMs < a.evidence.jitterEndMs || g.isIdle && t.queue[0].followsRun) {
+		return t.samplingMs > 0
+	}
 	// The scans of a tag that is always late say nothing about a punctual change, while they arrive regularly.
 	if a.lateRun.startMs <= g.timeMs && a.lateRun.endMs >= next.arrivalMs-a.intervalMs-t.samplingMs &&
 		next.arrivalMs-next.timeMs <= minMarginMs+a.evidence.roundTripMs {
@@ -108,7 +114,9 @@ func (a *Assembler) addHeldSample(channel int, g *group) {
 	}
 	a.samples = append(a.samples, sample{timeMs, channel, t.held})
 	if len(t.heldTimesMs) == cap(t.heldTimesMs) {
-		t.heldTimesMs = removeThrough(t.heldTimesMs, timeMs-maxCorrectionMs)
+		correctionMs := max(a.getStepMs()*int64(heldSampleCount/len(a.tags)), minCorrectionMs)
+		t.heldTimesMs = removeThrough(t.heldTimesMs, timeMs-correctionMs)
+		t.heldTimesMs = slices.Grow(t.heldTimesMs, len(t.heldTimesMs)/8)
 	}
 	t.writtenMs, t.heldTimesMs = max(t.writtenMs, timeMs), append(t.heldTimesMs, timeMs)
 }
@@ -136,7 +144,7 @@ func (a *Assembler) assembleIdleScan(nowMs int64, next *group) bool {
 	g := group{
 		firstMs: a.scanMs + stepMs, lastMs: a.scanEndMs + stepMs, timeMs: a.scanMs + stepMs, advanceMs: stepMs,
 		arrivalMs: min(next.arrivalMs, nowMs), latest: a.latest, previous: a.previous,
-		isFollowed: true, isSuspect: a.scanEndMs+stepMs <= a.suspectEndMs,
+		isFollowed: true, isIdle: true, isSuspect: a.scanEndMs+stepMs <= a.suspectEndMs,
 	}
 	if a.mustWait(nowMs, &g) {
 		return false
@@ -185,6 +193,17 @@ func (a *Assembler) correctHeldSamples() (correctedCount int) {
 	return correctedCount
 }
 
+// InheritHeldSamples lets Withdraw reach the held samples of the previous session, whose Assembler is no longer used.
+func (a *Assembler) InheritHeldSamples(previous *Assembler) {
+	for index := range a.tags {
+		t := &previous.tags[index]
+		a.tags[index].preFailureTimesMs = t.preFailureTimesMs
+		if t.held.Quality == schema.Good && len(t.heldTimesMs) > 0 {
+			a.tags[index].preFailureTimesMs = t.heldTimesMs
+		}
+	}
+}
+
 // Withdraw states that a channel's held number ended at fromMs, and that its values since then are unknown.
 func (a *Assembler) Withdraw(channel int, fromMs int64) {
 	t := &a.tags[channel]
@@ -198,6 +217,7 @@ func (a *Assembler) Withdraw(channel int, fromMs int64) {
 
 // withdrawSamples replaces the samples at timesMs from fromMs on by NoData. It overwrites timesMs.
 func (a *Assembler) withdrawSamples(channel int, timesMs []int64, fromMs int64) {
+	a.hasContradiction = true
 	for _, timeMs := range removeThrough(timesMs, fromMs-1) {
 		a.withdrawn = append(a.withdrawn, sample{timeMs, channel, schema.QualifiedValue{Quality: schema.NoData}})
 	}

@@ -115,7 +115,6 @@ func TestBusySourceStaysSuspectAfterAMissedScan(t *testing.T) {
 	expect.Equal(t, "the number of samples in 50 scans, 10 of them missed", s.countSamples(0, 3000, 8000), 40)
 }
 
-// The bug is open; see journal/open-sources.md.
 func TestNoValueIsHeldOverAnUnreportedChange(t *testing.T) {
 	s := newScriptedSource(false)
 	s.SetSamplingInterval(0, 50*time.Millisecond)
@@ -124,8 +123,54 @@ func TestNoValueIsHeldOverAnUnreportedChange(t *testing.T) {
 			s.addChange(0, timeMs, timeMs)
 		}
 	})
-	if s.countSamples(0, 5000, 5100) == 0 {
+	expect.Equal(t, "the number of samples in the missed scan", s.countSamples(0, 5000, 5100), 0)
+}
+
+func TestBacklogWithdrawsEveryHeldSampleThatItContradicts(t *testing.T) {
+	s := newScriptedSource(false)
+	s.runUntil(3_600_000, nil)
+	heldCount := s.countSamples(0, 1000, 3_600_000)
+	s.addChange(0, 1000, 1)
+	s.runUntil(3_601_000, nil)
+	expect.Equal(t, "the number of corrected samples", s.correctedCount, heldCount)
+}
+
+// skipChange lets the server miss the change of a resting tag at 5000 ms. Its change at 3000 ms is late by jitterMs.
+func skipChange(jitterMs int64) *scriptedSource {
+	s := newScriptedSource(false)
+	s.SetSamplingInterval(0, 50*time.Millisecond)
+	s.runUntil(80_000, func(timeMs int64) {
+		switch timeMs {
+		case 3000 + jitterMs:
+			s.addChange(0, 3000, 3000)
+		case 1000, 4000, 4500, 5100, 70_100:
+			s.addChange(0, timeMs, timeMs)
+		}
+	})
+	return s
+}
+
+func TestScansBeforeAChangeAreNotFilledAfterJitter(t *testing.T) {
+	s := skipChange(100)
+	expect.Equal(t, "the number of samples in the missed scan", s.countSamples(0, 5000, 5100), 0)
+	expect.Equal(t, "the number of samples in 10 scans after a minute", s.countSamples(0, 69_500, 70_500), 10)
+}
+
+// The bug is open; see journal/open-sources.md.
+func TestRestingTagIsNotHeldOverAFirstUnreportedChange(t *testing.T) {
+	if skipChange(0).countSamples(0, 5000, 5100) == 0 {
 		t.Fatal("the expected failure is gone; assert that there is no sample, and remove the known issue")
 	}
 	t.Skip("expected failure: the previous value is held in the scan that the server missed")
+}
+
+// A value can change and return while the server does not sample.
+func TestSampledConstantIsNotHeldAcrossAShortStall(t *testing.T) {
+	s := newScriptedSource(false)
+	s.SetSamplingInterval(0, 50*time.Millisecond)
+	s.runUntil(4940, nil)
+	s.timeMs += 280
+	s.runUntil(10_000, nil)
+	expect.Equal(t, "the number of samples in the stall", s.countSamples(0, 5000, 5300), 0)
+	expect.Equal(t, "the number of samples around it", s.countSamples(0, 4000, 6000), 17)
 }

@@ -40,8 +40,8 @@ type group struct {
 	latest, previous arrival
 	// isFollowed means that one of its tags has a further change, so the source has finished the scan.
 	isFollowed bool
-	// isSuspect means that it has no change, and that its source has probably stalled.
-	isSuspect bool
+	// isIdle means that it has no change, and isSuspect also that its source has probably stalled.
+	isIdle, isSuspect bool
 	// hasTagJitter means that its timestamps have not all advanced by advanceMs, apart from a few.
 	hasTagJitter bool
 }

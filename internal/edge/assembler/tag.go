@@ -29,7 +29,7 @@ type tag struct {
 	phaseMs int64
 	// heldTimesMs holds the ascending times of the held samples that a late change can still contradict.
 	heldTimesMs []int64
-	// preFailureTimesMs is what heldTimesMs was when the tag failed. It lasts until a good change is in order.
+	// preFailureTimesMs is what heldTimesMs was when the tag or its session failed. A good change in order clears it.
 	preFailureTimesMs []int64
 	// unobservedMs is the end of the last time in which the source may have missed a change.
 	unobservedMs int64
@@ -41,6 +41,8 @@ type tag struct {
 	// latencyMs is the time from the last change's timestamp to its arrival. Since the arrival at regularSinceMs, a
 	// change has come in each step with about that latency.
 	latencyMs, regularSinceMs int64
+	// minLatencyMs is the least latencyMs since the tag last showed jitter.
+	minLatencyMs int64
 	// restampMs is GetRestampPeriod's result, and restMs the longest time in which only other tags had timestamps.
 	restampMs, restMs int64
 	// isSuperseded means that the last change came through AddBackward.
@@ -52,6 +54,8 @@ type tag struct {
 type pendingChange struct {
 	Change
 	arrivalMs int64
+	// followsRun means that the tag had changed in each recent scan up to its previous change.
+	followsRun bool
 }
 
 // cadence is what a tag's notifications show about the source's schedule.

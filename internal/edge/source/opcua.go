@@ -215,7 +215,7 @@ func newReadValueID(node *ua.NodeID, attribute ua.AttributeID) *ua.ReadValueID {
 
 // readNodes returns one value for each of nodes. Its MaxAge of 0 excludes the server's cache.
 func readNodes(ctx context.Context, client *opcua.Client, nodes []*ua.ReadValueID) ([]*ua.DataValue, error) {
-	request := &ua.ReadRequest{MaxAge: 0, TimestampsToReturn: ua.TimestampsToReturnNeither, NodesToRead: nodes}
+	request := &ua.ReadRequest{MaxAge: 0, TimestampsToReturn: ua.TimestampsToReturnBoth, NodesToRead: nodes}
 	response, err := sendRequest[*ua.ReadResponse](ctx, client, request)
 	if err != nil {
 		return nil, err

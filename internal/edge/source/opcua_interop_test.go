@@ -187,3 +187,15 @@ func TestScaledOPCUAValueWithAChangedUnitIsAFault(t *testing.T) {
 	runCommand(`{"name": "a", "value": 3000, "unit": "watt"}`)
 	r.waitForValue(t, "a", "3")
 }
+
+func TestOPCUASlowReadDelaysNoOtherValue(t *testing.T) {
+	options, _ := startFaultyOPCUAServer(t,
+		`{"name": "a", "value": 1}`, `{"name": "slow", "value": 1, "readDelayMs": 4000}`)
+	r, _ := startSource(t, options, "\na,0.1,1,high\nslow,0.1,1,low")
+	r.waitForValue(t, "slow", "1")
+	delayedMs := time.Now().UnixMilli() + 1000 // The Reads include the slow node from then on.
+	r.WaitUntil(t, "a held sample that is younger than the slow Read", func() bool {
+		latest := r.getLatest("a")
+		return latest.text == "1" && latest.timeMs > max(delayedMs, time.Now().UnixMilli()-3000)
+	})
+}

@@ -1,7 +1,10 @@
 package source
 
 import (
+	"reflect"
 	"time"
+
+	"github.com/gopcua/opcua/ua"
 
 	"twinsync.example/twinsync/internal/edge/assembler"
 	"twinsync.example/twinsync/internal/schema/record"
@@ -26,6 +29,22 @@ func (s *subscriptionState) addBackwardSample(c change, publishMs int64) {
 	s.writer.warn(clockWarning, "a source timestamp precedes its channel's previous sample; "+slowClockAdvice, nil,
 		"channel", s.writer.channels[sample.Channel].Name,
 		"delay", (time.Duration(publishMs-sample.Time.Ms) * time.Millisecond).String())
+}
+
+// withdrawEarlierSession takes each notification. If a session's first Good value differs from the previous one, its
+// timestamp says when that ended.
+func (s *subscriptionState) withdrawEarlierSession(channelIndex int, value *ua.DataValue, times publishTimes) {
+	if !hasGoodStatus(value) {
+		return
+	}
+	item := &s.items[channelIndex]
+	if last := item.lastGood; last != nil && item.goodTimestamp.IsZero() && !s.replacesOldTimes &&
+		getTimestamp(value).After(getTimestamp(last)) && !reflect.DeepEqual(last.Value, value.Value) {
+		if timeMs := times.convertTime(getTimestamp(value)); times.publishMs-timeMs < maxBacklogMs {
+			s.scans.measured.Withdraw(channelIndex, timeMs)
+		}
+	}
+	item.lastGood = value
 }
 
 // deferRestoredValue keeps the bad status until a backlog would have continued. That lags by at most the duration

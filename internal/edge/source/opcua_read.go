@@ -20,6 +20,8 @@ const (
 	minReadInterval, maxReadInterval = 200 * time.Millisecond, time.Second
 	// roundTripCount is the number of recent reads of which the fastest gives the network's round trip.
 	roundTripCount = 8
+	// minPollCount is the number of advances of a constant's server timestamp that shows that the server polls it.
+	minPollCount = 3
 	// maxNodesPerRead applies unless the server refuses that many.
 	maxNodesPerRead = 500
 )
@@ -28,8 +30,9 @@ const (
 type readResult struct {
 	// sentMs precedes the read, on the sink's clock.
 	sentMs int64
-	// roundTrip is 0 for a read of failed items.
-	roundTrip time.Duration
+	// roundTrip is 0 unless valueReader.readsState, and duration is 0 for a read of failed items.
+	roundTrip, duration time.Duration
+	group               int
 	// values holds one value for each of channels.
 	channels []int
 	values   []*ua.DataValue
@@ -46,6 +49,8 @@ type valueReader struct {
 	interval  time.Duration
 	// readsFailed selects the items with hasFailedRead, for which the server may wait for its source's timeout.
 	readsFailed bool
+	// group selects among the other items. That of 0 reads the server's state even if it has no item.
+	group int
 
 	mutex sync.Mutex
 	// nodes has nil for each channel that is not to be read.
@@ -68,10 +73,13 @@ func (r *valueReader) run(ctx context.Context, getTime func() time.Time) {
 	var roundTrips []time.Duration
 	for {
 		sentAt := getTime()
-		result := &readResult{sentMs: sentAt.UnixMilli()}
+		result := &readResult{sentMs: sentAt.UnixMilli(), group: r.group}
 		result.channels, result.values, result.err = r.readValues(ctx)
 		roundTrips = append(roundTrips[max(len(roundTrips)+1-roundTripCount, 0):], getTime().Sub(sentAt))
 		if !r.readsFailed {
+			result.duration = roundTrips[len(roundTrips)-1]
+		}
+		if r.readsState() {
 			result.roundTrip = slices.Min(roundTrips)
 		}
 		r.mutex.Lock()
@@ -88,6 +96,8 @@ func (r *valueReader) run(ctx context.Context, getTime func() time.Time) {
 	}
 }
 
+func (r *valueReader) readsState() bool { return !r.readsFailed && r.group == 0 }
+
 func (r *valueReader) readValues(ctx context.Context) (channels []int, values []*ua.DataValue, err error) {
 	var nodes []*ua.ReadValueID
 	r.mutex.Lock()
@@ -97,7 +107,7 @@ func (r *valueReader) readValues(ctx context.Context) (channels []int, values []
 		}
 	}
 	r.mutex.Unlock()
-	if r.readsFailed && len(nodes) == 0 {
+	if !r.readsState() && len(nodes) == 0 {
 		return nil, nil, nil
 	}
 	// A suspended server keeps sending keep-alives, and need not report its state as a change.
@@ -108,7 +118,7 @@ func (r *valueReader) readValues(ctx context.Context) (channels []int, values []
 		case errors.Is(err, ua.StatusBadTooManyOperations) && count > 1:
 			r.batchSize = count / 2
 		case err != nil:
-			return nil, nil, fmt.Errorf("read %d nodes: %w", count, err)
+			return channels, nil, fmt.Errorf("read %d nodes: %w", count, err)
 		default:
 			nodes, values = nodes[count:], append(values, batch...)
 		}
@@ -122,7 +132,8 @@ func (r *valueReader) takeResult(state *subscriptionState) *readResult {
 	defer r.mutex.Unlock()
 	for index := range state.items {
 		r.nodes[index] = nil
-		if item := &state.items[index]; item.hasFailedRead == r.readsFailed && state.needsRead(index, r.interval) {
+		if item := &state.items[index]; item.hasFailedRead == r.readsFailed &&
+			(r.readsFailed || item.readGroup == r.group) && state.needsRead(index, r.interval) {
 			r.nodes[index] = item.node
 		}
 	}
@@ -141,9 +152,13 @@ func (s *subscriptionState) needsRead(channelIndex int, interval time.Duration) 
 
 // handleRead confirms each value that equals its channel's last notification.
 func (s *subscriptionState) handleRead(result *readResult) error {
-	switch {
-	case result == nil:
+	if result == nil {
 		return nil
+	}
+	if result.duration > 0 {
+		s.regroupReads(result)
+	}
+	switch {
 	case errors.Is(result.err, errNotRunning):
 		return result.err
 	case result.err != nil:
@@ -151,14 +166,29 @@ func (s *subscriptionState) handleRead(result *readResult) error {
 		return nil
 	}
 	if result.roundTrip > 0 {
+		s.roundTrip = result.roundTrip
 		s.scans.measured.SetRoundTrip(result.roundTrip)
 	}
 	for position, channel := range result.channels {
 		s.items[channel].hasFailedRead = !hasGoodStatus(result.values[position])
 		if latest, value := s.items[channel].latest, result.values[position]; latest != nil &&
 			latest.Status&subCodeMask == value.Status&subCodeMask && reflect.DeepEqual(latest.Value, value.Value) {
-			s.scans.measured.ConfirmValue(channel, result.sentMs)
+			s.scans.measured.ConfirmValue(channel, s.findConfirmedTime(&s.items[channel], value, result.sentMs))
 		}
 	}
 	return nil
+}
+
+// findConfirmedTime returns up to when the Read of sentMs confirms value. A server may answer from its last poll, and
+// its timestamp says when it last knew the value to be right (OPC 10000-4, section 7.11.4). That of a server which
+// never advances it is only the time of the last change.
+func (s *subscriptionState) findConfirmedTime(item *monitoredItem, value *ua.DataValue, sentMs int64) int64 {
+	if !item.pollTime.IsZero() && value.ServerTimestamp.After(item.pollTime) &&
+		value.SourceTimestamp.Equal(item.latest.SourceTimestamp) {
+		item.pollCount++
+	}
+	if item.pollTime = value.ServerTimestamp; item.pollCount < minPollCount || item.pollTime.IsZero() {
+		return sentMs
+	}
+	return min(sentMs, s.clock.convertTime(item.pollTime, s.writer.sink.Now().UnixMilli()))
 }

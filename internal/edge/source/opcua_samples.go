@@ -38,10 +38,17 @@ type monitoredItem struct {
 	hasNoFilter bool
 	// latest is the last notification, or nil before the first.
 	latest *ua.DataValue
+	// lastGood is the last notification with a Good status, in any session, or nil.
+	lastGood *ua.DataValue
 	// backward is set while latest is out of order.
 	backward *backwardValue
 	// hasFailedRead means that the last Read has returned a status that is not good.
 	hasFailedRead bool
+	// readGroup selects the request that reads the item, unless hasFailedRead.
+	readGroup int
+	// pollTime is the server timestamp of the last Read, which has advanced pollCount times without a notification.
+	pollTime  time.Time
+	pollCount int
 	// unitErr says why the unit of latest is not the channel's. nextUnitErr is that of the last check.
 	unitErr, nextUnitErr error
 	itemClock
@@ -60,6 +67,11 @@ type subscriptionState struct {
 	clock              serverClock
 	// publishMs is the time of the last complete response, on the sink's clock.
 	publishMs int64
+	// slowReadsMs holds the start of each read group's last slow Read, and isSlow whether its last Read was one.
+	slowReadsMs [readGroupCount]int64
+	isSlow      [readGroupCount]bool
+	// roundTrip is the last readResult.roundTrip.
+	roundTrip time.Duration
 	// changes is yet to be added to scans.
 	changes []change
 	// trustsSourceTime writes changes at their source timestamps, whatever those are, and confirms nothing.
@@ -89,6 +101,13 @@ func newSubscriptionState(
 	for index, rest := range writer.learned.rests {
 		s.scans.measured.SetRest(index, rest)
 	}
+	if previous := writer.lastSubscription; previous != nil {
+		s.scans.measured.InheritHeldSamples(previous.scans.measured)
+		for index := range s.items {
+			s.items[index].lastGood = previous.items[index].lastGood
+		}
+	}
+	writer.lastSubscription = s
 	return s
 }
 
@@ -182,6 +201,9 @@ func (s *subscriptionState) addNotification(channelIndex int, value, newest *ua.
 	if previous != nil && isSameDataValue(previous, value) {
 		return
 	}
+	if item.pollTime = (time.Time{}); item.pollCount < minPollCount {
+		item.pollCount = 0
+	}
 	c := change{Sample: record.Sample{Channel: channelIndex}}
 	c.Reading = convertDataValue(value, channel, &s.writer.learned.numbers[channelIndex])
 	if item.needsUnitCheck(value) {
@@ -200,6 +222,7 @@ func (s *subscriptionState) addNotification(channelIndex int, value, newest *ua.
 	if item.state == monitored && (code == ua.StatusBadNodeIDUnknown || code == ua.StatusBadNodeIDInvalid) {
 		item.state = orphaned
 	}
+	s.withdrawEarlierSession(channelIndex, value, times)
 	var skewMs int64
 	switch timestamp := getTimestamp(value); {
 	case s.trustsSourceTime && timestamp.Unix() > 0:

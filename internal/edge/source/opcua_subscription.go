@@ -84,9 +84,9 @@ func (s *opcuaSubscription) receiveNotifications(ctx context.Context) error {
 	defer reading.Wait()
 	defer stopReader()
 	var readers []*valueReader
-	for _, readsFailed := range []bool{false, true} {
-		reader := newValueReader(s.client, len(s.nodes), s.settings.Interval, readsFailed)
-		readers = append(readers, reader)
+	for group := range readGroupCount + 1 {
+		reader := newValueReader(s.client, len(s.nodes), s.settings.Interval, group == readGroupCount)
+		reader.group, readers = group, append(readers, reader)
 		reading.Go(func() { reader.run(readContext, sink.Now) })
 	}
 	var adaptedAt time.Time

@@ -1,6 +1,7 @@
 """A pymodbus server on 127.0.0.1 for the interoperability test. Its argument is the port."""
 
 import sys
+import time
 
 from pymodbus.client.mixin import ModbusClientMixin
 from pymodbus.constants import ExcCodes
@@ -10,6 +11,8 @@ from pymodbus.server import StartTcpServer
 DataType = ModbusClientMixin.DATATYPE
 encode_value = ModbusClientMixin.convert_to_registers
 
+# Four registers hold the Unix time, in milliseconds, at which the server executes the request.
+CLOCK_ADDRESS = 200
 
 # The input registers 100 to 109 hold 0x8000 and then 1 to 9, and these of them give an exception.
 EXCEPTIONS: dict[int, ExcCodes] = {
@@ -23,6 +26,8 @@ class FaultyDeviceContext(ModbusDeviceContext):
     """A device that answers a request with an exception if it includes an address in EXCEPTIONS."""
 
     def getValues(self, func_code: int, address: int, count: int = 1) -> list[int] | list[bool] | ExcCodes:
+        if address == CLOCK_ADDRESS:
+            return encode_value(time.time_ns() // 1_000_000, DataType.INT64)
         for faulty_address, exception in EXCEPTIONS.items():
             if address <= faulty_address < address + count:
                 return exception

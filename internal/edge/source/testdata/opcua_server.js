@@ -19,6 +19,7 @@ const { OPCUACertificateManager, OPCUAServer, ServerState, StatusCodes, standard
  * @property {boolean} [delete] Deletes the variable.
  * @property {number} [clockErrorMs] Makes the variable hold the true time, stamped by a clock with this error.
  * @property {boolean} [isUnreported] Changes the value that a Read returns, and notifies no subscription.
+ * @property {number} [readDelayMs] Delays each Read of the variable.
  * @property {number} [timeMs] The source timestamp of value. The default is now.
  */
 
@@ -61,6 +62,11 @@ function runCommand(server, folder, command) {
   const { clockErrorMs, timeMs } = command;
   if (command.isUnreported) {
     variable.removeAllListeners();
+  }
+  if (command.readDelayMs !== undefined) {
+    /** @type {(oldestDate: unknown, callback: (error: null, value: unknown) => void) => void} */
+    const asyncRefresh = (_, callback) => void setTimeout(callback, command.readDelayMs, null, variable.readValue());
+    Object.assign(variable, { asyncRefresh, refreshFunc: () => {} }); // A Read refreshes only if both exist.
   }
   if (clockErrorMs === undefined) {
     variable.setValueFromSource({ dataType, value: command.value }, StatusCodes.Good, new Date(timeMs ?? Date.now()));

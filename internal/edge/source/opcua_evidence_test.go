@@ -1,0 +1,73 @@
+package source
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+func TestFirstValueOfASessionWithdrawsTheSamplesThatItContradicts(t *testing.T) {
+	for first, expected := range map[[2]int64]string{
+		{10, 1}: "1", {2000, 1}: "1", {2000, 2}: "no_data", {7000, 2}: "1",
+	} {
+		s := newScriptedServer(t, 0)
+		s.publish(100, 100, false, [2]int64{10, 1})
+		s.keepAlive(200, 5000)
+		s.subscribe(6000) // This session ends before it has a value.
+		s.subscribe(8000)
+		s.publish(8100, 8100, false, first)
+		s.checkContains(1910, "1")
+		s.checkContains(2010, expected)
+		s.checkContains(4010, expected)
+	}
+}
+
+// The server answers each Read from its last poll, whose time is the server timestamp. The source changes at 9500 ms.
+func TestValueIsHeldOnlyUpToTheLastPollOfTheServer(t *testing.T) {
+	for pollMs, expectedMs := range map[int64]int64{3000: 9000, 100: 11_400, 1_000_000: 11_400} {
+		s := newScriptedServer(t, 0)
+		s.publish(100, 100, false, [2]int64{0, 1})
+		for timeMs := int64(200); timeMs < 12_000; timeMs += 100 {
+			value := *s.state.items[0].latest
+			value.ServerTimestamp = time.UnixMilli(noonMs + timeMs/pollMs*pollMs)
+			s.state.items[0].latest = &value
+			s.keepAlive(timeMs, timeMs)
+		}
+		expect.Equal(t, "the latest sample", s.getLatest("a"), sample{noonMs + expectedMs, "1"})
+	}
+}
+
+func TestSlowReadIsIsolated(t *testing.T) {
+	const slowChannel = 37
+	s := newScriptedServer(t, 0)
+	s.state.items = make([]monitoredItem, 500)
+	readGroups := func(timeMs int64, isSlow func(channels []int) bool) (groups [readGroupCount][]int) {
+		for channel, item := range s.state.items {
+			groups[item.readGroup] = append(groups[item.readGroup], channel)
+		}
+		for group, channels := range groups {
+			result := &readResult{sentMs: noonMs + timeMs, group: group, channels: channels}
+			if len(channels) > 0 && isSlow(channels) {
+				result.duration = 3 * time.Second
+			}
+			s.state.regroupReads(result)
+		}
+		return groups
+	}
+	var groups [readGroupCount][]int
+	for timeMs := int64(0); timeMs < 300_000; timeMs += 3000 {
+		groups = readGroups(timeMs, func(channels []int) bool { return slices.Contains(channels, slowChannel) })
+		if timeMs >= 30_000 {
+			expect.Equal(t, "the slow group", groups[s.state.items[slowChannel].readGroup], []int{slowChannel})
+		}
+	}
+	expect.Equal(t, "the size of the first group", len(groups[0]), 499)
+	for timeMs := int64(300_000); timeMs < 400_000; timeMs += 3000 {
+		groups = readGroups(timeMs, func([]int) bool { return true })
+	}
+	if count := len(slices.DeleteFunc(groups[:], func(g []int) bool { return g == nil })); count > maxSlowGroupCount+2 {
+		t.Errorf("a server that is always slow gets %d requests at once", count)
+	}
+}
