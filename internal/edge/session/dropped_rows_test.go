@@ -26,3 +26,15 @@ func TestCheckpointWaitsForTheFramesOfDroppedRows(t *testing.T) {
 	h.sender.sendCheckpoint(h.now + time.Minute)
 	expect.Equal(t, "last checkpoint", h.sender.control.checkpoint, sent)
 }
+
+func TestCheckpointFollowsTheFirstRowOfASlowLane(t *testing.T) {
+	h := newLiveHarness(t)
+	h.start(testChannels)
+	h.connect()
+	h.run(4 * time.Second)
+	slowIndex := h.sender.spool.EndIndex() - 1
+	h.run(4 * time.Second)
+	if endIndex := h.sender.control.checkpoint.EndIndex; endIndex < slowIndex {
+		t.Errorf("the last checkpoint is at row %d, before the low lane's first row %d", endIndex, slowIndex)
+	}
+}

@@ -43,14 +43,14 @@ func (s *Sender) startIncarnation() {
 // sendCheckpoint tells shore how far the spool is saved: after a registration, and then once per spool
 // file, whose start is the checkpoint's time. A restored twin gets at most one file twice
 // (journal/epochs.md). One follows a loss too, after which no backfill frame may come to show that
-// nothing else is pending.
+// nothing else is pending. One also follows each lane's first row, since no frame covers the rows between two starts.
 func (s *Sender) sendCheckpoint(now time.Duration) {
 	c := &s.control
 	if now < c.checkpointAt {
 		return
 	}
 	c.checkpointAt = now + minCheckpointInterval
-	if checkpoint := s.spool.GetCheckpoint(); c.needsCheckpoint(&checkpoint) &&
+	if checkpoint := s.spool.GetCheckpoint(); s.needsCheckpoint(&checkpoint) &&
 		!s.hasUnsavedFrameBefore(checkpoint.EndIndex) {
 		c.checkpoint = checkpoint
 		s.sendControl(now, &checkpoint)
@@ -72,9 +72,11 @@ func (s *Sender) hasUnsavedFrameBefore(endIndex uint64) bool {
 	return false
 }
 
-func (c *control) needsCheckpoint(next *protocol.Checkpoint) bool {
-	passesLoss := c.checkpoint.EndIndex < c.lostEndIndex && c.lostEndIndex <= next.EndIndex
-	return passesLoss || next.TimestampScope != c.checkpoint.TimestampScope || next.TimeMs != c.checkpoint.TimeMs ||
+func (s *Sender) needsCheckpoint(next *protocol.Checkpoint) bool {
+	c := &s.control
+	isPassed := func(index uint64) bool { return c.checkpoint.EndIndex < index && index <= next.EndIndex }
+	return isPassed(c.lostEndIndex) || slices.ContainsFunc(s.spool.ListLaneStarts(), isPassed) ||
+		next.TimestampScope != c.checkpoint.TimestampScope || next.TimeMs != c.checkpoint.TimeMs ||
 		next.BootCount != c.checkpoint.BootCount
 }
 
@@ -82,5 +84,5 @@ func (c *control) needsCheckpoint(next *protocol.Checkpoint) bool {
 // pending that the spool does not have.
 func (s *Sender) HasUnsavedReport() bool {
 	return s.control.hasUnsavedReport() || len(s.spool.ListUnreportedLosses()) > 0 ||
-		s.control.needsCheckpoint(new(s.spool.GetCheckpoint()))
+		s.needsCheckpoint(new(s.spool.GetCheckpoint()))
 }

@@ -129,7 +129,8 @@ type Spool struct {
 	obsoleteNames []string
 	backlog       syncBacklog
 	// laneEnds holds, per lane, the index after the last row that has a sample in it.
-	laneEnds [schema.PriorityCount]uint64
+	// laneStarts holds that of this run's first one, or 0.
+	laneEnds, laneStarts [schema.PriorityCount]uint64
 	// progressChanged and hasCreatedFile mean that the next sync has to write a progress record, and
 	// to sync the directory.
 	progressChanged, hasCreatedFile bool
@@ -253,8 +254,14 @@ func (s *Spool) markPending(lane int, index uint64) {
 	}
 	pending.Add(added)
 	pending.LimitLength(maxPendingRangeCount)
+	if s.laneEnds[lane] == 0 {
+		s.laneStarts[lane] = index
+	}
 	s.laneEnds[lane] = added.End
 }
+
+// ListLaneStarts returns, per lane, the index of this run's first row that has a sample in it, or 0.
+func (s *Spool) ListLaneStarts() []uint64 { return s.laneStarts[:] }
 
 // GetPending returns the rows of a lane that are not known to be saved at nominal bounds. The
 // result is valid until the next change of the spool.
