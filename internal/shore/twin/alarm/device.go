@@ -83,7 +83,7 @@ func (d *Device) AddFrame(frame *Frame) {
 
 func (d *Device) newEvaluation(p *point) *evaluation {
 	return &evaluation{
-		point: p, recorder: &d.recorder, settled: &d.settled, firstSender: d.firstSender, kind: p.channel.Kind,
+		point: p, recorder: &d.recorder, settled: &d.settled, firstSender: d.firstSender, written: p.channel,
 	}
 }
 

@@ -72,7 +72,9 @@ func (c *coder) codeFormerRule(former *formerRule, name string) {
 func (c *coder) codeReading(r *reading) {
 	c.codeSortKey(&r.sortKey)
 	c.codeDifference(&r.timeMs, r.acceptedMs)
-	c.codeBools(&r.isBad)
+	if c.codeBools(&r.isBad); c.version >= 4 {
+		c.codeVarints(&r.intervalMs, &r.staleAfterMs)
+	}
 }
 
 func (c *coder) codeRun(r *run) {

@@ -49,8 +49,8 @@ type point struct {
 type evaluation struct {
 	*point
 	recorder *recorder
-	// kind is that of the samples, which can be of an earlier channel list.
-	kind schema.Kind
+	// written is the channel of the samples, which can be of an earlier channel list.
+	written *schema.Channel
 	// settled is that of the Device.
 	settled *position.Position
 	// frameStart precedes the rows of the frame.
@@ -112,7 +112,7 @@ func (p *point) passClearSamples(frame *Frame) (rowCount int) {
 func (e *evaluation) addFrame(frame *Frame, column int) {
 	e.updateLastSpan()
 	rows := &frame.Positions
-	e.kind, e.frameStart = frame.Schema.Lanes[frame.Priority].Channels[column].Kind, rows.Start
+	e.written, e.frameStart = &frame.Schema.Lanes[frame.Priority].Channels[column], rows.Start
 	e.frameTimeMs = frame.TimeMs
 	// Backfill never repeats the frames of a replaced spool. The earlier release's rows can only extend the first span.
 	isSaved := rows.IsNominal && (!rows.IsInferred || rows.IsBackfill || e.timeline == nil) ||
@@ -240,9 +240,13 @@ func (p *point) isGuarded(parameters *schema.Parameters, column int) bool {
 		p.channel.SendsCrossings(p.rule.Hold.GetThreshold(), guards)
 }
 
-// setLagLimits derives staleAfterMs, with the margin by which ages are overestimated.
+// getStaleAfterMs includes the margin by which ages are overestimated.
+func getStaleAfterMs(channel *schema.Channel, limits schema.LagLimits) int64 {
+	return clock.GetDeadlineMs(0, channel.StaleAfter(limits))
+}
+
 func (p *point) setLagLimits(limits schema.LagLimits) {
-	p.staleAfterMs = clock.GetDeadlineMs(0, p.channel.StaleAfter(limits))
+	p.staleAfterMs = getStaleAfterMs(p.channel, limits)
 }
 
 // followValue takes the staleness of the stream's live value, which something other than a sample has changed at

@@ -52,6 +52,8 @@ type reading struct {
 	sortKey
 	timeMs int64
 	isBad  bool
+	// These are of the channel list that the reading was written under. staleAfterMs is 0 before version 4.
+	intervalMs, staleAfterMs int64
 }
 
 func (r *reading) exists() bool { return r.timeMs != 0 }
@@ -85,12 +87,12 @@ func (e *evaluation) classifyByRule(r *rule, sample *Sample) classification {
 	if sample.Quality != schema.Good || !r.appliesTo(e.channel.Unit) {
 		return classification{zone: zoneBad}
 	}
-	canHold, canFail := r.Hold.Evaluate(e.kind, sample.Value, sample.Bound)
+	canHold, canFail := r.Hold.Evaluate(e.written.Kind, sample.Value, sample.Bound)
 	if !canHold {
 		return classification{zone: zoneClear}
 	}
 	result := classification{zone: zoneNeutral, straddlesHold: canFail}
-	canHold, canFail = r.Set.Evaluate(e.kind, sample.Value, sample.Bound)
+	canHold, canFail = r.Set.Evaluate(e.written.Kind, sample.Value, sample.Bound)
 	result.straddlesSet = canHold && canFail
 	if !canFail {
 		result.zone = zoneAlarm

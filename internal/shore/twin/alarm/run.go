@@ -62,10 +62,11 @@ func (e *evaluation) addSample(s *summary, key *sortKey, sample *Sample, z zone)
 		z = zoneNeutral
 	}
 	next := reading{sortKey: *key, timeMs: sample.TimeMs, isBad: z == zoneBad}
-	next.revision = revision
+	next.revision, next.intervalMs = revision, e.written.Interval.Milliseconds()
+	next.staleAfterMs = getStaleAfterMs(e.written, e.recorder.engine.lagLimits)
 	e.appendRun(s, &next, &run{
 		zone: z, heldMs: 1, startMs: sample.TimeMs, endMs: sample.TimeMs,
-		value: sample.Value.ToFloat(e.kind), bound: sample.getFloatBound(e.kind),
+		value: sample.Value.ToFloat(e.written.Kind), bound: sample.getFloatBound(e.written.Kind),
 	})
 	s.last = next
 }
@@ -131,7 +132,10 @@ func (e *evaluation) holdLastReading(s *summary, next *reading, nextZone zone) {
 func (p *point) measureDistance(previous, next *reading) (distanceMs int64, isHeld bool) {
 	distanceMs = next.timeMs - previous.timeMs
 	if next.scope != previous.scope {
-		intervalMs := p.channel.Interval.Milliseconds()
+		intervalMs := max(previous.intervalMs, next.intervalMs)
+		if next.staleAfterMs == 0 {
+			intervalMs = p.channel.Interval.Milliseconds()
+		}
 		isMeasured := !previous.isEstimated && !next.isEstimated
 		return distanceMs, isMeasured && distanceMs > 0 && distanceMs <= cmp.Or(intervalMs+intervalMs/2, defaultHoldMs)
 	}
@@ -140,7 +144,7 @@ func (p *point) measureDistance(previous, next *reading) (distanceMs int64, isHe
 		!next.isRefused && previous.timeMs != previous.acceptedMs {
 		return 0, true
 	}
-	return distanceMs, distanceMs <= p.staleAfterMs
+	return distanceMs, distanceMs <= cmp.Or(next.staleAfterMs, p.staleAfterMs)
 }
 
 // checkDelay records the decision of r once it has lasted for its delay. key is that of a reading of r.

@@ -32,6 +32,8 @@ type scenario struct {
 	devices []DeviceInfo
 	nowMs   int64
 	output  strings.Builder
+	// formerSchema preceded schema.
+	formerSchema *schema.Schema
 	// isVersion2 is that of each Command.
 	isVersion2 bool
 	// ledgers holds those of each device's lanes.
@@ -69,7 +71,7 @@ func (s *scenario) restoreEngine() error {
 //	    is row, by default at, in milliseconds.
 //	checkpoint DEVICE row=S [lineage=N] [boot=N]
 //	load at=S, with a stored state in base64 as input
-//	intervals S, before devices
+//	intervals S, a new channel list; backfill with the argument former has the previous one
 //	version N, of the later commands
 //	wait until=S
 //	acknowledge|shelve|unshelve|suppress|unsuppress PATTERN [for=S] [through=SEQUENCE]
@@ -102,7 +104,7 @@ func (s *scenario) runCommand(data *datadriven.TestData) error {
 	for _, argument := range data.CmdArgs {
 		if len(argument.Vals) > 0 {
 			numbers[argument.Key] = expect.Must(strconv.ParseFloat(argument.Vals[0], 64))
-		} else if argument.Key != "skip" && argument.Key != "decimated" {
+		} else if argument.Key != "skip" && argument.Key != "decimated" && argument.Key != "former" {
 			names = append(names, argument.Key)
 		}
 	}
@@ -120,7 +122,11 @@ func (s *scenario) runCommand(data *datadriven.TestData) error {
 		for index := range channels {
 			channels[index].Interval = expect.Must(time.ParseDuration(names[0] + "s"))
 		}
-		s.schema = expect.Must(schema.New(channels))
+		s.formerSchema, s.schema = s.schema, expect.Must(schema.New(channels))
+		for index := range s.devices {
+			s.devices[index].Schema = s.schema
+		}
+		s.engine.BindDevices(s, s.devices, s.nowMs)
 	case "load":
 		reader := wire.NewReader(expect.Must(base64.StdEncoding.DecodeString(data.Input)))
 		s.engine = ReadEngine(reader, func(string) *schema.Schema { return s.schema })
@@ -179,6 +185,9 @@ func (s *scenario) addReadings(data *datadriven.TestData, devices []string, numb
 	if row, found := numbers["estimated"]; found {
 		index := getPosition(numbers, firstRow+row).Index - 1
 		frame.Tags = []protocol.RowTag{{Row: uint64(row), Index: index, IsTimeEstimated: true}}
+	}
+	if data.HasArg("former") {
+		frame.Schema = s.formerSchema
 	}
 	if data.HasArg("skip") {
 		frame.Parameters.Skip = schema.SkipInterruption
