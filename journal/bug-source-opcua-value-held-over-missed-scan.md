@@ -14,7 +14,7 @@ every scan was tried first, and cost 1.49 times the payload at `max_bound` on a 
 
 **Test:** `TestNoValueIsHeldOverAnUnreportedChange`, `TestScansBeforeAChangeAreNotFilledAfterJitter`.
 With 2 to 4 busy loops, 1 of 24 runs still failed, by a value that was held within a stall of 300 ms. Such stalls are now
-left out too (`TestSampledConstantIsNotHeldAcrossAShortStall`).
+left out too (`TestSampledConstantIsNotHeldAcrossAShortStall`), and 24 of 24 runs passed.
 
 **Cost:** after such jitter, a simulated turbine that stamps only changes took 1.15 times the payload of rows, and 1.7
 times at `max_bound`, in place of 1.0 to 1.15.

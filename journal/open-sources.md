@@ -12,6 +12,9 @@ all conditions on constants are undetermined.
 `timestamps: source` chooses P1, and the default P2 with a later correction. A server that restamps gives both.
 `TestFirstLateChangeContradictsNoLiveSample` stays an expected failure.
 
+`TestScansThroughAsyncua` meets this case if asyncua gets only a sixth of a core: a turbine's updates then wait in its input
+for over 5 s while it answers Reads.
+
 The proof needs a server that confirms a value which it later contradicts. One that states the time of its last poll
 does not, and is [held only up to that](bug-source-opcua-cached-read-confirms-value.md).
 

@@ -110,6 +110,9 @@ func (a *Assembler) Confirm(publishMs int64) {
 		return
 	}
 	e.delays = slices.DeleteFunc(e.delays, func(delay span) bool { return delay.endMs < publishMs-maxLatenessMs })
+	if publishMs-e.publishMs-e.intervalMs-e.roundTripMs > maxStallMs && a.progress.isAwaitedAt(e.publishMs) {
+		a.progress.stallEndMs = publishMs
+	}
 	if dueMs := e.publishMs + e.intervalMs; e.publishMs != 0 && publishMs > dueMs {
 		e.delays = append(e.delays, span{dueMs, publishMs})
 		// A server that did not publish in time did not sample in time either.
@@ -218,6 +221,13 @@ type progress struct {
 	// restMs sums the pauses of an active source between punctual changes, which have lost no scans. It starts anew
 	// maxPeriodMs after restEndMs, the end of the last pause.
 	restMs, restEndMs int64
+	// stallEndMs is the end of the last stall or disconnection that began while the source was awaited.
+	stallEndMs int64
+}
+
+// isAwaitedAt reports whether the source is active, and has not been silent for longer than it can be late at timeMs.
+func (p *progress) isAwaitedAt(timeMs int64) bool {
+	return p.activeCount >= steadyCount && p.restMs < maxLatenessMs && timeMs <= p.latestMs+p.delayMs+maxLatenessMs
 }
 
 func (p *progress) observeChange(change *Change, intervalMs, delayMs int64) {
@@ -246,7 +256,7 @@ func (a *Assembler) getSilenceWatermarkMs() int64 {
 	watermarkMs := min(e.getWatermarkMs(silenceMarginMs),
 		e.publishMs-a.tags[p.channel].lateness.getMarginMs(e.publishMs))
 	switch {
-	case p.activeCount >= steadyCount && p.restMs < maxLatenessMs && watermarkMs <= p.latestMs+p.delayMs+maxLatenessMs:
+	case p.isAwaitedAt(watermarkMs), p.latestMs < p.stallEndMs && watermarkMs <= p.stallEndMs+maxLatenessMs:
 		return min(watermarkMs, p.latestMs)
 	case a.restampMs > 0:
 		return min(watermarkMs, p.latestMs+a.restampMs-a.getStepMs()/2)

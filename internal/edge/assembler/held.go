@@ -193,8 +193,12 @@ func (a *Assembler) correctHeldSamples() (correctedCount int) {
 	return correctedCount
 }
 
-// InheritHeldSamples lets Withdraw reach the held samples of the previous session, whose Assembler is no longer used.
-func (a *Assembler) InheritHeldSamples(previous *Assembler) {
+// InheritSession lets Withdraw reach the held samples of the previous session, whose Assembler is no longer used.
+// A source that was active then still counts as active.
+func (a *Assembler) InheritSession(previous *Assembler) {
+	if previous.progress.isAwaitedAt(previous.evidence.publishMs) {
+		a.progress = previous.progress
+	}
 	for index := range a.tags {
 		t := &previous.tags[index]
 		a.tags[index].preFailureTimesMs = t.preFailureTimesMs

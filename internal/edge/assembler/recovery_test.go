@@ -174,3 +174,24 @@ func TestSampledConstantIsNotHeldAcrossAShortStall(t *testing.T) {
 	expect.Equal(t, "the number of samples in the stall", s.countSamples(0, 5000, 5300), 0)
 	expect.Equal(t, "the number of samples around it", s.countSamples(0, 4000, 6000), 17)
 }
+
+func TestActiveSourceHasTimeForItsBacklogAfterAStall(t *testing.T) {
+	for _, reconnects := range []bool{false, true} {
+		s := newScriptedSource(false)
+		s.runUntil(5000, func(timeMs int64) { s.addChange(0, timeMs, timeMs) })
+		s.runUntil(6000, nil)
+		if s.timeMs += 7000; reconnects {
+			previous := s.Assembler
+			s.Assembler = newScriptedSource(false).Assembler
+			s.InheritSession(previous)
+			s.Hold(Change{TimeMs: startMs + s.timeMs, Quality: schema.Good, Value: 5000})
+		}
+		s.runUntil(17_000, nil)
+		expect.Equal(t, "the age after 4 s", s.getAgeMs(0), 12_000)
+		s.runUntil(20_000, nil)
+		s.checkFresh(t, 0)
+		s.timeMs += 8000 // The source is no longer active.
+		s.runUntil(30_000, nil)
+		s.checkFresh(t, 0)
+	}
+}

@@ -102,7 +102,7 @@ func newSubscriptionState(
 		s.scans.measured.SetRest(index, rest)
 	}
 	if previous := writer.lastSubscription; previous != nil {
-		s.scans.measured.InheritHeldSamples(previous.scans.measured)
+		s.scans.measured.InheritSession(previous.scans.measured)
 		for index := range s.items {
 			s.items[index].lastGood = previous.items[index].lastGood
 		}
