@@ -70,3 +70,14 @@ func TestAggregateAndConditionNameAnUnregisteredPlannedDevice(t *testing.T) {
 	c.AddDevice(site, "t2", channel).Write(readings{"power": 1000.0})
 	expect.Equal(t, "stale after the registration", expect.Must(stub.GetAggregate(ctx, request)).Stale, false)
 }
+
+func TestOverviewListsAnUnregisteredPlannedDeviceAsStale(t *testing.T) {
+	c := apitest.New(t)
+	c.Nodes[0].Server.SetPlannedNodes(map[string]config.PlannedNodes{site: {Devices: []string{"t1", "t2"}}})
+	c.AddDevice(site, "t2", schema.Channel{Name: "power", Interval: time.Hour}).Write(readings{"power": 1.0})
+	var actual []any
+	for _, device := range expect.Must(c.NewClient(apitest.ReadToken, c.Nodes[0].URL).GetOverview(t.Context(), site)) {
+		actual = append(actual, device.Device, device.FreshFor.AsDuration() > 0)
+	}
+	expect.Equal(t, "devices and their freshness", actual, []any{"t1", false, "t2", true})
+}

@@ -3,6 +3,7 @@ package live
 import (
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -141,6 +142,15 @@ func GetOverview(s *Site, _ *selection.Target) (*apiv1.GetOverviewResponse, erro
 			overview.MaxAge = convert.Age(summary.nowMs, summary.oldestOriginMs)
 		}
 		response.Devices = append(response.Devices, overview)
+	}
+	for _, name := range s.ListPlannedDevices() {
+		index, found := slices.BinarySearchFunc(response.Devices, name, func(d *apiv1.DeviceOverview, name string) int {
+			return strings.Compare(d.Device, name)
+		})
+		if !found {
+			response.Devices = slices.Insert(response.Devices, index,
+				&apiv1.DeviceOverview{Site: s.Name, Device: name, FreshFor: durationpb.New(0)})
+		}
 	}
 	return response, err
 }

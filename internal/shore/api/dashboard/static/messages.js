@@ -17,6 +17,7 @@
  * @typedef {{sum?: Estimate, unit: string, memberCount: number, maxAge?: string, freshFor?: string,
  *   badMembers: string[], widenedCount: number, decimated: boolean}} Aggregate
  * @typedef {{device: string, widenedCount: number, decimatedCount: number, badCount: number,
+ *   freshCount: number, staleCount: number,
  *   highLag?: string, maxAge?: string, freshFor: string, highFreshFor?: string}} DeviceOverview
  * @typedef {{device: string, state: string, problems: string[], lastHeard?: string, channelList: string,
  *   channelCount: number, bitsPerSecond: string, version: string, clockSkew?: string, spoolFillPercent: number,

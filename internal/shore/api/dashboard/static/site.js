@@ -113,7 +113,11 @@ export class SiteView {
    */
   render(view, { range, chart, trend }, demo) {
     const deviceNames = this.#overview.reply?.devices.map(({ device }) => device) ?? [];
-    const device = getParameter("device") ?? deviceNames[0];
+    // The selected turbine's channels serve the whole page, so the default is one that has some.
+    const firstDevice = this.#overview.reply?.devices.find(
+      ({ freshCount, widenedCount, badCount, staleCount }) => freshCount + widenedCount + badCount + staleCount > 0,
+    );
+    const device = getParameter("device") ?? firstDevice?.device;
     if (device !== this.#channels?.device) {
       this.#selectDevice(device);
     }
@@ -126,7 +130,7 @@ export class SiteView {
     const filteredNames = this.#farm.render(this.#overview, device, this.#renderColouring(values, view));
     this.#log.render(deviceNames, filteredNames);
     this.#renderPower(values);
-    this.#link.render(newest);
+    this.#link.render(newest, deviceNames.length);
     this.#channels?.render(channel);
     this.#health.render(view === "health");
     this.#alarms.render(view === "alarms");

@@ -73,9 +73,10 @@ export class LinkView {
 
   /**
    * @param {ReturnType<ReplicaMonitor["getNewestStatus"]>} newest
+   * @param {number} turbineCount With the planned turbines that have never connected.
    * @returns {void}
    */
-  render(newest) {
+  render(newest, turbineCount) {
     const totals = newest?.status.gatewayTotals;
     const badges = [getElement("link-state"), getElement("backfill-state")];
     this.#renderUse(Number(totals?.sendKbps ?? 0), Number(totals?.capacityKbps ?? 0));
@@ -87,7 +88,7 @@ export class LinkView {
     const { status, elapsedMs, isExpired, clusterTimeMs } = newest;
     const ageMs = parseDuration(totals.age) + elapsedMs;
     this.#renderLanes(status, totals);
-    this.#renderBackfill(totals, status.deviceCount, clusterTimeMs - ageMs);
+    this.#renderBackfill(totals, Math.max(status.deviceCount, turbineCount), clusterTimeMs - ageMs);
     if (isExpired || ageMs > GATEWAY_REPORT_LIFETIME_MS) {
       badges.forEach((badge) => setBadge(badge, "stale", `Stale · ${formatAge(ageMs)} old`));
     }

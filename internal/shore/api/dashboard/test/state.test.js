@@ -32,7 +32,7 @@ test("a reply's age counts from its request, so a late reply is already expired"
 });
 
 test("a turbine turns stale between two replies", () => {
-  const counts = { widenedCount: 1, decimatedCount: 0, badCount: 0 };
+  const counts = { widenedCount: 1, decimatedCount: 0, badCount: 0, freshCount: 1, staleCount: 0 };
   const device = { device: "a", ...counts, freshFor: "0.300s", highFreshFor: "1.200s" };
   const states = [299, 300, 1200].map((elapsedMs) => getDeviceState(device, { elapsedMs, isExpired: false }));
   assert.deepEqual(states, ["widened", "partial", "stale"]);
