@@ -14,4 +14,6 @@ applies, from which a busy serial gateway is learned.
 **Test:** `TestSilentAddressMakesNoOtherChannelStale`. `TestGatewayThatWaitsForOneAddressServesTheOthers` passed before
 too.
 
+A first version left a lone address unread for 10 s after one short stall (`TestEveryChannelReturnsAtOnceAfterAShortStall`).
+
 **Cost:** a stall of over 0.5 s causes up to four reconnections, and a paused server is reported about 1 s later.

@@ -254,7 +254,8 @@ func (p *modbusPoller) hasHealthyRequest() bool {
 // isRetryDue also spaces the retries of a dead address, each of which costs the server two connections.
 func (p *modbusPoller) isRetryDue(request *modbusRequest) bool {
 	now := p.writer.sink.Now()
-	isDead := request.state == failed && request.isUnanswered && p.hasHealthyRequest()
+	isDead := request.state == failed && request.isUnanswered && now.Before(request.fullRetryAt) &&
+		p.hasHealthyRequest()
 	return !now.Before(p.retryAt) && (!isDead || now.Sub(request.sentAt) >= mergeInterval)
 }
 

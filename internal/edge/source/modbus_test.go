@@ -255,3 +255,36 @@ func TestGatewayThatWaitsForOneAddressServesTheOthers(t *testing.T) {
 		})
 	}
 }
+
+func TestEveryChannelReturnsAtOnceAfterAShortStall(t *testing.T) {
+	for _, groupSize := range []int{1, 2, 80} {
+		for stall := 600 * time.Millisecond; stall < 7*time.Second; stall += 430 * time.Millisecond {
+			synctest.Test(t, func(t *testing.T) {
+				f := newModbusFixture(t)
+				points := f.poller.requests[0].points[:min(8*groupSize, 80)]
+				for index := range points {
+					points[index].address += index / groupSize
+				}
+				f.poller.timeout, f.poller.requests = 5*time.Second, planRequests(points, healthy)
+				start := time.Now().Add(time.Second + stall%(100*time.Millisecond))
+				end := start.Add(stall)
+				f.poller.read = func(request *modbusRequest, timeout time.Duration) ([]uint16, error) {
+					wait := 10 * time.Millisecond
+					if time.Now().After(start) {
+						wait += max(time.Until(end), 0)
+					}
+					if time.Sleep(min(wait, timeout)); wait > timeout {
+						return nil, modbus.ErrRequestTimedOut
+					}
+					return make([]uint16, request.end-request.start), nil
+				}
+				f.run(t, time.Until(end)+500*time.Millisecond, nil, -1)
+				for index := range points {
+					if f.getLatest(fmt.Sprint("c", index)).timeMs < end.UnixMilli() {
+						t.Fatalf("groups of %d: channel %d is unread after %v", groupSize, index, stall)
+					}
+				}
+			})
+		}
+	}
+}

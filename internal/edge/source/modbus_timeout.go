@@ -43,7 +43,7 @@ func (p *modbusPoller) chooseTimeout(request *modbusRequest) time.Duration {
 		return p.timeout
 	case !request.isUnanswered, p.slowestAt.IsZero():
 		timeout = max(timeout, minFirstTimeout)
-	case request.state == failed && !request.sentAt.Before(request.fullRetryAt):
+	case request.state == failed && !request.sentAt.Before(request.fullRetryAt) && p.hasHealthyRequest():
 		timeout = max(timeout, maxResponseDelay)
 		request.fullRetryDelay = min(max(2*request.fullRetryDelay, minFullRetryDelay), maxFullRetryDelay)
 		request.fullRetryAt = request.sentAt.Add(request.fullRetryDelay)

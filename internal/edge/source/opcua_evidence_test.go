@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gopcua/opcua/ua"
+
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
@@ -70,4 +72,12 @@ func TestSlowReadIsIsolated(t *testing.T) {
 	if count := len(slices.DeleteFunc(groups[:], func(g []int) bool { return g == nil })); count > maxSlowGroupCount+2 {
 		t.Errorf("a server that is always slow gets %d requests at once", count)
 	}
+}
+
+func TestConstantIsHeldSoonAfterTheServerWaitedForInitialData(t *testing.T) {
+	s := newScriptedServer(t, 0)
+	s.publishStatus(100, ua.StatusBadWaitingForInitialData)
+	s.publish(200, 200, false, [2]int64{-86_400_000, 1})
+	s.keepAlive(300, 1500)
+	expect.Equal(t, "the latest value", s.getLatest("a").text, "1")
 }

@@ -258,6 +258,8 @@ func (s *subscriptionState) addNotification(channelIndex int, value, newest *ua.
 	} else if previous != nil && hasGoodStatus(previous) {
 		// A server notices a failure only after a timeout, so the status is no evidence for the value before it.
 		item.failedMs, c.uncertaintyMs = c.Time.Ms, assembler.Never
+	} else if previous == nil && code == ua.StatusBadWaitingForInitialData { // That is no failure of unknown length.
+		item.failedMs = times.publishMs
 	}
 	if previous != nil && !s.trustsSourceTime && c.Time.Ms < item.lastMs {
 		s.addBackwardSample(c, times.publishMs)

@@ -44,7 +44,7 @@ type itemClock struct {
 	leadMs int64
 	// goodTimestamp is that of the last value with a Good status.
 	goodTimestamp time.Time
-	// failedMs is the time of the first status since then that is not good, or 0 if there has been no Good one.
+	// failedMs is the time of the first status since then that is not good, or 0 if that is unknown.
 	failedMs int64
 	// lateMs is how late the last new timestamp that was kept has reached the server, in the response of latePublishMs.
 	lateMs, latePublishMs int64
