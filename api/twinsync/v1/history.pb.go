@@ -28,12 +28,12 @@ type GapReason int32
 
 const (
 	GapReason_GAP_REASON_UNSPECIFIED GapReason = 0
-	// Nothing is saved: the channel was not sampled, or backfill is pending.
+	// The channel was not sampled, the device crashed, or it has not been heard since.
 	GapReason_GAP_REASON_NO_DATA GapReason = 1
-	// The device's spool dropped the readings.
+	// The device's spool dropped the readings, or a power loss, a replaced spool or a restore took them.
 	GapReason_GAP_REASON_LOST             GapReason = 2
 	GapReason_GAP_REASON_BEYOND_RETENTION GapReason = 3
-	// The device skipped the readings while their lane was decimated, and has yet to backfill them.
+	// The device has yet to send the readings, after decimation, shedding or an outage.
 	GapReason_GAP_REASON_PENDING GapReason = 4
 )
 
@@ -153,8 +153,8 @@ type Sample struct {
 	Number  isSample_Number `protobuf_oneof:"number"`
 	Bound   float64         `protobuf:"fixed64,4,opt,name=bound,proto3" json:"bound,omitempty"`
 	Quality Quality         `protobuf:"varint,5,opt,name=quality,proto3,enum=twinsync.v1.Quality" json:"quality,omitempty"`
-	// Present, and true, only if time is an estimate: the device wrote the reading by its own clock
-	// and restarted before it had compared that clock with cluster time.
+	// Present, and true, only if time is an estimate: the device gave the reading its time without a
+	// trustworthy cluster time, or has replaced the source's timestamps.
 	TimeEstimated *bool `protobuf:"varint,6,opt,name=time_estimated,json=timeEstimated,proto3,oneof" json:"time_estimated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
