@@ -26,7 +26,8 @@ the 250 ms before a change would only move the limit to a jitter of 250 ms.
 [The other cases](bug-source-opcua-value-held-over-missed-scan.md) are fixed.
 
 A correction does not reach held samples from before a reload or restart of the device. History matches a correction
-only within one run, and the spool does not say which samples were held.
+only within one run, and the spool does not say which samples were held
+(`TestLateChangeWithdrawsTheHeldSamplesOfAnEarlierRun`).
 
 ## A tag that has moved since the first connection
 

@@ -81,3 +81,19 @@ func TestConstantIsHeldSoonAfterTheServerWaitedForInitialData(t *testing.T) {
 	s.keepAlive(300, 1500)
 	expect.Equal(t, "the latest value", s.getLatest("a").text, "1")
 }
+
+// The bug is open; see journal/open-sources.md.
+func TestLateChangeWithdrawsTheHeldSamplesOfAnEarlierRun(t *testing.T) {
+	directory := t.TempDir()
+	first := startScriptedDevice(t, directory, "low")
+	first.publish(100, 100, false, [2]int64{10, 1})
+	first.keepAlive(200, 5000)
+	s := startScriptedDevice(t, directory, "low")
+	s.samples = first.samples
+	s.subscribe(8000)
+	s.publish(8100, 8100, false, [2]int64{2000, 2})
+	if !slices.Contains(s.getSamples("a"), sample{noonMs + 4010, "1"}) {
+		t.Fatal("the expected failure is gone; assert that the sample is withdrawn, and remove the known issue")
+	}
+	t.Skip("expected failure: a held sample of the earlier run contradicts the change")
+}
