@@ -51,6 +51,23 @@ func TestFurtherRowsOfANewerDiskCopyRaiseTheirAlarms(t *testing.T) {
 	expect.Equal(t, "whether the later excursion is active", o.getAlarm("a", "overspeed").IsActive, true)
 }
 
+func TestExcursionAtTheEndOfANewerDiskCopyIsRaisedDuringALaterOne(t *testing.T) {
+	o := newOrderFixture(t, 0)
+	first := o.device
+	o.nowMs += 2000
+	o.restart(slices.Clone)
+	o.live.nextRows = schema.FrameRows{IsStated: true, Start: 11, End: 12}
+	o.runNumber(10, time.Second, o.live)
+	o.runNumber(25, time.Second, o.live)
+	o.sendCheckpoint()
+	o.startOtherCopy()
+	o.backfill(first, startMs+500, startMs+1500, 10)
+	o.backfill(first, startMs+1500, startMs+2000, 25)
+	o.backfill(first, startMs+2000, startMs+2500, 25)
+	o.expectEvents("raised 4100", "raised 1500")
+	expect.Equal(t, "whether the later excursion is active", o.getAlarm("a", "overspeed").IsActive, true)
+}
+
 func TestFurtherRowsOfANewerDiskCopySplitAnExcursion(t *testing.T) {
 	o := newOrderFixture(t, 0)
 	first := o.device
