@@ -299,15 +299,15 @@ func (r *run) verify(ctx context.Context) error {
 		}
 		result.linkRates = append(result.linkRates, point{at.Seconds(), conditions.RateKbps})
 	}
-	result.Requests = map[string]Latency{
-		"point_read": r.pointLatency.summarize(), "plain_http": r.plainLatency.summarize(),
-	}
+	result.Requests = map[string]Latency{}
+	result.addRequests("point_read", r.pointLatency)
+	result.addRequests("plain_http", r.plainLatency)
 	if r.protection != nil {
 		r.protection.addResults(result)
 	}
 	if r.alarms != nil {
-		result.Requests["alarm_event"] = r.alarms.latency.summarize()
-		result.Requests["alarm_rules"] = r.alarms.ruleLatency.summarize()
+		result.addRequests("alarm_event", r.alarms.latency)
+		result.addRequests("alarm_rules", r.alarms.ruleLatency)
 	}
 	return nil
 }

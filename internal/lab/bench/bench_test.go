@@ -153,7 +153,7 @@ func TestRebuildTruthFollowsSessions(t *testing.T) {
 		destroyedMs                  int64
 		missingCount, destroyedCount int64
 	}{"killed": {-1, 30, 0}, "wiped": {3000, 25, 5}} {
-		truth, err := rebuildTruth(w, 0, 1_000_000, []devicehost.Session{
+		truth, _, err := rebuildTruth(w, 0, 1_000_000, []devicehost.Session{
 			{IsStarted: true, WrittenCount: 20, SavedCount: 15},
 			{},
 			{IsStarted: true, FirstMs: 9000, WrittenCount: 10, IsFinished: true},

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -105,6 +106,24 @@ func countLanes(devices []workload.Device) (count uint64) {
 	return count
 }
 
+// checkDivergences fails if more segments diverged from first to last than records have corrupted on devices. A new
+// keyframe hides each divergence from clients.
+func checkDivergences(
+	first, last *apiv1.Counters, records []localcluster.EventRecord, devices []workload.Device,
+) error {
+	var injectedCount uint64
+	for _, record := range records {
+		if record.Action == workload.ActionDiverge {
+			injectedCount += uint64(len(record.SelectDevices(devices)))
+		}
+	}
+	if last.GetDivergences() > first.GetDivergences()+injectedCount {
+		return fmt.Errorf("%d segments diverged, but only %d were corrupted on devices",
+			last.GetDivergences()-first.GetDivergences(), injectedCount)
+	}
+	return nil
+}
+
 // addCounters sets the fields of result that come from the replicas' counters.
 func (r *run) addCounters(ctx context.Context, result *Result) {
 	first, last := r.statusSamples[0], r.statusSamples[len(r.statusSamples)-1]
@@ -113,6 +132,9 @@ func (r *run) addCounters(ctx context.Context, result *Result) {
 		countLanes(r.table.devices))
 	result.Keyframes = getIncrease((*apiv1.Counters).GetKeyframes)
 	result.Divergences = getIncrease((*apiv1.Counters).GetDivergences)
+	if err := checkDivergences(first.counters, last.counters, r.cluster.ListEvents(), r.table.devices); err != nil {
+		result.Failures = append(result.Failures, err.Error())
+	}
 	result.BackfillReadings = getIncrease((*apiv1.Counters).GetBackfillReadings)
 	result.Elections = last.term - first.term
 	if liveCount := getIncrease((*apiv1.Counters).GetReadings); liveCount > 0 {

@@ -85,9 +85,14 @@ func (r *run) compareHistory(ctx context.Context) error {
 	for index, device := range r.table.devices {
 		group.Go(func() error {
 			destroyedMs := slices.Max(append(r.listSpoolReplacements(index), -1))
-			truth, err := rebuildTruth(r.cluster.Workload, index, r.startMs, sessions[index], destroyedMs)
+			truth, startIndexes, err := rebuildTruth(r.cluster.Workload, index, r.startMs, sessions[index], destroyedMs)
 			if err == nil {
-				err = r.compareDevice(ctx, index, truth, destroyedMs < 0 && len(sessions[index]) == 1)
+				interruptions := check.Interruptions{StartIndexes: startIndexes}
+				if destroyedMs >= 0 {
+					// The sessions do not say which of them had a new disk.
+					interruptions.ReplacedIndexes = append(slices.Clip(startIndexes), truth.GetNextWrite().Index)
+				}
+				err = r.compareDevice(ctx, index, truth, interruptions)
 			}
 			if err != nil {
 				return fmt.Errorf("compare the history of %s: %w", device.Name, err)
@@ -98,8 +103,10 @@ func (r *run) compareHistory(ctx context.Context) error {
 	return group.Wait()
 }
 
-// compareDevice also checks gaps and windows if isExact, which means that truth has no optional readings.
-func (r *run) compareDevice(ctx context.Context, deviceIndex int, truth *check.Truth, isExact bool) error {
+// compareDevice also checks windows if the device ran without an interruption, so that history has all of truth.
+func (r *run) compareDevice(
+	ctx context.Context, deviceIndex int, truth *check.Truth, interruptions check.Interruptions,
+) error {
 	replica := r.servingReplicas[deviceIndex%len(r.servingReplicas)]
 	var columns []check.StreamHistory
 	err := retryWhileUnavailable(ctx, func() (err error) {
@@ -112,10 +119,8 @@ func (r *run) compareDevice(ctx context.Context, deviceIndex int, truth *check.T
 	for channel, column := range columns {
 		r.checker.CheckHistory(check.Stream{Device: deviceIndex, Channel: channel}, truth, column.Samples)
 	}
-	if isExact {
-		r.checker.CheckGaps(deviceIndex, truth, columns, check.Interruptions{StartIndexes: []uint32{0}})
-	}
-	if r.protection != nil && isExact {
+	r.checker.CheckGaps(deviceIndex, truth, columns, interruptions)
+	if r.protection != nil && len(interruptions.StartIndexes) == 1 && len(interruptions.ReplacedIndexes) == 0 {
 		return r.protection.checkWindows(ctx, replica, deviceIndex, truth)
 	}
 	return nil

@@ -264,8 +264,8 @@ func (p *protection) requestLease(ctx context.Context) error {
 }
 
 func (p *protection) addResults(result *Result) {
-	result.Requests["condition"] = p.conditionLatency.summarize()
-	result.Requests["aggregate"] = p.aggregateLatency.summarize()
+	result.addRequests("condition", p.conditionLatency)
+	result.addRequests("aggregate", p.aggregateLatency)
 	result.Protection = &ProtectionCounts{
 		p.formatCondition(), p.eventCount.Load(), p.guardedCount, p.leasedCount.Load(),
 	}

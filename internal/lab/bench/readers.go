@@ -45,6 +45,8 @@ type latencyRecorder struct {
 	mutex        sync.Mutex
 	microseconds *hdrhistogram.Histogram
 	failedCount  int64
+	// defect is the first error for which isServerDefect holds.
+	defect error
 }
 
 func newLatencyRecorder() *latencyRecorder {
@@ -57,11 +59,22 @@ func (l *latencyRecorder) record(start time.Time, err error) {
 	if err != nil || l.microseconds.RecordValue(time.Since(start).Microseconds()) != nil {
 		l.failedCount++
 	}
+	if l.defect == nil && isServerDefect(err) {
+		l.defect = err
+	}
 }
 
 func (l *latencyRecorder) summarize() Latency {
 	getMs := func(percent float64) float64 { return float64(l.microseconds.ValueAtQuantile(percent)) / 1000 }
 	return Latency{l.microseconds.TotalCount(), l.failedCount, getMs(50), getMs(99), getMs(100)}
+}
+
+// addRequests adds the summary of recorder under name, and its defect as a failure.
+func (r *Result) addRequests(name string, recorder *latencyRecorder) {
+	r.Requests[name] = recorder.summarize()
+	if recorder.defect != nil {
+		r.Failures = append(r.Failures, fmt.Sprintf("a %s request failed: %v", name, recorder.defect))
+	}
 }
 
 // getValuesFunc reads patterns from the replica with the given index.

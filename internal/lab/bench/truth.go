@@ -86,8 +86,8 @@ func (l *liveTruth) advance(now time.Time) error {
 // up to workload time destroyedMs were on a disk that a fault replaced.
 func rebuildTruth(
 	w *workload.Workload, deviceIndex int, startMs int64, sessions []devicehost.Session, destroyedMs int64,
-) (*check.Truth, error) {
-	rebuilt := check.NewTruth(w.Devices[deviceIndex].Name, w.Devices[deviceIndex].Channels)
+) (rebuilt *check.Truth, startIndexes []uint32, err error) {
+	rebuilt = check.NewTruth(w.Devices[deviceIndex].Name, w.Devices[deviceIndex].Channels)
 	offsetMs := startMs + w.Scenario.SourceSkewS.Duration().Milliseconds()
 	rebuilt.MarkOptional(math.MinInt64, offsetMs+destroyedMs)
 	var runs []truth.Run
@@ -99,5 +99,6 @@ func rebuildTruth(
 			})
 		}
 	}
-	return rebuilt, truth.Rebuild(rebuilt, w, deviceIndex, runs)
+	startIndexes, err = truth.Rebuild(rebuilt, w, deviceIndex, runs)
+	return rebuilt, startIndexes, err
 }

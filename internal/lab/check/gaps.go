@@ -36,6 +36,9 @@ type Interruptions struct {
 	// StartIndexes holds the write index of the first row of each start. ReplacedIndexes holds those that follow a
 	// replacement of the disk, after which the device cannot say what it has lost.
 	StartIndexes, ReplacedIndexes []uint32
+	// TimestampErrorMs is how far the timestamp of a row on a replaced disk can lie from those of its neighbours.
+	// A site knows at most the range of the refused ones, so all of that range can be lost.
+	TimestampErrorMs int64
 }
 
 // gapCheck compares the gaps of a device's streams with its rows.
@@ -113,7 +116,7 @@ func (c *gapCheck) listCauses(isLost map[uint32]bool) {
 // one, unless the reading was on a disk that was replaced. Then none is needed if the samples show no omission.
 func (c *gapCheck) checkDestroyedReadings(channel int, readings []writtenReading, history *StreamHistory) {
 	for _, written := range readings {
-		if written.isReceived {
+		if written.isReceived || written.timeMs < c.truth.horizonMs {
 			continue
 		}
 		around := history.findNeighbours(written.timeMs+1, written.timeMs)
@@ -159,10 +162,11 @@ func (c *gapCheck) checkReasons(channel int, history *StreamHistory) {
 	for _, gap := range history.Gaps {
 		around := history.findNeighbours(gap.FromMs, gap.ToMs)
 		isAround := func(timeMs int64) bool { return around.fromMs <= timeMs && timeMs <= around.toMs }
+		errorMs := c.interruptions.TimestampErrorMs
 		switch {
 		case findSample(history.Samples, gap.FromMs) != findSample(history.Samples, gap.ToMs):
 			c.fail(channel, "has a sample within %+v", gap)
-		case gap.Reason == "lost" && c.lossTimes.overlaps(around):
+		case gap.Reason == "lost" && c.lossTimes.overlaps(history.findNeighbours(gap.FromMs-errorMs, gap.ToMs+errorMs)):
 		case gap.Reason == "no_data" && (around.toMs-getRegularDistanceMs(definition) > around.fromMs ||
 			slices.ContainsFunc(c.restartTimes, isAround)):
 		default:

@@ -75,14 +75,22 @@ func (c *Checker) checkTimestamp(stream Stream, truth *Truth, rows []row, sample
 			continue
 		}
 		readingCount++
-		if slices.ContainsFunc(samples, func(sample Sample) bool {
-			return sample.Describes(channel.Kind, written.quality, written.value)
-		}) {
+		describes := func(sample Sample) bool { return sample.Describes(channel.Kind, written.quality, written.value) }
+		isNominal := func(sample Sample) bool { return sample.Bound <= channel.Bound && describes(sample) }
+		if slices.ContainsFunc(samples, isNominal) {
+			continue
+		}
+		if slices.ContainsFunc(samples, describes) {
+			if truth.optional.contains(written.timeMs) && truth.isRequired(stream.Channel, &written) {
+				c.reportViolation(&c.violations.ReadingsWidened,
+					"history holds %s as of %d only with a widened bound, although no fault destroyed its row",
+					lazyStreamName{c, stream}, written.timeMs)
+			}
 			continue
 		}
 		// A wrong sample has been reported instead of its reading.
 		wrongCount--
-		if wrongCount < 0 && c.checkMissing(stream, truth, written.timeMs) {
+		if wrongCount < 0 && c.checkMissing(stream, truth, &written) {
 			destroyedCount++
 		}
 	}
@@ -94,10 +102,21 @@ func (c *Checker) checkTimestamp(stream Stream, truth *Truth, rows []row, sample
 	return destroyedCount
 }
 
+// isRequired reports whether a mark overrides MarkOptional and MarkInDoubt for a reading of channel.
+func (t *Truth) isRequired(channel int, written *reading) bool {
+	return t.saved[t.Channels[channel].Priority].contains(written.timeMs) ||
+		written.origin.estimate == 0 && t.intactWrites[written.origin.index]
+}
+
 // checkMissing classifies a reading that history lacks, and reports whether a fault destroyed it.
-func (c *Checker) checkMissing(stream Stream, truth *Truth, timeMs int64) bool {
+func (c *Checker) checkMissing(stream Stream, truth *Truth, written *reading) bool {
+	timeMs := written.timeMs
+	if timeMs < truth.horizonMs {
+		return false
+	}
 	isSaved := truth.saved[c.getChannel(stream).Priority].contains(timeMs)
-	if isInDoubt := truth.inDoubt.contains(timeMs); !isSaved && (isInDoubt || truth.optional.contains(timeMs)) {
+	isInDoubt := truth.inDoubt.contains(timeMs)
+	if !truth.isRequired(stream.Channel, written) && (isInDoubt || truth.optional.contains(timeMs)) {
 		return !isInDoubt
 	}
 	name := lazyStreamName{c, stream}

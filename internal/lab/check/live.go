@@ -1,6 +1,7 @@
 package check
 
 import (
+	"math"
 	"slices"
 
 	"twinsync.example/twinsync/internal/schema"
@@ -50,6 +51,23 @@ func (c *rowCursor) hasReadingAfter(channel int, timeMs int64) bool {
 		}
 	}
 	return false
+}
+
+// CheckHighLag requires that the client's newest value of stream lacks no accepted reading that was older than the
+// lag limit of high at askedAtMs (P2).
+func (c *Client) CheckHighLag(stream Stream, askedAtMs int64) {
+	checker := c.checker
+	held := &c.held[checker.firstStreams[stream.Device]+stream.Channel]
+	for written := range checker.devices[stream.Device].listReadings(stream.Channel, held.asOfMs+1, math.MaxInt64) {
+		lagMs := askedAtMs - written.sampledAtMs
+		if !written.origin.isRefused && written.sampledAtMs > held.sampledAtMs &&
+			lagMs >= checker.options.LagLimits[schema.High].Milliseconds() {
+			checker.reportViolation(&checker.violations.LateReadings,
+				"P2: %s lacks the reading of %s at %d after %d ms, although no fault is in effect",
+				c.name, lazyStreamName{checker, stream}, written.timeMs, lagMs)
+			return
+		}
+	}
 }
 
 // getLiveFraction returns the share of the due readings of priority that subscribers received, or 1 if none was due.

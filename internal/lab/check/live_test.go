@@ -34,3 +34,13 @@ func TestSkippedReadingsAreFreshButNotComplete(t *testing.T) {
 		t.Errorf("service = %v, expected survival", service)
 	}
 }
+
+func TestCheckerFindsAReadingThatIsTwoSecondsLate(t *testing.T) {
+	checker := newChecker(newTruth("a", 0))
+	reader := checker.AddReader("reader")
+	reader.ObserveValue(speed, newSample(1, 1, 0.5))
+	reader.CheckHighLag(speed, getTimeMs(2)+1999)
+	expectViolations(t, checker, Violations{})
+	reader.CheckHighLag(speed, getTimeMs(2)+2000)
+	expectViolations(t, checker, Violations{LateReadings: 1})
+}

@@ -14,7 +14,9 @@ type Violations struct {
 	BoundViolations    int64 `json:"bound_violations"`
 	UnderestimatedAges int64 `json:"underestimated_ages"`
 	UnflaggedStale     int64 `json:"unflagged_stale"`
-	SavedReadingsLost  int64 `json:"saved_readings_lost"`
+	// LateReadings counts the reads of a high stream that lagged by its limit although no fault explains that (P2).
+	LateReadings      int64 `json:"late_readings,omitempty"`
+	SavedReadingsLost int64 `json:"saved_readings_lost"`
 	// ReadingsMissing counts written readings that history lacks, SavedReadingsLost included.
 	ReadingsMissing int64 `json:"readings_missing"`
 	// ReadingsWidened counts readings that history holds only at a widened bound.

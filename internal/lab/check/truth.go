@@ -117,11 +117,16 @@ type Truth struct {
 	endMs                      atomic.Int64
 	saved                      [schema.PriorityCount]intervals
 	optional, inDoubt, damaged intervals
+	// intactWrites holds the write indexes given to MarkIntact.
+	intactWrites map[uint32]bool
+	// horizonMs is the argument of MarkExpired, or never.
+	horizonMs int64
 }
 
 // NewTruth returns the empty record of a device.
 func NewTruth(name string, channels []schema.Channel) *Truth {
-	t := &Truth{Name: name, Channels: channels, counts: readingCounts{}}
+	t := &Truth{Name: name, Channels: channels, counts: readingCounts{}, intactWrites: map[uint32]bool{}}
+	t.horizonMs = never
 	t.window.Store(&window{
 		lists:            [][]schema.Channel{channels},
 		released:         make([]reading, len(channels)),
@@ -257,6 +262,12 @@ func (t *Truth) MarkSaved(priority schema.Priority, fromMs, toMs int64) {
 // A reading that is also marked saved is still required.
 func (t *Truth) MarkOptional(fromMs, toMs int64) { t.optional.add(fromMs, toMs) }
 
+// MarkIntact states that history must hold write at nominal bounds, even if another write makes its time optional.
+func (t *Truth) MarkIntact(write Write) { t.intactWrites[write.Index] = true }
+
+// MarkExpired states that history may lack the readings before horizonMs, which are beyond retention.
+func (t *Truth) MarkExpired(horizonMs int64) { t.horizonMs = horizonMs }
+
 // MarkDamaged states that the device's copy of the row at timeMs is destroyed, and that the device will report so.
 func (t *Truth) MarkDamaged(timeMs int64) {
 	t.optional.add(timeMs, timeMs)
@@ -273,6 +284,8 @@ func (t *Truth) CopyMarks() *Truth {
 	empty.optional = t.optional
 	empty.inDoubt = t.inDoubt
 	empty.damaged = t.damaged
+	empty.horizonMs = t.horizonMs
+	empty.intactWrites = t.intactWrites
 	return empty
 }
 

@@ -56,6 +56,8 @@ type subscriber struct {
 	switchAt     time.Duration
 	// skipCount counts the values that followed skipped readings.
 	skipCount int
+	// leaseStartCount is Result.LeaseStarts.
+	leaseStartCount int64
 	// seenRollbackCount is rollbackCount as of index. epoch is the one that it started, or 0.
 	seenRollbackCount int
 	epoch             protocol.Epoch
@@ -121,6 +123,7 @@ func (u *subscriber) readBatch(site *twin.Site, batch *twin.Batch) {
 	for _, announcement := range batch.Announcements {
 		converted := u.convertAnnouncement(announcement)
 		u.client.ObserveAnnouncement(converted)
+		u.observeLeases(&announcement)
 		switch announcement.Kind {
 		case twin.Shed, twin.Resume:
 			u.client.ObserveShedding(converted, announcement.Kind == twin.Shed)
@@ -140,8 +143,12 @@ func (u *subscriber) readBatch(site *twin.Site, batch *twin.Batch) {
 					}
 					stream := u.devices[deviceIndex].findStream(update.Device.Schema, channel)
 					u.client.ObserveUpdate(stream, sample)
+					if sample.FollowsInterruption {
+						u.checkInterruption(stream)
+					}
 					// While cluster time is behind, Write gives rows timestamps between those of earlier rows.
-					if sample.IsDecimated || update.Parameters.Skip != schema.SkipNone && !u.mayClusterTimeLag() {
+					mayInterleave := u.devices[deviceIndex].usesOwnClock && u.clusterTime.hasLagged
+					if sample.IsDecimated || update.Parameters.Skip != schema.SkipNone && !mayInterleave {
 						u.checkSkip(site, stream, timeMs)
 					}
 				}
@@ -190,7 +197,7 @@ func (r *reader) readDevice(replica *replicaProcess, deviceIndex int, askedAtMs 
 	if !isTimeValid {
 		return
 	}
-	if leadMs := nowMs - r.getTrueTimeMs(); r.Stress && leadMs > maxClusterTimeLeadMs {
+	if leadMs := nowMs - r.getTrueTimeMs(); r.Stress && leadMs > maxClusterTimeLeadMs+r.getMaxClockLeadMs() {
 		replica.require(fmt.Errorf("cluster time is %d ms ahead", leadMs))
 	}
 	replica.getMachine().Twin.View(func(view *twin.View) {
@@ -209,6 +216,9 @@ func (r *reader) readDevice(replica *replicaProcess, deviceIndex int, askedAtMs 
 			r.client.ObserveValue(stream, getSample(value))
 			isStale := value.GetFreshDuration(channel.StaleAfter(schema.DefaultLagLimits()), nowMs) == 0
 			r.client.CheckAge(stream, age.Milliseconds(), isStale, askedAtMs)
+			if channel.Priority == schema.High && r.devices[deviceIndex].isUndisturbedSince(askedAtMs) {
+				r.client.CheckHighLag(stream, askedAtMs)
+			}
 		}
 	})
 	r.verifyBeforeRollback(replica.getMachine().Twin)

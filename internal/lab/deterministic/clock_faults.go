@@ -3,12 +3,18 @@ package deterministic
 import (
 	"math/rand/v2"
 	"slices"
+	"time"
 
+	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/lab/workload"
+	"twinsync.example/twinsync/internal/protocol/lan"
 )
 
 // maxClusterTimeLeadMs is how far cluster time may be ahead while most wall clocks are not.
 const maxClusterTimeLeadMs = 50
+
+// maxClusterTimeLagMs is how far cluster time may be behind and still count as right.
+const maxClusterTimeLagMs = 50
 
 func stepsAllReplicaClocks(event workload.Event) bool {
 	return event.Action == workload.ActionClockStep && event.Target == workload.TargetAllReplicas
@@ -17,7 +23,58 @@ func stepsAllReplicaClocks(event workload.Event) bool {
 // mayClusterTimeLag reports whether the scenario can start all replicas with most clocks behind.
 // Right timestamps can then be future ones.
 func (s *simulation) mayClusterTimeLag() bool {
-	return s.InitialReplicaClockOffset < 0 || slices.ContainsFunc(s.Scenario.Events, stepsAllReplicaClocks)
+	return s.InitialReplicaClockOffset < 0 || slices.ContainsFunc(s.Scenario.Events, func(event workload.Event) bool {
+		return stepsAllReplicaClocks(event) && event.OffsetS < 0
+	})
+}
+
+// getMaxClockLeadMs returns how far the events until now have set most replica clocks ahead.
+func (s *simulation) getMaxClockLeadMs() (leadMs int64) {
+	for _, event := range s.Scenario.Events {
+		if stepsAllReplicaClocks(event) && s.start+event.AtS.Duration() <= s.now {
+			leadMs = max(leadMs, (s.InitialReplicaClockOffset + event.OffsetS.Duration()).Milliseconds())
+		}
+	}
+	return leadMs
+}
+
+// isTimestampWrong reports whether a device's own timestamp that is errorMs ahead is further off than cluster time.
+func (s *simulation) isTimestampWrong(errorMs int64) bool {
+	return max(errorMs-s.getMaxClockLeadMs(), -errorMs) > maxTimestampErrorMs
+}
+
+// clusterTimeState compares the leader's cluster time with true time, if mayClusterTimeLag holds.
+type clusterTimeState struct {
+	// isLagging is the result of the latest comparison, and hasLagged that of any.
+	isLagging, hasLagged bool
+	// lastLagAt is the time of the latest comparison that found a lag.
+	lastLagAt time.Duration
+	// laggingEras holds the eras in which a comparison found one. A step of cluster time starts an era.
+	laggingEras []clock.Era
+}
+
+func (s *simulation) observeClusterTime(era clock.Era, timeMs int64) {
+	state := &s.clusterTime
+	state.isLagging = s.getTrueTimeMs()-timeMs > maxClusterTimeLagMs && s.mayClusterTimeLag()
+	if state.isLagging {
+		state.hasLagged, state.lastLagAt = true, s.now
+		state.laggingEras = slices.Compact(append(state.laggingEras, era))
+	}
+}
+
+// observeHeartbeat counts the consecutive heartbeats with a right cluster time.
+func (d *deviceProcess) observeHeartbeat(heartbeat *lan.Heartbeat) {
+	if slices.Contains(d.clusterTime.laggingEras, heartbeat.Era) {
+		d.writer.rightHeartbeatCount = 0
+	} else if heartbeat.ClusterTimeLowerMs != 0 {
+		d.writer.rightHeartbeatCount++
+	}
+}
+
+// mayUseLaggingTime reports whether cluster time lags, or has lagged and the device need not know of its step yet.
+func (d *deviceProcess) mayUseLaggingTime() bool {
+	const mappingHeartbeatCount = int(2 * time.Second / lan.HeartbeatInterval)
+	return d.clusterTime.isLagging || d.clusterTime.hasLagged && d.writer.rightHeartbeatCount < mappingHeartbeatCount
 }
 
 // newShoreClockEvents cuts the power of all replicas while two or three of their clocks are behind:

@@ -159,17 +159,17 @@ func (d *deviceProcess) damageSpool(maxAge time.Duration) {
 	}
 }
 
-// locateLastRow records where the spool holds the row that was just written, if the scenario damages a spool.
+// locateLastRow records where the spool holds the row that was just written, if the scenario has a disk fault.
 func (d *deviceProcess) locateLastRow() {
 	if d.hasSpoolLimit() {
 		d.workloadTimesMs = append(d.workloadTimesMs[:d.spool.EndIndex()-1], d.rowAt.Milliseconds())
 	}
-	if !d.hasAction(ActionDamageSpool) {
+	if !d.hasAction(ActionDamageSpool) && !slices.ContainsFunc(d.Scenario.Events, destroysDeviceDisk) {
 		return
 	}
 	row := spooledRow{d.rowAt.Milliseconds(), d.disk.lastWrite}
 	d.disk.rows = append(d.disk.rows, row)
-	if d.disk.files[row.name].isHeaderDamaged {
+	if file := d.disk.files[row.name]; file != nil && file.isHeaderDamaged {
 		d.damagedRows[row.workloadMs] = true
 	}
 }

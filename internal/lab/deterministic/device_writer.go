@@ -20,6 +20,9 @@ const maxTimestampErrorMs = 4000
 // maxFloorWait is how long after its start a device may keep right timestamps from being live.
 const maxFloorWait = 3 * time.Second
 
+// backwardStep and forwardStep are the errors of the caller's clock with repeatsTimestamps.
+const backwardStep, forwardStep = 2 * time.Second, 3 * time.Second
+
 // writerState is what the program that writes to a device knows of its rows' timestamps.
 type writerState struct {
 	// provisionalRows holds this start's rows from before its first mapping, whose final timestamps
@@ -28,8 +31,11 @@ type writerState struct {
 	provisionalOffsetMs int64
 	// lastAcceptedMs is the timestamp of this start's last row, if that was written without a warning.
 	lastAcceptedMs int64
+	lastAcceptedAt time.Duration
 	// hasKnownTrueTime means that a row of this start had a right timestamp, so that a wrong one must be marked.
 	hasKnownTrueTime bool
+	// rightHeartbeatCount counts this start's heartbeats since the last one of an era in which cluster time lagged.
+	rightHeartbeatCount int
 }
 
 type provisionalRow struct {
@@ -47,9 +53,9 @@ func (d *deviceProcess) getTimestampError() time.Duration {
 	}
 	switch d.rowAt / time.Second % 8 {
 	case 2:
-		return skew - 2*time.Second
+		return skew - backwardStep
 	case 4:
-		return skew + 3*time.Second
+		return skew + forwardStep
 	case 6:
 		return skew - d.rowAt%time.Second
 	default:
@@ -77,8 +83,10 @@ func (d *deviceProcess) writeRow() {
 	// After a crash, a new epoch gets no live sample within a margin of the last one from before.
 	isBelowFloor := errors.Is(err, session.ErrTimestampBackward) && d.hasRollback() && d.firstRowIndex > 0 &&
 		d.getNow() < maxFloorWait
-	if !isRefused || !d.repeatsTimestamps && !d.mayClusterTimeLag() && !isBelowFloor &&
-		!d.hasAction(ActionStepSourceClock) {
+	mayLag := d.mayUseLaggingTime()
+	// A restore can set cluster time, and so the timestamps of Write, back behind rows that were live.
+	isRefusedByLag := mayLag && (errors.Is(err, session.ErrTimestampFuture) || d.usesOwnClock && d.rollbackCount > 0)
+	if !isRefused || !d.repeatsTimestamps && !isRefusedByLag && !isBelowFloor && !d.hasAction(ActionStepSourceClock) {
 		d.recordFailure(err)
 	}
 	if d.Stress && strings.HasSuffix(d.sender.GetStatus(d.getNow()).Refusal, send.ErrSessionDropped.Error()) {
@@ -86,10 +94,10 @@ func (d *deviceProcess) writeRow() {
 	}
 	d.writer.lastAcceptedMs = 0
 	if err == nil && d.sender.IsMapped() && slices.Max(qualities) != schema.Absent {
-		d.writer.lastAcceptedMs = d.row.Times[0]
+		d.writer.lastAcceptedMs, d.writer.lastAcceptedAt = d.row.Times[0], d.now
 	}
 	switch {
-	case !d.usesOwnClock && !d.mayClusterTimeLag():
+	case !d.usesOwnClock && !mayLag:
 		// The row was sampled no later than its timestamp, and no later than the write.
 		d.recordRow(&d.row, d.rowAt, min(d.row.Times[0]-d.source.Write.LeadMs, d.getTrueTimeMs()), isRefused)
 	case !d.usesOwnClock || d.sender.IsMapped():
@@ -106,18 +114,19 @@ func (d *deviceProcess) writeRow() {
 
 func (d *deviceProcess) recordRow(row *schema.RowTable, rowAt time.Duration, sampledAtMs int64, isRefused bool) {
 	errorMs := row.Times[0] - sampledAtMs
-	isWrong, isDisputed := max(errorMs, -errorMs) > maxTimestampErrorMs, d.sender.AreTimesDisputed()
+	isWrong, isDisputed := d.isTimestampWrong(errorMs), d.sender.AreTimesDisputed()
 	d.writer.hasKnownTrueTime = d.writer.hasKnownTrueTime || max(errorMs, -errorMs) < 500
-	if d.usesOwnClock && isWrong && (!d.mayClusterTimeLag() || d.writer.hasKnownTrueTime && !isDisputed) {
+	if d.usesOwnClock && isWrong && (!d.clusterTime.hasLagged || d.writer.hasKnownTrueTime && !isDisputed) {
 		d.recordFailure(fmt.Errorf("a row's timestamp is %d ms from true time", errorMs))
 	}
+	write := d.truth.GetNextWrite()
 	if isRefused {
 		d.truth.RecordRefused(row, errorMs)
 	} else {
 		d.truth.Record(row, errorMs)
 	}
 	d.writtenRows = append(d.writtenRows, writtenRow{
-		workloadMs: rowAt.Milliseconds(), timeMs: row.Times[0], isDisputed: isDisputed,
+		workloadMs: rowAt.Milliseconds(), timeMs: row.Times[0], write: &write, isDisputed: isDisputed,
 	})
 }
 
@@ -137,7 +146,10 @@ func (d *deviceProcess) recordMappedRows() {
 func (d *deviceProcess) isLastRowLive() (isLive bool) {
 	site := d.findNewestSite()
 	// A timestamp that was accepted in one era can be future in the next.
-	if d.writer.lastAcceptedMs == 0 || !d.isScheduled() || site == nil || d.mayClusterTimeLag() {
+	// Write's timestamps never step back, so they stay ahead if a restore sets back a cluster time that was ahead.
+	mayStayAhead := d.usesOwnClock && d.rollbackCount > 0 && d.getMaxClockLeadMs() > 0
+	if d.writer.lastAcceptedMs == 0 || !d.isScheduled() || site == nil || mayStayAhead ||
+		d.clusterTime.lastLagAt > d.writer.lastAcceptedAt {
 		return true
 	}
 	site.View(func(view *twin.View) {

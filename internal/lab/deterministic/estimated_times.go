@@ -1,6 +1,7 @@
 package deterministic
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
@@ -99,17 +100,21 @@ func (e estimatedSamples) takeShift(rows []provisionalRow, channels []schema.Cha
 
 // recordEstimatedRows adds the provisional rows to the truth, at the times that the device has estimated for them.
 // Only history knows the estimates, so they are found by the rows' values. It leaves the times in samples.
-func (d *deviceProcess) recordEstimatedRows(samples estimatedSamples) {
+// It fails if an estimate is wrong although the device's wall clock and cluster time were always right.
+func (d *deviceProcess) recordEstimatedRows(samples estimatedSamples) error {
 	var estimate uint8
 	for _, run := range d.provisionalRuns {
-		isOnReplacedDisk := slices.ContainsFunc(d.interruptions.ReplacedIndexes, func(index uint32) bool {
-			return index > run.first.Index
-		})
+		isOnReplacedDisk := d.wasDiskReplacedAfter(run.first)
 		// A disk that returns to an earlier state can make a second estimate.
 		for estimateCount := 0; isOnReplacedDisk || run.isUnmapped && estimateCount == 0; estimateCount++ {
 			shiftMs, found := samples.takeShift(run.rows, d.schema.Channels)
 			if !found && (estimateCount > 0 || !run.isUnmapped) {
 				break
+			}
+			errorMs := run.rows[0].row.Times[0] + shiftMs - run.rows[0].writtenAtMs
+			if found && d.isTimestampWrong(errorMs) && !d.hadWrongClock && !d.clusterTime.hasLagged {
+				return fmt.Errorf("the estimated time of write %d of %s is %d ms off, although no clock was wrong",
+					run.first.Index, d.name, errorMs)
 			}
 			estimate++
 			for index, provisional := range run.rows {
@@ -125,4 +130,5 @@ func (d *deviceProcess) recordEstimatedRows(samples estimatedSamples) {
 			}
 		}
 	}
+	return nil
 }

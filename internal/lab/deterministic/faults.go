@@ -29,6 +29,7 @@ func (s *simulation) scheduleEvents() {
 // changeFaults implements faults.Node.ChangeFaults for node, which embeds p.
 func (p *process) changeFaults(node lifecycle, change func(*faults.State)) error {
 	change(&p.faults)
+	p.hadWrongClock = p.hadWrongClock || p.faults.ClockOffset != 0
 	if p.faults.KillCount > 0 {
 		node.kill()
 	} else {

@@ -21,6 +21,8 @@ const skipCheckStride = 6
 // writtenRow identifies a row that a device wrote. Its source regenerates the samples.
 type writtenRow struct {
 	workloadMs, timeMs int64
+	// write is nil for the copy of a provisional row at an estimated time.
+	write *check.Write
 	// isSaved means that the device was told so in savedEpoch.
 	isSaved    bool
 	savedEpoch protocol.Epoch
@@ -48,6 +50,8 @@ type deviceHistory struct {
 	estimated estimatedSamples
 	// unmarkedTimes holds the times of the samples that are not in estimated.
 	unmarkedTimes map[int64]bool
+	// pendingErr describes a pending gap, if there is one.
+	pendingErr error
 }
 
 func (d *deviceProcess) readHistory(ctx context.Context, site *twin.Site) (deviceHistory, error) {
@@ -63,11 +67,11 @@ func (d *deviceProcess) readHistory(ctx context.Context, site *twin.Site) (devic
 		result.streams = append(result.streams,
 			check.StreamHistory{Samples: make([]check.Sample, 0, len(d.writtenRows))})
 	}
-	return result, site.ReadHistory(ctx, query, func(page history.Page) error {
+	err := site.ReadHistory(ctx, query, func(page history.Page) error {
 		stream := &result.streams[page.Channel]
 		for _, gap := range page.Gaps {
 			if gap.Reason == history.GapPending {
-				return fmt.Errorf("history of %s/%s is pending from %d to %d, although the device has sent every row",
+				result.pendingErr = fmt.Errorf("history of %s/%s is pending from %d to %d",
 					d.name, query.Channels[page.Channel], gap.FromMs, gap.ToMs)
 			}
 			stream.Gaps = append(stream.Gaps,
@@ -86,6 +90,7 @@ func (d *deviceProcess) readHistory(ctx context.Context, site *twin.Site) (devic
 		}
 		return nil
 	})
+	return result, err
 }
 
 func (s *simulation) checkDeviceHistory(ctx context.Context, site *twin.Site, deviceIndex int) error {
@@ -97,12 +102,26 @@ func (s *simulation) checkDeviceHistory(ctx context.Context, site *twin.Site, de
 	if err != nil {
 		return err
 	}
+	if stored.pendingErr != nil {
+		return fmt.Errorf("%w, although the device has sent every row", stored.pendingErr)
+	}
+	if s.ChecksWindows {
+		if err := device.checkWindows(ctx, site, stored.streams); err != nil {
+			return err
+		}
+	}
 	for _, row := range device.writtenRows {
 		if device.damagedRows[row.workloadMs] {
 			device.truth.MarkDamaged(row.timeMs)
 		}
 	}
-	device.recordEstimatedRows(stored.estimated)
+	if err := device.recordEstimatedRows(stored.estimated); err != nil {
+		return err
+	}
+	if err := device.markExpiredRows(site.GetStatus().HorizonMs, stored.streams); err != nil {
+		return err
+	}
+	device.markDestroyedRows(site.GetEpoch())
 	device.requireSavedRows(site.GetEpoch())
 	written, err := s.rebuildTruth(deviceIndex)
 	if err != nil {
@@ -134,6 +153,53 @@ func (d *deviceProcess) checkEstimateMarks(stored *deviceHistory) error {
 		}
 	}
 	return nil
+}
+
+// markExpiredRows lets history lack the rows before horizonMs, and removes the gaps before it from streams.
+func (d *deviceProcess) markExpiredRows(horizonMs int64, streams []check.StreamHistory) error {
+	if horizonMs == 0 {
+		return nil
+	}
+	if ageMs := d.getTrueTimeMs() - horizonMs; d.Retention == 0 || ageMs < d.Retention.Milliseconds() {
+		return fmt.Errorf("history that is %d ms old has expired, with Retention %v", ageMs, d.Retention)
+	}
+	d.truth.MarkExpired(horizonMs)
+	for index := range streams {
+		streams[index].Gaps = slices.DeleteFunc(streams[index].Gaps, func(gap check.Gap) bool {
+			return gap.ToMs <= horizonMs
+		})
+	}
+	return nil
+}
+
+// markDestroyedRows lets history lack a row from before a replacement of the disk only if the row is neither saved in
+// epoch, the final one, nor on the final disk. It marks all other undamaged rows as intact.
+func (d *deviceProcess) markDestroyedRows(epoch protocol.Epoch) {
+	isOnDisk := map[int64]bool{}
+	for _, row := range d.disk.rows {
+		isOnDisk[row.workloadMs] = true
+	}
+	for _, run := range d.provisionalRuns {
+		for _, row := range run.rows {
+			delete(isOnDisk, row.rowAt.Milliseconds()) // The disk can lack the correction of the row's time.
+		}
+	}
+	for _, row := range d.writtenRows {
+		switch {
+		case row.write == nil:
+		case row.isSaved && row.savedEpoch == epoch:
+			d.truth.MarkIntact(*row.write)
+		case d.damagedRows[row.workloadMs]:
+		case isOnDisk[row.workloadMs] || !d.wasDiskReplacedAfter(*row.write):
+			d.truth.MarkIntact(*row.write)
+		default:
+			d.truth.MarkOptional(row.timeMs, row.timeMs)
+		}
+	}
+}
+
+func (d *deviceProcess) wasDiskReplacedAfter(write check.Write) bool {
+	return slices.ContainsFunc(d.interruptions.ReplacedIndexes, func(index uint32) bool { return index > write.Index })
 }
 
 // requireSavedRows marks the rows that history must hold even if the device's disk was destroyed: those saved in
@@ -182,8 +248,8 @@ func (u *subscriber) checkSkip(site *twin.Site, stream check.Stream, timeMs int6
 		}
 		// A skipped reading is pending, unless a fault has destroyed it.
 		for _, gap := range page.Gaps {
-			if gap.Reason == history.GapPending || len(device.diskReplacedMs) > 0 ||
-				gap.Reason == history.GapLost && len(device.damagedRows) > 0 {
+			if gap.Reason == history.GapPending || gap.IsUncertain && len(device.diskReplacedMs) > 0 ||
+				gap.Reason == history.GapLost && len(device.damagedRows)+len(device.diskReplacedMs) > 0 {
 				reported = append(reported, gap)
 			}
 		}
@@ -211,5 +277,6 @@ func (s *simulation) rebuildTruth(deviceIndex int) (*check.Truth, error) {
 		runs[len(runs)-1].RowCount++
 	}
 	rebuilt := device.truth.CopyMarks()
-	return rebuilt, truth.Rebuild(rebuilt, s.Workload, deviceIndex, runs)
+	_, err := truth.Rebuild(rebuilt, s.Workload, deviceIndex, runs)
+	return rebuilt, err
 }

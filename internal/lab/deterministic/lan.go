@@ -118,6 +118,9 @@ func (d *deviceProcess) receive(item *dialer) {
 	c.received = c.received[:0]
 	d.recordFailure(decodeMessages(&d.decoder, received, func(message lan.Message) {
 		hasFailed = hasFailed || d.selector.HandleMessage(d.getNow(), d.getWallMs(), c, message) != nil
+		if heartbeat, isHeartbeat := message.(*lan.Heartbeat); isHeartbeat {
+			d.observeHeartbeat(heartbeat)
+		}
 		d.recordMappedRows()
 	}))
 	if hasFailed || c.isClosed {

@@ -23,6 +23,8 @@ type process struct {
 	name      string
 	isRunning bool
 	faults    faults.State
+	// hadWrongClock means that faults.ClockOffset was not 0 at some time.
+	hadWrongClock bool
 	// startedAt is the origin of the monotonic clock, which therefore differs between processes.
 	startedAt time.Duration
 }

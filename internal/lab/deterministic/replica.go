@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -74,7 +75,8 @@ func (r *replicaProcess) boot() {
 	logger := r.newLogger()
 	options := core.Options{Name: r.name, Topology: r.topology, Logger: logger,
 		NewStateMachine: func(site string, storage store.Store) core.StateMachine {
-			return shore.NewMachine(site, storage, twin.Options{Parallelism: cmp.Or(r.Parallelism, 1)}, logger)
+			return shore.NewMachine(site, storage,
+				twin.Options{Parallelism: cmp.Or(r.Parallelism, 1), Retention: r.Retention}, logger)
 		}}
 	if r.Stress {
 		options.SnapshotInterval = time.Second + r.drawDuration(8*time.Second)
@@ -129,6 +131,21 @@ func (r *replicaProcess) WipeDisk() error {
 func (r *replicaProcess) replaceDisk(disk *vfs.MemFS) {
 	if !slices.ContainsFunc(r.replicas, func(other *replicaProcess) bool { return other.hasLostDisk }) {
 		r.disk, r.hasLostDisk = disk, true
+	}
+}
+
+// wipeForeignDisks is the operator of Options.WipesForeignDisks.
+func (s *simulation) wipeForeignDisks() {
+	const statusInterval = 10 * time.Second
+	if !s.WipesForeignDisks || s.now%statusInterval != 0 {
+		return
+	}
+	for _, r := range s.replicas {
+		if r.hasLostDisk && strings.Contains(r.getStatus().Reason, "different deployments") {
+			r.kill()
+			r.disk = vfs.NewCrashableMem()
+			r.boot()
+		}
 	}
 }
 
@@ -217,7 +234,11 @@ func (r *replicaProcess) tick() {
 	r.importModels(machine)
 	r.stepTrainer(machine)
 	timeMs, isTimeValid := r.driver.NowMs(r.getNow())
-	state := shore.GetLinkState(r.getStatus(), timeMs, isTimeValid)
+	status := r.getStatus()
+	if isTimeValid && status.IsLeader {
+		r.observeClusterTime(status.Era, timeMs)
+	}
+	state := shore.GetLinkState(status, timeMs, isTimeValid)
 	r.hasLostDisk = r.hasLostDisk && !state.Ready
 	for _, session := range r.sessions {
 		session.receiver.Poll(r.getNow(), machine.Demux, state, func(datagram []byte) {

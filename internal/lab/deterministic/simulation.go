@@ -70,6 +70,18 @@ type Options struct {
 	// SpoolMaxBytes and SpoolRetention are each device's limits, or 0 for the defaults.
 	SpoolMaxBytes  int64
 	SpoolRetention time.Duration
+	// Retention is the site's, or 0 for the default.
+	Retention time.Duration
+	// InitialTime is the virtual time at which the processes start, in whole seconds. At 0 a rollup starts.
+	InitialTime time.Duration
+	// ChecksWindows compares windows with history during and after the workload. It needs Stress.
+	ChecksWindows bool
+	// RequestsLeases adds a client that requests and releases precision leases.
+	RequestsLeases bool
+	// RepeatsTimestamps makes every caller of WriteAt repeat timestamps, even if a fault destroys its disk.
+	RepeatsTimestamps bool
+	// WipesForeignDisks adds an operator who empties a replica's old disk once it reports another deployment's data.
+	WipesForeignDisks bool
 	// Parallelism is the number of goroutines that run devices, decode and compare history. It does
 	// not change the result. The default is 1.
 	Parallelism int
@@ -93,6 +105,8 @@ type Result struct {
 	Models []twin.ModelStatus `json:"-"`
 	// ModelLaneSeconds counts the lanes that used their model, once a second during the workload.
 	ModelLaneSeconds int `json:"model_lane_seconds"`
+	// LeaseStarts counts the streams for which the subscriber received the start of a lease.
+	LeaseStarts int64 `json:"-"`
 	// DrainTime is the time from the last reading until all were saved and every stream was served.
 	DrainTime time.Duration `json:"-"`
 	// GuardTime is the longest time from a guards event until the devices had applied it.
@@ -136,6 +150,7 @@ type simulation struct {
 	backfillByteCount int
 	// rollbackCount counts the restores and the forced recoveries.
 	rollbackCount int
+	clusterTime   clusterTimeState
 	// uploads holds the replicas' initial models.
 	uploads          []*twin.ModelUpload
 	modelLaneSeconds int
@@ -153,6 +168,7 @@ func Run(ctx context.Context, options Options) (result Result, err error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	s := &simulation{
 		Options: options, start: never, random: rand.New(rand.NewPCG(options.Seed, 0)), deviceIndexes: map[string]int{},
+		now: options.InitialTime,
 	}
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -213,7 +229,7 @@ func (s *simulation) runWorkload(ctx context.Context) (Result, error) {
 		result.Models = site.ListModels()
 	}
 	result.ModelLaneSeconds = s.modelLaneSeconds
-	result.GuardTime = s.guards.maxApplyTime
+	result.GuardTime, result.LeaseStarts = s.guards.maxApplyTime, s.subscriber.leaseStartCount
 	var err error
 	if !s.SkipHistory {
 		err = s.runUntil(ctx, "save every reading", max(minDrainTimeout, duration), s.isDrained)
@@ -282,6 +298,9 @@ func (s *simulation) step() {
 		s.subscriber.step()
 		s.reader.step()
 		s.stepGuards()
+		s.stepLeases()
+		s.stepWindows()
+		s.wipeForeignDisks()
 		if s.now%releaseInterval == 0 && !s.keepsTruth() {
 			truth.Release(s.checker, &s.Scenario, getTimeMs(s.start), s.now-s.start)
 		}

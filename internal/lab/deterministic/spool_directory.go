@@ -16,7 +16,7 @@ type spoolDirectory struct {
 	files, syncedFiles map[string]*spoolFile
 	// lastWrite is the range of the last consecutive appends to one file since it was reset, after any header.
 	lastWrite fileRange
-	// rows locates the rows in the files, if the scenario damages a spool.
+	// rows locates the rows in the files, if the scenario has a disk fault.
 	rows []spooledRow
 }
 

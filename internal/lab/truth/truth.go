@@ -84,13 +84,14 @@ func (r *Reader) RecordThrough(truth *check.Truth, toMs, offsetMs int64) error {
 	return nil
 }
 
-// Rebuild records in truth the rows of runs, which are in workload order.
-func Rebuild(truth *check.Truth, w *workload.Workload, deviceIndex int, runs []Run) error {
+// Rebuild records in truth the rows of runs, which are in workload order, and returns each run's first write index.
+func Rebuild(truth *check.Truth, w *workload.Workload, deviceIndex int, runs []Run) (startIndexes []uint32, err error) {
 	reader, err := OpenReader(w, deviceIndex)
 	for index := 0; err == nil && index < len(runs); index++ {
+		startIndexes = append(startIndexes, truth.GetNextWrite().Index)
 		err = reader.recordRun(truth, runs[index])
 	}
-	return err
+	return startIndexes, err
 }
 
 // recordRun leaves a write that is in doubt unconsumed, because the next run can begin with it.

@@ -102,7 +102,7 @@ func (e *evaluation) addRowsOfClosedGap(frame *Frame, column int) {
 	// Later readings have decided the alarm's state, so that decision stays the last.
 	next := position.Position{Lineage: rows.End.Lineage, BootCount: rows.End.BootCount + 1}
 	if last := t.decisions[len(t.decisions)-1]; last.key.end.IsBefore(next) {
-		// The span's summary can hide a clear, so an inactive decision keeps the rows' excursion apart from a later one.
+		// The summary can hide a clear, so an inactive decision separates the rows' excursion from a later one.
 		t.decisions = append(t.decisions, decision{key: sortKey{end: next}},
 			decision{key: sortKey{end: next}, transition: last.transition, isRaised: true})
 	}

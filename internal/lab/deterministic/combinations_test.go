@@ -1,0 +1,114 @@
+package deterministic
+
+import (
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/lab/workload"
+	"twinsync.example/twinsync/internal/shore/twin/history"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+// runCombination runs a twentieth of the seeds with random faults, to which addFaults adds. Each run crosses the end of
+// a rollup, checks windows and requests leases. With -seeds 1 it prints the faults and the nodes' logs.
+func runCombination(t *testing.T, randomStream uint64, addFaults func(*rand.Rand, *Options)) {
+	var leaseStartCount atomic.Int64
+	runCount := (*seedCount + 19) / 20
+	t.Cleanup(func() {
+		if runCount > 10 && leaseStartCount.Load() == 0 {
+			t.Error("no seed announced the start of a lease")
+		}
+	})
+	for offset := range runCount {
+		seed := *firstSeed + offset
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, randomStream))
+			options := Options{
+				Seed: seed, ChecksWindows: true, RequestsLeases: true,
+				InitialTime: history.RollupLength - time.Duration(5+random.IntN(25))*time.Second,
+				Workload: expect.Must(workload.Open(workload.Options{
+					Name: choose(random, "storm", "bad-inputs"), DeviceCount: 3, Seed: seed,
+					BoundScale: choose(random, 1, 1, 0.001), Duration: 2 * randomDuration,
+				})),
+			}
+			options.Scenario = newRandomScenario(random, options.Workload.Devices)
+			addFaults(random, &options)
+			slices.SortStableFunc(options.Scenario.Events, compareStarts)
+			if *seedCount == 1 {
+				options.Logger = slog.New(slog.NewTextHandler(t.Output(), nil))
+				t.Logf("scenario: %s", expect.Must(json.Marshal(options.Scenario)))
+			}
+			result, err := runStressed(t.Context(), options)
+			expect.NoError(t, err)
+			leaseStartCount.Add(result.LeaseStarts)
+		})
+	}
+}
+
+func addEvents(options *Options, events ...workload.Event) {
+	options.Scenario.Events = append(options.Scenario.Events, events...)
+}
+
+func TestWindowsAndLeasesUnderRandomFaults(t *testing.T) {
+	runCombination(t, 7, func(_ *rand.Rand, options *Options) { addDeviceActions(options) })
+}
+
+func TestRetentionUnderRandomFaults(t *testing.T) {
+	runCombination(t, 8, func(random *rand.Rand, options *Options) {
+		options.Retention = time.Duration(1+random.IntN(15)) * time.Second
+	})
+}
+
+func TestMostClocksAheadUnderRandomFaults(t *testing.T) {
+	runCombination(t, 9, func(random *rand.Rand, options *Options) {
+		options.Scenario.Events = slices.DeleteFunc(options.Scenario.Events, func(event workload.Event) bool {
+			return event.Action == workload.ActionClockStep && event.TargetsReplica()
+		})
+		for _, event := range newShoreClockEvents(random) {
+			event.OffsetS = -event.OffsetS
+			addEvents(options, event)
+		}
+	})
+}
+
+func TestReplicaDiskFromBeforeARestoreUnderRandomFaults(t *testing.T) {
+	runCombination(t, 10, func(random *rand.Rand, options *Options) {
+		restore := newRollbackEvent(random)
+		restore.Action, restore.AtS, restore.AgeS = workload.ActionRestore, restore.AtS/2, restore.AgeS/2
+		delayS := *restore.ForS + workload.Seconds(2+6*random.Float64())
+		addEvents(options, restore, workload.Event{
+			AtS: restore.AtS + delayS, Action: workload.ActionRollback, ForS: new(workload.Seconds(random.Float64())),
+			Target: choose(random, workload.TargetActiveReplica, workload.TargetStandbyReplica),
+			AgeS:   delayS + restore.AtS*workload.Seconds(random.Float64()),
+		})
+		options.WipesForeignDisks = true
+	})
+}
+
+func TestRepeatedTimestampsAndALostDiskUnderRandomFaults(t *testing.T) {
+	runCombination(t, 11, func(random *rand.Rand, options *Options) {
+		atS := workload.Seconds(3 + 24*random.Float64())
+		addEvents(options, workload.Event{
+			AtS: atS, Action: choose(random, workload.ActionWipe, workload.ActionRollback), Target: "devices:100",
+			AgeS: atS * workload.Seconds(choose(random, 0, random.Float64())),
+			ForS: new(workload.Seconds(random.Float64())),
+		})
+		options.RepeatsTimestamps = true
+	})
+}
+
+// Once the faults have ended, this link leaves no excuse for a lag of 2 s or for an interruption.
+func TestP2HoldsAgainAfterRandomFaults(t *testing.T) {
+	runCombination(t, 12, func(_ *rand.Rand, options *Options) {
+		addDeviceActions(options)
+		options.Scenario.DurationS *= 2
+		options.Scenario.Link.RateKbps, options.Scenario.Link.LossPercent = sufficientRateKbps, 0
+	})
+}

@@ -1,0 +1,37 @@
+package deterministic
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"twinsync.example/twinsync/internal/lab/check"
+	"twinsync.example/twinsync/internal/lab/workload"
+)
+
+const (
+	// sufficientRateKbps carries the few devices of a run with Options.Stress at any bound.
+	sufficientRateKbps = 4000
+	// maxRecoveryTime is how long after its end a fault can explain a lag or an interruption.
+	maxRecoveryTime = 10 * time.Second
+)
+
+// isUndisturbedSince reports whether nothing from timeMs until now can explain a lag or an interruption of the device.
+func (d *deviceProcess) isUndisturbedSince(timeMs int64) bool {
+	link, fromAt := &d.Scenario.Link, time.Duration(timeMs-epochMs)*time.Millisecond-maxRecoveryTime
+	return d.Stress && link.RateKbps >= sufficientRateKbps && link.LossPercent == 0 &&
+		(d.usesOwnClock || !d.repeatsTimestamps) && (!d.clusterTime.hasLagged || d.clusterTime.lastLagAt < fromAt) &&
+		d.getMaxClockLeadMs() == 0 && !slices.ContainsFunc(d.Scenario.Events, func(event workload.Event) bool {
+		end, _ := event.GetEnd()
+		return d.start+event.AtS.Duration() <= d.now && fromAt <= d.start+max(end, event.AtS.Duration())
+	})
+}
+
+// checkInterruption requires a cause for the skip that the last update, of stream, attributes to an interruption.
+func (u *subscriber) checkInterruption(stream check.Stream) {
+	device := u.devices[stream.Device]
+	if afterMs, hasSkipped := u.client.GetSkip(); hasSkipped && device.isUndisturbedSince(afterMs) {
+		device.require(fmt.Errorf("channel %s was interrupted after %d, although no fault is in effect",
+			device.schema.Channels[stream.Channel].Name, afterMs))
+	}
+}

@@ -1,0 +1,81 @@
+package deterministic
+
+import (
+	"context"
+	"time"
+
+	"twinsync.example/twinsync/internal/lab/check"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/twin"
+	"twinsync.example/twinsync/internal/shore/twin/history"
+)
+
+const (
+	windowReadInterval = 3100 * time.Millisecond
+	// shortWindowLength divides no channel's interval, so that samples hold across the edges of windows.
+	shortWindowLength = 1730 * time.Millisecond
+)
+
+// stepWindows checks the windows of one device on one replica. A read stores the rollups that it rebuilds, which
+// later backfill must invalidate.
+func (s *simulation) stepWindows() {
+	if !s.ChecksWindows || s.now%windowReadInterval != 0 {
+		return
+	}
+	replica, device := choose(s.random, s.replicas...), choose(s.random, s.devices...)
+	if !replica.isServing() || !replica.getStatus().Ready {
+		return
+	}
+	site := replica.getMachine().Twin
+	stored, err := device.readHistory(context.Background(), site)
+	if err == nil {
+		err = device.checkWindows(context.Background(), site, stored.streams)
+	}
+	replica.require(err)
+}
+
+// checkWindows compares the run's windows, both decoded and from rollups, with streams, the device's history on site.
+func (d *deviceProcess) checkWindows(ctx context.Context, site *twin.Site, streams []check.StreamHistory) error {
+	query := history.Query{Device: d.name, FromMs: getTimeMs(d.start), ToMs: getTimeMs(max(d.now, d.start)) + 1}
+	var channels []int
+	for index, channel := range d.schema.Channels {
+		if channel.Kind == schema.Float {
+			query.Channels, channels = append(query.Channels, channel.Name), append(channels, index)
+		}
+	}
+	var nowMs int64
+	site.View(func(view *twin.View) { nowMs = view.TimeMs() })
+	for _, length := range []time.Duration{shortWindowLength, history.RollupLength} {
+		allSeries, err := site.ReadWindows(ctx, query, length)
+		if err != nil {
+			return err
+		}
+		for _, series := range allSeries {
+			var windows []check.Window
+			for _, window := range series.Windows {
+				windows = append(windows, convertWindow(window))
+			}
+			channel := channels[series.Channel]
+			d.checker.CheckWindows(check.Stream{Device: d.index, Channel: channel}, &streams[channel], windows, nowMs)
+		}
+	}
+	return nil
+}
+
+func convertWindow(window history.Window) check.Window {
+	converted := check.Window{
+		FromMs: window.FromMs, ToMs: window.ToMs, GoodCount: window.GoodCount, BadCount: window.BadCount,
+		Completeness: window.Completeness,
+	}
+	if window.MeanStatus == history.MeanNoValue {
+		return converted
+	}
+	converted.Statistics = &check.Statistics{
+		Minimum: check.Estimate(window.Minimum), Maximum: check.Estimate(window.Maximum),
+		IsCircular: window.MeanStatus == history.MeanCircular,
+	}
+	if window.MeanStatus != history.MeanDispersed {
+		converted.Statistics.Mean = new(check.Estimate(window.Mean))
+	}
+	return converted
+}
