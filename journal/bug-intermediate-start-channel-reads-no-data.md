@@ -10,7 +10,8 @@ or had in another lane, read `no_data` where its readings were pending or droppe
 **Fix.** A range that spans a whole start gives its reason to the gaps of other channels: `pending` to any channel, and
 `lost` with `uncertain` to those that a known list has in that lane. A channel's own ranges take precedence.
 
-**Tests.** `TestChannelOfAnIntermediateStartHasTheGapsOfItsLane`.
+**Tests.** `TestChannelOfAnIntermediateStartHasTheGapsOfItsLane`,
+`TestChannelOfAnIntermediateStartIsLostBeforeItsFirstBackfill`.
 
 **Cost and limits.** The gap is as long as the whole range. A channel whose list never reached shore is an unknown
 stream.

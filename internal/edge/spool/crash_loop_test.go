@@ -55,7 +55,7 @@ func TestEarlierBootsStartWithTheLastAcceptedOne(t *testing.T) {
 	for _, boot := range boots {
 		counts = append(counts, boot.Count)
 	}
-	expect.Equal(t, "boot counts", counts, []uint64{2, 14, 15, 16, 17, 18, 19, 20})
+	expect.Equal(t, "boot counts", counts, []uint64{2, 3, 4, 5, 17, 18, 19, 20})
 }
 
 func TestOpenStoresTheBootCountOnAFullDiskWithoutASync(t *testing.T) {

@@ -15,6 +15,10 @@ import (
 // maxRestartCount limits progress.restartTimesMs, progress.sentOnly and progress.unsynced.
 const maxRestartCount = 8
 
+// keptBootCount is the number of leading progress.earlierBoots that no later start displaces. They include the newest
+// start of which shore can have rows, without which it assumes a rollback.
+const keptBootCount = protocol.MaxEarlierBootCount / 2
+
 // ListRestartTimes returns the protocol.Restart.FirstMs that earlier releases have recorded.
 func (s *Spool) ListRestartTimes() []int64 { return s.restartTimesMs }
 
@@ -26,9 +30,8 @@ func (s *Spool) startBoot(isClosed bool) {
 	if s.boot.Count != 0 && (!s.isUnregistered || len(s.earlierBoots) < protocol.MaxEarlierBootCount) {
 		s.earlierBoots = append(s.earlierBoots, s.boot)
 	}
-	// The first is the last accepted start, by which shore detects a rollback.
 	if len(s.earlierBoots) > protocol.MaxEarlierBootCount {
-		s.earlierBoots = slices.Delete(s.earlierBoots, 1, 2)
+		s.earlierBoots = slices.Delete(s.earlierBoots, keptBootCount, keptBootCount+1)
 	}
 	s.identity.BootCount++
 	random := s.options.InstallationID
@@ -49,7 +52,7 @@ func (s *Spool) RelistEarlierBoots(newestCount uint64) {
 		}
 	}
 	if boots = slices.Compact(boots); len(boots) > 0 && newestCount != 0 {
-		s.earlierBoots = boots[max(len(boots)-protocol.MaxEarlierBootCount, 0):]
+		s.earlierBoots = boots[max(len(boots)-keptBootCount, 0):]
 	}
 }
 

@@ -105,3 +105,18 @@ func TestEarlierBootsIncludeTheNewestStartOfARestoredShore(t *testing.T) {
 		expect.Equal(t, "count of the last listed start", earlier[len(earlier)-1].Count, newestCount)
 	}
 }
+
+func TestCrashLoopAfterARestoreKeepsListingTheNewestStartOfShore(t *testing.T) {
+	disk := newFaultyDisk()
+	for count := 1; count <= 40; count++ {
+		s := openSpool(t, disk, spool.Options{})
+		if count == 20 {
+			s.RelistEarlierBoots(13)
+			expect.NoError(t, s.StartEpoch(secondEpoch, protocol.Checkpoint{}, 0))
+		}
+		expect.NoError(t, s.RecordRegistration())
+	}
+	_, earlier := openSpool(t, disk, spool.Options{}).DescribeBoots()
+	expect.Equal(t, "whether start 13 is listed",
+		slices.ContainsFunc(earlier, func(boot protocol.Boot) bool { return boot.Count == 13 }), true)
+}

@@ -1,6 +1,7 @@
 package twin
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -18,8 +19,10 @@ type expiredReadings struct {
 
 // countExpiredReadings counts the samples of w.rows whose time is before the horizon, which suggests a wrong clock.
 func (w *worker) countExpiredReadings(device *deviceState) {
+	// A site has no horizon until it has run for its retention.
+	horizonMs := cmp.Or(w.site.retention.horizonMs, w.site.timeMs-w.site.retentionMs)
 	for row, timeMs := range w.rows.Times {
-		if timeMs >= w.site.retention.horizonMs {
+		if timeMs >= horizonMs {
 			continue
 		}
 		qualities, _ := w.rows.Row(row)

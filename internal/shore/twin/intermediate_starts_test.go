@@ -46,3 +46,20 @@ func TestChannelOfAnIntermediateStartHasTheGapsOfItsLane(t *testing.T) {
 	expect.Equal(t, "stored reason", f.getGapReason("added", startMs+10_000), history.GapLost)
 	expect.Equal(t, "reason in the last start", f.getGapReason("added", startMs+30_000), history.GapNoData)
 }
+
+func TestChannelOfAnIntermediateStartIsLostBeforeItsFirstBackfill(t *testing.T) {
+	f := newFixture(t, Options{})
+	first := f.addCountingDevice("a")
+	f.runLive(first.startSegment(schema.High, false), 1000)
+	second := first.restart(t, append(newTestChannels(), schema.Channel{Name: "added"}))
+	f.register(second)
+	third := second.restart(t, newTestChannels())
+	f.nowMs += 20_000
+	f.register(third)
+	f.save(third.startSegment(schema.High, false).encodeTimes(f.nowMs))
+	second.incarnation, second.segmentCount = third.incarnation, 10
+	backfill := second.startSegment(schema.High, true)
+	backfill.parameters.Skip = schema.SkipInterruption
+	f.save(backfill.encodeTimes(startMs + 15_000))
+	expect.Equal(t, "reason", f.getGapReason("added", startMs+10_000), history.GapLost)
+}

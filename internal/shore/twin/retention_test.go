@@ -51,3 +51,9 @@ func TestRowsAfterTheHorizonStayReadableUnderAShorterRetention(t *testing.T) {
 	expect.Equal(t, "horizon", f.site.GetStatus().HorizonMs, startMs)
 	f.expectCompleteHistory(startMs, startMs+2000, 0.02)
 }
+
+func TestNewSiteReportsReadingsOlderThanItsRetention(t *testing.T) {
+	f := newFixture(t, Options{Retention: time.Hour})
+	f.save(f.addDevice("a").startSegment(schema.Low, true).encodeTimes(startMs-2*hourMs, startMs-hourMs/2))
+	expect.Equal(t, "expired readings", f.site.GetStatus().ExpiredReadings, 1)
+}

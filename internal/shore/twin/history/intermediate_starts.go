@@ -28,10 +28,10 @@ func (m *MissingRows) getLaneLabel(r *missingRange, checkpointMs int64) (label M
 		return label, false
 	}
 	label = MissingTimes{IsLost: r.isLost, IsUncertain: r.isLost, IsLabel: true}
-	for column, times := range r.columns {
-		if times.hasPrevious && times.afterMs != 0 {
-			label.FirstMs = max(label.FirstMs, times.afterMs+1)
-		}
+	if previousMs := r.getPreviousMs(); previousMs != 0 {
+		label.FirstMs = previousMs + 1
+	}
+	for column := range r.columns {
 		label.LastMs = max(label.LastMs, r.getBeforeMs(column)-1)
 	}
 	for _, loss := range m.losses {
@@ -68,4 +68,40 @@ func (w *Writer) writeLaneLabels(
 			isVisited[channel.Name] = true
 		}
 	}
+}
+
+// addEarlierChannels repeats the range that frame has ended for those channels of its start that no such range has.
+func (m *MissingRows) addEarlierChannels(frame *Frame) {
+	index := slices.IndexFunc(m.ranges, func(r missingRange) bool { return r.rows.End == frame.Start })
+	if index < 0 {
+		return
+	}
+	source, priority, oldestMs := &m.ranges[index], frame.Span.Priority, frame.getOldestMs()
+	if start := source.rows.Start; start.SharesBoot(frame.Start) || start.Index >= frame.Start.Index || oldestMs == 0 {
+		return
+	}
+	// Such a channel can have had samples in another lane, between which only an unusual distance is a gap.
+	added, previousMs, hasNewChannel := *source, source.getPreviousMs(), false
+	added.schema, added.columns, added.hasAcceptedSamples = frame.Span.Schema, nil, true
+	for _, channel := range frame.Span.GetChannels() {
+		times := neighbours{hasPrevious: true}
+		if !m.hasNeighbours(source, priority, channel.Name) {
+			times = neighbours{cmp.Or(previousMs, oldestMs), oldestMs, previousMs != 0, max(previousMs, 1)}
+			hasNewChannel = true
+		}
+		added.columns = append(added.columns, times)
+	}
+	if hasNewChannel {
+		m.ranges = slices.Insert(m.ranges, index, added)
+	}
+}
+
+// getPreviousMs returns the time of the lane's last sample before r, or 0.
+func (r *missingRange) getPreviousMs() (previousMs int64) {
+	for _, times := range r.columns {
+		if times.hasPrevious {
+			previousMs = max(previousMs, times.afterMs)
+		}
+	}
+	return previousMs
 }

@@ -227,6 +227,7 @@ func (m *MissingRows) removeRows(frame *Frame) {
 	}
 	slices.SortStableFunc(m.ranges, func(a, b missingRange) int { return a.rows.End.Compare(b.rows.End) })
 	m.addChannels(frame)
+	m.addEarlierChannels(frame)
 }
 
 // addChannels repeats the range that follows frame for the channel list of frame, if that has a channel which no such
@@ -297,13 +298,7 @@ func (r *missingRange) startAfter(frame *Frame) {
 	if r.rows.Start = frame.End; r.rows.Start.SharesBoot(r.rows.End) {
 		r.start = protocol.StartTimes{}
 	}
-	var previousMs int64
-	for _, times := range r.columns {
-		if times.hasPrevious {
-			previousMs = max(previousMs, times.afterMs)
-		}
-	}
-	r.plausibleMs = frame.findPlausibleTime(r.plausibleMs, previousMs)
+	r.plausibleMs = frame.findPlausibleTime(r.plausibleMs, r.getPreviousMs())
 	for column := range r.columns {
 		times := &r.columns[column]
 		timeMs := frame.findChannelTime(r.schema, column, true)

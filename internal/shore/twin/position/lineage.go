@@ -63,10 +63,10 @@ func (l *Lineages) AddBoot(register *protocol.Register) uint32 {
 	return number
 }
 
-// forgetOmittedBoots forgets the newest starts if they have no segment and boots, which begins with a start of l, omits
+// forgetOmittedBoots forgets the newest starts if they have no segment and boots, which has a start of l, omits
 // their counts. The spool may or may not have had them, and no row has their positions.
 func (l *lineage) forgetOmittedBoots(boots []protocol.Boot) {
-	for l.hasBoot(boots[0]) {
+	for slices.ContainsFunc(boots, l.hasBoot) {
 		count := l.boots[len(l.boots)-1].Count
 		if l.usedCounts.Contains(count) || count > boots[len(boots)-1].Count ||
 			slices.ContainsFunc(boots, func(boot protocol.Boot) bool { return boot.Count == count }) {
