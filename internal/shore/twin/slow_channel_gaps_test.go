@@ -56,3 +56,20 @@ func TestSavedRowsOfALossReportGiveASlowChannelNoGap(t *testing.T) {
 	_, gaps := f.readHistory("a", "slow", startMs, startMs+10_000)
 	expect.Equal(t, "gaps", gaps, nil)
 }
+
+func TestSubrangeIgnoresALossReportThatHoldsSamplesAfterManySpans(t *testing.T) {
+	f := newFixture(t, Options{})
+	device, live := f.addSlowChannelDevice()
+	f.nowMs += 200_000
+	for timeMs := int64(startMs + 2*tickMs); timeMs < startMs+2000; timeMs += tickMs {
+		live = device.startSegment(schema.High, false)
+		f.save(live.encodeFirstColumn(timeMs, timeMs+tickMs))
+	}
+	f.save(live.encodeRange(startMs+2000, f.nowMs)...)
+	f.save(device.encodeControl(&protocol.LostRange{
+		FromMs: startMs + tickMs, ToMs: f.nowMs, Start: protocol.RowPosition{BootCount: 1, Index: 1},
+		End: protocol.RowPosition{BootCount: 1, Index: getRowIndex(f.nowMs)},
+	}))
+	_, gaps := f.readHistory("a", "slow", startMs+100_000, startMs+101_000)
+	expect.Equal(t, "gaps", gaps, nil)
+}

@@ -229,7 +229,7 @@ func (c *coverage) measure(nextMs int64) stretch {
 	c.active = slices.DeleteFunc(c.active, func(passed hole) bool {
 		followsSample := c.hasSample && passed.minMs <= c.lastMs
 		return passed.isVoid || passed.maxMs <= c.lastMs || passed.endsAtSample && followsSample ||
-			passed.isBetweenSamples && !passed.hasNoSample && (followsSample || passed.maxMs >= nextMs)
+			passed.isBetweenSamples && (followsSample || !passed.hasNoSample && passed.maxMs >= nextMs)
 	})
 	for index := range c.active {
 		if missing := &c.active[index]; missing.interrupts(c.lastMs, nextMs, &c.definition.Definition) {

@@ -2,13 +2,17 @@ package history
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sort"
 )
 
-// maxProbedSpanCount limits the spans that a read decodes to find the first sample in a hole.
-const maxProbedSpanCount = 8
+// maxProbedRowCount limits the rows that a read decodes to find the first sample in a hole.
+const maxProbedRowCount = 1 << 18
+
+// errProbed ends the scan of probeHoles once each hole has a sample.
+var errProbed = errors.New("each hole has a sample")
 
 // outerHole is a hole of stream whose effect depends on its samples in probed, which the read does not visit.
 type outerHole struct {
@@ -52,14 +56,25 @@ func (r *Reader) probeHoles(ctx context.Context, group []outerHole) error {
 	if err != nil {
 		return err
 	}
-	spans, streams := spans[:min(len(spans), maxProbedSpanCount)], slices.Sorted(maps.Keys(byStream))
-	return r.scanRange(ctx, spans, streams, times.minMs, times.maxMs+1, func(stream int, samples []Sample) error {
+	spanCount := 0
+	for rowCount := 0; spanCount < len(spans) && rowCount < maxProbedRowCount; spanCount++ {
+		rowCount += int(spans[spanCount].rowCount)
+	}
+	spans, streams := spans[:spanCount], slices.Sorted(maps.Keys(byStream))
+	err = r.scanRange(ctx, spans, streams, times.minMs, times.maxMs+1, func(stream int, samples []Sample) error {
 		for _, outer := range byStream[stream] {
 			first := countBefore(samples, sampleKey{timeMs: outer.probed.minMs})
 			if first < len(samples) && samples[first].TimeMs <= outer.probed.maxMs {
 				outer.isVoid, outer.hasNoSample = true, false
 			}
 		}
+		if !slices.ContainsFunc(group, func(outer outerHole) bool { return outer.hasNoSample }) {
+			return errProbed
+		}
 		return nil
 	})
+	if errors.Is(err, errProbed) {
+		return nil
+	}
+	return err
 }
