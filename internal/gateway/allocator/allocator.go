@@ -126,6 +126,7 @@ func (a *Allocator) GetInitialResult() Result { return a.Allocate(0, &Input{Rate
 // Allocate updates the Step of each lane in input.
 func (a *Allocator) Allocate(now time.Duration, input *Input) Result {
 	p := newPlan(now, a, input)
+	p.adoptSteps()
 	p.narrowTrainingSources()
 	if p.degrade() {
 		a.restorableLoad = 0

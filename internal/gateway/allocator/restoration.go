@@ -21,8 +21,7 @@ const maxEstimateError = 2
 func (p *plan) restore(elapsed float64) {
 	for index, item := range slices.Backward(stages) {
 		for _, next := range p.listRestorations(item) {
-			// A lane that cannot get a turn must not keep all others degraded. It keeps its cheapest step meanwhile.
-			if next.lane.Shed && (item.action != shed || !p.canTakeTurn(item.priority, next)) {
+			if !p.isRestorable(item, next) {
 				continue
 			}
 			load := p.getLoad(item.goal)
@@ -44,6 +43,12 @@ func (p *plan) restore(elapsed float64) {
 		p.stageCount = min(p.stageCount, index)
 	}
 	p.restorableLoad = 0
+}
+
+// isRestorable excludes a lane that cannot get a turn, which must not keep all others degraded. A shed lane keeps its
+// cheapest step.
+func (p *plan) isRestorable(item stage, next change) bool {
+	return !next.lane.Shed || item.action == shed && p.canTakeTurn(item.priority, next)
 }
 
 // getRestorableShare returns the part of the free load that elapsed seconds release. Its time constant is the mean time

@@ -32,6 +32,9 @@ func (p *plan) rotateShedLanes() {
 		return p.getTurnLength(next.lane) < period
 	})
 	for _, resumption := range p.listRestorations(item) {
+		if !p.canTakeTurn(item.priority, resumption) {
+			continue
+		}
 		excess := p.getRate(item.priority, resumption.lane, resumption.step) - max(p.rate-p.getTotalRate(), 0)
 		// At least one lane is shed in exchange, or rotation would use up the margin.
 		count := 0

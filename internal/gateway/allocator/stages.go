@@ -98,7 +98,7 @@ func (p *plan) narrowTrainingSources() {
 	}
 	for priority := schema.Normal; priority <= schema.Low; priority++ {
 		for _, lane := range p.input.Lanes[priority] {
-			if lane.IsTrainingSource && lane.Step != (lan.Step{}) {
+			if lane.IsTrainingSource && !lane.Shed && lane.Step != (lan.Step{}) {
 				p.applyChange(priority, change{lane: lane}, schema.ReasonRecovery)
 			}
 		}
