@@ -69,11 +69,15 @@ type costEstimator struct {
 	rowCount, seconds float64
 	writtenAt         time.Duration
 	gains             [schema.MaxLevel + 1]float64
+	// gainTimes holds when a frame or a trial last measured each gain. trial is nil unless one is running.
+	gainTimes [schema.MaxLevel + 1]time.Duration
+	trial     *costTrial
 	// fixedSize is in bytes per sample.
 	fixedSize    float64
 	calibratedAt time.Duration
-	// decimatedGain is the ratio of a decimated frame's real size to the model's.
+	// decimatedGain is the ratio of a decimated frame's real size to the model's, as of decimatedAt.
 	decimatedGain float64
+	decimatedAt   time.Duration
 }
 
 func newCostEstimator(now time.Duration, channels []schema.Channel) costEstimator {
@@ -81,7 +85,7 @@ func newCostEstimator(now time.Duration, channels []schema.Channel) costEstimato
 	e.decimatedGain = initialDecimatedGain
 	// The codec's predictors have yet to learn, and a start that is underestimated is widened too late.
 	for level := range e.gains {
-		e.gains[level] = maxGain
+		e.gains[level], e.gainTimes[level] = maxGain, now
 	}
 	for index, channel := range channels {
 		e.trends[index].value = math.NaN()
@@ -121,6 +125,9 @@ func (e *costEstimator) addRow(now time.Duration, row activity) {
 	if now-e.calibratedAt > fixedSizeMemory {
 		e.fixedSize *= math.Exp(-elapsed / fixedSizeMemory.Seconds())
 	}
+	if now-e.decimatedAt > fixedSizeMemory && e.decimatedGain > initialDecimatedGain {
+		e.decimatedGain = max(e.decimatedGain*math.Exp(-elapsed/fixedSizeMemory.Seconds()), initialDecimatedGain)
+	}
 	e.rowCount, e.seconds = 1+decay*e.rowCount, elapsed+decay*e.seconds
 }
 
@@ -151,6 +158,7 @@ func (e *costEstimator) calibrate(rows activity, span time.Duration, step lan.St
 	weight := min(span.Seconds()/calibrationMemory.Seconds(), 1)
 	if step.Decimated {
 		e.decimatedGain += weight * (max(size, 0)/e.predictDecimatedSize(rows, step.Level) - e.decimatedGain)
+		e.decimatedAt = e.writtenAt
 		return
 	}
 	e.calibratedAt = e.writtenAt
@@ -158,10 +166,24 @@ func (e *costEstimator) calibrate(rows activity, span time.Duration, step lan.St
 	predicted := e.getSampleSize(deviation, step.Level)
 	sampleSize := max(predicted+weight*(size/rows.sampleCount-predicted), 0)
 	if deviation > 0 {
-		gain := math.Ldexp(math.Exp2(sampleSize/levelGain)-1, int(step.Level)) / deviation
-		e.setGain(step.Level, min(max(gain, minGain), maxGain), sampleSize)
+		e.setGain(step.Level, computeGain(step.Level, deviation, sampleSize), sampleSize)
 	}
 	e.fixedSize = max(e.fixedSize+sampleSize-e.getSampleSize(deviation, step.Level), 0)
+}
+
+// computeGain returns the gain with which a sample with a positive deviation takes sampleSize bytes at level.
+func computeGain(level uint8, deviation, sampleSize float64) float64 {
+	return min(max(math.Ldexp(math.Exp2(sampleSize/levelGain)-1, int(level))/deviation, minGain), maxGain)
+}
+
+// lowerGain takes the size that a costTrial has measured for rows. That is an upper bound, because a trial has neither
+// a trained model nor a reference lane. It reports whether the gain fell.
+func (e *costEstimator) lowerGain(level uint8, rows activity, size float64) bool {
+	previous := e.gains[level]
+	if deviation := rows.getDeviation(); deviation > 0 {
+		e.gains[level] = min(previous, computeGain(level, deviation, size/rows.sampleCount))
+	}
+	return e.gains[level] < previous
 }
 
 // setGain takes the gain that frames at level have shown, at sampleSize bytes per sample. It holds for the wider
@@ -172,6 +194,8 @@ func (e *costEstimator) setGain(level uint8, gain, sampleSize float64) {
 		weight := 1.0
 		if other < int(level) {
 			weight = math.Ldexp(min(sampleSize/levelGain, 1), other-int(level))
+		} else {
+			e.gainTimes[other] = e.writtenAt
 		}
 		e.gains[other] = previous * math.Pow(gain/previous, weight)
 	}
@@ -188,6 +212,8 @@ func (e *costEstimator) estimate(report *lan.LaneReport, now, maxInterval time.D
 		}
 	}
 	report.RowRate, report.FrameOverhead = e.rowCount/seconds, codec.FrameOverhead
-	intervalRows := activity{}.add(e.recent, maxInterval.Seconds()/seconds)
-	report.DecimatedSize = e.decimatedGain * e.predictDecimatedSize(intervalRows, report.TopLevel)
+	// A full buffer is sent without a request, so it can take several decimated frames to cover maxInterval.
+	frameCount := max(report.RowRate*maxInterval.Seconds()*float64(len(e.trends))/maxBufferedSampleCount, 1)
+	frameRows := activity{}.add(e.recent, maxInterval.Seconds()/seconds/frameCount)
+	report.DecimatedSize = frameCount * e.decimatedGain * e.predictDecimatedSize(frameRows, report.TopLevel)
 }

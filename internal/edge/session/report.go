@@ -56,6 +56,9 @@ func (s *Sender) reportCosts(now, interval time.Duration) {
 		}
 		if !l.isLive {
 			report.Age = l.allocation.MaxInterval
+		} else if l.buffer.getRowCount() == 0 {
+			// The gateway takes a greater age for lateness, and so for a sign that the link is too slow.
+			report.Age = min(report.Age, l.allocation.MaxInterval)
 		}
 		l.cost.estimate(report, now, l.allocation.MaxInterval, l.buffer.activity)
 	}

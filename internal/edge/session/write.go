@@ -233,6 +233,9 @@ func (s *Sender) addToLane(now time.Duration, l *lane, sample latestSample, isFu
 	}
 	if row.sampleCount > 0 {
 		l.cost.addRow(now, row)
+		if s.isReady {
+			l.updateCostTrial(now, sample.index, sample.timeMs, row)
+		}
 		delayMs := max(s.timeline.getTimeMs(now)-sample.timeMs, 0)
 		l.sourceDelay = time.Duration(min(delayMs, lan.MaxDuration.Milliseconds())) * time.Millisecond
 	}
