@@ -37,3 +37,27 @@ func TestLanesWithEqualDeadlinesAlternateBetweenPriorities(t *testing.T) {
 		next.handleFrame(time.Minute, 0)
 	}
 }
+
+func TestLongLagLimitOfOnePriorityKeepsTheOtherFresh(t *testing.T) {
+	t.Parallel()
+	for longer, shorter := range map[schema.Priority]schema.Priority{
+		schema.Low: schema.Normal, schema.Normal: schema.Low,
+	} {
+		limits := schema.DefaultLagLimits()
+		limits[longer] = 20 * time.Minute
+		s := newTestSiteWithLimits(t, linkemu.Conditions{RateKbps: 64, DelayMs: 300}, limits, 1, 2)
+		s.sampleBits = 45
+		for range 900 {
+			s.run(time.Second)
+			// A device abandons a frame that is unsaved for 30 s.
+			if wait := s.cores[0].sender.GetWait(s.now, linkClasses[longer]); wait > 10*time.Second {
+				t.Fatalf("at %v a frame of %v has been queued for %v, expected at most 10s", s.now, longer, wait)
+			}
+		}
+		s.expectLag(shorter, 1, limits[shorter])
+		s.expectLag(longer, 1, limits[longer])
+		if s.changeCount > 0 {
+			t.Errorf("%d allocations changed, expected none because the demand fits", s.changeCount)
+		}
+	}
+}

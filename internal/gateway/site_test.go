@@ -74,12 +74,18 @@ func (o testOutput) SendDevice(id ConnectionID, data []byte) {
 
 // newTestSite starts one gateway per element of deviceCounts, and lets it settle.
 func newTestSite(t testing.TB, conditions linkemu.Conditions, seed uint64, deviceCounts ...int) *testSite {
+	return newTestSiteWithLimits(t, conditions, schema.DefaultLagLimits(), seed, deviceCounts...)
+}
+
+func newTestSiteWithLimits(
+	t testing.TB, conditions linkemu.Conditions, limits schema.LagLimits, seed uint64, deviceCounts ...int,
+) *testSite {
 	s := &testSite{t: t, conditions: conditions, sampleBits: 1, byName: map[string]*testDevice{}}
 	s.shore = linksim.NewShore(conditions, seed, s.deliver)
 	s.shore.VerifyFrames = s.completeFrames
 	for index, count := range deviceCounts {
 		options := send.SenderOptions{
-			RateKbps: int(conditions.RateKbps), LagLimits: schema.DefaultLagLimits(), Seed: [32]byte{byte(index)},
+			RateKbps: int(conditions.RateKbps), LagLimits: limits, Seed: [32]byte{byte(index)},
 		}
 		core := NewCore(CoreOptions{
 			Name: fmt.Sprint("gateway", index), SenderOptions: options, Logger: slog.New(slog.DiscardHandler),

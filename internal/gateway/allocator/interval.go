@@ -57,8 +57,21 @@ func (p *plan) chooseSpan() float64 {
 
 // convertSpan converts the result of chooseSpan for one priority.
 func (p *plan) convertSpan(priority schema.Priority, span float64) time.Duration {
-	if priority == schema.High || span >= 1 {
+	if priority == schema.High {
 		return lan.MaxDuration
 	}
-	return convertSeconds(span * p.maxIntervals[priority])
+	seconds := lan.MaxDuration.Seconds()
+	if span < 1 {
+		seconds = span * p.maxIntervals[priority]
+	}
+	// A frame with the longer lag limit may occupy the link for only a part of the shorter one.
+	if shortest := p.horizons[len(p.horizons)-1]; p.limits[priority] > shortest.limit {
+		for _, lane := range p.input.Lanes[priority] {
+			frames := p.getDemand(priority, lane, lane.Step).frames
+			if linkShare := min(max(frames.rate, frames.pastRate)/p.rate, 1); linkShare > 0 {
+				seconds = min(seconds, minSpan*shortest.interval/linkShare)
+			}
+		}
+	}
+	return convertSeconds(seconds)
 }

@@ -26,6 +26,7 @@ type plan struct {
 	// repairSlacks holds what a repair leaves of the lag limit, which can be negative.
 	repairSlacks [schema.PriorityCount]float64
 	demands      [schema.PriorityCount]demand
+	horizons     []horizon
 	// rate is what the link carries of new frames, and copyRate of High's copies, in bytes per second.
 	rate, copyRate float64
 	// keyframeSize is the sum over the live lanes.
@@ -49,6 +50,7 @@ func newPlan(now time.Duration, allocator *Allocator, input *Input) *plan {
 		p.repairSlacks[priority] = (remaining - input.RepairTime).Seconds()
 		p.deadlines[priority] = max((remaining - input.TransitTime).Seconds(), p.maxIntervals[priority])
 	}
+	p.horizons = p.listHorizons()
 	p.shortenHighInterval()
 	for priority, lanes := range input.Lanes {
 		for _, lane := range lanes {

@@ -30,7 +30,7 @@ func (p *plan) restore(elapsed float64) {
 			}
 			freeLoad := targetLoad - load
 			if elapsed > 0 {
-				p.restorableLoad += freeLoad * p.getRestorableShare(elapsed)
+				p.restorableLoad += freeLoad * p.getRestorableShare(item.priority, elapsed)
 			}
 			p.restorableLoad, elapsed = min(p.restorableLoad, freeLoad), 0
 			addedLoad := p.getLoadAfter(item, next) - load
@@ -53,7 +53,7 @@ func (p *plan) isRestorable(item stage, next change) bool {
 
 // getRestorableShare returns the part of the free load that elapsed seconds release. Its time constant is the mean time
 // until a lane's next frame on a full link. A site that fits at nominal bounds despite maxEstimateError need not wait.
-func (p *plan) getRestorableShare(elapsed float64) float64 {
+func (p *plan) getRestorableShare(restored schema.Priority, elapsed float64) float64 {
 	var nominalRate float64
 	for priority := range schema.Priority(schema.PriorityCount) {
 		for _, lane := range p.input.Lanes[priority] {
@@ -63,7 +63,11 @@ func (p *plan) getRestorableShare(elapsed float64) float64 {
 	if nominalRate*maxEstimateError < p.rate {
 		return 1
 	}
-	return elapsed / (p.getLongestInterval() / 2)
+	interval := p.getLongestInterval()
+	if shortest := p.horizons[len(p.horizons)-1]; p.limits[restored] <= shortest.limit {
+		interval = shortest.interval
+	}
+	return elapsed / (interval / 2)
 }
 
 // getLoadAfter returns the load of item's goal after next.

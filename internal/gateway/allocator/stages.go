@@ -82,9 +82,10 @@ func (p *plan) isTriggered(item stage) bool {
 }
 
 // isOverdue reports whether a lane of a priority up to last has waited so long that it is about to become stale.
+// A device sends a full buffer without a request, and those rows wait in the gateway's queue instead.
 func (p *plan) isOverdue(last schema.Priority) bool {
 	for priority, wait := range p.input.Waits[:last+1] {
-		if wait.Seconds() > p.deadlines[priority] {
+		if max(wait.Seconds(), p.input.Queued[priority]/p.rate) > p.deadlines[priority] {
 			return true
 		}
 	}
