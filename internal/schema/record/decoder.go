@@ -74,8 +74,8 @@ type Decoder struct {
 	hasMark map[byte]bool
 	// conventionsByName holds the conventions of DecodeMessage, whose names can have different publishers.
 	conventionsByName map[string]conventions
-	// machineByChannel holds the first machine that a field has named for each channel's values.
-	machineByChannel map[int]string
+	// machineByChannel holds the first names in the findMachineFields of each channel's values.
+	machineByChannel map[int][machineFieldCount]string
 	// channelByID holds the tags that channels with an array index in their address have been tied to.
 	channelByID map[string]int
 	tieChannel  func(index int, tagID string)
@@ -101,7 +101,8 @@ func NewDecoder(options Options) (*Decoder, error) {
 	d := &Decoder{
 		format: options.Format, isTrace: options.IsTrace, names: map[string]*nameInfo{},
 		ignore: options.Ignore, isIgnored: map[string]bool{}, channelByID: map[string]int{},
-		machineByChannel: map[int]string{}, conventionsByName: map[string]conventions{}, hasMark: map[byte]bool{},
+		machineByChannel:  map[int][machineFieldCount]string{},
+		conventionsByName: map[string]conventions{}, hasMark: map[byte]bool{},
 		qualities: qualityFormat{
 			goodValues: options.Format.GoodQuality, hasOPCDACode: map[string]bool{},
 			isOPCDAField: map[string]bool{}, hasGoodZero: map[string]bool{}, isAssumedField: map[string]bool{},

@@ -44,32 +44,44 @@ func (d *Decoder) isSelected(r *rawRecord) (bool, error) {
 
 // checkMachine refuses an input that gives one channel the values of several machines.
 func (d *Decoder) checkMachine(r *rawRecord) error {
-	index := -1
+	var indexes [machineFieldCount]int
 	for position, b := range r.bindings {
 		if position == 0 || b.scope != r.bindings[position-1].scope {
-			index = r.findMachineField(b)
+			indexes = r.findMachineFields(b)
 		}
-		if index < 0 {
-			continue
-		}
-		machine, name := r.texts[index], r.fields[index].name
-		if r.fields[index].info.qualifier != machineQualifier {
-			name = joinPath(getLastKey(getParentPath(name)), getLastKey(name))
-		} else if r.header == nil {
-			name = getLastKey(name)
-		}
-		if first, exists := d.machineByChannel[b.channel]; !exists {
-			d.machineByChannel[b.channel] = strings.Clone(machine)
-		} else if !strings.EqualFold(machine, first) {
-			return fmt.Errorf("the input has rows of both %.40q and %.40q; set filter to {%s: NAME}",
-				first, machine, name)
+		for kind, index := range indexes {
+			if index < 0 {
+				continue
+			}
+			machine, first := r.texts[index], d.machineByChannel[b.channel]
+			if first[kind] == "" {
+				first[kind] = strings.Clone(machine)
+				d.machineByChannel[b.channel] = first
+			} else if !strings.EqualFold(machine, first[kind]) {
+				return fmt.Errorf("the input has rows of both %.40q and %.40q; set filter to {%s: NAME}",
+					first[kind], machine, r.getFilterKey(index))
+			}
 		}
 	}
 	return nil
 }
 
-// findMachineField returns the field that names the machine of b's value, or -1.
-func (r *rawRecord) findMachineField(b binding) int {
+// getFilterKey returns the key of Format.Filter for the field at index, which names a machine.
+func (r *rawRecord) getFilterKey(index int) string {
+	name := r.fields[index].name
+	if r.fields[index].info.qualifier != machineQualifier {
+		return joinPath(getLastKey(getParentPath(name)), getLastKey(name))
+	} else if r.header == nil {
+		return getLastKey(name)
+	}
+	return name
+}
+
+const machineFieldCount = 3
+
+// findMachineFields returns the nearest fields that can name the machine of b's value, each -1 if there is none: a
+// turbine's, one that is no collector's, and any. Each of them can be constant while another changes.
+func (r *rawRecord) findMachineFields(b binding) [machineFieldCount]int {
 	isMachine := func(index int) bool {
 		f := &r.fields[index]
 		isQualifier := f.info.qualifier == machineQualifier
@@ -87,14 +99,10 @@ func (r *rawRecord) findMachineField(b binding) int {
 		return machineObject.MatchString(key) &&
 			strings.HasPrefix(r.fields[b.field].name, strings.TrimSuffix(object, key))
 	}
-	nearest := b.scope.findNearestField(isMachine)
-	if nearest < 0 || !collectorName.MatchString(r.fields[nearest].name) {
-		return nearest
+	findField := func(name *regexp.Regexp, isMatch bool) int {
+		return b.scope.findNearestField(func(index int) bool {
+			return isMachine(index) && name.MatchString(r.fields[index].name) == isMatch
+		})
 	}
-	if index := b.scope.findNearestField(func(index int) bool {
-		return isMachine(index) && !collectorName.MatchString(r.fields[index].name)
-	}); index >= 0 {
-		return index
-	}
-	return nearest
+	return [...]int{findField(turbineName, true), findField(collectorName, false), b.scope.findNearestField(isMachine)}
 }
