@@ -218,7 +218,7 @@ func TestSilentAddressMakesNoOtherChannelStale(t *testing.T) {
 			for index := range 80 {
 				samples := append(f.getSamples(fmt.Sprint("c", index)), sample{timeMs: time.Now().UnixMilli()})
 				for position := 1; position < len(samples) && index != address; position++ {
-					if pauseMs := samples[position].timeMs - samples[position-1].timeMs; pauseMs > 1600 {
+					if pauseMs := samples[position].timeMs - samples[position-1].timeMs; pauseMs >= 2000 {
 						t.Fatalf("address %d holds channel %d for %d ms", address, index, pauseMs)
 					}
 				}
@@ -287,4 +287,21 @@ func TestEveryChannelReturnsAtOnceAfterAShortStall(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestServerThatSlowsDownWithinTheLimitLosesNoPoll(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newModbusFixture(t)
+		f.poller.timeout = 5 * time.Second
+		f.run(t, time.Second, nil, -1)
+		const responseTime = 900 * time.Millisecond
+		f.poller.read = func(request *modbusRequest, timeout time.Duration) ([]uint16, error) {
+			if timeout < responseTime {
+				t.Fatalf("the timeout of %v abandons a response that is usable", timeout)
+			}
+			time.Sleep(responseTime)
+			return make([]uint16, request.end-request.start), nil
+		}
+		f.run(t, time.Minute, nil, -1)
+	})
 }

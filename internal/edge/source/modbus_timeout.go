@@ -4,9 +4,8 @@ import "time"
 
 const (
 	// A request's timeout is responseTimeFactor times the slowest recent response, and at least one interval. It is at
-	// least minFirstTimeout unless the request has timed out before.
+	// least maxResponseDelay unless the request has timed out before.
 	responseTimeFactor = 4
-	minFirstTimeout    = maxResponseDelay / 2
 	// responseMemory is how long the slowest response counts unless a similar one follows.
 	responseMemory = time.Minute
 	// An isolated address gets maxResponseDelay, in case it is only slow, after delays that double in this range.
@@ -42,7 +41,7 @@ func (p *modbusPoller) chooseTimeout(request *modbusRequest) time.Duration {
 	case p.unansweredCount >= maxUnansweredCount && (request.state == healthy || !p.hasHealthyRequest()):
 		return p.timeout
 	case !request.isUnanswered, p.slowestAt.IsZero():
-		timeout = max(timeout, minFirstTimeout)
+		timeout = max(timeout, maxResponseDelay)
 	case request.state == failed && !request.sentAt.Before(request.fullRetryAt) && p.hasHealthyRequest():
 		timeout = max(timeout, maxResponseDelay)
 		request.fullRetryDelay = min(max(2*request.fullRetryDelay, minFullRetryDelay), maxFullRetryDelay)
