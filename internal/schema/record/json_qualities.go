@@ -152,6 +152,7 @@ func (b *jsonBinder) containsChannel(node any, position jsonPosition) bool {
 }
 
 // hoistHeaderQualities moves the quality and the flags of a member such as "meta" to the object that it describes.
+// A good one stays, because it could hide another that is bad.
 func (b *jsonBinder) hoistHeaderQualities(members map[string]any, position jsonPosition) {
 	for key, member := range members {
 		header, _ := member.(map[string]any)
@@ -164,8 +165,9 @@ func (b *jsonBinder) hoistHeaderQualities(members map[string]any, position jsonP
 			}
 			info, text := b.describeName(name), fmt.Sprint(quality)
 			isInvalid, isFlag := parseFlag(info.qualifier, text)
-			if (isFlag || info.isRecordQuality() && !b.isMeasurement(quality)) &&
-				(members[name] == nil || isInvalid || !isFlag && badQuality.MatchString(text)) &&
+			isUnknown := members[name] == nil && !goodQuality.MatchString(text)
+			if (isInvalid || !isFlag && info.isRecordQuality() && !b.isMeasurement(quality) &&
+				(isUnknown || badQuality.MatchString(text))) &&
 				!b.containsChannel(header, position.enter(key)) && !b.containsChannel(nil, position.enter(name)) {
 				members[name] = quality
 				delete(header, name)
