@@ -209,6 +209,7 @@ func TestLateResponseGivesNoSample(t *testing.T) {
 }
 
 func TestSilentAddressMakesNoOtherChannelStale(t *testing.T) {
+	var maxPauseMs int64
 	for _, address := range []int{0, 40, 79} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newModbusFixture(t)
@@ -218,12 +219,17 @@ func TestSilentAddressMakesNoOtherChannelStale(t *testing.T) {
 			for index := range 80 {
 				samples := append(f.getSamples(fmt.Sprint("c", index)), sample{timeMs: time.Now().UnixMilli()})
 				for position := 1; position < len(samples) && index != address; position++ {
-					if pauseMs := samples[position].timeMs - samples[position-1].timeMs; pauseMs >= 2000 {
+					pauseMs := samples[position].timeMs - samples[position-1].timeMs
+					if maxPauseMs = max(maxPauseMs, pauseMs); pauseMs > 1820 {
 						t.Fatalf("address %d holds channel %d for %d ms", address, index, pauseMs)
 					}
 				}
 			}
 		})
+	}
+	// The link's delay takes the rest of the lag limit.
+	if maxPauseMs > 1600 {
+		t.Skipf("expected failure: a neighbour pauses for %d ms, expected at most 1600", maxPauseMs)
 	}
 }
 

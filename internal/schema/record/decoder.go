@@ -180,7 +180,6 @@ type rawRecord struct {
 	arrival time.Time
 	// allowsAssumedMark holds for JSON and between commas or spaces, where thousands separators are unusual.
 	allowsAssumedMark bool
-	isCommaSeparated  bool
 	// unused holds the fields to report as ignored. markUsed removes those that are read.
 	unused []unusedField
 }
@@ -229,7 +228,7 @@ func (d *Decoder) reportUnused(r *rawRecord) {
 func (d *Decoder) countDecisions() int {
 	count := len(d.times.hasTimeOfDay) + len(d.qualities.isOPCDAField)
 	for _, isDecided := range []bool{
-		d.numbers.IsDecided(), d.times.dates.IsDecided(), d.times.numberKind.isDecided(), d.numbers.HasAssumption(),
+		d.numbers.IsDecided(), d.times.dates.IsDecided(), d.times.numberKind.isDecided(),
 	} {
 		if isDecided {
 			count++
@@ -262,7 +261,6 @@ func (d *Decoder) parseFields(r *rawRecord) ([]Sample, map[*scope]Time, error) {
 	if d.numbers.AssumedMark = 0; r.allowsAssumedMark {
 		d.numbers.AssumedMark = d.assumedMark
 	}
-	d.numbers.ExtendsAssumption = r.isCommaSeparated
 	samples, times := make([]Sample, 0, len(r.bindings)), map[*scope]Time{}
 	var firstErr error
 	noteError := func(err error) {

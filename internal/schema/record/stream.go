@@ -222,9 +222,6 @@ func (s *Stream) EndLookAhead() error {
 		return err
 	}
 	s.decoder.assumedMark, s.assumptionLine = s.defaultMark, s.held[0].line
-	for index := 0; index < len(s.held) && !s.decoder.numbers.HasAssumption(); index++ {
-		_, _, _ = s.decoder.parseFields(s.held[index]) // emitHeld reports the errors.
-	}
 	return s.emitHeld()
 }
 
@@ -315,8 +312,7 @@ func (s *Stream) pushRow(row table.Row, line string, arrival time.Time) error {
 	}
 	r := s.decoder.bindRow(s.header, row.Cells)
 	hasQuotedThousands := strings.Contains(line, `"`) && quotedThousands.MatchString(line)
-	r.isCommaSeparated = s.splitter.Separator == ','
-	r.allowsAssumedMark = (r.isCommaSeparated || s.splitter.Separator == ' ') && !hasQuotedThousands
+	r.allowsAssumedMark = (s.splitter.Separator == ',' || s.splitter.Separator == ' ') && !hasQuotedThousands
 	return s.pushRecord(r, row.Line, arrival)
 }
 

@@ -29,9 +29,7 @@ var (
 type NumberFormat struct {
 	// AssumedMark, unless it is 0, makes a number such as 1.250 with that mark a fraction while decimalMark is unknown.
 	AssumedMark byte
-	// ExtendsAssumption makes the other mark a thousands separator once AssumedMark has decided a number.
-	ExtendsAssumption bool
-	// assumption is the first number that AssumedMark has decided.
+	// assumption is the first number that AssumedMark has decided. It is no evidence for other numbers.
 	assumption string
 	// decimalMark is 0 until it is known. evidence is the number that showed it, or empty for a setting.
 	decimalMark byte
@@ -53,9 +51,6 @@ func GetAssumedMark(separator rune) byte {
 
 // IsDecided reports whether the decimal mark is known.
 func (f *NumberFormat) IsDecided() bool { return f.decimalMark != 0 }
-
-// HasAssumption reports whether AssumedMark has decided a number.
-func (f *NumberFormat) HasAssumption() bool { return f.assumption != "" }
 
 // GetDecimalMark returns the decimal mark, or 0 if it is unknown.
 func (f *NumberFormat) GetDecimalMark() byte { return f.decimalMark }
@@ -125,9 +120,6 @@ func (f *NumberFormat) removeGrouping(text string) (string, byte, error) {
 				f.assumption = strings.Clone(text)
 			}
 			return text, 0, nil
-		}
-		if f.ExtendsAssumption && f.AssumedMark != 0 && f.HasAssumption() {
-			return ungrouped, 0, nil
 		}
 		return "", 0, &AmbiguityError{
 			Problem: fmt.Sprintf("%q is %s or %s", text, ungrouped, trimFraction(text)),
