@@ -122,9 +122,16 @@ func (c *gapCheck) checkDestroyedReadings(channel int, readings []writtenReading
 		around := history.findNeighbours(written.timeMs+1, written.timeMs)
 		mayBeUnknown := len(c.interruptions.ReplacedIndexes) > 0 &&
 			written.origin.index < slices.Max(c.interruptions.ReplacedIndexes)
-		// Nothing states the timestamp of a destroyed row, so only one between those of its neighbours can be located.
-		if around.fromMs == written.timeMs || !isInSequence(readings, written.origin.index, around) {
+		// No gap can hold a time that has a sample.
+		if around.fromMs == written.timeMs {
 			continue
+		}
+		// Nothing states the timestamp of a destroyed row, so the gap of one out of sequence can be at its position.
+		if writes := findWriteNeighbours(readings, written.origin.index); writes != around {
+			if mayBeUnknown || writes.toMs-1 <= writes.fromMs {
+				continue
+			}
+			around = interval{min(around.fromMs, writes.fromMs), max(around.toMs, writes.toMs)}
 		}
 		if mayBeUnknown && around.toMs-getRegularDistanceMs(&c.truth.Channels[channel]) <= around.fromMs {
 			continue
@@ -138,8 +145,8 @@ func (c *gapCheck) checkDestroyedReadings(channel int, readings []writtenReading
 	}
 }
 
-// isInSequence reports whether the received readings before and after the write at index have the times around.
-func isInSequence(readings []writtenReading, index uint32, around interval) bool {
+// findWriteNeighbours returns the times of the received readings before and after the write at index.
+func findWriteNeighbours(readings []writtenReading, index uint32) interval {
 	neighbours := interval{math.MinInt64, math.MaxInt64}
 	position, _ := slices.BinarySearchFunc(readings, index, func(r writtenReading, index uint32) int {
 		return cmp.Compare(r.origin.index, index)
@@ -154,7 +161,7 @@ func isInSequence(readings []writtenReading, index uint32, around interval) bool
 			break
 		}
 	}
-	return neighbours == around
+	return neighbours
 }
 
 func (c *gapCheck) checkReasons(channel int, history *StreamHistory) {

@@ -51,6 +51,13 @@ func (c *Checker) CheckHistory(stream Stream, truth *Truth, samples []Sample) {
 	c.history.ReadingsDestroyed += counts.ReadingsDestroyed
 }
 
+// CheckHistorySample checks one sample that history returned during the run (P1 and the limit of P5).
+func (c *Checker) CheckHistorySample(stream Stream, sample Sample) {
+	rows := c.devices[stream.Device].window.Load().findRows(sample.AsOfMs)
+	c.matchReading("history", stream, &sample, rows, &reading{})
+	c.checkMaxBound("history", stream, sample)
+}
+
 // checkTimestamp compares the rows and the samples of one time: each sample describes a reading,
 // each reading has a sample that describes it, and there are no more samples than readings. It
 // returns the number of readings that a fault destroyed.

@@ -8,6 +8,7 @@ import (
 	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/lab/workload"
 	"twinsync.example/twinsync/internal/protocol/lan"
+	"twinsync.example/twinsync/internal/shore/cluster/core"
 )
 
 // maxClusterTimeLeadMs is how far cluster time may be ahead while most wall clocks are not.
@@ -43,9 +44,9 @@ func (s *simulation) isTimestampWrong(errorMs int64) bool {
 	return max(errorMs-s.getMaxClockLeadMs(), -errorMs) > maxTimestampErrorMs
 }
 
-// clusterTimeState compares the leader's cluster time with true time, if mayClusterTimeLag holds.
+// clusterTimeState compares the replicas' cluster time with true time, if mayClusterTimeLag holds.
 type clusterTimeState struct {
-	// isLagging is the result of the latest comparison, and hasLagged that of any.
+	// isLagging is the result of a leader's latest comparison, and hasLagged that of any.
 	isLagging, hasLagged bool
 	// lastLagAt is the time of the latest comparison that found a lag.
 	lastLagAt time.Duration
@@ -53,12 +54,14 @@ type clusterTimeState struct {
 	laggingEras []clock.Era
 }
 
-func (s *simulation) observeClusterTime(era clock.Era, timeMs int64) {
-	state := &s.clusterTime
-	state.isLagging = s.getTrueTimeMs()-timeMs > maxClusterTimeLagMs && s.mayClusterTimeLag()
-	if state.isLagging {
+func (s *simulation) observeClusterTime(status *core.Status, timeMs int64) {
+	state, isLagging := &s.clusterTime, s.getTrueTimeMs()-timeMs > maxClusterTimeLagMs && s.mayClusterTimeLag()
+	if status.IsLeader {
+		state.isLagging = isLagging
+	}
+	if isLagging {
 		state.hasLagged, state.lastLagAt = true, s.now
-		state.laggingEras = slices.Compact(append(state.laggingEras, era))
+		state.laggingEras = slices.Compact(append(state.laggingEras, status.Era))
 	}
 }
 

@@ -56,6 +56,12 @@ func addEvents(options *Options, events ...workload.Event) {
 	options.Scenario.Events = append(options.Scenario.Events, events...)
 }
 
+func removeReplicaClockSteps(options *Options) {
+	options.Scenario.Events = slices.DeleteFunc(options.Scenario.Events, func(event workload.Event) bool {
+		return event.Action == workload.ActionClockStep && event.TargetsReplica()
+	})
+}
+
 func TestWindowsAndLeasesUnderRandomFaults(t *testing.T) {
 	runCombination(t, 7, func(_ *rand.Rand, options *Options) { addDeviceActions(options) })
 }
@@ -68,9 +74,7 @@ func TestRetentionUnderRandomFaults(t *testing.T) {
 
 func TestMostClocksAheadUnderRandomFaults(t *testing.T) {
 	runCombination(t, 9, func(random *rand.Rand, options *Options) {
-		options.Scenario.Events = slices.DeleteFunc(options.Scenario.Events, func(event workload.Event) bool {
-			return event.Action == workload.ActionClockStep && event.TargetsReplica()
-		})
+		removeReplicaClockSteps(options)
 		for _, event := range newShoreClockEvents(random) {
 			event.OffsetS = -event.OffsetS
 			addEvents(options, event)
@@ -92,14 +96,36 @@ func TestReplicaDiskFromBeforeARestoreUnderRandomFaults(t *testing.T) {
 	})
 }
 
+func newDeviceDiskEvent(random *rand.Rand) workload.Event {
+	atS := workload.Seconds(3 + 24*random.Float64())
+	return workload.Event{
+		AtS: atS, Action: choose(random, workload.ActionWipe, workload.ActionRollback), Target: "devices:100",
+		AgeS: atS * workload.Seconds(choose(random, 0, random.Float64())),
+		ForS: new(workload.Seconds(random.Float64())),
+	}
+}
+
+func TestRestoreWithALostDiskAndSlowClocksUnderRandomFaults(t *testing.T) {
+	runCombination(t, 13, func(random *rand.Rand, options *Options) {
+		removeReplicaClockSteps(options)
+		addEvents(options, append(newShoreClockEvents(random), newRollbackEvent(random), newDeviceDiskEvent(random))...)
+		options.IgnoresP4, options.WipesForeignDisks = true, true
+	})
+}
+
+func TestFadeUnderRandomFaults(t *testing.T) {
+	runCombination(t, 14, func(random *rand.Rand, options *Options) {
+		addDeviceActions(options)
+		addEvents(options, workload.Event{
+			AtS: workload.Seconds(1 + 6*random.Float64()), Action: workload.ActionSetLink,
+			Link: fmt.Appendf(nil, `{"rate_kbps": %d}`, choose(random, 8, 14, 20)), ForS: new(workload.Seconds(20)),
+		})
+	})
+}
+
 func TestRepeatedTimestampsAndALostDiskUnderRandomFaults(t *testing.T) {
 	runCombination(t, 11, func(random *rand.Rand, options *Options) {
-		atS := workload.Seconds(3 + 24*random.Float64())
-		addEvents(options, workload.Event{
-			AtS: atS, Action: choose(random, workload.ActionWipe, workload.ActionRollback), Target: "devices:100",
-			AgeS: atS * workload.Seconds(choose(random, 0, random.Float64())),
-			ForS: new(workload.Seconds(random.Float64())),
-		})
+		addEvents(options, newDeviceDiskEvent(random))
 		options.RepeatsTimestamps = true
 	})
 }

@@ -127,6 +127,7 @@ func (d *deviceProcess) recordRow(row *schema.RowTable, rowAt time.Duration, sam
 	}
 	d.writtenRows = append(d.writtenRows, writtenRow{
 		workloadMs: rowAt.Milliseconds(), timeMs: row.Times[0], write: &write, isDisputed: isDisputed,
+		isRefused: isRefused,
 	})
 }
 

@@ -104,9 +104,13 @@ func (e estimatedSamples) takeShift(rows []provisionalRow, channels []schema.Cha
 func (d *deviceProcess) recordEstimatedRows(samples estimatedSamples) error {
 	var estimate uint8
 	for _, run := range d.provisionalRuns {
-		isOnReplacedDisk := d.wasDiskReplacedAfter(run.first)
-		// A disk that returns to an earlier state can make a second estimate.
-		for estimateCount := 0; isOnReplacedDisk || run.isUnmapped && estimateCount == 0; estimateCount++ {
+		// Each disk that returns to an earlier state can make one more estimate.
+		maxEstimateCount := d.countReplacementsAfter(run.first)
+		isOnReplacedDisk := maxEstimateCount > 0
+		if run.isUnmapped {
+			maxEstimateCount++
+		}
+		for estimateCount := range maxEstimateCount {
 			shiftMs, found := samples.takeShift(run.rows, d.schema.Channels)
 			if !found && (estimateCount > 0 || !run.isUnmapped) {
 				break

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -28,6 +29,8 @@ type writtenRow struct {
 	savedEpoch protocol.Epoch
 	// isDisputed means that the device stamped the row by a cluster time that it knew to be wrong, or by an estimate.
 	isDisputed bool
+	// isRefused means that the write returned an error for its timestamp.
+	isRefused bool
 }
 
 // checkHistory compares all history with what the devices wrote. It reads the replicas round-robin, so
@@ -50,6 +53,8 @@ type deviceHistory struct {
 	estimated estimatedSamples
 	// unmarkedTimes holds the times of the samples that are not in estimated.
 	unmarkedTimes map[int64]bool
+	// skipGaps holds, by channel, the gaps in which a reading may lie.
+	skipGaps map[int][]history.Gap
 	// pendingErr describes a pending gap, if there is one.
 	pendingErr error
 }
@@ -61,7 +66,9 @@ func (d *deviceProcess) readHistory(ctx context.Context, site *twin.Site) (devic
 		query.ToMs = max(query.ToMs, row.timeMs)
 	}
 	query.ToMs += time.Minute.Milliseconds()
-	result := deviceHistory{estimated: estimatedSamples{}, unmarkedTimes: map[int64]bool{}}
+	result := deviceHistory{
+		estimated: estimatedSamples{}, unmarkedTimes: map[int64]bool{}, skipGaps: map[int][]history.Gap{},
+	}
 	for _, channel := range d.schema.Channels {
 		query.Channels = append(query.Channels, channel.Name)
 		result.streams = append(result.streams,
@@ -73,6 +80,9 @@ func (d *deviceProcess) readHistory(ctx context.Context, site *twin.Site) (devic
 			if gap.Reason == history.GapPending {
 				result.pendingErr = fmt.Errorf("history of %s/%s is pending from %d to %d",
 					d.name, query.Channels[page.Channel], gap.FromMs, gap.ToMs)
+			}
+			if d.canExplainSkip(gap) || gap.Reason == history.GapBeyondRetention {
+				result.skipGaps[page.Channel] = append(result.skipGaps[page.Channel], gap)
 			}
 			stream.Gaps = append(stream.Gaps,
 				check.Gap{FromMs: gap.FromMs, ToMs: gap.ToMs, Reason: gap.Reason.String()})
@@ -190,7 +200,7 @@ func (d *deviceProcess) markDestroyedRows(epoch protocol.Epoch) {
 		case row.isSaved && row.savedEpoch == epoch:
 			d.truth.MarkIntact(*row.write)
 		case d.damagedRows[row.workloadMs]:
-		case isOnDisk[row.workloadMs] || !d.wasDiskReplacedAfter(*row.write):
+		case isOnDisk[row.workloadMs] || d.countReplacementsAfter(*row.write) == 0:
 			d.truth.MarkIntact(*row.write)
 		default:
 			d.truth.MarkOptional(row.timeMs, row.timeMs)
@@ -198,8 +208,9 @@ func (d *deviceProcess) markDestroyedRows(epoch protocol.Epoch) {
 	}
 }
 
-func (d *deviceProcess) wasDiskReplacedAfter(write check.Write) bool {
-	return slices.ContainsFunc(d.interruptions.ReplacedIndexes, func(index uint32) bool { return index > write.Index })
+func (d *deviceProcess) countReplacementsAfter(write check.Write) int {
+	earlierCount, _ := slices.BinarySearch(d.interruptions.ReplacedIndexes, write.Index+1)
+	return len(d.interruptions.ReplacedIndexes) - earlierCount
 }
 
 // requireSavedRows marks the rows that history must hold even if the device's disk was destroyed: those saved in
@@ -226,6 +237,61 @@ func (d *deviceProcess) requireSavedRows(epoch protocol.Epoch) {
 	}
 }
 
+// canExplainSkip reports whether a skipped reading may lie in gap. It is pending, unless a fault has destroyed it.
+func (d *deviceProcess) canExplainSkip(gap history.Gap) bool {
+	return gap.Reason == history.GapPending || gap.IsUncertain && len(d.diskReplacedMs) > 0 ||
+		gap.Reason == history.GapLost && len(d.damagedRows)+len(d.diskReplacedMs) > 0
+}
+
+// checkPartialHistory checks stored, which site returned during the run: each sample describes a reading, and each
+// reading before a stream's live value is a sample or lies in a gap that explains its absence.
+func (d *deviceProcess) checkPartialHistory(site *twin.Site, stored *deviceHistory) {
+	isOutOfOrder := d.findUnorderedTimes()
+	site.View(func(view *twin.View) {
+		device, isKnown := view.FindDevice(d.name)
+		for index := 0; isKnown && index < len(device.Schema.Channels); index++ {
+			stream := d.findStream(device.Schema, index)
+			isSampled := map[int64]bool{}
+			for _, sample := range stored.streams[stream.Channel].Samples {
+				isSampled[sample.AsOfMs] = true
+				if stored.estimated[sample.AsOfMs] == nil {
+					d.checker.CheckHistorySample(stream, sample)
+				}
+			}
+			d.checker.CheckSkippedHistory(stream, 0, view.GetValue(device, index).AsOfMs, func(timeMs int64) bool {
+				// A gap can start one interval after a sample, although the next reading came earlier.
+				containsTime := func(gap history.Gap) bool {
+					sampleMs := gap.FromMs - device.Schema.Channels[index].Interval.Milliseconds()
+					return timeMs < gap.ToMs && (gap.FromMs <= timeMs || isSampled[sampleMs] && sampleMs < timeMs)
+				}
+				return isSampled[timeMs] || isOutOfOrder[timeMs] ||
+					slices.ContainsFunc(stored.skipGaps[stream.Channel], containsTime)
+			})
+		}
+	})
+}
+
+// findUnorderedTimes returns the times of the rows that are not between those of all accepted rows before and after
+// them, as after a restart with an earlier clock. Their positions do not tell a site these times.
+func (d *deviceProcess) findUnorderedTimes() map[int64]bool {
+	timesMs, latestMs, earliestMs := map[int64]bool{}, int64(math.MinInt64), int64(math.MaxInt64)
+	for _, row := range d.writtenRows {
+		if row.timeMs <= latestMs {
+			timesMs[row.timeMs] = true
+		} else if !row.isRefused {
+			latestMs = row.timeMs
+		}
+	}
+	for _, row := range slices.Backward(d.writtenRows) {
+		if row.timeMs >= earliestMs {
+			timesMs[row.timeMs] = true
+		} else if !row.isRefused {
+			earliestMs = row.timeMs
+		}
+	}
+	return timesMs
+}
+
 // checkSkip reads, for some decimated values, the history since the stream's previous value.
 func (u *subscriber) checkSkip(site *twin.Site, stream check.Stream, timeMs int64) {
 	afterMs, hasSkipped := u.client.GetSkip()
@@ -246,10 +312,8 @@ func (u *subscriber) checkSkip(site *twin.Site, stream check.Stream, timeMs int6
 		for _, sample := range page.Samples {
 			reported = append(reported, history.Gap{FromMs: sample.TimeMs, ToMs: sample.TimeMs + 1})
 		}
-		// A skipped reading is pending, unless a fault has destroyed it.
 		for _, gap := range page.Gaps {
-			if gap.Reason == history.GapPending || gap.IsUncertain && len(device.diskReplacedMs) > 0 ||
-				gap.Reason == history.GapLost && len(device.damagedRows)+len(device.diskReplacedMs) > 0 {
+			if device.canExplainSkip(gap) {
 				reported = append(reported, gap)
 			}
 		}

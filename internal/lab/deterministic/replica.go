@@ -235,8 +235,8 @@ func (r *replicaProcess) tick() {
 	r.stepTrainer(machine)
 	timeMs, isTimeValid := r.driver.NowMs(r.getNow())
 	status := r.getStatus()
-	if isTimeValid && status.IsLeader {
-		r.observeClusterTime(status.Era, timeMs)
+	if isTimeValid {
+		r.observeClusterTime(&status, timeMs)
 	}
 	state := shore.GetLinkState(status, timeMs, isTimeValid)
 	r.hasLostDisk = r.hasLostDisk && !state.Ready

@@ -74,12 +74,14 @@ type Options struct {
 	Retention time.Duration
 	// InitialTime is the virtual time at which the processes start, in whole seconds. At 0 a rollup starts.
 	InitialTime time.Duration
-	// ChecksWindows compares windows with history during and after the workload. It needs Stress.
+	// ChecksWindows checks windows and history during and after the workload. It needs Stress.
 	ChecksWindows bool
 	// RequestsLeases adds a client that requests and releases precision leases.
 	RequestsLeases bool
 	// RepeatsTimestamps makes every caller of WriteAt repeat timestamps, even if a fault destroys its disk.
 	RepeatsTimestamps bool
+	// IgnoresP4 is for a run that leaves neither a disk nor a clock that knows the as-of times from before a restore.
+	IgnoresP4 bool
 	// WipesForeignDisks adds an operator who empties a replica's old disk once it reports another deployment's data.
 	WipesForeignDisks bool
 	// Parallelism is the number of goroutines that run devices, decode and compare history. It does
@@ -251,6 +253,9 @@ func (s *simulation) runWorkload(ctx context.Context) (Result, error) {
 	}
 	err = errors.Join(err, s.logAnnouncements(site))
 	result.Report, result.Status = s.checker.Report(), site.GetStatus()
+	if s.IgnoresP4 {
+		result.AsOfRegressions = 0
+	}
 	result.SurgeResponseMs = s.surge.ResponseMs
 	result.HighLateStaleMs = truth.MeasureLateStaleMs(&result.Report, &s.Scenario, result.StartMs)
 	result.Outage = s.outage.Measure(&result.Report, &s.Scenario, result.StartMs)

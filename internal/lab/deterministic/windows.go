@@ -16,8 +16,8 @@ const (
 	shortWindowLength = 1730 * time.Millisecond
 )
 
-// stepWindows checks the windows of one device on one replica. A read stores the rollups that it rebuilds, which
-// later backfill must invalidate.
+// stepWindows checks the history and windows of one device on one replica. A read stores the rollups that it rebuilds,
+// which later backfill must invalidate.
 func (s *simulation) stepWindows() {
 	if !s.ChecksWindows || s.now%windowReadInterval != 0 {
 		return
@@ -29,6 +29,7 @@ func (s *simulation) stepWindows() {
 	site := replica.getMachine().Twin
 	stored, err := device.readHistory(context.Background(), site)
 	if err == nil {
+		device.checkPartialHistory(site, &stored)
 		err = device.checkWindows(context.Background(), site, stored.streams)
 	}
 	replica.require(err)
