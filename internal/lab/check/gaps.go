@@ -11,6 +11,8 @@ type Gap struct {
 	FromMs, ToMs int64
 	// Reason is "no_data", "lost" or "pending".
 	Reason string
+	// IsUncertain means that Reason is only the likelier of "no_data" and "lost".
+	IsUncertain bool
 }
 
 // StreamHistory is all that history holds of one stream. Both lists ascend in time.
@@ -174,6 +176,9 @@ func (c *gapCheck) checkReasons(channel int, history *StreamHistory) {
 		case findSample(history.Samples, gap.FromMs) != findSample(history.Samples, gap.ToMs):
 			c.fail(channel, "has a sample within %+v", gap)
 		case gap.Reason == "lost" && c.lossTimes.overlaps(history.findNeighbours(gap.FromMs-errorMs, gap.ToMs+errorMs)):
+		case gap.Reason == "lost" && gap.IsUncertain && len(c.interruptions.ReplacedIndexes) > 0 &&
+			slices.ContainsFunc(c.restartTimes, isAround):
+			// A site need not know at which restart the disk was replaced.
 		case gap.Reason == "no_data" && (around.toMs-getRegularDistanceMs(definition) > around.fromMs ||
 			slices.ContainsFunc(c.restartTimes, isAround)):
 		default:

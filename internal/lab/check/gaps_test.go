@@ -13,20 +13,21 @@ func TestCheckerFindsMissingAndUnexplainedGaps(t *testing.T) {
 		violationCount int64
 	}{
 		"no gap":                       {complete, Interruptions{}, nil, 0},
-		"lost":                         {damaged, Interruptions{}, []Gap{{1, 200, "lost"}}, 0},
+		"lost":                         {damaged, Interruptions{}, []Gap{{1, 200, "lost", false}}, 0},
 		"loss in no gap":               {damaged, Interruptions{}, nil, 1},
-		"refused loss at its position": {"1 !2@9000 3@200 4@300", Interruptions{}, []Gap{{1, 200, "lost"}}, 0},
+		"refused loss at its position": {"1 !2@9000 3@200 4@300", Interruptions{}, []Gap{{1, 200, "lost", false}}, 0},
 		"refused loss in no gap":       {"1 !2@9000 3@200 4@300", Interruptions{}, nil, 1},
-		"loss as no_data":              {damaged, restarted, []Gap{{1, 200, "no_data"}}, 1},
-		"replaced disk as no_data":     {damaged, replaced, []Gap{{1, 200, "no_data"}}, 0},
+		"kill as an uncertain loss":    {complete, restarted, []Gap{{101, 200, "lost", true}}, 1},
+		"loss as no_data":              {damaged, restarted, []Gap{{1, 200, "no_data", false}}, 1},
+		"replaced disk as no_data":     {damaged, replaced, []Gap{{1, 200, "no_data", false}}, 0},
 		"replaced disk in no gap":      {"1 !2 3@400", replaced, nil, 1},
-		"delivered rows as lost":       {damaged, Interruptions{}, []Gap{{1, 200, "lost"}, {401, 500, "lost"}}, 1},
-		"sample within a gap":          {damaged, Interruptions{}, []Gap{{1, 300, "lost"}}, 1},
-		"pause":                        {paused, Interruptions{}, []Gap{{250, 9000, "no_data"}}, 0},
-		"pause as lost":                {paused, Interruptions{}, []Gap{{250, 9000, "lost"}}, 1},
-		"pause as pending":             {paused, Interruptions{}, []Gap{{250, 9000, "pending"}}, 1},
-		"restart":                      {complete, restarted, []Gap{{101, 200, "no_data"}}, 0},
-		"no_data between consecutive":  {complete, restarted, []Gap{{401, 500, "no_data"}}, 1},
+		"delivered rows as lost":       {damaged, Interruptions{}, []Gap{{1, 200, "lost", false}, {401, 500, "lost", false}}, 1},
+		"sample within a gap":          {damaged, Interruptions{}, []Gap{{1, 300, "lost", false}}, 1},
+		"pause":                        {paused, Interruptions{}, []Gap{{250, 9000, "no_data", false}}, 0},
+		"pause as lost":                {paused, Interruptions{}, []Gap{{250, 9000, "lost", false}}, 1},
+		"pause as pending":             {paused, Interruptions{}, []Gap{{250, 9000, "pending", false}}, 1},
+		"restart":                      {complete, restarted, []Gap{{101, 200, "no_data", false}}, 0},
+		"no_data between consecutive":  {complete, restarted, []Gap{{401, 500, "no_data", false}}, 1},
 	} {
 		truth, samples := parseReadings(test.readings)
 		checker := New([]*Truth{truth}, Options{})

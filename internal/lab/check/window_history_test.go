@@ -7,7 +7,7 @@ import (
 
 func TestCheckerFindsWindowsThatContradictHistory(t *testing.T) {
 	// Rows 0 and 1 hold for 100 ms each, rows 2 and 3 are lost, and row 4 holds for the last 50 ms.
-	history := StreamHistory{slices.Delete(newSpeedHistory(), 2, 4), []Gap{{getTimeMs(2), getTimeMs(4), "lost"}}}
+	history := StreamHistory{slices.Delete(newSpeedHistory(), 2, 4), []Gap{{getTimeMs(2), getTimeMs(4), "lost", false}}}
 	for name, corrupt := range map[string]func(*Window){
 		"correct":                    nil,
 		"count of the lost rows":     func(w *Window) { w.GoodCount = 5 },

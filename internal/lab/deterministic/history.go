@@ -84,8 +84,9 @@ func (d *deviceProcess) readHistory(ctx context.Context, site *twin.Site) (devic
 			if d.canExplainSkip(gap) || gap.Reason == history.GapBeyondRetention {
 				result.skipGaps[page.Channel] = append(result.skipGaps[page.Channel], gap)
 			}
-			stream.Gaps = append(stream.Gaps,
-				check.Gap{FromMs: gap.FromMs, ToMs: gap.ToMs, Reason: gap.Reason.String()})
+			stream.Gaps = append(stream.Gaps, check.Gap{
+				FromMs: gap.FromMs, ToMs: gap.ToMs, Reason: gap.Reason.String(), IsUncertain: gap.IsUncertain,
+			})
 		}
 		for _, sample := range page.Samples {
 			next := check.Sample{
