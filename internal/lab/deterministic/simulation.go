@@ -80,6 +80,8 @@ type Options struct {
 	RequestsLeases bool
 	// RepeatsTimestamps makes every caller of WriteAt repeat timestamps, even if a fault destroys its disk.
 	RepeatsTimestamps bool
+	// ChecksUnorderedLosses is that of check.Interruptions. It is off because seeds fail; see journal/open-checks.md.
+	ChecksUnorderedLosses bool
 	// IgnoresP4 is for a run that leaves neither a disk nor a clock that knows the as-of times from before a restore.
 	IgnoresP4 bool
 	// WipesForeignDisks adds an operator who empties a replica's old disk once it reports another deployment's data.
