@@ -248,6 +248,10 @@ func (d *deviceProcess) canExplainSkip(gap history.Gap) bool {
 // reading before a stream's live value is a sample or lies in a gap that explains its absence.
 func (d *deviceProcess) checkPartialHistory(site *twin.Site, stored *deviceHistory) {
 	isOutOfOrder := d.findUnorderedTimes()
+	// The truth gets estimated times only after the run.
+	mayHaveEstimates := slices.ContainsFunc(d.provisionalRuns, func(run provisionalRun) bool {
+		return run.isUnmapped || d.countReplacementsAfter(run.first) > 0
+	})
 	site.View(func(view *twin.View) {
 		device, isKnown := view.FindDevice(d.name)
 		for index := 0; isKnown && index < len(device.Schema.Channels); index++ {
@@ -258,6 +262,9 @@ func (d *deviceProcess) checkPartialHistory(site *twin.Site, stored *deviceHisto
 				if stored.estimated[sample.AsOfMs] == nil {
 					d.checker.CheckHistorySample(stream, sample)
 				}
+			}
+			if mayHaveEstimates {
+				continue
 			}
 			d.checker.CheckSkippedHistory(stream, 0, view.GetValue(device, index).AsOfMs, func(timeMs int64) bool {
 				// A gap can start one interval after a sample, although the next reading came earlier.
