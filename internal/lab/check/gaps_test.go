@@ -22,13 +22,15 @@ func TestCheckerFindsMissingAndUnexplainedGaps(t *testing.T) {
 		"loss as no_data":              {damaged, restarted, []Gap{{1, 200, "no_data", false}}, 1},
 		"replaced disk as no_data":     {damaged, replaced, []Gap{{1, 200, "no_data", false}}, 0},
 		"replaced disk in no gap":      {"1 !2 3@400", replaced, nil, 1},
-		"delivered rows as lost":       {damaged, Interruptions{}, []Gap{{1, 200, "lost", false}, {401, 500, "lost", false}}, 1},
-		"sample within a gap":          {damaged, Interruptions{}, []Gap{{1, 300, "lost", false}}, 1},
-		"pause":                        {paused, Interruptions{}, []Gap{{250, 9000, "no_data", false}}, 0},
-		"pause as lost":                {paused, Interruptions{}, []Gap{{250, 9000, "lost", false}}, 1},
-		"pause as pending":             {paused, Interruptions{}, []Gap{{250, 9000, "pending", false}}, 1},
-		"restart":                      {complete, restarted, []Gap{{101, 200, "no_data", false}}, 0},
-		"no_data between consecutive":  {complete, restarted, []Gap{{401, 500, "no_data", false}}, 1},
+		"delivered rows as lost": {
+			damaged, Interruptions{}, []Gap{{1, 200, "lost", false}, {401, 500, "lost", false}}, 1,
+		},
+		"sample within a gap":         {damaged, Interruptions{}, []Gap{{1, 300, "lost", false}}, 1},
+		"pause":                       {paused, Interruptions{}, []Gap{{250, 9000, "no_data", false}}, 0},
+		"pause as lost":               {paused, Interruptions{}, []Gap{{250, 9000, "lost", false}}, 1},
+		"pause as pending":            {paused, Interruptions{}, []Gap{{250, 9000, "pending", false}}, 1},
+		"restart":                     {complete, restarted, []Gap{{101, 200, "no_data", false}}, 0},
+		"no_data between consecutive": {complete, restarted, []Gap{{401, 500, "no_data", false}}, 1},
 	} {
 		truth, samples := parseReadings(test.readings)
 		checker := New([]*Truth{truth}, Options{})

@@ -2,6 +2,7 @@ package deterministic
 
 import (
 	"encoding/json"
+	"flag"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -14,6 +15,24 @@ import (
 	"twinsync.example/twinsync/internal/shore/twin/history"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
+
+var checksAllSkips = flag.Bool("all-skips", false, "set Options.ChecksAllSkips in the tests of combinations")
+
+func newCombinationOptions(seed, randomStream uint64, addFaults func(*rand.Rand, *Options)) Options {
+	random := rand.New(rand.NewPCG(seed, randomStream))
+	options := Options{
+		Seed: seed, ChecksWindows: true, RequestsLeases: true, ChecksAllSkips: *checksAllSkips,
+		InitialTime: history.RollupLength - time.Duration(5+random.IntN(25))*time.Second,
+		Workload: expect.Must(workload.Open(workload.Options{
+			Name: choose(random, "storm", "bad-inputs"), DeviceCount: 3, Seed: seed,
+			BoundScale: choose(random, 1, 1, 0.001), Duration: 2 * randomDuration,
+		})),
+	}
+	options.Scenario = newRandomScenario(random, options.Workload.Devices)
+	addFaults(random, &options)
+	slices.SortStableFunc(options.Scenario.Events, compareStarts)
+	return options
+}
 
 // runCombination runs a twentieth of the seeds with random faults, to which addFaults adds. Each run crosses the end of
 // a rollup, checks windows and requests leases. With -seeds 1 it prints the faults and the nodes' logs.
@@ -29,18 +48,7 @@ func runCombination(t *testing.T, randomStream uint64, addFaults func(*rand.Rand
 		seed := *firstSeed + offset
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			random := rand.New(rand.NewPCG(seed, randomStream))
-			options := Options{
-				Seed: seed, ChecksWindows: true, RequestsLeases: true,
-				InitialTime: history.RollupLength - time.Duration(5+random.IntN(25))*time.Second,
-				Workload: expect.Must(workload.Open(workload.Options{
-					Name: choose(random, "storm", "bad-inputs"), DeviceCount: 3, Seed: seed,
-					BoundScale: choose(random, 1, 1, 0.001), Duration: 2 * randomDuration,
-				})),
-			}
-			options.Scenario = newRandomScenario(random, options.Workload.Devices)
-			addFaults(random, &options)
-			slices.SortStableFunc(options.Scenario.Events, compareStarts)
+			options := newCombinationOptions(seed, randomStream, addFaults)
 			if *seedCount == 1 {
 				options.Logger = slog.New(slog.NewTextHandler(t.Output(), nil))
 				t.Logf("scenario: %s", expect.Must(json.Marshal(options.Scenario)))
@@ -131,10 +139,10 @@ func TestRepeatedTimestampsAndALostDiskUnderRandomFaults(t *testing.T) {
 }
 
 // Once the faults have ended, this link leaves no excuse for a lag of 2 s or for an interruption.
-func TestP2HoldsAgainAfterRandomFaults(t *testing.T) {
-	runCombination(t, 12, func(_ *rand.Rand, options *Options) {
-		addDeviceActions(options)
-		options.Scenario.DurationS *= 2
-		options.Scenario.Link.RateKbps, options.Scenario.Link.LossPercent = sufficientRateKbps, 0
-	})
+func TestP2HoldsAgainAfterRandomFaults(t *testing.T) { runCombination(t, 12, addUndisturbedPeriod) }
+
+func addUndisturbedPeriod(_ *rand.Rand, options *Options) {
+	addDeviceActions(options)
+	options.Scenario.DurationS *= 2
+	options.Scenario.Link.RateKbps, options.Scenario.Link.LossPercent = sufficientRateKbps, 0
 }

@@ -82,6 +82,8 @@ type Options struct {
 	RepeatsTimestamps bool
 	// ChecksUnorderedLosses is that of check.Interruptions. It is off because seeds fail; see journal/open-checks.md.
 	ChecksUnorderedLosses bool
+	// ChecksAllSkips makes ChecksWindows look up every skipped reading. It is off for the same reason.
+	ChecksAllSkips bool
 	// IgnoresP4 is for a run that leaves neither a disk nor a clock that knows the as-of times from before a restore.
 	IgnoresP4 bool
 	// WipesForeignDisks adds an operator who empties a replica's old disk once it reports another deployment's data.

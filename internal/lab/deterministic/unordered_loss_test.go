@@ -17,3 +17,14 @@ func TestDroppedRowsAmongRepeatedTimestampsAreALostGap(t *testing.T) {
 	}
 	expect.NoError(t, err)
 }
+
+func TestReplacedSpoolWithOnlyRefusedRowsLeavesAnUncertainGap(t *testing.T) {
+	t.Parallel()
+	options := newCombinationOptions(18, 12, addUndisturbedPeriod)
+	options.ChecksAllSkips = true
+	result, err := runStressed(t.Context(), options)
+	if count := result.UnreportedSkips; count > 0 && result.Violations == (check.Violations{UnreportedSkips: count}) {
+		t.Skipf("expected failure: %v", err)
+	}
+	expect.NoError(t, err)
+}
