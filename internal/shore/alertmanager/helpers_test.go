@@ -29,9 +29,10 @@ type fakeSource struct {
 	events                  atomic.Pointer[[]alarm.Event]
 }
 
-func (s *fakeSource) ReadAlarmEvents(afterSequence uint64, _ time.Duration, visit func(*alarm.Event) bool) error {
+func (s *fakeSource) ReadAlarmEvents(afterSequence uint64, maxAge time.Duration, visit func(*alarm.Event) bool) error {
 	for _, event := range *cmp.Or(s.events.Load(), new([]alarm.Event)) {
-		if event.Sequence > afterSequence && !visit(&event) {
+		isRecent := maxAge <= 0 || time.Since(time.UnixMilli(event.Alarm.Raise.TimeMs)) <= maxAge
+		if event.Sequence > afterSequence && isRecent && !visit(&event) {
 			break
 		}
 	}

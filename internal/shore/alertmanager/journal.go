@@ -24,14 +24,44 @@ type journalReader struct {
 	raiseCount int
 }
 
-// readJournal gives an alert to each unacknowledged raise before the present one of its alarm.
-func (t *table) readJournal(source Source) error {
+// outageTracker derives from one replica's posts since when those of any leader can have failed. A follower's posts
+// are the tests of its connection.
+type outageTracker struct {
+	// reachedAt is the time of the last successful post outside an outage, and failedAt that of the last failed one.
+	reachedAt, failedAt time.Time
+}
+
+// hasOutage includes the time that a leader gets to post what has accumulated.
+func (o *outageTracker) hasOutage() bool { return time.Since(o.failedAt) < 2*refreshInterval }
+
+func (o *outageTracker) recordPost(err error) {
+	if err != nil {
+		o.failedAt = time.Now()
+	} else if !o.hasOutage() {
+		o.reachedAt = time.Now()
+	}
+}
+
+// getMaxRaiseAge returns the age beyond which a former leader's raises have notified, or 0 if that is unknown.
+func (o *outageTracker) getMaxRaiseAge() time.Duration {
+	switch {
+	case !o.hasOutage():
+		return supersededLifetime
+	case o.reachedAt.IsZero():
+		return 0
+	}
+	return time.Since(o.reachedAt) + supersededLifetime
+}
+
+// readJournal gives an alert to each unacknowledged raise before the present one of its alarm. The first read
+// covers firstMaxAge, or the whole journal if that is 0.
+func (t *table) readJournal(source Source, firstMaxAge time.Duration) error {
 	j, maxAge, readCount := &t.journal, time.Duration(0), 0
 	if j.sequence >= t.view.Sequence && j.hasStarted || len(t.superseded) >= maxEarlierRaiseCount {
 		return nil
 	}
 	if !j.hasStarted {
-		maxAge, j.raises = supersededLifetime, map[alarmID][]*alarm.Alarm{}
+		maxAge, j.raises = firstMaxAge, map[alarmID][]*alarm.Alarm{}
 	}
 	err := source.ReadAlarmEvents(j.sequence, maxAge, func(event *alarm.Event) bool {
 		if event.Sequence > t.view.Sequence {

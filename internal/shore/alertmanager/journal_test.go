@@ -37,6 +37,49 @@ func TestEachRaiseOutlastsALongOutageOfAlertmanager(t *testing.T) {
 	})
 }
 
+func TestEarlierRaiseIsPostedAgainAfterARestartOfAlertmanager(t *testing.T) {
+	for _, downtime := range []time.Duration{0, 2 * supersededLifetime} {
+		synctest.Test(t, func(t *testing.T) {
+			server := newFakeServer(t)
+			server.startNotifier().setJournal(newRaise(1, 0), newRaise(2, 0))
+			server.expectFiring(time.Second, "wtg0 1", "wtg0 2")
+			server.setDown(true)
+			server.expectFiring(downtime)
+			server.setDown(false)
+			server.expectFiring(supersededLifetime/2, "wtg0 1", "wtg0 2")
+			server.expectFiring(supersededLifetime, "wtg0 2")
+		})
+	}
+}
+
+func TestNewLeaderPostsTheRaisesOfAnOutageOfAlertmanager(t *testing.T) {
+	for _, startsInOutage := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			server := newFakeServer(t)
+			server.setDown(startsInOutage)
+			notifier, expected := server.startNotifier(), []string{"wtg0 1", "wtg0 2", "wtg0 3"}
+			if !startsInOutage {
+				expected = expected[1:]
+			}
+			notifier.isFollower.Store(true)
+			server.expectFiring(time.Hour)
+			server.setDown(true)
+			notifier.setJournal(newRaise(1, -time.Hour), newRaise(2, 0), newRaise(3, 0))
+			server.expectFiring(time.Hour)
+			notifier.isFollower.Store(false)
+			server.expectFiring(time.Hour)
+			server.setDown(false)
+			server.expectFiring(time.Minute, expected...)
+			server.expectFiring(supersededLifetime, "wtg0 3")
+			// A later change of leader repeats nothing.
+			for _, isFollower := range []bool{true, false} {
+				notifier.isFollower.Store(isFollower)
+				server.expectFiring(time.Minute, "wtg0 3")
+			}
+		})
+	}
+}
+
 func TestAlertDoesNotRoundItsValueOrBound(t *testing.T) {
 	for expected, raise := range map[string]alarm.Raise{
 		"1152921504606846976 ± 128 kW": {Value: 1 << 60, Bound: 128},

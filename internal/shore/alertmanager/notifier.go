@@ -68,6 +68,7 @@ type Notifier struct {
 	isRefreshing, isListing             bool
 	postErr, listErr, journalErr        error
 	retryAt, probeAt, refreshAt, listAt time.Time
+	outages                             outageTracker
 }
 
 // NewNotifier returns a Notifier for settings, which must be valid.
@@ -148,7 +149,7 @@ func (n *Notifier) updateTable(ctx context.Context) bool {
 		return false
 	}
 	t.update(n.source.GetAlarms())
-	err := t.readJournal(n.source)
+	err := t.readJournal(n.source, n.outages.getMaxRaiseAge())
 	n.logTransition("reading the alarm journal", n.journalErr, err)
 	n.journalErr = err
 	t.reconcile(n.listed)
@@ -224,6 +225,9 @@ func (n *Notifier) finishPost(alertCount int, err error) {
 		return
 	case err != nil:
 		n.retryAt, n.probeAt = now.Add(retryDelay), now
+		if n.table != nil {
+			n.table.renewSuperseded()
+		}
 	case n.postErr != nil:
 		// An Alertmanager that has restarted needs every alert.
 		if n.table != nil {
@@ -236,6 +240,7 @@ func (n *Notifier) finishPost(alertCount int, err error) {
 	}
 	n.logTransition("posting alarms", n.postErr, err)
 	n.postErr = err
+	n.outages.recordPost(err)
 }
 
 func (n *Notifier) startListing(ctx context.Context) {

@@ -19,13 +19,17 @@ const (
 	supersededLifetime = 10 * time.Minute
 )
 
+// unknownSource is that of an alert that only a listing has shown. A post can have resolved it since, so no refresh
+// repeats it.
+var unknownSource = new(alarm.Alarm)
+
 // entry is an alert that fires, or whose end Alertmanager has yet to confirm.
 type entry struct {
 	alert
 	// source is the alarm as of the alert's last change.
 	source     *alarm.Alarm
 	isResolved bool
-	// isNew means that no post of the alert has succeeded, and mayBePosted that one may have.
+	// isNew means that the alert awaits a successful post, and mayBePosted that Alertmanager may have it.
 	isNew, mayBePosted bool
 	// isPosting keeps the entry out of other posts, which could overtake this one.
 	isPosting bool
@@ -182,12 +186,20 @@ func (t *table) resolveSuperseded() {
 	}
 }
 
+// renewSuperseded follows a failed post. Alertmanager can have lost the earlier raises before it notified of them, so
+// their lifetime starts again with their next post.
+func (t *table) renewSuperseded() {
+	for e := range t.superseded {
+		e.isNew = e.source != unknownSource
+	}
+}
+
 // reconcile ends the alerts that Alertmanager has and the table lacks, such as those of a former leader or epoch. The
 // table's view must be newer than firing.
 func (t *table) reconcile(firing []alert) {
 	for _, a := range firing {
 		if t.entries[a.Labels] == nil {
-			e := &entry{alert: a, source: new(alarm.Alarm), mayBePosted: true}
+			e := &entry{alert: a, source: unknownSource, mayBePosted: true}
 			t.entries[a.Labels] = e
 			t.supersede(e, t.findPresentAlarm(a.Labels.alarmID))
 		}
@@ -210,8 +222,7 @@ func (t *table) takeChanges(limit int, isCriticalOnly bool) (batch []*entry) {
 // takeRefresh returns the next entries of the round, up to limit.
 func (t *table) takeRefresh(limit int) (batch []*entry) {
 	for ; len(t.refresh) > 0 && len(batch) < limit; t.refresh = t.refresh[1:] {
-		e := t.refresh[0]
-		if _, isSuperseded := t.superseded[e]; !e.isPosting && !e.isResolved && (!isSuperseded || e.isNew) {
+		if e := t.refresh[0]; !e.isPosting && !e.isResolved && e.source != unknownSource {
 			batch = append(batch, e)
 		}
 	}
