@@ -55,7 +55,7 @@ var plantedBugs = map[string]plantedBug{
 	},
 	"time a clock step": {"shore/twin/alarm/run.go", "return 0, true", "return max(distanceMs, 0), true"},
 	"drop the alarm of a removed channel": {
-		"shore/twin/alarm/binding.go", "case d.retirePoint(p, info, nowMs):", "case false:",
+		"shore/twin/alarm/binding.go", "case d.retirePoint(p, info, nowMs, editMs):", "case false:",
 	},
 	"ignore a loss":                  {"shore/twin/positions.go", "target.ledger.AddLoss(loss.Rows)", ""},
 	"ignore a checkpoint":            {"shore/twin/positions.go", "device.lanes[priority].ledger.CloseRows(end)", ""},

@@ -162,7 +162,7 @@ func TestRemovedChannelKeepsALiveRaiseUntilAcknowledged(t *testing.T) {
 
 func TestChannelThatOnlyBackfillHasGetsGuardsAndRaisesLateAlarm(t *testing.T) {
 	// Only the first condition also selects a channel of the registered list.
-	for _, condition := range []string{"speed* > 20", "speed_backup > 20"} {
+	for index, condition := range []string{"speed* > 20", "speed_backup > 20"} {
 		o := newOrderFixture(t, 0)
 		o.executeAlarmCommand(alarm.Command{
 			Action: alarm.SetRules, Rules: []alarmrule.Rule{{Name: "overspeed", Condition: condition}},
@@ -176,8 +176,11 @@ func TestChannelThatOnlyBackfillHasGetsGuardsAndRaisesLateAlarm(t *testing.T) {
 		o.save(o.device.encodeControl(&protocol.SchemaUpload{Schema: unregistered.schema}))
 		output := o.apply(o.startBackfill(unregistered).encodeNumber(startMs+1100, 25))
 		expect.Equal(t, "rejected message count", len(output.Rejected), 1)
-		expect.Equal(t, "guards", parseDirective(t, output.Replies[0]).FormerGuards,
-			[]protocol.FormerGuards{{Channel: "speed_backup", Guards: []float64{20}}})
+		// The second condition takes speed out of the rule, which still covers its earlier readings.
+		expected := []protocol.FormerGuards{
+			{Channel: "speed", Guards: []float64{20}}, {Channel: "speed_backup", Guards: []float64{20}},
+		}
+		expect.Equal(t, "guards", parseDirective(t, output.Replies[0]).FormerGuards, expected[1-index:])
 		o.restoreSnapshot(o.takeSnapshot())
 		o.backfill(unregistered, startMs+1100, startMs+3100, 25)
 		o.sendCheckpoint()

@@ -169,6 +169,9 @@ func (s *Site) advanceAlarms() {
 		s.alarms.CollectEvents(device.alarms)
 		if device.alarms.TakeDirectiveRequest() {
 			outdated = append(outdated, device)
+			if device.alarms.HasExcludedPoints() {
+				s.bindAlarms(device, false)
+			}
 		}
 	}
 	if len(outdated) > 0 {

@@ -61,8 +61,10 @@ func (e *Engine) bindRules(host Host, infos []DeviceInfo, nowMs, editMs int64) {
 	})
 	for _, b := range bindings {
 		d := b.device
-		if len(d.points) == 0 {
+		if !d.isSupervised() {
 			d.removePoint(d.silence, nowMs)
+		}
+		if len(d.points) == 0 {
 			index, _ := e.findDevice(d.deviceName)
 			e.devices = slices.Delete(e.devices, index, index+1)
 			host.SetAlarms(d.deviceName, nil)
@@ -94,7 +96,8 @@ func (e *Engine) replacePoints(streams Streams, d *Device, info *DeviceInfo, mat
 	points, isKept := make([]*point, len(matches)), make([]bool, len(d.points))
 	addedCount := len(matches)
 	for index, m := range matches {
-		if oldIndex, found := d.findPoint(channels, m, index); found {
+		if oldIndex, found := d.findPoint(channels, m, index); found &&
+			d.canContinue(d.points[oldIndex], m.rule, &channels.Channels[m.channel]) {
 			points[index], isKept[oldIndex] = d.points[oldIndex], true
 			addedCount--
 		}
@@ -103,8 +106,7 @@ func (e *Engine) replacePoints(streams Streams, d *Device, info *DeviceInfo, mat
 	for index, p := range d.points {
 		switch {
 		case isKept[index]:
-		case d.retirePoint(p, info, nowMs):
-			d.newEvaluation(p).setRule(e.rules.byName[p.rule.Name], editMs)
+		case d.retirePoint(p, info, nowMs, editMs):
 			retired = append(retired, p)
 		default:
 			d.removePoint(p, nowMs)
@@ -113,7 +115,7 @@ func (e *Engine) replacePoints(streams Streams, d *Device, info *DeviceInfo, mat
 	added := make([]point, addedCount)
 	for index, m := range matches {
 		if p := points[index]; p != nil {
-			hasReturned := p.isRetired()
+			hasReturned := p.isRetired() || !m.rule.canCompare(p.channel, &channels.Channels[m.channel])
 			if hasReturned {
 				p.staleAtMs, p.sampleCause = nowMs+p.staleAfterMs, CauseStale
 			}
@@ -141,7 +143,12 @@ func (e *Engine) replacePoints(streams Streams, d *Device, info *DeviceInfo, mat
 	d.setPoints(append(slices.DeleteFunc(points, func(p *point) bool { return p == nil }), retired...))
 }
 
-// findPoint returns the index of the point that m, on channels, continues. That is mostly likelyIndex.
+// canContinue reports whether p can become the point of r on channel, which have the names of its own.
+func (d *Device) canContinue(p *point, r *rule, channel *schema.Channel) bool {
+	return r.canCompare(p.channel, channel) || r.appliesTo(channel.Unit) && d.hasFormerUnit(p, r)
+}
+
+// findPoint returns the index of the point with the names that m has on channels. That is mostly likelyIndex.
 func (d *Device) findPoint(channels *schema.Schema, m match, likelyIndex int) (index int, found bool) {
 	channel, oldChannelIndex := &channels.Channels[m.channel], m.channel
 	if len(d.points) == 0 {
@@ -153,11 +160,11 @@ func (d *Device) findPoint(channels *schema.Schema, m match, likelyIndex int) (i
 	}
 	retired := d.listRetiredPoints()
 	if index := findRetiredPoint(retired, m.rule, channel.Name); index >= 0 {
-		return len(d.points) - len(retired) + index, m.rule.canCompare(retired[index].channel, channel)
+		return len(d.points) - len(retired) + index, true
 	}
 	if channels != d.schema {
 		oldChannelIndex, found = d.schema.FindChannel(channel.Name)
-		if !found || !m.rule.canCompare(&d.schema.Channels[oldChannelIndex], channel) {
+		if !found {
 			return 0, false
 		}
 	}

@@ -62,8 +62,8 @@ type Command struct {
 	// LagLimits accompanies Rules, and then applies to all rules.
 	LagLimits  schema.LagLimits
 	Generation uint64
-	// isVersion1 and isVersion2 select the behaviour of those versions; see Engine.limitsChatter.
-	isVersion1, isVersion2 bool
+	// These select the behaviour of earlier versions; see Engine.limitsChatter.
+	isVersion1, isVersion2, precedesVersion4 bool
 }
 
 // Execute applies all of command or, with an error, nothing. It returns the number of alarms that an action
@@ -73,6 +73,7 @@ func (e *Engine) Execute(host Host, command *Command, nowMs int64) (count int, e
 	if !e.isUpgraded && !command.isVersion1 && !command.isVersion2 {
 		e.upgradeState(host)
 	}
+	e.hasVersion4 = e.hasVersion4 || e.isUpgraded && !command.precedesVersion4
 	if err := alarmrule.ValidateText("comment", command.Comment); err != nil {
 		return 0, err
 	}

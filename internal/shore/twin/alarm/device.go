@@ -19,7 +19,7 @@ type Device struct {
 	firstSender position.Position
 	// retiredBefore follows the last row that can have a reading of a retired point.
 	retiredBefore position.Position
-	// points is ordered by channel index and rule name. lanes holds those that are not retired, by priority.
+	// points is ordered by channel index and rule name. lanes holds those that take live frames, by priority.
 	points []*point
 	lanes  [schema.PriorityCount][]*point
 	// silence is the built-in alarm. The device is silent from silentAfterMs past heardMs, the cluster time of
@@ -42,7 +42,9 @@ func (d *Device) listFramePoints(frame *Frame) []*point {
 func (d *Device) FollowValues(streams Streams, priority schema.Priority, nowMs int64) {
 	if d != nil {
 		for _, p := range d.lanes[priority] {
-			d.newEvaluation(p).followValue(new(streams.GetLiveValue(p.channelIndex)), nowMs)
+			if !p.isExcluded {
+				d.newEvaluation(p).followValue(new(streams.GetLiveValue(p.channelIndex)), nowMs)
+			}
 		}
 	}
 }
@@ -93,8 +95,11 @@ func (d *Device) findColumn(p *point, frame *Frame) int {
 		return p.column
 	}
 	index, found := frame.Schema.FindChannel(p.channel.Name)
-	if !found || frame.Schema.Channels[index].Priority != frame.Priority ||
-		!p.rule.canCompare(&frame.Schema.Channels[index], p.channel) {
+	if !found || frame.Schema.Channels[index].Priority != frame.Priority {
+		return -1
+	}
+	if written := &frame.Schema.Channels[index]; !p.rule.canCompare(written, p.channel) &&
+		(!d.engine.hasVersion4 || !p.hasFormerRule(written.Unit) && !p.rule.appliesTo(written.Unit)) {
 		return -1
 	}
 	return frame.Schema.LaneIndexes[index]
@@ -164,7 +169,7 @@ func (d *Device) setPoints(points []*point) {
 	for priority := range d.lanes {
 		start := len(byPriority)
 		for _, p := range points {
-			if p.channel.Priority == schema.Priority(priority) && !p.isRetired() {
+			if p.channel.Priority == schema.Priority(priority) && (!p.isRetired() || d.bindExcludedColumn(p)) {
 				byPriority = append(byPriority, p)
 			}
 		}

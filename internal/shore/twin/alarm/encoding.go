@@ -97,6 +97,17 @@ func codeEnum[T ~uint8](c *coder, field *T, limit T) {
 	}
 }
 
+func codeOptional[T any](c *coder, field **T, codeItem func(*T)) {
+	isPresent := *field != nil
+	if c.codeBools(&isPresent); !isPresent {
+		return
+	}
+	if c.reader != nil {
+		*field = new(T)
+	}
+	codeItem(*field)
+}
+
 func codeList[T any](c *coder, items *[]T, codeItem func(*T)) {
 	if c.reader == nil {
 		c.data = binary.AppendUvarint(c.data, uint64(len(*items)))
@@ -158,6 +169,9 @@ func (c *coder) codeHeader(e *Engine) {
 	}
 	if c.version >= 3 {
 		c.codeBools(&e.isUpgraded)
+	}
+	if c.version >= 4 {
+		c.codeBools(&e.hasVersion4)
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 func (c *coder) codeCommand(command *Command) {
 	c.codeVersion("alarm command")
 	if c.reader != nil {
-		command.isVersion1, command.isVersion2 = c.version == 1, c.version == 2
+		command.isVersion1, command.isVersion2, command.precedesVersion4 = c.version == 1, c.version == 2, c.version < 4
 	}
 	codeEnum(c, &command.Action, SetLagLimits)
 	c.codeStrings(&command.Token, &command.Comment)

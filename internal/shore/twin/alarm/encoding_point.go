@@ -127,7 +127,10 @@ func (c *coder) codeRetiredPoints(d *Device) {
 			c.reader.Fail(errors.Join(errors.New("a retired alarm lacks its rule or its channel"), err))
 			return
 		}
-		retired = append(retired, &point{rule: r, channel: &channels.Channels[0], channelIndex: retiredIndex})
+		retired = append(retired, &point{
+			rule: r, channel: &channels.Channels[0], channelIndex: retiredIndex,
+			isExcluded: !r.selectsStream(d.deviceName, channels.Channels[0].Name),
+		})
 	}
 	if len(retired) > 0 {
 		present := slices.DeleteFunc(d.points, func(p *point) bool {
@@ -150,15 +153,9 @@ func (c *coder) codePoint(p *point) {
 		c.codeRevision(&p.revision)
 		codeList(c, &p.formerRules, func(former *formerRule) { c.codeFormerRule(former, p.rule.Name) })
 	}
-	hasJoined := p.joined != nil
 	if c.version >= 4 {
-		c.codeBools(&hasJoined)
-	}
-	if hasJoined {
-		if c.reader != nil {
-			p.joined = new(decision)
-		}
-		c.codeDecision(p.joined)
+		codeOptional(c, &p.joined, c.codeDecision)
+		codeOptional(c, &p.editedRun, c.codeRun)
 	}
 	hasTimeline := p.timeline != nil
 	if c.codeBools(&hasTimeline); !hasTimeline {

@@ -17,7 +17,9 @@ func findGuards(parameters *schema.Parameters, column int) []float64 {
 
 // appendAllThresholds adds the thresholds of the point's present and former rules to dst, unless it has them.
 func (p *point) appendAllThresholds(dst []float64) []float64 {
-	dst = p.rule.appendThresholds(dst)
+	if !p.isExcluded {
+		dst = p.rule.appendThresholds(dst)
+	}
 	for _, former := range p.formerRules {
 		if former.rule != nil {
 			dst = former.rule.appendThresholds(dst)

@@ -19,6 +19,8 @@ type point struct {
 	// extendsSpan means that the timeline's last span reaches end and last, whatever its own fields say. A clear
 	// frame then need not touch the timeline; see updateLastSpan.
 	extendsSpan bool
+	// isExcluded means that rule no longer selects the stream; see excludePoint.
+	isExcluded bool
 	// status is what the journal says. Its Cause can lack CauseStale; see Device.checkPoints.
 	status Status
 
@@ -43,6 +45,8 @@ type point struct {
 	// revision counts the edits of the rule. formerRules holds the revisions before it, the oldest first.
 	revision    uint32
 	formerRules []formerRule
+	// editedRun, unless it is nil, is the delay that the present revision has started at an earlier live value.
+	editedRun *run
 }
 
 // evaluation is the application of one frame or checkpoint to a point.
@@ -62,6 +66,8 @@ type evaluation struct {
 	hasUnorderedSample bool
 	// undeterminedMs is the timestamp of a reading that may meet the condition without deciding it, or 0.
 	undeterminedMs int64
+	// hasOtherUnit means that the rule of such a reading cannot compare its unit.
+	hasOtherUnit bool
 	// isLate means that the present sample is no fresh live value, and isRepeated that backfill brings it again.
 	isLate, isRepeated bool
 	// restartsAtBadSamples applies the log of an earlier release as that release did.
@@ -140,7 +146,11 @@ func (e *evaluation) addFrame(frame *Frame, column int) {
 		e.finishSpan(e.addSavedFrame(frame, column))
 		// No better copy of the reading follows, and no live value has shown it.
 		if e.undeterminedMs != 0 && !frame.IsLive && e.status.Cause == CauseNone && e.recorder.engine.isUpgraded {
-			e.setCause(e.recorder, CauseStraddle, e.undeterminedMs)
+			cause := CauseStraddle
+			if e.hasOtherUnit {
+				cause = CauseOtherUnit
+			}
+			e.setCause(e.recorder, cause, e.undeterminedMs)
 			e.setCause(e.recorder, CauseNone, e.undeterminedMs)
 		}
 	}
@@ -179,7 +189,7 @@ func (e *evaluation) addLiveFrame(frame *Frame, column int, isNewest bool) {
 		if sample.Quality == schema.Absent || isFuture && frame.Positions.IsInferred {
 			continue
 		}
-		isLiveValue := frame.IsLive && !isFuture && sample.TimeMs >= e.asOfMs
+		isLiveValue := frame.IsLive && !e.isExcluded && !isFuture && sample.TimeMs >= e.asOfMs
 		if isLiveValue {
 			e.asOfMs, e.staleAtMs = sample.TimeMs, frame.getOriginMs(sample.TimeMs)+e.staleAfterMs
 		}

@@ -81,10 +81,15 @@ type classification struct {
 	straddlesSet, straddlesHold bool
 }
 
-func (e *evaluation) classify(sample *Sample) classification { return e.classifyByRule(e.rule, sample) }
+func (e *evaluation) classify(sample *Sample) classification {
+	if e.isExcluded {
+		return classification{zone: zoneNeutral}
+	}
+	return e.classifyByRule(e.rule, sample)
+}
 
 func (e *evaluation) classifyByRule(r *rule, sample *Sample) classification {
-	if sample.Quality != schema.Good || !r.appliesTo(e.channel.Unit) {
+	if sample.Quality != schema.Good || !r.appliesTo(e.written.Unit) {
 		return classification{zone: zoneBad}
 	}
 	canHold, canFail := r.Hold.Evaluate(e.written.Kind, sample.Value, sample.Bound)

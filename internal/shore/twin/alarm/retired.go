@@ -24,14 +24,18 @@ func (p *point) isRetired() bool { return p.channelIndex == retiredIndex }
 func (d *Device) listRetiredPoints() []*point { return d.listChannelPoints(retiredIndex) }
 
 // retirePoint reports whether p, which no match in the channel list of info continues, stays as a retired point.
-func (d *Device) retirePoint(p *point, info *DeviceInfo, nowMs int64) bool {
+func (d *Device) retirePoint(p *point, info *DeviceInfo, nowMs, editMs int64) bool {
 	present := d.engine.rules.byName[p.rule.Name]
 	// An earlier release states no positions, and its log must remove the point as that release did.
-	if info.Schema == nil || info.Start.Lineage == 0 || present == nil || present.Set.Pattern != p.rule.Set.Pattern {
+	if info.Schema == nil || info.Start.Lineage == 0 || present == nil ||
+		present.Set.Pattern != p.rule.Set.Pattern && !d.engine.hasVersion4 {
 		return false
 	}
+	if !present.selectsStream(d.deviceName, p.channel.Name) {
+		return d.excludePoint(p, present, info, nowMs, editMs)
+	}
 	_, hasOtherUnit := info.Schema.FindChannel(p.channel.Name)
-	if hasOtherUnit && !present.appliesTo(p.channel.Unit) {
+	if hasOtherUnit && !present.appliesTo(p.channel.Unit) && !d.hasFormerUnit(p, present) {
 		return false
 	}
 	if !p.isRetired() {
@@ -42,7 +46,18 @@ func (d *Device) retirePoint(p *point, info *DeviceInfo, nowMs int64) bool {
 		p.staleAtMs, p.sampleCause = math.MaxInt64, CauseOtherUnit
 		p.setCause(&d.recorder, CauseOtherUnit, nowMs)
 	}
+	if isKept {
+		d.newEvaluation(p).setRule(present, editMs)
+	}
 	return isKept
+}
+
+// hasFormerUnit reports whether p has readings or a raise in a unit that an edit has taken from its rule, which is now
+// present.
+func (d *Device) hasFormerUnit(p *point, present *rule) bool {
+	unit := p.channel.Unit
+	return d.engine.hasVersion4 && !present.appliesTo(unit) &&
+		(p.rule.appliesTo(unit) || p.hasFormerRule(unit) || p.status.IsUnacknowledged || p.status.IsActive)
 }
 
 // FormerLane is a lane of an earlier channel list, whose backfill is about to start.
@@ -112,12 +127,15 @@ func findRetiredPoint(retired []*point, r *rule, name string) int {
 
 // HasExpiredPoints reports whether Engine.BindDevices can remove retired points. d can be nil.
 func (d *Device) HasExpiredPoints() bool {
-	return len(d.listRetiredPoints()) > 0 && !d.settled.IsBefore(d.retiredBefore)
+	return len(d.listRetiredPoints()) > 0 && !d.settled.IsBefore(d.retiredBefore) || d.HasExcludedPoints()
 }
 
 // ListFormerGuards returns the guards that the backfill of retired points needs. d can be nil.
 func (d *Device) ListFormerGuards() (guards []protocol.FormerGuards) {
 	for _, p := range d.listRetiredPoints() {
+		if p.isExcluded && len(p.formerRules) == 0 {
+			continue
+		}
 		index := slices.IndexFunc(guards, func(g protocol.FormerGuards) bool { return g.Channel == p.channel.Name })
 		if index < 0 {
 			index, guards = len(guards), append(guards, protocol.FormerGuards{Channel: p.channel.Name})

@@ -31,7 +31,7 @@ func (f *formerRule) hasEnd() bool { return f.end != position.Position{} }
 
 // endRevision starts the point's next revision after cluster time editMs. former was the rule until then.
 func (e *evaluation) endRevision(former *rule, editMs int64) {
-	e.revision++
+	e.revision, e.editedRun = e.revision+1, nil
 	if !e.recorder.engine.isUpgraded {
 		return
 	}
@@ -44,9 +44,9 @@ func (e *evaluation) endRevision(former *rule, editMs int64) {
 
 // setRule reports whether r can evaluate a reading differently than the point's rule, which it replaces.
 func (e *evaluation) setRule(r *rule, editMs int64) (isEdited bool) {
-	old := e.rule
-	e.rule = r
-	isEdited = old.Condition != r.Condition || old.Deadband != r.Deadband || old.OnDelay != r.OnDelay ||
+	old := e.findRule(e.revision)
+	e.rule, e.isExcluded = r, false
+	isEdited = old == nil || old.Condition != r.Condition || old.Deadband != r.Deadband || old.OnDelay != r.OnDelay ||
 		old.OffDelay != r.OffDelay || old != r && !e.recorder.engine.isUpgraded
 	if isEdited {
 		e.endRevision(old, editMs)
@@ -57,12 +57,18 @@ func (e *evaluation) setRule(r *rule, editMs int64) (isEdited bool) {
 // findRule returns the rule of revision, or nil.
 func (p *point) findRule(revision uint32) *rule {
 	switch age := int(p.revision - revision); {
+	case age == 0 && p.isExcluded:
 	case age == 0:
 		return p.rule
 	case age <= len(p.formerRules):
 		return p.formerRules[len(p.formerRules)-age].rule
 	}
 	return nil
+}
+
+// hasFormerRule reports whether a former revision applies to readings in unit.
+func (p *point) hasFormerRule(unit string) bool {
+	return slices.ContainsFunc(p.formerRules, func(f formerRule) bool { return f.rule != nil && f.rule.appliesTo(unit) })
 }
 
 // findRevision returns the revision that was in force at timeMs, for a reading of the present frame.
@@ -94,7 +100,11 @@ func (e *evaluation) applyPresentRule(sample *Sample) {
 		// Readings in transit continue the former rule's run, and reverse the state only by a transition of their own.
 		return
 	}
-	// The delay runs from sample on, so the present rule covers all later readings.
+	if e.recorder.engine.hasVersion4 {
+		// The delay runs from sample on, unless another reading from before the edit follows it.
+		e.editedRun = &live.tail
+		return
+	}
 	e.last.revision, e.tail = e.revision, live.tail
 	for index := range e.formerRules {
 		e.formerRules[index].untilMs = min(e.formerRules[index].untilMs, sample.TimeMs)

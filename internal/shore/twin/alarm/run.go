@@ -1,6 +1,10 @@
 package alarm
 
-import "cmp"
+import (
+	"cmp"
+
+	"twinsync.example/twinsync/internal/schema"
+)
 
 // defaultHoldMs is how long a reading holds across a restart if its channel declares no interval, as in history.
 const defaultHoldMs = 250
@@ -50,13 +54,17 @@ func (s *summary) interrupt() { s.startRun(run{zone: zoneNeutral}) }
 // addSample appends a sample whose key follows that of s.last. z is its zone under the present rule.
 func (e *evaluation) addSample(s *summary, key *sortKey, sample *Sample, z zone) {
 	revision := max(key.revision, s.last.revision, e.findRevision(max(sample.TimeMs, key.acceptedMs)))
-	if r := e.findRule(revision); r == nil && z == zoneAlarm {
+	r, engine := e.findRule(revision), e.recorder.engine
+	if r == nil && z == zoneAlarm {
 		z, e.undeterminedMs = zoneNeutral, cmp.Or(e.undeterminedMs, sample.TimeMs)
 	} else if r != nil && (r != e.rule || z == zoneNeutral) {
 		class := e.classifyByRule(r, sample)
 		if z = class.zone; class.straddlesSet {
 			e.undeterminedMs = cmp.Or(e.undeterminedMs, sample.TimeMs)
 		}
+	}
+	if z == zoneBad && sample.Quality == schema.Good && r != nil && engine.hasVersion4 {
+		e.undeterminedMs, e.hasOtherUnit = cmp.Or(e.undeterminedMs, sample.TimeMs), true
 	}
 	if z == zoneBad && e.restartsAtBadSamples {
 		z = zoneNeutral
@@ -113,6 +121,11 @@ func (e *evaluation) appendRun(s *summary, first *reading, next *run) {
 // holdLastReading accounts for the time between s.last and next, which starts a run in nextZone.
 func (e *evaluation) holdLastReading(s *summary, next *reading, nextZone zone) {
 	distanceMs, isHeld := e.measureDistance(&s.last, next)
+	if r := e.editedRun; r != nil && s.last.revision < next.revision && next.revision == e.revision &&
+		r.startMs == s.last.timeMs {
+		s.startRun(*r)
+		s.last.revision = next.revision
+	}
 	switch {
 	case !isHeld || s.last.revision != next.revision:
 		s.interrupt()

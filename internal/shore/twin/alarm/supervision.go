@@ -32,8 +32,12 @@ func (e *Engine) Advance(nowMs int64) {
 		return
 	}
 	e.nextCheckMs = nowMs + checkIntervalMs
-	silentCount, overdueCount := 0, 0
+	supervisedCount, silentCount, overdueCount := 0, 0, 0
 	for _, d := range e.devices {
+		if !d.isSupervised() {
+			continue
+		}
+		supervisedCount++
 		if silenceMs := d.getSilenceMs(nowMs); silenceMs >= 0 {
 			silentCount++
 			if silenceMs >= linkDelayMs {
@@ -42,7 +46,7 @@ func (e *Engine) Advance(nowMs int64) {
 		}
 	}
 	// The link alarm clears only once most devices are heard again.
-	isLinkDown := 2*overdueCount > len(e.devices) || e.link.status.IsActive && 2*silentCount > len(e.devices)
+	isLinkDown := 2*overdueCount > supervisedCount || e.link.status.IsActive && 2*silentCount > supervisedCount
 	e.link.setActive(&e.recorder, isLinkDown, nowMs)
 	e.link.checkTimers(&e.recorder, nowMs)
 	if isLinkDown {
@@ -74,7 +78,7 @@ func (d *Device) checkSilence(nowMs int64, isLinkStable bool) {
 		d.lastSilentMs = nowMs
 	}
 	isSilent := silenceMs >= narrowDelayMs && isLinkStable || silenceMs >= 0 && d.silence.status.IsActive
-	d.silence.setActive(&d.recorder, isSilent, nowMs)
+	d.silence.setActive(&d.recorder, isSilent && d.isSupervised(), nowMs)
 	d.silence.checkTimers(&d.recorder, nowMs)
 }
 

@@ -18,8 +18,8 @@ type View struct {
 	PlanGeneration uint64
 	// LagLimits are those from which the alarms derive staleness.
 	LagLimits schema.LagLimits
-	// IsUpgraded is false until the Engine has executed a Command of the present version.
-	IsUpgraded bool
+	// IsUpgraded is false until the Engine has executed a Command of version 3 or later, and HasVersion4 one of version 4.
+	IsUpgraded, HasVersion4 bool
 	// Devices is ordered by name. The first has no name, and holds the link alarm.
 	Devices []*DeviceView
 	rules   map[string]*rule
@@ -41,8 +41,8 @@ type pointView struct {
 	// alarm is nil if the point has had no event.
 	alarm *Alarm
 	// journalCause is the alarm's Cause as the journal has it, which can lack CauseStale.
-	journalCause       Cause
-	isStale, isRetired bool
+	journalCause                   Cause
+	isStale, isRetired, isExcluded bool
 }
 
 func describeAlarm(device string, r *rule, channel *schema.Channel, status Status) Alarm {
@@ -59,7 +59,7 @@ func describeAlarm(device string, r *rule, channel *schema.Channel, status Statu
 func (e *Engine) Publish(nowMs int64) *View {
 	isChanged := e.publish(e.link, nil, nowMs) || len(e.view.Devices) != 1+len(e.devices) ||
 		e.view.PlanGeneration != e.planGeneration || e.view.IsUpgraded != e.isUpgraded ||
-		e.view.LagLimits != e.lagLimits
+		e.view.LagLimits != e.lagLimits || e.view.HasVersion4 != e.hasVersion4
 	for _, d := range e.devices {
 		// A stream turns fresh with its frame. Advance finds those that turn stale.
 		if !d.isChanged && d.heardMs == nowMs && d.view.staleCount > 0 {
@@ -78,7 +78,7 @@ func (e *Engine) Publish(nowMs int64) *View {
 	}
 	e.view = &View{
 		Sequence: e.sequence, PlanGeneration: e.planGeneration, IsUpgraded: e.isUpgraded, Devices: devices,
-		LagLimits: e.lagLimits, rules: e.rules.byName,
+		HasVersion4: e.hasVersion4, LagLimits: e.lagLimits, rules: e.rules.byName,
 	}
 	return e.view
 }
@@ -107,7 +107,10 @@ func (r *recorder) publish(builtIn *point, points []*point, nowMs int64) bool {
 		if index > 0 {
 			p = points[index-1]
 		}
-		*published = pointView{rule: p.rule, channel: p.channel, isStale: p.isStale(nowMs), isRetired: p.isRetired()}
+		*published = pointView{
+			rule: p.rule, channel: p.channel, isStale: p.isStale(nowMs), isRetired: p.isRetired(),
+			isExcluded: p.isExcluded,
+		}
 		status := p.getShownStatus()
 		isShown := status.GetState() != StateNormal
 		if published.isStale {
@@ -177,14 +180,21 @@ func (v *View) ListJournaledAlarms(selection Selection) (alarms []*Alarm) {
 }
 
 func (d *DeviceView) listAllAlarms() []*Alarm {
-	alarms := make([]*Alarm, len(d.points))
-	for index, p := range d.points {
-		if alarms[index] = p.alarm; p.alarm == nil {
-			alarms[index] = new(describeAlarm(d.Name, p.rule, p.channel, Status{}))
+	if d.Name != "" && !slices.ContainsFunc(d.points[1:], func(p pointView) bool { return !p.isExcluded }) {
+		return d.Alarms
+	}
+	alarms := make([]*Alarm, 0, len(d.points))
+	for _, p := range d.points {
+		if p.isExcluded && !slices.Contains(d.Alarms, p.alarm) {
+			continue
+		}
+		if p.alarm == nil {
+			p.alarm = new(describeAlarm(d.Name, p.rule, p.channel, Status{}))
 			if p.isStale {
-				alarms[index].Cause = CauseStale
+				p.alarm.Cause = CauseStale
 			}
 		}
+		alarms = append(alarms, p.alarm)
 	}
 	return alarms
 }

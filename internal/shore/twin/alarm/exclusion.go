@@ -1,0 +1,48 @@
+package alarm
+
+import "slices"
+
+// A point is excluded when an edit takes its stream out of the rule. It is a retired point whose present revision has
+// no rule. It follows its channel until the former revisions have evaluated their readings, and operators see it only
+// while it is unacknowledged or silenced.
+
+func (r *rule) selectsStream(device, channel string) bool {
+	return r.Set.Pattern.Device.Match(device) && r.Set.Pattern.Channel.Match(channel)
+}
+
+// excludePoint gives p the rule present, which does not select its stream after editMs. It reports whether p stays.
+func (d *Device) excludePoint(p *point, present *rule, info *DeviceInfo, nowMs, editMs int64) bool {
+	if !p.isExcluded {
+		d.newEvaluation(p).endRevision(p.rule, editMs)
+	}
+	p.rule, p.channelIndex, p.isExcluded = present, retiredIndex, true
+	if !p.status.IsUnacknowledged && !p.status.IsSilenced() {
+		d.removePoint(p, nowMs)
+	}
+	index, isListed := info.Schema.FindChannel(p.channel.Name)
+	if isListed {
+		p.channel = &info.Schema.Channels[index]
+	} else if _, wasListed := d.schema.FindChannel(p.channel.Name); wasListed {
+		d.retiredBefore = info.Start
+	}
+	return p.status.IsUnacknowledged || len(p.formerRules) > 0 && (isListed || d.settled.IsBefore(d.retiredBefore))
+}
+
+// bindExcludedColumn reports whether p is excluded and its channel is in the channel list. It then sets p.column.
+func (d *Device) bindExcludedColumn(p *point) bool {
+	index, isListed := d.schema.FindChannel(p.channel.Name)
+	if isListed = isListed && p.isExcluded; isListed {
+		p.column = d.schema.LaneIndexes[index]
+	}
+	return isListed
+}
+
+// HasExcludedPoints reports whether Engine.BindDevices can have excluded points to remove. d can be nil.
+func (d *Device) HasExcludedPoints() bool {
+	return slices.ContainsFunc(d.listRetiredPoints(), func(p *point) bool { return p.isExcluded })
+}
+
+// isSupervised reports whether the device's silence concerns a rule in force.
+func (d *Device) isSupervised() bool {
+	return slices.ContainsFunc(d.points, func(p *point) bool { return !p.isExcluded })
+}
