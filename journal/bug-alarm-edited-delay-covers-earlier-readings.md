@@ -12,3 +12,6 @@
 former purpose.
 
 **Cost:** One optional run per alarm in the state.
+
+**What failed:** At first that delay also ran across rows that waited for backfill, and raised false alarms in the
+simulation. A run now records such a gap (`TestDelayOfAnEditedRuleRestartsAtAGap`).

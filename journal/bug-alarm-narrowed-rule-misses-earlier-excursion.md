@@ -14,3 +14,6 @@ Operators see it only while it is unacknowledged or silenced, and it causes no `
 
 **Cost:** Narrowing a rule no longer removes an unacknowledged alarm, because a channel that is renamed with its rule
 looks the same.
+
+**What failed:** At first backfill without the former guard was accepted, and the simulation missed an excursion near the
+threshold. Such backfill is now sent again (`TestBackfillThatLacksTheGuardOfANarrowedRuleIsSentAgain`).

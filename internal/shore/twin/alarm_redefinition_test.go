@@ -144,7 +144,8 @@ func TestEditThatStartsADelayHidesNoEarlierExcursion(t *testing.T) {
 	o := newOrderFixture(t, 0)
 	o.advance(1000)
 	o.executeAlarmCommand(alarm.Command{
-		Action: alarm.SetRules, Rules: []alarmrule.Rule{{Name: "overspeed", Condition: "speed > 5", OnDelay: time.Hour}},
+		Action: alarm.SetRules,
+		Rules:  []alarmrule.Rule{{Name: "overspeed", Condition: "speed > 5", OnDelay: time.Hour}},
 	})
 	o.backfill(o.device, startMs+1100, startMs+1500, 25)
 	o.expectEvents("raised 1100")
@@ -153,7 +154,8 @@ func TestEditThatStartsADelayHidesNoEarlierExcursion(t *testing.T) {
 func TestDelayOfAnEditedRuleStartsAtTheLiveValue(t *testing.T) {
 	o := newOrderFixture(t, 0)
 	o.executeAlarmCommand(alarm.Command{
-		Action: alarm.SetRules, Rules: []alarmrule.Rule{{Name: "overspeed", Condition: "speed > 5", OnDelay: time.Second}},
+		Action: alarm.SetRules,
+		Rules:  []alarmrule.Rule{{Name: "overspeed", Condition: "speed > 5", OnDelay: time.Second}},
 	})
 	o.advance(800)
 	o.runNumber(10, time.Second, o.live)

@@ -133,10 +133,12 @@ func (e *Engine) replacePoints(streams Streams, d *Device, info *DeviceInfo, mat
 		points[index], added = p, added[1:]
 		p.bind(channels, m)
 		p.setLagLimits(e.lagLimits)
-		if m.rule.createdMs < editMs {
+		value := streams.GetLiveValue(m.channel)
+		p.asOfMs = value.TimeMs
+		// The clock of a stream that was never live can be behind, so a new rule takes all its live frames.
+		if m.rule.createdMs < editMs || e.hasVersion4 && editMs > 0 && value.TimeMs > 0 {
 			d.newEvaluation(p).endRevision(nil, editMs)
 		}
-		value := streams.GetLiveValue(m.channel)
 		d.newEvaluation(p).start(&value, nowMs)
 	}
 	d.schema = channels

@@ -75,7 +75,8 @@ func (d *Device) AddFrame(frame *Frame) {
 			p.staleAtMs = min(p.staleAtMs, frame.TimeMs)
 		}
 		if len(p.formerRules) > 0 {
-			if frame.IsLive {
+			// A frame without rows has the ledger's end as its position, which can precede the device's backlog.
+			if frame.IsLive && (hasRows || !d.engine.hasVersion4) {
 				p.locateEdits(frame)
 			}
 			d.releaseFormerRules(p)

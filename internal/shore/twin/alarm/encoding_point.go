@@ -84,6 +84,9 @@ func (c *coder) codeRun(r *run) {
 	} else {
 		r.wasSuspended = true
 	}
+	if c.version >= 4 {
+		c.codeBools(&r.isInterruption)
+	}
 	if r.zone >= zoneClear && !r.isDecided {
 		c.codeVarints(&r.heldMs, &r.startMs, &r.endMs)
 		c.codeFloats(&r.value, &r.bound)

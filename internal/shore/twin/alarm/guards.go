@@ -40,7 +40,7 @@ func (d *Device) AppendSentThresholds(dst []float64, channelIndex int) []float64
 	}
 	// The device ignores the FormerGuards of a channel that has guards in the present list.
 	for _, p := range d.listRetiredPoints() {
-		if len(dst) > 0 && p.channel.Name == d.schema.Channels[channelIndex].Name {
+		if (len(dst) > 0 || p.isExcluded) && p.channel.Name == d.schema.Channels[channelIndex].Name {
 			dst = p.appendAllThresholds(dst)
 		}
 	}
@@ -56,14 +56,17 @@ func (d *Device) LacksGuards(frame *Frame, listSentGuards func(channelIndex int)
 	}
 	thresholds := make([]float64, 0, schema.MaxGuardCount)
 	for _, p := range d.listFramePoints(frame) {
-		column := d.findColumn(p, frame)
-		if column < 0 || p.isRetired() {
+		column, channelIndex, isListed := d.findColumn(p, frame), p.channelIndex, !p.isRetired()
+		if p.isExcluded {
+			channelIndex, isListed = d.schema.FindChannel(p.channel.Name)
+		}
+		if column < 0 || !isListed {
 			continue
 		}
 		guards := findGuards(frame.Parameters, column)
 		for _, threshold := range p.appendAllThresholds(thresholds) {
 			if !slices.Contains(guards, threshold) && frame.straddlesThreshold(column, threshold) &&
-				slices.Contains(listSentGuards(p.channelIndex), threshold) {
+				slices.Contains(listSentGuards(channelIndex), threshold) {
 				d.needsDirective = true
 				return true
 			}

@@ -129,7 +129,7 @@ func (e *evaluation) addFrame(frame *Frame, column int) {
 	e.isRepeated, e.restartsAtBadSamples = !isSaved, rows.IsInferred
 	isNewest := !rows.End.IsBefore(e.end)
 	if isNewest && e.canLackReadingsBefore(frame, column) {
-		e.tail = run{zone: zoneNeutral}
+		e.tail = interruption
 	}
 	e.end = position.Max(e.end, rows.End)
 	if !rows.IsBackfill {
@@ -282,10 +282,13 @@ func (e *evaluation) adoptValue(value *LiveValue, nowMs int64) {
 	class := e.classify(&value.Sample)
 	if !e.last.exists() {
 		var live summary
-		e.addSample(&live, &sortKey{
+		key := sortKey{
 			end: e.end, acceptedMs: value.TimeMs, scope: value.TimestampScope, isScopeUnknown: !value.HasTimestampScope,
-			revision: e.revision,
-		}, &value.Sample, class.zone)
+		}
+		if !e.recorder.engine.hasVersion4 {
+			key.revision = e.revision
+		}
+		e.addSample(&live, &key, &value.Sample, class.zone)
 		e.last, e.tail = live.last, live.tail
 	}
 	e.applyPresentRule(&value.Sample)

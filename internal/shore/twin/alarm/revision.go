@@ -35,6 +35,10 @@ func (e *evaluation) endRevision(former *rule, editMs int64) {
 	if !e.recorder.engine.isUpgraded {
 		return
 	}
+	if e.recorder.engine.hasVersion4 && editMs > 0 {
+		// The live value precedes the edit, even if its clock is ahead.
+		editMs = max(editMs, e.asOfMs)
+	}
 	e.formerRules = append(e.formerRules, formerRule{rule: former, untilMs: editMs})
 	if len(e.formerRules) > maxFormerRuleCount {
 		e.formerRules = slices.Delete(e.formerRules, 0, 1)
@@ -66,9 +70,16 @@ func (p *point) findRule(revision uint32) *rule {
 	return nil
 }
 
+// canBeDiscarded reports whether maxFormerRuleCount can have taken the rule from revision.
+func (p *point) canBeDiscarded(revision uint32) bool {
+	return p.revision-revision >= maxFormerRuleCount
+}
+
 // hasFormerRule reports whether a former revision applies to readings in unit.
 func (p *point) hasFormerRule(unit string) bool {
-	return slices.ContainsFunc(p.formerRules, func(f formerRule) bool { return f.rule != nil && f.rule.appliesTo(unit) })
+	return slices.ContainsFunc(p.formerRules, func(f formerRule) bool {
+		return f.rule != nil && f.rule.appliesTo(unit)
+	})
 }
 
 // findRevision returns the revision that was in force at timeMs, for a reading of the present frame.
@@ -79,6 +90,13 @@ func (e *evaluation) findRevision(timeMs int64) uint32 {
 		}
 	}
 	return e.revision
+}
+
+// inheritsRevision reports whether the reading at key has at least the revision of previous. An accepted timestamp
+// overrules a revision that only a refused one has shown, because that can be in the future.
+func (e *evaluation) inheritsRevision(key *sortKey, previous *reading) bool {
+	return !previous.isRefused || key.isRefused ||
+		e.findRevision(previous.timeMs) <= e.findRevision(previous.acceptedMs)
 }
 
 // applyPresentRule evaluates sample, the fresh live value, again if it precedes an edit and the present rule gives
@@ -130,6 +148,8 @@ func (p *point) locateEdits(frame *Frame) {
 func (d *Device) releaseFormerRules(p *point) {
 	for len(p.formerRules) > 0 && p.formerRules[0].hasEnd() &&
 		(p.timeline == nil || !d.settled.IsBefore(p.formerRules[0].end)) {
-		p.formerRules, d.needsDirective = slices.Delete(p.formerRules, 0, 1), true
+		// A revision without a rule has no guards. The request also removes an excluded point.
+		d.needsDirective = d.needsDirective || p.formerRules[0].rule != nil || p.isExcluded || !d.engine.hasVersion4
+		p.formerRules = slices.Delete(p.formerRules, 0, 1)
 	}
 }

@@ -17,12 +17,17 @@ type run struct {
 	isDecided bool
 	// wasSuspended means that a bad sample or a clock step has suspended the delay.
 	wasSuspended bool
+	// isInterruption means that readings can be missing after the last one.
+	isInterruption bool
 	// heldMs counts the milliseconds in which a good reading held. The last consecutive ones are from startMs through
 	// endMs.
 	heldMs, startMs, endMs int64
 	// value and bound are those of the newest good reading.
 	value, bound float64
 }
+
+// interruption is the run that restarts delays where readings can be missing.
+var interruption = run{zone: zoneNeutral, isInterruption: true}
 
 // summary describes consecutive readings in constant space. Only its first run can continue earlier readings, and
 // only its last one later readings.
@@ -49,15 +54,21 @@ func (s *summary) startRun(next run) {
 }
 
 // interrupt makes delays restart after the summary's readings.
-func (s *summary) interrupt() { s.startRun(run{zone: zoneNeutral}) }
+func (s *summary) interrupt() { s.startRun(interruption) }
 
 // addSample appends a sample whose key follows that of s.last. z is its zone under the present rule.
 func (e *evaluation) addSample(s *summary, key *sortKey, sample *Sample, z zone) {
-	revision := max(key.revision, s.last.revision, e.findRevision(max(sample.TimeMs, key.acceptedMs)))
+	revision := max(key.revision, e.findRevision(max(sample.TimeMs, key.acceptedMs)))
+	if e.inheritsRevision(key, &s.last) || !e.recorder.engine.hasVersion4 {
+		revision = max(revision, s.last.revision)
+	}
 	r, engine := e.findRule(revision), e.recorder.engine
-	if r == nil && z == zoneAlarm {
+	switch {
+	case r == nil && engine.hasVersion4 && !e.canBeDiscarded(revision):
+		z = zoneNeutral
+	case r == nil && z == zoneAlarm:
 		z, e.undeterminedMs = zoneNeutral, cmp.Or(e.undeterminedMs, sample.TimeMs)
-	} else if r != nil && (r != e.rule || z == zoneNeutral) {
+	case r != nil && (r != e.rule || z == zoneNeutral):
 		class := e.classifyByRule(r, sample)
 		if z = class.zone; class.straddlesSet {
 			e.undeterminedMs = cmp.Or(e.undeterminedMs, sample.TimeMs)
@@ -112,6 +123,7 @@ func (e *evaluation) appendRun(s *summary, first *reading, next *run) {
 			tail.startMs = next.startMs
 		}
 		tail.endMs, tail.value, tail.bound = next.endMs, next.value, next.bound
+		tail.isInterruption = next.isInterruption
 	default:
 		s.startRun(*next)
 	}
@@ -122,7 +134,7 @@ func (e *evaluation) appendRun(s *summary, first *reading, next *run) {
 func (e *evaluation) holdLastReading(s *summary, next *reading, nextZone zone) {
 	distanceMs, isHeld := e.measureDistance(&s.last, next)
 	if r := e.editedRun; r != nil && s.last.revision < next.revision && next.revision == e.revision &&
-		r.startMs == s.last.timeMs {
+		r.startMs == s.last.timeMs && !s.tail.isInterruption {
 		s.startRun(*r)
 		s.last.revision = next.revision
 	}

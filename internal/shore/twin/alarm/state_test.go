@@ -19,7 +19,7 @@ func isFieldUnused(value reflect.Value, name string) bool {
 	switch value.Type() {
 	case reflect.TypeFor[run]():
 		isTiming := zone(value.FieldByName("zone").Uint()) >= zoneClear && !value.FieldByName("isDecided").Bool()
-		return !isTiming && name != "zone" && name != "isDecided"
+		return !isTiming && name != "zone" && name != "isDecided" && name != "isInterruption"
 	case reflect.TypeFor[summary]():
 		return name == "head" && !value.FieldByName("hasSeveralRuns").Bool()
 	case reflect.TypeFor[transition]():

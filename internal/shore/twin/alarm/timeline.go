@@ -98,6 +98,9 @@ func (e *evaluation) addSavedSample(index int, frame *Frame, sample *Sample, row
 			e.hasUnorderedSample = e.hasUnorderedSample || e.followsLossInLiveFrame(&key, frame.Ledger)
 			e.followLiveReadings(&key, frame.findAcceptedMs(row, column))
 		}
+		if e.inheritsRevision(&key, previous) && e.recorder.engine.hasVersion4 {
+			key.revision = previous.revision
+		}
 		e.addSample(&t.spans[index].summary, &key, sample, e.classify(sample).zone)
 	}
 }
@@ -214,7 +217,7 @@ func (e *evaluation) finishSpan(index int) {
 	if isLonger || e.last.precedes(&s.last.sortKey) {
 		e.last, e.tail = s.last, s.tail
 		if s.End.IsBefore(e.end) {
-			e.tail = run{zone: zoneNeutral}
+			e.tail = interruption
 		}
 	}
 }

@@ -18,7 +18,7 @@ type View struct {
 	PlanGeneration uint64
 	// LagLimits are those from which the alarms derive staleness.
 	LagLimits schema.LagLimits
-	// IsUpgraded is false until the Engine has executed a Command of version 3 or later, and HasVersion4 one of version 4.
+	// IsUpgraded and HasVersion4 are false until the Engine has executed a Command of at least version 3 and 4.
 	IsUpgraded, HasVersion4 bool
 	// Devices is ordered by name. The first has no name, and holds the link alarm.
 	Devices []*DeviceView

@@ -1,0 +1,117 @@
+package twin
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/alarmrule"
+	"twinsync.example/twinsync/internal/shore/twin/alarm"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+func TestFrameWithoutRowsKeepsTheFormerRule(t *testing.T) {
+	o := newOrderFixture(t, 0)
+	o.advance(2000)
+	o.setCondition("speed > 30")
+	o.advance(90_000)
+	o.reconnect()
+	o.save(o.live.encodeTimes())
+	o.backfill(o.device, startMs+1100, startMs+2100, 25)
+	o.expectEvents("raised 1100")
+}
+
+// The frames in a log of version 3 name the guard sets that its release derived.
+func TestEditOfVersion3KeepsThatVersionsGuards(t *testing.T) {
+	f := newFixture(t, Options{})
+	device := f.addCountingDevice("a")
+	live := device.startSegment(schema.High, false)
+	for _, threshold := range []int{20, 30} {
+		f.runNumber(10, time.Second, live)
+		command := alarm.Command{
+			Action: alarm.SetRules, LagLimits: schema.DefaultLagLimits(),
+			Rules: []alarmrule.Rule{{Name: "overspeed", Condition: fmt.Sprint("speed > ", threshold)}},
+		}
+		encoded := f.encodeAlarmCommand(command)
+		encoded[0][len(encoded[0])-len(command.Append(nil))] = 3
+		f.applyInput(Input{Commands: encoded})
+	}
+	f.advance(90_000)
+	f.restoreSnapshot(f.takeSnapshot())
+	f.save(live.encodeTimes())
+	expect.Equal(t, "guards", f.register(device).Controls[0].Guards, []float64{30})
+	expect.Equal(t, "HasVersion4", f.site.GetAlarms().HasVersion4, false)
+	f.executeAlarmCommand(alarm.Command{Action: alarm.SetLagLimits})
+	expect.Equal(t, "HasVersion4 after a command", f.site.GetAlarms().HasVersion4, true)
+}
+
+func TestNewRuleRaisesNoEarlierExcursion(t *testing.T) {
+	// The live value is fresh at the creation, or stale together with a live frame in transit.
+	for ageMs, isBackfill := range map[int64]bool{1000: true, 30_000: false} {
+		o := newOrderFixture(t, 0)
+		o.executeAlarmCommand(alarm.Command{Action: alarm.RemoveRules, RuleNames: []string{"overspeed"}})
+		o.advance(ageMs)
+		o.setCondition("speed > 20")
+		segment := o.live
+		if isBackfill {
+			segment = o.startBackfill(o.device)
+		}
+		o.save(segment.encodeNumber(startMs+1100, 25), segment.encodeNumber(startMs+1200, 10))
+		o.nowMs += tickMs
+		o.save(o.live.encodeNumber(o.nowMs, 25))
+		o.expectEvents(fmt.Sprint("raised ", o.nowMs-startMs))
+		expect.Equal(t, "undetermined", slices.Contains(o.listEventTimes("undetermined"), 1100), false)
+	}
+}
+
+func TestDelayOfAnEditedRuleRestartsAtAGap(t *testing.T) {
+	o := newOrderFixture(t, 0)
+	o.executeAlarmCommand(alarm.Command{
+		Action: alarm.SetRules,
+		Rules:  []alarmrule.Rule{{Name: "overspeed", Condition: "speed > 5", OnDelay: time.Second}},
+	})
+	o.advance(2000)
+	o.reconnect()
+	o.runNumber(0, time.Second, o.live)
+	o.expectEvents()
+}
+
+func TestFutureTimestampMovesNoLaterReadingPastAnEdit(t *testing.T) {
+	o := newOrderFixture(t, 0)
+	o.advance(30_000)
+	o.setCondition("speed > 30")
+	segment := o.startBackfill(o.device)
+	segment.nextRows = schema.FrameRows{IsStated: true, Start: 11, End: 12}
+	message := segment.encodeNumber(startMs+hourMs, 10)
+	frame := message.Payload[len(segment.header.Append(nil)):]
+	segment.header.TimestampScope = 1
+	message.Payload = append(protocol.AppendRowTags(segment.header.Append(nil), []protocol.RowTag{{Index: 11}}),
+		frame...)
+	o.save(message)
+	o.backfill(o.device, startMs+1200, startMs+1300, 25)
+	o.expectEvents("raised 1200")
+}
+
+func TestEditFollowsALiveValueWhoseClockIsAhead(t *testing.T) {
+	o := newOrderFixture(t, 0)
+	o.live.parameters.Level = 1
+	for index, number := range []float64{10, 10, 18, 10} {
+		o.save(o.live.encodeNumber(startMs+1100+int64(index)*tickMs, number))
+	}
+	o.setCondition("speed > 15")
+	o.backfill(o.device, startMs+1100, startMs+1300, 10)
+	o.backfill(o.device, startMs+1300, startMs+1400, 18)
+	o.expectEvents()
+}
+
+func TestBackfillThatLacksTheGuardOfANarrowedRuleIsSentAgain(t *testing.T) {
+	o := newOrderFixture(t, 0)
+	o.advance(2000)
+	o.setCondition("site/b/speed > 20")
+	output := o.apply(o.startBackfill(o.device).encodeNumber(startMs+1100, 20.001))
+	expect.Equal(t, "rejected message count", len(output.Rejected), 1)
+	expect.Equal(t, "controls", o.register(o.device).Controls, []protocol.ChannelControl{{Guards: []float64{20}}})
+}
