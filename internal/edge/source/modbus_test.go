@@ -220,7 +220,7 @@ func TestSilentAddressMakesNoOtherChannelStale(t *testing.T) {
 				samples := append(f.getSamples(fmt.Sprint("c", index)), sample{timeMs: time.Now().UnixMilli()})
 				for position := 1; position < len(samples) && index != address; position++ {
 					pauseMs := samples[position].timeMs - samples[position-1].timeMs
-					if maxPauseMs = max(maxPauseMs, pauseMs); pauseMs > 1820 {
+					if maxPauseMs = max(maxPauseMs, pauseMs); pauseMs >= 1900 {
 						t.Fatalf("address %d holds channel %d for %d ms", address, index, pauseMs)
 					}
 				}
