@@ -13,7 +13,7 @@ The live value belongs to the revision of its timestamp.
 
 **Other options:** Adding that revision only for a fresh value left the stale live frames wrong.
 
-**Test:** `TestNewRuleRaisesNoEarlierExcursion`, `TestRuleEditsUnderRandomFaults`.
+**Test:** `TestNewRuleRaisesNoEarlierExcursion`.
 
 **Cost:** Like an edit, a new rule reaches a stream whose clock is behind only when its timestamps pass the creation, or
 after a minute plus the stale limit.

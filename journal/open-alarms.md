@@ -2,10 +2,8 @@
 
 ## Open
 
-- **A narrowed pattern.** If an edit takes a stream out of a rule during an outage, its earlier readings are not
-  evaluated, as after the rule's removal. Not attempted: a retired alarm would have to read frames of the present channel
-  list up to the edit.
-- **An edit that starts a delay.** It covers the readings between the fresh live value and the edit.
+- **A new rule on a stream that was never live** evaluates live frames in transit from before its creation. Excluding
+  them by timestamp was tried: seed 200331 then missed excursions with timestamps ten years behind.
 - **A re-added device** can repeat alarms after a restore if its lane had pending rows at the removal.
 - **A change of leader** during an outage of Alertmanager keeps each alarm's last raise and those of the last 10 minutes.
   Earlier ones are only in the journal. The position of each Alertmanager would have to be replicated.

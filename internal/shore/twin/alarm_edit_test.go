@@ -71,9 +71,9 @@ func TestDelayOfAnEditedRuleRestartsAtAGap(t *testing.T) {
 	o := newOrderFixture(t, 0)
 	o.executeAlarmCommand(alarm.Command{
 		Action: alarm.SetRules,
-		Rules:  []alarmrule.Rule{{Name: "overspeed", Condition: "speed > 5", OnDelay: time.Second}},
+		Rules:  []alarmrule.Rule{{Name: "overspeed", Condition: "speed > 5", OnDelay: 300 * time.Millisecond}},
 	})
-	o.advance(2000)
+	o.advance(700)
 	o.reconnect()
 	o.runNumber(0, time.Second, o.live)
 	o.expectEvents()
@@ -114,4 +114,14 @@ func TestBackfillThatLacksTheGuardOfANarrowedRuleIsSentAgain(t *testing.T) {
 	output := o.apply(o.startBackfill(o.device).encodeNumber(startMs+1100, 20.001))
 	expect.Equal(t, "rejected message count", len(output.Rejected), 1)
 	expect.Equal(t, "controls", o.register(o.device).Controls, []protocol.ChannelControl{{Guards: []float64{20}}})
+}
+
+func TestNewRuleIgnoresEarlierLiveFramesOfAStreamThatWasNeverLive(t *testing.T) {
+	f, segment := newAlarmFixture(t, overspeedRule)
+	segment.nextRows = schema.FrameRows{IsStated: true, End: 1}
+	f.save(segment.encodeNumber(f.nowMs-10_000, 25))
+	if f.getAlarm("a", "overspeed").IsUnacknowledged {
+		t.Skip("known issue: a new rule evaluates the stale live frames of a stream that was never live")
+	}
+	t.Error("the known issue is fixed; make this an ordinary test")
 }
