@@ -91,7 +91,7 @@ func (s *simulation) logAlarms(site *twin.Site) (counts AlarmCounts, err error) 
 		case alarm.EventRaised, alarm.EventCleared:
 			journal.IsRemoved, journal.Transitions = false, append(journal.Transitions, check.AlarmTransition{
 				TimeMs: event.EffectiveMs, IsRaised: event.Kind == alarm.EventRaised, IsActive: event.Alarm.IsActive,
-				MayBeRepeat: slices.Contains(markedTimesMs[key], event.EffectiveMs),
+				MayBeRepeat: !s.ChecksMarkedRepeats && slices.Contains(markedTimesMs[key], event.EffectiveMs),
 			})
 		case alarm.EventRemoved:
 			journal.IsRemoved = true

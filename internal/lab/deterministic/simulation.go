@@ -84,6 +84,8 @@ type Options struct {
 	ChecksUnorderedLosses bool
 	// ChecksAllSkips makes ChecksWindows look up every skipped reading. It is off for the same reason.
 	ChecksAllSkips bool
+	// ChecksMarkedRepeats rejects a repeated raise even if the journal marks it as a possible repeat.
+	ChecksMarkedRepeats bool
 	// IgnoresP4 is for a run that leaves neither a disk nor a clock that knows the as-of times from before a restore.
 	IgnoresP4 bool
 	// WipesForeignDisks adds an operator who empties a replica's old disk once it reports another deployment's data.

@@ -1,6 +1,7 @@
 package deterministic
 
 import (
+	"strings"
 	"testing"
 
 	"twinsync.example/twinsync/internal/lab/check"
@@ -25,6 +26,17 @@ func TestReplacedSpoolWithOnlyRefusedRowsLeavesAnUncertainGap(t *testing.T) {
 	result, err := runStressed(t.Context(), options)
 	if count := result.UnreportedSkips; count > 0 && result.Violations == (check.Violations{UnreportedSkips: count}) {
 		t.Skipf("expected failure: %v", err)
+	}
+	expect.NoError(t, err)
+}
+
+func TestTwoCopiesOfADiskRepeatNoAlarm(t *testing.T) {
+	t.Parallel()
+	options := newAlarmOptions(200050, addDeviceActions)
+	options.ChecksMarkedRepeats = true
+	_, err := runStressed(t.Context(), options)
+	if err != nil && strings.Contains(err.Error(), "raised again") {
+		t.Skipf("expected failure: %.300v", err)
 	}
 	expect.NoError(t, err)
 }
