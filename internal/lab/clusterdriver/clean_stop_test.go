@@ -132,3 +132,19 @@ func TestCrashWhileAnotherReplicaIsDownStopsTheSite(t *testing.T) {
 	s.kill(second)
 	s.requireUnverifiedDisk(second)
 }
+
+func TestCleanRestartsInTurnNeedNoPause(t *testing.T) {
+	for seed := range uint64(8) {
+		s, leader, second, third := startSite(t, seed)
+		s.kill(leader)
+		s.run(2 * time.Second)
+		for _, h := range []*host{second, third, second, third, second, third} {
+			s.stopCleanly(h)
+			s.run(time.Second)
+			s.start(h)
+			s.runUntil("the replica was ready", 5*time.Second, func() bool { return s.getStatus(h, site).Ready })
+		}
+		s.start(leader)
+		s.checker.checkConvergence()
+	}
+}

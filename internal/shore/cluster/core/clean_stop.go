@@ -21,17 +21,30 @@ func (n *Node) SealCleanStop() storage.Write {
 		if r.err != nil || r.recovery.state != recovered || r.appender.state != appending || !r.hasStableMembership() {
 			continue
 		}
-		for _, voter := range r.getMembership().Voters {
-			if r.hasMemberFlag(voter, flagRecovered) {
-				r.log.SetCleanStop(storage.CleanStop{
-					Witness: voter, ProcessCount: n.findMemberPeer(voter).ownProcessCount,
-					MembershipIndex: r.getMembership().Index,
-				})
-				break
-			}
+		if witness := r.chooseCleanStopWitness(); witness != 0 {
+			r.log.SetCleanStop(storage.CleanStop{
+				Witness: witness, ProcessCount: n.findMemberPeer(witness).ownProcessCount,
+				MembershipIndex: r.getMembership().Index,
+			})
+			r.logger.Info("stopping cleanly; the next start needs only the witness, if that keeps running",
+				"witness", n.getNodeName(witness))
 		}
 	}
 	return n.disk.Seal(n.clock.GetState(n.now))
+}
+
+// chooseCleanStopWitness returns another voter that is running, or 0. The proof needs only that voter's process count,
+// so one whose last report predates its recovery serves too.
+func (r *replica) chooseCleanStopWitness() (witness uint64) {
+	for _, voter := range r.getMembership().Voters {
+		if r.hasMemberFlag(voter, flagRecovered) {
+			return voter
+		}
+		if report, _ := r.getRecentReport(r.node.findMemberPeer(voter)); report.memberID == voter {
+			witness = voter
+		}
+	}
+	return witness
 }
 
 // provesCleanStop reports whether p's answer shows that no process has run since the disk's clean stop.
