@@ -21,6 +21,9 @@ const (
 	maxRefusalBackoff = 16 * time.Second
 	// timeReportCount is how often a new session carries the gateway's time, since a datagram may be lost.
 	timeReportCount = 3
+	// laterTimeReportCount reports follow at timeReportInterval. They confirm the time that the replicas have begun.
+	laterTimeReportCount = 5
+	timeReportInterval   = 6 * time.Second
 )
 
 // replicaSession keeps a DTLS session to one replica. A restarted replica sends no error, so
@@ -36,6 +39,7 @@ type replicaSession struct {
 	// The same lock guards the rest. refusalBackoff is 0 once the replica has answered in a session.
 	refusalBackoff, dialTime time.Duration
 	unsentTimeReportCount    int
+	nextTimeReport           time.Duration
 }
 
 // listReplicas returns the nodes that host the site. A configured address takes precedence over
@@ -122,10 +126,13 @@ func (s *replicaSession) reportTime() {
 	g := s.gateway
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if s.unsentTimeReportCount == 0 || s.connection == nil || g.isIsolated {
+	if s.unsentTimeReportCount == 0 || clock.Now() < s.nextTimeReport || s.connection == nil || g.isIsolated {
 		return
 	}
 	s.unsentTimeReportCount--
+	if s.unsentTimeReportCount <= laterTimeReportCount {
+		s.nextTimeReport = clock.Now() + timeReportInterval
+	}
 	interval, _ := g.core.sender.GetClusterTime(clock.Now())
 	if timeMs := interval.GetMidpointMs(); time.Since(time.UnixMilli(timeMs)).Abs() <= clock.MaxSkew/2 {
 		s.connection.SendGatewayTime(timeMs)
@@ -194,7 +201,7 @@ func (s *replicaSession) dial(ctx context.Context, ticks <-chan time.Time) {
 	}
 	g.logger.Info("connected to a replica", "replica", s.endpoint.Name)
 	s.setConnection(connection)
-	s.unsentTimeReportCount = timeReportCount
+	s.unsentTimeReportCount, s.nextTimeReport = timeReportCount+laterTimeReportCount, 0
 	g.workers.Go(func() { s.readAcks(ctx, connection) })
 }
 

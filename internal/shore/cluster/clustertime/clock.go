@@ -178,6 +178,8 @@ func (c *Clock) Observe(now time.Duration, name string, reading Stamp) {
 	}
 	if reading.Era > c.era {
 		c.step = stepState{delay: reading.StepDelay, deadline: now + reading.StepPeriodLeft}
+	} else if reading.Era == c.era && reading.StepPeriodLeft == 0 {
+		c.step.deadline = min(c.step.deadline, now) // a gateway may have confirmed the era to that peer alone
 	}
 	c.synchronize(now, reading.Time, reading.Era)
 }
@@ -343,8 +345,8 @@ func (c *Clock) trackLead(now, elapsed time.Duration, leadMs int64) Lead {
 	step.duration += elapsed
 	hasWitness := slices.ContainsFunc(step.witnessLeadsMs, func(witnessMs int64) bool {
 		return getDistance(witnessMs, step.leadMs) <= clock.MaxSkew.Milliseconds()
-	})
-	if step.duration < step.delay && (!hasWitness || step.duration < repairStepDelay) {
+	}) || c.witness.confirmsTime(now, c.GetTimeMs(now)+step.leadMs)
+	if step.duration < step.delay && (!hasWitness || step.duration < repairStepDelay || now >= step.deadline) {
 		if isFirstWarning {
 			return Lead{Ms: step.leadMs}
 		}

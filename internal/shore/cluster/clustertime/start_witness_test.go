@@ -48,3 +48,49 @@ func TestRightClocksUndoAStartAheadThatNoGatewayWitnessed(t *testing.T) {
 		t.Skipf("expected failure: cluster time is %d ms ahead", leadMs)
 	}
 }
+
+// reportGatewayTime lets the first node hear a gateway whose time has gatewayError.
+func (c *cluster) reportGatewayTime(gatewayError time.Duration) {
+	c.clocks[0].ObserveGatewayTime(c.now, epochMs+(c.now+gatewayError).Milliseconds())
+}
+
+func TestClocksThatJumpAheadAfterAConfirmedStartDoNotMoveClusterTime(t *testing.T) {
+	c := startCluster()
+	for range 2 {
+		c.reportGatewayTime(-300 * time.Millisecond)
+		c.run(10 * time.Second)
+	}
+	c.restart(0)
+	c.wallError = time.Hour
+	for _, clock := range c.clocks {
+		clock.ObserveWitnesses(c.now, clock.GetEra(), []int64{time.Hour.Milliseconds()})
+	}
+	c.run(2 * stepDelay)
+	c.expectError(t, "a fault of the time server", 0)
+	if c.refusedStepMs == 0 {
+		t.Error("no node has reported the lead")
+	}
+}
+
+func TestDelayedReportsDoNotConfirmAStartWithSlowClocks(t *testing.T) {
+	c := restartWithGateways(-5 * time.Second)
+	c.run(startWitnessTimeout)
+	for range 3 {
+		c.reportGatewayTime(-5 * time.Second)
+		c.run(300 * time.Millisecond)
+	}
+	c.wallError = 0
+	c.run(stepDelay + time.Second)
+	c.expectError(t, "the repair", 0)
+}
+
+func TestRunningGatewayConfirmsARepairAfterALinkOutage(t *testing.T) {
+	c := restartWithGateways(-time.Minute)
+	c.run(2 * witnessPeriod)
+	c.reportGatewayTime(0)
+	c.run(time.Minute)
+	c.expectError(t, "the gateway's report alone", -time.Minute)
+	c.wallError = 0
+	c.run(repairStepDelay + time.Second)
+	c.expectError(t, "the repair", 0)
+}
