@@ -56,7 +56,10 @@ type Machine struct {
 	statuses []protocol.GatewayStatus
 }
 
-var _ core.ClockWitness = (*Machine)(nil)
+var (
+	_ core.ClockWitness = (*Machine)(nil)
+	_ core.Digester     = (*Machine)(nil)
+)
 
 // NewMachine returns the state machine of a site without data.
 func NewMachine(site string, storage store.Store, options twin.Options, logger *slog.Logger) *Machine {
@@ -125,6 +128,9 @@ func (m *Machine) Apply(entry cluster.Entry) error {
 	m.Demux.Publish(entry.TimeMs)
 	return nil
 }
+
+// GetDigest implements core.Digester.
+func (m *Machine) GetDigest() uint64 { return m.Twin.GetDigest() }
 
 // ListClockLeadsMs implements core.ClockWitness with the devices' health.
 func (m *Machine) ListClockLeadsMs() (leadsMs []int64) {

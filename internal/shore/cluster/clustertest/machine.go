@@ -96,6 +96,9 @@ func (m *Machine) Apply(entry core.Entry) error {
 	return err
 }
 
+// GetDigest implements core.Digester.
+func (m *Machine) GetDigest() uint64 { return uint64(m.GetState().Checksum) }
+
 // Snapshot implements core.StateMachine.
 func (m *Machine) Snapshot() (func(io.Writer) error, error) {
 	state := m.GetState()

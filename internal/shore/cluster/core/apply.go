@@ -28,6 +28,10 @@ type applier struct {
 	version uint64
 	// jobAgreement belongs to the jobs of queue, and agreement is its value after the last finished one.
 	agreement, jobAgreement storage.Agreement
+	// digests and jobDigests are related likewise. They are ordered by index, and replaced, never modified.
+	digests, jobDigests []stateDigest
+	// isOutvoted means that both other voters have contradicted one of digests.
+	isOutvoted bool
 }
 
 type committedEntry struct {
@@ -107,6 +111,7 @@ func (a *applier) applyEntries(log *storage.Log, entries []committedEntry) (lead
 		if err := a.machine.Apply(entry.Entry); err != nil {
 			return nil, fmt.Errorf("entry %d: %w", entry.Index, err)
 		}
+		a.recordDigest(entry.Index)
 		if witness, isWitness := a.machine.(ClockWitness); isWitness && entry.Era == entries[len(entries)-1].Era {
 			leadsMs = append(leadsMs, witness.ListClockLeadsMs()...)
 		}
@@ -139,7 +144,7 @@ func (a *applier) submitUpdate(target storage.Snapshot, update func() error, com
 	n := a.replica.node
 	n.clock.Advance(n.now, target.TimeMs)
 	a.replica.submitMachineJob(&a.queue, update, func() {
-		a.index, a.timeMs, a.agreement = target.Index, target.TimeMs, a.jobAgreement
+		a.index, a.timeMs, a.agreement, a.digests = target.Index, target.TimeMs, a.jobAgreement, a.jobDigests
 		complete()
 		a.replica.reads.releaseApplied()
 	})
@@ -149,13 +154,14 @@ func (a *applier) submitUpdate(target storage.Snapshot, update func() error, com
 func (a *applier) restoreState(snapshot storage.Snapshot, prepare func() error, complete func()) {
 	a.submitUpdate(snapshot, func() (err error) {
 		a.jobAgreement = storage.Agreement{ApplyVersion: a.version} // that of the initial state
+		a.jobDigests = nil
 		if err := prepare(); err != nil || snapshot.FileID == 0 {
 			return err
 		}
 		a.jobAgreement, err = a.replica.node.disk.ReadState(snapshot.FileID, a.machine.Restore)
 		return err
 	}, func() {
-		a.era = 0
+		a.era, a.isOutvoted = 0, false
 		complete()
 	})
 }

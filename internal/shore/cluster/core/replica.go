@@ -108,6 +108,7 @@ func (r *replica) maintain() {
 		return
 	}
 	r.lineage.bootstrapIfNew()
+	r.applier.compareDigests()
 	r.snapshots.startIfDue()
 	r.sender.checkTimeouts()
 	r.receiver.checkTimeout()

@@ -40,6 +40,7 @@ type report struct {
 	membership storage.Membership
 	// lastChangeIndex is that of the last membership change in the log, committed or not.
 	lastChangeIndex uint64
+	digest          stateDigest
 }
 
 func (r report) has(flag reportFlags) bool { return r.flags&flag != 0 }
@@ -47,7 +48,8 @@ func (r report) has(flag reportFlags) bool { return r.flags&flag != 0 }
 func (r report) appendTo(dst []byte) []byte {
 	dst = append(wire.AppendUint64(r.lineage.AppendTo(wire.AppendString(dst, r.site)), r.memberID), byte(r.flags))
 	dst = r.membership.AppendTo(r.last.AppendTo(binary.AppendUvarint(dst, r.term)))
-	return binary.AppendUvarint(dst, r.lastChangeIndex)
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, r.lastChangeIndex), r.digest.index)
+	return wire.AppendUint64(dst, r.digest.value)
 }
 
 func parseReports(payload []byte) ([]report, error) {
@@ -63,6 +65,7 @@ func parseReports(payload []byte) ([]report, error) {
 			last:            storage.ReadPosition(reader),
 			membership:      storage.ReadMembership(reader),
 			lastChangeIndex: reader.ReadUvarint(),
+			digest:          stateDigest{reader.ReadUvarint(), reader.ReadUint64()},
 		})
 	}
 	return reports, reader.Err()
@@ -87,7 +90,7 @@ func (r *replica) getReport() report {
 	dispatched, lastChangeIndex := r.applier.dispatched, r.log.LastChangeIndex
 	result := report{
 		site: r.site, lineage: r.log.Lineage, term: r.raft.term, last: r.log.Last, membership: dispatched.Membership,
-		lastChangeIndex: lastChangeIndex,
+		lastChangeIndex: lastChangeIndex, digest: r.applier.getReportedDigest(),
 	}
 	if r.recovery.isMemberIDDurable {
 		result.memberID = r.log.MemberID

@@ -125,6 +125,8 @@ func (e statusExplainer) explainUnready() string {
 		return "cluster time is unknown until a running node or three wall clocks are heard"
 	case !r.raft.hasLeader():
 		return e.explainMissingLeader()
+	case r.applier.isOutvoted:
+		return "its state differs from that of both other replicas, and it waits to copy a ready leader"
 	case r.applier.isDiverged():
 		return "its state can differ after the upgrade, and it waits for its turn to copy a ready leader; " +
 			"if no replica is ready, see `twinsync recover --help`"

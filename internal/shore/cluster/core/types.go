@@ -62,6 +62,12 @@ type StateMachine interface {
 	Restore(io.Reader) error
 }
 
+// Digester is a StateMachine whose replicas compare their states.
+type Digester interface {
+	// GetDigest quickly summarizes the state. It must be the same after a Snapshot and a Restore.
+	GetDigest() uint64
+}
+
 // ClockWitness is a StateMachine that knows wall clocks outside shore.
 type ClockWitness interface {
 	// ListClockLeadsMs returns how far those that the last entry has reported are ahead of its cluster time.

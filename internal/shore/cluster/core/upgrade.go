@@ -55,11 +55,11 @@ func (a *applier) isAgreementDecided() bool {
 
 // hasAgreedState is false both before the decision and for a diverged replica.
 func (a *applier) hasAgreedState() bool {
-	return a.isAgreementDecided() && a.agreement.Own == a.agreement.Agreed
+	return a.isAgreementDecided() && !a.isDiverged()
 }
 
 func (a *applier) isDiverged() bool {
-	return a.isAgreementDecided() && a.agreement.Own != a.agreement.Agreed
+	return a.isAgreementDecided() && (a.agreement.Own != a.agreement.Agreed || a.isOutvoted)
 }
 
 // discardIfDiverged makes a diverged replica copy a ready leader. Its log is valid, so it votes until then. The site
@@ -73,7 +73,8 @@ func (l lineageTracker) discardIfDiverged() {
 		return flagRecovered
 	}
 	if r.applier.isDiverged() && r.mayDiscardLog(getRequiredFlag) {
-		r.logger.Warn("copying the site from the leader, because the states can differ after the upgrade")
+		r.logger.Warn("copying the site from the leader, because the states can differ",
+			"is_upgrade", !r.applier.isOutvoted)
 		l.discardLog(r.log.Lineage)
 	}
 }
