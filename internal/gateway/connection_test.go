@@ -5,6 +5,8 @@ import (
 	"net"
 	"testing"
 
+	"twinsync.example/twinsync/internal/link/dtls"
+	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/ops/pki"
 	"twinsync.example/twinsync/internal/protocol/lan"
 	"twinsync.example/twinsync/internal/testutil/expect"
@@ -48,4 +50,17 @@ func TestOneCredentialDoesNotExcludeOtherDevices(t *testing.T) {
 	}
 	stream, reader := f.connect(f.issuer.Issue(pki.RoleDevice, "fenmark", "wtg1"), lan.Append(nil, &testHello))
 	f.expectSaved(stream, reader, 0)
+}
+
+func TestGatewayKeepsDialingAConfiguredTwinWhileTheLinkIsDown(t *testing.T) {
+	t.Parallel()
+	f := newSocketFixture(t)
+	g := f.gateway
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.core.isLinkUp = false
+	g.placement = &dtls.Placement{Generation: 1, Replicas: []config.Endpoint{{Name: "lost-twin"}}}
+	expect.Equal(t, "isListed while the link is down", g.replicas[0].isListed(), true)
+	g.core.isLinkUp = true
+	expect.Equal(t, "isListed while the link is up", g.replicas[0].isListed(), false)
 }

@@ -89,12 +89,20 @@ func (s *replicaSession) stop() {
 	s.gateway.replicas[s.index] = nil
 }
 
+// isListed reports whether the node may host the site. While the link is down, no node can replace an outdated
+// placement, so the configured ones count too. The caller holds the lock.
+func (s *replicaSession) isListed() bool {
+	g := s.gateway
+	return slices.Contains(g.listReplicas(), s.endpoint) ||
+		!g.core.isLinkUp && slices.Contains(g.configured, s.endpoint)
+}
+
 // stopIfUnlisted stops a session to a node that no longer hosts the site, and reports whether the
 // session has stopped.
 func (s *replicaSession) stopIfUnlisted(ctx context.Context) bool {
 	s.gateway.mutex.Lock()
 	defer s.gateway.mutex.Unlock()
-	if ctx.Err() == nil && !slices.Contains(s.gateway.listReplicas(), s.endpoint) {
+	if ctx.Err() == nil && !s.isListed() {
 		s.stop()
 	}
 	return ctx.Err() != nil

@@ -24,7 +24,7 @@ type directory struct {
 	topology   config.Topology
 	placements []api.Placement
 	groups     map[string]*cluster.Group
-	// removedGroups holds the replicas of removed sites that the topology places on this node.
+	// removedGroups holds the replicas of removed sites, also those that are moving away.
 	removedGroups []*cluster.Group
 }
 
@@ -33,11 +33,11 @@ type directory struct {
 func newDirectory(nodeName string, topology config.Topology, groups []*cluster.Group) *directory {
 	result := &directory{topology: topology, groups: map[string]*cluster.Group{}}
 	for _, group := range groups {
-		site, _ := topology.FindStoredSite(group.Site())
+		site, isStored := topology.FindStoredSite(group.Site())
 		isPlaced := slices.Contains(site.Replicas, nodeName)
 		if _, isPlanned := topology.FindSite(group.Site()); isPlanned && (isPlaced || group.Status().Ready) {
 			result.groups[group.Site()] = group
-		} else if isPlaced {
+		} else if isStored && !isPlanned {
 			result.removedGroups = append(result.removedGroups, group)
 		}
 	}
@@ -60,8 +60,13 @@ func (n *Node) ListSites() []api.Placement { return n.directory.Load().placement
 
 // ListUnreadyRemovedSites implements server.Backend.
 func (n *Node) ListUnreadyRemovedSites() (sites []*apiv1.SiteError) {
-	for _, group := range n.directory.Load().removedGroups {
-		if status := group.Status(); !status.Ready {
+	current := n.directory.Load()
+	for _, group := range current.removedGroups {
+		site, _ := current.topology.FindStoredSite(group.Site())
+		if !slices.Contains(site.Replicas, n.credential.Node) {
+			sites = append(sites, &apiv1.SiteError{Site: group.Site(), Reason: fmt.Sprintf(
+				"the site is removed, and replica %s is still moving to another twin", n.credential.Node)})
+		} else if status := group.Status(); !status.Ready {
 			sites = append(sites, &apiv1.SiteError{Site: group.Site(), Reason: fmt.Sprintf(
 				"the site is removed, and its copy on %s is not ready: %s", n.credential.Node, status.Reason)})
 		}

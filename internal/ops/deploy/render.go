@@ -219,7 +219,8 @@ func (r *renderer) renderGateways(plan *Plan, site Site) error {
 	placed, _ := r.next.Topology.FindSite(site.Name)
 	var replicas []config.Endpoint
 	for _, twin := range plan.Twins {
-		if slices.Contains(placed.Replicas, twin.Name) {
+		// A drained twin serves until its replicas have moved, and shore does not know its link_address.
+		if slices.Contains(placed.Replicas, twin.Name) || twin.Drain && twin.LinkAddress != "" {
 			replicas = append(replicas, config.Endpoint{
 				Name: twin.Name, Address: cmp.Or(twin.LinkAddress, twin.GetNode().LinkAddress),
 			})
