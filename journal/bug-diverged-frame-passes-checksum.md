@@ -14,7 +14,7 @@ entries and deferred blocks of earlier releases still decode.
 
 **Options and cost:** A stored or unshared frame has 2 bytes more, and a block that shares its checksum 21 bits. With
 600 simulated devices, a collapse from 4,000 to 260 kbps finds more bytes in flight: `high` lagged 2.1 to 2.8 s, flagged
-stale, on 4 of 8 seeds, and on none before. `TestP5CollapseOfTheRateWidensAtOnce` has that as an expected failure. Two
+stale, on 4 of 8 seeds, and on none before. That has [its own entry](bug-collapse-repairs-single-row-frames.md). Two
 weaknesses of the allocator also showed, and are fixed: it discounted a lasting underestimate of frame sizes, and chose
 short frames for a rate that late ticks could not send. Subtracting the shared checksum from the expected sizes, and
 dropping the tolerance of the criteria, did not help.

@@ -54,6 +54,7 @@ func (c *Core) reallocate(now time.Duration) {
 		SizeError: c.requester.sizeMeter.getError(), HighSizeError: c.requester.highSizeMeter.getError(),
 		Queued: c.measureQueues(now), Lanes: input.Lanes,
 	}
+	input.IsHolding = c.sender.IsHolding()
 	input.UnusedShare = c.tickMeter.unusedShare
 	input.HasBackfill = c.isBackfillLimitedByLink()
 	for priority := range input.Lanes {

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -34,19 +33,12 @@ func TestP5CollapseOfTheRateWidensAtOnce(t *testing.T) {
 			if elapsed := s.runUntil(5*time.Second, s.isDegraded); elapsed > 1100*time.Millisecond {
 				t.Errorf("the first lane was widened after %v, expected at most 500 ms after the round trip", elapsed)
 			}
-			kbps := convertToKbps(s.cores[0].sender.GetCapacity())
-			s.run(10 * time.Second)
-			// Both misses are costs of the 32-bit checksum; see journal/bug-diverged-frame-passes-checksum.md.
-			if lag := slices.Max(s.lags[schema.High]); sampleBits == 1.5 && lag == 2100*time.Millisecond {
-				t.Skipf("expected failure: the high lag reaches %v, expected at most 2s", lag)
-			}
-			s.expectLag(schema.High, 1, 2*time.Second)
 			// At 1.5 bits the first estimate is above the link's rate for another 200 ms.
-			if sampleBits == 1 && kbps == 262 {
-				t.Skipf("expected failure: the capacity is %v kbps at the first widening, expected at most 260", kbps)
-			} else if sampleBits == 1 && kbps > 260 {
+			if kbps := convertToKbps(s.cores[0].sender.GetCapacity()); sampleBits == 1 && kbps > 260 {
 				t.Errorf("the capacity is %v kbps at the first widening, expected at most 260", kbps)
 			}
+			s.run(10 * time.Second)
+			s.expectLag(schema.High, 1, 2*time.Second)
 		})
 	}
 }

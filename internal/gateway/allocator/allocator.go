@@ -57,6 +57,8 @@ type Input struct {
 	ChunkOverhead float64
 	LossRate      float64
 	IsFaded       bool
+	// IsHolding means that the link's queue may be growing, so Rate can be far too high.
+	IsHolding bool
 	// HasBackfill gives the link's spare capacity to backfill instead of short frames and copies. Leases stay.
 	HasBackfill bool
 	// TransitTime is the time from a request until its frame is saved. RepairTime includes the repair of a loss.
@@ -155,6 +157,9 @@ func (p *plan) buildResult() Result {
 	result.AllowsLeases = p.now >= p.leaseTime
 	if p.input.HasBackfill && !result.IsDegraded {
 		chosen = backfillTier
+	}
+	if p.input.IsHolding {
+		chosen.highShare = max(chosen.highShare, holdingHighShare)
 	}
 	result.CopyCount, result.BatchDelay = max(chosen.copyCount, p.getReservedCopyCount()), chosen.batchDelay
 	span := p.chooseSpan()

@@ -29,6 +29,10 @@ var tiers = []tier{
 // nothing, and leave less buffer for the next peak (journal/record-recovery.md).
 var backfillTier = tier{1, 0.4, 0, 30 * time.Millisecond}
 
+// holdingHighShare is the least highShare during Input.IsHolding. Frames of single rows are mostly overhead, which a
+// collapsed link would drop and then have to repair.
+const holdingHighShare = 0.1
+
 func (p *plan) getInterval(item tier, priority schema.Priority) float64 {
 	share := item.otherShare
 	if priority == schema.High {

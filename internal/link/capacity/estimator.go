@@ -123,7 +123,12 @@ func (e *Estimator) GetJitter() time.Duration { return convertSeconds(e.history.
 func (e *Estimator) IsFaded() bool { return e.getLinkCapacity() < e.ceiling }
 
 func (e *Estimator) getLinkCapacity() float64 {
-	return min(e.rate*(1-min(max(e.rateError, minMargin), maxMargin)), e.ceiling)
+	margin := e.rateError
+	if e.state == Draining {
+		// No packet has been sent at the new rate and acknowledged yet, and too high a rate would refill the queue.
+		margin *= 2
+	}
+	return min(e.rate*(1-min(max(margin, minMargin), maxMargin)), e.ceiling)
 }
 
 // GetCapacity returns this gateway's share of the capacity.
