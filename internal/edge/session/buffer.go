@@ -28,6 +28,11 @@ type rowInfo struct {
 	startsResumption bool
 }
 
+// endsFrameOf reports whether the row cannot share the parameters of a frame that starts with first.
+func (r *rowInfo) endsFrameOf(first *rowInfo) bool {
+	return r.isTimeEstimated != first.isTimeEstimated || r.skip > first.skip
+}
+
 // rowBuffer holds a lane's rows until the gateway requests them.
 type rowBuffer struct {
 	schema.RowTable
@@ -95,7 +100,7 @@ func (b *rowBuffer) countResumedRows() (count int) {
 // limitToOneFrame returns how many of the first rowCount rows can share the parameters of a frame.
 func (b *rowBuffer) limitToOneFrame(rowCount int) int {
 	for count, info := range b.infos[:rowCount] {
-		if info.isTimeEstimated != b.infos[0].isTimeEstimated || info.skip > b.infos[0].skip {
+		if info.endsFrameOf(&b.infos[0]) {
 			return count
 		}
 	}

@@ -6,14 +6,20 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 )
 
-// decimate removes from the buffer every sample that is neither its channel's newest nor an event. History takes a
-// channel whose interval exceeds the frame's advance to have skipped only within that advance, so its samples from
-// before sentNewestMs stay too.
+// decimate removes from the buffer every sample that is neither its channel's newest in a frame nor an event. History
+// takes a channel whose interval exceeds the frame's advance to have skipped only within that advance, so its samples
+// from before sentNewestMs stay too.
 func (l *lane) decimate() {
 	buffer, overrides := &l.buffer, l.overrides
 	var advanceMs int64
 	if len(buffer.Times) > 0 {
 		advanceMs = max(slices.Max(buffer.Times)-l.sentNewestMs, 0)
+	}
+	var frameStarts []int
+	for row, first := 1, 0; row < len(buffer.infos); row++ {
+		if buffer.infos[row].endsFrameOf(&buffer.infos[first]) {
+			frameStarts, first = append(frameStarts, row), row
+		}
 	}
 	for column := range l.Channels {
 		isSlow := l.Channels[column].Interval.Milliseconds() > advanceMs
@@ -24,6 +30,9 @@ func (l *lane) decimate() {
 		// skippable is the index of the previous sample, if that is in the buffer and no event.
 		previous, skippable := l.sentValues[column], -1
 		for index := column; index < len(buffer.Values); index += buffer.Width {
+			if slices.Contains(frameStarts, index/buffer.Width) {
+				skippable = -1
+			}
 			current := schema.QualifiedValue{Quality: buffer.Qualities[index], Value: buffer.Values[index]}
 			if current.Quality == schema.Absent {
 				continue

@@ -91,3 +91,14 @@ func TestRefusedRowsAfterDroppedLiveRowsRepeatNoAlarmUnmarked(t *testing.T) {
 	_, err := runStressed(t.Context(), newCapacityOptions(7000002, false))
 	expect.NoError(t, err)
 }
+
+// In 7001006 the clock steps back among dropped rows. In 7001022 a skip splits the rows of a decimated frame.
+func TestDroppedRowsReadAsLost(t *testing.T) {
+	for _, seed := range []uint64{7001006, 7001022} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			_, err := runStressed(t.Context(), newCapacityOptions(seed, false))
+			expect.NoError(t, err)
+		})
+	}
+}
