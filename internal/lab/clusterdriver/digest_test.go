@@ -25,7 +25,7 @@ func (s *simulation) requireOnlyCopyOn(corrupt *host) {
 	})
 	s.checker.checkConvergence()
 	for _, h := range s.hosts {
-		expect.Equal(s.test, h.name+" has copied the site", s.getStatus(h, site).Counters.RejoinCount > 0, h == corrupt)
+		expect.Equal(s.test, h.name+" has copied the site", s.getStatus(h, site).RejoinCount > 0, h == corrupt)
 	}
 }
 

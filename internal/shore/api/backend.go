@@ -11,7 +11,8 @@ type Backend interface {
 	ListSites() []Placement
 	// GetReplica returns this node's replica of site, if it has one.
 	GetReplica(site string) (Replica, bool)
-	// ListUnreadyRemovedSites describes this node's replicas of removed sites that are unready or moving. Nobody reads them,
+	// ListUnreadyRemovedSites describes this node's replicas of removed sites that are unready or moving.
+	// Nobody reads them,
 	// but whoever replaces disks must wait for them.
 	ListUnreadyRemovedSites() []*apiv1.SiteError
 }
