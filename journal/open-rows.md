@@ -46,3 +46,10 @@ In each case, two executions leave the same bytes on the device and on shore.
   milliseconds. A step begins a new era, which replaces the interval, so no delay masks it.
 - Two sightings in [audit.md](audit.md) cannot be repeated: seeds 951229 and 950232 now draw other scenarios, and the ledger of the
   row that seemed 68 ms too young is gone.
+
+## Undone: making an earlier run's sample live
+
+Shore made a backfilled sample of an ended start live if it was fresh with 65 s added to its age. An independent test
+showed two wrong answers: an age that was too low after a source timestamp over 65 s ahead, and an older reading that
+replaced the newest after a step back of the source's clock. Backfill states neither age nor order, so the value stays
+stale (`TestLatestSampleOfAnEarlierRunBecomesLive`).

@@ -138,9 +138,6 @@ func (w *worker) applyMessage(device *deviceState, index int) bool {
 		w.applyLiveRows(device, target, parameters, &w.site.entry.outcomes[index])
 	} else {
 		w.applyHistoricRows(target)
-		if !parameters.IsTimeEstimated {
-			w.adoptEarlierRunSamples(device, target, frame, &w.site.entry.outcomes[index])
-		}
 		w.site.entry.outcomes[index].expired = w.expireSupersededValues(device, target, frame)
 	}
 	return true

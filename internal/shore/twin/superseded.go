@@ -10,7 +10,7 @@ import (
 
 // expireSupersededValues makes the live values stale that a later sample in w.rows contradicts, and returns their
 // streams. payload is that frame, which is not live. A device that has restarted leaves its earlier samples to
-// backfill, which does not state their age, so only some become live; see adoptEarlierRunSamples.
+// backfill, which does not state their age, so they cannot become live themselves.
 func (w *worker) expireSupersededValues(device *deviceState, source *segment, payload []byte) (expired []Stream) {
 	// decodeFrame has split the same payload without an error.
 	tags, _, _ := source.span.SplitPayload(payload)
