@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -33,7 +34,12 @@ type fakeServer struct {
 	alerts map[labels]alert
 }
 
-func newFakeServer(t *testing.T) *fakeServer { return &fakeServer{t: t, alerts: map[labels]alert{}} }
+func newFakeServer(t *testing.T) *fakeServer {
+	// With the race detector, the Go runtime can crash when it runs the timers of a synctest bubble on several threads.
+	previousCount := runtime.GOMAXPROCS(1)
+	t.Cleanup(func() { runtime.GOMAXPROCS(previousCount) })
+	return &fakeServer{t: t, alerts: map[labels]alert{}}
+}
 
 func (s *fakeServer) startNotifier(statuses ...alarm.Status) *runningNotifier {
 	return startNotifier(s.t, config.Alertmanager{URL: "http://127.0.0.1"}, s, statuses...)
