@@ -97,6 +97,7 @@ func (e *evaluation) addSavedSample(index int, frame *Frame, sample *Sample, row
 		if key.isRefused && !frame.Positions.Start.IsBefore(t.spans[index].last.end) {
 			e.hasUnorderedSample = e.hasUnorderedSample || e.followsLossInLiveFrame(&key, frame.Ledger)
 			e.followLiveReadings(&key, frame.findAcceptedMs(row, column))
+			e.repeatUnorderedClear(&t.spans[index].last.sortKey, &key)
 		}
 		if e.inheritsRevision(&key, previous) && e.recorder.engine.hasVersion4 {
 			key.revision = previous.revision

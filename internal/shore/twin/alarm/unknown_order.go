@@ -74,6 +74,20 @@ func (e *evaluation) markPossibleRepeat(timeMs int64, startIndex int) {
 	e.recorder.record(e.point, EventCommented, timeMs, Author{Comment: PossibleRepeatComment})
 }
 
+// repeatUnorderedClear follows a refused sample, with the key next, that its frame has ordered after further live
+// readings. The refused ones up to previous can follow those too, so their clear must end the live excursion.
+func (e *evaluation) repeatUnorderedClear(previous, next *sortKey) {
+	if !previous.isRefused || previous.scope != next.scope || previous.acceptedMs >= next.acceptedMs {
+		return
+	}
+	last := e.timeline.decisions[max(e.timeline.findDecisionAfter(previous)-1, 0)]
+	if !last.isActive && last.key.isRefused && last.key.scope == next.scope &&
+		last.key.acceptedMs == previous.acceptedMs {
+		last.key.acceptedMs, e.hasUnorderedSample = next.acceptedMs, true
+		e.addDecision(&last.key, last.transition)
+	}
+}
+
 // checkFirstRun makes the alarm undetermined if frame has begun s, out of order, with a run in the alarm zone that is
 // too short by itself. It can continue readings that are no longer at the end of a span.
 func (e *evaluation) checkFirstRun(s *span, frame *Frame) {
