@@ -90,3 +90,24 @@ func TestAlertDoesNotRoundItsValueOrBound(t *testing.T) {
 		expect.Equal(t, "value", convertAlarm(testSite, &source).Annotations.Value, expected)
 	}
 }
+
+func TestNewLeaderPostsTheRaisesOfAnOutageThatItHasNotSeen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server, raises := newFakeServer(t), []alarm.Status{newRaise(1, 0), newRaise(2, 0)}
+		server.setDown(true)
+		former := server.startNotifier()
+		former.setJournal(raises...)
+		server.expectFiring(supersededLifetime + time.Minute)
+		former.stop()
+		server.setDown(false)
+		next := server.startNotifier()
+		next.isFollower.Store(true)
+		server.expectFiring(time.Second)
+		next.setJournal(raises...)
+		next.isFollower.Store(false)
+		if firing := server.listFiringAfter(time.Minute); len(firing) != 1 {
+			t.Fatalf("the firing alerts are %v; if the known bug is fixed, make this an ordinary test of both", firing)
+		}
+		t.Skip("known bug: the first raise has no alert")
+	})
+}

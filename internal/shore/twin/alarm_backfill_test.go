@@ -243,3 +243,34 @@ func TestReadingsInTransitDoNotReverseAnEdit(t *testing.T) {
 		o.expectEvents("raised 1000")
 	}
 }
+
+func TestReaddedDeviceWithPendingRowsRepeatsNoAlarmInItsRefill(t *testing.T) {
+	o := newOrderFixture(t, 0)
+	for _, number := range []float64{10, 25, 10} {
+		o.runNumber(number, time.Second, o.live)
+	}
+	o.sendCheckpoint()
+	o.advance(1000)
+	o.reconnect()
+	o.runNumber(10, time.Second, o.live)
+	o.applyInput(Input{Removals: [][]byte{(&Removal{Generation: 2, Devices: []string{"a"}}).Append(nil)}})
+	o.advance(5000)
+	o.applyInput(Input{Removals: [][]byte{(&Removal{Generation: 3}).Append(nil)}})
+	o.backfill(o.device, startMs+2100, startMs+3100, 25)
+	if raises := o.listEventTimes("raised"); !slices.Equal(raises, []int64{2100, 2100}) {
+		t.Fatalf("the raises are %v; if the known bug is fixed, make this an ordinary test of [2100]", raises)
+	}
+	t.Skip("known bug: the excursion is raised twice")
+}
+
+func TestPlannedDeviceThatNeverRegistersGetsADeviceAlarm(t *testing.T) {
+	o := newOrderFixture(t, 0)
+	o.executeAlarmCommand(alarm.Command{
+		Action: alarm.SetPlan, Generation: 1, Rules: []alarmrule.Rule{{Name: "fast", Condition: "site/b/speed > 20"}},
+	})
+	o.runNumber(10, time.Minute, o.live)
+	if slices.ContainsFunc(o.listAllAlarms(), func(a alarm.Alarm) bool { return a.Device == "b" && a.IsActive }) {
+		t.Fatal("the known bug is fixed; make this an ordinary test")
+	}
+	t.Skip("known bug: device b has no alarm")
+}
