@@ -5,8 +5,11 @@
 - **A new rule on a stream that was never live** evaluates live frames in transit from before its creation. Excluding
   them by timestamp was tried: seed 200331 then missed excursions with timestamps ten years behind.
 - **A re-added device** can repeat alarms after a restore if its lane had pending rows at the removal.
-- **A change of leader** during an outage of Alertmanager keeps each alarm's last raise and those of the last 10 minutes.
-  Earlier ones are only in the journal. The position of each Alertmanager would have to be replicated.
+- **A change of leader** keeps only each alarm's last raise and those of the last 10 minutes, if only the former leader
+  had failed to reach Alertmanager. The position of each Alertmanager would have to be replicated.
+- **A planned device that has not registered** since the twins started empty gets no `device` alarm. An audit with
+  simulated devices showed two that were cut off while all twins were wiped. Not attempted: the log would need the
+  planned devices.
 - **A lease of 1e-9** once widened other `high` streams. Not investigated.
 
 ## No bug
