@@ -18,7 +18,6 @@
 - A guard's pattern is resolved once, and any job can remove it. The watch is then undetermined, never wrong.
 - Two deployments with one site name and one Alertmanager have the same labels. The manual requires different names.
 - Two restores reuse a sequence only if their cluster times differ by less than 1 ms per 1,000 events.
-- `ConditionUpdate.Delay` counts from the update's creation, as its comment says. Each value has its own age and flag.
 
 ## Not reproduced
 

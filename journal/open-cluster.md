@@ -18,9 +18,6 @@ These come from reading, and were not reproduced.
 | Point | What a fix needs |
 | --- | --- |
 | After an upgrade, the only replica with the agreed state dies before the others have copied it | The site waits for it, or for `recover`. Adopting another state automatically needs a new epoch, because the agreed one was served. |
-| A slow channel's reading can have a widened bound before the effective time (D38) | Repeating the announcement, as decimation does. It needs the lane's earlier levels, or each lagging channel would announce a widening from level 0. |
-| Unfinished handshakes can use up a listener's slots (D21) | Evicting the oldest, in all three listeners. |
 | A leader does not truncate its log during a transfer | A limit would keep a slow transfer from ever finishing. |
-| Clocks that jump ahead within 30 minutes of a start move cluster time after 5 minutes (J19) | Gateways would have to state their time periodically. |
 
-J13, J20, J52 to J62, D15, D16 and D36 were not examined.
+J20, D15, D36 and the device's half of J62 have no result. [The link](open-link.md) has its own list.

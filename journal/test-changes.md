@@ -185,3 +185,33 @@ A model that wrote none of these changes reviewed them. New tests, new cases and
 
 After this review, 793242c removed the trimming of the log in the node-opcua tests, which restores their former check. Both
 then passed 20 of 20 runs. A server that is starved of CPU can still overwrite a scan, and fail them.
+
+## Changes after 4b5a0d7
+
+A model that wrote none of these changes reviewed them. A verdict rests on the diff unless it names a run.
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| 8a47a4a, 32c7337 | The alarm checker allows a marked repeat on a device whose rows a fault can have destroyed. `TestKnownFailingSeeds` and its CI step are deleted. | **Weaker**, as is the promise. Run without the exemption, seeds 200050 and 509063 still repeat alarms. Accepted since 32c7337 keeps the bug as the expected failure `TestTwoCopiesOfADiskRepeatNoAlarm`. |
+| 8b4785c | An uncertain `lost` gap passes at any restart of a device whose disk was replaced. | **Weaker.** Run without it, decimation seed 7000495 fails on a false `lost` gap of 299 ms. Accepted: at 4b5a0d7, docs/storage.md already called such a reason only the likelier one. No test as strict replaces it. |
+| 5d3ac1b, ab20530, 7cb2a53 | A silent Modbus address may pause its neighbours for under 1,900 ms instead of 1,600. | **Weaker**, and the test was not wrong: this is a fix's cost (1,740 to 1,830 ms in 60 runs). Accepted since 1,600 ms stays as an expected failure. |
+| 13bd884, ab20530 | `"1,375"` after `1.500` was to be read as 1375. Ambiguous headers are refused by row. | The first was weaker and rejected, because it misread decimal commas silently. ab20530 restores the refusal. The second is as strict: a row whose layouts differ gives no sample. |
+| 36cefc8, ab20530 | The expected failure `TestLatestSampleOfAnEarlierRunBecomesLive` was deleted. | Weaker and rejected: it still failed when run. ab20530 restores it. |
+| 1d5200c, 2a05912 | Exemptions for disk faults and slow clocks are narrower. `bench` checks the gaps of restarted devices. | Stricter. The new exemptions (retention, clocks ahead, repeated timestamps with a lost disk, `IgnoresP4`) are for new combinations of faults. |
+| 97c5505, 890ce1b, 7589801 | Two checks of 2a05912 are off by default: losses out of sequence, and the lookup of every skip. The lookup also omits devices with estimated times. | Weaker than 2a05912, as strict as 4b5a0d7. Each check found a bug that is still open, and runs in its expected failure. Ran both. |
+| 495d9ba | The overspeed example's test commits idle entries, and its channel's interval is an hour. | As strict: same faults and events. The test cluster lacked a leader's idle entries. One run with the old interval passed too. |
+| 7b6dd6e, f7999c8, 15ac671, c9d980a | New expected values: `pending` before the first checkpoint, the listed boots, an inherited shed lane, a narrowed rule's guard. | As strict: still exact, and each old value was the bug. |
+| ebe508f | The collapse test loses two skips. The capacity outputs follow a doubled margin. | Stricter, with the same limits. The outputs are as strict: same inputs, still exact. |
+| 7b6dd6e, 36cefc8, 08c6938, 4454074, 23c15e5, 952a391, 0d5bfcf | Three expected failures become assertions. Tests gain a seed, a release, an age limit, a compared field, and a gap within the stale limit. | Stricter. |
+| 86ba268, 58c7af6 | Six reproductions of known bugs are deleted. | The reason holds: each gave the right result when run on a later build. |
+| 7424f90 | Two tests of 36cefc8 are deleted with its reverted fix. | As strict as 4b5a0d7: the restored expected failure shows the bug. |
+| 3168a7a | Seven more reproductions are deleted. | Not rerun for this review. |
+| f9d0c20, a1a8987, ec78a75, 546d185, 42fa85d, 940ed87, 74f21c1, df74fb1, a4e81d0, 8556ea9 | Fixtures, outputs, types and formatting follow the product. | As strict. |
+
+Two reproductions were replaced, each with one changed line and the same fault, limits and assertion:
+
+- `alarm-dead-https-connection-stops-notifications` adds the unused port 1 to the firewall's set, which `nft` refuses if
+  it is empty. Every open connection is still dropped.
+- `shore-catch-up-needs-second-copy` removes files as well as directories when it empties a disk.
+
+Both are as strict. In one run each, they show their bug with 27bcaae, pass with 4b5a0d7, and pass with `CONTROL=1` on both.
