@@ -1,12 +1,12 @@
-# Retiring twins by the manual lost a removed site
+# Retiring a removed site's twins lost its history
 
-**Found by:** an independent test of the operator's tools.
+**Found by:** an independent test of the operator's tools, on real processes.
 
-**Symptom:** `status` showed no replica on three drained twins, so they were deleted. The removed site, added again, had 0 of
-120,000 samples.
+**Symptom:** `status` showed no replica on the drained twins while the copy had only begun. After their deletion, the
+site had 0 of 120,000 samples.
 
-**Cause:** `status` named a removed site's replicas only while they were unready.
+**Cause:** A twin reported a removed site's replica only if the plan placed it there.
 
-**Fix:** It also names those that have yet to move.
+**Fix:** A twin that holds one elsewhere names it in `status`, and fails `/readyz`, until it has moved.
 
-**Test:** Only the reproduction, which passes. No Go test covers it yet.
+**Test:** The script `ops-retiring-twins-loses-removed-site`, which now keeps all samples. There is no Go test yet.

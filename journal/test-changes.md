@@ -205,7 +205,9 @@ A model that wrote none of these changes reviewed them. A verdict rests on the d
 | 7b6dd6e, 36cefc8, 08c6938, 4454074, 23c15e5, 952a391, 0d5bfcf | Three expected failures become assertions. Tests gain a seed, a release, an age limit, a compared field, and a gap within the stale limit. | Stricter. |
 | 86ba268, 58c7af6 | Six reproductions of known bugs are deleted. | The reason holds: each gave the right result when run on a later build. |
 | 7424f90 | Two tests of 36cefc8 are deleted with its reverted fix. | As strict as 4b5a0d7: the restored expected failure shows the bug. |
-| 3168a7a | Seven more reproductions are deleted. | Not rerun for this review. |
+| 3168a7a | Seven more reproductions are deleted. | The reason holds: each gave the right result at that commit. |
+| 5647da9 | A case of a4e81d0 is deleted with the part of the fix that it tested. | Weaker than a4e81d0, as strict as 4b5a0d7. The original reproduction still passes. **Not accepted:** the case was not wrong, and [its open bug](open-link.md) has no expected failure. |
+| 4f56265 | The simulated-time tests of the notifier run on one thread. | Same assertions, with fewer interleavings. Accepted on the stated crash of the Go runtime, which this review did not reproduce. |
 | f9d0c20, a1a8987, ec78a75, 546d185, 42fa85d, 940ed87, 74f21c1, df74fb1, a4e81d0, 8556ea9 | Fixtures, outputs, types and formatting follow the product. | As strict. |
 
 Two reproductions were replaced, each with one changed line and the same fault, limits and assertion:
