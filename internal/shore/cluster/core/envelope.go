@@ -17,7 +17,7 @@ import (
 
 // envelopeVersion also rises with any release that changes what Apply makes of an entry, since replicas must not
 // differ. It is the default of Options.ApplyVersion.
-const envelopeVersion = 5
+const envelopeVersion = 6
 
 // itemKind says what an item of an envelope holds.
 type itemKind uint8
