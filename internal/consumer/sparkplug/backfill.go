@@ -154,6 +154,7 @@ func (b *backfiller) publishWindow(ctx context.Context, d *device, state *backfi
 	if w.isOfRemovedChannel && connect.CodeOf(err) == connect.CodeNotFound {
 		err = nil
 	}
+	b.addTails(d, w.lastMsByChannel)
 	w.samples = slices.DeleteFunc(w.samples, func(sample missedSample) bool {
 		return err != nil || w.parts[sample.channel.Name].hasPendingGap
 	})

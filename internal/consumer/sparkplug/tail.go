@@ -28,7 +28,7 @@ type tailSchedule struct {
 }
 
 // findTails looks for samples whose range no live sample ends: those of removed channels, and those that follow the
-// live values of a stale device. They reach shore as backfill only, at any later time.
+// last live value of a silent channel. They reach shore as backfill only, at any later time.
 func (b *backfiller) findTails(ctx context.Context) error {
 	due, now := map[string]*device{}, time.Now()
 	b.publisher.updateNode(func() {
@@ -97,22 +97,34 @@ func (b *backfiller) listChannels(ctx context.Context, d *device) (names []strin
 	return slices.Compact(names), err
 }
 
-// findTail leaves the saved samples after each channel's newest to backfill, unless the channel is born.
+// findTailStartMs returns the time after which findTail must search a channel, or 0 if it has never been live. On a
+// born device, the windows of a lane's missed ranges find the samples up to that lane's newest live one.
+func (d *device) findTailStartMs(channelName string) (afterMs int64) {
+	if c := d.findCoverage(channelName); c != nil {
+		afterMs = c.seenMs
+	}
+	if channel, isListed := d.channelByName[channelName]; isListed && d.state == born {
+		for other := range d.metrics {
+			if d.getLane(other) == d.getLane(channel) {
+				afterMs = max(afterMs, getTimestampMs(d.metrics[other].value.AsOf))
+			}
+		}
+	}
+	return afterMs
+}
+
+// findTail leaves the saved samples after each channel's newest to backfill, unless the channel is born and fresh.
 func (b *backfiller) findTail(ctx context.Context, d *device) error {
 	names, err := b.listChannels(ctx, d)
 	if err != nil {
 		return err
 	}
-	var startMs int64
 	patternsBySeenMs := map[int64][]string{}
 	b.publisher.updateNode(func() {
-		startMs = d.getStartMs(b.publisher.node.startedAt)
+		startMs := d.getStartMs(b.publisher.node.startedAt)
 		for _, name := range names {
-			seenMs := startMs
-			if c := d.findCoverage(name); c != nil {
-				seenMs = cmp.Or(c.seenMs, startMs)
-			}
-			if _, isListed := d.channelByName[name]; !isListed || d.state != born {
+			if channel, isListed := d.channelByName[name]; !isListed || d.state != born || d.metrics[channel].isStale {
+				seenMs := cmp.Or(d.findTailStartMs(name), startMs)
 				patternsBySeenMs[seenMs] = append(patternsBySeenMs[seenMs],
 					pattern.JoinStream(d.source.Site, d.source.Name, name))
 			}
@@ -130,11 +142,17 @@ func (b *backfiller) findTail(ctx context.Context, d *device) error {
 			return err
 		}
 	}
+	b.addTails(d, lastMsByChannel)
+	b.waitForRate(ctx, readCount, 0)
+	return nil
+}
+
+// addTails leaves each channel's samples up to its time in lastMsByChannel to backfill, unless they have been seen.
+func (b *backfiller) addTails(d *device, lastMsByChannel map[string]int64) {
 	b.publisher.updateNode(func() {
+		startMs := d.getStartMs(b.publisher.node.startedAt)
 		for name, lastMs := range lastMsByChannel {
 			d.addTail(name, startMs, lastMs)
 		}
 	})
-	b.waitForRate(ctx, readCount, 0)
-	return nil
 }

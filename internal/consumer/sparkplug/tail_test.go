@@ -81,3 +81,30 @@ func TestRangeThatARestoreHasDiscardedWaitsForItsRefill(t *testing.T) {
 	f.publisher.updateNode(func() { missed = slices.Clone(node.devices[0].metrics[0].missed) })
 	expect.Equal(t, "the range is still missed", len(missed) > 0 && missed[0].afterMs == f.originMs, true)
 }
+
+func TestSilentChannelOfAFreshDeviceIsBackfilled(t *testing.T) {
+	for priority, laneWidth := range map[schema.Priority]int{schema.High: 2, schema.Low: 1} {
+		t.Run(priority.String(), func(t *testing.T) {
+			countChannel := schema.Channel{Name: "count", Kind: schema.Int, Priority: priority, Interval: time.Hour}
+			f := startOutageFixture(t, countChannel)
+			f.waitForSample(f.device.Write(apitest.Readings{"count": int64(6)}))
+			f.cluster.Advance(time.Second)
+			rows := schema.RowTable{Width: laneWidth}
+			qualities, values := rows.AppendRow(f.cluster.NowMs())
+			for column := range laneWidth {
+				qualities[column], values[column] = schema.Good, 1
+			}
+			late := twin.Input{Messages: []protocol.Message{f.device.EncodeBackfill(10, schema.High, &rows)}}
+			f.cluster.Advance(time.Second)
+			// The mutex keeps the publisher from seeing the device between its two starts.
+			f.publisher.updateNode(func() {
+				f.publisher.node.bornAt = time.Time{}
+				f.cluster.Commit(apitest.Site, late)
+				f.device.Restart([]schema.Channel{countChannel, codeChannel})
+				f.device.Parameters[priority].Skip = schema.SkipInterruption
+				f.device.Write(apitest.Readings{"count": int64(7)})
+			})
+			f.waitForLateCode("code")
+		})
+	}
+}

@@ -36,6 +36,8 @@ type window struct {
 	readCount int
 	// firstSampleMs is the time of the oldest of them.
 	firstSampleMs int64
+	// lastMsByChannel holds the time of each channel's newest.
+	lastMsByChannel map[string]int64
 	// rewindCount is the node's when parts was copied.
 	rewindCount int
 }
@@ -56,7 +58,10 @@ type missedSample struct {
 
 // newWindow copies lengthMs of the oldest missed ranges of d, without those of the channels in excluded.
 func newWindow(d *device, lengthMs int64, excluded map[string]bool) *window {
-	w := &window{parts: map[string]*windowPart{}, firstSampleMs: math.MaxInt64, awaitsRefill: d.awaitsRefill}
+	w := &window{
+		parts: map[string]*windowPart{}, firstSampleMs: math.MaxInt64, lastMsByChannel: map[string]int64{},
+		awaitsRefill: d.awaitsRefill,
+	}
 	var coverages []*coverage
 	for c := range d.listCoverages() {
 		if len(c.missed) > 0 && !excluded[c.channelName] {
@@ -87,7 +92,22 @@ func newWindow(d *device, lengthMs int64, excluded map[string]bool) *window {
 		}
 	}
 	w.query.From, w.query.To, w.isLong = time.UnixMilli(fromMs), time.UnixMilli(toMs), toMs-fromMs > windowMs
+	w.selectSilentChannels(d)
 	return w
+}
+
+// selectSilentChannels adds the channels to the query that share a lane with a part, and have no live sample after
+// the window. The rows that the part has missed can hold their last samples.
+func (w *window) selectSilentChannels(d *device) {
+	hasPart := map[client.Priority]bool{}
+	for _, channel := range d.source.Channels {
+		hasPart[channel.Priority] = hasPart[channel.Priority] || w.parts[channel.Name] != nil
+	}
+	for index, channel := range d.source.Channels {
+		if hasPart[channel.Priority] && w.parts[channel.Name] == nil && d.metrics[index].seenMs+1 < w.query.To.UnixMilli() {
+			w.query.Patterns = append(w.query.Patterns, pattern.JoinStream(d.source.Site, d.source.Name, channel.Name))
+		}
+	}
 }
 
 // overlaps reports whether a missed range has a time from fromMs to below toMs.
@@ -99,6 +119,7 @@ func (w *window) addSeries(series *client.Series) error {
 	w.readCount += len(series.Samples)
 	if len(series.Samples) > 0 {
 		w.firstSampleMs = min(w.firstSampleMs, series.Samples[0].TimeMs)
+		w.lastMsByChannel[series.Channel] = series.Samples[len(series.Samples)-1].TimeMs
 	}
 	if w.isLong && w.readCount > maxLongWindowSampleCount {
 		return errWindowTooLong
