@@ -1,6 +1,7 @@
 package alertmanager
 
 import (
+	"strconv"
 	"time"
 
 	"twinsync.example/twinsync/internal/shore/twin/alarm"
@@ -22,6 +23,8 @@ type journalReader struct {
 	// raises holds those that no event up to sequence has acknowledged, and raiseCount at least their number.
 	raises     map[alarmID][]*alarm.Alarm
 	raiseCount int
+	// postedSequences is nil, or limits the reader to these alarms' raises after these sequences.
+	postedSequences map[alarmID]uint64
 }
 
 // outageTracker derives from one replica's posts since when those of any leader can have failed. A follower's posts
@@ -53,10 +56,41 @@ func (o *outageTracker) getMaxRaiseAge() time.Duration {
 	return time.Since(o.reachedAt) + supersededLifetime
 }
 
+// startReplay takes what Alertmanager had before this leader's first refresh. If that lacks an alarm's present raise,
+// former leaders can have failed to post any raise after the last that it has, however old.
+func (t *table) startReplay(firing []alert) {
+	listedSequences, postedSequences := map[alarmID]uint64{}, map[alarmID]uint64{}
+	for _, a := range firing {
+		sequence, _ := strconv.ParseUint(a.Labels.Sequence, 10, 64)
+		listedSequences[a.Labels.alarmID] = max(listedSequences[a.Labels.alarmID], sequence)
+	}
+	afterSequence := t.view.Sequence
+	for _, device := range t.devices {
+		for id, e := range device.entries {
+			if sequence := listedSequences[id]; e.source.IsUnacknowledged && sequence < e.source.NoticeSequence {
+				postedSequences[id], afterSequence = sequence, min(afterSequence, sequence)
+			}
+		}
+	}
+	t.replay = &journalReader{
+		sequence: afterSequence, hasStarted: true, raises: map[alarmID][]*alarm.Alarm{}, postedSequences: postedSequences,
+	}
+}
+
 // readJournal gives an alert to each unacknowledged raise before the present one of its alarm. The first read
 // covers firstMaxAge, or the whole journal if that is 0.
 func (t *table) readJournal(source Source, firstMaxAge time.Duration) error {
-	j, maxAge, readCount := &t.journal, time.Duration(0), 0
+	err := t.readEvents(&t.journal, source, firstMaxAge)
+	if err == nil && t.replay != nil {
+		if err = t.readEvents(t.replay, source, 0); err == nil && t.replay.sequence >= t.view.Sequence {
+			t.replay = nil
+		}
+	}
+	return err
+}
+
+func (t *table) readEvents(j *journalReader, source Source, firstMaxAge time.Duration) error {
+	maxAge, readCount := time.Duration(0), 0
 	if j.sequence >= t.view.Sequence && j.hasStarted || len(t.superseded) >= maxEarlierRaiseCount {
 		return nil
 	}
@@ -67,7 +101,7 @@ func (t *table) readJournal(source Source, firstMaxAge time.Duration) error {
 		if event.Sequence > t.view.Sequence {
 			return false
 		}
-		t.addEvent(event)
+		t.addEvent(j, event)
 		readCount++
 		return readCount < maxReadCount
 	})
@@ -92,9 +126,12 @@ func (t *table) readJournal(source Source, firstMaxAge time.Duration) error {
 	return nil
 }
 
-func (t *table) addEvent(event *alarm.Event) {
-	j, id := &t.journal, getAlarmID(&event.Alarm)
+func (t *table) addEvent(j *journalReader, event *alarm.Event) {
+	id := getAlarmID(&event.Alarm)
 	j.sequence = event.Sequence
+	if posted, found := j.postedSequences[id]; j.postedSequences != nil && (!found || event.Sequence <= posted) {
+		return
+	}
 	switch present := t.findPresentAlarm(id); {
 	case !event.Alarm.IsUnacknowledged:
 		delete(j.raises, id)

@@ -92,22 +92,30 @@ func TestAlertDoesNotRoundItsValueOrBound(t *testing.T) {
 }
 
 func TestNewLeaderPostsTheRaisesOfAnOutageThatItHasNotSeen(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		server, raises := newFakeServer(t), []alarm.Status{newRaise(1, 0), newRaise(2, 0)}
-		server.setDown(true)
-		former := server.startNotifier()
-		former.setJournal(raises...)
-		server.expectFiring(supersededLifetime + time.Minute)
-		former.stop()
-		server.setDown(false)
-		next := server.startNotifier()
-		next.isFollower.Store(true)
-		server.expectFiring(time.Second)
-		next.setJournal(raises...)
-		next.isFollower.Store(false)
-		if firing := server.listFiringAfter(time.Minute); len(firing) != 1 {
-			t.Fatalf("the firing alerts are %v; if the known bug is fixed, make this an ordinary test of both", firing)
-		}
-		t.Skip("known bug: the first raise has no alert")
-	})
+	for postedCount, expected := range [][]string{
+		{"wtg0 1", "wtg0 2", "wtg0 3", "wtg0 4"},
+		{"wtg0 1", "wtg0 2", "wtg0 3", "wtg0 4"},
+		{"wtg0 2", "wtg0 3", "wtg0 4"},
+		{"wtg0 3", "wtg0 4"},
+		{"wtg0 4"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			server := newFakeServer(t)
+			raises := []alarm.Status{newRaise(1, 0), newRaise(2, 0), newRaise(3, 0), newRaise(4, 0)}
+			former := server.startNotifier()
+			former.setJournal(raises[:postedCount]...)
+			server.listFiringAfter(supersededLifetime + time.Minute)
+			former.lacksQuorum.Store(true)
+			former.setJournal(raises...)
+			server.listFiringAfter(supersededLifetime)
+			former.stop()
+			next := server.startNotifier()
+			next.isFollower.Store(true)
+			server.listFiringAfter(time.Second)
+			next.setJournal(raises...)
+			next.isFollower.Store(false)
+			server.expectFiring(time.Minute, expected...)
+			server.expectFiring(supersededLifetime, "wtg0 4")
+		})
+	}
 }

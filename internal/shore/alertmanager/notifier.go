@@ -29,7 +29,9 @@ const (
 	refreshInterval = time.Minute
 	// listInterval separates the listings that find an alert which a late post has revived.
 	listInterval = refreshInterval
-	maxBatchSize = 1000
+	// maxFirstListingDelay is the most by which a new leader's first listing delays its first refresh.
+	maxFirstListingDelay = 500 * time.Millisecond
+	maxBatchSize         = 1000
 	// Beside one post of a refresh, changes get maxPostCount concurrent posts. Those up to maxCriticalPostCount are
 	// only for critical raises, which therefore wait for no other alert.
 	maxPostCount         = 4
@@ -125,10 +127,10 @@ func (n *Notifier) startRequests(ctx context.Context) {
 		return
 	}
 	if n.table != nil && n.client.getClock().isKnown() && n.updateTable(ctx) {
-		n.startPosts(ctx)
 		if !n.isListing && !now.Before(n.listAt) {
 			n.startListing(ctx)
 		}
+		n.startPosts(ctx)
 	}
 	if n.postCount == 0 && !n.isRefreshing && !now.Before(n.probeAt) {
 		n.startPost(ctx, nil, false)
@@ -139,7 +141,7 @@ func (n *Notifier) startRequests(ctx context.Context) {
 func (n *Notifier) updateTable(ctx context.Context) bool {
 	t, now := n.table, time.Now()
 	if t.view == n.source.GetAlarms() && len(t.changed)+len(t.refresh)+len(t.superseded)+len(n.listed) == 0 &&
-		now.Before(n.refreshAt) && now.Before(n.listAt) && t.journal.sequence >= t.view.Sequence {
+		now.Before(n.refreshAt) && now.Before(n.listAt) && t.journal.sequence >= t.view.Sequence && t.replay == nil {
 		return false
 	}
 	// A leader that was paused or cut off would revive and resolve alerts from an old state.
@@ -170,7 +172,9 @@ func (n *Notifier) startPosts(ctx context.Context) {
 			n.startPost(ctx, batch, false)
 		}
 	}
-	if !n.isRefreshing {
+	// The first listing must show what former leaders have posted.
+	awaitsListing := n.table.isFirstListing && time.Since(n.table.firstListingAt) < maxFirstListingDelay
+	if !n.isRefreshing && !awaitsListing {
 		if batch := n.table.takeRefresh(n.batchSize); len(batch) > 0 {
 			n.startPost(ctx, batch, true)
 		}
@@ -246,6 +250,10 @@ func (n *Notifier) finishPost(alertCount int, err error) {
 func (n *Notifier) startListing(ctx context.Context) {
 	var alerts []alert
 	n.isListing, n.listAt = true, time.Now().Add(listInterval)
+	t := n.table
+	if t.firstListingAt.IsZero() {
+		t.firstListingAt, t.isFirstListing = time.Now(), true
+	}
 	n.startRequest(ctx, func() (err error) {
 		alerts, err = n.client.listAlerts(ctx, n.site)
 		return err
@@ -254,7 +262,10 @@ func (n *Notifier) startListing(ctx context.Context) {
 		n.isListing, n.listed, n.listErr = false, alerts, err
 		if err != nil {
 			n.listAt = time.Now().Add(refreshInterval)
+		} else if t.isFirstListing {
+			t.startReplay(alerts)
 		}
+		t.isFirstListing = false
 	})
 }
 

@@ -70,6 +70,11 @@ type table struct {
 	// refresh holds the rest of the round that posts every alert again, the most urgent first.
 	refresh []*entry
 	journal journalReader
+	// firstListingAt is the start of the leader's first listing. isFirstListing holds until its end.
+	firstListingAt time.Time
+	isFirstListing bool
+	// replay reads the older raises that this listing shows to be unposted. It is nil before and afterwards.
+	replay *journalReader
 }
 
 func newTable(site string) *table {
