@@ -20,7 +20,7 @@ func newConditionCommand() *cobra.Command {
 		Example: "  twinsync condition 'fenmark/*/rotor_speed > 13.2' --watch",
 	}, func(r *reader) error {
 		if isWatching {
-			return r.ignoreInterrupt(r.client.WatchCondition(r.ctx, r.arguments[0], r.printer.PrintConditionUpdate))
+			return r.ignoreInterrupt(r.client.WatchCondition(r.ctx, r.arguments[0], r.printer.NewConditionHandler()))
 		}
 		results, err := r.client.EvaluateCondition(r.ctx, r.arguments[0])
 		r.printer.PrintConditionResults(results)

@@ -24,13 +24,6 @@ func (p *Printer) PrintConditionResults(results []client.ConditionResult) {
 	}
 }
 
-// PrintConditionUpdate prints and flushes one update of WatchCondition.
-func (p *Printer) PrintConditionUpdate(update *client.ConditionUpdate) error {
-	p.printInterruption(update.Site, update.Unavailable, update.Missed, update.EpochChanged)
-	p.PrintConditionResults(update.Events)
-	return p.Flush()
-}
-
 // PrintAggregate prints the statistics and the members that limit them.
 func (p *Printer) PrintAggregate(aggregate *apiv1.GetAggregateResponse) {
 	if aggregate == nil {
