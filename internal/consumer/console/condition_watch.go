@@ -49,7 +49,8 @@ func (s *siteResults) applyUpdate(update *client.ConditionUpdate) (results []cli
 	for _, stream := range slices.Sorted(maps.Keys(s.latest)) {
 		switch result, isShown := s.latest[stream], hasEvent[stream] || !wasLate; {
 		case isShown && s.isLate:
-			results = append(results, client.ConditionResult{Stream: stream, Truth: client.Undetermined, Cause: client.Stale})
+			results = append(results,
+				client.ConditionResult{Stream: stream, Truth: client.Undetermined, Cause: client.Stale})
 		case !isShown && !s.isLate:
 			results = append(results, client.ConditionResult{Stream: stream, Truth: result.Truth})
 		}

@@ -104,7 +104,8 @@ func (w *window) selectSilentChannels(d *device) {
 		hasPart[channel.Priority] = hasPart[channel.Priority] || w.parts[channel.Name] != nil
 	}
 	for index, channel := range d.source.Channels {
-		if hasPart[channel.Priority] && w.parts[channel.Name] == nil && d.metrics[index].seenMs+1 < w.query.To.UnixMilli() {
+		isSilent := d.metrics[index].seenMs+1 < w.query.To.UnixMilli()
+		if isSilent && hasPart[channel.Priority] && w.parts[channel.Name] == nil {
 			w.query.Patterns = append(w.query.Patterns, pattern.JoinStream(d.source.Site, d.source.Name, channel.Name))
 		}
 	}

@@ -73,7 +73,8 @@ func (t *table) startReplay(firing []alert) {
 		}
 	}
 	t.replay = &journalReader{
-		sequence: afterSequence, hasStarted: true, raises: map[alarmID][]*alarm.Alarm{}, postedSequences: postedSequences,
+		sequence: afterSequence, hasStarted: true, raises: map[alarmID][]*alarm.Alarm{},
+		postedSequences: postedSequences,
 	}
 }
 
