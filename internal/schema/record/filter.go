@@ -14,6 +14,8 @@ var (
 	machineObject = regexp.MustCompile(`(?i)^(end[_-]?)?(` + machineWords + `)[_-]?` +
 		`(info(rmation)?|details|ids|identity|meta(data)?|data|properties)?$`)
 	identityKey = regexp.MustCompile(`(?i)^(id|name|number|serial([_-]?(no|number))?)$`)
+	// dataID matches a path such as "turbineData.id", which can identify a machine or a record.
+	dataID = regexp.MustCompile(`(?i)(?:^|\.)(` + machineWords + `)[_-]?data\.(?:id|number)$`)
 	// collectorName matches a field that names something which can serve several machines.
 	collectorName = regexp.MustCompile(`(?i)station|logger`)
 )
@@ -58,8 +60,11 @@ func (d *Decoder) checkMachine(r *rawRecord) error {
 				first[kind] = strings.Clone(machine)
 				d.machineByChannel[b.channel] = first
 			} else if !strings.EqualFold(machine, first[kind]) {
-				return fmt.Errorf("the input has rows of both %.40q and %.40q; set filter to {%s: NAME}",
-					first[kind], machine, r.getFilterKey(index))
+				advice := fmt.Sprintf("set filter to {%s: NAME}", r.getFilterKey(index))
+				if dataID.MatchString(r.fields[index].name) {
+					advice += ", or list that field as a channel if it counts records"
+				}
+				return fmt.Errorf("the input has rows of both %.40q and %.40q; %s", first[kind], machine, advice)
 			}
 		}
 	}
@@ -75,6 +80,16 @@ func (r *rawRecord) getFilterKey(index int) string {
 		return getLastKey(name)
 	}
 	return name
+}
+
+// isRecordID reports whether path is a dataID whose kind of machine has a field of its own in s, such as "turbineId".
+func (r *rawRecord) isRecordID(path string, s *scope) bool {
+	match := dataID.FindStringSubmatch(path)
+	return match != nil && slices.ContainsFunc(r.listQualifiers(s), func(index int) bool {
+		f := &r.fields[index]
+		return f.info.qualifier == machineQualifier &&
+			strings.HasPrefix(strings.ToLower(getLastKey(f.name)), strings.ToLower(match[1]))
+	})
 }
 
 const machineFieldCount = 3
@@ -96,7 +111,7 @@ func (r *rawRecord) findMachineFields(b binding) [machineFieldCount]int {
 		// An object such as "deviceInfo" describes the values of the object that holds it.
 		object := getParentPath(f.name)
 		key := getLastKey(object)
-		return machineObject.MatchString(key) &&
+		return machineObject.MatchString(key) && !r.isRecordID(f.name, b.scope) &&
 			strings.HasPrefix(r.fields[b.field].name, strings.TrimSuffix(object, key))
 	}
 	findField := func(name *regexp.Regexp, isMatch bool) int {
