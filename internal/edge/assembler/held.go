@@ -114,8 +114,7 @@ func (a *Assembler) addHeldSample(channel int, g *group) {
 	}
 	a.samples = append(a.samples, sample{timeMs, channel, t.held})
 	if len(t.heldTimesMs) == cap(t.heldTimesMs) {
-		correctionMs := max(a.getStepMs()*int64(heldSampleCount/len(a.tags)), minCorrectionMs)
-		t.heldTimesMs = removeThrough(t.heldTimesMs, timeMs-correctionMs)
+		t.heldTimesMs = removeThrough(t.heldTimesMs, timeMs-a.getCorrectionMs())
 		t.heldTimesMs = slices.Grow(t.heldTimesMs, len(t.heldTimesMs)/8)
 	}
 	t.writtenMs, t.heldTimesMs = max(t.writtenMs, timeMs), append(t.heldTimesMs, timeMs)
@@ -203,9 +202,23 @@ func (a *Assembler) InheritSession(previous *Assembler) {
 		t := &previous.tags[index]
 		a.tags[index].preFailureTimesMs = t.preFailureTimesMs
 		if t.held.Quality == schema.Good && len(t.heldTimesMs) > 0 {
-			a.tags[index].preFailureTimesMs = t.heldTimesMs
+			a.tags[index].preFailureTimesMs = previous.joinHeldTimes(t)
 		}
 	}
+}
+
+// joinHeldTimes returns t.preFailureTimesMs for a failure now. The number can have been held before earlier ones too.
+func (a *Assembler) joinHeldTimes(t *tag) []int64 {
+	if len(t.heldTimesMs) == 0 {
+		return t.preFailureTimesMs
+	}
+	count, _ := slices.BinarySearch(t.preFailureTimesMs, t.heldTimesMs[0])
+	return removeThrough(append(t.preFailureTimesMs[:count], t.heldTimesMs...), t.writtenMs-a.getCorrectionMs())
+}
+
+// getCorrectionMs returns how long a held sample is remembered.
+func (a *Assembler) getCorrectionMs() int64 {
+	return max(a.getStepMs()*int64(heldSampleCount/len(a.tags)), minCorrectionMs)
 }
 
 // Withdraw states that a channel's held number ended at fromMs, and that its values since then are unknown.

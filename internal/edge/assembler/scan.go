@@ -94,7 +94,7 @@ func (a *Assembler) takeChanges(g *group) {
 		t.queue = slices.Delete(t.queue, 0, 1)
 		isBackward := s.timeMs <= t.changedMs
 		if s.Quality != schema.Good && t.held.Quality == schema.Good {
-			t.preFailureTimesMs = slices.Clone(t.heldTimesMs)
+			t.preFailureTimesMs = a.joinHeldTimes(t)
 		} else if s.Quality == schema.Good && !isHeld {
 			t.preFailureTimesMs = nil
 		}

@@ -16,6 +16,9 @@ type backwardValue struct {
 	record.Reading
 	// publishMs is the response that had it. By settledMs, every change up to publishMs would have arrived.
 	publishMs, settledMs int64
+	// isRestored means that it has ended a bad status without a new timestamp, and isNewNumber also that it differs
+	// from the last good value.
+	isRestored, isNewNumber bool
 }
 
 // addBackwardSample gives c to history alone. Nothing is held until a change is in order again, or the value has
@@ -23,7 +26,7 @@ type backwardValue struct {
 func (s *subscriptionState) addBackwardSample(c change, publishMs int64) {
 	sample := c.Sample
 	settledMs := publishMs + (publishMs - sample.Time.Ms) + assembler.MaxMargin.Milliseconds()
-	s.items[sample.Channel].backward = &backwardValue{sample.Reading, publishMs, settledMs}
+	s.items[sample.Channel].backward = &backwardValue{Reading: sample.Reading, publishMs: publishMs, settledMs: settledMs}
 	c.isBackward = true
 	s.changes = append(s.changes, c)
 	s.writer.warn(clockWarning, "a source timestamp precedes its channel's previous sample; "+slowClockAdvice, nil,
@@ -49,20 +52,43 @@ func (s *subscriptionState) withdrawEarlierSession(channelIndex int, value *ua.D
 
 // deferRestoredValue keeps the bad status until a backlog would have continued. That lags by at most the duration
 // of the failure.
-func (i *monitoredItem) deferRestoredValue(reading record.Reading, times publishTimes) {
+func (i *monitoredItem) deferRestoredValue(reading record.Reading, isNewNumber bool, times publishTimes) {
 	waitMs := min(times.publishMs-i.failedMs+max(i.lateMs, 0), maxLatenessMs) + assembler.MaxMargin.Milliseconds()
-	i.backward = &backwardValue{reading, times.publishMs, times.publishMs + waitMs}
+	i.backward = &backwardValue{
+		Reading: reading, publishMs: times.publishMs, settledMs: times.publishMs + waitMs, isRestored: true,
+		isNewNumber: isNewNumber,
+	}
+}
+
+// settleSupersededValue makes a change of a restored value that next ends before it has settled, unless next continues
+// a backlog. A repeated number that has lasted only briefly can be a server's cache before its first poll.
+func (s *subscriptionState) settleSupersededValue(channelIndex int, next *ua.DataValue, times publishTimes) {
+	item, timestamp := &s.items[channelIndex], getTimestamp(next)
+	restored := item.backward
+	if restored == nil || !restored.isRestored || item.latest == nil ||
+		!restored.isNewNumber && times.publishMs-restored.publishMs <= assembler.MaxMargin.Milliseconds() {
+		return
+	}
+	if timestamp.Equal(getTimestamp(item.latest)) ||
+		!hasGoodStatus(next) && (timestamp.IsZero() || times.convertTime(timestamp) >= restored.publishMs) {
+		s.settleBackwardValue(channelIndex)
+	}
 }
 
 // settleBackwardValues makes a change of each backward value that the source still had when the server published it.
 func (s *subscriptionState) settleBackwardValues() {
 	for index := range s.items {
 		if item := &s.items[index]; item.backward != nil && s.publishMs >= item.backward.settledMs {
-			item.lastMs = max(item.backward.publishMs, item.lastMs+1)
-			s.changes = append(s.changes, change{uncertaintyMs: assembler.Never, isHeld: true, Sample: record.Sample{
-				Channel: index, Reading: item.backward.Reading, Time: record.Time{Ms: item.lastMs},
-			}})
-			item.backward = nil
+			s.settleBackwardValue(index)
 		}
 	}
+}
+
+func (s *subscriptionState) settleBackwardValue(channelIndex int) {
+	item := &s.items[channelIndex]
+	item.lastMs = max(item.backward.publishMs, item.lastMs+1)
+	s.changes = append(s.changes, change{uncertaintyMs: assembler.Never, isHeld: true, Sample: record.Sample{
+		Channel: channelIndex, Reading: item.backward.Reading, Time: record.Time{Ms: item.lastMs},
+	}})
+	item.backward = nil
 }

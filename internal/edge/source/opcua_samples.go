@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"reflect"
 	"time"
 
 	"github.com/gopcua/opcua/ua"
@@ -222,6 +223,8 @@ func (s *subscriptionState) addNotification(channelIndex int, value, newest *ua.
 	if item.state == monitored && (code == ua.StatusBadNodeIDUnknown || code == ua.StatusBadNodeIDInvalid) {
 		item.state = orphaned
 	}
+	s.settleSupersededValue(channelIndex, value, times)
+	lastGood := item.lastGood
 	s.withdrawEarlierSession(channelIndex, value, times)
 	var skewMs int64
 	switch timestamp := getTimestamp(value); {
@@ -232,7 +235,7 @@ func (s *subscriptionState) addNotification(channelIndex int, value, newest *ua.
 		c.isInitial = c.isInitial && !s.trustsSourceTime
 	case !s.trustsSourceTime && !s.replacesOldTimes && item.isRestored(previous, value, times):
 		item.latest, item.goodTimestamp = value, timestamp
-		item.deferRestoredValue(c.Reading, times)
+		item.deferRestoredValue(c.Reading, lastGood != nil && !reflect.DeepEqual(lastGood.Value, value.Value), times)
 		return
 	default:
 		c.Time.Ms, c.uncertaintyMs, skewMs = item.findChangeTime(previous, value, newest, times)

@@ -279,3 +279,44 @@ func TestChangesUnderAConstantTimestampGetThePublishTime(t *testing.T) {
 	s.checkValuesEqualTimes()
 	s.checkContains(9000, "9000")
 }
+
+func TestTagThatAlternatesBadAndGoodHasASampleForEachGoodPeriod(t *testing.T) {
+	for _, test := range []struct {
+		periodMs, increment int64
+		stampsStatus        bool
+	}{{1000, 0, false}, {1000, 0, true}, {1000, 1, false}, {100, 1, false}, {100, 1, true}} {
+		s := newScriptedServer(t, 0)
+		s.publish(100, 100, false, [2]int64{10, 0})
+		s.keepAlive(200, 9900)
+		for cycle := range int64(5) {
+			badMs := 10_000 + 2*cycle*test.periodMs
+			status := &ua.DataValue{Status: ua.StatusBadSensorFailure, SourceTimestamp: time.UnixMilli(noonMs + 10)}
+			if test.stampsStatus {
+				status.SourceTimestamp = time.UnixMilli(noonMs + badMs)
+			}
+			s.state.addNotification(0, status, status,
+				publishTimes{clock: &s.state.clock, previousMs: s.state.publishMs, publishMs: noonMs + badMs})
+			goodMs := badMs + test.periodMs
+			s.keepAlive(badMs, goodMs-100)
+			s.publish(goodMs, goodMs, false, [2]int64{10, (cycle + 1) * test.increment})
+			s.keepAlive(goodMs+100, goodMs+test.periodMs-100)
+		}
+		for cycle := range int64(4) {
+			s.checkContains(10_000+(2*cycle+1)*test.periodMs, strconv.FormatInt((cycle+1)*test.increment, 10))
+			s.checkContains(10_000+(2*cycle+2)*test.periodMs, "sensor_fault")
+		}
+	}
+}
+
+func TestBacklogWithdrawsEachGoodPeriodOfAnAlternatingTag(t *testing.T) {
+	s := newScriptedServer(t, 0)
+	s.publishTimestamps(100, 3000, 0)
+	for badMs := int64(3100); badMs < 11_000; badMs += 2000 {
+		s.publishStatus(badMs, ua.StatusBadNoCommunication)
+		s.keepAlive(badMs+100, badMs+900)
+		s.publish(badMs+1000, badMs+1000, false, [2]int64{3000, 3000})
+		s.keepAlive(badMs+1100, badMs+1900)
+	}
+	s.publishTimestamps(11_100, 30_000, 8000)
+	s.checkValuesEqualTimes()
+}
