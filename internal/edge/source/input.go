@@ -23,6 +23,8 @@ const (
 // Input reads CSV or JSON from a file or pipe. It serves one Source at a time.
 type Input struct {
 	reader io.Reader
+	// stop, if set, is closed when the process is to end. A Source then writes every line that has left reader.
+	stop <-chan struct{}
 	// lines and stream are nil until a Source first runs.
 	lines        chan inputLine
 	stream       *record.Stream
@@ -46,17 +48,16 @@ func NewInput(reader io.Reader) *Input { return &Input{reader: reader} }
 // GetSkippedCount returns the number of invalid records. Call it when no Source is running.
 func (i *Input) GetSkippedCount() int { return i.skippedCount }
 
-// readLines runs in its own goroutine, because a read of standard input cannot be cancelled.
+// readLines runs in its own goroutine, which outlasts reloads.
 func (i *Input) readLines(encoding string) {
 	defer close(i.lines)
-	reader := &meteredReader{reader: i.reader}
+	reader := &meteredReader{reader: newStoppableReader(i.reader, i.stop)}
 	lines, err := table.NewLineReader(reader, encoding)
 	for err == nil {
 		var text string
 		if text, err = lines.ReadLine(); err == nil {
-			i.lines <- inputLine{
-				text: text, arrival: time.Now(), mayBeTruncated: lines.IsUnterminated && reader.mayBeTruncated(),
-			}
+			mayBeTruncated := lines.IsUnterminated && (reader.mayBeTruncated() || isClosed(i.stop))
+			i.lines <- inputLine{text: text, arrival: time.Now(), mayBeTruncated: mayBeTruncated}
 		}
 	}
 	if !errors.Is(err, io.EOF) {
@@ -101,12 +102,14 @@ func (a *inputAdapter) runSession(ctx context.Context, writer *rowWriter) error 
 			idleTime = 0
 		}
 		waitStart, done := time.Now(), ctx.Done()
-		if len(input.queued) > 0 {
+		if len(input.queued) > 0 || isClosed(input.stop) {
 			done = nil // These lines have left the pipe, so no later process could read them.
 		}
 		select {
 		case <-done:
-			return input.stream.EndLookAhead()
+			if !isClosed(input.stop) {
+				return input.stream.EndLookAhead()
+			}
 		case <-timeout:
 			if input.stream.IsLookingAhead() {
 				if err := input.stream.EndLookAhead(); err != nil {
@@ -124,6 +127,9 @@ func (a *inputAdapter) runSession(ctx context.Context, writer *rowWriter) error 
 			idleTime = 0
 		case line, isOpen := <-input.getLines():
 			idleTime += time.Since(waitStart)
+			if errors.Is(line.err, errInputStopped) {
+				return input.stream.EndLookAhead()
+			}
 			if !isOpen || line.err != nil {
 				return cmp.Or(line.err, input.stream.Finish(), io.EOF)
 			}

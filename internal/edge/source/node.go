@@ -101,6 +101,7 @@ func (n *Node) Reload(ctx context.Context) error {
 
 // Run returns when ctx ends, or when standard input has ended and shore has saved its readings.
 func (n *Node) Run(ctx context.Context) error {
+	n.input.stop = ctx.Done()
 	setup, err := n.loadSetup()
 	sink := &deviceSink{logger: n.logger, input: n.input}
 	stopReadAhead := func() {}

@@ -1,0 +1,25 @@
+package source
+
+import (
+	"errors"
+	"io"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// newFilePoller returns a function that waits until a Read of reader cannot block, or nil unless reader is a file.
+func newFilePoller(reader io.Reader) func() error {
+	file, isFile := reader.(*os.File)
+	if !isFile {
+		return nil
+	}
+	descriptor := int32(file.Fd())
+	return func() error {
+		for {
+			if _, err := unix.Poll([]unix.PollFd{{Fd: descriptor, Events: unix.POLLIN}}, -1); !errors.Is(err, unix.EINTR) {
+				return os.NewSyscallError("poll", err)
+			}
+		}
+	}
+}
