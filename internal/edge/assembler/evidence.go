@@ -70,14 +70,22 @@ type evidence struct {
 	intervalMs, roundTripMs int64
 	// publishMs is the argument of the last Confirm, or 0.
 	publishMs int64
+	// requestMs is the argument of the last SetRequestTime.
+	requestMs int64
 	// delays holds the recent spans in which a Confirm was overdue, in ascending order.
-	delays   []span
+	delays   []publishDelay
 	lateness lateness
 	// jitterEndMs is the publish up to which a server that samples is expected to miss scans.
 	jitterEndMs int64
 }
 
 type span struct{ startMs, endMs int64 }
+
+// publishDelay is a span in which a Confirm was overdue. Before requestMs, the server had no request to answer.
+type publishDelay struct {
+	span
+	requestMs int64
+}
 
 // getWatermarkMs returns the time up to which every change counts as reported, if that takes extraMs more than the
 // margin. A server that has stalled needs the same time for its backlog, counted from the end of the stall.
@@ -93,7 +101,7 @@ func (e *evidence) getWatermarkMs(extraMs int64) int64 {
 
 // hasSamplingDelay reports whether a server that samples every samplingMs may have skipped a sample since timeMs.
 func (e *evidence) hasSamplingDelay(timeMs, samplingMs int64) bool {
-	return samplingMs > 0 && slices.ContainsFunc(e.delays, func(delay span) bool {
+	return samplingMs > 0 && slices.ContainsFunc(e.delays, func(delay publishDelay) bool {
 		return timeMs <= delay.endMs+samplingMs && delay.endMs-delay.startMs-e.roundTripMs > samplingMs/2
 	})
 }
@@ -103,18 +111,23 @@ func (a *Assembler) SetRoundTrip(roundTrip time.Duration) {
 	a.evidence.roundTripMs = roundTrip.Milliseconds()
 }
 
+// SetRequestTime states when the request was sent whose response is the next Confirm.
+func (a *Assembler) SetRequestTime(timeMs int64) { a.evidence.requestMs = timeMs }
+
 // Confirm states that every change that the server had at publishMs has been added.
 func (a *Assembler) Confirm(publishMs int64) {
 	e := &a.evidence
 	if publishMs <= e.publishMs {
 		return
 	}
-	e.delays = slices.DeleteFunc(e.delays, func(delay span) bool { return delay.endMs < publishMs-maxLatenessMs })
+	e.delays = slices.DeleteFunc(e.delays, func(delay publishDelay) bool {
+		return delay.endMs < publishMs-maxLatenessMs
+	})
 	if publishMs-e.publishMs-e.intervalMs-e.roundTripMs > maxStallMs && a.progress.isAwaitedAt(e.publishMs) {
 		a.progress.stallEndMs = publishMs
 	}
 	if dueMs := e.publishMs + e.intervalMs; e.publishMs != 0 && publishMs > dueMs {
-		e.delays = append(e.delays, span{dueMs, publishMs})
+		e.delays = append(e.delays, publishDelay{span{dueMs, publishMs}, e.requestMs})
 		// A server that did not publish in time did not sample in time either.
 		if publishMs-dueMs-e.roundTripMs > maxStallMs {
 			for index := range a.tags {
@@ -167,13 +180,13 @@ func (a *Assembler) getToleranceMs(t *tag) int64 {
 	return max(t.samplingMs, a.getStepMs()-t.samplingMs)
 }
 
-// isUnsampledAt reports whether timeMs lies between two publishes that are so far apart that a scan of t fits between
-// the server's samples.
+// isUnsampledAt reports whether timeMs lies between two publishes, of which the server has delayed the second so long
+// that a scan of t fits between its samples.
 func (a *Assembler) isUnsampledAt(t *tag, timeMs int64) bool {
 	e := &a.evidence
-	return t.samplingMs > 0 && slices.ContainsFunc(e.delays, func(delay span) bool {
+	return t.samplingMs > 0 && slices.ContainsFunc(e.delays, func(delay publishDelay) bool {
 		return timeMs > delay.startMs-e.intervalMs && timeMs <= delay.endMs &&
-			delay.endMs-delay.startMs-e.roundTripMs > a.getToleranceMs(t)
+			delay.endMs-max(delay.startMs, delay.requestMs)-e.roundTripMs > a.getToleranceMs(t)
 	})
 }
 

@@ -226,3 +226,24 @@ func TestFirstLateChangeContradictsNoLiveSample(t *testing.T) {
 	}
 	t.Skipf("expected failure: %d live samples were contradicted", s.correctedCount)
 }
+
+func TestSampledConstantIsHeldWhileTheNetworkDelaysPublishes(t *testing.T) {
+	for _, delaysResponse := range []bool{false, true} {
+		s := newScriptedSource(false)
+		s.SetSamplingInterval(0, 50*time.Millisecond)
+		s.SetSamplingInterval(1, 50*time.Millisecond)
+		var addChange func(timeMs int64)
+		if !delaysResponse { // Only another tag's samples tell a delayed request from a stall.
+			addChange = func(timeMs int64) { s.addChange(1, timeMs, timeMs) }
+		}
+		s.runUntil(4940, addChange)
+		if s.timeMs += 280; delaysResponse {
+			s.SetRequestTime(startMs + s.timeMs)
+		}
+		for timeMs := int64(5000); timeMs <= s.timeMs && !delaysResponse; timeMs += 100 {
+			addChange(timeMs)
+		}
+		s.runUntil(10_000, addChange)
+		expect.Equal(t, "the number of samples", s.countSamples(0, 4000, 6000), 20)
+	}
+}

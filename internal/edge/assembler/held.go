@@ -51,7 +51,7 @@ func (a *Assembler) findHeldTime(t *tag, g *group) (timeMs int64, state heldStat
 	case t.intervalMs > a.intervalMs:
 		dueMs = max(dueMs, t.writtenMs+t.intervalMs-stepMs/2)
 	}
-	if timeMs < dueMs || timeMs <= t.unobservedMs || g.isSuspect || a.isUnsampledAt(t, timeMs) {
+	if timeMs < dueMs || timeMs <= t.unobservedMs || g.isSuspect || !g.isSampled && a.isUnsampledAt(t, timeMs) {
 		return 0, notHeld
 	}
 	if len(t.queue) > 0 {

@@ -42,6 +42,8 @@ type group struct {
 	isFollowed bool
 	// isIdle means that it has no change, and isSuspect also that its source has probably stalled.
 	isIdle, isSuspect bool
+	// isSampled means that the server has sampled a tag that changes in each scan, in it and in the previous one.
+	isSampled bool
 	// hasTagJitter means that its timestamps have not all advanced by advanceMs, apart from a few.
 	hasTagJitter bool
 }
@@ -193,6 +195,8 @@ func (a *Assembler) selectChanges(g *group, endMs int64) {
 		t := &a.tags[s.channel]
 		t.isMember, g.isFollowed = true, g.isFollowed || len(t.queue) > 1
 		g.latest = arrival{s.timeMs, max(g.latest.arrivalMs, t.queue[0].arrivalMs)}
+		g.isSampled = g.isSampled ||
+			t.samplingMs > 0 && t.queue[0].followsRun && s.timeMs-t.changedMs < a.getStepMs()*3/2
 		// A few of the tags that changed in the previous scan too are enough for a median.
 		if len(a.advances) < 9 && t.changedMs >= a.scanMs && t.changedMs > 0 {
 			a.advances = append(a.advances, s.timeMs-t.changedMs)

@@ -189,6 +189,7 @@ func (s *subscriptionState) handlePublish(sentMs, arrivedMs int64, response *ua.
 	s.scans.addChanges(s.changes)
 	if s.changes = s.changes[:0]; !response.MoreNotifications {
 		s.publishMs = publishMs
+		s.scans.measured.SetRequestTime(sentMs)
 		s.scans.measured.Confirm(publishMs)
 	}
 	return s.scans.writeScans()
