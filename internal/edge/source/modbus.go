@@ -40,7 +40,7 @@ type requestState uint8
 const (
 	// healthy requests are sent in every poll.
 	healthy requestState = iota
-	// suspect is one half of a request that failed.
+	// suspect is a part of a request that failed.
 	suspect
 	// failed has got an exception or a timeout that halving cannot isolate further.
 	failed
@@ -53,7 +53,7 @@ type modbusRequest struct {
 	points     []modbusPoint
 	state      requestState
 	sentAt     time.Time
-	// isUnanswered means that the last attempt, or the request that this is a half of, had no valid response.
+	// isUnanswered means that the last attempt, or the request that this is a part of, had no valid response.
 	isUnanswered bool
 	// fullRetryAt is when a failed request gets maxResponseDelay again, and fullRetryDelay how long it has waited.
 	fullRetryAt    time.Time
@@ -183,8 +183,8 @@ func (c *modbusConnection) read(request *modbusRequest, timeout time.Duration) (
 	return c.read(request, timeout)
 }
 
-// modbusPoller holds the requests for one server. It halves a request that gets an exception or no response, so
-// that one wrong address does not affect its neighbours, and merges the halves when they succeed again.
+// modbusPoller holds the requests for one server. It splits a request that gets an exception or no response, so
+// that one wrong address does not affect its neighbours, and merges the parts when they succeed again.
 type modbusPoller struct {
 	writer            *rowWriter
 	read              func(request *modbusRequest, timeout time.Duration) ([]uint16, error)
@@ -354,12 +354,19 @@ func (p *modbusPoller) delayRetries(request *modbusRequest, allowance time.Durat
 }
 
 func (r *modbusRequest) split() []modbusRequest {
-	half := len(r.points) / 2
-	halves := slices.Concat(planRequests(r.points[:half], suspect), planRequests(r.points[half:], suspect))
-	for index := range halves {
-		halves[index].isUnanswered = r.isUnanswered
+	partCount := 2
+	if r.isUnanswered {
+		partCount = unansweredPartCount
 	}
-	return halves
+	var parts []modbusRequest
+	for index := range partCount {
+		points := r.points[len(r.points)*index/partCount : len(r.points)*(index+1)/partCount]
+		parts = append(parts, planRequests(points, suspect)...)
+	}
+	for index := range parts {
+		parts[index].isUnanswered = r.isUnanswered
+	}
+	return parts
 }
 
 // classifyException returns the quality that an exception response gives the requested points; see

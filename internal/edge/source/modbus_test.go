@@ -229,7 +229,7 @@ func TestSilentAddressMakesNoOtherChannelStale(t *testing.T) {
 	}
 	// The link's delay takes the rest of the lag limit.
 	if maxPauseMs > 1600 {
-		t.Skipf("expected failure: a neighbour pauses for %d ms, expected at most 1600", maxPauseMs)
+		t.Errorf("a neighbour pauses for %d ms, expected at most 1600", maxPauseMs)
 	}
 }
 
