@@ -3,6 +3,8 @@ package device
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"twinsync.example/twinsync/internal/base/clock"
@@ -15,18 +17,36 @@ const savedPollInterval = 20 * time.Millisecond
 // before the call, in earlier runs too, and until each channel's newest sample of this run is its
 // live value. If rows are lost, also before the call, it waits for the others and returns GetLossError.
 func (d *Device) WaitUntilSaved(ctx context.Context) error {
-	err := d.waitForShore(ctx)
+	err := d.waitForShore(ctx, func(endIndex uint64) bool {
+		return !d.spool.IsSettledBefore(endIndex) || d.sender.HasPendingLiveValue(endIndex)
+	})
 	if lossErr := d.GetLossError(); lossErr != nil {
 		return errors.Join(err, lossErr)
 	}
 	return err
 }
 
-func (d *Device) waitForShore(ctx context.Context) error {
+// WaitUntilLive waits until the channels at channelIndexes of Config.Channels have their newest samples of this run as
+// their live values. It does not wait for backfill.
+func (d *Device) WaitUntilLive(ctx context.Context, channelIndexes []int) error {
+	for _, index := range channelIndexes {
+		if index < 0 || index >= len(d.qualities) {
+			return fmt.Errorf("channelIndexes has %d, expected 0 to %d", index, len(d.qualities)-1)
+		}
+	}
+	return d.waitForShore(ctx, func(endIndex uint64) bool {
+		return slices.ContainsFunc(channelIndexes, func(index int) bool {
+			return d.sender.IsLiveValuePending(index, endIndex)
+		})
+	})
+}
+
+// waitForShore calls isPending with the mutex held and the spool's end at the start of the wait.
+func (d *Device) waitForShore(ctx context.Context, isPending func(endIndex uint64) bool) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	endIndex := d.spool.EndIndex()
-	for !d.spool.IsSettledBefore(endIndex) || d.sender.HasPendingLiveValue(endIndex) {
+	for isPending(endIndex) {
 		if d.isClosed {
 			return ErrClosed
 		}

@@ -13,4 +13,4 @@ byte, and the source writes all lines up to there. A record of several lines can
 
 **Test:** `TestStopWritesEachLineOrLeavesItInThePipe`. The three runs now lack none of 1,594, 1,683 and 37,600 lines.
 
-**Cost:** A stop waits up to 1 s for the end of a line, which is otherwise skipped.
+**Cost:** A stop within a line waits for its end, until the writer is silent for 1 s and for 5 s at most. The line is then skipped.

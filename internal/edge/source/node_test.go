@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/client"
+	"twinsync.example/twinsync/device"
 	"twinsync.example/twinsync/internal/edge/source"
 	"twinsync.example/twinsync/internal/gateway"
 	"twinsync.example/twinsync/internal/ops/config"
@@ -212,5 +213,29 @@ func TestExactChannelWithoutTypeBecomesAFloatAndStaysOne(t *testing.T) {
 		if value.Kind != client.Float || !strings.HasSuffix(input, fmt.Sprintln(value.GetFloat())) {
 			t.Errorf("after %q the value is %v of the kind %v", input, value.GetFloat(), value.Kind)
 		}
+	}
+}
+
+func TestChangeOfTypeWaitsOnlyForValuesThatItsRowDoesNotReplace(t *testing.T) {
+	t.Parallel()
+	site := startSite(t, "")
+	expect.NoError(t, os.WriteFile(filepath.Join(site.deviceDirectory, "channels.csv"),
+		[]byte("channel,bound,max_bound,priority\na,0,0,high\nb,0,0,low\nrare,0,0,low\n"), 0o600))
+	_, result := site.startNode(strings.NewReader("a,rare\n1,7\n2.5,\n"))
+	expect.NoError(t, <-result)
+	site.waitForTwin("rare", func(v *client.Value) bool { return v.GetFloat() == 7 })
+
+	// Without a gateway, a wait for shore would last until its timeout.
+	configPath := filepath.Join(site.deviceDirectory, "config.yaml")
+	text := strings.ReplaceAll(string(expect.Must(os.ReadFile(configPath))),
+		expect.Must(device.LoadConfig(configPath)).Gateways[0], "127.0.0.1:"+peertest.ReservePort(t))
+	expect.NoError(t, os.WriteFile(configPath, []byte(text), 0o600))
+	reader, writer := io.Pipe()
+	site.startNode(reader)
+	fmt.Fprint(writer, "a,b\n1,1\n2,2.5\n3,4,5,6\n")
+	start := time.Now()
+	site.WaitUntil(t, "the last line", func() bool { return strings.Contains(site.GetLog(), "skipping a line") })
+	if elapsed := time.Since(start); elapsed >= source.RestartSaveTimeout {
+		t.Errorf("the change of type took %v", elapsed)
 	}
 }

@@ -8,8 +8,8 @@ import (
 	"time"
 )
 
-// lineEndTimeout is how long a stop waits for the rest of a line that has partly been read.
-const lineEndTimeout = time.Second
+// A stop waits for the rest of a line that has partly been read: byteTimeout for each byte, and lineEndTimeout in all.
+const byteTimeout, lineEndTimeout = time.Second, 5 * time.Second
 
 var errInputStopped = errors.New("the input has been stopped")
 
@@ -20,8 +20,8 @@ type stoppableReader struct {
 	waitUntilReadable func() error
 	stop              <-chan struct{}
 	isWithinLine      bool
-	// lineDeadline is nil until Read has noticed the stop.
-	lineDeadline <-chan time.Time
+	// lineDeadline is zero until Read has noticed the stop.
+	lineDeadline time.Time
 }
 
 func newStoppableReader(reader io.Reader, stop <-chan struct{}) *stoppableReader {
@@ -53,16 +53,18 @@ func (r *stoppableReader) Read(buffer []byte) (int, error) {
 		ready <- err
 	case <-r.stop:
 	}
+	var timeout <-chan time.Time
 	if isClosed(r.stop) {
-		if !r.isWithinLine {
+		if r.lineDeadline.IsZero() {
+			r.lineDeadline = time.Now().Add(lineEndTimeout)
+		}
+		if !r.isWithinLine || time.Now().After(r.lineDeadline) {
 			return 0, errInputStopped
 		}
-		if buffer = buffer[:min(len(buffer), 1)]; r.lineDeadline == nil {
-			r.lineDeadline = time.After(lineEndTimeout)
-		}
+		buffer, timeout = buffer[:min(len(buffer), 1)], time.After(byteTimeout)
 	}
 	select {
-	case <-r.lineDeadline:
+	case <-timeout:
 		return 0, errInputStopped
 	case err := <-ready:
 		if err != nil {
