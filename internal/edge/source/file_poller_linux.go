@@ -14,10 +14,10 @@ func newFilePoller(reader io.Reader) func() error {
 	if !isFile {
 		return nil
 	}
-	descriptor := int32(file.Fd())
+	descriptor := unix.PollFd{Fd: int32(file.Fd()), Events: unix.POLLIN}
 	return func() error {
 		for {
-			if _, err := unix.Poll([]unix.PollFd{{Fd: descriptor, Events: unix.POLLIN}}, -1); !errors.Is(err, unix.EINTR) {
+			if _, err := unix.Poll([]unix.PollFd{descriptor}, -1); !errors.Is(err, unix.EINTR) {
 				return os.NewSyscallError("poll", err)
 			}
 		}

@@ -26,7 +26,9 @@ type backwardValue struct {
 func (s *subscriptionState) addBackwardSample(c change, publishMs int64) {
 	sample := c.Sample
 	settledMs := publishMs + (publishMs - sample.Time.Ms) + assembler.MaxMargin.Milliseconds()
-	s.items[sample.Channel].backward = &backwardValue{Reading: sample.Reading, publishMs: publishMs, settledMs: settledMs}
+	s.items[sample.Channel].backward = &backwardValue{
+		Reading: sample.Reading, publishMs: publishMs, settledMs: settledMs,
+	}
 	c.isBackward = true
 	s.changes = append(s.changes, c)
 	s.writer.warn(clockWarning, "a source timestamp precedes its channel's previous sample; "+slowClockAdvice, nil,
