@@ -41,7 +41,7 @@ type lane struct {
 	// omissionEnds holds, for each channel with a sample that no live frame will have, the spool index after its next
 	// accepted one. It is 0 once a frame has covered that.
 	omissionEnds []uint64
-	// wasSuspended means that no frame has had a row since suspend.
+	// wasSuspended lasts from suspend until a frame has had a row and no resumed sample remains.
 	wasSuspended bool
 	// requestedSpan is that of the gateway's unanswered request, or 0.
 	requestedSpan time.Duration

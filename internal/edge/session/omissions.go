@@ -25,7 +25,9 @@ func (l *lane) takeOmittedChannels(rows *schema.RowTable, covered schema.FrameRo
 	if l.wasSuspended && len(channels) > 0 {
 		channels = rangeset.Set{{End: uint64(len(l.Channels))}}
 	}
-	l.wasSuspended = false
+	// Resumed samples can take several frames, and the skipped rows can precede any of them.
+	unsent := l.buffer.infos[len(rows.Times):]
+	l.wasSuspended = l.wasSuspended && len(unsent) > 0 && unsent[0].endIndex == 0
 	return channels
 }
 

@@ -60,3 +60,26 @@ func TestFramesNameOnlyTheChannelWithARefusedSample(t *testing.T) {
 		expect.Equal(t, name+": named channels", named, test.expected)
 	}
 }
+
+func TestEveryResumedFrameAfterARefusalAdmitsOmissionsOfAllChannels(t *testing.T) {
+	h := newLiveHarness(t)
+	h.heartbeat.LinkUp = false
+	h.run(3 * time.Second)
+	h.write = nil
+	h.writeAlarm(h.getTrueMs()+1, schema.Good, 7)
+	h.writeAlarm(epochMs, schema.Good, 8)
+	for range 5 {
+		h.run(100 * time.Millisecond)
+		expect.Must(h.writeAtTrueTime([]schema.Quality{0, schema.Good, 0, 0}, make([]schema.Value, len(testChannels))))
+	}
+	first := len(h.shore.Frames)
+	h.heartbeat.LinkUp = true
+	h.run(3 * time.Second)
+	var mayOmitPower []bool
+	for _, frame := range h.shore.Frames[first:] {
+		if frame.Priority == schema.Normal && !frame.Backfill && frame.Skip != schema.SkipNone {
+			mayOmitPower = append(mayOmitPower, frame.Omissions.MayInclude(0))
+		}
+	}
+	expect.Equal(t, "the resumed frames may omit power", mayOmitPower, []bool{true, true})
+}
