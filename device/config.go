@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/ops/pki"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/table"
 )
@@ -77,6 +78,9 @@ type Config struct {
 	Logger *slog.Logger
 	// WallClock returns Unix milliseconds. It replaces the system's wall clock in fault tests.
 	WallClock func() int64
+
+	// credential is nil until LoadCredential.
+	credential *pki.Credential
 }
 
 // LoadConfig reads a device's YAML file, as `twinsync init` writes it, and its channel list.

@@ -22,7 +22,6 @@ import (
 	"twinsync.example/twinsync/internal/edge/modelcache"
 	"twinsync.example/twinsync/internal/edge/session"
 	"twinsync.example/twinsync/internal/edge/spool"
-	"twinsync.example/twinsync/internal/ops/pki"
 	"twinsync.example/twinsync/internal/schema"
 )
 
@@ -69,14 +68,12 @@ func Open(config Config) (*Device, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open device: %w", err)
 	}
-	credential, err := pki.Load(config.CredentialFile)
-	if err != nil {
-		return nil, fmt.Errorf("open device: %w", err)
+	if config.credential == nil {
+		if err := config.LoadCredential(); err != nil {
+			return nil, fmt.Errorf("open device: %w", err)
+		}
 	}
-	if credential.Role != pki.RoleDevice {
-		return nil, fmt.Errorf("open device: %s is the credential of %v, not of a device", config.CredentialFile,
-			credential.Name)
-	}
+	credential := config.credential
 	d := &Device{
 		logger:        cmp.Or(config.Logger, slog.Default()).With("device", credential.Node),
 		wallClock:     config.WallClock,

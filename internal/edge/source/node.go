@@ -21,6 +21,8 @@ type Node struct {
 	input      *Input
 	logger     *slog.Logger
 	reloads    chan *nodeSetup
+	// hasInputEnded belongs to Run.
+	hasInputEnded bool
 }
 
 // nodeSetup is one valid version of the configuration and the channel list.
@@ -47,6 +49,9 @@ func (n *Node) loadSetup() (*nodeSetup, error) {
 	}
 	setup := &nodeSetup{source: source, listed: source.ListChannels()}
 	if setup.device, err = device.LoadConfig(n.configPath); err != nil {
+		return nil, err
+	}
+	if err := setup.device.LoadCredential(); err != nil {
 		return nil, err
 	}
 	setup.device.SkipRepeats, setup.device.Logger = source.canRepeat, n.logger
@@ -128,31 +133,54 @@ func (n *Node) Run(ctx context.Context) error {
 }
 
 // runSource returns the setup of a reload, or nil if the node is to end.
-func (n *Node) runSource(ctx context.Context, source *Source, sink *deviceSink) (*nodeSetup, error) {
-	sourceContext, stop := context.WithCancel(ctx)
-	defer stop()
-	result := make(chan error, 1)
-	go func() { result <- source.Run(sourceContext, sink) }()
-	var err error
-	select {
-	case next := <-n.reloads:
-		cancelDeferral := sink.deferSync()
-		stop()
-		if err = <-result; err == nil {
-			return next, nil
+func (n *Node) runSource(ctx context.Context, source *Source, sink *deviceSink) (next *nodeSetup, err error) {
+	if !n.hasInputEnded {
+		next, err = n.runUntilReload(ctx, sink, func(ctx context.Context) error {
+			err := source.Run(ctx, sink)
+			if n.hasInputEnded = errors.Is(err, io.EOF); n.hasInputEnded {
+				return nil
+			}
+			return err
+		})
+		if next != nil || !n.hasInputEnded {
+			return next, err
 		}
-		cancelDeferral()
-	case err = <-result:
-	}
-	if !errors.Is(err, io.EOF) {
-		return nil, err
 	}
 	n.logger.Info("standard input has ended; waiting until shore has saved the readings")
-	if err := errors.Join(sink.earlierLossErr, sink.WaitUntilSaved(ctx)); err != nil {
+	next, _ = n.runUntilReload(ctx, sink, func(ctx context.Context) error {
+		err = sink.WaitUntilSaved(ctx)
+		return nil
+	})
+	if next != nil {
+		return next, nil
+	}
+	if err := errors.Join(sink.earlierLossErr, err); err != nil {
 		return nil, fmt.Errorf("not all readings are saved; the next start sends what the spool holds: %w", err)
 	}
 	if count := n.input.GetSkippedCount(); count > 0 {
 		return nil, fmt.Errorf("skipped %d invalid lines of standard input", count)
 	}
 	return nil, nil
+}
+
+// runUntilReload calls run, and ends its context for a reload. It returns that reload's setup unless run fails.
+func (n *Node) runUntilReload(
+	ctx context.Context, sink *deviceSink, run func(context.Context) error,
+) (*nodeSetup, error) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	result := make(chan error, 1)
+	go func() { result <- run(ctx) }()
+	select {
+	case next := <-n.reloads:
+		cancelDeferral := sink.deferSync()
+		stop()
+		if err := <-result; err != nil {
+			cancelDeferral()
+			return nil, err
+		}
+		return next, nil
+	case err := <-result:
+		return nil, err
+	}
 }
