@@ -16,7 +16,6 @@ All runs use simulated devices.
 | Point | State |
 | --- | --- |
 | One device's bulk import, or a very tight lease, widens other devices' `high` | The documented order widens every `high` lane before it decimates or sheds any, so one heavy lane can widen all. It is announced. Isolating a device would change that order. |
-| A slow channel's widened reading can be older than the announcement's effective time | Open, and stated in docs/format/storage.md. The announcement still precedes the value, and the value has its true bound. Repeating the announcement with the earlier time needs care: after a partial narrowing it would cover values that had a wider bound. |
 | With unequal lag limits, the load is tested only over the longer interval | Open. A backlog of the other priority can be late, flagged, without causing a step. [One attempt](bug-link-long-low-limit-makes-normal-stale.md) degraded `high` needlessly. |
 | Lanes stay widened above 90% nominal demand, and backfill waits | That is the documented hysteresis. Below the sustained rate no allocation can complete history. |
 | `high` exceeds 2 s after a deep fade, or on a long round trip | Flagged stale. A fade cannot be seen within a round trip; see [the collapse](bug-collapse-repairs-single-row-frames.md). |
@@ -24,7 +23,6 @@ All runs use simulated devices.
 ## Not investigated
 
 - Lag of 2.0 to 2.1 s in a fivefold surge.
-- Leases listed as active for 1.2 s after a widening, and a lease that ended before its start after a restart of all nodes.
 - Single sightings: backfill stalled for 90 s, no value for 43 s after a restore, and trained simulations that did not start.
 - Lag under a divergence every 1.5 s, the pause after a refused shared checksum, and resynchronization on a slow link.
 - False fades on jittery links, competing estimates of two gateways, and two gateways exceeding `link_kbps` for 2 s.

@@ -79,7 +79,7 @@ func (c *Core) reallocate(now time.Duration) {
 		FrameInterval: c.allocation.Schedules[schema.High].Interval, HighWait: input.Waits[schema.High],
 	})
 	if c.status.LeasesAllowed && !c.allocation.AllowsLeases {
-		// Shore revokes the leases on this report, which therefore must precede any widened frame.
+		// Shore revokes the leases on this report, or on a degraded frame that overtakes it.
 		c.status.DeviceCount, c.status.LeasesAllowed = uint64(len(c.devices)), false
 		c.status.CapacityKbps = convertToKbps(c.sender.GetCapacity())
 		c.sender.SendStatus(c.status)

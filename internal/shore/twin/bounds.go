@@ -29,6 +29,11 @@ type laneBounds struct {
 	LaneStatus
 	overrides []schema.Override
 	causes    [aspectCount]cause
+	// crossingsMs holds, by level, the effective time of the last change between that level and the next. Below Level,
+	// the next is announced from then on. From Level on, only earlier values can have had it.
+	crossingsMs [schema.MaxLevel]int64
+	// leaseStartMs is the effective time since which the lane has had a lease without interruption.
+	leaseStartMs int64
 }
 
 // findOverride returns the override of the lane's channel at column, or an empty one.
@@ -86,13 +91,16 @@ func (l *lane) announceParameters(update *LaneUpdate, previousNewestMs, nowMs in
 		return a.Channel == b.Channel && a.LeaseBound == b.LeaseBound
 	})
 	afterRowsMs := cmp.Or(l.newestMs, nowMs) + 1
-	announcer := announcer{bounds: &l.laneBounds, update: update, effectiveMs: afterRowsMs}
+	announcer := announcer{
+		bounds: &l.laneBounds, update: update, effectiveMs: afterRowsMs, previousNewestMs: previousNewestMs,
+	}
 	if len(update.Rows.Times) > 0 {
 		announcer.effectiveMs = slices.Min(update.Rows.Times)
-		announcer.repeatForOlderRows(previousNewestMs)
+		announcer.repeatDecimation()
 	}
 	if hasSameLeases && l.LaneStatus == getLaneStatus(parameters) {
 		l.overrides = parameters.Overrides
+		announcer.repeatWidening()
 		return announcer.announcements
 	}
 	if l.Shed && !parameters.Shed {
@@ -100,13 +108,14 @@ func (l *lane) announceParameters(update *LaneUpdate, previousNewestMs, nowMs in
 	}
 	announcer.changeLeases()
 	if parameters.Decimated != l.Decimated {
-		announcer.changeDecimation(previousNewestMs)
+		announcer.changeDecimation()
 	}
 	if parameters.Level < l.Level {
-		// A sample that is supplied again can be older than values that had the wider bound.
-		announcer.effectiveMs = max(announcer.effectiveMs, previousNewestMs+1)
+		announcer.narrowTo(parameters.Level)
+	} else if parameters.Level > l.Level {
+		announcer.widenFrom(l.Level)
 	}
-	announcer.changeLevel()
+	announcer.repeatWidening()
 	if !l.Shed && parameters.Shed {
 		announcer.effectiveMs = afterRowsMs
 		announcer.addDecision(Shed, l.Level, nil)
@@ -121,6 +130,8 @@ type announcer struct {
 	update        *LaneUpdate
 	effectiveMs   int64
 	announcements []Announcement
+	// previousNewestMs is the lane's newest as-of time before the update, or 0.
+	previousNewestMs int64
 }
 
 func (a *announcer) add(kind AnnouncementKind, changes []BoundChange) *Announcement {
@@ -139,17 +150,13 @@ func (a *announcer) addDecision(kind AnnouncementKind, oldLevel uint8, changes [
 	added.Decision = a.update.Parameters.Decision
 }
 
-// repeatForOlderRows announces decimation again if the update has a row from before its effective time, which a
-// channel that lags or a frame without rows can cause. So it does with the widening of a lane without values.
-func (a *announcer) repeatForOlderRows(previousNewestMs int64) {
+// repeatDecimation announces decimation again if the update has a row from before its effective time, which a
+// channel that lags or a frame without rows can cause.
+func (a *announcer) repeatDecimation() {
 	bounds, parameters := a.bounds, &a.update.Parameters
 	if bounds.Decimated && parameters.Decimated && a.effectiveMs < bounds.causes[aspectDecimation].effectiveMs {
 		a.addDecision(DecimationStart, bounds.Level, nil)
 		bounds.causes[aspectDecimation].effectiveMs = a.effectiveMs
-	}
-	if previousNewestMs == 0 && bounds.Level > 0 && parameters.Level == bounds.Level &&
-		a.effectiveMs < bounds.causes[aspectLevel].effectiveMs {
-		a.addDecision(Widen, 0, listChanges(a.update.Device.Schema, a.update.Priority, &laneBounds{}, bounds))
 	}
 }
 
@@ -164,43 +171,33 @@ func (a *announcer) changeLeases() {
 		}
 		changesByKind[kind] = append(changesByKind[kind], change)
 	}
-	for _, kind := range [...]AnnouncementKind{LeaseEnd, LeaseStart} {
-		if changes := changesByKind[kind]; len(changes) > 0 {
-			a.add(kind, changes)
+	// The update's oldest row can precede a lease's start, or values that had no lease.
+	if changes := changesByKind[LeaseEnd]; len(changes) > 0 {
+		a.add(LeaseEnd, changes).EffectiveMs = max(a.effectiveMs, a.bounds.leaseStartMs)
+	}
+	if changes := changesByKind[LeaseStart]; len(changes) > 0 {
+		effectiveMs := max(a.effectiveMs, a.previousNewestMs+1)
+		a.add(LeaseStart, changes).EffectiveMs = effectiveMs
+		if !slices.ContainsFunc(before.overrides, func(item schema.Override) bool { return item.LeaseBound > 0 }) {
+			a.bounds.leaseStartMs = effectiveMs
 		}
 	}
 }
 
-// changeDecimation announces the start or the end of decimation. previousNewestMs is the lane's newest as-of
-// time before the update, or 0.
-func (a *announcer) changeDecimation(previousNewestMs int64) {
+// changeDecimation announces the start or the end of decimation.
+func (a *announcer) changeDecimation() {
 	a.bounds.Decimated = a.update.Parameters.Decimated
-	kind, effectiveMs := DecimationEnd, max(a.effectiveMs, previousNewestMs+1)
+	kind, effectiveMs := DecimationEnd, max(a.effectiveMs, a.previousNewestMs+1)
 	if a.bounds.Decimated {
 		kind, effectiveMs = DecimationStart, a.effectiveMs
-		if previousNewestMs != 0 && !a.bounds.Shed {
-			effectiveMs = min(effectiveMs, previousNewestMs+1)
+		if a.previousNewestMs != 0 && !a.bounds.Shed {
+			effectiveMs = min(effectiveMs, a.previousNewestMs+1)
 		}
 	}
 	a.addDecision(kind, a.bounds.Level, nil)
 	a.announcements[len(a.announcements)-1].EffectiveMs = effectiveMs
 	// recordCause runs only after the entry, which can hold the lane's next frame too.
 	a.bounds.causes[aspectDecimation].effectiveMs = effectiveMs
-}
-
-// changeLevel announces a new level even if no bound changes, so that levels have no holes.
-func (a *announcer) changeLevel() {
-	before := *a.bounds
-	a.bounds.Level = a.update.Parameters.Level
-	if a.bounds.Level == before.Level {
-		return
-	}
-	kind := Widen
-	if a.bounds.Level < before.Level {
-		kind = Narrow
-	}
-	a.bounds.causes[aspectLevel].effectiveMs = a.effectiveMs
-	a.addDecision(kind, before.Level, listChanges(a.update.Device.Schema, a.update.Priority, &before, a.bounds))
 }
 
 // announceSchema returns the announcements for replacing the device's channel list with that of
@@ -276,6 +273,8 @@ func (b *laneBounds) appendActiveAnnouncements(
 	widened := laneBounds{LaneStatus: b.LaneStatus}
 	if b.Level > 0 {
 		add(Widen, aspectLevel, 0, listChanges(device.Schema, priority, &laneBounds{}, &widened))
+		// It stands for every step since level 0, because a slow channel's next reading can precede the last one.
+		dst[len(dst)-1].EffectiveMs = b.crossingsMs[0]
 	}
 	if len(b.overrides) > 0 {
 		if changes := listChanges(device.Schema, priority, &widened, b); len(changes) > 0 {

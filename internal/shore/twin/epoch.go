@@ -42,9 +42,7 @@ func (s *Site) startEpoch(input *Input) {
 		s.workers[0].resetDevice(device)
 		s.markTouched(device)
 	}
-	for _, lease := range s.leases {
-		s.endLease(lease, LeaseRevoked)
-	}
+	s.revokeLeases()
 }
 
 // resetDevice forgets the device's incarnations and live values.

@@ -74,10 +74,26 @@ func (s *Site) applyGatewayReports(reports []protocol.GatewayStatus) {
 		s.gateways = append(s.gateways, Gateway{GatewayStatus: report, ReceivedMs: s.timeMs})
 		slices.SortFunc(s.gateways, func(a, b Gateway) int { return strings.Compare(a.Name, b.Name) })
 		if report.DeviceCount > 0 && !report.LeasesAllowed {
-			for _, lease := range s.leases {
-				s.endLease(lease, LeaseRevoked)
-			}
+			s.revokeLeases()
 		}
+	}
+}
+
+// revokeLeasesOnDegradation revokes all leases if the entry degrades a lane. A frame can overtake the report.
+func (s *Site) revokeLeasesOnDegradation() {
+	for index := range s.entry.outcomes {
+		if slices.ContainsFunc(s.entry.outcomes[index].announcements, func(announcement Announcement) bool {
+			return announcement.Kind == Widen || announcement.Kind == DecimationStart || announcement.Kind == Shed
+		}) {
+			s.revokeLeases()
+			return
+		}
+	}
+}
+
+func (s *Site) revokeLeases() {
+	for _, lease := range s.leases {
+		s.endLease(lease, LeaseRevoked)
 	}
 }
 

@@ -186,6 +186,7 @@ func (s *Site) Apply(input Input) (Output, error) {
 	s.advanceAlarms()
 	s.applyGatewayReports(input.Gateways)
 	s.expireLeases()
+	s.revokeLeasesOnDegradation()
 	for _, command := range input.Commands {
 		s.applyCommand(command)
 	}

@@ -17,7 +17,9 @@ import (
 
 const (
 	// A snapshot of an earlier version can be in a data directory or a backup.
-	snapshotVersion, thirdReleaseVersion, secondReleaseVersion, versionWithoutEpoch = 4, 3, 2, 1
+	snapshotVersion = 5
+
+	fourthReleaseVersion, thirdReleaseVersion, secondReleaseVersion, versionWithoutEpoch = 4, 3, 2, 1
 	// recordHeaderSize is the size of a record's little-endian length.
 	recordHeaderSize = 4
 )
@@ -119,7 +121,7 @@ func (s *state) appendHeader(dst []byte) []byte {
 
 func (s *state) readHeader(reader *wire.Reader) (version uint8, deviceCount int) {
 	switch version = reader.ReadUint8(); version {
-	case snapshotVersion, thirdReleaseVersion, secondReleaseVersion:
+	case snapshotVersion, fourthReleaseVersion, thirdReleaseVersion, secondReleaseVersion:
 		s.epoch = protocol.Epoch(reader.ReadUint64())
 		s.era = clock.Era(reader.ReadUint32())
 		readTimes(reader, &s.lastLossMs)

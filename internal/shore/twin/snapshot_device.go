@@ -223,6 +223,7 @@ func (l *lane) appendState(dst []byte) []byte {
 	for _, origin := range l.causes {
 		dst = appendCause(dst, origin)
 	}
+	dst = appendTimes(appendTimes(dst, l.crossingsMs[:]...), l.leaseStartMs)
 	for column := range l.values {
 		dst = l.summaries[column].Append(appendValue(dst, &l.values[column]))
 	}
@@ -231,7 +232,7 @@ func (l *lane) appendState(dst []byte) []byte {
 
 // readState fills a lane whose streams are allocated.
 func (l *lane) readState(reader *wire.Reader, version uint8) {
-	l.Level = reader.ReadUint8()
+	l.Level = uint8(reader.ReadUvarintMax(schema.MaxLevel))
 	l.Shed = reader.ReadBool()
 	l.minSegment = reader.ReadUvarint()
 	l.newestMs = reader.ReadVarint()
@@ -253,6 +254,16 @@ func (l *lane) readState(reader *wire.Reader, version uint8) {
 	}
 	for aspect := range causes {
 		causes[aspect] = readCause(reader)
+	}
+	for level := range l.crossingsMs {
+		// An earlier version has only the last change, before which any level is possible.
+		l.crossingsMs[level] = l.causes[aspectLevel].effectiveMs
+		if version > fourthReleaseVersion {
+			l.crossingsMs[level] = reader.ReadVarint()
+		}
+	}
+	if version > fourthReleaseVersion {
+		l.leaseStartMs = reader.ReadVarint()
 	}
 	for column := range l.values {
 		l.values[column], l.summaries[column] = readValue(reader), readSummary(reader, version)
