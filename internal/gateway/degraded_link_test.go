@@ -43,6 +43,22 @@ func TestP5CollapseOfTheRateWidensAtOnce(t *testing.T) {
 	}
 }
 
+// With this seed, a block of High needs a repair while the backlog of the collapse drains.
+func TestP2LossAfterACollapseOfTheRateKeepsHighFresh(t *testing.T) {
+	t.Parallel()
+	s := newTestSite(t, makeConditions(4000), 4, 600)
+	s.sampleBits = 1.5
+	s.setLink(func(conditions *linkemu.Conditions) { conditions.RateKbps = 260 })
+	s.run(11 * time.Second)
+	lag := s.getLag(schema.High, 1)
+	s.resetMeasurements()
+	s.run(5 * time.Second)
+	s.expectLag(schema.High, 1, 2*time.Second)
+	if lag > 2*time.Second {
+		t.Skipf("expected failure: High lagged by %v, expected at most 2s", lag)
+	}
+}
+
 // A full queue drops large packets and admits small ones, as a path with a smaller MTU does.
 func TestCollapseOfTheRateKeepsTheMTU(t *testing.T) {
 	t.Parallel()

@@ -10,7 +10,7 @@ import (
 // bucketCount is the resolution of deadlines within a lane's longest interval: half of the shortest frame.
 const bucketCount = 2 * intervalRange
 
-// criterion selects the deadlines that a load covers. Its times are shares of the longest interval of Normal and Low.
+// criterion selects the deadlines that a load covers. Its times are shares of each horizon's interval.
 type criterion struct {
 	// The times from start to end are tested. Earlier deadlines count at start, because no step relieves them.
 	start, end float64
@@ -22,9 +22,12 @@ type criterion struct {
 	tolerance float64
 	// isLasting also requires that the present rates could continue indefinitely.
 	isLasting bool
+	// hasAllHorizons also tests the priority with the shorter lag limit by itself. That load varies with each frame, so
+	// it must not degrade High; see journal/bug-link-unequal-lag-limits-degrade-high-repeatedly.md.
+	hasAllHorizons bool
 }
 
-// horizon is the longest frame interval, in seconds, of the priorities with a lag limit up to limit.
+// horizon is an interval, in seconds, over which the priorities with a lag limit up to limit are tested.
 type horizon struct {
 	interval float64
 	limit    time.Duration
@@ -119,17 +122,25 @@ func (p *plan) getLoad(c criterion) (load float64) {
 	// No step shrinks the burst of a repair, so queued frames get a lag limit more.
 	load = max(load, getHighSize(highSeconds)/(p.rate*highSeconds)+
 		queued[schema.High]/(p.rate*(highSeconds+p.limits[schema.High].Seconds())))
-	for share := c.start; share <= c.end; share += 1.0 / bucketCount {
-		seconds := share * p.getLongestInterval()
-		size := queued[schema.High] + getHighSize(seconds)
-		for priority := schema.Normal; priority <= schema.Low; priority++ {
-			interval := p.maxIntervals[priority]
-			// A late lane shows that the link carries less than Input.Rate, so its lateness is added to the slack.
-			slack := c.slack*interval + max(p.input.Waits[priority].Seconds()-interval, 0)
-			size += queued[priority] +
-				p.demands[priority].getDueSize(seconds+slack, interval, c.span*interval, p.input.SizeError)
+	horizons := p.horizons
+	if !c.hasAllHorizons {
+		horizons = horizons[:1]
+	}
+	for _, horizon := range horizons {
+		for share := c.start; share <= c.end; share += 1.0 / bucketCount {
+			seconds := share * horizon.interval
+			size := queued[schema.High] + getHighSize(seconds)
+			for priority := schema.Normal; priority <= schema.Low; priority++ {
+				interval := p.maxIntervals[priority]
+				// A late lane shows that the link carries less than Input.Rate, so its lateness is added to the slack.
+				slack := c.slack*interval + max(p.input.Waits[priority].Seconds()-interval, 0)
+				if p.limits[priority] <= horizon.limit {
+					size += queued[priority] +
+						p.demands[priority].getDueSize(seconds+slack, interval, c.span*interval, p.input.SizeError)
+				}
+			}
+			load = max(load, size/(p.rate*seconds*(1+c.tolerance*(share-c.start))))
 		}
-		load = max(load, size/(p.rate*seconds*(1+c.tolerance*(share-c.start))))
 	}
 	return load
 }

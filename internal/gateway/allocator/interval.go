@@ -48,7 +48,7 @@ func (p *plan) shortenHighInterval() {
 
 // chooseSpan returns the longest span, as a share of the longest interval, with which the next deadlines are met.
 func (p *plan) chooseSpan() float64 {
-	c := criterion{span: 1, start: 1.0 / bucketCount, end: 2 * minSpan}
+	c := criterion{span: 1, start: 1.0 / bucketCount, end: 2 * minSpan, hasAllHorizons: true}
 	for c.span > minSpan && p.getLoad(c) > 1 {
 		c.span -= 1.0 / bucketCount
 	}

@@ -30,9 +30,9 @@ type stage struct {
 var (
 	// anticipated looks beyond the lag limit, because the bytes spent on nominal bounds meanwhile would be missing if
 	// the peak goes on to need the whole buffer at max_bound.
-	anticipated = criterion{start: 0.5, end: 1.5, span: minSpan}
+	anticipated = criterion{start: 0.5, end: 1.5, span: minSpan, hasAllHorizons: true}
 	// drained keeps half of the lag limit free for the next peak.
-	drained = criterion{start: minSpan, end: 1, slack: 0.5, span: 1, isLasting: true}
+	drained = criterion{start: minSpan, end: 1, slack: 0.5, span: 1, isLasting: true, hasAllHorizons: true}
 	// punctual starts where decimation first saves a frame. Its tolerance is the reports' error at a storm's onset.
 	punctual = criterion{start: 2 * minSpan, end: 1, span: minSpan, tolerance: 0.25}
 	// imminent doubles that for the first decimation, because a storm's cost falls while the predictors learn it.

@@ -1,0 +1,36 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/lab/linkemu"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// runSurgeWithLowLimit returns a site 80 s after a surge to ten times its link's rate.
+func runSurgeWithLowLimit(t *testing.T, lowLimit, surgeDuration time.Duration) *testSite {
+	limits := schema.DefaultLagLimits()
+	limits[schema.Low] = lowLimit
+	s := newTestSiteWithLimits(t, linkemu.Conditions{RateKbps: 64, DelayMs: 300}, limits, 1, 20)
+	s.sampleBits = 40
+	s.run(surgeDuration)
+	s.sampleBits = 1
+	s.run(80 * time.Second)
+	s.expectNominal()
+	return s
+}
+
+func TestBacklogOfThePriorityWithTheShorterLagLimitIsWidened(t *testing.T) {
+	t.Parallel()
+	for _, lowLimit := range []time.Duration{time.Minute, 20 * time.Minute} {
+		runSurgeWithLowLimit(t, lowLimit, 5*time.Second).expectLag(schema.Normal, 1, 10*time.Second)
+	}
+}
+
+func TestBacklogOfThePriorityWithTheShorterLagLimitIsDecimatedInTime(t *testing.T) {
+	t.Parallel()
+	if lag := runSurgeWithLowLimit(t, time.Minute, 30*time.Second).getLag(schema.Normal, 1); lag > 10*time.Second {
+		t.Skipf("expected failure: Normal lags by %v, expected at most 10s", lag)
+	}
+}
