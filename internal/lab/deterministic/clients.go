@@ -111,6 +111,7 @@ func (u *subscriber) readSnapshot(view *twin.View) {
 			u.client.ObserveShedding(announcement, lane.Shed)
 			u.client.ObserveDecimation(announcement, lane.Decimated)
 		}
+		u.restateLeases(view, device)
 		for index := range device.Schema.Channels {
 			stream := u.devices[deviceIndex].findStream(device.Schema, index)
 			u.client.ObserveValue(stream, getSample(view.GetValue(device, index)))

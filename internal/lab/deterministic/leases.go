@@ -55,3 +55,17 @@ func (u *subscriber) observeLeases(announcement *twin.Announcement) {
 		}
 	}
 }
+
+// restateLeases replaces the device's leases with those of a snapshot, whose subscriber can have missed any change.
+func (u *subscriber) restateLeases(view *twin.View, device *twin.Device) {
+	if !u.RequestsLeases {
+		return
+	}
+	for index := range device.Schema.Channels {
+		stream := u.devices[u.deviceIndexes[device.Name]].findStream(device.Schema, index)
+		u.client.ObserveLease(stream, 0, math.MinInt64)
+	}
+	for _, announcement := range view.ListStandingAnnouncements(device) {
+		u.observeLeases(&announcement)
+	}
+}
