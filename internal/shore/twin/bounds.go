@@ -207,6 +207,7 @@ func (d *deviceState) announceSchema(info *Device, nowMs int64) (announcements [
 		return nil
 	}
 	for priority := range schema.Priority(schema.PriorityCount) {
+		announcements = d.appendRemovedLeaseEnd(announcements, info.Schema, priority)
 		level, newestMs := d.lanes[priority].Level, int64(0)
 		announcement := Announcement{
 			Kind: Reconfigure, Device: info, Priority: priority, OldLevel: level, NewLevel: level,
@@ -230,6 +231,26 @@ func (d *deviceState) announceSchema(info *Device, nowMs int64) (announcements [
 		}
 	}
 	return announcements
+}
+
+// appendRemovedLeaseEnd announces the end of the lane's leases on channels that next lacks. Reconfigure cannot name
+// those, and they can return with a later list.
+func (d *deviceState) appendRemovedLeaseEnd(
+	dst []Announcement, next *schema.Schema, priority schema.Priority,
+) []Announcement {
+	source := &d.lanes[priority]
+	changes := listChanges(d.info.Schema, priority, &source.laneBounds, &laneBounds{LaneStatus: source.LaneStatus})
+	changes = slices.DeleteFunc(changes, func(change BoundChange) bool {
+		_, found := next.FindChannel(d.info.Schema.Channels[change.Channel].Name)
+		return found
+	})
+	if len(changes) == 0 {
+		return dst
+	}
+	return append(dst, Announcement{
+		EffectiveMs: max(source.newestMs+1, source.leaseStartMs), Kind: LeaseEnd, Device: d.info, Priority: priority,
+		OldLevel: source.Level, NewLevel: source.Level, Changes: changes,
+	})
 }
 
 func (b *laneBounds) recordCause(announcement *Announcement) {

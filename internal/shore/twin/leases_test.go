@@ -1,6 +1,7 @@
 package twin
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -23,4 +24,18 @@ func TestDegradedFrameRevokesLeasesWithoutAReport(t *testing.T) {
 		expect.Equal(t, "state", f.site.ListLeases()[0].State, LeaseRevoked)
 		expect.Equal(t, "reply count", len(output.Replies), 1)
 	}
+}
+
+func TestRemovalOfALeasedChannelAnnouncesTheEndOfItsLease(t *testing.T) {
+	f := newFixture(t, Options{})
+	device := f.addDevice("a", newTwoChannels()...)
+	segment := device.startSegment(schema.High, false)
+	segment.parameters.Overrides = []schema.Override{{Channel: fastColumn, LeaseBound: 0.1}}
+	f.saveColumnSample(segment, fastColumn, startMs, 0)
+	f.register(device.restart(t, newTwoChannels()[:fastColumn]))
+	stored := f.listAnnouncements(AnnouncementQuery{ToMs: math.MaxInt64})
+	expect.Equal(t, "kinds", listKinds(stored), []AnnouncementKind{LeaseStart, LeaseEnd})
+	end := stored[len(stored)-1]
+	expect.Equal(t, "changes", end.Changes, []BoundChange{{fastColumn, 0.1, 1}})
+	expect.Equal(t, "channel", end.Device.Schema.Channels[fastColumn].Name, "fast")
 }
