@@ -79,7 +79,7 @@ without its namespace, and gopcua splits at the first semicolon.
 | Assumption | Source | Verdict |
 | --- | --- | --- |
 | A request may read 125 registers or 2000 bits. | `readRegisters`, `readBools` | Holds. The limit of 123 is for writes. |
-| A late response cannot be taken for the next one. | `tcpTransport.readResponse` | Holds: transaction IDs are compared, and a timeout also ends the session. |
+| A late response cannot be taken for the next one. | `tcpTransport.readResponse` | No: the IDs start anew on each connection, so the device [has its own client](bug-source-modbus-late-response-answers-other-request.md). |
 | A response has the requested length and unit ID. | `readRegisters`, `executeRequest` | Holds. |
 | Addresses go on the wire unchanged, from 0. | `readRegisters` | Holds. |
 | `source.timeout` limits a connection attempt. | `Open` | No: that is always 5 s. The manual claims it for requests only. |

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
+	"net"
 	"net/url"
 	"slices"
 	"strings"
@@ -67,13 +69,15 @@ type modbusAdapter struct {
 	points   []modbusPoint
 	// poller outlives a session, so that it can isolate an address whose timeout ends each one.
 	poller *modbusPoller
+	// transactionID is that of the last request. It starts at random, so that it differs from an earlier run's.
+	transactionID uint16
 }
 
 func newModbusAdapter(s *Source, options Options, address *url.URL) (*modbusAdapter, error) {
 	if _, err := parseWordOrder(options.Settings.WordOrder); err != nil {
 		return nil, fmt.Errorf("source.word_order: %w", err)
 	}
-	a := &modbusAdapter{settings: options.Settings, address: address.Host}
+	a := &modbusAdapter{settings: options.Settings, address: address.Host, transactionID: uint16(rand.Uint32())}
 	for index := range options.Channels {
 		point, err := parseModbusPoint(&options.Channels[index], options.Settings.WordOrder)
 		if err != nil {
@@ -126,46 +130,40 @@ func (a *modbusAdapter) runSession(ctx context.Context, writer *rowWriter) error
 	return a.poller.run(ctx)
 }
 
-// modbusConnection reconnects for each change of the timeout, which the library fixes per client.
+// modbusConnection reconnects after each request without a valid response.
 type modbusConnection struct {
 	adapter *modbusAdapter
 	logger  *slog.Logger
 	// client is nil while the connection is closed.
-	client  *modbus.ModbusClient
-	timeout time.Duration
+	client *modbusClient
 }
 
 func (c *modbusConnection) open(timeout time.Duration) error {
 	c.close()
-	client, err := modbus.NewClient(&modbus.ClientConfiguration{
-		URL: "tcp://" + c.adapter.address, Timeout: timeout,
-		Logger: slog.NewLogLogger(c.logger.Handler(), slog.LevelDebug),
-	})
+	socket, err := net.DialTimeout("tcp", c.adapter.address, c.adapter.settings.Timeout)
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(client.SetUnitId(*cmp.Or(c.adapter.settings.UnitID, new(uint8(1)))), client.Open()); err != nil {
-		return err
-	}
-	c.client, c.timeout = client, timeout
+	c.client = &modbusClient{adapter: c.adapter, logger: c.logger, socket: socket, timeout: timeout}
 	return nil
 }
 
 func (c *modbusConnection) close() {
 	if c.client != nil {
-		_ = c.client.Close()
+		_ = c.client.socket.Close()
 		c.client = nil
 	}
 }
 
 // read repeats a request once if a used connection fails, because that need not be due to the request.
 func (c *modbusConnection) read(request *modbusRequest, timeout time.Duration) ([]uint16, error) {
-	isNew := c.client == nil || c.timeout != timeout
+	isNew := c.client == nil
 	if isNew {
 		if err := c.open(timeout); err != nil {
 			return nil, err
 		}
 	}
+	c.client.timeout = timeout
 	registers, err := readRegisters(c.client, request)
 	if err == nil {
 		return registers, nil
@@ -173,7 +171,7 @@ func (c *modbusConnection) read(request *modbusRequest, timeout time.Duration) (
 	if _, isException := classifyException(err); isException {
 		return nil, err
 	}
-	c.close() // The library may have consumed part of a response.
+	c.close() // The client may have consumed part of a response.
 	switch {
 	case errors.Is(err, modbus.ErrRequestTimedOut):
 		return nil, err
@@ -251,7 +249,7 @@ func (p *modbusPoller) hasHealthyRequest() bool {
 	return slices.ContainsFunc(p.requests, func(request modbusRequest) bool { return request.state == healthy })
 }
 
-// isRetryDue also spaces the retries of a dead address, each of which costs the server two connections.
+// isRetryDue also spaces the retries of a dead address, each of which costs the server a connection.
 func (p *modbusPoller) isRetryDue(request *modbusRequest) bool {
 	now := p.writer.sink.Now()
 	isDead := request.state == failed && request.isUnanswered && now.Before(request.fullRetryAt) &&
@@ -387,25 +385,4 @@ func classifyException(err error) (quality schema.Quality, isException bool) {
 		return schema.Absent, true
 	}
 	return schema.Absent, false
-}
-
-func readRegisters(client *modbus.ModbusClient, request *modbusRequest) ([]uint16, error) {
-	start, count := uint16(request.start), uint16(request.end-request.start)
-	readBits := client.ReadCoils
-	switch request.table {
-	case holdingRegisters:
-		return client.ReadRegisters(start, count, modbus.HOLDING_REGISTER)
-	case inputRegisters:
-		return client.ReadRegisters(start, count, modbus.INPUT_REGISTER)
-	case discreteInputs:
-		readBits = client.ReadDiscreteInputs
-	}
-	bits, err := readBits(start, count)
-	registers := make([]uint16, len(bits))
-	for index, isSet := range bits {
-		if isSet {
-			registers[index] = 1
-		}
-	}
-	return registers, err
 }

@@ -63,3 +63,31 @@ func TestModbusConnectionContinuesAfterATimeoutWithinAResponse(t *testing.T) {
 		expect.Equal(t, "registers", registers, []uint16{uint16(address)})
 	}
 }
+
+func TestLateResponseOnANewConnectionAnswersNoOtherRequest(t *testing.T) {
+	listener := expect.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer func() { _ = listener.Close() }()
+	go func() {
+		// The relay answers the request of its first connection, which it closes, on the second.
+		var responses []byte
+		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
+			request := make([]byte, 12)
+			_, _ = io.ReadFull(connection, request) // A failure shows in the response.
+			isFirst := responses == nil
+			responses = append(responses, request[0], request[1], 0, 0, 0, 5, request[6], request[7], 2, 0, request[9])
+			if !isFirst {
+				_, _ = connection.Write(responses)
+			}
+			_ = connection.Close()
+		}
+	}()
+	connection := &modbusConnection{
+		adapter: &modbusAdapter{address: listener.Addr().String()}, logger: slog.New(slog.DiscardHandler),
+	}
+	defer connection.close()
+	_, err := connection.read(&modbusRequest{table: holdingRegisters, start: 1, end: 2}, expect.Timeout)
+	expect.Equal(t, "whether the first request failed", errors.Is(err, errNoValidResponse), true)
+	registers, err := connection.read(&modbusRequest{table: holdingRegisters, start: 2, end: 3}, expect.Timeout)
+	expect.NoError(t, err)
+	expect.Equal(t, "registers", registers, []uint16{2})
+}
