@@ -74,8 +74,8 @@ type Decoder struct {
 	hasMark map[byte]bool
 	// conventionsByName holds the conventions of DecodeMessage, whose names can have different publishers.
 	conventionsByName map[string]conventions
-	// machineByChannel holds the first names in the findMachineFields of each channel's values.
-	machineByChannel map[int][machineFieldCount]string
+	// machineByChannel holds the first value of each field in the listMachineNames of a channel's values.
+	machineByChannel map[int][]machineName
 	// channelByID holds the tags that channels with an array index in their address have been tied to.
 	channelByID map[string]int
 	tieChannel  func(index int, tagID string)
@@ -101,7 +101,7 @@ func NewDecoder(options Options) (*Decoder, error) {
 	d := &Decoder{
 		format: options.Format, isTrace: options.IsTrace, names: map[string]*nameInfo{},
 		ignore: options.Ignore, isIgnored: map[string]bool{}, channelByID: map[string]int{},
-		machineByChannel:  map[int][machineFieldCount]string{},
+		machineByChannel:  map[int][]machineName{},
 		conventionsByName: map[string]conventions{}, hasMark: map[byte]bool{},
 		qualities: qualityFormat{
 			goodValues: options.Format.GoodQuality, hasOPCDACode: map[string]bool{},

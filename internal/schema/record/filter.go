@@ -15,10 +15,11 @@ var (
 		`(info(rmation)?|details|ids|identity|meta(data)?|data|properties)?$`)
 	identityKey = regexp.MustCompile(`(?i)^(id|name|number|serial([_-]?(no|number))?)$`)
 	// dataID matches a path such as "turbineData.id", which can identify a machine or a record.
-	dataID = regexp.MustCompile(`(?i)(?:^|\.)(` + machineWords + `)[_-]?data\.(?:id|number)$`)
-	// collectorName matches a field that names something which can serve several machines.
-	collectorName = regexp.MustCompile(`(?i)station|logger`)
+	dataID      = regexp.MustCompile(`(?i)(?:^|\.)(` + machineWords + `)[_-]?data\.(?:id|number)$`)
+	machineWord = regexp.MustCompile(`(?i)` + machineWords)
 )
+
+const turbineKind = "turbine"
 
 // isSelected reports whether r has the values that Format.Filter asks for. A JSON document can hold the
 // records of several machines, so it loses the bindings of the others.
@@ -44,31 +45,67 @@ func (d *Decoder) isSelected(r *rawRecord) (bool, error) {
 	return true, nil
 }
 
+// machineName is the value of a field that names a machine.
+type machineName struct {
+	// key is the field's path without array indexes, and kind its getMachineKind.
+	key, kind, text string
+	// field is the field's index in the record that had it.
+	field int
+}
+
+// maxMachineNameCount bounds the names that are kept of one channel.
+const maxMachineNameCount = 32
+
 // checkMachine refuses an input that gives one channel the values of several machines.
 func (d *Decoder) checkMachine(r *rawRecord) error {
-	var indexes [machineFieldCount]int
+	var names []machineName
 	for position, b := range r.bindings {
 		if position == 0 || b.scope != r.bindings[position-1].scope {
-			indexes = r.findMachineFields(b)
+			names = r.listMachineNames(b)
 		}
-		for kind, index := range indexes {
-			if index < 0 {
-				continue
-			}
-			machine, first := r.texts[index], d.machineByChannel[b.channel]
-			if first[kind] == "" {
-				first[kind] = strings.Clone(machine)
-				d.machineByChannel[b.channel] = first
-			} else if !strings.EqualFold(machine, first[kind]) {
-				advice := fmt.Sprintf("set filter to {%s: NAME}", r.getFilterKey(index))
-				if dataID.MatchString(r.fields[index].name) {
+		known := d.machineByChannel[b.channel]
+		for _, name := range names {
+			if other := findOtherMachine(known, names, name); other != "" {
+				advice := fmt.Sprintf("set filter to {%s: NAME}", r.getFilterKey(name.field))
+				if dataID.MatchString(r.fields[name.field].name) {
 					advice += ", or list that field as a channel if it counts records"
 				}
-				return fmt.Errorf("the input has rows of both %.40q and %.40q; %s", first[kind], machine, advice)
+				return fmt.Errorf("the input has rows of both %.40q and %.40q; %s", other, name.text, advice)
+			}
+		}
+		for _, name := range names {
+			if len(known) < maxMachineNameCount && !slices.ContainsFunc(known, name.hasSameKey) {
+				name.key, name.kind, name.text = strings.Clone(name.key), strings.Clone(name.kind), strings.Clone(name.text)
+				known = append(known, name)
+				d.machineByChannel[b.channel] = known
 			}
 		}
 	}
 	return nil
+}
+
+func (n machineName) hasSameKey(other machineName) bool { return n.key == other.key }
+
+func (n machineName) hasSameText(other machineName) bool {
+	return strings.EqualFold(n.text, other.text)
+}
+
+// findOtherMachine returns the text in known that name, one of a record's names, contradicts, or "". A new field
+// replaces one that the record lacks: one of its kind, or any if the record has no known field.
+func findOtherMachine(known, names []machineName, name machineName) string {
+	index := slices.IndexFunc(known, name.hasSameKey)
+	if index < 0 && !slices.ContainsFunc(known, name.hasSameText) {
+		isPresent := func(earlier machineName) bool {
+			return slices.ContainsFunc(names, earlier.hasSameKey) || slices.ContainsFunc(names, earlier.hasSameText)
+		}
+		index = slices.IndexFunc(known, func(earlier machineName) bool {
+			return !isPresent(earlier) && (earlier.kind == name.kind || !slices.ContainsFunc(known, isPresent))
+		})
+	}
+	if index < 0 || name.hasSameText(known[index]) {
+		return ""
+	}
+	return known[index].text
 }
 
 // getFilterKey returns the key of Format.Filter for the field at index, which names a machine.
@@ -92,11 +129,21 @@ func (r *rawRecord) isRecordID(path string, s *scope) bool {
 	})
 }
 
-const machineFieldCount = 3
+// getMachineKind returns the last of machineWords in path, with "turbine" for each of turbineWords.
+func getMachineKind(path string) string {
+	words := machineWord.FindAllString(path, -1)
+	if len(words) == 0 {
+		return ""
+	}
+	if kind := strings.ToLower(words[len(words)-1]); !turbineName.MatchString(kind) {
+		return kind
+	}
+	return turbineKind
+}
 
-// findMachineFields returns the nearest fields that can name the machine of b's value, each -1 if there is none: a
-// turbine's, one that is no collector's, and any. Each of them can be constant while another changes.
-func (r *rawRecord) findMachineFields(b binding) [machineFieldCount]int {
+// listMachineNames returns the fields that can name the machine of b's value: of each kind, those in the nearest
+// object that has one. Each of them can be constant while another changes.
+func (r *rawRecord) listMachineNames(b binding) (names []machineName) {
 	isMachine := func(index int) bool {
 		f := &r.fields[index]
 		isQualifier := f.info.qualifier == machineQualifier
@@ -114,10 +161,21 @@ func (r *rawRecord) findMachineFields(b binding) [machineFieldCount]int {
 		return machineObject.MatchString(key) && !r.isRecordID(f.name, b.scope) &&
 			strings.HasPrefix(r.fields[b.field].name, strings.TrimSuffix(object, key))
 	}
-	findField := func(name *regexp.Regexp, isMatch bool) int {
-		return b.scope.findNearestField(func(index int) bool {
-			return isMachine(index) && name.MatchString(r.fields[index].name) == isMatch
-		})
-	}
-	return [...]int{findField(turbineName, true), findField(collectorName, false), b.scope.findNearestField(isMachine)}
+	parentByKind := map[string]string{}
+	b.scope.findNearestField(func(index int) bool {
+		if !isMachine(index) {
+			return false
+		}
+		path := r.fields[index].name
+		kind := getMachineKind(path)
+		if _, hasTurbine := parentByKind[turbineKind]; hasTurbine && (kind == "logger" || kind == "device") {
+			return false // It is a part of that turbine.
+		}
+		if parent, exists := parentByKind[kind]; !exists || r.header != nil || parent == getParentPath(path) {
+			parentByKind[kind] = getParentPath(path)
+			names = append(names, machineName{removeArrayIndexes(path), kind, r.texts[index], index})
+		}
+		return len(names) == maxMachineNameCount
+	})
+	return names
 }
