@@ -160,14 +160,31 @@ func (b *jsonBinder) hoistHeaderQualities(members map[string]any, position jsonP
 			continue
 		}
 		for name, quality := range header {
+			info := b.describeName(name)
 			if !isScalar(quality) {
+				if b.containsChannel(quality, position.enter(key).enter(name)) {
+					continue
+				}
+				b.distributeMap(members, position, key, name, quality)
+				if info.qualityRank < 0 {
+					continue
+				}
+				if quality = b.reduceQuality(quality); quality == nil || quality == "" {
+					continue
+				}
+			}
+			text := fmt.Sprint(quality)
+			if (info.qualifier == statusText || info.qualifier == statusCode) && isBadStatus(info.qualifier, text) &&
+				b.format.QualityField == "" && !b.containsChannel(header, position.enter(key)) {
+				// describeName reads the parentheses as a unit. They keep a member called name.
+				members[fmt.Sprintf("%s (%s)", name, key)] = quality
+				delete(header, name)
 				continue
 			}
-			info, text := b.describeName(name), fmt.Sprint(quality)
 			isInvalid, isFlag := parseFlag(info.qualifier, text)
 			isUnknown := members[name] == nil && !goodQuality.MatchString(text)
 			if (isInvalid || !isFlag && info.isRecordQuality() && !b.isMeasurement(quality) &&
-				(isUnknown || badQuality.MatchString(text))) &&
+				(isUnknown || badQuality.MatchString(text) || isBadOPCUACode(text))) &&
 				!b.containsChannel(header, position.enter(key)) && !b.containsChannel(nil, position.enter(name)) {
 				members[name] = quality
 				delete(header, name)
@@ -180,29 +197,37 @@ func (b *jsonBinder) hoistHeaderQualities(members map[string]any, position jsonP
 // member of a sibling such as "values".
 func (b *jsonBinder) distributeQualities(members map[string]any, position jsonPosition) {
 	for key, member := range members {
-		qualities, _ := member.(map[string]any)
-		qualityKey, isStatus := key, b.describeName(key).qualifier == statusText && b.format.QualityField == ""
-		if isStatus || strings.EqualFold(key, "qualities") && b.format.QualityField == "" {
-			qualityKey = "quality"
-		}
-		if len(qualities) == 0 || !b.describeName(qualityKey).isRecordQuality() ||
-			b.containsChannel(member, position.enter(key)) {
+		b.distributeMap(members, position, key, key, member)
+	}
+}
+
+// distributeMap is distributeQualities for member, which has key in members or else in its header outerKey. A header's
+// good quality stays, because it could hide another that is bad.
+func (b *jsonBinder) distributeMap(members map[string]any, position jsonPosition, outerKey, key string, member any) {
+	qualities, _ := member.(map[string]any)
+	qualityKey, isStatus := key, b.describeName(key).qualifier == statusText && b.format.QualityField == ""
+	if isStatus || strings.EqualFold(key, "qualities") && b.format.QualityField == "" {
+		qualityKey = "quality"
+	}
+	if len(qualities) == 0 || !b.describeName(qualityKey).isRecordQuality() ||
+		b.containsChannel(member, position.enter(key)) {
+		return
+	}
+	for name, quality := range qualities {
+		text := fmt.Sprint(quality)
+		if name == outerKey || slices.Contains(qualityKeys, strings.ToLower(name)) ||
+			b.describeName(name).qualifier != noQualifier || b.isMeasurement(quality) ||
+			isStatus && !badStatus.MatchString(text) ||
+			outerKey != key && (text == "" || goodQuality.MatchString(text) && !badQuality.MatchString(text)) {
 			continue
 		}
-		for name, quality := range qualities {
-			if name == key || slices.Contains(qualityKeys, strings.ToLower(name)) ||
-				b.describeName(name).qualifier != noQualifier || b.isMeasurement(quality) ||
-				isStatus && !badStatus.MatchString(fmt.Sprint(quality)) {
-				continue
+		for _, owner := range b.listOwners(members, position, outerKey, name) {
+			if tag, isObject := owner[name].(map[string]any); !isObject {
+				owner[name+".quality"] = quality
+			} else if tag[qualityKey] == nil {
+				tag[qualityKey] = quality
 			}
-			for _, owner := range b.listOwners(members, position, key, name) {
-				if tag, isObject := owner[name].(map[string]any); !isObject {
-					owner[name+".quality"] = quality
-				} else if tag[qualityKey] == nil {
-					tag[qualityKey] = quality
-				}
-				delete(qualities, name)
-			}
+			delete(qualities, name)
 		}
 	}
 }

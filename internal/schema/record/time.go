@@ -107,7 +107,7 @@ func (d *Decoder) findTime(r *rawRecord, s *scope) (Time, error) {
 	}
 	for outer := s; outer != nil; outer = outer.parent {
 		for _, index := range slices.Concat(outer.fields, outer.nestedTimes) {
-			if text := r.texts[index]; resemblesTime(text) ||
+			if text := r.texts[index]; resemblesTime(text) && r.fields[index].info.qualifier != statusCode ||
 				r.header != nil && r.fields[index].info.calendarPart == yearPart {
 				return Time{}, r.newError(index, &SettingError{fmt.Sprintf("%.40q may be the record's time; "+
 					"set time_field to this field, or time_format to arrival", text)})
