@@ -76,9 +76,9 @@ func (s *Source) loadAdaptations(directory string) error {
 			channel.Interval = max(channel.Interval, time.Duration(saved.IntervalMs)*time.Millisecond)
 			s.learned.restampPeriods[index] = time.Duration(saved.RestampMs) * time.Millisecond
 			s.learned.rests[index] = time.Duration(saved.RestMs) * time.Millisecond
-			if saved.Conversion == channel.FormatConversion() {
-				channel.SourceUnit = saved.SourceUnit
-			}
+		}
+		if saved.Conversion == channel.FormatConversion() {
+			channel.SourceUnit = saved.SourceUnit
 		}
 	}
 	for _, decoder := range s.decoders {
@@ -113,9 +113,9 @@ func (s *Source) saveAdaptations(directory string, listed []schema.Channel) erro
 		if s.learned != nil {
 			saved.RestampMs = s.learned.restampPeriods[index].Milliseconds()
 			saved.RestMs = s.learned.rests[index].Milliseconds()
-			if channel.SourceUnit != "" {
-				saved.SourceUnit, saved.Conversion = channel.SourceUnit, channel.FormatConversion()
-			}
+		}
+		if channel.SourceUnit != "" {
+			saved.SourceUnit, saved.Conversion = channel.SourceUnit, channel.FormatConversion()
 		}
 		if saved != (adaptation{Address: channel.Address}) {
 			file.Channels[channel.Name] = saved

@@ -92,3 +92,20 @@ func TestLastLineOfAKilledWriterIsSkipped(t *testing.T) {
 		})
 	}
 }
+
+func TestScaledChannelKeepsItsSourceUnitAfterRestart(t *testing.T) {
+	for _, layout := range []string{`{"power": {"unit": "%s", "value": 1500}}`, "power\n%s\n1500\n"} {
+		directory := t.TempDir()
+		for _, run := range []struct{ unit, scale, expected string }{
+			{"W", "0.001", "1.5"}, {"kW", "0.001", ""}, {"MW", "1000", "1.5e+06"},
+		} {
+			s, r := newSource(t, Options{Input: NewInput(strings.NewReader(fmt.Sprintf(layout, run.unit)))},
+				",unit,scale\npower,1,1,low,kW,"+run.scale)
+			expect.NoError(t, s.loadAdaptations(directory))
+			err := s.Run(t.Context(), r)
+			expect.Equal(t, "the value in "+run.unit, r.getLatest("power").text, run.expected)
+			expect.Equal(t, "whether the unit is refused",
+				strings.Contains(err.Error()+r.GetLog(), "has changed from"), run.expected == "")
+		}
+	}
+}

@@ -154,6 +154,7 @@ func (s *Source) newDecoder(format table.Format, selection []int) (*record.Decod
 	decoder, err := record.NewDecoder(record.Options{
 		Format: format, Channels: s.channels, Selection: selection, Ignore: s.reportIgnored,
 		TieChannel: func(index int, tagID string) { s.channels[index].TagID, s.hasUnsavedAdaptations = tagID, true },
+		SaveUnit:   func() { s.hasUnsavedAdaptations = true },
 	})
 	s.decoders = append(s.decoders, decoder)
 	return decoder, err

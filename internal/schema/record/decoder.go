@@ -51,6 +51,8 @@ type Options struct {
 	Ignore func(description string)
 	// TieChannel, if set, is called when the input decides the Channel.TagID of the channel at index.
 	TieChannel func(index int, tagID string)
+	// SaveUnit, if set, is called when the input has set a Channel.SourceUnit.
+	SaveUnit func()
 }
 
 // Decoder holds the channels of one input and what the input has shown about its spelling.
@@ -79,6 +81,7 @@ type Decoder struct {
 	// channelByID holds the tags that channels with an array index in their address have been tied to.
 	channelByID map[string]int
 	tieChannel  func(index int, tagID string)
+	saveUnit    func()
 }
 
 // conventions holds the settings for an input's spelling, and what the input has shown about it.
@@ -108,7 +111,7 @@ func NewDecoder(options Options) (*Decoder, error) {
 			isOPCDAField: map[string]bool{}, hasGoodZero: map[string]bool{}, isAssumedField: map[string]bool{},
 		},
 	}
-	d.tieChannel = options.TieChannel
+	d.tieChannel, d.saveUnit = options.TieChannel, options.SaveUnit
 	d.conventions = conventions{
 		numbers: table.NewNumberFormat(options.Format.DecimalMark),
 		times: timeFormat{

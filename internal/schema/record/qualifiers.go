@@ -125,7 +125,7 @@ func (d *Decoder) applyQualifiers(r *rawRecord, b binding, indexes []int, readin
 			if r.fields[b.field].info.valueRank < 0 {
 				continue
 			}
-			if err := d.addresses.channels[b.channel].CheckUnit(text); err != nil {
+			if err := d.checkUnit(b.channel, text); err != nil {
 				return Reading{}, r.newError(index, err)
 			}
 		default:
@@ -156,6 +156,16 @@ func parseFlag(role qualifier, text string) (isInvalid, isFlag bool) {
 
 func (r *rawRecord) markUsed(indexes ...int) {
 	r.unused = slices.DeleteFunc(r.unused, func(f unusedField) bool { return slices.Contains(indexes, f.index) })
+}
+
+func (d *Decoder) checkUnit(channelIndex int, unit string) error {
+	channel := &d.addresses.channels[channelIndex]
+	savedUnit := channel.SourceUnit
+	err := channel.CheckUnit(unit)
+	if channel.SourceUnit != savedUnit && d.saveUnit != nil {
+		d.saveUnit()
+	}
+	return err
 }
 
 // CheckUnit refuses a unit that is known to differ in size from the channel's, or from SourceUnit if scale or offset

@@ -86,7 +86,7 @@ func (d *Decoder) observeAnnotation(h *header, cells []string) error {
 func (d *Decoder) checkUnits(h *header) error {
 	for _, b := range h.bindings {
 		for _, unit := range h.units[b.field] {
-			if err := d.addresses.channels[b.channel].CheckUnit(unit); err != nil {
+			if err := d.checkUnit(b.channel, unit); err != nil {
 				return err
 			}
 		}
