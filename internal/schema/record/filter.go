@@ -75,7 +75,7 @@ func (d *Decoder) checkMachine(r *rawRecord) error {
 		}
 		for _, name := range names {
 			if len(known) < maxMachineNameCount && !slices.ContainsFunc(known, name.hasSameKey) {
-				name.key, name.kind, name.text = strings.Clone(name.key), strings.Clone(name.kind), strings.Clone(name.text)
+				name.text = strings.Clone(name.text)
 				known = append(known, name)
 				d.machineByChannel[b.channel] = known
 			}
