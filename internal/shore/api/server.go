@@ -148,7 +148,7 @@ func (s *Server) addRoutes(fallback http.Handler) {
 			connect.UnaryInterceptorFunc(admitReplies)))
 	s.mux.Handle(path, allowAnyOrigin(s.RequireRole(config.RoleRead, acceptPlainJSON(handler))))
 
-	s.prometheus = prometheus.NewHandler(s, s.getClusterTime)
+	s.prometheus = prometheus.NewHandler(markWithoutFailover(s), s.getClusterTime)
 	s.mux.Handle(prometheus.PathPrefix, s.RequireRole(config.RoleRead, s.prometheus))
 
 	// These services take no token, so no budget covers their requests.

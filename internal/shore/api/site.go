@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"net/http"
 
 	"twinsync.example/twinsync/internal/shore/api/live"
 	"twinsync.example/twinsync/internal/shore/api/query"
@@ -38,9 +39,19 @@ func (s *Server) findSite(name string) (*localSite, bool) {
 	return local, true
 }
 
+type lacksFailoverKey struct{}
+
+// markWithoutFailover marks requests whose client has only this node's URL, as a PromQL worker does.
+func markWithoutFailover(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), lacksFailoverKey{}, true)))
+	})
+}
+
 // shouldForward reports whether a request that the local replica failed with err goes to its peers.
 func shouldForward(ctx context.Context, t *selection.Target, err error) bool {
-	return (errors.Is(err, live.ErrUsePeer) || t.HasOtherSites && errors.Is(err, live.ErrPeerReady)) &&
+	lacksFailover := t.HasOtherSites || ctx.Value(lacksFailoverKey{}) != nil
+	return (errors.Is(err, live.ErrUsePeer) || lacksFailover && errors.Is(err, live.ErrPeerReady)) &&
 		!getCaller(ctx).isForwarded
 }
 

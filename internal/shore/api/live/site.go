@@ -30,7 +30,7 @@ type Replica interface {
 }
 
 // These mark an error of Barrier after which another replica is known to serve. ErrUsePeer forwards any request.
-// ErrPeerReady forwards only one that spans sites, whose client would otherwise take a partial answer.
+// ErrPeerReady forwards only one whose client would not fail over: one that spans sites, or a PromQL worker's.
 var (
 	ErrUsePeer   = errors.New("a peer can serve")
 	ErrPeerReady = errors.New("a peer is ready")

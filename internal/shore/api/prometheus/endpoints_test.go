@@ -108,3 +108,18 @@ func TestStalledClientsHoldNoWorker(t *testing.T) {
 	}
 	expect.Equal(t, "another query", queryAt(t, c, "vector(7)", 0), "7")
 }
+
+func TestQueryGetsARebuildingSiteFromItsPeer(t *testing.T) {
+	c := apitest.NewFleet(t, 2, map[string][]int{apitest.Site: {0, 1}, "holm": {0, 1}})
+	var timeMs int64
+	for _, name := range []string{apitest.Site, "holm"} {
+		timeMs = c.AddDevice(name, "wtg1").Write(apitest.Readings{"speed": 1.0})
+	}
+	c.Nodes[0].SetMode("holm", apitest.Rebuilding)
+	for expression, expected := range map[string]string{
+		`count_over_time(twinsync_value{channel="speed"}[1h])`: "1 1",
+		`count(twinsync_value{site="holm",channel="speed"})`:   "1",
+	} {
+		expect.Equal(t, expression, queryAt(t, c, expression, timeMs), expected)
+	}
+}
