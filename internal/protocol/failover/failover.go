@@ -42,6 +42,8 @@ type Pool struct {
 	urls      []string
 	stubs     []Stub
 	preferred atomic.Int32
+	// comparedAt is when findFullerReply last asked the other nodes.
+	comparedAt atomic.Pointer[time.Time]
 }
 
 // NewPool returns a pool of the nodes at urls, which must not be empty. The first is preferred.
@@ -84,20 +86,22 @@ func (p *Pool) classifyError(index int, err error) error {
 // Method is a unary method of Stub, such as Stub.GetValues.
 type Method[Request, Response any] func(Stub, context.Context, *Request) (*Response, error)
 
+// result is the outcome of a request to the node at index.
+type result[Response any] struct {
+	index    int
+	response *Response
+	err      error
+}
+
 // Call sends an idempotent request to the preferred node, and to one more node each time that one
 // is unavailable or hedgeDelay passes. It returns the first answer, or an error once every node has failed.
 // While the last nodes are silent, it repeats the failed ones, one per hedgeDelay.
 func Call[Request, Response any](
 	ctx context.Context, pool *Pool, hedgeDelay time.Duration, method Method[Request, Response], request *Request,
 ) (*Response, error) {
-	type result struct {
-		index    int
-		response *Response
-		err      error
-	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	results := make(chan result, len(pool.stubs))
+	results := make(chan result[Response], len(pool.stubs))
 	hedge := time.NewTimer(hedgeDelay)
 	defer hedge.Stop()
 	// idle holds the nodes without a request in flight, in the order of their next attempt.
@@ -113,7 +117,7 @@ func Call[Request, Response any](
 			hedge.Reset(hedgeDelay)
 			go func() {
 				response, err := method(pool.stubs[index], ctx, request)
-				results <- result{index, response, err}
+				results <- result[Response]{index, response, err}
 			}()
 		}
 		select {
@@ -121,7 +125,9 @@ func Call[Request, Response any](
 			isDue = true
 		case outcome := <-results:
 			if outcome.err == nil {
-				pool.preferred.Store(int32(outcome.index))
+				outcome = findFullerReply(ctx, pool, method, request, outcome)
+				// A concurrent call's partial reply must not undo a change of the preferred node.
+				pool.preferred.CompareAndSwap(int32(first), int32(outcome.index))
 				return outcome.response, nil
 			}
 			err := pool.classifyError(outcome.index, outcome.err)

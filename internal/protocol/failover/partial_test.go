@@ -1,0 +1,38 @@
+package failover
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+func TestCallLeavesANodeThatLacksASiteWhichAnotherServes(t *testing.T) {
+	const silent = -1
+	for _, test := range []struct {
+		missingCounts []int
+		expected      int
+		firstDelay    time.Duration
+	}{{[]int{1, silent, 0}, 0, 0}, {[]int{1, 2, 1}, 1, 0}, {[]int{1, silent, 1}, 1, SilenceTimeout}} {
+		synctest.Test(t, func(t *testing.T) {
+			pool, start := NewPool(nil, []string{"http://a", "http://b", "http://c"}), time.Now()
+			method := func(stub Stub, ctx context.Context, _ *int) (*apiv1.GetValuesResponse, error) {
+				count := test.missingCounts[slices.Index(pool.stubs, stub)]
+				if count == silent {
+					<-ctx.Done()
+					return nil, ctx.Err()
+				}
+				return &apiv1.GetValuesResponse{UnavailableSites: make([]*apiv1.SiteError, count)}, nil
+			}
+			for range 3 {
+				response := expect.Must(Call(t.Context(), pool, SilenceTimeout, method, new(0)))
+				expect.Equal(t, "unavailable sites", len(response.UnavailableSites), test.expected)
+			}
+			expect.Equal(t, "the delay of all calls", time.Since(start), test.firstDelay)
+		})
+	}
+}
