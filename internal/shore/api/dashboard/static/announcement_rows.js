@@ -63,14 +63,16 @@ function findCurrentChanges(changes) {
   const currentBySubject = new Map();
   for (const change of changes) {
     const channels = change.first.changes.map(({ channel }) => channel);
-    const isPartial = change.first.kind.includes("LEASE") && !change.changesDiffer;
-    const earlier = (isPartial ? (currentBySubject.get(getSubject(change)) ?? []) : [])
-      .map((entry) => ({
-        ...entry,
-        // A state lists the channels that are still leased.
-        channels: entry.channels.filter((name) => channels.includes(name) === Boolean(change.isState)),
-      }))
-      .filter((entry) => entry.channels.length > 0 && !entry.change.changesDiffer);
+    const isLease = change.first.kind.includes("LEASE");
+    const earlier = (isLease ? (currentBySubject.get(getSubject(change)) ?? []) : []).flatMap((entry) => {
+      // With unknown channels a start ends nothing. After an end, the lane's state shows what is still leased.
+      if (change.changesDiffer || entry.change.changesDiffer) {
+        return isDeviation(change) && !change.isState ? [entry] : [];
+      }
+      // A state lists the channels that are still leased.
+      const remaining = entry.channels.filter((name) => channels.includes(name) === Boolean(change.isState));
+      return remaining.length > 0 ? [{ ...entry, channels: remaining }] : [];
+    });
     currentBySubject.set(getSubject(change), [...earlier, { change, channels }]);
   }
   return new Set([...currentBySubject.values()].flat().map(({ change }) => change));

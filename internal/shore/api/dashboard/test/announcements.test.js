@@ -79,3 +79,14 @@ test("a lease stays in force while others start and end on other channels of its
   const listCounts = (count) => createRows(changes.slice(0, count), [], DEVICES).map((row) => row.inForceCount);
   assert.deepEqual([2, 3, 4].map(listCounts).map(String), ["1,1", "0,0,1", "0,0,0,0"]);
 });
+
+test("a lease's start on unknown channels ends no other lease", () => {
+  for (const unknownChannel of ["x", "y"]) {
+    const changes = ["x", "y"].map((channel, index) => {
+      const change = createChange(20 * index, "a", 0, "LEASE_START");
+      const first = { ...change.first, changes: [{ channel, oldBound: 1, newBound: 1 }] };
+      return { ...change, first, changesDiffer: channel === unknownChannel };
+    });
+    assert.deepEqual(createRows(changes, [], DEVICES).map(describeRow), ["a 1", "a 1"]);
+  }
+});
