@@ -2,11 +2,6 @@
 
 ## Open
 
-- **An edit's clear precedes the readings in transit.** If one of them starts a run of the former rule, the excursion is raised
-  again. That follows a restart of the device, or, since 952a391, a rule that has had no reading of its own yet
-  (`alarm-edit-of-new-rule-repeats-raise`, which passed at 4b5a0d7). A fix would order that clear after the former revision.
-- **A new rule on a stream that was never live** evaluates live frames in transit from before its creation. Excluding
-  them by timestamp was tried: seed 200331 then missed excursions with timestamps ten years behind.
 - **A re-added device** can repeat alarms after a restore if its lane had pending rows at the removal.
 - **A change of leader** keeps only each alarm's last raise and those of the last 10 minutes, if only the former leader
   had failed to reach Alertmanager. The position of each Alertmanager would have to be replicated.

@@ -97,7 +97,7 @@ func (n *Node) proposeAlarmPlan(group *cluster.Group) {
 	case !isTimeValid || !status.Ready || !n.isSitePlanned(group.Site()):
 	case plan.canReplace(group.Site(), view, n.Cluster.GetTopology().Generation):
 		group.Propose(encodeAlarmPlan(plan.bySite[group.Site()], plan.generation, limits, nowMs))
-	case status.IsLeader && (view.LagLimits != limits || !view.HasVersion4):
+	case status.IsLeader && (view.LagLimits != limits || !view.HasVersion5):
 		// The twins' limits differ during a rolling restart, so only one proposes its own.
 		group.Propose(encodeAlarmCommand(alarm.Command{Action: alarm.SetLagLimits, LagLimits: limits}, nowMs))
 	}

@@ -65,6 +65,8 @@ func TestAlarmsUnderRandomFaultsThatOnceFailed(t *testing.T) {
 	} {
 		runAlarmSeed(t, seed, addDeviceActions)
 	}
+	// In 8000229 a stream's first backfill is that of a later start, whose clock is behind.
+	runAlarmSeed(t, 8000229, addDeviceActions)
 	// In these a device runs on two copies of its disk in turn.
 	for _, seed := range []uint64{200050, 509063} {
 		runAlarmSeed(t, seed, addDeviceActions)

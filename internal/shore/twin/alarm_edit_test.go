@@ -120,8 +120,5 @@ func TestNewRuleIgnoresEarlierLiveFramesOfAStreamThatWasNeverLive(t *testing.T) 
 	f, segment := newAlarmFixture(t, overspeedRule)
 	segment.nextRows = schema.FrameRows{IsStated: true, End: 1}
 	f.save(segment.encodeNumber(f.nowMs-10_000, 25))
-	if f.getAlarm("a", "overspeed").IsUnacknowledged {
-		t.Skip("known issue: a new rule evaluates the stale live frames of a stream that was never live")
-	}
-	t.Error("the known issue is fixed; make this an ordinary test")
+	expect.Equal(t, "unacknowledged", f.getAlarm("a", "overspeed").IsUnacknowledged, false)
 }

@@ -135,10 +135,7 @@ func (e *Engine) replacePoints(streams Streams, d *Device, info *DeviceInfo, mat
 		p.setLagLimits(e.lagLimits)
 		value := streams.GetLiveValue(m.channel)
 		p.asOfMs = value.TimeMs
-		// The clock of a stream that was never live can be behind, so a new rule takes all its live frames.
-		if m.rule.createdMs < editMs || e.hasVersion4 && editMs > 0 && value.TimeMs > 0 {
-			d.newEvaluation(p).endRevision(nil, editMs)
-		}
+		d.newEvaluation(p).startRevisions(editMs)
 		d.newEvaluation(p).start(&value, nowMs)
 	}
 	d.schema = channels

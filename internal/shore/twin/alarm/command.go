@@ -63,7 +63,7 @@ type Command struct {
 	LagLimits  schema.LagLimits
 	Generation uint64
 	// These select the behaviour of earlier versions; see Engine.limitsChatter.
-	isVersion1, isVersion2, precedesVersion4 bool
+	isVersion1, isVersion2, precedesVersion4, precedesVersion5 bool
 }
 
 // Execute applies all of command or, with an error, nothing. It returns the number of alarms that an action
@@ -74,6 +74,7 @@ func (e *Engine) Execute(host Host, command *Command, nowMs int64) (count int, e
 		e.upgradeState(host)
 	}
 	e.hasVersion4 = e.hasVersion4 || e.isUpgraded && !command.precedesVersion4
+	e.hasVersion5 = e.hasVersion5 || e.hasVersion4 && !command.precedesVersion5
 	if err := alarmrule.ValidateText("comment", command.Comment); err != nil {
 		return 0, err
 	}

@@ -25,31 +25,46 @@ type decision struct {
 	isRepeated bool
 	// followsOmissions means that a state of version 1 has omitted the journaled decisions since the previous one.
 	followsOmissions bool
+	// isEdit means that an edit has decided at a reading from before it. followsFormerClear means that the former rule
+	// was clear at that reading or a later one.
+	isEdit, followsFormerClear bool
+	// isExclusion means that the rule did not select the stream. That ends an excursion, but leaves the alarm's state.
+	isExclusion bool
 }
 
 // addDecision records the decision of the run that has a reading at key. The newest decision is the alarm's state.
 func (e *evaluation) addDecision(key *sortKey, change transition) {
-	added, t := decision{key: *key, transition: change, isRepeated: e.isRepeated}, e.timeline
+	added := decision{key: *key, transition: change, isRepeated: e.isRepeated}
+	if e.isEdit {
+		e.ensureTimeline()
+		added.isEdit, added.followsFormerClear = true, e.tail.zone == zoneClear
+	}
+	t, index, followsExclusion := e.timeline, 0, e.wasExcluded
 	if t != nil {
-		if index := t.findDecisionAfter(key); index < len(t.decisions) {
+		if index = t.postponeEdits(&added); !t.hasOnlyExclusionsFrom(index) {
 			if !t.decisions[index].followsOmissions {
 				t.decisions = slices.Insert(t.decisions, index, added)
 				e.noteInsertion(index)
 			}
 			return
 		}
+		followsExclusion = index > 0 && t.decisions[index-1].isExclusion
 	}
 	eventCount := len(e.recorder.pending)
-	if change.isActive != e.status.IsActive {
+	if change.isActive != e.status.IsActive || change.isActive && followsExclusion {
 		e.applyTransition(e.recorder, change, e.isLate)
 		e.describeRaises(eventCount, key.revision)
 		added.isRaised = change.isActive
 	}
-	if t == nil {
+	if e.wasExcluded = t != nil && index < len(t.decisions); t == nil {
 		return
 	}
-	t.appendDecision(&added)
-	index := len(t.decisions) - 1
+	if e.wasExcluded {
+		t.decisions = slices.Insert(t.decisions, index, added)
+	} else {
+		t.appendDecision(&added)
+		index = len(t.decisions) - 1
+	}
 	if added.isRaised {
 		e.checkOrder(e.findUnknownOrder(), index, eventCount)
 	}
@@ -148,7 +163,10 @@ func (e *evaluation) compactDecisions(s *summary) {
 	start := sort.Search(len(t.decisions), func(index int) bool {
 		return index > 0 && t.decisions[index].key.compare(&s.first.sortKey) >= 0
 	})
-	end := t.findDecisionAfter(&s.last.sortKey)
+	end := t.findEditsBefore(t.findDecisionAfter(&s.last.sortKey), s.last.revision)
+	for end > start && t.hasOnlyExclusionsFrom(end-1) {
+		end--
+	}
 	if !s.last.exists() || start >= end {
 		return
 	}
@@ -166,6 +184,7 @@ func (e *evaluation) compactDecisions(s *summary) {
 		if last := &kept[len(kept)-1]; !next.isActive {
 			// The latest one tells whether the order of the next excursion is known.
 			last.key, last.transition = next.key, next.transition
+			last.isEdit, last.isExclusion = next.isEdit, next.isExclusion
 		}
 	}
 	t.decisions = slices.Delete(t.decisions, start+len(kept), end)
@@ -179,6 +198,7 @@ func (e *evaluation) mergeDecisions(first, next *decision) {
 		earlier, later = later, earlier
 	}
 	first.transition, first.isRaised = earlier.transition, first.isRaised || next.isRaised
+	first.isEdit = false
 	switch {
 	case !first.isActive || earlier.isRaised || !later.isRaised:
 	case earlier.timeMs < later.timeMs && earlier.key.end.Lineage != 0 && e.recorder.engine.isUpgraded:

@@ -77,7 +77,7 @@ func (d *Device) AddFrame(frame *Frame) {
 		if len(p.formerRules) > 0 {
 			// A frame without rows has the ledger's end as its position, which can precede the device's backlog.
 			if frame.IsLive && (hasRows || !d.engine.hasVersion4) {
-				p.locateEdits(frame)
+				p.locateEdits(frame, d.engine.hasVersion5)
 			}
 			d.releaseFormerRules(p)
 		}

@@ -13,7 +13,7 @@ import (
 )
 
 // formatVersion starts a Command, an Event and an Engine's state; see docs/format/alarms.md.
-const formatVersion = 4
+const formatVersion = 5
 
 // coder writes fields to data, or reads them from reader if that is set, so each layout is stated once.
 type coder struct {
@@ -172,6 +172,9 @@ func (c *coder) codeHeader(e *Engine) {
 	}
 	if c.version >= 4 {
 		c.codeBools(&e.hasVersion4)
+	}
+	if c.version >= 5 {
+		c.codeBools(&e.hasVersion5)
 	}
 }
 

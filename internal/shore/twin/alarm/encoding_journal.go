@@ -9,6 +9,7 @@ func (c *coder) codeCommand(command *Command) {
 	c.codeVersion("alarm command")
 	if c.reader != nil {
 		command.isVersion1, command.isVersion2, command.precedesVersion4 = c.version == 1, c.version == 2, c.version < 4
+		command.precedesVersion5 = c.version < 5
 	}
 	codeEnum(c, &command.Action, SetLagLimits)
 	c.codeStrings(&command.Token, &command.Comment)

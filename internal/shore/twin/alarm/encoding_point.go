@@ -46,6 +46,9 @@ func (c *coder) codeRevision(field *uint32) {
 
 // codeFormerRule codes only those fields of the rule that evaluate readings. A nil rule has an empty condition.
 func (c *coder) codeFormerRule(former *formerRule, name string) {
+	if c.version >= 5 {
+		c.codeVarints(&former.fromMs)
+	}
 	c.codeVarints(&former.untilMs)
 	c.codePositions(&former.end)
 	definition, firstUnit := alarmrule.Rule{Name: name}, ""
@@ -106,6 +109,9 @@ func (c *coder) codeSpan(s *span) {
 func (c *coder) codeDecision(d *decision) {
 	c.codeSortKey(&d.key)
 	c.codeBools(&d.isActive, &d.isRaised, &d.isRepeated, &d.followsOmissions)
+	if c.version >= 5 {
+		c.codeBools(&d.isEdit, &d.followsFormerClear, &d.isExclusion)
+	}
 	if d.isActive {
 		c.codeDifference(&d.timeMs, d.key.acceptedMs)
 		c.codeFloats(&d.value, &d.bound)
@@ -159,6 +165,9 @@ func (c *coder) codePoint(p *point) {
 	if c.version >= 4 {
 		codeOptional(c, &p.joined, c.codeDecision)
 		codeOptional(c, &p.editedRun, c.codeRun)
+	}
+	if c.version >= 5 {
+		c.codeBools(&p.wasExcluded)
 	}
 	hasTimeline := p.timeline != nil
 	if c.codeBools(&hasTimeline); !hasTimeline {

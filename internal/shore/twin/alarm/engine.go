@@ -28,8 +28,8 @@ type Engine struct {
 	// isUpgraded is the same for version 3. The frames in an earlier log are acknowledged, so none may be rejected, and
 	// they name the guard sets that their release derived. Clients have read its events, so they must stay the same.
 	isUpgraded bool
-	// hasVersion4 is the same for version 4.
-	hasVersion4 bool
+	// hasVersion4 and hasVersion5 are the same for those versions.
+	hasVersion4, hasVersion5 bool
 	// view is the last one that Publish returned.
 	view *View
 }

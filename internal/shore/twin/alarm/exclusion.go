@@ -17,6 +17,7 @@ func (d *Device) excludePoint(p *point, present *rule, info *DeviceInfo, nowMs, 
 	}
 	p.rule, p.channelIndex, p.isExcluded = present, retiredIndex, true
 	if !p.status.IsUnacknowledged && !p.status.IsSilenced() {
+		d.newEvaluation(p).endExcursion()
 		d.removePoint(p, nowMs)
 	}
 	index, isListed := info.Schema.FindChannel(p.channel.Name)
@@ -26,6 +27,36 @@ func (d *Device) excludePoint(p *point, present *rule, info *DeviceInfo, nowMs, 
 		d.retiredBefore = info.Start
 	}
 	return p.status.IsUnacknowledged || len(p.formerRules) > 0 && (isListed || d.settled.IsBefore(d.retiredBefore))
+}
+
+// endExcursion precedes the removal of an excluded alarm, so that readings in transit do not raise its excursion again.
+func (e *evaluation) endExcursion() {
+	if e.status.IsActive && e.recorder.engine.hasVersion5 {
+		e.ensureTimeline()
+		removal := decision{key: e.last.sortKey, isEdit: true}
+		removal.key.revision, e.wasExcluded = e.revision, false
+		e.timeline.appendDecision(&removal)
+	}
+}
+
+// addExclusion records that the rule did not select the stream at the reading with key.
+func (e *evaluation) addExclusion(key *sortKey) {
+	t, added := e.timeline, decision{key: *key, isExclusion: true}
+	if t == nil {
+		e.wasExcluded = true
+		return
+	}
+	index := t.postponeEdits(&added)
+	if index > 0 && t.decisions[index-1].isExclusion && t.decisions[index-1].key.revision == key.revision {
+		return
+	}
+	e.wasExcluded = e.wasExcluded || index == len(t.decisions)
+	t.decisions = slices.Insert(t.decisions, index, added)
+	e.noteInsertion(index)
+}
+
+func (t *timeline) hasOnlyExclusionsFrom(index int) bool {
+	return !slices.ContainsFunc(t.decisions[index:], func(d decision) bool { return !d.isExclusion })
 }
 
 // bindExcludedColumn reports whether p is excluded and its channel is in the channel list. It then sets p.column.

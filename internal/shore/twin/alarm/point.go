@@ -47,6 +47,8 @@ type point struct {
 	formerRules []formerRule
 	// editedRun, unless it is nil, is the delay that the present revision has started at an earlier live value.
 	editedRun *run
+	// wasExcluded means that the newest decision is an exclusion; see decision.isExclusion.
+	wasExcluded bool
 }
 
 // evaluation is the application of one frame or checkpoint to a point.
@@ -70,6 +72,8 @@ type evaluation struct {
 	hasOtherUnit bool
 	// isLate means that the present sample is no fresh live value, and isRepeated that backfill brings it again.
 	isLate, isRepeated bool
+	// isEdit means that the present revision decides at a reading of an earlier one.
+	isEdit bool
 	// restartsAtBadSamples applies the log of an earlier release as that release did.
 	restartsAtBadSamples bool
 	// hasInsertion means that decisions were inserted: from the index firstInsertion on, and before the last

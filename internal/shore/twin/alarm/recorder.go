@@ -125,7 +125,16 @@ func (p *point) correctRaise(r *recorder, raisedMs int64, change transition) {
 		shown.TimeMs, shown.IsLate, shown.Value, shown.Bound = change.timeMs, true, change.value, change.bound
 	}
 	raised := time.UnixMilli(raisedMs).UTC().Format(time.RFC3339Nano)
-	r.record(p, EventCorrected, change.timeMs, Author{Comment: "the true time of the raise at " + raised})
+	record := r.record
+	// As in reportRaise, an excursion from before the silencing needs an acknowledgement.
+	if change.timeMs < p.silencedMs && p.silencedMs <= raisedMs && r.engine.hasVersion5 {
+		if p.status.IsSilenced() {
+			p.status.IsUnacknowledged = true
+		} else if p.status.NoticeSequence < p.status.Raise.Sequence {
+			record = r.recordNotice
+		}
+	}
+	record(p, EventCorrected, change.timeMs, Author{Comment: "the true time of the raise at " + raised})
 }
 
 func (p *point) applyTransition(r *recorder, change transition, isLate bool) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin/position"
 )
 
@@ -21,8 +22,8 @@ const (
 type formerRule struct {
 	// rule is nil if it did not select the stream, or was discarded.
 	rule *rule
-	// untilMs is the last timestamp that the revision covers.
-	untilMs int64
+	// fromMs and untilMs are the first and the last timestamp that the revision covers. fromMs is mostly 0.
+	fromMs, untilMs int64
 	// end, unless it is zero, precedes only rows that were written after the edit, whatever their timestamps.
 	end position.Position
 }
@@ -43,6 +44,18 @@ func (e *evaluation) endRevision(former *rule, editMs int64) {
 	if len(e.formerRules) > maxFormerRuleCount {
 		e.formerRules = slices.Delete(e.formerRules, 0, 1)
 		e.formerRules[0].rule = nil
+	}
+}
+
+// startRevisions keeps the rule of a new point from the readings up to cluster time editMs, which can be 0.
+func (e *evaluation) startRevisions(editMs int64) {
+	switch engine := e.recorder.engine; {
+	case e.rule.createdMs < editMs || engine.hasVersion4 && editMs > 0 && e.asOfMs > 0:
+		e.endRevision(nil, editMs)
+	case engine.hasVersion5 && editMs > 0:
+		// The stream was never live. If its first sample is older than a frame can be in transit, its clock is behind.
+		e.endRevision(nil, editMs)
+		e.formerRules[0].fromMs = editMs - e.staleAfterMs - maxLiveDelayMs
 	}
 }
 
@@ -85,7 +98,8 @@ func (p *point) hasFormerRule(unit string) bool {
 // findRevision returns the revision that was in force at timeMs, for a reading of the present frame.
 func (e *evaluation) findRevision(timeMs int64) uint32 {
 	for index, former := range e.formerRules {
-		if timeMs <= former.untilMs && (!former.hasEnd() || e.frameStart.IsBefore(former.end)) {
+		if former.fromMs <= timeMs && timeMs <= former.untilMs &&
+			(!former.hasEnd() || e.frameStart.IsBefore(former.end)) {
 			return e.revision - uint32(len(e.formerRules)-index)
 		}
 	}
@@ -107,15 +121,17 @@ func (e *evaluation) applyPresentRule(sample *Sample) {
 		return
 	}
 	z := e.classify(sample).zone
-	if z < zoneClear || (z == zoneAlarm) == e.status.IsActive || !e.recorder.engine.isUpgraded {
+	isChange := (z == zoneAlarm) != e.status.IsActive || z == zoneAlarm && e.wasExcluded
+	if z < zoneClear || !isChange || !e.recorder.engine.isUpgraded {
 		return
 	}
 	e.updateLastSpan()
 	var live summary
 	key := e.last.sortKey
-	key.revision, e.isLate, e.isRepeated = e.revision, false, false
-	if e.addSample(&live, &key, sample, z); live.tail.isDecided {
-		// Readings in transit continue the former rule's run, and reverse the state only by a transition of their own.
+	key.revision, e.isLate, e.isRepeated, e.isEdit = e.revision, false, false, e.recorder.engine.hasVersion5
+	e.addSample(&live, &key, sample, z)
+	if e.isEdit = false; live.tail.isDecided {
+		// Readings in transit reverse the state only by a transition of their own; see timeline.postponeEdits.
 		return
 	}
 	if e.recorder.engine.hasVersion4 {
@@ -129,11 +145,50 @@ func (e *evaluation) applyPresentRule(sample *Sample) {
 	}
 }
 
+// findEditsBefore returns the index of the first of the consecutive decisions before endIndex that edits after revision
+// have made, or endIndex. The first decision is never one.
+func (t *timeline) findEditsBefore(endIndex int, revision uint32) int {
+	for endIndex > 1 && t.decisions[endIndex-1].isEdit && t.decisions[endIndex-1].key.revision > revision {
+		endIndex--
+	}
+	return endIndex
+}
+
+// postponeEdits returns the index for added. An edit's decision has the key of the live value, but the readings that
+// were in transit precede the edit. So it moves after added, if that is of those and either continues the state before
+// the edit, or is no part of the excursion that the edit has raised.
+func (t *timeline) postponeEdits(added *decision) int {
+	end := t.findDecisionAfter(&added.key)
+	start := t.findEditsBefore(end, added.key.revision)
+	if start == end {
+		return end
+	}
+	last := &t.decisions[end-1]
+	if t.decisions[start-1].isActive != added.isActive && (!last.isActive || !last.followsFormerClear) {
+		return end
+	}
+	last.followsFormerClear = last.followsFormerClear || !added.isActive
+	for index := start; index < end; index++ {
+		key := added.key
+		key.revision = t.decisions[index].key.revision
+		t.decisions[index].key = key
+	}
+	return start
+}
+
+// hasOpenEdit reports whether the state is that of an edit's decision, which postponeEdits can still move.
+func (p *point) hasOpenEdit() bool {
+	count := len(p.timeline.decisions)
+	return p.timeline.findEditsBefore(count, p.last.revision) < count
+}
+
 // locateEdits gives an end to the former revisions that frame, a live one, follows.
-func (p *point) locateEdits(frame *Frame) {
+func (p *point) locateEdits(frame *Frame, hasVersion5 bool) {
 	writtenMs := frame.TimeMs - p.staleAfterMs - maxLiveDelayMs
-	for _, timeMs := range frame.Rows.Times {
-		if !clock.IsFuture(timeMs, frame.TimeMs) {
+	for row, timeMs := range frame.Rows.Times {
+		// A source can deliver the channel later than the others of its lane.
+		isOwn := frame.getSample(row, p.column).Quality != schema.Absent
+		if (isOwn || !hasVersion5) && !clock.IsFuture(timeMs, frame.TimeMs) {
 			writtenMs = max(writtenMs, timeMs)
 		}
 	}

@@ -63,8 +63,9 @@ func (e *evaluation) addSample(s *summary, key *sortKey, sample *Sample, z zone)
 		revision = max(revision, s.last.revision)
 	}
 	r, engine := e.findRule(revision), e.recorder.engine
+	isExcluded := r == nil && engine.hasVersion4 && !e.canBeDiscarded(revision)
 	switch {
-	case r == nil && engine.hasVersion4 && !e.canBeDiscarded(revision):
+	case isExcluded:
 		z = zoneNeutral
 	case r == nil && z == zoneAlarm:
 		z, e.undeterminedMs = zoneNeutral, cmp.Or(e.undeterminedMs, sample.TimeMs)
@@ -87,6 +88,9 @@ func (e *evaluation) addSample(s *summary, key *sortKey, sample *Sample, z zone)
 		zone: z, heldMs: 1, startMs: sample.TimeMs, endMs: sample.TimeMs,
 		value: sample.Value.ToFloat(e.written.Kind), bound: sample.getFloatBound(e.written.Kind),
 	})
+	if isExcluded && revision > s.last.revision && engine.hasVersion5 {
+		e.addExclusion(&next.sortKey)
+	}
 	s.last = next
 }
 

@@ -17,7 +17,8 @@ const maxFormerSpanCount = 16
 type timeline struct {
 	// spans ascends. The first starts at the zero position, and the rows between two are a gap.
 	spans []span
-	// decisions ascends by key. The last is the alarm's state, and the first stands for all before the timeline.
+	// decisions ascends by key. The last that is no exclusion is the alarm's state, and the first stands for all
+	// before the timeline.
 	decisions []decision
 }
 
@@ -28,9 +29,16 @@ type span struct {
 }
 
 func (p *point) newTimeline() *timeline {
+	state := transition{isActive: p.status.IsActive && !p.wasExcluded}
 	return &timeline{
 		spans:     []span{{position.Range{End: p.end}, summary{last: p.last, tail: p.tail}}},
-		decisions: []decision{{transition: transition{isActive: p.status.IsActive}, isRaised: true}},
+		decisions: []decision{{transition: state, isRaised: true, isExclusion: p.wasExcluded}},
+	}
+}
+
+func (p *point) ensureTimeline() {
+	if p.timeline == nil {
+		p.timeline = p.newTimeline()
 	}
 }
 
@@ -103,6 +111,9 @@ func (e *evaluation) addSavedSample(index int, frame *Frame, sample *Sample, row
 			key.revision = previous.revision
 		}
 		e.addSample(&t.spans[index].summary, &key, sample, e.classify(sample).zone)
+	} else if isNew && index > 0 && e.recorder.engine.hasVersion5 && e.classify(sample).zone == zoneClear {
+		// If its clock is behind, the sample can follow an excursion that is still pending.
+		e.addExclusion(&key)
 	}
 }
 
@@ -229,7 +240,7 @@ func (p *point) releaseTimeline() {
 	s := &p.timeline.spans[len(p.timeline.spans)-1]
 	switch {
 	case s.End.IsBefore(p.end) || p.last.exists() && s.last.precedes(&p.last.sortKey):
-	case len(p.timeline.spans) == 1:
+	case len(p.timeline.spans) == 1 && !p.hasOpenEdit():
 		p.last, p.tail, p.timeline = s.last, s.tail, nil
 	default:
 		p.extendsSpan = s.tail.zone == zoneClear && s.tail.isDecided

@@ -18,8 +18,8 @@ type View struct {
 	PlanGeneration uint64
 	// LagLimits are those from which the alarms derive staleness.
 	LagLimits schema.LagLimits
-	// IsUpgraded and HasVersion4 are false until the Engine has executed a Command of at least version 3 and 4.
-	IsUpgraded, HasVersion4 bool
+	// These are false until the Engine has executed a Command of at least version 3, 4 and 5.
+	IsUpgraded, HasVersion4, HasVersion5 bool
 	// Devices is ordered by name. The first has no name, and holds the link alarm.
 	Devices []*DeviceView
 	rules   map[string]*rule
@@ -59,7 +59,7 @@ func describeAlarm(device string, r *rule, channel *schema.Channel, status Statu
 func (e *Engine) Publish(nowMs int64) *View {
 	isChanged := e.publish(e.link, nil, nowMs) || len(e.view.Devices) != 1+len(e.devices) ||
 		e.view.PlanGeneration != e.planGeneration || e.view.IsUpgraded != e.isUpgraded ||
-		e.view.LagLimits != e.lagLimits || e.view.HasVersion4 != e.hasVersion4
+		e.view.LagLimits != e.lagLimits || e.view.HasVersion4 != e.hasVersion4 || e.view.HasVersion5 != e.hasVersion5
 	for _, d := range e.devices {
 		// A stream turns fresh with its frame. Advance finds those that turn stale.
 		if !d.isChanged && d.heardMs == nowMs && d.view.staleCount > 0 {
@@ -78,7 +78,7 @@ func (e *Engine) Publish(nowMs int64) *View {
 	}
 	e.view = &View{
 		Sequence: e.sequence, PlanGeneration: e.planGeneration, IsUpgraded: e.isUpgraded, Devices: devices,
-		HasVersion4: e.hasVersion4, LagLimits: e.lagLimits, rules: e.rules.byName,
+		HasVersion4: e.hasVersion4, HasVersion5: e.hasVersion5, LagLimits: e.lagLimits, rules: e.rules.byName,
 	}
 	return e.view
 }

@@ -1,0 +1,185 @@
+package twin
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/alarmrule"
+	"twinsync.example/twinsync/internal/shore/twin/alarm"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+// backfillAfterRestart sends one second of number from a start that begins at startMs + 2500.
+func (o *orderFixture) backfillAfterRestart(number float64) {
+	o.restart(slices.Clone)
+	o.backfill(o.device, startMs+2500, startMs+3500, number)
+}
+
+func TestRestartInTransitDoesNotReverseAnEdit(t *testing.T) {
+	for _, test := range []struct {
+		number    float64
+		condition string
+		expected  []string
+	}{
+		{25, "speed > 30", []string{"raised 1100", "cleared 2000"}},
+		{15, "speed > 12", []string{"raised 2000"}},
+	} {
+		o := newOrderFixture(t, 0)
+		o.runNumber(test.number, time.Second, o.live)
+		o.advance(1400)
+		o.setCondition(test.condition)
+		o.backfill(o.device, startMs+2100, startMs+2200, test.number)
+		o.backfillAfterRestart(test.number)
+		o.nowMs += tickMs
+		o.runNumber(test.number, time.Second, o.live)
+		o.expectEvents(test.expected...)
+	}
+}
+
+func TestBackfillSplitsAnExcursionInTransitFromOneThatAnEditHasCleared(t *testing.T) {
+	o := newOrderFixture(t, 0)
+	writer := o.device
+	o.runNumber(25, time.Second, o.live)
+	o.advance(1400)
+	o.setCondition("speed > 30")
+	o.backfillAfterRestart(25)
+	o.backfill(writer, startMs+2100, startMs+2200, 10)
+	o.expectEvents("raised 1100", "cleared 2000", "raised 2500")
+}
+
+func TestEditOfARuleWithoutReadingsRepeatsNoRaise(t *testing.T) {
+	o := newOrderFixture(t, 0)
+	o.executeAlarmCommand(alarm.Command{Action: alarm.RemoveRules, RuleNames: []string{"overspeed"}})
+	o.runNumber(25, time.Second, o.live)
+	o.setCondition("speed > 20")
+	o.advance(1000)
+	o.setCondition("speed > 30")
+	for index, number := range []float64{25, 10, 25} {
+		fromMs := startMs + 2100 + 300*int64(index)
+		o.backfill(o.device, fromMs, fromMs+300, number)
+	}
+	expect.Equal(t, "raises", o.listEventTimes("raised"), []int64{2000, 2700})
+}
+
+func TestRestartInTransitRepeatsNoRaiseOfANarrowedRule(t *testing.T) {
+	o := newOrderFixture(t, 0)
+	o.runNumber(25, time.Second, o.live)
+	o.acknowledgeAll()
+	o.advance(10_000)
+	o.setCondition("site/b/speed > 20")
+	o.backfillAfterRestart(25)
+	o.expectEvents("raised 1100", "removed 12100")
+}
+
+func TestStreamThatReturnsToItsRuleStartsANewExcursion(t *testing.T) {
+	for _, isOutage := range []bool{false, true} {
+		t.Run(fmt.Sprint("outage ", isOutage), func(t *testing.T) {
+			o := newOrderFixture(t, 0)
+			numbers := []float64{25, 25, 10, 25, 25}
+			for index, number := range numbers {
+				if isOutage {
+					o.advance(3000)
+				} else {
+					o.runNumber(number, 3*time.Second, o.live)
+				}
+				if condition := map[int]string{0: "site/b/speed > 20", 3: "speed > 20"}[index]; condition != "" {
+					o.setCondition(condition)
+				}
+			}
+			expected := []string{"raised 1100", "raised 13000"}
+			if isOutage {
+				o.reconnect()
+				o.runNumber(25, time.Second, o.live)
+				for index, number := range numbers {
+					fromMs := startMs + 1100 + 3000*int64(index)
+					o.backfill(o.device, fromMs, fromMs+3000, number)
+				}
+				expected = []string{"raised 16100", "raised 1100"}
+				expect.Equal(t, "corrections", o.listEventTimes("corrected"), []int64{13200})
+			}
+			o.expectEvents(expected...)
+		})
+	}
+}
+
+func TestNewRuleCoversAStreamThatWasNeverLiveIfItsClockIsBehind(t *testing.T) {
+	f, segment := newAlarmFixture(t, overspeedRule)
+	for index, number := range []float64{10, 25} {
+		segment.nextRows = schema.FrameRows{IsStated: true, Start: uint64(index), End: uint64(index + 1)}
+		f.save(segment.encodeNumber(f.nowMs-hourMs+int64(index)*tickMs, number))
+	}
+	expect.Equal(t, "unacknowledged", f.getAlarm("a", "overspeed").IsUnacknowledged, true)
+}
+
+func TestEditThatRaisesTheAlarmHidesNoExcursionInTransit(t *testing.T) {
+	o := newOrderFixture(t, 0)
+	o.advance(1000)
+	o.setCondition("speed > 5")
+	for index, number := range []float64{0, 25, 0} {
+		fromMs := startMs + 1100 + 300*int64(index)
+		o.backfill(o.device, fromMs, fromMs+300, number)
+	}
+	expect.Equal(t, "raises", o.listEventTimes("raised"), []int64{1000, 1400})
+}
+
+func TestOtherChannelsRowsKeepTheFormerRuleOfADelayedOne(t *testing.T) {
+	o := newOrderFixture(t, 0)
+	o.advance(1000)
+	o.setCondition("speed > 30")
+	for index, timeMs := range []int64{o.nowMs + tickMs, startMs + 1500} {
+		rows := schema.RowTable{Width: len(o.live.channels)}
+		qualities, values := rows.AppendRow(timeMs)
+		qualities[1-index], values[1-index] = schema.Good, schema.FloatValue(25)
+		o.live.nextRows = schema.FrameRows{IsStated: true, Start: uint64(11 + index), End: uint64(12 + index)}
+		o.save(o.live.encodeRows(&rows))
+	}
+	expect.Equal(t, "raises", o.listEventTimes("raised"), []int64{1500})
+}
+
+func TestExclusionActsAsInTheVersionOfItsLog(t *testing.T) {
+	for version, expected := range map[byte][]string{
+		3: {"raised 100", "removed 1100", "raised 2100"}, 4: {"raised 100"}, 5: {"raised 100", "raised 2100"},
+	} {
+		o := orderFixture{fixture: newFixture(t, Options{})}
+		live := o.addCountingDevice("a").startSegment(schema.High, false)
+		for _, condition := range []string{"speed > 20", "site/b/speed > 20", "speed > 20"} {
+			command := alarm.Command{
+				Action: alarm.SetRules, LagLimits: schema.DefaultLagLimits(),
+				Rules: []alarmrule.Rule{{Name: "overspeed", Condition: condition}},
+			}
+			encoded := o.encodeAlarmCommand(command)
+			encoded[0][len(encoded[0])-len(command.Append(nil))] = version
+			o.applyInput(Input{Commands: encoded})
+			o.nowMs += tickMs
+			o.runNumber(25, time.Second, live)
+			o.restoreSnapshot(o.takeSnapshot())
+		}
+		o.expectEvents(expected...)
+	}
+}
+
+func TestRaiseThatIsDatedBeforeItsSilencingNeedsAnAcknowledgement(t *testing.T) {
+	for _, isBackfillFirst := range []bool{true, false} {
+		o := newOrderFixture(t, 0)
+		act := func(action alarm.Action) {
+			o.executeAlarmCommand(alarm.Command{Action: action, Streams: []string{"site/a/speed"}})
+		}
+		o.advance(2000)
+		act(alarm.Suppress)
+		o.advance(1000)
+		o.reconnect()
+		o.runNumber(25, time.Second, o.live)
+		o.runNumber(10, time.Second, o.live)
+		if !isBackfillFirst {
+			act(alarm.Unsuppress)
+		}
+		o.backfill(o.device, startMs+1100, startMs+4200, 25)
+		act(alarm.Unsuppress)
+		expect.Equal(t, "state", new(o.getAlarm("a", "overspeed")).GetState(), alarm.StateReturned)
+		o.acknowledgeAll()
+		expect.Equal(t, "acknowledged state", new(o.getAlarm("a", "overspeed")).GetState(), alarm.StateNormal)
+	}
+}
