@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"cmp"
-	"slices"
 
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/protocol"
@@ -38,10 +37,16 @@ func (c *Core) getBackfillSpeed() float64 {
 }
 
 // isBackfillLimitedByLink reports whether backfill waits for the link, and longer live frames would make room for
-// it. A link that carries backfill at its full speed keeps its low lag. See journal/record-recovery.md.
+// it. A link that carries backfill at its full speed keeps its low lag, and so does one whose spare capacity carries
+// all pending samples within backfillWindow, as after a divergence. See journal/record-recovery.md.
 func (c *Core) isBackfillLimitedByLink() bool {
-	return (1+c.getBackfillSpeed())*c.allocation.Demand > c.getPayloadRate() &&
-		slices.ContainsFunc(c.devices, func(d *device) bool { return d.status.PendingSampleCount > 0 })
+	var pendingSampleCount float64
+	for _, d := range c.devices {
+		pendingSampleCount += float64(d.status.PendingSampleCount)
+	}
+	spareRate := max(c.getPayloadRate()-c.allocation.Demand, 0)
+	return c.getBackfillSpeed()*c.allocation.Demand > spareRate &&
+		pendingSampleCount*c.backfillMeter.getSampleSize() > spareRate*backfillWindow.Seconds()
 }
 
 // backfillMeter holds decaying sums over the site's backfill frames.

@@ -178,7 +178,7 @@ func (s *testSite) setLink(change func(*linkemu.Conditions)) {
 func (s *testSite) startBackfill() {
 	for _, d := range s.devices {
 		d.hasPending = true
-		d.core.HandleMessage(s.now, d.id, &lan.Status{BackfillPending: 1, PendingSampleCount: 1})
+		d.core.HandleMessage(s.now, d.id, &lan.Status{BackfillPending: 1, PendingSampleCount: 1 << 30})
 	}
 	s.resetMeasurements()
 }
