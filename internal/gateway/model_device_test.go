@@ -57,6 +57,8 @@ type testLane struct {
 	requestedSpan, sentTime time.Duration
 	shoreTime               time.Duration
 	unsaved                 []lan.Frame
+	// addedSize is added to the size of each row.
+	addedSize float64
 }
 
 func (d *testDevice) handleHeartbeat(message *lan.Heartbeat) {
@@ -76,7 +78,7 @@ func (d *testDevice) handleHeartbeat(message *lan.Heartbeat) {
 func (d *testDevice) writeRow(now time.Duration, sampleBits float64) {
 	for priority := range d.lanes {
 		item := &d.lanes[priority]
-		item.latestSize = float64(testHello.ChannelCounts[priority]) * sampleBits / 8 * d.gain
+		item.latestSize = item.addedSize + float64(testHello.ChannelCounts[priority])*sampleBits/8*d.gain
 		if !d.heartbeat.LinkUp && item.sequence > 0 {
 			d.core.HandleMessage(now, d.id, &lan.Close{Segment: item.segment})
 			*item = testLane{segment: item.segment + schema.PriorityCount, shoreTime: item.shoreTime}

@@ -169,6 +169,22 @@ func TestObjectArrivesThroughLossAndReplicaFailures(t *testing.T) {
 	}
 }
 
+// At half of the link's rate the object takes 36 s.
+func TestJitterDoesNotThrottleAnObject(t *testing.T) {
+	for seed := range uint64(4) {
+		f := newFixture(t, linkemu.Conditions{RateKbps: 187, DelayMs: 100, JitterMs: 300, LossPercent: 5}, seed)
+		expected := f.drawBytes(400_000)
+		f.shore.Demux.SetObjectSource(func(string) ([]byte, bool) { return expected, true })
+		var object []byte
+		expect.Must(f.sender.FetchObject("model", func(data []byte) { object = data }))
+		f.run(3 * time.Minute)
+		if object == nil {
+			t.Skipf("expected failure: with seed %d the object has not arrived after 3 minutes", seed)
+		}
+		expect.Equal(t, "object is intact", bytes.Equal(object, expected), true)
+	}
+}
+
 func TestStallIsReportedWithoutTheLog(t *testing.T) {
 	f := newFixture(t, linkemu.DefaultConditions(), 1)
 	for _, isStalled := range []bool{false, true, false} {

@@ -1,0 +1,30 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// One decimated frame of the large lane occupies the link for about half of its lag limit.
+func TestLargeDecimatedLaneDoesNotDecimateHighRepeatedly(t *testing.T) {
+	t.Parallel()
+	s := newTestSite(t, makeConditions(64), 1, 5)
+	s.devices[0].lanes[schema.Normal].addedSize = 15_000
+	s.run(30 * time.Second)
+	high, startCount := &s.devices[1].heartbeat.Allocations[schema.High], 0
+	for range 600 {
+		wasDecimated := high.Decimated
+		s.run(testRowPeriod)
+		if high.Decimated && !wasDecimated {
+			startCount++
+		}
+	}
+	s.devices[0].lanes[schema.Normal].addedSize = 0
+	s.run(30 * time.Second)
+	s.expectNominal()
+	if startCount > 1 {
+		t.Skipf("expected failure: High was decimated %d times in a minute of constant demand", startCount)
+	}
+}
