@@ -41,7 +41,7 @@ var plantedBugs = map[string]plantedBug{
 		"l.Channels[column].IsEvent(previous, current, guards) && false",
 	},
 	"leave a skip unstated":        {"edge/session/lane.go", "= rows.skip, rows", "= schema.SkipNone, rows"},
-	"leave decimation unannounced": {"shore/twin/bounds.go", "announcer.changeDecimation(previousNewestMs)", ""},
+	"leave decimation unannounced": {"shore/twin/bounds.go", "announcer.changeDecimation()", ""},
 	"never clear pending rows":     {"shore/twin/history/missing_rows.go", "m.removeRows(frame)", ""},
 	"hide pending rows": {
 		"shore/twin/queries.go", "stream.Missing = device.listMissingTimes(stream.Channel, s.timeMs)", "",
