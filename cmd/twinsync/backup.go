@@ -46,27 +46,47 @@ func newBackupCommand() *cobra.Command {
 		if !found {
 			return fmt.Errorf("node %q is not in the topology", credential.Node)
 		}
-		var sites []string
-		err := atomicfile.Stream(arguments[0], 0o600, func(writer io.Writer) (err error) {
-			if sites, err = cluster.FetchBackup(command.Context(), credential, node.PeerAddress, writer); err != nil {
-				return err
-			}
-			return checkBackupReplacement(arguments[0], sites)
+		err := saveBackup(command, settings.Topology, arguments[0], func(writer io.Writer) ([]string, error) {
+			return cluster.FetchBackup(command.Context(), credential, node.PeerAddress, writer)
 		})
-		if err != nil {
+		if !errors.Is(err, cluster.ErrSiteOmitted) {
 			return err
 		}
-		for _, site := range sites {
-			command.Printf("backed up site %s\n", site)
+		// OUTPUT keeps the omitted site's last backup, and no script takes this file for a complete one.
+		path := arguments[0] + ".partial"
+		if partialErr := saveBackup(command, settings.Topology, path, func(writer io.Writer) ([]string, error) {
+			return cluster.FetchPartialBackup(command.Context(), credential, node.PeerAddress, writer)
+		}); partialErr != nil {
+			return errors.Join(err, partialErr)
 		}
-		for _, site := range settings.Topology.ListStoredSites() {
-			if !slices.Contains(sites, site.Name) {
-				command.Printf("not in this backup: site %s, which needs a ready replica on one of %s\n", site.Name,
-					strings.Join(site.Replicas, ", "))
-			}
-		}
-		return nil
+		return fmt.Errorf("%w; the ready sites are in %s", err, path)
 	})
+}
+
+// saveBackup replaces the file at path with what fetch writes, and prints which sites of topology it holds.
+func saveBackup(
+	command *cobra.Command, topology config.Topology, path string, fetch func(io.Writer) ([]string, error),
+) error {
+	var sites []string
+	err := atomicfile.Stream(path, 0o600, func(writer io.Writer) (err error) {
+		if sites, err = fetch(writer); err != nil {
+			return err
+		}
+		return checkBackupReplacement(path, sites)
+	})
+	if err != nil {
+		return err
+	}
+	for _, site := range sites {
+		command.Printf("backed up site %s\n", site)
+	}
+	for _, site := range topology.ListStoredSites() {
+		if !slices.Contains(sites, site.Name) {
+			command.Printf("not in this backup: site %s, which needs a ready replica on one of %s\n", site.Name,
+				strings.Join(site.Replicas, ", "))
+		}
+	}
+	return nil
 }
 
 // checkBackupReplacement fails if the file at path is a backup with a site that is not in sites.
@@ -100,15 +120,28 @@ func newRestoreCommand() *cobra.Command {
 
 A site is restored on the node that the topology lists as its first replica. The other
 replicas start with empty data directories and copy it. Running devices then send again
-what the backup lacks, as far as their spools hold it.`,
+what the backup lacks, as far as their spools hold it.
+
+To roll back one site of a running cluster, stop any one of its twins, run this on it with
+--replace-site, and start it again. The site's other replicas then discard their data and
+copy it. The other sites are unchanged.`,
 		Args: cobra.ExactArgs(1),
 	}
+	replacedSite := command.Flags().String("replace-site", "",
+		"restore only this site, and discard what the cluster holds of it")
 	return withTwinConfig(command, func(arguments []string, settings config.Twin, credential *pki.Credential) error {
 		backup, err := os.Open(arguments[0])
 		if err != nil {
 			return err
 		}
 		defer func() { _ = backup.Close() }()
+		if command.Flags().Changed("replace-site") {
+			if err := cluster.ReplaceSite(settings.DataDirectory, credential.Node, *replacedSite, backup); err != nil {
+				return err
+			}
+			command.Printf("restored site %s; start the node\n", *replacedSite)
+			return nil
+		}
 		restored, skipped, err := cluster.RestoreBackup(settings.DataDirectory, credential.Node, settings.Topology,
 			backup)
 		if err != nil {
@@ -119,6 +152,11 @@ what the backup lacks, as far as their spools hold it.`,
 		}
 		for _, site := range skipped {
 			command.Printf("skipped site %s: %s is not its first replica\n", site, credential.Node)
+		}
+		for _, site := range settings.Topology.ListStoredSites() {
+			if !slices.Contains(restored, site.Name) && !slices.Contains(skipped, site.Name) {
+				command.Printf("not in this backup: site %s\n", site.Name)
+			}
 		}
 		return nil
 	})

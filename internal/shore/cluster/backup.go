@@ -20,26 +20,43 @@ const (
 	recordChunk = 1
 	recordError = 2
 	recordEnd   = 3
+	// recordOmission holds the reason why a planned site is missing. These records precede all chunks.
+	recordOmission = 4
 )
 
 const backupMagic = "twinsync backup 1\n"
+
+// ErrSiteOmitted means that a backup would lack a site that the plan places on the node.
+var ErrSiteOmitted = errors.New("the node could not complete the backup")
+
+func ignoreOmission(error) error { return nil }
 
 func writeRecord(writer io.Writer, kind byte, data []byte) error {
 	return transport.WriteFrame(writer, append([]byte{kind}, data...))
 }
 
-// serveBackup writes a backup of every site on this node. A replica that is not ready fails the backup if the plan
-// places it here, and is left out otherwise.
+// serveBackup writes a backup of every ready replica on this node, after an omission record for each other one that
+// the plan places here.
 func (n *Node) serveBackup(ctx context.Context, writer io.Writer) error {
 	if _, err := io.WriteString(writer, backupMagic); err != nil {
 		return err
 	}
 	topology := n.GetTopology()
+	var readyGroups []*Group
 	for _, group := range n.Groups() {
 		err := group.Barrier(ctx)
-		if site, _ := topology.FindSite(group.site); err != nil && !slices.Contains(site.Replicas, n.options.Name) {
-			continue
+		if err == nil {
+			readyGroups = append(readyGroups, group)
+		} else if site, _ := topology.FindSite(group.site); slices.Contains(site.Replicas, n.options.Name) {
+			reason := fmt.Appendf(nil, "site %s is not backed up: %v", group.site, err)
+			if err := writeRecord(writer, recordOmission, reason); err != nil {
+				return err
+			}
 		}
+	}
+	for _, group := range readyGroups {
+		// The earlier sites can have taken long enough for this replica to lose its quorum or its agreed state.
+		err := group.Barrier(ctx)
 		if err == nil {
 			err = group.writeBackup(writer)
 		}
@@ -74,13 +91,13 @@ func (g *Group) writeBackup(writer io.Writer) (err error) {
 	return errors.Join(err, export.Close())
 }
 
-// readBackup passes each chunk of a complete backup to handleChunk.
-func readBackup(reader io.Reader, handleChunk func([]byte) error) error {
+// readBackup passes each omission of a backup to handleOmission, and each chunk to handleChunk.
+func readBackup(reader io.Reader, handleOmission func(reason error) error, handleChunk func([]byte) error) error {
 	magic := make([]byte, len(backupMagic))
 	if _, err := io.ReadFull(reader, magic); err != nil || string(magic) != backupMagic {
 		return errors.Join(errors.New("the input is not a twinsync backup of version 1"), err)
 	}
-	for {
+	for hasChunk := false; ; {
 		record, err := transport.ReadFrame(reader, core.MaxMessageBytes)
 		switch {
 		case err != nil:
@@ -89,18 +106,26 @@ func readBackup(reader io.Reader, handleChunk func([]byte) error) error {
 			return nil
 		case len(record) > 0 && record[0] == recordError:
 			return fmt.Errorf("the node could not complete the backup: %s", record[1:])
-		case len(record) == 0 || record[0] != recordChunk:
+		case len(record) > 0 && record[0] == recordOmission && !hasChunk:
+			err = handleOmission(errors.New(string(record[1:])))
+		case len(record) > 0 && record[0] == recordChunk:
+			hasChunk, err = true, handleChunk(record[1:])
+		default:
 			return errors.New("the backup is corrupt: a record's kind is unknown")
 		}
-		if err := handleChunk(record[1:]); err != nil {
+		if err != nil {
 			return err
 		}
 	}
 }
 
 // ListBackupSites reads a backup and returns the names of its sites. After an error, those are the ones read so far.
-func ListBackupSites(backup io.Reader) (sites []string, err error) {
-	err = readBackup(bufio.NewReader(backup), func(chunk []byte) error {
+func ListBackupSites(backup io.Reader) ([]string, error) {
+	return readBackupSites(backup, ignoreOmission)
+}
+
+func readBackupSites(backup io.Reader, handleOmission func(error) error) (sites []string, err error) {
+	err = readBackup(bufio.NewReader(backup), handleOmission, func(chunk []byte) error {
 		if site, isHeader := storage.ParseChunkSite(chunk); isHeader {
 			sites = append(sites, site)
 		}
@@ -112,6 +137,30 @@ func ListBackupSites(backup io.Reader) (sites []string, err error) {
 // FetchBackup writes a backup of the running node that credential belongs to, which listens for
 // peers at address, and returns its sites: at least one. The node keeps serving meanwhile.
 func FetchBackup(ctx context.Context, credential *pki.Credential, address string, writer io.Writer) ([]string, error) {
+	sites, err := fetchBackup(ctx, credential, address, writer, func(reason error) error {
+		return fmt.Errorf("%w: %w", ErrSiteOmitted, reason)
+	})
+	if err == nil && len(sites) == 0 {
+		err = fmt.Errorf("node %s holds no site; take the backup on a twin that `twinsync status` lists for the site",
+			credential.Node)
+	}
+	return sites, err
+}
+
+// FetchPartialBackup is FetchBackup for the sites whose replicas are ready.
+func FetchPartialBackup(
+	ctx context.Context, credential *pki.Credential, address string, writer io.Writer,
+) ([]string, error) {
+	sites, err := fetchBackup(ctx, credential, address, writer, ignoreOmission)
+	if err == nil && len(sites) == 0 {
+		err = fmt.Errorf("node %s has no ready replica", credential.Node)
+	}
+	return sites, err
+}
+
+func fetchBackup(
+	ctx context.Context, credential *pki.Credential, address string, writer io.Writer, handleOmission func(error) error,
+) ([]string, error) {
 	connection, err := transport.OpenStream(ctx, credential, credential.Node, address)
 	if err != nil {
 		return nil, fmt.Errorf("connect to node %s, which must be running: %w", credential.Node, err)
@@ -119,10 +168,5 @@ func FetchBackup(ctx context.Context, credential *pki.Credential, address string
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = connection.Close() })
-	sites, err := ListBackupSites(io.TeeReader(connection, writer))
-	if err == nil && len(sites) == 0 {
-		err = fmt.Errorf("node %s holds no site; take the backup on a twin that `twinsync status` lists for the site",
-			credential.Node)
-	}
-	return sites, err
+	return readBackupSites(io.TeeReader(connection, writer), handleOmission)
 }

@@ -1,10 +1,15 @@
 package cluster
 
 import (
+	"bytes"
+	"errors"
 	"io"
+	"slices"
+	"strings"
 	"testing"
 
 	"twinsync.example/twinsync/internal/shore/cluster/clustertest"
+	"twinsync.example/twinsync/internal/shore/store"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
@@ -44,4 +49,92 @@ func TestBackupLeavesOutAnUnplannedSiteWithoutAQuorum(t *testing.T) {
 		return err == nil
 	})
 	expect.Equal(t, "sites", sites, []string{testSite})
+}
+
+const otherSite = "south"
+
+// startWithPanickedSite returns a cluster in which a panic has stopped testSite, an earlier backup, and the
+// commands of testSite in it. otherSite has applied one command since.
+func startWithPanickedSite(t *testing.T) (c *testCluster, backup []byte, commands []string) {
+	c = newTestCluster(t, 3, clustertest.NewSite(testSite, 0, 1, 2), clustertest.NewSite(otherSite, 0, 1, 2))
+	for index := range c.options {
+		c.options[index].NewStateMachine = func(_ string, store store.Store) StateMachine {
+			machine := clustertest.NewMachine(store)
+			machine.OnApply = func(entry Entry, _ clustertest.State) {
+				if slices.ContainsFunc(entry.Commands, func(command []byte) bool { return string(command) == "bad" }) {
+					panic("bad entry")
+				}
+			}
+			return machine
+		}
+	}
+	c.start(0, 1, 2)
+	commands = c.commit(c.waitForLeader(), "before", 3)
+	waitUntil(t, "a backup succeeds", func() bool {
+		var buffer bytes.Buffer
+		_, err := FetchBackup(t.Context(), c.options[0].Credential, c.options[0].Topology.Nodes[0].PeerAddress, &buffer)
+		backup = buffer.Bytes()
+		return err == nil
+	})
+	c.nodes[0].Group(otherSite).Propose([]byte("later"))
+	c.commit(0, "discarded", 3)
+	c.nodes[0].Group(testSite).Propose([]byte("bad"))
+	// The last replica can lose its quorum before it learns of the commit.
+	waitUntil(t, "two replicas have panicked", func() bool {
+		return len(slices.DeleteFunc(slices.Clone(c.nodes), hasPanicked)) <= 1
+	})
+	return c, backup, commands
+}
+
+func hasPanicked(node *Node) bool {
+	return strings.Contains(node.Group(testSite).Status().Reason, "panicked")
+}
+
+func TestPartialBackupHoldsTheSitesBesideAPanickedOne(t *testing.T) {
+	t.Parallel()
+	c, _, _ := startWithPanickedSite(t)
+	index := slices.IndexFunc(c.nodes, hasPanicked)
+	_, err := c.fetchBackupSites(index)
+	requireErrorText(t, err, "panicked")
+	expect.Equal(t, "is ErrSiteOmitted", errors.Is(err, ErrSiteOmitted), true)
+	var backup bytes.Buffer
+	options := c.options[index]
+	waitUntil(t, "a partial backup succeeds", func() bool {
+		backup.Reset()
+		_, err := FetchPartialBackup(t.Context(), options.Credential, options.Topology.Nodes[index].PeerAddress, &backup)
+		return err == nil
+	})
+	restored, _, err := RestoreBackup(t.TempDir(), clustertest.GetNodeName(0), options.Topology, &backup)
+	expect.NoError(t, err)
+	expect.Equal(t, "restored sites", restored, []string{otherSite})
+}
+
+func TestReplaceSiteRestoresAPanickedSiteAndKeepsTheOthers(t *testing.T) {
+	t.Parallel()
+	c, backup, expected := startWithPanickedSite(t)
+	requireOtherSite := func() {
+		for _, node := range c.nodes {
+			waitUntil(t, "the other site has its command", func() bool {
+				return node.Group(otherSite).StateMachine().(*clustertest.Machine).GetState().CommandCount > 0
+			})
+		}
+	}
+	requireOtherSite()
+	c.kill(1)
+	replaceSite := func(site string, data []byte) error {
+		return ReplaceSite(c.options[1].DataDirectory, clustertest.GetNodeName(1), site, bytes.NewReader(data))
+	}
+	requireErrorText(t, replaceSite("east", backup), "holds no replica")
+	requireErrorText(t, replaceSite(testSite, backup[:len(backup)-1]), "incomplete")
+	requireErrorText(t, replaceSite(testSite, []byte(backupMagic+"\x01\x00\x00\x00\x03")), "does not hold site")
+	expect.NoError(t, replaceSite(testSite, backup))
+	c.start(1)
+	c.waitForLeader()
+	for index := range c.nodes {
+		c.requireCommands(index, expected)
+		commands := expect.Must(c.getMachine(index).ReadCommands())
+		expect.Equal(t, "has a command after the backup", slices.Contains(commands, "discarded0"), false)
+	}
+	c.requireCommands(2, c.commit(0, "after", 3))
+	requireOtherSite()
 }

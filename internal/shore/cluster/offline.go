@@ -55,7 +55,7 @@ func RestoreBackup(
 	directory, name string, topology config.Topology, backup io.Reader,
 ) (restored, skipped []string, err error) {
 	err = changeDisk(directory, func(disk *storage.Disk) error {
-		imports, err := stageBackup(disk, backup)
+		imports, err := stageBackup(disk, backup, func(string) bool { return true })
 		if err != nil {
 			return err
 		}
@@ -78,11 +78,44 @@ func RestoreBackup(
 	return restored, skipped, err
 }
 
-// stageBackup verifies the whole backup before anything is installed.
-func stageBackup(disk *storage.Disk, backup io.Reader) ([]*storage.Import, error) {
+// ReplaceSite rolls one site back to a backup, on the stopped node called name. The site's other replicas then discard
+// their data and copy it. The node's other sites are unchanged.
+func ReplaceSite(directory, name, site string, backup io.Reader) error {
+	return changeDisk(directory, func(disk *storage.Disk) error {
+		log := disk.FindLog(site)
+		if log == nil || log.Lineage == (storage.Lineage{}) {
+			return fmt.Errorf("%s holds no replica of site %q to replace; use a twin that does", directory, site)
+		}
+		imports, err := stageBackup(disk, backup, func(staged string) bool { return staged == site })
+		if err != nil {
+			return err
+		} else if len(imports) != 1 {
+			return fmt.Errorf("the backup does not hold site %q", site)
+		}
+		// A crash must not leave the log with the backup's store, which lacks its entries.
+		core.DiscardStoppedLog(log, name, rand.Uint32())
+		if err := disk.Seal(disk.Clock).Commit(); err != nil {
+			return err
+		}
+		if err := imports[0].Install(); err != nil {
+			return fmt.Errorf("install site %q: %w", site, err)
+		}
+		core.SupersedeWithBackup(log, name, imports[0].Snapshot, time.Now().UnixMilli(), rand.Uint64())
+		return nil
+	})
+}
+
+// stageBackup verifies the selected sites, and the end of the backup, before anything is installed.
+func stageBackup(disk *storage.Disk, backup io.Reader, isSelected func(site string) bool) ([]*storage.Import, error) {
 	var imports []*storage.Import
-	complete := true
-	err := readBackup(bufio.NewReader(backup), func(chunk []byte) (err error) {
+	complete, isSkipping := true, false
+	err := readBackup(bufio.NewReader(backup), ignoreOmission, func(chunk []byte) (err error) {
+		if site, isHeader := storage.ParseChunkSite(chunk); complete && isHeader {
+			isSkipping = !isSelected(site)
+		}
+		if isSkipping {
+			return nil
+		}
 		if complete {
 			imports = append(imports, disk.BeginImport())
 		}
@@ -101,8 +134,8 @@ func stageBackup(disk *storage.Disk, backup io.Reader) ([]*storage.Import, error
 func installBackup(disk *storage.Disk, name string, imports []*storage.Import) error {
 	for _, staged := range imports {
 		if log := disk.FindLog(staged.Site); log != nil && log.Snapshot.Index > 0 {
-			return fmt.Errorf("the data directory already holds site %q; restore into a new cluster's empty directory",
-				staged.Site)
+			return fmt.Errorf("the data directory already holds site %q; restore into a new cluster's empty "+
+				"directory, or see --replace-site", staged.Site)
 		}
 	}
 	for _, staged := range imports {

@@ -14,9 +14,13 @@ type jobQueue struct {
 	name string
 	// jobs[0] is running.
 	jobs []*Job
+	// hasPanicked means that jobs[0] has ended, and blocks the others for good.
+	hasPanicked bool
 }
 
 func (q *jobQueue) isIdle() bool { return len(q.jobs) == 0 }
+
+func (q *jobQueue) isRunning() bool { return !q.isIdle() && !q.hasPanicked }
 
 // submit queues run. complete, which may be nil, follows inside Node.Complete if run succeeds.
 func (n *Node) submit(queue *jobQueue, run func() error, complete func()) {
@@ -31,6 +35,7 @@ func (n *Node) submit(queue *jobQueue, run func() error, complete func()) {
 func (n *Node) Complete(now time.Duration, job *Job, err error) {
 	n.now = now
 	if cause, isPanic := errors.AsType[*machinePanic](err); isPanic {
+		job.queue.hasPanicked = true
 		cause.stopReplica()
 		return
 	}

@@ -88,6 +88,7 @@ func (l lineageTracker) reset(lineage storage.Lineage, snapshot storage.Snapshot
 	r := l.replica
 	r.raft.processOutput()
 	r.log.Lineage = lineage
+	r.log.ClearAppliedMark()
 	r.appender.resetLog(snapshot)
 	r.applier.setDispatched(snapshot)
 	r.applier.index, r.applier.timeMs = snapshot.Index, snapshot.TimeMs
@@ -145,6 +146,13 @@ func (l lineageTracker) discardLog(lineage storage.Lineage) {
 	r.recovery.takeNewMemberID()
 }
 
+// DiscardStoppedLog is discardLog for the replica of the stopped node called name.
+func DiscardStoppedLog(log *storage.Log, name string, random uint32) {
+	log.Reset(storage.Snapshot{})
+	log.ClearAppliedMark()
+	log.MemberID, log.WasDiscarded = newMemberID(name, random), true
+}
+
 // AdoptBackup makes log, which has no data, the only voter of a new lineage that starts at
 // snapshot. The site's other replicas then copy it.
 func AdoptBackup(log *storage.Log, name string, snapshot storage.Snapshot, random uint64) {
@@ -152,6 +160,19 @@ func AdoptBackup(log *storage.Log, name string, snapshot storage.Snapshot, rando
 	log.Lineage = storage.Lineage{Origin: random, Generation: 1}
 	snapshot.Membership = storage.Membership{Index: snapshot.Index, Voters: []uint64{log.MemberID}}
 	log.Reset(snapshot)
+}
+
+// SupersedeWithBackup is AdoptBackup with a lineage that outranks log's, whose replicas then discard their data.
+func SupersedeWithBackup(log *storage.Log, name string, snapshot storage.Snapshot, wallMs int64, random uint64) {
+	previous := log.Lineage
+	AdoptBackup(log, name, snapshot, random)
+	log.Lineage = newSupersedingLineage(previous, wallMs, uint32(random>>32))
+}
+
+func newSupersedingLineage(previous storage.Lineage, wallMs int64, random uint32) storage.Lineage {
+	const maxRankS = 1<<32 - 1<<16
+	rank := max(previous.Generation>>32+1, uint64(min(max(wallMs/1000, 0), maxRankS)))
+	return storage.Lineage{Origin: previous.Origin, Generation: rank<<32 | uint64(random)}
 }
 
 // ForceRecovery makes the stopped replica that owns log the only voter of a new lineage, which
@@ -165,9 +186,7 @@ func ForceRecovery(log *storage.Log, wallMs int64, random uint32) error {
 			return err
 		}
 	}
-	const maxRankS = 1<<32 - 1<<16
-	rank := max(log.Lineage.Generation>>32+1, uint64(min(max(wallMs/1000, 0), maxRankS)))
-	log.Lineage.Generation = rank<<32 | uint64(random)
+	log.Lineage = newSupersedingLineage(log.Lineage, wallMs, random)
 	log.Commit = log.Last.Index
 	log.Snapshot.Membership = storage.Membership{Index: log.Last.Index, Voters: []uint64{log.MemberID}}
 	log.MarkChanged()

@@ -122,6 +122,11 @@ func (m *membershipReconciler) deleteReplicaIfMoved() {
 		return
 	}
 	r.logger.Info("deleting the replica, which has moved to another node")
+	n.deleteReplica(r)
+}
+
+// deleteReplica removes r, which must have no running job, with its log and its store.
+func (n *Node) deleteReplica(r *replica) {
 	n.replicas = slices.DeleteFunc(n.replicas, func(other *replica) bool { return other == r })
 	r.cancelRequests(r.newUnavailableError())
 	r.appender.resetLog(storage.Snapshot{})

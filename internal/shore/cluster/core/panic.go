@@ -46,3 +46,22 @@ func (p *machinePanic) stopReplica() {
 	r.receiver.abort()
 	r.cancelRequests(r.newUnavailableError())
 }
+
+// reopenIfSuperseded replaces a stopped replica with an empty one if an operator has restored or recovered the site on
+// a peer. A restart would not do that, because it applies the same log before it hears the peer.
+func (r *replica) reopenIfSuperseded() {
+	if r.applier.queue.isRunning() || r.snapshots.queue.isRunning() || r.transferQueue.isRunning() {
+		return
+	}
+	n := r.node
+	for _, p := range n.peers {
+		if report, _ := r.getRecentReport(p); r.lineage.isSupersededBy(report) {
+			r.logger.Warn("discarding the stopped replica, because a newer lineage of the site replaces it")
+			n.deleteReplica(r)
+			log := n.disk.CreateLog(r.site)
+			log.Lineage, log.WasDiscarded = report.lineage, true
+			n.addReplica(log)
+			return
+		}
+	}
+}

@@ -105,6 +105,7 @@ func (r *replica) tick() {
 // maintain runs every reportInterval.
 func (r *replica) maintain() {
 	if r.err != nil {
+		r.reopenIfSuperseded()
 		return
 	}
 	r.lineage.bootstrapIfNew()

@@ -18,6 +18,13 @@ func (l *Log) MarkApplied(index uint64) error {
 	return l.disk.db.Set(getSitePrefix(keyApplied, l.Site), binary.AppendUvarint(nil, index), pebble.NoSync)
 }
 
+// ClearAppliedMark must accompany the discarding of a log, whose indexes another lineage uses again. It takes effect
+// with the disk's next write, and no MarkApplied may be running.
+func (l *Log) ClearAppliedMark() {
+	l.markedIndex = 0
+	l.disk.deletePrefix(getSitePrefix(keyApplied, l.Site))
+}
+
 func (l *Log) loadMarkedIndex() error {
 	return scanPrefix(l.disk.db, getSitePrefix(keyApplied, l.Site), nil, func(_, value []byte) (bool, error) {
 		reader := wire.NewReader(value)
