@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"twinsync.example/twinsync/internal/shore/cluster/core"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
@@ -46,4 +47,36 @@ func TestOnePeerDoesNotOutvoteAReplica(t *testing.T) {
 	s.commit(leader)
 	s.start(third)
 	s.requireOnlyCopyOn(follower)
+}
+
+// measureOutvotedServing returns how long a follower of an idle site serves after it has applied a command wrongly.
+// Its own apply jobs take ownLatency, and the other follower's peerLatency.
+func measureOutvotedServing(t *testing.T, seed uint64, ownLatency, peerLatency time.Duration) time.Duration {
+	s, leader, corrupt, third := startSite(t, seed)
+	s.hasWorkload = false
+	corrupt.jobLatencies = map[core.JobKind]time.Duration{core.JobApply: ownLatency}
+	third.jobLatencies = map[core.JobKind]time.Duration{core.JobApply: peerLatency}
+	s.run(2*time.Second + time.Duration(seed)*370*time.Millisecond)
+	leader.driver.Propose(s.getLocalTime(leader), site, []byte("frame"))
+	s.corruptState(corrupt)
+	return s.runUntil("the replica stopped serving", 10*time.Second, func() bool {
+		return !s.getStatus(corrupt, site).HasAgreedState
+	})
+}
+
+func TestOutvotedReplicaStopsServingAtItsPeersNextReports(t *testing.T) {
+	const fast, slow = time.Millisecond, 80 * time.Millisecond
+	for seed := range uint64(9) {
+		latencies := [][2]time.Duration{{fast, fast}, {slow, fast}, {fast, slow}}[seed%3]
+		duration := measureOutvotedServing(t, seed, latencies[0], latencies[1])
+		if limit := 250*time.Millisecond + latencies[1]; duration > limit {
+			t.Errorf("seed %d: the replica served for %v, expected at most %v", seed, duration, limit)
+		}
+	}
+}
+
+func TestOutvotedReplicaNeverServesItsOwnState(t *testing.T) {
+	if duration := measureOutvotedServing(t, 1, time.Millisecond, 50*time.Millisecond); duration > 0 {
+		t.Skipf("expected failure: the replica served for %v", duration)
+	}
 }

@@ -30,6 +30,10 @@ type applier struct {
 	agreement, jobAgreement storage.Agreement
 	// digests and jobDigests are related likewise. They are ordered by index, and replaced, never modified.
 	digests, jobDigests []stateDigest
+	// jobDigestPeriod is the number of the digestIntervalMs in which the last digest was taken.
+	jobDigestPeriod int64
+	// peerDigests holds the last digests that each peer has reported for this lineage.
+	peerDigests map[string][]stateDigest
 	// isOutvoted means that both other voters have contradicted one of digests.
 	isOutvoted bool
 }
@@ -111,7 +115,7 @@ func (a *applier) applyEntries(log *storage.Log, entries []committedEntry) (lead
 		if err := a.machine.Apply(entry.Entry); err != nil {
 			return nil, fmt.Errorf("entry %d: %w", entry.Index, err)
 		}
-		a.recordDigest(entry.Index)
+		a.recordDigest(entry.Entry)
 		if witness, isWitness := a.machine.(ClockWitness); isWitness && entry.Era == entries[len(entries)-1].Era {
 			leadsMs = append(leadsMs, witness.ListClockLeadsMs()...)
 		}

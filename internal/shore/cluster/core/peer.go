@@ -217,6 +217,7 @@ func (n *Node) receiveReports(p *peer, payload []byte) error {
 		received := p.findReport(r.site)
 		r.lineage.discardIfSuperseded(received)
 		r.recovery.receiveAnswer(p, received)
+		r.applier.receiveDigest(p, received)
 	}
 	return nil
 }

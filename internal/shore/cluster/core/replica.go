@@ -48,7 +48,7 @@ func newReplica(n *Node, log *storage.Log) *replica {
 	r.applier = applier{
 		replica: r, machine: n.options.NewStateMachine(log.Site, log.GetStore()), dispatched: log.Snapshot,
 		queue:   jobQueue{kind: JobApply, name: "update the state of site " + log.Site},
-		version: n.options.ApplyVersion,
+		version: n.options.ApplyVersion, peerDigests: map[string][]stateDigest{},
 	}
 	r.election = election{replica: r}
 	r.handover = handover{replica: r}
