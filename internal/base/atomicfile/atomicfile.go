@@ -10,9 +10,31 @@ import (
 	"path/filepath"
 )
 
+// syncFile is a variable so that a test can record the order of syncs.
+var syncFile = (*os.File).Sync
+
+// CreateDirectory is os.MkdirAll with mode 0700, after which a power loss cannot remove a new directory.
+func CreateDirectory(path string) error {
+	parentPath := filepath.Dir(filepath.Clean(path))
+	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) || parentPath == path {
+		return os.MkdirAll(path, 0o700)
+	}
+	if err := CreateDirectory(parentPath); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	parent, err := os.Open(parentPath)
+	if err != nil {
+		return err
+	}
+	return errors.Join(syncFile(parent), parent.Close())
+}
+
 // Write replaces the file at path with data, at mode 0600, and creates its directory.
 func Write(path string, data []byte) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := CreateDirectory(filepath.Dir(path)); err != nil {
 		return err
 	}
 	return Stream(path, 0o600, func(writer io.Writer) error {
@@ -37,11 +59,11 @@ func Stream(path string, mode os.FileMode, write func(io.Writer) error) error {
 	if err != nil {
 		return err
 	}
-	if err = errors.Join(write(file), file.Sync(), file.Close()); err == nil {
+	if err = errors.Join(write(file), syncFile(file), file.Close()); err == nil {
 		err = os.Rename(file.Name(), path)
 	}
 	if err != nil {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
-	return directory.Sync()
+	return syncFile(directory)
 }

@@ -30,3 +30,24 @@ func TestNamedPipeIsNotReplaced(t *testing.T) {
 		t.Error("Write replaced a named pipe")
 	}
 }
+
+func TestWriteSyncsTheFileAndEveryNewDirectoryEntry(t *testing.T) {
+	root := t.TempDir()
+	path := filepath.Join(root, "site", "node", "file")
+	var durable []string
+	t.Cleanup(func() { syncFile = (*os.File).Sync })
+	syncFile = func(file *os.File) error {
+		if !expect.Must(file.Stat()).IsDir() {
+			_, err := os.Stat(path)
+			expect.Equal(t, "the content's sync precedes the rename", errors.Is(err, os.ErrNotExist), true)
+			durable = append(durable, string(expect.Must(os.ReadFile(file.Name()))))
+			return nil
+		}
+		for _, entry := range expect.Must(os.ReadDir(file.Name())) {
+			durable = append(durable, entry.Name())
+		}
+		return nil
+	}
+	expect.NoError(t, Write(path, []byte("content")))
+	expect.Equal(t, "durable names and content", durable, []string{"site", "node", "content", "file"})
+}

@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"twinsync.example/twinsync/internal/base/atomicfile"
 )
 
 // Directory is the file system as the spool uses it: one flat directory. A SyncJob calls its
@@ -46,7 +48,7 @@ type DiskDirectory struct {
 
 // OpenDiskDirectory creates the directory at path if necessary and locks it until Close.
 func OpenDiskDirectory(path string) (*DiskDirectory, error) {
-	if err := os.MkdirAll(path, 0o700); err != nil {
+	if err := atomicfile.CreateDirectory(path); err != nil {
 		return nil, err
 	}
 	handle, err := os.Open(path)
