@@ -90,3 +90,17 @@ func placeSites(plannedNames, nodes []string, previous *config.Topology) (planne
 	sites := PlaceReplicas(names, nodes, stored)
 	return slices.Clip(sites[:len(plannedNames)]), append(removed, sites[len(plannedNames):]...)
 }
+
+// listFormerReplicas returns the next FormerReplicas for sites, among nodes. Apply cannot tell when a move has ended.
+func (s *state) listFormerReplicas(sites []config.Site, nodes []string) map[string][]string {
+	result := map[string][]string{}
+	for _, site := range sites {
+		previous, _ := s.Topology.FindStoredSite(site.Name)
+		for _, node := range slices.Concat(s.FormerReplicas[site.Name], previous.Replicas) {
+			if slices.Contains(nodes, node) && !slices.Contains(site.Replicas, node) {
+				result[site.Name] = append(result[site.Name], node)
+			}
+		}
+	}
+	return result
+}

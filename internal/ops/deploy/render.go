@@ -199,6 +199,7 @@ func (r *renderer) updateTopology(plan *Plan) {
 		}
 	}
 	topology.Sites, topology.RemovedSites = placeSites(siteNames, plan.listActiveTwins(), &r.previous.Topology)
+	r.next.FormerReplicas = r.previous.listFormerReplicas(topology.ListStoredSites(), plan.listActiveTwins())
 	r.next.RemovedDevices = r.listRemovedDevices()
 	hasSameDevices := maps.EqualFunc(r.next.RemovedDevices, r.previous.RemovedDevices, slices.Equal)
 	hasSameRules := maps.EqualFunc(r.next.AlarmRules, r.previous.AlarmRules, slices.Equal)
@@ -219,8 +220,8 @@ func (r *renderer) renderGateways(plan *Plan, site Site) error {
 	placed, _ := r.next.Topology.FindSite(site.Name)
 	var replicas []config.Endpoint
 	for _, twin := range plan.Twins {
-		// A drained twin serves until its replicas have moved, and shore does not know its link_address.
-		if slices.Contains(placed.Replicas, twin.Name) || twin.Drain && twin.LinkAddress != "" {
+		// A twin serves until its replicas have moved, and can be the only one that a gateway reaches.
+		if slices.Contains(slices.Concat(placed.Replicas, r.next.FormerReplicas[site.Name]), twin.Name) || twin.Drain {
 			replicas = append(replicas, config.Endpoint{
 				Name: twin.Name, Address: cmp.Or(twin.LinkAddress, twin.GetNode().LinkAddress),
 			})

@@ -25,6 +25,8 @@ const (
 type state struct {
 	Version  int             `yaml:"version"`
 	Topology config.Topology `yaml:"topology"`
+	// FormerReplicas maps a site to the active twins that it has been placed on before.
+	FormerReplicas map[string][]string `yaml:"former_replicas,omitempty"`
 	// Credentials maps a node's directory to its current credential.
 	Credentials map[string]issuedCredential `yaml:"credentials"`
 	// Revoked is config.Twin.Revoked. It only grows.
