@@ -54,7 +54,7 @@ type Stamp struct {
 	// Monotonic is the sender's monotonic time, and Echo a lower bound of the receiver's at that moment.
 	Monotonic, Echo time.Duration
 	WallMs          int64
-	// Time is cluster time since the Unix epoch. Era is 0 if the sender is not synchronized.
+	// Time is cluster time since the Unix epoch. If the sender is not synchronized, Era is 0 and Time its floor.
 	Time time.Duration
 	Era  clock.Era
 	// StepDelay and StepPeriodLeft are the era's conditions for a step, so that they outlive the node that began it.
@@ -158,6 +158,8 @@ func (c *Clock) GetReading(now time.Duration, name string) Stamp {
 	if c.IsSynchronized() {
 		reading.Time = now + c.offset
 		reading.StepDelay, reading.StepPeriodLeft = c.step.delay, max(0, c.step.deadline-now)
+	} else {
+		reading.Time = time.Duration(c.state.FloorMs) * time.Millisecond
 	}
 	return reading
 }

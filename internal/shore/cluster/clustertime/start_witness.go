@@ -1,6 +1,7 @@
 package clustertime
 
 import (
+	"cmp"
 	"time"
 
 	"twinsync.example/twinsync/internal/base/clock"
@@ -29,10 +30,15 @@ type startWitness struct {
 	// agreedAt is when a report first agreed with the time of agreedEra.
 	agreedAt  time.Duration
 	agreedEra clock.Era
+	// nodeCount is the number of nodes that can have a stored time.
+	nodeCount int
 }
 
 // ExpectGatewayTimes makes a start from the wall clocks wait for ObserveGatewayTime.
 func (c *Clock) ExpectGatewayTimes() { c.witness.isExpected = true }
+
+// SetNodeCount takes the number of nodes in the topology.
+func (c *Clock) SetNodeCount(nodeCount int) { c.witness.nodeCount = nodeCount }
 
 // ObserveGatewayTime takes the cluster time that a gateway has carried forward, and that its wall clock confirms.
 // An era that such reports confirm did not start behind, so its stepPeriod ends.
@@ -55,14 +61,24 @@ func (w *startWitness) confirmsTime(now time.Duration, timeMs int64) bool {
 	return w.isHeard && getDistance(now.Milliseconds()+w.offsetMs, timeMs) <= clock.MaxSkew.Milliseconds()
 }
 
+// findFloorMs returns the stored time. A node without one uses the latest of its peers', which may be 0 too.
+func (c *Clock) findFloorMs() (floorMs int64) {
+	for _, peer := range c.peers {
+		floorMs = max(floorMs, peer.Time.Milliseconds())
+	}
+	return cmp.Or(c.state.FloorMs, floorMs)
+}
+
 // chooseStartTime returns wallMs, or the gateways' time if that is far behind it. It returns false while it waits.
 func (c *Clock) chooseStartTime(now time.Duration, wallMs int64) (timeMs int64, isDecided bool) {
 	w := &c.witness
 	witnessMs, jumpMs := now.Milliseconds()+w.offsetMs, maxUnwitnessedJump.Milliseconds()
+	floorMs := c.findFloorMs()
+	isNewDeployment := floorMs == 0 && !w.isHeard && len(c.peers)+1 >= w.nodeCount
 	switch {
-	case !w.isExpected || c.state.FloorMs == 0 || wallMs <= c.state.FloorMs+jumpMs:
+	case !w.isExpected || isNewDeployment || wallMs <= floorMs+jumpMs:
 		return wallMs, true
-	case !w.isHeard || witnessMs+jumpMs < c.state.FloorMs:
+	case !w.isHeard || witnessMs+jumpMs < floorMs:
 		return wallMs, w.waited >= startWitnessTimeout
 	case wallMs <= witnessMs+jumpMs:
 		return wallMs, true

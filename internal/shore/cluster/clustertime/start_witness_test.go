@@ -7,11 +7,20 @@ import (
 
 // restartWithGateways starts all nodes after a day, with wallError. Only the first hears the gateways.
 func restartWithGateways(wallError time.Duration, gatewayErrors ...time.Duration) *cluster {
+	return restartWithEmptyDisks(0, wallError, gatewayErrors...)
+}
+
+// restartWithEmptyDisks is restartWithGateways after the last emptyCount nodes have lost their stored time.
+func restartWithEmptyDisks(emptyCount int, wallError time.Duration, gatewayErrors ...time.Duration) *cluster {
 	c := startCluster()
 	stoppedAt := c.now
 	c.now, c.wallError = c.now+24*time.Hour, wallError
 	for index, stopped := range c.clocks {
-		c.clocks[index] = New(stopped.GetState(stoppedAt), uint32(10+index), c.now, c.getWallMs(index))
+		var state State
+		if index < len(c.clocks)-emptyCount {
+			state = stopped.GetState(stoppedAt)
+		}
+		c.clocks[index] = New(state, uint32(10+index), c.now, c.getWallMs(index))
 		c.clocks[index].ExpectGatewayTimes()
 	}
 	c.run(3 * time.Second)
@@ -26,6 +35,37 @@ func TestRunningGatewayRefutesClocksThatAreAheadAtAStart(t *testing.T) {
 	c := restartWithGateways(time.Hour, 0)
 	c.run(2 * stepDelay)
 	c.expectError(t, "a start with clocks that are ahead", 0)
+}
+
+func TestEmptyNodesWaitForTheGatewayLikeTheirPeers(t *testing.T) {
+	for _, emptyCount := range []int{1, 2} {
+		c := restartWithEmptyDisks(emptyCount, time.Hour, 0)
+		c.run(2 * stepDelay)
+		c.expectError(t, "a start with clocks that are ahead", 0)
+	}
+}
+
+// startEmptyNodes starts three of nodeCount nodes without a stored time, with clocks that are an hour ahead.
+func startEmptyNodes(nodeCount int) *cluster {
+	c := &cluster{wallError: time.Hour}
+	for index := range c.clocks {
+		c.clocks[index] = New(State{}, uint32(1+index), c.now, c.getWallMs(index))
+		c.clocks[index].ExpectGatewayTimes()
+		c.clocks[index].SetNodeCount(nodeCount)
+	}
+	c.run(time.Second)
+	return c
+}
+
+func TestNewDeploymentWaitsForNoGateway(t *testing.T) {
+	startEmptyNodes(3).expectError(t, "the first start", time.Hour)
+}
+
+func TestEmptyNodesWaitForTheGatewayWhileAPeerIsUnheard(t *testing.T) {
+	c := startEmptyNodes(6)
+	c.reportGatewayTime(0)
+	c.run(2 * stepDelay)
+	c.expectError(t, "a start of the new nodes before the old ones", 0)
 }
 
 func TestOneGatewayConfirmsADowntimeAtOnce(t *testing.T) {

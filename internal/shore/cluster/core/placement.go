@@ -90,6 +90,7 @@ func (n *Node) SetTopology(next topology.Topology) error {
 // adoptTopology keeps the peers that next omits: they may be needed to move their replicas.
 func (n *Node) adoptTopology(next topology.Topology) {
 	n.topology = next
+	n.clock.SetNodeCount(len(next.Nodes))
 	n.disk.SetTopology(appendTopology(nil, next))
 	n.options.Logger.Info("topology adopted", "generation", next.Generation)
 	for _, node := range next.Nodes {
