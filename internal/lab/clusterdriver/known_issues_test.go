@@ -36,6 +36,6 @@ func TestFirstSiteStartsAlthoughOneNodeHasSetItsDatabaseAside(t *testing.T) {
 	s.start(s.hosts...)
 	s.run(20 * time.Second)
 	if !s.isSettled() {
-		t.Skipf("expected failure: %s", s.getStatus(s.hosts[0], site).Reason)
+		t.Errorf("the site has not started: %s", s.getStatus(s.hosts[0], site).Reason)
 	}
 }

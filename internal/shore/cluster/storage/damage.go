@@ -17,6 +17,9 @@ const (
 	// damageMarkerName exists from the detection of a damaged database until Quarantine.
 	damageMarkerName = "DAMAGED"
 	quarantinePrefix = "damaged-"
+	// unusedMarkerName exists from the creation of the first database until just before it holds a site's data. It
+	// proves that a database that was set aside held none.
+	unusedMarkerName = "UNUSED"
 )
 
 // reportDamage logs cause, leaves the marker for the next start, and returns an ErrDamaged.
@@ -73,4 +76,19 @@ func Quarantine(fs vfs.FS, directory string) (path string, err error) {
 func hasQuarantine(fs vfs.FS, directory string) (bool, error) {
 	names, err := fs.List(directory)
 	return slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, quarantinePrefix) }), err
+}
+
+// createUnusedMarker ignores errors, because a missing marker claims nothing.
+func (d *Disk) createUnusedMarker() {
+	file, err := d.fs.Create(d.fs.PathJoin(d.directory, unusedMarkerName), vfs.WriteCategoryUnspecified)
+	if err == nil {
+		_ = errors.Join(file.Close(), syncDirectory(d.fs, d.directory))
+	}
+}
+
+func (d *Disk) removeUnusedMarker() error {
+	if err := d.fs.Remove(d.fs.PathJoin(d.directory, unusedMarkerName)); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return syncDirectory(d.fs, d.directory)
 }

@@ -63,6 +63,7 @@ type Disk struct {
 	Topology []byte
 
 	fs                vfs.FS
+	directory         string
 	snapshotDirectory string
 	db                *pebble.DB
 	pebbleOptions     *pebble.Options
@@ -75,8 +76,10 @@ type Disk struct {
 	reportDamage func(cause error)
 	// replacesQuarantine holds until the first write to a database that replaces a damaged one.
 	replacesQuarantine bool
-	lastFileID         atomic.Uint64
-	resources          sync.Map // the io.Closer of each open Export and Import
+	// hasUnusedMarker holds until a write with a site's data is sealed.
+	hasUnusedMarker bool
+	lastFileID      atomic.Uint64
+	resources       sync.Map // the io.Closer of each open Export and Import
 }
 
 // Open opens or creates the disk and deletes the files that no log refers to.
@@ -92,7 +95,10 @@ func Open(options Options) (*Disk, error) {
 }
 
 func open(options Options) (*Disk, error) {
-	d := &Disk{fs: options.FS, snapshotDirectory: options.FS.PathJoin(options.Directory, snapshotsName)}
+	d := &Disk{
+		fs: options.FS, directory: options.Directory,
+		snapshotDirectory: options.FS.PathJoin(options.Directory, snapshotsName),
+	}
 	var reportOnce sync.Once
 	d.reportDamage = func(cause error) {
 		reportOnce.Do(func() {
@@ -147,7 +153,11 @@ func open(options Options) (*Disk, error) {
 		_ = d.closeDatabase() // err is the cause
 		return nil, fmt.Errorf("open the database in %s: %w", options.Directory, err)
 	}
-	d.replacesQuarantine = isQuarantined && d.Topology == nil
+	if !isQuarantined && d.Topology == nil && len(d.logs) == 0 {
+		d.createUnusedMarker()
+	}
+	d.hasUnusedMarker = exists(d.fs, d.directory, unusedMarkerName)
+	d.replacesQuarantine = isQuarantined && d.Topology == nil && !d.hasUnusedMarker
 	return d, nil
 }
 
@@ -287,6 +297,8 @@ func (d *Disk) HasChanges() bool {
 type Write struct {
 	batch *pebble.Batch
 	logs  []*Log
+	// prepare, which may be nil, must succeed before the batch is committed.
+	prepare func() error
 }
 
 // Seal returns the changes so far. The caller commits and finishes the write before the next Seal.
@@ -294,6 +306,9 @@ func (d *Disk) Seal(clock clustertime.State) Write {
 	write := Write{batch: d.batch}
 	d.replacesQuarantine = false
 	for _, log := range d.logs {
+		if d.hasUnusedMarker && (log.Last.Index > 0 || log.WasDiscarded) {
+			d.hasUnusedMarker, write.prepare = false, d.removeUnusedMarker
+		}
 		if log.changed {
 			d.set(getMetadataKey(log.Site), log.encode())
 			log.changed, log.sealedIndex = false, log.Last.Index
@@ -309,6 +324,11 @@ func (d *Disk) Seal(clock clustertime.State) Write {
 // Commit returns once the write is durable, and with it every earlier write to a store: they
 // share one write-ahead log.
 func (w Write) Commit() error {
+	if w.prepare != nil {
+		if err := w.prepare(); err != nil {
+			return errors.Join(err, w.batch.Close())
+		}
+	}
 	return errors.Join(w.batch.Commit(pebble.Sync), w.batch.Close())
 }
 
