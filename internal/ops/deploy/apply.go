@@ -141,6 +141,13 @@ func (r *renderer) prepare(directory string, plan *Plan) (*Change, error) {
 	}
 	unreported, err := r.listUnreported(directory)
 	change.Changed = slices.Compact(slices.Sorted(slices.Values(append(change.Changed, unreported...))))
+	for _, node := range change.Changed {
+		// deploy/install must know whose directory it is.
+		_, statErr := os.Stat(filepath.Join(directory, node, credentialName))
+		if name, isKept := r.keptNames[node]; isKept && statErr != nil {
+			change.files[filepath.Join(node, identityName)] = fmt.Appendln(nil, name)
+		}
+	}
 	return change, err
 }
 

@@ -7,15 +7,26 @@ import (
 	"strings"
 	"testing"
 
+	"twinsync.example/twinsync/internal/ops/pki"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
-// nodeSource stands in for the binary. Like a node, it fails if another process holds its directory.
+// nodeSource stands in for the binary. A credential is its node's name. A gateway ends at once, and a device fails if
+// another process holds its directory.
 const nodeSource = `package main
 
 import ("os"; "os/signal"; "syscall")
 
 func main() {
+	if os.Args[1] == "identify" {
+		text, err := os.ReadFile(os.Args[2])
+		if os.Stdout.Write(text); err != nil {
+			os.Exit(1)
+		}
+		return
+	} else if os.Args[1] == "gateway" {
+		return
+	}
 	signals := make(chan os.Signal, 1)
 	signal.Notify(signals, syscall.SIGHUP)
 	if os.Mkdir(os.Args[3]+".lock", 0o700) != nil {
@@ -27,8 +38,9 @@ func main() {
 }
 `
 
-func TestInstallWithoutSystemdReloadsTheRunningNode(t *testing.T) {
-	root := t.TempDir()
+// prepareInstaller returns a temporary root, and a function that makes a command to install a node with files.
+func prepareInstaller(t *testing.T) (root string, newInstallCommand func(files map[string]string) *exec.Cmd) {
+	root = t.TempDir()
 	writeFile := func(name, text string) string {
 		path := filepath.Join(root, name)
 		expect.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte(text), 0o600))
@@ -40,21 +52,48 @@ func TestInstallWithoutSystemdReloadsTheRunningNode(t *testing.T) {
 		"sync -f", "sync", // A sync of the whole file system would wait for other tests' writes.
 	).Replace(string(expect.Must(os.ReadFile("../../../deploy/install")))))
 	expect.Must(exec.Command("go", "build", "-o", root+"/release/twinsync", writeFile("node.go", nodeSource)).Output())
-	newInstallCommand := func(configText string) *exec.Cmd {
-		return exec.CommandContext(t.Context(), "sh", script, filepath.Dir(writeFile("wtg [1]/config.yaml", configText)))
+	return root, func(files map[string]string) *exec.Cmd {
+		expect.NoError(t, os.RemoveAll(root+"/wtg [1]"))
+		for name, text := range files {
+			writeFile("wtg [1]/"+name, text)
+		}
+		return exec.CommandContext(t.Context(), "sh", script, root+"/wtg [1]")
 	}
+}
 
+func TestInstallWithoutSystemdReloadsTheRunningNode(t *testing.T) {
+	root, newInstallCommand := prepareInstaller(t)
 	var reloaded strings.Builder
-	node := newInstallCommand("gateways: [old]\n")
+	node := newInstallCommand(map[string]string{configName: "gateways: [old]\n"})
 	node.Stdout = &reloaded
 	expect.NoError(t, node.Start())
 	expect.WaitUntil(t, func() bool {
 		_, err := os.Stat(root + "/nodes/wtg [1]/config.yaml.lock")
 		return err == nil
 	}, func() string { return "waiting for the node's start" })
-	if output, err := newInstallCommand("gateways: [new]\n").CombinedOutput(); err != nil {
+	output, err := newInstallCommand(map[string]string{configName: "gateways: [new]\n"}).CombinedOutput()
+	if err != nil {
 		t.Fatalf("the second install failed: %v: %s", err, output)
 	}
 	expect.NoError(t, node.Wait())
 	expect.Equal(t, "reloaded configuration", reloaded.String(), "gateways: [new]\n")
+}
+
+func TestInstallChecksADirectoryWithoutACredentialByItsIdentity(t *testing.T) {
+	directory := expect.Must(createDeployment(t, channelList))
+	nodeDirectory := filepath.Join(directory, "fenmark", "gateway-1")
+	name := expect.Must(pki.Load(filepath.Join(nodeDirectory, credentialName))).Name.String()
+	expect.NoError(t, os.RemoveAll(nodeDirectory))
+	expect.Must(Apply(directory, nil))
+	identity := string(expect.Must(os.ReadFile(filepath.Join(nodeDirectory, identityName))))
+
+	_, newInstallCommand := prepareInstaller(t)
+	isInstalled := func(name, text string) bool {
+		return newInstallCommand(map[string]string{configName: "replicas: []\n", name: text}).Run() == nil
+	}
+	expect.Equal(t, "with a credential", isInstalled(credentialName, name), true)
+	expect.Equal(t, "with the same identity", isInstalled(identityName, identity), true)
+	expect.Equal(t, "with another site's identity", isInstalled(identityName, "gateway north/gateway-1\n"), false)
+	expect.Equal(t, "with another site's credential", isInstalled(credentialName, "gateway north/gateway-1"), false)
+	expect.Equal(t, "from an earlier release, with neither", isInstalled(channelsName, ""), true)
 }

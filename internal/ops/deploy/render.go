@@ -24,6 +24,7 @@ import (
 const (
 	configName     = "config.yaml"
 	credentialName = "credential.pem"
+	identityName   = "identity"
 	channelsName   = "channels.csv"
 	dataName       = "data"
 	tokenExtension = ".token"
@@ -39,6 +40,8 @@ type renderer struct {
 	warnings []string
 	// files maps a relative path to its content. A secret is here only when it is new.
 	files map[string][]byte
+	// keptNames holds, by directory, the name of each node that keeps its credential.
+	keptNames map[string]pki.Name
 }
 
 func newRenderer(authority *pki.Authority, previous state, replaced []string) *renderer {
@@ -47,6 +50,7 @@ func newRenderer(authority *pki.Authority, previous state, replaced []string) *r
 	maps.Copy(next.RevokedRoles, previous.RevokedRoles)
 	return &renderer{
 		authority: authority, previous: previous, next: next, replaced: replaced, files: map[string][]byte{},
+		keptNames: map[string]pki.Name{},
 	}
 }
 
@@ -148,7 +152,7 @@ func (r *renderer) issueCredential(name pki.Name, host string) error {
 	node := path.Join(name.Site, name.Node)
 	old, exists := r.previous.Credentials[node]
 	if exists && old.Host == host && (old.Role == "" || old.Role == name.Role) && r.mayKeepSecret(node, old.Serial) {
-		r.next.Credentials[node] = old
+		r.next.Credentials[node], r.keptNames[node] = old, name
 		return nil
 	}
 	text, err := r.authority.Issue(name, strings.Fields(host)...)
