@@ -82,7 +82,7 @@ func TestInstallWithoutSystemdReloadsTheRunningNode(t *testing.T) {
 func TestInstallChecksADirectoryWithoutACredentialByItsIdentity(t *testing.T) {
 	directory := expect.Must(createDeployment(t, channelList))
 	nodeDirectory := filepath.Join(directory, "fenmark", "gateway-1")
-	name := expect.Must(pki.Load(filepath.Join(nodeDirectory, credentialName))).Name.String()
+	name := expect.Must(pki.Load(filepath.Join(nodeDirectory, credentialName))).String()
 	expect.NoError(t, os.RemoveAll(nodeDirectory))
 	expect.Must(Apply(directory, nil))
 	identity := string(expect.Must(os.ReadFile(filepath.Join(nodeDirectory, identityName))))

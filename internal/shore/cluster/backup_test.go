@@ -98,10 +98,10 @@ func TestPartialBackupHoldsTheSitesBesideAPanickedOne(t *testing.T) {
 	requireErrorText(t, err, "panicked")
 	expect.Equal(t, "is ErrSiteOmitted", errors.Is(err, ErrSiteOmitted), true)
 	var backup bytes.Buffer
-	options := c.options[index]
+	options, address := c.options[index], c.options[index].Topology.Nodes[index].PeerAddress
 	waitUntil(t, "a partial backup succeeds", func() bool {
 		backup.Reset()
-		_, err := FetchPartialBackup(t.Context(), options.Credential, options.Topology.Nodes[index].PeerAddress, &backup)
+		_, err := FetchPartialBackup(t.Context(), options.Credential, address, &backup)
 		return err == nil
 	})
 	restored, _, err := RestoreBackup(t.TempDir(), clustertest.GetNodeName(0), options.Topology, &backup)

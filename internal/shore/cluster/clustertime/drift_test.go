@@ -10,7 +10,9 @@ import (
 
 // Ages are upper bounds only while cluster time stays within the drift margin of every monotonic clock.
 func TestClusterTimeFollowsTheWallClocksWhileMonotonicClocksDrift(t *testing.T) {
-	for _, ratesPPM := range [][3]time.Duration{{300, 0, -300}, {300, 300, 300}, {-300, -300, -300}, {-300, -300, 300}} {
+	for _, ratesPPM := range [][3]time.Duration{
+		{300, 0, -300}, {300, 300, 300}, {-300, -300, -300}, {-300, -300, 300},
+	} {
 		t.Run(fmt.Sprintf("%d", ratesPPM), func(t *testing.T) { runWithDrift(t, ratesPPM) })
 	}
 }
