@@ -4,12 +4,10 @@
 | --- | --- |
 | `TestDashboardFollowsTheDemoActions` must see states that the demo ends by itself, such as a link cut of 15 s. | It missed one in 2 of 10 runs at load averages of 150 to 380 on 32 cores. |
 | The flood test needs a quorum read within 1 s, and the training test a model within 60 s. | Both need free cores, so `.ci/run` runs no other group beside them. Not changed. |
-| A destroyed reading whose timestamp is out of sequence needs no gap. | `ChecksUnorderedLosses` requires one, and shows an open bug: `TestDroppedRowsAmongRepeatedTimestampsAreALostGap`. A full spool drops rows in a crash loop, later rows repeat the times before them, and the loss reads `no_data`. 1 of 25 capacity seeds and no alarm seed fail. Make the check unconditional with the fix. |
 | A destroyed reading needs no gap if its time has a sample, or if it was on a replaced disk and its neighbours are an interval apart. | No gap can hold a sample, and [nothing records](open-rows.md) the second case. |
 | With repeated timestamps and a replaced disk, a `lost` gap may lie 5 s beyond the samples around the loss. | Shore knows only the range of the refused times. 5 of 60 seeds had such a gap. |
-| CI looks up only a sample of the skips in history. | `-all-skips` looks up all of them in `combinations_test.go`. 1 of 200 runs then fails by an open bug, `TestReplacedSpoolWithOnlyRefusedRowsLeavesAnUncertainGap`: if all rows before a wipe had refused timestamps, its gap is `no_data` and not `uncertain`. Make the check unconditional with the fix. |
-| Even with `-all-skips`, a pending row whose time is out of order with the accepted ones may read `no_data`, and a device with estimated times has only some skips looked up. | A position does not give such a time, and the checker learns estimates after the run. History must have the rows then. |
-| While cluster time lags, and for 2 s of heartbeats after it, ages count from the write. Skips of a device that stamps its own rows are checked after a lag only with `-all-skips`. | Against a time that lags, a late row looks punctual. |
+| A pending row whose time is out of order with the accepted ones may read `no_data`, and a device with estimated times has only some skips looked up. | A position does not give such a time, and the checker learns estimates after the run. History must have the rows then. |
+| While cluster time lags, and for 2 s of heartbeats after it, ages count from the write. Skips of a device that stamps its own rows are checked after a lag only in `combinations_test.go`. | Against a time that lags, a late row looks punctual. |
 | P4 is not checked after a restore with a lost device disk and slow clocks. The last row need not be live after a restore with clocks ahead. | Neither can hold. |
 | Lag and interruptions are checked only on a lossless link of 4 Mbps, from 10 s after a fault. | P2 allows more lag after a lost repair or a drop of the rate. |
 | An estimated time is bounded only if no clock was wrong. | Otherwise it is a guess. |

@@ -41,8 +41,6 @@ type Interruptions struct {
 	// TimestampErrorMs is how far the timestamp of a row on a replaced disk can lie from those of its neighbours.
 	// A site knows at most the range of the refused ones, so all of that range can be lost.
 	TimestampErrorMs int64
-	// ChecksUnorderedLosses also requires a lost gap for a destroyed reading whose timestamp is out of sequence.
-	ChecksUnorderedLosses bool
 }
 
 // gapCheck compares the gaps of a device's streams with its rows.
@@ -132,7 +130,7 @@ func (c *gapCheck) checkDestroyedReadings(channel int, readings []writtenReading
 		}
 		// Nothing states the timestamp of a destroyed row, so the gap of one out of sequence can be at its position.
 		if writes := findWriteNeighbours(readings, written.origin.index); writes != around {
-			if !c.interruptions.ChecksUnorderedLosses || mayBeUnknown || writes.toMs-1 <= writes.fromMs {
+			if mayBeUnknown || writes.toMs-1 <= writes.fromMs {
 				continue
 			}
 			around = interval{min(around.fromMs, writes.fromMs), max(around.toMs, writes.toMs)}

@@ -5,7 +5,6 @@ import "testing"
 func TestCheckerFindsMissingAndUnexplainedGaps(t *testing.T) {
 	const complete, damaged, paused = "1 2 3 4 5 6 7", "1 !2 3 4 5 6 7", "1 2@9000"
 	restarted := Interruptions{StartIndexes: []uint32{2}}
-	unordered := Interruptions{ChecksUnorderedLosses: true}
 	replaced := Interruptions{StartIndexes: []uint32{2}, ReplacedIndexes: []uint32{2}}
 	for name, test := range map[string]struct {
 		readings       string
@@ -16,8 +15,8 @@ func TestCheckerFindsMissingAndUnexplainedGaps(t *testing.T) {
 		"no gap":                       {complete, Interruptions{}, nil, 0},
 		"lost":                         {damaged, Interruptions{}, []Gap{{1, 200, "lost", false}}, 0},
 		"loss in no gap":               {damaged, Interruptions{}, nil, 1},
-		"refused loss at its position": {"1 !2@9000 3@200 4@300", unordered, []Gap{{1, 200, "lost", false}}, 0},
-		"refused loss in no gap":       {"1 !2@9000 3@200 4@300", unordered, nil, 1},
+		"refused loss at its position": {"1 !2@9000 3@200 4@300", Interruptions{}, []Gap{{1, 200, "lost", false}}, 0},
+		"refused loss in no gap":       {"1 !2@9000 3@200 4@300", Interruptions{}, nil, 1},
 		"kill as an uncertain loss":    {complete, restarted, []Gap{{101, 200, "lost", true}}, 1},
 		"loss as no_data":              {damaged, restarted, []Gap{{1, 200, "no_data", false}}, 1},
 		"replaced disk as no_data":     {damaged, replaced, []Gap{{1, 200, "no_data", false}}, 0},

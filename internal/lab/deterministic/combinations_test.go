@@ -2,7 +2,6 @@ package deterministic
 
 import (
 	"encoding/json"
-	"flag"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -16,12 +15,10 @@ import (
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
-var checksAllSkips = flag.Bool("all-skips", false, "set Options.ChecksAllSkips in the tests of combinations")
-
 func newCombinationOptions(seed, randomStream uint64, addFaults func(*rand.Rand, *Options)) Options {
 	random := rand.New(rand.NewPCG(seed, randomStream))
 	options := Options{
-		Seed: seed, ChecksWindows: true, RequestsLeases: true, ChecksAllSkips: *checksAllSkips,
+		Seed: seed, ChecksWindows: true, RequestsLeases: true,
 		InitialTime: history.RollupLength - time.Duration(5+random.IntN(25))*time.Second,
 		Workload: expect.Must(workload.Open(workload.Options{
 			Name: choose(random, "storm", "bad-inputs"), DeviceCount: 3, Seed: seed,

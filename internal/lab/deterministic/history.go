@@ -244,8 +244,8 @@ func (d *deviceProcess) canExplainSkip(gap history.Gap) bool {
 		gap.Reason == history.GapLost && len(d.damagedRows)+len(d.diskReplacedMs) > 0
 }
 
-// checkPartialHistory checks stored, which site returned during the run: each sample describes a reading. With
-// ChecksAllSkips, each reading before a stream's live value is a sample or lies in a gap that explains its absence.
+// checkPartialHistory checks stored, which site returned during the run: each sample describes a reading, and
+// each reading before a stream's live value is a sample or lies in a gap that explains its absence.
 func (d *deviceProcess) checkPartialHistory(site *twin.Site, stored *deviceHistory) {
 	isOutOfOrder := d.findUnorderedTimes()
 	// The truth gets estimated times only after the run.
@@ -263,7 +263,7 @@ func (d *deviceProcess) checkPartialHistory(site *twin.Site, stored *deviceHisto
 					d.checker.CheckHistorySample(stream, sample)
 				}
 			}
-			if mayHaveEstimates || !d.ChecksAllSkips {
+			if mayHaveEstimates {
 				continue
 			}
 			d.checker.CheckSkippedHistory(stream, 0, view.GetValue(device, index).AsOfMs, func(timeMs int64) bool {

@@ -80,10 +80,6 @@ type Options struct {
 	RequestsLeases bool
 	// RepeatsTimestamps makes every caller of WriteAt repeat timestamps, even if a fault destroys its disk.
 	RepeatsTimestamps bool
-	// ChecksUnorderedLosses is that of check.Interruptions. It is off because seeds fail; see journal/open-checks.md.
-	ChecksUnorderedLosses bool
-	// ChecksAllSkips makes ChecksWindows look up every skipped reading. It is off for the same reason.
-	ChecksAllSkips bool
 	// ChecksMarkedRepeats rejects a repeated raise even if the journal marks it as a possible repeat.
 	ChecksMarkedRepeats bool
 	// IgnoresP4 is for a run that leaves neither a disk nor a clock that knows the as-of times from before a restore.

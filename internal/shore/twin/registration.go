@@ -219,6 +219,9 @@ func (s *Site) acceptRegistration(device *deviceState, request registration, cha
 	}
 	if hasNewSpool {
 		device.markReplacedSpool()
+		for priority := range device.lanes {
+			device.lanes[priority].missing.EndSpool(device.refill.checkpoint.TimeMs)
+		}
 	}
 	s.sendControls(device)
 }

@@ -83,6 +83,9 @@ func (m *MissingRows) AddFrame(frame *Frame) {
 		m.removeRows(frame)
 	}
 	if frame.End.IsBefore(m.end) {
+		if !frame.IsComplete && !frame.IsInferred {
+			m.addOvertakenFrame(frame)
+		}
 		return
 	}
 	if !frame.IsComplete || m.end.IsBefore(frame.Start) {
@@ -96,6 +99,19 @@ func (m *MissingRows) AddFrame(frame *Frame) {
 	for column := range m.lastMs {
 		if timeMs := frame.findSampleTime(column, true); timeMs != 0 {
 			m.lastMs[column] = timeMs
+		}
+	}
+}
+
+// addOvertakenFrame accounts for a live frame that is not complete, and that arrives after one with later rows.
+func (m *MissingRows) addOvertakenFrame(frame *Frame) {
+	if !frame.OmitsSamples && !frame.IsEmpty() {
+		m.removeRows(frame)
+		return
+	}
+	for index := range m.ranges {
+		if r := &m.ranges[index]; r.rows.Start.IsBefore(frame.End) && frame.Start.IsBefore(r.rows.End) {
+			r.hasSamples = true
 		}
 	}
 }
@@ -207,7 +223,7 @@ func (r *missingRange) addResumedSamples(frame *Frame, lastMs []int64) {
 	}
 }
 
-// removeRows removes the rows of a complete frame. Its samples become the neighbours of those that remain.
+// removeRows removes the rows of a frame that has all their samples, which become the neighbours of the other rows.
 func (m *MissingRows) removeRows(frame *Frame) {
 	for index := len(m.ranges) - 1; index >= 0 && frame.Start.IsBefore(m.ranges[index].rows.End); index-- {
 		r := m.ranges[index]
@@ -375,6 +391,17 @@ func (m *MissingRows) AddLoss(loss Loss) {
 			earlier.FromMs, earlier.ToMs = min(earlier.FromMs, later.FromMs), max(earlier.ToMs, later.ToMs)
 			m.losses = slices.Delete(m.losses, index, index+1)
 		}
+	}
+}
+
+// EndSpool follows the replacement of a spool, which never reports its loss. Only its last checkpoint, at checkpointMs,
+// tells when the pending rows before the lane's first sample begin.
+func (m *MissingRows) EndSpool(checkpointMs int64) {
+	if len(m.ranges) == 0 || checkpointMs == 0 {
+		return
+	}
+	if r := &m.ranges[0]; !r.isLost && r.getPreviousMs() == 0 && r.canLackLeadingSamples() && checkpointMs <= r.savedMs {
+		m.AddLoss(Loss{Rows: r.rows, FromMs: checkpointMs, ToMs: r.savedMs})
 	}
 }
 

@@ -177,13 +177,20 @@ func (m *MissingRows) appendReportedTimes(dst []MissingTimes, r *missingRange, c
 			dst = appendUnlessEmpty(dst,
 				MissingTimes{FirstMs: loss.FromMs, LastMs: loss.ToMs, IsLost: true, IsBetweenSamples: true})
 		}
-		// If the clock has stepped back among the lost rows, the last of them precede the next sample.
+		// If the clock has stepped back among the lost rows, the last of them precede the next sample, and the first lie
+		// among the samples after it.
 		times, isOneSpool := r.columns[column], r.rows.Start.Lineage == r.rows.End.Lineage
 		if isOneSpool && loss.Rows.Overlaps(r.rows) && loss.FromMs > 0 && times.beforeMs < times.afterMs {
 			dst = appendUnlessEmpty(dst, MissingTimes{
 				FirstMs: max(loss.FromMs, times.beforeMs-clock.MaxSkew.Milliseconds()), LastMs: times.beforeMs - 1,
 				IsLost: true, IsUncertain: true, IsLabel: true,
 			})
+			if times.beforeMs != 0 {
+				dst = appendUnlessEmpty(dst, MissingTimes{
+					FirstMs: times.afterMs + 1, LastMs: min(loss.ToMs, r.getBeforeMs(column)),
+					IsLost: true, IsUncertain: true, IsLabel: true,
+				})
+			}
 		}
 	}
 	return dst
@@ -211,21 +218,40 @@ func (r *missingRange) appendSteppedTimes(dst []MissingTimes, times neighbours) 
 func (m *MissingRows) appendLeadingTimes(
 	dst []MissingTimes, r *missingRange, firstMs, checkpointMs int64,
 ) []MissingTimes {
-	pendingMs := max(checkpointMs, 1)
+	pendingMs, isReported := max(checkpointMs, 1), false
 	for _, loss := range m.losses {
 		if loss.Rows.Overlaps(r.rows) && loss.FromMs > 0 {
 			dst = appendUnlessEmpty(dst,
 				MissingTimes{FirstMs: loss.FromMs, LastMs: min(loss.ToMs, firstMs-1), IsLost: true})
+			isReported = true
 			if !r.rows.Start.IsBefore(loss.Rows.Start) {
 				pendingMs = loss.ToMs + 1
 			}
 		}
+	}
+	if r.followsDestroyedRows() || r.isLost && !isReported && r.canLackLeadingSamples() {
+		dst = appendUnlessEmpty(dst, newLeadingLabel(firstMs))
 	}
 	// A channel's first sample is an event, so decimation has skipped none before it.
 	if r.isLost || r.frameMs > 0 {
 		return dst
 	}
 	return appendUnlessEmpty(dst, MissingTimes{FirstMs: pendingMs, LastMs: firstMs - 1})
+}
+
+// canLackLeadingSamples reports whether r can have accepted samples before the first one of its frames.
+func (r *missingRange) canLackLeadingSamples() bool { return r.frameMs == 0 && !r.hasAcceptedSamples }
+
+// followsDestroyedRows is isUncertain, except at the device's first start, which is unclean only because its spool is
+// new.
+func (r *missingRange) followsDestroyedRows() bool {
+	return r.isUncertain() && (r.rows.End.Lineage > 1 || r.cleanFromCount > 1)
+}
+
+// newLeadingLabel makes the gaps before a channel's first accepted sample, at firstMs, uncertain. Nothing tells when
+// the destroyed rows begin, so the reason stays GapNoData.
+func newLeadingLabel(firstMs int64) MissingTimes {
+	return MissingTimes{FirstMs: 1, LastMs: firstMs - 1, IsUncertain: true, IsLabel: true}
 }
 
 func appendUnlessEmpty(dst []MissingTimes, times MissingTimes) []MissingTimes {

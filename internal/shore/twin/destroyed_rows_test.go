@@ -1,0 +1,76 @@
+package twin
+
+import (
+	"testing"
+
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/twin/history"
+)
+
+// replaceSpool registers a start of device with an empty spool.
+func (f *fixture) replaceSpool(device *testDevice) *testDevice {
+	next := device.restart(f.t, newTestChannels())
+	next.register.InstallationID++
+	next.register.BootCount, next.register.CleanFromCount, next.register.EarlierBoots = 1, 1, nil
+	for f.register(next).Status != protocol.Accepted {
+		f.nowMs += 1000
+	}
+	return next
+}
+
+func TestRowsOfAReplacedSpoolBeforeItsFirstSampleAreLost(t *testing.T) {
+	for _, hasCheckpoint := range []bool{false, true} {
+		f := newFixture(t, Options{})
+		device := f.addCountingDevice("a")
+		expected := []history.Gap{{FromMs: startMs, ToMs: startMs + 9000, IsUncertain: true}}
+		if hasCheckpoint {
+			f.save(device.encodeControl(&protocol.Checkpoint{BootCount: 1, TimeMs: startMs + 3000}))
+			expected = []history.Gap{
+				{FromMs: startMs, ToMs: startMs + 3000},
+				{FromMs: startMs + 3000, ToMs: startMs + 9000, Reason: history.GapLost},
+			}
+		}
+		f.runAfterSkip(device.startSegment(schema.High, false), 9000)
+		device = f.replaceSpool(device)
+		f.saveCheckpoint(device)
+		f.runLive(device.startSegment(schema.High, false), 1000)
+		f.expectGaps("speed", startMs+9000, expected...)
+	}
+}
+
+func TestTimeOfASpoolThatWasReplacedBeforeItsFirstFrameIsUncertain(t *testing.T) {
+	f := newFixture(t, Options{})
+	device := f.replaceSpool(f.addCountingDevice("a"))
+	f.saveCheckpoint(device)
+	f.runLive(device.startSegment(schema.High, false), 1000)
+	f.expectGaps("speed", f.nowMs, history.Gap{FromMs: startMs, ToMs: f.nowMs - 1000, IsUncertain: true})
+}
+
+func TestLostRowsFollowTheSamplesOfAnOvertakenFrame(t *testing.T) {
+	for _, isDecimated := range []bool{false, true} {
+		f := newFixture(t, Options{})
+		channels := []schema.Channel{{Name: "speed"}}
+		first := f.addCountingDevice("a", channels...)
+		live := first.startSegment(schema.High, false)
+		f.runLive(live, 1000)
+		live.parameters.Skip, live.parameters.Decimated = schema.SkipInterruption, isDecimated
+		overtaken := live.encodeTimes(startMs+2000, startMs+2200)
+		f.nowMs += 2000
+		second := first.restart(t, channels)
+		f.register(second)
+		f.runLive(second.startSegment(schema.High, false), 1000)
+		f.save(overtaken)
+		f.save(second.encodeControl(&protocol.LostRange{
+			FromMs: startMs + 1000, ToMs: startMs + 2900, Start: protocol.RowPosition{BootCount: 1, Index: 10},
+			End: protocol.RowPosition{BootCount: 2, Index: 30},
+		}))
+		f.saveCheckpoint(second)
+		expected := []history.Gap{{FromMs: startMs + 901, ToMs: startMs + 2000, Reason: history.GapLost}}
+		if isDecimated {
+			expected = append(expected, history.Gap{FromMs: startMs + 2001, ToMs: startMs + 2200, Reason: history.GapLost})
+		}
+		expected = append(expected, history.Gap{FromMs: startMs + 2201, ToMs: startMs + 3000, Reason: history.GapLost})
+		f.expectGaps("speed", f.nowMs, expected...)
+	}
+}
