@@ -28,7 +28,6 @@ In each case, two executions leave the same bytes on the device and on shore.
 - A sample of an earlier start does not become live if its stream has no value (`TestFirstSampleOfAStreamBecomesLiveAfterARestart`),
   has changed its lane, or has an interval of up to a minute. Only the device knows what earlier epochs have served, and nobody the sample's age.
 - A channel is an unknown stream if the spool has dropped every row of the only lists that had it.
-- A saved row with a refused timestamp that the spool has evicted, and that a restore then discards, is counted, but its time is not marked.
 - A `pending` gap is an upper bound under decimation and after a step back of the clock.
 - If only part of a stated range of refused samples is lost, the gap has the reported times, and is void if it holds a sample.
 - A power loss of only the last skipped row leaves a short false `lost` gap if the lane has resumed in several frames.

@@ -10,6 +10,8 @@ import (
 const (
 	// maxRefusedRangeCount limits progress.refused. Beyond it, elements are joined.
 	maxRefusedRangeCount = 8
+	// maxEvictedRangeCount limits the elements whose rows are evicted. Beyond it, the oldest are forgotten.
+	maxEvictedRangeCount = maxRefusedRangeCount / 2
 	// maxRefusedDistanceMs is the longest time between the refused timestamps of an element that was not joined.
 	maxRefusedDistanceMs = 1000
 )
@@ -42,10 +44,30 @@ func (s *Spool) recordRefusedRow(f *file, index uint64, timeMs int64, channels [
 		}
 	}
 	if s.refused = append(s.refused, added); len(s.refused) > maxRefusedRangeCount {
-		s.refused = protocol.JoinClosestRefusedRows(s.refused, func(a, b *protocol.RefusedRows) bool {
-			return s.isUnsettled(a) == s.isUnsettled(b)
-		})
+		s.shortenRefusedRows()
 	}
+}
+
+// shortenRefusedRows removes one element. It forgets an evicted one rather than join two with distant times.
+func (s *Spool) shortenRefusedRows() {
+	canJoin := func(a, b *protocol.RefusedRows) bool {
+		return s.isUnsettled(a) == s.isUnsettled(b) && s.isEvicted(*a) == s.isEvicted(*b)
+	}
+	hasClosePair := false
+	for index := 1; index < len(s.refused) && !hasClosePair; index++ {
+		earlier, later := &s.refused[index-1], &s.refused[index]
+		hasClosePair = earlier.GetDistanceMs(later) <= maxRefusedDistanceMs && canJoin(earlier, later)
+	}
+	if index := slices.IndexFunc(s.refused, s.isEvicted); index >= 0 && !hasClosePair {
+		s.refused = slices.Delete(s.refused, index, index+1)
+	} else {
+		s.refused = protocol.JoinClosestRefusedRows(s.refused, canJoin)
+	}
+}
+
+// isEvicted reports whether rows are settled and their files gone.
+func (s *Spool) isEvicted(rows protocol.RefusedRows) bool {
+	return len(s.files) > 0 && rows.GetEnd().Index <= s.files[0].rows.Start && !s.isUnsettled(&rows)
 }
 
 // isUnsettled reports whether shore lacks one of rows, and the report of its loss.
@@ -71,9 +93,20 @@ func (s *Spool) ListRefusedRows(lastRows rangeset.Range) (list []protocol.Refuse
 	return list
 }
 
-// pruneRefusedRows forgets the settled ranges whose files are gone.
+// pruneRefusedRows joins the evicted ranges with close times, and keeps the newest. If a restore discards their rows,
+// nothing else has their times.
 func (s *Spool) pruneRefusedRows() {
-	s.refused = slices.DeleteFunc(s.refused, func(rows protocol.RefusedRows) bool {
-		return rows.GetEnd().Index <= s.files[0].rows.Start && !s.isUnsettled(&rows)
-	})
+	evictedCount := 0
+	for index := len(s.refused) - 1; index >= 0; index-- {
+		rows := &s.refused[index]
+		if !s.isEvicted(*rows) {
+			continue
+		}
+		if index > 0 && s.isEvicted(s.refused[index-1]) && rows.GetDistanceMs(&s.refused[index-1]) <= maxRefusedDistanceMs {
+			s.refused[index-1].Join(rows)
+		} else if evictedCount++; evictedCount <= maxEvictedRangeCount {
+			continue
+		}
+		s.refused = slices.Delete(s.refused, index, index+1)
+	}
 }

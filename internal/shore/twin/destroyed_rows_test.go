@@ -6,6 +6,7 @@ import (
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin/history"
+	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
 // replaceSpool registers a start of device with an empty spool.
@@ -72,5 +73,22 @@ func TestLostRowsFollowTheSamplesOfAnOvertakenFrame(t *testing.T) {
 		}
 		expected = append(expected, history.Gap{FromMs: startMs + 2201, ToMs: startMs + 3000, Reason: history.GapLost})
 		f.expectGaps("speed", f.nowMs, expected...)
+	}
+}
+
+func TestEvictedRefusedRowsAreLostOnlyIfAllFollowTheCheckpoint(t *testing.T) {
+	locate := func(index uint64) protocol.RowPosition { return protocol.RowPosition{BootCount: 1, Index: index} }
+	for firstIndex, expected := range map[uint64]history.Gap{5: {IsUncertain: true}, 10: {Reason: history.GapLost}} {
+		f := newFixture(t, Options{})
+		device := f.addCountingDevice("a")
+		f.runLive(device.startSegment(schema.High, false), 1000)
+		f.saveCheckpoint(device)
+		expected.FromMs, expected.ToMs = startMs-60_000, startMs-50_000
+		f.save(device.encodeControl(&protocol.RefusedRows{
+			Start: locate(firstIndex), LaneEnds: [schema.PriorityCount]protocol.RowPosition{locate(15)},
+			FromMs: expected.FromMs, ToMs: expected.ToMs,
+		}), device.encodeControl(&protocol.LostRange{FromMs: startMs + 1000, ToMs: startMs + 1900, End: locate(20)}))
+		_, gaps := f.readHistory("a", "speed", expected.FromMs, expected.ToMs)
+		expect.Equal(t, "gaps", gaps, []history.Gap{expected})
 	}
 }

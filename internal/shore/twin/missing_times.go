@@ -116,17 +116,23 @@ func (d *deviceState) addRefusedRows(incarnation uint64, added *protocol.Refused
 }
 
 // writeLostRefusedRows stores the times of each statement whose rows loss has taken from a lane, or the last of them.
-// The times do not tell which part of a statement is lost, so such a loss has only those of its report.
+// The times do not tell which part of a statement is lost, so such a loss only makes the gaps among them uncertain.
 func (w *worker) writeLostRefusedRows(device *deviceState, priority schema.Priority, loss history.Loss) {
 	ledger := &device.lanes[priority].ledger
+	// A report of evicted rows has no start. They follow the last checkpoint.
+	if loss.Rows.Start == (position.Position{}) {
+		loss.Rows.Start = ledger.GetClosedEnd()
+	}
 	for index := range device.refusedRows {
 		refused := &device.refusedRows[index]
 		rows := device.locateRefusedRows(refused, priority)
 		isWhole := rows.Intersect(loss.Rows) == rows || slices.Contains(ledger.GetLost().Intersect(rows), rows)
-		if !isWhole || !ledger.HasLost(rows.Intersect(loss.Rows)) {
+		if !ledger.HasLost(rows.Intersect(loss.Rows)) {
 			continue
 		}
-		lost := history.MissingTimes{FirstMs: refused.FromMs, LastMs: refused.ToMs + 1, IsLost: true}
+		lost := history.MissingTimes{
+			FirstMs: refused.FromMs, LastMs: refused.ToMs + 1, IsLost: isWhole, IsUncertain: !isWhole, IsLabel: !isWhole,
+		}
 		channels := cmp.Or(device.findSchema(refused.SchemaHash), device.info.Schema)
 		for _, channel := range channels.Lanes[priority].Channels {
 			if _, found := device.findRefusedLane(refused, &channel); found {
