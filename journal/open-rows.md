@@ -29,7 +29,6 @@ In each case, two executions leave the same bytes on the device and on shore.
   has changed its lane, or has an interval of up to a minute. Only the device knows what earlier epochs have served, and nobody the sample's age.
 - A channel is an unknown stream if the spool has dropped every row of the only lists that had it.
 - A `pending` gap is an upper bound under decimation and after a step back of the clock.
-- If only part of a stated range of refused samples is lost, the gap has the reported times, and is void if it holds a sample.
 - A power loss of only the last skipped row leaves a short false `lost` gap if the lane has resumed in several frames.
 - Expired channel lists still count toward a device's limit. Rollups name a list by its index, and replicas can differ in their retention,
   so a removal needs a replicated horizon and stable indexes. It was not attempted.

@@ -175,3 +175,13 @@ func TestLossOfTheFirstRowsCoversAChannelWithEarlierTimestamps(t *testing.T) {
 	expect.NoError(t, s.StartEpoch(secondEpoch, protocol.Checkpoint{}, 0))
 	expect.Equal(t, "start of the loss", s.ListUnreportedLosses()[0].FromMs, delayed.TimeMs)
 }
+
+// The first release stores no time of the first row, so an upgraded spool has that of a later one.
+func TestLossOfEvictedRowsEndsAtTheLastOfThemIfTheFirstTimeIsLater(t *testing.T) {
+	s := openInFirstEpoch(t, spooltest.NewDirectory(vfs.NewMem(), ""))
+	saveRows(t, s, 20_000, 21_000)
+	saveRows(t, s, 1000, 10_000)
+	expect.NoError(t, s.StartEpoch(secondEpoch, protocol.Checkpoint{}, 0))
+	lost, _ := getFirstLoss(s)
+	expect.Equal(t, "end of the loss", lost.ToMs, newRow(int(lost.End.Index)-1).TimeMs)
+}

@@ -60,6 +60,10 @@ func (s *Spool) recordLoss(rows rangeset.Range, fromMs, toMs int64, cause error)
 	lost := protocol.LostRange{
 		FromMs: cmp.Or(fromMs, s.checkpoint.TimeMs, s.originMs), ToMs: toMs, End: s.locateRow(rows.End),
 	}
+	// In a spool of the first release, originMs is the time of the first row after the upgrade.
+	if lost.FromMs == s.originMs && 0 < toMs && toMs < s.originMs {
+		lost.FromMs = 0
+	}
 	if len(s.files) > 0 && rows.Start >= s.files[0].rows.Start {
 		lost.Start = s.locateRow(rows.Start)
 	}

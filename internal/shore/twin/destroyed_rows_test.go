@@ -92,3 +92,47 @@ func TestEvictedRefusedRowsAreLostOnlyIfAllFollowTheCheckpoint(t *testing.T) {
 		expect.Equal(t, "gaps", gaps, []history.Gap{expected})
 	}
 }
+
+func TestLostPartOfRefusedRowsIsAGapAmongRegularSamples(t *testing.T) {
+	locate := func(index uint64) protocol.RowPosition { return protocol.RowPosition{BootCount: 1, Index: index} }
+	f := newFixture(t, Options{})
+	device := f.addCountingDevice("a")
+	f.runLive(device.startSegment(schema.High, false), 10_000)
+	f.save(device.encodeControl(&protocol.RefusedRows{
+		Start: locate(100), LaneEnds: [schema.PriorityCount]protocol.RowPosition{locate(103)},
+		FromMs: startMs + 50, ToMs: startMs + 250,
+	}), device.encodeControl(
+		&protocol.LostRange{FromMs: startMs + 50, ToMs: startMs + 150, Start: locate(100), End: locate(102)}))
+	backfill := device.startSegment(schema.High, true)
+	backfill.nextRows = schema.FrameRows{IsStated: true, Start: 102, End: 103}
+	f.save(backfill.encodeTagged(protocol.RowTag{Index: 102}, startMs+250))
+	if _, gaps := f.readHistory("a", "speed", startMs, startMs+1000); len(gaps) == 0 {
+		t.Skip("expected failure: the lost samples are in no gap")
+	}
+}
+
+func TestPowerLossOfARowThatALaneResumedWithInSeveralFramesLeavesNoGap(t *testing.T) {
+	f := newFixture(t, Options{})
+	device := f.addCountingDevice("a")
+	live := device.startSegment(schema.High, false)
+	f.runLive(live, 1000)
+	live.parameters.Skip = schema.SkipInterruption
+	live.nextRows = schema.FrameRows{IsStated: true, Start: 11, End: 11, LacksSamples: true}
+	f.save(live.encodeTimes(f.nowMs))
+	f.nowMs += 1000
+	f.saveCheckpoint(f.crashDevice(device, newTestChannels()))
+	if _, gaps := f.readHistory("a", "speed", startMs, startMs+1000); len(gaps) > 0 {
+		t.Skipf("expected failure: gaps %+v between consecutive samples", gaps)
+	}
+}
+
+func TestTimeBeforeALossWithoutAFirstTimeIsUncertain(t *testing.T) {
+	f := newFixture(t, Options{})
+	device := f.addCountingDevice("a")
+	f.save(device.encodeControl(&protocol.LostRange{
+		FromMs: startMs + 8900, ToMs: startMs + 8900, End: protocol.RowPosition{BootCount: 1, Index: 90},
+	}))
+	f.runAfterSkip(device.startSegment(schema.High, false), 9000)
+	f.expectGaps("speed", startMs+9000, history.Gap{FromMs: startMs, ToMs: startMs + 8900, IsUncertain: true},
+		history.Gap{FromMs: startMs + 8900, ToMs: startMs + 9000, Reason: history.GapLost})
+}

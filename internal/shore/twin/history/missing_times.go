@@ -223,7 +223,8 @@ func (m *MissingRows) appendLeadingTimes(
 		if loss.Rows.Overlaps(r.rows) && loss.FromMs > 0 {
 			dst = appendUnlessEmpty(dst,
 				MissingTimes{FirstMs: loss.FromMs, LastMs: min(loss.ToMs, firstMs-1), IsLost: true})
-			isReported = true
+			// A report of several rows has only one time if the device does not know the first.
+			isReported = isReported || loss.FromMs < loss.ToMs || loss.Rows.End.Index <= loss.Rows.Start.Index+1
 			if !r.rows.Start.IsBefore(loss.Rows.Start) {
 				pendingMs = loss.ToMs + 1
 			}
