@@ -21,25 +21,44 @@ In each case, two executions leave the same bytes on the device and on shore.
 
 ## Open
 
-- Alarms remember only the last excursion that spans a restart, and shore remembers 65,536 starts of a lineage. Rows that a newer
-  copy of a disk brings do not split an earlier excursion.
-- After a lost live row, refused readings of the same frame can be ordered too early, and so join an earlier excursion. The spool
-  would have to store the accepted timestamp before each refused one.
-- A sample of an earlier start does not become live if its stream has no value (`TestFirstSampleOfAStreamBecomesLiveAfterARestart`),
-  has changed its lane, or has an interval of up to a minute. Only the device knows what earlier epochs have served, and nobody the sample's age.
-- A channel is an unknown stream if the spool has dropped every row of the only lists that had it.
-- A `pending` gap is an upper bound under decimation and after a step back of the clock.
-- A power loss of only the last skipped row leaves a short false `lost` gap if the lane has resumed in several frames.
-- Expired channel lists still count toward a device's limit. Rollups name a list by its index, and replicas can differ in their retention,
-  so a removal needs a replicated horizon and stable indexes. It was not attempted.
-- In frames of the first two releases, refused and future readings raise no alarm, and a read keeps 16 samples per timestamp of those
-  without a scope. Those frames have no positions by which to order or identify them.
+| Bug | Expected failure | Attempt |
+| --- | --- | --- |
+| If only part of a stated range of refused samples is lost, and lies among other samples, it is in no gap. | `TestLostPartOfRefusedRowsIsAGapAmongRegularSamples` | Marking the times that the range shares with the loss report gave false `lost` gaps in alarm seed 200728, and was undone. Existing gaps in the range are `uncertain`. |
+| A power loss of only the last skipped row leaves a short false `lost` gap if the lane has resumed in several frames. | `TestPowerLossOfARowThatALaneResumedWithInSeveralFramesLeavesNoGap` | None. A frame would have to state the row of each resumed sample. |
+| A sample of an earlier start does not become live. | `TestLatestSampleOfAnEarlierRunBecomesLive` | Undone; see below. |
+| Expired channel lists count toward a device's limit. | `TestChannelListWithoutRetainedRowsStopsCountingTowardTheLimit` | Two designs were rejected before any code. Not counting such a list removes the only bound on a twin's memory. Deleting it breaks retained rollups, which name the first list with an equal definition, and the spans of a replica with a longer retention. |
+
+## Limits
+
+| Limit | Reason |
+| --- | --- |
+| Alarms remember only the last excursion that spans a restart, and shore 65,536 starts of a lineage. Rows that a newer copy of a disk brings do not split an earlier excursion. | Such a copy can return at any time, so an exact answer needs state for every restart for ever. The earlier excursion was raised once. |
+| After a lost live row, refused readings of the same frame can be ordered too early, and so join an earlier excursion. | The accepted timestamp that orders them was destroyed with its row, and the spool's format has no copy. [Ordering by their own times](bug-refused-rows-after-lost-live-row-repeat-alarm.md) missed alarms. |
+| A channel is an unknown stream if the spool has dropped every row of the only lists that had it, and no twin has those. | Its name is on no disk. The read fails, and claims nothing. |
+| A `pending` gap is an upper bound under decimation and after a step back of the clock. | Exact times would cost the bytes that decimation saves. |
+| If a start accepts earlier times again, a pending row from before that is in no gap until it arrives (decimation seed 8000009). | Its time is later than that of the next live sample, so its position does not give it. |
+| A `lost` gap can reach into delivered rows if a channel had no accepted sample before the loss (alarm seed 8000109, 300 ms). | The first accepted one was a resumed sample, which has no position. |
+| If the clock steps forward at a damaged row, other gaps within the step read `lost` (fade seed 8000101). | The row can have had any time between those of its neighbours. |
+| A restore marks only the [4 newest ranges](bug-evicted-refused-rows-are-not-marked.md) of evicted refused timestamps. | The spool's format holds 8. |
+
+## Sightings of the black-box audit
+
+The three seeds were run again on eb118ea.
+
+| Sighting | Result |
+| --- | --- |
+| A wiped device's rows read `no_data` (2202 with 16 devices, 5503) | Both runs also wipe all twins, which leaves no evidence; see the first table. The reads of 5503 before that showed [a bug](bug-destroyed-first-rows-read-no-data.md). |
+| Destroyed rows are in no gap after an overflow and list edits (5503) | The unknown stream above: all twins were wiped, and the spool had dropped the lists. |
+| Destroyed rows are in no gap after an overflow (7102) | [A bug](bug-overtaken-frame-hides-lost-rows.md). |
+| A subrange has other reasons than the whole | It was seen before [this fix](bug-subrange-reads-saved-rows-as-lost.md), and not in five runs since, two of them mostly of overflowing devices. |
+| A row that the disk refused counts as saved | No bug: `RowsSaved` includes the rows among `RowsLost`, and history had a `lost` gap. |
 
 ## Leads that were only read
 
-- A row that has expired between two retained late ones leaves no gap if they are within the gap threshold.
+- A row that has expired between two retained late ones leaves no gap if they are within the gap threshold. A mark
+  would have to outlive the retention of its row.
 - After a failed sync, `rewriteFile` stops at an unreadable block, so later rows of that file can stay undurable. A power loss then
-  takes them, and a reader reports them as lost.
+  takes them, and a reader reports them as lost. It takes a disk that fails in two ways at once.
 - A late acknowledgement can no longer widen cluster time below a round trip of 1 ms, because `clock.Interval` is not truncated to
   milliseconds. A step begins a new era, which replaces the interval, so no delay masks it.
 - Two sightings in [audit.md](audit.md) cannot be repeated: seeds 951229 and 950232 now draw other scenarios, and the ledger of the
