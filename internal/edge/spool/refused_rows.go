@@ -102,7 +102,8 @@ func (s *Spool) pruneRefusedRows() {
 		if !s.isEvicted(*rows) {
 			continue
 		}
-		if index > 0 && s.isEvicted(s.refused[index-1]) && rows.GetDistanceMs(&s.refused[index-1]) <= maxRefusedDistanceMs {
+		if index > 0 && s.isEvicted(s.refused[index-1]) &&
+			rows.GetDistanceMs(&s.refused[index-1]) <= maxRefusedDistanceMs {
 			s.refused[index-1].Join(rows)
 		} else if evictedCount++; evictedCount <= maxEvictedRangeCount {
 			continue

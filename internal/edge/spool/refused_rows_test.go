@@ -59,7 +59,8 @@ func TestRefusedTimestampsOfEvictedRowsAreListedAfterARestore(t *testing.T) {
 			s.SealRefusedRows()
 			markAllSaved(s)
 		}
-		expected = append(expected, [2]int64{newRow(first).TimeMs - stepMs, newRow(first+refusedCount-1).TimeMs - stepMs})
+		expected = append(expected,
+			[2]int64{newRow(first).TimeMs - stepMs, newRow(first+refusedCount-1).TimeMs - stepMs})
 		saveRows(t, s, first+refusedCount, first+9900)
 		expect.NoError(t, s.Close(0))
 		s = openSpool(t, directory, smallOptions)

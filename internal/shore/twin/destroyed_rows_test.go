@@ -69,7 +69,8 @@ func TestLostRowsFollowTheSamplesOfAnOvertakenFrame(t *testing.T) {
 		f.saveCheckpoint(second)
 		expected := []history.Gap{{FromMs: startMs + 901, ToMs: startMs + 2000, Reason: history.GapLost}}
 		if isDecimated {
-			expected = append(expected, history.Gap{FromMs: startMs + 2001, ToMs: startMs + 2200, Reason: history.GapLost})
+			expected = append(expected,
+				history.Gap{FromMs: startMs + 2001, ToMs: startMs + 2200, Reason: history.GapLost})
 		}
 		expected = append(expected, history.Gap{FromMs: startMs + 2201, ToMs: startMs + 3000, Reason: history.GapLost})
 		f.expectGaps("speed", f.nowMs, expected...)

@@ -131,7 +131,8 @@ func (w *worker) writeLostRefusedRows(device *deviceState, priority schema.Prior
 			continue
 		}
 		lost := history.MissingTimes{
-			FirstMs: refused.FromMs, LastMs: refused.ToMs + 1, IsLost: isWhole, IsUncertain: !isWhole, IsLabel: !isWhole,
+			FirstMs: refused.FromMs, LastMs: refused.ToMs + 1,
+			IsLost: isWhole, IsUncertain: !isWhole, IsLabel: !isWhole,
 		}
 		channels := cmp.Or(device.findSchema(refused.SchemaHash), device.info.Schema)
 		for _, channel := range channels.Lanes[priority].Channels {

@@ -400,7 +400,8 @@ func (m *MissingRows) EndSpool(checkpointMs int64) {
 	if len(m.ranges) == 0 || checkpointMs == 0 {
 		return
 	}
-	if r := &m.ranges[0]; !r.isLost && r.getPreviousMs() == 0 && r.canLackLeadingSamples() && checkpointMs <= r.savedMs {
+	r := &m.ranges[0]
+	if !r.isLost && r.getPreviousMs() == 0 && r.canLackLeadingSamples() && checkpointMs <= r.savedMs {
 		m.AddLoss(Loss{Rows: r.rows, FromMs: checkpointMs, ToMs: r.savedMs})
 	}
 }

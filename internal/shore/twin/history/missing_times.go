@@ -177,8 +177,8 @@ func (m *MissingRows) appendReportedTimes(dst []MissingTimes, r *missingRange, c
 			dst = appendUnlessEmpty(dst,
 				MissingTimes{FirstMs: loss.FromMs, LastMs: loss.ToMs, IsLost: true, IsBetweenSamples: true})
 		}
-		// If the clock has stepped back among the lost rows, the last of them precede the next sample, and the first lie
-		// among the samples after it.
+		// If the clock has stepped back among the lost rows, the last of them precede the next sample, and the first
+		// lie among the samples after it.
 		times, isOneSpool := r.columns[column], r.rows.Start.Lineage == r.rows.End.Lineage
 		if isOneSpool && loss.Rows.Overlaps(r.rows) && loss.FromMs > 0 && times.beforeMs < times.afterMs {
 			dst = appendUnlessEmpty(dst, MissingTimes{
