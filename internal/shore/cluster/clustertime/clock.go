@@ -59,6 +59,9 @@ type Stamp struct {
 	Era  clock.Era
 	// StepDelay and StepPeriodLeft are the era's conditions for a step, so that they outlive the node that began it.
 	StepDelay, StepPeriodLeft time.Duration
+	// WitnessedLeadMs is the lead of the receiver's wall clock if a witness confirms it, and otherwise 0. A clock's
+	// repair can include a restart, which loses the node's own witnesses.
+	WitnessedLeadMs int64
 }
 
 // peerClock holds a peer's latest reading.
@@ -152,12 +155,17 @@ func (c *Clock) GetState(now time.Duration) State {
 // GetReading returns what to put in a message to the peer called name.
 func (c *Clock) GetReading(now time.Duration, name string) Stamp {
 	reading := Stamp{Monotonic: now, WallMs: now.Milliseconds() + c.wallOffsetMs, Era: c.era}
-	if peer, found := c.peers[name]; found {
+	peer, found := c.peers[name]
+	if found {
 		reading.Echo = peer.monotonic.Extrapolate(now).Lower
 	}
 	if c.IsSynchronized() {
 		reading.Time = now + c.offset
 		reading.StepDelay, reading.StepPeriodLeft = c.step.delay, max(0, c.step.deadline-now)
+		leadMs := peer.WallMs - (peer.getSentAt() + c.offset).Milliseconds()
+		if found && clock.IsFuture(leadMs, 0) && c.hasWitness(now, leadMs) {
+			reading.WitnessedLeadMs = leadMs
+		}
 	} else {
 		reading.Time = time.Duration(c.state.FloorMs) * time.Millisecond
 	}
@@ -184,6 +192,9 @@ func (c *Clock) Observe(now time.Duration, name string, reading Stamp) {
 		c.step.deadline = min(c.step.deadline, now) // a gateway may have confirmed the era to that peer alone
 	}
 	c.synchronize(now, reading.Time, reading.Era)
+	if reading.Era == c.era && reading.WitnessedLeadMs != 0 && !c.hasWitness(now, reading.WitnessedLeadMs) {
+		c.step.witnessLeadsMs = append(c.step.witnessLeadsMs, reading.WitnessedLeadMs)
+	}
 }
 
 // RemovePeer discards the readings of a peer that has restarted.
@@ -336,6 +347,13 @@ func (c *Clock) ObserveWitnesses(now time.Duration, era clock.Era, leadsMs []int
 	}
 }
 
+// hasWitness reports whether a device or a gateway confirms that cluster time is leadMs behind.
+func (c *Clock) hasWitness(now time.Duration, leadMs int64) bool {
+	return slices.ContainsFunc(c.step.witnessLeadsMs, func(witnessMs int64) bool {
+		return getDistance(witnessMs, leadMs) <= clock.MaxSkew.Milliseconds()
+	}) || c.witness.confirmsTime(now, c.GetTimeMs(now)+leadMs)
+}
+
 // trackLead records that the median is leadMs ahead, and steps by the least lead once it has lasted for step.delay, or
 // for repairStepDelay with a witness.
 func (c *Clock) trackLead(now, elapsed time.Duration, leadMs int64) Lead {
@@ -345,9 +363,7 @@ func (c *Clock) trackLead(now, elapsed time.Duration, leadMs int64) Lead {
 	}
 	isFirstWarning := step.duration < repairStepDelay && step.duration+elapsed >= repairStepDelay
 	step.duration += elapsed
-	hasWitness := slices.ContainsFunc(step.witnessLeadsMs, func(witnessMs int64) bool {
-		return getDistance(witnessMs, step.leadMs) <= clock.MaxSkew.Milliseconds()
-	}) || c.witness.confirmsTime(now, c.GetTimeMs(now)+step.leadMs)
+	hasWitness := c.hasWitness(now, step.leadMs)
 	if step.duration < step.delay && (!hasWitness || step.duration < repairStepDelay || now >= step.deadline) {
 		if isFirstWarning {
 			return Lead{Ms: step.leadMs}

@@ -134,3 +134,24 @@ func TestRunningGatewayConfirmsARepairAfterALinkOutage(t *testing.T) {
 	c.run(repairStepDelay + time.Second)
 	c.expectError(t, "the repair", 0)
 }
+
+func TestWitnessOfARepairSurvivesARollingRestart(t *testing.T) {
+	for name, observe := range map[string]func(*cluster){
+		"gateway": func(c *cluster) { c.reportGatewayTime(0) },
+		"device": func(c *cluster) {
+			c.clocks[0].ObserveWitnesses(c.now, c.clocks[0].GetEra(), []int64{time.Minute.Milliseconds()})
+		},
+	} {
+		for correction, expected := range map[time.Duration]time.Duration{time.Minute: 0, time.Hour: -time.Minute} {
+			c := restartWithGateways(-time.Minute)
+			c.run(startWitnessTimeout)
+			observe(c)
+			for _, index := range []int{2, 1, 0} {
+				c.extraErrors[index] = correction
+				c.restart(index)
+			}
+			c.run(repairStepDelay + time.Second)
+			c.expectError(t, "a correction by "+correction.String()+" with a "+name, expected)
+		}
+	}
+}

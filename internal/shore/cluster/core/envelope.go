@@ -58,7 +58,8 @@ func (h header) appendTo(dst []byte) []byte {
 	dst = binary.AppendVarint(binary.AppendVarint(dst, int64(h.reading.Monotonic)), int64(h.reading.Echo))
 	dst = binary.AppendVarint(binary.AppendVarint(dst, h.reading.WallMs), int64(h.reading.Time))
 	dst = binary.LittleEndian.AppendUint32(dst, uint32(h.reading.Era))
-	return binary.AppendVarint(binary.AppendVarint(dst, int64(h.reading.StepDelay)), int64(h.reading.StepPeriodLeft))
+	dst = binary.AppendVarint(binary.AppendVarint(dst, int64(h.reading.StepDelay)), int64(h.reading.StepPeriodLeft))
+	return binary.AppendVarint(dst, h.reading.WitnessedLeadMs)
 }
 
 func (i item) appendTo(dst []byte) []byte {
@@ -79,6 +80,7 @@ func parseEnvelope(data []byte) (header, []item, error) {
 			Monotonic: time.Duration(reader.ReadVarint()), Echo: time.Duration(reader.ReadVarint()),
 			WallMs: reader.ReadVarint(), Time: time.Duration(reader.ReadVarint()), Era: clock.Era(reader.ReadUint32()),
 			StepDelay: time.Duration(reader.ReadVarint()), StepPeriodLeft: time.Duration(reader.ReadVarint()),
+			WitnessedLeadMs: reader.ReadVarint(),
 		},
 	}
 	var items []item
