@@ -97,7 +97,7 @@ func Open(config Config) (*Device, error) {
 	d.timer = time.AfterFunc(session.Never, d.poll)
 	ctx, stop := context.WithCancel(context.Background())
 	d.stop = stop
-	credential.AddRevoked(config.Revoked, d.logger)
+	d.workers.Go(credential.AddRevoked(config.Revoked, d.logger))
 	d.startGateways(ctx, config.Gateways, credential)
 	d.workers.Go(func() { d.syncPeriodically(ctx, cmp.Or(config.SyncInterval, DefaultSyncInterval)) })
 	d.workers.Go(func() { d.runBackfill(ctx) })

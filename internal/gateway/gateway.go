@@ -92,7 +92,8 @@ func (g *Gateway) GetAddress() string { return g.listener.Addr().String() }
 // Reload applies the replica list and the revocations of settings, and ends the connections of
 // revoked credentials. The other settings take a restart.
 func (g *Gateway) Reload(settings config.Gateway) {
-	g.credential.AddRevoked(settings.Revoked, g.logger)
+	saveRevoked := g.credential.AddRevoked(settings.Revoked, g.logger)
+	defer saveRevoked()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.configured = settings.Replicas

@@ -60,7 +60,7 @@ func Start(settings config.Twin, logger *slog.Logger) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	credential.AddRevoked(settings.Revoked, logger)
+	credential.AddRevoked(settings.Revoked, logger)()
 	initialModels, err := readInitialModels(settings.InitialModels)
 	if err != nil {
 		return nil, err
@@ -181,7 +181,8 @@ func (n *Node) Reload(settings config.Twin) error {
 	if err := n.Cluster.SetTopology(settings.Topology); err != nil {
 		return err
 	}
-	n.credential.AddRevoked(settings.Revoked, n.logger)
+	saveRevoked := n.credential.AddRevoked(settings.Revoked, n.logger)
+	defer saveRevoked()
 	n.setRemovedDevices(settings)
 	n.setAlarmPlan(settings)
 	n.api.SetTokens(n.selectValidTokens(settings.Tokens))

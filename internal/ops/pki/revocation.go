@@ -46,33 +46,35 @@ func (c *Credential) ListRevoked() []string {
 }
 
 // AddRevoked revokes serials in addition to all that the node has ever revoked, so that an older configuration undoes
-// nothing. It records them beside the credential's file. A node that cannot do so must still run, so that is logged.
-func (c *Credential) AddRevoked(serials []string, logger *slog.Logger) {
-	if err := c.mergeRevoked(serials); err != nil {
-		logger.Warn("after a restart, only the configuration's revocations will apply", "error", err)
+// nothing. It does not wait for a write: the caller runs saveRevoked once it has applied the revocations, and before
+// the next call. That records them beside the credential's file. A node that cannot do so must still run, so an error
+// is only logged.
+func (c *Credential) AddRevoked(serials []string, logger *slog.Logger) (saveRevoked func()) {
+	isRecorded, err := c.mergeRevoked(serials)
+	return func() {
+		if err == nil && !isRecorded {
+			err = atomicfile.Write(c.path+revokedExtension, EncodeRevoked(c.ListRevoked()))
+		}
+		if err != nil {
+			logger.Warn("after a restart, only the configuration's revocations will apply", "error", err)
+		}
 	}
 }
 
-func (c *Credential) mergeRevoked(serials []string) error {
+func (c *Credential) mergeRevoked(serials []string) (isRecorded bool, err error) {
 	addSerials := func(added []string) {
 		c.SetRevoked(slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.ListRevoked(), added)))))
 	}
 	if addSerials(serials); c.path == "" {
-		return nil
+		return true, nil
 	}
-	path := c.path + revokedExtension
-	text, err := os.ReadFile(path)
+	text, err := os.ReadFile(c.path + revokedExtension)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return fmt.Errorf("read earlier revocations: %w", err)
+		return false, fmt.Errorf("read earlier revocations: %w", err)
 	}
 	recorded := parseRevoked(text)
-	if addSerials(recorded); slices.Equal(recorded, c.ListRevoked()) {
-		return nil
-	}
-	if err := atomicfile.Write(path, EncodeRevoked(c.ListRevoked())); err != nil {
-		return fmt.Errorf("record revocations in %s: %w", path, err)
-	}
-	return nil
+	addSerials(recorded)
+	return slices.Equal(recorded, c.ListRevoked()), nil
 }
 
 // LoadClientTLSConfig returns a configuration that trusts the authorities in the PEM file at path, other than for the
