@@ -25,9 +25,12 @@ one in which the tag kept its value for that scan (`TestRestingTagIsNotHeldOverA
 the 250 ms before a change would only move the limit to a jitter of 250 ms.
 [The other cases](bug-source-opcua-value-held-over-missed-scan.md) are fixed.
 
-A correction does not reach held samples from before a reload or restart of the device. History matches a correction
-only within one run, and the spool does not say which samples were held
-(`TestLateChangeWithdrawsTheHeldSamplesOfAnEarlierRun`).
+## A held sample at the time of a later run's reading
+
+A late change [withdraws the held samples of earlier runs](bug-source-opcua-late-change-misses-earlier-run.md), but not
+one in whose millisecond the new run has written a reading of a backlog. History then has both
+(`TestHeldSampleAtTheTimeOfABacklogReadingIsWithdrawn`). A correction names no scope, so it would replace the reading. The
+fix is a scope in the row's tag, which changes the spool, the wire and the stored format.
 
 ## A tag that has moved since the first connection
 

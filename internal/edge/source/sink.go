@@ -32,10 +32,12 @@ type deviceSink struct {
 	// channel's latest timestamp.
 	nextChannels  []schema.Channel
 	newestTimesMs []int64
+	lateChanges   lateChanges
 }
 
 func (s *deviceSink) open(setup *nodeSetup) error {
 	s.setup, s.newestTimesMs = setup, make([]int64, len(setup.listed))
+	s.lateChanges = lateChanges{}
 	if err := s.openDevice(setup.source.ListChannels()); err != nil {
 		return err
 	}
@@ -67,6 +69,7 @@ func (s *deviceSink) openDevice(channels []schema.Channel) error {
 		s.deviceMutex.Lock()
 		defer s.deviceMutex.Unlock()
 		s.Device = opened
+		s.lateChanges.openedAt, s.lateChanges.valuesByChannel = time.Now(), map[int][]schema.Value{}
 	}
 	return err
 }
@@ -74,6 +77,7 @@ func (s *deviceSink) openDevice(channels []schema.Channel) error {
 func (s *deviceSink) Now() time.Time { return s.startTimestamp.Add(time.Since(s.start)) }
 
 func (s *deviceSink) WriteScan(scan *assembler.Scan, isPeerTime bool) error {
+	defer s.withdrawEarlierSamples()
 	if !s.setup.source.reconnects {
 		if err := s.prepareInputRow(scan); err != nil {
 			return errors.New(err.Error()) // Not wrapped: a spool error of Open is no warning.
