@@ -26,6 +26,8 @@ const (
 	maxBitsPerRequest      = 2000
 	// maxResponseDelay, or one interval if that is longer, is how long after its time a value may have been read.
 	maxResponseDelay = time.Second
+	// releaseDelay is the time that a server with one connection gets to notice the end of the previous one.
+	releaseDelay = 100 * time.Millisecond
 	// mergeInterval is the time between attempts to merge the requests that exceptions have split.
 	mergeInterval = 10 * time.Second
 	// A gateway answers for an unreachable device only after its own timeout. Such requests get one part
@@ -136,6 +138,7 @@ type modbusConnection struct {
 	logger  *slog.Logger
 	// client is nil while the connection is closed.
 	client *modbusClient
+	isUsed bool
 }
 
 func (c *modbusConnection) open(timeout time.Duration) error {
@@ -155,15 +158,25 @@ func (c *modbusConnection) close() {
 	}
 }
 
-// read repeats a request once if a used connection fails, because that need not be due to the request.
+// read repeats a request once if the connection fails, unless that is the session's first. The server may have closed
+// a used connection, or not yet have released the previous one.
 func (c *modbusConnection) read(request *modbusRequest, timeout time.Duration) ([]uint16, error) {
-	isNew := c.client == nil
-	if isNew {
+	mayRepeat := c.isUsed
+	registers, err := c.readOnce(request, timeout)
+	if mayRepeat && errors.Is(err, errNoValidResponse) {
+		time.Sleep(releaseDelay)
+		return c.readOnce(request, timeout)
+	}
+	return registers, err
+}
+
+func (c *modbusConnection) readOnce(request *modbusRequest, timeout time.Duration) ([]uint16, error) {
+	if c.client == nil {
 		if err := c.open(timeout); err != nil {
 			return nil, err
 		}
 	}
-	c.client.timeout = timeout
+	c.client.timeout, c.isUsed = timeout, true
 	registers, err := readRegisters(c.client, request)
 	if err == nil {
 		return registers, nil
@@ -172,13 +185,10 @@ func (c *modbusConnection) read(request *modbusRequest, timeout time.Duration) (
 		return nil, err
 	}
 	c.close() // The client may have consumed part of a response.
-	switch {
-	case errors.Is(err, modbus.ErrRequestTimedOut):
+	if errors.Is(err, modbus.ErrRequestTimedOut) {
 		return nil, err
-	case isNew:
-		return nil, fmt.Errorf("%w: %w", errNoValidResponse, err)
 	}
-	return c.read(request, timeout)
+	return nil, fmt.Errorf("%w: %w", errNoValidResponse, err)
 }
 
 // modbusPoller holds the requests for one server. It splits a request that gets an exception or no response, so

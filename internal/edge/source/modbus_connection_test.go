@@ -5,6 +5,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -90,4 +91,29 @@ func TestLateResponseOnANewConnectionAnswersNoOtherRequest(t *testing.T) {
 	registers, err := connection.read(&modbusRequest{table: holdingRegisters, start: 2, end: 3}, expect.Timeout)
 	expect.NoError(t, err)
 	expect.Equal(t, "registers", registers, []uint16{2})
+}
+
+// The server refuses its second connection, like one that has not yet released the first.
+func TestServerWithOneConnectionFailsNoHealthyRequest(t *testing.T) {
+	listener := expect.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer func() { _ = listener.Close() }()
+	var connectionCount atomic.Int64
+	go func() {
+		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
+			if connectionCount.Add(1) == 2 {
+				_ = connection.Close()
+			}
+			go serveRegisters(connection)
+		}
+	}()
+	connection := &modbusConnection{
+		adapter: &modbusAdapter{address: listener.Addr().String()}, logger: slog.New(slog.DiscardHandler),
+	}
+	defer connection.close()
+	request := &modbusRequest{table: holdingRegisters, start: 1, end: 2}
+	expect.Must(connection.read(request, expect.Timeout))
+	expect.Must(connection.read(request, 2*expect.Timeout))
+	expect.Equal(t, "the number of connections for two timeouts", connectionCount.Load(), 1)
+	connection.close()
+	expect.Equal(t, "registers", expect.Must(connection.read(request, expect.Timeout)), []uint16{1})
 }
