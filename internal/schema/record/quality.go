@@ -73,15 +73,7 @@ func (f *qualityFormat) parse(text, name, address string) (Reading, error) {
 		isGood = true
 	case isCode && code >= minGoodOPCDA && code <= maxGoodOPCDA:
 		isGood, f.hasOPCDACode[address] = true, true
-		name = removeArrayIndexes(name)
-		if len(f.isOPCDAField) < maxCachedNameCount {
-			f.isOPCDAField[name] = true
-		}
-		if f.isAssumedField[name] {
-			delete(f.isAssumedField, name)
-			f.disprovedErr = fmt.Errorf("the field %.80q has a code of OPC DA, in which 0 is bad, but its earlier "+
-				"values with 0 have been taken as good; set good_quality", name)
-		}
+		f.markOPCDAField(name)
 	case isCode && code == 0 && strings.HasSuffix(table.NormalizeName(name), "statuscode"):
 		if name = removeArrayIndexes(name); f.hasOPCDACode[address] || f.isOPCDAField[name] {
 			break
@@ -110,4 +102,29 @@ func (f *qualityFormat) parse(text, name, address string) (Reading, error) {
 		return NewFault(fmt.Errorf("the source reports the quality %.40q", text)), nil
 	}
 	return Reading{Quality: schema.Good}, nil
+}
+
+func (f *qualityFormat) markOPCDAField(name string) {
+	name = removeArrayIndexes(name)
+	if len(f.isOPCDAField) < maxCachedNameCount {
+		f.isOPCDAField[name] = true
+	}
+	if f.isAssumedField[name] {
+		delete(f.isAssumedField, name)
+		f.disprovedErr = fmt.Errorf("the field %.80q has a code of OPC DA, in which 0 is bad, but its earlier "+
+			"values with 0 have been taken as good; set good_quality", name)
+	}
+}
+
+// observeStatusCodes takes the codes of OPC DA in r, also those of tags that are no channel.
+func (f *qualityFormat) observeStatusCodes(r *rawRecord) {
+	for index, field := range r.fields {
+		if field.info == nil || field.info.qualifier != statusCode || len(f.goodValues) > 0 {
+			continue
+		}
+		number, err := table.ParsePlainNumber(r.texts[index])
+		if code := number.Float(); err == nil && code >= minGoodOPCDA && code <= maxGoodOPCDA {
+			f.markOPCDAField(field.name)
+		}
+	}
 }

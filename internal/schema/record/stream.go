@@ -342,6 +342,12 @@ func (s *Stream) pushRecord(r *rawRecord, line int, arrival time.Time) error {
 	r.line, r.arrival = line, arrival
 	r.allowsAssumedMark = r.allowsAssumedMark || r.header == nil
 	s.hasRecord = true
+	earlierCount := s.decoder.countDecisions()
+	if s.decoder.qualities.observeStatusCodes(r); s.decoder.countDecisions() > earlierCount {
+		if err := s.emitHeld(); err != nil {
+			return err
+		}
+	}
 	isSelected, err := s.decoder.isSelected(r)
 	if isSelected && len(r.bindings) > 0 {
 		err = s.decoder.checkMachine(r)

@@ -61,13 +61,13 @@ func (d *Decoder) findZone(text string) statedZone {
 	if len(abbreviations) > 1 {
 		return statedZone{unknownZone: strings.Join(abbreviations, "/")}
 	}
-	if match := zoneInName.FindStringSubmatch(text); match != nil {
+	for _, match := range zoneInName.FindAllStringSubmatch(text, -1) {
 		name := match[1] + match[2]
 		if !strings.ContainsAny(name, "/ ") {
 			name = strings.ToUpper(name)
 		}
 		if zonelessWord.MatchString(name) {
-			return statedZone{}
+			continue
 		}
 		// "Zeit MEZ" can denote a fixed offset or the local time of all seasons.
 		if slices.Contains(abbreviations, name) && !seasonalZone.MatchString(name) &&
