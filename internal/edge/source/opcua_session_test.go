@@ -320,3 +320,45 @@ func TestBacklogWithdrawsEachGoodPeriodOfAnAlternatingTag(t *testing.T) {
 	s.publishTimestamps(11_100, 30_000, 8000)
 	s.checkValuesEqualTimes()
 }
+
+func TestLateChangeAfterAReconnectionWithdrawsThePreviousSessionsSamples(t *testing.T) {
+	for _, arrivalMs := range []int64{6200, 6900, 20_000} {
+		s := newScriptedServer(t, 0)
+		s.publish(100, 100, false, [2]int64{10, 1})
+		s.keepAlive(200, 5000)
+		s.subscribe(6000)
+		s.publish(6100, 6100, false, [2]int64{10, 1})
+		s.keepAlive(6200, arrivalMs-100)
+		s.publish(arrivalMs, arrivalMs, false, [2]int64{3000, 2})
+		s.checkContains(2910, "1")
+		for _, sample := range s.getSamples("a") {
+			if sample.timeMs >= noonMs+3000 && sample.text == "1" {
+				t.Fatalf("%v follows the change that arrived at %d ms", sample, arrivalMs)
+			}
+		}
+	}
+}
+
+func TestLateChangeWithdrawsTheValuesThatEndedBadStatuses(t *testing.T) {
+	for _, statusDelayMs := range []int64{0, 2000} {
+		s := newScriptedServer(t, 0)
+		s.publish(100, 100, false, [2]int64{10, 1})
+		s.keepAlive(200, 9900)
+		for _, badMs := range []int64{10_000, 30_000} {
+			status := &ua.DataValue{
+				Status: ua.StatusBadNoCommunication, SourceTimestamp: time.UnixMilli(noonMs + badMs - statusDelayMs),
+			}
+			s.state.addNotification(0, status, status,
+				publishTimes{clock: &s.state.clock, previousMs: s.state.publishMs, publishMs: noonMs + badMs})
+			s.keepAlive(badMs, badMs+900)
+			s.publish(badMs+1000, badMs+1000, false, [2]int64{10, 1})
+			s.keepAlive(badMs+1100, badMs+19_900)
+		}
+		s.publish(50_000, 50_000, false, [2]int64{3000, 2})
+		for _, sample := range s.getSamples("a") {
+			if sample.timeMs >= noonMs+3000 && sample.text == "1" {
+				t.Fatalf("%v follows the change, with a status that is %d ms late", sample, statusDelayMs)
+			}
+		}
+	}
+}

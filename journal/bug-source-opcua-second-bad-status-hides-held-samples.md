@@ -1,0 +1,15 @@
+# A second bad OPC UA status hid held samples from a late change
+
+**Found by:** an independent test of the connectors.
+
+**Symptom:** A tag failed twice and returned with its old value. A backlog then brought an earlier change, and over 30
+held samples after it stayed good.
+
+**Cause:** Each failure overwrote the times from before the previous one. A restored value, and a status that arrived
+late, bypassed these lists.
+
+**Fix:** The times are collected over all failures and sessions, also in a correction.
+
+**Test:** `TestLateChangeWithdrawsTheValuesThatEndedBadStatuses`.
+
+**Cost:** None.
