@@ -21,6 +21,8 @@ type AlarmTransition struct {
 // AlarmJournal is what the site has recorded for one rule on one stream.
 type AlarmJournal struct {
 	Rule AlarmRule
+	// Edits follow Rule, in their order.
+	Edits []AlarmEdit
 	// Every excursion that starts from GuardedFromMs on must have an alarm.
 	GuardedFromMs int64
 	// Transitions is in the journal's order. IsRemoved means that a removal of the alarm follows the last one.
@@ -46,9 +48,15 @@ type alarmCheck struct {
 	raises, clears []delayEnd
 }
 
+func (c *alarmCheck) setReadings(readings []ruleReading, rule *AlarmRule) {
+	c.readings = readings
+	c.raises = listDelayEnds(readings, rule.OnDelayMs, func(r *ruleReading) bool { return r.isAbove })
+	c.clears = listDelayEnds(readings, rule.OffDelayMs, func(r *ruleReading) bool { return r.isClear })
+}
+
 func (c *alarmCheck) fail(format string, arguments ...any) {
-	c.reportViolation(&c.violations.AlarmViolations, "the alarm of %s under %+v: "+format,
-		append([]any{c.name, c.Rule}, arguments...)...)
+	c.reportViolation(&c.violations.AlarmViolations, "the alarm of %s under %+v and the edits %v: "+format,
+		append([]any{c.name, c.Rule, c.Edits}, arguments...)...)
 }
 
 // checkAlarms requires that the readings justify each transition, that each excursion raises
@@ -56,11 +64,10 @@ func (c *alarmCheck) fail(format string, arguments ...any) {
 func (c *Checker) checkAlarms(
 	stream Stream, truth *Truth, history []Sample, journal *AlarmJournal,
 ) (excursionCount int64) {
-	readings := c.listRuleReadings(truth, stream.Channel, history, journal)
-	check := alarmCheck{
-		Checker: c, AlarmJournal: journal, name: lazyStreamName{c, stream}, readings: readings,
-		raises: listDelayEnds(readings, journal.Rule.OnDelayMs, func(r *ruleReading) bool { return r.isAbove }),
-		clears: listDelayEnds(readings, journal.Rule.OffDelayMs, func(r *ruleReading) bool { return r.isClear }),
+	check := alarmCheck{Checker: c, AlarmJournal: journal, name: lazyStreamName{c, stream}}
+	check.setReadings(c.listRuleReadings(truth, stream.Channel, history, journal), &journal.Rule)
+	if len(journal.Edits) > 0 {
+		check.applyEdits(truth, stream.Channel, history)
 	}
 	raises := check.locateTransitions()
 	// Only a fault that can destroy rows leaves their order unknown.
@@ -98,7 +105,7 @@ func (c *alarmCheck) locateTransitions() (raises []locatedRaise) {
 			c.fail("the readings do not justify %+v", event)
 		case event.IsRaised:
 			raises = append(raises, locatedRaise{event.TimeMs, indexes, event.MayBeRepeat})
-		case len(indexes) == 1:
+		case len(indexes) == 1 && !c.readings[indexes[0]].isReevaluated:
 			c.clears[indexes[0]].isCertain = true
 		}
 	}
@@ -123,7 +130,7 @@ func (c *alarmCheck) mayClear(index int) bool {
 
 // checkRepeats requires a possible clear between any two raises.
 func (c *alarmCheck) checkRepeats(raises []locatedRaise) {
-	periods := c.numberPeriods(c.mayClear)
+	periods := c.numberPeriods(func(index int) bool { return c.mayClear(index) || c.readings[index].isExcluded })
 	candidates := make([][]int, len(raises))
 	for index, raise := range raises {
 		for _, readingIndex := range raise.indexes {
@@ -137,7 +144,9 @@ func (c *alarmCheck) checkRepeats(raises []locatedRaise) {
 
 // checkExcursions requires a raise of its own between any two certain clears that have a certain raise between them.
 func (c *alarmCheck) checkExcursions(raises []locatedRaise) (excursionCount int64) {
-	periods := c.numberPeriods(func(index int) bool { return c.clears[index].isCertain })
+	periods := c.numberPeriods(func(index int) bool {
+		return c.clears[index].isCertain || c.readings[index].isExcluded && c.readings[index].isCertain
+	})
 	raisesByPeriod := map[int][]int{}
 	for index, raise := range raises {
 		for _, readingIndex := range raise.indexes {

@@ -13,15 +13,21 @@ const staleMarginMs = 100
 // ruleReading is a reading as a rule sees it, with the step to the next one that the device wrote.
 type ruleReading struct {
 	timeMs                  int64
+	number                  float64
 	isAbove, isClear, isBad bool
 	// isCertain means that the site has the reading, with the rule's guards.
 	isCertain bool
+	// mayBeLost is that of writtenReading.
+	mayBeLost bool
 	// minHoldMs and maxHoldMs limit what the step adds to a delay.
 	minHoldMs, maxHoldMs int64
 	// mayRestart and mustRestart say whether the step restarts a delay.
 	mayRestart, mustRestart bool
 	// isBeforeRemoval means that the channel then left the channel list, which removes its alarm.
 	isBeforeRemoval bool
+	// isReevaluated means that the rule is that of a later edit. isExcluded means that it does not select the stream,
+	// which ends an excursion.
+	isReevaluated, isExcluded bool
 }
 
 // writtenReading is a reading and whether history holds it.
@@ -114,6 +120,7 @@ func (c *Checker) listRuleReadings(truth *Truth, channel int, history []Sample, 
 		r := &readings[index]
 		*r = ruleReading{
 			timeMs: current.timeMs, isBad: !isGood, isAbove: isGood && number > journal.Rule.Threshold,
+			number: number, mayBeLost: current.mayBeLost,
 			isClear:   isGood && number <= journal.Rule.ClearThreshold,
 			isCertain: current.isReceived && current.timeMs >= journal.GuardedFromMs,
 		}

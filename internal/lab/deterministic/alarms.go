@@ -73,7 +73,10 @@ func (s *simulation) logAlarms(site *twin.Site) (counts AlarmCounts, err error) 
 		}
 	}
 	events = expandSummaries(append(events, site.ListOpenAlarmSummaries()...))
-	type pointKey struct{ rule, device string }
+	rules, edits, err := s.listAlarmEdits(events)
+	if err != nil {
+		return counts, err
+	}
 	journals := map[pointKey]check.AlarmJournal{}
 	markedTimesMs := map[pointKey][]int64{}
 	for _, event := range events {
@@ -99,10 +102,11 @@ func (s *simulation) logAlarms(site *twin.Site) (counts AlarmCounts, err error) 
 		journals[key] = journal
 	}
 	for deviceIndex, device := range s.devices {
-		for _, rule := range s.alarmRules {
+		for _, rule := range rules {
 			if channel, found := device.schema.FindChannel(rule.Channel); found {
-				journal := journals[pointKey{rule.Name, device.name}]
-				journal.Rule = rule.Checked
+				key := pointKey{rule.Name, device.name}
+				journal := journals[key]
+				journal.Rule, journal.Edits = rule.Checked, edits[key]
 				s.checker.LogAlarms(check.Stream{Device: deviceIndex, Channel: channel}, journal)
 			}
 		}

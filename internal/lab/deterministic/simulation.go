@@ -53,8 +53,9 @@ type Options struct {
 	ModelChanges []ModelChange
 	// Training is nil if the site trains no model.
 	Training *Training
-	// Alarms, unless it is zero, puts an alarm rule on every stream.
-	Alarms truth.AlarmLevel
+	// Alarms, unless it is zero, puts an alarm rule on every stream. AlarmEdits follow during the workload.
+	Alarms     truth.AlarmLevel
+	AlarmEdits []AlarmEdit
 	// InitialReplicaClockOffset is the error of every replica's wall clock from its first start. A clock_step of
 	// replica:all repairs it.
 	InitialReplicaClockOffset time.Duration
@@ -220,6 +221,7 @@ func (s *simulation) runWorkload(ctx context.Context) (Result, error) {
 	s.createClients(duration)
 	s.scheduleEvents()
 	s.scheduleModelChanges()
+	s.scheduleAlarmEdit(0)
 	if err := s.runUntil(ctx, "finish", never, func() bool { return s.now >= s.start+duration }); err != nil {
 		return Result{}, err
 	}

@@ -1,0 +1,57 @@
+package deterministic
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/lab/truth"
+	"twinsync.example/twinsync/internal/lab/workload"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+func TestRuleEditsUnderRandomFaults(t *testing.T) {
+	for offset := range (*seedCount + 5) / 6 {
+		runAlarmSeed(t, *firstSeed+offset, addAlarmEdits)
+	}
+}
+
+// addAlarmEdits adds up to three edits, half of them in an outage. Each changes the thresholds of some rules, restricts
+// others to one device, and creates further ones.
+func addAlarmEdits(options *Options) {
+	addDeviceActions(options)
+	random, scenario := rand.New(rand.NewPCG(options.Seed, 5)), &options.Scenario
+	options.InitialReplicaClockOffset, scenario.SourceSkewS = 0, 0
+	// The rules need the room of the other guards.
+	scenario.Events = slices.DeleteFunc(scenario.Events, func(event workload.Event) bool {
+		return event.StartsEpoch() || event.Action == workload.ActionClockStep ||
+			event.Action == ActionStepSourceClock || event.Action == workload.ActionGuards
+	})
+	var atS workload.Seconds
+	for range 1 + random.IntN(3) {
+		atS += workload.Seconds(1 + 8*random.Float64())
+		edit := AlarmEdit{At: atS.Duration()}
+		level := truth.AlarmLevel{Quantile: choose(random, 0.3, 0.5, 0.9), DeviceCount: 1}
+		for index, rule := range expect.Must(truth.ListAlarmRules(options.Workload, siteName, "rule-", level)) {
+			if index > 0 && random.IntN(4) == 0 {
+				continue
+			}
+			rule.Name = choose(random, "", "", "new-") + rule.Name
+			device := choose(random, "*", "*", choose(random, options.Workload.Devices...).Name)
+			rule.Condition = strings.Replace(rule.Condition, "*", device, 1)
+			rule.OnDelay = choose(random, rule.OnDelay, 0, time.Second)
+			rule.Checked.OnDelayMs = rule.OnDelay.Milliseconds()
+			edit.Rules = append(edit.Rules, rule)
+		}
+		options.AlarmEdits = append(options.AlarmEdits, edit)
+		if random.IntN(2) == 0 {
+			leadS := min(atS, workload.Seconds(8*random.Float64()))
+			scenario.Events = append(scenario.Events, workload.Event{
+				AtS: atS - leadS, Action: workload.ActionLinkDown, ForS: new(leadS + workload.Seconds(5*random.Float64())),
+			})
+		}
+	}
+	slices.SortStableFunc(scenario.Events, compareStarts)
+}
