@@ -10,7 +10,7 @@ import (
 )
 
 // Control is a payload of the control segment: *Register, *SchemaUpload, *LostRange, *Checkpoint, *Restart,
-// *Keepalive or *RefusedRows.
+// *Keepalive, *RefusedRows or *SpoolEnd.
 type Control interface {
 	// Append appends the versioned encoding that ParseControl reads.
 	Append(dst []byte) []byte
@@ -24,6 +24,7 @@ const (
 	kindRestart
 	kindKeepalive
 	kindRefusedRows
+	kindSpoolEnd
 )
 
 // MaxEarlierBootCount limits Register.EarlierBoots.
@@ -204,6 +205,8 @@ func ParseControl(payload []byte) (Control, error) {
 		message = &Keepalive{}
 	case kindRefusedRows:
 		message = new(ReadRefusedRows(reader))
+	case kindSpoolEnd:
+		message = &SpoolEnd{End: ReadRowPosition(reader), TimeMs: reader.ReadVarint()}
 	default:
 		reader.Fail(fmt.Errorf("kind %d is unknown", kind))
 	}

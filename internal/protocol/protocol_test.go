@@ -27,6 +27,7 @@ func listTestControls(t testing.TB) []Control {
 		&Register{StartTimes: StartTimes{EarlierRowsLastMs: 1 << 41, FirstRowMs: 7}},
 		&Checkpoint{TimestampScope: 3, EndIndex: 1 << 40, BootCount: 2, TimeMs: 1 << 41},
 		&Register{CleanFromCount: 300},
+		&SpoolEnd{End: RowPosition{BootCount: 2, Index: 300}, TimeMs: 1_800_000_000_000},
 		&RefusedRows{
 			Start: RowPosition{1, 2}, LaneEnds: [schema.PriorityCount]RowPosition{1: {3, 4}}, FromMs: 5, ToMs: 1 << 41,
 			SchemaHash: uploaded.Hash, Channels: rangeset.Set{{Start: 1, End: 3}, {Start: 7, End: 8}},

@@ -48,6 +48,8 @@ type control struct {
 	activeAt     time.Duration
 	keepaliveEnd uint64
 	refused      refusedRowsState
+	// spoolEndAt is when a SpoolEnd was last sent, or not needed.
+	spoolEndAt time.Duration
 	modelState
 }
 
@@ -94,6 +96,7 @@ func (s *Sender) updateControl(now time.Duration) {
 	s.sendCheckpoint(now)
 	s.sendKeepalive(now)
 	s.sendRefusedRows(now)
+	s.sendSpoolEnd(now)
 	// Each incarnation sends all of them, so none needs a confirmation and a restored twin gets them again.
 	timesMs := s.spool.ListRestartTimes()
 	for index := len(timesMs); index > 0 && timesMs[index-1] != c.restartMs; index-- {

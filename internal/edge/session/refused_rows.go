@@ -4,10 +4,14 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/base/rangeset"
+	"twinsync.example/twinsync/internal/protocol"
 )
 
 // refusedRowsInterval is how long backfill has to deliver rows with refused timestamps before their times are stated.
 const refusedRowsInterval = 2 * time.Second
+
+// spoolEndInterval is below the minute within which an alarm rule covers a stream whose clock is behind.
+const spoolEndInterval = 30 * time.Second
 
 // refusedRowsState holds spool indexes. The rows before statedEnd need no statement any more, and those before
 // sealedEnd get one at dueAt.
@@ -29,4 +33,21 @@ func (s *Sender) sendRefusedRows(now time.Duration) {
 		s.sendControl(now, &rows)
 	}
 	r.statedEnd, r.sealedEnd, r.dueAt = r.sealedEnd, s.spool.SealRefusedRows(), now+refusedRowsInterval
+}
+
+// sendSpoolEnd relates positions to cluster time, for as long as no live row follows a lane's refused ones.
+func (s *Sender) sendSpoolEnd(now time.Duration) {
+	c, isNeeded := &s.control, false
+	for priority := range s.lanes {
+		isNeeded = isNeeded || s.lanes[priority].refusedEnd > s.lanes[priority].sent.Rows.End
+	}
+	if !isNeeded {
+		c.spoolEndAt = now
+	} else if now-c.spoolEndAt >= spoolEndInterval && s.timeline.mapped {
+		c.spoolEndAt = now
+		s.sendControl(now, &protocol.SpoolEnd{
+			End:    protocol.RowPosition{BootCount: s.spool.Identity().BootCount, Index: s.spool.EndIndex()},
+			TimeMs: s.timeline.getLowerMs(now),
+		})
+	}
 }

@@ -30,3 +30,23 @@ func TestRefusedTimestampIsStatedOnlyIfItWaitsForBackfill(t *testing.T) {
 		expect.Equal(t, "stated times", stated, expected)
 	}
 }
+
+func TestSpoolEndIsStatedUntilALiveRowFollowsTheRefusedOnes(t *testing.T) {
+	h := newLiveHarness(t)
+	write := h.write
+	h.write = nil
+	h.run(time.Minute)
+	expect.Equal(t, "statements without a refused row", len(h.shore.SpoolEnds), 0)
+	writtenMs := h.getTrueMs()
+	err := h.sender.WriteAt(h.now, h.getWallMs(), writtenMs-3600_000, []schema.Quality{schema.Good, 3: schema.Absent},
+		make([]schema.Value, len(testChannels)))
+	expect.Equal(t, "whether the timestamp is refused", errors.Is(err, ErrTimestampBackward), true)
+	h.run(40 * time.Second)
+	if ends := h.shore.SpoolEnds; len(ends) != 1 || ends[0].End.Index != h.sender.spool.EndIndex() ||
+		ends[0].TimeMs <= writtenMs || ends[0].TimeMs > h.getTrueMs() {
+		t.Fatalf("the statements are %+v, expected one after %d with the spool's end", ends, writtenMs)
+	}
+	h.write = write
+	h.run(time.Minute)
+	expect.Equal(t, "statements after live rows", len(h.shore.SpoolEnds), 1)
+}

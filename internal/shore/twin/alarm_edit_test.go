@@ -79,18 +79,22 @@ func TestDelayOfAnEditedRuleRestartsAtAGap(t *testing.T) {
 	o.expectEvents()
 }
 
+func (o *orderFixture) backfillRefusedRow(index uint64, timeMs int64, number float64) {
+	segment := o.startBackfill(o.device)
+	segment.nextRows = schema.FrameRows{IsStated: true, Start: index, End: index + 1}
+	message := segment.encodeNumber(timeMs, number)
+	frame := message.Payload[len(segment.header.Append(nil)):]
+	segment.header.TimestampScope = 1
+	message.Payload = append(protocol.AppendRowTags(segment.header.Append(nil), []protocol.RowTag{{Index: index}}),
+		frame...)
+	o.save(message)
+}
+
 func TestFutureTimestampMovesNoLaterReadingPastAnEdit(t *testing.T) {
 	o := newOrderFixture(t, 0)
 	o.advance(30_000)
 	o.setCondition("speed > 30")
-	segment := o.startBackfill(o.device)
-	segment.nextRows = schema.FrameRows{IsStated: true, Start: 11, End: 12}
-	message := segment.encodeNumber(startMs+hourMs, 10)
-	frame := message.Payload[len(segment.header.Append(nil)):]
-	segment.header.TimestampScope = 1
-	message.Payload = append(protocol.AppendRowTags(segment.header.Append(nil), []protocol.RowTag{{Index: 11}}),
-		frame...)
-	o.save(message)
+	o.backfillRefusedRow(11, startMs+hourMs, 10)
 	o.backfill(o.device, startMs+1200, startMs+1300, 25)
 	o.expectEvents("raised 1200")
 }
@@ -121,4 +125,19 @@ func TestNewRuleIgnoresEarlierLiveFramesOfAStreamThatWasNeverLive(t *testing.T) 
 	segment.nextRows = schema.FrameRows{IsStated: true, End: 1}
 	f.save(segment.encodeNumber(f.nowMs-10_000, 25))
 	expect.Equal(t, "unacknowledged", f.getAlarm("a", "overspeed").IsUnacknowledged, false)
+}
+
+func TestEditCoversRefusedRowsFromAStatedSpoolEndOn(t *testing.T) {
+	o := newOrderFixture(t, 0)
+	o.advance(10_000)
+	o.setCondition("speed > 15")
+	o.advance(30_000)
+	o.apply(o.device.encodeControl(&protocol.SpoolEnd{
+		End: protocol.RowPosition{BootCount: o.device.register.BootCount, Index: 15}, TimeMs: o.nowMs,
+	}))
+	o.save(o.live.encodeTimes())
+	for offset, number := range []float64{18, 10, 25, 10, 18} {
+		o.backfillRefusedRow(uint64(11+offset), startMs-hourMs+int64(offset), number)
+	}
+	expect.Equal(t, "raises", o.listEventTimes("raised"), []int64{2 - hourMs, 4 - hourMs})
 }

@@ -159,6 +159,13 @@ func (s *Site) settleAlarms(device *deviceState, end position.Position) {
 	}
 }
 
+// applySpoolEnd tells the alarms which rows follow the edits of their rules.
+func (s *Site) applySpoolEnd(device *deviceState, incarnation uint64, stated *protocol.SpoolEnd) {
+	if device.alarms != nil && device.isOwner(incarnation) {
+		device.alarms.AddSpoolEnd(device.locateRow(&device.owner, stated.End), min(stated.TimeMs, s.timeMs))
+	}
+}
+
 // advanceAlarms follows the entry's frames.
 func (s *Site) advanceAlarms() {
 	if s.alarms.IsIdle() {

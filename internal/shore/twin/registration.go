@@ -93,6 +93,8 @@ func (s *Site) applyControl(device *deviceState, index int) {
 		s.applyLoss(device, message.Segment.Incarnation, control)
 	case *protocol.RefusedRows:
 		device.addRefusedRows(message.Segment.Incarnation, control)
+	case *protocol.SpoolEnd:
+		s.applySpoolEnd(device, message.Segment.Incarnation, control)
 	case *protocol.Restart:
 		// Nothing precedes a device's first start, and a restart costs a rebuild of its rollups.
 		if len(device.former) > 0 || device.owner.BootCount > 1 {

@@ -44,6 +44,7 @@ type Shore struct {
 	Lost         []protocol.LostRange
 	LastRegister protocol.Register
 	Refused      []protocol.RefusedRows
+	SpoolEnds    []protocol.SpoolEnd
 	Schemas      map[schema.Hash]*schema.Schema
 
 	registered map[uint64]schema.Hash
@@ -164,6 +165,9 @@ func (s *Shore) applyControl(incarnation uint64, payload []byte) (lan.Message, e
 		return nil, nil
 	case *protocol.RefusedRows:
 		s.Refused = append(s.Refused, *control)
+		return nil, nil
+	case *protocol.SpoolEnd:
+		s.SpoolEnds = append(s.SpoolEnds, *control)
 		return nil, nil
 	case *protocol.LostRange:
 		s.Lost = append(s.Lost, *control)

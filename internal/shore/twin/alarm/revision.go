@@ -192,17 +192,32 @@ func (p *point) locateEdits(frame *Frame, hasVersion5 bool) {
 			writtenMs = max(writtenMs, timeMs)
 		}
 	}
+	p.endFormerRules(frame.Positions.End, writtenMs)
+}
+
+// AddSpoolEnd gives an end to former revisions. The rows from end on were written after cluster time writtenMs.
+func (d *Device) AddSpoolEnd(end position.Position, writtenMs int64) {
+	for _, p := range d.points {
+		// A source can deliver a reading after its timestamp.
+		p.endFormerRules(end, writtenMs-p.staleAfterMs)
+	}
+}
+
+func (p *point) endFormerRules(end position.Position, writtenMs int64) {
 	for index := range p.formerRules {
 		if former := &p.formerRules[index]; !former.hasEnd() && former.untilMs < writtenMs {
-			former.end = frame.Positions.End
+			former.end = end
 		}
 	}
 }
 
 // releaseFormerRules frees the former revisions of p whose readings are all evaluated.
 func (d *Device) releaseFormerRules(p *point) {
-	for len(p.formerRules) > 0 && p.formerRules[0].hasEnd() &&
-		(p.timeline == nil || !d.settled.IsBefore(p.formerRules[0].end)) {
+	for len(p.formerRules) > 0 && p.formerRules[0].hasEnd() {
+		end := p.formerRules[0].end
+		if (p.timeline != nil || p.end.IsBefore(end) && d.engine.hasVersion5) && d.settled.IsBefore(end) {
+			return
+		}
 		// A revision without a rule has no guards. The request also removes an excluded point.
 		d.needsDirective = d.needsDirective || p.formerRules[0].rule != nil || p.isExcluded || !d.engine.hasVersion4
 		p.formerRules = slices.Delete(p.formerRules, 0, 1)
