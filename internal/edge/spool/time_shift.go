@@ -76,6 +76,7 @@ func (s *Spool) ShiftProvisionalTimes(now time.Duration, nowMs, shiftMs int64) e
 // estimateEarlierShifts returns a shift for each earlier run without one, oldest first. Such a run
 // is one scope. This run began at startMs, and its clock needed ownShiftMs.
 func (s *Spool) estimateEarlierShifts(startMs, ownShiftMs int64) (estimates []timeShift) {
+	hasDamagedHeader := slices.ContainsFunc(s.files, func(f *file) bool { return f.createdAt == unknownUptime })
 	for _, files := range slices.Backward(s.listUnshiftedRuns()) {
 		firstMs, endMs, found := s.readTimes(files)
 		var shiftMs int64
@@ -91,6 +92,10 @@ func (s *Spool) estimateEarlierShifts(startMs, ownShiftMs int64) (estimates []ti
 		var duration time.Duration
 		for _, f := range files {
 			duration += max(f.sealedAt-max(f.createdAt, 0), 0)
+		}
+		if hasDamagedHeader {
+			// The uptimes are then only limits, and can span earlier runs.
+			duration = time.Duration(min(duration.Milliseconds(), max(endMs-firstMs, 0))) * time.Millisecond
 		}
 		startMs -= duration.Milliseconds()
 		if found && !clock.IsFuture(startMs, firstMs+shiftMs) {

@@ -18,6 +18,13 @@ func TestRuleEditsUnderRandomFaults(t *testing.T) {
 	}
 }
 
+func TestRuleEditsUnderRandomFaultsThatOnceFailed(t *testing.T) {
+	// In 12 and 297 an estimate meets a damaged header. In 21 and 70 an edit's raise meets an excursion in transit.
+	for _, seed := range []uint64{12, 21, 70, 297} {
+		runAlarmSeed(t, seed, addAlarmEdits)
+	}
+}
+
 // addAlarmEdits adds up to three edits, half of them in an outage. Each changes the thresholds of some rules, restricts
 // others to one device, and creates further ones.
 func addAlarmEdits(options *Options) {
