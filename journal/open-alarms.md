@@ -2,7 +2,6 @@
 
 ## Open
 
-- **A re-added device** can repeat alarms after a restore if its lane had pending rows at the removal.
 - **A change of leader** keeps only each alarm's last raise and those of the last 10 minutes, if only the former leader
   had failed to reach Alertmanager. The position of each Alertmanager would have to be replicated.
 - **A planned device that has not registered** since the twins started empty gets no `device` alarm. An audit with

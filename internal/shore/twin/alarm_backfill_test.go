@@ -257,10 +257,9 @@ func TestReaddedDeviceWithPendingRowsRepeatsNoAlarmInItsRefill(t *testing.T) {
 	o.advance(5000)
 	o.applyInput(Input{Removals: [][]byte{(&Removal{Generation: 3}).Append(nil)}})
 	o.backfill(o.device, startMs+2100, startMs+3100, 25)
-	if raises := o.listEventTimes("raised"); !slices.Equal(raises, []int64{2100, 2100}) {
-		t.Fatalf("the raises are %v; if the known bug is fixed, make this an ordinary test of [2100]", raises)
-	}
-	t.Skip("known bug: the excursion is raised twice")
+	o.backfill(o.device, startMs+3100, startMs+4500, 10)
+	o.backfill(o.device, startMs+4500, startMs+4700, 25)
+	expect.Equal(t, "raises", o.listEventTimes("raised"), []int64{2100, 4500})
 }
 
 func TestPlannedDeviceThatNeverRegistersGetsADeviceAlarm(t *testing.T) {

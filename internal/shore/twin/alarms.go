@@ -107,14 +107,30 @@ func (s *Site) bindFormerLane(device *deviceState, message *protocol.Message) (l
 	return lacksGuards
 }
 
+// findPendingRows returns alarm.Frame.PendingRows for the next frame of source, which the ledger does not have yet.
+func (d *deviceState) findPendingRows(source *segment, parameters *schema.Parameters) position.Range {
+	if d.alarms == nil || !source.span.IsBackfill {
+		return position.Range{}
+	}
+	pending := d.lanes[source.span.Priority].ledger.GetPending().Intersect(position.Range{
+		Start: source.boot.WithIndex(parameters.Rows.Start), End: source.boot.WithIndex(parameters.Rows.End),
+	})
+	if len(pending) == 0 {
+		return position.Range{}
+	}
+	return position.Range{Start: pending[0].Start, End: pending[len(pending)-1].End}
+}
+
 // evaluateAlarms passes w.rows, the frame that payload has decoded to, to the device's alarms. It precedes
 // applyLiveRows, which removes late samples.
-func (w *worker) evaluateAlarms(device *deviceState, source *segment, payload []byte, parameters *schema.Parameters) {
+func (w *worker) evaluateAlarms(
+	device *deviceState, source *segment, payload []byte, parameters *schema.Parameters, pendingRows position.Range,
+) {
 	span := &source.span
 	frame := alarm.Frame{
 		Schema: span.Schema, Priority: span.Priority, Rows: &w.rows, Parameters: parameters,
 		TimestampScope: span.TimestampScope, Positions: w.positions, Ledger: &device.lanes[span.Priority].ledger,
-		IsLive: device.isLive(source), TimeMs: w.site.timeMs,
+		IsLive: device.isLive(source), TimeMs: w.site.timeMs, PendingRows: pendingRows,
 	}
 	if lineage := device.owner.lineage; lineage > 1 && device.lineages.GetLastSharedCount(lineage) > 0 {
 		frame.SenderStart = device.getOwnerStart()

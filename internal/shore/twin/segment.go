@@ -130,9 +130,10 @@ func (w *worker) applyMessage(device *deviceState, index int) bool {
 	w.writer.AppendFrame(&target.span, target.decoder.MakeSelfContained(frame), w.rows.Times)
 	target.span.RecordArrival(w.rows.Times, w.site.timeMs)
 	w.countExpiredReadings(device)
+	pendingRows := device.findPendingRows(target, &parameters)
 	w.positions = w.countRows(device, target, frame, &parameters)
 	if device.alarms != nil {
-		w.evaluateAlarms(device, target, frame, &parameters)
+		w.evaluateAlarms(device, target, frame, &parameters, pendingRows)
 	}
 	if device.isLive(target) {
 		w.applyLiveRows(device, target, parameters, &w.site.entry.outcomes[index])

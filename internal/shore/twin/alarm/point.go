@@ -38,7 +38,7 @@ type point struct {
 	// joined is the part without a raise of the last excursion that spans a restart, or nil. Its key is from before
 	// that restart. Rows that a newer copy of the disk has there can show it to be an excursion of its own.
 	joined *decision
-	// priorMs is the timestamp up to which all readings were saved before the point existed, or 0.
+	// priorMs is the timestamp up to which all readings but pending ones were saved before the point existed, or 0.
 	priorMs int64
 	// silencedMs is the cluster time at which the alarm was last shelved or suppressed.
 	silencedMs int64
@@ -241,7 +241,7 @@ func (e *evaluation) start(value *LiveValue, nowMs int64) {
 	if value.End.Lineage != 0 {
 		e.end = value.End
 	}
-	if !value.HasPendingRows && e.recorder.engine.isUpgraded {
+	if !value.HasPendingRows && e.recorder.engine.isUpgraded || e.recorder.engine.hasVersion5 {
 		e.priorMs = value.TimeMs
 	}
 	e.adoptValue(value, nowMs)

@@ -31,6 +31,8 @@ type Frame struct {
 	// UnexpectedRows covers the rows of the frame that an earlier spool has lost or never had.
 	SenderStart    position.Position
 	UnexpectedRows position.Range
+	// PendingRows covers the rows of a backfill frame that were pending until it came.
+	PendingRows position.Range
 	// IsLive means that the frame updates live values, so Schema is the device's present channel list.
 	IsLive bool
 	// TimeMs is the cluster time of the log entry.
@@ -83,6 +85,13 @@ func (f *Frame) findAcceptedMs(startRow, column int) int64 {
 		}
 	}
 	return 0
+}
+
+// findRowIndexes returns the indexes in f.Rows, from first up to end, that can lie in rows. They can exceed the table.
+func (f *Frame) findRowIndexes(rows position.Range) (first, end int) {
+	// A position has at most one row, and a second one that is tagged.
+	first = len(f.Rows.Times) - len(f.Tags) - int(f.Positions.End.Index-rows.Start.Index)
+	return first, len(f.Tags) + int(rows.End.Index-f.Positions.Start.Index)
 }
 
 // findTag returns the tag of row, or nil.

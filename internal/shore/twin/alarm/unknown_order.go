@@ -151,9 +151,7 @@ func (f *Frame) selectSamples(rows position.Range, column int, afterMs int64) *s
 		Width: 1, Times: f.Rows.Times, Qualities: make([]schema.Quality, count), Values: make([]schema.Value, count),
 		Bounds: make([]float64, count),
 	}
-	// A position has at most one row, and a second one that is tagged.
-	first := count - len(f.Tags) - int(f.Positions.End.Index-rows.Start.Index)
-	end := len(f.Tags) + int(rows.End.Index-f.Positions.Start.Index)
+	first, end := f.findRowIndexes(rows)
 	for row := max(first, 0); row < min(end, count); row++ {
 		if sample := f.getSample(row, column); sample.TimeMs > afterMs {
 			selected.Qualities[row], selected.Values[row] = sample.Quality, sample.Value
