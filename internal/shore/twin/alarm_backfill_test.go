@@ -273,3 +273,20 @@ func TestPlannedDeviceThatNeverRegistersGetsADeviceAlarm(t *testing.T) {
 	}
 	t.Skip("known bug: device b has no alarm")
 }
+
+func TestBoundOfARaiseContainsItsReadingIfTheDelaySpansAGap(t *testing.T) {
+	// The live readings alone are shorter than the delay, or raise the alarm before backfill corrects it.
+	for _, liveCount := range []int{9, 15} {
+		o := newOrderFixture(t, time.Second)
+		o.advance(700)
+		o.reconnect()
+		for index := range liveCount {
+			o.runNumber(30+10*float64(index), tickMs*time.Millisecond, o.live)
+		}
+		o.backfill(o.device, startMs+1100, startMs+1900, 30)
+		if raise := o.getAlarm("a", "overspeed").Raise; raise.TimeMs != startMs+2100 ||
+			raise.Value-raise.Bound > 60 || raise.Value+raise.Bound < 60 || raise.Value-raise.Bound <= 20 {
+			t.Errorf("the raise is %+v, expected the reading 60 at %d", raise, startMs+2100)
+		}
+	}
+}

@@ -141,3 +141,18 @@ func TestEditCoversRefusedRowsFromAStatedSpoolEndOn(t *testing.T) {
 	}
 	expect.Equal(t, "raises", o.listEventTimes("raised"), []int64{2 - hourMs, 4 - hourMs})
 }
+
+func TestNewRuleCoversBackfillWithAClockBehindAfterALaterRowOfAnotherLane(t *testing.T) {
+	f, _ := newAlarmFixture(t, overspeedRule)
+	o := &orderFixture{fixture: f, device: newTestDevice(t, "a", newTestChannels())}
+	o.device.register.BootNonce = 1
+	other := o.device.startSegment(schema.Low, false)
+	other.nextRows = schema.FrameRows{IsStated: true, End: 3}
+	o.save(other.encodeNumber(o.nowMs, 0))
+	segment := o.startBackfill(o.device)
+	for index, number := range []float64{25, 10, 10, 25} {
+		segment.nextRows = schema.FrameRows{IsStated: true, Start: uint64(index), End: uint64(index + 1)}
+		o.save(segment.encodeNumber(startMs-hourMs+int64(index), number))
+	}
+	expect.Equal(t, "raises", o.listEventTimes("raised"), []int64{3 - hourMs})
+}

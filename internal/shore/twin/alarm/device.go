@@ -19,6 +19,10 @@ type Device struct {
 	firstSender position.Position
 	// retiredBefore follows the last row that can have a reading of a retired point.
 	retiredBefore position.Position
+	// coveredFrom, unless it is zero, precedes only rows that were written after createdMs, the latest creation of a
+	// point's rule.
+	coveredFrom position.Position
+	createdMs   int64
 	// points is ordered by channel index and rule name. lanes holds those that take live frames, by priority.
 	points []*point
 	lanes  [schema.PriorityCount][]*point
@@ -57,6 +61,9 @@ func (d *Device) AddFrame(frame *Frame) {
 	hasRows := len(frame.Rows.Times) > 0
 	if frame.IsLive && hasRows {
 		d.heardMs = frame.TimeMs
+		if d.coveredFrom.Lineage == 0 && d.engine.hasVersion5 {
+			d.locateCreation(frame.Positions.End, frame.getNewestMs())
+		}
 	}
 	rows := &frame.Positions
 	if frame.SenderStart.Lineage > d.firstSender.Lineage {
@@ -87,6 +94,7 @@ func (d *Device) AddFrame(frame *Frame) {
 func (d *Device) newEvaluation(p *point) *evaluation {
 	return &evaluation{
 		point: p, recorder: &d.recorder, settled: &d.settled, firstSender: d.firstSender, written: p.channel,
+		coveredFrom: &d.coveredFrom,
 	}
 }
 
@@ -166,6 +174,14 @@ func (d *Device) ListGuardRules(channelIndex int, threshold float64) (names []st
 // setPoints adopts points, which belong to d.schema.
 func (d *Device) setPoints(points []*point) {
 	d.points, d.isChanged = points, true
+	previousMs := d.createdMs
+	d.createdMs = 0
+	for _, p := range points {
+		d.createdMs = max(d.createdMs, p.rule.createdMs)
+	}
+	if d.createdMs > previousMs {
+		d.coveredFrom = position.Position{}
+	}
 	byPriority := make([]*point, 0, len(points))
 	for priority := range d.lanes {
 		start := len(byPriority)

@@ -142,7 +142,9 @@ func (c *coder) codeDevice(d *Device) {
 		if c.version >= 4 {
 			c.codePositions(&d.firstSender)
 		}
-		c.codeRetiredPoints(d)
+		if c.codeRetiredPoints(d); c.version >= 5 {
+			c.codePositions(&d.coveredFrom)
+		}
 	} else {
 		// Version 1 had the installation ID.
 		c.reader.ReadUvarint()

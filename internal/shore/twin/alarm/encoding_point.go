@@ -2,6 +2,7 @@ package alarm
 
 import (
 	"errors"
+	"math"
 	"slices"
 
 	"twinsync.example/twinsync/internal/base/wire"
@@ -93,6 +94,11 @@ func (c *coder) codeRun(r *run) {
 	if r.zone >= zoneClear && !r.isDecided {
 		c.codeVarints(&r.heldMs, &r.startMs, &r.endMs)
 		c.codeFloats(&r.value, &r.bound)
+	}
+	if c.version < 5 {
+		r.low, r.high = math.Inf(1), math.Inf(-1)
+	} else if r.zone == zoneAlarm {
+		c.codeFloats(&r.low, &r.high)
 	}
 }
 

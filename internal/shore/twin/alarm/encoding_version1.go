@@ -2,6 +2,7 @@ package alarm
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"twinsync.example/twinsync/internal/schema"
@@ -36,6 +37,7 @@ func (d *detectorV1) getSummary(lastMs int64) summary {
 	}
 	if d.isTiming {
 		s.tail = run{
+			low: math.Inf(1), high: math.Inf(-1),
 			zone: zoneAlarm, heldMs: lastMs - d.sinceMs + 1, startMs: d.sinceMs, endMs: lastMs,
 			value: d.value, bound: d.bound,
 		}

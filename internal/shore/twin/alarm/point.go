@@ -57,8 +57,8 @@ type evaluation struct {
 	recorder *recorder
 	// written is the channel of the samples, which can be of an earlier channel list.
 	written *schema.Channel
-	// settled is that of the Device.
-	settled *position.Position
+	// settled and coveredFrom are those of the Device.
+	settled, coveredFrom *position.Position
 	// frameStart precedes the rows of the frame.
 	frameStart position.Position
 	// firstSender is that of the Device, and frameTimeMs is Frame.TimeMs.

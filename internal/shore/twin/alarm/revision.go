@@ -197,10 +197,23 @@ func (p *point) locateEdits(frame *Frame, hasVersion5 bool) {
 
 // AddSpoolEnd gives an end to former revisions. The rows from end on were written after cluster time writtenMs.
 func (d *Device) AddSpoolEnd(end position.Position, writtenMs int64) {
+	d.locateCreation(end, writtenMs)
 	for _, p := range d.points {
 		// A source can deliver a reading after its timestamp.
 		p.endFormerRules(end, writtenMs-p.staleAfterMs)
 	}
+}
+
+// locateCreation follows the news that the rows from end on were written after cluster time writtenMs.
+func (d *Device) locateCreation(end position.Position, writtenMs int64) {
+	if d.coveredFrom.Lineage == 0 && writtenMs > d.createdMs {
+		d.coveredFrom = end
+	}
+}
+
+// followsCreation reports whether a reading of the present frame, at timeMs, was written after its rule's creation.
+func (e *evaluation) followsCreation(timeMs int64) bool {
+	return timeMs > e.rule.createdMs || e.coveredFrom.Lineage > 0 && !e.frameStart.IsBefore(*e.coveredFrom)
 }
 
 func (p *point) endFormerRules(end position.Position, writtenMs int64) {

@@ -2,6 +2,7 @@ package alarm
 
 import (
 	"cmp"
+	"math"
 
 	"twinsync.example/twinsync/internal/schema"
 )
@@ -24,6 +25,18 @@ type run struct {
 	heldMs, startMs, endMs int64
 	// value and bound are those of the newest good reading.
 	value, bound float64
+	// low and high enclose the good readings until the decision. low is above high if they are unknown.
+	low, high float64
+}
+
+// encloseReadings gives r a value and a bound that hold for each reading of next until its decision.
+func (r *run) encloseReadings(next *run) {
+	if next.low < next.high {
+		r.value = next.low/2 + next.high/2
+		r.bound = math.Nextafter(max(next.high-r.value, r.value-next.low), math.MaxFloat64)
+	} else if next.low == next.high {
+		r.value, r.bound = next.low, 0
+	}
 }
 
 // interruption is the run that restarts delays where readings can be missing.
@@ -84,9 +97,15 @@ func (e *evaluation) addSample(s *summary, key *sortKey, sample *Sample, z zone)
 	next := reading{sortKey: *key, timeMs: sample.TimeMs, isBad: z == zoneBad}
 	next.revision, next.intervalMs = revision, e.written.Interval.Milliseconds()
 	next.staleAfterMs = getStaleAfterMs(e.written, e.recorder.engine.lagLimits)
+	value, bound := sample.Value.ToFloat(e.written.Kind), sample.getFloatBound(e.written.Kind)
+	low, high := max(value-bound, -math.MaxFloat64), min(value+bound, math.MaxFloat64)
+	if !engine.hasVersion5 {
+		// Another replica can have this reading from a snapshot without the limits.
+		low, high = math.Inf(1), math.Inf(-1)
+	}
 	e.appendRun(s, &next, &run{
 		zone: z, heldMs: 1, startMs: sample.TimeMs, endMs: sample.TimeMs,
-		value: sample.Value.ToFloat(e.written.Kind), bound: sample.getFloatBound(e.written.Kind),
+		value: value, bound: bound, low: low, high: high,
 	})
 	if isExcluded && revision > s.last.revision && engine.hasVersion5 {
 		e.addExclusion(&next.sortKey)
@@ -120,7 +139,10 @@ func (e *evaluation) appendRun(s *summary, first *reading, next *run) {
 			tail.wasSuspended = true
 		}
 		if next.zone == zoneAlarm && next.isDecided && !next.wasSuspended && !tail.isDecided && !first.isBad {
-			e.completeDelay(tail, first)
+			e.completeDelay(tail, first, next)
+		}
+		if !tail.isDecided {
+			tail.low, tail.high = min(tail.low, next.low), max(tail.high, next.high)
 		}
 		tail.heldMs, tail.isDecided = tail.heldMs+next.heldMs, tail.isDecided || next.isDecided
 		if tail.endMs+1 != next.startMs {
@@ -128,6 +150,12 @@ func (e *evaluation) appendRun(s *summary, first *reading, next *run) {
 		}
 		tail.endMs, tail.value, tail.bound = next.endMs, next.value, next.bound
 		tail.isInterruption = next.isInterruption
+		if next.zone == zoneAlarm && next.heldMs > 1 && !tail.isDecided && e.recorder.engine.hasVersion5 {
+			// The delay can end at any reading of next.
+			tail.encloseReadings(next)
+			e.checkDelay(tail, &first.sortKey)
+			tail.value, tail.bound = next.value, next.bound
+		}
 	default:
 		s.startRun(*next)
 	}
@@ -190,12 +218,15 @@ func (e *evaluation) checkDelay(r *run, key *sortKey) {
 	}
 }
 
-// completeDelay decides r, which the readings from first on continue for a whole on delay. Their own decision is later
-// than the true one.
-func (e *evaluation) completeDelay(r *run, first *reading) {
+// completeDelay decides r, which next continues from first on for a whole on delay. Its own decision is later than
+// the true one.
+func (e *evaluation) completeDelay(r *run, first *reading, next *run) {
 	if inForce := e.findRule(first.revision); inForce != nil && r.endMs+1 == first.timeMs {
 		extensionMs := inForce.OnDelay.Milliseconds() + 1
 		r.heldMs, r.endMs = r.heldMs+extensionMs, r.endMs+extensionMs
+		if r.low, r.high = min(r.low, next.low), max(r.high, next.high); e.recorder.engine.hasVersion5 {
+			r.encloseReadings(next)
+		}
 		e.checkDelay(r, &first.sortKey)
 	}
 }

@@ -18,6 +18,9 @@ var derivedFields = []string{
 func isFieldUnused(value reflect.Value, name string) bool {
 	switch value.Type() {
 	case reflect.TypeFor[run]():
+		if name == "low" || name == "high" {
+			return zone(value.FieldByName("zone").Uint()) != zoneAlarm
+		}
 		isTiming := zone(value.FieldByName("zone").Uint()) >= zoneClear && !value.FieldByName("isDecided").Bool()
 		return !isTiming && name != "zone" && name != "isDecided" && name != "isInterruption"
 	case reflect.TypeFor[summary]():

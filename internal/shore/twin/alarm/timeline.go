@@ -98,7 +98,7 @@ func (e *evaluation) addSavedSample(index int, frame *Frame, sample *Sample, row
 		}
 	}
 	isNew := hasPosition && t.spans[index].End.IsBefore(key.end) || !hasPosition && previous.precedes(&key)
-	// Until the stream has a reading, only the timestamp tells whether one is from before the rule or the point.
+	// Until the stream has a reading, one can be from before the rule or the point.
 	isPrior := sample.TimeMs <= e.priorMs && frame.Positions.Start.IsBefore(t.spans[0].End)
 	if isPrior && !frame.PendingRows.IsEmpty() && frame.PendingRows.Start.IsBefore(t.spans[0].End) {
 		first, end := frame.findRowIndexes(frame.PendingRows)
@@ -108,7 +108,7 @@ func (e *evaluation) addSavedSample(index int, frame *Frame, sample *Sample, row
 	if isPrior && e.recorder.engine.hasVersion5 && !t.spans[0].End.IsBefore(key.end) {
 		return
 	}
-	if isNew && (previous.exists() || frame.IsLive || sample.TimeMs > e.rule.createdMs && !isPrior) {
+	if isNew && (previous.exists() || frame.IsLive || e.followsCreation(sample.TimeMs) && !isPrior) {
 		// Only the frame's first sample can follow a gap.
 		if key.isRefused && !frame.Positions.Start.IsBefore(t.spans[index].last.end) {
 			e.hasUnorderedSample = e.hasUnorderedSample || e.followsLossInLiveFrame(&key, frame.Ledger)

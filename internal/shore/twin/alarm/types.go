@@ -10,6 +10,7 @@ import (
 	"math"
 	"slices"
 
+	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin/position"
@@ -75,6 +76,16 @@ func (f *Frame) getSample(row, column int) Sample {
 
 func (f *Frame) getOriginMs(timeMs int64) int64 {
 	return min(timeMs-int64(f.Parameters.ClockErrorMs), f.TimeMs)
+}
+
+// getNewestMs returns the latest timestamp that is not in the future, or 0.
+func (f *Frame) getNewestMs() (newestMs int64) {
+	for _, timeMs := range f.Rows.Times {
+		if !clock.IsFuture(timeMs, f.TimeMs) {
+			newestMs = max(newestMs, timeMs)
+		}
+	}
+	return newestMs
 }
 
 // findAcceptedMs returns the timestamp of the first untagged sample in column from startRow on, or 0.
