@@ -15,7 +15,8 @@ type AlarmEdit struct {
 func (e AlarmEdit) String() string { return fmt.Sprintf("%+v after %d", e.Rule, e.AfterMs) }
 
 // applyEdits replaces the readings and delays of c by those under c.Edits. A reading that can be the fresh live value
-// at a later edit appears again under that edit, as an uncertain one: at its own position, and at each edit up to that one.
+// at a later edit appears again under that edit, as an uncertain one: at its own position, and at each edit up to
+// that one.
 func (c *alarmCheck) applyEdits(truth *Truth, channel int, history []Sample) {
 	edits := append([]AlarmEdit{{AfterMs: math.MinInt64, Rule: &c.Rule}}, c.Edits...)
 	// first holds each reading's own revision, and last the latest one that can evaluate it.
@@ -23,7 +24,8 @@ func (c *alarmCheck) applyEdits(truth *Truth, channel int, history []Sample) {
 	var newestMs int64
 	for index, r := range c.readings {
 		newestMs = max(newestMs, r.timeMs)
-		staleAtMs := r.timeMs + truth.getStaleAfter(channel, r.timeMs, c.options.LagLimits).Milliseconds() + staleMarginMs
+		staleAfter := truth.getStaleAfter(channel, r.timeMs, c.options.LagLimits)
+		staleAtMs := r.timeMs + staleAfter.Milliseconds() + staleMarginMs
 		for revision, edit := range edits {
 			if edit.AfterMs < newestMs {
 				first[index] = revision
@@ -43,7 +45,7 @@ func (c *alarmCheck) applyEdits(truth *Truth, channel int, history []Sample) {
 		readings := c.listRuleReadings(truth, channel, history, &journal)
 		for index := range readings {
 			r := &readings[index]
-			// A live frame at nominal bounds can precede the edit's guards. Its samples are final, and can straddle them.
+			// A live frame at nominal bounds can precede the edit's guards. Its samples are final.
 			distance := min(math.Abs(r.number-journal.Rule.Threshold), math.Abs(r.number-journal.Rule.ClearThreshold))
 			bound := truth.Channels[channel].Bound
 			if r.mayBeLost {

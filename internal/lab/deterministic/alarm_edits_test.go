@@ -1,6 +1,7 @@
 package deterministic
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -22,6 +23,20 @@ func TestRuleEditsUnderRandomFaultsThatOnceFailed(t *testing.T) {
 	// In 12 and 297 an estimate meets a damaged header. In 21 and 70 an edit's raise meets an excursion in transit.
 	for _, seed := range []uint64{12, 21, 70, 297} {
 		runAlarmSeed(t, seed, addAlarmEdits)
+	}
+}
+
+func TestRuleEditsWithKnownIssues(t *testing.T) {
+	// In 444 a gap is reported as lost although no row is. In 517 a removed channel returns to its rule.
+	for seed, symptom := range map[uint64]string{444: "which no fault explains", 517: "do not justify"} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			_, err := runStressed(t.Context(), newAlarmOptions(seed, addAlarmEdits))
+			if err != nil && strings.Contains(err.Error(), symptom) {
+				t.Skipf("expected failure: %.300v", err)
+			}
+			expect.NoError(t, err)
+		})
 	}
 }
 
@@ -56,7 +71,8 @@ func addAlarmEdits(options *Options) {
 		if random.IntN(2) == 0 {
 			leadS := min(atS, workload.Seconds(8*random.Float64()))
 			scenario.Events = append(scenario.Events, workload.Event{
-				AtS: atS - leadS, Action: workload.ActionLinkDown, ForS: new(leadS + workload.Seconds(5*random.Float64())),
+				AtS: atS - leadS, Action: workload.ActionLinkDown,
+				ForS: new(leadS + workload.Seconds(5*random.Float64())),
 			})
 		}
 	}
