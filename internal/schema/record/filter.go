@@ -16,6 +16,7 @@ var (
 	identityKey = regexp.MustCompile(`(?i)^(id|name|number|serial([_-]?(no|number))?)$`)
 	// dataID matches a path such as "turbineData.id", which can identify a machine or a record.
 	dataID      = regexp.MustCompile(`(?i)(?:^|\.)(` + machineWords + `)[_-]?data\.(?:id|number)$`)
+	fraction    = regexp.MustCompile(`^-?\d+[.,]\d+$`)
 	machineWord = regexp.MustCompile(`(?i)` + machineWords)
 )
 
@@ -119,14 +120,20 @@ func (r *rawRecord) getFilterKey(index int) string {
 	return name
 }
 
-// isRecordID reports whether path is a dataID whose kind of machine has a field of its own in s, such as "turbineId".
+// isRecordID reports whether path is a dataID in a record that names its turbine, as by "turbineId". Another kind of
+// machine can be the collector of several.
 func (r *rawRecord) isRecordID(path string, s *scope) bool {
-	match := dataID.FindStringSubmatch(path)
-	return match != nil && slices.ContainsFunc(r.listQualifiers(s), func(index int) bool {
-		f := &r.fields[index]
-		return f.info.qualifier == machineQualifier &&
-			strings.HasPrefix(strings.ToLower(getLastKey(f.name)), strings.ToLower(match[1]))
+	return dataID.MatchString(path) && slices.ContainsFunc(r.listQualifiers(s), func(index int) bool {
+		return r.fields[index].info.qualifier == machineQualifier && getMachineKind(r.fields[index].name) == turbineKind
 	})
+}
+
+// isNoName reports whether the field at index has a physical unit, a fraction, or a word such as N/A.
+func (r *rawRecord) isNoName(index int) bool {
+	_, unit := splitUnit(r.fields[index].name)
+	_, isWord := commonWords[strings.ToLower(r.texts[index])]
+	return isWord || unit != "" && findUnitFamily(unit) >= 0 || fraction.MatchString(r.texts[index]) &&
+		getMachineKind(r.fields[index].name) != turbineKind
 }
 
 // getMachineKind returns the last of machineWords in path, with "turbine" for each of turbineWords.
@@ -163,12 +170,13 @@ func (r *rawRecord) listMachineNames(b binding) (names []machineName) {
 	}
 	parentByKind := map[string]string{}
 	b.scope.findNearestField(func(index int) bool {
-		if !isMachine(index) {
+		if !isMachine(index) || len(names) > 0 && r.isNoName(index) {
 			return false
 		}
 		path := r.fields[index].name
 		kind := getMachineKind(path)
-		if _, hasTurbine := parentByKind[turbineKind]; hasTurbine && (kind == "logger" || kind == "device") {
+		if _, hasTurbine := parentByKind[turbineKind]; hasTurbine &&
+			slices.Contains([]string{"logger", "device", "machine"}, kind) {
 			return false // It is a part of that turbine.
 		}
 		if parent, exists := parentByKind[kind]; !exists || r.header != nil || parent == getParentPath(path) {

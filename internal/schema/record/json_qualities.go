@@ -8,6 +8,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"twinsync.example/twinsync/internal/schema"
 )
 
 // qualityKeys name the member that holds a structured quality's code, the surest first.
@@ -166,12 +168,10 @@ func (b *jsonBinder) hoistHeaderQualities(members map[string]any, position jsonP
 					continue
 				}
 				b.distributeMap(members, position, key, name, quality)
-				if info.qualityRank < 0 {
+				if info.qualityRank < 0 || b.mayBeGood(quality) {
 					continue
 				}
-				if quality = b.reduceQuality(quality); quality == nil || quality == "" {
-					continue
-				}
+				quality = b.reduceQuality(quality)
 			}
 			text := fmt.Sprint(quality)
 			if (info.qualifier == statusText || info.qualifier == statusCode) && isBadStatus(info.qualifier, text) &&
@@ -218,7 +218,7 @@ func (b *jsonBinder) distributeMap(members map[string]any, position jsonPosition
 		if name == outerKey || slices.Contains(qualityKeys, strings.ToLower(name)) ||
 			b.describeName(name).qualifier != noQualifier || b.isMeasurement(quality) ||
 			isStatus && !badStatus.MatchString(text) ||
-			outerKey != key && (text == "" || goodQuality.MatchString(text) && !badQuality.MatchString(text)) {
+			outerKey != key && b.mayBeGood(quality) {
 			continue
 		}
 		for _, owner := range b.listOwners(members, position, outerKey, name) {
@@ -230,6 +230,18 @@ func (b *jsonBinder) distributeMap(members map[string]any, position jsonPosition
 			delete(qualities, name)
 		}
 	}
+}
+
+// mayBeGood reports whether node is an unknown structure, or a quality that would make a reading good.
+func (b *jsonBinder) mayBeGood(node any) bool {
+	code := b.reduceQuality(node)
+	format := qualityFormat{
+		goodValues: b.format.GoodQuality, hasOPCDACode: map[string]bool{}, isOPCDAField: map[string]bool{},
+	}
+	text := strings.TrimSpace(fmt.Sprint(code))
+	reading, _ := format.parse(text, "", "") // An ambiguous code is not good.
+	return code == nil || text == "" || reading.Quality == schema.Good ||
+		goodQuality.MatchString(text) && !badQuality.MatchString(text)
 }
 
 // isMeasurement reports whether node is a fraction, which is no quality unless a setting says so.

@@ -93,7 +93,7 @@ func (s *Stream) Resume(decoder *Decoder, emit func(Record) error) error {
 		decoder.format.TimeField == previous.format.TimeField {
 		decoder.times.numberKind = previous.times.numberKind
 	}
-	decoder.copyChannelState(previous)
+	decoder.CopyChannelState(previous)
 	if s.heldErr != nil || s.header == nil {
 		return s.heldErr
 	}
@@ -112,9 +112,9 @@ func (s *Stream) Resume(decoder *Decoder, emit func(Record) error) error {
 	return nil
 }
 
-// copyChannelState keeps the tag and the machine of each address that previous also read. Another filter may select
+// CopyChannelState keeps the tag and the machine of each address that previous also read. Another filter may select
 // another machine.
-func (d *Decoder) copyChannelState(previous *Decoder) {
+func (d *Decoder) CopyChannelState(previous *Decoder) {
 	for id, index := range previous.channelByID {
 		channel := &previous.addresses.channels[index]
 		found, exists := d.addresses.exact[channel.Address]
