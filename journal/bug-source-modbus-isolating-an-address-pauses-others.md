@@ -6,7 +6,7 @@
 
 **Cause:** After the first timeout of 1 s, each of seven halvings cost another of 100 ms.
 
-**Fix:** An unanswered request is split in five, which isolates one of 125 registers in three steps. A request that gets
+**Fix:** An unanswered half is split in five, which isolates one of 125 registers in four steps. A request that gets
 an exception is still halved.
 
 **Test:** `TestSilentAddressMakesNoOtherChannelStale`, which allows 1.6 s.

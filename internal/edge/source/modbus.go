@@ -59,6 +59,8 @@ type modbusRequest struct {
 	sentAt     time.Time
 	// isUnanswered means that the last attempt, or the request that this is a part of, had no valid response.
 	isUnanswered bool
+	// hasSucceeded means that the server can answer the request as a whole.
+	hasSucceeded bool
 	// fullRetryAt is when a failed request gets maxResponseDelay again, and fullRetryDelay how long it has waited.
 	fullRetryAt    time.Time
 	fullRetryDelay time.Duration
@@ -203,6 +205,8 @@ type modbusPoller struct {
 	rowTime time.Time
 	// mergeAt is when the healthy requests are merged next, and retryAt when others may be sent again.
 	mergeAt, retryAt time.Time
+	// mergesEarly means that a timeout has split a request that had succeeded. Its parts merge once all are healthy.
+	mergesEarly bool
 }
 
 func (p *modbusPoller) run(ctx context.Context) error {
@@ -227,7 +231,9 @@ func (p *modbusPoller) run(ctx context.Context) error {
 
 // poll sends the healthy requests, and then as many of the others as their share of the time allows.
 func (p *modbusPoller) poll(ctx context.Context) error {
-	if !p.rowTime.Before(p.mergeAt) {
+	if !p.rowTime.Before(p.mergeAt) || p.mergesEarly &&
+		!slices.ContainsFunc(p.requests, func(request modbusRequest) bool { return request.state != healthy }) {
+		p.mergesEarly = false
 		p.mergeHealthyRequests()
 	}
 	queue := p.requests
@@ -298,7 +304,7 @@ func (p *modbusPoller) send(request *modbusRequest) ([]modbusRequest, error) {
 		if request.state == failed {
 			p.mergeAt = time.Time{}
 		}
-		request.state = healthy
+		request.state, request.hasSucceeded = healthy, true
 		if responseTime > max(maxResponseDelay, p.interval) {
 			p.writer.warn(delayWarning, "skipping a late Modbus response, whose values have no known time; "+
 				"if the server is always that slow, raise source.interval", nil, "delay", responseTime.String())
@@ -345,6 +351,7 @@ func (p *modbusPoller) handleTimeout(request *modbusRequest) []modbusRequest {
 		p.delayRetries(request, max(p.interval, maxHalvingTime))
 	}
 	if len(request.points) > 1 {
+		p.mergesEarly = p.mergesEarly || request.hasSucceeded
 		return request.split()
 	}
 	request.state = failed
@@ -363,7 +370,7 @@ func (p *modbusPoller) delayRetries(request *modbusRequest, allowance time.Durat
 
 func (r *modbusRequest) split() []modbusRequest {
 	partCount := 2
-	if r.isUnanswered {
+	if r.isUnanswered && r.state != healthy {
 		partCount = unansweredPartCount
 	}
 	var parts []modbusRequest

@@ -311,3 +311,14 @@ func TestServerThatSlowsDownWithinTheLimitLosesNoPoll(t *testing.T) {
 		f.run(t, time.Minute, nil, -1)
 	})
 }
+
+func TestRequestIsWholeAgainRightAfterAStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newModbusFixture(t)
+		f.poller.timeout = 5 * time.Second
+		f.run(t, time.Second, nil, -1)
+		f.run(t, 1150*time.Millisecond, modbus.ErrRequestTimedOut, -1)
+		f.run(t, time.Second, nil, -1)
+		expect.Equal(t, "the number of requests in a poll", len(f.poller.requests), 1)
+	})
+}

@@ -12,8 +12,8 @@ const (
 	minFullRetryDelay, maxFullRetryDelay = time.Minute, time.Hour
 	// After maxUnansweredCount requests in a row, the server is busy or down, and gets the whole timeout.
 	maxUnansweredCount = 4
-	// unansweredPartCount is the number of parts of a request without a response. Each split costs the neighbours of a
-	// silent address a timeout, and three of them isolate one of maxRegistersPerRequest.
+	// unansweredPartCount is the number of parts of a suspect request without a response. Each split costs the
+	// neighbours of a silent address a timeout.
 	unansweredPartCount = 5
 	// maxHalvingTime is how long the timeouts that isolate an address may hold the others without a pause.
 	maxHalvingTime = 800 * time.Millisecond
