@@ -199,3 +199,16 @@ func TestOPCUASlowReadDelaysNoOtherValue(t *testing.T) {
 		return latest.text == "1" && latest.timeMs > max(delayedMs, time.Now().UnixMilli()-3000)
 	})
 }
+
+func TestOPCUAUnitsAreCheckedWithinTheServersLimit(t *testing.T) {
+	commands, channels := []string(nil), ",unit"
+	for index := range 30 {
+		commands = append(commands, fmt.Sprintf(`{"name": "c%d", "value": 1, "unit": "watt"}`, index))
+		channels += fmt.Sprintf("\nc%d,1,1,low,kW", index)
+	}
+	options, _ := startFaultyOPCUAServer(t, commands...)
+	r, _ := startSource(t, options, channels)
+	for index := range 30 {
+		r.waitForValue(t, fmt.Sprint("c", index), "sensor_fault")
+	}
+}

@@ -2,7 +2,7 @@ package source
 
 import (
 	"context"
-	"slices"
+	"errors"
 
 	"github.com/gopcua/opcua/id"
 	"github.com/gopcua/opcua/ua"
@@ -27,10 +27,16 @@ func (s *opcuaSubscription) checkUnits(ctx context.Context, message *ua.Notifica
 			}
 		}
 	}
-	for batch := range slices.Chunk(channels, s.batchSize) {
-		if err := s.readUnits(ctx, batch); err != nil {
+	for batchSize := s.batchSize; len(channels) > 0; {
+		count := min(batchSize, len(channels))
+		switch err := s.readUnits(ctx, channels[:count]); {
+		case errors.Is(err, ua.StatusBadTooManyOperations) && count > 1:
+			batchSize = count / 2
+		case err != nil:
 			s.state.writer.warn(unitWarning, "cannot compare the nodes' units with the channels'", err)
 			return
+		default:
+			channels = channels[count:]
 		}
 	}
 }

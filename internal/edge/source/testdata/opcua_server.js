@@ -88,7 +88,10 @@ async function main() {
     serverCertificateManager: new OPCUACertificateManager({ rootFolder: `${directory}/server` }),
     userCertificateManager: new OPCUACertificateManager({ rootFolder: `${directory}/users` }),
     maxConnectionsPerEndpoint: 100,
-    serverCapabilities: { maxSessions: 100, operationLimits: { maxMonitoredItemsPerCall: Number(itemLimit) } },
+    serverCapabilities: {
+      maxSessions: 100,
+      operationLimits: { maxMonitoredItemsPerCall: Number(itemLimit), maxNodesPerTranslateBrowsePathsToNodeIds: 20 },
+    },
   });
   await server.initialize();
   const addressSpace = /** @type {import("node-opcua").AddressSpace} */ (server.engine.addressSpace);
