@@ -3,8 +3,6 @@ package device
 import (
 	"context"
 	"errors"
-	"fmt"
-	"slices"
 	"time"
 
 	"twinsync.example/twinsync/internal/base/clock"
@@ -26,19 +24,9 @@ func (d *Device) WaitUntilSaved(ctx context.Context) error {
 	return err
 }
 
-// WaitUntilLive waits until the channels at channelIndexes of Config.Channels have their newest samples of this run as
-// their live values. It does not wait for backfill.
-func (d *Device) WaitUntilLive(ctx context.Context, channelIndexes []int) error {
-	for _, index := range channelIndexes {
-		if index < 0 || index >= len(d.qualities) {
-			return fmt.Errorf("channelIndexes has %d, expected 0 to %d", index, len(d.qualities)-1)
-		}
-	}
-	return d.waitForShore(ctx, func(endIndex uint64) bool {
-		return slices.ContainsFunc(channelIndexes, func(index int) bool {
-			return d.sender.IsLiveValuePending(index, endIndex)
-		})
-	})
+// WaitUntilLive waits until each channel's newest sample of this run is its live value, but not for backfill.
+func (d *Device) WaitUntilLive(ctx context.Context) error {
+	return d.waitForShore(ctx, d.sender.HasPendingLiveValue)
 }
 
 // waitForShore calls isPending with the mutex held and the spool's end at the start of the wait.

@@ -12,17 +12,23 @@ all conditions on constants are undetermined.
 `timestamps: source` chooses P1, and the default P2 with a later correction. A server that restamps gives both.
 `TestFirstLateChangeContradictsNoLiveSample` stays an expected failure.
 
-`TestScansThroughAsyncua` meets this case if asyncua gets only a sixth of a core: a turbine's updates then wait in its input
-for over 5 s while it answers Reads.
+`TestScansThroughAsyncua` meets this case if it shares one core with five busy loops. A turbine's updates then waited up to
+14 s in asyncua's input while it answered Reads. The samples of history that the test listed as wrong were withdrawals,
+which it reads as 0.
 
 The proof needs a server that confirms a value which it later contradicts. One that states the time of its last poll
 does not, and is [held only up to that](bug-source-opcua-cached-read-confirms-value.md).
 
 ## A change that a sampling server never reports (J12)
 
-The same argument applies to the first jitter of a punctual source, if it hides a change of a resting tag: the run equals
-one in which the tag kept its value for that scan (`TestRestingTagIsNotHeldOverAFirstUnreportedChange`). Never holding
-the 250 ms before a change would only move the limit to a jitter of 250 ms.
+Take two runs of a resting tag that becomes 2 at time t. In the second it was 1 from t − d, but the source delivers both
+changes at once, and the server samples only the last. The device receives the same bytes in both, for all time, so it cannot
+even correct history. P1 forbids each held sample of the last d in the second run. For d above 2 s, P2 needs one in the
+first, so no device is right for every d.
+
+`TestRestingTagIsNotHeldOverAFirstUnreportedChange` has d = 100 ms, and that case alone is a trade, not an impossibility.
+Never holding the 250 ms before a change would pass it. That breaks the promise of a sample in each scan on every sampling
+server, and takes 1.7 times the payload at `max_bound`, so the device does it only for a minute after any jitter.
 [The other cases](bug-source-opcua-value-held-over-missed-scan.md) are fixed.
 
 ## A held sample at the time of a later run's reading
@@ -34,11 +40,18 @@ fix is a scope in the row's tag, which changes the spool, the wire and the store
 
 ## A tag that has moved since the first connection
 
-On a server that restamps its other tags, a position that comes to rest sends the same messages as a noisy sensor whose
-driver has stopped. Holding it would make the second fresh and wrong for good, so it is stale during its first rest
+Take a server that is fed by writes and restamps its other tags, and a tag with a new value in each scan up to time t. In one
+run it is a position that rests from t on. In the other it is a noisy sensor whose driver stops at t. The server gets the
+same writes, so its notifications and its answers to Reads are the same for all time. SRC-8 needs fresh samples in the
+first run, and P1 forbids them in the second. The device chooses P1, so the tag is stale during its first rest
 (`source-opcua-tag-moving-at-connection-stays-stale`). The rest is then saved as `rest_ms`, so that later sessions hold
-it (`TestTagThatRestedInAnEarlierSessionIsHeld`). A Read does not separate the two, because a server that is fed by
-writes answers both from the last one.
+it (`TestTagThatRestedInAnEarlierSessionIsHeld`).
+
+## A change of type in a piped source
+
+The rows after it wait until shore has acknowledged the live frames before it, which can make `high` stale for about a second
+(`TestChangeOfTypeHoldsNoRowUntilShoreResponds`). [Not waiting](bug-source-type-change-waits-for-backlog.md) was tried, and
+hid excursions. The fix is a new channel list without a restart of the device.
 
 ## Others
 
@@ -47,6 +60,8 @@ writes answers both from the last one.
 | `interval: 1s` gives `high` a stale limit of 4 s | Documented, and stated in `staleAfter`. By calculation a held value is then up to 1.8 s old before it is sent, so 2 s would make it stale in each period. |
 | A late change with a resolution dropped a reading | Not reproduced in 1,000 seeds of 2,000 scans. |
 | Passwords (D26), `server_certificate` with `mqtt://`, the source error of a suspended server | Fixed earlier. |
+| `meta.quality: 87` is refused, and 27bcaae ignores it | No fix: 87 is also an Uncertain code of OPC DA, and 27bcaae refuses it outside `meta` too. The message names `quality_field: none`. A record or tag with a quality of its own is read. |
+| `TestMQTTBurstIsStampedOnArrival` failed once with `-race` | It fails so on a sixth of a core: the burst then takes over 1 s, and the device skips delayed messages without a timestamp, as documented. The test is unchanged. |
 | A Good status with a limit bit or a local override (J9) | No bug: it is the value that the source states. |
 
 163 variants of a wide table, a long table and a JSON document, as spreadsheets and editors save them, gave no silent

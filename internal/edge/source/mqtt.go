@@ -82,6 +82,21 @@ func newMQTTAdapter(s *Source, options Options, address *url.URL) (*mqttAdapter,
 	return a, nil
 }
 
+// inheritMachines keeps a reload from moving a channel to another machine that publishes on its topic.
+func (s *Source) inheritMachines(previous *Source) {
+	a, _ := s.adapter.(*mqttAdapter)
+	earlier, _ := previous.adapter.(*mqttAdapter)
+	if a == nil || earlier == nil || a.settings.URL != earlier.settings.URL ||
+		a.settings.Topic != earlier.settings.Topic {
+		return
+	}
+	for topic, decoder := range a.decoders {
+		if earlier.decoders[topic] != nil {
+			decoder.CopyChannelState(earlier.decoders[topic])
+		}
+	}
+}
+
 // runSession starts a clean session: a message that the broker queued during an outage would get its
 // time of arrival, and look fresh.
 func (a *mqttAdapter) runSession(ctx context.Context, writer *rowWriter) (err error) {

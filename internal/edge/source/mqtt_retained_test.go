@@ -27,3 +27,18 @@ func TestRepeatedRetainedValueIsTakenFromItsThirdMessage(t *testing.T) {
 		expect.Equal(t, "the number of stored messages taken in a new session", len(listTakenTimes(timeMs)), 0)
 	}
 }
+
+func TestReloadKeepsTheMachineOfAnMQTTChannel(t *testing.T) {
+	previous := &Source{}
+	for _, run := range []struct {
+		topic, machine string
+		isRefused      bool
+	}{{"a", "T1", false}, {"a", "T2", true}, {"a", "T1", false}, {"b", "T2", false}} {
+		s, r := newSource(t, Options{Settings: config.Source{URL: "mqtt://127.0.0.1/" + run.topic}}, "\nwind,0,0,low")
+		s.inheritMachines(previous)
+		message := mqtt.Message{Topic: run.topic, Payload: []byte(`{"turbine": "` + run.machine + `", "wind": 7}`)}
+		records := s.adapter.(*mqttAdapter).decodeMessage(message, "5", newRowWriter(s, r))
+		expect.Equal(t, "whether "+run.machine+" is refused on "+run.topic, records[0].Err != nil, run.isRefused)
+		previous = s
+	}
+}

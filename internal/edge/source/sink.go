@@ -3,7 +3,6 @@ package source
 import (
 	"cmp"
 	"context"
-	"errors"
 	"log/slog"
 	"sync"
 	"time"
@@ -28,16 +27,14 @@ type deviceSink struct {
 	start, startTimestamp time.Time
 	// earlierLossErr is the first loss of the devices that restarts have closed.
 	earlierLossErr error
-	// For standard input, nextChannels is the argument of SetChannels until the next row, and newestTimesMs holds each
-	// channel's latest timestamp.
-	nextChannels  []schema.Channel
-	newestTimesMs []int64
-	lateChanges   lateChanges
+	lateChanges    lateChanges
 }
 
 func (s *deviceSink) open(setup *nodeSetup) error {
-	s.setup, s.newestTimesMs = setup, make([]int64, len(setup.listed))
-	s.lateChanges = lateChanges{}
+	if s.setup != nil {
+		setup.source.inheritMachines(s.setup.source)
+	}
+	s.setup, s.lateChanges = setup, lateChanges{}
 	if err := s.openDevice(setup.source.ListChannels()); err != nil {
 		return err
 	}
@@ -78,11 +75,6 @@ func (s *deviceSink) Now() time.Time { return s.startTimestamp.Add(time.Since(s.
 
 func (s *deviceSink) WriteScan(scan *assembler.Scan, isPeerTime bool) error {
 	defer s.withdrawEarlierSamples()
-	if !s.setup.source.reconnects {
-		if err := s.prepareInputRow(scan); err != nil {
-			return errors.New(err.Error()) // Not wrapped: a spool error of Open is no warning.
-		}
-	}
 	switch {
 	case isPeerTime:
 		return s.WriteRows(&scan.RowTable)
@@ -95,41 +87,16 @@ func (s *deviceSink) WriteScan(scan *assembler.Scan, isPeerTime bool) error {
 
 // SetChannels restarts the device. The spool keeps the earlier rows with their own channel list.
 func (s *deviceSink) SetChannels(channels []schema.Channel) error {
-	if !s.setup.source.reconnects {
-		s.nextChannels = channels
-		return nil
-	}
-	return s.restartDevice(channels, nil)
-}
-
-// prepareInputRow applies nextChannels before the only row of scan. A closed device leaves its rows to backfill, and a
-// file need not repeat a channel, so the values that this row does not replace have to become live first.
-func (s *deviceSink) prepareInputRow(scan *assembler.Scan) error {
-	var unreplaced []int
-	for channel, quality := range scan.Qualities {
-		if quality != schema.Absent && scan.Times[0] > s.newestTimesMs[channel] {
-			s.newestTimesMs[channel] = scan.Times[0]
-		} else if s.nextChannels != nil {
-			unreplaced = append(unreplaced, channel)
-		}
-	}
-	if s.nextChannels == nil {
-		return nil
-	}
-	channels := s.nextChannels
-	s.nextChannels = nil
-	return s.restartDevice(channels, unreplaced)
-}
-
-// restartDevice first waits for the live values of the channels at awaitedIndexes.
-func (s *deviceSink) restartDevice(channels []schema.Channel, awaitedIndexes []int) error {
 	defer s.input.startReadAhead()()
 	if err := s.setup.source.saveAdaptations(s.setup.device.DataDirectory, s.setup.listed); err != nil {
 		s.logger.Warn("the next start will use the listed types and intervals", "error", err)
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), restartSaveTimeout)
-	defer cancel()
-	_ = s.WaitUntilLive(ctx, awaitedIndexes) // The spool keeps what is unsaved.
+	// A closed device leaves its rows to backfill, which no watch sees, and a file need not repeat a channel.
+	if !s.setup.source.reconnects {
+		ctx, cancel := context.WithTimeout(context.Background(), restartSaveTimeout)
+		defer cancel()
+		_ = s.WaitUntilLive(ctx) // The spool keeps what is unsaved.
+	}
 	s.closeForRestart()
 	return s.openDevice(channels)
 }

@@ -1,0 +1,14 @@
+# A reload let an MQTT channel move to another machine
+
+**Found by:** a review of the connectors.
+
+**Symptom:** In a test of the decoder, a second machine on the topic was refused before a reload and accepted after it.
+
+**Cause:** Only standard input passed the machines' names to the next decoder.
+
+**Fix:** MQTT does too, while the broker, topic and `filter` stay.
+
+**Test:** `TestReloadKeepsTheMachineOfAnMQTTChannel`.
+
+**Cost:** None. After a restart, the first machine is still taken, and each other one logged with the advice to set
+`filter`.
