@@ -4,9 +4,11 @@
 
 - **A change of leader** keeps only each alarm's last raise and those of the last 10 minutes, if only the former leader
   had failed to reach Alertmanager. The position of each Alertmanager would have to be replicated.
-- **A planned device that has not registered** since the twins started empty gets no `device` alarm. An audit with
-  simulated devices showed two that were cut off while all twins were wiped. Not attempted: the log would need the
-  planned devices.
+- **A device that a restored backup lacks** gets no `device` alarm until it registers. Neither does any device if the twins
+  start empty and none returns. The twins cannot tell those from devices that were never installed.
+- **An alarm that is created for the backfill of a removed channel** knows only the present revision of its rule. It can
+  raise readings from a time at which the rule excluded the stream (seed 517 in `TestRuleEditsWithKnownIssues`). Each rule
+  would have to keep its former revisions. Not attempted.
 - **A lease of 1e-9** once widened other `high` streams. Not investigated.
 
 ## No bug

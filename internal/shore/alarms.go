@@ -27,6 +27,7 @@ const planAuthor = "(plan)"
 type alarmPlan struct {
 	generation uint64
 	bySite     map[string][]alarmrule.Rule
+	nodes      map[string]config.PlannedNodes
 	// isAwaited marks the sites that take no link data before their first plan.
 	isAwaited map[string]bool
 	// topology is that of the same configuration, which says nothing of the rules of other sites.
@@ -36,7 +37,7 @@ type alarmPlan struct {
 func (n *Node) setAlarmPlan(settings config.Twin) {
 	plan := &alarmPlan{
 		generation: settings.Topology.Generation, bySite: settings.AlarmRules, isAwaited: map[string]bool{},
-		topology: settings.Topology,
+		topology: settings.Topology, nodes: settings.Planned,
 	}
 	for site, rules := range plan.bySite {
 		// A plan that can never be applied must not stop the site's data.
@@ -91,6 +92,7 @@ func (n *Node) isSitePlanned(site string) bool {
 
 func (n *Node) proposeAlarmPlan(group *cluster.Group) {
 	plan := n.alarmPlan.Load()
+	devices := plan.nodes[group.Site()].Devices
 	nowMs, isTimeValid := group.NowMs()
 	view, status, limits := getMachine(group).Twin.GetAlarms(), group.Status(), n.settings.LagLimits.Resolve()
 	switch {
@@ -100,6 +102,8 @@ func (n *Node) proposeAlarmPlan(group *cluster.Group) {
 	case status.IsLeader && (view.LagLimits != limits || !view.HasVersion5):
 		// The twins' limits differ during a rolling restart, so only one proposes its own.
 		group.Propose(encodeAlarmCommand(alarm.Command{Action: alarm.SetLagLimits, LagLimits: limits}, nowMs))
+	case plan.generation == view.PlanGeneration && view.NeedsPlannedDevices(devices):
+		group.Propose(encodeAlarmCommand(alarm.Command{Action: alarm.SetPlannedDevices, Streams: devices}, nowMs))
 	}
 }
 

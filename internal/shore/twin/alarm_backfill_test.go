@@ -264,14 +264,40 @@ func TestReaddedDeviceWithPendingRowsRepeatsNoAlarmInItsRefill(t *testing.T) {
 
 func TestPlannedDeviceThatNeverRegistersGetsADeviceAlarm(t *testing.T) {
 	o := newOrderFixture(t, 0)
-	o.executeAlarmCommand(alarm.Command{
-		Action: alarm.SetPlan, Generation: 1, Rules: []alarmrule.Rule{{Name: "fast", Condition: "site/b/speed > 20"}},
-	})
-	o.runNumber(10, time.Minute, o.live)
-	if slices.ContainsFunc(o.listAllAlarms(), func(a alarm.Alarm) bool { return a.Device == "b" && a.IsActive }) {
-		t.Fatal("the known bug is fixed; make this an ordinary test")
+	setPlan := func(names ...string) {
+		if o.site.GetAlarms().NeedsPlannedDevices(names) {
+			o.executeAlarmCommand(alarm.Command{Action: alarm.SetPlannedDevices, Streams: names})
+		}
+		expect.Equal(t, "whether the plan is still needed", o.site.GetAlarms().NeedsPlannedDevices(names), false)
 	}
-	t.Skip("known bug: device b has no alarm")
+	expectActive := func(expected ...string) {
+		t.Helper()
+		var devices []string
+		for _, a := range o.listAllAlarms() {
+			if a.IsActive {
+				devices = append(devices, a.Device)
+			}
+		}
+		expect.Equal(t, "devices with an active alarm", devices, expected)
+	}
+	// The devices of a new site need not be installed yet.
+	setPlan("a", "b", "c", "d")
+	o.runNumber(10, 70*time.Second, o.live)
+	expectActive()
+	returning := newTestDevice(t, "d", newTestChannels())
+	returning.register.Epoch = firstEpoch + 1
+	o.register(returning)
+	setPlan("a", "b", "c", "d")
+	o.runNumber(10, 40*time.Second, o.live)
+	timely := o.addDevice("d").startSegment(schema.High, false)
+	o.runNumber(10, time.Second, o.live)
+	expectActive()
+	o.runNumber(10, 30*time.Second, o.live, timely)
+	expectActive("b", "c")
+	setPlan("a", "b", "d")
+	expectActive("b")
+	o.runNumber(10, time.Second, o.live, timely, o.addDevice("b").startSegment(schema.High, false))
+	expectActive()
 }
 
 func TestBoundOfARaiseContainsItsReadingIfTheDelaySpansAGap(t *testing.T) {

@@ -243,7 +243,9 @@ func (s *state) readAlarms(reader *wire.Reader) {
 		return nil
 	})
 	for _, device := range s.devices {
-		device.alarms = s.alarms.GetDevice(device.name)
+		if device.info != nil {
+			device.alarms = s.alarms.GetDevice(device.name)
+		}
 	}
 }
 

@@ -151,6 +151,7 @@ func (e *Engine) RecordRollback(nowMs int64) {
 // sequences of that journal. After a rollback, or an earlier call, it does nothing.
 func (e *Engine) RecordEarlierEpoch(nowMs int64) {
 	if e.sequence < minSkippedSequence && (e.isUpgraded || e.sequence == 0) {
+		e.awaitsPlannedDevices = e.hasVersion5
 		e.skipSequences(nowMs)
 	}
 }

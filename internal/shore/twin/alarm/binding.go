@@ -26,10 +26,7 @@ func (e *Engine) BindDevices(host Host, infos []DeviceInfo, nowMs int64) {
 func (e *Engine) bindRules(host Host, infos []DeviceInfo, nowMs, editMs int64) {
 	var bindings []binding
 	for _, info := range infos {
-		var matches []match
-		if info.Schema != nil {
-			matches = e.rules.listMatches(info.Name, info.Schema)
-		}
+		matches := e.rules.listMatches(info.Name, info.Schema)
 		// Devices share the rules, so the parallel tasks below only read them.
 		for _, m := range matches {
 			m.rule.firstUnit = cmp.Or(m.rule.firstUnit, info.Schema.Channels[m.channel].Unit)
@@ -80,14 +77,17 @@ func (e *Engine) addDevice(info DeviceInfo, nowMs int64) *Device {
 	index, found := e.findDevice(info.Name)
 	if !found {
 		e.devices = slices.Insert(e.devices, index, &Device{
-			recorder: recorder{deviceName: info.Name, engine: e},
-			silence:  &point{rule: deviceRule}, heardMs: nowMs,
+			recorder: recorder{deviceName: info.Name, engine: e, isChanged: true},
+			silence:  &point{rule: deviceRule},
 		})
-		if e.link.status.IsActive && e.isUpgraded {
-			e.devices[index].lastSilentMs = nowMs
+	}
+	d := e.devices[index]
+	if d.isAbsent() && !d.silence.status.IsActive {
+		if d.heardMs = nowMs; e.link.status.IsActive && e.isUpgraded {
+			d.lastSilentMs = nowMs
 		}
 	}
-	return e.devices[index]
+	return d
 }
 
 // replacePoints gives d the points of matches on the channel list of info, and retires or removes its other ones.

@@ -45,6 +45,8 @@ const (
 	SetPlan
 	// SetLagLimits changes only LagLimits.
 	SetLagLimits
+	// SetPlannedDevices has the names of the planned devices in Streams.
+	SetPlannedDevices
 )
 
 // Command changes rules or alarms.
@@ -88,6 +90,9 @@ func (e *Engine) Execute(host Host, command *Command, nowMs int64) (count int, e
 	case command.Action <= Unsuppress:
 		return e.updateAlarms(command, nowMs)
 	case command.Action == SetPlan && command.Generation <= e.planGeneration:
+		return 0, nil
+	case command.Action == SetPlannedDevices:
+		e.setPlannedDevices(host, command.Streams, nowMs)
 		return 0, nil
 	case command.Action == SetLagLimits:
 		e.lagLimits = command.LagLimits

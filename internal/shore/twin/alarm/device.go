@@ -198,6 +198,10 @@ func (d *Device) setLagLimits(limits schema.LagLimits) {
 	for _, p := range d.points {
 		p.setLagLimits(limits)
 	}
+	if d.isAbsent() {
+		d.silentAfterMs = registrationTimeoutMs
+		return
+	}
 	d.silentAfterMs = math.MaxInt64
 	for index := range d.schema.Channels {
 		d.silentAfterMs = min(d.silentAfterMs, d.schema.Channels[index].StaleAfter(limits).Milliseconds())

@@ -176,7 +176,7 @@ func (c *coder) codeHeader(e *Engine) {
 		c.codeBools(&e.hasVersion4)
 	}
 	if c.version >= 5 {
-		c.codeBools(&e.hasVersion5)
+		c.codeBools(&e.hasVersion5, &e.awaitsPlannedDevices)
 	}
 }
 
@@ -229,7 +229,7 @@ func ReadEngine(reader *wire.Reader, findSchema func(device string) *schema.Sche
 	for count := reader.ReadCount(); count > 0 && !c.hasFailed(); count-- {
 		d := &Device{recorder: recorder{deviceName: reader.ReadString(), engine: e}, silence: &point{rule: deviceRule}}
 		d.schema = findSchema(d.deviceName)
-		if d.schema == nil {
+		if d.schema == nil && c.version < 5 {
 			reader.Fail(fmt.Errorf("alarms name the unknown device %q", d.deviceName))
 			return e
 		}

@@ -11,7 +11,7 @@ func (c *coder) codeCommand(command *Command) {
 		command.isVersion1, command.isVersion2, command.precedesVersion4 = c.version == 1, c.version == 2, c.version < 4
 		command.precedesVersion5 = c.version < 5
 	}
-	codeEnum(c, &command.Action, SetLagLimits)
+	codeEnum(c, &command.Action, SetPlannedDevices)
 	c.codeStrings(&command.Token, &command.Comment)
 	codeList(c, &command.Streams, func(text *string) { c.codeStrings(text) })
 	codeList(c, &command.RuleNames, func(name *string) { c.codeStrings(name) })

@@ -15,7 +15,7 @@ type Engine struct {
 	// lagLimits come with the rules, because the replicas' own settings can differ.
 	lagLimits      schema.LagLimits
 	planGeneration uint64
-	// devices is ordered by name. Each has at least one point.
+	// devices is ordered by name. Each has at least one point, or is absent.
 	devices []*Device
 	link    *point
 	// lastLinkDownMs is the cluster time at which the link alarm was last found active.
@@ -30,6 +30,8 @@ type Engine struct {
 	isUpgraded bool
 	// hasVersion4 and hasVersion5 are the same for those versions.
 	hasVersion4, hasVersion5 bool
+	// awaitsPlannedDevices lasts from RecordEarlierEpoch to the next SetPlannedDevices.
+	awaitsPlannedDevices bool
 	// view is the last one that Publish returned.
 	view *View
 }

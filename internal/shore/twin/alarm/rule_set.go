@@ -97,6 +97,9 @@ type match struct {
 // listMatches returns the rules on each of a device's channels, ordered by channel index and rule name. The result is
 // read-only, because similar devices share it.
 func (s *ruleSet) listMatches(device string, channels *schema.Schema) []match {
+	if channels == nil {
+		return nil
+	}
 	rules := s.listDeviceRules(device)
 	if channels != s.lastSchema || !slices.Equal(rules, s.lastRules) {
 		s.lastRules, s.lastSchema = rules, channels

@@ -78,7 +78,8 @@ func (d *Device) checkSilence(nowMs int64, isLinkStable bool) {
 		d.lastSilentMs = nowMs
 	}
 	isSilent := silenceMs >= narrowDelayMs && isLinkStable || silenceMs >= 0 && d.silence.status.IsActive
-	d.silence.setActive(&d.recorder, isSilent && d.isSupervised(), nowMs)
+	isSilent = isSilent && (d.isSupervised() || d.isAbsent() && d.engine.rules.selectsDevice(d.deviceName))
+	d.silence.setActive(&d.recorder, isSilent, nowMs)
 	d.silence.checkTimers(&d.recorder, nowMs)
 }
 

@@ -23,6 +23,8 @@ type View struct {
 	// Devices is ordered by name. The first has no name, and holds the link alarm.
 	Devices []*DeviceView
 	rules   map[string]*rule
+	// awaitsPlannedDevices is that of the Engine.
+	awaitsPlannedDevices bool
 }
 
 // DeviceView is the part of a View for one device.
@@ -59,7 +61,8 @@ func describeAlarm(device string, r *rule, channel *schema.Channel, status Statu
 func (e *Engine) Publish(nowMs int64) *View {
 	isChanged := e.publish(e.link, nil, nowMs) || len(e.view.Devices) != 1+len(e.devices) ||
 		e.view.PlanGeneration != e.planGeneration || e.view.IsUpgraded != e.isUpgraded ||
-		e.view.LagLimits != e.lagLimits || e.view.HasVersion4 != e.hasVersion4 || e.view.HasVersion5 != e.hasVersion5
+		e.view.LagLimits != e.lagLimits || e.view.HasVersion4 != e.hasVersion4 || e.view.HasVersion5 != e.hasVersion5 ||
+		e.view.awaitsPlannedDevices != e.awaitsPlannedDevices
 	for _, d := range e.devices {
 		// A stream turns fresh with its frame. Advance finds those that turn stale.
 		if !d.isChanged && d.heardMs == nowMs && d.view.staleCount > 0 {
@@ -79,6 +82,7 @@ func (e *Engine) Publish(nowMs int64) *View {
 	e.view = &View{
 		Sequence: e.sequence, PlanGeneration: e.planGeneration, IsUpgraded: e.isUpgraded, Devices: devices,
 		HasVersion4: e.hasVersion4, HasVersion5: e.hasVersion5, LagLimits: e.lagLimits, rules: e.rules.byName,
+		awaitsPlannedDevices: e.awaitsPlannedDevices,
 	}
 	return e.view
 }
