@@ -19,3 +19,10 @@ func (c *Config) LoadCredential() error {
 	c.credential = credential
 	return nil
 }
+
+func (c *Config) getCredential() (_ *pki.Credential, err error) {
+	if c.credential == nil {
+		err = c.LoadCredential()
+	}
+	return c.credential, err
+}

@@ -22,6 +22,7 @@ import (
 	"twinsync.example/twinsync/internal/edge/modelcache"
 	"twinsync.example/twinsync/internal/edge/session"
 	"twinsync.example/twinsync/internal/edge/spool"
+	"twinsync.example/twinsync/internal/ops/pki"
 	"twinsync.example/twinsync/internal/schema"
 )
 
@@ -30,6 +31,7 @@ var sharedModels modelpool.Pool
 
 // Device is an open device. Its methods are safe for concurrent use.
 type Device struct {
+	name      pki.Name
 	logger    *slog.Logger
 	wallClock func() int64
 	directory *spool.DiskDirectory
@@ -37,6 +39,9 @@ type Device struct {
 	// stop ends the background goroutines, which workers counts.
 	stop    context.CancelFunc
 	workers sync.WaitGroup
+	// stopGateways ends the connections and waits for that. dialMutex guards it, and is taken before mutex.
+	stopGateways func()
+	dialMutex    sync.Mutex
 	// syncMutex orders syncs. It is taken before mutex, and held without it while the disk works.
 	syncMutex sync.Mutex
 	// isSyncDeferred is set by DeferSync.
@@ -68,13 +73,12 @@ func Open(config Config) (*Device, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open device: %w", err)
 	}
-	if config.credential == nil {
-		if err := config.LoadCredential(); err != nil {
-			return nil, fmt.Errorf("open device: %w", err)
-		}
+	credential, err := config.getCredential()
+	if err != nil {
+		return nil, fmt.Errorf("open device: %w", err)
 	}
-	credential := config.credential
 	d := &Device{
+		name:          credential.Name,
 		logger:        cmp.Or(config.Logger, slog.Default()).With("device", credential.Node),
 		wallClock:     config.WallClock,
 		qualities:     make([]Quality, len(channels.Channels)),
@@ -97,8 +101,7 @@ func Open(config Config) (*Device, error) {
 	d.timer = time.AfterFunc(session.Never, d.poll)
 	ctx, stop := context.WithCancel(context.Background())
 	d.stop = stop
-	d.workers.Go(credential.AddRevoked(config.Revoked, d.logger))
-	d.startGateways(ctx, config.Gateways, credential)
+	d.startGateways(&config, credential)
 	d.workers.Go(func() { d.syncPeriodically(ctx, cmp.Or(config.SyncInterval, DefaultSyncInterval)) })
 	d.workers.Go(func() { d.runBackfill(ctx) })
 	return d, nil
@@ -238,6 +241,10 @@ func (d *Device) Close() error {
 	d.timer.Stop()
 	d.mutex.Unlock()
 	d.stop()
+	d.dialMutex.Lock()
+	d.stopGateways()
+	d.stopGateways = nil
+	d.dialMutex.Unlock()
 	d.workers.Wait()
 	d.models.Wait()
 

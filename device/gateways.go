@@ -3,7 +3,10 @@ package device
 import (
 	"context"
 	"crypto/tls"
+	"errors"
+	"fmt"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"twinsync.example/twinsync/internal/base/clock"
@@ -19,15 +22,45 @@ const (
 	dialCheckInterval = 100 * time.Millisecond
 )
 
-func (d *Device) startGateways(ctx context.Context, addresses []string, credential *pki.Credential) {
+// Reconnect takes over the gateways, revocations and credential of config, which must name the same device. Unlike
+// Close and Open, it lets the samples that were written in an outage become live.
+func (d *Device) Reconnect(config Config) error {
+	credential, err := config.getCredential()
+	switch {
+	case err != nil:
+		return fmt.Errorf("reconnect device: %w", err)
+	case credential.Name != d.name:
+		return fmt.Errorf("reconnect %v: %s is the credential of %v", d.name, config.CredentialFile, credential.Name)
+	case len(config.Gateways) == 0:
+		return errors.New("reconnect device: the Gateways field is required")
+	}
+	d.dialMutex.Lock()
+	defer d.dialMutex.Unlock()
+	if d.stopGateways == nil {
+		return ErrClosed
+	}
+	d.stopGateways()
+	d.startGateways(&config, credential)
+	return nil
+}
+
+// startGateways sets stopGateways.
+func (d *Device) startGateways(settings *Config, credential *pki.Credential) {
+	var workers sync.WaitGroup
+	ctx, stop := context.WithCancel(context.Background())
+	d.stopGateways = func() {
+		stop()
+		workers.Wait()
+	}
+	workers.Go(credential.AddRevoked(settings.Revoked, d.logger))
 	config := credential.NewTLSConfig(pki.Name{Role: pki.RoleGateway, Site: credential.Site})
 	// previousFailed ends when the dial of the next more preferred gateway has failed.
 	previousFailed, fail := context.WithCancel(ctx)
 	fail()
-	for index, address := range addresses {
+	for index, address := range settings.Gateways {
 		wait := previousFailed
 		failed, fail := context.WithCancel(ctx)
-		d.workers.Go(func() {
+		workers.Go(func() {
 			if clock.Sleep(wait, time.Duration(index)*preferenceTime) && d.hasGateway() {
 				d.waitBeforeDial(ctx)
 			}

@@ -7,6 +7,6 @@ revoked gateway, and waited without end.
 
 **Cause:** Only the wait for the source received reloads, and it dropped one that coincided with the input's end.
 
-**Fix:** Both waits share one function that ends them for a reload. After the input's end, a reload restarts only the device.
+**Fix:** The wait for shore receives reloads too, and [reconnects](bug-source-reload-after-input-ends-leaves-no-live-value.md) the device.
 
 **Test:** `TestNodeReloadsAfterItsInputHasEnded`.

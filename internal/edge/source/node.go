@@ -21,8 +21,6 @@ type Node struct {
 	input      *Input
 	logger     *slog.Logger
 	reloads    chan *nodeSetup
-	// hasInputEnded belongs to Run.
-	hasInputEnded bool
 }
 
 // nodeSetup is one valid version of the configuration and the channel list.
@@ -133,28 +131,28 @@ func (n *Node) Run(ctx context.Context) error {
 }
 
 // runSource returns the setup of a reload, or nil if the node is to end.
-func (n *Node) runSource(ctx context.Context, source *Source, sink *deviceSink) (next *nodeSetup, err error) {
-	if !n.hasInputEnded {
-		next, err = n.runUntilReload(ctx, sink, func(ctx context.Context) error {
-			err := source.Run(ctx, sink)
-			if n.hasInputEnded = errors.Is(err, io.EOF); n.hasInputEnded {
-				return nil
-			}
-			return err
-		})
-		if next != nil || !n.hasInputEnded {
-			return next, err
+func (n *Node) runSource(ctx context.Context, source *Source, sink *deviceSink) (*nodeSetup, error) {
+	sourceContext, stop := context.WithCancel(ctx)
+	defer stop()
+	result := make(chan error, 1)
+	go func() { result <- source.Run(sourceContext, sink) }()
+	var err error
+	select {
+	case next := <-n.reloads:
+		cancelDeferral := sink.deferSync()
+		stop()
+		if err = <-result; err == nil {
+			return next, nil
 		}
+		cancelDeferral()
+		n.reconnectDevice(sink, next)
+	case err = <-result:
+	}
+	if !errors.Is(err, io.EOF) {
+		return nil, err
 	}
 	n.logger.Info("standard input has ended; waiting until shore has saved the readings")
-	next, _ = n.runUntilReload(ctx, sink, func(ctx context.Context) error {
-		err = sink.WaitUntilSaved(ctx)
-		return nil
-	})
-	if next != nil {
-		return next, nil
-	}
-	if err := errors.Join(sink.earlierLossErr, err); err != nil {
+	if err := errors.Join(sink.earlierLossErr, n.waitUntilSaved(ctx, sink)); err != nil {
 		return nil, fmt.Errorf("not all readings are saved; the next start sends what the spool holds: %w", err)
 	}
 	if count := n.input.GetSkippedCount(); count > 0 {
@@ -163,24 +161,22 @@ func (n *Node) runSource(ctx context.Context, source *Source, sink *deviceSink) 
 	return nil, nil
 }
 
-// runUntilReload calls run, and ends its context for a reload. It returns that reload's setup unless run fails.
-func (n *Node) runUntilReload(
-	ctx context.Context, sink *deviceSink, run func(context.Context) error,
-) (*nodeSetup, error) {
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
+// waitUntilSaved follows the input's end. A reload must not restart the device, whose last rows have to become live.
+func (n *Node) waitUntilSaved(ctx context.Context, sink *deviceSink) error {
 	result := make(chan error, 1)
-	go func() { result <- run(ctx) }()
-	select {
-	case next := <-n.reloads:
-		cancelDeferral := sink.deferSync()
-		stop()
-		if err := <-result; err != nil {
-			cancelDeferral()
-			return nil, err
+	go func() { result <- sink.WaitUntilSaved(ctx) }()
+	for {
+		select {
+		case next := <-n.reloads:
+			n.reconnectDevice(sink, next)
+		case err := <-result:
+			return err
 		}
-		return next, nil
-	case err := <-result:
-		return nil, err
+	}
+}
+
+func (n *Node) reconnectDevice(sink *deviceSink, next *nodeSetup) {
+	if err := sink.Reconnect(next.device); err != nil {
+		n.logger.Error("keeping the previous configuration", "error", err)
 	}
 }

@@ -54,4 +54,6 @@ func TestNodeReloadsAfterItsInputHasEnded(t *testing.T) {
 	expect.NoError(t, node.Reload(ctx))
 	expect.NoError(t, <-result)
 	expect.Equal(t, "saved speeds", fmt.Sprint(site.listSpeeds(start)), "[12]")
+	values := expect.Must(site.reader.GetValues(t.Context(), "plant/wtg1/rotor_speed"))
+	expect.Equal(t, "quality of the live value", values[0].Quality, client.Good)
 }
