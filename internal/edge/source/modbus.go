@@ -160,12 +160,15 @@ func (c *modbusConnection) close() {
 	}
 }
 
-// read repeats a request once if the connection fails, unless that is the session's first. The server may have closed
-// a used connection, or not yet have released the previous one.
+// read repeats a request at once if the server has closed a used connection, and after releaseDelay if it closes a new
+// one, unless that is the session's first.
 func (c *modbusConnection) read(request *modbusRequest, timeout time.Duration) ([]uint16, error) {
-	mayRepeat := c.isUsed
+	isUsed, isOpen := c.isUsed, c.client != nil
 	registers, err := c.readOnce(request, timeout)
-	if mayRepeat && errors.Is(err, errNoValidResponse) {
+	if isUsed && isOpen && errors.Is(err, errNoValidResponse) {
+		registers, err = c.readOnce(request, timeout)
+	}
+	if isUsed && errors.Is(err, errNoValidResponse) {
 		time.Sleep(releaseDelay)
 		return c.readOnce(request, timeout)
 	}

@@ -117,3 +117,27 @@ func TestServerWithOneConnectionFailsNoHealthyRequest(t *testing.T) {
 	connection.close()
 	expect.Equal(t, "registers", expect.Must(connection.read(request, expect.Timeout)), []uint16{1})
 }
+
+func TestServerThatClosesAfterEachResponseDelaysNoRequest(t *testing.T) {
+	listener := expect.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer func() { _ = listener.Close() }()
+	go func() {
+		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
+			request := make([]byte, 12)
+			_, _ = io.ReadFull(connection, request) // A failure shows in the response.
+			_, _ = connection.Write([]byte{request[0], request[1], 0, 0, 0, 5, request[6], request[7], 2, 0, 1})
+			_ = connection.Close()
+		}
+	}()
+	connection := &modbusConnection{
+		adapter: &modbusAdapter{address: listener.Addr().String()}, logger: slog.New(slog.DiscardHandler),
+	}
+	defer connection.close()
+	request := &modbusRequest{table: holdingRegisters, end: 1}
+	expect.Must(connection.read(request, expect.Timeout))
+	expect.WaitUntil(t, func() bool {
+		start := time.Now()
+		expect.Must(connection.read(request, expect.Timeout))
+		return time.Since(start) < releaseDelay
+	}, func() string { return "each request has taken releaseDelay" })
+}
