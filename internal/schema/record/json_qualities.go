@@ -168,7 +168,8 @@ func (b *jsonBinder) hoistHeaderQualities(members map[string]any, position jsonP
 					continue
 				}
 				b.distributeMap(members, position, key, name, quality)
-				if info.qualityRank < 0 || b.mayBeGood(quality) {
+				// A longer list can have one entry per tag or sample.
+				if list, _ := quality.([]any); len(list) > 1 || info.qualityRank < 0 || b.mayBeGood(quality) {
 					continue
 				}
 				quality = b.reduceQuality(quality)

@@ -13,9 +13,10 @@ import (
 
 // The good codes of OPC DA, with their substatus and limit bits, and the lowest OPC UA code that is not good.
 const (
-	minGoodOPCDA      = 0xC0
-	maxGoodOPCDA      = 0xDB
-	minUncertainOPCUA = 0x4000_0000
+	minGoodOPCDA       = 0xC0
+	localOverrideOPCDA = 0xD8
+	maxGoodOPCDA       = 0xDB
+	minUncertainOPCUA  = 0x4000_0000
 )
 
 const staleSparkplug = 500
@@ -116,14 +117,15 @@ func (f *qualityFormat) markOPCDAField(name string) {
 	}
 }
 
-// observeStatusCodes takes the codes of OPC DA in r, also those of tags that are no channel.
+// observeStatusCodes takes the codes of OPC DA in r, also those of tags that are no channel. The other good
+// codes overlap those of HTTP.
 func (f *qualityFormat) observeStatusCodes(r *rawRecord) {
 	for index, field := range r.fields {
 		if field.info == nil || field.info.qualifier != statusCode || len(f.goodValues) > 0 {
 			continue
 		}
 		number, err := table.ParsePlainNumber(r.texts[index])
-		if code := number.Float(); err == nil && code >= minGoodOPCDA && code <= maxGoodOPCDA {
+		if code := number.Float(); err == nil && (code == minGoodOPCDA || code == localOverrideOPCDA) {
 			f.markOPCDAField(field.name)
 		}
 	}
