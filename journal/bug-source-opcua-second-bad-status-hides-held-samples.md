@@ -5,11 +5,10 @@
 **Symptom:** A tag failed twice and returned with its old value. A backlog then brought an earlier change, and over 30
 held samples after it stayed good.
 
-**Cause:** Each failure overwrote the times from before the previous one. A restored value, and a status that arrived
-late, bypassed these lists.
+**Cause:** Each failure overwrote the times from before the previous one.
 
-**Fix:** The times are collected over all failures and sessions, also in a correction.
+**Fix:** The times are collected over all failures.
 
-**Test:** `TestLateChangeWithdrawsTheValuesThatEndedBadStatuses`.
+**Test:** `TestLateChangeWithdrawsTheSamplesBeforeTwoBadStatuses`.
 
-**Cost:** None.
+**Cost:** None. A status that itself arrives late [stays open](open-sources.md).

@@ -31,12 +31,27 @@ Never holding the 250 ms before a change would pass it. That breaks the promise 
 server, and takes 1.7 times the payload at `max_bound`, so the device does it only for a minute after any jitter.
 [The other cases](bug-source-opcua-value-held-over-missed-scan.md) are fixed.
 
-## A held sample at the time of a later run's reading
+## A late change and the held samples of earlier runs or sessions
 
-A late change [withdraws the held samples of earlier runs](bug-source-opcua-late-change-misses-earlier-run.md), but not
-one in whose millisecond the new run has written a reading of a backlog. History then has both
-(`TestHeldSampleAtTheTimeOfABacklogReadingIsWithdrawn`). A correction names no scope, so it would replace the reading. The
-fix is a scope in the row's tag, which changes the spool, the wire and the stored format.
+A correction does not reach held samples from before a reload or restart of the device. History matches a correction
+only within one run, and the spool does not say which samples were held
+(`TestLateChangeWithdrawsTheHeldSamplesOfAnEarlierRun`). Nor does it reach an earlier session if the server first repeats
+the old value (`TestLateChangeAfterAReconnectionWithdrawsThePreviousSessionsSamples`), or cross a bad status that was late
+itself (`TestLateChangeWithdrawsTheSamplesBeforeALateBadStatus`).
+
+24f360b and f32043a tried all three, and were undone. The device read its spool backward, and withdrew the equal numbers
+after the change's timestamp. With node-opcua that removed 57 of 57 wrong samples after SIGHUP, SIGTERM and SIGKILL.
+An independent test then showed that ordinary faults erased right history:
+
+| Trigger | Right samples that became `no_data` |
+| --- | --- |
+| After a power cut, a tag is reset by a clock that is 20 s behind | 173 of 244 |
+| A value changes without a new timestamp while the device is stopped | All held ones |
+| After a reconnection, an unchanged tag is first bad with an old timestamp | 150 of 150 |
+
+A second version required the server to report the held number again before the change, and passed these three. It was
+not kept: by its design, a retained value that then changes under a slow clock would still erase history. A timestamp cannot
+tell that from a backlog, so a fix must keep the samples and mark them as disputed, which needs a new stored state.
 
 ## A tag that has moved since the first connection
 

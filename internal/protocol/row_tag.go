@@ -17,7 +17,6 @@ type RowTag struct {
 	// IsTimeEstimated means that the row's run ended before it had measured its clock.
 	IsTimeEstimated bool
 	// IsCorrection means that the row replaces the samples of its scope and time that have lower positions.
-	// Without any, its NoData replaces the sample of another scope.
 	IsCorrection bool
 	// IsRepeat means that shore had saved the row before, possibly with another time. Only a stored frame has it.
 	IsRepeat bool

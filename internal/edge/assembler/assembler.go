@@ -8,7 +8,6 @@ package assembler
 import (
 	"cmp"
 	"math"
-	"slices"
 	"time"
 
 	"twinsync.example/twinsync/internal/schema"
@@ -164,11 +163,6 @@ func (a *Assembler) Add(nowMs int64, change Change) {
 	// A sampled tag that has a new timestamp and its old value may have had another value in between.
 	if isRepeat && t.samplingMs > 0 || t.isSuperseded {
 		change.UncertaintyMs, t.isSuperseded = Never, false
-	}
-	if count, _ := slices.BinarySearch(t.preFailureTimesMs, change.TimeMs); count < len(t.preFailureTimesMs) &&
-		!change.IsHeld && change.getValue() != t.held {
-		a.withdrawSamples(change.Channel, t.preFailureTimesMs[count:], change.TimeMs)
-		t.preFailureTimesMs = t.preFailureTimesMs[:count]
 	}
 	a.hasContradiction = a.hasContradiction || t.isContradictedAt(change.TimeMs)
 	t.queue = append(t.queue, pendingChange{change, nowMs, followsRun})

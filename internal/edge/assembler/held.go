@@ -183,15 +183,8 @@ func (a *Assembler) correctHeldSamples() (correctedCount int) {
 		// A late change needs no sample of its own if a held one has its timestamp.
 		for len(t.queue) > 0 && t.isContradictedAt(t.queue[0].TimeMs) {
 			late := t.queue[0]
-			if index, isHeld := slices.BinarySearch(t.heldTimesMs, late.TimeMs); !isHeld {
-				if a.samples = append(a.samples, sample{late.TimeMs, channel, late.getValue()}); late.IsHeld {
-					t.heldTimesMs = slices.Insert(t.heldTimesMs, index, late.TimeMs)
-				}
-			}
-			if late.Quality != schema.Good && t.held.Quality == schema.Good {
-				t.preFailureTimesMs = a.joinHeldTimes(t)
-				count, _ := slices.BinarySearch(t.preFailureTimesMs, late.TimeMs)
-				t.preFailureTimesMs = t.preFailureTimesMs[:count]
+			if _, isHeld := slices.BinarySearch(t.heldTimesMs, late.TimeMs); !isHeld {
+				a.samples = append(a.samples, sample{late.TimeMs, channel, late.getValue()})
 			}
 			t.held, t.changedMs, t.queue = late.getValue(), late.TimeMs, slices.Delete(t.queue, 0, 1)
 		}

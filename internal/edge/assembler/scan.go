@@ -98,7 +98,7 @@ func (a *Assembler) takeChanges(g *group) {
 		if s.Quality != schema.Good && t.held.Quality == schema.Good {
 			t.preFailureTimesMs = a.joinHeldTimes(t)
 		} else if s.Quality == schema.Good && !isHeld {
-			t.preFailureTimesMs = removeThrough(t.preFailureTimesMs, s.timeMs)
+			t.preFailureTimesMs = nil
 		}
 		t.held, t.changedMs = s.QualifiedValue, s.timeMs
 		if t.phaseMs += g.advanceMs; !g.hasTagJitter || !a.isJitter(s.timeMs-t.phaseMs) {

@@ -29,7 +29,7 @@ type tag struct {
 	phaseMs int64
 	// heldTimesMs holds the ascending times of the held samples that a late change can still contradict.
 	heldTimesMs []int64
-	// preFailureTimesMs collects heldTimesMs at each failure of the tag or its session, until a later good change.
+	// preFailureTimesMs collects heldTimesMs at each failure of the tag or its session, until a good change in order.
 	preFailureTimesMs []int64
 	// unobservedMs is the end of the last time in which the source may have missed a change.
 	unobservedMs int64

@@ -38,14 +38,6 @@ type adaptation struct {
 	// SourceUnit applies while the channel also has Conversion.
 	SourceUnit string `json:"source_unit,omitempty"`
 	Conversion string `json:"conversion,omitempty"`
-	Origin     origin `json:"origin,omitzero"`
-}
-
-// origin says since when a channel has read one node of one server in one way. That node's timestamps say nothing about
-// earlier samples.
-type origin struct {
-	Checksum uint32 `json:"checksum"`
-	SinceMs  int64  `json:"since_ms"`
 }
 
 // learnedPeriods is what an OPC UA source knows about its tags beyond one session.
@@ -54,7 +46,6 @@ type learnedPeriods struct {
 	restampPeriods, rests []time.Duration
 	// numbers holds the decimal mark of each channel's texts.
 	numbers []table.NumberFormat
-	origins []origin
 }
 
 func (s *Source) loadAdaptations(directory string) error {
@@ -85,9 +76,6 @@ func (s *Source) loadAdaptations(directory string) error {
 			channel.Interval = max(channel.Interval, time.Duration(saved.IntervalMs)*time.Millisecond)
 			s.learned.restampPeriods[index] = time.Duration(saved.RestampMs) * time.Millisecond
 			s.learned.rests[index] = time.Duration(saved.RestMs) * time.Millisecond
-			if saved.Origin.Checksum == s.learned.origins[index].Checksum {
-				s.learned.origins[index] = saved.Origin
-			}
 		}
 		if saved.Conversion == channel.FormatConversion() {
 			channel.SourceUnit = saved.SourceUnit
@@ -125,7 +113,6 @@ func (s *Source) saveAdaptations(directory string, listed []schema.Channel) erro
 		if s.learned != nil {
 			saved.RestampMs = s.learned.restampPeriods[index].Milliseconds()
 			saved.RestMs = s.learned.rests[index].Milliseconds()
-			saved.Origin = s.learned.origins[index]
 		}
 		if channel.SourceUnit != "" {
 			saved.SourceUnit, saved.Conversion = channel.SourceUnit, channel.FormatConversion()

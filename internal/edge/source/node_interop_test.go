@@ -148,38 +148,3 @@ func TestReplacedOPCUATimestampIsMarkedAsEstimated(t *testing.T) {
 		return slices.Equal(listMarks(80), []bool{true, false})
 	})
 }
-
-func TestLateChangeWithdrawsTheHeldSamplesOfAnEarlierRun(t *testing.T) {
-	t.Parallel()
-	const channel = "gearbox_oil_temperature"
-	port := peertest.ReservePort(t)
-	server := source.StartOPCUAServer(t, port, t.TempDir())
-	site := startSite(t, "opc.tcp://127.0.0.1:"+port)
-	node, _ := site.startNode(nil)
-	waitForHeldSample := func() time.Time {
-		start := time.Now().Truncate(time.Millisecond)
-		site.waitForTwin(channel, func(v *client.Value) bool {
-			return v.Quality == schema.Good && v.AsOf.Sub(start) > 300*time.Millisecond
-		})
-		return start
-	}
-	heldAt, changedAt := waitForHeldSample(), waitForHeldSample()
-	expect.NoError(t, node.Reload(t.Context()))
-	site.waitForStarts(2)
-	waitForHeldSample()
-	fmt.Fprintf(server.Input, `{"name": %q, "value": 80, "time": %d}`+"\n", channel, changedAt.UnixMilli())
-	countHeldSamples := func(from time.Time) (count int) {
-		query := client.Query{Patterns: []string{"plant/wtg1/" + channel}, From: from}
-		expect.NoError(t, site.reader.ReadHistory(t.Context(), query, func(series *client.Series) error {
-			for _, sample := range series.Samples {
-				if sample.Quality == schema.Good && sample.Number.Float() < 79 {
-					count++
-				}
-			}
-			return nil
-		}))
-		return count
-	}
-	site.WaitUntil(t, "a history without the old value", func() bool { return countHeldSamples(changedAt) == 0 })
-	expect.Equal(t, "whether the samples before the change remain", countHeldSamples(heldAt) > 0, true)
-}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"log/slog"
 	"net/url"
 	"path/filepath"
@@ -77,8 +76,6 @@ func newOPCUAAdapter(s *Source, options Options, address *url.URL) (*opcuaAdapte
 			return nil, row.NewError("address", err)
 		}
 		a.nodes = append(a.nodes, node)
-		s.learned.origins = append(s.learned.origins, origin{Checksum: crc32.ChecksumIEEE(fmt.Appendln(nil,
-			a.url, a.settings.Timestamps, s.channels[index].FormatConversion(), row.GetField("states")))})
 	}
 	return a, nil
 }

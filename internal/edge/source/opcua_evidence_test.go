@@ -82,20 +82,18 @@ func TestConstantIsHeldSoonAfterTheServerWaitedForInitialData(t *testing.T) {
 	expect.Equal(t, "the latest value", s.getLatest("a").text, "1")
 }
 
-func TestOnlyAChangeOfTheSameHeldNodeIsReported(t *testing.T) {
-	for name, expectedMs := range map[string]int64{"held": noonMs - 2000, "restamped": 0, "other origin": 0} {
-		directory := t.TempDir()
-		first := startScriptedDevice(t, directory, "low")
-		first.writer.learned.origins[0].SinceMs -= 5000 // Each scripted run starts at 0.
-		if name == "other origin" {
-			first.writer.learned.origins[0].Checksum++
-		}
-		if first.publish(100, 100, false, [2]int64{10, 1}); name == "restamped" {
-			first.restampValue(200, 5000, 100)
-		}
-		s := startScriptedDevice(t, directory, "low")
-		s.subscribe(8000)
-		s.publish(8100, 8100, false, [2]int64{-2000, 2})
-		expect.Equal(t, name, s.changeMs, expectedMs)
+// The bug is open; see journal/open-sources.md.
+func TestLateChangeWithdrawsTheHeldSamplesOfAnEarlierRun(t *testing.T) {
+	directory := t.TempDir()
+	first := startScriptedDevice(t, directory, "low")
+	first.publish(100, 100, false, [2]int64{10, 1})
+	first.keepAlive(200, 5000)
+	s := startScriptedDevice(t, directory, "low")
+	s.samples = first.samples
+	s.subscribe(8000)
+	s.publish(8100, 8100, false, [2]int64{2000, 2})
+	if !slices.Contains(s.getSamples("a"), sample{noonMs + 4010, "1"}) {
+		t.Fatal("the expected failure is gone; assert that the sample is withdrawn, and remove the known issue")
 	}
+	t.Skip("expected failure: a held sample of the earlier run contradicts the change")
 }

@@ -19,8 +19,6 @@ type backwardValue struct {
 	// isRestored means that it has ended a bad status without a new timestamp, and isNewNumber also that it differs
 	// from the last good value.
 	isRestored, isNewNumber bool
-	// sinceMs is the change.sinceMs of a restored value.
-	sinceMs int64
 }
 
 // addBackwardSample gives c to history alone. Nothing is held until a change is in order again, or the value has
@@ -52,18 +50,6 @@ func (s *subscriptionState) withdrawEarlierSession(channelIndex int, value *ua.D
 		}
 	}
 	item.lastGood = value
-}
-
-// findValueStart returns the time since which the node has had value, or 0 unless that can end a held number. The
-// repeated numbers of a restamped node are readings, and a repeated timestamp is not that of a change.
-func (s *subscriptionState) findValueStart(channelIndex int, value *ua.DataValue, times publishTimes) int64 {
-	timeMs := times.convertTime(getTimestamp(value))
-	if s.trustsSourceTime || s.replacesOldTimes || s.scans.measured.GetRestampPeriod(channelIndex) > 0 ||
-		!getTimestamp(value).After(s.items[channelIndex].goodTimestamp) ||
-		timeMs < s.writer.learned.origins[channelIndex].SinceMs {
-		return 0
-	}
-	return timeMs
 }
 
 // deferRestoredValue keeps the bad status until a backlog would have continued. That lags by at most the duration
@@ -103,11 +89,8 @@ func (s *subscriptionState) settleBackwardValues() {
 func (s *subscriptionState) settleBackwardValue(channelIndex int) {
 	item := &s.items[channelIndex]
 	item.lastMs = max(item.backward.publishMs, item.lastMs+1)
-	s.changes = append(s.changes, change{
-		uncertaintyMs: assembler.Never, isHeld: true, sinceMs: item.backward.sinceMs,
-		Sample: record.Sample{
-			Channel: channelIndex, Reading: item.backward.Reading, Time: record.Time{Ms: item.lastMs},
-		},
-	})
+	s.changes = append(s.changes, change{uncertaintyMs: assembler.Never, isHeld: true, Sample: record.Sample{
+		Channel: channelIndex, Reading: item.backward.Reading, Time: record.Time{Ms: item.lastMs},
+	}})
 	item.backward = nil
 }

@@ -127,9 +127,6 @@ func (s *subscriptionState) startItem(channelIndex int, startMs int64, result *u
 	item := &s.items[channelIndex]
 	item.state, item.id, item.latest, item.startMs = monitored, result.MonitoredItemID, nil, startMs
 	item.itemRate = itemRate{}
-	if origin := &s.writer.learned.origins[channelIndex]; origin.SinceMs == 0 {
-		origin.SinceMs, s.writer.hasUnsavedAdaptations = startMs, true
-	}
 	s.setSampling(channelIndex, result.RevisedSamplingInterval, result.RevisedQueueSize)
 }
 
@@ -230,7 +227,6 @@ func (s *subscriptionState) addNotification(channelIndex int, value, newest *ua.
 	s.settleSupersededValue(channelIndex, value, times)
 	lastGood := item.lastGood
 	s.withdrawEarlierSession(channelIndex, value, times)
-	c.sinceMs = s.findValueStart(channelIndex, value, times)
 	var skewMs int64
 	switch timestamp := getTimestamp(value); {
 	case s.trustsSourceTime && timestamp.Unix() > 0:
@@ -241,7 +237,6 @@ func (s *subscriptionState) addNotification(channelIndex int, value, newest *ua.
 	case !s.trustsSourceTime && !s.replacesOldTimes && item.isRestored(previous, value, times):
 		item.latest, item.goodTimestamp = value, timestamp
 		item.deferRestoredValue(c.Reading, lastGood != nil && !reflect.DeepEqual(lastGood.Value, value.Value), times)
-		item.backward.sinceMs = c.sinceMs
 		return
 	default:
 		c.Time.Ms, c.uncertaintyMs, skewMs = item.findChangeTime(previous, value, newest, times)

@@ -212,8 +212,6 @@ func (discardSink) HasEarlierSample(int, int64, time.Duration, schema.Quality, s
 	return false
 }
 
-func (discardSink) ReportChange(int, int64, schema.Value) {}
-
 func (discardSink) SetSourceError(error) {}
 
 func (discardSink) SetTimesEstimated(bool) {}

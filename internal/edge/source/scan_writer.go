@@ -18,8 +18,6 @@ type change struct {
 	isBackward bool
 	// endsHeldValue means that the source stamped a backward change later than the value that it follows.
 	endsHeldValue bool
-	// sinceMs is the argument of Sink.ReportChange, or 0.
-	sinceMs int64
 	// These are the fields of assembler.Change.
 	uncertaintyMs int64
 	isHeld        bool
@@ -96,9 +94,6 @@ func (w *scanWriter) addBatch(changes []change) {
 			Channel: c.Channel, TimeMs: c.Time.Ms, UncertaintyMs: c.uncertaintyMs, IsHeld: c.isHeld,
 		}
 		converted.Quality, converted.Value = w.convertSample(c.Sample)
-		if c.sinceMs != 0 && converted.Quality == schema.Good {
-			w.sink.ReportChange(c.Channel, c.sinceMs, converted.Value)
-		}
 		switch {
 		case c.isBackward:
 			if w.measured.AddBackward(converted); c.endsHeldValue {

@@ -27,14 +27,13 @@ type deviceSink struct {
 	start, startTimestamp time.Time
 	// earlierLossErr is the first loss of the devices that restarts have closed.
 	earlierLossErr error
-	lateChanges    lateChanges
 }
 
 func (s *deviceSink) open(setup *nodeSetup) error {
 	if s.setup != nil {
 		setup.source.inheritMachines(s.setup.source)
 	}
-	s.setup, s.lateChanges = setup, lateChanges{}
+	s.setup = setup
 	if err := s.openDevice(setup.source.ListChannels()); err != nil {
 		return err
 	}
@@ -66,7 +65,6 @@ func (s *deviceSink) openDevice(channels []schema.Channel) error {
 		s.deviceMutex.Lock()
 		defer s.deviceMutex.Unlock()
 		s.Device = opened
-		s.lateChanges.openedAt, s.lateChanges.valuesByChannel = time.Now(), map[int][]schema.Value{}
 	}
 	return err
 }
@@ -74,7 +72,6 @@ func (s *deviceSink) openDevice(channels []schema.Channel) error {
 func (s *deviceSink) Now() time.Time { return s.startTimestamp.Add(time.Since(s.start)) }
 
 func (s *deviceSink) WriteScan(scan *assembler.Scan, isPeerTime bool) error {
-	defer s.withdrawEarlierSamples()
 	switch {
 	case isPeerTime:
 		return s.WriteRows(&scan.RowTable)

@@ -39,8 +39,6 @@ type Sink interface {
 	StartSession()
 	// HasEarlierSample is that of device.Device.
 	HasEarlierSample(channel int, timeMs int64, tolerance time.Duration, q schema.Quality, v schema.Value) bool
-	// ReportChange receives each number of a channel that may have been held, with the time since which it has had it.
-	ReportChange(channel int, timeMs int64, value schema.Value)
 	// SetSourceError receives why a session has ended, and nil with the first row of a later one.
 	SetSourceError(err error)
 	// SetResolutionAdvice receives what a time resolution would save, or zeros unless that is most of the payload.

@@ -43,8 +43,6 @@ type Recorder struct {
 	samples           map[string][]sample
 	advisedResolution time.Duration
 	log               strings.Builder
-	// changeMs is the time of the last ReportChange.
-	changeMs int64
 }
 
 func (r *Recorder) Now() time.Time {
@@ -60,12 +58,6 @@ func (r *Recorder) SetTimesEstimated(bool) {}
 
 func (r *Recorder) HasEarlierSample(int, int64, time.Duration, schema.Quality, schema.Value) bool {
 	return false
-}
-
-func (r *Recorder) ReportChange(_ int, timeMs int64, _ schema.Value) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.changeMs = timeMs
 }
 
 func (r *Recorder) SetSourceError(error) {}

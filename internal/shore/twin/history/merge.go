@@ -97,9 +97,6 @@ func packIndex(index uint64) [6]byte { return [6]byte(binary.BigEndian.AppendUin
 
 // chooseCorrection returns the later correction of two samples, of which at least one is a correction.
 func chooseCorrection(first, second Sample) Sample {
-	if !first.isCorrection() || !second.isCorrection() || (first.source|second.source)&sourceMatched != 0 {
-		first.source, second.source = first.source|sourceMatched, second.source|sourceMatched
-	}
 	if second.isCorrection() && (!first.isCorrection() ||
 		slices.Compare(second.correctionIndex[:], first.correctionIndex[:]) > 0) {
 		return second
@@ -107,26 +104,9 @@ func chooseCorrection(first, second Sample) Sample {
 	return first
 }
 
-// applyWithdrawals lets a NoData correction without a sample in its own scope replace an earlier run's, provided that
-// its time has only one other untagged sample. finishSamples then drops one of the two as equal.
-func applyWithdrawals(samples []Sample) {
-	for index := range samples {
-		withdrawal := &samples[index]
-		if withdrawal.source&(sourceCorrection|sourceMatched) != sourceCorrection ||
-			withdrawal.Quality != schema.NoData {
-			continue
-		}
-		key := withdrawal.getKey()
-		if first := countBefore(samples, key); countBefore(samples, key.getNext()) == first+2 {
-			samples[first], samples[first+1] = *withdrawal, *withdrawal
-		}
-	}
-}
-
 // finishSamples clears the identities of samples that no span can add to. It drops an untagged
 // sample that equals another, which loses no reading: a source that starts over repeats its rows.
 func finishSamples(samples []Sample) []Sample {
-	applyWithdrawals(samples)
 	// finished[first:] has the time of the previous sample.
 	finished, first := samples[:0], 0
 	for _, sample := range samples {

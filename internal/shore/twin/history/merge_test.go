@@ -30,8 +30,6 @@ func TestP3MergeKeepsOneSamplePerReading(t *testing.T) {
 	}
 	result := func(value, bound float64) Sample { return live(value, bound, 0) }
 	noData := func(bound float64) Sample { return Sample{TimeMs: 1, Quality: schema.NoData, Bound: bound} }
-	withdrawal := correction(0, 1)
-	withdrawal.Quality = schema.NoData
 	for name, test := range map[string]struct{ samples, expected []Sample }{
 		"copy with an equal bound":      {[]Sample{live(5, 1, 7), backfill(6, 1, 7)}, []Sample{result(5, 1)}},
 		"tighter copy":                  {[]Sample{live(5, 4, 7), backfill(10, 1, 7)}, []Sample{result(10, 1)}},
@@ -52,15 +50,6 @@ func TestP3MergeKeepsOneSamplePerReading(t *testing.T) {
 		},
 		"corrections 33,000 rows apart": {[]Sample{correction(6, 1), correction(4, 33_001)}, []Sample{result(4, 1)}},
 		"corrections 2^32 rows apart":   {[]Sample{correction(6, 2), correction(4, 1<<32+1)}, []Sample{result(4, 1)}},
-		"withdrawn by a later run": {
-			[]Sample{live(5, 1, 8), withdrawal, tagged(6, 7)}, []Sample{noData(1), result(6, 1)},
-		},
-		"withdrawn beside another run": {
-			[]Sample{live(5, 1, 7), withdrawal, withdrawal, live(9, 1, 8)}, []Sample{noData(1), result(9, 1)},
-		},
-		"withdrawal with two candidates": {
-			[]Sample{live(5, 1, 6), withdrawal, live(9, 1, 8)}, []Sample{noData(1), result(5, 1), result(9, 1)},
-		},
 		"disjoint without a scope": {
 			[]Sample{live(5, 4, 0), backfill(11, 1, 0)}, []Sample{result(5, 4), result(11, 1)},
 		},

@@ -41,7 +41,7 @@ const (
 
 // mergeVersion is part of every fingerprint. A change of mergeSamples' results needs a new one, so
 // that the rollups which an earlier build rebuilt are not used.
-const mergeVersion = 3
+const mergeVersion = 2
 
 func (a *Archive) getRollupKey(device, channel string, startMs int64, kind byte) []byte {
 	return append(appendKeyTime(a.newKey(tableRollups, device, channel), startMs), kind)

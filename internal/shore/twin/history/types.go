@@ -40,8 +40,6 @@ const (
 	sourceTagged
 	// sourceCorrection replaces the untagged samples of its scope and time. It has their identity, and no tag.
 	sourceCorrection
-	// sourceMatched is a correction that has replaced a sample of its scope.
-	sourceMatched
 )
 
 func (s *Sample) isBackfill() bool { return s.source&sourceBackfill != 0 }
