@@ -11,6 +11,9 @@ deadband made those decide again under the former rule.
 **Fix:** The edit's decision moves after each such decision that continues the earlier state. An edit's raise also moves
 after excursions that a clear reading separates from it.
 
+**What failed:** At first a raise moved even if an excursion in transit already followed it. Backfill's clear between
+them then separated nothing (`TestBackfillSplitsAnExcursionInTransitFromOneThatAnEditHasRaised`).
+
 **Test:** `TestRestartInTransitDoesNotReverseAnEdit`,
 `TestBackfillSplitsAnExcursionInTransitFromOneThatAnEditHasCleared`,
 `TestEditThatRaisesTheAlarmHidesNoExcursionInTransit`.

@@ -9,7 +9,6 @@
 - **An alarm that is created for the backfill of a removed channel** knows only the present revision of its rule. It can
   raise readings from a time at which the rule excluded the stream (seed 517 in `TestRuleEditsWithKnownIssues`). Each rule
   would have to keep its former revisions. Not attempted.
-- **A lease of 1e-9** once widened other `high` streams. Not investigated.
 
 ## No bug
 
@@ -27,4 +26,4 @@
 - Missed delayed alarms after an overflow or a wipe did not recur in the two runs with those faults. Lost rows restart a
   delay by design.
 - A new site's missed excursions have a reproduction only for an added site, which is fixed.
-- Differing sequences of two watchers, and leases that outlasted a widening by 1.2 s, were not examined again.
+- Differing sequences of two watchers were not examined again.

@@ -56,7 +56,9 @@ func (c *alarmCheck) applyEdits(truth *Truth, channel int, history []Sample) {
 			if r.isReevaluated || revision > 0 && distance <= 2*bound {
 				r.isCertain = false
 			}
-			if index+1 < len(readings) && first[index+1] != revision {
+			// A delay can start at any fresh value, because decimation can omit the further readings before the edit.
+			canStartDelay := first[index] < revision && revision <= last[index]
+			if index+1 < len(readings) && first[index+1] != revision && !canStartDelay {
 				r.minHoldMs, r.maxHoldMs, r.mayRestart, r.mustRestart = 0, 0, true, true
 			}
 		}

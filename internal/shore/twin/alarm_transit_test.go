@@ -183,3 +183,16 @@ func TestRaiseThatIsDatedBeforeItsSilencingNeedsAnAcknowledgement(t *testing.T) 
 		expect.Equal(t, "acknowledged state", new(o.getAlarm("a", "overspeed")).GetState(), alarm.StateNormal)
 	}
 }
+
+func TestBackfillSplitsAnExcursionInTransitFromOneThatAnEditHasRaised(t *testing.T) {
+	o := newOrderFixture(t, 200*time.Millisecond)
+	o.runNumber(25, tickMs*time.Millisecond, o.live)
+	o.advance(1400)
+	o.setCondition("speed > 20")
+	o.reconnect()
+	for index := range int64(4) {
+		o.save(o.live.encodeNumber(startMs+2000+index*tickMs, 25))
+	}
+	o.backfill(o.device, startMs+1200, startMs+2000, 10)
+	expect.Equal(t, "raises", o.listEventTimes("raised"), []int64{1100, 2200})
+}

@@ -158,13 +158,15 @@ func (t *timeline) findEditsBefore(endIndex int, revision uint32) int {
 // were in transit precede the edit. So it moves after added, if that is of those and either continues the state before
 // the edit, or is no part of the excursion that the edit has raised.
 func (t *timeline) postponeEdits(added *decision) int {
-	end := t.findDecisionAfter(&added.key)
+	end := max(t.findDecisionAfter(&added.key), 1)
 	start := t.findEditsBefore(end, added.key.revision)
 	if start == end {
 		return end
 	}
 	last := &t.decisions[end-1]
-	if t.decisions[start-1].isActive != added.isActive && (!last.isActive || !last.followsFormerClear) {
+	// A raise that such a decision already follows stays, so that a clear between the two separates them.
+	isFollowed := last.isActive && end < len(t.decisions) && t.decisions[end].key.revision < last.key.revision
+	if isFollowed || t.decisions[start-1].isActive != added.isActive && (!last.isActive || !last.followsFormerClear) {
 		return end
 	}
 	last.followsFormerClear = last.followsFormerClear || !added.isActive
