@@ -1,7 +1,9 @@
 package twin
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
@@ -136,4 +138,31 @@ func TestTimeBeforeALossWithoutAFirstTimeIsUncertain(t *testing.T) {
 	f.runAfterSkip(device.startSegment(schema.High, false), 9000)
 	f.expectGaps("speed", startMs+9000, history.Gap{FromMs: startMs, ToMs: startMs + 8900, IsUncertain: true},
 		history.Gap{FromMs: startMs + 8900, ToMs: startMs + 9000, Reason: history.GapLost})
+}
+
+func TestOvertakenLiveFrameRaisesItsExcursionOnce(t *testing.T) {
+	for _, order := range []string{"no backfill", "backfill first", "backfill last"} {
+		t.Run(order, func(t *testing.T) {
+			o := newOrderFixture(t, 0)
+			first := o.device
+			o.live.parameters.Skip = schema.SkipInterruption
+			overtaken := o.live.encodeNumber(startMs+2000, 25)
+			o.advance(2000)
+			o.restart(slices.Clone)
+			o.runNumber(10, time.Second, o.live)
+			sendBackfill := func() {
+				o.backfill(first, startMs+1100, startMs+2000, 10)
+				o.backfill(first, startMs+2000, startMs+2500, 25)
+				o.backfill(first, startMs+2500, startMs+2800, 10)
+			}
+			if order == "backfill first" {
+				sendBackfill()
+			}
+			if o.save(overtaken); order == "backfill last" {
+				sendBackfill()
+			}
+			o.sendCheckpoint()
+			o.expectEvents("raised 2000")
+		})
+	}
 }

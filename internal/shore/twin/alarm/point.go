@@ -142,6 +142,9 @@ func (e *evaluation) addFrame(frame *Frame, column int) {
 	if e.timeline == nil {
 		return
 	}
+	if !isSaved && !isNewest && e.recorder.engine.hasVersion5 {
+		e.addOvertakenFrame(frame, column)
+	}
 	if isSaved {
 		e.isLate = true
 		if !frame.UnexpectedRows.IsEmpty() {
