@@ -269,3 +269,32 @@ func TestCrashAndListEditInAnOutageLeaveOneGap(t *testing.T) {
 		f.expectGaps("speed", f.nowMs, history.Gap{FromMs: startMs + 2001, ToMs: startMs + 4000, IsUncertain: true})
 	}
 }
+
+func TestLostRowOfAMovedChannelFollowsTheBackfillOfItsFormerLane(t *testing.T) {
+	f := newFixture(t, Options{})
+	first := f.addCountingDevice("a", schema.Channel{Name: "speed"})
+	f.runLive(first.startSegment(schema.High, false), 1000)
+	f.nowMs += 600
+	second := first.restart(t, []schema.Channel{{Name: "speed", Priority: schema.Low}})
+	f.register(second)
+	f.runLive(second.startSegment(schema.Low, false), 1000)
+	first.incarnation, first.segmentCount = second.incarnation, 10
+	f.save(first.startSegment(schema.High, true).encodeRange(startMs+1000, startMs+1500)...)
+	f.save(second.encodeLoss(startMs+1500, startMs+2000))
+	f.saveCheckpoint(second)
+	f.expectGaps("speed", f.nowMs, history.Gap{FromMs: startMs + 1401, ToMs: startMs + 1600, Reason: history.GapLost})
+}
+
+func TestLossOfADeliveredFirstRowLeavesNoGapAtACleanRestart(t *testing.T) {
+	f := newFixture(t, Options{})
+	first := f.addCountingDevice("a")
+	f.runLive(first.startSegment(schema.High, false), 1000)
+	second := first.restart(t, newTestChannels())
+	second.register.CleanFromCount = 1
+	f.register(second)
+	f.runAfterSkip(second.startSegment(schema.High, false), 0)
+	backfill := second.startSegment(schema.High, true)
+	backfill.parameters.Skip = schema.SkipInterruption
+	f.save(backfill.encodeTimes(startMs+1100), second.encodeLoss(startMs+1000, startMs+1000))
+	f.expectGaps("speed", startMs+1100)
+}

@@ -368,6 +368,15 @@ func (r *missingRange) isUncertain() bool {
 	return start.BootCount < r.cleanFromCount || 0 < start.Lineage && start.Lineage < r.rows.End.Lineage
 }
 
+// isCleanRestart reports whether r has no row, because it ends where a start continues the indexes of a closed spool.
+// The ledger takes it for lost if a backfill frame overtakes the report of a later loss.
+func (m *MissingRows) isCleanRestart(r *missingRange) bool {
+	next := r.rows.Start
+	next.BootCount++
+	return r.rows.End == next && r.cleanFromCount > 0 && !r.isUncertain() &&
+		!slices.ContainsFunc(m.losses, func(loss Loss) bool { return loss.Rows.Overlaps(r.rows) })
+}
+
 // getBeforeMs returns a time that follows the missing samples of column. Without a later neighbour, all that
 // is known is that none was in the future when the next frame was saved.
 func (r *missingRange) getBeforeMs(column int) int64 {
@@ -443,7 +452,7 @@ func (w *Writer) UpdateMissingRows(
 	for index := len(missing.ranges) - 1; index >= 0; index-- {
 		switch r := &missing.ranges[index]; {
 		case r.isLost || ledger.HasPending(r.rows):
-		case ledger.HasLost(r.rows):
+		case ledger.HasLost(r.rows) && !missing.isCleanRestart(r):
 			r.isLost = true
 		default:
 			w.writeCrashTimes(device, priority, r)

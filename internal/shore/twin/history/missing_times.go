@@ -142,6 +142,10 @@ func (m *MissingRows) appendTimes(
 			label.EndsAtSample, label.IsLabel = false, true
 			label.LastMs = min(label.LastMs, r.savedMs+clock.MaxSkew.Milliseconds())
 			dst = appendUnlessEmpty(dst, label)
+			// The channel's former lane can bring samples after afterMs, and the lost rows follow those.
+			if times.joinedMs != 0 && label.LastMs == rest.LastMs {
+				rest.EndsAtSample, rest.HasAcceptedSamples = false, true
+			}
 		}
 		return appendUnlessEmpty(dst, rest)
 	}
