@@ -298,3 +298,21 @@ func TestLossOfADeliveredFirstRowLeavesNoGapAtACleanRestart(t *testing.T) {
 	f.save(backfill.encodeTimes(startMs+1100), second.encodeLoss(startMs+1000, startMs+1000))
 	f.expectGaps("speed", startMs+1100)
 }
+
+func TestLossBeforeAListEditDoesNotExplainALaterPause(t *testing.T) {
+	f := newFixture(t, Options{})
+	first := f.addCountingDevice("a")
+	f.runLive(first.startSegment(schema.High, false), 1000)
+	f.nowMs += 20_000
+	second := first.restart(t, newTestChannels()[:1])
+	f.register(second)
+	f.runLive(second.startSegment(schema.High, false), 1000)
+	f.save(second.encodeControl(&protocol.LostRange{
+		FromMs: startMs + 1000, ToMs: startMs + 1900, Start: protocol.RowPosition{BootCount: 1, Index: 10},
+		End: protocol.RowPosition{BootCount: 2, Index: 20},
+	}))
+	f.save(second.startSegment(schema.High, true).encodeRange(startMs+2000, startMs+3000)...)
+	f.saveCheckpoint(second)
+	f.expectGaps("speed", f.nowMs, history.Gap{FromMs: startMs + 901, ToMs: startMs + 2000, Reason: history.GapLost},
+		history.Gap{FromMs: startMs + 3000, ToMs: startMs + 21_000})
+}

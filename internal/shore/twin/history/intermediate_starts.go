@@ -96,6 +96,24 @@ func (m *MissingRows) addEarlierChannels(frame *Frame) {
 	}
 }
 
+// shortenFormerLists makes the samples of frame the later neighbours of the earlier ranges that end at the start of a
+// channel list, if they are closer. No frame overlaps the end of such a range, so none cuts it.
+func (m *MissingRows) shortenFormerLists(frame *Frame) {
+	for index := range m.ranges {
+		r := &m.ranges[index]
+		if r.rows.End.Index > 0 || frame.Start.IsBefore(r.rows.End) || r.schema == frame.Span.Schema ||
+			r.savedMs < frame.getOldestMs() {
+			continue
+		}
+		for column := range r.columns {
+			times := &r.columns[column]
+			if timeMs := frame.findChannelTime(r.schema, column, false); timeMs > times.afterMs {
+				times.beforeMs = min(times.beforeMs, timeMs)
+			}
+		}
+	}
+}
+
 // getPreviousMs returns the time of the lane's last sample before r, or 0.
 func (r *missingRange) getPreviousMs() (previousMs int64) {
 	for _, times := range r.columns {

@@ -244,6 +244,9 @@ func (m *MissingRows) removeRows(frame *Frame) {
 	slices.SortStableFunc(m.ranges, func(a, b missingRange) int { return a.rows.End.Compare(b.rows.End) })
 	m.addChannels(frame)
 	m.addEarlierChannels(frame)
+	if frame.IsBackfill {
+		m.shortenFormerLists(frame)
+	}
 }
 
 // addChannels repeats the range that follows frame for the channel list of frame, if that has a channel which no such
