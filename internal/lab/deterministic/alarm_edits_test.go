@@ -21,14 +21,15 @@ func TestRuleEditsUnderRandomFaults(t *testing.T) {
 
 func TestRuleEditsUnderRandomFaultsThatOnceFailed(t *testing.T) {
 	// In 12 and 297 an estimate meets a damaged header. In 21 and 70 an edit's raise meets an excursion in transit.
-	for _, seed := range []uint64{12, 21, 70, 297} {
+	// In 444 a loss precedes a list edit and a kill.
+	for _, seed := range []uint64{12, 21, 70, 297, 444} {
 		runAlarmSeed(t, seed, addAlarmEdits)
 	}
 }
 
 func TestRuleEditsWithKnownIssues(t *testing.T) {
-	// In 444 a gap is reported as lost although no row is. In 517 a removed channel returns to its rule.
-	for seed, symptom := range map[uint64]string{444: "which no fault explains", 517: "do not justify"} {
+	// In 517 a removed channel returns to its rule.
+	for seed, symptom := range map[uint64]string{517: "do not justify"} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			_, err := runStressed(t.Context(), newAlarmOptions(seed, addAlarmEdits))
