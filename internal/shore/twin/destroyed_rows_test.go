@@ -166,3 +166,15 @@ func TestOvertakenLiveFrameRaisesItsExcursionOnce(t *testing.T) {
 		})
 	}
 }
+
+func TestCrashBeforeTheFirstLiveFrameLeavesAnUncertainGap(t *testing.T) {
+	f := newFixture(t, Options{})
+	first := f.addCountingDevice("a")
+	f.nowMs += 2000
+	second := f.crashDevice(first, newTestChannels())
+	f.runLive(second.startSegment(schema.High, false), 1000)
+	first.incarnation, first.segmentCount = second.incarnation, 10
+	f.save(first.startSegment(schema.High, true).encodeRange(startMs, startMs+1000)...)
+	f.saveCheckpoint(second)
+	f.expectGaps("speed", f.nowMs, history.Gap{FromMs: startMs + 1000, ToMs: startMs + 2000, IsUncertain: true})
+}

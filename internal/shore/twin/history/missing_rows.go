@@ -327,6 +327,8 @@ func (r *missingRange) startAfter(frame *Frame) {
 			if times.hasPrevious {
 				timeMs = max(timeMs, times.afterMs)
 			}
+		} else if timeMs != 0 {
+			times.joinedMs = 0
 		}
 		if timeMs != 0 {
 			times.afterMs, times.hasPrevious = timeMs, true
