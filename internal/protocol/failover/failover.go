@@ -125,7 +125,7 @@ func Call[Request, Response any](
 			isDue = true
 		case outcome := <-results:
 			if outcome.err == nil {
-				outcome = findFullerReply(ctx, pool, method, request, outcome)
+				outcome = findFullerReply(ctx, pool, hedgeDelay, method, request, outcome)
 				// A concurrent call's partial reply must not undo a change of the preferred node.
 				pool.preferred.CompareAndSwap(int32(first), int32(outcome.index))
 				return outcome.response, nil

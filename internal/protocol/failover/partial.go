@@ -18,16 +18,18 @@ func countUnavailableSites(response any) int {
 }
 
 // findFullerReply returns another node's reply that lacks fewer sites than first, if one arrives within
-// SilenceTimeout, and otherwise first. A node that is cut off from its peers cannot know that they serve a site.
+// timeout, and otherwise first. A node that is cut off from its peers cannot know that they serve a site.
 func findFullerReply[Request, Response any](
-	ctx context.Context, pool *Pool, method Method[Request, Response], request *Request, first result[Response],
+	ctx context.Context, pool *Pool, timeout time.Duration, method Method[Request, Response], request *Request,
+	first result[Response],
 ) result[Response] {
 	missingCount, comparedAt := countUnavailableSites(first.response), pool.comparedAt.Load()
 	if missingCount == 0 || comparedAt != nil && time.Since(*comparedAt) < comparisonInterval ||
 		!pool.comparedAt.CompareAndSwap(comparedAt, new(time.Now())) {
 		return first
 	}
-	ctx, cancel := context.WithTimeout(ctx, SilenceTimeout)
+	defer func() { pool.comparedAt.Store(new(time.Now())) }()
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	results := make(chan result[Response], len(pool.stubs))
 	for index, stub := range pool.stubs {

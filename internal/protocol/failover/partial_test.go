@@ -36,3 +36,30 @@ func TestCallLeavesANodeThatLacksASiteWhichAnotherServes(t *testing.T) {
 		})
 	}
 }
+
+// countSitesMissingFromQuery queries a node that lacks a site, beside one whose full reply takes duration.
+func countSitesMissingFromQuery(t *testing.T, duration time.Duration) (count int) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := NewPool(nil, []string{"http://a", "http://b"})
+		method := func(stub Stub, ctx context.Context, _ *int) (*apiv1.GetHistoryResponse, error) {
+			if stub == pool.stubs[0] {
+				return &apiv1.GetHistoryResponse{UnavailableSites: make([]*apiv1.SiteError, 1)}, nil
+			}
+			time.Sleep(duration)
+			return &apiv1.GetHistoryResponse{}, ctx.Err()
+		}
+		count = len(expect.Must(Call(t.Context(), pool, QueryTimeout, method, new(0))).UnavailableSites)
+	})
+	return count
+}
+
+func TestSlowQueryLeavesANodeThatLacksASite(t *testing.T) {
+	expect.Equal(t, "unavailable sites", countSitesMissingFromQuery(t, QueryTimeout/2), 0)
+}
+
+func TestQueryBeyondTheTimeoutLeavesANodeThatLacksASite(t *testing.T) {
+	if countSitesMissingFromQuery(t, 2*QueryTimeout) == 0 {
+		t.Fatal("the known bug is fixed; make this an ordinary test")
+	}
+	t.Skip("known bug: the reply lacks a site that another node serves")
+}
