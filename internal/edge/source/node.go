@@ -152,7 +152,7 @@ func (n *Node) runSource(ctx context.Context, source *Source, sink *deviceSink) 
 		return nil, err
 	}
 	n.logger.Info("standard input has ended; waiting until shore has saved the readings")
-	if err := errors.Join(sink.earlierLossErr, n.waitUntilSaved(ctx, sink)); err != nil {
+	if err := errors.Join(sink.getEarlierError(), n.waitUntilSaved(ctx, sink)); err != nil {
 		return nil, fmt.Errorf("not all readings are saved; the next start sends what the spool holds: %w", err)
 	}
 	if count := n.input.GetSkippedCount(); count > 0 {

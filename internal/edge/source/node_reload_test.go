@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -37,14 +38,20 @@ func TestBadCredentialFileDoesNotEndARunningNode(t *testing.T) {
 	site.waitForTwin("level", func(v *client.Value) bool { return v.GetFloat() == 1.5 })
 }
 
+// blockGateway gives the device an address without a gateway. It returns the configuration's path and former text.
+func (s *testSite) blockGateway() (path string, text []byte) {
+	path = filepath.Join(s.deviceDirectory, "config.yaml")
+	var settings config.Device
+	expect.NoError(s.t, config.Load(path, &settings))
+	text = expect.Must(os.ReadFile(path))
+	unreachable := strings.ReplaceAll(string(text), settings.Gateways[0], "127.0.0.1:"+peertest.ReservePort(s.t))
+	expect.NoError(s.t, os.WriteFile(path, []byte(unreachable), 0o600))
+	return path, text
+}
+
 func TestNodeReloadsAfterItsInputHasEnded(t *testing.T) {
 	site, start := startSite(t, ""), time.Now().Add(-time.Minute)
-	path := filepath.Join(site.deviceDirectory, "config.yaml")
-	var settings config.Device
-	expect.NoError(t, config.Load(path, &settings))
-	text := expect.Must(os.ReadFile(path))
-	unreachable := strings.ReplaceAll(string(text), settings.Gateways[0], "127.0.0.1:"+peertest.ReservePort(t))
-	expect.NoError(t, os.WriteFile(path, []byte(unreachable), 0o600))
+	path, text := site.blockGateway()
 	node, result := site.startNode(strings.NewReader("{\"rotor_speed\": 12}\n"))
 	site.WaitUntil(t, "the end of the input", func() bool { return strings.Contains(site.GetLog(), "input has ended") })
 
@@ -56,4 +63,22 @@ func TestNodeReloadsAfterItsInputHasEnded(t *testing.T) {
 	expect.Equal(t, "saved speeds", fmt.Sprint(site.listSpeeds(start)), "[12]")
 	values := expect.Must(site.reader.GetValues(t.Context(), "plant/wtg1/rotor_speed"))
 	expect.Equal(t, "quality of the live value", values[0].Quality, client.Good)
+}
+
+func TestRowsInAFormerDataDirectoryDoNotCountAsSaved(t *testing.T) {
+	site := startSite(t, "")
+	path, text := site.blockGateway()
+	reader, writer := io.Pipe()
+	node, result := site.startNode(reader)
+	fmt.Fprint(writer, "{\"rotor_speed\": 12}\n{broken\n")
+	site.WaitUntil(t, "the second line", func() bool { return strings.Contains(site.GetLog(), "line 2") })
+
+	directoryPattern := regexp.MustCompile(`(?m)^(data_dir\w*): .*$`)
+	expect.NoError(t, os.WriteFile(path, directoryPattern.ReplaceAll(text, []byte("$1: moved")), 0o600))
+	expect.NoError(t, node.Reload(t.Context()))
+	site.WaitUntil(t, "the restart", func() bool { return strings.Count(site.GetLog(), "device started") == 2 })
+	expect.NoError(t, writer.Close())
+	if err := <-result; err == nil || !strings.Contains(err.Error(), "former data directory") {
+		t.Fatalf("Run = %v", err)
+	}
 }

@@ -3,7 +3,10 @@ package source
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -27,6 +30,8 @@ type deviceSink struct {
 	start, startTimestamp time.Time
 	// earlierLossErr is the first loss of the devices that restarts have closed.
 	earlierLossErr error
+	// unsentDirectories holds the other data directories, in which those devices left unsaved rows.
+	unsentDirectories []string
 }
 
 func (s *deviceSink) open(setup *nodeSetup) error {
@@ -56,6 +61,18 @@ func (s *deviceSink) closeForRestart() {
 		s.logger.Warn("spool error", "error", err)
 	}
 	s.earlierLossErr = cmp.Or(s.earlierLossErr, s.GetLossError())
+	if status := s.Status(); status.RowsSaved < status.RowsWritten || status.BackfillPending > 0 {
+		s.unsentDirectories = append(s.unsentDirectories, s.setup.device.DataDirectory)
+	}
+}
+
+// getEarlierError reports the rows of closed devices that the open one will never save.
+func (s *deviceSink) getEarlierError() error {
+	err := s.earlierLossErr
+	for _, directory := range s.unsentDirectories {
+		err = errors.Join(err, fmt.Errorf("the former data directory %s has unsaved rows", directory))
+	}
+	return err
 }
 
 func (s *deviceSink) openDevice(channels []schema.Channel) error {
@@ -65,6 +82,9 @@ func (s *deviceSink) openDevice(channels []schema.Channel) error {
 		s.deviceMutex.Lock()
 		defer s.deviceMutex.Unlock()
 		s.Device = opened
+		s.unsentDirectories = slices.DeleteFunc(s.unsentDirectories, func(directory string) bool {
+			return directory == s.setup.device.DataDirectory
+		})
 	}
 	return err
 }
