@@ -303,6 +303,9 @@ func (p *modbusPoller) send(request *modbusRequest) ([]modbusRequest, error) {
 	request.isUnanswered = errors.Is(err, modbus.ErrRequestTimedOut) || errors.Is(err, errNoValidResponse)
 	responseTime := p.writer.sink.Now().Sub(request.sentAt)
 	if err == nil {
+		if !p.writer.isConnected {
+			p.writer.reportConnected()
+		}
 		p.observeResponse(request.sentAt, responseTime)
 		if request.state == failed {
 			p.mergeAt = time.Time{}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -320,5 +321,21 @@ func TestRequestIsWholeAgainRightAfterAStall(t *testing.T) {
 		f.run(t, 1150*time.Millisecond, modbus.ErrRequestTimedOut, -1)
 		f.run(t, time.Second, nil, -1)
 		expect.Equal(t, "the number of requests in a poll", len(f.poller.requests), 1)
+	})
+}
+
+func TestSessionWithASampleCountsAsConnected(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newModbusFixture(t)
+		f.poller.requests = f.poller.requests[0].split()
+		f.poller.read = func(request *modbusRequest, _ time.Duration) ([]uint16, error) {
+			if request.start > 0 {
+				return nil, syscall.ECONNREFUSED
+			}
+			return make([]uint16, request.end), nil
+		}
+		expect.Equal(t, "whether the session has failed", f.poller.run(t.Context()) != nil, true)
+		expect.Equal(t, "the number of samples", len(f.getSamples("c0")), 1)
+		expect.Equal(t, "isConnected", f.poller.writer.isConnected, true)
 	})
 }
