@@ -141,11 +141,11 @@ func (r *renderer) prepare(directory string, plan *Plan) (*Change, error) {
 	}
 	unreported, err := r.listUnreported(directory)
 	change.Changed = slices.Compact(slices.Sorted(slices.Values(append(change.Changed, unreported...))))
-	for _, node := range change.Changed {
-		// deploy/install must know whose directory it is.
-		_, statErr := os.Stat(filepath.Join(directory, node, credentialName))
-		if name, isKept := r.keptNames[node]; isKept && statErr != nil {
-			change.files[filepath.Join(node, identityName)] = fmt.Appendln(nil, name)
+	// Only deploy/install reads an identity, so a new one is no change that a node needs.
+	for node, name := range r.nodeNames {
+		path, identity := filepath.Join(node, identityName), fmt.Appendln(nil, name)
+		if existing, _ := os.ReadFile(filepath.Join(directory, path)); !bytes.Equal(existing, identity) {
+			change.files[path] = identity
 		}
 	}
 	return change, err

@@ -83,7 +83,9 @@ func TestInstallChecksADirectoryWithoutACredentialByItsIdentity(t *testing.T) {
 	directory := expect.Must(createDeployment(t, channelList))
 	nodeDirectory := filepath.Join(directory, "fenmark", "gateway-1")
 	name := expect.Must(pki.Load(filepath.Join(nodeDirectory, credentialName))).String()
-	expect.NoError(t, os.RemoveAll(nodeDirectory))
+	// An earlier release wrote no identity.
+	expect.NoError(t, os.Remove(filepath.Join(nodeDirectory, credentialName)),
+		os.RemoveAll(filepath.Join(nodeDirectory, identityName)))
 	expect.Must(Apply(directory, nil))
 	identity := string(expect.Must(os.ReadFile(filepath.Join(nodeDirectory, identityName))))
 
@@ -95,5 +97,5 @@ func TestInstallChecksADirectoryWithoutACredentialByItsIdentity(t *testing.T) {
 	expect.Equal(t, "with the same identity", isInstalled(identityName, identity), true)
 	expect.Equal(t, "with another site's identity", isInstalled(identityName, "gateway north/gateway-1\n"), false)
 	expect.Equal(t, "with another site's credential", isInstalled(credentialName, "gateway north/gateway-1"), false)
-	expect.Equal(t, "from an earlier release, with neither", isInstalled(channelsName, ""), true)
+	expect.Equal(t, "with neither", isInstalled(channelsName, ""), false)
 }

@@ -40,8 +40,8 @@ type renderer struct {
 	warnings []string
 	// files maps a relative path to its content. A secret is here only when it is new.
 	files map[string][]byte
-	// keptNames holds, by directory, the name of each node that keeps its credential.
-	keptNames map[string]pki.Name
+	// nodeNames holds each node's name by its directory.
+	nodeNames map[string]pki.Name
 }
 
 func newRenderer(authority *pki.Authority, previous state, replaced []string) *renderer {
@@ -50,7 +50,7 @@ func newRenderer(authority *pki.Authority, previous state, replaced []string) *r
 	maps.Copy(next.RevokedRoles, previous.RevokedRoles)
 	return &renderer{
 		authority: authority, previous: previous, next: next, replaced: replaced, files: map[string][]byte{},
-		keptNames: map[string]pki.Name{},
+		nodeNames: map[string]pki.Name{},
 	}
 }
 
@@ -150,9 +150,10 @@ func (r *renderer) mayKeepSecret(name, id string) bool {
 // issueCredential keeps the node's credential unless it is revoked, is being replaced or names another host.
 func (r *renderer) issueCredential(name pki.Name, host string) error {
 	node := path.Join(name.Site, name.Node)
+	r.nodeNames[node] = name
 	old, exists := r.previous.Credentials[node]
 	if exists && old.Host == host && (old.Role == "" || old.Role == name.Role) && r.mayKeepSecret(node, old.Serial) {
-		r.next.Credentials[node], r.keptNames[node] = old, name
+		r.next.Credentials[node] = old
 		return nil
 	}
 	text, err := r.authority.Issue(name, strings.Fields(host)...)
