@@ -151,7 +151,12 @@ copy it. The other sites are unchanged.`,
 			command.Printf("restored site %s\n", site)
 		}
 		for _, site := range skipped {
-			command.Printf("skipped site %s: %s is not its first replica\n", site, credential.Node)
+			if _, isListed := settings.Topology.FindStoredSite(site); isListed {
+				command.Printf("skipped site %s: %s is not its first replica\n", site, credential.Node)
+			} else {
+				command.Printf("skipped site %s: the topology lacks it, so it belongs on %s\n", site,
+					settings.Topology.Nodes[0].Name)
+			}
 		}
 		for _, site := range settings.Topology.ListStoredSites() {
 			if !slices.Contains(restored, site.Name) && !slices.Contains(skipped, site.Name) {

@@ -70,12 +70,7 @@ func startWithPanickedSite(t *testing.T) (c *testCluster, backup []byte, command
 	}
 	c.start(0, 1, 2)
 	commands = c.commit(c.waitForLeader(), "before", 3)
-	waitUntil(t, "a backup succeeds", func() bool {
-		var buffer bytes.Buffer
-		_, err := FetchBackup(t.Context(), c.options[0].Credential, c.options[0].Topology.Nodes[0].PeerAddress, &buffer)
-		backup = buffer.Bytes()
-		return err == nil
-	})
+	backup = c.waitForBackup()
 	c.nodes[0].Group(otherSite).Propose([]byte("later"))
 	c.commit(0, "discarded", 3)
 	c.nodes[0].Group(testSite).Propose([]byte("bad"))
@@ -137,4 +132,42 @@ func TestReplaceSiteRestoresAPanickedSiteAndKeepsTheOthers(t *testing.T) {
 	}
 	c.requireCommands(2, c.commit(0, "after", 3))
 	requireOtherSite()
+}
+
+// An earlier release dropped a removed site from the topology, and kept its data.
+func TestRestoreKeepsASiteThatTheTopologyLacks(t *testing.T) {
+	t.Parallel()
+	old := newTestCluster(t, 3)
+	old.start(0, 1, 2)
+	expected := old.commit(old.waitForLeader(), "history", 3)
+	backup := old.waitForBackup()
+
+	c := newTestCluster(t, 4, clustertest.NewSite(otherSite, 0, 1, 2))
+	topology := c.options[0].Topology
+	restore := func(index int) error {
+		_, _, err := RestoreBackup(c.options[index].DataDirectory, clustertest.GetNodeName(index), topology,
+			bytes.NewReader(backup))
+		return err
+	}
+	requireErrorText(t, restore(1), "first replica")
+	expect.NoError(t, restore(0))
+	c.start(0, 1, 2, 3)
+	waitUntil(t, "the planned site is ready", func() bool { return c.nodes[0].Group(otherSite).Status().Ready })
+	topology.Generation++
+	topology.Sites = append(slices.Clip(topology.Sites), clustertest.NewSite(testSite, 1, 2, 3))
+	for _, node := range c.nodes {
+		expect.NoError(t, node.SetTopology(topology))
+	}
+	c.requireCommands(3, expected)
+}
+
+func (c *testCluster) waitForBackup() []byte {
+	var buffer bytes.Buffer
+	options := c.options[0]
+	waitUntil(c.test, "a backup succeeds", func() bool {
+		buffer.Reset()
+		_, err := FetchBackup(c.test.Context(), options.Credential, options.Topology.Nodes[0].PeerAddress, &buffer)
+		return err == nil
+	})
+	return buffer.Bytes()
 }

@@ -50,10 +50,14 @@ func ForceRecovery(directory, site string) error {
 
 // RestoreBackup loads a backup into the data directory of the stopped node called name, and
 // returns the sites that it restored and skipped. It restores a site only on its first replica in
-// topology, so that no site gets two sources, and never over existing data.
+// topology, so that no site gets two sources, and never over existing data. A site that topology does not list
+// is restored on the first node, where it waits to be added again.
 func RestoreBackup(
 	directory, name string, topology config.Topology, backup io.Reader,
 ) (restored, skipped []string, err error) {
+	if _, found := topology.FindNode(name); !found {
+		return nil, nil, fmt.Errorf("node %q is not in the topology", name)
+	}
 	err = changeDisk(directory, func(disk *storage.Disk) error {
 		imports, err := stageBackup(disk, backup, func(string) bool { return true })
 		if err != nil {
@@ -61,7 +65,9 @@ func RestoreBackup(
 		}
 		imports = slices.DeleteFunc(imports, func(staged *storage.Import) bool {
 			site, found := topology.FindStoredSite(staged.Site)
-			if found && site.Replicas[0] == name {
+			// Another twin's backup can have restored an unlisted site already.
+			if found && site.Replicas[0] == name ||
+				!found && topology.Nodes[0].Name == name && !hasSiteData(disk, staged.Site) {
 				restored = append(restored, staged.Site)
 				return false
 			}
@@ -131,9 +137,14 @@ func stageBackup(disk *storage.Disk, backup io.Reader, isSelected func(site stri
 	return imports, err
 }
 
+func hasSiteData(disk *storage.Disk, site string) bool {
+	log := disk.FindLog(site)
+	return log != nil && log.Snapshot.Index > 0
+}
+
 func installBackup(disk *storage.Disk, name string, imports []*storage.Import) error {
 	for _, staged := range imports {
-		if log := disk.FindLog(staged.Site); log != nil && log.Snapshot.Index > 0 {
+		if hasSiteData(disk, staged.Site) {
 			return fmt.Errorf("the data directory already holds site %q; restore into a new cluster's empty "+
 				"directory, or see --replace-site", staged.Site)
 		}
