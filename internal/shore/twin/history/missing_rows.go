@@ -79,13 +79,13 @@ func (m *MissingRows) IsEmpty() bool { return len(m.ranges) == 0 && len(m.losses
 
 // AddFrame accounts for frame. Call Writer.UpdateMissingRows next.
 func (m *MissingRows) AddFrame(frame *Frame) {
-	if frame.IsComplete {
+	isOvertaken := frame.End.IsBefore(m.end) && !frame.IsInferred
+	if frame.IsComplete || isOvertaken && !frame.OmitsSamples && !frame.IsEmpty() {
 		m.removeRows(frame)
+	} else if isOvertaken {
+		m.addOvertakenSamples(frame)
 	}
 	if frame.End.IsBefore(m.end) {
-		if !frame.IsComplete && !frame.IsInferred {
-			m.addOvertakenFrame(frame)
-		}
 		return
 	}
 	if !frame.IsComplete || m.end.IsBefore(frame.Start) {
@@ -103,12 +103,8 @@ func (m *MissingRows) AddFrame(frame *Frame) {
 	}
 }
 
-// addOvertakenFrame accounts for a live frame that is not complete, and that arrives after one with later rows.
-func (m *MissingRows) addOvertakenFrame(frame *Frame) {
-	if !frame.OmitsSamples && !frame.IsEmpty() {
-		m.removeRows(frame)
-		return
-	}
+// addOvertakenSamples accounts for a live frame that lacks samples, and that arrives after one with later rows.
+func (m *MissingRows) addOvertakenSamples(frame *Frame) {
 	for index := range m.ranges {
 		if r := &m.ranges[index]; r.rows.Start.IsBefore(frame.End) && frame.Start.IsBefore(r.rows.End) {
 			r.hasSamples = true
