@@ -33,7 +33,8 @@ Every clock and timestamp reads the same. Run 2 has one wrong clock, and P2 requ
 Every twin's clock and disk reads the same. In run 2, going back would make right timestamps future ones, and reorder
 journals and leases (`TestStoredTimeRefutesClocksThatAreBehindIt`). Only a clock outside shore separates them. A gateway
 that has restarted has only its wall clock, and one without a battery resumes at its last saved time. Trusting it would let
-one wrong clock set cluster time behind after an ordinary power cut, so it is not asked. A restore sets the time back.
+one wrong clock set cluster time behind after an ordinary power cut, so it is not asked. A restore from before
+the fault sets the time back.
 
 ### A device that followed clocks ahead is not live after the restore (J20)
 

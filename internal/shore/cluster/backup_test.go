@@ -7,7 +7,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/shore/cluster/clustertest"
 	"twinsync.example/twinsync/internal/shore/store"
 	"twinsync.example/twinsync/internal/testutil/expect"
@@ -170,4 +172,24 @@ func (c *testCluster) waitForBackup() []byte {
 		return err == nil
 	})
 	return buffer.Bytes()
+}
+
+func TestReplaceSiteDoesNotMoveClusterTimeAhead(t *testing.T) {
+	t.Parallel()
+	ahead, punctual := newTestCluster(t, 3), newTestCluster(t, 3)
+	for index := range ahead.options {
+		ahead.options[index].Clock = &clock.Wall{}
+		ahead.options[index].Clock.Step(time.Hour)
+	}
+	ahead.start(0, 1, 2)
+	backup := ahead.waitForBackup()
+	replaceSite := func(c *testCluster) error {
+		c.waitForLeader()
+		c.commit(0, "later", 1)
+		c.kill(0)
+		return ReplaceSite(c.options[0].DataDirectory, clustertest.GetNodeName(0), testSite, bytes.NewReader(backup))
+	}
+	expect.NoError(t, replaceSite(ahead))
+	punctual.start(0, 1, 2)
+	requireErrorText(t, replaceSite(punctual), "would move cluster time")
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/shore/cluster/core"
 	"twinsync.example/twinsync/internal/shore/cluster/storage"
@@ -98,6 +99,9 @@ func ReplaceSite(directory, name, site string, backup io.Reader) error {
 		} else if len(imports) != 1 {
 			return fmt.Errorf("the backup does not hold site %q", site)
 		}
+		if err := checkBackupTime(disk, imports[0]); err != nil {
+			return err
+		}
 		// A crash must not leave the log with the backup's store, which lacks its entries.
 		core.DiscardStoppedLog(log, name, rand.Uint32())
 		if err := disk.Seal(disk.Clock).Commit(); err != nil {
@@ -137,6 +141,17 @@ func stageBackup(disk *storage.Disk, backup io.Reader, isSelected func(site stri
 	return imports, err
 }
 
+// checkBackupTime fails if staged is ahead of both the disk and the wall clock. Cluster time never precedes an entry.
+func checkBackupTime(disk *storage.Disk, staged *storage.Import) error {
+	nowMs := max(disk.Clock.FloorMs, time.Now().UnixMilli())
+	if !clock.IsFuture(staged.Snapshot.TimeMs, nowMs) {
+		return nil
+	}
+	return fmt.Errorf("the backup of site %q would move cluster time %v ahead, which makes the values of all sites "+
+		"stale; check this machine's clock, wait that long, or use an earlier backup",
+		staged.Site, time.Duration(staged.Snapshot.TimeMs-nowMs)*time.Millisecond)
+}
+
 func hasSiteData(disk *storage.Disk, site string) bool {
 	log := disk.FindLog(site)
 	return log != nil && log.Snapshot.Index > 0
@@ -150,6 +165,10 @@ func installBackup(disk *storage.Disk, name string, imports []*storage.Import) e
 		}
 	}
 	for _, staged := range imports {
+		// This backup can be the only copy of the history, and no site is serving.
+		if err := checkBackupTime(disk, staged); err != nil {
+			slog.Warn("check the backup's time before you start the node", "error", err)
+		}
 		if err := staged.Install(); err != nil {
 			return fmt.Errorf("install site %q: %w", staged.Site, err)
 		}
