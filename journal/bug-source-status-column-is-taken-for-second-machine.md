@@ -7,7 +7,7 @@ caused it.
 
 **Cause:** Every field with a machine's word in its name was compared.
 
-**Fix:** A further field is not if it has a physical unit, a fraction or a word such as `N/A`, nor a `Machine` after a
+**Fix:** A further field is not if it has a physical unit or a word such as `N/A`, nor a `Machine` after a
 turbine.
 
 **Test:** `machines.txt` in `internal/schema/record/testdata`.

@@ -77,6 +77,7 @@ hid excursions. The fix is a new channel list without a restart of the device.
 | Passwords (D26), `server_certificate` with `mqtt://`, the source error of a suspended server | Fixed earlier. |
 | `meta.quality: 87` is refused, and 27bcaae ignores it | No fix: 87 is also an Uncertain code of OPC DA, and 27bcaae refuses it outside `meta` too. The message names `quality_field: none`. A record or tag with a quality of its own is read. |
 | `TestMQTTBurstIsStampedOnArrival` failed once with `-race` | It fails so on a sixth of a core: the burst then takes over 1 s, and the device skips delayed messages without a timestamp, as documented. The test is unchanged. |
+| A damaged `source-channels.json` stops a start | Deliberate: ignoring it would forget `source_unit` and `restamp_ms`, which prevent wrong values. The message says to delete it. |
 | A Good status with a limit bit or a local override (J9) | No bug: it is the value that the source states. |
 
 163 variants of a wide table, a long table and a JSON document, as spreadsheets and editors save them, gave no silent

@@ -16,7 +16,6 @@ var (
 	identityKey = regexp.MustCompile(`(?i)^(id|name|number|serial([_-]?(no|number))?)$`)
 	// dataID matches a path such as "turbineData.id", which can identify a machine or a record.
 	dataID      = regexp.MustCompile(`(?i)(?:^|\.)(` + machineWords + `)[_-]?data\.(?:id|number)$`)
-	fraction    = regexp.MustCompile(`^-?\d+[.,]\d+$`)
 	machineWord = regexp.MustCompile(`(?i)` + machineWords)
 )
 
@@ -128,12 +127,11 @@ func (r *rawRecord) isRecordID(path string, s *scope) bool {
 	})
 }
 
-// isNoName reports whether the field at index has a physical unit, a fraction, or a word such as N/A.
+// isNoName reports whether the field at index has a physical unit or a word such as N/A.
 func (r *rawRecord) isNoName(index int) bool {
 	_, unit := splitUnit(r.fields[index].name)
 	_, isWord := commonWords[strings.ToLower(r.texts[index])]
-	return isWord || unit != "" && findUnitFamily(unit) >= 0 || fraction.MatchString(r.texts[index]) &&
-		getMachineKind(r.fields[index].name) != turbineKind
+	return isWord || unit != "" && findUnitFamily(unit) >= 0
 }
 
 // getMachineKind returns the last of machineWords in path, with "turbine" for each of turbineWords.
