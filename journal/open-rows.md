@@ -24,7 +24,7 @@ In each case, two executions leave the same bytes on the device and on shore.
 | Bug | Expected failure | Attempt |
 | --- | --- | --- |
 | If only part of a stated range of refused samples is lost, and lies among other samples, it is in no gap. | `TestLostPartOfRefusedRowsIsAGapAmongRegularSamples` | Marking the times that the range shares with the loss report gave false `lost` gaps in alarm seed 200728, and was undone. Existing gaps in the range are `uncertain`. |
-| A power loss of only the last skipped row leaves a short false `lost` gap if the lane has resumed in several frames. | `TestPowerLossOfARowThatALaneResumedWithInSeveralFramesLeavesNoGap` | None. A frame would have to state the row of each resumed sample. |
+| A power loss of only the last skipped row leaves a short false `lost` gap if the lane has resumed in several frames, or together with a later row (edit seed 2132). | `TestPowerLossOfARowThatALaneResumedWithInSeveralFramesLeavesNoGap` | None. A frame would have to state the row of each resumed sample. |
 | A sample of an earlier start does not become live. | `TestLatestSampleOfAnEarlierRunBecomesLive` | Undone; see below. |
 | Expired channel lists count toward a device's limit. | `TestChannelListWithoutRetainedRowsStopsCountingTowardTheLimit` | Two designs were rejected before any code. Not counting such a list removes the only bound on a twin's memory. Deleting it breaks retained rollups, which name the first list with an equal definition, and the spans of a replica with a longer retention. |
 
@@ -48,9 +48,9 @@ The three seeds were run again on eb118ea.
 | Sighting | Result |
 | --- | --- |
 | A wiped device's rows read `no_data` (2202 with 16 devices, 5503) | Both runs also wipe all twins, which leaves no evidence; see the first table. The reads of 5503 before that showed [a bug](bug-destroyed-first-rows-read-no-data.md). |
-| Destroyed rows are in no gap after an overflow and list edits (5503) | The unknown stream above: all twins were wiped, and the spool had dropped the lists. |
+| Destroyed rows are in no gap after an overflow and list edits (5503) | The unknown stream above: all twins were wiped, and the spool had dropped the lists. The audit also reads by wildcard, which omits a former channel without rows. |
 | Destroyed rows are in no gap after an overflow (7102) | [A bug](bug-overtaken-frame-hides-lost-rows.md). |
-| A subrange has other reasons than the whole | It was seen before [this fix](bug-subrange-reads-saved-rows-as-lost.md), and not in five runs since, two of them mostly of overflowing devices. |
+| A subrange has other reasons than the whole | It was seen before [this fix](bug-subrange-reads-saved-rows-as-lost.md), and not in eight runs since, four of them mostly of overflowing devices. |
 | A row that the disk refused counts as saved | No bug: `RowsSaved` includes the rows among `RowsLost`, and history had a `lost` gap. |
 
 ## Leads that were only read

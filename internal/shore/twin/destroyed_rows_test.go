@@ -178,3 +178,18 @@ func TestCrashBeforeTheFirstLiveFrameLeavesAnUncertainGap(t *testing.T) {
 	f.saveCheckpoint(second)
 	f.expectGaps("speed", f.nowMs, history.Gap{FromMs: startMs + 1000, ToMs: startMs + 2000, IsUncertain: true})
 }
+
+func TestCrashOfAChannelThatJoinsALaneLeavesAnUncertainGap(t *testing.T) {
+	f := newFixture(t, Options{})
+	device := f.addCountingDevice("a", schema.Channel{Name: "speed"})
+	f.runLive(device.startSegment(schema.High, false), 1000)
+	moved := []schema.Channel{{Name: "speed", Priority: schema.Low}}
+	device = device.restart(t, moved)
+	f.register(device)
+	f.saveCheckpoint(device)
+	f.nowMs += 9000
+	device = f.crashDevice(device, moved)
+	f.runLive(device.startSegment(schema.Low, false), 1000)
+	f.saveCheckpoint(device)
+	f.expectGaps("speed", f.nowMs, history.Gap{FromMs: startMs + 1150, ToMs: startMs + 10_000, IsUncertain: true})
+}

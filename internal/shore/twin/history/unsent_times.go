@@ -53,13 +53,14 @@ func (w *Writer) writeCrashTimes(device string, priority schema.Priority, r *mis
 		}
 		// If the next run's timestamps start earlier, the sample after afterMs does not follow the downtime.
 		hasSteppedBack := 0 < times.beforeMs && times.beforeMs < times.afterMs
-		if !times.hasPrevious || times.afterMs == 0 || times.joinedMs != 0 || hasSteppedBack {
+		if !times.hasPrevious || times.afterMs == 0 || hasSteppedBack {
 			continue
 		}
 		firstMs := times.afterMs + 1
+		// A channel that has joined the lane can have later samples in its former one, so its range makes no gap.
 		w.WriteMissingTimes(device, channel.Name, MissingTimes{
 			FirstMs: firstMs, LastMs: max(r.getBeforeMs(column)-1, firstMs), IsUncertain: true,
-			EndsAtSample: times.beforeMs == 0, rows: r.rows, priority: priority,
+			EndsAtSample: times.beforeMs == 0, IsLabel: times.joinedMs != 0, rows: r.rows, priority: priority,
 		})
 		if startMs := GetRollupStart(firstMs); !queuedStartsMs[startMs] {
 			queuedStartsMs[startMs] = true
