@@ -193,3 +193,23 @@ func TestCrashOfAChannelThatJoinsALaneLeavesAnUncertainGap(t *testing.T) {
 	f.saveCheckpoint(device)
 	f.expectGaps("speed", f.nowMs, history.Gap{FromMs: startMs + 1150, ToMs: startMs + 10_000, IsUncertain: true})
 }
+
+func TestCrashOfAChannelThatLeavesALaneKeepsEarlierGapsCertain(t *testing.T) {
+	f := newFixture(t, Options{})
+	listChannels := func(priority schema.Priority) []schema.Channel {
+		return []schema.Channel{{Name: "speed", Priority: priority}, {Name: "kept", Priority: schema.Normal}}
+	}
+	device := f.addCountingDevice("a", listChannels(schema.High)...)
+	f.nowMs += 9000
+	f.runLive(device.startSegment(schema.High, false), 1000)
+	f.saveCheckpoint(device)
+	device = device.restart(t, listChannels(schema.Normal))
+	f.register(device)
+	normal, rows := device.startSegment(schema.Normal, false), schema.RowTable{Width: 2}
+	qualities, _ := rows.AppendRow(f.nowMs)
+	qualities[0], qualities[1] = schema.Absent, schema.Good
+	f.save(normal.encodeRows(&rows))
+	f.nowMs += 1000
+	f.saveCheckpoint(f.crashDevice(device, listChannels(schema.Low)))
+	f.expectGaps("speed", startMs+9000, history.Gap{FromMs: startMs, ToMs: startMs + 9000})
+}

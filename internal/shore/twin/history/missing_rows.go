@@ -433,8 +433,13 @@ func (m *MissingRows) EndFormerList(channels *schema.Schema, lane *LaneState) {
 		rows: position.Range{Start: m.end, End: lane.ListStart}, schema: m.schema, savedMs: lane.TimeMs,
 		cleanFromCount: min(lane.Owner.CleanFromCount, lane.ListStart.BootCount),
 	}
+	// The rows follow the lane's samples, and the previous checkpoint if it has none.
+	earliestMs := cmp.Or(m.getNewestMs(), lane.CheckpointMs)
 	for column, timeMs := range m.lastMs {
 		times := neighbours{afterMs: timeMs, hasPrevious: timeMs != 0}
+		if timeMs == 0 {
+			times.joinedMs = earliestMs
+		}
 		if _, isKept := convertColumn(column, m.schema, channels, lane.Priority); isKept {
 			times = neighbours{hasPrevious: true} // The lane's next frame gives it a range with both neighbours.
 		}

@@ -124,7 +124,8 @@ func (m *MissingRows) appendTimes(
 		dst = m.appendReportedTimes(dst, r, column)
 	}
 	if !times.hasPrevious {
-		dst = m.appendLeadingTimes(dst, r, cmp.Or(times.afterMs, times.beforeMs, r.savedMs), checkpointMs)
+		firstMs := cmp.Or(times.afterMs, times.beforeMs, r.savedMs)
+		dst = m.appendLeadingTimes(dst, r, times.joinedMs, firstMs, checkpointMs)
 	}
 	if times.afterMs == 0 {
 		return dst
@@ -220,7 +221,7 @@ func (r *missingRange) appendSteppedTimes(dst []MissingTimes, times neighbours) 
 // appendLeadingTimes appends the times of r before a channel's first sample, at firstMs. No sample tells when they
 // start, but the device's reports do. A live frame can overtake those, and any earlier time is pending until then.
 func (m *MissingRows) appendLeadingTimes(
-	dst []MissingTimes, r *missingRange, firstMs, checkpointMs int64,
+	dst []MissingTimes, r *missingRange, joinedMs, firstMs, checkpointMs int64,
 ) []MissingTimes {
 	pendingMs, isReported := max(checkpointMs, 1), false
 	for _, loss := range m.losses {
@@ -235,7 +236,7 @@ func (m *MissingRows) appendLeadingTimes(
 		}
 	}
 	if r.followsDestroyedRows() || r.isLost && !isReported && r.canLackLeadingSamples() {
-		dst = appendUnlessEmpty(dst, newLeadingLabel(firstMs))
+		dst = appendUnlessEmpty(dst, newLeadingLabel(joinedMs, firstMs))
 	}
 	// A channel's first sample is an event, so decimation has skipped none before it.
 	if r.isLost || r.frameMs > 0 {
@@ -254,9 +255,9 @@ func (r *missingRange) followsDestroyedRows() bool {
 }
 
 // newLeadingLabel makes the gaps before a channel's first accepted sample, at firstMs, uncertain. Nothing tells when
-// the destroyed rows begin, so the reason stays GapNoData.
-func newLeadingLabel(firstMs int64) MissingTimes {
-	return MissingTimes{FirstMs: 1, LastMs: firstMs - 1, IsUncertain: true, IsLabel: true}
+// the destroyed rows begin, so the reason stays GapNoData. joinedMs is that of its neighbours.
+func newLeadingLabel(joinedMs, firstMs int64) MissingTimes {
+	return MissingTimes{FirstMs: max(joinedMs, 1), LastMs: firstMs - 1, IsUncertain: true, IsLabel: true}
 }
 
 func appendUnlessEmpty(dst []MissingTimes, times MissingTimes) []MissingTimes {

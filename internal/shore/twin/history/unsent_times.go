@@ -49,7 +49,8 @@ func (w *Writer) writeCrashTimes(device string, priority schema.Priority, r *mis
 	for column, channel := range r.schema.Lanes[priority].Channels {
 		times := r.columns[column]
 		if !times.hasPrevious && r.followsDestroyedRows() {
-			w.WriteMissingTimes(device, channel.Name, newLeadingLabel(cmp.Or(times.afterMs, times.beforeMs, r.savedMs)))
+			w.WriteMissingTimes(device, channel.Name,
+				newLeadingLabel(times.joinedMs, cmp.Or(times.afterMs, times.beforeMs, r.savedMs)))
 		}
 		// If the next run's timestamps start earlier, the sample after afterMs does not follow the downtime.
 		hasSteppedBack := 0 < times.beforeMs && times.beforeMs < times.afterMs
