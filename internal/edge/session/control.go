@@ -48,7 +48,7 @@ type control struct {
 	activeAt     time.Duration
 	keepaliveEnd uint64
 	refused      refusedRowsState
-	// spoolEndAt is when a SpoolEnd was last sent, or not needed.
+	// spoolEndAt is when the next SpoolEnd is due.
 	spoolEndAt time.Duration
 	modelState
 }

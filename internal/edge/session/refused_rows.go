@@ -10,8 +10,8 @@ import (
 // refusedRowsInterval is how long backfill has to deliver rows with refused timestamps before their times are stated.
 const refusedRowsInterval = 2 * time.Second
 
-// spoolEndInterval is below the minute within which an alarm rule covers a stream whose clock is behind.
-const spoolEndInterval = 30 * time.Second
+// The first SpoolEnd waits for spoolEndDelay, so that occasional refused rows need none.
+const spoolEndDelay, spoolEndInterval = 30 * time.Second, 10 * time.Second
 
 // refusedRowsState holds spool indexes. The rows before statedEnd need no statement any more, and those before
 // sealedEnd get one at dueAt.
@@ -42,9 +42,9 @@ func (s *Sender) sendSpoolEnd(now time.Duration) {
 		isNeeded = isNeeded || s.lanes[priority].refusedEnd > s.lanes[priority].sent.Rows.End
 	}
 	if !isNeeded {
-		c.spoolEndAt = now
-	} else if now-c.spoolEndAt >= spoolEndInterval && s.timeline.mapped {
-		c.spoolEndAt = now
+		c.spoolEndAt = now + spoolEndDelay
+	} else if now >= max(c.spoolEndAt, spoolEndDelay) && s.timeline.mapped {
+		c.spoolEndAt = now + spoolEndInterval
 		s.sendControl(now, &protocol.SpoolEnd{
 			End:    protocol.RowPosition{BootCount: s.spool.Identity().BootCount, Index: s.spool.EndIndex()},
 			TimeMs: s.timeline.getLowerMs(now),

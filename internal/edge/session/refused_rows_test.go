@@ -41,7 +41,7 @@ func TestSpoolEndIsStatedUntilALiveRowFollowsTheRefusedOnes(t *testing.T) {
 	err := h.sender.WriteAt(h.now, h.getWallMs(), writtenMs-3600_000, []schema.Quality{schema.Good, 3: schema.Absent},
 		make([]schema.Value, len(testChannels)))
 	expect.Equal(t, "whether the timestamp is refused", errors.Is(err, ErrTimestampBackward), true)
-	h.run(40 * time.Second)
+	h.run(35 * time.Second)
 	if ends := h.shore.SpoolEnds; len(ends) != 1 || ends[0].End.Index != h.sender.spool.EndIndex() ||
 		ends[0].TimeMs <= writtenMs || ends[0].TimeMs > h.getTrueMs() {
 		t.Fatalf("the statements are %+v, expected one after %d with the spool's end", ends, writtenMs)

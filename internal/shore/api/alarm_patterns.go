@@ -5,8 +5,10 @@ import (
 
 	"connectrpc.com/connect"
 
+	"twinsync.example/twinsync/internal/schema/pattern"
 	"twinsync.example/twinsync/internal/shore/api/apierror"
 	"twinsync.example/twinsync/internal/shore/api/selection"
+	"twinsync.example/twinsync/internal/shore/twin/alarm"
 )
 
 // checkAlarmPatterns fails for a pattern that selects no present or former stream, and no device's own alarm.
@@ -27,4 +29,15 @@ func (s *localSite) checkAlarmPatterns(t *selection.Target) error {
 		}
 	}
 	return nil
+}
+
+// exemptDeviceAlarms returns a copy of t in which a pattern that selects a device's own alarm need match no stream.
+func (s *localSite) exemptDeviceAlarms(t *selection.Target) *selection.Target {
+	result, devices := *t, s.Twin.GetAlarms().Devices
+	result.Required = slices.DeleteFunc(slices.Clone(t.Required), func(p pattern.Pattern) bool {
+		return p.Channel == "*" && slices.ContainsFunc(devices, func(d *alarm.DeviceView) bool {
+			return d.Name != "" && p.Device.Match(d.Name)
+		})
+	})
+	return &result
 }

@@ -62,7 +62,7 @@ func (s *Server) ListAlarms(ctx context.Context, request *apiv1.ListAlarmsReques
 		answer: func(_ context.Context, local *localSite, t *selection.Target) (*apiv1.ListAlarmsResponse, error) {
 			// A misspelled pattern must not look like a stream without alarms.
 			if len(request.Streams) > 0 {
-				if _, err := local.FindMembers(t); err != nil {
+				if _, err := local.FindMembers(local.exemptDeviceAlarms(t)); err != nil {
 					return nil, err
 				}
 			}

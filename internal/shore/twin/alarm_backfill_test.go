@@ -287,16 +287,20 @@ func TestPlannedDeviceThatNeverRegistersGetsADeviceAlarm(t *testing.T) {
 	returning := newTestDevice(t, "d", newTestChannels())
 	returning.register.Epoch = firstEpoch + 1
 	o.register(returning)
-	setPlan("a", "b", "c", "d")
+	setPlan("a", "b", "c", "d", "e", "f")
 	o.runNumber(10, 40*time.Second, o.live)
 	timely := o.addDevice("d").startSegment(schema.High, false)
 	o.runNumber(10, time.Second, o.live)
 	expectActive()
 	o.runNumber(10, 30*time.Second, o.live, timely)
-	expectActive("b", "c")
-	setPlan("a", "b", "d")
-	expectActive("b")
-	o.runNumber(10, time.Second, o.live, timely, o.addDevice("b").startSegment(schema.High, false))
+	expectActive("b", "c", "e", "f")
+	setPlan("a", "b", "d", "e", "f")
+	expectActive("b", "e", "f")
+	// Most devices now await their first frame, which is no failure of the link.
+	for _, name := range []string{"b", "e", "f"} {
+		o.addDevice(name)
+	}
+	o.runNumber(10, time.Second, o.live, timely)
 	expectActive()
 }
 

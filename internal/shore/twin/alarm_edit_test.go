@@ -131,10 +131,13 @@ func TestEditCoversRefusedRowsFromAStatedSpoolEndOn(t *testing.T) {
 	o := newOrderFixture(t, 0)
 	o.advance(10_000)
 	o.setCondition("speed > 15")
-	o.advance(30_000)
-	o.apply(o.device.encodeControl(&protocol.SpoolEnd{
-		End: protocol.RowPosition{BootCount: o.device.register.BootCount, Index: 15}, TimeMs: o.nowMs,
-	}))
+	// At the first statement, a source can still deliver readings from before the edit.
+	for _, index := range []uint64{11, 15} {
+		o.advance(40_000)
+		o.apply(o.device.encodeControl(&protocol.SpoolEnd{
+			End: protocol.RowPosition{BootCount: o.device.register.BootCount, Index: index}, TimeMs: o.nowMs,
+		}))
+	}
 	o.save(o.live.encodeTimes())
 	for offset, number := range []float64{18, 10, 25, 10, 18} {
 		o.backfillRefusedRow(uint64(11+offset), startMs-hourMs+int64(offset), number)

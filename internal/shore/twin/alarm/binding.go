@@ -82,7 +82,7 @@ func (e *Engine) addDevice(info DeviceInfo, nowMs int64) *Device {
 		})
 	}
 	d := e.devices[index]
-	if d.isAbsent() && !d.silence.status.IsActive {
+	if d.isAbsent() {
 		if d.heardMs = nowMs; e.link.status.IsActive && e.isUpgraded {
 			d.lastSilentMs = nowMs
 		}

@@ -202,7 +202,7 @@ func (d *Device) AddSpoolEnd(end position.Position, writtenMs int64) {
 	d.locateCreation(end, writtenMs)
 	for _, p := range d.points {
 		// A source can deliver a reading after its timestamp.
-		p.endFormerRules(end, writtenMs-p.staleAfterMs)
+		p.endFormerRules(end, writtenMs-p.staleAfterMs-maxLiveDelayMs)
 	}
 }
 
