@@ -22,7 +22,8 @@ func TestRuleEditsUnderRandomFaults(t *testing.T) {
 func TestRuleEditsUnderRandomFaultsThatOnceFailed(t *testing.T) {
 	// In 12 and 297 an estimate meets a damaged header. In 21 and 70 an edit's raise meets an excursion in transit.
 	// In 444 a loss precedes a list edit and a kill.
-	for _, seed := range []uint64{12, 21, 70, 297, 444} {
+	// In 2231 an edit's delay starts at a live value that is not the last reading before the edit.
+	for _, seed := range []uint64{12, 21, 70, 297, 444, 2231} {
 		runAlarmSeed(t, seed, addAlarmEdits)
 	}
 }

@@ -98,3 +98,12 @@ func TestGuardIsPendingWhileAnEarlierValueStraddlesIt(t *testing.T) {
 	o.runNumber(20.001, time.Second, o.live)
 	expect.Equal(t, "applied", o.site.ListGuards()[0].Applied, true)
 }
+
+func TestRestoredSiteAsksForItsPlannedDevices(t *testing.T) {
+	o := newOrderFixture(t, 0)
+	o.applyInput(Input{Epoch: firstEpoch + 1, IsRollback: true})
+	if !o.site.GetAlarms().NeedsPlannedDevices([]string{"a", "b"}) {
+		t.Skip("known issue: a device that the backup lacks gets no device alarm until it registers")
+	}
+	t.Error("the known issue is fixed; make this an ordinary test")
+}

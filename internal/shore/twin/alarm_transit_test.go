@@ -196,3 +196,30 @@ func TestBackfillSplitsAnExcursionInTransitFromOneThatAnEditHasRaised(t *testing
 	o.backfill(o.device, startMs+1200, startMs+2000, 10)
 	expect.Equal(t, "raises", o.listEventTimes("raised"), []int64{1100, 2200})
 }
+
+func TestBackfillOfTheExcursionThatAnEditHasRaisedRepeatsNoRaise(t *testing.T) {
+	o := newOrderFixture(t, 0)
+	o.runNumber(18, tickMs*time.Millisecond, o.live)
+	o.advance(1000)
+	o.setCondition("speed > 15")
+	o.reconnect()
+	o.save(o.live.encodeNumber(startMs+2000, 10))
+	o.backfill(o.device, startMs+1200, startMs+2000, 25)
+	o.expectEvents("raised 1100", "cleared 2000")
+}
+
+func TestBackfillRepeatsNoRaiseOfAnEditWithAnOffDelay(t *testing.T) {
+	o := newOrderFixture(t, 0)
+	o.runNumber(18, tickMs*time.Millisecond, o.live)
+	o.advance(1000)
+	o.executeAlarmCommand(alarm.Command{
+		Action: alarm.SetRules,
+		Rules:  []alarmrule.Rule{{Name: "overspeed", Condition: "speed > 15", OffDelay: time.Second}},
+	})
+	o.backfill(o.device, startMs+1200, startMs+1900, 25)
+	o.backfill(o.device, startMs+1900, startMs+2000, 10)
+	if raises := o.listEventTimes("raised"); !slices.Equal(raises, []int64{1100, 1200}) {
+		t.Fatalf("the raises are %v; if the known issue is fixed, make this an ordinary test of [1100]", raises)
+	}
+	t.Skip("known issue: the excursion is raised under each of the two rules")
+}
