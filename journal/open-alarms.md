@@ -2,6 +2,8 @@
 
 ## Open
 
+- **An edit with an off delay** that raises the live value can raise the same excursion again under the former rule
+  (`TestBackfillRepeatsNoRaiseOfAnEditWithAnOffDelay`). Ending its raise at the first clear reading ignored the delay.
 - **A change of leader** keeps only each alarm's last raise and those of the last 10 minutes, if only the former leader
   had failed to reach Alertmanager. The position of each Alertmanager would have to be replicated.
 - **A device that a restored backup lacks** gets no `device` alarm until it registers. Neither does any device if the twins

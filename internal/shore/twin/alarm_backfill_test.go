@@ -320,3 +320,17 @@ func TestBoundOfARaiseContainsItsReadingIfTheDelaySpansAGap(t *testing.T) {
 		}
 	}
 }
+
+func TestBackfillCorrectsTheValueOfARaiseBetweenDecimatedSamples(t *testing.T) {
+	o := newOrderFixture(t, 500*time.Millisecond)
+	o.live.parameters.Decimated, o.live.parameters.Overrides = true, []schema.Override{{Guards: []float64{20}}}
+	o.save(o.live.encodeNumber(o.nowMs, 25))
+	o.nowMs += 1000
+	o.save(o.live.encodeNumber(o.nowMs, 40))
+	o.backfill(o.device, startMs+1100, startMs+1200, 25)
+	o.backfill(o.device, startMs+1200, startMs+2200, 40)
+	expect.Equal(t, "corrections", o.listEventTimes("corrected"), []int64{1600})
+	if raise := o.getAlarm("a", "overspeed").Raise; raise.Value+raise.Bound < 40 || raise.IsLate {
+		t.Errorf("the raise is %+v, expected a live one with the reading 40", raise)
+	}
+}

@@ -2,6 +2,7 @@ package alarm
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sort"
 )
@@ -200,6 +201,11 @@ func (e *evaluation) mergeDecisions(first, next *decision) {
 	first.transition, first.isRaised = earlier.transition, first.isRaised || next.isRaised
 	first.isEdit = false
 	switch {
+	case first.isActive && earlier.isRaised && !later.isRaised && !later.isRepeated && earlier.timeMs == later.timeMs &&
+		math.Abs(earlier.value-later.value) > earlier.bound+later.bound && e.recorder.engine.hasVersion5:
+		// The delay has ended between two decimated samples.
+		first.transition = later.transition
+		e.correctRaise(e.recorder, earlier.timeMs, later.transition)
 	case !first.isActive || earlier.isRaised || !later.isRaised:
 	case earlier.timeMs < later.timeMs && earlier.key.end.Lineage != 0 && e.recorder.engine.isUpgraded:
 		e.correctRaise(e.recorder, later.timeMs, earlier.transition)

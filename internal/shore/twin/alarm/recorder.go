@@ -122,7 +122,8 @@ func (p *point) correctRaise(r *recorder, raisedMs int64, change transition) {
 		shown = &p.chatter.raise
 	}
 	if shown.TimeMs == raisedMs {
-		shown.TimeMs, shown.IsLate, shown.Value, shown.Bound = change.timeMs, true, change.value, change.bound
+		shown.TimeMs, shown.Value, shown.Bound = change.timeMs, change.value, change.bound
+		shown.IsLate = shown.IsLate || change.timeMs != raisedMs
 	}
 	raised := time.UnixMilli(raisedMs).UTC().Format(time.RFC3339Nano)
 	record := r.record
