@@ -36,8 +36,8 @@ In each case, two executions leave the same bytes on the device and on shore.
 | After a lost live row, refused readings of the same frame can be ordered too early, and so join an earlier excursion. | The accepted timestamp that orders them was destroyed with its row, and the spool's format has no copy. [Ordering by their own times](bug-refused-rows-after-lost-live-row-repeat-alarm.md) missed alarms. |
 | A channel is an unknown stream if the spool has dropped every row of the only lists that had it, and no twin has those. | Its name is on no disk. The read fails, and claims nothing. |
 | A `pending` gap is an upper bound under decimation and after a step back of the clock. | Exact times would cost the bytes that decimation saves. |
-| If a start accepts earlier times again, a pending row from before that is in no gap until it arrives (decimation seed 8000009). | Its time is later than that of the next live sample, so its position does not give it. |
-| A `lost` gap can reach into delivered rows if a channel had no accepted sample before the loss (alarm seed 8000109, 300 ms). | The first accepted one was a resumed sample, which has no position. |
+| If a start accepts earlier times again, a pending row from before that is in no gap until it arrives (decimation seed 8000009 at eb118ea). | Its time is later than that of the next live sample, so its position does not give it. |
+| A `lost` gap can reach into delivered rows if a channel had no accepted sample before the loss (300 ms in `TestLossBeforeTheFirstAcceptedSampleMarksNoDeliveredRow`). | The first accepted one was a resumed sample, which has no position. |
 | If the clock steps forward at a damaged row, other gaps within the step read `lost` (fade seed 8000101). | The row can have had any time between those of its neighbours. |
 | A restore marks only the [4 newest ranges](bug-evicted-refused-rows-are-not-marked.md) of evicted refused timestamps. | The spool's format holds 8. |
 

@@ -29,3 +29,12 @@ func TestTwoCopiesOfADiskRepeatNoAlarm(t *testing.T) {
 	}
 	expect.NoError(t, err)
 }
+
+func TestLossBeforeTheFirstAcceptedSampleMarksNoDeliveredRow(t *testing.T) {
+	t.Parallel()
+	_, err := runStressed(t.Context(), newAlarmOptions(8000109, addDeviceActions))
+	if err != nil && strings.Contains(err.Error(), "which no fault explains") {
+		t.Skipf("expected failure: %.300v", err)
+	}
+	expect.NoError(t, err)
+}
