@@ -30,7 +30,8 @@ func TestRuleEditsUnderRandomFaultsThatOnceFailed(t *testing.T) {
 
 func TestRuleEditsWithKnownIssues(t *testing.T) {
 	// In 517 a removed channel returns to its rule.
-	for seed, symptom := range map[uint64]string{517: "do not justify"} {
+	// In 2132 history reports a loss that no fault explains.
+	for seed, symptom := range map[uint64]string{517: "do not justify", 2132: "which no fault explains"} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			_, err := runStressed(t.Context(), newAlarmOptions(seed, addAlarmEdits))
