@@ -1,6 +1,7 @@
 # A stopped device lost the lines that it had taken from its pipe
 
 **Found by:** a suspicion from a test of reloads, in which 2 of 255 lines were missing after SIGHUP and SIGTERM.
+An independent test of the operator's tools reproduced it too.
 
 **Symptom:** Eleven devices read one pipe in turn, and ten of them got SIGTERM. History lacked 8 of 1,274 lines, 13 of
 1,399 with a SIGHUP before each stop, and 594 of 21,200 that were written in bursts. Every exit status was 0.
