@@ -4,8 +4,6 @@
 
 - **An edit with an off delay** that raises the live value can raise the same excursion again under the former rule
   (`TestBackfillRepeatsNoRaiseOfAnEditWithAnOffDelay`). Ending its raise at the first clear reading ignored the delay.
-- **A change of leader** keeps only each alarm's last raise and those of the last 10 minutes, if only the former leader
-  had failed to reach Alertmanager. The position of each Alertmanager would have to be replicated.
 - **A device that a restored backup lacks** gets no `device` alarm until it registers. Neither does any device if the twins
   start empty and none returns. The twins cannot tell those from devices that were never installed.
 - **An alarm that is created for the backfill of a removed channel** knows only the present revision of its rule. It can
@@ -29,3 +27,10 @@
   delay by design.
 - A new site's missed excursions have a reproduction only for an added site, which is fixed.
 - Differing sequences of two watchers were not examined again.
+
+## Unconfirmed reports of independent tests
+
+- After an upgrade from eb118ea with `kill -9`, during an outage with edits, two streams that had left a rule were raised again.
+- Narrowing a device's last rule removes its unacknowledged `device` alarm.
+- Restoring a backup of 20 s before raised the `link` alarm for 1 to 3 s.
+- From reading: `expireSupersededValues` ignores `lag_limits`.

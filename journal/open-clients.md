@@ -9,3 +9,8 @@
 | The documented Python subscriber ends when its twin restarts. | It exits with the error. The table after it describes resumption. |
 | Decoded history is outside `api_memory_mib`. | It is bounded by the 16 scans of a node. No exit from it has been seen, and it was not measured again. |
 | Timed-out reads sustained an overload at 30 sites. | Not run again. |
+
+## Open
+
+- `WatchCondition` sends timely heartbeats while commits lag. Reporting the site as unavailable instead was not attempted.
+- A query of over 5 s keeps a cut-off twin's partial reply, because the client cannot tell a slow node from a silent one.

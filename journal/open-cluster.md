@@ -84,3 +84,12 @@ These come from reading, and were not reproduced.
 | A leader does not truncate its log during a transfer | A limit would keep a slow transfer from ever finishing. |
 
 J52 to J55, J57 to J61, the device in J62, and D16 were not reproduced.
+
+## Unconfirmed reports of independent tests
+
+- After the upgrade, only one of three twins backed up a site that was removed under 27bcaae. Once restored, such a site is
+  on one twin, and `status` and later backups omit it until it is added again.
+- From reading: an old `.partial` file blocks a new one if another site is not ready. Without systemd, `install` can send
+  SIGHUP to a node that is stopping, and succeed with nothing running.
+- A gateway's restart revokes leases on an idle link, and a lease is refused just after a start.
+- One audit run had a value flagged as decimated despite `decimate: no`, and a shed lane's reading in no gap.

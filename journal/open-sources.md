@@ -82,3 +82,10 @@ hid excursions. The fix is a new channel list without a restart of the device.
 
 163 variants of a wide table, a long table and a JSON document, as spreadsheets and editors save them, gave no silent
 misread. A spreadsheet's day number beside a time column is refused with a message that names the field.
+
+## Unconfirmed reports of independent tests
+
+- SIGTERM loses the one line that a block-buffered logger has divided, with exit status 0.
+- `probe` mixes two machines that differ only in `tags.device`, beside a constant `deviceId`.
+- From reading: after a restart, an MQTT channel takes whichever of two machines comes first, and a reload does not accept a
+  logger's new ID. An OPC UA unit check that fails accepts the values with a warning.

@@ -118,15 +118,15 @@ func TestRestoreWithALostDiskAndSlowClocksUnderRandomFaults(t *testing.T) {
 	})
 }
 
-func TestFadeUnderRandomFaults(t *testing.T) {
-	runCombination(t, 14, func(random *rand.Rand, options *Options) {
-		addDeviceActions(options)
-		addEvents(options, workload.Event{
-			AtS: workload.Seconds(1 + 6*random.Float64()), Action: workload.ActionSetLink,
-			Link: fmt.Appendf(nil, `{"rate_kbps": %d}`, choose(random, 8, 14, 20)), ForS: new(workload.Seconds(20)),
-		})
+func addFade(random *rand.Rand, options *Options) {
+	addDeviceActions(options)
+	addEvents(options, workload.Event{
+		AtS: workload.Seconds(1 + 6*random.Float64()), Action: workload.ActionSetLink,
+		Link: fmt.Appendf(nil, `{"rate_kbps": %d}`, choose(random, 8, 14, 20)), ForS: new(workload.Seconds(20)),
 	})
 }
+
+func TestFadeUnderRandomFaults(t *testing.T) { runCombination(t, 14, addFade) }
 
 func TestRepeatedTimestampsAndALostDiskUnderRandomFaults(t *testing.T) {
 	runCombination(t, 11, func(random *rand.Rand, options *Options) {

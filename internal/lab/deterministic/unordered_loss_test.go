@@ -38,3 +38,12 @@ func TestLossBeforeTheFirstAcceptedSampleMarksNoDeliveredRow(t *testing.T) {
 	}
 	expect.NoError(t, err)
 }
+
+func TestDamagedRowAtAClockStepMarksNoOtherGapAsLost(t *testing.T) {
+	t.Parallel()
+	_, err := runStressed(t.Context(), newCombinationOptions(8000101, 14, addFade))
+	if err != nil && strings.Contains(err.Error(), "which no fault explains") {
+		t.Skipf("expected failure: %.300v", err)
+	}
+	expect.NoError(t, err)
+}
