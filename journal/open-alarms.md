@@ -2,8 +2,8 @@
 
 ## Open
 
-- **An edit with an off delay** that raises the live value can raise the same excursion again under the former rule
-  (`TestBackfillRepeatsNoRaiseOfAnEditWithAnOffDelay`). Ending its raise at the first clear reading ignored the delay.
+- **An edit** that raises the live value can raise the same excursion again under the former rule. That came with 9f9f585,
+  before which excursions in transit were missed. [A fix](failed-alarm-lowered-threshold-repeats-raise-in-outage.md) was undone.
 - **A device that a restored backup lacks** gets no `device` alarm until it registers. Neither does any device if the twins
   start empty and none returns. The twins cannot tell those from devices that were never installed.
 - **An alarm that is created for the backfill of a removed channel** knows only the present revision of its rule. It can

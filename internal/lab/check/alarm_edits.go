@@ -36,14 +36,13 @@ func (c *alarmCheck) applyEdits(truth *Truth, channel int, history []Sample) {
 		}
 	}
 	revisions := make([]alarmCheck, len(edits))
-	mayContinueRaise := make([]bool, len(c.readings))
 	for revision, edit := range edits {
 		// No reading is above or clear of NaN.
 		journal := AlarmJournal{Rule: AlarmRule{Threshold: math.NaN(), ClearThreshold: math.NaN()}}
 		if journal.GuardedFromMs = c.GuardedFromMs; edit.Rule != nil {
 			journal.Rule = *edit.Rule
 		}
-		readings, mayBeRaised := c.listRuleReadings(truth, channel, history, &journal), false
+		readings := c.listRuleReadings(truth, channel, history, &journal)
 		for index := range readings {
 			r := &readings[index]
 			// A live frame at nominal bounds can precede the edit's guards. Its samples are final.
@@ -57,10 +56,6 @@ func (c *alarmCheck) applyEdits(truth *Truth, channel int, history []Sample) {
 			if r.isReevaluated || revision > 0 && distance <= 2*bound {
 				r.isCertain = false
 			}
-			// An edit's raise of an earlier live value lasts until a reading is clear under that edit too.
-			mayBeRaised = first[index] < revision && revision <= last[index] &&
-				(r.isAbove && journal.Rule.OnDelayMs == 0 || mayBeRaised && (!r.isClear || distance <= 2*bound))
-			mayContinueRaise[index] = mayContinueRaise[index] || mayBeRaised
 			// A delay can start at any fresh value, because decimation can omit the further readings before the edit.
 			canStartDelay := first[index] < revision && revision <= last[index]
 			if index+1 < len(readings) && first[index+1] != revision && !canStartDelay {
@@ -72,7 +67,6 @@ func (c *alarmCheck) applyEdits(truth *Truth, channel int, history []Sample) {
 	c.readings, c.raises, c.clears = nil, nil, nil
 	appendReading := func(revision, index int) {
 		r := &revisions[revision]
-		r.clears[index].isCertain = r.clears[index].isCertain && !mayContinueRaise[index]
 		c.readings = append(c.readings, r.readings[index])
 		c.raises, c.clears = append(c.raises, r.raises[index]), append(c.clears, r.clears[index])
 	}

@@ -42,7 +42,7 @@ func (e *evaluation) addDecision(key *sortKey, change transition) {
 	}
 	t, index, followsExclusion := e.timeline, 0, e.wasExcluded
 	if t != nil {
-		if index = e.postponeEdits(&added); !t.hasOnlyExclusionsFrom(index) {
+		if index = t.postponeEdits(&added); !t.hasOnlyExclusionsFrom(index) {
 			if !t.decisions[index].followsOmissions {
 				t.decisions = slices.Insert(t.decisions, index, added)
 				e.noteInsertion(index)

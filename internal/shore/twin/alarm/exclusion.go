@@ -46,7 +46,7 @@ func (e *evaluation) addExclusion(key *sortKey) {
 		e.wasExcluded = true
 		return
 	}
-	index := e.postponeEdits(&added)
+	index := t.postponeEdits(&added)
 	if index > 0 && t.decisions[index-1].isExclusion && t.decisions[index-1].key.revision == key.revision {
 		return
 	}

@@ -131,7 +131,7 @@ func (e *evaluation) applyPresentRule(sample *Sample) {
 	key.revision, e.isLate, e.isRepeated, e.isEdit = e.revision, false, false, e.recorder.engine.hasVersion5
 	e.addSample(&live, &key, sample, z)
 	if e.isEdit = false; live.tail.isDecided {
-		// Readings in transit reverse the state only by a transition of their own; see postponeEdits.
+		// Readings in transit reverse the state only by a transition of their own; see timeline.postponeEdits.
 		return
 	}
 	if e.recorder.engine.hasVersion4 {
@@ -157,23 +157,16 @@ func (t *timeline) findEditsBefore(endIndex int, revision uint32) int {
 // postponeEdits returns the index for added. An edit's decision has the key of the live value, but the readings that
 // were in transit precede the edit. So it moves after added, if that is of those and either continues the state before
 // the edit, or is no part of the excursion that the edit has raised.
-func (p *point) postponeEdits(added *decision) int {
-	t := p.timeline
+func (t *timeline) postponeEdits(added *decision) int {
 	end := max(t.findDecisionAfter(&added.key), 1)
 	start := t.findEditsBefore(end, added.key.revision)
 	if start == end {
 		return end
 	}
 	last := &t.decisions[end-1]
-	if !added.isActive && !added.isExclusion && p.endsRaiseOfEdit(last, &added.transition) {
-		return end
-	}
 	// A raise that such a decision already follows stays, so that a clear between the two separates them.
 	isFollowed := last.isActive && end < len(t.decisions) && t.decisions[end].key.revision < last.key.revision
-	// No reading in transit ends a raise with an off delay, so the former rule's clear stands for its end.
-	r := p.findRule(last.key.revision)
-	isSeparate := last.isActive && last.followsFormerClear && r != nil && r.OffDelay > 0
-	if isFollowed || t.decisions[start-1].isActive != added.isActive && !isSeparate {
+	if isFollowed || t.decisions[start-1].isActive != added.isActive && (!last.isActive || !last.followsFormerClear) {
 		return end
 	}
 	last.followsFormerClear = last.followsFormerClear || !added.isActive
@@ -183,24 +176,6 @@ func (p *point) postponeEdits(added *decision) int {
 		t.decisions[index].key = key
 	}
 	return start
-}
-
-// endsRaiseOfEdit reports whether d is an edit's raise, and that edit clears it at the reading of change.
-func (p *point) endsRaiseOfEdit(d *decision, change *transition) bool {
-	r := p.findRule(d.key.revision)
-	if !d.isEdit || !d.isActive || r == nil || r.OffDelay > 0 {
-		return false
-	}
-	canHold, _ := r.Hold.Evaluate(schema.Float, schema.FloatValue(change.value), change.bound)
-	return !canHold
-}
-
-// repeatClear follows a reading at key that continues a former revision's clear run. It can still end an edit's raise.
-func (e *evaluation) repeatClear(key *sortKey, change transition) {
-	previous := &e.timeline.decisions[max(e.timeline.findDecisionAfter(key), 1)-1]
-	if previous.key.revision > key.revision && e.endsRaiseOfEdit(previous, &change) {
-		e.addDecision(key, change)
-	}
 }
 
 // hasOpenEdit reports whether the state is that of an edit's decision, which postponeEdits can still move.

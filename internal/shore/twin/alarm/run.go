@@ -110,9 +110,6 @@ func (e *evaluation) addSample(s *summary, key *sortKey, sample *Sample, z zone)
 	if isExcluded && revision > s.last.revision && engine.hasVersion5 {
 		e.addExclusion(&next.sortKey)
 	}
-	if revision != e.revision && z == zoneClear && s.tail.isDecided && e.timeline != nil {
-		e.repeatClear(&next.sortKey, transition{timeMs: sample.TimeMs, value: value, bound: bound})
-	}
 	s.last = next
 }
 
