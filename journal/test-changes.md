@@ -217,3 +217,43 @@ Two reproductions were replaced, each with one changed line and the same fault, 
 - `shore-catch-up-needs-second-copy` removes files as well as directories when it empties a disk.
 
 Both are as strict. In one run each, they show their bug with 27bcaae, pass with 4b5a0d7, and pass with `CONTROL=1` on both.
+
+## Changes after eb118ea
+
+A model that wrote none of these changes reviewed them. A verdict rests on the diff unless it names a run.
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| d7db7ae | `TestPlannedDeviceThatNeverRegistersGetsADeviceAlarm` requires the alarm only once a device shows an earlier run. On a new site, its old input, it requires none. | **Weaker** than the old expectation, and stricter for the fault that was found. The reason holds for a new site. Accepted since `TestRestoredSiteAsksForItsPlannedDevices` keeps the [open case](open-alarms.md) of a restore as an expected failure. |
+| 891626b, 016fd1e | A new checker covers rule edits. Its runs have no wrong clocks, restores, other guards or repeated timestamps. | Stricter: journals without edits are checked as before. On five seeds it caught 4 of 4 planted bugs: an edit 1 s early, 1 s late, not postponed, and an ignored exclusion. It takes an edit's time from the site's journal. |
+| 891626b | That checker demands no alarm within twice the bound of an edited threshold, or twice `max_bound` if the row can be lost. | The reasons hold, but the exemption is wider than they need: it lasts after the guard applies, and covered 11% of the excursions of three seeds. Seeds 291 and 299 fail without `max_bound`, and pass with the stored sample's bound. Accepted, since edits had no such check. |
+| c850271 | In that checker, a delay can start at any value that is fresh at an edit. | **Weaker** than 891626b, which the message does not say. Accepted: run without it, seed 2231, which e799be6 adds, fails on a raise that docs/alarms.md allows. |
+| e799be6 | In that checker, a former rule's clear separates no excursions while an edit's raise can last. | **Weaker. Not accepted.** Run without it, 17 of 84 seeds that passed with 6410747 have an excursion without its own raise, against ALM-3. The planted bug that postpones no edit now passes the six fixed seeds. The fix trades a repeated raise for merged excursions. That cost has no expected failure, and its journal entry denies it. |
+| cb67a0f | A test states the spool's end 40 and 80 s after an edit instead of 30 s. Another waits 35 s instead of 40 for the first statement. | Weaker than c85fb3e in time, and stricter for the earlier rows. Accepted: the shorter wait hid a delayed channel's excursion, and docs/alarms.md states the longer one. The second is as strict. |
+| 9ecd7a6 | A case of 422d361 names its column `Logger (V)` instead of `Logger`. | Weaker than 422d361: the old input is now refused. Accepted: reading it merged two machines, and the cost is recorded. |
+| c0e5779 | The installer must refuse a directory with neither credential nor identity. | Stricter. |
+| 016fd1e, 999acc6 | Edit seeds 517 and 2132 are expected failures. | Stricter: CI drew neither before. Each skips on its symptom, so it would hide a further violation. |
+| d9043d0 | The simulated subscriber takes its leases from a snapshot. | As strict, and the old test was wrong: it kept leases whose end the snapshot had replaced. Run without the change, seeds 8000002 and 8000004 fail. With it, a planted omission of each lease's end is caught. |
+| 36fbc62 | The checks of losses out of sequence and of every skip always run. | Stricter. Their two expected failures are assertions, on the same seeds. |
+| dc2e854, 6dc798f, 9f9f585, 2e23bb7, 088a70a | Five expected failures become assertions. | Stricter, with the same faults and limits. |
+| afcc703 | The expected failure of a new leader's posts becomes five cases. The former leader lacks a quorum, where Alertmanager was down. | Stricter. The fault differs, but leaves the new leader the same old, unposted raises, and each list of alerts is exact. |
+| 1033515 | The gateway's test devices report 2^30 pending samples instead of 1. | As strict: their backfill never ends, and the gateway now reads that count. The tests with `Backfill` in their names also passed with 1. |
+| 24f360b, f32043a, cb5c9bd | Tests of late OPC UA changes are deleted with the reverted fixes, or become expected failures. | Weaker than f32043a, as strict as eb118ea: the old expected failure is restored unchanged, and two are added. |
+| f9ba7fe | 9d76597's test that a change of type holds no row becomes an expected failure. A new one adds a backlog. | Weaker than 9d76597, stricter than eb118ea. Accepted: that part of the fix hid excursions and is reverted. No test in the repository shows the hidden excursions. |
+| a8c634e, e5e95ec, 9f9f585, 7f536ef, c686b00, f8258bf | Tests gain a release, a seed, compared fields, a server's limit and an assertion. The case that 5647da9 deleted is back. | Stricter. This settles the objection to 5647da9. |
+| 2beddd0, b9b292c, a42cd69, 60babc9, 6343bf9, fd32b5a, cedc2f6, c85fb3e, a7743fc | Set-up moves into functions. Fixtures, a planted bug and formatting follow the product. | As strict. |
+
+`audit-new-rule-raises-twice-after-restart` was replaced, because with eb118ea its backfill ends before the rule exists, which
+fails its set-up. The replacement moves 19 noise channels to `low`, and the cool reading to just before the hot one. It is as
+strict: the fault and the assertion are the same. In one run each, both versions show the bug with 27bcaae. The
+replacement passes there with `CONTROL=1`, and passes with eb118ea and 6410747.
+
+495d9ba made PRO-1 **weaker** for programs that call `WatchCondition` directly. They had to discount late messages, and now
+must also add the lag of commits. With 6410747, the unchanged `client-watch-stays-false-while-commits-lag` still holds `false`
+during 34 of 200 polls with a stale value, up to an age of 2.86 s. With the rule and a limit of 1 s, it does during none. The Go
+client, the CLI and the examples apply the rule, so the fix holds for them. **Not accepted** as a fix of the API, which could
+report the site as unavailable instead.
+
+After that review, dfd256a undid e799be6 together with its exemption, and the 84 seeds pass without either. 33a19f5 lists the
+unchanged reproduction of the watch as a known bug, deletes five that give the right result, and moves the fade's draw into a
+function for a new expected failure. These two commits were not reviewed.
