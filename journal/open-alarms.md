@@ -34,3 +34,5 @@
 - Narrowing a device's last rule removes its unacknowledged `device` alarm.
 - Restoring a backup of 20 s before raised the `link` alarm for 1 to 3 s.
 - From reading: `expireSupersededValues` ignores `lag_limits`.
+- `alarm-rule-created-in-outage-misses-excursions` once gave 7 raises for 8 excursions on two devices, at a load average of
+  100. Five reruns passed. Its writer can skip an excursion of 0.3 s if it stalls, but that run's history was not kept.

@@ -256,4 +256,6 @@ report the site as unavailable instead.
 
 After that review, dfd256a undid e799be6 together with its exemption, and the 84 seeds pass without either. 33a19f5 lists the
 unchanged reproduction of the watch as a known bug, deletes five that give the right result, and moves the fade's draw into a
-function for a new expected failure. These two commits were not reviewed.
+function for a new expected failure.
+
+`bench` now treats a [broken history stream](bug-bench-fails-at-restart-during-history-read.md) like a refused connection.

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -152,7 +153,17 @@ func (r *run) readHistory(ctx context.Context, replica, deviceIndex int) ([]chec
 			}
 		}
 	}
-	return columns, errors.Join(err, responses.Err(), responses.Close())
+	return columns, errors.Join(err, closeStream(responses))
+}
+
+// closeStream returns the error that ended stream. A broken connection counts as unavailable, as it does before the
+// first message; the library calls it internal.
+func closeStream[Message any](stream *connect.ServerStreamForClient[Message]) error {
+	err := errors.Join(stream.Err(), stream.Close())
+	if err != nil && !connect.IsWireError(err) {
+		return connect.NewError(connect.CodeUnavailable, err)
+	}
+	return err
 }
 
 func appendGaps(gaps []check.Gap, chunk *apiv1.Chunk) []check.Gap {
