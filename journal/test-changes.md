@@ -259,3 +259,6 @@ unchanged reproduction of the watch as a known bug, deletes five that give the r
 function for a new expected failure.
 
 `bench` now treats a [broken history stream](bug-bench-fails-at-restart-during-history-read.md) like a refused connection.
+A second review called that **weaker**, with a reason that holds, and did not accept that it also covered malformed messages.
+Those fail again. It also asked for evidence of a restart, which `bench` lacks for a deployment that it did not start, so a
+handler that aborts once still passes. It found the undoing of the exemption stricter, and the fade's draw as strict.

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"runtime"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"connectrpc.com/connect"
@@ -160,7 +162,7 @@ func (r *run) readHistory(ctx context.Context, replica, deviceIndex int) ([]chec
 // first message; the library calls it internal.
 func closeStream[Message any](stream *connect.ServerStreamForClient[Message]) error {
 	err := errors.Join(stream.Err(), stream.Close())
-	if err != nil && !connect.IsWireError(err) {
+	if errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET) {
 		return connect.NewError(connect.CodeUnavailable, err)
 	}
 	return err

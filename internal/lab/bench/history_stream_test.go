@@ -13,13 +13,16 @@ import (
 )
 
 func TestBrokenStreamIsUnavailableButAServerErrorIsNot(t *testing.T) {
-	for _, expected := range []connect.Code{connect.CodeUnavailable, connect.CodeInternal} {
+	for _, expected := range []connect.Code{connect.CodeUnavailable, connect.CodeInternal, connect.CodeInvalidArgument} {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if expected == connect.CodeInternal {
 				_ = connect.NewErrorWriter().Write(w, r, connect.NewError(expected, nil))
 				return
 			}
 			w.Header().Set("Content-Type", r.Header.Get("Content-Type"))
+			if expected == connect.CodeInvalidArgument {
+				_, _ = w.Write([]byte{0, 0, 0, 0, 1, 0xff}) // The message is malformed.
+			}
 			_ = http.NewResponseController(w).Flush()
 			panic(http.ErrAbortHandler)
 		}))

@@ -205,7 +205,8 @@ func TestBackfillOfTheExcursionThatAnEditHasRaisedRepeatsNoRaise(t *testing.T) {
 	o.reconnect()
 	o.save(o.live.encodeNumber(startMs+2000, 10))
 	o.backfill(o.device, startMs+1200, startMs+2000, 25)
-	if raises := o.listEventTimes("raised"); len(raises) != 2 {
+	expect.Equal(t, "clears", o.listEventTimes("cleared"), []int64{2000})
+	if raises := o.listEventTimes("raised"); !slices.Equal(raises, []int64{1100, 1200}) {
 		t.Fatalf("the raises are %v; if the known issue is fixed, make this an ordinary test of [1100]", raises)
 	}
 	t.Skip("known issue: the excursion is raised under each of the two rules")
