@@ -262,3 +262,7 @@ function for a new expected failure.
 A second review called that **weaker**, with a reason that holds, and did not accept that it also covered malformed messages.
 Those fail again. It also asked for evidence of a restart, which `bench` lacks for a deployment that it did not start, so a
 handler that aborts once still passes. It found the undoing of the exemption stricter, and the fade's draw as strict.
+
+`TestDashboardShowsEveryWideningInForceForItsFilter` failed once at a load average of 100: its click opened no row. The test
+clicked by coordinates while the panels around the log could still be growing; that cause is inferred. It now clicks the element
+itself, with the same assertions. This change was not reviewed.

@@ -69,7 +69,7 @@ func TestDashboardShowsEveryWideningInForceForItsFilter(t *testing.T) {
 	p.waitForText("#log-state", "All turbines: the newest, and all that are in force")
 	p.waitForText("#announcements details:nth-last-child(-n+2)",
 		describeRow(southHigh, "high", "1 turbine ")+`\|`+describeRow(northLow, "low", "2 turbines "))
-	p.click("#announcements details:last-child summary")
+	p.dispatchClick("#announcements details:last-child summary", "")
 	p.waitForText("#announcements [open] div", "north south On north: temperature ± 0.1 → ± 0.2")
 	p.replaceText("#device-search", "north")
 	p.waitForText("#announcements details", describeRow(northLow, "low", "1 turbine ")+" north On north: .*")
