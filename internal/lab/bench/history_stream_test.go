@@ -13,7 +13,8 @@ import (
 )
 
 func TestBrokenStreamIsUnavailableButAServerErrorIsNot(t *testing.T) {
-	for _, expected := range []connect.Code{connect.CodeUnavailable, connect.CodeInternal, connect.CodeInvalidArgument} {
+	codes := []connect.Code{connect.CodeUnavailable, connect.CodeInternal, connect.CodeInvalidArgument}
+	for _, expected := range codes {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if expected == connect.CodeInternal {
 				_ = connect.NewErrorWriter().Write(w, r, connect.NewError(expected, nil))
