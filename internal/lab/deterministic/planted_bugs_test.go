@@ -34,7 +34,7 @@ var plantedBugs = map[string]plantedBug{
 		"now, time.Duration(timeMs+c.state.ErrorMs)",
 	},
 	"refuse skew only on shore": {
-		"shore/twin/live.go", "clock.IsFuture(timeMs, w.site.timeMs)", "timeMs > w.site.timeMs+100",
+		"shore/twin/live.go", "clock.IsFuture(timeMs, w.ingester.timeMs)", "timeMs > w.ingester.timeMs+100",
 	},
 	"decimate an event": {
 		"edge/session/decimation.go", "l.Channels[column].IsEvent(previous, current, guards)",
@@ -44,7 +44,7 @@ var plantedBugs = map[string]plantedBug{
 	"leave decimation unannounced": {"shore/twin/bounds.go", "announcer.changeDecimation()", ""},
 	"never clear pending rows":     {"shore/twin/history/missing_rows.go", "m.removeRows(frame)", ""},
 	"hide pending rows": {
-		"shore/twin/queries.go", "stream.Missing = device.listMissingTimes(stream.Channel, s.timeMs)", "",
+		"shore/twin/queries.go", "stream.Missing = device.listMissingTimes(stream.Channel, q.timeMs)", "",
 	},
 	"ignore backfill in alarms": {
 		"shore/twin/alarms.go", "device.alarms.AddFrame(&frame)", "if frame.IsLive { device.alarms.AddFrame(&frame) }",

@@ -19,23 +19,23 @@ func (v *Value) GetFreshDuration(staleAfter time.Duration, nowMs int64) time.Dur
 
 // startEra adopts the era of the entry. No origin of another era is comparable with cluster time,
 // so every age becomes unknown, and the live segments end: their frames in flight have such origins.
-func (s *Site) startEra(era clock.Era) {
-	if era == s.era {
+func (c *controller) startEra(era clock.Era) {
+	if era == c.era {
 		return
 	}
-	s.era, s.entry.isNewEra = era, true
-	s.alarms.InvalidateValues(s.timeMs)
-	for _, device := range s.devices {
+	c.era, c.entry.isNewEra = era, true
+	c.alarms.InvalidateValues(c.timeMs)
+	for _, device := range c.devices {
 		if device.info == nil {
 			continue
 		}
 		for _, target := range slices.Backward(device.segments) {
 			if device.isLive(target) {
-				s.workers[0].removeSegment(device, target)
+				c.workers[0].removeSegment(device, target)
 			}
 		}
 		device.clearOrigins()
-		s.markTouched(device)
+		c.markTouched(device)
 	}
 }
 

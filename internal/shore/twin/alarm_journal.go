@@ -19,8 +19,8 @@ const (
 )
 
 // saveAlarmEvents writes the entry's events to the journal.
-func (s *Site) saveAlarmEvents() []alarm.Event {
-	events, w := s.alarms.TakeEvents(s.timeMs), s.workers[0]
+func (i *ingester) saveAlarmEvents() []alarm.Event {
+	events, w := i.alarms.TakeEvents(i.timeMs), i.workers[0]
 	for index := range events {
 		w.buffer = events[index].Append(w.buffer[:0])
 		w.writer.WriteAlarmEvent(events[index].Sequence, w.buffer)
@@ -30,15 +30,15 @@ func (s *Site) saveAlarmEvents() []alarm.Event {
 
 // rollBackAlarms starts the journal of a new epoch. The Store can hold events that the state does not include, and
 // the new sequences will not overwrite them.
-func (s *Site) rollBackAlarms() {
-	s.workers[0].writer.DiscardAlarmEvents(s.GetAlarms().Sequence)
-	s.alarms.RecordRollback(s.timeMs)
+func (c *controller) rollBackAlarms() {
+	c.workers[0].writer.DiscardAlarmEvents(c.published.GetAlarms().Sequence)
+	c.alarms.RecordRollback(c.timeMs)
 }
 
 // scanAlarmEvents calls visit with the stored events from first through last, until it returns false.
-func (s *Site) scanAlarmEvents(first, last uint64, visit func(*alarm.Event) bool) error {
+func (q *querier) scanAlarmEvents(first, last uint64, visit func(*alarm.Event) bool) error {
 	var event alarm.Event
-	return s.archive.ReadAlarmEvents(first, last, func(reader *wire.Reader) bool {
+	return q.archive.ReadAlarmEvents(first, last, func(reader *wire.Reader) bool {
 		event = alarm.ReadEvent(reader)
 		return reader.Err() == nil && visit(&event)
 	})
@@ -46,11 +46,11 @@ func (s *Site) scanAlarmEvents(first, last uint64, visit func(*alarm.Event) bool
 
 // findAlarmEvent returns a sequence from first through last+1, before which the stored events in that range were saved
 // before cluster time fromMs, and from which on they were not.
-func (s *Site) findAlarmEvent(first, last uint64, fromMs int64) (sequence uint64, err error) {
+func (q *querier) findAlarmEvent(first, last uint64, fromMs int64) (sequence uint64, err error) {
 	// Times ascend with sequences. The search reads the next stored event in place of a missing one.
 	for end := last + 1; first < end && err == nil; {
 		middle, isBefore := first+(end-first)/2, false
-		err = s.scanAlarmEvents(middle, end-1, func(event *alarm.Event) bool {
+		err = q.scanAlarmEvents(middle, end-1, func(event *alarm.Event) bool {
 			if isBefore = event.TimeMs < fromMs; isBefore {
 				first = event.Sequence + 1
 			}
@@ -64,30 +64,30 @@ func (s *Site) findAlarmEvent(first, last uint64, fromMs int64) (sequence uint64
 }
 
 // deleteExpiredAlarmEvents deletes the journal's events before the horizon of Options.AlarmRetention.
-func (s *Site) deleteExpiredAlarmEvents() error {
-	s.stateMutex.Lock()
-	last, horizonMs := s.GetAlarms().Sequence, s.alarmRetention.horizonMs
-	s.stateMutex.Unlock()
-	end, err := s.findAlarmEvent(1, last, horizonMs)
+func (m *maintainer) deleteExpiredAlarmEvents() error {
+	m.stateMutex.Lock()
+	last, horizonMs := m.GetAlarms().Sequence, m.alarmRetention.horizonMs
+	m.stateMutex.Unlock()
+	end, err := m.findAlarmEvent(1, last, horizonMs)
 	if err != nil {
 		return err
 	}
-	return s.archive.DeleteAlarmEvents(end)
+	return m.archive.DeleteAlarmEvents(end)
 }
 
 // indexAlarmEvents indexes the journal's complete blocks by stream, until ctx ends or a round's time is used. A read
 // scans the blocks that lack an index, so no answer depends on it.
-func (s *Site) indexAlarmEvents(ctx context.Context) error {
-	last, deadline := s.GetAlarms().Sequence, time.Now().Add(maintenanceInterval)
+func (m *maintainer) indexAlarmEvents(ctx context.Context) error {
+	last, deadline := m.GetAlarms().Sequence, time.Now().Add(maintenanceInterval)
 	for next := uint64(1); ctx.Err() == nil && time.Now().Before(deadline); {
-		first, err := s.archive.FindAlarmEvent(next, last)
+		first, err := m.archive.FindAlarmEvent(next, last)
 		if next = history.GetAlarmBlockEnd(first) + 1; err != nil || next > last {
 			return err
 		}
-		isIndexed, err := s.archive.IsAlarmBlockIndexed(first)
+		isIndexed, err := m.archive.IsAlarmBlockIndexed(first)
 		if err == nil && !isIndexed {
 			start := time.Now()
-			err = s.indexAlarmBlock(first, last)
+			err = m.indexAlarmBlock(first, last)
 			clock.Sleep(ctx, time.Since(start)*maintenancePauseFactor)
 		}
 		if err != nil {
@@ -98,9 +98,9 @@ func (s *Site) indexAlarmEvents(ctx context.Context) error {
 }
 
 // indexAlarmBlock indexes the block of first. last is the journal's newest sequence.
-func (s *Site) indexAlarmBlock(first, last uint64) error {
+func (m *maintainer) indexAlarmBlock(first, last uint64) error {
 	sequences, isComplete := map[history.AlarmStream][]uint64{}, false
-	err := s.scanAlarmEvents(first-first%history.AlarmBlockSize, last, func(event *alarm.Event) bool {
+	err := m.scanAlarmEvents(first-first%history.AlarmBlockSize, last, func(event *alarm.Event) bool {
 		// A snapshot can replace the Store meanwhile, so only a later event shows that the block is complete.
 		if isComplete = event.Sequence > history.GetAlarmBlockEnd(first); !isComplete {
 			stream := history.AlarmStream{Device: event.Alarm.Device, Channel: event.Alarm.Channel}
@@ -111,7 +111,7 @@ func (s *Site) indexAlarmBlock(first, last uint64) error {
 	if err != nil || !isComplete {
 		return err
 	}
-	return s.archive.WriteAlarmIndex(first, sequences)
+	return m.archive.WriteAlarmIndex(first, sequences)
 }
 
 // AlarmQuery selects events of the journal.
@@ -124,7 +124,7 @@ type AlarmQuery struct {
 
 // alarmSearch is the progress of one SearchAlarmEvents.
 type alarmSearch struct {
-	site      *Site
+	querier   *querier
 	selection alarm.Selection
 	// devices holds the selection's devices and the site, or is nil if one has a wildcard.
 	devices []string
@@ -137,18 +137,20 @@ type alarmSearch struct {
 // SearchAlarmEvents calls visit with the events of query, in order, until it returns false or the page's work is done.
 // The event is valid only during the call. nextAfterSequence is the AfterSequence of the next page, which starts
 // with the event that visit has refused, or 0 if there is none.
-func (s *Site) SearchAlarmEvents(
+func (q *querier) SearchAlarmEvents(
 	query AlarmQuery, visit func(*alarm.Event) bool,
 ) (nextAfterSequence uint64, err error) {
-	last := s.GetAlarms().Sequence
-	first, err := s.findAlarmEvent(min(query.AfterSequence, last)+1, last, query.FromMs)
+	last := q.GetAlarms().Sequence
+	first, err := q.findAlarmEvent(min(query.AfterSequence, last)+1, last, query.FromMs)
 	if err != nil {
 		return 0, err
 	}
-	end, err := s.findAlarmEvent(first, last, query.ToMs)
-	search := alarmSearch{site: s, selection: query.Selection, devices: listAlarmDevices(query.Selection), visit: visit}
+	end, err := q.findAlarmEvent(first, last, query.ToMs)
+	search := alarmSearch{
+		querier: q, selection: query.Selection, devices: listAlarmDevices(query.Selection), visit: visit,
+	}
 	for last = end - 1; err == nil; first = history.GetAlarmBlockEnd(first) + 1 {
-		if first, err = s.archive.FindAlarmEvent(first, last); err != nil || first > last {
+		if first, err = q.archive.FindAlarmEvent(first, last); err != nil || first > last {
 			break
 		}
 		if search.cost > maxAlarmScanCount {
@@ -176,23 +178,23 @@ func listAlarmDevices(selection alarm.Selection) []string {
 
 // readBlock visits the selected events from first through last, which are in one block.
 func (a *alarmSearch) readBlock(first, last uint64) error {
-	archive := a.site.archive
+	archive := a.querier.archive
 	isIndexed, err := archive.IsAlarmBlockIndexed(first)
 	if err != nil {
 		return err
 	}
 	if !isIndexed || a.selection.CoversAll("") {
-		return a.site.scanAlarmEvents(first, last, a.addEvent)
+		return a.querier.scanAlarmEvents(first, last, a.addEvent)
 	}
 	sequences, rowCount, err := archive.ReadAlarmIndex(first, a.devices, a.selection.Includes)
 	a.cost += rowCount + alarmSeekCost*(2+len(a.devices))
 	if err == nil && len(sequences)*alarmSeekCost > history.AlarmBlockSize {
-		return a.site.scanAlarmEvents(first, last, a.addEvent)
+		return a.querier.scanAlarmEvents(first, last, a.addEvent)
 	}
 	for _, sequence := range sequences {
 		if err == nil && a.refusedSequence == 0 && first <= sequence && sequence <= last {
 			a.cost += alarmSeekCost
-			err = a.site.scanAlarmEvents(sequence, sequence, a.addEvent)
+			err = a.querier.scanAlarmEvents(sequence, sequence, a.addEvent)
 		}
 	}
 	return err
@@ -208,11 +210,11 @@ func (a *alarmSearch) addEvent(event *alarm.Event) bool {
 
 // ReadAlarmEvents calls visit with the events after afterSequence that were saved from cluster time fromMs on,
 // in order, until it returns false. The event is valid only during the call.
-func (s *Site) ReadAlarmEvents(afterSequence uint64, fromMs int64, visit func(*alarm.Event) bool) error {
-	last := s.GetAlarms().Sequence
-	first, err := s.findAlarmEvent(min(afterSequence, last)+1, last, fromMs)
+func (q *querier) ReadAlarmEvents(afterSequence uint64, fromMs int64, visit func(*alarm.Event) bool) error {
+	last := q.GetAlarms().Sequence
+	first, err := q.findAlarmEvent(min(afterSequence, last)+1, last, fromMs)
 	if err != nil {
 		return err
 	}
-	return s.scanAlarmEvents(first, last, visit)
+	return q.scanAlarmEvents(first, last, visit)
 }

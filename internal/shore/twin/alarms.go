@@ -15,13 +15,13 @@ import (
 
 // alarmHost implements alarm.Host.
 type alarmHost struct {
-	site *Site
+	ingester *ingester
 	// changed collects the devices whose rules have changed.
 	changed []*deviceState
 }
 
 func (h *alarmHost) ListDevices() (devices []alarm.DeviceInfo) {
-	for _, device := range h.site.devices {
+	for _, device := range h.ingester.devices {
 		if info := device.describeForAlarms(); info.Schema != nil {
 			devices = append(devices, info)
 		}
@@ -30,7 +30,7 @@ func (h *alarmHost) ListDevices() (devices []alarm.DeviceInfo) {
 }
 
 func (h *alarmHost) GetStreams(device string) alarm.Streams {
-	return alarmStreams{h.site.deviceByName[device]}
+	return alarmStreams{h.ingester.deviceByName[device]}
 }
 
 // alarmStreams implements alarm.Streams.
@@ -56,13 +56,13 @@ func (s alarmStreams) GetLiveValue(channelIndex int) alarm.LiveValue {
 func (s alarmStreams) ListManualGuards(channel string) []float64 { return s.device.guards[channel] }
 
 func (h *alarmHost) SetAlarms(name string, alarms *alarm.Device) {
-	device := h.site.deviceByName[name]
+	device := h.ingester.deviceByName[name]
 	device.alarms = alarms
 	h.changed = append(h.changed, device)
 }
 
 func (h *alarmHost) RunParallel(count int, task func(index int)) {
-	h.site.runParallel(count, len(h.site.workers), func(_ *worker, index int) { task(index) })
+	h.ingester.runParallel(count, len(h.ingester.workers), func(_ *worker, index int) { task(index) })
 }
 
 // describeForAlarms has no Schema unless the device is in service.
@@ -78,32 +78,32 @@ func (d *deviceState) describeForAlarms() alarm.DeviceInfo {
 
 // bindAlarms follows a change of the device's channel list, or its removal from the plan or return. sendsControls is
 // false if the caller sends the device its guards anyway.
-func (s *Site) bindAlarms(device *deviceState, sendsControls bool) {
-	host := alarmHost{site: s}
-	s.alarms.BindDevices(&host, []alarm.DeviceInfo{device.describeForAlarms()}, s.timeMs)
+func (i *ingester) bindAlarms(device *deviceState, sendsControls bool) {
+	host := alarmHost{ingester: i}
+	i.alarms.BindDevices(&host, []alarm.DeviceInfo{device.describeForAlarms()}, i.timeMs)
 	if sendsControls {
-		s.sendAllControls(host.changed)
+		i.sendAllControls(host.changed)
 	}
 }
 
 // bindFormerLane gives alarms to the channels of an earlier channel list, if message is a backfill keyframe. It reports
 // whether the device has encoded that without their guards, which it then sends to the device.
-func (s *Site) bindFormerLane(device *deviceState, message *protocol.Message) (lacksGuards bool) {
+func (i *ingester) bindFormerLane(device *deviceState, message *protocol.Message) (lacksGuards bool) {
 	if message.Sequence != 0 || device.findSegment(message.Segment) != nil {
 		return false
 	}
 	header, _, err := protocol.ParseSegmentHeader(message.Payload)
-	sender, channels := device.findRegistration(message.Segment.Incarnation), s.schemas[header.SchemaHash]
+	sender, channels := device.findRegistration(message.Segment.Incarnation), i.schemas[header.SchemaHash]
 	if err != nil || !header.Backfill || sender == nil || channels == nil || channels == device.info.Schema {
 		return false
 	}
-	host := alarmHost{site: s}
-	lacksGuards = s.alarms.AddRetiredPoints(&host, device.describeForAlarms(), &alarm.FormerLane{
+	host := alarmHost{ingester: i}
+	lacksGuards = i.alarms.AddRetiredPoints(&host, device.describeForAlarms(), &alarm.FormerLane{
 		Channels: channels.Lanes[header.Priority].Channels,
 		Boot:     device.locateBoot(sender, &header),
 		Settled:  device.lanes[header.Priority].ledger.GetClosedEnd(),
-	}, s.timeMs)
-	s.sendAllControls(host.changed)
+	}, i.timeMs)
+	i.sendAllControls(host.changed)
 	return lacksGuards
 }
 
@@ -130,7 +130,7 @@ func (w *worker) evaluateAlarms(
 	frame := alarm.Frame{
 		Schema: span.Schema, Priority: span.Priority, Rows: &w.rows, Parameters: parameters,
 		TimestampScope: span.TimestampScope, Positions: w.positions, Ledger: &device.lanes[span.Priority].ledger,
-		IsLive: device.isLive(source), TimeMs: w.site.timeMs, PendingRows: pendingRows,
+		IsLive: device.isLive(source), TimeMs: w.ingester.timeMs, PendingRows: pendingRows,
 	}
 	if lineage := device.owner.lineage; lineage > 1 && device.lineages.GetLastSharedCount(lineage) > 0 {
 		frame.SenderStart = device.getOwnerStart()
@@ -159,57 +159,58 @@ func (w *worker) lacksGuards(device *deviceState, source *segment, parameters *s
 }
 
 // settleAlarms follows a checkpoint: the device has nothing left to send before end.
-func (s *Site) settleAlarms(device *deviceState, end position.Position) {
+func (i *ingester) settleAlarms(device *deviceState, end position.Position) {
 	if device.alarms == nil {
 		return
 	}
 	device.alarms.AddCheckpoint(end, func(rows position.Range) bool {
 		return slices.ContainsFunc(device.lanes[:], func(l lane) bool { return l.ledger.HasLost(rows) })
 	})
-	s.alarms.CollectEvents(device.alarms)
+	i.alarms.CollectEvents(device.alarms)
 	if device.alarms.HasExpiredPoints() {
-		s.bindAlarms(device, true)
+		i.bindAlarms(device, true)
 	}
 	if device.alarms.TakeDirectiveRequest() {
-		s.sendControls(device)
+		i.sendControls(device)
 	}
 }
 
 // applySpoolEnd tells the alarms which rows follow the edits of their rules.
-func (s *Site) applySpoolEnd(device *deviceState, incarnation uint64, stated *protocol.SpoolEnd) {
+func (i *ingester) applySpoolEnd(device *deviceState, incarnation uint64, stated *protocol.SpoolEnd) {
 	if device.alarms != nil && device.isOwner(incarnation) {
-		device.alarms.AddSpoolEnd(device.locateRow(&device.owner, stated.End), min(stated.TimeMs, s.timeMs))
+		device.alarms.AddSpoolEnd(device.locateRow(&device.owner, stated.End), min(stated.TimeMs, i.timeMs))
 	}
 }
 
 // advanceAlarms follows the entry's frames.
-func (s *Site) advanceAlarms() {
-	if s.alarms.IsIdle() {
+func (i *ingester) advanceAlarms() {
+	if i.alarms.IsIdle() {
 		return
 	}
 	var outdated []*deviceState
-	for _, device := range s.entry.touched {
-		s.alarms.CollectEvents(device.alarms)
+	for _, device := range i.entry.touched {
+		i.alarms.CollectEvents(device.alarms)
 		if device.alarms.TakeDirectiveRequest() {
 			outdated = append(outdated, device)
 			if device.alarms.HasExcludedPoints() {
-				s.bindAlarms(device, false)
+				i.bindAlarms(device, false)
 			}
 		}
 	}
 	if len(outdated) > 0 {
-		s.sendAllControls(outdated)
+		i.sendAllControls(outdated)
 	}
-	s.alarms.Advance(s.timeMs)
+	i.alarms.Advance(i.timeMs)
 }
 
-func (s *Site) executeAlarmCommand(command *alarm.Command) Result {
-	host := alarmHost{site: s}
-	count, err := s.alarms.Execute(&host, command, s.timeMs)
-	s.sendAllControls(host.changed)
-	for _, device := range s.devices {
-		if command.Action == alarm.Acknowledge && s.GetAlarms().IsUpgraded && device.alarms.HasExpiredPoints() {
-			s.bindAlarms(device, true)
+func (c *controller) executeAlarmCommand(command *alarm.Command) Result {
+	host := alarmHost{ingester: c.ingester}
+	count, err := c.alarms.Execute(&host, command, c.timeMs)
+	c.sendAllControls(host.changed)
+	for _, device := range c.devices {
+		if command.Action == alarm.Acknowledge && c.published.GetAlarms().IsUpgraded &&
+			device.alarms.HasExpiredPoints() {
+			c.bindAlarms(device, true)
 		}
 	}
 	switch {
@@ -227,7 +228,7 @@ func (s *Site) executeAlarmCommand(command *alarm.Command) Result {
 func (s *Site) captureAlarms() [][]byte {
 	parts := make([][]byte, 1+s.alarms.GetDeviceCount())
 	parts[0] = s.alarms.AppendSiteState(nil)
-	s.runParallel(len(parts)-1, len(s.workers), func(w *worker, index int) {
+	s.ingester.runParallel(len(parts)-1, len(s.ingester.workers), func(w *worker, index int) {
 		w.buffer = s.alarms.AppendDeviceState(w.buffer[:0], index)
 		parts[1+index] = bytes.Clone(w.buffer)
 	})
@@ -249,21 +250,23 @@ func (s *state) readAlarms(reader *wire.Reader) {
 	}
 }
 
-func (s *Site) publishAlarms() { s.alarmView.Store(s.alarms.Publish(s.timeMs)) }
+func (p *publisher) publishAlarms(source *state) {
+	p.alarmView.Store(source.alarms.Publish(source.timeMs))
+}
 
 // GetAlarms returns the rules and alarms as of the last applied entry. It takes no lock.
-func (s *Site) GetAlarms() *alarm.View { return s.alarmView.Load() }
+func (p *publisher) GetAlarms() *alarm.View { return p.alarmView.Load() }
 
 // ListOpenAlarmSummaries returns what alarm.Engine.ListOpenSummaries does. It delays Apply, and is for checkers.
-func (s *Site) ListOpenAlarmSummaries() []alarm.Event {
-	s.stateMutex.Lock()
-	defer s.stateMutex.Unlock()
-	return s.alarms.ListOpenSummaries()
+func (q *querier) ListOpenAlarmSummaries() []alarm.Event {
+	q.stateMutex.Lock()
+	defer q.stateMutex.Unlock()
+	return q.alarms.ListOpenSummaries()
 }
 
 // FindInheritedAlarmUnit returns what alarm.Engine.FindInheritedUnit does.
-func (s *Site) FindInheritedAlarmUnit(definition *alarmrule.Compiled) string {
-	s.stateMutex.Lock()
-	defer s.stateMutex.Unlock()
-	return s.alarms.FindInheritedUnit(definition)
+func (q *querier) FindInheritedAlarmUnit(definition *alarmrule.Compiled) string {
+	q.stateMutex.Lock()
+	defer q.stateMutex.Unlock()
+	return q.alarms.FindInheritedUnit(definition)
 }

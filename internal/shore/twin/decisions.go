@@ -43,12 +43,12 @@ type DecisionMember struct {
 }
 
 // ListAnnouncements calls visit for each selected announcement until it returns false.
-func (s *Site) ListAnnouncements(query AnnouncementQuery, visit func(Announcement) bool) error {
-	s.stateMutex.Lock()
-	schemas, lastSequence := maps.Clone(s.schemas), s.getLastAnnouncementSequence()
-	query.FromMs, query.ToMs = max(query.FromMs, s.retention.horizonMs), min(query.ToMs, s.timeMs+1)
-	s.stateMutex.Unlock()
-	return s.archive.ReadAnnouncements(query.FromMs, query.ToMs, query.NewestFirst, func(reader *wire.Reader) bool {
+func (q *querier) ListAnnouncements(query AnnouncementQuery, visit func(Announcement) bool) error {
+	q.stateMutex.Lock()
+	schemas, lastSequence := maps.Clone(q.schemas), q.getLastAnnouncementSequence()
+	query.FromMs, query.ToMs = max(query.FromMs, q.retention.horizonMs), min(query.ToMs, q.timeMs+1)
+	q.stateMutex.Unlock()
+	return q.archive.ReadAnnouncements(query.FromMs, query.ToMs, query.NewestFirst, func(reader *wire.Reader) bool {
 		// An entry after the state above can have the same time, and name a newer schema.
 		if lookahead := *reader; lookahead.ReadCount() > 0 && readCause(&lookahead).sequence > lastSequence {
 			return true
@@ -66,20 +66,20 @@ func (s *Site) ListAnnouncements(query AnnouncementQuery, visit func(Announcemen
 
 // ListDecisions returns the newest limit decisions of a time range, newest first. Each lane's
 // announcements keep their order: the first Decision that names a lane has its newest.
-func (s *Site) ListDecisions(fromMs, toMs int64, limit int) ([]Decision, error) {
+func (q *querier) ListDecisions(fromMs, toMs int64, limit int) ([]Decision, error) {
 	grouper := newDecisionGrouper(limit)
-	err := s.ListAnnouncements(AnnouncementQuery{FromMs: fromMs, ToMs: toMs, NewestFirst: true}, grouper.addOlder)
+	err := q.ListAnnouncements(AnnouncementQuery{FromMs: fromMs, ToMs: toMs, NewestFirst: true}, grouper.addOlder)
 	return grouper.finish(), err
 }
 
 // ListStandingDecisions groups the View.ListStandingAnnouncements of all devices, newest first. It reads one
 // device per view, so that it does not delay Apply.
-func (s *Site) ListStandingDecisions() []Decision {
+func (p *publisher) ListStandingDecisions() []Decision {
 	var devices []*Device
 	var announcements []Announcement
-	s.View(func(view *View) { devices = view.Devices() })
+	p.View(func(view *View) { devices = view.Devices() })
 	for _, device := range devices {
-		s.View(func(view *View) { announcements = append(announcements, view.ListStandingAnnouncements(device)...) })
+		p.View(func(view *View) { announcements = append(announcements, view.ListStandingAnnouncements(device)...) })
 	}
 	slices.SortFunc(announcements, func(a, b Announcement) int { return cmp.Compare(b.Sequence, a.Sequence) })
 	grouper := newDecisionGrouper(len(announcements))

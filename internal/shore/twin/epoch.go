@@ -21,28 +21,28 @@ type refillState struct {
 }
 
 // GetEpoch returns the epoch of the last applied entry.
-func (s *Site) GetEpoch() (epoch protocol.Epoch) {
-	s.View(func(view *View) { epoch = view.epoch })
+func (p *publisher) GetEpoch() (epoch protocol.Epoch) {
+	p.View(func(view *View) { epoch = view.epoch })
 	return epoch
 }
 
 // startEpoch adopts the epoch of the entry. After a rollback it keeps history, channel lists and
 // guards, and ends everything that devices or clients can have seen in a later state.
-func (s *Site) startEpoch(input *Input) {
-	if input.Epoch == 0 || input.Epoch == s.epoch {
+func (c *controller) startEpoch(input *Input) {
+	if input.Epoch == 0 || input.Epoch == c.epoch {
 		return
 	}
-	s.epoch = input.Epoch
+	c.epoch = input.Epoch
 	if !input.IsRollback {
 		return
 	}
-	s.gateways, s.removal.Generation = nil, 0
-	s.rollBackAlarms()
-	for _, device := range s.devices {
-		s.workers[0].resetDevice(device)
-		s.markTouched(device)
+	c.gateways, c.removal.Generation = nil, 0
+	c.rollBackAlarms()
+	for _, device := range c.devices {
+		c.workers[0].resetDevice(device)
+		c.markTouched(device)
 	}
-	s.revokeLeases()
+	c.revokeLeases()
 }
 
 // resetDevice forgets the device's incarnations and live values.
@@ -55,9 +55,9 @@ func (w *worker) resetDevice(device *deviceState) {
 		w.removeSegment(device, target)
 	}
 	// The owner's installation keeps its precedence over another device with the name.
-	device.owner.incarnation, device.lastMessageMs = noIncarnation, w.site.trafficMs
+	device.owner.incarnation, device.lastMessageMs = noIncarnation, w.ingester.trafficMs
 	device.former = nil
-	device.refill.isInherited, device.refill.rollbackMs = true, w.site.timeMs
+	device.refill.isInherited, device.refill.rollbackMs = true, w.ingester.timeMs
 	if device.refill.checkpoint == (protocol.Checkpoint{}) {
 		device.refill.checkpoint.TimeMs = device.getOldestLaneTime()
 	}
@@ -101,25 +101,25 @@ func (l *lane) clearValues() {
 }
 
 // refuseOtherEpoch answers a registration that names another epoch, and reports whether it did.
-func (s *Site) refuseOtherEpoch(device *deviceState, candidate *registration) bool {
-	if candidate.Epoch == 0 || candidate.Epoch == s.epoch {
+func (i *ingester) refuseOtherEpoch(device *deviceState, candidate *registration) bool {
+	if candidate.Epoch == 0 || candidate.Epoch == i.epoch {
 		return false
 	}
-	s.alarms.RecordEarlierEpoch(s.timeMs)
+	i.alarms.RecordEarlierEpoch(i.timeMs)
 	if device.isOwner(candidate.incarnation) {
 		// It registered without an epoch, and has learned one from another cluster since.
-		s.workers[0].resetDevice(device)
-		s.markTouched(device)
+		i.workers[0].resetDevice(device)
+		i.markTouched(device)
 	}
 	directive := protocol.Directive{Status: protocol.OtherEpoch}
 	directive.ReceivedEnd.BootCount = device.lineages.GetNewestBootCount()
-	s.sendDirective(device, candidate.incarnation, directive)
+	i.sendDirective(device, candidate.incarnation, directive)
 	return true
 }
 
 // describeEpoch completes a directive to the device.
-func (s *Site) describeEpoch(device *deviceState, directive *protocol.Directive) {
-	directive.Epoch = s.epoch
+func (i *ingester) describeEpoch(device *deviceState, directive *protocol.Directive) {
+	directive.Epoch = i.epoch
 	if device.refill.isInherited || directive.Status == protocol.OtherEpoch {
 		directive.Checkpoint = device.refill.checkpoint
 	}
@@ -127,14 +127,14 @@ func (s *Site) describeEpoch(device *deviceState, directive *protocol.Directive)
 
 // applyCheckpoint ignores all but the owner, whose acknowledgements are of this epoch. An older
 // checkpoint can replace a newer one, since it is still true.
-func (s *Site) applyCheckpoint(device *deviceState, incarnation uint64, checkpoint protocol.Checkpoint) {
+func (i *ingester) applyCheckpoint(device *deviceState, incarnation uint64, checkpoint protocol.Checkpoint) {
 	if !device.isOwner(incarnation) {
 		return
 	}
-	s.closeRows(device, &checkpoint)
+	i.closeRows(device, &checkpoint)
 	checkpoint.InstallationID, checkpoint.BootCount = device.owner.InstallationID, 0
 	if checkpoint.TimeMs == 0 {
-		checkpoint.TimeMs = s.timeMs
+		checkpoint.TimeMs = i.timeMs
 	}
 	device.refill = refillState{checkpoint: checkpoint}
 }

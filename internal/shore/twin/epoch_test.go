@@ -51,7 +51,7 @@ func TestRollbackEndsLeasesAndMakesGuardsPending(t *testing.T) {
 	f := newFixture(t, Options{})
 	live := f.addDevice("a").startSegment(schema.High, false)
 	streams := []Stream{{"a", "speed"}}
-	f.site.changeGuards(streams, 12, true)
+	f.site.controller.changeGuards(streams, 12, true)
 	f.site.addLease(&Lease{ID: "lease", Streams: streams, Bound: 0.01, ExpiryMs: startMs + hourMs})
 	live.parameters.Overrides = []schema.Override{{LeaseBound: 0.01, Guards: []float64{12}}}
 	f.runLive(live, 1000)

@@ -20,7 +20,7 @@ type expiredReadings struct {
 // countExpiredReadings counts the samples of w.rows whose time is before the horizon, which suggests a wrong clock.
 func (w *worker) countExpiredReadings(device *deviceState) {
 	// A site has no horizon until it has run for its retention.
-	horizonMs := cmp.Or(w.site.retention.horizonMs, w.site.timeMs-w.site.retentionMs)
+	horizonMs := cmp.Or(w.ingester.retention.horizonMs, w.ingester.timeMs-w.ingester.retentionMs)
 	for row, timeMs := range w.rows.Times {
 		if timeMs >= horizonMs {
 			continue
@@ -30,7 +30,7 @@ func (w *worker) countExpiredReadings(device *deviceState) {
 			device.expired.newestMs = timeMs
 		}
 		device.expired.count += countSamples(qualities)
-		device.expired.savedMs = w.site.timeMs
+		device.expired.savedMs = w.ingester.timeMs
 	}
 }
 

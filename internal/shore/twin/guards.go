@@ -20,22 +20,22 @@ type Guard struct {
 }
 
 // changeGuards adds threshold to the guards of streams, or removes it.
-func (s *Site) changeGuards(streams []Stream, threshold float64, isSet bool) Result {
+func (c *controller) changeGuards(streams []Stream, threshold float64, isSet bool) Result {
 	for _, stream := range streams {
-		device := s.deviceByName[stream.Device]
+		device := c.deviceByName[stream.Device]
 		thresholds, rules := device.listThresholds(stream.Channel), device.listGuardRules(stream.Channel, threshold)
 		if !isSet && len(rules) > 0 && !slices.Contains(device.guards[stream.Channel], threshold) {
 			return newFailure(Invalid, "guard %v of stream %s belongs to alarm rule %q, and ends with that rule",
-				threshold, s.formatStream(stream), rules[0])
+				threshold, c.formatStream(stream), rules[0])
 		}
 		if isSet && len(thresholds) >= schema.MaxGuardCount && !slices.Contains(thresholds, threshold) {
-			return newFailure(Exhausted, "stream %s has the limit of %d guard thresholds", s.formatStream(stream),
+			return newFailure(Exhausted, "stream %s has the limit of %d guard thresholds", c.formatStream(stream),
 				schema.MaxGuardCount)
 		}
 	}
 	var changed []Stream
 	for _, stream := range streams {
-		guards := s.deviceByName[stream.Device].guards
+		guards := c.deviceByName[stream.Device].guards
 		thresholds := guards[stream.Channel]
 		index, found := slices.BinarySearch(thresholds, threshold)
 		switch {
@@ -50,17 +50,17 @@ func (s *Site) changeGuards(streams []Stream, threshold float64, isSet bool) Res
 		}
 		changed = append(changed, stream)
 	}
-	s.notifyDevices(changed)
+	c.notifyDevices(changed)
 	return Result{}
 }
 
 // ListGuards returns the guards of the View's devices, ordered by device, channel and threshold. It includes
 // those of channels that have left their device's channel list; they apply again if the channel returns. patterns, if
 // there are any, select the streams.
-func (s *Site) ListGuards(patterns ...pattern.Pattern) (guards []Guard) {
-	s.stateMutex.Lock()
-	names := slices.Sorted(maps.Keys(s.deviceByName))
-	s.stateMutex.Unlock()
+func (q *querier) ListGuards(patterns ...pattern.Pattern) (guards []Guard) {
+	q.stateMutex.Lock()
+	names := slices.Sorted(maps.Keys(q.deviceByName))
+	q.stateMutex.Unlock()
 	for _, name := range names {
 		isSelected := func(channel string) bool {
 			return len(patterns) == 0 || slices.ContainsFunc(patterns, func(p pattern.Pattern) bool {
@@ -68,15 +68,15 @@ func (s *Site) ListGuards(patterns ...pattern.Pattern) (guards []Guard) {
 			})
 		}
 		// Rules on every stream give a site 100,000 guards, so Apply can run between two devices.
-		guards = append(guards, s.listDeviceGuards(name, isSelected)...)
+		guards = append(guards, q.listDeviceGuards(name, isSelected)...)
 	}
 	return guards
 }
 
-func (s *Site) listDeviceGuards(name string, isSelected func(channel string) bool) (guards []Guard) {
-	s.stateMutex.Lock()
-	defer s.stateMutex.Unlock()
-	device := s.deviceByName[name]
+func (q *querier) listDeviceGuards(name string, isSelected func(channel string) bool) (guards []Guard) {
+	q.stateMutex.Lock()
+	defer q.stateMutex.Unlock()
+	device := q.deviceByName[name]
 	if device == nil || device.isRemoved {
 		return nil
 	}

@@ -53,22 +53,22 @@ func (d *deviceState) noteMessage(timeMs int64, byteCount int) {
 }
 
 // applyHealthChanges applies the changes of a gateway's report.
-func (s *Site) applyHealthChanges(gateway string, changes []protocol.HealthChange) {
+func (c *controller) applyHealthChanges(gateway string, changes []protocol.HealthChange) {
 	for _, change := range changes {
 		if change.Device == "" {
-			for _, device := range s.devices {
+			for _, device := range c.devices {
 				device.health.disconnectFrom(gateway)
 			}
 			continue
 		}
 		// A report can pass the device's registration.
-		if s.deviceByName[change.Device] == nil {
-			if schema.ValidateName(change.Device) != nil || len(s.devices) >= maxDeviceCount {
+		if c.deviceByName[change.Device] == nil {
+			if schema.ValidateName(change.Device) != nil || len(c.devices) >= maxDeviceCount {
 				continue
 			}
-			s.addDevice(newDeviceState(change.Device))
+			c.addDevice(newDeviceState(change.Device))
 		}
-		s.deviceByName[change.Device].health.applyChange(gateway, &change)
+		c.deviceByName[change.Device].health.applyChange(gateway, &change)
 	}
 }
 
@@ -107,11 +107,11 @@ func (h *deviceHealth) readState(reader *wire.Reader, version uint8) {
 
 // ListDeviceHealth returns the health of each device that the site has heard of and has not removed, at cluster
 // time nowMs.
-func (s *Site) ListDeviceHealth(nowMs int64) []DeviceHealth {
-	s.stateMutex.Lock()
-	defer s.stateMutex.Unlock()
-	list := make([]DeviceHealth, 0, len(s.devices))
-	for _, device := range s.devices {
+func (q *querier) ListDeviceHealth(nowMs int64) []DeviceHealth {
+	q.stateMutex.Lock()
+	defer q.stateMutex.Unlock()
+	list := make([]DeviceHealth, 0, len(q.devices))
+	for _, device := range q.devices {
 		if device.isRemoved {
 			continue
 		}
@@ -131,10 +131,10 @@ func (s *Site) ListDeviceHealth(nowMs int64) []DeviceHealth {
 
 // CountDevicesConnectedSince counts the devices, removed and refused ones too, that a gateway last reported as
 // connected or that sent a message after cluster time timeMs.
-func (s *Site) CountDevicesConnectedSince(timeMs int64) (count uint64) {
-	s.stateMutex.Lock()
-	defer s.stateMutex.Unlock()
-	for _, device := range s.devices {
+func (q *querier) CountDevicesConnectedSince(timeMs int64) (count uint64) {
+	q.stateMutex.Lock()
+	defer q.stateMutex.Unlock()
+	for _, device := range q.devices {
 		if device.health.gateway != "" || device.health.heardMs > timeMs {
 			count++
 		}

@@ -85,7 +85,7 @@ func (f *fixture) applyInput(input Input) Output {
 	f.t.Helper()
 	f.index++
 	if f.isAlwaysParallel {
-		f.site.workerBytes = 1
+		f.site.ingester.workerBytes = 1
 	}
 	input.Index, input.TimeMs = f.index, f.nowMs
 	input.Era = f.era

@@ -53,55 +53,55 @@ type leaseShare struct {
 }
 
 // ListLeases returns the active and the recently ended leases, oldest first.
-func (s *Site) ListLeases() []Lease {
-	s.stateMutex.Lock()
-	defer s.stateMutex.Unlock()
-	leases := make([]Lease, len(s.leases))
-	for index, lease := range s.leases {
+func (q *querier) ListLeases() []Lease {
+	q.stateMutex.Lock()
+	defer q.stateMutex.Unlock()
+	leases := make([]Lease, len(q.leases))
+	for index, lease := range q.leases {
 		leases[index] = *lease
 	}
 	return leases
 }
 
 // applyGatewayReports stores reports, and revokes all leases if one shows no spare capacity for them.
-func (s *Site) applyGatewayReports(reports []protocol.GatewayStatus) {
+func (c *controller) applyGatewayReports(reports []protocol.GatewayStatus) {
 	for _, report := range reports {
-		s.applyHealthChanges(report.Name, report.HealthChanges)
+		c.applyHealthChanges(report.Name, report.HealthChanges)
 		report.HealthChanges = nil
-		s.gateways = slices.DeleteFunc(s.gateways, func(old Gateway) bool {
-			return old.Name == report.Name || s.timeMs-old.ReceivedMs > gatewayTimeoutMs
+		c.gateways = slices.DeleteFunc(c.gateways, func(old Gateway) bool {
+			return old.Name == report.Name || c.timeMs-old.ReceivedMs > gatewayTimeoutMs
 		})
-		s.gateways = append(s.gateways, Gateway{GatewayStatus: report, ReceivedMs: s.timeMs})
-		slices.SortFunc(s.gateways, func(a, b Gateway) int { return strings.Compare(a.Name, b.Name) })
+		c.gateways = append(c.gateways, Gateway{GatewayStatus: report, ReceivedMs: c.timeMs})
+		slices.SortFunc(c.gateways, func(a, b Gateway) int { return strings.Compare(a.Name, b.Name) })
 		if report.DeviceCount > 0 && !report.LeasesAllowed {
-			s.revokeLeases()
+			c.revokeLeases()
 		}
 	}
 }
 
 // revokeLeasesOnDegradation revokes all leases if the entry degrades a lane. A frame can overtake the report.
-func (s *Site) revokeLeasesOnDegradation() {
-	for index := range s.entry.outcomes {
-		if slices.ContainsFunc(s.entry.outcomes[index].announcements, func(announcement Announcement) bool {
+func (c *controller) revokeLeasesOnDegradation() {
+	for index := range c.entry.outcomes {
+		if slices.ContainsFunc(c.entry.outcomes[index].announcements, func(announcement Announcement) bool {
 			return announcement.Kind == Widen || announcement.Kind == DecimationStart || announcement.Kind == Shed
 		}) {
-			s.revokeLeases()
+			c.revokeLeases()
 			return
 		}
 	}
 }
 
-func (s *Site) revokeLeases() {
-	for _, lease := range s.leases {
-		s.endLease(lease, LeaseRevoked)
+func (c *controller) revokeLeases() {
+	for _, lease := range c.leases {
+		c.endLease(lease, LeaseRevoked)
 	}
 }
 
 // checkSpareCapacity succeeds if some gateway serves devices, and each that does reports spare capacity.
-func (s *Site) checkSpareCapacity() Result {
+func (c *controller) checkSpareCapacity() Result {
 	result := newFailure(Exhausted, "no gateway with devices has reported in the last %d ms", reportTimeoutMs)
-	for _, gateway := range s.gateways {
-		if gateway.DeviceCount == 0 || s.timeMs-gateway.ReceivedMs > reportTimeoutMs {
+	for _, gateway := range c.gateways {
+		if gateway.DeviceCount == 0 || c.timeMs-gateway.ReceivedMs > reportTimeoutMs {
 			continue
 		}
 		if !gateway.LeasesAllowed {
@@ -113,32 +113,32 @@ func (s *Site) checkSpareCapacity() Result {
 	return result
 }
 
-func (s *Site) grantLease(command *Command) Result {
+func (c *controller) grantLease(command *Command) Result {
 	for _, stream := range command.Streams {
-		if nominalBound := s.findChannel(stream).Bound; command.Bound >= nominalBound {
+		if nominalBound := c.findChannel(stream).Bound; command.Bound >= nominalBound {
 			return newFailure(Invalid, "lease bound %v must be below the nominal bound %v of stream %s", command.Bound,
-				nominalBound, s.formatStream(stream))
+				nominalBound, c.formatStream(stream))
 		}
 	}
-	if s.findLease(command.RequestID) != nil {
+	if c.findLease(command.RequestID) != nil {
 		return newFailure(Invalid, "lease %q exists already", command.RequestID)
 	}
-	if result := s.checkSpareCapacity(); result.Outcome != Succeeded {
+	if result := c.checkSpareCapacity(); result.Outcome != Succeeded {
 		return result
 	}
-	if len(s.leases) >= maxLeaseCount {
-		ended := slices.IndexFunc(s.leases, func(lease *Lease) bool { return lease.State != LeaseActive })
+	if len(c.leases) >= maxLeaseCount {
+		ended := slices.IndexFunc(c.leases, func(lease *Lease) bool { return lease.State != LeaseActive })
 		if ended < 0 {
 			return newFailure(Exhausted, "the site has the limit of %d active leases", maxLeaseCount)
 		}
-		s.leases = slices.Delete(s.leases, ended, ended+1)
+		c.leases = slices.Delete(c.leases, ended, ended+1)
 	}
 	lease := &Lease{
 		ID: command.RequestID, Streams: command.Streams, Bound: command.Bound,
-		ExpiryMs: s.timeMs + command.Duration.Milliseconds(),
+		ExpiryMs: c.timeMs + command.Duration.Milliseconds(),
 	}
-	s.addLease(lease)
-	s.notifyDevices(lease.Streams)
+	c.addLease(lease)
+	c.notifyDevices(lease.Streams)
 	return Result{ExpiryMs: lease.ExpiryMs}
 }
 
@@ -153,42 +153,42 @@ func (s *state) addLease(lease *Lease) {
 	}
 }
 
-func (s *Site) findLease(id string) *Lease {
-	if index := slices.IndexFunc(s.leases, func(lease *Lease) bool { return lease.ID == id }); index >= 0 {
-		return s.leases[index]
+func (c *controller) findLease(id string) *Lease {
+	if index := slices.IndexFunc(c.leases, func(lease *Lease) bool { return lease.ID == id }); index >= 0 {
+		return c.leases[index]
 	}
 	return nil
 }
 
-func (s *Site) releaseLease(id string) Result {
-	lease := s.findLease(id)
+func (c *controller) releaseLease(id string) Result {
+	lease := c.findLease(id)
 	if lease == nil {
 		return newFailure(NotFound, "lease %q does not exist", id)
 	}
-	s.endLease(lease, LeaseReleased)
+	c.endLease(lease, LeaseReleased)
 	return Result{}
 }
 
-func (s *Site) expireLeases() {
-	s.leases = slices.DeleteFunc(s.leases, func(lease *Lease) bool {
-		if s.timeMs >= lease.ExpiryMs {
-			s.endLease(lease, LeaseExpired)
+func (c *controller) expireLeases() {
+	c.leases = slices.DeleteFunc(c.leases, func(lease *Lease) bool {
+		if c.timeMs >= lease.ExpiryMs {
+			c.endLease(lease, LeaseExpired)
 		}
-		return s.timeMs-lease.ExpiryMs > endedLeaseDurationMs
+		return c.timeMs-lease.ExpiryMs > endedLeaseDurationMs
 	})
 }
 
 // endLease moves lease to state, unless it has ended before.
-func (s *Site) endLease(lease *Lease, state LeaseState) {
+func (c *controller) endLease(lease *Lease, state LeaseState) {
 	if lease.State != LeaseActive {
 		return
 	}
-	lease.State, lease.ExpiryMs = state, min(lease.ExpiryMs, s.timeMs)
+	lease.State, lease.ExpiryMs = state, min(lease.ExpiryMs, c.timeMs)
 	for _, stream := range lease.Streams {
-		device := s.deviceByName[stream.Device]
+		device := c.deviceByName[stream.Device]
 		device.leases = slices.DeleteFunc(device.leases, func(share leaseShare) bool { return share.lease == lease })
 	}
-	s.notifyDevices(lease.Streams)
+	c.notifyDevices(lease.Streams)
 }
 
 // findTightestLeases returns, by channel name, the longest of the leases with the tightest bound.

@@ -28,7 +28,7 @@ func (w *worker) applyLiveRows(device *deviceState, source *segment, parameters 
 	previousNewestMs := target.newestMs
 	for row, timeMs := range rows.Times {
 		qualities, values := rows.Row(row)
-		if clock.IsFuture(timeMs, w.site.timeMs) {
+		if clock.IsFuture(timeMs, w.ingester.timeMs) {
 			sampleCount := markUnsummarized(&source.span, timeMs, qualities)
 			w.counters.Readings += sampleCount
 			w.counters.FutureReadings += sampleCount
@@ -57,10 +57,10 @@ func (w *worker) applyLiveRows(device *deviceState, source *segment, parameters 
 	}
 	endsShedding := target.Shed && !parameters.Shed
 	result.isRestated = target.needsRestatement(&parameters)
-	result.announcements = target.announceParameters(&result.update, previousNewestMs, w.site.timeMs)
+	result.announcements = target.announceParameters(&result.update, previousNewestMs, w.ingester.timeMs)
 	target.isChanged = true
 	if endsShedding {
-		device.alarms.FollowValues(alarmStreams{device}, priority, w.site.timeMs)
+		device.alarms.FollowValues(alarmStreams{device}, priority, w.ingester.timeMs)
 	}
 }
 
@@ -107,7 +107,7 @@ func (w *worker) applyLiveRow(device *deviceState, update *LaneUpdate, row int) 
 	target, channels := &device.lanes[update.Priority], device.info.Schema.Lanes[update.Priority].Channels
 	timeMs, bounds := w.rows.Times[row], w.rows.Bounds[row*w.rows.Width:]
 	qualities, values := w.rows.Row(row)
-	rollupStartMs, originMs := history.GetRollupStart(timeMs), update.GetOriginMs(timeMs, w.site.timeMs)
+	rollupStartMs, originMs := history.GetRollupStart(timeMs), update.GetOriginMs(timeMs, w.ingester.timeMs)
 	for column, quality := range qualities {
 		if quality == schema.Absent {
 			continue

@@ -62,7 +62,7 @@ func (c *retentionClock) readState(reader *wire.Reader) {
 
 // getExpiredUptimeMs returns an uptime so early that the horizon has passed every row that was saved before it, unless
 // the row's timestamp was in the future.
-func (s *Site) getExpiredUptimeMs() int64 {
+func (s *sharedState) getExpiredUptimeMs() int64 {
 	if len(s.retention.marks) == 0 {
 		return 0
 	}
@@ -71,51 +71,56 @@ func (s *Site) getExpiredUptimeMs() int64 {
 	return first.uptimeMs - max(first.timeMs-s.retention.horizonMs, 0) - deletionDelayMs
 }
 
+// maintainer indexes, summarizes and expires what the Store holds, outside Apply.
+type maintainer struct {
+	*querier
+}
+
 // RunMaintenance deletes history and alarm events beyond retention and rebuilds the rollups that backfill made
 // stale, until ctx ends. No answer depends on it; only disk use and the time of window reads do.
 // It must return before the Store is closed.
-func (s *Site) RunMaintenance(ctx context.Context, logger *slog.Logger) {
+func (m *maintainer) RunMaintenance(ctx context.Context, logger *slog.Logger) {
 	for ctx.Err() == nil {
 		clock.Sleep(ctx, maintenanceInterval)
-		if err := s.deleteExpiredAlarmEvents(); err != nil {
-			logger.Error("deleting expired alarm events failed", "site", s.name, "error", err)
+		if err := m.deleteExpiredAlarmEvents(); err != nil {
+			logger.Error("deleting expired alarm events failed", "site", m.name, "error", err)
 		}
-		if err := s.indexAlarmEvents(ctx); err != nil {
-			logger.Error("indexing alarm events failed", "site", s.name, "error", err)
+		if err := m.indexAlarmEvents(ctx); err != nil {
+			logger.Error("indexing alarm events failed", "site", m.name, "error", err)
 		}
-		for _, name := range s.listDeviceNames() {
+		for _, name := range m.listDeviceNames() {
 			start := time.Now()
-			if err := s.maintainDevice(ctx, name); err != nil && ctx.Err() == nil && !errors.Is(err, ErrUnknownStream) {
-				logger.Error("history maintenance failed", "site", s.name, "device", name, "error", err)
+			if err := m.maintainDevice(ctx, name); err != nil && ctx.Err() == nil && !errors.Is(err, ErrUnknownStream) {
+				logger.Error("history maintenance failed", "site", m.name, "device", name, "error", err)
 			}
 			clock.Sleep(ctx, time.Since(start)*maintenancePauseFactor)
 		}
 	}
 }
 
-func (s *Site) listDeviceNames() (names []string) {
-	for _, device := range s.ListRecordedDevices() {
+func (m *maintainer) listDeviceNames() (names []string) {
+	for _, device := range m.ListRecordedDevices() {
 		names = append(names, device.Name)
 	}
 	return names
 }
 
-func (s *Site) maintainDevice(ctx context.Context, name string) error {
+func (m *maintainer) maintainDevice(ctx context.Context, name string) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	s.stateMutex.Lock()
-	device := s.deviceByName[name]
-	uptimeMs := s.uptimeMs
-	timeMs := s.timeMs
-	horizonMs := s.retention.horizonMs
+	m.stateMutex.Lock()
+	device := m.deviceByName[name]
+	uptimeMs := m.uptimeMs
+	timeMs := m.timeMs
+	horizonMs := m.retention.horizonMs
 	if device == nil {
-		s.stateMutex.Unlock()
+		m.stateMutex.Unlock()
 		return nil
 	}
 	schemas, isDeletionDue := device.schemas, device.deletedBeforeMs < horizonMs
 	device.deletedBeforeMs = horizonMs
-	s.stateMutex.Unlock()
+	m.stateMutex.Unlock()
 	var channels []string
 	for _, channelList := range schemas {
 		for index := range channelList.Channels {
@@ -123,12 +128,12 @@ func (s *Site) maintainDevice(ctx context.Context, name string) error {
 		}
 	}
 	slices.Sort(channels)
-	return s.useReader(name, slices.Compact(channels), func(reader *history.Reader) error {
+	return m.useReader(name, slices.Compact(channels), func(reader *history.Reader) error {
 		if isDeletionDue {
 			if err := reader.DeleteExpired(uptimeMs - deletionDelayMs); err != nil {
 				return err
 			}
 		}
-		return reader.RebuildRollups(ctx, timeMs-s.retentionMs)
+		return reader.RebuildRollups(ctx, timeMs-m.retentionMs)
 	})
 }

@@ -53,15 +53,15 @@ func NewModelUpload(data []byte, origin ModelOrigin) (*ModelUpload, error) {
 // AppendNextModelPart appends, as an element of Input.ModelCommands, the part of upload that the site needs
 // next. It reports false if the site has saved upload. The site ignores a part that it does not
 // need, so the caller proposes the result periodically, through any loss, failover or rollback.
-func (s *Site) AppendNextModelPart(dst []byte, upload *ModelUpload) ([]byte, bool) {
-	s.stateMutex.Lock()
-	defer s.stateMutex.Unlock()
-	if s.models.isSaved(upload.Hash) {
+func (q *querier) AppendNextModelPart(dst []byte, upload *ModelUpload) ([]byte, bool) {
+	q.stateMutex.Lock()
+	defer q.stateMutex.Unlock()
+	if q.models.isSaved(upload.Hash) {
 		return dst, false
 	}
 	offset := 0
-	if s.models.partialHash == upload.Hash && len(s.models.partialData) < len(upload.data) {
-		offset = len(s.models.partialData)
+	if q.models.partialHash == upload.Hash && len(q.models.partialData) < len(upload.data) {
+		offset = len(q.models.partialData)
 	}
 	dst = wire.AppendUint64(append(dst, modelCommandVersion, upload.kind), uint64(upload.Hash))
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(len(upload.data))), uint64(offset))
@@ -138,26 +138,26 @@ func readTraining(reader *wire.Reader) Training {
 }
 
 // applyModelCommand applies one element of Input.ModelCommands.
-func (s *Site) applyModelCommand(data []byte) {
+func (c *controller) applyModelCommand(data []byte) {
 	reader := wire.NewReader(data)
 	reader.ExpectVersion("model command", modelCommandVersion)
 	switch kind := reader.ReadUint8(); kind {
 	case kindModelPart, kindSamplePart:
 		if part := readModelPart(reader); reader.Finish() == nil {
-			s.applyModelPart(&part, kind == kindSamplePart)
+			c.applyModelPart(&part, kind == kindSamplePart)
 		}
 	case kindTraining:
 		if training := readTraining(reader); reader.Finish() == nil {
-			s.models.setTraining(training)
+			c.models.setTraining(training)
 		}
 	case kindTrainingSources:
 		if sources := readTrainingSources(reader); reader.Finish() == nil {
-			s.setTrainingSources(sources)
+			c.setTrainingSources(sources)
 		}
 	default:
 		reader.Fail(fmt.Errorf("kind %d is unknown", kind))
 	}
 	if reader.Finish() != nil {
-		s.counters.MalformedMessages++
+		c.counters.MalformedMessages++
 	}
 }

@@ -27,18 +27,18 @@ type ModelStatus struct {
 }
 
 // ListModels returns one element per channel list, ordered by its hash.
-func (s *Site) ListModels() (models []ModelStatus) {
-	s.stateMutex.Lock()
-	defer s.stateMutex.Unlock()
+func (q *querier) ListModels() (models []ModelStatus) {
+	q.stateMutex.Lock()
+	defer q.stateMutex.Unlock()
 	indexes := map[*schema.Schema]int{}
-	for _, device := range s.devices {
+	for _, device := range q.devices {
 		if device.info == nil || device.isRemoved {
 			continue
 		}
 		channels := device.info.Schema
 		if _, found := indexes[channels]; !found {
 			indexes[channels] = len(models)
-			models = append(models, s.models.describeModel(channels))
+			models = append(models, q.models.describeModel(channels))
 		}
 		models[indexes[channels]].addDevice(device)
 	}
@@ -75,12 +75,12 @@ func (m *ModelStatus) addDevice(device *deviceState) {
 
 // ListFormerModels returns the models of the channel lists that devices have ever had, the newest first. Only
 // Schema, and the fields that describe the model, are set.
-func (s *Site) ListFormerModels() (models []ModelStatus) {
-	s.stateMutex.Lock()
-	defer s.stateMutex.Unlock()
-	for _, record := range slices.Backward(s.models.records) {
-		if channels := s.schemas[record.schemaHash]; channels != nil && record.stage == modelCurrent {
-			models = append(models, s.models.describeModel(channels))
+func (q *querier) ListFormerModels() (models []ModelStatus) {
+	q.stateMutex.Lock()
+	defer q.stateMutex.Unlock()
+	for _, record := range slices.Backward(q.models.records) {
+		if channels := q.schemas[record.schemaHash]; channels != nil && record.stage == modelCurrent {
+			models = append(models, q.models.describeModel(channels))
 		}
 	}
 	return models

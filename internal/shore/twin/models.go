@@ -114,8 +114,8 @@ func (m *modelState) isSaved(hash codec.ModelHash) bool {
 }
 
 // applyModelPart continues the partial upload, or starts another.
-func (s *Site) applyModelPart(part *modelPart, isSample bool) {
-	m := &s.models
+func (c *controller) applyModelPart(part *modelPart, isSample bool) {
+	m := &c.models
 	if m.isSaved(part.hash) {
 		return
 	}
@@ -130,42 +130,42 @@ func (s *Site) applyModelPart(part *modelPart, isSample bool) {
 	case len(m.partialData) < part.size:
 		return
 	case isSample:
-		s.saveRegimeSample(part.hash, m.partialData)
+		c.saveRegimeSample(part.hash, m.partialData)
 	default:
-		s.saveModel(part.hash, m.partialData, part.origin)
+		c.saveModel(part.hash, m.partialData, part.origin)
 	}
 	m.partialHash, m.partialData = 0, nil
 }
 
 // saveModel makes data the model of its channel list, and tells the devices.
-func (s *Site) saveModel(hash codec.ModelHash, data []byte, origin ModelOrigin) {
-	parsed, err := s.workers[0].writer.WriteModel(hash, data)
+func (c *controller) saveModel(hash codec.ModelHash, data []byte, origin ModelOrigin) {
+	parsed, err := c.workers[0].writer.WriteModel(hash, data)
 	if err != nil {
-		s.counters.MalformedMessages++
+		c.counters.MalformedMessages++
 		return
 	}
 	saved := &modelRecord{
-		hash: hash, schemaHash: parsed.GetSchemaHash(), size: len(data), origin: origin, savedMs: s.timeMs,
-		stageUptimeMs: s.uptimeMs, newestRowMs: math.MinInt64, parsed: parsed,
+		hash: hash, schemaHash: parsed.GetSchemaHash(), size: len(data), origin: origin, savedMs: c.timeMs,
+		stageUptimeMs: c.uptimeMs, newestRowMs: math.MinInt64, parsed: parsed,
 	}
-	if current := s.models.findCurrent(saved.schemaHash); current != nil {
-		current.stage, current.stageUptimeMs = modelReplaced, s.uptimeMs
+	if current := c.models.findCurrent(saved.schemaHash); current != nil {
+		current.stage, current.stageUptimeMs = modelReplaced, c.uptimeMs
 	}
-	if earlier := s.models.findByHash(hash); earlier != nil {
+	if earlier := c.models.findByHash(hash); earlier != nil {
 		saved.newestRowMs = earlier.newestRowMs
-		s.models.records = slices.DeleteFunc(s.models.records, func(r *modelRecord) bool { return r == earlier })
+		c.models.records = slices.DeleteFunc(c.models.records, func(r *modelRecord) bool { return r == earlier })
 	}
-	s.models.records = append(s.models.records, saved)
-	for _, device := range s.devices {
+	c.models.records = append(c.models.records, saved)
+	for _, device := range c.devices {
 		if device.info != nil && device.info.Schema.Hash == saved.schemaHash &&
 			device.owner.incarnation != noIncarnation {
-			s.sendControls(device)
+			c.sendControls(device)
 		}
 	}
 }
 
 // resolveModel is the codec.ModelResolver of new frames.
-func (s *Site) resolveModel(hash codec.ModelHash) (*codec.Model, error) {
+func (s *sharedState) resolveModel(hash codec.ModelHash) (*codec.Model, error) {
 	if err := s.models.checkUsable(hash); err != nil {
 		return nil, err
 	}
@@ -179,7 +179,7 @@ func (w *worker) recordModel(target *segment) error {
 	if !isUsed || slices.Contains(target.models, hash) {
 		return nil
 	}
-	if err := w.site.models.checkUsable(hash); err != nil {
+	if err := w.ingester.models.checkUsable(hash); err != nil {
 		return errors.Join(history.ErrFrameInvalid, err)
 	}
 	target.models = append(target.models, hash)
@@ -204,7 +204,7 @@ func (w *worker) recordModelUses(target *segment) {
 
 func (w *worker) commitModelUses() {
 	for _, use := range w.modelUses {
-		if record := w.site.models.findByHash(use.hash); record != nil {
+		if record := w.ingester.models.findByHash(use.hash); record != nil {
 			record.newestRowMs = max(record.newestRowMs, use.newestRowMs)
 		}
 	}
@@ -213,15 +213,15 @@ func (w *worker) commitModelUses() {
 
 // expireModels retires the replaced models that no segment needs, and deletes the retired ones whose
 // spans are all beyond retention. The delay covers a log that is applied again after a restart.
-func (s *Site) expireModels() {
-	s.models.records = slices.DeleteFunc(s.models.records, func(record *modelRecord) bool {
-		switch ageMs := s.uptimeMs - record.stageUptimeMs; {
-		case record.stage == modelReplaced && ageMs >= modelGraceMs && !s.isModelInSegment(record.hash):
-			record.stage, record.stageUptimeMs = modelRetired, s.uptimeMs
+func (c *controller) expireModels() {
+	c.models.records = slices.DeleteFunc(c.models.records, func(record *modelRecord) bool {
+		switch ageMs := c.uptimeMs - record.stageUptimeMs; {
+		case record.stage == modelReplaced && ageMs >= modelGraceMs && !c.isModelInSegment(record.hash):
+			record.stage, record.stageUptimeMs = modelRetired, c.uptimeMs
 			record.parsed = nil
 		case record.stage == modelRetired && ageMs >= deletionDelayMs &&
-			(record.newestRowMs < s.retention.horizonMs || record.stageUptimeMs < s.getExpiredUptimeMs()):
-			s.workers[0].writer.DeleteModel(record.hash)
+			(record.newestRowMs < c.retention.horizonMs || record.stageUptimeMs < c.getExpiredUptimeMs()):
+			c.workers[0].writer.DeleteModel(record.hash)
 			return true
 		}
 		return false
@@ -235,7 +235,7 @@ func (s *state) isModelInSegment(hash codec.ModelHash) bool {
 }
 
 // ReadModel returns the encoding of a model in the Store. It never waits for Apply.
-func (s *Site) ReadModel(hash codec.ModelHash) ([]byte, error) { return s.archive.ReadModel(hash) }
+func (q *querier) ReadModel(hash codec.ModelHash) ([]byte, error) { return q.archive.ReadModel(hash) }
 
 func appendModelHash(dst []byte, hash codec.ModelHash) []byte {
 	return wire.AppendUint64(dst, uint64(hash))

@@ -83,7 +83,8 @@ func TestPartialModelContinuesAfterARestart(t *testing.T) {
 	f, model := newFixture(t, Options{}), trainTestModel(t, 1)
 	f.addDevice("a")
 	half := len(model.data) / 2
-	f.site.applyModelPart(&modelPart{hash: model.Hash, size: len(model.data), data: model.data[:half]}, false)
+	f.site.controller.applyModelPart(
+		&modelPart{hash: model.Hash, size: len(model.data), data: model.data[:half]}, false)
 	f.restoreSnapshot(f.takeSnapshot())
 	part, _ := f.site.AppendNextModelPart(nil, model.ModelUpload)
 	expect.Equal(t, "next part repeats the start", bytes.Contains(part, model.data[:half]), false)
@@ -97,7 +98,7 @@ func TestDamagedModelIsNotSaved(t *testing.T) {
 	f.addDevice("a")
 	damaged := bytes.Clone(model.data)
 	damaged[len(damaged)-1]++
-	f.site.applyModelPart(&modelPart{hash: model.Hash, size: len(damaged), data: damaged}, false)
+	f.site.controller.applyModelPart(&modelPart{hash: model.Hash, size: len(damaged), data: damaged}, false)
 	f.applyInput(Input{ModelCommands: [][]byte{nil, {modelCommandVersion, kindModelPart}}})
 	expect.Equal(t, "model", f.site.ListModels()[0].Hash, 0)
 	expect.Equal(t, "malformed count", f.site.GetStatus().MalformedMessages, 3)

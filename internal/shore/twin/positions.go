@@ -20,7 +20,7 @@ func (w *worker) countRows(
 	// An earlier release does not say whether a frame that follows a skip has all samples of its own rows.
 	lacksSamples := parameters.Rows.LacksSamples || followsSkip && !parameters.Rows.IsStated
 	frame := history.Frame{
-		Span: &source.span, Rows: &w.rows, SavedMs: w.site.timeMs, IsDecimated: parameters.Decimated,
+		Span: &source.span, Rows: &w.rows, SavedMs: w.ingester.timeMs, IsDecimated: parameters.Decimated,
 		FollowsSkip: followsSkip, OmitsSamples: !isBackfill && (parameters.Decimated || lacksSamples),
 		CleanFromCount: source.cleanFromCount, ListStart: device.listStart, LacksSamples: parameters.Rows.LacksSamples,
 	}
@@ -172,7 +172,7 @@ func (d *deviceState) assignLineage(request *registration) {
 }
 
 // applyLoss records that the spool of an incarnation lacks rows.
-func (s *Site) applyLoss(device *deviceState, incarnation uint64, lost *protocol.LostRange) {
+func (i *ingester) applyLoss(device *deviceState, incarnation uint64, lost *protocol.LostRange) {
 	sender := device.findRegistration(incarnation)
 	loss := history.Loss{Rows: position.InferRange(lost.FromMs, lost.ToMs), FromMs: lost.FromMs, ToMs: lost.ToMs}
 	switch {
@@ -181,10 +181,10 @@ func (s *Site) applyLoss(device *deviceState, incarnation uint64, lost *protocol
 	case lost.HasPositions():
 		loss.Rows = position.Range{Start: device.locateRow(sender, lost.Start), End: device.locateRow(sender, lost.End)}
 	default:
-		s.workers[0].writer.WriteLostRange(device.name, lost.FromMs, lost.ToMs)
-		s.lastLossMs = s.timeMs
+		i.workers[0].writer.WriteLostRange(device.name, lost.FromMs, lost.ToMs)
+		i.lastLossMs = i.timeMs
 		// An end in the future is a wrong timestamp, and does not say which rows are left.
-		if clock.IsFuture(lost.ToMs, s.timeMs) {
+		if clock.IsFuture(lost.ToMs, i.timeMs) {
 			return
 		}
 	}
@@ -195,19 +195,19 @@ func (s *Site) applyLoss(device *deviceState, incarnation uint64, lost *protocol
 		}
 		// A lane without channels has saved nothing.
 		if device.info != nil && len(target.values) > 0 {
-			s.lastLossMs = s.timeMs
+			i.lastLossMs = i.timeMs
 		}
 		target.ledger.AddLoss(loss.Rows)
-		s.workers[0].writeLostRefusedRows(device, priority, loss)
+		i.workers[0].writeLostRefusedRows(device, priority, loss)
 		if lost.HasPositions() || target.ledger.GetEnd().Lineage == 0 && !target.missing.IsEmpty() {
 			target.missing.AddLoss(loss)
 		}
-		s.workers[0].updateMissingRows(device, priority)
+		i.workers[0].updateMissingRows(device, priority)
 	}
 }
 
 // closeRows follows the owner's statement that it has nothing left to send before the row at checkpoint.
-func (s *Site) closeRows(device *deviceState, checkpoint *protocol.Checkpoint) {
+func (i *ingester) closeRows(device *deviceState, checkpoint *protocol.Checkpoint) {
 	// What an earlier release has left pending is at unknown positions among the rows from before the upgrade.
 	if device.owner.lineage == 0 || checkpoint.BootCount < device.lineages.GetFirstBootCount() {
 		return
@@ -217,9 +217,9 @@ func (s *Site) closeRows(device *deviceState, checkpoint *protocol.Checkpoint) {
 	for priority := range schema.Priority(schema.PriorityCount) {
 		device.lanes[priority].ledger.CloseRows(end)
 		if !end.IsBefore(device.listStart) {
-			device.lanes[priority].missing.EndFormerList(device.info.Schema, device.describeLane(priority, s.timeMs))
+			device.lanes[priority].missing.EndFormerList(device.info.Schema, device.describeLane(priority, i.timeMs))
 		}
-		s.workers[0].updateMissingRows(device, priority)
+		i.workers[0].updateMissingRows(device, priority)
 	}
-	s.settleAlarms(device, end)
+	i.settleAlarms(device, end)
 }

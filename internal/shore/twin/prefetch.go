@@ -23,7 +23,7 @@ func (w *worker) prefetchDevices(devices []*deviceState) {
 		prefetch.Load(device.info)
 		prefetch.Load(device.published)
 		for _, index := range device.queue {
-			if target := device.findSegment(w.site.entry.Messages[index].Segment); target != nil {
+			if target := device.findSegment(w.ingester.entry.Messages[index].Segment); target != nil {
 				target.decoder.PrefetchHeader()
 				target.span.PrefetchTail()
 			}

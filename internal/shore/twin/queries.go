@@ -18,20 +18,26 @@ var (
 	ErrInvalidQuery  = history.ErrInvalidQuery
 )
 
+// querier answers the reads that need the state or the Store. It holds stateMutex only to copy from the state.
+type querier struct {
+	*sharedState
+	*publisher
+}
+
 // ReadHistory calls visit with the samples and gaps of query, as of the last applied entry. Live
 // and backfilled samples are merged by time, and the tighter bound wins. A channel that has left
 // the device's channel list can still be read. An error from visit ends the read.
-func (s *Site) ReadHistory(ctx context.Context, query history.Query, visit func(history.Page) error) error {
-	return s.useReader(query.Device, query.Channels, func(reader *history.Reader) error {
+func (q *querier) ReadHistory(ctx context.Context, query history.Query, visit func(history.Page) error) error {
+	return q.useReader(query.Device, query.Channels, func(reader *history.Reader) error {
 		return reader.ReadSamples(ctx, query.FromMs, query.ToMs, visit)
 	})
 }
 
 // ReadWindows returns the windows that overlap the query's range; see history.Reader.ReadWindows.
-func (s *Site) ReadWindows(
+func (q *querier) ReadWindows(
 	ctx context.Context, query history.Query, length time.Duration,
 ) (series []history.WindowSeries, err error) {
-	err = s.useReader(query.Device, query.Channels, func(reader *history.Reader) (err error) {
+	err = q.useReader(query.Device, query.Channels, func(reader *history.Reader) (err error) {
 		series, err = reader.ReadWindows(ctx, query.FromMs, query.ToMs, length)
 		return err
 	})
@@ -39,11 +45,11 @@ func (s *Site) ReadWindows(
 }
 
 // FindSavedChannels reports, for each of query.Channels, whether its lane has rows around the query's range.
-func (s *Site) FindSavedChannels(query history.Query) (isSaved []bool, err error) {
+func (q *querier) FindSavedChannels(query history.Query) (isSaved []bool, err error) {
 	if len(query.Channels) == 0 {
 		return nil, nil
 	}
-	err = s.useReader(query.Device, query.Channels, func(reader *history.Reader) (err error) {
+	err = q.useReader(query.Device, query.Channels, func(reader *history.Reader) (err error) {
 		isSaved, err = reader.FindSavedStreams(query.FromMs, query.ToMs)
 		return err
 	})
@@ -73,24 +79,24 @@ func (d *RecordedDevice) ListFormerChannels() (names []string) {
 }
 
 // ListRecordedDevices returns every device that was ever accepted, ordered by name.
-func (s *Site) ListRecordedDevices() []RecordedDevice {
-	s.stateMutex.Lock()
-	devices := make([]RecordedDevice, 0, len(s.devices))
-	for _, device := range s.devices {
+func (q *querier) ListRecordedDevices() []RecordedDevice {
+	q.stateMutex.Lock()
+	devices := make([]RecordedDevice, 0, len(q.devices))
+	for _, device := range q.devices {
 		if device.info != nil {
 			devices = append(devices, RecordedDevice{
 				Device: device.info, IsRemoved: device.isRemoved, schemas: device.schemas,
 			})
 		}
 	}
-	s.stateMutex.Unlock()
+	q.stateMutex.Unlock()
 	slices.SortFunc(devices, func(a, b RecordedDevice) int { return strings.Compare(a.Name, b.Name) })
 	return devices
 }
 
 // useReader calls read with a Reader of a device's channels. Apply continues meanwhile.
-func (s *Site) useReader(deviceName string, channels []string, read func(*history.Reader) error) (err error) {
-	reader, err := s.openReader(deviceName, channels)
+func (q *querier) useReader(deviceName string, channels []string, read func(*history.Reader) error) (err error) {
+	reader, err := q.openReader(deviceName, channels)
 	if err != nil {
 		return err
 	}
@@ -98,26 +104,26 @@ func (s *Site) useReader(deviceName string, channels []string, read func(*histor
 	return read(reader)
 }
 
-func (s *Site) openReader(deviceName string, channels []string) (*history.Reader, error) {
-	s.stateMutex.Lock()
-	defer s.stateMutex.Unlock()
-	if s.err != nil {
-		return nil, s.err
+func (q *querier) openReader(deviceName string, channels []string) (*history.Reader, error) {
+	q.stateMutex.Lock()
+	defer q.stateMutex.Unlock()
+	if q.err != nil {
+		return nil, q.err
 	}
-	device := s.deviceByName[deviceName]
+	device := q.deviceByName[deviceName]
 	if device == nil || device.info == nil {
-		return nil, fmt.Errorf("%w: site %q has no device %q", ErrUnknownStream, s.name, deviceName)
+		return nil, fmt.Errorf("%w: site %q has no device %q", ErrUnknownStream, q.name, deviceName)
 	}
 	captured := history.DeviceState{
-		Name: deviceName, Index: s.index, TimeMs: s.timeMs, HorizonMs: s.retention.horizonMs, Schemas: device.schemas,
-		ExpiredUptimeMs: s.getExpiredUptimeMs(), Streams: make([]history.Stream, 0, len(channels)),
+		Name: deviceName, Index: q.index, TimeMs: q.timeMs, HorizonMs: q.retention.horizonMs, Schemas: device.schemas,
+		ExpiredUptimeMs: q.getExpiredUptimeMs(), Streams: make([]history.Stream, 0, len(channels)),
 	}
 	for _, name := range channels {
 		stream, found := device.findStream(name)
 		if !found {
-			return nil, fmt.Errorf("%w: %s", ErrUnknownStream, s.formatStream(Stream{deviceName, name}))
+			return nil, fmt.Errorf("%w: %s", ErrUnknownStream, q.formatStream(Stream{deviceName, name}))
 		}
-		stream.Missing = device.listMissingTimes(stream.Channel, s.timeMs)
+		stream.Missing = device.listMissingTimes(stream.Channel, q.timeMs)
 		captured.Streams = append(captured.Streams, stream)
 	}
 	for _, candidate := range device.segments {
@@ -125,7 +131,7 @@ func (s *Site) openReader(deviceName string, channels []string) (*history.Reader
 			captured.OpenSpans = append(captured.OpenSpans, candidate.span)
 		}
 	}
-	return s.archive.NewReader(captured)
+	return q.archive.NewReader(captured)
 }
 
 // findStream looks for a channel in the device's channel list, and then in its earlier ones.

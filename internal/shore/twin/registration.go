@@ -29,45 +29,45 @@ type registration struct {
 }
 
 // routeMessage handles a control message, or queues a frame for its device's worker.
-func (s *Site) routeMessage(index int) {
-	message := &s.entry.Messages[index]
+func (i *ingester) routeMessage(index int) {
+	message := &i.entry.Messages[index]
 	name, incarnation := message.Segment.Device, message.Segment.Incarnation
-	device := s.deviceByName[name]
+	device := i.deviceByName[name]
 	isControl := message.Segment.Number == protocol.ControlSegment
 	if device == nil {
-		if !isControl || schema.ValidateName(name) != nil || len(s.devices) >= maxDeviceCount {
-			s.entry.outcomes[index].isRejected = true
+		if !isControl || schema.ValidateName(name) != nil || len(i.devices) >= maxDeviceCount {
+			i.entry.outcomes[index].isRejected = true
 			return
 		}
 		device = newDeviceState(name)
-		s.addDevice(device)
+		i.addDevice(device)
 	}
-	device.noteMessage(s.timeMs, len(message.Payload))
+	device.noteMessage(i.timeMs, len(message.Payload))
 	if device.isOwner(incarnation) {
-		device.lastMessageMs = s.trafficMs
+		device.lastMessageMs = i.trafficMs
 	}
 	if isControl {
-		s.applyControl(device, index)
+		i.applyControl(device, index)
 		return
 	}
 	if !device.isOwner(incarnation) {
-		s.refuseReplacedIncarnation(device, incarnation)
+		i.refuseReplacedIncarnation(device, incarnation)
 	}
-	if s.bindFormerLane(device, message) {
+	if i.bindFormerLane(device, message) {
 		// The device sends the rows again, with the guards.
-		s.entry.outcomes[index].isRejected = true
+		i.entry.outcomes[index].isRejected = true
 		return
 	}
 	device.queue = append(device.queue, index)
-	s.entry.workBytes += frameOverheadBytes + len(message.Payload)
-	s.markTouched(device)
+	i.entry.workBytes += frameOverheadBytes + len(message.Payload)
+	i.markTouched(device)
 }
 
 // refuseReplacedIncarnation makes an incarnation that was replaced after a timeout, but still sends, register again.
-func (s *Site) refuseReplacedIncarnation(device *deviceState, incarnation uint64) {
-	if s.trafficMs-device.lastRefusalMs >= refusalIntervalMs && device.findRegistration(incarnation) != nil {
-		device.lastRefusalMs = s.trafficMs
-		s.sendDirective(device, incarnation, protocol.Directive{
+func (i *ingester) refuseReplacedIncarnation(device *deviceState, incarnation uint64) {
+	if i.trafficMs-device.lastRefusalMs >= refusalIntervalMs && device.findRegistration(incarnation) != nil {
+		device.lastRefusalMs = i.trafficMs
+		i.sendDirective(device, incarnation, protocol.Directive{
 			Status: protocol.Refused, Reason: describeNameConflict(device.name),
 		})
 	}
@@ -79,72 +79,72 @@ func (s *state) addDevice(device *deviceState) {
 }
 
 // applyControl handles a control message. Each kind is idempotent, so its sequence is not checked.
-func (s *Site) applyControl(device *deviceState, index int) {
+func (i *ingester) applyControl(device *deviceState, index int) {
 	// The device's earlier frames must see the state from before this message.
-	s.workers[0].applyQueue(device)
-	message := &s.entry.Messages[index]
+	i.workers[0].applyQueue(device)
+	message := &i.entry.Messages[index]
 	control, err := protocol.ParseControl(message.Payload)
 	switch control := control.(type) {
 	case *protocol.Register:
-		s.answerRegistration(device, registration{Register: *control, incarnation: message.Segment.Incarnation}, index)
+		i.answerRegistration(device, registration{Register: *control, incarnation: message.Segment.Incarnation}, index)
 	case *protocol.SchemaUpload:
-		s.applySchemaUpload(device, control.Schema, index)
+		i.applySchemaUpload(device, control.Schema, index)
 	case *protocol.LostRange:
-		s.applyLoss(device, message.Segment.Incarnation, control)
+		i.applyLoss(device, message.Segment.Incarnation, control)
 	case *protocol.RefusedRows:
 		device.addRefusedRows(message.Segment.Incarnation, control)
 	case *protocol.SpoolEnd:
-		s.applySpoolEnd(device, message.Segment.Incarnation, control)
+		i.applySpoolEnd(device, message.Segment.Incarnation, control)
 	case *protocol.Restart:
 		// Nothing precedes a device's first start, and a restart costs a rebuild of its rollups.
 		if len(device.former) > 0 || device.owner.BootCount > 1 {
-			s.workers[0].writer.WriteRestart(device.name, control.FirstMs)
+			i.workers[0].writer.WriteRestart(device.name, control.FirstMs)
 		}
 	case *protocol.Checkpoint:
-		s.applyCheckpoint(device, message.Segment.Incarnation, *control)
+		i.applyCheckpoint(device, message.Segment.Incarnation, *control)
 	case *protocol.Keepalive:
 		if !device.isOwner(message.Segment.Incarnation) {
-			s.refuseReplacedIncarnation(device, message.Segment.Incarnation)
+			i.refuseReplacedIncarnation(device, message.Segment.Incarnation)
 		}
 	default:
-		s.counters.MalformedMessages++
-		s.refuseIncarnation(device, message.Segment.Incarnation, err.Error())
+		i.counters.MalformedMessages++
+		i.refuseIncarnation(device, message.Segment.Incarnation, err.Error())
 	}
 }
 
 // answerRegistration answers a registration, on behalf of the message at index.
-func (s *Site) answerRegistration(device *deviceState, request registration, index int) {
+func (i *ingester) answerRegistration(device *deviceState, request registration, index int) {
 	if device.waiting != nil && device.waiting.incarnation == request.incarnation {
 		device.waiting = nil
 	}
-	if s.refuseOtherEpoch(device, &request) {
+	if i.refuseOtherEpoch(device, &request) {
 		return
 	}
-	channels := s.schemas[request.SchemaHash]
+	channels := i.schemas[request.SchemaHash]
 	switch {
 	case !codec.IsVersionSupported(int(request.CodecVersion)):
-		s.refuseIncarnation(device, request.incarnation,
+		i.refuseIncarnation(device, request.incarnation,
 			fmt.Sprintf("codec version %d is not supported: the twin decodes up to version %d", request.CodecVersion,
 				codec.Version))
-	case device.isRemoved && s.GetAlarms().IsUpgraded:
+	case device.isRemoved && i.published.GetAlarms().IsUpgraded:
 		// No rule would evaluate its readings. It keeps them until a plan that has it again is in force. An earlier
 		// release has accepted it, and acknowledged the rows that follow in its log.
-		s.refuseIncarnation(device, request.incarnation,
+		i.refuseIncarnation(device, request.incarnation,
 			fmt.Sprintf("device %q was removed from the plan; if it was added again, reload the twins", device.name))
-	case !device.mayRegister(request, s.trafficMs):
+	case !device.mayRegister(request, i.trafficMs):
 		if device.refusedIncarnation != request.incarnation {
 			device.refusedIncarnation = request.incarnation
-			s.counters.NameConflicts++
+			i.counters.NameConflicts++
 		}
-		s.refuseIncarnation(device, request.incarnation, describeNameConflict(device.name))
+		i.refuseIncarnation(device, request.incarnation, describeNameConflict(device.name))
 	case device.findSchema(request.SchemaHash) == nil && device.hasReachedSchemaLimit():
-		s.refuseIncarnation(device, request.incarnation,
+		i.refuseIncarnation(device, request.incarnation,
 			fmt.Sprintf("device %q has reached the limit of %d channel lists, or of %d channels in all its lists",
 				device.name, schema.MaxListCount, schema.MaxTotalChannelCount))
 	case channels == nil:
-		s.requestSchema(device, request)
+		i.requestSchema(device, request)
 	default:
-		s.acceptRegistration(device, request, channels, index)
+		i.acceptRegistration(device, request, channels, index)
 	}
 }
 
@@ -182,8 +182,8 @@ func (r *registration) followsUnstoredCount(owner *registration) bool {
 	return index >= 0 && boots[index+1].Count == last.Count+1 && r.BootCount < owner.BootCount
 }
 
-func (s *Site) acceptRegistration(device *deviceState, request registration, channels *schema.Schema, index int) {
-	s.workers[0].applyQueue(device)
+func (i *ingester) acceptRegistration(device *deviceState, request registration, channels *schema.Schema, index int) {
+	i.workers[0].applyQueue(device)
 	hasNewSpool := request.InstallationID != device.owner.InstallationID
 	if !device.isOwner(request.incarnation) {
 		device.former = slices.DeleteFunc(device.former, func(old registration) bool {
@@ -195,29 +195,29 @@ func (s *Site) acceptRegistration(device *deviceState, request registration, cha
 		for priority := range device.lanes {
 			device.lanes[priority].minSegment = 0
 		}
-		device.lastRefusalMs = s.trafficMs
+		device.lastRefusalMs = i.trafficMs
 	}
 	// A start that request succeeds has ended. The upload of its channel list by another device must not revive it.
 	if w := device.waiting; w != nil && w.InstallationID == request.InstallationID && w.BootCount < request.BootCount {
 		device.waiting = nil
 	}
 	device.assignLineage(&request)
-	device.owner, device.lastMessageMs = request, s.trafficMs
+	device.owner, device.lastMessageMs = request, i.trafficMs
 	device.addSchema(channels)
 	if device.info == nil || device.info.Schema != channels {
-		info := &Device{ID: s.nextDeviceID, Name: device.name, Schema: channels}
-		s.nextDeviceID++
-		result := &s.entry.outcomes[index]
-		result.announcements = append(result.announcements, device.announceSchema(info, s.timeMs)...)
+		info := &Device{ID: i.nextDeviceID, Name: device.name, Schema: channels}
+		i.nextDeviceID++
+		result := &i.entry.outcomes[index]
+		result.announcements = append(result.announcements, device.announceSchema(info, i.timeMs)...)
 		if device.info != nil {
-			s.entry.replacedDevices = append(s.entry.replacedDevices, device.info)
+			i.entry.replacedDevices = append(i.entry.replacedDevices, device.info)
 		}
 		device.replaceSchema(info)
 		device.startList()
-		s.bindAlarms(device, false)
-		s.entry.addSpareDecoders(device)
-		s.entry.newDevices = append(s.entry.newDevices, info)
-		s.markTouched(device)
+		i.bindAlarms(device, false)
+		i.entry.addSpareDecoders(device)
+		i.entry.newDevices = append(i.entry.newDevices, info)
+		i.markTouched(device)
 	}
 	if hasNewSpool {
 		device.markReplacedSpool()
@@ -225,24 +225,24 @@ func (s *Site) acceptRegistration(device *deviceState, request registration, cha
 			device.lanes[priority].missing.EndSpool(device.refill.checkpoint.TimeMs)
 		}
 	}
-	s.sendControls(device)
+	i.sendControls(device)
 }
 
 // requestSchema makes request wait for its schema. Only one device at a time uploads it.
-func (s *Site) requestSchema(device *deviceState, request registration) {
+func (i *ingester) requestSchema(device *deviceState, request registration) {
 	if device.waiting != nil {
-		s.refuseIncarnation(device, device.waiting.incarnation, describeNameConflict(device.name))
+		i.refuseIncarnation(device, device.waiting.incarnation, describeNameConflict(device.name))
 	}
 	device.waiting = nil
-	device.isSchemaRequested = !slices.ContainsFunc(s.devices, func(other *deviceState) bool {
+	device.isSchemaRequested = !slices.ContainsFunc(i.devices, func(other *deviceState) bool {
 		return other.isSchemaRequested && other.isWaitingFor(request.SchemaHash)
 	})
-	device.waiting, device.schemaRequestMs = &request, s.uptimeMs
+	device.waiting, device.schemaRequestMs = &request, i.uptimeMs
 	directive := protocol.Directive{Status: protocol.Waiting}
 	if device.isSchemaRequested {
 		directive.Status = protocol.SendSchema
 	}
-	s.sendDirective(device, request.incarnation, directive)
+	i.sendDirective(device, request.incarnation, directive)
 }
 
 func (d *deviceState) isWaitingFor(hash schema.Hash) bool {
@@ -251,16 +251,16 @@ func (d *deviceState) isWaitingFor(hash schema.Hash) bool {
 
 // repeatSchemaRequests asks another device for each schema whose upload is overdue. A waiting incarnation can have
 // ended, while a running one registers again and again, so it asks the one that has registered last.
-func (s *Site) repeatSchemaRequests() {
+func (i *ingester) repeatSchemaRequests() {
 	var hashes []schema.Hash
 	candidates, isPending := map[schema.Hash]*deviceState{}, map[schema.Hash]bool{}
-	for _, device := range s.devices {
+	for _, device := range i.devices {
 		if device.waiting == nil {
 			continue
 		}
 		hash := device.waiting.SchemaHash
-		if device.isSchemaRequested && s.uptimeMs-device.schemaRequestMs >= schemaTimeoutMs &&
-			device.schemaRequestMs < s.lastTrafficUptimeMs+schemaRetryMs {
+		if device.isSchemaRequested && i.uptimeMs-device.schemaRequestMs >= schemaTimeoutMs &&
+			device.schemaRequestMs < i.lastTrafficUptimeMs+schemaRetryMs {
 			device.isSchemaRequested, device.schemaRequestMs = false, 0
 		}
 		isPending[hash] = isPending[hash] || device.isSchemaRequested
@@ -273,36 +273,36 @@ func (s *Site) repeatSchemaRequests() {
 	}
 	for _, hash := range hashes {
 		if device := candidates[hash]; !isPending[hash] {
-			device.isSchemaRequested, device.schemaRequestMs = true, s.uptimeMs
-			s.sendDirective(device, device.waiting.incarnation, protocol.Directive{Status: protocol.SendSchema})
+			device.isSchemaRequested, device.schemaRequestMs = true, i.uptimeMs
+			i.sendDirective(device, device.waiting.incarnation, protocol.Directive{Status: protocol.SendSchema})
 		}
 	}
 }
 
-func (s *Site) applySchemaUpload(sender *deviceState, channels *schema.Schema, index int) {
-	if s.schemas[channels.Hash] != nil || !sender.addSchema(channels) {
+func (i *ingester) applySchemaUpload(sender *deviceState, channels *schema.Schema, index int) {
+	if i.schemas[channels.Hash] != nil || !sender.addSchema(channels) {
 		return
 	}
-	s.schemas[channels.Hash] = channels
-	for _, device := range s.devices {
+	i.schemas[channels.Hash] = channels
+	for _, device := range i.devices {
 		if device.isWaitingFor(channels.Hash) {
-			s.answerRegistration(device, *device.waiting, index)
+			i.answerRegistration(device, *device.waiting, index)
 		}
 	}
 }
 
-func (s *Site) refuseIncarnation(device *deviceState, incarnation uint64, reason string) {
-	device.refusal = Refusal{Device: device.name, Reason: reason, TimeMs: s.timeMs}
-	s.sendDirective(device, incarnation, protocol.Directive{Status: protocol.Refused, Reason: reason})
+func (i *ingester) refuseIncarnation(device *deviceState, incarnation uint64, reason string) {
+	device.refusal = Refusal{Device: device.name, Reason: reason, TimeMs: i.timeMs}
+	i.sendDirective(device, incarnation, protocol.Directive{Status: protocol.Refused, Reason: reason})
 }
 
-func (s *Site) sendDirective(device *deviceState, incarnation uint64, directive protocol.Directive) {
-	reply := s.workers[0].encodeDirective(device, incarnation, directive)
-	s.entry.output.Replies = append(s.entry.output.Replies, reply)
+func (i *ingester) sendDirective(device *deviceState, incarnation uint64, directive protocol.Directive) {
+	reply := i.workers[0].encodeDirective(device, incarnation, directive)
+	i.entry.output.Replies = append(i.entry.output.Replies, reply)
 }
 
 func (w *worker) encodeDirective(device *deviceState, incarnation uint64, directive protocol.Directive) protocol.Reply {
-	s := w.site
+	s := w.ingester
 	device.revision++
 	directive.Revision, directive.RetentionMs = device.revision, s.removal.RetentionMs
 	s.describeEpoch(device, &directive)

@@ -36,10 +36,10 @@ func readRemoval(reader *wire.Reader) Removal {
 }
 
 // GetRemovalGeneration returns the Generation of the Removal that is in force.
-func (s *Site) GetRemovalGeneration() uint64 {
-	s.stateMutex.Lock()
-	defer s.stateMutex.Unlock()
-	return s.removal.Generation
+func (q *querier) GetRemovalGeneration() uint64 {
+	q.stateMutex.Lock()
+	defer q.stateMutex.Unlock()
+	return q.removal.Generation
 }
 
 func (s *state) isRemoved(name string) bool {
@@ -48,36 +48,36 @@ func (s *state) isRemoved(name string) bool {
 }
 
 // applyRemoval replaces the Removal that is in force by a later one.
-func (s *Site) applyRemoval(data []byte) {
+func (c *controller) applyRemoval(data []byte) {
 	reader := wire.NewReader(data)
 	removal := readRemoval(reader)
 	if reader.Finish() != nil {
-		s.counters.MalformedMessages++
+		c.counters.MalformedMessages++
 		return
 	}
-	if removal.Generation <= s.removal.Generation {
+	if removal.Generation <= c.removal.Generation {
 		return
 	}
-	hasNewRetention := removal.RetentionMs != s.removal.RetentionMs
-	s.removal = removal
-	for _, device := range s.devices {
+	hasNewRetention := removal.RetentionMs != c.removal.RetentionMs
+	c.removal = removal
+	for _, device := range c.devices {
 		if hasNewRetention && device.owner.incarnation != noIncarnation {
-			s.sendControls(device)
+			c.sendControls(device)
 		}
-		if device.isRemoved != s.isRemoved(device.name) {
+		if device.isRemoved != c.isRemoved(device.name) {
 			device.isRemoved = !device.isRemoved
-			s.entry.hasRemoval = true
-			s.bindAlarms(device, true)
+			c.entry.hasRemoval = true
+			c.bindAlarms(device, true)
 		}
 	}
 }
 
 // hideRemovedDevices deletes from batch what concerns a removed device. Its Updates have none.
-func (s *Site) hideRemovedDevices(batch *Batch) {
-	if len(s.removal.Devices) == 0 {
+func (i *ingester) hideRemovedDevices(batch *Batch) {
+	if len(i.removal.Devices) == 0 {
 		return
 	}
-	isRemoved := func(device *Device) bool { return s.deviceByName[device.Name].isRemoved }
+	isRemoved := func(device *Device) bool { return i.deviceByName[device.Name].isRemoved }
 	batch.Devices = slices.DeleteFunc(batch.Devices, isRemoved)
 	batch.Announcements = slices.DeleteFunc(batch.Announcements, func(a Announcement) bool {
 		return isRemoved(a.Device)

@@ -74,21 +74,21 @@ func (b *Batch) estimateSize() int {
 // ReadBatches returns the Batches after afterIndex: one per entry, even an empty one. wake is
 // closed when there is more to read. If ok is false, some of them are no longer held, and the
 // caller must start again from a View.
-func (s *Site) ReadBatches(afterIndex uint64) (batches []*Batch, wake <-chan struct{}, ok bool) {
-	s.viewMutex.RLock()
-	defer s.viewMutex.RUnlock()
-	if afterIndex < s.ring.floorIndex {
-		return nil, s.ring.wake, false
+func (p *publisher) ReadBatches(afterIndex uint64) (batches []*Batch, wake <-chan struct{}, ok bool) {
+	p.viewMutex.RLock()
+	defer p.viewMutex.RUnlock()
+	if afterIndex < p.ring.floorIndex {
+		return nil, p.ring.wake, false
 	}
-	start, found := slices.BinarySearchFunc(s.ring.items, afterIndex, func(item ringItem, index uint64) int {
+	start, found := slices.BinarySearchFunc(p.ring.items, afterIndex, func(item ringItem, index uint64) int {
 		return cmp.Compare(item.batch.Index, index)
 	})
 	if found {
 		start++
 	}
-	batches = make([]*Batch, len(s.ring.items)-start)
+	batches = make([]*Batch, len(p.ring.items)-start)
 	for index := range batches {
-		batches[index] = s.ring.items[start+index].batch
+		batches[index] = p.ring.items[start+index].batch
 	}
-	return batches, s.ring.wake, true
+	return batches, p.ring.wake, true
 }

@@ -48,8 +48,8 @@ type segment struct {
 
 // worker applies the frames of one device at a time.
 type worker struct {
-	site   *Site
-	writer *history.Writer
+	ingester *ingester
+	writer   *history.Writer
 	// rows and positions are those of the frame that is being applied.
 	rows      schema.RowTable
 	positions position.Frame
@@ -69,8 +69,8 @@ type worker struct {
 
 // finishEntry commits the worker's writes and counts.
 func (w *worker) finishEntry() error {
-	w.site.counters.add(&w.counters)
-	w.site.localRepairs += w.localRepairs
+	w.ingester.counters.add(&w.counters)
+	w.ingester.localRepairs += w.localRepairs
 	w.commitModelUses()
 	err := errors.Join(w.err, w.writer.Commit())
 	w.counters = Counters{}
@@ -81,15 +81,15 @@ func (w *worker) finishEntry() error {
 
 func (w *worker) applyQueue(device *deviceState) {
 	for _, index := range device.queue {
-		w.site.entry.outcomes[index].isRejected = !w.applyMessage(device, index)
+		w.ingester.entry.outcomes[index].isRejected = !w.applyMessage(device, index)
 	}
 	device.queue = device.queue[:0]
 }
 
 // applyMessage reports whether the frame of the message at index is saved, now or before.
 func (w *worker) applyMessage(device *deviceState, index int) bool {
-	message := &w.site.entry.Messages[index]
-	spanID := history.SpanID{Index: w.site.index, Message: uint64(index)}
+	message := &w.ingester.entry.Messages[index]
+	spanID := history.SpanID{Index: w.ingester.index, Message: uint64(index)}
 	frame, target := message.Payload, device.findSegment(message.Segment)
 	if target == nil {
 		target, frame = w.startSegment(device, message, spanID)
@@ -123,12 +123,12 @@ func (w *worker) applyMessage(device *deviceState, index int) bool {
 		return false
 	}
 	target.nextSequence++
-	target.activeMs = w.site.uptimeMs
+	target.activeMs = w.ingester.uptimeMs
 	w.counters.Frames++
 	w.counters.FrameBytes += uint64(len(frame))
 	frame = device.markRepeatedRows(target, frame)
 	w.writer.AppendFrame(&target.span, target.decoder.MakeSelfContained(frame), w.rows.Times)
-	target.span.RecordArrival(w.rows.Times, w.site.timeMs)
+	target.span.RecordArrival(w.rows.Times, w.ingester.timeMs)
 	w.countExpiredReadings(device)
 	pendingRows := device.findPendingRows(target, &parameters)
 	w.positions = w.countRows(device, target, frame, &parameters)
@@ -136,10 +136,10 @@ func (w *worker) applyMessage(device *deviceState, index int) bool {
 		w.evaluateAlarms(device, target, frame, &parameters, pendingRows)
 	}
 	if device.isLive(target) {
-		w.applyLiveRows(device, target, parameters, &w.site.entry.outcomes[index])
+		w.applyLiveRows(device, target, parameters, &w.ingester.entry.outcomes[index])
 	} else {
 		w.applyHistoricRows(target)
-		w.site.entry.outcomes[index].expired = w.expireSupersededValues(device, target, frame)
+		w.ingester.entry.outcomes[index].expired = w.expireSupersededValues(device, target, frame)
 	}
 	return true
 }
@@ -193,14 +193,14 @@ func (w *worker) startSegment(
 	if message.Sequence != 0 || sender == nil || err != nil {
 		return nil, nil
 	}
-	if !header.Backfill && header.Era != w.site.era {
+	if !header.Backfill && header.Era != w.ingester.era {
 		return nil, nil
 	}
 	if !header.Backfill {
 		header.SchemaHash, header.BootCount = sender.SchemaHash, sender.BootCount
 		header.CleanFromCount = sender.CleanFromCount
 	}
-	channels := w.site.schemas[header.SchemaHash]
+	channels := w.ingester.schemas[header.SchemaHash]
 	if channels == nil || len(channels.Lanes[header.Priority].Channels) == 0 || !device.addSchema(channels) {
 		return nil, nil
 	}
@@ -308,7 +308,7 @@ func (w *worker) decodeAndCount(target *segment, frame []byte, inputs history.Fr
 func (w *worker) closeSpan(device *deviceState, target *segment) {
 	span := &target.span
 	w.recordModelUses(target)
-	w.writer.CloseSpan(device.name, span, w.site.uptimeMs)
+	w.writer.CloseSpan(device.name, span, w.ingester.uptimeMs)
 	channels, summaries := device.info.Schema.Lanes[span.Priority].Channels, device.lanes[span.Priority].summaries
 	for column := range summaries {
 		if span.SharesRollup(&summaries[column]) {
@@ -337,10 +337,10 @@ func (w *worker) removeSegment(device *deviceState, target *segment) {
 // forgets the losses that are beyond retention.
 func (w *worker) expireSegments(device *deviceState) {
 	for priority := range device.lanes {
-		device.lanes[priority].missing.Expire(w.site.retention.horizonMs)
+		device.lanes[priority].missing.Expire(w.ingester.retention.horizonMs)
 	}
 	for _, target := range slices.Backward(device.segments) {
-		switch idleMs := w.site.uptimeMs - target.activeMs; {
+		switch idleMs := w.ingester.uptimeMs - target.activeMs; {
 		case idleMs < decoderTimeoutMs || device.isLive(target):
 		case idleMs < segmentTimeoutMs:
 			w.releaseDecoder(device, target)

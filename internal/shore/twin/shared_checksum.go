@@ -38,28 +38,28 @@ type sharedFrame struct {
 var rowTables = sync.Pool{New: func() any { return new(schema.RowTable) }}
 
 // verifyFrames is the protocol.FrameVerifier of the present entry.
-func (s *Site) verifyFrames(
+func (i *ingester) verifyFrames(
 	delivered, messages []protocol.Message, codes []byte, value uint32, isShort bool,
 ) bool {
 	checksum := codec.SharedChecksum{Value: value, IsShort: isShort}
-	s.routeMessages(delivered)
-	frames := s.locateFrames(messages)
+	i.routeMessages(delivered)
+	frames := i.locateFrames(messages)
 	if frames == nil {
 		return false
 	}
-	s.decodeSharedFrames(frames, codes, false)
+	i.decodeSharedFrames(frames, codes, false)
 	if !matchesChecksum(frames, checksum) {
-		s.commitWriters()
-		s.runParallel(len(frames), len(frames), func(w *worker, index int) { w.rebuildDecoders(&frames[index]) })
-		s.commitWriters()
-		s.decodeSharedFrames(frames, codes, true)
+		i.commitWriters()
+		i.runParallel(len(frames), len(frames), func(w *worker, index int) { w.rebuildDecoders(&frames[index]) })
+		i.commitWriters()
+		i.decodeSharedFrames(frames, codes, true)
 		if !matchesChecksum(frames, checksum) {
 			for index := range frames {
 				frames[index].target.decoder = frames[index].previous
 			}
 			return false
 		}
-		s.localRepairs++
+		i.localRepairs++
 	}
 	for index := range frames {
 		frames[index].target.verified, messages[index].Payload = &frames[index], frames[index].payload
@@ -69,20 +69,20 @@ func (s *Site) verifyFrames(
 
 // locateFrames applies what precedes messages on their devices, and returns their frames. It returns nil unless each
 // is the next frame of a running decoder, and the only one of its device.
-func (s *Site) locateFrames(messages []protocol.Message) []sharedFrame {
+func (i *ingester) locateFrames(messages []protocol.Message) []sharedFrame {
 	frames := make([]sharedFrame, len(messages))
-	s.sharedGroupCount++
+	i.sharedGroupCount++
 	for index, message := range messages {
-		device := s.deviceByName[message.Segment.Device]
-		if device == nil || device.sharedGroup == s.sharedGroupCount {
+		device := i.deviceByName[message.Segment.Device]
+		if device == nil || device.sharedGroup == i.sharedGroupCount {
 			return nil
 		}
-		device.sharedGroup = s.sharedGroupCount
+		device.sharedGroup = i.sharedGroupCount
 		frames[index] = sharedFrame{device: device, body: message.Payload}
 	}
 	if slices.ContainsFunc(frames, func(frame sharedFrame) bool { return len(frame.device.queue) > 0 }) {
-		s.applyQueues()
-		s.commitWriters()
+		i.applyQueues()
+		i.commitWriters()
 	}
 	for index, message := range messages {
 		target := frames[index].device.findSegment(message.Segment)
@@ -97,7 +97,7 @@ func (s *Site) locateFrames(messages []protocol.Message) []sharedFrame {
 }
 
 // decodeSharedFrames decodes frames: from codes in order if there are any, and otherwise from their bodies in parallel.
-func (s *Site) decodeSharedFrames(frames []sharedFrame, codes []byte, isRebuilt bool) {
+func (i *ingester) decodeSharedFrames(frames []sharedFrame, codes []byte, isRebuilt bool) {
 	var codeString *codec.CodeString
 	workBytes := 0
 	if len(codes) > 0 {
@@ -107,7 +107,7 @@ func (s *Site) decodeSharedFrames(frames []sharedFrame, codes []byte, isRebuilt 
 			workBytes += frameOverheadBytes + len(frames[index].body)
 		}
 	}
-	s.runParallel(len(frames), 1+workBytes/s.workerBytes, func(w *worker, index int) {
+	i.runParallel(len(frames), 1+workBytes/i.workerBytes, func(w *worker, index int) {
 		frame := &frames[index]
 		err := w.decodeSharedFrame(frame, codeString, isRebuilt || frame.target.span.IsFull())
 		// Before the rebuild, any error may be that of a corrupt decoder.
@@ -153,7 +153,7 @@ func (w *worker) decodeSharedFrame(frame *sharedFrame, codes *codec.CodeString, 
 		frame.parameters, payload, err = decoder.DecodeBody(frame.body, frame.rows)
 	}
 	if hash, isUsed := decoder.GetModelHash(); err == nil && isUsed {
-		err = w.site.models.checkUsable(hash)
+		err = w.ingester.models.checkUsable(hash)
 	}
 	if err != nil {
 		return err

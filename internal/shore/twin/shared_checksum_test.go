@@ -118,7 +118,7 @@ func TestSharedChecksumRepairsABadCheckpoint(t *testing.T) {
 		s.saveShared()
 	}
 	expect.NoError(t, s.site.InjectDivergence("a"))
-	w := s.site.workers[0]
+	w := s.site.ingester.workers[0]
 	w.closeSpan(s.site.devices[0], target)
 	w.continueSpan(target, history.SpanID{Index: s.index + 1}, target.decoder)
 	s.saveShared()

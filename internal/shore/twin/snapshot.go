@@ -36,7 +36,7 @@ func (s *Site) Snapshot() (func(io.Writer) error, error) {
 	header := s.appendHeader(nil)
 	controls := slices.Insert(s.captureAlarms(), 0, s.appendControls(nil))
 	devices := make([]deviceCapture, len(s.devices))
-	s.runParallel(len(s.devices), len(s.workers), func(w *worker, index int) {
+	s.ingester.runParallel(len(s.devices), len(s.ingester.workers), func(w *worker, index int) {
 		devices[index] = w.captureDevice(s.devices[index])
 	})
 	return func(writer io.Writer) error {
@@ -98,7 +98,7 @@ func (s *Site) Restore(source io.Reader) error {
 	s.stateMutex.Lock()
 	defer s.stateMutex.Unlock()
 	s.state, s.err = restored, nil
-	s.resetView()
+	s.resetView(&s.state)
 	return nil
 }
 

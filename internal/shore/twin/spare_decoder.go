@@ -27,8 +27,8 @@ func (e *entry) addSpareDecoders(device *deviceState) {
 }
 
 // buildSpareDecoders builds the entry's spares in the background.
-func (s *Site) buildSpareDecoders() {
-	if spares := s.entry.spareDecoders; len(spares) > 0 && len(s.workers) > 1 {
+func (i *ingester) buildSpareDecoders() {
+	if spares := i.entry.spareDecoders; len(spares) > 0 && len(i.workers) > 1 {
 		go func() {
 			for _, build := range spares {
 				build()

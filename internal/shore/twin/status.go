@@ -100,22 +100,22 @@ func (c *Counters) add(other *Counters) {
 }
 
 // GetStatus returns the site's status as of the last applied entry.
-func (s *Site) GetStatus() Status {
-	s.stateMutex.Lock()
-	defer s.stateMutex.Unlock()
+func (q *querier) GetStatus() Status {
+	q.stateMutex.Lock()
+	defer q.stateMutex.Unlock()
 	status := Status{
-		Epoch: s.epoch, Index: s.index, TimeMs: s.timeMs, Counters: s.counters, LocalRepairs: s.localRepairs,
-		HorizonMs: s.retention.horizonMs, LastLossMs: s.lastLossMs, Gateways: slices.Clone(s.gateways),
+		Epoch: q.epoch, Index: q.index, TimeMs: q.timeMs, Counters: q.counters, LocalRepairs: q.localRepairs,
+		HorizonMs: q.retention.horizonMs, LastLossMs: q.lastLossMs, Gateways: slices.Clone(q.gateways),
 	}
-	for _, device := range s.devices {
+	for _, device := range q.devices {
 		status.ExpiredReadings += device.expired.count
 		if device.isRemoved {
 			continue
 		}
-		if device.expired.count > 0 && s.timeMs-device.expired.savedMs < refusalDurationMs {
-			status.Refusals = append(status.Refusals, device.expired.describe(device.name, s.retentionMs))
+		if device.expired.count > 0 && q.timeMs-device.expired.savedMs < refusalDurationMs {
+			status.Refusals = append(status.Refusals, device.expired.describe(device.name, q.retentionMs))
 		}
-		if device.refusal.Reason != "" && s.timeMs-device.refusal.TimeMs < refusalDurationMs {
+		if device.refusal.Reason != "" && q.timeMs-device.refusal.TimeMs < refusalDurationMs {
 			status.Refusals = append(status.Refusals, device.refusal)
 		}
 		if device.info != nil {

@@ -9,12 +9,12 @@ import (
 )
 
 // ReadSteps evaluates query for a device's channels; see history.Reader.ReadSteps.
-func (s *Site) ReadSteps(
+func (q *querier) ReadSteps(
 	ctx context.Context, device string, channels []string, query history.StepQuery,
 ) (steps history.Steps, err error) {
-	err = s.useReader(device, channels, func(reader *history.Reader) (err error) {
+	err = q.useReader(device, channels, func(reader *history.Reader) (err error) {
 		steps, err = reader.ReadSteps(ctx, query, func() history.RecentSamples {
-			return s.listRecentSamples(device, channels)
+			return q.listRecentSamples(device, channels)
 		})
 		return err
 	})
@@ -22,8 +22,8 @@ func (s *Site) ReadSteps(
 }
 
 // FilterUnsummarizedTimes is that of history.Reader.
-func (s *Site) FilterUnsummarizedTimes(device string, channels []string, timesMs []int64) ([]int64, error) {
-	err := s.useReader(device, channels, func(reader *history.Reader) (err error) {
+func (q *querier) FilterUnsummarizedTimes(device string, channels []string, timesMs []int64) ([]int64, error) {
+	err := q.useReader(device, channels, func(reader *history.Reader) (err error) {
 		timesMs, err = reader.FilterUnsummarizedTimes(timesMs)
 		return err
 	})
@@ -31,11 +31,11 @@ func (s *Site) FilterUnsummarizedTimes(device string, channels []string, timesMs
 }
 
 // listRecentSamples returns the ring's samples of channels under the device's newest channel list.
-func (s *Site) listRecentSamples(deviceName string, channels []string) history.RecentSamples {
-	s.viewMutex.RLock()
-	device, _ := s.view.FindDevice(deviceName)
-	items := slices.Clone(s.ring.items)
-	s.viewMutex.RUnlock()
+func (p *publisher) listRecentSamples(deviceName string, channels []string) history.RecentSamples {
+	p.viewMutex.RLock()
+	device, _ := p.view.FindDevice(deviceName)
+	items := slices.Clone(p.ring.items)
+	p.viewMutex.RUnlock()
 	recent := history.RecentSamples{Samples: make([][]history.Sample, len(channels))}
 	for _, item := range items {
 		batch := item.batch

@@ -26,7 +26,7 @@ func (w *worker) expireSupersededValues(device *deviceState, source *segment, pa
 		value, staleAfter := &target.values[targetColumn], channel.StaleAfter(limits)
 		// A faster channel is sampled again or stale about as soon as a live frame is due.
 		isSlow := staleAfter > 2*limits[channel.Priority]
-		if isSlow && value.GetFreshDuration(staleAfter, w.site.timeMs) > 0 &&
+		if isSlow && value.GetFreshDuration(staleAfter, w.ingester.timeMs) > 0 &&
 			w.isSuperseded(value, column, tags, channel.Kind == schema.Float) {
 			value.OriginMs, target.isChanged = clock.UnknownOriginMs, true
 			expired = append(expired, Stream{Device: device.name, Channel: channel.Name})
@@ -34,17 +34,17 @@ func (w *worker) expireSupersededValues(device *deviceState, source *segment, pa
 	}
 	if len(expired) > 0 {
 		for priority := range device.lanes {
-			device.alarms.FollowValues(alarmStreams{device}, schema.Priority(priority), w.site.timeMs)
+			device.alarms.FollowValues(alarmStreams{device}, schema.Priority(priority), w.ingester.timeMs)
 		}
 	}
 	return expired
 }
 
 // addExpiredValues adds to batch those of streams that no later message of the entry has renewed, and their lanes.
-func (s *Site) addExpiredValues(batch *Batch, streams []Stream) {
+func (i *ingester) addExpiredValues(batch *Batch, streams []Stream) {
 	var isRestated [schema.PriorityCount]bool
 	for _, stream := range streams {
-		device := s.deviceByName[stream.Device]
+		device := i.deviceByName[stream.Device]
 		index, found := device.info.Schema.FindChannel(stream.Channel)
 		if !found || device.isRemoved {
 			continue
@@ -69,7 +69,8 @@ func (w *worker) isSuperseded(value *Value, column int, tags []protocol.RowTag, 
 		}
 		cell := row*w.rows.Width + column
 		quality, number := w.rows.Qualities[cell], w.rows.Values[cell]
-		if !isAccepted || quality == schema.Absent || timeMs <= value.AsOfMs || clock.IsFuture(timeMs, w.site.timeMs) {
+		if !isAccepted || quality == schema.Absent || timeMs <= value.AsOfMs ||
+			clock.IsFuture(timeMs, w.ingester.timeMs) {
 			continue
 		}
 		isWithinBound := number == value.Value || isFloat && math.Abs(number.Float()-value.Value.Float()) <= value.Bound

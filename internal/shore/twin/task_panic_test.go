@@ -13,13 +13,13 @@ func TestPanicOfAWorkerReachesTheCallerOfApply(t *testing.T) {
 			t.Errorf("the panic is %q, expected the worker's", value)
 		}
 	}()
-	site := &Site{workers: []*worker{{}, {}}}
+	pool := &ingester{workers: []*worker{{}, {}}}
 	var started sync.WaitGroup
 	started.Add(2)
-	site.runParallel(2, 2, func(w *worker, _ int) {
+	pool.runParallel(2, 2, func(w *worker, _ int) {
 		started.Done()
 		started.Wait()
-		if w == site.workers[1] {
+		if w == pool.workers[1] {
 			panic("bad frame")
 		}
 	})

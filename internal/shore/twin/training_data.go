@@ -19,18 +19,18 @@ type TrainingSources struct {
 
 // AppendSourcesCommand appends the element of Input.ModelCommands that replaces a channel list's sources. It reports
 // false if the site has them.
-func (s *Site) AppendSourcesCommand(dst []byte, sources TrainingSources) ([]byte, bool) {
-	s.stateMutex.Lock()
-	defer s.stateMutex.Unlock()
+func (q *querier) AppendSourcesCommand(dst []byte, sources TrainingSources) ([]byte, bool) {
+	q.stateMutex.Lock()
+	defer q.stateMutex.Unlock()
 	return appendTrainingSources(append(dst, modelCommandVersion, kindTrainingSources), sources),
-		!slices.Equal(s.models.getSources(sources.SchemaHash).Devices, sources.Devices)
+		!slices.Equal(q.models.getSources(sources.SchemaHash).Devices, sources.Devices)
 }
 
 // GetCollectionTime returns for how long the site has had sources, which are from a ModelStatus.
-func (s *Site) GetCollectionTime(sources TrainingSources) time.Duration {
-	s.stateMutex.Lock()
-	defer s.stateMutex.Unlock()
-	return time.Duration(s.uptimeMs-sources.startUptimeMs) * time.Millisecond
+func (q *querier) GetCollectionTime(sources TrainingSources) time.Duration {
+	q.stateMutex.Lock()
+	defer q.stateMutex.Unlock()
+	return time.Duration(q.uptimeMs-sources.startUptimeMs) * time.Millisecond
 }
 
 func (m *modelState) getSources(schemaHash schema.Hash) TrainingSources {
@@ -43,8 +43,8 @@ func (m *modelState) getSources(schemaHash schema.Hash) TrainingSources {
 }
 
 // setTrainingSources tells the devices that become a source, or cease to be one.
-func (s *Site) setTrainingSources(sources TrainingSources) {
-	m := &s.models
+func (c *controller) setTrainingSources(sources TrainingSources) {
+	m := &c.models
 	previous := m.getSources(sources.SchemaHash).Devices
 	if slices.Equal(previous, sources.Devices) {
 		return
@@ -53,13 +53,13 @@ func (s *Site) setTrainingSources(sources TrainingSources) {
 		return other.SchemaHash == sources.SchemaHash
 	})
 	if len(sources.Devices) > 0 {
-		sources.startUptimeMs = s.uptimeMs
+		sources.startUptimeMs = c.uptimeMs
 		m.sources = append(m.sources, sources)
 	}
-	for _, device := range s.devices {
+	for _, device := range c.devices {
 		isChanged := slices.Contains(previous, device.name) != slices.Contains(sources.Devices, device.name)
 		if isChanged && device.info != nil && device.owner.incarnation != noIncarnation {
-			s.sendControls(device)
+			c.sendControls(device)
 		}
 	}
 }
@@ -93,26 +93,26 @@ func NewSampleUpload(layout schema.Hash, data []byte) *ModelUpload {
 }
 
 // ReadRegimeSample returns the data of the last saved NewSampleUpload for layout, or nil. It never waits for Apply.
-func (s *Site) ReadRegimeSample(layout schema.Hash) ([]byte, error) {
-	return s.archive.ReadRegimeSample(layout)
+func (q *querier) ReadRegimeSample(layout schema.Hash) ([]byte, error) {
+	return q.archive.ReadRegimeSample(layout)
 }
 
 // HasRegimeSample reports whether the site has saved a regime sample for layout.
-func (s *Site) HasRegimeSample(layout schema.Hash) bool {
-	s.stateMutex.Lock()
-	defer s.stateMutex.Unlock()
-	return slices.ContainsFunc(s.models.samples, func(r sampleRecord) bool { return r.layout == layout })
+func (q *querier) HasRegimeSample(layout schema.Hash) bool {
+	q.stateMutex.Lock()
+	defer q.stateMutex.Unlock()
+	return slices.ContainsFunc(q.models.samples, func(r sampleRecord) bool { return r.layout == layout })
 }
 
-func (s *Site) saveRegimeSample(hash codec.ModelHash, data []byte) {
+func (c *controller) saveRegimeSample(hash codec.ModelHash, data []byte) {
 	reader := wire.NewReader(data)
 	layout := schema.ReadHash(reader)
 	if reader.Err() != nil || codec.HashModel(data) != hash {
-		s.counters.MalformedMessages++
+		c.counters.MalformedMessages++
 		return
 	}
-	s.workers[0].writer.WriteRegimeSample(layout, reader.ReadRest())
-	s.models.samples = append(slices.DeleteFunc(s.models.samples, func(r sampleRecord) bool {
+	c.workers[0].writer.WriteRegimeSample(layout, reader.ReadRest())
+	c.models.samples = append(slices.DeleteFunc(c.models.samples, func(r sampleRecord) bool {
 		return r.layout == layout
 	}), sampleRecord{layout, hash})
 }

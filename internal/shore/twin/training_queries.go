@@ -11,15 +11,15 @@ import (
 )
 
 // GetTrafficTime returns for how long the site has received messages.
-func (s *Site) GetTrafficTime() time.Duration {
-	s.stateMutex.Lock()
-	defer s.stateMutex.Unlock()
-	return time.Duration(s.trafficMs) * time.Millisecond
+func (q *querier) GetTrafficTime() time.Duration {
+	q.stateMutex.Lock()
+	defer q.stateMutex.Unlock()
+	return time.Duration(q.trafficMs) * time.Millisecond
 }
 
 // ListSpans returns the result of history.Reader.ListSpanSummaries for a device.
-func (s *Site) ListSpans(deviceName string, channels *schema.Schema) (spans []history.SpanSummary, err error) {
-	err = s.useReader(deviceName, nil, func(reader *history.Reader) (err error) {
+func (q *querier) ListSpans(deviceName string, channels *schema.Schema) (spans []history.SpanSummary, err error) {
+	err = q.useReader(deviceName, nil, func(reader *history.Reader) (err error) {
 		spans, err = reader.ListSpanSummaries(channels)
 		return err
 	})
@@ -27,8 +27,8 @@ func (s *Site) ListSpans(deviceName string, channels *schema.Schema) (spans []hi
 }
 
 // ReadHistorySerially is ReadHistory on one core.
-func (s *Site) ReadHistorySerially(ctx context.Context, query history.Query, visit func(history.Page) error) error {
-	return s.useReader(query.Device, query.Channels, func(reader *history.Reader) error {
+func (q *querier) ReadHistorySerially(ctx context.Context, query history.Query, visit func(history.Page) error) error {
+	return q.useReader(query.Device, query.Channels, func(reader *history.Reader) error {
 		reader.DecodeSerially()
 		return reader.ReadSamples(ctx, query.FromMs, query.ToMs, visit)
 	})
@@ -44,8 +44,8 @@ type DeviceCost struct {
 }
 
 // NewCostMeter returns the meter of a saved model. It never waits for Apply.
-func (s *Site) NewCostMeter(hash codec.ModelHash) (*codec.CostMeter, error) {
-	model, err := s.archive.LoadModel(hash)
+func (q *querier) NewCostMeter(hash codec.ModelHash) (*codec.CostMeter, error) {
+	model, err := q.archive.LoadModel(hash)
 	if err != nil {
 		return nil, err
 	}
@@ -53,15 +53,15 @@ func (s *Site) NewCostMeter(hash codec.ModelHash) (*codec.CostMeter, error) {
 }
 
 // ListDeviceCosts returns the costs of those of model.Devices that are active. meter is that of model.Hash.
-func (s *Site) ListDeviceCosts(model *ModelStatus, meter *codec.CostMeter) (costs []DeviceCost) {
-	s.stateMutex.Lock()
-	defer s.stateMutex.Unlock()
+func (q *querier) ListDeviceCosts(model *ModelStatus, meter *codec.CostMeter) (costs []DeviceCost) {
+	q.stateMutex.Lock()
+	defer q.stateMutex.Unlock()
 	for _, name := range model.Devices {
-		device := s.deviceByName[name]
+		device := q.deviceByName[name]
 		if device == nil || device.info == nil || device.info.Schema.Hash != model.Schema.Hash {
 			continue
 		}
-		if ratio, isMeasured := device.measureCostRatio(meter, s.uptimeMs-costTimeoutMs); isMeasured {
+		if ratio, isMeasured := device.measureCostRatio(meter, q.uptimeMs-costTimeoutMs); isMeasured {
 			costs = append(costs, DeviceCost{name, ratio})
 		}
 	}
@@ -83,10 +83,10 @@ func (d *deviceState) measureCostRatio(meter *codec.CostMeter, minActiveMs int64
 }
 
 // GetNewestRowMs returns the newest as-of time of a device's streams, or 0.
-func (s *Site) GetNewestRowMs(deviceName string) (newestMs int64) {
-	s.stateMutex.Lock()
-	defer s.stateMutex.Unlock()
-	if device := s.deviceByName[deviceName]; device != nil {
+func (q *querier) GetNewestRowMs(deviceName string) (newestMs int64) {
+	q.stateMutex.Lock()
+	defer q.stateMutex.Unlock()
+	if device := q.deviceByName[deviceName]; device != nil {
 		for priority := range device.lanes {
 			newestMs = max(newestMs, device.lanes[priority].newestMs)
 		}
@@ -95,8 +95,8 @@ func (s *Site) GetNewestRowMs(deviceName string) (newestMs int64) {
 }
 
 // HasTraining reports whether training is the newest report on its channel list.
-func (s *Site) HasTraining(training Training) bool {
-	s.stateMutex.Lock()
-	defer s.stateMutex.Unlock()
-	return slices.Contains(s.models.trainings, training)
+func (q *querier) HasTraining(training Training) bool {
+	q.stateMutex.Lock()
+	defer q.stateMutex.Unlock()
+	return slices.Contains(q.models.trainings, training)
 }

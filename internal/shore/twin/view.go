@@ -3,10 +3,23 @@ package twin
 import (
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/twin/alarm"
 )
+
+// publisher holds what live readers see. They never take stateMutex.
+type publisher struct {
+	// viewMutex guards view and ring. Apply holds it only to publish.
+	viewMutex sync.RWMutex
+	view      View
+	ring      ring
+	// alarmView needs no lock. It is at least as new as view.
+	alarmView atomic.Pointer[alarm.View]
+}
 
 // View holds the live values as of one log entry.
 type View struct {
@@ -28,10 +41,10 @@ type deviceView struct {
 
 // View calls read with the newest View, which is valid only during the call. Apply cannot publish
 // meanwhile, so read should copy what it needs and return. It must not call the Site's methods.
-func (s *Site) View(read func(*View)) {
-	s.viewMutex.RLock()
-	defer s.viewMutex.RUnlock()
-	read(&s.view)
+func (p *publisher) View(read func(*View)) {
+	p.viewMutex.RLock()
+	defer p.viewMutex.RUnlock()
+	read(&p.view)
 }
 
 // Index returns the index of the last applied entry. ReadBatches continues from it.
@@ -145,35 +158,35 @@ func (v *View) update(source *state, devices []*deviceState) {
 }
 
 // publishBatch makes the entry visible to live readers.
-func (s *Site) publishBatch(batch *Batch) {
-	if s.entry.hasRemoval {
-		s.resetView()
+func (p *publisher) publishBatch(source *state, applied *entry, batch *Batch) {
+	if applied.hasRemoval {
+		p.resetView(source)
 		return
 	}
-	s.publishAlarms()
-	s.viewMutex.Lock()
-	defer s.viewMutex.Unlock()
-	s.view.update(&s.state, s.entry.touched)
-	if s.entry.isNewEra {
+	p.publishAlarms(source)
+	p.viewMutex.Lock()
+	defer p.viewMutex.Unlock()
+	p.view.update(source, applied.touched)
+	if applied.isNewEra {
 		// Subscribers hold origins of the previous era, so they start again from the View.
-		s.ring.reset(s.index)
+		p.ring.reset(source.index)
 		return
 	}
-	s.ring.push(batch)
+	p.ring.push(batch)
 }
 
 // resetView publishes the whole state, and ends every subscriber's position in the ring.
-func (s *Site) resetView() {
-	s.publishAlarms()
-	s.viewMutex.Lock()
-	defer s.viewMutex.Unlock()
-	s.view = View{byName: map[string]*deviceView{}}
-	for _, device := range s.devices {
+func (p *publisher) resetView(source *state) {
+	p.publishAlarms(source)
+	p.viewMutex.Lock()
+	defer p.viewMutex.Unlock()
+	p.view = View{byName: map[string]*deviceView{}}
+	for _, device := range source.devices {
 		device.published = nil
 		for priority := range device.lanes {
 			device.lanes[priority].isChanged = true
 		}
 	}
-	s.view.update(&s.state, s.devices)
-	s.ring.reset(s.index)
+	p.view.update(source, source.devices)
+	p.ring.reset(source.index)
 }

@@ -1,0 +1,67 @@
+package twin
+
+import (
+	"sync"
+
+	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/twin/alarm"
+	"twinsync.example/twinsync/internal/shore/twin/history"
+)
+
+// state is what a snapshot holds.
+type state struct {
+	epoch  protocol.Epoch
+	era    clock.Era
+	index  uint64
+	timeMs int64
+	// uptimeMs advances with cluster time, but not across its steps or the cluster's downtime.
+	uptimeMs int64
+	// trafficMs advances only while messages arrive, so a link outage is no device's silence.
+	trafficMs, lastTrafficUptimeMs int64
+	// lastLossMs is the cluster time at which a device last reported lost readings, or 0.
+	lastLossMs int64
+	counters   Counters
+	// skippedSequenceCount counts the announcement sequences that rollbacks have left out.
+	skippedSequenceCount uint64
+	schemas              map[schema.Hash]*schema.Schema
+	// devices is in order of creation. It includes those that were never accepted.
+	devices      []*deviceState
+	deviceByName map[string]*deviceState
+	nextDeviceID uint32
+	gateways     []Gateway
+	leases       []*Lease
+	results      resultLog
+	// retention is that of history.
+	retention, alarmRetention retentionClock
+	removal                   Removal
+	models                    modelState
+	alarms                    *alarm.Engine
+}
+
+func newState() state {
+	return state{
+		schemas: map[schema.Hash]*schema.Schema{}, deviceByName: map[string]*deviceState{},
+		results: resultLog{byKey: map[resultKey]Result{}}, alarms: alarm.NewEngine(),
+	}
+}
+
+// sharedState is what the parts of a Site have in common.
+type sharedState struct {
+	name                          string
+	retentionMs, alarmRetentionMs int64
+	archive                       *history.Archive
+
+	// stateMutex guards the fields below, and the ingester. Apply holds it throughout.
+	stateMutex sync.Mutex
+	state
+	// err is the Store failure that left the state incomplete.
+	err          error
+	localRepairs uint64
+	// sharedGroupCount counts the groups of frames with a shared checksum that this process was asked to verify.
+	sharedGroupCount uint64
+}
+
+// Name returns the site's name.
+func (s *sharedState) Name() string { return s.name }
