@@ -16,7 +16,7 @@ import (
 const maxBatchStreamCount = 1000
 
 // pointQueues coalesces concurrent reads of single streams, because a stream costs a node far less
-// than a request (journal/point-reads.md). Each site has one request in flight. A read joins only
+// than a request (journal/measurements/point-reads.md). Each site has one request in flight. A read joins only
 // a request that is not yet sent, so it stays linearizable.
 type pointQueues struct {
 	mutex sync.Mutex

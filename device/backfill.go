@@ -7,7 +7,7 @@ import (
 )
 
 // getBackfillSlots returns the semaphore of the process's devices that encode backfill. Without it,
-// live rows would wait for every device with credit (journal/backfill.md). It is sized at its first
+// live rows would wait for every device with credit (journal/measurements/backfill.md). It is sized at its first
 // use, after the program has set GOMAXPROCS.
 var getBackfillSlots = sync.OnceValue(func() chan struct{} {
 	return make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))

@@ -60,16 +60,16 @@ type Config struct {
 	SpoolMaxBytes int64
 	// SpoolSavedMaxBytes is the spool size above which readings that shore has saved are deleted. Until
 	// then a restored twin can get them again. The default is SpoolMaxBytes. Lower it only where many
-	// devices share one disk; see journal/epochs.md.
+	// devices share one disk; see journal/decisions/epochs.md.
 	SpoolSavedMaxBytes int64
 	// SyncInterval is the time between automatic syncs, and so what a power loss can lose of the
 	// unsaved readings. The default keeps that under a second. Raise it only where many devices
-	// share one disk, which 600 syncs a second can saturate; see journal/bench-harness.md.
+	// share one disk, which 600 syncs a second can saturate; see journal/measurements/bench-harness.md.
 	SyncInterval time.Duration
 	// SkipRepeats makes WriteAt and WriteRow leave out what was written, with the same timestamp and
 	// values, before Open or StartSession, so that history holds it once. Set it if the source can
 	// deliver old rows again. It is off because it takes up to SpoolMaxBytes/64 more of the disk, and takes
-	// equal rows on both sides of a clock step for one; see journal/repeated-timestamps.md.
+	// equal rows on both sides of a clock step for one; see journal/decisions/repeated-timestamps.md.
 	SkipRepeats bool
 	// LookAheadPathCount, from 1 to 64, is how many sequences of corrections a widened lane compares.
 	// Fewer than the default take less CPU and more bits; see docs/models.md.

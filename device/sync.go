@@ -19,7 +19,7 @@ const (
 )
 
 // The devices of a process sync one after another, because every separate blocking call costs
-// thread wake-ups (journal/device-runtime.md). Those that a slow disk would make late run in parallel.
+// thread wake-ups (journal/measurements/device-runtime.md). Those that a slow disk would make late run in parallel.
 var (
 	serialSyncSlot    = make(chan struct{}, 1)
 	parallelSyncSlots = make(chan struct{}, maxParallelSyncCount)

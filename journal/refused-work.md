@@ -7,9 +7,9 @@ correctness, so the change was set aside and not resubmitted.
 
 Taken from it, each with its test:
 
-- [Training with weights that are not numbers](bug-training-yields-nan-weights.md).
-- [A site that committed nothing after a rollback](bug-rolled-back-replica-blocks-commits.md).
-- The checker's rule for [a value that returns within one timestamp](bug-known-repeated-reading-misses-alarm.md).
+- [Training with weights that are not numbers](bugs/link/training-yields-nan-weights.md).
+- [A site that committed nothing after a rollback](bugs/cluster/rolled-back-replica-blocks-commits.md).
+- The checker's rule for [a value that returns within one timestamp](bugs/alarms/known-repeated-reading-misses-alarm.md).
 
 Not taken:
 

@@ -39,7 +39,7 @@ checker then reports.
 | The final state is inverted | 1,498 | 1,498 | 1,498 | 1,592 |
 
 The two reviewed commits had lost almost nothing. The weakness was older: a disk fault exempted every earlier reading, even a saved one.
-Devices with repeated or estimated times were not checked at all. [The rewritten checker](alarm-checker.md) has neither exemption. Its
+Devices with repeated or estimated times were not checked at all. [The rewritten checker](decisions/alarm-checker.md) has neither exemption. Its
 column is from the evaluation by position. It still cannot demand a raise whose readings a fault has destroyed.
 
 ## Changes in the third release
@@ -65,7 +65,7 @@ column is from the evaluation by position. It still cannot demand a raise whose 
 | 4b25549 | Expects a loss after a power loss and a recent backup. | Stricter. The old expectation hid 272 missing readings. |
 | ea4d886, 9722408 | Removes the limit of 1.2 times the cost of rows for OPC UA tags with their own timestamps. Held samples follow the scan. | Its successors check every sample against the server's log, but limited that cost only with a time resolution. 090996e restores the limit, on a simulated server, where the cost is 1.10. |
 | a928c75, d165970 | The tests of scans draw longer delays. The real servers' tests run 150 scans for 200. | That still includes one of the two late scans. Any wrong sample still fails them. |
-| 93f9f3b, 25be232 | PromQL tests expect exact values for window means, and a value 11 s ahead of the clock. Two forms with `@` are not drawn. | The expectations follow the new contract. The reference engine is [said to be wrong](prometheus-api.md) for those forms, which the review did not reproduce. |
+| 93f9f3b, 25be232 | PromQL tests expect exact values for window means, and a value 11 s ahead of the clock. Two forms with `@` are not drawn. | The expectations follow the new contract. The reference engine is [said to be wrong](decisions/prometheus-api.md) for those forms, which the review did not reproduce. |
 | e0df2ee | Dashboard patterns follow the new texts. | They are looser in two places: "in force" may be on any row, and backfill may be waiting. New tests compare the figures with their data. |
 | 850ba64, 30eec81, 1f94708 | The allocator's unit scenarios are rewritten for its new rules. | They record behaviour, so they cannot show that it is as good. No limit of the simulation changed with them. |
 | ff6950e | The test of alert rules skips the notifier's metrics. A field changes its type. | The rules have one such metric, and the notifier's test checks it. |
@@ -96,7 +96,7 @@ checker reported another excursion. Both checkers accept an event at any time at
 
 The rewrite lets a delay restart at an estimated time, and at a row that was destroyed before it was saved. Neither loses strictness: the old
 checker skipped every device with an estimated time, and every excursion that touched such a row. The same holds for its other corrections of
-[false reports](alarm-checker.md#wrong-guesses), which concern repeated times or damaged spools.
+[false reports](decisions/alarm-checker.md#wrong-guesses), which concern repeated times or damaged spools.
 
 ## The start of a reported loss
 
@@ -125,7 +125,7 @@ of ae0a3f7.
 | 1e30799 | `deterministic/alarms_test.go` | Not wrong: the options moved into `newAlarmOptions`. | Compared line by line; not rerun. Same seeds, workload and faults, and no seed leaves a test that must pass. As strict. The new `TestKnownFailingSeeds` only reports, on either outcome. |
 | 6955eff | `TestDashboardAcknowledgesTheAlarmThatWasAimedAt` | The notice's text changed, and the clocks could be frozen before the page had settled. | Read the diff and `freezeSettledPage`; not rerun. The same clicks and assertions remain. As strict. |
 | a6622b4 | the same test | Not wrong: a line was too long. | Read the diff. Only "the pointer" leaves the pattern; the alarm, the stream, "nothing was sent" and the count remain. Accepted. |
-| f811cbe | `prometheus/reference_test.go` | Its set-up registered a device after its removal, which a site now refuses. | Read the diff and `journal/bug-ops-readded-device-misses-alarms.md`; not rerun. The device has the same samples and is removed before any query. Queries and comparison are unchanged. As strict. |
+| f811cbe | `prometheus/reference_test.go` | Its set-up registered a device after its removal, which a site now refuses. | Read the diff and `journal/bugs/operations/ops-readded-device-misses-alarms.md`; not rerun. The device has the same samples and is removed before any query. Queries and comparison are unchanged. As strict. |
 | 5d7500b | three fault tests in `device_faults_test.go` and `epoch_test.go` | They required exit status 0 after rows were lost, although that status promises that all is saved. | Read the diff; not rerun. They require exactly status 1 and the cause in the log, keep the history and gap assertions, and still require 0 from the next run. Stricter. |
 | 6b70b3b | `.ci/run`, `.ci/check-types`, `.ci/run-known-bugs` | Not wrong: steps were added. | Read the diff; not rerun. No step is removed, and mypy omits only the new `testdata/known-bugs`. As strict. `run-known-bugs` only reports: a set-up error or timeout does not fail CI. |
 | 5446904 | `opcua_test.go`, `scan_interop_test.go` | The scripted server let a keep-alive alone confirm a held value, and the interop test checked only corrected history. | Read the diff; not rerun. The script adds the confirming Read, and no expected sample changes. The interop test also checks live samples, and a calm late source. Stricter. |
@@ -146,13 +146,13 @@ A model that wrote none of these changes reviewed them. New tests, new cases and
 
 | Commit | Change | Was the old test wrong? | Review |
 | --- | --- | --- | --- |
-| 40a0ac4 | `TestP5CollapseOfTheRateWidensAtOnce` skips on a lag of exactly 2.1 s and a capacity of exactly 262 kbps. | No. The 32-bit checksum made it fail. | Ran it: both cases skip. Any other miss still fails. Not accepted as a correction of the test: it is an [open regression](bug-diverged-frame-passes-checksum.md) of P2. |
+| 40a0ac4 | `TestP5CollapseOfTheRateWidensAtOnce` skips on a lag of exactly 2.1 s and a capacity of exactly 262 kbps. | No. The 32-bit checksum made it fail. | Ran it: both cases skip. Any other miss still fails. Not accepted as a correction of the test: it is an [open regression](bugs/cluster/diverged-frame-passes-checksum.md) of P2. |
 | 8b257e8 | For node-opcua, the scan tests remove from the reference log each update that has no sample. | Partly: a sampling server can overwrite an update. | Weaker than needed, since the product's output now trims its own reference. A mutant that discards 1 in 20 notifications of one tag had 18 wrong samples by the old check and passed the new one. A second run timed out while it waited for that tag's last value. The asyncua test passed with the mutant twice. Without the mutant, the old check found no wrong sample in one run. |
 | 8b257e8 | Their cost limit applies only if every measured scan is complete. | It depended on the machine's load. | Logged both conditions in one run: they agreed in 10 of 10 cases. Slightly weaker; accepted, since the same limit is asserted in virtual time. |
 | 8b257e8 | `TestOPCUAValueIsStoredWhenTheServerExposedItWhateverTheSourceClockShows` sets `timestamps: server`. | For a clock that is behind, since the default changed. Not for one that is ahead. | Ran the clock that is 30 s ahead with the default setting: it passes. That case lost its coverage of the default without need. 1b624c4 restores it. |
 | 6e62b73 | Alarm seed 320285 returns from the seeds that must pass to `TestKnownFailingSeeds`. | No. It was believed to report a repeat. | Ran it: it passes at 6e62b73, and 3 of 3 times at 49a4145. Weaker without need. 1b624c4 restores it. |
 | 6bc5ec5 | `TestRestartIsReportedUnlessTheSpoolWasClosed` asserts `CleanFromCount` instead of `Restart` messages. | No: the protocol changed. | As strict for a new spool. An upgraded spool still sends `Restart`, and package `session` passes with a panic planted there. |
-| 6bc5ec5 | `TestRollbackOfSavedRowsLosesNone`, an expected failure, is deleted. | It required an answer that [the evidence cannot give](open-rows.md). | Read only. Its replacement asserts the exact gap as `lost` and `uncertain`. The promise is weaker; accepted on that argument. |
+| 6bc5ec5 | `TestRollbackOfSavedRowsLosesNone`, an expected failure, is deleted. | It required an answer that [the evidence cannot give](open/rows.md). | Read only. Its replacement asserts the exact gap as `lost` and `uncertain`. The promise is weaker; accepted on that argument. |
 | 0fc3e0e | The alarm state test exempts `formerRule.rule` and `Device.needsDirective`. | No: the fields are new. | A mutant that restores a former rule without its delays and deadband passes package `alarm`, but fails `TestChangeOfThresholdRestartsTheOnDelay`. Accepted. |
 | 6466b45, 452a682, db3a764 | Two clicks on announcements and the click on "Export CSV" go through the DOM. The announcement is chosen by its text. | Updates could move the element, and the export could wait without a timeout. | Read only. The assertions remain, but an element that covers these controls would pass. Accepted. The cause of the export's one hang is not known. |
 
@@ -163,7 +163,7 @@ A model that wrote none of these changes reviewed them. New tests, new cases and
 | 9a80db8, e40a9b3 | Five golden files, a CRC and the checksum tests follow the 32-bit checksum. | No: the format changed. | Compared the golden files by script: apart from checksums, only the first frame and the state hash differ. `short_checksum.golden` equals the old `segment.golden`, and its test passes. As strict. |
 | 9a80db8 | The codec's cost limits count 16 checksum bits. An unshared frame's limits rise from 33–36 to 49–53 bits. | The same. | Read only. As strict for a frame's body. The upper limit rises by 17 bits, one more than the checksum. |
 | 40a0ac4 | `deadlines.txt` decimates 7 lanes instead of 6. | It recorded the discounted underestimate of frame sizes. | Read only. Still exact. |
-| 7a9a114, ff4e3ac | The upgrade test has a longer, wider trace and damages three times the bytes. It counts summarized raises, and waits 2 minutes for them instead of 1. | [Yes, in three ways](upgrade-test-duration.md). | Read only. The raised rows are still compared exactly, and the added minute is the summary interval. As strict. The width was not neutral: with one intact row, a lost gap briefly read `pending`, which is not tested. |
+| 7a9a114, ff4e3ac | The upgrade test has a longer, wider trace and damages three times the bytes. It counts summarized raises, and waits 2 minutes for them instead of 1. | [Yes, in three ways](bugs/operations/upgrade-test-duration.md). | Read only. The raised rows are still compared exactly, and the added minute is the summary interval. As strict. The width was not neutral: with one intact row, a lost gap briefly read `pending`, which is not tested. |
 | 2899af4 | A notifier test waits a literal 20 minutes. A directive is expected at the acknowledgement. | The second expected the delay that was the bug. | Read only. As strict, and stricter. |
 | 0fc3e0e | The scenarios `late` and `replaced` gain a `corrected` event, which the reference model checks. `TestOlderStateUndoesNothing` expects a higher generation instead of 3. | They kept a wrong time. Generations are now timestamps. | Read only. Stricter, and as strict. |
 | 9755fd1 | `TestEachTopicHasItsOwnDecimalMark` first sends `0.5`. Lines of `tables.txt` change their order. | It expected a guess for an ambiguous `1.250`. | Read only. As strict for the separation of topics. The old input is now skipped with a message. |
@@ -206,7 +206,7 @@ A model that wrote none of these changes reviewed them. A verdict rests on the d
 | 86ba268, 58c7af6 | Six reproductions of known bugs are deleted. | The reason holds: each gave the right result when run on a later build. |
 | 7424f90 | Two tests of 36cefc8 are deleted with its reverted fix. | As strict as 4b5a0d7: the restored expected failure shows the bug. |
 | 3168a7a | Seven more reproductions are deleted. | The reason holds: each gave the right result at that commit. |
-| 5647da9 | A case of a4e81d0 is deleted with the part of the fix that it tested. | Weaker than a4e81d0, as strict as 4b5a0d7. The original reproduction still passes. **Not accepted:** the case was not wrong, and [its open bug](open-link.md) has no expected failure. |
+| 5647da9 | A case of a4e81d0 is deleted with the part of the fix that it tested. | Weaker than a4e81d0, as strict as 4b5a0d7. The original reproduction still passes. **Not accepted:** the case was not wrong, and [its open bug](open/link.md) has no expected failure. |
 | 4f56265 | The simulated-time tests of the notifier run on one thread. | Same assertions, with fewer interleavings. Accepted on the stated crash of the Go runtime, which this review did not reproduce. |
 | f9d0c20, a1a8987, ec78a75, 546d185, 42fa85d, 940ed87, 74f21c1, df74fb1, a4e81d0, 8556ea9 | Fixtures, outputs, types and formatting follow the product. | As strict. |
 
@@ -224,7 +224,7 @@ A model that wrote none of these changes reviewed them. A verdict rests on the d
 
 | Commit | Change | Verdict |
 | --- | --- | --- |
-| d7db7ae | `TestPlannedDeviceThatNeverRegistersGetsADeviceAlarm` requires the alarm only once a device shows an earlier run. On a new site, its old input, it requires none. | **Weaker** than the old expectation, and stricter for the fault that was found. The reason holds for a new site. Accepted since `TestRestoredSiteAsksForItsPlannedDevices` keeps the [open case](open-alarms.md) of a restore as an expected failure. |
+| d7db7ae | `TestPlannedDeviceThatNeverRegistersGetsADeviceAlarm` requires the alarm only once a device shows an earlier run. On a new site, its old input, it requires none. | **Weaker** than the old expectation, and stricter for the fault that was found. The reason holds for a new site. Accepted since `TestRestoredSiteAsksForItsPlannedDevices` keeps the [open case](open/alarms.md) of a restore as an expected failure. |
 | 891626b, 016fd1e | A new checker covers rule edits. Its runs have no wrong clocks, restores, other guards or repeated timestamps. | Stricter: journals without edits are checked as before. On five seeds it caught 4 of 4 planted bugs: an edit 1 s early, 1 s late, not postponed, and an ignored exclusion. It takes an edit's time from the site's journal. |
 | 891626b | That checker demands no alarm within twice the bound of an edited threshold, or twice `max_bound` if the row can be lost. | The reasons hold, but the exemption is wider than they need: it lasts after the guard applies, and covered 11% of the excursions of three seeds. Seeds 291 and 299 fail without `max_bound`, and pass with the stored sample's bound. Accepted, since edits had no such check. |
 | c850271 | In that checker, a delay can start at any value that is fresh at an edit. | **Weaker** than 891626b, which the message does not say. Accepted: run without it, seed 2231, which e799be6 adds, fails on a raise that docs/alarms.md allows. |
@@ -258,7 +258,7 @@ After that review, dfd256a undid e799be6 together with its exemption, and the 84
 unchanged reproduction of the watch as a known bug, deletes five that give the right result, and moves the fade's draw into a
 function for a new expected failure.
 
-`bench` now treats a [broken history stream](bug-bench-fails-at-restart-during-history-read.md) like a refused connection.
+`bench` now treats a [broken history stream](bugs/operations/bench-fails-at-restart-during-history-read.md) like a refused connection.
 A second review called that **weaker**, with a reason that holds, and did not accept that it also covered malformed messages.
 Those fail again. It also asked for evidence of a restart, which `bench` lacks for a deployment that it did not start, so a
 handler that aborts once still passes. It found the undoing of the exemption stricter, and the fade's draw as strict.

@@ -19,7 +19,7 @@ func addConfigFlag(command *cobra.Command, path *string) {
 }
 
 // useOneThread is for a node that needs far less than a core, where waking further threads costs
-// more than its work; see journal/field-sources.md. The GOMAXPROCS variable overrides it.
+// more than its work; see journal/decisions/field-sources.md. The GOMAXPROCS variable overrides it.
 func useOneThread() {
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(1)

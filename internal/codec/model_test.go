@@ -74,7 +74,7 @@ func TestBadModelCostsLittleMoreThanNone(t *testing.T) {
 	}
 }
 
-// The limit holds for the site's total. The widened lanes alone exceed it; see journal/codec-switching.md.
+// The limit holds for the site's total. The widened lanes alone exceed it; see journal/decisions/codec-switching.md.
 func TestFairWeatherModelCostsLittleMoreThanNoneAfterLongUse(t *testing.T) {
 	data, err := trainTestModel(4, siteSignal{gain: 0.3})
 	model := parseTestModel(t, data, err)

@@ -65,7 +65,7 @@ func (c *Core) grantBackfill(now time.Duration) {
 
 // getSpreadingStride returns a step that visits each of count devices once, and adjacent ones far
 // apart. Devices that connect together often share a host, which would otherwise encode the whole
-// site's backfill ahead of its live rows; see journal/backfill.md.
+// site's backfill ahead of its live rows; see journal/measurements/backfill.md.
 func getSpreadingStride(count int) int {
 	for stride := int(float64(count) / math.Phi); ; stride++ {
 		divisor, remainder := count, stride

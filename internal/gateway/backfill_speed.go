@@ -21,7 +21,7 @@ const (
 
 // getBackfillSampleRate returns the most samples per second that backfill may carry. CPU time on
 // devices and shore follows samples, not bytes, and the link sees neither a device host's delay
-// nor a subscriber's; see journal/backfill.md. A lane that has stopped still has rows to backfill.
+// nor a subscriber's; see journal/measurements/backfill.md. A lane that has stopped still has rows to backfill.
 func (c *Core) getBackfillSampleRate() float64 {
 	liveRate := 0.0
 	for _, d := range c.devices {
@@ -38,7 +38,7 @@ func (c *Core) getBackfillSpeed() float64 {
 
 // isBackfillLimitedByLink reports whether backfill waits for the link, and longer live frames would make room for
 // it. A link that carries backfill at its full speed keeps its low lag, and so does one whose spare capacity carries
-// all pending samples within backfillWindow, as after a divergence. See journal/record-recovery.md.
+// all pending samples within backfillWindow, as after a divergence. See journal/decisions/record-recovery.md.
 func (c *Core) isBackfillLimitedByLink() bool {
 	var pendingSampleCount float64
 	for _, d := range c.devices {

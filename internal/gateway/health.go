@@ -33,7 +33,7 @@ const (
 
 // healthReporter chooses the changes of the devices' health that go to shore, within healthBytesPerSecond for
 // all of them. It queues no change, so a value that changes again before its turn is sent once.
-// See journal/fleet-health.md.
+// See journal/decisions/fleet-health.md.
 type healthReporter struct {
 	// isStarted means that shore was told to forget this gateway's earlier connections.
 	isStarted bool

@@ -10,7 +10,8 @@ import (
 
 const (
 	// writerCount is the number of goroutines that write to devices. A storm of 3,000 devices needs about 0.6 cores
-	// for that, and a thread on a saturated machine gets half a core or less; see journal/gateway-runtime.md.
+	// for that, and a thread on a saturated machine gets half a core or less.
+	// See journal/measurements/gateway-runtime.md.
 	writerCount = 4
 	// closeTimeout limits the last write to a connection that is being closed.
 	closeTimeout = time.Second

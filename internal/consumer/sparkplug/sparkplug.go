@@ -32,7 +32,7 @@ type Options struct {
 	PrimaryHost string
 	// NewestOnly publishes only the newest sample of each frame, for a host that cannot take every
 	// sample. It is off by default because the host then misses short excursions and state changes.
-	// journal/sparkplug-publisher.md has its gain.
+	// journal/decisions/sparkplug-publisher.md has its gain.
 	NewestOnly bool
 	// BackfillRate limits each site's historical samples per second. With 0 or NewestOnly there are none.
 	BackfillRate int

@@ -2,7 +2,7 @@
 // cheaply and the device flushes once. A held value becomes a sample only on the source's evidence that it held.
 //
 // An Assembler starts no goroutine, reads no clock and uses no socket. nowMs is any monotonic time, and every
-// other time is on the clock of the timestamps. journal/scan-assembler.md explains the rules.
+// other time is on the clock of the timestamps. journal/decisions/scan-assembler.md explains the rules.
 package assembler
 
 import (

@@ -214,7 +214,7 @@ func TestResolutionKeepsRowsOutOfTheFuture(t *testing.T) {
 	}
 }
 
-// The bug is open; see "What remains" in journal/bug-connector-held-value-exceeds-bound.md.
+// The bug is open; see "What remains" in journal/bugs/sources/connector-held-value-exceeds-bound.md.
 func TestFirstLateChangeContradictsNoLiveSample(t *testing.T) {
 	s := newScriptedSource(true)
 	readValue := func(timeMs int64) { s.ConfirmValue(0, startMs+timeMs) }

@@ -156,7 +156,7 @@ func TestScansBeforeAChangeAreNotFilledAfterJitter(t *testing.T) {
 	expect.Equal(t, "the number of samples in 10 scans after a minute", s.countSamples(0, 69_500, 70_500), 10)
 }
 
-// The bug is open; see journal/open-sources.md.
+// The bug is open; see journal/open/sources.md.
 func TestRestingTagIsNotHeldOverAFirstUnreportedChange(t *testing.T) {
 	if skipChange(0).countSamples(0, 5000, 5100) == 0 {
 		t.Fatal("the expected failure is gone; assert that there is no sample, and remove the known issue")

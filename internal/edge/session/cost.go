@@ -10,8 +10,8 @@ import (
 )
 
 // A sample whose prediction error is deviation times its bound takes levelGain*log2(1+deviation) bytes. The
-// deviation is a cheap predictor's, times a gain that real frames calibrate. journal/overload-cost-estimate.md
-// has the errors of this model.
+// deviation is a cheap predictor's, times a gain that real frames calibrate.
+// journal/decisions/overload-cost-estimate.md has the errors of this model.
 const (
 	// levelGain is the most that a level saves, in bytes per sample: nearly one bit.
 	levelGain = 0.9 / 8

@@ -8,7 +8,7 @@ import (
 
 // timeDispute records that the device's own measurements refute cluster time, as they can after all twins have
 // started with wrong clocks. Write follows it, so that values stay live, and its timestamps are estimates
-// (journal/device-clock.md).
+// (journal/decisions/device-clock.md).
 type timeDispute struct {
 	// errorMs is the sum of the timeline's steps since the time that the device takes for right.
 	errorMs int64

@@ -42,7 +42,7 @@ func (s *Sender) startIncarnation() {
 
 // sendCheckpoint tells shore how far the spool is saved: after a registration, and then once per spool
 // file, whose start is the checkpoint's time. A restored twin gets at most one file twice
-// (journal/epochs.md). One follows a loss too, after which no backfill frame may come to show that
+// (journal/decisions/epochs.md). One follows a loss too, after which no backfill frame may come to show that
 // nothing else is pending. One also follows each lane's first row, since no frame covers the rows between two starts.
 func (s *Sender) sendCheckpoint(now time.Duration) {
 	c := &s.control

@@ -29,7 +29,7 @@ const (
 	holdTime = time.Second
 	// keepTime is the outage through which a live segment keeps its unsaved frames, and so the
 	// predictors that both ends have learned. After a longer one a keyframe is cheaper and sooner
-	// (journal/device-outage.md).
+	// (journal/decisions/device-outage.md).
 	keepTime = 10 * time.Second
 )
 

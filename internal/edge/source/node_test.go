@@ -250,7 +250,7 @@ func TestChangeOfTypeWaitsForLiveValuesButNotForTheBacklog(t *testing.T) {
 	site.waitForTwin("rare", func(v *client.Value) bool { return v.GetFloat() == 7 })
 }
 
-// The bug is open; see journal/open-sources.md.
+// The bug is open; see journal/open/sources.md.
 func TestChangeOfTypeHoldsNoRowUntilShoreResponds(t *testing.T) {
 	t.Parallel()
 	site := startSite(t, "")

@@ -82,7 +82,7 @@ func TestConstantIsHeldSoonAfterTheServerWaitedForInitialData(t *testing.T) {
 	expect.Equal(t, "the latest value", s.getLatest("a").text, "1")
 }
 
-// The bug is open; see journal/open-sources.md.
+// The bug is open; see journal/open/sources.md.
 func TestLateChangeWithdrawsTheHeldSamplesOfAnEarlierRun(t *testing.T) {
 	directory := t.TempDir()
 	first := startScriptedDevice(t, directory, "low")

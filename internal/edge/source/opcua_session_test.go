@@ -328,7 +328,7 @@ func (s *scriptedServer) hasContradictedSample() bool {
 	})
 }
 
-// The bug is open; see journal/open-sources.md.
+// The bug is open; see journal/open/sources.md.
 func TestLateChangeAfterAReconnectionWithdrawsThePreviousSessionsSamples(t *testing.T) {
 	s := newScriptedServer(t, 0)
 	s.publish(100, 100, false, [2]int64{10, 1})
@@ -365,7 +365,7 @@ func TestLateChangeWithdrawsTheSamplesBeforeTwoBadStatuses(t *testing.T) {
 	expect.Equal(t, "hasContradictedSample", publishChangeAfterTwoFailures(t, 0).hasContradictedSample(), false)
 }
 
-// The bug is open; see journal/open-sources.md.
+// The bug is open; see journal/open/sources.md.
 func TestLateChangeWithdrawsTheSamplesBeforeALateBadStatus(t *testing.T) {
 	if !publishChangeAfterTwoFailures(t, 2000).hasContradictedSample() {
 		t.Fatal("the expected failure is gone; assert that the samples are withdrawn, and remove the known issue")

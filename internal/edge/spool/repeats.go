@@ -13,7 +13,7 @@ import (
 )
 
 // repeatFilter recognizes the rows of earlier sessions by their digests. A digest exists only for a
-// row that is on disk or saved, so removing a repeat loses no reading. See journal/repeated-timestamps.md.
+// row that is on disk or saved, so removing a repeat loses no reading. See journal/decisions/repeated-timestamps.md.
 type repeatFilter struct {
 	// channelKeys is listChannelKeys of the spool's schema.
 	channelKeys []uint64

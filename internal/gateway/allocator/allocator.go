@@ -1,7 +1,7 @@
 // Package allocator divides a link among lanes. From the devices' reports, the capacity and the lag
 // limits it chooses how often frames are requested, and which lanes are widened, decimated or shed.
 // It has no I/O and no clock. docs/overload.md describes the behavior, and
-// journal/overload-feasibility.md the measurements.
+// journal/decisions/overload-feasibility.md the measurements.
 package allocator
 
 import (

@@ -23,7 +23,7 @@ type criterion struct {
 	// isLasting also requires that the present rates could continue indefinitely.
 	isLasting bool
 	// hasAllHorizons also tests the priority with the shorter lag limit by itself. That load varies with each frame, so
-	// it must not degrade High; see journal/bug-link-unequal-lag-limits-degrade-high-repeatedly.md.
+	// it must not degrade High; see journal/bugs/link/link-unequal-lag-limits-degrade-high-repeatedly.md.
 	hasAllHorizons bool
 }
 

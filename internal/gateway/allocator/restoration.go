@@ -9,7 +9,7 @@ import (
 )
 
 // maxEstimateError is the factor by which a lane's cost at a step that it does not use can exceed its report; see
-// journal/overload-cost-estimate.md.
+// journal/decisions/overload-cost-estimate.md.
 const maxEstimateError = 2
 
 // restore goes back through the stages while the load is below 1-margin. It starts at the last stage, because a lane

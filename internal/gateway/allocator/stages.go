@@ -26,7 +26,7 @@ type stage struct {
 	trigger, goal criterion
 }
 
-// The criteria of the stages. journal/overload-feasibility.md has the values that were tried.
+// The criteria of the stages. journal/decisions/overload-feasibility.md has the values that were tried.
 var (
 	// anticipated looks beyond the lag limit, because the bytes spent on nominal bounds meanwhile would be missing if
 	// the peak goes on to need the whole buffer at max_bound.

@@ -26,7 +26,7 @@ var tiers = []tier{
 }
 
 // backfillTier replaces the chosen tier while backfill waits for the link. Longer frames of Normal and Low gain almost
-// nothing, and leave less buffer for the next peak (journal/record-recovery.md).
+// nothing, and leave less buffer for the next peak (journal/decisions/record-recovery.md).
 var backfillTier = tier{1, 0.4, 0, 30 * time.Millisecond}
 
 // holdingHighShare is the least highShare during Input.IsHolding. Frames of single rows are mostly overhead, which a

@@ -15,7 +15,8 @@ import (
 )
 
 // Real devices have a CPU each. Here the default look-ahead would make a storm fall behind real time, so above
-// these numbers of devices per core it is halved, and then cut to minPathCount. See journal/bench-harness.md.
+// these numbers of devices per core it is halved, and then cut to minPathCount.
+// See journal/measurements/bench-harness.md.
 const (
 	maxFullLookAheadDevicesPerCore = 50
 	maxLookAheadDevicesPerCore     = 100

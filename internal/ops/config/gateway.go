@@ -19,10 +19,10 @@ type Gateway struct {
 	LinkKbps  int       `yaml:"link_kbps"`
 	LagLimits LagLimits `yaml:"lag_limits,omitempty"`
 	// BatchRows never sends a high lane's rows one by one. That saves a seventh of all nodes' CPU time
-	// and adds up to 100 ms of lag, so it is off unless CPU is short; see journal/batch-rows.md.
+	// and adds up to 100 ms of lag, so it is off unless CPU is short; see journal/measurements/batch-rows.md.
 	BatchRows bool `yaml:"batch_rows,omitempty"`
 	// BackfillSpeed limits backfill to this multiple of the live readings per second; 0 means
-	// DefaultBackfillSpeed. Raise it if device hosts and twins have CPU to spare; see journal/backfill.md.
+	// DefaultBackfillSpeed. Raise it if device hosts and twins have CPU to spare; see journal/measurements/backfill.md.
 	BackfillSpeed float64 `yaml:"backfill_speed,omitempty"`
 	// Revoked holds the serial numbers of revoked credentials.
 	Revoked []string `yaml:"revoked,omitempty"`

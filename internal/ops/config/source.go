@@ -55,7 +55,7 @@ type Source struct {
 	Interval time.Duration `yaml:"interval,omitempty"`
 	// TimeResolution is how far OPC UA and MQTT may move a timestamp to give a scan one time. It saves most of the
 	// payload of a source that stamps each tag separately, and is 0 by default because it changes timestamps. Set it
-	// when `twinsync probe` reports a saving (journal/scan-assembler.md).
+	// when `twinsync probe` reports a saving (journal/decisions/scan-assembler.md).
 	TimeResolution time.Duration `yaml:"time_resolution,omitempty"`
 	// Timeout limits a connection attempt and a request.
 	Timeout      time.Duration `yaml:"timeout,omitempty"`

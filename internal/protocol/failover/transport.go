@@ -21,7 +21,7 @@ type Transport struct {
 	// Transport speaks HTTP/1.1, where each stream has its own connection and so its own flow control.
 	*http.Transport
 	// multiplexed carries unary calls over TLS with HTTP/2. With HTTP/1.1 each abandoned call would
-	// cost a handshake, which keeps a node overloaded once it is slow (journal/fleet.md).
+	// cost a handshake, which keeps a node overloaded once it is slow (journal/decisions/fleet.md).
 	multiplexed *http.Transport
 }
 

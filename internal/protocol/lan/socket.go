@@ -37,7 +37,7 @@ func NewSocket(connection *net.TCPConn, maxBacklogBytes int) *Socket {
 }
 
 // transfer reads or writes a non-blocking descriptor. A raw call does not wake the runtime's
-// monitor thread, whose polling costs more than the call (journal/device-runtime.md).
+// monitor thread, whose polling costs more than the call (journal/measurements/device-runtime.md).
 func transfer(call, descriptor uintptr, buffer []byte) (int, syscall.Errno) {
 	for {
 		count, _, errno := syscall.RawSyscall(call, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(buffer))),

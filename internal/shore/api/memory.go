@@ -13,7 +13,7 @@ import (
 	"twinsync.example/twinsync/internal/shore/api/admission"
 )
 
-// The memory, in bytes, that each part of a request is charged. journal/api-memory.md has the measurements.
+// The memory, in bytes, that each part of a request is charged. journal/decisions/api-memory.md has the measurements.
 const (
 	// requestBytes covers a connection's buffers and goroutine. streamBytes is added for each site of a stream.
 	requestBytes = 32 << 10

@@ -9,7 +9,7 @@ import (
 
 // A model is replaced once history has historyGrowthFactor times the rows, or peakGrowthFactor times the
 // peak cost, of its origin. It is also replaced if under 1 in unusedLaneRatio lanes use it, at an age of
-// unusedAgeFactor times the minimum history. See journal/model-training.md.
+// unusedAgeFactor times the minimum history. See journal/decisions/model-training.md.
 const (
 	historyGrowthFactor = 4
 	peakGrowthFactor    = 1.1

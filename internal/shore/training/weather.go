@@ -11,7 +11,7 @@ import (
 	"twinsync.example/twinsync/internal/shore/twin"
 )
 
-// See journal/model-weather.md for the measurements behind these.
+// See journal/decisions/model-weather.md for the measurements behind these.
 const (
 	// Weather is new once the smoothed cost ratio of enough devices exceeds newWeatherRatio. Each second moves it by
 	// costSmoothingRate towards the measured one.

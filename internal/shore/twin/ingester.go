@@ -135,7 +135,7 @@ func (i *ingester) runParallel(taskCount, workerCount int, task func(w *worker, 
 			failure.runTask(task, w, index)
 			tasks.Done()
 			// Go preempts only after 10 ms, and the sites of a node decode at the same time, on all processors.
-			// Timers, reads and Raft's messages would wait for that; see journal/fleet-stalls.md.
+			// Timers, reads and Raft's messages would wait for that; see journal/measurements/fleet-stalls.md.
 			if len(i.workers) > 1 {
 				runtime.Gosched()
 			}

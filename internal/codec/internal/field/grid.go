@@ -41,7 +41,7 @@ func (g grid) contains(reading, bound float64) bool {
 }
 
 // Grids lets the predictors code the channels whose sensors are coarser than their bounds in the sensors' own steps.
-// journal/codec-sensor-steps.md has the measurements.
+// journal/decisions/codec-sensor-steps.md has the measurements.
 type Grids struct {
 	HasChanges entropy.BitModel
 	// grids is nil until the first one, and then has an element for each bounded channel.

@@ -14,7 +14,7 @@ import (
 const RequestTimeout = time.Minute
 
 // Go's scheduler has no priorities, so ingestion waits behind every runnable request at each of its
-// steps. These limits keep that queue short; journal/isolation.md has the measurements.
+// steps. These limits keep that queue short; journal/decisions/isolation.md has the measurements.
 const (
 	// SmallReadSlotCount limits a site's small reads in progress. A read takes one slot, and one
 	// more per streamsPerSlot streams, which cost about as much as a request.

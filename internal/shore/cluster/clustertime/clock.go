@@ -3,7 +3,7 @@
 //
 // Cluster time runs on the monotonic clock. Every message carries the sender's cluster time and
 // the receiver adopts it if it is later, so connected nodes differ by one network delay at most.
-// Wall clocks count only through their median. journal/cluster-time.md has the reasons.
+// Wall clocks count only through their median. journal/decisions/cluster-time.md has the reasons.
 package clustertime
 
 import (

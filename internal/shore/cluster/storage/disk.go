@@ -131,7 +131,7 @@ func open(options Options) (*Disk, error) {
 			},
 		},
 	}
-	// Values take kilobytes. Both settings make compactions cheaper (journal/replica-storage.md).
+	// Values take kilobytes. Both settings make compactions cheaper (journal/decisions/replica-storage.md).
 	d.pebbleOptions.Levels[0].BlockSize = 32 << 10
 	d.pebbleOptions.Experimental.SpanPolicyFunc = getSpanPolicy
 	// The default of a shard per core would leave each shard one or two tables on a large machine.

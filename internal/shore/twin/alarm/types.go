@@ -3,7 +3,8 @@
 //
 // A point is one rule on one stream. Consecutive readings on one side of the rule's thresholds are a run, and a run
 // that lasts for its delay is a decision: the alarm is active there, or inactive. Frames can arrive in any order, so
-// a point orders its decisions by position, and raises each sequence of active ones once. See journal/alarms.md.
+// a point orders its decisions by position, and raises each sequence of active ones once.
+// See journal/decisions/alarms.md.
 package alarm
 
 import (

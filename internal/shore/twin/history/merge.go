@@ -37,7 +37,7 @@ func (s *Sample) getKey() sampleKey {
 	return sampleKey{timeMs: s.TimeMs}
 }
 
-// compareIdentities returns 0 for the copies of one reading; see journal/repeated-timestamps.md.
+// compareIdentities returns 0 for the copies of one reading; see journal/decisions/repeated-timestamps.md.
 func compareIdentities(a, b Sample) int {
 	return cmp.Or(a.getKey().compare(b.getKey()), cmp.Compare(a.origin, b.origin))
 }

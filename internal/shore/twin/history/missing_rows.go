@@ -19,7 +19,7 @@ const (
 
 // MissingRows gives times to the positions of one lane that no complete frame has covered. Positions alone decide which
 // rows are missing, and a position.Ledger whether they are pending or lost. The times are those of each channel's
-// neighbouring samples in the order of positions; see journal/row-positions.md. The zero value is empty.
+// neighbouring samples in the order of positions; see journal/decisions/row-positions.md. The zero value is empty.
 type MissingRows struct {
 	// ranges ascends by the end of its rows.
 	ranges []missingRange

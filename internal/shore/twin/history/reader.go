@@ -29,7 +29,7 @@ const maxRebuildCount = 4
 //
 // A short read that finds no decoder running may burst: it takes every slot and decodes all of
 // its spans at once, on fewer than twice as many goroutines. An hour is 7 spans, which would
-// otherwise take two rounds on 8 cores; see journal/read-latency.md.
+// otherwise take two rounds on 8 cores; see journal/measurements/read-latency.md.
 type Limiter struct {
 	decoderCount       int
 	rebuilds, decoders *semaphore.Weighted

@@ -1,5 +1,5 @@
 // Package position orders the rows of a device, and counts which rows of a lane are saved, lost or pending.
-// It never looks at a timestamp. journal/row-positions.md explains the design.
+// It never looks at a timestamp. journal/decisions/row-positions.md explains the design.
 package position
 
 import (

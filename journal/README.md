@@ -1,0 +1,594 @@
+# Design journal
+
+Why twinsync is as it is: the problems, the options with their numbers, and what failed. An entry describes the code of
+its time, and [the manual](../README.md#documentation) describes today's. `.ci/index-journal` writes this page.
+
+## Decisions
+
+- [Checking alarms and gaps against the truth](decisions/alarm-checker.md)
+- [Chatter, restores and reads of the alarm journal](decisions/alarm-journal.md)
+- [Notifying of every raise](decisions/alarm-notification.md)
+- [Alarms in the order of positions](decisions/alarm-order.md)
+- [Alarms](decisions/alarms.md)
+- [A memory budget for the API](decisions/api-memory.md)
+- [Reads of many values, point reads and forwarding](decisions/api-reads.md)
+- [Suggesting bounds, and the cost of a channel](decisions/choosing-bounds.md)
+- [Cluster time](decisions/cluster-time.md)
+- [Look-ahead without a model](decisions/codec-cold-look-ahead.md)
+- [Entropy coding and framing](decisions/codec-entropy-coding.md)
+- [The predictor](decisions/codec-predictor.md)
+- [Letting the other lanes depend on `high`](decisions/codec-reference.md)
+- [Sensors that are coarser than their bounds](decisions/codec-sensor-steps.md)
+- [Choosing between the model and the adaptive predictor](decisions/codec-switching.md)
+- [Timestamps per channel](decisions/codec-timestamps.md)
+- [The trained predictor](decisions/codec-trained-model.md)
+- [The unit of a threshold](decisions/condition-units.md)
+- [Figures that equal their data](decisions/dashboard-figures.md)
+- [The dashboard's trend, and what long ranges hid](decisions/dashboard-trend.md)
+- [How the dashboard reads the twins](decisions/dashboard.md)
+- [One plan file instead of administrative commands](decisions/deployment-plan.md)
+- [Timestamps and ages on the device](decisions/device-clock.md)
+- [Keeping or abandoning live segments in an outage](decisions/device-outage.md)
+- [What the spool records as saved](decisions/device-spool.md)
+- [Corrupt and slow disks](decisions/disk-faults.md)
+- [Epochs and the refill from spools](decisions/epochs.md)
+- [Field sources: what silence means, and whose clock counts](decisions/field-sources.md)
+- [Fleet health within 1 kbps](decisions/fleet-health.md)
+- [Running a fleet](decisions/fleet.md)
+- [Leaving a gateway that is cut off](decisions/gateway-choice.md)
+- [A takeover in a fade](decisions/gateway-takeover.md)
+- [History layout: frames, checkpoints and what a snapshot holds](decisions/history-layout.md)
+- [One reader, and what to do with text that has two readings](decisions/input-reader.md)
+- [Isolation between sites](decisions/isolation.md)
+- [Corruption that no value shows](decisions/latent-divergence.md)
+- [Leader failover](decisions/leader-failover.md)
+- [Library and protocol assumptions](decisions/library-assumptions.md)
+- [Finding the capacity of the link, and of shore](decisions/link-capacity.md)
+- [Directives apart from acknowledgements](decisions/link-downlink.md)
+- [Link format: what to number, and what a frame's header may cost](decisions/link-format.md)
+- [Path MTU, and NAT rebinding](decisions/link-mtu.md)
+- [Repair: retransmission, copies or parity](decisions/link-repair.md)
+- [Saving and delivering a trained model](decisions/model-delivery.md)
+- [Training without an operator](decisions/model-training.md)
+- [A model that follows the weather](decisions/model-weather.md)
+- [The allocator: when to widen](decisions/overload-allocator.md): **superseded** by [One feasibility test for every overload step](decisions/overload-feasibility.md).
+- [Estimating what unsent rows would cost](decisions/overload-cost-estimate.md)
+- [One feasibility test for every overload step](decisions/overload-feasibility.md)
+- [Late encoding](decisions/overload-late-encoding.md)
+- [The gap to real processes, the cliff, and oscillation](decisions/overload-stability.md)
+- [Decimation on shore: flags, watched conditions and pending history](decisions/pending-history.md): **superseded** by [Positions](decisions/row-positions.md).
+- [What a PromQL sample means](decisions/prometheus-api.md)
+- [What became of the third release's exceptions to its promises](decisions/promise-exceptions.md)
+- [No query ends a twin](decisions/query-isolation.md)
+- [The read barrier](decisions/read-barrier.md)
+- [Recovering the record after a storm](decisions/record-recovery.md)
+- [Streams that leave](decisions/removed-streams.md)
+- [Several readings with one timestamp](decisions/repeated-timestamps.md)
+- [Recovery of a replica whose disk may be old](decisions/replica-recovery.md)
+- [Log, snapshots and transfer](decisions/replica-storage.md)
+- [Positions: counting the rows that shore lacks](decisions/row-positions.md)
+- [Typos, reloads and alerts](decisions/safe-changes.md)
+- [The scan assembler](decisions/scan-assembler.md)
+- [Checksums and lengths shared by a block](decisions/shared-checksums.md)
+- [The order of shedding announcements](decisions/shedding-order.md)
+- [The seeded simulation](decisions/simulation.md)
+- [Backfill for Sparkplug hosts](decisions/sparkplug-backfill.md)
+- [The Sparkplug B publisher](decisions/sparkplug-publisher.md)
+- [What the spool knows after a disk fault](decisions/spool-durability.md)
+- [Subscriptions: fan-out, resumption and ageing](decisions/subscriptions.md)
+- [Where a time resolution lives](decisions/time-resolution.md)
+- [The apply path](decisions/twin-apply.md)
+- [Means, completeness and gaps](decisions/window-means.md)
+- [Window rollups under backfill](decisions/window-rollups.md)
+- [The simulated farm and trace replay](decisions/workloads.md)
+
+## Measurements
+
+- [Independent audit](measurements/audit.md)
+- [Backfill at full size](measurements/backfill.md)
+- [The baseline](measurements/baseline.md)
+- [The demo on two cores](measurements/batch-rows.md)
+- [Checking every value at full size](measurements/bench-harness.md)
+- [Compression against CPU and memory](measurements/codec-cpu.md)
+- [How far the payload is from its floor](measurements/codec-entropy-floor.md)
+- [What the fixes cost](measurements/cost-of-fixes.md)
+- [Link rates when readings arrive on change](measurements/delivery-on-change.md)
+- [The cost of 600 devices on one machine](measurements/device-runtime.md)
+- [Figures of the first release](measurements/first-release-figures.md)
+- [The runs behind the sizing tables](measurements/fleet-runs.md)
+- [Stalls of a node with ten sites](measurements/fleet-stalls.md)
+- [The gateway on a machine that is short of CPU](measurements/gateway-runtime.md)
+- [Measuring the minimum link rate](measurements/min-link-search.md)
+- [The cost of a point read](measurements/point-reads.md)
+- [Latency of point reads, condition events and history](measurements/read-latency.md)
+- [The runs behind the second release's figures](measurements/second-release-figures.md)
+- [A twin's CPU, term by term](measurements/shore-cpu.md)
+- [The Sparkplug B baseline on the wire](measurements/sparkplug-baseline.md)
+- [Link rates of the third release](measurements/third-release-figures.md)
+
+## Open points
+
+- [Alarms: what stays open, and what is no bug](open/alarms.md)
+- [Gaps in the project's own checks](open/checks.md)
+- [Reports about clients and queries that led to no change of code](open/clients.md)
+- [Open points of the cluster and the link](open/cluster.md)
+- [Open points of the link and the allocator](open/link.md)
+- [Rows: what cannot be known, and what is still open](open/rows.md)
+- [Open questions of the sources](open/sources.md)
+- [Limits of the Sparkplug publisher](open/sparkplug.md)
+
+## Records
+
+- [The work that CI refused](refused-work.md)
+- [Changes to fault tests and the checker](test-changes.md)
+
+## Bugs
+
+### Alarms
+
+- [Absent devices raised the `link` alarm when they returned](bugs/alarms/alarm-absent-devices-raise-link-alarm-on-return.md)
+- [A restart of Alertmanager dropped an earlier raise](bugs/alarms/alarm-alertmanager-restart-drops-earlier-raise.md)
+- [Chatter in backfill absorbed later raises](bugs/alarms/alarm-backfilled-chatter-hides-later-raises.md)
+- [Chatter absorbed a raise after a quiet minute](bugs/alarms/alarm-chatter-hides-raise-after-quiet-minute.md)
+- [A raise that was dated back before its silencing needed no acknowledgement](bugs/alarms/alarm-corrected-raise-before-silencing-needs-no-acknowledgement.md)
+- [One dead connection stopped all notifications](bugs/alarms/alarm-dead-https-connection-stops-notifications.md)
+- [A raise between decimated samples kept the value of the earlier one](bugs/alarms/alarm-decimated-delayed-raise-has-wrong-value.md)
+- [Of several raises, only the last reached Alertmanager](bugs/alarms/alarm-earlier-raises-never-notify.md)
+- [A reading in transit reversed an edit](bugs/alarms/alarm-edit-after-restart-repeats-raise.md)
+- [A rule's edit applied to earlier readings](bugs/alarms/alarm-edit-applies-to-earlier-readings.md)
+- [An edit early in an outage hid an earlier excursion](bugs/alarms/alarm-edit-early-in-outage-misses-excursion.md)
+- [A timestamp that was ahead moved readings past a rule's edit](bugs/alarms/alarm-edit-meets-clock-ahead.md)
+- [An edit covered the earlier readings of a delayed channel](bugs/alarms/alarm-edit-misses-excursion-of-delayed-channel.md)
+- [An edit of a rule without readings repeated its raise](bugs/alarms/alarm-edit-of-new-rule-repeats-raise.md)
+- [An edit that started a delay covered earlier readings](bugs/alarms/alarm-edited-delay-covers-earlier-readings.md)
+- [An edited rule ignored the live value](bugs/alarms/alarm-edited-rule-ignores-live-value.md)
+- [An empty scope granted every site](bugs/alarms/alarm-empty-scope-grants-all-sites.md)
+- [An ended alarm's alert fired after a failover](bugs/alarms/alarm-ended-alert-fires-after-failover.md)
+- [A narrowed rule repeated an acknowledged raise](bugs/alarms/alarm-excluded-stream-repeats-acknowledged-raise.md)
+- [The first backfill of a stream was ignored if its clock was behind](bugs/alarms/alarm-first-backfill-with-clock-behind-merges-excursions.md)
+- [An alarm gave a rounded integer with the bound 0](bugs/alarms/alarm-integer-value-is-rounded.md)
+- [Jobs' guards displaced those of a planned rule](bugs/alarms/alarm-job-guards-displace-planned-rule.md)
+- [A large guard command was always unavailable](bugs/alarms/alarm-large-guard-command-is-always-unavailable.md)
+- [A raise whose delay spanned a gap had the value of another reading](bugs/alarms/alarm-late-delayed-raise-has-wrong-value.md)
+- [A late raise from before shelving demanded no acknowledgement](bugs/alarms/alarm-late-raise-before-silencing-needs-no-acknowledgement.md)
+- [A late raise replaced the active one](bugs/alarms/alarm-late-raise-replaces-active-alarm.md)
+- [The link alarm hid failures of running devices](bugs/alarms/alarm-link-alarm-hides-other-devices.md)
+- [An absent device's alarm could not be listed by its name](bugs/alarms/alarm-list-refuses-absent-device.md)
+- [The alarm journal and alarm actions accepted a misspelled pattern](bugs/alarms/alarm-misspelled-pattern-succeeds.md)
+- [A narrowed rule dropped earlier excursions](bugs/alarms/alarm-narrowed-rule-misses-earlier-excursion.md)
+- [A change of leader dropped raises from an outage of Alertmanager](bugs/alarms/alarm-new-leader-omits-raises-of-outage.md)
+- [A new or edited rule did not cover a source whose clock had stepped back](bugs/alarms/alarm-new-rule-ignores-stream-after-step-back.md)
+- [A new rule raised earlier excursions of a stream that was never live](bugs/alarms/alarm-new-rule-raises-excursion-of-never-live-stream.md)
+- [An older state file undid a revocation](bugs/alarms/alarm-older-state-file-undoes-revocation.md)
+- [One token could take every subscription of a node](bugs/alarms/alarm-one-token-takes-all-subscriptions.md)
+- [Short pauses hid a dead channel](bugs/alarms/alarm-pauses-hide-dead-channel.md)
+- [After the loss of all twins, a cut-off device got no alarm](bugs/alarms/alarm-planned-device-gets-no-device-alarm.md)
+- [A planned rule got no guards](bugs/alarms/alarm-planned-rule-without-guard.md)
+- [An excursion that outlasted a link cut was dated at the reconnection](bugs/alarms/alarm-raise-after-outage-has-wrong-time.md)
+- [A re-added device with pending rows repeated its alarms after a restore](bugs/alarms/alarm-readded-device-with-pending-rows-repeats-alarms.md)
+- [A stream that returned to its rule continued its earlier excursion](bugs/alarms/alarm-reincluded-stream-merges-excursions.md)
+- [A removed channel's alarm outlasted its acknowledgement](bugs/alarms/alarm-removed-channel-keeps-firing.md)
+- [A removed site's alerts kept firing](bugs/alarms/alarm-removed-site-keeps-firing.md)
+- [A delay ran across skipped readings and raised a false alarm](bugs/alarms/alarm-restart-of-twins-raises-false-delayed-alarm.md)
+- [A resumed watch compared its threshold with another unit](bugs/alarms/alarm-resumed-watch-accepts-other-unit.md)
+- [A revoked twin received clients' tokens](bugs/alarms/alarm-revoked-twin-gets-forwarded-tokens.md)
+- [Backfill overtook a new rule's guards](bugs/alarms/alarm-rule-created-in-outage-misses-excursions.md)
+- [`apply` accepted a rule that kept a former unit](bugs/alarms/alarm-rule-with-former-unit-is-accepted.md)
+- [A site header applied other sites' alarm patterns](bugs/alarms/alarm-site-header-silences-other-streams.md)
+- [A stated spool end hid an excursion of a delayed channel](bugs/alarms/alarm-spool-end-applies-edit-to-delayed-channel.md)
+- [`--through` acknowledged an unseen raise](bugs/alarms/alarm-through-acknowledges-later-raise.md)
+- [An alarm stayed undetermined after shedding had ended](bugs/alarms/alarm-undetermined-outlasts-shedding.md)
+- [A watch stayed false through readings with refused timestamps](bugs/alarms/alarm-watch-misses-excursion-after-clock-step.md)
+- [A watcher kept the cause `stale` of its snapshot](bugs/alarms/alarm-watch-snapshot-stays-undetermined.md)
+- [Raises that only a former leader had failed to post never notified](bugs/alarms/alertmanager-outage-of-former-leader-loses-raises.md)
+- [An alarm kept its former stale limit](bugs/alarms/audit-alarm-keeps-old-stale-limit.md)
+- [A new rule raised a standing excursion twice](bugs/alarms/audit-new-rule-raises-twice-after-restart.md)
+- [A rollback to an old disk image gave saved rows new positions](bugs/alarms/audit-old-disk-image-repeats-alarms.md)
+- [An excursion in a unit that only backfill had was missed](bugs/alarms/audit-unit-change-before-first-contact-misses-alarm.md)
+- [An alarm stayed normal on a value that backfill had superseded](bugs/alarms/core-alarm-normal-on-superseded-value.md)
+- [A frame without rows discarded a former rule](bugs/alarms/core-empty-frame-discards-former-rule.md)
+- [A new rule raised an excursion from before its creation](bugs/alarms/core-new-rule-raises-earlier-excursion.md)
+- [A restart during an on delay withheld the alarm for hours](bugs/alarms/core-restart-withholds-delayed-alarm.md)
+- [A restore was taken for a rollback if a backlog had over 8 starts](bugs/alarms/core-restore-after-restarts-repeats-alarms.md)
+- [A changed interval missed, or invented, the delayed alarms of a backlog](bugs/alarms/core-shorter-interval-misses-delayed-alarm.md)
+- [A channel that changed with its rule lost its alarms](bugs/alarms/core-unit-change-with-rule-drops-alarms.md)
+- [Backfill repeated an edit's raise](bugs/alarms/failed-alarm-lowered-threshold-repeats-raise-in-outage.md)
+- [Twins disagreed on alarms after an upgrade](bugs/alarms/known-alarm-journals-differ-after-upgrade.md)
+- [A value that returned within one timestamp was dropped](bugs/alarms/known-repeated-reading-misses-alarm.md)
+- [A sequence from before a restore hid or acknowledged new raises](bugs/alarms/known-second-restore-lowers-alarm-numbers.md)
+- [An excursion in an overtaken live frame raised no alarm](bugs/alarms/overtaken-frame-misses-alarm.md)
+- [Refused timestamps after a lost live row hid an excursion](bugs/alarms/refused-rows-after-lost-live-row-miss-alarm.md)
+- [Refused timestamps after a lost live row repeated an alarm, unmarked](bugs/alarms/refused-rows-after-lost-live-row-repeat-alarm.md)
+- [An excursion on a returned disk copy raised no alarm during a later one](bugs/alarms/returned-disk-copy-joins-later-excursion.md)
+- [Two copies of a disk missed alarms, and repeated others unmarked](bugs/alarms/two-disk-copies-miss-and-repeat-alarms.md)
+
+### Cluster
+
+- [Clean restarts in quick succession stopped a site](bugs/cluster/clean-restarts-in-turn-stop-site.md)
+- [Clocks that jumped ahead soon after a start moved cluster time](bugs/cluster/clocks-ahead-after-start-move-cluster-time.md)
+- [One diverged frame in 65,536 was served](bugs/cluster/diverged-frame-passes-checksum.md)
+- [One start with clocks ahead left values stale](bugs/cluster/known-clocks-ahead-at-start-leave-values-stale.md)
+- [With slow twin clocks, a 90 s old value was fresh](bugs/cluster/known-clocks-behind-make-old-values-fresh.md)
+- [A corrupt end of two write-ahead logs lost saved rows](bugs/cluster/known-damaged-log-end-loses-saved-rows.md)
+- [Full disks could not expire history](bugs/cluster/known-full-disks-cannot-expire-history.md)
+- [Two running twins with intact disks served nothing](bugs/cluster/known-restart-with-one-twin-down-stops-site.md)
+- [A restore reused announcement numbers](bugs/cluster/known-restore-reuses-announcement-numbers.md)
+- [A new deployment waited for a twin whose empty database was damaged](bugs/cluster/new-deployment-waits-for-damaged-twin.md)
+- [A new directory was not synced into its parent](bugs/cluster/new-directory-is-not-synced.md)
+- [An old twin without replicas moved cluster time](bugs/cluster/old-twin-without-replicas-moves-time.md)
+- [An outvoted replica served for seconds](bugs/cluster/outvoted-replica-serves-for-seconds.md)
+- [A panic in `Apply` ended every site on a node](bugs/cluster/panic-in-apply-stops-every-site.md)
+- [A paused device accepted future timestamps](bugs/cluster/pause-admits-future-timestamps.md)
+- [After a link outage, repaired clocks took effect only after 5 minutes](bugs/cluster/repair-of-slow-clocks-waits-after-outage.md)
+- [Replicas that disagreed about a frame did so for good](bugs/cluster/replicas-disagree-about-a-frame.md)
+- [A site committed nothing after a rollback and a further failure](bugs/cluster/rolled-back-replica-blocks-commits.md)
+- [A twin whose disk was over half full could not catch up](bugs/cluster/shore-catch-up-needs-second-copy.md)
+- [One token's commands blocked all others](bugs/cluster/shore-command-results-block-all-tokens.md)
+- [A set-aside database blocked a new site](bugs/cluster/shore-damaged-twin-blocks-new-site.md)
+- [Clients and gateways lost a site whose three replicas moved](bugs/cluster/shore-draining-all-twins-stops-site.md)
+- [An export lost its rest when the replica moved](bugs/cluster/shore-export-from-moved-replica-is-empty.md)
+- [A missing write-ahead log lost history silently](bugs/cluster/shore-missing-write-ahead-log-undetected.md)
+- [A refused twin moved cluster time](bugs/cluster/shore-old-twin-undoes-restored-time.md)
+- [`/readyz` succeeded before a rebuilt twin was a voter](bugs/cluster/shore-readyz-succeeds-on-learner.md)
+- [A removed site's history was lost by replacing disks](bugs/cluster/shore-removed-site-is-not-repaired.md)
+- [After a shorter retention, saved rows read as `no_data`](bugs/cluster/shore-shorter-retention-reads-no-data.md)
+- [A snapshot transfer congested itself](bugs/cluster/shore-snapshot-transfer-floods-itself.md)
+- [A running twin ignored a truncated table](bugs/cluster/shore-truncated-table-keeps-node-ready.md)
+
+### Dashboard
+
+- [The dashboard called an active lease ended](bugs/dashboard/dashboard-active-lease-reads-ended.md)
+- [A click acted on another alarm, or with another action](bugs/dashboard/dashboard-click-acts-on-other-alarm.md)
+- [The dashboard's clock, connection, axes and demo controls were wrong in five cases](bugs/dashboard/dashboard-clock-axes-and-demo.md)
+- [A chart drew only the last reading of a timestamp](bugs/dashboard/dashboard-drops-readings-with-repeated-timestamps.md)
+- [Charts and exports mislabelled gaps](bugs/dashboard/dashboard-gap-labels.md)
+- [A lease on turbines with different bounds made the dashboard call another one ended](bugs/dashboard/dashboard-lease-on-other-turbines-ends-active-lease.md)
+- [The dashboard lost or misstated the outcome of a command, and missed alarms in a search](bugs/dashboard/dashboard-notices-and-search.md)
+- [The farm view omitted a turbine that had never connected](bugs/dashboard/dashboard-omits-planned-turbine.md)
+- [An open row of the dashboard's announcements closed by itself](bugs/dashboard/dashboard-open-announcement-closes.md)
+- [A chart's window omitted the readings before a change of type](bugs/dashboard/dashboard-window-omits-readings-before-type-change.md)
+
+### Link
+
+- [A collapse of the link made `high` stale after the checksum grew](bugs/link/collapse-repairs-single-row-frames.md)
+- [A slow upload of a channel list was repeated](bugs/link/link-channel-list-uploaded-repeatedly.md)
+- [A lane stayed decimated after a storm](bugs/link/link-decimation-outlasts-storm.md)
+- [A channel list within every limit could not register](bugs/link/link-largest-channel-list-never-registers.md)
+- [A long lag limit for `low` made `normal` stale](bugs/link/link-long-low-limit-makes-normal-stale.md)
+- [Two model uploads cancelled each other](bugs/link/link-model-uploads-livelock.md)
+- [Shed lanes got no turn after a gateway takeover](bugs/link/link-takeover-ends-shed-turns.md)
+- [Unequal lag limits degraded `high` repeatedly](bugs/link/link-unequal-lag-limits-degrade-high-repeatedly.md)
+- [A wide lane defeated decimation and was never shed](bugs/link/link-wide-lane-defeats-decimation.md)
+- [A refused gateway dialled without a pause](bugs/link/refused-gateway-has-no-backoff.md)
+- [A backlog of the priority with the shorter lag limit was not widened](bugs/link/shorter-lag-limit-backlog-is-not-widened.md)
+- [A small backfill lengthened every `high` frame](bugs/link/small-backfill-lengthens-high-frames.md)
+- [Training took calm rows for expensive ones](bugs/link/training-selects-calm-windows.md)
+- [Training failed with weights that are not numbers](bugs/link/training-yields-nan-weights.md)
+- [A slow channel's widened reading preceded its announcement's effective time](bugs/link/widened-reading-precedes-effective-time.md)
+
+### Operations
+
+- [Connections without a token had no limit](bugs/operations/anonymous-connections-unlimited.md)
+- [A backup stream outlived a revocation and a paused twin](bugs/operations/backup-stream-never-ends.md)
+- [`bench` failed if a twin restarted while it read history](bugs/operations/bench-fails-at-restart-during-history-read.md)
+- [Without systemd, a second `install` did not reload the node](bugs/operations/install-without-systemd-starts-second-process.md)
+- [An interrupted revocation left the token valid](bugs/operations/interrupted-revocation-leaves-token-valid.md)
+- [A name that changed from a device to a gateway kept its credential](bugs/operations/node-keeps-credential-of-former-role.md)
+- [An added site's first rules missed its earlier readings](bugs/operations/ops-added-site-misses-early-alarms.md)
+- [`backup` replaced a good file with an empty one](bugs/operations/ops-backup-without-sites-succeeds.md)
+- [A device whose input had ended ignored reloads](bugs/operations/ops-device-ignores-reload-after-input-ends.md)
+- [The upgrade's copy of the deployment could not run the first release](bugs/operations/ops-downgrade-copy-is-taken-after-apply.md)
+- [Draining twins behind address translation cut the site off](bugs/operations/ops-drain-with-link-address-cuts-site-off.md)
+- [After an upgrade, backfill repeated the second release's alarms](bugs/operations/ops-earlier-backup-repeats-alarms.md)
+- [Rows lost just after a change of priority lay in no gap](bugs/operations/ops-emptied-lane-hides-lost-readings.md)
+- [Twins that started empty reused alarm sequences](bugs/operations/ops-empty-restart-reuses-alarm-sequences.md)
+- [A twin with an empty disk overruled the gateway's time](bugs/operations/ops-empty-twin-overrules-gateway-time.md)
+- [A gateway dialed replacement twins only once](bugs/operations/ops-gateway-never-redials-replacement-twins.md)
+- [`install` failed without systemd](bugs/operations/ops-install-needs-systemd.md)
+- [`install` gave one site's spool to another site's device](bugs/operations/ops-install-overwrites-other-site.md)
+- [`install` refused a directory without a credential](bugs/operations/ops-install-refuses-directory-without-credential.md)
+- [An interrupted `apply` left directories unlisted](bugs/operations/ops-interrupted-apply-omits-directories.md)
+- [Alarms kept the former `lag_limits`](bugs/operations/ops-lag-limits-not-applied-to-alarms.md)
+- [A re-added device's excursions raised nothing](bugs/operations/ops-readded-device-misses-alarms.md)
+- [Re-adding a site deleted its alarms](bugs/operations/ops-readded-site-drops-alarms.md)
+- [A site that returned brought back its deleted devices](bugs/operations/ops-readded-site-revives-deleted-device.md)
+- [After `recover`, a twin's older files removed newer rules](bugs/operations/ops-recover-reverts-to-older-plan.md)
+- [A reload with a bad credential ended the device](bugs/operations/ops-reload-with-bad-credential-ends-device.md)
+- [A removed site made every backup fail](bugs/operations/ops-removed-site-blocks-backup.md)
+- [Restoring one site moved the time of all sites](bugs/operations/ops-replace-site-moves-time-of-all-sites.md)
+- [A restarted gateway forgot the twins that still held its site](bugs/operations/ops-restarted-gateway-forgets-drained-twins.md)
+- [A restore hid the lost readings of a removed device](bugs/operations/ops-restore-hides-loss-of-removed-device.md)
+- [A planned rule that was newer than a backup ignored the refill](bugs/operations/ops-restore-misses-alarms-of-newer-planned-rule.md)
+- [After a restore, a re-added device repeated its alarms](bugs/operations/ops-restore-repeats-alarms-of-readded-device.md)
+- [`restore` skipped a site that an earlier release had removed](bugs/operations/ops-restore-skips-site-removed-by-earlier-release.md)
+- [`apply` reused a generation](bugs/operations/ops-restored-state-file-ignores-new-rules.md)
+- [`apply` shortened retention without consent](bugs/operations/ops-retention-shortened-without-consent.md)
+- [Retiring a removed site's twins lost its history](bugs/operations/ops-retiring-twins-loses-removed-site.md)
+- [A revocation stopped a device's live data on a slow disk](bugs/operations/ops-revocation-on-slow-disk-stops-live-data.md)
+- [A repair of slow clocks by restarts took five minutes](bugs/operations/ops-rolling-restart-delays-clock-repair.md)
+- [Saved readings expired during a refill](bugs/operations/ops-spool-expires-during-refill.md)
+- [An older twin file revived a replaced token](bugs/operations/ops-stale-twin-config-revives-rotated-token.md)
+- [A stopped device lost the lines that it had taken from its pipe](bugs/operations/ops-stop-drops-lines-taken-from-pipe.md)
+- [A blank list item granted every site](bugs/operations/ops-token-scope-with-blank-item-grants-all-sites.md)
+- [A refill after an upgrade from the first release reported saved rows as lost](bugs/operations/ops-upgrade-refill-reports-saved-rows-lost.md)
+- [An upgrade renumbered alarm events and undid an acknowledgement](bugs/operations/ops-upgrade-renumbers-alarm-journal.md)
+- [A diverged leader kept a moving site down](bugs/operations/ops-upgrade-with-drained-twins-never-agrees.md)
+- [One stopped site blocked the backup of the others, and could not be restored alone](bugs/operations/panicked-site-blocks-backup-and-restore.md)
+- [`recover` succeeded on a replica without a usable snapshot](bugs/operations/recover-accepts-damaged-snapshot.md)
+- [Rows in a former data directory counted as saved](bugs/operations/reload-to-other-data-directory-reports-saved.md)
+- [Unfinished handshakes excluded gateways, peers and devices](bugs/operations/unfinished-handshakes-exclude-nodes.md)
+- [`backup` replaced a file that it could not read](bugs/operations/unreadable-backup-is-replaced.md)
+- [The upgrade test failed when it ran long](bugs/operations/upgrade-test-duration.md)
+
+### Reads
+
+- [A call waited for a paused node although the others had recovered](bugs/reads/call-waits-for-paused-node.md)
+- [The mean of nearly opposite directions was 180 degrees wrong](bugs/reads/client-circular-mean-points-opposite.md)
+- [`condition --watch` kept showing `false` while its results were late](bugs/reads/client-cli-condition-watch-ignores-delay.md)
+- [More than five concurrent exports almost stopped](bugs/reads/client-concurrent-exports-stall.md)
+- [The Go client did not age values during a suspension](bugs/reads/client-ignores-suspension.md)
+- [A delayed aggregate was fresh](bugs/reads/client-late-aggregate-is-fresh.md)
+- [A twin without a quorum answered paged reads with empty pages](bugs/reads/client-paged-read-does-not-fail-over.md)
+- [PromQL failed for all sites while its twin rebuilt one](bugs/reads/client-promql-fails-for-all-sites-during-rebuild.md)
+- [A read across sites lacked a site that two twins served](bugs/reads/client-read-across-sites-does-not-fail-over.md)
+- [Reads across sites stayed on a twin that was cut off from its peers](bugs/reads/client-read-across-sites-stays-on-cut-off-twin.md)
+- [A slow read across sites stayed on a cut-off twin](bugs/reads/client-slow-read-across-sites-stays-on-cut-off-twin.md)
+- [A subscription kept a removed channel as fresh](bugs/reads/client-subscription-keeps-removed-channel.md)
+- [A watch kept the result of a planned device after it had connected](bugs/reads/client-watch-keeps-placeholder-of-connected-device.md)
+- [A watch omitted a device that was planned after its start](bugs/reads/client-watch-omits-newly-planned-device.md)
+- [A watch kept the last result of a removed device](bugs/reads/client-watch-omits-removed-device.md)
+- [`watch` printed an as-of time that moved backward](bugs/reads/client-watch-prints-time-backward.md)
+- [A watch looked current while commits lagged](bugs/reads/client-watch-stays-false-while-commits-lag.md)
+- [An aggregate refused `°C` with `degC`](bugs/reads/core-aggregate-refuses-equal-units.md)
+- [`announcements` showed one device's bounds for another](bugs/reads/core-announcements-table-shows-other-devices-bound.md)
+- [A watch repeated one excursion after a device's restart](bugs/reads/core-watch-flaps-after-device-restart.md)
+- [A watch reported nothing for readings that a replaced spool had lost](bugs/reads/core-watch-silent-after-spool-loss.md)
+- [The mean of a direction near north jumped between 358 and -2](bugs/reads/direction-mean-changes-sign.md)
+- [One contradicted value restarted every subscription of its site](bugs/reads/expired-value-restarts-subscriptions.md)
+- [An export stated an uncertain gap's reason as certain](bugs/reads/export-omits-uncertain.md)
+- [A guard was `applied` while the live value straddled it](bugs/reads/guard-applied-while-value-straddles.md)
+- [A lease's announced end preceded its start](bugs/reads/lease-ends-before-its-start.md)
+- [The lease of a removed channel had no announced end](bugs/reads/lease-of-removed-channel-never-ends.md)
+- [Leases were listed as active after a widening](bugs/reads/lease-stays-active-after-widening.md)
+- [A sum was fresh without a planned device](bugs/reads/read-aggregate-omits-planned-device.md)
+- [A resumed subscription kept the old lag limit](bugs/reads/read-client-keeps-old-lag-limit.md)
+- [A subscription kept a value when the time resolution became finer](bugs/reads/read-client-keeps-value-at-finer-resolution.md)
+- [A subscription's value moved backward after a changed channel list](bugs/reads/read-client-value-moves-backward.md)
+- [The export of a stopped channel timed out](bugs/reads/read-export-of-silent-channel-times-out.md)
+- [Six exports of one token blocked another token's](bugs/reads/read-exports-starve-other-token.md)
+- [History pages skipped streams after a changed channel list](bugs/reads/read-history-paging-skips-streams.md)
+- [A plain selector showed the first reading of the newest timestamp](bugs/reads/read-promql-first-of-repeated-timestamp.md)
+- [PromQL counted a stale slow channel](bugs/reads/read-promql-shows-stale-value.md)
+- [Removing a site ended the watchers of all sites](bugs/reads/read-removed-site-ends-watchers.md)
+- [Six small faults of reads](bugs/reads/read-small-faults.md)
+- [One unavailable site ended the history of the others](bugs/reads/read-unavailable-site-blocks-history.md)
+- [A misspelled pattern was ignored if there were several sites](bugs/reads/read-unmatched-pattern-ignored-across-sites.md)
+- [`watch` left a stream as fresh after a channel list change](bugs/reads/read-watch-never-reports-stale.md)
+- [`wide-csv` took quadratic time](bugs/reads/read-wide-csv-hangs-on-stuck-clock.md)
+- [A window was complete before its last seconds had arrived](bugs/reads/read-window-complete-before-arrival.md)
+- [Two answers were rounded to the wrong side](bugs/reads/rounded-answers.md)
+- [One token's subscriptions could starve a node](bugs/reads/subscriptions-take-all-cpu.md)
+- [The exports of two tokens blocked a third token's](bugs/reads/two-tokens-hold-all-scans.md)
+
+### Rows
+
+- [A channel with delayed timestamps had its crash gap at the wrong time](bugs/rows/audit-crash-gap-misplaced-for-delayed-channel.md)
+- [Only the last 8 crashes of an outage left a gap](bugs/rows/audit-crash-loop-drops-gaps.md)
+- [One channel's wrong clock restarted the delays of its lane](bugs/rows/audit-other-channel-blocks-on-delay.md)
+- [A loss in a channel's former lane turned a planned stop into a lost gap](bugs/rows/audit-priority-change-mislabels-gaps.md)
+- [A device deleted saved rows after 64 restarts](bugs/rows/audit-restarts-delete-saved-rows.md)
+- [A restore turned a lost gap into no_data](bugs/rows/audit-restore-erases-lost-gap.md)
+- [The rows of a shed or lagging lane read no_data](bugs/rows/audit-shed-rows-read-no-data.md)
+- [Rows that arrived after a full spool had dropped them raised no alarm](bugs/rows/checkpoint-overtakes-backfill-of-dropped-rows.md)
+- [A crash and a list edit in one outage left a gap at each jitter](bugs/rows/core-crash-and-list-edit-gap-after-jitter.md)
+- [A crash and a list edit in one outage left a gap after every sample](bugs/rows/core-crash-and-list-edit-gap-every-sample.md)
+- [A crash between two changes of priority made old gaps uncertain](bugs/rows/core-crash-and-priority-change-mark-old-gaps-uncertain.md)
+- [A crash after a change of priority left a certain gap](bugs/rows/core-crash-in-unused-lane-leaves-gap-certain.md)
+- [A crash loop was taken for a rollback](bugs/rows/core-crash-loop-is-taken-for-rollback.md)
+- [An earlier run's sample replaced the newest reading](bugs/rows/core-earlier-run-replaces-newest-reading.md)
+- [An earlier run's sample had too low an age](bugs/rows/core-earlier-run-sample-has-too-low-age.md)
+- [A restart on a read-only spool was refused as a second device](bugs/rows/core-read-only-spool-restart-is-refused.md)
+- [A reload on a slow disk stopped live data](bugs/rows/core-reload-during-disk-stall-stops-live-data.md)
+- [A reload on a full disk counted saved rows as lost](bugs/rows/core-reload-on-full-disk-reports-false-loss.md)
+- [The first start on a repaired disk was refused as a second device](bugs/rows/core-repaired-read-only-spool-is-refused.md)
+- [A new site did not report readings older than its retention](bugs/rows/core-young-site-does-not-report-old-readings.md)
+- [A crash before a lane's first live frame left no uncertain gap](bugs/rows/crash-before-first-live-frame-is-not-marked.md)
+- [Restarts after a restore were taken for a rollback](bugs/rows/crash-loop-after-restore-is-taken-for-rollback.md)
+- [Rows that a wipe destroyed before a lane's first sample read as `no_data`](bugs/rows/destroyed-first-rows-read-no-data.md)
+- [Dropped rows before a step back of their clock read as `no_data`](bugs/rows/dropped-rows-before-step-back-read-no-data.md)
+- [After a restart, the writer was not told of backward timestamps](bugs/rows/edge-backward-time-after-restart-unreported.md)
+- [Corrections missed their samples while the timeline slewed](bugs/rows/edge-correction-misses-after-slew.md)
+- [Pending rows read no_data once their lane had no channels](bugs/rows/edge-emptied-lane-hides-pending-rows.md)
+- [One future timestamp at the start kept all other channels from becoming live](bugs/rows/edge-future-row-hides-live-values.md)
+- [A guard change on an idle device degraded the site](bugs/rows/edge-idle-lane-degrades-site.md)
+- [A delay of the site network misdated all rows since the device's start](bugs/rows/edge-lan-delay-shifts-timestamps.md)
+- [An integer above 2^53 was served outside its bound](bugs/rows/edge-large-integer-exceeds-bound.md)
+- [The earlier of two distant corrections won](bugs/rows/edge-later-correction-ignored.md)
+- [A superseded value stayed fresh after a restart in an outage](bugs/rows/edge-latest-sample-not-live-after-restart.md)
+- [A reload ended a device whose disk was full](bugs/rows/edge-reload-on-full-disk-exits.md)
+- [The repeat filter read the whole spool for each line](bugs/rows/edge-repeat-filter-stalls-live-data.md)
+- [A restart read the whole spool while writes waited](bugs/rows/edge-restart-scans-whole-spool.md)
+- [Acknowledged rows were hidden after a rollback and many offline starts](bugs/rows/edge-rows-dropped-after-rollback-and-restarts.md)
+- [Success was reported after rows were lost](bugs/rows/edge-saved-despite-lost-rows.md)
+- [A second device replaced an idle one](bugs/rows/edge-second-device-replaces-slow-device.md)
+- [A device could not start on a disk that refuses a new file](bugs/rows/edge-start-fails-without-free-inode.md)
+- [Synced rows were lost because their file had no header](bugs/rows/edge-synced-rows-lost-without-header.md)
+- [A restart of the device misdated piped readings](bugs/rows/edge-type-change-delays-arrival-times.md)
+- [One unreadable spool file stopped backfill and the next start](bugs/rows/edge-unreadable-spool-file-blocks.md)
+- [The bursts of different channels pushed `Write` into the future](bugs/rows/edge-write-clock-runs-ahead.md)
+- [Evicted rows with refused timestamps leave no gap after a restore](bugs/rows/evicted-refused-rows-are-not-marked.md)
+- [A device's first rows read as `no_data` after all twins had lost their disks](bugs/rows/first-rows-read-no-data-after-empty-start.md)
+- [Lost and pending rows of a start within an outage read as `no_data`](bugs/rows/intermediate-start-channel-reads-no-data.md)
+- [A device was refused after 256 edits of its channel list](bugs/rows/known-channel-list-limit-refuses-device.md)
+- [A clean close left rows unsynced after a crash loop](bugs/rows/known-crash-loop-leaves-rows-unsynced.md)
+- [A device accepted a revoked gateway](bugs/rows/known-device-accepts-revoked-gateway.md)
+- [Rows that a full Btrfs disk refused read no_data](bugs/rows/known-full-btrfs-forgets-lost-rows.md)
+- [Readings with an old date were acknowledged and unreadable](bugs/rows/known-old-readings-are-saved-and-unreadable.md)
+- [A window was complete while its backward readings waited for backfill](bugs/rows/known-refused-rows-pending-without-gap.md)
+- [Dropped rows read as `no_data` after a long overload](bugs/rows/ledger-forgets-losses.md)
+- [A loss before a list edit made later pauses read `lost`](bugs/rows/loss-before-list-edit-labels-later-gaps.md)
+- [A slow channel read `lost` among saved rows after a rollback](bugs/rows/loss-report-marks-saved-rows.md)
+- [Dropped rows after a step back of their clock read as `no_data`](bugs/rows/lost-rows-after-step-back-read-no-data.md)
+- [Lost rows after an overtaken live frame lie in no gap](bugs/rows/overtaken-frame-hides-lost-rows.md)
+- [A start that registered again reported a loss of no rows](bugs/rows/own-rows-reported-as-lost.md)
+- [A slow channel's dropped reading read as `no_data`](bugs/rows/partial-resumption-hides-lost-sample.md)
+- [A power loss of a row that a lane had resumed with left a false gap](bugs/rows/power-loss-of-resumed-row-leaves-gap.md)
+- [A sample with a refused timestamp ended a lost gap](bugs/rows/refused-sample-ends-lost-gap.md)
+- [Rows that only a newer copy of a disk had counted as saved](bugs/rows/returned-disk-copy-hides-rows.md)
+- [Dropped rows of a split decimated frame read as `no_data`](bugs/rows/split-decimated-frame-hides-loss.md)
+- [A damaged header moved estimated times back](bugs/rows/spool-damaged-header-shifts-estimated-times.md)
+- [A subrange had other gap reasons than the whole range](bugs/rows/subrange-has-other-gap-reasons.md)
+- [A subrange still had other gap reasons than the whole range](bugs/rows/subrange-moves-gap-boundary.md)
+- [A short read gave `lost` between saved samples](bugs/rows/subrange-reads-saved-rows-as-lost.md)
+- [An upgrade could drop saved rows of a re-added device](bugs/rows/upgrade-drops-rows-of-readded-device.md)
+
+### Sources
+
+- [A slow channel's backward timestamp got no warning after a restart](bugs/sources/backward-time-of-slow-channel-unreported.md)
+- [A broker's stall selected MQTT 3.1.1](bugs/sources/connector-broker-stall-downgrades-mqtt.md)
+- [A broker's backlog got the time of the reconnection](bugs/sources/connector-broker-stall-misdates-backlog.md)
+- [A tag that once chattered kept a lower sampling rate](bugs/sources/connector-burst-lowers-sampling-permanently.md)
+- [One burst multiplied all held samples](bugs/sources/connector-burst-multiplies-held-samples.md)
+- [A reconnection hid the delay of MQTT messages](bugs/sources/connector-congested-reconnection-hides-delay.md)
+- [A source clock that was ahead was believed after a delay](bugs/sources/connector-fast-clock-misdates-delayed-changes.md)
+- [A frozen OPC UA tag turned fresh with each session](bugs/sources/connector-frozen-tag-fresh-after-reconnect.md)
+- [A controller that skipped a scan before it stopped stayed fresh](bugs/sources/connector-frozen-tag-held-after-late-scan.md)
+- [A held OPC UA value was live outside its bound](bugs/sources/connector-held-value-exceeds-bound.md)
+- [An OPC UA source that stayed late looked fresh](bugs/sources/connector-late-source-looks-fresh.md)
+- [One Modbus address removed its neighbours](bugs/sources/connector-modbus-exception-affects-neighbours.md)
+- [A late Modbus response was dated back](bugs/sources/connector-modbus-late-reply-is-backdated.md)
+- [An `offset` rounded an exact 64-bit integer](bugs/sources/connector-offset-rounds-large-integer.md)
+- [One retained message ended the device at every start](bugs/sources/connector-one-message-ends-device.md)
+- [A password went to an unverified server](bugs/sources/connector-password-reaches-unverified-server.md)
+- [A slowdown raised a stale limit for good](bugs/sources/connector-raised-interval-never-returns.md)
+- [A time resolution moved rows into the future](bugs/sources/connector-resolution-moves-rows-into-future.md)
+- [A tag that moved and then rested was never held again](bugs/sources/connector-resting-tag-stays-stale.md)
+- [A broker's restart stored the readings of retained batches twice](bugs/sources/connector-retained-batches-stored-twice.md)
+- [With a time resolution, a repeated retained message was stored as a new reading](bugs/sources/connector-retained-message-stored-again.md)
+- [Constants had no value at a round trip of 80 ms](bugs/sources/connector-round-trip-prevents-held-values.md)
+- [A step of an OPC UA server's clock rewrote history](bugs/sources/connector-server-clock-step-rewrites-history.md)
+- [A slow tag hid a server's stall](bugs/sources/connector-slow-counter-hides-server-stall.md)
+- [A slow tag made all held tags stale](bugs/sources/connector-slow-counter-stalls-all-tags.md)
+- [A Sparkplug publisher that started during an outage backfilled none of it](bugs/sources/connector-sparkplug-no-backfill-before-first-birth.md)
+- [A crash of broker and host left a permanent hole](bugs/sources/connector-sparkplug-stale-state-loses-outage.md)
+- [The Sparkplug host got no backfill of a failed turbine](bugs/sources/connector-sparkplug-stopped-device-not-backfilled.md)
+- [A changed channel lost its Sparkplug backfill](bugs/sources/connector-sparkplug-type-change-drops-backfill.md)
+- [A correction missed its sample across a step of cluster time](bugs/sources/correction-misses-across-step.md)
+- [Open again: a late OPC UA change leaves an earlier run's held samples](bugs/sources/failed-source-opcua-late-change-misses-earlier-run.md)
+- [Open again: a late OPC UA change misses the previous session's held samples](bugs/sources/failed-source-opcua-late-change-misses-earlier-session.md)
+- [Editing one channel stored the other channels' repeated rows again](bugs/sources/known-repeated-file-after-other-channel-edit.md)
+- [Automatic changes of type used up the channel lists](bugs/sources/known-source-types-exhaust-channel-lists.md)
+- [`1.500` was saved as 1.5, although its file disproved that](bugs/sources/known-unquoted-thousands-read-as-fraction.md)
+- [A structured quality was ignored](bugs/sources/source-bad-quality-object-is-good.md)
+- [A bad status code was ignored](bugs/sources/source-bad-status-code-is-good.md)
+- [A batch that needed two types lost readings](bugs/sources/source-batch-needs-int-and-uint.md)
+- [A constant `Asset` hid a changing `Device`](bugs/sources/source-constant-asset-hides-changing-device.md)
+- [A constant that was always retained had no value](bugs/sources/source-constant-retained-value-never-taken.md)
+- [A word in brackets hid the zone in a time column's name](bugs/sources/source-csv-bracketed-word-hides-zone.md)
+- [A column between a value and its `Quality` removed that quality](bugs/sources/source-csv-column-before-quality-hides-bad.md)
+- [A row's own status shifted the qualities of its tags](bugs/sources/source-csv-leading-status-column-shifts-qualities.md)
+- [The row of midnight took the time of another column](bugs/sources/source-csv-midnight-row-takes-another-time.md)
+- [An unlisted first tag shifted the times of the others](bugs/sources/source-csv-unlisted-first-tag-shifts-times.md)
+- [An unlisted tag called `Status` shifted all qualities](bugs/sources/source-csv-unlisted-status-tag-shifts-qualities.md)
+- [A value without a quality took the next tag's](bugs/sources/source-csv-value-takes-next-tags-quality.md)
+- [`Time (CET / CEST)` was read as CEST](bugs/sources/source-csv-zone-pair-is-taken-for-summer-time.md)
+- [Devices numbered 1.01 and 1.02 shared a stream](bugs/sources/source-dotted-device-number-hides-second-machine.md)
+- [A fault value matched the next integer](bugs/sources/source-fault-value-matches-neighbouring-integer.md)
+- [Protocol faults of the sources and of the Sparkplug publisher](bugs/sources/source-faults.md)
+- [OPC DA's bad code 0 was good before the first 192](bugs/sources/source-first-status-code-zero-is-good.md)
+- [A collector's `deviceId` hid a changing `deviceData.id`](bugs/sources/source-json-collector-id-hides-second-machine.md)
+- [An unset flag hid a bad status](bugs/sources/source-json-false-flag-hides-bad-status.md)
+- [A good JSON header hid a bad quality](bugs/sources/source-json-header-quality-hides-bad.md)
+- [A bad quality in a JSON header was ignored](bugs/sources/source-json-header-quality-is-ignored.md)
+- [One entry in a header's list made all readings bad](bugs/sources/source-json-header-quality-list-makes-good-readings-bad.md)
+- [A good code in a header's map hid the record's bad quality](bugs/sources/source-json-header-quality-map-hides-bad.md)
+- [A bad status or structured quality in a JSON header was ignored](bugs/sources/source-json-header-status-or-object-is-ignored.md)
+- [A map of numeric qualities was ignored](bugs/sources/source-json-numeric-quality-map-is-ignored.md)
+- [A map of qualities did not reach a `values` object](bugs/sources/source-json-quality-map-beside-values.md)
+- [A record's counter in `turbineData.id` was refused as a second machine](bugs/sources/source-json-record-id-is-taken-for-machine.md)
+- [A sibling quality applied only to scalars](bugs/sources/source-json-sibling-quality-ignored-for-arrays.md)
+- [With `time_field`, a tag took another tag's time](bugs/sources/source-json-value-takes-another-tags-time.md)
+- [A version called `v` hid the header's time](bugs/sources/source-json-version-field-hides-header-time.md)
+- [The truncated last number of a killed logger was saved](bugs/sources/source-killed-logger-truncates-last-number.md)
+- [Machines that only a nested object names entered one stream](bugs/sources/source-machine-object-mixes-machines.md)
+- [A Modbus address that closed the connection removed its neighbours](bugs/sources/source-modbus-closed-connection-starves-neighbours.md)
+- [Isolating a silent Modbus address paused its neighbours for 1.8 s](bugs/sources/source-modbus-isolating-an-address-pauses-others.md)
+- [A late Modbus response gave registers the values of others](bugs/sources/source-modbus-late-response-answers-other-request.md)
+- [One lost Modbus response slowed the polls for 10 s](bugs/sources/source-modbus-one-lost-response-gives-gaps-for-ten-seconds.md)
+- [A Modbus server that closes after each response was always stale](bugs/sources/source-modbus-server-closing-after-each-response-is-stale.md)
+- [A Modbus session that had written samples ended as a failure to connect](bugs/sources/source-modbus-session-with-samples-is-not-connected.md)
+- [A silent Modbus address made the other values stale](bugs/sources/source-modbus-silent-address-makes-others-stale.md)
+- [A Modbus server with one connection was stale most of the time](bugs/sources/source-modbus-single-connection-server-loses-readings.md)
+- [A slow Modbus block stopped all channels for 11 s](bugs/sources/source-modbus-slow-block-makes-all-stale.md)
+- [A reload made an MQTT device accept a changed unit](bugs/sources/source-mqtt-reload-accepts-changed-unit.md)
+- [A reload let an MQTT channel move to another machine](bugs/sources/source-mqtt-reload-forgets-machine.md)
+- [A topic ignored the decimal comma and quality codes of the others](bugs/sources/source-mqtt-topic-forgets-decimal-comma.md)
+- [Two turbines entered one stream](bugs/sources/source-nested-turbine-field-mixes-machines.md)
+- [One topic decided another's decimal mark](bugs/sources/source-one-comma-multiplies-mqtt-values.md)
+- [One large integer made negative readings faults](bugs/sources/source-one-large-integer-faults-negatives.md)
+- [`StatusCode` 0 was good in a column of OPC DA codes](bugs/sources/source-opc-da-bad-code-is-good-for-failed-tag.md)
+- [The OPC DA code of an unlisted tag was ignored](bugs/sources/source-opc-da-code-of-unlisted-tag-is-ignored.md)
+- [Constants were stale after each movement](bugs/sources/source-opcua-all-values-stale-after-each-movement.md)
+- [An OPC UA tag that alternated between Bad and Good had no good sample](bugs/sources/source-opcua-alternating-status-has-no-good-sample.md)
+- [The first value of a backlog after a bad status was fresh](bugs/sources/source-opcua-backlog-after-bad-status-is-fresh.md)
+- [An OPC UA backlog of over 5 s looked fresh](bugs/sources/source-opcua-backlog-looks-fresh.md)
+- [A Read from a server's cache confirmed a value up to the present](bugs/sources/source-opcua-cached-read-confirms-value.md)
+- [An OPC UA node's changed unit was ignored](bugs/sources/source-opcua-changed-unit-is-ignored.md)
+- [A changed unit was ignored in a channel with a scale](bugs/sources/source-opcua-changed-unit-with-scale.md)
+- [A late change left held samples that it contradicted](bugs/sources/source-opcua-correction-misses-held-samples.md)
+- [A tag with a heartbeat restarted the device at each movement](bugs/sources/source-opcua-heartbeat-tag-restarts-device.md)
+- [A late tag removed a punctual tag's held samples](bugs/sources/source-opcua-late-tag-gives-other-tag-gaps.md)
+- [Network jitter gave the constant tags of a punctual OPC UA server gaps](bugs/sources/source-opcua-network-jitter-gives-held-tags-gaps.md)
+- [One late change left a tag stale for minutes](bugs/sources/source-opcua-one-late-change-leaves-tag-stale.md)
+- [A server's limit on browse paths disabled the check of units](bugs/sources/source-opcua-operation-limit-skips-unit-check.md)
+- [The device's Reads made a constant stale](bugs/sources/source-opcua-read-timestamps-leave-constant-stale.md)
+- [A late reading that was amended got the present time](bugs/sources/source-opcua-repeated-timestamp-makes-late-value-current.md)
+- [A replaced OPC UA timestamp was not marked](bugs/sources/source-opcua-replaced-timestamp-is-unmarked.md)
+- [A second bad OPC UA status hid held samples from a late change](bugs/sources/source-opcua-second-bad-status-hides-held-samples.md)
+- [A scan that a busy server missed was filled with held values](bugs/sources/source-opcua-second-missed-scan-is-filled.md)
+- [One unreachable tag kept the others stale](bugs/sources/source-opcua-slow-read-makes-other-tags-stale.md)
+- [One slow Read made all held tags stale](bugs/sources/source-opcua-slow-successful-read.md)
+- [One bad status misdated all later samples of a late tag](bugs/sources/source-opcua-status-change-misdates-later-samples.md)
+- [An OPC UA text forgot its decimal comma](bugs/sources/source-opcua-text-forgets-decimal-comma.md)
+- [A second of bad statuses left a tag stale](bugs/sources/source-opcua-uncertain-status-leaves-tag-stale.md)
+- [A value was held ahead of a backlog after a long stall](bugs/sources/source-opcua-value-held-ahead-of-backlog-after-stall.md)
+- [A value was held over a scan that a sampling server had missed](bugs/sources/source-opcua-value-held-over-missed-scan.md)
+- [A tag got the quality of its neighbour](bugs/sources/source-quality-of-neighbouring-column.md)
+- [Reactive power was read as a quality](bugs/sources/source-reactive-power-read-as-quality.md)
+- [A time of receipt replaced the timestamp](bugs/sources/source-receipt-time-overrides-timestamp.md)
+- [A reload after the input's end left the newest readings without a live value](bugs/sources/source-reload-after-input-ends-leaves-no-live-value.md)
+- [A reload skipped the check of units](bugs/sources/source-reload-skips-unit-check.md)
+- [A reload tied an indexed address to another tag](bugs/sources/source-reload-swaps-indexed-tags.md)
+- [An indexed address forgot its tag](bugs/sources/source-restart-forgets-indexed-tag.md)
+- [Every tag got the first time column](bugs/sources/source-second-time-column-ignored.md)
+- [A constant sensor name hid a second machine](bugs/sources/source-sensor-name-hides-second-machine.md)
+- [A short row between spaces shifted its columns](bugs/sources/source-short-row-shifts-columns.md)
+- [A column such as `Logger (V)` was refused as a second machine](bugs/sources/source-status-column-is-taken-for-second-machine.md)
+- [A time in a tag was replaced by the time of arrival](bugs/sources/source-time-tag-replaced-by-arrival.md)
+- [A change of type hid an excursion from a watch](bugs/sources/source-type-change-hides-excursion-from-watch.md)
+- [An automatic change of type made a piped source stale for 15 s](bugs/sources/source-type-change-waits-for-backlog.md)
+- [Input that had been read rightly was refused](bugs/sources/source-unambiguous-rows-are-refused.md)
+- [`kph` and `mW` passed for m/s and kW](bugs/sources/source-unit-spelling-is-unchecked.md)
+- [JSON with unrelated times, qualities or devices was refused](bugs/sources/source-unrelated-json-is-refused.md)
+- [An HTTP status made all good readings bad](bugs/sources/source-unrelated-status-code-makes-readings-bad.md)
+- [A stop during a restart of the device dropped lines that it had read](bugs/sources/stop-during-restart-drops-read-lines.md)
+- [Turbines with a number entered one stream](bugs/sources/two-turbines-by-number.md)
+- [A date with midnight hid the time column](bugs/sources/user-date-column-with-midnight.md)
+- [Two spellings of `fault_values` matched nothing](bugs/sources/user-fault-values-not-matched.md)
+- [Empty cells were faults with `good_quality`](bugs/sources/user-good-quality-with-empty-cells.md)
+- [An offset in minutes was read as hours](bugs/sources/user-offset-field-in-minutes.md)
+- [A repeated file was stored twice after a change of type](bugs/sources/user-repeated-file-after-type-change.md)
+- [One tag's code 192 made the others' `StatusCode` 0 a fault](bugs/sources/user-status-code-zero-after-192.md)
+- [`1.250,375` was read as 1.250375](bugs/sources/user-thousands-with-three-decimals.md)
+- [A truncated line absorbed all later rows](bugs/sources/user-truncated-line-drops-later-rows.md)
+- [A zone in a column's name was ignored](bugs/sources/user-zone-in-column-name.md)
+
+### Sparkplug
+
+- [One old sample held up its device's Sparkplug backfill](bugs/sparkplug/client-sparkplug-old-sample-blocks-backfill.md)
+- [A Sparkplug host lacked a channel that was never live](bugs/sparkplug/sparkplug-omits-channel-that-was-never-live.md)
+- [A Sparkplug host lacked the last samples of a removed channel](bugs/sparkplug/sparkplug-removed-channel-loses-last-samples.md)
+- [Each restart of the Sparkplug publisher left a hole at the host](bugs/sparkplug/sparkplug-restart-loses-downtime.md)
+- [A restore left a hole at a Sparkplug host](bugs/sparkplug/sparkplug-restore-drops-host-backfill.md)
+- [A Sparkplug host got no backfill of a channel that fell silent in an outage](bugs/sparkplug/sparkplug-silent-channel-of-fresh-device-loses-outage.md)
+- [A Sparkplug host lacked a removed channel of a stale device](bugs/sparkplug/sparkplug-stale-device-omits-removed-channel.md)

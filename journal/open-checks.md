@@ -1,21 +1,0 @@
-# Gaps in the project's own checks
-
-| Gap | State |
-| --- | --- |
-| `TestDashboardFollowsTheDemoActions` must see states that the demo ends by itself, such as a link cut of 15 s. | It missed one in 2 of 10 runs at load averages of 150 to 380 on 32 cores. |
-| The flood test needs a quorum read within 1 s, and the training test a model within 60 s. | Both need free cores, so `.ci/run` runs no other group beside them. Not changed. |
-| A destroyed reading needs no gap if its time has a sample, or if it was on a replaced disk and its neighbours are an interval apart. | No gap can hold a sample, and [nothing records](open-rows.md) the second case. |
-| With repeated timestamps and a replaced disk, a `lost` gap may lie 5 s beyond the samples around the loss. | Shore knows only the range of the refused times. 5 of 60 seeds had such a gap. |
-| A pending row whose time is out of order with the accepted ones may read `no_data`, and a device with estimated times has only some skips looked up. | A position does not give such a time, and the checker learns estimates after the run. History must have the rows then. |
-| While cluster time lags, and for 2 s of heartbeats after it, ages count from the write. Skips of a device that stamps its own rows are checked after a lag only in `combinations_test.go`. | Against a time that lags, a late row looks punctual. |
-| P4 is not checked after a restore with a lost device disk and slow clocks. The last row need not be live after a restore with clocks ahead. | Neither can hold. |
-| Lag and interruptions are checked only on a lossless link of 4 Mbps, from 10 s after a fault. | P2 allows more lag after a lost repair or a drop of the rate. |
-| An estimated time is bounded only if no clock was wrong. | Otherwise it is a guess. |
-| No simulation deletes expired spans or runs history's maintenance. | Runs cross the horizon, but a span is kept for an hour of uptime. Not attempted. |
-| After a restore, `bench` does not look up a held value's bound in the log. | The restore destroys that log. The bound was checked on arrival. |
-| `bench` counts an internal error of its plain HTTP reader as a failed request only. | Not attempted. |
-| Random faults seldom find a vote after a rollback, or an ignored checkpoint. | The planted-bug test requires both, and fixed seeds cover the checkpoint. Not changed. |
-| `.ci/run` runs only the seeds of the fuzz targets. | A random search would fail on unrelated changes. |
-| Modbus replies have no fuzz target. | Not attempted. |
-| `.ci/run` runs no fault test with a race-detector binary. | Run once with `GOFLAGS=-race GORACE=log_path=FILE`: 13 tests, 11 minutes, no race. The training test missed its 60 s, so a model's deployment is not covered. |
-| Three gateway tests [depend on their seeds](shared-checksums.md#tests-that-depend-on-the-loss-draws). | A sweep of 24 seeds did not finish. |

@@ -1,95 +1,0 @@
-# Open points of the cluster and the link
-
-## No fix exists
-
-Each proof gives two runs in which a node gets the same input, and must act differently.
-
-### Only one peer can confirm a clean stop
-
-Suppose that replica R, after a clean stop, could serve with either peer alone.
-
-1. Peer A dies. R starts with B, and they serve.
-2. B is cut off. R starts with A, and they save a reading. A dies, R's disk is rolled back to its stop, and R starts with B.
-
-R's disk and all that B has received are the same in both, so they serve in run 2 too, without that reading. Run 2 loses one
-disk, which is tolerated. So at most one peer can suffice at a time, even if the peers pass that role between them. A refused
-connection does not separate the runs, because a firewall can refuse too. `TestOnlyOnePeerConfirmsACleanStop` shows that one
-does. After a crash (J17, D11) none suffices: see
-[the fix for clean stops](bug-known-restart-with-one-twin-down-stops-site.md).
-
-### Late readings look fresh if gateway and twins are equally behind
-
-1. The twins and the gateway are 90 s behind. The device is right, and its readings are 90 s late.
-2. The twins and the gateway are right. The device is 90 s ahead, and its readings are punctual.
-
-Every clock and timestamp reads the same. Run 2 has one wrong clock, and P2 requires fresh values
-(`TestRightTimestampsStayFreshThroughWallClockSteps`).
-
-### Right clocks do not undo a start ahead that no gateway witnessed (J19)
-
-1. The twins are down for 24 hours, start an hour ahead, and restart with right clocks.
-2. They are down for 25 hours, start with right clocks, and restart an hour behind.
-
-Every twin's clock and disk reads the same. In run 2, going back would make right timestamps future ones, and reorder
-journals and leases (`TestStoredTimeRefutesClocksThatAreBehindIt`). Only a clock outside shore separates them. A gateway
-that has restarted has only its wall clock, and one without a battery resumes at its last saved time. Trusting it would let
-one wrong clock set cluster time behind after an ordinary power cut, so it is not asked. A restore from before
-the fault sets the time back.
-
-### A device that followed clocks ahead is not live after the restore (J20)
-
-A client has seen an as-of time an hour ahead. For that hour, an earlier one breaks P4, and a later one is not the reading's
-time. `TestP4DeviceThatFollowedClocksAheadIsLiveOnceThatTimeHasPassed` shows that the device waits no longer than that.
-
-### As-of moves back if a rollback meets a lost device disk and slow timestamps (D15)
-
-No disk then knows the last as-of time that was served. The state is the same as if nothing had been served after the backup,
-and the late reading were the newest. The survivor of a `recover` can lag, so its time is no bound either. The only safe floor
-is the time of the rollback, which would leave every slow or late channel without a value, and its alarms without a reading,
-after each restore. `TestRestoreWithALostDiskAndSlowClocksUnderRandomFaults` checks the other promises.
-
-### Others
-
-| Point | Reason |
-| --- | --- |
-| Two damaged databases need `recover` (J18) | The third copy can lack saved entries, so only the operator can accept their loss. |
-| `recover` drops entries beyond the known commit index | It does so only if the survivor led or had begun an election. Those entries cannot be told from a deposed leader's. Devices refill the rows in the new epoch. |
-| A missing `db/synced-logs` disables that check | The directories of earlier releases lack the file too. A log that is also damaged then counts as an old disk, which peers repair. |
-| A panic stops the site's replica, and so does a decoder that no stored frames rebuild (D36) | The replica cannot know what its peers make of the entry, and they may have acknowledged it. See `TestPanicInApplyStopsOnlyThatReplica` and [the remedy](bug-panicked-site-blocks-backup-and-restore.md). |
-| Other TLS clients accept a revoked twin | No twin takes part in their connection to an impostor. Only certificates that expire would end that, and then a wrong clock would disconnect a site. `TestOnlyTheOwnClientReadsTheRevocationsBesideTheAuthority` shows the limit and the remedy, another host name. |
-
-## Reduced, but open
-
-| Point | State |
-| --- | --- |
-| An outvoted replica serves until its peers' next reports, about 0.25 s (J13) | Only its peers' results show the fault. A check in the read barrier is not enough, because a read sees later entries too, and subscriptions and acknowledgements have no barrier. Each entry would have to stay invisible until a peer had applied it. See `TestOutvotedReplicaNeverServesItsOwnState`. |
-| The pauses of simultaneous divergences add up on a slow link (J56, D36) | On real processes, 60 of 600 simulated turbines were corrupted at once on 500 kbps. `high` lagged by up to 3.1 s, flagged stale, and was fresh after 3.0 s. No checked value was wrong. That is one run on a busy machine. The rebuild is what lets replicas agree on the verdict. |
-
-## Run without a finding (J73)
-
-| Subject | Run |
-| --- | --- |
-| The installer's sync | `strace` shows `syncfs` of all three destinations before the node starts, for each role. |
-| The four systemd units | `systemd-analyze verify` of systemd 252 reports nothing. They have not run under systemd. |
-| Monotonic clocks that drift by 300 ppm | `TestClusterTimeFollowsTheWallClocksWhileMonotonicClocksDrift`: within 5 ms for three simulated hours. |
-
-## Not attempted
-
-These come from reading, and were not reproduced.
-
-| Point | What a fix needs |
-| --- | --- |
-| After an upgrade, the only replica with the agreed state dies before the others have copied it | The site waits for it, or for `recover`. Adopting another state automatically needs a new epoch, because the agreed one was served. |
-| A slow channel's reading can have a widened bound before the effective time (D38) | Repeating the announcement, as decimation does. It needs the lane's earlier levels, or each lagging channel would announce a widening from level 0. |
-| A leader does not truncate its log during a transfer | A limit would keep a slow transfer from ever finishing. |
-
-J52 to J55, J57 to J61, the device in J62, and D16 were not reproduced.
-
-## Unconfirmed reports of independent tests
-
-- After the upgrade, only one of three twins backed up a site that was removed under 27bcaae. Once restored, such a site is
-  on one twin, and `status` and later backups omit it until it is added again.
-- From reading: an old `.partial` file blocks a new one if another site is not ready. Without systemd, `install` can send
-  SIGHUP to a node that is stopping, and succeed with nothing running.
-- A gateway's restart revokes leases on an idle link, and a lease is refused just after a start.
-- One audit run had a value flagged as decimated despite `decimate: no`, and a shed lane's reading in no gap.

@@ -1,0 +1,72 @@
+# Rows: what cannot be known, and what is still open
+
+All data is simulated.
+
+## No exact answer exists
+
+In each case, two executions leave the same bytes on the device and on shore.
+
+| Case | The two executions | Answer |
+| --- | --- | --- |
+| A power loss, or a crash on a disk that refuses every write | The device wrote a row that reached neither disk nor shore, or it did not. Damage to the marker of the last unsynced row looks the same. | `no_data`, `uncertain` |
+| A replaced or rolled-back spool | The former copy had unsent rows, or none. | `lost`, `uncertain` |
+| A restore, and a device that has not returned | It sent rows after the backup, or had stopped. | `uncertain`, and `lost` once it is removed |
+| A damaged row | It had a sample of a slow channel, or none. | `lost` on all channels of the lane |
+| Two copies of a disk that both ran, one without reaching shore | Either ran first, with a clock that was wrong by the difference. | Evaluated in the order of arrival, with marked repeats if the timestamps contradict that |
+| A device's disk is replaced before shore has heard of it, or together with all twins' disks | The former disk had rows, or did not exist. | `no_data` |
+| A source whose clock leads, and that delivers late by as much | Its clock is right and it delivers at once. Charging the greatest lead seen would keep a repaired clock stale. | The age of its timestamp |
+| A timestamp that exceeds the limit of 2 s by less than the link's round trip | The whole round trip is the downlink's delay, and the timestamp is within the limit. | Accepted by the device |
+
+`uncertain` is a flag and no fifth reason, because a program that looks for `lost` would take an unknown reason for harmless.
+
+## Open
+
+| Bug | Expected failure | Attempt |
+| --- | --- | --- |
+| If only part of a stated range of refused samples is lost, and lies among other samples, it is in no gap. | `TestLostPartOfRefusedRowsIsAGapAmongRegularSamples` | Marking the times that the range shares with the loss report gave false `lost` gaps in alarm seed 200728, and was undone. Existing gaps in the range are `uncertain`. |
+| A power loss of only the last skipped row leaves a short false `lost` gap if the lane has resumed in several frames, or together with a later row (edit seed 2132). | `TestPowerLossOfARowThatALaneResumedWithInSeveralFramesLeavesNoGap` | None. A frame would have to state the row of each resumed sample. |
+| A sample of an earlier start does not become live. | `TestLatestSampleOfAnEarlierRunBecomesLive` | Undone; see below. |
+| Expired channel lists count toward a device's limit. | `TestChannelListWithoutRetainedRowsStopsCountingTowardTheLimit` | Two designs were rejected before any code. Not counting such a list removes the only bound on a twin's memory. Deleting it breaks retained rollups, which name the first list with an equal definition, and the spans of a replica with a longer retention. |
+
+## Limits
+
+| Limit | Reason |
+| --- | --- |
+| Alarms remember only the last excursion that spans a restart, and shore 65,536 starts of a lineage. Rows that a newer copy of a disk brings do not split an earlier excursion. | Such a copy can return at any time, so an exact answer needs state for every restart for ever. The earlier excursion was raised once. |
+| After a lost live row, refused readings of the same frame can be ordered too early, and so join an earlier excursion. | The accepted timestamp that orders them was destroyed with its row, and the spool's format has no copy. [Ordering by their own times](../bugs/alarms/refused-rows-after-lost-live-row-repeat-alarm.md) missed alarms. |
+| A channel is an unknown stream if the spool has dropped every row of the only lists that had it, and no twin has those. | Its name is on no disk. The read fails, and claims nothing. |
+| A `pending` gap is an upper bound under decimation and after a step back of the clock. | Exact times would cost the bytes that decimation saves. |
+| If a start accepts earlier times again, a pending row from before that is in no gap until it arrives (decimation seed 8000009 at eb118ea). | Its time is later than that of the next live sample, so its position does not give it. |
+| A `lost` gap can reach into delivered rows if a channel had no accepted sample before the loss (300 ms in `TestLossBeforeTheFirstAcceptedSampleMarksNoDeliveredRow`). | The first accepted one was a resumed sample, which has no position. |
+| If the clock steps forward at a damaged row, other gaps within the step read `lost` (fade seed 8000101). | The row can have had any time between those of its neighbours. |
+| A restore marks only the [4 newest ranges](../bugs/rows/evicted-refused-rows-are-not-marked.md) of evicted refused timestamps. | The spool's format holds 8. |
+
+## Sightings of the black-box audit
+
+The three seeds were run again on eb118ea.
+
+| Sighting | Result |
+| --- | --- |
+| A wiped device's rows read `no_data` (2202 with 16 devices, 5503) | Both runs also wipe all twins, which leaves no evidence; see the first table. The reads of 5503 before that showed [a bug](../bugs/rows/destroyed-first-rows-read-no-data.md). |
+| Destroyed rows are in no gap after an overflow and list edits (5503) | The unknown stream above: all twins were wiped, and the spool had dropped the lists. The audit also reads by wildcard, which omits a former channel without rows. |
+| Destroyed rows are in no gap after an overflow (7102) | [A bug](../bugs/rows/overtaken-frame-hides-lost-rows.md). |
+| A subrange has other reasons than the whole | It was seen before [this fix](../bugs/rows/subrange-reads-saved-rows-as-lost.md), and not in eight runs since, four of them mostly of overflowing devices. |
+| A row that the disk refused counts as saved | No bug: `RowsSaved` includes the rows among `RowsLost`, and history had a `lost` gap. |
+
+## Leads that were only read
+
+- A row that has expired between two retained late ones leaves no gap if they are within the gap threshold. A mark
+  would have to outlive the retention of its row.
+- After a failed sync, `rewriteFile` stops at an unreadable block, so later rows of that file can stay undurable. A power loss then
+  takes them, and a reader reports them as lost. It takes a disk that fails in two ways at once.
+- A late acknowledgement can no longer widen cluster time below a round trip of 1 ms, because `clock.Interval` is not truncated to
+  milliseconds. A step begins a new era, which replaces the interval, so no delay masks it.
+- Two sightings in [audit.md](../measurements/audit.md) cannot be repeated: seeds 951229 and 950232 now draw other scenarios, and the ledger of the
+  row that seemed 68 ms too young is gone.
+
+## Undone: making an earlier run's sample live
+
+Shore made a backfilled sample of an ended start live if it was fresh with 65 s added to its age. An independent test
+showed two wrong answers: an age that was too low after a source timestamp over 65 s ahead, and an older reading that
+replaced the newest after a step back of the source's clock. Backfill states neither age nor order, so the value stays
+stale (`TestLatestSampleOfAnEarlierRunBecomesLive`).
