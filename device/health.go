@@ -18,6 +18,12 @@ func (d *Device) AddCorrectedSamples(count uint64) {
 	d.update(func(time.Duration) { d.sender.AddCorrectedSamples(count) })
 }
 
+// AddSourceLosses tells operators on shore of count more messages or overflows of the source whose readings cannot be
+// written.
+func (d *Device) AddSourceLosses(count uint64) {
+	d.update(func(time.Duration) { d.sender.AddSourceLosses(count) })
+}
+
 // SetResolutionAdvice tells operators on shore that timestamps take most of the device's bits, and that resolution
 // would save savingPercent of them. A call with zeros clears it.
 func (d *Device) SetResolutionAdvice(resolution time.Duration, savingPercent uint64) {

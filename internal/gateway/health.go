@@ -22,7 +22,7 @@ const (
 	minRowsPendingStep = 100
 	minClockSkewStepS  = 2
 	minSavingStep      = 10
-	// CorrectedSampleCount is sent again once it has changed by a tenth.
+	// CorrectedSampleCount and SourceLossCount are sent again once they have changed by a tenth.
 	correctionStepDivisor = 10
 	// lossSettleTime is how long RowsLost must be constant before its exact value is sent.
 	lossSettleTime = 10 * time.Second
@@ -158,6 +158,8 @@ func (e *healthEntry) findChangedFields(now time.Duration) (fields protocol.Heal
 	}
 	if differsByStep(current.CorrectedSampleCount, reported.CorrectedSampleCount,
 		max(reported.CorrectedSampleCount/correctionStepDivisor, 1)) ||
+		differsByStep(current.SourceLossCount, reported.SourceLossCount,
+			max(reported.SourceLossCount/correctionStepDivisor, 1)) ||
 		current.AdvisedResolutionMs != reported.AdvisedResolutionMs ||
 		differsByStep(current.ResolutionSavingPercent, reported.ResolutionSavingPercent, minSavingStep) {
 		fields |= protocol.FieldSampling

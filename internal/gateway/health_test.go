@@ -105,6 +105,7 @@ func TestEachSamplingValueReachesShore(t *testing.T) {
 	health := f.devices["wtg0000"]
 	for _, value := range []*uint64{
 		&health.CorrectedSampleCount, &health.AdvisedResolutionMs, &health.ResolutionSavingPercent,
+		&health.SourceLossCount,
 	} {
 		*value = 50
 		f.run(2, true, nil)

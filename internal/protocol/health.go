@@ -22,7 +22,12 @@ type Health struct {
 	// A time resolution of AdvisedResolutionMs would save ResolutionSavingPercent of the device's payload. Both
 	// are 0 unless that is most of it.
 	AdvisedResolutionMs, ResolutionSavingPercent uint64
+	// SourceLossCount counts the messages and overflows of the device's source whose readings did not reach the spool.
+	SourceLossCount uint64
 }
+
+// savingBitCount is the width of ResolutionSavingPercent in the number that it shares with SourceLossCount.
+const savingBitCount = 7
 
 // HealthFields is a set of the fields of a Health.
 type HealthFields uint8
@@ -37,7 +42,7 @@ const (
 	FieldRowsLost
 	// FieldConnection has no value. It resets the fields that the change does not have.
 	FieldConnection
-	// FieldSampling holds CorrectedSampleCount, AdvisedResolutionMs and ResolutionSavingPercent.
+	// FieldSampling holds CorrectedSampleCount, AdvisedResolutionMs, ResolutionSavingPercent and SourceLossCount.
 	FieldSampling
 
 	// AllHealthFields holds the fields that have a value.
@@ -66,10 +71,6 @@ func (h *Health) listCounters() [3]*uint64 {
 	return [...]*uint64{&h.SpoolFillPercent, &h.RowsPending, &h.RowsLost}
 }
 
-func (h *Health) listSamplingValues() [3]*uint64 {
-	return [...]*uint64{&h.CorrectedSampleCount, &h.AdvisedResolutionMs, &h.ResolutionSavingPercent}
-}
-
 // AppendFields appends the values of fields. The enclosing format supplies the version.
 func (h *Health) AppendFields(dst []byte, fields HealthFields) []byte {
 	for index, text := range [...]string{h.Version, h.SourceError} {
@@ -86,9 +87,8 @@ func (h *Health) AppendFields(dst []byte, fields HealthFields) []byte {
 		}
 	}
 	if fields&FieldSampling != 0 {
-		for _, value := range h.listSamplingValues() {
-			dst = binary.AppendUvarint(dst, *value)
-		}
+		dst = binary.AppendUvarint(binary.AppendUvarint(dst, h.CorrectedSampleCount), h.AdvisedResolutionMs)
+		dst = binary.AppendUvarint(dst, h.SourceLossCount<<savingBitCount|h.ResolutionSavingPercent%(1<<savingBitCount))
 	}
 	return dst
 }
@@ -109,9 +109,9 @@ func (h *Health) ReadFields(reader *wire.Reader, fields HealthFields) {
 		}
 	}
 	if fields&FieldSampling != 0 {
-		for _, value := range h.listSamplingValues() {
-			*value = reader.ReadUvarint()
-		}
+		h.CorrectedSampleCount, h.AdvisedResolutionMs = reader.ReadUvarint(), reader.ReadUvarint()
+		packed := reader.ReadUvarint()
+		h.SourceLossCount, h.ResolutionSavingPercent = packed>>savingBitCount, packed%(1<<savingBitCount)
 	}
 }
 

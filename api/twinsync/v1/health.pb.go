@@ -116,8 +116,11 @@ type DeviceHealth struct {
 	// device's payload at nominal bounds that it would save, to within 10 points.
 	AdvisedTimeResolution   *durationpb.Duration `protobuf:"bytes,18,opt,name=advised_time_resolution,json=advisedTimeResolution,proto3" json:"advised_time_resolution,omitempty"`
 	ResolutionSavingPercent uint32               `protobuf:"varint,19,opt,name=resolution_saving_percent,json=resolutionSavingPercent,proto3" json:"resolution_saving_percent,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// How often since the device's start its source revealed readings that did not reach the spool, to within a
+	// tenth: a lost or invalid message, a queue overflow, or an expired subscription.
+	SourceLosses  uint64 `protobuf:"varint,20,opt,name=source_losses,json=sourceLosses,proto3" json:"source_losses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeviceHealth) Reset() {
@@ -279,6 +282,13 @@ func (x *DeviceHealth) GetAdvisedTimeResolution() *durationpb.Duration {
 func (x *DeviceHealth) GetResolutionSavingPercent() uint32 {
 	if x != nil {
 		return x.ResolutionSavingPercent
+	}
+	return 0
+}
+
+func (x *DeviceHealth) GetSourceLosses() uint64 {
+	if x != nil {
+		return x.SourceLosses
 	}
 	return 0
 }
@@ -455,7 +465,7 @@ var File_twinsync_v1_health_proto protoreflect.FileDescriptor
 
 const file_twinsync_v1_health_proto_rawDesc = "" +
 	"\n" +
-	"\x18twinsync/v1/health.proto\x12\vtwinsync.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17twinsync/v1/value.proto\"\xc8\x06\n" +
+	"\x18twinsync/v1/health.proto\x12\vtwinsync.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17twinsync/v1/value.proto\"\xed\x06\n" +
 	"\fDeviceHealth\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\tR\x06device\x122\n" +
@@ -478,7 +488,8 @@ const file_twinsync_v1_health_proto_rawDesc = "" +
 	"\trows_lost\x18\x10 \x01(\x04R\browsLost\x12+\n" +
 	"\x11corrected_samples\x18\x11 \x01(\x04R\x10correctedSamples\x12Q\n" +
 	"\x17advised_time_resolution\x18\x12 \x01(\v2\x19.google.protobuf.DurationR\x15advisedTimeResolution\x12:\n" +
-	"\x19resolution_saving_percent\x18\x13 \x01(\rR\x17resolutionSavingPercent\"[\n" +
+	"\x19resolution_saving_percent\x18\x13 \x01(\rR\x17resolutionSavingPercent\x12#\n" +
+	"\rsource_losses\x18\x14 \x01(\x04R\fsourceLosses\"[\n" +
 	"\rGatewayHealth\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\tR\agateway\x12\x1c\n" +

@@ -34,6 +34,9 @@ func (s *Sender) SetSourceError(text string) { s.health.SourceError = protocol.L
 // AddCorrectedSamples counts samples of a held value that the source has contradicted afterwards.
 func (s *Sender) AddCorrectedSamples(count uint64) { s.health.CorrectedSampleCount += count }
 
+// AddSourceLosses counts messages and overflows of the source whose readings did not reach the spool.
+func (s *Sender) AddSourceLosses(count uint64) { s.health.SourceLossCount += count }
+
 // SetResolutionAdvice tells shore that a time resolution would save savingPercent of the payload. Zeros clear it.
 func (s *Sender) SetResolutionAdvice(resolution time.Duration, savingPercent uint64) {
 	s.health.AdvisedResolutionMs, s.health.ResolutionSavingPercent = uint64(resolution.Milliseconds()), savingPercent

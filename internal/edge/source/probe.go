@@ -214,6 +214,8 @@ func (discardSink) HasEarlierSample(int, int64, time.Duration, schema.Quality, s
 
 func (discardSink) SetSourceError(error) {}
 
+func (discardSink) AddSourceLosses(uint64) {}
+
 func (discardSink) SetTimesEstimated(bool) {}
 
 func (discardSink) SetResolutionAdvice(time.Duration, uint64) {}

@@ -41,6 +41,8 @@ type Sink interface {
 	HasEarlierSample(channel int, timeMs int64, tolerance time.Duration, q schema.Quality, v schema.Value) bool
 	// SetSourceError receives why a session has ended, and nil with the first row of a later one.
 	SetSourceError(err error)
+	// AddSourceLosses is that of device.Device.
+	AddSourceLosses(count uint64)
 	// SetResolutionAdvice receives what a time resolution would save, or zeros unless that is most of the payload.
 	SetResolutionAdvice(resolution time.Duration, savingPercent uint64)
 	// SetChannels precedes the first row for which the peer has changed a channel's type or interval.

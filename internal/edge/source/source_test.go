@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -43,6 +44,7 @@ type Recorder struct {
 	samples           map[string][]sample
 	advisedResolution time.Duration
 	log               strings.Builder
+	lossCount         atomic.Uint64
 }
 
 func (r *Recorder) Now() time.Time {
@@ -61,6 +63,8 @@ func (r *Recorder) HasEarlierSample(int, int64, time.Duration, schema.Quality, s
 }
 
 func (r *Recorder) SetSourceError(error) {}
+
+func (r *Recorder) AddSourceLosses(count uint64) { r.lossCount.Add(count) }
 
 func (r *Recorder) SetResolutionAdvice(resolution time.Duration, _ uint64) {
 	r.advisedResolution = resolution

@@ -88,6 +88,7 @@ func convertHealth(
 		RowsPending:      health.RowsPending,
 		RowsLost:         health.RowsLost,
 		CorrectedSamples: health.CorrectedSampleCount,
+		SourceLosses:     health.SourceLossCount,
 	}
 	if resolutionMs := min(health.AdvisedResolutionMs, math.MaxInt32); resolutionMs > 0 {
 		message.AdvisedTimeResolution = durationpb.New(time.Duration(resolutionMs) * time.Millisecond)
@@ -121,6 +122,9 @@ func listProblems(health *apiv1.DeviceHealth, refusal string) (problems []string
 	}
 	if health.SourceError != "" {
 		problems = append(problems, "source error: "+health.SourceError)
+	}
+	if health.SourceLosses > 0 {
+		problems = append(problems, fmt.Sprintf("%d losses at the source", health.SourceLosses))
 	}
 	if count, names := int(health.ChannelsWithoutDataCount), health.ChannelsWithoutData; count > len(names) {
 		problems = append(problems, fmt.Sprintf("no data on %d channels", count))

@@ -35,6 +35,8 @@ func (e emitter) emitDevice(device *apiv1.DeviceHealth) {
 		float64(device.SpoolFillPercent)/100)
 	e.emitGauge("device_pending_rows", "Rows that wait for backfill.", float64(device.RowsPending))
 	e.emitGauge("device_lost_rows", "Unsaved rows that the spool has lost.", float64(device.RowsLost))
+	e.emitGauge("device_source_losses", "Lost or invalid messages, and queue overflows, of the device's source.",
+		float64(device.SourceLosses))
 	e.emitGauge("device_corrected_samples", "Samples of a held value that the source contradicted afterwards.",
 		float64(device.CorrectedSamples))
 	e.emitGauge("device_resolution_saving_ratio",
