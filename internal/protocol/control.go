@@ -25,6 +25,7 @@ const (
 	kindKeepalive
 	kindRefusedRows
 	kindSpoolEnd
+	kindExtents
 )
 
 // MaxEarlierBootCount limits Register.EarlierBoots.
@@ -75,6 +76,11 @@ type Register struct {
 	// CleanFromCount is the BootCount of the last start, up to this one, that found the spool new or not closed. Rows
 	// of unknown number can be missing before it. It is 0 if an earlier release made that start; see Restart.
 	CleanFromCount uint64
+	// Runs ascends, and ends with the present run, whose Number is BootCount. It starts with the newest run that this
+	// epoch has accepted, or with the run of the first row in Extents if that is older.
+	Runs []Run
+	// Extents has no Rows if this epoch has already accepted the present run.
+	Extents Extents
 }
 
 // StartTimes shows whether a clock has stepped back between a start and the earlier ones. Pending rows then lie among
@@ -100,7 +106,8 @@ func (m *Register) Append(dst []byte) []byte {
 	dst = wire.AppendUint64(append(dst, Version, kindRegister, m.CodecVersion), m.InstallationID)
 	dst = append(binary.AppendUvarint(dst, m.BootCount), m.SchemaHash[:]...)
 	dst = binary.LittleEndian.AppendUint32(wire.AppendUint64(dst, uint64(m.Epoch)), m.BootNonce)
-	return binary.AppendUvarint(m.StartTimes.Append(AppendBoots(dst, m.EarlierBoots)), m.CleanFromCount)
+	dst = binary.AppendUvarint(m.StartTimes.Append(AppendBoots(dst, m.EarlierBoots)), m.CleanFromCount)
+	return m.Extents.AppendFields(AppendRuns(dst, m.Runs, m.SchemaHash))
 }
 
 // SchemaUpload carries a schema that the twin asked for, or that a backfill segment will name.
@@ -180,7 +187,12 @@ func ParseControl(payload []byte) (Control, error) {
 		if version > versionWithoutCleanCount {
 			register.CleanFromCount = reader.ReadUvarint()
 		}
+		if version > versionWithoutRuns {
+			register.Runs, register.Extents = ReadRuns(reader, register.SchemaHash), ReadExtents(reader)
+		}
 		message = register
+	case kindExtents:
+		message = new(ReadExtents(reader))
 	case kindSchemaUpload:
 		parsed, err := schema.Parse(reader.ReadRest())
 		if err != nil {

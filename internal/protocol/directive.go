@@ -23,6 +23,8 @@ const (
 	Refused
 	// OtherEpoch means that Register.Epoch is not the twin's. Only a new incarnation can go on.
 	OtherEpoch
+	// RunSuperseded means that another run has registered since the sender's. It has to begin a new one.
+	RunSuperseded
 )
 
 // ChannelControl holds what clients requested for one channel.
@@ -69,6 +71,9 @@ type Directive struct {
 	Revision uint64
 	Status   RegistrationStatus
 	Reason   string
+	// RegisterSequence is the sequence number of the incarnation's newest Register that the twin has handled. Controls
+	// and ModelHash refer to the channel list of that.
+	RegisterSequence uint64
 	// Epoch is the twin's. Revision has no meaning in another.
 	Epoch Epoch
 	// Checkpoint is what the twin holds of the device's spool. It is set with OtherEpoch, and from a
@@ -90,6 +95,7 @@ type Directive struct {
 // Append appends the versioned encoding that ParseDirective reads.
 func (d *Directive) Append(dst []byte) []byte {
 	dst = binary.AppendUvarint(append(dst, Version), d.Revision)
+	dst = binary.AppendUvarint(dst, d.RegisterSequence)
 	dst = wire.AppendString(append(dst, byte(d.Status)), d.Reason)
 	dst = binary.AppendUvarint(wire.AppendUint64(dst, uint64(d.Epoch)), d.ModelHash)
 	dst = d.ReceivedEnd.Append(binary.AppendVarint(dst, d.RetentionMs))
@@ -134,13 +140,14 @@ func ParseDirective(payload []byte) (Directive, error) {
 	reader := wire.NewReader(payload)
 	reader.ExpectVersion("twin protocol", Version)
 	directive := Directive{
-		Revision:    reader.ReadUvarint(),
-		Status:      RegistrationStatus(reader.ReadUvarintMax(uint64(OtherEpoch))),
-		Reason:      reader.ReadString(),
-		Epoch:       Epoch(reader.ReadUint64()),
-		ModelHash:   reader.ReadUvarint(),
-		RetentionMs: reader.ReadVarint(),
-		ReceivedEnd: ReadReceivedEnd(reader),
+		Revision:         reader.ReadUvarint(),
+		RegisterSequence: reader.ReadUvarint(),
+		Status:           RegistrationStatus(reader.ReadUvarintMax(uint64(RunSuperseded))),
+		Reason:           reader.ReadString(),
+		Epoch:            Epoch(reader.ReadUint64()),
+		ModelHash:        reader.ReadUvarint(),
+		RetentionMs:      reader.ReadVarint(),
+		ReceivedEnd:      ReadReceivedEnd(reader),
 	}
 	directive.IsTrainingSource = reader.ReadBool()
 	if reader.ReadBool() {

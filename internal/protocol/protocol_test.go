@@ -73,7 +73,7 @@ func TestMessagesSurviveEncoding(t *testing.T) {
 func TestOtherVersionIsRefused(t *testing.T) {
 	payload := listTestControls(t)[0].Append(nil)
 	payload[0]++
-	if _, err := ParseControl(payload); err == nil || !strings.Contains(err.Error(), "version 5 is not supported") {
+	if _, err := ParseControl(payload); err == nil || !strings.Contains(err.Error(), "version 6 is not supported") {
 		t.Errorf("err = %v", err)
 	}
 }

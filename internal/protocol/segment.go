@@ -13,10 +13,10 @@ import (
 )
 
 // Version is the version of the formats in this package.
-const Version = 4
+const Version = 5
 
 // The log of an upgraded twin can hold Control messages of these versions.
-const versionWithoutEpoch, versionWithoutPositions, versionWithoutCleanCount = 1, 2, 3
+const versionWithoutEpoch, versionWithoutPositions, versionWithoutCleanCount, versionWithoutRuns = 1, 2, 3, 4
 
 // MaxPayloadSize limits the payload of one Message.
 const MaxPayloadSize = 1 << 20
@@ -69,8 +69,7 @@ type SegmentHeader struct {
 	TimestampScope uint32
 	// Era is that of the cluster time to which a live segment's ClockErrorMs refers.
 	Era clock.Era
-	// BootCount is that of the start that wrote a backfill segment's rows. A live segment has that of its
-	// incarnation, and states 0.
+	// BootCount is the Run.Number of its rows. A live segment of an earlier release states 0.
 	BootCount uint64
 	// BootNonce and CleanFromCount are those of the Register of that start. A live segment states neither.
 	// BootNonce is 0 if damage has destroyed it.
