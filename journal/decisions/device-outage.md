@@ -33,7 +33,12 @@ against 77-78%.
 The first version kept segments for 30 s, on the guess that learned predictors always pay. They do not:
 after 25 s of a storm they are out of date, and keeping costs both bytes and time. Keeping saves 2-3% of
 a 78 s run's bytes around a 3 s outage, for 0.2-0.3 s more staleness, and breaks even near 10 s. So
-`keepTime` is 10 s. The largest lag is a misleading measure here: the old frames lower it by 0.1-0.3 s
+`outageFrameTimeout` is 10 s. The largest lag is a misleading measure here: the old frames lower it by 0.1-0.3 s
 without making anything fresh.
 
 Abandoning at once is commit 227b50e; d758a26 removed it.
+
+The timeout first counted from the start of the outage. That was the wrong clock: in seed 9700038 of
+`TestRandomFaultsUnderDecimation` a fade left a lane with 595 unsaved frames, 13 s old, when an outage of 8 s began. It
+kept them, and its newest sample waited behind them for 11 s after the link's return. The timeout now counts from the
+oldest unsaved frame, which in a plain outage is one to two seconds earlier.

@@ -6,10 +6,10 @@ import (
 	"twinsync.example/twinsync/internal/base/clock"
 )
 
-// timeDispute records that the device's own measurements refute cluster time, as they can after all twins have
+// clockMismatch records that the device's own measurements refute cluster time, as they can after all twins have
 // started with wrong clocks. Write follows it, so that values stay live, and its timestamps are estimates
 // (journal/decisions/device-clock.md).
-type timeDispute struct {
+type clockMismatch struct {
 	// errorMs is the sum of the timeline's steps since the time that the device takes for right.
 	errorMs int64
 	// hasSeenNewEra means that the timeline's first era has ended.
@@ -27,7 +27,7 @@ func exceedsMaxSkew(differenceMs int64) bool {
 }
 
 // marksRows reports whether the rows that are written now have estimated times.
-func (d *timeDispute) marksRows() bool {
+func (d *clockMismatch) marksRows() bool {
 	return d.isStatedByCaller || d.usesTimeline && exceedsMaxSkew(d.errorMs)
 }
 

@@ -243,8 +243,7 @@ func (l *lane) describeRows(rows *prefix) schema.FrameRows {
 
 // updateLane brings a lane in line with the link's state and its allocation.
 func (s *Sender) updateLane(now time.Duration, l *lane) {
-	isOutdated := !s.isReady && now-s.readyUntil >= keepTime && l.live != nil && len(l.live.unsaved) > 0
-	if isOutdated || l.live.isOverLimit(now) {
+	if !s.isReady && l.live.hasUnsavedFrameOlderThan(now, outageFrameTimeout) || l.live.isOverLimit(now) {
 		s.abandonLive(l)
 	}
 	if !s.isReady {
@@ -263,12 +262,12 @@ func (s *Sender) updateLane(now time.Duration, l *lane) {
 		return
 	}
 	// Shore must learn of a resumption or the end of decimation although the lane has no new row.
-	hasNews := l.buffer.getRowCount() > 0 ||
+	hasUnsentUpdate := l.buffer.getRowCount() > 0 ||
 		!l.allocation.Shed && (l.sent.Shed || l.sent.Decimated && !l.allocation.Decimated)
 	switch {
-	case l.buffer.isFull() || l.needsAnnouncement() || hasNews && !l.allocation.WaitsForRequest:
+	case l.buffer.isFull() || l.needsAnnouncement() || hasUnsentUpdate && !l.allocation.WaitsForRequest:
 		s.flush(now, l, wholeBuffer)
-	case hasNews && l.requestedSpan > 0:
+	case hasUnsentUpdate && l.requestedSpan > 0:
 		s.flush(now, l, l.requestedSpan)
 	}
 }

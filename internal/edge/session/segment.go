@@ -51,10 +51,13 @@ type segment struct {
 
 func (g *segment) getSavedCount() uint64 { return g.nextSequence - uint64(len(g.unsaved)) }
 
+func (g *segment) hasUnsavedFrameOlderThan(now, age time.Duration) bool {
+	return g != nil && len(g.unsaved) > 0 && now-g.unsaved[0].sentAt >= age
+}
+
 func (g *segment) isOverLimit(now time.Duration) bool {
-	return g != nil && len(g.unsaved) > 0 &&
-		(now-g.unsaved[0].sentAt >= maxUnsavedAge || g.unsavedBytes > maxUnsavedBytes ||
-			len(g.unsaved) > maxUnsavedFrameCount)
+	return g.hasUnsavedFrameOlderThan(now, maxUnsavedAge) ||
+		g != nil && (g.unsavedBytes > maxUnsavedBytes || len(g.unsaved) > maxUnsavedFrameCount)
 }
 
 // releaseFrames forgets the frames below nextSequence and passes each to release.

@@ -22,15 +22,15 @@ import (
 )
 
 const (
-	// silenceLimit is the silence after which no more frames are encoded for a gateway.
-	silenceLimit = 2 * time.Second
+	// readinessTimeout is the silence after which no more frames are encoded for a gateway.
+	readinessTimeout = 2 * time.Second
 	// holdTime is how long rows stay buffered while they cannot be sent, so that a change of
 	// gateway leaves no gap in the live data. After it they are left to backfill.
 	holdTime = time.Second
-	// keepTime is the outage through which a live segment keeps its unsaved frames, and so the
-	// predictors that both ends have learned. After a longer one a keyframe is cheaper and sooner
+	// outageFrameTimeout is the age up to which a live segment keeps its unsaved frames in an outage, and so the
+	// predictors that both ends have learned. Older frames delay the newest samples by more than a keyframe does
 	// (journal/decisions/device-outage.md).
-	keepTime = 10 * time.Second
+	outageFrameTimeout = 10 * time.Second
 )
 
 // Never is the deadline of a Sender that has nothing to do until its next input.
@@ -64,7 +64,7 @@ type Sender struct {
 	firstIndex        uint64
 	timeline          timeline
 	steps             stepHistory
-	dispute           timeDispute
+	dispute           clockMismatch
 	control           control
 	lanes             [schema.PriorityCount]lane
 	lastSegmentNumber uint32
@@ -309,9 +309,9 @@ func (s *Sender) closeAllSegments() {
 
 func (s *Sender) updateReadiness(now time.Duration) {
 	if s.isReady {
-		s.readyUntil = min(now, s.heartbeatAt+silenceLimit)
+		s.readyUntil = min(now, s.heartbeatAt+readinessTimeout)
 	}
-	s.isReady = s.isLinkUp && now-s.heartbeatAt < silenceLimit && s.timeline.mapped && s.control.isAccepted()
+	s.isReady = s.isLinkUp && now-s.heartbeatAt < readinessTimeout && s.timeline.isCurrent() && s.control.isAccepted()
 }
 
 func (s *Sender) updateLanes(now time.Duration) {

@@ -48,7 +48,7 @@ func (s *Sender) GetStatus(now time.Duration) Status {
 	status := Status{
 		Counters:    s.counters,
 		Usage:       s.spool.GetUsage(),
-		Connected:   s.hasHeartbeat && now-s.heartbeatAt < silenceLimit,
+		Connected:   s.hasHeartbeat && now-s.heartbeatAt < readinessTimeout,
 		Accepted:    s.control.isAccepted() && s.timeline.mapped,
 		Refusal:     s.refusal,
 		RowsWritten: s.spool.EndIndex() - s.firstIndex,

@@ -71,6 +71,9 @@ func newTimeline(now time.Duration, wallMs int64) timeline {
 
 func getMagnitude(value int64) int64 { return max(value, -value) }
 
+// isCurrent reports whether the mapping is of the era that the last heartbeat has named.
+func (t *timeline) isCurrent() bool { return t.mapped && t.heard.era == t.era }
+
 func (t *timeline) getTimeMs(at time.Duration) int64 { return at.Milliseconds() + t.offsetMs }
 
 // getLowerMs returns a cluster time from which the age of an event at monotonic time at is never

@@ -23,7 +23,8 @@ var (
 func TestRandomFaults(t *testing.T) {
 	// In 310140 a channel's last sample arrives by backfill, and later rows are lost. In 9400376 two losses share
 	// indexes. In 9400650 a power loss takes less than an interval. In 7000313 a loss report starts among saved rows.
-	seeds := []uint64{310140, 9400212, 9400376, 9400650, 7000313}
+	// In 9700853 the link returns with a heartbeat of a new era, shortly before a recovery.
+	seeds := []uint64{310140, 9400212, 9400376, 9400650, 7000313, 9700853}
 	if *seedCount == 1 {
 		seeds = nil
 	}
@@ -53,7 +54,8 @@ func TestRandomFaultsUnderDecimation(t *testing.T) {
 		}
 	})
 	// In 5020761 a restarted device's first live frame of a new epoch follows samples of a replaced segment.
-	seeds := []uint64{5020761, 9400220}
+	// In 9700038 an outage follows a fade that has left old frames unsaved.
+	seeds := []uint64{5020761, 9400220, 9700038}
 	for offset := range fadeSeedCount {
 		seeds = append(seeds, *firstSeed+offset)
 	}
