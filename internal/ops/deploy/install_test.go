@@ -1,11 +1,14 @@
 package deploy
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"golang.org/x/sync/errgroup"
 
 	"twinsync.example/twinsync/internal/ops/pki"
 	"twinsync.example/twinsync/internal/testutil/expect"
@@ -77,6 +80,23 @@ func TestInstallWithoutSystemdReloadsTheRunningNode(t *testing.T) {
 	}
 	expect.NoError(t, node.Wait())
 	expect.Equal(t, "reloaded configuration", reloaded.String(), "gateways: [new]\n")
+}
+
+func TestConcurrentInstallsStartEveryNode(t *testing.T) {
+	root, _ := prepareInstaller(t)
+	var installs errgroup.Group
+	for index := range 20 {
+		directory := filepath.Join(root, fmt.Sprint("gateway-", index))
+		expect.NoError(t, os.Mkdir(directory, 0o700),
+			os.WriteFile(filepath.Join(directory, configName), []byte("replicas: []\n"), 0o600))
+		installs.Go(func() error {
+			if output, err := exec.Command("sh", root+"/release/install", directory).CombinedOutput(); err != nil {
+				return fmt.Errorf("install %s: %w: %s", directory, err, output)
+			}
+			return nil
+		})
+	}
+	expect.NoError(t, installs.Wait())
 }
 
 func TestInstallChecksADirectoryWithoutACredentialByItsIdentity(t *testing.T) {
