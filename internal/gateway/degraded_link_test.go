@@ -9,6 +9,7 @@ import (
 	"twinsync.example/twinsync/internal/link"
 	"twinsync.example/twinsync/internal/protocol/lan"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
 func TestP2SecondLossDoesNotMakeHighStaleOnAFullLink(t *testing.T) {
@@ -54,9 +55,7 @@ func TestP2LossAfterACollapseOfTheRateKeepsHighFresh(t *testing.T) {
 	s.resetMeasurements()
 	s.run(5 * time.Second)
 	s.expectLag(schema.High, 1, 2*time.Second)
-	if lag > 2*time.Second {
-		t.Skipf("expected failure: High lagged by %v, expected at most 2s", lag)
-	}
+	expect.Failure(t, lag > 2*time.Second, "High lagged by %v, expected at most 2s", lag)
 }
 
 // A full queue drops large packets and admits small ones, as a path with a smaller MTU does.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
 // One decimated frame of the large lane occupies the link for about half of its lag limit.
@@ -24,7 +25,5 @@ func TestLargeDecimatedLaneDoesNotDecimateHighRepeatedly(t *testing.T) {
 	s.devices[0].lanes[schema.Normal].addedSize = 0
 	s.run(30 * time.Second)
 	s.expectNominal()
-	if startCount > 1 {
-		t.Skipf("expected failure: High was decimated %d times in a minute of constant demand", startCount)
-	}
+	expect.Failure(t, startCount > 1, "High was decimated %d times in a minute of constant demand", startCount)
 }

@@ -6,6 +6,7 @@ import (
 
 	"twinsync.example/twinsync/internal/lab/linkemu"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
 // runSurgeWithLowLimit returns a site 80 s after a surge to ten times its link's rate.
@@ -30,7 +31,6 @@ func TestBacklogOfThePriorityWithTheShorterLagLimitIsWidened(t *testing.T) {
 
 func TestBacklogOfThePriorityWithTheShorterLagLimitIsDecimatedInTime(t *testing.T) {
 	t.Parallel()
-	if lag := runSurgeWithLowLimit(t, time.Minute, 30*time.Second).getLag(schema.Normal, 1); lag > 10*time.Second {
-		t.Skipf("expected failure: Normal lags by %v, expected at most 10s", lag)
-	}
+	lag := runSurgeWithLowLimit(t, time.Minute, 30*time.Second).getLag(schema.Normal, 1)
+	expect.Failure(t, lag > 10*time.Second, "Normal lags by %v, expected at most 10s", lag)
 }

@@ -171,6 +171,7 @@ func TestObjectArrivesThroughLossAndReplicaFailures(t *testing.T) {
 
 // At half of the link's rate the object takes 36 s.
 func TestJitterDoesNotThrottleAnObject(t *testing.T) {
+	var slowSeeds []uint64
 	for seed := range uint64(4) {
 		f := newFixture(t, linkemu.Conditions{RateKbps: 187, DelayMs: 100, JitterMs: 300, LossPercent: 5}, seed)
 		expected := f.drawBytes(400_000)
@@ -179,10 +180,12 @@ func TestJitterDoesNotThrottleAnObject(t *testing.T) {
 		expect.Must(f.sender.FetchObject("model", func(data []byte) { object = data }))
 		f.run(3 * time.Minute)
 		if object == nil {
-			t.Skipf("expected failure: with seed %d the object has not arrived after 3 minutes", seed)
+			slowSeeds = append(slowSeeds, seed)
+			continue
 		}
 		expect.Equal(t, "object is intact", bytes.Equal(object, expected), true)
 	}
+	expect.Failure(t, len(slowSeeds) > 0, "with the seeds %v the object has not arrived after 3 minutes", slowSeeds)
 }
 
 func TestStallIsReportedWithoutTheLog(t *testing.T) {

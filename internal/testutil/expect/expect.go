@@ -21,6 +21,16 @@ func NoError(t testing.TB, errs ...error) {
 	}
 }
 
+// Failure ends the test of a known issue, in which the bug occurred if isReproduced. It skips the test with the
+// formatted symptom in that case, and fails it otherwise, so that a fixed bug cannot stay listed.
+func Failure(t testing.TB, isReproduced bool, format string, arguments ...any) {
+	t.Helper()
+	if !isReproduced {
+		t.Fatal("the expected failure is gone; assert the right result, and remove the known issue from README.md")
+	}
+	t.Skipf("expected failure: "+format, arguments...)
+}
+
 // Must returns value, and panics if err is not nil.
 func Must[T any](value T, err error) T {
 	if err != nil {
