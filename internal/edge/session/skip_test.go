@@ -71,10 +71,10 @@ func TestFrameStatesTheSkipBeforeIt(t *testing.T) {
 		inject   func(h *harness)
 		expected []schema.Skip
 	}{
-		"outage within holdTime": {func(h *harness) { h.cutLink(500 * time.Millisecond) }, nil},
-		"short outage":           {func(h *harness) { h.cutLink(1200 * time.Millisecond) }, interruption},
+		"outage within holdTime":           {func(h *harness) { h.cutLink(500 * time.Millisecond) }, nil},
+		"short outage":                     {func(h *harness) { h.cutLink(1200 * time.Millisecond) }, interruption},
 		"outage beyond outageFrameTimeout": {func(h *harness) { h.cutLink(12 * time.Second) }, interruption},
-		"change of gateway":      {(*harness).connect, nil},
+		"change of gateway":                {(*harness).connect, nil},
 		"shedding": {func(h *harness) {
 			h.allocateFor(lan.Allocation{Step: lan.Step{Shed: true}}, 3*time.Second)
 		}, []schema.Skip{schema.SkipShedding}},
