@@ -50,6 +50,8 @@ type Sample struct {
 	Quality Quality
 	Number  Number
 	Bound   float64
+	// IsHeld is Value.IsHeld.
+	IsHeld bool
 }
 
 // Len returns the number of samples.
@@ -65,24 +67,30 @@ func (r *Row) FollowsInterruption() bool { return r.row.FollowsInterruption }
 // At returns the sample at index, which is below Len.
 func (r *Row) At(index int) Sample {
 	if r.row.Dense != nil {
-		return Sample{r.lane.Indexes[index], Good, r.row.Dense.At(index), r.lane.Channels[index].BoundAt(r.row.Level)}
+		return Sample{
+			r.lane.Indexes[index], Good, r.row.Dense.At(index), r.lane.Channels[index].BoundAt(r.row.Level), false,
+		}
 	}
 	sample := &r.row.Samples[index]
-	return Sample{r.lane.Indexes[sample.Column], sample.Quality, sample.Value, sample.Bound}
+	quality := sample.Quality
+	return Sample{r.lane.Indexes[sample.Column], quality.GetReported(), sample.Value, sample.Bound, quality.IsHeld()}
 }
 
 // GetValue returns the sample at index with its name, age and staleness. It allocates; At does not.
 func (r *Row) GetValue(index int) Value {
 	sample := r.At(index)
-	value := r.Device.newValue(sample.Channel, heldSample{
+	if r.row.Dense == nil {
+		sample.Quality = r.row.Samples[index].Quality
+	}
+	value := r.Device.newValue(sample.Channel, newestSample{
 		sample.Number, sample.Bound, r.AsOfMs, r.row.OriginMs, sample.Quality,
 	}, clock.GetElapsed())
 	value.Decimated = r.row.Decimated
 	return value
 }
 
-// heldSample is the newest sample of one stream.
-type heldSample struct {
+// newestSample is the newest sample of one stream.
+type newestSample struct {
 	number           Number
 	bound            float64
 	asOfMs, originMs int64
@@ -95,7 +103,7 @@ type laneState struct {
 	// dense, if not empty, holds all samples, described by header. Otherwise samples does.
 	dense   packed.Dense
 	header  packed.Header
-	samples []heldSample
+	samples []newestSample
 	// newestMs is the highest as-of time in the lane.
 	newestMs            int64
 	isShed, isDecimated bool
@@ -141,9 +149,9 @@ func (d *Device) inheritSamples() {
 		sample := previous.getSample(old)
 		if sample.quality != Absent && !channel.CanHoldValueOf(&previous.Channels[old]) {
 			// As in the twin, the number no longer applies, but the as-of time must not move backward.
-			sample = heldSample{asOfMs: sample.asOfMs, quality: NoData}
+			sample = newestSample{asOfMs: sample.asOfMs, quality: NoData}
 		}
-		d.lanes[channel.Priority].holdSample(d.layout.LaneIndexes[index], sample)
+		d.lanes[channel.Priority].storeSample(d.layout.LaneIndexes[index], sample)
 	}
 }
 
@@ -164,11 +172,11 @@ func (d *Device) expireValue(name string) {
 	if index, found := d.layout.FindChannel(name); found {
 		sample := d.getSample(index)
 		sample.originMs = clock.UnknownOriginMs
-		d.lanes[d.Channels[index].Priority].holdSample(d.layout.LaneIndexes[index], sample)
+		d.lanes[d.Channels[index].Priority].storeSample(d.layout.LaneIndexes[index], sample)
 	}
 }
 
-func (d *Device) getSample(channel int) heldSample {
+func (d *Device) getSample(channel int) newestSample {
 	return d.lanes[d.Channels[channel].Priority].getSample(d.layout.LaneIndexes[channel])
 }
 
@@ -176,7 +184,7 @@ func (d *Device) getValue(index int, now time.Duration) Value {
 	return d.newValue(index, d.getSample(index), now)
 }
 
-func (d *Device) newValue(index int, sample heldSample, now time.Duration) Value {
+func (d *Device) newValue(index int, sample newestSample, now time.Duration) Value {
 	channel := &d.Channels[index]
 	value := Value{
 		Stream:         pattern.JoinStream(d.Site, d.Name, channel.Name),
@@ -186,7 +194,8 @@ func (d *Device) newValue(index int, sample heldSample, now time.Duration) Value
 		NominalBound:   channel.Bound,
 		TimeResolution: channel.TimeResolution,
 		Kind:           channel.Kind,
-		Quality:        sample.quality,
+		Quality:        sample.quality.GetReported(),
+		IsHeld:         sample.quality.IsHeld(),
 		Priority:       channel.Priority,
 		Shed:           d.lanes[channel.Priority].isShed,
 		Decimated:      d.lanes[channel.Priority].isDecimated,
@@ -200,25 +209,28 @@ func (d *Device) newValue(index int, sample heldSample, now time.Duration) Value
 	} else {
 		value.AsOf = time.UnixMilli(sample.asOfMs).UTC()
 	}
+	if sample.quality == schema.DisputeMark {
+		value.Number, value.DisputedSince = 0, time.UnixMilli(sample.number.GetDisputeStartMs(sample.asOfMs)).UTC()
+	}
 	return value
 }
 
-func (l *laneState) getSample(column int) heldSample {
+func (l *laneState) getSample(column int) newestSample {
 	switch {
 	case len(l.dense) > 0:
-		return heldSample{
+		return newestSample{
 			l.dense.At(column), l.channels[column].BoundAt(l.header.Level), l.header.AsOfMs, l.header.OriginMs, Good,
 		}
 	case l.samples == nil:
-		return heldSample{}
+		return newestSample{}
 	}
 	return l.samples[column]
 }
 
-// holdSample replaces a column's sample and reports true, unless that would move its as-of time backward.
-func (l *laneState) holdSample(column int, sample heldSample) bool {
+// storeSample replaces a column's sample and reports true, unless that would move its as-of time backward.
+func (l *laneState) storeSample(column int, sample newestSample) bool {
 	if l.samples == nil {
-		l.samples = make([]heldSample, len(l.channels))
+		l.samples = make([]newestSample, len(l.channels))
 	}
 	for index := range l.dense.Len() {
 		l.samples[index] = l.getSample(index)
@@ -252,7 +264,7 @@ func (l *laneState) applyRow(row *packed.Row) error {
 	}
 	row.Dense = nil
 	row.Samples = slices.DeleteFunc(row.Samples, func(sample packed.Sample) bool {
-		return !l.holdSample(sample.Column, heldSample{
+		return !l.storeSample(sample.Column, newestSample{
 			sample.Value, sample.Bound, row.AsOfMs, row.OriginMs, sample.Quality,
 		})
 	})

@@ -32,6 +32,16 @@ type HistorySample struct {
 	// IsTimeEstimated means that the device restarted before it had compared the clock of TimeMs
 	// with cluster time.
 	IsTimeEstimated bool
+	// IsHeld is Value.IsHeld. A held sample keeps its Number when its Quality becomes Disputed.
+	IsHeld bool
+}
+
+// GetDisputeStartMs returns the start of the disputed range that ends at s, if there is one.
+func (s *HistorySample) GetDisputeStartMs() (startMs int64, endsDispute bool) {
+	if s.Quality != Disputed || s.IsHeld {
+		return 0, false
+	}
+	return s.Number.GetDisputeStartMs(s.TimeMs), true
 }
 
 // Series is the next part of one stream's history. Samples and Gaps each ascend in time and
@@ -176,13 +186,14 @@ func (r *historyReader) decodeChunk(chunk *apiv1.Chunk) error {
 		start := time.Time{}.UnixMilli()
 		end = deliveredRange{lastSampleMs: start, gapsEndMs: start}
 	}
-	timeMs, estimated := int64(0), chunk.GetTimesEstimated()
+	timeMs, estimated, held := int64(0), chunk.GetTimesEstimated(), chunk.GetHeld()
 	for index, delta := range deltas {
 		timeMs += delta
 		if end.addSample(timeMs) {
 			series.Samples = append(series.Samples, HistorySample{
 				TimeMs: timeMs, Number: Number(values[index]), Bound: bounds[min(index, len(bounds)-1)],
 				Quality: Quality(qualities[index]), IsTimeEstimated: index < len(estimated) && estimated[index],
+				IsHeld: index < len(held) && held[index],
 			})
 		}
 	}

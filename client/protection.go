@@ -62,6 +62,7 @@ func convertValue(message *apiv1.Value, measuredAt time.Duration) Value {
 		Priority:       Priority(message.GetPriority() - 1),
 		Shed:           message.GetShed(),
 		Decimated:      message.GetDecimated(),
+		IsHeld:         message.GetHeld(),
 		isStale:        message.GetStale(),
 		age:            message.GetAge().AsDuration(),
 		measuredAt:     measuredAt,
@@ -69,6 +70,9 @@ func convertValue(message *apiv1.Value, measuredAt time.Duration) Value {
 	}
 	if message.GetAsOf() != nil {
 		value.AsOf, value.Quality = message.GetAsOf().AsTime(), Quality(message.GetQuality())
+	}
+	if since := message.GetDisputedSince(); since != nil {
+		value.DisputedSince = since.AsTime()
 	}
 	// The message does not tell Int from Uint where both represent the number.
 	if text := message.GetIntValue(); text == "" {

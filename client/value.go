@@ -43,6 +43,8 @@ const (
 	Good        = schema.Good
 	SensorFault = schema.SensorFault
 	NoData      = schema.NoData
+	// Disputed means that a change has arrived late, so that held values since its timestamp can be wrong.
+	Disputed = schema.Disputed
 )
 
 // Value is a stream's sample. If Quality is Good, the reading at AsOf lies within Bound of Number.
@@ -63,6 +65,10 @@ type Value struct {
 	// It still sends the newest one, and each that changes the quality, crosses a guard threshold or
 	// changes an exact channel that is no counter.
 	Decimated bool
+	// IsHeld means that the source measured Number earlier, and that its server still reported it at AsOf.
+	IsHeld bool
+	// DisputedSince is set if Quality is Disputed. The held values from then up to AsOf are disputed.
+	DisputedSince time.Time
 
 	// isStale holds the causes of staleness other than age.
 	isStale bool
@@ -115,6 +121,7 @@ func (v *Value) GetProto() *apiv1.Value {
 		StaleAfter:   durationpb.New(v.staleAfter),
 		Shed:         v.Shed,
 		Decimated:    v.Decimated,
+		Held:         v.IsHeld,
 	}
 	if v.TimeResolution != 0 {
 		message.TimeResolution = durationpb.New(v.TimeResolution)
@@ -125,6 +132,8 @@ func (v *Value) GetProto() *apiv1.Value {
 		message.Quality = apiv1.Quality(v.Quality)
 	}
 	switch {
+	case v.Quality == Disputed:
+		message.DisputedSince = timestamppb.New(v.DisputedSince)
 	case v.Quality != Good:
 	case v.Kind == Float:
 		message.Number = &apiv1.Value_Value{Value: v.Number.Float()}

@@ -52,6 +52,10 @@ const (
 	QualityGood        = schema.Good
 	QualitySensorFault = schema.SensorFault
 	QualityNoData      = schema.NoData
+	// QualityHeld is a good number that the source measured earlier, and still reported at the row's time.
+	QualityHeld = schema.Held
+	// QualityDisputeMark disputes the channel's held samples in the preceding Value milliseconds.
+	QualityDisputeMark = schema.DisputeMark
 )
 
 // Value holds a number of WriteRow: math.Float64bits of it for a KindFloat channel, and its own

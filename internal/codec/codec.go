@@ -38,6 +38,8 @@ const (
 	// shortChecksumSize replaces ChecksumSize in segments of earlier releases, whose version lacks longChecksumFlag.
 	shortChecksumSize = 2
 	longChecksumFlag  = 0x80
+	// marksFlag is in the version of a state that has a markModel. No keyframe has it.
+	marksFlag = 0x40
 	// FrameOverhead is the typical number of a frame's bytes that do not depend on its rows.
 	FrameOverhead = ChecksumSize + 1
 )

@@ -44,6 +44,7 @@ type lane struct {
 	predictors predictorSet
 	guardSets  guardSetState
 	grids      field.Grids
+	marks      *markModel
 }
 
 // workspace is the temporary storage of one frame.
@@ -111,7 +112,7 @@ func (l *lane) codeFrame(w *workspace, p schema.Parameters, chooser *chooser, at
 	l.hasKeyframe = true
 	l.reference.attachment = l.reference.attachment[:0]
 	attachedGuards, attachment := splitGuardSet(attachment)
-	l.codeParameters(p, attachedGuards)
+	l.codeParameters(p, attachedGuards, len(table.Marks) > 0 && !c.IsDecoding)
 	l.codeRingStart(chooser)
 	l.scans.CodeCount(c, table, GetRowLimit(len(l.channels)), l.parameters.current.Decimated)
 	l.codeReference(w, chooser, attachment)
@@ -131,6 +132,9 @@ func (l *lane) codeFrame(w *workspace, p schema.Parameters, chooser *chooser, at
 	}
 	if l.reference.ring != nil && c.Err() == nil {
 		l.recordReference(table)
+	}
+	if l.marks != nil && c.Err() == nil {
+		l.marks.codeMarks(c, &l.checksum, table)
 	}
 	l.reference.source, l.guardSets = nil, guardSetState{}
 	l.unauditedCount += int64(len(table.Times))

@@ -43,32 +43,27 @@ type thresholdModel struct {
 	numbers                    exact.NumberModel
 }
 
-func (l *lane) codeParameters(p schema.Parameters, attachedGuards GuardSet) {
+// codeParameters also starts l.marks if hasMarks. An allocation that changes nothing signals that, once per segment.
+func (l *lane) codeParameters(p schema.Parameters, attachedGuards GuardSet, hasMarks bool) {
 	c, model := &l.coder, &l.parameters
 	namesGuards := l.shouldNameGuards(p.Overrides)
 	current := &model.current
-	hasNewAllocation := c.CodeFlag(&model.hasNewAllocation, p.Level != current.Level ||
-		p.Decimated != current.Decimated || p.Shed != current.Shed || p.Reason != current.Reason ||
-		p.Decision != current.Decision || p.Skip != schema.SkipNone ||
-		p.IsTimeEstimated != current.IsTimeEstimated || namesGuards)
 	current.Skip = schema.SkipNone
-	if hasNewAllocation {
-		if c.CodeRawBit(p.Skip != schema.SkipNone) {
-			current.Skip = schema.SkipShedding
-			if c.CodeRawBit(p.Skip == schema.SkipInterruption) {
-				current.Skip = schema.SkipInterruption
+	startsMarks, isNew := hasMarks && l.marks == nil, namesGuards || !isSameAllocation(&p, current)
+	hasNewAllocation := c.CodeFlag(&model.hasNewAllocation, isNew || startsMarks)
+	if hasNewAllocation && l.marks == nil {
+		first := p
+		if startsMarks {
+			first = *current
+		}
+		if !l.codeAllocation(first, namesGuards && !startsMarks, attachedGuards) {
+			l.marks = newMarkModel(len(l.channels))
+			if hasNewAllocation = c.CodeRawBit(isNew); hasNewAllocation {
+				l.codeAllocation(p, namesGuards, attachedGuards)
 			}
 		}
-		current.IsTimeEstimated = c.CodeRawBit(p.IsTimeEstimated)
-		current.Level = uint8(codeLimited(c, "level", int64(p.Level), schema.MaxLevel, levelBits))
-		current.Decimated = c.CodeRawBit(p.Decimated)
-		current.Shed = c.CodeRawBit(p.Shed)
-		current.Reason = schema.Reason(codeLimited(c, "reason", int64(p.Reason), int64(schema.ReasonCount-1),
-			reasonBits))
-		current.Decision += uint16(c.CodeInteger(&model.decision, int64(int16(p.Decision-current.Decision))))
-		if c.CodeFlag(&model.namesGuards, namesGuards) {
-			current.Overrides = l.codeGuardSet(p.Overrides, attachedGuards)
-		}
+	} else if hasNewAllocation {
+		l.codeAllocation(p, namesGuards, attachedGuards)
 	}
 	current.ClockErrorMs = uint32(c.CodeChange(&model.clockError, int64(current.ClockErrorMs), int64(p.ClockErrorMs)))
 	l.checksum.Add(uint64(current.ClockErrorMs)<<32 | uint64(current.Decision)<<16 | uint64(current.Reason)<<8 |
@@ -79,6 +74,34 @@ func (l *lane) codeParameters(p schema.Parameters, attachedGuards GuardSet) {
 	if hasNewAllocation || hasNewOverrides {
 		l.bounds.Apply(l.channels, current)
 	}
+}
+
+func isSameAllocation(a, b *schema.Parameters) bool {
+	return a.Level == b.Level && a.Decimated == b.Decimated && a.Shed == b.Shed && a.Reason == b.Reason &&
+		a.Decision == b.Decision && a.Skip == b.Skip && a.IsTimeEstimated == b.IsTimeEstimated
+}
+
+// codeAllocation codes the fields that isSameAllocation compares, and reports whether it has changed anything.
+func (l *lane) codeAllocation(p schema.Parameters, namesGuards bool, attachedGuards GuardSet) bool {
+	c, model := &l.coder, &l.parameters
+	current, previous := &model.current, model.current
+	if c.CodeRawBit(p.Skip != schema.SkipNone) {
+		current.Skip = schema.SkipShedding
+		if c.CodeRawBit(p.Skip == schema.SkipInterruption) {
+			current.Skip = schema.SkipInterruption
+		}
+	}
+	current.IsTimeEstimated = c.CodeRawBit(p.IsTimeEstimated)
+	current.Level = uint8(codeLimited(c, "level", int64(p.Level), schema.MaxLevel, levelBits))
+	current.Decimated = c.CodeRawBit(p.Decimated)
+	current.Shed = c.CodeRawBit(p.Shed)
+	current.Reason = schema.Reason(codeLimited(c, "reason", int64(p.Reason), int64(schema.ReasonCount-1), reasonBits))
+	current.Decision += uint16(c.CodeInteger(&model.decision, int64(int16(p.Decision-current.Decision))))
+	if c.CodeFlag(&model.namesGuards, namesGuards) {
+		current.Overrides = l.codeGuardSet(p.Overrides, attachedGuards)
+		return true
+	}
+	return !isSameAllocation(current, &previous)
 }
 
 // codeLimited codes value in bitCount bits. It fails on both ends if value is outside 0 to limit.

@@ -24,6 +24,9 @@ func (l *lane) getVersion() byte {
 	if !l.hasShortChecksum {
 		flags = longChecksumFlag
 	}
+	if l.marks != nil {
+		flags |= marksFlag
+	}
 	switch {
 	case l.statesOmissions:
 		return flags | Version
@@ -50,7 +53,10 @@ func RestoreDecoder(channels []schema.Channel, state []byte) (*Decoder, error) {
 	} else {
 		decoder.allocate(channels)
 		if len(state) > 0 {
-			decoder.setVersion(state[0])
+			decoder.setVersion(state[0] &^ marksFlag)
+			if state[0]&marksFlag != 0 {
+				decoder.marks = newMarkModel(len(channels))
+			}
 		}
 		err = entropy.RestoreState(state, decoder.getVersion(), decoder.visitState)
 	}
@@ -93,4 +99,7 @@ func (l *lane) visitState(v *entropy.StateVisitor) {
 	l.exactModel.VisitState(v, l.exactChannels)
 	l.reference.visitState(v, len(l.bounds.Columns))
 	l.predictors.visitState(v, len(l.bounds.Columns))
+	if l.marks != nil {
+		l.marks.visitState(v)
+	}
 }

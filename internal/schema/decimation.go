@@ -7,7 +7,7 @@ func (l *Lane) AllowsDecimation() bool {
 	return !slices.ContainsFunc(l.Channels, func(channel Channel) bool { return channel.ForbidsDecimation })
 }
 
-// QualifiedValue is a sample without its time. Value is zero unless Quality is Good.
+// QualifiedValue is a sample without its time. Value is zero unless Quality.HasValue.
 type QualifiedValue struct {
 	Quality Quality
 	Value   Value
@@ -17,6 +17,11 @@ type QualifiedValue struct {
 // changes the quality, changes an exact channel that is no counter, or compares differently with one
 // of the thresholds in guards. previous is Absent before the first sample.
 func (c *Channel) IsEvent(previous, current QualifiedValue, guards []float64) bool {
+	if current.Quality == DisputeMark {
+		return true
+	}
+	// A held sample repeats a measured one, so the flag alone is no event.
+	previous.Quality, current.Quality = previous.Quality.GetReported(), current.Quality.GetReported()
 	if previous == current {
 		return false
 	}

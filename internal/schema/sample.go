@@ -11,16 +11,44 @@ type Quality uint8
 const (
 	// Absent means that the channel was not sampled in this row: its as-of time does not advance.
 	Absent Quality = iota
-	// Good is the only quality that carries a number.
+	// Good is a number that the source has measured at the sample's time. Use IsGood to accept Held too.
 	Good
 	// SensorFault is a sample that was NaN or infinite, or that its source marked bad.
 	SensorFault
 	// NoData is a sample for which the source reported that it has no value.
 	NoData
+	// Disputed is a Held sample in the range of a DisputeMark. It keeps its number. Only reads of history return it.
+	Disputed
+	// Held is a good number that the source measured earlier, and still reported at the sample's time.
+	Held
+	// DisputeMark states that a change has arrived late, so that its channel's Held samples before it are Disputed.
+	// Its Value is no number, but the length of that range in milliseconds.
+	DisputeMark
+	// MaxQuality is the highest valid code.
+	MaxQuality = DisputeMark
 )
 
 func (q Quality) String() string {
-	return [...]string{"absent", "good", "sensor_fault", "no_data"}[q&3]
+	return [...]string{"absent", "good", "sensor_fault", "no_data", "disputed", "held", "dispute_mark", "invalid"}[q&7]
+}
+
+// IsGood reports whether the sample has a number on which a client can act.
+func (q Quality) IsGood() bool { return q == Good || q == Held }
+
+// IsHeld reports whether the sample repeats an earlier measurement.
+func (q Quality) IsHeld() bool { return q == Held || q == Disputed }
+
+// HasValue reports whether the sample's Value has a meaning.
+func (q Quality) HasValue() bool { return q == Good || q > NoData }
+
+// GetReported returns the quality that the API states beside IsHeld, with the same code: at most Disputed.
+func (q Quality) GetReported() Quality {
+	return [...]Quality{Absent, Good, SensorFault, NoData, Disputed, Good, Disputed, NoData}[q&7]
+}
+
+// GetBase returns the quality that predictors see: Good for any number, and at most NoData.
+func (q Quality) GetBase() Quality {
+	return [...]Quality{Absent, Good, SensorFault, NoData, Good, Good, SensorFault, NoData}[q&7]
 }
 
 // Value holds the 64 bits of a number. The channel's Kind selects their interpretation.
@@ -32,6 +60,11 @@ func FloatValue(number float64) Value { return Value(math.Float64bits(number)) }
 // Float interprets v as the value of a Float channel.
 func (v Value) Float() float64 { return math.Float64frombits(uint64(v)) }
 
+// GetDisputeStartMs interprets v as the value of a DisputeMark at markMs, and returns the start of its range.
+func (v Value) GetDisputeStartMs(markMs int64) int64 {
+	return markMs - int64(min(v, Value(max(markMs, 0))))
+}
+
 // RowTable is a row-major table of samples: channel c of row r has index r*Width+c.
 type RowTable struct {
 	Width int
@@ -39,7 +72,7 @@ type RowTable struct {
 	// because a slow channel's reading can arrive after a later reading of another channel.
 	Times     []int64
 	Qualities []Quality
-	// Values is zero where the quality is not Good. A Good Float value is finite.
+	// Values is zero unless the quality HasValue. A good Float value is finite.
 	Values []Value
 	// Bounds is empty in a table of readings. In a decoded table it holds each sample's bound.
 	Bounds []float64

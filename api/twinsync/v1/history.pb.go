@@ -156,6 +156,12 @@ type Sample struct {
 	// Present, and true, only if time is an estimate: the device gave the reading its time without a
 	// trustworthy cluster time, or has replaced the source's timestamps.
 	TimeEstimated *bool `protobuf:"varint,6,opt,name=time_estimated,json=timeEstimated,proto3,oneof" json:"time_estimated,omitempty"`
+	// Present, and true, only if the source measured the number earlier, and its server still reported it at time.
+	Held *bool `protobuf:"varint,7,opt,name=held,proto3,oneof" json:"held,omitempty"`
+	// The stored number, in decimal, of a held sample with QUALITY_DISPUTED.
+	DisputedValue *string `protobuf:"bytes,8,opt,name=disputed_value,json=disputedValue,proto3,oneof" json:"disputed_value,omitempty"`
+	// Present in the sample with QUALITY_DISPUTED that ends a disputed range, and is not held: the start of that range.
+	DisputedSince *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=disputed_since,json=disputedSince,proto3" json:"disputed_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,6 +247,27 @@ func (x *Sample) GetTimeEstimated() bool {
 		return *x.TimeEstimated
 	}
 	return false
+}
+
+func (x *Sample) GetHeld() bool {
+	if x != nil && x.Held != nil {
+		return *x.Held
+	}
+	return false
+}
+
+func (x *Sample) GetDisputedValue() string {
+	if x != nil && x.DisputedValue != nil {
+		return *x.DisputedValue
+	}
+	return ""
+}
+
+func (x *Sample) GetDisputedSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.DisputedSince
+	}
+	return nil
 }
 
 type isSample_Number interface {
@@ -641,8 +668,11 @@ type Chunk struct {
 	TimesEstimated []bool `protobuf:"varint,9,rep,packed,name=times_estimated,json=timesEstimated,proto3" json:"times_estimated,omitempty"`
 	// As in Series.
 	TimeResolution *durationpb.Duration `protobuf:"bytes,10,opt,name=time_resolution,json=timeResolution,proto3" json:"time_resolution,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Sample.held of each sample. It is empty if no sample is held. With QUALITY_DISPUTED, the value of a held sample is
+	// its stored number, and that of any other the milliseconds since Sample.disputed_since.
+	Held          []bool `protobuf:"varint,11,rep,packed,name=held,proto3" json:"held,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Chunk) Reset() {
@@ -741,6 +771,13 @@ func (x *Chunk) GetTimesEstimated() []bool {
 func (x *Chunk) GetTimeResolution() *durationpb.Duration {
 	if x != nil {
 		return x.TimeResolution
+	}
+	return nil
+}
+
+func (x *Chunk) GetHeld() []bool {
+	if x != nil {
+		return x.Held
 	}
 	return nil
 }
@@ -1143,16 +1180,21 @@ var File_twinsync_v1_history_proto protoreflect.FileDescriptor
 
 const file_twinsync_v1_history_proto_rawDesc = "" +
 	"\n" +
-	"\x19twinsync/v1/history.proto\x12\vtwinsync.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17twinsync/v1/value.proto\"\xfe\x01\n" +
+	"\x19twinsync/v1/history.proto\x12\vtwinsync.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17twinsync/v1/value.proto\"\xa2\x03\n" +
 	"\x06Sample\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x16\n" +
 	"\x05value\x18\x02 \x01(\x01H\x00R\x05value\x12\x1d\n" +
 	"\tint_value\x18\x03 \x01(\tH\x00R\bintValue\x12\x14\n" +
 	"\x05bound\x18\x04 \x01(\x01R\x05bound\x12.\n" +
 	"\aquality\x18\x05 \x01(\x0e2\x14.twinsync.v1.QualityR\aquality\x12*\n" +
-	"\x0etime_estimated\x18\x06 \x01(\bH\x01R\rtimeEstimated\x88\x01\x01B\b\n" +
+	"\x0etime_estimated\x18\x06 \x01(\bH\x01R\rtimeEstimated\x88\x01\x01\x12\x17\n" +
+	"\x04held\x18\a \x01(\bH\x02R\x04held\x88\x01\x01\x12*\n" +
+	"\x0edisputed_value\x18\b \x01(\tH\x03R\rdisputedValue\x88\x01\x01\x12A\n" +
+	"\x0edisputed_since\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\rdisputedSinceB\b\n" +
 	"\x06numberB\x11\n" +
-	"\x0f_time_estimated\"\xc2\x01\n" +
+	"\x0f_time_estimatedB\a\n" +
+	"\x05_heldB\x11\n" +
+	"\x0f_disputed_value\"\xc2\x01\n" +
 	"\x03Gap\x12.\n" +
 	"\x04from\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12*\n" +
 	"\x02to\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\x12.\n" +
@@ -1181,7 +1223,7 @@ const file_twinsync_v1_history_proto_rawDesc = "" +
 	"\astreams\x18\x01 \x03(\tR\astreams\x12.\n" +
 	"\x04from\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12*\n" +
 	"\x02to\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\x12!\n" +
-	"\ffirst_device\x18\x04 \x01(\tR\vfirstDevice\"\xde\x02\n" +
+	"\ffirst_device\x18\x04 \x01(\tR\vfirstDevice\"\xf2\x02\n" +
 	"\x05Chunk\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x12\n" +
 	"\x04unit\x18\x02 \x01(\tR\x04unit\x12%\n" +
@@ -1194,7 +1236,8 @@ const file_twinsync_v1_history_proto_rawDesc = "" +
 	"\x04gaps\x18\b \x03(\v2\x10.twinsync.v1.GapR\x04gaps\x12'\n" +
 	"\x0ftimes_estimated\x18\t \x03(\bR\x0etimesEstimated\x12B\n" +
 	"\x0ftime_resolution\x18\n" +
-	" \x01(\v2\x19.google.protobuf.DurationR\x0etimeResolution\"w\n" +
+	" \x01(\v2\x19.google.protobuf.DurationR\x0etimeResolution\x12\x12\n" +
+	"\x04held\x18\v \x03(\bR\x04held\"w\n" +
 	"\x15StreamHistoryResponse\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\tR\x06device\x12*\n" +
 	"\x06chunks\x18\x02 \x03(\v2\x12.twinsync.v1.ChunkR\x06chunks\x12\x1a\n" +
@@ -1282,41 +1325,42 @@ var file_twinsync_v1_history_proto_goTypes = []any{
 var file_twinsync_v1_history_proto_depIdxs = []int32{
 	14, // 0: twinsync.v1.Sample.time:type_name -> google.protobuf.Timestamp
 	15, // 1: twinsync.v1.Sample.quality:type_name -> twinsync.v1.Quality
-	14, // 2: twinsync.v1.Gap.from:type_name -> google.protobuf.Timestamp
-	14, // 3: twinsync.v1.Gap.to:type_name -> google.protobuf.Timestamp
-	0,  // 4: twinsync.v1.Gap.reason:type_name -> twinsync.v1.GapReason
-	2,  // 5: twinsync.v1.Series.samples:type_name -> twinsync.v1.Sample
-	3,  // 6: twinsync.v1.Series.gaps:type_name -> twinsync.v1.Gap
-	16, // 7: twinsync.v1.Series.time_resolution:type_name -> google.protobuf.Duration
-	14, // 8: twinsync.v1.GetHistoryRequest.from:type_name -> google.protobuf.Timestamp
-	14, // 9: twinsync.v1.GetHistoryRequest.to:type_name -> google.protobuf.Timestamp
-	4,  // 10: twinsync.v1.GetHistoryResponse.series:type_name -> twinsync.v1.Series
-	17, // 11: twinsync.v1.GetHistoryResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	14, // 12: twinsync.v1.StreamHistoryRequest.from:type_name -> google.protobuf.Timestamp
-	14, // 13: twinsync.v1.StreamHistoryRequest.to:type_name -> google.protobuf.Timestamp
-	18, // 14: twinsync.v1.Chunk.kind:type_name -> twinsync.v1.Kind
-	3,  // 15: twinsync.v1.Chunk.gaps:type_name -> twinsync.v1.Gap
-	16, // 16: twinsync.v1.Chunk.time_resolution:type_name -> google.protobuf.Duration
-	8,  // 17: twinsync.v1.StreamHistoryResponse.chunks:type_name -> twinsync.v1.Chunk
-	14, // 18: twinsync.v1.Window.from:type_name -> google.protobuf.Timestamp
-	14, // 19: twinsync.v1.Window.to:type_name -> google.protobuf.Timestamp
-	19, // 20: twinsync.v1.Window.mean:type_name -> twinsync.v1.Estimate
-	19, // 21: twinsync.v1.Window.minimum:type_name -> twinsync.v1.Estimate
-	19, // 22: twinsync.v1.Window.maximum:type_name -> twinsync.v1.Estimate
-	1,  // 23: twinsync.v1.Window.mean_status:type_name -> twinsync.v1.MeanStatus
-	10, // 24: twinsync.v1.WindowSeries.windows:type_name -> twinsync.v1.Window
-	18, // 25: twinsync.v1.WindowSeries.kind:type_name -> twinsync.v1.Kind
-	16, // 26: twinsync.v1.WindowSeries.time_resolution:type_name -> google.protobuf.Duration
-	14, // 27: twinsync.v1.GetWindowsRequest.from:type_name -> google.protobuf.Timestamp
-	14, // 28: twinsync.v1.GetWindowsRequest.to:type_name -> google.protobuf.Timestamp
-	16, // 29: twinsync.v1.GetWindowsRequest.length:type_name -> google.protobuf.Duration
-	11, // 30: twinsync.v1.GetWindowsResponse.series:type_name -> twinsync.v1.WindowSeries
-	17, // 31: twinsync.v1.GetWindowsResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	14, // 2: twinsync.v1.Sample.disputed_since:type_name -> google.protobuf.Timestamp
+	14, // 3: twinsync.v1.Gap.from:type_name -> google.protobuf.Timestamp
+	14, // 4: twinsync.v1.Gap.to:type_name -> google.protobuf.Timestamp
+	0,  // 5: twinsync.v1.Gap.reason:type_name -> twinsync.v1.GapReason
+	2,  // 6: twinsync.v1.Series.samples:type_name -> twinsync.v1.Sample
+	3,  // 7: twinsync.v1.Series.gaps:type_name -> twinsync.v1.Gap
+	16, // 8: twinsync.v1.Series.time_resolution:type_name -> google.protobuf.Duration
+	14, // 9: twinsync.v1.GetHistoryRequest.from:type_name -> google.protobuf.Timestamp
+	14, // 10: twinsync.v1.GetHistoryRequest.to:type_name -> google.protobuf.Timestamp
+	4,  // 11: twinsync.v1.GetHistoryResponse.series:type_name -> twinsync.v1.Series
+	17, // 12: twinsync.v1.GetHistoryResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	14, // 13: twinsync.v1.StreamHistoryRequest.from:type_name -> google.protobuf.Timestamp
+	14, // 14: twinsync.v1.StreamHistoryRequest.to:type_name -> google.protobuf.Timestamp
+	18, // 15: twinsync.v1.Chunk.kind:type_name -> twinsync.v1.Kind
+	3,  // 16: twinsync.v1.Chunk.gaps:type_name -> twinsync.v1.Gap
+	16, // 17: twinsync.v1.Chunk.time_resolution:type_name -> google.protobuf.Duration
+	8,  // 18: twinsync.v1.StreamHistoryResponse.chunks:type_name -> twinsync.v1.Chunk
+	14, // 19: twinsync.v1.Window.from:type_name -> google.protobuf.Timestamp
+	14, // 20: twinsync.v1.Window.to:type_name -> google.protobuf.Timestamp
+	19, // 21: twinsync.v1.Window.mean:type_name -> twinsync.v1.Estimate
+	19, // 22: twinsync.v1.Window.minimum:type_name -> twinsync.v1.Estimate
+	19, // 23: twinsync.v1.Window.maximum:type_name -> twinsync.v1.Estimate
+	1,  // 24: twinsync.v1.Window.mean_status:type_name -> twinsync.v1.MeanStatus
+	10, // 25: twinsync.v1.WindowSeries.windows:type_name -> twinsync.v1.Window
+	18, // 26: twinsync.v1.WindowSeries.kind:type_name -> twinsync.v1.Kind
+	16, // 27: twinsync.v1.WindowSeries.time_resolution:type_name -> google.protobuf.Duration
+	14, // 28: twinsync.v1.GetWindowsRequest.from:type_name -> google.protobuf.Timestamp
+	14, // 29: twinsync.v1.GetWindowsRequest.to:type_name -> google.protobuf.Timestamp
+	16, // 30: twinsync.v1.GetWindowsRequest.length:type_name -> google.protobuf.Duration
+	11, // 31: twinsync.v1.GetWindowsResponse.series:type_name -> twinsync.v1.WindowSeries
+	17, // 32: twinsync.v1.GetWindowsResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_twinsync_v1_history_proto_init() }

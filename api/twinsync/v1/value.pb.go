@@ -34,6 +34,8 @@ const (
 	Quality_QUALITY_SENSOR_FAULT Quality = 2
 	// The source had no value, or the stream has no saved sample yet.
 	Quality_QUALITY_NO_DATA Quality = 3
+	// A change has arrived late, so held values since its timestamp can be wrong.
+	Quality_QUALITY_DISPUTED Quality = 4
 )
 
 // Enum value maps for Quality.
@@ -43,12 +45,14 @@ var (
 		1: "QUALITY_GOOD",
 		2: "QUALITY_SENSOR_FAULT",
 		3: "QUALITY_NO_DATA",
+		4: "QUALITY_DISPUTED",
 	}
 	Quality_value = map[string]int32{
 		"QUALITY_UNSPECIFIED":  0,
 		"QUALITY_GOOD":         1,
 		"QUALITY_SENSOR_FAULT": 2,
 		"QUALITY_NO_DATA":      3,
+		"QUALITY_DISPUTED":     4,
 	}
 )
 
@@ -214,8 +218,12 @@ type Value struct {
 	Decimated bool `protobuf:"varint,14,opt,name=decimated,proto3" json:"decimated,omitempty"`
 	// The most by which as_of differs from the reading's own timestamp. Absent if as_of is exact. age includes it.
 	TimeResolution *durationpb.Duration `protobuf:"bytes,15,opt,name=time_resolution,json=timeResolution,proto3" json:"time_resolution,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The source measured the number earlier, and its server still reported it at as_of.
+	Held bool `protobuf:"varint,16,opt,name=held,proto3" json:"held,omitempty"`
+	// Present with QUALITY_DISPUTED: the held values from this time up to as_of are disputed.
+	DisputedSince *timestamppb.Timestamp `protobuf:"bytes,17,opt,name=disputed_since,json=disputedSince,proto3" json:"disputed_since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Value) Reset() {
@@ -360,6 +368,20 @@ func (x *Value) GetDecimated() bool {
 func (x *Value) GetTimeResolution() *durationpb.Duration {
 	if x != nil {
 		return x.TimeResolution
+	}
+	return nil
+}
+
+func (x *Value) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
+}
+
+func (x *Value) GetDisputedSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.DisputedSince
 	}
 	return nil
 }
@@ -588,7 +610,7 @@ var File_twinsync_v1_value_proto protoreflect.FileDescriptor
 
 const file_twinsync_v1_value_proto_rawDesc = "" +
 	"\n" +
-	"\x17twinsync/v1/value.proto\x12\vtwinsync.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb8\x04\n" +
+	"\x17twinsync/v1/value.proto\x12\vtwinsync.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x8f\x05\n" +
 	"\x05Value\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x05value\x18\x02 \x01(\x01H\x00R\x05value\x12\x1d\n" +
@@ -606,7 +628,9 @@ const file_twinsync_v1_value_proto_rawDesc = "" +
 	"staleAfter\x12\x12\n" +
 	"\x04shed\x18\r \x01(\bR\x04shed\x12\x1c\n" +
 	"\tdecimated\x18\x0e \x01(\bR\tdecimated\x12B\n" +
-	"\x0ftime_resolution\x18\x0f \x01(\v2\x19.google.protobuf.DurationR\x0etimeResolutionB\b\n" +
+	"\x0ftime_resolution\x18\x0f \x01(\v2\x19.google.protobuf.DurationR\x0etimeResolution\x12\x12\n" +
+	"\x04held\x18\x10 \x01(\bR\x04held\x12A\n" +
+	"\x0edisputed_since\x18\x11 \x01(\v2\x1a.google.protobuf.TimestampR\rdisputedSinceB\b\n" +
 	"\x06number\"6\n" +
 	"\bEstimate\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\x01R\x05value\x12\x14\n" +
@@ -618,12 +642,13 @@ const file_twinsync_v1_value_proto_rawDesc = "" +
 	"\astreams\x18\x01 \x03(\tR\astreams\"\x84\x01\n" +
 	"\x11GetValuesResponse\x12*\n" +
 	"\x06values\x18\x01 \x03(\v2\x12.twinsync.v1.ValueR\x06values\x12C\n" +
-	"\x11unavailable_sites\x18\x02 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites*c\n" +
+	"\x11unavailable_sites\x18\x02 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites*y\n" +
 	"\aQuality\x12\x17\n" +
 	"\x13QUALITY_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fQUALITY_GOOD\x10\x01\x12\x18\n" +
 	"\x14QUALITY_SENSOR_FAULT\x10\x02\x12\x13\n" +
-	"\x0fQUALITY_NO_DATA\x10\x03*^\n" +
+	"\x0fQUALITY_NO_DATA\x10\x03\x12\x14\n" +
+	"\x10QUALITY_DISPUTED\x10\x04*^\n" +
 	"\bPriority\x12\x18\n" +
 	"\x14PRIORITY_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rPRIORITY_HIGH\x10\x01\x12\x13\n" +
@@ -669,13 +694,14 @@ var file_twinsync_v1_value_proto_depIdxs = []int32{
 	1, // 3: twinsync.v1.Value.priority:type_name -> twinsync.v1.Priority
 	9, // 4: twinsync.v1.Value.stale_after:type_name -> google.protobuf.Duration
 	9, // 5: twinsync.v1.Value.time_resolution:type_name -> google.protobuf.Duration
-	3, // 6: twinsync.v1.GetValuesResponse.values:type_name -> twinsync.v1.Value
-	5, // 7: twinsync.v1.GetValuesResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	8, // 6: twinsync.v1.Value.disputed_since:type_name -> google.protobuf.Timestamp
+	3, // 7: twinsync.v1.GetValuesResponse.values:type_name -> twinsync.v1.Value
+	5, // 8: twinsync.v1.GetValuesResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_twinsync_v1_value_proto_init() }

@@ -100,7 +100,7 @@ func newCostEstimator(now time.Duration, channels []schema.Channel) costEstimato
 func (e *costEstimator) measureSample(row *activity, column int, quality schema.Quality, value schema.Value) {
 	row.sampleCount++
 	trend := &e.trends[column]
-	if quality != schema.Good || trend.inverseBound == 0 {
+	if !quality.IsGood() || trend.inverseBound == 0 {
 		return
 	}
 	difference := value.Float() - trend.value

@@ -92,14 +92,14 @@ func (s *Sender) loadRow(qualities []schema.Quality, values []schema.Value) erro
 	}
 	for channel, quality := range qualities {
 		value := values[channel]
-		if quality > schema.NoData {
+		if quality > schema.MaxQuality || quality == schema.Disputed {
 			return fmt.Errorf("%w: quality %d of channel %q is unknown", ErrInvalidRow, quality, channels[channel].Name)
 		}
-		if quality == schema.Good && !(math.Abs(value.Float()) <= math.MaxFloat64) &&
+		if quality.IsGood() && !(math.Abs(value.Float()) <= math.MaxFloat64) &&
 			channels[channel].Kind == schema.Float {
 			quality = schema.SensorFault
 		}
-		if quality != schema.Good {
+		if !quality.HasValue() {
 			value = 0
 		}
 		s.row.Qualities[channel], s.row.Values[channel] = quality, value
@@ -113,6 +113,7 @@ func (s *Sender) acceptRow(now time.Duration, isCallerTime bool) error {
 	s.dispute.usesTimeline = s.dispute.usesTimeline || !isCallerTime
 	s.recordDispute()
 	isFuture, isRefused := s.timeline.isFuture(s.row.TimeMs, now), isCallerTime && s.precedesEarlierRun()
+	isExpected := s.row.IsCorrection || !isFuture && s.isLateChange()
 	s.markRefused(isFuture)
 	index, err := s.spool.Append(now, &s.row)
 	sample := latestSample{timeMs: s.row.TimeMs, index: index, writtenAt: now, isCallerTime: isCallerTime}
@@ -125,7 +126,7 @@ func (s *Sender) acceptRow(now time.Duration, isCallerTime bool) error {
 	if !s.isInScan {
 		s.EndScan(now)
 	}
-	if !isRefused || s.row.IsCorrection {
+	if !isRefused || isExpected {
 		return err
 	}
 	s.counters.RefusedTimestampCount++
@@ -137,6 +138,19 @@ func (s *Sender) acceptRow(now time.Duration, isCallerTime bool) error {
 			formatTime(floorMs), cause)
 	}
 	return errors.Join(err, newRowWarning(sample.timeMs, cause))
+}
+
+// isLateChange reports whether each sample of s.row precedes its channel's latest one, which is a schema.DisputeMark.
+// Such a timestamp is right, and no warning is due.
+func (s *Sender) isLateChange() bool {
+	current := s.spool.Schema()
+	for channel, quality := range s.row.Qualities {
+		latest := &s.lanes[current.Channels[channel].Priority].latest[current.LaneIndexes[channel]]
+		if quality != schema.Absent && (latest.quality != schema.DisputeMark || s.row.TimeMs > latest.timeMs) {
+			return false
+		}
+	}
+	return true
 }
 
 // isSupersededAt reports whether a sample at timeMs may become live after l.

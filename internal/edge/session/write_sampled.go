@@ -9,6 +9,9 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 )
 
+// maxDisputeMs keeps the range of a schema.DisputeMark within a Duration. It is 35 years.
+const maxDisputeMs = 1 << 40
+
 // GetTimeMs returns the timestamp that a row sampled at monotonic time at would get now.
 func (s *Sender) GetTimeMs(at time.Duration) int64 { return s.timeline.getSampleTimeMs(at) }
 
@@ -24,6 +27,13 @@ func (s *Sender) WriteSampled(now, sampledAt time.Duration, qualities []schema.Q
 		}
 	}
 	s.row.TimeMs, s.row.Provisional = s.timeline.getSampleTimeMs(sampledAt), !s.timeline.mapped
+	for channel, quality := range qualities {
+		if quality == schema.DisputeMark { // The range also covers its samples if the clock has stepped since.
+			startAt := sampledAt - time.Duration(min(values[channel], maxDisputeMs))*time.Millisecond
+			startMs := s.timeline.getSampleTimeMs(startAt) - max(s.steps.findLaterSteps(channel, startAt).sumMs, 0)
+			s.row.Values[channel] = max(values[channel], schema.Value(max(s.row.TimeMs-startMs, 0)))
+		}
+	}
 	return s.acceptRow(now, false)
 }
 

@@ -66,7 +66,8 @@ func (s *Spool) loadEarlierRows(set *digestSet) *earlierRows {
 	records := scanner{directory: s.directory, file: source}
 	for row, err := records.readRow(); err == nil; row, err = records.readRow() {
 		if set.rows.Start <= row.index && row.index < set.rows.End && !row.provisional {
-			loaded.rows = append(loaded.rows, storedRow{timeMs: row.timeMs, samples: slices.Clone(row.samples)})
+			row.refused, row.samples = nil, slices.Clone(row.samples)
+			loaded.rows = append(loaded.rows, row)
 		}
 	}
 	slices.SortFunc(loaded.rows, func(a, b storedRow) int { return cmp.Compare(a.timeMs, b.timeMs) })

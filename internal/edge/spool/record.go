@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"math"
+	"slices"
 	"time"
 
 	"twinsync.example/twinsync/internal/base/rangeset"
@@ -291,13 +292,13 @@ type Row struct {
 	IsCorrection bool
 }
 
-const qualitiesPerByte = 4
-
 // The bits of a row's flags byte.
 const (
 	flagProvisional = 1 << iota
 	flagRefused
 	flagCorrection
+	// flagWideQualities gives each quality 4 bits instead of 2.
+	flagWideQualities
 )
 
 func (r *Row) append(dst []byte, index uint64) []byte {
@@ -317,10 +318,15 @@ func (r *Row) append(dst []byte, index uint64) []byte {
 		dst = wire.AppendBytes(dst, mask)
 	}
 	packedStart := len(dst)
-	dst = append(dst, make([]byte, (len(r.Qualities)+qualitiesPerByte-1)/qualitiesPerByte)...)
+	qualityBits := 2
+	if slices.ContainsFunc(r.Qualities, func(quality schema.Quality) bool { return quality > schema.NoData }) {
+		dst[flags] |= flagWideQualities
+		qualityBits = 4
+	}
+	dst = append(dst, make([]byte, (len(r.Qualities)*qualityBits+7)/8)...)
 	for channel, quality := range r.Qualities {
-		dst[packedStart+channel/qualitiesPerByte] |= byte(quality) << (channel % qualitiesPerByte * 2)
-		if quality == schema.Good {
+		dst[packedStart+channel*qualityBits/8] |= byte(quality) << (channel * qualityBits % 8)
+		if quality.HasValue() {
 			dst = wire.AppendUint64(dst, uint64(r.Values[channel]))
 		}
 	}
@@ -332,6 +338,7 @@ type storedRow struct {
 	index                     uint64
 	timeMs                    int64
 	provisional, isCorrection bool
+	hasWideQualities          bool
 	// refused has one bit per channel, up to the last that is set.
 	refused, samples []byte
 }
@@ -353,7 +360,8 @@ func (r *storedRow) listRefused(channelCount int) (channels []int) {
 func parseRow(body []byte) (storedRow, error) {
 	reader := wire.NewReader(body)
 	parsed := storedRow{index: reader.ReadUvarintMax(maxRowIndex), timeMs: reader.ReadVarint()}
-	flags := reader.ReadUvarintMax(flagProvisional | flagRefused | flagCorrection)
+	flags := reader.ReadUvarintMax(flagProvisional | flagRefused | flagCorrection | flagWideQualities)
+	parsed.hasWideQualities = flags&flagWideQualities != 0
 	parsed.provisional, parsed.isCorrection = flags&flagProvisional != 0, flags&flagCorrection != 0
 	if flags&flagRefused != 0 {
 		parsed.refused = reader.ReadBytes()
@@ -383,10 +391,15 @@ func (r *storedRow) decodeSamples(
 	channelCount int, visit func(channel int, quality schema.Quality, value schema.Value),
 ) error {
 	reader := wire.NewReader(r.samples)
-	packed := reader.ReadRaw((channelCount + qualitiesPerByte - 1) / qualitiesPerByte)
+	qualityBits := 2
+	if r.hasWideQualities {
+		qualityBits = 4
+	}
+	packed := reader.ReadRaw((channelCount*qualityBits + 7) / 8)
 	for channel := 0; channel < channelCount && reader.Err() == nil; channel++ {
-		quality, value := schema.Quality(packed[channel/qualitiesPerByte]>>(channel%qualitiesPerByte*2)&3), uint64(0)
-		if quality == schema.Good {
+		quality := schema.Quality(packed[channel*qualityBits/8] >> (channel * qualityBits % 8) & (1<<qualityBits - 1))
+		var value uint64
+		if quality.HasValue() {
 			value = reader.ReadUint64()
 		}
 		visit(channel, quality, schema.Value(value))

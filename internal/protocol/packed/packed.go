@@ -161,7 +161,7 @@ func (d *Decoder) readRow(reader *wire.Reader, row *Row) {
 		for ; count > 0 && reader.Err() == nil; count-- {
 			d.samples = append(d.samples, Sample{
 				Column:  int(reader.ReadUvarintMax(schema.MaxChannelCount - 1)),
-				Quality: schema.Quality(reader.ReadUvarintMax(uint64(schema.NoData))),
+				Quality: schema.Quality(reader.ReadUvarintMax(uint64(schema.MaxQuality))),
 				Value:   schema.Value(reader.ReadUint64()),
 				Bound:   reader.ReadFloat64(),
 			})

@@ -47,7 +47,8 @@ func readRun(
 	err = site.ReadHistorySerially(ctx, query, func(page history.Page) error {
 		unusable = appendUnusableRanges(unusable, &page, &channels.Channels[page.Channel])
 		for _, read := range page.Samples {
-			samples[page.Channel] = append(samples[page.Channel], sample{read.TimeMs, read.Value, read.Quality})
+			samples[page.Channel] = append(samples[page.Channel],
+				sample{read.TimeMs, read.Value, read.Quality.GetBase()})
 		}
 		sampleCount += len(page.Samples)
 		if sampleCount > maxReadSampleCount {

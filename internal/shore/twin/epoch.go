@@ -86,7 +86,7 @@ func (l *lane) clearValues() {
 	for column := range l.values {
 		held := l.values[column]
 		l.values[column] = Value{AsOfMs: held.AsOfMs}
-		if held.Quality <= schema.Good {
+		if held.Quality.GetReported() <= schema.Good {
 			l.values[column].Value, l.values[column].Bound = held.Value, held.Bound
 		}
 	}

@@ -144,7 +144,7 @@ func (d *deviceState) isGuardApplied(channel string, threshold float64) bool {
 	source, column := d.locateStream(index)
 	// A slow channel's value can be older than the guard.
 	value := &source.values[column]
-	isStraddled := value.Quality == schema.Good && value.Bound > 0 &&
+	isStraddled := value.Quality.IsGood() && value.Bound > 0 &&
 		value.Value.Float()-value.Bound < threshold && threshold < value.Value.Float()+value.Bound
 	return !d.info.Schema.Channels[index].NeedsGuards() ||
 		slices.Contains(source.findOverride(column).Guards, threshold) && !isStraddled

@@ -70,8 +70,8 @@ func (l *lane) keepTighterValues(rows *schema.RowTable, parameters *schema.Param
 	for cell, quality := range rows.Qualities {
 		column := cell % rows.Width
 		held := &l.values[column]
-		isTighter := quality == schema.Good && rows.Times[cell/rows.Width] == held.AsOfMs &&
-			held.Quality <= schema.Good && held.Bound > 0 && held.Bound < rows.Bounds[cell]
+		isTighter := quality.IsGood() && rows.Times[cell/rows.Width] == held.AsOfMs &&
+			held.Quality.GetReported() <= schema.Good && held.Bound > 0 && held.Bound < rows.Bounds[cell]
 		isStraddled := func(guard float64) bool {
 			return held.Value.Float()-held.Bound <= guard && guard <= held.Value.Float()+held.Bound
 		}

@@ -128,6 +128,7 @@ func (w *worker) applyMessage(device *deviceState, index int) bool {
 	w.counters.FrameBytes += uint64(len(frame))
 	frame = device.markRepeatedRows(target, frame)
 	w.writer.AppendFrame(&target.span, target.decoder.MakeSelfContained(frame), w.rows.Times)
+	w.writer.WriteDisputes(device.name, spanID, target.span.GetChannels(), &w.rows)
 	target.span.RecordArrival(w.rows.Times, w.ingester.timeMs)
 	w.countExpiredReadings(device)
 	pendingRows := device.findPendingRows(target, &parameters)

@@ -277,8 +277,9 @@ func appendValue(dst []byte, value *Value) []byte {
 
 func readValue(reader *wire.Reader) Value {
 	return Value{
-		Quality: schema.Quality(reader.ReadUvarintMax(uint64(schema.NoData))), Value: schema.Value(reader.ReadUint64()),
-		Bound: reader.ReadFloat64(), AsOfMs: reader.ReadVarint(), OriginMs: reader.ReadVarint(),
+		Quality: schema.Quality(reader.ReadUvarintMax(uint64(schema.MaxQuality))),
+		Value:   schema.Value(reader.ReadUint64()),
+		Bound:   reader.ReadFloat64(), AsOfMs: reader.ReadVarint(), OriginMs: reader.ReadVarint(),
 	}
 }
 

@@ -74,7 +74,7 @@ func (w *worker) isSuperseded(value *Value, column int, tags []protocol.RowTag, 
 			continue
 		}
 		isWithinBound := number == value.Value || isFloat && math.Abs(number.Float()-value.Value.Float()) <= value.Bound
-		if quality != value.Quality || !isWithinBound {
+		if quality.GetReported() != value.Quality.GetReported() || !isWithinBound {
 			return true
 		}
 	}

@@ -22,6 +22,8 @@ type Table struct {
 	SampleTimes []int64
 	// IsContinued means that the first scan is the rest of the previous frame's last one.
 	IsContinued bool
+	// Marks holds, in an encoder, the samples that differ from their base quality in Qualities. It ascends by Cell.
+	Marks []Mark
 
 	// These are scratch space.
 	isSampled []bool
@@ -29,9 +31,15 @@ type Table struct {
 	times     []int64
 }
 
+// Mark is a sample whose quality is above schema.NoData.
+type Mark struct {
+	Cell int
+	schema.QualifiedValue
+}
+
 // resize makes scanCount scans of Absent samples.
 func (t *Table) resize(width, scanCount int) {
-	t.Width = width
+	t.Width, t.Marks = width, t.Marks[:0]
 	t.Times = numeric.Resize(t.Times, scanCount)
 	t.Qualities = numeric.Resize(t.Qualities, scanCount*width)
 	t.Values = numeric.Resize(t.Values, scanCount*width)
@@ -68,6 +76,7 @@ func (m *Model) Group(t *Table, rows *schema.RowTable, channels []schema.Channel
 		}
 	}
 	t.Times = t.Times[:scanCount]
+	slices.SortFunc(t.Marks, func(a, b Mark) int { return a.Cell - b.Cell })
 }
 
 func (t *Table) addRow(scan int, rows *schema.RowTable, row int, channels []schema.Channel) {
@@ -77,9 +86,13 @@ func (t *Table) addRow(scan int, rows *schema.RowTable, row int, channels []sche
 			continue
 		}
 		cell := scan*t.Width + column
-		if quality == schema.Good && !numeric.IsFinite(values[column].Float()) &&
+		if quality.GetBase() == schema.Good && !numeric.IsFinite(values[column].Float()) &&
 			channels[column].Kind == schema.Float {
 			quality = schema.SensorFault
+		}
+		if quality > schema.NoData {
+			t.Marks = append(t.Marks, Mark{cell, schema.QualifiedValue{Quality: quality, Value: values[column]}})
+			quality = quality.GetBase()
 		}
 		t.Qualities[cell], t.SampleTimes[cell] = quality, rows.Times[row]
 		if quality == schema.Good {

@@ -43,12 +43,19 @@ func Announcement(site string, announcement *twin.Announcement, channels []int) 
 
 // Sample converts a sample of history.
 func Sample(sample *history.Sample) *apiv1.Sample {
-	message := &apiv1.Sample{Time: Time(sample.TimeMs), Bound: sample.Bound, Quality: apiv1.Quality(sample.Quality)}
+	message := &apiv1.Sample{Time: Time(sample.TimeMs), Bound: sample.Bound, Quality: Quality(sample.Quality)}
+	if sample.Quality.IsHeld() {
+		message.Held = new(true)
+	}
 	if sample.IsTimeEstimated {
 		message.TimeEstimated = new(true)
 	}
 	switch {
-	case sample.Quality != schema.Good:
+	case sample.Quality == schema.DisputeMark:
+		message.DisputedSince = Time(sample.Value.GetDisputeStartMs(sample.TimeMs))
+	case sample.Quality == schema.Disputed:
+		message.DisputedValue = new(sample.Value.Format(sample.Kind))
+	case !sample.Quality.IsGood():
 	case sample.Kind == schema.Float:
 		message.Number = &apiv1.Sample_Value{Value: sample.Value.Float()}
 	default:
@@ -65,6 +72,9 @@ func Gap(gap history.Gap) *apiv1.Gap {
 	}
 	return converted
 }
+
+// Quality converts a quality, apart from its held flag.
+func Quality(quality schema.Quality) apiv1.Quality { return apiv1.Quality(quality.GetReported()) }
 
 // Priority converts a priority.
 func Priority(priority schema.Priority) apiv1.Priority { return apiv1.Priority(priority) + 1 }

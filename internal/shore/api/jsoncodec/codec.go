@@ -97,7 +97,20 @@ func appendSample(dst []byte, sample *apiv1.Sample) []byte {
 	if sample.TimeEstimated != nil {
 		dst = strconv.AppendBool(append(dst, `,"timeEstimated":`...), *sample.TimeEstimated)
 	}
-	return append(dst, '}')
+	if sample.Held != nil {
+		dst = strconv.AppendBool(append(dst, `,"held":`...), *sample.Held)
+	}
+	if sample.DisputedValue != nil {
+		dst = appendString(append(dst, `,"disputedValue":`...), *sample.DisputedValue)
+	}
+	return append(appendDisputedSince(dst, sample.DisputedSince), '}')
+}
+
+func appendDisputedSince(dst []byte, since *timestamppb.Timestamp) []byte {
+	if since == nil {
+		return dst
+	}
+	return appendTime(append(dst, `,"disputedSince":`...), since)
 }
 
 func appendGap(dst []byte, gap *apiv1.Gap) []byte {
@@ -130,7 +143,8 @@ func appendValue(dst []byte, value *apiv1.Value) []byte {
 	dst = appendDuration(append(dst, `,"staleAfter":`...), value.StaleAfter)
 	dst = strconv.AppendBool(append(dst, `,"shed":`...), value.Shed)
 	dst = strconv.AppendBool(append(dst, `,"decimated":`...), value.Decimated)
-	return append(appendTimeResolution(dst, value.TimeResolution), '}')
+	dst = strconv.AppendBool(append(appendTimeResolution(dst, value.TimeResolution), `,"held":`...), value.Held)
+	return append(appendDisputedSince(dst, value.DisputedSince), '}')
 }
 
 // appendFloat appends the shortest text that parses to the same finite number.

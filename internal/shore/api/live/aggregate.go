@@ -104,7 +104,7 @@ func GetAggregate(s *Site, t *selection.Target) (*apiv1.GetAggregateResponse, er
 		if s.isStale(&value, state.NowMs) {
 			a.response.StaleMembers = append(a.response.StaleMembers, s.GetStreamName(&value))
 		}
-		if value.Quality != schema.Good {
+		if !value.Quality.IsGood() {
 			a.response.BadMembers = append(a.response.BadMembers, s.GetStreamName(&value))
 			continue
 		}

@@ -2,7 +2,6 @@ package live
 
 import (
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
-	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/condition"
 )
 
@@ -68,7 +67,7 @@ func (s *Site) EvaluateValue(c *condition.Condition, value *StreamValue, nowMs i
 	if s.isStale(value, nowMs) {
 		return VerdictStale
 	}
-	if value.Quality != schema.Good {
+	if !value.Quality.IsGood() {
 		return verdictBadQuality
 	}
 	switch canHold, canFail := c.Evaluate(value.Channel.Kind, value.Value.Value, value.Bound); {

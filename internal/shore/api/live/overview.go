@@ -78,7 +78,7 @@ func (s *Site) summarizeValues(device *twin.Device, values []twin.Value, nowMs i
 		switch counts := &summary.Lanes[value.Channel.Priority]; {
 		case freshDuration == 0:
 			counts.Stale++
-		case value.Quality != schema.Good:
+		case !value.Quality.IsGood():
 			counts.Bad++
 		case value.Bound > value.Channel.Bound:
 			counts.Widened++

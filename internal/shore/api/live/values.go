@@ -194,10 +194,12 @@ func (b *ValueBuilder) Build(value *StreamValue) *apiv1.Value {
 	}
 	message.AsOf = lane.asOf
 	message.Age = lane.age
-	message.Quality = apiv1.Quality(value.Quality)
+	message.Quality, message.Held = convert.Quality(value.Quality), value.Quality.IsHeld()
 	message.Bound = value.Bound
 	switch {
-	case value.Quality != schema.Good:
+	case value.Quality == schema.DisputeMark:
+		message.DisputedSince = convert.Time(value.Value.Value.GetDisputeStartMs(value.AsOfMs))
+	case !value.Quality.IsGood():
 	case channel.Kind == schema.Float:
 		cell.number.Value, message.Number = value.Value.Value.Float(), &cell.number
 	default:

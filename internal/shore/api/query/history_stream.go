@@ -158,8 +158,14 @@ func fillChunk(chunk *apiv1.Chunk, samples []history.Sample) {
 	previousMs, hasOneBound := int64(0), true
 	for index, sample := range samples {
 		chunk.TimeDeltas[index] = sample.TimeMs - previousMs
-		chunk.Qualities[index] = byte(sample.Quality)
+		chunk.Qualities[index] = byte(sample.Quality.GetReported())
 		chunk.Values[index] = uint64(sample.Value)
+		if sample.Quality.IsHeld() {
+			if chunk.Held == nil {
+				chunk.Held = make([]bool, len(samples))
+			}
+			chunk.Held[index] = true
+		}
 		if sample.IsTimeEstimated {
 			if chunk.TimesEstimated == nil {
 				chunk.TimesEstimated = make([]bool, len(samples))

@@ -183,7 +183,7 @@ func (r *stepReply) addDevice(ctx context.Context, device *stepDevice) (err erro
 			slices.DeleteFunc(series.Values, func(value history.StepValue) bool { return value.Index >= liveStep }))
 	}
 	for position := range device.lives {
-		if live := &device.lives[position]; live.definition != nil && live.Quality == schema.Good {
+		if live := &device.lives[position]; live.definition != nil && live.Quality.IsGood() {
 			r.addSeries(device.name, live.definition, r.listLiveValues(live))
 		}
 	}

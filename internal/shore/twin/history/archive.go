@@ -21,6 +21,7 @@ const formatVersion = 1
 const (
 	tableAnnouncements = 'a'
 	tableDeliveredRows = 'd'
+	tableDisputes      = 'x'
 	tableFrames        = 'f'
 	tableLostSkips     = 'k'
 	tableLostRanges    = 'l'

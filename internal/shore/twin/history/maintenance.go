@@ -142,6 +142,8 @@ func (r *Reader) DeleteExpired(closedBeforeMs int64) error {
 	ranges := []keyRange{
 		getRangeBefore(r.archive.newKey(tableLostRanges, r.state.Name), oldestMs),
 		getRangeBefore(r.archive.newKey(tableDeliveredRows, r.state.Name), oldestMs),
+		getRangeBefore(r.archive.getDisputePrefix(r.state.Name, shortDispute), oldestMs),
+		getRangeBefore(r.archive.getDisputePrefix(r.state.Name, longDispute), oldestMs),
 		getRangeBefore(r.archive.newKey(tableAnnouncements), horizonMs),
 	}
 	for _, stream := range r.state.Streams {

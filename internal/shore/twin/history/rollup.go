@@ -116,10 +116,15 @@ func (e *extent) readRollups(
 		return nil
 	}
 	windowCount := int((toMs - fromMs) / rollupMs)
+	disputes, err := e.reader.listDisputes(fromMs, toMs)
+	if err != nil {
+		return err
+	}
 	ranges := make([]rollupRange, len(streams))
 	for index, stream := range streams {
 		ranges[index] = rollupRange{stream: stream, fromMs: fromMs, rollups: make([]rollup, windowCount)}
 		e.markStale(&ranges[index])
+		ranges[index].markDisputed(disputes[stream])
 		if err := e.reader.loadRollups(&ranges[index]); err != nil {
 			return err
 		}

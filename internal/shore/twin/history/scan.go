@@ -52,10 +52,16 @@ type selection struct {
 func (r *Reader) scanRange(
 	ctx context.Context, spans []*Span, streams []int, fromMs, toMs int64, emit func(int, []Sample) error,
 ) error {
+	disputes, err := r.listDisputes(fromMs, toMs)
+	if err != nil {
+		return err
+	}
 	state := scan{
-		reader:      r,
-		streams:     streams,
-		emit:        emit,
+		reader:  r,
+		streams: streams,
+		emit: func(stream int, samples []Sample) error {
+			return emit(stream, applyDisputes(samples, disputes[stream]))
+		},
 		maxPending:  r.maxPending,
 		pending:     make([][]Sample, len(streams)),
 		emittedEnds: slices.Repeat([]sampleKey{{timeMs: fromMs}}, len(streams)),

@@ -27,6 +27,11 @@ func (s *stepRead) findRecentSamples(recent RecentSamples, stream int, needed ti
 		samples[len(samples)-1].TimeMs < asOfMs {
 		return nil, false
 	}
+	// After an error, the scan that replaces recent reports it.
+	disputes, err := s.reader.listDisputes(samples[0].TimeMs, needed.maxMs+1)
+	if err != nil || len(disputes[stream]) > 0 {
+		return nil, false
+	}
 	// Backfilled and late samples never become live.
 	if slices.ContainsFunc(s.spans, func(span *Span) bool {
 		return span.unsummarized.overlaps(samples[0].TimeMs, needed.maxMs+1)

@@ -68,7 +68,7 @@ func (s *Summary) Add(sample Sample, definition *Definition) {
 		s.flags |= summaryHasEstimatedTime | summaryEndsWithEstimatedTime
 	}
 	s.lastMs = sample.TimeMs
-	if sample.Quality != schema.Good {
+	if !sample.Quality.IsGood() {
 		s.badCount++
 		return
 	}

@@ -11,7 +11,7 @@ type Query struct {
 	FromMs, ToMs int64
 }
 
-// Sample is one saved reading. If Quality is Good, the reading lies within Bound of Value.
+// Sample is one saved reading. If Quality.IsGood, the reading lies within Bound of Value.
 type Sample struct {
 	TimeMs  int64
 	Value   schema.Value
