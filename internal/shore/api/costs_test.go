@@ -98,6 +98,31 @@ func TestChannelCostsShareOneSpan(t *testing.T) {
 	}
 }
 
+func TestChannelCostsFollowAChangedDefinition(t *testing.T) {
+	t.Parallel()
+	c := apitest.NewFleet(t, 1, map[string][]int{site: {0}})
+	device, startMs, random := c.AddDevice(site, "a"), c.NowMs(), rand.New(rand.NewPCG(1, 1))
+	// Normal noise with a deviation of 1000 has log2(4133 / (2 * bound)) bits per sample.
+	for index, step := range []struct {
+		unit  string
+		bound float64
+	}{{"kNm", 50}, {"kNm", 100}, {"kNm", 25}, {"Nm", 400}} {
+		device.Restart([]schema.Channel{
+			{Name: "x", Unit: step.unit, Bound: step.bound, MaxBound: step.bound, Interval: apitest.Interval},
+		})
+		// The newest definition has the fewest samples.
+		for range 800 - 150*index {
+			device.Write(readings{"x": 1000 * random.NormFloat64()})
+		}
+		channels := expect.Must(getCosts(c, startMs)).Channels
+		expectedBits := 10 * math.Log2(4133/(2*step.bound))
+		if len(channels) != 1 || channels[0].Bound != step.bound || channels[0].Unit != step.unit ||
+			math.Abs(channels[0].BitsPerSecond-expectedBits) > 6 {
+			t.Errorf("the costs are %v; expected %v at about %.0f bit/s", channels, step, expectedBits)
+		}
+	}
+}
+
 // writeNoise writes rowCount rows of two channels, a millisecond apart, and returns the time of the first.
 func writeNoise(c *apitest.Cluster, rowCount int) (startMs int64) {
 	channel := schema.Channel{Name: "a", Bound: 0.1, MaxBound: 0.1, Priority: schema.High}

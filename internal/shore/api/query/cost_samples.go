@@ -13,9 +13,11 @@ import (
 
 // costSamples holds one device's samples of span. Its sets hold milliseconds since span.FromMs.
 type costSamples struct {
-	span     TimeRange
+	span TimeRange
+	// schema is the device's present channel list.
+	schema   *schema.Schema
 	channels []costChannel
-	// distorted is when some channel would look cheaper than it is, or changes its definition.
+	// distorted is when some channel would look cheaper than it is, or has another meaning than at present.
 	distorted   rangeset.Set
 	sampleCount int
 	// endMs is just after the newest sample.
@@ -23,12 +25,13 @@ type costSamples struct {
 }
 
 type costChannel struct {
-	// series has the samples since the last change of the definition. Every channel has a page, which sets it.
+	// Every channel has a page, which sets series.
 	series *cost.Series
 	gaps   rangeset.Set
-	// A widened sample distorts the time from widenedMs until the next sample.
-	isWidened bool
-	widenedMs int64
+	// isDistorted is set if the sample at lastSampleMs has a wider bound, or another unit or kind, than the channel's
+	// present definition. It distorts the time until the next sample.
+	isDistorted  bool
+	lastSampleMs int64
 }
 
 var errTooManySamples = errors.New("the range has more than MaxCostSampleCount samples")
@@ -36,7 +39,10 @@ var errTooManySamples = errors.New("the range has more than MaxCostSampleCount s
 // readCostSamples reads a start of span that has at most MaxCostSampleCount samples.
 func (s *Site) readCostSamples(ctx context.Context, device *historyDevice, span TimeRange) (*costSamples, error) {
 	for {
-		read := &costSamples{span: span, channels: make([]costChannel, len(device.channels)), endMs: span.FromMs}
+		read := &costSamples{
+			span: span, schema: device.recorded.Schema, channels: make([]costChannel, len(device.channels)),
+			endMs: span.FromMs,
+		}
 		err := s.Admission.RunScan(ctx, s.Name, func(ctx context.Context) error {
 			return s.Twin.ReadHistory(ctx, device.newQuery(span), read.addPage)
 		})
@@ -52,14 +58,17 @@ func (c *costSamples) toOffsets(fromMs, toMs int64) rangeset.Range {
 	return rangeset.Range{Start: uint64(fromMs - c.span.FromMs), End: uint64(toMs - c.span.FromMs)}
 }
 
+// addPage measures a channel under its present definition. That of page can have an earlier bound, because history
+// starts a new one only when the meaning of the samples changes.
 func (c *costSamples) addPage(page history.Page) error {
-	channel := &c.channels[page.Channel]
-	if channel.series == nil {
-		channel.series = cost.NewSeries(*page.Definition)
-	} else if len(page.Samples) > 0 && *page.Definition != channel.series.Channel {
-		channel.series = cost.NewSeries(*page.Definition)
-		c.distorted.Add(c.toOffsets(page.Samples[0].TimeMs, page.Samples[0].TimeMs+1))
+	channel, definition := &c.channels[page.Channel], page.Definition
+	if index, isListed := c.schema.FindChannel(definition.Name); isListed {
+		definition = &c.schema.Channels[index]
 	}
+	if channel.series == nil {
+		channel.series = cost.NewSeries(*definition)
+	}
+	hasOtherMeaning := !page.Definition.HasSameMeaning(&channel.series.Channel)
 	for _, gap := range page.Gaps {
 		channel.gaps.Add(c.toOffsets(gap.FromMs, gap.ToMs))
 		if gap.Reason != history.GapNoData {
@@ -71,10 +80,10 @@ func (c *costSamples) addPage(page history.Page) error {
 		if c.sampleCount++; c.sampleCount > MaxCostSampleCount {
 			return errTooManySamples
 		}
-		if channel.isWidened {
-			c.distorted.Add(c.toOffsets(channel.widenedMs, sample.TimeMs))
+		if channel.isDistorted {
+			c.distorted.Add(c.toOffsets(channel.lastSampleMs, sample.TimeMs))
 		}
-		channel.isWidened, channel.widenedMs = sample.Bound > page.Definition.Bound, sample.TimeMs
+		channel.isDistorted, channel.lastSampleMs = hasOtherMeaning || sample.Bound > definition.Bound, sample.TimeMs
 		channel.series.AddSample(sample.TimeMs, sample.Quality, sample.Value)
 	}
 	return nil
@@ -95,8 +104,8 @@ func (c *costSamples) findMeasurable(isShed [schema.PriorityCount]bool) (measura
 	for _, channel := range c.channels {
 		lane := channel.series.Channel.Priority
 		isSelected[lane] = true
-		if channel.isWidened {
-			measurable.Remove(c.toOffsets(channel.widenedMs, c.endMs))
+		if channel.isDistorted {
+			measurable.Remove(c.toOffsets(channel.lastSampleMs, c.endMs))
 		}
 		if len(channel.series.Rows.Times) > 0 {
 			covered := rangeset.Set{whole}
