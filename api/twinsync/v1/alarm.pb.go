@@ -1144,7 +1144,9 @@ type ListAlarmsRequest struct {
 	Unacknowledged *bool        `protobuf:"varint,7,opt,name=unacknowledged,proto3,oneof" json:"unacknowledged,omitempty"`
 	Chattering     *bool        `protobuf:"varint,8,opt,name=chattering,proto3,oneof" json:"chattering,omitempty"`
 	// Each word must be part of the stream, the rule, the message or the condition, in any letter case. At most 16.
-	Words         []string `protobuf:"bytes,9,rep,name=words,proto3" json:"words,omitempty"`
+	Words []string `protobuf:"bytes,9,rep,name=words,proto3" json:"words,omitempty"`
+	// The alarm must be one of these. At most 1,000. A key that names no alarm is no error.
+	Keys          []*AlarmKey `protobuf:"bytes,10,rep,name=keys,proto3" json:"keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1242,6 +1244,66 @@ func (x *ListAlarmsRequest) GetWords() []string {
 	return nil
 }
 
+func (x *ListAlarmsRequest) GetKeys() []*AlarmKey {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+// AlarmKey identifies an Alarm by its fields of the same names.
+type AlarmKey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rule          string                 `protobuf:"bytes,1,opt,name=rule,proto3" json:"rule,omitempty"`
+	Stream        string                 `protobuf:"bytes,2,opt,name=stream,proto3" json:"stream,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AlarmKey) Reset() {
+	*x = AlarmKey{}
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AlarmKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AlarmKey) ProtoMessage() {}
+
+func (x *AlarmKey) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AlarmKey.ProtoReflect.Descriptor instead.
+func (*AlarmKey) Descriptor() ([]byte, []int) {
+	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *AlarmKey) GetRule() string {
+	if x != nil {
+		return x.Rule
+	}
+	return ""
+}
+
+func (x *AlarmKey) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
 type ListAlarmsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Within a site: unacknowledged first, then active, then by severity, then the newest first.
@@ -1258,7 +1320,7 @@ type ListAlarmsResponse struct {
 
 func (x *ListAlarmsResponse) Reset() {
 	*x = ListAlarmsResponse{}
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[11]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1332,7 @@ func (x *ListAlarmsResponse) String() string {
 func (*ListAlarmsResponse) ProtoMessage() {}
 
 func (x *ListAlarmsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[11]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1345,7 @@ func (x *ListAlarmsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAlarmsResponse.ProtoReflect.Descriptor instead.
 func (*ListAlarmsResponse) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{11}
+	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListAlarmsResponse) GetAlarms() []*Alarm {
@@ -1333,7 +1395,7 @@ type WatchAlarmsRequest struct {
 
 func (x *WatchAlarmsRequest) Reset() {
 	*x = WatchAlarmsRequest{}
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[12]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1407,7 @@ func (x *WatchAlarmsRequest) String() string {
 func (*WatchAlarmsRequest) ProtoMessage() {}
 
 func (x *WatchAlarmsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[12]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1420,7 @@ func (x *WatchAlarmsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchAlarmsRequest.ProtoReflect.Descriptor instead.
 func (*WatchAlarmsRequest) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{12}
+	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WatchAlarmsRequest) GetStreams() []string {
@@ -1389,7 +1451,7 @@ type WatchAlarmsResponse struct {
 
 func (x *WatchAlarmsResponse) Reset() {
 	*x = WatchAlarmsResponse{}
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[13]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1401,7 +1463,7 @@ func (x *WatchAlarmsResponse) String() string {
 func (*WatchAlarmsResponse) ProtoMessage() {}
 
 func (x *WatchAlarmsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[13]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1414,7 +1476,7 @@ func (x *WatchAlarmsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchAlarmsResponse.ProtoReflect.Descriptor instead.
 func (*WatchAlarmsResponse) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{13}
+	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WatchAlarmsResponse) GetProgress() *Progress {
@@ -1465,7 +1527,7 @@ type UpdateAlarmsRequest struct {
 
 func (x *UpdateAlarmsRequest) Reset() {
 	*x = UpdateAlarmsRequest{}
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[14]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1477,7 +1539,7 @@ func (x *UpdateAlarmsRequest) String() string {
 func (*UpdateAlarmsRequest) ProtoMessage() {}
 
 func (x *UpdateAlarmsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[14]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1490,7 +1552,7 @@ func (x *UpdateAlarmsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateAlarmsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateAlarmsRequest) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{14}
+	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *UpdateAlarmsRequest) GetAction() AlarmAction {
@@ -1556,7 +1618,7 @@ type UpdateAlarmsResponse struct {
 
 func (x *UpdateAlarmsResponse) Reset() {
 	*x = UpdateAlarmsResponse{}
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[15]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1568,7 +1630,7 @@ func (x *UpdateAlarmsResponse) String() string {
 func (*UpdateAlarmsResponse) ProtoMessage() {}
 
 func (x *UpdateAlarmsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[15]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1581,7 +1643,7 @@ func (x *UpdateAlarmsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateAlarmsResponse.ProtoReflect.Descriptor instead.
 func (*UpdateAlarmsResponse) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{15}
+	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *UpdateAlarmsResponse) GetAlarmCount() uint32 {
@@ -1616,7 +1678,7 @@ type ListAlarmEventsRequest struct {
 
 func (x *ListAlarmEventsRequest) Reset() {
 	*x = ListAlarmEventsRequest{}
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[16]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1628,7 +1690,7 @@ func (x *ListAlarmEventsRequest) String() string {
 func (*ListAlarmEventsRequest) ProtoMessage() {}
 
 func (x *ListAlarmEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[16]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,7 +1703,7 @@ func (x *ListAlarmEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAlarmEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListAlarmEventsRequest) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{16}
+	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListAlarmEventsRequest) GetStreams() []string {
@@ -1698,7 +1760,7 @@ type ListAlarmEventsResponse struct {
 
 func (x *ListAlarmEventsResponse) Reset() {
 	*x = ListAlarmEventsResponse{}
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[17]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1772,7 @@ func (x *ListAlarmEventsResponse) String() string {
 func (*ListAlarmEventsResponse) ProtoMessage() {}
 
 func (x *ListAlarmEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[17]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1785,7 @@ func (x *ListAlarmEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAlarmEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListAlarmEventsResponse) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{17}
+	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListAlarmEventsResponse) GetEvents() []*AlarmEvent {
@@ -1818,7 +1880,7 @@ const file_twinsync_v1_alarm_proto_rawDesc = "" +
 	"raiseCount\x12-\n" +
 	"\x12undetermined_count\x18\t \x01(\rR\x11undeterminedCount\x12>\n" +
 	"\vtransitions\x18\n" +
-	" \x03(\v2\x1c.twinsync.v1.AlarmTransitionR\vtransitions\"\xef\x02\n" +
+	" \x03(\v2\x1c.twinsync.v1.AlarmTransitionR\vtransitions\"\x9a\x03\n" +
 	"\x11ListAlarmsRequest\x12\x18\n" +
 	"\astreams\x18\x01 \x03(\tR\astreams\x12\x10\n" +
 	"\x03all\x18\x02 \x01(\bR\x03all\x12\x14\n" +
@@ -1832,10 +1894,15 @@ const file_twinsync_v1_alarm_proto_rawDesc = "" +
 	"\n" +
 	"chattering\x18\b \x01(\bH\x02R\n" +
 	"chattering\x88\x01\x01\x12\x14\n" +
-	"\x05words\x18\t \x03(\tR\x05wordsB\t\n" +
+	"\x05words\x18\t \x03(\tR\x05words\x12)\n" +
+	"\x04keys\x18\n" +
+	" \x03(\v2\x15.twinsync.v1.AlarmKeyR\x04keysB\t\n" +
 	"\a_activeB\x11\n" +
 	"\x0f_unacknowledgedB\r\n" +
-	"\v_chattering\"\x84\x02\n" +
+	"\v_chattering\"6\n" +
+	"\bAlarmKey\x12\x12\n" +
+	"\x04rule\x18\x01 \x01(\tR\x04rule\x12\x16\n" +
+	"\x06stream\x18\x02 \x01(\tR\x06stream\"\x84\x02\n" +
 	"\x12ListAlarmsResponse\x12*\n" +
 	"\x06alarms\x18\x01 \x03(\v2\x12.twinsync.v1.AlarmR\x06alarms\x12\x1f\n" +
 	"\vtotal_count\x18\x02 \x01(\rR\n" +
@@ -1931,7 +1998,7 @@ func file_twinsync_v1_alarm_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsync_v1_alarm_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_twinsync_v1_alarm_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_twinsync_v1_alarm_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_twinsync_v1_alarm_proto_goTypes = []any{
 	(Severity)(0),                    // 0: twinsync.v1.Severity
 	(AlarmState)(0),                  // 1: twinsync.v1.AlarmState
@@ -1948,55 +2015,57 @@ var file_twinsync_v1_alarm_proto_goTypes = []any{
 	(*AlarmTransition)(nil),          // 12: twinsync.v1.AlarmTransition
 	(*AlarmEvent)(nil),               // 13: twinsync.v1.AlarmEvent
 	(*ListAlarmsRequest)(nil),        // 14: twinsync.v1.ListAlarmsRequest
-	(*ListAlarmsResponse)(nil),       // 15: twinsync.v1.ListAlarmsResponse
-	(*WatchAlarmsRequest)(nil),       // 16: twinsync.v1.WatchAlarmsRequest
-	(*WatchAlarmsResponse)(nil),      // 17: twinsync.v1.WatchAlarmsResponse
-	(*UpdateAlarmsRequest)(nil),      // 18: twinsync.v1.UpdateAlarmsRequest
-	(*UpdateAlarmsResponse)(nil),     // 19: twinsync.v1.UpdateAlarmsResponse
-	(*ListAlarmEventsRequest)(nil),   // 20: twinsync.v1.ListAlarmEventsRequest
-	(*ListAlarmEventsResponse)(nil),  // 21: twinsync.v1.ListAlarmEventsResponse
-	(*durationpb.Duration)(nil),      // 22: google.protobuf.Duration
-	(*SiteError)(nil),                // 23: twinsync.v1.SiteError
-	(Cause)(0),                       // 24: twinsync.v1.Cause
-	(*timestamppb.Timestamp)(nil),    // 25: google.protobuf.Timestamp
-	(*Progress)(nil),                 // 26: twinsync.v1.Progress
+	(*AlarmKey)(nil),                 // 15: twinsync.v1.AlarmKey
+	(*ListAlarmsResponse)(nil),       // 16: twinsync.v1.ListAlarmsResponse
+	(*WatchAlarmsRequest)(nil),       // 17: twinsync.v1.WatchAlarmsRequest
+	(*WatchAlarmsResponse)(nil),      // 18: twinsync.v1.WatchAlarmsResponse
+	(*UpdateAlarmsRequest)(nil),      // 19: twinsync.v1.UpdateAlarmsRequest
+	(*UpdateAlarmsResponse)(nil),     // 20: twinsync.v1.UpdateAlarmsResponse
+	(*ListAlarmEventsRequest)(nil),   // 21: twinsync.v1.ListAlarmEventsRequest
+	(*ListAlarmEventsResponse)(nil),  // 22: twinsync.v1.ListAlarmEventsResponse
+	(*durationpb.Duration)(nil),      // 23: google.protobuf.Duration
+	(*SiteError)(nil),                // 24: twinsync.v1.SiteError
+	(Cause)(0),                       // 25: twinsync.v1.Cause
+	(*timestamppb.Timestamp)(nil),    // 26: google.protobuf.Timestamp
+	(*Progress)(nil),                 // 27: twinsync.v1.Progress
 }
 var file_twinsync_v1_alarm_proto_depIdxs = []int32{
 	0,  // 0: twinsync.v1.AlarmRule.severity:type_name -> twinsync.v1.Severity
-	22, // 1: twinsync.v1.AlarmRule.on_delay:type_name -> google.protobuf.Duration
-	22, // 2: twinsync.v1.AlarmRule.off_delay:type_name -> google.protobuf.Duration
+	23, // 1: twinsync.v1.AlarmRule.on_delay:type_name -> google.protobuf.Duration
+	23, // 2: twinsync.v1.AlarmRule.off_delay:type_name -> google.protobuf.Duration
 	4,  // 3: twinsync.v1.SetAlarmRulesRequest.rules:type_name -> twinsync.v1.AlarmRule
 	4,  // 4: twinsync.v1.ListAlarmRulesResponse.rules:type_name -> twinsync.v1.AlarmRule
-	23, // 5: twinsync.v1.ListAlarmRulesResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	24, // 5: twinsync.v1.ListAlarmRulesResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
 	0,  // 6: twinsync.v1.Alarm.severity:type_name -> twinsync.v1.Severity
 	1,  // 7: twinsync.v1.Alarm.state:type_name -> twinsync.v1.AlarmState
-	24, // 8: twinsync.v1.Alarm.cause:type_name -> twinsync.v1.Cause
-	25, // 9: twinsync.v1.Alarm.shelved_until:type_name -> google.protobuf.Timestamp
-	25, // 10: twinsync.v1.Alarm.raise_time:type_name -> google.protobuf.Timestamp
+	25, // 8: twinsync.v1.Alarm.cause:type_name -> twinsync.v1.Cause
+	26, // 9: twinsync.v1.Alarm.shelved_until:type_name -> google.protobuf.Timestamp
+	26, // 10: twinsync.v1.Alarm.raise_time:type_name -> google.protobuf.Timestamp
 	2,  // 11: twinsync.v1.AlarmTransition.kind:type_name -> twinsync.v1.AlarmEventKind
-	25, // 12: twinsync.v1.AlarmTransition.effective_time:type_name -> google.protobuf.Timestamp
-	25, // 13: twinsync.v1.AlarmEvent.time:type_name -> google.protobuf.Timestamp
-	25, // 14: twinsync.v1.AlarmEvent.effective_time:type_name -> google.protobuf.Timestamp
+	26, // 12: twinsync.v1.AlarmTransition.effective_time:type_name -> google.protobuf.Timestamp
+	26, // 13: twinsync.v1.AlarmEvent.time:type_name -> google.protobuf.Timestamp
+	26, // 14: twinsync.v1.AlarmEvent.effective_time:type_name -> google.protobuf.Timestamp
 	2,  // 15: twinsync.v1.AlarmEvent.kind:type_name -> twinsync.v1.AlarmEventKind
 	11, // 16: twinsync.v1.AlarmEvent.alarm:type_name -> twinsync.v1.Alarm
 	12, // 17: twinsync.v1.AlarmEvent.transitions:type_name -> twinsync.v1.AlarmTransition
 	1,  // 18: twinsync.v1.ListAlarmsRequest.states:type_name -> twinsync.v1.AlarmState
 	0,  // 19: twinsync.v1.ListAlarmsRequest.severities:type_name -> twinsync.v1.Severity
-	11, // 20: twinsync.v1.ListAlarmsResponse.alarms:type_name -> twinsync.v1.Alarm
-	23, // 21: twinsync.v1.ListAlarmsResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	26, // 22: twinsync.v1.WatchAlarmsResponse.progress:type_name -> twinsync.v1.Progress
-	11, // 23: twinsync.v1.WatchAlarmsResponse.alarms:type_name -> twinsync.v1.Alarm
-	13, // 24: twinsync.v1.WatchAlarmsResponse.events:type_name -> twinsync.v1.AlarmEvent
-	3,  // 25: twinsync.v1.UpdateAlarmsRequest.action:type_name -> twinsync.v1.AlarmAction
-	22, // 26: twinsync.v1.UpdateAlarmsRequest.duration:type_name -> google.protobuf.Duration
-	25, // 27: twinsync.v1.ListAlarmEventsRequest.from:type_name -> google.protobuf.Timestamp
-	25, // 28: twinsync.v1.ListAlarmEventsRequest.to:type_name -> google.protobuf.Timestamp
-	13, // 29: twinsync.v1.ListAlarmEventsResponse.events:type_name -> twinsync.v1.AlarmEvent
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	15, // 20: twinsync.v1.ListAlarmsRequest.keys:type_name -> twinsync.v1.AlarmKey
+	11, // 21: twinsync.v1.ListAlarmsResponse.alarms:type_name -> twinsync.v1.Alarm
+	24, // 22: twinsync.v1.ListAlarmsResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	27, // 23: twinsync.v1.WatchAlarmsResponse.progress:type_name -> twinsync.v1.Progress
+	11, // 24: twinsync.v1.WatchAlarmsResponse.alarms:type_name -> twinsync.v1.Alarm
+	13, // 25: twinsync.v1.WatchAlarmsResponse.events:type_name -> twinsync.v1.AlarmEvent
+	3,  // 26: twinsync.v1.UpdateAlarmsRequest.action:type_name -> twinsync.v1.AlarmAction
+	23, // 27: twinsync.v1.UpdateAlarmsRequest.duration:type_name -> google.protobuf.Duration
+	26, // 28: twinsync.v1.ListAlarmEventsRequest.from:type_name -> google.protobuf.Timestamp
+	26, // 29: twinsync.v1.ListAlarmEventsRequest.to:type_name -> google.protobuf.Timestamp
+	13, // 30: twinsync.v1.ListAlarmEventsResponse.events:type_name -> twinsync.v1.AlarmEvent
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_twinsync_v1_alarm_proto_init() }
@@ -2015,7 +2084,7 @@ func file_twinsync_v1_alarm_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsync_v1_alarm_proto_rawDesc), len(file_twinsync_v1_alarm_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

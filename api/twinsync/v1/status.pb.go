@@ -177,8 +177,10 @@ func (*ListSitesRequest) Descriptor() ([]byte, []int) {
 }
 
 type ListSitesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sites         []*Site                `protobuf:"bytes,1,rep,name=sites,proto3" json:"sites,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Sites []*Site                `protobuf:"bytes,1,rep,name=sites,proto3" json:"sites,omitempty"`
+	// Whether the caller's token includes the role control.
+	CanControl    bool `protobuf:"varint,2,opt,name=can_control,json=canControl,proto3" json:"can_control,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -218,6 +220,13 @@ func (x *ListSitesResponse) GetSites() []*Site {
 		return x.Sites
 	}
 	return nil
+}
+
+func (x *ListSitesResponse) GetCanControl() bool {
+	if x != nil {
+		return x.CanControl
+	}
+	return false
 }
 
 // Member is one member of a site's Raft group.
@@ -1649,9 +1658,11 @@ const file_twinsync_v1_status_proto_rawDesc = "" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04urls\x18\x02 \x03(\tR\x04urls\"\x12\n" +
-	"\x10ListSitesRequest\"<\n" +
+	"\x10ListSitesRequest\"]\n" +
 	"\x11ListSitesResponse\x12'\n" +
-	"\x05sites\x18\x01 \x03(\v2\x11.twinsync.v1.SiteR\x05sites\"6\n" +
+	"\x05sites\x18\x01 \x03(\v2\x11.twinsync.v1.SiteR\x05sites\x12\x1f\n" +
+	"\vcan_control\x18\x02 \x01(\bR\n" +
+	"canControl\"6\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\alearner\x18\x02 \x01(\bR\alearner\"\xe8\x02\n" +

@@ -13,7 +13,12 @@ import (
 	"twinsync.example/twinsync/internal/shore/twin/alarm"
 )
 
-const maxAlarmWordCount = 16
+const (
+	maxAlarmWordCount = 16
+	maxAlarmKeyCount  = 1000
+)
+
+type alarmKey struct{ rule, stream string }
 
 // alarmFilter holds the filters of a ListAlarms request.
 type alarmFilter struct {
@@ -22,6 +27,8 @@ type alarmFilter struct {
 	states, severities uint32
 	// words are in lower case.
 	words []string
+	// keys is empty to accept all.
+	keys map[alarmKey]bool
 }
 
 func newAlarmFilter(request *apiv1.ListAlarmsRequest) (*alarmFilter, error) {
@@ -29,9 +36,16 @@ func newAlarmFilter(request *apiv1.ListAlarmsRequest) (*alarmFilter, error) {
 		return nil, apierror.New(connect.CodeInvalidArgument, "words has %d elements; the limit is %d",
 			len(request.Words), maxAlarmWordCount)
 	}
+	if len(request.Keys) > maxAlarmKeyCount {
+		return nil, apierror.New(connect.CodeInvalidArgument, "keys has %d elements; the limit is %d",
+			len(request.Keys), maxAlarmKeyCount)
+	}
 	states, stateErr := buildEnumSet("states", request.States, apiv1.AlarmState_name)
 	severities, severityErr := buildEnumSet("severities", request.Severities, apiv1.Severity_name)
-	filter := &alarmFilter{request: request, states: states, severities: severities}
+	filter := &alarmFilter{request: request, states: states, severities: severities, keys: map[alarmKey]bool{}}
+	for _, key := range request.Keys {
+		filter.keys[alarmKey{key.GetRule(), key.GetStream()}] = true
+	}
 	for _, word := range request.Words {
 		filter.words = append(filter.words, strings.ToLower(word))
 	}
@@ -66,7 +80,12 @@ func (m *alarmMatcher) matches(a *alarm.Alarm) bool {
 	return (m.states == 0 || m.states&(1<<(a.GetState()+1)) != 0) &&
 		(m.severities == 0 || m.severities&(1<<a.Severity) != 0) &&
 		accepts(m.request.Active, a.IsActive) && accepts(m.request.Unacknowledged, a.IsUnacknowledged) &&
-		accepts(m.request.Chattering, a.IsChattering) && (len(m.words) == 0 || m.hasWords(a))
+		accepts(m.request.Chattering, a.IsChattering) && (len(m.words) == 0 || m.hasWords(a)) &&
+		(len(m.keys) == 0 || m.keys[alarmKey{a.Rule, m.getStream(a)}])
+}
+
+func (m *alarmMatcher) getStream(a *alarm.Alarm) string {
+	return pattern.JoinStream(m.site, cmp.Or(a.Device, "*"), cmp.Or(a.Channel, "*"))
 }
 
 func (m *alarmMatcher) hasWords(a *alarm.Alarm) bool {
@@ -76,6 +95,6 @@ func (m *alarmMatcher) hasWords(a *alarm.Alarm) bool {
 		words = slices.DeleteFunc(slices.Clone(m.words), func(word string) bool { return strings.Contains(text, word) })
 		m.wordsByRule[a.Rule] = words
 	}
-	stream := strings.ToLower(pattern.JoinStream(m.site, cmp.Or(a.Device, "*"), cmp.Or(a.Channel, "*")))
+	stream := strings.ToLower(m.getStream(a))
 	return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(stream, word) })
 }

@@ -4,13 +4,14 @@ import (
 	"context"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/protocol/failover"
 	"twinsync.example/twinsync/internal/shore/api/selection"
 )
 
 // ListSites implements TwinService.
 func (s *Server) ListSites(ctx context.Context, _ *apiv1.ListSitesRequest) (*apiv1.ListSitesResponse, error) {
-	response := &apiv1.ListSitesResponse{}
+	response := &apiv1.ListSitesResponse{CanControl: getCaller(ctx).token.Role.Includes(config.RoleControl)}
 	for _, placement := range s.backend.ListSites() {
 		if getCaller(ctx).mayAccess(placement.Site) {
 			response.Sites = append(response.Sites, &apiv1.Site{Name: placement.Site, Urls: placement.URLs})
