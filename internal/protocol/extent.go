@@ -3,6 +3,7 @@ package protocol
 import (
 	"encoding/binary"
 	"math"
+	"reflect"
 	"slices"
 
 	"twinsync.example/twinsync/internal/base/rangeset"
@@ -54,6 +55,9 @@ func (e Extent) Cut(rows rangeset.Range) (part Extent, exists bool) {
 	}
 	return e, e.GetRows().Count() > 0
 }
+
+// Equal reports whether e and other state the same.
+func (e *Extent) Equal(other *Extent) bool { return reflect.DeepEqual(e, other) }
 
 // GetDistanceMs returns the time between e and other, which is negative if they overlap.
 func (e *Extent) GetDistanceMs(other *Extent) int64 {

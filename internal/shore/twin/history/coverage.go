@@ -94,7 +94,7 @@ func (w *Writer) WriteMissingTimes(device, channel string, lost MissingTimes) {
 	key := appendKeyTime(appendKeyTime(w.archive.newKey(tableLostSkips, device, channel), lost.LastMs), lost.FirstMs)
 	value := binary.AppendVarint(timeRange{lost.FirstMs, lost.LastMs}.append(nil), lost.FrameMs)
 	value = wire.AppendBool(wire.AppendBool(value, lost.EndsAtSample), lost.IsBetweenSamples)
-	value = wire.AppendBool(append(lost.rows.Append(value), byte(lost.priority)), lost.HasAcceptedSamples)
+	value = wire.AppendBool(append(lost.Rows.Append(value), byte(lost.Priority)), lost.HasAcceptedSamples)
 	if !lost.IsLost || lost.IsLabel {
 		key = wire.AppendBool(key, lost.IsLabel) // A loss can have the same times.
 	}
@@ -106,6 +106,11 @@ func (w *Writer) WriteMissingTimes(device, channel string, lost MissingTimes) {
 func (w *Writer) writeHole(device string, rows timeRange, suffix []byte) {
 	w.setValue(w.getRangeKey(tableLostRanges, device, rows), append(rows.append(nil), suffix...))
 	w.queueRebuild(device, rows)
+}
+
+// QueueRebuild has maintenance rebuild the device's rollups at timeMs, so that no read has to.
+func (w *Writer) QueueRebuild(device string, timeMs int64) {
+	w.queueRebuild(device, timeRange{minMs: timeMs, maxMs: timeMs})
 }
 
 func (w *Writer) queueRebuild(device string, rows timeRange) {
@@ -151,7 +156,7 @@ func (r *Reader) appendSkips(
 		}
 		if value.Len() > 0 {
 			lost.EndsAtSample, lost.IsBetweenSamples = value.ReadBool(), value.ReadBool()
-			lost.rows, lost.priority = position.ReadRange(value), schema.Priority(value.ReadUint8())
+			lost.Rows, lost.Priority = position.ReadRange(value), schema.Priority(value.ReadUint8())
 			lost.HasAcceptedSamples = value.ReadBool()
 		}
 		if value.Len() > 0 {

@@ -197,7 +197,7 @@ func (r *Reader) FindSavedStreams(fromMs, toMs int64) ([]bool, error) {
 	isSaved := make([]bool, len(r.state.Streams))
 	for index, stream := range r.state.Streams {
 		isSaved[index] = slices.ContainsFunc(spans, func(span *Span) bool {
-			_, found := findColumn(span.Schema, span.Priority, stream.Channel.Name)
+			_, found := FindColumn(span.Schema, span.Priority, stream.Channel.Name)
 			return found
 		})
 	}

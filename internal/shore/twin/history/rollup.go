@@ -168,7 +168,7 @@ func (e *extent) markStale(target *rollupRange) {
 		if !span.unsummarized.overlaps(target.fromMs, target.getEndMs()) && span.rows.minMs >= horizonMs {
 			continue
 		}
-		if _, found := findColumn(span.Schema, span.Priority, name); found {
+		if _, found := FindColumn(span.Schema, span.Priority, name); found {
 			target.markStale(span.unsummarized,
 				wire.AppendUint64(span.id.appendKey([]byte{mergeVersion}), span.unsummarizedCount))
 			// Live summaries expire at the horizon, and rows that arrived late outlive them.

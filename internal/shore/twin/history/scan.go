@@ -114,7 +114,7 @@ func (s *scan) selectGroup(spans []*Span) (group []*selection, rest []*Span) {
 		schemaIndex := slices.Index(s.reader.state.Schemas, selected.span.Schema)
 		for index, stream := range s.streams {
 			name := s.reader.state.Streams[stream].Channel.Name
-			if column, found := findColumn(selected.span.Schema, selected.span.Priority, name); found {
+			if column, found := FindColumn(selected.span.Schema, selected.span.Priority, name); found {
 				selected.columns, selected.indexes = append(selected.columns, column), append(selected.indexes, index)
 				selected.schemaIndexes = append(selected.schemaIndexes,
 					s.reader.definitions[stream][schemaIndex].schemaIndex)

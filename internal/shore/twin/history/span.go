@@ -116,8 +116,8 @@ func NewSpan(id SpanID, identity uint64, channels *schema.Schema, priority schem
 // GetChannels returns the channels of the span's lane.
 func (s *Span) GetChannels() []schema.Channel { return s.Schema.Lanes[s.Priority].Channels }
 
-// findColumn returns the index of the channel called name in one lane of channels.
-func findColumn(channels *schema.Schema, priority schema.Priority, name string) (int, bool) {
+// FindColumn returns the index of the channel called name in one lane of channels.
+func FindColumn(channels *schema.Schema, priority schema.Priority, name string) (int, bool) {
 	index, found := channels.FindChannel(name)
 	if !found || channels.Channels[index].Priority != priority {
 		return 0, false

@@ -68,7 +68,7 @@ func (r *Reader) ReadSteps(ctx context.Context, query StepQuery, listRecent func
 func (r *Reader) deferDecoding(spans []*Span, streams []int, fromMs, toMs int64) {
 	for _, span := range spans {
 		if span.rows.overlaps(fromMs, toMs) && slices.ContainsFunc(streams, func(stream int) bool {
-			_, found := findColumn(span.Schema, span.Priority, r.state.Streams[stream].Channel.Name)
+			_, found := FindColumn(span.Schema, span.Priority, r.state.Streams[stream].Channel.Name)
 			return found
 		}) {
 			r.deferredReadingCount += span.rowCount * uint64(len(span.GetChannels()))

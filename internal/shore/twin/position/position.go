@@ -1,5 +1,4 @@
-// Package position orders the rows of a device, and counts which rows of a lane are saved, lost or pending.
-// It never looks at a timestamp. journal/decisions/row-positions.md explains the design.
+// Package position orders the rows of a device. It never looks at a timestamp.
 package position
 
 import (
@@ -12,10 +11,11 @@ import (
 // Position identifies a row among all rows that were written under one device name. Positions ascend in the order of
 // writing. The zero value precedes every row.
 type Position struct {
-	// Lineage numbers the spools of the device name from 1; see Lineages. It is 0 for a frame of an earlier release,
-	// whose Index is a time in milliseconds.
+	// Lineage numbers, from 1, the chains of runs that have held the device name. It is 0 for a frame of the first two
+	// releases, whose Index is a time in milliseconds.
 	Lineage uint32
-	// BootCount is that of the start that wrote the row. After a power loss, the next start uses indexes again.
+	// BootCount is the Number of the protocol.Run that wrote the row. After a power loss, the next run uses indexes
+	// again.
 	BootCount uint64
 	// Index is the row's index in the spool, which the lanes share.
 	Index uint64
@@ -35,12 +35,12 @@ func (p Position) Compare(other Position) int {
 // IsBefore reports whether p precedes other.
 func (p Position) IsBefore(other Position) bool { return p.Compare(other) < 0 }
 
-// SharesBoot reports whether one start of the device wrote both rows.
+// SharesBoot reports whether one run has both rows.
 func (p Position) SharesBoot(other Position) bool {
 	return p.Lineage == other.Lineage && p.BootCount == other.BootCount
 }
 
-// WithIndex returns the position of the row at index of the same start.
+// WithIndex returns the position of the row at index of the same run.
 func (p Position) WithIndex(index uint64) Position { return Position{p.Lineage, p.BootCount, index} }
 
 // Min returns the earlier position.
@@ -70,15 +70,11 @@ func Read(reader *wire.Reader) Position {
 	return Position{Lineage: reader.ReadUvarint32(), BootCount: reader.ReadUvarint(), Index: reader.ReadUvarint()}
 }
 
-// Range holds the positions from Start up to, but not including, End. It can span starts and lineages.
+// Range holds the positions from Start up to, but not including, End. It can span runs and lineages.
 type Range struct {
 	Start, End Position
 }
 
-// InferRange returns the positions that stand for the rows of an earlier release from firstMs to lastMs, inclusive.
-func InferRange(firstMs, lastMs int64) Range {
-	return Range{Position{Index: uint64(max(firstMs, 0))}, Position{Index: uint64(max(lastMs, 0)) + 1}}
-}
 
 // IsEmpty reports whether r holds no position.
 func (r Range) IsEmpty() bool { return !r.Start.IsBefore(r.End) }
@@ -96,3 +92,20 @@ func (r Range) Append(dst []byte) []byte { return r.End.Append(r.Start.Append(ds
 
 // ReadRange reads what Range.Append wrote.
 func ReadRange(reader *wire.Reader) Range { return Range{Start: Read(reader), End: Read(reader)} }
+
+// Frame describes the rows that a frame covers. They are of one run. Rows without a sample in the lane count too.
+type Frame struct {
+	Range
+	// IsComplete means that the frame has every sample of Range, at any bound. Otherwise its samples lie anywhere
+	// before End, Range can be empty, and the row before End has a sample in the lane.
+	IsComplete bool
+	// IsNominal means that the frame is complete at nominal bounds. Backfill repeats the rows of any other.
+	IsNominal bool
+	// IsBackfill means that the device has no pending row of the lane before Start.
+	IsBackfill bool
+	// FollowsLoss means that rows before a backfill frame are lost, and that their report can arrive later.
+	FollowsLoss bool
+	// IsInferred means that the frame is of an earlier release, so Range is derived from its timestamps.
+	IsInferred bool
+}
+

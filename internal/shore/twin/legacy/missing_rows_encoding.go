@@ -1,4 +1,4 @@
-package history
+package legacy
 
 import (
 	"encoding/binary"
@@ -52,21 +52,13 @@ type LaneReader struct {
 // readSchema returns a channel list and its lane's number of channels.
 func (r LaneReader) readSchema() (channels *schema.Schema, width int) {
 	hash := schema.ReadHash(r.Reader)
-	if channels = findSchema(r.Schemas, hash); channels == nil {
+	if channels = history.FindSchema(r.Schemas, hash); channels == nil {
 		r.Fail(fmt.Errorf("schema %x of a lane's missing rows is unknown", hash))
 		return nil, 0
 	}
 	return channels, len(channels.Lanes[r.Priority].Channels)
 }
 
-// findSchema returns the one of schemas with hash, or nil.
-func findSchema(schemas []*schema.Schema, hash schema.Hash) *schema.Schema {
-	index := slices.IndexFunc(schemas, func(candidate *schema.Schema) bool { return candidate.Hash == hash })
-	if index < 0 {
-		return nil
-	}
-	return schemas[index]
-}
 
 // readLastTimes reads a channel list, if there is one, and a time for each channel.
 func (r LaneReader) readLastTimes() (channels *schema.Schema, timesMs []int64) {
@@ -114,7 +106,8 @@ func (r LaneReader) ReadBacklog(checkpointMs int64) (m MissingRows) {
 	r.readLastTimes()
 	// The Store has the lost ranges too.
 	for count := r.ReadCount(); count > 0 && r.Err() == nil; count-- {
-		readTimeRange(r.Reader)
+		r.ReadVarint()
+		r.ReadVarint()
 	}
 	for count := r.ReadCount(); count > 0 && r.Err() == nil; count-- {
 		channels, width := r.readSchema()
@@ -136,7 +129,7 @@ func (r LaneReader) ReadBacklog(checkpointMs int64) (m MissingRows) {
 			times.beforeMs = max(times.beforeMs, times.afterMs)
 			next.columns = append(next.columns, times)
 		}
-		next.rows = position.InferRange(firstMs, next.savedMs)
+		next.rows = InferRange(firstMs, next.savedMs)
 		m.ranges = append(m.ranges, next)
 	}
 	slices.SortStableFunc(m.ranges, func(a, b missingRange) int { return a.rows.End.Compare(b.rows.End) })
@@ -145,14 +138,14 @@ func (r LaneReader) ReadBacklog(checkpointMs int64) (m MissingRows) {
 
 // AdoptLiveValues completes the state of a snapshot before version 3, and returns its ledger. asOfMs holds the times
 // of the lane's live values in channels.
-func (m *MissingRows) AdoptLiveValues(channels *schema.Schema, asOfMs []int64) (ledger position.Ledger) {
+func (m *MissingRows) AdoptLiveValues(channels *schema.Schema, asOfMs []int64) (ledger Ledger) {
 	if len(asOfMs) > 0 && slices.Max(asOfMs) > 0 {
-		m.schema, m.lastMs, m.end = channels, asOfMs, position.InferRange(0, slices.Max(asOfMs)).End
+		m.schema, m.lastMs, m.end = channels, asOfMs, InferRange(0, slices.Max(asOfMs)).End
 	}
-	var pending position.Set
+	var pending Set
 	for _, r := range m.ranges {
 		pending.Add(r.rows)
 		m.end = position.Max(m.end, r.rows.End)
 	}
-	return position.NewLedger(m.end, pending)
+	return NewLedger(m.end, pending)
 }

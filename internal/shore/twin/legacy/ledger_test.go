@@ -1,4 +1,4 @@
-package position
+package legacy
 
 import (
 	"testing"
@@ -10,29 +10,29 @@ import (
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
-func newRange(bootCount, start, end uint64) Range {
-	return Range{Position{1, bootCount, start}, Position{1, bootCount, end}}
+func newRange(bootCount, start, end uint64) position.Range {
+	return position.Range{position.Position{1, bootCount, start}, position.Position{1, bootCount, end}}
 }
 
-func newNominalFrame(rows Range) *Frame {
-	return &Frame{Range: rows, IsComplete: true, IsNominal: true}
+func newNominalFrame(rows position.Range) *position.Frame {
+	return &position.Frame{Range: rows, IsComplete: true, IsNominal: true}
 }
 
-func newBackfillFrame(rows Range) *Frame {
-	return &Frame{Range: rows, IsComplete: true, IsNominal: true, IsBackfill: true}
+func newBackfillFrame(rows position.Range) *position.Frame {
+	return &position.Frame{Range: rows, IsComplete: true, IsNominal: true, IsBackfill: true}
 }
 
 func TestSetMatchesAListOfPositions(t *testing.T) {
 	const count = 24
-	getPosition := func(rank int) Position {
-		return Position{uint32(rank / 12), uint64(rank / 4 % 3), uint64(rank % 4)}
+	getPosition := func(rank int) position.Position {
+		return position.Position{uint32(rank / 12), uint64(rank / 4 % 3), uint64(rank % 4)}
 	}
 	rapid.Check(t, func(t *rapid.T) {
 		var set Set
 		var isMember [count]bool
 		for range 20 {
 			start, end := rapid.IntRange(0, count).Draw(t, "start"), rapid.IntRange(0, count).Draw(t, "end")
-			window, isAdded, expected := Range{getPosition(start), getPosition(end)}, rapid.Bool().Draw(t, "add"), false
+			window, isAdded, expected := position.Range{getPosition(start), getPosition(end)}, rapid.Bool().Draw(t, "add"), false
 			for rank := start; rank < end; rank++ {
 				expected, isMember[rank] = expected || isMember[rank], isAdded
 			}
@@ -56,10 +56,10 @@ func TestSetMatchesAListOfPositions(t *testing.T) {
 func TestSavedRowIsNeverLostAndLostRowCanBeSaved(t *testing.T) {
 	var ledger Ledger
 	ledger.AddFrame(newNominalFrame(newRange(1, 0, 10)))
-	ledger.AddFrame(&Frame{Range: newRange(1, 10, 20)})
+	ledger.AddFrame(&position.Frame{Range: newRange(1, 10, 20)})
 	ledger.AddFrame(newNominalFrame(newRange(1, 20, 30)))
 	ledger.AddLoss(newRange(1, 15, 35))
-	ledger.AddFrame(&Frame{Range: newRange(1, 40, 40)})
+	ledger.AddFrame(&position.Frame{Range: newRange(1, 40, 40)})
 	ledger = ReadLedger(wire.NewReader(ledger.Append(nil)))
 	expect.Equal(t, "pending", ledger.GetPending(), Set{newRange(1, 10, 15), newRange(1, 35, 40)})
 	expect.Equal(t, "lost", ledger.GetLost(), Set{newRange(1, 15, 20), newRange(1, 30, 35)})
@@ -71,8 +71,8 @@ func TestBackfillClosesThePositionsBetweenTwoStarts(t *testing.T) {
 	for _, spoolEnd := range []uint64{15, 20} {
 		var ledger Ledger
 		ledger.AddFrame(newNominalFrame(newRange(1, 0, 10)))
-		ledger.AddFrame(&Frame{Range: newRange(1, 10, 20)})
-		ledger.AddFrame(&Frame{Range: newRange(2, 30, 30)})
+		ledger.AddFrame(&position.Frame{Range: newRange(1, 10, 20)})
+		ledger.AddFrame(&position.Frame{Range: newRange(2, 30, 30)})
 		ledger.AddFrame(newBackfillFrame(newRange(1, 10, spoolEnd)))
 		ledger = ReadLedger(wire.NewReader(ledger.Append(nil)))
 		ledger.AddFrame(newBackfillFrame(newRange(2, spoolEnd, 30)))
@@ -86,17 +86,17 @@ func TestBackfillClosesThePositionsBetweenTwoStarts(t *testing.T) {
 func TestPendingRowsBetweenSavedOnesAreLostAfterARollback(t *testing.T) {
 	var ledger Ledger
 	ledger.AddFrame(newNominalFrame(newRange(1, 0, 10)))
-	ledger.AddFrame(&Frame{Range: newRange(1, 10, 20)})
+	ledger.AddFrame(&position.Frame{Range: newRange(1, 10, 20)})
 	ledger.AddFrame(newNominalFrame(newRange(1, 20, 30)))
-	ledger.CloseRows(Position{1, 2, 5})
+	ledger.CloseRows(position.Position{1, 2, 5})
 	expect.Equal(t, "lost", ledger.GetLost(), Set{newRange(1, 10, 20)})
 }
 
 func TestUnsentRowsOfAReplacedSpoolAreLost(t *testing.T) {
 	var ledger Ledger
 	ledger.AddFrame(newNominalFrame(newRange(1, 0, 10)))
-	ledger.AddFrame(newNominalFrame(Range{Position{2, 1, 0}, Position{2, 1, 5}}))
-	expect.Equal(t, "lost", ledger.GetLost(), Set{{Position{1, 1, 10}, Position{Lineage: 2}}})
+	ledger.AddFrame(newNominalFrame(position.Range{position.Position{2, 1, 0}, position.Position{2, 1, 5}}))
+	expect.Equal(t, "lost", ledger.GetLost(), Set{{position.Position{1, 1, 10}, position.Position{Lineage: 2}}})
 	expect.Equal(t, "pending count", len(ledger.GetPending()), 0)
 }
 
@@ -141,7 +141,7 @@ func TestRollbackAndReplacementStartALineage(t *testing.T) {
 func TestLostRowNeverBecomesSavedByOverflow(t *testing.T) {
 	const rangeCount = 3 * maxLostRangeCount
 	var ledger Ledger
-	ledger.CloseRows(Position{1, 1, 0})
+	ledger.CloseRows(position.Position{1, 1, 0})
 	for index := range uint64(rangeCount) {
 		ledger.AddFrame(newNominalFrame(newRange(1, 2*index+1, 2*index+2)))
 		ledger.AddLoss(newRange(1, 2*index, 2*index+1))

@@ -1,4 +1,4 @@
-package position
+package legacy
 
 import (
 	"cmp"
@@ -136,20 +136,20 @@ func (l Lineages) adoptAncestor(number uint32, boot protocol.Boot) {
 
 // LocateBoot returns the position of index 0 of the start of a segment from the spool of lineage number. All later
 // segments of that start get the same one.
-func (l Lineages) LocateBoot(number uint32, boot protocol.Boot) Position {
+func (l Lineages) LocateBoot(number uint32, boot protocol.Boot) position.Position {
 	known := l[:number].findBoot(l[number-1].installationID, boot)
 	if known != 0 && l[known-1].usedCounts.Contains(boot.Count) {
 		l.adoptAncestor(number, boot)
-		return Position{Lineage: known, BootCount: boot.Count}
+		return position.Position{Lineage: known, BootCount: boot.Count}
 	}
 	return l.AddSegment(l.Locate(number, boot.Count, 0).Lineage, boot)
 }
 
 // AddSegment records that boot has a segment in lineage number, and returns the position of its index 0.
-func (l Lineages) AddSegment(number uint32, boot protocol.Boot) Position {
+func (l Lineages) AddSegment(number uint32, boot protocol.Boot) position.Position {
 	l[number-1].addBoot(boot)
 	l[number-1].usedCounts.AddIndex(boot.Count)
-	return Position{Lineage: number, BootCount: boot.Count}
+	return position.Position{Lineage: number, BootCount: boot.Count}
 }
 
 // GetFirstBootCount returns the count of the first start that registered. l must not be empty.
@@ -173,11 +173,11 @@ func (l Lineages) GetLastSharedCount(number uint32) uint64 {
 }
 
 // Locate returns the position of a row in the spool of lineage number, which is at most len(l).
-func (l Lineages) Locate(number uint32, bootCount, index uint64) Position {
+func (l Lineages) Locate(number uint32, bootCount, index uint64) position.Position {
 	for number > 0 && bootCount < l[number-1].firstCount && l[number-1].parent != 0 {
 		number = l[number-1].parent
 	}
-	return Position{Lineage: number, BootCount: bootCount, Index: index}
+	return position.Position{Lineage: number, BootCount: bootCount, Index: index}
 }
 
 // Append appends the encoding that ReadLineages reads.

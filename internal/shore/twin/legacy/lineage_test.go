@@ -1,4 +1,4 @@
-package position
+package legacy
 
 import (
 	"cmp"
@@ -19,7 +19,7 @@ func TestEachStartKeepsOnePositionOfItsOwn(t *testing.T) {
 		var lineages Lineages
 		var present disk
 		var copies []disk
-		positions, owners := map[protocol.Boot]Position{}, map[Position]protocol.Boot{}
+		positions, owners := map[protocol.Boot]position.Position{}, map[position.Position]protocol.Boot{}
 		for nonce := uint32(1); nonce <= 300; nonce++ {
 			if len(copies) > 0 && random.IntN(25) == 0 {
 				present = copies[random.IntN(len(copies))]

@@ -1,4 +1,4 @@
-package history
+package legacy
 
 import (
 	"cmp"
@@ -18,7 +18,7 @@ const (
 )
 
 // MissingRows gives times to the positions of one lane that no complete frame has covered. Positions alone decide which
-// rows are missing, and a position.Ledger whether they are pending or lost. The times are those of each channel's
+// rows are missing, and a Ledger whether they are pending or lost. The times are those of each channel's
 // neighbouring samples in the order of positions; see journal/decisions/row-positions.md. The zero value is empty.
 type MissingRows struct {
 	// ranges ascends by the end of its rows.
@@ -77,7 +77,7 @@ type Loss struct {
 // IsEmpty reports whether no row is known to be missing.
 func (m *MissingRows) IsEmpty() bool { return len(m.ranges) == 0 && len(m.losses) == 0 }
 
-// AddFrame accounts for frame. Call Writer.UpdateMissingRows next.
+// AddFrame accounts for frame. Call UpdateMissingRows next.
 func (m *MissingRows) AddFrame(frame *Frame) {
 	isOvertaken := frame.End.IsBefore(m.end) && !frame.IsInferred
 	if frame.IsComplete || isOvertaken && !frame.OmitsSamples && !frame.IsEmpty() {
@@ -269,7 +269,7 @@ func (m *MissingRows) addChannels(frame *Frame) {
 		afterMs := cmp.Or(frame.findSampleTime(column, true), frame.getNewestMs(), endMs)
 		times, isNew := neighbours{afterMs: afterMs, beforeMs: endMs, hasPrevious: true}, true
 		for _, r := range m.ranges[:last+1] {
-			if other, found := findColumn(r.schema, priority, channel.Name); found && r.rows.Start == frame.End {
+			if other, found := history.FindColumn(r.schema, priority, channel.Name); found && r.rows.Start == frame.End {
 				times, isNew = r.columns[other], false
 			}
 		}
@@ -387,7 +387,7 @@ func (r *missingRange) getBeforeMs(column int) int64 {
 	return r.savedMs + clock.MaxSkew.Milliseconds()
 }
 
-// AddLoss notes the times of lost rows. Call Writer.UpdateMissingRows next.
+// AddLoss notes the times of lost rows. Call UpdateMissingRows next.
 func (m *MissingRows) AddLoss(loss Loss) {
 	// A device reports a loss again once it has grown.
 	m.losses = append(slices.DeleteFunc(m.losses, func(other Loss) bool {
@@ -452,8 +452,8 @@ func (m *MissingRows) EndFormerList(channels *schema.Schema, lane *LaneState) {
 
 // UpdateMissingRows brings missing in line with the lane's ledger. Beyond maxRangeCount, it moves lost ranges to the
 // Store and then joins pending ones. lists is LaneState.Lists.
-func (w *Writer) UpdateMissingRows(
-	device string, priority schema.Priority, missing *MissingRows, ledger *position.Ledger, lists []*schema.Schema,
+func UpdateMissingRows(
+	w *history.Writer, device string, priority schema.Priority, missing *MissingRows, ledger *Ledger, lists []*schema.Schema,
 ) {
 	for index := len(missing.ranges) - 1; index >= 0; index-- {
 		switch r := &missing.ranges[index]; {
@@ -461,14 +461,14 @@ func (w *Writer) UpdateMissingRows(
 		case ledger.HasLost(r.rows) && !missing.isCleanRestart(r):
 			r.isLost = true
 		default:
-			w.writeCrashTimes(device, priority, r)
+			writeCrashTimes(w, device, priority, r)
 			missing.ranges = slices.Delete(missing.ranges, index, index+1)
 		}
 	}
 	for range len(missing.ranges) - maxRangeCount {
 		index := slices.IndexFunc(missing.ranges, func(r missingRange) bool { return r.isLost })
 		if index < 0 {
-			w.joinClosestRanges(device, priority, missing)
+			joinClosestRanges(w, device, priority, missing)
 			continue
 		}
 		r := &missing.ranges[index]
@@ -477,7 +477,7 @@ func (w *Writer) UpdateMissingRows(
 				w.WriteMissingTimes(device, channel.Name, lost)
 			}
 		}
-		w.writeLaneLabels(device, priority, missing, r, lists)
+		writeLaneLabels(w, device, priority, missing, r, lists)
 		missing.ranges = slices.Delete(missing.ranges, index, index+1)
 	}
 	missing.losses = slices.DeleteFunc(missing.losses, func(loss Loss) bool {
@@ -486,8 +486,3 @@ func (w *Writer) UpdateMissingRows(
 	})
 }
 
-// Expire forgets the losses that precede horizonMs.
-func (m *MissingRows) Expire(horizonMs int64) {
-	m.ranges = slices.DeleteFunc(m.ranges, func(r missingRange) bool { return r.isLost && r.savedMs < horizonMs })
-	m.losses = slices.DeleteFunc(m.losses, func(loss Loss) bool { return loss.ToMs < horizonMs })
-}

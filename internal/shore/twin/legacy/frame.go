@@ -1,4 +1,4 @@
-package history
+package legacy
 
 import (
 	"cmp"
@@ -13,7 +13,7 @@ import (
 // Frame is a saved frame of a lane.
 type Frame struct {
 	position.Frame
-	Span *Span
+	Span *history.Span
 	Rows *schema.RowTable
 	Tags []protocol.RowTag
 	// IsDecimated and FollowsSkip are what a live frame states. OmitsSamples means that it lacks samples of its own
@@ -118,5 +118,5 @@ func convertColumn(column int, source, target *schema.Schema, priority schema.Pr
 	if source == target {
 		return column, true
 	}
-	return findColumn(target, priority, source.Lanes[priority].Channels[column].Name)
+	return history.FindColumn(target, priority, source.Lanes[priority].Channels[column].Name)
 }

@@ -1,4 +1,4 @@
-package history
+package legacy
 
 import (
 	"cmp"
@@ -17,17 +17,17 @@ func hasIntermediateStart(start, end position.Position) bool {
 // hasLaneChannel reports whether one of lists has the channel called name in the lane with priority.
 func hasLaneChannel(lists []*schema.Schema, priority schema.Priority, name string) bool {
 	return slices.ContainsFunc(lists, func(channels *schema.Schema) bool {
-		_, found := findColumn(channels, priority, name)
+		_, found := history.FindColumn(channels, priority, name)
 		return found
 	})
 }
 
 // getLaneLabel returns the times of r for a channel without neighbours of its own, if r has an intermediate start.
-func (m *MissingRows) getLaneLabel(r *missingRange, checkpointMs int64) (label MissingTimes, exists bool) {
+func (m *MissingRows) getLaneLabel(r *missingRange, checkpointMs int64) (label history.MissingTimes, exists bool) {
 	if !hasIntermediateStart(r.rows.Start, r.rows.End) {
 		return label, false
 	}
-	label = MissingTimes{IsLost: r.isLost, IsUncertain: r.isLost, IsLabel: true}
+	label = history.MissingTimes{IsLost: r.isLost, IsUncertain: r.isLost, IsLabel: true}
 	if previousMs := r.getPreviousMs(); previousMs != 0 {
 		label.FirstMs = previousMs + 1
 	}
@@ -46,14 +46,14 @@ func (m *MissingRows) getLaneLabel(r *missingRange, checkpointMs int64) (label M
 // hasNeighbours reports whether a range that overlaps r has a column for the channel called name.
 func (m *MissingRows) hasNeighbours(r *missingRange, priority schema.Priority, name string) bool {
 	return slices.ContainsFunc(m.ranges, func(other missingRange) bool {
-		_, found := findColumn(other.schema, priority, name)
+		_, found := history.FindColumn(other.schema, priority, name)
 		return found && other.rows.Overlaps(r.rows)
 	})
 }
 
 // writeLaneLabels stores the label of the lost range r for the lane's channels in lists that have no neighbours.
-func (w *Writer) writeLaneLabels(
-	device string, priority schema.Priority, m *MissingRows, r *missingRange, lists []*schema.Schema,
+func writeLaneLabels(
+	w *history.Writer, device string, priority schema.Priority, m *MissingRows, r *missingRange, lists []*schema.Schema,
 ) {
 	label, exists := m.getLaneLabel(r, 0)
 	if !exists {

@@ -1,4 +1,4 @@
-package position
+package legacy
 
 import (
 	"encoding/binary"
@@ -13,48 +13,33 @@ import (
 const maxLostRangeCount = 64
 
 // last follows every row.
-var last = Position{math.MaxUint32, math.MaxUint64, math.MaxUint64}
+var last = position.Position{Lineage: math.MaxUint32, BootCount: math.MaxUint64, Index: math.MaxUint64}
 
-// Frame describes the rows that a frame covers. They are of one start. Rows without a sample in the lane count too.
-type Frame struct {
-	Range
-	// IsComplete means that the frame has every sample of Range, at any bound. Otherwise its samples lie anywhere
-	// before End, Range can be empty, and the row before End has a sample in the lane.
-	IsComplete bool
-	// IsNominal means that the frame is complete at nominal bounds. Backfill repeats the rows of any other.
-	IsNominal bool
-	// IsBackfill means that the device has no pending row of the lane before Start.
-	IsBackfill bool
-	// FollowsLoss means that rows before a backfill frame are lost, and that their report can arrive later.
-	FollowsLoss bool
-	// IsInferred means that the frame is of an earlier release, so Range is derived from its timestamps.
-	IsInferred bool
-}
 
 // closesEarlierRows reports whether the device has nothing left to send before the frame.
-func (f *Frame) closesEarlierRows() bool { return f.IsBackfill || f.Start.Index == 0 && !f.IsEmpty() }
+func closesEarlierRows(f *position.Frame) bool { return f.IsBackfill || f.Start.Index == 0 && !f.IsEmpty() }
 
 // Ledger holds the state of each row of one lane. A position before GetEnd that is not pending, lost or unreported
 // is saved at nominal bounds, or has no sample in the lane. The zero value knows no row.
 type Ledger struct {
-	end Position
+	end position.Position
 	// closedEnd follows the positions for which the device has nothing left to send. It can be past end.
-	closedEnd Position
+	closedEnd position.Position
 	// pending and lost are disjoint. Only lost can extend past end.
 	pending, lost Set
 	// bootEnds holds, ascending, the value that end had when a later start replaced it, if the row before it was
 	// pending. That row exists, unlike the positions that follow it in its start.
-	bootEnds []Position
+	bootEnds []position.Position
 	// unreported holds the closed positions after the last row that a spool had of each start. Another copy of the
 	// disk can have rows there. Beyond maxBootCount ranges, the oldest are joined.
 	unreported Set
 }
 
 // NewLedger returns a Ledger whose rows before end are saved, except for pending.
-func NewLedger(end Position, pending Set) Ledger { return Ledger{end: end, pending: pending} }
+func NewLedger(end position.Position, pending Set) Ledger { return Ledger{end: end, pending: pending} }
 
 // GetEnd returns the position after the newest row that a frame has covered.
-func (l *Ledger) GetEnd() Position { return l.end }
+func (l *Ledger) GetEnd() position.Position { return l.end }
 
 // GetPending returns the rows that the device has yet to send at nominal bounds. It is valid until the next change.
 func (l *Ledger) GetPending() Set { return l.pending }
@@ -63,7 +48,7 @@ func (l *Ledger) GetPending() Set { return l.pending }
 func (l *Ledger) GetLost() Set { return l.lost }
 
 // GetFirstPending returns the first pending position, or GetEnd if there is none.
-func (l *Ledger) GetFirstPending() Position {
+func (l *Ledger) GetFirstPending() position.Position {
 	if len(l.pending) == 0 {
 		return l.end
 	}
@@ -71,12 +56,12 @@ func (l *Ledger) GetFirstPending() Position {
 }
 
 // HasPending reports whether a row of rows is pending.
-func (l *Ledger) HasPending(rows Range) bool { return l.pending.Overlaps(rows) }
+func (l *Ledger) HasPending(rows position.Range) bool { return l.pending.Overlaps(rows) }
 
 // AwaitsRows reports whether a row of rows is pending, or is neither reached by a frame nor settled.
-func (l *Ledger) AwaitsRows(rows Range) bool {
+func (l *Ledger) AwaitsRows(rows position.Range) bool {
 	var unreached Set
-	unreached.Add(Range{Max(rows.Start, Max(l.end, l.closedEnd)), rows.End})
+	unreached.Add(position.Range{position.Max(rows.Start, position.Max(l.end, l.closedEnd)), rows.End})
 	for _, lost := range l.lost.Intersect(rows) {
 		unreached.Remove(lost)
 	}
@@ -84,30 +69,30 @@ func (l *Ledger) AwaitsRows(rows Range) bool {
 }
 
 // HasLost reports whether a row of rows is lost.
-func (l *Ledger) HasLost(rows Range) bool { return l.lost.Overlaps(rows) }
+func (l *Ledger) HasLost(rows position.Range) bool { return l.lost.Overlaps(rows) }
 
 // HasUnreported reports whether rows has a position at which no spool so far has had a row.
-func (l *Ledger) HasUnreported(rows Range) bool { return l.unreported.Overlaps(rows) }
+func (l *Ledger) HasUnreported(rows position.Range) bool { return l.unreported.Overlaps(rows) }
 
 // FindUnexpected returns the shortest range that has each lost or unreported position of rows.
-func (l *Ledger) FindUnexpected(rows Range) Range {
+func (l *Ledger) FindUnexpected(rows position.Range) position.Range {
 	unexpected := l.lost.Intersect(rows)
 	for _, unreported := range l.unreported.Intersect(rows) {
 		unexpected.Add(unreported)
 	}
 	if len(unexpected) == 0 {
-		return Range{}
+		return position.Range{}
 	}
-	return Range{unexpected[0].Start, unexpected[len(unexpected)-1].End}
+	return position.Range{unexpected[0].Start, unexpected[len(unexpected)-1].End}
 }
 
 // IsSaved reports whether every known row of rows is saved at nominal bounds.
-func (l *Ledger) IsSaved(rows Range) bool {
+func (l *Ledger) IsSaved(rows position.Range) bool {
 	return !l.end.IsBefore(rows.End) && !l.HasPending(rows) && !l.HasLost(rows)
 }
 
 // AddFrame accounts for a saved frame.
-func (l *Ledger) AddFrame(frame *Frame) {
+func (l *Ledger) AddFrame(frame *position.Frame) {
 	if frame.IsNominal && frame.Start == l.end && len(l.pending) == 0 && len(l.lost) == 0 {
 		l.end = frame.End
 		return
@@ -120,7 +105,7 @@ func (l *Ledger) AddFrame(frame *Frame) {
 		l.lost.Remove(frame.Range)
 		l.unreported.Remove(frame.Range)
 	}
-	if frame.closesEarlierRows() {
+	if closesEarlierRows(frame) {
 		l.closeRowsBefore(frame.Start, frame.FollowsLoss)
 	}
 	if len(l.pending) > 0 && l.pending[0].Start.IsBefore(l.closedEnd) {
@@ -129,17 +114,17 @@ func (l *Ledger) AddFrame(frame *Frame) {
 }
 
 // GetClosedEnd returns the latest end of CloseRows.
-func (l *Ledger) GetClosedEnd() Position { return l.closedEnd }
+func (l *Ledger) GetClosedEnd() position.Position { return l.closedEnd }
 
 // CloseRows records that each row before end is saved, or reported as lost, if the device's spool has had it.
-func (l *Ledger) CloseRows(end Position) {
-	l.closedEnd = Max(l.closedEnd, end)
+func (l *Ledger) CloseRows(end position.Position) {
+	l.closedEnd = position.Max(l.closedEnd, end)
 	l.noteBootEnd(end)
 	l.closeRowsBefore(end, false)
 }
 
 // noteBootEnd follows the news of a row at next.
-func (l *Ledger) noteBootEnd(next Position) {
+func (l *Ledger) noteBootEnd(next position.Position) {
 	count := len(l.pending)
 	if l.end.IsBefore(next) && !l.end.SharesBoot(next) && count > 0 && l.pending[count-1].End == l.end {
 		l.bootEnds = append(l.bootEnds, l.end)
@@ -147,9 +132,9 @@ func (l *Ledger) noteBootEnd(next Position) {
 }
 
 // advanceEnd makes the rows up to end pending, unless they are lost.
-func (l *Ledger) advanceEnd(end Position) {
+func (l *Ledger) advanceEnd(end position.Position) {
 	l.noteBootEnd(end)
-	added := Range{l.end, end}
+	added := position.Range{l.end, end}
 	l.pending.Add(added)
 	for _, lost := range l.lost.Intersect(added) {
 		l.pending.Remove(lost)
@@ -160,40 +145,40 @@ func (l *Ledger) advanceEnd(end Position) {
 // closeRowsBefore decides the pending positions before end, for which the device has nothing to send. Most hold no
 // sample of the lane. Lost are those of a replaced spool, and the rows that a power loss or a rollback took
 // after a frame had covered them.
-func (l *Ledger) closeRowsBefore(end Position, followsLoss bool) {
+func (l *Ledger) closeRowsBefore(end position.Position, followsLoss bool) {
 	for len(l.bootEnds) > 0 && !end.IsBefore(l.bootEnds[0]) {
 		bootEnd := l.bootEnds[0]
 		l.bootEnds = slices.Delete(l.bootEnds, 0, 1)
-		known := l.pending.Intersect(Range{bootEnd.WithIndex(0), bootEnd})
+		known := l.pending.Intersect(position.Range{bootEnd.WithIndex(0), bootEnd})
 		// An upgraded device sends the rows of lineage 0 under their positions.
 		if count := len(known); count > 0 && known[count-1].End == bootEnd && bootEnd.Lineage > 0 {
 			l.AddLoss(known[count-1])
 		}
 	}
-	for _, passed := range l.pending.Intersect(Range{End: end}) {
-		l.unreported.Add(Range{passed.Start, passed.End.WithIndex(0)})
+	for _, passed := range l.pending.Intersect(position.Range{End: end}) {
+		l.unreported.Add(position.Range{passed.Start, passed.End.WithIndex(0)})
 		if len(l.unreported) > maxBootCount {
-			l.unreported.Add(Range{l.unreported[0].End, l.unreported[1].Start})
+			l.unreported.Add(position.Range{l.unreported[0].End, l.unreported[1].Start})
 		}
 		// A pending range that a saved row of its start has ended has a sample in its last row.
 		if followsLoss || !passed.End.SharesBoot(end) && passed.End.Lineage > 0 {
 			l.AddLoss(passed)
 		} else if passed.Start.Lineage > 0 {
-			l.AddLoss(passed.Intersect(Range{End: Position{Lineage: end.Lineage}}))
+			l.AddLoss(passed.Intersect(position.Range{End: position.Position{Lineage: end.Lineage}}))
 		}
 	}
-	l.pending.Remove(Range{End: end})
+	l.pending.Remove(position.Range{End: end})
 }
 
 // AddLoss records that the device's spool lacks rows. Those that are saved stay so.
-func (l *Ledger) AddLoss(rows Range) {
+func (l *Ledger) AddLoss(rows position.Range) {
 	for _, lost := range l.pending.Intersect(rows) {
 		l.lost.Add(lost)
 	}
-	l.lost.Add(rows.Intersect(Range{l.end, last}))
+	l.lost.Add(rows.Intersect(position.Range{l.end, last}))
 	l.pending.Remove(rows)
 	for len(l.lost) > maxLostRangeCount && l.lost[1].End.IsBefore(l.GetFirstPending()) {
-		l.lost.Add(Range{l.lost[0].End, l.lost[1].Start})
+		l.lost.Add(position.Range{l.lost[0].End, l.lost[1].Start})
 	}
 }
 
@@ -216,9 +201,9 @@ func ReadLedger(reader *wire.Reader) Ledger {
 
 // ReadLedgerOfVersion3 reads the ledger in a snapshot of that version.
 func ReadLedgerOfVersion3(reader *wire.Reader) Ledger {
-	l := Ledger{end: Read(reader), closedEnd: Read(reader), pending: ReadSet(reader), lost: ReadSet(reader)}
+	l := Ledger{end: position.Read(reader), closedEnd: position.Read(reader), pending: ReadSet(reader), lost: ReadSet(reader)}
 	for count := reader.ReadCount(); count > 0 && reader.Err() == nil; count-- {
-		l.bootEnds = append(l.bootEnds, Read(reader))
+		l.bootEnds = append(l.bootEnds, position.Read(reader))
 	}
 	return l
 }

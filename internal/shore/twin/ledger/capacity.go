@@ -1,0 +1,166 @@
+package ledger
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+
+	"twinsync.example/twinsync/internal/base/rangeset"
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/twin/history"
+)
+
+// capacities limits the size of a Ledger. Beyond one, times move to the Store or become wider, and none is forgotten.
+type capacities struct {
+	// runCount exceeds protocol.MaxRunCount, so that only a run without pending rows is removed.
+	runCount int
+	// finishedCount limits the missing ranges without pending rows, which a returning disk can still fill.
+	finishedCount int
+	// limitCount limits the elements of the limits of a lane's missing ranges in one run.
+	limitCount int
+	// extentCount limits the extents of a run.
+	extentCount int
+}
+
+// defaultCapacities keeps a lane exact for 32 pending ranges of 256 channels with their own timestamps, and for
+// thousands if its channels share them.
+var defaultCapacities = capacities{
+	runCount: 2 * protocol.MaxRunCount, finishedCount: 32 * schema.PriorityCount, limitCount: 8192,
+	extentCount: 2 * protocol.MaxExtentCount,
+}
+
+// Archive takes the times that a Ledger no longer holds.
+type Archive struct {
+	Lists Lists
+	// DeviceLists holds the lists that have the device's channels.
+	DeviceLists []*schema.Schema
+	Write       func(channel string, times history.MissingTimes)
+}
+
+func (l *Ledger) getCapacities() *capacities { return cmp.Or(l.capacities, &defaultCapacities) }
+
+// Compact must follow each change other than AddFrame. It removes what no read needs, and enforces the capacities.
+func (l *Ledger) Compact(archive *Archive) {
+	capacities := l.getCapacities()
+	if len(l.runs) > capacities.runCount {
+		l.removeOldestRuns(len(l.runs)-capacities.runCount, archive)
+	}
+	finishedCount := 0
+	for index, r := range slices.Backward(l.runs) {
+		for priority := range schema.Priority(schema.PriorityCount) {
+			target := &r.lanes[priority]
+			for missing := len(target.missing) - 1; missing >= 0; missing-- {
+				if !r.isFinished(target, &target.missing[missing]) {
+					continue
+				}
+				if finishedCount++; finishedCount > capacities.finishedCount {
+					l.archiveRange(rangeID{index, priority, missing}, archive)
+				}
+			}
+			r.limitMissing(target, capacities.limitCount)
+		}
+		r.limitExtents(capacities.extentCount)
+	}
+}
+
+// isFinished reports whether m has times, and no row that the device has yet to send.
+func (r *run) isFinished(target *lane, m *missingRows) bool {
+	kept := intersect(m.Range, rangeset.Range{End: r.keptEnd})
+	return !(m.isArchived && m.Start >= r.knownEnd) && kept.End != endless &&
+		target.saved.CountWithin(kept)+target.lost.CountWithin(kept) == kept.Count()
+}
+
+// archiveRange moves the times of a missing range to archive. An endless one stays for the rows that are not known yet.
+func (l *Ledger) archiveRange(id rangeID, archive *Archive) {
+	r := l.runs[id.run]
+	target, names := &r.lanes[id.priority], map[string]bool{}
+	m := &target.missing[id.missing]
+	lists := archive.DeviceLists
+	if list := archive.Lists[r.getListHash(m.Start)]; list != nil {
+		lists = []*schema.Schema{list}
+	}
+	for _, list := range lists {
+		for index := range list.Channels {
+			names[list.Channels[index].Name] = true
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(names)) {
+		for _, times := range l.appendTimes(nil, id, name, archive.Lists) {
+			archive.Write(name, times)
+		}
+	}
+	if m.End == endless {
+		*m = missingRows{Range: rangeset.Range{Start: max(m.Start, r.knownEnd), End: endless}, isArchived: true}
+	} else {
+		target.missing = slices.Delete(target.missing, id.missing, id.missing+1)
+	}
+}
+
+// removeOldestRuns archives and forgets count runs. Any pending rows of theirs read as lost.
+func (l *Ledger) removeOldestRuns(count int, archive *Archive) {
+	for index, r := range l.runs[:count] {
+		r.keptEnd = 0
+		for priority := range schema.Priority(schema.PriorityCount) {
+			for missing := range slices.Backward(r.lanes[priority].missing) {
+				l.archiveRange(rangeID{index, priority, missing}, archive)
+			}
+		}
+	}
+	for _, r := range l.runs[count:] {
+		if slices.Contains(l.runs[:count], r.parent) {
+			r.parent = nil
+		}
+	}
+	l.runs = slices.Delete(l.runs, 0, count)
+}
+
+// limitMissing joins the ranges of target with the fewest rows between them, until they have at most maxCount limits.
+func (r *run) limitMissing(target *lane, maxCount int) {
+	for {
+		count, closest, leastCount := 0, -1, uint64(math.MaxUint64)
+		for index := range target.missing {
+			later := &target.missing[index]
+			count += max(len(later.limits), 1)
+			// The limits of the last range hold each channel's last sample.
+			if index == 0 || later.End == endless || !r.sharesList(&target.missing[index-1], later) {
+				continue
+			}
+			if between := later.Start - target.missing[index-1].End; between < leastCount {
+				closest, leastCount = index-1, between
+			}
+		}
+		if count <= maxCount || closest < 0 {
+			return
+		}
+		target.joinMissing(closest)
+	}
+}
+
+// limitExtents removes the extents whose rows history has, and joins others beyond maxCount.
+func (r *run) limitExtents(maxCount int) {
+	r.extents = slices.DeleteFunc(r.extents, func(extent protocol.Extent) bool {
+		for priority := range schema.Priority(schema.PriorityCount) {
+			if r.lanes[priority].hasMissing(extent.GetLaneRows(priority)) {
+				return false
+			}
+		}
+		return true
+	})
+	if len(r.extents) > maxCount {
+		for index := range r.extents {
+			r.extents[index].Channels = nil
+			r.extents[index].IsUncertain = r.extents[index].IsUncertain || r.extents[index].IsLost
+		}
+		r.extents = protocol.LimitExtents(r.extents, maxCount)
+	}
+	// A statement matters only for missing rows.
+	first := r.knownEnd
+	for priority := range r.lanes {
+		if missing := r.lanes[priority].missing; len(missing) > 0 {
+			first = min(first, missing[0].Start)
+		}
+	}
+	r.statedRows.Remove(rangeset.Range{End: first})
+}

@@ -1,0 +1,208 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/base/rangeset"
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/twin/history"
+)
+
+// Lists holds the channel lists that the site knows.
+type Lists map[schema.Hash]*schema.Schema
+
+// ListMissingTimes returns the times in which the channel called name can lack samples. The pending ones come first.
+func (l *Ledger) ListMissingTimes(name string, lists Lists) (times []history.MissingTimes) {
+	for index, r := range l.runs {
+		for priority := range schema.Priority(schema.PriorityCount) {
+			for missing := range r.lanes[priority].missing {
+				times = l.appendTimes(times, rangeID{index, priority, missing}, name, lists)
+			}
+		}
+	}
+	slices.SortStableFunc(times, func(a, b history.MissingTimes) int {
+		if a.IsLost == b.IsLost {
+			return 0
+		} else if a.IsLost {
+			return 1
+		}
+		return -1
+	})
+	return slices.Compact(times)
+}
+
+// rangeID selects an element of lane.missing.
+type rangeID struct {
+	run      int
+	priority schema.Priority
+	missing  int
+}
+
+// channelRows is one channel's part of a missingRows.
+type channelRows struct {
+	*missingRows
+	run      *run
+	lane     *lane
+	priority schema.Priority
+	// index is the channel's index in the channel list of the rows, or -1 if that list is unknown.
+	index int
+	limit interval
+}
+
+// appendTimes appends the times in which one missing range can have samples of the channel called name.
+func (l *Ledger) appendTimes(dst []history.MissingTimes, id rangeID, name string, lists Lists) []history.MissingTimes {
+	r := l.runs[id.run]
+	c := channelRows{run: r, lane: &r.lanes[id.priority], priority: id.priority, index: -1, limit: unlimited}
+	c.missingRows = &c.lane.missing[id.missing]
+	if list := cmp.Or(lists[r.getListHash(c.Start)], c.list); list != nil {
+		var found bool
+		if c.index, found = findLaneChannel(list, id.priority, name); !found {
+			return dst
+		}
+	}
+	if index, found := findLaneChannel(c.list, id.priority, name); found {
+		c.limit = c.limits.get(c.list.LaneIndexes[index])
+	}
+	count := len(dst)
+	for index := range r.extents {
+		dst = c.appendStatedTimes(dst, &r.extents[index])
+	}
+	dst = c.appendImpliedTimes(dst)
+	if c.End == endless && id.run < len(l.runs)-1 && !c.isArchived {
+		dst = l.appendEndTimes(dst, id.run, &c, dst[count:])
+	}
+	return dst
+}
+
+// findLaneChannel returns the index in list, which can be nil, of the channel called name, if it has priority.
+func findLaneChannel(list *schema.Schema, priority schema.Priority, name string) (index int, found bool) {
+	if list != nil {
+		index, found = list.FindChannel(name)
+	}
+	return index, found && list.Channels[index].Priority == priority
+}
+
+// getAcceptedRows returns the rows of which an accepted sample can be missing.
+func (m *missingRows) getAcceptedRows() rangeset.Range {
+	if m.hasAcceptedSamples {
+		return rangeset.Range{}
+	} else if m.hasLastRow {
+		return rangeset.Range{Start: m.Start, End: m.End - 1}
+	}
+	return m.Range
+}
+
+// appendStatedTimes appends the times of the samples of extent that c lacks.
+func (c *channelRows) appendStatedTimes(dst []history.MissingTimes, extent *protocol.Extent) []history.MissingTimes {
+	// A refused sample can have the time of a saved one, so the gap follows it.
+	rows, times := c.Range, history.MissingTimes{FirstMs: extent.MinMs, LastMs: extent.MaxMs + 1}
+	if !extent.IsRefused {
+		rows, times = c.getAcceptedRows(), history.MissingTimes{
+			FirstMs: max(extent.MinMs, c.limit.afterMs+1), LastMs: min(extent.MaxMs, c.limit.beforeMs-1),
+			FrameMs: c.frameMs,
+			// The extent can include times of other runs, so only an unusual distance between two samples is a gap.
+			HasAcceptedSamples: c.run.isBridge || extent.IsUncertain && c.limit == unlimited,
+		}
+	}
+	rows = intersect(rows, extent.GetLaneRows(c.priority))
+	if rows.Count() == 0 || c.index >= 0 && len(extent.Channels) > 0 && !extent.Channels.Contains(uint64(c.index)) {
+		return dst
+	}
+	if !extent.IsLost {
+		return c.appendUnreportedTimes(dst, subtract(rows, c.lane.saved, c.lane.lost), times)
+	}
+	if c.lane.lost.CountWithin(rows) == 0 {
+		return dst
+	}
+	times.IsLost, times.IsUncertain = true, extent.IsUncertain || c.isJoined && !extent.IsRefused
+	return history.AppendUnlessEmpty(dst, times)
+}
+
+// appendUnreportedTimes appends times for rows, which are neither saved nor reported as lost. They are pending if the
+// device's spool has one of them.
+func (c *channelRows) appendUnreportedTimes(
+	dst []history.MissingTimes, rows rangeset.Set, times history.MissingTimes,
+) []history.MissingTimes {
+	if len(rows) == 0 {
+		return dst
+	}
+	if rows[0].Start >= c.run.keptEnd {
+		times.IsLost, times.IsUncertain = true, true
+		// No statement has said whether a refused sample lies within these times.
+		times.HasAcceptedSamples = times.HasAcceptedSamples || c.hasAcceptedSamples && times.FirstMs > c.limit.afterMs &&
+			c.run.statedRows.CountWithin(rows[0]) == 0
+	}
+	return history.AppendUnlessEmpty(dst, times)
+}
+
+// appendImpliedTimes appends the times of the rows that a frame has skipped, and that no statement covers.
+func (c *channelRows) appendImpliedTimes(dst []history.MissingTimes) []history.MissingTimes {
+	rows := c.getAcceptedRows()
+	if c.hasAcceptedSamples {
+		rows = c.Range
+	}
+	rows.End = min(rows.End, c.lane.end)
+	if c.limit.isEmpty() || c.run.isBridge {
+		return dst
+	}
+	times := history.MissingTimes{
+		FirstMs: c.limit.afterMs + 1, LastMs: min(c.limit.beforeMs-1, c.run.newestMs), FrameMs: c.frameMs,
+	}
+	if c.limit.afterMs == 0 {
+		// The device sends a statement with such a frame, which can overtake it.
+		times.FirstMs = min(cmp.Or(c.limits.getNewestMs(), min(c.run.oldestMs, c.run.listedMs)), times.LastMs)
+	}
+	return c.appendUnreportedTimes(dst, subtract(rows, c.run.statedRows, c.lane.saved, c.lane.lost), times)
+}
+
+// appendEndTimes appends the time from the last known sample of the run at index to the channel's next sample. The run
+// was not closed, so it can have had further rows. known holds the times of its known rows in c.
+func (l *Ledger) appendEndTimes(
+	dst []history.MissingTimes, index int, c *channelRows, known []history.MissingTimes,
+) []history.MissingTimes {
+	r, lastMs := c.run, c.limit.afterMs
+	for _, times := range known {
+		if lastMs < times.LastMs && times.LastMs <= r.newestMs {
+			lastMs = times.LastMs
+		}
+	}
+	for earlier := r; lastMs == 0 && earlier != nil; earlier = earlier.parent {
+		lastMs = earlier.newestMs
+	}
+	if lastMs == 0 && !r.isKept {
+		lastMs = r.listedMs
+	}
+	times := history.MissingTimes{
+		FirstMs: lastMs + 1, LastMs: max(l.runs[index+1].listedMs+clock.MaxSkew.Milliseconds(), lastMs+1),
+		IsLost:      !r.isKept || r.isTruncated || max(r.keptEnd, c.Start) < r.knownEnd,
+		IsUncertain: true, EndsAtSample: true,
+		// Only a sample of its own tells where the channel's samples end.
+		IsLabel: lastMs == 0 || lastMs != c.limit.afterMs,
+	}
+	if next := slices.IndexFunc(l.runs[index+1:], func(later *run) bool { return later.oldestMs != 0 }); next >= 0 &&
+		l.runs[index+1+next].oldestMs > times.FirstMs {
+		times.LastMs = min(times.LastMs, l.runs[index+1+next].oldestMs-1)
+	}
+	return append(dst, times)
+}
+
+// GetLastTimes returns the last accepted timestamp in history of the channel called name and of its lane. Either is 0
+// if it is unknown.
+func (l *Ledger) GetLastTimes(priority schema.Priority, name string) (channelMs, laneMs int64) {
+	for r := l.getTip(); r != nil && channelMs == 0; r = r.parent {
+		target := &r.lanes[priority]
+		if len(target.missing) == 0 || target.missing[len(target.missing)-1].End < r.knownEnd {
+			// The device has sent the last rows of this run.
+			return r.newestMs, cmp.Or(laneMs, r.newestMs)
+		}
+		last := &target.missing[len(target.missing)-1]
+		if index, found := findLaneChannel(last.list, priority, name); found {
+			channelMs = last.limits.get(last.list.LaneIndexes[index]).afterMs
+		}
+		laneMs = cmp.Or(laneMs, last.limits.getNewestMs())
+	}
+	return channelMs, laneMs
+}

@@ -1,0 +1,327 @@
+// Package ledger counts which rows of a device are saved, pending or lost, and computes the times in which a channel
+// lacks samples. Its input is what the device states: runs, extents, frames and checkpoints.
+// journal/decisions/stated-gaps.md explains the design.
+package ledger
+
+import (
+	"math"
+	"slices"
+	"sort"
+
+	"twinsync.example/twinsync/internal/base/rangeset"
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/twin/position"
+)
+
+// endless is the end of a range that includes every later row.
+const endless = math.MaxUint64
+
+// Ledger holds the facts about the rows of one device name. The zero value knows no run.
+type Ledger struct {
+	// runs ascends by start. The last is the tip: the run that was accepted last.
+	runs []*run
+	// ends holds each lane's position after the newest row that a frame has covered.
+	ends [schema.PriorityCount]position.Position
+	// settled is the latest checkpoint.
+	settled position.Position
+	// capacities is nil except in tests.
+	capacities *capacities
+}
+
+// run holds the facts about the rows of a protocol.Run.
+type run struct {
+	id             protocol.RunID
+	installationID uint64
+	// start is the position of index 0. Its Lineage exceeds that of the previous element of Ledger.runs unless that is
+	// parent, so that rows which are written later follow all earlier ones.
+	start  position.Position
+	parent *run
+	// isBridge means that it stands for all runs up to its child, which the device has not listed.
+	isBridge bool
+	lists    []protocol.RunList
+	// firstIndex is that of its first row, and knownEnd follows the last row that any fact names.
+	firstIndex, knownEnd uint64
+	// keptEnd follows its last row in the tip's spool, or is 0 if that lacks the run. It is endless for the tip.
+	keptEnd uint64
+	isKept  bool
+	// isTruncated means that a child has stated protocol.RunTruncated.
+	isTruncated bool
+	// listedMs is the cluster time of its first statement. oldestMs and newestMs limit its known accepted timestamps,
+	// or are 0.
+	listedMs, oldestMs, newestMs int64
+	// extents ascends by Start. It is complete for statedRows, and omits those whose rows history has.
+	extents    []protocol.Extent
+	statedRows rangeset.Set
+	lanes      [schema.PriorityCount]lane
+}
+
+func (l *Ledger) getTip() *run {
+	if len(l.runs) == 0 {
+		return nil
+	}
+	return l.runs[len(l.runs)-1]
+}
+
+func (l *Ledger) findID(id protocol.RunID) *run {
+	for _, r := range slices.Backward(l.runs) {
+		if r.id == id && !r.isBridge {
+			return r
+		}
+	}
+	return nil
+}
+
+// findRun returns the run of the row at p, or nil.
+func (l *Ledger) findRun(p position.Position) *run {
+	index := sort.Search(len(l.runs), func(index int) bool { return p.IsBefore(l.runs[index].start) }) - 1
+	if index < 0 || !l.runs[index].isBridge && !l.runs[index].start.SharesBoot(p) {
+		return nil
+	}
+	return l.runs[index]
+}
+
+// IsSuperseded reports whether another run has been accepted since the last of request.Runs was listed.
+func (l *Ledger) IsSuperseded(request *protocol.Register) bool {
+	known := l.findID(request.Runs[len(request.Runs)-1].ID)
+	return known != nil && known != l.getTip()
+}
+
+// FollowsUnstoredRun reports whether request lists the parent of a tip that has skipped numbers. The disk could not
+// store such a run, so its successor has a lower number.
+func (l *Ledger) FollowsUnstoredRun(request *protocol.Register) bool {
+	tip := l.getTip()
+	if tip == nil || tip.parent == nil || tip.parent.isBridge || tip.start.BootCount == tip.parent.start.BootCount+1 {
+		return false
+	}
+	return slices.ContainsFunc(request.Runs, func(listed protocol.Run) bool {
+		return listed.ParentID == tip.parent.id && listed.Number == tip.parent.start.BootCount+1
+	})
+}
+
+// AddRegistration follows the acceptance of request, which has Runs and is not superseded, at cluster time nowMs. It
+// returns the position of index 0 in the sender's run.
+func (l *Ledger) AddRegistration(request *protocol.Register, nowMs int64) position.Position {
+	var previous *run
+	for index := range request.Runs {
+		listed := &request.Runs[index]
+		known := l.findID(listed.ID)
+		isKnown := func(later protocol.Run) bool { return l.findID(later.ID) != nil }
+		if known == nil && !slices.ContainsFunc(request.Runs[index+1:], isKnown) {
+			known = l.addRun(request.InstallationID, listed, previous, nowMs)
+		}
+		if known != nil {
+			known.addLists(listed.Lists)
+			previous = known
+		}
+	}
+	l.markKeptRuns()
+	tip := l.getTip()
+	l.AddExtents(tip.start, &request.Extents)
+	return tip.start
+}
+
+// addRun appends listed, and a bridge before it if its parent is unknown. previous is the run before it in its list,
+// or nil.
+func (l *Ledger) addRun(installationID uint64, listed *protocol.Run, previous *run, nowMs int64) *run {
+	parent := l.findID(listed.ParentID)
+	if parent == nil && listed.Number > 1 {
+		// A known run with the preceding number is a sibling of the parent, unless the device has lost that ID.
+		limit := listed.Number - min(uint64(listed.ParentID), 1)
+		if parent = previous; parent == nil {
+			parent = l.getTip()
+		}
+		for parent != nil && (parent.installationID != installationID || parent.start.BootCount >= limit) {
+			parent = parent.parent
+		}
+		bridge := protocol.Run{Number: 1}
+		if parent != nil {
+			bridge = protocol.Run{Number: parent.start.BootCount + 1, FirstIndex: min(parent.knownEnd, listed.FirstIndex)}
+		}
+		if bridge.Number < listed.Number {
+			parent = l.appendRun(installationID, &bridge, parent, nowMs)
+			parent.isBridge = true
+		}
+	}
+	if parent != nil {
+		parent.addEnd(listed)
+	}
+	return l.appendRun(installationID, listed, parent, nowMs)
+}
+
+func (l *Ledger) appendRun(installationID uint64, listed *protocol.Run, parent *run, nowMs int64) *run {
+	start := position.Position{Lineage: 1, BootCount: listed.Number}
+	if tip := l.getTip(); tip != nil {
+		if start.Lineage = tip.start.Lineage; parent != tip || listed.Number <= tip.start.BootCount {
+			start.Lineage++
+		}
+	}
+	added := &run{
+		id: listed.ID, installationID: installationID, start: start, parent: parent, firstIndex: listed.FirstIndex,
+		knownEnd: listed.FirstIndex, listedMs: nowMs,
+	}
+	for priority := range added.lanes {
+		added.lanes[priority] = newLane(listed.FirstIndex)
+	}
+	l.runs = append(l.runs, added)
+	return added
+}
+
+// addEnd records what child states about the end of r.
+func (r *run) addEnd(child *protocol.Run) {
+	r.isTruncated = r.isTruncated || child.ParentEnd == protocol.RunTruncated
+	isClosed := child.ParentEnd == protocol.RunClosed && child.FirstIndex >= r.knownEnd
+	r.knownEnd = max(r.knownEnd, child.FirstIndex)
+	for priority := 0; isClosed && priority < len(r.lanes); priority++ {
+		r.lanes[priority].removeMissing(rangeset.Range{Start: child.FirstIndex, End: endless})
+	}
+}
+
+// addLists replaces the channel lists from the first of lists on. No missing range spans two.
+func (r *run) addLists(lists []protocol.RunList) {
+	for _, list := range lists {
+		r.lists = append(slices.DeleteFunc(r.lists, func(other protocol.RunList) bool {
+			return other.FirstIndex >= list.FirstIndex
+		}), list)
+		for priority := range r.lanes {
+			r.lanes[priority].splitMissing(list.FirstIndex)
+		}
+	}
+}
+
+// getListHash returns that of the channel list of the row at index, or zero if it is unknown.
+func (r *run) getListHash(index uint64) schema.Hash {
+	for _, list := range slices.Backward(r.lists) {
+		if list.FirstIndex <= index {
+			return list.SchemaHash
+		}
+	}
+	return schema.Hash{}
+}
+
+// visitChain calls visit with r and its ancestors, and the rows that the spool of r has of each.
+func (r *run) visitChain(visit func(ancestor *run, rows rangeset.Range)) {
+	for end := uint64(endless); r != nil; r, end = r.parent, min(end, r.firstIndex) {
+		visit(r, rangeset.Range{Start: r.firstIndex, End: end})
+	}
+}
+
+func (l *Ledger) markKeptRuns() {
+	for _, r := range l.runs {
+		r.keptEnd, r.isKept = 0, false
+	}
+	l.getTip().visitChain(func(r *run, rows rangeset.Range) { r.keptEnd, r.isKept = rows.End, true })
+}
+
+// Locate returns the position of a row in the spool of the run that starts at sender.
+func (l *Ledger) Locate(sender position.Position, row protocol.RowPosition) position.Position {
+	r := l.findRun(sender)
+	for r != nil && r.parent != nil && r.start.BootCount > row.BootCount {
+		r = r.parent
+	}
+	if r != nil {
+		sender = r.start
+	}
+	return position.Position{Lineage: sender.Lineage, BootCount: row.BootCount, Index: row.Index}
+}
+
+// HasOtherCopy reports whether another copy of the tip's disk has had a run.
+func (l *Ledger) HasOtherCopy() bool {
+	tip := l.getTip()
+	for r := tip; r != nil; r = r.parent {
+		if r.start.Lineage < tip.start.Lineage {
+			return true
+		}
+	}
+	return false
+}
+
+// AddExtents records a statement from the run that starts at sender.
+func (l *Ledger) AddExtents(sender position.Position, statement *protocol.Extents) {
+	l.findRun(sender).visitChain(func(r *run, rows rangeset.Range) {
+		r.replaceExtents(intersect(rows, statement.Rows))
+		for index := range statement.List {
+			if part, exists := statement.List[index].Cut(rows); exists {
+				r.addExtent(&part)
+			}
+		}
+		sort.SliceStable(r.extents, func(a, b int) bool { return r.extents[a].Start < r.extents[b].Start })
+	})
+}
+
+// replaceExtents removes rows from the extents that are not lost, for a new statement about them.
+func (r *run) replaceExtents(rows rangeset.Range) {
+	if rows.Count() == 0 {
+		return
+	}
+	r.statedRows.Add(rows)
+	r.cutExtents(rows, func(extent *protocol.Extent) bool { return !extent.IsLost })
+}
+
+// cutExtents removes rows from the extents for which isSelected holds.
+func (r *run) cutExtents(rows rangeset.Range, isSelected func(*protocol.Extent) bool) {
+	var kept []protocol.Extent
+	for index := range r.extents {
+		extent := &r.extents[index]
+		if !isSelected(extent) {
+			kept = append(kept, *extent)
+			continue
+		}
+		for _, side := range [...]rangeset.Range{{End: rows.Start}, {Start: rows.End, End: endless}} {
+			if part, exists := extent.Cut(side); exists {
+				kept = append(kept, part)
+			}
+		}
+	}
+	r.extents = kept
+}
+
+func (r *run) addExtent(extent *protocol.Extent) {
+	r.knownEnd = max(r.knownEnd, extent.GetRows().End)
+	if !extent.IsRefused && !extent.IsUncertain {
+		r.includeTimes(extent.MinMs, extent.MaxMs)
+	}
+	for priority := schema.Priority(0); extent.IsLost && priority < schema.PriorityCount; priority++ {
+		r.lanes[priority].addLoss(extent.GetLaneRows(priority))
+	}
+	// A device repeats a report until it is saved.
+	if !slices.ContainsFunc(r.extents, func(other protocol.Extent) bool { return other.Equal(extent) }) {
+		r.extents = append(r.extents, *extent)
+	}
+}
+
+func (r *run) includeTimes(minMs, maxMs int64) {
+	if r.oldestMs == 0 || minMs < r.oldestMs {
+		r.oldestMs = minMs
+	}
+	r.newestMs = max(r.newestMs, maxMs)
+}
+
+// AddCheckpoint records that each row before end in the spool of its run is saved, or reported as lost.
+func (l *Ledger) AddCheckpoint(end position.Position) {
+	l.settled = position.Max(l.settled, end)
+	l.findRun(end).visitChain(func(r *run, rows rangeset.Range) {
+		for priority := range r.lanes {
+			r.lanes[priority].settle(intersect(rows, rangeset.Range{End: end.Index}))
+		}
+	})
+}
+
+// GetSettled returns the latest end of AddCheckpoint.
+func (l *Ledger) GetSettled() position.Position { return l.settled }
+
+func intersect(a, b rangeset.Range) rangeset.Range {
+	return rangeset.Range{Start: max(a.Start, b.Start), End: min(a.End, b.End)}
+}
+
+// subtract returns the rows that none of excluded has.
+func subtract(rows rangeset.Range, excluded ...rangeset.Set) (rest rangeset.Set) {
+	rest.Add(rows)
+	for _, set := range excluded {
+		first := sort.Search(len(set), func(index int) bool { return set[index].End > rows.Start })
+		for ; first < len(set) && set[first].Start < rows.End; first++ {
+			rest.Remove(set[first])
+		}
+	}
+	return rest
+}
