@@ -11,10 +11,8 @@ import (
 
 	"twinsync.example/twinsync/client"
 	"twinsync.example/twinsync/internal/base/clock"
-	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
-	"twinsync.example/twinsync/internal/shore/api"
 	"twinsync.example/twinsync/internal/shore/api/apitest"
 	"twinsync.example/twinsync/internal/shore/twin"
 	"twinsync.example/twinsync/internal/testutil/expect"
@@ -89,8 +87,7 @@ func TestWatchReportsADeviceThatLeavesThePlan(t *testing.T) {
 	c := apitest.New(t)
 	c.AddDevice(site, "wtg1").Write(readings{"speed": 12.0})
 	results := watchCondition(t, c.NewClient(apitest.ReadToken), "fenmark/*/speed > 13")
-	removal := twin.Removal{Generation: 1, Devices: []string{"wtg1"}}
-	c.Commit(site, twin.Input{Removals: [][]byte{removal.Append(nil)}})
+	c.CommitConfig(site, twin.SiteConfig{Revision: 1, RemovedDevices: []string{"wtg1"}})
 	waitForCause(t, results, "fenmark/wtg1/speed", client.Removed)
 }
 
@@ -112,17 +109,20 @@ func TestRemovedSiteDoesNotEndTheOtherSites(t *testing.T) {
 	waitForUpdate(t, updates, hasValues)
 }
 
-func TestResumedSubscriptionTakesTheNewLagLimit(t *testing.T) {
-	c := apitest.NewFleet(t, 2, map[string][]int{site: {0, 1}}, func(index int, options *api.Options) {
-		options.LagLimits = schema.LagLimits{2 * time.Second, time.Minute >> index, time.Minute}
-	})
-	c.AddDevice(site, "wtg1").Write(readings{"exact": 1.0})
-	subscription, updates := subscribe(t, c.NewClient(apitest.ReadToken), "fenmark/*/exact")
-	c.Nodes[0].Stop()
-	waitForUpdate(t, updates, func(update) bool {
-		value, _ := subscription.FindValue("fenmark/wtg1/exact")
-		return value.GetProto().StaleAfter.AsDuration() == 30*time.Second
-	})
+func TestSubscriptionTakesANewLagLimit(t *testing.T) {
+	for _, isResumed := range []bool{false, true} {
+		c := apitest.NewFleet(t, 2, map[string][]int{site: {0, 1}})
+		c.AddDevice(site, "wtg1").Write(readings{"exact": 1.0})
+		subscription, updates := subscribe(t, c.NewClient(apitest.ReadToken), "fenmark/*/exact")
+		if isResumed {
+			c.Nodes[0].SetMode(site, apitest.Frozen)
+		}
+		c.CommitConfig(site, twin.SiteConfig{LagLimits: schema.LagLimits{2 * time.Second, 30 * time.Second, time.Hour}})
+		waitForUpdate(t, updates, func(update) bool {
+			value, _ := subscription.FindValue("fenmark/wtg1/exact")
+			return value.GetProto().StaleAfter.AsDuration() == 30*time.Second
+		})
+	}
 }
 
 func TestResumedWatchRefusesAnotherUnit(t *testing.T) {
@@ -160,16 +160,14 @@ func TestWatchFollowsPlannedDevices(t *testing.T) {
 	c := apitest.New(t)
 	c.AddDevice(site, "wtg1")
 	results := watchCondition(t, c.NewClient(apitest.ReadToken), "fenmark/*/spe* > 13")
-	setPlan := func(devices ...string) {
-		for _, node := range c.Nodes {
-			node.Server.SetPlannedNodes(map[string]config.PlannedNodes{site: {Devices: devices}})
-		}
+	setPlan := func(revision uint64, devices ...string) {
+		c.CommitConfig(site, twin.SiteConfig{Revision: revision, Devices: apitest.ListPlannedDevices(devices...)})
 	}
-	setPlan("wtg1", "wtg2", "wtg3")
+	setPlan(1, "wtg1", "wtg2", "wtg3")
 	waitForCause(t, results, "fenmark/wtg2/spe*", client.Stale)
 	c.Nodes[0].Stop()
 	c.AddDevice(site, "wtg2")
 	waitForCause(t, results, "fenmark/wtg2/spe*", client.Removed)
-	setPlan("wtg1", "wtg2")
+	setPlan(2, "wtg1", "wtg2")
 	waitForCause(t, results, "fenmark/wtg3/spe*", client.Removed)
 }

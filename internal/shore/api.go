@@ -68,12 +68,10 @@ func (n *Node) startAPI(settings config.Twin) error {
 		Backend:     n,
 		IsConnected: func() bool { return n.hasGatewaySessions() && len(n.link.ListStalledGateways()) == 0 },
 		Tokens:      n.selectValidTokens(settings.Tokens),
-		LagLimits:   settings.LagLimits.Resolve(),
 		MemoryBytes: settings.APIMemoryMiB << 20,
 		Fallback:    dashboard.NewHandler(settings.DemoURL),
 		Logger:      n.logger,
 	})
-	n.api.SetPlannedNodes(settings.Planned)
 	n.setAPICredential(credential)
 	n.workers.Go(func() {
 		if err := n.api.Serve(listener, tlsConfig); err != nil {

@@ -145,7 +145,7 @@ type linkSite struct {
 }
 
 func (s linkSite) Propose(command []byte) {
-	if !s.node.awaitsFirstAlarmPlan(s.group) {
+	if !s.node.awaitsConfig(s.group) {
 		s.group.Propose(WrapLinkCommand(command))
 	}
 }
@@ -163,6 +163,6 @@ func (s linkSite) GetDemux() *receive.Demux {
 func (s linkSite) GetState() link.ReplicaState {
 	timeMs, isTimeValid := s.group.NowMs()
 	state := GetLinkState(s.group.Status(), timeMs, isTimeValid)
-	state.Ready = state.Ready && !s.node.awaitsFirstAlarmPlan(s.group)
+	state.Ready = state.Ready && !s.node.awaitsConfig(s.group)
 	return state
 }

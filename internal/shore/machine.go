@@ -22,8 +22,9 @@ import (
 const (
 	kindLink = iota + 1
 	kindTwin
-	kindRemoval
+	kindReleasedRemoval
 	kindModel
+	kindConfig
 )
 
 const snapshotVersion = 1
@@ -95,8 +96,10 @@ func (m *Machine) Apply(entry cluster.Entry) error {
 			input.Commands = append(input.Commands, reader.ReadRest())
 		case kindModel:
 			input.ModelCommands = append(input.ModelCommands, reader.ReadRest())
-		case kindRemoval:
-			input.Removals = append(input.Removals, reader.ReadRest())
+		case kindConfig:
+			input.Configs = append(input.Configs, reader.ReadRest())
+		case kindReleasedRemoval:
+			input.ReleasedRemovals = append(input.ReleasedRemovals, reader.ReadRest())
 		default:
 			// Skipping the command would make this replica differ from one that knows the kind.
 			return fmt.Errorf("entry %d has a command of kind %d, which this build does not support", entry.Index, kind)

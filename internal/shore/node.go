@@ -41,8 +41,6 @@ type Node struct {
 	credential *pki.Credential
 	logger     *slog.Logger
 	startedAt  time.Duration
-	removed    atomic.Pointer[removedDevices]
-	alarmPlan  atomic.Pointer[alarmPlan]
 	directory  atomic.Pointer[directory]
 	link       *dtls.Listener
 	api        *api.Server
@@ -52,6 +50,8 @@ type Node struct {
 	settings       config.Twin
 	apiCertificate atomic.Pointer[tls.Certificate]
 	alertMetrics   *alertmanager.Metrics
+	// plannedConfigs holds, by site, what the settings of the last reload give.
+	plannedConfigs atomic.Pointer[map[string]*plannedConfig]
 }
 
 // Start opens the node's data directory and its three listeners.
@@ -82,17 +82,15 @@ func Start(settings config.Twin, logger *slog.Logger) (*Node, error) {
 		return nil, err
 	}
 	n.directory.Store(newDirectory(n.credential.Node, n.Cluster.GetServingTopology(), n.Cluster.Groups()))
-	n.setAlarmPlan(settings)
+	n.setPlannedConfigs(&settings)
 	if err := n.listen(settings); err != nil {
 		return nil, errors.Join(err, n.Cluster.Close())
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	n.stop = stop
-	n.setRemovedDevices(settings)
 	n.registerDiskMetric()
 	n.alertMetrics = alertmanager.NewMetrics(n.api.GetMetricsRegisterer())
 	n.workers.Go(func() { n.followGroups(ctx) })
-	n.workers.Go(func() { n.proposeRemovals(ctx) })
 	n.workers.Go(func() { n.trainModels(ctx, settings.Training, initialModels) })
 	return n, nil
 }
@@ -141,7 +139,8 @@ func (n *Node) followGroups(ctx context.Context) {
 
 func (n *Node) startMaintenance(ctx context.Context, group *cluster.Group) context.CancelFunc {
 	ctx, cancel := context.WithCancel(ctx)
-	n.startAlarms(ctx, group)
+	n.startNotifiers(ctx, group)
+	n.workers.Go(func() { n.proposeConfig(ctx, group) })
 	n.workers.Go(func() { getMachine(group).Twin.RunMaintenance(ctx, n.logger) })
 	return cancel
 }
@@ -171,7 +170,7 @@ func completeListen(settings *config.Twin, nodeName string) {
 	settings.Listen.Peer = cmp.Or(settings.Listen.Peer, self.PeerAddress)
 }
 
-// Reload applies the topology, tokens, revocations, planned and removed devices, alarm rules and API
+// Reload applies the topology, tokens, revocations, sites' configurations and API
 // certificate of settings, or after an error none of them. It logs any other change, which takes a restart.
 func (n *Node) Reload(settings config.Twin) error {
 	credential, err := n.loadAPICredential(settings.APICertificate)
@@ -183,14 +182,12 @@ func (n *Node) Reload(settings config.Twin) error {
 	}
 	saveRevoked := n.credential.AddRevoked(settings.Revoked, n.logger)
 	defer saveRevoked()
-	n.setRemovedDevices(settings)
-	n.setAlarmPlan(settings)
+	n.setPlannedConfigs(&settings)
 	n.api.SetTokens(n.selectValidTokens(settings.Tokens))
-	n.api.SetPlannedNodes(settings.Planned)
 	n.setAPICredential(credential)
 	completeListen(&settings, n.credential.Node)
 	config.WarnOfRestart(n.logger, n.settings, settings, n.credential, settings.Credential,
-		"topology", "tokens", "revoked", "planned", "removed_devices", "alarm_rules", "api_certificate")
+		"topology", "tokens", "revoked", "planned", "removed_devices", "alarm_rules", "lag_limits", "api_certificate")
 	return nil
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"twinsync.example/twinsync/internal/lab/check"
 	"twinsync.example/twinsync/internal/lab/truth"
-	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/alarmrule"
 	"twinsync.example/twinsync/internal/shore"
 	"twinsync.example/twinsync/internal/shore/twin"
@@ -33,7 +32,7 @@ func (s *simulation) scheduleAlarmEdit(index int) {
 	}
 	command := twin.Command{
 		RequestID: getAlarmEditID(index), Operation: twin.ChangeAlarms,
-		Alarm: alarm.Command{Action: alarm.SetRules, LagLimits: schema.DefaultLagLimits()},
+		Alarm: alarm.Command{Action: alarm.SetRules},
 	}
 	for _, rule := range s.AlarmEdits[index].Rules {
 		rule.Message = command.RequestID

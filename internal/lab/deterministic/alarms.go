@@ -8,7 +8,6 @@ import (
 
 	"twinsync.example/twinsync/internal/lab/check"
 	"twinsync.example/twinsync/internal/lab/truth"
-	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore"
 	"twinsync.example/twinsync/internal/shore/twin"
 	"twinsync.example/twinsync/internal/shore/twin/alarm"
@@ -37,7 +36,7 @@ func (s *simulation) setAlarmRules(ctx context.Context) (err error) {
 	}
 	command := twin.Command{
 		RequestID: "alarm rules", Operation: twin.ChangeAlarms,
-		Alarm: alarm.Command{Action: alarm.SetRules, LagLimits: schema.DefaultLagLimits()},
+		Alarm: alarm.Command{Action: alarm.SetRules},
 	}
 	for _, rule := range s.alarmRules {
 		command.Alarm.Rules = append(command.Alarm.Rules, rule.Rule)

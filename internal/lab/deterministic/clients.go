@@ -215,7 +215,7 @@ func (r *reader) readDevice(replica *replicaProcess, deviceIndex int, askedAtMs 
 			stream := r.devices[deviceIndex].findStream(listed, index)
 			age := clock.GetAge(nowMs, value.OriginMs)
 			r.client.ObserveValue(stream, getSample(value))
-			isStale := value.GetFreshDuration(channel.StaleAfter(schema.DefaultLagLimits()), nowMs) == 0
+			isStale := replica.getMachine().Twin.GetConfig().IsStale(&channel, &value, nowMs)
 			r.client.CheckAge(stream, age.Milliseconds(), isStale, askedAtMs)
 			if channel.Priority == schema.High && r.devices[deviceIndex].isUndisturbedSince(askedAtMs) {
 				r.client.CheckHighLag(stream, askedAtMs)

@@ -44,7 +44,7 @@ var plantedBugs = map[string]plantedBug{
 	"leave decimation unannounced": {"shore/twin/bounds.go", "announcer.changeDecimation()", ""},
 	"never clear pending rows":     {"shore/twin/history/missing_rows.go", "m.removeRows(frame)", ""},
 	"hide pending rows": {
-		"shore/twin/queries.go", "stream.Missing = device.listMissingTimes(stream.Channel, q.timeMs)", "",
+		"shore/twin/queries.go", "stream.Missing = device.listMissingTimes(stream.Channel, q.config, q.timeMs)", "",
 	},
 	"ignore backfill in alarms": {
 		"shore/twin/alarms.go", "device.alarms.AddFrame(&frame)", "if frame.IsLive { device.alarms.AddFrame(&frame) }",

@@ -4,4 +4,6 @@ package config
 type PlannedNodes struct {
 	Gateways []string `yaml:"gateways,omitempty,flow"`
 	Devices  []string `yaml:"devices,omitempty,flow"`
+	// Uncommissioned holds those of Devices that are not expected to send yet.
+	Uncommissioned []string `yaml:"uncommissioned,omitempty,flow"`
 }

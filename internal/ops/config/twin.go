@@ -42,12 +42,13 @@ type Twin struct {
 	Tokens   []Token  `yaml:"tokens"`
 	// Revoked holds the serial numbers of revoked credentials, and the hashes of revoked tokens.
 	Revoked []string `yaml:"revoked,omitempty"`
-	// Planned holds each site's gateways and devices, for fleet health.
+	// Planned holds each site's gateways and devices. A change of it, RemovedDevices, AlarmRules or LagLimits takes
+	// effect only with a higher Topology.Generation.
 	Planned map[string]PlannedNodes `yaml:"planned,omitempty"`
 	// RemovedDevices holds, by site, the devices that have left the plan. They have history but no live
-	// values. A change takes effect only with a higher Topology.Generation.
+	// values.
 	RemovedDevices map[string][]string `yaml:"removed_devices,omitempty"`
-	// AlarmRules holds each site's planned rules. A change takes effect only with a higher Topology.Generation.
+	// AlarmRules holds each site's planned rules.
 	AlarmRules map[string][]alarmrule.Rule `yaml:"alarm_rules,omitempty"`
 	// Alertmanagers holds the servers that each get every alarm.
 	Alertmanagers []Alertmanager `yaml:"alertmanagers,omitempty"`

@@ -6,18 +6,27 @@ import (
 	"math"
 	"slices"
 
-	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/schema/alarmrule"
 	"twinsync.example/twinsync/internal/shore"
 	"twinsync.example/twinsync/internal/shore/twin/alarm"
 )
 
-// checkAlarmRules refuses each rule of site that cannot fire on its planned devices, and rules that are too large
-// for a twin to apply in any generation. It records the rules' units in the next state.
-func (r *renderer) checkAlarmRules(site *Site, lagLimits schema.LagLimits) error {
-	if err := shore.CheckAlarmPlanSize(site.Alarms, math.MaxUint64, lagLimits); err != nil {
-		return fmt.Errorf("site %q: %w", site.Name, err)
+// checkSiteConfig refuses a configuration of site that is too large for a twin to apply in any generation.
+func (r *renderer) checkSiteConfig(site string) error {
+	settings := config.Twin{
+		Topology: config.Topology{Generation: math.MaxUint64}, Planned: r.next.Planned, LagLimits: r.next.LagLimits,
+		RemovedDevices: r.next.RemovedDevices, AlarmRules: r.next.AlarmRules, Retention: r.next.Retention,
 	}
+	if _, err := shore.EncodeSiteConfig(&settings, site); err != nil {
+		return fmt.Errorf("site %q: %w", site, err)
+	}
+	return nil
+}
+
+// checkAlarmRules refuses each rule of site that cannot fire on its planned devices. It records the rules' units in
+// the next state.
+func (r *renderer) checkAlarmRules(site *Site) error {
 	rules, err := alarmrule.CompileList(site.Alarms)
 	if err != nil || len(rules) == 0 {
 		return err

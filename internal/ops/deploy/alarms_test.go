@@ -48,7 +48,7 @@ func TestApplyRefusesRulesAboveTheSizeOfALogCommand(t *testing.T) {
 	channel := strings.Repeat("c", 100)
 	for ruleCount, expected := range map[int]string{
 		4000: "<nil>",
-		5000: `site "fenmark": the 5000 planned alarm rules take`,
+		5000: `site "fenmark": the 2 devices and 5000 planned alarm rules take`,
 	} {
 		directory, err := createDeployment(t, "channel,unit,bound,max_bound,priority\n"+channel+",degC,0.5,2,high\n")
 		expect.NoError(t, err)

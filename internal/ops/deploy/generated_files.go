@@ -65,6 +65,7 @@ func (s *state) mergeTwin(settings *config.Twin) {
 	}
 	if settings.Topology.Generation > s.Topology.Generation {
 		s.Topology, s.RemovedDevices, s.AlarmRules = settings.Topology, settings.RemovedDevices, settings.AlarmRules
+		s.Planned, s.LagLimits = settings.Planned, settings.LagLimits
 		s.Retention, s.AlarmRetention = settings.Retention, settings.AlarmRetention
 	}
 	s.Retention = max(s.Retention, settings.Retention)

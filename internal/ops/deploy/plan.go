@@ -100,6 +100,8 @@ type DeviceGroup struct {
 	Source         config.Source `yaml:"source,omitempty"`
 	SpoolRetention time.Duration `yaml:"spool_retention,omitempty"`
 	SpoolMaxBytes  int64         `yaml:"spool_max_bytes,omitempty"`
+	// Commissioned is false for devices that are not expected to send yet. It defaults to true.
+	Commissioned *bool `yaml:"commissioned,omitempty"`
 }
 
 // Token is an API token whose secret Apply generates.

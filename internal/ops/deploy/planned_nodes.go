@@ -12,6 +12,9 @@ func listPlannedNodes(plan *Plan) map[string]config.PlannedNodes {
 		}
 		for _, group := range site.Devices {
 			nodes.Devices = append(nodes.Devices, group.Names...)
+			if group.Commissioned != nil && !*group.Commissioned {
+				nodes.Uncommissioned = append(nodes.Uncommissioned, group.Names...)
+			}
 		}
 		bySite[site.Name] = nodes
 	}

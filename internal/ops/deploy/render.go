@@ -68,7 +68,7 @@ func (r *renderer) render(plan *Plan) error {
 			Credential:     credentialName,
 			DataDirectory:  dataName,
 			Topology:       r.next.Topology,
-			Planned:        listPlannedNodes(plan),
+			Planned:        r.next.Planned,
 			RemovedDevices: r.next.RemovedDevices,
 			AlarmRules:     r.next.AlarmRules,
 			Alertmanagers:  plan.Alertmanagers,
@@ -92,7 +92,7 @@ func (r *renderer) render(plan *Plan) error {
 		if err := errors.Join(r.renderGateways(plan, site), r.renderDevices(site)); err != nil {
 			return err
 		}
-		if err := r.checkAlarmRules(&site, plan.LagLimits.Resolve()); err != nil {
+		if err := errors.Join(r.checkSiteConfig(site.Name), r.checkAlarmRules(&site)); err != nil {
 			return err
 		}
 	}
@@ -206,12 +206,10 @@ func (r *renderer) updateTopology(plan *Plan) {
 	topology.Sites, topology.RemovedSites = placeSites(siteNames, plan.listActiveTwins(), &r.previous.Topology)
 	r.next.FormerReplicas = r.previous.listFormerReplicas(topology.ListStoredSites(), plan.listActiveTwins())
 	r.next.RemovedDevices = r.listRemovedDevices()
-	hasSameDevices := maps.EqualFunc(r.next.RemovedDevices, r.previous.RemovedDevices, slices.Equal)
-	hasSameRules := maps.EqualFunc(r.next.AlarmRules, r.previous.AlarmRules, slices.Equal)
+	r.next.Planned, r.next.LagLimits = listPlannedNodes(plan), plan.LagLimits
 	r.next.Retention = cmp.Or(plan.Retention, config.DefaultRetention)
 	r.next.AlarmRetention = config.ResolveAlarmRetention(plan.AlarmRetention, plan.Retention)
-	if !reflect.DeepEqual(topology, r.previous.Topology) || !hasSameDevices || !hasSameRules ||
-		r.next.Retention != cmp.Or(r.previous.Retention, config.DefaultRetention) {
+	if !reflect.DeepEqual(topology, r.previous.Topology) || !r.next.hasSameSiteConfigs(&r.previous) {
 		topology.Generation++
 		// The previous state can be from a backup, so only the clock exceeds every generation that twins have seen.
 		if topology.Generation > 1 {

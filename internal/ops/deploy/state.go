@@ -3,8 +3,10 @@ package deploy
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"time"
 
@@ -33,6 +35,9 @@ type state struct {
 	Revoked []string `yaml:"revoked"`
 	// RevokedRoles holds the role of each element of Revoked for which that is known.
 	RevokedRoles map[string]pki.Role `yaml:"revoked_roles,omitempty"`
+	// Planned and LagLimits are those of config.Twin.
+	Planned   map[string]config.PlannedNodes `yaml:"planned,omitempty"`
+	LagLimits config.LagLimits               `yaml:"lag_limits,omitempty"`
 	// RemovedDevices is config.Twin.RemovedDevices.
 	RemovedDevices map[string][]string `yaml:"removed_devices,omitempty"`
 	// AlarmRules is config.Twin.AlarmRules.
@@ -70,6 +75,14 @@ func newState() state {
 		Credentials: map[string]issuedCredential{}, RevokedRoles: map[string]pki.Role{},
 		Spools: map[string]spoolLimits{}, TokenHashes: map[string]string{}, AlarmUnits: map[string]string{},
 	}
+}
+
+// hasSameSiteConfigs reports whether s and other give each site the same twin.SiteConfig, apart from its revision.
+func (s *state) hasSameSiteConfigs(other *state) bool {
+	return reflect.DeepEqual(s.Planned, other.Planned) && s.LagLimits.Resolve() == other.LagLimits.Resolve() &&
+		maps.EqualFunc(s.RemovedDevices, other.RemovedDevices, slices.Equal) &&
+		maps.EqualFunc(s.AlarmRules, other.AlarmRules, slices.Equal) &&
+		cmp.Or(s.Retention, config.DefaultRetention) == cmp.Or(other.Retention, config.DefaultRetention)
 }
 
 func (s *state) isRevoked(secretID string) bool { return slices.Contains(s.Revoked, secretID) }

@@ -19,7 +19,7 @@ func (s *localSite) checkAlarmPatterns(t *selection.Target) error {
 		return nil
 	}
 	// A device can have an alarm before it has a channel list.
-	names := slices.Clone(s.ListPlannedDevices())
+	names := s.Twin.GetConfig().ListDeviceNames()
 	for _, device := range s.Twin.GetAlarms().Devices {
 		names = append(names, device.Name)
 	}

@@ -111,7 +111,6 @@ func (s *localSite) execute(
 	switch {
 	case err != nil || command.Operation == twin.ReleaseLease:
 	case command.Operation == twin.ChangeAlarms:
-		command.Alarm.LagLimits = s.LagLimits
 		err = s.checkAlarmPatterns(t)
 	case command.Operation == twin.RemoveGuard:
 		command.Streams, err = s.ListGuardedStreams(t)

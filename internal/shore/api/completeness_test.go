@@ -7,9 +7,9 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
-	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/api/apitest"
+	"twinsync.example/twinsync/internal/shore/twin"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
@@ -47,7 +47,7 @@ func TestHistoryPagesAreCompleteAcrossAChangedChannelList(t *testing.T) {
 
 func TestAggregateAndConditionNameAnUnregisteredPlannedDevice(t *testing.T) {
 	c := apitest.New(t)
-	c.Nodes[0].Server.SetPlannedNodes(map[string]config.PlannedNodes{site: {Devices: []string{"t1", "t2", "mast"}}})
+	c.CommitConfig(site, twin.SiteConfig{Devices: apitest.ListPlannedDevices("t1", "t2", "mast")})
 	channel := schema.Channel{Name: "power", Interval: time.Hour}
 	c.AddDevice(site, "t1", channel).Write(readings{"power": 1000.0})
 	ctx, stub := c.Nodes[0].NewStub(apitest.ReadToken)
@@ -73,7 +73,7 @@ func TestAggregateAndConditionNameAnUnregisteredPlannedDevice(t *testing.T) {
 
 func TestOverviewListsAnUnregisteredPlannedDeviceAsStale(t *testing.T) {
 	c := apitest.New(t)
-	c.Nodes[0].Server.SetPlannedNodes(map[string]config.PlannedNodes{site: {Devices: []string{"t1", "t2"}}})
+	c.CommitConfig(site, twin.SiteConfig{Devices: apitest.ListPlannedDevices("t1", "t2")})
 	c.AddDevice(site, "t2", schema.Channel{Name: "power", Interval: time.Hour}).Write(readings{"power": 1.0})
 	var actual []any
 	for _, device := range expect.Must(c.NewClient(apitest.ReadToken, c.Nodes[0].URL).GetOverview(t.Context(), site)) {

@@ -4,20 +4,10 @@ import (
 	"context"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
-	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/protocol/failover"
 	"twinsync.example/twinsync/internal/shore/api/live"
 	"twinsync.example/twinsync/internal/shore/api/selection"
 )
-
-// SetPlannedNodes replaces the planned nodes of every site. The caller does not modify bySite afterwards.
-func (s *Server) SetPlannedNodes(bySite map[string]config.PlannedNodes) {
-	s.plannedNodes.Store(&bySite)
-}
-
-func (s *Server) getSiteHealth(site *live.Site) (*apiv1.GetFleetHealthResponse, error) {
-	return site.GetFleetHealth((*s.plannedNodes.Load())[site.Name])
-}
 
 // GetFleetHealth implements TwinService.
 func (s *Server) GetFleetHealth(
@@ -30,7 +20,7 @@ func (s *Server) GetFleetHealth(
 	responses, unavailable, err := siteCall[apiv1.GetFleetHealthRequest, apiv1.GetFleetHealthResponse]{
 		request: request, method: failover.Stub.GetFleetHealth,
 		answer: answerLive(func(site *live.Site, _ *selection.Target) (*apiv1.GetFleetHealthResponse, error) {
-			return s.getSiteHealth(site)
+			return site.GetFleetHealth()
 		}),
 	}.gather(ctx, s, targets)
 	return &apiv1.GetFleetHealthResponse{

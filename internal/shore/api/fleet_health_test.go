@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/api/apitest"
@@ -18,9 +17,7 @@ var healthChannel = schema.Channel{Name: "speed", Bound: 0.5, MaxBound: 2}
 
 func TestFleetHealthJoinsThePlanTheFramesAndTheGatewayReports(t *testing.T) {
 	c := apitest.New(t)
-	c.Nodes[0].Server.SetPlannedNodes(map[string]config.PlannedNodes{
-		site: {Gateways: []string{"g1", "g2"}, Devices: []string{"a", "b"}},
-	})
+	c.CommitConfig(site, twin.SiteConfig{Gateways: []string{"g1", "g2"}, Devices: apitest.ListPlannedDevices("a", "b")})
 	reader := c.NewClient(apitest.ReadToken, c.Nodes[0].URL)
 	report := func(gateway string, changes ...protocol.HealthChange) {
 		c.Commit(site, twin.Input{Gateways: []protocol.GatewayStatus{{Name: gateway, HealthChanges: changes}}})

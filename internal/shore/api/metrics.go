@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"twinsync.example/twinsync/internal/shore/api/live"
 	"twinsync.example/twinsync/internal/shore/api/sitemetrics"
 )
 
@@ -26,7 +27,7 @@ func newMetrics(s *Server) *metrics {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
-		sitemetrics.Collector{ListSites: s.listLocalSites, GetHealth: s.getSiteHealth})
+		sitemetrics.Collector{ListSites: s.listLocalSites, GetHealth: (*live.Site).GetFleetHealth})
 	factory := promauto.With(prometheus.WrapRegistererWithPrefix(sitemetrics.Prefix+"api_", registry))
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "memory_reserved_bytes", Help: "Memory that requests hold."},
 		func() float64 { return float64(s.admission.GetReservedBytes()) })

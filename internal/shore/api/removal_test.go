@@ -87,8 +87,7 @@ func TestRemovedDeviceLeavesLiveViewsAndKeepsItsHistory(t *testing.T) {
 	}()
 	expect.Receive(t, snapshots)
 	setRemoved := func(generation uint64, names ...string) {
-		removal := twin.Removal{Generation: generation, Devices: names}
-		c.Commit(site, twin.Input{Removals: [][]byte{removal.Append(nil)}})
+		c.CommitConfig(site, twin.SiteConfig{Revision: generation, RemovedDevices: names})
 	}
 	setRemoved(2, "a")
 	setRemoved(1)

@@ -27,7 +27,6 @@ import (
 	"twinsync.example/twinsync/internal/base/anonymous"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/protocol/failover"
-	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/api/admission"
 	"twinsync.example/twinsync/internal/shore/api/apierror"
 	"twinsync.example/twinsync/internal/shore/api/jsoncodec"
@@ -55,8 +54,6 @@ const (
 type Options struct {
 	Backend Backend
 	Tokens  []config.Token
-	// LagLimits defaults to schema.DefaultLagLimits.
-	LagLimits schema.LagLimits
 	// MemoryBytes is the budget of all requests. It defaults to config.DefaultAPIMemoryMiB.
 	MemoryBytes int64
 	// AnonymousConnectionLimit defaults to maxAnonymousConnectionCount.
@@ -71,16 +68,14 @@ type Options struct {
 
 // Server is the API of one node. It implements http.Handler.
 type Server struct {
-	backend      Backend
-	isConnected  func() bool
-	lagLimits    schema.LagLimits
-	logger       *slog.Logger
-	tokens       atomic.Pointer[[]config.Token]
-	plannedNodes atomic.Pointer[map[string]config.PlannedNodes]
-	mux          *http.ServeMux
-	http         *http.Server
-	metrics      *metrics
-	prometheus   *prometheus.Handler
+	backend     Backend
+	isConnected func() bool
+	logger      *slog.Logger
+	tokens      atomic.Pointer[[]config.Token]
+	mux         *http.ServeMux
+	http        *http.Server
+	metrics     *metrics
+	prometheus  *prometheus.Handler
 	// lifetime ends at Shutdown, and with it every stream.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
@@ -102,7 +97,6 @@ func New(options Options) *Server {
 	s := &Server{
 		backend:        options.Backend,
 		isConnected:    options.IsConnected,
-		lagLimits:      cmp.Or(options.LagLimits, schema.DefaultLagLimits()),
 		logger:         cmp.Or(options.Logger, slog.Default()),
 		mux:            http.NewServeMux(),
 		subscriptions:  newStreamLimits("subscriptions", maxSubscriptionCount, sendTimeout),
@@ -114,7 +108,6 @@ func New(options Options) *Server {
 	s.anonymous.Limit = cmp.Or(options.AnonymousConnectionLimit, maxAnonymousConnectionCount)
 	s.metrics = newMetrics(s)
 	s.SetTokens(options.Tokens)
-	s.SetPlannedNodes(nil)
 	s.transport.Store(&forwardTransport{Transport: failover.NewTransport(nil)})
 	s.addRoutes(options.Fallback)
 

@@ -27,9 +27,7 @@ func (s *Server) findSite(name string) (*localSite, bool) {
 	cached, _ := s.sites.Load(name)
 	local, _ := cached.(*localSite)
 	if local == nil || local.Twin != replica.GetTwin() {
-		reader := live.NewSite(name, replica, s.lagLimits, func() []string {
-			return (*s.plannedNodes.Load())[name].Devices
-		})
+		reader := live.NewSite(name, replica)
 		local = &localSite{
 			Site: reader, subscriptions: subscription.NewSite(reader),
 			queries: &query.Site{Site: reader, Admission: s.admission},

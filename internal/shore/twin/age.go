@@ -2,20 +2,9 @@ package twin
 
 import (
 	"slices"
-	"time"
 
 	"twinsync.example/twinsync/internal/base/clock"
-	"twinsync.example/twinsync/internal/schema"
 )
-
-// GetFreshDuration returns the time from cluster time nowMs until the value is stale, which is 0
-// if it already is. staleAfter is its channel's limit.
-func (v *Value) GetFreshDuration(staleAfter time.Duration, nowMs int64) time.Duration {
-	if v.Quality == schema.Absent || v.Shed {
-		return 0
-	}
-	return max(staleAfter-clock.GetAge(nowMs, v.OriginMs), 0)
-}
 
 // startEra adopts the era of the entry. No origin of another era is comparable with cluster time,
 // so every age becomes unknown, and the live segments end: their frames in flight have such origins.

@@ -3,7 +3,6 @@ package twin
 import (
 	"math"
 	"testing"
-	"time"
 
 	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/schema"
@@ -12,7 +11,7 @@ import (
 
 func (f *fixture) isFresh(deviceName, channel string) bool {
 	value := f.getValue(deviceName, channel)
-	return value.GetFreshDuration(2*time.Second, f.nowMs) > 0
+	return !f.site.config.IsStale(&schema.Channel{}, &value, f.nowMs)
 }
 
 func TestValueOfAnotherEraIsStaleUntilItIsMeasuredAgain(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -253,9 +254,9 @@ func TestReaddedDeviceWithPendingRowsRepeatsNoAlarmInItsRefill(t *testing.T) {
 	o.advance(1000)
 	o.reconnect()
 	o.runNumber(10, time.Second, o.live)
-	o.applyInput(Input{Removals: [][]byte{(&Removal{Generation: 2, Devices: []string{"a"}}).Append(nil)}})
+	o.commitConfig(SiteConfig{Revision: 2, RemovedDevices: []string{"a"}})
 	o.advance(5000)
-	o.applyInput(Input{Removals: [][]byte{(&Removal{Generation: 3}).Append(nil)}})
+	o.commitConfig(SiteConfig{Revision: 3})
 	o.backfill(o.device, startMs+2100, startMs+3100, 25)
 	o.backfill(o.device, startMs+3100, startMs+4500, 10)
 	o.backfill(o.device, startMs+4500, startMs+4700, 25)
@@ -265,10 +266,11 @@ func TestReaddedDeviceWithPendingRowsRepeatsNoAlarmInItsRefill(t *testing.T) {
 func TestPlannedDeviceThatNeverRegistersGetsADeviceAlarm(t *testing.T) {
 	o := newOrderFixture(t, 0)
 	setPlan := func(names ...string) {
-		if o.site.GetAlarms().NeedsPlannedDevices(names) {
-			o.executeAlarmCommand(alarm.Command{Action: alarm.SetPlannedDevices, Streams: names})
+		config := SiteConfig{Revision: o.site.config.Revision + 1}
+		for name := range strings.SplitSeq("abcdef", "") {
+			config.Devices = append(config.Devices, PlannedDevice{name, slices.Contains(names, name)})
 		}
-		expect.Equal(t, "whether the plan is still needed", o.site.GetAlarms().NeedsPlannedDevices(names), false)
+		o.commitConfig(config)
 	}
 	expectActive := func(expected ...string) {
 		t.Helper()
@@ -281,12 +283,9 @@ func TestPlannedDeviceThatNeverRegistersGetsADeviceAlarm(t *testing.T) {
 		expect.Equal(t, "devices with an active alarm", devices, expected)
 	}
 	// The devices of a new site need not be installed yet.
-	setPlan("a", "b", "c", "d")
+	setPlan("a")
 	o.runNumber(10, 70*time.Second, o.live)
 	expectActive()
-	returning := newTestDevice(t, "d", newTestChannels())
-	returning.register.Epoch = firstEpoch + 1
-	o.register(returning)
 	setPlan("a", "b", "c", "d", "e", "f")
 	o.runNumber(10, 40*time.Second, o.live)
 	timely := o.addDevice("d").startSegment(schema.High, false)

@@ -12,9 +12,8 @@ import (
 func TestAlarmFollowsNewLagLimits(t *testing.T) {
 	o := newOrderFixture(t, 0)
 	o.advance(4000)
-	for _, limit := range []time.Duration{time.Minute, time.Second} {
-		command := alarm.Command{Action: alarm.SetLagLimits, LagLimits: schema.LagLimits{limit, limit, limit}}
-		o.applyInput(Input{Commands: o.encodeAlarmCommand(command)})
+	for revision, limit := range []time.Duration{time.Minute, time.Second} {
+		o.commitConfig(SiteConfig{Revision: uint64(revision), LagLimits: schema.LagLimits{limit, limit, limit}})
 		expect.Equal(t, "stale", o.getAlarm("a", "overspeed").Cause == alarm.CauseStale, limit == time.Second)
 	}
 }

@@ -24,30 +24,6 @@ func TestFrameWithoutRowsKeepsTheFormerRule(t *testing.T) {
 	o.expectEvents("raised 1100")
 }
 
-// The frames in a log of version 3 name the guard sets that its release derived.
-func TestEditOfVersion3KeepsThatVersionsGuards(t *testing.T) {
-	f := newFixture(t, Options{})
-	device := f.addCountingDevice("a")
-	live := device.startSegment(schema.High, false)
-	for _, threshold := range []int{20, 30} {
-		f.runNumber(10, time.Second, live)
-		command := alarm.Command{
-			Action: alarm.SetRules, LagLimits: schema.DefaultLagLimits(),
-			Rules: []alarmrule.Rule{{Name: "overspeed", Condition: fmt.Sprint("speed > ", threshold)}},
-		}
-		encoded := f.encodeAlarmCommand(command)
-		encoded[0][len(encoded[0])-len(command.Append(nil))] = 3
-		f.applyInput(Input{Commands: encoded})
-	}
-	f.advance(90_000)
-	f.restoreSnapshot(f.takeSnapshot())
-	f.save(live.encodeTimes())
-	expect.Equal(t, "guards", f.register(device).Controls[0].Guards, []float64{30})
-	expect.Equal(t, "HasVersion4", f.site.GetAlarms().HasVersion4, false)
-	f.executeAlarmCommand(alarm.Command{Action: alarm.SetLagLimits})
-	expect.Equal(t, "HasVersion4 after a command", f.site.GetAlarms().HasVersion4, true)
-}
-
 func TestNewRuleRaisesNoEarlierExcursion(t *testing.T) {
 	// The live value is fresh at the creation, or stale together with a live frame in transit.
 	for ageMs, isBackfill := range map[int64]bool{1000: true, 30_000: false} {

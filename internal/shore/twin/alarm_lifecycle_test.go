@@ -139,21 +139,22 @@ func TestAlarmIsUndeterminedOnceItsValueIsStale(t *testing.T) {
 
 func TestOnlyALaterPlanOrARollbackReplacesThePlannedRules(t *testing.T) {
 	f, _ := newAlarmFixture(t, overspeedRule)
-	expectThreshold := func(action alarm.Action, generation uint64, threshold, expected int) {
+	newRules := func(threshold int) []alarmrule.Rule {
+		return []alarmrule.Rule{{Name: "planned", Condition: fmt.Sprint("power > ", threshold)}}
+	}
+	expectThreshold := func(revision uint64, threshold, expected int) {
 		t.Helper()
-		f.executeAlarmCommand(alarm.Command{
-			Action: action, Generation: generation,
-			Rules: []alarmrule.Rule{{Name: "planned", Condition: fmt.Sprint("power > ", threshold)}},
-		})
+		f.commitConfig(SiteConfig{Revision: revision, Rules: newRules(threshold)})
+		f.restoreSnapshot(f.takeSnapshot())
 		expect.Equal(t, "condition", f.getAlarm("a", "planned").Condition, fmt.Sprint("power > ", expected))
 	}
-	expectThreshold(alarm.SetPlan, 2, 10, 10)
-	expectThreshold(alarm.SetPlan, 2, 11, 10)
-	expectThreshold(alarm.SetPlan, 1, 12, 10)
-	expectThreshold(alarm.SetRules, 0, 13, 10)
-	expectThreshold(alarm.SetPlan, 3, 14, 14)
+	expectThreshold(2, 10, 10)
+	expectThreshold(2, 11, 10)
+	f.executeAlarmCommand(alarm.Command{Action: alarm.SetRules, Rules: newRules(13)})
+	expectThreshold(1, 12, 10)
+	expectThreshold(3, 14, 14)
 	f.applyInput(Input{Epoch: secondEpoch, IsRollback: true})
-	expectThreshold(alarm.SetPlan, 1, 15, 15)
+	expectThreshold(1, 15, 15)
 }
 
 func TestChangeOfThresholdRestartsTheOnDelay(t *testing.T) {
@@ -197,10 +198,9 @@ func TestNarrowerReportsWaitUntilAWiderAlarmHasRecovered(t *testing.T) {
 	b, c := f.addDevice("b").startSegment(schema.High, false), f.addDevice("c").startSegment(schema.High, false)
 	limits := schema.DefaultLagLimits()
 	limits[schema.High] = time.Second
-	f.applyInput(Input{Commands: f.encodeAlarmCommand(alarm.Command{
-		Action: alarm.SetRules, LagLimits: limits,
-		Rules: []alarmrule.Rule{{Name: "hot", Condition: "site/c/temperature > 90"}},
-	})})
+	f.commitConfig(SiteConfig{
+		LagLimits: limits, Rules: []alarmrule.Rule{{Name: "hot", Condition: "site/c/temperature > 90"}},
+	})
 	expectActive := func(device, rule string, expected bool) {
 		t.Helper()
 		expect.Equal(t, rule+" is active", f.getAlarm(device, rule).IsActive, expected)

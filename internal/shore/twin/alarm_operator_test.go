@@ -140,16 +140,12 @@ func TestFlappingQualityDoesNotAbsorbARaise(t *testing.T) {
 // Replicas restart from different snapshots, so each must apply the previous release's entries as that release did.
 func TestChatterIsNotLimitedBeforeACommandOfVersion2(t *testing.T) {
 	f := newChatterDevices(t, 1, 1)
-	command := Command{RequestID: "old", IssuedMs: f.nowMs, Operation: ChangeAlarms, Alarm: hotRule}
-	command.Alarm.LagLimits = schema.DefaultLagLimits()
-	data := command.Append(nil)
-	data[len(data)-len(command.Alarm.Append(nil))] = 1
-	f.applyInput(Input{Commands: [][]byte{data}})
+	f.executeReleasedAlarmCommand(1, 0, hotRule)
 	f.expectEvents("rule_set hot normal")
 	f.write(20, hot, cold)
 	f.expectEvents(slices.Repeat(oneExcursion, 20)...)
-	f.executeAlarmCommand(alarm.Command{Action: alarm.SetPlan})
-	expect.Equal(t, "chatter is limited", f.site.GetAlarms().IsUpgraded, true)
+	f.commitConfig(SiteConfig{})
+	expect.Equal(t, "version 2 is in effect", f.site.alarms.HasVersion(2), true)
 }
 
 func TestSilencingIsNoAcknowledgement(t *testing.T) {

@@ -16,10 +16,10 @@ import (
 func TestReaddedDeviceKeepsItsReadingsUntilRulesCoverIt(t *testing.T) {
 	o := newOrderFixture(t, 0)
 	writer := o.device
-	o.applyInput(Input{Removals: [][]byte{(&Removal{Generation: 2, Devices: []string{"a"}}).Append(nil)}})
+	o.commitConfig(SiteConfig{Revision: 2, RemovedDevices: []string{"a"}})
 	o.advance(5000)
 	expect.Equal(t, "status while removed", o.restart(slices.Clone).Status, protocol.Refused)
-	o.applyInput(Input{Removals: [][]byte{(&Removal{Generation: 3}).Append(nil)}})
+	o.commitConfig(SiteConfig{Revision: 3})
 	expect.Equal(t, "status after the return", o.register(o.device).Status, protocol.Accepted)
 	o.backfillExcursions(writer, o.nowMs, []int64{3})
 	o.expectEvents("raised 3000", "cleared 4000")
@@ -27,12 +27,12 @@ func TestReaddedDeviceKeepsItsReadingsUntilRulesCoverIt(t *testing.T) {
 
 func TestExcessGuardsOfOneStreamDoNotBlockARuleOnAnother(t *testing.T) {
 	f := newChatterDevices(t, 1, 2)
-	plan := alarm.Command{Action: alarm.SetPlan, Generation: 1}
+	plan := SiteConfig{Revision: 1}
 	for index := range 9 {
 		plan.Rules = append(plan.Rules,
 			alarmrule.Rule{Name: fmt.Sprint("r", index), Condition: fmt.Sprint("c0 > ", index)})
 	}
-	f.executeAlarmCommand(plan)
+	f.commitConfig(plan)
 	f.executeAlarmCommand(alarm.Command{
 		Action: alarm.SetRules, Rules: []alarmrule.Rule{{Name: "other", Condition: "c1 > 1"}},
 	})
@@ -48,9 +48,9 @@ func TestGuardsOfJobsLeaveRoomForAPlannedRule(t *testing.T) {
 		}
 		o.applyInput(Input{Commands: [][]byte{command.Append(nil)}})
 	}
-	o.executeAlarmCommand(alarm.Command{
-		Action: alarm.SetPlan, Generation: 1,
-		Rules: []alarmrule.Rule{{Name: "trip", Condition: "speed > 30", Deadband: 1}},
+	o.commitConfig(SiteConfig{
+		Revision: 1,
+		Rules:    []alarmrule.Rule{{Name: "trip", Condition: "speed > 30", Deadband: 1}},
 	})
 	expect.Equal(t, "guards", o.register(o.device).Controls[0].Guards, []float64{0, 1, 2, 3, 4, 5, 6, 20, 29, 30})
 }
@@ -60,7 +60,7 @@ func TestFirstPlanAfterARestoreCoversTheRefill(t *testing.T) {
 	o.executeAlarmCommand(alarm.Command{Action: alarm.RemoveRules, RuleNames: []string{"overspeed"}})
 	o.nowMs += 5000
 	o.applyInput(Input{Epoch: firstEpoch + 1, IsRollback: true})
-	o.executeAlarmCommand(alarm.Command{Action: alarm.SetPlan, Generation: 2, Rules: []alarmrule.Rule{overspeedRule}})
+	o.commitConfig(SiteConfig{Revision: 2, Rules: []alarmrule.Rule{overspeedRule}})
 	o.register(o.device)
 	o.backfillExcursions(o.device, o.nowMs, []int64{3})
 	o.expectEvents("raised 3000", "cleared 4000")
@@ -82,9 +82,9 @@ func TestReaddedDeviceRepeatsNoAlarmInItsRefill(t *testing.T) {
 		o.runNumber(number, time.Second, o.live)
 	}
 	o.sendCheckpoint()
-	o.applyInput(Input{Removals: [][]byte{(&Removal{Generation: 2, Devices: []string{"a"}}).Append(nil)}})
+	o.commitConfig(SiteConfig{Revision: 2, RemovedDevices: []string{"a"}})
 	o.advance(5000)
-	o.applyInput(Input{Removals: [][]byte{(&Removal{Generation: 3}).Append(nil)}})
+	o.commitConfig(SiteConfig{Revision: 3})
 	o.backfillExcursions(o.device, o.nowMs, []int64{3, 7})
 	expect.Equal(t, "raises", o.listEventTimes("raised"), []int64{2100, 7000})
 }
@@ -99,11 +99,30 @@ func TestGuardIsPendingWhileAnEarlierValueStraddlesIt(t *testing.T) {
 	expect.Equal(t, "applied", o.site.ListGuards()[0].Applied, true)
 }
 
-func TestRestoredSiteAsksForItsPlannedDevices(t *testing.T) {
-	o := newOrderFixture(t, 0)
-	o.applyInput(Input{Epoch: firstEpoch + 1, IsRollback: true})
-	if !o.site.GetAlarms().NeedsPlannedDevices([]string{"a", "b"}) {
-		t.Skip("known issue: a device that the backup lacks gets no device alarm until it registers")
+func TestCommissionedDeviceHasItsAlarmAfterARestoreOrAnEmptyStart(t *testing.T) {
+	for _, isRestored := range []bool{false, true} {
+		f := newFixture(t, Options{})
+		config := SiteConfig{Revision: 1, Rules: []alarmrule.Rule{overspeedRule}}
+		if isRestored {
+			f.commitConfig(config)
+			f.applyInput(Input{Epoch: firstEpoch + 1, IsRollback: true})
+		}
+		config.Devices = []PlannedDevice{{Name: "a", IsCommissioned: true}, {Name: "b"}}
+		f.commitConfig(config)
+		f.advance(67_000)
+		for range 2 {
+			var devices []string
+			for _, a := range f.listAllAlarms() {
+				if a.IsActive && a.Rule == alarmrule.DeviceName {
+					devices = append(devices, a.Device)
+				}
+			}
+			expect.Equal(t, "devices with an active alarm", devices, []string{"a"})
+			// Another revision gives the device no more time.
+			config.Revision++
+			f.commitConfig(config)
+			f.restoreSnapshot(f.takeSnapshot())
+			f.advance(1000)
+		}
 	}
-	t.Error("the known issue is fixed; make this an ordinary test")
 }

@@ -140,19 +140,15 @@ func TestOtherChannelsRowsKeepTheFormerRuleOfADelayedOne(t *testing.T) {
 }
 
 func TestExclusionActsAsInTheVersionOfItsLog(t *testing.T) {
-	for version, expected := range map[byte][]string{
-		3: {"raised 100", "removed 1100", "raised 2100"}, 4: {"raised 100"}, 5: {"raised 100", "raised 2100"},
+	for version, expected := range map[uint8][]string{
+		2: {"raised 100", "removed 1100", "raised 2100"}, 5: {"raised 100", "raised 2100"},
 	} {
 		o := orderFixture{fixture: newFixture(t, Options{})}
 		live := o.addCountingDevice("a").startSegment(schema.High, false)
 		for _, condition := range []string{"speed > 20", "site/b/speed > 20", "speed > 20"} {
-			command := alarm.Command{
-				Action: alarm.SetRules, LagLimits: schema.DefaultLagLimits(),
-				Rules: []alarmrule.Rule{{Name: "overspeed", Condition: condition}},
-			}
-			encoded := o.encodeAlarmCommand(command)
-			encoded[0][len(encoded[0])-len(command.Append(nil))] = version
-			o.applyInput(Input{Commands: encoded})
+			o.executeReleasedAlarmCommand(version, 0, alarm.Command{
+				Action: alarm.SetRules, Rules: []alarmrule.Rule{{Name: "overspeed", Condition: condition}},
+			})
 			o.nowMs += tickMs
 			o.runNumber(25, time.Second, live)
 			o.restoreSnapshot(o.takeSnapshot())

@@ -42,7 +42,6 @@ func (s alarmStreams) GetLiveValue(channelIndex int) alarm.LiveValue {
 	live := alarm.LiveValue{
 		Sample:   alarm.Sample{TimeMs: value.AsOfMs, Value: value.Value, Bound: value.Bound, Quality: value.Quality},
 		OriginMs: value.OriginMs, IsShed: source.Shed, End: source.ledger.GetEnd(),
-		HasPendingRows: len(source.ledger.GetPending()) > 0,
 	}
 	for _, candidate := range s.device.segments {
 		if source == &s.device.lanes[candidate.span.Priority] && s.device.isLive(candidate) {
@@ -205,11 +204,11 @@ func (i *ingester) advanceAlarms() {
 
 func (c *controller) executeAlarmCommand(command *alarm.Command) Result {
 	host := alarmHost{ingester: c.ingester}
+	removesExpiredPoints := command.Action == alarm.Acknowledge && c.alarms.HasVersion(5)
 	count, err := c.alarms.Execute(&host, command, c.timeMs)
 	c.sendAllControls(host.changed)
 	for _, device := range c.devices {
-		if command.Action == alarm.Acknowledge && c.published.GetAlarms().IsUpgraded &&
-			device.alarms.HasExpiredPoints() {
+		if removesExpiredPoints && device.alarms.HasExpiredPoints() {
 			c.bindAlarms(device, true)
 		}
 	}

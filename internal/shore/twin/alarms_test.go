@@ -14,8 +14,11 @@ import (
 )
 
 func (f *fixture) executeAlarmCommand(command alarm.Command) {
-	command.LagLimits = schema.DefaultLagLimits()
 	f.applyInput(Input{Commands: f.encodeAlarmCommand(command)})
+}
+
+func (f *fixture) commitConfig(config SiteConfig) {
+	f.applyInput(Input{Configs: [][]byte{config.Append(nil)}})
 }
 
 func TestAlarmEventsExpireByUptime(t *testing.T) {
@@ -58,8 +61,8 @@ func TestAlarmsDoNotDependOnParallelism(t *testing.T) {
 		t.Run(fmt.Sprint(parallelism), func(t *testing.T) {
 			f := newFarm(t, 24, Options{Parallelism: parallelism})
 			f.run(time.Second, 5)
-			f.executeAlarmCommand(alarm.Command{
-				Action: alarm.SetPlan, Generation: 1, Rules: []alarmrule.Rule{{Name: "positive", Condition: "* > 0"}},
+			f.commitConfig(SiteConfig{
+				Revision: 1, Rules: []alarmrule.Rule{{Name: "positive", Condition: "* > 0"}},
 			})
 			for _, condition := range []string{"wave_elevation > 0.1", "wave_elevation > 0"} {
 				f.executeAlarmCommand(alarm.Command{
@@ -88,12 +91,12 @@ func TestEditedRuleKeepsItsUnit(t *testing.T) {
 	} {
 		f := newFixture(t, Options{})
 		first, second := f.addDevice("a", newChannel("degC")), f.addDevice("b", newChannel("degC"))
-		f.executeAlarmCommand(alarm.Command{
-			Action: alarm.SetPlan, Generation: 1, Rules: []alarmrule.Rule{{Name: "hot", Condition: "oil > 90"}},
+		f.commitConfig(SiteConfig{
+			Revision: 1, Rules: []alarmrule.Rule{{Name: "hot", Condition: "oil > 90"}},
 		})
 		first = first.restart(t, []schema.Channel{newChannel("degF")})
 		f.register(first)
-		f.executeAlarmCommand(alarm.Command{Action: alarm.SetPlan, Generation: 2, Rules: []alarmrule.Rule{edited}})
+		f.commitConfig(SiteConfig{Revision: 2, Rules: []alarmrule.Rule{edited}})
 		f.nowMs += tickMs
 		f.save(first.startSegment(schema.High, false).encodeNumber(f.nowMs, 120),
 			second.startSegment(schema.High, false).encodeNumber(f.nowMs, 97))

@@ -57,7 +57,7 @@ type deviceState struct {
 	leases []leaseShare
 	health deviceHealth
 
-	// isRemoved means that the site's Removal names the device.
+	// isRemoved means that SiteConfig.RemovedDevices names the device.
 	isRemoved bool
 	expired   expiredReadings
 	rate      rateMeter

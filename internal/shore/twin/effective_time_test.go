@@ -93,7 +93,7 @@ func TestP5AnnouncementsCoverEveryValueAtItsAsOfTime(t *testing.T) {
 	}
 }
 
-// The file is a snapshot of version 4, as that release wrote it. Channel fast had level 3 at startMs, and level 1
+// The file is a snapshot of version 3, as 27bcaae wrote it. Channel fast had level 3 at startMs, and level 1
 // 100 ms later.
 func TestP5AnnouncementsCoverValuesFromBeforeAnUpgrade(t *testing.T) {
 	f := newFixture(t, Options{})

@@ -36,7 +36,8 @@ func (c *controller) startEpoch(input *Input) {
 	if !input.IsRollback {
 		return
 	}
-	c.gateways, c.removal.Generation = nil, 0
+	c.gateways = nil
+	c.rollBackConfig()
 	c.rollBackAlarms()
 	for _, device := range c.devices {
 		c.workers[0].resetDevice(device)

@@ -173,7 +173,7 @@ func TestTimeBeforeARestoreIsUncertainUntilItsDeviceRegisters(t *testing.T) {
 	f.applyInput(Input{Epoch: secondEpoch, IsRollback: true})
 	expected := history.Gap{FromMs: startMs + 1000, ToMs: f.nowMs, IsUncertain: true}
 	f.expectGaps("speed", f.nowMs, expected)
-	f.applyInput(Input{Removals: [][]byte{(&Removal{Generation: 1, Devices: []string{"a"}}).Append(nil)}})
+	f.commitConfig(SiteConfig{Revision: 1, RemovedDevices: []string{"a"}})
 	expected.Reason = history.GapLost
 	f.expectGaps("speed", f.nowMs, expected)
 }

@@ -12,7 +12,6 @@ import (
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/store"
-	"twinsync.example/twinsync/internal/shore/twin/alarm"
 	"twinsync.example/twinsync/internal/shore/twin/history"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
@@ -260,10 +259,9 @@ func TestReadingsBeyondRetentionAreReported(t *testing.T) {
 
 func TestRemovalSurvivesASnapshotAndHistoryStillExpires(t *testing.T) {
 	f := newFixture(t, Options{})
-	f.executeAlarmCommand(alarm.Command{Action: alarm.SetLagLimits}) // A leader proposes it at once.
 	f.addDevice("b")
 	registered := f.addDevice("a")
-	f.applyInput(Input{Removals: [][]byte{(&Removal{Generation: 5, Devices: []string{"b", "a", "c"}}).Append(nil)}})
+	f.commitConfig(SiteConfig{Revision: 5, RemovedDevices: []string{"b", "a", "c"}})
 	f.restoreSnapshot(f.takeSnapshot())
 	expect.Equal(t, "status", f.register(newTestDevice(t, "c", newTestChannels())).Status, protocol.Refused)
 	f.runLive(registered.startSegment(schema.High, false), 1000)
@@ -272,5 +270,5 @@ func TestRemovalSurvivesASnapshotAndHistoryStillExpires(t *testing.T) {
 	expect.Equal(t, "maintained devices", f.site.listDeviceNames(), []string{"a", "b"})
 	// A backup can be restored into a new deployment, whose generations start again.
 	f.applyInput(Input{Epoch: secondEpoch, IsRollback: true})
-	expect.Equal(t, "generation in a new epoch", f.site.GetRemovalGeneration(), 0)
+	expect.Equal(t, "generation in a new epoch", f.site.GetConfig().Revision, 0)
 }

@@ -36,8 +36,8 @@ type entry struct {
 	Input
 	output   Output
 	isNewEra bool
-	// hasRemoval means that a device left the plan or returned to it.
-	hasRemoval bool
+	// resetsView means that a device left the plan or returned to it, or that the lag limits changed.
+	resetsView bool
 	// outcomes has one element per message.
 	outcomes []outcome
 	// touched holds the devices with frames or a new channel list, and workBytes the cost of their queues.
@@ -153,7 +153,7 @@ func (i *ingester) runParallel(taskCount, workerCount int, task func(w *worker, 
 func (i *ingester) iterateUpdates(yield func(*LaneUpdate) bool) {
 	for index := range i.entry.outcomes {
 		update := &i.entry.outcomes[index].update
-		if update.Device == nil || len(i.removal.Devices) > 0 && i.deviceByName[update.Device.Name].isRemoved {
+		if update.Device == nil || len(i.config.RemovedDevices) > 0 && i.deviceByName[update.Device.Name].isRemoved {
 			continue
 		}
 		if !yield(update) {

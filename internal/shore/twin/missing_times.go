@@ -22,7 +22,9 @@ func (d *deviceState) describeLane(priority schema.Priority, nowMs int64) *histo
 }
 
 // listMissingTimes returns the times in which channel can lack samples, in any of the device's lanes.
-func (d *deviceState) listMissingTimes(channel *schema.Channel, nowMs int64) (times []history.MissingTimes) {
+func (d *deviceState) listMissingTimes(
+	channel *schema.Channel, config *SiteConfig, nowMs int64,
+) (times []history.MissingTimes) {
 	for priority := range schema.Priority(schema.PriorityCount) {
 		times = d.lanes[priority].missing.AppendTimes(times, channel, d.describeLane(priority, nowMs))
 	}
@@ -35,13 +37,15 @@ func (d *deviceState) listMissingTimes(channel *schema.Channel, nowMs int64) (ti
 		}
 	}
 	if index, found := d.info.Schema.FindChannel(channel.Name); found {
-		times = d.appendUnsentTimes(times, index, nowMs)
+		times = d.appendUnsentTimes(times, index, config, nowMs)
 	}
 	return times
 }
 
 // appendUnsentTimes appends the times after the live value of the channel at index that nothing has accounted for.
-func (d *deviceState) appendUnsentTimes(dst []history.MissingTimes, index int, nowMs int64) []history.MissingTimes {
+func (d *deviceState) appendUnsentTimes(
+	dst []history.MissingTimes, index int, config *SiteConfig, nowMs int64,
+) []history.MissingTimes {
 	channel := &d.info.Schema.Channels[index]
 	source, column := d.locateStream(index)
 	// laterMs is the newest time of the lanes that have later rows.
@@ -64,7 +68,7 @@ func (d *deviceState) appendUnsentTimes(dst []history.MissingTimes, index int, n
 	case source.Shed:
 		dst = source.missing.AppendShedTimes(dst, channel, source.values[column].AsOfMs,
 			d.describeLane(channel.Priority, nowMs))
-	case source.values[column].GetFreshDuration(channel.StaleAfter(schema.DefaultLagLimits()), nowMs) > 0:
+	case !config.IsStale(channel, &source.values[column], nowMs):
 		dst = source.missing.AppendLaggingTimes(dst, channel, source.values[column].AsOfMs, laterMs, nowMs)
 	}
 	return dst

@@ -126,7 +126,7 @@ func (i *ingester) answerRegistration(device *deviceState, request registration,
 		i.refuseIncarnation(device, request.incarnation,
 			fmt.Sprintf("codec version %d is not supported: the twin decodes up to version %d", request.CodecVersion,
 				codec.Version))
-	case device.isRemoved && i.published.GetAlarms().IsUpgraded:
+	case device.isRemoved && i.alarms.HasVersion(5):
 		// No rule would evaluate its readings. It keeps them until a plan that has it again is in force. An earlier
 		// release has accepted it, and acknowledged the rows that follow in its log.
 		i.refuseIncarnation(device, request.incarnation,
@@ -304,7 +304,7 @@ func (i *ingester) sendDirective(device *deviceState, incarnation uint64, direct
 func (w *worker) encodeDirective(device *deviceState, incarnation uint64, directive protocol.Directive) protocol.Reply {
 	s := w.ingester
 	device.revision++
-	directive.Revision, directive.RetentionMs = device.revision, s.removal.RetentionMs
+	directive.Revision, directive.RetentionMs = device.revision, s.config.RetentionMs
 	s.describeEpoch(device, &directive)
 	if directive.Status == protocol.Accepted {
 		directive.ReceivedEnd = device.receivedEnd

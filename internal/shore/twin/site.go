@@ -95,8 +95,11 @@ func (s *Site) Apply(input Input) (Output, error) {
 	for _, command := range input.Commands {
 		s.controller.applyCommand(command)
 	}
-	for _, removal := range input.Removals {
-		s.controller.applyRemoval(removal)
+	for _, removal := range input.ReleasedRemovals {
+		s.controller.applyReleasedRemoval(removal)
+	}
+	for _, config := range input.Configs {
+		s.controller.applyConfig(config)
 	}
 	for _, command := range input.ModelCommands {
 		s.controller.applyModelCommand(command)

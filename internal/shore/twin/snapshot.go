@@ -17,7 +17,7 @@ import (
 
 const (
 	// A snapshot of an earlier version can be in a data directory or a backup.
-	snapshotVersion = 5
+	snapshotVersion = 6
 
 	fourthReleaseVersion, thirdReleaseVersion, secondReleaseVersion, versionWithoutEpoch = 4, 3, 2, 1
 	// recordHeaderSize is the size of a record's little-endian length.
@@ -105,7 +105,7 @@ func (s *Site) Restore(source io.Reader) error {
 func (s *state) appendHeader(dst []byte) []byte {
 	dst = wire.AppendUint64(append(dst, snapshotVersion), uint64(s.epoch))
 	dst = appendTimes(binary.LittleEndian.AppendUint32(dst, uint32(s.era)), s.lastLossMs)
-	dst = s.alarmRetention.appendState(s.models.appendState(s.removal.Append(dst)))
+	dst = s.alarmRetention.appendState(s.models.appendState(s.config.appendState(dst)))
 	dst = binary.AppendUvarint(dst, s.index)
 	dst = s.retention.appendState(appendTimes(dst, s.timeMs, s.uptimeMs, s.trafficMs, s.lastTrafficUptimeMs))
 	for _, counter := range s.counters.listFields() {
@@ -121,11 +121,11 @@ func (s *state) appendHeader(dst []byte) []byte {
 
 func (s *state) readHeader(reader *wire.Reader) (version uint8, deviceCount int) {
 	switch version = reader.ReadUint8(); version {
-	case snapshotVersion, fourthReleaseVersion, thirdReleaseVersion, secondReleaseVersion:
+	case snapshotVersion, versionWithoutSiteConfig, fourthReleaseVersion, thirdReleaseVersion, secondReleaseVersion:
 		s.epoch = protocol.Epoch(reader.ReadUint64())
 		s.era = clock.Era(reader.ReadUint32())
 		readTimes(reader, &s.lastLossMs)
-		s.removal = readRemoval(reader)
+		s.config = readConfigState(reader, version)
 		s.models.readState(reader, version)
 		s.alarmRetention.readState(reader)
 	case versionWithoutEpoch:

@@ -35,7 +35,7 @@ type state struct {
 	results      resultLog
 	// retention is that of history.
 	retention, alarmRetention retentionClock
-	removal                   Removal
+	config                    *SiteConfig
 	models                    modelState
 	alarms                    *alarm.Engine
 }
@@ -44,6 +44,7 @@ func newState() state {
 	return state{
 		schemas: map[schema.Hash]*schema.Schema{}, deviceByName: map[string]*deviceState{},
 		results: resultLog{byKey: map[resultKey]Result{}}, alarms: alarm.NewEngine(),
+		config: &SiteConfig{LagLimits: schema.DefaultLagLimits()},
 	}
 }
 

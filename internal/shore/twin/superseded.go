@@ -14,7 +14,7 @@ import (
 func (w *worker) expireSupersededValues(device *deviceState, source *segment, payload []byte) (expired []Stream) {
 	// decodeFrame has split the same payload without an error.
 	tags, _, _ := source.span.SplitPayload(payload)
-	limits := schema.DefaultLagLimits()
+	config := w.ingester.config
 	for column := range source.span.Schema.Lanes[source.span.Priority].Channels {
 		sent := &source.span.Schema.Lanes[source.span.Priority].Channels[column]
 		index, found := device.info.Schema.FindChannel(sent.Name)
@@ -23,10 +23,10 @@ func (w *worker) expireSupersededValues(device *deviceState, source *segment, pa
 		}
 		channel := &device.info.Schema.Channels[index]
 		target, targetColumn := device.locateStream(index)
-		value, staleAfter := &target.values[targetColumn], channel.StaleAfter(limits)
+		value := &target.values[targetColumn]
 		// A faster channel is sampled again or stale about as soon as a live frame is due.
-		isSlow := staleAfter > 2*limits[channel.Priority]
-		if isSlow && value.GetFreshDuration(staleAfter, w.ingester.timeMs) > 0 &&
+		isSlow := channel.StaleAfter(config.LagLimits) > 2*config.LagLimits[channel.Priority]
+		if isSlow && !config.IsStale(channel, value, w.ingester.timeMs) &&
 			w.isSuperseded(value, column, tags, channel.Kind == schema.Float) {
 			value.OriginMs, target.isChanged = clock.UnknownOriginMs, true
 			expired = append(expired, Stream{Device: device.name, Channel: channel.Name})

@@ -21,7 +21,7 @@ func TestValueIsStaleOnceBackfillContradictsIt(t *testing.T) {
 				Width: 1, Times: []int64{timeMs},
 				Qualities: []schema.Quality{schema.Good}, Values: []schema.Value{value},
 			}))
-			return new(f.getValue("a", "brake")).GetFreshDuration(time.Hour, f.nowMs) > 0
+			return !f.site.config.IsStale(&schema.Channel{Interval: time.Hour}, new(f.getValue("a", "brake")), f.nowMs)
 		}
 		first, liveMs := f.addDevice("a", channels...), f.nowMs
 		saveSample(first.startSegment(schema.High, false), liveMs, 0)

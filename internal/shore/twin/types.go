@@ -25,8 +25,8 @@ type Input struct {
 	Messages   []protocol.Message
 	// Commands holds encoded Commands.
 	Commands [][]byte
-	// Removals holds encoded Removals.
-	Removals [][]byte
+	// Configs holds encoded SiteConfigs, and ReleasedRemovals what the releases had instead.
+	Configs, ReleasedRemovals [][]byte
 	// ModelCommands holds parts of models and Trainings.
 	ModelCommands [][]byte
 	// Gateways holds the reports that arrived in this entry, not those of earlier entries.

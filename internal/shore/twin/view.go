@@ -17,8 +17,9 @@ type publisher struct {
 	viewMutex sync.RWMutex
 	view      View
 	ring      ring
-	// alarmView needs no lock. It is at least as new as view.
-	alarmView atomic.Pointer[alarm.View]
+	// These need no lock. They are at least as new as view.
+	alarmView       atomic.Pointer[alarm.View]
+	publishedConfig atomic.Pointer[SiteConfig]
 }
 
 // View holds the live values as of one log entry.
@@ -159,10 +160,11 @@ func (v *View) update(source *state, devices []*deviceState) {
 
 // publishBatch makes the entry visible to live readers.
 func (p *publisher) publishBatch(source *state, applied *entry, batch *Batch) {
-	if applied.hasRemoval {
+	if applied.resetsView {
 		p.resetView(source)
 		return
 	}
+	p.publishedConfig.Store(source.config)
 	p.publishAlarms(source)
 	p.viewMutex.Lock()
 	defer p.viewMutex.Unlock()
@@ -177,6 +179,7 @@ func (p *publisher) publishBatch(source *state, applied *entry, batch *Batch) {
 
 // resetView publishes the whole state, and ends every subscriber's position in the ring.
 func (p *publisher) resetView(source *state) {
+	p.publishedConfig.Store(source.config)
 	p.publishAlarms(source)
 	p.viewMutex.Lock()
 	defer p.viewMutex.Unlock()

@@ -15,15 +15,17 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/api/convert"
 	"twinsync.example/twinsync/internal/shore/api/live"
+	"twinsync.example/twinsync/internal/shore/store"
 	"twinsync.example/twinsync/internal/shore/twin"
 	"twinsync.example/twinsync/internal/shore/twin/history"
 )
 
 func TestValuesEncodeAsProtojsonDoes(t *testing.T) {
+	site := &live.Site{Name: "site", Twin: twin.New("site", store.Store{}, twin.Options{})}
 	rapid.Check(t, func(t *rapid.T) {
 		timeMs := rapid.Int64Range(time.Time{}.UnixMilli(), 4e12)
 		builder := live.ValueBuilder{
-			Site: &live.Site{Name: "site", LagLimits: schema.DefaultLagLimits()}, NowMs: timeMs.Draw(t, "now"),
+			Site: site, NowMs: timeMs.Draw(t, "now"),
 		}
 		response := &apiv1.GetValuesResponse{}
 		for range rapid.IntRange(0, 3).Draw(t, "count") {

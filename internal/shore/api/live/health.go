@@ -13,7 +13,6 @@ import (
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/internal/base/clock"
-	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/api/convert"
 	"twinsync.example/twinsync/internal/shore/twin"
@@ -28,8 +27,9 @@ const (
 	problemSpoolFillPercent = 50
 )
 
-// GetFleetHealth returns the health of the site's devices and gateways, and of those that are only in plan.
-func (s *Site) GetFleetHealth(plan config.PlannedNodes) (*apiv1.GetFleetHealthResponse, error) {
+// GetFleetHealth returns the health of the site's devices and gateways, and of those that are only planned.
+func (s *Site) GetFleetHealth() (*apiv1.GetFleetHealthResponse, error) {
+	plan := s.Twin.GetConfig()
 	summaries, err := s.SummarizeDevices()
 	if err != nil {
 		return nil, err
@@ -49,7 +49,7 @@ func (s *Site) GetFleetHealth(plan config.PlannedNodes) (*apiv1.GetFleetHealthRe
 		}
 	}
 	devices := map[string]*apiv1.DeviceHealth{}
-	for _, name := range plan.Devices {
+	for _, name := range plan.ListDeviceNames() {
 		devices[name] = &apiv1.DeviceHealth{
 			Device: name, State: apiv1.ConnectionState_CONNECTION_STATE_PLANNED, Problems: []string{"never connected"},
 		}
@@ -148,5 +148,5 @@ func listProblems(health *apiv1.DeviceHealth, refusal string) (problems []string
 // isWithoutData reports whether the source does not deliver a stream. One that a link outage makes stale counts
 // only after its device is disconnected.
 func (s *Site) isWithoutData(value *StreamValue, nowMs int64) bool {
-	return value.Quality == schema.NoData || !value.Shed && s.getFreshDuration(value, nowMs-silenceTimeoutMs) == 0
+	return value.Quality == schema.NoData || !value.Shed && s.isStale(value, nowMs-silenceTimeoutMs)
 }

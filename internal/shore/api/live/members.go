@@ -66,7 +66,7 @@ func (s *Site) viewMembers(
 		}
 		found := selected{
 			former:       selector.ListFormerStreams(devices),
-			unregistered: selector.ListUnregisteredStreams(s.ListPlannedDevices(), devices),
+			unregistered: selector.ListUnregisteredStreams(s.Twin.GetConfig().ListDeviceNames(), devices),
 		}
 		found.members, found.streamCount = selector.ListMembers(devices)
 		s.Twin.View(func(view *twin.View) {

@@ -143,7 +143,7 @@ func GetOverview(s *Site, _ *selection.Target) (*apiv1.GetOverviewResponse, erro
 		}
 		response.Devices = append(response.Devices, overview)
 	}
-	for _, name := range s.ListPlannedDevices() {
+	for _, name := range s.Twin.GetConfig().ListDeviceNames() {
 		index, found := slices.BinarySearchFunc(response.Devices, name, func(d *apiv1.DeviceOverview, name string) int {
 			return strings.Compare(d.Device, name)
 		})

@@ -56,7 +56,7 @@ func (s *Site) DescribeDevice(message *apiv1.SubscribeResponse, isLayoutSent map
 				Priority:       convert.Priority(channel.Priority),
 				Kind:           convert.Kind(channel.Kind),
 				Interval:       durationpb.New(channel.Interval),
-				StaleAfter:     durationpb.New(channel.StaleAfter(s.LagLimits)),
+				StaleAfter:     durationpb.New(channel.StaleAfter(s.Twin.GetConfig().LagLimits)),
 				TimeResolution: convert.TimeResolution(channel),
 			})
 		}

@@ -9,7 +9,6 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
-	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/api/apierror"
 	"twinsync.example/twinsync/internal/shore/twin"
 )
@@ -41,20 +40,14 @@ const BarrierTimeout = time.Second
 
 // Site is a replica on this node.
 type Site struct {
-	Name      string
-	Replica   Replica
-	Twin      *twin.Site
-	LagLimits schema.LagLimits
-	// ListPlannedDevices returns the names of the devices in the node's present plan.
-	ListPlannedDevices func() []string
+	Name    string
+	Replica Replica
+	Twin    *twin.Site
 }
 
 // NewSite returns the site that reads the present twin of replica.
-func NewSite(name string, replica Replica, lagLimits schema.LagLimits, listPlannedDevices func() []string) *Site {
-	return &Site{
-		Name: name, Replica: replica, Twin: replica.GetTwin(), LagLimits: lagLimits,
-		ListPlannedDevices: listPlannedDevices,
-	}
+func NewSite(name string, replica Replica) *Site {
+	return &Site{Name: name, Replica: replica, Twin: replica.GetTwin()}
 }
 
 // WaitForQuorum returns once the twin holds everything that was saved before the call.

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/pattern"
@@ -131,13 +132,16 @@ func (s *Snapshot) IterateValues() iter.Seq[StreamValue] {
 	}
 }
 
-// getFreshDuration returns the time from nowMs until value is stale, which is 0 if it already is.
+// getFreshDuration returns by how much value can age from nowMs on until it is stale, which is 0 if it already is.
 func (s *Site) getFreshDuration(value *StreamValue, nowMs int64) time.Duration {
-	return value.GetFreshDuration(value.Channel.StaleAfter(s.LagLimits), nowMs)
+	if s.isStale(value, nowMs) {
+		return 0
+	}
+	return max(value.Channel.StaleAfter(s.Twin.GetConfig().LagLimits)-clock.GetAge(nowMs, value.OriginMs), 0)
 }
 
 func (s *Site) isStale(value *StreamValue, nowMs int64) bool {
-	return s.getFreshDuration(value, nowMs) == 0
+	return s.Twin.GetConfig().IsStale(value.Channel, &value.Value, nowMs)
 }
 
 // GetStreamName returns the full name of value's stream.
@@ -161,7 +165,8 @@ type ValueBuilder struct {
 // Build returns the message for value.
 func (b *ValueBuilder) Build(value *StreamValue) *apiv1.Value {
 	channel, lane := value.Channel, &b.lanes[value.Channel.Priority]
-	if staleAfter := channel.StaleAfter(b.Site.LagLimits); lane.staleAfter.AsDuration() != staleAfter {
+	config := b.Site.Twin.GetConfig()
+	if staleAfter := channel.StaleAfter(config.LagLimits); lane.staleAfter.AsDuration() != staleAfter {
 		lane.staleAfter = durationpb.New(staleAfter)
 	}
 	if lane.timeResolution.AsDuration() != channel.TimeResolution {
@@ -175,7 +180,7 @@ func (b *ValueBuilder) Build(value *StreamValue) *apiv1.Value {
 		Stream:         b.Site.GetStreamName(value),
 		Bound:          channel.Bound,
 		NominalBound:   channel.Bound,
-		Stale:          b.Site.isStale(value, b.NowMs),
+		Stale:          config.IsStale(channel, &value.Value, b.NowMs),
 		Quality:        apiv1.Quality_QUALITY_NO_DATA,
 		Unit:           channel.Unit,
 		Priority:       convert.Priority(channel.Priority),

@@ -93,8 +93,7 @@ func writeMixedSite(c *apitest.Cluster) (startMs int64) {
 			c.Commit(apitest.Site, twin.Input{Messages: []protocol.Message{backfill}})
 		}
 	}
-	removal := twin.Removal{Generation: 1, Devices: []string{"removed"}}
-	c.Commit(apitest.Site, twin.Input{Removals: [][]byte{removal.Append(nil)}})
+	c.CommitConfig(apitest.Site, twin.SiteConfig{Revision: 1, RemovedDevices: []string{"removed"}})
 	return startMs
 }
 

@@ -27,7 +27,7 @@ func TestHistoryStreamSendsHeartbeatsWhileItsTokenHasNoScanSlot(t *testing.T) {
 	timeMs := c.AddDevice(apitest.Site, "wtg1").Write(apitest.Readings{"speed": 1.0})
 	replica, _ := c.Nodes[0].GetReplica(apitest.Site)
 	site := query.Site{
-		Site: live.NewSite(apitest.Site, replica, schema.DefaultLagLimits(), nil), Admission: admission.New(1, 1<<30),
+		Site: live.NewSite(apitest.Site, replica), Admission: admission.New(1, 1<<30),
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), expect.Timeout)
 	defer cancel()
@@ -93,7 +93,7 @@ func TestHistoryStreamKeepsItsScanSlotAfterASlowDecode(t *testing.T) {
 	// In virtual time, no write reaches the stall timeout.
 	synctest.Test(t, func(t *testing.T) {
 		site := query.Site{
-			Site:      live.NewSite(apitest.Site, replica, schema.DefaultLagLimits(), nil),
+			Site:      live.NewSite(apitest.Site, replica),
 			Admission: admission.New(1, 1<<30),
 		}
 		slots := admission.NewLimiter("history streams", admission.SlotCounts{Token: 1, Site: 1})
@@ -135,7 +135,7 @@ func TestHistoryStreamYieldsItsTokensSecondSlotToATokenWithoutOne(t *testing.T) 
 	replica, _ := c.Nodes[0].GetReplica(apitest.Site)
 	synctest.Test(t, func(t *testing.T) {
 		site := query.Site{
-			Site:      live.NewSite(apitest.Site, replica, schema.DefaultLagLimits(), nil),
+			Site:      live.NewSite(apitest.Site, replica),
 			Admission: admission.New(1, 1<<30),
 		}
 		slots := admission.NewLimiter("history streams", admission.SlotCounts{Token: 2, Site: 3})

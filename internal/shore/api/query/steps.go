@@ -60,7 +60,7 @@ func (s *Site) ReadSteps(ctx context.Context, request *apiv1.GetStepsRequest) (*
 	reply.query = history.StepQuery{
 		StartMs: request.StartMs, StepMs: request.StepMs, StepCount: int(request.StepCount), RangeMs: request.RangeMs,
 		Statistic: history.Statistic(request.Statistic), IsOfBounds: request.OfBounds, MayDecode: request.Decode,
-		LagLimits: s.LagLimits,
+		LagLimits: s.Twin.GetConfig().LagLimits,
 	}
 	if err := reply.query.Validate(); err != nil {
 		return nil, ConvertError(err)
@@ -129,8 +129,7 @@ func (r *stepReply) copyLiveValues(devices []*stepDevice) (err error) {
 	r.nowMs, err = r.site.GetNowMs()
 	for _, device := range devices {
 		for position, live := range device.lives {
-			if live.definition != nil &&
-				live.GetFreshDuration(live.definition.StaleAfter(r.site.LagLimits), r.nowMs) == 0 {
+			if live.definition != nil && r.site.Twin.GetConfig().IsStale(live.definition, &live.Value, r.nowMs) {
 				device.lives[position] = liveValue{}
 			}
 		}

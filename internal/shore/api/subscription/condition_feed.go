@@ -9,7 +9,6 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
-	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/condition"
@@ -121,10 +120,10 @@ func (f *conditionFeed) addSnapshot(state *live.Snapshot) error {
 func (f *conditionFeed) evaluateSample(
 	stream *watchedStream, value *live.StreamValue, guards []float64, timeMs int64,
 ) bool {
-	staleAfter, previous := value.Channel.StaleAfter(f.site.LagLimits), stream.verdict
+	previous := stream.verdict
 	*stream = watchedStream{
 		f.site.EvaluateWatchedValue(f.condition, value, guards, timeMs),
-		clock.GetDeadlineMs(value.OriginMs, staleAfter),
+		f.site.Twin.GetConfig().GetDeadlineMs(value.Channel, &value.Value),
 	}
 	if stream.verdict == live.VerdictOtherUnit {
 		stream.deadlineMs = math.MaxInt64

@@ -14,9 +14,8 @@ import (
 type plannedDevices struct {
 	// unregistered is in ascending order.
 	unregistered []string
-	// plan is the node's list with which unregistered was last compared, if isCompared is set.
-	plan       []string
-	isCompared bool
+	// config is the one with which unregistered was last compared, or nil.
+	config *twin.SiteConfig
 }
 
 func (f *conditionFeed) getPlaceholderStream(device string) string {
@@ -39,18 +38,18 @@ func (f *conditionFeed) markRegistered(device *twin.Device) {
 	}
 }
 
-// followPlan reports the unregistered devices that have joined or left the node's plan, which is not in the log.
+// followPlan reports the unregistered devices that have joined or left the site's configuration, which no Batch has.
 func (f *conditionFeed) followPlan() {
-	plan := f.site.ListPlannedDevices()
-	if f.isCompared && slices.Equal(plan, f.plan) {
+	config := f.site.Twin.GetConfig()
+	if config == f.config {
 		return
 	}
-	f.plan, f.isCompared = plan, true
+	f.config = config
 	previous := f.unregistered
 	f.unregistered = nil
 	var devices []*twin.Device
 	f.site.Twin.View(func(view *twin.View) { devices = view.Devices() })
-	for _, name := range slices.Sorted(slices.Values(plan)) {
+	for _, name := range slices.Sorted(slices.Values(config.ListDeviceNames())) {
 		_, isReported := slices.BinarySearch(previous, name)
 		// The view can be ahead of the feed, which then reaches the registration later.
 		_, isRegistered := selection.FindDevice(devices, name)

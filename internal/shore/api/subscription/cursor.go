@@ -3,7 +3,6 @@ package subscription
 import (
 	"encoding/binary"
 	"hash/fnv"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -15,7 +14,7 @@ import (
 )
 
 // A subscriber can hold a cursor of an earlier version through an upgrade. It then gets a snapshot.
-const cursorVersion, versionWithoutLagLimits, versionWithoutEpoch = 3, 2, 1
+const cursorVersion, versionWithLagLimits, versionWithoutEpoch = 4, 3, 1
 
 // cursor holds all that another node needs to continue one site's subscription.
 type cursor struct {
@@ -23,8 +22,8 @@ type cursor struct {
 	// requestHash binds the cursor to the request that produced it.
 	requestHash uint64
 	live.Position
-	// lagLimits determined the stale limits that the subscriber holds.
-	lagLimits schema.LagLimits
+	// isOutdated means that the cursor has an earlier version.
+	isOutdated bool
 	// state belongs to the subscription's feed.
 	state []byte
 }
@@ -41,9 +40,6 @@ func HashRequest(parts ...string) uint64 {
 func (c *cursor) encode() []byte {
 	dst := wire.AppendUint64([]byte{cursorVersion}, uint64(c.Epoch))
 	dst = wire.AppendUint64(wire.AppendString(dst, c.site), c.requestHash)
-	for _, limit := range c.lagLimits {
-		dst = binary.AppendVarint(dst, int64(limit))
-	}
 	return append(binary.AppendVarint(binary.AppendUvarint(dst, c.Index), c.TimeMs), c.state...)
 }
 
@@ -51,7 +47,7 @@ func (c *cursor) encode() []byte {
 func parseCursor(data []byte, requestHash uint64) (*cursor, error) {
 	reader := wire.NewReader(data)
 	c, version := &cursor{}, uint8(cursorVersion)
-	if len(data) > 0 && (data[0] == versionWithoutEpoch || data[0] == versionWithoutLagLimits) {
+	if c.isOutdated = len(data) > 0 && versionWithoutEpoch <= data[0] && data[0] < cursorVersion; c.isOutdated {
 		version = reader.ReadUint8()
 	} else {
 		reader.ExpectVersion("cursor", cursorVersion)
@@ -60,13 +56,13 @@ func parseCursor(data []byte, requestHash uint64) (*cursor, error) {
 		c.Epoch = protocol.Epoch(reader.ReadUint64())
 	}
 	c.site, c.requestHash = reader.ReadString(), reader.ReadUint64()
-	if version == cursorVersion {
-		for priority := range c.lagLimits {
-			c.lagLimits[priority] = time.Duration(reader.ReadVarint())
+	if version == versionWithLagLimits {
+		for range schema.PriorityCount {
+			reader.ReadVarint()
 		}
 	}
 	c.Index, c.TimeMs = reader.ReadUvarint(), reader.ReadVarint()
-	if state := reader.ReadRest(); version == cursorVersion {
+	if state := reader.ReadRest(); version >= versionWithLagLimits {
 		c.state = append(c.state, state...)
 	}
 	if err := reader.Err(); err != nil {

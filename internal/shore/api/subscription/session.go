@@ -53,7 +53,7 @@ type Session[Message any] struct {
 // Run sends messages until it fails. encodedCursor is nil for a new subscription.
 func (s *Session[Message]) Run(ctx context.Context, encodedCursor []byte) error {
 	defer s.Feed.close()
-	s.cursor = cursor{site: s.Site.Name, requestHash: s.RequestHash, lagLimits: s.Site.LagLimits}
+	s.cursor = cursor{site: s.Site.Name, requestHash: s.RequestHash}
 	var previous *cursor
 	if encodedCursor != nil {
 		var err error
@@ -99,7 +99,7 @@ func (s *Session[Message]) start(ctx context.Context, previous *cursor) error {
 	if previous == nil {
 		return s.sendSnapshot(nil)
 	}
-	if !s.Feed.resume(previous, previous.lagLimits == s.Site.LagLimits && s.Site.holdsPosition(previous.Position)) {
+	if !s.Feed.resume(previous, !previous.isOutdated && s.Site.holdsPosition(previous.Position)) {
 		return s.sendSnapshot(&previous.Position)
 	}
 	s.cursor.Position = previous.Position

@@ -33,11 +33,11 @@ func (e *Engine) updateAlarms(command *Command, nowMs int64) (changedCount int, 
 	if command.Action == Shelve && (command.Duration < time.Second || command.Duration > maxShelvingDuration) {
 		return 0, fmt.Errorf("shelving duration %v must be from 1s to %v", command.Duration, maxShelvingDuration)
 	}
-	if command.ThroughSequence > e.sequence && !command.isVersion1 && !command.isVersion2 {
+	if command.ThroughSequence > e.sequence && command.getVersion() >= 5 {
 		return 0, NewUnknownSequenceError("through_sequence", command.ThroughSequence, e.sequence)
 	}
 	var selected []recordedPoint
-	skipsBuiltIn := command.isVersion1 && len(command.RuleNames) == 0 &&
+	skipsBuiltIn := command.getVersion() == 1 && len(command.RuleNames) == 0 &&
 		(command.Action == Shelve || command.Action == Suppress)
 	for r, p := range e.iteratePoints(patterns) {
 		if !command.appliesTo(patterns, r.deviceName, p.rule.Name) || skipsBuiltIn && p.channel == nil {
@@ -51,7 +51,7 @@ func (e *Engine) updateAlarms(command *Command, nowMs int64) (changedCount int, 
 	if len(selected) == 0 {
 		return 0, fmt.Errorf("an alarm on the streams %.300q: %w", command.Streams, ErrNotFound)
 	}
-	if changedCount == 0 && command.Comment != "" && !command.isVersion1 {
+	if changedCount == 0 && command.Comment != "" && command.getVersion() > 1 {
 		recordComment(selected, command.Author, nowMs)
 	}
 	for _, d := range e.devices {
@@ -115,7 +115,7 @@ func (p *point) applyAction(r *recorder, command *Command, nowMs int64) bool {
 		return false
 	}
 	// Silencing is no acknowledgement: status.IsUnacknowledged outlasts it.
-	if command.isVersion1 && status.IsSilenced() {
+	if command.getVersion() == 1 && status.IsSilenced() {
 		status.IsUnacknowledged = false
 	}
 	wasSilenced, kind := p.status.IsSilenced(), EventAcknowledged+EventKind(command.Action)
@@ -132,11 +132,11 @@ func (p *point) applyAction(r *recorder, command *Command, nowMs int64) bool {
 }
 
 // RecordRollback follows a restore or a forced recovery, at the start of the new epoch's first log entry. It lifts all
-// silencing, which operators can have ended since, and lets any plan replace the present one.
+// silencing, which operators can have ended since, and the next Plan covers the whole refill.
 func (e *Engine) RecordRollback(nowMs int64) {
 	author := Author{Token: restoreToken}
 	e.skipSequences(nowMs)
-	e.planGeneration = 0
+	e.hasPlan, e.released.planGeneration = false, 0
 	for r, p := range e.iteratePoints(SelectAll()) {
 		p.applyAction(r, &Command{Action: Unshelve, Author: author}, nowMs)
 		p.applyAction(r, &Command{Action: Unsuppress, Author: author}, nowMs)
@@ -150,8 +150,8 @@ func (e *Engine) RecordRollback(nowMs int64) {
 // RecordEarlierEpoch follows a sign that the site has run before, although its twins started empty. Clients can hold
 // sequences of that journal. After a rollback, or an earlier call, it does nothing.
 func (e *Engine) RecordEarlierEpoch(nowMs int64) {
-	if e.sequence < minSkippedSequence && (e.isUpgraded || e.sequence == 0) {
-		e.awaitsPlannedDevices = e.hasVersion5
+	if e.sequence < minSkippedSequence && (e.HasVersion(5) || e.sequence == 0) {
+		e.released.awaitsPlannedDevices = e.released.version == 5
 		e.skipSequences(nowMs)
 	}
 }

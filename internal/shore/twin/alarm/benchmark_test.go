@@ -31,7 +31,6 @@ func runSiteSeconds(b *testing.B, level uint8, hasGap bool) {
 	}
 	expect.Must(s.engine.Execute(s, &Command{
 		Action: SetRules, Rules: []alarmrule.Rule{{Name: "all", Condition: "* > 1"}},
-		LagLimits: schema.DefaultLagLimits(),
 	}, s.nowMs))
 	rows := schema.RowTable{Width: channelCount, Bounds: make([]float64, rowCount*channelCount)}
 	for range rowCount {

@@ -83,7 +83,7 @@ func (e *Engine) addDevice(info DeviceInfo, nowMs int64) *Device {
 	}
 	d := e.devices[index]
 	if d.isAbsent() {
-		if d.heardMs = nowMs; e.link.status.IsActive && e.isUpgraded {
+		if d.heardMs = nowMs; e.link.status.IsActive && e.HasVersion(5) {
 			d.lastSilentMs = nowMs
 		}
 	}

@@ -110,7 +110,7 @@ func (p *point) continueEpisode(r *recorder, aspect int, timeMs int64) bool {
 
 // countOnset follows an onset that has an event of its own, and starts an episode if it is one too many.
 func (p *point) countOnset(r *recorder, aspect int, timeMs int64) {
-	if !r.engine.limitsChatter {
+	if !r.engine.released.limitsChatter {
 		return
 	}
 	if p.chatter == nil {
@@ -148,7 +148,7 @@ func (p *point) summarizeTransition(r *recorder, kind EventKind, timeMs int64, i
 
 // checkChatter ends the episodes and records the summary that are due at cluster time nowMs.
 func (p *point) checkChatter(r *recorder, nowMs int64) {
-	if !r.engine.isUpgraded {
+	if !r.engine.HasVersion(5) {
 		p.checkChatterV2(r, nowMs)
 		return
 	}

@@ -41,12 +41,6 @@ const (
 	SetRules
 	// RemoveRules removes the rules called RuleNames.
 	RemoveRules
-	// SetPlan replaces all planned rules by Rules, unless a plan of at least Generation is in force.
-	SetPlan
-	// SetLagLimits changes only LagLimits.
-	SetLagLimits
-	// SetPlannedDevices has the names of the planned devices in Streams.
-	SetPlannedDevices
 )
 
 // Command changes rules or alarms.
@@ -61,22 +55,13 @@ type Command struct {
 	// ThroughSequence, if not 0, restricts Acknowledge to alarms that were raised up to that event.
 	ThroughSequence uint64
 	Rules           []alarmrule.Rule
-	// LagLimits accompanies Rules, and then applies to all rules.
-	LagLimits  schema.LagLimits
-	Generation uint64
-	// These select the behaviour of earlier versions; see Engine.limitsChatter.
-	isVersion1, isVersion2, precedesVersion4, precedesVersion5 bool
+	released        releasedCommand
 }
 
 // Execute applies all of command or, with an error, nothing. It returns the number of alarms that an action
 // has changed, or the number of streams of the rules that it has set.
 func (e *Engine) Execute(host Host, command *Command, nowMs int64) (count int, err error) {
-	e.limitsChatter = e.limitsChatter || !command.isVersion1
-	if !e.isUpgraded && !command.isVersion1 && !command.isVersion2 {
-		e.upgradeState(host)
-	}
-	e.hasVersion4 = e.hasVersion4 || e.isUpgraded && !command.precedesVersion4
-	e.hasVersion5 = e.hasVersion5 || e.hasVersion4 && !command.precedesVersion5
+	e.activateVersion(host, command.getVersion())
 	if err := alarmrule.ValidateText("comment", command.Comment); err != nil {
 		return 0, err
 	}
@@ -86,70 +71,66 @@ func (e *Engine) Execute(host Host, command *Command, nowMs int64) (count int, e
 			return 0, fmt.Errorf("alarm rule %.300q: %w", name, ErrNotFound)
 		}
 	}
-	switch {
-	case command.Action <= Unsuppress:
+	if command.Action <= Unsuppress {
 		return e.updateAlarms(command, nowMs)
-	case command.Action == SetPlan && command.Generation <= e.planGeneration:
-		return 0, nil
-	case command.Action == SetPlannedDevices:
-		e.setPlannedDevices(host, command.Streams, nowMs)
-		return 0, nil
-	case command.Action == SetLagLimits:
-		e.lagLimits = command.LagLimits
-		e.BindDevices(host, host.ListDevices(), nowMs)
-		return 0, nil
 	}
-	return e.changeRules(host, command, nowMs)
-}
-
-func (e *Engine) changeRules(host Host, command *Command, nowMs int64) (streamCount int, err error) {
-	devices, createdMs := host.ListDevices(), nowMs
-	// Devices can write before their site first starts. After a rollback, the plan dates from an unknown time since
-	// the restored state. So the first plan covers all readings that the state lacks.
-	isFirstPlan := command.Action == SetPlan && e.planGeneration == 0 && !command.isVersion1 &&
-		(len(devices) == 0 || !command.isVersion2)
-	if isFirstPlan {
-		createdMs = 0
-	}
-	byName, err := e.buildRules(command, createdMs)
+	compiled, err := alarmrule.CompileList(command.Rules)
 	if err != nil {
 		return 0, err
 	}
-	rules := newRuleSet(byName)
+	change := &ruleChange{
+		Author: command.Author, rules: compiled, removedNames: command.RuleNames, lagLimits: e.lagLimits, editMs: nowMs,
+	}
+	if command.getVersion() < formatVersion {
+		return e.executeReleasedCommand(host, command, change, nowMs)
+	}
+	return e.changeRules(host, change, nowMs)
+}
+
+// ruleChange sets and removes rules.
+type ruleChange struct {
+	Author
+	rules        []*alarmrule.Compiled
+	removedNames []string
+	// isPlan means that rules replace all planned rules.
+	isPlan    bool
+	lagLimits schema.LagLimits
+	// editMs is the cluster time after which readings are subject to the change, or 0 for all that are still to arrive.
+	editMs int64
+	// dropsUnits means that an edited rule does not inherit its unit, as in a Command of version 1.
+	dropsUnits bool
+}
+
+func (e *Engine) changeRules(host Host, change *ruleChange, nowMs int64) (streamCount int, err error) {
+	byName, err := e.buildRules(change)
+	if err != nil {
+		return 0, err
+	}
+	rules, devices := newRuleSet(byName), host.ListDevices()
 	// CheckGuards has passed a plan before it was written, and schema.MaxSentGuardCount leaves room for jobs' guards.
-	if command.Action == SetRules && len(command.Rules) > 0 {
+	if !change.isPlan && len(change.rules) > 0 {
 		if err := cmp.Or(e.checkLimits(host, &rules, devices), e.checkUnits(&rules, devices)); err != nil {
 			return 0, err
 		}
 	}
-	e.recordRuleChanges(byName, command.Author, nowMs)
-	e.rules = rules
-	if command.Action != RemoveRules {
-		e.lagLimits = command.LagLimits
-	}
-	if command.Action == SetPlan {
-		e.planGeneration = command.Generation
-	}
-	e.bindRules(host, devices, nowMs, createdMs)
+	e.recordRuleChanges(byName, change.Author, nowMs)
+	e.rules, e.lagLimits, e.hasPlan = rules, change.lagLimits, e.hasPlan || change.isPlan
+	e.bindRules(host, devices, nowMs, change.editMs)
 	streamCounts := e.countStreams()
-	for _, definition := range command.Rules {
+	for _, definition := range change.rules {
 		streamCount += streamCounts[byName[definition.Name]]
 	}
 	return streamCount, nil
 }
 
-// buildRules returns the rules after command. One that does not change keeps its address.
-func (e *Engine) buildRules(command *Command, createdMs int64) (map[string]*rule, error) {
-	compiled, err := alarmrule.CompileList(command.Rules)
-	if err != nil {
-		return nil, err
-	}
-	byName, isPlan := maps.Clone(e.rules.byName), command.Action == SetPlan
-	if isPlan {
+// buildRules returns the rules after change. One that does not change keeps its address.
+func (e *Engine) buildRules(change *ruleChange) (map[string]*rule, error) {
+	byName := maps.Clone(e.rules.byName)
+	if change.isPlan {
 		maps.DeleteFunc(byName, func(_ string, r *rule) bool { return r.isPlanned })
 	}
-	names := slices.Clone(command.RuleNames)
-	for _, definition := range compiled {
+	names := slices.Clone(change.removedNames)
+	for _, definition := range change.rules {
 		names = append(names, definition.Name)
 	}
 	for _, name := range names {
@@ -158,11 +139,11 @@ func (e *Engine) buildRules(command *Command, createdMs int64) (map[string]*rule
 		}
 		delete(byName, name)
 	}
-	for _, definition := range compiled {
-		r := &rule{Compiled: definition, isPlanned: isPlan, createdMs: createdMs}
-		if old := e.rules.byName[r.Name]; old != nil && old.Rule == r.Rule && old.isPlanned == isPlan {
+	for _, definition := range change.rules {
+		r := &rule{Compiled: definition, isPlanned: change.isPlan, createdMs: change.editMs}
+		if old := e.rules.byName[r.Name]; old != nil && old.Rule == r.Rule && old.isPlanned == change.isPlan {
 			r = old
-		} else if old != nil && command.isVersion1 {
+		} else if old != nil && change.dropsUnits {
 			r.createdMs = old.createdMs
 		} else if old != nil {
 			r.inherit(old)

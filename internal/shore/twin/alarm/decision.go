@@ -202,12 +202,12 @@ func (e *evaluation) mergeDecisions(first, next *decision) {
 	first.isEdit = false
 	switch {
 	case first.isActive && earlier.isRaised && !later.isRaised && !later.isRepeated && earlier.timeMs == later.timeMs &&
-		math.Abs(earlier.value-later.value) > earlier.bound+later.bound && e.recorder.engine.hasVersion5:
+		math.Abs(earlier.value-later.value) > earlier.bound+later.bound && e.recorder.engine.HasVersion(5):
 		// The delay has ended between two decimated samples.
 		first.transition = later.transition
 		e.correctRaise(e.recorder, earlier.timeMs, later.transition)
 	case !first.isActive || earlier.isRaised || !later.isRaised:
-	case earlier.timeMs < later.timeMs && earlier.key.end.Lineage != 0 && e.recorder.engine.isUpgraded:
+	case earlier.timeMs < later.timeMs && earlier.key.end.Lineage != 0 && e.recorder.engine.HasVersion(5):
 		e.correctRaise(e.recorder, later.timeMs, earlier.transition)
 	default:
 		first.transition = later.transition

@@ -61,7 +61,7 @@ func (d *Device) AddFrame(frame *Frame) {
 	hasRows := len(frame.Rows.Times) > 0
 	if frame.IsLive && hasRows {
 		d.heardMs = frame.TimeMs
-		if d.coveredFrom.Lineage == 0 && d.engine.hasVersion5 {
+		if d.coveredFrom.Lineage == 0 && d.engine.HasVersion(5) {
 			d.locateCreation(frame.Positions.End, frame.getNewestMs())
 		}
 	}
@@ -83,8 +83,8 @@ func (d *Device) AddFrame(frame *Frame) {
 		}
 		if len(p.formerRules) > 0 {
 			// A frame without rows has the ledger's end as its position, which can precede the device's backlog.
-			if frame.IsLive && (hasRows || !d.engine.hasVersion4) {
-				p.locateEdits(frame, d.engine.hasVersion5)
+			if frame.IsLive && hasRows {
+				p.locateEdits(frame)
 			}
 			d.releaseFormerRules(p)
 		}
@@ -108,7 +108,7 @@ func (d *Device) findColumn(p *point, frame *Frame) int {
 		return -1
 	}
 	if written := &frame.Schema.Channels[index]; !p.rule.canCompare(written, p.channel) &&
-		(!d.engine.hasVersion4 || !p.hasFormerRule(written.Unit) && !p.rule.appliesTo(written.Unit)) {
+		(!d.engine.HasVersion(5) || !p.hasFormerRule(written.Unit) && !p.rule.appliesTo(written.Unit)) {
 		return -1
 	}
 	return frame.Schema.LaneIndexes[index]

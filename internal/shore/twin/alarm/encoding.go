@@ -13,7 +13,7 @@ import (
 )
 
 // formatVersion starts a Command, an Event and an Engine's state; see docs/format/alarms.md.
-const formatVersion = 5
+const formatVersion = 6
 
 // coder writes fields to data, or reads them from reader if that is set, so each layout is stated once.
 type coder struct {
@@ -137,47 +137,35 @@ func (c *coder) codeLagLimits(limits *schema.LagLimits) {
 }
 
 func (c *coder) codeDevice(d *Device) {
-	if c.version >= 2 {
-		c.codePositions(&d.settled, &d.retiredBefore)
-		if c.version >= 4 {
-			c.codePositions(&d.firstSender)
-		}
-		if c.codeRetiredPoints(d); c.version >= 5 {
-			c.codePositions(&d.coveredFrom)
-		}
-	} else {
-		// Version 1 had the installation ID.
-		c.reader.ReadUvarint()
+	if c.version == 1 {
+		c.readDeviceV1(d)
+		return
+	}
+	if c.codePositions(&d.settled, &d.retiredBefore); c.version >= 5 {
+		c.codePositions(&d.firstSender)
+	}
+	if c.codeRetiredPoints(d); c.version >= 5 {
+		c.codePositions(&d.coveredFrom)
 	}
 	c.codeVarints(&d.heardMs, &d.lastSilentMs)
 	c.codeOperatorState(d.silence)
 	for _, p := range d.points {
-		if c.version >= 2 {
-			c.codePoint(p)
-		} else {
-			c.readPointV1(p)
-		}
+		c.codePoint(p)
 	}
 }
 
 func (c *coder) codeHeader(e *Engine) {
 	c.codeVersion("alarm state")
-	c.codeUvarints(&e.sequence, &e.planGeneration)
+	c.codeUvarints(&e.sequence, &e.released.planGeneration)
 	c.codeVarints(&e.lastLinkDownMs, &e.nextCheckMs)
 	c.codeLagLimits(&e.lagLimits)
 	c.codeOperatorState(e.link)
-	if c.version >= 2 {
-		c.codeBools(&e.limitsChatter)
+	if c.version < 6 {
+		c.readReleasedFlags(e)
+		return
 	}
-	if c.version >= 3 {
-		c.codeBools(&e.isUpgraded)
-	}
-	if c.version >= 4 {
-		c.codeBools(&e.hasVersion4)
-	}
-	if c.version >= 5 {
-		c.codeBools(&e.hasVersion5, &e.awaitsPlannedDevices)
-	}
+	codeEnum(c, &e.released.version, formatVersion)
+	c.codeBools(&e.released.limitsChatter, &e.released.awaitsPlannedDevices, &e.hasPlan)
 }
 
 // GetDeviceCount returns the number of devices that have alarms.

@@ -6,19 +6,22 @@ import (
 )
 
 func (c *coder) codeCommand(command *Command) {
-	c.codeVersion("alarm command")
-	if c.reader != nil {
-		command.isVersion1, command.isVersion2, command.precedesVersion4 = c.version == 1, c.version == 2, c.version < 4
-		command.precedesVersion5 = c.version < 5
+	if c.codeVersion("alarm command"); c.version < 6 {
+		c.readReleasedCommand(command)
+		return
 	}
-	codeEnum(c, &command.Action, SetPlannedDevices)
+	c.codeAction(command, RemoveRules)
+	codeList(c, &command.Rules, c.codeRule)
+}
+
+// codeAction codes the fields of command that precede its rules.
+func (c *coder) codeAction(command *Command, limit Action) {
+	codeEnum(c, &command.Action, limit)
 	c.codeStrings(&command.Token, &command.Comment)
 	codeList(c, &command.Streams, func(text *string) { c.codeStrings(text) })
 	codeList(c, &command.RuleNames, func(name *string) { c.codeStrings(name) })
 	c.codeDurations(&command.Duration)
-	c.codeUvarints(&command.ThroughSequence, &command.Generation)
-	codeList(c, &command.Rules, c.codeRule)
-	c.codeLagLimits(&command.LagLimits)
+	c.codeUvarints(&command.ThroughSequence)
 }
 
 // Append appends the encoding that ReadCommand reads.
@@ -32,6 +35,19 @@ func (command *Command) Append(dst []byte) []byte {
 func ReadCommand(reader *wire.Reader) (command Command) {
 	(&coder{reader: reader}).codeCommand(&command)
 	return command
+}
+
+// AppendRule appends the encoding that ReadRule reads.
+func AppendRule(dst []byte, r alarmrule.Rule) []byte {
+	c := coder{data: dst, version: formatVersion}
+	c.codeRule(&r)
+	return c.data
+}
+
+// ReadRule reads a rule.
+func ReadRule(reader *wire.Reader) (r alarmrule.Rule) {
+	(&coder{reader: reader, version: formatVersion}).codeRule(&r)
+	return r
 }
 
 func (c *coder) codeStatus(status *Status) {
@@ -86,7 +102,7 @@ func (c *coder) codeOperatorState(p *point) {
 	if c.version < 2 {
 		return
 	}
-	if c.version >= 3 {
+	if c.version >= 5 {
 		c.codeVarints(&p.silencedMs)
 	}
 	hasChatter := p.chatter != nil
@@ -97,7 +113,7 @@ func (c *coder) codeOperatorState(p *point) {
 	if c.reader != nil {
 		p.chatter = new(chatter)
 	}
-	if c.version < 3 {
+	if c.version == 2 {
 		c.readLimitersV2(p.chatter)
 	} else {
 		c.codeLimiters(p.chatter)
@@ -120,15 +136,5 @@ func (c *coder) codeLimiters(state *chatter) {
 	if c.codeVarints(&state.raise.TimeMs); state.raise.TimeMs != 0 {
 		c.codeBools(&state.raise.IsLate)
 		c.codeFloats(&state.raise.Value, &state.raise.Bound)
-	}
-}
-
-// readLimitersV2 reads the two limiters that live and late onsets shared.
-func (c *coder) readLimitersV2(state *chatter) {
-	for _, aspect := range []int{aspectActivity, aspectCause} {
-		l := &state.limiters[aspect]
-		c.codeVarints(&l.levelMs, &l.onsetsMs[liveIndexV2], &l.onsetsMs[lateIndexV2])
-		l.onsetsMs[countIndexV2] = int64(c.reader.ReadUvarint())
-		c.codeBools(&l.isExceeded)
 	}
 }

@@ -33,7 +33,7 @@ func (c *coder) codeSortKey(key *sortKey) {
 	c.codeVarints(&key.acceptedMs)
 	c.codeScope(&key.scope)
 	c.codeBools(&key.isRefused, &key.isEstimated)
-	if c.version >= 3 {
+	if c.version >= 5 {
 		c.codeBools(&key.isScopeUnknown)
 		c.codeRevision(&key.revision)
 	}
@@ -47,10 +47,7 @@ func (c *coder) codeRevision(field *uint32) {
 
 // codeFormerRule codes only those fields of the rule that evaluate readings. A nil rule has an empty condition.
 func (c *coder) codeFormerRule(former *formerRule, name string) {
-	if c.version >= 5 {
-		c.codeVarints(&former.fromMs)
-	}
-	c.codeVarints(&former.untilMs)
+	c.codeVarints(&former.fromMs, &former.untilMs)
 	c.codePositions(&former.end)
 	definition, firstUnit := alarmrule.Rule{Name: name}, ""
 	if former.rule != nil {
@@ -76,20 +73,17 @@ func (c *coder) codeFormerRule(former *formerRule, name string) {
 func (c *coder) codeReading(r *reading) {
 	c.codeSortKey(&r.sortKey)
 	c.codeDifference(&r.timeMs, r.acceptedMs)
-	if c.codeBools(&r.isBad); c.version >= 4 {
+	if c.codeBools(&r.isBad); c.version >= 5 {
 		c.codeVarints(&r.intervalMs, &r.staleAfterMs)
 	}
 }
 
 func (c *coder) codeRun(r *run) {
 	codeEnum(c, &r.zone, zoneAlarm)
-	if c.codeBools(&r.isDecided); c.version >= 3 {
-		c.codeBools(&r.wasSuspended)
+	if c.codeBools(&r.isDecided); c.version >= 5 {
+		c.codeBools(&r.wasSuspended, &r.isInterruption)
 	} else {
 		r.wasSuspended = true
-	}
-	if c.version >= 4 {
-		c.codeBools(&r.isInterruption)
 	}
 	if r.zone >= zoneClear && !r.isDecided {
 		c.codeVarints(&r.heldMs, &r.startMs, &r.endMs)
@@ -163,16 +157,12 @@ func (c *coder) codePoint(p *point) {
 	c.codeDifference(&p.staleAtMs, p.asOfMs)
 	codeEnum(c, &p.sampleCause, CauseOtherUnit)
 	c.codeOperatorState(p)
-	if c.version >= 3 {
+	if c.version >= 5 {
 		c.codeVarints(&p.priorMs)
 		c.codeRevision(&p.revision)
 		codeList(c, &p.formerRules, func(former *formerRule) { c.codeFormerRule(former, p.rule.Name) })
-	}
-	if c.version >= 4 {
 		codeOptional(c, &p.joined, c.codeDecision)
 		codeOptional(c, &p.editedRun, c.codeRun)
-	}
-	if c.version >= 5 {
 		c.codeBools(&p.wasExcluded)
 	}
 	hasTimeline := p.timeline != nil

@@ -12,9 +12,10 @@ import (
 type Engine struct {
 	recorder
 	rules ruleSet
-	// lagLimits come with the rules, because the replicas' own settings can differ.
-	lagLimits      schema.LagLimits
-	planGeneration uint64
+	// lagLimits are those of the Plan.
+	lagLimits schema.LagLimits
+	// hasPlan is false until the first Plan of the epoch.
+	hasPlan bool
 	// devices is ordered by name. Each has at least one point, or is absent.
 	devices []*Device
 	link    *point
@@ -22,16 +23,7 @@ type Engine struct {
 	lastLinkDownMs, nextCheckMs int64
 	// sequence is that of the last event that TakeEvents returned.
 	sequence uint64
-	// limitsChatter is false until the log has a Command of version 2. Replicas restart from different snapshots, so
-	// they must apply the entries of version 1 as that version did.
-	limitsChatter bool
-	// isUpgraded is the same for version 3. The frames in an earlier log are acknowledged, so none may be rejected, and
-	// they name the guard sets that their release derived. Clients have read its events, so they must stay the same.
-	isUpgraded bool
-	// hasVersion4 and hasVersion5 are the same for those versions.
-	hasVersion4, hasVersion5 bool
-	// awaitsPlannedDevices lasts from RecordEarlierEpoch to the next SetPlannedDevices.
-	awaitsPlannedDevices bool
+	released releasedState
 	// view is the last one that Publish returned.
 	view *View
 }

@@ -31,7 +31,7 @@ func (d *Device) excludePoint(p *point, present *rule, info *DeviceInfo, nowMs, 
 
 // endExcursion precedes the removal of an excluded alarm, so that readings in transit do not raise its excursion again.
 func (e *evaluation) endExcursion() {
-	if e.status.IsActive && e.recorder.engine.hasVersion5 {
+	if e.status.IsActive {
 		e.ensureTimeline()
 		removal := decision{key: e.last.sortKey, isEdit: true}
 		removal.key.revision, e.wasExcluded = e.revision, false

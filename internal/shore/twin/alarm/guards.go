@@ -32,7 +32,7 @@ func (p *point) appendAllThresholds(dst []float64) []float64 {
 // result is cut to what a frame can have. d can be nil.
 func (d *Device) AppendSentThresholds(dst []float64, channelIndex int) []float64 {
 	dst = d.AppendThresholds(dst, channelIndex)
-	if d == nil || !d.engine.isUpgraded {
+	if d == nil || !d.engine.HasVersion(5) {
 		return dst[:min(len(dst), schema.MaxGuardCount)]
 	}
 	for _, p := range d.listChannelPoints(channelIndex) {
@@ -51,7 +51,7 @@ func (d *Device) AppendSentThresholds(dst []float64, channelIndex int) []float64
 // overtaken the directive with that guard. The device must then send the rows again. listSentGuards returns the guards
 // that a directive has for a channel. Of frame, it reads only the fields up to Parameters.
 func (d *Device) LacksGuards(frame *Frame, listSentGuards func(channelIndex int) []float64) bool {
-	if !d.engine.isUpgraded {
+	if !d.engine.HasVersion(5) {
 		return false
 	}
 	thresholds := make([]float64, 0, schema.MaxGuardCount)
@@ -77,7 +77,7 @@ func (d *Device) LacksGuards(frame *Frame, listSentGuards func(channelIndex int)
 
 func (f *Frame) straddlesThreshold(column int, threshold float64) bool {
 	for row := range f.Rows.Times {
-		if s := f.getSample(row, column); s.Quality == schema.Good && s.Bound > 0 &&
+		if s := f.getSample(row, column); s.Quality.IsGood() && s.Bound > 0 &&
 			s.Value.Float()-s.Bound <= threshold && threshold <= s.Value.Float()+s.Bound {
 			return true
 		}

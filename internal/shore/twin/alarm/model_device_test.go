@@ -65,10 +65,9 @@ func newModelDevice(t *rapid.T, values ...float64) *modelDevice {
 
 // setRule puts m.rule in force, without a limit on chatter.
 func (m *modelDevice) setRule() {
-	expect.Must(m.engine.Execute(m, &Command{
-		Action: SetRules, Rules: []alarmrule.Rule{m.rule}, LagLimits: schema.LagLimits{50e6, 50e6, 50e6},
-	}, m.nowMs))
-	m.engine.limitsChatter = false
+	m.engine.lagLimits = schema.LagLimits{50e6, 50e6, 50e6}
+	expect.Must(m.engine.Execute(m, &Command{Action: SetRules, Rules: []alarmrule.Rule{m.rule}}, m.nowMs))
+	m.engine.released.limitsChatter = false
 }
 
 func (m *modelDevice) getPoint() *point { return m.engine.GetDevice("a").points[0] }

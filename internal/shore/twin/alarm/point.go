@@ -99,7 +99,7 @@ func (p *point) passClearSamples(frame *Frame) (rowCount int) {
 		if quality == schema.Absent {
 			continue
 		}
-		if quality != schema.Good || timeMs <= lastMs || clock.IsFuture(timeMs, frame.TimeMs) {
+		if !quality.IsGood() || timeMs <= lastMs || clock.IsFuture(timeMs, frame.TimeMs) {
 			break
 		}
 		value, bound := rows.Values[cell], rows.Bounds[cell]
@@ -142,7 +142,7 @@ func (e *evaluation) addFrame(frame *Frame, column int) {
 	if e.timeline == nil {
 		return
 	}
-	if !isSaved && !isNewest && e.recorder.engine.hasVersion5 {
+	if !isSaved && !isNewest && e.recorder.engine.HasVersion(5) {
 		e.addOvertakenFrame(frame, column)
 	}
 	if isSaved {
@@ -152,7 +152,7 @@ func (e *evaluation) addFrame(frame *Frame, column int) {
 		}
 		e.finishSpan(e.addSavedFrame(frame, column))
 		// No better copy of the reading follows, and no live value has shown it.
-		if e.undeterminedMs != 0 && !frame.IsLive && e.status.Cause == CauseNone && e.recorder.engine.isUpgraded {
+		if e.undeterminedMs != 0 && !frame.IsLive && e.status.Cause == CauseNone && e.recorder.engine.HasVersion(5) {
 			cause := CauseStraddle
 			if e.hasOtherUnit {
 				cause = CauseOtherUnit
@@ -244,7 +244,7 @@ func (e *evaluation) start(value *LiveValue, nowMs int64) {
 	if value.End.Lineage != 0 {
 		e.end = value.End
 	}
-	if !value.HasPendingRows && e.recorder.engine.isUpgraded || e.recorder.engine.hasVersion5 {
+	if e.recorder.engine.HasVersion(5) {
 		e.priorMs = value.TimeMs
 	}
 	e.adoptValue(value, nowMs)
@@ -257,19 +257,14 @@ func (p *point) isGuarded(parameters *schema.Parameters, column int) bool {
 		p.channel.SendsCrossings(p.rule.Hold.GetThreshold(), guards)
 }
 
-// getStaleAfterMs includes the margin by which ages are overestimated.
-func getStaleAfterMs(channel *schema.Channel, limits schema.LagLimits) int64 {
-	return clock.GetDeadlineMs(0, channel.StaleAfter(limits))
-}
-
 func (p *point) setLagLimits(limits schema.LagLimits) {
-	p.staleAfterMs = getStaleAfterMs(p.channel, limits)
+	p.staleAfterMs = limits.GetDeadlineMs(p.channel, 0)
 }
 
 // followValue takes the staleness of the stream's live value, which something other than a sample has changed at
 // cluster time nowMs. If the value is fresh, the present rule evaluates it.
 func (e *evaluation) followValue(value *LiveValue, nowMs int64) {
-	if e.recorder.engine.isUpgraded {
+	if e.recorder.engine.HasVersion(5) {
 		e.adoptValue(value, nowMs)
 	}
 }
@@ -292,7 +287,7 @@ func (e *evaluation) adoptValue(value *LiveValue, nowMs int64) {
 		key := sortKey{
 			end: e.end, acceptedMs: value.TimeMs, scope: value.TimestampScope, isScopeUnknown: !value.HasTimestampScope,
 		}
-		if !e.recorder.engine.hasVersion4 {
+		if !e.recorder.engine.HasVersion(5) {
 			key.revision = e.revision
 		}
 		e.addSample(&live, &key, &value.Sample, class.zone)

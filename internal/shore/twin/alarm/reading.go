@@ -3,7 +3,6 @@ package alarm
 import (
 	"cmp"
 
-	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/alarmrule"
 	"twinsync.example/twinsync/internal/shore/twin/position"
 )
@@ -52,7 +51,7 @@ type reading struct {
 	sortKey
 	timeMs int64
 	isBad  bool
-	// These are of the channel list that the reading was written under. staleAfterMs is 0 before version 4.
+	// These are of the channel list that the reading was written under. staleAfterMs is 0 in a state of version 2.
 	intervalMs, staleAfterMs int64
 }
 
@@ -89,7 +88,7 @@ func (e *evaluation) classify(sample *Sample) classification {
 }
 
 func (e *evaluation) classifyByRule(r *rule, sample *Sample) classification {
-	if sample.Quality != schema.Good || !r.appliesTo(e.written.Unit) {
+	if !sample.Quality.IsGood() || !r.appliesTo(e.written.Unit) {
 		return classification{zone: zoneBad}
 	}
 	canHold, canFail := r.Hold.Evaluate(e.written.Kind, sample.Value, sample.Bound)

@@ -58,7 +58,7 @@ func (r *recorder) recordNotice(p *point, kind EventKind, effectiveMs int64, aut
 // raise reports an excursion that does not change status.IsActive. An active alarm keeps the time and value of a
 // later one.
 func (p *point) raise(r *recorder, change transition, isLate bool) {
-	if !r.engine.isUpgraded {
+	if !r.engine.HasVersion(5) {
 		p.reportTransitionV2(r, EventRaised, change, isLate)
 		return
 	}
@@ -128,7 +128,7 @@ func (p *point) correctRaise(r *recorder, raisedMs int64, change transition) {
 	raised := time.UnixMilli(raisedMs).UTC().Format(time.RFC3339Nano)
 	record := r.record
 	// As in reportRaise, an excursion from before the silencing needs an acknowledgement.
-	if change.timeMs < p.silencedMs && p.silencedMs <= raisedMs && r.engine.hasVersion5 {
+	if change.timeMs < p.silencedMs && p.silencedMs <= raisedMs && r.engine.HasVersion(5) {
 		if p.status.IsSilenced() {
 			p.status.IsUnacknowledged = true
 		} else if p.status.NoticeSequence < p.status.Raise.Sequence {
@@ -139,10 +139,10 @@ func (p *point) correctRaise(r *recorder, raisedMs int64, change transition) {
 }
 
 func (p *point) applyTransition(r *recorder, change transition, isLate bool) {
-	isSummarized := change.isActive && r.engine.isUpgraded &&
+	isSummarized := change.isActive && r.engine.HasVersion(5) &&
 		p.continueEpisode(r, getRaiseAspect(isLate), change.timeMs)
 	switch p.status.IsActive = change.isActive; {
-	case change.isActive && !r.engine.isUpgraded:
+	case change.isActive && !r.engine.HasVersion(5):
 		p.raise(r, change, isLate)
 	case change.isActive:
 		p.reportRaise(r, change, isLate, isSummarized, false)
@@ -159,9 +159,10 @@ func (p *point) setCause(r *recorder, cause Cause, effectiveMs int64) {
 	}
 	kind, isSummarized := EventDetermined, p.isHeldUndetermined()
 	if cause != CauseNone {
-		kind, isSummarized = EventUndetermined, r.engine.isUpgraded && p.continueEpisode(r, aspectCause, effectiveMs)
+		kind = EventUndetermined
+		isSummarized = r.engine.HasVersion(5) && p.continueEpisode(r, aspectCause, effectiveMs)
 	}
-	if p.status.Cause = cause; !r.engine.isUpgraded {
+	if p.status.Cause = cause; !r.engine.HasVersion(5) {
 		p.reportTransitionV2(r, kind, transition{timeMs: effectiveMs}, false)
 		return
 	}
@@ -204,7 +205,7 @@ func (e *Engine) TakeEvents(nowMs int64) []Event {
 		e.sequence++
 		event.Sequence, event.TimeMs = e.sequence, nowMs
 		status := &event.source.status
-		if event.Kind == EventRaised || event.isNotice && e.isUpgraded {
+		if event.Kind == EventRaised || event.isNotice && e.HasVersion(5) {
 			raiseSequences[event.source], status.Raise.Sequence = e.sequence, e.sequence
 		}
 		if event.isNotice {

@@ -28,7 +28,7 @@ func (d *Device) retirePoint(p *point, info *DeviceInfo, nowMs, editMs int64) bo
 	present := d.engine.rules.byName[p.rule.Name]
 	// An earlier release states no positions, and its log must remove the point as that release did.
 	if info.Schema == nil || info.Start.Lineage == 0 || present == nil ||
-		present.Set.Pattern != p.rule.Set.Pattern && !d.engine.hasVersion4 {
+		present.Set.Pattern != p.rule.Set.Pattern && !d.engine.HasVersion(5) {
 		return false
 	}
 	if !present.selectsStream(d.deviceName, p.channel.Name) {
@@ -56,7 +56,7 @@ func (d *Device) retirePoint(p *point, info *DeviceInfo, nowMs, editMs int64) bo
 // present.
 func (d *Device) hasFormerUnit(p *point, present *rule) bool {
 	unit := p.channel.Unit
-	return d.engine.hasVersion4 && !present.appliesTo(unit) &&
+	return d.engine.HasVersion(5) && !present.appliesTo(unit) &&
 		(p.rule.appliesTo(unit) || p.hasFormerRule(unit) || p.status.IsUnacknowledged || p.status.IsActive)
 }
 
@@ -86,7 +86,7 @@ func (e *Engine) AddRetiredPoints(host Host, info DeviceInfo, lane *FormerLane, 
 			}
 			r.firstUnit = cmp.Or(r.firstUnit, channel.Unit)
 			if r.appliesTo(channel.Unit) && findRetiredPoint(retired, r, channel.Name) < 0 &&
-				(!isListed || e.isUpgraded && !r.canCompare(channel, &info.Schema.Channels[presentIndex])) {
+				(!isListed || e.HasVersion(5) && !r.canCompare(channel, &info.Schema.Channels[presentIndex])) {
 				added = append(added, &point{
 					rule: r, channel: channel, channelIndex: retiredIndex, end: lane.Settled, sampleCause: CauseStale,
 				})

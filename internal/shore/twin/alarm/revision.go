@@ -33,10 +33,10 @@ func (f *formerRule) hasEnd() bool { return f.end != position.Position{} }
 // endRevision starts the point's next revision after cluster time editMs. former was the rule until then.
 func (e *evaluation) endRevision(former *rule, editMs int64) {
 	e.revision, e.editedRun = e.revision+1, nil
-	if !e.recorder.engine.isUpgraded {
+	if !e.recorder.engine.HasVersion(5) {
 		return
 	}
-	if e.recorder.engine.hasVersion4 && editMs > 0 {
+	if editMs > 0 {
 		// The live value precedes the edit, even if its clock is ahead.
 		editMs = max(editMs, e.asOfMs)
 	}
@@ -50,9 +50,9 @@ func (e *evaluation) endRevision(former *rule, editMs int64) {
 // startRevisions keeps the rule of a new point from the readings up to cluster time editMs, which can be 0.
 func (e *evaluation) startRevisions(editMs int64) {
 	switch engine := e.recorder.engine; {
-	case e.rule.createdMs < editMs || engine.hasVersion4 && editMs > 0 && e.asOfMs > 0:
+	case e.rule.createdMs < editMs || engine.HasVersion(5) && editMs > 0 && e.asOfMs > 0:
 		e.endRevision(nil, editMs)
-	case engine.hasVersion5 && editMs > 0:
+	case engine.HasVersion(5) && editMs > 0:
 		// The stream was never live. If its first sample is older than a frame can be in transit, its clock is behind.
 		e.endRevision(nil, editMs)
 		e.formerRules[0].fromMs = editMs - e.staleAfterMs - maxLiveDelayMs
@@ -64,7 +64,7 @@ func (e *evaluation) setRule(r *rule, editMs int64) (isEdited bool) {
 	old := e.findRule(e.revision)
 	e.rule, e.isExcluded = r, false
 	isEdited = old == nil || old.Condition != r.Condition || old.Deadband != r.Deadband || old.OnDelay != r.OnDelay ||
-		old.OffDelay != r.OffDelay || old != r && !e.recorder.engine.isUpgraded
+		old.OffDelay != r.OffDelay || old != r && !e.recorder.engine.HasVersion(5)
 	if isEdited {
 		e.endRevision(old, editMs)
 	}
@@ -122,27 +122,20 @@ func (e *evaluation) applyPresentRule(sample *Sample) {
 	}
 	z := e.classify(sample).zone
 	isChange := (z == zoneAlarm) != e.status.IsActive || z == zoneAlarm && e.wasExcluded
-	if z < zoneClear || !isChange || !e.recorder.engine.isUpgraded {
+	if z < zoneClear || !isChange || !e.recorder.engine.HasVersion(5) {
 		return
 	}
 	e.updateLastSpan()
 	var live summary
 	key := e.last.sortKey
-	key.revision, e.isLate, e.isRepeated, e.isEdit = e.revision, false, false, e.recorder.engine.hasVersion5
+	key.revision, e.isLate, e.isRepeated, e.isEdit = e.revision, false, false, true
 	e.addSample(&live, &key, sample, z)
 	if e.isEdit = false; live.tail.isDecided {
 		// Readings in transit reverse the state only by a transition of their own; see timeline.postponeEdits.
 		return
 	}
-	if e.recorder.engine.hasVersion4 {
-		// The delay runs from sample on, unless another reading from before the edit follows it.
-		e.editedRun = &live.tail
-		return
-	}
-	e.last.revision, e.tail = e.revision, live.tail
-	for index := range e.formerRules {
-		e.formerRules[index].untilMs = min(e.formerRules[index].untilMs, sample.TimeMs)
-	}
+	// The delay runs from sample on, unless another reading from before the edit follows it.
+	e.editedRun = &live.tail
 }
 
 // findEditsBefore returns the index of the first of the consecutive decisions before endIndex that edits after revision
@@ -185,12 +178,12 @@ func (p *point) hasOpenEdit() bool {
 }
 
 // locateEdits gives an end to the former revisions that frame, a live one, follows.
-func (p *point) locateEdits(frame *Frame, hasVersion5 bool) {
+func (p *point) locateEdits(frame *Frame) {
 	writtenMs := frame.TimeMs - p.staleAfterMs - maxLiveDelayMs
 	for row, timeMs := range frame.Rows.Times {
 		// A source can deliver the channel later than the others of its lane.
 		isOwn := frame.getSample(row, p.column).Quality != schema.Absent
-		if (isOwn || !hasVersion5) && !clock.IsFuture(timeMs, frame.TimeMs) {
+		if isOwn && !clock.IsFuture(timeMs, frame.TimeMs) {
 			writtenMs = max(writtenMs, timeMs)
 		}
 	}
@@ -230,11 +223,11 @@ func (p *point) endFormerRules(end position.Position, writtenMs int64) {
 func (d *Device) releaseFormerRules(p *point) {
 	for len(p.formerRules) > 0 && p.formerRules[0].hasEnd() {
 		end := p.formerRules[0].end
-		if (p.timeline != nil || p.end.IsBefore(end) && d.engine.hasVersion5) && d.settled.IsBefore(end) {
+		if (p.timeline != nil || p.end.IsBefore(end)) && d.settled.IsBefore(end) {
 			return
 		}
 		// A revision without a rule has no guards. The request also removes an excluded point.
-		d.needsDirective = d.needsDirective || p.formerRules[0].rule != nil || p.isExcluded || !d.engine.hasVersion4
+		d.needsDirective = d.needsDirective || p.formerRules[0].rule != nil || p.isExcluded
 		p.formerRules = slices.Delete(p.formerRules, 0, 1)
 	}
 }

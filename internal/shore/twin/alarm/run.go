@@ -3,8 +3,6 @@ package alarm
 import (
 	"cmp"
 	"math"
-
-	"twinsync.example/twinsync/internal/schema"
 )
 
 // defaultHoldMs is how long a reading holds across a restart if its channel declares no interval, as in history.
@@ -72,11 +70,11 @@ func (s *summary) interrupt() { s.startRun(interruption) }
 // addSample appends a sample whose key follows that of s.last. z is its zone under the present rule.
 func (e *evaluation) addSample(s *summary, key *sortKey, sample *Sample, z zone) {
 	revision := max(key.revision, e.findRevision(max(sample.TimeMs, key.acceptedMs)))
-	if e.inheritsRevision(key, &s.last) || !e.recorder.engine.hasVersion4 {
+	if e.inheritsRevision(key, &s.last) || !e.recorder.engine.HasVersion(5) {
 		revision = max(revision, s.last.revision)
 	}
 	r, engine := e.findRule(revision), e.recorder.engine
-	isExcluded := r == nil && engine.hasVersion4 && !e.canBeDiscarded(revision)
+	isExcluded := r == nil && engine.HasVersion(5) && !e.canBeDiscarded(revision)
 	switch {
 	case isExcluded:
 		z = zoneNeutral
@@ -88,7 +86,7 @@ func (e *evaluation) addSample(s *summary, key *sortKey, sample *Sample, z zone)
 			e.undeterminedMs = cmp.Or(e.undeterminedMs, sample.TimeMs)
 		}
 	}
-	if z == zoneBad && sample.Quality == schema.Good && r != nil && engine.hasVersion4 {
+	if z == zoneBad && sample.Quality.IsGood() && r != nil && engine.HasVersion(5) {
 		e.undeterminedMs, e.hasOtherUnit = cmp.Or(e.undeterminedMs, sample.TimeMs), true
 	}
 	if z == zoneBad && e.restartsAtBadSamples {
@@ -96,10 +94,10 @@ func (e *evaluation) addSample(s *summary, key *sortKey, sample *Sample, z zone)
 	}
 	next := reading{sortKey: *key, timeMs: sample.TimeMs, isBad: z == zoneBad}
 	next.revision, next.intervalMs = revision, e.written.Interval.Milliseconds()
-	next.staleAfterMs = getStaleAfterMs(e.written, e.recorder.engine.lagLimits)
+	next.staleAfterMs = e.recorder.engine.lagLimits.GetDeadlineMs(e.written, 0)
 	value, bound := sample.Value.ToFloat(e.written.Kind), sample.getFloatBound(e.written.Kind)
 	low, high := max(value-bound, -math.MaxFloat64), min(value+bound, math.MaxFloat64)
-	if !engine.hasVersion5 {
+	if !engine.HasVersion(5) {
 		// Another replica can have this reading from a snapshot without the limits.
 		low, high = math.Inf(1), math.Inf(-1)
 	}
@@ -107,7 +105,7 @@ func (e *evaluation) addSample(s *summary, key *sortKey, sample *Sample, z zone)
 		zone: z, heldMs: 1, startMs: sample.TimeMs, endMs: sample.TimeMs,
 		value: value, bound: bound, low: low, high: high,
 	})
-	if isExcluded && revision > s.last.revision && engine.hasVersion5 {
+	if isExcluded && revision > s.last.revision {
 		e.addExclusion(&next.sortKey)
 	}
 	s.last = next
@@ -150,7 +148,7 @@ func (e *evaluation) appendRun(s *summary, first *reading, next *run) {
 		}
 		tail.endMs, tail.value, tail.bound = next.endMs, next.value, next.bound
 		tail.isInterruption = next.isInterruption
-		if next.zone == zoneAlarm && next.heldMs > 1 && !tail.isDecided && e.recorder.engine.hasVersion5 {
+		if next.zone == zoneAlarm && next.heldMs > 1 && !tail.isDecided && e.recorder.engine.HasVersion(5) {
 			// The delay can end at any reading of next.
 			tail.encloseReadings(next)
 			e.checkDelay(tail, &first.sortKey)
@@ -224,7 +222,7 @@ func (e *evaluation) completeDelay(r *run, first *reading, next *run) {
 	if inForce := e.findRule(first.revision); inForce != nil && r.endMs+1 == first.timeMs {
 		extensionMs := inForce.OnDelay.Milliseconds() + 1
 		r.heldMs, r.endMs = r.heldMs+extensionMs, r.endMs+extensionMs
-		if r.low, r.high = min(r.low, next.low), max(r.high, next.high); e.recorder.engine.hasVersion5 {
+		if r.low, r.high = min(r.low, next.low), max(r.high, next.high); e.recorder.engine.HasVersion(5) {
 			r.encloseReadings(next)
 		}
 		e.checkDelay(r, &first.sortKey)

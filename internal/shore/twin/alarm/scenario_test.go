@@ -142,7 +142,9 @@ func (s *scenario) runCommand(data *datadriven.TestData) error {
 		command := Command{
 			Action: scenarioActions[data.Cmd], Author: Author{Token: "anna"}, Streams: names,
 			Duration: getDuration("for"), ThroughSequence: uint64(numbers["through"]),
-			LagLimits: schema.DefaultLagLimits(), isVersion2: s.isVersion2,
+		}
+		if s.isVersion2 {
+			command.released = releasedCommand{version: 2, lagLimits: schema.DefaultLagLimits()}
 		}
 		if command.Action == SetRules {
 			command.Rules = []alarmrule.Rule{{

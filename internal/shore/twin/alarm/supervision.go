@@ -56,7 +56,7 @@ func (e *Engine) Advance(nowMs int64) {
 	isLinkStable := nowMs-e.lastLinkDownMs >= recoveryMs
 	for _, d := range e.devices {
 		// The link alarm explains nothing of a device that was still heard long after its raise.
-		isIndependent := isLinkStable || e.isUpgraded && isLinkDown &&
+		isIndependent := isLinkStable || e.HasVersion(5) && isLinkDown &&
 			d.heardMs-e.link.getNewestRaise().TimeMs >= recoveryMs &&
 			(d.heardMs-d.lastSilentMs >= recoveryMs || d.silence.status.IsActive)
 		d.checkSilence(nowMs, isIndependent)
@@ -71,7 +71,7 @@ func (d *Device) getSilenceMs(nowMs int64) int64 { return nowMs - d.heardMs - d.
 func (d *Device) checkSilence(nowMs int64, isLinkStable bool) {
 	silenceMs := d.getSilenceMs(nowMs)
 	isExplained := silenceMs >= linkDelayMs
-	if d.engine.isUpgraded {
+	if d.engine.HasVersion(5) {
 		isExplained = isExplained && !isLinkStable || d.silence.status.IsActive
 	}
 	if isExplained {

@@ -102,10 +102,10 @@ func (e *evaluation) addSavedSample(index int, frame *Frame, sample *Sample, row
 	isPrior := sample.TimeMs <= e.priorMs && frame.Positions.Start.IsBefore(t.spans[0].End)
 	if isPrior && !frame.PendingRows.IsEmpty() && frame.PendingRows.Start.IsBefore(t.spans[0].End) {
 		first, end := frame.findRowIndexes(frame.PendingRows)
-		isPrior = row < first || row >= end || !e.recorder.engine.hasVersion5
+		isPrior = row < first || row >= end
 	}
 	// Saved rows can also follow pending ones.
-	if isPrior && e.recorder.engine.hasVersion5 && !t.spans[0].End.IsBefore(key.end) {
+	if isPrior && !t.spans[0].End.IsBefore(key.end) {
 		return
 	}
 	if isNew && (previous.exists() || frame.IsLive || e.followsCreation(sample.TimeMs) && !isPrior) {
@@ -115,11 +115,11 @@ func (e *evaluation) addSavedSample(index int, frame *Frame, sample *Sample, row
 			e.followLiveReadings(&key, frame.findAcceptedMs(row, column))
 			e.repeatUnorderedClear(&t.spans[index].last.sortKey, &key)
 		}
-		if e.inheritsRevision(&key, previous) && e.recorder.engine.hasVersion4 {
+		if e.inheritsRevision(&key, previous) && e.recorder.engine.HasVersion(5) {
 			key.revision = previous.revision
 		}
 		e.addSample(&t.spans[index].summary, &key, sample, e.classify(sample).zone)
-	} else if isNew && index > 0 && e.recorder.engine.hasVersion5 && e.classify(sample).zone == zoneClear {
+	} else if isNew && index > 0 && e.recorder.engine.HasVersion(5) && e.classify(sample).zone == zoneClear {
 		// If its clock is behind, the sample can follow an excursion that is still pending.
 		e.addExclusion(&key)
 	}

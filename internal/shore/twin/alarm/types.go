@@ -62,8 +62,7 @@ type LiveValue struct {
 	Sample
 	// OriginMs is the lower bound of its cluster time.
 	OriginMs int64
-	// HasPendingRows means that rows of the lane before End wait for backfill.
-	IsShed, HasPendingRows bool
+	IsShed   bool
 	// End follows the newest row that the lane has covered. TimestampScope is that row's, if HasTimestampScope.
 	TimestampScope    uint32
 	HasTimestampScope bool

@@ -14,17 +14,9 @@ import (
 type View struct {
 	// Sequence is that of the journal's newest event.
 	Sequence uint64
-	// PlanGeneration is the Generation of the plan that is in force.
-	PlanGeneration uint64
-	// LagLimits are those from which the alarms derive staleness.
-	LagLimits schema.LagLimits
-	// These are false until the Engine has executed a Command of at least version 3, 4 and 5.
-	IsUpgraded, HasVersion4, HasVersion5 bool
 	// Devices is ordered by name. The first has no name, and holds the link alarm.
 	Devices []*DeviceView
 	rules   map[string]*rule
-	// awaitsPlannedDevices is that of the Engine.
-	awaitsPlannedDevices bool
 }
 
 // DeviceView is the part of a View for one device.
@@ -59,10 +51,7 @@ func describeAlarm(device string, r *rule, channel *schema.Channel, status Statu
 // Publish returns the View at the end of the log entry with cluster time nowMs, after TakeEvents. It returns the
 // previous one if nothing has changed.
 func (e *Engine) Publish(nowMs int64) *View {
-	isChanged := e.publish(e.link, nil, nowMs) || len(e.view.Devices) != 1+len(e.devices) ||
-		e.view.PlanGeneration != e.planGeneration || e.view.IsUpgraded != e.isUpgraded ||
-		e.view.LagLimits != e.lagLimits || e.view.HasVersion4 != e.hasVersion4 || e.view.HasVersion5 != e.hasVersion5 ||
-		e.view.awaitsPlannedDevices != e.awaitsPlannedDevices
+	isChanged := e.publish(e.link, nil, nowMs) || len(e.view.Devices) != 1+len(e.devices)
 	for _, d := range e.devices {
 		// A stream turns fresh with its frame. Advance finds those that turn stale.
 		if !d.isChanged && d.heardMs == nowMs && d.view.staleCount > 0 {
@@ -79,11 +68,7 @@ func (e *Engine) Publish(nowMs int64) *View {
 	for _, d := range e.devices {
 		devices = append(devices, d.view)
 	}
-	e.view = &View{
-		Sequence: e.sequence, PlanGeneration: e.planGeneration, IsUpgraded: e.isUpgraded, Devices: devices,
-		HasVersion4: e.hasVersion4, HasVersion5: e.hasVersion5, LagLimits: e.lagLimits, rules: e.rules.byName,
-		awaitsPlannedDevices: e.awaitsPlannedDevices,
-	}
+	e.view = &View{Sequence: e.sequence, Devices: devices, rules: e.rules.byName}
 	return e.view
 }
 

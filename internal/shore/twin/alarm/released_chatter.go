@@ -1,7 +1,7 @@
 package alarm
 
-// Clients have read the events of an earlier release's log entries, and acknowledged by their sequences. So until
-// Engine.isUpgraded, chatter is limited as in version 2: in fixed periods, with one limiter for live and late raises.
+// Clients have read the events of an earlier release's log entries, and acknowledged by their sequences. So before
+// version 5, chatter is limited as in version 2: in fixed periods, with one limiter for live and late raises.
 
 // The indexes at which a limiter of version 2 keeps its fields in onsetsMs: the times of the last live and the last
 // late onset, and the number of onsets in the period.
@@ -43,7 +43,7 @@ func (p *point) reportTransitionV2(r *recorder, kind EventKind, change transitio
 	} else {
 		r.record(p, kind, change.timeMs, Author{})
 	}
-	if !isOnset || !r.engine.limitsChatter {
+	if !isOnset || !r.engine.released.limitsChatter {
 		return
 	}
 	if p.chatter == nil {
@@ -86,9 +86,8 @@ func (p *point) checkChatterV2(r *recorder, nowMs int64) {
 	}
 }
 
-// upgradeState precedes the first Command of version 3. An episode continues from its last onset.
+// upgradeState precedes the first Command of at least version 5. An episode continues from its last onset.
 func (e *Engine) upgradeState(host Host) {
-	e.isUpgraded = true
 	for _, p := range e.iteratePoints(SelectAll()) {
 		for aspect := 0; p.chatter != nil && aspect < aspectCount; aspect++ {
 			l := &p.chatter.limiters[aspect]
@@ -99,5 +98,15 @@ func (e *Engine) upgradeState(host Host) {
 	for _, d := range e.devices {
 		// The device can lack guards for which there was no room.
 		host.SetAlarms(d.deviceName, d)
+	}
+}
+
+// readLimitersV2 reads the two limiters that live and late onsets shared.
+func (c *coder) readLimitersV2(state *chatter) {
+	for _, aspect := range []int{aspectActivity, aspectCause} {
+		l := &state.limiters[aspect]
+		c.codeVarints(&l.levelMs, &l.onsetsMs[liveIndexV2], &l.onsetsMs[lateIndexV2])
+		l.onsetsMs[countIndexV2] = int64(c.reader.ReadUvarint())
+		c.codeBools(&l.isExceeded)
 	}
 }

@@ -100,6 +100,16 @@ func (c *coder) readReplayV1() *timeline {
 	return t
 }
 
+func (c *coder) readDeviceV1(d *Device) {
+	// This is the installation ID.
+	c.reader.ReadUvarint()
+	c.codeVarints(&d.heardMs, &d.lastSilentMs)
+	c.codeOperatorState(d.silence)
+	for _, p := range d.points {
+		c.readPointV1(p)
+	}
+}
+
 func (c *coder) readPointV1(p *point) {
 	live := c.readDetectorV1()
 	c.codeVarints(&p.asOfMs, &p.staleAtMs)

@@ -1,0 +1,137 @@
+package shore
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/shore/cluster"
+	"twinsync.example/twinsync/internal/shore/cluster/core"
+	"twinsync.example/twinsync/internal/shore/twin"
+)
+
+// configRetryInterval is the time until a SiteConfig that was lost is proposed again.
+const configRetryInterval = 500 * time.Millisecond
+
+// plannedConfig is a site's configuration as the node's own file has it.
+type plannedConfig struct {
+	revision uint64
+	// command is nil if the configuration is too large for the log.
+	command []byte
+}
+
+// EncodeSiteConfig returns the log command that commits the part of settings for site. It fails if that exceeds
+// core.MaxCommandBytes.
+func EncodeSiteConfig(settings *config.Twin, site string) ([]byte, error) {
+	nodes := settings.Planned[site]
+	siteConfig := twin.SiteConfig{
+		Revision: settings.Topology.Generation, Gateways: nodes.Gateways, RemovedDevices: settings.RemovedDevices[site],
+		Rules: settings.AlarmRules[site], LagLimits: settings.LagLimits.Resolve(),
+		RetentionMs: settings.Retention.Milliseconds(),
+	}
+	for _, name := range nodes.Devices {
+		siteConfig.Devices = append(siteConfig.Devices,
+			twin.PlannedDevice{Name: name, IsCommissioned: !slices.Contains(nodes.Uncommissioned, name)})
+	}
+	command := WrapConfigCommand(&siteConfig)
+	if len(command) > core.MaxCommandBytes {
+		return nil, fmt.Errorf("the %d devices and %d planned alarm rules take %d bytes, and the limit is %d; "+
+			"combine rules with wildcards, or define some with `alarm rule set`",
+			len(siteConfig.Devices), len(siteConfig.Rules), len(command), core.MaxCommandBytes)
+	}
+	return command, nil
+}
+
+// WrapConfigCommand returns the log command that commits siteConfig.
+func WrapConfigCommand(siteConfig *twin.SiteConfig) []byte {
+	return siteConfig.Append([]byte{kindConfig})
+}
+
+func (n *Node) setPlannedConfigs(settings *config.Twin) {
+	bySite := map[string]*plannedConfig{}
+	for _, site := range settings.Topology.Sites {
+		command, err := EncodeSiteConfig(settings, site.Name)
+		if err != nil {
+			n.logger.Error("the site's configuration is too large to apply", "site", site.Name, "error", err)
+		}
+		bySite[site.Name] = &plannedConfig{revision: settings.Topology.Generation, command: command}
+	}
+	n.plannedConfigs.Store(&bySite)
+}
+
+// configStatus is what a replica knows of its site's configuration.
+type configStatus struct {
+	inForce *twin.SiteConfig
+	// planned is nil if a peer has brought a topology with the site, which the node's own file lacks.
+	planned *plannedConfig
+	// isNewSite means that the site has neither been restored nor had an alarm event.
+	isNewSite bool
+	// adoptedGeneration is the highest that the node has seen.
+	adoptedGeneration uint64
+}
+
+func (n *Node) getConfigStatus(group *cluster.Group) configStatus {
+	site := getMachine(group).Twin
+	return configStatus{
+		inForce: site.GetConfig(), planned: (*n.plannedConfigs.Load())[group.Site()],
+		isNewSite: site.GetAlarms().Sequence == 0, adoptedGeneration: n.Cluster.GetTopology().Generation,
+	}
+}
+
+// needsProposal reports whether the planned configuration is newer than the one in force. After a rollback the site
+// accepts any revision, so only adoptedGeneration keeps an outdated one from undoing a later one.
+func (s configStatus) needsProposal() bool {
+	return s.planned != nil && s.planned.command != nil && s.inForce.IsReplacedBy(s.planned.revision) &&
+		(s.inForce.IsCommitted() || s.isNewSite || s.planned.revision >= s.adoptedGeneration)
+}
+
+// blocksLinkData reports whether a site without a committed configuration can expect one, from this twin or, if it is
+// new, from another.
+func (s configStatus) blocksLinkData() bool {
+	return s.needsProposal() || s.planned == nil && s.isNewSite
+}
+
+// reportDifference logs an error if the configuration in force, which the planned one cannot replace, differs from it.
+func (s configStatus) reportDifference(site string, logger *slog.Logger) {
+	inForce := *s.inForce
+	if inForce.Revision = s.planned.revision; !bytes.Equal(WrapConfigCommand(&inForce), s.planned.command) {
+		logger.Error("the configured devices, alarm rules or limits are not applied, because their generation is not "+
+			"above the one in force; install the newest files, or run `twinsync apply`",
+			"site", site, "generation", s.planned.revision, "generation_in_force", s.inForce.Revision)
+	}
+}
+
+// awaitsConfig reports whether the site takes no link data yet. Rules do not evaluate what was saved before them, and
+// readers would take the first devices for all.
+func (n *Node) awaitsConfig(group *cluster.Group) bool {
+	return !getMachine(group).Twin.GetConfig().IsCommitted() && n.getConfigStatus(group).blocksLinkData()
+}
+
+// proposeConfig brings the planned configuration into the log of a replica's site, until ctx ends.
+func (n *Node) proposeConfig(ctx context.Context, group *cluster.Group) {
+	var compared *plannedConfig
+	for interval := directoryInterval; clock.Sleep(ctx, interval); {
+		interval = directoryInterval
+		switch status := n.getConfigStatus(group); {
+		case status.needsProposal():
+			if group.Status().Ready && n.isSitePlanned(group.Site()) {
+				group.Propose(status.planned.command)
+				interval = configRetryInterval
+			}
+		case status.planned != compared && status.planned != nil && status.planned.command != nil &&
+			!status.inForce.IsReplacedBy(status.planned.revision):
+			compared = status.planned
+			status.reportDifference(group.Site(), n.logger)
+		}
+	}
+}
+
+func (n *Node) isSitePlanned(site string) bool {
+	_, found := new(n.Cluster.GetTopology()).FindSite(site)
+	return found
+}
