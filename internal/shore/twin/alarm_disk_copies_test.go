@@ -1,7 +1,6 @@
 package twin
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -11,12 +10,18 @@ import (
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
+// restartOnOlderCopy starts the device 2 s later, on a copy of its disk that ends with the rows that shore has.
+func (o *orderFixture) restartOnOlderCopy() {
+	o.device = o.crashDevice(o.device, newTestChannels())
+	o.live = o.device.startSegment(schema.High, false)
+	first := o.device.getRun().FirstIndex
+	o.live.nextRows = schema.FrameRows{IsStated: true, Start: first, End: first + 1}
+	o.nowMs += 2000
+}
+
 // startOtherCopy replaces the present start by one with the same boot count.
 func (o *orderFixture) startOtherCopy() {
-	o.device = o.device.restart(o.t, newTestChannels())
-	o.device.register.BootCount--
-	o.device.register.BootNonce++
-	o.device.register.EarlierBoots = []protocol.Boot{{Count: 1, Nonce: 1}}
+	o.device = o.device.restartOnOtherCopy(o.t)
 	for o.register(o.device).Status != protocol.Accepted {
 		o.nowMs += 1000
 	}
@@ -36,9 +41,7 @@ func (o *orderFixture) listPossibleRepeats() (timesMs []int64) {
 func TestFurtherRowsOfANewerDiskCopyRaiseTheirAlarms(t *testing.T) {
 	o := newOrderFixture(t, 0)
 	first := o.device
-	o.nowMs += 2000
-	o.restart(slices.Clone)
-	o.live.nextRows = schema.FrameRows{IsStated: true, Start: 11, End: 12}
+	o.restartOnOlderCopy()
 	o.runNumber(10, time.Second, o.live)
 	o.runNumber(25, time.Second, o.live)
 	o.sendCheckpoint()
@@ -54,9 +57,7 @@ func TestFurtherRowsOfANewerDiskCopyRaiseTheirAlarms(t *testing.T) {
 func TestExcursionAtTheEndOfANewerDiskCopyIsRaisedDuringALaterOne(t *testing.T) {
 	o := newOrderFixture(t, 0)
 	first := o.device
-	o.nowMs += 2000
-	o.restart(slices.Clone)
-	o.live.nextRows = schema.FrameRows{IsStated: true, Start: 11, End: 12}
+	o.restartOnOlderCopy()
 	o.runNumber(10, time.Second, o.live)
 	o.runNumber(25, time.Second, o.live)
 	o.sendCheckpoint()
@@ -72,9 +73,7 @@ func TestFurtherRowsOfANewerDiskCopySplitAnExcursion(t *testing.T) {
 	o := newOrderFixture(t, 0)
 	first := o.device
 	o.runNumber(25, time.Second, o.live)
-	o.nowMs += 2000
-	o.restart(slices.Clone)
-	o.live.nextRows = schema.FrameRows{IsStated: true, Start: 21, End: 22}
+	o.restartOnOlderCopy()
 	o.runNumber(25, time.Second, o.live)
 	o.sendCheckpoint()
 	o.startOtherCopy()

@@ -174,7 +174,12 @@ func TestChangeOfUnitRemovesTheAlarm(t *testing.T) {
 	f.runNumber(25, time.Second, segment)
 	channels := newTestChannels()
 	channels[0].Unit = "rad/s"
-	f.register(newTestDevice(t, "a", newTestChannels()).restart(t, channels))
+	device := newTestDevice(t, "a", newTestChannels())
+	device.beginRun()
+	device = device.restart(t, channels)
+	f.register(device)
+	f.saveCheckpoint(device)
+	f.executeAlarmCommand(alarm.Command{Action: alarm.Acknowledge, Streams: []string{"site/a/speed"}})
 	status := f.getAlarm("a", "overspeed").Status
 	expect.Equal(t, "active and unacknowledged", []bool{status.IsActive, status.IsUnacknowledged}, []bool{false, false})
 }

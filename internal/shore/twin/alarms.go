@@ -3,7 +3,6 @@ package twin
 import (
 	"bytes"
 	"errors"
-	"slices"
 
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/protocol"
@@ -38,10 +37,10 @@ type alarmStreams struct{ device *deviceState }
 
 func (s alarmStreams) GetLiveValue(channelIndex int) alarm.LiveValue {
 	source, column := s.device.locateStream(channelIndex)
-	value := &source.values[column]
+	value, rows := &source.values[column], s.device.getLaneRows(s.device.info.Schema.Channels[channelIndex].Priority)
 	live := alarm.LiveValue{
 		Sample:   alarm.Sample{TimeMs: value.AsOfMs, Value: value.Value, Bound: value.Bound, Quality: value.Quality},
-		OriginMs: value.OriginMs, IsShed: source.Shed, End: source.ledger.GetEnd(),
+		OriginMs: value.OriginMs, IsShed: source.Shed, End: rows.GetEnd(),
 	}
 	for _, candidate := range s.device.segments {
 		if source == &s.device.lanes[candidate.span.Priority] && s.device.isLive(candidate) {
@@ -100,46 +99,52 @@ func (i *ingester) bindFormerLane(device *deviceState, message *protocol.Message
 	lacksGuards = i.alarms.AddRetiredPoints(&host, device.describeForAlarms(), &alarm.FormerLane{
 		Channels: channels.Lanes[header.Priority].Channels,
 		Boot:     device.locateBoot(sender, &header),
-		Settled:  device.lanes[header.Priority].ledger.GetClosedEnd(),
+		Settled:  device.getSettled(),
 	}, i.timeMs)
 	i.sendAllControls(host.changed)
 	return lacksGuards
 }
 
-// findPendingRows returns alarm.Frame.PendingRows for the next frame of source, which the ledger does not have yet.
-func (d *deviceState) findPendingRows(source *segment, parameters *schema.Parameters) position.Range {
+// awaitedRows holds alarm.Frame.PendingRows and UnexpectedRows.
+type awaitedRows struct{ pending, unexpected position.Range }
+
+// findAwaitedRows describes the next frame of source, which the ledger does not have yet.
+func (d *deviceState) findAwaitedRows(source *segment, parameters *schema.Parameters) awaitedRows {
 	if d.alarms == nil || !source.span.IsBackfill {
-		return position.Range{}
+		return awaitedRows{}
 	}
-	pending := d.lanes[source.span.Priority].ledger.GetPending().Intersect(position.Range{
-		Start: source.boot.WithIndex(parameters.Rows.Start), End: source.boot.WithIndex(parameters.Rows.End),
-	})
-	if len(pending) == 0 {
-		return position.Range{}
+	lane, rows := d.getLaneRows(source.span.Priority), source.locateRows(parameters)
+	return awaitedRows{lane.FindPending(rows), lane.FindUnexpected(rows)}
+}
+
+// hasOtherCopy reports whether another copy of the owner's disk has registered.
+func (d *deviceState) hasOtherCopy() bool {
+	if d.legacy != nil {
+		return d.owner.lineage > 1 && d.legacy.lineages.GetLastSharedCount(d.owner.lineage) > 0
 	}
-	return position.Range{Start: pending[0].Start, End: pending[len(pending)-1].End}
+	return d.owner.lineage > 1 && d.ledger.HasOtherCopy()
 }
 
 // evaluateAlarms passes w.rows, the frame that payload has decoded to, to the device's alarms. It precedes
 // applyLiveRows, which removes late samples.
 func (w *worker) evaluateAlarms(
-	device *deviceState, source *segment, payload []byte, parameters *schema.Parameters, pendingRows position.Range,
+	device *deviceState, source *segment, payload []byte, parameters *schema.Parameters, awaited awaitedRows,
 ) {
 	span := &source.span
 	frame := alarm.Frame{
 		Schema: span.Schema, Priority: span.Priority, Rows: &w.rows, Parameters: parameters,
-		TimestampScope: span.TimestampScope, Positions: w.positions, Ledger: &device.lanes[span.Priority].ledger,
-		IsLive: device.isLive(source), TimeMs: w.ingester.timeMs, PendingRows: pendingRows,
+		TimestampScope: span.TimestampScope, Positions: w.positions, Ledger: device.getLaneRows(span.Priority),
+		IsLive: device.isLive(source), TimeMs: w.ingester.timeMs, PendingRows: awaited.pending,
 	}
-	if lineage := device.owner.lineage; lineage > 1 && device.lineages.GetLastSharedCount(lineage) > 0 {
-		frame.SenderStart = device.getOwnerStart()
+	if device.hasOtherCopy() {
+		frame.SenderStart = device.owner.getStart()
 	}
 	if span.IsBackfill {
 		// decodeFrame has split the same payload without an error.
 		frame.Tags, _, _ = span.SplitPayload(payload)
 		if 0 < source.boot.Lineage && source.boot.Lineage < frame.SenderStart.Lineage &&
 			device.isOwner(source.incarnation) {
-			frame.UnexpectedRows = w.unexpectedRows
+			frame.UnexpectedRows = awaited.unexpected
 		}
 	}
 	device.alarms.AddFrame(&frame)
@@ -163,7 +168,12 @@ func (i *ingester) settleAlarms(device *deviceState, end position.Position) {
 		return
 	}
 	device.alarms.AddCheckpoint(end, func(rows position.Range) bool {
-		return slices.ContainsFunc(device.lanes[:], func(l lane) bool { return l.ledger.HasLost(rows) })
+		for priority := range schema.Priority(schema.PriorityCount) {
+			if device.getLaneRows(priority).HasLost(rows) {
+				return true
+			}
+		}
+		return false
 	})
 	i.alarms.CollectEvents(device.alarms)
 	if device.alarms.HasExpiredPoints() {

@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin/history"
-	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
 // replaceSpool registers a start of device with an empty spool.
@@ -16,6 +16,10 @@ func (f *fixture) replaceSpool(device *testDevice) *testDevice {
 	next := device.restart(f.t, newTestChannels())
 	next.register.InstallationID++
 	next.register.BootCount, next.register.CleanFromCount, next.register.EarlierBoots = 1, 1, nil
+	if next.hasRuns() {
+		next.register.Runs = nil
+		next.beginRun()
+	}
 	for f.register(next).Status != protocol.Accepted {
 		f.nowMs += 1000
 	}
@@ -23,16 +27,16 @@ func (f *fixture) replaceSpool(device *testDevice) *testDevice {
 }
 
 func TestRowsOfAReplacedSpoolBeforeItsFirstSampleAreLost(t *testing.T) {
-	for _, hasCheckpoint := range []bool{false, true} {
+	for _, hasStatement := range []bool{false, true} {
 		f := newFixture(t, Options{})
 		device := f.addCountingDevice("a")
-		expected := []history.Gap{{FromMs: startMs, ToMs: startMs + 9000, IsUncertain: true}}
-		if hasCheckpoint {
-			f.save(device.encodeControl(&protocol.Checkpoint{BootCount: 1, TimeMs: startMs + 3000}))
-			expected = []history.Gap{
-				{FromMs: startMs, ToMs: startMs + 3000},
-				{FromMs: startMs + 3000, ToMs: startMs + 9000, Reason: history.GapLost},
-			}
+		expected := []history.Gap{{FromMs: startMs, ToMs: startMs + 9000, Reason: history.GapLost, IsUncertain: true}}
+		if hasStatement {
+			f.save(device.encodeControl(&protocol.Extents{
+				Rows: rangeset.Range{End: 91}, List: []protocol.Extent{newExtent(startMs+3000, startMs+9000)},
+			}))
+			expected = append([]history.Gap{{FromMs: startMs, ToMs: startMs + 3000}}, expected...)
+			expected[1].FromMs += 3000
 		}
 		f.runAfterSkip(device.startSegment(schema.High, false), 9000)
 		device = f.replaceSpool(device)
@@ -47,71 +51,24 @@ func TestTimeOfASpoolThatWasReplacedBeforeItsFirstFrameIsUncertain(t *testing.T)
 	device := f.replaceSpool(f.addCountingDevice("a"))
 	f.saveCheckpoint(device)
 	f.runLive(device.startSegment(schema.High, false), 1000)
-	f.expectGaps("speed", f.nowMs, history.Gap{FromMs: startMs, ToMs: f.nowMs - 1000, IsUncertain: true})
-}
-
-func TestLostRowsFollowTheSamplesOfAnOvertakenFrame(t *testing.T) {
-	for _, isDecimated := range []bool{false, true} {
-		f := newFixture(t, Options{})
-		channels := []schema.Channel{{Name: "speed"}}
-		first := f.addCountingDevice("a", channels...)
-		live := first.startSegment(schema.High, false)
-		f.runLive(live, 1000)
-		live.parameters.Skip, live.parameters.Decimated = schema.SkipInterruption, isDecimated
-		overtaken := live.encodeTimes(startMs+2000, startMs+2200)
-		f.nowMs += 2000
-		second := first.restart(t, channels)
-		f.register(second)
-		f.runLive(second.startSegment(schema.High, false), 1000)
-		f.save(overtaken)
-		f.save(second.encodeControl(&protocol.LostRange{
-			FromMs: startMs + 1000, ToMs: startMs + 2900, Start: protocol.RowPosition{BootCount: 1, Index: 10},
-			End: protocol.RowPosition{BootCount: 2, Index: 30},
-		}))
-		f.saveCheckpoint(second)
-		expected := []history.Gap{{FromMs: startMs + 901, ToMs: startMs + 2000, Reason: history.GapLost}}
-		if isDecimated {
-			expected = append(expected,
-				history.Gap{FromMs: startMs + 2001, ToMs: startMs + 2200, Reason: history.GapLost})
-		}
-		expected = append(expected, history.Gap{FromMs: startMs + 2201, ToMs: startMs + 3000, Reason: history.GapLost})
-		f.expectGaps("speed", f.nowMs, expected...)
-	}
-}
-
-func TestEvictedRefusedRowsAreLostOnlyIfAllFollowTheCheckpoint(t *testing.T) {
-	locate := func(index uint64) protocol.RowPosition { return protocol.RowPosition{BootCount: 1, Index: index} }
-	for firstIndex, expected := range map[uint64]history.Gap{5: {IsUncertain: true}, 10: {Reason: history.GapLost}} {
-		f := newFixture(t, Options{})
-		device := f.addCountingDevice("a")
-		f.runLive(device.startSegment(schema.High, false), 1000)
-		f.saveCheckpoint(device)
-		expected.FromMs, expected.ToMs = startMs-60_000, startMs-50_000
-		f.save(device.encodeControl(&protocol.RefusedRows{
-			Start: locate(firstIndex), LaneEnds: [schema.PriorityCount]protocol.RowPosition{locate(15)},
-			FromMs: expected.FromMs, ToMs: expected.ToMs,
-		}), device.encodeControl(&protocol.LostRange{FromMs: startMs + 1000, ToMs: startMs + 1900, End: locate(20)}))
-		_, gaps := f.readHistory("a", "speed", expected.FromMs, expected.ToMs)
-		expect.Equal(t, "gaps", gaps, []history.Gap{expected})
-	}
+	f.expectGaps("speed", f.nowMs,
+		history.Gap{FromMs: startMs, ToMs: f.nowMs - 1000, Reason: history.GapLost, IsUncertain: true})
 }
 
 func TestLostPartOfRefusedRowsIsAGapAmongRegularSamples(t *testing.T) {
-	locate := func(index uint64) protocol.RowPosition { return protocol.RowPosition{BootCount: 1, Index: index} }
 	f := newFixture(t, Options{})
 	device := f.addCountingDevice("a")
 	f.runLive(device.startSegment(schema.High, false), 10_000)
-	f.save(device.encodeControl(&protocol.RefusedRows{
-		Start: locate(100), LaneEnds: [schema.PriorityCount]protocol.RowPosition{locate(103)},
-		FromMs: startMs + 50, ToMs: startMs + 250,
-	}), device.encodeControl(
-		&protocol.LostRange{FromMs: startMs + 50, ToMs: startMs + 150, Start: locate(100), End: locate(102)}))
+	f.save(device.encodeControl(&protocol.Extents{Rows: rangeset.Range{Start: 100, End: 103}, List: []protocol.Extent{
+		{Start: 100, Ends: [...]uint64{102, 0, 0}, MinMs: startMs + 50, MaxMs: startMs + 150, IsRefused: true, IsLost: true},
+		{Start: 102, Ends: [...]uint64{103, 0, 0}, MinMs: startMs + 250, MaxMs: startMs + 250, IsRefused: true},
+	}}))
 	backfill := device.startSegment(schema.High, true)
+	backfill.parameters.Skip = schema.SkipInterruption
 	backfill.nextRows = schema.FrameRows{IsStated: true, Start: 102, End: 103}
 	f.save(backfill.encodeTagged(protocol.RowTag{Index: 102}, startMs+250))
-	if _, gaps := f.readHistory("a", "speed", startMs, startMs+1000); len(gaps) == 0 {
-		t.Skip("expected failure: the lost samples are in no gap")
-	}
+	f.expectGaps("speed", startMs+1000, history.Gap{FromMs: startMs + 50, ToMs: startMs + 100, Reason: history.GapLost},
+		history.Gap{FromMs: startMs + 101, ToMs: startMs + 200, Reason: history.GapLost})
 }
 
 func TestPowerLossOfARowThatALaneResumedWithInSeveralFramesLeavesNoGap(t *testing.T) {
@@ -121,23 +78,15 @@ func TestPowerLossOfARowThatALaneResumedWithInSeveralFramesLeavesNoGap(t *testin
 	f.runLive(live, 1000)
 	live.parameters.Skip = schema.SkipInterruption
 	live.nextRows = schema.FrameRows{IsStated: true, Start: 11, End: 11, LacksSamples: true}
-	f.save(live.encodeTimes(f.nowMs))
-	f.nowMs += 1000
+	f.save(live.encodeFirstColumn(f.nowMs, f.nowMs+tickMs))
+	rows := schema.RowTable{Width: 3}
+	qualities, _ := rows.AppendRow(f.nowMs)
+	qualities[1], qualities[2] = schema.Good, schema.Good
+	live.nextRows = schema.FrameRows{IsStated: true, Start: 11, End: 11}
+	f.save(live.encodeRows(&rows))
 	f.saveCheckpoint(f.crashDevice(device, newTestChannels()))
-	if _, gaps := f.readHistory("a", "speed", startMs, startMs+1000); len(gaps) > 0 {
-		t.Skipf("expected failure: gaps %+v between consecutive samples", gaps)
-	}
-}
-
-func TestTimeBeforeALossWithoutAFirstTimeIsUncertain(t *testing.T) {
-	f := newFixture(t, Options{})
-	device := f.addCountingDevice("a")
-	f.save(device.encodeControl(&protocol.LostRange{
-		FromMs: startMs + 8900, ToMs: startMs + 8900, End: protocol.RowPosition{BootCount: 1, Index: 90},
-	}))
-	f.runAfterSkip(device.startSegment(schema.High, false), 9000)
-	f.expectGaps("speed", startMs+9000, history.Gap{FromMs: startMs, ToMs: startMs + 8900, IsUncertain: true},
-		history.Gap{FromMs: startMs + 8900, ToMs: startMs + 9000, Reason: history.GapLost})
+	f.expectGaps("speed", startMs+1000)
+	f.expectGaps("power", startMs+1000)
 }
 
 func TestOvertakenLiveFrameRaisesItsExcursionOnce(t *testing.T) {

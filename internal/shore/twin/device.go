@@ -7,10 +7,10 @@ import (
 
 	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/codec"
-	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin/alarm"
 	"twinsync.example/twinsync/internal/shore/twin/history"
+	"twinsync.example/twinsync/internal/shore/twin/ledger"
 	"twinsync.example/twinsync/internal/shore/twin/position"
 )
 
@@ -32,13 +32,11 @@ type deviceState struct {
 	// former incarnation was last replaced or told so.
 	lastMessageMs, lastRefusalMs int64
 	refill                       refillState
-	lineages                     position.Lineages
-	// listStart is history.Frame.ListStart.
-	listStart position.Position
-	// refusedRows holds what the owner's spool has stated, for as long as a lane awaits the rows.
-	refusedRows []protocol.RefusedRows
-	// receivedEnd is what the owner is told of its earlier starts.
-	receivedEnd protocol.ReceivedEnd
+	// ledger holds the state of its rows, unless legacy does.
+	ledger ledger.Ledger
+	legacy *legacyRows
+	// firstCountedRun is where the rows end that the first two releases have left pending at unknown positions.
+	firstCountedRun position.Position
 	// revision is that of the last Directive to any incarnation.
 	revision           uint64
 	refusal            Refusal
@@ -91,9 +89,6 @@ type lane struct {
 	values      []Value
 	summaries   []history.Summary
 	definitions []history.Definition
-	// ledger holds the state of each row, and missing the times of those that history lacks.
-	ledger  position.Ledger
-	missing history.MissingRows
 	// refusedColumns holds the channels whose last sample in a live frame was late, future or of a former spool.
 	refusedColumns rangeset.Set
 	// guardSets holds the guards of the last directives that changed them, the newest last.
@@ -105,7 +100,9 @@ type lane struct {
 }
 
 func newDeviceState(name string) *deviceState {
-	return &deviceState{name: name, retired: map[string]streamState{}, guards: map[string][]float64{}}
+	return &deviceState{
+		name: name, retired: map[string]streamState{}, guards: map[string][]float64{}, legacy: &legacyRows{},
+	}
 }
 
 // allocateLanes gives each lane empty streams for the device's channel list.

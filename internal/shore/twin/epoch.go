@@ -3,6 +3,7 @@ package twin
 import (
 	"slices"
 
+	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
@@ -18,6 +19,16 @@ type refillState struct {
 	isInherited bool
 	// rollbackMs is the cluster time of that rollback, or 0.
 	rollbackMs int64
+	// asOfFloorMs is the timestamp up to which no sample becomes live.
+	asOfFloorMs int64
+}
+
+// raiseAsOfFloor follows the replacement or rollback of the device's disk. Only that disk knew the as-of times that
+// were served between a backup and its restore, so any time up to the restore can have been one.
+func (r *refillState) raiseAsOfFloor() {
+	if r.rollbackMs != 0 {
+		r.asOfFloorMs = r.rollbackMs + clock.MaxSkew.Milliseconds()
+	}
 }
 
 // GetEpoch returns the epoch of the last applied entry.
@@ -112,9 +123,7 @@ func (i *ingester) refuseOtherEpoch(device *deviceState, candidate *registration
 		i.workers[0].resetDevice(device)
 		i.markTouched(device)
 	}
-	directive := protocol.Directive{Status: protocol.OtherEpoch}
-	directive.ReceivedEnd.BootCount = device.lineages.GetNewestBootCount()
-	i.sendDirective(device, candidate.incarnation, directive)
+	i.sendDirective(device, candidate.incarnation, protocol.Directive{Status: protocol.OtherEpoch})
 	return true
 }
 
@@ -137,7 +146,7 @@ func (i *ingester) applyCheckpoint(device *deviceState, incarnation uint64, chec
 	if checkpoint.TimeMs == 0 {
 		checkpoint.TimeMs = i.timeMs
 	}
-	device.refill = refillState{checkpoint: checkpoint}
+	device.refill.checkpoint, device.refill.isInherited = checkpoint, false
 }
 
 func (r *refillState) appendState(dst []byte) []byte {

@@ -104,11 +104,3 @@ func TestP5RestatedSampleKeepsTheBoundThatWasAnnouncedForItsTime(t *testing.T) {
 	update := f.getLastBatch().Updates.Get(0)
 	expect.Equal(t, "bound in the update", update.GetBound(0, 0), expected.Bound)
 }
-
-func TestOtherEpochNamesTheNewestKnownStart(t *testing.T) {
-	f := newFixture(t, Options{})
-	f.applyInput(Input{Epoch: firstEpoch})
-	device := f.crashDevice(f.addCountingDevice("a"), newTestChannels()).restart(t, newTestChannels())
-	device.register.Epoch = secondEpoch
-	expect.Equal(t, "boot count", f.register(device).ReceivedEnd.BootCount, 2)
-}

@@ -14,7 +14,9 @@ import (
 // crashDevice registers the start that follows a crash of device.
 func (f *fixture) crashDevice(device *testDevice, channels []schema.Channel) *testDevice {
 	next := device.restart(f.t, channels)
-	next.register.CleanFromCount = next.register.BootCount
+	if next.register.CleanFromCount = next.register.BootCount; next.hasRuns() {
+		next.getRun().ParentEnd = protocol.RunInterrupted
+	}
 	f.register(next)
 	return next
 }
@@ -79,8 +81,7 @@ func TestRollbackOfSavedRowsLeavesOnlyAnUncertainGap(t *testing.T) {
 	f := newFixture(t, Options{})
 	device := f.addCountingDevice("a")
 	f.runLive(device.startSegment(schema.High, false), 1000)
-	device = device.restart(t, newTestChannels())
-	device.register.BootCount, device.register.BootNonce = 1, 2
+	device = device.restartOnOtherCopy(t)
 	for f.register(device).Status != protocol.Accepted {
 		f.nowMs += 1000
 	}
@@ -120,7 +121,7 @@ func TestRowsOfAnEmptiedLaneArePendingUntilACheckpointPassesThem(t *testing.T) {
 	f.runLive(device.startSegment(schema.Low, false), 1000)
 	f.nowMs += 60_000
 	device = device.restart(t, newChannelsWithHighTemperature())
-	device.register.StartTimes.EarlierRowsLastMs = f.nowMs - tickMs
+	device.register.Extents.List = []protocol.Extent{newExtent(startMs+1000, f.nowMs-tickMs)}
 	f.register(device)
 	f.expectGaps("temperature", f.nowMs, history.Gap{FromMs: startMs + 1000, ToMs: f.nowMs, Reason: history.GapPending})
 	f.saveCheckpoint(device)
@@ -148,23 +149,6 @@ func TestLossInAFormerLaneDoesNotConcernAChannelThatHadLeftIt(t *testing.T) {
 	}
 }
 
-func TestEveryLossBeforeTheFirstSampleOutlastsALaterReportFromPositionZero(t *testing.T) {
-	f := newFixture(t, Options{})
-	device := f.addCountingDevice("a")
-	for range 200 {
-		f.nowMs += 1000
-		f.save(device.encodeLoss(f.nowMs-1000, f.nowMs-tickMs))
-	}
-	firstMs := f.nowMs
-	f.runLive(device.startSegment(schema.High, false), 1000)
-	f.saveCheckpoint(device)
-	f.nowMs += 1000
-	f.save(device.encodeControl(&protocol.LostRange{
-		FromMs: f.nowMs - 1000, ToMs: f.nowMs, End: protocol.RowPosition{BootCount: 1, Index: getRowIndex(f.nowMs)},
-	}))
-	f.expectGaps("speed", firstMs, history.Gap{FromMs: startMs, ToMs: firstMs, Reason: history.GapLost})
-}
-
 func TestTimeBeforeARestoreIsUncertainUntilItsDeviceRegisters(t *testing.T) {
 	f := newFixture(t, Options{})
 	f.applyInput(Input{Epoch: firstEpoch})
@@ -183,11 +167,11 @@ func TestStatedTimesOfRefusedSamplesArePendingUntilTheyAreSavedOrLost(t *testing
 		f := newFixture(t, Options{})
 		device := f.addCountingDevice("a")
 		f.runLive(device.startSegment(schema.High, false), 10_000)
-		start, end := protocol.RowPosition{BootCount: 1, Index: 100}, protocol.RowPosition{BootCount: 1, Index: 102}
-		f.save(device.encodeControl(&protocol.RefusedRows{
-			Start: start, LaneEnds: [schema.PriorityCount]protocol.RowPosition{end}, FromMs: startMs + 50,
-			ToMs: startMs + 150, SchemaHash: device.schema.Hash, Channels: rangeset.Set{{End: 1}},
-		}))
+		refused := protocol.Extent{
+			Start: 100, Ends: [...]uint64{102, 0, 0}, MinMs: startMs + 50, MaxMs: startMs + 150,
+			Channels: rangeset.Set{{End: 1}}, IsRefused: true,
+		}
+		f.save(device.encodeControl(&protocol.Extents{Rows: refused.GetRows(), List: []protocol.Extent{refused}}))
 		expected := []history.Gap{
 			{FromMs: startMs + 50, ToMs: startMs + 100, Reason: history.GapPending},
 			{FromMs: startMs + 101, ToMs: startMs + 200, Reason: history.GapPending},
@@ -195,12 +179,12 @@ func TestStatedTimesOfRefusedSamplesArePendingUntilTheyAreSavedOrLost(t *testing
 		f.expectGaps("speed", f.nowMs, expected...)
 		f.expectGaps("power", f.nowMs)
 		if isLost {
-			f.save(device.encodeControl(
-				&protocol.LostRange{FromMs: startMs + 50, ToMs: startMs + 150, Start: start, End: end}))
+			refused.IsLost = true
+			f.save(device.encodeControl(&protocol.Extents{List: []protocol.Extent{refused}}))
 			expected[0].Reason, expected[1].Reason = history.GapLost, history.GapLost
 		} else {
 			backfill := device.startSegment(schema.High, true)
-			backfill.nextRows = schema.FrameRows{IsStated: true, Start: start.Index, End: end.Index}
+			backfill.nextRows = schema.FrameRows{IsStated: true, Start: 100, End: 102}
 			f.save(backfill.encodeTimes(startMs+50, startMs+150))
 			expected = nil
 		}
@@ -223,9 +207,9 @@ func TestRowThatOnlyANewerCopyOfTheDiskHasIsNoRepeat(t *testing.T) {
 	f := newFixture(t, Options{})
 	device := f.addCountingDevice("a")
 	f.runLive(device.startSegment(schema.High, false), 1000)
-	f.nowMs += 1000
 	device = f.crashDevice(device, newTestChannels())
 	f.saveCheckpoint(device)
+	f.nowMs += 1000
 	f.runLive(device.startSegment(schema.High, false), 1000)
 	backfill := device.startSegment(schema.High, true)
 	backfill.header.BootCount, backfill.nextRows = 1, schema.FrameRows{IsStated: true, Start: 10, End: 11}
@@ -244,8 +228,8 @@ func TestRefusedSampleAmongLostRowsDoesNotEndTheirGap(t *testing.T) {
 	backfill := device.startSegment(schema.High, true)
 	backfill.nextRows = schema.FrameRows{IsStated: true, Start: 40, End: 41}
 	f.save(backfill.encodeTagged(protocol.RowTag{Index: 40}, startMs+1500))
-	f.expectGaps("speed", f.nowMs, history.Gap{FromMs: startMs + 901, ToMs: startMs + 1500, Reason: history.GapLost},
-		history.Gap{FromMs: startMs + 1600, ToMs: startMs + 3000, Reason: history.GapLost})
+	f.expectGaps("speed", f.nowMs, history.Gap{FromMs: startMs + 1000, ToMs: startMs + 1500, Reason: history.GapLost},
+		history.Gap{FromMs: startMs + 1501, ToMs: startMs + 3000, Reason: history.GapLost})
 }
 
 func TestCrashAndListEditInAnOutageLeaveOneGap(t *testing.T) {
@@ -270,21 +254,6 @@ func TestCrashAndListEditInAnOutageLeaveOneGap(t *testing.T) {
 	}
 }
 
-func TestLostRowOfAMovedChannelFollowsTheBackfillOfItsFormerLane(t *testing.T) {
-	f := newFixture(t, Options{})
-	first := f.addCountingDevice("a", schema.Channel{Name: "speed"})
-	f.runLive(first.startSegment(schema.High, false), 1000)
-	f.nowMs += 600
-	second := first.restart(t, []schema.Channel{{Name: "speed", Priority: schema.Low}})
-	f.register(second)
-	f.runLive(second.startSegment(schema.Low, false), 1000)
-	first.incarnation, first.segmentCount = second.incarnation, 10
-	f.save(first.startSegment(schema.High, true).encodeRange(startMs+1000, startMs+1500)...)
-	f.save(second.encodeLoss(startMs+1500, startMs+2000))
-	f.saveCheckpoint(second)
-	f.expectGaps("speed", f.nowMs, history.Gap{FromMs: startMs + 1401, ToMs: startMs + 1600, Reason: history.GapLost})
-}
-
 func TestLossOfADeliveredFirstRowLeavesNoGapAtACleanRestart(t *testing.T) {
 	f := newFixture(t, Options{})
 	first := f.addCountingDevice("a")
@@ -299,20 +268,9 @@ func TestLossOfADeliveredFirstRowLeavesNoGapAtACleanRestart(t *testing.T) {
 	f.expectGaps("speed", startMs+1100)
 }
 
-func TestLossBeforeAListEditDoesNotExplainALaterPause(t *testing.T) {
-	f := newFixture(t, Options{})
-	first := f.addCountingDevice("a")
-	f.runLive(first.startSegment(schema.High, false), 1000)
-	f.nowMs += 20_000
-	second := first.restart(t, newTestChannels()[:1])
-	f.register(second)
-	f.runLive(second.startSegment(schema.High, false), 1000)
-	f.save(second.encodeControl(&protocol.LostRange{
-		FromMs: startMs + 1000, ToMs: startMs + 1900, Start: protocol.RowPosition{BootCount: 1, Index: 10},
-		End: protocol.RowPosition{BootCount: 2, Index: 20},
-	}))
-	f.save(second.startSegment(schema.High, true).encodeRange(startMs+2000, startMs+3000)...)
-	f.saveCheckpoint(second)
-	f.expectGaps("speed", f.nowMs, history.Gap{FromMs: startMs + 901, ToMs: startMs + 2000, Reason: history.GapLost},
-		history.Gap{FromMs: startMs + 3000, ToMs: startMs + 21_000})
+func (f *fixture) getGapReason(channel string, timeMs int64) history.GapReason {
+	f.t.Helper()
+	_, gaps := f.readHistory("a", channel, timeMs, timeMs+1)
+	expect.Equal(f.t, "gap count of "+channel, len(gaps), 1)
+	return gaps[0].Reason
 }

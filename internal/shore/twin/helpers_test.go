@@ -3,6 +3,7 @@ package twin
 import (
 	"bytes"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -68,6 +69,8 @@ type fixture struct {
 	nowMs   int64
 	// isAlwaysParallel spreads even small entries over all workers.
 	isAlwaysParallel bool
+	// isReleased makes counting devices send the messages of 23608a3.
+	isReleased bool
 	// log holds every applied entry.
 	log []Input
 }
@@ -190,7 +193,48 @@ func (d *testDevice) restart(t testing.TB, channels []schema.Channel) *testDevic
 	next := newTestDevice(t, d.name, channels)
 	next.incarnation, next.register.BootCount = d.incarnation+1, d.register.BootCount+1
 	next.register.BootNonce = d.register.BootNonce
+	if d.hasRuns() {
+		next.register.Runs = slices.Clone(d.register.Runs)
+		next.beginRun()
+	}
 	return next
+}
+
+// restartOnOtherCopy returns the next incarnation, on a copy of the disk that lacks the present run.
+func (d *testDevice) restartOnOtherCopy(t testing.TB) *testDevice {
+	next := d.restart(t, d.schema.Channels)
+	next.register.BootCount--
+	next.register.Runs = next.register.Runs[:len(next.register.Runs)-2]
+	next.beginRun()
+	return next
+}
+
+func (d *testDevice) hasRuns() bool { return len(d.register.Runs) > 0 }
+
+func (d *testDevice) getRun() *protocol.Run { return &d.register.Runs[len(d.register.Runs)-1] }
+
+// beginRun appends a run to those that the device lists. Its first registration sets FirstIndex, unless that is set.
+func (d *testDevice) beginRun() {
+	run := protocol.Run{
+		ID: protocol.RunID(d.incarnation<<32 + d.register.BootCount), Number: d.register.BootCount,
+		Lists: []protocol.RunList{{SchemaHash: d.schema.Hash}},
+	}
+	if d.hasRuns() {
+		run.ParentID = d.getRun().ID
+	}
+	d.register.Runs = append(d.register.Runs, run)
+}
+
+// newExtent returns the extent of a counting device's rows from firstMs to lastMs, inclusive.
+func newExtent(firstMs, lastMs int64) protocol.Extent {
+	end := getRowIndex(lastMs + 1)
+	return protocol.Extent{Start: getRowIndex(firstMs), Ends: [...]uint64{end, end, end}, MinMs: firstMs, MaxMs: lastMs}
+}
+
+// encodePending states that the rows from firstMs to lastMs, inclusive, are pending.
+func (d *testDevice) encodePending(firstMs, lastMs int64) protocol.Message {
+	pending := newExtent(firstMs, lastMs)
+	return d.encodeControl(&protocol.Extents{Rows: pending.GetRows(), List: []protocol.Extent{pending}})
 }
 
 func (d *testDevice) encodeControl(control protocol.Control) protocol.Message {
@@ -209,6 +253,11 @@ func parseDirective(t testing.TB, reply protocol.Reply) protocol.Directive {
 // register sends a Register, and the schema if it is requested. It returns the last Directive.
 func (f *fixture) register(device *testDevice) protocol.Directive {
 	f.t.Helper()
+	if device.hasRuns() && device.getRun().FirstIndex == 0 && device.register.BootCount > 1 {
+		run := device.getRun()
+		run.FirstIndex, run.Lists[0].FirstIndex = getRowIndex(f.nowMs), getRowIndex(f.nowMs)
+		device.register.Extents.Rows.End = run.FirstIndex
+	}
 	directive := parseDirective(f.t, f.apply(device.encodeControl(&device.register)).Replies[0])
 	if directive.Status == protocol.SendSchema {
 		directive = parseDirective(f.t,
@@ -235,7 +284,11 @@ func (f *fixture) addCountingDevice(name string, channels ...schema.Channel) *te
 		channels = newTestChannels()
 	}
 	device := newTestDevice(f.t, name, channels)
-	device.register.BootNonce = 1
+	if f.isReleased {
+		device.register.BootNonce = 1
+	} else {
+		device.beginRun()
+	}
 	expect.Equal(f.t, "status", f.register(device).Status, protocol.Accepted)
 	return device
 }
@@ -261,7 +314,9 @@ func (d *testDevice) startSegment(priority schema.Priority, isBackfill bool) *te
 	channels := d.schema.Lanes[priority].Channels
 	header := protocol.SegmentHeader{Priority: priority, Backfill: isBackfill, SchemaHash: d.schema.Hash}
 	started := &testSegment{id: id, header: header, channels: channels, encoder: codec.NewEncoder(channels, id.Hash())}
-	if started.parameters.Rows.IsStated = d.register.BootNonce != 0; started.parameters.Rows.IsStated && isBackfill {
+	started.parameters.Rows.IsStated = d.register.BootNonce != 0 || d.hasRuns()
+	started.parameters.Omissions.IsStated = d.hasRuns() && !isBackfill
+	if started.parameters.Rows.IsStated && isBackfill {
 		started.header.BootCount = d.register.BootCount
 	}
 	return started

@@ -7,71 +7,35 @@ import (
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin/history"
+	"twinsync.example/twinsync/internal/shore/twin/legacy"
 	"twinsync.example/twinsync/internal/shore/twin/position"
 )
 
 // maxRefusedRangeCount limits deviceState.refusedRows. Beyond it, elements are joined.
 const maxRefusedRangeCount = 32
 
-func (d *deviceState) describeLane(priority schema.Priority, nowMs int64) *history.LaneState {
-	return &history.LaneState{
+func (d *deviceState) describeLane(priority schema.Priority, nowMs int64) *legacy.LaneState {
+	return &legacy.LaneState{
 		Priority: priority, TimeMs: nowMs, CheckpointMs: d.refill.checkpoint.TimeMs,
-		ClosedEnd: d.lanes[priority].ledger.GetClosedEnd(), ListStart: d.listStart,
-		Owner: &d.owner.Register, OwnerStart: d.getOwnerStart(), Lists: d.schemas,
+		ClosedEnd: d.legacy.lanes[priority].Ledger.GetClosedEnd(), ListStart: d.legacy.listStart,
+		Owner: &d.owner.Register, OwnerStart: d.owner.getStart(), Lists: d.schemas,
 	}
 }
 
-// listMissingTimes returns the times in which channel can lack samples, in any of the device's lanes.
-func (d *deviceState) listMissingTimes(
-	channel *schema.Channel, config *SiteConfig, nowMs int64,
-) (times []history.MissingTimes) {
+// listLegacyTimes returns the times in which channel can lack samples, in any of the device's lanes.
+func (d *deviceState) listLegacyTimes(channel *schema.Channel, nowMs int64) (times []history.MissingTimes) {
 	for priority := range schema.Priority(schema.PriorityCount) {
-		times = d.lanes[priority].missing.AppendTimes(times, channel, d.describeLane(priority, nowMs))
+		times = d.legacy.lanes[priority].Missing.AppendTimes(times, channel, d.describeLane(priority, nowMs))
 	}
-	for index := range d.refusedRows {
-		refused := &d.refusedRows[index]
+	for index := range d.legacy.refusedRows {
+		refused := &d.legacy.refusedRows[index]
 		if priority, found := d.findRefusedLane(refused, channel); found &&
-			d.lanes[priority].ledger.AwaitsRows(d.locateRefusedRows(refused, priority)) {
+			d.legacy.lanes[priority].Ledger.AwaitsRows(d.locateRefusedRows(refused, priority)) {
 			// A sample at ToMs can be saved already, so the gap follows it.
 			times = append(times, history.MissingTimes{FirstMs: refused.FromMs, LastMs: refused.ToMs + 1})
 		}
 	}
-	if index, found := d.info.Schema.FindChannel(channel.Name); found {
-		times = d.appendUnsentTimes(times, index, config, nowMs)
-	}
 	return times
-}
-
-// appendUnsentTimes appends the times after the live value of the channel at index that nothing has accounted for.
-func (d *deviceState) appendUnsentTimes(
-	dst []history.MissingTimes, index int, config *SiteConfig, nowMs int64,
-) []history.MissingTimes {
-	channel := &d.info.Schema.Channels[index]
-	source, column := d.locateStream(index)
-	// laterMs is the newest time of the lanes that have later rows.
-	var laterMs int64
-	for priority := range d.lanes {
-		other := &d.lanes[priority]
-		if position.Max(source.ledger.GetEnd(), source.ledger.GetClosedEnd()).IsBefore(other.ledger.GetEnd()) {
-			laterMs = max(laterMs, other.newestMs)
-		}
-	}
-	switch {
-	case d.owner.incarnation == noIncarnation:
-		// Only the device can tell what the rollback has discarded, and a removed one is refused.
-		if firstMs := cmp.Or(source.newestMs, d.refill.checkpoint.TimeMs); firstMs != 0 {
-			dst = append(dst, history.MissingTimes{
-				FirstMs: firstMs + 1, LastMs: max(d.refill.rollbackMs, firstMs+1),
-				IsLost: d.isRemoved, IsUncertain: true, IsLabel: true,
-			})
-		}
-	case source.Shed:
-		dst = source.missing.AppendShedTimes(dst, channel, source.values[column].AsOfMs,
-			d.describeLane(channel.Priority, nowMs))
-	case !config.IsStale(channel, &source.values[column], nowMs):
-		dst = source.missing.AppendLaggingTimes(dst, channel, source.values[column].AsOfMs, laterMs, nowMs)
-	}
-	return dst
 }
 
 func (d *deviceState) locateRefusedRows(refused *protocol.RefusedRows, priority schema.Priority) position.Range {
@@ -97,7 +61,7 @@ func (d *deviceState) findRefusedLane(refused *protocol.RefusedRows, channel *sc
 // their loss before its report does.
 func (d *deviceState) isSettled(refused *protocol.RefusedRows) bool {
 	for priority := range schema.Priority(schema.PriorityCount) {
-		ledger, rows := &d.lanes[priority].ledger, d.locateRefusedRows(refused, priority)
+		ledger, rows := &d.legacy.lanes[priority].Ledger, d.locateRefusedRows(refused, priority)
 		if ledger.GetClosedEnd().IsBefore(rows.End) && !ledger.IsSaved(rows) {
 			return false
 		}
@@ -107,28 +71,28 @@ func (d *deviceState) isSettled(refused *protocol.RefusedRows) bool {
 
 // addRefusedRows records a statement of the owner, and forgets the settled ones.
 func (d *deviceState) addRefusedRows(incarnation uint64, added *protocol.RefusedRows) {
-	if !d.isOwner(incarnation) {
+	if !d.isOwner(incarnation) || d.legacy == nil {
 		return
 	}
-	d.refusedRows = append(slices.DeleteFunc(d.refusedRows, func(refused protocol.RefusedRows) bool {
+	d.legacy.refusedRows = append(slices.DeleteFunc(d.legacy.refusedRows, func(refused protocol.RefusedRows) bool {
 		return d.isSettled(&refused) || refused.Start == added.Start && refused.LaneEnds == added.LaneEnds
 	}), *added)
-	if len(d.refusedRows) > maxRefusedRangeCount {
-		d.refusedRows = protocol.JoinClosestRefusedRows(d.refusedRows,
+	if len(d.legacy.refusedRows) > maxRefusedRangeCount {
+		d.legacy.refusedRows = protocol.JoinClosestRefusedRows(d.legacy.refusedRows,
 			func(_, _ *protocol.RefusedRows) bool { return true })
 	}
 }
 
 // writeLostRefusedRows stores the times of each statement whose rows loss has taken from a lane, or the last of them.
 // The times do not tell which part of a statement is lost, so such a loss only makes the gaps among them uncertain.
-func (w *worker) writeLostRefusedRows(device *deviceState, priority schema.Priority, loss history.Loss) {
-	ledger := &device.lanes[priority].ledger
+func (w *worker) writeLostRefusedRows(device *deviceState, priority schema.Priority, loss legacy.Loss) {
+	ledger := &device.legacy.lanes[priority].Ledger
 	// A report of evicted rows has no start. They follow the last checkpoint.
 	if loss.Rows.Start == (position.Position{}) {
 		loss.Rows.Start = ledger.GetClosedEnd()
 	}
-	for index := range device.refusedRows {
-		refused := &device.refusedRows[index]
+	for index := range device.legacy.refusedRows {
+		refused := &device.legacy.refusedRows[index]
 		rows := device.locateRefusedRows(refused, priority)
 		isWhole := rows.Intersect(loss.Rows) == rows || slices.Contains(ledger.GetLost().Intersect(rows), rows)
 		if !ledger.HasLost(rows.Intersect(loss.Rows)) {

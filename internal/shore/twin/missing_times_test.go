@@ -3,7 +3,6 @@ package twin
 import (
 	"testing"
 
-	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin/history"
 	"twinsync.example/twinsync/internal/testutil/expect"
@@ -53,110 +52,6 @@ func (f *fixture) isPending(timeMs int64) bool {
 	return f.measureGaps(timeMs, timeMs+1)[history.GapPending] > 0
 }
 
-func TestRowsAroundARestartArePendingOnBothSidesIfTheClockSteppedBack(t *testing.T) {
-	for _, hasSteppedBack := range []bool{false, true} {
-		f := newFixture(t, Options{})
-		device := f.addCountingDevice("a")
-		f.runLive(device.startSegment(schema.High, false), 2000)
-		f.nowMs += 3000
-		restarted := device.restart(t, newTestChannels())
-		times := &restarted.register.StartTimes
-		times.EarlierRowsLastMs, times.FirstRowMs = startMs+2400, startMs+2500
-		if hasSteppedBack {
-			times.EarlierRowsLastMs, times.FirstRowMs = startMs+3550, startMs+1450
-		}
-		f.register(restarted)
-		f.restoreSnapshot(f.takeSnapshot())
-		live := restarted.startSegment(schema.High, false)
-		live.parameters.Skip = schema.SkipInterruption
-		live.nextRows = schema.FrameRows{IsStated: true, Start: 30, End: 30}
-		f.save(live.encodeTimes(startMs + 3000))
-		live.parameters.Skip = schema.SkipNone
-		f.save(live.encodeRange(startMs+3000+tickMs, f.nowMs)...)
-		f.restoreSnapshot(f.takeSnapshot())
-		for offsetMs, expected := range map[int64]bool{
-			1350: false, 1450: hasSteppedBack, 2500: true, 3550: hasSteppedBack, 3650: false,
-		} {
-			if f.isPending(startMs+offsetMs) != expected {
-				t.Errorf("hasSteppedBack = %v: whether %d ms is pending is not %v", hasSteppedBack, offsetMs, expected)
-			}
-		}
-	}
-}
-
-func TestRowsBeforeASampleThatSteppedBackArePending(t *testing.T) {
-	f := newFixture(t, Options{})
-	device := f.addCountingDevice("a")
-	f.runLive(device.startSegment(schema.High, false), 10_000)
-	live := device.startSegment(schema.High, false)
-	live.parameters.Skip = schema.SkipInterruption
-	live.nextRows = schema.FrameRows{IsStated: true, Start: 103, End: 103}
-	f.save(live.encodeTimes(startMs + 5050))
-	expect.Equal(t, "whether the rows before the sample are pending", f.isPending(startMs+4850), true)
-	expect.Equal(t, "whether much earlier rows are pending", f.isPending(startMs+1850), false)
-}
-
-func TestLostRowBetweenRefusedTimestampsIsAGap(t *testing.T) {
-	const refusedMs = startMs - 60_000
-	f := newFixture(t, Options{})
-	device := f.addCountingDevice("a")
-	live := device.startSegment(schema.High, false)
-	f.runLive(live, 1000)
-	f.runAfterSkip(live, 3*tickMs)
-	f.save(device.encodeControl(&protocol.LostRange{
-		FromMs: refusedMs + 1, ToMs: refusedMs + 2*tickMs - 1,
-		Start: protocol.RowPosition{BootCount: 1, Index: 11}, End: protocol.RowPosition{BootCount: 1, Index: 12},
-	}))
-	for index := uint64(10); index <= 12; index += 2 {
-		backfill := device.startSegment(schema.High, true)
-		backfill.nextRows = schema.FrameRows{IsStated: true, Start: index, End: index + 1}
-		f.save(backfill.encodeTagged(protocol.RowTag{Index: index}, refusedMs+int64(index-10)*tickMs))
-	}
-	expect.Equal(t, "gaps", f.measureGaps(refusedMs, refusedMs+2*tickMs),
-		map[history.GapReason]int64{history.GapLost: 199})
-}
-
-func TestRowsBetweenTheLastFrameAndAReportedLossArePending(t *testing.T) {
-	for _, hasFrameAfterLoss := range []bool{false, true} {
-		f := newFixture(t, Options{})
-		device := f.addCountingDevice("a")
-		live := device.startSegment(schema.High, false)
-		f.runLive(live, 1000)
-		f.nowMs += 3000
-		f.save(device.encodeLoss(startMs+1901, f.nowMs-tickMs))
-		if hasFrameAfterLoss {
-			f.runAfterSkip(live, 0)
-		}
-		_, gaps := f.readHistory("a", "speed", startMs, startMs+3900)
-		expect.Equal(t, "gaps", gaps, []history.Gap{
-			{FromMs: startMs + 901, ToMs: startMs + 1901, Reason: history.GapPending},
-			{FromMs: startMs + 1901, ToMs: startMs + 3900, Reason: history.GapLost},
-		})
-		steps := expect.Must(f.site.ReadSteps(t.Context(), "a", []string{"speed"},
-			history.StepQuery{
-				Statistic: history.StatisticSample, StartMs: startMs + 1500, StepMs: tickMs, StepCount: 1,
-				MayDecode: true,
-			}))
-		expect.Equal(t, "incomplete channels", steps.IncompleteChannels, []int{0})
-	}
-}
-
-func TestLostFrameThatOmitsOnlyRefusedSamplesHasNoGapBetweenRegularOnes(t *testing.T) {
-	f := newFixture(t, Options{})
-	device := f.addCountingDevice("a")
-	live := device.startSegment(schema.High, false)
-	f.runLive(live, 1000)
-	f.nowMs += 600
-	live.nextRows = schema.FrameRows{IsStated: true, Start: 10, End: 16, LacksSamples: true}
-	f.save(live.encodeTimes(startMs+1000, startMs+1100, startMs+1400, startMs+1500))
-	f.save(device.encodeLoss(startMs+1000, startMs+1500))
-	f.restoreSnapshot(f.takeSnapshot())
-	_, gaps := f.readHistory("a", "speed", startMs, startMs+1500)
-	expect.Equal(t, "gaps", gaps, []history.Gap{
-		{FromMs: startMs + 1101, ToMs: startMs + 1400, Reason: history.GapLost},
-	})
-}
-
 func TestLostRowsEndAtTheNextSampleOfAChannelThatTheFrameAfterThemLacks(t *testing.T) {
 	f := newFixture(t, Options{})
 	device := f.addCountingDevice("a", schema.Channel{Name: "speed"}, schema.Channel{Name: "other"})
@@ -172,7 +67,7 @@ func TestLostRowsEndAtTheNextSampleOfAChannelThatTheFrameAfterThemLacks(t *testi
 	backfill.nextRows = schema.FrameRows{IsStated: true, Start: 11, End: 12}
 	f.save(backfill.encodeRows(&rows))
 	f.save(backfill.encodeRange(startMs+1200, f.nowMs)...)
-	expect.Equal(t, "gaps", f.measureGaps(startMs, f.nowMs), map[history.GapReason]int64{history.GapLost: 299})
+	expect.Equal(t, "gaps", f.measureGaps(startMs, f.nowMs), map[history.GapReason]int64{history.GapLost: 200})
 }
 
 func TestChannelLacksNothingInTheLostRowsOfALaneThatItJoinedLater(t *testing.T) {

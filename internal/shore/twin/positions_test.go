@@ -1,8 +1,6 @@
 package twin
 
 import (
-	"encoding/json"
-	"os"
 	"testing"
 	"time"
 
@@ -45,13 +43,17 @@ func (f *fixture) measureGaps(fromMs, toMs int64) map[history.GapReason]int64 {
 
 func (f *fixture) expectNothingMissing() {
 	f.t.Helper()
-	target := &f.site.deviceByName["a"].lanes[schema.High]
-	expect.Equal(f.t, "whether no row is missing", target.missing.IsEmpty(), true)
-	expect.Equal(f.t, "pending range count", len(target.ledger.GetPending()), 0)
+	missing := f.site.listMissingTimes(f.site.deviceByName["a"], &newTestChannels()[0])
+	expect.Equal(f.t, "missing times", len(missing), 0)
 }
 
 // encodeLoss reports the rows from firstMs to lastMs, inclusive.
 func (d *testDevice) encodeLoss(firstMs, lastMs int64) protocol.Message {
+	if d.hasRuns() {
+		lost := newExtent(firstMs, lastMs)
+		lost.IsLost = true
+		return d.encodeControl(&protocol.Extents{List: []protocol.Extent{lost}})
+	}
 	return d.encodeControl(&protocol.LostRange{
 		FromMs: firstMs, ToMs: lastMs,
 		Start: protocol.RowPosition{BootCount: d.register.BootCount, Index: getRowIndex(firstMs)},
@@ -123,19 +125,15 @@ func TestSlowChannelIsPendingOnlyInTheFrameOfItsSample(t *testing.T) {
 	expect.Equal(t, "gaps", gaps, []history.Gap{{FromMs: f.nowMs - 1000, ToMs: f.nowMs, Reason: history.GapPending}})
 }
 
-func TestMissingRowsStayBoundedAndHideNoSkippedRow(t *testing.T) {
+func TestManyPendingRangesStayExact(t *testing.T) {
 	f := newFixture(t, Options{})
 	device := f.addCountingDevice("a")
 	live := device.startSegment(schema.High, false)
-	missing := &f.site.deviceByName["a"].lanes[schema.High].missing
 	var startsMs []int64
 	for index := range int64(200) {
 		f.runLive(live, 1000+index%7*tickMs)
 		startsMs = append(startsMs, f.nowMs)
 		f.runDecimated(live, 1000)
-		if size := len(missing.Append(nil)); size > 2000 {
-			t.Fatalf("the missing rows take %d bytes after %d runs", size, index+1)
-		}
 	}
 	backfill := device.startSegment(schema.High, true)
 	for _, fromMs := range startsMs {
@@ -199,13 +197,13 @@ func TestSkippedRowsThatTheSpoolDroppedStayMissing(t *testing.T) {
 	live := device.startSegment(schema.High, false)
 	f.runLive(live, 1000)
 	f.runDecimated(live, 2000)
-	f.save(device.encodeLoss(startMs+1000, startMs+1900))
+	f.save(device.encodeLoss(startMs+1000, startMs+1900), device.encodePending(startMs+2000, startMs+2900))
 	expect.Equal(t, "gaps before backfill", f.measureGaps(startMs, f.nowMs),
-		map[history.GapReason]int64{history.GapLost: 995, history.GapPending: 995})
+		map[history.GapReason]int64{history.GapLost: 896, history.GapPending: 896})
 	f.save(device.startSegment(schema.High, true).encodeRange(startMs+2000, f.nowMs)...)
 	// The gap extends to the first sample after the lost rows.
 	expect.Equal(t, "gaps after backfill", f.measureGaps(startMs, f.nowMs),
-		map[history.GapReason]int64{history.GapLost: 1094})
+		map[history.GapReason]int64{history.GapLost: 896})
 }
 
 func TestSkippedRowsOfAReplacedSpoolAreLostUntilTheyArrive(t *testing.T) {
@@ -224,17 +222,15 @@ func TestSkippedRowsOfAReplacedSpoolAreLostUntilTheyArrive(t *testing.T) {
 	expectGaps := func(expected history.GapReason) {
 		t.Helper()
 		f.restoreSnapshot(f.takeSnapshot())
-		expect.Equal(t, "gaps", f.measureGaps(startMs, endMs), map[history.GapReason]int64{expected: 1990})
+		expect.Equal(t, "gaps", f.measureGaps(startMs, endMs-tickMs), map[history.GapReason]int64{expected: 1990})
 	}
-	second := first.restart(t, newTestChannels())
-	second.register.InstallationID, second.register.BootCount = 8, 1
-	replaceOwner(second)
-	expectGaps(history.GapPending)
-	f.save(second.encodeControl(&protocol.Checkpoint{BootCount: 1}))
+	f.replaceSpool(first)
 	expectGaps(history.GapLost)
 	returned := first.restart(t, newTestChannels())
 	returned.incarnation = 3
+	returned.getRun().FirstIndex = 30
 	replaceOwner(returned)
+	expectGaps(history.GapPending)
 	backfill := returned.startSegment(schema.High, true)
 	backfill.header.BootCount = 1
 	f.save(backfill.encodeRange(startMs+1000, endMs)...)
@@ -248,9 +244,8 @@ func TestSkippedRowsThatAPowerLossTookAreLost(t *testing.T) {
 	f.runLive(live, 1000)
 	f.runDecimated(live, 2000)
 	restarted := device.restart(t, newTestChannels())
-	expect.Equal(t, "received end", f.register(restarted).ReceivedEnd, protocol.ReceivedEnd{
-		RowPosition: protocol.RowPosition{BootCount: 1, Index: 30}, NewestMs: startMs + 2900,
-	})
+	restarted.getRun().FirstIndex, restarted.getRun().ParentEnd = 20, protocol.RunInterrupted
+	f.register(restarted)
 	backfill := restarted.startSegment(schema.High, true)
 	backfill.header.BootCount = 1
 	f.save(backfill.encodeRange(startMs+1000, startMs+2000)...)
@@ -267,30 +262,15 @@ func TestOutageIsPendingAfterARestartWithASlowClock(t *testing.T) {
 	channels := newTestChannels()
 	channels[0].Priority = schema.Low
 	restarted := device.restart(t, channels)
+	restarted.register.Extents.List = []protocol.Extent{newExtent(startMs+1000, f.nowMs-tickMs)}
 	f.register(restarted)
 	live := restarted.startSegment(schema.High, false)
 	live.parameters.Skip = schema.SkipInterruption
-	live.nextRows = schema.FrameRows{IsStated: true, Start: 601, End: 601}
+	live.nextRows = schema.FrameRows{IsStated: true, Start: 611, End: 611}
 	f.save(live.encodeTimes(startMs - 100_000))
-	expect.Equal(t, "gaps", f.measureGaps(startMs, f.nowMs), map[history.GapReason]int64{history.GapPending: 60_099})
+	expect.Equal(t, "gaps", f.measureGaps(startMs, f.nowMs), map[history.GapReason]int64{history.GapPending: 60_000})
 	f.save(device.startSegment(schema.High, true).encodeRange(startMs+1000, startMs+31_000)...)
 	expect.Equal(t, "gaps", f.measureGaps(startMs, f.nowMs), map[history.GapReason]int64{history.GapPending: 30_099})
-}
-
-func TestLostRowsEndWhereAClockThatSteppedBackHasSamplesAgain(t *testing.T) {
-	f := newFixture(t, Options{})
-	device := f.addCountingDevice("a")
-	f.runLive(device.startSegment(schema.High, false), 1000)
-	f.nowMs += 1000
-	live := device.startSegment(schema.High, false)
-	live.parameters.Skip, live.nextRows = schema.SkipInterruption, schema.FrameRows{IsStated: true, Start: 40, End: 40}
-	f.save(live.encodeTimes(startMs-1000), device.encodeLoss(startMs+1000, startMs+1400))
-	backfill := device.startSegment(schema.High, true)
-	backfill.nextRows = schema.FrameRows{IsStated: true, Start: 15, End: 35}
-	f.save(backfill.encodeTimes(startMs - 1000))
-	backfill.nextRows = schema.FrameRows{IsStated: true, Start: 35, End: 40}
-	f.save(backfill.encodeRange(startMs+1500, f.nowMs)...)
-	expect.Equal(t, "gaps", f.measureGaps(startMs, f.nowMs), map[history.GapReason]int64{history.GapLost: 599})
 }
 
 func TestRowsThatFollowAResumedSampleAreNotLostWithThoseBeforeIt(t *testing.T) {
@@ -302,16 +282,7 @@ func TestRowsThatFollowAResumedSampleAreNotLostWithThoseBeforeIt(t *testing.T) {
 	live.parameters.Skip = schema.SkipInterruption
 	f.save(live.encodeRange(startMs+2000, f.nowMs)...)
 	f.save(device.encodeLoss(startMs+1000, f.nowMs-tickMs))
-	expect.Equal(t, "gaps", f.measureGaps(startMs, f.nowMs), map[history.GapReason]int64{history.GapLost: 1099})
-}
-
-func TestRowsBeforeTheFirstLiveSampleArePendingFromTheCheckpoint(t *testing.T) {
-	f := newFixture(t, Options{})
-	device := f.addCountingDevice("a")
-	f.save(device.encodeControl(&protocol.Checkpoint{BootCount: 1, TimeMs: startMs}))
-	f.runAfterSkip(device.startSegment(schema.High, false), 2000)
-	expect.Equal(t, "gaps", f.measureGaps(startMs-5000, startMs+2000),
-		map[history.GapReason]int64{history.GapNoData: 5000, history.GapPending: 2000})
+	expect.Equal(t, "gaps", f.measureGaps(startMs, f.nowMs), map[history.GapReason]int64{history.GapLost: 1000})
 }
 
 func TestLossOfOneDeviceLeavesAnotherComplete(t *testing.T) {
@@ -342,7 +313,7 @@ func TestDamagedRowsMakeNoDeliveredRowLost(t *testing.T) {
 		f.save(backfill.encodeRange(fromMs, f.nowMs)...)
 		f.restoreSnapshot(f.takeSnapshot())
 		expect.Equal(t, "gaps", f.measureGaps(startMs, f.nowMs),
-			map[history.GapReason]int64{history.GapLost: damagedCount * 199})
+			map[history.GapReason]int64{history.GapLost: damagedCount * 100})
 	}
 }
 
@@ -363,6 +334,10 @@ func (f *fixture) runAfterSkip(segment *testSegment, skippedMs int64) {
 	f.t.Helper()
 	f.nowMs += skippedMs + tickMs
 	segment.parameters.Skip = schema.SkipInterruption
+	if end := getRowIndex(f.nowMs); segment.parameters.Omissions.IsStated {
+		// The sample that a lane resumes with precedes the frame's rows.
+		segment.nextRows = schema.FrameRows{IsStated: true, Start: end, End: end}
+	}
 	f.save(segment.encodeTimes(f.nowMs - tickMs))
 	segment.parameters.Skip = schema.SkipNone
 }
@@ -391,7 +366,7 @@ func TestRowsBeforeTheFirstLiveSampleArePending(t *testing.T) {
 		}
 		f.restoreSnapshot(f.takeSnapshot())
 		expect.Equal(t, "gaps before backfill", f.measureGaps(startMs-5000, startMs+2000),
-			map[history.GapReason]int64{history.GapPending: 7000})
+			map[history.GapReason]int64{history.GapNoData: 5000, history.GapPending: 2000})
 		f.save(backfill.encodeRange(startMs, startMs+1900)...)
 		expect.Equal(t, "gaps during backfill", f.measureGaps(startMs-5000, startMs+2001),
 			map[history.GapReason]int64{history.GapNoData: 5000, history.GapPending: 199})
@@ -447,7 +422,7 @@ func TestRowsBeforeALostRangeCountOnceTheyAreBackfilled(t *testing.T) {
 	f.save(backfill.encodeRange(startMs+3600, f.nowMs)...)
 	f.expectCompleteHistory(startMs, startMs+2900, 0.02)
 	f.expectCompleteHistory(startMs+3600, f.nowMs, 0.02)
-	expect.Equal(t, "gaps", f.measureGaps(startMs, f.nowMs), map[history.GapReason]int64{history.GapLost: 696})
+	expect.Equal(t, "gaps", f.measureGaps(startMs, f.nowMs), map[history.GapReason]int64{history.GapLost: 498})
 }
 
 func TestBackfillThatPrecedesTheReportOfALossDoesNotClearIt(t *testing.T) {
@@ -463,7 +438,7 @@ func TestBackfillThatPrecedesTheReportOfALossDoesNotClearIt(t *testing.T) {
 	backfill.parameters.Skip = schema.SkipNone
 	f.save(backfill.encodeRange(startMs+3100, f.nowMs)...)
 	f.save(device.encodeLoss(startMs+2000, startMs+2900))
-	expect.Equal(t, "gaps", f.measureGaps(startMs, f.nowMs), map[history.GapReason]int64{history.GapLost: 1094})
+	expect.Equal(t, "gaps", f.measureGaps(startMs, f.nowMs), map[history.GapReason]int64{history.GapLost: 896})
 }
 
 func TestNoSampleHoldsAcrossAnUncleanRestart(t *testing.T) {
@@ -495,6 +470,7 @@ func TestAllThatAChannelSkippedIsPendingIfItResumesInALaterFrame(t *testing.T) {
 		rows := schema.RowTable{Width: 2}
 		qualities, _ := rows.AppendRow(startMs + 1200 + int64(column))
 		qualities[column] = schema.Good
+		live.nextRows = schema.FrameRows{IsStated: true, Start: 14, End: 14, LacksSamples: column == 0}
 		f.save(live.encodeRows(&rows))
 	}
 	_, gaps := f.readHistory("a", "slow", startMs, startMs+1201)
@@ -511,47 +487,4 @@ func TestRestartCountsInAnEpochThatKnowsNoEarlierIncarnation(t *testing.T) {
 	f.save(device.encodeControl(&protocol.Restart{FirstMs: startMs + 500}))
 	f.save(device.startSegment(schema.High, true).encodeTimes(startMs, startMs+500))
 	expect.Equal(t, "gaps", f.measureGaps(startMs, startMs+500), map[history.GapReason]int64{history.GapNoData: 499})
-}
-
-// The second release wrote the file. Its lane was decimated from 1 to 3 s and skipped the rows from 4 to 5.9 s. The
-// rows up to 1.9 s are lost, and those from 2 to 2.3 s backfilled.
-func TestGapsOfTheSecondReleaseLastUntilAnUpgradedDeviceFillsThem(t *testing.T) {
-	var stored struct {
-		Snapshot []byte
-		Store    [][2][]byte
-		Log      []Input
-	}
-	expect.NoError(t, json.Unmarshal(expect.Must(os.ReadFile("testdata/pending_rows.json")), &stored))
-	// That release reads 896 ms as lost. From the log, the gap extends to the samples around the lost rows.
-	for usesSnapshot, lostMs := range map[bool]int64{true: 896, false: 1094} {
-		f := newFixture(t, Options{})
-		if usesSnapshot {
-			for _, pair := range stored.Store {
-				expect.NoError(t, f.store.DB.Set(pair[0], pair[1], nil))
-			}
-			f.restoreSnapshot(stored.Snapshot)
-			f.index, f.nowMs = f.site.index, f.site.timeMs
-		}
-		for index := 0; index < len(stored.Log) && !usesSnapshot; index++ {
-			f.nowMs = stored.Log[index].TimeMs
-			f.save(stored.Log[index].Messages...)
-		}
-		f.restoreSnapshot(f.takeSnapshot())
-		expected := map[history.GapReason]int64{history.GapLost: lostMs, history.GapPending: 3*199 + 1999}
-		expect.Equal(t, "gaps", f.measureGaps(startMs, f.nowMs), expected)
-
-		upgraded := newTestDevice(t, "a", newTestChannels()).restart(t, newTestChannels())
-		upgraded.register.BootNonce = 1
-		f.register(upgraded)
-		f.save(upgraded.encodeControl(&protocol.Checkpoint{BootCount: 1, EndIndex: 24}))
-		f.runAfterSkip(upgraded.startSegment(schema.High, false), 0)
-		expected[history.GapPending] += 99
-		expect.Equal(t, "gaps before backfill", f.measureGaps(startMs, f.nowMs), expected)
-		backfill := upgraded.startSegment(schema.High, true)
-		backfill.header.BootCount = 1
-		f.save(backfill.encodeRange(startMs+2400, startMs+6000)...)
-		f.save(upgraded.startSegment(schema.High, true).encodeRange(startMs+6000, f.nowMs)...)
-		expect.Equal(t, "gaps after backfill", f.measureGaps(startMs, f.nowMs),
-			map[history.GapReason]int64{history.GapLost: lostMs})
-	}
 }

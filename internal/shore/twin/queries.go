@@ -123,7 +123,7 @@ func (q *querier) openReader(deviceName string, channels []string) (*history.Rea
 		if !found {
 			return nil, fmt.Errorf("%w: %s", ErrUnknownStream, q.formatStream(Stream{deviceName, name}))
 		}
-		stream.Missing = device.listMissingTimes(stream.Channel, q.config, q.timeMs)
+		stream.Missing = q.listMissingTimes(device, stream.Channel)
 		captured.Streams = append(captured.Streams, stream)
 	}
 	for _, candidate := range device.segments {

@@ -24,7 +24,9 @@ const (
 type registration struct {
 	protocol.Register
 	incarnation uint64
-	// lineage is the position.Position.Lineage of its spool once it is accepted, and 0 for an earlier release.
+	// sequence is that of its message in the control segment.
+	sequence uint64
+	// lineage is the position.Position.Lineage of its spool once it is accepted, and 0 for the first two releases.
 	lineage uint32
 }
 
@@ -86,11 +88,15 @@ func (i *ingester) applyControl(device *deviceState, index int) {
 	control, err := protocol.ParseControl(message.Payload)
 	switch control := control.(type) {
 	case *protocol.Register:
-		i.answerRegistration(device, registration{Register: *control, incarnation: message.Segment.Incarnation}, index)
+		i.answerRegistration(device, registration{
+			Register: *control, incarnation: message.Segment.Incarnation, sequence: message.Sequence,
+		}, index)
 	case *protocol.SchemaUpload:
 		i.applySchemaUpload(device, control.Schema, index)
+	case *protocol.Extents:
+		i.applyExtents(device, message.Segment.Incarnation, control)
 	case *protocol.LostRange:
-		i.applyLoss(device, message.Segment.Incarnation, control)
+		i.applyLegacyLoss(device, message.Segment.Incarnation, control)
 	case *protocol.RefusedRows:
 		device.addRefusedRows(message.Segment.Incarnation, control)
 	case *protocol.SpoolEnd:
@@ -114,6 +120,10 @@ func (i *ingester) applyControl(device *deviceState, index int) {
 
 // answerRegistration answers a registration, on behalf of the message at index.
 func (i *ingester) answerRegistration(device *deviceState, request registration, index int) {
+	// A second gateway can deliver a registration again, after a later one has changed the run or the channel list.
+	if device.isOwner(request.incarnation) && request.sequence < device.owner.sequence && len(request.Runs) > 0 {
+		return
+	}
 	if device.waiting != nil && device.waiting.incarnation == request.incarnation {
 		device.waiting = nil
 	}
@@ -126,6 +136,8 @@ func (i *ingester) answerRegistration(device *deviceState, request registration,
 		i.refuseIncarnation(device, request.incarnation,
 			fmt.Sprintf("codec version %d is not supported: the twin decodes up to version %d", request.CodecVersion,
 				codec.Version))
+	case len(request.Runs) == 0 && device.legacy == nil:
+		i.refuseIncarnation(device, request.incarnation, fmt.Sprintf("device %q runs an earlier release", device.name))
 	case device.isRemoved && i.alarms.HasVersion(5):
 		// No rule would evaluate its readings. It keeps them until a plan that has it again is in force. An earlier
 		// release has accepted it, and acknowledged the rows that follow in its log.
@@ -137,6 +149,9 @@ func (i *ingester) answerRegistration(device *deviceState, request registration,
 			i.counters.NameConflicts++
 		}
 		i.refuseIncarnation(device, request.incarnation, describeNameConflict(device.name))
+	case len(request.Runs) > 0 && device.ledger.IsSuperseded(&request.Register):
+		i.sendDirective(device, request.incarnation,
+			protocol.Directive{Status: protocol.RunSuperseded, RegisterSequence: request.sequence})
 	case device.findSchema(request.SchemaHash) == nil && device.hasReachedSchemaLimit():
 		i.refuseIncarnation(device, request.incarnation,
 			fmt.Sprintf("device %q has reached the limit of %d channel lists, or of %d channels in all its lists",
@@ -156,7 +171,7 @@ func describeNameConflict(name string) string {
 // it has been silent for longer than any of its streams stays fresh.
 func (d *deviceState) mayRegister(request registration, trafficMs int64) bool {
 	isLater := request.BootCount > d.owner.BootCount || d.owner.incarnation == noIncarnation ||
-		request.followsUnstoredCount(&d.owner)
+		d.ledger.FollowsUnstoredRun(&request.Register) || request.followsUnstoredCount(&d.owner)
 	if d.info == nil || d.isOwner(request.incarnation) ||
 		request.InstallationID == d.owner.InstallationID && isLater {
 		return true
@@ -168,18 +183,6 @@ func (d *deviceState) mayRegister(request registration, trafficMs int64) bool {
 		}
 	}
 	return trafficMs-d.lastMessageMs >= timeout.Milliseconds()
-}
-
-// followsUnstoredCount reports whether r continues the starts that owner lists with a count that owner has skipped. A
-// start that cannot store its count skips ahead, so the first one on the repaired disk has a lower count.
-func (r *registration) followsUnstoredCount(owner *registration) bool {
-	stored, boots := owner.EarlierBoots, append(slices.Clone(r.EarlierBoots), protocol.Boot{Count: r.BootCount})
-	if len(stored) == 0 {
-		return false
-	}
-	last := stored[len(stored)-1]
-	index := slices.Index(r.EarlierBoots, last)
-	return index >= 0 && boots[index+1].Count == last.Count+1 && r.BootCount < owner.BootCount
 }
 
 func (i *ingester) acceptRegistration(device *deviceState, request registration, channels *schema.Schema, index int) {
@@ -201,7 +204,7 @@ func (i *ingester) acceptRegistration(device *deviceState, request registration,
 	if w := device.waiting; w != nil && w.InstallationID == request.InstallationID && w.BootCount < request.BootCount {
 		device.waiting = nil
 	}
-	device.assignLineage(&request)
+	i.addRuns(device, &request)
 	device.owner, device.lastMessageMs = request, i.trafficMs
 	device.addSchema(channels)
 	if device.info == nil || device.info.Schema != channels {
@@ -213,7 +216,7 @@ func (i *ingester) acceptRegistration(device *deviceState, request registration,
 			i.entry.replacedDevices = append(i.entry.replacedDevices, device.info)
 		}
 		device.replaceSchema(info)
-		device.startList()
+		device.startLegacyList()
 		i.bindAlarms(device, false)
 		i.entry.addSpareDecoders(device)
 		i.entry.newDevices = append(i.entry.newDevices, info)
@@ -221,9 +224,7 @@ func (i *ingester) acceptRegistration(device *deviceState, request registration,
 	}
 	if hasNewSpool {
 		device.markReplacedSpool()
-		for priority := range device.lanes {
-			device.lanes[priority].missing.EndSpool(device.refill.checkpoint.TimeMs)
-		}
+		device.endLegacySpool()
 	}
 	i.sendControls(device)
 }
@@ -307,7 +308,7 @@ func (w *worker) encodeDirective(device *deviceState, incarnation uint64, direct
 	directive.Revision, directive.RetentionMs = device.revision, s.config.RetentionMs
 	s.describeEpoch(device, &directive)
 	if directive.Status == protocol.Accepted {
-		directive.ReceivedEnd = device.receivedEnd
+		directive.RegisterSequence = device.owner.sequence
 		directive.ModelHash = uint64(s.models.getCurrentHash(device.info.Schema.Hash))
 		directive.IsTrainingSource = slices.Contains(s.models.getSources(device.info.Schema.Hash).Devices, device.name)
 	}

@@ -28,9 +28,9 @@ type segment struct {
 	incarnation  uint64
 	number       uint32
 	nextSequence uint64
-	// boot is the position of index 0 in the start that wrote its rows.
+	// boot is the position of index 0 in the run of its rows.
 	boot position.Position
-	// cleanFromCount is the protocol.Register.CleanFromCount of that start.
+	// cleanFromCount is the protocol.Register.CleanFromCount of a start of an earlier release.
 	cleanFromCount uint64
 	// activeMs is the uptime of its last saved frame.
 	activeMs int64
@@ -53,10 +53,8 @@ type worker struct {
 	// rows and positions are those of the frame that is being applied.
 	rows      schema.RowTable
 	positions position.Frame
-	// unexpectedRows is its position.Ledger.FindUnexpected.
-	unexpectedRows position.Range
-	arena          arena
-	buffer         []byte
+	arena     arena
+	buffer    []byte
 	// controls and thresholds are the storage of encodeControls.
 	controls   []protocol.ChannelControl
 	thresholds [][]float64
@@ -131,10 +129,10 @@ func (w *worker) applyMessage(device *deviceState, index int) bool {
 	w.writer.WriteDisputes(device.name, spanID, target.span.GetChannels(), &w.rows)
 	target.span.RecordArrival(w.rows.Times, w.ingester.timeMs)
 	w.countExpiredReadings(device)
-	pendingRows := device.findPendingRows(target, &parameters)
+	awaited := device.findAwaitedRows(target, &parameters)
 	w.positions = w.countRows(device, target, frame, &parameters)
 	if device.alarms != nil {
-		w.evaluateAlarms(device, target, frame, &parameters, pendingRows)
+		w.evaluateAlarms(device, target, frame, &parameters, awaited)
 	}
 	if device.isLive(target) {
 		w.applyLiveRows(device, target, parameters, &w.ingester.entry.outcomes[index])
@@ -198,8 +196,12 @@ func (w *worker) startSegment(
 		return nil, nil
 	}
 	if !header.Backfill {
-		header.SchemaHash, header.BootCount = sender.SchemaHash, sender.BootCount
+		header.SchemaHash, header.BootCount = sender.SchemaHash, cmp.Or(header.BootCount, sender.BootCount)
 		header.CleanFromCount = sender.CleanFromCount
+	}
+	// The keyframe has overtaken the registration of its run.
+	if device.legacy == nil && header.BootCount > sender.BootCount {
+		return nil, nil
 	}
 	channels := w.ingester.schemas[header.SchemaHash]
 	if channels == nil || len(channels.Lanes[header.Priority].Channels) == 0 || !device.addSchema(channels) {
@@ -334,12 +336,8 @@ func (w *worker) removeSegment(device *deviceState, target *segment) {
 	device.segments = slices.DeleteFunc(device.segments, func(other *segment) bool { return other == target })
 }
 
-// expireSegments releases the decoders of the device's idle segments, and later forgets the segments. It also
-// forgets the losses that are beyond retention.
+// expireSegments releases the decoders of the device's idle segments, and later forgets the segments.
 func (w *worker) expireSegments(device *deviceState) {
-	for priority := range device.lanes {
-		device.lanes[priority].missing.Expire(w.ingester.retention.horizonMs)
-	}
 	for _, target := range slices.Backward(device.segments) {
 		switch idleMs := w.ingester.uptimeMs - target.activeMs; {
 		case idleMs < decoderTimeoutMs || device.isLive(target):

@@ -40,36 +40,3 @@ func TestChannelThatAPartialResumptionOmitsCanLackSamples(t *testing.T) {
 	f.save(device.encodeLoss(startMs+tickMs, startMs+14_900))
 	expect.Equal(t, "reason after the loss", f.getGapReason("slow", startMs+10_000), history.GapLost)
 }
-
-func TestSavedRowsOfALossReportGiveASlowChannelNoGap(t *testing.T) {
-	f := newFixture(t, Options{})
-	device, live := f.addSlowChannelDevice()
-	f.nowMs += 10_000
-	f.save(live.encodeFirstColumn(startMs+tickMs, f.nowMs))
-	f.runLive(live, 1000)
-	f.runAfterSkip(live, tickMs)
-	// After a rollback, the report ends at the newest live time, and backfill can have passed that.
-	f.save(device.encodeControl(&protocol.LostRange{
-		FromMs: startMs + 2000, ToMs: startMs + 3000, Start: protocol.RowPosition{BootCount: 1, Index: 20},
-		End: protocol.RowPosition{BootCount: 1, Index: 111},
-	}))
-	_, gaps := f.readHistory("a", "slow", startMs, startMs+10_000)
-	expect.Equal(t, "gaps", gaps, nil)
-}
-
-func TestSubrangeIgnoresALossReportThatHoldsSamplesAfterManySpans(t *testing.T) {
-	f := newFixture(t, Options{})
-	device, live := f.addSlowChannelDevice()
-	f.nowMs += 200_000
-	for timeMs := int64(startMs + 2*tickMs); timeMs < startMs+2000; timeMs += tickMs {
-		live = device.startSegment(schema.High, false)
-		f.save(live.encodeFirstColumn(timeMs, timeMs+tickMs))
-	}
-	f.save(live.encodeRange(startMs+2000, f.nowMs)...)
-	f.save(device.encodeControl(&protocol.LostRange{
-		FromMs: startMs + tickMs, ToMs: f.nowMs, Start: protocol.RowPosition{BootCount: 1, Index: 1},
-		End: protocol.RowPosition{BootCount: 1, Index: getRowIndex(f.nowMs)},
-	}))
-	_, gaps := f.readHistory("a", "slow", startMs+100_000, startMs+101_000)
-	expect.Equal(t, "gaps", gaps, nil)
-}

@@ -19,7 +19,7 @@ const (
 	// A snapshot of an earlier version can be in a data directory or a backup.
 	snapshotVersion = 6
 
-	fourthReleaseVersion, thirdReleaseVersion, secondReleaseVersion, versionWithoutEpoch = 4, 3, 2, 1
+	fourthReleaseVersion, thirdReleaseVersion, secondReleaseVersion, versionWithoutEpoch = 5, 3, 2, 1
 	// recordHeaderSize is the size of a record's little-endian length.
 	recordHeaderSize = 4
 )
@@ -121,7 +121,7 @@ func (s *state) appendHeader(dst []byte) []byte {
 
 func (s *state) readHeader(reader *wire.Reader) (version uint8, deviceCount int) {
 	switch version = reader.ReadUint8(); version {
-	case snapshotVersion, versionWithoutSiteConfig, fourthReleaseVersion, thirdReleaseVersion, secondReleaseVersion:
+	case snapshotVersion, fourthReleaseVersion, thirdReleaseVersion, secondReleaseVersion:
 		s.epoch = protocol.Epoch(reader.ReadUint64())
 		s.era = clock.Era(reader.ReadUint32())
 		readTimes(reader, &s.lastLossMs)
@@ -130,7 +130,7 @@ func (s *state) readHeader(reader *wire.Reader) (version uint8, deviceCount int)
 		s.alarmRetention.readState(reader)
 	case versionWithoutEpoch:
 	default:
-		reader.Fail(fmt.Errorf("twin snapshot version %d is not supported: this build reads versions %d to %d",
+		reader.Fail(fmt.Errorf("twin snapshot version %d is not supported: this build reads versions %d to %d, except 4",
 			version, versionWithoutEpoch, snapshotVersion))
 	}
 	s.index = reader.ReadUvarint()

@@ -14,6 +14,7 @@ import (
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin/history"
+	"twinsync.example/twinsync/internal/shore/twin/ledger"
 	"twinsync.example/twinsync/internal/shore/twin/position"
 )
 
@@ -96,12 +97,14 @@ func (d *deviceState) appendState(dst []byte) []byte {
 	}
 	dst = appendList(appendRegistration(appendDevice(dst, d.info), d.owner), d.former, appendRegistration)
 	for priority := range d.lanes {
-		target := &d.lanes[priority]
-		dst = target.missing.Append(target.ledger.Append(target.appendState(dst)))
+		dst = d.lanes[priority].appendState(dst)
 	}
-	dst = d.listStart.Append(d.receivedEnd.Append(d.lineages.Append(dst)))
-	dst = appendList(appendTimes(dst, d.refill.rollbackMs), d.refusedRows,
-		func(dst []byte, rows protocol.RefusedRows) []byte { return rows.AppendFields(dst) })
+	dst = wire.AppendBool(appendTimes(dst, d.refill.rollbackMs, d.refill.asOfFloorMs), d.legacy != nil)
+	if d.legacy != nil {
+		dst = d.legacy.appendState(dst)
+	} else {
+		dst = d.firstCountedRun.Append(d.ledger.Append(dst, d.schemas))
+	}
 	dst = appendMap(dst, d.retired, func(dst []byte, stream streamState) []byte {
 		return wire.AppendString(append(stream.summary.Append(appendValue(dst, &stream.value)), byte(stream.kind)),
 			stream.unit)
@@ -141,17 +144,16 @@ func (s *state) readDeviceState(reader *wire.Reader, version uint8) {
 	d.allocateLanes()
 	for priority := range d.lanes {
 		d.lanes[priority].readState(reader, version)
-		d.readRowState(history.LaneReader{
-			Reader: reader, Schemas: d.schemas, Priority: schema.Priority(priority),
-			HasCleanCounts: version > thirdReleaseVersion,
-		}, version)
+		if version <= fourthReleaseVersion {
+			d.readLegacyLane(reader, schema.Priority(priority), version)
+		}
 	}
-	if version > thirdReleaseVersion {
-		d.lineages, d.receivedEnd = position.ReadLineages(reader), protocol.ReadReceivedEnd(reader)
-		d.listStart, d.refill.rollbackMs = position.Read(reader), reader.ReadVarint()
-		d.refusedRows = readList(reader, protocol.ReadRefusedRows)
-	} else if version == thirdReleaseVersion {
-		d.lineages, d.receivedEnd = position.ReadLineagesWithoutParents(reader), protocol.ReadReceivedEnd(reader)
+	if version <= fourthReleaseVersion {
+		d.readReleasedRows(reader, version)
+	} else if readTimes(reader, &d.refill.rollbackMs, &d.refill.asOfFloorMs); reader.ReadBool() {
+		d.readLegacyState(reader)
+	} else {
+		d.legacy, d.ledger, d.firstCountedRun = nil, ledger.Read(reader, d.schemas), position.Read(reader)
 	}
 	readMap(reader, d.retired, func(reader *wire.Reader) streamState {
 		return streamState{
@@ -165,33 +167,13 @@ func (s *state) readDeviceState(reader *wire.Reader, version uint8) {
 	})
 }
 
-// readRowState reads the ledger and the missing rows of a lane whose values are read.
-func (d *deviceState) readRowState(reader history.LaneReader, version uint8) {
-	target := &d.lanes[reader.Priority]
-	if version > secondReleaseVersion {
-		readLedger := position.ReadLedger
-		if version == thirdReleaseVersion {
-			readLedger = position.ReadLedgerOfVersion3
-		}
-		target.ledger, target.missing = readLedger(reader.Reader), reader.ReadMissingRows()
-		return
-	}
-	if version == secondReleaseVersion {
-		target.missing = reader.ReadBacklog(d.refill.checkpoint.TimeMs)
-	}
-	var asOfMs []int64
-	for column := range target.values {
-		asOfMs = append(asOfMs, target.values[column].AsOfMs)
-	}
-	target.ledger = target.missing.AdoptLiveValues(d.info.Schema, asOfMs)
-}
-
 // appendRegistration leaves out Epoch, which is checked before a registration is stored.
 func appendRegistration(dst []byte, c registration) []byte {
 	dst = wire.AppendUint64(append(dst, c.CodecVersion), c.InstallationID)
 	dst = wire.AppendUint64(append(binary.AppendUvarint(dst, c.BootCount), c.SchemaHash[:]...), c.incarnation)
 	dst = protocol.AppendBoots(binary.LittleEndian.AppendUint32(dst, c.BootNonce), c.EarlierBoots)
-	return binary.AppendUvarint(c.StartTimes.Append(binary.AppendUvarint(dst, uint64(c.lineage))), c.CleanFromCount)
+	dst = binary.AppendUvarint(c.StartTimes.Append(binary.AppendUvarint(dst, uint64(c.lineage))), c.CleanFromCount)
+	return c.Extents.AppendFields(protocol.AppendRuns(binary.AppendUvarint(dst, c.sequence), c.Runs, c.SchemaHash))
 }
 
 func readRegistration(reader *wire.Reader, version uint8) (c registration) {
@@ -203,6 +185,10 @@ func readRegistration(reader *wire.Reader, version uint8) (c registration) {
 	}
 	if version > thirdReleaseVersion {
 		c.CleanFromCount = reader.ReadUvarint()
+	}
+	if version > fourthReleaseVersion {
+		c.sequence = reader.ReadUvarint()
+		c.Runs, c.Extents = protocol.ReadRuns(reader, c.SchemaHash), protocol.ReadExtents(reader)
 	}
 	return c
 }
@@ -258,11 +244,11 @@ func (l *lane) readState(reader *wire.Reader, version uint8) {
 	for level := range l.crossingsMs {
 		// An earlier version has only the last change, before which any level is possible.
 		l.crossingsMs[level] = l.causes[aspectLevel].effectiveMs
-		if version > fourthReleaseVersion {
+		if version > thirdReleaseVersion {
 			l.crossingsMs[level] = reader.ReadVarint()
 		}
 	}
-	if version > fourthReleaseVersion {
+	if version > thirdReleaseVersion {
 		l.leaseStartMs = reader.ReadVarint()
 	}
 	for column := range l.values {

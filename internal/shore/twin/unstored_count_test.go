@@ -16,8 +16,8 @@ func TestStartOnARepairedDiskReplacesOneThatCouldNotStoreItsCount(t *testing.T) 
 		isAccepted bool
 	}{{5000, true}, {9000, true}, {7000, false}, {2, true}, {2, false}} {
 		device = device.restart(t, newTestChannels())
-		device.register.BootCount, device.register.BootNonce = start.count, device.register.BootNonce+1
-		device.register.EarlierBoots = []protocol.Boot{{Count: 1, Nonce: 1}}
+		device.register.BootCount, device.register.Runs = start.count, device.register.Runs[:1]
+		device.beginRun()
 		expect.Equal(t, "acceptance", f.register(device).Status == protocol.Accepted, start.isAccepted)
 	}
 }

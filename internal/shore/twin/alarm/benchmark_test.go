@@ -7,6 +7,7 @@ import (
 
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/alarmrule"
+	"twinsync.example/twinsync/internal/shore/twin/legacy"
 	"twinsync.example/twinsync/internal/shore/twin/position"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
@@ -42,7 +43,7 @@ func runSiteSeconds(b *testing.B, level uint8, hasGap bool) {
 	frame := Frame{Schema: s.schema, Rows: &rows, Parameters: &schema.Parameters{Level: level}, IsLive: true}
 	frame.Positions = position.Frame{IsComplete: true, IsNominal: level == 0}
 	frame.Positions.End = position.Position{Lineage: 1, BootCount: 1}
-	frame.Ledger = new(position.Ledger)
+	frame.Ledger = new(legacy.Ledger)
 	if hasGap {
 		frame.Positions.End.Index = 1000
 	}

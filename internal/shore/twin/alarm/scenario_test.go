@@ -18,6 +18,7 @@ import (
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/alarmrule"
+	"twinsync.example/twinsync/internal/shore/twin/legacy"
 	"twinsync.example/twinsync/internal/shore/twin/position"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
@@ -37,7 +38,7 @@ type scenario struct {
 	// isVersion2 is that of each Command.
 	isVersion2 bool
 	// ledgers holds those of each device's lanes.
-	ledgers map[string]*[schema.PriorityCount]position.Ledger
+	ledgers map[string]*[schema.PriorityCount]legacy.Ledger
 }
 
 func (s *scenario) ListDevices() []DeviceInfo         { return s.devices }
@@ -233,26 +234,27 @@ func (s *scenario) addReadings(data *datadriven.TestData, devices []string, numb
 	}
 }
 
-func (s *scenario) getLedger(device string, priority schema.Priority) *position.Ledger {
+func (s *scenario) getLedger(device string, priority schema.Priority) *legacy.Ledger {
 	if s.ledgers == nil {
-		s.ledgers = map[string]*[schema.PriorityCount]position.Ledger{}
+		s.ledgers = map[string]*[schema.PriorityCount]legacy.Ledger{}
 	}
 	if s.ledgers[device] == nil {
-		s.ledgers[device] = new([schema.PriorityCount]position.Ledger)
+		s.ledgers[device] = new([schema.PriorityCount]legacy.Ledger)
 	}
 	return &s.ledgers[device][priority]
 }
 
 func (s *scenario) addFrame(device string, frame Frame) {
-	frame.Ledger = s.getLedger(device, frame.Priority)
-	frame.Ledger.AddFrame(&frame.Positions)
+	ledger := s.getLedger(device, frame.Priority)
+	ledger.AddFrame(&frame.Positions)
+	frame.Ledger = ledger
 	s.engine.GetDevice(device).AddFrame(&frame)
 	s.engine.CollectEvents(s.engine.GetDevice(device))
 }
 
 func (s *scenario) addCheckpoint(device string, settled position.Position) {
 	s.engine.GetDevice(device).AddCheckpoint(settled, func(rows position.Range) bool {
-		return slices.ContainsFunc(s.ledgers[device][:], func(l position.Ledger) bool { return l.HasLost(rows) })
+		return slices.ContainsFunc(s.ledgers[device][:], func(l legacy.Ledger) bool { return l.HasLost(rows) })
 	})
 	s.engine.CollectEvents(s.engine.GetDevice(device))
 }

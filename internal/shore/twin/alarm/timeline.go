@@ -127,9 +127,12 @@ func (e *evaluation) addSavedSample(index int, frame *Frame, sample *Sample, row
 
 // followsLossInLiveFrame reports whether a live frame with a decision can have both the row of key, a refused sample,
 // and a lost row before it. No position orders that decision and the sample.
-func (e *evaluation) followsLossInLiveFrame(key *sortKey, ledger *position.Ledger) bool {
+func (e *evaluation) followsLossInLiveFrame(key *sortKey, ledger Ledger) bool {
 	start, isCovered := key.end.WithIndex(0), false
-	for index := 0; len(ledger.GetLost()) > 0 && index < len(e.timeline.decisions); index++ {
+	if !ledger.HasLost(position.Range{Start: start, End: key.end}) {
+		return false
+	}
+	for index := range e.timeline.decisions {
 		switch live := &e.timeline.decisions[index].key; {
 		case live.isRefused || !live.end.SharesBoot(key.end):
 		case live.end.IsBefore(key.end):

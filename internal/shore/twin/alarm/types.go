@@ -28,7 +28,7 @@ type Frame struct {
 	TimestampScope uint32
 	Positions      position.Frame
 	// Ledger is that of the lane, and includes the frame.
-	Ledger *position.Ledger
+	Ledger Ledger
 	// SenderStart precedes the rows of the device's newest start, if its spool is a copy of an earlier lineage's.
 	// UnexpectedRows covers the rows of the frame that an earlier spool has lost or never had.
 	SenderStart    position.Position
@@ -114,4 +114,14 @@ func (f *Frame) findTag(row int) *protocol.RowTag {
 		return nil
 	}
 	return &f.Tags[index]
+}
+
+// Ledger holds the state of one lane's rows. Each range that it is asked for lies in one run.
+type Ledger interface {
+	// GetEnd returns the position after the newest row that a frame has covered.
+	GetEnd() position.Position
+	// IsSaved reports whether each of rows is saved at nominal bounds, or has no sample in the lane.
+	IsSaved(rows position.Range) bool
+	// HasLost reports whether the device's spool lacks one of rows that is not saved.
+	HasLost(rows position.Range) bool
 }

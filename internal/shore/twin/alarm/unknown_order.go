@@ -97,6 +97,15 @@ func (e *evaluation) checkFirstRun(s *span, frame *Frame) {
 	}
 }
 
+// lostRows is a Ledger in which every row is lost.
+type lostRows struct{}
+
+func (lostRows) GetEnd() position.Position { return position.Position{} }
+
+func (lostRows) IsSaved(position.Range) bool { return false }
+
+func (lostRows) HasLost(rows position.Range) bool { return !rows.IsEmpty() }
+
 // addRowsOfClosedGap evaluates the readings in column that frame has for a gap which a span has closed. A summary
 // cannot be split, so they get the same boot count and indexes in the sender's lineage, where no row has those.
 func (e *evaluation) addRowsOfClosedGap(frame *Frame, column int) {
@@ -111,8 +120,7 @@ func (e *evaluation) addRowsOfClosedGap(frame *Frame, column int) {
 	moved.Rows = frame.selectSamples(rows, column, e.rule.createdMs)
 	rows.Start.Lineage, rows.End.Lineage = frame.SenderStart.Lineage, frame.SenderStart.Lineage
 	// No reading holds across the rows between two such frames.
-	moved.Positions.Range, moved.Ledger = rows, new(position.Ledger)
-	moved.Ledger.AddLoss(position.Range{End: frame.SenderStart})
+	moved.Positions.Range, moved.Ledger = rows, lostRows{}
 	// Later readings have decided the alarm's state, so that decision stays the last.
 	next := position.Position{Lineage: rows.End.Lineage, BootCount: rows.End.BootCount + 1}
 	if last := t.decisions[len(t.decisions)-1]; last.key.end.IsBefore(next) {

@@ -1,9 +1,7 @@
 package history
 
 import (
-	"cmp"
 	"encoding/binary"
-	"math"
 	"slices"
 
 	"twinsync.example/twinsync/internal/base/wire"
@@ -19,11 +17,6 @@ type deliveredRows struct {
 	// columns holds each channel's times in which the joined range lacks nothing, or emptyRange.
 	columns []timeRange
 }
-
-
-
-
-
 
 // listDeliveredRows returns the stored rows that overlap a range, in the order of positions.
 func (r *Reader) listDeliveredRows(fromMs, toMs int64) (list []deliveredRows, err error) {

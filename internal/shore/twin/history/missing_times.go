@@ -1,5 +1,10 @@
 package history
 
+import (
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/twin/position"
+)
+
 // MissingTimes holds the first and the last time at which a channel can lack samples. No sample holds across it,
 // however short it is.
 type MissingTimes struct {
@@ -35,4 +40,3 @@ func AppendUnlessEmpty(dst []MissingTimes, times MissingTimes) []MissingTimes {
 	}
 	return append(dst, times)
 }
-

@@ -160,7 +160,7 @@ func (l *lane) addLiveFrame(frame *Frame, first, end int, newestMs int64) {
 			continue
 		}
 		m.hasAcceptedSamples = isOwn && !parameters.Decimated ||
-			!isOwn && !followsSkip && m.Start >= l.end && parameters.Omissions.IsStated
+			!isOwn && !followsSkip && m.Start >= l.end && len(parameters.Omissions.Channels) > 0
 		if isOwn && parameters.Decimated && !followsSkip {
 			m.frameMs = max(newestMs-cmp.Or(sent.getNewestMs(), frame.Rows.Times[0]), 1)
 		}

@@ -104,7 +104,8 @@ func (c *channelRows) appendStatedTimes(dst []history.MissingTimes, extent *prot
 			FirstMs: max(extent.MinMs, c.limit.afterMs+1), LastMs: min(extent.MaxMs, c.limit.beforeMs-1),
 			FrameMs: c.frameMs,
 			// The extent can include times of other runs, so only an unusual distance between two samples is a gap.
-			HasAcceptedSamples: c.run.isBridge || extent.IsUncertain && c.limit == unlimited,
+			HasAcceptedSamples: c.run.isBridge || extent.IsUncertain &&
+				(c.limit.afterMs == 0 || c.limit.beforeMs == unlimited.beforeMs),
 		}
 	}
 	rows = intersect(rows, extent.GetLaneRows(c.priority))
@@ -173,7 +174,7 @@ func (l *Ledger) appendEndTimes(
 		lastMs = earlier.newestMs
 	}
 	if lastMs == 0 && !r.isKept {
-		lastMs = r.listedMs
+		lastMs = r.listedMs - 1
 	}
 	times := history.MissingTimes{
 		FirstMs: lastMs + 1, LastMs: max(l.runs[index+1].listedMs+clock.MaxSkew.Milliseconds(), lastMs+1),
@@ -191,8 +192,8 @@ func (l *Ledger) appendEndTimes(
 
 // GetLastTimes returns the last accepted timestamp in history of the channel called name and of its lane. Either is 0
 // if it is unknown.
-func (l *Ledger) GetLastTimes(priority schema.Priority, name string) (channelMs, laneMs int64) {
-	for r := l.getTip(); r != nil && channelMs == 0; r = r.parent {
+func (l Lane) GetLastTimes(priority schema.Priority, name string) (channelMs, laneMs int64) {
+	for r := l.ledger.getTip(); r != nil && channelMs == 0; r = r.parent {
 		target := &r.lanes[priority]
 		if len(target.missing) == 0 || target.missing[len(target.missing)-1].End < r.knownEnd {
 			// The device has sent the last rows of this run.

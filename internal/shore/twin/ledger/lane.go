@@ -77,10 +77,13 @@ func (l *lane) settle(rows rangeset.Range) {
 	}
 }
 
-func (l *lane) addLoss(rows rangeset.Range) {
-	for _, lost := range subtract(rows, l.saved) {
+// addLoss reports whether rows has one that was neither saved nor lost.
+func (l *lane) addLoss(rows rangeset.Range) (isNew bool) {
+	for _, lost := range subtract(rows, l.saved, l.lost) {
 		l.lost.Add(lost)
+		isNew = true
 	}
+	return isNew
 }
 
 // Lane reads the state of one lane's rows. Each position.Range that it takes lies in one run.
@@ -120,29 +123,10 @@ func (l Lane) HasLost(rows position.Range) bool {
 		len(subtract(abandoned, target.saved)) > 0
 }
 
-// HasPending reports whether the device has yet to send a row before GetEnd.
-func (l Lane) HasPending() bool {
-	end := l.GetEnd()
-	return slices.ContainsFunc(l.ledger.runs, func(r *run) bool {
-		return r.start.IsBefore(end) && len(l.listPending(r, r.start.WithIndex(r.firstIndex), endless)) > 0
-	})
-}
-
-// listPending returns the rows of r from start up to endIndex that precede GetEnd, and that the device has yet to send.
-func (l Lane) listPending(r *run, start position.Position, endIndex uint64) rangeset.Set {
-	if end := l.GetEnd(); end.SharesBoot(start) {
-		endIndex = min(endIndex, end.Index)
-	} else if end.IsBefore(start) {
-		return nil
-	}
-	target := &r.lanes[l.priority]
-	return subtract(rangeset.Range{Start: start.Index, End: min(endIndex, r.keptEnd)}, target.saved, target.lost)
-}
-
 // FindPending returns the shortest range with each of rows that precedes GetEnd, and that the device has yet to send.
 func (l Lane) FindPending(rows position.Range) position.Range {
-	r, _, indexes := l.find(rows)
-	return locateHull(rows.Start, l.listPending(r, rows.Start.WithIndex(indexes.Start), indexes.End))
+	r, target, indexes := l.find(rows.Intersect(position.Range{End: l.GetEnd()}))
+	return locateHull(rows.Start, subtract(intersect(indexes, rangeset.Range{End: r.keptEnd}), target.saved, target.lost))
 }
 
 // FindUnexpected returns the shortest range with each of rows that is not saved, and that another copy of the disk has

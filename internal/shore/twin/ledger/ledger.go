@@ -100,7 +100,7 @@ func (l *Ledger) FollowsUnstoredRun(request *protocol.Register) bool {
 }
 
 // AddRegistration follows the acceptance of request, which has Runs and is not superseded, at cluster time nowMs. It
-// returns the position of index 0 in the sender's run.
+// returns the position of index 0 in the sender's run. Call AddExtents next.
 func (l *Ledger) AddRegistration(request *protocol.Register, nowMs int64) position.Position {
 	var previous *run
 	for index := range request.Runs {
@@ -116,9 +116,7 @@ func (l *Ledger) AddRegistration(request *protocol.Register, nowMs int64) positi
 		}
 	}
 	l.markKeptRuns()
-	tip := l.getTip()
-	l.AddExtents(tip.start, &request.Extents)
-	return tip.start
+	return l.getTip().start
 }
 
 // addRun appends listed, and a bridge before it if its parent is unknown. previous is the run before it in its list,
@@ -236,17 +234,20 @@ func (l *Ledger) HasOtherCopy() bool {
 	return false
 }
 
-// AddExtents records a statement from the run that starts at sender.
-func (l *Ledger) AddExtents(sender position.Position, statement *protocol.Extents) {
+// AddExtents records a statement from the run that starts at sender. It reports whether that is news of a loss.
+func (l *Ledger) AddExtents(sender position.Position, statement *protocol.Extents) (hasLoss bool) {
 	l.findRun(sender).visitChain(func(r *run, rows rangeset.Range) {
 		r.replaceExtents(intersect(rows, statement.Rows))
 		for index := range statement.List {
 			if part, exists := statement.List[index].Cut(rows); exists {
-				r.addExtent(&part)
+				// The times are also those of other runs.
+				part.IsUncertain = part.IsUncertain || part.GetRows() != statement.List[index].GetRows()
+				hasLoss = r.addExtent(&part) || hasLoss
 			}
 		}
 		sort.SliceStable(r.extents, func(a, b int) bool { return r.extents[a].Start < r.extents[b].Start })
 	})
+	return hasLoss
 }
 
 // replaceExtents removes rows from the extents that are not lost, for a new statement about them.
@@ -276,18 +277,20 @@ func (r *run) cutExtents(rows rangeset.Range, isSelected func(*protocol.Extent) 
 	r.extents = kept
 }
 
-func (r *run) addExtent(extent *protocol.Extent) {
+// addExtent reports whether extent is news of a loss.
+func (r *run) addExtent(extent *protocol.Extent) (hasLoss bool) {
 	r.knownEnd = max(r.knownEnd, extent.GetRows().End)
 	if !extent.IsRefused && !extent.IsUncertain {
 		r.includeTimes(extent.MinMs, extent.MaxMs)
 	}
 	for priority := schema.Priority(0); extent.IsLost && priority < schema.PriorityCount; priority++ {
-		r.lanes[priority].addLoss(extent.GetLaneRows(priority))
+		hasLoss = r.lanes[priority].addLoss(extent.GetLaneRows(priority)) || hasLoss
 	}
 	// A device repeats a report until it is saved.
 	if !slices.ContainsFunc(r.extents, func(other protocol.Extent) bool { return other.Equal(extent) }) {
 		r.extents = append(r.extents, *extent)
 	}
+	return hasLoss
 }
 
 func (r *run) includeTimes(minMs, maxMs int64) {

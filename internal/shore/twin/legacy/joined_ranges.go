@@ -2,15 +2,13 @@ package legacy
 
 import (
 	"cmp"
-	"encoding/binary"
 	"math"
 	"slices"
 
-	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/twin/history"
 	"twinsync.example/twinsync/internal/shore/twin/position"
 )
-
 
 // joinClosestRanges joins the two neighbouring ranges of m that have the fewest rows between them, and stores those.
 func joinClosestRanges(w *history.Writer, device string, priority schema.Priority, m *MissingRows) {
@@ -73,6 +71,3 @@ func (r *missingRange) joinEarlier(earlier *missingRange) {
 	}
 	r.start, r.plausibleMs = cmp.Or(r.start, earlier.start), cmp.Or(earlier.plausibleMs, r.plausibleMs)
 }
-
-
-

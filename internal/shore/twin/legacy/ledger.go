@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/shore/twin/position"
 )
 
 // maxLostRangeCount limits the lost ranges of a Ledger before its first pending row. Beyond it the oldest are joined,
@@ -15,9 +16,10 @@ const maxLostRangeCount = 64
 // last follows every row.
 var last = position.Position{Lineage: math.MaxUint32, BootCount: math.MaxUint64, Index: math.MaxUint64}
 
-
 // closesEarlierRows reports whether the device has nothing left to send before the frame.
-func closesEarlierRows(f *position.Frame) bool { return f.IsBackfill || f.Start.Index == 0 && !f.IsEmpty() }
+func closesEarlierRows(f *position.Frame) bool {
+	return f.IsBackfill || f.Start.Index == 0 && !f.IsEmpty()
+}
 
 // Ledger holds the state of each row of one lane. A position before GetEnd that is not pending, lost or unreported
 // is saved at nominal bounds, or has no sample in the lane. The zero value knows no row.
@@ -55,24 +57,21 @@ func (l *Ledger) GetFirstPending() position.Position {
 	return l.pending[0].Start
 }
 
-// HasPending reports whether a row of rows is pending.
-func (l *Ledger) HasPending(rows position.Range) bool { return l.pending.Overlaps(rows) }
+// hasPending reports whether a row of rows is pending.
+func (l *Ledger) hasPending(rows position.Range) bool { return l.pending.Overlaps(rows) }
 
 // AwaitsRows reports whether a row of rows is pending, or is neither reached by a frame nor settled.
 func (l *Ledger) AwaitsRows(rows position.Range) bool {
 	var unreached Set
-	unreached.Add(position.Range{position.Max(rows.Start, position.Max(l.end, l.closedEnd)), rows.End})
+	unreached.Add(position.Range{Start: position.Max(rows.Start, position.Max(l.end, l.closedEnd)), End: rows.End})
 	for _, lost := range l.lost.Intersect(rows) {
 		unreached.Remove(lost)
 	}
-	return l.HasPending(rows) || len(unreached) > 0
+	return l.hasPending(rows) || len(unreached) > 0
 }
 
 // HasLost reports whether a row of rows is lost.
 func (l *Ledger) HasLost(rows position.Range) bool { return l.lost.Overlaps(rows) }
-
-// HasUnreported reports whether rows has a position at which no spool so far has had a row.
-func (l *Ledger) HasUnreported(rows position.Range) bool { return l.unreported.Overlaps(rows) }
 
 // FindUnexpected returns the shortest range that has each lost or unreported position of rows.
 func (l *Ledger) FindUnexpected(rows position.Range) position.Range {
@@ -83,12 +82,12 @@ func (l *Ledger) FindUnexpected(rows position.Range) position.Range {
 	if len(unexpected) == 0 {
 		return position.Range{}
 	}
-	return position.Range{unexpected[0].Start, unexpected[len(unexpected)-1].End}
+	return position.Range{Start: unexpected[0].Start, End: unexpected[len(unexpected)-1].End}
 }
 
 // IsSaved reports whether every known row of rows is saved at nominal bounds.
 func (l *Ledger) IsSaved(rows position.Range) bool {
-	return !l.end.IsBefore(rows.End) && !l.HasPending(rows) && !l.HasLost(rows)
+	return !l.end.IsBefore(rows.End) && !l.hasPending(rows) && !l.HasLost(rows)
 }
 
 // AddFrame accounts for a saved frame.
@@ -134,7 +133,7 @@ func (l *Ledger) noteBootEnd(next position.Position) {
 // advanceEnd makes the rows up to end pending, unless they are lost.
 func (l *Ledger) advanceEnd(end position.Position) {
 	l.noteBootEnd(end)
-	added := position.Range{l.end, end}
+	added := position.Range{Start: l.end, End: end}
 	l.pending.Add(added)
 	for _, lost := range l.lost.Intersect(added) {
 		l.pending.Remove(lost)
@@ -149,16 +148,16 @@ func (l *Ledger) closeRowsBefore(end position.Position, followsLoss bool) {
 	for len(l.bootEnds) > 0 && !end.IsBefore(l.bootEnds[0]) {
 		bootEnd := l.bootEnds[0]
 		l.bootEnds = slices.Delete(l.bootEnds, 0, 1)
-		known := l.pending.Intersect(position.Range{bootEnd.WithIndex(0), bootEnd})
+		known := l.pending.Intersect(position.Range{Start: bootEnd.WithIndex(0), End: bootEnd})
 		// An upgraded device sends the rows of lineage 0 under their positions.
 		if count := len(known); count > 0 && known[count-1].End == bootEnd && bootEnd.Lineage > 0 {
 			l.AddLoss(known[count-1])
 		}
 	}
 	for _, passed := range l.pending.Intersect(position.Range{End: end}) {
-		l.unreported.Add(position.Range{passed.Start, passed.End.WithIndex(0)})
+		l.unreported.Add(position.Range{Start: passed.Start, End: passed.End.WithIndex(0)})
 		if len(l.unreported) > maxBootCount {
-			l.unreported.Add(position.Range{l.unreported[0].End, l.unreported[1].Start})
+			l.unreported.Add(position.Range{Start: l.unreported[0].End, End: l.unreported[1].Start})
 		}
 		// A pending range that a saved row of its start has ended has a sample in its last row.
 		if followsLoss || !passed.End.SharesBoot(end) && passed.End.Lineage > 0 {
@@ -175,10 +174,10 @@ func (l *Ledger) AddLoss(rows position.Range) {
 	for _, lost := range l.pending.Intersect(rows) {
 		l.lost.Add(lost)
 	}
-	l.lost.Add(rows.Intersect(position.Range{l.end, last}))
+	l.lost.Add(rows.Intersect(position.Range{Start: l.end, End: last}))
 	l.pending.Remove(rows)
 	for len(l.lost) > maxLostRangeCount && l.lost[1].End.IsBefore(l.GetFirstPending()) {
-		l.lost.Add(position.Range{l.lost[0].End, l.lost[1].Start})
+		l.lost.Add(position.Range{Start: l.lost[0].End, End: l.lost[1].Start})
 	}
 }
 

@@ -7,11 +7,12 @@ import (
 
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/shore/twin/position"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
 func newRange(bootCount, start, end uint64) position.Range {
-	return position.Range{position.Position{1, bootCount, start}, position.Position{1, bootCount, end}}
+	return position.Range{Start: position.Position{Lineage: 1, BootCount: bootCount, Index: start}, End: position.Position{Lineage: 1, BootCount: bootCount, Index: end}}
 }
 
 func newNominalFrame(rows position.Range) *position.Frame {
@@ -25,14 +26,14 @@ func newBackfillFrame(rows position.Range) *position.Frame {
 func TestSetMatchesAListOfPositions(t *testing.T) {
 	const count = 24
 	getPosition := func(rank int) position.Position {
-		return position.Position{uint32(rank / 12), uint64(rank / 4 % 3), uint64(rank % 4)}
+		return position.Position{Lineage: uint32(rank / 12), BootCount: uint64(rank / 4 % 3), Index: uint64(rank % 4)}
 	}
 	rapid.Check(t, func(t *rapid.T) {
 		var set Set
 		var isMember [count]bool
 		for range 20 {
 			start, end := rapid.IntRange(0, count).Draw(t, "start"), rapid.IntRange(0, count).Draw(t, "end")
-			window, isAdded, expected := position.Range{getPosition(start), getPosition(end)}, rapid.Bool().Draw(t, "add"), false
+			window, isAdded, expected := position.Range{Start: getPosition(start), End: getPosition(end)}, rapid.Bool().Draw(t, "add"), false
 			for rank := start; rank < end; rank++ {
 				expected, isMember[rank] = expected || isMember[rank], isAdded
 			}
@@ -88,15 +89,17 @@ func TestPendingRowsBetweenSavedOnesAreLostAfterARollback(t *testing.T) {
 	ledger.AddFrame(newNominalFrame(newRange(1, 0, 10)))
 	ledger.AddFrame(&position.Frame{Range: newRange(1, 10, 20)})
 	ledger.AddFrame(newNominalFrame(newRange(1, 20, 30)))
-	ledger.CloseRows(position.Position{1, 2, 5})
+	ledger.CloseRows(position.Position{Lineage: 1, BootCount: 2, Index: 5})
 	expect.Equal(t, "lost", ledger.GetLost(), Set{newRange(1, 10, 20)})
 }
 
 func TestUnsentRowsOfAReplacedSpoolAreLost(t *testing.T) {
 	var ledger Ledger
 	ledger.AddFrame(newNominalFrame(newRange(1, 0, 10)))
-	ledger.AddFrame(newNominalFrame(position.Range{position.Position{2, 1, 0}, position.Position{2, 1, 5}}))
-	expect.Equal(t, "lost", ledger.GetLost(), Set{{position.Position{1, 1, 10}, position.Position{Lineage: 2}}})
+	ledger.AddFrame(newNominalFrame(position.Range{Start: position.Position{Lineage: 2, BootCount: 1, Index: 0}, End: position.Position{Lineage: 2, BootCount: 1, Index: 5}}))
+	expect.Equal(t, "lost", ledger.GetLost(), Set{{
+		Start: position.Position{Lineage: 1, BootCount: 1, Index: 10}, End: position.Position{Lineage: 2},
+	}})
 	expect.Equal(t, "pending count", len(ledger.GetPending()), 0)
 }
 
@@ -141,7 +144,7 @@ func TestRollbackAndReplacementStartALineage(t *testing.T) {
 func TestLostRowNeverBecomesSavedByOverflow(t *testing.T) {
 	const rangeCount = 3 * maxLostRangeCount
 	var ledger Ledger
-	ledger.CloseRows(position.Position{1, 1, 0})
+	ledger.CloseRows(position.Position{Lineage: 1, BootCount: 1, Index: 0})
 	for index := range uint64(rangeCount) {
 		ledger.AddFrame(newNominalFrame(newRange(1, 2*index+1, 2*index+2)))
 		ledger.AddLoss(newRange(1, 2*index, 2*index+1))

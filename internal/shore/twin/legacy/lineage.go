@@ -10,6 +10,7 @@ import (
 	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/shore/twin/position"
 )
 
 // maxBootCount limits the starts that a lineage remembers, at 8 bytes each. The rows of a forgotten start get new

@@ -8,6 +8,7 @@ import (
 
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/shore/twin/position"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 

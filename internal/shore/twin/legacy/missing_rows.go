@@ -7,6 +7,7 @@ import (
 	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/twin/history"
 	"twinsync.example/twinsync/internal/shore/twin/position"
 )
 
@@ -457,7 +458,7 @@ func UpdateMissingRows(
 ) {
 	for index := len(missing.ranges) - 1; index >= 0; index-- {
 		switch r := &missing.ranges[index]; {
-		case r.isLost || ledger.HasPending(r.rows):
+		case r.isLost || ledger.hasPending(r.rows):
 		case ledger.HasLost(r.rows) && !missing.isCleanRestart(r):
 			r.isLost = true
 		default:
@@ -485,4 +486,3 @@ func UpdateMissingRows(
 			!slices.ContainsFunc(missing.ranges, func(r missingRange) bool { return r.rows.Overlaps(loss.Rows) })
 	})
 }
-

@@ -9,6 +9,7 @@ import (
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/twin/history"
 	"twinsync.example/twinsync/internal/shore/twin/position"
 )
 
@@ -58,7 +59,6 @@ func (r LaneReader) readSchema() (channels *schema.Schema, width int) {
 	}
 	return channels, len(channels.Lanes[r.Priority].Channels)
 }
-
 
 // readLastTimes reads a channel list, if there is one, and a time for each channel.
 func (r LaneReader) readLastTimes() (channels *schema.Schema, timesMs []int64) {

@@ -6,9 +6,9 @@ import (
 	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/twin/history"
 	"twinsync.example/twinsync/internal/shore/twin/position"
 )
-
 
 // LaneState is what the times of a lane's missing rows depend on besides its frames.
 type LaneState struct {
@@ -234,7 +234,6 @@ func newLeadingLabel(joinedMs, firstMs int64) history.MissingTimes {
 	return history.MissingTimes{FirstMs: max(joinedMs, 1), LastMs: firstMs - 1, IsUncertain: true, IsLabel: true}
 }
 
-
 // writeCrashTimes stores each channel's time around r, which has no known row, if r spans a crash.
 func writeCrashTimes(w *history.Writer, device string, priority schema.Priority, r *missingRange) {
 	if !r.isUncertain() {
@@ -264,4 +263,3 @@ func writeCrashTimes(w *history.Writer, device string, priority schema.Priority,
 		}
 	}
 }
-

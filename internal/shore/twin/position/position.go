@@ -75,7 +75,6 @@ type Range struct {
 	Start, End Position
 }
 
-
 // IsEmpty reports whether r holds no position.
 func (r Range) IsEmpty() bool { return !r.Start.IsBefore(r.End) }
 
@@ -108,4 +107,3 @@ type Frame struct {
 	// IsInferred means that the frame is of an earlier release, so Range is derived from its timestamps.
 	IsInferred bool
 }
-

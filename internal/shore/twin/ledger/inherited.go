@@ -1,0 +1,60 @@
+package ledger
+
+import (
+	"twinsync.example/twinsync/internal/base/rangeset"
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/twin/position"
+)
+
+// InheritedLane is what an earlier release knew of one lane's rows in a run.
+type InheritedLane struct {
+	Saved, Lost rangeset.Set
+	// End follows the rows of its frames in the run, and LaneEnd those in all runs.
+	End     uint64
+	LaneEnd position.Position
+	// Missing ascends.
+	Missing []InheritedRows
+}
+
+// InheritedRows is a range of rows that history lacks. AfterMs and BeforeMs hold the times of the samples around it, or
+// 0, by column of the lane in List.
+type InheritedRows struct {
+	Rows              rangeset.Range
+	List              *schema.Schema
+	AfterMs, BeforeMs []int64
+	FrameMs           int64
+}
+
+// Inherit appends a run of an earlier release as the child of the tip. newestMs is its greatest timestamp, or 0.
+func (l *Ledger) Inherit(
+	installationID uint64, listed *protocol.Run, lineage uint32, lanes *[schema.PriorityCount]InheritedLane, newestMs int64,
+) {
+	parent := l.getTip()
+	if parent != nil {
+		parent.addEnd(listed)
+	}
+	r := l.appendRun(installationID, listed, parent, newestMs)
+	r.start.Lineage, r.newestMs = lineage, newestMs
+	for priority := range lanes {
+		source, target := &lanes[priority], &r.lanes[priority]
+		target.saved, target.lost, target.end, target.missing = source.Saved, source.Lost, source.End, nil
+		l.ends[priority], r.knownEnd = source.LaneEnd, max(r.knownEnd, source.End)
+		for _, rows := range source.Missing {
+			target.missing = append(target.missing, missingRows{
+				Range: rows.Rows, list: rows.List, frameMs: rows.FrameMs,
+				limits: newLimits(len(rows.AfterMs), func(column int) interval {
+					if rows.BeforeMs[column] == 0 {
+						return interval{rows.AfterMs[column], unlimited.beforeMs}
+					}
+					return interval{rows.AfterMs[column], rows.BeforeMs[column]}
+				}),
+			})
+		}
+		// The Store has the times of those.
+		for _, lost := range source.Lost {
+			target.removeMissing(lost)
+		}
+	}
+	r.addLists(listed.Lists)
+}
