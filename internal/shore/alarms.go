@@ -28,11 +28,16 @@ type alarmSource struct {
 // removedSiteView stands for the alarms of a site that has left the plan, which nobody can acknowledge.
 var removedSiteView = new(alarm.View)
 
-func (s alarmSource) Barrier(ctx context.Context) error {
+func (s alarmSource) GetConfirmedAlarms(ctx context.Context) (*alarm.View, error) {
 	if s.isRemoved() {
-		return nil
+		return removedSiteView, nil
 	}
-	return s.Group.Barrier(ctx)
+	verify := s.BeginRead()
+	if err := s.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	view := s.GetAlarms()
+	return view, verify(ctx)
 }
 
 func (s alarmSource) IsLeader() bool {

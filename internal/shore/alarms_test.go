@@ -8,6 +8,6 @@ import (
 
 func TestRemovedSiteHasNoAlerts(t *testing.T) {
 	source := alarmSource{isRemoved: func() bool { return true }}
-	expect.NoError(t, source.Barrier(t.Context()))
+	expect.Equal(t, "confirmed devices", expect.Must(source.GetConfirmedAlarms(t.Context())).Devices, nil)
 	expect.Equal(t, "devices", source.GetAlarms().Devices, nil)
 }

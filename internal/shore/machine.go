@@ -8,6 +8,8 @@ import (
 	"io"
 	"log/slog"
 
+	"github.com/cespare/xxhash/v2"
+
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/link"
 	"twinsync.example/twinsync/internal/link/receive"
@@ -54,7 +56,8 @@ type Machine struct {
 	logger   *slog.Logger
 	messages []protocol.Message
 	// statuses holds the gateways' reports in the last entry.
-	statuses []protocol.GatewayStatus
+	statuses         []protocol.GatewayStatus
+	acknowledgements acknowledgementQueue
 }
 
 var (
@@ -127,13 +130,17 @@ func (m *Machine) Apply(entry cluster.Entry) error {
 	for _, reply := range output.Replies {
 		m.Demux.Send(reply)
 	}
-	// Publishing last means that no acknowledgement precedes the twin's verdict on its frames.
-	m.Demux.Publish(entry.TimeMs)
+	m.acknowledgements.addEntry(entry.Index, m.Demux.EndEntry(entry.TimeMs))
 	return nil
 }
 
 // GetDigest implements core.Digester.
-func (m *Machine) GetDigest() uint64 { return m.Twin.GetDigest() }
+func (m *Machine) GetDigest() uint64 {
+	return xxhash.Sum64(m.Demux.AppendAcknowledgedState(wire.AppendUint64(nil, m.Twin.GetDigest())))
+}
+
+// ReleaseOutputs implements core.Digester.
+func (m *Machine) ReleaseOutputs(index uint64) { m.acknowledgements.publishThrough(index) }
 
 // ListClockLeadsMs implements core.ClockWitness with the devices' health.
 func (m *Machine) ListClockLeadsMs() (leadsMs []int64) {
@@ -182,5 +189,6 @@ func (m *Machine) Restore(input io.Reader) error {
 	if err := m.Twin.Restore(input); err != nil {
 		return err
 	}
+	m.acknowledgements.discardAll()
 	return m.Demux.Restore(state)
 }

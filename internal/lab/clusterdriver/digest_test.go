@@ -1,20 +1,35 @@
 package clusterdriver
 
 import (
+	"context"
+	"errors"
+	"math"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinsync.example/twinsync/internal/shore/cluster/core"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
-// corruptState makes h apply one command differently from its peers. The checker no longer sees h's entries.
-func (s *simulation) corruptState(h *host) {
+// corruptState makes h apply one command differently from its peers. The checker no longer sees h's entries. It
+// returns the index of that command's entry, or of a later one in the same apply job.
+func (s *simulation) corruptState(h *host) (index uint64) {
 	machine := getMachine(h, site)
 	machine.OnApply, machine.CommandSalt = nil, 1
 	count := machine.GetState().CommandCount
 	s.runUntil("a command was applied", 5*time.Second, func() bool { return machine.GetState().CommandCount > count })
 	machine.CommandSalt = 0
+	return machine.GetState().Index
+}
+
+// hasReleased reports whether h may acknowledge the entry at index, or answer a read of its present state.
+func hasReleased(h *host, index uint64) bool {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return getMachine(h, site).GetReleasedIndex() >= index || h.driver.GetOutputGate(site).BeginRead()(ctx) == nil
 }
 
 // requireOnlyCopyOn waits until corrupt, and no other replica, has copied the site.
@@ -49,6 +64,60 @@ func TestOnePeerDoesNotOutvoteAReplica(t *testing.T) {
 	s.requireOnlyCopyOn(follower)
 }
 
+// startDispute leaves two running replicas whose states differ from the entry at index on.
+func startDispute(t *testing.T, isLeaderCorrupt bool) (s *simulation, corrupt, intact, stopped *host, index uint64) {
+	s, intact, corrupt, stopped = startSite(t, 1)
+	if isLeaderCorrupt {
+		intact, corrupt = corrupt, intact
+	}
+	s.kill(stopped)
+	s.run(time.Second)
+	index = s.corruptState(corrupt)
+	s.run(3 * time.Second)
+	return s, corrupt, intact, stopped, index
+}
+
+func TestTwoReplicasThatDifferReleaseNothingUntilTheThirdDecides(t *testing.T) {
+	for _, isLeaderCorrupt := range []bool{false, true} {
+		s, corrupt, intact, stopped, index := startDispute(t, isLeaderCorrupt)
+		s.run(10 * time.Second)
+		for h, other := range map[*host]*host{corrupt: intact, intact: corrupt} {
+			status := s.getStatus(h, site)
+			if status.Ready || !strings.Contains(status.Reason, "its state differs from that of "+other.name) {
+				t.Errorf("%s has ready=%v and the reason %q", h.name, status.Ready, status.Reason)
+			}
+			expect.Equal(t, h.name+" has released the entry", hasReleased(h, index), false)
+			expect.Equal(t, h.name+" has a snapshot after the entry", status.SnapshotIndex >= index, false)
+		}
+		s.start(stopped)
+		s.requireOnlyCopyOn(corrupt)
+	}
+}
+
+// A copy of either state would outvote the other one.
+func TestDisputedStateIsNotCopiedToAnEmptyReplica(t *testing.T) {
+	s, corrupt, intact, stopped, index := startDispute(t, true)
+	stopped.fs = vfs.NewCrashableMem()
+	s.start(stopped)
+	s.run(20 * time.Second)
+	expect.Equal(t, "has a copy", s.getStatus(stopped, site).HasAgreedState, false)
+	expect.Equal(t, "has released the entry", hasReleased(corrupt, index) || hasReleased(intact, index), false)
+	s.kill(corrupt)
+	s.start(corrupt)
+	s.checker.checkConvergence()
+}
+
+func TestReplayAfterARestartReproducesTheDigests(t *testing.T) {
+	s, leader, follower, third := startSite(t, 1)
+	for _, h := range []*host{leader, follower, third} {
+		s.run(3 * time.Second)
+		s.crash(h)
+		s.start(h)
+		s.checker.checkConvergence()
+		expect.Equal(t, "copy count of "+h.name, s.getStatus(h, site).RejoinCount, 0)
+	}
+}
+
 // measureOutvotedServing returns how long a follower of an idle site serves after it has applied a command wrongly.
 // Its own apply jobs take ownLatency, and the other follower's peerLatency.
 func measureOutvotedServing(t *testing.T, seed uint64, ownLatency, peerLatency time.Duration) time.Duration {
@@ -76,7 +145,22 @@ func TestOutvotedReplicaStopsServingAtItsPeersNextReports(t *testing.T) {
 }
 
 func TestOutvotedReplicaNeverServesItsOwnState(t *testing.T) {
-	if duration := measureOutvotedServing(t, 1, time.Millisecond, 50*time.Millisecond); duration > 0 {
-		t.Skipf("expected failure: the replica served for %v", duration)
+	for seed := range uint64(4) {
+		s, leader, follower, third := startSite(t, seed)
+		corrupt := []*host{leader, follower}[seed%2]
+		third.jobLatencies = map[core.JobKind]time.Duration{core.JobApply: 50 * time.Millisecond}
+		verifyEarlierRead := corrupt.driver.GetOutputGate(site).BeginRead()
+		index := s.corruptState(corrupt)
+		s.runUntil("the replica began its copy", 10*time.Second, func() bool {
+			if hasReleased(corrupt, index) {
+				s.fail("%s has released entry %d", corrupt.name, index)
+			}
+			return s.getStatus(corrupt, site).RejoinCount > 0
+		})
+		s.requireOnlyCopyOn(corrupt)
+		s.runUntil("the copy was verified", time.Second, func() bool { return hasReleased(corrupt, math.MaxUint64) })
+		if err := verifyEarlierRead(t.Context()); !errors.Is(err, core.ErrUnavailable) {
+			t.Errorf("a read of the discarded state has the result %v, expected %v", err, core.ErrUnavailable)
+		}
 	}
 }

@@ -35,9 +35,10 @@ func TestOneWrongClockNeverMovesClusterTime(t *testing.T) {
 
 func TestNewClusterFollowsALastingMajorityForwardButNeverBack(t *testing.T) {
 	s, _, _, _ := startSite(t, 1)
-	stepClocks := func(offsetMs int64, duration time.Duration) {
+	stepClocks := func(offsetMs int64, duration time.Duration, expectedOffsetMs int64) {
 		s.hasWorkload = false
-		s.run(time.Second)
+		s.run(time.Second) // the reads in flight end
+		s.checker.expectedTimeOffsetMs = expectedOffsetMs
 		for _, h := range s.hosts {
 			h.wallOffsetMs = offsetMs
 		}
@@ -45,11 +46,11 @@ func TestNewClusterFollowsALastingMajorityForwardButNeverBack(t *testing.T) {
 		s.hasWorkload = true
 		s.run(time.Second)
 	}
-	stepClocks(tenYearsMs, 10*time.Second)
-	stepClocks(0, 10*time.Second)
-	s.checker.expectedTimeOffsetMs = time.Hour.Milliseconds()
-	stepClocks(time.Hour.Milliseconds(), 320*time.Second)
-	stepClocks(0, 10*time.Second)
+	hourMs := time.Hour.Milliseconds()
+	stepClocks(tenYearsMs, 10*time.Second, 0)
+	stepClocks(0, 10*time.Second, 0)
+	stepClocks(hourMs, 320*time.Second, hourMs)
+	stepClocks(0, 10*time.Second, hourMs)
 	s.crash(s.hosts...)
 	s.run(20 * time.Second)
 	// Cluster time resumes from its stored floor, and so loses the downtime and the start delay.

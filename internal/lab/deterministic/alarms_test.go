@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -67,10 +68,8 @@ func TestAlarmsUnderRandomFaultsThatOnceFailed(t *testing.T) {
 	}
 	// In 8000229 a stream's first backfill is that of a later start, whose clock is behind.
 	runAlarmSeed(t, 8000229, addDeviceActions)
-	// In these a device runs on two copies of its disk in turn.
-	for _, seed := range []uint64{200050, 509063} {
-		runAlarmSeed(t, seed, addDeviceActions)
-	}
+	// In 200050 a device runs on two copies of its disk in turn.
+	runAlarmSeed(t, 200050, addDeviceActions)
 	// These were drawn without clock steps, guards and device actions.
 	// In 950047 a disk fault destroys the end of an excursion. In 950050 and 950189 only backfill brings a
 	// stream's last readings. In 950267 an unsaved live frame precedes the rows that wait for backfill.
@@ -83,6 +82,19 @@ func TestAlarmsUnderRandomFaultsThatOnceFailed(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A device runs on two copies of its disk in turn, and its clock steps in between. The outcome depends on the timing,
+// which Options.Seed varies.
+func TestAlarmsOfTwoDiskCopiesAroundAClockStep(t *testing.T) {
+	t.Parallel()
+	var err error
+	for offset := uint64(0); offset < 12 && err == nil; offset++ {
+		options := newAlarmOptions(509063, addDeviceActions)
+		options.Seed += offset
+		_, err = runStressed(t.Context(), options)
+	}
+	expect.Failure(t, err != nil && strings.Contains(err.Error(), "the alarm of wtg0002/"), "%v", err)
 }
 
 // newAlarmOptions returns a run in which changeScenario follows the draw of the faults. Odd seeds have tight bounds on

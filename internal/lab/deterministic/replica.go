@@ -2,6 +2,7 @@ package deterministic
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -32,6 +33,8 @@ type replicaProcess struct {
 	driver   *clusterdriver.Driver
 	// hasLostDisk holds from a wipe or rollback until the replica serves again.
 	hasLostDisk bool
+	// hasInjectedFault means that the replica may differ from its peers.
+	hasInjectedFault bool
 	// maxDiskLatency limits the duration of each job.
 	maxDiskLatency time.Duration
 	// inbox holds the handling of messages that are in flight or wait in a socket.
@@ -151,6 +154,7 @@ func (s *simulation) wipeForeignDisks() {
 
 func (r *replicaProcess) InjectDivergence() {
 	if machine := r.getMachine(); machine != nil {
+		r.hasInjectedFault = true
 		// The device may have no live segment at this time, and then there is nothing to corrupt.
 		_ = machine.Twin.InjectDivergence(r.devices[r.random.IntN(len(r.devices))].name)
 	}
@@ -235,6 +239,9 @@ func (r *replicaProcess) tick() {
 	r.stepTrainer(machine)
 	timeMs, isTimeValid := r.driver.NowMs(r.getNow())
 	status := r.getStatus()
+	if status.OutvotedCount > 0 && !r.hasInjectedFault {
+		r.require(errors.New("its digest differs from its peers', so Apply is not deterministic"))
+	}
 	if isTimeValid {
 		r.observeClusterTime(&status, timeMs)
 	}

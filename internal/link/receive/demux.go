@@ -44,13 +44,15 @@ const (
 
 // Demux turns the committed commands of one site into in-order messages. It is part of the
 // replicated state machine and is deterministic. For each log entry, call Apply for every command,
-// pass the messages to the twin, call Reject and Send with its output, and then call Publish.
-// One goroutine calls these methods; Receivers read only what Publish has stored.
+// pass the messages to the twin, call Reject and Send with its output, and then call EndEntry.
+// One goroutine calls these methods; Receivers read only what has been published.
 type Demux struct {
 	// sessions is ordered by serial.
 	sessions   []*demuxSession
 	lastSerial uint32
-	statuses   []protocol.GatewayStatus
+	// timeMs is the cluster time of the last entry.
+	timeMs   int64
+	statuses []protocol.GatewayStatus
 	// refused holds the last identities whose commands named a dropped session. It is replaced, never
 	// modified. Only acknowledgements use it and the next command renews it, so snapshots omit it.
 	refused    []link.Identity
@@ -205,9 +207,13 @@ func (d *Demux) TakeStatuses() []protocol.GatewayStatus {
 	return statuses
 }
 
-// Publish ends a log entry with cluster time timeMs, also one without commands. It lets Receivers
-// acknowledge the applied blocks together with their rejections.
-func (d *Demux) Publish(timeMs int64) {
+// Publish ends a log entry, and lets Receivers acknowledge it at once.
+func (d *Demux) Publish(timeMs int64) { d.EndEntry(timeMs)() }
+
+// EndEntry ends a log entry with cluster time timeMs, also one without commands. publish, which may run on any
+// goroutine, lets Receivers acknowledge the blocks applied so far together with their rejections.
+func (d *Demux) EndEntry(timeMs int64) (publish func()) {
+	d.timeMs = timeMs
 	d.sessions = slices.DeleteFunc(d.sessions, func(session *demuxSession) bool {
 		return session.isBroken || timeMs-session.heardMs > sessionExpiryMs
 	})
@@ -215,7 +221,21 @@ func (d *Demux) Publish(timeMs int64) {
 	for index, session := range d.sessions {
 		view.sessions[index] = session.getView()
 	}
-	d.view.Store(view)
+	return func() { d.view.Store(view) }
+}
+
+// AppendAcknowledgedState appends what Receivers will acknowledge of the last entry, for replicas to compare.
+func (d *Demux) AppendAcknowledgedState(dst []byte) []byte {
+	for _, session := range d.sessions {
+		dst = session.identity.Append(dst)
+		for class, applied := range session.applied {
+			dst = link.AppendRangeSet(link.AppendRangeSet(dst, applied), session.refused[class])
+		}
+		for kind := range session.feeds {
+			dst = wire.AppendUint64(dst, session.feeds[kind].lastSerial)
+		}
+	}
+	return dst
 }
 
 // findSession returns the state of incarnation, which is empty if the Demux has none.

@@ -15,7 +15,7 @@ import (
 // AppendState appends a snapshot to dst. Call it between log entries. Replicas that applied the
 // same entries produce the same bytes.
 func (d *Demux) AppendState(dst []byte) []byte {
-	dst = binary.AppendVarint(append(dst, stateVersion), d.view.Load().timeMs)
+	dst = binary.AppendVarint(append(dst, stateVersion), d.timeMs)
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(d.lastSerial)), uint64(len(d.sessions)))
 	for _, session := range d.sessions {
 		dst = session.append(dst)

@@ -54,11 +54,11 @@ func (s *fakeSource) setJournal(statuses ...alarm.Status) {
 func (s *fakeSource) IsLeader() bool         { return !s.isFollower.Load() }
 func (s *fakeSource) GetAlarms() *alarm.View { return s.view.Load() }
 
-func (s *fakeSource) Barrier(context.Context) error {
+func (s *fakeSource) GetConfirmedAlarms(context.Context) (*alarm.View, error) {
 	if s.lacksQuorum.Load() {
-		return errors.New("no quorum")
+		return nil, errors.New("no quorum")
 	}
-	return nil
+	return s.GetAlarms(), nil
 }
 
 func newDeviceView(index int, severity alarmrule.Severity, status alarm.Status) *alarm.DeviceView {

@@ -42,8 +42,8 @@ const (
 type Source interface {
 	// IsLeader reports whether the replica is the one that posts.
 	IsLeader() bool
-	// Barrier returns nil once GetAlarms includes everything that was committed before the call.
-	Barrier(ctx context.Context) error
+	// GetConfirmedAlarms returns a view with all that was committed before the call, once a peer has verified it.
+	GetConfirmedAlarms(ctx context.Context) (*alarm.View, error)
 	GetAlarms() *alarm.View
 	// ReadAlarmEvents calls visit with the events after afterSequence, until it returns false. A positive maxAge
 	// leaves out those that were saved earlier.
@@ -147,11 +147,12 @@ func (n *Notifier) updateTable(ctx context.Context) bool {
 	// A leader that was paused or cut off would revive and resolve alerts from an old state.
 	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
 	defer cancel()
-	if n.source.Barrier(ctx) != nil {
+	view, err := n.source.GetConfirmedAlarms(ctx)
+	if err != nil {
 		return false
 	}
-	t.update(n.source.GetAlarms())
-	err := t.readJournal(n.source, n.outages.getMaxRaiseAge())
+	t.update(view)
+	err = t.readJournal(n.source, n.outages.getMaxRaiseAge())
 	n.logTransition("reading the alarm journal", n.journalErr, err)
 	n.journalErr = err
 	t.reconcile(n.listed)

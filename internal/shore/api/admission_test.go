@@ -36,6 +36,10 @@ func (stubBackend) GetReplica(site string) (live.Replica, bool) {
 
 func (stubReplica) GetTwin() *twin.Site { return nil }
 
+func (stubReplica) BeginRead() func(context.Context) error {
+	return func(context.Context) error { return nil }
+}
+
 func (r stubReplica) Barrier(ctx context.Context) error {
 	if r.isFrozen {
 		<-ctx.Done()

@@ -81,8 +81,9 @@ func (s *Server) StreamHistory(
 				return write(message)
 			}
 			if local, found := s.findSite(t.Site); found {
+				err := local.queries.StreamHistory(ctx, t, request, verifyBeforeSending(ctx, local, send))
 				// Only its barrier, which precedes the first message, can fail in this way.
-				if err := local.queries.StreamHistory(ctx, t, request, send); !shouldForward(ctx, t, err) {
+				if !shouldForward(ctx, t, err) {
 					return query.ConvertError(err)
 				}
 			}

@@ -93,6 +93,19 @@ func serveStream[Message any](
 	return err
 }
 
+// verifyBeforeSending returns a send function for messages that are read from local after this call.
+func verifyBeforeSending[Message any](
+	ctx context.Context, local *localSite, send func(*Message) error,
+) func(*Message) error {
+	verify := local.BeginRead()
+	return func(message *Message) error {
+		if err := verify(ctx); err != nil {
+			return err
+		}
+		return send(message)
+	}
+}
+
 // relay merges the subscriptions of all sites that a request selects into one stream. Each site
 // has its own goroutine and cursor, so one that is busy or unavailable holds up no other.
 type relay[Request, Message any] struct {
@@ -201,6 +214,7 @@ func (r *relay[Request, Message]) serveLocally(
 ) error {
 	c := getCaller(ctx)
 	defer c.admission.ReleaseReply(t.Site)
+	send = verifyBeforeSending(ctx, local, send)
 	s := &subscription.Session[Message]{
 		Site: local.subscriptions, Target: t, Feed: r.newFeed(local, t),
 		ReceivedAt: c.receivedAt, Send: send, RequestHash: r.requestHash,

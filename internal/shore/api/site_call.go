@@ -25,8 +25,10 @@ const (
 	logCall
 	// historyCall runs its own barrier, and takes slots for each of its steps.
 	historyCall
-	// controlCall is a command or a status request. It waits for no read.
+	// controlCall is a command. It waits for no read.
 	controlCall
+	// statusCall describes the replica itself, so no peer verifies its answer.
+	statusCall
 )
 
 // siteCall is a unary request in the form that one site answers.
@@ -71,6 +73,29 @@ func (c siteCall[Request, Response]) routeCall(ctx context.Context, s *Server, t
 }
 
 func (c siteCall[Request, Response]) runLocally(
+	ctx context.Context, s *Server, local *localSite, t *selection.Target,
+) (*Response, error) {
+	if c.kind == statusCall {
+		return c.answer(ctx, local, t)
+	}
+	verify := local.BeginRead()
+	response, err := c.admitAndAnswer(ctx, s, local, t)
+	// A refusal, such as not_found, is a statement about the state too.
+	if err != nil && (failover.IsUnavailable(err) || ctx.Err() != nil) {
+		return nil, err
+	}
+	switch verifyErr := verify(ctx); {
+	case verifyErr == nil:
+		return response, err
+	case c.kind == controlCall:
+		return nil, apierror.New(connect.CodeUnavailable, "%s; the command may or may not take effect, so repeat it "+
+			"with its request_id", failover.GetMessage(verifyErr))
+	default:
+		return nil, verifyErr
+	}
+}
+
+func (c siteCall[Request, Response]) admitAndAnswer(
 	ctx context.Context, s *Server, local *localSite, t *selection.Target,
 ) (*Response, error) {
 	if c.kind == controlCall {

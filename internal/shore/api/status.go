@@ -27,7 +27,7 @@ func (s *Server) GetStatus(ctx context.Context, request *apiv1.GetStatusRequest)
 		return nil, err
 	}
 	responses, unavailable, err := siteCall[apiv1.GetStatusRequest, apiv1.GetStatusResponse]{
-		request: request, method: failover.Stub.GetStatus, kind: controlCall,
+		request: request, method: failover.Stub.GetStatus, kind: statusCall,
 		answer: func(_ context.Context, local *localSite, _ *selection.Target) (*apiv1.GetStatusResponse, error) {
 			return &apiv1.GetStatusResponse{Sites: []*apiv1.SiteStatus{local.GetStatus()}}, nil
 		},

@@ -18,7 +18,7 @@ func (s *Server) maySkipSite(ctx context.Context, site string, targets []*select
 	// This is the cheapest request that passes a barrier.
 	probe := siteCall[apiv1.ListUnmatchedPatternsRequest, apiv1.ListUnmatchedPatternsResponse]{
 		request: &apiv1.ListUnmatchedPatternsRequest{Streams: []string{"*/*/*"}},
-		method:  failover.Stub.ListUnmatchedPatterns, kind: controlCall,
+		method:  failover.Stub.ListUnmatchedPatterns, kind: statusCall,
 		answer: func(
 			ctx context.Context, local *localSite, _ *selection.Target,
 		) (*apiv1.ListUnmatchedPatternsResponse, error) {

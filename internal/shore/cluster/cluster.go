@@ -39,6 +39,7 @@ type Group struct {
 	node    *Node
 	site    string
 	machine StateMachine
+	gate    *core.OutputGate
 }
 
 // Site returns the site's name.
@@ -76,6 +77,9 @@ func (g *Group) Barrier(ctx context.Context) error {
 		return ctx.Err()
 	}
 }
+
+// BeginRead is core.OutputGate.BeginRead.
+func (g *Group) BeginRead() (verify func(context.Context) error) { return g.gate.BeginRead() }
 
 // NowMs returns cluster time, which never decreases, and whether a peer has confirmed it within
 // the last second. It takes no lock.

@@ -227,7 +227,9 @@ func (n *Node) followTopology() {
 	})
 	for _, site := range n.core.GetSites() {
 		if n.groups[site] == nil {
-			n.groups[site] = &Group{node: n, site: site, machine: n.core.GetStateMachine(site)}
+			n.groups[site] = &Group{
+				node: n, site: site, machine: n.core.GetStateMachine(site), gate: n.core.GetOutputGate(site),
+			}
 		}
 	}
 }

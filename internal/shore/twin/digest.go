@@ -1,13 +1,107 @@
 package twin
 
 import (
+	"encoding/binary"
+	"slices"
+	"sync/atomic"
+
 	"github.com/cespare/xxhash/v2"
 
 	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
 )
 
-// GetDigest summarizes the verdicts on all frames so far, which each replica reaches with its own decoders. It must
-// not run concurrently with Apply or Restore.
-func (s *Site) GetDigest() uint64 {
-	return xxhash.Sum64(wire.AppendUint64(wire.AppendUint64(nil, s.counters.Frames), s.counters.FrameBytes))
+// digestTaskDeviceCount is the number of devices that one task hashes, in about 0.2 ms.
+const digestTaskDeviceCount = 32
+
+// GetDigest summarizes the last entry: its Output, its Batch, its writes to the Store, and the state of the devices
+// that it names. Each entry also covers one further device in turn, so a difference in idle state is found too.
+// It must not run concurrently with Apply.
+//
+// The digest is the same on all replicas, so it leaves out what depends on Options, and the decoders, which the frames'
+// checksums verify and each replica repairs by itself.
+func (s *Site) GetDigest() uint64 { return s.digest }
+
+// computeDigest ends the entry that has produced batch. isSweep is true once in sweepIntervalMs.
+func (i *ingester) computeDigest(batch *Batch, isSweep bool) uint64 {
+	// The writes and the devices are summed, because their order depends on the parallelism.
+	sum := i.hashNamedDevices()
+	for _, w := range i.workers {
+		sum += w.writer.TakeDigest()
+	}
+	w := i.workers[0]
+	w.buffer = batch.appendComparedFields(i.entry.output.appendComparedFields(wire.AppendUint64(w.buffer[:0], sum)))
+	for _, counter := range i.counters.listFields() {
+		w.buffer = binary.AppendUvarint(w.buffer, *counter)
+	}
+	w.buffer = i.appendAuditedState(w.buffer, isSweep)
+	return xxhash.Sum64(w.buffer)
+}
+
+func (i *ingester) hashNamedDevices() uint64 {
+	// A control message changes a device's ledgers without touching it.
+	devices := slices.Clip(i.entry.touched)
+	for index := range i.entry.Messages {
+		if device := i.deviceByName[i.entry.Messages[index].Segment.Device]; device != nil && !device.isTouched {
+			devices = append(devices, device)
+		}
+	}
+	var sum atomic.Uint64
+	tasks := slices.Collect(slices.Chunk(devices, digestTaskDeviceCount))
+	i.runParallel(len(tasks), len(tasks)/tasksPerWorker, func(w *worker, index int) {
+		for _, device := range tasks[index] {
+			w.buffer = device.appendComparedState(w.buffer[:0])
+			sum.Add(xxhash.Sum64(w.buffer))
+		}
+	})
+	return sum.Load()
+}
+
+// appendAuditedState appends the part of the whole state whose turn it is.
+func (s *state) appendAuditedState(dst []byte, isSweep bool) []byte {
+	if count := uint64(len(s.devices)); count > 0 {
+		device := s.devices[s.index%count]
+		dst = appendList(device.appendComparedState(dst), device.segments, func(dst []byte, open *segment) []byte {
+			return open.appendState(dst)
+		})
+	}
+	if count := uint64(s.alarms.GetDeviceCount()); count > 0 {
+		dst = s.alarms.AppendDeviceState(dst, int(s.index%count))
+	}
+	if isSweep {
+		dst = s.alarms.AppendSiteState(s.appendControls(dst))
+	}
+	return dst
+}
+
+func (o *Output) appendComparedFields(dst []byte) []byte {
+	dst = appendList(dst, o.Rejected, func(dst []byte, message protocol.Message) []byte {
+		return binary.AppendUvarint(wire.AppendUint64(dst, message.Segment.Hash()), message.Sequence)
+	})
+	return appendList(dst, o.Replies, func(dst []byte, reply protocol.Reply) []byte {
+		dst = wire.AppendUint64(wire.AppendString(dst, reply.Device), reply.Incarnation)
+		return wire.AppendBytes(dst, reply.Payload)
+	})
+}
+
+// appendComparedFields leaves out the announcements and the alarm events, which are writes to the Store, and what is
+// copied from the devices' state.
+func (b *Batch) appendComparedFields(dst []byte) []byte {
+	dst = appendList(dst, b.Updates.headers, func(dst []byte, header updateHeader) []byte {
+		parameters := &header.parameters
+		dst = append(binary.AppendUvarint(dst, uint64(header.device.ID)), byte(header.priority), parameters.Level)
+		dst = wire.AppendBool(wire.AppendBool(dst, parameters.Decimated), parameters.Shed)
+		return appendTimes(dst, int64(parameters.ClockErrorMs), int64(header.end.row))
+	})
+	rows := &b.Updates.rows
+	dst = appendFloats(appendTimes(dst, rows.Times...), rows.Bounds)
+	for index, quality := range rows.Qualities {
+		if dst = append(dst, byte(quality)); quality == schema.Good {
+			dst = wire.AppendUint64(dst, uint64(rows.Values[index]))
+		}
+	}
+	return appendList(dst, b.Expired, func(dst []byte, expired ExpiredValue) []byte {
+		return binary.AppendUvarint(binary.AppendUvarint(dst, uint64(expired.Device.ID)), uint64(expired.Channel))
+	})
 }

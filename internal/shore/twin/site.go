@@ -28,8 +28,8 @@ const (
 	sweepIntervalMs = 1000
 )
 
-// Options configures a Site. The zero value selects the defaults. No option affects an Output or
-// a Batch, so replicas may differ.
+// Options configures a Site. The zero value selects the defaults. No option affects an Output,
+// a Batch or GetDigest, so replicas may differ.
 type Options struct {
 	// Retention is how long history is kept at least.
 	Retention time.Duration
@@ -51,6 +51,8 @@ type Site struct {
 	*publisher
 	*querier
 	*maintainer
+	// digest is that of the last entry.
+	digest uint64
 }
 
 // New returns the empty state of the site called name, whose history is in siteStore.
@@ -81,7 +83,7 @@ func (s *Site) Apply(input Input) (Output, error) {
 	if s.err != nil {
 		return Output{}, s.err
 	}
-	s.startEntry(input)
+	isSweep := s.startEntry(input)
 	defer s.ingester.resetEntry()
 	if input.ReadLink != nil {
 		input.Messages, input.Gateways = input.ReadLink(s.ingester.verifyFrames)
@@ -112,13 +114,14 @@ func (s *Site) Apply(input Input) (Output, error) {
 	if s.err != nil {
 		return Output{}, s.err
 	}
+	s.digest = s.ingester.computeDigest(batch, isSweep)
 	s.publishBatch(&s.state, &s.ingester.entry, batch)
 	s.ingester.buildSpareDecoders()
 	return s.ingester.entry.output, nil
 }
 
-// startEntry advances the clocks and does the work that they make due.
-func (s *Site) startEntry(input Input) {
+// startEntry advances the clocks and does the work that they make due. It reports whether there was any.
+func (s *Site) startEntry(input Input) (isSweep bool) {
 	s.ingester.entry.Input = input
 	previousUptimeMs := s.uptimeMs
 	s.uptimeMs += min(max(input.TimeMs-s.timeMs, 0), maxUptimeStepMs)
@@ -129,7 +132,7 @@ func (s *Site) startEntry(input Input) {
 	s.controller.startEpoch(&input)
 	s.controller.startEra(input.Era)
 	if s.uptimeMs/sweepIntervalMs == previousUptimeMs/sweepIntervalMs {
-		return
+		return false
 	}
 	for _, device := range s.devices {
 		s.ingester.workers[0].expireSegments(device)
@@ -143,4 +146,5 @@ func (s *Site) startEntry(input Input) {
 		s.alarmRetention.advance(s.uptimeMs, s.timeMs, s.alarmRetentionMs)
 	}
 	s.controller.expireModels()
+	return true
 }

@@ -79,7 +79,12 @@ func (s *segment) finishCapture() {
 }
 
 // appendState appends the device's snapshot record, up to the number of its segments.
-func (d *deviceState) appendState(dst []byte) []byte {
+func (d *deviceState) appendState(dst []byte) []byte { return d.appendFields(dst, true) }
+
+// appendComparedState is appendState without what expires by Options.Retention, in which replicas may differ.
+func (d *deviceState) appendComparedState(dst []byte) []byte { return d.appendFields(dst, false) }
+
+func (d *deviceState) appendFields(dst []byte, includesExpiring bool) []byte {
 	dst = appendList(wire.AppendString(dst, d.name), d.schemas, appendSchemaHash)
 	dst = appendTimes(wire.AppendString(dst, d.refusal.Reason), d.refusal.TimeMs, d.schemaRequestMs, d.lastMessageMs,
 		d.lastRefusalMs)
@@ -97,7 +102,9 @@ func (d *deviceState) appendState(dst []byte) []byte {
 	dst = appendList(appendRegistration(appendDevice(dst, d.info), d.owner), d.former, appendRegistration)
 	for priority := range d.lanes {
 		target := &d.lanes[priority]
-		dst = target.missing.Append(target.ledger.Append(target.appendState(dst)))
+		if dst = target.ledger.Append(target.appendState(dst)); includesExpiring {
+			dst = target.missing.Append(dst)
+		}
 	}
 	dst = d.listStart.Append(d.receivedEnd.Append(d.lineages.Append(dst)))
 	dst = appendList(appendTimes(dst, d.refill.rollbackMs), d.refusedRows,

@@ -20,6 +20,9 @@ type Replica interface {
 	// Barrier returns once a quorum has confirmed that the twin includes everything that was
 	// committed before the call. Its error says why the replica cannot serve.
 	Barrier(ctx context.Context) error
+	// BeginRead precedes reads of the twin. verify returns nil once another replica has verified all that they can
+	// have seen.
+	BeginRead() (verify func(context.Context) error)
 	// NowMs returns an upper bound of cluster time, or false if none is known.
 	NowMs() (int64, bool)
 	// Propose submits an encoded twin.Command at least once.
@@ -61,6 +64,19 @@ func (s *Site) WaitForQuorum(ctx context.Context) error {
 		return apierror.New(connect.CodeUnavailable, "site %q: the replica was reopened", s.Name)
 	}
 	return nil
+}
+
+// BeginRead precedes reads of the twin. verify must succeed before each result of them leaves the node.
+func (s *Site) BeginRead() (verify func(context.Context) error) {
+	verifyReplica := s.Replica.BeginRead()
+	return func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, BarrierTimeout)
+		defer cancel()
+		if err := verifyReplica(ctx); err != nil {
+			return apierror.New(connect.CodeUnavailable, "site %q: %w", s.Name, err)
+		}
+		return nil
+	}
 }
 
 // GetNowMs returns an upper bound of cluster time. Call it after reading the values to be aged.

@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -35,6 +36,8 @@ type Machine struct {
 	store store.Store
 	mutex sync.Mutex
 	state State
+	// releasedIndex is the last argument of ReleaseOutputs.
+	releasedIndex atomic.Uint64
 }
 
 // NewMachine returns a machine in the initial state.
@@ -98,6 +101,12 @@ func (m *Machine) Apply(entry core.Entry) error {
 
 // GetDigest implements core.Digester.
 func (m *Machine) GetDigest() uint64 { return uint64(m.GetState().Checksum) }
+
+// ReleaseOutputs implements core.Digester.
+func (m *Machine) ReleaseOutputs(index uint64) { m.releasedIndex.Store(index) }
+
+// GetReleasedIndex returns the index of the last entry that the machine may acknowledge.
+func (m *Machine) GetReleasedIndex() uint64 { return m.releasedIndex.Load() }
 
 // Snapshot implements core.StateMachine.
 func (m *Machine) Snapshot() (func(io.Writer) error, error) {

@@ -28,14 +28,14 @@ type applier struct {
 	version uint64
 	// jobAgreement belongs to the jobs of queue, and agreement is its value after the last finished one.
 	agreement, jobAgreement storage.Agreement
-	// digests and jobDigests are related likewise. They are ordered by index, and replaced, never modified.
-	digests, jobDigests []stateDigest
-	// jobDigestPeriod is the number of the digestIntervalMs in which the last digest was taken.
-	jobDigestPeriod int64
-	// peerDigests holds the last digests that each peer has reported for this lineage.
-	peerDigests map[string][]stateDigest
-	// isOutvoted means that both other voters have contradicted one of digests.
-	isOutvoted bool
+}
+
+// applyResult is what an apply job returns.
+type applyResult struct {
+	// digests holds those of the entries that ended in an agreed state.
+	digests digestWindow
+	// leadsMs holds the clock leads that the entries of the last one's era report.
+	leadsMs []int64
 }
 
 type committedEntry struct {
@@ -69,14 +69,16 @@ func (a *applier) dispatchEntries(m *raftpb.Message) {
 		a.dispatched.Position = storage.Position{Term: entry.GetTerm(), Index: entry.GetIndex()}
 	}
 	respond, log := r.raft.newResponder(m), r.log
-	var leadsMs []int64
+	var result applyResult
 	a.submitUpdate(a.dispatched, func() (err error) {
-		leadsMs, err = a.applyEntries(log, entries)
+		result, err = a.applyEntries(log, entries)
 		return err
 	}, func() {
 		if len(entries) > 0 {
-			a.era, a.isSuspended = entries[len(entries)-1].Era, entries[len(entries)-1].isSuspended
-			r.node.clock.ObserveWitnesses(r.node.now, a.era, leadsMs)
+			last := entries[len(entries)-1]
+			a.era, a.isSuspended = last.Era, last.isSuspended
+			r.node.clock.ObserveWitnesses(r.node.now, a.era, result.leadsMs)
+			r.verifier.addOwnDigests(result.digests, last.isSoleVoter)
 		}
 		respond()
 	})
@@ -100,27 +102,38 @@ func (a *applier) appendEntry(entries []committedEntry, entry *raftpb.Entry) ([]
 	}), nil
 }
 
-// applyEntries runs in a job. It returns the clock leads that the entries of the last one's era report.
-func (a *applier) applyEntries(log *storage.Log, entries []committedEntry) (leadsMs []int64, err error) {
+// applyEntries runs in a job.
+func (a *applier) applyEntries(log *storage.Log, entries []committedEntry) (result applyResult, err error) {
 	for _, entry := range entries {
 		if err := log.MarkApplied(entry.Index); err != nil {
-			return nil, err
+			return result, err
 		}
-		if err := a.advanceAgreement(entry); err != nil {
-			return nil, fmt.Errorf("entry %d: %w", entry.Index, err)
+		if err := a.applyEntry(entry); err != nil {
+			return result, fmt.Errorf("entry %d: %w", entry.Index, err)
 		}
-		if entry.isSuspended {
-			continue
+		if agreement := a.jobAgreement; a.isDecided(agreement) && agreement.Own == agreement.Agreed {
+			result.digests = append(result.digests, stateDigest{entry.Index, agreement.Digest, entry.TimeMs})
 		}
-		if err := a.machine.Apply(entry.Entry); err != nil {
-			return nil, fmt.Errorf("entry %d: %w", entry.Index, err)
-		}
-		a.recordDigest(entry.Entry)
-		if witness, isWitness := a.machine.(ClockWitness); isWitness && entry.Era == entries[len(entries)-1].Era {
-			leadsMs = append(leadsMs, witness.ListClockLeadsMs()...)
+		witness, isWitness := a.machine.(ClockWitness)
+		if isWitness && !entry.isSuspended && entry.Era == entries[len(entries)-1].Era {
+			result.leadsMs = append(result.leadsMs, witness.ListClockLeadsMs()...)
 		}
 	}
-	return leadsMs, nil
+	return result, nil
+}
+
+func (a *applier) applyEntry(entry committedEntry) error {
+	a.replica.verifier.gate.startedIndex.Store(entry.Index)
+	if err := a.advanceAgreement(entry); err != nil || entry.isSuspended {
+		return err
+	}
+	if err := a.machine.Apply(entry.Entry); err != nil {
+		return err
+	}
+	if digester, isDigester := a.machine.(Digester); isDigester {
+		a.jobAgreement.ExtendDigest(digester.GetDigest())
+	}
+	return nil
 }
 
 func (a *applier) applyMembershipChange(entry *raftpb.Entry) error {
@@ -148,7 +161,7 @@ func (a *applier) submitUpdate(target storage.Snapshot, update func() error, com
 	n := a.replica.node
 	n.clock.Advance(n.now, target.TimeMs)
 	a.replica.submitMachineJob(&a.queue, update, func() {
-		a.index, a.timeMs, a.agreement, a.digests = target.Index, target.TimeMs, a.jobAgreement, a.jobDigests
+		a.index, a.timeMs, a.agreement = target.Index, target.TimeMs, a.jobAgreement
 		complete()
 		a.replica.reads.releaseApplied()
 	})
@@ -158,14 +171,15 @@ func (a *applier) submitUpdate(target storage.Snapshot, update func() error, com
 func (a *applier) restoreState(snapshot storage.Snapshot, prepare func() error, complete func()) {
 	a.submitUpdate(snapshot, func() (err error) {
 		a.jobAgreement = storage.Agreement{ApplyVersion: a.version} // that of the initial state
-		a.jobDigests = nil
+		a.replica.verifier.gate.startedIndex.Store(snapshot.Index)
 		if err := prepare(); err != nil || snapshot.FileID == 0 {
 			return err
 		}
 		a.jobAgreement, err = a.replica.node.disk.ReadState(snapshot.FileID, a.machine.Restore)
 		return err
 	}, func() {
-		a.era, a.isOutvoted = 0, false
+		a.era = 0
+		a.replica.verifier.resetState()
 		complete()
 	})
 }

@@ -55,7 +55,7 @@ const (
 	// confirmTimeout outlasts a failover.
 	confirmTimeout = 400 * time.Millisecond
 	barrierTimeout = 1500 * time.Millisecond
-	// maxApplyLagMs is the age of the last applied entry at which a replica stops being ready.
+	// maxApplyLagMs is the age of the last verified entry at which a replica stops being ready.
 	maxApplyLagMs   = 1000
 	maxBarrierCount = 1 << 16
 )
@@ -66,6 +66,8 @@ const (
 	defaultRetainedEntryCount = 120_000
 	chunkRetryInterval        = 500 * time.Millisecond
 	transferTimeout           = 30 * time.Second
+	// verifyTimeout is how long a snapshot waits for a peer to verify its last entry.
+	verifyTimeout = time.Second
 	// installDelay is how long a leader waits for the install before it probes the receiver again.
 	installDelay = 2 * time.Second
 	// rebalanceDelay is how long the preferred leader must have been ready.

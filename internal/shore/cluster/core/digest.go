@@ -1,75 +1,72 @@
 package core
 
-import "slices"
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
 
-// A fault of one replica's memory or processor can change what it makes of an entry. The replicas therefore compare
-// digests of their states, and one that both other voters contradict copies the site, as after an upgrade.
-const (
-	// A digest is taken after the first entry in each digestIntervalMs of cluster time. The interval is longer than
-	// reportInterval, so that both peers report the same digests.
-	digestIntervalMs = 125
-	// maxDigestCount lets replicas compare while they are up to 5 s of entries apart.
-	maxDigestCount = 40
+	"twinsync.example/twinsync/internal/base/wire"
 )
 
-// stateDigest is a Digester's result after the entry at index. The zero value means that there is none.
-type stateDigest struct{ index, value uint64 }
+// maxDigestCount lets replicas compare while they are up to 10 s of a busy site's entries apart.
+const maxDigestCount = 1024
 
-// appendDigest returns a new slice with the last maxDigestCount of digests and added.
-func appendDigest(digests []stateDigest, added stateDigest) []stateDigest {
-	return append(slices.Clip(digests[max(len(digests)+1-maxDigestCount, 0):]), added)
+// stateDigest is storage.Agreement.Digest after the entry at index. The zero value means that there is none.
+type stateDigest struct {
+	index, value uint64
+	// timeMs is the entry's cluster time. It is not sent to peers.
+	timeMs int64
 }
 
-// recordDigest runs in the apply job, after the state machine has applied entry.
-func (a *applier) recordDigest(entry Entry) {
-	period := entry.TimeMs / digestIntervalMs
-	if digester, isDigester := a.machine.(Digester); isDigester && period != a.jobDigestPeriod {
-		a.jobDigests = appendDigest(a.jobDigests, stateDigest{entry.Index, digester.GetDigest()})
-		a.jobDigestPeriod = period
-	}
+// digestWindow holds one replica's newest digests, ordered by index.
+type digestWindow []stateDigest
+
+func (w digestWindow) searchIndex(index uint64) (int, bool) {
+	return slices.BinarySearchFunc(w, index, func(digest stateDigest, index uint64) int {
+		return cmp.Compare(digest.index, index)
+	})
 }
 
-// getReportedDigest returns the newest digest of an agreed state.
-func (a *applier) getReportedDigest() stateDigest {
-	if len(a.digests) == 0 || !a.hasAgreedState() {
-		return stateDigest{}
+func (w digestWindow) findDigest(index uint64) (stateDigest, bool) {
+	if position, found := w.searchIndex(index); found {
+		return w[position], true
 	}
-	return a.digests[len(a.digests)-1]
+	return stateDigest{}, false
 }
 
-// receiveDigest stores the digest in p's report. The three replicas reach an index at different times.
-func (a *applier) receiveDigest(p *peer, received report) {
-	if received.digest.index == 0 || received.lineage != a.replica.log.Lineage || !a.hasAgreedState() {
-		delete(a.peerDigests, p.name)
-	} else if stored := a.peerDigests[p.name]; !slices.Contains(stored, received.digest) {
-		a.peerDigests[p.name] = appendDigest(stored, received.digest)
-		a.compareDigests()
-	}
-}
-
-// compareDigests sets isOutvoted if both other voters have reported one digest, and the own at that index differs.
-func (a *applier) compareDigests() {
-	r := a.replica
-	if !a.hasAgreedState() {
-		return
-	}
-	var reported [][]stateDigest
-	for _, voter := range r.getMembership().Voters {
-		if r.hasMemberFlag(voter, flagRecovered) {
-			reported = append(reported, a.peerDigests[r.node.findMemberPeer(voter).name])
+// addDigests replaces digests with the same index, because a restarted replica applies its log again.
+func (w *digestWindow) addDigests(digests ...stateDigest) {
+	for _, digest := range digests {
+		if position, found := w.searchIndex(digest.index); found {
+			(*w)[position] = digest
+		} else {
+			*w = slices.Insert(*w, position, digest)
 		}
 	}
-	if len(reported) != 2 {
-		return
+	*w = w.getNewest(maxDigestCount)
+}
+
+func (w digestWindow) getNewest(count int) digestWindow { return w[max(len(w)-count, 0):] }
+
+func (d stateDigest) appendTo(dst []byte) []byte {
+	return wire.AppendUint64(binary.AppendUvarint(dst, d.index), d.value)
+}
+
+func readDigest(reader *wire.Reader) stateDigest {
+	return stateDigest{index: reader.ReadUvarint(), value: reader.ReadUint64()}
+}
+
+func (w digestWindow) appendTo(dst []byte) []byte {
+	for _, digest := range w {
+		dst = digest.appendTo(dst)
 	}
-	for _, digest := range reported[0] {
-		isContradicted := func(own stateDigest) bool { return own.index == digest.index && own != digest }
-		if slices.ContainsFunc(a.digests, isContradicted) && slices.Contains(reported[1], digest) {
-			a.isOutvoted = true
-			r.logger.Error("the site's state differs from that of both other replicas; test this machine's memory",
-				"index", digest.index)
-			r.reads.failAll(r.newUnavailableError())
-			return
-		}
+	return dst
+}
+
+func parseDigests(payload []byte) (digests []stateDigest, err error) {
+	reader := wire.NewReader(payload)
+	for reader.Len() > 0 && len(digests) < maxDigestCount {
+		digests = append(digests, readDigest(reader))
 	}
+	return digests, reader.Finish()
 }

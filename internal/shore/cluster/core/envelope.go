@@ -17,7 +17,7 @@ import (
 
 // envelopeVersion also rises with any release that changes what Apply makes of an entry, since replicas must not
 // differ. It is the default of Options.ApplyVersion.
-const envelopeVersion = 6
+const envelopeVersion = 7
 
 // itemKind says what an item of an envelope holds.
 type itemKind uint8
@@ -28,6 +28,7 @@ const (
 	// The remaining kinds address one replica.
 	itemRaft
 	itemForward
+	itemDigests
 	itemChunk
 	itemChunkAck
 )

@@ -121,7 +121,7 @@ func TestMalformedRaftMessagesAreRefused(t *testing.T) {
 func TestOtherProtocolVersionIsRefused(t *testing.T) {
 	data := header{}.appendTo(nil)
 	data[0]++
-	if _, _, err := parseEnvelope(data); err == nil || !strings.Contains(err.Error(), "peer protocol version 7") {
+	if _, _, err := parseEnvelope(data); err == nil || !strings.Contains(err.Error(), "peer protocol version 8") {
 		t.Errorf("the error is %v", err)
 	}
 }

@@ -94,8 +94,8 @@ func (l lineageTracker) reset(lineage storage.Lineage, snapshot storage.Snapshot
 	r.applier.index, r.applier.timeMs = snapshot.Index, snapshot.TimeMs
 	r.applier.agreement = storage.Agreement{ApplyVersion: r.applier.version}
 	r.applier.jobAgreement = r.applier.agreement
-	r.applier.digests, r.applier.jobDigests, r.applier.isOutvoted = nil, nil, false
-	clear(r.applier.peerDigests)
+	r.verifier.resetState()
+	clear(r.verifier.peers)
 }
 
 // accept reports whether a message of lineage is for this replica. One without data follows

@@ -137,6 +137,7 @@ func (n *Node) Flush() Output {
 		return Output{}
 	}
 	n.startWrite()
+	n.sendDigestsIfIdle()
 	for _, p := range n.peers {
 		n.sealEnvelope(p)
 	}
@@ -180,6 +181,14 @@ func (n *Node) GetSites() []string {
 	}
 	slices.Sort(sites)
 	return sites
+}
+
+// GetOutputGate returns the gate of site's state machine, or nil.
+func (n *Node) GetOutputGate(site string) *OutputGate {
+	if r := n.findReplica(site); r != nil {
+		return r.verifier.gate
+	}
+	return nil
 }
 
 // GetStateMachine returns the state machine of site's replica, or nil.

@@ -198,6 +198,8 @@ func (n *Node) receiveItem(p *peer, i item) error {
 		return r.raft.receiveMessage(p, i.payload)
 	case itemForward:
 		return r.batcher.receiveForward(i.payload)
+	case itemDigests:
+		return r.verifier.receiveDigests(p, i.payload)
 	case itemChunk:
 		return r.receiver.receiveChunk(p, i.payload)
 	default:
@@ -217,7 +219,7 @@ func (n *Node) receiveReports(p *peer, payload []byte) error {
 		received := p.findReport(r.site)
 		r.lineage.discardIfSuperseded(received)
 		r.recovery.receiveAnswer(p, received)
-		r.applier.receiveDigest(p, received)
+		r.verifier.receiveReport(p, received)
 	}
 	return nil
 }

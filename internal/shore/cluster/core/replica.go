@@ -25,6 +25,7 @@ type replica struct {
 	raft       raftInstance
 	appender   logAppender
 	applier    applier
+	verifier   verifier
 	election   election
 	handover   handover
 	proposer   proposer
@@ -48,8 +49,9 @@ func newReplica(n *Node, log *storage.Log) *replica {
 	r.applier = applier{
 		replica: r, machine: n.options.NewStateMachine(log.Site, log.GetStore()), dispatched: log.Snapshot,
 		queue:   jobQueue{kind: JobApply, name: "update the state of site " + log.Site},
-		version: n.options.ApplyVersion, peerDigests: map[string][]stateDigest{},
+		version: n.options.ApplyVersion,
 	}
+	r.verifier = verifier{replica: r, gate: new(OutputGate), peers: map[string]*digestWindow{}}
 	r.election = election{replica: r}
 	r.handover = handover{replica: r}
 	r.proposer = proposer{replica: r, origin: n.random.Uint64(), firstSequence: 1}
@@ -100,6 +102,7 @@ func (r *replica) tick() {
 	}
 	r.proposer.tick()
 	r.reads.tick()
+	r.verifier.sendDigests()
 }
 
 // maintain runs every reportInterval.
@@ -109,7 +112,7 @@ func (r *replica) maintain() {
 		return
 	}
 	r.lineage.bootstrapIfNew()
-	r.applier.compareDigests()
+	r.verifier.compareDigests()
 	r.snapshots.startIfDue()
 	r.sender.checkTimeouts()
 	r.receiver.checkTimeout()
@@ -123,6 +126,7 @@ func (r *replica) maintain() {
 func (r *replica) flush() {
 	r.lineage.discardIfDiverged() // under load, the replica is idle only right after an apply job
 	r.receiver.discardLogForSpace()
+	r.snapshots.finishIfVerified()
 	r.raft.processOutput()
 	r.proposer.forwardCommands()
 	r.reads.requestReadIndex()
@@ -161,5 +165,6 @@ func (r *replica) hasRedundancy() bool { return len(r.getMembership().Voters) > 
 
 // isIdle reports whether no job uses the replica's state or store.
 func (r *replica) isIdle() bool {
-	return r.applier.queue.isIdle() && r.snapshots.queue.isIdle() && r.transferQueue.isIdle() && !r.receiver.isActive()
+	return r.applier.queue.isIdle() && r.snapshots.queue.isIdle() && r.snapshots.unverified == nil &&
+		r.transferQueue.isIdle() && !r.receiver.isActive()
 }

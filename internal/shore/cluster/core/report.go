@@ -2,12 +2,13 @@ package core
 
 import (
 	"encoding/binary"
+	"math"
 
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/shore/cluster/storage"
 )
 
-type reportFlags uint8
+type reportFlags uint16
 
 const (
 	flagLeader reportFlags = 1 << iota
@@ -24,6 +25,8 @@ const (
 	flagWasDiscarded
 	// flagFastDisk: a write takes at most fastWriteThreshold.
 	flagFastDisk
+	// flagDivergedByUpgrade: the state is not the one that the log has chosen after an upgrade.
+	flagDivergedByUpgrade
 )
 
 // report is what a replica tells every peer ten times a second. Recovery, bootstrap and
@@ -46,10 +49,10 @@ type report struct {
 func (r report) has(flag reportFlags) bool { return r.flags&flag != 0 }
 
 func (r report) appendTo(dst []byte) []byte {
-	dst = append(wire.AppendUint64(r.lineage.AppendTo(wire.AppendString(dst, r.site)), r.memberID), byte(r.flags))
+	dst = wire.AppendUint64(r.lineage.AppendTo(wire.AppendString(dst, r.site)), r.memberID)
+	dst = binary.AppendUvarint(dst, uint64(r.flags))
 	dst = r.membership.AppendTo(r.last.AppendTo(binary.AppendUvarint(dst, r.term)))
-	dst = binary.AppendUvarint(binary.AppendUvarint(dst, r.lastChangeIndex), r.digest.index)
-	return wire.AppendUint64(dst, r.digest.value)
+	return r.digest.appendTo(binary.AppendUvarint(dst, r.lastChangeIndex))
 }
 
 func parseReports(payload []byte) ([]report, error) {
@@ -60,12 +63,12 @@ func parseReports(payload []byte) ([]report, error) {
 			site:            reader.ReadString(),
 			lineage:         storage.ReadLineage(reader),
 			memberID:        reader.ReadUint64(),
-			flags:           reportFlags(reader.ReadUint8()),
+			flags:           reportFlags(reader.ReadUvarintMax(math.MaxUint16)),
 			term:            reader.ReadUvarint(),
 			last:            storage.ReadPosition(reader),
 			membership:      storage.ReadMembership(reader),
 			lastChangeIndex: reader.ReadUvarint(),
-			digest:          stateDigest{reader.ReadUvarint(), reader.ReadUint64()},
+			digest:          readDigest(reader),
 		})
 	}
 	return reports, reader.Err()
@@ -90,7 +93,7 @@ func (r *replica) getReport() report {
 	dispatched, lastChangeIndex := r.applier.dispatched, r.log.LastChangeIndex
 	result := report{
 		site: r.site, lineage: r.log.Lineage, term: r.raft.term, last: r.log.Last, membership: dispatched.Membership,
-		lastChangeIndex: lastChangeIndex, digest: r.applier.getReportedDigest(),
+		lastChangeIndex: lastChangeIndex, digest: r.verifier.getNewestDigest(),
 	}
 	if r.recovery.isMemberIDDurable {
 		result.memberID = r.log.MemberID
@@ -104,6 +107,7 @@ func (r *replica) getReport() report {
 	result.flags.set(flagUnsettled, dispatched.Index < min(lastChangeIndex, r.log.Commit))
 	result.flags.set(flagWasDiscarded, r.log.WasDiscarded)
 	result.flags.set(flagFastDisk, r.node.getWriteLatency() <= fastWriteThreshold)
+	result.flags.set(flagDivergedByUpgrade, r.applier.isDivergedByUpgrade())
 	return result
 }
 

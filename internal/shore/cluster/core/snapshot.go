@@ -26,6 +26,17 @@ type snapshotter struct {
 	isRunning bool
 	// The exports that wait for the snapshot in progress, and for the next one.
 	running, requested []ExportCallback
+	// unverified is the snapshot in progress, from the end of its write until it is adopted or dropped.
+	unverified *writtenSnapshot
+}
+
+type writtenSnapshot struct {
+	storage.Snapshot
+	exports []*storage.Export
+	// lastEntryIndex is that of the last entry that can have changed the state.
+	lastEntryIndex uint64
+	// deadline is an uptime.
+	deadline time.Duration
 }
 
 // Export takes a snapshot of site and passes it to callback, together with the store at the same
@@ -82,8 +93,9 @@ func (s *snapshotter) start() {
 	snapshot, exports := r.applier.dispatched, make([]*storage.Export, len(s.running))
 	var writeState func(io.Writer) error
 	var agreement storage.Agreement
+	var lastEntryIndex uint64
 	capture := func() (err error) {
-		agreement = r.applier.jobAgreement
+		agreement, lastEntryIndex = r.applier.jobAgreement, r.verifier.gate.startedIndex.Load()
 		writeState, err = r.applier.machine.Snapshot()
 		for index := 0; index < len(exports) && err == nil; index++ {
 			exports[index], err = n.disk.BeginExport(r.site)
@@ -98,17 +110,44 @@ func (s *snapshotter) start() {
 		return err
 	}
 	r.submitMachineJob(&r.applier.queue, capture, func() {
-		r.submitMachineJob(&s.queue, write, func() { s.finish(snapshot, exports) })
+		r.submitMachineJob(&s.queue, write, func() {
+			s.unverified = &writtenSnapshot{snapshot, exports, lastEntryIndex, n.uptime + verifyTimeout}
+		})
 	})
 }
 
-func (s *snapshotter) finish(snapshot storage.Snapshot, exports []*storage.Export) {
-	s.adopt(snapshot)
-	callbacks := s.running
-	s.isRunning, s.running = false, nil
-	for index, callback := range callbacks {
-		callback(exports[index], nil)
+// finishIfVerified keeps a state that a peer contradicts from being restored or copied: a copy would outvote the right
+// replica. A state that no peer can judge is adopted at its deadline, because a quorum can depend on its copy.
+func (s *snapshotter) finishIfVerified() {
+	r, written := s.replica, s.unverified
+	if written == nil {
+		return
 	}
+	isVerified := written.lastEntryIndex <= r.verifier.verified.index && !r.verifier.isOutvoted
+	if !isVerified && r.node.uptime < written.deadline && !r.verifier.isOutvoted {
+		return
+	}
+	callbacks := s.running
+	s.isRunning, s.running, s.unverified = false, nil, nil
+	if isVerified || !r.verifier.isOutvoted && len(r.verifier.listDissentingPeers()) == 0 {
+		s.adopt(written.Snapshot)
+		for index, callback := range callbacks {
+			callback(written.exports[index], nil)
+		}
+		return
+	}
+	s.dropSnapshot(written)
+	for _, callback := range callbacks {
+		callback(nil, r.newUnavailableError())
+	}
+}
+
+func (s *snapshotter) dropSnapshot(written *writtenSnapshot) {
+	n := s.replica.node
+	for _, export := range written.exports {
+		n.submit(&s.queue, export.Close, nil)
+	}
+	n.submit(&s.queue, func() error { return n.disk.RemoveFile(written.FileID) }, nil)
 }
 
 // adopt makes a durable snapshot file the replica's starting point and truncates the log.

@@ -53,6 +53,7 @@ func (s *snapshotSender) startTransfer(member uint64) {
 	r.snapshots.requestExport(func(export *storage.Export, err error) {
 		switch {
 		case err != nil:
+			t.state, t.deadline = transferRefused, r.node.uptime+chunkRetryInterval
 		case slices.Contains(s.transfers, t):
 			t.export = export
 			s.becomeReadingChunk(t)
@@ -127,7 +128,7 @@ func (s *snapshotSender) stopMatching(shouldStop func(*outgoingTransfer) bool) {
 	r := s.replica
 	s.transfers = slices.DeleteFunc(s.transfers, func(t *outgoingTransfer) bool {
 		isStopped := shouldStop(t)
-		if isStopped && t.state != awaitingExport {
+		if isStopped && t.export != nil {
 			r.node.submit(&r.transferQueue, t.export.Close, nil)
 		}
 		return isStopped

@@ -23,6 +23,7 @@ func (n *Node) GetStatus(now time.Duration, site string) Status {
 		Term:           r.raft.term,
 		CommitIndex:    r.log.Commit,
 		AppliedIndex:   r.applier.index,
+		VerifiedIndex:  r.verifier.verified.index,
 		SnapshotIndex:  r.log.Snapshot.Index,
 		Members:        r.membership.listMembers(),
 		Counters:       r.counters,
@@ -73,7 +74,7 @@ func (r *replica) mayServe() bool {
 }
 
 func (r *replica) isReady() bool {
-	return r.mayServe() && r.raft.hasLeader() && r.applier.getLagMs() <= maxApplyLagMs
+	return r.mayServe() && r.raft.hasLeader() && r.verifier.getLagMs() <= maxApplyLagMs
 }
 
 // isSoleMemberOnNode reports whether the replica is a voter and its node's previous member ID is gone.
@@ -97,6 +98,8 @@ func (r *replica) newUnavailableError() error {
 	return fmt.Errorf("%w: site %s on %s: %s", cause, r.site, r.node.options.Name, reason)
 }
 
+func joinNames(names []string) string { return strings.Join(names, " and ") }
+
 // statusExplainer words a replica's state for an operator.
 type statusExplainer struct{ replica *replica }
 
@@ -111,7 +114,7 @@ func (e statusExplainer) explainUnready() string {
 	case r.recovery.state == awaitingAnswers:
 		return fmt.Sprintf("restarted, and cannot verify its disk until %s answers; "+
 			"if that machine is lost, replace it in the topology",
-			strings.Join(r.recovery.listMissingAnswers(), " and "))
+			joinNames(r.recovery.listMissingAnswers()))
 	case r.receiver.spaceErr != nil:
 		return "the last snapshot transfer failed: " + r.receiver.spaceErr.Error()
 	case r.receiver.isActive() || r.appender.state == installingSnapshot:
@@ -125,7 +128,7 @@ func (e statusExplainer) explainUnready() string {
 		return "cluster time is unknown until a running node or three wall clocks are heard"
 	case !r.raft.hasLeader():
 		return e.explainMissingLeader()
-	case r.applier.isOutvoted:
+	case r.verifier.isOutvoted:
 		return "its state differs from that of both other replicas, and it waits to copy a ready leader"
 	case r.applier.isDiverged():
 		return "its state can differ after the upgrade, and it waits for its turn to copy a ready leader; " +
@@ -136,6 +139,8 @@ func (e statusExplainer) explainUnready() string {
 		return "the site has one voter, and accepts data once a second replica has copied it"
 	case r.isReady():
 		return "up to date, and waiting to become this node's only voter"
+	case r.applier.getLagMs() <= maxApplyLagMs && r.verifier.getLagMs() > maxApplyLagMs:
+		return r.verifier.explainLag()
 	default:
 		return fmt.Sprintf("catching up: has applied entry %d of at least %d", r.applier.index, r.log.Commit)
 	}
@@ -167,9 +172,9 @@ func (e statusExplainer) explainMissingLeader() string {
 	switch {
 	case 2*len(lost) >= len(voters):
 		return fmt.Sprintf("no quorum is possible, because the replicas on %s are lost; see `twinsync recover --help`",
-			strings.Join(lost, " and "))
+			joinNames(lost))
 	case len(unreachable) > 0:
-		return "no leader, and no contact with " + strings.Join(unreachable, " and ")
+		return "no leader, and no contact with " + joinNames(unreachable)
 	default:
 		return "no leader yet"
 	}

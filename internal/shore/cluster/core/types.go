@@ -64,8 +64,11 @@ type StateMachine interface {
 
 // Digester is a StateMachine whose replicas compare their states.
 type Digester interface {
-	// GetDigest quickly summarizes the state. It must be the same after a Snapshot and a Restore.
+	// GetDigest follows each Apply, and summarizes its outputs. It must not depend on when snapshots were restored.
 	GetDigest() uint64
+	// ReleaseOutputs reports that a peer has verified the entries through index, which may now be acknowledged.
+	// It can run concurrently with any other method, and must not block.
+	ReleaseOutputs(index uint64)
 }
 
 // ClockWitness is a StateMachine that knows wall clocks outside shore.
@@ -164,6 +167,8 @@ type Status struct {
 	Era clock.Era
 
 	Term, CommitIndex, AppliedIndex, SnapshotIndex uint64
+	// VerifiedIndex is that of the last entry of which a peer has made the same.
+	VerifiedIndex uint64
 	// Members is shared and must not be modified.
 	Members []Member
 	Counters
@@ -172,6 +177,8 @@ type Status struct {
 // Counters count a replica's events since the process started.
 type Counters struct {
 	LeaderChangeCount, SnapshotCount, InstalledSnapshotCount, RejoinCount uint64
+	// OutvotedCount counts the states that two peers have contradicted.
+	OutvotedCount uint64
 	// DroppedCommandCount counts proposals that were too large, too many or not committed in time.
 	DroppedCommandCount uint64
 }

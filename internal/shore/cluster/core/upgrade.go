@@ -49,17 +49,21 @@ func (a *applier) getProposedFingerprint() uint64 {
 	return 0
 }
 
-func (a *applier) isAgreementDecided() bool {
-	return a.replica.hasData() && a.agreement.ApplyVersion == a.version && !a.agreement.IsPending
+func (a *applier) isDecided(agreement storage.Agreement) bool {
+	return agreement.ApplyVersion == a.version && !agreement.IsPending
 }
+
+func (a *applier) isAgreementDecided() bool { return a.replica.hasData() && a.isDecided(a.agreement) }
 
 // hasAgreedState is false both before the decision and for a diverged replica.
 func (a *applier) hasAgreedState() bool {
 	return a.isAgreementDecided() && !a.isDiverged()
 }
 
-func (a *applier) isDiverged() bool {
-	return a.isAgreementDecided() && (a.agreement.Own != a.agreement.Agreed || a.isOutvoted)
+func (a *applier) isDiverged() bool { return a.isDivergedByUpgrade() || a.replica.verifier.isOutvoted }
+
+func (a *applier) isDivergedByUpgrade() bool {
+	return a.isAgreementDecided() && a.agreement.Own != a.agreement.Agreed
 }
 
 // discardIfDiverged makes a diverged replica copy a ready leader. Its log is valid, so it votes until then. The site
@@ -74,7 +78,7 @@ func (l lineageTracker) discardIfDiverged() {
 	}
 	if r.applier.isDiverged() && r.mayDiscardLog(getRequiredFlag) {
 		r.logger.Warn("copying the site from the leader, because the states can differ",
-			"is_upgrade", !r.applier.isOutvoted)
+			"is_upgrade", r.applier.isDivergedByUpgrade())
 		l.discardLog(r.log.Lineage)
 	}
 }

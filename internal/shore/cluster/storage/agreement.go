@@ -1,8 +1,13 @@
 package storage
 
 import (
+	"bytes"
 	"encoding/binary"
 	"io"
+
+	"github.com/cespare/xxhash/v2"
+
+	"twinsync.example/twinsync/internal/base/wire"
 )
 
 // Agreement says whether a state is the one that the site's replicas have agreed on since their last upgrade.
@@ -14,8 +19,22 @@ type Agreement struct {
 	Own, Agreed uint64
 	// IsPending holds from a change of ApplyVersion until the log has chosen a fingerprint.
 	IsPending bool
+	// Digest covers the outputs of every entry since the last change of ApplyVersion.
+	Digest uint64
+}
+
+// ExtendDigest adds the digest of the next entry's outputs.
+func (a *Agreement) ExtendDigest(entryDigest uint64) {
+	a.Digest = xxhash.Sum64(wire.AppendUint64(wire.AppendUint64(nil, a.Digest), entryDigest))
 }
 
 func (a Agreement) write(writer io.Writer) error { return binary.Write(writer, binary.LittleEndian, a) }
 
-func (a *Agreement) read(reader io.Reader) error { return binary.Read(reader, binary.LittleEndian, a) }
+func (a *Agreement) read(reader io.Reader, fileVersion byte) error {
+	if fileVersion == versionWithoutDigest {
+		zeroDigest := wire.AppendUint64(nil, 0)
+		storedFields := io.LimitReader(reader, int64(binary.Size(a)-len(zeroDigest)))
+		reader = io.MultiReader(storedFields, bytes.NewReader(zeroDigest))
+	}
+	return binary.Read(reader, binary.LittleEndian, a)
+}

@@ -20,8 +20,8 @@ const (
 	writebackBytes = 1 << 20
 )
 
-// A snapshot file of versionWithoutAgreement can be on a disk or in a backup.
-const snapshotFileVersion, versionWithoutAgreement = 2, 1
+// A snapshot file of an earlier version can be on a disk or in a backup.
+const snapshotFileVersion, versionWithoutDigest, versionWithoutAgreement = 3, 2, 1
 
 // ErrDamaged means that the database or a snapshot file is missing or does not hold what was written.
 var ErrDamaged = errors.New("damaged")
@@ -157,9 +157,9 @@ func verifyState(file vfs.File, agreement *Agreement) (io.Reader, error) {
 		return nil, fmt.Errorf("%w: checksum mismatch", ErrDamaged)
 	case version[0] == versionWithoutAgreement:
 		return state, nil
-	case version[0] != snapshotFileVersion:
+	case version[0] != snapshotFileVersion && version[0] != versionWithoutDigest:
 		return nil, fmt.Errorf("version %d is not supported: this build reads version %d", version[0],
 			snapshotFileVersion)
 	}
-	return state, agreement.read(state)
+	return state, agreement.read(state, version[0])
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 
 	"twinsync.example/twinsync/internal/base/wire"
@@ -135,6 +136,8 @@ type Writer struct {
 	archive *Archive
 	batch   *pebble.Batch
 	err     error
+	// digest is the sum of the hashes of the keys and values since TakeDigest.
+	digest uint64
 }
 
 // NewWriter returns an empty Writer.
@@ -148,6 +151,22 @@ func (w *Writer) getBatch() *pebble.Batch {
 }
 
 func (w *Writer) setValue(key, value []byte) {
+	var hash xxhash.Digest
+	// The Store's prefix may differ between replicas.
+	hash.ResetWithSeed(xxhash.Sum64(key[len(w.archive.store.Prefix):]))
+	_, _ = hash.Write(value) // never fails
+	w.digest += hash.Sum64()
+	w.setLocalValue(key, value)
+}
+
+// TakeDigest summarizes the values that were set since its last call, in any order.
+func (w *Writer) TakeDigest() (digest uint64) {
+	digest, w.digest = w.digest, 0
+	return digest
+}
+
+// setLocalValue sets a value in which replicas may differ.
+func (w *Writer) setLocalValue(key, value []byte) {
 	w.err = errors.Join(w.err, w.getBatch().Set(key, append([]byte{formatVersion}, value...), nil))
 }
 

@@ -282,6 +282,7 @@ func (w *Writer) ContinueSpan(id SpanID, previous *Span, decoder *codec.Decoder)
 	return span
 }
 
+// writeCheckpoint stores the state of a decoder, which a replica verifies and repairs by itself.
 func (w *Writer) writeCheckpoint(id SpanID, previous *Span, state []byte) {
-	w.setValue(w.archive.getPartKey(id, 0), append(previous.Append(nil), state...))
+	w.setLocalValue(w.archive.getPartKey(id, 0), append(previous.Append(nil), state...))
 }
