@@ -1,12 +1,12 @@
 // Package assembler turns the changes that a source delivers tag by tag into scans, which the codec encodes
-// cheaply and the device flushes once. A held value becomes a sample only on the source's evidence that it held.
+// cheaply and the device flushes once. An unchanged value becomes a sample, flagged schema.Held, only on the source's
+// evidence that it held. A change that arrives too late for that disputes those samples.
 //
 // An Assembler starts no goroutine, reads no clock and uses no socket. nowMs is any monotonic time, and every
 // other time is on the clock of the timestamps. journal/decisions/scan-assembler.md explains the rules.
 package assembler
 
 import (
-	"cmp"
 	"math"
 	"time"
 
@@ -20,8 +20,12 @@ const Never = math.MaxInt64
 type Options struct {
 	// Channels supplies each channel's Interval and TimeResolution.
 	Channels []schema.Channel
-	// Interval is the source's scan period until the timestamps have shown it, and the longest time between the
-	// held samples of a channel that has no Interval.
+	// Stampings is empty, or has one element per channel, in which the Assembler records what the timestamps decide.
+	Stampings []Stamping
+	// Unless HeartbeatTimeout is 0, values are held only within it after a change of the value of HeartbeatChannel.
+	HeartbeatChannel int
+	HeartbeatTimeout time.Duration
+	// Interval is the source's scan period, and the time between the held samples of a channel that has no Interval.
 	Interval time.Duration
 	// ConfirmInterval is the longest expected time between two calls of Confirm, or 0 if there are none.
 	ConfirmInterval time.Duration
@@ -39,7 +43,7 @@ type Change struct {
 	// UncertaintyMs is how long before TimeMs the channel's previous value may have ended, apart from sampling.
 	// It is Never if the source may have dropped changes.
 	UncertaintyMs int64
-	// IsHeld means that the value is older than TimeMs, so that a late change can contradict it like a held sample.
+	// IsHeld means that the value is older than TimeMs, so that its sample is a held one.
 	IsHeld bool
 }
 
@@ -50,10 +54,8 @@ func (c *Change) getValue() schema.QualifiedValue {
 // Scan holds the rows that a device writes with one flush, in ascending order of time.
 type Scan struct {
 	schema.RowTable
-	// IsCorrection means that the rows hold late changes, and CorrectedCount samples that replace the held ones that
-	// those contradict.
-	IsCorrection   bool
-	CorrectedCount int
+	// IsLate means that the rows hold changes out of order, and a schema.DisputeMark for each held value that they end.
+	IsLate bool
 }
 
 type sample struct {
@@ -62,37 +64,58 @@ type sample struct {
 	schema.QualifiedValue
 }
 
+// tag is the state of one channel.
+type tag struct {
+	*Stamping
+	intervalMs, samplingMs int64
+	// queue holds the changes that are in no scan yet.
+	queue []pendingChange
+	run   run
+
+	// held is the value of the last change in a scan, and changedMs its timestamp.
+	held      schema.QualifiedValue
+	changedMs int64
+	// These are the times of the last sample, the last one that is no change, and the last undisputed held number.
+	writtenMs, repeatedMs, heldMs int64
+	// phaseMs is the timestamp that the tag had, or would have had, in the latest scan, apart from jitter.
+	phaseMs int64
+	// unobservedMs is the end of the last time in which the source may have missed a change.
+	unobservedMs int64
+	// readMs is the argument of the last ConfirmValue, and arrivalMs the nowMs of the last Add.
+	readMs, arrivalMs int64
+	// lag is set if the last change was late.
+	lag lag
+	// isSuperseded means that the source has a value other than the last change.
+	isSuperseded bool
+	// isMember means that the head of queue belongs to the scan that is being assembled.
+	isMember bool
+}
+
+type pendingChange struct {
+	Change
+	arrivalMs int64
+}
+
 // Assembler serves one session of one device's source. It is not safe for concurrent use.
 type Assembler struct {
-	tags         []tag
-	resolutionMs int64
-	evidence     evidence
-	progress     progress
-	needsReads   bool
-	// hasContradiction means that a pending change may precede a held sample.
-	hasContradiction bool
-	// backward holds the arguments of AddBackward that are in no scan yet.
-	backward []sample
-	// withdrawn holds the NoData samples that are yet to replace held ones.
-	withdrawn []sample
+	tags                     []tag
+	intervalMs, resolutionMs int64
+	evidence                 evidence
+	heartbeat                heartbeat
+	needsReads               bool
+	// late and backward hold the samples that belong to no scan. backward has the arguments of AddBackward.
+	late, backward []sample
 
-	// intervalMs is Options.Interval, and periodMs the estimated scan period.
-	intervalMs, periodMs int64
-	scanCount            int
-	// busyCount rises with each scan with a change, falls with a short pause and starts anew after a longer one.
-	busyCount int
-	// suspectEndMs is the time up to which a silence counts as a stall of the source.
-	suspectEndMs int64
+	// lateCount is the number of consecutive scans that have arrived after the margin, one at a time.
+	scanCount, lateCount int
 	// latest and previous are those of the latest scan.
 	latest, previous arrival
-	// lateRun spans the regular arrivals of the tag that has last had one with more latency than the margin.
-	lateRun span
-	// isIdle means that the latest scan had no change.
-	isIdle bool
-	// restampMs is the shortest period of a restamped tag if more tags are restamped than are irregular, and else 0.
-	restampMs int64
 	// scanMs is the time of the latest scan, and scanEndMs its latest timestamp. Both are 0 before the first.
 	scanMs, scanEndMs int64
+	// changedMs is the latest timestamp of a change in a scan.
+	changedMs int64
+	// hasLaggingTag means that the last scan with a change was well before changedMs.
+	hasLaggingTag bool
 	// spreadMs is the largest recent difference between the timestamps of one scan.
 	spreadMs int64
 	// nowMs is the last argument of NextScan other than Never.
@@ -111,14 +134,19 @@ func GetPublishingInterval(interval time.Duration) time.Duration {
 
 // New returns an Assembler that knows no value.
 func New(options Options) *Assembler {
-	intervalMs := max(options.Interval.Milliseconds(), 1)
+	if len(options.Stampings) == 0 {
+		options.Stampings = make([]Stamping, len(options.Channels))
+	}
 	a := &Assembler{
-		tags: make([]tag, len(options.Channels)), intervalMs: intervalMs, periodMs: intervalMs, deadlineMs: Never,
+		tags: make([]tag, len(options.Channels)), intervalMs: max(options.Interval.Milliseconds(), 1),
+		deadlineMs:   Never,
 		resolutionMs: schema.MaxTimeResolution.Milliseconds(), needsReads: options.NeedsReads,
-		evidence: evidence{intervalMs: options.ConfirmInterval.Milliseconds()},
+		evidence:  evidence{intervalMs: options.ConfirmInterval.Milliseconds()},
+		heartbeat: heartbeat{channel: options.HeartbeatChannel, timeoutMs: options.HeartbeatTimeout.Milliseconds()},
 	}
 	for index := range options.Channels {
 		a.resolutionMs = min(a.resolutionMs, options.Channels[index].TimeResolution.Milliseconds())
+		a.tags[index].Stamping = &options.Stampings[index]
 		a.SetInterval(index, options.Channels[index].Interval)
 	}
 	return a
@@ -138,13 +166,16 @@ func (a *Assembler) SetSamplingInterval(channel int, interval time.Duration) {
 // Forget stops holding a channel's value until its next change.
 func (a *Assembler) Forget(channel int) { a.tags[channel].held = schema.QualifiedValue{} }
 
+// Suspend stops holding a channel's value, or that of a pending change, until its next change.
+func (a *Assembler) Suspend(channel int) { a.tags[channel].isSuperseded = true }
+
 // Hold takes a channel's first value, which the source has had since an unknown time before change.TimeMs.
 // It becomes a sample like any held value.
 func (a *Assembler) Hold(change Change) {
 	t := &a.tags[change.Channel]
 	t.held, t.changedMs, t.phaseMs, t.unobservedMs = change.getValue(), change.TimeMs, change.TimeMs, change.TimeMs-1
-	if a.scanMs == 0 {
-		a.scanMs = change.TimeMs - a.getStepMs()
+	if a.heartbeat.addChange(&change); a.scanMs == 0 {
+		a.scanMs = change.TimeMs - a.intervalMs
 		a.scanEndMs = a.scanMs
 	}
 }
@@ -152,27 +183,18 @@ func (a *Assembler) Hold(change Change) {
 // Add takes a change that arrived at nowMs. The changes of one channel keep their order, whatever their timestamps.
 func (a *Assembler) Add(nowMs int64, change Change) {
 	t := &a.tags[change.Channel]
-	a.observeLateness(t, change.TimeMs)
-	a.observeLatency(t, nowMs, change.TimeMs)
-	a.observeJitter(t, nowMs, change.TimeMs)
-	a.progress.observeChange(&change, a.intervalMs, a.evidence.publishMs-change.TimeMs-t.samplingMs)
-	silenceMs := min(change.TimeMs, a.previous.timeMs) - cmp.Or(t.cadence.lastMs, t.changedMs, change.TimeMs)
-	followsRun := t.cadence.isSteady() && t.cadence.runPeriodMs < 1.5*float64(a.getStepMs())
-	isRepeat := t.cadence.observe(change.TimeMs, change.getValue())
-	a.classifyTag(t, silenceMs, isRepeat)
+	t.arrivalMs = nowMs
+	a.heartbeat.addChange(&change)
 	// A sampled tag that has a new timestamp and its old value may have had another value in between.
-	if isRepeat && t.samplingMs > 0 || t.isSuperseded {
+	if a.decideMode(t, &change) && t.samplingMs > 0 || t.isSuperseded {
 		change.UncertaintyMs, t.isSuperseded = Never, false
 	}
-	a.hasContradiction = a.hasContradiction || t.isContradictedAt(change.TimeMs)
-	t.queue = append(t.queue, pendingChange{change, nowMs, followsRun})
-}
-
-// AddBackward takes a change whose time precedes that of an earlier one. It becomes a sample after the channel's
-// pending changes, and neither it nor they are held.
-func (a *Assembler) AddBackward(change Change) {
-	a.backward = append(a.backward, sample{change.TimeMs, change.Channel, change.getValue()})
-	a.tags[change.Channel].isSuperseded = true
+	a.observeLateness(t, &change)
+	if len(t.queue) == 0 && change.TimeMs <= t.repeatedMs {
+		a.addLateChange(t, &change)
+	} else {
+		t.queue = append(t.queue, pendingChange{change, nowMs})
+	}
 }
 
 // NextScan returns the next scan that is complete, or nil. The scan is valid until the next call.
@@ -181,50 +203,24 @@ func (a *Assembler) NextScan(nowMs int64) *Scan {
 	if nowMs != Never {
 		a.nowMs = nowMs
 	}
-	if a.hasContradiction {
-		a.hasContradiction = false
-		count := a.correctHeldSamples()
-		if sortSamples(a.withdrawn); len(a.samples) > 0 {
-			return a.buildScan(true, count)
-		}
-	}
-	if len(a.withdrawn) > 0 {
-		count := min(len(a.withdrawn), maxWithdrawalCount)
-		a.samples, a.withdrawn = append(a.samples, a.withdrawn[:count]...), a.withdrawn[count:]
-		return a.buildScan(true, len(a.samples))
-	}
-	for len(a.samples) == 0 && !a.takeBackwardSample() {
-		if !a.assembleScan(nowMs) {
+	for len(a.samples) == 0 {
+		if a.scan.IsLate = a.takeLateSamples(); !a.scan.IsLate && !a.assembleScan(nowMs) {
 			return nil
 		}
 	}
-	return a.buildScan(false, 0)
-}
-
-// takeBackwardSample moves the first backward sample to a.samples, once the change that it precedes is in a scan.
-func (a *Assembler) takeBackwardSample() bool {
-	if len(a.backward) == 0 {
-		return false
-	}
-	next := a.backward[0]
-	if t := &a.tags[next.channel]; len(t.queue) > 0 && t.changedMs <= next.timeMs {
-		return false
-	}
-	a.samples, a.backward = append(a.samples, next), a.backward[1:]
-	return true
+	return a.buildScan()
 }
 
 // GetDeadlineMs returns when NextScan has a scan without further input. It is valid after NextScan has returned nil.
 func (a *Assembler) GetDeadlineMs() int64 { return a.deadlineMs }
 
-func (a *Assembler) buildScan(isCorrection bool, correctedCount int) *Scan {
+func (a *Assembler) buildScan() *Scan {
 	sortSamples(a.samples)
 	a.scan.Reset(len(a.tags))
-	a.scan.IsCorrection, a.scan.CorrectedCount = isCorrection, correctedCount
 	var qualities []schema.Quality
 	var values []schema.Value
 	for index, s := range a.samples {
-		if index == 0 || s.timeMs != a.samples[index-1].timeMs {
+		if index == 0 || s.timeMs != a.samples[index-1].timeMs || qualities[s.channel] != schema.Absent {
 			qualities, values = a.scan.AppendRow(s.timeMs)
 		}
 		qualities[s.channel], values[s.channel] = s.Quality, s.Value

@@ -41,11 +41,14 @@ type result struct {
 	rows     schema.RowTable
 	updates  [tagCount][]Change
 	isMissed map[Change]bool
-	// history holds each channel's samples by time, with corrections applied.
-	history                    [tagCount]map[int64]schema.Value
-	scans                      []schema.RowTable
-	correctionCount, heldCount int
-	agesMs                     []int64
+	// isMeasured is keyed by channel and time.
+	isMeasured  map[[2]int64]bool
+	heldTimesMs [tagCount][]int64
+	// history holds each channel's samples by time, without those that are disputed.
+	history                 [tagCount]map[int64]schema.Value
+	scans                   []schema.RowTable
+	disputeCount, heldCount int
+	agesMs                  []int64
 }
 
 // listUpdates returns the notifications of scanCount scans. Tags with a higher index change less often.
@@ -114,7 +117,7 @@ func (s server) sampleUpdates(r *result, updates []update) (kept []update) {
 }
 
 func (s server) run(t testing.TB, scanCount int) *result {
-	r := &result{rows: schema.RowTable{Width: tagCount}, isMissed: map[Change]bool{}}
+	r := &result{rows: schema.RowTable{Width: tagCount}, isMissed: map[Change]bool{}, isMeasured: map[[2]int64]bool{}}
 	for channel := range tagCount {
 		r.history[channel] = map[int64]schema.Value{}
 		r.channels = append(r.channels, schema.Channel{
@@ -144,22 +147,38 @@ func (s server) run(t testing.TB, scanCount int) *result {
 	return r
 }
 
+func (r *result) removeHeldSamples(channel int, fromMs int64) {
+	for _, heldMs := range r.heldTimesMs[channel] {
+		if heldMs >= fromMs && !r.isMeasured[[2]int64{int64(channel), heldMs}] {
+			delete(r.history[channel], heldMs)
+		}
+	}
+}
+
 func (r *result) takeScans(t testing.TB, a *Assembler, nowMs int64) {
 	for scan := a.NextScan(nowMs); scan != nil; scan = a.NextScan(nowMs) {
 		for index, timeMs := range scan.Times {
 			qualities, values := scan.Row(index)
 			for channel, quality := range qualities {
-				if quality == schema.Absent {
+				switch quality {
+				case schema.Absent:
 					continue
+				case schema.DisputeMark:
+					r.removeHeldSamples(channel, values[channel].GetDisputeStartMs(timeMs))
+					continue
+				case schema.Held:
+					r.heldTimesMs[channel] = append(r.heldTimesMs[channel], timeMs)
+				default:
+					r.isMeasured[[2]int64{int64(channel), timeMs}] = true
 				}
-				if _, isRepeated := r.history[channel][timeMs]; isRepeated && !scan.IsCorrection {
+				if _, isRepeated := r.history[channel][timeMs]; isRepeated && !scan.IsLate {
 					t.Fatalf("channel %d has two samples at %d", channel, timeMs)
 				}
 				r.history[channel][timeMs] = values[channel]
 			}
 		}
-		if scan.IsCorrection {
-			r.correctionCount++
+		if scan.IsLate {
+			r.disputeCount += int(min(scan.CountDisputes(), 1))
 			continue
 		}
 		r.agesMs = append(r.agesMs, nowMs-scan.Times[0])
@@ -201,14 +220,16 @@ func (r *result) checkHistory(t *testing.T, resolutionMs int64) {
 	}
 }
 
-// countBits encodes scans in frames of 40 at the given level.
+// countBits encodes scans in frames of 40 at the given level, without the held flags, which the source determines.
 func countBits(channels []schema.Channel, scans []schema.RowTable, level uint8) (bitCount float64) {
 	encoder := codec.NewEncoder(channels, 1)
 	for frame := range slices.Chunk(scans, 40) {
 		rows := schema.RowTable{Width: tagCount}
 		for _, scan := range frame {
 			rows.Times, rows.Values = append(rows.Times, scan.Times...), append(rows.Values, scan.Values...)
-			rows.Qualities = append(rows.Qualities, scan.Qualities...)
+			for _, quality := range scan.Qualities {
+				rows.Qualities = append(rows.Qualities, quality.GetBase())
+			}
 		}
 		bitCount += 8 * float64(len(encoder.Encode(nil, &rows, schema.Parameters{Level: level})))
 	}
@@ -246,7 +267,7 @@ func TestScansAreRightAndCostAsMuchAsRows(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := s.run(t, scanCount)
 			r.checkHistory(t, s.resolutionMs)
-			expect.Equal(t, "the number of corrections", r.correctionCount, 0)
+			expect.Equal(t, "the number of disputes", r.disputeCount, 0)
 			for _, level := range []uint8{0, schema.MaxLevel} {
 				ratio := r.getCostRatio(level)
 				t.Logf("level %d: %.3f times the bits of rows in %d scans", level, ratio, len(r.scans))
@@ -308,10 +329,10 @@ func TestRestampedTagIsNeverHeld(t *testing.T) {
 		return 0
 	}}.run(t, 1000)
 	r.checkHistory(t, 0)
-	expect.Equal(t, "the numbers of corrections and held samples", [2]int{r.correctionCount, r.heldCount}, [2]int{})
+	expect.Equal(t, "the numbers of disputes and held samples", [2]int{r.disputeCount, r.heldCount}, [2]int{})
 }
 
-func TestOnlyTheFirstVeryLateScanNeedsACorrection(t *testing.T) {
+func TestOnlyTheFirstVeryLateScanIsDisputed(t *testing.T) {
 	for delayMs, expected := range map[int64]int{350: 0, 550: 1} {
 		r := server{getDelayMs: func(scanIndex, _ int) int64 {
 			if scanIndex%200 == 100 {
@@ -320,11 +341,11 @@ func TestOnlyTheFirstVeryLateScanNeedsACorrection(t *testing.T) {
 			return 0
 		}}.run(t, 1000)
 		r.checkHistory(t, 0)
-		expect.Equal(t, "the number of corrections for five late scans", r.correctionCount, expected)
+		expect.Equal(t, "the number of disputes for five late scans", r.disputeCount, expected)
 	}
 }
 
-func TestLateChangesCorrectTheSamplesThatTheyContradict(t *testing.T) {
+func TestLateChangesDisputeTheSamplesThatTheyContradict(t *testing.T) {
 	for _, s := range []server{{}, {hasOwnTimestamps: true}, {hasOwnTimestamps: true, resolutionMs: 50}} {
 		random := rand.New(rand.NewPCG(3, 4))
 		s.getDelayMs = func(scanIndex, _ int) int64 {
@@ -335,8 +356,8 @@ func TestLateChangesCorrectTheSamplesThatTheyContradict(t *testing.T) {
 		}
 		r := s.run(t, 2000)
 		r.checkHistory(t, s.resolutionMs)
-		if r.correctionCount == 0 {
-			t.Errorf("%+v had no correction", s)
+		if r.disputeCount == 0 {
+			t.Errorf("%+v had no dispute", s)
 		}
 	}
 }
@@ -400,22 +421,6 @@ func TestScansThatASamplingServerMissedAreNotFilled(t *testing.T) {
 			s.run(t, 2000).checkHistory(t, 0)
 		}
 	}
-}
-
-func TestBusySourceThatStopsIsHeldOnlyOnceNoCorrectionCouldCome(t *testing.T) {
-	a := New(Options{
-		Channels: make([]schema.Channel, minBusyTagCount), Interval: 100 * time.Millisecond,
-		ConfirmInterval: publishMs * time.Millisecond,
-	})
-	for timeMs := int64(0); timeMs <= 2000; timeMs += 100 {
-		for channel := range minBusyTagCount {
-			a.Add(startMs+timeMs, Change{
-				Channel: channel, TimeMs: startMs + timeMs, Quality: schema.Good, Value: schema.Value(timeMs),
-			})
-		}
-		listSampleTimes(a, timeMs, timeMs+80)
-	}
-	expect.Equal(t, "the times", listSampleTimes(a, 2100, 7700), []int64{7100, 7200})
 }
 
 func TestNothingIsHeldAcrossAStall(t *testing.T) {

@@ -14,16 +14,22 @@ import (
 type scriptedSource struct {
 	*Assembler
 	timeMs int64
-	// sampleTimesMs holds each channel's samples without the corrections.
-	sampleTimesMs  [3][]int64
-	correctedCount int
+	// sampleTimesMs holds each channel's samples without the late ones.
+	sampleTimesMs [3][]int64
+	disputeCount  int
+	// measuredTimesMs holds those of sampleTimesMs that are good and not held.
+	measuredTimesMs [3][]int64
+	disputes        []span
 }
 
 func newScriptedSource(needsReads bool) *scriptedSource {
-	s := &scriptedSource{Assembler: New(Options{
-		Channels: make([]schema.Channel, 3), Interval: 100 * time.Millisecond,
-		ConfirmInterval: publishMs * time.Millisecond, NeedsReads: needsReads,
-	})}
+	return startScriptedSource(Options{NeedsReads: needsReads})
+}
+
+func startScriptedSource(options Options) *scriptedSource {
+	options.Channels, options.Interval = make([]schema.Channel, 3), 100*time.Millisecond
+	options.ConfirmInterval = publishMs * time.Millisecond
+	s := &scriptedSource{Assembler: New(options)}
 	for channel := range s.sampleTimesMs {
 		s.Hold(Change{Channel: channel, TimeMs: startMs, Quality: schema.Good})
 	}
@@ -43,9 +49,14 @@ func (s *scriptedSource) runUntil(endMs int64, scan func(timeMs int64)) {
 		}
 		s.Confirm(startMs + s.timeMs)
 		for next := s.NextScan(startMs + s.timeMs); next != nil; next = s.NextScan(startMs + s.timeMs) {
-			s.correctedCount += next.CorrectedCount
+			s.disputeCount += int(next.CountDisputes())
 			for index, quality := range next.Qualities {
-				if quality != schema.Absent && !next.IsCorrection {
+				if timeMs := next.Times[index/3] - startMs; quality == schema.DisputeMark {
+					s.disputes = append(s.disputes, span{timeMs - int64(next.Values[index]), timeMs})
+				} else if quality == schema.Good && !next.IsLate {
+					s.measuredTimesMs[index%3] = append(s.measuredTimesMs[index%3], timeMs)
+				}
+				if quality != schema.Absent && !next.IsLate {
 					s.sampleTimesMs[index%3] = append(s.sampleTimesMs[index%3], next.Times[index/3]-startMs)
 				}
 			}
@@ -90,7 +101,7 @@ func TestNoValueIsHeldWhileAnActiveSourceIsLate(t *testing.T) {
 			scan(timeMs)
 		}
 		s.runUntil(30_900, scan)
-		expect.Equal(t, "the number of wrong live samples", s.correctedCount, 0)
+		expect.Equal(t, "the number of wrong live samples", s.disputeCount, 0)
 		s.checkFresh(t, 2)
 		s.runUntil(38_000, nil)
 		s.checkFresh(t, 2)
@@ -107,9 +118,9 @@ func TestLateTagWaitsForItsOwnLatenessUntilItIsPunctual(t *testing.T) {
 		s.checkFresh(t, 2)
 	}
 	s.runUntil(6000, scan)
-	s.correctedCount = 0
+	s.disputeCount = 0
 	s.runUntil(60_000, scan)
-	expect.Equal(t, "the number of wrong live samples after the first late change", s.correctedCount, 0)
+	expect.Equal(t, "the number of wrong live samples after the first late change", s.disputeCount, 0)
 	delayMs = 0
 	s.runUntil(84_000, scan)
 	s.checkFresh(t, 1)
@@ -214,17 +225,15 @@ func TestResolutionKeepsRowsOutOfTheFuture(t *testing.T) {
 	}
 }
 
-// The bug is open; see "What remains" in journal/bugs/sources/connector-held-value-exceeds-bound.md.
-func TestFirstLateChangeContradictsNoLiveSample(t *testing.T) {
+func TestFirstLateChangeContradictsOnlyHeldSamplesAndDisputesThem(t *testing.T) {
 	s := newScriptedSource(true)
 	readValue := func(timeMs int64) { s.ConfirmValue(0, startMs+timeMs) }
 	s.runUntil(10_000, readValue)
+	lastMs := s.timeMs - s.getAgeMs(0)
 	s.addChange(0, 7000, 1)
 	s.runUntil(20_000, readValue)
-	if s.correctedCount == 0 {
-		t.Fatal("the expected failure is gone; assert that no sample is corrected, and remove the known issue")
-	}
-	t.Skipf("expected failure: %d live samples were contradicted", s.correctedCount)
+	expect.Equal(t, "the measured samples", s.measuredTimesMs[0], nil)
+	expect.Equal(t, "the disputes", s.disputes, []span{{7000, lastMs + 1}})
 }
 
 func TestSampledConstantIsHeldWhileTheNetworkDelaysPublishes(t *testing.T) {

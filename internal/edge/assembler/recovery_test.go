@@ -1,6 +1,8 @@
 package assembler
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -18,27 +20,10 @@ func TestSourceThatRestsKeepsItsConstantsFresh(t *testing.T) {
 			s.checkFresh(t, 1)
 		}
 	})
-	s.runUntil(110_000, func(timeMs int64) { s.addChange(0, timeMs, timeMs) })
-	s.runUntil(114_000, nil)
-	expect.Equal(t, "the age in a silence after a long activity", s.getAgeMs(1), 4000)
-}
-
-func TestMovementKeepsThePeriodOfAHeartbeat(t *testing.T) {
-	s := newScriptedSource(false)
-	s.runUntil(20_000, func(timeMs int64) {
-		if timeMs%1000 == 0 {
-			s.addChange(0, timeMs, 0)
-		}
-	})
-	move := func(timeMs int64) { s.addChange(0, timeMs, timeMs) }
-	s.runUntil(30_000, move)
-	expect.Equal(t, "the period after 10 s", s.GetRestampPeriod(0), time.Second)
-	s.runUntil(90_000, move)
-	expect.Equal(t, "the period after 70 s", s.GetRestampPeriod(0), 100*time.Millisecond)
 }
 
 func TestLateTagLeavesNoGapInAPunctualOne(t *testing.T) {
-	for _, latencyMs := range []int64{300, 2000, 30_000} {
+	for _, latencyMs := range []int64{300, 900, 2000, 30_000} {
 		s := newScriptedSource(false)
 		for channel := range 3 {
 			s.SetSamplingInterval(channel, 50*time.Millisecond)
@@ -48,7 +33,8 @@ func TestLateTagLeavesNoGapInAPunctualOne(t *testing.T) {
 				s.addChange(1, timeMs, timeMs)
 			}
 		})
-		expect.Equal(t, "the number of samples in 20 s", s.countSamples(1, 15_000, 35_000), 200)
+		expect.Equal(t, fmt.Sprint("the number of samples in 20 s at latency ", latencyMs),
+			s.countSamples(1, 15_000, 35_000), 200)
 	}
 }
 
@@ -75,22 +61,6 @@ func TestBadSamplesDoNotShowRestamping(t *testing.T) {
 		}
 	})
 	s.checkFresh(t, 1)
-}
-
-func TestTagThatRestedInAnEarlierSessionIsHeld(t *testing.T) {
-	var rest time.Duration
-	for _, movementMs := range []int64{5000, 0} {
-		s := newScriptedSource(false)
-		s.SetRest(2, rest)
-		s.runUntil(20_000, func(timeMs int64) {
-			s.addChange(0, timeMs, 0)
-			if s.addChange(1, timeMs, 0); timeMs >= movementMs && timeMs < 8000 {
-				s.addChange(2, timeMs, timeMs)
-			}
-		})
-		s.checkFresh(t, 2)
-		rest = s.GetRest(2)
-	}
 }
 
 func TestNoValueIsHeldAheadOfABacklog(t *testing.T) {
@@ -126,42 +96,26 @@ func TestNoValueIsHeldOverAnUnreportedChange(t *testing.T) {
 	expect.Equal(t, "the number of samples in the missed scan", s.countSamples(0, 5000, 5100), 0)
 }
 
-func TestBacklogWithdrawsEveryHeldSampleThatItContradicts(t *testing.T) {
+func TestBacklogDisputesEveryHeldSampleWithOneMark(t *testing.T) {
 	s := newScriptedSource(false)
 	s.runUntil(3_600_000, nil)
-	heldCount := s.countSamples(0, 1000, 3_600_000)
-	s.addChange(0, 1000, 1)
-	s.runUntil(3_601_000, nil)
-	expect.Equal(t, "the number of corrected samples", s.correctedCount, heldCount)
+	lastMs := s.timeMs - s.getAgeMs(0)
+	s.runUntil(3_601_000, func(timeMs int64) { s.addChange(0, timeMs-3_599_100, timeMs) })
+	if len(s.disputes) != 1 || s.disputes[0].startMs != 1000 || s.disputes[0].endMs <= lastMs {
+		t.Errorf("the disputes are %v, expected one from 1000 ms to after %d ms", s.disputes, lastMs)
+	}
 }
 
-// skipChange lets the server miss the change of a resting tag at 5000 ms. Its change at 3000 ms is late by jitterMs.
-func skipChange(jitterMs int64) *scriptedSource {
+// The server misses a change at 5000 ms, which nothing reveals, so that scan has only the server's word.
+func TestRestingTagIsFlaggedOverAnUnreportedChange(t *testing.T) {
 	s := newScriptedSource(false)
 	s.SetSamplingInterval(0, 50*time.Millisecond)
-	s.runUntil(80_000, func(timeMs int64) {
-		switch timeMs {
-		case 3000 + jitterMs:
-			s.addChange(0, 3000, 3000)
-		case 1000, 4000, 4500, 5100, 70_100:
+	s.runUntil(8000, func(timeMs int64) {
+		if slices.Contains([]int64{1000, 3000, 4000, 4500, 5100}, timeMs) {
 			s.addChange(0, timeMs, timeMs)
 		}
 	})
-	return s
-}
-
-func TestScansBeforeAChangeAreNotFilledAfterJitter(t *testing.T) {
-	s := skipChange(100)
-	expect.Equal(t, "the number of samples in the missed scan", s.countSamples(0, 5000, 5100), 0)
-	expect.Equal(t, "the number of samples in 10 scans after a minute", s.countSamples(0, 69_500, 70_500), 10)
-}
-
-// The bug is open; see journal/open/sources.md.
-func TestRestingTagIsNotHeldOverAFirstUnreportedChange(t *testing.T) {
-	if skipChange(0).countSamples(0, 5000, 5100) == 0 {
-		t.Fatal("the expected failure is gone; assert that there is no sample, and remove the known issue")
-	}
-	t.Skip("expected failure: the previous value is held in the scan that the server missed")
+	expect.Equal(t, "the measured samples", s.measuredTimesMs[0], []int64{1000, 3000, 4000, 4500, 5100})
 }
 
 // A value can change and return while the server does not sample.
@@ -173,25 +127,4 @@ func TestSampledConstantIsNotHeldAcrossAShortStall(t *testing.T) {
 	s.runUntil(10_000, nil)
 	expect.Equal(t, "the number of samples in the stall", s.countSamples(0, 5000, 5300), 0)
 	expect.Equal(t, "the number of samples around it", s.countSamples(0, 4000, 6000), 17)
-}
-
-func TestActiveSourceHasTimeForItsBacklogAfterAStall(t *testing.T) {
-	for _, reconnects := range []bool{false, true} {
-		s := newScriptedSource(false)
-		s.runUntil(5000, func(timeMs int64) { s.addChange(0, timeMs, timeMs) })
-		s.runUntil(6000, nil)
-		if s.timeMs += 7000; reconnects {
-			previous := s.Assembler
-			s.Assembler = newScriptedSource(false).Assembler
-			s.InheritSession(previous)
-			s.Hold(Change{TimeMs: startMs + s.timeMs, Quality: schema.Good, Value: 5000})
-		}
-		s.runUntil(17_000, nil)
-		expect.Equal(t, "the age after 4 s", s.getAgeMs(0), 12_000)
-		s.runUntil(20_000, nil)
-		s.checkFresh(t, 0)
-		s.timeMs += 8000 // The source is no longer active.
-		s.runUntil(30_000, nil)
-		s.checkFresh(t, 0)
-	}
 }

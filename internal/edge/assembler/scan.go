@@ -1,7 +1,6 @@
 package assembler
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -17,10 +16,6 @@ const (
 	// maxLeadMs is how far a resolution may move a row forward. A row beyond clock.MaxSkew does not become live.
 	maxLeadMs = int64(clock.MaxSkew / time.Millisecond / 4)
 )
-
-func sortSamples(samples []sample) {
-	slices.SortFunc(samples, func(a, b sample) int { return cmp.Compare(a.timeMs, b.timeMs) })
-}
 
 // arrival is the timestamp of a change and the time at which it arrived.
 type arrival struct{ timeMs, arrivalMs int64 }
@@ -40,8 +35,6 @@ type group struct {
 	latest, previous arrival
 	// isFollowed means that one of its tags has a further change, so the source has finished the scan.
 	isFollowed bool
-	// isIdle means that it has no change, and isSuspect also that its source has probably stalled.
-	isIdle, isSuspect bool
 	// isSampled means that the server has sampled a tag that changes in each scan, in it and in the previous one.
 	isSampled bool
 	// hasTagJitter means that its timestamps have not all advanced by advanceMs, apart from a few.
@@ -51,13 +44,14 @@ type group struct {
 // assembleScan fills a.samples with the next scan, which can be empty, unless that has to wait.
 func (a *Assembler) assembleScan(nowMs int64) bool {
 	g, endMs := a.findEarliestChange()
-	if a.evidence.intervalMs > 0 && a.scanMs != 0 && g.firstMs > a.scanEndMs+a.getStepMs()*3/2 {
-		return a.assembleIdleScan(nowMs, &g)
-	}
-	if g.firstMs == Never {
+	if idle, exists := a.findIdleScan(nowMs, &g); exists {
+		g = idle
+	} else if g.firstMs == Never {
 		return false
+	} else {
+		a.selectChanges(&g, endMs)
 	}
-	if a.selectChanges(&g, endMs); a.mustWait(nowMs, &g) {
+	if a.mustWait(nowMs, &g) {
 		return false
 	}
 	a.takeChanges(&g)
@@ -67,7 +61,7 @@ func (a *Assembler) assembleScan(nowMs int64) bool {
 
 // mustWait reports whether g lacks a change or evidence that may still come, and sets a.deadlineMs if so.
 func (a *Assembler) mustWait(nowMs int64, g *group) bool {
-	assemblyMs := min(a.periodMs*3/4, maxAssemblyMs) + min(a.evidence.intervalMs, maxAssemblyMs)
+	assemblyMs := min(a.intervalMs*3/4, maxAssemblyMs) + min(a.evidence.intervalMs, maxAssemblyMs)
 	waitedMs := nowMs - g.arrivalMs
 	for index := range a.tags {
 		t := &a.tags[index]
@@ -95,12 +89,7 @@ func (a *Assembler) takeChanges(g *group) {
 		isHeld := t.queue[0].IsHeld
 		t.queue = slices.Delete(t.queue, 0, 1)
 		isBackward := s.timeMs <= t.changedMs
-		if s.Quality != schema.Good && t.held.Quality == schema.Good {
-			t.preFailureTimesMs = a.joinHeldTimes(t)
-		} else if s.Quality == schema.Good && !isHeld {
-			t.preFailureTimesMs = nil
-		}
-		t.held, t.changedMs = s.QualifiedValue, s.timeMs
+		t.held, t.changedMs, a.changedMs = s.QualifiedValue, s.timeMs, max(a.changedMs, s.timeMs)
 		if t.phaseMs += g.advanceMs; !g.hasTagJitter || !a.isJitter(s.timeMs-t.phaseMs) {
 			t.phaseMs = s.timeMs
 		}
@@ -108,56 +97,53 @@ func (a *Assembler) takeChanges(g *group) {
 		if a.resolutionMs > 0 && !isBackward {
 			s.timeMs = max(g.timeMs, t.writtenMs+1)
 		}
-		t.writtenMs, t.heldTimesMs = s.timeMs, removeThrough(t.heldTimesMs, t.changedMs)
-		if isHeld {
-			t.heldTimesMs = append(t.heldTimesMs, s.timeMs)
+		if t.writtenMs = s.timeMs; isHeld {
+			t.repeatValue(s)
 		}
 	}
-	a.spreadMs = max(g.lastMs-g.firstMs, a.spreadMs-int64(a.scanCount&1))
-	if a.isIdle && g.lastMs-g.previous.timeMs <= maxScanDelayMs+a.periodMs {
-		// A sampling server that has missed one scan is likely to miss more.
-		a.busyCount = max(min(a.busyCount, 2*steadyCount)-2, 0)
-	} else if a.isIdle {
-		a.busyCount = 0
-	}
-	a.suspectEndMs, a.isIdle = 0, false
-	if a.busyCount++; a.busyCount >= steadyCount && len(a.samples) >= minBusyTagCount {
-		a.suspectEndMs = g.lastMs + maxLatenessMs
+	if len(a.samples) > 0 {
+		if a.lateCount++; g.latest.arrivalMs-g.latest.timeMs <= marginMs+a.evidence.roundTripMs ||
+			g.latest.arrivalMs == g.previous.arrivalMs {
+			a.lateCount = 0
+		}
+		a.hasLaggingTag = g.lastMs <= a.changedMs-a.intervalMs
+		a.spreadMs = max(g.lastMs-g.firstMs, a.spreadMs-int64(a.scanCount&1))
 	}
 }
 
 // finishScan adds the held samples of g.
 func (a *Assembler) finishScan(g *group) {
 	for index := range a.tags {
-		if t := &a.tags[index]; t.isMember {
+		t := &a.tags[index]
+		if t.isMember {
 			t.isMember = false
-		} else {
-			a.addHeldSample(index, g)
-			t.phaseMs = a.getPhaseMs(t, g)
+			continue
+		}
+		if timeMs, state := a.findHeldTime(t, g); state == confirmed {
+			a.samples = append(a.samples, sample{timeMs, index, t.held})
+			t.repeatValue(&a.samples[len(a.samples)-1])
+		}
+		if t.phaseMs = a.getPhaseMs(t, g); t.Mode == schema.ModeUndeclared && a.isResting(t, Never) {
+			*t.Stamping = Stamping{Mode: schema.ModeOnChange}
 		}
 	}
-	a.latest, a.previous = g.latest, g.previous
-	if g.lastMs > a.scanEndMs || a.evidence.intervalMs == 0 {
-		a.scanMs, a.scanEndMs = g.timeMs, g.lastMs
-	}
-	if a.scanCount++; a.scanCount%8 == 0 {
-		a.estimatePeriod()
-		a.classifySource()
+	if a.scanCount++; g.lastMs > a.scanEndMs || a.evidence.intervalMs == 0 {
+		a.scanMs, a.scanEndMs, a.latest, a.previous = g.timeMs, g.lastMs, g.latest, g.previous
 	}
 }
 
 // isExpected reports whether a change of t may still arrive for g.
 func (a *Assembler) isExpected(t *tag, g *group) bool {
-	c := &t.cadence
-	if c.isSteady() || t.restampMs > 0 {
-		periodMs := cmp.Or(t.restampMs, int64(c.runPeriodMs))
-		return len(t.queue) == 0 && c.lastMs+periodMs < g.firstMs+a.periodMs*3/4 &&
-			g.firstMs-c.lastMs < 2*periodMs+a.periodMs
-	}
-	if c.lastMs == 0 {
+	switch r := &t.run; {
+	case len(t.queue) > 0:
+		return false
+	case r.lastMs == 0:
 		return a.scanCount == 0
+	case r.count >= regularCount:
+		return r.lastMs+r.periodMs < g.firstMs+a.intervalMs*3/4 && g.firstMs-r.lastMs < 2*r.periodMs+a.intervalMs
+	default:
+		return g.firstMs-r.lastMs < activeScanCount*a.intervalMs
 	}
-	return len(t.queue) == 0 && g.firstMs-c.lastMs < activeScanCount*a.periodMs
 }
 
 // findEarliestChange returns the start of the earliest scan, or Never, and the time by which the scan has ended.
@@ -178,7 +164,7 @@ func (a *Assembler) findEarliestChange() (g group, endMs int64) {
 
 // selectChanges puts the changes of g in a.samples, in order of time, and marks their tags.
 func (a *Assembler) selectChanges(g *group, endMs int64) {
-	endMs = min(endMs, g.firstMs+a.periodMs)
+	endMs = min(endMs, g.firstMs+a.intervalMs)
 	for index := range a.tags {
 		if queue := a.tags[index].queue; len(queue) > 0 && queue[0].TimeMs < endMs {
 			a.samples = append(a.samples, sample{queue[0].TimeMs, index, queue[0].getValue()})
@@ -196,7 +182,7 @@ func (a *Assembler) selectChanges(g *group, endMs int64) {
 		t.isMember, g.isFollowed = true, g.isFollowed || len(t.queue) > 1
 		g.latest = arrival{s.timeMs, max(g.latest.arrivalMs, t.queue[0].arrivalMs)}
 		g.isSampled = g.isSampled ||
-			t.samplingMs > 0 && t.queue[0].followsRun && s.timeMs-t.changedMs < a.getStepMs()*3/2
+			t.samplingMs > 0 && t.run.count >= steadyCount && s.timeMs-t.changedMs < a.intervalMs*3/2
 		// A few of the tags that changed in the previous scan too are enough for a median.
 		if len(a.advances) < 9 && t.changedMs >= a.scanMs && t.changedMs > 0 {
 			a.advances = append(a.advances, s.timeMs-t.changedMs)
@@ -209,7 +195,7 @@ func (a *Assembler) selectChanges(g *group, endMs int64) {
 	g.advanceMs = a.advances[len(a.advances)/2]
 	// Jitter that the tags do not share is not passed on to the held samples.
 	g.hasTagJitter = a.advances[len(a.advances)/4] != a.advances[len(a.advances)*3/4]
-	regularMs := (g.advanceMs + a.periodMs/2) / a.periodMs * a.periodMs
+	regularMs := (g.advanceMs + a.intervalMs/2) / a.intervalMs * a.intervalMs
 	if g.hasTagJitter && a.isJitter(g.advanceMs-regularMs) {
 		g.advanceMs = regularMs
 	}
@@ -220,8 +206,8 @@ func (a *Assembler) cutAtPause() {
 	hasPause := false
 	for index := 1; index < len(a.samples); index++ {
 		timeMs := a.samples[index].timeMs
-		hasPause = hasPause || timeMs-a.samples[index-1].timeMs > a.periodMs/4
-		if hasPause && timeMs-a.samples[0].timeMs > a.periodMs*3/4 {
+		hasPause = hasPause || timeMs-a.samples[index-1].timeMs > a.intervalMs/4
+		if hasPause && timeMs-a.samples[0].timeMs > a.intervalMs*3/4 {
 			a.samples = a.samples[:index]
 			return
 		}
@@ -232,13 +218,13 @@ func (a *Assembler) cutAtPause() {
 // It continues the period of the earlier rows for as long as it can, since a regular time costs almost no bits.
 func (a *Assembler) chooseRowTime() int64 {
 	firstMs, lastMs := a.samples[0].timeMs, a.samples[len(a.samples)-1].timeMs
-	toleranceMs, previousMs := min(a.resolutionMs, a.periodMs), a.scanMs
+	toleranceMs, previousMs := min(a.resolutionMs, a.intervalMs), a.scanMs
 	lowestMs, highestMs := lastMs-toleranceMs, firstMs+min(toleranceMs, maxLeadMs)
 	if lowestMs > highestMs { // The scan needs several rows, each with a phase of its own.
 		lowestMs, previousMs = firstMs, a.tags[a.samples[0].channel].writtenMs
 	}
-	periodCount := max(((lowestMs+highestMs)/2-previousMs+a.periodMs/2)/a.periodMs, 1)
-	timeMs := previousMs + periodCount*a.periodMs
+	periodCount := max(((lowestMs+highestMs)/2-previousMs+a.intervalMs/2)/a.intervalMs, 1)
+	timeMs := previousMs + periodCount*a.intervalMs
 	if timeMs < lowestMs || timeMs > highestMs {
 		// The slack absorbs jitter. An early time keeps the row out of the future.
 		slackMs := min((highestMs-lowestMs)/2, toleranceMs/2)
@@ -249,7 +235,7 @@ func (a *Assembler) chooseRowTime() int64 {
 }
 
 func (a *Assembler) isJitter(differenceMs int64) bool {
-	return max(differenceMs, -differenceMs) <= a.periodMs/16
+	return max(differenceMs, -differenceMs) <= a.intervalMs/16
 }
 
 // getPhaseMs returns the timestamp that t would have in g. The codec predicts a channel's offset within its scan.

@@ -140,13 +140,13 @@ func (s *Sender) acceptRow(now time.Duration, isCallerTime bool) error {
 	return errors.Join(err, newRowWarning(sample.timeMs, cause))
 }
 
-// isLateChange reports whether each sample of s.row precedes its channel's latest one, which is a schema.DisputeMark.
+// isLateChange reports whether each sample of s.row precedes its channel's latest one, which is held or disputes.
 // Such a timestamp is right, and no warning is due.
 func (s *Sender) isLateChange() bool {
 	current := s.spool.Schema()
 	for channel, quality := range s.row.Qualities {
 		latest := &s.lanes[current.Channels[channel].Priority].latest[current.LaneIndexes[channel]]
-		if quality != schema.Absent && (latest.quality != schema.DisputeMark || s.row.TimeMs > latest.timeMs) {
+		if quality != schema.Absent && (latest.quality <= schema.NoData || s.row.TimeMs > latest.timeMs) {
 			return false
 		}
 	}

@@ -11,16 +11,17 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/base/atomicfile"
+	"twinsync.example/twinsync/internal/edge/assembler"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/table"
 )
 
 const (
 	adaptationsName    = "source-channels.json"
-	adaptationsVersion = 1
+	adaptationsVersion = 2
 )
 
-// adaptations is the file of the types and intervals that the source has changed. Without it, a
+// adaptations is the file of the types, modes and intervals that the source has decided. Without it, a
 // channel would return to its listed type at every start.
 type adaptations struct {
 	Version  int                   `json:"version"`
@@ -32,20 +33,17 @@ type adaptation struct {
 	Address    string `json:"address"`
 	Type       string `json:"type,omitempty"`
 	IntervalMs int64  `json:"interval_ms,omitempty"`
-	RestampMs  int64  `json:"restamp_ms,omitempty"`
-	RestMs     int64  `json:"rest_ms,omitempty"`
-	TagID      string `json:"tag_id,omitempty"`
+	// Mode and PeriodMs are an assembler.Stamping.
+	Mode     string `json:"mode,omitempty"`
+	PeriodMs int64  `json:"period_ms,omitempty"`
+	// KeptIntervalMs is from an earlier release, and applies while the channel list has DeclaredIntervalMs.
+	KeptIntervalMs     int64 `json:"kept_interval_ms,omitempty"`
+	DeclaredIntervalMs int64 `json:"declared_interval_ms,omitempty"`
+	learnedCadence
+	TagID string `json:"tag_id,omitempty"`
 	// SourceUnit applies while the channel also has Conversion.
 	SourceUnit string `json:"source_unit,omitempty"`
 	Conversion string `json:"conversion,omitempty"`
-}
-
-// learnedPeriods is what an OPC UA source knows about its tags beyond one session.
-type learnedPeriods struct {
-	// restampPeriods holds each channel's assembler.GetRestampPeriod, and rests its GetRest.
-	restampPeriods, rests []time.Duration
-	// numbers holds the decimal mark of each channel's texts.
-	numbers []table.NumberFormat
 }
 
 func (s *Source) loadAdaptations(directory string) error {
@@ -58,8 +56,9 @@ func (s *Source) loadAdaptations(directory string) error {
 		return err
 	}
 	var file adaptations
-	if err := json.Unmarshal(text, &file); err != nil || file.Version != adaptationsVersion {
-		return fmt.Errorf("%s is not a file of version %d; delete it", path, adaptationsVersion)
+	if err := json.Unmarshal(text, &file); err != nil || file.Version < adaptationsWithoutModes ||
+		file.Version > adaptationsVersion {
+		return fmt.Errorf("%s is not a file of version 1 to %d; delete it", path, adaptationsVersion)
 	}
 	for index := range s.channels {
 		channel := &s.channels[index]
@@ -72,10 +71,9 @@ func (s *Source) loadAdaptations(directory string) error {
 			channel.Kind == schema.Int {
 			channel.Kind = schema.Kind(kind)
 		}
-		if s.learned != nil { // The interval applies until a subscription derives it anew.
-			channel.Interval = max(channel.Interval, time.Duration(saved.IntervalMs)*time.Millisecond)
-			s.learned.restampPeriods[index] = time.Duration(saved.RestampMs) * time.Millisecond
-			s.learned.rests[index] = time.Duration(saved.RestMs) * time.Millisecond
+		if s.tags != nil {
+			saved.migrate(s.tags.declaredIntervals[index])
+			channel.Interval = max(channel.Interval, s.tags.restoreTag(index, &saved))
 		}
 		if saved.Conversion == channel.FormatConversion() {
 			channel.SourceUnit = saved.SourceUnit
@@ -85,6 +83,33 @@ func (s *Source) loadAdaptations(directory string) error {
 		decoder.RestoreTies()
 	}
 	return nil
+}
+
+// restoreTag applies saved unless the channel list overrides it, and returns the interval until the first subscription.
+func (t *tagStates) restoreTag(index int, saved *adaptation) (interval time.Duration) {
+	if mode, err := schema.ParseMode(saved.Mode); err == nil && !t.saved[index].IsDeclared {
+		t.saved[index] = assembler.Stamping{Mode: mode, Period: time.Duration(saved.PeriodMs) * time.Millisecond}
+		t.holding.Stampings[index] = t.saved[index]
+	}
+	if saved.DeclaredIntervalMs == t.declaredIntervals[index].Milliseconds() {
+		t.keptIntervals[index] = time.Duration(saved.KeptIntervalMs) * time.Millisecond
+	}
+	if stamping := &t.holding.Stampings[index]; stamping.IsDeclared && stamping.Period > 0 {
+		stamping.Period = max(stamping.Period, t.keptIntervals[index])
+	}
+	if t.declaredIntervals[index] > 0 {
+		return t.keptIntervals[index]
+	}
+	return time.Duration(saved.IntervalMs) * time.Millisecond
+}
+
+func (t *tagStates) saveTag(index int, saved *adaptation) {
+	if stamping := t.holding.Stampings[index]; !stamping.IsDeclared {
+		saved.Mode, saved.PeriodMs = stamping.Mode.String(), stamping.Period.Milliseconds()
+	}
+	if saved.KeptIntervalMs = t.keptIntervals[index].Milliseconds(); saved.KeptIntervalMs > 0 {
+		saved.DeclaredIntervalMs = t.declaredIntervals[index].Milliseconds()
+	}
 }
 
 // flushAdaptations saves what the source has learned since the last successful call.
@@ -110,9 +135,8 @@ func (s *Source) saveAdaptations(directory string, listed []schema.Channel) erro
 		if channel.Interval != listed[index].Interval {
 			saved.IntervalMs = channel.Interval.Milliseconds()
 		}
-		if s.learned != nil {
-			saved.RestampMs = s.learned.restampPeriods[index].Milliseconds()
-			saved.RestMs = s.learned.rests[index].Milliseconds()
+		if s.tags != nil {
+			s.tags.saveTag(index, &saved)
 		}
 		if channel.SourceUnit != "" {
 			saved.SourceUnit, saved.Conversion = channel.SourceUnit, channel.FormatConversion()

@@ -33,7 +33,7 @@ func (w *rowWriter) measureScan(scan *assembler.Scan) {
 			a.meter = meter
 		}
 	}
-	if a.meter == nil || scan.IsCorrection {
+	if a.meter == nil || scan.IsLate {
 		return
 	}
 	// A probe evaluates its meter when it ends.

@@ -47,7 +47,7 @@ func TestOPCUAValuesReachTheTwinWithinTheirBounds(t *testing.T) {
 	site.waitForTwin("rotor_speed", (*client.Value).IsStale)
 }
 
-func TestLateChangeCorrectsHistoryAndIsCounted(t *testing.T) {
+func TestLateChangeDisputesHistoryAndIsCounted(t *testing.T) {
 	t.Parallel()
 	const stream = "plant/wtg1/gearbox_oil_temperature"
 	port := peertest.ReservePort(t)
@@ -62,21 +62,26 @@ func TestLateChangeCorrectsHistoryAndIsCounted(t *testing.T) {
 	fmt.Fprintf(server.Input, `{"name": "gearbox_oil_temperature", "value": 80, "time": %d}`+"\n",
 		changedAt.UnixMilli())
 	query := client.Query{Patterns: []string{stream}, From: changedAt}
-	site.WaitUntil(t, "a history with only the new value", func() bool {
+	site.WaitUntil(t, "a history in which only the new value is good", func() bool {
 		var values []float64
+		disputedCount := 0
 		expect.NoError(t, site.reader.ReadHistory(t.Context(), query, func(series *client.Series) error {
 			for _, sample := range series.Samples {
-				values = append(values, sample.Number.Float())
+				if sample.Quality == client.Good {
+					values = append(values, sample.Number.Float())
+				} else if sample.IsHeld && sample.Quality == client.Disputed && sample.Number.Float() < 79 {
+					disputedCount++
+				}
 			}
 			return nil
 		}))
-		return slices.Min(values) > 79
+		return disputedCount > 0 && len(values) > 1 && slices.Min(values) > 79
 	})
 	site.WaitUntil(t, "the count in fleet health", func() bool {
 		return expect.Must(site.reader.GetFleetHealth(t.Context(), "plant")).Devices[0].CorrectedSamples > 0
 	})
 	if strings.Contains(site.GetLog(), "history only") {
-		t.Errorf("a correction counts as a refused timestamp:\n%s", site.GetLog())
+		t.Errorf("a late change counts as a refused timestamp:\n%s", site.GetLog())
 	}
 }
 

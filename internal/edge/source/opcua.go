@@ -65,9 +65,8 @@ func newOPCUAAdapter(s *Source, options Options, address *url.URL) (*opcuaAdapte
 	}
 	s.canRepeat = a.settings.Timestamps == config.TimestampsSource
 	s.setMinInterval(getConfirmationInterval(a.settings.Interval, a.settings.Interval, 1))
-	s.learned = &learnedPeriods{
-		restampPeriods: make([]time.Duration, len(s.channels)), rests: make([]time.Duration, len(s.channels)),
-		numbers: slices.Repeat([]table.NumberFormat{{AssumedMark: '.'}}, len(s.channels)),
+	if s.tags, err = newTagStates(options); err != nil {
+		return nil, err
 	}
 	for index := range options.Channels {
 		row := &options.Channels[index]

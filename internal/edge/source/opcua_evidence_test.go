@@ -10,9 +10,9 @@ import (
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
-func TestFirstValueOfASessionWithdrawsTheSamplesThatItContradicts(t *testing.T) {
+func TestFirstValueOfASessionDisputesTheSamplesThatItContradicts(t *testing.T) {
 	for first, expected := range map[[2]int64]string{
-		{10, 1}: "1", {2000, 1}: "1", {2000, 2}: "no_data", {7000, 2}: "1",
+		{10, 1}: "1", {2000, 1}: "1", {2000, 2}: "disputed", {7000, 2}: "1",
 	} {
 		s := newScriptedServer(t, 0)
 		s.publish(100, 100, false, [2]int64{10, 1})
@@ -82,18 +82,16 @@ func TestConstantIsHeldSoonAfterTheServerWaitedForInitialData(t *testing.T) {
 	expect.Equal(t, "the latest value", s.getLatest("a").text, "1")
 }
 
-// The bug is open; see journal/open/sources.md.
-func TestLateChangeWithdrawsTheHeldSamplesOfAnEarlierRun(t *testing.T) {
+func TestLateChangeDisputesTheHeldSamplesOfAnEarlierRun(t *testing.T) {
 	directory := t.TempDir()
 	first := startScriptedDevice(t, directory, "low")
 	first.publish(100, 100, false, [2]int64{10, 1})
 	first.keepAlive(200, 5000)
 	s := startScriptedDevice(t, directory, "low")
-	s.samples = first.samples
+	s.samples, s.heldSamples = first.samples, first.heldSamples
 	s.subscribe(8000)
 	s.publish(8100, 8100, false, [2]int64{2000, 2})
-	if !slices.Contains(s.getSamples("a"), sample{noonMs + 4010, "1"}) {
-		t.Fatal("the expected failure is gone; assert that the sample is withdrawn, and remove the known issue")
-	}
-	t.Skip("expected failure: a held sample of the earlier run contradicts the change")
+	s.checkContains(1910, "1")
+	s.checkContains(2000, "2")
+	s.checkContains(4010, "disputed")
 }

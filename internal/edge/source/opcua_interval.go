@@ -1,56 +1,101 @@
 package source
 
 import (
+	"cmp"
+	"fmt"
+	"slices"
 	"time"
 
+	"twinsync.example/twinsync/internal/edge/assembler"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/table"
 )
 
 const (
-	// minRaisedInterval is a period that is too short to cause a gap in history.
-	minRaisedInterval = 250 * time.Millisecond
-	// maxHighInterval is the longest interval with which a high channel is stale after 2 s.
-	maxHighInterval = time.Second
+	// minSlowPeriod is a period that is too short to cause a gap in history.
+	minSlowPeriod = 250 * time.Millisecond
+	// defaultHeartbeatInterval applies to a heartbeat channel without an interval, unless source.interval is longer.
+	defaultHeartbeatInterval = time.Second
 )
 
-// saveRestampPeriods keeps the assembler's periods for later sessions and runs, in which a tag whose timestamps have
-// stopped would look like a constant. It ignores jitter, because each new interval restarts the device.
-func (s *subscriptionState) saveRestampPeriods() {
-	learned := s.writer.learned
-	for index, saved := range learned.restampPeriods {
-		if period := s.scans.measured.GetRestampPeriod(index); (period - saved).Abs() > saved/4 {
-			learned.restampPeriods[index], s.writer.hasUnsavedAdaptations = period, true
-		}
-		rest := s.scans.measured.GetRest(index)
-		if learned.restampPeriods[index] > 0 {
-			learned.rests[index] = 0
-		} else if rest > max(2*learned.rests[index], time.Second) {
-			learned.rests[index], s.writer.hasUnsavedAdaptations = rest, true
-		}
-	}
-	s.writer.flushAdaptations()
+// tagStates is what an OPC UA source knows about its tags beyond one session. Each slice has an element per channel.
+type tagStates struct {
+	// holding has the Stampings and the heartbeat of each session's assembler.
+	holding assembler.Options
+	// saved is holding.Stampings as of the last call of noteStampings.
+	saved []assembler.Stamping
+	// declaredIntervals holds the channel list's, or 0, and keptIntervals those that an earlier release has learned.
+	declaredIntervals, keptIntervals []time.Duration
+	// numbers holds the decimal mark of each channel's texts.
+	numbers []table.NumberFormat
 }
 
-// adaptChannels derives each channel's interval from the channel list, the server's grant and the period of the
-// tag's timestamps, so that a slow channel is neither stale nor has gaps between its samples.
-func (s *subscriptionState) adaptChannels() {
-	s.saveRestampPeriods()
-	w := s.writer
-	for index := range s.items {
-		channel := &w.channels[index]
-		interval := max(w.listed[index].Interval, s.items[index].grantedInterval)
-		if period := w.learned.restampPeriods[index]; period > max(interval*3/2, minRaisedInterval) {
-			if period = period.Round(w.scanInterval); channel.Priority == schema.High && period > maxHighInterval {
-				w.warn(slowTagWarning, "a high channel can go stale between its timestamps; if their period is "+
-					"intended, set it as the channel's interval", nil,
-					"channel", channel.Name, "period", period.String())
-				period = maxHighInterval
-			}
-			interval = max(interval, period)
+func newTagStates(options Options) (*tagStates, error) {
+	count, settings := len(options.Channels), options.Settings
+	t := &tagStates{
+		keptIntervals: make([]time.Duration, count),
+		numbers:       slices.Repeat([]table.NumberFormat{{AssumedMark: '.'}}, count),
+	}
+	for index, row := range options.Channels {
+		stamping := assembler.Stamping{Mode: row.Mode, IsDeclared: row.Mode != schema.ModeUndeclared}
+		if row.Mode == schema.ModeCyclic {
+			stamping.Period = max(row.Interval, settings.Interval)
 		}
-		if interval > channel.Interval {
-			w.warn(index, "the source is slower than the channel's interval, which is raised", nil,
-				"channel", channel.Name, "interval", interval.String())
+		t.holding.Stampings = append(t.holding.Stampings, stamping)
+		t.declaredIntervals = append(t.declaredIntervals, row.Interval)
+		if row.Name == settings.Heartbeat {
+			t.holding.HeartbeatChannel = index
+			t.holding.HeartbeatTimeout = max(cmp.Or(row.Interval, defaultHeartbeatInterval), settings.Interval) * 3 / 2
+		}
+	}
+	if t.saved = slices.Clone(t.holding.Stampings); settings.Heartbeat != "" && t.holding.HeartbeatTimeout == 0 {
+		return nil, fmt.Errorf("source.heartbeat is %q; expected the name of a channel in the channel list",
+			settings.Heartbeat)
+	}
+	return t, nil
+}
+
+// ListModes returns each channel's declared mode, or the one that an OPC UA server's timestamps have decided.
+func (s *Source) ListModes() []schema.Mode {
+	modes := make([]schema.Mode, len(s.channels))
+	for index := 0; s.tags != nil && index < len(modes); index++ {
+		modes[index] = s.getMode(index)
+	}
+	return modes
+}
+
+// getMode needs an OPC UA source.
+func (s *Source) getMode(index int) schema.Mode { return s.tags.holding.Stampings[index].Mode }
+
+// noteStampings saves the modes that the timestamps have decided.
+func (w *rowWriter) noteStampings() {
+	for index, stamping := range w.tags.holding.Stampings {
+		if stamping == w.tags.saved[index] {
+			continue
+		}
+		w.tags.saved[index], w.hasUnsavedAdaptations = stamping, true
+		channel := &w.channels[index]
+		if stamping.Mode == schema.ModeCyclic && stamping.Period > max(channel.Interval*3/2, minSlowPeriod) {
+			w.logger.Warn("a cyclic channel has gaps between its timestamps; set their period as its interval",
+				"channel", channel.Name, "period", stamping.Period.Round(w.scanInterval).String())
+		}
+	}
+	w.flushAdaptations()
+}
+
+// adaptChannels raises each undeclared interval to what the server has granted, so that a constant stays fresh.
+func (s *subscriptionState) adaptChannels() {
+	w := s.writer
+	w.noteStampings()
+	for index := range s.items {
+		channel, granted := &w.channels[index], s.items[index].grantedInterval
+		interval := max(w.listed[index].Interval, w.tags.keptIntervals[index])
+		if granted > interval && w.tags.declaredIntervals[index] == 0 {
+			interval = granted
+		}
+		if granted > channel.Interval {
+			w.warn(index, "the server samples more slowly than the channel's interval, which is raised unless the "+
+				"channel list declares it", nil, "channel", channel.Name, "interval", granted.String())
 		}
 		if interval != channel.Interval {
 			channel.Interval, w.hasNewChannels = interval, true

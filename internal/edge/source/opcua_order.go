@@ -36,23 +36,24 @@ func (s *subscriptionState) addBackwardSample(c change, publishMs int64) {
 		"delay", (time.Duration(publishMs-sample.Time.Ms) * time.Millisecond).String())
 }
 
-// withdrawEarlierSession takes each notification. If a session's first Good value differs from the previous one, its
-// timestamp says when that ended.
-func (s *subscriptionState) withdrawEarlierSession(channelIndex int, value *ua.DataValue, times publishTimes) {
+// noteGoodValue takes each notification. A session's first two numbers can contradict what an earlier one has held,
+// because a server may first repeat the old one.
+func (s *subscriptionState) noteGoodValue(c *change, value *ua.DataValue, times publishTimes) {
+	item := &s.items[c.Channel]
 	if !hasGoodStatus(value) {
 		return
 	}
-	item := &s.items[channelIndex]
-	if last := item.lastGood; last != nil && item.goodTimestamp.IsZero() && !s.replacesOldTimes &&
-		getTimestamp(value).After(getTimestamp(last)) && !reflect.DeepEqual(last.Value, value.Value) {
-		if timeMs := times.convertTime(getTimestamp(value)); times.publishMs-timeMs < maxBacklogMs {
-			s.scans.measured.Withdraw(channelIndex, timeMs)
-		}
+	if item.numberCount < 2 && (item.lastGood == nil || !reflect.DeepEqual(item.lastGood.Value, value.Value)) {
+		item.numberCount++
+		c.sourceMs = times.convertTime(getTimestamp(value))
+		c.isBeforeSession = c.sourceMs <= s.scans.startMs && times.publishMs-c.sourceMs < maxBacklogMs &&
+			!s.replacesOldTimes && !s.trustsSourceTime &&
+			(item.lastGood == nil || getTimestamp(value).After(getTimestamp(item.lastGood)))
 	}
 	item.lastGood = value
 }
 
-// deferRestoredValue keeps the bad status until a backlog would have continued. That lags by at most the duration
+// deferRestoredValue gives reading no sample until a backlog would have continued. That lags by at most the duration
 // of the failure.
 func (i *monitoredItem) deferRestoredValue(reading record.Reading, isNewNumber bool, times publishTimes) {
 	waitMs := min(times.publishMs-i.failedMs+max(i.lateMs, 0), maxLatenessMs) + assembler.MaxMargin.Milliseconds()

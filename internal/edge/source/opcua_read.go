@@ -12,6 +12,8 @@ import (
 	"github.com/gopcua/opcua"
 	"github.com/gopcua/opcua/id"
 	"github.com/gopcua/opcua/ua"
+
+	"twinsync.example/twinsync/internal/schema"
 )
 
 const (
@@ -142,12 +144,12 @@ func (r *valueReader) takeResult(state *subscriptionState) *readResult {
 	return result
 }
 
-// needsRead reports whether a channel is read at interval. That includes a restamped one unless its timestamps come
+// needsRead reports whether a channel is read at interval. That includes a cyclic one unless its timestamps come
 // faster, because the Reads may be what causes them.
 func (s *subscriptionState) needsRead(channelIndex int, interval time.Duration) bool {
-	item, period := &s.items[channelIndex], s.scans.measured.GetRestampPeriod(channelIndex)
+	item, stamping := &s.items[channelIndex], s.writer.tags.holding.Stampings[channelIndex]
 	return item.state == monitored && !s.trustsSourceTime && item.latest != nil && hasGoodStatus(item.latest) &&
-		(period == 0 || period > interval*3/4)
+		(stamping.Mode != schema.ModeCyclic || stamping.Period > interval*3/4)
 }
 
 // handleRead confirms each value that equals its channel's last notification.

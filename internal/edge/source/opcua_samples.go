@@ -39,8 +39,9 @@ type monitoredItem struct {
 	hasNoFilter bool
 	// latest is the last notification, or nil before the first.
 	latest *ua.DataValue
-	// lastGood is the last notification with a Good status, in any session, or nil.
-	lastGood *ua.DataValue
+	// lastGood is the last notification with a Good status, or nil. numberCount counts its first two values.
+	lastGood    *ua.DataValue
+	numberCount int
 	// backward is set while latest is out of order.
 	backward *backwardValue
 	// hasFailedRead means that the last Read has returned a status that is not good.
@@ -98,17 +99,6 @@ func newSubscriptionState(
 	}
 	holdTime := s.publishingInterval * time.Duration(s.keepAliveCount)
 	s.clock.maxHoldMs, s.scans = holdTime.Milliseconds(), newScanWriter(writer, holdTime)
-	s.scans.measured.SetRestampPeriods(writer.learned.restampPeriods)
-	for index, rest := range writer.learned.rests {
-		s.scans.measured.SetRest(index, rest)
-	}
-	if previous := writer.lastSubscription; previous != nil {
-		s.scans.measured.InheritSession(previous.scans.measured)
-		for index := range s.items {
-			s.items[index].lastGood = previous.items[index].lastGood
-		}
-	}
-	writer.lastSubscription = s
 	return s
 }
 
@@ -207,7 +197,7 @@ func (s *subscriptionState) addNotification(channelIndex int, value, newest *ua.
 		item.pollCount = 0
 	}
 	c := change{Sample: record.Sample{Channel: channelIndex}}
-	c.Reading = convertDataValue(value, channel, &s.writer.learned.numbers[channelIndex])
+	c.Reading = convertDataValue(value, channel, &s.writer.tags.numbers[channelIndex])
 	if item.needsUnitCheck(value) {
 		item.unitErr = item.nextUnitErr
 	}
@@ -226,7 +216,7 @@ func (s *subscriptionState) addNotification(channelIndex int, value, newest *ua.
 	}
 	s.settleSupersededValue(channelIndex, value, times)
 	lastGood := item.lastGood
-	s.withdrawEarlierSession(channelIndex, value, times)
+	s.noteGoodValue(&c, value, times)
 	var skewMs int64
 	switch timestamp := getTimestamp(value); {
 	case s.trustsSourceTime && timestamp.Unix() > 0:
@@ -237,6 +227,8 @@ func (s *subscriptionState) addNotification(channelIndex int, value, newest *ua.
 	case !s.trustsSourceTime && !s.replacesOldTimes && item.isRestored(previous, value, times):
 		item.latest, item.goodTimestamp = value, timestamp
 		item.deferRestoredValue(c.Reading, lastGood != nil && !reflect.DeepEqual(lastGood.Value, value.Value), times)
+		c.isDeferred = true
+		s.changes = append(s.changes, c)
 		return
 	default:
 		c.Time.Ms, c.uncertaintyMs, skewMs = item.findChangeTime(previous, value, newest, times)

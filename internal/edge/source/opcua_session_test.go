@@ -8,7 +8,6 @@ import (
 
 	"github.com/gopcua/opcua/ua"
 
-	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
@@ -50,27 +49,6 @@ func TestFrozenTagStaysStaleInLaterSessionsAndRuns(t *testing.T) {
 	s.restampValue(40_100, 40_100, 100)
 	s.keepAlive(40_200, 50_000)
 	s.checkSamples(t, "a", sample{noonMs + 40_100, "1"})
-}
-
-func TestRaisedIntervalReturnsAndSparesTheLimitOfHigh(t *testing.T) {
-	for priority, expected := range map[string]time.Duration{"low": 5 * time.Second, "high": time.Second} {
-		for _, restarts := range []bool{false, true} {
-			directory := t.TempDir()
-			s := startScriptedDevice(t, directory, priority)
-			s.restampValue(100, 50_000, 5000)
-			channel := s.getChannel(0)
-			expect.Equal(t, "the raised interval", channel.Interval, expected)
-			if priority == "high" {
-				expect.Equal(t, "the stale limit", channel.StaleAfter(schema.DefaultLagLimits()), 2*time.Second)
-			}
-			if restarts {
-				s = startScriptedDevice(t, directory, priority)
-				s.subscribe(50_000)
-			}
-			s.restampValue(50_100, 52_000, 100)
-			expect.Equal(t, "the interval afterwards", s.getChannel(0).Interval, 100*time.Millisecond)
-		}
-	}
 }
 
 func TestChangeBeforeAClockStepKeepsItsTime(t *testing.T) {
@@ -171,7 +149,7 @@ func TestBacklogKeepsItsTimestampsAndIsNotHeld(t *testing.T) {
 	s.publishTimestamps(23_100, 50_000, 20_000)
 	expect.Equal(t, "the latest sample", s.getLatest("a"), sample{noonMs + 30_000, "30000"})
 	for _, sample := range s.getSamples("a") {
-		if sample.text != "no_data" && sample.text != strconv.FormatInt(sample.timeMs-noonMs, 10) {
+		if sample.text != "disputed" && sample.text != strconv.FormatInt(sample.timeMs-noonMs, 10) {
 			t.Fatalf("the source did not have %v", sample)
 		}
 	}
@@ -308,7 +286,7 @@ func TestTagThatAlternatesBadAndGoodHasASampleForEachGoodPeriod(t *testing.T) {
 	}
 }
 
-func TestBacklogWithdrawsEachGoodPeriodOfAnAlternatingTag(t *testing.T) {
+func TestBacklogDisputesEachGoodPeriodOfAnAlternatingTag(t *testing.T) {
 	s := newScriptedServer(t, 0)
 	s.publishTimestamps(100, 3000, 0)
 	for badMs := int64(3100); badMs < 11_000; badMs += 2000 {
@@ -328,18 +306,15 @@ func (s *scriptedServer) hasContradictedSample() bool {
 	})
 }
 
-// The bug is open; see journal/open/sources.md.
-func TestLateChangeAfterAReconnectionWithdrawsThePreviousSessionsSamples(t *testing.T) {
+func TestLateChangeAfterAReconnectionDisputesThePreviousSessionsSamples(t *testing.T) {
 	s := newScriptedServer(t, 0)
 	s.publish(100, 100, false, [2]int64{10, 1})
 	s.keepAlive(200, 5000)
 	s.subscribe(6000)
 	s.publish(6100, 6100, false, [2]int64{10, 1})
 	s.keepAlive(6200, 6800)
-	if s.publish(6900, 6900, false, [2]int64{3000, 2}); !s.hasContradictedSample() {
-		t.Fatal("the expected failure is gone; assert that the samples are withdrawn, and remove the known issue")
-	}
-	t.Skip("expected failure: a held sample of the previous session contradicts the change")
+	s.publish(6900, 6900, false, [2]int64{3000, 2})
+	expect.Equal(t, "hasContradictedSample", s.hasContradictedSample(), false)
 }
 
 // publishChangeAfterTwoFailures delivers each bad status statusDelayMs late, and then a change of 3 s.
@@ -361,14 +336,10 @@ func publishChangeAfterTwoFailures(t *testing.T, statusDelayMs int64) *scriptedS
 	return s
 }
 
-func TestLateChangeWithdrawsTheSamplesBeforeTwoBadStatuses(t *testing.T) {
+func TestLateChangeDisputesTheSamplesBeforeTwoBadStatuses(t *testing.T) {
 	expect.Equal(t, "hasContradictedSample", publishChangeAfterTwoFailures(t, 0).hasContradictedSample(), false)
 }
 
-// The bug is open; see journal/open/sources.md.
-func TestLateChangeWithdrawsTheSamplesBeforeALateBadStatus(t *testing.T) {
-	if !publishChangeAfterTwoFailures(t, 2000).hasContradictedSample() {
-		t.Fatal("the expected failure is gone; assert that the samples are withdrawn, and remove the known issue")
-	}
-	t.Skip("expected failure: a held sample from before the status contradicts the change")
+func TestLateChangeDisputesTheSamplesBeforeALateBadStatus(t *testing.T) {
+	expect.Equal(t, "hasContradictedSample", publishChangeAfterTwoFailures(t, 2000).hasContradictedSample(), false)
 }

@@ -55,7 +55,7 @@ func (a *opcuaAdapter) runSubscription(ctx context.Context, client *opcua.Client
 		state: newSubscriptionState(created, writer, a.settings.Timestamps == config.TimestampsSource),
 	}
 	s.state.replacesOldTimes = a.settings.Timestamps == config.TimestampsServer
-	defer s.state.saveRestampPeriods()
+	defer writer.noteStampings()
 	defer s.state.scans.drain()
 	if holdTime := time.Duration(s.state.clock.maxHoldMs) * time.Millisecond; holdTime > a.maxHoldTime {
 		a.maxHoldTime = holdTime

@@ -40,11 +40,11 @@ func startScriptedDevice(t *testing.T, directory, priority string) *scriptedServ
 }
 
 func (s *scriptedServer) subscribe(timeMs int64) {
+	s.fixedNow = time.UnixMilli(noonMs + timeMs)
 	s.state = newSubscriptionState(&ua.CreateSubscriptionResponse{
 		RevisedPublishingInterval: 50, RevisedMaxKeepAliveCount: 2,
 	}, s.writer, false)
 	s.state.startItem(0, noonMs+timeMs, &ua.MonitoredItemCreateResult{RevisedQueueSize: opcuaQueueSize})
-	s.fixedNow = time.UnixMilli(noonMs + timeMs)
 }
 
 // publish delivers a response that was sent at sentMs, with pairs of source time and value. Without any, a read has
@@ -115,13 +115,13 @@ func TestNotificationThatRepeatsItsTimestampIsNoSample(t *testing.T) {
 	s.checkSamples(t, "a", sample{noonMs + 10, "1"}, sample{noonMs + 110, "1"})
 }
 
-func TestLateChangeCorrectsTheValuesThatWereConfirmed(t *testing.T) {
+func TestLateChangeDisputesTheValuesThatWereConfirmed(t *testing.T) {
 	s := newScriptedServer(t, 0)
 	s.publish(100, 100, false, [2]int64{10, 1})
 	s.keepAlive(200, 900)
 	s.publish(1000, 1000, false, [2]int64{150, 2})
 	s.checkSamples(t, "a", sample{noonMs + 10, "1"}, sample{noonMs + 110, "1"}, sample{noonMs + 150, "2"},
-		sample{noonMs + 210, "2"}, sample{noonMs + 310, "2"})
+		sample{noonMs + 210, "disputed"}, sample{noonMs + 310, "disputed"}, sample{noonMs + 311, "disputed"})
 }
 
 func TestSourceThatStaysLateKeepsItsTimestamps(t *testing.T) {

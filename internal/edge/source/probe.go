@@ -13,6 +13,7 @@ import (
 	"time"
 	"unicode"
 
+	"twinsync.example/twinsync/device"
 	"twinsync.example/twinsync/internal/edge/assembler"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/record"
@@ -207,6 +208,8 @@ func (discardSink) Now() time.Time { return time.Now() }
 func (discardSink) WriteScan(*assembler.Scan, bool) error { return nil }
 
 func (discardSink) StartSession() {}
+
+func (discardSink) ListContradicted([]device.Change) []device.Change { return nil }
 
 func (discardSink) HasEarlierSample(int, int64, time.Duration, schema.Quality, schema.Value) bool {
 	return false

@@ -98,10 +98,10 @@ type turbine struct {
 	rows []schema.RowTable
 	log  [][]tagUpdate
 	// scans holds the source's writes after the warm-up, and delaysMs how much later than a CSV row each was.
-	scans           []schema.RowTable
-	delaysMs        []int64
-	correctionCount int
-	// live holds each tag's samples after the warm-up as clients saw them, without corrections.
+	scans        []schema.RowTable
+	delaysMs     []int64
+	disputeCount int
+	// live holds each tag's samples after the warm-up as clients saw them, without late ones.
 	live [][]sample
 }
 
@@ -169,11 +169,11 @@ func (u *turbine) recordScans(startMs int64) {
 	u.live = make([][]sample, len(turbineTags))
 	u.onScan = func(scan *assembler.Scan) {
 		switch scanIndex := (scan.Times[0] - startMs + scanPeriodMs/3) / scanPeriodMs; {
-		case scan.IsCorrection:
-			u.correctionCount++
+		case scan.IsLate:
+			u.disputeCount += int(scan.CountDisputes())
 		case scanIndex >= warmUpScanCount && scanIndex < int64(*scanCount):
 			for index, quality := range scan.Qualities {
-				if tag := index % scan.Width; quality == schema.Good {
+				if tag := index % scan.Width; quality.IsGood() {
 					u.live[tag] = append(u.live[tag],
 						sample{scan.Times[index/scan.Width], fmt.Sprint(scan.Values[index].Float())})
 				}
@@ -297,9 +297,9 @@ func (u *turbine) report(t *testing.T) {
 		}
 	}
 	t.Logf("%-26s payload %.2f idle, %.2f at max_bound (entropy of timestamps %.2f, %.2f); median delay %d ms; "+
-		"%d of %d samples wrong; %d corrections",
+		"%d of %d samples wrong; %d disputes",
 		u.name, idleRatio, widenedRatio, entropy/idleBits, entropy/widenedBits,
-		u.delaysMs[len(u.delaysMs)/2], wrongCount, sampleCount, u.correctionCount)
+		u.delaysMs[len(u.delaysMs)/2], wrongCount, sampleCount, u.disputeCount)
 	if wrongCount > 0 {
 		t.Errorf("%s: %d samples differ from the server's log", u.name, wrongCount)
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"twinsync.example/twinsync/device"
 	"twinsync.example/twinsync/internal/edge/assembler"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/record"
@@ -18,6 +19,11 @@ type change struct {
 	isBackward bool
 	// endsHeldValue means that the source stamped a backward change later than the value that it follows.
 	endsHeldValue bool
+	// isBeforeSession means that its own timestamp, sourceMs, can contradict the held samples of an earlier session.
+	isBeforeSession bool
+	sourceMs        int64
+	// isDeferred means that the change only ends the held value, and can become a sample later.
+	isDeferred bool
 	// These are the fields of assembler.Change.
 	uncertaintyMs int64
 	isHeld        bool
@@ -32,13 +38,19 @@ type scanWriter struct {
 	kinds []schema.Kind
 	// lastPeerChanges holds each channel's last change with the peer's own timestamp.
 	lastPeerChanges []assembler.Change
+	// startMs follows every sample of the earlier sessions.
+	startMs int64
 }
 
 // newScanWriter takes the ConfirmInterval of measured.
 func newScanWriter(writer *rowWriter, confirmInterval time.Duration) *scanWriter {
 	options := assembler.Options{Channels: writer.ListChannels(), Interval: writer.scanInterval}
 	w := &scanWriter{rowWriter: writer, peer: assembler.New(options), kinds: make([]schema.Kind, len(writer.channels))}
-	options.ConfirmInterval, options.NeedsReads = confirmInterval, true
+	if writer.tags != nil {
+		options = writer.tags.holding
+		options.Channels, options.Interval = writer.ListChannels(), writer.scanInterval
+	}
+	options.ConfirmInterval, options.NeedsReads, w.startMs = confirmInterval, true, writer.sink.Now().UnixMilli()
 	w.measured, w.lastPeerChanges = assembler.New(options), make([]assembler.Change, len(writer.channels))
 	w.applyChannels()
 	return w
@@ -88,17 +100,20 @@ func (w *scanWriter) addBatch(changes []change) {
 		}
 		w.applyChannels()
 	}
-	nowMs := w.sink.Now().UnixMilli()
-	for _, c := range changes {
-		converted := assembler.Change{
+	nowMs, batch := w.sink.Now().UnixMilli(), make([]assembler.Change, len(changes))
+	for index, c := range changes {
+		batch[index] = assembler.Change{
 			Channel: c.Channel, TimeMs: c.Time.Ms, UncertaintyMs: c.uncertaintyMs, IsHeld: c.isHeld,
 		}
-		converted.Quality, converted.Value = w.convertSample(c.Sample)
-		switch {
+		batch[index].Quality, batch[index].Value = w.convertSample(c.Sample)
+	}
+	w.disputeEarlierSessions(changes, batch)
+	for index, c := range changes {
+		switch converted := batch[index]; {
+		case c.isDeferred:
+			w.measured.Suspend(c.Channel)
 		case c.isBackward:
-			if w.measured.AddBackward(converted); c.endsHeldValue {
-				w.measured.Withdraw(c.Channel, c.Time.Ms)
-			}
+			w.measured.AddBackward(converted, c.endsHeldValue)
 		case c.isInitial:
 			w.measured.Hold(converted)
 		case c.Time.Kind == record.UnixTime:
@@ -109,6 +124,26 @@ func (w *scanWriter) addBatch(changes []change) {
 		default:
 			w.measured.Add(nowMs, converted)
 		}
+	}
+}
+
+// disputeEarlierSessions asks the spool, which outlives sessions and runs, about the changes from before this session.
+func (w *scanWriter) disputeEarlierSessions(changes []change, batch []assembler.Change) {
+	var old []device.Change
+	sourceByChange := map[device.Change]*change{}
+	for index := range changes {
+		if c := &changes[index]; c.isBeforeSession && batch[index].Quality == schema.Good {
+			old = append(old, device.Change{Channel: c.Channel, TimeMs: c.sourceMs, Value: batch[index].Value})
+			sourceByChange[old[len(old)-1]] = c
+		}
+	}
+	if len(old) == 0 {
+		return
+	}
+	for _, late := range w.sink.ListContradicted(old) {
+		w.measured.DisputeEarlierSession(
+			assembler.Change{Channel: late.Channel, TimeMs: late.TimeMs, Quality: schema.Good, Value: late.Value},
+			w.startMs, sourceByChange[late].Time.Ms != late.TimeMs)
 	}
 }
 
@@ -138,8 +173,8 @@ func (w *scanWriter) writeScansAt(nowMs int64) {
 			if scan == nil {
 				break
 			}
-			if scan.CorrectedCount > 0 {
-				w.warn(correctionWarning, "a change arrived after its old value was confirmed; correcting history", nil,
+			if scan.CountDisputes() > 0 {
+				w.warn(disputeWarning, "a change arrived after its old value was held, which is now disputed", nil,
 					"delay", w.sink.Now().Sub(time.UnixMilli(scan.Times[0])).Round(time.Millisecond).String())
 			}
 			_ = w.writeScan(scan, a == w.peer)

@@ -92,12 +92,11 @@ func (s *deviceSink) openDevice(channels []schema.Channel) error {
 func (s *deviceSink) Now() time.Time { return s.startTimestamp.Add(time.Since(s.start)) }
 
 func (s *deviceSink) WriteScan(scan *assembler.Scan, isPeerTime bool) error {
-	switch {
-	case isPeerTime:
+	if isPeerTime {
 		return s.WriteRows(&scan.RowTable)
-	case scan.IsCorrection:
-		s.AddCorrectedSamples(uint64(scan.CorrectedCount))
-		return s.CorrectRowsSampled(s.start, s.startTimestamp.UnixMilli(), &scan.RowTable)
+	}
+	if count := scan.CountDisputes(); count > 0 {
+		s.AddCorrectedSamples(count)
 	}
 	return s.WriteRowsSampled(s.start, s.startTimestamp.UnixMilli(), &scan.RowTable)
 }

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"twinsync.example/twinsync/device"
 	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/edge/assembler"
 	"twinsync.example/twinsync/internal/ops/config"
@@ -39,6 +40,8 @@ type Sink interface {
 	StartSession()
 	// HasEarlierSample is that of device.Device.
 	HasEarlierSample(channel int, timeMs int64, tolerance time.Duration, q schema.Quality, v schema.Value) bool
+	// ListContradicted is that of device.Device.
+	ListContradicted(changes []device.Change) []device.Change
 	// SetSourceError receives why a session has ended, and nil with the first row of a later one.
 	SetSourceError(err error)
 	// AddSourceLosses is that of device.Device.
@@ -89,8 +92,8 @@ type Source struct {
 	canRepeat bool
 	logger    *slog.Logger
 	advisor   advisor
-	// learned is nil unless the peer is an OPC UA server.
-	learned *learnedPeriods
+	// tags is nil unless the peer is an OPC UA server.
+	tags *tagStates
 	// probe, if set, sees every reading and everything that is ignored.
 	probe *Report
 }

@@ -16,6 +16,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"twinsync.example/twinsync/device"
 	"twinsync.example/twinsync/internal/edge/assembler"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/schema"
@@ -33,6 +34,12 @@ type sample struct {
 	text   string
 }
 
+type heldSample struct {
+	channel int
+	sample
+	value schema.Value
+}
+
 // Recorder is a Sink that keeps every sample by channel name, and a log destination.
 type Recorder struct {
 	channels []schema.Channel
@@ -42,6 +49,7 @@ type Recorder struct {
 	onScan            func(scan *assembler.Scan)
 	mutex             sync.Mutex
 	samples           map[string][]sample
+	heldSamples       []heldSample
 	advisedResolution time.Duration
 	log               strings.Builder
 	lossCount         atomic.Uint64
@@ -89,15 +97,24 @@ func (r *Recorder) WriteScan(scan *assembler.Scan, _ bool) error {
 	for row, timeMs := range scan.Times {
 		qualities, values := scan.Row(row)
 		for index, channel := range r.channels {
-			text, samples := qualities[index].String(), r.samples[channel.Name]
-			if qualities[index] == schema.Good {
-				text = table.Number{Kind: channel.Kind, Value: values[index]}.String()
-			}
-			if qualities[index] == schema.Absent {
+			quality, samples := qualities[index], r.samples[channel.Name]
+			text := quality.GetReported().String()
+			switch quality {
+			case schema.Absent:
 				continue
+			case schema.Good, schema.Held:
+				text = table.Number{Kind: channel.Kind, Value: values[index]}.String()
+			case schema.DisputeMark:
+				for position, s := range samples {
+					if r.isHeld(index, s) && s.timeMs >= values[index].GetDisputeStartMs(timeMs) {
+						samples[position].text = text
+					}
+				}
 			}
-			if scan.IsCorrection {
-				samples = slices.DeleteFunc(samples, func(s sample) bool { return s.timeMs == timeMs })
+			if quality == schema.Held {
+				r.heldSamples = append(r.heldSamples, heldSample{index, sample{timeMs, text}, values[index]})
+			}
+			if scan.IsLate {
 				defer func() { slices.SortStableFunc(r.samples[channel.Name], compareTimes) }()
 			}
 			r.samples[channel.Name] = append(samples, sample{timeMs, text})
@@ -107,6 +124,20 @@ func (r *Recorder) WriteScan(scan *assembler.Scan, _ bool) error {
 		r.onScan(scan)
 	}
 	return nil
+}
+
+func (r *Recorder) isHeld(channel int, s sample) bool {
+	return slices.ContainsFunc(r.heldSamples, func(h heldSample) bool { return h.channel == channel && h.sample == s })
+}
+
+func (r *Recorder) ListContradicted(changes []device.Change) []device.Change {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(changes), func(c device.Change) bool {
+		return !slices.ContainsFunc(r.heldSamples, func(h heldSample) bool {
+			return h.channel == c.Channel && h.timeMs >= c.TimeMs && h.value != c.Value
+		})
+	})
 }
 
 func compareTimes(a, b sample) int { return cmp.Compare(a.timeMs, b.timeMs) }

@@ -28,10 +28,9 @@ const (
 	delayWarning
 	retainedWarning
 	clockWarning
-	correctionWarning
+	disputeWarning
 	readWarning
 	adaptationWarning
-	slowTagWarning
 	unitWarning
 )
 
@@ -51,8 +50,6 @@ type rowWriter struct {
 	sinkError      error
 	// saveFailedAt is the time of the last failure of flushAdaptations.
 	saveFailedAt time.Time
-	// lastSubscription is the latest of an OPC UA source, or nil.
-	lastSubscription *subscriptionState
 	// estimatedEndMs is the time before which scans are marked as estimated.
 	estimatedEndMs int64
 	// arrivalTimesMs holds each channel's last time that was derived from an arrival.

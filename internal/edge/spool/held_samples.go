@@ -1,7 +1,6 @@
 package spool
 
 import (
-	"maps"
 	"slices"
 
 	"twinsync.example/twinsync/internal/schema"
@@ -20,29 +19,24 @@ type Change struct {
 // ListContradicted returns those of changes whose channel's newest number is another one, held at or after their time.
 // That includes each one for which the search ends at maxHeldSearchBytes.
 func (s *Spool) ListContradicted(changes []Change) (contradicted []Change) {
-	open, readBytes := map[string]Change{}, int64(0)
-	for _, change := range changes {
-		open[s.schema.Channels[change.Channel].Name] = change
-	}
+	open, readBytes := slices.Clone(changes), int64(0)
 	for _, source := range slices.Backward(s.files) {
 		if len(open) == 0 || source.schema == nil {
 			continue
 		} else if readBytes >= maxHeldSearchBytes {
-			return slices.AppendSeq(contradicted, maps.Values(open))
+			return append(contradicted, open...)
 		}
 		readBytes += source.size
 		numbers, timesMs, newestMs := s.readLastNumbers(source)
-		for name, change := range open {
-			index, isListed := source.schema.FindChannel(name)
-			if isListed && numbers[index].Quality == schema.Held && timesMs[index] >= change.TimeMs && !isSameNumber(
-				numbers[index].Value, source.schema.Channels[index].Kind,
-				change.Value, s.schema.Channels[change.Channel].Kind) {
+		open = slices.DeleteFunc(open, func(change Change) bool {
+			channel := &s.schema.Channels[change.Channel]
+			index, isListed := source.schema.FindChannel(channel.Name)
+			if isListed && numbers[index].Quality == schema.Held && timesMs[index] >= change.TimeMs &&
+				!isSameNumber(numbers[index].Value, source.schema.Channels[index].Kind, change.Value, channel.Kind) {
 				contradicted = append(contradicted, change)
 			}
-			if !isListed || numbers[index].Quality.IsGood() || newestMs != 0 && newestMs < change.TimeMs {
-				delete(open, name)
-			}
-		}
+			return !isListed || numbers[index].Quality.IsGood() || newestMs != 0 && newestMs < change.TimeMs
+		})
 	}
 	return contradicted
 }

@@ -185,6 +185,9 @@ func (t *Truth) insertRows(block *schema.RowTable, clockErrorMs int64, origin wr
 	for index, timeMs := range block.Times {
 		qualities, values := block.Row(index)
 		added := row{timeMs, timeMs - clockErrorMs, slices.Clone(qualities), slices.Clone(values), origin}
+		for channel, quality := range qualities {
+			added.qualities[channel] = quality.GetBase()
+		}
 		origin.index++
 		if count := len(next.rows); count == 0 || next.rows[count-1].timeMs <= timeMs {
 			next.rows = append(next.rows, added)

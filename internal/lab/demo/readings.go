@@ -122,7 +122,7 @@ func (s *readingSource) appendReadings(
 
 func getNumber(kind schema.Kind, quality schema.Quality, value schema.Value) any {
 	switch {
-	case quality != schema.Good:
+	case !quality.IsGood():
 		return nil
 	case kind == schema.Float:
 		return value.Float()

@@ -37,7 +37,9 @@ func (s *simulation) createClients(duration time.Duration) {
 }
 
 func getSample(value twin.Value) check.Sample {
-	return check.Sample{AsOfMs: value.AsOfMs, Value: value.Value, Bound: value.Bound, Quality: value.Quality}
+	return check.Sample{
+		AsOfMs: value.AsOfMs, Value: value.Value, Bound: value.Bound, Quality: value.Quality.GetReported(),
+	}
 }
 
 func (s *simulation) convertAnnouncement(announcement twin.Announcement) check.Announcement {
@@ -139,7 +141,7 @@ func (u *subscriber) readBatch(site *twin.Site, batch *twin.Batch) {
 				if cell := row*rows.Width + column; rows.Qualities[cell] != schema.Absent {
 					sample := check.Sample{
 						AsOfMs: timeMs, Value: rows.Values[cell], Bound: update.GetBound(row, column),
-						Quality: rows.Qualities[cell], IsDecimated: update.Parameters.Decimated,
+						Quality: rows.Qualities[cell].GetReported(), IsDecimated: update.Parameters.Decimated,
 						FollowsInterruption: update.FollowsInterruption(),
 					}
 					stream := u.devices[deviceIndex].findStream(update.Device.Schema, channel)

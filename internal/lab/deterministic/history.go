@@ -90,7 +90,7 @@ func (d *deviceProcess) readHistory(ctx context.Context, site *twin.Site) (devic
 		}
 		for _, sample := range page.Samples {
 			next := check.Sample{
-				AsOfMs: sample.TimeMs, Value: sample.Value, Bound: sample.Bound, Quality: sample.Quality,
+				AsOfMs: sample.TimeMs, Value: sample.Value, Bound: sample.Bound, Quality: sample.Quality.GetReported(),
 			}
 			stream.Samples = append(stream.Samples, next)
 			if sample.IsTimeEstimated {

@@ -131,7 +131,7 @@ func measureDeltaZstd(
 		for _, deviceIndex := range due {
 			device := &devices[deviceIndex]
 			for index, quality := range device.row.Qualities {
-				if quality == schema.Good {
+				if quality.IsGood() {
 					streams[device.channels[index].Priority].addSample(device, deviceIndex, len(devices), index)
 				}
 			}

@@ -101,7 +101,8 @@ func newDualPredictionRun(channels []schema.Channel, payload *meter) *dualPredic
 func (r *dualPredictionRun) addRow(row *schema.RowTable) error {
 	var bitCount int64
 	for index, quality := range row.Qualities {
-		if quality != schema.Absent && r.streams[index].addSample(&r.channels[index], quality, row.Values[index]) {
+		if quality != schema.Absent &&
+			r.streams[index].addSample(&r.channels[index], quality.GetBase(), row.Values[index]) {
 			bitCount += updateBits
 		}
 	}

@@ -30,7 +30,7 @@ func NewSparkplugEncoder(channels []schema.Channel, firstAlias uint64) *Sparkplu
 // AddRow adds a metric to the next payload for each sample that changes quality or leaves the deadband.
 func (e *SparkplugEncoder) AddRow(unixMs int64, qualities []schema.Quality, values []schema.Value) {
 	for index, quality := range qualities {
-		if quality == schema.Absent ||
+		if quality = quality.GetBase(); quality == schema.Absent ||
 			quality == e.qualities[index] && !isOutsideDeadband(&e.channels[index], e.held[index], values[index]) {
 			continue
 		}

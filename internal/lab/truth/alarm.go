@@ -48,7 +48,7 @@ func findQuantiles(w *workload.Workload, deviceIndex int, quantile float64) (map
 			if channels[index].Kind != schema.Float {
 				number = float64(int64(value))
 			}
-			if row.Qualities[index] == schema.Good && math.Abs(number) < 1e6 {
+			if row.Qualities[index].IsGood() && math.Abs(number) < 1e6 {
 				readings[index] = append(readings[index], number)
 			}
 		}

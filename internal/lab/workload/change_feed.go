@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"twinsync.example/twinsync/internal/edge/assembler"
@@ -45,10 +46,12 @@ type changeFeed struct {
 func newChangeFeed(readings Source, channels []schema.Channel, seed uint64) *changeFeed {
 	scanInterval := getScanInterval(channels)
 	interval := max(assembler.GetPublishingInterval(scanInterval), minPublishingInterval)
+	onChange := []assembler.Stamping{{Mode: schema.ModeOnChange, IsDeclared: true}}
 	f := &changeFeed{
 		readings: readings, verifier: newChangeVerifier(channels),
 		assembler: assembler.New(assembler.Options{
 			Channels: channels, Interval: scanInterval, ConfirmInterval: interval,
+			Stampings: slices.Repeat(onChange, len(channels)),
 		}),
 		random: rand.New(rand.NewPCG(seed, 0)), intervalMs: interval.Milliseconds(), nowMs: serverEpochMs,
 	}

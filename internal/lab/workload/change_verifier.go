@@ -56,8 +56,8 @@ func (v *changeVerifier) addReading(reading *assembler.Change) (isChange bool) {
 
 // verifyScan checks a scan that is written at nowMs, and returns its Write.LeadMs.
 func (v *changeVerifier) verifyScan(scan *assembler.Scan, nowMs int64) (leadMs int64, err error) {
-	if scan.IsCorrection {
-		return 0, fmt.Errorf("%w: a correction at %d ms, although no change was late", ErrWrongScan,
+	if scan.IsLate {
+		return 0, fmt.Errorf("%w: a late scan at %d ms, although no change was late", ErrWrongScan,
 			nowMs-serverEpochMs)
 	}
 	for row, timeMs := range scan.Times {
@@ -66,9 +66,10 @@ func (v *changeVerifier) verifyScan(scan *assembler.Scan, nowMs int64) (leadMs i
 			if quality == schema.Absent {
 				continue
 			}
-			sample := timedValue{timeMs, schema.QualifiedValue{Quality: quality, Value: values[channel]}}
+			sample := timedValue{timeMs, schema.QualifiedValue{Quality: quality.GetBase(), Value: values[channel]}}
+			isRepeat := sample.QualifiedValue == v.streams[channel].sampled.QualifiedValue
 			readingMs, isTrue := v.matchSample(&v.streams[channel], sample)
-			if !isTrue {
+			if !isTrue || quality.IsGood() && quality.IsHeld() != isRepeat {
 				return 0, fmt.Errorf("%w: the sample of %s at %d ms is neither its next change nor its held value",
 					ErrWrongScan, v.channels[channel].Name, timeMs-serverEpochMs)
 			}

@@ -77,6 +77,7 @@ func TestVerifierAcceptsOnlyTrueSamples(t *testing.T) {
 		"held after its change":         {[][2]int64{{100, 1}, {310, 1}, {300, 2}}, false},
 		"held before its reading":       {[][2]int64{{100, 1}, {300, 2}, {289, 2}}, false},
 		"held beyond what is known":     {[][2]int64{{100, 1}, {300, 2}, {411, 2}}, false},
+		"a repetition without its flag": {[][2]int64{{100, 1}, {200, 1}, {300, 2}}, false},
 		"a skipped change":              {[][2]int64{{300, 2}}, false},
 		"no sample for the last change": {[][2]int64{{100, 1}}, false},
 	} {
@@ -88,9 +89,12 @@ func TestVerifierAcceptsOnlyTrueSamples(t *testing.T) {
 			})
 		}
 		scan := assembler.Scan{RowTable: schema.RowTable{Width: 1}}
-		for _, sample := range test.samples {
+		for index, sample := range test.samples {
 			qualities, values := scan.AppendRow(sample[0])
 			qualities[0], values[0] = schema.Good, schema.Value(sample[1])
+			if index > 0 && test.samples[index-1][1] == sample[1] && name != "a repetition without its flag" {
+				qualities[0] = schema.Held
+			}
 		}
 		_, err := verifier.verifyScan(&scan, 400)
 		expect.Equal(t, name, !errors.Is(errors.Join(err, verifier.verifyEnd()), ErrWrongScan), test.isTrue)

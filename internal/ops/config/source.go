@@ -74,6 +74,8 @@ type Source struct {
 	Retained string `yaml:"retained,omitempty"`
 	// Timestamps says whose clock gives an OPC UA value its time.
 	Timestamps string `yaml:"timestamps,omitempty"`
+	// Heartbeat names an OPC UA channel whose value changes while the controller runs. Only then is any value held.
+	Heartbeat string `yaml:"heartbeat,omitempty"`
 	// Format applies to standard input and to MQTT payloads.
 	table.Format `yaml:",inline"`
 	// UnitID is the Modbus unit identifier; nil means 1.
@@ -153,6 +155,8 @@ func (s *Source) Complete(directory string) error {
 			schema.MaxTimeResolution)
 	case s.Timeout < time.Millisecond || s.Timeout > time.Hour:
 		return fmt.Errorf("source.timeout is %v; expected 1ms to 1h", s.Timeout)
+	case s.Heartbeat != "" && parsed.Scheme != SchemeOPCUA:
+		return errors.New("source.heartbeat applies only to OPC UA")
 	case s.PasswordFile != "" && s.Username == "":
 		return errors.New("source.password_file needs source.username")
 	case s.ServerCertificate != "" && isUnverified:
