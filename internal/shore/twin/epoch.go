@@ -147,6 +147,10 @@ func (i *ingester) applyCheckpoint(device *deviceState, incarnation uint64, chec
 		checkpoint.TimeMs = i.timeMs
 	}
 	device.refill.checkpoint, device.refill.isInherited = checkpoint, false
+	// Earlier releases forgot the time here, so their snapshots lack it.
+	if device.legacy != nil {
+		device.refill.rollbackMs = 0
+	}
 }
 
 func (r *refillState) appendState(dst []byte) []byte {

@@ -1,6 +1,7 @@
 package twin
 
 import (
+	"errors"
 	"slices"
 
 	"twinsync.example/twinsync/internal/base/wire"
@@ -69,6 +70,9 @@ func (i *ingester) migrateLegacyRows(device *deviceState, request *registration)
 
 // storeLegacyTimes stores the device's gaps that are not pending. The pending ones are lost unless isSameSpool.
 func (i *ingester) storeLegacyTimes(device *deviceState, isSameSpool bool) {
+	// This writer is outside of the digest, like the legacy state.
+	writer := i.archive.NewWriter()
+	defer func() { i.workers[0].err = errors.Join(i.workers[0].err, writer.Commit()) }()
 	var names []string
 	for _, channels := range device.schemas {
 		for index := range channels.Channels {
@@ -83,7 +87,7 @@ func (i *ingester) storeLegacyTimes(device *deviceState, isSameSpool bool) {
 				times.IsLost, times.IsUncertain = true, true
 			}
 			if times.IsLost || times.IsUncertain {
-				i.workers[0].writer.WriteMissingTimes(device.name, name, times)
+				writer.WriteMissingTimes(device.name, name, times)
 			}
 		}
 	}

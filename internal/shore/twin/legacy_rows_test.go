@@ -392,7 +392,9 @@ func TestGapsOfTheSecondReleaseLastUntilAnUpgradedDeviceFillsThem(t *testing.T) 
 		expect.Equal(t, "gaps", f.measureGaps(startMs, f.nowMs), expected)
 
 		upgraded := newTestDevice(t, "a", newTestChannels()).restart(t, newTestChannels())
-		upgraded.register.Runs = []protocol.Run{{ID: protocol.DeriveRunID(7, 1, 0), Number: 1}}
+		upgraded.register.Runs = []protocol.Run{
+			{ID: protocol.DeriveRunID(7, 1, 0), Number: 1, Lists: []protocol.RunList{{SchemaHash: upgraded.schema.Hash}}},
+		}
 		upgraded.beginRun()
 		upgraded.register.Extents.List = []protocol.Extent{
 			newExtent(startMs+2400, startMs+2900), newExtent(startMs+4000, startMs+5900),
@@ -401,7 +403,7 @@ func TestGapsOfTheSecondReleaseLastUntilAnUpgradedDeviceFillsThem(t *testing.T) 
 		f.save(upgraded.encodeControl(&protocol.Checkpoint{BootCount: 1, EndIndex: 24}))
 		f.runAfterSkip(upgraded.startSegment(schema.High, false), 0)
 		// The extents start at the first pending rows, not at the samples before them.
-expected[history.GapPending] -= 2 * 99
+		expected[history.GapPending] -= 2 * 99
 		expect.Equal(t, "gaps before backfill", f.measureGaps(startMs, f.nowMs), expected)
 		backfill := upgraded.startSegment(schema.High, true)
 		backfill.header.BootCount = 1

@@ -80,7 +80,13 @@ func (s *segment) finishCapture() {
 }
 
 // appendState appends the device's snapshot record, up to the number of its segments.
-func (d *deviceState) appendState(dst []byte) []byte {
+func (d *deviceState) appendState(dst []byte) []byte { return d.appendFields(dst, true) }
+
+// appendComparedState is appendState without the legacy state. Replicas may differ in that, since earlier releases
+// expired it by their own retention.
+func (d *deviceState) appendComparedState(dst []byte) []byte { return d.appendFields(dst, false) }
+
+func (d *deviceState) appendFields(dst []byte, includesLegacy bool) []byte {
 	dst = appendList(wire.AppendString(dst, d.name), d.schemas, appendSchemaHash)
 	dst = appendTimes(wire.AppendString(dst, d.refusal.Reason), d.refusal.TimeMs, d.schemaRequestMs, d.lastMessageMs,
 		d.lastRefusalMs)
@@ -100,9 +106,9 @@ func (d *deviceState) appendState(dst []byte) []byte {
 		dst = d.lanes[priority].appendState(dst)
 	}
 	dst = wire.AppendBool(appendTimes(dst, d.refill.rollbackMs, d.refill.asOfFloorMs), d.legacy != nil)
-	if d.legacy != nil {
+	if d.legacy != nil && includesLegacy {
 		dst = d.legacy.appendState(dst)
-	} else {
+	} else if d.legacy == nil {
 		dst = d.firstCountedRun.Append(d.ledger.Append(dst, d.schemas))
 	}
 	dst = appendMap(dst, d.retired, func(dst []byte, stream streamState) []byte {

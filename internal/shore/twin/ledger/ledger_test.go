@@ -1,0 +1,115 @@
+package ledger
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/twin/history"
+	"twinsync.example/twinsync/internal/shore/twin/position"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+func (d *modelDevice) listTimes(channel int) []history.MissingTimes {
+	name := modelList.Channels[channel].Name
+	return append(d.ledger.ListMissingTimes(name, Lists{modelList.Hash: modelList}), d.stored[name]...)
+}
+
+// compareWithModel requires each missing sample in missing times. With isExact, no other time may be in certain ones.
+func (d *modelDevice) compareWithModel(t *testing.T, isExact bool, seed uint64) {
+	for channel := range modelChannelCount {
+		times := d.listTimes(channel)
+		for _, gap := range listModelGaps(d.written, channel) {
+			if !isReported(times, gap) {
+				t.Fatalf("seed %d: channel %d has no missing times for %+v, only %v", seed, channel, gap, times)
+			}
+		}
+		for _, complete := range listCompleteTimes(d.written, channel, modelList.Channels[channel].Priority) {
+			if index := slices.IndexFunc(times, func(missing history.MissingTimes) bool {
+				return !missing.IsUncertain && missing.FirstMs < complete.beforeMs && missing.LastMs > complete.afterMs
+			}); index >= 0 && isExact && !d.hasSteppedBack {
+				t.Fatalf("seed %d: channel %d lacks nothing in %+v, but has %+v", seed, channel, complete, times[index])
+			}
+		}
+	}
+}
+
+func (d *modelDevice) restoreSnapshot(t *testing.T) {
+	lists := []*schema.Schema{modelList}
+	encoded := d.ledger.Append(nil, lists)
+	reader := wire.NewReader(encoded)
+	restored := Read(reader, lists)
+	expect.NoError(t, reader.Finish())
+	expect.Equal(t, "encoding after a restore", restored.Append(nil, lists), encoded)
+	restored.capacities = d.ledger.capacities
+	d.ledger = restored
+}
+
+func TestMissingTimesMatchTheModel(t *testing.T) {
+	for name, limits := range map[string]*capacities{
+		"default": nil, "capacities of 2": {runCount: 2, finishedCount: 2, limitCount: 2, extentCount: 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range uint64(6000) {
+				d := &modelDevice{
+					random: rand.New(rand.NewPCG(seed, 0)), ledger: Ledger{capacities: limits}, nowMs: modelStartMs,
+					stored: map[string][]history.MissingTimes{},
+				}
+				d.restart()
+				for step := range 250 {
+					if d.takeStep(); d.acceptedCount == len(d.runs) {
+						d.compareWithModel(t, limits == nil, seed)
+					}
+					if step%50 == 0 {
+						d.restoreSnapshot(t)
+					}
+				}
+				d.register()
+				for d.sendBackfill(schema.High) || d.sendBackfill(schema.Low) {
+				}
+				d.sendCheckpoint()
+				d.compareWithModel(t, limits == nil, seed)
+				for channel := range modelChannelCount {
+					if times := d.listTimes(channel); slices.ContainsFunc(times, func(missing history.MissingTimes) bool {
+						return !missing.IsLost && !missing.IsUncertain
+					}) {
+						t.Fatalf("seed %d: channel %d has pending times after backfill: %+v", seed, channel, times)
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestRunsOfOtherDiskCopiesFollowAllEarlierOnes(t *testing.T) {
+	var l Ledger
+	newRun := func(id, parentID protocol.RunID, number uint64) protocol.Run {
+		return protocol.Run{ID: id, ParentID: parentID, Number: number}
+	}
+	for _, step := range []struct {
+		name           string
+		installationID uint64
+		runs           []protocol.Run
+		lineage        uint32
+	}{
+		{"first start", 1, []protocol.Run{newRun(1, 0, 1)}, 1},
+		{"two starts", 1, []protocol.Run{newRun(1, 0, 1), newRun(2, 1, 2), newRun(3, 2, 3)}, 1},
+		{"evicted starts", 1, []protocol.Run{newRun(9, 8, 9)}, 1},
+		{"damaged parent ID", 1, []protocol.Run{newRun(10, 0, 10)}, 1},
+		{"rollback", 1, []protocol.Run{newRun(2, 1, 2), newRun(23, 2, 3)}, 2},
+		{"sibling of the tip as the parent", 1, []protocol.Run{newRun(34, 33, 4)}, 3},
+		{"return of the first copy", 1, []protocol.Run{newRun(10, 0, 10), newRun(11, 10, 11)}, 4},
+		{"other spool", 2, []protocol.Run{newRun(50, 49, 50)}, 5},
+	} {
+		start := l.AddRegistration(&protocol.Register{InstallationID: step.installationID, Runs: step.runs}, 0)
+		expect.Equal(t, step.name, start,
+			position.Position{Lineage: step.lineage, BootCount: step.runs[len(step.runs)-1].Number})
+		expect.Equal(t, "lineage of the first row", l.Locate(start, protocol.RowPosition{BootCount: 1}).Lineage,
+			map[uint64]uint32{1: 1, 2: 5}[step.installationID])
+	}
+	expect.Equal(t, "whether a replaced run is superseded",
+		l.IsSuperseded(&protocol.Register{Runs: []protocol.Run{newRun(11, 10, 11)}}), true)
+}
