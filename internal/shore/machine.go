@@ -8,6 +8,8 @@ import (
 	"io"
 	"log/slog"
 
+	"github.com/cespare/xxhash/v2"
+
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/link"
 	"twinsync.example/twinsync/internal/link/receive"
@@ -22,8 +24,9 @@ import (
 const (
 	kindLink = iota + 1
 	kindTwin
-	kindRemoval
+	kindReleasedRemoval
 	kindModel
+	kindConfig
 )
 
 const snapshotVersion = 1
@@ -53,7 +56,8 @@ type Machine struct {
 	logger   *slog.Logger
 	messages []protocol.Message
 	// statuses holds the gateways' reports in the last entry.
-	statuses []protocol.GatewayStatus
+	statuses         []protocol.GatewayStatus
+	acknowledgements acknowledgementQueue
 }
 
 var (
@@ -95,8 +99,10 @@ func (m *Machine) Apply(entry cluster.Entry) error {
 			input.Commands = append(input.Commands, reader.ReadRest())
 		case kindModel:
 			input.ModelCommands = append(input.ModelCommands, reader.ReadRest())
-		case kindRemoval:
-			input.Removals = append(input.Removals, reader.ReadRest())
+		case kindConfig:
+			input.Configs = append(input.Configs, reader.ReadRest())
+		case kindReleasedRemoval:
+			input.ReleasedRemovals = append(input.ReleasedRemovals, reader.ReadRest())
 		default:
 			// Skipping the command would make this replica differ from one that knows the kind.
 			return fmt.Errorf("entry %d has a command of kind %d, which this build does not support", entry.Index, kind)
@@ -124,13 +130,17 @@ func (m *Machine) Apply(entry cluster.Entry) error {
 	for _, reply := range output.Replies {
 		m.Demux.Send(reply)
 	}
-	// Publishing last means that no acknowledgement precedes the twin's verdict on its frames.
-	m.Demux.Publish(entry.TimeMs)
+	m.acknowledgements.addEntry(entry.Index, m.Demux.EndEntry(entry.TimeMs))
 	return nil
 }
 
 // GetDigest implements core.Digester.
-func (m *Machine) GetDigest() uint64 { return m.Twin.GetDigest() }
+func (m *Machine) GetDigest() uint64 {
+	return xxhash.Sum64(m.Demux.AppendAcknowledgedState(wire.AppendUint64(nil, m.Twin.GetDigest())))
+}
+
+// ReleaseOutputs implements core.Digester.
+func (m *Machine) ReleaseOutputs(index uint64) { m.acknowledgements.publishThrough(index) }
 
 // ListClockLeadsMs implements core.ClockWitness with the devices' health.
 func (m *Machine) ListClockLeadsMs() (leadsMs []int64) {
@@ -179,5 +189,6 @@ func (m *Machine) Restore(input io.Reader) error {
 	if err := m.Twin.Restore(input); err != nil {
 		return err
 	}
+	m.acknowledgements.discardAll()
 	return m.Demux.Restore(state)
 }

@@ -9,7 +9,6 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
-	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/api/apierror"
 	"twinsync.example/twinsync/internal/shore/twin"
 )
@@ -21,6 +20,9 @@ type Replica interface {
 	// Barrier returns once a quorum has confirmed that the twin includes everything that was
 	// committed before the call. Its error says why the replica cannot serve.
 	Barrier(ctx context.Context) error
+	// BeginRead precedes reads of the twin. verify returns nil once another replica has verified all that they can
+	// have seen.
+	BeginRead() (verify func(context.Context) error)
 	// NowMs returns an upper bound of cluster time, or false if none is known.
 	NowMs() (int64, bool)
 	// Propose submits an encoded twin.Command at least once.
@@ -41,20 +43,14 @@ const BarrierTimeout = time.Second
 
 // Site is a replica on this node.
 type Site struct {
-	Name      string
-	Replica   Replica
-	Twin      *twin.Site
-	LagLimits schema.LagLimits
-	// ListPlannedDevices returns the names of the devices in the node's present plan.
-	ListPlannedDevices func() []string
+	Name    string
+	Replica Replica
+	Twin    *twin.Site
 }
 
 // NewSite returns the site that reads the present twin of replica.
-func NewSite(name string, replica Replica, lagLimits schema.LagLimits, listPlannedDevices func() []string) *Site {
-	return &Site{
-		Name: name, Replica: replica, Twin: replica.GetTwin(), LagLimits: lagLimits,
-		ListPlannedDevices: listPlannedDevices,
-	}
+func NewSite(name string, replica Replica) *Site {
+	return &Site{Name: name, Replica: replica, Twin: replica.GetTwin()}
 }
 
 // WaitForQuorum returns once the twin holds everything that was saved before the call.
@@ -68,6 +64,19 @@ func (s *Site) WaitForQuorum(ctx context.Context) error {
 		return apierror.New(connect.CodeUnavailable, "site %q: the replica was reopened", s.Name)
 	}
 	return nil
+}
+
+// BeginRead precedes reads of the twin. verify must succeed before each result of them leaves the node.
+func (s *Site) BeginRead() (verify func(context.Context) error) {
+	verifyReplica := s.Replica.BeginRead()
+	return func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, BarrierTimeout)
+		defer cancel()
+		if err := verifyReplica(ctx); err != nil {
+			return apierror.New(connect.CodeUnavailable, "site %q: %w", s.Name, err)
+		}
+		return nil
+	}
 }
 
 // GetNowMs returns an upper bound of cluster time. Call it after reading the values to be aged.
