@@ -14,7 +14,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"twinsync.example/twinsync/internal/base/clock"
@@ -44,8 +43,6 @@ type Device struct {
 	dialMutex    sync.Mutex
 	// syncMutex orders syncs. It is taken before mutex, and held without it while the disk works.
 	syncMutex sync.Mutex
-	// isSyncDeferred is set by DeferSync.
-	isSyncDeferred atomic.Bool
 
 	mutex    sync.Mutex
 	isClosed bool
@@ -254,9 +251,6 @@ func (d *Device) Close() error {
 	defer d.mutex.Unlock()
 	if errors.Is(d.warning, ErrBeyondRetention) {
 		d.logger.Warn("no write has returned this warning", "error", d.warning)
-	}
-	if d.isSyncDeferred.Load() {
-		return errors.Join(d.spool.CloseWithoutSync(clock.Now()), d.directory.Close())
 	}
 	return errors.Join(d.spool.Close(clock.Now()), d.directory.Close())
 }

@@ -9,7 +9,7 @@ import (
 // StartSession states that the source has reconnected, and may deliver any row so far again. It has
 // no effect without Config.SkipRepeats.
 func (d *Device) StartSession() {
-	d.update(func(time.Duration) { d.spool.StartSession() })
+	d.update(func(time.Duration) { d.spool.GetRepeatFilter().StartSession() })
 }
 
 // HasEarlierSample reports whether an earlier session wrote an equal sample within tolerance of timeMs. It is for a
@@ -21,5 +21,6 @@ func (d *Device) HasEarlierSample(
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	sample := schema.QualifiedValue{Quality: quality, Value: value}
-	return !d.isClosed && d.spool.HasEarlierSample(channelIndex, timeMs, tolerance.Milliseconds(), sample)
+	return !d.isClosed &&
+		d.spool.GetRepeatFilter().HasEarlierSample(channelIndex, timeMs, tolerance.Milliseconds(), sample)
 }

@@ -54,7 +54,7 @@ func (d *Device) waitForShore(ctx context.Context, isPending func(endIndex uint6
 func (d *Device) GetLossError() error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	_, err := d.spool.GetRunLoss()
+	_, err := d.spool.GetLossSinceOpen()
 	if d.isClosed {
 		return errors.Join(err, d.spool.CheckPendingRowsWritten())
 	}

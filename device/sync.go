@@ -40,7 +40,7 @@ func acquireSyncSlot(ctx context.Context) chan struct{} {
 	}
 }
 
-// syncPeriodically starts at once, so that a power loss does not make the next start use this boot count again.
+// syncPeriodically starts at once, so that a power loss does not make the next start use this run number again.
 func (d *Device) syncPeriodically(ctx context.Context, interval time.Duration) {
 	for due := clock.Now(); clock.Sleep(ctx, due-clock.Now()); {
 		due = clock.Now().Truncate(interval) + interval
@@ -48,7 +48,7 @@ func (d *Device) syncPeriodically(ctx context.Context, interval time.Duration) {
 		if slot == nil {
 			return
 		}
-		err := d.syncSpool(true)
+		err := d.syncSpool()
 		<-slot
 		if err != nil && !errors.Is(err, ErrClosed) {
 			d.update(func(time.Duration) { d.setWarning(err) })
@@ -60,33 +60,26 @@ func (d *Device) syncPeriodically(ctx context.Context, interval time.Duration) {
 // Writes and live frames continue while it runs. It fails if unsaved rows were lost since the last call, or while
 // the disk lacks one.
 func (d *Device) Sync() error {
-	err := d.syncSpool(false)
+	err := d.syncSpool()
 	if errors.Is(err, ErrClosed) {
 		return err
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if count, lossErr := d.spool.GetRunLoss(); count > d.syncedLostCount {
+	if count, lossErr := d.spool.GetLossSinceOpen(); count > d.syncedLostCount {
 		d.syncedLostCount, err = count, errors.Join(err, lossErr)
 	}
 	return errors.Join(err, d.spool.CheckPendingRowsWritten())
 }
 
-// DeferSync prepares for a Close that an Open follows at once, so that a slow disk does not delay the restart. It
-// returns when no sync is running. Until cancel is called, the periodic syncs and that of Close are left to that Open.
-func (d *Device) DeferSync() (cancel func()) {
-	d.isSyncDeferred.Store(true)
-	d.syncMutex.Lock()
-	defer d.syncMutex.Unlock()
-	return func() { d.isSyncDeferred.Store(false) }
-}
+// DeferSync has no effect.
+//
+// Deprecated: It shortened a Close that an Open followed. Reconfigure needs neither.
+func (d *Device) DeferSync() (cancel func()) { return func() {} }
 
-func (d *Device) syncSpool(isPeriodic bool) error {
+func (d *Device) syncSpool() error {
 	d.syncMutex.Lock()
 	defer d.syncMutex.Unlock()
-	if isPeriodic && d.isSyncDeferred.Load() {
-		return nil
-	}
 	d.mutex.Lock()
 	if d.isClosed {
 		d.mutex.Unlock()

@@ -93,6 +93,16 @@ func (s Set) CountWithin(window Range) (count uint64) {
 	return count
 }
 
+// GetHullWithin returns the shortest range with all indexes of window that are in the set.
+func (s Set) GetHullWithin(window Range) Range {
+	first := s.findEndAbove(window.Start)
+	end := sort.Search(len(s), func(position int) bool { return s[position].Start >= window.End })
+	if first >= end || window.Count() == 0 {
+		return Range{}
+	}
+	return Range{max(s[first].Start, window.Start), min(s[end-1].End, window.End)}
+}
+
 // CountOutside returns how many indexes of the set are not in excluded.
 func (s Set) CountOutside(excluded Set) (count uint64) {
 	for _, r := range s {

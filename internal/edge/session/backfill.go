@@ -132,9 +132,8 @@ func (s *Sender) sendBackfillFrame(now time.Duration, l *lane, requested rangese
 	if b.segment == nil {
 		header := protocol.SegmentHeader{
 			Priority: l.priority, Backfill: true, SchemaHash: b.schema.Hash, TimestampScope: b.scope,
-			BootCount: s.spool.GetBootCountAt(rows.Start),
+			BootCount: s.spool.GetRunNumberAt(rows.Start),
 		}
-		header.BootNonce, header.CleanFromCount = s.spool.DescribeBootAt(requested.Start)
 		b.segment, b.endIndex = s.openSegment(lan.ClassBackfill, header, channels), l.backfilledEnd
 		// Shore knows only the guard sets that it has derived from a registered channel list.
 		b.segment.namesGuards = b.segment.namesGuards && b.schema.Hash == s.spool.Schema().Hash
@@ -175,7 +174,7 @@ func (s *Sender) expireBackfill(now time.Duration, l *lane) {
 // uploaded only after a keyframe that names it was rejected.
 func (s *Sender) rejectBackfill(now time.Duration, l *lane) {
 	b := &l.backfill
-	if b.schema != s.spool.Schema() && b.segment.getSavedCount() == 0 {
+	if b.schema.Hash != s.spool.Schema().Hash && b.segment.getSavedCount() == 0 {
 		s.uploadSchema(now, b.schema)
 	}
 	s.closeSegment(l, &b.segment)

@@ -24,8 +24,6 @@ type rowInfo struct {
 	// skip states why samples before those of the row are in no live frame.
 	skip            schema.Skip
 	isTimeEstimated bool
-	// startsResumption marks the first resumed row, if the resumed samples include all of the lane's last skipped row.
-	startsResumption bool
 }
 
 // endsFrameOf reports whether the row cannot share the parameters of a frame that starts with first.

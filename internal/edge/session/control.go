@@ -18,6 +18,8 @@ const (
 	unansweredRetryDelay = 5 * time.Second
 	// maxUnsavedControlCount bounds the control segment, which cannot be abandoned.
 	maxUnsavedControlCount = 16
+	// unsentSequence exceeds every sequence number.
+	unsentSequence = math.MaxUint64
 )
 
 // control is the state of the control segment and of the registration that it carries.
@@ -30,14 +32,14 @@ type control struct {
 	hasLease bool
 	// needsRegister means that this connection has not carried a Register yet.
 	needsRegister bool
+	// runSequence and listSequence are the sequence numbers of the first Register with the present run, and with the
+	// present channel list, or unsentSequence.
+	runSequence, listSequence uint64
 	// retryAt is when an incarnation that is not accepted registers again.
 	retryAt time.Duration
 	// uploadEnd follows the sequence number of the last SchemaUpload.
 	uploadEnd    uint64
 	uploadedHash schema.Hash
-	// losses holds the reports that are not saved yet, and lostEndIndex follows the last row of the saved ones.
-	losses       []sentLoss
-	lostEndIndex uint64
 	// checkpoint is the last one that was sent. The spool is checked again at checkpointAt.
 	checkpoint   protocol.Checkpoint
 	checkpointAt time.Duration
@@ -47,24 +49,20 @@ type control struct {
 	// activeAt is when a frame was last sent or unsaved. keepaliveEnd follows the last Keepalive.
 	activeAt     time.Duration
 	keepaliveEnd uint64
-	refused      refusedRowsState
-	// spoolEndAt is when the next SpoolEnd is due.
-	spoolEndAt time.Duration
+	statements
 	modelState
 }
 
-// sentLoss is a LostRange with its sequence number.
-type sentLoss struct {
-	protocol.LostRange
-	sequence uint64
-}
-
 func newControl() control {
-	return control{segment: segment{number: protocol.ControlSegment, class: lan.ClassControl}}
+	return control{
+		segment:     segment{number: protocol.ControlSegment, class: lan.ClassControl},
+		runSequence: unsentSequence, listSequence: unsentSequence,
+	}
 }
 
+// isAccepted reports whether shore takes the segments of the present run.
 func (c *control) isAccepted() bool {
-	return c.hasDirective && c.directive.Status == protocol.Accepted
+	return c.hasDirective && c.directive.Status == protocol.Accepted && c.directive.RegisterSequence >= c.runSequence
 }
 
 func (c *control) isUploading() bool { return c.segment.getSavedCount() < c.uploadEnd }
@@ -80,22 +78,17 @@ func (s *Sender) updateControl(now time.Duration) {
 		return
 	}
 	if c.needsRegister || !c.isAccepted() && now >= c.retryAt && len(c.segment.unsaved) == 0 {
-		s.reportError(s.spool.RecordRegistration())
-		identity := s.spool.Identity()
-		nonce, earlierBoots := s.spool.DescribeBoots()
-		s.sendControl(now, &protocol.Register{
-			CodecVersion: codec.Version, InstallationID: identity.InstallationID, BootCount: identity.BootCount,
-			BootNonce: nonce, EarlierBoots: earlierBoots, SchemaHash: s.spool.Schema().Hash, Epoch: s.spool.GetEpoch(),
-			StartTimes: s.spool.GetStartTimes(), CleanFromCount: s.spool.GetCleanFromCount(),
-		})
-		c.needsRegister, c.retryAt = false, now+unansweredRetryDelay
+		s.sendRegister(now)
 	}
 	if !c.isAccepted() {
 		return
 	}
 	s.sendCheckpoint(now)
 	s.sendKeepalive(now)
-	s.sendRefusedRows(now)
+	if s.timeline.mapped {
+		s.sendLosses(now)
+		s.sendRefusedExtents(now)
+	}
 	s.sendSpoolEnd(now)
 	// Each incarnation sends all of them, so none needs a confirmation and a restored twin gets them again.
 	timesMs := s.spool.ListRestartTimes()
@@ -106,13 +99,25 @@ func (s *Sender) updateControl(now time.Duration) {
 	if len(timesMs) > 0 {
 		c.restartMs = timesMs[len(timesMs)-1]
 	}
-	for _, loss := range s.spool.ListUnreportedLosses() {
-		isSent := slices.ContainsFunc(c.losses, func(sent sentLoss) bool { return sent.LostRange == loss })
-		if !isSent && len(c.losses) < maxUnsavedControlCount/2 {
-			c.losses = append(c.losses, sentLoss{loss, c.segment.nextSequence})
-			s.sendControl(now, &loss)
-		}
+}
+
+// sendRegister states what shore can lack of the spool, once the times of all rows are final.
+func (s *Sender) sendRegister(now time.Duration) {
+	if !s.timeline.mapped && s.spool.HasUnshiftedRows() {
+		return
 	}
+	c, identity := &s.control, s.spool.Identity()
+	register := protocol.Register{
+		CodecVersion: codec.Version, InstallationID: identity.InstallationID, BootCount: identity.RunNumber,
+		SchemaHash: s.spool.Schema().Hash, Epoch: s.spool.GetEpoch(), Runs: s.spool.ListRuns(c.isAccepted()),
+	}
+	if !c.isAccepted() || c.directive.RegisterSequence < c.listSequence {
+		register.Extents = s.stateExtents(0)
+	}
+	c.runSequence = min(c.runSequence, c.segment.nextSequence)
+	c.listSequence = min(c.listSequence, c.segment.nextSequence)
+	c.needsRegister, c.retryAt = false, now+unansweredRetryDelay
+	s.sendControl(now, &register)
 }
 
 // hasUnsavedRestart reports whether shore would take the rows around the last restart to be consecutive.
@@ -124,10 +129,7 @@ func (s *Sender) hasUnsavedRestart() bool {
 func (s *Sender) confirmControl(nextSequence uint64) {
 	c := &s.control
 	c.segment.releaseFrames(nextSequence, func(*unsavedFrame) {})
-	for len(c.losses) > 0 && c.losses[0].sequence < c.segment.getSavedCount() {
-		s.spool.ConfirmLoss(c.losses[0].LostRange)
-		c.lostEndIndex, c.losses = max(c.lostEndIndex, c.losses[0].End.Index), c.losses[1:]
-	}
+	s.confirmLosses()
 }
 
 func (s *Sender) uploadSchema(now time.Duration, uploaded *schema.Schema) {
@@ -156,7 +158,13 @@ func (s *Sender) handleDirective(now time.Duration, payload []byte) error {
 	s.refusal = ""
 	switch directive.Status {
 	case protocol.Accepted:
-		s.spool.RecordAcceptance(directive.ReceivedEnd)
+		if c.isAccepted() {
+			s.spool.RecordAcceptance()
+		}
+	case protocol.RunSuperseded:
+		if directive.RegisterSequence >= c.runSequence {
+			s.startRun(true)
+		}
 	case protocol.SendSchema:
 		s.uploadSchema(now, s.spool.Schema())
 	case protocol.Waiting, protocol.OtherEpoch:

@@ -2,7 +2,6 @@ package session
 
 import (
 	"errors"
-	"slices"
 	"testing"
 	"time"
 
@@ -20,9 +19,7 @@ func TestCheckpointWaitsForTheFramesOfDroppedRows(t *testing.T) {
 	// The rows of the frames in flight expire.
 	expect.Equal(t, "whether rows were dropped",
 		errors.Is(h.sender.spool.PrepareSync(h.now+time.Minute).Run(), spool.ErrFull), true)
-	for _, lost := range slices.Clone(h.sender.spool.ListUnreportedLosses()) {
-		h.sender.spool.ConfirmLoss(lost)
-	}
+	h.sender.spool.ConfirmLosses(h.sender.spool.ListUnreportedLosses(), nil)
 	h.sender.sendCheckpoint(h.now + time.Minute)
 	expect.Equal(t, "last checkpoint", h.sender.control.checkpoint, sent)
 }

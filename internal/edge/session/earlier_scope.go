@@ -6,9 +6,10 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 )
 
-// earlierScope describes the latest samples of a lane whose timestamp scope has ended before the lane was first live.
+// earlierScope describes the latest samples of a lane whose run has ended before they were live.
 type earlierScope struct {
-	scope uint32
+	scope     uint32
+	runNumber uint64
 	// end follows their spool indexes. It is 0 if there are none.
 	end uint64
 }

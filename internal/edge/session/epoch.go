@@ -15,9 +15,6 @@ const minCheckpointInterval = time.Second
 // Everything that shore has confirmed ends here. The error, if there is one, ends the connection.
 func (s *Sender) changeEpoch(now time.Duration, directive *protocol.Directive) error {
 	previous := s.spool.GetEpoch()
-	if directive.Status == protocol.OtherEpoch {
-		s.spool.RelistEarlierBoots(directive.ReceivedEnd.BootCount)
-	}
 	s.reportError(s.spool.StartEpoch(directive.Epoch, directive.Checkpoint, s.timeline.getTimeMs(now)))
 	if previous == 0 {
 		// Nothing was confirmed yet, and shore takes the incarnation into whichever epoch it is in.
@@ -38,6 +35,9 @@ func (s *Sender) startIncarnation() {
 	s.closeAllSegments()
 	s.incarnation = protocol.SegmentID{Device: s.name, Incarnation: s.incarnation}.Hash()
 	s.control = newControl()
+	for priority := range s.lanes {
+		clear(s.lanes[priority].hasLiveSample)
+	}
 }
 
 // sendCheckpoint tells shore how far the spool is saved: after a registration, and then once per spool
@@ -83,6 +83,6 @@ func (s *Sender) needsCheckpoint(next *protocol.Checkpoint) bool {
 // HasUnsavedReport reports whether a loss or a checkpoint is still to be saved. Until then, shore can take rows to be
 // pending that the spool does not have.
 func (s *Sender) HasUnsavedReport() bool {
-	return s.control.hasUnsavedReport() || len(s.spool.ListUnreportedLosses()) > 0 ||
+	return s.control.hasUnsavedReport() || s.spool.HasUnreportedLosses() ||
 		s.needsCheckpoint(new(s.spool.GetCheckpoint()))
 }

@@ -249,7 +249,7 @@ func (h *harness) expectComplete() {
 
 func (h *harness) isReportedLost(timeMs int64) bool {
 	for _, lost := range h.shore.Lost {
-		if lost.FromMs <= timeMs && timeMs <= lost.ToMs {
+		if lost.MinMs <= timeMs && timeMs <= lost.MaxMs {
 			return true
 		}
 	}

@@ -41,6 +41,8 @@ type lane struct {
 	// omissionEnds holds, for each channel with a sample that no live frame will have, the spool index after its next
 	// accepted one. It is 0 once a frame has covered that.
 	omissionEnds []uint64
+	// hasLiveSample marks the channels with a sample of this run in a live frame that is saved or in flight.
+	hasLiveSample []bool
 	// wasSuspended lasts from suspend until a frame has had a row and no resumed sample remains.
 	wasSuspended bool
 	// requestedSpan is that of the gateway's unanswered request, or 0.
@@ -98,7 +100,8 @@ func newLane(now time.Duration, priority schema.Priority, channels schema.Lane, 
 		Lane: channels, priority: priority, claimedEnd: endIndex, cost: newCostEstimator(now, channels.Channels),
 		latest: make([]latestSample, width), sentValues: make([]schema.QualifiedValue, width),
 		skip: schema.SkipInterruption, hasUnsentSample: make([]bool, width),
-		omissionEnds: make([]uint64, width), ownerTimeout: protocol.GetOwnerTimeout(channels.Channels),
+		omissionEnds: make([]uint64, width), hasLiveSample: make([]bool, width),
+		ownerTimeout: protocol.GetOwnerTimeout(channels.Channels),
 	}
 	for index := range l.Channels {
 		for channel := &l.Channels[index]; channel.BoundAt(l.topLevel) < channel.MaxBound; {
@@ -173,9 +176,10 @@ func (s *Sender) sendLiveFrame(now time.Duration, l *lane, step lan.Step, rowCou
 	if l.live == nil {
 		header := protocol.SegmentHeader{
 			Priority: l.priority, TimestampScope: s.spool.GetTimestampScope(), Era: s.timeline.era,
+			BootCount: s.spool.Identity().RunNumber,
 		}
 		if l.earlier.end > 0 {
-			header.TimestampScope = l.earlier.scope
+			header.TimestampScope, header.BootCount = l.earlier.scope, l.earlier.runNumber
 		}
 		l.live = s.openSegment(lan.Class(l.priority), header, l.Channels)
 		s.counters.KeyframeCount++
@@ -203,6 +207,8 @@ func (s *Sender) sendLiveFrame(now time.Duration, l *lane, step lan.Step, rowCou
 	s.counters.CorrectionCount += l.live.encoder.CorrectionCount() - correctionCount
 	s.control.savingMeter.add(now, l.live.encoder.TakeSaving())
 	frame.hasResumedSamples = rowCount > 0 && l.buffer.startsWithResumedSamples()
+	mayHaveSkipped := frame.hasResumedSamples || step.Decimated || rows.skip != schema.SkipNone
+	frame.hasFirstSample = l.earlier.end == 0 && s.sendSkippedExtents(now, l, &rows.RowTable, mayHaveSkipped)
 	l.buffer.removePrefix(&rows)
 
 	l.sent, l.sentAt = parameters, max(l.sentAt, rows.writtenAt)
@@ -231,10 +237,6 @@ func (l *lane) describeRows(rows *prefix) schema.FrameRows {
 		covered, lacksSamples = rangeset.Range{Start: end, End: end}, true
 	case l.buffer.spoolRows.Count() == 0:
 		covered = rangeset.Range{Start: l.claimedEnd, End: l.claimedEnd}
-	}
-	// A loss of the last skipped row leaves no gap if this frame has all of its samples.
-	if len(rows.Times) > 0 && !lacksSamples && rows.skip != schema.SkipNone && l.buffer.infos[0].startsResumption {
-		covered.Start--
 	}
 	return schema.FrameRows{
 		IsStated: true, Start: covered.Start, End: covered.End, LacksSamples: len(rows.Times) > 0 && lacksSamples,
@@ -287,6 +289,9 @@ func (l *lane) needsAnnouncement() bool {
 // abandonLive gives up a lane's live segment. The lane resumes with a keyframe.
 func (s *Sender) abandonLive(l *lane) {
 	l.suspend(schema.SkipInterruption)
+	if l.live != nil && slices.ContainsFunc(l.live.unsaved, func(f unsavedFrame) bool { return f.hasFirstSample }) {
+		clear(l.hasLiveSample)
+	}
 	s.closeSegment(l, &l.live)
 	l.sentEnd, l.hasSentRow = l.savedEnd, false
 	l.sentNewestMs = 0

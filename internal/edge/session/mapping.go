@@ -36,12 +36,12 @@ func (s *Sender) updateMapping(now time.Duration, wallMs int64, heartbeat *lan.H
 		}
 	}
 	hasFutureSample := s.remapLatestSamples(change)
-	if hasFutureSample || !change.isFirst && change.stepMs < 0 {
+	if !change.isFirst && change.stepMs < 0 {
 		s.closeAllSegments()
 	}
 	if hasFutureSample {
 		s.discardedLiveMs = s.spool.GetNewestLiveMs()
-		s.startTimestampScope(change.isFirst)
+		s.startRun(change.isFirst)
 	}
 	if change.isNewEra {
 		// Shore knows no age from another era, so each channel's latest sample is sent again.
@@ -53,18 +53,26 @@ func (s *Sender) updateMapping(now time.Duration, wallMs int64, heartbeat *lan.H
 	}
 }
 
-// startTimestampScope follows the discard of a latest sample, after which untagged timestamps can repeat.
-func (s *Sender) startTimestampScope(isFirstMapping bool) {
+// startRun follows the discard of a latest sample, after which untagged timestamps can repeat, or the registration of a
+// sibling run. keepsLatestSamples lets the lanes resume with those of the ending run.
+func (s *Sender) startRun(keepsLatestSamples bool) {
+	s.closeAllSegments()
 	for priority := range s.lanes {
 		l := &s.lanes[priority]
 		l.markUnsentSamples()
-		if isFirstMapping {
-			l.earlier = earlierScope{scope: s.spool.GetTimestampScope(), end: l.claimedEnd}
+		clear(l.hasLiveSample)
+		clear(l.sentValues)
+		if keepsLatestSamples {
+			l.discardSamplesBefore(l.earlier.end)
+			l.earlier = earlierScope{
+				scope: s.spool.GetTimestampScope(), runNumber: s.spool.Identity().RunNumber, end: l.claimedEnd,
+			}
 		} else {
 			l.discardSamplesBefore(s.spool.EndIndex())
 		}
 	}
-	s.reportError(s.spool.StartTimestampScope())
+	s.reportError(s.spool.StartRun())
+	s.control.runSequence, s.control.needsRegister = unsentSequence, true
 }
 
 // remapLatestSamples gives each channel's latest sample its lead under the present mapping. It

@@ -22,10 +22,6 @@ func (s *Sender) resume(now time.Duration, l *lane) {
 		}
 	}
 	s.bufferResumedSamples(now, l, channels, l.claimedEnd)
-	isInLastRow := func(channel int) bool { return l.latest[channel].index+1 == l.claimedEnd }
-	if max(l.refusedEnd, l.sent.Rows.End) < l.claimedEnd && slices.ContainsFunc(channels, isInLastRow) {
-		l.buffer.infos[0].startsResumption = true
-	}
 	l.skip = schema.SkipNone
 	// The lane is due at once, but not overdue.
 	l.isLive, l.sentAt = true, now-l.allocation.MaxInterval

@@ -44,10 +44,10 @@ func resumeSeparateRows(t *testing.T, channelCount int) (frames []sessiontest.Fr
 	return frames
 }
 
-func TestLaneResumesInOneFrameThatCoversTheLastRow(t *testing.T) {
+func TestLaneResumesInOneFrameThatFollowsTheLastRow(t *testing.T) {
 	frames := resumeSeparateRows(t, 3)
 	expect.Equal(t, "frame count", len(frames), 1)
-	expect.Equal(t, "rows", frames[0].Rows, schema.FrameRows{IsStated: true, Start: 2, End: 3})
+	expect.Equal(t, "rows", frames[0].Rows, schema.FrameRows{IsStated: true, Start: 3, End: 3})
 }
 
 func TestFrameStatesThatFurtherResumedSamplesFollow(t *testing.T) {

@@ -30,6 +30,8 @@ type unsavedFrame struct {
 	hasAllSamples bool
 	// hasResumedSamples means that the lane resumed with this frame.
 	hasResumedSamples bool
+	// hasFirstSample means that it has set an element of lane.hasLiveSample.
+	hasFirstSample bool
 	// sentEnd is the lane's sentEnd after a live frame.
 	sentEnd uint64
 }

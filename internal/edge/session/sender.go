@@ -132,7 +132,7 @@ func New(options Options, now time.Duration, wallMs int64) *Sender {
 	s.earlierRuns.liveMs = s.discardedLiveMs
 	for priority := range s.lanes {
 		s.lanes[priority] = newLane(now, schema.Priority(priority), current.Lanes[priority], s.firstIndex)
-		if s.spool.Identity().BootCount > 1 {
+		if s.spool.Identity().RunNumber > 1 {
 			s.lanes[priority].markUnsentSamples()
 		}
 	}

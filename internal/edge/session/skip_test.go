@@ -145,13 +145,13 @@ func TestBackfillFrameStatesALossThatShoreHasNotSaved(t *testing.T) {
 		}
 	}
 	lostMs := h.readings[len(h.readings)-60].timeMs
-	index := uint64(lostMs-h.readings[0].timeMs) / 100
+	index := (lostMs - h.readings[0].timeMs) / 100
 	h.expectComplete()
-	expect.Equal(t, "lost ranges", h.shore.Lost, []protocol.LostRange{{
-		FromMs: lostMs - 99, ToMs: lostMs + 99,
-		Start: protocol.RowPosition{BootCount: 1, Index: index},
-		End:   protocol.RowPosition{BootCount: 1, Index: index + 1},
-	}})
+	var lost []int64
+	for _, stated := range h.shore.Lost {
+		lost = append(lost, int64(stated.Start), int64(stated.GetRows().End), stated.MinMs, stated.MaxMs)
+	}
+	expect.Equal(t, "indexes and times of the losses", lost, []int64{index, index + 1, lostMs - 100, lostMs + 100})
 	for _, frame := range h.shore.Frames {
 		if frame.Backfill && frame.Priority == schema.High {
 			expect.Equal(t, "whether the frame states a skip", frame.Skip != schema.SkipNone,
@@ -164,17 +164,15 @@ func TestBackfillFrameStatesALossThatShoreHasNotSaved(t *testing.T) {
 
 func TestRestartIsReportedUnlessTheSpoolWasClosed(t *testing.T) {
 	h := newLiveHarness(t)
-	expected := uint64(1)
-	for index, isClosed := range []bool{true, false, true} {
-		if isClosed {
+	for _, expected := range []protocol.RunEnd{protocol.RunClosed, protocol.RunInterrupted, protocol.RunClosed} {
+		if expected == protocol.RunClosed {
 			h.check(h.sender.spool.Close(h.now))
-		} else {
-			expected = uint64(index) + 2
 		}
 		h.start(testChannels)
 		h.connect()
 		h.run(3 * time.Second)
-		expect.Equal(t, "last start after a crash", h.shore.LastRegister.CleanFromCount, expected)
+		runs := h.shore.LastRegister.Runs
+		expect.Equal(t, "end of the previous run", runs[len(runs)-1].ParentEnd, expected)
 	}
 }
 
@@ -186,15 +184,11 @@ func TestEveryCrashOfAnOutageIsReported(t *testing.T) {
 		h.start(testChannels)
 	}
 	h.connect()
-	h.run(3 * time.Minute)
-	cleanFromCounts := map[uint64]bool{}
-	for _, frame := range h.shore.Frames {
-		if frame.Backfill && frame.BootCount <= crashCount {
-			expect.Equal(t, "last start after a crash", frame.CleanFromCount, frame.BootCount)
-			cleanFromCounts[frame.CleanFromCount] = true
-		}
+	h.run(3 * time.Second)
+	expect.Equal(t, "run count", len(h.shore.LastRegister.Runs), crashCount+1)
+	for _, run := range h.shore.LastRegister.Runs {
+		expect.Equal(t, "end of the previous run", run.ParentEnd, protocol.RunInterrupted)
 	}
-	expect.Equal(t, "crash count", len(cleanFromCounts), crashCount)
 }
 
 func TestBackfillWaitsForTheSamplesThatALaneResumesWith(t *testing.T) {

@@ -67,7 +67,7 @@ func (s *Sender) WriteAt(
 	s.timeline.observeCaller(now, wallMs, timeMs)
 	s.health.noteCallerTime(timeMs)
 	s.row.TimeMs, s.row.Provisional = timeMs, false
-	if !s.spool.RemoveRepeats(&s.row) {
+	if !s.spool.GetRepeatFilter().RemoveRepeats(&s.row) {
 		return s.acceptRow(now, true)
 	}
 	warning := newRowWarning(timeMs, ErrRepeated)
@@ -115,6 +115,7 @@ func (s *Sender) acceptRow(now time.Duration, isCallerTime bool) error {
 	isFuture, isRefused := s.timeline.isFuture(s.row.TimeMs, now), isCallerTime && s.precedesEarlierRun()
 	isExpected := s.row.IsCorrection || !isFuture && s.isLateChange()
 	s.markRefused(isFuture)
+	s.row.IsBelowFloor = !s.row.Provisional && s.row.TimeMs <= s.getAsOfFloorMs()
 	index, err := s.spool.Append(now, &s.row)
 	sample := latestSample{timeMs: s.row.TimeMs, index: index, writtenAt: now, isCallerTime: isCallerTime}
 	if s.timeline.mapped {
@@ -202,7 +203,7 @@ func (s *Sender) addToLane(now time.Duration, l *lane, sample latestSample, isFu
 			row.eventCount++
 		}
 		l.latest[laneIndex] = sample
-		if !s.row.Provisional && sample.timeMs <= s.getAsOfFloorMs() {
+		if s.row.IsBelowFloor {
 			isRefused, l.hasUnsentSample[laneIndex] = true, true
 			continue
 		}

@@ -1,7 +1,6 @@
 package spool_test
 
 import (
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -40,32 +39,14 @@ func appendProvisionalRows(s *spool.Spool, from, to int, shiftMs int64) {
 	}
 }
 
-func TestEarlierBootsStartWithTheLastAcceptedOne(t *testing.T) {
-	disk := newFaultyDisk()
-	for count := 1; count <= 20; count++ {
-		s := openSpool(t, disk, smallOptions)
-		expect.NoError(t, s.RecordRegistration())
-		if count == 2 {
-			s.RecordAcceptance(protocol.ReceivedEnd{})
-		}
-		expect.NoError(t, s.Close(0))
-	}
-	_, boots := openSpool(t, disk, smallOptions).DescribeBoots()
-	var counts []uint64
-	for _, boot := range boots {
-		counts = append(counts, boot.Count)
-	}
-	expect.Equal(t, "boot counts", counts, []uint64{2, 3, 4, 5, 17, 18, 19, 20})
-}
-
-func TestOpenStoresTheBootCountOnAFullDiskWithoutASync(t *testing.T) {
+func TestOpenStoresTheRunNumberOnAFullDiskWithoutASync(t *testing.T) {
 	disk := newFaultyDisk()
 	s := openSpool(t, disk, smallOptions)
 	expect.NoError(t, appendRows(s, 0, 10), s.Close(0))
 	disk.capacity = disk.getUsedBytes()
 	directory := &countingDirectory{Directory: disk}
 	for expected := uint64(2); expected < 5; expected++ {
-		expect.Equal(t, "boot count", openSpool(t, directory, smallOptions).Identity().BootCount, expected)
+		expect.Equal(t, "run number", openSpool(t, directory, smallOptions).Identity().RunNumber, expected)
 	}
 	expect.Equal(t, "sync count", directory.syncCount, 0)
 }
@@ -164,7 +145,9 @@ func TestShiftFilesAreDeletedWithTheirRows(t *testing.T) {
 	disk := newFaultyDisk()
 	runWithWrongClocks(t, disk, 70)
 	expect.Equal(t, "shift file count", len(listShiftFiles(disk)), 1)
-	expect.NoError(t, openSpool(t, disk, spool.Options{SavedMaxBytes: 1}).Close(0))
+	s := openSpool(t, disk, spool.Options{SavedMaxBytes: 1})
+	s.RecordAcceptance()
+	expect.NoError(t, s.Close(0))
 	expect.Equal(t, "shift files", listShiftFiles(disk), nil)
 }
 
@@ -199,25 +182,4 @@ func TestFirstMappingReadsOnlyTheEndsOfAnEarlierRun(t *testing.T) {
 		t.Errorf("read %d of %d bytes, expected at most 64 KiB", directory.readBytes, s.GetUsage().SizeBytes)
 	}
 	expectRows(t, drainLane(t, s, schema.High), 0, rowCount, 1)
-}
-
-func TestEarlierBootsKeepAStartWhoseRegistrationGotNoAnswer(t *testing.T) {
-	directory := newFaultyDisk()
-	for count := 1; count <= 30; count++ {
-		if s := openSpool(t, directory, spool.Options{}); count == 12 {
-			expect.NoError(t, s.RecordRegistration())
-		}
-	}
-	_, earlier := openSpool(t, directory, spool.Options{}).DescribeBoots()
-	if !slices.ContainsFunc(earlier, func(boot protocol.Boot) bool { return boot.Count == 12 }) {
-		t.Errorf("the earlier starts are %v, expected start 12 among them", earlier)
-	}
-}
-
-func TestAcceptanceSurvivesAKillBeforeTheNextSync(t *testing.T) {
-	disk := newFaultyDisk()
-	openSpool(t, disk, smallOptions)
-	openSpool(t, disk, smallOptions).RecordAcceptance(protocol.ReceivedEnd{})
-	_, earlier := openSpool(t, disk, smallOptions).DescribeBoots()
-	expect.Equal(t, "count of the last accepted start", earlier[0].Count, 2)
 }

@@ -42,13 +42,12 @@ type digestSet struct {
 	isObsolete atomic.Bool
 }
 
-func (d *digestSet) formatName(identity Identity) string {
-	return fmt.Sprintf(digestNameFormat, identity.InstallationID, d.rows.Start, d.rows.End, d.minMs, d.maxMs)
+func (d *digestSet) formatName(installationID uint64) string {
+	return fmt.Sprintf(digestNameFormat, installationID, d.rows.Start, d.rows.End, d.minMs, d.maxMs)
 }
 
 // sealDigests closes the open set, and drops the oldest sets beyond the size limit.
-func (s *Spool) sealDigests() {
-	f := s.repeats
+func (f *RepeatFilter) sealDigests() {
 	if f == nil || f.open == nil {
 		return
 	}
@@ -62,7 +61,7 @@ func (s *Spool) sealDigests() {
 		record = wire.AppendUint64(record, digest)
 	}
 	set.record.Store(new(finishRecord(record, 0)))
-	set.name = set.formatName(s.identity)
+	set.name = set.formatName(f.log.installationID)
 	set.size = int64(len(record))
 	set.digests = nil
 	f.open = nil
@@ -72,7 +71,7 @@ func (s *Spool) sealDigests() {
 	totalSize := set.size
 	for index, older := range slices.Backward(f.sets[:len(f.sets)-1]) {
 		totalSize += max(older.size, minDigestFileSize)
-		if totalSize > s.options.MaxBytes/digestShare {
+		if totalSize > f.maxSpoolBytes/digestShare {
 			older.isObsolete.Store(true)
 			f.sets, f.obsoleteNames = slices.Delete(f.sets, index, index+1), append(f.obsoleteNames, older.name)
 		}
@@ -115,59 +114,55 @@ func (d *digestSet) readDigests(directory Directory) (digests []uint64, lastSamp
 	return digests, lastSamples
 }
 
-// loadDigests finds the stored sets, and computes the digests of the rows after them.
-func (s *Spool) loadDigests(sizes map[string]int64) error {
-	f := &repeatFilter{channelKeys: listChannelKeys(s.schema), lastSamples: map[uint64]uint64{}}
+// loadRepeatFilter finds the stored sets, and computes the digests of the rows after them.
+func loadRepeatFilter(
+	log *rowLog, rowSchema *schema.Schema, sizes map[string]int64, maxSpoolBytes int64,
+) (*RepeatFilter, error) {
+	f := &RepeatFilter{log: log, maxSpoolBytes: maxSpoolBytes, lastSamples: map[uint64]uint64{}}
 	for name, size := range sizes {
 		set := &digestSet{name: name, size: size}
 		if _, err := fmt.Sscanf(name, digestNameFormat, new(uint64), &set.rows.Start, &set.rows.End, &set.minMs,
 			&set.maxMs); err != nil {
 			continue
 		}
-		if name == set.formatName(s.identity) && set.rows.End <= s.endIndex {
+		if name == set.formatName(f.log.installationID) && set.rows.End <= f.log.endIndex {
 			f.sets = append(f.sets, set)
 			continue
 		}
 		// The set's spool files were deleted or rolled back, perhaps before they were saved. It must be
 		// gone before its row indexes are used again.
-		if err := s.directory.Remove(name); err != nil {
-			return err
+		if err := f.log.directory.Remove(name); err != nil {
+			return nil, err
 		}
 	}
 	slices.SortFunc(f.sets, func(a, b *digestSet) int { return cmp.Compare(a.rows.Start, b.rows.Start) })
 	var storedEnd uint64
 	for index, set := range slices.Backward(f.sets) {
-		if digests, lastSamples := set.readDigests(s.directory); len(digests) > 0 {
+		if digests, lastSamples := set.readDigests(f.log.directory); len(digests) > 0 {
 			storedEnd, f.lastSamples = set.rows.End, lastSamples
 			break
 		}
 		// A crash interrupted storeRecord. The file is removed now, because its replacement can have its name.
-		_ = s.directory.Remove(set.name)
+		_ = f.log.directory.Remove(set.name)
 		f.sets = f.sets[:index]
 	}
-	s.repeats = f
-	for _, source := range s.files[max(len(s.files)-maxRecoveredFileCount, 0):] {
+	for _, source := range f.log.files[max(len(f.log.files)-maxRecoveredFileCount, 0):] {
 		if source.schema != nil && source.rows.End > storedEnd {
-			s.recoverDigests(source, storedEnd)
+			f.recoverDigests(source, storedEnd)
 		}
 	}
-	maps.DeleteFunc(f.lastSamples, func(key, _ uint64) bool { return !slices.Contains(f.channelKeys, key) })
-	s.StartSession()
-	return nil
+	f.setSchema(rowSchema)
+	f.StartSession()
+	return f, nil
 }
 
 // recoverDigests adds a set with the readable rows of source from startIndex on.
-func (s *Spool) recoverDigests(source *file, startIndex uint64) {
-	rows, keys := scanner{directory: s.directory, file: source}, listChannelKeys(source.schema)
-	row := Row{Qualities: make([]schema.Quality, len(keys)), Values: make([]schema.Value, len(keys))}
-	for stored, err := rows.readRow(); err == nil; stored, err = rows.readRow() {
-		row.TimeMs = stored.timeMs
-		decodeErr := stored.decodeSamples(len(keys), func(channel int, quality schema.Quality, value schema.Value) {
-			row.Qualities[channel], row.Values[channel] = quality, value
-		})
-		if decodeErr == nil && stored.index >= startIndex && !stored.provisional {
-			s.repeats.addRow(stored.index, &row, keys)
+func (f *RepeatFilter) recoverDigests(source *file, startIndex uint64) {
+	keys := listChannelKeys(source.schema)
+	for index, row := range f.log.readRows(source) {
+		if index >= startIndex && !row.Provisional {
+			f.addRow(index, row, keys)
 		}
 	}
-	s.sealDigests()
+	f.sealDigests()
 }

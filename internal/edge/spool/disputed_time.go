@@ -19,7 +19,7 @@ func (s *Spool) SetTimesDisputed(isDisputed bool, firstIndex uint64) error {
 	default:
 		s.disputedRows.Remove(rows)
 	}
-	s.disputedRows.Remove(rangeset.Range{End: s.files[0].rows.Start})
+	s.disputedRows.Remove(rangeset.Range{End: s.log.files[0].rows.Start})
 	s.disputedRows.LimitLength(maxListLength)
 	return s.writeProgress()
 }
@@ -29,7 +29,7 @@ func (s *Spool) GetDisputedRows() rangeset.Set { return s.disputedRows }
 
 // GetPastClusterTimeMs returns a time that cluster time has reached, less one link delay, or a negative number.
 func (s *Spool) GetPastClusterTimeMs() int64 {
-	return s.newestLiveMs - liveTimeMarginMs - clock.MaxSkew.Milliseconds()
+	return s.live.newestMs - liveTimeMarginMs - clock.MaxSkew.Milliseconds()
 }
 
 // CutAtDispute returns the prefix of rows that lies either within GetDisputedRows or outside them.

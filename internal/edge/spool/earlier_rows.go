@@ -23,21 +23,20 @@ type earlierRows struct {
 }
 
 // findFileOfSet returns nil if the rows of set are deleted.
-func (s *Spool) findFileOfSet(set *digestSet) *file {
-	index := sort.Search(len(s.files), func(index int) bool { return s.files[index].rows.End > set.rows.Start })
-	if index == len(s.files) || s.files[index].schema == nil || !s.files[index].rows.Overlaps(set.rows) {
-		return nil
+func (f *RepeatFilter) findFileOfSet(set *digestSet) *file {
+	if source := f.log.findFile(set.rows.Start); source.schema != nil && source.rows.Overlaps(set.rows) {
+		return source
 	}
-	return s.files[index]
+	return nil
 }
 
 // takeReadCredit reports whether a comparison may load sets.
-func (s *Spool) takeReadCredit(sets []*digestSet) bool {
-	f, rowSize := s.repeats, int64(prefixSize+8*len(s.schema.Channels))
+func (f *RepeatFilter) takeReadCredit(sets []*digestSet) bool {
+	rowSize := int64(prefixSize + 8*len(f.schema.Channels))
 	f.readDebtBytes = max(f.readDebtBytes-readCreditFactor*rowSize, 0)
 	debtBytes := f.readDebtBytes
 	for _, set := range sets {
-		if source := s.findFileOfSet(set); source != nil && set.storedRows == nil {
+		if source := f.findFileOfSet(set); source != nil && set.storedRows == nil {
 			debtBytes += source.size
 		}
 		if debtBytes > maxReadCreditBytes {
@@ -49,21 +48,21 @@ func (s *Spool) takeReadCredit(sets []*digestSet) bool {
 }
 
 // loadEarlierRows leaves out what is unreadable, which can repeat a reading but not lose one.
-func (s *Spool) loadEarlierRows(set *digestSet) *earlierRows {
+func (f *RepeatFilter) loadEarlierRows(set *digestSet) *earlierRows {
 	loaded := new(earlierRows)
-	source := s.findFileOfSet(set)
+	source := f.findFileOfSet(set)
 	if source == nil {
 		return loaded
 	}
 	loaded.schema = source.schema
 	for _, channel := range loaded.schema.Channels {
-		current, isListed := s.schema.FindChannel(channel.Name)
-		if !isListed || s.schema.Channels[current].Unit != channel.Unit {
+		current, isListed := f.schema.FindChannel(channel.Name)
+		if !isListed || f.schema.Channels[current].Unit != channel.Unit {
 			current = -1
 		}
 		loaded.channels = append(loaded.channels, current)
 	}
-	records := scanner{directory: s.directory, file: source}
+	records := f.log.newScanner(source)
 	for row, err := records.readRow(); err == nil; row, err = records.readRow() {
 		if set.rows.Start <= row.index && row.index < set.rows.End && !row.provisional {
 			row.refused, row.samples = nil, slices.Clone(row.samples)
@@ -78,21 +77,21 @@ func (s *Spool) loadEarlierRows(set *digestSet) *earlierRows {
 type comparison struct{ hasEqual, hasOther bool }
 
 // compareWithEarlierRows returns a comparison per channel of row, or nil if no earlier row lies within toleranceMs.
-func (s *Spool) compareWithEarlierRows(row *Row, toleranceMs int64) (results []comparison) {
-	sets := s.selectEarlierSets(row.TimeMs, toleranceMs)
-	if !s.takeReadCredit(sets) {
+func (f *RepeatFilter) compareWithEarlierRows(row *Row, toleranceMs int64) (results []comparison) {
+	sets := f.selectEarlierSets(row.TimeMs, toleranceMs)
+	if !f.takeReadCredit(sets) {
 		return nil
 	}
 	for _, set := range sets {
 		if set.storedRows == nil {
-			set.storedRows = s.loadEarlierRows(set)
+			set.storedRows = f.loadEarlierRows(set)
 		}
 		earlier, rows := set.storedRows, set.storedRows.rows
 		compareSample := func(index int, quality schema.Quality, value schema.Value) {
 			switch channel := earlier.channels[index]; {
 			case channel < 0 || quality == schema.Absent || row.Qualities[channel] == schema.Absent:
 			case quality == row.Qualities[channel] && isSameNumber(
-				value, earlier.schema.Channels[index].Kind, row.Values[channel], s.schema.Channels[channel].Kind):
+				value, earlier.schema.Channels[index].Kind, row.Values[channel], f.schema.Channels[channel].Kind):
 				results[channel].hasEqual = true
 			default:
 				results[channel].hasOther = true
@@ -103,7 +102,7 @@ func (s *Spool) compareWithEarlierRows(row *Row, toleranceMs int64) (results []c
 			if results == nil {
 				results = make([]comparison, len(row.Qualities))
 			}
-			s.repeats.readDebtBytes += int64(len(rows[index].samples))
+			f.readDebtBytes += int64(len(rows[index].samples))
 			_ = rows[index].decodeSamples(len(earlier.channels), compareSample) // The record's checksum is valid.
 		}
 	}
@@ -122,11 +121,11 @@ func isSameNumber(a schema.Value, aKind schema.Kind, b schema.Value, bKind schem
 
 // removeStoredRepeats removes the samples of row that an earlier session has. If that session has only another value
 // of one channel at this time, row is a further reading with the same timestamp, and stays whole.
-func (s *Spool) removeStoredRepeats(row *Row) (hasRemoved bool) {
+func (f *RepeatFilter) removeStoredRepeats(row *Row) (hasRemoved bool) {
 	if slices.Max(row.Qualities) == schema.Absent {
 		return false
 	}
-	results := s.compareWithEarlierRows(row, 0)
+	results := f.compareWithEarlierRows(row, 0)
 	if slices.Contains(results, comparison{hasOther: true}) {
 		return false
 	}
@@ -140,12 +139,12 @@ func (s *Spool) removeStoredRepeats(row *Row) (hasRemoved bool) {
 
 // HasEarlierSample reports whether earlier sessions have sample within toleranceMs of timeMs, and no other value of
 // channel, from which sample could be a return.
-func (s *Spool) HasEarlierSample(channel int, timeMs, toleranceMs int64, sample schema.QualifiedValue) bool {
-	if s.repeats == nil || len(s.selectEarlierSets(timeMs, toleranceMs)) == 0 {
+func (f *RepeatFilter) HasEarlierSample(channel int, timeMs, toleranceMs int64, sample schema.QualifiedValue) bool {
+	if f == nil || len(f.selectEarlierSets(timeMs, toleranceMs)) == 0 {
 		return false
 	}
-	count := len(s.schema.Channels)
-	row := Row{TimeMs: timeMs, Qualities: make([]schema.Quality, count), Values: make([]schema.Value, count)}
+	row := newRow(f.schema)
+	row.TimeMs = timeMs
 	row.Qualities[channel], row.Values[channel] = sample.Quality, sample.Value
-	return slices.Contains(s.compareWithEarlierRows(&row, toleranceMs), comparison{hasEqual: true})
+	return slices.Contains(f.compareWithEarlierRows(row, toleranceMs), comparison{hasEqual: true})
 }

@@ -18,23 +18,15 @@ func (notRefilledError) Unwrap() error { return ErrFull }
 
 var errNotRefilled error = notRefilledError{}
 
-// GetEpoch returns the epoch in which the rows that are not pending are saved, or 0 if there is none yet.
-func (s *Spool) GetEpoch() protocol.Epoch { return s.epoch }
-
 // GetCheckpoint returns how far the rows are saved, or reported as lost, in the spool's epoch. It is
 // the zero value if that is not known yet.
 func (s *Spool) GetCheckpoint() protocol.Checkpoint {
-	if len(s.lost) > 0 {
-		return s.checkpoint
-	}
 	endIndex := s.GetFirstPending()
-	f := s.findFile(endIndex)
-	if endIndex < f.rows.Start {
-		return s.checkpoint
-	}
-	s.checkpoint = protocol.Checkpoint{
-		InstallationID: s.identity.InstallationID, TimestampScope: s.GetTimestampScope(), EndIndex: endIndex,
-		BootCount: f.bootCount, TimeMs: s.getStartTime(f),
+	if f := s.log.findFile(endIndex); !s.HasUnreportedLosses() && endIndex >= f.rows.Start {
+		s.checkpoint = protocol.Checkpoint{
+			InstallationID: s.log.installationID, TimestampScope: s.GetTimestampScope(), EndIndex: endIndex,
+			BootCount: f.run.Number, TimeMs: s.log.getStartTime(endIndex),
+		}
 	}
 	return s.checkpoint
 }
@@ -42,15 +34,15 @@ func (s *Spool) GetCheckpoint() protocol.Checkpoint {
 // StartEpoch makes every row pending that epoch may lack. held is the last checkpoint that epoch has of
 // the device, or the zero value. What the spool cannot supply is reported as lost. nowMs is cluster time.
 func (s *Spool) StartEpoch(epoch protocol.Epoch, held protocol.Checkpoint, nowMs int64) error {
-	oldest, hasSavedRows := s.files[0], s.epoch != 0
-	s.epoch, s.checkpoint = epoch, protocol.Checkpoint{}
-	s.earlierEpochsLiveMs = s.newestLiveMs
+	oldest, hasSavedRows := s.log.files[0], s.epoch != 0
+	s.epoch, s.checkpoint, s.acceptedRunNumber = epoch, protocol.Checkpoint{}, 0
+	s.live.earlierEpochsMs = s.live.newestMs
 	clear(s.deliveredRows[:])
 	if !hasSavedRows && held == (protocol.Checkpoint{}) {
 		return s.writeProgress()
 	}
-	isOwn := held.InstallationID == s.identity.InstallationID
-	s.refilledRows = rangeset.Range{End: s.endIndex}
+	isOwn := held.InstallationID == s.log.installationID
+	s.refilledRows = rangeset.Range{End: s.log.endIndex}
 	if isOwn {
 		s.refilledRows.Start = s.findHeldEnd(held)
 	}
@@ -60,36 +52,38 @@ func (s *Spool) StartEpoch(epoch protocol.Epoch, held protocol.Checkpoint, nowMs
 	if !hasSavedRows || !isCountKnown {
 		s.refilledRows.Start = max(s.refilledRows.Start, oldest.rows.Start)
 	}
-	for lane := range s.pending {
-		s.pending[lane].Add(s.refilledRows)
+	s.markAllLanesPending(s.refilledRows)
+	if evicted := (rangeset.Range{Start: s.refilledRows.Start, End: oldest.rows.Start}); evicted.Count() > 0 {
+		s.recordLoss(evicted, s.describeEvictedRows(evicted, &held), errNotRefilled)
 	}
-	fromMs := held.TimeMs
-	if isOwn && held.EndIndex == 0 {
-		fromMs = s.originMs
-	}
-	s.recordLoss(rangeset.Range{Start: s.refilledRows.Start, End: oldest.rows.Start}, fromMs, oldest.previousTimeMs,
-		errNotRefilled)
 	// The rows that followed the checkpoint of another spool are gone with it.
-	if untilMs := cmp.Or(s.getStartTime(oldest), nowMs); !isOwn && held.TimeMs != 0 && held.TimeMs < untilMs {
-		s.addLostRange(protocol.LostRange{FromMs: held.TimeMs, ToMs: untilMs, End: s.locateRow(oldest.rows.Start)})
-	}
-	// The epoch that could have said which rows it had received is gone.
-	for _, lost := range s.unsynced {
-		s.sentOnly = appendOrJoin(s.sentOnly, lost)
-	}
-	s.unsynced = nil
-	for _, lost := range s.sentOnly {
-		s.addLostRange(lost)
+	if untilMs := cmp.Or(s.log.getOriginMs(), nowMs); !isOwn && held.TimeMs != 0 && held.TimeMs < untilMs {
+		s.addLostTimes(held.TimeMs, untilMs)
 	}
 	return s.writeProgress()
+}
+
+// describeEvictedRows returns the extents of rows, which start at held or after it.
+func (s *Spool) describeEvictedRows(rows rangeset.Range, held *protocol.Checkpoint) (list []extent) {
+	for whole := range s.log.listExtents(rows) {
+		part, _ := whole.cut(rows, nil)
+		isCut := part.GetRows() != whole.GetRows()
+		if isCut && part.IsRefused {
+			part.IsUncertain = part.IsUncertain || part.MaxMs-part.MinMs > protocol.MaxExtentDistanceMs
+		} else if isCut && !part.IsUncertain && held.EndIndex == rows.Start && held.TimeMs <= part.MaxMs {
+			part.MinMs = max(part.MinMs, held.TimeMs)
+		}
+		list = append(list, part)
+	}
+	return list
 }
 
 // findHeldEnd returns the index below which a checkpoint of this installation covers the present rows.
 // A power loss, or a rollback of the disk, can have taken the last rows of its scope, and a later
 // scope has then used their indexes again.
 func (s *Spool) findHeldEnd(held protocol.Checkpoint) uint64 {
-	scopeEnd := s.files[0].rows.Start
-	for _, f := range s.files {
+	scopeEnd := s.log.files[0].rows.Start
+	for _, f := range s.log.files {
 		if f.scope == held.TimestampScope {
 			scopeEnd = f.rows.End
 		}

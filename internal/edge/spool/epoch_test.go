@@ -80,8 +80,8 @@ func TestSavedRowsAreEvictedFirstAndAreLostOnlyToAnOlderCheckpoint(t *testing.T)
 	expect.Equal(t, "checkpoint before the loss is reported", s.GetCheckpoint(), protocol.Checkpoint{})
 	var lostTimes rangeset.Set
 	for lost, found := getFirstLoss(s); found; lost, found = getFirstLoss(s) {
-		lostTimes.Add(rangeset.Range{Start: uint64(lost.FromMs), End: uint64(lost.ToMs + 1)})
-		s.ConfirmLoss(lost)
+		lostTimes.Add(rangeset.Range{Start: uint64(lost.MinMs), End: uint64(lost.MaxMs + 1)})
+		s.ConfirmLosses([]protocol.Extent{lost}, nil)
 	}
 	for number := 100; number < 9000; number++ {
 		if times[number] == 0 && !lostTimes.Contains(uint64(newRow(number).TimeMs)) {
@@ -108,10 +108,8 @@ func TestRowsOfAReplacedSpoolAreLost(t *testing.T) {
 	expect.NoError(t, appendRows(s, 500, 600))
 	held := protocol.Checkpoint{InstallationID: 99, EndIndex: 80, TimeMs: newRow(80).TimeMs}
 	expect.NoError(t, s.StartEpoch(secondEpoch, held, 0))
-	lost, _ := getFirstLoss(s)
-	expect.Equal(t, "lost range", lost, protocol.LostRange{
-		FromMs: held.TimeMs, ToMs: newRow(500).TimeMs, End: protocol.RowPosition{BootCount: 1},
-	})
+	expect.Equal(t, "lost times", s.ListLostTimes(),
+		[]protocol.LostRange{{FromMs: held.TimeMs, ToMs: newRow(500).TimeMs}})
 	expectRefill(t, s, 500, 600)
 }
 
@@ -139,7 +137,7 @@ func TestRowsThatWereEvictedBeforeARefillAreNotDamagedAfterARestart(t *testing.T
 	expect.NoError(t, s.StartEpoch(secondEpoch, protocol.Checkpoint{}, 0), s.Close(0))
 	s = openSpool(t, directory, smallOptions)
 	drainLane(t, s, schema.High)
-	if _, err := s.GetRunLoss(); !errors.Is(err, spool.ErrFull) {
+	if _, err := s.GetLossSinceOpen(); !errors.Is(err, spool.ErrFull) {
 		t.Errorf("the cause of the loss is %v, expected ErrFull", err)
 	}
 }
@@ -173,15 +171,16 @@ func TestLossOfTheFirstRowsCoversAChannelWithEarlierTimestamps(t *testing.T) {
 	s = openSpool(t, directory, smallOptions)
 	saveRows(t, s, 2, 5000)
 	expect.NoError(t, s.StartEpoch(secondEpoch, protocol.Checkpoint{}, 0))
-	expect.Equal(t, "start of the loss", s.ListUnreportedLosses()[0].FromMs, delayed.TimeMs)
+	expect.Equal(t, "start of the loss", s.ListUnreportedLosses()[0].MinMs, delayed.TimeMs)
 }
 
-// The first release stores no time of the first row, so an upgraded spool has that of a later one.
-func TestLossOfEvictedRowsEndsAtTheLastOfThemIfTheFirstTimeIsLater(t *testing.T) {
+func TestLossOfEvictedRowsStartsWithTheFileOfTheCheckpoint(t *testing.T) {
 	s := openInFirstEpoch(t, spooltest.NewDirectory(vfs.NewMem(), ""))
-	saveRows(t, s, 20_000, 21_000)
+	saveRows(t, s, 0, 1000)
+	held := s.GetCheckpoint()
 	saveRows(t, s, 1000, 10_000)
-	expect.NoError(t, s.StartEpoch(secondEpoch, protocol.Checkpoint{}, 0))
+	expect.NoError(t, s.StartEpoch(secondEpoch, held, 0))
 	lost, _ := getFirstLoss(s)
-	expect.Equal(t, "end of the loss", lost.ToMs, newRow(int(lost.End.Index)-1).TimeMs)
+	expect.Equal(t, "times of the loss", []int64{lost.MinMs, lost.MaxMs},
+		[]int64{held.TimeMs, newRow(int(lost.GetRows().End) - 1).TimeMs})
 }

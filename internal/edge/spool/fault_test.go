@@ -207,7 +207,7 @@ func expectLoss(t *testing.T, s *spool.Spool, from, to int, cause error) {
 		t.Errorf("TakeLossError() = %v, expected %v", err, cause)
 	}
 	lost, _ := getFirstLoss(s)
-	if lost.FromMs == 0 || lost.FromMs > newRow(from).TimeMs || lost.ToMs < newRow(to-1).TimeMs {
+	if lost.MinMs == 0 || lost.MinMs > newRow(from).TimeMs || lost.MaxMs < newRow(to-1).TimeMs {
 		t.Errorf("lost range %+v does not cover rows %d to %d", lost, from, to)
 	}
 }

@@ -6,15 +6,14 @@ import (
 	"testing"
 
 	"twinsync.example/twinsync/internal/edge/spool"
-	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
 func TestRowsAfterARefusedHeaderSurviveAChangeOfChannels(t *testing.T) {
 	otherSchema := expect.Must(schema.New([]schema.Channel{{Name: "other", Kind: schema.Uint}}))
-	// The end mark takes 128 bytes, so the second capacity cuts the header.
-	for _, capacity := range []int{128, 150} {
+	// The end mark takes 384 bytes, so the second capacity cuts the header.
+	for _, capacity := range []int{384, 406} {
 		disk := newFaultyDisk()
 		disk.capacity = capacity
 		s := openSpool(t, disk, spool.Options{})
@@ -69,13 +68,4 @@ func TestOpenRefusesADirectoryThatWasNeverWritable(t *testing.T) {
 			t.Errorf("Open() = %v, expected %v", err, cause)
 		}
 	}
-}
-
-func TestStartOnAReadOnlyDiskKeepsListingTheStoredStarts(t *testing.T) {
-	disk := newFaultyDisk()
-	expect.NoError(t, openSpool(t, disk, smallOptions).Close(0))
-	s := openSpool(t, readOnlyDisk{disk}, smallOptions)
-	s.RecordAcceptance(protocol.ReceivedEnd{})
-	_, earlier := s.DescribeBoots()
-	expect.Equal(t, "earlier start count", len(earlier), 1)
 }

@@ -22,21 +22,21 @@ type Change struct {
 func (s *Spool) ListContradicted(changes []Change) (contradicted []Change) {
 	open, readBytes := map[string]Change{}, int64(0)
 	for _, change := range changes {
-		open[s.schema.Channels[change.Channel].Name] = change
+		open[s.Schema().Channels[change.Channel].Name] = change
 	}
-	for _, source := range slices.Backward(s.files) {
+	for _, source := range slices.Backward(s.log.files) {
 		if len(open) == 0 || source.schema == nil {
 			continue
 		} else if readBytes >= maxHeldSearchBytes {
 			return slices.AppendSeq(contradicted, maps.Values(open))
 		}
 		readBytes += source.size
-		numbers, timesMs, newestMs := s.readLastNumbers(source)
+		numbers, timesMs, newestMs := s.log.readLastNumbers(source)
 		for name, change := range open {
 			index, isListed := source.schema.FindChannel(name)
 			if isListed && numbers[index].Quality == schema.Held && timesMs[index] >= change.TimeMs && !isSameNumber(
 				numbers[index].Value, source.schema.Channels[index].Kind,
-				change.Value, s.schema.Channels[change.Channel].Kind) {
+				change.Value, s.Schema().Channels[change.Channel].Kind) {
 				contradicted = append(contradicted, change)
 			}
 			if !isListed || numbers[index].Quality.IsGood() || newestMs != 0 && newestMs < change.TimeMs {
@@ -48,8 +48,8 @@ func (s *Spool) ListContradicted(changes []Change) (contradicted []Change) {
 }
 
 // readLastNumbers returns each channel's last good sample in source with its time, and the time of the newest row.
-func (s *Spool) readLastNumbers(source *file) (numbers []schema.QualifiedValue, timesMs []int64, newestMs int64) {
-	count, rows := len(source.schema.Channels), scanner{directory: s.directory, file: source}
+func (l *rowLog) readLastNumbers(source *file) (numbers []schema.QualifiedValue, timesMs []int64, newestMs int64) {
+	count, rows := len(source.schema.Channels), l.newScanner(source)
 	numbers, timesMs = make([]schema.QualifiedValue, count), make([]int64, count)
 	for row, err := rows.readRow(); err == nil; row, err = rows.readRow() {
 		newestMs = max(newestMs, row.timeMs)

@@ -1,190 +1,109 @@
 package spool
 
 import (
-	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 
 	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
 )
 
-// getStartTime returns a time at or before that of f's first row. A damaged header leaves only an
-// earlier one. That is enough for a lost range, which history shows only where it has no samples.
-func (s *Spool) getStartTime(f *file) int64 {
-	for _, earlier := range slices.Backward(s.files[:slices.Index(s.files, f)+1]) {
-		if earlier.firstTimeMs != 0 {
-			return earlier.firstTimeMs
-		} else if earlier.previousTimeMs != 0 {
-			return earlier.previousTimeMs + 1
-		}
-	}
-	return s.originMs
-}
-
-// getEndTime returns a time at or after that of f's last row, or 0 if there is none.
-func (s *Spool) getEndTime(f *file) int64 {
-	for _, later := range s.files[slices.Index(s.files, f):] {
-		if later.lastTimeMs != 0 {
-			return later.lastTimeMs
-		}
-	}
-	return 0
-}
-
 // recordMissingRows reports rows as lost that a Reader does not find.
-func (s *Spool) recordMissingRows(rows rangeset.Range, fromMs, toMs int64) {
-	switch {
-	case s.unwrittenRows.CountWithin(rows) > 0:
-		s.recordLoss(rows, fromMs, toMs, ErrWrite)
-	case s.refilledRows.Overlaps(rows):
-		s.recordLoss(rows, fromMs, toMs, errNotRefilled)
-	default:
-		s.recordLoss(rows, fromMs, toMs, ErrDamaged)
-	}
-}
-
-// recordLoss removes rows from every lane. Their times lie between fromMs and toMs, either of
-// which is 0 if it is unknown.
-func (s *Spool) recordLoss(rows rangeset.Range, fromMs, toMs int64, cause error) {
+func (s *Spool) recordMissingRows(rows rangeset.Range) {
 	if !s.hasPending(rows) {
 		return
 	}
-	if count := s.removeLostRows(rows); count > 0 {
-		s.discardDigests(rows)
-		s.lostRowCount += count
-		s.run.lostRowCount += count
-		s.lossCause, s.hasUntakenLoss = cause, true
+	cause := ErrDamaged
+	if s.log.unwrittenRows.CountWithin(rows) > 0 {
+		cause = ErrWrite
+	} else if s.refilledRows.Overlaps(rows) {
+		cause = errNotRefilled
 	}
-	lost := protocol.LostRange{
-		FromMs: cmp.Or(fromMs, s.checkpoint.TimeMs, s.originMs), ToMs: toMs, End: s.locateRow(rows.End),
-	}
-	// In a spool of the first release, originMs is the time of the first row after the upgrade.
-	if lost.FromMs == s.originMs && 0 < toMs && toMs < s.originMs {
-		lost.FromMs = 0
-	}
-	if len(s.files) > 0 && rows.Start >= s.files[0].rows.Start {
-		lost.Start = s.locateRow(rows.Start)
-	}
-	s.addLostRange(lost)
+	s.recordLoss(rows, s.describeMissingRows(rows), cause)
 }
 
-// removeLostRows removes rows from every lane, and returns how many of them any lane has not delivered.
-func (s *Spool) removeLostRows(rows rangeset.Range) uint64 {
-	var undelivered rangeset.Set
-	for lane := range s.pending {
-		lost := slices.Clone(s.pending[lane])
-		for _, delivered := range s.deliveredRows[lane] {
-			lost.Remove(delivered)
+// recordLoss removes rows, which extents describe, from every lane.
+func (s *Spool) recordLoss(rows rangeset.Range, extents []extent, cause error) {
+	if s.markLost(rows, extents, cause) > 0 {
+		s.repeats.discardDigests(rows)
+	}
+}
+
+// describeMissingRows returns the narrowest known extents of rows, none of which is intact.
+func (s *Spool) describeMissingRows(rows rangeset.Range) (list []extent) {
+	for whole := range s.log.listExtents(rows) {
+		part, _ := whole.cut(rows, nil)
+		if part.GetRows() == whole.GetRows() || s.narrowExtent(&part, whole) {
+			list = append(list, part)
 		}
-		for _, pending := range lost {
-			undelivered.Add(pending)
+	}
+	return list
+}
+
+// narrowExtent limits the times of part by those of the intact rows of whole around it. It returns false if they are
+// all the rows that whole has.
+func (s *Spool) narrowExtent(part, whole *extent) (hasMissingRow bool) {
+	wholeRows, intactCount := whole.GetRows(), uint64(0)
+	hasMin, hasMax := part.Start == whole.Start, part.GetRows().End == wholeRows.End
+	if len(s.log.files) > 0 {
+		for index, row := range s.log.readRows(s.log.findFile(part.Start)) {
+			if index < wholeRows.Start || index >= wholeRows.End || !row.hasSample(whole.IsRefused) {
+				continue
+			}
+			intactCount++
+			timeMs := row.TimeMs
+			if row.Provisional && !whole.isProvisional {
+				timeMs, _ = s.shifts.resolveTime(index, timeMs)
+			}
+			switch {
+			case whole.isUnordered || timeMs < part.MinMs || timeMs > part.MaxMs:
+			case index < part.Start:
+				part.MinMs, hasMin = timeMs, true
+			case index >= part.GetRows().End:
+				part.MaxMs, hasMax = timeMs, true
+			}
 		}
-		s.deliveredRows[lane].Remove(rows)
-		s.pending[lane].Remove(rows)
-		s.pending[lane].LimitLength(maxPendingRangeCount)
 	}
-	return undelivered.CountWithin(rows)
+	// Shore narrows an accepted extent by the samples that it has.
+	part.IsUncertain = part.IsUncertain ||
+		part.IsRefused && (!hasMin || !hasMax) && part.MaxMs-part.MinMs > protocol.MaxExtentDistanceMs
+	return whole.rowCount == 0 || intactCount < whole.rowCount
 }
 
-// locateRow returns the position of the row at index, which is at most EndIndex. A row whose file is gone gets the
-// boot count of a neighbour.
-func (s *Spool) locateRow(index uint64) protocol.RowPosition {
-	if index == s.endIndex {
-		return protocol.RowPosition{BootCount: s.identity.BootCount, Index: index}
+// dropPending reports the pending rows of f as lost, with the times of exactly their samples.
+func (s *Spool) dropPending(f *file) {
+	var extents []extent
+	missing := rangeset.Set{f.rows}
+	for index, row := range s.log.readRows(f) {
+		missing.Remove(rangeset.Range{Start: index, End: index + 1})
+		for lane := range f.schema.Lanes {
+			if !s.pending[lane].Contains(index) {
+				for _, channel := range f.schema.Lanes[lane].Indexes {
+					row.Qualities[channel] = schema.Absent
+				}
+			}
+		}
+		extents = addRowExtents(extents, f, index, row, maxListLength/2)
 	}
-	return protocol.RowPosition{BootCount: s.GetBootCountAt(index), Index: index}
-}
-
-// addLostRange queues lost for shore. Either of its times is 0 if it is unknown.
-func (s *Spool) addLostRange(lost protocol.LostRange) {
-	s.progressChanged = true
-	fromMs, toMs := cmp.Or(lost.FromMs, lost.ToMs), cmp.Or(lost.ToMs, lost.FromMs)
-	lost.FromMs, lost.ToMs = min(fromMs, toMs), max(fromMs, toMs)
-	length := len(s.lost)
-	if length == 0 {
-		s.lost = append(s.lost, lost)
-		return
+	s.shifts.resolveExtents(extents)
+	missing.LimitLength(maxFileExtentCount)
+	for _, rows := range missing {
+		if s.hasPending(rows) {
+			extents = append(extents, s.describeMissingRows(rows)...)
+		}
 	}
-	last := &s.lost[length-1]
-	isAdjacent := last.HasPositions() && lost.Start.Compare(last.End) <= 0 && last.Start.Compare(lost.End) <= 0
-	if !isAdjacent && length < maxListLength {
-		s.lost = append(s.lost, lost)
-		return
-	}
-	joinLostRange(last, lost)
-}
-
-// joinLostRange widens target to include other.
-func joinLostRange(target *protocol.LostRange, other protocol.LostRange) {
-	target.FromMs = min(cmp.Or(target.FromMs, target.ToMs), cmp.Or(other.FromMs, other.ToMs))
-	target.ToMs = max(target.ToMs, other.ToMs)
-	if other.Start.Compare(target.Start) < 0 || !target.HasPositions() {
-		target.Start = other.Start
-	}
-	if other.End.Compare(target.End) > 0 {
-		target.End = other.End
-	}
-}
-
-// GetLostRowCount returns the number of unsaved rows that the spool has lost since it was created.
-func (s *Spool) GetLostRowCount() uint64 { return s.lostRowCount }
-
-// GetRunLoss returns the number of unsaved rows that were lost since Open, and an error that wraps the last cause:
-// ErrFull, ErrWrite or ErrDamaged. Losses that an earlier run left unreported give an error without a count.
-func (s *Spool) GetRunLoss() (rowCount uint64, err error) {
-	if s.run.lostRowCount > 0 {
-		err = fmt.Errorf("%d rows were lost: %w", s.run.lostRowCount, s.lossCause)
-	} else if s.run.hasEarlierLoss {
-		err = errors.New("rows were lost from the spool before this start")
-	}
-	return s.run.lostRowCount, err
+	s.recordLoss(f.rows, extents, ErrFull)
+	s.losses.isUntaken = false // The caller returns ErrFull.
 }
 
 // CheckPendingRowsWritten returns an ErrWrite if the disk has refused a row that is still pending.
 func (s *Spool) CheckPendingRowsWritten() error {
-	if slices.ContainsFunc(s.unwrittenRows, s.hasPending) {
+	if slices.ContainsFunc(s.log.unwrittenRows, s.hasPending) {
 		return fmt.Errorf("unsaved rows are not on disk: %w", ErrWrite)
 	}
 	return nil
 }
 
 // IsUnwritten reports whether the disk can have refused the row at index since Open.
-func (s *Spool) IsUnwritten(index uint64) bool { return s.unwrittenRows.Contains(index) }
-
-// IsSettledBefore reports whether shore has saved each row below endIndex, or the report of its loss.
-func (s *Spool) IsSettledBefore(endIndex uint64) bool {
-	return s.GetFirstPending() >= endIndex && !s.HasUnreportedLoss(rangeset.Range{End: endIndex})
-}
-
-// TakeLossError describes, once, a loss that no call has returned: one that Open, a Reader or
-// StartEpoch found.
-func (s *Spool) TakeLossError() error {
-	if !s.hasUntakenLoss {
-		return nil
-	}
-	s.hasUntakenLoss = false
-	return fmt.Errorf("rows were lost: %w", s.lossCause)
-}
-
-// ListUnreportedLosses returns the lost ranges that ConfirmLoss has not been called for. The result is valid until the
-// next change of the spool.
-func (s *Spool) ListUnreportedLosses() []protocol.LostRange { return s.lost }
-
-// HasUnreportedLoss reports whether one of ListUnreportedLosses overlaps or touches rows.
-func (s *Spool) HasUnreportedLoss(rows rangeset.Range) bool {
-	return slices.ContainsFunc(s.lost, func(lost protocol.LostRange) bool {
-		return lost.HasPositions() && lost.End.Index >= rows.Start && lost.Start.Index <= rows.End
-	})
-}
-
-// HasManyUnreportedLosses reports whether a Reader should wait. Further losses would soon have to be joined, with the
-// intact rows between them.
-func (s *Spool) HasManyUnreportedLosses() bool { return len(s.lost) >= maxListLength/2 }
-
-// ConfirmLoss records that shore has saved lost. A range that has grown since stays unreported.
-func (s *Spool) ConfirmLoss(lost protocol.LostRange) {
-	s.lost = slices.DeleteFunc(s.lost, func(other protocol.LostRange) bool { return other == lost })
-	s.progressChanged = true
-}
+func (s *Spool) IsUnwritten(index uint64) bool { return s.log.unwrittenRows.Contains(index) }

@@ -35,7 +35,7 @@ func TestLossOfDeliveredRowsIsReportedButNotCounted(t *testing.T) {
 	expect.NoError(t, appendRows(s, 1, 5))
 	s.MarkDelivered(schema.High, rangeset.Range{End: 4})
 	expireFirstFile(s)
-	rowCount, err := s.GetRunLoss()
+	rowCount, err := s.GetLossSinceOpen()
 	expect.NoError(t, err)
 	expect.Equal(t, "lost row count", rowCount, 0)
 }
@@ -45,19 +45,6 @@ type readOnlyDisk struct{ *faultyDisk }
 func (readOnlyDisk) Create(string) (spool.File, error) { return nil, syscall.EROFS }
 
 func (readOnlyDisk) Overwrite(string, []byte, bool) error { return syscall.EROFS }
-
-func TestBootCountRisesOnAReadOnlyDisk(t *testing.T) {
-	disk, options, previousCount := newFaultyDisk(), smallOptions, uint64(1)
-	expect.NoError(t, openSpool(t, disk, options).Close(0))
-	for range 3 {
-		options.HostUptime += time.Second
-		count := openSpool(t, readOnlyDisk{disk}, options).Identity().BootCount
-		if count <= previousCount {
-			t.Fatalf("boot count %d follows %d", count, previousCount)
-		}
-		previousCount = count
-	}
-}
 
 func TestOpenKeepsTheBlockOfAnEmptyEndMark(t *testing.T) {
 	disk := newFaultyDisk()

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// maxNewestTimesBytes limits what scanNewestTimes reads, because a write waits for it.
+	// maxNewestTimesBytes limits what scanRows reads, because a write waits for it.
 	maxNewestTimesBytes = 4 * maxFileSize
 	// newestTimesName is the file that covers the rows before those.
 	newestTimesName = "newest.times"
@@ -18,20 +18,36 @@ const (
 
 // newestTimes holds the newest accepted timestamp of each channel.
 type newestTimes struct {
-	// earlierMs maps a channel's name to that of earlier runs. It is nil until it is needed.
+	log *rowLog
+	// earlierMs maps a channel's name to that of earlier starts. It is nil until it is needed.
 	earlierMs map[string]int64
-	// runMs holds those of this run in schema order, or 0.
-	runMs []int64
+	// recentMs holds those since Open, or 0, in the order of schema.
+	schema   *schema.Schema
+	recentMs []int64
+}
+
+func (n *newestTimes) setSchema(rowSchema *schema.Schema) {
+	timesMs := make([]int64, len(rowSchema.Channels))
+	for former, timeMs := range n.recentMs {
+		if channel, isListed := rowSchema.FindChannel(n.schema.Channels[former].Name); isListed {
+			timesMs[channel] = timeMs
+		}
+	}
+	n.schema, n.recentMs = rowSchema, timesMs
 }
 
 // ReadNewestTimes returns each channel's newest accepted timestamp up to limitMs in the rows below endIndex, the first
-// of this run, or 0.
+// of this start, or 0.
 func (s *Spool) ReadNewestTimes(endIndex uint64, limitMs int64) []int64 {
-	timesMs, storedMs := s.scanNewestTimes(endIndex, limitMs), s.newest.earlierMs
+	return s.newest.read(endIndex, limitMs)
+}
+
+func (n *newestTimes) read(endIndex uint64, limitMs int64) []int64 {
+	timesMs, storedMs := n.scanRows(endIndex, limitMs), n.earlierMs
 	if storedMs == nil {
-		storedMs = s.readNewestTimesFile()
+		storedMs = n.readFile()
 	}
-	for index, channel := range s.schema.Channels {
+	for index, channel := range n.schema.Channels {
 		if timesMs[index] == 0 && storedMs[channel.Name] <= limitMs {
 			timesMs[index] = storedMs[channel.Name]
 		}
@@ -45,15 +61,15 @@ func (n *newestTimes) addRow(row *Row) {
 		if len(refused) > 0 && refused[0] == channel {
 			refused = refused[1:]
 		} else if quality != schema.Absent {
-			n.runMs[channel] = row.TimeMs
+			n.recentMs[channel] = row.TimeMs
 		}
 	}
 }
 
-// readNewestTimesFile returns an empty map if the file is missing or damaged.
-func (s *Spool) readNewestTimesFile() map[string]int64 {
+// readFile returns an empty map if the file is missing or damaged.
+func (n *newestTimes) readFile() map[string]int64 {
 	timesMs := map[string]int64{}
-	records := scanner{directory: s.directory, file: &file{name: newestTimesName, size: maxHeaderSize}}
+	records := scanner{directory: n.log.directory, file: &file{name: newestTimesName, size: maxHeaderSize}}
 	if kind, body, err := records.readRecord(); err == nil && kind == kindNewestTimes {
 		for reader := wire.NewReader(body); reader.Len() > 0 && reader.Err() == nil; {
 			name := string(reader.ReadBytes())
@@ -63,33 +79,33 @@ func (s *Spool) readNewestTimesFile() map[string]int64 {
 	return timesMs
 }
 
-// storeNewestTimes follows the start of a log file. It syncs nothing and reports no error, because a missing time costs
-// only a warning.
-func (s *Spool) storeNewestTimes() {
-	if s.sizeBytes < maxFileSize {
+// store follows the start of a log file, and takes the arguments of read. It syncs nothing and reports no error,
+// because a missing time costs only a warning.
+func (n *newestTimes) store(firstIndex uint64, limitMs int64) {
+	if n.log.sizeBytes < maxFileSize {
 		return
 	}
-	if s.newest.earlierMs == nil {
-		s.newest.earlierMs = s.readNewestTimesFile()
-		for index, timeMs := range s.ReadNewestTimes(s.run.firstIndex, s.newestLiveMs) {
-			s.newest.earlierMs[s.schema.Channels[index].Name] = timeMs
+	if n.earlierMs == nil {
+		n.earlierMs = n.readFile()
+		for index, timeMs := range n.read(firstIndex, limitMs) {
+			n.earlierMs[n.schema.Channels[index].Name] = timeMs
 		}
 	}
 	record := beginRecord(nil, kindNewestTimes)
-	for index, channel := range s.schema.Channels {
-		timeMs := cmp.Or(s.newest.runMs[index], s.newest.earlierMs[channel.Name])
+	for index, channel := range n.schema.Channels {
+		timeMs := cmp.Or(n.recentMs[index], n.earlierMs[channel.Name])
 		record = binary.AppendVarint(wire.AppendString(record, channel.Name), timeMs)
 	}
-	if writer, err := s.directory.Create(newestTimesName); err == nil {
+	if writer, err := n.log.directory.Create(newestTimesName); err == nil {
 		_, _ = writer.Write(finishRecord(record, 0))
 		_ = writer.Close()
 	}
 }
 
-// scanNewestTimes is ReadNewestTimes for the last rows alone.
-func (s *Spool) scanNewestTimes(endIndex uint64, limitMs int64) []int64 {
-	timesMs, readBytes := make([]int64, len(s.schema.Channels)), int64(0)
-	for _, source := range slices.Backward(s.files) {
+// scanRows is read for the last rows alone.
+func (n *newestTimes) scanRows(endIndex uint64, limitMs int64) []int64 {
+	timesMs, readBytes := make([]int64, len(n.schema.Channels)), int64(0)
+	for _, source := range slices.Backward(n.log.files) {
 		if readBytes >= maxNewestTimesBytes || !slices.Contains(timesMs, 0) {
 			break
 		}
@@ -97,7 +113,7 @@ func (s *Spool) scanNewestTimes(endIndex uint64, limitMs int64) []int64 {
 			continue
 		}
 		readBytes += max(source.size, readChunkSize)
-		fileTimesMs, rows := make([]int64, len(source.schema.Channels)), scanner{directory: s.directory, file: source}
+		fileTimesMs, rows := make([]int64, len(source.schema.Channels)), n.log.newScanner(source)
 		for row, err := rows.readRow(); err == nil; row, err = rows.readRow() {
 			if row.provisional || row.timeMs > limitMs {
 				continue
@@ -110,7 +126,7 @@ func (s *Spool) scanNewestTimes(endIndex uint64, limitMs int64) []int64 {
 			})
 		}
 		for index, timeMs := range fileTimesMs {
-			if channel, isListed := s.schema.FindChannel(source.schema.Channels[index].Name); isListed {
+			if channel, isListed := n.schema.FindChannel(source.schema.Channels[index].Name); isListed {
 				timesMs[channel] = max(timesMs[channel], timeMs)
 			}
 		}

@@ -1,11 +1,9 @@
 package spool
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
-	"sort"
 
 	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/protocol"
@@ -20,42 +18,29 @@ type Reader struct {
 	// next is a row that was scanned and not consumed. It is valid if hasNext.
 	next    storedRow
 	hasNext bool
-	// consumedEnd is the index after the last consumed row, and nextTimeMs the earliest time of a row from there on.
+	// consumedEnd is the index after the last consumed row.
 	consumedEnd uint64
-	nextTimeMs  int64
 	tags        []protocol.RowTag
 }
 
 // NewReader returns a Reader of lane.
 func (s *Spool) NewReader(lane schema.Priority) *Reader {
-	return &Reader{spool: s, lane: lane, rows: scanner{directory: s.directory}}
-}
-
-// findFile returns the first file that ends after index, which is below EndIndex. It starts
-// after index if the rows between were deleted.
-func (s *Spool) findFile(index uint64) *file {
-	return s.files[sort.Search(len(s.files)-1, func(position int) bool { return s.files[position].rows.End > index })]
+	return &Reader{spool: s, lane: lane, rows: scanner{directory: s.log.directory}}
 }
 
 // GetSchemaAt returns the schema of the rows that Read returns from index on.
 func (s *Spool) GetSchemaAt(index uint64) *schema.Schema {
-	if f := s.findFile(index); f.schema != nil {
+	if f := s.log.findFile(index); f.schema != nil {
 		return f.schema
 	}
-	return s.schema
+	return s.Schema()
 }
 
 // GetTimestampScopeAt returns the scope of the rows that Read returns from index on.
-func (s *Spool) GetTimestampScopeAt(index uint64) uint32 { return s.findFile(index).scope }
+func (s *Spool) GetTimestampScopeAt(index uint64) uint32 { return s.log.findFile(index).scope }
 
-// GetBootCountAt returns the boot count of the rows that Read returns from index on.
-func (s *Spool) GetBootCountAt(index uint64) uint64 { return s.findFile(index).bootCount }
-
-// DescribeBootAt returns the protocol.SegmentHeader.BootNonce and CleanFromCount of the rows from index on.
-func (s *Spool) DescribeBootAt(index uint64) (nonce uint32, cleanFromCount uint64) {
-	f := s.findFile(index)
-	return f.bootNonce, f.cleanFromCount
-}
+// GetRunNumberAt returns the protocol.Run.Number of the rows that Read returns from index on.
+func (s *Spool) GetRunNumberAt(index uint64) uint64 { return s.log.findFile(index).run.Number }
 
 // GetTags returns the tags of the last Read's block. They are valid until the next Read.
 func (r *Reader) GetTags() []protocol.RowTag { return r.tags }
@@ -67,30 +52,29 @@ func (r *Reader) GetTags() []protocol.RowTag { return r.tags }
 //
 // A block that the disk cannot read is an error for unreadableTimeout, and then damage.
 func (r *Reader) Read(requested rangeset.Range, rowLimit int, block *schema.RowTable) (rows rangeset.Range, err error) {
-	f := r.spool.findFile(requested.Start)
+	f := r.spool.log.findFile(requested.Start)
 	r.tags = r.tags[:0]
 	block.Reset(len(r.spool.GetSchemaAt(requested.Start).Lanes[r.lane].Channels))
 	if f.rows.Start > requested.Start {
 		deleted := rangeset.Range{Start: requested.Start, End: min(requested.End, f.rows.Start)}
-		r.spool.recordMissingRows(deleted, 0, cmp.Or(f.previousTimeMs, r.spool.getEndTime(f)))
+		r.spool.recordMissingRows(deleted)
 		return rangeset.Range{Start: deleted.End, End: deleted.End}, nil
 	}
 	if f != r.rows.file || requested.Start < r.consumedEnd {
 		r.rows = scanner{directory: r.rows.directory, file: f, buffer: r.rows.buffer[:0]}
 		r.hasNext = false
 		r.consumedEnd = f.rows.Start
-		r.nextTimeMs = r.spool.getStartTime(f)
 	}
-	r.rows.isStrict = !r.spool.hasPersistentError(f)
+	r.rows.isStrict = !r.spool.log.hasPersistentError(f)
 	if f.readErr != nil {
 		// No row is returned, because the caller has asked for their schema and scope before.
 		rows = rangeset.Range{Start: requested.Start, End: requested.Start}
-		err = r.spool.reloadHeader(f, r.rows.isStrict)
+		err = r.spool.log.reloadHeader(f, r.rows.isStrict)
 	} else {
 		rows, err = r.readRows(f, requested, rowLimit, block)
 	}
 	if r.rows.isStrict {
-		r.spool.recordRead(f, err)
+		r.spool.log.recordRead(f, err)
 	}
 	if err != nil {
 		return rangeset.Range{}, fmt.Errorf("read spool file %s: %w", f.name, err)
@@ -110,11 +94,11 @@ func (r *Reader) readRows(
 		case index > start && (!found || r.next.index > index):
 			end = index
 		case !found || f.schema == nil:
-			r.spool.recordMissingRows(rangeset.Range{Start: index, End: end}, r.nextTimeMs, r.spool.getEndTime(f))
+			r.spool.recordMissingRows(rangeset.Range{Start: index, End: end})
 			start, index = end, end
 		case r.next.index > index:
 			missing := rangeset.Range{Start: index, End: min(r.next.index, end)}
-			r.spool.recordMissingRows(missing, r.nextTimeMs, r.spool.getRowTime(&r.next)-1)
+			r.spool.recordMissingRows(missing)
 			start, index = missing.End, missing.End
 		default:
 			r.appendNext(f.schema, block)
@@ -143,34 +127,36 @@ func (r *Reader) consumeNext() {
 	if r.hasNext {
 		r.hasNext = false
 		r.consumedEnd = r.next.index + 1
-		r.nextTimeMs = r.spool.getRowTime(&r.next) + 1
 	}
 }
 
 func (r *Reader) appendNext(rowSchema *schema.Schema, block *schema.RowTable) {
 	r.consumeNext()
-	_, isEstimate := r.spool.resolveRowTime(&r.next)
+	timeMs, isEstimate := r.next.timeMs, false
+	if r.next.provisional {
+		timeMs, isEstimate = r.spool.shifts.resolveTime(r.next.index, timeMs)
+	}
 	addTag := func(isCorrection bool) {
 		row := uint64(len(block.Times) - 1)
 		r.tags = append(r.tags, protocol.RowTag{
 			Row: row, Index: r.next.index, IsTimeEstimated: isEstimate, IsCorrection: isCorrection,
 		})
 	}
-	if r.appendSamples(rowSchema, false, block) && isEstimate {
+	if r.appendSamples(rowSchema, timeMs, false, block) && isEstimate {
 		addTag(false)
 	}
-	if len(r.next.refused) > 0 && r.appendSamples(rowSchema, true, block) {
+	if len(r.next.refused) > 0 && r.appendSamples(rowSchema, timeMs, true, block) {
 		addTag(r.next.isCorrection)
 	}
 }
 
 // appendSamples adds a row with the refused samples of next or the others, and reports whether it did.
-func (r *Reader) appendSamples(rowSchema *schema.Schema, isRefused bool, block *schema.RowTable) bool {
-	rowCount, timeMs := len(block.Times), r.nextTimeMs-1
+func (r *Reader) appendSamples(rowSchema *schema.Schema, timeMs int64, isRefused bool, block *schema.RowTable) bool {
+	rowCount := len(block.Times)
 	qualities, values := block.AppendRow(timeMs)
 	sampled, err := r.next.decodeLane(rowSchema, r.lane, isRefused, qualities, values)
 	if err != nil {
-		r.spool.recordMissingRows(rangeset.Range{Start: r.next.index, End: r.consumedEnd}, timeMs, timeMs)
+		r.spool.recordMissingRows(rangeset.Range{Start: r.next.index, End: r.consumedEnd})
 	}
 	if err != nil || !sampled {
 		sampleCount := rowCount * block.Width

@@ -12,10 +12,15 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 )
 
-// repeatFilter recognizes the rows of earlier sessions by their digests. A digest exists only for a
+// RepeatFilter recognizes the rows of earlier sessions by their digests. A digest exists only for a
 // row that is on disk or saved, so removing a repeat loses no reading. See journal/decisions/repeated-timestamps.md.
-type repeatFilter struct {
-	// channelKeys is listChannelKeys of the spool's schema.
+// The methods of a nil RepeatFilter recognize nothing.
+type RepeatFilter struct {
+	log *rowLog
+	// maxSpoolBytes is Options.MaxBytes.
+	maxSpoolBytes int64
+	// schema is that of appended rows, and channelKeys its listChannelKeys.
+	schema      *schema.Schema
 	channelKeys []uint64
 	// sets holds the sealed sets, ascending by row index. open holds the later rows, and can be nil.
 	sets []*digestSet
@@ -54,7 +59,7 @@ func (r *Row) hashSample(channel int, key uint64) uint64 {
 }
 
 // addRow records the row at index. Its digest is the sum of its samples', so channel order does not matter.
-func (f *repeatFilter) addRow(index uint64, row *Row, channelKeys []uint64) {
+func (f *RepeatFilter) addRow(index uint64, row *Row, channelKeys []uint64) {
 	var rowDigest uint64
 	for channel, key := range channelKeys {
 		if row.Qualities[channel] != schema.Absent {
@@ -72,14 +77,25 @@ func (f *repeatFilter) addRow(index uint64, row *Row, channelKeys []uint64) {
 	set.digests = append(set.digests, rowDigest)
 }
 
-// StartSession makes RemoveRepeats compare with all rows so far. Open starts the first session.
-func (s *Spool) StartSession() {
-	f := s.repeats
+// setSchema follows the start of a file with rowSchema.
+func (f *RepeatFilter) setSchema(rowSchema *schema.Schema) {
 	if f == nil {
 		return
 	}
-	s.sealDigests()
-	f.sessionStart, f.earlierSamples = s.endIndex, maps.Clone(f.lastSamples)
+	f.schema, f.channelKeys = rowSchema, listChannelKeys(rowSchema)
+	maps.DeleteFunc(f.lastSamples, func(key, _ uint64) bool { return !slices.Contains(f.channelKeys, key) })
+	for _, set := range f.sets {
+		set.storedRows = nil
+	}
+}
+
+// StartSession makes RemoveRepeats compare with all rows so far. Open starts the first session.
+func (f *RepeatFilter) StartSession() {
+	if f == nil {
+		return
+	}
+	f.sealDigests()
+	f.sessionStart, f.earlierSamples = f.log.endIndex, maps.Clone(f.lastSamples)
 	for _, set := range f.sets {
 		f.earlierMaxMs = max(f.earlierMaxMs, set.maxMs)
 	}
@@ -87,9 +103,8 @@ func (s *Spool) StartSession() {
 
 // RemoveRepeats makes all samples of row Absent if an earlier session appended an equal row, and
 // otherwise those that equal their channel's last sample before this session, or a stored one. It reports whether
-// it removed any, which requires Options.SkipRepeats.
-func (s *Spool) RemoveRepeats(row *Row) (hasRemoved bool) {
-	f := s.repeats
+// it removed any.
+func (f *RepeatFilter) RemoveRepeats(row *Row) (hasRemoved bool) {
 	if f == nil {
 		return false
 	}
@@ -109,18 +124,17 @@ func (s *Spool) RemoveRepeats(row *Row) (hasRemoved bool) {
 		}
 	}
 	// An earlier session may have appended only the remainder.
-	if s.hasEarlierRow(row.TimeMs, rowDigest) || hasRemoved && s.hasEarlierRow(row.TimeMs, remainderDigest) {
+	if f.hasEarlierRow(row.TimeMs, rowDigest) || hasRemoved && f.hasEarlierRow(row.TimeMs, remainderDigest) {
 		clear(row.Qualities)
 		clear(row.Values)
 		return true
 	}
-	return s.removeStoredRepeats(row) || hasRemoved
+	return f.removeStoredRepeats(row) || hasRemoved
 }
 
 // selectEarlierSets returns the sets of earlier sessions that can have a row within toleranceMs of timeMs. Only sets
 // near timeMs stay in memory, so a replay loads each once.
-func (s *Spool) selectEarlierSets(timeMs, toleranceMs int64) (sets []*digestSet) {
-	f := s.repeats
+func (f *RepeatFilter) selectEarlierSets(timeMs, toleranceMs int64) (sets []*digestSet) {
 	if timeMs-toleranceMs > f.earlierMaxMs {
 		return nil
 	}
@@ -136,10 +150,10 @@ func (s *Spool) selectEarlierSets(timeMs, toleranceMs int64) (sets []*digestSet)
 	return sets
 }
 
-func (s *Spool) hasEarlierRow(timeMs int64, digest uint64) bool {
-	return slices.ContainsFunc(s.selectEarlierSets(timeMs, 0), func(set *digestSet) bool {
+func (f *RepeatFilter) hasEarlierRow(timeMs int64, digest uint64) bool {
+	return slices.ContainsFunc(f.selectEarlierSets(timeMs, 0), func(set *digestSet) bool {
 		if !set.isLoaded {
-			set.digests, _ = set.readDigests(s.directory)
+			set.digests, _ = set.readDigests(f.log.directory)
 			set.isLoaded = true
 		}
 		_, found := slices.BinarySearch(set.digests, digest)
@@ -148,8 +162,7 @@ func (s *Spool) hasEarlierRow(timeMs int64, digest uint64) bool {
 }
 
 // discardDigests lets a source write lost rows again, and with them the other rows of their sets.
-func (s *Spool) discardDigests(lost rangeset.Range) {
-	f := s.repeats
+func (f *RepeatFilter) discardDigests(lost rangeset.Range) {
 	if f == nil {
 		return
 	}
@@ -164,7 +177,7 @@ func (s *Spool) discardDigests(lost rangeset.Range) {
 		}
 		// A SyncJob may still create the file, so the next one removes it again and reports any error.
 		set.isObsolete.Store(true)
-		_ = s.directory.Remove(set.name)
+		_ = f.log.directory.Remove(set.name)
 		f.obsoleteNames = append(f.obsoleteNames, set.name)
 		return true
 	})

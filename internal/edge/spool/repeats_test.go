@@ -18,7 +18,9 @@ import (
 
 var repeatOptions = spool.Options{InstallationID: 7, SkipRepeats: true}
 
-func isRepeat(s *spool.Spool, number int) bool { return s.RemoveRepeats(newRow(number)) }
+func isRepeat(s *spool.Spool, number int) bool {
+	return s.GetRepeatFilter().RemoveRepeats(newRow(number))
+}
 
 func markAllSaved(s *spool.Spool) {
 	for lane := range schema.Priority(schema.PriorityCount) {
@@ -31,7 +33,7 @@ func TestOnlyEqualRowsOfEarlierSessionsAreRepeats(t *testing.T) {
 	// These rows fill more than one file.
 	expect.NoError(t, appendRows(s, 0, 40_000))
 	expect.Equal(t, "repeats within the session", []bool{isRepeat(s, 5), isRepeat(s, 39_999)}, []bool{false, false})
-	s.StartSession()
+	s.GetRepeatFilter().StartSession()
 	expect.Equal(t, "repeats", []bool{
 		isRepeat(s, 5), isRepeat(s, 39_998), isRepeat(s, 40_000),
 	}, []bool{true, true, false})
@@ -42,7 +44,7 @@ func TestOnlyEqualRowsOfEarlierSessionsAreRepeats(t *testing.T) {
 	} {
 		row := newRow(0)
 		change(row)
-		expect.Equal(t, "repeat with another "+name, s.RemoveRepeats(row), false)
+		expect.Equal(t, "repeat with another "+name, s.GetRepeatFilter().RemoveRepeats(row), false)
 	}
 }
 
@@ -72,7 +74,7 @@ func TestAfterPowerLossExactlyTheSurvivingRowsAreRepeats(t *testing.T) {
 				case 0:
 					expect.NoError(t, s.PrepareSync(0).Run())
 				case 1:
-					s.StartSession()
+					s.GetRepeatFilter().StartSession()
 				default:
 					expect.NoError(t, appendRows(s, next, next+count))
 					next += count
@@ -101,7 +103,7 @@ func TestLastSampleOutlivesTheDigestLimitAndTheChannelList(t *testing.T) {
 		{Name: "slow", Kind: schema.Uint}, {Name: "added", Kind: schema.Uint},
 	}))
 	row := newRow(10)
-	expect.Must(spool.Open(directory, changed, options, 0)).RemoveRepeats(row)
+	expect.Must(spool.Open(directory, changed, options, 0)).GetRepeatFilter().RemoveRepeats(row)
 	expect.Equal(t, "qualities", row.Qualities, []schema.Quality{schema.Absent, schema.Good})
 }
 
@@ -130,7 +132,7 @@ func TestTruncatedDigestFileIsRebuilt(t *testing.T) {
 	directory := spooltest.NewDirectory(vfs.NewMem(), "")
 	s := openSpool(t, directory, repeatOptions)
 	expect.NoError(t, appendRows(s, 0, 100))
-	s.StartSession()
+	s.GetRepeatFilter().StartSession()
 	expect.NoError(t, s.Close(0))
 	names := slices.DeleteFunc(listFiles(directory), func(name string) bool {
 		return !strings.HasSuffix(name, ".digests")
@@ -169,7 +171,7 @@ func TestStoredSampleIsARepeatWhateverItsRowHolds(t *testing.T) {
 		s = expect.Must(spool.Open(directory, channels, repeatOptions, 0))
 		row := newRow(test.number)
 		row.Qualities[1], row.Values[1] = test.quality, test.value
-		s.RemoveRepeats(row)
+		s.GetRepeatFilter().RemoveRepeats(row)
 		expect.Equal(t, "the qualities with "+name, row.Qualities, test.expected)
 		expect.NoError(t, s.Close(0))
 	}
@@ -179,10 +181,11 @@ func TestMovedSampleIsFoundWithinItsTolerance(t *testing.T) {
 	s := openSpool(t, spooltest.NewDirectory(vfs.NewMem(), ""), repeatOptions)
 	expect.NoError(t, appendRows(s, 0, 100))
 	hasSample := func(offsetMs int64, value schema.Value) bool {
-		return s.HasEarlierSample(0, startMs+offsetMs, 50, schema.QualifiedValue{Quality: schema.Good, Value: value})
+		return s.GetRepeatFilter().HasEarlierSample(0, startMs+offsetMs, 50,
+			schema.QualifiedValue{Quality: schema.Good, Value: value})
 	}
 	expect.Equal(t, "found within the session", hasSample(500, 5), false)
-	s.StartSession()
+	s.GetRepeatFilter().StartSession()
 	expect.Equal(t, "found", []bool{hasSample(451, 5), hasSample(9950, 99), hasSample(9951, 99), hasSample(500, 6)},
 		[]bool{true, true, false, false})
 	expect.Equal(t, "found beside another value", hasSample(550, 5), false)
@@ -205,11 +208,11 @@ func TestAlternatingOldTimestampsDoNotReadTheSpoolForEachRow(t *testing.T) {
 	directory := &readCounter{Directory: spooltest.NewDirectory(vfs.NewMem(), "")}
 	s := openSpool(t, directory, repeatOptions)
 	expect.NoError(t, appendRows(s, 0, 100_000))
-	s.StartSession()
+	s.GetRepeatFilter().StartSession()
 	for index := range 100 {
 		row := newRow(index % 2 * 50_000)
 		row.Values[0]++
-		expect.Equal(t, "a new value is a repeat", s.RemoveRepeats(row), false)
+		expect.Equal(t, "a new value is a repeat", s.GetRepeatFilter().RemoveRepeats(row), false)
 	}
 	expect.Equal(t, fmt.Sprint(directory.byteCount, " read bytes are below 10 MB"), directory.byteCount < 10e6, true)
 }

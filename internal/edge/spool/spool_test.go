@@ -6,7 +6,6 @@ import (
 	"hash/crc32"
 	"maps"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"strings"
 	"syscall"
@@ -112,7 +111,7 @@ func TestRestartKeepsIdentityAndOnlyUnsavedRows(t *testing.T) {
 	expect.NoError(t, s.Close(0))
 
 	s = openSpool(t, directory, spool.Options{InstallationID: 8, SavedMaxBytes: 1})
-	if identity := s.Identity(); identity != (spool.Identity{InstallationID: 7, BootCount: 2}) {
+	if identity := s.Identity(); identity != (spool.Identity{InstallationID: 7, RunNumber: 2}) {
 		t.Errorf("Identity() = %+v", identity)
 	}
 	high, low := drainLane(t, s, schema.High), drainLane(t, s, schema.Low)
@@ -122,6 +121,7 @@ func TestRestartKeepsIdentityAndOnlyUnsavedRows(t *testing.T) {
 	if len(high) != 150 || len(low) != 60 {
 		t.Errorf("read %d high and %d low rows, expected 150 and 60", len(high), len(low))
 	}
+	s.RecordAcceptance()
 	expect.NoError(t, s.PrepareSync(0).Run())
 	if files := listFiles(directory); len(files) != 1 {
 		t.Errorf("files %v are left after everything was saved", files)
@@ -187,10 +187,10 @@ func TestDamageCostsOnlyTheRecordsThatItTouches(t *testing.T) {
 	times := drainLane(t, s, schema.High)
 	lost, _ := getFirstLoss(s)
 	if usage := s.GetUsage(); len(times) != 399 || usage.LostRowCount != 1 || usage.DamagedBytes == 0 ||
-		lost.ToMs-lost.FromMs != 198 {
+		lost.MaxMs-lost.MinMs != 200 {
 		t.Fatalf("read %d rows, usage %+v, lost %+v; expected one lost row", len(times), usage, lost)
 	}
-	missing := int(lost.FromMs-startMs)/100 + 1
+	missing := int(lost.MinMs-startMs)/100 + 1
 	expectRows(t, times, 0, missing, 1)
 	expectRows(t, times, missing+1, 400, 1)
 }
@@ -204,7 +204,7 @@ func TestLossAtTheEndOfTheLogStartsAfterTheLastIntactRow(t *testing.T) {
 		expectedLastMs int64
 	}{
 		"truncated after a sync": {cutRow, true, startMs + 900},
-		"damaged before a sync":  {damageRow, false, startMs + 801},
+		"damaged before a sync":  {damageRow, false, startMs + 800},
 		"cut write":              {cutRow, false, 0},
 	} {
 		directory := spooltest.NewDirectory(vfs.NewMem(), "")
@@ -216,17 +216,17 @@ func TestLossAtTheEndOfTheLogStartsAfterTheLastIntactRow(t *testing.T) {
 			expect.NoError(t, s.PrepareSync(0).Run())
 		}
 		editFile(directory, fileName, func(data []byte) []byte { return test.edit(data[:rowsSize]) })
-		var expected protocol.LostRange
+		var expected []int64
 		if test.expectedLastMs != 0 {
-			expected = protocol.LostRange{
-				FromMs: startMs + 801, ToMs: test.expectedLastMs,
-				Start: protocol.RowPosition{BootCount: 1, Index: 9}, End: protocol.RowPosition{BootCount: 1, Index: 10},
-			}
+			expected = []int64{9, 10, startMs + 800, test.expectedLastMs}
 		}
 		s = openSpool(t, directory, smallOptions)
 		expectRows(t, drainLane(t, s, schema.High), 0, 9, 1)
-		lost, _ := getFirstLoss(s)
-		expect.Equal(t, name+": loss", lost, expected)
+		var actual []int64
+		for _, lost := range s.ListUnreportedLosses() {
+			actual = append(actual, int64(lost.Start), int64(lost.GetRows().End), lost.MinMs, lost.MaxMs)
+		}
+		expect.Equal(t, name+": indexes and times of the loss", actual, expected)
 	}
 }
 
@@ -242,17 +242,13 @@ func TestSizeLimitDropsTheOldestRowsAndReportsThem(t *testing.T) {
 	}
 	expect.NoError(t, s.Close(0))
 	s = openSpool(t, directory, smallOptions)
-	expected := protocol.LostRange{
-		FromMs: startMs, ToMs: startMs + int64(usage.LostRowCount-1)*100,
-		Start: protocol.RowPosition{BootCount: 1}, End: protocol.RowPosition{BootCount: 1, Index: usage.LostRowCount},
-	}
-	if lost, _ := getFirstLoss(s); lost != expected {
-		t.Errorf("lost range after a restart = %+v, expected %+v", lost, expected)
-	}
+	expected := []protocol.Extent{newExtent(int(usage.LostRowCount))}
+	expected[0].IsLost = true
+	expect.Equal(t, "losses after a restart", s.ListUnreportedLosses(), expected)
 	expectRows(t, drainLane(t, s, schema.High), int(usage.LostRowCount), 5000, 1)
-	s.ConfirmLoss(expected)
+	s.ConfirmLosses(expected, nil)
 	if lost, found := getFirstLoss(s); found {
-		t.Errorf("%+v is unreported after ConfirmLoss", lost)
+		t.Errorf("%+v is unreported after ConfirmLosses", lost)
 	}
 }
 
@@ -310,25 +306,10 @@ func TestFullDiskLosesOnlyTheRowsThatItRefused(t *testing.T) {
 	times := drainLane(t, s, schema.High)
 	expectRows(t, times, 0, 50, 1)
 	expectRows(t, times, 300, 350, 1)
-	if lost, _ := getFirstLoss(s); s.GetLostRowCount() != 250 || lost.FromMs > startMs+5000 ||
-		lost.ToMs < startMs+29900 {
+	if lost, _ := getFirstLoss(s); s.GetLostRowCount() != 250 || lost.MinMs > startMs+5000 ||
+		lost.MaxMs < startMs+29900 {
 		t.Errorf("lost %d rows in %+v, expected rows 50 to 299", s.GetLostRowCount(), lost)
 	}
-}
-
-// The last release wrote testdata/version2: 300 rows, of which 200 are saved and their first file deleted.
-func TestOpenReadsVersion2(t *testing.T) {
-	path := t.TempDir()
-	expect.NoError(t, os.CopyFS(path, os.DirFS("testdata/version2")))
-	s := openSpool(t, spooltest.NewDirectory(vfs.Default, path), spool.Options{InstallationID: 8})
-	expect.Equal(t, "identity", s.Identity(), spool.Identity{InstallationID: 7, BootCount: 2})
-	expect.Equal(t, "first pending row", s.GetFirstPending(), 200)
-	expect.NoError(t, appendRows(s, 300, 310), s.StartEpoch(firstEpoch, protocol.Checkpoint{}, 0))
-	expectRows(t, drainLane(t, s, schema.High), 200, 310, 1)
-	expectRows(t, drainLane(t, s, schema.Low), 200, 310, 10)
-	_, hasLoss := getFirstLoss(s)
-	expect.Equal(t, "loss", hasLoss, false)
-	expect.NoError(t, s.Close(0))
 }
 
 func TestRefusedSamplesGetATaggedRowThatSurvivesARestart(t *testing.T) {
@@ -362,19 +343,20 @@ func TestOpenRefusesAnotherVersion(t *testing.T) {
 	directory := spooltest.NewDirectory(vfs.NewMem(), "")
 	expect.NoError(t, openSpool(t, directory, smallOptions).Close(0))
 	editFile(directory, listFiles(directory)[0], func(data []byte) []byte {
-		data[11] = 6
+		data[11] = 7
 		end := 10 + binary.LittleEndian.Uint32(data[6:])
 		binary.LittleEndian.PutUint32(data[2:], crc32.Checksum(data[6:end], crc32.MakeTable(crc32.Castagnoli)))
 		return data
 	})
 	if _, err := spool.Open(directory, testSchema, smallOptions, 0); err == nil ||
-		!strings.Contains(err.Error(), "spool version 6") {
-		t.Fatalf("Open() = %v, expected an error that names version 6", err)
+		!strings.Contains(err.Error(), "spool version 7") {
+		t.Fatalf("Open() = %v, expected an error that names version 7", err)
 	}
 }
 
 // FuzzOpen appends a record with a valid checksum, and then raw bytes, to a valid file.
 func FuzzOpen(f *testing.F) {
+	f.Add([]byte{8, 6, 16, 30}, []byte{})
 	f.Add([]byte{1, 30, 0, 1, 0, 30, 0, 0, 0, 0}, []byte{})
 	f.Add([]byte{2, 25, 2, 0, 1, 1, 2, 3, 4, 5, 6, 7, 8}, []byte{0xd5, 0x7a, 0, 0, 0, 0, 255, 255, 0, 0})
 	f.Fuzz(func(t *testing.T, body, tail []byte) {
@@ -393,11 +375,11 @@ func FuzzOpen(f *testing.F) {
 	})
 }
 
-func getFirstLoss(s *spool.Spool) (protocol.LostRange, bool) {
+func getFirstLoss(s *spool.Spool) (protocol.Extent, bool) {
 	if losses := s.ListUnreportedLosses(); len(losses) > 0 {
 		return losses[0], true
 	}
-	return protocol.LostRange{}, false
+	return protocol.Extent{}, false
 }
 
 func TestSizeLimitHoldsAcrossRestarts(t *testing.T) {
@@ -416,7 +398,7 @@ func TestSizeLimitHoldsAcrossRestarts(t *testing.T) {
 	}
 }
 
-func TestDamagedHeaderKeepsTheScopeAndTheBootCount(t *testing.T) {
+func TestDamagedHeaderKeepsTheScopeAndTheRun(t *testing.T) {
 	directory := spooltest.NewDirectory(vfs.NewMem(), "")
 	var scope uint32
 	for from := 0; from < 20; from += 10 {
@@ -427,62 +409,7 @@ func TestDamagedHeaderKeepsTheScopeAndTheBootCount(t *testing.T) {
 	editFile(directory, listFiles(directory)[1], func(data []byte) []byte { data[20] ^= 1; return data })
 	s := openSpool(t, directory, smallOptions)
 	expect.Equal(t, "scope", s.GetTimestampScopeAt(10), scope)
-	expect.Equal(t, "boot count", s.GetBootCountAt(10), 2)
-}
-
-func TestRowsThatOnlyShoreReceivedAreReportedOnceInEachEpoch(t *testing.T) {
-	directory := spooltest.NewDirectory(vfs.NewMem(), "")
-	s := openSpool(t, directory, smallOptions)
-	expect.NoError(t, s.StartEpoch(firstEpoch, protocol.Checkpoint{}, 0), appendRows(s, 0, 10), s.Close(0))
-	var reportedEnds []uint64
-	for _, receivedIndex := range []uint64{10, 14, 14} {
-		s = openSpool(t, directory, smallOptions)
-		s.RecordAcceptance(protocol.ReceivedEnd{
-			RowPosition: protocol.RowPosition{BootCount: 1, Index: receivedIndex}, NewestMs: newRow(13).TimeMs,
-		})
-		for _, lost := range s.ListUnreportedLosses() {
-			reportedEnds = append(reportedEnds, lost.End.Index)
-			s.ConfirmLoss(lost)
-		}
-		expect.NoError(t, s.Close(0))
-	}
-	expect.Equal(t, "ends of the losses in the same epoch", reportedEnds, []uint64{14})
-	s = openSpool(t, directory, smallOptions)
-	expect.NoError(t, s.StartEpoch(secondEpoch, protocol.Checkpoint{}, 0))
-	expect.Equal(t, "losses", s.ListUnreportedLosses(), []protocol.LostRange{{
-		FromMs: newRow(9).TimeMs + 1, ToMs: newRow(13).TimeMs,
-		Start: protocol.RowPosition{BootCount: 1, Index: 10}, End: protocol.RowPosition{BootCount: 1, Index: 14},
-	}})
-}
-
-// The second release wrote testdata/version3: rows 0 to 99 in one start and 100 to 199 in the next. Rows 0 to 49 are
-// saved, and the loss of row 60 is not reported yet.
-func TestOpenReadsVersion3(t *testing.T) {
-	path := t.TempDir()
-	expect.NoError(t, os.CopyFS(path, os.DirFS("testdata/version3")))
-	s := openSpool(t, spooltest.NewDirectory(vfs.Default, path), spool.Options{InstallationID: 8})
-	expect.Equal(t, "identity", s.Identity(), spool.Identity{InstallationID: 7, BootCount: 3})
-	expect.Equal(t, "boot counts", []uint64{s.GetBootCountAt(99), s.GetBootCountAt(100)}, []uint64{1, 2})
-	expect.Equal(t, "epoch", s.GetEpoch(), firstEpoch)
-	expect.Equal(t, "losses", s.ListUnreportedLosses(),
-		[]protocol.LostRange{{FromMs: newRow(59).TimeMs, ToMs: newRow(61).TimeMs - 1}})
-	times := drainLane(t, s, schema.High)
-	expectRows(t, times, 50, 60, 1)
-	expectRows(t, times, 61, 200, 1)
-	expect.Equal(t, "row count", len(times), 149)
-	expect.NoError(t, s.Close(0))
-}
-
-// A backup of the first release has only a time. The spool's rows start before it, so nothing is lost.
-func TestRefillOfAFirstReleaseBackupLosesNoKeptRow(t *testing.T) {
-	path := t.TempDir()
-	expect.NoError(t, os.CopyFS(path, os.DirFS("testdata/version2_unsent")))
-	s := openSpool(t, spooltest.NewDirectory(vfs.Default, path), spool.Options{})
-	expect.NoError(t, s.StartEpoch(firstEpoch, protocol.Checkpoint{}, 0), appendRows(s, 100, 110))
-	expect.NoError(t, s.StartEpoch(secondEpoch, protocol.Checkpoint{TimeMs: newRow(10).TimeMs}, 0))
-	expect.Equal(t, "loss count", len(s.ListUnreportedLosses()), 0)
-	expectRows(t, drainLane(t, s, schema.High), 0, 20, 1)
-	expect.NoError(t, s.Close(0))
+	expect.Equal(t, "run number", s.GetRunNumberAt(10), 2)
 }
 
 func TestDamagedHeaderDoesNotMoveTheEstimatedTimesOfTheRunBeforeIt(t *testing.T) {

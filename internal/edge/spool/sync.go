@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"slices"
 	"time"
+
+	"twinsync.example/twinsync/internal/edge/spool/spoolpb"
 )
 
 // openFile is a log file that is open for appending.
@@ -23,7 +25,7 @@ type syncBacklog struct {
 	digestSets         []*digestSet
 	needsDirectorySync bool
 	obsoleteNames      []string
-	// syncedEnd is the endMark.syncedEnd of the last job.
+	// syncedEnd is the EndMark.synced_end of the last job.
 	syncedEnd     uint64
 	needsMarkSync bool
 }
@@ -40,7 +42,7 @@ type SyncJob struct {
 	hasProgress    bool
 	hasCreatedFile bool
 	obsoleteNames  []string
-	mark           endMark
+	mark           *spoolpb.EndMark
 	isLast         bool
 	err            error
 }
@@ -48,19 +50,19 @@ type SyncJob struct {
 // PrepareSync applies the limits, records the progress, and returns the job that makes all
 // earlier writes durable and then deletes the files that are no longer kept.
 func (s *Spool) PrepareSync(now time.Duration) *SyncJob {
-	s.uptime = now + s.uptimeOffset
-	job := &SyncJob{directory: s.directory, backlog: &s.backlog}
+	s.log.uptime = now + s.start.uptimeOffset
+	job := &SyncJob{directory: s.log.directory, backlog: &s.backlog}
 	job.err = s.enforceRetention()
-	job.obsoleteNames, s.obsoleteNames = slices.Concat(s.evictAtSync(), s.pruneShifts(), s.obsoleteNames), nil
+	job.obsoleteNames = slices.Concat(s.evictAtSync(), s.shifts.prune(s.log.files[0].rows.Start), s.log.obsoleteNames)
+	s.log.obsoleteNames = nil
 	job.err = errors.Join(job.err, s.writeShiftFiles())
-	s.pruneRefusedRows()
-	if job.hasProgress = s.progressChanged; job.hasProgress {
+	if job.hasProgress = s.isModified; job.hasProgress {
 		err := s.writeProgress()
-		s.progressChanged = err != nil
-		job.active, job.err = s.getOpenFile(), errors.Join(job.err, err)
+		s.isModified = err != nil
+		job.active, job.err = s.log.getOpenFile(), errors.Join(job.err, err)
 	}
-	job.sealed, job.hasCreatedFile = s.sealedFiles, s.hasCreatedFile
-	s.sealedFiles, s.hasCreatedFile = nil, false
+	job.sealed, job.hasCreatedFile = s.log.sealedFiles, s.log.hasCreatedFile
+	s.log.sealedFiles, s.log.hasCreatedFile = nil, false
 	job.mark = s.newEndMark()
 	if f := s.repeats; f != nil {
 		job.digestSets, job.obsoleteNames = f.unstored, append(job.obsoleteNames, f.obsoleteNames...)
@@ -82,12 +84,12 @@ func (j *SyncJob) Run() error {
 	}
 	err = errors.Join(err, backlog.syncDirectory(j.directory))
 	if len(backlog.unsyncedNames) == 0 {
-		backlog.syncedEnd = j.mark.endIndex
+		backlog.syncedEnd = j.mark.EndIndex
 	}
 	// The mark follows the sync, so that it is ahead of the log only if rows are really missing.
 	if j.hasProgress || j.isLast || backlog.needsMarkSync {
-		j.mark.hasFailedWrite, j.mark.syncedEnd = j.mark.hasFailedWrite || err != nil, backlog.syncedEnd
-		markErr := j.mark.store(j.directory, j.isLast || j.mark.hasFailedWrite || backlog.needsMarkSync)
+		j.mark.HasFailedWrite, j.mark.SyncedEnd = j.mark.HasFailedWrite || err != nil, backlog.syncedEnd
+		markErr := storeEndMark(j.directory, j.mark, j.isLast || j.mark.HasFailedWrite || backlog.needsMarkSync)
 		backlog.needsMarkSync, err = markErr != nil, errors.Join(err, markErr)
 	}
 	// Deleting after the sync keeps a recovery from finding pending rows whose file is gone.
@@ -191,31 +193,13 @@ func removeFile(directory Directory, name string) error {
 
 // Close syncs and closes the spool. No SyncJob may be running.
 func (s *Spool) Close(now time.Duration) error {
-	return errors.Join(s.prepareLastSync(now).Run(), s.closeWriter())
-}
-
-// CloseWithoutSync is Close, but leaves the slow part to the first SyncJob after the next Open, as a crash does.
-func (s *Spool) CloseWithoutSync(now time.Duration) error {
-	job := s.prepareLastSync(now)
-	job.mark.syncedEnd = s.backlog.syncedEnd
-	err := errors.Join(job.err, job.mark.store(s.directory, false))
-	for _, sealed := range job.sealed {
-		err = errors.Join(err, sealed.Close())
-	}
-	return errors.Join(err, s.closeWriter())
-}
-
-func (s *Spool) prepareLastSync(now time.Duration) *SyncJob {
-	s.progressChanged = s.progressChanged || s.liveLimitMs != s.newestLiveMs
-	s.liveLimitMs = s.newestLiveMs
+	s.isModified = s.isModified || s.live.limitMs != s.live.newestMs
+	s.live.limitMs = s.live.newestMs
 	job := s.PrepareSync(now)
-	job.isLast, job.mark.isClosed = true, !s.run.hasUnrecordedRestart
-	return job
-}
-
-func (s *Spool) closeWriter() error {
-	if s.writer == nil {
-		return nil
+	job.isLast, job.mark.IsClosed = true, !s.start.isRestartUnrecorded
+	err := job.Run()
+	if s.log.writer != nil {
+		err = errors.Join(err, s.log.writer.Close())
 	}
-	return s.writer.Close()
+	return err
 }

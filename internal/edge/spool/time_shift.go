@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/base/rangeset"
 )
 
 // maxDowntimeMs is how long before the next run an earlier run's clock may place that run's end. It
@@ -30,55 +31,82 @@ func newTimeShift(endIndex uint64, shiftMs int64, isEstimate bool) timeShift {
 	}
 }
 
-// resolveRowTime returns the time of row after any correction, and whether it is only an estimate.
-func (s *Spool) resolveRowTime(row *storedRow) (timeMs int64, isEstimate bool) {
-	if !row.provisional {
-		return row.timeMs, false
-	}
-	shifts := s.shifts
-	if index := sort.Search(len(s.shiftFiles), func(index int) bool {
-		return row.index < s.shiftFiles[index].rows.End
-	}); index < len(s.shiftFiles) && s.shiftFiles[index].rows.Start <= row.index {
-		shifts = s.shiftFiles[index].shifts
-	}
-	index := slices.IndexFunc(shifts, func(shift timeShift) bool { return row.index < shift.endIndex })
-	if index < 0 || row.timeMs < shifts[index].fromMs || row.timeMs > shifts[index].toMs {
-		return row.timeMs, true
-	}
-	return row.timeMs + shifts[index].shiftMs, shifts[index].isEstimate
+// timeShifts holds the corrections of all kept provisional rows.
+type timeShifts struct {
+	// recent ascends by endIndex, and is in each progress record. The first can be a placeholder for those in files.
+	recent []timeShift
+	// files ascends by rows.
+	files []*shiftFile
 }
 
-func (s *Spool) getRowTime(row *storedRow) int64 {
-	timeMs, _ := s.resolveRowTime(row)
-	return timeMs
+// getEndIndex returns the index from which provisional rows have no shift yet.
+func (t *timeShifts) getEndIndex() uint64 {
+	if len(t.recent) == 0 {
+		return 0
+	}
+	return t.recent[len(t.recent)-1].endIndex
 }
 
-// ShiftProvisionalTimes records that this run's provisional times need shiftMs, and that the present
-// time is nowMs. It is called once per run. The measurement says nothing about the clock of an
-// earlier run, so the rows that such a run left uncorrected get an estimate.
+// resolveTime returns the corrected time of the provisional row at rowIndex, and whether it is only an estimate.
+func (t *timeShifts) resolveTime(rowIndex uint64, provisionalMs int64) (timeMs int64, isEstimate bool) {
+	shifts := t.recent
+	if index := sort.Search(len(t.files), func(index int) bool {
+		return rowIndex < t.files[index].rows.End
+	}); index < len(t.files) && t.files[index].rows.Start <= rowIndex {
+		shifts = t.files[index].shifts
+	}
+	index := slices.IndexFunc(shifts, func(shift timeShift) bool { return rowIndex < shift.endIndex })
+	if index < 0 || provisionalMs < shifts[index].fromMs || provisionalMs > shifts[index].toMs {
+		return provisionalMs, true
+	}
+	return provisionalMs + shifts[index].shiftMs, shifts[index].isEstimate
+}
+
+// resolveExtents corrects the provisional extents of list whose rows have a shift.
+func (t *timeShifts) resolveExtents(list []extent) {
+	for index := range list {
+		if e := &list[index]; e.isProvisional && e.Start < t.getEndIndex() {
+			minMs, _ := t.resolveTime(e.Start, e.MinMs)
+			e.MinMs, e.MaxMs, e.isProvisional = minMs, e.MaxMs+minMs-e.MinMs, false
+		}
+	}
+}
+
+// resolveAllExtents follows each change of the shifts. Records keep the provisional times that they were written with.
+func (s *Spool) resolveAllExtents() {
+	for _, f := range s.log.files {
+		s.shifts.resolveExtents(f.extents)
+	}
+	s.shifts.resolveExtents(s.log.evictedExtents)
+	s.shifts.resolveExtents(s.log.previousExtents)
+	s.shifts.resolveExtents(s.lostExtents)
+}
+
+// ShiftProvisionalTimes records that the provisional times since Open need shiftMs, and that the present
+// time is nowMs. It is called once per start. The measurement says nothing about the clock of an
+// earlier start, so the rows that such a start left uncorrected get an estimate.
 func (s *Spool) ShiftProvisionalTimes(now time.Duration, nowMs, shiftMs int64) error {
-	startMs := nowMs - (now + s.uptimeOffset - s.run.startUptime).Milliseconds()
-	estimates := s.estimateEarlierShifts(startMs, shiftMs)
-	s.shifts = append(s.shifts, estimates...)
-	if last := len(s.shifts) - 1; last >= 0 && !s.run.hasProvisionalRows {
-		s.shifts[last].endIndex = s.endIndex
+	startMs := nowMs - (now + s.start.uptimeOffset - s.start.uptime).Milliseconds()
+	unshifted := rangeset.Range{Start: s.shifts.getEndIndex(), End: s.start.firstIndex}
+	recent := slices.Concat(s.shifts.recent, s.log.estimateShifts(unshifted, startMs, shiftMs))
+	if last := len(recent) - 1; last >= 0 && !s.start.hasProvisionalRows {
+		recent[last].endIndex = s.log.endIndex
 	} else {
-		s.shifts = append(s.shifts, newTimeShift(s.endIndex, shiftMs, false))
+		recent = append(recent, newTimeShift(s.log.endIndex, shiftMs, false))
 	}
-	if s.run.hasProvisionalRows {
-		s.shiftFileTimes(shiftMs)
-	}
-	s.obsoleteNames = append(s.obsoleteNames, s.pruneShifts()...)
-	s.moveShiftsToFiles()
+	s.shifts.recent = recent
+	s.resolveAllExtents()
+	s.log.obsoleteNames = append(s.log.obsoleteNames, s.shifts.prune(s.log.files[0].rows.Start)...)
+	s.shifts.moveToFiles(&s.log)
 	return errors.Join(s.writeShiftFiles(), s.writeProgress())
 }
 
-// estimateEarlierShifts returns a shift for each earlier run without one, oldest first. Such a run
-// is one scope. This run began at startMs, and its clock needed ownShiftMs.
-func (s *Spool) estimateEarlierShifts(startMs, ownShiftMs int64) (estimates []timeShift) {
-	hasDamagedHeader := slices.ContainsFunc(s.files, func(f *file) bool { return f.createdAt == unknownUptime })
-	for _, files := range slices.Backward(s.listUnshiftedRuns()) {
-		firstMs, endMs, found := s.readTimes(files)
+// estimateShifts returns a shift for each run in rows, oldest first. The next start was at startMs, and its clock
+// needed ownShiftMs.
+func (l *rowLog) estimateShifts(rows rangeset.Range, startMs, ownShiftMs int64) (estimates []timeShift) {
+	hasDamagedHeader := slices.ContainsFunc(l.files, func(f *file) bool { return f.createdAt == unknownUptime })
+	for _, files := range slices.Backward(l.groupFilesByScope(rows)) {
+		firstMs, endMs, found := l.readTimes(files)
 		var shiftMs int64
 		if found {
 			shiftMs = estimateShift(endMs, startMs, ownShiftMs)
@@ -107,15 +135,11 @@ func (s *Spool) estimateEarlierShifts(startMs, ownShiftMs int64) (estimates []ti
 	return estimates
 }
 
-// listUnshiftedRuns returns the files of earlier runs that have rows after the last shift, grouped by scope.
-func (s *Spool) listUnshiftedRuns() (runs [][]*file) {
-	var shiftedEnd uint64
-	if len(s.shifts) > 0 {
-		shiftedEnd = s.shifts[len(s.shifts)-1].endIndex
-	}
-	for _, f := range s.files {
+// groupFilesByScope returns the files that have any of rows.
+func (l *rowLog) groupFilesByScope(rows rangeset.Range) (runs [][]*file) {
+	for _, f := range l.files {
 		switch last := len(runs) - 1; {
-		case f.rows.Count() == 0 || f.rows.End <= shiftedEnd || f.rows.Start >= s.run.firstIndex:
+		case f.rows.Count() == 0 || !f.rows.Overlaps(rows):
 		case last >= 0 && runs[last][0].scope == f.scope:
 			runs[last] = append(runs[last], f)
 		default:
@@ -126,31 +150,30 @@ func (s *Spool) listUnshiftedRuns() (runs [][]*file) {
 }
 
 // readTimes returns the uncorrected times of the first and the last intact row of files. It reads only their two
-// ends, because writes wait for it. file.lastTimeMs comes from the next file's header, and after damage is 0 or of
-// another run's clock.
-func (s *Spool) readTimes(files []*file) (firstMs, lastMs int64, found bool) {
+// ends, because writes wait for it.
+func (l *rowLog) readTimes(files []*file) (firstMs, lastMs int64, found bool) {
 	for index := 0; index < len(files) && !found; index++ {
-		row, err := (&scanner{directory: s.directory, file: files[index]}).readRow()
+		row, err := l.newScanner(files[index]).readRow()
 		firstMs, found = row.timeMs, err == nil
 	}
 	for index := len(files) - 1; index >= 0 && found; index-- {
-		if lastMs, hasRow := s.readLastTime(files[index]); hasRow {
-			return firstMs, lastMs, true
+		if last, hasRow := l.readLastRow(files[index]); hasRow {
+			return firstMs, last.timeMs, true
 		}
 	}
 	return 0, 0, false
 }
 
-// readLastTime scans ever longer tails of f for its last intact row.
-func (s *Spool) readLastTime(f *file) (timeMs int64, found bool) {
+// readLastRow scans ever longer tails of f for its last intact row, whose samples are not valid.
+func (l *rowLog) readLastRow(f *file) (last storedRow, found bool) {
 	for size, offset := int64(readChunkSize), f.size; offset > 0 && !found; size *= 4 {
 		offset = max(f.size-size, 0)
-		rows := scanner{directory: s.directory, file: f, offset: offset}
+		rows := scanner{directory: l.directory, file: f, offset: offset}
 		for row, err := rows.readRow(); err == nil; row, err = rows.readRow() {
-			timeMs, found = row.timeMs, true
+			last, found = row, true
 		}
 	}
-	return timeMs, found
+	return last, found
 }
 
 // estimateShift returns the shift of a run that ended at endMs by its own clock, and before
@@ -163,24 +186,4 @@ func estimateShift(endMs, nextStartMs, laterShiftMs int64) int64 {
 		}
 	}
 	return nextStartMs - endMs
-}
-
-// shiftFileTimes corrects the times that describe this run's files, from which lost ranges and
-// checkpoints are derived.
-func (s *Spool) shiftFileTimes(shiftMs int64) {
-	s.previousTimeMs += shiftMs
-	if s.run.firstIndex == 0 {
-		s.originMs += shiftMs
-	}
-	for _, f := range s.files {
-		if f.rows.Start > s.run.firstIndex {
-			f.previousTimeMs += shiftMs
-		}
-		if f.rows.End > s.run.firstIndex {
-			f.lastTimeMs += shiftMs
-		}
-		if f.firstTimeMs != 0 {
-			f.firstTimeMs += shiftMs
-		}
-	}
 }

@@ -23,12 +23,12 @@ func isMediumError(err error) bool {
 }
 
 // recordRead notes the result of an attempt to read f without skipping a block.
-func (s *Spool) recordRead(f *file, err error) {
+func (l *rowLog) recordRead(f *file, err error) {
 	if !f.isFailing {
-		f.failingSince = s.uptime
+		f.failingSince = l.uptime
 	}
 	// If the end mark is unreadable too, the whole disk is failing, and can return with all of its rows.
-	f.isFailing = isMediumError(err) && !isMediumError(probeEndMark(s.directory))
+	f.isFailing = isMediumError(err) && !isMediumError(probeEndMark(l.directory))
 }
 
 func probeEndMark(directory Directory) error {
@@ -37,28 +37,23 @@ func probeEndMark(directory Directory) error {
 }
 
 // hasPersistentError reports whether a Reader may skip the unreadable blocks of f.
-func (s *Spool) hasPersistentError(f *file) bool {
-	return f.isFailing && s.uptime-f.failingSince >= unreadableTimeout
+func (l *rowLog) hasPersistentError(f *file) bool {
+	return f.isFailing && l.uptime-f.failingSince >= unreadableTimeout
 }
 
 // reloadHeader replaces what Open had to guess about f, if its header has become readable.
-func (s *Spool) reloadHeader(f *file, isStrict bool) error {
-	records := scanner{directory: s.directory, file: f, isStrict: isStrict}
-	record, err := records.peekRecord()
+func (l *rowLog) reloadHeader(f *file, isStrict bool) error {
+	records := l.newScanner(f)
+	records.isStrict = isStrict
+	header, err := readHeader(records)
 	if err != nil {
 		return err
 	}
-	f.readErr = nil
-	if record == nil || record[prefixSize] != kindHeader {
-		return nil
+	if f.readErr = nil; header.GetFile() != nil {
+		f.fileInfo = decodeFileInfo(header.GetFile())
 	}
-	parsed, err := parseHeader(record[prefixSize+1:])
-	if err != nil {
-		return err
+	if f.schema == nil && header.GetSchema() != nil {
+		f.schema, err = schema.Parse(header.GetSchema())
 	}
-	f.applyHeader(&parsed)
-	if f.schema == nil {
-		f.schema, err = schema.Parse(parsed.encodedSchema)
-	}
-	return errors.Join(err, s.loadBoot(&records))
+	return err
 }

@@ -61,7 +61,7 @@ func TestUnreadableFileCostsOnlyItsOwnRows(t *testing.T) {
 			directory.prefix, directory.end = prefix, endAtOpen
 			s := openSpool(t, directory, spool.Options{})
 			directory.end = 1 << 20
-			expect.Equal(t, "identity", s.Identity(), spool.Identity{InstallationID: 7, BootCount: 4})
+			expect.Equal(t, "identity", s.Identity(), spool.Identity{InstallationID: 7, RunNumber: 4})
 			expect.Equal(t, "row count", drainWithRetries(t, s, time.Minute), 3000-lostCount)
 			expect.Equal(t, "lost row count", s.GetLostRowCount(), uint64(lostCount))
 		}
@@ -89,7 +89,7 @@ func TestTransientReadErrorLosesNoRow(t *testing.T) {
 		expect.Equal(t, "row count", rowCount+drainWithRetries(t, s, time.Second), 3000)
 		for run, scope := range scopes {
 			expect.Equal(t, "scope", s.GetTimestampScopeAt(uint64(run*1000)), scope)
-			expect.Equal(t, "boot count", s.GetBootCountAt(uint64(run*1000)), uint64(run+1))
+			expect.Equal(t, "run number", s.GetRunNumberAt(uint64(run*1000)), uint64(run+1))
 		}
 	}
 }

@@ -17,3 +17,9 @@ func (o Options) Validate() error {
 	}
 	return nil
 }
+
+func (o Options) withDefaults() Options {
+	o.Retention, o.MaxBytes = cmp.Or(o.Retention, DefaultRetention), cmp.Or(o.MaxBytes, DefaultMaxBytes)
+	o.SavedMaxBytes = cmp.Or(o.SavedMaxBytes, o.MaxBytes)
+	return o
+}

@@ -1,15 +1,14 @@
 package spool
 
 import (
-	"errors"
 	"fmt"
 
-	"twinsync.example/twinsync/internal/base/rangeset"
+	"twinsync.example/twinsync/internal/schema"
 )
 
 // retryWrite calls write until it succeeds. On a full disk, saved rows make way for it.
 func (s *Spool) retryWrite(write func() error) error {
-	s.progressChanged = true
+	s.isModified = true
 	err := write()
 	for s.releaseSpace(err) {
 		err = write()
@@ -20,91 +19,89 @@ func (s *Spool) retryWrite(write func() error) error {
 	return nil
 }
 
-// appendBytes appends data to writer, which is the active file.
-func (s *Spool) appendBytes(writer File, data []byte) error {
-	count, err := writer.Write(data)
-	s.getActiveFile().size += int64(count)
-	s.sizeBytes += int64(count)
-	return err
-}
-
 // writeBuffer appends s.buffer to the active file.
 func (s *Spool) writeBuffer() error {
-	if s.writer == nil {
+	if s.log.writer == nil {
 		if err := s.writeHeader(); err != nil {
 			return err
 		}
 	}
-	return s.retryWrite(func() error { return s.appendBytes(s.writer, s.buffer) })
+	return s.retryWrite(func() error { return s.log.appendBytes(s.log.writer, s.buffer) })
 }
 
 func (s *Spool) writeProgress() error {
-	s.buffer, s.storedLiveLimitMs = s.appendProgress(s.buffer[:0]), s.liveLimitMs
+	s.buffer, s.live.storedLimitMs = s.appendProgress(s.buffer[:0]), s.live.limitMs
 	return s.writeBuffer()
 }
 
-// newFile describes the file that follows the active one.
-func (s *Spool) newFile() *file {
-	next := &file{
-		rows: rangeset.Range{Start: s.endIndex, End: s.endIndex}, schema: s.schema, scope: s.scope,
-		bootCount: s.identity.BootCount, createdAt: s.uptime, previousTimeMs: s.previousTimeMs,
-		lastTimeMs: s.previousTimeMs, bootNonce: s.boot.Nonce, cleanFromCount: s.cleanFromCount,
+// startFile assigns later rows to a new file, even if the disk refuses it.
+func (s *Spool) startFile(info fileInfo, rowSchema *schema.Schema) error {
+	s.repeats.sealDigests()
+	s.log.activateFile(s.log.newFile(info, rowSchema))
+	if err := s.writeHeader(); err != nil {
+		return err
 	}
-	if len(s.files) > 0 {
-		next.number = s.getActiveFile().number + 1
-	}
-	next.name = fmt.Sprintf(fileNameFormat, next.number, next.rows.Start, s.schema.Hash[:])
-	return next
+	return s.reserveRowSpace()
 }
 
-// activateFile seals the active file, and assigns later rows to next.
-func (s *Spool) activateFile(next *file) {
-	s.sealDigests()
-	s.SealRefusedRows() // A full spool drops whole files.
-	if len(s.files) > 0 {
-		s.getActiveFile().sealedAt = s.uptime
-	}
-	if s.writer != nil {
-		s.sealedFiles = append(s.sealedFiles, s.getOpenFile())
-	}
-	s.files, s.writer, s.fileScope = append(s.files, next), nil, next.scope
-}
-
-// rotateFile starts a new active file of the same scope. If the disk refuses to create one, the present file stays.
+// rotateFile starts a new active file like the present one, which stays if the disk refuses to create another.
 func (s *Spool) rotateFile() error {
-	next := s.newFile()
+	next := s.log.newFile(s.log.getActiveFile().fileInfo, s.Schema())
 	var empty File
 	if err := s.retryWrite(func() (err error) {
-		empty, err = s.directory.Create(next.name)
+		empty, err = s.log.directory.Create(next.name)
 		return err
 	}); err != nil {
 		return err
 	}
 	_ = empty.Close() // Nothing was written.
-	s.activateFile(next)
-	s.storeNewestTimes()
+	// The next header has the file's extents too, so an error costs only a copy.
+	_ = s.writeProgress()
+	s.repeats.sealDigests()
+	s.log.activateFile(next)
+	s.newest.store(s.start.firstIndex, s.live.newestMs)
 	return s.writeHeader()
 }
 
-// writeHeader creates or truncates the active file, and writes the records that describe the spool without any older
-// file. A row cannot be read without them, so the file has no writer until they are complete.
+// writeHeader begins the active file with the records that describe the spool without any older file.
 func (s *Spool) writeHeader() error {
-	active := s.getActiveFile()
-	first := header{
-		Identity: s.identity, scope: active.scope, createdAt: active.createdAt, previousTimeMs: active.previousTimeMs,
-		encodedSchema: s.schema.Append(nil),
+	records := s.appendProgress(s.log.appendHeader(nil))
+	err := s.retryWrite(func() error { return s.log.createActiveFile(records) })
+	s.start.isRestartUnrecorded = s.start.isRestartUnrecorded && err != nil
+	return err
+}
+
+// SetSchema gives later rows another channel list. The error is one of Append: the list applies in spite of it.
+func (s *Spool) SetSchema(rowSchema *schema.Schema) error {
+	info := s.log.getActiveFile().fileInfo
+	info.listStart = s.log.endIndex
+	s.newest.setSchema(rowSchema)
+	err := s.startFile(info, rowSchema)
+	s.repeats.setSchema(rowSchema)
+	return err
+}
+
+// SetOptions takes over the limits and SkipRepeats of options. The limits apply from the next write or sync on.
+func (s *Spool) SetOptions(options Options) error {
+	if err := options.Validate(); err != nil {
+		return err
 	}
-	records := s.appendProgress(first.append(nil))
-	return s.retryWrite(func() error {
-		writer, err := s.directory.Create(active.name)
+	options = options.withDefaults()
+	switch {
+	case !options.SkipRepeats:
+		s.repeats = nil
+	case s.repeats != nil:
+		s.repeats.maxSpoolBytes = options.MaxBytes
+	default:
+		sizes, err := s.log.directory.List()
+		if err == nil {
+			s.repeats, err = loadRepeatFilter(&s.log, s.Schema(), sizes, options.MaxBytes)
+		}
 		if err != nil {
-			return err
+			return fmt.Errorf("read the digests of the spool: %w", err)
 		}
-		s.sizeBytes, active.size = s.sizeBytes-active.size, 0
-		if err := s.appendBytes(writer, records); err != nil {
-			return errors.Join(err, writer.Close())
-		}
-		s.writer, s.hasCreatedFile, s.run.hasUnrecordedRestart = writer, true, false
-		return nil
-	})
+	}
+	s.options.Retention, s.options.MaxBytes = options.Retention, options.MaxBytes
+	s.options.SavedMaxBytes = options.SavedMaxBytes
+	return nil
 }

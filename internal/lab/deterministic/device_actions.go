@@ -182,7 +182,7 @@ func (d *deviceProcess) markDroppedRows() {
 		return
 	}
 	for _, lost := range d.spool.ListUnreportedLosses() {
-		for index := lost.Start.Index; index < min(lost.End.Index, uint64(len(d.workloadTimesMs))); index++ {
+		for index := lost.Start; index < min(lost.GetRows().End, uint64(len(d.workloadTimesMs))); index++ {
 			d.damagedRows[d.workloadTimesMs[index]] = true
 		}
 	}

@@ -38,18 +38,20 @@ type Shore struct {
 	// Epoch is that of every directive.
 	Epoch protocol.Epoch
 	// Live and History are indexed by channel name; History then by time.
-	Live         map[string]Sample
-	History      map[string]map[int64]Sample
-	Frames       []Frame
-	Lost         []protocol.LostRange
-	LastRegister protocol.Register
-	Refused      []protocol.RefusedRows
-	SpoolEnds    []protocol.SpoolEnd
-	Schemas      map[schema.Hash]*schema.Schema
+	Live    map[string]Sample
+	History map[string]map[int64]Sample
+	Frames  []Frame
+	// Extents holds those of all statements, and Lost those among them that are lost.
+	Extents, Lost []protocol.Extent
+	LastRegister  protocol.Register
+	SpoolEnds     []protocol.SpoolEnd
+	Schemas       map[schema.Hash]*schema.Schema
 
 	registered map[uint64]schema.Hash
-	segments   map[protocol.SegmentID]*segment
-	revision   uint64
+	// registerSequence is that of LastRegister.
+	registerSequence uint64
+	segments         map[protocol.SegmentID]*segment
+	revision         uint64
 }
 
 type segment struct {
@@ -135,7 +137,7 @@ func (c *Connection) handleFrame(frame *lan.Frame) (reply lan.Message, err error
 		return nil, fmt.Errorf("segment %d skips from sequence %d to %d", frame.Segment, target.nextSequence,
 			frame.Sequence)
 	case frame.Segment == protocol.ControlSegment:
-		reply, err = c.shore.applyControl(id.Incarnation, frame.Payload)
+		reply, err = c.shore.applyControl(id.Incarnation, frame)
 	default:
 		target.isRejected = !c.shore.applyFrame(id, target, frame.Payload)
 	}
@@ -150,27 +152,26 @@ func (c *Connection) handleFrame(frame *lan.Frame) (reply lan.Message, err error
 // NewDirective returns directive with the next revision.
 func (s *Shore) NewDirective(directive protocol.Directive) lan.Message {
 	s.revision++
-	directive.Revision, directive.Epoch = s.revision, s.Epoch
+	directive.Revision, directive.Epoch, directive.RegisterSequence = s.revision, s.Epoch, s.registerSequence
 	return &lan.Directive{Payload: directive.Append(nil)}
 }
 
-func (s *Shore) applyControl(incarnation uint64, payload []byte) (lan.Message, error) {
-	control, err := protocol.ParseControl(payload)
+func (s *Shore) applyControl(incarnation uint64, frame *lan.Frame) (lan.Message, error) {
+	control, err := protocol.ParseControl(frame.Payload)
 	switch control := control.(type) {
 	case *protocol.Register:
 		s.registered[incarnation], s.LastRegister = control.SchemaHash, *control
+		s.registerSequence = frame.Sequence
+		s.addExtents(&control.Extents)
 	case *protocol.SchemaUpload:
 		s.Schemas[control.Schema.Hash] = control.Schema
-	case *protocol.Checkpoint, *protocol.Keepalive, *protocol.Restart:
+	case *protocol.Checkpoint, *protocol.Keepalive, *protocol.Restart, *protocol.LostRange:
 		return nil, nil
-	case *protocol.RefusedRows:
-		s.Refused = append(s.Refused, *control)
+	case *protocol.Extents:
+		s.addExtents(control)
 		return nil, nil
 	case *protocol.SpoolEnd:
 		s.SpoolEnds = append(s.SpoolEnds, *control)
-		return nil, nil
-	case *protocol.LostRange:
-		s.Lost = append(s.Lost, *control)
 		return nil, nil
 	}
 	var directive protocol.Directive
@@ -180,6 +181,14 @@ func (s *Shore) applyControl(incarnation uint64, payload []byte) (lan.Message, e
 		directive.Status = protocol.SendSchema
 	}
 	return s.NewDirective(directive), err
+}
+
+func (s *Shore) addExtents(statement *protocol.Extents) {
+	for _, stated := range statement.List {
+		if s.Extents = append(s.Extents, stated); stated.IsLost {
+			s.Lost = append(s.Lost, stated)
+		}
+	}
 }
 
 // applyFrame reports whether payload decodes.

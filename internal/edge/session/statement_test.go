@@ -21,8 +21,10 @@ func TestRefusedTimestampIsStatedOnlyIfItWaitsForBackfill(t *testing.T) {
 		expect.Equal(t, "whether the timestamp is refused", errors.Is(err, ErrTimestampBackward), true)
 		h.run(10 * time.Second)
 		var stated, expected []int64
-		for _, rows := range h.shore.Refused {
-			stated = append(stated, rows.FromMs, rows.ToMs)
+		for _, rows := range h.shore.Extents {
+			if rows.IsRefused {
+				stated = append(stated, rows.MinMs, rows.MaxMs)
+			}
 		}
 		if !hasCredit {
 			expected = []int64{timeMs, timeMs}

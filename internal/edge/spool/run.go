@@ -1,0 +1,116 @@
+package spool
+
+import (
+	"hash/crc32"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sys/unix"
+
+	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/protocol"
+)
+
+// run is a protocol.Run without its Lists. Its ParentEnd is never protocol.RunTruncated.
+type run struct {
+	protocol.Run
+	// powerLossEpoch is 0 unless the parent was sending rows to that epoch when its host lost power.
+	powerLossEpoch protocol.Epoch
+}
+
+// Identity tells a restart of a device from a second device with the same name.
+type Identity struct {
+	InstallationID, RunNumber uint64
+}
+
+// Identity returns the directory's installation ID and the number of the present run.
+func (s *Spool) Identity() Identity {
+	return Identity{InstallationID: s.log.installationID, RunNumber: s.log.getActiveFile().run.Number}
+}
+
+// GetTimestampScope returns the protocol.SegmentHeader.TimestampScope of appended rows.
+func (s *Spool) GetTimestampScope() uint32 { return s.log.getActiveFile().scope }
+
+// StartRun begins a run, whose rows may repeat the timestamps of earlier ones.
+func (s *Spool) StartRun() error {
+	parent := s.log.getActiveFile().run
+	s.laneEnds = [len(s.laneEnds)]uint64{}
+	return s.startFile(s.newRun(parent.ID, parent.Number+1, protocol.RunClosed), s.Schema())
+}
+
+// newRun describes the first file of a run. Its ID and scope differ from all others even after a rollback of the disk.
+func (s *Spool) newRun(parentID protocol.RunID, number uint64, parentEnd protocol.RunEnd) fileInfo {
+	random := xxhash.Sum64(wire.AppendUint64(wire.AppendUint64(nil, s.options.InstallationID), number))
+	return fileInfo{
+		run: run{Run: protocol.Run{
+			ID: protocol.RunID(max(random, 1)), ParentID: parentID, Number: number, FirstIndex: s.log.endIndex,
+			ParentEnd: parentEnd,
+		}},
+		scope: max(uint32(random>>32), 1), listStart: s.log.endIndex,
+	}
+}
+
+// RecordAcceptance follows shore's acceptance of the present run.
+func (s *Spool) RecordAcceptance() {
+	if number := s.Identity().RunNumber; number != s.acceptedRunNumber && s.log.writer != nil {
+		s.acceptedRunNumber, s.isModified = number, true
+	}
+}
+
+// isRunStated reports whether shore needs the header of f no longer to follow the chain of runs.
+func (s *Spool) isRunStated(f *file) bool {
+	return f.run.Number < s.acceptedRunNumber || f.run.Number == s.Identity().RunNumber
+}
+
+// ListRuns returns the Runs of a protocol.Register: the present one, and unless isAccepted those that shore can lack.
+func (s *Spool) ListRuns(isAccepted bool) (runs []protocol.Run) {
+	firstNumber := s.Identity().RunNumber
+	if !isAccepted {
+		firstIndex := s.GetFirstPending()
+		if len(s.lostExtents) > 0 {
+			firstIndex = min(firstIndex, s.lostExtents[0].Start)
+		}
+		firstNumber = min(s.acceptedRunNumber, s.log.findFile(firstIndex).run.Number)
+	}
+	for _, f := range s.log.files {
+		if f.run.ID == 0 || f.run.Number < firstNumber {
+			continue
+		}
+		if len(runs) == 0 || runs[len(runs)-1].ID != f.run.ID {
+			runs = append(runs, f.run.Run)
+			if epoch := f.run.powerLossEpoch; epoch != 0 && epoch != s.epoch {
+				runs[len(runs)-1].ParentEnd = protocol.RunTruncated
+			}
+		}
+		if f.schema != nil {
+			addRunList(&runs[len(runs)-1], protocol.RunList{FirstIndex: f.listStart, SchemaHash: f.schema.Hash})
+		}
+	}
+	// The first is the one that shore knows.
+	return slices.Delete(runs, 1, max(len(runs)+1-protocol.MaxRunCount, 1))
+}
+
+// addRunList appends list, which replaces one that has no row.
+func addRunList(target *protocol.Run, list protocol.RunList) {
+	lists := target.Lists
+	if count := len(lists); count > 0 && lists[count-1].FirstIndex == list.FirstIndex {
+		lists = lists[:count-1]
+	}
+	lists = append(lists, list)
+	target.Lists = lists[max(len(lists)-protocol.MaxRunListCount, 0):]
+}
+
+// ReadHostBootID returns the Options.HostBootID of this host, or 0 on a system other than Linux.
+func ReadHostBootID() uint32 {
+	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // The checksum of no bytes is 0.
+	return crc32.Checksum(id, checksumTable)
+}
+
+// ReadHostUptime returns the Options.HostUptime of this host.
+func ReadHostUptime() time.Duration {
+	var uptime unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &uptime) // It fails only for an unknown clock.
+	return time.Duration(uptime.Nano())
+}

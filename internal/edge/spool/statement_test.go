@@ -1,0 +1,193 @@
+package spool_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"twinsync.example/twinsync/internal/base/rangeset"
+	"twinsync.example/twinsync/internal/edge/spool"
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+// newExtent returns the accepted extent of the first count rows of newRow.
+func newExtent(count int) protocol.Extent {
+	return protocol.Extent{
+		Ends:  [3]uint64{schema.High: uint64(count), schema.Low: uint64((count-1)/10*10 + 1)},
+		MinMs: startMs, MaxMs: newRow(count - 1).TimeMs, Channels: rangeset.Set{{End: 2}},
+	}
+}
+
+func appendRefusedRow(s *spool.Spool, timeMs int64) {
+	row := newRow(1)
+	row.TimeMs, row.Refused = timeMs, []int{0}
+	expect.Must(s.Append(0, row))
+}
+
+func TestBacklogOfManyFilesIsOneExtent(t *testing.T) {
+	disk := newFaultyDisk()
+	s := openSpool(t, disk, smallOptions)
+	expect.NoError(t, appendRows(s, 0, 1000))
+	expected := protocol.Extents{Rows: rangeset.Range{End: 1000}, List: []protocol.Extent{newExtent(1000)}}
+	expect.Equal(t, "statement", s.StateExtents(0), expected)
+	expect.Equal(t, "statement after a kill", openSpool(t, disk, smallOptions).StateExtents(0), expected)
+	markAllSaved(s)
+	expect.Equal(t, "extents of saved rows", s.StateExtents(0).List, nil)
+}
+
+func TestOutlierWidensNoOtherExtent(t *testing.T) {
+	s := openSpool(t, newFaultyDisk(), spool.Options{})
+	expect.NoError(t, appendRows(s, 0, 15))
+	appendRefusedRow(s, 1000)
+	expect.NoError(t, appendRows(s, 16, 30))
+	expect.Equal(t, "extents", s.StateExtents(0).List, []protocol.Extent{newExtent(30), {
+		Start: 15, Ends: [3]uint64{16}, MinMs: 1000, MaxMs: 1000, Channels: rangeset.Set{{End: 1}}, IsRefused: true,
+	}})
+}
+
+func TestProvisionalRowsAreStatedAtTheirCorrectedTimes(t *testing.T) {
+	disk := newFaultyDisk()
+	s := openSpool(t, disk, smallOptions)
+	appendProvisionalRows(s, 0, 300, 3_600_000)
+	expect.Equal(t, "HasUnshiftedRows", s.HasUnshiftedRows(), true)
+	expect.NoError(t, s.ShiftProvisionalTimes(0, newRow(300).TimeMs, 3_600_000))
+	for _, opened := range []*spool.Spool{s, openSpool(t, disk, smallOptions)} {
+		expect.Equal(t, "extents", opened.StateExtents(0).List, []protocol.Extent{newExtent(300)})
+	}
+}
+
+func TestRefusedTimesOfEvictedRowsAreLostAfterARestore(t *testing.T) {
+	const stepCount, refusedCount, stepMs = 30, 20, 3600_000
+	disk := newFaultyDisk()
+	s := openInFirstEpoch(t, disk)
+	var timesMs []int64
+	for step := range stepCount {
+		for number := step * 300; number < step*300+refusedCount; number++ {
+			timesMs = append(timesMs, newRow(number).TimeMs-stepMs)
+			appendRefusedRow(s, timesMs[len(timesMs)-1])
+		}
+		saveRows(t, s, step*300+refusedCount, step*300+300)
+	}
+	saveRows(t, s, stepCount*300, stepCount*300+3000)
+	expect.NoError(t, s.Close(0))
+	s = openSpool(t, disk, smallOptions)
+	expect.NoError(t, s.StartEpoch(secondEpoch, protocol.Checkpoint{}, 0))
+	for _, timeMs := range timesMs {
+		if !slices.ContainsFunc(s.ListUnreportedLosses(), func(lost protocol.Extent) bool {
+			return lost.IsRefused && lost.MinMs <= timeMs && timeMs <= lost.MaxMs
+		}) {
+			t.Fatalf("time %d is in none of %+v", timeMs, s.ListUnreportedLosses())
+		}
+	}
+}
+
+func TestDamagedRefusedRowIsLostAtItsOwnTime(t *testing.T) {
+	disk := newFaultyDisk()
+	s := openSpool(t, disk, spool.Options{})
+	expect.NoError(t, appendRows(s, 0, 10))
+	var damagedEnd int64
+	for number := 10; number < 100; number++ {
+		if appendRefusedRow(s, newRow(number).TimeMs-60_000); number == 50 {
+			damagedEnd = s.GetUsage().SizeBytes
+		}
+	}
+	expect.NoError(t, appendRows(s, 100, 110), s.Close(0))
+	editFile(disk, listFiles(disk)[0], func(data []byte) []byte { data[damagedEnd-1] ^= 1; return data })
+	s = openSpool(t, disk, spool.Options{})
+	drainLane(t, s, schema.High)
+	expect.Equal(t, "losses", s.ListUnreportedLosses(), []protocol.Extent{{
+		Start: 50, Ends: [3]uint64{51}, MinMs: newRow(49).TimeMs - 60_000, MaxMs: newRow(51).TimeMs - 60_000,
+		Channels: rangeset.Set{{End: 1}}, IsRefused: true, IsLost: true,
+	}})
+}
+
+// writtenSample is a sample of the reference model.
+type writtenSample struct {
+	index     uint64
+	channel   int
+	timeMs    int64
+	isRefused bool
+}
+
+func (w *writtenSample) isIn(stated protocol.Extent) bool {
+	rows := stated.GetLaneRows(testSchema.Channels[w.channel].Priority)
+	return rows.Start <= w.index && w.index < rows.End && stated.MinMs <= w.timeMs && w.timeMs <= stated.MaxMs &&
+		(stated.IsRefused || !w.isRefused) && (len(stated.Channels) == 0 || stated.Channels.Contains(uint64(w.channel)))
+}
+
+// appendRandomRow appends a row whose channels have timestamps of their own, which can jump or be refused.
+func appendRandomRow(s *spool.Spool, random *rand.Rand, clocksMs *[2]int64) (samples []writtenSample) {
+	row := &spool.Row{Qualities: make([]schema.Quality, 2), Values: make([]schema.Value, 2)}
+	first := random.IntN(2)
+	clocksMs[first] += 1 + random.Int64N(200)
+	if random.IntN(50) == 0 {
+		clocksMs[first] += random.Int64N(60_000)
+	}
+	if row.TimeMs = clocksMs[first]; random.IntN(20) == 0 {
+		row.TimeMs -= random.Int64N(1 << random.IntN(30))
+	}
+	for channel := range row.Qualities {
+		if channel == first || random.IntN(10) == 0 {
+			isRefused := row.TimeMs < clocksMs[channel]
+			if isRefused {
+				row.Refused = append(row.Refused, channel)
+			}
+			row.Qualities[channel], clocksMs[channel] = schema.Good, max(clocksMs[channel], row.TimeMs)
+			samples = append(samples, writtenSample{s.EndIndex(), channel, row.TimeMs, isRefused})
+		}
+	}
+	_, _ = s.Append(0, row) // It returns ErrFull once the spool is full.
+	return samples
+}
+
+func TestEveryUnsavedSampleIsInAStatedExtent(t *testing.T) {
+	for seed := range uint64(40) {
+		random, disk := rand.New(rand.NewPCG(seed, 0)), newFaultyDisk()
+		s, clocksMs := openInFirstEpoch(t, disk), [2]int64{startMs, startMs}
+		var written, unsaved []writtenSample
+		for range 60 {
+			for range random.IntN(150) {
+				samples := appendRandomRow(s, random, &clocksMs)
+				written, unsaved = append(written, samples...), append(unsaved, samples...)
+			}
+			switch lane := schema.Priority(random.IntN(2)) * schema.Low; random.IntN(8) {
+			case 0:
+				s = openSpool(t, disk, smallOptions)
+			case 1:
+				_ = s.StartRun()
+			case 2:
+				_ = s.StartEpoch(s.GetEpoch()+1, protocol.Checkpoint{}, 0)
+				unsaved = slices.Clone(written)
+			case 3:
+				_ = s.PrepareSync(0).Run()
+				editFile(disk, listFiles(disk)[random.IntN(len(listFiles(disk)))], func(data []byte) []byte {
+					data[random.IntN(len(data))] ^= 1
+					return data
+				})
+				s = openSpool(t, disk, smallOptions)
+			default:
+				reader := s.NewReader(lane)
+				for count := random.IntN(10); count > 0 && len(s.GetPending(lane)) > 0; count-- {
+					rows := expect.Must(reader.Read(s.GetPending(lane)[0], 50, new(schema.RowTable)))
+					s.MarkSaved(lane, rows)
+					unsaved = slices.DeleteFunc(unsaved, func(w writtenSample) bool {
+						return testSchema.Channels[w.channel].Priority == lane &&
+							rows.Start <= w.index && w.index < rows.End
+					})
+				}
+			}
+			stated := s.StateExtents(0).List
+			for _, sample := range unsaved {
+				if !slices.ContainsFunc(stated, sample.isIn) {
+					t.Fatalf("seed %d: %+v is in none of %+v", seed, sample, stated)
+				}
+			}
+			unsaved = slices.DeleteFunc(unsaved, func(w writtenSample) bool {
+				return slices.ContainsFunc(stated, func(e protocol.Extent) bool { return e.IsLost && w.isIn(e) })
+			})
+			s.ConfirmLosses(stated, nil)
+		}
+	}
+}
