@@ -20,16 +20,16 @@ type Change struct {
 // That includes each one for which the search ends at maxHeldSearchBytes.
 func (s *Spool) ListContradicted(changes []Change) (contradicted []Change) {
 	open, readBytes := slices.Clone(changes), int64(0)
-	for _, source := range slices.Backward(s.files) {
+	for _, source := range slices.Backward(s.log.files) {
 		if len(open) == 0 || source.schema == nil {
 			continue
 		} else if readBytes >= maxHeldSearchBytes {
 			return append(contradicted, open...)
 		}
 		readBytes += source.size
-		numbers, timesMs, newestMs := s.readLastNumbers(source)
+		numbers, timesMs, newestMs := s.log.readLastNumbers(source)
 		open = slices.DeleteFunc(open, func(change Change) bool {
-			channel := &s.schema.Channels[change.Channel]
+			channel := &s.Schema().Channels[change.Channel]
 			index, isListed := source.schema.FindChannel(channel.Name)
 			if isListed && numbers[index].Quality == schema.Held && timesMs[index] >= change.TimeMs &&
 				!isSameNumber(numbers[index].Value, source.schema.Channels[index].Kind, change.Value, channel.Kind) {
@@ -42,8 +42,8 @@ func (s *Spool) ListContradicted(changes []Change) (contradicted []Change) {
 }
 
 // readLastNumbers returns each channel's last good sample in source with its time, and the time of the newest row.
-func (s *Spool) readLastNumbers(source *file) (numbers []schema.QualifiedValue, timesMs []int64, newestMs int64) {
-	count, rows := len(source.schema.Channels), scanner{directory: s.directory, file: source}
+func (l *rowLog) readLastNumbers(source *file) (numbers []schema.QualifiedValue, timesMs []int64, newestMs int64) {
+	count, rows := len(source.schema.Channels), l.newScanner(source)
 	numbers, timesMs = make([]schema.QualifiedValue, count), make([]int64, count)
 	for row, err := rows.readRow(); err == nil; row, err = rows.readRow() {
 		newestMs = max(newestMs, row.timeMs)

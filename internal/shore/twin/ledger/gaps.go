@@ -155,6 +155,9 @@ func (c *channelRows) appendImpliedTimes(dst []history.MissingTimes) []history.M
 	if c.limit.afterMs == 0 {
 		// The device sends a statement with such a frame, which can overtake it.
 		times.FirstMs = min(cmp.Or(c.limits.getNewestMs(), min(c.run.oldestMs, c.run.listedMs)), times.LastMs)
+		if c.isJoined {
+			times.FirstMs = min(times.FirstMs, c.run.oldestMs)
+		}
 		for _, extent := range c.run.extents {
 			if !extent.IsRefused && extent.GetLaneRows(c.priority).Overlaps(c.Range) {
 				times.FirstMs = min(times.FirstMs, extent.MinMs)

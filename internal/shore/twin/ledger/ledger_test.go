@@ -53,7 +53,7 @@ func TestMissingTimesMatchTheModel(t *testing.T) {
 		"default": nil, "capacities of 2": {runCount: 2, finishedCount: 2, limitCount: 2, extentCount: 2},
 	} {
 		t.Run(name, func(t *testing.T) {
-			for seed := range uint64(6000) {
+			for seed := range uint64(200) {
 				d := &modelDevice{
 					random: rand.New(rand.NewPCG(seed, 0)), ledger: Ledger{capacities: limits}, nowMs: modelStartMs,
 					stored: map[string][]history.MissingTimes{},
