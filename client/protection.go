@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
 	"maps"
 	"slices"
 	"strconv"
@@ -115,10 +116,12 @@ func (c *Client) EvaluateCondition(ctx context.Context, text string) ([]Conditio
 // ConditionUpdate is the next part of one site's WatchCondition.
 type ConditionUpdate struct {
 	Site string
-	// Unavailable, if not nil, says why no node serves the site. Treat all of its results as
-	// undetermined until the next update, which continues where the previous one ended.
+	// Unavailable, if not nil, says why the site has no current results: no node serves it, its commits lag, or its
+	// messages arrive late. Treat all of its results as undetermined until the next update, which continues where the
+	// previous one ended.
 	Unavailable error
 	// Delay is an upper bound of the time since the log entry at which the results, and their staleness, hold.
+	// If it exceeds 1 s, an update with Unavailable follows at once.
 	Delay time.Duration
 	// Snapshot means that Events holds every stream's result instead of changes. A stream that has
 	// left the plan since the previous update has the cause Removed.
@@ -131,6 +134,9 @@ type ConditionUpdate struct {
 	// Events holds each change of a stream's Truth or Cause, in order. A heartbeat has none.
 	Events []ConditionResult
 }
+
+// maxConditionDelay is the longest ConditionUpdate.Delay at which results are current.
+const maxConditionDelay = time.Second
 
 // watchedStreams holds the streams of one site that have a result, other than Removed.
 type watchedStreams map[string]bool
@@ -189,7 +195,14 @@ func (c *Client) WatchCondition(ctx context.Context, text string, handle func(*C
 		return handle(update)
 	})
 	return c.runPerSite(ctx, []pattern.Pattern{parsed.Pattern}, func(ctx context.Context, r route) error {
-		streams := watchedStreams{}
+		streams, isUnavailable := watchedStreams{}, false
+		reportOutage := func(err error) error {
+			if isUnavailable {
+				return nil
+			}
+			isUnavailable = true
+			return deliver(&ConditionUpdate{Site: r.site, Unavailable: err})
+		}
 		f := follower[apiv1.WatchConditionRequest, apiv1.WatchConditionResponse]{
 			method: failover.Stub.WatchCondition, getProgress: (*apiv1.WatchConditionResponse).GetProgress,
 			emptySnapshot: &apiv1.WatchConditionResponse{Progress: &apiv1.Progress{Snapshot: true}},
@@ -207,9 +220,17 @@ func (c *Client) WatchCondition(ctx context.Context, text string, handle func(*C
 					Events:       convertResults(message.GetEvents(), createdAt),
 				}
 				streams.completeUpdate(update)
-				return deliver(update)
+				isLate := update.Delay > maxConditionDelay
+				if !isLate || update.Snapshot || len(update.Events) > 0 {
+					isUnavailable = false
+					if err := deliver(update); err != nil || !isLate {
+						return err
+					}
+				}
+				return reportOutage(connect.NewError(connect.CodeUnavailable,
+					fmt.Errorf("site %q: its results arrive %v late", r.site, update.Delay.Round(time.Millisecond))))
 			},
-			handleOutage: func(err error) error { return deliver(&ConditionUpdate{Site: r.site, Unavailable: err}) },
+			handleOutage: reportOutage,
 		}
 		return f.run(ctx, r)
 	})

@@ -5,26 +5,62 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"twinsync.example/twinsync/client"
 	"twinsync.example/twinsync/internal/shore/api/apitest"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
-func TestWatchDelayIncludesTheLagOfTheLog(t *testing.T) {
+func TestWatchIsUnavailableWhileCommitsLag(t *testing.T) {
+	// The value is fresh for 2 s.
+	for name, test := range map[string]struct{ age, lag time.Duration }{
+		"old entry": {0, 1100 * time.Millisecond}, "stale value": {1500 * time.Millisecond, 810 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := apitest.New(t)
+			device := c.AddDevice(site, "wtg1")
+			device.Write(readings{"speed": 1.0})
+			c.Advance(test.age)
+			c.AdvanceWithoutEntry(test.lag)
+			errDone := errors.New("done")
+			var outage error
+			err := c.NewClient(apitest.ReadToken).WatchCondition(t.Context(), site+"/wtg1/speed > 5",
+				func(update *client.ConditionUpdate) error {
+					if update.Unavailable != nil {
+						outage = update.Unavailable
+						device.Write(readings{"speed": 9.0})
+						return nil
+					}
+					expect.Equal(t, "first result", update.Events[0].Truth, client.True)
+					return errDone
+				})
+			expect.Equal(t, "an update arrived", errors.Is(err, errDone), true)
+			apitest.ExpectError(t, outage, connect.CodeUnavailable, "commits lag")
+		})
+	}
+}
+
+func TestWatchIsUnavailableWhileItsMessagesArriveLate(t *testing.T) {
 	c := apitest.New(t)
-	c.AddDevice(site, "wtg1").Write(readings{"speed": 1.0})
+	c.AddDevice(site, "wtg1")
 	errDone := errors.New("done")
-	var delay time.Duration
-	c.AdvanceWithoutEntry(time.Hour)
+	var outage error
 	err := c.NewClient(apitest.ReadToken).WatchCondition(t.Context(), site+"/wtg1/speed > 5",
 		func(update *client.ConditionUpdate) error {
-			if delay = update.Delay; update.Unavailable != nil {
-				return nil
+			switch {
+			case update.Snapshot:
+				// The next heartbeats wait in the connection's buffer.
+				time.Sleep(1500 * time.Millisecond)
+			case update.Unavailable != nil:
+				outage = update.Unavailable
+			case update.Delay > time.Second:
+				t.Errorf("a heartbeat with a delay of %v was delivered", update.Delay)
+			default:
+				return errDone
 			}
-			return errDone
+			return nil
 		})
-	expect.Equal(t, "an update arrived", errors.Is(err, errDone), true)
-	if delay < time.Hour {
-		t.Errorf("Delay is %v, although the results are those of an entry that is an hour old", delay)
-	}
+	expect.Equal(t, "the watch has continued", errors.Is(err, errDone), true)
+	apitest.ExpectError(t, outage, connect.CodeUnavailable, "late")
 }

@@ -10,13 +10,9 @@ import (
 	"log"
 	"os"
 	"os/signal"
-	"time"
 
 	"twinsync.example/twinsync/client"
 )
-
-// maxDelay is the oldest update that the job still treats as current.
-const maxDelay = time.Second
 
 func main() {
 	streams := flag.String("streams", "fenmark/*/rotor_speed", "the streams to supervise")
@@ -50,7 +46,7 @@ func superviseSpeed(ctx context.Context, streams string, limit float64) error {
 	isOffline := map[string]bool{}
 	condition := fmt.Sprintf("%s > %v", streams, limit)
 	return twins.WatchCondition(ctx, condition, func(update *client.ConditionUpdate) error {
-		hasNoCurrentData := update.Unavailable != nil || update.Delay > maxDelay
+		hasNoCurrentData := update.Unavailable != nil
 		if hasNoCurrentData != isOffline[update.Site] {
 			isOffline[update.Site] = hasNoCurrentData
 			if hasNoCurrentData {

@@ -109,9 +109,7 @@ class Cluster:
                     cursors = [message["progress"]["cursor"]]
                     # The node created the message no earlier than this, however long it was buffered.
                     created_at = sent_at + int(message["progress"]["elapsedUs"]) / 1e6 * (1 - DRIFT)
-                    # The results hold as of the log's last entry, which slow commits make older.
-                    lag_s = (int(message["progress"]["clusterTimeMs"]) - int(message["progress"]["entryTimeMs"])) / 1e3
-                    yield message, time.monotonic() - created_at + lag_s <= MAX_DELAY_S
+                    yield message, time.monotonic() - created_at <= MAX_DELAY_S
                     if time.monotonic() - sent_at > RENEWAL_INTERVAL_S:
                         break
             except (UnavailableError, OSError, http.client.HTTPException):

@@ -3,23 +3,19 @@ package console
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"twinsync.example/twinsync/client"
 )
 
-// maxConditionDelay is the longest ConditionUpdate.Delay at which a watch shows its results as current.
-const maxConditionDelay = time.Second
-
 // siteResults is one site's part of a watch.
 type siteResults struct {
 	// latest holds each stream's last result, unless that is undetermined.
-	latest map[string]client.ConditionResult
-	isLate bool
+	latest        map[string]client.ConditionResult
+	isUnavailable bool
 }
 
 // NewConditionHandler returns a handler for WatchCondition that prints and flushes each update. While a site is
-// unavailable or late, the last line of each of its streams is undetermined.
+// unavailable, the last line of each of its streams is undetermined.
 func (p *Printer) NewConditionHandler() func(*client.ConditionUpdate) error {
 	sites := map[string]*siteResults{}
 	return func(update *client.ConditionUpdate) error {
@@ -35,24 +31,23 @@ func (p *Printer) NewConditionHandler() func(*client.ConditionUpdate) error {
 
 // applyUpdate returns the results that must follow update's events.
 func (s *siteResults) applyUpdate(update *client.ConditionUpdate) (results []client.ConditionResult) {
-	wasLate, hasEvent := s.isLate, map[string]bool{}
-	s.isLate = update.Unavailable != nil || update.Delay > maxConditionDelay
+	wasUnavailable, hasEvent := s.isUnavailable, map[string]bool{}
+	s.isUnavailable = update.Unavailable != nil
 	for _, event := range update.Events {
 		hasEvent[event.Stream], s.latest[event.Stream] = true, event
 		if event.Truth == client.Undetermined {
 			delete(s.latest, event.Stream)
 		}
 	}
-	if !wasLate && !s.isLate {
+	if wasUnavailable == s.isUnavailable {
 		return nil
 	}
 	for _, stream := range slices.Sorted(maps.Keys(s.latest)) {
-		switch result, isShown := s.latest[stream], hasEvent[stream] || !wasLate; {
-		case isShown && s.isLate:
+		if s.isUnavailable {
 			results = append(results,
 				client.ConditionResult{Stream: stream, Truth: client.Undetermined, Cause: client.Stale})
-		case !isShown && !s.isLate:
-			results = append(results, client.ConditionResult{Stream: stream, Truth: result.Truth})
+		} else if !hasEvent[stream] {
+			results = append(results, client.ConditionResult{Stream: stream, Truth: s.latest[stream].Truth})
 		}
 	}
 	return results

@@ -5,7 +5,6 @@ import (
 	"regexp"
 	"strings"
 	"testing"
-	"time"
 
 	"twinsync.example/twinsync/client"
 	"twinsync.example/twinsync/internal/testutil/expect"
@@ -24,13 +23,9 @@ func TestLateConditionResultsArePrintedAsUndetermined(t *testing.T) {
 	}{
 		{client.ConditionUpdate{Events: newEvents("s/d/x", client.False)}, "s/d/x false"},
 		{client.ConditionUpdate{Events: newEvents("s/d/y", client.False)}, "s/d/y false"},
-		{client.ConditionUpdate{Site: "other", Delay: time.Minute}, ""},
-		{client.ConditionUpdate{Delay: 2 * time.Second}, "s/d/x undetermined, s/d/y undetermined"},
-		{
-			client.ConditionUpdate{Delay: 2 * time.Second, Events: newEvents("s/d/y", client.True)},
-			"s/d/y true, s/d/y undetermined",
-		},
-		{client.ConditionUpdate{}, "s/d/x false, s/d/y true"},
+		{client.ConditionUpdate{Site: "other", Unavailable: errors.New("late")}, ""},
+		{client.ConditionUpdate{Unavailable: errors.New("late")}, "s/d/x undetermined, s/d/y undetermined"},
+		{client.ConditionUpdate{Events: newEvents("s/d/y", client.True)}, "s/d/y true, s/d/x false"},
 		{client.ConditionUpdate{}, ""},
 		{client.ConditionUpdate{Unavailable: errors.New("no quorum")}, "s/d/x undetermined, s/d/y undetermined"},
 		{client.ConditionUpdate{Events: newEvents("s/d/x", client.Undetermined)}, "s/d/x undetermined, s/d/y true"},

@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"encoding/binary"
 	"fmt"
 	"testing"
 	"time"
@@ -102,6 +103,21 @@ func TestCursorThatNoLongerAppliesGetsSnapshotAndMissedRange(t *testing.T) {
 			&apiv1.SubscribeRequest{Streams: []string{"fenmark/*/*"}, Cursors: [][]byte{cursor}}))
 		apitest.ExpectError(t, err, connect.CodeInvalidArgument, text)
 	}
+}
+
+func TestCursorOfVersion3GetsASnapshotWithMissed(t *testing.T) {
+	c := apitest.New(t)
+	c.AddDevice(site, "wtg1")
+	_, first := subscribe(t, c.Nodes[0])
+	// The lag limits followed the version, the epoch, the site and the request's hash.
+	offset := 1 + 8 + 1 + len(site) + 8
+	cursor := append([]byte{3}, first.Progress.Cursor[1:offset]...)
+	for _, limit := range schema.DefaultLagLimits() {
+		cursor = binary.AppendVarint(cursor, int64(limit))
+	}
+	_, message := subscribe(t, c.Nodes[0], append(cursor, first.Progress.Cursor[offset:]...))
+	expect.Equal(t, "snapshot flag", message.Progress.Snapshot, true)
+	expect.Equal(t, "start of the missed range", message.Progress.Missed.GetAfterIndex(), first.Progress.Index)
 }
 
 func TestHeartbeatsNeedAQuorum(t *testing.T) {

@@ -39,6 +39,9 @@ func (f *alarmFeed) resume(previous *cursor, isHeld bool) bool {
 	return isHeld && reader.Finish() == nil
 }
 
+// checkLag never fails, because an event of the journal stays true, however late it is.
+func (f *alarmFeed) checkLag(_, _ int64) error { return nil }
+
 func (f *alarmFeed) addSnapshot(*live.Snapshot) error {
 	view := f.site.Twin.GetAlarms()
 	f.alarms = convert.Alarms(f.site.Name, view.ListJournaledAlarms(f.selection))

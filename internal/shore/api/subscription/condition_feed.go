@@ -22,6 +22,10 @@ import (
 // maxConditionStreamCount limits one site's streams in a WatchCondition, and so its cursor's size.
 const maxConditionStreamCount = 10_000
 
+// A watch is unavailable while its newest entry is older than maxLagMs, or while a result's value has been stale for
+// maxOverdueMs, which covers the wait for the next entry and its commit.
+const maxLagMs, maxOverdueMs = 1000, 300
+
 // conditionFeed is the feed of WatchCondition. Its streams' events are a function of the log alone:
 // staleness is judged at each entry's time, not on a clock. The cursor holds its whole state, so
 // any replica continues with exactly the events that this one would have sent. After each entry that
@@ -201,6 +205,21 @@ func (f *conditionFeed) expireStreams(timeMs int64) {
 			}
 		}
 	}
+}
+
+// checkLag keeps a result from outlasting its value. Only an entry can turn it stale, so the watch ends instead.
+func (f *conditionFeed) checkLag(entryMs, nowMs int64) error {
+	isOverdue := func(stream watchedStream) bool {
+		return stream.verdict != live.VerdictStale && stream.deadlineMs <= nowMs-maxOverdueMs
+	}
+	if nowMs-entryMs > maxLagMs || f.earliestMs <= nowMs-maxOverdueMs &&
+		slices.ContainsFunc(f.devices, func(device *watchedDevice) bool {
+			return device != nil && slices.ContainsFunc(device.streams, isOverdue)
+		}) {
+		return apierror.New(connect.CodeUnavailable, "site %q: commits lag by %d ms, so the results are out of date",
+			f.site.Name, nowMs-entryMs)
+	}
+	return nil
 }
 
 // replaceDevice handles a new device or a new channel list. Streams keep their state by channel

@@ -50,6 +50,9 @@ func (f *sampleFeed) resume(_ *cursor, isHeld bool) bool { return isHeld }
 
 func (f *sampleFeed) close() { f.site.releaseEncoder(f.encoder) }
 
+// checkLag never fails, because each sample comes with its age.
+func (f *sampleFeed) checkLag(_, _ int64) error { return nil }
+
 func (f *sampleFeed) addSnapshot(state *live.Snapshot) error {
 	if !f.isPacked && len(state.Values) > maxUnpackedStreamCount {
 		return apierror.New(connect.CodeInvalidArgument,

@@ -24,6 +24,8 @@ type Feed[Message any] interface {
 	// addBatches adds a prefix of batches, at least one. It returns the prefix's length, and
 	// whether the subscriber has anything to receive.
 	addBatches(batches []*twin.Batch) (count int, hasChanges bool, err error)
+	// checkLag fails if the feed's state, as of cluster time entryMs, must not be sent at cluster time nowMs.
+	checkLag(entryMs, nowMs int64) error
 	// flush returns the next message, with ages as of progress, and the feed's state after it.
 	flush(progress *apiv1.Progress) (message *Message, state []byte)
 	close()
@@ -48,6 +50,8 @@ type Session[Message any] struct {
 
 	cursor cursor
 	sentAt time.Duration
+	// isCatchingUp means that the next message omits batches that are ready, so another follows at once.
+	isCatchingUp bool
 }
 
 // Run sends messages until it fails. encodedCursor is nil for a new subscription.
@@ -146,7 +150,7 @@ func (s *Session[Message]) sendSnapshot(previous *live.Position) error {
 			To: convert.Time(state.TimeMs),
 		}
 	}
-	s.cursor.Position = state.Position
+	s.cursor.Position, s.isCatchingUp = state.Position, false
 	return s.flush(progress)
 }
 
@@ -168,7 +172,7 @@ func (s *Session[Message]) sendChanges(isHeartbeatDue bool) (<-chan struct{}, er
 		if err != nil {
 			return nil, err
 		}
-		if count < len(batches) {
+		if s.isCatchingUp = count < len(batches); s.isCatchingUp {
 			wake = nil
 		}
 		s.cursor.Index, s.cursor.TimeMs = batches[count-1].Index, batches[count-1].TimeMs
@@ -191,6 +195,9 @@ func (s *Session[Message]) buildMessage(progress *apiv1.Progress) (*Message, err
 	// Elapsed time is read before cluster time, so a pause between them makes values look older.
 	s.sentAt = clock.Now()
 	nowMs, err := s.Site.GetNowMs()
+	if err == nil && !s.isCatchingUp {
+		err = s.Feed.checkLag(s.cursor.TimeMs, nowMs)
+	}
 	if err != nil {
 		return nil, err
 	}
