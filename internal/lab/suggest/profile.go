@@ -136,10 +136,8 @@ func newProfile(channel *recordedChannel, priority schema.Priority) *profile {
 	isCounter := !s.hasFraction && isRising && !channel.hasCodeName()
 	isCode := !s.hasFraction &&
 		(!hasManyValues || channel.hasCodeName() || channel.Unit == "" && changeShare <= maxCodeChangeShare)
-	p.isExact = len(distinct) == 1 || isCounter || isCode
-	if channel.isExported {
-		p.isExact = channel.exportBound == 0
-	}
+	// An export with a bound has hidden the smaller changes. An exact one says nothing about the needed accuracy.
+	p.isExact = (len(distinct) == 1 || isCounter || isCode) && channel.exportBound == 0
 	p.definition.IsCounter = p.isExact && isCounter
 	// A constant stays a float, so that a fraction in later readings is no sensor fault.
 	switch {

@@ -150,6 +150,21 @@ func TestExportsKeepUnitsAndExactChannels(t *testing.T) {
 	}
 }
 
+func TestExactExportOfANoisyChannelGetsABound(t *testing.T) {
+	text := "stream,time,value,bound,unit,quality\n"
+	for index := range 200 {
+		timeText := time.UnixMilli(int64(index) * 100).UTC().Format(time.RFC3339Nano)
+		text += fmt.Sprintf("s/d/wind,%s,%v,0,m/s,good\ns/d/power,%[1]s,%[3]d,0,kW,good\n"+
+			"s/d/brake,%[1]s,%[4]d,0,,good\n",
+			timeText, 9+float64(index*index%31)/100, 3000+index*index%97, index/100)
+	}
+	s, err := suggestFor(t, writeRecording(t, text), fastLink)
+	expect.NoError(t, err)
+	for _, channel := range s.Channels {
+		expect.Equal(t, "whether "+channel.Name+" is exact", channel.Bound == 0, channel.Name == "brake")
+	}
+}
+
 func TestBadInputNamesItsCause(t *testing.T) {
 	for _, test := range []struct {
 		text     string
