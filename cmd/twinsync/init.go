@@ -55,6 +55,8 @@ func newInitCommand() *cobra.Command {
 	flags.StringSliceVar(&group.Names, "devices", nil, "names of the devices")
 	flags.StringVar(&group.Source.URL, "source", "",
 		"URL of the readings, in which {device} is the device's name (default: standard input)")
+	flags.BoolVar(&group.SeparateNetworks, "separate-networks", false,
+		"each device reaches a server of its own at the same --source")
 	flags.IntVar(&site.LinkKbps, "link-kbps", 4000, "the most that the site may send")
 	flags.StringVar(&emulatorHost, "emulate-link", "",
 		"for a trial: send site traffic through 'twinsync link' on this host")

@@ -52,6 +52,7 @@ const (
 
 // modbusRequest reads the addresses from start to end, which its points cover without a gap.
 type modbusRequest struct {
+	unitID     uint8
 	table      modbusTable
 	start, end int
 	points     []modbusPoint
@@ -59,6 +60,8 @@ type modbusRequest struct {
 	sentAt     time.Time
 	// isUnanswered means that the last attempt, or the request that this is a part of, had no valid response.
 	isUnanswered bool
+	// isSlowFailure means that the last attempt has ended in a timeout, here or in a gateway.
+	isSlowFailure bool
 	// hasSucceeded means that the server can answer the request as a whole.
 	hasSucceeded bool
 	// fullRetryAt is when a failed request gets maxResponseDelay again, and fullRetryDelay how long it has waited.
@@ -83,7 +86,7 @@ func newModbusAdapter(s *Source, options Options, address *url.URL) (*modbusAdap
 	}
 	a := &modbusAdapter{settings: options.Settings, address: address.Host, transactionID: uint16(rand.Uint32())}
 	for index := range options.Channels {
-		point, err := parseModbusPoint(&options.Channels[index], options.Settings.WordOrder)
+		point, err := parseModbusPoint(&options.Channels[index], &options.Settings)
 		if err != nil {
 			return nil, err
 		}
@@ -95,6 +98,9 @@ func newModbusAdapter(s *Source, options Options, address *url.URL) (*modbusAdap
 	}
 	a.poller = &modbusPoller{
 		interval: a.settings.Interval, timeout: a.settings.Timeout, requests: planRequests(a.points, healthy),
+		hasSeveralUnits: slices.ContainsFunc(a.points, func(p modbusPoint) bool {
+			return p.unitID != a.points[0].unitID
+		}),
 	}
 	s.canRepeat = false
 	s.setMinInterval(a.settings.Interval)
@@ -105,10 +111,13 @@ func newModbusAdapter(s *Source, options Options, address *url.URL) (*modbusAdap
 // splits a value, whose halves could then come from different scans.
 func planRequests(points []modbusPoint, state requestState) []modbusRequest {
 	var requests []modbusRequest
-	compare := func(a, b modbusPoint) int { return cmp.Or(cmp.Compare(a.table, b.table), a.address-b.address) }
+	compare := func(a, b modbusPoint) int {
+		return cmp.Or(cmp.Compare(a.unitID, b.unitID), cmp.Compare(a.table, b.table), a.address-b.address)
+	}
 	for _, point := range slices.SortedStableFunc(slices.Values(points), compare) {
 		if len(requests) == 0 || !requests[len(requests)-1].canAppend(point) {
-			requests = append(requests, modbusRequest{table: point.table, start: point.address, state: state})
+			requests = append(requests,
+				modbusRequest{unitID: point.unitID, table: point.table, start: point.address, state: state})
 		}
 		last := &requests[len(requests)-1]
 		last.end, last.points = max(last.end, point.getEnd()), append(last.points, point)
@@ -121,7 +130,12 @@ func (r *modbusRequest) canAppend(point modbusPoint) bool {
 	if point.table < inputRegisters {
 		limit = maxBitsPerRequest
 	}
-	return point.table == r.table && point.address <= r.end && point.getEnd()-r.start <= limit
+	return point.unitID == r.unitID && point.table == r.table && point.address <= r.end &&
+		point.getEnd()-r.start <= limit
+}
+
+func (r *modbusRequest) String() string {
+	return fmt.Sprintf("%s:%d-%d of unit %d", modbusTableNames[r.table], r.start, r.end-1, r.unitID)
 }
 
 func (a *modbusAdapter) runSession(ctx context.Context, writer *rowWriter) error {
@@ -209,7 +223,8 @@ type modbusPoller struct {
 	// mergeAt is when the healthy requests are merged next, and retryAt when others may be sent again.
 	mergeAt, retryAt time.Time
 	// mergesEarly means that a timeout has split a request that had succeeded. Its parts merge once all are healthy.
-	mergesEarly bool
+	mergesEarly     bool
+	hasSeveralUnits bool
 }
 
 func (p *modbusPoller) run(ctx context.Context) error {
@@ -240,9 +255,7 @@ func (p *modbusPoller) poll(ctx context.Context) error {
 		p.mergeHealthyRequests()
 	}
 	queue := p.requests
-	slices.SortStableFunc(queue, func(a, b modbusRequest) int {
-		return cmp.Or(cmp.Compare(min(a.state, suspect), min(b.state, suspect)), a.sentAt.Compare(b.sentAt))
-	})
+	slices.SortStableFunc(queue, compareRequests)
 	p.requests = nil
 	for ; len(queue) > 0; queue = queue[1:] {
 		request := queue[0]
@@ -251,16 +264,32 @@ func (p *modbusPoller) poll(ctx context.Context) error {
 			continue
 		}
 		halves, err := p.send(&request)
-		queue = append(queue, halves...)
+		if queue = append(queue, halves...); request.isSlowFailure && p.hasSeveralUnits {
+			deferUnit(queue[1:], request.unitID)
+		}
 		if halves == nil {
 			p.requests = append(p.requests, request)
 		}
 		if err != nil {
 			p.requests = append(p.requests, queue[1:]...)
-			return fmt.Errorf("read %s:%d: %w", modbusTableNames[request.table], request.start, err)
+			return fmt.Errorf("read %v: %w", &request, err)
 		}
 	}
 	return nil
+}
+
+// deferUnit moves the requests of a unit that may be dead behind the others, so that they delay no other unit.
+func deferUnit(queue []modbusRequest, unitID uint8) {
+	for index := range queue {
+		if request := &queue[index]; request.unitID == unitID && request.state == healthy {
+			request.state, request.isUnanswered = suspect, true
+		}
+	}
+	slices.SortStableFunc(queue, compareRequests)
+}
+
+func compareRequests(a, b modbusRequest) int {
+	return cmp.Or(cmp.Compare(min(a.state, suspect), min(b.state, suspect)), a.sentAt.Compare(b.sentAt))
 }
 
 // hasHealthyRequest reports whether the server has answered a request of the present poll.
@@ -301,6 +330,7 @@ func (p *modbusPoller) send(request *modbusRequest) ([]modbusRequest, error) {
 	timeout := p.chooseTimeout(request)
 	registers, err := p.read(request, timeout)
 	request.isUnanswered = errors.Is(err, modbus.ErrRequestTimedOut) || errors.Is(err, errNoValidResponse)
+	request.isSlowFailure = request.isUnanswered || errors.Is(err, modbus.ErrGWTargetFailedToRespond)
 	responseTime := p.writer.sink.Now().Sub(request.sentAt)
 	if err == nil {
 		if !p.writer.isConnected {
@@ -327,8 +357,7 @@ func (p *modbusPoller) send(request *modbusRequest) ([]modbusRequest, error) {
 		if !p.hasHealthyRequest() && timeout == p.timeout {
 			return p.handleTimeout(request), err
 		}
-		p.writer.warn(readWarning, "the Modbus server did not answer a request", err, "address",
-			fmt.Sprintf("%s:%d", modbusTableNames[request.table], request.start), "count", request.end-request.start)
+		p.writer.warn(readWarning, "the Modbus server did not answer a request", err, "request", request.String())
 		return p.handleTimeout(request), nil
 	}
 	quality, isException := classifyException(err)

@@ -40,9 +40,8 @@ type modbusClient struct {
 }
 
 // exchangePDU returns the PDU of the response, which is not empty.
-func (c *modbusClient) exchangePDU(request []byte) ([]byte, error) {
+func (c *modbusClient) exchangePDU(unitID uint8, request []byte) ([]byte, error) {
 	c.adapter.transactionID++
-	unitID := *cmp.Or(c.adapter.settings.UnitID, new(uint8(1)))
 	frame := append(binary.BigEndian.AppendUint16(nil, c.adapter.transactionID), 0, 0, 0, byte(1+len(request)), unitID)
 	if err := c.socket.SetDeadline(time.Now().Add(c.timeout)); err != nil {
 		return nil, err
@@ -77,7 +76,7 @@ func (c *modbusClient) exchangePDU(request []byte) ([]byte, error) {
 // readRegisters returns a coil or discrete input as a register of 0 or 1.
 func readRegisters(client *modbusClient, request *modbusRequest) ([]uint16, error) {
 	function, count := functionCodes[request.table], request.end-request.start
-	response, err := client.exchangePDU(binary.BigEndian.AppendUint16(
+	response, err := client.exchangePDU(request.unitID, binary.BigEndian.AppendUint16(
 		binary.BigEndian.AppendUint16([]byte{function}, uint16(request.start)), uint16(count)))
 	hasBits, dataSize := request.table < inputRegisters, 2*count
 	if hasBits {

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 
+	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/record"
 	"twinsync.example/twinsync/internal/schema/table"
@@ -84,6 +85,7 @@ func parseWordOrder(text string) (wordOrder, error) {
 // modbusPoint locates one channel. A coil or discrete input counts as one register that is 0 or 1.
 type modbusPoint struct {
 	channelIndex int
+	unitID       uint8
 	table        modbusTable
 	address      int
 	modbusType
@@ -93,13 +95,17 @@ type modbusPoint struct {
 
 func (p *modbusPoint) getEnd() int { return p.address + p.registerCount }
 
-func parseModbusPoint(row *table.ChannelRow, defaultOrder string) (modbusPoint, error) {
-	var point modbusPoint
+func parseModbusPoint(row *table.ChannelRow, settings *config.Source) (modbusPoint, error) {
+	point := modbusPoint{unitID: *cmp.Or(settings.UnitID, new(uint8(1)))}
+	unitID, err := row.ParseField("unit_id", float64(point.unitID))
+	if point.unitID = uint8(unitID); err != nil || float64(point.unitID) != unitID {
+		return point, row.NewError("unit_id", fmt.Errorf("%q is not one unit from 0 to 255", row.GetField("unit_id")))
+	}
 	bit, err := point.parseAddress(row.GetField("address"))
 	if err != nil {
 		return point, row.NewError("address", err)
 	}
-	if point.order, err = parseWordOrder(cmp.Or(row.GetField("word_order"), defaultOrder)); err != nil {
+	if point.order, err = parseWordOrder(cmp.Or(row.GetField("word_order"), settings.WordOrder)); err != nil {
 		return point, row.NewError("word_order", err)
 	}
 	if bit >= 0 {

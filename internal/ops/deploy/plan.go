@@ -102,6 +102,8 @@ type DeviceGroup struct {
 	SpoolMaxBytes  int64         `yaml:"spool_max_bytes,omitempty"`
 	// Commissioned is false for devices that are not expected to send yet. It defaults to true.
 	Commissioned *bool `yaml:"commissioned,omitempty"`
+	// SeparateNetworks states that each device reaches a server of its own at the URL of Source.
+	SeparateNetworks bool `yaml:"separate_networks,omitempty"`
 }
 
 // Token is an API token whose secret Apply generates.

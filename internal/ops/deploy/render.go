@@ -266,6 +266,7 @@ func (r *renderer) renderDevices(site Site) error {
 	for _, gateway := range site.Gateways {
 		gateways = append(gateways, gateway.getAddress(0))
 	}
+	readers := tagReaders{}
 	for _, group := range site.Devices {
 		rows, err := table.ReadChannelRows(group.Channels, group.ChannelsEncoding)
 		if err != nil {
@@ -299,6 +300,11 @@ func (r *renderer) renderDevices(site Site) error {
 			ignored, err := source.ValidateChannels(settings.Source, source.ExpandDeviceName(rows, name))
 			if err != nil {
 				return err
+			}
+			if !group.SeparateNetworks {
+				if err := r.checkTags(readers, name, settings.Source, source.ExpandDeviceName(rows, name)); err != nil {
+					return err
+				}
 			}
 			warning := fmt.Sprintf("%s: ignoring the columns %q", group.Channels, ignored)
 			if len(ignored) > 0 && !slices.Contains(r.warnings, warning) {

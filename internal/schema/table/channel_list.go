@@ -34,6 +34,11 @@ var columnAliases = []struct {
 		regexp.MustCompile(`add?ress|node|regist`),
 	},
 	{"word_order", regexp.MustCompile(`^byteorder$`), regexp.MustCompile(`endian|swap|(byte|word)order`)},
+	{
+		"unit_id",
+		regexp.MustCompile(`^((modbus)?slave(id|address|no)?|modbus(id|unit|unitid)|unit(identifier|address))$`),
+		regexp.MustCompile(`slave`),
+	},
 	{"fault_values", regexp.MustCompile(`^((fault|error|invalid|missing)values?|sentinels?)$`), nil},
 }
 
@@ -86,6 +91,27 @@ func ListIgnoredColumns(rows []ChannelRow) []string {
 		}
 	}
 	return names
+}
+
+// CheckOneServer refuses a column that places the channels on different servers, which no source would obey.
+func CheckOneServer(rows []ChannelRow) error {
+	for _, column := range []string{"host", "hostname", "ip", "ipaddress", "port", "url", "endpoint", "server",
+		"broker"} {
+		first := ""
+		for _, row := range rows {
+			index, found := row.list.indexByName[column]
+			if !found || index >= len(row.row.Cells) || strings.HasPrefix(row.list.columns[index], "#") {
+				continue
+			}
+			if cell := row.row.Cells[index]; cell != "" && cell != cmp.Or(first, cell) {
+				return row.NewError(row.list.columns[index],
+					fmt.Errorf("%q differs from %q, but a device reads one server; "+
+						`give each server a device, or put "#" before the column's name`, cell, first))
+			}
+			first = cmp.Or(first, row.row.Cells[index])
+		}
+	}
+	return nil
 }
 
 // ReadChannelRows is ReadChannels for a caller that needs further columns.
