@@ -14,25 +14,35 @@ import (
 
 	"twinsync.example/twinsync/internal/base/duration"
 	"twinsync.example/twinsync/internal/edge/source"
+	"twinsync.example/twinsync/internal/lab/commission"
 )
 
-const defaultProbeDuration = 5 * time.Second
+const defaultProbeDuration, defaultRecordingDuration = 5 * time.Second, time.Minute
 
 func newProbeCommand() *cobra.Command {
 	var configPath string
 	var isBrowse, isJSON bool
 	var length time.Duration
+	var commissioning commissionFlags
 	command := &cobra.Command{
-		Use:   "probe --config FILE [INPUT | --browse [NODE]]",
-		Short: "Show what a device would read from its source or from a file, and store nothing",
-		Example: "  twinsync probe --config config.yaml\n  twinsync probe --config config.yaml export.csv\n" +
-			"  twinsync probe --config config.yaml --browse 'ns=2;s=Turbine' > channels.csv",
+		Use:   "probe URL | --config FILE [INPUT | --browse [NODE]]",
+		Short: "Write a channel list and settings for a source, or show what a device would read",
+		Example: "  twinsync probe opc.tcp://park:4840 --output park\n" +
+			"  twinsync probe 'mqtt://broker/park/#' --set 'timezone: Europe/Berlin'\n" +
+			"  twinsync probe modbus://plc --unit-ids 1,2 --registers holding:0-19:float32\n" +
+			"  twinsync probe --config config.yaml\n  twinsync probe --config config.yaml export.csv",
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 			argument := append(arguments, "")[0]
+			if isURL, err := commissioning.checkFlags(command, argument); isURL || err != nil {
+				if err != nil {
+					return err
+				}
+				return commissioning.run(command, argument, cmp.Or(length, defaultRecordingDuration), logger)
+			}
 			if isBrowse {
-				return source.Browse(command.Context(), configPath, argument, command.OutOrStdout(), logger)
+				return commission.Browse(command.Context(), configPath, argument, command.OutOrStdout(), logger)
 			}
 			report, err := runProbe(command, configPath, argument, length, logger)
 			if report == nil {
@@ -47,10 +57,12 @@ func newProbeCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&configPath, "config", "config.yaml", "the device's configuration file")
 	flags.Var(duration.NewFlag(&length, 0), "duration",
-		fmt.Sprintf("how long to read (default: a file to its end, and anything else for %v)", defaultProbeDuration))
+		fmt.Sprintf("how long to read (default: %v with a URL, a file to its end, and otherwise %v)",
+			defaultRecordingDuration, defaultProbeDuration))
 	flags.BoolVar(&isBrowse, "browse", false,
 		"write a channel list with an OPC UA server's variables, below NODE or the Objects folder")
 	flags.BoolVar(&isJSON, "json", false, "print the report as JSON")
+	commissioning.addFlags(command)
 	return command
 }
 

@@ -20,13 +20,14 @@ const maxProblemRowCount = 20
 func (p *Printer) PrintDeviceHealth(ctx context.Context, options client.Options, site string) error {
 	health, err := getFleetHealth(ctx, options, site)
 	p.printText("DEVICE", "STATE", "HEARD", "VERSION", "CHANNELS", "SKEW", "SPOOL", "PENDING", "LOST", "BIT/S",
-		"CORRECTED", "PROBLEMS")
+		"CORRECTED", "SOURCE_LOSSES", "PROBLEMS")
 	for _, d := range health.GetDevices() {
 		p.printRow(d, d.Site+"/"+d.Device, formatEnum(d.State, "CONNECTION_STATE_"), formatDuration(d.LastHeard),
 			cmp.Or(removeControls(d.Version), "-"), fmt.Sprintf("%d %s", d.ChannelCount, d.ChannelList),
 			d.ClockSkew.AsDuration().String(), fmt.Sprintf("%d%%", d.SpoolFillPercent),
 			strconv.FormatUint(d.RowsPending, 10), strconv.FormatUint(d.RowsLost, 10),
-			strconv.FormatUint(d.BitsPerSecond, 10), strconv.FormatUint(d.CorrectedSamples, 10), formatProblems(d))
+			strconv.FormatUint(d.BitsPerSecond, 10), strconv.FormatUint(d.CorrectedSamples, 10),
+			strconv.FormatUint(d.SourceLosses, 10), formatProblems(d))
 	}
 	return err
 }

@@ -4,7 +4,6 @@ package source
 
 import (
 	"fmt"
-	"log/slog"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,9 +18,14 @@ import (
 
 // startOPCUACommandServer runs testdata/opcua_server.js with at most 50 monitored items in a call.
 func startOPCUACommandServer(t *testing.T) (Options, *peertest.Server) {
+	return StartLimitedOPCUAServer(t, "{}")
+}
+
+// StartLimitedOPCUAServer takes the Limits of testdata/opcua_server.js.
+func StartLimitedOPCUAServer(t *testing.T, limits string) (Options, *peertest.Server) {
 	t.Parallel()
 	port := peertest.ReservePort(t)
-	server := peertest.StartServer(t, port, "node", "testdata/opcua_server.js", port, t.TempDir(), "50")
+	server := peertest.StartServer(t, port, "node", "testdata/opcua_server.js", port, t.TempDir(), limits)
 	return Options{Settings: config.Source{URL: "opc.tcp://127.0.0.1:" + port, Security: config.SecurityNone}}, server
 }
 
@@ -144,28 +148,6 @@ func TestOPCUARecoversALateNamespaceAndARecreatedNode(t *testing.T) {
 	r.waitForValue(t, "late", "3")
 }
 
-func TestBrowsedChannelListReadsTheServer(t *testing.T) {
-	options, _ := startFaultyOPCUAServer(t,
-		`{"name": "label", "type": "String", "value": "x"}`,
-		`{"name": "Oil/Temp", "namespace": "urn:a;b", "value": 61.5, "unit": "degree_celsius"}`,
-		`{"name": "brake", "namespace": "urn:a;b", "type": "Boolean", "value": true}`)
-	r, _ := startSource(t, options, ",address\nbrake,0,0,low,nsu=urn:a%3Bb;s=brake")
-	r.waitForValue(t, "brake", "1")
-	settings := config.Device{
-		Credential: "none", DataDirectory: t.TempDir(), Gateways: []string{"127.0.0.1:1"}, Source: options.Settings,
-		Channels: peertest.WriteFile(t, ""),
-	}
-	var list strings.Builder
-	configPath := peertest.WriteFile(t, string(expect.Must(config.Encode(settings))))
-	expect.NoError(t, Browse(t.Context(), configPath, "", &list, slog.New(slog.DiscardHandler)))
-	expect.Equal(t, "the channel list", list.String(), "channel,unit,bound,max_bound,priority,type,address\n"+
-		"Turbine.Oil_Temp,°C,0,0,normal,float,nsu=urn:a%3Bb;s=Oil/Temp\n"+
-		"Turbine.brake,,0,0,normal,int,nsu=urn:a%3Bb;s=brake\n")
-
-	r, _ = startSource(t, options, ",unused\n"+list.String())
-	r.waitForValue(t, "Turbine.Oil_Temp", "61.5")
-}
-
 func TestOPCUAValueWithAnotherUnitIsAFault(t *testing.T) {
 	options, runCommand := startFaultyOPCUAServer(t,
 		`{"name": "a", "value": 1, "unit": "kilowatt"}`, `{"name": "b", "value": 1, "unit": "watt"}`)
@@ -211,4 +193,60 @@ func TestOPCUAUnitsAreCheckedWithinTheServersLimit(t *testing.T) {
 	for index := range 30 {
 		r.waitForValue(t, fmt.Sprint("c", index), "sensor_fault")
 	}
+}
+
+func TestElementsOfAnArrayAreChannels(t *testing.T) {
+	options, runCommand := startFaultyOPCUAServer(t, `{"name": "Pitch", "value": [1.5, 2.5]}`,
+		`{"name": "State", "type": "LocalizedText", "value": {"text": "Running"}}`)
+	r, _ := startSource(t, options, `,address,member,states
+		first,0.1,1,low,ns=1;s=Pitch,[0]
+		second,0.1,1,low,ns=1;s=Pitch,[1]
+		third,0.1,1,low,ns=1;s=Pitch,[2]
+		whole,0.1,1,low,ns=1;s=Pitch
+		State,0,0,low,,,Running=4
+		server,0,0,low,i=2256,State`)
+	for name, expected := range map[string]string{
+		"first": "1.5", "second": "2.5", "third": "no_data", "whole": "sensor_fault", "State": "4", "server": "0",
+	} {
+		r.waitForValue(t, name, expected)
+	}
+	for value := range 8 {
+		runCommand(fmt.Sprintf(`{"name": "Pitch", "value": [%d, 2.5, 3.5]}`, value))
+		r.waitForValue(t, "first", fmt.Sprint(value))
+	}
+	r.waitForValue(t, "third", "3.5")
+	laterMs := time.Now().UnixMilli() + 1000
+	r.WaitUntil(t, "a held sample of the constant element", func() bool {
+		return r.getLatest("second").timeMs > laterMs
+	})
+}
+
+func TestMembersOfAServersOwnStructureAreChannels(t *testing.T) {
+	options, _ := StartAsyncua(t)
+	members, list := map[string]string{
+		"State": "2", "Blades[0].Pitch": "1.5", "Blades[1].Pitch": "2.5", "Blades[1].IsHeated": "1", "Ice": "no_data",
+		"Speed": "12.25", "Name": "sensor_fault",
+	}, ",address,member"
+	for member := range members {
+		list += fmt.Sprintf("\n%s,0.1,1,low,ns=1;s=Rotor,%[1]s", member)
+	}
+	r, _ := startSource(t, options, list)
+	for member, expected := range members {
+		r.waitForValue(t, member, expected)
+	}
+}
+
+func TestOPCUAReadsKeepToTheMessageSize(t *testing.T) {
+	options, server := StartLimitedOPCUAServer(t, `{"transport":
+		{"receiveBufferSize": 8192, "sendBufferSize": 16384, "maxMessageSize": 16384, "maxChunkCount": 2}}`)
+	list, prefix := ",address", strings.Repeat("Application.", 10)
+	for index := range 300 {
+		fmt.Fprintf(server.Input, `{"name": "%s%d", "value": 1}`+"\n", prefix, index)
+		list += fmt.Sprintf("\nc%d,1,1,low,ns=1;s=%s%[1]d", index, prefix)
+	}
+	r, _ := startSource(t, options, list)
+	r.waitForValue(t, "c299", "1")
+	laterMs := time.Now().UnixMilli() + 1000
+	r.WaitUntil(t, "a held sample", func() bool { return r.getLatest("c299").timeMs > laterMs })
+	expect.Equal(t, "the number of connections", strings.Count(r.GetLog(), "connected to the source"), 1)
 }

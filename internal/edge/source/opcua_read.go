@@ -3,13 +3,11 @@ package source
 import (
 	"context"
 	"errors"
-	"fmt"
 	"reflect"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/gopcua/opcua"
 	"github.com/gopcua/opcua/id"
 	"github.com/gopcua/opcua/ua"
 
@@ -24,8 +22,6 @@ const (
 	roundTripCount = 8
 	// minPollCount is the number of advances of a constant's server timestamp that shows that the server polls it.
 	minPollCount = 3
-	// maxNodesPerRead applies unless the server refuses that many.
-	maxNodesPerRead = 500
 )
 
 // readResult is one read of the held values and of the server's state.
@@ -45,10 +41,8 @@ type readResult struct {
 // only says that the server has noticed no change, whereas a Read with a MaxAge of 0 makes it ask its data source
 // (OPC 10000-4, section 5.10.2).
 type valueReader struct {
-	client *opcua.Client
-	// batchSize is the number of nodes in one request.
-	batchSize int
-	interval  time.Duration
+	adapter  *opcuaAdapter
+	interval time.Duration
 	// readsFailed selects the items with hasFailedRead, for which the server may wait for its source's timeout.
 	readsFailed bool
 	// group selects among the other items. That of 0 reads the server's state even if it has no item.
@@ -61,9 +55,11 @@ type valueReader struct {
 	result *readResult
 }
 
-func newValueReader(client *opcua.Client, channelCount int, scanInterval time.Duration, readsFailed bool) *valueReader {
+func newValueReader(
+	adapter *opcuaAdapter, channelCount int, scanInterval time.Duration, readsFailed bool,
+) *valueReader {
 	return &valueReader{
-		client: client, batchSize: maxNodesPerRead, nodes: make([]*ua.NodeID, channelCount), readsFailed: readsFailed,
+		adapter: adapter, nodes: make([]*ua.NodeID, channelCount), readsFailed: readsFailed,
 		interval: min(max(scanInterval/4, minReadInterval), maxReadInterval),
 	}
 }
@@ -101,11 +97,11 @@ func (r *valueReader) run(ctx context.Context, getTime func() time.Time) {
 func (r *valueReader) readsState() bool { return !r.readsFailed && r.group == 0 }
 
 func (r *valueReader) readValues(ctx context.Context) (channels []int, values []*ua.DataValue, err error) {
-	var nodes []*ua.ReadValueID
+	var nodes []*ua.NodeID
 	r.mutex.Lock()
 	for channel, node := range r.nodes {
 		if node != nil {
-			channels, nodes = append(channels, channel), append(nodes, newReadValueID(node, ua.AttributeIDValue))
+			channels, nodes = append(channels, channel), append(nodes, node)
 		}
 	}
 	r.mutex.Unlock()
@@ -113,17 +109,10 @@ func (r *valueReader) readValues(ctx context.Context) (channels []int, values []
 		return nil, nil, nil
 	}
 	// A suspended server keeps sending keep-alives, and need not report its state as a change.
-	nodes = append(nodes, newReadValueID(ua.NewNumericNodeID(0, id.Server_ServerStatus_State), ua.AttributeIDValue))
-	for len(nodes) > 0 {
-		count := min(r.batchSize, len(nodes))
-		switch batch, err := readNodes(ctx, r.client, nodes[:count]); {
-		case errors.Is(err, ua.StatusBadTooManyOperations) && count > 1:
-			r.batchSize = count / 2
-		case err != nil:
-			return channels, nil, fmt.Errorf("read %d nodes: %w", count, err)
-		default:
-			nodes, values = nodes[count:], append(values, batch...)
-		}
+	values, err = r.adapter.readChannels(ctx, channels,
+		append(nodes, ua.NewNumericNodeID(0, id.Server_ServerStatus_State)))
+	if err != nil {
+		return channels, nil, err
 	}
 	return channels, values[:len(channels)], checkStateValue(values[len(channels)])
 }

@@ -3,7 +3,6 @@ package source
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"reflect"
 	"time"
 
@@ -30,13 +29,9 @@ const (
 // monitoredItem is the state of one channel in a subscription.
 type monitoredItem struct {
 	state itemState
-	// id is the server's ID of the item, unless state is unmonitored.
-	id   uint32
-	node *ua.NodeID
+	node  *ua.NodeID
 	// grantedInterval is the channel interval that the server's sampling and publishing intervals need, or 0.
 	grantedInterval time.Duration
-	// hasNoFilter means that the server has refused to report a new timestamp as a change.
-	hasNoFilter bool
 	// latest is the last notification, or nil before the first.
 	latest *ua.DataValue
 	// lastGood is the last notification with a Good status, or nil. numberCount counts its first two values.
@@ -65,7 +60,6 @@ type subscriptionState struct {
 	items              []monitoredItem
 	publishingInterval time.Duration
 	keepAliveCount     int
-	nextSequence       uint32
 	clock              serverClock
 	// publishMs is the time of the last complete response, on the sink's clock.
 	publishMs int64
@@ -92,7 +86,6 @@ func newSubscriptionState(
 	s := &subscriptionState{
 		writer:             writer,
 		items:              make([]monitoredItem, len(writer.channels)),
-		nextSequence:       1,
 		publishingInterval: max(convertMilliseconds(created.RevisedPublishingInterval), time.Millisecond),
 		keepAliveCount:     max(int(created.RevisedMaxKeepAliveCount), 1),
 		trustsSourceTime:   trustsSourceTime,
@@ -115,7 +108,7 @@ func getConfirmationInterval(samplingInterval, publishingInterval time.Duration,
 // startItem records that the server monitors a channel from startMs on.
 func (s *subscriptionState) startItem(channelIndex int, startMs int64, result *ua.MonitoredItemCreateResult) {
 	item := &s.items[channelIndex]
-	item.state, item.id, item.latest, item.startMs = monitored, result.MonitoredItemID, nil, startMs
+	item.state, item.latest, item.startMs = monitored, nil, startMs
 	item.itemRate = itemRate{}
 	s.setSampling(channelIndex, result.RevisedSamplingInterval, result.RevisedQueueSize)
 }
@@ -150,9 +143,9 @@ func (s *subscriptionState) refuseItem(channelIndex int, err error) {
 // handlePublish takes the response to a request that was sent at sentMs and answered at arrivedMs.
 func (s *subscriptionState) handlePublish(sentMs, arrivedMs int64, response *ua.PublishResponse) error {
 	message := response.NotificationMessage
-	notifications, err := s.listNotifications(message)
-	if err != nil {
-		return err
+	var notifications []*ua.MonitoredItemNotification
+	for _, data := range message.NotificationData {
+		notifications = append(notifications, data.Value.(*ua.DataChangeNotification).MonitoredItems...)
 	}
 	// A message can wait in the server before it is sent. node-opcua's keep-alives have no publish time.
 	sendTime := cmp.Or(response.ResponseHeader.Timestamp, message.PublishTime)
@@ -163,9 +156,6 @@ func (s *subscriptionState) handlePublish(sentMs, arrivedMs int64, response *ua.
 	publishMs := min(s.clock.convertTime(cmp.Or(message.PublishTime, sendTime), sendMs), sendMs)
 	newest := make(map[uint32]*ua.DataValue, len(notifications))
 	for _, notification := range notifications {
-		if notification.ClientHandle >= uint32(len(s.items)) {
-			return errors.New("the server sent a notification for an unknown item")
-		}
 		newest[notification.ClientHandle] = notification.Value
 	}
 	times := publishTimes{
@@ -263,46 +253,4 @@ func (s *subscriptionState) addNotification(channelIndex int, value, newest *ua.
 	}
 	item.countChange(c.Time.Ms)
 	item.backward, s.changes = nil, append(s.changes, c)
-}
-
-// listNotifications fails on a gap in the sequence, after which no value could be confirmed.
-// A keep-alive has no data and carries the next sequence number.
-func (s *subscriptionState) listNotifications(
-	message *ua.NotificationMessage,
-) ([]*ua.MonitoredItemNotification, error) {
-	notifications, err := listDataChanges(message)
-	if err != nil {
-		return nil, err
-	}
-	if message.SequenceNumber != s.nextSequence {
-		return nil, fmt.Errorf("the server sent notification message %d, expected %d", message.SequenceNumber,
-			s.nextSequence)
-	}
-	if len(message.NotificationData) > 0 {
-		s.nextSequence = max(1, s.nextSequence+1) // The sequence wraps to 1.
-	}
-	return notifications, nil
-}
-
-func listDataChanges(message *ua.NotificationMessage) ([]*ua.MonitoredItemNotification, error) {
-	if message == nil {
-		return nil, errors.New("the server sent a response without a notification message")
-	}
-	var notifications []*ua.MonitoredItemNotification
-	for _, data := range message.NotificationData {
-		switch value := cmp.Or(data, &ua.ExtensionObject{}).Value.(type) {
-		case *ua.DataChangeNotification:
-			notifications = append(notifications, value.MonitoredItems...)
-		case *ua.StatusChangeNotification:
-			return nil, fmt.Errorf("the server ended the subscription: %w", value.Status)
-		default:
-			return nil, fmt.Errorf("the server sent a notification of type %T", value)
-		}
-	}
-	for _, notification := range notifications {
-		if notification == nil || notification.Value == nil {
-			return nil, errors.New("the server sent a notification without a value")
-		}
-	}
-	return notifications, nil
 }

@@ -2,17 +2,12 @@ package source
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"slices"
 	"time"
 
-	"github.com/gopcua/opcua/ua"
+	"twinsync.example/twinsync/internal/base/uaclient"
 )
 
 const (
-	// opcuaQueueSize is the number of samples per item that the server keeps between two publishes.
-	opcuaQueueSize = 100
 	// rateSampleCount is the number of changes over which an item's rate is measured.
 	rateSampleCount = 20
 	// maxThrottledCount is the number of changes after which a throttled item's rate is measured again.
@@ -20,11 +15,6 @@ const (
 	// maxOversampling is how often per source.interval a server is asked to sample at most.
 	maxOversampling = 4
 )
-
-// filterCodes say that a server does not take the timestamp trigger for an item.
-var filterCodes = []ua.StatusCode{
-	ua.StatusBadMonitoredItemFilterUnsupported, ua.StatusBadMonitoredItemFilterInvalid, ua.StatusBadFilterNotAllowed,
-}
 
 // itemRate is how often an item is sampled and changes.
 type itemRate struct {
@@ -71,49 +61,21 @@ func (r *itemRate) chooseSamplingInterval(interval time.Duration) time.Duration 
 	return r.requestedInterval
 }
 
-// getParameters asks for a notification with each new timestamp, which tells a constant value from a late one.
-func (s *opcuaSubscription) getParameters(channelIndex int, samplingInterval time.Duration) *ua.MonitoringParameters {
-	parameters := &ua.MonitoringParameters{
-		ClientHandle: uint32(channelIndex), SamplingInterval: float64(samplingInterval) / float64(time.Millisecond),
-		QueueSize: opcuaQueueSize, DiscardOldest: true,
-	}
-	if !s.state.items[channelIndex].hasNoFilter {
-		parameters.Filter = ua.NewExtensionObject(
-			&ua.DataChangeFilter{Trigger: ua.DataChangeTriggerStatusValueTimestamp})
-	}
-	return parameters
-}
-
-// adjustSampling requests each item's new requestedInterval. One that the server refuses stays as it is.
+// adjustSampling requests each item's new requestedInterval. The members of a node follow the first of them.
 func (s *opcuaSubscription) adjustSampling(ctx context.Context) error {
-	var requests []*ua.MonitoredItemModifyRequest
-	for index := range s.state.items {
-		item := &s.state.items[index]
+	intervals := map[*uaclient.Item]time.Duration{}
+	for source, channels := range s.channelsByItem {
+		item := &s.state.items[channels[0]]
 		silence := time.Duration(s.state.publishMs-item.changePublishMs) * time.Millisecond
 		if item.state == monitored && item.updateRequest(s.settings.Interval, silence) {
-			requests = append(requests, &ua.MonitoredItemModifyRequest{
-				MonitoredItemID: item.id, RequestedParameters: s.getParameters(index, item.requestedInterval),
-			})
+			intervals[source] = item.requestedInterval
 		}
 	}
-	for batch := range slices.Chunk(requests, s.batchSize) {
-		response, err := sendRequest[*ua.ModifyMonitoredItemsResponse](ctx, s.client, &ua.ModifyMonitoredItemsRequest{
-			SubscriptionID: s.id, TimestampsToReturn: ua.TimestampsToReturnBoth, ItemsToModify: batch,
-		})
-		switch {
-		case errors.Is(err, ua.StatusBadServiceUnsupported):
-			return nil
-		case err != nil:
-			return err
-		case len(response.Results) != len(batch) || slices.Contains(response.Results, nil):
-			return fmt.Errorf("the server returned %d results for %d items", len(response.Results), len(batch))
-		}
-		for position, result := range response.Results {
-			if result.StatusCode&severityMask == ua.StatusGood {
-				s.state.setSampling(int(batch[position].RequestedParameters.ClientHandle),
-					result.RevisedSamplingInterval, result.RevisedQueueSize)
-			}
+	err := s.client.SetSampling(ctx, intervals)
+	for source := range intervals {
+		for _, index := range s.channelsByItem[source] {
+			s.state.setSampling(index, source.SamplingMs, source.QueueSize)
 		}
 	}
-	return nil
+	return err
 }

@@ -10,17 +10,14 @@ import (
 
 	"github.com/gopcua/opcua/ua"
 
+	"twinsync.example/twinsync/internal/base/uaclient"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/record"
 	"twinsync.example/twinsync/internal/schema/table"
 )
 
 // The fields of an OPC UA status code.
-const (
-	severityMask ua.StatusCode = 0xC000_0000
-	subCodeMask  ua.StatusCode = 0xFFFF_0000
-	overflowBits ua.StatusCode = 0x0000_0480
-)
+const subCodeMask, overflowBits ua.StatusCode = 0xFFFF_0000, uaclient.OverflowBits
 
 // noDataCodes say that the server has no value, and not that the sensor has failed.
 var noDataCodes = []ua.StatusCode{
@@ -40,7 +37,11 @@ func convertDataValue(value *ua.DataValue, channel *record.Channel, numbers *tab
 	case value.Value == nil || value.Value.Value() == nil:
 		return record.Reading{Quality: schema.NoData}
 	}
-	switch scalar := reflect.ValueOf(value.Value.Value()); {
+	scalar := reflect.ValueOf(value.Value.Value())
+	if text, isText := value.Value.Value().(*ua.LocalizedText); isText && text != nil {
+		scalar = reflect.ValueOf(text.Text)
+	}
+	switch {
 	case scalar.CanInt():
 		return record.NewReading(table.NewInt(scalar.Int()))
 	case scalar.CanUint():
@@ -54,7 +55,8 @@ func convertDataValue(value *ua.DataValue, channel *record.Channel, numbers *tab
 		}
 		return reading
 	default:
-		return record.NewFault(fmt.Errorf("the node holds a %v, not a number or a Boolean", scalar.Type()))
+		return record.NewFault(fmt.Errorf("the node holds a %v, not a number; "+
+			"for an array or a structure, set the member column", scalar.Type()))
 	}
 }
 
@@ -68,7 +70,7 @@ func isSameDataValue(a, b *ua.DataValue) bool {
 	return a.SourceTimestamp.Equal(b.SourceTimestamp) && a.Status == b.Status && reflect.DeepEqual(a.Value, b.Value)
 }
 
-func hasGoodStatus(value *ua.DataValue) bool { return value.Status&severityMask == ua.StatusGood }
+func hasGoodStatus(value *ua.DataValue) bool { return uaclient.IsGood(value.Status) }
 
 func hasFloatType(value *ua.DataValue) bool {
 	return value.Value != nil && (value.Value.Type() == ua.TypeIDFloat || value.Value.Type() == ua.TypeIDDouble)

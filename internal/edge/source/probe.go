@@ -35,6 +35,8 @@ type Report struct {
 	SavingPercent       uint64 `json:"saving_percent"`
 
 	isIgnored map[string]bool
+	// observe, if set, receives each sample of the source, before scaling.
+	observe func(record.Sample)
 }
 
 // ChannelReport describes a channel's samples, and the last one of them.
@@ -84,6 +86,12 @@ func Probe(ctx context.Context, configPath string, input io.Reader, logger *slog
 	return report, err
 }
 
+// Record passes each sample that the source delivers to observe, until ctx or the input ends. It stores no reading.
+func (s *Source) Record(ctx context.Context, observe func(record.Sample)) error {
+	s.startProbe().observe = observe
+	return s.Run(ctx, discardSink{})
+}
+
 // ReadsInput reports whether the device configuration at configPath reads standard input.
 func ReadsInput(configPath string) (bool, error) {
 	source, err := loadSource(configPath, nil, slog.New(slog.DiscardHandler))
@@ -116,6 +124,9 @@ func (r *Report) setSkew(channelIndex int, skewMs int64) {
 
 // addSample takes a reading, and the quality and value that it was converted to.
 func (r *Report) addSample(w *rowWriter, sample record.Sample, quality schema.Quality, value schema.Value) {
+	if r.observe != nil {
+		r.observe(sample)
+	}
 	c, kind, timeMs := &r.Channels[sample.Channel], w.channels[sample.Channel].Kind, sample.Time.Ms
 	c.Quality, c.Type = quality.String(), table.KindNames[kind]
 	c.Time = time.UnixMilli(timeMs).UTC()

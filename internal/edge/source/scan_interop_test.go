@@ -338,12 +338,17 @@ func TestScansThroughAServerThatStalls(t *testing.T) {
 		})
 }
 
-func TestScansThroughAsyncua(t *testing.T) {
+// StartAsyncua runs testdata/opcua_server.py.
+func StartAsyncua(t *testing.T) (Options, *peertest.Server) {
 	t.Parallel()
 	port := peertest.ReservePort(t)
 	server := peertest.StartServer(t, port, "bin/python", "testdata/opcua_server.py", port)
-	runTurbines(t, deliveries, config.Source{URL: "opc.tcp://127.0.0.1:" + port, Security: config.SecurityNone},
-		newUpdateSender(server), func() {})
+	return Options{Settings: config.Source{URL: "opc.tcp://127.0.0.1:" + port, Security: config.SecurityNone}}, server
+}
+
+func TestScansThroughAsyncua(t *testing.T) {
+	options, server := StartAsyncua(t)
+	runTurbines(t, deliveries, options.Settings, newUpdateSender(server), func() {})
 }
 
 func TestScansThroughMosquitto(t *testing.T) {

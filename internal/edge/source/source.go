@@ -112,9 +112,12 @@ func New(options Options) (*Source, error) {
 	for index := range s.channels {
 		s.channels[index].TimeResolution = options.Settings.TimeResolution
 	}
+	if err := table.CheckOneServer(options.Channels); err != nil && s.reconnects {
+		return nil, err
+	}
 	switch address.Scheme {
 	case config.SchemeOPCUA:
-		s.adapter, err = newOPCUAAdapter(s, options, address)
+		s.adapter, err = newOPCUAAdapter(s, options)
 	case config.SchemeModbus:
 		s.adapter, err = newModbusAdapter(s, options, address)
 	case config.SchemeMQTT, config.SchemeMQTTTLS:

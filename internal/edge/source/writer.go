@@ -32,6 +32,7 @@ const (
 	readWarning
 	adaptationWarning
 	unitWarning
+	lossWarning
 )
 
 // rowWriter collects readings into rows for a Sink, and limits the rate of warnings.

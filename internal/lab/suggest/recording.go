@@ -75,6 +75,27 @@ func Read(paths []string) (*Recordings, error) {
 			}
 		}
 	}
+	return r.removeUnusableSamples()
+}
+
+// NewRecordings returns the samples of one device, for each of tags.
+func NewRecordings(tags []record.Tag, samples map[record.Tag][]record.Sample) (*Recordings, error) {
+	r := &Recordings{channelByName: map[string]*recordedChannel{}}
+	for _, tag := range tags {
+		channel, err := r.getChannel(tag)
+		for index := 0; index < len(samples[tag]) && err == nil; index++ {
+			s := samples[tag][index]
+			err = r.addSample(channel, "", sample{s.Time.Ms, s.Number, s.Quality == schema.Good})
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return r.removeUnusableSamples()
+}
+
+// removeUnusableSamples sorts the samples, and returns r unless none is left.
+func (r *Recordings) removeUnusableSamples() (*Recordings, error) {
 	r.channels = slices.DeleteFunc(r.channels, func(c *recordedChannel) bool {
 		hasNumber, repeatCount := false, 0
 		for device, samples := range c.samples {

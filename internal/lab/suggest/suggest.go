@@ -46,7 +46,8 @@ type Suggestion struct {
 	profiles []*profile
 }
 
-func (o *Options) getPriority(name string) schema.Priority {
+// GetPriority returns the priority of the channel called name.
+func (o *Options) GetPriority(name string) schema.Priority {
 	isMatch := func(text string) bool { return pattern.Glob(text).Match(name) }
 	switch {
 	case slices.ContainsFunc(o.High, isMatch):
@@ -76,7 +77,7 @@ func Run(ctx context.Context, r *Recordings, options Options) (*Suggestion, erro
 	}
 	var profiles []*profile
 	for _, channel := range r.channels {
-		profiles = append(profiles, newProfile(channel, options.getPriority(channel.Name)))
+		profiles = append(profiles, newProfile(channel, options.GetPriority(channel.Name)))
 	}
 	devices := listDevices(profiles)
 	measure := func(rangeShare float64) (*Suggestion, error) {
@@ -102,6 +103,9 @@ func Run(ctx context.Context, r *Recordings, options Options) (*Suggestion, erro
 	}
 	return best, err
 }
+
+// ListFaultValues returns the codes with which the source marks a fault of Channels[index].
+func (s *Suggestion) ListFaultValues(index int) []string { return s.profiles[index].faultValues }
 
 func (s *Suggestion) fitsLink() bool { return s.PeakKbps <= s.BudgetKbps }
 

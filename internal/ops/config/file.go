@@ -33,6 +33,9 @@ func Load(path string, file File) error {
 	return nil
 }
 
+// Update sets the fields of file that the YAML in text has.
+func Update(file File, text string) error { return decode([]byte(text), file) }
+
 // Encode returns file as YAML.
 func Encode(file any) ([]byte, error) { return yaml.Dump(file, yaml.WithIndent(2)) }
 

@@ -1,6 +1,7 @@
 """An asyncua server on 127.0.0.1 for the interoperability tests. Its argument is the port.
 
-Each line on standard input is a JSON array of updates, with the fields name, value and timeMs.
+Each line on standard input is a JSON array of updates, with the fields name, value and timeMs. The variable Rotor is
+a structure of the server's own.
 """
 
 import asyncio
@@ -8,12 +9,29 @@ import datetime
 import json
 import logging
 import sys
+from typing import Any
 
 from asyncua import ua
 from asyncua.common.node import Node
+from asyncua.common.structures104 import new_enum, new_struct, new_struct_field
 from asyncua.server.server import Server
 
 LINE_LIMIT = 1 << 24
+
+
+async def add_rotor(server: Server) -> None:
+    """Add a structure with a text, an enumeration, an array of structures, and an absent and a present option."""
+    state = await new_enum(server, 1, "RotorState", ["Stopped", "Starting", "Running"])
+    blade, _ = await new_struct(server, 1, "Blade", [
+        new_struct_field("Pitch", ua.VariantType.Float), new_struct_field("IsHeated", ua.VariantType.Boolean)])
+    await new_struct(server, 1, "Rotor", [
+        new_struct_field("Name", ua.VariantType.String), new_struct_field("State", state),
+        new_struct_field("Blades", blade, array=True), new_struct_field("Ice", ua.VariantType.Double, optional=True),
+        new_struct_field("Speed", ua.VariantType.Double, optional=True)])
+    types: dict[str, Any] = await server.load_data_type_definitions()
+    blades = [types["Blade"](Pitch=1.5, IsHeated=False), types["Blade"](Pitch=2.5, IsHeated=True)]
+    rotor = types["Rotor"](Name="main", State=2, Blades=blades, Ice=None, Speed=12.25)
+    await server.nodes.objects.add_variable("ns=1;s=Rotor", "1:Rotor", ua.Variant(rotor, ua.VariantType.ExtensionObject))
 
 
 async def run_server(port: str) -> None:
@@ -21,6 +39,7 @@ async def run_server(port: str) -> None:
     await server.init()
     server.set_endpoint(f"opc.tcp://127.0.0.1:{port}")
     server.set_security_policy([ua.SecurityPolicyType.NoSecurity])
+    await add_rotor(server)
     reader = asyncio.StreamReader(LINE_LIMIT)
     await asyncio.get_running_loop().connect_read_pipe(lambda: asyncio.StreamReaderProtocol(reader), sys.stdin)
     nodes: dict[str, Node] = {}

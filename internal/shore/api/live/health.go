@@ -123,9 +123,6 @@ func listProblems(health *apiv1.DeviceHealth, refusal string) (problems []string
 	if health.SourceError != "" {
 		problems = append(problems, "source error: "+health.SourceError)
 	}
-	if health.SourceLosses > 0 {
-		problems = append(problems, fmt.Sprintf("%d losses at the source", health.SourceLosses))
-	}
 	if count, names := int(health.ChannelsWithoutDataCount), health.ChannelsWithoutData; count > len(names) {
 		problems = append(problems, fmt.Sprintf("no data on %d channels", count))
 	} else if count > 0 {

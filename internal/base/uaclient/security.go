@@ -1,4 +1,4 @@
-package source
+package uaclient
 
 import (
 	"bytes"
@@ -6,13 +6,13 @@ import (
 	"crypto/rand"
 	"crypto/rsa"
 	"crypto/sha256"
+	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -22,12 +22,12 @@ import (
 	"github.com/gopcua/opcua"
 	"github.com/gopcua/opcua/ua"
 	"github.com/gopcua/opcua/uapolicy"
+	"github.com/gopcua/opcua/uasc"
 
 	"twinsync.example/twinsync/internal/base/atomicfile"
-	"twinsync.example/twinsync/internal/ops/config"
 )
 
-// The files in the adapter's certificate directory.
+// The files in Options.Directory.
 const (
 	clientCertificateFile = "client.pem"
 	clientKeyFile         = "client-key.pem"
@@ -39,14 +39,18 @@ var securityPolicies = []string{
 	ua.SecurityPolicyURIAes256Sha256RsaPss, ua.SecurityPolicyURIBasic256Sha256, ua.SecurityPolicyURIAes128Sha256RsaOaep,
 }
 
-// selectEndpoint never accepts less than security asks for, whatever the server offers.
-func selectEndpoint(endpoints []*ua.EndpointDescription, security string) (*ua.EndpointDescription, error) {
-	mode, policies := ua.MessageSecurityModeSignAndEncrypt, securityPolicies
-	switch security {
-	case config.SecuritySign:
-		mode = ua.MessageSecurityModeSign
-	case config.SecurityNone:
-		mode, policies = ua.MessageSecurityModeNone, []string{ua.SecurityPolicyURINone}
+// identity holds what a connection needs to authenticate both sides.
+type identity struct {
+	channel        *uasc.Config
+	policy         *ua.UserTokenPolicy
+	applicationURI string
+}
+
+// selectEndpoint never accepts less than mode, whatever the server offers.
+func selectEndpoint(endpoints []*ua.EndpointDescription, mode ua.MessageSecurityMode) (*ua.EndpointDescription, error) {
+	policies := securityPolicies
+	if mode == ua.MessageSecurityModeNone {
+		policies = []string{ua.SecurityPolicyURINone}
 	}
 	for _, policy := range policies {
 		index := slices.IndexFunc(endpoints, func(e *ua.EndpointDescription) bool {
@@ -56,48 +60,75 @@ func selectEndpoint(endpoints []*ua.EndpointDescription, security string) (*ua.E
 			return endpoints[index], nil
 		}
 	}
-	return nil, fmt.Errorf("the server has no endpoint for source.security %s with one of the policies %v", security,
+	return nil, fmt.Errorf("the server has no endpoint for source.security (%v) with one of the policies %v", mode,
 		policies)
 }
 
-// listSecurityOptions authenticates the server and returns the options for a session with endpoint.
-func (a *opcuaAdapter) listSecurityOptions(
-	endpoint *ua.EndpointDescription, logger *slog.Logger,
-) ([]opcua.Option, error) {
-	tokenType, options := ua.UserTokenTypeAnonymous, []opcua.Option{opcua.AuthAnonymous()}
-	if a.settings.Username != "" {
-		tokenType = ua.UserTokenTypeUserName
-		options = []opcua.Option{opcua.AuthUsername(a.settings.Username, a.password)}
+// selectTokenPolicy prefers the policy of a secure channel, which fits the server's key, and otherwise the first.
+func selectTokenPolicy(endpoint *ua.EndpointDescription, tokenType ua.UserTokenType) (first *ua.UserTokenPolicy) {
+	for _, policy := range endpoint.UserIdentityTokens {
+		if policy == nil || policy.TokenType != tokenType {
+			continue
+		}
+		if endpoint.SecurityMode != ua.MessageSecurityModeNone &&
+			cmp.Or(policy.SecurityPolicyURI, endpoint.SecurityPolicyURI) == endpoint.SecurityPolicyURI {
+			return policy
+		}
+		first = cmp.Or(first, policy)
 	}
-	if !slices.ContainsFunc(endpoint.UserIdentityTokens, func(p *ua.UserTokenPolicy) bool {
-		return p != nil && p.TokenType == tokenType
-	}) {
-		return nil, fmt.Errorf("the server does not accept %v; check source.username", tokenType)
-	}
-	if a.protectsPassword() && mayExposePassword(endpoint) {
-		return nil, errors.New("the server asks for the password without encryption; " +
-			"set source.security to sign-and-encrypt, or set source.insecure_password")
-	}
-	options = append(options, opcua.SecurityFromEndpoint(endpoint, tokenType))
-	if a.settings.Security == config.SecurityNone {
-		return options, nil
-	}
-	if err := a.verifyServer(endpoint.ServerCertificate, logger); err != nil {
+	return first
+}
+
+// prepareIdentity selects one of endpoints, and authenticates the server.
+func (o *Options) prepareIdentity(endpoints []*ua.EndpointDescription) (*identity, error) {
+	endpoint, err := selectEndpoint(endpoints, o.SecurityMode)
+	if err != nil {
 		return nil, err
 	}
-	certificatePath := filepath.Join(a.directory, clientCertificateFile)
-	keyPath := filepath.Join(a.directory, clientKeyFile)
+	tokenType := ua.UserTokenTypeAnonymous
+	if o.Username != "" {
+		tokenType = ua.UserTokenTypeUserName
+	}
+	channel := opcua.DefaultClientConfig()
+	channel.SecurityPolicyURI, channel.SecurityMode = endpoint.SecurityPolicyURI, endpoint.SecurityMode
+	channel.RemoteCertificate, channel.Thumbprint =
+		endpoint.ServerCertificate, uapolicy.Thumbprint(endpoint.ServerCertificate)
+	channel.RequestTimeout = o.Timeout
+	result := &identity{channel, selectTokenPolicy(endpoint, tokenType), "urn:twinsync:device"}
+	switch {
+	case result.policy == nil:
+		return nil, fmt.Errorf("the server does not accept %v; check source.username", tokenType)
+	case o.protectsPassword() && mayExposePassword(endpoint):
+		return nil, errors.New("the server asks for the password without encryption; " +
+			"set source.security to sign-and-encrypt, or set source.insecure_password")
+	case o.SecurityMode == ua.MessageSecurityModeNone:
+		return result, nil
+	}
+	if err := o.verifyServer(endpoint.ServerCertificate); err != nil {
+		return nil, err
+	}
+	certificatePath, keyPath := filepath.Join(o.Directory, clientCertificateFile), filepath.Join(o.Directory,
+		clientKeyFile)
 	if _, err := os.Stat(certificatePath); errors.Is(err, fs.ErrNotExist) {
 		if err := createClientCertificate(certificatePath, keyPath); err != nil {
 			return nil, fmt.Errorf("create the OPC UA client certificate: %w", err)
 		}
-		logger.Info("created the OPC UA client certificate; the server must trust it", "path", certificatePath)
+		o.Logger.Info("created the OPC UA client certificate; the server must trust it", "path", certificatePath)
 	}
-	return append(options, opcua.CertificateFile(certificatePath), opcua.PrivateKeyFile(keyPath)), nil
+	pair, err := tls.LoadX509KeyPair(certificatePath, keyPath)
+	if err != nil {
+		return nil, fmt.Errorf("read %s and its key: %w", certificatePath, err)
+	}
+	channel.Certificate = pair.Certificate[0]
+	channel.LocalKey, _ = pair.PrivateKey.(*rsa.PrivateKey) // The secure channel reports another kind of key.
+	if len(pair.Leaf.URIs) > 0 {
+		result.applicationURI = pair.Leaf.URIs[0].String()
+	}
+	return result, nil
 }
 
-func (a *opcuaAdapter) protectsPassword() bool {
-	return a.password != "" && !a.settings.InsecurePassword
+func (o *Options) protectsPassword() bool {
+	return o.Password != "" && !o.InsecurePassword
 }
 
 // mayExposePassword reports whether neither the channel nor the user token would be encrypted. The list of endpoints
@@ -112,20 +143,20 @@ func mayExposePassword(endpoint *ua.EndpointDescription) bool {
 
 // verifyServer compares the leaf of chain with the configured certificate, or else with the
 // first one that this device saw. The secure channel then proves that the server holds its key.
-func (a *opcuaAdapter) verifyServer(chain []byte, logger *slog.Logger) error {
+func (o *Options) verifyServer(chain []byte) error {
 	offered, err := parseLeafCertificate(chain)
 	if err != nil {
 		return fmt.Errorf("the server's certificate: %w", err)
 	}
-	path := cmp.Or(a.settings.ServerCertificate, filepath.Join(a.directory, serverCertificateFile))
+	path := cmp.Or(o.ServerCertificate, filepath.Join(o.Directory, serverCertificateFile))
 	fingerprint := fmt.Sprintf("%x", sha256.Sum256(offered))
 	content, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) && a.settings.ServerCertificate == "" {
-		if a.protectsPassword() {
+	if errors.Is(err, fs.ErrNotExist) && o.ServerCertificate == "" {
+		if o.protectsPassword() {
 			return fmt.Errorf("the password is not sent to an unverified server (certificate SHA-256 %s); "+
 				"set source.server_certificate, or source.insecure_password", fingerprint)
 		}
-		logger.Warn("trusting the OPC UA server's certificate on first use", "sha256", fingerprint, "path", path)
+		o.Logger.Warn("trusting the OPC UA server's certificate on first use", "sha256", fingerprint, "path", path)
 		return atomicfile.Write(path, offered)
 	} else if err != nil {
 		return err

@@ -1,0 +1,364 @@
+package uaclient
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/gopcua/opcua/id"
+	"github.com/gopcua/opcua/ua"
+
+	"twinsync.example/twinsync/internal/base/clock"
+)
+
+const (
+	// OverflowBits marks a value before which others of its item were lost.
+	OverflowBits ua.StatusCode = 0x0000_0480
+	// maxRoundDuration is how long Receive collects a backlog before it returns a part of it.
+	maxRoundDuration = time.Second
+)
+
+// Change is one value of an item.
+type Change struct {
+	Item  *Item
+	Value *ua.DataValue
+	// IsRepeat means that an earlier connection or process may have delivered the value.
+	IsRepeat bool
+}
+
+// Message is one notification message or keep-alive.
+type Message struct {
+	// SentAt and ArrivedAt enclose the exchange, on the clock of Options.Now.
+	SentAt, ArrivedAt time.Time
+	// SendTime is the server's timestamp of the response, and PublishTime that of the message. Either can be zero.
+	SendTime, PublishTime time.Time
+	Changes               []Change
+	// IsComplete means that every change which the server had noticed by PublishTime has been delivered.
+	IsComplete bool
+}
+
+// receiver is the state of Receive.
+type receiver struct {
+	messages         []*Message
+	acknowledgements []*ua.SubscriptionAcknowledgement
+	lossCount        uint64
+	// poll is nil unless a Read is in progress or its result is waiting. The next is due at pollAt.
+	poll   *poll
+	pollAt time.Time
+	// capacityRetryAt is when polled items may be offered to the server again.
+	capacityRetryAt time.Time
+}
+
+// poll is one Read of the items that are polled or need one. It runs beside the Publish requests.
+type poll struct {
+	items  []*Item
+	cancel context.CancelFunc
+	// values and err are set when done is closed.
+	done   chan struct{}
+	values []*ua.DataValue
+	err    error
+}
+
+// TakeLossCount returns the number of lost messages, queue overflows and lost subscriptions since the last call.
+func (c *Client) TakeLossCount() (count uint64) {
+	count, c.lossCount = c.lossCount, 0
+	return count
+}
+
+// Receive returns the messages of one round, in which each subscription reports, in order. The messages are valid also
+// with an error, after which the caller has to connect anew. The next call acknowledges them.
+func (c *Client) Receive(ctx context.Context) ([]*Message, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	// A request in flight is completed, because a server need not support Republish.
+	requestContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(closeTimeout, cancel) })()
+	c.messages = nil
+	hasPollResult := c.updatePoll(ctx)
+	first, err := c.receiveRound(requestContext)
+	if first == nil {
+		return c.messages, err
+	}
+	last := c.messages[len(c.messages)-1]
+	if hasPollResult {
+		err = c.finishPoll(last)
+	}
+	if first != last {
+		c.messages = append(c.messages, &Message{
+			SentAt: first.SentAt, ArrivedAt: first.ArrivedAt, SendTime: first.SendTime, PublishTime: first.PublishTime,
+		})
+	}
+	c.messages[len(c.messages)-1].IsComplete = true
+	return c.messages, err
+}
+
+// receiveRound returns the earliest of the subscriptions' last messages, or nil if one of them has more to send.
+func (c *Client) receiveRound(ctx context.Context) (first *Message, err error) {
+	if len(c.session.Subscriptions) == 0 {
+		return c.receiveServerTime(ctx)
+	}
+	isPending := func(s *subscription) bool { return s.lastMessage == nil }
+	for startedAt := time.Now(); slices.ContainsFunc(c.session.Subscriptions, isPending) || len(c.messages) == 0; {
+		if time.Since(startedAt) > maxRoundDuration {
+			return nil, nil
+		}
+		if err := c.publish(ctx); err != nil {
+			return nil, err
+		}
+		for _, s := range c.session.Subscriptions {
+			if silence := time.Since(s.heardAt); silence > c.getPublishTimeout()+maxRoundDuration {
+				return nil, fmt.Errorf("subscription %d has been silent for %v", s.ID, silence)
+			}
+		}
+	}
+	for _, s := range c.session.Subscriptions {
+		if first == nil || s.lastMessage.ArrivedAt.Before(first.ArrivedAt) {
+			first = s.lastMessage
+		}
+		s.lastMessage = nil
+	}
+	return first, nil
+}
+
+// receiveServerTime stands in for the keep-alive of a server that grants no subscription.
+func (c *Client) receiveServerTime(ctx context.Context) (*Message, error) {
+	clock.Sleep(ctx, c.options.PublishingInterval)
+	sentAt := c.options.Now()
+	response, err := c.sendRead(ctx, ua.AttributeIDValue, ua.NewNumericNodeID(0, id.Server_ServerStatus_State))
+	if err != nil {
+		return nil, fmt.Errorf("read the server's state: %w", err)
+	}
+	c.messages = []*Message{{SentAt: sentAt, ArrivedAt: c.options.Now(), SendTime: response.ResponseHeader.Timestamp}}
+	return c.messages[0], nil
+}
+
+// publish sends one Publish request, and adds its message after those that it shows to be missing.
+func (c *Client) publish(ctx context.Context) error {
+	if err := c.updateMessageLimits(ctx); err != nil {
+		return err
+	}
+	message := &Message{SentAt: c.options.Now()}
+	response, err := send[*ua.PublishResponse](ctx, c,
+		&ua.PublishRequest{SubscriptionAcknowledgements: c.acknowledgements})
+	c.acknowledgements, message.ArrivedAt = nil, c.options.Now()
+	if isTooLarge(err) {
+		c.valueSize.Store(min(2*c.valueSize.Load(), int64(c.maxMessageSize)))
+	} else if hasCode(err, ua.StatusBadNoSubscription) {
+		c.forgetSubscriptions(c.session.Subscriptions...)
+	}
+	if err != nil {
+		return fmt.Errorf("wait for a notification: %w", err)
+	}
+	index := slices.IndexFunc(c.session.Subscriptions, func(s *subscription) bool {
+		return s.ID == response.SubscriptionID
+	})
+	if index < 0 {
+		return c.deleteSubscription(ctx, response.SubscriptionID)
+	}
+	s, sequence := c.session.Subscriptions[index], response.NotificationMessage.SequenceNumber
+	if err := c.recoverMessages(ctx, s, sequence, response.AvailableSequenceNumbers); err != nil {
+		return err
+	}
+	s.heardAt, s.silentResumptionCount, s.lastMessage = time.Now(), 0, nil
+	message.SendTime = response.ResponseHeader.Timestamp
+	if err := c.addMessage(s, message, response.NotificationMessage); err != nil {
+		return err
+	}
+	if !response.MoreNotifications {
+		s.lastMessage, s.isResumed = message, false
+	}
+	for _, available := range response.AvailableSequenceNumbers {
+		if isBefore(available, s.NextSequence) && len(c.acknowledgements) < c.limits.monitor.getCount() {
+			c.acknowledgements = append(c.acknowledgements,
+				&ua.SubscriptionAcknowledgement{SubscriptionID: s.ID, SequenceNumber: available})
+		}
+	}
+	return nil
+}
+
+// updateMessageLimits tells the server of a valueSize that has grown.
+func (c *Client) updateMessageLimits(ctx context.Context) error {
+	for _, s := range c.session.Subscriptions {
+		if s.valueSize == c.valueSize.Load() {
+			continue
+		}
+		if err := c.modifySubscription(ctx, s); err != nil {
+			return err
+		} else if !slices.Contains(c.session.Subscriptions, s) {
+			return ua.StatusBadSubscriptionIDInvalid
+		}
+	}
+	return nil
+}
+
+// isBefore compares sequence numbers, which wrap.
+func isBefore(a, b uint32) bool { return int32(a-b) < 0 }
+
+// recoverMessages republishes the available messages before sequence that have not been delivered.
+func (c *Client) recoverMessages(ctx context.Context, s *subscription, sequence uint32, available []uint32) error {
+	slices.SortFunc(available, func(a, b uint32) int { return int(int32(a - b)) })
+	for _, missing := range available {
+		if !isBefore(missing, sequence) || s.NextSequence != 0 && isBefore(missing, s.NextSequence) {
+			continue
+		}
+		message := &Message{SentAt: c.options.Now()}
+		c.skipMessages(s, missing)
+		response, err := send[*ua.RepublishResponse](ctx, c,
+			&ua.RepublishRequest{SubscriptionID: s.ID, RetransmitSequenceNumber: missing})
+		message.ArrivedAt = c.options.Now()
+		switch {
+		// asyncua answers with an empty message if it has none.
+		case isRefusal(err), isTooLarge(err), err == nil && len(response.NotificationMessage.NotificationData) == 0:
+			c.skipMessages(s, max(missing+1, 1))
+		case err != nil:
+			return fmt.Errorf("republish message %d: %w", missing, err)
+		default:
+			message.SendTime = response.ResponseHeader.Timestamp
+			if err := c.addMessage(s, message, response.NotificationMessage); err != nil {
+				return err
+			}
+		}
+	}
+	c.skipMessages(s, sequence)
+	return nil
+}
+
+// skipMessages gives up the messages before sequence, which can have had a change of any item of s.
+func (c *Client) skipMessages(s *subscription, sequence uint32) {
+	if s.NextSequence != 0 && !isBefore(s.NextSequence, sequence) {
+		return
+	}
+	if s.NextSequence != 0 {
+		c.lossCount += uint64(sequence - s.NextSequence)
+		for _, item := range c.session.Items {
+			if item.SubscriptionID == s.ID {
+				item.needsRead, item.hasLoss = true, true
+			}
+		}
+		c.stopPoll() // Its values may precede the loss.
+	}
+	s.NextSequence = sequence
+}
+
+// addMessage appends message with the changes of notifications. A keep-alive has none, and the next sequence number.
+func (c *Client) addMessage(s *subscription, message *Message, notifications *ua.NotificationMessage) error {
+	message.PublishTime, c.messages = notifications.PublishTime, append(c.messages, message)
+	if len(notifications.NotificationData) == 0 || isBefore(notifications.SequenceNumber, s.NextSequence) {
+		return nil
+	}
+	s.NextSequence = max(notifications.SequenceNumber+1, 1)
+	for _, data := range notifications.NotificationData {
+		switch value := cmp.Or(data, &ua.ExtensionObject{}).Value.(type) {
+		case *ua.DataChangeNotification:
+			for _, notification := range value.MonitoredItems {
+				if item := c.session.Items[notification.ClientHandle]; item != nil && item.SubscriptionID == s.ID {
+					c.addNotification(s, message, item, notification.Value)
+				}
+			}
+		case *ua.StatusChangeNotification:
+			if !IsGood(value.Status) { // A transfer leaves a good one, which was meant for the previous session.
+				c.forgetSubscriptions(s)
+				return fmt.Errorf("the server ended the subscription: %w", value.Status)
+			}
+		default:
+			c.forgetSubscriptions(s)
+			return errors.New("the server sent a notification that is no data change")
+		}
+	}
+	return nil
+}
+
+// addNotification treats a queue that was full after a reconnection as one that has overflowed. A queue of one value
+// never sets the overflow bit (OPC 10000-4, "Queue parameters"), and asyncua's never do.
+func (c *Client) addNotification(s *subscription, message *Message, item *Item, value *ua.DataValue) {
+	c.observeSize(value)
+	if value.Status&OverflowBits == OverflowBits {
+		c.lossCount++
+	}
+	message.addChange(item, value, false)
+	if item.queuedCount++; !s.isResumed || item.queuedCount != item.QueueSize {
+		return
+	}
+	for _, earlier := range c.messages {
+		index := slices.IndexFunc(earlier.Changes, func(change Change) bool { return change.Item == item })
+		if index >= 0 {
+			if first := earlier.Changes[index]; first.Value.Status&OverflowBits != OverflowBits && !first.IsRepeat {
+				first.Value.Status |= OverflowBits
+				c.lossCount++
+			}
+			return
+		}
+	}
+}
+
+func (m *Message) addChange(item *Item, value *ua.DataValue, isRead bool) {
+	isSame := !value.SourceTimestamp.IsZero() && value.SourceTimestamp.Equal(item.LastTimestamp)
+	if item.hasLoss && !isSame {
+		value.Status |= OverflowBits
+	}
+	m.Changes = append(m.Changes, Change{Item: item, Value: value, IsRepeat: isSame || isRead})
+	item.LastTimestamp, item.needsRead, item.hasLoss = value.SourceTimestamp, false, false
+	item.IsOrphaned = item.IsOrphaned || hasCode(value.Status, ua.StatusBadNodeIDUnknown, ua.StatusBadNodeIDInvalid)
+}
+
+// updatePoll starts a poll if one is due, and reports whether one has ended.
+func (c *Client) updatePoll(ctx context.Context) (hasResult bool) {
+	if c.poll != nil {
+		select {
+		case <-c.poll.done:
+			return true
+		default:
+			return false
+		}
+	}
+	if time.Now().Before(c.pollAt) {
+		return false
+	}
+	if c.pollAt = c.pollAt.Add(c.options.ScanInterval); time.Now().After(c.pollAt) {
+		c.pollAt = time.Now().Add(c.options.ScanInterval)
+	}
+	p := &poll{done: make(chan struct{})}
+	for _, item := range c.session.Items {
+		if item.IsPolled() || item.needsRead {
+			p.items = append(p.items, item)
+		}
+	}
+	if len(p.items) > 0 {
+		ctx, p.cancel = context.WithCancel(ctx)
+		c.poll = p
+		go func() {
+			defer close(p.done)
+			p.values, p.err = c.ReadValues(ctx, mapSlice(p.items, func(item *Item) *ua.NodeID { return item.Node }))
+		}()
+	}
+	return false
+}
+
+// finishPoll follows a round that began after the poll's end. A monitored item that has had no notification in it has
+// no queued value that precedes the one which was read.
+func (c *Client) finishPoll(message *Message) error {
+	p := c.poll
+	c.stopPoll()
+	for index, value := range p.values {
+		if item := p.items[index]; c.session.Items[item.Handle] == item && (item.IsPolled() || item.needsRead) {
+			message.addChange(item, value, !item.IsPolled())
+		}
+	}
+	if p.err != nil && !hasCode(p.err, ua.StatusBadTimeout) { // The next poll may be faster.
+		return fmt.Errorf("read %d values: %w", len(p.items), p.err)
+	}
+	return nil
+}
+
+func (c *Client) stopPoll() {
+	if c.poll != nil {
+		c.poll.cancel()
+		<-c.poll.done
+		c.poll = nil
+	}
+}

@@ -1,0 +1,74 @@
+package source
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/simonvetter/modbus"
+
+	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+func TestInvalidUnitIDIsRefused(t *testing.T) {
+	for _, unitID := range []string{"256", "-1", "1.5", "1 2", "meter"} {
+		_, _, err := buildSource(Options{Settings: config.Source{URL: "modbus://127.0.0.1"}},
+			",address,unit_id\na,0,0,low,coil:0,"+unitID)
+		checkRefusal(t, err, "unit_id")
+	}
+}
+
+func TestColumnThatSelectsAnotherServerIsRefused(t *testing.T) {
+	for _, url := range []string{"modbus://127.0.0.1", "opc.tcp://127.0.0.1"} {
+		_, _, err := buildSource(Options{Settings: config.Source{URL: url}},
+			",address,IP address\na,0,0,low,coil:0,10.0.0.1\nb,0,0,low,coil:0,10.0.0.2")
+		checkRefusal(t, err, "a device reads one server")
+	}
+}
+
+// Unit 1 has 20 requests and does not answer for a minute. Each register holds the ID of its unit.
+func TestEachChannelReadsItsUnitAndADeadUnitSparesTheOthers(t *testing.T) {
+	for column, failure := range map[string]error{
+		"unit_id": modbus.ErrRequestTimedOut, "Slave ID": modbus.ErrGWTargetFailedToRespond,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			channels :=
+				",address,data_type," + column + "\nmeter,0,0,low,holding:0,int16,2\nplc,0,0,low,holding:1,int16"
+			for index := range 20 {
+				channels += fmt.Sprintf("\nc%d,0,0,low,holding:%d,int16,1", index, 2*index)
+			}
+			s, r := newSource(t, Options{Settings: config.Source{URL: "modbus://127.0.0.1", UnitID: new(uint8(3))}},
+				channels)
+			poller, start := s.adapter.(*modbusAdapter).poller, time.Now()
+			poller.writer = newRowWriter(s, r)
+			poller.read = func(request *modbusRequest, timeout time.Duration) ([]uint16, error) {
+				if time.Sleep(time.Millisecond); request.unitID == 1 && time.Since(start) < time.Minute {
+					time.Sleep(min(timeout, time.Second))
+					return nil, failure
+				}
+				return []uint16{uint16(request.unitID)}, nil
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), 90*time.Second)
+			defer cancel()
+			for ctx.Err() == nil {
+				if err := poller.run(ctx); !errors.Is(err, modbus.ErrRequestTimedOut) {
+					expect.NoError(t, err)
+				}
+			}
+			for name, expected := range map[string]string{"meter": "2", "plc": "3", "c0": "1", "c19": "1"} {
+				expect.Equal(t, name, r.getLatest(name).text, expected)
+			}
+			previousMs := start.UnixMilli()
+			for _, sample := range r.getSamples("meter") {
+				if sample.timeMs-previousMs > 2000 {
+					t.Errorf("%v: meter has no sample for %d ms", failure, sample.timeMs-previousMs)
+				}
+				previousMs = sample.timeMs
+			}
+		})
+	}
+}
