@@ -188,7 +188,8 @@ func addRowExtent(list []extent, f *file, index uint64, row *Row, isRefused bool
 }
 
 // selectRowExtent returns the extent that the row continues, or a new one, and adds the row's time to it. Accepted
-// samples can continue any, because channels with timestamps of their own can be seconds apart.
+// samples can continue any, because channels with timestamps of their own can be seconds apart. Refused ones must
+// ascend, so that intact rows can narrow the times of a lost one.
 func selectRowExtent(list []extent, f *file, index uint64, row *Row, isRefused bool) ([]extent, *extent) {
 	added := extent{
 		Extent:    protocol.Extent{Start: index, MinMs: row.TimeMs, MaxMs: row.TimeMs, IsRefused: isRefused},
@@ -199,7 +200,7 @@ func selectRowExtent(list []extent, f *file, index uint64, row *Row, isRefused b
 		if target.IsRefused != isRefused {
 			continue
 		}
-		if target.isProvisional != row.Provisional ||
+		if target.isProvisional != row.Provisional || isRefused && row.TimeMs < target.MaxMs ||
 			target.GetDistanceMs(&added.Extent) > protocol.MaxExtentDistanceMs {
 			isLast = false
 			continue

@@ -22,7 +22,7 @@ var plantedBugs = map[string]plantedBug{
 	},
 	"leave refused rows untagged": {"edge/session/write.go", "s.markRefused(isFuture)", ""},
 	"keep sessions across epochs": {"shore/machine.go", "m.Demux.DropSessions()", ""},
-	"refill nothing":              {"edge/spool/epoch.go", "s.pending[lane].Add(s.refilledRows)", "_ = lane"},
+	"refill nothing":              {"edge/spool/epoch.go", "s.markAllLanesPending(s.refilledRows)", ""},
 	"keep values across epochs":   {"shore/twin/epoch.go", "device.lanes[priority].clearValues()", "_ = priority"},
 	"vote after rollback":         {"shore/cluster/core/replica.go", "r.recovery.becomeAwaitingAnswers()", ""},
 	"keep ages across eras":       {"shore/twin/age.go", "device.clearOrigins()", ""},
@@ -42,9 +42,11 @@ var plantedBugs = map[string]plantedBug{
 	},
 	"leave a skip unstated":        {"edge/session/lane.go", "= rows.skip, rows", "= schema.SkipNone, rows"},
 	"leave decimation unannounced": {"shore/twin/bounds.go", "announcer.changeDecimation()", ""},
-	"never clear pending rows":     {"shore/twin/history/missing_rows.go", "m.removeRows(frame)", ""},
+	"never clear pending rows": {
+		"shore/twin/ledger/lane.go", "l.missing = slices.Delete(l.missing, first, end)", "_, _ = first, end",
+	},
 	"hide pending rows": {
-		"shore/twin/queries.go", "stream.Missing = device.listMissingTimes(stream.Channel, q.config, q.timeMs)", "",
+		"shore/twin/queries.go", "stream.Missing = q.listMissingTimes(device, stream.Channel)", "",
 	},
 	"ignore backfill in alarms": {
 		"shore/twin/alarms.go", "device.alarms.AddFrame(&frame)", "if frame.IsLive { device.alarms.AddFrame(&frame) }",
@@ -57,9 +59,9 @@ var plantedBugs = map[string]plantedBug{
 	"drop the alarm of a removed channel": {
 		"shore/twin/alarm/binding.go", "case d.retirePoint(p, info, nowMs, editMs):", "case false:",
 	},
-	"ignore a loss":                  {"shore/twin/positions.go", "target.ledger.AddLoss(loss.Rows)", ""},
-	"ignore a checkpoint":            {"shore/twin/positions.go", "device.lanes[priority].ledger.CloseRows(end)", ""},
-	"store a saved row again":        {"shore/twin/positions.go", "if !hasRepeat {", "if true {"},
+	"ignore a loss":                  {"shore/twin/ledger/lane.go", "l.lost.Add(lost)", "_ = lost"},
+	"ignore a checkpoint":            {"shore/twin/rows.go", "device.ledger.AddCheckpoint(end)", ""},
+	"store a saved row again":        {"shore/twin/rows.go", "if !hasRepeat {", "if true {"},
 	"leave estimated times unmarked": {"edge/spool/time_shift.go", ", shifts[index].isEstimate", ", false"},
 }
 

@@ -70,7 +70,10 @@ func (i *ingester) addRuns(device *deviceState, request *registration) {
 	if device.legacy != nil {
 		previous = i.migrateLegacyRows(device, request)
 	}
-	start := device.ledger.AddRegistration(&request.Register, i.timeMs)
+	start, hasLoss := device.ledger.AddRegistration(&request.Register, i.timeMs)
+	if hasLoss {
+		i.lastLossMs = i.timeMs
+	}
 	if previous.Lineage != 0 && previous.Lineage != start.Lineage {
 		device.refill.raiseAsOfFloor()
 	}

@@ -97,8 +97,8 @@ func (m *missingRows) getAcceptedRows() rangeset.Range {
 
 // appendStatedTimes appends the times of the samples of extent that c lacks.
 func (c *channelRows) appendStatedTimes(dst []history.MissingTimes, extent *protocol.Extent) []history.MissingTimes {
-	// A refused sample can have the time of a saved one, so the gap follows it.
-	rows, times := c.Range, history.MissingTimes{FirstMs: extent.MinMs, LastMs: extent.MaxMs + 1}
+	// A refused sample can have the time of a saved one, so the times must not be just that.
+	rows, times := c.Range, history.MissingTimes{FirstMs: extent.MinMs, LastMs: max(extent.MaxMs, extent.MinMs+1)}
 	if !extent.IsRefused {
 		rows, times = c.getAcceptedRows(), history.MissingTimes{
 			FirstMs: max(extent.MinMs, c.limit.afterMs+1), LastMs: min(extent.MaxMs, c.limit.beforeMs-1),
@@ -154,7 +154,7 @@ func (c *channelRows) appendImpliedTimes(dst []history.MissingTimes) []history.M
 	}
 	if c.limit.afterMs == 0 {
 		// The device sends a statement with such a frame, which can overtake it.
-		times.FirstMs = min(cmp.Or(c.limits.getNewestMs(), min(c.run.oldestMs, c.run.listedMs)), times.LastMs)
+		times.FirstMs = min(cmp.Or(c.limits.getNewestMs(), min(c.run.oldestMs, c.findEarlierTime()+1)), times.LastMs)
 		if c.isJoined {
 			times.FirstMs = min(times.FirstMs, c.run.oldestMs)
 		}
@@ -165,6 +165,16 @@ func (c *channelRows) appendImpliedTimes(dst []history.MissingTimes) []history.M
 		}
 	}
 	return c.appendUnreportedTimes(dst, subtract(rows, c.run.statedRows, c.lane.saved, c.lane.lost), times)
+}
+
+// findEarlierTime returns the last known time of the runs before that of c, or else one at which that had begun.
+func (c *channelRows) findEarlierTime() int64 {
+	for r := c.run.parent; r != nil; r = r.parent {
+		if r.newestMs != 0 {
+			return min(r.newestMs, c.run.listedMs)
+		}
+	}
+	return c.run.listedMs - 1
 }
 
 // appendEndTimes appends the time from the last known sample of the run at index to the channel's next sample. The run

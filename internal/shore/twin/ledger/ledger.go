@@ -100,15 +100,18 @@ func (l *Ledger) FollowsUnstoredRun(request *protocol.Register) bool {
 }
 
 // AddRegistration follows the acceptance of request, which has Runs and is not superseded, at cluster time nowMs. It
-// returns the position of index 0 in the sender's run. Call AddExtents next.
-func (l *Ledger) AddRegistration(request *protocol.Register, nowMs int64) position.Position {
+// returns the position of index 0 in the sender's run, and whether a power loss has taken rows that were sent. Call
+// AddExtents next.
+func (l *Ledger) AddRegistration(request *protocol.Register, nowMs int64) (start position.Position, hasLoss bool) {
 	var previous *run
+	formerTip := l.getTip()
 	for index := range request.Runs {
 		listed := &request.Runs[index]
 		known := l.findID(listed.ID)
 		isKnown := func(later protocol.Run) bool { return l.findID(later.ID) != nil }
 		if known == nil && !slices.ContainsFunc(request.Runs[index+1:], isKnown) {
 			known = l.addRun(request.InstallationID, listed, previous, nowMs)
+			hasLoss = hasLoss || listed.ParentEnd == protocol.RunTruncated
 		}
 		if known != nil {
 			known.addLists(listed.Lists)
@@ -116,7 +119,14 @@ func (l *Ledger) AddRegistration(request *protocol.Register, nowMs int64) positi
 		}
 	}
 	l.markKeptRuns()
-	return l.getTip().start
+	return l.getTip().start, hasLoss || formerTip != nil && formerTip.hasAbandonedRows()
+}
+
+// hasAbandonedRows reports whether the tip's spool lacks a known row of r that a lane with frames has not saved.
+func (r *run) hasAbandonedRows() bool {
+	return slices.ContainsFunc(r.lanes[:], func(l lane) bool {
+		return l.end > r.firstIndex && len(subtract(rangeset.Range{Start: r.keptEnd, End: r.knownEnd}, l.saved)) > 0
+	})
 }
 
 // addRun appends listed, and a bridge before it if its parent is unknown. previous is the run before it in its list,
@@ -134,6 +144,10 @@ func (l *Ledger) addRun(installationID uint64, listed *protocol.Run, previous *r
 		}
 		bridge := protocol.Run{Number: 1}
 		if parent != nil {
+			// A spool keeps the last rows of a run that it lists.
+			if parent == previous {
+				parent.knownEnd = max(parent.knownEnd, listed.FirstIndex)
+			}
 			bridge = protocol.Run{Number: parent.start.BootCount + 1, FirstIndex: min(parent.knownEnd, listed.FirstIndex)}
 		}
 		if bridge.Number < listed.Number {

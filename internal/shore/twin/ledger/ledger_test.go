@@ -104,7 +104,7 @@ func TestRunsOfOtherDiskCopiesFollowAllEarlierOnes(t *testing.T) {
 		{"return of the first copy", 1, []protocol.Run{newRun(10, 0, 10), newRun(11, 10, 11)}, 4},
 		{"other spool", 2, []protocol.Run{newRun(50, 49, 50)}, 5},
 	} {
-		start := l.AddRegistration(&protocol.Register{InstallationID: step.installationID, Runs: step.runs}, 0)
+		start, _ := l.AddRegistration(&protocol.Register{InstallationID: step.installationID, Runs: step.runs}, 0)
 		expect.Equal(t, step.name, start,
 			position.Position{Lineage: step.lineage, BootCount: step.runs[len(step.runs)-1].Number})
 		expect.Equal(t, "lineage of the first row", l.Locate(start, protocol.RowPosition{BootCount: 1}).Lineage,

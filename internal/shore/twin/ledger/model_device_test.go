@@ -83,7 +83,8 @@ func (d *modelDevice) restart() {
 
 func (d *modelDevice) register() {
 	if d.acceptedCount < len(d.runs) {
-		d.start, d.acceptedCount = d.ledger.AddRegistration(&protocol.Register{Runs: d.runs}, d.nowMs), len(d.runs)
+		d.start, _ = d.ledger.AddRegistration(&protocol.Register{Runs: d.runs}, d.nowMs)
+		d.acceptedCount = len(d.runs)
 		d.statePending()
 	}
 }
