@@ -56,10 +56,6 @@ func (s *Spool) StartEpoch(epoch protocol.Epoch, held protocol.Checkpoint, nowMs
 	if evicted := (rangeset.Range{Start: s.refilledRows.Start, End: oldest.rows.Start}); evicted.Count() > 0 {
 		s.recordLoss(evicted, s.describeEvictedRows(evicted, &held), errNotRefilled)
 	}
-	// The rows that followed the checkpoint of another spool are gone with it.
-	if untilMs := cmp.Or(s.log.getOriginMs(), nowMs); !isOwn && held.TimeMs != 0 && held.TimeMs < untilMs {
-		s.addLostTimes(held.TimeMs, untilMs)
-	}
 	return s.writeProgress()
 }
 

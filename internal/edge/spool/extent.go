@@ -95,7 +95,8 @@ func (e *extent) getJoinCost(later *extent) int64 {
 	case !e.sharesRun(later):
 		return crossRunJoinCost + distanceMs
 	case e.listStart != later.listStart || e.IsUncertain != later.IsUncertain ||
-		e.IsRefused && distanceMs > protocol.MaxExtentDistanceMs || e.IsLost && e.GetRows().End < later.Start:
+		e.IsRefused && (distanceMs > protocol.MaxExtentDistanceMs || later.MinMs < e.MaxMs) ||
+		e.IsLost && e.GetRows().End < later.Start:
 		return impreciseJoinCost + distanceMs
 	}
 	return distanceMs

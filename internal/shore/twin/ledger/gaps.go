@@ -50,6 +50,8 @@ type channelRows struct {
 	// index is the channel's index in the channel list of the rows, or -1 if that list is unknown.
 	index int
 	limit interval
+	// nextRunMs is the first known time of the runs after run, or 0.
+	nextRunMs int64
 }
 
 // appendTimes appends the times in which one missing range can have samples of the channel called name.
@@ -65,6 +67,9 @@ func (l *Ledger) appendTimes(dst []history.MissingTimes, id rangeID, name string
 	}
 	if index, found := findLaneChannel(c.list, id.priority, name); found {
 		c.limit = c.limits.get(c.list.LaneIndexes[index])
+	}
+	if next := slices.IndexFunc(l.runs[id.run+1:], func(later *run) bool { return later.oldestMs != 0 }); next >= 0 {
+		c.nextRunMs = l.runs[id.run+1+next].oldestMs
 	}
 	count := len(dst)
 	for index := range r.extents {
@@ -100,13 +105,7 @@ func (c *channelRows) appendStatedTimes(dst []history.MissingTimes, extent *prot
 	// A refused sample can have the time of a saved one, so the times must not be just that.
 	rows, times := c.Range, history.MissingTimes{FirstMs: extent.MinMs, LastMs: max(extent.MaxMs, extent.MinMs+1)}
 	if !extent.IsRefused {
-		rows, times = c.getAcceptedRows(), history.MissingTimes{
-			FirstMs: max(extent.MinMs, c.limit.afterMs+1), LastMs: min(extent.MaxMs, c.limit.beforeMs-1),
-			FrameMs: c.frameMs,
-			// The extent can include times of other runs, so only an unusual distance between two samples is a gap.
-			HasAcceptedSamples: c.run.isBridge || extent.IsUncertain &&
-				(c.limit.afterMs == 0 || c.limit.beforeMs == unlimited.beforeMs),
-		}
+		rows, times = c.getAcceptedRows(), c.limitAcceptedTimes(extent)
 	}
 	rows = intersect(rows, extent.GetLaneRows(c.priority))
 	if rows.Count() == 0 || c.index >= 0 && len(extent.Channels) > 0 && !extent.Channels.Contains(uint64(c.index)) {
@@ -120,6 +119,21 @@ func (c *channelRows) appendStatedTimes(dst []history.MissingTimes, extent *prot
 	}
 	times.IsLost, times.IsUncertain = true, extent.IsUncertain || c.isJoined && !extent.IsRefused
 	return history.AppendUnlessEmpty(dst, times)
+}
+
+// limitAcceptedTimes returns the times of extent between the samples around c.
+func (c *channelRows) limitAcceptedTimes(extent *protocol.Extent) history.MissingTimes {
+	minMs, maxMs := extent.MinMs, extent.MaxMs
+	// The device can know only the time of a neighbouring row.
+	if extent.IsUncertain {
+		minMs, maxMs = cmp.Or(c.limit.afterMs, minMs), max(maxMs, c.run.newestMs, c.nextRunMs-1)
+	}
+	isOpen := c.limit.afterMs == 0 || c.limit.beforeMs == unlimited.beforeMs
+	return history.MissingTimes{
+		FirstMs: max(minMs, c.limit.afterMs+1), LastMs: min(maxMs, c.limit.beforeMs-1), FrameMs: c.frameMs,
+		// The times can be those of other runs too, so only an unusual distance between two samples is a gap.
+		HasAcceptedSamples: c.run.isBridge || extent.IsUncertain && isOpen,
+	}
 }
 
 // appendUnreportedTimes appends times for rows, which are neither saved nor reported as lost. They are pending if the
@@ -192,7 +206,9 @@ func (l *Ledger) appendEndTimes(
 		lastMs = earlier.newestMs
 	}
 	if lastMs == 0 && !r.isKept {
+		// The source's timestamps can precede the registration too.
 		lastMs = r.listedMs - 1
+		dst = append(dst, history.MissingTimes{FirstMs: 1, LastMs: lastMs, IsUncertain: true, IsLabel: true})
 	}
 	times := history.MissingTimes{
 		FirstMs: lastMs + 1, LastMs: max(l.runs[index+1].listedMs+clock.MaxSkew.Milliseconds(), lastMs+1),
@@ -201,9 +217,8 @@ func (l *Ledger) appendEndTimes(
 		// Only a sample of its own tells where the channel's samples end.
 		IsLabel: lastMs == 0 || lastMs != c.limit.afterMs,
 	}
-	if next := slices.IndexFunc(l.runs[index+1:], func(later *run) bool { return later.oldestMs != 0 }); next >= 0 &&
-		l.runs[index+1+next].oldestMs > times.FirstMs {
-		times.LastMs = min(times.LastMs, l.runs[index+1+next].oldestMs-1)
+	if c.nextRunMs > times.FirstMs {
+		times.LastMs = c.nextRunMs - 1
 	}
 	return append(dst, times)
 }
