@@ -9,8 +9,8 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 )
 
-// Control is a payload of the control segment: *Register, *SchemaUpload, *LostRange, *Checkpoint, *Restart,
-// *Keepalive, *RefusedRows or *SpoolEnd.
+// Control is a payload of the control segment: *Register, *SchemaUpload, *Extents, *Checkpoint, *Keepalive or
+// *SpoolEnd. *LostRange and *Restart report what an earlier release has recorded, and only its log has *RefusedRows.
 type Control interface {
 	// Append appends the versioned encoding that ParseControl reads.
 	Append(dst []byte) []byte
@@ -28,54 +28,17 @@ const (
 	kindExtents
 )
 
-// MaxEarlierBootCount limits Register.EarlierBoots.
-const MaxEarlierBootCount = 8
-
-// Boot is a start of a device. Nonce is random and not 0. It tells apart two starts with one Count, which a rollback of
-// the disk produces.
-type Boot struct {
-	Count uint64
-	Nonce uint32
-}
-
-// AppendBoots appends the encoding that ReadBoots reads.
-func AppendBoots(dst []byte, boots []Boot) []byte {
-	dst = binary.AppendUvarint(dst, uint64(len(boots)))
-	for _, boot := range boots {
-		dst = binary.LittleEndian.AppendUint32(binary.AppendUvarint(dst, boot.Count), boot.Nonce)
-	}
-	return dst
-}
-
-// ReadBoots reads at most MaxEarlierBootCount starts.
-func ReadBoots(reader *wire.Reader) []Boot { return ReadBootsUpTo(reader, MaxEarlierBootCount) }
-
-// ReadBootsUpTo reads at most maxCount starts.
-func ReadBootsUpTo(reader *wire.Reader, maxCount uint64) (boots []Boot) {
-	for range reader.ReadUvarintMax(maxCount) {
-		boots = append(boots, Boot{Count: reader.ReadUvarint(), Nonce: reader.ReadUint32()})
-	}
-	return boots
-}
-
 // Register claims the device's name for an incarnation. The twin answers with a Directive.
 type Register struct {
 	CodecVersion uint8
-	// InstallationID is drawn when the data directory is created, and BootCount counts its
-	// starts. Together they tell a restart from a second device with the same name.
+	// InstallationID is drawn when the data directory is created, and BootCount is the Number of its
+	// present run. Together they tell a restart from a second device with the same name.
 	InstallationID uint64
 	BootCount      uint64
-	// BootNonce is the Boot.Nonce of this start. EarlierBoots holds the starts before it, from the last one that knew
-	// that it was accepted.
-	BootNonce    uint32
-	EarlierBoots []Boot
-	SchemaHash   schema.Hash
+	SchemaHash     schema.Hash
 	// Epoch is the one in which the device's rows count as saved, or 0 if it has not learned any.
-	Epoch      Epoch
-	StartTimes StartTimes
-	// CleanFromCount is the BootCount of the last start, up to this one, that found the spool new or not closed. Rows
-	// of unknown number can be missing before it. It is 0 if an earlier release made that start; see Restart.
-	CleanFromCount uint64
+	Epoch Epoch
+	LegacyStart
 	// Runs ascends, and ends with the present run, whose Number is BootCount. It starts with the newest run that this
 	// epoch has accepted, or with the run of the first row in Extents if that is older.
 	Runs []Run
@@ -83,31 +46,44 @@ type Register struct {
 	Extents Extents
 }
 
-// StartTimes shows whether a clock has stepped back between a start and the earlier ones. Pending rows then lie among
-// samples that shore has.
-type StartTimes struct {
-	// EarlierRowsLastMs is the latest time at which a spool file of an earlier start with pending rows ends, or 0.
-	// FirstRowMs is the time of this start's first row, or 0 if that is not known yet.
-	EarlierRowsLastMs, FirstRowMs int64
-}
-
-// Append appends the encoding that ReadStartTimes reads.
-func (t StartTimes) Append(dst []byte) []byte {
-	return binary.AppendVarint(binary.AppendVarint(dst, t.EarlierRowsLastMs), t.FirstRowMs)
-}
-
-// ReadStartTimes reads what StartTimes.Append wrote.
-func ReadStartTimes(reader *wire.Reader) StartTimes {
-	return StartTimes{EarlierRowsLastMs: reader.ReadVarint(), FirstRowMs: reader.ReadVarint()}
-}
-
-// Append implements Control.
+// Append implements Control. Without Runs it has the format of the last release that stated none.
 func (m *Register) Append(dst []byte) []byte {
-	dst = wire.AppendUint64(append(dst, Version, kindRegister, m.CodecVersion), m.InstallationID)
-	dst = append(binary.AppendUvarint(dst, m.BootCount), m.SchemaHash[:]...)
-	dst = binary.LittleEndian.AppendUint32(wire.AppendUint64(dst, uint64(m.Epoch)), m.BootNonce)
-	dst = binary.AppendUvarint(m.StartTimes.Append(AppendBoots(dst, m.EarlierBoots)), m.CleanFromCount)
+	version := byte(Version)
+	if len(m.Runs) == 0 {
+		version = versionWithoutRuns
+	}
+	dst = wire.AppendUint64(append(dst, version, kindRegister, m.CodecVersion), m.InstallationID)
+	dst = wire.AppendUint64(append(binary.AppendUvarint(dst, m.BootCount), m.SchemaHash[:]...), uint64(m.Epoch))
+	if len(m.Runs) == 0 {
+		return m.LegacyStart.append(dst)
+	}
 	return m.Extents.AppendFields(AppendRuns(dst, m.Runs, m.SchemaHash))
+}
+
+func readRegister(reader *wire.Reader, version uint8) *Register {
+	register := &Register{
+		CodecVersion: reader.ReadUint8(), InstallationID: reader.ReadUint64(),
+		BootCount: reader.ReadUvarint(), SchemaHash: schema.ReadHash(reader),
+	}
+	if version > versionWithoutEpoch {
+		register.Epoch = Epoch(reader.ReadUint64())
+	}
+	if version <= versionWithoutRuns {
+		register.LegacyStart = readLegacyStart(reader, version)
+		return register
+	}
+	register.Runs, register.Extents = ReadRuns(reader, register.SchemaHash), ReadExtents(reader)
+	var number uint64
+	for _, run := range register.Runs {
+		if run.ID == 0 || run.Number <= number {
+			reader.Fail(fmt.Errorf("run %d has the ID 0, or does not follow run %d", run.Number, number))
+		}
+		number = run.Number
+	}
+	if number == 0 || number != register.BootCount {
+		reader.Fail(fmt.Errorf("the last run is %d, expected %d", number, register.BootCount))
+	}
+	return register
 }
 
 // SchemaUpload carries a schema that the twin asked for, or that a backfill segment will name.
@@ -122,7 +98,7 @@ func (m *SchemaUpload) Append(dst []byte) []byte {
 
 // RowPosition names a row of the sender's spool. The zero value precedes all rows, those of former spools too.
 type RowPosition struct {
-	// BootCount is that of the start that wrote the row.
+	// BootCount is the Run.Number of the row.
 	BootCount, Index uint64
 }
 
@@ -173,24 +149,7 @@ func ParseControl(payload []byte) (Control, error) {
 	var message Control
 	switch kind := reader.ReadUint8(); kind {
 	case kindRegister:
-		register := &Register{
-			CodecVersion: reader.ReadUint8(), InstallationID: reader.ReadUint64(),
-			BootCount: reader.ReadUvarint(), SchemaHash: schema.ReadHash(reader),
-		}
-		if version > versionWithoutEpoch {
-			register.Epoch = Epoch(reader.ReadUint64())
-		}
-		if version > versionWithoutPositions {
-			register.BootNonce, register.EarlierBoots = reader.ReadUint32(), ReadBoots(reader)
-			register.StartTimes = ReadStartTimes(reader)
-		}
-		if version > versionWithoutCleanCount {
-			register.CleanFromCount = reader.ReadUvarint()
-		}
-		if version > versionWithoutRuns {
-			register.Runs, register.Extents = ReadRuns(reader, register.SchemaHash), ReadExtents(reader)
-		}
-		message = register
+		message = readRegister(reader, version)
 	case kindExtents:
 		message = new(ReadExtents(reader))
 	case kindSchemaUpload:

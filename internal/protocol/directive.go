@@ -3,7 +3,6 @@ package protocol
 import (
 	"encoding/binary"
 	"fmt"
-	"math"
 
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/schema"
@@ -44,27 +43,6 @@ type FormerGuards struct {
 	Guards  []float64
 }
 
-// AbandonedIndex is the ReceivedEnd.Index if a rollback has taken the start that wrote the newest row from the spool.
-// ReceivedEnd.BootCount is then that of the last start before the rollback that the spool still has.
-const AbandonedIndex = math.MaxUint64
-
-// ReceivedEnd follows the newest row that the twin has received from the earlier starts of an installation.
-type ReceivedEnd struct {
-	RowPosition
-	// NewestMs is the newest timestamp of those rows.
-	NewestMs int64
-}
-
-// Append appends the encoding that ReadReceivedEnd reads.
-func (e ReceivedEnd) Append(dst []byte) []byte {
-	return binary.AppendVarint(e.RowPosition.Append(dst), e.NewestMs)
-}
-
-// ReadReceivedEnd reads what ReceivedEnd.Append wrote.
-func ReadReceivedEnd(reader *wire.Reader) ReceivedEnd {
-	return ReceivedEnd{RowPosition: ReadRowPosition(reader), NewestMs: reader.ReadVarint()}
-}
-
 // Directive is the twin's complete instruction to one incarnation, so only the newest matters.
 type Directive struct {
 	// Revision rises with each Directive to an incarnation; two gateways can reorder them.
@@ -79,9 +57,9 @@ type Directive struct {
 	// Checkpoint is what the twin holds of the device's spool. It is set with OtherEpoch, and from a
 	// rollback until the device's next Checkpoint.
 	Checkpoint Checkpoint
-	// ReceivedEnd shows an accepted device which rows a power loss took after they were sent. It can be zero.
-	// With OtherEpoch it has only a BootCount, that of the newest start that the twin knows.
-	ReceivedEnd ReceivedEnd
+	// AsOfFloorMs is the timestamp up to which an accepted device may send no sample live, or 0. It is set if a restore
+	// has met a replaced disk, so that nobody knows the as-of times that were served.
+	AsOfFloorMs int64
 	// ModelHash names the codec model of the registered schema that is saved in Epoch, or is 0.
 	ModelHash uint64
 	// IsTrainingSource means that shore is collecting the device's rows for a model, and needs them at nominal bounds.
@@ -98,7 +76,7 @@ func (d *Directive) Append(dst []byte) []byte {
 	dst = binary.AppendUvarint(dst, d.RegisterSequence)
 	dst = wire.AppendString(append(dst, byte(d.Status)), d.Reason)
 	dst = binary.AppendUvarint(wire.AppendUint64(dst, uint64(d.Epoch)), d.ModelHash)
-	dst = d.ReceivedEnd.Append(binary.AppendVarint(dst, d.RetentionMs))
+	dst = binary.AppendVarint(binary.AppendVarint(dst, d.RetentionMs), d.AsOfFloorMs)
 	dst = wire.AppendBool(dst, d.IsTrainingSource)
 	hasCheckpoint := d.Checkpoint != Checkpoint{}
 	dst = wire.AppendBool(dst, hasCheckpoint)
@@ -147,7 +125,7 @@ func ParseDirective(payload []byte) (Directive, error) {
 		Epoch:            Epoch(reader.ReadUint64()),
 		ModelHash:        reader.ReadUvarint(),
 		RetentionMs:      reader.ReadVarint(),
-		ReceivedEnd:      ReadReceivedEnd(reader),
+		AsOfFloorMs:      reader.ReadVarint(),
 	}
 	directive.IsTrainingSource = reader.ReadBool()
 	if reader.ReadBool() {

@@ -33,7 +33,7 @@ type Checkpoint struct {
 	// again, if a power loss took its row.
 	TimestampScope uint32
 	EndIndex       uint64
-	// BootCount is that of the row at EndIndex, or 0 if it is unknown. Only the Control message has it.
+	// BootCount is the Run.Number of the row at EndIndex, or 0 if it is unknown. Only the Control message has it.
 	BootCount uint64
 	// TimeMs is at or before the time of the row at EndIndex, or 0 if it is unknown.
 	TimeMs int64

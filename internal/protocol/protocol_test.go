@@ -12,7 +12,7 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 )
 
-var testDirective = Directive{Revision: 9, Status: Refused, Reason: "name in use", Controls: []ChannelControl{
+var testDirective = Directive{Revision: 9, AsOfFloorMs: 1 << 41, Status: Refused, Reason: "name in use", Controls: []ChannelControl{
 	{Channel: 3, Guards: []float64{-1, 13.2}}, {Channel: 300, LeaseBound: 0.005, LeaseExpiryMs: 1 << 41},
 }, Epoch: 1 << 63, Checkpoint: Checkpoint{InstallationID: 7, TimestampScope: 1 << 31, EndIndex: 300, TimeMs: 1 << 41}}
 
@@ -21,12 +21,25 @@ func listTestControls(t testing.TB) []Control {
 	if err != nil {
 		t.Fatal(err)
 	}
+	extents := Extents{Rows: rangeset.Range{Start: 7, End: 1 << 40}, List: []Extent{
+		{Start: 2, Ends: [...]uint64{5, 0, 3}, MinMs: 1 << 41, MaxMs: 1 << 42, IsLost: true, IsUncertain: true},
+		{Start: 9, Ends: [...]uint64{0, 10, 0}, MinMs: 1, MaxMs: 1, Channels: rangeset.Set{{Start: 1, End: 3}}, IsRefused: true},
+	}}
 	return []Control{
-		&Register{CodecVersion: 1, InstallationID: 1 << 63, BootCount: 200, SchemaHash: uploaded.Hash, Epoch: 5},
-		&Register{BootCount: 3, BootNonce: 1 << 31, EarlierBoots: []Boot{{Count: 2, Nonce: 9}}},
-		&Register{StartTimes: StartTimes{EarlierRowsLastMs: 1 << 41, FirstRowMs: 7}},
+		&Register{
+			CodecVersion: 1, InstallationID: 1 << 63, BootCount: 200, SchemaHash: uploaded.Hash, Epoch: 5,
+			Runs: []Run{
+				{ID: 1 << 63, Number: 3, Lists: []RunList{{0, schema.Hash{1}}, {40, uploaded.Hash}}},
+				{ID: 9, ParentID: 8, Number: 200, FirstIndex: 1 << 40, ParentEnd: RunTruncated},
+			},
+			Extents: extents,
+		},
+		&extents,
+		&Register{BootCount: 3, LegacyStart: LegacyStart{
+			BootNonce: 1 << 31, EarlierBoots: []Boot{{Count: 2, Nonce: 9}}, CleanFromCount: 300,
+			StartTimes: StartTimes{EarlierRowsLastMs: 1 << 41, FirstRowMs: 7},
+		}},
 		&Checkpoint{TimestampScope: 3, EndIndex: 1 << 40, BootCount: 2, TimeMs: 1 << 41},
-		&Register{CleanFromCount: 300},
 		&SpoolEnd{End: RowPosition{BootCount: 2, Index: 300}, TimeMs: 1_800_000_000_000},
 		&RefusedRows{
 			Start: RowPosition{1, 2}, LaneEnds: [schema.PriorityCount]RowPosition{1: {3, 4}}, FromMs: 5, ToMs: 1 << 41,

@@ -71,8 +71,7 @@ type SegmentHeader struct {
 	Era clock.Era
 	// BootCount is the Run.Number of its rows. A live segment of an earlier release states 0.
 	BootCount uint64
-	// BootNonce and CleanFromCount are those of the Register of that start. A live segment states neither.
-	// BootNonce is 0 if damage has destroyed it.
+	// BootNonce and CleanFromCount are those of a LegacyStart. Only the backfill in a log of 23608a3 states them.
 	BootNonce      uint32
 	CleanFromCount uint64
 }

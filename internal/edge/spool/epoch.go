@@ -1,8 +1,6 @@
 package spool
 
 import (
-	"cmp"
-
 	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/protocol"
 )

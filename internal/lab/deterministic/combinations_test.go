@@ -114,7 +114,7 @@ func TestRestoreWithALostDiskAndSlowClocksUnderRandomFaults(t *testing.T) {
 	runCombination(t, 13, func(random *rand.Rand, options *Options) {
 		removeReplicaClockSteps(options)
 		addEvents(options, append(newShoreClockEvents(random), newRollbackEvent(random), newDeviceDiskEvent(random))...)
-		options.IgnoresP4, options.WipesForeignDisks = true, true
+		options.WipesForeignDisks = true
 	})
 }
 

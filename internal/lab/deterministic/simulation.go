@@ -83,8 +83,6 @@ type Options struct {
 	RepeatsTimestamps bool
 	// ChecksMarkedRepeats rejects a repeated raise even if the journal marks it as a possible repeat.
 	ChecksMarkedRepeats bool
-	// IgnoresP4 is for a run that leaves neither a disk nor a clock that knows the as-of times from before a restore.
-	IgnoresP4 bool
 	// WipesForeignDisks adds an operator who empties a replica's old disk once it reports another deployment's data.
 	WipesForeignDisks bool
 	// Parallelism is the number of goroutines that run devices, decode and compare history. It does
@@ -257,9 +255,6 @@ func (s *simulation) runWorkload(ctx context.Context) (Result, error) {
 	}
 	err = errors.Join(err, s.logAnnouncements(site))
 	result.Report, result.Status = s.checker.Report(), site.GetStatus()
-	if s.IgnoresP4 {
-		result.AsOfRegressions = 0
-	}
 	result.SurgeResponseMs = s.surge.ResponseMs
 	result.HighLateStaleMs = truth.MeasureLateStaleMs(&result.Report, &s.Scenario, result.StartMs)
 	result.Outage = s.outage.Measure(&result.Report, &s.Scenario, result.StartMs)

@@ -19,7 +19,7 @@ type refillState struct {
 	isInherited bool
 	// rollbackMs is the cluster time of that rollback, or 0.
 	rollbackMs int64
-	// asOfFloorMs is the timestamp up to which no sample becomes live.
+	// asOfFloorMs is protocol.Directive.AsOfFloorMs.
 	asOfFloorMs int64
 }
 

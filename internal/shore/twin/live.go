@@ -115,12 +115,12 @@ func (w *worker) applyLiveRow(device *deviceState, update *LaneUpdate, row int) 
 		current := &target.values[column]
 		// In a new epoch or era the device supplies its latest sample again, which the summary can hold already.
 		isRestated := timeMs == current.AsOfMs && current.OriginMs == clock.UnknownOriginMs
-		if timeMs <= current.AsOfMs && !isRestated || timeMs <= device.refill.asOfFloorMs {
+		if timeMs <= current.AsOfMs && !isRestated {
 			qualities[column] = schema.Absent
 			values[column] = 0
 			bounds[column] = 0
 			lateCount++
-			if timeMs != current.AsOfMs {
+			if timeMs < current.AsOfMs {
 				target.refusedColumns.AddIndex(uint64(column))
 			}
 			continue

@@ -308,7 +308,7 @@ func (w *worker) encodeDirective(device *deviceState, incarnation uint64, direct
 	directive.Revision, directive.RetentionMs = device.revision, s.config.RetentionMs
 	s.describeEpoch(device, &directive)
 	if directive.Status == protocol.Accepted {
-		directive.RegisterSequence = device.owner.sequence
+		directive.RegisterSequence, directive.AsOfFloorMs = device.owner.sequence, device.refill.asOfFloorMs
 		directive.ModelHash = uint64(s.models.getCurrentHash(device.info.Schema.Hash))
 		directive.IsTrainingSource = slices.Contains(s.models.getSources(device.info.Schema.Hash).Devices, device.name)
 	}

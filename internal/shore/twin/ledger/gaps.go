@@ -217,10 +217,17 @@ func (l *Ledger) appendEndTimes(
 		// Only a sample of its own tells where the channel's samples end.
 		IsLabel: lastMs == 0 || lastMs != c.limit.afterMs,
 	}
+	// A channel can resume later than its run, and a refused sample can lie in the downtime.
+	downtime := history.MissingTimes{
+		FirstMs: times.FirstMs, LastMs: max(c.nextRunMs, lastMs) + clock.MaxSkew.Milliseconds(), IsUncertain: true,
+		IsLabel: times.IsLabel,
+	}
 	if c.nextRunMs > times.FirstMs {
 		times.LastMs = c.nextRunMs - 1
+	} else if c.nextRunMs == 0 {
+		downtime.LastMs = times.LastMs
 	}
-	return append(dst, times)
+	return append(dst, times, downtime)
 }
 
 // GetLastTimes returns the last accepted timestamp in history of the channel called name and of its lane. Either is 0

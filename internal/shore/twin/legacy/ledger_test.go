@@ -15,6 +15,13 @@ func newRange(bootCount, start, end uint64) position.Range {
 	return position.Range{Start: position.Position{Lineage: 1, BootCount: bootCount, Index: start}, End: position.Position{Lineage: 1, BootCount: bootCount, Index: end}}
 }
 
+func newRegister(installationID, bootCount uint64, nonce uint32, earlier ...protocol.Boot) protocol.Register {
+	return protocol.Register{
+		InstallationID: installationID, BootCount: bootCount,
+		LegacyStart: protocol.LegacyStart{BootNonce: nonce, EarlierBoots: earlier},
+	}
+}
+
 func newNominalFrame(rows position.Range) *position.Frame {
 	return &position.Frame{Range: rows, IsComplete: true, IsNominal: true}
 }
@@ -118,20 +125,17 @@ func TestRollbackAndReplacementStartALineage(t *testing.T) {
 		register protocol.Register
 		expected uint32
 	}{
-		{protocol.Register{InstallationID: 7, BootCount: 2, BootNonce: 1}, 1},
-		{protocol.Register{InstallationID: 7, BootCount: 2, BootNonce: 1}, 1},
-		{protocol.Register{InstallationID: 7, BootCount: 5, BootNonce: 2}, 1},
-		{protocol.Register{InstallationID: 7, BootCount: 5, BootNonce: 3}, 2},
-		{protocol.Register{InstallationID: 8, BootCount: 1, BootNonce: 4}, 3},
-		{protocol.Register{InstallationID: 7, BootCount: 6, BootNonce: 5}, 4},
-		{protocol.Register{InstallationID: 7, BootCount: 7, BootNonce: 6}, 4},
+		{newRegister(7, 2, 1), 1},
+		{newRegister(7, 2, 1), 1},
+		{newRegister(7, 5, 2), 1},
+		{newRegister(7, 5, 3), 2},
+		{newRegister(8, 1, 4), 3},
+		{newRegister(7, 6, 5), 4},
+		{newRegister(7, 7, 6), 4},
 		// The registration of start 6 arrives again, late.
-		{protocol.Register{InstallationID: 7, BootCount: 6, BootNonce: 5}, 4},
+		{newRegister(7, 6, 5), 4},
 		// The disk returns to start 6, and the device starts twice before it registers.
-		{protocol.Register{
-			InstallationID: 7, BootCount: 8, BootNonce: 8,
-			EarlierBoots: []protocol.Boot{{Count: 6, Nonce: 5}, {Count: 7, Nonce: 7}},
-		}, 5},
+		{newRegister(7, 8, 8, []protocol.Boot{{Count: 6, Nonce: 5}, {Count: 7, Nonce: 7}}...), 5},
 	} {
 		expect.Equal(t, "lineage", lineages.AddBoot(&step.register), step.expected)
 	}
@@ -159,14 +163,12 @@ func TestOmittedStartsDoNotHideARollback(t *testing.T) {
 	var lineages Lineages
 	var earlier []protocol.Boot
 	for count := uint64(1); count <= 3; count++ {
-		lineages.AddBoot(&protocol.Register{BootCount: count, BootNonce: 1, EarlierBoots: earlier})
+		lineages.AddBoot(new(newRegister(0, count, 1, earlier...)))
 		earlier = []protocol.Boot{{Count: count, Nonce: 1}}
 		lineages.AddSegment(1, earlier[0])
 	}
 	// The disk returns to start 1. The registration omits the new starts 2 to 12.
-	number := lineages.AddBoot(&protocol.Register{
-		BootCount: 14, BootNonce: 2, EarlierBoots: []protocol.Boot{{Count: 1, Nonce: 1}, {Count: 13, Nonce: 2}},
-	})
+	number := lineages.AddBoot(new(newRegister(0, 14, 2, []protocol.Boot{{Count: 1, Nonce: 1}, {Count: 13, Nonce: 2}}...)))
 	for bootCount, expected := range map[uint64]uint32{1: 1, 2: 2, 3: 2, 14: 2} {
 		expect.Equal(t, "lineage of a row", lineages.Locate(number, bootCount, 0).Lineage, expected)
 	}

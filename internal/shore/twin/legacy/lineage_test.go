@@ -29,7 +29,7 @@ func TestEachStartKeepsOnePositionOfItsOwn(t *testing.T) {
 			present.boots = append(slices.Clip(present.boots), boot)
 			if random.Uint64N(1+seed%20) == 0 {
 				number := lineages.AddBoot(
-					&protocol.Register{BootCount: boot.Count, BootNonce: nonce, EarlierBoots: present.listed})
+					new(newRegister(0, boot.Count, nonce, present.listed...)))
 				lineages, present.listed = ReadLineages(wire.NewReader(lineages.Append(nil))), nil
 				for _, sent := range present.boots {
 					start := lineages.LocateBoot(number, sent)
@@ -51,7 +51,7 @@ func TestOmittedStartWithoutASegmentIsNoRollback(t *testing.T) {
 	var lineages Lineages
 	first := protocol.Boot{Count: 1, Nonce: 1}
 	lineages.AddSegment(lineages.AddBoot(&protocol.Register{BootCount: 1, BootNonce: 1}), first)
-	lineages.AddBoot(&protocol.Register{BootCount: 2, BootNonce: 2, EarlierBoots: []protocol.Boot{first}})
+	lineages.AddBoot(new(newRegister(0, 2, 2, []protocol.Boot{first}...)))
 	expect.Equal(t, "lineage", lineages.AddBoot(&protocol.Register{
 		BootCount: 14, BootNonce: 14, EarlierBoots: []protocol.Boot{first, {Count: 13, Nonce: 13}},
 	}), 1)
