@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"time"
 
+	"twinsync.example/twinsync/internal/edge/spool"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/ops/pki"
 	"twinsync.example/twinsync/internal/schema"
@@ -94,6 +95,13 @@ func LoadConfig(path string) (Config, error) {
 		CredentialFile: file.Credential, DataDirectory: file.DataDirectory, Gateways: file.Gateways, Channels: channels,
 		SpoolRetention: file.SpoolRetention, SpoolMaxBytes: file.SpoolMaxBytes, Revoked: file.Revoked,
 	}, err
+}
+
+func (c *Config) getSpoolOptions() spool.Options {
+	return spool.Options{
+		Retention: c.SpoolRetention, MaxBytes: c.SpoolMaxBytes, SavedMaxBytes: c.SpoolSavedMaxBytes,
+		SkipRepeats: c.SkipRepeats,
+	}
 }
 
 // validate checks c and returns its schema.

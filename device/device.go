@@ -30,17 +30,20 @@ var sharedModels modelpool.Pool
 
 // Device is an open device. Its methods are safe for concurrent use.
 type Device struct {
-	name      pki.Name
-	logger    *slog.Logger
-	wallClock func() int64
-	directory *spool.DiskDirectory
-	models    *modelcache.Cache
+	name          pki.Name
+	dataDirectory string
+	logger        *slog.Logger
+	wallClock     func() int64
+	directory     *spool.DiskDirectory
+	models        *modelcache.Cache
 	// stop ends the background goroutines, which workers counts.
 	stop    context.CancelFunc
 	workers sync.WaitGroup
 	// stopGateways ends the connections and waits for that. dialMutex guards it, and is taken before mutex.
 	stopGateways func()
-	dialMutex    sync.Mutex
+	// dialed is what they were started with.
+	dialed    dialSettings
+	dialMutex sync.Mutex
 	// syncMutex orders syncs. It is taken before mutex, and held without it while the disk works.
 	syncMutex sync.Mutex
 
@@ -76,6 +79,7 @@ func Open(config Config) (*Device, error) {
 	}
 	d := &Device{
 		name:          credential.Name,
+		dataDirectory: config.DataDirectory,
 		logger:        cmp.Or(config.Logger, slog.Default()).With("device", credential.Node),
 		wallClock:     config.WallClock,
 		qualities:     make([]Quality, len(channels.Channels)),
@@ -109,11 +113,9 @@ func (d *Device) openSpool(config Config, channels *schema.Schema) (err error) {
 	if err != nil {
 		return err
 	}
-	options := spool.Options{
-		Retention: config.SpoolRetention, MaxBytes: config.SpoolMaxBytes, SavedMaxBytes: config.SpoolSavedMaxBytes,
-		InstallationID: rand.Uint64(), HostBootID: spool.ReadHostBootID(), HostUptime: spool.ReadHostUptime(),
-		SkipRepeats: config.SkipRepeats,
-	}
+	options := config.getSpoolOptions()
+	options.InstallationID, options.HostBootID, options.HostUptime = rand.Uint64(), spool.ReadHostBootID(),
+		spool.ReadHostUptime()
 	d.spool, err = spool.Open(d.directory, channels, options, clock.Now())
 	if err != nil {
 		return errors.Join(err, d.directory.Close())

@@ -3,8 +3,6 @@ package device
 import (
 	"context"
 	"crypto/tls"
-	"errors"
-	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -22,30 +20,9 @@ const (
 	dialCheckInterval = 100 * time.Millisecond
 )
 
-// Reconnect takes over the gateways, revocations and credential of config, which must name the same device. Unlike
-// Close and Open, it lets the samples that were written in an outage become live.
-func (d *Device) Reconnect(config Config) error {
-	credential, err := config.getCredential()
-	switch {
-	case err != nil:
-		return fmt.Errorf("reconnect device: %w", err)
-	case credential.Name != d.name:
-		return fmt.Errorf("reconnect %v: %s is the credential of %v", d.name, config.CredentialFile, credential.Name)
-	case len(config.Gateways) == 0:
-		return errors.New("reconnect device: the Gateways field is required")
-	}
-	d.dialMutex.Lock()
-	defer d.dialMutex.Unlock()
-	if d.stopGateways == nil {
-		return ErrClosed
-	}
-	d.stopGateways()
-	d.startGateways(&config, credential)
-	return nil
-}
-
-// startGateways sets stopGateways.
+// startGateways sets stopGateways and dialed.
 func (d *Device) startGateways(settings *Config, credential *pki.Credential) {
+	d.dialed = newDialSettings(settings, credential)
 	var workers sync.WaitGroup
 	ctx, stop := context.WithCancel(context.Background())
 	d.stopGateways = func() {

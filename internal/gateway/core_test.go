@@ -251,7 +251,8 @@ func TestProtocolViolationsAreRefusedWithTheirCause(t *testing.T) {
 	for cause, message := range map[string]lan.Message{
 		"expected 1":        &lan.Frame{Class: lan.ClassControl, Sequence: 5},
 		"cannot have class": &lan.Frame{Class: lan.ClassControl, Segment: 9},
-		"is not expected":   &lan.Hello{},
+		"is not expected":   &lan.Heartbeat{},
+		"a repeated Hello":  &lan.Hello{Incarnation: 99},
 	} {
 		s := newTestSite(t, makeConditions(4000), 1, 1)
 		s.cores[0].HandleMessage(s.now, 0, message)

@@ -67,6 +67,13 @@ func (d *device) handleMessage(now time.Duration, message lan.Message) error {
 		return errors.New("the first message on a connection must be Hello")
 	}
 	switch message := message.(type) {
+	case *lan.Hello:
+		if message.Incarnation != d.incarnation {
+			return errors.New("a repeated Hello must have the incarnation of the first")
+		}
+		for priority := range d.lanes {
+			d.lanes[priority].setChannels(message)
+		}
 	case *lan.Frame:
 		return d.handleFrame(now, message)
 	case *lan.Close:

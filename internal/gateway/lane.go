@@ -55,6 +55,15 @@ func newLane(requester *requester, priority schema.Priority, hello *lan.Hello) l
 	}
 }
 
+// setChannels follows a change of the device's channel list.
+func (l *lane) setChannels(hello *lan.Hello) {
+	l.channelCount, l.AllowsDecimation = float64(hello.ChannelCounts[l.priority]), hello.AllowsDecimation[l.priority]
+	l.Decimated = l.Decimated && l.AllowsDecimation
+	if l.channelCount == 0 {
+		l.setState(laneInactive)
+	}
+}
+
 func (l *lane) setState(state laneState) {
 	queue, pendingBytes := &l.requester.queues[l.priority], &l.requester.pendingBytes[l.priority]
 	switch l.state {

@@ -25,7 +25,7 @@ func TestP4DeviceThatFollowedClocksAheadIsLiveOnceThatTimeHasPassed(t *testing.T
 	h.run(10 * time.Second)
 	servedMs, frameCount := slices.Max(h.listLiveTimes(0)), len(h.shore.Frames)
 	h.shore.Epoch, h.heartbeat.Era, h.clusterLagMs = 2, 2, 0
-	h.check(h.sender.spool.StartEpoch(h.shore.Epoch, protocol.Checkpoint{}, h.getTrueMs()))
+	h.check(h.sender.spool.StartEpoch(h.shore.Epoch, protocol.Checkpoint{}))
 	h.connect()
 	h.run(lead + 5*time.Second)
 	timesMs := h.listLiveTimes(frameCount)

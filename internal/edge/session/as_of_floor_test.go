@@ -37,7 +37,7 @@ func TestP4RestartedDeviceSendsANewEpochNoEarlierTimestampLive(t *testing.T) {
 			}
 			h.start(testChannels)
 			h.shore.Epoch = 2
-			h.check(h.sender.spool.StartEpoch(h.shore.Epoch, protocol.Checkpoint{}, h.getTrueMs()))
+			h.check(h.sender.spool.StartEpoch(h.shore.Epoch, protocol.Checkpoint{}))
 			if ending == "kill in the new epoch" {
 				h.start(testChannels)
 			}
@@ -63,7 +63,7 @@ func TestWarningOfATimestampBelowTheFloorNamesIt(t *testing.T) {
 	h := newLiveHarness(t)
 	h.check(h.sender.spool.Close(h.now))
 	h.start(testChannels)
-	h.check(h.sender.spool.StartEpoch(2, protocol.Checkpoint{}, h.getTrueMs()))
+	h.check(h.sender.spool.StartEpoch(2, protocol.Checkpoint{}))
 	err := h.sender.WriteAt(h.now, h.getWallMs(), epochMs, []schema.Quality{schema.Good, 0, 0, 0},
 		make([]schema.Value, len(testChannels)))
 	if !errors.Is(err, ErrTimestampBackward) || !strings.Contains(err.Error(), "live up to 2027-01-15T08:00:06Z") {

@@ -41,8 +41,8 @@ type backfill struct {
 
 // findBackfill returns the most important lane that may send backfill now, and its next rows.
 func (s *Sender) findBackfill(now time.Duration) (*lane, rangeset.Range) {
-	if !s.isReady || s.backfillSent >= s.backfillCredit || s.control.isUploading() || s.hasUnsavedRestart() ||
-		s.spool.HasManyUnreportedLosses() {
+	if !s.isReady || !s.control.isListAccepted() || s.backfillSent >= s.backfillCredit || s.control.isUploading() ||
+		s.hasUnsavedRestart() || s.spool.HasManyUnreportedLosses() {
 		return nil, rangeset.Range{}
 	}
 	for priority := range s.lanes {

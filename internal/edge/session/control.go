@@ -35,6 +35,8 @@ type control struct {
 	// runSequence and listSequence are the sequence numbers of the first Register with the present run, and with the
 	// present channel list, or unsentSequence.
 	runSequence, listSequence uint64
+	// acceptedEnd follows the sequence number of the Register that is in force, or is 0.
+	acceptedEnd uint64
 	// retryAt is when an incarnation that is not accepted registers again.
 	retryAt time.Duration
 	// uploadEnd follows the sequence number of the last SchemaUpload.
@@ -61,9 +63,10 @@ func newControl() control {
 }
 
 // isAccepted reports whether shore takes the segments of the present run.
-func (c *control) isAccepted() bool {
-	return c.hasDirective && c.directive.Status == protocol.Accepted && c.directive.RegisterSequence >= c.runSequence
-}
+func (c *control) isAccepted() bool { return c.acceptedEnd > c.runSequence }
+
+// isListAccepted reports whether new live segments also get the present channel list.
+func (c *control) isListAccepted() bool { return c.isAccepted() && c.acceptedEnd > c.listSequence }
 
 func (c *control) isUploading() bool { return c.segment.getSavedCount() < c.uploadEnd }
 
@@ -77,7 +80,7 @@ func (s *Sender) updateControl(now time.Duration) {
 	if !s.isLinkUp || len(c.segment.unsaved) >= maxUnsavedControlCount {
 		return
 	}
-	if c.needsRegister || !c.isAccepted() && now >= c.retryAt && len(c.segment.unsaved) == 0 {
+	if c.needsRegister || !c.isListAccepted() && now >= c.retryAt && len(c.segment.unsaved) == 0 {
 		s.sendRegister(now)
 	}
 	if !c.isAccepted() {
@@ -85,7 +88,7 @@ func (s *Sender) updateControl(now time.Duration) {
 	}
 	s.sendCheckpoint(now)
 	s.sendKeepalive(now)
-	if s.timeline.mapped {
+	if s.timeline.mapped && c.listSequence != unsentSequence {
 		s.sendLosses(now)
 		s.sendRefusedExtents(now)
 	}
@@ -103,7 +106,7 @@ func (s *Sender) updateControl(now time.Duration) {
 
 // sendRegister states what shore can lack of the spool, once the times of all rows are final.
 func (s *Sender) sendRegister(now time.Duration) {
-	if !s.timeline.mapped && s.spool.HasUnshiftedRows() {
+	if !s.timeline.mapped && s.spool.HasUnshiftedRows() || s.hasFramesOfFormerChannels() {
 		return
 	}
 	c, identity := &s.control, s.spool.Identity()
@@ -111,7 +114,7 @@ func (s *Sender) sendRegister(now time.Duration) {
 		CodecVersion: codec.Version, InstallationID: identity.InstallationID, BootCount: identity.RunNumber,
 		SchemaHash: s.spool.Schema().Hash, Epoch: s.spool.GetEpoch(), Runs: s.spool.ListRuns(c.isAccepted()),
 	}
-	if !c.isAccepted() || c.directive.RegisterSequence < c.listSequence {
+	if !c.isListAccepted() {
 		register.Extents = s.stateExtents(0)
 	}
 	c.runSequence = min(c.runSequence, c.segment.nextSequence)
@@ -158,7 +161,7 @@ func (s *Sender) handleDirective(now time.Duration, payload []byte) error {
 	s.refusal = ""
 	switch directive.Status {
 	case protocol.Accepted:
-		if c.isAccepted() {
+		if c.acceptedEnd = directive.RegisterSequence + 1; c.isAccepted() {
 			s.spool.RecordAcceptance()
 		}
 	case protocol.RunSuperseded:
@@ -167,8 +170,11 @@ func (s *Sender) handleDirective(now time.Duration, payload []byte) error {
 		}
 	case protocol.SendSchema:
 		s.uploadSchema(now, s.spool.Schema())
-	case protocol.Waiting, protocol.OtherEpoch:
+	case protocol.Waiting:
+	case protocol.OtherEpoch:
+		c.acceptedEnd = 0
 	case protocol.Refused:
+		c.acceptedEnd = 0
 		s.refusal, c.retryAt = "shore: "+directive.Reason, now+refusedRetryDelay
 	}
 	if !c.isAccepted() {
@@ -181,6 +187,9 @@ func (s *Sender) handleDirective(now time.Duration, payload []byte) error {
 // updateOverrides derives each lane's overrides from the directive. A lease applies until it
 // expires by cluster time, and only while the link has spare capacity and its lane is not widened.
 func (s *Sender) updateOverrides(now time.Duration) {
+	if c := &s.control; c.isAccepted() && !c.isListAccepted() {
+		return // The directive's indexes are those of a former channel list.
+	}
 	var overrides [schema.PriorityCount][]schema.Override
 	current := s.spool.Schema()
 	for _, request := range s.control.directive.Controls {

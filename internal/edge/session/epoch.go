@@ -15,7 +15,7 @@ const minCheckpointInterval = time.Second
 // Everything that shore has confirmed ends here. The error, if there is one, ends the connection.
 func (s *Sender) changeEpoch(now time.Duration, directive *protocol.Directive) error {
 	previous := s.spool.GetEpoch()
-	s.reportError(s.spool.StartEpoch(directive.Epoch, directive.Checkpoint, s.timeline.getTimeMs(now)))
+	s.reportError(s.spool.StartEpoch(directive.Epoch, directive.Checkpoint))
 	if previous == 0 {
 		// Nothing was confirmed yet, and shore takes the incarnation into whichever epoch it is in.
 		return nil

@@ -95,21 +95,24 @@ func (l *latestSample) getValue() schema.QualifiedValue {
 }
 
 func newLane(now time.Duration, priority schema.Priority, channels schema.Lane, endIndex uint64) lane {
+	l := lane{priority: priority, claimedEnd: endIndex, skip: schema.SkipInterruption}
+	l.setChannels(now, channels)
+	return l
+}
+
+// setChannels replaces all that the lane has per channel. Its buffer must be empty.
+func (l *lane) setChannels(now time.Duration, channels schema.Lane) {
 	width := len(channels.Channels)
-	l := lane{
-		Lane: channels, priority: priority, claimedEnd: endIndex, cost: newCostEstimator(now, channels.Channels),
-		latest: make([]latestSample, width), sentValues: make([]schema.QualifiedValue, width),
-		skip: schema.SkipInterruption, hasUnsentSample: make([]bool, width),
-		omissionEnds: make([]uint64, width), hasLiveSample: make([]bool, width),
-		ownerTimeout: protocol.GetOwnerTimeout(channels.Channels),
-	}
+	l.Lane, l.cost, l.overrides = channels, newCostEstimator(now, channels.Channels), nil
+	l.latest, l.sentValues = make([]latestSample, width), make([]schema.QualifiedValue, width)
+	l.hasUnsentSample, l.hasLiveSample, l.omissionEnds = make([]bool, width), make([]bool, width), make([]uint64, width)
+	l.ownerTimeout, l.topLevel = protocol.GetOwnerTimeout(channels.Channels), 0
 	for index := range l.Channels {
 		for channel := &l.Channels[index]; channel.BoundAt(l.topLevel) < channel.MaxBound; {
 			l.topLevel++
 		}
 	}
 	l.buffer.clear(width)
-	return l
 }
 
 // getStep returns the allocated step, limited to what the channel list allows.
@@ -248,10 +251,16 @@ func (s *Sender) updateLane(now time.Duration, l *lane) {
 	if !s.isReady && l.live.hasUnsavedFrameOlderThan(now, outageFrameTimeout) || l.live.isOverLimit(now) {
 		s.abandonLive(l)
 	}
-	if !s.isReady {
-		if l.isLive && (now-s.readyUntil >= holdTime || l.buffer.isFull()) {
+	s.replaceEndingSegment(l)
+	if len(l.Channels) == 0 {
+		return
+	}
+	if !s.isReady || !s.mayEncode(l) {
+		if l.isLive && (!s.isReady && now-s.readyUntil >= holdTime || l.buffer.isFull()) {
 			l.suspend(schema.SkipInterruption)
 			s.counters.InterruptionCount++
+		} else if s.isReady && !l.isLive && !l.allocation.Shed && l.earlier.end == 0 {
+			s.resume(now, l)
 		}
 		return
 	}

@@ -49,6 +49,9 @@ func (m *savingMeter) add(now time.Duration, saving codec.Saving) {
 // updateModel adopts the directive's model, or requests its next part.
 func (s *Sender) updateModel(now time.Duration) {
 	m, hash := &s.control.modelState, codec.ModelHash(s.control.directive.ModelHash)
+	if s.control.directive.RegisterSequence < s.control.listSequence {
+		hash = 0
+	}
 	if hash != m.downloadHash {
 		*m = modelState{model: m.model, downloadHash: hash}
 	}
@@ -97,7 +100,8 @@ func (s *Sender) dropReplacedModel() {
 // offerModel gives the segment's encoder the model, if that was trained for the segment's channel list.
 func (s *Sender) offerModel(g *segment) {
 	model := s.control.model
-	if model != nil && g.header.Backfill && g.header.SchemaHash != model.GetSchemaHash() {
+	if model != nil && (g.header.Backfill && g.schemaHash != model.GetSchemaHash() ||
+		!g.header.Backfill && g.schemaHash != s.spool.Schema().Hash) {
 		model = nil
 	}
 	g.encoder.SetModel(model)

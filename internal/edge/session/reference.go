@@ -7,7 +7,8 @@ import (
 
 // getReference returns the encoder whose saved rows the live frames of l may refer to, or nil.
 func (s *Sender) getReference(l *lane) *codec.Encoder {
-	if high := s.lanes[schema.High].live; high != nil && l.priority != schema.High {
+	if high := s.lanes[schema.High].live; high != nil && l.priority != schema.High &&
+		(l.live == nil || l.live.schemaHash == high.schemaHash) {
 		return high.encoder
 	}
 	return nil

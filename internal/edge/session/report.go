@@ -56,7 +56,7 @@ func (s *Sender) reportCosts(now, interval time.Duration) {
 		}
 		if !l.isLive {
 			report.Age = l.allocation.MaxInterval
-		} else if l.buffer.getRowCount() == 0 {
+		} else if l.buffer.getRowCount() == 0 || !s.mayEncode(l) {
 			// The gateway takes a greater age for lateness, and so for a sign that the link is too slow.
 			report.Age = min(report.Age, l.allocation.MaxInterval)
 		}

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -49,6 +50,10 @@ type segment struct {
 	unsavedBytes int
 	// namesGuards means that frames can name their guards by a hash.
 	namesGuards bool
+	// schemaHash names the channel list under which it has started.
+	schemaHash schema.Hash
+	// isEnding means that a live segment takes no more frames, and hasFormerChannels that its lane has changed.
+	isEnding, hasFormerChannels bool
 }
 
 func (g *segment) getSavedCount() uint64 { return g.nextSequence - uint64(len(g.unsaved)) }
@@ -85,7 +90,7 @@ func (s *Sender) openSegment(class lan.Class, header protocol.SegmentHeader, cha
 	}
 	return &segment{
 		number: id.Number, class: class, header: header, encoder: newEncoder(channels, id.Hash()),
-		namesGuards: namesGuards,
+		namesGuards: namesGuards, schemaHash: cmp.Or(header.SchemaHash, s.spool.Schema().Hash),
 	}
 }
 

@@ -81,6 +81,8 @@ type Sender struct {
 	row          spool.Row
 	writeTimesMs []int64
 	isInScan     bool
+	// retiredTimesMs holds the latest timestamp of each channel that SetSchema has removed.
+	retiredTimesMs map[string]int64
 	// unreportedFutureCount counts the rows from before the first mapping that the writer has yet to hear of.
 	unreportedFutureCount uint64
 	// discardedLiveMs is an upper bound of the timestamps that were sent live, and that can be later than their
@@ -115,24 +117,25 @@ func New(options Options, now time.Duration, wallMs int64) *Sender {
 	current := options.Spool.Schema()
 	width := len(current.Channels)
 	s := &Sender{
-		name:         options.Name,
-		incarnation:  options.Incarnation,
-		spool:        options.Spool,
-		models:       options.Models,
-		pathCount:    cmp.Or(options.PathCount, codec.DefaultPathCount),
-		firstIndex:   options.Spool.EndIndex(),
-		timeline:     newTimeline(now, wallMs),
-		steps:        newStepHistory(width),
-		control:      newControl(),
-		health:       newHealthState(now),
-		row:          spool.Row{Qualities: make([]schema.Quality, width), Values: make([]schema.Value, width)},
-		writeTimesMs: make([]int64, width),
+		name:           options.Name,
+		incarnation:    options.Incarnation,
+		spool:          options.Spool,
+		models:         options.Models,
+		pathCount:      cmp.Or(options.PathCount, codec.DefaultPathCount),
+		firstIndex:     options.Spool.EndIndex(),
+		timeline:       newTimeline(now, wallMs),
+		steps:          newStepHistory(width),
+		control:        newControl(),
+		health:         newHealthState(now),
+		row:            *spool.NewRow(current),
+		retiredTimesMs: map[string]int64{},
+		writeTimesMs:   make([]int64, width),
 	}
 	s.discardedLiveMs = s.spool.GetNewestLiveMs()
 	s.earlierRuns.liveMs = s.discardedLiveMs
 	for priority := range s.lanes {
 		s.lanes[priority] = newLane(now, schema.Priority(priority), current.Lanes[priority], s.firstIndex)
-		if s.spool.Identity().RunNumber > 1 {
+		if s.hasEarlierRuns() {
 			s.lanes[priority].markUnsentSamples()
 		}
 	}
@@ -169,12 +172,9 @@ func (s *Sender) TakeError() error {
 // Connect starts a gateway connection, which replaces any other, and continues the live segments on it.
 func (s *Sender) Connect(now time.Duration) {
 	s.Disconnect(now)
-	hello := lan.Hello{Incarnation: s.incarnation}
 	for priority := range s.lanes {
 		l := &s.lanes[priority]
-		hello.ChannelCounts[priority], hello.AllowsDecimation[priority] = uint32(len(l.Channels)),
-			l.AllowsDecimation()
-		hello.Steps[priority], l.requestedSpan = l.allocation.Step, 0
+		l.requestedSpan = 0
 		// Backfill needs the new gateway's credit, so its unsaved frames are not sent again.
 		if g := l.backfill.segment; g != nil && len(g.unsaved) > 0 {
 			s.closeSegment(l, &l.backfill.segment)
@@ -182,7 +182,7 @@ func (s *Sender) Connect(now time.Duration) {
 	}
 	s.updateLanes(now)
 	s.isConnected, s.control.needsRegister = true, true
-	s.send(&hello)
+	s.sendHello()
 	s.send(&s.reported)
 	s.resendUnsaved(&s.control.segment)
 	for priority := range s.lanes {
@@ -191,6 +191,20 @@ func (s *Sender) Connect(now time.Duration) {
 		}
 	}
 }
+
+// sendHello describes the lanes to the gateway.
+func (s *Sender) sendHello() {
+	hello := lan.Hello{Incarnation: s.incarnation}
+	for priority := range s.lanes {
+		l := &s.lanes[priority]
+		hello.ChannelCounts[priority], hello.AllowsDecimation[priority] = uint32(len(l.Channels)), l.AllowsDecimation()
+		hello.Steps[priority] = l.allocation.Step
+	}
+	s.send(&hello)
+}
+
+// hasEarlierRuns reports whether a channel can have had samples of which this Sender knows nothing.
+func (s *Sender) hasEarlierRuns() bool { return s.spool.Identity().RunNumber > 1 }
 
 // Disconnect ends the gateway connection, if there is one.
 func (s *Sender) Disconnect(now time.Duration) {
@@ -317,9 +331,7 @@ func (s *Sender) updateReadiness(now time.Duration) {
 func (s *Sender) updateLanes(now time.Duration) {
 	for priority := range s.lanes {
 		l := &s.lanes[priority]
-		if len(l.Channels) > 0 {
-			s.updateLane(now, l)
-		}
+		s.updateLane(now, l)
 		s.expireBackfill(now, l)
 	}
 }

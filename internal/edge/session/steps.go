@@ -3,6 +3,8 @@ package session
 import (
 	"slices"
 	"time"
+
+	"twinsync.example/twinsync/internal/schema"
 )
 
 // maxStepCount limits stepHistory.steps to 2 MB.
@@ -27,6 +29,16 @@ type timelineStep struct {
 
 func newStepHistory(channelCount int) stepHistory {
 	return stepHistory{newestSampledAt: slices.Repeat([]time.Duration{-Never}, channelCount)}
+}
+
+func (h *stepHistory) remapChannels(previous, next *schema.Schema) {
+	h.newestSampledAt = remapChannels(h.newestSampledAt, previous, next, -Never)
+	for index := range h.steps {
+		h.steps[index].newestSampledAt = remapChannels(h.steps[index].newestSampledAt, previous, next, -Never)
+	}
+	if h.forgotten != nil {
+		h.forgotten.newestSampledAt = remapChannels(h.forgotten.newestSampledAt, previous, next, -Never)
+	}
 }
 
 func (h *stepHistory) addStep(stepMs int64, wasDisputed bool) {

@@ -104,7 +104,7 @@ func runWithWrongClocks(t *testing.T, disk spool.Directory, runCount int) {
 	for run := range runCount {
 		s, shiftMs := openSpool(t, disk, spool.Options{InstallationID: uint64(run + 1)}), int64(run+1)*7000
 		if run == 0 {
-			expect.NoError(t, s.StartEpoch(firstEpoch, protocol.Checkpoint{}, 0))
+			expect.NoError(t, s.StartEpoch(firstEpoch, protocol.Checkpoint{}))
 		}
 		appendProvisionalRows(s, run*10, run*10+10, shiftMs)
 		markAllSaved(s)
@@ -117,7 +117,7 @@ func TestRefillHasEveryRowAtItsTimeAfterManyStarts(t *testing.T) {
 	runWithWrongClocks(t, disk, 200)
 	expect.NoError(t, openSpool(t, disk, spool.Options{}).Close(0))
 	s := openSpool(t, disk.cutPower(), spool.Options{})
-	expect.NoError(t, s.StartEpoch(secondEpoch, protocol.Checkpoint{}, 0))
+	expect.NoError(t, s.StartEpoch(secondEpoch, protocol.Checkpoint{}))
 	expectRefill(t, s, 0, 2000)
 }
 

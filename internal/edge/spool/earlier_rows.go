@@ -143,7 +143,7 @@ func (f *RepeatFilter) HasEarlierSample(channel int, timeMs, toleranceMs int64, 
 	if f == nil || len(f.selectEarlierSets(timeMs, toleranceMs)) == 0 {
 		return false
 	}
-	row := newRow(f.schema)
+	row := NewRow(f.schema)
 	row.TimeMs = timeMs
 	row.Qualities[channel], row.Values[channel] = sample.Quality, sample.Value
 	return slices.Contains(f.compareWithEarlierRows(row, toleranceMs), comparison{hasEqual: true})

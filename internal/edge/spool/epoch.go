@@ -1,8 +1,6 @@
 package spool
 
 import (
-	"cmp"
-
 	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/protocol"
 )
@@ -32,8 +30,8 @@ func (s *Spool) GetCheckpoint() protocol.Checkpoint {
 }
 
 // StartEpoch makes every row pending that epoch may lack. held is the last checkpoint that epoch has of
-// the device, or the zero value. What the spool cannot supply is reported as lost. nowMs is cluster time.
-func (s *Spool) StartEpoch(epoch protocol.Epoch, held protocol.Checkpoint, nowMs int64) error {
+// the device, or the zero value. What the spool cannot supply is reported as lost.
+func (s *Spool) StartEpoch(epoch protocol.Epoch, held protocol.Checkpoint) error {
 	oldest, hasSavedRows := s.log.files[0], s.epoch != 0
 	s.epoch, s.checkpoint, s.acceptedRunNumber = epoch, protocol.Checkpoint{}, 0
 	s.live.earlierEpochsMs = s.live.newestMs
@@ -55,10 +53,6 @@ func (s *Spool) StartEpoch(epoch protocol.Epoch, held protocol.Checkpoint, nowMs
 	s.markAllLanesPending(s.refilledRows)
 	if evicted := (rangeset.Range{Start: s.refilledRows.Start, End: oldest.rows.Start}); evicted.Count() > 0 {
 		s.recordLoss(evicted, s.describeEvictedRows(evicted, &held), errNotRefilled)
-	}
-	// The rows that followed the checkpoint of another spool are gone with it.
-	if untilMs := cmp.Or(s.log.getOriginMs(), nowMs); !isOwn && held.TimeMs != 0 && held.TimeMs < untilMs {
-		s.addLostTimes(held.TimeMs, untilMs)
 	}
 	return s.writeProgress()
 }

@@ -19,7 +19,7 @@ const firstEpoch, secondEpoch protocol.Epoch = 0xa, 0xb
 
 func openInFirstEpoch(t *testing.T, directory spool.Directory) *spool.Spool {
 	s := openSpool(t, directory, smallOptions)
-	expect.NoError(t, s.StartEpoch(firstEpoch, protocol.Checkpoint{}, startMs))
+	expect.NoError(t, s.StartEpoch(firstEpoch, protocol.Checkpoint{}))
 	return s
 }
 
@@ -45,7 +45,7 @@ func TestNewEpochGetsTheRowsAfterItsCheckpoint(t *testing.T) {
 	saveRows(t, s, 300, 900)
 	expect.NoError(t, s.Close(0))
 	s = openSpool(t, directory, smallOptions)
-	expect.NoError(t, s.StartEpoch(secondEpoch, held, 0), s.Close(0))
+	expect.NoError(t, s.StartEpoch(secondEpoch, held), s.Close(0))
 
 	s = openSpool(t, directory, smallOptions)
 	expect.Equal(t, "epoch", s.GetEpoch(), secondEpoch)
@@ -72,7 +72,7 @@ func TestSavedRowsAreEvictedFirstAndAreLostOnlyToAnOlderCheckpoint(t *testing.T)
 		t.Errorf("size %d is not just below the limit", sizeBytes)
 	}
 
-	expect.NoError(t, s.StartEpoch(secondEpoch, held, 0))
+	expect.NoError(t, s.StartEpoch(secondEpoch, held))
 	times := drainLane(t, s, schema.High)
 	expectRows(t, times, 3000, 3100, 1)
 	expectRows(t, times, 8000, 9000, 1)
@@ -99,17 +99,15 @@ func TestCheckpointDoesNotCoverIndexesThatWereUsedAgain(t *testing.T) {
 	held := s.GetCheckpoint()
 	s = openSpool(t, spooltest.NewDirectory(fs.CrashClone(vfs.CrashCloneCfg{}), ""), smallOptions)
 	saveRows(t, s, 60, 100)
-	expect.NoError(t, s.StartEpoch(secondEpoch, held, 0))
+	expect.NoError(t, s.StartEpoch(secondEpoch, held))
 	expectRefill(t, s, 60, 100)
 }
 
-func TestRowsOfAReplacedSpoolAreLost(t *testing.T) {
+func TestCheckpointOfAnotherSpoolCoversNoRow(t *testing.T) {
 	s := openSpool(t, spooltest.NewDirectory(vfs.NewMem(), ""), smallOptions)
 	expect.NoError(t, appendRows(s, 500, 600))
 	held := protocol.Checkpoint{InstallationID: 99, EndIndex: 80, TimeMs: newRow(80).TimeMs}
-	expect.NoError(t, s.StartEpoch(secondEpoch, held, 0))
-	expect.Equal(t, "lost times", s.ListLostTimes(),
-		[]protocol.LostRange{{FromMs: held.TimeMs, ToMs: newRow(500).TimeMs}})
+	expect.NoError(t, s.StartEpoch(secondEpoch, held))
 	expectRefill(t, s, 500, 600)
 }
 
@@ -119,7 +117,7 @@ func TestFirstEpochCountsNoLossTwice(t *testing.T) {
 	expect.NoError(t, appendRows(s, 0, 100), s.Close(0))
 	editFile(directory, listFiles(directory)[0], func(data []byte) []byte { return data[:2000] })
 	s = openSpool(t, directory, smallOptions)
-	expect.NoError(t, s.StartEpoch(firstEpoch, protocol.Checkpoint{}, 0))
+	expect.NoError(t, s.StartEpoch(firstEpoch, protocol.Checkpoint{}))
 	readCount := len(drainLane(t, s, schema.High))
 	expect.Equal(t, "lost row count", s.GetLostRowCount(), uint64(100-readCount))
 }
@@ -134,7 +132,7 @@ func TestRowsThatWereEvictedBeforeARefillAreNotDamagedAfterARestart(t *testing.T
 			s.MarkSaved(lane, rangeset.Range{Start: 100, End: s.EndIndex()})
 		}
 	}
-	expect.NoError(t, s.StartEpoch(secondEpoch, protocol.Checkpoint{}, 0), s.Close(0))
+	expect.NoError(t, s.StartEpoch(secondEpoch, protocol.Checkpoint{}), s.Close(0))
 	s = openSpool(t, directory, smallOptions)
 	drainLane(t, s, schema.High)
 	if _, err := s.GetLossSinceOpen(); !errors.Is(err, spool.ErrFull) {
@@ -147,7 +145,7 @@ func TestRowsThatAwaitARefillDoNotExpire(t *testing.T) {
 	directory := spooltest.NewDirectory(vfs.NewMem(), "")
 	s := openInFirstEpoch(t, directory)
 	saveRows(t, s, 0, 600)
-	expect.NoError(t, s.StartEpoch(secondEpoch, protocol.Checkpoint{}, 0))
+	expect.NoError(t, s.StartEpoch(secondEpoch, protocol.Checkpoint{}))
 	expectRefill(t, s, 0, 600)
 	expect.NoError(t, s.Close(expiryTime))
 	s = openSpool(t, directory, smallOptions)
@@ -170,7 +168,7 @@ func TestLossOfTheFirstRowsCoversAChannelWithEarlierTimestamps(t *testing.T) {
 	expect.NoError(t, s.Close(0))
 	s = openSpool(t, directory, smallOptions)
 	saveRows(t, s, 2, 5000)
-	expect.NoError(t, s.StartEpoch(secondEpoch, protocol.Checkpoint{}, 0))
+	expect.NoError(t, s.StartEpoch(secondEpoch, protocol.Checkpoint{}))
 	expect.Equal(t, "start of the loss", s.ListUnreportedLosses()[0].MinMs, delayed.TimeMs)
 }
 
@@ -179,7 +177,7 @@ func TestLossOfEvictedRowsStartsWithTheFileOfTheCheckpoint(t *testing.T) {
 	saveRows(t, s, 0, 1000)
 	held := s.GetCheckpoint()
 	saveRows(t, s, 1000, 10_000)
-	expect.NoError(t, s.StartEpoch(secondEpoch, held, 0))
+	expect.NoError(t, s.StartEpoch(secondEpoch, held))
 	lost, _ := getFirstLoss(s)
 	expect.Equal(t, "times of the loss", []int64{lost.MinMs, lost.MaxMs},
 		[]int64{held.TimeMs, newRow(int(lost.GetRows().End) - 1).TimeMs})

@@ -29,7 +29,7 @@ type deliveryLedger struct {
 	acceptedRunNumber uint64
 	// checkpoint is the last result of GetCheckpoint.
 	checkpoint protocol.Checkpoint
-	// lostExtents and lostTimes hold the losses that shore has not saved. The rows of lostTimes have no indexes.
+	// lostExtents and lostTimes hold the losses that shore has not saved. lostTimes is from format versions 2 to 5.
 	lostExtents []extent
 	lostTimes   []protocol.LostRange
 	// restartTimesMs is the result of ListRestartTimes.
@@ -143,16 +143,6 @@ func (d *deliveryLedger) markLost(rows rangeset.Range, extents []extent, cause e
 		d.losses.lastCause, d.losses.isUntaken = cause, true
 	}
 	return rowCount
-}
-
-// addLostTimes queues a loss whose rows have no indexes in this spool.
-func (d *deliveryLedger) addLostTimes(fromMs, toMs int64) {
-	if count := len(d.lostTimes); count >= maxListLength {
-		last := &d.lostTimes[count-1]
-		last.FromMs, last.ToMs = min(last.FromMs, fromMs), max(last.ToMs, toMs)
-	} else {
-		d.lostTimes = append(d.lostTimes, protocol.LostRange{FromMs: fromMs, ToMs: toMs})
-	}
 }
 
 // ListUnreportedLosses returns the lost extents that ConfirmLosses has not been called for.

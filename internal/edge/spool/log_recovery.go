@@ -102,7 +102,7 @@ func (l *rowLog) scanFile(f *file) (content fileContent, _ error) {
 	records := l.newScanner(f)
 	var row *Row
 	if f.schema != nil {
-		row = newRow(f.schema)
+		row = NewRow(f.schema)
 	}
 	for {
 		kind, body, err := records.readRecord()

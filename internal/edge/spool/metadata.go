@@ -124,7 +124,7 @@ func decodeLedger(ledger *spoolpb.Ledger, endIndex uint64) deliveryLedger {
 	}
 	d.lostExtents = joinExtents(d.lostExtents, maxListLength, anyJoinCost)
 	for _, lost := range ledger.GetLostTimes() {
-		d.addLostTimes(lost.GetFromMs(), lost.GetToMs())
+		d.lostTimes = append(d.lostTimes, protocol.LostRange{FromMs: lost.GetFromMs(), ToMs: lost.GetToMs()})
 	}
 	d.losses.hasEarlierLoss = d.HasUnreportedLosses()
 	return d

@@ -45,7 +45,7 @@ func TestOpenReadsVersion2(t *testing.T) {
 	s := openTestdata(t, "version2")
 	expect.Equal(t, "identity", s.Identity(), spool.Identity{InstallationID: 7, RunNumber: 3})
 	expect.Equal(t, "first pending row", s.GetFirstPending(), 200)
-	expect.NoError(t, appendRows(s, 300, 310), s.StartEpoch(firstEpoch, protocol.Checkpoint{}, 0))
+	expect.NoError(t, appendRows(s, 300, 310), s.StartEpoch(firstEpoch, protocol.Checkpoint{}))
 	expectStatedRows(t, s, 200, 310)
 	expectRows(t, drainLane(t, s, schema.High), 200, 310, 1)
 	expectRows(t, drainLane(t, s, schema.Low), 200, 310, 10)
@@ -97,8 +97,8 @@ func TestOpenReadsVersions4And5(t *testing.T) {
 // A backup of format version 1 has only a time. The spool's rows start before it, so nothing is lost.
 func TestRefillOfAVersion1BackupLosesNoKeptRow(t *testing.T) {
 	s := openTestdata(t, "version2_unsent")
-	expect.NoError(t, s.StartEpoch(firstEpoch, protocol.Checkpoint{}, 0), appendRows(s, 100, 110))
-	expect.NoError(t, s.StartEpoch(secondEpoch, protocol.Checkpoint{TimeMs: newRow(10).TimeMs}, 0))
+	expect.NoError(t, s.StartEpoch(firstEpoch, protocol.Checkpoint{}), appendRows(s, 100, 110))
+	expect.NoError(t, s.StartEpoch(secondEpoch, protocol.Checkpoint{TimeMs: newRow(10).TimeMs}))
 	expect.Equal(t, "loss", s.HasUnreportedLosses(), false)
 	expectRows(t, drainLane(t, s, schema.High), 0, 20, 1)
 }

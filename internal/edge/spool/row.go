@@ -111,7 +111,8 @@ func (r *storedRow) decode(row *Row) error {
 	})
 }
 
-func newRow(rowSchema *schema.Schema) *Row {
+// NewRow returns a row of rowSchema without a sample.
+func NewRow(rowSchema *schema.Schema) *Row {
 	count := len(rowSchema.Channels)
 	return &Row{Qualities: make([]schema.Quality, count), Values: make([]schema.Value, count)}
 }
@@ -122,7 +123,7 @@ func (l *rowLog) readRows(f *file) iter.Seq2[uint64, *Row] {
 		if f.schema == nil {
 			return
 		}
-		records, row := l.newScanner(f), newRow(f.schema)
+		records, row := l.newScanner(f), NewRow(f.schema)
 		for stored, err := records.readRow(); err == nil; stored, err = records.readRow() {
 			if stored.decode(row) == nil && !yield(stored.index, row) {
 				return

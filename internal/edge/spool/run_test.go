@@ -79,7 +79,7 @@ func TestParentIsTruncatedInTheEpochsAfterAPowerLossWhileLive(t *testing.T) {
 		directory, options := spooltest.NewDirectory(vfs.NewMem(), ""), smallOptions
 		options.HostBootID = 1
 		s := openSpool(t, directory, options)
-		expect.NoError(t, s.StartEpoch(firstEpoch, protocol.Checkpoint{}, 0), appendRows(s, 0, 10),
+		expect.NoError(t, s.StartEpoch(firstEpoch, protocol.Checkpoint{}), appendRows(s, 0, 10),
 			s.RecordLiveTime(newRow(9).TimeMs-test.outageMs), s.PrepareSync(0).Run())
 		if test.isClosed {
 			expect.NoError(t, s.Close(0))
@@ -89,7 +89,7 @@ func TestParentIsTruncatedInTheEpochsAfterAPowerLossWhileLive(t *testing.T) {
 		s = openSpool(t, directory, options)
 		expect.Equal(t, "end in the same epoch", s.ListRuns(false)[1].ParentEnd,
 			min(test.expected, protocol.RunInterrupted))
-		expect.NoError(t, s.StartEpoch(secondEpoch, protocol.Checkpoint{}, 0))
+		expect.NoError(t, s.StartEpoch(secondEpoch, protocol.Checkpoint{}))
 		expect.Equal(t, "end in the next epoch", s.ListRuns(false)[1].ParentEnd, test.expected)
 	}
 }
@@ -124,7 +124,7 @@ func TestAllRunsAreListedInANewEpoch(t *testing.T) {
 	}
 	s := openSpool(t, disk, smallOptions)
 	expect.Equal(t, "runs in the same epoch", listRunNumbers(s), []uint64{3, 4})
-	expect.NoError(t, s.StartEpoch(secondEpoch, s.GetCheckpoint(), 0))
+	expect.NoError(t, s.StartEpoch(secondEpoch, s.GetCheckpoint()))
 	expect.Equal(t, "runs in a new epoch", listRunNumbers(s), []uint64{1, 2, 3, 4})
 }
 

@@ -73,7 +73,7 @@ func TestRefusedTimesOfEvictedRowsAreLostAfterARestore(t *testing.T) {
 	saveRows(t, s, stepCount*300, stepCount*300+3000)
 	expect.NoError(t, s.Close(0))
 	s = openSpool(t, disk, smallOptions)
-	expect.NoError(t, s.StartEpoch(secondEpoch, protocol.Checkpoint{}, 0))
+	expect.NoError(t, s.StartEpoch(secondEpoch, protocol.Checkpoint{}))
 	for _, timeMs := range timesMs {
 		if !slices.ContainsFunc(s.ListUnreportedLosses(), func(lost protocol.Extent) bool {
 			return lost.IsRefused && lost.MinMs <= timeMs && timeMs <= lost.MaxMs
@@ -158,7 +158,7 @@ func TestEveryUnsavedSampleIsInAStatedExtent(t *testing.T) {
 			case 1:
 				_ = s.StartRun()
 			case 2:
-				_ = s.StartEpoch(s.GetEpoch()+1, protocol.Checkpoint{}, 0)
+				_ = s.StartEpoch(s.GetEpoch()+1, protocol.Checkpoint{})
 				unsaved = slices.Clone(written)
 			case 3:
 				_ = s.PrepareSync(0).Run()

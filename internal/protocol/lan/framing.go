@@ -14,7 +14,7 @@ import (
 )
 
 // Version is the version of the protocol. Hello carries it, and a gateway refuses any other.
-const Version = 5
+const Version = 6
 
 const (
 	lengthSize = 4

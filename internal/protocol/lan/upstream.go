@@ -24,7 +24,7 @@ const (
 
 // Hello activates a connection. A connection that has sent nothing since its TLS handshake is a
 // standby: the gateway keeps it open, sends nothing on it and does not count it as a device.
-// The device's name comes from its certificate.
+// The device's name comes from its certificate. A repeated Hello states a new channel list, and its Steps are ignored.
 type Hello struct {
 	Incarnation uint64
 	// ChannelCounts holds the number of channels of each lane. An empty lane sends no frames.

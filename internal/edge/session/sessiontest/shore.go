@@ -47,6 +47,7 @@ type Shore struct {
 	SpoolEnds     []protocol.SpoolEnd
 	Schemas       map[schema.Hash]*schema.Schema
 
+	// registered holds the accepted channel list of each incarnation.
 	registered map[uint64]schema.Hash
 	// registerSequence is that of LastRegister.
 	registerSequence uint64
@@ -103,8 +104,8 @@ func (c *Connection) TakeSaved() (saved []lan.Saved) {
 
 // Handle applies a message from the device and returns the reply, if there is one.
 func (c *Connection) Handle(message lan.Message) (lan.Message, error) {
-	if _, isHello := message.(*lan.Hello); isHello == c.IsActive {
-		return nil, fmt.Errorf("%T on a connection with IsActive = %v", message, c.IsActive)
+	if _, isHello := message.(*lan.Hello); !isHello && !c.IsActive {
+		return nil, fmt.Errorf("%T precedes Hello", message)
 	}
 	switch message := message.(type) {
 	case *lan.Hello:
@@ -160,7 +161,7 @@ func (s *Shore) applyControl(incarnation uint64, frame *lan.Frame) (lan.Message,
 	control, err := protocol.ParseControl(frame.Payload)
 	switch control := control.(type) {
 	case *protocol.Register:
-		s.registered[incarnation], s.LastRegister = control.SchemaHash, *control
+		s.LastRegister = *control
 		s.registerSequence = frame.Sequence
 		s.addExtents(&control.Extents)
 	case *protocol.SchemaUpload:
@@ -177,8 +178,10 @@ func (s *Shore) applyControl(incarnation uint64, frame *lan.Frame) (lan.Message,
 	var directive protocol.Directive
 	if s.Refusal != "" {
 		directive.Status, directive.Reason = protocol.Refused, s.Refusal
-	} else if s.Schemas[s.registered[incarnation]] == nil {
+	} else if s.Schemas[s.LastRegister.SchemaHash] == nil {
 		directive.Status = protocol.SendSchema
+	} else {
+		s.registered[incarnation] = s.LastRegister.SchemaHash
 	}
 	return s.NewDirective(directive), err
 }

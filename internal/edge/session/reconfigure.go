@@ -1,0 +1,153 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"twinsync.example/twinsync/internal/edge/spool"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// SetSchema gives later rows the channel list next, in the same run. A lane whose channels are equal continues its
+// segment. Any other keeps its new rows buffered until its earlier frames are saved and shore has accepted next.
+func (s *Sender) SetSchema(now time.Duration, next *schema.Schema) {
+	previous := s.spool.Schema()
+	if next.Hash == previous.Hash {
+		return
+	}
+	s.updateReadiness(now)
+	for priority := range s.lanes {
+		if l := &s.lanes[priority]; !l.HasSameChannels(&next.Lanes[priority]) {
+			s.endLiveSegment(now, l)
+		}
+	}
+	former := s.lanes
+	s.retireChannels(previous, next)
+	for priority := range s.lanes {
+		if l := &s.lanes[priority]; l.HasSameChannels(&next.Lanes[priority]) {
+			l.Lane = next.Lanes[priority]
+		} else {
+			l.setChannels(now, next.Lanes[priority])
+			s.inheritSamples(l, previous, &former)
+		}
+	}
+	s.writeTimesMs, s.earlierRuns.timesMs = remapChannels(s.writeTimesMs, previous, next, 0), nil
+	s.steps.remapChannels(previous, next)
+	s.row = *spool.NewRow(next)
+	s.reportError(s.spool.SetSchema(next))
+
+	c := &s.control
+	c.listSequence, c.needsRegister, c.modelState = unsentSequence, true, modelState{}
+	// Shore would ask for the list a round trip later. It asks only one of the devices that an edit gives the same list.
+	if c.isAccepted() && differsOnlyInLearnedFields(previous, next) {
+		s.uploadSchema(now, next)
+	}
+	s.sendHello()
+	s.isReportDue = true
+	s.updateControl(now)
+	s.updateLanes(now)
+}
+
+// differsOnlyInLearnedFields reports whether a source can have derived next from previous, on this device alone.
+func differsOnlyInLearnedFields(previous, next *schema.Schema) bool {
+	return slices.EqualFunc(previous.Channels, next.Channels, func(a, b schema.Channel) bool {
+		a.Kind, a.Interval = b.Kind, b.Interval
+		return a == b
+	})
+}
+
+// endLiveSegment empties the buffer of a lane whose channels are about to change.
+func (s *Sender) endLiveSegment(now time.Duration, l *lane) {
+	if l.buffer.getRowCount() > 0 && s.isReady && s.mayEncode(l) {
+		s.flush(now, l, wholeBuffer)
+	} else if l.buffer.getRowCount() > 0 {
+		l.suspend(schema.SkipInterruption)
+	}
+	if l.live != nil {
+		l.live.isEnding, l.live.hasFormerChannels = true, true
+	}
+}
+
+// mayEncode reports whether l has a live segment that takes frames, or can open one.
+func (s *Sender) mayEncode(l *lane) bool {
+	if l.live != nil {
+		return !l.live.isEnding
+	}
+	return s.control.isListAccepted()
+}
+
+// replaceEndingSegment closes the live segment of l once it is ending and saved. Unlike abandonLive, it skips no row.
+// The segment of a former channel list ends when the present one has a model, which it cannot use.
+func (s *Sender) replaceEndingSegment(l *lane) {
+	g := l.live
+	if g == nil {
+		return
+	}
+	g.isEnding = g.isEnding || s.control.model != nil && g.schemaHash != s.spool.Schema().Hash
+	if g.isEnding && len(g.unsaved) == 0 {
+		s.closeSegment(l, &l.live)
+		l.hasSentRow, l.sentNewestMs, s.isReportDue = false, 0, true
+	}
+}
+
+// hasFramesOfFormerChannels reports whether a Register would keep frames that are in flight from becoming live.
+func (s *Sender) hasFramesOfFormerChannels() bool {
+	for priority := range s.lanes {
+		if g := s.lanes[priority].live; g != nil && g.hasFormerChannels && len(g.unsaved) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// retireChannels keeps the latest timestamps of the channels that next lacks. They must ascend if one returns.
+func (s *Sender) retireChannels(previous, next *schema.Schema) {
+	for index, channel := range previous.Channels {
+		if _, isListed := next.FindChannel(channel.Name); !isListed {
+			s.retiredTimesMs[channel.Name] = s.lanes[channel.Priority].latest[previous.LaneIndexes[index]].timeMs
+		}
+	}
+}
+
+// inheritSamples gives the channels of l what the lanes former have known of them under the list previous.
+func (s *Sender) inheritSamples(l *lane, previous *schema.Schema, former *[schema.PriorityCount]lane) {
+	for column := range l.Channels {
+		channel := &l.Channels[column]
+		index, wasListed := previous.FindChannel(channel.Name)
+		if !wasListed {
+			l.latest[column].timeMs, l.hasUnsentSample[column] = s.retiredTimesMs[channel.Name], s.hasEarlierRuns()
+			delete(s.retiredTimesMs, channel.Name)
+			continue
+		}
+		source, sourceColumn := &former[previous.Channels[index].Priority], previous.LaneIndexes[index]
+		sample := source.latest[sourceColumn]
+		isSameLane := source.priority == l.priority
+		l.latest[column], l.hasUnsentSample[column] = sample, source.hasUnsentSample[sourceColumn]
+		if isSameLane {
+			l.omissionEnds[column] = source.omissionEnds[sourceColumn]
+		}
+		if sample.quality == schema.Absent || isSameLane && channel.CanHoldValueOf(&previous.Channels[index]) {
+			continue
+		}
+		// The other lane, or the other definition, can have skipped samples of which this lane's frames say nothing.
+		isUnsent := sample.index >= source.sentEnd
+		l.hasUnsentSample[column] = l.hasUnsentSample[column] || isUnsent
+		if !channel.CanHoldValueOf(&previous.Channels[index]) {
+			l.latest[column] = latestSample{timeMs: sample.timeMs}
+		} else if isUnsent {
+			l.suspend(schema.SkipInterruption)
+			l.sentEnd, l.savedEnd = min(l.sentEnd, sample.index), min(l.savedEnd, sample.index)
+		}
+	}
+}
+
+// remapChannels returns the elements of list, which has one per channel of previous, in the order of next.
+func remapChannels[T any](list []T, previous, next *schema.Schema, initial T) []T {
+	remapped := slices.Repeat([]T{initial}, len(next.Channels))
+	for index := range next.Channels {
+		if former, wasListed := previous.FindChannel(next.Channels[index].Name); wasListed {
+			remapped[index] = list[former]
+		}
+	}
+	return remapped
+}
