@@ -22,7 +22,11 @@ func (o *orderFixture) setCondition(condition string) {
 }
 
 // reconnect starts a live segment after the rows that an outage has left for backfill.
-func (o *orderFixture) reconnect() { o.live = o.device.startSegment(schema.High, false) }
+func (o *orderFixture) reconnect() {
+	o.live = o.device.startSegment(schema.High, false)
+	// The gap before its first frame can then have any sample.
+	o.live.parameters.Omissions.IsStated = false
+}
 
 // listEventTimes returns the effective times of the rule's events of kind, relative to startMs.
 func (o *orderFixture) listEventTimes(kind string) (timesMs []int64) {

@@ -9,6 +9,7 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/alarmrule"
 	"twinsync.example/twinsync/internal/shore/twin/alarm"
+	"twinsync.example/twinsync/internal/shore/twin/position"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
@@ -52,7 +53,7 @@ func TestDigestShowsEachKindOfDifference(t *testing.T) {
 		entryCount int
 	}{
 		"window summary": {func(s *Site) { getLane(s, "a").summaries[0] = getLane(s, "idle").summaries[0] }, 1},
-		"ledger":         {func(s *Site) { getLane(s, "a").ledger = getLane(s, "idle").ledger }, 1},
+		"ledger":         {func(s *Site) { s.deviceByName["a"].ledger.AddCheckpoint(position.Position{Index: 1}) }, 1},
 		"live value":     {func(s *Site) { getLane(s, "a").values[0].AsOfMs += hourMs }, 1},
 		"history write":  {func(s *Site) { s.ingester.workers[0].writer.WriteAnnouncements(0, 0, nil) }, 1},
 		"reply":          {func(s *Site) { s.ingester.entry.output.Replies = make([]protocol.Reply, 1) }, 1},

@@ -1,4 +1,4 @@
-package position
+package legacy
 
 import (
 	"cmp"
@@ -8,6 +8,7 @@ import (
 
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/shore/twin/position"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
@@ -19,7 +20,7 @@ func TestEachStartKeepsOnePositionOfItsOwn(t *testing.T) {
 		var lineages Lineages
 		var present disk
 		var copies []disk
-		positions, owners := map[protocol.Boot]Position{}, map[Position]protocol.Boot{}
+		positions, owners := map[protocol.Boot]position.Position{}, map[position.Position]protocol.Boot{}
 		for nonce := uint32(1); nonce <= 300; nonce++ {
 			if len(copies) > 0 && random.IntN(25) == 0 {
 				present = copies[random.IntN(len(copies))]
