@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"github.com/eclipse/paho.golang/packets"
+
+	"twinsync.example/twinsync/internal/base/clock"
 )
 
 const (
@@ -32,7 +34,10 @@ const (
 // Options configures a connection.
 type Options struct {
 	ClientID string
-	// KeepAlive is a whole number of seconds. It is also how long the broker may take to answer a ping.
+	// IsPersistent makes the broker keep the session, and every QoS 1 message until Acknowledge.
+	IsPersistent bool
+	// KeepAlive is a whole number of seconds. It is also how long the broker may neither answer a ping nor
+	// deliver a message.
 	KeepAlive time.Duration
 	// PingInterval is below KeepAlive. It is the resolution of Message.Delay.
 	PingInterval time.Duration
@@ -62,7 +67,9 @@ type Message struct {
 	IsRetained bool
 	// IsTruncated means that the message exceeds Options.MaxMessageSize. Payload is then incomplete.
 	IsTruncated bool
-	Arrival     time.Time
+	// PacketID is 0 unless the message needs Acknowledge.
+	PacketID uint16
+	Arrival  time.Time
 	// Delay is the longest time that the message can have taken from the broker's socket to Arrival. It is up to
 	// Options.PingInterval plus a round trip on an idle connection.
 	Delay time.Duration
@@ -70,12 +77,15 @@ type Message struct {
 
 // Client is one connection. Publish, Flush and Close must not be called concurrently.
 type Client struct {
-	// Messages delivers the messages in order. It is never closed; see Context.
+	// Messages delivers the messages in order.
+	// The connection is not read while it is full. It is never closed; see Context.
 	Messages <-chan Message
 	// Context ends with the connection, and context.Cause says why.
 	Context context.Context
 	// Version is "5" or "3.1.1".
 	Version string
+	// IsResumed means that the broker has kept the persistent session.
+	IsResumed bool
 
 	options       Options
 	protocol      protocol
@@ -88,7 +98,8 @@ type Client struct {
 	writeMutex    sync.Mutex
 
 	// pings holds the send times of the pings that have not been answered yet.
-	pings chan time.Time
+	pings     []time.Time
+	pingMutex sync.Mutex
 	// confirmedAt is when the request of the latest response was sent. TCP keeps the order, so the broker
 	// has sent every later packet after that time.
 	confirmedAt time.Time
@@ -102,7 +113,7 @@ func IsTimeout(err error) bool {
 	return errors.As(err, &netErr) && netErr.Timeout()
 }
 
-// Connect opens a clean session and subscribes. It uses MQTT 3.1.1 if the broker rejects version 5.
+// Connect opens a session and subscribes. It uses MQTT 3.1.1 if the broker rejects version 5.
 func (b *Broker) Connect(ctx context.Context, options Options) (*Client, error) {
 	var problems []error
 	options.StalledAt = cmp.Or(options.StalledAt, time.Now()) // A stall can delay the TLS handshake too.
@@ -130,7 +141,6 @@ func startClient(ctx context.Context, socket net.Conn, version protocol, b *Brok
 		socket:        socket,
 		input:         bufio.NewReader(socket),
 		maxPacketSize: cmp.Or(b.MaxPacketSize, maxProtocolPacketSize),
-		pings:         make(chan time.Time, options.KeepAlive/options.PingInterval),
 		confirmedAt:   cmp.Or(options.StalledAt, time.Now()),
 	}
 	// The connection outlives ctx until Close, so that the caller can publish a last message.
@@ -169,6 +179,7 @@ func (c *Client) runHandshake(b *Broker) ([]Message, error) {
 				return err
 			case packetType == responseType:
 				c.maxPacketSize = min(c.maxPacketSize, cmp.Or(received.maxPacketSize, maxProtocolPacketSize))
+				c.IsResumed = c.IsResumed || received.isResumed
 				c.confirmResponse(sentAt, received.message.Arrival)
 				return nil
 			case packetType == packets.PUBLISH:
@@ -197,7 +208,7 @@ func (c *Client) confirmResponse(sentAt, arrival time.Time) {
 	c.confirmedAt = sentAt
 }
 
-// readPacket reads one packet and acknowledges it. It keeps only the start of an oversized one.
+// readPacket reads one packet, and acknowledges it in a clean session. It keeps only the start of an oversized one.
 func (c *Client) readPacket() (packetType byte, received packet, err error) {
 	firstByte, err := c.input.ReadByte()
 	if err != nil {
@@ -223,23 +234,49 @@ func (c *Client) readPacket() (packetType byte, received packet, err error) {
 	if message.Delay = message.Arrival.Sub(c.confirmedAt); message.Arrival.Before(c.backlogEnd) {
 		message.Delay = message.Arrival.Sub(c.stalledAt)
 	}
-	if received.packetID != 0 {
-		c.write(binary.BigEndian.AppendUint16([]byte{packets.PUBACK << 4, 2}, received.packetID))
+	if c.options.IsPersistent {
+		message.PacketID = received.packetID
+	} else if received.packetID != 0 {
+		c.Acknowledge([]uint16{received.packetID})
 	}
 	return firstByte >> 4, received, err
 }
 
+// Acknowledge lets the broker forget messages. They have to be in the order of their arrival. It can run beside any
+// other method.
+func (c *Client) Acknowledge(packetIDs []uint16) {
+	var data []byte
+	for _, id := range packetIDs {
+		data = binary.BigEndian.AppendUint16(append(data, packets.PUBACK<<4, 2), id)
+	}
+	if data != nil {
+		c.write(data)
+	}
+}
+
+// receiveMessages takes a message as a sign of life, because a ping's response waits behind the broker's backlog.
+// A ping also queues behind the published messages, so its timeout limits their backlog.
 func (c *Client) receiveMessages(messages chan<- Message) error {
-	for {
+	for deliveredAt := time.Now(); ; {
+		timeout := max(time.Until(deliveredAt), time.Until(c.confirmedAt)+c.options.PingInterval) + c.options.KeepAlive
+		_ = c.socket.SetReadDeadline(time.Now().Add(timeout)) // It fails only if Read does.
 		packetType, received, err := c.readPacket()
 		switch {
+		case errors.Is(err, os.ErrDeadlineExceeded):
+			return fmt.Errorf("the broker has not answered a ping for %v: %w", c.options.KeepAlive, err)
 		case err != nil:
 			return err
-		case packetType == packets.PINGRESP && len(c.pings) > 0:
-			c.confirmResponse(<-c.pings, received.message.Arrival)
+		case packetType == packets.PINGRESP:
+			c.pingMutex.Lock()
+			if len(c.pings) > 0 {
+				c.confirmResponse(c.pings[0], received.message.Arrival)
+				c.pings = c.pings[1:]
+			}
+			c.pingMutex.Unlock()
 		case packetType == packets.PUBLISH:
 			select {
 			case messages <- received.message:
+				deliveredAt = time.Now()
 			case <-c.Context.Done():
 				return nil
 			}
@@ -247,24 +284,13 @@ func (c *Client) receiveMessages(messages chan<- Message) error {
 	}
 }
 
-// sendPings sends one per PingInterval. A ping queues behind the published messages, so its
-// timeout also limits their backlog.
+// sendPings sends one per PingInterval.
 func (c *Client) sendPings() {
-	ticker := time.NewTicker(c.options.PingInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-c.Context.Done():
-			return
-		case <-ticker.C:
-		}
-		select {
-		case c.pings <- time.Now():
-			c.write([]byte{packets.PINGREQ << 4, 0})
-		default:
-			c.abort(fmt.Errorf("the broker has not answered a ping for %v: %w", c.options.KeepAlive,
-				os.ErrDeadlineExceeded))
-		}
+	for clock.Sleep(c.Context, c.options.PingInterval) {
+		c.pingMutex.Lock()
+		c.pings = append(c.pings, time.Now())
+		c.pingMutex.Unlock()
+		c.write([]byte{packets.PINGREQ << 4, 0})
 	}
 }
 

@@ -102,6 +102,32 @@ func TestDelayIncludesTheBacklogOfAStall(t *testing.T) {
 	})
 }
 
+func TestBacklogOfTheCallerIsNoTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, broker := startPipeClient(t)
+		go func() { _, _ = io.Copy(io.Discard, broker) }()
+		go func() {
+			for range 2 * queueLength {
+				expect.Must((&packets.Publish{Topic: "topic", Properties: &packets.Properties{}}).WriteTo(broker))
+			}
+		}()
+		time.Sleep(time.Minute)
+		for range 2 * queueLength {
+			expect.NoError(t, context.Cause(c.Context))
+			<-c.Messages
+		}
+	})
+}
+
+func TestMatchesFilter(t *testing.T) {
+	for filter, expected := range map[string]bool{
+		"a/b": true, "a/+": true, "#": true, "a/b/#": true, "$share/group/a/b": true,
+		"a": false, "a/b/+": false, "+/c": false,
+	} {
+		expect.Equal(t, "whether a/b matches "+filter, MatchesFilter(filter, "a/b"), expected)
+	}
+}
+
 func TestTimeoutSelectsNoOlderVersion(t *testing.T) {
 	listener := expect.Must(net.Listen("tcp", "127.0.0.1:0")) // The kernel accepts, and nothing responds.
 	t.Cleanup(func() { _ = listener.Close() })

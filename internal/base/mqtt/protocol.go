@@ -14,6 +14,8 @@ const (
 	subscribePacketID = 1
 	// minFailureCode is the lowest failure of a SUBACK, and of any MQTT 5 packet.
 	minFailureCode = 0x80
+	// sessionExpirySeconds is how long an MQTT 5 broker keeps a persistent session without a connection.
+	sessionExpirySeconds = 30 * 24 * 60 * 60
 )
 
 // errRefused is wrapped by a refusal that another protocol version would get too.
@@ -34,6 +36,7 @@ type protocol interface {
 type packet struct {
 	// maxPacketSize is 0 unless a CONNACK states it.
 	maxPacketSize int
+	isResumed     bool
 	message       Message
 	// packetID is 0 unless the packet is a PUBLISH that needs a PUBACK.
 	packetID uint16
@@ -56,7 +59,7 @@ func (version5) writeConnect(output io.Writer, broker *Broker, options *Options)
 	connect := &packets5.Connect{
 		ProtocolName:    "MQTT",
 		ProtocolVersion: 5,
-		CleanStart:      true,
+		CleanStart:      !options.IsPersistent,
 		ClientID:        options.ClientID,
 		KeepAlive:       uint16(options.KeepAlive.Seconds()),
 		Username:        broker.Username,
@@ -65,6 +68,9 @@ func (version5) writeConnect(output io.Writer, broker *Broker, options *Options)
 		PasswordFlag:    broker.Password != "",
 		Properties:      &packets5.Properties{ReceiveMaximum: new(uint16(queueLength))},
 		WillProperties:  &packets5.Properties{},
+	}
+	if options.IsPersistent {
+		connect.Properties.SessionExpiryInterval = new(uint32(sessionExpirySeconds))
 	}
 	if will := options.Will; will != nil {
 		connect.WillFlag, connect.WillQOS = true, 1
@@ -109,8 +115,9 @@ func (version5) parsePacket(data []byte) (packet, error) {
 		} else if content.ReasonCode != 0 {
 			return packet{}, errors.New("the broker does not support the version")
 		} else if size := content.Properties.MaximumPacketSize; size != nil {
-			return packet{maxPacketSize: int(min(*size, maxProtocolPacketSize))}, nil
+			return packet{maxPacketSize: int(min(*size, maxProtocolPacketSize)), isResumed: content.SessionPresent}, nil
 		}
+		return packet{isResumed: content.SessionPresent}, nil
 	case *packets5.Suback:
 		return packet{}, checkSubscribed(content.Reasons)
 	case *packets5.Publish:
@@ -131,7 +138,7 @@ func (version311) writeConnect(output io.Writer, broker *Broker, options *Option
 		FixedHeader:      packets3.FixedHeader{MessageType: packets3.Connect},
 		ProtocolName:     "MQTT",
 		ProtocolVersion:  4,
-		CleanSession:     true,
+		CleanSession:     !options.IsPersistent,
 		ClientIdentifier: options.ClientID,
 		Keepalive:        uint16(options.KeepAlive.Seconds()),
 		Username:         broker.Username,
@@ -171,6 +178,7 @@ func (version311) parsePacket(data []byte) (packet, error) {
 		if content.ReturnCode != packets3.Accepted {
 			return packet{}, fmt.Errorf("%w: %s", errRefused, packets3.ConnackReturnCodes[content.ReturnCode])
 		}
+		return packet{isResumed: content.SessionPresent}, nil
 	case *packets3.SubackPacket:
 		return packet{}, checkSubscribed(content.ReturnCodes)
 	case *packets3.PublishPacket:

@@ -5,7 +5,6 @@ package sparkplug
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -136,7 +135,7 @@ func (s *BrokerSettings) Load() (mqtt.Broker, error) {
 	switch {
 	case parsed.Scheme == "mqtts":
 		defaultPort = "8883"
-		if broker.TLS, err = s.loadTLSConfig(); err != nil {
+		if broker.TLS, err = mqtt.LoadTLSConfig(s.CAFile, s.CertificateFile, s.KeyFile); err != nil {
 			return mqtt.Broker{}, err
 		}
 	case s.CAFile+s.CertificateFile+s.KeyFile != "":
@@ -155,19 +154,4 @@ func (s *BrokerSettings) Load() (mqtt.Broker, error) {
 		broker.Password = strings.TrimRight(string(text), "\r\n")
 	}
 	return broker, nil
-}
-
-func (s *BrokerSettings) loadTLSConfig() (*tls.Config, error) {
-	config, err := mqtt.LoadTLSConfig(s.CAFile)
-	if err != nil {
-		return nil, fmt.Errorf("read the broker's authority: %w", err)
-	}
-	if s.CertificateFile+s.KeyFile != "" {
-		certificate, err := tls.LoadX509KeyPair(s.CertificateFile, cmp.Or(s.KeyFile, s.CertificateFile))
-		if err != nil {
-			return nil, fmt.Errorf("read the client certificate and its key: %w", err)
-		}
-		config.Certificates = []tls.Certificate{certificate}
-	}
-	return config, nil
 }

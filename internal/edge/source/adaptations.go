@@ -40,7 +40,6 @@ type adaptation struct {
 	KeptIntervalMs     int64 `json:"kept_interval_ms,omitempty"`
 	DeclaredIntervalMs int64 `json:"declared_interval_ms,omitempty"`
 	learnedCadence
-	TagID string `json:"tag_id,omitempty"`
 	// SourceUnit applies while the channel also has Conversion.
 	SourceUnit string `json:"source_unit,omitempty"`
 	Conversion string `json:"conversion,omitempty"`
@@ -66,7 +65,6 @@ func (s *Source) loadAdaptations(directory string) error {
 		if saved.Address != channel.Address {
 			continue
 		}
-		channel.TagID = saved.TagID
 		if kind := slices.Index(table.KindNames, saved.Type); kind >= 0 && !channel.HasType &&
 			channel.Kind == schema.Int {
 			channel.Kind = schema.Kind(kind)
@@ -78,9 +76,6 @@ func (s *Source) loadAdaptations(directory string) error {
 		if saved.Conversion == channel.FormatConversion() {
 			channel.SourceUnit = saved.SourceUnit
 		}
-	}
-	for _, decoder := range s.decoders {
-		decoder.RestoreTies()
 	}
 	return nil
 }
@@ -128,7 +123,7 @@ func (w *rowWriter) flushAdaptations() {
 func (s *Source) saveAdaptations(directory string, listed []schema.Channel) error {
 	file := adaptations{Version: adaptationsVersion, Channels: map[string]adaptation{}}
 	for index, channel := range s.channels {
-		saved := adaptation{Address: channel.Address, TagID: channel.TagID}
+		saved := adaptation{Address: channel.Address}
 		if channel.Kind != listed[index].Kind {
 			saved.Type = table.KindNames[channel.Kind]
 		}

@@ -38,7 +38,7 @@ type Input struct {
 type inputLine struct {
 	text           string
 	arrival        time.Time
-	mayBeTruncated bool
+	isUnterminated bool
 	err            error
 }
 
@@ -51,13 +51,11 @@ func (i *Input) GetSkippedCount() int { return i.skippedCount }
 // readLines runs in its own goroutine, which outlasts reloads.
 func (i *Input) readLines(encoding string) {
 	defer close(i.lines)
-	reader := &meteredReader{reader: newStoppableReader(i.reader, i.stop)}
-	lines, err := table.NewLineReader(reader, encoding)
+	lines, err := table.NewLineReader(newStoppableReader(i.reader, i.stop), encoding)
 	for err == nil {
 		var text string
 		if text, err = lines.ReadLine(); err == nil {
-			mayBeTruncated := lines.IsUnterminated && (reader.mayBeTruncated() || isClosed(i.stop))
-			i.lines <- inputLine{text: text, arrival: time.Now(), mayBeTruncated: mayBeTruncated}
+			i.lines <- inputLine{text: text, arrival: time.Now(), isUnterminated: lines.IsUnterminated}
 		}
 	}
 	if !errors.Is(err, io.EOF) {
@@ -134,8 +132,8 @@ func (a *inputAdapter) runSession(ctx context.Context, writer *rowWriter) error 
 				return cmp.Or(line.err, input.stream.Finish(), io.EOF)
 			}
 			push := input.stream.Push
-			if line.mayBeTruncated {
-				push = input.stream.PushTruncated
+			if line.isUnterminated {
+				push = input.stream.PushUnterminated
 			}
 			if err := push(line.text, line.arrival); err != nil {
 				return err

@@ -211,10 +211,10 @@ func TestMQTTWithMosquitto(t *testing.T) {
 			t.Fatalf("mosquitto_pub: %v: %s", err, output)
 		}
 	}
-	publish("plant/old", `{"rotor": {"speed": 99}}`, "-r")
-	publish("plant/dated", `{"time": 1799323200, "rotor": {"speed": 11}}`, "-r")
+	publish("plant/old", `{"old": 99}`, "-r")
+	publish("plant/data", `{"time": 1799323200, "rotor": {"speed": 11}}`, "-r")
 
-	const channels = ",address,topic\nspeed,1,1,high,rotor.speed\nstate,0,0,low,,plant/state"
+	const channels = ",address,topic\nspeed,1,1,high,rotor.speed\nstate,0,0,low,,plant/state\nold,0,0,low"
 	settings := config.Source{
 		URL: "mqtts://127.0.0.1:" + mosquitto.Port, Topic: "plant/#", Username: mosquitto.Username,
 		PasswordFile: mosquitto.PasswordPath, ServerCertificate: mosquitto.CertificatePath,
@@ -226,6 +226,7 @@ func TestMQTTWithMosquitto(t *testing.T) {
 	publish("plant/state", "9007199254740993")
 	r.waitForValue(t, "state", "9007199254740993")
 	r.checkSamples(t, "speed", sample{noonMs, "11"}, sample{noonMs + 100, "no_data"})
+	r.checkSamples(t, "old")
 	r.checkOutage(t, "state", broker.Kill, func() {
 		mosquitto.Start(t)
 		r.waitForLog(t, "connected to the source", 2)

@@ -1,8 +1,8 @@
 package source
 
 import (
-	"context"
-	"crypto/rand"
+	"cmp"
+	"errors"
 	"fmt"
 	"hash/maphash"
 	"net/url"
@@ -11,14 +11,12 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/base/mqtt"
+	"twinsync.example/twinsync/internal/edge/deadletter"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/schema/record"
 )
 
 const (
-	mqttKeepAlive    = 5 * time.Second
-	mqttPingInterval = 250 * time.Millisecond
-	maxMessageSize   = 1 << 20
 	// maxMessageDelay is the longest wait after which the time of arrival is still taken as a message's time.
 	maxMessageDelay = time.Second
 	// maxRetainedGap is the longest time since a topic's previous message within which a different message
@@ -28,12 +26,23 @@ const (
 	maxTopicCount = 1 << 16
 )
 
+// topicDecoders is keyed by the channels' topic column. The key "" takes every topic.
+type topicDecoders map[string]*record.Decoder
+
 // mqttAdapter turns each message into records.
 type mqttAdapter struct {
+	*Source
 	settings config.Source
 	broker   mqtt.Broker
-	// decoders is keyed by the channels' topic column. The key "" takes every topic.
-	decoders map[string]*record.Decoder
+	// topics holds each channel's topic column.
+	topics []string
+	// Each sequence of messages has its own decoders, because a local time is read by those before it.
+	persistentDecoders, cleanDecoders, rereadDecoders topicDecoders
+	hasPersistentSession                              bool
+	// deadLetters is nil without a data directory.
+	deadLetters *deadletter.Store
+	// lastHashes holds those of each topic's last and last retained payload in the persistent connection.
+	lastHashes map[string][2]uint64
 	// retained holds the last message of each topic that has had the retain flag.
 	retained map[string]retainedMessage
 	seed     maphash.Seed
@@ -54,8 +63,8 @@ func newMQTTAdapter(s *Source, options Options, address *url.URL) (*mqttAdapter,
 		return nil, err
 	}
 	a := &mqttAdapter{
-		settings: options.Settings,
-		decoders: map[string]*record.Decoder{},
+		Source: s, settings: options.Settings, lastHashes: map[string][2]uint64{},
+		persistentDecoders: topicDecoders{}, cleanDecoders: topicDecoders{}, rereadDecoders: topicDecoders{},
 		broker:   mqtt.Broker{Address: address.Host, Username: options.Settings.Username, Password: password},
 		retained: map[string]retainedMessage{},
 		seed:     maphash.MakeSeed(),
@@ -67,132 +76,135 @@ func newMQTTAdapter(s *Source, options Options, address *url.URL) (*mqttAdapter,
 		if strings.ContainsAny(topic, "+#") {
 			return nil, row.NewError("topic", fmt.Errorf("%q has a wildcard; only source.topic can", topic))
 		}
-		selections[topic] = append(selections[topic], index)
+		selections[topic], a.topics = append(selections[topic], index), append(a.topics, topic)
 	}
 	for topic, selection := range selections {
-		if a.decoders[topic], err = s.newDecoder(a.settings.Format, selection); err != nil {
-			return nil, err
+		for _, decoders := range []topicDecoders{a.persistentDecoders, a.cleanDecoders, a.rereadDecoders} {
+			if decoders[topic], err = s.newDecoder(a.settings.Format, selection); err != nil {
+				return nil, err
+			}
 		}
 	}
 	if address.Scheme == config.SchemeMQTTTLS {
-		if a.broker.TLS, err = mqtt.LoadTLSConfig(options.Settings.ServerCertificate); err != nil {
-			return nil, fmt.Errorf("source.server_certificate: %w", err)
-		}
+		a.broker.TLS, err = mqtt.LoadTLSConfig(a.settings.ServerCertificate, a.settings.ClientCertificate, "")
 	}
-	return a, nil
+	return a, err
 }
 
-// inheritMachines keeps a reload from moving a channel to another machine that publishes on its topic.
-func (s *Source) inheritMachines(previous *Source) {
-	a, _ := s.adapter.(*mqttAdapter)
-	earlier, _ := previous.adapter.(*mqttAdapter)
-	if a == nil || earlier == nil || a.settings.URL != earlier.settings.URL ||
-		a.settings.Topic != earlier.settings.Topic {
-		return
-	}
-	for topic, decoder := range a.decoders {
-		if earlier.decoders[topic] != nil {
-			decoder.CopyChannelState(earlier.decoders[topic])
-		}
-	}
+func hasArrivalTime(sample record.Sample) bool { return sample.Time.Kind == record.ArrivalTime }
+
+func hasSamples(records []record.Record) bool {
+	return slices.ContainsFunc(records, func(r record.Record) bool { return len(r.Samples) > 0 })
 }
 
-// runSession starts a clean session: a message that the broker queued during an outage would get its
-// time of arrival, and look fresh.
-func (a *mqttAdapter) runSession(ctx context.Context, writer *rowWriter) (err error) {
-	defer func() {
-		if a.stalledAt = (time.Time{}); mqtt.IsTimeout(err) {
-			a.stalledAt = time.Now().Add(-mqttKeepAlive)
-		}
-	}()
-	options := mqtt.Options{
-		ClientID:        "twinsync" + rand.Text()[:15], // A broker need not accept more than 23 characters.
-		KeepAlive:       mqttKeepAlive,
-		PingInterval:    mqttPingInterval,
-		StallThreshold:  maxMessageDelay,
-		StalledAt:       a.stalledAt,
-		Timeout:         a.settings.Timeout,
-		Filters:         []string{a.settings.Topic},
-		MaxMessageSize:  maxMessageSize,
-		KeepsRetainFlag: a.settings.Retained != config.RetainedLive,
+func removeSamples(records []record.Record, isRemoved func(record.Sample) bool) (hasRemoved bool) {
+	for index, r := range records {
+		records[index].Samples = slices.DeleteFunc(r.Samples, isRemoved)
+		hasRemoved = hasRemoved || len(records[index].Samples) < len(r.Samples)
 	}
-	// With QoS 1 a message can wait behind the broker's window of unacknowledged ones, which no ping measures.
-	if a.settings.TimeField != "" {
-		options.QoS = 1
-	}
-	client, err := a.broker.Connect(ctx, options)
-	if err != nil {
-		return err
-	}
-	defer client.Close()
-	a.resetRetainedRuns()
-	writer.reportConnected("mqtt_version", client.Version)
-	scans := newScanWriter(writer, 0)
-	defer scans.drain()
-	for {
-		var records []record.Record
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-time.After(scans.getTimeout()):
-		case message := <-client.Messages:
-			records = a.decodeMessage(message, client.Version, writer)
-		case <-client.Context.Done():
-			if len(client.Messages) == 0 {
-				return context.Cause(client.Context)
-			}
-		}
-		for range len(client.Messages) {
-			records = append(records, a.decodeMessage(<-client.Messages, client.Version, writer)...)
-		}
-		if scans.addRecords(records); scans.writeScans() != nil {
-			return writer.sinkError
-		}
-	}
+	return hasRemoved
 }
 
-// decodeMessage leaves out the samples that have no time and an unknown age.
-func (a *mqttAdapter) decodeMessage(message mqtt.Message, version string, writer *rowWriter) []record.Record {
-	decoders := slices.DeleteFunc([]*record.Decoder{a.decoders[message.Topic], a.decoders[""]},
+// decodePayload returns the valid records, and the error of the first other one.
+func (a *mqttAdapter) decodePayload(byTopic topicDecoders, message mqtt.Message) (records []record.Record, err error) {
+	decoders := slices.DeleteFunc([]*record.Decoder{byTopic[message.Topic], byTopic[""]},
 		func(d *record.Decoder) bool { return d == nil })
 	switch {
-	case len(decoders) == 0:
-		writer.reportIgnoredTopic(message.Topic)
-		return nil
-	case message.IsTruncated:
-		writer.warn(recordWarning, "skipping a message of more than 1 MiB", nil, "topic", message.Topic)
-		return nil
-	}
-	var records []record.Record
-	for position, decoder := range decoders {
-		isOwnTopic := position == 0 && (a.decoders[message.Topic] != nil || message.Topic == a.settings.Topic)
-		records = append(records, decoder.DecodeMessage(message.Topic, message.Payload, message.Arrival, isOwnTopic)...)
-	}
-	hasArrivalTime := func(sample record.Sample) bool { return sample.Time.Kind == record.ArrivalTime }
-	hasSamples := slices.ContainsFunc(records, func(r record.Record) bool { return len(r.Samples) > 0 })
-	mayBeOld := hasSamples && a.mayBeRetained(message, version)
-	for index := range records {
-		r := &records[index]
-		switch {
-		case r.Err != nil && (!hasSamples || len(decoders) == 1):
-			writer.warn(recordWarning, "skipping a message", r.Err)
-			continue
-		case !slices.ContainsFunc(r.Samples, hasArrivalTime):
-			continue
-		case message.Delay > maxMessageDelay:
-			writer.warn(delayWarning,
-				"skipping messages without a timestamp that were delayed on their way from the broker",
-				nil, "topic", message.Topic, "max_delay", message.Delay.String())
-		case mayBeOld:
-			writer.warn(retainedWarning,
-				"skipping a retained message without a timestamp, because its age is unknown; "+
-					"set source.retained to live if no bridge forwards this topic", nil, "topic", message.Topic)
-		default:
-			continue
+	case len(decoders) == 0 || !mqtt.MatchesFilter(a.settings.Topic, message.Topic):
+		if a.probe != nil { // The log is spared, because a filter may cover many topics of other devices.
+			a.probe.addIgnored(fmt.Sprintf("topic %.80q", message.Topic))
 		}
-		r.Samples = slices.DeleteFunc(r.Samples, hasArrivalTime)
+		return nil, nil
+	case message.IsTruncated:
+		return nil, errors.New("the message has more than 1 MiB")
 	}
-	return records
+	isBare := !strings.ContainsAny(strings.TrimSpace(string(message.Payload)), "{[\r\n")
+	for position, decoder := range decoders {
+		isOwnTopic := position == 0 && (byTopic[message.Topic] != nil || message.Topic == a.settings.Topic)
+		if position == 0 || !isBare {
+			records = append(records,
+				decoder.DecodeMessage(message.Topic, message.Payload, message.Arrival, isOwnTopic)...)
+		}
+	}
+	for _, r := range records {
+		if !errors.Is(r.Err, record.ErrNoChannel) || !hasSamples(records) {
+			err = cmp.Or(err, r.Err)
+		}
+	}
+	return records, err
+}
+
+func (a *mqttAdapter) rejectMessage(message mqtt.Message, err error, isCopy bool, w *rowWriter) *deadletter.Message {
+	if !isCopy {
+		w.sink.AddSourceLosses(1)
+		w.warn(recordWarning, "setting an invalid message aside", err, "topic", message.Topic)
+	}
+	if a.probe != nil {
+		a.probe.SkippedCount++
+	}
+	if a.deadLetters == nil {
+		return nil
+	}
+	return &deadletter.Message{
+		Topic: message.Topic, Payload: message.Payload, IsTruncated: message.IsTruncated, IsCopy: isCopy,
+		Error: fmt.Sprintf("%.100s", err),
+	}
+}
+
+// decodePersistentMessage returns the samples that have a timestamp.
+func (a *mqttAdapter) decodePersistentMessage(
+	message mqtt.Message, _ string, writer *rowWriter,
+) ([]record.Record, *deadletter.Message) {
+	// A broker sends a retained message also if it has queued it.
+	hash, hashes := maphash.Bytes(a.seed, message.Payload), a.lastHashes[message.Topic]
+	if slices.Contains(hashes[:], hash) {
+		return nil, nil
+	} else if len(a.lastHashes) >= maxTopicCount {
+		clear(a.lastHashes)
+	}
+	if hashes[0] = hash; message.IsRetained {
+		hashes[1] = hash
+	}
+	a.lastHashes[message.Topic] = hashes
+	records, err := a.decodePayload(a.persistentDecoders, message)
+	if removeSamples(records, hasArrivalTime) && a.settings.RequiresTime() {
+		err = cmp.Or(err, errors.New("the message has no timestamp; add arrival to source.mapping.time"))
+	}
+	if err != nil {
+		return records, a.rejectMessage(message, err, false, writer)
+	}
+	return records, nil
+}
+
+// decodeCleanMessage returns the samples that no persistent session delivers, unless their age is unknown.
+func (a *mqttAdapter) decodeCleanMessage(
+	message mqtt.Message, version string, writer *rowWriter,
+) (records []record.Record, rejected *deadletter.Message) {
+	records, err := a.decodePayload(a.cleanDecoders, message)
+	isUnread := err != nil && !hasSamples(records)
+	mayBeOld := (isUnread || hasSamples(records)) && a.mayBeRetained(message, version)
+	isFresh := !mayBeOld && message.Delay <= maxMessageDelay
+	if err != nil && (!a.hasPersistentSession || isUnread && isFresh) {
+		rejected = a.rejectMessage(message, err, a.hasPersistentSession, writer)
+		if rejected != nil && isUnread && isFresh {
+			rejected.ArrivalMs = writer.sink.Now().Add(-time.Since(message.Arrival)).UnixMilli()
+		}
+	}
+	if a.hasPersistentSession {
+		removeSamples(records, func(sample record.Sample) bool { return !hasArrivalTime(sample) })
+	}
+	switch {
+	case isFresh || !removeSamples(records, hasArrivalTime):
+	case message.Delay > maxMessageDelay:
+		writer.sink.AddSourceLosses(1)
+		writer.warn(delayWarning,
+			"skipping messages without a timestamp that were delayed on their way from the broker",
+			nil, "topic", message.Topic, "max_delay", message.Delay.String())
+	default:
+		writer.warn(retainedWarning, "skipping a retained message without a timestamp, because its age is unknown; "+
+			"set source.retained to live if no bridge forwards this topic", nil, "topic", message.Topic)
+	}
+	return records, rejected
 }
 
 // mayBeRetained reports whether message can be a stored one of any age. A broker sends those after a
@@ -219,16 +231,10 @@ func (a *mqttAdapter) mayBeRetained(message mqtt.Message, version string) bool {
 	return current.runLength == 1 || current.runLength == 2 && current.hash == previous.hash
 }
 
-// resetRetainedRuns keeps the stored messages of sessions in quick succession from looking like a publisher's.
-func (a *mqttAdapter) resetRetainedRuns() {
+// resetTopics keeps the stored messages of sessions in quick succession from looking like a publisher's.
+func (a *mqttAdapter) resetTopics() {
+	clear(a.lastHashes)
 	for topic := range a.retained {
 		a.retained[topic] = retainedMessage{}
-	}
-}
-
-// reportIgnoredTopic only tells a probe, because a filter may cover many topics of other devices.
-func (w *rowWriter) reportIgnoredTopic(topic string) {
-	if w.probe != nil {
-		w.probe.addIgnored(fmt.Sprintf("topic %.80q", topic))
 	}
 }

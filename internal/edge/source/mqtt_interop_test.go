@@ -3,9 +3,16 @@
 package source
 
 import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -13,11 +20,12 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/schema/record"
 	"twinsync.example/twinsync/internal/testutil/expect"
 	"twinsync.example/twinsync/internal/testutil/peertest"
 )
 
-func startOpenBroker(t *testing.T, settings string) (port string, server *peertest.Server) {
+func StartOpenBroker(t *testing.T, settings string) (port string, server *peertest.Server) {
 	port = peertest.ReservePort(t)
 	text := fmt.Sprintf("user root\nallow_anonymous true\nlog_type error\nlistener %s 127.0.0.1\n%s", port, settings)
 	return port, peertest.StartServer(t, port, "sbin/mosquitto", "-c", peertest.WriteFile(t, text))
@@ -38,7 +46,7 @@ func startMQTTSource(t *testing.T, port string, settings config.Source, channels
 
 func TestMQTTBurstIsStampedOnArrival(t *testing.T) {
 	t.Parallel()
-	port, _ := startOpenBroker(t, "max_queued_messages 0")
+	port, _ := StartOpenBroker(t, "max_queued_messages 0")
 	const topicCount, roundCount = 120, 40
 	channels := ",topic"
 	for index := range topicCount {
@@ -62,9 +70,9 @@ func TestMQTTBurstIsStampedOnArrival(t *testing.T) {
 
 func TestMQTTMessageThatWasDelayedNeedsATimestamp(t *testing.T) {
 	t.Parallel()
-	brokerPort, _ := startOpenBroker(t, "")
+	brokerPort, _ := StartOpenBroker(t, "")
 	// The bridge holds the messages of its own clients back while it is stopped.
-	port, server := startOpenBroker(t, "connection up\naddress 127.0.0.1:"+brokerPort+"\ntopic plant/# in 0\n")
+	port, server := StartOpenBroker(t, "connection up\naddress 127.0.0.1:"+brokerPort+"\ntopic plant/# in 0\n")
 	r := startMQTTSource(t, port, config.Source{}, "\na,0,0,low\nb,0,0,low")
 	r.WaitUntil(t, "the bridge", func() bool {
 		publishMessage(t, brokerPort, "plant/data", `{"a": 1}`)
@@ -81,13 +89,13 @@ func TestMQTTMessageThatWasDelayedNeedsATimestamp(t *testing.T) {
 
 func TestMQTTRetainedMessageFromABridgeIsNoFreshReading(t *testing.T) {
 	t.Parallel()
-	remotePort, _ := startOpenBroker(t, "")
-	port, _ := startOpenBroker(t, "")
+	remotePort, _ := StartOpenBroker(t, "")
+	port, _ := StartOpenBroker(t, "")
 	const channels = ",topic\na,0,0,low,plant/a\nb,0,0,low,plant/b"
 	checked := startMQTTSource(t, port, config.Source{}, channels)
 	live := startMQTTSource(t, port, config.Source{Retained: config.RetainedLive}, channels)
 	publishMessage(t, remotePort, "plant/a", "7", "-r")
-	startOpenBroker(t, fmt.Sprintf("connection in\naddress 127.0.0.1:%s\ntopic plant/# in 0\n"+
+	StartOpenBroker(t, fmt.Sprintf("connection in\naddress 127.0.0.1:%s\ntopic plant/# in 0\n"+
 		"connection out\naddress 127.0.0.1:%s\ntopic plant/# out 0\n", remotePort, port))
 	live.waitForValue(t, "a", "7")
 	checked.waitForLog(t, "source.retained", 1)
@@ -102,8 +110,8 @@ func TestMQTTRetainedMessageFromABridgeIsNoFreshReading(t *testing.T) {
 	})
 }
 
-// startVersion311Proxy refuses MQTT 5 as section 3.1.2.2 of MQTT 3.1.1 demands, and forwards all else.
-func startVersion311Proxy(t *testing.T, brokerPort string) string {
+// StartVersion311Proxy refuses MQTT 5 as section 3.1.2.2 of MQTT 3.1.1 demands, and forwards all else.
+func StartVersion311Proxy(t *testing.T, brokerPort string) string {
 	listener := expect.Must(net.Listen("tcp", "127.0.0.1:0"))
 	t.Cleanup(func() { _ = listener.Close() })
 	serve := func(client net.Conn) {
@@ -130,9 +138,9 @@ func startVersion311Proxy(t *testing.T, brokerPort string) string {
 
 func TestMQTT311BrokerAndBarePayloads(t *testing.T) {
 	t.Parallel()
-	port, _ := startOpenBroker(t, "")
+	port, _ := StartOpenBroker(t, "")
 	publishMessage(t, port, "plant/old", "9", "-r")
-	r := startMQTTSource(t, startVersion311Proxy(t, port), config.Source{},
+	r := startMQTTSource(t, StartVersion311Proxy(t, port), config.Source{},
 		",topic\na,0,0,low,plant/a\nold,0,0,low,plant/old")
 	r.waitForLog(t, "mqtt_version=3.1.1", 1)
 	for _, step := range [][2]string{
@@ -149,4 +157,50 @@ func TestMQTT311BrokerAndBarePayloads(t *testing.T) {
 	r.waitForLog(t, "more than 1 MiB", 1)
 	publishMessage(t, port, "plant/a", "3")
 	r.waitForValue(t, "a", "3")
+}
+
+func TestMQTTBrokerThatRequiresAClientCertificate(t *testing.T) {
+	t.Parallel()
+	files := peertest.ConfigureMosquitto(t)
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	template := &x509.Certificate{
+		Subject:   pkix.Name{CommonName: "wtg1"},
+		NotBefore: time.Now().Add(-time.Hour), NotAfter: time.Now().Add(time.Hour),
+	}
+	clientPath := peertest.WriteFile(t, string(slices.Concat(
+		pem.EncodeToMemory(&pem.Block{
+			Type:  "CERTIFICATE",
+			Bytes: expect.Must(x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)),
+		}),
+		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: expect.Must(x509.MarshalPKCS8PrivateKey(key))}))))
+	port, _ := StartOpenBroker(t, fmt.Sprintf("certfile %s\nkeyfile %s\ncafile %s\nrequire_certificate true\n",
+		files.CertificatePath, files.KeyPath, clientPath))
+	for path, expected := range map[string]string{"": "cannot connect", clientPath: "connected to the source"} {
+		r, _ := startSource(t, Options{Settings: config.Source{
+			URL: "mqtts://127.0.0.1:" + port + "/a", ServerCertificate: files.CertificatePath, ClientCertificate: path,
+		}}, "\na,0,0,low")
+		r.waitForLog(t, expected, 1)
+	}
+}
+
+func TestDiscoverMQTT(t *testing.T) {
+	t.Parallel()
+	port, _ := StartOpenBroker(t, "")
+	for topic, payload := range map[string]string{
+		"plant/a": "12.5", "plant/b": `{"value": 3, "ts": 1799323200}`, "plant/status": "online",
+		"plant/c": `{"ts": 1799323200, "tags": [{"name": "wind", "value": 7, "unit": "m/s"}]}`,
+	} {
+		publishMessage(t, port, topic, payload, "-r")
+	}
+	settings := config.Source{URL: "mqtt://127.0.0.1:" + port + "/plant/#"}
+	expect.NoError(t, settings.Complete(""))
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	mapping, tags, err := DiscoverMQTT(ctx, settings)
+	expect.NoError(t, err)
+	expect.Equal(t, "the mapping", mapping.String(),
+		"{tag: ['tags.name'], value: ['value', 'tags.value'], time: ['ts', 'arrival'], unit: ['tags.unit']}")
+	expect.Equal(t, "the tags", tags, []TopicTag{
+		{Topic: "plant/a"}, {Topic: "plant/b"}, {record.Tag{Address: "wind", Name: "wind", Unit: "m/s"}, "plant/c"},
+	})
 }

@@ -23,22 +23,7 @@ func TestRepeatedRetainedValueIsTakenFromItsThirdMessage(t *testing.T) {
 	}
 	expect.Equal(t, "the times", listTakenTimes(0, 1000, 2000, 3000, 9000, 9100, 9200), []int64{2000, 3000, 9200})
 	for timeMs := int64(9500); timeMs < 12_000; timeMs += 500 {
-		a.resetRetainedRuns()
+		a.resetTopics()
 		expect.Equal(t, "the number of stored messages taken in a new session", len(listTakenTimes(timeMs)), 0)
-	}
-}
-
-func TestReloadKeepsTheMachineOfAnMQTTChannel(t *testing.T) {
-	previous := &Source{}
-	for _, run := range []struct {
-		topic, machine string
-		isRefused      bool
-	}{{"a", "T1", false}, {"a", "T2", true}, {"a", "T1", false}, {"b", "T2", false}} {
-		s, r := newSource(t, Options{Settings: config.Source{URL: "mqtt://127.0.0.1/" + run.topic}}, "\nwind,0,0,low")
-		s.inheritMachines(previous)
-		message := mqtt.Message{Topic: run.topic, Payload: []byte(`{"turbine": "` + run.machine + `", "wind": 7}`)}
-		records := s.adapter.(*mqttAdapter).decodeMessage(message, "5", newRowWriter(s, r))
-		expect.Equal(t, "whether "+run.machine+" is refused on "+run.topic, records[0].Err != nil, run.isRefused)
-		previous = s
 	}
 }

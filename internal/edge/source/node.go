@@ -52,6 +52,12 @@ func (n *Node) loadSetup() (*nodeSetup, error) {
 	if err := setup.device.LoadCredential(); err != nil {
 		return nil, err
 	}
+	credential, err := pki.Load(setup.device.CredentialFile)
+	if err != nil {
+		return nil, err
+	}
+	source.deviceID = fmt.Sprintf("%x/%s/%s/",
+		credential.Certificate.Leaf.AuthorityKeyId, credential.Site, credential.Node)
 	setup.device.SkipRepeats, setup.device.Logger = source.canRepeat, n.logger
 	return setup, source.loadAdaptations(setup.device.DataDirectory)
 }

@@ -28,7 +28,7 @@ type Report struct {
 	Channels []ChannelReport `json:"channels"`
 	// Ignored describes the columns, fields, tags, topics and rows that belong to no channel.
 	Ignored []string `json:"ignored"`
-	// SkippedCount counts the invalid lines of a file.
+	// SkippedCount counts the invalid lines or messages.
 	SkippedCount int `json:"skipped_count"`
 	// AdvisedResolutionMs would save SavingPercent of the payload. Both are 0 unless timestamps take most of it.
 	AdvisedResolutionMs int64  `json:"advised_time_resolution_ms"`
@@ -82,7 +82,7 @@ func Probe(ctx context.Context, configPath string, input io.Reader, logger *slog
 		advice := meter.Advise()
 		report.AdvisedResolutionMs, report.SavingPercent = advice.Resolution.Milliseconds(), advice.SavingPercent
 	}
-	report.SkippedCount = in.GetSkippedCount()
+	report.SkippedCount += in.GetSkippedCount()
 	return report, err
 }
 
@@ -166,7 +166,7 @@ func (r *Report) Check() error {
 	case missingCount > 0:
 		return fmt.Errorf("%d of %d channels had no good value", missingCount, len(r.Channels))
 	case r.SkippedCount > 0:
-		return fmt.Errorf("skipped %d invalid lines", r.SkippedCount)
+		return fmt.Errorf("skipped %d invalid lines or messages", r.SkippedCount)
 	}
 	return nil
 }
@@ -221,6 +221,8 @@ func (discardSink) WriteScan(*assembler.Scan, bool) error { return nil }
 func (discardSink) StartSession() {}
 
 func (discardSink) ListContradicted([]device.Change) []device.Change { return nil }
+
+func (discardSink) WaitUntilDurable(context.Context) error { return nil }
 
 func (discardSink) HasEarlierSample(int, int64, time.Duration, schema.Quality, schema.Value) bool {
 	return false

@@ -353,7 +353,7 @@ func TestScansThroughAsyncua(t *testing.T) {
 
 func TestScansThroughMosquitto(t *testing.T) {
 	t.Parallel()
-	port, _ := startOpenBroker(t, "max_queued_messages 0\nset_tcp_nodelay true")
+	port, _ := StartOpenBroker(t, "max_queued_messages 0\nset_tcp_nodelay true")
 	publisher := connectPublisher(t, port)
 	var mutex sync.Mutex
 	runTurbines(t, deliveries[:5], config.Source{URL: "mqtt://127.0.0.1:" + port, Topic: "plant/#"},

@@ -32,12 +32,11 @@ type deviceSink struct {
 	earlierLossErr error
 	// unsentDirectories holds the other data directories, in which those devices left unsaved rows.
 	unsentDirectories []string
+	// durableLostCount is the number of lost rows at the end of the last WaitUntilDurable.
+	durableLostCount uint64
 }
 
 func (s *deviceSink) open(setup *nodeSetup) error {
-	if s.setup != nil {
-		setup.source.inheritMachines(s.setup.source)
-	}
 	s.setup = setup
 	if err := s.openDevice(setup.source.ListChannels()); err != nil {
 		return err

@@ -38,6 +38,8 @@ type Sink interface {
 	SetTimesEstimated(isEstimated bool)
 	// StartSession precedes each connection attempt.
 	StartSession()
+	// WaitUntilDurable returns nil once the rows written so far survive a power loss. It can run beside other calls.
+	WaitUntilDurable(ctx context.Context) error
 	// HasEarlierSample is that of device.Device.
 	HasEarlierSample(channel int, timeMs int64, tolerance time.Duration, q schema.Quality, v schema.Value) bool
 	// ListContradicted is that of device.Device.
@@ -81,8 +83,10 @@ type Source struct {
 	// directory holds the adaptations, and is empty for a probe. hasUnsavedAdaptations means that its file is outdated.
 	directory             string
 	hasUnsavedAdaptations bool
-	adapter               adapter
-	decoders              []*record.Decoder
+	hasUnsavedOrigins     bool
+	// deviceID is unique among the devices of all deployments, and empty for a probe.
+	deviceID string
+	adapter  adapter
 	// scanInterval is the configured interval, and minInterval the Interval that it gives to every channel.
 	scanInterval, minInterval time.Duration
 	// reconnects is false for standard input.
@@ -132,7 +136,7 @@ func New(options Options) (*Source, error) {
 // ValidateChannels is New's check of channels against the completed settings, and returns the ignored
 // columns. It opens no file, so it can run on a machine other than the device's.
 func ValidateChannels(settings config.Source, channels []table.ChannelRow) ([]string, error) {
-	settings.PasswordFile, settings.ServerCertificate = "", ""
+	settings.PasswordFile, settings.ServerCertificate, settings.ClientCertificate = "", "", ""
 	s, err := New(Options{Settings: settings, Channels: channels, Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		return nil, err
@@ -159,13 +163,11 @@ func (s *Source) setMinInterval(interval time.Duration) {
 
 // newDecoder returns a decoder for the channels at the indexes in selection, or for all if it is nil.
 func (s *Source) newDecoder(format table.Format, selection []int) (*record.Decoder, error) {
-	decoder, err := record.NewDecoder(record.Options{
+	return record.NewDecoder(record.Options{
 		Format: format, Channels: s.channels, Selection: selection, Ignore: s.reportIgnored,
-		TieChannel: func(index int, tagID string) { s.channels[index].TagID, s.hasUnsavedAdaptations = tagID, true },
-		SaveUnit:   func() { s.hasUnsavedAdaptations = true },
+		SaveOrigins: func() { s.hasUnsavedOrigins = true },
+		SaveUnit:    func() { s.hasUnsavedAdaptations = true },
 	})
-	s.decoders = append(s.decoders, decoder)
-	return decoder, err
 }
 
 func (s *Source) reportIgnored(description string) {

@@ -64,6 +64,8 @@ func (r *Recorder) Now() time.Time {
 
 func (r *Recorder) StartSession() {}
 
+func (r *Recorder) WaitUntilDurable(context.Context) error { return nil }
+
 func (r *Recorder) SetTimesEstimated(bool) {}
 
 func (r *Recorder) HasEarlierSample(int, int64, time.Duration, schema.Quality, schema.Value) bool {
@@ -241,10 +243,11 @@ func TestEveryInputFormGivesTheSameSamples(t *testing.T) {
 	for name, text := range map[string]string{
 		"CSV": "time,speed,count,oil.0\n1799323200,12.5,18446744073709551615,100\n1799323200.25,NaN,,\n",
 		"spreadsheet": "\ufeffExport\r\n\r\nNote;Count;Oil.0;SPEED;Timestamp\r\n" +
-			"ok;18446744073709551615;100;12,5;2027-01-07 13:00:00+01:00\r\n;;;;\r\nbad;;;#N/A;2027-01-07T12:00:00,250Z",
+			"ok;18446744073709551615;100;12,5;2027-01-07 13:00:00+01:00\r\n;;;;\r\n" +
+			"bad;;;#N/A;2027-01-07T12:00:00,250Z\r\n",
 		"JSON Lines": "\n" +
 			`{"time": "2027-01-07T12:00:00Z", "speed": 12.5, "Speed": 0, ` +
-			`"count": 18446744073709551615, "oil": [100], "id": "x"}` +
+			`"count": 18446744073709551615, "oil": [100], "id": 5}` +
 			"\n\n" + `{"timestamp": 1799323200250000000, "speed": "NaN"}`,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -263,9 +266,9 @@ func TestBadLineIsSkippedAndNamed(t *testing.T) {
 	deepJSON := `{"a":` + strings.Repeat("[", 40) + strings.Repeat("]", 40) + "}"
 	const goodJSON = "\n" + `{"time": 1799323200000, "speed": 1}`
 	for text, expected := range map[string]string{
-		"time,speed\n0.1,5\n1799323200,1":         `line 2, field \"time\": 0.1 is not a Unix time`,
-		"time,speed\n1799323199\n1799323200,1":    "line 2: the row has 1 cells",
-		`{"speed": 5` + goodJSON:                  "line 1: parse JSON",
+		"time,speed\n0.1,5\n1799323200,1\n":       `line 2, field \"time\": 0.1 is not a Unix time`,
+		"time,speed\n1799323199\n1799323200,1\n":  "line 2: the row has 1 cells",
+		`{"speed": 5` + goodJSON:                  "line 1: the JSON document does not continue",
 		`{"speed": 5, "time": "noon"}` + goodJSON: "is not a date and time",
 		`{"oil.0": 5, "oil": [6]}` + goodJSON:     "different values for one time",
 		deepJSON + goodJSON:                       "nested deeper",

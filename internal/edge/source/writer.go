@@ -33,6 +33,7 @@ const (
 	adaptationWarning
 	unitWarning
 	lossWarning
+	deadLetterWarning
 )
 
 // rowWriter collects readings into rows for a Sink, and limits the rate of warnings.

@@ -188,6 +188,12 @@ func (r *Recordings) readFile(path string, format table.Format) (err error) {
 	if _, err := file.Seek(0, io.SeekStart); err != nil {
 		return err
 	}
+	if format.Mapping, err = record.ProposeMapping(file, path, format); err != nil {
+		return workload.AddFormatAdvice(err)
+	}
+	if _, err := file.Seek(0, io.SeekStart); err != nil {
+		return err
+	}
 	tags, err := record.DiscoverTags(file, path, format)
 	if err != nil {
 		return workload.AddFormatAdvice(err)

@@ -66,6 +66,10 @@ type Source struct {
 	// ServerCertificate is the OPC UA server's own certificate, or the authority of an MQTT broker.
 	// Without it, OPC UA pins the first certificate that it sees and MQTT uses the system's roots.
 	ServerCertificate string `yaml:"server_certificate,omitempty"`
+	// ClientCertificate is a PEM file with the certificate and the key that identify the device to an MQTT broker.
+	ClientCertificate string `yaml:"client_certificate,omitempty"`
+	// ClientID is the MQTT client identifier. The default is derived from the device's credential and Topic.
+	ClientID string `yaml:"client_id,omitempty"`
 	// Security is the OPC UA message security mode.
 	Security string `yaml:"security,omitempty"`
 	// Topic is the MQTT topic filter.
@@ -84,10 +88,13 @@ type Source struct {
 	WordOrder string `yaml:"word_order,omitempty"`
 }
 
-// ForDevice returns s with name in place of each DevicePlaceholder in URL, Topic and the values of Filter.
+// ForDevice returns s with name in place of each DevicePlaceholder in URL, Topic, ClientID, ClientCertificate
+// and the values of Filter.
 func (s Source) ForDevice(name string) Source {
 	s.URL = strings.ReplaceAll(s.URL, DevicePlaceholder, name)
 	s.Topic = strings.ReplaceAll(s.Topic, DevicePlaceholder, name)
+	s.ClientID = strings.ReplaceAll(s.ClientID, DevicePlaceholder, name)
+	s.ClientCertificate = strings.ReplaceAll(s.ClientCertificate, DevicePlaceholder, name)
 	s.Filter = maps.Clone(s.Filter)
 	for field, value := range s.Filter {
 		s.Filter[field] = strings.ReplaceAll(value, DevicePlaceholder, name)
@@ -126,7 +133,7 @@ func (s *Source) Complete(directory string) error {
 		return err
 	}
 	s.Interval, s.Timeout = cmp.Or(s.Interval, 100*time.Millisecond), cmp.Or(s.Timeout, 5*time.Second)
-	for _, path := range []*string{&s.PasswordFile, &s.ServerCertificate} {
+	for _, path := range []*string{&s.PasswordFile, &s.ServerCertificate, &s.ClientCertificate} {
 		if *path != "" {
 			_ = ResolvePath("", path, directory) // Only an empty path is an error.
 		}
@@ -162,6 +169,11 @@ func (s *Source) Complete(directory string) error {
 	case s.ServerCertificate != "" && isUnverified:
 		return errors.New("source.server_certificate has no effect with mqtt:// or security: none; " +
 			"use mqtts:// or another source.security, or remove it")
+	case s.ClientCertificate != "" && parsed.Scheme != SchemeMQTTTLS:
+		return errors.New("source.client_certificate needs mqtts://")
+	case strings.HasPrefix(s.Topic, "$share/") && !s.RequiresTime() && s.TimeFormat != table.TimeArrival:
+		return errors.New("a shared subscription needs source.mapping.time or source.time_format: arrival, " +
+			"because the device's two connections would each get a part of the messages")
 	case s.PasswordFile != "" && isUnverified && !s.InsecurePassword:
 		return errors.New("with mqtt:// or security: none, source.password_file would go to an unverified server; " +
 			"use mqtts:// or another source.security, or set source.insecure_password")

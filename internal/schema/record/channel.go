@@ -61,8 +61,8 @@ type Channel struct {
 	HasType bool
 	// Address is where the source holds the channel: its address column, or else its name.
 	Address string
-	// TagID is the tag to which an array index in Address has been tied, or empty; see Options.TieChannel.
-	TagID string
+	// Origins holds the topic and the names of the machine from which the channel has taken values.
+	Origins []Origin
 	// SourceUnit is the first known unit that the source has stated for a channel with a scale or offset, or empty.
 	SourceUnit    string
 	scale, offset table.Number

@@ -1,10 +1,8 @@
 package record
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -49,8 +47,8 @@ type Options struct {
 	IsTrace bool
 	// Ignore, if set, is called once for each field or row that is left out, with a description.
 	Ignore func(description string)
-	// TieChannel, if set, is called when the input decides the Channel.TagID of the channel at index.
-	TieChannel func(index int, tagID string)
+	// SaveOrigins, if set, is called when the input has extended a Channel.Origins.
+	SaveOrigins func()
 	// SaveUnit, if set, is called when the input has set a Channel.SourceUnit.
 	SaveUnit func()
 }
@@ -60,6 +58,7 @@ type Decoder struct {
 	format    table.Format
 	isTrace   bool
 	addresses *addressIndex
+	rules     *ruleSet
 	names     map[string]*nameInfo
 	ignore    func(description string)
 	isIgnored map[string]bool
@@ -76,12 +75,9 @@ type Decoder struct {
 	hasMark map[byte]bool
 	// conventionsByName holds the conventions of DecodeMessage, whose names can have different publishers.
 	conventionsByName map[string]conventions
-	// machineByChannel holds the first value of each field in the listMachineNames of a channel's values.
-	machineByChannel map[int][]machineName
-	// channelByID holds the tags that channels with an array index in their address have been tied to.
-	channelByID map[string]int
-	tieChannel  func(index int, tagID string)
-	saveUnit    func()
+	// topic is the name of the message that DecodeMessage is reading.
+	topic                 string
+	saveOrigins, saveUnit func()
 }
 
 // conventions holds the settings for an input's spelling, and what the input has shown about it.
@@ -103,15 +99,14 @@ func NewDecoder(options Options) (*Decoder, error) {
 	}
 	d := &Decoder{
 		format: options.Format, isTrace: options.IsTrace, names: map[string]*nameInfo{},
-		ignore: options.Ignore, isIgnored: map[string]bool{}, channelByID: map[string]int{},
-		machineByChannel:  map[int][]machineName{},
+		ignore: options.Ignore, isIgnored: map[string]bool{}, rules: newRuleSet(&options.Format),
 		conventionsByName: map[string]conventions{}, hasMark: map[byte]bool{},
 		qualities: qualityFormat{
 			goodValues: options.Format.GoodQuality, hasOPCDACode: map[string]bool{},
 			isOPCDAField: map[string]bool{}, hasGoodZero: map[string]bool{}, isAssumedField: map[string]bool{},
 		},
 	}
-	d.tieChannel, d.saveUnit = options.TieChannel, options.SaveUnit
+	d.saveOrigins, d.saveUnit = options.SaveOrigins, options.SaveUnit
 	d.conventions = conventions{
 		numbers: table.NewNumberFormat(options.Format.DecimalMark),
 		times: timeFormat{
@@ -122,15 +117,6 @@ func NewDecoder(options Options) (*Decoder, error) {
 	return d, err
 }
 
-// RestoreTies makes each selected channel follow the Channel.TagID that Options.Channels has now.
-func (d *Decoder) RestoreTies() {
-	for _, index := range d.addresses.selection {
-		if id := d.addresses.channels[index].TagID; id != "" {
-			d.channelByID[id] = index
-		}
-	}
-}
-
 // valueKind distinguishes the JSON values whose spelling is fixed from text.
 type valueKind uint8
 
@@ -138,11 +124,14 @@ const (
 	textValue valueKind = iota
 	plainNumberValue
 	nullValue
+	// structureValue is an object or array in place of a value, and missingValue a value that only its quality implies.
+	structureValue
+	missingValue
 )
 
 // field is a column or a JSON scalar.
 type field struct {
-	// name is the column's name or the scalar's path. info describes the path's last key.
+	// name is the column's name or the scalar's path.
 	name string
 	info *nameInfo
 	kind valueKind
@@ -155,21 +144,19 @@ type binding struct {
 	// quality is the index of the field that holds the value's quality, or -1.
 	quality int
 	scope   *scope
+	// node is nil in a table. path replaces its path if the value is missing.
+	node *jsonNode
+	path string
 }
 
-// scope holds the fields that can be the time of some values. If none is, the parent's fields apply.
+// scope holds the fields that can describe some values. If none is their time, the parent's fields apply.
 type scope struct {
 	fields []int
 	parent *scope
-	// nestedTimes holds the JSON fields at any depth that have the name and the text of a time. One in a tag or an
-	// array element may describe something else, so only Format.TimeField selects it.
-	nestedTimes []int
-	// ownsTimes means that nestedTimes date the scope's own value or event, and are no candidates in its parents.
-	ownsTimes bool
+	// times holds the parts of a JSON value's time, and qualities all its fields with the role quality or fault.
+	times, qualities []int
 	// key identifies the sequence of times that the scope's time continues.
 	key string
-	// isShared means that fields come from several JSON objects; see jsonPosition.shared.
-	isShared bool
 }
 
 // rawRecord is a record whose fields have been assigned, but not parsed.
@@ -190,7 +177,7 @@ type rawRecord struct {
 type unusedField struct {
 	index int
 	// kind is "column" or "field", and address is what a channel would need to read it.
-	kind, address string
+	kind, address, unit string
 }
 
 // fieldError attributes an error to a field of the current record.
@@ -293,7 +280,7 @@ func (d *Decoder) parseFields(r *rawRecord) ([]Sample, map[*scope]Time, error) {
 		samples = append(samples, Sample{Channel: b.channel, Reading: reading, Time: current})
 	}
 	if firstErr == nil && r.header == nil {
-		firstErr = d.checkRepeats(samples)
+		samples, firstErr = d.mergeRepeats(samples)
 	}
 	return samples, times, firstErr
 }
@@ -301,10 +288,15 @@ func (d *Decoder) parseFields(r *rawRecord) ([]Sample, map[*scope]Time, error) {
 // parseReading returns an Absent reading for an empty cell that has no bad quality.
 func (d *Decoder) parseReading(r *rawRecord, b binding) (Reading, error) {
 	channel := &d.addresses.channels[b.channel]
+	for _, index := range b.scope.qualities {
+		if reading, err := d.parseDeclaredQuality(r, index, channel.Address); reading.Quality != schema.Good {
+			return reading, r.newError(index, err)
+		}
+	}
 	if b.quality >= 0 && (r.texts[b.quality] != "" || r.texts[b.field] != "") {
 		reading, err := d.qualities.parse(r.texts[b.quality], r.fields[b.quality].name, channel.Address)
 		if errors.Is(err, errUndecidedZero) { // The number may decide the decimal mark of an earlier record.
-			_, numberErr := d.parseReading(r, binding{match: b.match, field: b.field, quality: -1})
+			_, numberErr := d.parseReading(r, binding{match: b.match, field: b.field, quality: -1, scope: b.scope})
 			if errors.Is(numberErr, table.ErrContradiction) {
 				return Reading{}, numberErr
 			}
@@ -314,6 +306,10 @@ func (d *Decoder) parseReading(r *rawRecord, b binding) (Reading, error) {
 		}
 	}
 	switch text, kind := r.texts[b.field], r.fields[b.field].kind; {
+	case kind == missingValue:
+		return Reading{}, nil
+	case kind == structureValue:
+		return NewFault(fmt.Errorf("%.80q has no value, or a structure in its place", r.fields[b.field].name)), nil
 	case kind == nullValue || text == "" && r.header == nil:
 		return Reading{Quality: schema.NoData}, nil
 	case text == "":
@@ -330,29 +326,33 @@ func (d *Decoder) parseReading(r *rawRecord, b binding) (Reading, error) {
 	}
 }
 
-// checkRepeats refuses a JSON document in which several fields give one channel a value for one time.
-func (d *Decoder) checkRepeats(samples []Sample) error {
+// mergeRepeats leaves each channel of a JSON document one sample for a time. One that is not good prevails.
+func (d *Decoder) mergeRepeats(samples []Sample) ([]Sample, error) {
 	type key struct {
 		channel int
 		time    Time
 	}
-	readings := make(map[key]Reading, len(samples))
+	merged, indexes := samples[:0], make(map[key]int, len(samples))
 	for _, sample := range samples {
-		other, exists := readings[key{sample.Channel, sample.Time}]
-		if exists && (other.Quality != sample.Quality || other.Number != sample.Number) {
-			return fmt.Errorf("two fields with the address %q have different values for one time",
+		switch index, exists := indexes[key{sample.Channel, sample.Time}]; {
+		case !exists:
+			indexes[key{sample.Channel, sample.Time}], merged = len(merged), append(merged, sample)
+		case sample.Quality != schema.Good:
+			merged[index] = sample
+		case merged[index].Quality == schema.Good && merged[index].Number != sample.Number:
+			return nil, fmt.Errorf("two fields with the address %q have different values for one time",
 				d.addresses.channels[sample.Channel].Address)
 		}
-		readings[key{sample.Channel, sample.Time}] = sample.Reading
 	}
-	return nil
+	return merged, nil
 }
 
 // DecodeMessage reads a complete payload: JSON, or CSV with a header. name identifies it in errors, and only
 // payloads with one name share their conventions. The other names only select the assumed decimal mark.
+// A channel takes the payloads of one name.
 // If isDedicated is set and one channel is selected, the payload can be its value without a name.
 func (d *Decoder) DecodeMessage(name string, payload []byte, arrival time.Time, isDedicated bool) []Record {
-	d.takesBareValue = isDedicated && len(d.addresses.selection) == 1
+	d.takesBareValue, d.topic = isDedicated && len(d.addresses.selection) == 1, name
 	initial := d.conventions
 	learned, isKnown := d.conventionsByName[name]
 	if isKnown {
@@ -394,8 +394,4 @@ func isNumeric(text string) bool {
 	var numbers table.NumberFormat
 	_, err := numbers.Parse(text)
 	return err == nil || isAmbiguous(err)
-}
-
-func sortByField(bindings []binding) {
-	slices.SortStableFunc(bindings, func(a, b binding) int { return cmp.Compare(a.field, b.field) })
 }

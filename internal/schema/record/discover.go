@@ -1,6 +1,7 @@
 package record
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -88,12 +89,10 @@ func (d *discovery) readLine(lines *table.LineReader) (line string, err error) {
 
 // addField adds a JSON field that holds a reading.
 func (d *discovery) addField(r *rawRecord, unused unusedField) {
-	f, text := &r.fields[unused.index], r.texts[unused.index]
-	isDescription := f.info.isRecordQuality() ||
-		f.info.qualifier == machineQualifier || d.decoder.isExplicitTime(f.name) ||
-		f.info.timeRank > notTime && resemblesTime(text)
-	if !isDescription && (isNumeric(text) || text == "true" || text == "false") {
-		d.addTag(unused.address)
+	if text := r.texts[unused.index]; isNumeric(text) || text == "true" || text == "false" {
+		if d.addTag(unused.address); unused.unit != "" && unused.address != "" {
+			d.tags[d.indexByAddress[unused.address]].Unit = unused.unit
+		}
 	}
 }
 
@@ -209,6 +208,17 @@ func (d *discovery) addUnits(cells []string) {
 			}
 		}
 	}
+}
+
+// HasBareValue reports whether a line of payloads is a good reading without a name, as a channel's own topic can have.
+func HasBareValue(payloads []byte, format table.Format) bool {
+	format.TimeFormat = table.TimeArrival
+	decoder, err := NewDecoder(Options{Format: format, Channels: []Channel{NewTagChannel(Tag{Address: "\x00"})}})
+	isGood := func(r Record) bool { return len(r.Samples) > 0 && r.Samples[0].Quality == schema.Good }
+	lines := append(bytes.Split(payloads, []byte("\n")), payloads)
+	return err == nil && slices.ContainsFunc(lines, func(line []byte) bool {
+		return slices.ContainsFunc(decoder.DecodeMessage("", line, time.Time{}, true), isGood)
+	})
 }
 
 // NewTagChannel returns a channel that reads tag without scaling.

@@ -149,7 +149,7 @@ func (d *Decoder) newHeader(columns []string) (*header, error) {
 			return b.field == index || b.quality == index
 		})
 		if !isTagField && !isOwnColumn && index != h.tag.quality && !d.isTimeName(f.name) && f.name != "" {
-			h.unused = append(h.unused, unusedField{index, "column", f.name})
+			h.unused = append(h.unused, unusedField{index: index, kind: "column", address: f.name})
 		}
 	}
 	return h, nil

@@ -18,6 +18,8 @@ const (
 	// validFlag is false, and invalidFlag true, for a value that must not be used.
 	validFlag
 	invalidFlag
+	// faultFlag is a JSON field with the role fault.
+	faultFlag
 	// statusText can be a machine's state, so it counts only if it is a quality of OPC.
 	statusText
 	// statusCode is a statusText that can also be the number of an OPC UA status.
@@ -63,32 +65,12 @@ func findQualifier(key string) qualifier {
 	})))
 }
 
-// listEnclosingFields returns the fields of s and of the scopes that enclose it, the innermost first. It
-// leaves out shared scopes, which also hold the fields of unrelated objects.
-func (s *scope) listEnclosingFields() []int {
-	var indexes []int
+// listEnclosingFields returns the fields of s and of the scopes that enclose it, the innermost first.
+func (s *scope) listEnclosingFields() (indexes []int) {
 	for ; s != nil; s = s.parent {
-		if !s.isShared {
-			indexes = append(indexes, s.fields...)
-		}
+		indexes = append(indexes, s.fields...)
 	}
 	return indexes
-}
-
-// findNearestField returns a field that isMatch accepts, or -1. The enclosing fields come before those of sibling
-// objects, such as "tags.turbine".
-func (s *scope) findNearestField(isMatch func(index int) bool) int {
-	for _, isShared := range []bool{false, true} {
-		for outer := s; outer != nil; outer = outer.parent {
-			if outer.isShared != isShared {
-				continue
-			}
-			if position := slices.IndexFunc(outer.fields, isMatch); position >= 0 {
-				return outer.fields[position]
-			}
-		}
-	}
-	return -1
 }
 
 // listQualifiers returns those enclosing fields of s that are qualifiers and not empty.
@@ -122,7 +104,7 @@ func (d *Decoder) applyQualifiers(r *rawRecord, b binding, indexes []int, readin
 			}
 		case unitQualifier:
 			// Only a tag has one unit. A record with several channels cannot say whose it is.
-			if r.fields[b.field].info.valueRank < 0 {
+			if r.header != nil && r.fields[b.field].info.valueRank < 0 {
 				continue
 			}
 			if err := d.checkUnit(b.channel, text); err != nil {

@@ -42,7 +42,7 @@ type qualityFormat struct {
 	goodValues []string
 	// hasOPCDACode holds the addresses of the channels that have shown a good code of OPC DA.
 	hasOPCDACode map[string]bool
-	// isOPCDAField holds the quality fields that have shown one, by removeArrayIndexes of their names.
+	// isOPCDAField holds the quality fields that have shown one.
 	isOPCDAField map[string]bool
 	// hasGoodZero holds the addresses of the channels that had the status code 0 before any code of OPC DA.
 	hasGoodZero map[string]bool
@@ -51,6 +51,20 @@ type qualityFormat struct {
 	// isAssumedField holds the fields in which 0 has been good. disprovedErr is set when one shows a code of OPC DA.
 	isAssumedField map[string]bool
 	disprovedErr   error
+}
+
+// parseDeclaredQuality reads a JSON field with the role quality or fault. Its name has no bearing on its codes.
+func (d *Decoder) parseDeclaredQuality(r *rawRecord, index int, address string) (Reading, error) {
+	text := r.texts[index]
+	if r.fields[index].info.qualifier != faultFlag {
+		return d.qualities.parse(text, "", address)
+	}
+	isSet, isFlag := parseFlag(invalidFlag, text)
+	isEmpty := text == "" || commonWords[strings.ToLower(text)].Quality == schema.NoData
+	if isSet || !isFlag && !isEmpty && (!goodQuality.MatchString(text) || badQuality.MatchString(text)) {
+		return NewFault(fmt.Errorf("the source reports %.40q in the field %.80q", text, r.fields[index].name)), nil
+	}
+	return Reading{Quality: schema.Good}, nil
 }
 
 // errUndecidedZero lasts until qualityFormat.assumesOPCUA.
@@ -76,7 +90,7 @@ func (f *qualityFormat) parse(text, name, address string) (Reading, error) {
 		isGood, f.hasOPCDACode[address] = true, true
 		f.markOPCDAField(name)
 	case isCode && code == 0 && strings.HasSuffix(table.NormalizeName(name), "statuscode"):
-		if name = removeArrayIndexes(name); f.hasOPCDACode[address] || f.isOPCDAField[name] {
+		if f.hasOPCDACode[address] || f.isOPCDAField[name] {
 			break
 		}
 		if f.isOPCDA() && !f.hasGoodZero[address] {
@@ -106,7 +120,6 @@ func (f *qualityFormat) parse(text, name, address string) (Reading, error) {
 }
 
 func (f *qualityFormat) markOPCDAField(name string) {
-	name = removeArrayIndexes(name)
 	if len(f.isOPCDAField) < maxCachedNameCount {
 		f.isOPCDAField[name] = true
 	}

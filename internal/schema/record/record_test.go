@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -53,7 +54,8 @@ func formatRecord(output *strings.Builder, channels []Channel, r Record) {
 
 // TestScenarios runs the files in testdata. The command "channels" sets the channel list. "read" reads its
 // input as a stream, "trace" as a trace's file, and "message" as one payload. Their arguments are Format
-// settings and "arrival". In the input, \t is a tab and a line of "." is empty.
+// settings, "arrival", and "propose", which prints and applies the proposed mapping. The input can start with a line
+// that sets the mapping. In it, \t is a tab and a line of "." is empty.
 func TestScenarios(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		var channels []Channel
@@ -62,6 +64,7 @@ func TestScenarios(t *testing.T) {
 				channels = parseChannels(t, data.Input)
 				return ""
 			}
+			channels := slices.Clone(channels) // Reading changes them.
 			var output strings.Builder
 			var arrival time.Time
 			options := Options{
@@ -77,6 +80,8 @@ func TestScenarios(t *testing.T) {
 				case "arrival":
 					arrival = expect.Must(time.Parse(time.RFC3339, value))
 					continue
+				case "propose":
+					continue
 				case "good_quality":
 					value = "[" + value + "]"
 				case "filter":
@@ -84,8 +89,18 @@ func TestScenarios(t *testing.T) {
 				}
 				expect.NoError(t, yaml.Load([]byte(argument.Key+": "+value), &options.Format, yaml.WithKnownFields()))
 			}
-			decoder := expect.Must(NewDecoder(options))
 			input := strings.NewReplacer(`\t`, "\t", "\n.\n", "\n\n").Replace(data.Input)
+			if first, rest, _ := strings.Cut(input, "\n"); strings.HasPrefix(first, "mapping: ") {
+				expect.NoError(t, yaml.Load([]byte(first), &options.Format), options.Format.Validate(""))
+				input = rest
+			}
+			if data.HasArg("propose") {
+				mapping := expect.Must(ProposeMapping(strings.NewReader(input), "input", options.Format))
+				text := fmt.Sprint("mapping: ", mapping)
+				expect.NoError(t, yaml.Load([]byte(text), &options.Format), options.Format.Validate(""))
+				fmt.Fprintln(&output, text)
+			}
+			decoder := expect.Must(NewDecoder(options))
 			emit := func(r Record) error {
 				formatRecord(&output, channels, r)
 				return nil

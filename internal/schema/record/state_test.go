@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"twinsync.example/twinsync/internal/schema/table"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
@@ -42,15 +43,6 @@ func TestResumeChecksUnits(t *testing.T) {
 	}
 }
 
-func TestResumeKeepsTagOfIndexedAddress(t *testing.T) {
-	const speed = "speed,1,1,high,,values.0.v"
-	actual := readAcrossResume(t, []string{speed, "wind,1,1,high\n" + speed}, []string{
-		`{"values": [{"id": "Rotor.speed", "v": 12}]}`,
-		`{"values": [{"id": "Generator.speed", "v": 1500}, {"id": "Rotor.speed", "v": 13}]}`,
-	})
-	expect.Equal(t, "the samples", actual, "arrival speed=12\narrival speed=13\n")
-}
-
 func TestResumeKeepsMachine(t *testing.T) {
 	actual := readAcrossResume(t, []string{"wind,1,1,high", "power,1,1,high\nwind,1,1,high"},
 		[]string{"turbine,wind\nt1,7", "t2,25"})
@@ -76,16 +68,17 @@ func TestEachTopicHasItsOwnDecimalMark(t *testing.T) {
 }
 
 func TestOtherTopicsRuleOutAssumptions(t *testing.T) {
-	channels := parseChannels(t, "channel,bound,max_bound,priority\noil,1,1,high\npressure,1,1,high")
-	decoder := expect.Must(NewDecoder(Options{Channels: channels}))
+	channels := parseChannels(t, "channel,bound,max_bound,priority\noil,1,1,high\npressure,1,1,high\nbrake,1,1,high")
+	format := table.Format{Mapping: table.Mapping{table.RoleQuality: {"quality"}}}
+	decoder := expect.Must(NewDecoder(Options{Channels: channels, Format: format}))
 	for _, message := range []struct{ topic, payload, expected string }{
 		{"hydraulics", `{"pressure": "1.125"}`, "pressure=1.125"},
 		{"gearbox", `{"oil": "12,5", "quality": 192}`, "oil=12.5"},
 		{"hydraulics", `{"pressure": "1.250"}`, "set decimal_mark"},
 		{"hydraulics", `{"pressure": "1,375"}`, "pressure=1.375"},
 		{"hydraulics", `{"pressure": 2, "quality": 0}`, "pressure=sensor_fault"},
-		{"brake", `{"pressure": "0.5"}`, "pressure=0.5"},
-		{"brake", `{"pressure": "1.250"}`, "pressure=1.25"},
+		{"brake", `{"brake": "0.5"}`, "brake=0.5"},
+		{"brake", `{"brake": "1.250"}`, "brake=1.25"},
 		{"hydraulics", `{"pressure": "1,375"}`, "set decimal_mark"},
 	} {
 		var output strings.Builder

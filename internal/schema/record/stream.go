@@ -2,11 +2,13 @@ package record
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -22,6 +24,12 @@ const (
 	// An input has no header if this many lines, or this many that start with a digit, precede it.
 	maxTitleCount, maxNumericTitleCount = 5000, 100
 )
+
+// ErrNoChannel is wrapped by the error for an input that has no value of any channel.
+var ErrNoChannel = errors.New("the input names no channel")
+
+var errUnterminated = errors.New("the input ends within this cell, which may be truncated; " +
+	"if it is complete, add a line ending")
 
 // jsonStart tells JSON from a title such as "[Data]".
 var jsonStart = regexp.MustCompile(`^\s*(\{\s*($|["}])|\[\s*($|[\[{]))`)
@@ -43,9 +51,13 @@ type Stream struct {
 	isJSON bool
 	// openLines holds the lines of a row or JSON document that has not ended.
 	openLines []inputLine
-	// openBrackets is the stack of the open JSON document's brackets, and documentSize the length of its lines.
-	openBrackets []byte
-	documentSize int
+	// document is nil unless a JSON document is open. hasLineDocument means that one has had a line of its own.
+	document        *openDocument
+	hasLineDocument bool
+	// fragmentIndentation, unless 0, is the least indentation of the remaining lines of an invalid document.
+	fragmentIndentation int
+	// takeDocument, if set, receives the JSON documents in place of emit.
+	takeDocument func(root any)
 
 	splitter table.Splitter
 	// header is nil before the first header row.
@@ -93,7 +105,14 @@ func (s *Stream) Resume(decoder *Decoder, emit func(Record) error) error {
 		decoder.format.TimeField == previous.format.TimeField {
 		decoder.times.numberKind = previous.times.numberKind
 	}
-	decoder.CopyChannelState(previous)
+	for _, index := range previous.addresses.selection {
+		channel := &previous.addresses.channels[index]
+		// Another filter may select another machine.
+		if found, exists := decoder.addresses.exact[channel.Address]; exists &&
+			maps.Equal(decoder.format.Filter, previous.format.Filter) {
+			decoder.addresses.channels[found.channel].Origins = channel.Origins
+		}
+	}
 	if s.heldErr != nil || s.header == nil {
 		return s.heldErr
 	}
@@ -110,24 +129,6 @@ func (s *Stream) Resume(decoder *Decoder, emit func(Record) error) error {
 		return s.newError(s.lineNumber, err)
 	}
 	return nil
-}
-
-// CopyChannelState keeps the tag and the machine of each address that previous also read. Another filter may select
-// another machine.
-func (d *Decoder) CopyChannelState(previous *Decoder) {
-	for id, index := range previous.channelByID {
-		channel := &previous.addresses.channels[index]
-		found, exists := d.addresses.exact[channel.Address]
-		if exists && d.addresses.channels[found.channel].Name == channel.Name {
-			d.channelByID[id] = found.channel
-		}
-	}
-	for index, machine := range previous.machineByChannel {
-		found, exists := d.addresses.exact[previous.addresses.channels[index].Address]
-		if exists && maps.Equal(d.format.Filter, previous.format.Filter) {
-			d.machineByChannel[found.channel] = machine
-		}
-	}
 }
 
 // ReadAll pushes every line of input, which has Format.Encoding, and finishes the Stream.
@@ -148,17 +149,17 @@ func (s *Stream) ReadAll(input io.Reader, arrival time.Time) error {
 // pushMessage reads a complete payload, in which a JSON document may span lines in any way.
 func (s *Stream) pushMessage(payload []byte, arrival time.Time) error {
 	text := strings.Trim(string(payload), "\ufeff\x00 \t\r\n")
-	isJSON, hasLines := strings.HasPrefix(text, "{") || strings.HasPrefix(text, "["), strings.ContainsAny(text, "\r\n")
-	if hasLines || isJSON && s.decoder.format.Encoding != "" {
-		if !isJSON || len(updateBracketStack(nil, text[:strings.IndexAny(text+"\n", "\r\n")])) == 0 {
-			return s.ReadAll(bytes.NewReader(payload), arrival)
+	s.isJSON = strings.HasPrefix(text, "{") || strings.HasPrefix(text, "[")
+	if s.isJSON && s.decoder.format.Encoding == "" {
+		if root, rest, err := parseJSON(text); err == nil && rest == "" {
+			return cmp.Or(s.pushDocument(root, 1, inputLine{arrival: arrival}), s.flushHeld())
 		}
 	}
-	bind := s.decoder.bindBareValue
-	if isJSON {
-		bind = s.decoder.bindJSON
+	if s.isJSON || strings.ContainsAny(text, "\r\n") {
+		s.isJSON = jsonStart.MatchString(text) || !strings.ContainsAny(text, "\r\n")
+		return s.ReadAll(bytes.NewReader(payload), arrival)
 	}
-	r, err := bind(text)
+	r, err := s.decoder.bindBareValue(text)
 	if err != nil {
 		return s.newError(1, err)
 	}
@@ -170,7 +171,14 @@ func (s *Stream) pushMessage(payload []byte, arrival time.Time) error {
 
 // Push takes the next line. After an error the Stream is unusable. A problem of a single record is
 // emitted as Record.Err instead.
-func (s *Stream) Push(line string, arrival time.Time) error {
+func (s *Stream) Push(line string, arrival time.Time) error { return s.pushLine(line, arrival, false) }
+
+// PushUnterminated is Push for a last line without a line ending, whose last cell may be truncated.
+func (s *Stream) PushUnterminated(line string, arrival time.Time) error {
+	return s.pushLine(line, arrival, true)
+}
+
+func (s *Stream) pushLine(line string, arrival time.Time, isUnterminated bool) error {
 	s.lineNumber++
 	if !s.isJSON && s.header == nil {
 		s.isJSON = jsonStart.MatchString(line)
@@ -190,19 +198,9 @@ func (s *Stream) Push(line string, arrival time.Time) error {
 		}
 	}
 	if s.isJSON {
-		return s.pushJSONLine(inputLine{line, s.lineNumber, arrival})
+		return s.pushJSONLine(inputLine{line, s.lineNumber, arrival, isUnterminated})
 	}
-	return s.pushTableLine(inputLine{line, s.lineNumber, arrival})
-}
-
-// PushTruncated is Push for a last line that may lack its end. JSON shows that by its brackets, but a row is skipped.
-func (s *Stream) PushTruncated(line string, arrival time.Time) error {
-	if s.header == nil || strings.TrimSpace(line) == "" {
-		return s.Push(line, arrival)
-	}
-	s.lineNumber++
-	return s.skipRecord(s.lineNumber,
-		errors.New("the input ends within this line, as if its writer was killed; a complete row needs a line ending"))
+	return s.pushTableLine(inputLine{line, s.lineNumber, arrival, isUnterminated})
 }
 
 // GetAmbiguity returns why records are held, or nil.
@@ -241,8 +239,6 @@ func (s *Stream) Finish() error {
 	switch err := s.flushHeld(); {
 	case err != nil:
 		return err
-	case len(s.openBrackets) > 0:
-		return s.newError(s.openLines[0].number, errors.New("a bracket is not closed"))
 	case s.titleCount > 0 && !s.isJSON && s.header == nil, s.hasRecord && !s.hasMatch:
 		return s.newNoChannelError()
 	}
@@ -250,8 +246,7 @@ func (s *Stream) Finish() error {
 }
 
 func (s *Stream) newNoChannelError() error {
-	message := fmt.Sprintf("%s: the input names no channel; expected one of the addresses %.80q",
-		s.name, s.decoder.addresses.listAddresses())
+	message := fmt.Sprintf("; expected one of the addresses %.80q", s.decoder.addresses.listAddresses())
 	if s.header == nil && !s.isJSON {
 		message += fmt.Sprintf(" in a header row, but the input starts with %.200q", s.firstTitles)
 	}
@@ -261,7 +256,7 @@ func (s *Stream) newNoChannelError() error {
 	if s.hasNonUnicode {
 		message += "; the text is not UTF-8: " + encodingAdvice
 	}
-	return errors.New(message)
+	return fmt.Errorf("%s: %w%s", s.name, ErrNoChannel, message)
 }
 
 func (s *Stream) newError(line int, err error) error {
@@ -284,8 +279,9 @@ func (s *Stream) skipRecord(line int, err error) error {
 	return s.emit(Record{Line: line, Err: s.newError(line, err)})
 }
 
-// pushRow takes a result of the Splitter. line is the row's last line.
-func (s *Stream) pushRow(row table.Row, line string, arrival time.Time) error {
+// pushRow takes a result of the Splitter. last is the row's last line.
+func (s *Stream) pushRow(row table.Row, last inputLine) error {
+	line := last.text
 	switch {
 	case row.Kind == table.TitleRow:
 		return s.pushTitle(line)
@@ -311,9 +307,19 @@ func (s *Stream) pushRow(row table.Row, line string, arrival time.Time) error {
 		return s.skipRecord(row.Line, err)
 	}
 	r := s.decoder.bindRow(s.header, row.Cells)
+	if column := row.CellCount - 1; last.isUnterminated && !strings.HasSuffix(line, `"`) && len(r.bindings) > 0 &&
+		column == len(s.header.fields)-1 {
+		bindings := slices.DeleteFunc(slices.Clone(r.bindings), func(b binding) bool { return b.field == column })
+		if isValue := len(bindings) < len(r.bindings); isValue || s.decoder.mayDescribeRow(r, column) {
+			if err := s.skipRecord(row.Line, r.newError(column, errUnterminated)); err != nil || !isValue {
+				return err
+			}
+		}
+		r.bindings, s.hasMatch = bindings, true
+	}
 	hasQuotedThousands := strings.Contains(line, `"`) && quotedThousands.MatchString(line)
 	r.allowsAssumedMark = (s.splitter.Separator == ',' || s.splitter.Separator == ' ') && !hasQuotedThousands
-	return s.pushRecord(r, row.Line, arrival)
+	return s.pushRecord(r, row.Line, last.arrival)
 }
 
 func (s *Stream) pushTitle(line string) error {
@@ -350,7 +356,7 @@ func (s *Stream) pushRecord(r *rawRecord, line int, arrival time.Time) error {
 	}
 	isSelected, err := s.decoder.isSelected(r)
 	if isSelected && len(r.bindings) > 0 {
-		err = s.decoder.checkMachine(r)
+		err = s.decoder.checkOrigins(r)
 	}
 	if err != nil {
 		return s.newError(line, err)

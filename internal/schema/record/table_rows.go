@@ -3,6 +3,7 @@ package record
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -108,6 +109,16 @@ func (h *header) joinTimeCells(row *table.Row) {
 		row.CellCount--
 		row.Cells = slices.Replace(row.Cells, column, column+2, row.Cells[column]+" "+row.Cells[column+1])
 	}
+}
+
+// mayDescribeRow reports whether the cell at column can affect how the row's values are read.
+func (d *Decoder) mayDescribeRow(r *rawRecord, column int) bool {
+	f := &r.fields[column]
+	isFiltered := slices.ContainsFunc(slices.Collect(maps.Keys(d.format.Filter)), func(name string) bool {
+		return hasName(f.name, name)
+	})
+	return f.info.timeRank > notTime || f.info.qualifier != noQualifier || isFiltered || d.isTimeName(f.name) ||
+		max(f.info.calendarPart, f.info.idRank, f.info.qualityRank) >= 0 || strings.Contains(r.texts[column], ":")
 }
 
 // bindRow returns a row of values as a record. It has no bindings if it holds no channel.

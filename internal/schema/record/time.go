@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -85,7 +84,15 @@ func resemblesTime(text string) bool {
 // findTime is the one place that decides the time of the values in s. The time of arrival is used only
 // if a setting says so, or if nothing in the record resembles a time.
 func (d *Decoder) findTime(r *rawRecord, s *scope) (Time, error) {
-	if d.format.TimeFormat == table.TimeArrival {
+	switch {
+	case d.format.TimeFormat == table.TimeArrival:
+		return Time{}, nil
+	case len(s.times) > 0:
+		return d.parseTimeFields(r, s.times, s)
+	case r.header == nil && (d.isTrace || d.format.RequiresTime()):
+		return Time{}, &SettingError{fmt.Sprintf("the record has no time for %q; name its field in mapping.time, "+
+			"or add arrival to that list", s.key)}
+	case r.header == nil:
 		return Time{}, nil
 	}
 	for outer := s; outer != nil; outer = outer.parent {
@@ -98,23 +105,20 @@ func (d *Decoder) findTime(r *rawRecord, s *scope) (Time, error) {
 		}
 	}
 	if d.format.TimeField != "" {
-		if indexes := d.findNestedTime(r, s); len(indexes) > 0 {
-			return d.parseTimeFields(r, indexes, s)
-		}
 		return Time{}, &SettingError{
 			fmt.Sprintf("the record has no field %q, which time_field names", d.format.TimeField),
 		}
 	}
 	for outer := s; outer != nil; outer = outer.parent {
-		for _, index := range slices.Concat(outer.fields, outer.nestedTimes) {
+		for _, index := range outer.fields {
 			if text := r.texts[index]; resemblesTime(text) && r.fields[index].info.qualifier != statusCode ||
-				r.header != nil && r.fields[index].info.calendarPart == yearPart {
+				r.fields[index].info.calendarPart == yearPart {
 				return Time{}, r.newError(index, &SettingError{fmt.Sprintf("%.40q may be the record's time; "+
 					"set time_field to this field, or time_format to arrival", text)})
 			}
 		}
 	}
-	if d.isTrace || r.header != nil && r.header.hasTime {
+	if d.isTrace || r.header.hasTime {
 		return Time{}, errNoTime
 	}
 	return Time{}, nil
@@ -136,8 +140,7 @@ func (d *Decoder) parseTimeFields(r *rawRecord, indexes []int, s *scope) (Time, 
 	}
 	r.markUsed(indexes...)
 	var extraMs int64
-	// The keys of {"seconds": ..., "nanos": ...} are sorted, so the fraction precedes its seconds.
-	if index := indexes[0] - 1; index >= 0 && r.fields[index].info.qualifier == nanosecondQualifier {
+	if index := r.findField(s.fields, nanosecondQualifier); index >= 0 {
 		nanoseconds, _ := strconv.Atoi(r.texts[index])
 		extraMs = int64(nanoseconds / 1e6)
 		r.markUsed(index)

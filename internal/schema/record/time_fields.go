@@ -60,14 +60,15 @@ func (d *Decoder) isTimeField(r *rawRecord, index int) bool {
 	}
 }
 
-// findNamedFields resolves Format.TimeField. The name of a JSON field is its path or its last key.
+// hasName reports whether a setting's name selects the column or the JSON field at path, by that or by its last keys.
+func hasName(path, name string) bool {
+	return strings.HasSuffix("."+table.NormalizeName(path), "."+table.NormalizeName(name))
+}
+
+// findNamedFields resolves Format.TimeField.
 func findNamedFields(fields []field, candidates []int, setting string) []int {
 	findField := func(name string) int {
-		name = table.NormalizeName(name)
-		position := slices.IndexFunc(candidates, func(index int) bool {
-			path := table.NormalizeName(fields[index].name)
-			return path == name || strings.HasSuffix(path, "."+name)
-		})
+		position := slices.IndexFunc(candidates, func(index int) bool { return hasName(fields[index].name, name) })
 		if position < 0 {
 			return -1
 		}
@@ -127,21 +128,6 @@ func (n *nameInfo) getTimePreference() int {
 	}[n.timeRank]
 }
 
-// findNestedTime returns the nested time of the innermost scope that has one with the name in Format.TimeField. It
-// returns nil if there is none, or if that scope has several.
-func (d *Decoder) findNestedTime(r *rawRecord, s *scope) []int {
-	for ; s != nil; s = s.parent {
-		if indexes := findNamedFields(r.fields, s.nestedTimes, d.format.TimeField); len(indexes) > 0 {
-			rest := s.nestedTimes[slices.Index(s.nestedTimes, indexes[0])+1:]
-			if len(findNamedFields(r.fields, rest, d.format.TimeField)) > 0 {
-				return nil
-			}
-			return indexes
-		}
-	}
-	return nil
-}
-
 // selectAmongTimes returns the best of the fields at indexes, or a date and a time of day.
 func (d *Decoder) selectAmongTimes(r *rawRecord, indexes []int) ([]int, error) {
 	if len(indexes) == 1 {
@@ -187,7 +173,7 @@ func (d *Decoder) selectAmongTimes(r *rawRecord, indexes []int) ([]int, error) {
 // another of indexes. Those are sorted by preference.
 func (d *Decoder) isPaddedDate(r *rawRecord, index int, indexes []int) (bool, error) {
 	name := r.fields[index].name
-	names := []string{removeArrayIndexes(name)}
+	names := []string{name}
 	for _, other := range indexes {
 		names = append(names, getLastKey(r.fields[other].name))
 	}

@@ -48,6 +48,8 @@ type Format struct {
 	GoodQuality []string `yaml:"good_quality,omitempty,flow"`
 	// Filter selects the records that have these values, by field name.
 	Filter map[string]string `yaml:"filter,omitempty,flow"`
+	// Mapping gives the fields of JSON documents their roles.
+	Mapping Mapping `yaml:"mapping,omitempty,flow"`
 }
 
 // Validate reports each invalid setting, with prefix before its name.
@@ -68,10 +70,19 @@ func (f *Format) Validate(prefix string) error {
 	if _, err := ParseTimezone(f.Timezone); err != nil {
 		problems = append(problems, fmt.Errorf("%stimezone: %w", prefix, err))
 	}
-	if f.TimeFormat == TimeArrival && f.TimeField != "" {
-		problems = append(problems, fmt.Errorf("%stime_field contradicts time_format %s", prefix, TimeArrival))
+	if err := f.Mapping.validate(); err != nil {
+		problems = append(problems, fmt.Errorf("%smapping: %w", prefix, err))
+	}
+	if f.TimeFormat == TimeArrival && f.RequiresTime() {
+		problems = append(problems,
+			fmt.Errorf("%stime_field or mapping.time contradicts time_format %s", prefix, TimeArrival))
 	}
 	return errors.Join(problems...)
+}
+
+// RequiresTime reports whether every JSON value must have a timestamp.
+func (f *Format) RequiresTime() bool {
+	return f.TimeField != "" || len(f.Mapping[RoleTime]) > 0 && !slices.Contains(f.Mapping[RoleTime], TimeArrival)
 }
 
 // newTextDecoder leaves UTF-8 unchanged, so that an invalid byte can be reported with its position.

@@ -1,0 +1,275 @@
+package source
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"time"
+
+	"twinsync.example/twinsync/device"
+	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/base/mqtt"
+	"twinsync.example/twinsync/internal/edge/assembler"
+	"twinsync.example/twinsync/internal/edge/deadletter"
+	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/schema/record"
+	"twinsync.example/twinsync/internal/schema/table"
+)
+
+const (
+	mqttKeepAlive    = 5 * time.Second
+	mqttPingInterval = 250 * time.Millisecond
+	maxMessageSize   = 1 << 20
+	// commitInterval is the least time between the starts of two syncs.
+	commitInterval = 10 * time.Millisecond
+	// finalCommitTimeout limits the end of a session. The broker repeats what stays unacknowledged.
+	finalCommitTimeout = 2 * time.Second
+	// minBrokerWindow is the lowest usual limit on a broker's unacknowledged messages.
+	minBrokerWindow = 10
+	// maxAssemblyDelay is how long incomplete scans may delay an acknowledgement.
+	maxAssemblyDelay = 500 * time.Millisecond
+	// maxRejectedCount stops reading until the disk has taken that many invalid messages.
+	maxRejectedCount = 1024
+)
+
+// commit is what has to be durable before its packetIDs are acknowledged.
+type commit struct {
+	packetIDs []uint16
+	rejected  []deadletter.Message
+	origins   []byte
+	// isReread means that the oldest outdated file of dead letters has been written, except for remaining.
+	isReread  bool
+	remaining []deadletter.Message
+	// err ends the session, and storeErr is a warning.
+	err, storeErr error
+}
+
+// mqttSession reads values with a timestamp from a persistent session, and the others from a clean one. A queued
+// message without a timestamp would look fresh, and no ping measures its wait; see journal/decisions/mqtt-sessions.md.
+type mqttSession struct {
+	*mqttAdapter
+	scans *scanWriter
+	// A client that is not needed has no Messages, and a Context that never ends.
+	persistent, clean *mqtt.Client
+	// assembling holds the messages since assemblyStart whose samples can be in scans.
+	assembling    []uint16
+	assemblyStart time.Time
+	// next collects the following commit. running is nil unless one is in progress.
+	next    commit
+	running chan *commit
+	// unacknowledgedCount reaches its maximum whenever the broker's window is full.
+	unacknowledgedCount, maxUnacknowledgedCount int
+	lastMessageTime                             time.Time
+}
+
+func (a *mqttAdapter) connect(ctx context.Context, clientID string, isPersistent bool) (*mqtt.Client, error) {
+	return a.broker.Connect(ctx, mqtt.Options{
+		ClientID:        cmp.Or(clientID, "twinsync"+rand.Text()[:15]), // A broker need not accept over 23 characters.
+		IsPersistent:    isPersistent,
+		KeepAlive:       mqttKeepAlive,
+		PingInterval:    mqttPingInterval,
+		StallThreshold:  maxMessageDelay,
+		StalledAt:       a.stalledAt,
+		Timeout:         a.settings.Timeout,
+		Filters:         []string{a.settings.Topic},
+		QoS:             map[bool]byte{true: 1}[isPersistent],
+		MaxMessageSize:  maxMessageSize,
+		KeepsRetainFlag: a.settings.Retained != config.RetainedLive,
+	})
+}
+
+func (a *mqttAdapter) runSession(ctx context.Context, writer *rowWriter) (err error) {
+	defer func() {
+		if a.stalledAt = (time.Time{}); mqtt.IsTimeout(err) {
+			a.stalledAt = time.Now().Add(-mqttKeepAlive)
+		}
+	}()
+	a.openState(writer)
+	unused := &mqtt.Client{Context: context.Background()}
+	s := &mqttSession{mqttAdapter: a, persistent: unused, clean: unused}
+	// A probe has no deviceID, and must not take the device's session.
+	isDevice, cleanID := a.deviceID != "", a.settings.ClientID
+	if a.hasPersistentSession = isDevice && a.settings.TimeFormat != table.TimeArrival; a.hasPersistentSession {
+		if s.persistent, err = a.connect(ctx, a.getPersistentClientID(), true); err != nil {
+			return err
+		}
+		defer s.persistent.Close()
+		cleanID += "-live"
+	}
+	if !a.hasPersistentSession || !a.settings.RequiresTime() {
+		if !isDevice || a.settings.ClientID == "" {
+			cleanID = ""
+		}
+		if s.clean, err = a.connect(ctx, cleanID, false); err != nil && a.hasPersistentSession {
+			return fmt.Errorf("open a second connection, which source.mapping.time makes unnecessary: %w", err)
+		} else if err != nil {
+			return err
+		}
+		defer s.clean.Close()
+	}
+	a.resetTopics()
+	writer.reportConnected("mqtt_version", cmp.Or(s.persistent.Version, s.clean.Version),
+		"is_session_resumed", s.persistent.IsResumed)
+	s.scans = newScanWriter(writer, 0)
+	commitContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	err = s.readMessages(ctx, commitContext)
+	defer time.AfterFunc(finalCommitTimeout, cancel).Stop()
+	if s.scans.drain(); s.running != nil {
+		err = cmp.Or(err, s.finishCommit(<-s.running))
+	}
+	if s.next.packetIDs = append(s.next.packetIDs, s.assembling...); s.next.err != nil || writer.sinkError != nil {
+		s.next.packetIDs, s.next.isReread = nil, false
+	}
+	if s.startCommit(commitContext); s.running != nil {
+		err = cmp.Or(err, s.finishCommit(<-s.running))
+	}
+	return err
+}
+
+func (s *mqttSession) readMessages(ctx, commitContext context.Context) error {
+	for {
+		if s.running == nil {
+			s.rereadDeadLetters()
+		}
+		timeout := s.writeScans()
+		if s.scans.sinkError != nil {
+			return s.scans.sinkError
+		}
+		s.startCommit(commitContext)
+		persistent, clean := s.persistent.Messages, s.clean.Messages
+		if len(s.next.rejected) >= maxRejectedCount {
+			persistent, clean = nil, nil
+		}
+		var ended *mqtt.Client
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(timeout):
+		case finished := <-s.running:
+			if err := s.finishCommit(finished); err != nil {
+				return err
+			}
+		case message := <-persistent:
+			s.addMessages(s.persistent, message)
+		case message := <-clean:
+			s.addMessages(s.clean, message)
+		case <-s.persistent.Context.Done():
+			ended = s.persistent
+		case <-s.clean.Context.Done():
+			ended = s.clean
+		}
+		if ended != nil {
+			s.addMessages(s.persistent)
+			s.addMessages(s.clean)
+			return context.Cause(ended.Context)
+		}
+	}
+}
+
+// addMessages takes messages, and those that wait in client.
+func (s *mqttSession) addMessages(client *mqtt.Client, messages ...mqtt.Message) {
+	for range len(client.Messages) {
+		messages = append(messages, <-client.Messages)
+	}
+	var records []record.Record
+	for _, message := range messages {
+		decode := s.decodeCleanMessage
+		if client == s.persistent {
+			decode = s.decodePersistentMessage
+		}
+		decoded, rejected := decode(message, client.Version, s.scans.rowWriter)
+		if records = append(records, decoded...); rejected != nil {
+			s.next.rejected = append(s.next.rejected, *rejected)
+		}
+		if message.PacketID != 0 {
+			if s.lastMessageTime = time.Now(); s.assembling == nil {
+				s.assemblyStart = s.lastMessageTime
+			}
+			s.assembling = append(s.assembling, message.PacketID)
+			s.unacknowledgedCount++
+		}
+	}
+	s.maxUnacknowledgedCount = max(s.maxUnacknowledgedCount, s.unacknowledgedCount)
+	s.scans.addRecords(records)
+}
+
+// writeScans passes the written messages to the next commit, and returns when to call it again. The rest of a scan
+// cannot arrive while the broker's window is full, so it then writes the incomplete scan.
+func (s *mqttSession) writeScans() time.Duration {
+	_ = s.scans.writeScans() // The error stays in sinkError.
+	wait := time.Until(s.assemblyStart.Add(maxAssemblyDelay))
+	if s.unacknowledgedCount >= max(s.maxUnacknowledgedCount, minBrokerWindow) {
+		wait = min(wait, time.Until(s.lastMessageTime.Add(commitInterval)))
+	}
+	if s.assembling != nil && s.scans.peer.GetDeadlineMs() != assembler.Never {
+		if wait > 0 {
+			return min(wait, s.scans.getTimeout())
+		}
+		s.scans.drain()
+	}
+	s.next.packetIDs, s.assembling = append(s.next.packetIDs, s.assembling...), nil
+	return s.scans.getTimeout()
+}
+
+// startCommit runs s.next in the background, unless it is empty or another is running.
+func (s *mqttSession) startCommit(ctx context.Context) {
+	c := s.next
+	if s.running != nil || s.deadLetters == nil ||
+		c.packetIDs == nil && c.rejected == nil && !c.isReread && !s.hasUnsavedOrigins {
+		return
+	}
+	if s.hasUnsavedOrigins {
+		c.origins, s.hasUnsavedOrigins = s.encodeOrigins(), false
+	}
+	running, sink := make(chan *commit, 1), s.scans.sink
+	s.next, s.running = commit{}, running
+	go func() {
+		start := time.Now()
+		if c.packetIDs != nil || c.isReread {
+			c.err = sink.WaitUntilDurable(ctx)
+		}
+		if c.storeErr = s.storeCommit(&c); c.err == nil {
+			s.persistent.Acknowledge(c.packetIDs)
+		}
+		clock.Sleep(ctx, commitInterval-time.Since(start))
+		running <- &c
+	}()
+}
+
+func (s *mqttSession) finishCommit(c *commit) error {
+	s.running, s.next.err = nil, c.err
+	if s.unacknowledgedCount -= len(c.packetIDs); c.storeErr != nil {
+		s.scans.warn(deadLetterWarning, "cannot keep all invalid messages and the channels' topics on disk", c.storeErr)
+	}
+	return c.err
+}
+
+// WaitUntilDurable also accepts that shore has saved the rows, so that live values continue on a failing disk.
+func (s *deviceSink) WaitUntilDurable(ctx context.Context) error {
+	var diskErr error
+	for writtenCount := uint64(0); ; {
+		s.deviceMutex.Lock()
+		d := s.Device
+		s.deviceMutex.Unlock()
+		writtenCount = cmp.Or(writtenCount, d.Status().RowsWritten)
+		err := d.Sync()
+		// A full spool drops its oldest rows, which the broker no longer has.
+		isDiskError := !errors.Is(err, device.ErrClosed) && !errors.Is(err, device.ErrSpoolFull)
+		if isDiskError || errors.Is(err, device.ErrSpoolWrite) {
+			diskErr = cmp.Or(diskErr, err)
+		}
+		switch status := d.Status(); {
+		case diskErr != nil && status.RowsLost > s.durableLostCount:
+			s.durableLostCount = status.RowsLost
+			return fmt.Errorf("reconnecting, so that the broker repeats lost rows: %w", diskErr)
+		case err == nil, diskErr != nil && status.RowsSaved >= writtenCount:
+			s.durableLostCount = status.RowsLost
+			return nil
+		case !clock.Sleep(ctx, commitInterval):
+			return err
+		}
+	}
+}

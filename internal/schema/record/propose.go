@@ -1,0 +1,131 @@
+package record
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"twinsync.example/twinsync/internal/schema/table"
+)
+
+const (
+	// maxProposalSize limits the text from which a mapping is proposed.
+	maxProposalSize = 8 << 20
+	// minSerialCount is the number of distinct texts from which a field that never repeats counts messages.
+	minSerialCount = 8
+)
+
+// ProposeMapping returns format.Mapping with a role for each field of input's JSON documents that needs one. It
+// returns format.Mapping itself for a table. name identifies input in errors.
+func ProposeMapping(input io.Reader, name string, format table.Format) (table.Mapping, error) {
+	decoder, err := NewDecoder(Options{Format: format})
+	if err != nil {
+		return nil, err
+	}
+	lines, err := table.NewLineReader(io.LimitReader(input, maxProposalSize+table.MaxRowSize), format.Encoding)
+	var roots []any
+	stream := NewStream(decoder, name, func(Record) error { return nil })
+	stream.takeDocument = func(root any) { roots = append(roots, root) }
+	for size := 0; err == nil && (size < maxProposalSize || roots == nil); {
+		var line string
+		if line, err = lines.ReadLine(); err == nil && (stream.isJSON || jsonStart.MatchString(line)) {
+			size, err = size+len(line), stream.Push(line, time.Time{})
+		}
+	}
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	} else if roots == nil {
+		return format.Mapping, nil
+	}
+	return decoder.proposeMapping(roots), nil
+}
+
+// proposeMapping completes the decoder's mapping for roots. Of several roles for one entry, the first wins, except
+// over RoleIgnore.
+func (d *Decoder) proposeMapping(roots []any) table.Mapping {
+	var proposals []proposal
+	roleByEntry, textCounts := map[string]table.Role{}, map[string]map[string]int{}
+	hasArrival := false
+	for _, root := range roots {
+		j, err := d.newDocument(root)
+		if err != nil {
+			continue // Reading the document reports it.
+		}
+		own := j.proposeRoles()
+		hasArrival = hasArrival || !j.hasTime() &&
+			!slices.ContainsFunc(own, func(p proposal) bool { return p.role == table.RoleTime })
+		for _, p := range own {
+			if roleByEntry[p.entry] == "" {
+				proposals, textCounts[p.entry] = append(proposals, p), map[string]int{}
+			}
+			// The status code 0 is good in OPC UA, unless its field has codes of OPC DA.
+			if role := roleByEntry[p.entry]; role == "" || role == table.RoleIgnore ||
+				role == table.RoleFault && p.role == table.RoleQuality {
+				roleByEntry[p.entry] = p.role
+			}
+			textCounts[p.entry][p.node.text]++
+		}
+	}
+	mapping := table.Mapping{}
+	maps.Copy(mapping, d.format.Mapping)
+	for _, p := range proposals {
+		role, counts := roleByEntry[p.entry], slices.Collect(maps.Values(textCounts[p.entry]))
+		if role == table.RoleIdentity && len(counts) >= minSerialCount && slices.Max(counts) == 1 &&
+			d.describeName(p.node.key).qualifier != machineQualifier {
+			role = table.RoleIgnore
+		}
+		// A failed reading can have a structure where the others have their value.
+		if !slices.ContainsFunc(listPrefixes(p.entry)[1:], func(outer string) bool {
+			return roleByEntry[outer] == table.RoleValue
+		}) {
+			mapping.Add(role, p.entry)
+		}
+	}
+	if hasArrival && mapping[table.RoleTime] != nil {
+		mapping.Add(table.RoleTime, table.TimeArrival)
+	}
+	return mapping
+}
+
+func (j *jsonDocument) hasTime() bool {
+	return slices.ContainsFunc(j.nodes, func(n *jsonNode) bool { return n.getRole() == table.RoleTime })
+}
+
+// applyDefaultRoles takes the only timestamp at the top of a record as its time, unless a time is declared, and
+// the only number on a channel's own topic as its value. It returns a field that the mapping has to list, or nil.
+func (j *jsonDocument) applyDefaultRoles() (unmapped *jsonNode) {
+	proposals := j.proposeRoles()
+	timeCounts := map[*jsonNode]int{}
+	for _, p := range proposals {
+		if p.role == table.RoleTime || p.node.kind == textValue && resemblesTime(p.node.text) {
+			timeCounts[p.node.record]++
+		}
+	}
+	for _, p := range proposals {
+		n, isNumber := p.node, p.node.kind == plainNumberValue
+		code, _ := table.ParsePlainNumber(n.text)
+		switch {
+		case p.role == table.RoleTime && p.entry == n.key && timeCounts[n.record] == 1 &&
+			j.format.TimeField == "" && j.format.Mapping[table.RoleTime] == nil &&
+			(!isNumeric(n.text) || j.describeName(n.key).timeRank > notTime),
+			// A number that may name a machine is refused when it changes, and a code when it is not good.
+			p.role == table.RoleIdentity && isNumber:
+			n.rule = &rule{role: p.role}
+			if j.addDescriptor(n) == nil {
+				continue
+			}
+		case p.role == table.RoleValue && p.entry == n.key && j.takesBareValue && n.record.parent == nil &&
+			len(j.record.bindings) == 0 && len(proposals) == 1+timeCounts[n.record]:
+			n.rule = &rule{role: p.role}
+			j.bindValue(n, j.listAddresses(n))
+			continue
+		case p.role == table.RoleQuality && isNumber && code.Float() == minGoodOPCDA && j.format.GoodQuality == nil:
+			continue
+		}
+		unmapped = cmp.Or(unmapped, n)
+	}
+	return unmapped
+}
