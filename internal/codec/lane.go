@@ -134,7 +134,7 @@ func (l *lane) codeFrame(w *workspace, p schema.Parameters, chooser *chooser, at
 		l.recordReference(table)
 	}
 	if l.marks != nil && c.Err() == nil {
-		l.marks.codeMarks(c, &l.checksum, table)
+		l.codeMarks(table)
 	}
 	l.reference.source, l.guardSets = nil, guardSetState{}
 	l.unauditedCount += int64(len(table.Times))

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"twinsync.example/twinsync/internal/codec/internal/entropy"
+	"twinsync.example/twinsync/internal/codec/internal/field"
 	"twinsync.example/twinsync/internal/codec/internal/numeric"
 	"twinsync.example/twinsync/internal/codec/internal/scan"
 	"twinsync.example/twinsync/internal/schema"
@@ -23,6 +24,8 @@ type channelMarks struct {
 	history uint8
 	// isHeld is indexed by whether the decoded number has changed, and by the last two bits of history.
 	isHeld [8]entropy.BitModel
+	// hasHeld is the one flag of a widened frame. It is indexed by whether history has a held number.
+	hasHeld [2]entropy.BitModel
 }
 
 func newMarkModel(channelCount int) *markModel {
@@ -30,30 +33,49 @@ func newMarkModel(channelCount int) *markModel {
 }
 
 // codeMarks follows the values of table, which predict the flags, and replaces its base qualities.
-func (m *markModel) codeMarks(c *entropy.Coder, checksum *entropy.Checksum, table *scan.Table) {
-	marks := table.Marks
-	for cell, quality := range table.Qualities[:len(table.Times)*table.Width] {
-		var mark schema.QualifiedValue
-		if len(marks) > 0 && marks[0].Cell == cell {
-			mark, marks = marks[0].QualifiedValue, marks[1:]
+func (l *lane) codeMarks(table *scan.Table) {
+	c, m, p := &l.coder, l.marks, &l.parameters.current
+	for index := 0; index < len(table.Marks) && !c.IsDecoding; index++ {
+		mark := &table.Marks[index]
+		if table.Qualities[mark.Cell] = schema.Held; mark.Quality == schema.DisputeMark {
+			table.Qualities[mark.Cell], table.Values[mark.Cell] = mark.Quality, mark.Value
 		}
-		isMarked := mark.Quality != schema.Absent
-		switch channel := &m.channels[cell%table.Width]; quality {
-		case schema.Good:
-			context := numeric.ToInt(table.Values[cell] != channel.value)<<2 | int(channel.history&3)
-			isMarked = c.CodeFlag(&channel.isHeld[context], isMarked)
-			channel.value, channel.history = table.Values[cell], channel.history<<1|uint8(numeric.ToInt(isMarked))
-			if isMarked {
-				table.Qualities[cell] = schema.Held
-			}
-		case schema.SensorFault:
-			if isMarked = c.CodeFlag(&m.isDispute, isMarked); isMarked {
-				table.Qualities[cell] = schema.DisputeMark
-				table.Values[cell] = schema.Value(c.CodeInteger(&m.duration, int64(mark.Value)))
+	}
+	cellCount := len(table.Times) * table.Width
+	for column := range m.channels {
+		channel, lastCell, hasHeld := &m.channels[column], -1, false
+		for cell := column; cell < cellCount; cell += table.Width {
+			if table.Qualities[cell].IsGood() {
+				lastCell, hasHeld = cell, hasHeld || table.Qualities[cell] == schema.Held
 			}
 		}
-		if isMarked {
-			checksum.Add(uint64(cell))
+		// Exact flags would cost many times as much as widened values. The live value keeps its own, and so does each
+		// sample of a channel with a guard or a lease. Backfill restores the others.
+		_, hasOverride := field.FindOverride(p.Overrides, column)
+		isCoarse := lastCell >= 0 && !hasOverride && table.Bounds[lastCell] > l.channels[column].Bound
+		if isCoarse {
+			hasHeld = c.CodeFlag(&channel.hasHeld[numeric.ToInt(channel.history != 0)], hasHeld)
+		}
+		for cell := column; cell < cellCount; cell += table.Width {
+			switch quality := &table.Qualities[cell]; quality.GetBase() {
+			case schema.Good:
+				isHeld := hasHeld
+				if !isCoarse || hasHeld && cell == lastCell {
+					context := numeric.ToInt(table.Values[cell] != channel.value)<<2 | int(channel.history&3)
+					isHeld = c.CodeFlag(&channel.isHeld[context], *quality == schema.Held)
+				}
+				channel.value, channel.history = table.Values[cell], channel.history<<1|uint8(numeric.ToInt(isHeld))
+				if *quality = schema.Good; isHeld {
+					*quality = schema.Held
+					l.checksum.Add(uint64(cell))
+				}
+			case schema.SensorFault:
+				if c.CodeFlag(&m.isDispute, *quality == schema.DisputeMark) {
+					*quality = schema.DisputeMark
+					table.Values[cell] = schema.Value(c.CodeInteger(&m.duration, int64(table.Values[cell])))
+					l.checksum.Add(uint64(cell))
+				}
+			}
 		}
 	}
 }
@@ -64,6 +86,7 @@ func (m *markModel) visitState(v *entropy.StateVisitor) {
 		entropy.VisitUnsigned(v, &channel.value, math.MaxUint64)
 		entropy.VisitUnsigned(v, &channel.history, math.MaxUint8)
 		v.VisitModels(channel.isHeld[:])
+		v.VisitModels(channel.hasHeld[:])
 	}
 	entropy.VisitSigned(v, &m.isDispute)
 	v.VisitIntegerModels(&m.duration)

@@ -9,6 +9,20 @@ import (
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
+// flagWidenedSamples makes all numbers of column 0 but the last one held, if any is.
+func flagWidenedSamples(rows *schema.RowTable) {
+	var cells []int
+	hasHeld := false
+	for cell := 0; cell < len(rows.Qualities); cell += rows.Width {
+		if rows.Qualities[cell].IsGood() {
+			cells, hasHeld = append(cells, cell), hasHeld || rows.Qualities[cell] == schema.Held
+		}
+	}
+	for index := 0; hasHeld && index < len(cells)-1; index++ {
+		rows.Qualities[cells[index]] = schema.Held
+	}
+}
+
 func TestHeldSamplesAndDisputeMarksHaveAFixedEncoding(t *testing.T) {
 	channels := []schema.Channel{{Name: "speed", Bound: 0.5, MaxBound: 2}, {Name: "state", Kind: schema.Int}}
 	choices := []schema.Quality{
@@ -38,6 +52,9 @@ func TestHeldSamplesAndDisputeMarksHaveAFixedEncoding(t *testing.T) {
 			digest.Write(frame)
 			var decoded schema.RowTable
 			expect.Equal(t, "level", expect.Must(decoder.Decode(frame, &decoded)).Level, uint8(frameIndex/2%2))
+			if frameIndex/2%2 == 1 {
+				flagWidenedSamples(&sent)
+			}
 			expect.Equal(t, "qualities", decoded.Qualities, sent.Qualities)
 			for cell, value := range sent.Values {
 				if cell%2 == 1 || !sent.Qualities[cell].IsGood() {
@@ -49,5 +66,5 @@ func TestHeldSamplesAndDisputeMarksHaveAFixedEncoding(t *testing.T) {
 			decoder = expect.Must(RestoreDecoder(channels, decoder.AppendState(nil)))
 		}
 	}
-	expect.Equal(t, "CRC-32 of the frames", digest.Sum32(), 3138640461)
+	expect.Equal(t, "CRC-32 of the frames", digest.Sum32(), 2628590006)
 }

@@ -168,6 +168,10 @@ func countViolations(channels []schema.Channel, level uint8, readings, decoded *
 		value, reading := decoded.Values[index], readings.Values[index]
 		isWithinBound := value == reading ||
 			channel.Kind == schema.Float && math.Abs(value.Float()-reading.Float()) <= bound
+		// A widened frame can flag a measured number as held.
+		if bound > channel.Bound && quality == schema.Good && decoded.Qualities[index] == schema.Held {
+			quality = schema.Held
+		}
 		if decoded.Qualities[index] != quality || !isWithinBound || !(bound <= channel.BoundAt(level)) {
 			count++
 		}

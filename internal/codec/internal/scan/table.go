@@ -22,7 +22,7 @@ type Table struct {
 	SampleTimes []int64
 	// IsContinued means that the first scan is the rest of the previous frame's last one.
 	IsContinued bool
-	// Marks holds, in an encoder, the samples that differ from their base quality in Qualities. It ascends by Cell.
+	// Marks holds, in an encoder, the samples that differ from their base quality in Qualities.
 	Marks []Mark
 
 	// These are scratch space.
@@ -76,7 +76,6 @@ func (m *Model) Group(t *Table, rows *schema.RowTable, channels []schema.Channel
 		}
 	}
 	t.Times = t.Times[:scanCount]
-	slices.SortFunc(t.Marks, func(a, b Mark) int { return a.Cell - b.Cell })
 }
 
 func (t *Table) addRow(scan int, rows *schema.RowTable, row int, channels []schema.Channel) {

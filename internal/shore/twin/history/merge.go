@@ -77,7 +77,7 @@ func mergeSamples(merged, samples []Sample) []Sample {
 // canBeCopyOf reports whether some reading agrees with both samples.
 func (s *Sample) canBeCopyOf(other Sample) bool {
 	const roundingMargin = 1 + 0x1p-40
-	if s.Quality != other.Quality || s.schemaIndex != other.schemaIndex {
+	if s.Quality.GetReported() != other.Quality.GetReported() || s.schemaIndex != other.schemaIndex {
 		return false
 	}
 	distance := math.Abs(s.Value.Float() - other.Value.Float())
