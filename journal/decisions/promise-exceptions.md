@@ -3,7 +3,7 @@
 | Exception | State |
 | --- | --- |
 | W1: the bound covers the reported reading | A limit: a device knows nothing else. |
-| W2: a held OPC UA value can be wrong | Narrowed. The rest is a known issue, with [the argument that no fix exists](../open/sources.md). |
+| W2: a held OPC UA value can be wrong | Narrowed. The rest is a known issue, with [the argument that no fix exists](../bugs/sources/held-values-without-a-flag.md). |
 | W3: the checksum | It has 32 bits. No finite one excludes every error. |
 | W4: moved, replaced and estimated times | Each is stated with the sample. A known issue remains where gateway and twins are equally behind. |
 | W5: ages | Fixed for a suspended client. Limits otherwise: nothing measures the twins' downtime, and a source's lead hides an equal delay. |

@@ -1,5 +1,7 @@
 # The scan assembler
 
+Superseded by [held values are flagged](held-and-disputed.md), for the rules of holding and correction.
+
 ## The problem
 
 Every headline figure came from whole rows, and real turbines arrive through OPC UA or MQTT, tag by tag. The same simulated

@@ -7,7 +7,7 @@ restart of the device. History kept 57 good samples of the old value.
 
 **Cause:** The times of held samples are only in memory, and history matches a correction only within one run's scope.
 
-**Fix:** None. 24f360b was [undone](../../open/sources.md), because it erased right history.
+**Fix:** None. 24f360b was [undone](held-values-without-a-flag.md), because it erased right history.
 
 **Test:** `TestLateChangeWithdrawsTheHeldSamplesOfAnEarlierRun`, an expected failure.
 

@@ -7,7 +7,7 @@ value stayed good.
 
 **Cause:** Only a session's first value and a backward change withdraw them.
 
-**Fix:** None. f32043a was [undone](../../open/sources.md), because it erased right history.
+**Fix:** None. f32043a was [undone](held-values-without-a-flag.md), because it erased right history.
 
 **Test:** `TestLateChangeAfterAReconnectionWithdrawsThePreviousSessionsSamples`, an expected failure.
 

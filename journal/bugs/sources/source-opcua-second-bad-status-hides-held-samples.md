@@ -11,4 +11,4 @@ held samples after it stayed good.
 
 **Test:** `TestLateChangeWithdrawsTheSamplesBeforeTwoBadStatuses`.
 
-**Cost:** None. A status that itself arrives late [stays open](../../open/sources.md).
+**Cost:** None. A status that itself arrives late [stays open](held-values-without-a-flag.md).
