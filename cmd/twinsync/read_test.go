@@ -98,7 +98,7 @@ func TestReadCommands(t *testing.T) {
 		},
 		{"announcements", `fenmark +widen +low +level 0 -> 1 +overload +wtg1 +temperature 0.1 -> 0.2\n$`},
 		{"announcements --json", `"changes":\[\{"channel":"temperature","oldBound":0.1,"newBound":0.2\}\]`},
-		{"history fenmark/wtg1/code", `gap_no_data.*\nfenmark/wtg1/code,.*Z,-3,0,,good,,0,\n`},
+		{"history fenmark/wtg1/code", `gap_no_data.*\nfenmark/wtg1/code,.*Z,-3,0,,good,,0,,false,,\n`},
 		{"history fenmark/wtg1/code --window 1h", `wtg1/code .*Z +-3 +-3 +-3 +1 +0`},
 		{"history fenmark/wtg1/code --from yesterday", `time "yesterday" must`},
 		{"history fenmark/wtg1/code --format xlsx", `not csv, wide-csv, jsonl or parquet`},

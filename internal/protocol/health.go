@@ -17,7 +17,7 @@ type Health struct {
 	// ClockSkewS is the wall clock minus cluster time, or 0 if that is within the latter's uncertainty.
 	ClockSkewS                              int64
 	SpoolFillPercent, RowsPending, RowsLost uint64
-	// CorrectedSampleCount counts the samples of a held value that the source has contradicted afterwards.
+	// CorrectedSampleCount counts the late changes that have disputed held samples, and the caller's corrections.
 	CorrectedSampleCount uint64
 	// A time resolution of AdvisedResolutionMs would save ResolutionSavingPercent of the device's payload. Both
 	// are 0 unless that is most of it.

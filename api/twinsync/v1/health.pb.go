@@ -109,8 +109,8 @@ type DeviceHealth struct {
 	RowsPending uint64 `protobuf:"varint,15,opt,name=rows_pending,json=rowsPending,proto3" json:"rows_pending,omitempty"`
 	// Unsaved rows that the spool has lost since it was created, to within a factor of 2 while it loses more.
 	RowsLost uint64 `protobuf:"varint,16,opt,name=rows_lost,json=rowsLost,proto3" json:"rows_lost,omitempty"`
-	// Samples since the device's start that repeated a held value, which the source contradicted afterwards, to
-	// within a tenth. History has their corrections.
+	// Late changes since the device's start that have disputed held samples, to within a tenth. It includes the samples
+	// that a program has corrected through the device package.
 	CorrectedSamples uint64 `protobuf:"varint,17,opt,name=corrected_samples,json=correctedSamples,proto3" json:"corrected_samples,omitempty"`
 	// Present if timestamps take most of the device's bits: a source.time_resolution, and the share of the
 	// device's payload at nominal bounds that it would save, to within 10 points.

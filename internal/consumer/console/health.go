@@ -20,7 +20,7 @@ const maxProblemRowCount = 20
 func (p *Printer) PrintDeviceHealth(ctx context.Context, options client.Options, site string) error {
 	health, err := getFleetHealth(ctx, options, site)
 	p.printText("DEVICE", "STATE", "HEARD", "VERSION", "CHANNELS", "SKEW", "SPOOL", "PENDING", "LOST", "BIT/S",
-		"CORRECTED", "SOURCE_LOSSES", "PROBLEMS")
+		"DISPUTES", "SOURCE_LOSSES", "PROBLEMS")
 	for _, d := range health.GetDevices() {
 		p.printRow(d, d.Site+"/"+d.Device, formatEnum(d.State, "CONNECTION_STATE_"), formatDuration(d.LastHeard),
 			cmp.Or(removeControls(d.Version), "-"), fmt.Sprintf("%d %s", d.ChannelCount, d.ChannelList),

@@ -32,6 +32,9 @@ func formatState(value *apiv1.Value) string {
 	if value.GetStale() {
 		states[0] = "STALE"
 	}
+	if value.GetHeld() {
+		states = []string{"held", states[0]}
+	}
 	if value.GetShed() {
 		states = append(states, "shed")
 	} else if value.GetDecimated() {
@@ -129,8 +132,8 @@ func (p *Printer) Watch(ctx context.Context, subscription *client.Subscription) 
 func (p *Printer) printStaleValues(subscription *client.Subscription, fresh map[string]client.Value) {
 	var messages []*apiv1.Value
 	for stream, printed := range fresh {
-		value, isHeld := subscription.FindValue(stream)
-		if !isHeld {
+		value, isListed := subscription.FindValue(stream)
+		if !isListed {
 			value = printed
 		} else if !value.IsStale() || !value.AsOf.Equal(printed.AsOf) {
 			// The subscription can be one update ahead, whose earlier samples are not printed yet.

@@ -35,6 +35,16 @@ type record struct {
 
 func (r *record) isGap() bool { return r.Quality == client.Absent }
 
+// formatDispute returns the stored number of a disputed held sample, or the start of the range that r ends.
+func (r *record) formatDispute() (value, since string) {
+	if startMs, endsDispute := r.GetDisputeStartMs(); endsDispute {
+		return "", formatTime(startMs)
+	} else if r.Quality == client.Disputed {
+		return r.Number.Format(r.kind), ""
+	}
+	return "", ""
+}
+
 func formatTime(timeMs int64) string { return time.UnixMilli(timeMs).UTC().Format(TimeLayout) }
 
 // encoder writes one format. Its output is complete after close.

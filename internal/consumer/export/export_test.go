@@ -16,6 +16,7 @@ import (
 	"twinsync.example/twinsync/client"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/api/apitest"
+	"twinsync.example/twinsync/internal/shore/twin"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
@@ -46,12 +47,12 @@ func listLines(text string) []string {
 
 func TestCSV(t *testing.T) {
 	expect.Equal(t, "lines", listLines(exportExample(t, "CSV").String()), listLines(`
-stream,time,value,bound,unit,quality,gap_end,time_resolution_ms,gap_uncertain
-"fenmark/wtg1/a,""b""",T,0,0,'=1+1,good,,0,
-"fenmark/wtg1/a,""b""",T,,,'=1+1,gap_no_data,T,0,false
-"fenmark/wtg1/a,""b""",T,,,'=1+1,sensor_fault,,0,
-fenmark/wtg1/i,T,-5,0,,good,,50,
-fenmark/wtg1/u,T,18446744073709551615,0,,good,,0,`))
+stream,time,value,bound,unit,quality,gap_end,time_resolution_ms,gap_uncertain,held,disputed_value,disputed_since
+"fenmark/wtg1/a,""b""",T,0,0,'=1+1,good,,0,,false,,
+"fenmark/wtg1/a,""b""",T,,,'=1+1,gap_no_data,T,0,false,false,,
+"fenmark/wtg1/a,""b""",T,,,'=1+1,sensor_fault,,0,,false,,
+fenmark/wtg1/i,T,-5,0,,good,,50,,false,,
+fenmark/wtg1/u,T,18446744073709551615,0,,good,,0,,false,,`))
 }
 
 func TestWideCSV(t *testing.T) {
@@ -95,6 +96,43 @@ gap_no_data null null null null true 0
 sensor_fault null null null null false 0
 good null -5 null 0 false 50
 good null null 18446744073709551615 0 false 0`))
+}
+
+func TestEveryFormatShowsHeldAndDisputedSamples(t *testing.T) {
+	c := apitest.New(t)
+	device := c.AddDevice(apitest.Site, "a", schema.Channel{Name: "i", Kind: schema.Int, Interval: time.Hour})
+	held := apitest.Readings{"i": schema.QualifiedValue{Quality: schema.Held, Value: 7}}
+	fromMs, disputedMs := device.Write(held), device.Write(held)
+	markMs := c.NowMs() + 1
+	mark := schema.QualifiedValue{Quality: schema.DisputeMark, Value: schema.Value(markMs - disputedMs)}
+	c.Commit(apitest.Site, twin.Input{Messages: device.EncodeRow(markMs, apitest.Readings{"i": mark})})
+	exportSamples := func(format string) []byte {
+		var output bytes.Buffer
+		query := client.Query{Patterns: []string{"*/*/*"}, From: time.UnixMilli(fromMs), To: time.UnixMilli(markMs + 1)}
+		expect.NoError(t,
+			Write(t.Context(), c.NewClient(apitest.ReadToken), query, format, &output, func(float64, int64) {}))
+		return output.Bytes()
+	}
+	since := formatTime(disputedMs)
+	for format, parts := range map[string][]string{
+		"csv":      {",7,0,,good,,0,,true,,\n", ",,,,disputed,,0,,true,7,\n", ",,,,disputed,,0,,false,," + since},
+		"wide-csv": {",7,0 held\n", ",disputed,\n"},
+		"jsonl": {
+			`"good","held":true}`, `"disputed","held":true,"disputed_value":"7"}`, `"disputed_since":"` + since,
+		},
+	} {
+		for _, part := range parts {
+			if output := exportSamples(format); !bytes.Contains(output, []byte(part)) {
+				t.Errorf("%s lacks %q:\n%s", format, part, output)
+			}
+		}
+	}
+	data := exportSamples("parquet")
+	var rows []string
+	for _, row := range expect.Must(parquet.Read[parquetRow](bytes.NewReader(data), int64(len(data)))) {
+		rows = append(rows, fmt.Sprint(row.IsHeld)+formatOptional(row.DisputedValue)+formatOptional(row.DisputedSince))
+	}
+	expect.Equal(t, "rows", rows, []string{"true null null", "true 7 null", fmt.Sprint("false null ", disputedMs)})
 }
 
 func TestEveryFormatMarksAnUncertainGap(t *testing.T) {

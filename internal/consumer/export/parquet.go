@@ -27,6 +27,9 @@ type parquetRow struct {
 	GapEnd           *int64   `parquet:"gap_end,timestamp(millisecond)"`
 	TimeResolutionMs int64    `parquet:"time_resolution_ms,dict"`
 	IsGapUncertain   bool     `parquet:"gap_uncertain"`
+	IsHeld           bool     `parquet:"held"`
+	DisputedValue    *string  `parquet:"disputed_value"`
+	DisputedSince    *int64   `parquet:"disputed_since,timestamp(millisecond)"`
 }
 
 type parquetEncoder struct {
@@ -44,8 +47,13 @@ func newParquetEncoder(output io.Writer) encoder {
 func (e *parquetEncoder) encode(r *record) error {
 	row := parquetRow{
 		Stream: r.stream, Time: r.TimeMs, Unit: r.unit, Quality: r.label, TimeResolutionMs: r.timeResolutionMs,
+		IsHeld: r.IsHeld,
 	}
-	switch {
+	switch startMs, endsDispute := r.GetDisputeStartMs(); {
+	case endsDispute:
+		row.DisputedSince = &startMs
+	case r.Quality == client.Disputed:
+		row.DisputedValue = new(r.Number.Format(r.kind))
 	case r.isGap():
 		row.GapEnd, row.IsGapUncertain = new(r.gapEndMs), r.isGapUncertain
 	case r.Quality != client.Good:

@@ -20,6 +20,7 @@ func newCSVEncoder(output io.Writer) encoder {
 	// The header stays in the buffer, so it cannot fail, and an error is sticky anyway.
 	_ = writer.Write([]string{
 		"stream", "time", "value", "bound", "unit", "quality", "gap_end", "time_resolution_ms", "gap_uncertain",
+		"held", "disputed_value", "disputed_since",
 	})
 	return csvEncoder{writer}
 }
@@ -31,9 +32,11 @@ func (e csvEncoder) encode(r *record) error {
 	} else if r.isGap() {
 		gapEnd, gapUncertain = formatTime(r.gapEndMs), strconv.FormatBool(r.isGapUncertain)
 	}
+	disputedValue, disputedSince := r.formatDispute()
 	return e.writer.Write([]string{
 		table.EscapeFormula(r.stream), formatTime(r.TimeMs), value, bound, table.EscapeFormula(r.unit), r.label, gapEnd,
-		strconv.FormatInt(r.timeResolutionMs, 10), gapUncertain,
+		strconv.FormatInt(r.timeResolutionMs, 10), gapUncertain, strconv.FormatBool(r.IsHeld),
+		disputedValue, disputedSince,
 	})
 }
 
@@ -64,10 +67,14 @@ func (e jsonEncoder) encode(r *record) error {
 		GapEnd           string      `json:"gap_end,omitempty"`
 		TimeResolutionMs int64       `json:"time_resolution_ms,omitempty"`
 		IsGapUncertain   bool        `json:"gap_uncertain,omitempty"`
+		IsHeld           bool        `json:"held,omitempty"`
+		DisputedValue    string      `json:"disputed_value,omitempty"`
+		DisputedSince    string      `json:"disputed_since,omitempty"`
 	}{
 		Stream: r.stream, Time: formatTime(r.TimeMs), Unit: r.unit, Quality: r.label,
-		TimeResolutionMs: r.timeResolutionMs,
+		TimeResolutionMs: r.timeResolutionMs, IsHeld: r.IsHeld,
 	}
+	line.DisputedValue, line.DisputedSince = r.formatDispute()
 	switch {
 	case r.isGap():
 		line.GapEnd, line.IsGapUncertain = formatTime(r.gapEndMs), r.isGapUncertain

@@ -57,6 +57,9 @@ func (e *wideEncoder) encode(r *record) error {
 	if r.Quality == client.Good {
 		cell.value, cell.bound = r.Number.Format(r.kind), strconv.FormatFloat(r.Bound, 'g', -1, 64)
 	}
+	if r.Quality == client.Good && r.IsHeld {
+		cell.bound += " held"
+	}
 	if r.Quality == client.Good && r.IsTimeEstimated {
 		cell.bound += " time_estimated"
 	}

@@ -109,6 +109,9 @@ func (n *edgeNode) publishHistorical(d *device, w *window, samples []missedSampl
 			encoded.IsNull = true
 		}
 		encoded.Properties = []payload.Property{newQualityProperty(quality), newBoundProperty("Bound", bound)}
+		flags := state{isHeld: sample.IsHeld, isDisputed: sample.Quality == client.Disputed}
+		flags.disputedSinceMs, _ = sample.GetDisputeStartMs()
+		encoded.Properties = appendHeldProperties(encoded.Properties, &flags, &state{})
 		if resolution := sample.channel.TimeResolution; resolution != channel.TimeResolution {
 			encoded.Properties = append(encoded.Properties, newTimeResolutionProperty(resolution))
 		}

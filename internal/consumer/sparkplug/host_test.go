@@ -43,6 +43,7 @@ type tag struct {
 	quality             uint64
 	bound, nominalBound float64
 	isDecimated         bool
+	isHeld, isDisputed  bool
 	timeResolutionMs    uint64
 }
 
@@ -153,9 +154,10 @@ func (h *testHost) updateMetrics(device string, metrics []payload.Metric) {
 		kept := *held
 		kept.setValue(m)
 		held.quality, held.bound = qualityGood, held.nominalBound
-		held.isDecimated = false
+		held.isDecimated, held.isHeld, held.isDisputed = false, false, false
 		held.setValue(m)
-		h.require(kept.quality == held.quality && kept.bound == held.bound && kept.isDecimated == held.isDecimated,
+		h.require(kept.quality == held.quality && kept.bound == held.bound && kept.isDecimated == held.isDecimated &&
+			kept.isHeld == held.isHeld && kept.isDisputed == held.isDisputed,
 			"a missing property may be kept or reset")
 		if h.visit != nil && device != "" {
 			h.visit(held)
@@ -175,6 +177,10 @@ func (g *tag) setValue(m payload.Metric) {
 			g.nominalBound = math.Float64frombits(property.Bits)
 		case "Decimated":
 			g.isDecimated = property.Bits == 1
+		case "Held":
+			g.isHeld = property.Bits == 1
+		case "Disputed":
+			g.isDisputed = property.Bits == 1
 		case "TimeResolutionMs":
 			g.timeResolutionMs = property.Bits
 		case "engUnit":

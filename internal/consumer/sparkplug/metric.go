@@ -36,11 +36,13 @@ type metric struct {
 
 // state holds everything whose change must be published.
 type state struct {
-	number      client.Number
-	isNull      bool
-	bound       float64
-	quality     uint64
-	isDecimated bool
+	number             client.Number
+	isNull             bool
+	bound              float64
+	quality            uint64
+	isDecimated        bool
+	isHeld, isDisputed bool
+	disputedSinceMs    int64
 }
 
 // setValue replaces the sample, unless value is older, and evaluates its staleness.
@@ -63,10 +65,11 @@ func (m *metric) markPublished() {
 func (m *metric) getState() state {
 	current := state{
 		isNull: m.value.Quality != client.Good, bound: m.value.NominalBound, quality: qualityGood,
-		isDecimated: m.value.Decimated,
+		isDecimated: m.value.Decimated, isHeld: m.value.IsHeld, isDisputed: m.value.Quality == client.Disputed,
+		disputedSinceMs: getTimestampMs(m.value.DisputedSince),
 	}
 	switch {
-	case m.value.Quality == client.SensorFault || m.value.Quality == client.NoData:
+	case m.value.Quality == client.SensorFault || m.value.Quality == client.NoData || current.isDisputed:
 		current.quality = qualityBad
 	case m.isStale:
 		current.quality = qualityStale
@@ -82,8 +85,9 @@ func (m *metric) appendBirth(dst []byte, channel *client.Channel) []byte {
 	m.published = m.getState()
 	properties := []payload.Property{
 		newQualityProperty(m.published.quality), newBoundProperty("Bound", m.published.bound),
-		newBoundProperty("NominalBound", channel.Bound), newDecimatedProperty(m.published.isDecimated),
+		newBoundProperty("NominalBound", channel.Bound), newFlagProperty("Decimated", m.published.isDecimated),
 	}
+	properties = appendHeldProperties(properties, &m.published, &state{})
 	if channel.TimeResolution != 0 {
 		properties = append(properties, newTimeResolutionProperty(channel.TimeResolution))
 	}
@@ -111,9 +115,25 @@ func (m *metric) appendChange(dst []byte, isForced bool) []byte {
 		properties = append(properties, newBoundProperty("Bound", current.bound))
 	}
 	if current.isDecimated || previous.isDecimated {
-		properties = append(properties, newDecimatedProperty(current.isDecimated))
+		properties = append(properties, newFlagProperty("Decimated", current.isDecimated))
 	}
-	return m.appendPublished(dst, "", properties)
+	return m.appendPublished(dst, "", appendHeldProperties(properties, &current, &previous))
+}
+
+// appendHeldProperties states each flag that is set in current or in previous.
+func appendHeldProperties(properties []payload.Property, current, previous *state) []payload.Property {
+	if current.isHeld || previous.isHeld {
+		properties = append(properties, newFlagProperty("Held", current.isHeld))
+	}
+	if current.isDisputed || previous.isDisputed {
+		properties = append(properties, newFlagProperty("Disputed", current.isDisputed))
+	}
+	if current.disputedSinceMs != 0 {
+		properties = append(properties, payload.Property{
+			Key: "DisputedSinceMs", Value: payload.Value{Type: payload.Int64, Bits: uint64(current.disputedSinceMs)},
+		})
+	}
+	return properties
 }
 
 // appendPublished always states the data type: without it, sparkplug-payload decodes a value as null.
@@ -136,9 +156,9 @@ func newQualityProperty(quality uint64) payload.Property {
 	return payload.Property{Key: "Quality", Value: payload.Value{Type: payload.Int32, Bits: quality}}
 }
 
-func newDecimatedProperty(isDecimated bool) payload.Property {
-	property := payload.Property{Key: "Decimated", Value: payload.Value{Type: payload.Boolean}}
-	if isDecimated {
+func newFlagProperty(key string, isSet bool) payload.Property {
+	property := payload.Property{Key: key, Value: payload.Value{Type: payload.Boolean}}
+	if isSet {
 		property.Bits = 1
 	}
 	return property

@@ -79,6 +79,21 @@ func (f *fixture) addDevice(name string, channels []schema.Channel) *apitest.Dev
 	return device
 }
 
+func TestMetricsCarryHeldAndDisputed(t *testing.T) {
+	f := startFixture(t, false)
+	device := f.addDevice("wtg1", listSlowChannels())
+	for _, step := range []struct {
+		quality  schema.Quality
+		value    schema.Value
+		expected string
+	}{{schema.Held, 7, "7 ±0 192"}, {schema.DisputeMark, 500, "null ±0 0"}, {schema.Good, 2, "2 ±0 192"}} {
+		device.Write(apitest.Readings{"code": schema.QualifiedValue{Quality: step.quality, Value: step.value}})
+		code := f.waitForTag("wtg1/code", step.expected)
+		expect.Equal(t, "Held and Disputed", [2]bool{code.isHeld, code.isDisputed},
+			[2]bool{step.quality == schema.Held, step.quality == schema.DisputeMark})
+	}
+}
+
 func TestMetricsCarryValueAsOfBoundAndQuality(t *testing.T) {
 	f := startFixture(t, false)
 	device := f.addDevice("wtg1", listSlowChannels())

@@ -9,7 +9,6 @@ import (
 
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/protocol"
-	"twinsync.example/twinsync/internal/schema"
 )
 
 // digestTaskDeviceCount is the number of devices that one task hashes, in about 0.2 ms.
@@ -97,7 +96,7 @@ func (b *Batch) appendComparedFields(dst []byte) []byte {
 	rows := &b.Updates.rows
 	dst = appendFloats(appendTimes(dst, rows.Times...), rows.Bounds)
 	for index, quality := range rows.Qualities {
-		if dst = append(dst, byte(quality)); quality == schema.Good {
+		if dst = append(dst, byte(quality)); quality.HasValue() {
 			dst = wire.AppendUint64(dst, uint64(rows.Values[index]))
 		}
 	}

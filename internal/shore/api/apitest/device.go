@@ -95,6 +95,9 @@ func (d *Device) EncodeRow(timeMs int64, readings Readings) (messages []protocol
 		for column, channel := range lane.Channels {
 			if reading, found := readings[channel.Name]; found {
 				qualities[column] = schema.Good
+				if sample, isQualified := reading.(schema.QualifiedValue); isQualified {
+					qualities[column], reading = sample.Quality, uint64(sample.Value)
+				}
 				values[column] = convertReading(reading)
 				isSampled = true
 			}

@@ -37,7 +37,7 @@ func (e emitter) emitDevice(device *apiv1.DeviceHealth) {
 	e.emitGauge("device_lost_rows", "Unsaved rows that the spool has lost.", float64(device.RowsLost))
 	e.emitGauge("device_source_losses", "Lost or invalid messages, and queue overflows, of the device's source.",
 		float64(device.SourceLosses))
-	e.emitGauge("device_corrected_samples", "Samples of a held value that the source contradicted afterwards.",
+	e.emitGauge("device_corrected_samples", "Late changes that have disputed held samples.",
 		float64(device.CorrectedSamples))
 	e.emitGauge("device_resolution_saving_ratio",
 		"The share of the device's payload that a time resolution would save, or 0 unless that is most of it.",
