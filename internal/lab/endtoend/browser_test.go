@@ -118,6 +118,12 @@ func (p *page) readTexts(selector string) ([]string, error) {
 	return texts, err
 }
 
+// readText returns the visible text of the first match of selector.
+func (p *page) readText(selector string) string {
+	p.t.Helper()
+	return evaluate[string](p, fmt.Sprintf(`document.querySelector(%q).innerText`, selector))
+}
+
 // waitForText waits until the matches of selector, joined by "|", match pattern as a whole.
 func (p *page) waitForText(selector, pattern string) {
 	p.t.Helper()

@@ -26,10 +26,10 @@ func TestDashboardAcknowledgesAndShelvesAlarms(t *testing.T) {
 	p := openPage(startBrowser(t), t, getDashboardURL(run, 0))
 	p.waitForText("#unacknowledged-count", "1")
 	p.click(`#views button[value="alarms"]`)
-	p.waitForText("#alarm-rows tr", "unacknowledged.*wtg0002/rotor_speed.*rpm.*<b>Turning</b>.*")
+	p.waitForText("#alarm-rows tr", "unacknowledged.*wtg0002/rotor_speed.*<b>Turning</b>.*rpm.*")
 	p.typeText("#alarm-comment", "seen")
 	p.click("#alarm-rows button.acknowledge")
-	p.waitForText("#alarm-rows .badge", "acknowledged")
+	p.waitForText("#alarm-rows .badge", "acknowledged · active")
 	p.click("#alarm-rows button.acknowledge + button")
 	p.waitForText("#alarm-rows .badge", "shelved until .* active")
 
@@ -53,6 +53,7 @@ func listComments(t *testing.T, twins *client.Client) (comments []string) {
 // alarmSite has one device whose channels c0, c1 and so on each have a low alarm above 1. The channel trip has a
 // critical one.
 type alarmSite struct {
+	t       *testing.T
 	cluster *apitest.Cluster
 	twins   *client.Client
 	device  *apitest.Device
@@ -66,7 +67,7 @@ func newAlarmSite(t *testing.T, channelCount int) *alarmSite {
 	for index := range channelCount {
 		channels = append(channels, schema.Channel{Name: fmt.Sprint("c", index), Interval: time.Hour})
 	}
-	s := &alarmSite{c, c.NewClient(apitest.ControlToken), c.AddDevice(apitest.Site, "a", channels...), ""}
+	s := &alarmSite{t, c, c.NewClient(apitest.ControlToken), c.AddDevice(apitest.Site, "a", channels...), ""}
 	expect.Must(s.twins.SetAlarmRules(t.Context(), "",
 		&apiv1.AlarmRule{Name: "drift", Condition: "fenmark/a/c* > 1", Severity: apiv1.Severity_SEVERITY_LOW},
 		&apiv1.AlarmRule{Name: "stop", Condition: "fenmark/a/trip > 1", Severity: apiv1.Severity_SEVERITY_CRITICAL}))
@@ -87,14 +88,18 @@ func (s *alarmSite) raiseAlarms(channels ...string) {
 	s.device.Write(readings)
 }
 
+// listFloodChannels returns the first count channels with a low alarm.
+func listFloodChannels(count int) (names []string) {
+	for index := range count {
+		names = append(names, fmt.Sprint("c", index))
+	}
+	return names
+}
+
 func TestDashboardSearchesAllAlarms(t *testing.T) {
 	t.Parallel()
 	s := newAlarmSite(t, 520)
-	var names []string
-	for index := range 520 {
-		names = append(names, fmt.Sprint("c", index))
-	}
-	s.raiseAlarms(append(names, "trip")...)
+	s.raiseAlarms(append(listFloodChannels(520), "trip")...)
 	p := openPage(startBrowser(t), t, s.url)
 	p.waitForText("#unacknowledged-count, #alarm-count", `521\|521 alarms; the 500 most urgent are shown`)
 	expectMatches := func(search, pattern string) {
@@ -112,13 +117,20 @@ func TestDashboardSearchesAllAlarms(t *testing.T) {
 	expectMatches("TRIP", `1 of 521 alarms\|fenmark/a/trip`)
 }
 
-// pointAt moves the mouse to the middle of an element, and returns a click at that position.
-func (p *page) pointAt(selector string) chromedp.Action[chromedp.Void] {
+// getCentre returns the position of the middle of an element.
+func (p *page) getCentre(selector string) (x, y float64) {
 	p.t.Helper()
 	position := evaluate[[2]float64](p, fmt.Sprintf(`(({x, y, width, height}) => [x + width / 2, y + height / 2])(
 		document.querySelector(%q).getBoundingClientRect())`, selector))
-	p.runActions(chromedp.MouseEvent("mouseMoved", position[0], position[1]))
-	return chromedp.MouseClickXY(position[0], position[1])
+	return position[0], position[1]
+}
+
+// pointAt moves the mouse to the middle of an element, and returns a click at that position.
+func (p *page) pointAt(selector string) chromedp.Action[chromedp.Void] {
+	p.t.Helper()
+	x, y := p.getCentre(selector)
+	p.runActions(chromedp.MouseEvent("mouseMoved", x, y))
+	return chromedp.MouseClickXY(x, y)
 }
 
 // freezeClocks keeps the page's timeouts from passing, however slow the machine is.
@@ -136,14 +148,11 @@ func TestDashboardAcknowledgesTheAlarmThatWasAimedAt(t *testing.T) {
 	s.raiseAlarms("trip")
 	p.waitForText("#alarm-count", "2 alarms.*")
 	p.runActions(click)
-	p.waitForText(listed, `acknowledged\|fenmark/a/c0\|unacknowledged\|fenmark/a/trip`)
-
-	// A finger has no position before it touches the screen.
-	p.pointAt("#alarm-search")
-	p.waitForText(listed, `unacknowledged\|fenmark/a/trip\|acknowledged\|fenmark/a/c0`)
-	p.runActions(click)
-	p.waitForText("#alarm-notices span", `Alarm "stop" of fenmark/a/trip moved or changed under .* nothing was sent\.`)
-	p.waitForText("#unacknowledged-count", "1")
+	p.waitForText(listed, `acknowledged · active\|fenmark/a/c0\|unacknowledged\|fenmark/a/trip`)
+	p.click(".sort-again")
+	p.waitForText(listed, `unacknowledged\|fenmark/a/trip\|acknowledged · active\|fenmark/a/c0`)
+	p.click(`#alarms th [value="stream"]`)
+	p.waitForText(listed, `acknowledged · active\|fenmark/a/c0\|unacknowledged\|fenmark/a/trip`)
 }
 
 func TestDashboardKeepsEveryCommentAndNamesAFailedAlarm(t *testing.T) {
@@ -155,7 +164,6 @@ func TestDashboardKeepsEveryCommentAndNamesAFailedAlarm(t *testing.T) {
 	s.cluster.Nodes[0].SetMode(apitest.Site, apitest.Isolated)
 	p.waitForText("#alarm-problem", ".*no quorum.*")
 	p.typeText("#alarm-comment", "second")
-	// The banner has moved the row, which does not concern the keyboard.
 	p.typeText("#alarm-rows .acknowledge", "\r")
 	const failure = `Alarm "stop" of fenmark/a/trip was not confirmed as acknowledged\. Comment: second`
 	p.waitForText("#alarm-notices span", failure+` \(.*no quorum.*\)`)
@@ -168,6 +176,6 @@ func TestDashboardKeepsEveryCommentAndNamesAFailedAlarm(t *testing.T) {
 	p.click("#alarm-notices .retry")
 	p.waitForText("#alarm-notices span", `Alarm "stop" .* was already acknowledged\. Your comment was saved\.`)
 	expect.Equal(t, "comments", listComments(t, s.twins), []string{"first", "second"})
-	p.click("#alarm-notices .retry + button")
+	p.click("#alarm-notices .dismiss")
 	p.waitForText("#alarm-notices span", "")
 }

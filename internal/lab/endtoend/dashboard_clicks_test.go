@@ -4,14 +4,18 @@ package endtoend_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/internal/shore/api/apitest"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
-const refusedClick = `Alarm .* under the pointer .* nothing was sent\.`
+const refusedClick = `Alarm .* changed just before the click, so nothing was sent\.`
 
 // freezeSettledPage stops the page's clocks once the start-up banner is gone and every button takes clicks.
 func freezeSettledPage(p *page) {
@@ -25,7 +29,7 @@ func freezeSettledPage(p *page) {
 	})
 }
 
-func TestDashboardRefusesAClickAfterTheBrowserScrolledTheList(t *testing.T) {
+func TestDashboardKeepsAScrolledListInPosition(t *testing.T) {
 	t.Parallel()
 	s := newAlarmSite(t, 100)
 	for index := range 100 {
@@ -34,13 +38,20 @@ func TestDashboardRefusesAClickAfterTheBrowserScrolledTheList(t *testing.T) {
 	p := openPage(startBrowser(t), t, s.url)
 	p.waitForText("#alarm-count", "100 alarms")
 	freezeSettledPage(p)
-	click := p.pointAt("#alarm-rows tr:nth-child(5) .acknowledge")
-	// As scroll anchoring does, this moves the rows on the screen and leaves their offsetTop.
-	evaluate[float64](p, `((row) => (row.closest("table").parentElement.scrollTop += 2 * row.offsetHeight))(
-		document.querySelector("#alarm-rows tr"))`)
+	evaluate[float64](p, `document.querySelector("#alarms .scroll").scrollTop = 100`)
+	const row = "#alarm-rows tr:nth-child(9) "
+	stream, click := p.readText(row+".link"), p.pointAt(row+".acknowledge")
+	// Rows above the viewport leave the order, and a more urgent one enters it.
+	for _, index := range []int{1, 2} {
+		s.acknowledgeAlarm(p.readText(fmt.Sprintf("#alarm-rows tr:nth-child(%d) .link", index)))
+	}
+	s.raiseAlarms("trip")
+	p.waitForText("#unacknowledged-count, #alarm-count", `99\|101 alarms`)
 	p.runActions(click)
-	p.waitForText("#alarm-notices span", refusedClick)
-	p.waitForText("#unacknowledged-count", "100")
+	p.waitForText("#unacknowledged-count, #alarm-notices span", "98")
+	if acknowledged := s.listAcknowledgedStreams(); !slices.Contains(acknowledged, stream) {
+		t.Errorf("the acknowledged streams are %q, expected %s among them", acknowledged, stream)
+	}
 }
 
 func TestDashboardKeepsButtonsInPositionAndRefusesAChangedAction(t *testing.T) {
@@ -49,8 +60,7 @@ func TestDashboardKeepsButtonsInPositionAndRefusesAChangedAction(t *testing.T) {
 	s.raiseAlarms("trip")
 	p := openPage(startBrowser(t), t, s.url)
 	p.waitForText("#alarm-rows .badge", "unacknowledged")
-	// The list is as narrow as in a small window.
-	evaluate[string](p, `document.querySelector("#alarm-rows").closest("table").parentElement.style.width = "700px"`)
+	p.runActions(chromedp.EmulateViewport(1024, 768))
 	freezeSettledPage(p)
 	const listPositions = `[...document.querySelectorAll("#alarm-rows .actions button")]
 		.map((button) => Math.round(button.getBoundingClientRect().x))`
@@ -75,7 +85,11 @@ func TestDashboardDoesNotUnshelveOnADoubleClick(t *testing.T) {
 	p.runActions(p.pointAt(button))
 	p.waitForText(button, "Unshelve")
 	p.runActions(p.pointAt(button))
-	p.waitForText("#alarm-notices span", refusedClick)
+	// A command would have left a notice by now, and changed the button once that is gone.
+	p.waitForText("#alarm-notices span", "")
+	response := expect.Must(s.twins.ListAlarms(t.Context(), &apiv1.ListAlarmsRequest{}))
+	expect.Equal(t, "state", response.Alarms[0].State, apiv1.AlarmState_ALARM_STATE_SHELVED)
+	expect.Equal(t, "focus", evaluate[string](p, "document.activeElement.textContent"), "Unshelve")
 }
 
 func TestDashboardDoesNotRepeatACommandThatTheTwinsHaveForgotten(t *testing.T) {
@@ -88,8 +102,7 @@ func TestDashboardDoesNotRepeatACommandThatTheTwinsHaveForgotten(t *testing.T) {
 	p.typeText("#alarm-rows .acknowledge + button", "\r")
 	p.waitForText("#alarm-notices span", ".* was not confirmed as shelved.*")
 	s.cluster.Nodes[0].SetMode(apitest.Site, apitest.Healthy)
-	evaluate[bool](p, `[performance, Date].map((clock) =>
-		((getNow) => (clock.now = () => getNow() + 600_000))(clock.now.bind(clock))), true`)
+	p.advanceClocks(10 * time.Minute)
 	p.typeText("#alarm-notices .retry", "\r")
 	p.waitForText("#alarm-notices span", ".* too old to be repeated safely.*")
 }

@@ -28,7 +28,7 @@ func startWideNumberDemo(t *testing.T) *runfile.Run {
 	expect.NoError(t, os.Mkdir(filepath.Join(trace, "devices"), 0o700))
 	for name, content := range map[string]string{
 		"channels.csv": "channel,unit,bound,max_bound,priority\n" +
-			"energy_total,kWh,0.5,0.5,high\ntower_moment,kNm,400,400,high\nalarm,,0,0,high\n",
+			"energy_total,W,0.5,0.5,high\ntower_moment,kNm,400,400,high\nalarm,,0,0,high\n",
 		"scenario.json": `{"link": {"delay_ms": 20}}`, "devices/wtg1.csv": rows, "devices/wtg10.csv": rows,
 	} {
 		expect.NoError(t, os.WriteFile(filepath.Join(trace, name), []byte(content), 0o600))
@@ -127,13 +127,11 @@ func TestDashboardShowsWhatWasAskedForInFull(t *testing.T) {
 
 // countRampPixels draws the states 0 and 520, and counts the line's pixels in the middle row of the
 // plot between them. A step crosses that row only at the second sample.
-const countRampPixels = `(async () => {
-	const [{Plots}, {convertSamples}] = await Promise.all([import("./static/plot.js"), import("./static/series.js")]);
-	document.getElementById("dashboard").hidden = false;
+const countRampPixels = `(async () => {` + createPlots + `
 	const samples = [[0, "0"], [90000, "520"], [100000, "520"]].map(([timeMs, intValue]) => (
 		{time: new Date(timeMs).toISOString(), intValue, bound: 0, quality: "QUALITY_GOOD"}));
 	const series = {...convertSamples(samples, []), truth: [], toMs: 100000, windowMs: 0, isInteger: true};
-	new Plots(() => {}).draw(series, 0, 100000, []);
+	plots.draw(series, 0, 100000, []);
 	await new Promise((resolve) => requestAnimationFrame(() => requestAnimationFrame(resolve)));
 	const canvas = document.querySelector("#value-plot canvas");
 	return [[0.15, 0.6], [0.75, 0.25]].map(([start, share]) => {
@@ -154,20 +152,18 @@ func TestDashboardDrawsIntegersAsSteps(t *testing.T) {
 }
 
 // countStepPixels draws an integer that is 0 and 520 in turn, with a gap at each change. It counts the line's pixels
-// in the middle row of the plot.
-const countStepPixels = `(async () => {
-	const [{Plots}, {convertSamples}] = await Promise.all([import("./static/plot.js"), import("./static/series.js")]);
-	document.getElementById("dashboard").hidden = false;
+// in the middle row of the plot. getImageData distorts the colour of the hatching where that is almost transparent.
+const countStepPixels = `(async () => {` + createPlots + `
 	const toTime = (ms) => new Date(ms).toISOString(), starts = [...Array(30).keys()].map((index) => index * 3301);
 	const samples = starts.flatMap((ms, index) => [ms, ms + 1000].map((timeMs) => (
 		{time: toTime(timeMs), intValue: String((index % 2) * 520), bound: 0, quality: "QUALITY_GOOD"})));
 	const gaps = starts.map((ms) => ({from: toTime(ms + 1100), to: toTime(ms + 3301), reason: "GAP_REASON_LOST"}));
 	const series = {...convertSamples(samples, gaps), truth: [], toMs: 100000, windowMs: 0, isInteger: true};
-	new Plots(() => {}).draw(series, 0, 100000, []);
+	plots.draw(series, 0, 100000, []);
 	await new Promise((resolve) => requestAnimationFrame(() => requestAnimationFrame(resolve)));
 	const canvas = document.querySelector("#value-plot canvas");
 	const {data} = canvas.getContext("2d").getImageData(0, canvas.height / 2, canvas.width, 1);
-	return data.filter((red, index) => index % 4 === 0 && data[index + 2] - red > 60).length;
+	return data.filter((red, index) => index % 4 === 0 && data[index + 2] - red > 60 && data[index + 3] > 4).length;
 })()`
 
 func TestDashboardDrawsNoStepAtTheEndOfAGap(t *testing.T) {

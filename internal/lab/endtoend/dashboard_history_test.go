@@ -108,14 +108,14 @@ func (p *page) expectContinuousLine() {
 // exportTrend returns the lines of the trend's export, without a download.
 func (p *page) exportTrend() []string {
 	p.t.Helper()
+	p.waitForText("#trend-export", "Export CSV")
 	evaluate[bool](p, `window.exported = new Promise((resolve, reject) => {
 		const problem = document.querySelector("#trend-problem");
-		new MutationObserver(() => reject(new Error(problem.textContent))).observe(problem, {childList: true});
+		new MutationObserver(() => problem.textContent && reject(new Error(problem.textContent)))
+			.observe(problem, {childList: true, characterData: true, subtree: true});
 		URL.createObjectURL = (blob) => (resolve(blob.text()), "");
 	});
 	HTMLAnchorElement.prototype.click = () => {}, true`)
-	// On a busy machine, a banner can move the button away from a pointer.
-	p.waitForText("#trend-export", "Export CSV")
 	evaluate[bool](p, `document.querySelector("#trend-export").click(), true`)
 	return strings.Split(strings.TrimSpace(evaluate[string](p, "exported")), "\r\n")
 }
@@ -194,7 +194,7 @@ func TestDashboardShowsLongHistory(t *testing.T) {
 			p := openPage(browser, t, h.url)
 			p.runActions(chromedp.EmulateViewport(size[0], size[1]))
 			p.waitForText("#farm span, #channels tr:first-child",
-				`a\|b\|coolant_flow 10 exact l/min \S+ (s|min) high .*`)
+				`a\|b\|coolant_flow 10 exact l/min \S+ (s|min) 0 \w+`)
 			expect.Equal(t, "cut numbers", strings.Join(evaluate[[]string](p, listCutNumbers), "|"), "")
 			expect.Equal(t, "tile height", evaluate[int](p, `document.querySelector(".tile").offsetHeight`), 44)
 		}

@@ -26,13 +26,14 @@ func TestDashboardSaysThatAShelvedAlarmWasNotAcknowledged(t *testing.T) {
 	s.raiseAlarms("trip")
 	p := openPage(startBrowser(t), t, s.url)
 	p.waitForText("#alarm-rows .badge", "unacknowledged")
-	// The handler keeps the alarm of this poll, as a row does until the next one.
-	evaluate[bool](p, `window.acknowledge = document.querySelector("#alarm-rows .acknowledge").onclick, true`)
+	// The list stays as it is until its next poll, which this makes endless.
+	evaluate[bool](p, `new Promise((resolve) => ((send) => (window.fetch = (url, options) =>
+		options.body.includes('"limit":500') ? (resolve(true), new Promise(() => {})) : send(url, options)))(fetch))`)
 	expect.Must(s.twins.UpdateAlarms(t.Context(), &apiv1.UpdateAlarmsRequest{
 		Action: apiv1.AlarmAction_ALARM_ACTION_SHELVE, Streams: []string{"fenmark/a/trip"},
 		Duration: durationpb.New(time.Hour),
 	}))
-	evaluate[bool](p, `acknowledge(new MouseEvent("click")), true`)
+	p.click("#alarm-rows .acknowledge")
 	p.waitForText("#alarm-notices span", `Alarm "stop" .* is shelved, so it was not acknowledged\.`)
 }
 
@@ -50,8 +51,10 @@ func TestDashboardKeepsAFailedCommandAcrossViewsAndSignIns(t *testing.T) {
 	p.waitForText("#alarm-notices span", `.* as acknowledged\. Comment: seen.*\|.* as shelved.*`)
 	p.signInAgain(apitest.ControlToken)
 	s.cluster.Nodes[0].SetMode(apitest.Site, apitest.Healthy)
-	// Another token's repetition of the shelving could apply twice.
-	p.waitForText("#alarm-notices button", `Try again\|Dismiss\|Dismiss`)
+	// Another token's repetition could apply twice, and would put the comment under its name.
+	p.waitForText("#alarm-notices button", `Dismiss\|Dismiss`)
+	p.signInAgain(apitest.ScopedToken)
+	p.waitForText("#alarm-notices button", `Try again\|Dismiss\|Try again\|Dismiss`)
 	p.typeText("#alarm-notices li:first-child .retry", "\r")
 	p.waitForText("#alarm-notices span", `[^|]* as shelved[^|]*`)
 	expect.Equal(t, "comments", listComments(t, s.twins), []string{"seen"})
@@ -71,8 +74,8 @@ func TestDashboardFindsAnAlarmByItsMessage(t *testing.T) {
 	p.waitForText("#alarm-count", "5 alarms")
 	for index, message := range messages {
 		p.replaceText("#alarm-search", message)
-		p.waitForText("#alarm-rows td:nth-child(4)", fmt.Sprint("rule", index))
+		p.waitForText("#alarm-rows td:nth-child(4) b", fmt.Sprint("rule", index))
 	}
 	p.replaceText("#alarm-search", "low fenmark/a")
-	p.waitForText("#alarm-rows td:nth-child(4)", "drift")
+	p.waitForText("#alarm-rows td:nth-child(4) b", "drift")
 }

@@ -31,14 +31,16 @@ const (
 	allFresh = `Fresh\|Fresh\|(Fresh|Sensor fault)`
 )
 
-// startTraceDemo runs writeTrace's trace with a hostile name for device c and unit for oil.
+// startTraceDemo runs writeTrace's trace with a hostile name for device c and unit for oil. Its speed is in
+// watts, so that it has a power channel.
 func startTraceDemo(t *testing.T) *runfile.Run {
 	t.Helper()
 	trace := writeTrace(t, `{"link": {"delay_ms": 20}}`)
 	channelsPath := filepath.Join(trace, "channels.csv")
 	channels, err := os.ReadFile(channelsPath)
 	if err := errors.Join(err,
-		os.WriteFile(channelsPath, []byte(strings.Replace(string(channels), "degC", hostileUnit, 1)), 0o600),
+		os.WriteFile(channelsPath,
+			[]byte(strings.NewReplacer("degC", hostileUnit, "rpm", "W").Replace(string(channels))), 0o600),
 		os.Rename(filepath.Join(trace, "devices", "c.csv"),
 			filepath.Join(trace, "devices", hostileName+".csv"))); err != nil {
 		t.Fatal(err)
@@ -121,14 +123,14 @@ func TestDashboardShowsTheFarm(t *testing.T) {
 			checkSpeed(p, run)
 			time.Sleep(200 * time.Millisecond)
 		}
-		p.waitForText("#power-bound, #power-state", `± 0\.06\d rpm\|3 of 3, oldest .*`)
+		p.waitForText("#power-bound, #power-state", `± 0\.06\d W\|3 of 3, oldest .*`)
 		p.waitForText("#legend-truth", `True reading: all [1-9]\d+ samples in the band`)
 		p.click(`#ranges [value="3600000"]`)
 		p.waitForText("#legend-band", "Mean and range per 10 seconds")
 		p.click(`#ranges [value="86400000"]`)
 		p.waitForText("#legend-band", "Mean and range per 600 seconds")
 		p.typeText("#colour-channel", "speed")
-		p.waitForText("#colour-scale", `\S+ ± \S+ rpm \S+ ± \S+ rpm`)
+		p.waitForText("#colour-scale", `\S+ ± \S+ W \S+ ± \S+ W`)
 		waitUntil(t, func() error {
 			const listShares = `[...document.querySelectorAll(".coloured")]
 				.map((e) => e.style.getPropertyValue("--share"))`
@@ -138,7 +140,7 @@ func TestDashboardShowsTheFarm(t *testing.T) {
 			}
 			return nil
 		})
-		p.typeText("#channel-search", "RPM")
+		p.typeText("#channel-search", "w")
 		p.waitForText("#channels button", "speed")
 	})
 
@@ -273,25 +275,33 @@ func TestDashboardFollowsTheDemoActions(t *testing.T) {
 	// Another operator presses the same button.
 	other := openPage(browser, t, getDashboardURL(run, 1))
 	other.click("[name=storm]")
-	other.waitForText("#demo-error, [name=storm]", `(\|)?Storm \d+ s`)
-	p.waitForText("#backfill-state", `Waiting to be sent|Down \d+% since .*`)
+	other.waitForText("#demo-error, [name=storm]", `Storm \d+ s\|`)
+	p.waitForText("#backfill-state", `(Growing|Down \d+%) since .*|Waiting to be sent|Complete in .*`)
 
 	p.click("[name=leader_kill]")
 	p.waitForText("#replicas", `.*(no reply.*leader|leader.*no reply).*`)
 	p.click("[name=rain_fade]")
-	p.waitForText("#demo-error, [name=rain_fade]", `(\|)?Rain fade \d+ s`)
+	p.waitForText("#demo-error, [name=rain_fade]", `Rain fade \d+ s\|`)
 }
+
+// createPlots defines plots, whose values are in #value-plot, and convertSamples.
+const createPlots = `
+	const [{ChartPlots}, {convertSamples}] = await Promise.all(
+		[import("./static/plots/chart_plots.js"), import("./static/state/series.js")]);
+	const plots = new ChartPlots(...["value-plot", "bound-plot"].map((id) => {
+		const container = Object.assign(document.createElement("div"), {id});
+		Object.assign(container.style, {width: "760px", height: "220px"});
+		return document.body.appendChild(container);
+	}), () => {});`
 
 // countLinePixels draws samples with a gap in the middle, in which only the true reading has
 // points. It returns the number of blue pixels in a column inside the samples and one inside the gap.
-const countLinePixels = `(async () => {
-	const [{Plots}, {convertSamples}] = await Promise.all([import("./static/plot.js"), import("./static/series.js")]);
-	document.getElementById("dashboard").hidden = false;
+const countLinePixels = `(async () => {` + createPlots + `
 	const times = [...Array(101).keys()].map((second) => second * 1000), toTime = (ms) => new Date(ms).toISOString();
 	const samples = times.filter((ms) => ms < 30000 || ms > 80000)
 		.map((ms) => ({time: toTime(ms), value: 5, bound: 1, quality: "QUALITY_GOOD"}));
 	const series = convertSamples(samples, [{from: toTime(30000), to: toTime(81000), reason: "GAP_REASON_NO_DATA"}]);
-	new Plots(() => {}).draw(
+	plots.draw(
 		{...series, truth: times.map((timeMs) => ({timeMs, value: 5.5})), toMs: 100000, windowMs: 0}, 0, 100000, []);
 	await new Promise((resolve) => requestAnimationFrame(() => requestAnimationFrame(resolve)));
 	const canvas = document.querySelector("#value-plot canvas");

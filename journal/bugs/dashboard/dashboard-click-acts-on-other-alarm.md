@@ -1,5 +1,7 @@
 # A click acted on another alarm, or with another action
 
+Superseded by [The dashboard's structure, and rows that never move](../../decisions/dashboard-structure.md).
+
 **Found by.** An independent test of the dashboard.
 
 **Symptom.** In a scrolled list, 6 of 70 clicks acknowledged another turbine's alarm. A long state text moved Shelve to

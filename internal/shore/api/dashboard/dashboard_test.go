@@ -18,6 +18,7 @@ func TestHandlerServesEmbeddedFilesUnderThePolicy(t *testing.T) {
 		{"", "/", http.StatusOK, "text/html", "<title>twinsync</title>"},
 		{"", "/static/main.js", http.StatusOK, "text/javascript", "import "},
 		{"", "/static/third_party/uplot/LICENSE", http.StatusOK, "text/plain", "MIT"},
+		{"", "/static/third_party/preact/preact.mjs", http.StatusOK, "text/javascript", "export{"},
 		{"", "/settings.json", http.StatusOK, "application/json", `{"demoUrl":""}`},
 		{"http://127.0.0.1:1", "/settings.json", http.StatusOK, "application/json", `{"demoUrl":"http://127.0.0.1:1"}`},
 		{"", "/dashboard.go", http.StatusNotFound, "text/plain", "not found"},

@@ -1,9 +1,9 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { RowKeys, createRows } from "../static/announcement_rows.js";
-import { extendLog } from "../static/announcements.js";
+import { RowKeys, createRows } from "../static/state/announcement_rows.js";
+import { extendLog } from "../static/state/announcement_log.js";
 
-/** @import {Change, Row} from "../static/announcement_rows.js" */
+/** @import {Change, Row} from "../static/state/announcement_rows.js" */
 
 const DEVICES = new Set("abcde");
 
@@ -17,11 +17,11 @@ const DEVICES = new Set("abcde");
 function createChange(sequence, device, newLevel, kind = "WIDEN") {
   const cause = { sequence: String(sequence), effectiveTime: "", reason: "REASON_OVERLOAD", decision: sequence };
   const first = { ...cause, kind: `ANNOUNCEMENT_KIND_${kind}`, priority: "LOW", newLevel, device, changes: [] };
-  return { sequence, device, effectiveMs: sequence * 1000, first };
+  return { sequence, device, effectiveMs: sequence * 1000, first: /** @type {any} */ (first) };
 }
 
 /** @type {(row: Row) => string} */
-const describeRow = ({ changes, inForceCount }) => `${changes.map(({ device }) => device).join("")} ${inForceCount}`;
+const describeRow = ({ changes, inForce }) => `${changes.map(({ device }) => device).join("")} ${inForce.length}`;
 
 test("equal changes within 10 s share a row, but never pass the one that they end", () => {
   const changes = [createChange(1, "a", 1), createChange(2, "b", 2), createChange(3, "c", 1), createChange(4, "b", 1)];
@@ -76,7 +76,7 @@ test("a lease stays in force while others start and end on other channels of its
     return { ...change, first: { ...change.first, changes: [{ channel, oldBound: 1, newBound: 1 }] } };
   });
   /** @type {(count: number) => number[]} */
-  const listCounts = (count) => createRows(changes.slice(0, count), [], DEVICES).map((row) => row.inForceCount);
+  const listCounts = (count) => createRows(changes.slice(0, count), [], DEVICES).map((row) => row.inForce.length);
   assert.deepEqual([2, 3, 4].map(listCounts).map(String), ["1,1", "0,0,1", "0,0,0,0"]);
 });
 

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { formatAge, formatInterval, formatReading } from "../static/format.js";
+import { formatAge, formatInterval, formatReading } from "../static/base/format.js";
 
 /**
  * @param {string} text A decimal number with at most 100 decimals.
@@ -39,16 +39,15 @@ test("intervals of any magnitude and unit are formatted", () => {
 });
 
 test("an exact reading keeps every digit, and a bad one has no number", () => {
-  const quality = "QUALITY_GOOD";
-  assert.deepEqual(formatReading({ intValue: "18446744073709551615", bound: 0, quality }), {
+  assert.deepEqual(formatReading({ intValue: "18446744073709551615", bound: 0 }), {
     value: "18446744073709551615",
     bound: "exact",
   });
-  assert.deepEqual(formatReading({ value: 0.1 + 0.2, bound: 0, quality }), {
+  assert.deepEqual(formatReading({ value: 0.1 + 0.2, bound: 0 }), {
     value: "0.30000000000000004",
     bound: "exact",
   });
-  assert.deepEqual(formatReading({ bound: 0.5, quality: "QUALITY_SENSOR_FAULT" }), { value: "—", bound: "" });
+  assert.deepEqual(formatReading({ bound: 0.5 }), { value: "—", bound: "" });
 });
 
 test("ages are rounded up", () => {

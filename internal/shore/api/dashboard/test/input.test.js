@@ -1,19 +1,37 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { formatCsv } from "../static/csv.js";
-import { formatShortAge, parseTime } from "../static/format.js";
-import { describePoint } from "../static/readout.js";
-import { filterItems, parseSearch } from "../static/search.js";
-import { convertSampleSeries, convertSamples, splitRange } from "../static/series.js";
+import { formatCsv } from "../static/state/csv.js";
+import { formatShortAge, parseTime } from "../static/base/format.js";
+import { describePoint } from "../static/state/readout.js";
+import { filterItems, parseSearch } from "../static/base/search.js";
+import { convertSampleSeries, convertSamples, splitRange } from "../static/state/series.js";
 
 test("a typed time is UTC, and an impossible one is refused", () => {
   const dayMs = Date.parse("2027-01-07T20:00:00Z");
-  for (const text of ["04:56:00", " 4:56 ", "2027-01-07 04:56", "2027-01-07T04:56:00.0Z", "04:56 utc"]) {
+  for (const text of ["04:56:00", " 4:56 ", "2027-01-07 04:56", "2027-01-07T04:56:00.0Z", "04:56 utc", "01-07 04:56"]) {
     assert.equal(parseTime(text, dayMs), Date.parse("2027-01-07T04:56:00Z"), text);
   }
   for (const text of ["0", "25:00", "2027-02-30 04:56", "04:56 PM", "07/01/2027 04:56"]) {
     assert.equal(parseTime(text, dayMs), NaN, text);
   }
+});
+
+test("a typed time without a date or a year is the last such time", () => {
+  const nowMs = Date.parse("2027-01-07T20:00:00Z");
+  assert.equal(parseTime("21:00", nowMs), Date.parse("2027-01-06T21:00:00Z"));
+  assert.equal(parseTime("12-31 21:00", nowMs), Date.parse("2026-12-31T21:00:00Z"));
+  assert.equal(parseTime("2027-01-08 00:00", nowMs), NaN);
+});
+
+test("a search word can have wildcards and alternatives", () => {
+  const names = ["wtg01", "wtg12", "mast1"];
+  /** @type {(text: string) => string} */
+  const find = (text) =>
+    filterItems(names, parseSearch(text, ["Stale"]), (name) => ({
+      text: name,
+      tags: name === "mast1" ? ["Stale"] : [],
+    })).join();
+  assert.deepEqual(["w*2", "wtg01, mast", "stale,12", "1*w"].map(find), ["wtg12", "wtg01,mast1", "wtg12,mast1", ""]);
 });
 
 test("a tile's age is rounded up", () => {
@@ -38,7 +56,10 @@ test("an export keeps names as text, every digit, and gaps", () => {
 
 test("a time resolution is in the readout and the export", () => {
   const sample = { time: "1970-01-01T00:00:01Z", value: 2, bound: 0, quality: /** @type {const} */ ("QUALITY_GOOD") };
-  const converted = convertSampleSeries([{ unit: "V", timeResolution: "0.050s", samples: [sample], gaps: [] }], "V");
+  const converted = convertSampleSeries(
+    [{ stream: "", unit: "V", timeResolution: "0.050s", samples: [sample], gaps: [] }],
+    "V",
+  );
   const series = { ...converted, truth: [], fromMs: 1000, toMs: 1001, windowMs: 0, isInteger: false };
   assert.equal(describePoint(series, 1000, "V"), "1970-01-01 00:00:01.0 ± 50 ms  2 exact V");
   assert.deepEqual(formatCsv([{ name: "a/b", unit: "V", series }]).split("\r\n"), [

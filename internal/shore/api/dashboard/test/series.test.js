@@ -2,20 +2,23 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { runInThisContext } from "node:vm";
-import { joinTables } from "../static/plot_base.js";
-import { convertWindows, trimPoints } from "../static/series.js";
+import { joinTables } from "../static/plots/plot_base.js";
+import { convertWindows, trimPoints } from "../static/state/series.js";
 
-/** @import {WindowSeries} from "../static/messages.js" */
+/** @import {WindowSeries} from "#messages" */
 
 runInThisContext(readFileSync(new URL("../static/third_party/uplot/uPlot.iife.min.js", import.meta.url), "utf8"));
 
 test("a window in which the type changed contains the readings of both types", () => {
-  /** @type {(kind: string, low: number, high: number, completeness: number) => WindowSeries} */
+  /** @type {(kind: WindowSeries["kind"], low: number, high: number, completeness: number) => WindowSeries} */
   const createSeries = (kind, low, high, completeness) => {
     const [minimum, maximum] = [low, high].map((value) => ({ value, bound: 0 }));
     const range = { from: "1970-01-01T00:00:00Z", to: "1970-01-01T00:00:10Z" };
-    const statistics = { minimum, maximum, mean: minimum, meanStatus: "MEAN_STATUS_LINEAR", badCount: "0" };
-    return { unit: "", kind, windows: [{ ...range, ...statistics, completeness }] };
+    const statistics = { minimum, maximum, mean: minimum, goodCount: "1", badCount: "0" };
+    const windows = [
+      { ...range, ...statistics, completeness, meanStatus: /** @type {const} */ ("MEAN_STATUS_LINEAR") },
+    ];
+    return { stream: "", unit: "", kind, period: 0, windows };
   };
   const { points, gaps, isInteger } = convertWindows(
     [

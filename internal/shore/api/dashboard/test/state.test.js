@@ -1,14 +1,14 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { mergeValues } from "../static/channels.js";
-import { getElapsedMs, getNowMs } from "../static/clock.js";
-import { getDeviceState } from "../static/farm.js";
-import { toTimestamp } from "../static/messages.js";
-import { Poller } from "../static/poller.js";
-import { describePoint } from "../static/readout.js";
-import { convertSampleSeries, convertWindows } from "../static/series.js";
+import { mergeValues } from "../static/state/values.js";
+import { getElapsedMs, getNowMs } from "../static/base/clock.js";
+import { listDeviceStates } from "../static/state/turbines.js";
+import { toTimestamp } from "../static/api/wire.js";
+import { Poller } from "../static/state/poller.js";
+import { describePoint } from "../static/state/readout.js";
+import { convertSampleSeries, convertWindows } from "../static/state/series.js";
 
-/** @import {HistoryWindow, SampleSeries, Value} from "../static/messages.js" */
+/** @import {DeviceOverview, Series as SampleSeries, Value, Window, WindowSeries} from "#messages" */
 
 test("elapsed time ignores a wall clock that steps back, and includes a suspension", (context) => {
   let [wallMs, monotonicMs] = [Date.now(), performance.now()];
@@ -33,7 +33,9 @@ test("a reply's age counts from its request, so a late reply is already expired"
 
 test("a turbine turns stale between two replies", () => {
   const counts = { widenedCount: 1, decimatedCount: 0, badCount: 0, freshCount: 1, staleCount: 0 };
-  const device = { device: "a", ...counts, freshFor: "0.300s", highFreshFor: "1.200s" };
+  /** @type {(overview: DeviceOverview, reply: {elapsedMs: number, isExpired: boolean}) => string} */
+  const getDeviceState = (overview, reply) => listDeviceStates(overview, reply)[0];
+  const device = { site: "", device: "a", ...counts, freshFor: "0.300s", highFreshFor: "1.200s" };
   const states = [299, 300, 1200].map((elapsedMs) => getDeviceState(device, { elapsedMs, isExpired: false }));
   assert.deepEqual(states, ["widened", "partial", "stale"]);
   assert.equal(getDeviceState({ ...device, decimatedCount: 1 }, { elapsedMs: 0, isExpired: false }), "decimated");
@@ -55,17 +57,21 @@ test("an older value neither replaces a newer one nor renews its age", () => {
  * @param {number} second
  * @param {number[]} [statistics] The mean, the minimum and the maximum.
  * @param {number} [bound]
- * @returns {HistoryWindow}
+ * @returns {Window}
  */
 function createWindow(second, statistics = [], bound = 0.5) {
   const [mean, minimum, maximum] = statistics.map((value) => ({ value, bound }));
   const [from, to] = [toTimestamp(second * 1000), toTimestamp(second * 1000 + 1000)];
-  return { from, to, mean, minimum, maximum, meanStatus: "", badCount: "0", completeness: mean ? 1 : 0 };
+  const counts = { goodCount: "1", badCount: "0", completeness: mean ? 1 : 0 };
+  return { from, to, mean, minimum, maximum, meanStatus: "MEAN_STATUS_LINEAR", ...counts };
 }
+
+/** @type {(unit: string, windows: Window[], kind?: WindowSeries["kind"]) => WindowSeries} */
+const createSeries = (unit, windows, kind = "KIND_FLOAT") => ({ stream: "", unit, kind, period: 0, windows });
 
 test("a window's band includes the bounds of its extremes, and missing data is marked", () => {
   const windows = [{ ...createWindow(0, [5, 3, 8]), completeness: 0.5 }, createWindow(1)];
-  const { points, gaps } = convertWindows([{ unit: "kW", kind: "KIND_FLOAT", windows }], "kW");
+  const { points, gaps } = convertWindows([createSeries("kW", windows)], "kW");
   const expected = [
     [2.5, 5, 8.5],
     [2.5, 5, 8.5],
@@ -84,13 +90,14 @@ test("a window's band includes the bounds of its extremes, and missing data is m
 test("values in another unit are marked, not drawn", () => {
   const windows = convertWindows(
     [
-      { unit: "kW", kind: "KIND_FLOAT", windows: [createWindow(0, [3000, 3000, 3000]), createWindow(1)] },
-      { unit: "MW", kind: "KIND_FLOAT", windows: [createWindow(0), createWindow(1, [3, 3, 3])] },
+      createSeries("kW", [createWindow(0, [3000, 3000, 3000]), createWindow(1)]),
+      createSeries("MW", [createWindow(0), createWindow(1, [3, 3, 3])]),
     ],
     "MW",
   );
   /** @type {(unit: string, value: number) => SampleSeries} */
   const createPart = (unit, value) => ({
+    stream: "",
     unit,
     gaps: [],
     samples: [{ time: toTimestamp(-value), value, bound: 0, quality: "QUALITY_GOOD" }],
@@ -107,8 +114,8 @@ test("values in another unit are marked, not drawn", () => {
 
 test("a window of integer states shows their range, and a mean has no more digits than it needs", () => {
   const window = { ...createWindow(0, [36.4, 0, 520], 0), mean: { value: 36.4, bound: 1.3e-11 } };
-  const readouts = ["KIND_INT", "KIND_FLOAT"].map((kind) => {
-    const series = convertWindows([{ unit: "", kind, windows: [window] }], "");
+  const readouts = /** @type {const} */ (["KIND_INT", "KIND_FLOAT"]).map((kind) => {
+    const series = convertWindows([createSeries("", [window], kind)], "");
     assert.equal(series.points[0].value, kind === "KIND_INT" ? null : 36.4);
     return describePoint({ ...series, truth: [], fromMs: 0, toMs: 1000, windowMs: 1000 }, 500, "");
   });

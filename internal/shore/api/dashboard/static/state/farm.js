@@ -1,0 +1,82 @@
+import { parseDuration } from "../api/wire.js";
+import { AnnouncementLog } from "./announcement_log.js";
+import { BacklogTracker } from "./backlog.js";
+import { ChartState } from "./chart.js";
+import { Poller, ResourceSlot } from "./poller.js";
+import { FarmPower } from "./power.js";
+import { getParameter } from "./route.js";
+import { filterTurbines } from "./turbines.js";
+import { VALUES_INTERVAL_MS, followDeviceValues, listChannelRows } from "./values.js";
+
+/** @import {GetValuesResponse} from "#messages" */
+/** @import {SiteState} from "./site.js" */
+/** @import {Turbine} from "./turbines.js" */
+/** @import {ChannelRow, ReceivedValue} from "./values.js" */
+
+const COLOUR_INTERVAL_MS = 500;
+
+/** What the Farm view shows of one site. Its requests run only while that view is visible. */
+export class FarmState {
+  /** @type {Turbine[]} Those that the filter selects. */
+  matches = [];
+  /** @type {string | undefined} */
+  device;
+  /** @type {string | undefined} */
+  channel;
+  /** @type {ChannelRow[]} Those of device. */
+  channelRows = [];
+  /** @type {ResourceSlot<Poller<Map<string, ReceivedValue>>>} */
+  values = new ResourceSlot();
+  /** @type {ResourceSlot<Poller<GetValuesResponse>>} The channel by which the tiles are coloured. */
+  colouring = new ResourceSlot();
+  /** @type {ResourceSlot<AnnouncementLog>} */
+  log = new ResourceSlot();
+  backlog = new BacklogTracker();
+  #site;
+
+  /** @param {SiteState} site */
+  constructor(site) {
+    this.#site = site;
+    this.power = new FarmPower(site.pool, site.name);
+    this.chart = new ChartState(site.pool, site.demo, site.range);
+  }
+
+  /** @returns {void} */
+  stop() {
+    [this.values, this.colouring, this.log, this.power, this.chart].forEach((resource) => resource.stop());
+  }
+
+  /**
+   * @param {boolean} isVisible
+   * @returns {void}
+   */
+  update(isVisible) {
+    const { pool, name, status, turbines, firstDevice, exampleRows } = this.#site;
+    const totals = status?.status.gatewayTotals;
+    if (status && totals) {
+      const timeMs = status.entryTimeMs - parseDuration(totals.age);
+      this.backlog.update(Number(totals.backfillPending), Number(totals.deviceCount), timeMs);
+    }
+    if (!isVisible) {
+      return this.stop();
+    }
+    this.matches = filterTurbines(turbines, getParameter("filter"));
+    this.device = getParameter("device") ?? firstDevice;
+    this.channelRows = listChannelRows(
+      this.values.select(this.device, (device) => followDeviceValues(pool, name, device, VALUES_INTERVAL_MS)),
+    );
+    this.channel = getParameter("channel") ?? this.channelRows[0]?.channel;
+    this.chart.update(status && this.channelRows.find(({ channel }) => channel === this.channel)?.value);
+    this.power.update([...exampleRows, ...this.channelRows].map(({ value }) => value));
+    this.colouring.select(getParameter("colour"), (channel) => {
+      const getValues = () => pool.call("GetValues", { streams: [`${name}/*/${channel}`] });
+      return new Poller(getValues, COLOUR_INTERVAL_MS);
+    });
+    /** @type {(selection: Turbine[]) => string[]} */
+    const listNames = (selection) => selection.map((turbine) => turbine.name);
+    // A restore changes the epoch and rolls the log back, which then uses the same sequences again.
+    this.log
+      .select(status?.status.epoch, () => new AnnouncementLog(pool, name))
+      ?.update(listNames(turbines), this.matches.length < turbines.length ? listNames(this.matches) : undefined);
+  }
+}

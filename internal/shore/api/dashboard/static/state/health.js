@@ -1,0 +1,101 @@
+import { describeEnum } from "../api/wire.js";
+import { filterItems, parseSearch } from "../base/search.js";
+import { Poller } from "./poller.js";
+import { GATEWAY_REPORT_LIFETIME_MS, getReportAges } from "./replicas.js";
+import { getParameter } from "./route.js";
+import { StableOrder } from "./stable_order.js";
+
+/** @import {DeviceHealth} from "#messages" */
+/** @import {NodePool} from "../api/node_pool.js" */
+/** @import {SiteState} from "./site.js" */
+/** @import {Badge} from "./values.js" */
+/** @typedef {Badge & {health: DeviceHealth}} HealthRow */
+
+const HEALTH_INTERVAL_MS = 3000;
+const CONNECTION_LABELS = ["planned", "connected", "disconnected", "unreachable", "stale", "unknown"];
+
+/**
+ * The health of a site's devices and gateways. The twin calls them connected for 15 s after their last message, so
+ * the page qualifies that with the evidence that its banner and its tiles use.
+ */
+export class FleetHealth {
+  order = new StableOrder();
+  /** @type {Map<string, HealthRow>} By device. */
+  rowByKey = new Map();
+  /** @type {Badge[]} */
+  gateways = [];
+  matchCount = 0;
+  /** @type {number | undefined} Undefined unless the state is current. */
+  problemCount;
+  /** @type {string | undefined} */
+  #search;
+
+  /**
+   * @param {NodePool} pool
+   * @param {string} site
+   */
+  constructor(pool, site) {
+    this.poller = new Poller(() => pool.call("GetFleetHealth", { site }), HEALTH_INTERVAL_MS);
+  }
+
+  /** @returns {void} */
+  stop() {
+    this.poller.stop();
+  }
+
+  /**
+   * @param {SiteState} site
+   * @param {boolean} isVisible
+   * @returns {void}
+   */
+  update({ overview, status, turbines, linkSilenceMs }, isVisible) {
+    const { reply: { devices = [], gateways = [] } = {}, error } = this.poller;
+    const [isKnown, reportAges] = [!error && !overview.isExpired, getReportAges(status)];
+    this.gateways = gateways.map(({ gateway, reporting }) => {
+      if (isKnown && reporting && (reportAges.get(gateway) ?? 0) <= GATEWAY_REPORT_LIFETIME_MS) {
+        return { state: "fresh", label: gateway };
+      }
+      return { state: "stale", label: `${gateway} is ${isKnown ? "not reporting" : "unknown"}` };
+    });
+    const staleNames = new Set(turbines.filter(({ states }) => states[0] === "stale").map(({ name }) => name));
+    /** @type {(health: DeviceHealth) => string} */
+    const getLabel = ({ device, state }) => {
+      if (!isKnown || state !== "CONNECTION_STATE_CONNECTED") {
+        return isKnown ? describeEnum(state) : "unknown";
+      }
+      return linkSilenceMs !== undefined ? "unreachable" : staleNames.has(device) ? "stale" : "connected";
+    };
+    /** @type {HealthRow[]} */
+    const rows = devices.map((health) => {
+      const label = getLabel(health);
+      return { health, label, state: label !== "connected" ? "stale" : health.problems.length > 0 ? "fault" : "fresh" };
+    });
+    this.rowByKey = new Map(rows.map((row) => [row.health.device, row]));
+    const problems = [...rows, ...this.gateways].filter(({ state }) => state !== "fresh");
+    this.problemCount = isKnown ? problems.length : undefined;
+    this.#updateOrder(rows, isVisible ? (getParameter("health") ?? "") : undefined);
+  }
+
+  /**
+   * @param {HealthRow[]} rows
+   * @param {string | undefined} search Undefined if the list is not shown.
+   * @returns {void}
+   */
+  #updateOrder(rows, search) {
+    if (search !== this.#search) {
+      this.#search = search;
+      this.order.reset();
+    }
+    if (search !== undefined) {
+      /** @type {(row: HealthRow) => number} */
+      const getRank = ({ health, state }) => (health.problems.length > 0 ? 0 : state === "fresh" ? 2 : 1);
+      const sorted = rows.toSorted((a, b) => getRank(a) - getRank(b));
+      const matches = filterItems(sorted, parseSearch(search, CONNECTION_LABELS), ({ health, label }) => ({
+        text: [health.device, health.version, health.channelList, ...health.problems].join(" "),
+        tags: [label],
+      }));
+      this.matchCount = matches.length;
+      this.order.update(matches.map(({ health }) => health.device));
+    }
+  }
+}

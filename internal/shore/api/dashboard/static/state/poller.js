@@ -1,0 +1,111 @@
+import { parseDuration } from "../api/wire.js";
+import { getElapsedMs, getNowMs } from "../base/clock.js";
+import { notifyChange } from "./changes.js";
+
+/** @typedef {{elapsedMs: number, isExpired: boolean}} ReplyAge */
+
+/** With the render interval, this keeps the time from the last reply to "stale" under 2 s. */
+const REPLY_LIFETIME_MS = 1600;
+/** The time that an early request has for its reply. */
+const REFRESH_MARGIN_MS = 150;
+const MIN_INTERVAL_MS = 150;
+
+/**
+ * Repeats one request, never two at once. Reads are linearizable, so each reply is at least as new
+ * as the previous one, whichever replica sends it.
+ * @template Reply
+ */
+export class Poller {
+  /** @type {Reply | undefined} The newest reply. It remains after a failure. */
+  reply;
+  /** @type {unknown} The failure of the newest request, if any. */
+  error;
+  /** When the request for reply was sent. Counting from then includes every delay of the reply. */
+  sentMs = getNowMs();
+  #isStopped = false;
+
+  /**
+   * @param {() => Promise<Reply>} load
+   * @param {number} intervalMs
+   * @param {(reply: Reply) => (string | undefined)[]} [listFreshDurations] The times until parts of a
+   *   reply turn stale. The next request precedes the first, so that polling does not cause staleness.
+   */
+  constructor(load, intervalMs, listFreshDurations = () => []) {
+    this.#run(load, () => {
+      const durations = this.reply === undefined ? [] : listFreshDurations(this.reply);
+      const freshMs = Math.min(
+        ...durations.map((duration) => parseDuration(duration)).filter((durationMs) => durationMs > 0),
+      );
+      return Math.min(intervalMs, Math.max(freshMs - REFRESH_MARGIN_MS, MIN_INTERVAL_MS));
+    });
+  }
+
+  /**
+   * @param {() => Promise<Reply>} load
+   * @param {() => number} getIntervalMs
+   * @returns {Promise<void>}
+   */
+  async #run(load, getIntervalMs) {
+    while (!this.#isStopped) {
+      const sentMs = getNowMs();
+      try {
+        const isFirst = this.reply === undefined;
+        this.reply = await load();
+        this.sentMs = sentMs;
+        this.error = undefined;
+        if (isFirst) {
+          notifyChange();
+        }
+      } catch (error) {
+        this.error = error;
+      }
+      await new Promise((resolve) => setTimeout(resolve, getIntervalMs() - getElapsedMs(sentMs)));
+    }
+  }
+
+  /** @returns {number} What to add to an age in reply. */
+  get elapsedMs() {
+    return getElapsedMs(this.sentMs);
+  }
+
+  /** @returns {boolean} Whether reply is too old to describe the present. */
+  get isExpired() {
+    return this.elapsedMs > REPLY_LIFETIME_MS;
+  }
+
+  /** @returns {void} */
+  stop() {
+    this.#isStopped = true;
+  }
+}
+
+/**
+ * Holds the resource that a selection needs, and stops it when the selection changes.
+ * @template {{stop(): void}} Resource
+ */
+export class ResourceSlot {
+  /** @type {Resource | undefined} */
+  current;
+  /** @type {string | undefined} */
+  #key;
+
+  /**
+   * @param {string | undefined} key Identifies the selection. Undefined needs no resource.
+   * @param {(key: string) => Resource} startResource
+   * @returns {Resource | undefined}
+   */
+  select(key, startResource) {
+    if (key !== this.#key) {
+      this.stop();
+      this.#key = key;
+      this.current = key === undefined ? undefined : startResource(key);
+    }
+    return this.current;
+  }
+
+  /** @returns {void} */
+  stop() {
+    this.current?.stop();
+    this.current = this.#key = undefined;
+  }
+}

@@ -1,0 +1,125 @@
+import { NodePool, describeError } from "../api/node_pool.js";
+import { parseDuration, parseTimestamp } from "../api/wire.js";
+import { getNowMs } from "../base/clock.js";
+import { Poller } from "./poller.js";
+
+/** @import {SiteStatus} from "#messages" */
+/** @import {Badge} from "./values.js" */
+/**
+ * @typedef {{status: SiteStatus, elapsedMs: number, isExpired: boolean, entryTimeMs: number,
+ *   clusterTimeMs: number}} AgedStatus
+ */
+
+const STATUS_INTERVAL_MS = 500;
+/** A gateway reports every second, unless the link is down. */
+export const GATEWAY_REPORT_LIFETIME_MS = 4000;
+
+/**
+ * @param {AgedStatus | undefined} newest
+ * @returns {Map<string, number>} The age of each gateway's report, if newest is current.
+ */
+export function getReportAges(newest) {
+  const gateways = newest && !newest.isExpired ? newest.status.gateways : [];
+  return new Map(gateways.map(({ name, age }) => [name, parseDuration(age) + (newest?.elapsedMs ?? 0)]));
+}
+
+/**
+ * @param {AgedStatus | undefined} newest
+ * @returns {number | undefined} How long no gateway has reported, if a current status shows the link to be down.
+ */
+export function getLinkSilenceMs(newest) {
+  const silenceMs = Math.min(...getReportAges(newest).values());
+  return Number.isFinite(silenceMs) && silenceMs > GATEWAY_REPORT_LIFETIME_MS ? silenceMs : undefined;
+}
+
+/** Asks each of a site's replicas for its own status. */
+export class ReplicaMonitor {
+  /** @type {Map<string, Poller<SiteStatus>>} */
+  #pollerByUrl = new Map();
+  /** The newest log entry, and cluster time less the page's time when that was first seen. */
+  #clock = { entryTimeMs: 0, offsetMs: 0 };
+  #site;
+  #token;
+
+  /**
+   * @param {string} site
+   * @param {string} token
+   */
+  constructor(site, token) {
+    this.#site = site;
+    this.#token = token;
+  }
+
+  /**
+   * @param {string[]} urls The replicas to follow from now on.
+   * @returns {void}
+   */
+  setUrls(urls) {
+    const previous = this.#pollerByUrl;
+    this.#pollerByUrl = new Map(urls.map((url) => [url, previous.get(url) ?? this.#startPoller(url)]));
+    previous.forEach((poller, url) => urls.includes(url) || poller.stop());
+  }
+
+  /**
+   * @param {string} url
+   * @returns {Poller<SiteStatus>}
+   */
+  #startPoller(url) {
+    const node = new NodePool([url], this.#token);
+    return new Poller(async () => (await node.call("GetStatus", { site: this.#site })).sites[0], STATUS_INTERVAL_MS);
+  }
+
+  /**
+   * @param {string} url
+   * @returns {string | undefined}
+   */
+  getNodeName(url) {
+    return this.#pollerByUrl.get(url)?.reply?.replica?.node;
+  }
+
+  /**
+   * GetStatus needs no quorum, so the reply with the newest log entry is the best one.
+   * @returns {AgedStatus | undefined}
+   */
+  getNewestStatus() {
+    let newest;
+    for (const { reply: status, elapsedMs, isExpired } of this.#pollerByUrl.values()) {
+      const entryTimeMs = parseTimestamp(status?.time);
+      if (status && entryTimeMs > (newest?.entryTimeMs ?? 0)) {
+        newest = {
+          status,
+          elapsedMs,
+          isExpired: isExpired || !status.replica?.ready,
+          entryTimeMs,
+          clusterTimeMs: entryTimeMs + elapsedMs,
+        };
+      }
+    }
+    return newest;
+  }
+
+  /** @returns {number} Cluster time, which runs on while the log stands still, or 0 if it is unknown. */
+  estimateClusterTimeMs() {
+    const newest = this.getNewestStatus();
+    if (newest && newest.entryTimeMs !== this.#clock.entryTimeMs) {
+      this.#clock = { entryTimeMs: newest.entryTimeMs, offsetMs: newest.clusterTimeMs - getNowMs() };
+    }
+    return newest ? getNowMs() + this.#clock.offsetMs : 0;
+  }
+
+  /** @returns {(Badge & {url: string})[]} */
+  listReplicas() {
+    return [...this.#pollerByUrl].map(([url, { reply, error, isExpired }]) => {
+      if (error || isExpired || !reply?.replica) {
+        return { url, state: "stale", label: describeError(error) };
+      }
+      const { ready, role, reason } = reply.replica;
+      return { url, state: ready ? "fresh" : "fault", label: ready ? role : reason };
+    });
+  }
+
+  /** @returns {void} */
+  stop() {
+    this.setUrls([]);
+  }
+}

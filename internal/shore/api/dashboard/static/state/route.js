@@ -1,0 +1,87 @@
+// The URL's fragment holds the selection, so that a view can be bookmarked. Browsers never send it.
+
+import { notifyChange } from "./changes.js";
+
+/**
+ * @typedef {"token" | "site" | "view" | "device" | "channel" | "power" | "colour" | "range" | "end" | "trend"
+ *   | "log" | "filter" | "search" | "health" | "alarms" | "sort" | "raised" | "threshold"} Parameter
+ * @typedef {Partial<Record<Parameter, string | string[]>>} Changes Empty values remove a parameter.
+ */
+
+/** The time and the threshold that the chart shows for an alarm. */
+const NO_ALARM = { raised: "", threshold: "" };
+export const VIEWS = ["farm", "trend", "alarms", "health", "costs"];
+
+/**
+ * @param {Parameter} name
+ * @returns {string | undefined}
+ */
+export function getParameter(name) {
+  return listParameters(name)[0] || undefined;
+}
+
+/**
+ * @param {Parameter} name
+ * @returns {string[]}
+ */
+export function listParameters(name) {
+  return new URLSearchParams(location.hash.slice(1)).getAll(name);
+}
+
+/** @returns {string} One of VIEWS. */
+export function getView() {
+  return VIEWS.find((view) => view === getParameter("view")) ?? VIEWS[0];
+}
+
+/**
+ * @param {Changes} changes
+ * @returns {string}
+ */
+function createFragment(changes) {
+  const parameters = new URLSearchParams(location.hash.slice(1));
+  for (const [name, values] of Object.entries(changes)) {
+    parameters.delete(name);
+    [values].flat().forEach((value) => value && parameters.append(name, value));
+  }
+  return `#${parameters}`;
+}
+
+/**
+ * Changes the present entry of the browser's history.
+ * @param {Changes} changes
+ * @returns {void}
+ */
+export function setParameters(changes) {
+  history.replaceState(null, "", createFragment(changes));
+  notifyChange();
+}
+
+/**
+ * Adds an entry to the browser's history, so that Back undoes changes.
+ * @param {Changes} changes
+ * @returns {void}
+ */
+export function navigate(changes) {
+  if (createFragment(changes) !== createFragment({})) {
+    history.pushState(null, "", createFragment(changes));
+    notifyChange();
+  }
+}
+
+/**
+ * Shows a turbine or a channel. The time of an alarm does not carry over to it.
+ * @param {Changes} changes
+ * @returns {void}
+ */
+export function selectStream(changes) {
+  const end = getParameter("raised") ? { end: "" } : {};
+  navigate({ view: "", ...NO_ALARM, ...end, ...("device" in changes ? { log: "" } : {}), ...changes });
+}
+
+/**
+ * @param {string} site
+ * @returns {void}
+ */
+export function selectSite(site) {
+  selectStream({ site, view: getParameter("view"), device: "", trend: "" });
+}

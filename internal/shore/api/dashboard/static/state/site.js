@@ -1,0 +1,100 @@
+import { AlarmList } from "./alarm_list.js";
+import { AlarmSummary } from "./alarm_summary.js";
+import { CostMeasurement } from "./costs.js";
+import { FarmState } from "./farm.js";
+import { FleetHealth } from "./health.js";
+import { Poller, ResourceSlot } from "./poller.js";
+import { ReplicaMonitor, getLinkSilenceMs } from "./replicas.js";
+import { getParameter, getView } from "./route.js";
+import { TimeRange } from "./time_range.js";
+import { TrendState } from "./trend.js";
+import { listTurbines } from "./turbines.js";
+import { followDeviceValues, listChannelRows } from "./values.js";
+
+/** @import {NodePool} from "../api/node_pool.js" */
+/** @import {Demo} from "./demo.js" */
+/** @import {AgedStatus} from "./replicas.js" */
+/** @import {Turbine} from "./turbines.js" */
+/** @import {ChannelRow, ReceivedValue} from "./values.js" */
+
+const OVERVIEW_INTERVAL_MS = 500;
+const EXAMPLE_INTERVAL_MS = 5000;
+
+/** The selected site: what all of its views share, and the state of each view. */
+export class SiteState {
+  range = new TimeRange();
+  /** @type {Turbine[]} */
+  turbines = [];
+  /** @type {AgedStatus | undefined} */
+  status;
+  /** @type {number | undefined} Undefined unless the link is down. */
+  linkSilenceMs;
+  /** @type {string | undefined} The first turbine that has channels. */
+  firstDevice;
+  /** @type {ChannelRow[]} The channels of firstDevice, which the page offers whichever turbine is selected. */
+  exampleRows = [];
+  /** @type {ResourceSlot<AlarmList>} */
+  alarms = new ResourceSlot();
+  /** The comment for the next alarm command. It ends with the site's selection, and so with the sign-in. */
+  comment = "";
+  /** @type {ResourceSlot<Poller<Map<string, ReceivedValue>>>} */
+  #exampleValues = new ResourceSlot();
+
+  /**
+   * @param {NodePool} pool
+   * @param {string} name
+   * @param {Demo | undefined} demo
+   */
+  constructor(pool, name, demo) {
+    this.pool = pool;
+    this.name = name;
+    this.demo = demo;
+    this.replicas = new ReplicaMonitor(name, pool.token);
+    this.overview = new Poller(
+      () => pool.call("GetOverview", { site: name }),
+      OVERVIEW_INTERVAL_MS,
+      ({ devices }) => devices.flatMap(({ freshFor, highFreshFor }) => [freshFor, highFreshFor]),
+    );
+    this.alarmSummary = new AlarmSummary(pool, name);
+    this.health = new FleetHealth(pool, name);
+    this.costs = new CostMeasurement(pool, name);
+    this.trend = new TrendState(pool, name, this.range);
+    this.farm = new FarmState(this);
+  }
+
+  /** @returns {void} */
+  stop() {
+    const shared = [this.replicas, this.overview, this.alarmSummary, this.#exampleValues];
+    [...shared, this.alarms, this.health, this.trend, this.farm].forEach((resource) => resource.stop());
+  }
+
+  /**
+   * Ages the replies, and starts and stops requests to match the URL.
+   * @returns {void}
+   */
+  update() {
+    const { pool, name, overview } = this;
+    const view = getView();
+    this.status = this.replicas.getNewestStatus();
+    this.linkSilenceMs = getLinkSilenceMs(this.status);
+    this.range.update(this.replicas.estimateClusterTimeMs());
+    this.turbines = listTurbines(overview.reply?.devices ?? [], overview);
+    this.firstDevice = overview.reply?.devices.find(
+      ({ freshCount, widenedCount, badCount, staleCount }) => freshCount + widenedCount + badCount + staleCount > 0,
+    )?.device;
+    this.exampleRows = listChannelRows(
+      this.#exampleValues.select(this.firstDevice, (device) =>
+        followDeviceValues(pool, name, device, EXAMPLE_INTERVAL_MS),
+      ),
+    );
+    this.alarmSummary.update();
+    this.farm.update(view === "farm");
+    this.trend.update(view === "trend" && this.status !== undefined);
+    this.health.update(this, view === "health");
+    const search = view === "alarms" ? (getParameter("alarms") ?? "") : undefined;
+    this.alarms.select(search, (text) => new AlarmList(pool, [`${name}/*/*`], text))?.update();
+    if (view === "costs" && this.status && this.costs.requestedMs === undefined) {
+      void this.costs.measure(this.status.clusterTimeMs);
+    }
+  }
+}

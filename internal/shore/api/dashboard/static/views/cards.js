@@ -1,0 +1,280 @@
+// The summary cards of the Farm view.
+
+import { describeError, hasCode } from "../api/node_pool.js";
+import { describeEnum, parseDuration } from "../api/wire.js";
+import { formatAge, formatCount, formatInterval, formatTime, joinParts } from "../base/format.js";
+import { isPower } from "../state/power.js";
+import { GATEWAY_REPORT_LIFETIME_MS } from "../state/replicas.js";
+import { setParameters } from "../state/route.js";
+import { STATE_NAMES } from "../state/turbines.js";
+import { h } from "../third_party/preact/preact.mjs";
+import { Badge, Select } from "./controls.js";
+
+/** @import {GatewayTotals, LaneCounts} from "#messages" */
+/** @import {ComponentChildren} from "preact" */
+/** @import {ReplyAge} from "../state/poller.js" */
+/** @import {FarmPower, PowerSum} from "../state/power.js" */
+/** @import {SiteState} from "../state/site.js" */
+/** @import {Badge as BadgeState, State} from "../state/values.js" */
+
+/** @type {(timeMs: number) => string} */
+const formatTimeOfDay = (timeMs) => formatTime(timeMs).slice(-"00:00:00".length);
+
+/**
+ * @param {ComponentChildren} title
+ * @param {...ComponentChildren} content
+ * @returns {ComponentChildren}
+ */
+function renderCard(title, ...content) {
+  return h("section", { class: "panel" }, typeof title === "string" ? h("h2", null, title) : title, ...content);
+}
+
+/**
+ * @param {string} id
+ * @param {BadgeState} badge
+ * @returns {ComponentChildren}
+ */
+function renderBadge(id, badge) {
+  return h(Badge, { id, title: badge.label, ...badge });
+}
+
+/**
+ * @param {SiteState} site
+ * @returns {ComponentChildren}
+ */
+function renderStates({ turbines, overview }) {
+  const items = /** @type {[State, string][]} */ (Object.entries(STATE_NAMES)).map(([state, label]) => {
+    const count = turbines.filter(({ states }) => states.includes(state)).length;
+    const counter = h("strong", null, overview.reply ? count : "—");
+    return h("li", { class: count === 0 ? "zero" : "" }, counter, h(Badge, { state, label }));
+  });
+  return renderCard("Turbines", h("ul", { id: "states" }, items));
+}
+
+/**
+ * @param {PowerSum} sum
+ * @param {ReplyAge} reply
+ * @returns {BadgeState}
+ */
+function getSumBadge({ aggregate, turbineCount, staleCount }, { elapsedMs, isExpired }) {
+  const { memberCount, widenedCount } = aggregate;
+  const age = `oldest ${formatAge(parseDuration(aggregate.maxAge) + elapsedMs)}`;
+  const members = `${memberCount} of ${turbineCount}, ${age}`;
+  if (isExpired || elapsedMs >= parseDuration(aggregate.freshFor)) {
+    return { state: "stale", label: `Stale · ${memberCount < turbineCount ? members : age}` };
+  }
+  if (memberCount < turbineCount) {
+    return staleCount > 0
+      ? { state: "partial", label: `Without ${staleCount} stale · ${members}` }
+      : { state: "fault", label: members };
+  }
+  if (aggregate.decimated) {
+    return { state: "decimated", label: `Decimated · ${members}` };
+  }
+  return widenedCount > 0
+    ? { state: "widened", label: `${widenedCount} widened · ${members}` }
+    : { state: "fresh", label: members };
+}
+
+/**
+ * @param {FarmPower} power
+ * @returns {{value: string, bound: string, badge: BadgeState}}
+ */
+function describePower({ channel, sum: { current: poller } }) {
+  /** @type {(label: string) => ReturnType<typeof describePower>} */
+  const describeProblem = (label) => ({ value: "—", bound: "", badge: { state: "stale", label } });
+  if (!poller || channel === undefined) {
+    return describeProblem("No power channel");
+  }
+  const { reply, error } = poller;
+  if (!reply?.aggregate.sum) {
+    return describeProblem(error && !hasCode(error, "unavailable") ? describeError(error) : "No value");
+  }
+  const { sum, unit } = reply.aggregate;
+  if (!isPower(channel, unit)) {
+    return describeProblem(`${channel} is not a power`);
+  }
+  const isKilo = unit.startsWith("k");
+  const { value, bound } = formatInterval(Number(sum.value), Number(sum.bound), isKilo ? -3 : 0);
+  return { value, bound: `± ${bound} ${unit.replace(/^k/, "M")}`, badge: getSumBadge(reply, poller) };
+}
+
+/**
+ * @param {FarmPower} power
+ * @returns {ComponentChildren}
+ */
+function renderPower(power) {
+  const { value, bound, badge } = describePower(power);
+  const select = h(Select, {
+    id: "power-channel",
+    label: "Power channel",
+    values: power.channels,
+    selected: power.channel ?? "",
+    onSelect: (channel) => setParameters({ power: channel }),
+  });
+  return renderCard(
+    h("div", { class: "toolbar" }, h("h2", null, "Farm power"), select),
+    h("p", null, h("strong", { id: "power" }, value), h("span", { id: "power-bound", class: "unit" }, bound)),
+    renderBadge("power-state", badge),
+  );
+}
+
+/**
+ * @param {SiteState} site
+ * @param {(totals: GatewayTotals) => BadgeState} getBadge
+ * @returns {BadgeState} That of getBadge, if the gateways' totals are current.
+ */
+function getTotalsBadge({ status }, getBadge) {
+  const totals = status?.status.gatewayTotals;
+  if (!status || !totals) {
+    return { state: "stale", label: "No turbine reports" };
+  }
+  const ageMs = parseDuration(totals.age) + status.elapsedMs;
+  const isStale = status.isExpired || ageMs > GATEWAY_REPORT_LIFETIME_MS;
+  return isStale ? { state: "stale", label: `Stale · ${formatAge(ageMs)} old` } : getBadge(totals);
+}
+
+/**
+ * @param {LaneCounts[]} lanes
+ * @param {GatewayTotals} totals
+ * @returns {BadgeState}
+ */
+function getLinkBadge(lanes, { liveKbps }) {
+  /** @type {(field: "decimated" | "shed") => string} */
+  const listLanes = (field) =>
+    joinParts(
+      lanes.map((counts) => counts[field] > 0 && `${counts[field]} ${describeEnum(counts.priority)}`),
+      ", ",
+    );
+  if (listLanes("shed")) {
+    return { state: "partial", label: `Shed lanes: ${listLanes("shed")}` };
+  }
+  if (listLanes("decimated")) {
+    return { state: "decimated", label: `Decimated lanes: ${listLanes("decimated")}` };
+  }
+  return { state: "fresh", label: `${liveKbps} kbps live data` };
+}
+
+/**
+ * @param {SiteState} site
+ * @returns {ComponentChildren}
+ */
+function renderLink(site) {
+  const { gatewayTotals, lanes = [] } = site.status?.status ?? {};
+  const [sendKbps, capacityKbps] = [Number(gatewayTotals?.sendKbps), Number(gatewayTotals?.capacityKbps)];
+  return renderCard(
+    "Link use",
+    h(
+      "p",
+      null,
+      h("strong", { id: "link-rate" }, capacityKbps > 0 ? sendKbps : "—"),
+      h("span", { id: "link-capacity", class: "unit" }, capacityKbps > 0 && `of ${capacityKbps} kbps`),
+      h("progress", { value: capacityKbps > 0 ? sendKbps / capacityKbps : 0, "aria-label": "Link use" }),
+    ),
+    renderBadge(
+      "link-state",
+      getTotalsBadge(site, (totals) => getLinkBadge(lanes, totals)),
+    ),
+  );
+}
+
+/**
+ * @param {SiteState} site
+ * @returns {ComponentChildren}
+ */
+function renderLag({ turbines, overview }) {
+  const lagsMs = turbines
+    .flatMap(({ overview: { highLag } }) => (highLag ? [parseDuration(highLag) + overview.elapsedMs] : []))
+    .sort((a, b) => a - b);
+  // A turbine with high channels but no sample has a lag that nobody can state.
+  const unknownCount = turbines.filter(({ overview: { highLag, highFreshFor } }) => highFreshFor && !highLag).length;
+  const details = [
+    lagsMs.length > 0 && `median ${formatAge(lagsMs[lagsMs.length >> 1])}`,
+    unknownCount > 0 && `${unknownCount} without a sample`,
+  ];
+  const worst = lagsMs.length > 0 ? formatAge(lagsMs[lagsMs.length - 1]) : "—";
+  return renderCard(
+    "High-priority lag",
+    h("p", null, h("strong", { id: "lag" }, worst), h("span", { class: "unit" }, "worst")),
+    h("span", { id: "lag-detail", class: "muted" }, joinParts(details)),
+  );
+}
+
+/**
+ * @param {SiteState} site
+ * @param {GatewayTotals} totals
+ * @returns {BadgeState}
+ */
+function getBackfillBadge({ status, turbines, farm }, { backfillPending, spoolLost, deviceCount, forecast }) {
+  const [pendingCount, lostCount, { start, peak }] = [Number(backfillPending), Number(spoolLost), farm.backlog];
+  // The turbines include the planned ones that have never connected.
+  const missingCount = Math.max(status?.status.deviceCount ?? 0, turbines.length) - Number(deviceCount);
+  const problems = joinParts([
+    lostCount > 0 && `${formatCount(lostCount, "row")} lost from spools`,
+    forecast?.lossIn && `A spool is full in ≈ ${formatAge(parseDuration(forecast.lossIn))}`,
+    missingCount > 0 && `Unknown for ${formatCount(missingCount, "turbine")}`,
+  ]);
+  if (problems) {
+    return { state: lostCount > 0 || forecast?.lossIn ? "fault" : "partial", label: problems };
+  }
+  if (pendingCount === 0) {
+    return { state: "fresh", label: "Complete" };
+  }
+  let label =
+    pendingCount > start.pendingCount ? `Growing since ${formatTimeOfDay(start.timeMs)}` : "Waiting to be sent";
+  if (forecast?.completeIn) {
+    label = `Complete in ≈ ${formatAge(parseDuration(forecast.completeIn))}`;
+  } else if (pendingCount < peak.pendingCount) {
+    label = `Down ${Math.floor(100 - (100 * pendingCount) / peak.pendingCount)}% since ${formatTimeOfDay(peak.timeMs)}`;
+  }
+  return { state: "widened", label };
+}
+
+/**
+ * @param {SiteState} site
+ * @returns {ComponentChildren}
+ */
+function renderBackfill(site) {
+  const pendingCount = Number(site.status?.status.gatewayTotals?.backfillPending);
+  const badge = getTotalsBadge(site, (totals) => getBackfillBadge(site, totals));
+  const progress =
+    pendingCount > 0 ? 1 - pendingCount / site.farm.backlog.peak.pendingCount : Number(badge.state === "fresh");
+  return renderCard(
+    "Backfill pending",
+    h(
+      "p",
+      null,
+      h("strong", { id: "backfill" }, pendingCount >= 0 ? pendingCount.toLocaleString("en") : "—"),
+      h("span", { class: "unit" }, "rows"),
+      h("progress", { value: progress, "aria-label": "Backfill progress" }),
+    ),
+    renderBadge("backfill-state", badge),
+  );
+}
+
+/**
+ * @param {SiteState} site
+ * @returns {ComponentChildren}
+ */
+function renderReplicas({ replicas }) {
+  const items = replicas
+    .listReplicas()
+    .map(({ url, ...badge }) =>
+      h(
+        "li",
+        { key: url, title: `${url}: ${badge.label}` },
+        h("span", null, replicas.getNodeName(url) ?? new URL(url).host),
+        h(Badge, badge),
+      ),
+    );
+  return renderCard("Replicas", h("ul", { id: "replicas" }, items));
+}
+
+/**
+ * @param {{site: SiteState}} props
+ * @returns {ComponentChildren}
+ */
+export function Cards({ site }) {
+  const others = [renderLink, renderLag, renderBackfill, renderReplicas].map((renderPart) => renderPart(site));
+  return h("div", { class: "cards" }, renderStates(site), renderPower(site.farm.power), others);
+}

@@ -1,0 +1,100 @@
+import { describeError } from "../api/node_pool.js";
+import { parseDuration } from "../api/wire.js";
+import { formatAge, formatMatchCount } from "../base/format.js";
+import { selectStream } from "../state/route.js";
+import { h } from "../third_party/preact/preact.mjs";
+import { Badge, SearchField, StatusLine } from "./controls.js";
+import { SortButton, StableTable, renderCell } from "./stable_table.js";
+
+/** @import {DeviceHealth} from "#messages" */
+/** @import {ComponentChildren} from "preact" */
+/** @import {FleetHealth, HealthRow} from "../state/health.js" */
+
+/** @type {(count: string) => string} */
+const formatNumber = (count) => Number(count).toLocaleString("en");
+
+/** @type {[string, (health: DeviceHealth) => string][]} The columns that hold a device's own last report. */
+const REPORTED_COLUMNS = [
+  ["Version", ({ version }) => version],
+  ["Clock skew", ({ clockSkew }) => `${parseDuration(clockSkew) / 1000} s`],
+  // A gateway reports these two only when they change by a large step.
+  ["Spool", ({ spoolFillPercent }) => `≈ ${spoolFillPercent}%`],
+  ["Rows pending", ({ rowsPending }) => `≈ ${formatNumber(rowsPending)}`],
+  ["Rows lost", ({ rowsLost }) => formatNumber(rowsLost)],
+  ["Disputes", ({ correctedSamples }) => formatNumber(correctedSamples)],
+];
+const NUMBER_TITLES = ["Last heard", "Channel list", ...REPORTED_COLUMNS.map(([title]) => title), "bit/s"];
+
+/**
+ * @param {HealthRow} row
+ * @param {number} elapsedMs
+ * @returns {ComponentChildren}
+ */
+function renderRow({ health, state, label }, elapsedMs) {
+  const numbers = [
+    health.lastHeard ? formatAge(parseDuration(health.lastHeard) + elapsedMs) : "—",
+    health.channelList ? `${health.channelCount} · ${health.channelList}` : "—",
+    // The device's first report has its version.
+    ...REPORTED_COLUMNS.map(([, getText]) => (health.version ? getText(health) : "—")),
+    formatNumber(health.bitsPerSecond),
+  ];
+  const onClick = () => selectStream({ device: health.device, end: "" });
+  return h(
+    "tr",
+    null,
+    renderCell(h("button", { class: "link", onClick }, health.device)),
+    renderCell(h(Badge, { state, label })),
+    renderCell(health.problems.join("; ")),
+    numbers.map((text) => renderCell(text, "number")),
+  );
+}
+
+/**
+ * @param {{health: FleetHealth}} props
+ * @returns {ComponentChildren}
+ */
+export function HealthView({ health }) {
+  const { reply, error, elapsedMs } = health.poller;
+  const problem = error && `${formatAge(elapsedMs)} old: ${describeError(error)}`;
+  const count = reply && formatMatchCount(health.matchCount, reply.devices.length, "turbine");
+  return h(
+    "section",
+    { id: "health", class: "panel wide" },
+    h(
+      "div",
+      { class: "toolbar" },
+      h("h3", null, "Fleet health"),
+      h(SortButton, { order: health.order }),
+      h(StatusLine, {
+        parts: [
+          ["health-problem", problem, "error"],
+          ["health-count", count],
+        ],
+      }),
+      h(SearchField, {
+        id: "health-search",
+        parameter: "health",
+        label: "Filter devices",
+        placeholder: "Filter by name or problem",
+      }),
+    ),
+    h(
+      "div",
+      { id: "gateways" },
+      health.gateways.map((badge) => h(Badge, badge)),
+    ),
+    h(StableTable, {
+      id: "health-rows",
+      order: health.order,
+      headings: [
+        ["Turbine", "State", "Problems"].map((title) => h("th", null, title)),
+        NUMBER_TITLES.map((title) => h("th", { class: "number" }, title)),
+      ],
+      renderRow: (device) => {
+        const row = health.rowByKey.get(device);
+        return row ? renderRow(row, elapsedMs) : h("tr", { class: "ended" }, renderCell(device), renderCell("removed"));
+      },
+    }),
+    h("p", { class: "muted" }, "Version to Disputes are each turbine's last report, which can be minutes old."),
+  );
+}

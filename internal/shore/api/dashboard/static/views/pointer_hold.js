@@ -1,0 +1,45 @@
+import { getElapsedMs, getNowMs } from "../base/clock.js";
+import { StableOrder } from "../state/stable_order.js";
+
+/** After a touch, the next one can come at any moment for this long. */
+const TOUCH_HOLD_MS = 10_000;
+
+/** Keeps the order of a list without commands while a pointer is over it, and for a time after a touch. */
+export class PointerHold {
+  #order = new StableOrder();
+  #isHovered = false;
+  #touchedMs = -Infinity;
+  #selection = "";
+
+  /** The properties of the list's element. */
+  listeners = {
+    /** @type {(event: PointerEvent) => void} */
+    onPointerEnter: ({ pointerType }) => void (this.#isHovered = pointerType !== "touch"),
+    onPointerLeave: () => void (this.#isHovered = false),
+    /** @type {(event: PointerEvent) => void} */
+    onPointerDown: ({ pointerType }) => void (this.#touchedMs = pointerType === "touch" ? getNowMs() : -Infinity),
+  };
+
+  /** @returns {boolean} Whether the last call of arrangeKeys kept the previous keys in position. */
+  get isHeld() {
+    return this.#order.pinnedCount > 0;
+  }
+
+  /** @returns {boolean} Whether the last result of arrangeKeys differs from the live order. */
+  get isUnsorted() {
+    return !this.#order.isSorted;
+  }
+
+  /**
+   * @param {string[]} liveKeys
+   * @param {string} selection What the user has chosen to list. A change applies at once.
+   * @returns {string[]} During a hold, a key that liveKeys lacks stays, and a new one goes to the end.
+   */
+  arrangeKeys(liveKeys, selection) {
+    const isHeld = this.#isHovered || getElapsedMs(this.#touchedMs) < TOUCH_HOLD_MS;
+    this.#order.pinnedCount = isHeld && selection === this.#selection ? Infinity : 0;
+    this.#selection = selection;
+    this.#order.update(liveKeys);
+    return this.#order.keys;
+  }
+}

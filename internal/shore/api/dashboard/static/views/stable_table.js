@@ -1,0 +1,114 @@
+import { notifyChange } from "../state/changes.js";
+import { Component, Fragment, createRef, h } from "../third_party/preact/preact.mjs";
+
+/** @import {ComponentChildren, RefObject} from "preact" */
+/** @import {StableOrder} from "../state/stable_order.js" */
+
+/** The rows that exist beyond each end of the viewport, for the keyboard and for fast scrolling. */
+const OVERSCAN_ROW_COUNT = 15;
+
+/**
+ * @param {ComponentChildren} content
+ * @param {string} [className]
+ * @returns {ComponentChildren} A cell of a StableTable, whose content cannot change the row's height.
+ */
+export function renderCell(content, className) {
+  return h("td", { class: className }, h("div", { class: "cell" }, content));
+}
+
+/**
+ * @param {{order: StableOrder}} props
+ * @returns {ComponentChildren}
+ */
+export function SortButton({ order }) {
+  const title = "Rows in view never move. New ones wait below them until you sort again.";
+  const props = { class: "sort-again", title, "aria-disabled": order.isSorted, onClick: () => order.reset() };
+  return h("button", props, "Sort again");
+}
+
+/**
+ * A table whose rows have one height and keep their position. Only the rows near the viewport exist, so its cost
+ * does not depend on their number. A click on a cell that is cut off shows its whole text below the table.
+ * @extends {Component<{id: string, order: StableOrder, headings: ComponentChildren,
+ *   renderRow: (key: string) => ComponentChildren}>}
+ */
+export class StableTable extends Component {
+  /** @type {RefObject<HTMLDivElement | null>} */
+  #scroller = createRef();
+  #viewport = { top: 0, height: innerHeight, rowHeight: 30 };
+  /** @type {{order?: StableOrder, resetCount?: number}} What the scroll position belongs to. */
+  #scrolled = {};
+  #detail = "";
+
+  /** @returns {void} */
+  componentDidMount() {
+    this.componentDidUpdate();
+  }
+
+  /** @returns {void} */
+  componentDidUpdate() {
+    const { order } = this.props;
+    if (order !== this.#scrolled.order || order.resetCount !== this.#scrolled.resetCount) {
+      this.#scrolled = { order, resetCount: order.resetCount };
+      this.#scroller.current?.scrollTo({ top: 0 });
+    }
+    this.#measureViewport();
+  }
+
+  /** @returns {void} */
+  #measureViewport() {
+    const scroller = /** @type {HTMLDivElement} */ (this.#scroller.current);
+    const rowHeight = parseFloat(getComputedStyle(scroller).getPropertyValue("--row-height"));
+    this.#viewport = { top: scroller.scrollTop, height: scroller.clientHeight, rowHeight };
+    this.props.order.pinnedCount = Math.ceil((scroller.scrollTop + scroller.clientHeight) / rowHeight);
+  }
+
+  /**
+   * @param {MouseEvent} click
+   * @returns {void}
+   */
+  #showDetail({ target }) {
+    const cell = target instanceof Element ? target.closest(".cell") : null;
+    if (cell && (cell.scrollHeight > cell.clientHeight || cell.scrollWidth > cell.clientWidth)) {
+      this.#detail = cell.textContent ?? "";
+    }
+  }
+
+  /** @returns {ComponentChildren} */
+  render() {
+    const { id, order, headings, renderRow } = this.props;
+    const { top, height, rowHeight } = this.#viewport;
+    const start = Math.min(Math.max(Math.floor(top / rowHeight) - OVERSCAN_ROW_COUNT, 0), order.keys.length);
+    const keys = order.keys.slice(start, Math.ceil((top + height) / rowHeight) + OVERSCAN_ROW_COUNT);
+    /** @type {(rowCount: number) => ComponentChildren} */
+    const renderSpacer = (rowCount) =>
+      h(
+        "tbody",
+        { "aria-hidden": true },
+        h("tr", { class: "spacer-row", style: { height: `${rowCount * rowHeight}px` } }),
+      );
+    const table = h(
+      "table",
+      { "aria-rowcount": order.keys.length },
+      h("thead", null, h("tr", null, headings)),
+      renderSpacer(start),
+      h(
+        "tbody",
+        { id, onClick: (/** @type {MouseEvent} */ click) => this.#showDetail(click) },
+        keys.map((key) => h(Fragment, { key }, renderRow(key))),
+      ),
+      renderSpacer(order.keys.length - start - keys.length),
+    );
+    const onScroll = () => {
+      this.#measureViewport();
+      notifyChange();
+    };
+    // A list that gets shorter must not make the browser scroll.
+    const style = { minHeight: top > 0 ? `${Math.floor(top + height)}px` : "0" };
+    const closeButton = h("button", { onClick: () => (this.#detail = "") }, "Close");
+    return [
+      h("div", { class: "scroll stable", ref: this.#scroller, onScroll }, h("div", { style }, table)),
+      this.#detail && h("p", { class: "detail" }, h("span", null, this.#detail), closeButton),
+    ];
+  }
+}

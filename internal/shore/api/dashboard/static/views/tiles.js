@@ -1,0 +1,198 @@
+import { describeError } from "../api/node_pool.js";
+import { splitStream } from "../api/wire.js";
+import {
+  formatAge,
+  formatMatchCount,
+  formatReading,
+  formatShortAge,
+  formatTimeBound,
+  joinParts,
+} from "../base/format.js";
+import { getParameter, selectStream, setParameters } from "../state/route.js";
+import { STATE_NAMES, filterTurbines } from "../state/turbines.js";
+import { getNumber, selectComparable } from "../state/values.js";
+import { Component, h } from "../third_party/preact/preact.mjs";
+import { SearchField, Select, StatusLine } from "./controls.js";
+import { PointerHold } from "./pointer_hold.js";
+
+/** @import {Value} from "#messages" */
+/** @import {ComponentChildren} from "preact" */
+/** @import {SiteState} from "../state/site.js" */
+/** @import {Turbine} from "../state/turbines.js" */
+/** @typedef {{share: number, text: string}} TileColour share is the position from lowest to highest value. */
+
+/** Up to this many tiles are large, and up to the second count they still show their names. */
+const MAX_LARGE_COUNT = 60;
+const MAX_LABELLED_COUNT = 200;
+/** On a screen this narrow the pointer is a finger, so all tiles are large. */
+const NARROW_SCREEN_QUERY = "(max-width: 1279px)";
+
+/**
+ * @param {number} tileCount
+ * @returns {string}
+ */
+function getSizeClass(tileCount) {
+  if (tileCount <= MAX_LARGE_COUNT || matchMedia(NARROW_SCREEN_QUERY).matches) {
+    return "labelled";
+  }
+  return tileCount <= MAX_LABELLED_COUNT ? "labelled compact" : "";
+}
+
+/**
+ * @param {Value} value
+ * @returns {string}
+ */
+function describeValue(value) {
+  const reading = formatReading(value);
+  return `${reading.value} ${reading.bound} ${value.unit}`.trim() + formatTimeBound(value);
+}
+
+/**
+ * @param {Value[]} values In ascending order.
+ * @returns {Map<string, TileColour>} By turbine.
+ */
+function getColours(values) {
+  const [lowest, highest] = [values[0], values[values.length - 1]].map((value) => value && getNumber(value));
+  return new Map(
+    values.map((value) => [
+      splitStream(value.stream).device,
+      { share: highest > lowest ? (getNumber(value) - lowest) / (highest - lowest) : 0.5, text: describeValue(value) },
+    ]),
+  );
+}
+
+/**
+ * The grid is one tab stop, in which the arrow keys move the selection.
+ * @param {KeyboardEvent} event
+ * @returns {void}
+ */
+function moveSelection(event) {
+  const grid = /** @type {HTMLElement} */ (event.currentTarget);
+  const columnCount = getComputedStyle(grid).gridTemplateColumns.split(" ").length;
+  const offset = { ArrowLeft: -1, ArrowRight: 1, ArrowUp: -columnCount, ArrowDown: columnCount }[event.key];
+  const tiles = [...grid.querySelectorAll("button")];
+  const next = offset && tiles[tiles.findIndex((tile) => tile === event.target) + offset];
+  if (next) {
+    event.preventDefault();
+    next.focus();
+    next.click();
+  }
+}
+
+/**
+ * Selects the turbine with the typed name, or else the first match.
+ * @param {Turbine[]} turbines
+ * @param {string} text
+ * @returns {void}
+ */
+function selectMatch(turbines, text) {
+  const names = filterTurbines(turbines, text).map(({ name }) => name);
+  const device = names.find((name) => name.toLowerCase() === text.trim().toLowerCase()) ?? names[0];
+  if (device !== undefined) {
+    selectStream({ device });
+  }
+}
+
+/**
+ * @param {Turbine} turbine
+ * @param {{colour?: TileColour, isSelected: boolean, isTabStop: boolean}} options
+ * @returns {ComponentChildren}
+ */
+function renderTile({ name, states, ageMs }, { colour, isSelected, isTabStop }) {
+  const isStale = states[0] === "stale";
+  const details = [...states.map((state) => STATE_NAMES[state]), isStale ? `${formatAge(ageMs)} old` : colour?.text];
+  return h(
+    "button",
+    {
+      key: name,
+      class: colour && !isStale ? "tile coloured" : "tile",
+      style: colour && { "--share": `${Math.round(100 * colour.share)}%` },
+      title: `${name}: ${joinParts(details, ", ")}`,
+      tabIndex: isTabStop ? 0 : -1,
+      "data-state": states[0],
+      "aria-current": isSelected,
+      onClick: () => selectStream({ device: name }),
+    },
+    h("span", null, name),
+    h("small", null, isStale && formatShortAge(ageMs)),
+  );
+}
+
+/**
+ * Shows every turbine that the filter selects as a tile.
+ * @extends {Component<{site: SiteState}>}
+ */
+export class TilePanel extends Component {
+  #hold = new PointerHold();
+  #sizeClass = "";
+
+  /** @returns {ComponentChildren} */
+  render() {
+    const { turbines, overview, exampleRows, farm } = this.props.site;
+    const names = this.#hold.arrangeKeys(
+      farm.matches.map(({ name }) => name),
+      getParameter("filter") ?? "",
+    );
+    const turbineByName = new Map(turbines.map((turbine) => [turbine.name, turbine]));
+    const colouring = farm.colouring.current;
+    const values = colouring ? selectComparable(colouring.reply?.values ?? [], colouring) : [];
+    const [colours, tabIndex] = [getColours(values), Math.max(names.indexOf(farm.device ?? ""), 0)];
+    const tiles = names.map((name, index) => {
+      const turbine = turbineByName.get(name);
+      const options = { colour: colours.get(name), isSelected: name === farm.device, isTabStop: index === tabIndex };
+      return turbine ? renderTile(turbine, options) : h("span", { key: name });
+    });
+    // A change of the size would move every tile.
+    if (!this.#hold.isHeld) {
+      this.#sizeClass = getSizeClass(names.length);
+    }
+    const colourChannel = getParameter("colour") ?? "";
+    const count = overview.reply && formatMatchCount(farm.matches.length, turbines.length, "turbine");
+    const noColour = colouring?.error ? describeError(colouring.error) : "No value";
+    return h(
+      "section",
+      { class: "panel" },
+      h(
+        "div",
+        { class: "toolbar" },
+        h("h3", null, "Farm"),
+        h(StatusLine, { parts: [["device-count", count]] }),
+        h(Select, {
+          id: "colour-channel",
+          label: "Colour by",
+          values: ["", ...[...exampleRows, ...farm.channelRows].map(({ channel }) => channel), colourChannel],
+          selected: colourChannel,
+          emptyLabel: "Colour by state",
+          onSelect: (colour) => setParameters({ colour }),
+        }),
+        h(SearchField, {
+          id: "device-search",
+          parameter: "filter",
+          label: "Filter turbines",
+          placeholder: "Name or state",
+          onEnter: (text) => selectMatch(turbines, text),
+        }),
+      ),
+      colouring &&
+        h(
+          "div",
+          { id: "colour-scale", class: "legend" },
+          h("span", null, values.length > 0 ? describeValue(values[0]) : noColour),
+          h("i", null),
+          h("span", null, values.length > 0 && describeValue(values[values.length - 1])),
+        ),
+      h(
+        "div",
+        {
+          id: "farm",
+          class: `scroll ${this.#sizeClass}`,
+          role: "group",
+          "aria-label": "Turbines",
+          onKeyDown: moveSelection,
+          ...this.#hold.listeners,
+        },
+        tiles,
+      ),
+    );
+  }
+}
