@@ -29,9 +29,6 @@ type Input struct {
 	lines        chan inputLine
 	stream       *record.Stream
 	skippedCount int
-	// queued holds the lines of startReadAhead, and has taken queuedBytes since it was last empty.
-	queued      chan inputLine
-	queuedBytes int
 }
 
 // inputLine is a line, or the error that has ended the input.
@@ -100,7 +97,7 @@ func (a *inputAdapter) runSession(ctx context.Context, writer *rowWriter) error 
 			idleTime = 0
 		}
 		waitStart, done := time.Now(), ctx.Done()
-		if len(input.queued) > 0 || isClosed(input.stop) {
+		if isClosed(input.stop) {
 			done = nil // These lines have left the pipe, so no later process could read them.
 		}
 		select {
@@ -123,7 +120,7 @@ func (a *inputAdapter) runSession(ctx context.Context, writer *rowWriter) error 
 				return err
 			}
 			idleTime = 0
-		case line, isOpen := <-input.getLines():
+		case line, isOpen := <-input.lines:
 			idleTime += time.Since(waitStart)
 			if errors.Is(line.err, errInputStopped) {
 				return input.stream.EndLookAhead()

@@ -251,17 +251,14 @@ func (s *mqttSession) finishCommit(c *commit) error {
 func (s *deviceSink) WaitUntilDurable(ctx context.Context) error {
 	var diskErr error
 	for writtenCount := uint64(0); ; {
-		s.deviceMutex.Lock()
-		d := s.Device
-		s.deviceMutex.Unlock()
-		writtenCount = cmp.Or(writtenCount, d.Status().RowsWritten)
-		err := d.Sync()
+		writtenCount = cmp.Or(writtenCount, s.Status().RowsWritten)
+		err := s.Sync()
 		// A full spool drops its oldest rows, which the broker no longer has.
 		isDiskError := !errors.Is(err, device.ErrClosed) && !errors.Is(err, device.ErrSpoolFull)
 		if isDiskError || errors.Is(err, device.ErrSpoolWrite) {
 			diskErr = cmp.Or(diskErr, err)
 		}
-		switch status := d.Status(); {
+		switch status := s.Status(); {
 		case diskErr != nil && status.RowsLost > s.durableLostCount:
 			s.durableLostCount = status.RowsLost
 			return fmt.Errorf("reconnecting, so that the broker repeats lost rows: %w", diskErr)

@@ -6,12 +6,13 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
 	"reflect"
+	"slices"
 
 	"twinsync.example/twinsync/device"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/ops/pki"
-	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/table"
 )
 
@@ -20,21 +21,40 @@ type Node struct {
 	configPath string
 	input      *Input
 	logger     *slog.Logger
-	reloads    chan *nodeSetup
+	reloads    chan reload
+}
+
+// reload is a request to Run, which sends its error to result.
+type reload struct {
+	setup  *nodeSetup
+	result chan<- error
 }
 
 // nodeSetup is one valid version of the configuration and the channel list.
 type nodeSetup struct {
 	source *Source
 	device device.Config
-	// listed holds the channels before the source has changed any.
-	listed []schema.Channel
+	inputs sourceInputs
+}
+
+// sourceInputs is what a Source is made from.
+type sourceInputs struct {
+	settings config.Source
+	rows     []table.ChannelRow
+	// secrets holds the content of the files that settings names, and the Source's deviceID.
+	secrets []string
+}
+
+// isEqual reports whether a Source from i can stand in for one from other.
+func (i *sourceInputs) isEqual(other *sourceInputs) bool {
+	return reflect.DeepEqual(i.settings, other.settings) && slices.Equal(i.secrets, other.secrets) &&
+		slices.EqualFunc(i.rows, other.rows, table.ChannelRow.IsReadLike)
 }
 
 // NewNode returns a node for the configuration file at configPath. It reads from input if the
 // file names no source.
 func NewNode(configPath string, input io.Reader, logger *slog.Logger) *Node {
-	return &Node{configPath: configPath, input: NewInput(input), logger: logger, reloads: make(chan *nodeSetup)}
+	return &Node{configPath: configPath, input: NewInput(input), logger: logger, reloads: make(chan reload)}
 }
 
 func (n *Node) loadSetup() (*nodeSetup, error) {
@@ -45,7 +65,7 @@ func (n *Node) loadSetup() (*nodeSetup, error) {
 	if len(source.IgnoredColumns) > 0 {
 		n.logger.Warn("ignoring columns of the channel list", "columns", source.IgnoredColumns)
 	}
-	setup := &nodeSetup{source: source, listed: source.ListChannels()}
+	setup := &nodeSetup{source: source, inputs: source.inputs}
 	if setup.device, err = device.LoadConfig(n.configPath); err != nil {
 		return nil, err
 	}
@@ -59,7 +79,15 @@ func (n *Node) loadSetup() (*nodeSetup, error) {
 	source.deviceID = fmt.Sprintf("%x/%s/%s/",
 		credential.Certificate.Leaf.AuthorityKeyId, credential.Site, credential.Node)
 	setup.device.SkipRepeats, setup.device.Logger = source.canRepeat, n.logger
-	return setup, source.loadAdaptations(setup.device.DataDirectory)
+	settings := &setup.inputs.settings
+	for _, path := range []string{settings.PasswordFile, settings.ServerCertificate, settings.ClientCertificate} {
+		content, _ := os.ReadFile(path) // The source has read each file that it uses.
+		setup.inputs.secrets = append(setup.inputs.secrets, string(content))
+	}
+	setup.inputs.secrets = append(setup.inputs.secrets, source.deviceID)
+	err = source.loadAdaptations(setup.device.DataDirectory)
+	setup.device.Channels = source.ListChannels()
+	return setup, err
 }
 
 // loadSource returns the source that the device configuration at configPath describes.
@@ -94,15 +122,17 @@ func ExpandDeviceName(rows []table.ChannelRow, name string) []table.ChannelRow {
 	return expanded
 }
 
-// Reload makes Run restart the source and the device with the current files, unless they are invalid.
+// Reload makes Run apply the current files, unless they are invalid. The device stays open. So does the connection to
+// the source, unless its settings or what it reads have changed.
 func (n *Node) Reload(ctx context.Context) error {
 	setup, err := n.loadSetup()
 	if err != nil {
 		return err
 	}
+	result := make(chan error, 1)
 	select {
-	case n.reloads <- setup:
-		return nil
+	case n.reloads <- reload{setup, result}:
+		return <-result
 	case <-ctx.Done():
 		return ctx.Err()
 	}
@@ -112,77 +142,76 @@ func (n *Node) Reload(ctx context.Context) error {
 func (n *Node) Run(ctx context.Context) error {
 	n.input.stop = ctx.Done()
 	setup, err := n.loadSetup()
-	sink := &deviceSink{logger: n.logger, input: n.input}
-	stopReadAhead := func() {}
-	defer func() { stopReadAhead() }()
-	for previous := (*nodeSetup)(nil); setup != nil && err == nil; {
-		openErr := sink.open(setup)
-		if openErr != nil && previous == nil {
-			return openErr
-		} else if openErr != nil {
-			n.logger.Error("returning to the previous configuration", "error", openErr)
-			setup, previous = previous, nil
-			continue
-		}
-		n.logger.Info("device started", "channel_count", len(setup.listed))
-		previous = setup
-		stopReadAhead()
-		if setup, err = n.runSource(ctx, setup.source, sink); setup == nil {
-			return errors.Join(err, sink.Close())
-		}
-		stopReadAhead = n.input.startReadAhead()
-		sink.closeForRestart()
+	if err != nil {
+		return err
 	}
-	return err
+	sink, err := openSink(setup)
+	if err != nil {
+		return err
+	}
+	for isReloaded := true; isReloaded; {
+		isReloaded, err = n.runSource(ctx, sink)
+	}
+	return errors.Join(n.finishInput(ctx, sink, err), sink.Close())
 }
 
-// runSource returns the setup of a reload, or nil if the node is to end.
-func (n *Node) runSource(ctx context.Context, source *Source, sink *deviceSink) (*nodeSetup, error) {
+// runSource runs the sink's source until it ends, or a reload has stopped it.
+func (n *Node) runSource(ctx context.Context, sink *deviceSink) (isReloaded bool, _ error) {
 	sourceContext, stop := context.WithCancel(ctx)
 	defer stop()
-	result := make(chan error, 1)
+	source, result := sink.setup.source, make(chan error, 1)
+	n.logger.Info("device started reading its source", "channel_count", len(source.channels))
 	go func() { result <- source.Run(sourceContext, sink) }()
-	var err error
-	select {
-	case next := <-n.reloads:
-		cancelDeferral := sink.deferSync()
-		stop()
-		if err = <-result; err == nil {
-			return next, nil
+	for {
+		var request reload
+		select {
+		case request = <-n.reloads:
+		case err := <-result:
+			return false, err
 		}
-		cancelDeferral()
-		n.reconnectDevice(sink, next)
-	case err = <-result:
+		isKept, err := sink.keepSource(request.setup)
+		if !isKept {
+			err = sink.reconnect(request.setup)
+		}
+		if isKept || err != nil {
+			request.result <- err
+			continue
+		}
+		stop()
+		if err := <-result; err != nil {
+			request.result <- nil
+			return false, err
+		}
+		request.result <- sink.replaceSource(request.setup)
+		return true, nil
 	}
-	if !errors.Is(err, io.EOF) {
-		return nil, err
-	}
-	n.logger.Info("standard input has ended; waiting until shore has saved the readings")
-	if err := errors.Join(sink.getEarlierError(), n.waitUntilSaved(ctx, sink)); err != nil {
-		return nil, fmt.Errorf("not all readings are saved; the next start sends what the spool holds: %w", err)
-	}
-	if count := n.input.GetSkippedCount(); count > 0 {
-		return nil, fmt.Errorf("skipped %d invalid lines of standard input", count)
-	}
-	return nil, nil
 }
 
-// waitUntilSaved follows the input's end. A reload must not restart the device, whose last rows have to become live.
+// finishInput takes the error that has ended the source, and waits for shore if that is the end of standard input.
+func (n *Node) finishInput(ctx context.Context, sink *deviceSink, err error) error {
+	if !errors.Is(err, io.EOF) {
+		return err
+	}
+	n.logger.Info("standard input has ended; waiting until shore has saved the readings")
+	if err := n.waitUntilSaved(ctx, sink); err != nil {
+		return fmt.Errorf("not all readings are saved; the next start sends what the spool holds: %w", err)
+	}
+	if count := n.input.GetSkippedCount(); count > 0 {
+		return fmt.Errorf("skipped %d invalid lines of standard input", count)
+	}
+	return nil
+}
+
+// waitUntilSaved follows the input's end. A reload must not change the channels, whose last rows have to become live.
 func (n *Node) waitUntilSaved(ctx context.Context, sink *deviceSink) error {
 	result := make(chan error, 1)
 	go func() { result <- sink.WaitUntilSaved(ctx) }()
 	for {
 		select {
-		case next := <-n.reloads:
-			n.reconnectDevice(sink, next)
+		case request := <-n.reloads:
+			request.result <- sink.reconnect(request.setup)
 		case err := <-result:
 			return err
 		}
-	}
-}
-
-func (n *Node) reconnectDevice(sink *deviceSink, next *nodeSetup) {
-	if err := sink.Reconnect(next.device); err != nil {
-		n.logger.Error("keeping the previous configuration", "error", err)
 	}
 }

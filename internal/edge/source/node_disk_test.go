@@ -6,7 +6,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -23,11 +22,6 @@ func (s *testSite) waitForBrakeState(input io.Writer, state int) {
 	s.waitForTwin("yaw_brake_state", func(v *client.Value) bool { return v.GetFloat() == float64(state) })
 }
 
-func (s *testSite) waitForStarts(count int) {
-	s.t.Helper()
-	s.WaitUntil(s.t, "the start", func() bool { return strings.Count(s.GetLog(), "device started") == count })
-}
-
 func TestLossBeforeAReloadFailsTheRun(t *testing.T) {
 	site := startSite(t, "")
 	settings := expect.Must(device.LoadConfig(filepath.Join(site.deviceDirectory, "config.yaml")))
@@ -41,7 +35,6 @@ func TestLossBeforeAReloadFailsTheRun(t *testing.T) {
 	for count := 1; count <= 2; count++ {
 		site.waitForBrakeState(writer, count)
 		expect.NoError(t, node.Reload(t.Context()))
-		site.waitForStarts(count + 1)
 	}
 	expect.NoError(t, writer.Close())
 	if err := <-result; !errors.Is(err, device.ErrSpoolDamaged) {
@@ -58,7 +51,6 @@ func TestFailedSyncDoesNotEndAReload(t *testing.T) {
 	markPath := filepath.Join(site.deviceDirectory, "data", "end.mark")
 	expect.NoError(t, os.Symlink(".", markPath+".link"), os.Rename(markPath+".link", markPath))
 	expect.NoError(t, node.Reload(t.Context()))
-	site.waitForStarts(2)
 	site.waitForBrakeState(writer, 2)
 	expect.NoError(t, os.Remove(markPath), writer.Close(), <-result)
 }
@@ -73,7 +65,7 @@ func countDescriptors(path string) (count int) {
 	return count
 }
 
-func TestLiveDataContinuesWhileAReloadWaitsForASync(t *testing.T) {
+func TestLiveDataContinuesWhileASyncBlocksAcrossAReload(t *testing.T) {
 	site := startSite(t, "")
 	reader, writer := io.Pipe()
 	node, result := site.startNode(reader)
@@ -98,7 +90,6 @@ func TestLiveDataContinuesWhileAReloadWaitsForASync(t *testing.T) {
 		site.waitForBrakeState(writer, state)
 	}
 	expect.NoError(t, endSync())
-	site.waitForStarts(2)
 	site.waitForBrakeState(writer, 6)
 	expect.NoError(t, writer.Close(), <-result)
 }

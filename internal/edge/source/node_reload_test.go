@@ -33,7 +33,7 @@ func TestBadCredentialFileDoesNotEndARunningNode(t *testing.T) {
 			t.Fatalf("Reload with a credential of %d bytes = %v", len(data), err)
 		}
 	}
-	// The fraction changes the channel's type, which opens the device again.
+	// The fraction changes the channel's type, which reconfigures the device.
 	fmt.Fprintln(writer, `{"level": 1.5}`)
 	site.waitForTwin("level", func(v *client.Value) bool { return v.GetFloat() == 1.5 })
 }
@@ -65,7 +65,7 @@ func TestNodeReloadsAfterItsInputHasEnded(t *testing.T) {
 	expect.Equal(t, "quality of the live value", values[0].Quality, client.Good)
 }
 
-func TestRowsInAFormerDataDirectoryDoNotCountAsSaved(t *testing.T) {
+func TestReloadRefusesAnotherDataDirectoryAndSavesTheRowsOfTheFirst(t *testing.T) {
 	site := startSite(t, "")
 	path, text := site.blockGateway()
 	reader, writer := io.Pipe()
@@ -75,10 +75,10 @@ func TestRowsInAFormerDataDirectoryDoNotCountAsSaved(t *testing.T) {
 
 	directoryPattern := regexp.MustCompile(`(?m)^(data_dir\w*): .*$`)
 	expect.NoError(t, os.WriteFile(path, directoryPattern.ReplaceAll(text, []byte("$1: moved")), 0o600))
-	expect.NoError(t, node.Reload(t.Context()))
-	site.WaitUntil(t, "the restart", func() bool { return strings.Count(site.GetLog(), "device started") == 2 })
-	expect.NoError(t, writer.Close())
-	if err := <-result; err == nil || !strings.Contains(err.Error(), "former data directory") {
-		t.Fatalf("Run = %v", err)
+	if err := node.Reload(t.Context()); err == nil || !strings.Contains(err.Error(), "without a restart") {
+		t.Fatalf("Reload = %v, expected a refusal", err)
 	}
+	expect.NoError(t, os.WriteFile(path, text, 0o600), node.Reload(t.Context()), writer.Close())
+	expect.Equal(t, "the result", fmt.Sprint(<-result), "skipped 1 invalid lines of standard input")
+	expect.Equal(t, "saved speeds", site.listSpeeds(time.Now().Add(-time.Minute)), []int{12})
 }

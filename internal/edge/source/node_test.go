@@ -121,7 +121,6 @@ func TestNodeReloadsItsChannelsAndSavesAllInput(t *testing.T) {
 
 	expect.NoError(t, os.WriteFile(channelsPath, []byte("channel,bound,max_bound,priority\nadded,0,0,high\n"), 0o600))
 	expect.NoError(t, node.Reload(t.Context()))
-	site.WaitUntil(t, "the restart", func() bool { return strings.Count(site.GetLog(), "device started") == 2 })
 	fmt.Fprint(writer, "{\"added\": 9007199254740993}\n{broken\n")
 	expect.NoError(t, writer.Close())
 	if err := <-result; err == nil || err.Error() != "skipped 1 invalid lines of standard input" {
@@ -218,7 +217,7 @@ func TestExactChannelWithoutTypeBecomesAFloatAndStaysOne(t *testing.T) {
 	}
 }
 
-func TestChangeOfTypeWaitsForLiveValuesButNotForTheBacklog(t *testing.T) {
+func TestChangeOfTypeLosesNoLiveValueAndDoesNotWaitForTheBacklog(t *testing.T) {
 	t.Parallel()
 	site, list := startSiteAtRate(t, "", 100), "channel,bound,max_bound,priority,type\na,0,0,high,\nrare,0,0,high,\n"
 	for index := range 100 {
@@ -244,13 +243,12 @@ func TestChangeOfTypeWaitsForLiveValuesButNotForTheBacklog(t *testing.T) {
 	start = time.Now()
 	fmt.Fprint(writer, "2,7\n2.5,\n")
 	site.waitForTwin("a", func(v *client.Value) bool { return v.GetFloat() == 2.5 })
-	if elapsed := time.Since(start); elapsed >= source.RestartSaveTimeout {
+	if elapsed := time.Since(start); elapsed >= 15*time.Second {
 		t.Errorf("the change of type took %v", elapsed)
 	}
 	site.waitForTwin("rare", func(v *client.Value) bool { return v.GetFloat() == 7 })
 }
 
-// The bug is open; see journal/open/sources.md.
 func TestChangeOfTypeHoldsNoRowUntilShoreResponds(t *testing.T) {
 	t.Parallel()
 	site := startSite(t, "")
@@ -263,8 +261,7 @@ func TestChangeOfTypeHoldsNoRowUntilShoreResponds(t *testing.T) {
 	start := time.Now()
 	fmt.Fprint(writer, "yaw_brake_state,rotor_speed\n1,1\n2.5,2\n3,4,5,6\n")
 	site.WaitUntil(t, "the last line", func() bool { return strings.Contains(site.GetLog(), "skipping a line") })
-	if time.Since(start) < source.RestartSaveTimeout {
-		t.Fatal("the expected failure is gone; assert that the line has not waited, and remove the known issue")
+	if elapsed := time.Since(start); elapsed >= 15*time.Second {
+		t.Errorf("the line after the change of type has waited for %v", elapsed)
 	}
-	t.Skip("expected failure: the rows after a change of type wait for the acknowledgement of the earlier ones")
 }

@@ -77,6 +77,7 @@ type Source struct {
 	// IgnoredColumns names the columns of the channel list that have no meaning for this source.
 	IgnoredColumns []string
 
+	inputs   sourceInputs
 	channels []record.Channel
 	// listed holds the channels before the peer has changed any.
 	listed []schema.Channel
@@ -109,6 +110,7 @@ func New(options Options) (*Source, error) {
 		return nil, err
 	}
 	s := &Source{reconnects: address.Scheme != "", canRepeat: true, scanInterval: options.Settings.Interval}
+	s.inputs = sourceInputs{settings: options.Settings, rows: options.Channels}
 	s.logger = options.Logger.With("source", cmp.Or(options.Settings.URL, inputName))
 	if s.channels, err = record.ParseChannels(options.Channels); err != nil {
 		return nil, err

@@ -25,9 +25,6 @@ import (
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
-// RestartSaveTimeout is exported for the external tests.
-const RestartSaveTimeout = restartSaveTimeout
-
 // sample is a written sample. Its text is the number, or the quality if that is not good.
 type sample struct {
 	timeMs int64

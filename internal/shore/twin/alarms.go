@@ -136,6 +136,9 @@ func (w *worker) evaluateAlarms(
 		TimestampScope: span.TimestampScope, Positions: w.positions, Ledger: device.getLaneRows(span.Priority),
 		IsLive: device.isLive(source), TimeMs: w.ingester.timeMs, PendingRows: awaited.pending,
 	}
+	if frame.IsLive {
+		frame.Schema = device.info.Schema
+	}
 	if device.hasOtherCopy() {
 		frame.SenderStart = device.owner.getStart()
 	}

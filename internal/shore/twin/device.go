@@ -111,7 +111,6 @@ func (d *deviceState) allocateLanes() {
 	for priority := range d.lanes {
 		channels, target := d.info.Schema.Lanes[priority].Channels, &d.lanes[priority]
 		target.values, target.summaries = make([]Value, len(channels)), make([]history.Summary, len(channels))
-		target.refusedColumns = nil
 		target.definitions, target.isChanged = make([]history.Definition, len(channels)), true
 		for column := range channels {
 			target.definitions[column] = history.NewDefinition(&channels[column], schemaIndex)
@@ -148,7 +147,10 @@ func (d *deviceState) replaceSchema(info *Device) {
 	d.info = info
 	d.allocateLanes()
 	for priority := range d.lanes {
-		d.lanes[priority].overrides = nil
+		if target := &d.lanes[priority]; previous == nil ||
+			!previous.Lanes[priority].HasSameChannels(&info.Schema.Lanes[priority]) {
+			target.overrides, target.refusedColumns = nil, nil
+		}
 	}
 	for index, channel := range info.Schema.Channels {
 		stream := d.retired[channel.Name]

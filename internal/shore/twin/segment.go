@@ -177,10 +177,13 @@ func (d *deviceState) findReference(target *segment) (high *segment, decoder *co
 	return high, decoder
 }
 
-// isLive reports whether the frames of candidate update live values.
+// isLive reports whether the frames of candidate update live values. A segment outlasts a change of the channel list
+// that leaves its lane the same.
 func (d *deviceState) isLive(candidate *segment) bool {
-	return !candidate.span.IsBackfill && d.isOwner(candidate.incarnation) && candidate.span.Schema == d.info.Schema &&
-		uint64(candidate.number) >= d.lanes[candidate.span.Priority].minSegment
+	span := &candidate.span
+	return !span.IsBackfill && d.isOwner(candidate.incarnation) &&
+		uint64(candidate.number) >= d.lanes[span.Priority].minSegment && (span.Schema == d.info.Schema ||
+		span.Schema.Lanes[span.Priority].HasSameChannels(&d.info.Schema.Lanes[span.Priority]))
 }
 
 // startSegment returns the segment that message starts and its keyframe, or nil if it cannot start one.

@@ -191,8 +191,12 @@ func (d *modelDevice) sendLiveFrame(lane schema.Priority) {
 	hasSample := func(rows []*modelRow, channel int) bool {
 		return slices.ContainsFunc(rows, func(row *modelRow) bool { return row.isSampled[channel] && !row.isRefused })
 	}
-	isLast := func(row *modelRow, channel int) bool { return !hasSample(d.spool[row.index+1:frame.End.Index], channel) }
-	isFirst := func(row *modelRow, channel int) bool { return !hasSample(d.spool[d.getRun().FirstIndex:row.index], channel) }
+	isLast := func(row *modelRow, channel int) bool {
+		return !hasSample(d.spool[row.index+1:frame.End.Index], channel)
+	}
+	isFirst := func(row *modelRow, channel int) bool {
+		return !hasSample(d.spool[d.getRun().FirstIndex:row.index], channel)
+	}
 	isSent := func(*modelRow, int) bool { return true }
 	switch d.random.IntN(4) {
 	case 0:
