@@ -116,8 +116,10 @@ type ChannelDefinition struct {
 	// Absent if times are exact.
 	TimeResolution *durationpb.Duration `protobuf:"bytes,3,opt,name=time_resolution,json=timeResolution,proto3" json:"time_resolution,omitempty"`
 	Counter        bool                 `protobuf:"varint,4,opt,name=counter,proto3" json:"counter,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The distance at which a circular quantity repeats, or 0.
+	Period        float64 `protobuf:"fixed64,5,opt,name=period,proto3" json:"period,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChannelDefinition) Reset() {
@@ -176,6 +178,13 @@ func (x *ChannelDefinition) GetCounter() bool {
 		return x.Counter
 	}
 	return false
+}
+
+func (x *ChannelDefinition) GetPeriod() float64 {
+	if x != nil {
+		return x.Period
+	}
+	return 0
 }
 
 // DeviceChannels has a channel once for each unit and time resolution that it has had.
@@ -779,12 +788,13 @@ var File_twinsync_v1_steps_proto protoreflect.FileDescriptor
 
 const file_twinsync_v1_steps_proto_rawDesc = "" +
 	"\n" +
-	"\x17twinsync/v1/steps.proto\x12\vtwinsync.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17twinsync/v1/value.proto\"\x99\x01\n" +
+	"\x17twinsync/v1/steps.proto\x12\vtwinsync.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17twinsync/v1/value.proto\"\xb1\x01\n" +
 	"\x11ChannelDefinition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04unit\x18\x02 \x01(\tR\x04unit\x12B\n" +
 	"\x0ftime_resolution\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x0etimeResolution\x12\x18\n" +
-	"\acounter\x18\x04 \x01(\bR\acounter\"x\n" +
+	"\acounter\x18\x04 \x01(\bR\acounter\x12\x16\n" +
+	"\x06period\x18\x05 \x01(\x01R\x06period\"x\n" +
 	"\x0eDeviceChannels\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\tR\x06device\x12:\n" +

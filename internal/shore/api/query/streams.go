@@ -29,7 +29,7 @@ func (c definitionCache) getMessage(channel *schema.Channel) *apiv1.ChannelDefin
 	if c[channel] == nil {
 		c[channel] = &apiv1.ChannelDefinition{
 			Name: channel.Name, Unit: channel.Unit, TimeResolution: convert.TimeResolution(channel),
-			Counter: channel.IsCounter,
+			Counter: channel.IsCounter, Period: channel.GetPeriod(),
 		}
 	}
 	return c[channel]

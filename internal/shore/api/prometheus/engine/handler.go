@@ -136,8 +136,8 @@ func (r *request) serveInstantQuery(ctx context.Context) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return r.executeQuery(ctx, func(q *querier, options promql.QueryOpts) (promql.Query, error) {
-		return r.engine.NewInstantQuery(ctx, q, options, r.Form.Get("query"), at)
+	return r.executeQuery(ctx, func(q *querier, options promql.QueryOpts, text string) (promql.Query, error) {
+		return r.engine.NewInstantQuery(ctx, q, options, text, at)
 	})
 }
 
@@ -153,42 +153,60 @@ func (r *request) serveRangeQuery(ctx context.Context) (any, error) {
 	case end.Before(start) || end.Sub(start)/step > maxStepCount:
 		return nil, newParameterError("end", fmt.Errorf("expected a time from 0 to %d steps after start", maxStepCount))
 	}
-	return r.executeQuery(ctx, func(q *querier, options promql.QueryOpts) (promql.Query, error) {
-		return r.engine.NewRangeQuery(ctx, q, options, r.Form.Get("query"), start, end, step)
+	return r.executeQuery(ctx, func(q *querier, options promql.QueryOpts, text string) (promql.Query, error) {
+		return r.engine.NewRangeQuery(ctx, q, options, text, start, end, step)
 	})
 }
 
-func (r *request) executeQuery(
-	ctx context.Context, newQuery func(*querier, promql.QueryOpts) (promql.Query, error),
-) (any, error) {
+// queryFactory prepares the query text for the times of a request.
+type queryFactory func(q *querier, options promql.QueryOpts, text string) (promql.Query, error)
+
+func (r *request) executeQuery(ctx context.Context, newQuery queryFactory) (data any, err error) {
+	q, err := r.evaluate(ctx, newQuery, r.Form.Get("query"), func(result *promql.Result) (err error) {
+		r.annotations.Merge(result.Warnings)
+		switch value := result.Value.(type) {
+		case promql.Matrix:
+			data, err = encodeSeries(value.Type(), applyLimit(r, value), appendMatrixSeries)
+		case promql.Vector:
+			data, err = encodeSeries(value.Type(), applyLimit(r, value), appendVectorSample)
+		default:
+			data = map[string]any{"resultType": value.Type(), "result": value}
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	q.addWarnings()
+	return data, q.checkCircularStatistics(ctx, newQuery)
+}
+
+// evaluate calls read with the result of text, which is valid only during the call. It returns the querier that has
+// read the series.
+func (r *request) evaluate(
+	ctx context.Context, newQuery queryFactory, text string, read func(*promql.Result) error,
+) (*querier, error) {
 	lookback, err := ParseDuration(r.Form, "lookback_delta", defaultLookback)
 	if err != nil {
 		return nil, err
 	}
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	q := &querier{request: r, fail: fail, warnedStreams: map[error]map[string]bool{}}
-	query, err := newQuery(q, promql.NewPrometheusQueryOpts(false, lookback, nil))
+	q := &querier{
+		request: r, fail: fail, warnedStreams: map[error]map[string]bool{}, circular: map[float64]circularChannels{},
+	}
+	query, err := newQuery(q, promql.NewPrometheusQueryOpts(false, lookback, nil), text)
 	if err != nil {
 		return nil, newParameterError("query", err)
 	}
-	// Close returns the result's points to a pool, so they are encoded first.
+	// Close returns the result's points to a pool.
 	defer query.Close()
 	q.plans = planSelectors(query.Statement().(*parser.EvalStmt))
 	result := query.Exec(ctx)
 	if err := cmp.Or(context.Cause(ctx), result.Err); err != nil {
 		return nil, err
 	}
-	r.annotations.Merge(result.Warnings)
-	q.addWarnings()
-	switch value := result.Value.(type) {
-	case promql.Matrix:
-		return encodeSeries(value.Type(), applyLimit(r, value), appendMatrixSeries)
-	case promql.Vector:
-		return encodeSeries(value.Type(), applyLimit(r, value), appendVectorSample)
-	default:
-		return map[string]any{"resultType": value.Type(), "result": value}, nil
-	}
+	return q, read(result)
 }
 
 func (r *request) serveFormatQuery(context.Context) (any, error) {

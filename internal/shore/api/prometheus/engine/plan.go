@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/promql/parser/posrange"
 	"github.com/prometheus/prometheus/storage"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
@@ -36,6 +37,8 @@ var delegations = map[string]delegation{
 
 // plan states how one selector is read.
 type plan struct {
+	// position is that of the selector in the query.
+	position posrange.Pos
 	// statistic is what the twin evaluates. It is unspecified if the engine needs every sample.
 	statistic apiv1.Statistic
 	// function is the range function over the selector, if there is one.
@@ -81,7 +84,7 @@ func planSelector(selector *parser.VectorSelector, path []parser.Node, lookback 
 		selector.Timestamp, selector.OriginalOffset = new(*selector.Timestamp-selector.OriginalOffset.Milliseconds()), 0
 	}
 	matrix, hasRange := getAncestor[*parser.MatrixSelector](path, 1)
-	p := plan{offsetMs: selector.OriginalOffset.Milliseconds()}
+	p := plan{position: selector.PosRange.Start, offsetMs: selector.OriginalOffset.Milliseconds()}
 	p.isAligned = selector.Timestamp == nil && slices.ContainsFunc(path, isNode[*parser.SubqueryExpr])
 	p.isAggregated = slices.ContainsFunc(path, isNode[*parser.AggregateExpr])
 	if !hasRange {

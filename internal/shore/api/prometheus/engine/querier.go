@@ -44,6 +44,8 @@ type querier struct {
 	readingCount uint64
 	// warnedStreams holds the streams of each warning.
 	warnedStreams map[error]map[string]bool
+	// circular holds the circular channels that the selectors have read, by period.
+	circular map[float64]circularChannels
 }
 
 func (q *querier) Querier(int64, int64) (storage.Querier, error) { return q, nil }
@@ -95,6 +97,7 @@ func (r *selectorRead) readSeries(
 	if err != nil {
 		return nil, err
 	}
+	r.recordCircularChannels()
 	if r.statistic == apiv1.Statistic_STATISTIC_UNSPECIFIED {
 		return r.listSampleSeries(ctx)
 	}
