@@ -21,6 +21,8 @@ const maxTopicSampleSize, maxSampleSize = 1 << 20, 8 << 20
 type TopicTag struct {
 	record.Tag
 	Topic string
+	// Identities holds the values that each JSON path with the role identity has had on Topic.
+	Identities map[string][]string
 }
 
 // DiscoverMQTT listens with a clean session until ctx ends. It returns the completed mapping of settings, and the
@@ -71,8 +73,12 @@ func DiscoverMQTT(ctx context.Context, settings config.Source) (table.Mapping, [
 				settings.Mapping.Add(table.RoleTime, table.TimeArrival)
 			}
 		}
+		var identities map[string][]string
+		if documents, err := record.ReadDocuments(bytes.NewReader(payloads), topic, settings.Format); err == nil {
+			identities = documents.ListIdentities(settings.Format)
+		}
 		for _, tag := range found {
-			tags = append(tags, TopicTag{tag, topic})
+			tags = append(tags, TopicTag{tag, topic, identities})
 		}
 		err = cmp.Or(err, topicErr)
 	}

@@ -20,7 +20,6 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/ops/config"
-	"twinsync.example/twinsync/internal/schema/record"
 	"twinsync.example/twinsync/internal/testutil/expect"
 	"twinsync.example/twinsync/internal/testutil/peertest"
 )
@@ -188,7 +187,7 @@ func TestDiscoverMQTT(t *testing.T) {
 	port, _ := StartOpenBroker(t, "")
 	for topic, payload := range map[string]string{
 		"plant/a": "12.5", "plant/b": `{"value": 3, "ts": 1799323200}`, "plant/status": "online",
-		"plant/c": `{"ts": 1799323200, "tags": [{"name": "wind", "value": 7, "unit": "m/s"}]}`,
+		"plant/c": `{"node": "t1", "ts": 1799323200, "tags": [{"name": "wind", "value": 7, "unit": "m/s"}]}`,
 	} {
 		publishMessage(t, port, topic, payload, "-r")
 	}
@@ -199,8 +198,74 @@ func TestDiscoverMQTT(t *testing.T) {
 	mapping, tags, err := DiscoverMQTT(ctx, settings)
 	expect.NoError(t, err)
 	expect.Equal(t, "the mapping", mapping.String(),
-		"{tag: ['tags.name'], value: ['value', 'tags.value'], time: ['ts', 'arrival'], unit: ['tags.unit']}")
-	expect.Equal(t, "the tags", tags, []TopicTag{
-		{Topic: "plant/a"}, {Topic: "plant/b"}, {record.Tag{Address: "wind", Name: "wind", Unit: "m/s"}, "plant/c"},
-	})
+		"{tag: ['tags.name'], value: ['value', 'tags.value'], time: ['ts', 'arrival'], unit: ['tags.unit'], "+
+			"identity: ['node']}")
+	expect.Equal(t, "the tags", fmt.Sprint(tags),
+		"[{{  } plant/a map[]} {{  } plant/b map[]} {{wind wind m/s} plant/c map[node:[t1]]}]")
+}
+
+// syncSink is a Recorder whose disk syncs only if isWorking.
+type syncSink struct {
+	*Recorder
+	isWorking bool
+}
+
+func (s syncSink) WaitUntilDurable(ctx context.Context) error {
+	if !s.isWorking {
+		<-ctx.Done()
+	}
+	return ctx.Err()
+}
+
+// startPersistentSource runs a source as a device does, until the returned function is called.
+func startPersistentSource(t *testing.T, port, channels string, isWorking bool) (*Recorder, func()) {
+	s, r := newSource(t, Options{Settings: config.Source{URL: "mqtt://127.0.0.1:" + port + "/plant/#"}}, channels)
+	s.deviceID, s.directory = "wtg1", t.TempDir()
+	ctx, cancel := context.WithCancel(t.Context())
+	result := make(chan error, 1)
+	go func() { result <- s.Run(ctx, syncSink{r, isWorking}) }()
+	r.waitForLog(t, "connected to the source", 1)
+	return r, func() {
+		cancel()
+		expect.NoError(t, <-result)
+	}
+}
+
+func TestMQTTMessageIsAcknowledgedOnlyAfterItsSync(t *testing.T) {
+	t.Parallel()
+	port, _ := StartOpenBroker(t, "")
+	for run, expected := range [][]sample{
+		{{noonMs, "0"}}, {{noonMs, "0"}, {noonMs + 1, "1"}}, {{noonMs + 2, "2"}},
+	} {
+		r, stop := startPersistentSource(t, port, "\na,0,0,low", run > 0)
+		publishMessage(t, port, "plant/a", fmt.Sprintf(`{"time": %d, "a": %d}`, noonMs+run, run))
+		r.waitForValue(t, "a", strconv.Itoa(run))
+		stop()
+		r.checkSamples(t, "a", expected...)
+	}
+}
+
+func TestMQTTScanThatExceedsTheBrokersWindowIsComplete(t *testing.T) {
+	t.Parallel()
+	const topicCount, scanCount = 80, 100
+	port, _ := StartOpenBroker(t, "max_inflight_messages 20\nmax_queued_messages 0\nupgrade_outgoing_qos true\n"+
+		"set_tcp_nodelay true")
+	channels := ",topic"
+	for index := range topicCount {
+		channels += fmt.Sprintf("\nc%d,0,0,low,plant/%[1]d", index)
+	}
+	r, stop := startPersistentSource(t, StartVersion311Proxy(t, port), channels, true)
+	defer stop()
+	publisher, start := connectPublisher(t, port), time.Now()
+	for scan := range scanCount {
+		for index := range topicCount {
+			publisher.Publish(fmt.Sprint("plant/", index),
+				fmt.Appendf(nil, `{"ts": %d, "value": %d}`, noonMs+100*scan, scan))
+		}
+	}
+	publisher.Flush()
+	name := fmt.Sprint("c", topicCount-1)
+	r.waitForValue(t, name, strconv.Itoa(scanCount-1))
+	expect.Equal(t, "the sample count", len(r.getSamples(name)), scanCount)
+	t.Logf("%.0f messages a second", topicCount*scanCount/time.Since(start).Seconds())
 }

@@ -92,33 +92,6 @@ func (s *testSite) waitForSpeeds(start time.Time, count int) {
 	}
 }
 
-// startBreakableProxy returns its port, and a function that closes its connections and discards their unsent data.
-func startBreakableProxy(t *testing.T, targetPort string) (port string, breakConnections func()) {
-	port = peertest.ReservePort(t)
-	listener := expect.Must(net.Listen("tcp", "127.0.0.1:"+port))
-	t.Cleanup(func() { _ = listener.Close() })
-	sockets := make(chan *net.TCPConn, 1000)
-	go func() {
-		for inbound, err := listener.Accept(); err == nil; inbound, err = listener.Accept() {
-			if outbound, err := net.Dial("tcp", "127.0.0.1:"+targetPort); err == nil {
-				for _, pair := range [][2]net.Conn{{inbound, outbound}, {outbound, inbound}} {
-					sockets <- pair[0].(*net.TCPConn)
-					go func() {
-						_, _ = io.Copy(pair[0], pair[1])
-						_ = pair[0].Close()
-					}()
-				}
-			}
-		}
-	}()
-	return port, func() {
-		for range len(sockets) {
-			socket := <-sockets
-			_, _ = socket.SetLinger(0), socket.Close()
-		}
-	}
-}
-
 func publishLines(t *testing.T, port string, lines io.Reader) {
 	command := peertest.NewCommand(t, "bin/mosquitto_pub", "-h", "127.0.0.1", "-p", port, "-q", "1", "-t", "data", "-l")
 	command.Stdin = lines
@@ -136,7 +109,14 @@ func TestMQTTHistoryEqualsThePublishedMessagesUnderFaults(t *testing.T) {
 		t.Run(version, func(t *testing.T) {
 			t.Parallel()
 			brokerPort, _ := source.StartOpenBroker(t, "max_queued_messages 0")
-			port, breakConnections := startBreakableProxy(t, brokerPort)
+			relay := peertest.StartRelay(t, "127.0.0.1:"+brokerPort)
+			_, port, _ := net.SplitHostPort(relay.Address)
+			breakConnections := func() {
+				for _, mode := range []peertest.RelayMode{peertest.DropResponses, peertest.Refuse, peertest.Forward} {
+					relay.SetMode(mode)
+					time.Sleep(100 * time.Millisecond)
+				}
+			}
 			if version == "3.1.1" {
 				port = source.StartVersion311Proxy(t, port)
 			}

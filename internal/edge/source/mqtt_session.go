@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"twinsync.example/twinsync/device"
@@ -28,6 +29,8 @@ const (
 	finalCommitTimeout = 2 * time.Second
 	// minBrokerWindow is the lowest usual limit on a broker's unacknowledged messages.
 	minBrokerWindow = 10
+	// windowIdleTimeout is the pause after which a window that may be full counts as full.
+	windowIdleTimeout = 5 * time.Millisecond
 	// maxAssemblyDelay is how long incomplete scans may delay an acknowledgement.
 	maxAssemblyDelay = 500 * time.Millisecond
 	// maxRejectedCount stops reading until the disk has taken that many invalid messages.
@@ -60,8 +63,9 @@ type mqttSession struct {
 	next    commit
 	running chan *commit
 	// unacknowledgedCount reaches its maximum whenever the broker's window is full.
-	unacknowledgedCount, maxUnacknowledgedCount int
-	lastMessageTime                             time.Time
+	unacknowledgedCount    atomic.Int64
+	maxUnacknowledgedCount int64
+	lastMessageTime        time.Time
 }
 
 func (a *mqttAdapter) connect(ctx context.Context, clientID string, isPersistent bool) (*mqtt.Client, error) {
@@ -189,10 +193,9 @@ func (s *mqttSession) addMessages(client *mqtt.Client, messages ...mqtt.Message)
 				s.assemblyStart = s.lastMessageTime
 			}
 			s.assembling = append(s.assembling, message.PacketID)
-			s.unacknowledgedCount++
+			s.maxUnacknowledgedCount = max(s.maxUnacknowledgedCount, s.unacknowledgedCount.Add(1))
 		}
 	}
-	s.maxUnacknowledgedCount = max(s.maxUnacknowledgedCount, s.unacknowledgedCount)
 	s.scans.addRecords(records)
 }
 
@@ -201,8 +204,8 @@ func (s *mqttSession) addMessages(client *mqtt.Client, messages ...mqtt.Message)
 func (s *mqttSession) writeScans() time.Duration {
 	_ = s.scans.writeScans() // The error stays in sinkError.
 	wait := time.Until(s.assemblyStart.Add(maxAssemblyDelay))
-	if s.unacknowledgedCount >= max(s.maxUnacknowledgedCount, minBrokerWindow) {
-		wait = min(wait, time.Until(s.lastMessageTime.Add(commitInterval)))
+	if s.unacknowledgedCount.Load() >= max(s.maxUnacknowledgedCount, minBrokerWindow) {
+		wait = min(wait, time.Until(s.lastMessageTime.Add(windowIdleTimeout)))
 	}
 	if s.assembling != nil && s.scans.peer.GetDeadlineMs() != assembler.Never {
 		if wait > 0 {
@@ -232,6 +235,7 @@ func (s *mqttSession) startCommit(ctx context.Context) {
 			c.err = sink.WaitUntilDurable(ctx)
 		}
 		if c.storeErr = s.storeCommit(&c); c.err == nil {
+			s.unacknowledgedCount.Add(-int64(len(c.packetIDs)))
 			s.persistent.Acknowledge(c.packetIDs)
 		}
 		clock.Sleep(ctx, commitInterval-time.Since(start))
@@ -241,7 +245,7 @@ func (s *mqttSession) startCommit(ctx context.Context) {
 
 func (s *mqttSession) finishCommit(c *commit) error {
 	s.running, s.next.err = nil, c.err
-	if s.unacknowledgedCount -= len(c.packetIDs); c.storeErr != nil {
+	if c.storeErr != nil {
 		s.scans.warn(deadLetterWarning, "cannot keep all invalid messages and the channels' topics on disk", c.storeErr)
 	}
 	return c.err

@@ -38,7 +38,7 @@ func NewNode(configPath string, input io.Reader, logger *slog.Logger) *Node {
 }
 
 func (n *Node) loadSetup() (*nodeSetup, error) {
-	source, err := loadSource(n.configPath, n.input, n.logger)
+	source, err := loadSource(n.configPath, Options{Input: n.input, Logger: n.logger})
 	if err != nil {
 		return nil, err
 	}
@@ -62,8 +62,8 @@ func (n *Node) loadSetup() (*nodeSetup, error) {
 	return setup, source.loadAdaptations(setup.device.DataDirectory)
 }
 
-// loadSource returns the source that the device configuration at configPath describes.
-func loadSource(configPath string, input *Input, logger *slog.Logger) (*Source, error) {
+// loadSource returns the source that the device configuration at configPath describes. It completes options.
+func loadSource(configPath string, options Options) (*Source, error) {
 	var settings config.Device
 	if err := config.Load(configPath, &settings); err != nil {
 		return nil, err
@@ -79,9 +79,8 @@ func loadSource(configPath string, input *Input, logger *slog.Logger) (*Source, 
 		}
 		rows = ExpandDeviceName(rows, credential.Node)
 	}
-	return New(Options{
-		Settings: settings.Source, Channels: rows, DataDirectory: settings.DataDirectory, Input: input, Logger: logger,
-	})
+	options.Settings, options.Channels, options.DataDirectory = settings.Source, rows, settings.DataDirectory
+	return New(options)
 }
 
 // ExpandDeviceName returns rows with name for each config.DevicePlaceholder in the columns address and topic.

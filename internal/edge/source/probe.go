@@ -30,6 +30,8 @@ type Report struct {
 	Ignored []string `json:"ignored"`
 	// SkippedCount counts the invalid lines or messages.
 	SkippedCount int `json:"skipped_count"`
+	// ProposedMapping is nil unless something was skipped and source.mapping lacks a role.
+	ProposedMapping table.Mapping `json:"proposed_mapping,omitempty"`
 	// AdvisedResolutionMs would save SavingPercent of the payload. Both are 0 unless timestamps take most of it.
 	AdvisedResolutionMs int64  `json:"advised_time_resolution_ms"`
 	SavingPercent       uint64 `json:"saving_percent"`
@@ -67,7 +69,7 @@ type ChannelReport struct {
 // no reading. It returns the report also if the input ends with an error.
 func Probe(ctx context.Context, configPath string, input io.Reader, logger *slog.Logger) (*Report, error) {
 	in := NewInput(input)
-	source, err := loadSource(configPath, in, logger)
+	source, err := loadSource(configPath, Options{Input: in, Logger: logger, Documents: &record.Documents{}})
 	if err != nil {
 		return nil, err
 	}
@@ -82,7 +84,12 @@ func Probe(ctx context.Context, configPath string, input io.Reader, logger *slog
 		advice := meter.Advise()
 		report.AdvisedResolutionMs, report.SavingPercent = advice.Resolution.Milliseconds(), advice.SavingPercent
 	}
-	report.SkippedCount += in.GetSkippedCount()
+	if report.SkippedCount += in.GetSkippedCount(); report.SkippedCount > 0 {
+		mapping := source.documents.ProposeMapping(source.format, source.channels)
+		if mapping.String() != source.format.Mapping.String() {
+			report.ProposedMapping = mapping
+		}
+	}
 	return report, err
 }
 
@@ -94,7 +101,7 @@ func (s *Source) Record(ctx context.Context, observe func(record.Sample)) error 
 
 // ReadsInput reports whether the device configuration at configPath reads standard input.
 func ReadsInput(configPath string) (bool, error) {
-	source, err := loadSource(configPath, nil, slog.New(slog.DiscardHandler))
+	source, err := loadSource(configPath, Options{Logger: slog.New(slog.DiscardHandler)})
 	return err == nil && !source.reconnects, err
 }
 
@@ -202,6 +209,10 @@ func (r *Report) Print(output io.Writer) error {
 	}
 	for _, description := range r.Ignored {
 		fmt.Fprintln(writer, "Ignored:", description)
+	}
+	if r.ProposedMapping != nil {
+		fmt.Fprintf(writer, "Check this proposal, add it to source, and probe again:\n  mapping: %v\n",
+			r.ProposedMapping)
 	}
 	if r.SavingPercent > 0 {
 		fmt.Fprintf(writer,

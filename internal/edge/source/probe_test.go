@@ -47,3 +47,21 @@ func TestProbeReportsRepeatedTimestamps(t *testing.T) {
 		t.Errorf("the problem is %q, expected a request for a filter", problem)
 	}
 }
+
+func TestProbeProposesOneMappingForAllDocuments(t *testing.T) {
+	directory := t.TempDir()
+	for name, text := range map[string]string{
+		"config.yaml":  "credential: none\ndata_dir: data\ngateways: ['127.0.0.1:1']\nchannels: channels.csv\n",
+		"channels.csv": "channel,bound,max_bound,priority\nwind,1,1,high\nmode,0,0,low\n",
+	} {
+		expect.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte(text), 0o600))
+	}
+	input := strings.NewReader(`{"node": "t1", "ts": 1799323200, "wind": 7, "mode": "on"}` + "\n" +
+		`{"node": "t1", "ts": 1799323201, "error": "timeout"}`)
+	report, err := Probe(t.Context(), filepath.Join(directory, "config.yaml"), input, slog.New(slog.DiscardHandler))
+	var output strings.Builder
+	expect.NoError(t, err, report.Print(&output))
+	if !strings.Contains(output.String(), "mapping: {time: ['ts'], fault: ['error'], identity: ['node']}\n") {
+		t.Errorf("the report is\n%s", &output)
+	}
+}

@@ -64,6 +64,8 @@ type Options struct {
 	// Input is used if Settings has no URL. It outlives the Source, so a reload loses no line.
 	Input  *Input
 	Logger *slog.Logger
+	// Documents, if set, receives the JSON documents.
+	Documents *record.Documents
 }
 
 // adapter is the client of one protocol.
@@ -100,6 +102,9 @@ type Source struct {
 	tags *tagStates
 	// probe, if set, sees every reading and everything that is ignored.
 	probe *Report
+	// format and documents are those of the Options.
+	format    table.Format
+	documents *record.Documents
 }
 
 // New validates the channels' addresses. It does not connect.
@@ -109,6 +114,7 @@ func New(options Options) (*Source, error) {
 		return nil, err
 	}
 	s := &Source{reconnects: address.Scheme != "", canRepeat: true, scanInterval: options.Settings.Interval}
+	s.format, s.documents = options.Settings.Format, options.Documents
 	s.logger = options.Logger.With("source", cmp.Or(options.Settings.URL, inputName))
 	if s.channels, err = record.ParseChannels(options.Channels); err != nil {
 		return nil, err
@@ -164,7 +170,7 @@ func (s *Source) setMinInterval(interval time.Duration) {
 // newDecoder returns a decoder for the channels at the indexes in selection, or for all if it is nil.
 func (s *Source) newDecoder(format table.Format, selection []int) (*record.Decoder, error) {
 	return record.NewDecoder(record.Options{
-		Format: format, Channels: s.channels, Selection: selection, Ignore: s.reportIgnored,
+		Format: format, Channels: s.channels, Selection: selection, Ignore: s.reportIgnored, Documents: s.documents,
 		SaveOrigins: func() { s.hasUnsavedOrigins = true },
 		SaveUnit:    func() { s.hasUnsavedAdaptations = true },
 	})

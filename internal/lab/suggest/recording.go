@@ -188,8 +188,11 @@ func (r *Recordings) readFile(path string, format table.Format) (err error) {
 	if _, err := file.Seek(0, io.SeekStart); err != nil {
 		return err
 	}
+	declared := format.Mapping.String()
 	if format.Mapping, err = record.ProposeMapping(file, path, format); err != nil {
 		return workload.AddFormatAdvice(err)
+	} else if format.Mapping.String() != declared {
+		r.addWarning("%s: reading it with this proposal, which a device can use too: mapping: %v", path, format.Mapping)
 	}
 	if _, err := file.Seek(0, io.SeekStart); err != nil {
 		return err

@@ -47,6 +47,8 @@ type Options struct {
 	IsTrace bool
 	// Ignore, if set, is called once for each field or row that is left out, with a description.
 	Ignore func(description string)
+	// Documents, if set, receives the JSON documents. One that lacks a role then never ends a Stream.
+	Documents *Documents
 	// SaveOrigins, if set, is called when the input has extended a Channel.Origins.
 	SaveOrigins func()
 	// SaveUnit, if set, is called when the input has set a Channel.SourceUnit.
@@ -59,6 +61,7 @@ type Decoder struct {
 	isTrace   bool
 	addresses *addressIndex
 	rules     *ruleSet
+	documents *Documents
 	names     map[string]*nameInfo
 	ignore    func(description string)
 	isIgnored map[string]bool
@@ -106,7 +109,7 @@ func NewDecoder(options Options) (*Decoder, error) {
 			isOPCDAField: map[string]bool{}, hasGoodZero: map[string]bool{}, isAssumedField: map[string]bool{},
 		},
 	}
-	d.saveOrigins, d.saveUnit = options.SaveOrigins, options.SaveUnit
+	d.saveOrigins, d.saveUnit, d.documents = options.SaveOrigins, options.SaveUnit, options.Documents
 	d.conventions = conventions{
 		numbers: table.NewNumberFormat(options.Format.DecimalMark),
 		times: timeFormat{

@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"twinsync.example/twinsync/internal/schema/table"
 )
@@ -109,24 +110,26 @@ func (s *Stream) pushJSONLine(line inputLine) error {
 			s.fragmentIndentation = line.getIndentation() + 1
 			return s.skipRecord(line.number, fmt.Errorf("parse JSON: %s", err.Error())) // It is no io.EOF of the input.
 		}
-		s.hasLineDocument, text = s.hasLineDocument || first.number == line.number, rest
-		if err := s.pushDocument(root, first.number, line); err != nil {
+		s.hasLineDocument = s.hasLineDocument || first.number == line.number
+		if err := s.pushDocument(root, max(len(text)-len(rest), 1), first.number, line.arrival); err != nil {
 			return err
 		}
+		text = rest
 	}
 	return nil
 }
 
-func (s *Stream) pushDocument(root any, lineNumber int, last inputLine) error {
-	if s.takeDocument != nil {
-		s.takeDocument(root)
-		return nil
+func (s *Stream) pushDocument(root any, size, lineNumber int, arrival time.Time) error {
+	if s.decoder.documents != nil {
+		if s.decoder.documents.add(root, size); s.onlyCollects {
+			return nil
+		}
 	}
 	r, err := s.decoder.bindJSON(root)
 	if err != nil {
 		return s.skipRecord(lineNumber, err)
 	}
-	return s.pushRecord(r, lineNumber, last.arrival)
+	return s.pushRecord(r, lineNumber, arrival)
 }
 
 // skipOpenDocument skips the first line of the open document, and reads the others again. An element is no document,

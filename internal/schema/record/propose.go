@@ -18,29 +18,79 @@ const (
 	minSerialCount = 8
 )
 
-// ProposeMapping returns format.Mapping with a role for each field of input's JSON documents that needs one. It
-// returns format.Mapping itself for a table. name identifies input in errors.
-func ProposeMapping(input io.Reader, name string, format table.Format) (table.Mapping, error) {
-	decoder, err := NewDecoder(Options{Format: format})
+// Documents collects JSON documents, up to maxProposalSize, to propose a mapping for all of them.
+type Documents struct {
+	roots []any
+	size  int
+}
+
+func (c *Documents) add(root any, size int) {
+	if c.size < maxProposalSize {
+		c.roots, c.size = append(c.roots, root), c.size+size
+	}
+}
+
+// ReadDocuments returns the first JSON documents of input, of which a table has none. name identifies it in errors.
+func ReadDocuments(input io.Reader, name string, format table.Format) (*Documents, error) {
+	documents := &Documents{}
+	decoder, err := NewDecoder(Options{Format: format, Documents: documents})
 	if err != nil {
 		return nil, err
 	}
 	lines, err := table.NewLineReader(io.LimitReader(input, maxProposalSize+table.MaxRowSize), format.Encoding)
-	var roots []any
 	stream := NewStream(decoder, name, func(Record) error { return nil })
-	stream.takeDocument = func(root any) { roots = append(roots, root) }
-	for size := 0; err == nil && (size < maxProposalSize || roots == nil); {
+	for stream.onlyCollects = true; err == nil && documents.size < maxProposalSize; {
 		var line string
 		if line, err = lines.ReadLine(); err == nil && (stream.isJSON || jsonStart.MatchString(line)) {
-			size, err = size+len(line), stream.Push(line, time.Time{})
+			err = stream.Push(line, time.Time{})
 		}
 	}
-	if err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
-	} else if roots == nil {
-		return format.Mapping, nil
+	if errors.Is(err, io.EOF) {
+		err = nil
 	}
-	return decoder.proposeMapping(roots), nil
+	return documents, err
+}
+
+// ProposeMapping returns format.Mapping with a role for each field of input's JSON documents that needs one.
+func ProposeMapping(input io.Reader, name string, format table.Format) (table.Mapping, error) {
+	documents, err := ReadDocuments(input, name, format)
+	if err != nil {
+		return nil, err
+	}
+	return documents.ProposeMapping(format, nil), nil
+}
+
+// ProposeMapping completes format.Mapping. A field that one of channels reads needs no role.
+func (c *Documents) ProposeMapping(format table.Format, channels []Channel) table.Mapping {
+	indexByAddress := map[string]int{} // Channels with different topics can share one.
+	for index := range channels {
+		indexByAddress[channels[index].Address] = index
+	}
+	selection := slices.Sorted(maps.Values(indexByAddress))
+	decoder, err := NewDecoder(Options{Format: format, Channels: channels, Selection: selection})
+	if err != nil || c.roots == nil {
+		return format.Mapping
+	}
+	return decoder.proposeMapping(c.roots)
+}
+
+// ListIdentities returns the sorted values of each path that has the role identity in format.
+func (c *Documents) ListIdentities(format table.Format) map[string][]string {
+	identities := map[string][]string{}
+	decoder, err := NewDecoder(Options{Format: format})
+	for index := 0; err == nil && index < len(c.roots); index++ {
+		if j, err := decoder.newDocument(c.roots[index]); err == nil {
+			for _, n := range j.nodes {
+				if n.getRole() == table.RoleIdentity && n.text != "" {
+					identities[n.path] = append(identities[n.path], n.text)
+				}
+			}
+		}
+	}
+	for path, texts := range identities {
+		identities[path] = slices.Compact(slices.Sorted(slices.Values(texts)))
+	}
+	return identities
 }
 
 // proposeMapping completes the decoder's mapping for roots. Of several roles for one entry, the first wins, except

@@ -56,8 +56,8 @@ type Stream struct {
 	hasLineDocument bool
 	// fragmentIndentation, unless 0, is the least indentation of the remaining lines of an invalid document.
 	fragmentIndentation int
-	// takeDocument, if set, receives the JSON documents in place of emit.
-	takeDocument func(root any)
+	// onlyCollects means that JSON documents only go to Options.Documents.
+	onlyCollects bool
 
 	splitter table.Splitter
 	// header is nil before the first header row.
@@ -152,7 +152,7 @@ func (s *Stream) pushMessage(payload []byte, arrival time.Time) error {
 	s.isJSON = strings.HasPrefix(text, "{") || strings.HasPrefix(text, "[")
 	if s.isJSON && s.decoder.format.Encoding == "" {
 		if root, rest, err := parseJSON(text); err == nil && rest == "" {
-			return cmp.Or(s.pushDocument(root, 1, inputLine{arrival: arrival}), s.flushHeld())
+			return cmp.Or(s.pushDocument(root, len(text), 1, arrival), s.flushHeld())
 		}
 	}
 	if s.isJSON || strings.ContainsAny(text, "\r\n") {
@@ -273,7 +273,9 @@ func (s *Stream) newError(line int, err error) error {
 // skipRecord emits err, unless it is one that later records would repeat or that casts doubt on them.
 func (s *Stream) skipRecord(line int, err error) error {
 	_, needsSetting := errors.AsType[*SettingError](err)
-	if needsSetting && !s.hasOutput || errors.Is(err, table.ErrContradiction) || errors.Is(err, table.ErrRowTooLong) {
+	// The rest of the input can complete a proposal.
+	if needsSetting && !s.hasOutput && (s.decoder.documents == nil || !s.isJSON) ||
+		errors.Is(err, table.ErrContradiction) || errors.Is(err, table.ErrRowTooLong) {
 		return s.newError(line, err)
 	}
 	return s.emit(Record{Line: line, Err: s.newError(line, err)})
