@@ -42,8 +42,8 @@ type Pool struct {
 	urls      []string
 	stubs     []Stub
 	preferred atomic.Int32
-	// comparedAt is when findFullerReply last asked the other nodes.
-	comparedAt atomic.Pointer[time.Time]
+	// outage is the last one that findFullerReply has found.
+	outage atomic.Pointer[outage]
 }
 
 // NewPool returns a pool of the nodes at urls, which must not be empty. The first is preferred.

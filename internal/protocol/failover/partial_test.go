@@ -19,7 +19,8 @@ func TestCallLeavesANodeThatLacksASiteWhichAnotherServes(t *testing.T) {
 		firstDelay    time.Duration
 	}{{[]int{1, silent, 0}, 0, 0}, {[]int{1, 2, 1}, 1, 0}, {[]int{1, silent, 1}, 1, SilenceTimeout}} {
 		synctest.Test(t, func(t *testing.T) {
-			pool, start := NewPool(nil, []string{"http://a", "http://b", "http://c"}), time.Now()
+			pool := newFakePool(func(index int) bool { return test.missingCounts[index] == silent }, 3)
+			start := time.Now()
 			method := func(stub Stub, ctx context.Context, _ *int) (*apiv1.GetValuesResponse, error) {
 				count := test.missingCounts[slices.Index(pool.stubs, stub)]
 				if count == silent {
@@ -40,7 +41,7 @@ func TestCallLeavesANodeThatLacksASiteWhichAnotherServes(t *testing.T) {
 // countSitesMissingFromQuery queries a node that lacks a site, beside one whose full reply takes duration.
 func countSitesMissingFromQuery(t *testing.T, duration time.Duration) (count int) {
 	synctest.Test(t, func(t *testing.T) {
-		pool := NewPool(nil, []string{"http://a", "http://b"})
+		pool := newFakePool(nil, 2)
 		method := func(stub Stub, ctx context.Context, _ *int) (*apiv1.GetHistoryResponse, error) {
 			if stub == pool.stubs[0] {
 				return &apiv1.GetHistoryResponse{UnavailableSites: make([]*apiv1.SiteError, 1)}, nil
@@ -58,8 +59,42 @@ func TestSlowQueryLeavesANodeThatLacksASite(t *testing.T) {
 }
 
 func TestQueryBeyondTheTimeoutLeavesANodeThatLacksASite(t *testing.T) {
-	if countSitesMissingFromQuery(t, 2*QueryTimeout) == 0 {
-		t.Fatal("the known bug is fixed; make this an ordinary test")
+	expect.Equal(t, "unavailable sites", countSitesMissingFromQuery(t, 2*QueryTimeout), 0)
+}
+
+func TestOutageOfOneSiteDoesNotExcuseANodeThatLacksAnother(t *testing.T) {
+	pool, missing := newFakePool(nil, 2), []*apiv1.SiteError{{Site: "down"}}
+	method := func(stub Stub, _ context.Context, lacksOther *bool) (*apiv1.GetValuesResponse, error) {
+		if stub == pool.stubs[0] && *lacksOther {
+			return &apiv1.GetValuesResponse{UnavailableSites: []*apiv1.SiteError{missing[0], {Site: "healthy"}}}, nil
+		}
+		return &apiv1.GetValuesResponse{UnavailableSites: missing}, nil
 	}
-	t.Skip("known bug: the reply lacks a site that another node serves")
+	for _, lacksOther := range []bool{false, true} {
+		response := expect.Must(Call(t.Context(), pool, SilenceTimeout, method, &lacksOther))
+		expect.Equal(t, "unavailable sites", listUnavailableSites(response), []string{"down"})
+	}
+}
+
+// fakeNode answers the probe of waitWhileServing unless it is silent.
+type fakeNode struct {
+	Stub
+	isSilent bool
+}
+
+func (n *fakeNode) ListUnmatchedPatterns(
+	ctx context.Context, _ *apiv1.ListUnmatchedPatternsRequest,
+) (*apiv1.ListUnmatchedPatternsResponse, error) {
+	if n.isSilent {
+		<-ctx.Done()
+	}
+	return &apiv1.ListUnmatchedPatternsResponse{}, ctx.Err()
+}
+
+func newFakePool(isSilent func(index int) bool, nodeCount int) *Pool {
+	pool := &Pool{urls: make([]string, nodeCount)}
+	for index := range nodeCount {
+		pool.stubs = append(pool.stubs, &fakeNode{isSilent: isSilent != nil && isSilent(index)})
+	}
+	return pool
 }
