@@ -33,12 +33,12 @@ func (s *Site) StreamHistory(
 	if err != nil {
 		return err
 	}
+	sender := startHistorySender(s.Replica, request.FirstDevice, send)
+	defer sender.stop()
 	devices, err := s.listHistoryDevices(t, span)
 	if err != nil {
 		return err
 	}
-	sender := startHistorySender(send)
-	defer sender.stop()
 	for index, device := range devices {
 		if device.name < request.FirstDevice {
 			continue

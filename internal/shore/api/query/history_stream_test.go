@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/protocol/failover"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/pattern"
 	"twinsync.example/twinsync/internal/shore/api/admission"
@@ -128,6 +129,35 @@ func TestHistoryStreamKeepsItsScanSlotAfterASlowDecode(t *testing.T) {
 			t.Errorf("the stream yielded after %d of 40,000 samples, expected at least a full message", sampleCount)
 		}
 	})
+}
+
+func TestHistoryStreamSendsHeartbeatsDuringASlowSpanUntilItCountsAsHung(t *testing.T) {
+	c, target, request := writeLongHistory(t)
+	replica, _ := c.Nodes[0].GetReplica(apitest.Site)
+	for delay, isHung := range map[time.Duration]bool{
+		4 * failover.QueryTimeout: false, 2 * admission.RequestTimeout: true,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			site := query.Site{Site: live.NewSite(apitest.Site, replica), Admission: admission.New(1, 1<<30)}
+			slots := admission.NewLimiter("history streams", admission.SlotCounts{Token: 1, Site: 1})
+			site.Admission.StreamScans = slots
+			ctx, _ := site.Admission.StartRequest(t.Context(), "reader", nil)
+			var isDelayed atomic.Bool
+			slowCtx := &hookContext{Context: ctx, onDone: func() {
+				if release, err := slots.Acquire(ctx, apitest.Site, 1, 0); err == nil {
+					release()
+				} else if !isDelayed.Swap(true) {
+					time.Sleep(delay)
+				}
+			}}
+			receivedAt, maxSilence := time.Now(), time.Duration(0)
+			expect.NoError(t, site.StreamHistory(slowCtx, target, request, func(*apiv1.StreamHistoryResponse) error {
+				receivedAt, maxSilence = time.Now(), max(maxSilence, time.Since(receivedAt))
+				return nil
+			}))
+			expect.Equal(t, fmt.Sprint("a timeout in a span of ", delay), maxSilence >= failover.QueryTimeout, isHung)
+		})
+	}
 }
 
 func TestHistoryStreamYieldsItsTokensSecondSlotToATokenWithoutOne(t *testing.T) {
