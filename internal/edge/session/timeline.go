@@ -10,9 +10,6 @@ import (
 )
 
 const (
-	// maxCallerLeadMs limits the wall clock error that is charged to a caller's timestamps. A caller that used a
-	// clock any further ahead, of cluster time and of the gateway's clock, would have its timestamps refused as future.
-	maxCallerLeadMs = 60_000
 	// maxUnmappedOffsetCount bounds the memory of timeline.unmappedRowCounts.
 	maxUnmappedOffsetCount = 4096
 	toleranceMs            = int64(clock.Tolerance / time.Millisecond)
@@ -177,7 +174,7 @@ func (t *timeline) getLeadMs(timeMs int64, writtenAt time.Duration, isCallerTime
 	lowerMs := t.getLowerMs(writtenAt)
 	leadMs := max(timeMs, t.getTimeMs(writtenAt)) - lowerMs
 	wallLeadMs := writtenAt.Milliseconds() + t.callerWallOffsetMs - lowerMs
-	if isCallerTime && wallLeadMs <= maxCallerLeadMs+max(t.gatewayLeadMs, 0) {
+	if isCallerTime {
 		leadMs = max(leadMs, wallLeadMs)
 	}
 	return max(leadMs, 0)
