@@ -77,14 +77,25 @@ func TestRetentionUnderRandomFaults(t *testing.T) {
 	})
 }
 
-func TestMostClocksAheadUnderRandomFaults(t *testing.T) {
-	runCombination(t, 9, func(random *rand.Rand, options *Options) {
-		removeReplicaClockSteps(options)
-		for _, event := range newShoreClockEvents(random) {
-			event.OffsetS = -event.OffsetS
-			addEvents(options, event)
-		}
-	})
+func addClocksAhead(random *rand.Rand, options *Options) {
+	removeReplicaClockSteps(options)
+	for _, event := range newShoreClockEvents(random) {
+		event.OffsetS = -event.OffsetS
+		addEvents(options, event)
+	}
+}
+
+func TestMostClocksAheadUnderRandomFaults(t *testing.T) { runCombination(t, 9, addClocksAhead) }
+
+// In these seeds a device follows cluster time that is ahead, and a rollback then sets that time back.
+func TestP4HoldsWhenARollbackUndoesClocksAhead(t *testing.T) {
+	for _, seed := range []uint64{9700009, 9700025, 9700030} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			_, err := runStressed(t.Context(), newCombinationOptions(seed, 9, addClocksAhead))
+			expect.NoError(t, err)
+		})
+	}
 }
 
 func TestReplicaDiskFromBeforeARestoreUnderRandomFaults(t *testing.T) {

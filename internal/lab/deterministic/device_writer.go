@@ -86,7 +86,8 @@ func (d *deviceProcess) writeRow() {
 	mayLag := d.mayUseLaggingTime()
 	// A restore can set cluster time, and so the timestamps of Write, back behind rows that were live.
 	isRefusedByLag := mayLag && (errors.Is(err, session.ErrTimestampFuture) || d.usesOwnClock && d.rollbackCount > 0)
-	if !isRefused || !d.repeatsTimestamps && !isRefusedByLag && !isBelowFloor && !d.hasAction(ActionStepSourceClock) {
+	isExpected := isRefusedByLag || isBelowFloor || errors.Is(err, session.ErrTimestampBackward) && d.precedesRowAhead()
+	if !isRefused || !d.repeatsTimestamps && !isExpected && !d.hasAction(ActionStepSourceClock) {
 		d.recordFailure(err)
 	}
 	if d.Stress && strings.HasSuffix(d.sender.GetStatus(d.getNow()).Refusal, send.ErrSessionDropped.Error()) {
@@ -110,6 +111,15 @@ func (d *deviceProcess) writeRow() {
 		d.writer.provisionalRows = append(d.writer.provisionalRows, provisionalRow{row, d.rowAt, d.getTrueTimeMs()})
 		d.writer.provisionalOffsetMs = d.sender.GetTimeMs(0)
 	}
+}
+
+// precedesRowAhead reports whether P4 keeps d.row from being live: Write followed a cluster time that was ahead, a
+// rollback has set that back, and clients can have seen a row that is not earlier.
+func (d *deviceProcess) precedesRowAhead() bool {
+	return d.usesOwnClock && d.rollbackCount > 0 && d.getMaxClockLeadMs() > 0 &&
+		slices.ContainsFunc(d.writtenRows, func(row writtenRow) bool {
+			return !row.isRefused && row.timeMs >= d.row.Times[0]
+		})
 }
 
 func (d *deviceProcess) recordRow(row *schema.RowTable, rowAt time.Duration, sampledAtMs int64, isRefused bool) {
