@@ -37,6 +37,36 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Only {{ $value }} replicas of {{ $labels.site }} are ready."}
+      - alert: TwinsyncTwinMissing
+        expr: max by (site, twin) (twinsync_missing_twin and on (instance, site) twinsync_replica_ready == 1)
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.site }} lacks its replica on {{ $labels.twin }}. Stop no other twin."}
+      - alert: TwinsyncPathBroken
+        expr: max by (site, gateway, twin) (twinsync_broken_path and on (instance, site) twinsync_replica_ready == 1)
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Gateway {{ $labels.site }}/{{ $labels.gateway }} does not reach {{ $labels.twin }}."}
+      - alert: TwinsyncReplicaOutvoted
+        expr: increase(twinsync_replica_outvoted_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Both peers contradicted the state of {{ $labels.site }} on {{ $labels.instance }}. Test its memory."
+      - alert: TwinsyncClusterTimeAhead
+        expr: -quantile(0.5, max by (instance) (twinsync_replica_clock_offset_seconds)) > 2
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            Cluster time is {{ $value | humanizeDuration }} ahead of the twins' clocks. If those are right, the twins
+            once started with clocks ahead, and right timestamps read as stale. See 'Cluster time' in the manual.
+      - alert: TwinsyncClusterTimeBehind
+        expr: quantile(0.5, max by (instance) (twinsync_replica_clock_offset_seconds)) > 2
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            Cluster time is {{ $value | humanizeDuration }} behind the twins' clocks. See 'Cluster time' in the manual.
       - alert: TwinsyncHighStreamsStale
         expr: min by (site) (twinsync_stale_streams{priority="high"} / twinsync_streams{priority="high"}) > 0.01
         for: 30s

@@ -474,3 +474,54 @@ tests:
         exp_samples:
           - {labels: '{alertname="TwinsyncDiskFilling", instance="a"}', value: 1}
           - {labels: '{alertname="TwinsyncDiskFilling", instance="b"}', value: 1}
+
+  - name: a twin is missing, a path is broken, and a replica was outvoted
+    interval: 1m
+    input_series:
+      - series: 'up{job="twinsync", instance="a"}'
+        values: '1x20'
+      - series: 'twinsync_replica_ready{site="s", instance="a"}'
+        values: '1x20'
+      - series: 'twinsync_missing_twin{site="s", instance="a", twin="c"}'
+        values: '1x20'
+      - series: 'twinsync_broken_path{site="s", instance="a", gateway="g", twin="b"}'
+        values: '1x20'
+      - series: 'twinsync_replica_outvoted_total{site="s", instance="a"}'
+        values: '0x5 1x15'
+      # A twin that is cut off misses its peers, and is not believed.
+      - series: 'twinsync_replica_ready{site="s", instance="c"}'
+        values: '0x20'
+      - series: 'twinsync_missing_twin{site="s", instance="c", twin="a"}'
+        values: '1x20'
+    promql_expr_test:
+      - expr: count by (alertname, gateway, twin) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="TwinsyncRedundancyLost"}', value: 1}
+          - {labels: '{alertname="TwinsyncTwinMissing", twin="c"}', value: 1}
+          - {labels: '{alertname="TwinsyncPathBroken", gateway="g", twin="b"}', value: 1}
+          - {labels: '{alertname="TwinsyncReplicaOutvoted"}', value: 1}
+
+  - name: one clock is wrong, then cluster time is an hour ahead, then behind
+    interval: 1m
+    input_series:
+      - series: 'up{job="twinsync", instance="a"}'
+        values: '1x30'
+      - series: 'twinsync_replica_clock_offset_seconds{site="s", instance="a"}'
+        values: '-3600x30'
+      - series: 'twinsync_replica_clock_offset_seconds{site="s", instance="b"}'
+        values: '0x9 -3600x9 90x9'
+      - series: 'twinsync_replica_clock_offset_seconds{site="s", instance="c"}'
+        values: '0x9 -3600x9 90x9'
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="TwinsyncClusterTimeAhead"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 25m
+        exp_samples:
+          - {labels: '{alertname="TwinsyncClusterTimeBehind"}', value: 1}

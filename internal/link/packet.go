@@ -11,6 +11,7 @@ import (
 const (
 	longHeaderFlag = 0x80
 	stalledFlag    = 0x40
+	unansweredFlag = 0x20
 )
 
 // ShortNumberWidth is the number of packet number bits in a short header.
@@ -49,8 +50,10 @@ type PacketHeader struct {
 	IsLong bool
 	// IsStalled means that the link is up and yet saves nothing. It is here because a report would stall too.
 	IsStalled bool
-	Number    uint64
-	Identity  Identity
+	// IsUnanswered means that this replica's acknowledgements have stopped arriving.
+	IsUnanswered bool
+	Number       uint64
+	Identity     Identity
 }
 
 // Append appends the header to dst.
@@ -58,6 +61,9 @@ func (h PacketHeader) Append(dst []byte) []byte {
 	first := byte(Version)
 	if h.IsStalled {
 		first |= stalledFlag
+	}
+	if h.IsUnanswered {
+		first |= unansweredFlag
 	}
 	if h.IsLong {
 		return h.Identity.Append(binary.AppendUvarint(append(dst, first|longHeaderFlag), h.Number))
@@ -70,7 +76,9 @@ func HasOtherVersion(packet []byte) bool {
 	return len(packet) > 0 && getPacketVersion(packet[0]) != Version
 }
 
-func getPacketVersion(first byte) byte { return first &^ (longHeaderFlag | stalledFlag) }
+func getPacketVersion(first byte) byte {
+	return first &^ (longHeaderFlag | stalledFlag | unansweredFlag)
+}
 
 // ReadPacketHeader reads what PacketHeader.Append wrote.
 func ReadPacketHeader(reader *wire.Reader) PacketHeader {
@@ -79,7 +87,9 @@ func ReadPacketHeader(reader *wire.Reader) PacketHeader {
 		reader.Fail(fmt.Errorf("link protocol version %d is not supported: this build reads version %d", version,
 			Version))
 	}
-	h := PacketHeader{IsLong: first&longHeaderFlag != 0, IsStalled: first&stalledFlag != 0}
+	h := PacketHeader{
+		IsLong: first&longHeaderFlag != 0, IsStalled: first&stalledFlag != 0, IsUnanswered: first&unansweredFlag != 0,
+	}
 	if h.IsLong {
 		h.Number, h.Identity = reader.ReadUvarintMax(MaxNumber), ReadIdentity(reader)
 	} else {

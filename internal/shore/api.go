@@ -65,12 +65,12 @@ func (n *Node) startAPI(settings config.Twin) error {
 		return fmt.Errorf("listen for API clients: %w", err)
 	}
 	n.api = api.New(api.Options{
-		Backend:     n,
-		IsConnected: func() bool { return n.hasGatewaySessions() && len(n.link.ListStalledGateways()) == 0 },
-		Tokens:      n.selectValidTokens(settings.Tokens),
-		MemoryBytes: settings.APIMemoryMiB << 20,
-		Fallback:    dashboard.NewHandler(settings.DemoURL),
-		Logger:      n.logger,
+		Backend:       n,
+		ToleratesStop: n.toleratesStop,
+		Tokens:        n.selectValidTokens(settings.Tokens),
+		MemoryBytes:   settings.APIMemoryMiB << 20,
+		Fallback:      dashboard.NewHandler(settings.DemoURL),
+		Logger:        n.logger,
 	})
 	n.setAPICredential(credential)
 	n.workers.Go(func() {

@@ -6,6 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/internal/link"
@@ -112,14 +115,25 @@ func (r apiReplica) Propose(command []byte) error {
 func (r apiReplica) GetStatus() *apiv1.ReplicaStatus {
 	status := r.Status()
 	result := &apiv1.ReplicaStatus{
-		Node:         r.node.credential.Node,
-		Role:         status.Role,
-		Leader:       status.Leader,
-		Ready:        status.Ready,
-		Reason:       status.Reason,
-		Term:         status.Term,
-		CommitIndex:  status.CommitIndex,
-		AppliedIndex: status.AppliedIndex,
+		Node:          r.node.credential.Node,
+		Role:          status.Role,
+		Leader:        status.Leader,
+		Ready:         status.Ready,
+		Reason:        status.Reason,
+		Term:          status.Term,
+		CommitIndex:   status.CommitIndex,
+		AppliedIndex:  status.AppliedIndex,
+		VerifiedIndex: status.VerifiedIndex,
+		OutvotedCount: status.OutvotedCount,
+	}
+	if status.Era != 0 {
+		nowMs, _ := r.NowMs()
+		result.ClockOffset = durationpb.New(time.Duration(r.node.Clock.NowMs()-nowMs) * time.Millisecond)
+	}
+	redundancy := r.node.Cluster.GetRedundancy(r.Site())
+	result.MissingTwins = redundancy.MissingTwins
+	for _, path := range redundancy.BrokenPaths {
+		result.BrokenPaths = append(result.BrokenPaths, &apiv1.BrokenPath{Gateway: path.Gateway, Twin: path.Twin})
 	}
 	result.StalledGateways = r.selectOwnGateways(r.node.link.ListStalledGateways())
 	result.IncompatibleGateways = r.selectOwnGateways(r.node.link.ListIncompatibleGateways())

@@ -24,12 +24,8 @@ import (
 	"twinsync.example/twinsync/internal/shore/twin/history"
 )
 
-const (
-	// directoryInterval is the time until a new or moved replica is served.
-	directoryInterval = 100 * time.Millisecond
-	// reconnectTimeout is how long after its start a node waits for gateways before it is ready.
-	reconnectTimeout = 15 * time.Second
-)
+// directoryInterval is the time until a new or moved replica is served.
+const directoryInterval = 100 * time.Millisecond
 
 // Node is a running shore node.
 type Node struct {
@@ -40,7 +36,6 @@ type Node struct {
 
 	credential *pki.Credential
 	logger     *slog.Logger
-	startedAt  time.Duration
 	directory  atomic.Pointer[directory]
 	link       *dtls.Listener
 	api        *api.Server
@@ -65,7 +60,7 @@ func Start(settings config.Twin, logger *slog.Logger) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{credential: credential, logger: logger, startedAt: clock.Now()}
+	n := &Node{credential: credential, logger: logger}
 	twinOptions := twin.Options{
 		Retention: settings.Retention, AlarmRetention: settings.AlarmRetention,
 		Limiter: history.NewLimiter(runtime.GOMAXPROCS(0) / 2),
@@ -118,6 +113,7 @@ func (n *Node) followGroups(ctx context.Context) {
 	for ticks := time.Tick(directoryInterval); ; {
 		groups := n.Cluster.Groups()
 		n.directory.Store(newDirectory(n.credential.Node, n.Cluster.GetServingTopology(), groups))
+		n.reportGateways()
 		for group, cancel := range maintained {
 			if !slices.Contains(groups, group) {
 				cancel()
@@ -143,23 +139,6 @@ func (n *Node) startMaintenance(ctx context.Context, group *cluster.Group) conte
 	n.workers.Go(func() { n.proposeConfig(ctx, group) })
 	n.workers.Go(func() { getMachine(group).Twin.RunMaintenance(ctx, n.logger) })
 	return cancel
-}
-
-// hasGatewaySessions reports whether each gateway that carries devices has a session with this
-// node. A handshake takes seconds, so a rolling restart that did not wait would cut a site off.
-func (n *Node) hasGatewaySessions() bool {
-	if clock.Now()-n.startedAt > reconnectTimeout {
-		return true
-	}
-	for site, group := range n.directory.Load().groups {
-		for _, gateway := range getMachine(group).Twin.GetStatus().Gateways {
-			if gateway.DeviceCount > 0 &&
-				!n.link.HasSession(pki.Name{Role: pki.RoleGateway, Site: site, Node: gateway.Name}) {
-				return false
-			}
-		}
-	}
-	return true
 }
 
 // completeListen fills each empty listen address of the named node with its address in the topology.

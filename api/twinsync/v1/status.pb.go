@@ -300,8 +300,17 @@ type ReplicaStatus struct {
 	StalledGateways []string `protobuf:"bytes,10,rep,name=stalled_gateways,json=stalledGateways,proto3" json:"stalled_gateways,omitempty"`
 	// The gateways that reach this node with another version of the link protocol, and so save nothing.
 	IncompatibleGateways []string `protobuf:"bytes,11,rep,name=incompatible_gateways,json=incompatibleGateways,proto3" json:"incompatible_gateways,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The site's twins whose replica this node does not know to be a ready voter.
+	MissingTwins []string      `protobuf:"bytes,12,rep,name=missing_twins,json=missingTwins,proto3" json:"missing_twins,omitempty"`
+	BrokenPaths  []*BrokenPath `protobuf:"bytes,13,rep,name=broken_paths,json=brokenPaths,proto3" json:"broken_paths,omitempty"`
+	// The last entry of which another replica has made the same. No later one is served or acknowledged.
+	VerifiedIndex uint64 `protobuf:"varint,14,opt,name=verified_index,json=verifiedIndex,proto3" json:"verified_index,omitempty"`
+	// How often two peers have contradicted this replica's state since its process started.
+	OutvotedCount uint64 `protobuf:"varint,15,opt,name=outvoted_count,json=outvotedCount,proto3" json:"outvoted_count,omitempty"`
+	// This node's wall clock minus cluster time. It is absent while cluster time is unknown.
+	ClockOffset   *durationpb.Duration `protobuf:"bytes,16,opt,name=clock_offset,json=clockOffset,proto3" json:"clock_offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -411,6 +420,94 @@ func (x *ReplicaStatus) GetIncompatibleGateways() []string {
 	return nil
 }
 
+func (x *ReplicaStatus) GetMissingTwins() []string {
+	if x != nil {
+		return x.MissingTwins
+	}
+	return nil
+}
+
+func (x *ReplicaStatus) GetBrokenPaths() []*BrokenPath {
+	if x != nil {
+		return x.BrokenPaths
+	}
+	return nil
+}
+
+func (x *ReplicaStatus) GetVerifiedIndex() uint64 {
+	if x != nil {
+		return x.VerifiedIndex
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetOutvotedCount() uint64 {
+	if x != nil {
+		return x.OutvotedCount
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetClockOffset() *durationpb.Duration {
+	if x != nil {
+		return x.ClockOffset
+	}
+	return nil
+}
+
+// BrokenPath names a gateway that exchanges datagrams with some of its site's twins, but not with a running one.
+type BrokenPath struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Gateway       string                 `protobuf:"bytes,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	Twin          string                 `protobuf:"bytes,2,opt,name=twin,proto3" json:"twin,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BrokenPath) Reset() {
+	*x = BrokenPath{}
+	mi := &file_twinsync_v1_status_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BrokenPath) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BrokenPath) ProtoMessage() {}
+
+func (x *BrokenPath) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsync_v1_status_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BrokenPath.ProtoReflect.Descriptor instead.
+func (*BrokenPath) Descriptor() ([]byte, []int) {
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *BrokenPath) GetGateway() string {
+	if x != nil {
+		return x.Gateway
+	}
+	return ""
+}
+
+func (x *BrokenPath) GetTwin() string {
+	if x != nil {
+		return x.Twin
+	}
+	return ""
+}
+
 // Counters count events since the site was created. All but local_repairs are replicated.
 type Counters struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -441,7 +538,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[5]
+	mi := &file_twinsync_v1_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +550,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[5]
+	mi := &file_twinsync_v1_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +563,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{5}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Counters) GetReadings() uint64 {
@@ -610,7 +707,7 @@ type Gateway struct {
 
 func (x *Gateway) Reset() {
 	*x = Gateway{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[6]
+	mi := &file_twinsync_v1_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +719,7 @@ func (x *Gateway) String() string {
 func (*Gateway) ProtoMessage() {}
 
 func (x *Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[6]
+	mi := &file_twinsync_v1_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +732,7 @@ func (x *Gateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gateway.ProtoReflect.Descriptor instead.
 func (*Gateway) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{6}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Gateway) GetName() string {
@@ -764,7 +861,7 @@ type GatewayTotals struct {
 
 func (x *GatewayTotals) Reset() {
 	*x = GatewayTotals{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[7]
+	mi := &file_twinsync_v1_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +873,7 @@ func (x *GatewayTotals) String() string {
 func (*GatewayTotals) ProtoMessage() {}
 
 func (x *GatewayTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[7]
+	mi := &file_twinsync_v1_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +886,7 @@ func (x *GatewayTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayTotals.ProtoReflect.Descriptor instead.
 func (*GatewayTotals) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{7}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GatewayTotals) GetAge() *durationpb.Duration {
@@ -861,7 +958,7 @@ type HistoryForecast struct {
 
 func (x *HistoryForecast) Reset() {
 	*x = HistoryForecast{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[8]
+	mi := &file_twinsync_v1_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +970,7 @@ func (x *HistoryForecast) String() string {
 func (*HistoryForecast) ProtoMessage() {}
 
 func (x *HistoryForecast) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[8]
+	mi := &file_twinsync_v1_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +983,7 @@ func (x *HistoryForecast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryForecast.ProtoReflect.Descriptor instead.
 func (*HistoryForecast) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{8}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HistoryForecast) GetCompleteIn() *durationpb.Duration {
@@ -915,7 +1012,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[9]
+	mi := &file_twinsync_v1_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +1024,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[9]
+	mi := &file_twinsync_v1_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1037,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{9}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Refusal) GetDevice() string {
@@ -977,7 +1074,7 @@ type LaneCounts struct {
 
 func (x *LaneCounts) Reset() {
 	*x = LaneCounts{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[10]
+	mi := &file_twinsync_v1_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1086,7 @@ func (x *LaneCounts) String() string {
 func (*LaneCounts) ProtoMessage() {}
 
 func (x *LaneCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[10]
+	mi := &file_twinsync_v1_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1099,7 @@ func (x *LaneCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneCounts.ProtoReflect.Descriptor instead.
 func (*LaneCounts) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{10}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LaneCounts) GetPriority() Priority {
@@ -1061,7 +1158,7 @@ type ModelStatus struct {
 
 func (x *ModelStatus) Reset() {
 	*x = ModelStatus{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[11]
+	mi := &file_twinsync_v1_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1170,7 @@ func (x *ModelStatus) String() string {
 func (*ModelStatus) ProtoMessage() {}
 
 func (x *ModelStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[11]
+	mi := &file_twinsync_v1_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1183,7 @@ func (x *ModelStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelStatus.ProtoReflect.Descriptor instead.
 func (*ModelStatus) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{11}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ModelStatus) GetChannelList() string {
@@ -1206,7 +1303,7 @@ type SiteStatus struct {
 
 func (x *SiteStatus) Reset() {
 	*x = SiteStatus{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[12]
+	mi := &file_twinsync_v1_status_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1315,7 @@ func (x *SiteStatus) String() string {
 func (*SiteStatus) ProtoMessage() {}
 
 func (x *SiteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[12]
+	mi := &file_twinsync_v1_status_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1328,7 @@ func (x *SiteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteStatus.ProtoReflect.Descriptor instead.
 func (*SiteStatus) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{12}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SiteStatus) GetSite() string {
@@ -1335,7 +1432,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[13]
+	mi := &file_twinsync_v1_status_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1444,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[13]
+	mi := &file_twinsync_v1_status_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1457,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{13}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetStatusRequest) GetSite() string {
@@ -1380,7 +1477,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[14]
+	mi := &file_twinsync_v1_status_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1489,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[14]
+	mi := &file_twinsync_v1_status_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1502,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{14}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetStatusResponse) GetSites() []*SiteStatus {
@@ -1448,7 +1545,7 @@ type DeviceOverview struct {
 
 func (x *DeviceOverview) Reset() {
 	*x = DeviceOverview{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[15]
+	mi := &file_twinsync_v1_status_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1557,7 @@ func (x *DeviceOverview) String() string {
 func (*DeviceOverview) ProtoMessage() {}
 
 func (x *DeviceOverview) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[15]
+	mi := &file_twinsync_v1_status_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1570,7 @@ func (x *DeviceOverview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceOverview.ProtoReflect.Descriptor instead.
 func (*DeviceOverview) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{15}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DeviceOverview) GetSite() string {
@@ -1563,7 +1660,7 @@ type GetOverviewRequest struct {
 
 func (x *GetOverviewRequest) Reset() {
 	*x = GetOverviewRequest{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[16]
+	mi := &file_twinsync_v1_status_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +1672,7 @@ func (x *GetOverviewRequest) String() string {
 func (*GetOverviewRequest) ProtoMessage() {}
 
 func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[16]
+	mi := &file_twinsync_v1_status_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1685,7 @@ func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOverviewRequest.ProtoReflect.Descriptor instead.
 func (*GetOverviewRequest) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{16}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetOverviewRequest) GetSite() string {
@@ -1608,7 +1705,7 @@ type GetOverviewResponse struct {
 
 func (x *GetOverviewResponse) Reset() {
 	*x = GetOverviewResponse{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[17]
+	mi := &file_twinsync_v1_status_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1620,7 +1717,7 @@ func (x *GetOverviewResponse) String() string {
 func (*GetOverviewResponse) ProtoMessage() {}
 
 func (x *GetOverviewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[17]
+	mi := &file_twinsync_v1_status_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1633,7 +1730,7 @@ func (x *GetOverviewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOverviewResponse.ProtoReflect.Descriptor instead.
 func (*GetOverviewResponse) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{17}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetOverviewResponse) GetDevices() []*DeviceOverview {
@@ -1665,7 +1762,7 @@ const file_twinsync_v1_status_proto_rawDesc = "" +
 	"canControl\"6\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
-	"\alearner\x18\x02 \x01(\bR\alearner\"\xe8\x02\n" +
+	"\alearner\x18\x02 \x01(\bR\alearner\"\xd5\x04\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
@@ -1678,7 +1775,16 @@ const file_twinsync_v1_status_proto_rawDesc = "" +
 	"\amembers\x18\t \x03(\v2\x13.twinsync.v1.MemberR\amembers\x12)\n" +
 	"\x10stalled_gateways\x18\n" +
 	" \x03(\tR\x0fstalledGateways\x123\n" +
-	"\x15incompatible_gateways\x18\v \x03(\tR\x14incompatibleGateways\"\xe2\x04\n" +
+	"\x15incompatible_gateways\x18\v \x03(\tR\x14incompatibleGateways\x12#\n" +
+	"\rmissing_twins\x18\f \x03(\tR\fmissingTwins\x12:\n" +
+	"\fbroken_paths\x18\r \x03(\v2\x17.twinsync.v1.BrokenPathR\vbrokenPaths\x12%\n" +
+	"\x0everified_index\x18\x0e \x01(\x04R\rverifiedIndex\x12%\n" +
+	"\x0eoutvoted_count\x18\x0f \x01(\x04R\routvotedCount\x12<\n" +
+	"\fclock_offset\x18\x10 \x01(\v2\x19.google.protobuf.DurationR\vclockOffset\":\n" +
+	"\n" +
+	"BrokenPath\x12\x18\n" +
+	"\agateway\x18\x01 \x01(\tR\agateway\x12\x12\n" +
+	"\x04twin\x18\x02 \x01(\tR\x04twin\"\xe2\x04\n" +
 	"\bCounters\x12\x1a\n" +
 	"\breadings\x18\x01 \x01(\x04R\breadings\x12 \n" +
 	"\vcorrections\x18\x02 \x01(\x04R\vcorrections\x12+\n" +
@@ -1821,7 +1927,7 @@ func file_twinsync_v1_status_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsync_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinsync_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_twinsync_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_twinsync_v1_status_proto_goTypes = []any{
 	(TrainingState)(0),            // 0: twinsync.v1.TrainingState
 	(*Site)(nil),                  // 1: twinsync.v1.Site
@@ -1829,59 +1935,62 @@ var file_twinsync_v1_status_proto_goTypes = []any{
 	(*ListSitesResponse)(nil),     // 3: twinsync.v1.ListSitesResponse
 	(*Member)(nil),                // 4: twinsync.v1.Member
 	(*ReplicaStatus)(nil),         // 5: twinsync.v1.ReplicaStatus
-	(*Counters)(nil),              // 6: twinsync.v1.Counters
-	(*Gateway)(nil),               // 7: twinsync.v1.Gateway
-	(*GatewayTotals)(nil),         // 8: twinsync.v1.GatewayTotals
-	(*HistoryForecast)(nil),       // 9: twinsync.v1.HistoryForecast
-	(*Refusal)(nil),               // 10: twinsync.v1.Refusal
-	(*LaneCounts)(nil),            // 11: twinsync.v1.LaneCounts
-	(*ModelStatus)(nil),           // 12: twinsync.v1.ModelStatus
-	(*SiteStatus)(nil),            // 13: twinsync.v1.SiteStatus
-	(*GetStatusRequest)(nil),      // 14: twinsync.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),     // 15: twinsync.v1.GetStatusResponse
-	(*DeviceOverview)(nil),        // 16: twinsync.v1.DeviceOverview
-	(*GetOverviewRequest)(nil),    // 17: twinsync.v1.GetOverviewRequest
-	(*GetOverviewResponse)(nil),   // 18: twinsync.v1.GetOverviewResponse
-	(*durationpb.Duration)(nil),   // 19: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 20: google.protobuf.Timestamp
-	(Priority)(0),                 // 21: twinsync.v1.Priority
-	(*SiteError)(nil),             // 22: twinsync.v1.SiteError
+	(*BrokenPath)(nil),            // 6: twinsync.v1.BrokenPath
+	(*Counters)(nil),              // 7: twinsync.v1.Counters
+	(*Gateway)(nil),               // 8: twinsync.v1.Gateway
+	(*GatewayTotals)(nil),         // 9: twinsync.v1.GatewayTotals
+	(*HistoryForecast)(nil),       // 10: twinsync.v1.HistoryForecast
+	(*Refusal)(nil),               // 11: twinsync.v1.Refusal
+	(*LaneCounts)(nil),            // 12: twinsync.v1.LaneCounts
+	(*ModelStatus)(nil),           // 13: twinsync.v1.ModelStatus
+	(*SiteStatus)(nil),            // 14: twinsync.v1.SiteStatus
+	(*GetStatusRequest)(nil),      // 15: twinsync.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),     // 16: twinsync.v1.GetStatusResponse
+	(*DeviceOverview)(nil),        // 17: twinsync.v1.DeviceOverview
+	(*GetOverviewRequest)(nil),    // 18: twinsync.v1.GetOverviewRequest
+	(*GetOverviewResponse)(nil),   // 19: twinsync.v1.GetOverviewResponse
+	(*durationpb.Duration)(nil),   // 20: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 21: google.protobuf.Timestamp
+	(Priority)(0),                 // 22: twinsync.v1.Priority
+	(*SiteError)(nil),             // 23: twinsync.v1.SiteError
 }
 var file_twinsync_v1_status_proto_depIdxs = []int32{
 	1,  // 0: twinsync.v1.ListSitesResponse.sites:type_name -> twinsync.v1.Site
 	4,  // 1: twinsync.v1.ReplicaStatus.members:type_name -> twinsync.v1.Member
-	19, // 2: twinsync.v1.Gateway.age:type_name -> google.protobuf.Duration
-	9,  // 3: twinsync.v1.Gateway.forecast:type_name -> twinsync.v1.HistoryForecast
-	19, // 4: twinsync.v1.GatewayTotals.age:type_name -> google.protobuf.Duration
-	9,  // 5: twinsync.v1.GatewayTotals.forecast:type_name -> twinsync.v1.HistoryForecast
-	19, // 6: twinsync.v1.HistoryForecast.complete_in:type_name -> google.protobuf.Duration
-	19, // 7: twinsync.v1.HistoryForecast.loss_in:type_name -> google.protobuf.Duration
-	20, // 8: twinsync.v1.Refusal.time:type_name -> google.protobuf.Timestamp
-	21, // 9: twinsync.v1.LaneCounts.priority:type_name -> twinsync.v1.Priority
-	19, // 10: twinsync.v1.ModelStatus.age:type_name -> google.protobuf.Duration
-	0,  // 11: twinsync.v1.ModelStatus.training_state:type_name -> twinsync.v1.TrainingState
-	5,  // 12: twinsync.v1.SiteStatus.replica:type_name -> twinsync.v1.ReplicaStatus
-	20, // 13: twinsync.v1.SiteStatus.time:type_name -> google.protobuf.Timestamp
-	6,  // 14: twinsync.v1.SiteStatus.counters:type_name -> twinsync.v1.Counters
-	11, // 15: twinsync.v1.SiteStatus.lanes:type_name -> twinsync.v1.LaneCounts
-	7,  // 16: twinsync.v1.SiteStatus.gateways:type_name -> twinsync.v1.Gateway
-	10, // 17: twinsync.v1.SiteStatus.refusals:type_name -> twinsync.v1.Refusal
-	20, // 18: twinsync.v1.SiteStatus.history_horizon:type_name -> google.protobuf.Timestamp
-	12, // 19: twinsync.v1.SiteStatus.models:type_name -> twinsync.v1.ModelStatus
-	8,  // 20: twinsync.v1.SiteStatus.gateway_totals:type_name -> twinsync.v1.GatewayTotals
-	13, // 21: twinsync.v1.GetStatusResponse.sites:type_name -> twinsync.v1.SiteStatus
-	22, // 22: twinsync.v1.GetStatusResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	19, // 23: twinsync.v1.DeviceOverview.high_lag:type_name -> google.protobuf.Duration
-	19, // 24: twinsync.v1.DeviceOverview.fresh_for:type_name -> google.protobuf.Duration
-	19, // 25: twinsync.v1.DeviceOverview.high_fresh_for:type_name -> google.protobuf.Duration
-	19, // 26: twinsync.v1.DeviceOverview.max_age:type_name -> google.protobuf.Duration
-	16, // 27: twinsync.v1.GetOverviewResponse.devices:type_name -> twinsync.v1.DeviceOverview
-	22, // 28: twinsync.v1.GetOverviewResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	6,  // 2: twinsync.v1.ReplicaStatus.broken_paths:type_name -> twinsync.v1.BrokenPath
+	20, // 3: twinsync.v1.ReplicaStatus.clock_offset:type_name -> google.protobuf.Duration
+	20, // 4: twinsync.v1.Gateway.age:type_name -> google.protobuf.Duration
+	10, // 5: twinsync.v1.Gateway.forecast:type_name -> twinsync.v1.HistoryForecast
+	20, // 6: twinsync.v1.GatewayTotals.age:type_name -> google.protobuf.Duration
+	10, // 7: twinsync.v1.GatewayTotals.forecast:type_name -> twinsync.v1.HistoryForecast
+	20, // 8: twinsync.v1.HistoryForecast.complete_in:type_name -> google.protobuf.Duration
+	20, // 9: twinsync.v1.HistoryForecast.loss_in:type_name -> google.protobuf.Duration
+	21, // 10: twinsync.v1.Refusal.time:type_name -> google.protobuf.Timestamp
+	22, // 11: twinsync.v1.LaneCounts.priority:type_name -> twinsync.v1.Priority
+	20, // 12: twinsync.v1.ModelStatus.age:type_name -> google.protobuf.Duration
+	0,  // 13: twinsync.v1.ModelStatus.training_state:type_name -> twinsync.v1.TrainingState
+	5,  // 14: twinsync.v1.SiteStatus.replica:type_name -> twinsync.v1.ReplicaStatus
+	21, // 15: twinsync.v1.SiteStatus.time:type_name -> google.protobuf.Timestamp
+	7,  // 16: twinsync.v1.SiteStatus.counters:type_name -> twinsync.v1.Counters
+	12, // 17: twinsync.v1.SiteStatus.lanes:type_name -> twinsync.v1.LaneCounts
+	8,  // 18: twinsync.v1.SiteStatus.gateways:type_name -> twinsync.v1.Gateway
+	11, // 19: twinsync.v1.SiteStatus.refusals:type_name -> twinsync.v1.Refusal
+	21, // 20: twinsync.v1.SiteStatus.history_horizon:type_name -> google.protobuf.Timestamp
+	13, // 21: twinsync.v1.SiteStatus.models:type_name -> twinsync.v1.ModelStatus
+	9,  // 22: twinsync.v1.SiteStatus.gateway_totals:type_name -> twinsync.v1.GatewayTotals
+	14, // 23: twinsync.v1.GetStatusResponse.sites:type_name -> twinsync.v1.SiteStatus
+	23, // 24: twinsync.v1.GetStatusResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	20, // 25: twinsync.v1.DeviceOverview.high_lag:type_name -> google.protobuf.Duration
+	20, // 26: twinsync.v1.DeviceOverview.fresh_for:type_name -> google.protobuf.Duration
+	20, // 27: twinsync.v1.DeviceOverview.high_fresh_for:type_name -> google.protobuf.Duration
+	20, // 28: twinsync.v1.DeviceOverview.max_age:type_name -> google.protobuf.Duration
+	17, // 29: twinsync.v1.GetOverviewResponse.devices:type_name -> twinsync.v1.DeviceOverview
+	23, // 30: twinsync.v1.GetOverviewResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_twinsync_v1_status_proto_init() }
@@ -1896,7 +2005,7 @@ func file_twinsync_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsync_v1_status_proto_rawDesc), len(file_twinsync_v1_status_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -105,6 +105,8 @@ func (p *Printer) printSite(replicas map[string]*apiv1.SiteStatus) (isReady bool
 			fmt.Sprintf("%s, term %d, applied %d, %s", replica.GetRole(), replica.GetTerm(), replica.GetAppliedIndex(),
 				state))
 	}
+	p.printRedundancy(replicas)
+	p.printClockOffset(replicas)
 	if totals := newest.GatewayTotals; totals != nil {
 		p.printText("  link", fmt.Sprintf("%d of %d kbps, %d rows to backfill on %d of %d devices, reported %s ago",
 			totals.SendKbps, totals.CapacityKbps, totals.BackfillPending, totals.DeviceCount, newest.DeviceCount,

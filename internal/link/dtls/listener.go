@@ -7,7 +7,6 @@ import (
 	"net"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/pion/dtls/v4"
@@ -72,8 +71,6 @@ type shoreSession struct {
 	receiver   receive.Receiver
 	// incompatibleUntil is incompatibleTimeout after the last packet of another version.
 	incompatibleUntil time.Duration
-	// hasDatagram shows that the gateway has finished its side of the handshake.
-	hasDatagram atomic.Bool
 }
 
 // Listen accepts gateways until Close.
@@ -110,13 +107,28 @@ func Listen(options ListenerOptions) (*Listener, error) {
 // GetAddress returns the address at which gateways connect.
 func (l *Listener) GetAddress() string { return l.listener.Addr().String() }
 
-// HasSession reports whether gateway has a session in which it has sent a datagram.
-func (l *Listener) HasSession(gateway pki.Name) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return slices.ContainsFunc(l.sessions, func(s *shoreSession) bool {
-		return s.connection.Peer.Name == gateway && s.hasDatagram.Load()
+// ConnectedGateway is a gateway with which datagrams pass in both directions.
+type ConnectedGateway struct {
+	pki.Name
+	HasDevices bool
+}
+
+// ListConnectedGateways returns the connected gateways of the sites that this node hosts.
+func (l *Listener) ListConnectedGateways() (gateways []ConnectedGateway) {
+	hasDevices := map[pki.Name]bool{}
+	names := l.listGateways(func(session *shoreSession) bool {
+		name := session.connection.Peer.Name
+		site, found := l.options.FindSite(name.Site)
+		if !found || !session.receiver.IsConnected(clock.Now()) {
+			return false
+		}
+		hasDevices[name] = hasDevices[name] || session.receiver.HasDevices(site.GetDemux())
+		return true
 	})
+	for _, name := range names {
+		gateways = append(gateways, ConnectedGateway{name, hasDevices[name]})
+	}
+	return gateways
 }
 
 // ListStalledGateways returns the gateways that reach this node and say that nothing is being saved.
@@ -192,7 +204,6 @@ func (l *Listener) serveGateway(connection *Connection) {
 		}
 		if now := clock.Now(); now-placementTime >= placementInterval {
 			placementTime = now
-			session.hasDatagram.Store(true)
 			if placement, found := findPlacement(l.options.GetTopology(), connection.Peer.Site); found {
 				connection.Send(placement.append(nil))
 			}

@@ -39,8 +39,8 @@ type Receiver struct {
 	// receiveTime belongs to the highest packet number; heardTime to the latest datagram.
 	receiveTime, heardTime time.Duration
 	hasHeard               bool
-	// isStalled is the flag of the highest packet.
-	isStalled bool
+	// isStalled and isUnanswered are the flags of the highest packet.
+	isStalled, isUnanswered bool
 
 	// These describe the packets since the last acknowledgement.
 	hasPacket, hasOriginal, hasGap bool
@@ -130,7 +130,7 @@ func (r *Receiver) completeHeader(header *link.PacketHeader) bool {
 
 func (r *Receiver) recordPacket(now time.Duration, header link.PacketHeader) {
 	if end := r.received.GetEnd(); header.Number >= end {
-		r.receiveTime, r.isStalled = now, header.IsStalled
+		r.receiveTime, r.isStalled, r.isUnanswered = now, header.IsStalled, header.IsUnanswered
 		r.hasGap = r.hasGap || header.Number > end
 	}
 	r.hasPacket = r.received.AddIndex(header.Number) || r.hasPacket
@@ -145,6 +145,16 @@ func (r *Receiver) isGatewayHeard(now time.Duration) bool {
 
 // IsStalled reports whether the gateway is heard and says that nothing is being saved.
 func (r *Receiver) IsStalled(now time.Duration) bool { return r.isStalled && r.isGatewayHeard(now) }
+
+// IsConnected reports whether datagrams pass in both directions.
+func (r *Receiver) IsConnected(now time.Duration) bool {
+	return len(r.received) > 0 && now-r.receiveTime <= link.ReceiverIdleTimeout && !r.isUnanswered
+}
+
+// HasDevices reports whether any device sends through the gateway.
+func (r *Receiver) HasDevices(demux *Demux) bool {
+	return demux.view.Load().findSession(r.identity.Incarnation).deviceCount > 0
+}
 
 // Poll sends the acknowledgement and the download parts that are due. Call it every link.PollInterval.
 func (r *Receiver) Poll(now time.Duration, demux *Demux, state link.ReplicaState, transmit Transmit) {

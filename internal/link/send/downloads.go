@@ -74,7 +74,7 @@ func (s *Sender) sendRequests(now time.Duration, transmit Transmit) {
 			d.start(now, source, s.lastDownloadID, afterSerial)
 		}
 		if request := d.takeRequest(now, rate, isBehind); request != nil {
-			packet := s.startPacket(source)
+			packet := s.startPacket(now, source)
 			packet.data = request.Append(packet.data)
 			s.sendPacket(now, packet, transmit)
 		}
@@ -86,7 +86,7 @@ func (s *Sender) endObsoleteDownloads(now time.Duration, source *path, rate floa
 	if source.obsoleteDownloadIDs == [link.DownloadKindCount]uint64{} || now < source.downloadEndTime {
 		return
 	}
-	packet := s.startPacket(source)
+	packet := s.startPacket(now, source)
 	for kind := range link.DownloadKindCount {
 		if id := source.obsoleteDownloadIDs[kind]; id != 0 {
 			request := link.Request{Kind: kind, ID: id, Rate: uint64(rate), ConfirmedOffset: link.MaxNumber}

@@ -112,7 +112,7 @@ func (s *Sender) buildCopies(now time.Duration, isLinkIdle bool) *packetBuilder 
 		return nil
 	}
 	index := blocks[first].copyCount
-	packet := s.startPacket(s.chooseCopyPath(now, index))
+	packet := s.startPacket(now, s.chooseCopyPath(now, index))
 	if len(blocks[first].data) > packet.getFreeBytes() {
 		// The MTU has shrunk or the path needs a long header. The block's retransmission is sliced instead.
 		blocks[first].copyCount++

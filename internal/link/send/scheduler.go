@@ -85,7 +85,7 @@ func (s *Sender) Poll(now time.Duration, transmit Transmit) {
 		}
 		if item.isConnected && now-sendTime >= s.getProbeInterval(now, item) {
 			item.emptySendTime = now
-			s.sendPacket(now, s.startPacket(item), transmit)
+			s.sendPacket(now, s.startPacket(now, item), transmit)
 		}
 	}
 }
@@ -96,7 +96,7 @@ func (s *Sender) sendMTUProbe(now time.Duration, transmit Transmit) {
 		return
 	}
 	if size := s.mtu.takeProbeSize(now); size > 0 {
-		packet := s.startPacket(s.primary)
+		packet := s.startPacket(now, s.primary)
 		packet.data, packet.isMTUProbe = link.AppendPadding(packet.data, size), true
 		s.counters.Optional += int64(size + link.PacketOverhead)
 		s.sendPacket(now, packet, transmit)
@@ -126,9 +126,9 @@ func (s *Sender) getProbeInterval(now time.Duration, item *path) time.Duration {
 	return idleProbeInterval
 }
 
-func (s *Sender) startPacket(destination *path) *packetBuilder {
+func (s *Sender) startPacket(now time.Duration, destination *path) *packetBuilder {
 	header := destination.getHeader(s.session.identity)
-	header.IsStalled = s.isStalled
+	header.IsStalled, header.IsUnanswered = s.isStalled, s.NeedsRedial(now, destination.index)
 	size := s.mtu.confirmedSize
 	return &packetBuilder{path: destination, data: header.Append(make([]byte, 0, size)), maxSize: size}
 }
@@ -151,7 +151,7 @@ func (s *Sender) buildPacket(now time.Duration) *packetBuilder {
 	if detour := s.buildDetour(now); detour != nil {
 		return detour
 	}
-	packet, lastClass := s.startPacket(s.primary), link.Backfill
+	packet, lastClass := s.startPacket(now, s.primary), link.Backfill
 	if s.isHolding || s.isHighLate(now) {
 		lastClass = link.High
 	}
@@ -186,7 +186,7 @@ func (s *Sender) buildDetour(now time.Duration) *packetBuilder {
 	if !s.primary.isOverdue(now, 0) || now-s.primary.progressTime <= urgentMargin {
 		return nil
 	}
-	packet := s.startPacket(s.chooseCopyPath(now, 0))
+	packet := s.startPacket(now, s.chooseCopyPath(now, 0))
 	if packet.path != s.primary && packet.path.replica.Ready {
 		s.addRetransmissions(now, packet, link.High)
 	}

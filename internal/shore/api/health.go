@@ -2,43 +2,61 @@ package api
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 
 	"connectrpc.com/connect"
 	"connectrpc.com/grpchealth"
-	"golang.org/x/sync/errgroup"
 
 	"twinsync.example/twinsync/api/twinsync/v1/twinsyncv1connect"
 	"twinsync.example/twinsync/internal/shore/api/apierror"
 	"twinsync.example/twinsync/internal/shore/api/live"
 )
 
-// isReady reports whether every replica on this node is a ready voter that can serve a read now, so that another node
-// may be stopped or emptied, and its gateways are connected and not stalled.
+// runBarriers returns the result of a barrier on each of sites.
+func runBarriers(ctx context.Context, sites []*live.Site) []error {
+	results := make([]error, len(sites))
+	var group sync.WaitGroup
+	for index, local := range sites {
+		group.Go(func() { results[index] = local.WaitForQuorum(ctx) })
+	}
+	group.Wait()
+	return results
+}
+
+// isReady reports whether the next twin may be stopped or emptied: every replica on this node is a ready voter that
+// can serve a read now, and no site depends on a single twin.
 func (s *Server) isReady(ctx context.Context) bool {
-	var group errgroup.Group
 	sites := s.listLocalSites()
-	for _, local := range sites {
-		group.Go(func() error { return local.WaitForQuorum(ctx) })
-	}
 	isUnready := func(local *live.Site) bool { return !local.Replica.GetStatus().GetReady() }
-	return group.Wait() == nil && !slices.ContainsFunc(sites, isUnready) &&
-		len(s.backend.ListUnreadyRemovedSites()) == 0 && (s.isConnected == nil || s.isConnected())
+	return !slices.ContainsFunc(sites, isUnready) && len(s.backend.ListUnreadyRemovedSites()) == 0 &&
+		errors.Join(runBarriers(ctx, sites)...) == nil && (s.toleratesStop == nil || s.toleratesStop())
 }
 
-// serveReadiness needs no token, so it names no site.
-func (s *Server) serveReadiness(w http.ResponseWriter, r *http.Request) {
-	if !s.isReady(r.Context()) {
-		http.Error(w, "a replica on this node has no quorum, is catching up, waits for a gateway to reconnect "+
-			"or has a stalled link; see twinsync status", http.StatusServiceUnavailable)
-		return
+// isServing reports whether clients should use this node: it answers for one of its sites, and refuses none that a peer
+// serves. A site that is down everywhere must not take all nodes out of a load balancer.
+func (s *Server) isServing(ctx context.Context) bool {
+	results := runBarriers(ctx, s.listLocalSites())
+	isAnswered := func(err error) bool { return err == nil || errors.Is(err, live.ErrUsePeer) }
+	return len(results) == 0 ||
+		slices.ContainsFunc(results, isAnswered) && !errors.Is(errors.Join(results...), live.ErrPeerReady)
+}
+
+// newCheckHandler needs no token, so failureText names no site.
+func newCheckHandler(check func(context.Context) bool, failureText string) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if !check(r.Context()) {
+			http.Error(w, failureText+"; see twinsync status", http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ok")
 	}
-	fmt.Fprintln(w, "ok")
 }
 
-// healthChecker reports readiness through the gRPC health protocol.
+// healthChecker reports isServing through the gRPC health protocol.
 type healthChecker struct {
 	server *Server
 }
@@ -47,7 +65,7 @@ func (h healthChecker) Check(ctx context.Context, request *grpchealth.CheckReque
 	if request.Service != "" && request.Service != twinsyncv1connect.TwinServiceName {
 		return nil, apierror.New(connect.CodeNotFound, "service %.200q is unknown", request.Service)
 	}
-	if !h.server.isReady(ctx) {
+	if !h.server.isServing(ctx) {
 		return &grpchealth.CheckResponse{Status: grpchealth.StatusNotServing}, nil
 	}
 	return &grpchealth.CheckResponse{Status: grpchealth.StatusServing}, nil

@@ -32,3 +32,9 @@ func TestReadinessWaitsUntilEveryReplicaIsAVoter(t *testing.T) {
 	expect.Equal(t, "readiness during the copy of a removed site",
 		isReady(readinessBackend{removedSites: []*apiv1.SiteError{{Site: "b"}}}), false)
 }
+
+func TestReadinessRequiresThatAllSitesTolerateAStop(t *testing.T) {
+	server := &Server{backend: readinessBackend{}, toleratesStop: func() bool { return false }}
+	expect.Equal(t, "readiness", server.isReady(t.Context()), false)
+	expect.Equal(t, "serving", server.isServing(t.Context()), true)
+}

@@ -82,6 +82,7 @@ func TestAlertRulesUseExportedMetrics(t *testing.T) {
 	c := apitest.New(t)
 	c.AddDevice(site, "wtg1")
 	c.Commit(site, twin.Input{Gateways: []protocol.GatewayStatus{{Name: "gateway", DeviceCount: 1}}})
+	c.Nodes[0].SetMode(site, apitest.Isolated) // Only a fault has the metrics of missing twins and broken paths.
 	_, metrics := sendRequest(t, http.MethodGet, c.Nodes[0].URL+"/metrics", "", "Authorization",
 		"Bearer "+apitest.ReadToken)
 	rules, err := os.ReadFile("../../../deploy/prometheus/alerts.yml")
@@ -111,4 +112,23 @@ func TestLossAgeOutlivesARestart(t *testing.T) {
 	c.Advance(time.Hour)
 	c.Nodes[0].RestoreSnapshot(site)
 	expect.Equal(t, "hours since the loss", math.Floor(readLossAge()/3600), 1)
+}
+
+func TestNodeServesUnlessAPeerAnswersForMoreSites(t *testing.T) {
+	node := apitest.NewFleet(t, 1, map[string][]int{site: {0}, "holm": {0}}).Nodes[0]
+	for _, test := range []struct {
+		first, second apitest.Mode
+		expected      int
+	}{
+		{apitest.Healthy, apitest.Isolated, 200},
+		{apitest.SlowDisk, apitest.SlowDisk, 200},
+		{apitest.Healthy, apitest.Rebuilding, 503},
+		{apitest.Isolated, apitest.Isolated, 503},
+	} {
+		node.SetMode(site, test.first)
+		node.SetMode("holm", test.second)
+		if status, _ := sendRequest(t, http.MethodGet, node.URL+"/servingz", ""); status != test.expected {
+			t.Errorf("%+v: status is %d", test, status)
+		}
+	}
 }

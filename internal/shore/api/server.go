@@ -60,22 +60,22 @@ type Options struct {
 	AnonymousConnectionLimit int
 	// Fallback serves every other path, without authentication; see Server.RequireRole.
 	Fallback http.Handler
-	// IsConnected, if set, must also be true for the node to be ready.
-	IsConnected func() bool
+	// ToleratesStop, if set, must also be true for the node to be ready.
+	ToleratesStop func() bool
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }
 
 // Server is the API of one node. It implements http.Handler.
 type Server struct {
-	backend     Backend
-	isConnected func() bool
-	logger      *slog.Logger
-	tokens      atomic.Pointer[[]config.Token]
-	mux         *http.ServeMux
-	http        *http.Server
-	metrics     *metrics
-	prometheus  *prometheus.Handler
+	backend       Backend
+	toleratesStop func() bool
+	logger        *slog.Logger
+	tokens        atomic.Pointer[[]config.Token]
+	mux           *http.ServeMux
+	http          *http.Server
+	metrics       *metrics
+	prometheus    *prometheus.Handler
 	// lifetime ends at Shutdown, and with it every stream.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
@@ -96,7 +96,7 @@ type Server struct {
 func New(options Options) *Server {
 	s := &Server{
 		backend:        options.Backend,
-		isConnected:    options.IsConnected,
+		toleratesStop:  options.ToleratesStop,
 		logger:         cmp.Or(options.Logger, slog.Default()),
 		mux:            http.NewServeMux(),
 		subscriptions:  newStreamLimits("subscriptions", maxSubscriptionCount, sendTimeout),
@@ -151,7 +151,10 @@ func (s *Server) addRoutes(fallback http.Handler) {
 	s.mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, options))
 	s.mux.Handle(grpchealth.NewHandler(healthChecker{s}, options))
 	s.mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
-	s.mux.HandleFunc("GET /readyz", s.serveReadiness)
+	s.mux.HandleFunc("GET /readyz", newCheckHandler(s.isReady, "stop no twin now: a replica is down, has no quorum "+
+		"or is catching up, or a gateway reaches only one twin or has a stalled link"))
+	s.mux.HandleFunc("GET /servingz", newCheckHandler(s.isServing,
+		"a replica on this node has no quorum or is catching up"))
 	s.mux.Handle("GET /metrics",
 		s.RequireRole(config.RoleRead,
 			requireAllSites(promhttp.HandlerFor(s.metrics.registry, promhttp.HandlerOpts{}))))

@@ -22,6 +22,8 @@ type (
 	Status = core.Status
 	// Member is one replica in a site's Raft configuration.
 	Member = core.Member
+	// Gateway is a gateway that exchanges datagrams with a node.
+	Gateway = core.Gateway
 )
 
 // ErrUnavailable means that a replica cannot confirm that it is up to date. Errors wrap it with the reason.

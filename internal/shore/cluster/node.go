@@ -279,6 +279,20 @@ func (n *Node) ObserveGatewayTime(timeMs int64) {
 	n.run(func(now time.Duration) { n.core.GetClock().ObserveGatewayTime(now, timeMs) })
 }
 
+// SetGateways is core.Node.SetGateways.
+func (n *Node) SetGateways(bySite map[string][]Gateway) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.core.SetGateways(bySite)
+}
+
+// GetRedundancy is core.Node.GetRedundancy.
+func (n *Node) GetRedundancy(site string) core.Redundancy {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.core.GetRedundancy(clock.Now(), site)
+}
+
 // SetIsolated drops every message to and from the peers while isolated is true. It injects a fault.
 func (n *Node) SetIsolated(isolated bool) { n.isolated.Store(isolated) }
 

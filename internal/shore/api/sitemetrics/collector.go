@@ -91,6 +91,21 @@ func (e emitter) emitStatus(status *apiv1.SiteStatus) {
 	e.emitGauge("replica_term", "The Raft term.", float64(replica.GetTerm()))
 	e.emitGauge("replica_commit_index", "The highest committed log index.", float64(replica.GetCommitIndex()))
 	e.emitGauge("replica_applied_index", "The highest applied log index.", float64(replica.GetAppliedIndex()))
+	e.emitGauge("replica_verified_index", "The highest log index that a peer has verified.",
+		float64(replica.GetVerifiedIndex()))
+	e.emit(prometheus.CounterValue, "replica_outvoted_total", "States that two peers have contradicted.",
+		float64(replica.GetOutvotedCount()))
+	if offset := replica.GetClockOffset(); offset != nil {
+		e.emitGauge("replica_clock_offset_seconds", "This node's wall clock minus cluster time.",
+			offset.AsDuration().Seconds())
+	}
+	for _, twin := range replica.GetMissingTwins() {
+		e.withLabel("twin", twin).emitGauge("missing_twin", "1 for a twin whose replica is not a ready voter.", 1)
+	}
+	for _, path := range replica.GetBrokenPaths() {
+		e.withLabel("gateway", path.Gateway).withLabel("twin", path.Twin).emitGauge("broken_path",
+			"1 for a running twin that a gateway does not reach, although it reaches another.", 1)
+	}
 	e.emitGauge("incompatible_gateways", "Gateways that this node refuses for their protocol version.",
 		float64(len(replica.GetIncompatibleGateways())))
 	e.emitGauge("devices", "Registered devices.", float64(status.DeviceCount))

@@ -89,6 +89,13 @@ func TestRightClocksUndoAStartAheadThatNoGatewayWitnessed(t *testing.T) {
 	}
 }
 
+func TestStopForTheDurationOfTheLeadUndoesAStartAhead(t *testing.T) {
+	c := restartWithGateways(time.Hour)
+	c.run(startWitnessTimeout)
+	c.cutPower(time.Hour, [3]time.Duration{})
+	c.expectError(t, "a stop of all nodes for an hour", 0)
+}
+
 // reportGatewayTime lets the first node hear a gateway whose time has gatewayError.
 func (c *cluster) reportGatewayTime(gatewayError time.Duration) {
 	c.clocks[0].ObserveGatewayTime(c.now, epochMs+(c.now+gatewayError).Milliseconds())

@@ -28,6 +28,8 @@ type Node struct {
 	sealed   []Message
 	stopping bool
 	err      error
+	// gateways is the last argument of SetGateways.
+	gateways map[string][]Gateway
 
 	now, lastTick time.Duration
 	// uptime omits pauses of this process, so that a node never takes its own stall for a peer's.

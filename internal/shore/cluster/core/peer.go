@@ -25,12 +25,14 @@ type peer struct {
 	// processCount counts the changes of bootID, from a random start. ownProcessCount is the peer's for this node.
 	processCount, ownProcessCount uint64
 	// reports describes all replicas on the peer, as of the uptime reportedAt.
-	reports      []report
-	hasReported  bool
-	isForeign    bool
-	reportedAt   time.Duration
-	nextTopology time.Duration
-	outbox       []byte
+	reports []report
+	// reportIndexes maps a site to its index in reports.
+	reportIndexes map[string]int
+	hasReported   bool
+	isForeign     bool
+	reportedAt    time.Duration
+	nextTopology  time.Duration
+	outbox        []byte
 }
 
 func (n *Node) findPeer(name string) *peer {
@@ -212,7 +214,10 @@ func (n *Node) receiveReports(p *peer, payload []byte) error {
 	if err != nil {
 		return err
 	}
-	p.reports, p.hasReported = reports, true
+	p.reports, p.reportIndexes, p.hasReported = reports, make(map[string]int, len(reports)), true
+	for index := range reports {
+		p.reportIndexes[reports[index].site] = index
+	}
 	p.reportedAt = n.uptime
 	p.isForeign = n.isPeerForeign(p)
 	for _, r := range n.replicas {
@@ -236,7 +241,7 @@ func (n *Node) LoseConnection(now time.Duration, name string) {
 // endSession draws a new challenge, so that a dead leader's last messages cannot cancel the election.
 func (n *Node) endSession(p *peer) {
 	p.challenge = n.random.Uint64()
-	p.reports, p.hasReported = nil, false
+	p.reports, p.reportIndexes, p.hasReported = nil, nil, false
 	for _, r := range n.replicas {
 		if getMemberNodeKey(r.raft.leader) == p.key {
 			r.election.handleLeaderLoss()

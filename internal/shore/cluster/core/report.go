@@ -27,6 +27,8 @@ const (
 	flagFastDisk
 	// flagDivergedByUpgrade: the state is not the one that the log has chosen after an upgrade.
 	flagDivergedByUpgrade
+	// flagReadyVoter is Status.Ready.
+	flagReadyVoter
 )
 
 // report is what a replica tells every peer ten times a second. Recovery, bootstrap and
@@ -44,6 +46,8 @@ type report struct {
 	// lastChangeIndex is that of the last membership change in the log, committed or not.
 	lastChangeIndex uint64
 	digest          stateDigest
+	// gateways holds those of the site that reach the node.
+	gateways []Gateway
 }
 
 func (r report) has(flag reportFlags) bool { return r.flags&flag != 0 }
@@ -52,7 +56,19 @@ func (r report) appendTo(dst []byte) []byte {
 	dst = wire.AppendUint64(r.lineage.AppendTo(wire.AppendString(dst, r.site)), r.memberID)
 	dst = binary.AppendUvarint(dst, uint64(r.flags))
 	dst = r.membership.AppendTo(r.last.AppendTo(binary.AppendUvarint(dst, r.term)))
-	return r.digest.appendTo(binary.AppendUvarint(dst, r.lastChangeIndex))
+	dst = r.digest.appendTo(binary.AppendUvarint(dst, r.lastChangeIndex))
+	dst = binary.AppendUvarint(dst, uint64(len(r.gateways)))
+	for _, gateway := range r.gateways {
+		dst = wire.AppendBool(wire.AppendString(dst, gateway.Name), gateway.HasDevices)
+	}
+	return dst
+}
+
+func readGateways(reader *wire.Reader) (gateways []Gateway) {
+	for count := reader.ReadCount(); count > 0 && reader.Err() == nil; count-- {
+		gateways = append(gateways, Gateway{Name: reader.ReadString(), HasDevices: reader.ReadBool()})
+	}
+	return gateways
 }
 
 func parseReports(payload []byte) ([]report, error) {
@@ -69,16 +85,15 @@ func parseReports(payload []byte) ([]report, error) {
 			membership:      storage.ReadMembership(reader),
 			lastChangeIndex: reader.ReadUvarint(),
 			digest:          readDigest(reader),
+			gateways:        readGateways(reader),
 		})
 	}
 	return reports, reader.Err()
 }
 
 func (p *peer) findReport(site string) report {
-	for _, report := range p.reports {
-		if report.site == site {
-			return report
-		}
+	if index, found := p.reportIndexes[site]; found {
+		return p.reports[index]
 	}
 	return report{}
 }
@@ -93,7 +108,7 @@ func (r *replica) getReport() report {
 	dispatched, lastChangeIndex := r.applier.dispatched, r.log.LastChangeIndex
 	result := report{
 		site: r.site, lineage: r.log.Lineage, term: r.raft.term, last: r.log.Last, membership: dispatched.Membership,
-		lastChangeIndex: lastChangeIndex, digest: r.verifier.getNewestDigest(),
+		lastChangeIndex: lastChangeIndex, digest: r.verifier.getNewestDigest(), gateways: r.node.gateways[r.site],
 	}
 	if r.recovery.isMemberIDDurable {
 		result.memberID = r.log.MemberID
@@ -107,16 +122,19 @@ func (r *replica) getReport() report {
 	result.flags.set(flagUnsettled, dispatched.Index < min(lastChangeIndex, r.log.Commit))
 	result.flags.set(flagWasDiscarded, r.log.WasDiscarded)
 	result.flags.set(flagFastDisk, r.node.getWriteLatency() <= fastWriteThreshold)
+	result.flags.set(flagReadyVoter, r.isReadyVoter())
 	result.flags.set(flagDivergedByUpgrade, r.applier.isDivergedByUpgrade())
 	return result
 }
 
 // getRecentReport returns p's report on this site, if p exists and has been heard lately.
-func (r *replica) getRecentReport(p *peer) (report, bool) {
-	if p == nil || !p.hasReported || r.node.uptime-p.reportedAt > reportLifetime {
+func (r *replica) getRecentReport(p *peer) (report, bool) { return r.node.findRecentReport(p, r.site) }
+
+func (n *Node) findRecentReport(p *peer, site string) (report, bool) {
+	if p == nil || !p.hasReported || n.uptime-p.reportedAt > reportLifetime {
 		return report{}, false
 	}
-	return p.findReport(r.site), true
+	return p.findReport(site), true
 }
 
 // hasMemberFlag reports whether member, a peer's replica of this lineage, has lately reported flag.

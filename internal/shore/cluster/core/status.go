@@ -32,7 +32,7 @@ func (n *Node) GetStatus(now time.Duration, site string) Status {
 	if r.raft.hasLeader() {
 		status.Leader = n.getNodeName(r.raft.leader)
 	}
-	status.Ready = r.isReady() && r.hasRedundancy() && r.isSoleMemberOnNode() && !r.isDiskSlow()
+	status.Ready = r.isReadyVoter()
 	if !status.Ready {
 		status.Reason = statusExplainer{r}.explainUnready()
 	}
@@ -75,6 +75,10 @@ func (r *replica) mayServe() bool {
 
 func (r *replica) isReady() bool {
 	return r.mayServe() && r.raft.hasLeader() && r.verifier.getLagMs() <= maxApplyLagMs
+}
+
+func (r *replica) isReadyVoter() bool {
+	return r.isReady() && r.hasRedundancy() && r.isSoleMemberOnNode() && !r.isDiskSlow()
 }
 
 // isSoleMemberOnNode reports whether the replica is a voter and its node's previous member ID is gone.

@@ -1,0 +1,40 @@
+package clusterdriver
+
+import (
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/shore/cluster/clustertest"
+	"twinsync.example/twinsync/internal/shore/cluster/core"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+func TestEveryNodeKnowsWhetherASiteToleratesAStop(t *testing.T) {
+	s := newSimulation(t, 1, 4, clustertest.NewSite(site, 0, 1, 2))
+	s.start(s.hosts...)
+	s.waitForConvergence()
+	expectRedundancy := func(situation string, expected core.Redundancy, toleratesStop bool) {
+		t.Helper()
+		s.run(time.Second)
+		for _, h := range []*host{s.hosts[0], s.hosts[3]} {
+			actual := h.driver.GetRedundancy(s.getLocalTime(h), site)
+			expect.Equal(t, situation+" on "+h.name, actual, expected)
+			expect.Equal(t, situation+" tolerates a stop", actual.ToleratesStop(), toleratesStop)
+		}
+	}
+	connect := func(index int, hasDevices bool) {
+		s.hosts[index].driver.SetGateways(map[string][]core.Gateway{site: {{Name: "g", HasDevices: hasDevices}}})
+	}
+	toSecond, toThird := core.BrokenPath{Gateway: "g", Twin: "twin-2"}, core.BrokenPath{Gateway: "g", Twin: "twin-3"}
+	expectRedundancy("a link outage", core.Redundancy{}, true)
+	connect(0, false)
+	expectRedundancy("a standby with one path",
+		core.Redundancy{BrokenPaths: []core.BrokenPath{toSecond, toThird}}, true)
+	connect(0, true)
+	expectRedundancy("one path",
+		core.Redundancy{BrokenPaths: []core.BrokenPath{toSecond, toThird}, HasSinglePath: true}, false)
+	connect(1, true)
+	expectRedundancy("two paths", core.Redundancy{BrokenPaths: []core.BrokenPath{toThird}}, true)
+	s.crash(s.hosts[2])
+	expectRedundancy("a stopped twin", core.Redundancy{MissingTwins: []string{"twin-3"}}, false)
+}

@@ -1,0 +1,20 @@
+package receive
+
+import (
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/link"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+func TestGatewayIsConnectedOnlyWhileBothDirectionsWork(t *testing.T) {
+	var receiver Receiver
+	expect.Equal(t, "connected before any packet", receiver.IsConnected(0), false)
+	for number, isUnanswered := range []bool{false, true, false} {
+		header := link.PacketHeader{IsLong: true, Number: uint64(number), IsUnanswered: isUnanswered}
+		expect.Must(receiver.HandleDatagram(time.Second, header.Append(nil), NewDemux()))
+		expect.Equal(t, "connected", receiver.IsConnected(time.Second), !isUnanswered)
+	}
+	expect.Equal(t, "connected after silence", receiver.IsConnected(2*time.Second+link.ReceiverIdleTimeout), false)
+}
