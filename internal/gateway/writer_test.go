@@ -20,12 +20,12 @@ func TestStalledWriteDelaysNeitherTheCoreNorOtherDevices(t *testing.T) {
 		// Holding flushMutex stands for a writer whose thread gets no CPU.
 		stalled.flushMutex.Lock()
 		defer stalled.flushMutex.Unlock()
-		_, err := stalledStream.Write(lan.Append(lan.Append(nil, &lan.LinkQuery{}), &testHello))
+		_, err := stalledStream.Write(lan.Append(lan.Append(nil, &lan.LinkQuery{}), &lan.Hello{Incarnation: 1}))
 		f.check(err)
 		stream, reader := f.connect(f.issuer.Issue(pki.RoleDevice, "fenmark", "wtg1"), lan.Append(nil, &testHello))
 		f.expectSaved(stream, reader, 0)
 	}()
-	// The second Hello ends the connection, after the messages that waited.
+	// The Hello of another incarnation ends the connection, after the messages that waited.
 	readUntil[*lan.LinkAnswer](f, stalledReader, nil)
 	readUntil[*lan.Refuse](f, stalledReader, nil)
 	if message, err := stalledReader.Read(); err == nil {

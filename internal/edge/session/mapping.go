@@ -41,7 +41,7 @@ func (s *Sender) updateMapping(now time.Duration, wallMs int64, heartbeat *lan.H
 	}
 	if hasFutureSample {
 		s.discardedLiveMs = s.spool.GetNewestLiveMs()
-		s.startRun(change.isFirst)
+		s.startRun(change.isFirst || change.isNewEra)
 	}
 	if change.isNewEra {
 		// Shore knows no age from another era, so each channel's latest sample is sent again.

@@ -75,7 +75,7 @@ func (d *deviceProcess) applyAction(event *workload.Event, sign int) {
 	}
 }
 
-// changeChannelList restarts the device, if it runs, with the list that d.actions gives.
+// changeChannelList restarts or reconfigures the device, if it runs, with the list that d.actions gives.
 func (d *deviceProcess) changeChannelList() {
 	channels := slices.Clone(d.schema.Channels)
 	var listed []schema.Channel
@@ -92,7 +92,13 @@ func (d *deviceProcess) changeChannelList() {
 	}
 	listedSchema, err := schema.New(listed)
 	d.require(err)
-	d.kill()
+	if d.ReconfiguresDevices && d.isScheduled() {
+		d.sender.SetSchema(d.getNow(), listedSchema)
+		d.pollAt = d.now
+		d.wake()
+	} else {
+		d.kill()
+	}
 	d.listedSchema = listedSchema
 	d.truth.ChangeChannels(channels)
 	d.require(d.ChangeFaults(func(*faults.State) {}))

@@ -68,6 +68,8 @@ type Options struct {
 	// between replicas, frequent snapshots, devices that leave timestamps to their own clock, and one
 	// whose caller repeats timestamps.
 	Stress bool
+	// ReconfiguresDevices lets a running device change its channel list without a restart.
+	ReconfiguresDevices bool
 	// SpoolMaxBytes and SpoolRetention are each device's limits, or 0 for the defaults.
 	SpoolMaxBytes  int64
 	SpoolRetention time.Duration
