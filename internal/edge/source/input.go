@@ -29,16 +29,13 @@ type Input struct {
 	lines        chan inputLine
 	stream       *record.Stream
 	skippedCount int
-	// queued holds the lines of startReadAhead, and has taken queuedBytes since it was last empty.
-	queued      chan inputLine
-	queuedBytes int
 }
 
 // inputLine is a line, or the error that has ended the input.
 type inputLine struct {
 	text           string
 	arrival        time.Time
-	mayBeTruncated bool
+	isUnterminated bool
 	err            error
 }
 
@@ -51,13 +48,11 @@ func (i *Input) GetSkippedCount() int { return i.skippedCount }
 // readLines runs in its own goroutine, which outlasts reloads.
 func (i *Input) readLines(encoding string) {
 	defer close(i.lines)
-	reader := &meteredReader{reader: newStoppableReader(i.reader, i.stop)}
-	lines, err := table.NewLineReader(reader, encoding)
+	lines, err := table.NewLineReader(newStoppableReader(i.reader, i.stop), encoding)
 	for err == nil {
 		var text string
 		if text, err = lines.ReadLine(); err == nil {
-			mayBeTruncated := lines.IsUnterminated && (reader.mayBeTruncated() || isClosed(i.stop))
-			i.lines <- inputLine{text: text, arrival: time.Now(), mayBeTruncated: mayBeTruncated}
+			i.lines <- inputLine{text: text, arrival: time.Now(), isUnterminated: lines.IsUnterminated}
 		}
 	}
 	if !errors.Is(err, io.EOF) {
@@ -102,7 +97,7 @@ func (a *inputAdapter) runSession(ctx context.Context, writer *rowWriter) error 
 			idleTime = 0
 		}
 		waitStart, done := time.Now(), ctx.Done()
-		if len(input.queued) > 0 || isClosed(input.stop) {
+		if isClosed(input.stop) {
 			done = nil // These lines have left the pipe, so no later process could read them.
 		}
 		select {
@@ -125,7 +120,7 @@ func (a *inputAdapter) runSession(ctx context.Context, writer *rowWriter) error 
 				return err
 			}
 			idleTime = 0
-		case line, isOpen := <-input.getLines():
+		case line, isOpen := <-input.lines:
 			idleTime += time.Since(waitStart)
 			if errors.Is(line.err, errInputStopped) {
 				return input.stream.EndLookAhead()
@@ -134,8 +129,8 @@ func (a *inputAdapter) runSession(ctx context.Context, writer *rowWriter) error 
 				return cmp.Or(line.err, input.stream.Finish(), io.EOF)
 			}
 			push := input.stream.Push
-			if line.mayBeTruncated {
-				push = input.stream.PushTruncated
+			if line.isUnterminated {
+				push = input.stream.PushUnterminated
 			}
 			if err := push(line.text, line.arrival); err != nil {
 				return err

@@ -28,8 +28,10 @@ type Report struct {
 	Channels []ChannelReport `json:"channels"`
 	// Ignored describes the columns, fields, tags, topics and rows that belong to no channel.
 	Ignored []string `json:"ignored"`
-	// SkippedCount counts the invalid lines of a file.
+	// SkippedCount counts the invalid lines or messages.
 	SkippedCount int `json:"skipped_count"`
+	// ProposedMapping is nil unless something was skipped and source.mapping lacks a role.
+	ProposedMapping table.Mapping `json:"proposed_mapping,omitempty"`
 	// AdvisedResolutionMs would save SavingPercent of the payload. Both are 0 unless timestamps take most of it.
 	AdvisedResolutionMs int64  `json:"advised_time_resolution_ms"`
 	SavingPercent       uint64 `json:"saving_percent"`
@@ -67,7 +69,7 @@ type ChannelReport struct {
 // no reading. It returns the report also if the input ends with an error.
 func Probe(ctx context.Context, configPath string, input io.Reader, logger *slog.Logger) (*Report, error) {
 	in := NewInput(input)
-	source, err := loadSource(configPath, in, logger)
+	source, err := loadSource(configPath, Options{Input: in, Logger: logger, Documents: &record.Documents{}})
 	if err != nil {
 		return nil, err
 	}
@@ -82,7 +84,12 @@ func Probe(ctx context.Context, configPath string, input io.Reader, logger *slog
 		advice := meter.Advise()
 		report.AdvisedResolutionMs, report.SavingPercent = advice.Resolution.Milliseconds(), advice.SavingPercent
 	}
-	report.SkippedCount = in.GetSkippedCount()
+	if report.SkippedCount += in.GetSkippedCount(); report.SkippedCount > 0 {
+		mapping := source.documents.ProposeMapping(source.format, source.channels)
+		if mapping.String() != source.format.Mapping.String() {
+			report.ProposedMapping = mapping
+		}
+	}
 	return report, err
 }
 
@@ -94,7 +101,7 @@ func (s *Source) Record(ctx context.Context, observe func(record.Sample)) error 
 
 // ReadsInput reports whether the device configuration at configPath reads standard input.
 func ReadsInput(configPath string) (bool, error) {
-	source, err := loadSource(configPath, nil, slog.New(slog.DiscardHandler))
+	source, err := loadSource(configPath, Options{Logger: slog.New(slog.DiscardHandler)})
 	return err == nil && !source.reconnects, err
 }
 
@@ -166,7 +173,7 @@ func (r *Report) Check() error {
 	case missingCount > 0:
 		return fmt.Errorf("%d of %d channels had no good value", missingCount, len(r.Channels))
 	case r.SkippedCount > 0:
-		return fmt.Errorf("skipped %d invalid lines", r.SkippedCount)
+		return fmt.Errorf("skipped %d invalid lines or messages", r.SkippedCount)
 	}
 	return nil
 }
@@ -203,6 +210,10 @@ func (r *Report) Print(output io.Writer) error {
 	for _, description := range r.Ignored {
 		fmt.Fprintln(writer, "Ignored:", description)
 	}
+	if r.ProposedMapping != nil {
+		fmt.Fprintf(writer, "Check this proposal, add it to source, and probe again:\n  mapping: %v\n",
+			r.ProposedMapping)
+	}
 	if r.SavingPercent > 0 {
 		fmt.Fprintf(writer,
 			"Timestamps take most of this device's bits: a source.time_resolution of %v would save %d%%\n",
@@ -221,6 +232,8 @@ func (discardSink) WriteScan(*assembler.Scan, bool) error { return nil }
 func (discardSink) StartSession() {}
 
 func (discardSink) ListContradicted([]device.Change) []device.Change { return nil }
+
+func (discardSink) WaitUntilDurable(context.Context) error { return nil }
 
 func (discardSink) HasEarlierSample(int, int64, time.Duration, schema.Quality, schema.Value) bool {
 	return false

@@ -38,6 +38,8 @@ type Sink interface {
 	SetTimesEstimated(isEstimated bool)
 	// StartSession precedes each connection attempt.
 	StartSession()
+	// WaitUntilDurable returns nil once the rows written so far survive a power loss. It can run beside other calls.
+	WaitUntilDurable(ctx context.Context) error
 	// HasEarlierSample is that of device.Device.
 	HasEarlierSample(channel int, timeMs int64, tolerance time.Duration, q schema.Quality, v schema.Value) bool
 	// ListContradicted is that of device.Device.
@@ -62,6 +64,8 @@ type Options struct {
 	// Input is used if Settings has no URL. It outlives the Source, so a reload loses no line.
 	Input  *Input
 	Logger *slog.Logger
+	// Documents, if set, receives the JSON documents.
+	Documents *record.Documents
 }
 
 // adapter is the client of one protocol.
@@ -75,14 +79,17 @@ type Source struct {
 	// IgnoredColumns names the columns of the channel list that have no meaning for this source.
 	IgnoredColumns []string
 
+	inputs   sourceInputs
 	channels []record.Channel
 	// listed holds the channels before the peer has changed any.
 	listed []schema.Channel
 	// directory holds the adaptations, and is empty for a probe. hasUnsavedAdaptations means that its file is outdated.
 	directory             string
 	hasUnsavedAdaptations bool
-	adapter               adapter
-	decoders              []*record.Decoder
+	hasUnsavedOrigins     bool
+	// deviceID is unique among the devices of all deployments, and empty for a probe.
+	deviceID string
+	adapter  adapter
 	// scanInterval is the configured interval, and minInterval the Interval that it gives to every channel.
 	scanInterval, minInterval time.Duration
 	// reconnects is false for standard input.
@@ -96,6 +103,9 @@ type Source struct {
 	tags *tagStates
 	// probe, if set, sees every reading and everything that is ignored.
 	probe *Report
+	// format and documents are those of the Options.
+	format    table.Format
+	documents *record.Documents
 }
 
 // New validates the channels' addresses. It does not connect.
@@ -105,6 +115,8 @@ func New(options Options) (*Source, error) {
 		return nil, err
 	}
 	s := &Source{reconnects: address.Scheme != "", canRepeat: true, scanInterval: options.Settings.Interval}
+	s.inputs = sourceInputs{settings: options.Settings, rows: options.Channels}
+	s.format, s.documents = options.Settings.Format, options.Documents
 	s.logger = options.Logger.With("source", cmp.Or(options.Settings.URL, inputName))
 	if s.channels, err = record.ParseChannels(options.Channels); err != nil {
 		return nil, err
@@ -132,7 +144,7 @@ func New(options Options) (*Source, error) {
 // ValidateChannels is New's check of channels against the completed settings, and returns the ignored
 // columns. It opens no file, so it can run on a machine other than the device's.
 func ValidateChannels(settings config.Source, channels []table.ChannelRow) ([]string, error) {
-	settings.PasswordFile, settings.ServerCertificate = "", ""
+	settings.PasswordFile, settings.ServerCertificate, settings.ClientCertificate = "", "", ""
 	s, err := New(Options{Settings: settings, Channels: channels, Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		return nil, err
@@ -159,13 +171,11 @@ func (s *Source) setMinInterval(interval time.Duration) {
 
 // newDecoder returns a decoder for the channels at the indexes in selection, or for all if it is nil.
 func (s *Source) newDecoder(format table.Format, selection []int) (*record.Decoder, error) {
-	decoder, err := record.NewDecoder(record.Options{
-		Format: format, Channels: s.channels, Selection: selection, Ignore: s.reportIgnored,
-		TieChannel: func(index int, tagID string) { s.channels[index].TagID, s.hasUnsavedAdaptations = tagID, true },
-		SaveUnit:   func() { s.hasUnsavedAdaptations = true },
+	return record.NewDecoder(record.Options{
+		Format: format, Channels: s.channels, Selection: selection, Ignore: s.reportIgnored, Documents: s.documents,
+		SaveOrigins: func() { s.hasUnsavedOrigins = true },
+		SaveUnit:    func() { s.hasUnsavedAdaptations = true },
 	})
-	s.decoders = append(s.decoders, decoder)
-	return decoder, err
 }
 
 func (s *Source) reportIgnored(description string) {

@@ -30,8 +30,8 @@ func (s *Spool) GetCheckpoint() protocol.Checkpoint {
 }
 
 // StartEpoch makes every row pending that epoch may lack. held is the last checkpoint that epoch has of
-// the device, or the zero value. What the spool cannot supply is reported as lost. nowMs is cluster time.
-func (s *Spool) StartEpoch(epoch protocol.Epoch, held protocol.Checkpoint, nowMs int64) error {
+// the device, or the zero value. What the spool cannot supply is reported as lost.
+func (s *Spool) StartEpoch(epoch protocol.Epoch, held protocol.Checkpoint) error {
 	oldest, hasSavedRows := s.log.files[0], s.epoch != 0
 	s.epoch, s.checkpoint, s.acceptedRunNumber = epoch, protocol.Checkpoint{}, 0
 	s.live.earlierEpochsMs = s.live.newestMs
