@@ -2,8 +2,6 @@ package protocol
 
 import (
 	"encoding/binary"
-	"math"
-	"reflect"
 	"slices"
 
 	"twinsync.example/twinsync/internal/base/rangeset"
@@ -27,7 +25,8 @@ type Extent struct {
 	MinMs, MaxMs int64
 	// Channels holds the samples' indexes in the channel list of the row at Start. Empty means any channel.
 	Channels rangeset.Set
-	// IsRefused means that the samples could not become live, so that no other sample limits their timestamps.
+	// IsRefused means that the samples could not become live, so that no accepted sample limits their timestamps.
+	// Those ascend unless IsUncertain.
 	IsRefused bool
 	// IsLost means that the spool lacks the rows.
 	IsLost bool
@@ -56,18 +55,16 @@ func (e Extent) Cut(rows rangeset.Range) (part Extent, exists bool) {
 	return e, e.GetRows().Count() > 0
 }
 
-// Equal reports whether e and other state the same.
-func (e *Extent) Equal(other *Extent) bool { return reflect.DeepEqual(e, other) }
-
 // GetDistanceMs returns the time between e and other, which is negative if they overlap.
 func (e *Extent) GetDistanceMs(other *Extent) int64 {
 	return max(e.MinMs, other.MinMs) - min(e.MaxMs, other.MaxMs)
 }
 
-// Join widens e to include other. The caller clears Channels if their channel lists differ.
+// Join widens e to include other, which does not start before it. The caller clears Channels if their channel lists differ.
 func (e *Extent) Join(other *Extent) {
 	e.IsRefused = e.IsRefused || other.IsRefused
-	e.IsUncertain = e.IsUncertain || other.IsUncertain || e.IsRefused && e.GetDistanceMs(other) > MaxExtentDistanceMs
+	e.IsUncertain = e.IsUncertain || other.IsUncertain ||
+		e.IsRefused && (other.MinMs < e.MaxMs || other.MinMs-e.MaxMs > MaxExtentDistanceMs)
 	e.Start, e.MinMs, e.MaxMs = min(e.Start, other.Start), min(e.MinMs, other.MinMs), max(e.MaxMs, other.MaxMs)
 	for lane, end := range other.Ends {
 		e.Ends[lane] = max(e.Ends[lane], end)
@@ -82,28 +79,6 @@ func (e *Extent) Join(other *Extent) {
 		e.Channels.Add(channels)
 	}
 	e.Channels.LimitLength(MaxChannelRangeCount)
-}
-
-// LimitExtents joins the extents with the least time between them until at most maxCount remain, or no two agree in
-// IsRefused and IsLost. It considers those that follow each other among their kind. list ascends by Start.
-func LimitExtents(list []Extent, maxCount int) []Extent {
-	for len(list) > maxCount {
-		first, second, leastMs := 0, 0, int64(math.MaxInt64)
-		previous := map[[2]bool]int{}
-		for index := range list {
-			kind := [2]bool{list[index].IsRefused, list[index].IsLost}
-			if earlier, found := previous[kind]; found && list[earlier].GetDistanceMs(&list[index]) < leastMs {
-				first, second, leastMs = earlier, index, list[earlier].GetDistanceMs(&list[index])
-			}
-			previous[kind] = index
-		}
-		if second == 0 {
-			break
-		}
-		list[first].Join(&list[second])
-		list = slices.Delete(list, second, second+1)
-	}
-	return list
 }
 
 // Extents states the timestamps of every sample in Rows that is neither saved at nominal bounds nor in a saved Extent

@@ -82,24 +82,27 @@ func (e *extent) sharesRun(other *extent) bool {
 	return e.runNumber != 0 && e.runNumber == other.runNumber
 }
 
-// The cost of a join is the time between the extents in milliseconds, plus one of these if it loses more than that.
+// The cost of a join is the time between the extents in milliseconds, plus those of these that apply. Shore narrows an
+// imprecise extent of accepted samples by the saved ones, but cannot narrow one of refused samples.
 const (
-	impreciseJoinCost = 1 << 60
-	crossRunJoinCost  = 2 << 60
-	anyJoinCost       = math.MaxInt64
+	impreciseJoinCost   = 1 << 60
+	intactRowsJoinCost  = 2 << 60
+	refusedRowsJoinCost = 4 << 60
+	anyJoinCost         = math.MaxInt64
 )
 
 func (e *extent) getJoinCost(later *extent) int64 {
-	distanceMs := min(max(e.GetDistanceMs(&later.Extent), 0), impreciseJoinCost-1)
-	switch {
-	case !e.sharesRun(later):
-		return crossRunJoinCost + distanceMs
-	case e.listStart != later.listStart || e.IsUncertain != later.IsUncertain ||
-		e.IsRefused && (distanceMs > protocol.MaxExtentDistanceMs || later.MinMs < e.MaxMs) ||
-		e.IsLost && e.GetRows().End < later.Start:
-		return impreciseJoinCost + distanceMs
+	cost := min(max(e.GetDistanceMs(&later.Extent), 0), impreciseJoinCost-1)
+	if e.IsRefused && (cost > protocol.MaxExtentDistanceMs || later.MinMs < e.MaxMs) {
+		cost += refusedRowsJoinCost
 	}
-	return distanceMs
+	if e.IsLost && e.GetRows().End < later.Start {
+		cost += intactRowsJoinCost
+	}
+	if !e.sharesRun(later) || e.listStart != later.listStart || e.IsUncertain != later.IsUncertain {
+		cost += impreciseJoinCost
+	}
+	return cost
 }
 
 // joinExtents sorts list, and makes the cheapest joins up to maxCost until maxCount extents remain. It joins those that

@@ -63,6 +63,8 @@ type subscriber struct {
 	// seenRollbackCount is rollbackCount as of index. epoch is the one that it started, or 0.
 	seenRollbackCount int
 	epoch             protocol.Epoch
+	// epochStartMs is the cluster time at which it first read from the epoch of the last rollback.
+	epochStartMs int64
 }
 
 func (u *subscriber) step() {
@@ -79,7 +81,7 @@ func (u *subscriber) step() {
 	if u.seenRollbackCount != u.rollbackCount {
 		if replica.getStatus().Ready {
 			u.seenRollbackCount, u.index = u.rollbackCount, 0
-			u.epoch = machine.Twin.GetEpoch()
+			u.epoch, u.epochStartMs = machine.Twin.GetEpoch(), machine.Twin.GetStatus().TimeMs
 			u.client.ResetAnnouncements()
 			machine.Twin.View(u.readSnapshot)
 			u.verifyBeforeRollback(machine.Twin)

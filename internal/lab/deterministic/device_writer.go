@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/edge/session"
 	"twinsync.example/twinsync/internal/link/send"
 	"twinsync.example/twinsync/internal/schema"
@@ -159,7 +160,10 @@ func (d *deviceProcess) isLastRowLive() (isLive bool) {
 	// A timestamp that was accepted in one era can be future in the next.
 	// Write's timestamps never step back, so they stay ahead if a restore sets back a cluster time that was ahead.
 	mayStayAhead := d.usesOwnClock && d.rollbackCount > 0 && d.getMaxClockLeadMs() > 0
-	if d.writer.lastAcceptedMs == 0 || !d.isScheduled() || site == nil || mayStayAhead ||
+	// A disk that is gone can have served any as-of time up to the rollback.
+	mayBeBelowFloor := d.rollbackCount > 0 && len(d.diskReplacedMs) > 0 &&
+		d.writer.lastAcceptedMs <= d.subscriber.epochStartMs+clock.MaxSkew.Milliseconds()
+	if mayBeBelowFloor || d.writer.lastAcceptedMs == 0 || !d.isScheduled() || site == nil || mayStayAhead ||
 		d.clusterTime.lastLagAt > d.writer.lastAcceptedAt {
 		return true
 	}

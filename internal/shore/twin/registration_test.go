@@ -117,7 +117,7 @@ func TestVersionMismatchIsRefused(t *testing.T) {
 	device := newTestDevice(t, "a", newTestChannels())
 	device.register.CodecVersion++
 	newProtocol := device.encodeControl(&device.register)
-	newProtocol.Payload[0]++
+	newProtocol.Payload[0] = protocol.Version + 1
 	for _, directive := range []protocol.Directive{
 		f.register(device), parseDirective(t, f.apply(newProtocol).Replies[0]),
 	} {

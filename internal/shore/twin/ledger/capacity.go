@@ -20,7 +20,7 @@ type capacities struct {
 	finishedCount int
 	// limitCount limits the elements of the limits of a lane's missing ranges in one run.
 	limitCount int
-	// extentCount limits the extents of a run.
+	// extentCount limits the extents of a lane in one run.
 	extentCount int
 }
 
@@ -28,7 +28,7 @@ type capacities struct {
 // thousands if its channels share them.
 var defaultCapacities = capacities{
 	runCount: 2 * protocol.MaxRunCount, finishedCount: 32 * schema.PriorityCount, limitCount: 8192,
-	extentCount: 2 * protocol.MaxExtentCount,
+	extentCount: protocol.MaxExtentCount,
 }
 
 // Archive takes the times that a Ledger no longer holds.
@@ -59,9 +59,8 @@ func (l *Ledger) Compact(archive *Archive) {
 					l.archiveRange(rangeID{index, priority, missing}, archive)
 				}
 			}
-			r.limitMissing(target, capacities.limitCount)
+			r.limitLane(target, capacities)
 		}
-		r.limitExtents(capacities.extentCount)
 	}
 }
 
@@ -116,6 +115,19 @@ func (l *Ledger) removeOldestRuns(count int, archive *Archive) {
 	l.runs = slices.Delete(l.runs, 0, count)
 }
 
+func (r *run) limitLane(target *lane, capacities *capacities) {
+	r.limitMissing(target, capacities.limitCount)
+	target.limitExtents(capacities.extentCount)
+	// A statement matters only for missing rows.
+	first := r.knownEnd
+	for priority := range r.lanes {
+		if missing := r.lanes[priority].missing; len(missing) > 0 {
+			first = min(first, missing[0].Start)
+		}
+	}
+	r.statedRows.Remove(rangeset.Range{End: first})
+}
+
 // limitMissing joins the ranges of target with the fewest rows between them, until they have at most maxCount limits.
 func (r *run) limitMissing(target *lane, maxCount int) {
 	for {
@@ -136,31 +148,4 @@ func (r *run) limitMissing(target *lane, maxCount int) {
 		}
 		target.joinMissing(closest)
 	}
-}
-
-// limitExtents removes the extents whose rows history has, and joins others beyond maxCount.
-func (r *run) limitExtents(maxCount int) {
-	r.extents = slices.DeleteFunc(r.extents, func(extent protocol.Extent) bool {
-		for priority := range schema.Priority(schema.PriorityCount) {
-			if r.lanes[priority].hasMissing(extent.GetLaneRows(priority)) {
-				return false
-			}
-		}
-		return true
-	})
-	if len(r.extents) > maxCount {
-		for index := range r.extents {
-			r.extents[index].Channels = nil
-			r.extents[index].IsUncertain = r.extents[index].IsUncertain || r.extents[index].IsLost
-		}
-		r.extents = protocol.LimitExtents(r.extents, maxCount)
-	}
-	// A statement matters only for missing rows.
-	first := r.knownEnd
-	for priority := range r.lanes {
-		if missing := r.lanes[priority].missing; len(missing) > 0 {
-			first = min(first, missing[0].Start)
-		}
-	}
-	r.statedRows.Remove(rangeset.Range{End: first})
 }

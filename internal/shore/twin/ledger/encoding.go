@@ -56,10 +56,6 @@ func (r *run) append(dst []byte, lists []*schema.Schema) []byte {
 	for _, list := range r.lists {
 		dst = append(binary.AppendUvarint(dst, list.FirstIndex), list.SchemaHash[:]...)
 	}
-	dst = binary.AppendUvarint(dst, uint64((len(r.extents)+protocol.MaxExtentCount-1)/protocol.MaxExtentCount))
-	for part := range slices.Chunk(r.extents, protocol.MaxExtentCount) {
-		dst = (&protocol.Extents{List: part}).AppendFields(dst)
-	}
 	dst = appendSet(dst, r.statedRows)
 	for priority := range r.lanes {
 		dst = r.lanes[priority].append(dst, lists)
@@ -75,7 +71,6 @@ func readRun(reader *wire.Reader, lists []*schema.Schema) *run {
 	r.lists = readList(reader, func() protocol.RunList {
 		return protocol.RunList{FirstIndex: reader.ReadUvarint(), SchemaHash: schema.ReadHash(reader)}
 	})
-	r.extents = slices.Concat(readList(reader, func() []protocol.Extent { return protocol.ReadExtents(reader).List })...)
 	r.statedRows = readSet(reader)
 	for priority := range r.lanes {
 		r.lanes[priority] = readLane(reader, lists)
@@ -84,6 +79,7 @@ func readRun(reader *wire.Reader, lists []*schema.Schema) *run {
 }
 
 func (l *lane) append(dst []byte, lists []*schema.Schema) []byte {
+	dst = (&protocol.Extents{List: l.extents}).AppendFields(dst)
 	dst = appendNumbers(appendSet(appendSet(dst, l.saved), l.lost), l.end, l.passedEnd, uint64(len(l.missing)))
 	for _, m := range l.missing {
 		dst = appendFlags(dst, m.hasAcceptedSamples, m.hasLastRow, m.isPassed, m.isJoined, m.isArchived)
@@ -100,7 +96,8 @@ func (l *lane) append(dst []byte, lists []*schema.Schema) []byte {
 }
 
 func readLane(reader *wire.Reader, lists []*schema.Schema) lane {
-	l := lane{saved: readSet(reader), lost: readSet(reader), end: reader.ReadUvarint(), passedEnd: reader.ReadUvarint()}
+	l := lane{extents: protocol.ReadExtents(reader).List, saved: readSet(reader), lost: readSet(reader)}
+	l.end, l.passedEnd = reader.ReadUvarint(), reader.ReadUvarint()
 	l.missing = readList(reader, func() (m missingRows) {
 		readFlags(reader, &m.hasAcceptedSamples, &m.hasLastRow, &m.isPassed, &m.isJoined, &m.isArchived)
 		m.Start, m.End, m.frameMs = reader.ReadUvarint(), reader.ReadUvarint()-1, readTime(reader)

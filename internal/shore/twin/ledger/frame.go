@@ -81,10 +81,12 @@ func (l *Ledger) AddFrame(frame *Frame) {
 	} else if first > 0 && first < end && r.canJoin(&target.missing[first-1], &target.missing[first]) {
 		target.joinMissing(first - 1)
 	}
+	if frame.IsBackfill {
+		target.narrowRefusedExtents(frame)
+	}
 	target.count(frame)
 	r.knownEnd = max(r.knownEnd, rows.End)
-	r.limitMissing(target, l.getCapacities().limitCount)
-	r.limitExtents(l.getCapacities().extentCount)
+	r.limitLane(target, l.getCapacities())
 }
 
 // count updates the sets of rows.

@@ -44,9 +44,8 @@ type rangeID struct {
 // channelRows is one channel's part of a missingRows.
 type channelRows struct {
 	*missingRows
-	run      *run
-	lane     *lane
-	priority schema.Priority
+	run  *run
+	lane *lane
 	// index is the channel's index in the channel list of the rows, or -1 if that list is unknown.
 	index int
 	limit interval
@@ -57,7 +56,7 @@ type channelRows struct {
 // appendTimes appends the times in which one missing range can have samples of the channel called name.
 func (l *Ledger) appendTimes(dst []history.MissingTimes, id rangeID, name string, lists Lists) []history.MissingTimes {
 	r := l.runs[id.run]
-	c := channelRows{run: r, lane: &r.lanes[id.priority], priority: id.priority, index: -1, limit: unlimited}
+	c := channelRows{run: r, lane: &r.lanes[id.priority], index: -1, limit: unlimited}
 	c.missingRows = &c.lane.missing[id.missing]
 	if list := cmp.Or(lists[r.getListHash(c.Start)], c.list); list != nil {
 		var found bool
@@ -72,8 +71,8 @@ func (l *Ledger) appendTimes(dst []history.MissingTimes, id rangeID, name string
 		c.nextRunMs = l.runs[id.run+1+next].oldestMs
 	}
 	count := len(dst)
-	for index := range r.extents {
-		dst = c.appendStatedTimes(dst, &r.extents[index])
+	for index := range c.lane.extents {
+		dst = c.appendStatedTimes(dst, &c.lane.extents[index])
 	}
 	dst = c.appendImpliedTimes(dst)
 	if c.End == endless && id.run < len(l.runs)-1 && !c.isArchived {
@@ -107,7 +106,7 @@ func (c *channelRows) appendStatedTimes(dst []history.MissingTimes, extent *prot
 	if !extent.IsRefused {
 		rows, times = c.getAcceptedRows(), c.limitAcceptedTimes(extent)
 	}
-	rows = intersect(rows, extent.GetLaneRows(c.priority))
+	rows = intersect(rows, extent.GetRows())
 	if rows.Count() == 0 || c.index >= 0 && len(extent.Channels) > 0 && !extent.Channels.Contains(uint64(c.index)) {
 		return dst
 	}
@@ -172,8 +171,8 @@ func (c *channelRows) appendImpliedTimes(dst []history.MissingTimes) []history.M
 		if c.isJoined {
 			times.FirstMs = min(times.FirstMs, c.run.oldestMs)
 		}
-		for _, extent := range c.run.extents {
-			if !extent.IsRefused && extent.GetLaneRows(c.priority).Overlaps(c.Range) {
+		for _, extent := range c.lane.extents {
+			if !extent.IsRefused && extent.GetRows().Overlaps(c.Range) {
 				times.FirstMs = min(times.FirstMs, extent.MinMs)
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"twinsync.example/twinsync/internal/base/rangeset"
+	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin/position"
 )
@@ -19,6 +20,8 @@ type lane struct {
 	// missing holds, ascending and disjoint, the rows of which history can lack a sample at any bound. The last is
 	// endless, unless the run was closed.
 	missing []missingRows
+	// extents holds those that have a missing row. Each has only the rows of this lane.
+	extents []protocol.Extent
 }
 
 // missingRows is a range of rows with one channel list.

@@ -50,8 +50,7 @@ type run struct {
 	// listedMs is the cluster time of its first statement. oldestMs and newestMs limit its known accepted timestamps,
 	// or are 0.
 	listedMs, oldestMs, newestMs int64
-	// extents ascends by Start. It is complete for statedRows, and omits those whose rows history has.
-	extents    []protocol.Extent
+	// statedRows holds the rows for which the extents of lanes are complete.
 	statedRows rangeset.Set
 	lanes      [schema.PriorityCount]lane
 }
@@ -246,65 +245,6 @@ func (l *Ledger) HasOtherCopy() bool {
 		}
 	}
 	return false
-}
-
-// AddExtents records a statement from the run that starts at sender. It reports whether that is news of a loss.
-func (l *Ledger) AddExtents(sender position.Position, statement *protocol.Extents) (hasLoss bool) {
-	l.findRun(sender).visitChain(func(r *run, rows rangeset.Range) {
-		r.replaceExtents(intersect(rows, statement.Rows))
-		for index := range statement.List {
-			if part, exists := statement.List[index].Cut(rows); exists {
-				// The times are also those of other runs.
-				part.IsUncertain = part.IsUncertain || part.GetRows() != statement.List[index].GetRows()
-				hasLoss = r.addExtent(&part) || hasLoss
-			}
-		}
-		sort.SliceStable(r.extents, func(a, b int) bool { return r.extents[a].Start < r.extents[b].Start })
-	})
-	return hasLoss
-}
-
-// replaceExtents removes rows from the extents that are not lost, for a new statement about them.
-func (r *run) replaceExtents(rows rangeset.Range) {
-	if rows.Count() == 0 {
-		return
-	}
-	r.statedRows.Add(rows)
-	r.cutExtents(rows, func(extent *protocol.Extent) bool { return !extent.IsLost })
-}
-
-// cutExtents removes rows from the extents for which isSelected holds.
-func (r *run) cutExtents(rows rangeset.Range, isSelected func(*protocol.Extent) bool) {
-	var kept []protocol.Extent
-	for index := range r.extents {
-		extent := &r.extents[index]
-		if !isSelected(extent) {
-			kept = append(kept, *extent)
-			continue
-		}
-		for _, side := range [...]rangeset.Range{{End: rows.Start}, {Start: rows.End, End: endless}} {
-			if part, exists := extent.Cut(side); exists {
-				kept = append(kept, part)
-			}
-		}
-	}
-	r.extents = kept
-}
-
-// addExtent reports whether extent is news of a loss.
-func (r *run) addExtent(extent *protocol.Extent) (hasLoss bool) {
-	r.knownEnd = max(r.knownEnd, extent.GetRows().End)
-	if !extent.IsRefused && !extent.IsUncertain {
-		r.includeTimes(extent.MinMs, extent.MaxMs)
-	}
-	for priority := schema.Priority(0); extent.IsLost && priority < schema.PriorityCount; priority++ {
-		hasLoss = r.lanes[priority].addLoss(extent.GetLaneRows(priority)) || hasLoss
-	}
-	// A device repeats a report until it is saved.
-	if !slices.ContainsFunc(r.extents, func(other protocol.Extent) bool { return other.Equal(extent) }) {
-		r.extents = append(r.extents, *extent)
-	}
-	return hasLoss
 }
 
 func (r *run) includeTimes(minMs, maxMs int64) {

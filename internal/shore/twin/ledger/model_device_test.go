@@ -162,7 +162,7 @@ func (d *modelDevice) sendFrame(frame *Frame, rows []*modelRow, isSent func(row 
 				continue
 			}
 			if qualities == nil && row.isRefused {
-				frame.Tags = append(frame.Tags, protocol.RowTag{Row: uint64(len(frame.Rows.Times))})
+				frame.Tags = append(frame.Tags, protocol.RowTag{Row: uint64(len(frame.Rows.Times)), Index: row.index})
 			}
 			if qualities == nil {
 				qualities, _ = frame.Rows.AppendRow(row.timeMs)

@@ -135,7 +135,7 @@ func TestRollbackAndReplacementStartALineage(t *testing.T) {
 		// The registration of start 6 arrives again, late.
 		{newRegister(7, 6, 5), 4},
 		// The disk returns to start 6, and the device starts twice before it registers.
-		{newRegister(7, 8, 8, []protocol.Boot{{Count: 6, Nonce: 5}, {Count: 7, Nonce: 7}}...), 5},
+		{newRegister(7, 8, 8, protocol.Boot{Count: 6, Nonce: 5}, protocol.Boot{Count: 7, Nonce: 7}), 5},
 	} {
 		expect.Equal(t, "lineage", lineages.AddBoot(&step.register), step.expected)
 	}

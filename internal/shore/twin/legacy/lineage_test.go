@@ -50,9 +50,7 @@ func TestEachStartKeepsOnePositionOfItsOwn(t *testing.T) {
 func TestOmittedStartWithoutASegmentIsNoRollback(t *testing.T) {
 	var lineages Lineages
 	first := protocol.Boot{Count: 1, Nonce: 1}
-	lineages.AddSegment(lineages.AddBoot(&protocol.Register{BootCount: 1, BootNonce: 1}), first)
+	lineages.AddSegment(lineages.AddBoot(new(newRegister(0, 1, 1))), first)
 	lineages.AddBoot(new(newRegister(0, 2, 2, []protocol.Boot{first}...)))
-	expect.Equal(t, "lineage", lineages.AddBoot(&protocol.Register{
-		BootCount: 14, BootNonce: 14, EarlierBoots: []protocol.Boot{first, {Count: 13, Nonce: 13}},
-	}), 1)
+	expect.Equal(t, "lineage", lineages.AddBoot(new(newRegister(0, 14, 14, first, protocol.Boot{Count: 13, Nonce: 13}))), 1)
 }
