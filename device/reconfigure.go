@@ -15,8 +15,8 @@ import (
 // Reconfigure takes over the channels, spool limits, SkipRepeats, gateways, revocations and credential of config, which
 // must name the same device and DataDirectory. After an error nothing has changed.
 //
-// No sample is lost, and the priorities whose channels are the same stay live throughout. The samples of the others wait
-// for two or three round trips of the link. Writes that start after the call use the new Channels.
+// No sample is lost, and the priorities whose channels are the same stay live throughout. The samples of the others
+// wait for two or three round trips of the link. Writes that start after the call use the new Channels.
 func (d *Device) Reconfigure(config Config) error {
 	channels, err := config.validate()
 	if err == nil && filepath.Clean(config.DataDirectory) != filepath.Clean(d.dataDirectory) {

@@ -38,7 +38,7 @@ func (s *Sender) SetSchema(now time.Duration, next *schema.Schema) {
 
 	c := &s.control
 	c.listSequence, c.needsRegister, c.modelState = unsentSequence, true, modelState{}
-	// Shore would ask for the list a round trip later. It asks only one of the devices that an edit gives the same list.
+	// This saves a round trip. An edit gives many devices the same list, so shore asks one of them for that.
 	if c.isAccepted() && differsOnlyInLearnedFields(previous, next) {
 		s.uploadSchema(now, next)
 	}

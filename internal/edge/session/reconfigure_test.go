@@ -133,7 +133,7 @@ func TestRandomChannelListsLoseNoSample(t *testing.T) {
 		}
 		h.run(5 * time.Second)
 		h.expectComplete()
-		expect.Equal(t, "whether a live value is pending", h.sender.HasPendingLiveValue(h.sender.spool.EndIndex()), false)
+		expect.Equal(t, "HasPendingLiveValue", h.sender.HasPendingLiveValue(h.sender.spool.EndIndex()), false)
 		expect.Equal(t, "losses", h.shore.Lost, nil)
 	}
 }

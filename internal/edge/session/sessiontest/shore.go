@@ -176,11 +176,12 @@ func (s *Shore) applyControl(incarnation uint64, frame *lan.Frame) (lan.Message,
 		return nil, nil
 	}
 	var directive protocol.Directive
-	if s.Refusal != "" {
+	switch {
+	case s.Refusal != "":
 		directive.Status, directive.Reason = protocol.Refused, s.Refusal
-	} else if s.Schemas[s.LastRegister.SchemaHash] == nil {
+	case s.Schemas[s.LastRegister.SchemaHash] == nil:
 		directive.Status = protocol.SendSchema
-	} else {
+	default:
 		s.registered[incarnation] = s.LastRegister.SchemaHash
 	}
 	return s.NewDirective(directive), err
