@@ -25,6 +25,9 @@ func (s *Sender) changeEpoch(now time.Duration, directive *protocol.Directive) e
 		s.lanes[priority].savedEnd = 0
 		s.lanes[priority].markUnsentSamples()
 	}
+	for _, retired := range s.retired {
+		retired.hasUnsentSample = true
+	}
 	s.startIncarnation()
 	s.updateOverrides(now)
 	return fmt.Errorf("shore's epoch changed from %v to %v: registering again", previous, directive.Epoch)

@@ -301,6 +301,9 @@ func (s *Sender) abandonLive(l *lane) {
 	if l.live != nil && slices.ContainsFunc(l.live.unsaved, func(f unsavedFrame) bool { return f.hasFirstSample }) {
 		clear(l.hasLiveSample)
 	}
+	if l.live != nil && l.live.hasFormerChannels && len(l.live.unsaved) > 0 {
+		s.recallFormerChannels(l.savedEnd)
+	}
 	s.closeSegment(l, &l.live)
 	l.sentEnd, l.hasSentRow = l.savedEnd, false
 	l.sentNewestMs = 0

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -100,11 +101,38 @@ func (s *Sender) hasFramesOfFormerChannels() bool {
 	return false
 }
 
-// retireChannels keeps the latest timestamps of the channels that next lacks. They must ascend if one returns.
+// retiredChannel is what matters of a removed channel if it returns.
+type retiredChannel struct {
+	// latestMs is its latest timestamp. hasUnsentSample means that it has a sample that no live frame has followed.
+	latestMs        int64
+	hasUnsentSample bool
+}
+
+// retireChannels records the channels that next lacks.
 func (s *Sender) retireChannels(previous, next *schema.Schema) {
 	for index, channel := range previous.Channels {
 		if _, isListed := next.FindChannel(channel.Name); !isListed {
-			s.retiredTimesMs[channel.Name] = s.lanes[channel.Priority].latest[previous.LaneIndexes[index]].timeMs
+			l, column := &s.lanes[channel.Priority], previous.LaneIndexes[index]
+			s.retired[channel.Name] = &retiredChannel{l.latest[column].timeMs, l.hasSampleAfterLiveFrames(column)}
+		}
+	}
+}
+
+func (l *lane) hasSampleAfterLiveFrames(column int) bool {
+	return l.hasUnsentSample[column] || l.omissionEnds[column] != 0 ||
+		l.latest[column].quality != schema.Absent && l.latest[column].index >= l.sentEnd
+}
+
+// recallFormerChannels follows the loss of frames from savedEnd on, whose channels can have left their lane.
+func (s *Sender) recallFormerChannels(savedEnd uint64) {
+	for _, retired := range s.retired {
+		retired.hasUnsentSample = true
+	}
+	for priority := range s.lanes {
+		if l := &s.lanes[priority]; !s.mayEncode(l) {
+			l.suspend(schema.SkipInterruption)
+			l.markUnsentSamples()
+			l.sentEnd, l.savedEnd = min(l.sentEnd, savedEnd), min(l.savedEnd, savedEnd)
 		}
 	}
 }
@@ -115,8 +143,9 @@ func (s *Sender) inheritSamples(l *lane, previous *schema.Schema, former *[schem
 		channel := &l.Channels[column]
 		index, wasListed := previous.FindChannel(channel.Name)
 		if !wasListed {
-			l.latest[column].timeMs, l.hasUnsentSample[column] = s.retiredTimesMs[channel.Name], s.hasEarlierRuns()
-			delete(s.retiredTimesMs, channel.Name)
+			retired := cmp.Or(s.retired[channel.Name], &retiredChannel{hasUnsentSample: s.hasEarlierRuns()})
+			l.latest[column].timeMs, l.hasUnsentSample[column] = retired.latestMs, retired.hasUnsentSample
+			delete(s.retired, channel.Name)
 			continue
 		}
 		source, sourceColumn := &former[previous.Channels[index].Priority], previous.LaneIndexes[index]
@@ -130,11 +159,10 @@ func (s *Sender) inheritSamples(l *lane, previous *schema.Schema, former *[schem
 			continue
 		}
 		// The other lane, or the other definition, can have skipped samples of which this lane's frames say nothing.
-		isUnsent := sample.index >= source.sentEnd
-		l.hasUnsentSample[column] = l.hasUnsentSample[column] || isUnsent
+		l.hasUnsentSample[column] = source.hasSampleAfterLiveFrames(sourceColumn)
 		if !channel.CanHoldValueOf(&previous.Channels[index]) {
 			l.latest[column] = latestSample{timeMs: sample.timeMs}
-		} else if isUnsent {
+		} else if sample.index >= source.sentEnd {
 			l.suspend(schema.SkipInterruption)
 			l.sentEnd, l.savedEnd = min(l.sentEnd, sample.index), min(l.savedEnd, sample.index)
 		}

@@ -81,8 +81,8 @@ type Sender struct {
 	row          spool.Row
 	writeTimesMs []int64
 	isInScan     bool
-	// retiredTimesMs holds the latest timestamp of each channel that SetSchema has removed.
-	retiredTimesMs map[string]int64
+	// retired holds each channel that SetSchema has removed.
+	retired map[string]*retiredChannel
 	// unreportedFutureCount counts the rows from before the first mapping that the writer has yet to hear of.
 	unreportedFutureCount uint64
 	// discardedLiveMs is an upper bound of the timestamps that were sent live, and that can be later than their
@@ -117,19 +117,19 @@ func New(options Options, now time.Duration, wallMs int64) *Sender {
 	current := options.Spool.Schema()
 	width := len(current.Channels)
 	s := &Sender{
-		name:           options.Name,
-		incarnation:    options.Incarnation,
-		spool:          options.Spool,
-		models:         options.Models,
-		pathCount:      cmp.Or(options.PathCount, codec.DefaultPathCount),
-		firstIndex:     options.Spool.EndIndex(),
-		timeline:       newTimeline(now, wallMs),
-		steps:          newStepHistory(width),
-		control:        newControl(),
-		health:         newHealthState(now),
-		row:            *spool.NewRow(current),
-		retiredTimesMs: map[string]int64{},
-		writeTimesMs:   make([]int64, width),
+		name:         options.Name,
+		incarnation:  options.Incarnation,
+		spool:        options.Spool,
+		models:       options.Models,
+		pathCount:    cmp.Or(options.PathCount, codec.DefaultPathCount),
+		firstIndex:   options.Spool.EndIndex(),
+		timeline:     newTimeline(now, wallMs),
+		steps:        newStepHistory(width),
+		control:      newControl(),
+		health:       newHealthState(now),
+		row:          *spool.NewRow(current),
+		retired:      map[string]*retiredChannel{},
+		writeTimesMs: make([]int64, width),
 	}
 	s.discardedLiveMs = s.spool.GetNewestLiveMs()
 	s.earlierRuns.liveMs = s.discardedLiveMs

@@ -57,7 +57,11 @@ func (l *Ledger) appendTimes(dst []history.MissingTimes, id rangeID, name string
 	r := l.runs[id.run]
 	c := channelRows{run: r, lane: &r.lanes[id.priority], priority: id.priority, index: -1, limit: unlimited}
 	c.missingRows = &c.lane.missing[id.missing]
-	if list := cmp.Or(lists[r.getListHash(c.Start)], c.list); list != nil {
+	list := c.list
+	if hash := r.getListHash(c.Start); hash != (schema.Hash{}) {
+		list = lists[hash]
+	}
+	if list != nil {
 		var found bool
 		if c.index, found = findLaneChannel(list, id.priority, name); !found {
 			return dst

@@ -1,0 +1,44 @@
+package deterministic
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/lab/linkemu"
+	"twinsync.example/twinsync/internal/lab/workload"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+func TestReconfigurationWithoutAFaultInterruptsNoLane(t *testing.T) {
+	t.Parallel()
+	farm := expect.Must(workload.Open(workload.Options{Name: "storm", DeviceCount: 3, Duration: 30 * time.Second}))
+	scenario := workload.Scenario{DurationS: 30, Link: linkemu.DefaultConditions(), Events: []workload.Event{
+		{AtS: 8, Action: ActionRemoveChannels, Target: "devices:100", ForS: new(workload.Seconds(10))},
+	}}
+	result, err := Run(t.Context(), Options{Workload: farm, Scenario: scenario, ReconfiguresDevices: true})
+	expect.NoError(t, err, result.Err(), farm.Close())
+	expect.Equal(t, "values after an interruption", result.InterruptedValues, 0)
+}
+
+func addReconfigurations(random *rand.Rand, options *Options) {
+	options.ReconfiguresDevices = true
+	for range 3 {
+		addEvents(options, workload.Event{
+			AtS: workload.Seconds(1 + 20*random.Float64()), ForS: new(workload.Seconds(8 * random.Float64())),
+			Action: choose(random, ActionChangePriorities, ActionRemoveChannels), Target: "devices:50",
+		})
+	}
+}
+
+func TestReconfigurationUnderRandomFaults(t *testing.T) { runCombination(t, 15, addReconfigurations) }
+
+func TestAlarmsAcrossReconfigurationUnderRandomFaults(t *testing.T) {
+	for offset := range (*seedCount + 19) / 20 {
+		runAlarmSeed(t, *firstSeed+offset, func(options *Options) {
+			addReconfigurations(rand.New(rand.NewPCG(options.Seed, 15)), options)
+			slices.SortStableFunc(options.Scenario.Events, compareStarts)
+		})
+	}
+}
