@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/gopcua/opcua/id"
 	"github.com/gopcua/opcua/ua"
@@ -26,8 +27,8 @@ type browsedNode struct {
 	id         *ua.NodeID
 	path       []string
 	isVariable bool
-	// hasVariables means that the server has a node for each of its members.
-	hasVariables bool
+	// childCount counts the variables directly below it.
+	childCount int
 }
 
 // ListVariables lists the variables below root, or below the Objects folder if that is empty. It logs what it leaves
@@ -61,7 +62,7 @@ func (c *Client) ListVariables(ctx context.Context, root string) ([]Variable, er
 	for index, node := range nodes {
 		found, err := c.listMembers(ctx, values[index], types[index])
 		switch {
-		case node.hasVariables:
+		case node.childCount >= max(countFields(found), 1): // The server has a node for each member.
 			found = slices.DeleteFunc(found, func(variable Variable) bool { return variable.Member != "" })
 		case err != nil:
 			c.options.Logger.Warn("leaving out a variable", "node", node.id.String(), "error", err)
@@ -74,6 +75,14 @@ func (c *Client) ListVariables(ctx context.Context, root string) ([]Variable, er
 		}
 	}
 	return variables, nil
+}
+
+// countFields counts the outermost fields or elements of the members of one variable.
+func countFields(members []Variable) int {
+	return len(slices.Compact(mapSlice(members, func(v Variable) string {
+		field, _, _ := strings.Cut(strings.ReplaceAll(strings.TrimPrefix(v.Member, "["), "[", "."), ".")
+		return field
+	})))
 }
 
 // listMembers sets Member and Type. A variable without a value is listed by its data type.
@@ -130,7 +139,10 @@ func (c *Client) walkNodes(ctx context.Context, root *ua.NodeID) ([]*browsedNode
 					reference.ReferenceTypeID.Namespace() == 0 && reference.ReferenceTypeID.IntID() == id.HasProperty {
 					continue
 				}
-				if parent.hasVariables = parent.hasVariables || isVariable; !isVisited[child.String()] {
+				if isVariable {
+					parent.childCount++
+				}
+				if !isVisited[child.String()] {
 					isVisited[child.String()] = true
 					nodes = append(nodes, &browsedNode{
 						id: child, path: append(slices.Clip(parent.path), reference.BrowseName.Name),

@@ -67,9 +67,7 @@ func (a *opcuaAdapter) runSubscription(ctx context.Context, writer *rowWriter) e
 	for retryAt := time.Now().Add(itemRetryInterval); ; {
 		messages, receiveErr := s.client.Receive(ctx)
 		for _, reader := range readers {
-			if err := s.state.handleRead(reader.takeResult(s.state)); err != nil {
-				return err
-			}
+			receiveErr = cmp.Or(s.state.handleRead(reader.takeResult(s.state)), receiveErr)
 		}
 		if time.Since(adaptedAt) >= adaptationInterval {
 			s.state.adaptChannels()
