@@ -80,13 +80,16 @@ func detectDevices(tags []*tag) []string {
 			return nil
 		}
 		for _, names := range namesByFamily {
-			slices.SortFunc(names, func(a, b string) int { return cmp.Or(len(a)-len(b), strings.Compare(a, b)) })
+			slices.SortFunc(names, compareNames)
 			if devices, tagCount := listSimilarDevices(names, tagsByName); len(devices) > 1 && 2*tagCount > len(tags) {
 				return devices
 			}
 		}
 	}
 }
+
+// compareNames puts WTG2 before WTG10.
+func compareNames(a, b string) int { return cmp.Or(len(a)-len(b), strings.Compare(a, b)) }
 
 // listSimilarDevices returns those of names that share most tags with the first, and the number of their tags.
 func listSimilarDevices(names []string, tagsByName map[string][]*tag) (devices []string, tagCount int) {

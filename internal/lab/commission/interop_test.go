@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/base/mqtt"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/testutil/expect"
 	"twinsync.example/twinsync/internal/testutil/peertest"
@@ -120,4 +121,54 @@ Rotor.Blades.1.Pitch,,0,0,normal,float,ns=1;s=Rotor,Blades[1].Pitch
 Rotor.Blades.1.IsHeated,,0,0,normal,int,ns=1;s=Rotor,Blades[1].IsHeated
 Rotor.Speed,,0,0,normal,float,ns=1;s=Rotor,Speed
 `)
+}
+
+func TestMQTTParkGivesOneListAndAMapping(t *testing.T) {
+	for name, test := range map[string]struct {
+		// messages has topics and payloads, with NAME, TIME and NUMBER to be replaced.
+		messages               [][2]string
+		settings, expectedList string
+	}{
+		"a topic per machine": {
+			[][2]string{
+				{"park/NAME/data", `{"ts": TIME, "wind": {"value": NUMBER, "quality": "Good"}, "state": 3, "fw": "1.2a"}`},
+			},
+			"park/{device}/data map[]", "\nwind|+|wind|park/{device}/data\nstate|0|state|park/{device}/data",
+		},
+		"a topic per tag": {
+			[][2]string{{"park/NAME/wind", "NUMBER"}, {"park/NAME/rotor/state", "3"}},
+			"park/{device}/+/# map[]", "\nrotor.state|0||park/{device}/rotor/state\nwind|+||park/{device}/wind",
+		},
+		"an identity field": {
+			[][2]string{{"park/all", `{"ts": TIME, "turbine": "NAME", "wind": NUMBER}`}},
+			" map[turbine:{device}]", "\nwind|+|wind|park/all",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			port := peertest.ReservePort(t)
+			peertest.StartServer(t, port, "sbin/mosquitto", "-c",
+				peertest.WriteFile(t, "user root\nallow_anonymous true\nlistener "+port+" 127.0.0.1\n"))
+			publisher := expect.Must((&mqtt.Broker{Address: "127.0.0.1:" + port}).Connect(t.Context(), mqtt.Options{
+				KeepAlive: time.Minute, PingInterval: time.Second, Timeout: expect.Timeout, Filters: []string{"none"},
+				MaxMessageSize: 99,
+			}))
+			t.Cleanup(publisher.Close)
+			repeatScans(t, func(count int, scanTime time.Time) {
+				for _, name := range []string{"wtg1", "wtg2"} {
+					replacer := strings.NewReplacer("NAME", name, "TIME", fmt.Sprint(scanTime.UnixMilli()),
+						"NUMBER", fmt.Sprintf("%.2f", 8+math.Sin(float64(count))))
+					for _, message := range test.messages {
+						publisher.Publish(replacer.Replace(message[0]), []byte(replacer.Replace(message[1])))
+					}
+				}
+				publisher.Flush()
+			})
+			options := newOptions(t, config.Source{URL: "mqtt://127.0.0.1:" + port + "/park/#"}, 3*time.Second)
+			group, list := runCommission(t, options, "address", "topic")
+			expect.Equal(t, "the devices", group.Names, []string{"wtg1", "wtg2"})
+			expect.Equal(t, "the settings", fmt.Sprint(group.Source.Topic, " ", group.Source.Filter), test.settings)
+			expect.Equal(t, "the channels", list, test.expectedList)
+		})
+	}
 }

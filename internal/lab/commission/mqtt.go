@@ -1,12 +1,82 @@
 package commission
 
 import (
+	"cmp"
 	"context"
-	"errors"
+	"maps"
+	"slices"
+	"strings"
 
+	"twinsync.example/twinsync/internal/edge/source"
 	"twinsync.example/twinsync/internal/ops/config"
 )
 
-func discoverMessages(context.Context, *Options, config.Source, *config.Source) ([]*tag, []string, error) {
-	return nil, nil, errors.New("probe URL takes opc.tcp:// and modbus://")
+// discoverMessages is discoverTags for MQTT. settings is proposed, completed and with the name of the machine.
+func discoverMessages(
+	ctx context.Context, options *Options, settings config.Source, proposed *config.Source,
+) (tags []*tag, devices []string, err error) {
+	options.Logger.Info("listening", "topic", settings.Topic, "duration", options.Duration.String())
+	listenContext, cancel := context.WithTimeout(ctx, options.Duration)
+	defer cancel()
+	mapping, found, err := source.DiscoverMQTT(listenContext, settings)
+	if err = cmp.Or(ctx.Err(), err); err != nil {
+		return nil, nil, err
+	}
+	proposed.Mapping = mapping
+	for _, t := range found {
+		path := strings.Split(t.Topic, "/")
+		if t.Name != "" {
+			path = append(path, strings.Split(t.Name, ".")...)
+		}
+		tags = append(tags, newTag(path, map[string]string{"address": t.Address, "topic": t.Topic, "unit": t.Unit}))
+	}
+	if field, names := findIdentity(found, options.Device); field != "" && !options.IsOneDevice {
+		proposed.Filter = map[string]string{field: config.DevicePlaceholder}
+		maps.Copy(proposed.Filter, options.Source.Filter)
+		devices = names
+	} else if tags, devices, err = selectDevice(options, tags); err != nil {
+		return nil, nil, err
+	}
+	if filter := mergeTopics(tags); strings.Contains(filter, config.DevicePlaceholder) {
+		scheme, rest, _ := strings.Cut(proposed.URL, "://")
+		host, _, _ := strings.Cut(rest, "/")
+		proposed.URL, proposed.Topic = scheme+"://"+host, filter
+	}
+	for !slices.ContainsFunc(tags, func(t *tag) bool { return len(t.path) < 2 || t.path[0] != tags[0].path[0] }) {
+		for _, t := range tags {
+			t.path = t.path[1:] // A part that all names have tells nothing.
+		}
+	}
+	return tags, devices, nil
+}
+
+// findIdentity returns the field that has the most values on one topic, and those values, unless none has several. If
+// device is not empty, it must be among them.
+func findIdentity(tags []source.TopicTag, device string) (field string, names []string) {
+	for _, t := range tags {
+		for _, name := range slices.Sorted(maps.Keys(t.Identities)) {
+			values := t.Identities[name]
+			if len(values) > max(len(names), 1) && (device == "" || slices.Contains(values, device)) {
+				field, names = name, slices.SortedFunc(slices.Values(values), compareNames)
+			}
+		}
+	}
+	return field, names
+}
+
+// mergeTopics returns the narrowest filter that matches the topic of each tag.
+func mergeTopics(tags []*tag) string {
+	levels := strings.Split(tags[0].cells["topic"], "/")
+	for _, t := range tags[1:] {
+		other := strings.Split(t.cells["topic"], "/")
+		if len(other) != len(levels) && (len(other) < len(levels) || levels[len(levels)-1] != "#") {
+			levels = append(levels[:min(len(levels), len(other))], "#")
+		}
+		for index, level := range levels {
+			if level != "#" && level != other[index] {
+				levels[index] = "+"
+			}
+		}
+	}
+	return strings.Join(levels, "/")
 }

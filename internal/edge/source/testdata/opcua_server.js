@@ -81,7 +81,7 @@ function runCommand(server, folder, command) {
     : namespace.findNode(`ns=${namespace.index};s=${command.object}`) ??
       namespace.addObject({ organizedBy: folder, browseName: command.object, nodeId: `s=${command.object}` });
   if (command.browseStatus !== undefined) {
-    const statusCode = StatusCodes[command.browseStatus];
+    const statusCode = /** @type {import("node-opcua").StatusCode} */ (StatusCodes[command.browseStatus]);
     const space = /** @type {any} */ (addressSpace);
     const browseNode = space.browseSingleNode.bind(space);
     space.browseSingleNode = (/** @type {unknown} */ node, /** @type {unknown[]} */ ...rest) =>
