@@ -68,18 +68,45 @@ func suggestBounds(ctx context.Context, options *Options, tags []*tag, result *R
 	return nil
 }
 
-// getPeriod returns the median time between t's samples, to two digits, or 0 if there are too few.
-func (t *tag) getPeriod() time.Duration {
-	var stepsMs []int64
-	for index := 1; index < len(t.samples); index++ {
+// listSteps returns the times between t's samples in ascending order. The first sample can have the time at which the
+// recording began, so it counts only if there is no other step.
+func (t *tag) listSteps() (stepsMs []int64) {
+	for index := min(max(len(t.samples)-1, 1), 2); index < len(t.samples); index++ {
 		if stepMs := t.samples[index].Time.Ms - t.samples[index-1].Time.Ms; stepMs > 0 {
 			stepsMs = append(stepsMs, stepMs)
 		}
 	}
+	slices.Sort(stepsMs)
+	return stepsMs
+}
+
+// proposeMode takes the mode that the source has settled on. That calls a tag on_change if it is too slow to show its
+// period within the recording, which a declaration would make final.
+func (t *tag) proposeMode(settled schema.Mode) schema.Mode {
+	restampCount, stepsMs := 0, t.listSteps()
+	for index := 1; index < len(t.samples); index++ {
+		if s := t.samples[index]; s.Quality == schema.Good && s.Reading == t.samples[index-1].Reading {
+			restampCount++
+		}
+	}
+	isRegular := len(stepsMs) >= 2 && stepsMs[len(stepsMs)-1] <= stepsMs[0]*5/4
+	switch {
+	case settled != schema.ModeOnChange:
+		return settled
+	case isRegular && restampCount > 0:
+		return schema.ModeCyclic
+	case isRegular || restampCount > 0:
+		return schema.ModeUndeclared
+	}
+	return settled
+}
+
+// getPeriod returns the median time between t's samples, or 0 if there are too few.
+func (t *tag) getPeriod() time.Duration {
+	stepsMs := t.listSteps()
 	if len(stepsMs) == 0 {
 		return 0
 	}
-	slices.Sort(stepsMs)
 	median := stepsMs[len(stepsMs)/2]
 	// A timer's jitter is a few percent, and people choose round periods.
 	for _, unitMs := range []int64{60_000, 10_000, 1000, 100, 50, 10} {

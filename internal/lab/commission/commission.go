@@ -129,7 +129,7 @@ func recordTags(ctx context.Context, options *Options, settings config.Source, d
 		tags[sample.Channel].samples = append(tags[sample.Channel].samples, sample)
 	})
 	for index, mode := range s.ListModes() {
-		tags[index].cells["mode"] = mode.String()
+		tags[index].cells["mode"] = tags[index].proposeMode(mode).String()
 	}
 	if !slices.ContainsFunc(tags, (*tag).hasGoodSample) {
 		err = cmp.Or(err, fmt.Errorf("no tag had a good value within %v", options.Duration))

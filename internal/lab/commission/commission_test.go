@@ -14,6 +14,8 @@ import (
 	"twinsync.example/twinsync/internal/lab/suggest"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/ops/deploy"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/record"
 	"twinsync.example/twinsync/internal/schema/table"
 	"twinsync.example/twinsync/internal/testutil/expect"
 	"twinsync.example/twinsync/internal/testutil/peertest"
@@ -81,6 +83,28 @@ func TestMachinesAreSiblingsWithNumberedNamesAndTheSameTags(t *testing.T) {
 			actual += " " + t.cells["channel"] + "=" + strings.TrimPrefix(t.cells["address"], "ns=1;s=")
 		}
 		expect.Equal(t, test.tags, actual, test.expected)
+	}
+}
+
+func TestSlowTagIsNotDeclaredOnChange(t *testing.T) {
+	for _, test := range []struct {
+		timesS, values []int64
+		expected       string
+	}{
+		{[]int64{0}, []int64{1}, "on_change 0s"},
+		{[]int64{0, 3, 10, 50}, []int64{1, 2, 1, 2}, "on_change 40s"},
+		{[]int64{0, 3, 18, 33, 48}, []int64{1, 1, 1, 2, 2}, "cyclic 15s"},
+		{[]int64{0, 3, 18, 33, 48}, []int64{1, 2, 3, 4, 5}, " 15s"},
+		{[]int64{0, 3, 33}, []int64{1, 1, 1}, " 30s"},
+	} {
+		var slow tag
+		for index, timeS := range test.timesS {
+			slow.samples = append(slow.samples, record.Sample{
+				Reading: record.NewReading(table.NewInt(test.values[index])), Time: record.Time{Ms: 1000 * timeS},
+			})
+		}
+		expect.Equal(t, fmt.Sprint(test), fmt.Sprint(slow.proposeMode(schema.ModeOnChange), " ", slow.getPeriod()),
+			test.expected)
 	}
 }
 
