@@ -131,9 +131,9 @@ func TestMQTTParkGivesOneListAndAMapping(t *testing.T) {
 	}{
 		"a topic per machine": {
 			[][2]string{
-				{"park/NAME/data", `{"ts": TIME, "wind": {"value": NUMBER, "quality": "Good"}, "state": 3, "fw": "1.2a"}`},
+				{"park/NAME/data", `{"ts": TIME, "wind": {"value": NUMBER, "q": "Good"}, "state": 3, "fw": "a"}`},
 			},
-			"park/{device}/data map[]", "\nwind|+|wind|park/{device}/data\nstate|0|state|park/{device}/data",
+			"park/{device}/data map[]", "\nstate|0|state|park/{device}/data\nwind|+|wind|park/{device}/data",
 		},
 		"a topic per tag": {
 			[][2]string{{"park/NAME/wind", "NUMBER"}, {"park/NAME/rotor/state", "3"}},
