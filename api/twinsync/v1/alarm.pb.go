@@ -1146,7 +1146,12 @@ type ListAlarmsRequest struct {
 	// Each word must be part of the stream, the rule, the message or the condition, in any letter case. At most 16.
 	Words []string `protobuf:"bytes,9,rep,name=words,proto3" json:"words,omitempty"`
 	// The alarm must be one of these. At most 1,000. A key that names no alarm is no error.
-	Keys          []*AlarmKey `protobuf:"bytes,10,rep,name=keys,proto3" json:"keys,omitempty"`
+	Keys []*AlarmKey `protobuf:"bytes,10,rep,name=keys,proto3" json:"keys,omitempty"`
+	// As words, but * stands for any text, and commas separate alternatives. At most 100 alternatives in all.
+	WordPatterns []string `protobuf:"bytes,11,rep,name=word_patterns,json=wordPatterns,proto3" json:"word_patterns,omitempty"`
+	Late         *bool    `protobuf:"varint,12,opt,name=late,proto3,oneof" json:"late,omitempty"`
+	// Whether the cause is CAUSE_STALE.
+	Stale         *bool `protobuf:"varint,13,opt,name=stale,proto3,oneof" json:"stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1249,6 +1254,27 @@ func (x *ListAlarmsRequest) GetKeys() []*AlarmKey {
 		return x.Keys
 	}
 	return nil
+}
+
+func (x *ListAlarmsRequest) GetWordPatterns() []string {
+	if x != nil {
+		return x.WordPatterns
+	}
+	return nil
+}
+
+func (x *ListAlarmsRequest) GetLate() bool {
+	if x != nil && x.Late != nil {
+		return *x.Late
+	}
+	return false
+}
+
+func (x *ListAlarmsRequest) GetStale() bool {
+	if x != nil && x.Stale != nil {
+		return *x.Stale
+	}
+	return false
 }
 
 // AlarmKey identifies an Alarm by its fields of the same names.
@@ -1880,7 +1906,7 @@ const file_twinsync_v1_alarm_proto_rawDesc = "" +
 	"raiseCount\x12-\n" +
 	"\x12undetermined_count\x18\t \x01(\rR\x11undeterminedCount\x12>\n" +
 	"\vtransitions\x18\n" +
-	" \x03(\v2\x1c.twinsync.v1.AlarmTransitionR\vtransitions\"\x9a\x03\n" +
+	" \x03(\v2\x1c.twinsync.v1.AlarmTransitionR\vtransitions\"\x86\x04\n" +
 	"\x11ListAlarmsRequest\x12\x18\n" +
 	"\astreams\x18\x01 \x03(\tR\astreams\x12\x10\n" +
 	"\x03all\x18\x02 \x01(\bR\x03all\x12\x14\n" +
@@ -1896,10 +1922,15 @@ const file_twinsync_v1_alarm_proto_rawDesc = "" +
 	"chattering\x88\x01\x01\x12\x14\n" +
 	"\x05words\x18\t \x03(\tR\x05words\x12)\n" +
 	"\x04keys\x18\n" +
-	" \x03(\v2\x15.twinsync.v1.AlarmKeyR\x04keysB\t\n" +
+	" \x03(\v2\x15.twinsync.v1.AlarmKeyR\x04keys\x12#\n" +
+	"\rword_patterns\x18\v \x03(\tR\fwordPatterns\x12\x17\n" +
+	"\x04late\x18\f \x01(\bH\x03R\x04late\x88\x01\x01\x12\x19\n" +
+	"\x05stale\x18\r \x01(\bH\x04R\x05stale\x88\x01\x01B\t\n" +
 	"\a_activeB\x11\n" +
 	"\x0f_unacknowledgedB\r\n" +
-	"\v_chattering\"6\n" +
+	"\v_chatteringB\a\n" +
+	"\x05_lateB\b\n" +
+	"\x06_stale\"6\n" +
 	"\bAlarmKey\x12\x12\n" +
 	"\x04rule\x18\x01 \x01(\tR\x04rule\x12\x16\n" +
 	"\x06stream\x18\x02 \x01(\tR\x06stream\"\x84\x02\n" +

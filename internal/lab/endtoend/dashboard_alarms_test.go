@@ -114,6 +114,8 @@ func TestDashboardSearchesAllAlarms(t *testing.T) {
 	}))
 	expectMatches("Critical acknowledged", `1 of 521 alarms\|fenmark/a/trip`)
 	expectMatches("unacknowledged", `520 of 521 alarms; .*`)
+	expectMatches("c51*9, trip low,critical", `2 of 521 alarms\|fenmark/a/c519`)
+	expectMatches("late", "0 of 521 alarms")
 	expectMatches("TRIP", `1 of 521 alarms\|fenmark/a/trip`)
 }
 

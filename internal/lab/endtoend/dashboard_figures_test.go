@@ -76,4 +76,7 @@ func TestDashboardShowsEveryWideningInForceForItsFilter(t *testing.T) {
 	p.replaceText("#device-search", "south")
 	p.waitForText("#announcements details",
 		describeRow(southLow, "low", "1 turbine ")+`\|`+describeRow(southHigh, "high", "1 turbine "))
+	p.click("#log-older")
+	p.waitForText("#log-state, #announcements .badge",
+		`1 turbine: by the time they took effect\|Widened low bounds to ×2\|Widened high bounds to ×2`)
 }

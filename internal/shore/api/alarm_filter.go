@@ -14,9 +14,13 @@ import (
 )
 
 const (
-	maxAlarmWordCount = 16
-	maxAlarmKeyCount  = 1000
+	maxAlarmWordCount        = 16
+	maxAlarmAlternativeCount = 100
+	maxAlarmKeyCount         = 1000
 )
+
+// wordMatcher reports whether a text in lower case has a word of a search.
+type wordMatcher func(text string) bool
 
 type alarmKey struct{ rule, stream string }
 
@@ -25,8 +29,7 @@ type alarmFilter struct {
 	request *apiv1.ListAlarmsRequest
 	// states and severities have a bit for each accepted value of the API's enum, or none to accept all.
 	states, severities uint32
-	// words are in lower case.
-	words []string
+	words              []wordMatcher
 	// keys is empty to accept all.
 	keys map[alarmKey]bool
 }
@@ -47,9 +50,28 @@ func newAlarmFilter(request *apiv1.ListAlarmsRequest) (*alarmFilter, error) {
 		filter.keys[alarmKey{key.GetRule(), key.GetStream()}] = true
 	}
 	for _, word := range request.Words {
-		filter.words = append(filter.words, strings.ToLower(word))
+		word = strings.ToLower(word)
+		filter.words = append(filter.words, func(text string) bool { return strings.Contains(text, word) })
 	}
-	return filter, cmp.Or(stateErr, severityErr)
+	return filter, cmp.Or(stateErr, severityErr, filter.addWordPatterns(request.WordPatterns))
+}
+
+func (f *alarmFilter) addWordPatterns(wordPatterns []string) error {
+	alternativeCount := 0
+	for _, wordPattern := range wordPatterns {
+		if alternativeCount += strings.Count(wordPattern, ",") + 1; alternativeCount > maxAlarmAlternativeCount {
+			return apierror.New(connect.CodeInvalidArgument, "word_patterns has more than the limit of %d alternatives",
+				maxAlarmAlternativeCount)
+		}
+		var globs []pattern.Glob
+		for alternative := range strings.FieldsFuncSeq(wordPattern, func(r rune) bool { return r == ',' }) {
+			globs = append(globs, pattern.Glob("*"+strings.ToLower(alternative)+"*"))
+		}
+		f.words = append(f.words, func(text string) bool {
+			return slices.ContainsFunc(globs, func(glob pattern.Glob) bool { return glob.Match(text) })
+		})
+	}
+	return nil
 }
 
 func buildEnumSet[Enum ~int32](field string, values []Enum, names map[int32]string) (set uint32, err error) {
@@ -68,11 +90,11 @@ type alarmMatcher struct {
 	*alarmFilter
 	site string
 	// wordsByRule holds the words that a rule's own text lacks, so that the stream must have them.
-	wordsByRule map[string][]string
+	wordsByRule map[string][]wordMatcher
 }
 
 func (f *alarmFilter) newMatcher(site string) *alarmMatcher {
-	return &alarmMatcher{alarmFilter: f, site: site, wordsByRule: map[string][]string{}}
+	return &alarmMatcher{alarmFilter: f, site: site, wordsByRule: map[string][]wordMatcher{}}
 }
 
 func (m *alarmMatcher) matches(a *alarm.Alarm) bool {
@@ -80,6 +102,7 @@ func (m *alarmMatcher) matches(a *alarm.Alarm) bool {
 	return (m.states == 0 || m.states&(1<<(a.GetState()+1)) != 0) &&
 		(m.severities == 0 || m.severities&(1<<a.Severity) != 0) &&
 		accepts(m.request.Active, a.IsActive) && accepts(m.request.Unacknowledged, a.IsUnacknowledged) &&
+		accepts(m.request.Late, a.Raise.IsLate) && accepts(m.request.Stale, a.Cause == alarm.CauseStale) &&
 		accepts(m.request.Chattering, a.IsChattering) && (len(m.words) == 0 || m.hasWords(a)) &&
 		(len(m.keys) == 0 || m.keys[alarmKey{a.Rule, m.getStream(a)}])
 }
@@ -92,9 +115,9 @@ func (m *alarmMatcher) hasWords(a *alarm.Alarm) bool {
 	words, isKnown := m.wordsByRule[a.Rule]
 	if !isKnown {
 		text := strings.ToLower(a.Rule + "\n" + a.Message + "\n" + a.Condition)
-		words = slices.DeleteFunc(slices.Clone(m.words), func(word string) bool { return strings.Contains(text, word) })
+		words = slices.DeleteFunc(slices.Clone(m.words), func(hasWord wordMatcher) bool { return hasWord(text) })
 		m.wordsByRule[a.Rule] = words
 	}
 	stream := strings.ToLower(m.getStream(a))
-	return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(stream, word) })
+	return !slices.ContainsFunc(words, func(hasWord wordMatcher) bool { return !hasWord(stream) })
 }

@@ -4,6 +4,14 @@
 /** @typedef {{tags: string[], words: string[], knownTags: Set<string>}} Search All are in lower case. */
 
 /**
+ * @param {string} text
+ * @returns {string[]} Its words. A space beside a comma separates none.
+ */
+export function splitSearch(text) {
+  return text.replace(/ *, */g, ",").split(" ").filter(Boolean);
+}
+
+/**
  * A known tag selects by that tag alone, even if no item has it. So "A" finds a unit and not every name with that
  * letter, and "connected" never finds "disconnected".
  * @param {string | undefined} text
@@ -12,7 +20,7 @@
  */
 export function parseSearch(text, knownTags) {
   const known = new Set(knownTags.map((tag) => tag.toLowerCase()));
-  const remaining = (text ?? "").toLowerCase().replace(/ *, */g, ",").split(" ").filter(Boolean);
+  const remaining = splitSearch((text ?? "").toLowerCase());
   /** @type {Search} */
   const search = { tags: [], words: [], knownTags: known };
   while (remaining.length > 0) {

@@ -1,6 +1,6 @@
 import { describeEnum, parseTimestamp, splitStream } from "../api/wire.js";
 import { getElapsedMs, getNowMs } from "../base/clock.js";
-import { parseSearch } from "../base/search.js";
+import { splitSearch } from "../base/search.js";
 import { Poller } from "./poller.js";
 import { getParameter } from "./route.js";
 import { StableOrder } from "./stable_order.js";
@@ -22,7 +22,7 @@ const MAX_KEY_COUNT = 1000;
 /** The row of an alarm that has ended has no commands. After this time nobody aims at it. */
 const ENDED_ROW_LIFETIME_MS = 10_000;
 /** The search words that the twin matches exactly. A flag holds in every state, also in "undetermined". */
-const FLAG_TAGS = ["active", "unacknowledged", "chattering"];
+const FLAG_TAGS = ["active", "unacknowledged", "chattering", "late", "stale"];
 const STATE_TAGS = ["acknowledged", "returned", "undetermined", "shelved", "suppressed"];
 const SEVERITY_TAGS = ["low", "medium", "high", "critical"];
 
@@ -60,10 +60,14 @@ const getKey = ({ rule, stream }) => JSON.stringify([rule, stream]);
  *   part of a message. The twin applies them, because the page has only some alarms.
  */
 function createFilters(text) {
-  const { tags } = parseSearch(text.replaceAll(",", " "), [...FLAG_TAGS, ...STATE_TAGS, ...SEVERITY_TAGS]);
+  const knownTags = [...FLAG_TAGS, ...STATE_TAGS, ...SEVERITY_TAGS];
   // The twin converts the letter case, because JavaScript's rules differ from its own.
   const typedWords = text.split(" ").filter(Boolean);
-  const words = text.split(/[ ,*]/).filter((word) => word !== "" && !tags.includes(word.toLowerCase()));
+  const words = splitSearch(text);
+  /** @type {(word: string) => string[]} */
+  const listAlternatives = (word) => word.toLowerCase().split(",").filter(Boolean);
+  const wordPatterns = words.filter((word) => !listAlternatives(word).every((term) => knownTags.includes(term)));
+  const tags = words.filter((word) => !wordPatterns.includes(word)).flatMap(listAlternatives);
   /** @type {(known: string[], prefix: string) => string[]} */
   const listEnums = (known, prefix) =>
     tags.filter((tag) => known.includes(tag)).map((tag) => prefix + tag.toUpperCase());
@@ -71,9 +75,9 @@ function createFilters(text) {
     ...Object.fromEntries(tags.filter((tag) => FLAG_TAGS.includes(tag)).map((tag) => [tag, true])),
     states: /** @type {AlarmState[]} */ (listEnums(STATE_TAGS, "ALARM_STATE_")),
     severities: /** @type {Severity[]} */ (listEnums(SEVERITY_TAGS, "SEVERITY_")),
-    words,
+    wordPatterns,
   };
-  return tags.length > 0 && words.length > 0 ? [{ words: [typedWords.join(" ")] }, filter] : [filter];
+  return tags.length > 0 && wordPatterns.length > 0 ? [{ words: [typedWords.join(" ")] }, filter] : [filter];
 }
 
 /** The most urgent alarms that match a search, and those that the operator has in view. */

@@ -14,10 +14,10 @@ import { getParameter } from "./route.js";
 const LOG_INTERVAL_MS = 1000;
 /** The log has every change since, so what is in force need not be read as often. */
 const STANDING_INTERVAL_MS = 5000;
-const MAX_DECISION_COUNT = 300;
-const DEVICE_PAGE_SIZE = 50;
+const DEFAULT_LIMITS = { decisionCount: 300, devicePageSize: 50, endedRowCount: 200 };
+/** ListDecisions returns at most 1,000 decisions. */
+const EXTENDED_LIMITS = { decisionCount: 1000, devicePageSize: 1000, endedRowCount: 1000 };
 const MAX_CHANGE_COUNT = 10_000;
-const MAX_ENDED_ROW_COUNT = 200;
 /** @type {Log} */
 const EMPTY_LOG = { changes: [], isTruncated: false };
 
@@ -55,11 +55,13 @@ export class AnnouncementLog {
   device;
   /** How complete the rows are. */
   status = "";
+  hasOlderRows = false;
   /** @type {ResourceSlot<Poller<Log>>} */
   #deviceLog = new ResourceSlot();
   /** @type {{inputs: unknown[], rows: Row[]}} The rows, and what they were made of. */
   #cache = { inputs: [], rows: [] };
   #rowKeys = new RowKeys();
+  #limits;
   #pool;
   #site;
   #log;
@@ -68,13 +70,15 @@ export class AnnouncementLog {
   /**
    * @param {NodePool} pool
    * @param {string} site
+   * @param {boolean} isExtended It reads further back.
    */
-  constructor(pool, site) {
+  constructor(pool, site, isExtended) {
+    this.#limits = isExtended ? EXTENDED_LIMITS : DEFAULT_LIMITS;
     this.#pool = pool;
     this.#site = site;
     this.#log = followLog(async (from) => {
-      const { decisions } = await pool.call("ListDecisions", { site, from, limit: MAX_DECISION_COUNT });
-      const isTruncated = decisions.length >= MAX_DECISION_COUNT;
+      const { decisions } = await pool.call("ListDecisions", { site, from, limit: this.#limits.decisionCount });
+      const isTruncated = decisions.length >= this.#limits.decisionCount;
       return { changes: listChanges(decisions), isTruncated, nextFrom: decisions[0]?.lastTime };
     });
     this.#standing = new Poller(
@@ -96,7 +100,12 @@ export class AnnouncementLog {
   #followDevice(device) {
     return followLog(async (from) => {
       const nextFrom = this.#log.reply?.nextFrom;
-      const request = { streams: [`${this.#site}/${device}/*`], from, newestFirst: true, pageSize: DEVICE_PAGE_SIZE };
+      const request = {
+        streams: [`${this.#site}/${device}/*`],
+        from,
+        newestFirst: true,
+        pageSize: this.#limits.devicePageSize,
+      };
       const { announcements, nextPageToken } = await this.#pool.call("ListAnnouncements", request);
       const decisions = announcements.map((first) => ({ first, devices: [device], members: [first] }));
       return { changes: listChanges(decisions), isTruncated: nextPageToken !== "", nextFrom };
@@ -131,14 +140,15 @@ export class AnnouncementLog {
       this.#deviceLog.select(this.device, (name) => this.#followDevice(name)) ?? this.#log;
     const { changes, isTruncated } = log ?? EMPTY_LOG;
     const allRows = this.#getRows(changes, siteDevices, this.device ? [this.device] : filteredDevices);
-    const rows = allRows.filter(({ inForce }, index) => inForce.length > 0 || index < MAX_ENDED_ROW_COUNT);
+    const rows = allRows.filter(({ inForce }, index) => inForce.length > 0 || index < this.#limits.endedRowCount);
     this.rowByKey = new Map(this.#rowKeys.assignKeys(rows).map((key, index) => [key, rows[index]]));
+    this.hasOlderRows = isTruncated || rows.length < allRows.length;
     this.status = rows.length === 0 ? "none" : "by the time they took effect";
     if (isExpired || this.#standing.error) {
       this.status = "not up to date";
     } else if (!log || !this.#standing.reply) {
       this.status = "loading";
-    } else if (isTruncated || rows.length < allRows.length) {
+    } else if (this.hasOlderRows) {
       this.status = "the newest, and all that are in force";
     }
   }

@@ -31,6 +31,7 @@ export class FarmState {
   colouring = new ResourceSlot();
   /** @type {ResourceSlot<AnnouncementLog>} */
   log = new ResourceSlot();
+  isLogExtended = false;
   backlog = new BacklogTracker();
   #site;
 
@@ -76,7 +77,10 @@ export class FarmState {
     const listNames = (selection) => selection.map((turbine) => turbine.name);
     // A restore changes the epoch and rolls the log back, which then uses the same sequences again.
     this.log
-      .select(status?.status.epoch, () => new AnnouncementLog(pool, name))
+      .select(
+        status && `${status.status.epoch}/${this.isLogExtended}`,
+        () => new AnnouncementLog(pool, name, this.isLogExtended),
+      )
       ?.update(listNames(turbines), this.matches.length < turbines.length ? listNames(this.matches) : undefined);
   }
 }

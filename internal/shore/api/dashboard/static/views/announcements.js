@@ -93,7 +93,7 @@ export class AnnouncementPanel extends Component {
   /** @returns {ComponentChildren} */
   render() {
     const { farm, turbines } = this.props.site;
-    const { rowByKey = new Map(), device, status = "loading" } = farm.log.current ?? {};
+    const { rowByKey = new Map(), device, status = "loading", hasOlderRows } = farm.log.current ?? {};
     const keys = this.#hold.arrangeKeys([...rowByKey.keys()], `${device}/${getParameter("filter")}`);
     const isFiltered = farm.matches.length < turbines.length;
     const scope = device ?? (isFiltered ? formatCount(farm.matches.length, "turbine") : "All turbines");
@@ -107,6 +107,9 @@ export class AnnouncementPanel extends Component {
         { class: "toolbar" },
         h("h3", null, "Announcements"),
         h(StatusLine, { parts: [["log-state", text]] }),
+        hasOlderRows &&
+          !farm.isLogExtended &&
+          h("button", { id: "log-older", onClick: () => (farm.isLogExtended = true) }, "Load older"),
         getParameter("device") && h("button", { id: "log-scope", onClick }, device ? "Show all" : "Show selected"),
       ),
       h(
