@@ -74,6 +74,28 @@ func TestDashboardKeepsButtonsInPositionAndRefusesAChangedAction(t *testing.T) {
 	p.waitForText("#alarm-notices span", refusedClick)
 }
 
+func TestDashboardRefusesAnAcknowledgementOnlyIfItsNeedIsNew(t *testing.T) {
+	t.Parallel()
+	s := newAlarmSite(t, 1)
+	s.raiseAlarms("trip")
+	p := openPage(startBrowser(t), t, s.url)
+	p.waitForText("#alarm-rows .badge", "unacknowledged")
+	freezeSettledPage(p)
+	raiseAgain := func(value float64) {
+		s.device.Write(apitest.Readings{"trip": 0.0})
+		s.device.Write(apitest.Readings{"trip": value})
+		p.waitForText("#alarm-rows .badge, #alarm-rows .number", fmt.Sprint(`unacknowledged\|`, value))
+	}
+	raiseAgain(3)
+	p.click("#alarm-rows .acknowledge")
+	p.waitForText("#alarm-rows .badge, #alarm-notices span", "acknowledged · active")
+	p.advanceClocks(2 * time.Second)
+	p.waitForText("#alarm-problem, #alarm-rows .changing", "")
+	raiseAgain(4)
+	p.click("#alarm-rows .acknowledge")
+	p.waitForText("#alarm-notices span", refusedClick)
+}
+
 func TestDashboardDoesNotUnshelveOnADoubleClick(t *testing.T) {
 	t.Parallel()
 	s := newAlarmSite(t, 1)

@@ -97,7 +97,8 @@ function renderButtons({ site, commands, canControl }, { alarm, endedMs }) {
     h(CommandButton, {
       label: "Acknowledge",
       className: "acknowledge",
-      command: alarm.raiseSequence,
+      // Another raise of an alarm that is still unacknowledged asks the same of the operator.
+      command: String(alarm.unacknowledged),
       disabledReason: reason || (alarm.unacknowledged ? "" : "There is nothing to acknowledge."),
       onCommand: () => sendCommand("ACKNOWLEDGE"),
       onRefusal,
