@@ -42,6 +42,19 @@ or a wrapped message moves rows as well as sorting does. A pinned row that leave
 `ListAlarmsRequest.keys`, because its absence had been shown as its end. With one height, only the rows near the viewport
 need to exist.
 
+### Taps in a storm
+
+`twinsync demo` with 100 simulated turbines, two rules without deadbands, and headless Chromium with touch at 1024x768.
+Each run read 12 rows, tapped each 0.9 s later, and compared the journal's acknowledgements with them.
+
+| Design | That alarm acknowledged | Another alarm | None |
+| --- | --- | --- | --- |
+| Pinned rows, and a refusal for 1.5 s after every new raise (one run) | 8 | 0 | 4 |
+| A refusal only if the alarm had needed no acknowledgement (three runs) | 11, 12, 12 | 0 | 1, 0, 0 |
+
+Repeated raises had been assumed rare, because chatter is summarized. That starts only after 11 raises. The remaining
+tap lost to a raise after the page's last poll, which the twin rightly left unacknowledged, with a notice.
+
 ## A bound of 100 shown as 110
 
 The shown interval must contain the reading, so rounding the value widens its ±. Showing every digit is unreadable, and
