@@ -37,8 +37,12 @@ func newTagStates(options Options) (*tagStates, error) {
 		numbers:       slices.Repeat([]table.NumberFormat{{AssumedMark: '.'}}, count),
 	}
 	for index, row := range options.Channels {
-		stamping := assembler.Stamping{Mode: row.Mode, IsDeclared: row.Mode != schema.ModeUndeclared}
-		if row.Mode == schema.ModeCyclic {
+		mode, err := row.ParseMode()
+		if err != nil {
+			return nil, err
+		}
+		stamping := assembler.Stamping{Mode: mode, IsDeclared: mode != schema.ModeUndeclared}
+		if mode == schema.ModeCyclic {
 			stamping.Period = max(row.Interval, settings.Interval)
 		}
 		t.holding.Stampings = append(t.holding.Stampings, stamping)

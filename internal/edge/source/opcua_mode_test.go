@@ -1,13 +1,16 @@
 package source
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/table"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
@@ -16,6 +19,20 @@ func TestSlowTimestampsDecideTheModeAndChangeNoInterval(t *testing.T) {
 	s.restampValue(100, 50_000, 5000)
 	expect.Equal(t, "the interval", s.getChannel(0).Interval, 100*time.Millisecond)
 	expect.Equal(t, "the modes", s.writer.ListModes(), []schema.Mode{schema.ModeCyclic})
+}
+
+func TestOnlyOPCUAReadsTheModeAndTheHeartbeat(t *testing.T) {
+	rows := expect.Must(table.ParseChannelRows(
+		strings.NewReader("channel,bound,max_bound,priority,mode\na,1,1,low,RW"), "channels.csv"))
+	expect.Equal(t, "the ignored columns", expect.Must(ValidateChannels(config.Source{}, rows)), []string{"mode"})
+	settings := config.Source{URL: "opc.tcp://127.0.0.1", Heartbeat: "b"}
+	if _, err := ValidateChannels(settings, rows); !strings.Contains(fmt.Sprint(err), "not cyclic or on_change") {
+		t.Errorf("the error for an unknown mode is %v", err)
+	}
+	rows[0] = rows[0].ReplaceInField("mode", "RW", "On Change")
+	if _, err := ValidateChannels(settings, rows); !strings.Contains(fmt.Sprint(err), `source.heartbeat is "b"`) {
+		t.Errorf("the error for an unlisted heartbeat is %v", err)
+	}
 }
 
 func TestDeviceKeepsWhatAnEarlierReleaseHasLearnedUntilTheListChanges(t *testing.T) {

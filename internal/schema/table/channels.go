@@ -20,7 +20,6 @@ type ChannelRow struct {
 	schema.Channel
 	// HasType is false if the row has no type. Kind is then Int if max_bound is 0, else Float.
 	HasType bool
-	Mode    schema.Mode
 	row     Row
 	list    *channelList
 }
@@ -107,19 +106,20 @@ func (c *ChannelRow) parse() error {
 	case c.MaxBound < c.Bound:
 		return c.NewError("max_bound", fmt.Errorf("%v is less than bound %v", c.MaxBound, c.Bound))
 	}
-	err := cmp.Or(c.parseType(), c.parseInterval(), c.parsePeriod(), c.parseDecimation(), c.parseMode())
+	err := cmp.Or(c.parseType(), c.parseInterval(), c.parsePeriod(), c.parseDecimation())
 	if err != nil {
 		return err
 	}
 	return c.NewError("", c.Validate())
 }
 
-func (c *ChannelRow) parseMode() (err error) {
-	c.Mode, err = schema.ParseMode(c.GetField("mode"))
+// ParseMode reads the column mode, which counts as ignored for a source that does not call it.
+func (c *ChannelRow) ParseMode() (schema.Mode, error) {
+	mode, err := schema.ParseMode(c.GetField("mode"))
 	if err != nil {
 		err = fmt.Errorf(`%w; if the column means something else, put "#" before its name`, err)
 	}
-	return c.NewError("mode", err)
+	return mode, c.NewError("mode", err)
 }
 
 func (c *ChannelRow) parseType() error {
