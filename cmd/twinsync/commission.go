@@ -79,7 +79,9 @@ func (f *commissionFlags) run(command *cobra.Command, url string, length time.Du
 			result.UnmeasuredCount)
 	}
 	fmt.Fprintf(output, "Check the priorities, and tighten every bound that a decision depends on.\n"+
-		"Wrote %s with %d device names. It is the devices entry of a site in the plan.\n",
-		filepath.Join(o.Directory, commission.DevicesName), len(result.Devices))
+		"Wrote %s, the devices entry of a site in the plan.\n", filepath.Join(o.Directory, commission.DevicesName))
+	if len(result.Devices) == 0 {
+		fmt.Fprintln(output, "Enter the device's name under names.")
+	}
 	return nil
 }

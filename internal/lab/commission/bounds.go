@@ -21,9 +21,7 @@ func suggestBounds(ctx context.Context, options *Options, tags []*tag, result *R
 	var order []record.Tag
 	for _, t := range tags {
 		key := record.Tag{Name: t.cells["channel"], Address: t.cells["channel"], Unit: t.cells["unit"]}
-		if t.hasGoodSample() {
-			samples[key], order = t.samples, append(order, key)
-		}
+		samples[key], order = t.samples, append(order, key)
 	}
 	recordings, err := suggest.NewRecordings(order, samples)
 	if err != nil {

@@ -82,6 +82,14 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 			"select fewer with --device, --node or the topic", len(tags), schema.MaxChannelCount)
 	}
 	assignNames(tags)
+	options.Suggest.DeviceCount = cmp.Or(options.Suggest.DeviceCount, max(len(devices), 1))
+	var names []string
+	for _, t := range tags {
+		names = append(names, t.cells["channel"])
+	}
+	if err := options.Suggest.Validate(names); err != nil {
+		return nil, fmt.Errorf("%w; the first channel is %q", err, names[0])
+	}
 	device := cmp.Or(options.Device, append(devices, "")[0])
 	options.Logger.Info("recording", "channel_count", len(tags), "device", device, "duration",
 		options.Duration.String())
@@ -93,7 +101,6 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	if len(tags) < tagCount {
 		options.Logger.Warn("leaving out the addresses that had no good value", "address_count", tagCount-len(tags))
 	}
-	options.Suggest.DeviceCount = cmp.Or(options.Suggest.DeviceCount, max(len(devices), 1))
 	result := &Result{Devices: devices, ChannelCount: len(tags)}
 	if err := suggestBounds(ctx, &options, tags, result); err != nil {
 		return nil, err

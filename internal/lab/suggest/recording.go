@@ -55,6 +55,8 @@ type Recordings struct {
 	channels      []*recordedChannel
 	channelByName map[string]*recordedChannel
 	sampleCount   int
+	// unusableNames holds the channels that were left out for lack of numbers.
+	unusableNames []string
 }
 
 // Read reads CSV and JSON files, and those in directories or in their subdirectory devices.
@@ -106,6 +108,7 @@ func (r *Recordings) removeUnusableSamples() (*Recordings, error) {
 		}
 		if !hasNumber {
 			r.addWarning("leaving out the channel %q, which has no numbers", c.Address)
+			r.unusableNames = append(r.unusableNames, c.Name)
 			return true
 		}
 		if repeatCount > 0 {

@@ -58,12 +58,13 @@ func (o *Options) GetPriority(name string) schema.Priority {
 	return schema.Normal
 }
 
-func (o *Options) validate(r *Recordings) error {
+// Validate checks o for the channels called names.
+func (o *Options) Validate(names []string) error {
 	if !(o.LinkKbps > 0) || o.DeviceCount <= 0 {
 		return fmt.Errorf("the link rate %v and the device count %d must be positive", o.LinkKbps, o.DeviceCount)
 	}
 	for _, text := range slices.Concat(o.High, o.Low) {
-		if !slices.ContainsFunc(r.channels, func(c *recordedChannel) bool { return pattern.Glob(text).Match(c.Name) }) {
+		if !slices.ContainsFunc(names, pattern.Glob(text).Match) {
 			return fmt.Errorf("the pattern %q matches no recorded channel", text)
 		}
 	}
@@ -72,7 +73,11 @@ func (o *Options) validate(r *Recordings) error {
 
 // Run returns the tightest bounds that fit the link.
 func Run(ctx context.Context, r *Recordings, options Options) (*Suggestion, error) {
-	if err := options.validate(r); err != nil {
+	var names []string
+	for _, channel := range r.channels {
+		names = append(names, channel.Name)
+	}
+	if err := options.Validate(append(names, r.unusableNames...)); err != nil {
 		return nil, err
 	}
 	var profiles []*profile
