@@ -129,7 +129,7 @@ func (p *proposer) describeObject(n *jsonNode) *jsonObject {
 		}
 		if isValue && info.valueRank < 0 {
 			info = p.describeName(valueNames[0])
-		} else if child.key == "propertyAlias" {
+		} else if child.key == "propertyAlias" && p.format.IDField == "" {
 			info = p.describeName(idNames[0])
 		}
 		p.named.fields[child.field].info, indexes = info, append(indexes, child.field)
