@@ -55,10 +55,14 @@ const maxOriginCount = 32
 // a missing value of such a channel, which belongs to other records.
 func (d *Decoder) checkOrigins(r *rawRecord) error {
 	var origins []Origin
-	extended, kept := map[int][]Origin{}, r.bindings[:0:0]
+	var foreign []int
+	extended := map[int][]Origin{}
 	for position, b := range r.bindings {
 		if position == 0 || b.scope != r.bindings[position-1].scope {
 			origins = d.listOrigins(r, b.scope)
+		}
+		if slices.Equal(origins, d.addresses.channels[b.channel].Origins) && len(extended) == 0 {
+			continue
 		}
 		channel, isMissing := &d.addresses.channels[b.channel], r.fields[b.field].kind == missingValue
 		known, exists := extended[b.channel]
@@ -66,11 +70,11 @@ func (d *Decoder) checkOrigins(r *rawRecord) error {
 			known = channel.Origins
 		}
 		if err := compareOrigins(channel, known, origins); err != nil && isMissing {
+			foreign = append(foreign, b.field)
 			continue
 		} else if err != nil {
 			return err
 		}
-		kept = append(kept, b)
 		for _, origin := range origins {
 			if len(known) < maxOriginCount && !isMissing && !slices.ContainsFunc(known, origin.hasSameKey) {
 				origin.Text = strings.Clone(origin.Text)
@@ -79,7 +83,12 @@ func (d *Decoder) checkOrigins(r *rawRecord) error {
 			}
 		}
 	}
-	r.bindings = kept
+	if foreign != nil {
+		r.bindings = slices.DeleteFunc(r.bindings, func(b binding) bool {
+			_, isForeign := slices.BinarySearch(foreign, b.field) // Missing values have ascending fields.
+			return isForeign
+		})
+	}
 	for index, known := range extended {
 		if d.addresses.channels[index].Origins = known; d.saveOrigins != nil {
 			d.saveOrigins()

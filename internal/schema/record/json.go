@@ -192,6 +192,11 @@ func (d *Decoder) bindJSON(root any) (*rawRecord, error) {
 	for index := range j.record.bindings {
 		b := &j.record.bindings[index]
 		address := d.addresses.channels[b.channel].Address
+		if index > 0 && len(d.rules.wildcards) == 0 && b.node.parent == j.record.bindings[index-1].node.parent &&
+			b.node.field >= 0 && j.record.bindings[index-1].node.field >= 0 {
+			b.scope = j.record.bindings[index-1].scope
+			continue
+		}
 		descriptors := listDescriptors(b.node.record, cmp.Or(b.path, b.node.path), address)
 		if index > 0 && slices.Equal(descriptors, previous) {
 			b.scope = j.record.bindings[index-1].scope
