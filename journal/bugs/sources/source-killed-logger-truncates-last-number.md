@@ -1,5 +1,7 @@
 # The truncated last number of a killed logger was saved
 
+Superseded by [JSON has a declared mapping](../../decisions/json-mapping.md).
+
 **Found by:** an independent test of the input formats.
 
 **Symptom:** `1500` became a good 150, which stayed the live value.
