@@ -142,6 +142,10 @@ func (s *Sender) inheritSamples(l *lane, previous *schema.Schema, former *[schem
 	for column := range l.Channels {
 		channel := &l.Channels[column]
 		index, wasListed := previous.FindChannel(channel.Name)
+		if !wasListed || previous.Channels[index].Priority != l.priority {
+			// The lane's frames must not cover rows in which another lane has the channel.
+			l.claimedEnd = s.spool.EndIndex()
+		}
 		if !wasListed {
 			retired := cmp.Or(s.retired[channel.Name], &retiredChannel{hasUnsentSample: s.hasEarlierRuns()})
 			l.latest[column].timeMs, l.hasUnsentSample[column] = retired.latestMs, retired.hasUnsentSample

@@ -70,7 +70,7 @@ func (d *deviceState) describeForAlarms() alarm.DeviceInfo {
 	}
 	return alarm.DeviceInfo{
 		Name: d.name, Schema: d.info.Schema,
-		Start: position.Position{Lineage: d.owner.lineage, BootCount: d.owner.BootCount},
+		Start: position.Position{Lineage: d.owner.lineage, BootCount: d.owner.BootCount, Index: d.ledger.GetListStart()},
 	}
 }
 

@@ -66,7 +66,7 @@ type Streams interface {
 type DeviceInfo struct {
 	Name   string
 	Schema *schema.Schema
-	// Start precedes the rows of the device's present start.
+	// Start precedes the rows that the device's present run has written under Schema.
 	Start position.Position
 }
 

@@ -71,6 +71,9 @@ type FormerLane struct {
 // of the device. It reports whether it has added one with guards, which the device then lacks.
 func (e *Engine) AddRetiredPoints(host Host, info DeviceInfo, lane *FormerLane, nowMs int64) (needsGuards bool) {
 	nextStart := position.Position{Lineage: lane.Boot.Lineage, BootCount: lane.Boot.BootCount + 1}
+	if lane.Boot.SharesBoot(info.Start) && info.Start.Index > 0 {
+		nextStart = info.Start
+	}
 	// An earlier release states no positions, and its log must be applied as that release did.
 	if info.Schema == nil || lane.Boot.Lineage == 0 || !lane.Settled.IsBefore(nextStart) {
 		return false

@@ -177,7 +177,7 @@ func (e *evaluation) mergeSpans(index int) {
 }
 
 // closeGap merges the span at index and the next if no reading between them can still arrive, and reports whether it
-// did. frame, which can be nil, has the ledger only of its own start: in another, the channel can be in another lane.
+// did. frame, which can be nil, has the ledger only of its own start and list: in another, the channel can be in another lane.
 func (e *evaluation) closeGap(index int, frame *Frame, hasLost func(position.Range) bool) bool {
 	before := &e.timeline.spans[index]
 	from, to := before.End, e.timeline.spans[index+1].Start
@@ -191,6 +191,9 @@ func (e *evaluation) closeGap(index int, frame *Frame, hasLost func(position.Ran
 	isSettled := isOneSpool && to.Lineage == e.settled.Lineage && !e.settled.IsBefore(to)
 	// The ledger gives up the pending rows of a replaced spool, which can still return.
 	isPassed := frame != nil && from.SharesBoot(to) && to.SharesBoot(frame.Positions.End) &&
+		frame.Ledger.HasOneList(position.Range{
+			Start: position.Min(from, frame.Positions.Start), End: position.Max(to, frame.Positions.End),
+		}) &&
 		(frame.Positions.IsBackfill && !frame.Positions.Start.IsBefore(to) ||
 			to.Lineage == frame.Ledger.GetEnd().Lineage && frame.Ledger.IsSaved(gap))
 	if !isAdjacent && !isSettled && !isPassed {

@@ -124,4 +124,6 @@ type Ledger interface {
 	IsSaved(rows position.Range) bool
 	// HasLost reports whether the device's spool lacks one of rows that is not saved.
 	HasLost(rows position.Range) bool
+	// HasOneList reports whether all of rows have one channel list, so that no channel changes its lane in them.
+	HasOneList(rows position.Range) bool
 }

@@ -106,6 +106,8 @@ func (lostRows) IsSaved(position.Range) bool { return false }
 
 func (lostRows) HasLost(rows position.Range) bool { return !rows.IsEmpty() }
 
+func (lostRows) HasOneList(position.Range) bool { return true }
+
 // addRowsOfClosedGap evaluates the readings in column that frame has for a gap which a span has closed. A summary
 // cannot be split, so they get the same boot count and indexes in the sender's lineage, where no row has those.
 func (e *evaluation) addRowsOfClosedGap(frame *Frame, column int) {

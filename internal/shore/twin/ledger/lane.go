@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"twinsync.example/twinsync/internal/base/rangeset"
+	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin/position"
 )
@@ -111,6 +112,14 @@ func (l Lane) GetEnd() position.Position { return l.ledger.ends[l.priority] }
 func (l Lane) IsSaved(rows position.Range) bool {
 	r, target, indexes := l.find(rows)
 	return r.start.Lineage != 0 && target.saved.CountWithin(indexes) == indexes.Count()
+}
+
+// HasOneList reports whether no channel list starts within rows, after their first.
+func (l Lane) HasOneList(rows position.Range) bool {
+	r, _, indexes := l.find(rows)
+	return !slices.ContainsFunc(r.lists, func(list protocol.RunList) bool {
+		return indexes.Start < list.FirstIndex && list.FirstIndex < indexes.End
+	})
 }
 
 // HasLost reports whether the device's spool lacks a known row of rows that is not saved.

@@ -187,6 +187,14 @@ func (r *run) addLists(lists []protocol.RunList) {
 	}
 }
 
+// GetListStart returns the index at which the tip has last changed its channel list, or 0 if it has not.
+func (l *Ledger) GetListStart() uint64 {
+	if tip := l.getTip(); tip != nil && len(tip.lists) > 0 && tip.lists[len(tip.lists)-1].FirstIndex > tip.firstIndex {
+		return tip.lists[len(tip.lists)-1].FirstIndex
+	}
+	return 0
+}
+
 // getListHash returns that of the channel list of the row at index, or zero if it is unknown.
 func (r *run) getListHash(index uint64) schema.Hash {
 	for _, list := range slices.Backward(r.lists) {

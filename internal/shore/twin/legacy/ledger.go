@@ -73,6 +73,9 @@ func (l *Ledger) AwaitsRows(rows position.Range) bool {
 // HasLost reports whether a row of rows is lost.
 func (l *Ledger) HasLost(rows position.Range) bool { return l.lost.Overlaps(rows) }
 
+// HasOneList implements alarm.Ledger. A start of an earlier release has one channel list.
+func (*Ledger) HasOneList(position.Range) bool { return true }
+
 // FindUnexpected returns the shortest range that has each lost or unreported position of rows.
 func (l *Ledger) FindUnexpected(rows position.Range) position.Range {
 	unexpected := l.lost.Intersect(rows)
