@@ -116,6 +116,14 @@ func (l Lane) IsSaved(rows position.Range) bool {
 	return r.start.Lineage != 0 && target.saved.CountWithin(indexes) == indexes.Count()
 }
 
+// HasOneList reports whether no channel list starts within rows, after their first.
+func (l Lane) HasOneList(rows position.Range) bool {
+	r, _, indexes := l.find(rows)
+	return !slices.ContainsFunc(r.lists, func(list protocol.RunList) bool {
+		return indexes.Start < list.FirstIndex && list.FirstIndex < indexes.End
+	})
+}
+
 // HasLost reports whether the device's spool lacks a known row of rows that is not saved.
 func (l Lane) HasLost(rows position.Range) bool {
 	r, target, indexes := l.find(rows)
