@@ -44,7 +44,7 @@ func (n *Node) serveBackup(ctx context.Context, writer io.Writer) error {
 	topology := n.GetTopology()
 	var readyGroups []*Group
 	for _, group := range n.Groups() {
-		err := group.Barrier(ctx)
+		err := group.checkBackupSource(ctx)
 		if err == nil {
 			readyGroups = append(readyGroups, group)
 		} else if site, _ := topology.FindSite(group.site); slices.Contains(site.Replicas, n.options.Name) {
@@ -56,7 +56,7 @@ func (n *Node) serveBackup(ctx context.Context, writer io.Writer) error {
 	}
 	for _, group := range readyGroups {
 		// The earlier sites can have taken long enough for this replica to lose its quorum or its agreed state.
-		err := group.Barrier(ctx)
+		err := group.checkBackupSource(ctx)
 		if err == nil {
 			err = group.writeBackup(writer)
 		}
@@ -65,6 +65,16 @@ func (n *Node) serveBackup(ctx context.Context, writer io.Writer) error {
 		}
 	}
 	return writeRecord(writer, recordEnd, nil)
+}
+
+// checkBackupSource returns nil if the replica holds everything that was saved. A restored site that the topology lacks
+// never gets a quorum, and its only voter is its only copy.
+func (g *Group) checkBackupSource(ctx context.Context) error {
+	_, isListed := new(g.node.GetTopology()).FindStoredSite(g.site)
+	if status := g.Status(); !isListed && status.IsLeader && status.HasAgreedState && len(status.Members) == 1 {
+		return nil
+	}
+	return g.Barrier(ctx)
 }
 
 // writeBackup writes the site as of one log position, which includes everything applied before the call.

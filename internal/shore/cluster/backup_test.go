@@ -155,6 +155,10 @@ func TestRestoreKeepsASiteThatTheTopologyLacks(t *testing.T) {
 	expect.NoError(t, restore(0))
 	c.start(0, 1, 2, 3)
 	waitUntil(t, "the planned site is ready", func() bool { return c.nodes[0].Group(otherSite).Status().Ready })
+	waitUntil(t, "a backup holds both sites", func() bool {
+		sites, _ := c.fetchBackupSites(0)
+		return slices.Contains(sites, testSite) && slices.Contains(sites, otherSite)
+	})
 	topology.Generation++
 	topology.Sites = append(slices.Clip(topology.Sites), clustertest.NewSite(testSite, 1, 2, 3))
 	for _, node := range c.nodes {
