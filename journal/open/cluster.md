@@ -17,14 +17,6 @@ connection does not separate the runs, because a firewall can refuse too. `TestO
 does. After a crash (J17, D11) none suffices: see
 [the fix for clean stops](../bugs/cluster/known-restart-with-one-twin-down-stops-site.md).
 
-### Late readings look fresh if gateway and twins are equally behind
-
-1. The twins and the gateway are 90 s behind. The device is right, and its readings are 90 s late.
-2. The twins and the gateway are right. The device is 90 s ahead, and its readings are punctual.
-
-Every clock and timestamp reads the same. Run 2 has one wrong clock, and P2 requires fresh values
-(`TestRightTimestampsStayFreshThroughWallClockSteps`).
-
 ### Right clocks do not undo a start ahead that no gateway witnessed (J19)
 
 1. The twins are down for 24 hours, start an hour ahead, and restart with right clocks.
@@ -33,13 +25,14 @@ Every clock and timestamp reads the same. Run 2 has one wrong clock, and P2 requ
 Every twin's clock and disk reads the same. In run 2, going back would make right timestamps future ones, and reorder
 journals and leases (`TestStoredTimeRefutesClocksThatAreBehindIt`). Only a clock outside shore separates them. A gateway
 that has restarted has only its wall clock, and one without a battery resumes at its last saved time. Trusting it would let
-one wrong clock set cluster time behind after an ordinary power cut, so it is not asked. A restore from before
-the fault sets the time back.
+one wrong clock set cluster time behind after an ordinary power cut, so it is not asked. `TwinsyncClusterTimeAhead` names
+the cause. A stop of all twins for the lead, or a restore from before the fault, sets the time back.
 
 ### A device that followed clocks ahead is not live after the restore (J20)
 
 A client has seen an as-of time an hour ahead. For that hour, an earlier one breaks P4, and a later one is not the reading's
-time. `TestP4DeviceThatFollowedClocksAheadIsLiveOnceThatTimeHasPassed` shows that the device waits no longer than that.
+time. `TestP4DeviceThatFollowedClocksAheadIsLiveOnceThatTimeHasPassed` shows that the device waits no longer than that, and
+`TestP4HoldsWhenARollbackUndoesClocksAhead` that the refused rows reach history.
 
 ### As-of moves back if a rollback meets a lost device disk and slow timestamps (D15)
 
@@ -62,7 +55,6 @@ after each restore. `TestRestoreWithALostDiskAndSlowClocksUnderRandomFaults` che
 
 | Point | State |
 | --- | --- |
-| An outvoted replica serves until its peers' next reports, about 0.25 s (J13) | Only its peers' results show the fault. A check in the read barrier is not enough, because a read sees later entries too, and subscriptions and acknowledgements have no barrier. Each entry would have to stay invisible until a peer had applied it. See `TestOutvotedReplicaNeverServesItsOwnState`. |
 | The pauses of simultaneous divergences add up on a slow link (J56, D36) | On real processes, 60 of 600 simulated turbines were corrupted at once on 500 kbps. `high` lagged by up to 3.1 s, flagged stale, and was fresh after 3.0 s. No checked value was wrong. That is one run on a busy machine. The rebuild is what lets replicas agree on the verdict. |
 
 ## Run without a finding (J73)
@@ -75,21 +67,24 @@ after each restore. `TestRestoreWithALostDiskAndSlowClocksUnderRandomFaults` che
 
 ## Not attempted
 
-These come from reading, and were not reproduced.
+These come from reading, and were not reproduced. Each costs availability or disk space, and none a reading or an answer.
 
 | Point | What a fix needs |
 | --- | --- |
 | After an upgrade, the only replica with the agreed state dies before the others have copied it | The site waits for it, or for `recover`. Adopting another state automatically needs a new epoch, because the agreed one was served. |
-| A slow channel's reading can have a widened bound before the effective time (D38) | Repeating the announcement, as decimation does. It needs the lane's earlier levels, or each lagging channel would announce a widening from level 0. |
 | A leader does not truncate its log during a transfer | A limit would keep a slow transfer from ever finishing. |
 
 J52 to J55, J57 to J61, the device in J62, and D16 were not reproduced.
 
-## Unconfirmed reports of independent tests
+## Reports that are no loss and no wrong answer
 
-- After the upgrade, only one of three twins backed up a site that was removed under 27bcaae. Once restored, such a site is
-  on one twin, and `status` and later backups omit it until it is added again.
-- From reading: an old `.partial` file blocks a new one if another site is not ready. Without systemd, `install` can send
-  SIGHUP to a node that is stopping, and succeed with nothing running.
-- A gateway's restart revokes leases on an idle link, and a lease is refused just after a start.
-- One audit run had a value flagged as decimated despite `decimate: no`, and a shed lane's reading in no gap.
+| Report | Finding |
+| --- | --- |
+| A slow channel's reading has a widened bound before the announcement's time | It was fixed before 23608a3, and this list was not updated. `twin/bound_levels.go` repeats the announcement; see `TestP5AnnouncementsCoverEveryValueAtItsAsOfTime`. |
+| A value was flagged as decimated despite `decimate: no` | The device ignores a request to decimate such a lane (`TestChannelListForbidsDecimation`). By reading, the flag is the lane's present state, and the audit compared it with the list under which the value was written. After an edit allows decimation or moves the channel, the old value is rightly flagged, because newer readings can have been skipped. The audit's run was not repeated. |
+| Only one twin backed up a site that was removed under 27bcaae | The topology does not list such a site, so only replicas with a quorum hold it. After a restore it is on one twin, whose backups omitted it; they now include it (`TestRestoreKeepsASiteThatTheTopologyLacks`). `status` still omits it. |
+| An old `.partial` file blocks a new one | By reading, `backup` refuses to replace a file that holds a site which the new one lacks, and says so. |
+| Without systemd, `install` can signal a node that is stopping | By reading, it can. The node is then down, which `TwinsyncNodeDown` reports. |
+| A gateway's restart revokes leases, and a lease is refused just after a start | A new gateway has measured no spare capacity yet. The lease's end is announced, and the refusal names its cause. |
+
+The report of a shed lane's reading in no gap belongs to [the rows](rows.md).

@@ -1,5 +1,7 @@
 # With slow twin clocks, a 90 s old value was fresh
 
+Superseded by [A device's clock that leads cluster time](../../decisions/device-clock-lead.md).
+
 **Found by:** a test of the documented limits, on real processes.
 
 **Symptom:** All twins started 90 s behind, and a source delivered 90 s late. Its values had an age of 0.1 s. A reading

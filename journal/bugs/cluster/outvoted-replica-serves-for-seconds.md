@@ -1,5 +1,7 @@
 # An outvoted replica served for seconds
 
+Superseded by [Verifying each entry with a peer](../../decisions/output-verification.md).
+
 **Found by:** a review of [the comparison of replicas](replicas-disagree-about-a-frame.md).
 
 **Symptom:** A replica that had applied an entry differently from both peers kept serving for up to 3.3 s of simulated time.

@@ -1,5 +1,7 @@
 # Replicas that disagreed about a frame did so for good
 
+Superseded by [Verifying each entry with a peer](../../decisions/output-verification.md).
+
 **Found by:** a review of the journal (J13). A simulation once gave a device and one replica the same corruption.
 
 **Symptom:** That replica saved frames that its peers rejected, and kept serving its own state and history.
