@@ -22,11 +22,14 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [Choosing between the model and the adaptive predictor](decisions/codec-switching.md)
 - [Timestamps per channel](decisions/codec-timestamps.md)
 - [The trained predictor](decisions/codec-trained-model.md)
+- [`probe URL` proposes, and the device only executes](decisions/commissioning.md)
 - [The unit of a threshold](decisions/condition-units.md)
 - [Figures that equal their data](decisions/dashboard-figures.md)
+- [The dashboard's structure, and rows that never move](decisions/dashboard-structure.md)
 - [The dashboard's trend, and what long ranges hid](decisions/dashboard-trend.md)
 - [How the dashboard reads the twins](decisions/dashboard.md)
 - [One plan file instead of administrative commands](decisions/deployment-plan.md)
+- [A device's clock that leads cluster time](decisions/device-clock-lead.md)
 - [Timestamps and ages on the device](decisions/device-clock.md)
 - [Keeping or abandoning live segments in an outage](decisions/device-outage.md)
 - [What the spool records as saved](decisions/device-spool.md)
@@ -37,9 +40,11 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [Running a fleet](decisions/fleet.md)
 - [Leaving a gateway that is cut off](decisions/gateway-choice.md)
 - [A takeover in a fade](decisions/gateway-takeover.md)
+- [Held values are flagged, and disputed instead of retracted](decisions/held-and-disputed.md)
 - [History layout: frames, checkpoints and what a snapshot holds](decisions/history-layout.md)
 - [One reader, and what to do with text that has two readings](decisions/input-reader.md)
 - [Isolation between sites](decisions/isolation.md)
+- [JSON has a declared mapping](decisions/json-mapping.md)
 - [Corruption that no value shows](decisions/latent-divergence.md)
 - [Leader failover](decisions/leader-failover.md)
 - [Library and protocol assumptions](decisions/library-assumptions.md)
@@ -51,6 +56,9 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [Saving and delivering a trained model](decisions/model-delivery.md)
 - [Training without an operator](decisions/model-training.md)
 - [A model that follows the weather](decisions/model-weather.md)
+- [MQTT: a persistent session for timestamps, and a clean one for the rest](decisions/mqtt-sessions.md)
+- [An OPC UA subscription outlives the connection and the process](decisions/opcua-session-recovery.md)
+- [Verifying each entry with a peer](decisions/output-verification.md)
 - [The allocator: when to widen](decisions/overload-allocator.md): **superseded** by [One feasibility test for every overload step](decisions/overload-feasibility.md).
 - [Estimating what unsent rows would cost](decisions/overload-cost-estimate.md)
 - [One feasibility test for every overload step](decisions/overload-feasibility.md)
@@ -61,6 +69,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [What became of the third release's exceptions to its promises](decisions/promise-exceptions.md)
 - [No query ends a twin](decisions/query-isolation.md)
 - [The read barrier](decisions/read-barrier.md)
+- [What /readyz permits](decisions/readiness.md)
 - [Recovering the record after a storm](decisions/record-recovery.md)
 - [Streams that leave](decisions/removed-streams.md)
 - [Several readings with one timestamp](decisions/repeated-timestamps.md)
@@ -68,7 +77,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [Log, snapshots and transfer](decisions/replica-storage.md)
 - [Positions: counting the rows that shore lacks](decisions/row-positions.md)
 - [Typos, reloads and alerts](decisions/safe-changes.md)
-- [The scan assembler](decisions/scan-assembler.md)
+- [The scan assembler](decisions/scan-assembler.md): **superseded** by [held values are flagged](decisions/held-and-disputed.md), for the rules of holding and correction.
 - [Checksums and lengths shared by a block](decisions/shared-checksums.md)
 - [The order of shedding announcements](decisions/shedding-order.md)
 - [The seeded simulation](decisions/simulation.md)
@@ -208,7 +217,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [Clocks that jumped ahead soon after a start moved cluster time](bugs/cluster/clocks-ahead-after-start-move-cluster-time.md)
 - [One diverged frame in 65,536 was served](bugs/cluster/diverged-frame-passes-checksum.md)
 - [One start with clocks ahead left values stale](bugs/cluster/known-clocks-ahead-at-start-leave-values-stale.md)
-- [With slow twin clocks, a 90 s old value was fresh](bugs/cluster/known-clocks-behind-make-old-values-fresh.md)
+- [With slow twin clocks, a 90 s old value was fresh](bugs/cluster/known-clocks-behind-make-old-values-fresh.md): **superseded** by [A device's clock that leads cluster time](bugs/cluster/../../decisions/device-clock-lead.md).
 - [A corrupt end of two write-ahead logs lost saved rows](bugs/cluster/known-damaged-log-end-loses-saved-rows.md)
 - [Full disks could not expire history](bugs/cluster/known-full-disks-cannot-expire-history.md)
 - [Two running twins with intact disks served nothing](bugs/cluster/known-restart-with-one-twin-down-stops-site.md)
@@ -216,11 +225,11 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A new deployment waited for a twin whose empty database was damaged](bugs/cluster/new-deployment-waits-for-damaged-twin.md)
 - [A new directory was not synced into its parent](bugs/cluster/new-directory-is-not-synced.md)
 - [An old twin without replicas moved cluster time](bugs/cluster/old-twin-without-replicas-moves-time.md)
-- [An outvoted replica served for seconds](bugs/cluster/outvoted-replica-serves-for-seconds.md)
+- [An outvoted replica served for seconds](bugs/cluster/outvoted-replica-serves-for-seconds.md): **superseded** by [Verifying each entry with a peer](bugs/cluster/../../decisions/output-verification.md).
 - [A panic in `Apply` ended every site on a node](bugs/cluster/panic-in-apply-stops-every-site.md)
 - [A paused device accepted future timestamps](bugs/cluster/pause-admits-future-timestamps.md)
 - [After a link outage, repaired clocks took effect only after 5 minutes](bugs/cluster/repair-of-slow-clocks-waits-after-outage.md)
-- [Replicas that disagreed about a frame did so for good](bugs/cluster/replicas-disagree-about-a-frame.md)
+- [Replicas that disagreed about a frame did so for good](bugs/cluster/replicas-disagree-about-a-frame.md): **superseded** by [Verifying each entry with a peer](bugs/cluster/../../decisions/output-verification.md).
 - [A site committed nothing after a rollback and a further failure](bugs/cluster/rolled-back-replica-blocks-commits.md)
 - [A twin whose disk was over half full could not catch up](bugs/cluster/shore-catch-up-needs-second-copy.md)
 - [One token's commands blocked all others](bugs/cluster/shore-command-results-block-all-tokens.md)
@@ -238,7 +247,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 ### Dashboard
 
 - [The dashboard called an active lease ended](bugs/dashboard/dashboard-active-lease-reads-ended.md)
-- [A click acted on another alarm, or with another action](bugs/dashboard/dashboard-click-acts-on-other-alarm.md)
+- [A click acted on another alarm, or with another action](bugs/dashboard/dashboard-click-acts-on-other-alarm.md): **superseded** by [The dashboard's structure, and rows that never move](bugs/dashboard/../../decisions/dashboard-structure.md).
 - [The dashboard's clock, connection, axes and demo controls were wrong in five cases](bugs/dashboard/dashboard-clock-axes-and-demo.md)
 - [A chart drew only the last reading of a timestamp](bugs/dashboard/dashboard-drops-readings-with-repeated-timestamps.md)
 - [Charts and exports mislabelled gaps](bugs/dashboard/dashboard-gap-labels.md)
@@ -476,6 +485,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A correction missed its sample across a step of cluster time](bugs/sources/correction-misses-across-step.md)
 - [Open again: a late OPC UA change leaves an earlier run's held samples](bugs/sources/failed-source-opcua-late-change-misses-earlier-run.md)
 - [Open again: a late OPC UA change misses the previous session's held samples](bugs/sources/failed-source-opcua-late-change-misses-earlier-session.md)
+- [What no device could decide while held values had no flag](bugs/sources/held-values-without-a-flag.md): **superseded** by [held values are flagged](bugs/sources/../../decisions/held-and-disputed.md).
 - [Editing one channel stored the other channels' repeated rows again](bugs/sources/known-repeated-file-after-other-channel-edit.md)
 - [Automatic changes of type used up the channel lists](bugs/sources/known-source-types-exhaust-channel-lists.md)
 - [`1.500` was saved as 1.5, although its file disproved that](bugs/sources/known-unquoted-thousands-read-as-fraction.md)
@@ -509,7 +519,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A sibling quality applied only to scalars](bugs/sources/source-json-sibling-quality-ignored-for-arrays.md)
 - [With `time_field`, a tag took another tag's time](bugs/sources/source-json-value-takes-another-tags-time.md)
 - [A version called `v` hid the header's time](bugs/sources/source-json-version-field-hides-header-time.md)
-- [The truncated last number of a killed logger was saved](bugs/sources/source-killed-logger-truncates-last-number.md)
+- [The truncated last number of a killed logger was saved](bugs/sources/source-killed-logger-truncates-last-number.md): **superseded** by [JSON has a declared mapping](bugs/sources/../../decisions/json-mapping.md).
 - [Machines that only a nested object names entered one stream](bugs/sources/source-machine-object-mixes-machines.md)
 - [A Modbus address that closed the connection removed its neighbours](bugs/sources/source-modbus-closed-connection-starves-neighbours.md)
 - [Isolating a silent Modbus address paused its neighbours for 1.8 s](bugs/sources/source-modbus-isolating-an-address-pauses-others.md)
