@@ -23,15 +23,15 @@ func TestRuleEditsUnderRandomFaultsThatOnceFailed(t *testing.T) {
 	// In 12 and 297 an estimate meets a damaged header. In 21 and 70 an edit's raise meets an excursion in transit.
 	// In 444 a loss precedes a list edit and a kill.
 	// In 2231 an edit's delay starts at a live value that is not the last reading before the edit.
-	for _, seed := range []uint64{12, 21, 70, 297, 444, 2231} {
+	// In 517 a removed channel returns to its rule.
+	for _, seed := range []uint64{12, 21, 70, 297, 444, 517, 2231} {
 		runAlarmSeed(t, seed, addAlarmEdits)
 	}
 }
 
 func TestRuleEditsWithKnownIssues(t *testing.T) {
-	// In 517 a removed channel returns to its rule.
 	// In 2132 history reports a loss that no fault explains.
-	for seed, symptom := range map[uint64]string{517: "do not justify", 2132: "which no fault explains"} {
+	for seed, symptom := range map[uint64]string{2132: "which no fault explains"} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			_, err := runStressed(t.Context(), newAlarmOptions(seed, addAlarmEdits))

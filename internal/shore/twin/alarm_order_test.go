@@ -185,11 +185,12 @@ func TestChannelThatOnlyBackfillHasGetsGuardsAndRaisesLateAlarm(t *testing.T) {
 		o.backfill(unregistered, startMs+1100, startMs+3100, 25)
 		o.sendCheckpoint()
 		o.backfill(unregistered, startMs+1100, startMs+3100, 25)
-		o.expectEvents("raised 1100")
+		// The reading at 1100 has the edit's time, so the rule did not select it yet.
+		o.expectEvents("raised 1200")
 		o.executeAlarmCommand(alarm.Command{Action: alarm.Acknowledge, Streams: []string{"site/a/speed_backup"}})
 		o.sendCheckpoint()
 		o.backfill(unregistered, startMs+1100, startMs+3100, 25)
-		o.expectEvents("raised 1100", "removed 3100")
+		o.expectEvents("raised 1200", "removed 3100")
 	}
 }
 

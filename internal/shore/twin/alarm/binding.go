@@ -10,20 +10,22 @@ import (
 
 // binding is the application of the rules to one device.
 type binding struct {
-	device    *Device
-	info      DeviceInfo
-	matches   []match
+	device  *Device
+	info    DeviceInfo
+	matches []match
+	// excluded holds the new points for the channels that only former revisions of a rule select.
+	excluded  []*point
 	isChanged bool
 }
 
 // BindDevices applies the rules to devices that are new or have a new channel list. A nil Schema removes
 // the device. A point keeps its state while its rule's name stays, and the rule can compare the channel's samples.
 func (e *Engine) BindDevices(host Host, infos []DeviceInfo, nowMs int64) {
-	e.bindRules(host, infos, nowMs, 0)
+	e.bindRules(host, infos, nowMs, 0, false)
 }
 
-// bindRules is BindDevices after a change of the rules, which covers the readings after editMs.
-func (e *Engine) bindRules(host Host, infos []DeviceInfo, nowMs, editMs int64) {
+// bindRules is BindDevices or, if isEdit, follows a change of the rules, which covers the readings after editMs.
+func (e *Engine) bindRules(host Host, infos []DeviceInfo, nowMs, editMs int64, isEdit bool) {
 	var bindings []binding
 	for _, info := range infos {
 		matches := e.rules.listMatches(info.Name, info.Schema)
@@ -31,9 +33,13 @@ func (e *Engine) bindRules(host Host, infos []DeviceInfo, nowMs, editMs int64) {
 		for _, m := range matches {
 			m.rule.firstUnit = cmp.Or(m.rule.firstUnit, info.Schema.Channels[m.channel].Unit)
 		}
-		if len(matches) > 0 || e.GetDevice(info.Name) != nil {
+		var excluded []*point
+		if !isEdit && info.Schema != nil && len(e.rules.withFormerPatterns) > 0 {
+			excluded = e.newExcludedPoints(info.Name, e.listNewChannels(host, info))
+		}
+		if len(matches)+len(excluded) > 0 || e.GetDevice(info.Name) != nil {
 			d := e.addDevice(info, nowMs)
-			bindings = append(bindings, binding{device: d, info: info, matches: matches})
+			bindings = append(bindings, binding{device: d, info: info, matches: matches, excluded: excluded})
 		}
 	}
 	host.RunParallel(len(bindings), func(index int) {
@@ -45,6 +51,9 @@ func (e *Engine) bindRules(host Host, infos []DeviceInfo, nowMs, editMs int64) {
 		streams := host.GetStreams(b.info.Name)
 		if b.isChanged {
 			e.replacePoints(streams, b.device, &b.info, b.matches, nowMs, editMs)
+		}
+		if len(b.excluded) > 0 {
+			b.device.setPoints(append(b.device.points, b.excluded...))
 		}
 		for _, p := range b.device.points {
 			previousMs := p.staleAfterMs

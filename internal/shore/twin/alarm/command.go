@@ -115,7 +115,7 @@ func (e *Engine) changeRules(host Host, change *ruleChange, nowMs int64) (stream
 	}
 	e.recordRuleChanges(byName, change.Author, nowMs)
 	e.rules, e.lagLimits, e.hasPlan = rules, change.lagLimits, e.hasPlan || change.isPlan
-	e.bindRules(host, devices, nowMs, change.editMs)
+	e.bindRules(host, devices, nowMs, change.editMs, true)
 	streamCounts := e.countStreams()
 	for _, definition := range change.rules {
 		streamCount += streamCounts[byName[definition.Name]]
@@ -146,7 +146,9 @@ func (e *Engine) buildRules(change *ruleChange) (map[string]*rule, error) {
 		} else if old != nil && change.dropsUnits {
 			r.createdMs = old.createdMs
 		} else if old != nil {
-			r.inherit(old)
+			if r.inherit(old); e.HasVersion(6) {
+				r.inheritHistory(old, change.editMs)
+			}
 		}
 		byName[r.Name] = r
 	}

@@ -190,6 +190,7 @@ func (e *Engine) AppendSiteState(dst []byte) []byte {
 		c.codeBools(&r.isPlanned)
 		c.codeVarints(&r.createdMs)
 		c.codeStrings(&r.firstUnit)
+		c.codeHistory(r)
 	})
 	return binary.AppendUvarint(c.data, uint64(len(e.devices)))
 }
@@ -212,6 +213,7 @@ func ReadEngine(reader *wire.Reader, findSchema func(device string) *schema.Sche
 			Compiled: compiled, isPlanned: reader.ReadBool(), createdMs: reader.ReadVarint(),
 			firstUnit: reader.ReadString(),
 		}
+		c.codeHistory(byName[definition.Name])
 	}
 	e.rules = newRuleSet(byName)
 	for count := reader.ReadCount(); count > 0 && !c.hasFailed(); count-- {

@@ -70,6 +70,12 @@ func (c *coder) codeFormerRule(former *formerRule, name string) {
 	former.rule = &rule{Compiled: c.formerRules[definition], firstUnit: firstUnit}
 }
 
+func (c *coder) codeHistory(r *rule) {
+	if c.version >= 6 {
+		codeList(c, &r.history, func(former *formerRule) { c.codeFormerRule(former, r.Name) })
+	}
+}
+
 func (c *coder) codeReading(r *reading) {
 	c.codeSortKey(&r.sortKey)
 	c.codeDifference(&r.timeMs, r.acceptedMs)

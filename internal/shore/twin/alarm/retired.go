@@ -76,10 +76,14 @@ func (e *Engine) AddRetiredPoints(host Host, info DeviceInfo, lane *FormerLane, 
 		return false
 	}
 	var added []*point
+	var unlisted []*schema.Channel
 	rules, retired := e.rules.listDeviceRules(info.Name), e.GetDevice(info.Name).listRetiredPoints()
 	for index := range lane.Channels {
 		channel := &lane.Channels[index]
 		presentIndex, isListed := info.Schema.FindChannel(channel.Name)
+		if !isListed {
+			unlisted = append(unlisted, channel)
+		}
 		for _, r := range rules {
 			if !r.Set.Pattern.Channel.Match(channel.Name) {
 				continue
@@ -87,21 +91,19 @@ func (e *Engine) AddRetiredPoints(host Host, info DeviceInfo, lane *FormerLane, 
 			r.firstUnit = cmp.Or(r.firstUnit, channel.Unit)
 			if r.appliesTo(channel.Unit) && findRetiredPoint(retired, r, channel.Name) < 0 &&
 				(!isListed || e.HasVersion(5) && !r.canCompare(channel, &info.Schema.Channels[presentIndex])) {
-				added = append(added, &point{
-					rule: r, channel: channel, channelIndex: retiredIndex, end: lane.Settled, sampleCause: CauseStale,
-				})
-				needsGuards = needsGuards || channel.NeedsGuards()
+				added = append(added, newRetiredPoint(info.Name, r, channel))
 			}
 		}
 	}
-	if len(added) == 0 {
+	if added = append(added, e.newExcludedPoints(info.Name, unlisted)...); len(added) == 0 {
 		return false
 	}
-	slices.SortStableFunc(added, func(a, b *point) int { return strings.Compare(a.rule.Name, b.rule.Name) })
+	slices.SortStableFunc(added, compareRuleNames)
 	d := e.addDevice(info, nowMs)
 	d.schema, d.settled = info.Schema, position.Max(d.settled, lane.Settled)
 	d.retiredBefore = position.Max(d.retiredBefore, nextStart)
 	for _, p := range added {
+		p.end, needsGuards = lane.Settled, needsGuards || p.channel.NeedsGuards()
 		d.replacePresentPoint(p)
 	}
 	d.setPoints(append(d.points, added...))
@@ -109,6 +111,15 @@ func (e *Engine) AddRetiredPoints(host Host, info DeviceInfo, lane *FormerLane, 
 	host.SetAlarms(info.Name, d)
 	return needsGuards
 }
+
+// newRetiredPoint returns the point of r on a channel of device that only backfill has.
+func newRetiredPoint(device string, r *rule, channel *schema.Channel) *point {
+	p := &point{rule: r, channel: channel, channelIndex: retiredIndex, sampleCause: CauseStale}
+	p.adoptHistory(device)
+	return p
+}
+
+func compareRuleNames(a, b *point) int { return strings.Compare(a.rule.Name, b.rule.Name) }
 
 // replacePresentPoint removes any point that the rule of retired has on its channel's name, in another unit. Operators
 // see retired in its place.

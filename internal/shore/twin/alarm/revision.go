@@ -12,7 +12,8 @@ import (
 // and keeps each former revision until the readings from before that edit have arrived.
 
 const (
-	// maxFormerRuleCount limits a point's former revisions. The oldest then stands for several, and has no rule.
+	// maxFormerRuleCount limits the former revisions of a point or a rule. The oldest then stands for several, and has
+	// no rule.
 	maxFormerRuleCount = 32
 	// maxLiveDelayMs, beyond its channels' stale limit, exceeds the time for which a live frame can be in transit.
 	maxLiveDelayMs = 60_000
@@ -40,19 +41,27 @@ func (e *evaluation) endRevision(former *rule, editMs int64) {
 		// The live value precedes the edit, even if its clock is ahead.
 		editMs = max(editMs, e.asOfMs)
 	}
-	e.formerRules = append(e.formerRules, formerRule{rule: former, untilMs: editMs})
-	if len(e.formerRules) > maxFormerRuleCount {
-		e.formerRules = slices.Delete(e.formerRules, 0, 1)
-		e.formerRules[0].rule = nil
-	}
+	e.formerRules = appendFormerRule(e.formerRules, formerRule{rule: former, untilMs: editMs})
 }
 
-// startRevisions keeps the rule of a new point from the readings up to cluster time editMs, which can be 0.
+// appendFormerRule appends added to formerRules, within maxFormerRuleCount.
+func appendFormerRule(formerRules []formerRule, added formerRule) []formerRule {
+	if formerRules = append(formerRules, added); len(formerRules) > maxFormerRuleCount {
+		formerRules = slices.Delete(formerRules, 0, 1)
+		formerRules[0].rule = nil
+	}
+	return formerRules
+}
+
+// startRevisions keeps the rule of a new point from the readings up to cluster time editMs, the time of the edit that
+// has created the point. It is 0 if a channel list has.
 func (e *evaluation) startRevisions(editMs int64) {
 	switch engine := e.recorder.engine; {
-	case e.rule.createdMs < editMs || engine.HasVersion(5) && editMs > 0 && e.asOfMs > 0:
+	case editMs == 0:
+		e.adoptHistory(e.recorder.deviceName)
+	case e.rule.createdMs < editMs || engine.HasVersion(5) && e.asOfMs > 0:
 		e.endRevision(nil, editMs)
-	case engine.HasVersion(5) && editMs > 0:
+	case engine.HasVersion(5):
 		// The stream was never live. If its first sample is older than a frame can be in transit, its clock is behind.
 		e.endRevision(nil, editMs)
 		e.formerRules[0].fromMs = editMs - e.staleAfterMs - maxLiveDelayMs
@@ -63,8 +72,7 @@ func (e *evaluation) startRevisions(editMs int64) {
 func (e *evaluation) setRule(r *rule, editMs int64) (isEdited bool) {
 	old := e.findRule(e.revision)
 	e.rule, e.isExcluded = r, false
-	isEdited = old == nil || old.Condition != r.Condition || old.Deadband != r.Deadband || old.OnDelay != r.OnDelay ||
-		old.OffDelay != r.OffDelay || old != r && !e.recorder.engine.HasVersion(5)
+	isEdited = old == nil || !old.evaluatesLike(r) || old != r && !e.recorder.engine.HasVersion(5)
 	if isEdited {
 		e.endRevision(old, editMs)
 	}

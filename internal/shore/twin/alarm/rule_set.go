@@ -18,6 +18,8 @@ type rule struct {
 	createdMs int64
 	// firstUnit is that of the first stream with a unit that the rule has met. It stands in for the condition's.
 	firstUnit string
+	// history holds the former revisions, the oldest first. It is immutable.
+	history []formerRule
 }
 
 // appliesTo reports whether the rule's thresholds can be compared with a stream that has unit.
@@ -70,6 +72,8 @@ type ruleSet struct {
 	// byDevice holds the rules with a literal device segment, and wildcards the others.
 	byDevice  map[pattern.Glob][]*rule
 	wildcards []*rule
+	// withFormerPatterns holds those for which hasFormerPattern is true.
+	withFormerPatterns []*rule
 	// The last call of listMatches found lastRules for its device, and lastMatches on lastSchema.
 	lastRules   []*rule
 	lastSchema  *schema.Schema
@@ -79,6 +83,9 @@ type ruleSet struct {
 func newRuleSet(byName map[string]*rule) ruleSet {
 	set := ruleSet{byName: byName, byDevice: map[pattern.Glob][]*rule{}}
 	for _, r := range byName {
+		if r.hasFormerPattern() {
+			set.withFormerPatterns = append(set.withFormerPatterns, r)
+		}
 		if glob := r.Set.Pattern.Device; glob.IsLiteral() {
 			set.byDevice[glob] = append(set.byDevice[glob], r)
 		} else {

@@ -11,6 +11,7 @@ import (
 var derivedFields = []string{
 	"Engine.view", "recorder.engine", "recorder.view", "recorder.isChanged", "Device.lanes", "Device.schema",
 	"point.rule", "Device.needsDirective", "formerRule.rule",
+	"ruleSet.withFormerPatterns",
 	"ruleSet.byDevice", "ruleSet.wildcards", "ruleSet.lastRules", "ruleSet.lastSchema", "ruleSet.lastMatches",
 }
 
