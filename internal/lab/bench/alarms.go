@@ -140,7 +140,9 @@ func (a *alarmLoad) verify(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("read the alarm journal: %w", err)
 	}
-	a.logTransitions(journal)
+	if err := a.logTransitions(journal); err != nil {
+		return err
+	}
 	for _, event := range journal {
 		event.Transitions = nil
 	}
@@ -167,11 +169,24 @@ func (a *alarmLoad) removeRules(ctx context.Context) error {
 	})
 }
 
-func (a *alarmLoad) logTransitions(journal []*apiv1.AlarmEvent) {
+func (a *alarmLoad) logTransitions(journal []*apiv1.AlarmEvent) error {
 	type pointKey struct{ rule, stream string }
 	transitions := map[pointKey][]check.AlarmTransition{}
+	corrections, shownRaises := map[pointKey][]check.AlarmCorrection{}, map[pointKey]truth.ShownRaise{}
 	for _, event := range journal {
 		key := pointKey{event.Alarm.Rule, event.Alarm.Stream}
+		shown := truth.ShownRaise{
+			TimeMs: event.Alarm.RaiseTime.AsTime().UnixMilli(), Value: event.Alarm.GetValue(), Bound: event.Alarm.Bound,
+		}
+		if event.Kind == apiv1.AlarmEventKind_ALARM_EVENT_KIND_CORRECTED {
+			timeMs := event.EffectiveTime.AsTime().UnixMilli()
+			correction, err := truth.ParseCorrection(event.Comment, timeMs, shownRaises[key], shown)
+			if err != nil {
+				return err
+			}
+			corrections[key] = append(corrections[key], correction)
+		}
+		shownRaises[key] = shown
 		own := &apiv1.AlarmTransition{Kind: event.Kind, EffectiveTime: event.EffectiveTime, Active: event.Alarm.Active}
 		for _, transition := range append(event.Transitions, own) {
 			isRaised := transition.Kind == apiv1.AlarmEventKind_ALARM_EVENT_KIND_RAISED
@@ -190,8 +205,10 @@ func (a *alarmLoad) logTransitions(journal []*apiv1.AlarmEvent) {
 				a.checker.LogAlarms(stream, check.AlarmJournal{
 					Rule: rule.Checked, GuardedFromMs: a.guardedFromMs,
 					Transitions: transitions[pointKey{rule.Name, name}],
+					Corrections: corrections[pointKey{rule.Name, name}],
 				})
 			}
 		}
 	}
+	return nil
 }

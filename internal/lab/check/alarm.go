@@ -18,6 +18,14 @@ type AlarmTransition struct {
 	MayBeRepeat bool
 }
 
+// AlarmCorrection is a journal event that gives the raise at RaisedMs its true time.
+type AlarmCorrection struct {
+	RaisedMs, TimeMs int64
+	// HasValue means that the alarm still shows that raise, now with Value and Bound.
+	HasValue     bool
+	Value, Bound float64
+}
+
 // AlarmJournal is what the site has recorded for one rule on one stream.
 type AlarmJournal struct {
 	Rule AlarmRule
@@ -28,6 +36,8 @@ type AlarmJournal struct {
 	// Transitions is in the journal's order. IsRemoved means that a removal of the alarm follows the last one.
 	Transitions []AlarmTransition
 	IsRemoved   bool
+	// Corrections is in the journal's order.
+	Corrections []AlarmCorrection
 }
 
 // LogAlarms makes CheckHistory compare journal with the stream's readings, in the order of their writes.
@@ -46,6 +56,8 @@ type alarmCheck struct {
 	readings []ruleReading
 	// raises and clears hold the end of the on and the off delay for each reading.
 	raises, clears []delayEnd
+	// revisionReadings holds each reading once for each revision of the rule. It is nil without edits.
+	revisionReadings [][]ruleReading
 }
 
 func (c *alarmCheck) setReadings(readings []ruleReading, rule *AlarmRule) {
@@ -70,6 +82,8 @@ func (c *Checker) checkAlarms(
 		check.applyEdits(truth, stream.Channel, history)
 	}
 	raises := check.locateTransitions()
+	check.applyCorrections(raises, len(truth.optional) > 0)
+	check.checkEditRepeats(raises)
 	// Only a fault that can destroy rows leaves their order unknown.
 	check.checkRepeats(slices.DeleteFunc(slices.Clone(raises), func(raise locatedRaise) bool {
 		return raise.mayBeRepeat && len(truth.optional) > 0
@@ -94,12 +108,7 @@ func (c *alarmCheck) locateTransitions() (raises []locatedRaise) {
 		if event.IsRaised {
 			ends = c.raises
 		}
-		var indexes []int
-		for index, end := range ends {
-			if end.possible.fromMs <= event.TimeMs && event.TimeMs <= end.possible.toMs {
-				indexes = append(indexes, index)
-			}
-		}
+		indexes := locateDelayEnd(ends, event.TimeMs)
 		switch {
 		case len(indexes) == 0:
 			c.fail("the readings do not justify %+v", event)
@@ -110,6 +119,23 @@ func (c *alarmCheck) locateTransitions() (raises []locatedRaise) {
 		}
 	}
 	return raises
+}
+
+// locateDelayEnd returns the indexes of those of ends that are possible at timeMs.
+func locateDelayEnd(ends []delayEnd, timeMs int64) (indexes []int) {
+	for index, end := range ends {
+		if end.possible.fromMs <= timeMs && timeMs <= end.possible.toMs {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// numberCertainPeriods is numberPeriods for the clears and exclusions that every site must have found.
+func (c *alarmCheck) numberCertainPeriods() []int {
+	return c.numberPeriods(func(index int) bool {
+		return c.clears[index].isCertain || c.readings[index].isExcluded && c.readings[index].isCertain
+	})
 }
 
 // numberPeriods returns, for each reading, the number of earlier ones for which endsPeriod holds.
@@ -144,9 +170,7 @@ func (c *alarmCheck) checkRepeats(raises []locatedRaise) {
 
 // checkExcursions requires a raise of its own between any two certain clears that have a certain raise between them.
 func (c *alarmCheck) checkExcursions(raises []locatedRaise) (excursionCount int64) {
-	periods := c.numberPeriods(func(index int) bool {
-		return c.clears[index].isCertain || c.readings[index].isExcluded && c.readings[index].isCertain
-	})
+	periods := c.numberCertainPeriods()
 	raisesByPeriod := map[int][]int{}
 	for index, raise := range raises {
 		for _, readingIndex := range raise.indexes {

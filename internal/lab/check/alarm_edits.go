@@ -53,6 +53,7 @@ func (c *alarmCheck) applyEdits(truth *Truth, channel int, history []Sample) {
 				bound = truth.Channels[channel].MaxBound
 			}
 			r.isReevaluated, r.isExcluded = first[index] != revision, edit.Rule == nil
+			r.revision, r.index, r.isDecisive = revision, index, r.isCertain && !r.mayBeLost && distance > 2*bound
 			if r.isReevaluated || revision > 0 && distance <= 2*bound {
 				r.isCertain = false
 			}
@@ -63,6 +64,7 @@ func (c *alarmCheck) applyEdits(truth *Truth, channel int, history []Sample) {
 			}
 		}
 		revisions[revision].setReadings(readings, &journal.Rule)
+		c.revisionReadings = append(c.revisionReadings, readings)
 	}
 	c.readings, c.raises, c.clears = nil, nil, nil
 	appendReading := func(revision, index int) {

@@ -28,6 +28,10 @@ type ruleReading struct {
 	// isReevaluated means that the rule is that of a later edit. isExcluded means that it does not select the stream,
 	// which ends an excursion.
 	isReevaluated, isExcluded bool
+	// These are set under edits. revision and index locate the reading in alarmCheck.revisionReadings. isDecisive means
+	// that the site has it, and that its bound cannot reach a threshold.
+	revision, index int
+	isDecisive      bool
 }
 
 // writtenReading is a reading and whether history holds it.

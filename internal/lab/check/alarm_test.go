@@ -119,3 +119,44 @@ func TestOnlyARemovedChannelJustifiesARemovedAlarm(t *testing.T) {
 		}
 	}
 }
+
+func TestCheckerFollowsCorrectionsAndTheRaiseOfAnEdit(t *testing.T) {
+	// The edit lowers the threshold from 10 to 5 after the last reading, and raises the first.
+	const ramp = "7 8 11 12 0 0"
+	newCorrection := func(raisedMs, timeMs int64, value float64) []AlarmCorrection {
+		return []AlarmCorrection{{RaisedMs: raisedMs, TimeMs: timeMs, HasValue: true, Value: value, Bound: 0.1}}
+	}
+	for name, test := range map[string]struct {
+		readings, transitions string
+		corrections           []AlarmCorrection
+		expected              string
+	}{
+		"transferred":           {ramp, "raise@0 clear@400", newCorrection(0, 200, 11), ""},
+		"not transferred":       {ramp, "raise@0 clear@400", nil, "raised none"},
+		"to another time":       {ramp, "raise@0 clear@400", newCorrection(0, 400, 0), "do not justify"},
+		"to another value":      {ramp, "raise@0 clear@400", newCorrection(0, 200, 12), "do not justify"},
+		"of no raise":           {ramp, "raise@200 clear@400", newCorrection(0, 200, 11), "do not justify"},
+		"raised by both rules":  {ramp, "raise@0 clear@400 late@200", nil, "repeats that of the edit"},
+		"transferred, repeated": {ramp, "raise@0 clear@400 late@300", newCorrection(0, 200, 11), "raised again"},
+		"across a clear":        {"7 0 11 0", "raise@0 clear@300", newCorrection(0, 200, 11), "do not justify"},
+		"separate excursions":   {"7 0 11 0", "raise@0 clear@300 late@200", nil, ""},
+		"second one missed":     {"7 11 7 11 0", "raise@0 clear@400", newCorrection(0, 100, 11), "raised none"},
+		"to an earlier time":    {"0 11 12 0", "raise@200 clear@300", newCorrection(200, 100, 11), ""},
+		"to another excursion": {
+			"11@-60000 0@-59900 12@0 0", "raise@0 clear@100 late@-60000", newCorrection(0, -60000, 11),
+			"do not justify",
+		},
+	} {
+		truth, history := parseReadings(test.readings)
+		checker := New([]*Truth{truth}, Options{})
+		checker.checkAlarms(Stream{}, truth, history, &AlarmJournal{
+			Rule:        AlarmRule{Threshold: 10, ClearThreshold: 10},
+			Edits:       []AlarmEdit{{AfterMs: 1000, Rule: &AlarmRule{Threshold: 5, ClearThreshold: 5}}},
+			Transitions: parseTransitions(test.transitions), Corrections: test.corrections,
+			GuardedFromMs: math.MinInt64,
+		})
+		if found := fmt.Sprint(checker.examples); !strings.Contains(found, cmp.Or(test.expected, "[]")) {
+			t.Errorf("%s: found %s; expected %q", name, found, test.expected)
+		}
+	}
+}

@@ -76,7 +76,7 @@ func (s *simulation) logAlarms(site *twin.Site) (counts AlarmCounts, err error) 
 	if err != nil {
 		return counts, err
 	}
-	journals := map[pointKey]check.AlarmJournal{}
+	journals, shownRaises := map[pointKey]check.AlarmJournal{}, map[pointKey]truth.ShownRaise{}
 	markedTimesMs := map[pointKey][]int64{}
 	for _, event := range events {
 		if key := (pointKey{event.Alarm.Rule, event.Alarm.Device}); event.Comment == alarm.PossibleRepeatComment {
@@ -88,17 +88,24 @@ func (s *simulation) logAlarms(site *twin.Site) (counts AlarmCounts, err error) 
 		event := &events[index]
 		counts.add(event)
 		key := pointKey{event.Alarm.Rule, event.Alarm.Device}
-		journal := journals[key]
+		journal, raise := journals[key], &event.Alarm.Raise
+		shown := truth.ShownRaise{TimeMs: raise.TimeMs, Value: raise.Value, Bound: raise.Bound}
 		switch event.Kind {
 		case alarm.EventRaised, alarm.EventCleared:
 			journal.IsRemoved, journal.Transitions = false, append(journal.Transitions, check.AlarmTransition{
 				TimeMs: event.EffectiveMs, IsRaised: event.Kind == alarm.EventRaised, IsActive: event.Alarm.IsActive,
 				MayBeRepeat: !s.ChecksMarkedRepeats && slices.Contains(markedTimesMs[key], event.EffectiveMs),
 			})
+		case alarm.EventCorrected:
+			correction, err := truth.ParseCorrection(event.Comment, event.EffectiveMs, shownRaises[key], shown)
+			if err != nil {
+				return counts, err
+			}
+			journal.Corrections = append(journal.Corrections, correction)
 		case alarm.EventRemoved:
 			journal.IsRemoved = true
 		}
-		journals[key] = journal
+		journals[key], shownRaises[key] = journal, shown
 	}
 	for deviceIndex, device := range s.devices {
 		for _, rule := range rules {

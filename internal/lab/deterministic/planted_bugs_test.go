@@ -51,7 +51,24 @@ var plantedBugs = map[string]plantedBug{
 	},
 	"raise a live alarm again": {"shore/twin/alarm/decision.go", "added.isRaised = change.isActive", ""},
 	"raise no late alarm": {
-		"shore/twin/alarm/decision.go", "e.raise(e.recorder, decisions[start].transition, true)", "",
+		"shore/twin/alarm/edit_raise.go", "e.raise(e.recorder, first.transition, true)", "",
+	},
+	"correct a raise to another time": {
+		"shore/twin/alarm/recorder.go", "record(p, EventCorrected, change.timeMs,",
+		"record(p, EventCorrected, change.timeMs-1000,",
+	},
+	"correct a raise to another value": {
+		"shore/twin/alarm/recorder.go", "shown.Bound = change.timeMs, change.value, change.bound",
+		"shown.Bound = change.timeMs, shown.Value, change.bound",
+	},
+	"raise an edit's excursion again": {
+		"shore/twin/alarm/edit_raise.go", "canContinue := e.canContinueEditRaise(index)", "canContinue := false",
+	},
+	"hide an excursion in an edit's raise": {
+		"shore/twin/alarm/edit_raise.go", "raise.endMs = min(raise.endMs, sample.TimeMs)", "",
+	},
+	"give an edit's raise to two excursions": {
+		"shore/twin/alarm/edit_raise.go", "e.editRaise = nil", "",
 	},
 	"time a clock step": {"shore/twin/alarm/run.go", "return 0, true", "return max(distanceMs, 0), true"},
 	"drop the alarm of a removed channel": {

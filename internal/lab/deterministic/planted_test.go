@@ -19,7 +19,8 @@ func TestSimulationFindsPlantedBugs(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			overlay := writeOverlay(t, bug)
 			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay,
-				"-run", "TestRandomFaults|TestDecimationHidesNoEvent|TestAlarmsUnderRandomFaults",
+				"-run", "TestRandomFaults|TestDecimationHidesNoEvent|TestAlarmsUnderRandomFaults|"+
+					"TestRuleEditsUnderRandomFaults",
 				"-failfast", "-seeds", "200", ".").CombinedOutput()
 			failures := regexp.MustCompile(`seed \d+: .*`).FindAll(output, -1)
 			if len(failures) == 0 {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"twinsync.example/twinsync/internal/lab/check"
@@ -96,4 +97,20 @@ func ListAlarmRules(w *workload.Workload, site, prefix string, level AlarmLevel)
 		}})
 	}
 	return rules, nil
+}
+
+// ShownRaise is the raise that an alarm shows after an event.
+type ShownRaise struct {
+	TimeMs       int64
+	Value, Bound float64
+}
+
+// ParseCorrection converts a corrected event at timeMs, whose comment ends with the time of its raise. before and
+// after are those of the alarm's previous event and of this one.
+func ParseCorrection(comment string, timeMs int64, before, after ShownRaise) (check.AlarmCorrection, error) {
+	raised, err := time.Parse(time.RFC3339Nano, comment[strings.LastIndex(comment, " ")+1:])
+	return check.AlarmCorrection{
+		RaisedMs: raised.UnixMilli(), TimeMs: timeMs, Value: after.Value, Bound: after.Bound,
+		HasValue: before.TimeMs == raised.UnixMilli() && after.TimeMs == timeMs,
+	}, err
 }

@@ -82,3 +82,19 @@ func TestFurtherRowsOfANewerDiskCopySplitAnExcursion(t *testing.T) {
 	o.expectEvents("raised 1100", "raised 4100")
 	expect.Equal(t, "possible repeats", o.listPossibleRepeats(), []int64{4100})
 }
+
+func TestFurtherRowsOfANewerDiskCopySplitACorrectedExcursion(t *testing.T) {
+	o := newOrderFixture(t, 0)
+	first := o.device
+	o.nowMs += 3000
+	o.restart(slices.Clone)
+	o.live.nextRows = schema.FrameRows{IsStated: true, Start: 21, End: 22}
+	o.runNumber(25, time.Second, o.live)
+	o.backfill(first, startMs+1100, startMs+2100, 25)
+	o.sendCheckpoint()
+	expect.Equal(t, "corrections", o.listEventTimes("corrected"), []int64{1100})
+	o.startOtherCopy()
+	o.backfill(first, startMs+2100, startMs+2500, 10)
+	o.expectEvents("raised 4100", "raised 4100")
+	expect.Equal(t, "possible repeats", o.listPossibleRepeats(), []int64{4100})
+}

@@ -202,10 +202,8 @@ func TestBackfillOfTheExcursionThatAnEditHasRaisedRepeatsNoRaise(t *testing.T) {
 	o.save(o.live.encodeNumber(startMs+2000, 10))
 	o.backfill(o.device, startMs+1200, startMs+2000, 25)
 	expect.Equal(t, "clears", o.listEventTimes("cleared"), []int64{2000})
-	if raises := o.listEventTimes("raised"); !slices.Equal(raises, []int64{1100, 1200}) {
-		t.Fatalf("the raises are %v; if the known issue is fixed, make this an ordinary test of [1100]", raises)
-	}
-	t.Skip("known issue: the excursion is raised under each of the two rules")
+	expect.Equal(t, "raises", o.listEventTimes("raised"), []int64{1100})
+	expect.Equal(t, "corrections", o.listEventTimes("corrected"), []int64{1200})
 }
 
 func TestBackfillRepeatsNoRaiseOfAnEditWithAnOffDelay(t *testing.T) {
@@ -218,8 +216,49 @@ func TestBackfillRepeatsNoRaiseOfAnEditWithAnOffDelay(t *testing.T) {
 	})
 	o.backfill(o.device, startMs+1200, startMs+1900, 25)
 	o.backfill(o.device, startMs+1900, startMs+2000, 10)
-	if raises := o.listEventTimes("raised"); !slices.Equal(raises, []int64{1100, 1200}) {
-		t.Fatalf("the raises are %v; if the known issue is fixed, make this an ordinary test of [1100]", raises)
+	o.expectEvents("raised 1100", "cleared 1900")
+}
+
+func TestEditsRaiseStandsForTheExcursionInTransitThatContinuesIt(t *testing.T) {
+	// The live value 18 is at 1100, and each number in transit lasts for 200 ms. Live frames resume after the edit.
+	for name, test := range map[string]struct {
+		inTransit           []float64
+		later               float64
+		raises, corrections []int64
+	}{
+		"ramp":                  {[]float64{19, 25, 18, 10, 10, 10}, 10, []int64{1100}, []int64{1400}},
+		"two excursions":        {[]float64{25, 18, 25, 10, 10, 10}, 10, []int64{1100, 1600}, []int64{1200}},
+		"clear under both":      {[]float64{10, 25, 10, 10, 10, 10}, 10, []int64{1100, 1400}, nil},
+		"edited rule is active": {[]float64{25, 18, 18, 18, 18, 18}, 18, []int64{1100, 2400}, []int64{1200}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := newOrderFixture(t, 0)
+			o.runNumber(18, tickMs*time.Millisecond, o.live)
+			o.advance(1100)
+			o.setCondition("speed > 15")
+			o.nowMs += tickMs
+			o.reconnect()
+			o.runNumber(test.later, time.Second, o.live)
+			for index, number := range test.inTransit {
+				o.restoreSnapshot(o.takeSnapshot())
+				o.backfill(o.device, startMs+1200+200*int64(index), startMs+1400+200*int64(index), number)
+			}
+			expect.Equal(t, "raises", o.listEventTimes("raised"), test.raises)
+			expect.Equal(t, "corrections", o.listEventTimes("corrected"), test.corrections)
+			expect.Equal(t, "active", o.getAlarm("a", "overspeed").IsActive, test.later > 15)
+		})
 	}
-	t.Skip("known issue: the excursion is raised under each of the two rules")
+}
+
+func TestEditsRaiseStaysWhileALaterLiveValueMeetsTheEditedRule(t *testing.T) {
+	o := newOrderFixture(t, 0)
+	o.runNumber(18, tickMs*time.Millisecond, o.live)
+	o.advance(1000)
+	o.setCondition("speed > 15")
+	o.reconnect()
+	o.save(o.live.encodeNumber(startMs+2000, 18))
+	o.backfill(o.device, startMs+1200, startMs+1500, 25)
+	o.backfill(o.device, startMs+1500, startMs+2000, 10)
+	o.expectEvents("raised 1100", "raised 1200")
+	expect.Equal(t, "possible repeats", o.listPossibleRepeats(), []int64{1200})
 }

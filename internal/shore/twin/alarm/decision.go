@@ -40,6 +40,7 @@ func (e *evaluation) addDecision(key *sortKey, change transition) {
 		e.ensureTimeline()
 		added.isEdit, added.followsFormerClear = true, e.tail.zone == zoneClear
 	}
+	e.followDecision(&added)
 	t, index, followsExclusion := e.timeline, 0, e.wasExcluded
 	if t != nil {
 		if index = t.postponeEdits(&added); !t.hasOnlyExclusionsFrom(index) {
@@ -147,11 +148,8 @@ func (e *evaluation) raiseLateAlarms() {
 			isRaised = isRaised || decisions[end].isRaised
 		}
 		if end > start && !isRaised {
-			decisions[start].isRaised = true
-			eventCount := len(e.recorder.pending)
-			e.raise(e.recorder, decisions[start].transition, true)
-			e.describeRaises(eventCount, decisions[start].key.revision)
-			e.checkOrder(unknown, start, eventCount)
+			e.raiseExcursion(start, unknown)
+			decisions = e.timeline.decisions
 		}
 		start = max(end, start+1)
 	}
@@ -194,6 +192,9 @@ func (e *evaluation) compactDecisions(s *summary) {
 // mergeDecisions makes first stand for next too, which continues its state. If the journal has their excursion with a
 // later time than its true one, it gets a correction.
 func (e *evaluation) mergeDecisions(first, next *decision) {
+	if e.editRaise.isAt(first) || e.editRaise.isAt(next) {
+		e.editRaise = nil
+	}
 	earlier, later := *first, *next
 	if next.timeMs < first.timeMs && next.key.compare(&first.key) == 0 {
 		earlier, later = later, earlier
@@ -209,6 +210,10 @@ func (e *evaluation) mergeDecisions(first, next *decision) {
 	case !first.isActive || earlier.isRaised || !later.isRaised:
 	case earlier.timeMs < later.timeMs && earlier.key.end.Lineage != 0 && e.recorder.engine.HasVersion(5):
 		e.correctRaise(e.recorder, later.timeMs, earlier.transition)
+		if e.joined != nil && e.joined.timeMs == earlier.timeMs && e.recorder.engine.HasVersion(6) {
+			// The part without a raise is now the later one.
+			e.joined.transition = later.transition
+		}
 	default:
 		first.transition = later.transition
 	}

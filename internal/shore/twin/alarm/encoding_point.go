@@ -76,6 +76,11 @@ func (c *coder) codeHistory(r *rule) {
 	}
 }
 
+func (c *coder) codeEditRaise(raise *editRaise) {
+	c.codeRevision(&raise.revision)
+	c.codeVarints(&raise.timeMs, &raise.endMs, &raise.clearMs, &raise.confirmedMs)
+}
+
 func (c *coder) codeReading(r *reading) {
 	c.codeSortKey(&r.sortKey)
 	c.codeDifference(&r.timeMs, r.acceptedMs)
@@ -170,6 +175,9 @@ func (c *coder) codePoint(p *point) {
 		codeOptional(c, &p.joined, c.codeDecision)
 		codeOptional(c, &p.editedRun, c.codeRun)
 		c.codeBools(&p.wasExcluded)
+	}
+	if c.version >= 6 {
+		codeOptional(c, &p.editRaise, c.codeEditRaise)
 	}
 	hasTimeline := p.timeline != nil
 	if c.codeBools(&hasTimeline); !hasTimeline {

@@ -47,6 +47,8 @@ type point struct {
 	formerRules []formerRule
 	// editedRun, unless it is nil, is the delay that the present revision has started at an earlier live value.
 	editedRun *run
+	// editRaise is nil without a timeline.
+	editRaise *editRaise
 	// wasExcluded means that the newest decision is an exclusion; see decision.isExclusion.
 	wasExcluded bool
 }

@@ -129,6 +129,7 @@ func (e *evaluation) applyPresentRule(sample *Sample) {
 		return
 	}
 	z := e.classify(sample).zone
+	e.editRaise.noteLiveValue(sample.TimeMs, z)
 	isChange := (z == zoneAlarm) != e.status.IsActive || z == zoneAlarm && e.wasExcluded
 	if z < zoneClear || !isChange || !e.recorder.engine.HasVersion(5) {
 		return

@@ -73,6 +73,9 @@ func (e *evaluation) addSample(s *summary, key *sortKey, sample *Sample, z zone)
 	if e.inheritsRevision(key, &s.last) || !e.recorder.engine.HasVersion(5) {
 		revision = max(revision, s.last.revision)
 	}
+	if e.editRaise != nil && revision < e.editRaise.revision {
+		e.noteFormerReading(sample)
+	}
 	r, engine := e.findRule(revision), e.recorder.engine
 	isExcluded := r == nil && engine.HasVersion(5) && !e.canBeDiscarded(revision)
 	switch {

@@ -249,7 +249,7 @@ func (p *point) releaseTimeline() {
 	switch {
 	case s.End.IsBefore(p.end) || p.last.exists() && s.last.precedes(&p.last.sortKey):
 	case len(p.timeline.spans) == 1 && !p.hasOpenEdit():
-		p.last, p.tail, p.timeline = s.last, s.tail, nil
+		p.last, p.tail, p.timeline, p.editRaise = s.last, s.tail, nil, nil
 	default:
 		p.extendsSpan = s.tail.zone == zoneClear && s.tail.isDecided
 	}
