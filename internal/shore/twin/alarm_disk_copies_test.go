@@ -1,6 +1,7 @@
 package twin
 
 import (
+	"slices"
 	"testing"
 	"time"
 
