@@ -53,7 +53,13 @@ type gapCheck struct {
 	// those of the rows next to a start.
 	lossTimes    intervals
 	restartTimes []int64
+	// floodTimes spans the refused timestamps if a row is lost and there are more runs of them than a spool keeps apart.
+	floodTimes intervals
 }
+
+// A run of refused timestamps ascends in steps of at most maxRefusedStepMs. A spool keeps maxRefusedRunCount extents,
+// which it shares with the accepted timestamps between those runs.
+const maxRefusedStepMs, maxRefusedRunCount = 1000, 8
 
 // CheckGaps compares the gaps of each channel of a device with truth. Call it after backfill has drained. No gap is
 // then pending, each destroyed reading is in a gap, and each gap has a cause that its reason names.
@@ -88,6 +94,9 @@ func (c *gapCheck) listCauses(isLost map[uint32]bool) {
 	rows := slices.SortedStableFunc(slices.Values(c.truth.window.Load().rows), func(a, b row) int {
 		return cmp.Compare(a.origin.index, b.origin.index)
 	})
+	if len(isLost) > 0 {
+		c.floodTimes = findFloodTimes(rows)
+	}
 	previousMs, followsLoss := int64(math.MinInt64), false
 	addLoss := func(nextMs int64) {
 		c.lossTimes = append(c.lossTimes, interval{previousMs, max(previousMs, nextMs)}, interval{nextMs, nextMs})
@@ -114,6 +123,24 @@ func (c *gapCheck) listCauses(isLost map[uint32]bool) {
 	}
 }
 
+// findFloodTimes returns the range of the refused timestamps of rows, if they are more than maxRefusedRunCount runs.
+func findFloodTimes(rows []row) intervals {
+	times, runCount, previousMs := interval{math.MaxInt64, math.MinInt64}, 0, int64(math.MaxInt64)
+	for _, written := range rows {
+		if !written.origin.isRefused {
+			continue
+		}
+		if written.timeMs < previousMs || written.timeMs-previousMs > maxRefusedStepMs {
+			runCount++
+		}
+		times, previousMs = interval{min(times.fromMs, written.timeMs), max(times.toMs, written.timeMs)}, written.timeMs
+	}
+	if runCount <= maxRefusedRunCount {
+		return nil
+	}
+	return intervals{times}
+}
+
 // checkDestroyedReadings requires a gap between the samples around each reading that history lacks. It must be a lost
 // one, unless the reading was on a disk that was replaced. Then none is needed if the samples show no omission.
 func (c *gapCheck) checkDestroyedReadings(channel int, readings []writtenReading, history *StreamHistory) {
@@ -128,12 +155,9 @@ func (c *gapCheck) checkDestroyedReadings(channel int, readings []writtenReading
 		if around.fromMs == written.timeMs {
 			continue
 		}
-		// Nothing states the timestamp of a destroyed row, so the gap of one out of sequence can be at its position.
-		if writes := findWriteNeighbours(readings, written.origin.index); writes != around {
-			if mayBeUnknown || writes.toMs-1 <= writes.fromMs {
-				continue
-			}
-			around = interval{min(around.fromMs, writes.fromMs), max(around.toMs, writes.toMs)}
+		// Nothing states the timestamp of a row on a replaced disk, so one out of sequence need have no gap.
+		if mayBeUnknown && findWriteNeighbours(readings, written.origin.index) != around {
+			continue
 		}
 		if mayBeUnknown && around.toMs-getRegularDistanceMs(&c.truth.Channels[channel]) <= around.fromMs {
 			continue
@@ -179,6 +203,7 @@ func (c *gapCheck) checkReasons(channel int, history *StreamHistory) {
 		case gap.Reason == "lost" && gap.IsUncertain && len(c.interruptions.ReplacedIndexes) > 0 &&
 			slices.ContainsFunc(c.restartTimes, isAround):
 			// A site need not know at which restart the disk was replaced.
+		case gap.Reason == "lost" && gap.IsUncertain && c.floodTimes.overlaps(around):
 		case gap.Reason == "no_data" && (around.toMs-getRegularDistanceMs(definition) > around.fromMs ||
 			slices.ContainsFunc(c.restartTimes, isAround)):
 		default:

@@ -1,7 +1,6 @@
 package twin
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -11,7 +10,7 @@ import (
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
-// restartOnOlderCopy starts the device 2 s later, on a copy of its disk that ends with the rows that shore has.
+// restartOnOlderCopy starts the device 2 s later, on a copy of its disk that ends with the rows written by now.
 func (o *orderFixture) restartOnOlderCopy() {
 	o.device = o.crashDevice(o.device, newTestChannels())
 	o.live = o.device.startSegment(schema.High, false)
@@ -86,9 +85,8 @@ func TestFurtherRowsOfANewerDiskCopySplitAnExcursion(t *testing.T) {
 func TestFurtherRowsOfANewerDiskCopySplitACorrectedExcursion(t *testing.T) {
 	o := newOrderFixture(t, 0)
 	first := o.device
-	o.nowMs += 3000
-	o.restart(slices.Clone)
-	o.live.nextRows = schema.FrameRows{IsStated: true, Start: 21, End: 22}
+	o.nowMs += 1000
+	o.restartOnOlderCopy()
 	o.runNumber(25, time.Second, o.live)
 	o.backfill(first, startMs+1100, startMs+2100, 25)
 	o.sendCheckpoint()

@@ -124,7 +124,6 @@ func TestEditCoversRefusedRowsFromAStatedSpoolEndOn(t *testing.T) {
 func TestNewRuleCoversBackfillWithAClockBehindAfterALaterRowOfAnotherLane(t *testing.T) {
 	f, _ := newAlarmFixture(t, overspeedRule)
 	o := &orderFixture{fixture: f, device: newTestDevice(t, "a", newTestChannels())}
-	o.device.beginRun()
 	other := o.device.startSegment(schema.Low, false)
 	other.nextRows = schema.FrameRows{IsStated: true, End: 3}
 	o.save(other.encodeNumber(o.nowMs, 0))

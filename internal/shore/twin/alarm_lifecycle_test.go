@@ -22,7 +22,7 @@ var overspeedRule = alarmrule.Rule{Name: "overspeed", Condition: "speed > 20"}
 func newAlarmFixture(t *testing.T, rules ...alarmrule.Rule) (*fixture, *testSegment) {
 	f := newFixture(t, Options{})
 	f.applyInput(Input{Epoch: firstEpoch})
-	segment := f.addCountingDevice("a").startSegment(schema.High, false)
+	segment := f.addDevice("a").startSegment(schema.High, false)
 	f.executeAlarmCommand(alarm.Command{Action: alarm.SetRules, Rules: rules})
 	f.nowMs += tickMs
 	t.Cleanup(func() {
@@ -175,7 +175,6 @@ func TestChangeOfUnitRemovesTheAlarm(t *testing.T) {
 	channels := newTestChannels()
 	channels[0].Unit = "rad/s"
 	device := newTestDevice(t, "a", newTestChannels())
-	device.beginRun()
 	device = device.restart(t, channels)
 	f.register(device)
 	f.saveCheckpoint(device)

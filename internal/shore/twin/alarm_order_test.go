@@ -24,7 +24,6 @@ type orderFixture struct {
 func newOrderFixture(t *testing.T, onDelay time.Duration) *orderFixture {
 	f, _ := newAlarmFixture(t, alarmrule.Rule{Name: "overspeed", Condition: "speed > 20", OnDelay: onDelay})
 	device := newTestDevice(t, "a", newTestChannels())
-	device.beginRun()
 	o := &orderFixture{fixture: f, device: device, live: device.startSegment(schema.High, false)}
 	o.runNumber(10, time.Second, o.live)
 	return o

@@ -144,7 +144,7 @@ func TestExclusionActsAsInTheVersionOfItsLog(t *testing.T) {
 		2: {"raised 100", "removed 1100", "raised 2100"}, 5: {"raised 100", "raised 2100"},
 	} {
 		o := orderFixture{fixture: newFixture(t, Options{})}
-		live := o.addCountingDevice("a").startSegment(schema.High, false)
+		live := o.addDevice("a").startSegment(schema.High, false)
 		for _, condition := range []string{"speed > 20", "site/b/speed > 20", "speed > 20"} {
 			o.executeReleasedAlarmCommand(version, 0, alarm.Command{
 				Action: alarm.SetRules, Rules: []alarmrule.Rule{{Name: "overspeed", Condition: condition}},

@@ -111,7 +111,7 @@ func TestRequestIDWithoutIssuerHasNoEffectAgain(t *testing.T) {
 
 func TestChannelThatBecameExactKeepsGuardsForBackfill(t *testing.T) {
 	f := newFixture(t, Options{})
-	device := f.addCountingDevice("a")
+	device := f.addDevice("a")
 	f.execute(&Command{Operation: SetGuard, Streams: []Stream{speedStream}, Threshold: 1})
 	channels := newTestChannels()
 	channels[0].Bound, channels[0].MaxBound = 0, 0

@@ -16,10 +16,6 @@ func (f *fixture) replaceSpool(device *testDevice) *testDevice {
 	next := device.restart(f.t, newTestChannels())
 	next.register.InstallationID++
 	next.register.BootCount, next.register.CleanFromCount, next.register.EarlierBoots = 1, 1, nil
-	if next.hasRuns() {
-		next.register.Runs = nil
-		next.beginRun()
-	}
 	for f.register(next).Status != protocol.Accepted {
 		f.nowMs += 1000
 	}
@@ -29,7 +25,7 @@ func (f *fixture) replaceSpool(device *testDevice) *testDevice {
 func TestRowsOfAReplacedSpoolBeforeItsFirstSampleAreLost(t *testing.T) {
 	for _, hasStatement := range []bool{false, true} {
 		f := newFixture(t, Options{})
-		device := f.addCountingDevice("a")
+		device := f.addDevice("a")
 		expected := []history.Gap{{FromMs: startMs, ToMs: startMs + 9000, Reason: history.GapLost, IsUncertain: true}}
 		if hasStatement {
 			f.save(device.encodeControl(&protocol.Extents{
@@ -48,7 +44,7 @@ func TestRowsOfAReplacedSpoolBeforeItsFirstSampleAreLost(t *testing.T) {
 
 func TestTimeOfASpoolThatWasReplacedBeforeItsFirstFrameIsUncertain(t *testing.T) {
 	f := newFixture(t, Options{})
-	device := f.replaceSpool(f.addCountingDevice("a"))
+	device := f.replaceSpool(f.addDevice("a"))
 	f.saveCheckpoint(device)
 	f.runLive(device.startSegment(schema.High, false), 1000)
 	f.expectGaps("speed", f.nowMs,
@@ -57,7 +53,7 @@ func TestTimeOfASpoolThatWasReplacedBeforeItsFirstFrameIsUncertain(t *testing.T)
 
 func TestLostPartOfRefusedRowsIsAGapAmongRegularSamples(t *testing.T) {
 	f := newFixture(t, Options{})
-	device := f.addCountingDevice("a")
+	device := f.addDevice("a")
 	f.runLive(device.startSegment(schema.High, false), 10_000)
 	f.save(device.encodeControl(&protocol.Extents{Rows: rangeset.Range{Start: 100, End: 103}, List: []protocol.Extent{
 		{Start: 100, Ends: [...]uint64{102, 0, 0}, MinMs: startMs + 50, MaxMs: startMs + 150, IsRefused: true, IsLost: true},
@@ -73,7 +69,7 @@ func TestLostPartOfRefusedRowsIsAGapAmongRegularSamples(t *testing.T) {
 
 func TestPowerLossOfARowThatALaneResumedWithInSeveralFramesLeavesNoGap(t *testing.T) {
 	f := newFixture(t, Options{})
-	device := f.addCountingDevice("a")
+	device := f.addDevice("a")
 	live := device.startSegment(schema.High, false)
 	f.runLive(live, 1000)
 	live.parameters.Skip = schema.SkipInterruption
@@ -118,7 +114,7 @@ func TestOvertakenLiveFrameRaisesItsExcursionOnce(t *testing.T) {
 
 func TestCrashBeforeTheFirstLiveFrameLeavesAnUncertainGap(t *testing.T) {
 	f := newFixture(t, Options{})
-	first := f.addCountingDevice("a")
+	first := f.addDevice("a")
 	f.nowMs += 2000
 	second := f.crashDevice(first, newTestChannels())
 	f.runLive(second.startSegment(schema.High, false), 1000)
@@ -130,7 +126,7 @@ func TestCrashBeforeTheFirstLiveFrameLeavesAnUncertainGap(t *testing.T) {
 
 func TestCrashOfAChannelThatJoinsALaneLeavesAnUncertainGap(t *testing.T) {
 	f := newFixture(t, Options{})
-	device := f.addCountingDevice("a", schema.Channel{Name: "speed"})
+	device := f.addDevice("a", schema.Channel{Name: "speed"})
 	f.runLive(device.startSegment(schema.High, false), 1000)
 	moved := []schema.Channel{{Name: "speed", Priority: schema.Low}}
 	device = device.restart(t, moved)
@@ -148,7 +144,7 @@ func TestCrashOfAChannelThatLeavesALaneKeepsEarlierGapsCertain(t *testing.T) {
 	listChannels := func(priority schema.Priority) []schema.Channel {
 		return []schema.Channel{{Name: "speed", Priority: priority}, {Name: "kept", Priority: schema.Normal}}
 	}
-	device := f.addCountingDevice("a", listChannels(schema.High)...)
+	device := f.addDevice("a", listChannels(schema.High)...)
 	f.nowMs += 9000
 	f.runLive(device.startSegment(schema.High, false), 1000)
 	f.saveCheckpoint(device)

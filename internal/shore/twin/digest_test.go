@@ -39,7 +39,7 @@ func TestDigestDoesNotDependOnOptionsRestartsOrLocalRepairs(t *testing.T) {
 
 func TestDigestShowsEachKindOfDifference(t *testing.T) {
 	reference := newFixture(t, Options{})
-	live := reference.addCountingDevice("a").startSegment(schema.High, false)
+	live := reference.addDevice("a").startSegment(schema.High, false)
 	reference.addDevice("idle")
 	reference.runLive(live, 2000)
 	commonLog := reference.log

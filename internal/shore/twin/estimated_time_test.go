@@ -22,7 +22,7 @@ func TestWindowWithAnEstimatedTimeIsMarked(t *testing.T) {
 		if index == 1 {
 			frame := message.Payload[len(backfill.header.Append(nil)):]
 			backfill.header.TimestampScope = 1
-			tags := []protocol.RowTag{{IsTimeEstimated: true}}
+			tags := []protocol.RowTag{{Index: getRowIndex(timeMs), IsTimeEstimated: true}}
 			message.Payload = append(protocol.AppendRowTags(backfill.header.Append(nil), tags), frame...)
 		}
 		f.save(message)

@@ -38,7 +38,7 @@ func (f *fixture) expectGaps(channel string, toMs int64, expected ...history.Gap
 func TestEachChannelHasItsCrashGapWhereItsOwnSamplesStop(t *testing.T) {
 	f := newFixture(t, Options{})
 	channels := []schema.Channel{{Name: "speed"}, {Name: "delayed", Priority: schema.Low}}
-	device := f.addCountingDevice("a", channels...)
+	device := f.addDevice("a", channels...)
 	var expected, expectedDelayed []history.Gap
 	const delayMs = 6000
 	f.nowMs += delayMs
@@ -67,7 +67,7 @@ func TestCrashMakesAGapOnlyIfASampleWasDue(t *testing.T) {
 	channels := []schema.Channel{
 		{Name: "speed", Interval: 100 * time.Millisecond}, {Name: "slow", Interval: time.Minute},
 	}
-	device := f.addCountingDevice("a", channels...)
+	device := f.addDevice("a", channels...)
 	f.runLive(device.startSegment(schema.High, false), 1000)
 	device = f.crashDevice(device, channels)
 	f.nowMs += 30
@@ -79,7 +79,7 @@ func TestCrashMakesAGapOnlyIfASampleWasDue(t *testing.T) {
 
 func TestRollbackOfSavedRowsLeavesOnlyAnUncertainGap(t *testing.T) {
 	f := newFixture(t, Options{})
-	device := f.addCountingDevice("a")
+	device := f.addDevice("a")
 	f.runLive(device.startSegment(schema.High, false), 1000)
 	device = device.restartOnOtherCopy(t)
 	for f.register(device).Status != protocol.Accepted {
@@ -93,7 +93,7 @@ func TestRollbackOfSavedRowsLeavesOnlyAnUncertainGap(t *testing.T) {
 
 func TestRowsOfAShedLaneArePending(t *testing.T) {
 	f := newFixture(t, Options{})
-	live := f.addCountingDevice("a").startSegment(schema.High, false)
+	live := f.addDevice("a").startSegment(schema.High, false)
 	f.runLive(live, 1000)
 	live.parameters.Shed = true
 	f.save(live.encodeTimes())
@@ -103,7 +103,7 @@ func TestRowsOfAShedLaneArePending(t *testing.T) {
 
 func TestRowsOfALaggingLaneArePending(t *testing.T) {
 	f := newFixture(t, Options{})
-	device := f.addCountingDevice("a")
+	device := f.addDevice("a")
 	f.save(device.startSegment(schema.Low, false).encodeTimes(startMs))
 	f.runLive(device.startSegment(schema.High, false), 4000)
 	f.expectGaps("temperature", f.nowMs, history.Gap{FromMs: startMs + 100, ToMs: f.nowMs, Reason: history.GapPending})
@@ -117,7 +117,7 @@ func newChannelsWithHighTemperature() []schema.Channel {
 
 func TestRowsOfAnEmptiedLaneArePendingUntilACheckpointPassesThem(t *testing.T) {
 	f := newFixture(t, Options{})
-	device := f.addCountingDevice("a")
+	device := f.addDevice("a")
 	f.runLive(device.startSegment(schema.Low, false), 1000)
 	f.nowMs += 60_000
 	device = device.restart(t, newChannelsWithHighTemperature())
@@ -132,7 +132,7 @@ func TestLossInAFormerLaneDoesNotConcernAChannelThatHadLeftIt(t *testing.T) {
 	for _, hasEarlyCheckpoint := range []bool{false, true} {
 		f := newFixture(t, Options{})
 		kept := schema.Channel{Name: "kept", Priority: schema.Low}
-		device := f.addCountingDevice("a", append(newTestChannels(), kept)...)
+		device := f.addDevice("a", append(newTestChannels(), kept)...)
 		f.save(device.startSegment(schema.High, false).encodeRange(startMs, startMs+1000)...)
 		f.runLive(device.startSegment(schema.Low, false), 1000)
 		f.nowMs += 60_000
@@ -152,7 +152,7 @@ func TestLossInAFormerLaneDoesNotConcernAChannelThatHadLeftIt(t *testing.T) {
 func TestTimeBeforeARestoreIsUncertainUntilItsDeviceRegisters(t *testing.T) {
 	f := newFixture(t, Options{})
 	f.applyInput(Input{Epoch: firstEpoch})
-	f.runLive(f.addCountingDevice("a").startSegment(schema.High, false), 1000)
+	f.runLive(f.addDevice("a").startSegment(schema.High, false), 1000)
 	f.nowMs += 60_000
 	f.applyInput(Input{Epoch: secondEpoch, IsRollback: true})
 	expected := history.Gap{FromMs: startMs + 1000, ToMs: f.nowMs, IsUncertain: true}
@@ -165,7 +165,7 @@ func TestTimeBeforeARestoreIsUncertainUntilItsDeviceRegisters(t *testing.T) {
 func TestStatedTimesOfRefusedSamplesArePendingUntilTheyAreSavedOrLost(t *testing.T) {
 	for _, isLost := range []bool{false, true} {
 		f := newFixture(t, Options{})
-		device := f.addCountingDevice("a")
+		device := f.addDevice("a")
 		f.runLive(device.startSegment(schema.High, false), 10_000)
 		refused := protocol.Extent{
 			Start: 100, Ends: [...]uint64{102, 0, 0}, MinMs: startMs + 50, MaxMs: startMs + 150,
@@ -194,7 +194,7 @@ func TestStatedTimesOfRefusedSamplesArePendingUntilTheyAreSavedOrLost(t *testing
 
 func TestWindowIsNotCompleteBeforeItsLastSamplesArrive(t *testing.T) {
 	f := newFixture(t, Options{})
-	device := f.addCountingDevice("a", schema.Channel{Name: "speed", Priority: schema.Low})
+	device := f.addDevice("a", schema.Channel{Name: "speed", Priority: schema.Low})
 	live := device.startSegment(schema.Low, false)
 	f.runLive(live, 7000)
 	f.advance(3300)
@@ -205,7 +205,7 @@ func TestWindowIsNotCompleteBeforeItsLastSamplesArrive(t *testing.T) {
 
 func TestRowThatOnlyANewerCopyOfTheDiskHasIsNoRepeat(t *testing.T) {
 	f := newFixture(t, Options{})
-	device := f.addCountingDevice("a")
+	device := f.addDevice("a")
 	f.runLive(device.startSegment(schema.High, false), 1000)
 	device = f.crashDevice(device, newTestChannels())
 	f.saveCheckpoint(device)
@@ -220,7 +220,7 @@ func TestRowThatOnlyANewerCopyOfTheDiskHasIsNoRepeat(t *testing.T) {
 
 func TestRefusedSampleAmongLostRowsDoesNotEndTheirGap(t *testing.T) {
 	f := newFixture(t, Options{})
-	device := f.addCountingDevice("a")
+	device := f.addDevice("a")
 	f.runLive(device.startSegment(schema.High, false), 1000)
 	f.nowMs += 2000
 	f.save(device.encodeLoss(startMs+1000, startMs+2900))
@@ -237,7 +237,7 @@ func TestCrashAndListEditInAnOutageLeaveOneGap(t *testing.T) {
 		{Name: "speed", Priority: schema.Low, Bound: 1, MaxBound: 1}, {Name: "speed", Priority: schema.Normal},
 	} {
 		f := newFixture(t, Options{})
-		first := f.addCountingDevice("a", schema.Channel{Name: "speed", Priority: schema.Low})
+		first := f.addDevice("a", schema.Channel{Name: "speed", Priority: schema.Low})
 		f.save(first.startSegment(schema.Low, false).encodeTimes(startMs))
 		f.nowMs += 6000
 		second := f.crashDevice(first, []schema.Channel{edited})
@@ -256,7 +256,7 @@ func TestCrashAndListEditInAnOutageLeaveOneGap(t *testing.T) {
 
 func TestLossOfADeliveredFirstRowLeavesNoGapAtACleanRestart(t *testing.T) {
 	f := newFixture(t, Options{})
-	first := f.addCountingDevice("a")
+	first := f.addDevice("a")
 	f.runLive(first.startSegment(schema.High, false), 1000)
 	second := first.restart(t, newTestChannels())
 	second.register.CleanFromCount = 1

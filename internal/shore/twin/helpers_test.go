@@ -69,7 +69,7 @@ type fixture struct {
 	nowMs   int64
 	// isAlwaysParallel spreads even small entries over all workers.
 	isAlwaysParallel bool
-	// isReleased makes counting devices send the messages of 23608a3.
+	// isReleased makes devices send the messages of 23608a3.
 	isReleased bool
 	// log holds every applied entry.
 	log []Input
@@ -181,16 +181,24 @@ type testDevice struct {
 	segmentCount uint32
 }
 
-func newTestDevice(t testing.TB, name string, channels []schema.Channel) *testDevice {
+// newLegacyDevice returns a device of the first two releases, which stated neither runs nor rows.
+func newLegacyDevice(t testing.TB, name string, channels []schema.Channel) *testDevice {
 	parsed, err := schema.New(channels)
 	expect.NoError(t, err)
 	register := protocol.Register{CodecVersion: codec.Version, InstallationID: 7, BootCount: 1, SchemaHash: parsed.Hash}
 	return &testDevice{name: name, incarnation: 1, register: register, schema: parsed}
 }
 
+// newTestDevice returns a device that writes one row per tick from startMs on, so a row's index follows from its time.
+func newTestDevice(t testing.TB, name string, channels []schema.Channel) *testDevice {
+	device := newLegacyDevice(t, name, channels)
+	device.beginRun()
+	return device
+}
+
 // restart returns the next incarnation, with channels.
 func (d *testDevice) restart(t testing.TB, channels []schema.Channel) *testDevice {
-	next := newTestDevice(t, d.name, channels)
+	next := newLegacyDevice(t, d.name, channels)
 	next.incarnation, next.register.BootCount = d.incarnation+1, d.register.BootCount+1
 	next.register.BootNonce = d.register.BootNonce
 	if d.hasRuns() {
@@ -216,7 +224,7 @@ func (d *testDevice) getRun() *protocol.Run { return &d.register.Runs[len(d.regi
 // beginRun appends a run to those that the device lists. Its first registration sets FirstIndex, unless that is set.
 func (d *testDevice) beginRun() {
 	run := protocol.Run{
-		ID: protocol.RunID(d.incarnation<<32 + d.register.BootCount), Number: d.register.BootCount,
+		ID: protocol.RunID(d.register.InstallationID<<48 + d.incarnation<<32 + d.register.BootCount), Number: d.register.BootCount,
 		Lists: []protocol.RunList{{SchemaHash: d.schema.Hash}},
 	}
 	if d.hasRuns() {
@@ -225,7 +233,18 @@ func (d *testDevice) beginRun() {
 	d.register.Runs = append(d.register.Runs, run)
 }
 
-// newExtent returns the extent of a counting device's rows from firstMs to lastMs, inclusive.
+// alignRuns follows a test's change of the installation or the boot count.
+func (d *testDevice) alignRuns() {
+	isOther := func(run protocol.Run) bool { return uint64(run.ID>>48) != d.register.InstallationID }
+	if d.hasRuns() && (isOther(*d.getRun()) || d.getRun().Number != d.register.BootCount) {
+		d.register.Runs = slices.DeleteFunc(d.register.Runs, func(run protocol.Run) bool {
+			return isOther(run) || run.Number >= d.register.BootCount
+		})
+		d.beginRun()
+	}
+}
+
+// newExtent returns the extent of a device's rows from firstMs to lastMs, inclusive.
 func newExtent(firstMs, lastMs int64) protocol.Extent {
 	end := getRowIndex(lastMs + 1)
 	return protocol.Extent{Start: getRowIndex(firstMs), Ends: [...]uint64{end, end, end}, MinMs: firstMs, MaxMs: lastMs}
@@ -238,6 +257,7 @@ func (d *testDevice) encodePending(firstMs, lastMs int64) protocol.Message {
 }
 
 func (d *testDevice) encodeControl(control protocol.Control) protocol.Message {
+	d.alignRuns()
 	return protocol.Message{
 		Segment: protocol.SegmentID{Device: d.name, Incarnation: d.incarnation}, Payload: control.Append(nil),
 	}
@@ -253,6 +273,7 @@ func parseDirective(t testing.TB, reply protocol.Reply) protocol.Directive {
 // register sends a Register, and the schema if it is requested. It returns the last Directive.
 func (f *fixture) register(device *testDevice) protocol.Directive {
 	f.t.Helper()
+	device.alignRuns()
 	if device.hasRuns() && device.getRun().FirstIndex == 0 && device.register.BootCount > 1 {
 		run := device.getRun()
 		run.FirstIndex, run.Lists[0].FirstIndex = getRowIndex(f.nowMs), getRowIndex(f.nowMs)
@@ -271,19 +292,7 @@ func (f *fixture) addDevice(name string, channels ...schema.Channel) *testDevice
 	if len(channels) == 0 {
 		channels = newTestChannels()
 	}
-	device := newTestDevice(f.t, name, channels)
-	expect.Equal(f.t, "status", f.register(device).Status, protocol.Accepted)
-	return device
-}
-
-// addCountingDevice adds a device whose frames state their rows. It writes one row per tick from startMs on, so a row's
-// index follows from its time. The frames of other test devices are like those of earlier releases.
-func (f *fixture) addCountingDevice(name string, channels ...schema.Channel) *testDevice {
-	f.t.Helper()
-	if len(channels) == 0 {
-		channels = newTestChannels()
-	}
-	device := newTestDevice(f.t, name, channels)
+	device := newLegacyDevice(f.t, name, channels)
 	if f.isReleased {
 		device.register.BootNonce = 1
 	} else {
@@ -293,7 +302,15 @@ func (f *fixture) addCountingDevice(name string, channels ...schema.Channel) *te
 	return device
 }
 
-// getRowIndex returns the index of a counting device's first row from timeMs on.
+// addUncountedDevice adds a device whose frames state no rows, for timestamps from which no index follows.
+func (f *fixture) addUncountedDevice(name string) *testDevice {
+	f.t.Helper()
+	device := newLegacyDevice(f.t, name, newTestChannels())
+	expect.Equal(f.t, "status", f.register(device).Status, protocol.Accepted)
+	return device
+}
+
+// getRowIndex returns the index of a device's first row from timeMs on.
 func getRowIndex(timeMs int64) uint64 { return uint64(max(timeMs-startMs+tickMs-1, 0) / tickMs) }
 
 // testSegment encodes one segment.
@@ -304,7 +321,7 @@ type testSegment struct {
 	encoder    *codec.Encoder
 	sequence   uint64
 	parameters schema.Parameters
-	// nextRows, if it IsStated, is what the next frame of a counting device covers.
+	// nextRows, if it IsStated, is what the next frame of a device covers.
 	nextRows schema.FrameRows
 }
 

@@ -36,7 +36,7 @@ func (f *fixture) expectUpgradeKeepsGaps() {
 		return slices.DeleteFunc(gaps, func(gap history.Gap) bool { return gap.Reason != history.GapLost && !gap.IsUncertain })
 	}
 	expected, owner := listGaps(), device.owner
-	upgraded := newTestDevice(f.t, "a", device.info.Schema.Channels)
+	upgraded := newLegacyDevice(f.t, "a", device.info.Schema.Channels)
 	upgraded.incarnation, upgraded.register.BootCount = owner.incarnation+1, owner.BootCount+1
 	upgraded.register.Runs = []protocol.Run{
 		{ID: protocol.DeriveRunID(owner.InstallationID, owner.BootCount, owner.BootNonce), Number: owner.BootCount},
@@ -60,7 +60,7 @@ func TestLegacyLostRowsFollowTheSamplesOfAnOvertakenFrame(t *testing.T) {
 	for _, isDecimated := range []bool{false, true} {
 		f := newReleasedFixture(t)
 		channels := []schema.Channel{{Name: "speed"}}
-		first := f.addCountingDevice("a", channels...)
+		first := f.addDevice("a", channels...)
 		live := first.startSegment(schema.High, false)
 		f.runLive(live, 1000)
 		live.parameters.Skip, live.parameters.Decimated = schema.SkipInterruption, isDecimated
@@ -89,7 +89,7 @@ func TestLegacyEvictedRefusedRowsAreLostOnlyIfAllFollowTheCheckpoint(t *testing.
 	locate := func(index uint64) protocol.RowPosition { return protocol.RowPosition{BootCount: 1, Index: index} }
 	for firstIndex, expected := range map[uint64]history.Gap{5: {IsUncertain: true}, 10: {Reason: history.GapLost}} {
 		f := newReleasedFixture(t)
-		device := f.addCountingDevice("a")
+		device := f.addDevice("a")
 		f.runLive(device.startSegment(schema.High, false), 1000)
 		f.saveCheckpoint(device)
 		expected.FromMs, expected.ToMs = startMs-60_000, startMs-50_000
@@ -104,7 +104,7 @@ func TestLegacyEvictedRefusedRowsAreLostOnlyIfAllFollowTheCheckpoint(t *testing.
 
 func TestLegacyTimeBeforeALossWithoutAFirstTimeIsUncertain(t *testing.T) {
 	f := newReleasedFixture(t)
-	device := f.addCountingDevice("a")
+	device := f.addDevice("a")
 	f.save(device.encodeControl(&protocol.LostRange{
 		FromMs: startMs + 8900, ToMs: startMs + 8900, End: protocol.RowPosition{BootCount: 1, Index: 90},
 	}))
@@ -115,7 +115,7 @@ func TestLegacyTimeBeforeALossWithoutAFirstTimeIsUncertain(t *testing.T) {
 
 func TestLegacyEveryLossBeforeTheFirstSampleOutlastsALaterReportFromPositionZero(t *testing.T) {
 	f := newReleasedFixture(t)
-	device := f.addCountingDevice("a")
+	device := f.addDevice("a")
 	for range 200 {
 		f.nowMs += 1000
 		f.save(device.encodeLoss(f.nowMs-1000, f.nowMs-tickMs))
@@ -132,7 +132,7 @@ func TestLegacyEveryLossBeforeTheFirstSampleOutlastsALaterReportFromPositionZero
 
 func TestLegacyLossBeforeAListEditDoesNotExplainALaterPause(t *testing.T) {
 	f := newReleasedFixture(t)
-	first := f.addCountingDevice("a")
+	first := f.addDevice("a")
 	f.runLive(first.startSegment(schema.High, false), 1000)
 	f.nowMs += 20_000
 	second := first.restart(t, newTestChannels()[:1])
@@ -150,7 +150,7 @@ func TestLegacyLossBeforeAListEditDoesNotExplainALaterPause(t *testing.T) {
 
 func TestLegacyLostRowOfAMovedChannelFollowsTheBackfillOfItsFormerLane(t *testing.T) {
 	f := newReleasedFixture(t)
-	first := f.addCountingDevice("a", schema.Channel{Name: "speed"})
+	first := f.addDevice("a", schema.Channel{Name: "speed"})
 	f.runLive(first.startSegment(schema.High, false), 1000)
 	f.nowMs += 600
 	second := first.restart(t, []schema.Channel{{Name: "speed", Priority: schema.Low}})
@@ -165,7 +165,7 @@ func TestLegacyLostRowOfAMovedChannelFollowsTheBackfillOfItsFormerLane(t *testin
 
 func TestLegacyChannelOfAnIntermediateStartHasTheGapsOfItsLane(t *testing.T) {
 	f := newReleasedFixture(t)
-	first := f.addCountingDevice("a")
+	first := f.addDevice("a")
 	f.runLive(first.startSegment(schema.High, false), 1000)
 	second := first.restart(t, append(newTestChannels(), schema.Channel{Name: "added"}))
 	f.register(second)
@@ -196,7 +196,7 @@ func TestLegacyChannelOfAnIntermediateStartHasTheGapsOfItsLane(t *testing.T) {
 
 func TestLegacyChannelOfAnIntermediateStartIsLostBeforeItsFirstBackfill(t *testing.T) {
 	f := newReleasedFixture(t)
-	first := f.addCountingDevice("a")
+	first := f.addDevice("a")
 	f.runLive(first.startSegment(schema.High, false), 1000)
 	second := first.restart(t, append(newTestChannels(), schema.Channel{Name: "added"}))
 	f.register(second)
@@ -214,7 +214,7 @@ func TestLegacyChannelOfAnIntermediateStartIsLostBeforeItsFirstBackfill(t *testi
 func TestLegacyRowsAroundARestartArePendingOnBothSidesIfTheClockSteppedBack(t *testing.T) {
 	for _, hasSteppedBack := range []bool{false, true} {
 		f := newReleasedFixture(t)
-		device := f.addCountingDevice("a")
+		device := f.addDevice("a")
 		f.runLive(device.startSegment(schema.High, false), 2000)
 		f.nowMs += 3000
 		restarted := device.restart(t, newTestChannels())
@@ -244,7 +244,7 @@ func TestLegacyRowsAroundARestartArePendingOnBothSidesIfTheClockSteppedBack(t *t
 
 func TestLegacyRowsBeforeASampleThatSteppedBackArePending(t *testing.T) {
 	f := newReleasedFixture(t)
-	device := f.addCountingDevice("a")
+	device := f.addDevice("a")
 	f.runLive(device.startSegment(schema.High, false), 10_000)
 	live := device.startSegment(schema.High, false)
 	live.parameters.Skip = schema.SkipInterruption
@@ -257,7 +257,7 @@ func TestLegacyRowsBeforeASampleThatSteppedBackArePending(t *testing.T) {
 func TestLegacyLostRowBetweenRefusedTimestampsIsAGap(t *testing.T) {
 	const refusedMs = startMs - 60_000
 	f := newReleasedFixture(t)
-	device := f.addCountingDevice("a")
+	device := f.addDevice("a")
 	live := device.startSegment(schema.High, false)
 	f.runLive(live, 1000)
 	f.runAfterSkip(live, 3*tickMs)
@@ -277,7 +277,7 @@ func TestLegacyLostRowBetweenRefusedTimestampsIsAGap(t *testing.T) {
 func TestLegacyRowsBetweenTheLastFrameAndAReportedLossArePending(t *testing.T) {
 	for _, hasFrameAfterLoss := range []bool{false, true} {
 		f := newReleasedFixture(t)
-		device := f.addCountingDevice("a")
+		device := f.addDevice("a")
 		live := device.startSegment(schema.High, false)
 		f.runLive(live, 1000)
 		f.nowMs += 3000
@@ -301,7 +301,7 @@ func TestLegacyRowsBetweenTheLastFrameAndAReportedLossArePending(t *testing.T) {
 
 func TestLegacyLostFrameThatOmitsOnlyRefusedSamplesHasNoGapBetweenRegularOnes(t *testing.T) {
 	f := newReleasedFixture(t)
-	device := f.addCountingDevice("a")
+	device := f.addDevice("a")
 	live := device.startSegment(schema.High, false)
 	f.runLive(live, 1000)
 	f.nowMs += 600
@@ -317,7 +317,7 @@ func TestLegacyLostFrameThatOmitsOnlyRefusedSamplesHasNoGapBetweenRegularOnes(t 
 
 func TestLegacyLostRowsEndWhereAClockThatSteppedBackHasSamplesAgain(t *testing.T) {
 	f := newReleasedFixture(t)
-	device := f.addCountingDevice("a")
+	device := f.addDevice("a")
 	f.runLive(device.startSegment(schema.High, false), 1000)
 	f.nowMs += 1000
 	live := device.startSegment(schema.High, false)
@@ -391,7 +391,7 @@ func TestGapsOfTheSecondReleaseLastUntilAnUpgradedDeviceFillsThem(t *testing.T) 
 		expected := map[history.GapReason]int64{history.GapLost: lostMs, history.GapPending: 3*199 + 1999}
 		expect.Equal(t, "gaps", f.measureGaps(startMs, f.nowMs), expected)
 
-		upgraded := newTestDevice(t, "a", newTestChannels()).restart(t, newTestChannels())
+		upgraded := newLegacyDevice(t, "a", newTestChannels()).restart(t, newTestChannels())
 		upgraded.register.Runs = []protocol.Run{
 			{ID: protocol.DeriveRunID(7, 1, 0), Number: 1, Lists: []protocol.RunList{{SchemaHash: upgraded.schema.Hash}}},
 		}

@@ -12,7 +12,7 @@ func TestRowsBetweenJoinedRangesAreInNoGap(t *testing.T) {
 	const rangeCount, periodMs = 100, 2000
 	for _, isLost := range []bool{false, true} {
 		f := newFixture(t, Options{})
-		device := f.addCountingDevice("a")
+		device := f.addDevice("a")
 		live := device.startSegment(schema.High, false)
 		for range rangeCount {
 			f.runLive(live, periodMs-2*tickMs)
@@ -54,7 +54,7 @@ func (f *fixture) isPending(timeMs int64) bool {
 
 func TestLostRowsEndAtTheNextSampleOfAChannelThatTheFrameAfterThemLacks(t *testing.T) {
 	f := newFixture(t, Options{})
-	device := f.addCountingDevice("a", schema.Channel{Name: "speed"}, schema.Channel{Name: "other"})
+	device := f.addDevice("a", schema.Channel{Name: "speed"}, schema.Channel{Name: "other"})
 	live := device.startSegment(schema.High, false)
 	f.runLive(live, 1000)
 	live.parameters.Decimated = true
@@ -73,7 +73,7 @@ func TestLostRowsEndAtTheNextSampleOfAChannelThatTheFrameAfterThemLacks(t *testi
 func TestChannelLacksNothingInTheLostRowsOfALaneThatItJoinedLater(t *testing.T) {
 	f := newFixture(t, Options{})
 	channels := []schema.Channel{{Name: "speed", Priority: schema.Low}, {Name: "other", Priority: schema.High}}
-	device := f.addCountingDevice("a", channels...)
+	device := f.addDevice("a", channels...)
 	f.save(device.startSegment(schema.High, false).encodeRange(startMs, startMs+500)...)
 	f.runLive(device.startSegment(schema.Low, false), 800)
 	f.nowMs += 200
@@ -90,7 +90,7 @@ func TestLostRowsFollowASampleThatOnlyBackfillHasBrought(t *testing.T) {
 	for _, isBackfilledFirst := range []bool{false, true} {
 		f := newFixture(t, Options{})
 		channels := []schema.Channel{{Name: "speed"}, {Name: "other"}}
-		device := f.addCountingDevice("a", channels...)
+		device := f.addDevice("a", channels...)
 		f.runLive(device.startSegment(schema.High, false), 1000)
 		f.nowMs += 2000
 		restarted := device.restart(t, channels)

@@ -63,7 +63,7 @@ func (d *testDevice) encodeLoss(firstMs, lastMs int64) protocol.Message {
 
 func TestSkippedRowsArePendingUntilBackfillBringsThem(t *testing.T) {
 	f := newFixture(t, Options{})
-	device := f.addCountingDevice("a")
+	device := f.addDevice("a")
 	live := device.startSegment(schema.High, false)
 	f.runLive(live, 1000)
 	f.runDecimated(live, 2000)
@@ -88,7 +88,7 @@ func TestSkippedRowsArePendingUntilBackfillBringsThem(t *testing.T) {
 
 func TestMeanHoldsNoSampleAcrossSkippedRows(t *testing.T) {
 	f := newFixture(t, Options{})
-	live := f.addCountingDevice("a", schema.Channel{Name: "speed"}).startSegment(schema.High, false)
+	live := f.addDevice("a", schema.Channel{Name: "speed"}).startSegment(schema.High, false)
 	saveReading := func(timeMs int64, number float64) {
 		rows := schema.RowTable{Width: 1}
 		qualities, values := rows.AppendRow(timeMs)
@@ -109,7 +109,7 @@ func TestMeanHoldsNoSampleAcrossSkippedRows(t *testing.T) {
 func TestSlowChannelIsPendingOnlyInTheFrameOfItsSample(t *testing.T) {
 	f := newFixture(t, Options{})
 	channels := []schema.Channel{{Name: "speed"}, {Name: "slow", Interval: time.Minute}}
-	live := f.addCountingDevice("a", channels...).startSegment(schema.High, false)
+	live := f.addDevice("a", channels...).startSegment(schema.High, false)
 	f.save(live.encodeTimes(startMs))
 	live.parameters.Decimated = true
 	for f.nowMs < startMs+59_000 {
@@ -127,7 +127,7 @@ func TestSlowChannelIsPendingOnlyInTheFrameOfItsSample(t *testing.T) {
 
 func TestManyPendingRangesStayExact(t *testing.T) {
 	f := newFixture(t, Options{})
-	device := f.addCountingDevice("a")
+	device := f.addDevice("a")
 	live := device.startSegment(schema.High, false)
 	var startsMs []int64
 	for index := range int64(200) {
@@ -145,7 +145,7 @@ func TestManyPendingRangesStayExact(t *testing.T) {
 
 func TestSampleThatWasBackfilledBeforeItBecameLiveIsNotPending(t *testing.T) {
 	f := newFixture(t, Options{})
-	device := f.addCountingDevice("a")
+	device := f.addDevice("a")
 	live := device.startSegment(schema.High, false)
 	f.runLive(live, 1000)
 	f.nowMs += 1000
@@ -158,7 +158,7 @@ func TestSampleThatWasBackfilledBeforeItBecameLiveIsNotPending(t *testing.T) {
 
 func TestRefusedTimestampIsNoNeighbourOfPendingRows(t *testing.T) {
 	f := newFixture(t, Options{})
-	device := f.addCountingDevice("a")
+	device := f.addDevice("a")
 	live := device.startSegment(schema.High, false)
 	f.runLive(live, 1000)
 	f.runDecimated(live, 2000)
@@ -179,7 +179,7 @@ func (s *testSegment) encodeTagged(tag protocol.RowTag, timeMs int64) protocol.M
 
 func TestSavedRowIsNotStoredAgainWithAnEstimatedTime(t *testing.T) {
 	f := newFixture(t, Options{})
-	device := f.addCountingDevice("a")
+	device := f.addDevice("a")
 	f.runLive(device.startSegment(schema.High, false), 1000)
 	for _, index := range []uint64{3, 10} {
 		backfill := device.startSegment(schema.High, true)
@@ -193,7 +193,7 @@ func TestSavedRowIsNotStoredAgainWithAnEstimatedTime(t *testing.T) {
 
 func TestSkippedRowsThatTheSpoolDroppedStayMissing(t *testing.T) {
 	f := newFixture(t, Options{})
-	device := f.addCountingDevice("a")
+	device := f.addDevice("a")
 	live := device.startSegment(schema.High, false)
 	f.runLive(live, 1000)
 	f.runDecimated(live, 2000)
@@ -208,7 +208,7 @@ func TestSkippedRowsThatTheSpoolDroppedStayMissing(t *testing.T) {
 
 func TestSkippedRowsOfAReplacedSpoolAreLostUntilTheyArrive(t *testing.T) {
 	f := newFixture(t, Options{})
-	first := f.addCountingDevice("a")
+	first := f.addDevice("a")
 	live := first.startSegment(schema.High, false)
 	f.runLive(live, 1000)
 	f.runDecimated(live, 2000)
@@ -239,7 +239,7 @@ func TestSkippedRowsOfAReplacedSpoolAreLostUntilTheyArrive(t *testing.T) {
 
 func TestSkippedRowsThatAPowerLossTookAreLost(t *testing.T) {
 	f := newFixture(t, Options{})
-	device := f.addCountingDevice("a")
+	device := f.addDevice("a")
 	live := device.startSegment(schema.High, false)
 	f.runLive(live, 1000)
 	f.runDecimated(live, 2000)
@@ -255,7 +255,7 @@ func TestSkippedRowsThatAPowerLossTookAreLost(t *testing.T) {
 
 func TestOutageIsPendingAfterARestartWithASlowClock(t *testing.T) {
 	f := newFixture(t, Options{})
-	device := f.addCountingDevice("a")
+	device := f.addDevice("a")
 	f.runLive(device.startSegment(schema.High, false), 1000)
 	f.advance(60_000)
 	// The channel has another priority after the restart.
@@ -275,7 +275,7 @@ func TestOutageIsPendingAfterARestartWithASlowClock(t *testing.T) {
 
 func TestRowsThatFollowAResumedSampleAreNotLostWithThoseBeforeIt(t *testing.T) {
 	f := newFixture(t, Options{})
-	device := f.addCountingDevice("a")
+	device := f.addDevice("a")
 	live := device.startSegment(schema.High, false)
 	f.runLive(live, 1000)
 	f.nowMs += 2000
@@ -287,7 +287,7 @@ func TestRowsThatFollowAResumedSampleAreNotLostWithThoseBeforeIt(t *testing.T) {
 
 func TestLossOfOneDeviceLeavesAnotherComplete(t *testing.T) {
 	f := newFixture(t, Options{})
-	device, other := f.addCountingDevice("a"), f.addCountingDevice("b")
+	device, other := f.addDevice("a"), f.addDevice("b")
 	f.runLive(device.startSegment(schema.High, false), 1000)
 	f.save(other.encodeLoss(startMs, startMs+500))
 	f.expectCompleteHistory(startMs, f.nowMs, 0.02)
@@ -298,7 +298,7 @@ func TestLossOfOneDeviceLeavesAnotherComplete(t *testing.T) {
 func TestDamagedRowsMakeNoDeliveredRowLost(t *testing.T) {
 	for _, damagedCount := range []int64{9, 100} {
 		f := newFixture(t, Options{})
-		device := f.addCountingDevice("a")
+		device := f.addDevice("a")
 		live := device.startSegment(schema.High, false)
 		f.runLive(live, 1000)
 		f.runAfterSkip(live, 590_000)
@@ -319,7 +319,7 @@ func TestDamagedRowsMakeNoDeliveredRowLost(t *testing.T) {
 
 func TestLossIsAGapBeforeAnyLaterFrameAndBeforeTheFirstSample(t *testing.T) {
 	f := newFixture(t, Options{})
-	device := f.addCountingDevice("a")
+	device := f.addDevice("a")
 	f.advance(10_000)
 	f.save(device.encodeLoss(startMs, startMs+4900))
 	expect.Equal(t, "lost milliseconds", f.measureGaps(startMs-5000, f.nowMs)[history.GapLost], int64(4901))
@@ -344,7 +344,7 @@ func (f *fixture) runAfterSkip(segment *testSegment, skippedMs int64) {
 
 func TestRowsOfAShortInterruptionArePending(t *testing.T) {
 	f := newFixture(t, Options{})
-	device := f.addCountingDevice("a")
+	device := f.addDevice("a")
 	live := device.startSegment(schema.High, false)
 	f.runLive(live, 1000)
 	f.runAfterSkip(live, tickMs)
@@ -357,7 +357,7 @@ func TestRowsOfAShortInterruptionArePending(t *testing.T) {
 func TestRowsBeforeTheFirstLiveSampleArePending(t *testing.T) {
 	for _, laterRunCount := range []int{0, 40} {
 		f := newFixture(t, Options{})
-		device := f.addCountingDevice("a")
+		device := f.addDevice("a")
 		live, backfill := device.startSegment(schema.High, false), device.startSegment(schema.High, true)
 		f.runAfterSkip(live, 2000)
 		for range laterRunCount {
@@ -366,7 +366,7 @@ func TestRowsBeforeTheFirstLiveSampleArePending(t *testing.T) {
 		}
 		f.restoreSnapshot(f.takeSnapshot())
 		expect.Equal(t, "gaps before backfill", f.measureGaps(startMs-5000, startMs+2000),
-			map[history.GapReason]int64{history.GapNoData: 5000, history.GapPending: 2000})
+			map[history.GapReason]int64{history.GapPending: 7000})
 		f.save(backfill.encodeRange(startMs, startMs+1900)...)
 		expect.Equal(t, "gaps during backfill", f.measureGaps(startMs-5000, startMs+2001),
 			map[history.GapReason]int64{history.GapNoData: 5000, history.GapPending: 199})
@@ -378,7 +378,7 @@ func TestRowsBeforeTheFirstLiveSampleArePending(t *testing.T) {
 
 func TestRowsAfterTheFirstLiveSampleOfTheSameFrameArePendingAtOnce(t *testing.T) {
 	f := newFixture(t, Options{})
-	live := f.addCountingDevice("a").startSegment(schema.High, false)
+	live := f.addDevice("a").startSegment(schema.High, false)
 	f.nowMs += 300
 	live.parameters.Skip, live.parameters.Decimated = schema.SkipInterruption, true
 	f.save(live.encodeTimes(startMs, startMs+200))
@@ -388,7 +388,7 @@ func TestRowsAfterTheFirstLiveSampleOfTheSameFrameArePendingAtOnce(t *testing.T)
 func TestShortHoleInsideALostRangeIsAGapWithoutAnInterval(t *testing.T) {
 	for _, isLossReportedFirst := range []bool{false, true} {
 		f := newFixture(t, Options{})
-		device := f.addCountingDevice("a", schema.Channel{Name: "speed"})
+		device := f.addDevice("a", schema.Channel{Name: "speed"})
 		live := device.startSegment(schema.High, false)
 		reportLoss := func() {
 			f.save(device.encodeLoss(startMs, startMs+2000))
@@ -410,7 +410,7 @@ func TestShortHoleInsideALostRangeIsAGapWithoutAnInterval(t *testing.T) {
 
 func TestRowsBeforeALostRangeCountOnceTheyAreBackfilled(t *testing.T) {
 	f := newFixture(t, Options{})
-	device := f.addCountingDevice("a")
+	device := f.addDevice("a")
 	live := device.startSegment(schema.High, false)
 	f.runLive(live, 1000)
 	f.runDecimated(live, 3000)
@@ -427,7 +427,7 @@ func TestRowsBeforeALostRangeCountOnceTheyAreBackfilled(t *testing.T) {
 
 func TestBackfillThatPrecedesTheReportOfALossDoesNotClearIt(t *testing.T) {
 	f := newFixture(t, Options{})
-	device := f.addCountingDevice("a", schema.Channel{Name: "speed"})
+	device := f.addDevice("a", schema.Channel{Name: "speed"})
 	live := device.startSegment(schema.High, false)
 	f.runLive(live, 1000)
 	f.runDecimated(live, 3000)
@@ -444,7 +444,7 @@ func TestBackfillThatPrecedesTheReportOfALossDoesNotClearIt(t *testing.T) {
 func TestNoSampleHoldsAcrossAnUncleanRestart(t *testing.T) {
 	f := newFixture(t, Options{})
 	channels := []schema.Channel{{Name: "speed"}, {Name: "slow", Interval: time.Minute}}
-	device := f.addCountingDevice("a", channels...)
+	device := f.addDevice("a", channels...)
 	f.runLive(device.startSegment(schema.High, false), 1000)
 	f.nowMs += 500
 	device = device.restart(t, channels)
@@ -462,7 +462,7 @@ func TestNoSampleHoldsAcrossAnUncleanRestart(t *testing.T) {
 func TestAllThatAChannelSkippedIsPendingIfItResumesInALaterFrame(t *testing.T) {
 	f := newFixture(t, Options{})
 	channels := []schema.Channel{{Name: "speed"}, {Name: "slow", Interval: time.Second}}
-	live := f.addCountingDevice("a", channels...).startSegment(schema.High, false)
+	live := f.addDevice("a", channels...).startSegment(schema.High, false)
 	f.save(live.encodeTimes(startMs))
 	f.nowMs += 1300
 	live.parameters.Skip = schema.SkipInterruption

@@ -12,7 +12,7 @@ import (
 
 // addSlowChannelDevice saves one row with both channels at startMs.
 func (f *fixture) addSlowChannelDevice() (*testDevice, *testSegment) {
-	device := f.addCountingDevice("a", schema.Channel{Name: "speed", Interval: tickMs * time.Millisecond},
+	device := f.addDevice("a", schema.Channel{Name: "speed", Interval: tickMs * time.Millisecond},
 		schema.Channel{Name: "slow", Interval: 10 * time.Second})
 	live := device.startSegment(schema.High, false)
 	f.save(live.encodeTimes(startMs))

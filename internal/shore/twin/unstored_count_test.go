@@ -9,7 +9,7 @@ import (
 
 func TestStartOnARepairedDiskReplacesOneThatCouldNotStoreItsCount(t *testing.T) {
 	f := newFixture(t, Options{})
-	device := f.addCountingDevice("a")
+	device := f.addDevice("a")
 	// The third is a late registration from the read-only disk, and the last one is from a copy of the disk.
 	for _, start := range []struct {
 		count      uint64

@@ -6,9 +6,9 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 )
 
-// maxChannelDelayMs is how far the timestamps of a channel's skipped samples are taken to trail those of its lane. It
+// MaxChannelDelayMs is how far the timestamps of a channel's skipped samples are taken to trail those of its lane. It
 // keeps a channel that stopped long ago from reading as pending ever since.
-const maxChannelDelayMs = 60_000
+const MaxChannelDelayMs = 60_000
 
 // LastTimes holds the timestamps of the last sample in history of a channel and of its lane. Either can be 0.
 type LastTimes struct{ ChannelMs, LaneMs int64 }
@@ -20,7 +20,7 @@ func (l LastTimes) AppendShedTimes(dst []MissingTimes, channel *schema.Channel, 
 	if l.LaneMs != 0 && l.ChannelMs == 0 {
 		firstMs = l.LaneMs + 1
 	} else if l.LaneMs != 0 {
-		firstMs = l.LaneMs - maxChannelDelayMs
+		firstMs = l.LaneMs - MaxChannelDelayMs
 	}
 	firstMs = max(firstMs, l.ChannelMs+max(channel.Interval.Milliseconds(), 1))
 	return AppendUnlessEmpty(dst, MissingTimes{FirstMs: firstMs, LastMs: nowMs})

@@ -169,30 +169,33 @@ func (c *channelRows) appendImpliedTimes(dst []history.MissingTimes) []history.M
 	times := history.MissingTimes{
 		FirstMs: c.limit.afterMs + 1, LastMs: min(c.limit.beforeMs-1, c.run.newestMs), FrameMs: c.frameMs,
 	}
-	if c.limit.afterMs == 0 {
+	unstated := subtract(rows, c.run.statedRows, c.lane.saved, c.lane.lost)
+	if c.limit.afterMs == 0 && len(unstated) > 0 {
 		// The device sends a statement with such a frame, which can overtake it.
-		times.FirstMs = min(cmp.Or(c.limits.getNewestMs(), min(c.run.oldestMs, c.findEarlierTime()+1)), times.LastMs)
-		if c.isJoined {
-			times.FirstMs = min(times.FirstMs, c.run.oldestMs)
-		}
-		for _, extent := range c.lane.extents {
-			if !extent.IsRefused && extent.GetRows().Overlaps(c.Range) {
-				times.FirstMs = min(times.FirstMs, extent.MinMs)
-			}
+		times.FirstMs = min(c.estimateFirstTime(), times.LastMs)
+		if unstated[0].Start < c.run.keptEnd {
+			dst = append(dst, history.MissingTimes{
+				FirstMs: times.FirstMs - history.MaxChannelDelayMs, LastMs: times.FirstMs, HasAcceptedSamples: true,
+			})
 		}
 	}
-	return c.appendUnreportedTimes(dst, subtract(rows, c.run.statedRows, c.lane.saved, c.lane.lost), times)
+	return c.appendUnreportedTimes(dst, unstated, times)
 }
 
-// findEarlierTime returns the last known time of the runs before that of c, or else one at which that had begun.
-func (c *channelRows) findEarlierTime() int64 {
-	for r := c.run.parent; r != nil; r = r.parent {
-		if r.newestMs != 0 {
-			return min(r.newestMs, c.run.listedMs)
+// estimateFirstTime returns the time at which c begins for a channel without an earlier sample in the run.
+func (c *channelRows) estimateFirstTime() int64 {
+	firstMs := c.limits.getNewestMs()
+	if firstMs == 0 || c.isJoined {
+		firstMs = min(c.run.oldestMs, c.run.listedMs)
+	}
+	for _, extent := range c.lane.extents {
+		if !extent.IsRefused && extent.GetRows().Overlaps(c.Range) {
+			firstMs = min(firstMs, extent.MinMs)
 		}
 	}
-	return c.run.listedMs - 1
+	return firstMs
 }
+
 
 // appendEndTimes appends the time from the last known sample of the run at index to the channel's next sample. The run
 // was not closed, so it can have had further rows. known holds the times of its known rows in c.
@@ -215,7 +218,7 @@ func (l *Ledger) appendEndTimes(
 	}
 	times := history.MissingTimes{
 		FirstMs: lastMs + 1, LastMs: max(l.runs[index+1].listedMs+clock.MaxSkew.Milliseconds(), lastMs+1),
-		IsLost:      !r.isKept || r.isTruncated || max(r.keptEnd, c.Start) < r.knownEnd,
+		IsLost:      !r.isKept || r.isTruncated || r.keptEnd < r.knownEnd,
 		IsUncertain: true, EndsAtSample: true,
 		// Only a sample of its own tells where the channel's samples end.
 		IsLabel: lastMs == 0 || lastMs != c.limit.afterMs,
