@@ -45,7 +45,7 @@ func (l *lane) discardSamplesBefore(end uint64) {
 	l.earlier = earlierScope{}
 	for channel, sample := range l.latest {
 		if sample.index < end {
-			l.latest[channel] = latestSample{timeMs: sample.timeMs}
+			l.latest[channel] = sample.withoutValue()
 		}
 	}
 }

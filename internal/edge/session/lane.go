@@ -94,6 +94,11 @@ func (l *latestSample) getValue() schema.QualifiedValue {
 	return schema.QualifiedValue{Quality: l.quality, Value: l.value}
 }
 
+// withoutValue returns a sample that cannot become live, and whose timestamp later ones must exceed.
+func (l *latestSample) withoutValue() latestSample {
+	return latestSample{timeMs: l.timeMs, writtenAt: l.writtenAt, isCallerTime: l.isCallerTime}
+}
+
 func newLane(now time.Duration, priority schema.Priority, channels schema.Lane, endIndex uint64) lane {
 	l := lane{priority: priority, claimedEnd: endIndex, skip: schema.SkipInterruption}
 	l.setChannels(now, channels)
@@ -302,7 +307,7 @@ func (s *Sender) abandonLive(l *lane) {
 		clear(l.hasLiveSample)
 	}
 	if l.live != nil && l.live.hasFormerChannels && len(l.live.unsaved) > 0 {
-		s.recallFormerChannels(l.savedEnd)
+		s.markFormerChannelsUnsent()
 	}
 	s.closeSegment(l, &l.live)
 	l.sentEnd, l.hasSentRow = l.savedEnd, false

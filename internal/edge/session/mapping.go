@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/protocol/lan"
-	"twinsync.example/twinsync/internal/schema"
 )
 
 // pingInterval keeps the drift between the clocks of the device and the gateway out of timeline.maxDelay.
@@ -78,20 +77,25 @@ func (s *Sender) startRun(keepsLatestSamples bool) {
 // remapLatestSamples gives each channel's latest sample its lead under the present mapping. It
 // discards those that are future, and reports whether there were any.
 func (s *Sender) remapLatestSamples(change mappingChange) (hasFutureSample bool) {
+	remapSample := func(sample *latestSample) {
+		if sample.timeMs == 0 {
+			return
+		}
+		if change.isFirst && !sample.isCallerTime {
+			sample.timeMs += change.stepMs
+		}
+		sample.leadMs = s.timeline.getLeadMs(sample.timeMs, sample.writtenAt, sample.isCallerTime)
+		if s.timeline.isFuture(sample.timeMs, sample.writtenAt) {
+			*sample, hasFutureSample = latestSample{}, true
+		}
+	}
 	for priority := range s.lanes {
 		for channel := range s.lanes[priority].latest {
-			sample := &s.lanes[priority].latest[channel]
-			if sample.quality == schema.Absent {
-				continue
-			}
-			if change.isFirst && !sample.isCallerTime {
-				sample.timeMs += change.stepMs
-			}
-			sample.leadMs = s.timeline.getLeadMs(sample.timeMs, sample.writtenAt, sample.isCallerTime)
-			if s.timeline.isFuture(sample.timeMs, sample.writtenAt) {
-				*sample, hasFutureSample = latestSample{}, true
-			}
+			remapSample(&s.lanes[priority].latest[channel])
 		}
+	}
+	for _, retired := range s.retired {
+		remapSample(&retired.latest)
 	}
 	return hasFutureSample
 }

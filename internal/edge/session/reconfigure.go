@@ -103,8 +103,8 @@ func (s *Sender) hasFramesOfFormerChannels() bool {
 
 // retiredChannel is what matters of a removed channel if it returns.
 type retiredChannel struct {
-	// latestMs is its latest timestamp. hasUnsentSample means that it has a sample that no live frame has followed.
-	latestMs        int64
+	// latest has no value. hasUnsentSample means that it has a sample that no live frame has followed.
+	latest          latestSample
 	hasUnsentSample bool
 }
 
@@ -113,7 +113,7 @@ func (s *Sender) retireChannels(previous, next *schema.Schema) {
 	for index, channel := range previous.Channels {
 		if _, isListed := next.FindChannel(channel.Name); !isListed {
 			l, column := &s.lanes[channel.Priority], previous.LaneIndexes[index]
-			s.retired[channel.Name] = &retiredChannel{l.latest[column].timeMs, l.hasSampleAfterLiveFrames(column)}
+			s.retired[channel.Name] = &retiredChannel{l.latest[column].withoutValue(), l.hasSampleAfterLiveFrames(column)}
 		}
 	}
 }
@@ -123,8 +123,8 @@ func (l *lane) hasSampleAfterLiveFrames(column int) bool {
 		l.latest[column].quality != schema.Absent && l.latest[column].index >= l.sentEnd
 }
 
-// recallFormerChannels follows the loss of frames from savedEnd on, whose channels can have left their lane.
-func (s *Sender) recallFormerChannels(savedEnd uint64) {
+// markFormerChannelsUnsent follows the loss of frames whose channels can have left their lane.
+func (s *Sender) markFormerChannelsUnsent() {
 	for _, retired := range s.retired {
 		retired.hasUnsentSample = true
 	}
@@ -132,43 +132,34 @@ func (s *Sender) recallFormerChannels(savedEnd uint64) {
 		if l := &s.lanes[priority]; !s.mayEncode(l) {
 			l.suspend(schema.SkipInterruption)
 			l.markUnsentSamples()
-			l.sentEnd, l.savedEnd = min(l.sentEnd, savedEnd), min(l.savedEnd, savedEnd)
 		}
 	}
 }
 
-// inheritSamples gives the channels of l what the lanes former have known of them under the list previous.
+// inheritSamples gives the channels of l what the lanes former have known of them under the list previous. A sample
+// stays in the lane that it was written in.
 func (s *Sender) inheritSamples(l *lane, previous *schema.Schema, former *[schema.PriorityCount]lane) {
 	for column := range l.Channels {
 		channel := &l.Channels[column]
 		index, wasListed := previous.FindChannel(channel.Name)
-		if !wasListed || previous.Channels[index].Priority != l.priority {
+		isSameLane := wasListed && previous.Channels[index].Priority == l.priority
+		if !isSameLane {
 			// The lane's frames must not cover rows in which another lane has the channel.
 			l.claimedEnd = s.spool.EndIndex()
 		}
 		if !wasListed {
 			retired := cmp.Or(s.retired[channel.Name], &retiredChannel{hasUnsentSample: s.hasEarlierRuns()})
-			l.latest[column].timeMs, l.hasUnsentSample[column] = retired.latestMs, retired.hasUnsentSample
+			l.latest[column], l.hasUnsentSample[column] = retired.latest, retired.hasUnsentSample
 			delete(s.retired, channel.Name)
 			continue
 		}
 		source, sourceColumn := &former[previous.Channels[index].Priority], previous.LaneIndexes[index]
-		sample := source.latest[sourceColumn]
-		isSameLane := source.priority == l.priority
-		l.latest[column], l.hasUnsentSample[column] = sample, source.hasUnsentSample[sourceColumn]
-		if isSameLane {
-			l.omissionEnds[column] = source.omissionEnds[sourceColumn]
-		}
-		if sample.quality == schema.Absent || isSameLane && channel.CanHoldValueOf(&previous.Channels[index]) {
-			continue
-		}
-		// The other lane, or the other definition, can have skipped samples of which this lane's frames say nothing.
-		l.hasUnsentSample[column] = source.hasSampleAfterLiveFrames(sourceColumn)
-		if !channel.CanHoldValueOf(&previous.Channels[index]) {
-			l.latest[column] = latestSample{timeMs: sample.timeMs}
-		} else if sample.index >= source.sentEnd {
-			l.suspend(schema.SkipInterruption)
-			l.sentEnd, l.savedEnd = min(l.sentEnd, sample.index), min(l.savedEnd, sample.index)
+		if isSameLane && channel.CanHoldValueOf(&previous.Channels[index]) {
+			l.latest[column], l.omissionEnds[column] = source.latest[sourceColumn], source.omissionEnds[sourceColumn]
+			l.hasUnsentSample[column] = source.hasUnsentSample[sourceColumn]
+		} else {
+			l.latest[column] = source.latest[sourceColumn].withoutValue()
+			l.hasUnsentSample[column] = source.hasSampleAfterLiveFrames(sourceColumn)
 		}
 	}
 }

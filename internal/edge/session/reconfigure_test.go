@@ -82,24 +82,34 @@ func TestChangeOfTypeKeepsHighWithinItsLagLimit(t *testing.T) {
 	h.expectAllLive(first, firstFrame)
 }
 
-func TestSampleOfAnOutageBecomesLiveUnderALaterChannelList(t *testing.T) {
-	for name, edit := range map[string]func([]schema.Channel) []schema.Channel{
-		"another bound": halveBound(3),
-		"another lane": func(channels []schema.Channel) []schema.Channel {
-			channels[3].Priority = schema.High
-			return channels
-		},
-	} {
-		h := newLiveHarness(t)
-		h.heartbeat.LinkUp = false
-		h.run(4 * time.Second)
-		latestMs := h.getTrueMs()
-		h.write = nil
-		h.editChannels(edit)
-		h.heartbeat.LinkUp = true
-		h.run(10 * time.Second)
-		expect.Equal(t, name+": time of the live value", h.shore.Live["oil"].TimeMs, latestMs)
-	}
+func TestSampleOfAnOutageBecomesLiveUnderAnotherBound(t *testing.T) {
+	h := newLiveHarness(t)
+	h.heartbeat.LinkUp = false
+	h.run(4 * time.Second)
+	latestMs := h.getTrueMs()
+	h.write = nil
+	h.editChannels(halveBound(3))
+	h.heartbeat.LinkUp = true
+	h.run(10 * time.Second)
+	expect.Equal(t, "time of the live value", h.shore.Live["oil"].TimeMs, latestMs)
+}
+
+func TestChangeOfTypeBeforeTheFirstMappingRefusesNoTimestamp(t *testing.T) {
+	h := newHarness(t, 1)
+	h.wallLeadMs, h.write = tenYearsMs, h.writeOnTimeline
+	h.start(testChannels)
+	h.run(time.Second)
+	h.write = nil
+	h.editChannels(func(channels []schema.Channel) []schema.Channel {
+		channels[2].Kind = schema.Uint
+		return channels[1:]
+	})
+	h.connect()
+	h.run(3 * time.Second)
+	h.editChannels(func([]schema.Channel) []schema.Channel { return testChannels })
+	h.write = h.writeOnTimeline
+	h.run(5 * time.Second)
+	expect.Equal(t, "refused timestamps", h.sender.counters.RefusedTimestampCount, 0)
 }
 
 func TestTimestampsOfAChannelAscendAcrossItsRemoval(t *testing.T) {

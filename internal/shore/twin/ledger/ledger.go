@@ -175,12 +175,14 @@ func (r *run) addEnd(child *protocol.Run) {
 	}
 }
 
-// addLists replaces the channel lists from the first of lists on. No missing range spans two.
+// addLists records lists. An older copy of the disk can state fewer than the ledger has. No missing range spans two.
 func (r *run) addLists(lists []protocol.RunList) {
 	for _, list := range lists {
-		r.lists = append(slices.DeleteFunc(r.lists, func(other protocol.RunList) bool {
-			return other.FirstIndex >= list.FirstIndex
-		}), list)
+		index := sort.Search(len(r.lists), func(index int) bool { return r.lists[index].FirstIndex >= list.FirstIndex })
+		if index == len(r.lists) || r.lists[index].FirstIndex != list.FirstIndex {
+			r.lists = slices.Insert(r.lists, index, list)
+		}
+		r.lists[index] = list
 		for priority := range r.lanes {
 			r.lanes[priority].splitMissing(list.FirstIndex)
 		}
