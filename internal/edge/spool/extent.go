@@ -82,23 +82,27 @@ func (e *extent) sharesRun(other *extent) bool {
 	return e.runNumber != 0 && e.runNumber == other.runNumber
 }
 
-// The cost of a join is the time between the extents in milliseconds, plus one of these if it loses more than that.
+// The cost of a join is the time between the extents in milliseconds, plus those of these that apply. Shore narrows an
+// imprecise extent of accepted samples by the saved ones, but cannot narrow one of refused samples.
 const (
-	impreciseJoinCost = 1 << 60
-	crossRunJoinCost  = 2 << 60
-	anyJoinCost       = math.MaxInt64
+	impreciseJoinCost   = 1 << 60
+	intactRowsJoinCost  = 2 << 60
+	refusedRowsJoinCost = 4 << 60
+	anyJoinCost         = math.MaxInt64
 )
 
 func (e *extent) getJoinCost(later *extent) int64 {
-	distanceMs := min(max(e.GetDistanceMs(&later.Extent), 0), impreciseJoinCost-1)
-	switch {
-	case !e.sharesRun(later):
-		return crossRunJoinCost + distanceMs
-	case e.listStart != later.listStart || e.IsUncertain != later.IsUncertain ||
-		e.IsRefused && distanceMs > protocol.MaxExtentDistanceMs || e.IsLost && e.GetRows().End < later.Start:
-		return impreciseJoinCost + distanceMs
+	cost := min(max(e.GetDistanceMs(&later.Extent), 0), impreciseJoinCost-1)
+	if e.IsRefused && (cost > protocol.MaxExtentDistanceMs || later.MinMs < e.MaxMs) {
+		cost += refusedRowsJoinCost
 	}
-	return distanceMs
+	if e.IsLost && e.GetRows().End < later.Start {
+		cost += intactRowsJoinCost
+	}
+	if !e.sharesRun(later) || e.listStart != later.listStart || e.IsUncertain != later.IsUncertain {
+		cost += impreciseJoinCost
+	}
+	return cost
 }
 
 // joinExtents sorts list, and makes the cheapest joins up to maxCost until maxCount extents remain. It joins those that
@@ -188,7 +192,8 @@ func addRowExtent(list []extent, f *file, index uint64, row *Row, isRefused bool
 }
 
 // selectRowExtent returns the extent that the row continues, or a new one, and adds the row's time to it. Accepted
-// samples can continue any, because channels with timestamps of their own can be seconds apart.
+// samples can continue any, because channels with timestamps of their own can be seconds apart. Refused ones must
+// ascend, so that intact rows can narrow the times of a lost one.
 func selectRowExtent(list []extent, f *file, index uint64, row *Row, isRefused bool) ([]extent, *extent) {
 	added := extent{
 		Extent:    protocol.Extent{Start: index, MinMs: row.TimeMs, MaxMs: row.TimeMs, IsRefused: isRefused},
@@ -199,7 +204,7 @@ func selectRowExtent(list []extent, f *file, index uint64, row *Row, isRefused b
 		if target.IsRefused != isRefused {
 			continue
 		}
-		if target.isProvisional != row.Provisional ||
+		if target.isProvisional != row.Provisional || isRefused && row.TimeMs < target.MaxMs ||
 			target.GetDistanceMs(&added.Extent) > protocol.MaxExtentDistanceMs {
 			isLast = false
 			continue

@@ -22,7 +22,7 @@ var plantedBugs = map[string]plantedBug{
 	},
 	"leave refused rows untagged": {"edge/session/write.go", "s.markRefused(isFuture)", ""},
 	"keep sessions across epochs": {"shore/machine.go", "m.Demux.DropSessions()", ""},
-	"refill nothing":              {"edge/spool/epoch.go", "s.pending[lane].Add(s.refilledRows)", "_ = lane"},
+	"refill nothing":              {"edge/spool/epoch.go", "s.markAllLanesPending(s.refilledRows)", ""},
 	"keep values across epochs":   {"shore/twin/epoch.go", "device.lanes[priority].clearValues()", "_ = priority"},
 	"vote after rollback":         {"shore/cluster/core/replica.go", "r.recovery.becomeAwaitingAnswers()", ""},
 	"keep ages across eras":       {"shore/twin/age.go", "device.clearOrigins()", ""},
@@ -42,24 +42,43 @@ var plantedBugs = map[string]plantedBug{
 	},
 	"leave a skip unstated":        {"edge/session/lane.go", "= rows.skip, rows", "= schema.SkipNone, rows"},
 	"leave decimation unannounced": {"shore/twin/bounds.go", "announcer.changeDecimation()", ""},
-	"never clear pending rows":     {"shore/twin/history/missing_rows.go", "m.removeRows(frame)", ""},
+	"never clear pending rows": {
+		"shore/twin/ledger/lane.go", "l.missing = slices.Delete(l.missing, first, end)", "_, _ = first, end",
+	},
 	"hide pending rows": {
-		"shore/twin/queries.go", "stream.Missing = device.listMissingTimes(stream.Channel, q.config, q.timeMs)", "",
+		"shore/twin/queries.go", "stream.Missing = q.listMissingTimes(device, stream.Channel)", "",
 	},
 	"ignore backfill in alarms": {
 		"shore/twin/alarms.go", "device.alarms.AddFrame(&frame)", "if frame.IsLive { device.alarms.AddFrame(&frame) }",
 	},
 	"raise a live alarm again": {"shore/twin/alarm/decision.go", "added.isRaised = change.isActive", ""},
 	"raise no late alarm": {
-		"shore/twin/alarm/decision.go", "e.raise(e.recorder, decisions[start].transition, true)", "",
+		"shore/twin/alarm/edit_raise.go", "e.raise(e.recorder, first.transition, true)", "",
+	},
+	"correct a raise to another time": {
+		"shore/twin/alarm/recorder.go", "record(p, EventCorrected, change.timeMs,",
+		"record(p, EventCorrected, change.timeMs-1000,",
+	},
+	"correct a raise to another value": {
+		"shore/twin/alarm/recorder.go", "shown.Bound = change.timeMs, change.value, change.bound",
+		"shown.Bound = change.timeMs, shown.Value, change.bound",
+	},
+	"raise an edit's excursion again": {
+		"shore/twin/alarm/edit_raise.go", "canContinue := e.canContinueEditRaise(index)", "canContinue := false",
+	},
+	"hide an excursion in an edit's raise": {
+		"shore/twin/alarm/edit_raise.go", "raise.endMs = min(raise.endMs, sample.TimeMs)", "",
+	},
+	"give an edit's raise to two excursions": {
+		"shore/twin/alarm/edit_raise.go", "e.editRaise = nil", "",
 	},
 	"time a clock step": {"shore/twin/alarm/run.go", "return 0, true", "return max(distanceMs, 0), true"},
 	"drop the alarm of a removed channel": {
 		"shore/twin/alarm/binding.go", "case d.retirePoint(p, info, nowMs, editMs):", "case false:",
 	},
-	"ignore a loss":                  {"shore/twin/positions.go", "target.ledger.AddLoss(loss.Rows)", ""},
-	"ignore a checkpoint":            {"shore/twin/positions.go", "device.lanes[priority].ledger.CloseRows(end)", ""},
-	"store a saved row again":        {"shore/twin/positions.go", "if !hasRepeat {", "if true {"},
+	"ignore a loss":                  {"shore/twin/ledger/lane.go", "l.lost.Add(lost)", "_ = lost"},
+	"ignore a checkpoint":            {"shore/twin/rows.go", "device.ledger.AddCheckpoint(end)", ""},
+	"store a saved row again":        {"shore/twin/rows.go", "if !hasRepeat {", "if true {"},
 	"leave estimated times unmarked": {"edge/spool/time_shift.go", ", shifts[index].isEstimate", ", false"},
 }
 

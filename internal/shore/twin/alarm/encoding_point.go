@@ -70,6 +70,17 @@ func (c *coder) codeFormerRule(former *formerRule, name string) {
 	former.rule = &rule{Compiled: c.formerRules[definition], firstUnit: firstUnit}
 }
 
+func (c *coder) codeHistory(r *rule) {
+	if c.version >= 6 {
+		codeList(c, &r.history, func(former *formerRule) { c.codeFormerRule(former, r.Name) })
+	}
+}
+
+func (c *coder) codeEditRaise(raise *editRaise) {
+	c.codeRevision(&raise.revision)
+	c.codeVarints(&raise.timeMs, &raise.endMs, &raise.clearMs, &raise.confirmedMs)
+}
+
 func (c *coder) codeReading(r *reading) {
 	c.codeSortKey(&r.sortKey)
 	c.codeDifference(&r.timeMs, r.acceptedMs)
@@ -164,6 +175,9 @@ func (c *coder) codePoint(p *point) {
 		codeOptional(c, &p.joined, c.codeDecision)
 		codeOptional(c, &p.editedRun, c.codeRun)
 		c.codeBools(&p.wasExcluded)
+	}
+	if c.version >= 6 {
+		codeOptional(c, &p.editRaise, c.codeEditRaise)
 	}
 	hasTimeline := p.timeline != nil
 	if c.codeBools(&hasTimeline); !hasTimeline {

@@ -81,10 +81,12 @@ func (l *Ledger) AddFrame(frame *Frame) {
 	} else if first > 0 && first < end && r.canJoin(&target.missing[first-1], &target.missing[first]) {
 		target.joinMissing(first - 1)
 	}
+	if frame.IsBackfill {
+		target.narrowRefusedExtents(frame)
+	}
 	target.count(frame)
 	r.knownEnd = max(r.knownEnd, rows.End)
-	r.limitMissing(target, l.getCapacities().limitCount)
-	r.limitExtents(l.getCapacities().extentCount)
+	r.limitLane(target, l.getCapacities())
 }
 
 // count updates the sets of rows.
@@ -168,7 +170,7 @@ func (l *lane) addLiveFrame(frame *Frame, first, end int, newestMs int64) {
 		if parameters.Decimated {
 			lastEnd = frame.End.Index
 		}
-		m.hasLastRow = m.End == lastEnd && parameters.Omissions.IsStated && len(parameters.Omissions.Channels) == 0
+		m.hasLastRow = m.End == lastEnd && parameters.Omissions.IsStated
 		m.limits = newLimits(frame.Rows.Width, func(column int) interval {
 			limit, lastMs := m.limits.get(column), frame.findTime(column, true)
 			if !parameters.Omissions.MayInclude(column) && (lastMs == 0 || m.hasAcceptedSamples) {

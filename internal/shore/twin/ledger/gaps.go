@@ -44,18 +44,19 @@ type rangeID struct {
 // channelRows is one channel's part of a missingRows.
 type channelRows struct {
 	*missingRows
-	run      *run
-	lane     *lane
-	priority schema.Priority
+	run  *run
+	lane *lane
 	// index is the channel's index in the channel list of the rows, or -1 if that list is unknown.
 	index int
 	limit interval
+	// nextRunMs is the first known time of the runs after run, or 0.
+	nextRunMs int64
 }
 
 // appendTimes appends the times in which one missing range can have samples of the channel called name.
 func (l *Ledger) appendTimes(dst []history.MissingTimes, id rangeID, name string, lists Lists) []history.MissingTimes {
 	r := l.runs[id.run]
-	c := channelRows{run: r, lane: &r.lanes[id.priority], priority: id.priority, index: -1, limit: unlimited}
+	c := channelRows{run: r, lane: &r.lanes[id.priority], index: -1, limit: unlimited}
 	c.missingRows = &c.lane.missing[id.missing]
 	list := c.list
 	if hash := r.getListHash(c.Start); hash != (schema.Hash{}) {
@@ -70,9 +71,12 @@ func (l *Ledger) appendTimes(dst []history.MissingTimes, id rangeID, name string
 	if index, found := findLaneChannel(c.list, id.priority, name); found {
 		c.limit = c.limits.get(c.list.LaneIndexes[index])
 	}
+	if next := slices.IndexFunc(l.runs[id.run+1:], func(later *run) bool { return later.oldestMs != 0 }); next >= 0 {
+		c.nextRunMs = l.runs[id.run+1+next].oldestMs
+	}
 	count := len(dst)
-	for index := range r.extents {
-		dst = c.appendStatedTimes(dst, &r.extents[index])
+	for index := range c.lane.extents {
+		dst = c.appendStatedTimes(dst, &c.lane.extents[index])
 	}
 	dst = c.appendImpliedTimes(dst)
 	if c.End == endless && id.run < len(l.runs)-1 && !c.isArchived {
@@ -101,18 +105,12 @@ func (m *missingRows) getAcceptedRows() rangeset.Range {
 
 // appendStatedTimes appends the times of the samples of extent that c lacks.
 func (c *channelRows) appendStatedTimes(dst []history.MissingTimes, extent *protocol.Extent) []history.MissingTimes {
-	// A refused sample can have the time of a saved one, so the gap follows it.
-	rows, times := c.Range, history.MissingTimes{FirstMs: extent.MinMs, LastMs: extent.MaxMs + 1}
+	// A refused sample can have the time of a saved one, so the times must not be just that.
+	rows, times := c.Range, history.MissingTimes{FirstMs: extent.MinMs, LastMs: max(extent.MaxMs, extent.MinMs+1)}
 	if !extent.IsRefused {
-		rows, times = c.getAcceptedRows(), history.MissingTimes{
-			FirstMs: max(extent.MinMs, c.limit.afterMs+1), LastMs: min(extent.MaxMs, c.limit.beforeMs-1),
-			FrameMs: c.frameMs,
-			// The extent can include times of other runs, so only an unusual distance between two samples is a gap.
-			HasAcceptedSamples: c.run.isBridge || extent.IsUncertain &&
-				(c.limit.afterMs == 0 || c.limit.beforeMs == unlimited.beforeMs),
-		}
+		rows, times = c.getAcceptedRows(), c.limitAcceptedTimes(extent)
 	}
-	rows = intersect(rows, extent.GetLaneRows(c.priority))
+	rows = intersect(rows, extent.GetRows())
 	if rows.Count() == 0 || c.index >= 0 && len(extent.Channels) > 0 && !extent.Channels.Contains(uint64(c.index)) {
 		return dst
 	}
@@ -124,6 +122,21 @@ func (c *channelRows) appendStatedTimes(dst []history.MissingTimes, extent *prot
 	}
 	times.IsLost, times.IsUncertain = true, extent.IsUncertain || c.isJoined && !extent.IsRefused
 	return history.AppendUnlessEmpty(dst, times)
+}
+
+// limitAcceptedTimes returns the times of extent between the samples around c.
+func (c *channelRows) limitAcceptedTimes(extent *protocol.Extent) history.MissingTimes {
+	minMs, maxMs := extent.MinMs, extent.MaxMs
+	// The device can know only the time of a neighbouring row.
+	if extent.IsUncertain {
+		minMs, maxMs = cmp.Or(c.limit.afterMs, minMs), max(maxMs, c.run.newestMs, c.nextRunMs-1)
+	}
+	isOpen := c.limit.afterMs == 0 || c.limit.beforeMs == unlimited.beforeMs
+	return history.MissingTimes{
+		FirstMs: max(minMs, c.limit.afterMs+1), LastMs: min(maxMs, c.limit.beforeMs-1), FrameMs: c.frameMs,
+		// The times can be those of other runs too, so only an unusual distance between two samples is a gap.
+		HasAcceptedSamples: c.run.isBridge || extent.IsUncertain && isOpen,
+	}
 }
 
 // appendUnreportedTimes appends times for rows, which are neither saved nor reported as lost. They are pending if the
@@ -158,17 +171,27 @@ func (c *channelRows) appendImpliedTimes(dst []history.MissingTimes) []history.M
 	}
 	if c.limit.afterMs == 0 {
 		// The device sends a statement with such a frame, which can overtake it.
-		times.FirstMs = min(cmp.Or(c.limits.getNewestMs(), min(c.run.oldestMs, c.run.listedMs)), times.LastMs)
+		times.FirstMs = min(cmp.Or(c.limits.getNewestMs(), min(c.run.oldestMs, c.findEarlierTime()+1)), times.LastMs)
 		if c.isJoined {
 			times.FirstMs = min(times.FirstMs, c.run.oldestMs)
 		}
-		for _, extent := range c.run.extents {
-			if !extent.IsRefused && extent.GetLaneRows(c.priority).Overlaps(c.Range) {
+		for _, extent := range c.lane.extents {
+			if !extent.IsRefused && extent.GetRows().Overlaps(c.Range) {
 				times.FirstMs = min(times.FirstMs, extent.MinMs)
 			}
 		}
 	}
 	return c.appendUnreportedTimes(dst, subtract(rows, c.run.statedRows, c.lane.saved, c.lane.lost), times)
+}
+
+// findEarlierTime returns the last known time of the runs before that of c, or else one at which that had begun.
+func (c *channelRows) findEarlierTime() int64 {
+	for r := c.run.parent; r != nil; r = r.parent {
+		if r.newestMs != 0 {
+			return min(r.newestMs, c.run.listedMs)
+		}
+	}
+	return c.run.listedMs - 1
 }
 
 // appendEndTimes appends the time from the last known sample of the run at index to the channel's next sample. The run
@@ -186,7 +209,9 @@ func (l *Ledger) appendEndTimes(
 		lastMs = earlier.newestMs
 	}
 	if lastMs == 0 && !r.isKept {
+		// The source's timestamps can precede the registration too.
 		lastMs = r.listedMs - 1
+		dst = append(dst, history.MissingTimes{FirstMs: 1, LastMs: lastMs, IsUncertain: true, IsLabel: true})
 	}
 	times := history.MissingTimes{
 		FirstMs: lastMs + 1, LastMs: max(l.runs[index+1].listedMs+clock.MaxSkew.Milliseconds(), lastMs+1),
@@ -195,11 +220,17 @@ func (l *Ledger) appendEndTimes(
 		// Only a sample of its own tells where the channel's samples end.
 		IsLabel: lastMs == 0 || lastMs != c.limit.afterMs,
 	}
-	if next := slices.IndexFunc(l.runs[index+1:], func(later *run) bool { return later.oldestMs != 0 }); next >= 0 &&
-		l.runs[index+1+next].oldestMs > times.FirstMs {
-		times.LastMs = min(times.LastMs, l.runs[index+1+next].oldestMs-1)
+	// A channel can resume later than its run, and a refused sample can lie in the downtime.
+	downtime := history.MissingTimes{
+		FirstMs: times.FirstMs, LastMs: max(c.nextRunMs, lastMs) + clock.MaxSkew.Milliseconds(), IsUncertain: true,
+		IsLabel: times.IsLabel,
 	}
-	return append(dst, times)
+	if c.nextRunMs > times.FirstMs {
+		times.LastMs = c.nextRunMs - 1
+	} else if c.nextRunMs == 0 {
+		downtime.LastMs = times.LastMs
+	}
+	return append(dst, times, downtime)
 }
 
 // GetLastTimes returns the last accepted timestamp in history of the channel called name and of its lane. Either is 0

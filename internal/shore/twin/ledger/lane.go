@@ -20,6 +20,8 @@ type lane struct {
 	// missing holds, ascending and disjoint, the rows of which history can lack a sample at any bound. The last is
 	// endless, unless the run was closed.
 	missing []missingRows
+	// extents holds those that have a missing row. Each has only the rows of this lane.
+	extents []protocol.Extent
 }
 
 // missingRows is a range of rows with one channel list.

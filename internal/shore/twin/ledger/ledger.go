@@ -50,8 +50,7 @@ type run struct {
 	// listedMs is the cluster time of its first statement. oldestMs and newestMs limit its known accepted timestamps,
 	// or are 0.
 	listedMs, oldestMs, newestMs int64
-	// extents ascends by Start. It is complete for statedRows, and omits those whose rows history has.
-	extents    []protocol.Extent
+	// statedRows holds the rows for which the extents of lanes are complete.
 	statedRows rangeset.Set
 	lanes      [schema.PriorityCount]lane
 }
@@ -100,15 +99,18 @@ func (l *Ledger) FollowsUnstoredRun(request *protocol.Register) bool {
 }
 
 // AddRegistration follows the acceptance of request, which has Runs and is not superseded, at cluster time nowMs. It
-// returns the position of index 0 in the sender's run. Call AddExtents next.
-func (l *Ledger) AddRegistration(request *protocol.Register, nowMs int64) position.Position {
+// returns the position of index 0 in the sender's run, and whether a power loss has taken rows that were sent. Call
+// AddExtents next.
+func (l *Ledger) AddRegistration(request *protocol.Register, nowMs int64) (start position.Position, hasLoss bool) {
 	var previous *run
+	formerTip := l.getTip()
 	for index := range request.Runs {
 		listed := &request.Runs[index]
 		known := l.findID(listed.ID)
 		isKnown := func(later protocol.Run) bool { return l.findID(later.ID) != nil }
 		if known == nil && !slices.ContainsFunc(request.Runs[index+1:], isKnown) {
 			known = l.addRun(request.InstallationID, listed, previous, nowMs)
+			hasLoss = hasLoss || listed.ParentEnd == protocol.RunTruncated
 		}
 		if known != nil {
 			known.addLists(listed.Lists)
@@ -116,7 +118,14 @@ func (l *Ledger) AddRegistration(request *protocol.Register, nowMs int64) positi
 		}
 	}
 	l.markKeptRuns()
-	return l.getTip().start
+	return l.getTip().start, hasLoss || formerTip != nil && formerTip.hasAbandonedRows()
+}
+
+// hasAbandonedRows reports whether the tip's spool lacks a known row of r that a lane with frames has not saved.
+func (r *run) hasAbandonedRows() bool {
+	return slices.ContainsFunc(r.lanes[:], func(l lane) bool {
+		return l.end > r.firstIndex && len(subtract(rangeset.Range{Start: r.keptEnd, End: r.knownEnd}, l.saved)) > 0
+	})
 }
 
 // addRun appends listed, and a bridge before it if its parent is unknown. previous is the run before it in its list,
@@ -134,6 +143,10 @@ func (l *Ledger) addRun(installationID uint64, listed *protocol.Run, previous *r
 		}
 		bridge := protocol.Run{Number: 1}
 		if parent != nil {
+			// A spool keeps the last rows of a run that it lists.
+			if parent == previous {
+				parent.knownEnd = max(parent.knownEnd, listed.FirstIndex)
+			}
 			bridge = protocol.Run{Number: parent.start.BootCount + 1, FirstIndex: min(parent.knownEnd, listed.FirstIndex)}
 		}
 		if bridge.Number < listed.Number {
@@ -242,65 +255,6 @@ func (l *Ledger) HasOtherCopy() bool {
 		}
 	}
 	return false
-}
-
-// AddExtents records a statement from the run that starts at sender. It reports whether that is news of a loss.
-func (l *Ledger) AddExtents(sender position.Position, statement *protocol.Extents) (hasLoss bool) {
-	l.findRun(sender).visitChain(func(r *run, rows rangeset.Range) {
-		r.replaceExtents(intersect(rows, statement.Rows))
-		for index := range statement.List {
-			if part, exists := statement.List[index].Cut(rows); exists {
-				// The times are also those of other runs.
-				part.IsUncertain = part.IsUncertain || part.GetRows() != statement.List[index].GetRows()
-				hasLoss = r.addExtent(&part) || hasLoss
-			}
-		}
-		sort.SliceStable(r.extents, func(a, b int) bool { return r.extents[a].Start < r.extents[b].Start })
-	})
-	return hasLoss
-}
-
-// replaceExtents removes rows from the extents that are not lost, for a new statement about them.
-func (r *run) replaceExtents(rows rangeset.Range) {
-	if rows.Count() == 0 {
-		return
-	}
-	r.statedRows.Add(rows)
-	r.cutExtents(rows, func(extent *protocol.Extent) bool { return !extent.IsLost })
-}
-
-// cutExtents removes rows from the extents for which isSelected holds.
-func (r *run) cutExtents(rows rangeset.Range, isSelected func(*protocol.Extent) bool) {
-	var kept []protocol.Extent
-	for index := range r.extents {
-		extent := &r.extents[index]
-		if !isSelected(extent) {
-			kept = append(kept, *extent)
-			continue
-		}
-		for _, side := range [...]rangeset.Range{{End: rows.Start}, {Start: rows.End, End: endless}} {
-			if part, exists := extent.Cut(side); exists {
-				kept = append(kept, part)
-			}
-		}
-	}
-	r.extents = kept
-}
-
-// addExtent reports whether extent is news of a loss.
-func (r *run) addExtent(extent *protocol.Extent) (hasLoss bool) {
-	r.knownEnd = max(r.knownEnd, extent.GetRows().End)
-	if !extent.IsRefused && !extent.IsUncertain {
-		r.includeTimes(extent.MinMs, extent.MaxMs)
-	}
-	for priority := schema.Priority(0); extent.IsLost && priority < schema.PriorityCount; priority++ {
-		hasLoss = r.lanes[priority].addLoss(extent.GetLaneRows(priority)) || hasLoss
-	}
-	// A device repeats a report until it is saved.
-	if !slices.ContainsFunc(r.extents, func(other protocol.Extent) bool { return other.Equal(extent) }) {
-		r.extents = append(r.extents, *extent)
-	}
-	return hasLoss
 }
 
 func (r *run) includeTimes(minMs, maxMs int64) {

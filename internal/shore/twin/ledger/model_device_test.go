@@ -83,7 +83,8 @@ func (d *modelDevice) restart() {
 
 func (d *modelDevice) register() {
 	if d.acceptedCount < len(d.runs) {
-		d.start, d.acceptedCount = d.ledger.AddRegistration(&protocol.Register{Runs: d.runs}, d.nowMs), len(d.runs)
+		d.start, _ = d.ledger.AddRegistration(&protocol.Register{Runs: d.runs}, d.nowMs)
+		d.acceptedCount = len(d.runs)
 		d.statePending()
 	}
 }
@@ -161,7 +162,7 @@ func (d *modelDevice) sendFrame(frame *Frame, rows []*modelRow, isSent func(row 
 				continue
 			}
 			if qualities == nil && row.isRefused {
-				frame.Tags = append(frame.Tags, protocol.RowTag{Row: uint64(len(frame.Rows.Times))})
+				frame.Tags = append(frame.Tags, protocol.RowTag{Row: uint64(len(frame.Rows.Times)), Index: row.index})
 			}
 			if qualities == nil {
 				qualities, _ = frame.Rows.AppendRow(row.timeMs)
