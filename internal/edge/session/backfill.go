@@ -55,7 +55,9 @@ func (s *Sender) findBackfill(now time.Duration) (*lane, rangeset.Range) {
 		for other := 0; found && other < len(s.lanes) && s.spool.IsUnwritten(rows.Start); other++ {
 			rows.End = min(rows.End, s.lanes[other].getFirstUnsavedLiveIndex())
 		}
-		if found && rows.Start < min(rows.End, l.getFirstUnsavedLiveIndex()) {
+		// A channel can change its lane, and shore orders its refused samples by the ones before them in the run.
+		if found && rows.Start < min(rows.End, l.getFirstUnsavedLiveIndex()) &&
+			!s.spool.FollowsPendingList(rows.Start) {
 			return l, rows
 		}
 	}

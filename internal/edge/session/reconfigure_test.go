@@ -141,7 +141,9 @@ func TestRandomChannelListsLoseNoSample(t *testing.T) {
 				h.editChannels(func([]schema.Channel) []schema.Channel { return channels[h.random.IntN(2):] })
 			}
 		}
-		h.run(5 * time.Second)
+		// Each list that was never registered costs a rejection and an upload.
+		h.heartbeat.LinkUp = true
+		h.run(30 * time.Second)
 		h.expectComplete()
 		expect.Equal(t, "HasPendingLiveValue", h.sender.HasPendingLiveValue(h.sender.spool.EndIndex()), false)
 		expect.Equal(t, "losses", h.shore.Lost, nil)

@@ -42,6 +42,12 @@ func (s *Spool) GetTimestampScopeAt(index uint64) uint32 { return s.log.findFile
 // GetRunNumberAt returns the protocol.Run.Number of the rows that Read returns from index on.
 func (s *Spool) GetRunNumberAt(index uint64) uint64 { return s.log.findFile(index).run.Number }
 
+// FollowsPendingList reports whether the run of the row at index has pending rows under an earlier channel list.
+func (s *Spool) FollowsPendingList(index uint64) bool {
+	f := s.log.findFile(index)
+	return s.hasPending(rangeset.Range{Start: f.run.FirstIndex, End: min(f.listStart, index)})
+}
+
 // GetTags returns the tags of the last Read's block. They are valid until the next Read.
 func (r *Reader) GetTags() []protocol.RowTag { return r.tags }
 

@@ -62,9 +62,12 @@ func (l *Ledger) appendTimes(dst []history.MissingTimes, id rangeID, name string
 	if hash := r.getListHash(c.Start); hash != (schema.Hash{}) {
 		list = lists[hash]
 	}
+	hasUnknownEnd, isInLane := c.End == endless && id.run < len(l.runs)-1 && !c.isArchived, true
 	if list != nil {
-		var found bool
-		if c.index, found = findLaneChannel(list, id.priority, name); !found {
+		c.index, isInLane = findLaneChannel(list, id.priority, name)
+		// The unknown rows at the end of a run can have another list, and so a channel that this one lacks.
+		_, isListed := list.FindChannel(name)
+		if !isInLane && (isListed || !hasUnknownEnd || id.priority != schema.High) {
 			return dst
 		}
 	}
@@ -75,11 +78,14 @@ func (l *Ledger) appendTimes(dst []history.MissingTimes, id rangeID, name string
 		c.nextRunMs = l.runs[id.run+1+next].oldestMs
 	}
 	count := len(dst)
+	if !isInLane {
+		return l.appendEndTimes(dst, id.run, &c, nil)
+	}
 	for index := range c.lane.extents {
 		dst = c.appendStatedTimes(dst, &c.lane.extents[index])
 	}
 	dst = c.appendImpliedTimes(dst)
-	if c.End == endless && id.run < len(l.runs)-1 && !c.isArchived {
+	if hasUnknownEnd {
 		dst = l.appendEndTimes(dst, id.run, &c, dst[count:])
 	}
 	return dst
