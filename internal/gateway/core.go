@@ -114,6 +114,7 @@ func (c *Core) Disconnect(id ConnectionID) {
 	delete(c.connections, id)
 	if d.isActive {
 		d.closeSegments()
+		c.health.observeEnd(d.name, id, &d.status.Health)
 		for priority := range d.lanes {
 			d.lanes[priority].setState(laneInactive)
 		}

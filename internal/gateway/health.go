@@ -76,6 +76,13 @@ func (r *healthReporter) observe(now time.Duration, name string, id ConnectionID
 	entry.current, entry.observedTime = *health, now
 }
 
+// observeEnd notes the last health of a connection that has ended.
+func (r *healthReporter) observeEnd(name string, id ConnectionID, health *protocol.Health) {
+	if entry := r.entries[name]; entry != nil && entry.connection == id {
+		entry.current = *health
+	}
+}
+
 // takeChanges returns the changes to send at time now: the urgent ones first, and otherwise the oldest. A
 // device that was not observed at now has disconnected.
 func (r *healthReporter) takeChanges(now time.Duration, hasSpareCapacity bool) (changes []protocol.HealthChange) {
@@ -124,6 +131,10 @@ func (e *healthEntry) updateChange(now time.Duration) {
 	}
 	e.change, e.hasChange = protocol.HealthChange{Device: e.name}, true
 	if e.observedTime != now {
+		// Shore keeps the values of a disconnected device, which can have ended as soon as its rows were saved.
+		if !e.isNew && e.current.RowsPending == 0 && e.reported.RowsPending != 0 {
+			e.change.Fields = protocol.FieldRowsPending
+		}
 		return
 	}
 	if e.isNew {

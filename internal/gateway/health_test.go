@@ -112,3 +112,14 @@ func TestEachSamplingValueReachesShore(t *testing.T) {
 		expect.Equal(t, "shore's state", f.shore, f.devices)
 	}
 }
+
+func TestEndOfABacklogIsReportedBeforeTheDisconnection(t *testing.T) {
+	f := newHealthFixture(1)
+	f.run(5, true, func(health *protocol.Health) { health.RowsPending = 5000 })
+	f.reporter.observeEnd("wtg0000", f.connection, &protocol.Health{Version: "0123456789ab"})
+	clear(f.devices)
+	f.run(1, true, nil)
+	expect.Equal(t, "pending rows", f.shore["wtg0000"].RowsPending, 0)
+	f.run(1, true, nil)
+	expect.Equal(t, "connected devices", len(f.shore), 0)
+}

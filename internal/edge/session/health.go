@@ -42,10 +42,10 @@ func (s *Sender) SetResolutionAdvice(resolution time.Duration, savingPercent uin
 	s.health.AdvisedResolutionMs, s.health.ResolutionSavingPercent = uint64(resolution.Milliseconds()), savingPercent
 }
 
-// measureHealth updates s.health once per statusInterval. wallMs is the wall clock.
+// measureHealth updates s.health once per statusInterval, and at the end of a backlog. wallMs is the wall clock.
 func (s *Sender) measureHealth(now time.Duration, wallMs int64) {
 	h := &s.health
-	if now-h.measuredAt < statusInterval {
+	if now-h.measuredAt < statusInterval && (h.RowsPending == 0 || s.spool.GetFirstPending() < s.spool.EndIndex()) {
 		return
 	}
 	h.measuredAt, h.ClockSkewS = now, 0

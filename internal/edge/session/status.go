@@ -73,7 +73,8 @@ func (s *Sender) IsMapped() bool { return s.timeline.mapped }
 // GetRefusal returns Status.Refusal.
 func (s *Sender) GetRefusal() string { return s.refusal }
 
-// reportStatus tells the gateway of changed counters. The need for backfill credit is urgent.
+// reportStatus tells the gateway of changed counters. The need for backfill credit is urgent. So is the end of a
+// backlog, after which the device can exit.
 func (s *Sender) reportStatus(now time.Duration) {
 	status := lan.Status{SpoolLost: s.spool.GetLostRowCount(), TimestampsRefused: s.counters.RefusedTimestampCount}
 	status.Health = s.health.Health
@@ -84,8 +85,9 @@ func (s *Sender) reportStatus(now time.Duration) {
 		saving := s.control.savingMeter.last
 		status.CodedBits, status.AdaptiveBits = uint64(saving.CodedBits), uint64(saving.AdaptiveBits)
 	}
-	if status != s.reported &&
-		(now-s.reportedAt >= statusInterval || s.reported.BackfillPending == 0 && status.BackfillPending > 0) {
+	isUrgent := s.reported.BackfillPending == 0 && status.BackfillPending > 0 ||
+		s.reported.Health.RowsPending > 0 && status.Health.RowsPending == 0
+	if status != s.reported && (now-s.reportedAt >= statusInterval || isUrgent) {
 		s.reported, s.reportedAt = status, now
 		s.send(&s.reported)
 	}

@@ -79,6 +79,8 @@ func (h *deviceHealth) applyChange(gateway string, change *protocol.HealthChange
 	case change.Fields&protocol.FieldConnection != 0:
 		h.gateway, h.Health = gateway, protocol.Health{}
 		h.Merge(&change.Health, change.Fields)
+	case change.Fields == protocol.FieldRowsPending && h.gateway != "" && h.gateway != gateway:
+		// This can be the last report of a gateway that the device has left.
 	default:
 		h.gateway = gateway
 		h.Merge(&change.Health, change.Fields)
