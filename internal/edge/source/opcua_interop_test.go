@@ -250,3 +250,16 @@ func TestOPCUAReadsKeepToTheMessageSize(t *testing.T) {
 	r.WaitUntil(t, "a held sample", func() bool { return r.getLatest("c299").timeMs > laterMs })
 	expect.Equal(t, "the number of connections", strings.Count(r.GetLog(), "connected to the source"), 1)
 }
+
+func TestServerThatGrantsNoSubscriptionIsPolled(t *testing.T) {
+	options, server := StartLimitedOPCUAServer(t, `{"hasNoSubscriptions": true}`)
+	r, _ := startSource(t, options, "\na,1,1,low")
+	r.waitForValue(t, "a", "no_data")
+	for value := range 3 {
+		fmt.Fprintf(server.Input, `{"name": "a", "value": %d}`+"\n", value)
+		r.waitForValue(t, "a", fmt.Sprint(value))
+	}
+	laterMs := time.Now().UnixMilli() + 1000
+	r.WaitUntil(t, "a held sample", func() bool { return r.getLatest("a").timeMs > laterMs })
+	r.waitForLog(t, "these nodes are polled", 1)
+}

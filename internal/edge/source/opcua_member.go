@@ -21,7 +21,7 @@ func (s *opcuaSubscription) appendNotifications(
 	selectPrevious := s.newMemberSelector(ctx, previous)
 	for _, index := range s.channelsByItem[change.Item] {
 		if change.IsRepeat && s.state.items[index].latest == nil {
-			s.startItem(index, change.Item, s.state.writer.sink.Now().UnixMilli())
+			s.state.startItem(index, s.state.writer.sink.Now().UnixMilli(), change.Item)
 		}
 		tag := s.tags[index]
 		value, err := selectMember(tag.member)

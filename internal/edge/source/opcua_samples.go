@@ -8,6 +8,7 @@ import (
 
 	"github.com/gopcua/opcua/ua"
 
+	"twinsync.example/twinsync/internal/base/uaclient"
 	"twinsync.example/twinsync/internal/edge/assembler"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/record"
@@ -81,13 +82,13 @@ func convertMilliseconds(milliseconds float64) time.Duration {
 }
 
 func newSubscriptionState(
-	created *ua.CreateSubscriptionResponse, writer *rowWriter, trustsSourceTime bool,
+	publishingMs float64, keepAliveCount uint32, writer *rowWriter, trustsSourceTime bool,
 ) *subscriptionState {
 	s := &subscriptionState{
 		writer:             writer,
 		items:              make([]monitoredItem, len(writer.channels)),
-		publishingInterval: max(convertMilliseconds(created.RevisedPublishingInterval), time.Millisecond),
-		keepAliveCount:     max(int(created.RevisedMaxKeepAliveCount), 1),
+		publishingInterval: max(convertMilliseconds(publishingMs), time.Millisecond),
+		keepAliveCount:     max(int(keepAliveCount), 1),
 		trustsSourceTime:   trustsSourceTime,
 	}
 	holdTime := s.publishingInterval * time.Duration(s.keepAliveCount)
@@ -106,11 +107,11 @@ func getConfirmationInterval(samplingInterval, publishingInterval time.Duration,
 }
 
 // startItem records that the server monitors a channel from startMs on.
-func (s *subscriptionState) startItem(channelIndex int, startMs int64, result *ua.MonitoredItemCreateResult) {
+func (s *subscriptionState) startItem(channelIndex int, startMs int64, source *uaclient.Item) {
 	item := &s.items[channelIndex]
 	item.state, item.latest, item.startMs = monitored, nil, startMs
-	item.itemRate = itemRate{}
-	s.setSampling(channelIndex, result.RevisedSamplingInterval, result.RevisedQueueSize)
+	item.node, item.itemRate = source.Node, itemRate{}
+	s.setSampling(channelIndex, source.SamplingMs, source.QueueSize)
 }
 
 // setSampling takes the parameters that the server has granted to an item.
@@ -140,15 +141,13 @@ func (s *subscriptionState) refuseItem(channelIndex int, err error) {
 	}
 }
 
-// handlePublish takes the response to a request that was sent at sentMs and answered at arrivedMs.
-func (s *subscriptionState) handlePublish(sentMs, arrivedMs int64, response *ua.PublishResponse) error {
-	message := response.NotificationMessage
-	var notifications []*ua.MonitoredItemNotification
-	for _, data := range message.NotificationData {
-		notifications = append(notifications, data.Value.(*ua.DataChangeNotification).MonitoredItems...)
-	}
+// handlePublish takes the times of message, and its changes as notifications whose handles are channel indexes.
+func (s *subscriptionState) handlePublish(
+	message *uaclient.Message, notifications []*ua.MonitoredItemNotification,
+) error {
+	sentMs, arrivedMs := message.SentAt.UnixMilli(), message.ArrivedAt.UnixMilli()
 	// A message can wait in the server before it is sent. node-opcua's keep-alives have no publish time.
-	sendTime := cmp.Or(response.ResponseHeader.Timestamp, message.PublishTime)
+	sendTime := cmp.Or(message.SendTime, message.PublishTime)
 	if sendTime.IsZero() {
 		return errors.New("the server sent a response without a timestamp")
 	}
@@ -167,7 +166,7 @@ func (s *subscriptionState) handlePublish(sentMs, arrivedMs int64, response *ua.
 	}
 	s.settleBackwardValues()
 	s.scans.addChanges(s.changes)
-	if s.changes = s.changes[:0]; !response.MoreNotifications {
+	if s.changes = s.changes[:0]; message.IsComplete {
 		s.publishMs = publishMs
 		s.scans.measured.SetRequestTime(sentMs)
 		s.scans.measured.Confirm(publishMs)

@@ -107,12 +107,8 @@ func (s *opcuaSubscription) handleMessages(ctx context.Context, messages []*uacl
 		}
 	}
 	s.checkUnits(ctx, slices.Concat(notifications...))
-	for position, m := range messages {
-		data := []*ua.ExtensionObject{{Value: &ua.DataChangeNotification{MonitoredItems: notifications[position]}}}
-		if err := s.state.handlePublish(m.SentAt.UnixMilli(), m.ArrivedAt.UnixMilli(), &ua.PublishResponse{
-			ResponseHeader: &ua.ResponseHeader{Timestamp: m.SendTime}, MoreNotifications: !m.IsComplete,
-			NotificationMessage: &ua.NotificationMessage{PublishTime: m.PublishTime, NotificationData: data},
-		}); err != nil {
+	for position, message := range messages {
+		if err := s.state.handlePublish(message, notifications[position]); err != nil {
 			return err
 		}
 	}
@@ -163,9 +159,9 @@ func (s *opcuaSubscription) monitorItems(ctx context.Context, writer *rowWriter)
 		return err
 	}
 	if s.state == nil {
-		created := &ua.CreateSubscriptionResponse{}
-		created.RevisedPublishingInterval, created.RevisedMaxKeepAliveCount = s.client.GetPublishing()
-		s.state = newSubscriptionState(created, writer, s.settings.Timestamps == config.TimestampsSource)
+		publishingMs, keepAliveCount := s.client.GetPublishing()
+		s.state = newSubscriptionState(publishingMs, keepAliveCount, writer,
+			s.settings.Timestamps == config.TimestampsSource)
 		s.state.replacesOldTimes = s.settings.Timestamps == config.TimestampsServer
 	}
 	previous := s.channelsByItem
@@ -175,7 +171,7 @@ func (s *opcuaSubscription) monitorItems(ctx context.Context, writer *rowWriter)
 			if item.Refusal != ua.StatusGood {
 				refusals[index] = fmt.Errorf("monitor %v: %w", item.Node, item.Refusal)
 			} else if s.channelsByItem[item] = append(s.channelsByItem[item], index); previous[item] == nil {
-				s.startItem(index, item, startMs-item.GetBacklog().Milliseconds())
+				s.state.startItem(index, startMs-item.GetBacklog().Milliseconds(), item)
 			}
 		}
 	}
@@ -186,10 +182,4 @@ func (s *opcuaSubscription) monitorItems(ctx context.Context, writer *rowWriter)
 		s.state.refuseItem(index, err)
 	}
 	return nil
-}
-
-func (s *opcuaSubscription) startItem(channelIndex int, item *uaclient.Item, startMs int64) {
-	s.state.items[channelIndex].node = item.Node
-	s.state.startItem(channelIndex, startMs,
-		&ua.MonitoredItemCreateResult{RevisedSamplingInterval: item.SamplingMs, RevisedQueueSize: item.QueueSize})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/gopcua/opcua/ua"
 
+	"twinsync.example/twinsync/internal/base/uaclient"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
@@ -40,10 +41,8 @@ func startScriptedDevice(t *testing.T, directory, priority string) *scriptedServ
 
 func (s *scriptedServer) subscribe(timeMs int64) {
 	s.fixedNow = time.UnixMilli(noonMs + timeMs)
-	s.state = newSubscriptionState(&ua.CreateSubscriptionResponse{
-		RevisedPublishingInterval: 50, RevisedMaxKeepAliveCount: 2,
-	}, s.writer, false)
-	s.state.startItem(0, noonMs+timeMs, &ua.MonitoredItemCreateResult{RevisedQueueSize: 100})
+	s.state = newSubscriptionState(50, 2, s.writer, false)
+	s.state.startItem(0, noonMs+timeMs, &uaclient.Item{QueueSize: 100})
 }
 
 // publish delivers a response that was sent at sentMs, with pairs of source time and value. Without any, a read has
@@ -52,25 +51,23 @@ func (s *scriptedServer) publish(sentMs, receivedMs int64, hasMore bool, changes
 	s.t.Helper()
 	requestMs := s.fixedNow.UnixMilli()
 	s.fixedNow = time.UnixMilli(noonMs + receivedMs)
-	message := &ua.NotificationMessage{
+	message := &uaclient.Message{
+		SentAt: time.UnixMilli(requestMs), ArrivedAt: s.fixedNow, IsComplete: !hasMore,
 		PublishTime: time.UnixMilli(noonMs + sentMs + s.clockErrorMs),
 	}
+	var notifications []*ua.MonitoredItemNotification
 	for _, change := range changes {
 		value := &ua.DataValue{
 			Value: ua.MustVariant(change[1]), SourceTimestamp: time.UnixMilli(noonMs + change[0] + s.clockErrorMs),
 		}
-		notification := &ua.DataChangeNotification{MonitoredItems: []*ua.MonitoredItemNotification{{Value: value}}}
-		message.NotificationData = append(message.NotificationData, ua.NewExtensionObject(notification))
+		notifications = append(notifications, &ua.MonitoredItemNotification{Value: value})
 	}
 	if latest := s.state.items[0].latest; latest != nil && len(changes) == 0 {
 		read := readResult{sentMs: noonMs + sentMs, channels: []int{0}, values: []*ua.DataValue{latest}}
 		expect.NoError(s.t, s.state.handleRead(&read))
 	}
 	s.state.adaptChannels()
-	if err := s.state.handlePublish(requestMs, noonMs+receivedMs,
-		&ua.PublishResponse{
-			ResponseHeader: &ua.ResponseHeader{}, NotificationMessage: message, MoreNotifications: hasMore,
-		}); err != nil {
+	if err := s.state.handlePublish(message, notifications); err != nil {
 		s.t.Fatal(err)
 	}
 }

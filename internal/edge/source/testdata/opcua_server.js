@@ -12,6 +12,7 @@ const {
 /**
  * @typedef {object} Limits
  * @property {import("node-opcua").ServerCapabilitiesOptions} [capabilities]
+ * @property {boolean} [hasNoSubscriptions] Refuses every subscription.
  * @property {boolean} [isUnstated] Makes a Read of each limit return 0, so that only refusals reveal it.
  * @property {{receiveBufferSize: number, sendBufferSize: number, maxMessageSize: number, maxChunkCount: number}} [transport]
  */
@@ -129,7 +130,7 @@ function runCommand(server, folder, command) {
 async function main() {
   const [port, directory, limitsText] = process.argv.slice(2);
   /** @type {Limits} */
-  const { capabilities, isUnstated, transport } = JSON.parse(limitsText);
+  const { capabilities, hasNoSubscriptions, isUnstated, transport } = JSON.parse(limitsText);
   const server = new OPCUAServer({
     host: "127.0.0.1",
     hostname: "127.0.0.1",
@@ -148,6 +149,9 @@ async function main() {
   });
   await server.initialize();
   const addressSpace = /** @type {import("node-opcua").AddressSpace} */ (server.engine.addressSpace);
+  if (hasNoSubscriptions) {
+    server.engine.serverCapabilities.maxSubscriptionsPerSession = 0;
+  }
   for (const number of isUnstated ? [11705, 11710, 11712, 11714, 24097, 24098, 24104] : []) {
     /** @type {any} */ (addressSpace.findNode(number)).bindVariable(
       { get: () => new Variant({ dataType: "UInt32", value: 0 }) }, true);
