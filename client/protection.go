@@ -35,12 +35,13 @@ const (
 	False        = apiv1.Truth_TRUTH_FALSE
 	Undetermined = apiv1.Truth_TRUTH_UNDETERMINED
 
-	Straddle   = apiv1.Cause_CAUSE_STRADDLE
-	Stale      = apiv1.Cause_CAUSE_STALE
-	BadQuality = apiv1.Cause_CAUSE_BAD_QUALITY
-	Removed    = apiv1.Cause_CAUSE_REMOVED
-	Decimated  = apiv1.Cause_CAUSE_DECIMATED
-	OtherUnit  = apiv1.Cause_CAUSE_OTHER_UNIT
+	Straddle    = apiv1.Cause_CAUSE_STRADDLE
+	Stale       = apiv1.Cause_CAUSE_STALE
+	BadQuality  = apiv1.Cause_CAUSE_BAD_QUALITY
+	Removed     = apiv1.Cause_CAUSE_REMOVED
+	Decimated   = apiv1.Cause_CAUSE_DECIMATED
+	OtherUnit   = apiv1.Cause_CAUSE_OTHER_UNIT
+	NotMeasured = apiv1.Cause_CAUSE_HELD
 )
 
 // ConditionResult is a condition's result for one stream, at Value.AsOf.
@@ -98,11 +99,21 @@ func convertResults(messages []*apiv1.ConditionResult, measuredAt time.Duration)
 	return results
 }
 
+// ConditionOption changes how a condition is evaluated.
+type ConditionOption uint8
+
+// RequireMeasured makes the result for a held value Undetermined, with the cause NotMeasured.
+const RequireMeasured ConditionOption = 1
+
 // EvaluateCondition evaluates a condition such as "fenmark/*/rotor_speed > 13.2" for each stream.
-func (c *Client) EvaluateCondition(ctx context.Context, text string) ([]ConditionResult, error) {
+func (c *Client) EvaluateCondition(
+	ctx context.Context, text string, options ...ConditionOption,
+) ([]ConditionResult, error) {
 	sentAt := clock.GetElapsed()
-	response, err := call(ctx, c, failover.Stub.EvaluateCondition, &apiv1.EvaluateConditionRequest{Condition: text},
-		strings.TrimSpace(text))
+	request := &apiv1.EvaluateConditionRequest{
+		Condition: text, RequireMeasured: slices.Contains(options, RequireMeasured),
+	}
+	response, err := call(ctx, c, failover.Stub.EvaluateCondition, request, strings.TrimSpace(text))
 	results := convertResults(response.GetResults(), sentAt)
 	for index := range results {
 		// A value can turn stale on its way here.
@@ -169,7 +180,9 @@ func (w watchedStreams) completeUpdate(update *ConditionUpdate) {
 // refuses the request. It calls handle for one update at a time. Across a failover no event is
 // lost or repeated, unless ConditionUpdate.Missed says so. While a lane is decimated, its results are
 // undetermined unless the threshold is an applied guard; see AddGuard.
-func (c *Client) WatchCondition(ctx context.Context, text string, handle func(*ConditionUpdate) error) error {
+func (c *Client) WatchCondition(
+	ctx context.Context, text string, handle func(*ConditionUpdate) error, options ...ConditionOption,
+) error {
 	parsed, err := condition.Parse(text)
 	if err != nil {
 		return err
@@ -207,7 +220,9 @@ func (c *Client) WatchCondition(ctx context.Context, text string, handle func(*C
 			method: failover.Stub.WatchCondition, getProgress: (*apiv1.WatchConditionResponse).GetProgress,
 			emptySnapshot: &apiv1.WatchConditionResponse{Progress: &apiv1.Progress{Snapshot: true}},
 			newRequest: func(cursors [][]byte) *apiv1.WatchConditionRequest {
-				return &apiv1.WatchConditionRequest{Condition: text, Cursors: cursors}
+				return &apiv1.WatchConditionRequest{
+					Condition: text, Cursors: cursors, RequireMeasured: slices.Contains(options, RequireMeasured),
+				}
 			},
 			handle: func(message *apiv1.WatchConditionResponse, createdAt time.Duration) error {
 				lagMs := max(message.GetProgress().GetClusterTimeMs()-message.GetProgress().GetEntryTimeMs(), 0)

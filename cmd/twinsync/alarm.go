@@ -55,7 +55,7 @@ func newRuleSetCommand() *cobra.Command {
 		response, err := r.client.SendAlarmRules(r.ctx, comment, &apiv1.AlarmRule{
 			Name: r.arguments[0], Condition: r.arguments[1], Severity: apiv1.Severity(rule.Severity),
 			OnDelay: durationpb.New(rule.OnDelay), OffDelay: durationpb.New(rule.OffDelay), Deadband: rule.Deadband,
-			Message: rule.Message,
+			Message: rule.Message, RequireMeasured: rule.RequiresMeasured,
 		})
 		if err != nil {
 			return err
@@ -72,6 +72,7 @@ func newRuleSetCommand() *cobra.Command {
 	flags.Var(duration.NewFlag(&rule.OnDelay, 0), "on-delay", "how long the condition must hold")
 	flags.Var(duration.NewFlag(&rule.OffDelay, 0), "off-delay", "how long the reading must be clear")
 	flags.Float64Var(&rule.Deadband, "deadband", 0, "how far back from the threshold a reading is clear")
+	flags.BoolVar(&rule.RequiresMeasured, "require-measured", false, requireMeasuredUsage)
 	flags.StringVar(&rule.Message, "message", "", "text for the operator")
 	flags.StringVar(&comment, "comment", "", commentUsage)
 	return command

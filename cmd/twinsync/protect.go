@@ -11,23 +11,31 @@ import (
 	"twinsync.example/twinsync/internal/base/duration"
 )
 
+const requireMeasuredUsage = "take a held value as undetermined"
+
 func newConditionCommand() *cobra.Command {
-	var isWatching bool
+	var isWatching, requiresMeasured bool
 	command := attachReader(&cobra.Command{
 		Use:     "condition EXPRESSION",
 		Short:   "Compare bounded values with a threshold: true, false or undetermined",
 		Args:    cobra.ExactArgs(1),
 		Example: "  twinsync condition 'fenmark/*/rotor_speed > 13.2' --watch",
 	}, func(r *reader) error {
-		if isWatching {
-			return r.ignoreInterrupt(r.client.WatchCondition(r.ctx, r.arguments[0], r.printer.NewConditionHandler()))
+		var options []client.ConditionOption
+		if requiresMeasured {
+			options = append(options, client.RequireMeasured)
 		}
-		results, err := r.client.EvaluateCondition(r.ctx, r.arguments[0])
+		if isWatching {
+			return r.ignoreInterrupt(
+				r.client.WatchCondition(r.ctx, r.arguments[0], r.printer.NewConditionHandler(), options...))
+		}
+		results, err := r.client.EvaluateCondition(r.ctx, r.arguments[0], options...)
 		r.printer.PrintConditionResults(results)
 		return err
 	})
 	command.Flags().BoolVar(&isWatching, "watch", false,
 		"evaluate every sample and print each change, until interrupted")
+	command.Flags().BoolVar(&requiresMeasured, "require-measured", false, requireMeasuredUsage)
 	return command
 }
 

@@ -322,6 +322,8 @@ type AlarmRule struct {
 	Deadband float64 `protobuf:"fixed64,6,opt,name=deadband,proto3" json:"deadband,omitempty"`
 	// Text for the operator.
 	Message string `protobuf:"bytes,7,opt,name=message,proto3" json:"message,omitempty"`
+	// A held value leaves the alarm undetermined, and suspends its delays.
+	RequireMeasured bool `protobuf:"varint,11,opt,name=require_measured,json=requireMeasured,proto3" json:"require_measured,omitempty"`
 	// The remaining fields are set in replies only.
 	Site string `protobuf:"bytes,8,opt,name=site,proto3" json:"site,omitempty"`
 	// The rule comes from the plan, so the API cannot change it.
@@ -408,6 +410,13 @@ func (x *AlarmRule) GetMessage() string {
 		return x.Message
 	}
 	return ""
+}
+
+func (x *AlarmRule) GetRequireMeasured() bool {
+	if x != nil {
+		return x.RequireMeasured
+	}
+	return false
 }
 
 func (x *AlarmRule) GetSite() string {
@@ -1832,7 +1841,7 @@ var File_twinsync_v1_alarm_proto protoreflect.FileDescriptor
 
 const file_twinsync_v1_alarm_proto_rawDesc = "" +
 	"\n" +
-	"\x17twinsync/v1/alarm.proto\x12\vtwinsync.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1ctwinsync/v1/protection.proto\x1a\x1etwinsync/v1/subscription.proto\x1a\x17twinsync/v1/value.proto\"\xe5\x02\n" +
+	"\x17twinsync/v1/alarm.proto\x12\vtwinsync.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1ctwinsync/v1/protection.proto\x1a\x1etwinsync/v1/subscription.proto\x1a\x17twinsync/v1/value.proto\"\x90\x03\n" +
 	"\tAlarmRule\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tcondition\x18\x02 \x01(\tR\tcondition\x121\n" +
@@ -1840,7 +1849,8 @@ const file_twinsync_v1_alarm_proto_rawDesc = "" +
 	"\bon_delay\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\aonDelay\x126\n" +
 	"\toff_delay\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\boffDelay\x12\x1a\n" +
 	"\bdeadband\x18\x06 \x01(\x01R\bdeadband\x12\x18\n" +
-	"\amessage\x18\a \x01(\tR\amessage\x12\x12\n" +
+	"\amessage\x18\a \x01(\tR\amessage\x12)\n" +
+	"\x10require_measured\x18\v \x01(\bR\x0frequireMeasured\x12\x12\n" +
 	"\x04site\x18\b \x01(\tR\x04site\x12\x18\n" +
 	"\aplanned\x18\t \x01(\bR\aplanned\x12!\n" +
 	"\fstream_count\x18\n" +

@@ -94,6 +94,8 @@ const (
 	Cause_CAUSE_DECIMATED Cause = 5
 	// The threshold is in another unit than the stream.
 	Cause_CAUSE_OTHER_UNIT Cause = 6
+	// The value is held, and require_measured is set.
+	Cause_CAUSE_HELD Cause = 7
 )
 
 // Enum value maps for Cause.
@@ -106,6 +108,7 @@ var (
 		4: "CAUSE_REMOVED",
 		5: "CAUSE_DECIMATED",
 		6: "CAUSE_OTHER_UNIT",
+		7: "CAUSE_HELD",
 	}
 	Cause_value = map[string]int32{
 		"CAUSE_UNSPECIFIED": 0,
@@ -115,6 +118,7 @@ var (
 		"CAUSE_REMOVED":     4,
 		"CAUSE_DECIMATED":   5,
 		"CAUSE_OTHER_UNIT":  6,
+		"CAUSE_HELD":        7,
 	}
 )
 
@@ -275,9 +279,11 @@ func (x *ConditionResult) GetValue() *Value {
 type EvaluateConditionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A pattern, one of > >= < <= == !=, a number and optionally its unit, as in "fenmark/*/rotor_speed > 13.2 rpm".
-	Condition     string `protobuf:"bytes,1,opt,name=condition,proto3" json:"condition,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Condition string `protobuf:"bytes,1,opt,name=condition,proto3" json:"condition,omitempty"`
+	// The result for a held value is undetermined.
+	RequireMeasured bool `protobuf:"varint,2,opt,name=require_measured,json=requireMeasured,proto3" json:"require_measured,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *EvaluateConditionRequest) Reset() {
@@ -315,6 +321,13 @@ func (x *EvaluateConditionRequest) GetCondition() string {
 		return x.Condition
 	}
 	return ""
+}
+
+func (x *EvaluateConditionRequest) GetRequireMeasured() bool {
+	if x != nil {
+		return x.RequireMeasured
+	}
+	return false
 }
 
 type EvaluateConditionResponse struct {
@@ -373,9 +386,11 @@ type WatchConditionRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Condition string                 `protobuf:"bytes,1,opt,name=condition,proto3" json:"condition,omitempty"`
 	// The newest Progress.cursor of each site, to resume.
-	Cursors       [][]byte `protobuf:"bytes,2,rep,name=cursors,proto3" json:"cursors,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Cursors [][]byte `protobuf:"bytes,2,rep,name=cursors,proto3" json:"cursors,omitempty"`
+	// As in EvaluateConditionRequest.
+	RequireMeasured bool `protobuf:"varint,3,opt,name=require_measured,json=requireMeasured,proto3" json:"require_measured,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *WatchConditionRequest) Reset() {
@@ -420,6 +435,13 @@ func (x *WatchConditionRequest) GetCursors() [][]byte {
 		return x.Cursors
 	}
 	return nil
+}
+
+func (x *WatchConditionRequest) GetRequireMeasured() bool {
+	if x != nil {
+		return x.RequireMeasured
+	}
+	return false
 }
 
 type WatchConditionResponse struct {
@@ -1382,15 +1404,17 @@ const file_twinsync_v1_protection_proto_rawDesc = "" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12(\n" +
 	"\x05truth\x18\x02 \x01(\x0e2\x12.twinsync.v1.TruthR\x05truth\x12(\n" +
 	"\x05cause\x18\x03 \x01(\x0e2\x12.twinsync.v1.CauseR\x05cause\x12(\n" +
-	"\x05value\x18\x04 \x01(\v2\x12.twinsync.v1.ValueR\x05value\"8\n" +
+	"\x05value\x18\x04 \x01(\v2\x12.twinsync.v1.ValueR\x05value\"c\n" +
 	"\x18EvaluateConditionRequest\x12\x1c\n" +
-	"\tcondition\x18\x01 \x01(\tR\tcondition\"\x98\x01\n" +
+	"\tcondition\x18\x01 \x01(\tR\tcondition\x12)\n" +
+	"\x10require_measured\x18\x02 \x01(\bR\x0frequireMeasured\"\x98\x01\n" +
 	"\x19EvaluateConditionResponse\x126\n" +
 	"\aresults\x18\x01 \x03(\v2\x1c.twinsync.v1.ConditionResultR\aresults\x12C\n" +
-	"\x11unavailable_sites\x18\x02 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites\"O\n" +
+	"\x11unavailable_sites\x18\x02 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites\"z\n" +
 	"\x15WatchConditionRequest\x12\x1c\n" +
 	"\tcondition\x18\x01 \x01(\tR\tcondition\x12\x18\n" +
-	"\acursors\x18\x02 \x03(\fR\acursors\"\x81\x01\n" +
+	"\acursors\x18\x02 \x03(\fR\acursors\x12)\n" +
+	"\x10require_measured\x18\x03 \x01(\bR\x0frequireMeasured\"\x81\x01\n" +
 	"\x16WatchConditionResponse\x121\n" +
 	"\bprogress\x18\x01 \x01(\v2\x15.twinsync.v1.ProgressR\bprogress\x124\n" +
 	"\x06events\x18\x02 \x03(\v2\x1c.twinsync.v1.ConditionResultR\x06events\"/\n" +
@@ -1468,7 +1492,7 @@ const file_twinsync_v1_protection_proto_rawDesc = "" +
 	"\n" +
 	"TRUTH_TRUE\x10\x01\x12\x0f\n" +
 	"\vTRUTH_FALSE\x10\x02\x12\x16\n" +
-	"\x12TRUTH_UNDETERMINED\x10\x03*\x98\x01\n" +
+	"\x12TRUTH_UNDETERMINED\x10\x03*\xa8\x01\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eCAUSE_STRADDLE\x10\x01\x12\x0f\n" +
@@ -1476,7 +1500,9 @@ const file_twinsync_v1_protection_proto_rawDesc = "" +
 	"\x11CAUSE_BAD_QUALITY\x10\x03\x12\x11\n" +
 	"\rCAUSE_REMOVED\x10\x04\x12\x13\n" +
 	"\x0fCAUSE_DECIMATED\x10\x05\x12\x14\n" +
-	"\x10CAUSE_OTHER_UNIT\x10\x06*\x8d\x01\n" +
+	"\x10CAUSE_OTHER_UNIT\x10\x06\x12\x0e\n" +
+	"\n" +
+	"CAUSE_HELD\x10\a*\x8d\x01\n" +
 	"\n" +
 	"LeaseState\x12\x1b\n" +
 	"\x17LEASE_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +

@@ -116,7 +116,11 @@ func (p *Printer) PrintAlarmRules(rules []*apiv1.AlarmRule) {
 		if rule.Planned {
 			source = "plan"
 		}
-		p.printRow(rule, rule.Site, rule.Name, rule.Condition, formatEnum(rule.Severity, "SEVERITY_"),
+		condition := rule.Condition
+		if rule.RequireMeasured {
+			condition += " (measured)"
+		}
+		p.printRow(rule, rule.Site, rule.Name, condition, formatEnum(rule.Severity, "SEVERITY_"),
 			formatDuration(rule.OnDelay), formatDuration(rule.OffDelay), formatNumber(rule.Deadband),
 			fmt.Sprint(rule.StreamCount), source, rule.Message)
 	}

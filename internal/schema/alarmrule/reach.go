@@ -3,6 +3,7 @@ package alarmrule
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/condition"
@@ -10,7 +11,8 @@ import (
 
 // Reach finds out whether a rule can fire on any of a site's devices, and otherwise why not.
 type Reach struct {
-	rule *Compiled
+	rule  *Compiled
+	lists [][]schema.Channel
 	// Each of these holds for at least one device or stream, and implies those before it.
 	hasDevice, hasChannel, hasUnit, canFire bool
 	// otherUnit is that of the first selected stream without the condition's.
@@ -37,7 +39,7 @@ func (r *Reach) SelectsDevice(name string) bool { return r.rule.Set.Pattern.Devi
 // AddChannels adds the channel list of a device that the rule selects.
 func (r *Reach) AddChannels(channels []schema.Channel) {
 	set := r.rule.Set
-	r.hasDevice = true
+	r.hasDevice, r.lists = true, append(r.lists, channels)
 	for index := range channels {
 		channel := &channels[index]
 		if !set.Pattern.Channel.Match(channel.Name) {
@@ -55,12 +57,15 @@ func (r *Reach) AddChannels(channels []schema.Channel) {
 	}
 }
 
-// CheckForm fails if the condition has several clauses. No later device would make such a rule fire.
+// CheckForm fails if the condition is more than one comparison. No later device would make such a rule fire.
 func (r *Reach) CheckForm() error {
-	if r.hasUnit {
-		return nil
-	}
-	return r.describeProblem(r.rule.Set.CheckSingleComparison())
+	return r.describeProblem(r.rule.Set.CheckForm(condition.Matches{
+		HasChannel: r.hasChannel, HasUnit: r.hasUnit, IsChannel: func(name string) bool {
+			return slices.ContainsFunc(r.lists, func(channels []schema.Channel) bool {
+				return slices.ContainsFunc(channels, func(channel schema.Channel) bool { return channel.Name == name })
+			})
+		},
+	}))
 }
 
 // Check fails unless the rule can fire on the devices so far, and means the same on all of them.

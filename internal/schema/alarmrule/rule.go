@@ -62,6 +62,8 @@ type Rule struct {
 	OffDelay time.Duration `yaml:"off_delay,omitempty"`
 	Deadband float64       `yaml:"deadband,omitempty"`
 	Message  string        `yaml:"message,omitempty"`
+	// RequiresMeasured makes the alarm undetermined while the stream's value is held.
+	RequiresMeasured bool `yaml:"require_measured,omitempty"`
 }
 
 // Compiled is a valid Rule with its defaults. It is immutable.
@@ -101,6 +103,7 @@ func (r Rule) compileFields() (*Compiled, error) {
 	if err != nil {
 		return nil, err
 	}
+	set.RequiresMeasured = r.RequiresMeasured
 	hold, err := set.ApplyDeadband(r.Deadband)
 	return &Compiled{Rule: r, Set: set, Hold: hold}, err
 }

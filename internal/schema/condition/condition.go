@@ -35,19 +35,18 @@ var (
 		"<": below, "<=": below | equal, "==": equal, "!=": below | above, ">=": equal | above, ">": above,
 	}
 	expression = regexp.MustCompile(`^\s*(\S|\S.*\S)\s*(>=|<=|==|!=|>|<)\s*([^\s<>=]+)(?:\s+([^<>=]*?))?\s*$`)
-	// comparison finds an operator within a pattern, and conjunction a further clause within a unit.
-	comparison  = regexp.MustCompile(`[<>]|[=!]=|\s=\s`)
-	conjunction = regexp.MustCompile(`(?i)(^|\s)(and|or|for|unless|when|if)\s|&&|\|\|`)
-	digitGroup  = regexp.MustCompile(`^\d{3}`)
+	digitGroup = regexp.MustCompile(`^\d{3}`)
 )
 
 // Condition is a comparison of every stream that matches Pattern with one threshold.
 type Condition struct {
 	Pattern pattern.Pattern
 	// Unit is that of the threshold, or empty if the condition states none.
-	Unit      string
-	accepted  sides
-	threshold float64
+	Unit string
+	// RequiresMeasured leaves the result for a held value undetermined. Parse does not set it.
+	RequiresMeasured bool
+	accepted         sides
+	threshold        float64
 	// exactThreshold keeps the digits that matter to an integer beyond 2^53.
 	exactThreshold *big.Float
 }
@@ -96,18 +95,6 @@ func hasUnknownOperator(text, patternText, operator string) bool {
 	return strings.ContainsAny(patternText[len(patternText)-1:], "<>=!") && strings.Contains(text, patternText+operator)
 }
 
-// CheckSingleComparison fails if the text has several clauses, which Parse takes for parts of a name or a unit.
-// Such names are valid, so a caller first looks for a stream that has one.
-func (c *Condition) CheckSingleComparison() error {
-	switch text := c.Pattern.String(); {
-	case comparison.MatchString(text):
-		return fmt.Errorf("a condition is one comparison, and no stream is called %q", text)
-	case conjunction.MatchString(c.Unit):
-		return fmt.Errorf("a condition is one comparison, and no selected stream has the unit %q", c.Unit)
-	}
-	return nil
-}
-
 // CanHold reports whether any value of kind meets the comparison.
 func (c *Condition) CanHold(kind schema.Kind) bool {
 	lowest, highest := big.NewFloat(0).SetPrec(64), new(big.Float).SetUint64(math.MaxUint64)
@@ -125,6 +112,11 @@ func (c *Condition) CanHold(kind schema.Kind) bool {
 // AppliesTo reports whether the threshold can be compared with a stream that has unit.
 func (c *Condition) AppliesTo(unit string) bool {
 	return c.Unit == "" || schema.IsSameUnit(c.Unit, unit)
+}
+
+// RejectsHeld reports whether a sample with quality cannot be compared because it is not measured.
+func (c *Condition) RejectsHeld(quality schema.Quality) bool {
+	return c.RequiresMeasured && quality.IsHeld()
 }
 
 // UnitCheck finds out whether a Condition without a Unit meets streams with different ones. The zero value has

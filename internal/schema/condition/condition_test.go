@@ -97,3 +97,36 @@ func TestLargeThresholdIsExactInEveryNotation(t *testing.T) {
 		}
 	}
 }
+
+func TestExpressionIsNoNameOrUnitOfALaterStream(t *testing.T) {
+	check := func(text string, matches Matches) error {
+		matches.IsChannel = func(name string) bool { return name == "x" }
+		parsed, err := Parse(text)
+		if err != nil {
+			return err
+		}
+		return parsed.CheckForm(matches)
+	}
+	for _, text := range []string{
+		"rate(x) > 0.1", "x & 4 != 0", "x&4 != 0", "x > 60 + 8", "x > 60 +8", "x > 60 - 8", "x > 60 * 2", "x > 60 / 2",
+		"x > 60 kW + 8", "x > 60 kW * 2", "x > 1 for 5m", "x > 1 and y", "x > 1 || y", "x > 1 5s", "x > 1 # hot",
+		"a < 1 kW and b > 5", "0 < x < 5", "x - y > 1", "x-y > 1", "x*2 > 1", "a * b > 1", "a + b > 1", "x / 2 > 1",
+		"-x > 1", "!x == 1", "not y == 1", "avg x > 1", "x[5m] > 1", `x{a="b"} > 1`, "|x| > 1", "x % 2 == 0",
+		"x^2 > 1", "s/d/abs(x) > 1", "x > y", "x > 60+8", "x > 5k",
+	} {
+		if check(text, Matches{}) == nil {
+			t.Errorf("%q is accepted", text)
+		}
+	}
+	for _, text := range []string{
+		"oil temp > 90 °C", "rotor-speed > 1 1/min", "x* > 1 m/s²", "WTUR.W.mag > 1 kN m", "Öl_* > 1 %", "y > 1 m/s^2",
+		"y > 1 in",
+	} {
+		if err := check(text, Matches{}); err != nil {
+			t.Error(err)
+		}
+	}
+	if err := check("temp (C) > 1 [-]", Matches{HasChannel: true, HasUnit: true}); err != nil {
+		t.Error(err)
+	}
+}

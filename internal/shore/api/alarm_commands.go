@@ -40,7 +40,7 @@ func (s *Server) SetAlarmRules(
 		command.Rules = append(command.Rules, alarmrule.Rule{
 			Name: rule.Name, Condition: rule.Condition, Severity: alarmrule.Severity(rule.Severity),
 			OnDelay: rule.OnDelay.AsDuration(), OffDelay: rule.OffDelay.AsDuration(), Deadband: rule.Deadband,
-			Message: rule.Message,
+			Message: rule.Message, RequiresMeasured: rule.RequireMeasured,
 		})
 	}
 	compiled, err := alarmrule.CompileList(command.Rules)

@@ -14,11 +14,14 @@ import (
 	"twinsync.example/twinsync/internal/shore/api/subscription"
 )
 
-func (s *Server) parseCondition(ctx context.Context, text string) (*condition.Condition, []*selection.Target, error) {
+func (s *Server) parseCondition(
+	ctx context.Context, text string, requiresMeasured bool,
+) (*condition.Condition, []*selection.Target, error) {
 	c, err := condition.Parse(text)
 	if err != nil {
 		return nil, nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
+	c.RequiresMeasured = requiresMeasured
 	targets, err := s.findTargets(ctx, []string{c.Pattern.String()})
 	return c, targets, err
 }
@@ -34,11 +37,25 @@ func checkUnits(c *condition.Condition, units *condition.UnitCheck, results []*a
 	return nil
 }
 
+// checkForm refuses c if it is more than one comparison. results holds those of all its sites.
+func checkForm(c *condition.Condition, results []*apiv1.ConditionResult) error {
+	var matches condition.Matches
+	for _, result := range results {
+		isRemoved := result.Cause == apiv1.Cause_CAUSE_REMOVED
+		matches.HasChannel = matches.HasChannel || isRemoved || result.Value != nil
+		matches.HasUnit = matches.HasUnit || result.Value != nil && c.AppliesTo(result.Value.Unit)
+	}
+	if err := c.CheckForm(matches); err != nil {
+		return connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	return nil
+}
+
 // EvaluateCondition implements TwinService.
 func (s *Server) EvaluateCondition(
 	ctx context.Context, request *apiv1.EvaluateConditionRequest,
 ) (*apiv1.EvaluateConditionResponse, error) {
-	c, targets, err := s.parseCondition(ctx, request.Condition)
+	c, targets, err := s.parseCondition(ctx, request.Condition, request.RequireMeasured)
 	if err != nil {
 		return nil, err
 	}
@@ -74,6 +91,9 @@ func (s *Server) EvaluateCondition(
 	if err := checkUnits(c, new(condition.UnitCheck), results); err != nil {
 		return nil, err
 	}
+	if err := checkForm(c, results); err != nil && len(unavailable) == 0 && !getCaller(ctx).isForwarded {
+		return nil, err
+	}
 	response := &apiv1.EvaluateConditionResponse{Results: results, UnavailableSites: unavailable}
 	return response, checkMatched(len(results), targets, unavailable)
 }
@@ -83,15 +103,26 @@ func (s *Server) WatchCondition(
 	ctx context.Context, request *apiv1.WatchConditionRequest,
 	stream *connect.ServerStream[apiv1.WatchConditionResponse],
 ) error {
-	c, targets, err := s.parseCondition(ctx, request.Condition)
+	c, targets, err := s.parseCondition(ctx, request.Condition, request.RequireMeasured)
 	if err != nil {
 		return err
+	}
+	if len(request.Cursors) == 0 && checkForm(c, nil) != nil {
+		// Only the streams of all sites tell an expression from an unusual name or unit.
+		_, err := s.EvaluateCondition(ctx, &apiv1.EvaluateConditionRequest{Condition: request.Condition})
+		if err != nil {
+			return err
+		}
+	}
+	arguments := []string{request.Condition}
+	if request.RequireMeasured {
+		arguments = append(arguments, "require_measured")
 	}
 	// Each site's feed checks only its own streams.
 	var units condition.UnitCheck
 	var unitsMutex sync.Mutex
 	r := relay[apiv1.WatchConditionRequest, apiv1.WatchConditionResponse]{
-		server: s, patterns: []string{c.Pattern.String()}, requestHash: subscription.HashRequest(request.Condition),
+		server: s, patterns: []string{c.Pattern.String()}, requestHash: subscription.HashRequest(arguments...),
 		method: failover.Stub.WatchCondition, getProgress: (*apiv1.WatchConditionResponse).GetProgress,
 		snapshotBytesPerStream: bytesPerValue, stateBytesPerStream: bytesPerWatchedStream,
 		newFeed: func(local *localSite, t *selection.Target) subscription.Feed[apiv1.WatchConditionResponse] {
@@ -103,7 +134,9 @@ func (s *Server) WatchCondition(
 			return checkUnits(c, &units, message.Events)
 		},
 		newRequest: func(cursors [][]byte) *apiv1.WatchConditionRequest {
-			return &apiv1.WatchConditionRequest{Condition: request.Condition, Cursors: cursors}
+			return &apiv1.WatchConditionRequest{
+				Condition: request.Condition, Cursors: cursors, RequireMeasured: request.RequireMeasured,
+			}
 		},
 		newMessage: func(progress *apiv1.Progress) *apiv1.WatchConditionResponse {
 			return &apiv1.WatchConditionResponse{Progress: progress}

@@ -13,7 +13,7 @@ import (
 var alarmCauses = [...]apiv1.Cause{
 	alarm.CauseStraddle: apiv1.Cause_CAUSE_STRADDLE, alarm.CauseStale: apiv1.Cause_CAUSE_STALE,
 	alarm.CauseBadQuality: apiv1.Cause_CAUSE_BAD_QUALITY, alarm.CauseDecimated: apiv1.Cause_CAUSE_DECIMATED,
-	alarm.CauseOtherUnit: apiv1.Cause_CAUSE_OTHER_UNIT,
+	alarm.CauseOtherUnit: apiv1.Cause_CAUSE_OTHER_UNIT, alarm.CauseHeld: apiv1.Cause_CAUSE_HELD,
 }
 
 // Alarm converts an alarm of site.
@@ -81,5 +81,6 @@ func AlarmRule(site string, rule *alarm.RuleStatus) *apiv1.AlarmRule {
 		Name: rule.Name, Condition: rule.Condition, Severity: apiv1.Severity(rule.Severity),
 		OnDelay: durationpb.New(rule.OnDelay), OffDelay: durationpb.New(rule.OffDelay), Deadband: rule.Deadband,
 		Message: rule.Message, Site: site, Planned: rule.IsPlanned, StreamCount: uint32(rule.StreamCount),
+		RequireMeasured: rule.RequiresMeasured,
 	}
 }

@@ -17,6 +17,9 @@ const (
 	verdictFalse
 	VerdictDecimated
 	VerdictOtherUnit
+	verdictHeld
+	// MaxVerdict is the highest one.
+	MaxVerdict = verdictHeld
 )
 
 // NewResult returns the message for the verdict v on stream. value may be nil.
@@ -33,6 +36,8 @@ func (v Verdict) NewResult(stream string, value *apiv1.Value) *apiv1.ConditionRe
 		result.Cause = apiv1.Cause_CAUSE_DECIMATED
 	case VerdictOtherUnit:
 		result.Cause = apiv1.Cause_CAUSE_OTHER_UNIT
+	case verdictHeld:
+		result.Cause = apiv1.Cause_CAUSE_HELD
 	case verdictTrue:
 		result.Truth = apiv1.Truth_TRUTH_TRUE
 	case verdictFalse:
@@ -69,6 +74,9 @@ func (s *Site) EvaluateValue(c *condition.Condition, value *StreamValue, nowMs i
 	}
 	if !value.Quality.IsGood() {
 		return verdictBadQuality
+	}
+	if c.RejectsHeld(value.Quality) {
+		return verdictHeld
 	}
 	switch canHold, canFail := c.Evaluate(value.Channel.Kind, value.Value.Value, value.Bound); {
 	case !canFail:

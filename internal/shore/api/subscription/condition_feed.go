@@ -370,7 +370,7 @@ func (f *conditionFeed) resume(previous *cursor, isHeld bool) bool {
 		for position := 0; watched != nil && position < len(watched.streams); position++ {
 			stream := &watched.streams[position]
 			stream.verdict = live.Verdict(
-				reader.ReadUvarintMax(uint64(live.VerdictOtherUnit)))
+				reader.ReadUvarintMax(uint64(live.MaxVerdict)))
 			if stream.verdict != live.VerdictStale {
 				previousMs += reader.ReadVarint()
 				stream.deadlineMs = previousMs

@@ -127,7 +127,9 @@ func (c *coder) codeRule(r *alarmrule.Rule) {
 	c.codeStrings(&r.Name, &r.Condition, &r.Message)
 	codeEnum(c, &r.Severity, alarmrule.Critical)
 	c.codeDurations(&r.OnDelay, &r.OffDelay)
-	c.codeFloats(&r.Deadband)
+	if c.codeFloats(&r.Deadband); c.version >= 6 {
+		c.codeBools(&r.RequiresMeasured)
+	}
 }
 
 func (c *coder) codeLagLimits(limits *schema.LagLimits) {

@@ -52,7 +52,7 @@ func ReadRule(reader *wire.Reader) (r alarmrule.Rule) {
 
 func (c *coder) codeStatus(status *Status) {
 	c.codeBools(&status.IsActive, &status.IsUnacknowledged, &status.IsSuppressed)
-	codeEnum(c, &status.Cause, CauseOtherUnit)
+	codeEnum(c, &status.Cause, CauseHeld)
 	c.codeVarints(&status.ShelvedUntilMs)
 	c.codeUvarints(&status.Raise.Sequence)
 	if status.Raise.Sequence != 0 {
@@ -118,7 +118,7 @@ func (c *coder) codeOperatorState(p *point) {
 	} else {
 		c.codeLimiters(p.chatter)
 	}
-	codeEnum(c, &p.chatter.cause, CauseOtherUnit)
+	codeEnum(c, &p.chatter.cause, CauseHeld)
 	c.codeVarints(&p.chatter.dueMs, &p.chatter.lastMs)
 	summary := string(p.chatter.summary)
 	c.codeStrings(&summary)

@@ -55,7 +55,9 @@ func (c *coder) codeFormerRule(former *formerRule, name string) {
 	}
 	c.codeStrings(&definition.Condition, &firstUnit)
 	c.codeDurations(&definition.OnDelay, &definition.OffDelay)
-	c.codeFloats(&definition.Deadband)
+	if c.codeFloats(&definition.Deadband); c.version >= 6 {
+		c.codeBools(&definition.RequiresMeasured)
+	}
 	if c.reader == nil || definition.Condition == "" {
 		return
 	}
@@ -166,7 +168,7 @@ func (c *coder) codePoint(p *point) {
 	c.codeRun(&p.tail)
 	c.codeDifference(&p.asOfMs, p.last.timeMs)
 	c.codeDifference(&p.staleAtMs, p.asOfMs)
-	codeEnum(c, &p.sampleCause, CauseOtherUnit)
+	codeEnum(c, &p.sampleCause, CauseHeld)
 	c.codeOperatorState(p)
 	if c.version >= 5 {
 		c.codeVarints(&p.priorMs)

@@ -101,7 +101,8 @@ func (p *point) passClearSamples(frame *Frame) (rowCount int) {
 		if quality == schema.Absent {
 			continue
 		}
-		if !quality.IsGood() || timeMs <= lastMs || clock.IsFuture(timeMs, frame.TimeMs) {
+		if !quality.IsGood() || p.rule.Hold.RejectsHeld(quality) || timeMs <= lastMs ||
+			clock.IsFuture(timeMs, frame.TimeMs) {
 			break
 		}
 		value, bound := rows.Values[cell], rows.Bounds[cell]
@@ -253,7 +254,11 @@ func (e *evaluation) start(value *LiveValue, nowMs int64) {
 }
 
 // isGuarded reports whether a decimated frame with parameters has every crossing of the rule's thresholds in column.
+// It can skip held samples, so it cannot time the delay of a rule that requires measured ones.
 func (p *point) isGuarded(parameters *schema.Parameters, column int) bool {
+	if p.rule.RequiresMeasured && max(p.rule.OnDelay, p.rule.OffDelay) > 0 {
+		return false
+	}
 	guards := findGuards(parameters, column)
 	return p.channel.SendsCrossings(p.rule.Set.GetThreshold(), guards) &&
 		p.channel.SendsCrossings(p.rule.Hold.GetThreshold(), guards)

@@ -64,7 +64,7 @@ func (r *reading) precedes(key *sortKey) bool { return !r.exists() || r.compare(
 type zone uint8
 
 const (
-	// zoneBad suspends a delay. The sample is not good, or has another unit than the rule.
+	// zoneBad suspends a delay. The sample is not good, has another unit than the rule, or is held against it.
 	zoneBad zone = iota
 	// zoneNeutral restarts any delay. The sample is in the deadband or straddles a threshold.
 	zoneNeutral
@@ -78,6 +78,8 @@ type classification struct {
 	zone zone
 	// straddlesSet and straddlesHold refer to the conditions of alarmrule.Compiled.
 	straddlesSet, straddlesHold bool
+	// isHeld means that the zone is zoneBad only because the rule requires measured values.
+	isHeld bool
 }
 
 func (e *evaluation) classify(sample *Sample) classification {
@@ -90,6 +92,9 @@ func (e *evaluation) classify(sample *Sample) classification {
 func (e *evaluation) classifyByRule(r *rule, sample *Sample) classification {
 	if !sample.Quality.IsGood() || !r.appliesTo(e.written.Unit) {
 		return classification{zone: zoneBad}
+	}
+	if r.Set.RejectsHeld(sample.Quality) {
+		return classification{zone: zoneBad, isHeld: true}
 	}
 	canHold, canFail := r.Hold.Evaluate(e.written.Kind, sample.Value, sample.Bound)
 	if !canHold {
@@ -107,6 +112,8 @@ func (e *evaluation) classifyByRule(r *rule, sample *Sample) classification {
 // getCause says why the sample does not decide the condition that applies to an alarm in the state isActive.
 func (c classification) getCause(isActive bool) Cause {
 	switch {
+	case c.isHeld:
+		return CauseHeld
 	case c.zone == zoneBad:
 		return CauseBadQuality
 	case isActive && c.straddlesHold || !isActive && c.straddlesSet:

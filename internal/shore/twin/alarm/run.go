@@ -89,7 +89,7 @@ func (e *evaluation) addSample(s *summary, key *sortKey, sample *Sample, z zone)
 			e.undeterminedMs = cmp.Or(e.undeterminedMs, sample.TimeMs)
 		}
 	}
-	if z == zoneBad && sample.Quality.IsGood() && r != nil && engine.HasVersion(5) {
+	if z == zoneBad && sample.Quality.IsGood() && r != nil && !r.appliesTo(e.written.Unit) && engine.HasVersion(5) {
 		e.undeterminedMs, e.hasOtherUnit = cmp.Or(e.undeterminedMs, sample.TimeMs), true
 	}
 	if z == zoneBad && e.restartsAtBadSamples {

@@ -37,10 +37,11 @@ const (
 	CauseBadQuality
 	CauseDecimated
 	CauseOtherUnit
+	CauseHeld
 )
 
 func (c Cause) String() string {
-	return [...]string{"", "straddle", "stale", "bad_quality", "decimated", "other_unit"}[c]
+	return [...]string{"", "straddle", "stale", "bad_quality", "decimated", "other_unit", "held"}[c]
 }
 
 // Status is the part of an Alarm that events change.
