@@ -189,10 +189,14 @@ func (r *historyReader) decodeChunk(chunk *apiv1.Chunk) error {
 	timeMs, estimated, held := int64(0), chunk.GetTimesEstimated(), chunk.GetHeld()
 	for index, delta := range deltas {
 		timeMs += delta
+		quality := Quality(qualities[index])
+		if index < len(chunk.GetDisputed()) && chunk.GetDisputed()[index] {
+			quality = Disputed
+		}
 		if end.addSample(timeMs) {
 			series.Samples = append(series.Samples, HistorySample{
 				TimeMs: timeMs, Number: Number(values[index]), Bound: bounds[min(index, len(bounds)-1)],
-				Quality: Quality(qualities[index]), IsTimeEstimated: index < len(estimated) && estimated[index],
+				Quality: quality, IsTimeEstimated: index < len(estimated) && estimated[index],
 				IsHeld: index < len(held) && held[index],
 			})
 		}

@@ -668,9 +668,11 @@ type Chunk struct {
 	TimesEstimated []bool `protobuf:"varint,9,rep,packed,name=times_estimated,json=timesEstimated,proto3" json:"times_estimated,omitempty"`
 	// As in Series.
 	TimeResolution *durationpb.Duration `protobuf:"bytes,10,opt,name=time_resolution,json=timeResolution,proto3" json:"time_resolution,omitempty"`
-	// Sample.held of each sample. It is empty if no sample is held. With QUALITY_DISPUTED, the value of a held sample is
-	// its stored number, and that of any other the milliseconds since Sample.disputed_since.
-	Held          []bool `protobuf:"varint,11,rep,packed,name=held,proto3" json:"held,omitempty"`
+	// Sample.held of each sample. It is empty if no sample is held.
+	Held []bool `protobuf:"varint,11,rep,packed,name=held,proto3" json:"held,omitempty"`
+	// Whether each sample has QUALITY_DISPUTED, for which qualities has QUALITY_NO_DATA. It is empty if none has. The value
+	// of such a sample is its stored number if it is held, and otherwise the milliseconds since Sample.disputed_since.
+	Disputed      []bool `protobuf:"varint,12,rep,packed,name=disputed,proto3" json:"disputed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -778,6 +780,13 @@ func (x *Chunk) GetTimeResolution() *durationpb.Duration {
 func (x *Chunk) GetHeld() []bool {
 	if x != nil {
 		return x.Held
+	}
+	return nil
+}
+
+func (x *Chunk) GetDisputed() []bool {
+	if x != nil {
+		return x.Disputed
 	}
 	return nil
 }
@@ -1223,7 +1232,7 @@ const file_twinsync_v1_history_proto_rawDesc = "" +
 	"\astreams\x18\x01 \x03(\tR\astreams\x12.\n" +
 	"\x04from\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12*\n" +
 	"\x02to\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\x12!\n" +
-	"\ffirst_device\x18\x04 \x01(\tR\vfirstDevice\"\xf2\x02\n" +
+	"\ffirst_device\x18\x04 \x01(\tR\vfirstDevice\"\x8e\x03\n" +
 	"\x05Chunk\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x12\n" +
 	"\x04unit\x18\x02 \x01(\tR\x04unit\x12%\n" +
@@ -1237,7 +1246,8 @@ const file_twinsync_v1_history_proto_rawDesc = "" +
 	"\x0ftimes_estimated\x18\t \x03(\bR\x0etimesEstimated\x12B\n" +
 	"\x0ftime_resolution\x18\n" +
 	" \x01(\v2\x19.google.protobuf.DurationR\x0etimeResolution\x12\x12\n" +
-	"\x04held\x18\v \x03(\bR\x04held\"w\n" +
+	"\x04held\x18\v \x03(\bR\x04held\x12\x1a\n" +
+	"\bdisputed\x18\f \x03(\bR\bdisputed\"w\n" +
 	"\x15StreamHistoryResponse\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\tR\x06device\x12*\n" +
 	"\x06chunks\x18\x02 \x03(\v2\x12.twinsync.v1.ChunkR\x06chunks\x12\x1a\n" +

@@ -116,7 +116,7 @@ func TestEveryFormatShowsHeldAndDisputedSamples(t *testing.T) {
 	since := formatTime(disputedMs)
 	for format, parts := range map[string][]string{
 		"csv":      {",7,0,,good,,0,,true,,\n", ",,,,disputed,,0,,true,7,\n", ",,,,disputed,,0,,false,," + since},
-		"wide-csv": {",7,0 held\n", ",disputed,\n"},
+		"wide-csv": {"a/i bound,fenmark/a/i held\n", ",7,0,true\n", ",disputed,,true\n", ",disputed,,false\n"},
 		"jsonl": {
 			`"good","held":true}`, `"disputed","held":true,"disputed_value":"7"}`, `"disputed_since":"` + since,
 		},

@@ -5,6 +5,7 @@ import (
 	"encoding/csv"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strconv"
 
@@ -25,40 +26,48 @@ type wideCell struct {
 	timeMs       int64
 	column       int
 	value, bound string
+	isHeld       bool
 }
 
 // wideEncoder writes CSV with a row per time, and a value and a bound column per stream and unit.
+// After all of those, each stream with a held sample has a column for that flag.
 type wideEncoder struct {
 	output  io.Writer
 	header  []string
 	columns map[[2]string]int
 	cells   []wideCell
+	// heldNames maps the value column of a stream with a held sample to the name of its flag's column.
+	heldNames map[int]string
 }
 
 func newWideEncoder(output io.Writer) encoder {
-	return &wideEncoder{output: output, header: []string{"time"}, columns: map[[2]string]int{}}
+	return &wideEncoder{
+		output: output, header: []string{"time"}, columns: map[[2]string]int{}, heldNames: map[int]string{},
+	}
 }
 
 func (e *wideEncoder) encode(r *record) error {
 	key := [2]string{r.stream, r.unit}
+	formatName := func(suffix string) string {
+		if r.unit != "" {
+			suffix += " [" + r.unit + "]"
+		}
+		return table.EscapeFormula(r.stream + suffix)
+	}
 	if e.columns[key] == 0 {
 		e.columns[key] = len(e.header)
-		unit := ""
-		if r.unit != "" {
-			unit = " [" + r.unit + "]"
-		}
-		e.header = append(e.header, table.EscapeFormula(r.stream+unit), table.EscapeFormula(r.stream+" bound"+unit))
+		e.header = append(e.header, formatName(""), formatName(" bound"))
+	}
+	if r.IsHeld && e.heldNames[e.columns[key]] == "" {
+		e.heldNames[e.columns[key]] = formatName(" held")
 	}
 	if len(e.columns) > maxWideStreamCount || len(e.cells) == maxWideRecordCount {
 		return fmt.Errorf("wide-csv takes at most %d streams and %d samples; select less, or use csv",
 			maxWideStreamCount, maxWideRecordCount)
 	}
-	cell := wideCell{timeMs: r.TimeMs, column: e.columns[key], value: r.label}
+	cell := wideCell{timeMs: r.TimeMs, column: e.columns[key], value: r.label, isHeld: r.IsHeld}
 	if r.Quality == client.Good {
 		cell.value, cell.bound = r.Number.Format(r.kind), strconv.FormatFloat(r.Bound, 'g', -1, 64)
-	}
-	if r.Quality == client.Good && r.IsHeld {
-		cell.bound += " held"
 	}
 	if r.Quality == client.Good && r.IsTimeEstimated {
 		cell.bound += " time_estimated"
@@ -75,6 +84,10 @@ func (e *wideEncoder) encode(r *record) error {
 
 func (e *wideEncoder) close() error {
 	slices.SortStableFunc(e.cells, func(a, b wideCell) int { return cmp.Compare(a.timeMs, b.timeMs) })
+	heldColumns := map[int]int{}
+	for _, column := range slices.Sorted(maps.Keys(e.heldNames)) {
+		heldColumns[column], e.header = len(e.header), append(e.header, e.heldNames[column])
+	}
 	writer := csv.NewWriter(e.output)
 	// An error of Write is sticky, and Error reports it.
 	_ = writer.Write(e.header)
@@ -94,6 +107,9 @@ func (e *wideEncoder) close() error {
 				rows[index][0] = formatTime(timeMs)
 			}
 			rows[index][cell.column], rows[index][cell.column+1] = cell.value, cell.bound
+			if column, hasFlag := heldColumns[cell.column]; hasFlag {
+				rows[index][column] = strconv.FormatBool(cell.isHeld)
+			}
 		}
 		for _, row := range rows {
 			_ = writer.Write(row)

@@ -101,6 +101,61 @@ func TestSkippedSamplesAreBackfilledOnceAndInOrder(t *testing.T) {
 	}
 }
 
+func TestDisputedSamplesAreSentAgainAsBad(t *testing.T) {
+	for name, isMarkLive := range map[string]bool{"live mark": true, "backfilled mark": false} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, false)
+			f.startBackfiller(t)
+			device := f.cluster.AddDevice(apitest.Site, "wtg1", codeChannel)
+			originMs := f.cluster.NowMs()
+			f.cluster.Advance(time.Second)
+			commitCode := func(offsetMs int64, quality schema.Quality, value schema.Value) {
+				code := apitest.Readings{"code": schema.QualifiedValue{Quality: quality, Value: value}}
+				f.cluster.Commit(apitest.Site, twin.Input{Messages: device.EncodeRow(originMs+offsetMs, code)})
+			}
+			commitCodes(f.cluster, device, originMs, 0, 0)
+			f.waitForTag("wtg1/code", "0 ±0 192")
+			for _, offsetMs := range []int64{100, 200, 300} {
+				commitCode(offsetMs, schema.Held, 0)
+			}
+			expected := map[int64]uint64{200: qualityBad, 300: qualityBad}
+			if isMarkLive {
+				commitCode(301, schema.DisputeMark, 151)
+			} else {
+				device.Parameters[schema.High].Skip, expected[301] = schema.SkipInterruption, qualityBad
+			}
+			commitCode(400, schema.Good, 4)
+			f.waitForTag("wtg1/code", "4 ±0 192")
+			if !isMarkLive {
+				rows := schema.RowTable{
+					Width: 1, Times: []int64{originMs + 301, originMs + 400}, Values: []schema.Value{151, 4},
+					Qualities: []schema.Quality{schema.DisputeMark, schema.Good},
+				}
+				f.cluster.Commit(apitest.Site,
+					twin.Input{Messages: []protocol.Message{device.EncodeBackfill(10, schema.High, &rows)}})
+			}
+			f.waitUntil("the historical samples", func() bool { return len(f.historical) >= len(expected) })
+			time.Sleep(2 * backfillPollInterval)
+			f.withLock(func() {
+				actual := map[int64]uint64{}
+				for _, sample := range f.historical {
+					actual[sample.value.TimestampMs-originMs] = sample.quality
+				}
+				expect.Equal(t, "the qualities by time", actual, expected)
+				expect.Equal(t, "the sample count", len(f.historical), len(expected))
+			})
+		})
+	}
+}
+
+func TestDisputeDuringAReadOfHistoryStaysMissed(t *testing.T) {
+	c := coverage{missed: []missedRange{{10, 20}, {30, 40}}}
+	c.addDispute(5, 12)
+	expect.Equal(t, "the missed ranges", c.missed, []missedRange{{4, 20}, {30, 40}})
+	c.removeMissed(34)
+	expect.Equal(t, "the missed ranges", c.missed, []missedRange{{4, 13}, {34, 40}})
+}
+
 func TestPauseOfTheSourceDelaysNoBackfill(t *testing.T) {
 	f := startFixture(t, false)
 	f.startBackfiller(t)

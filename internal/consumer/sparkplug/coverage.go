@@ -1,7 +1,9 @@
 package sparkplug
 
 import (
+	"cmp"
 	"iter"
+	"slices"
 	"time"
 
 	"twinsync.example/twinsync/client"
@@ -25,6 +27,8 @@ type coverage struct {
 	isIncomplete, expectsSkip bool
 	// missed ascends, and holds what has not been published as historical.
 	missed []missedRange
+	// newDisputes holds the ranges that addDispute has added since the newest window began to read history.
+	newDisputes []missedRange
 	// checkpoints begins with the oldest, and none of them is ever modified.
 	checkpoints [checkpointCount]checkpoint
 	// fallbackMs holds two earlier results of getResumeMs, the older first, while the host's session is unconfirmed.
@@ -58,6 +62,9 @@ func (c *coverage) addSample(value *client.Value, startedAt time.Time) {
 	if timeMs <= c.seenMs {
 		return
 	}
+	if value.Quality == client.Disputed {
+		c.addDispute(getTimestampMs(value.DisputedSince), c.deliveredMs)
+	}
 	c.isIncomplete = c.isIncomplete || c.expectsSkip || value.Decimated || c.seenMs != c.deliveredMs
 	c.seenMs, c.expectsSkip = timeMs, value.Decimated
 }
@@ -87,16 +94,40 @@ func (c *coverage) addMissed(beforeMs int64) {
 	}
 }
 
-// removeMissed removes the times up to lastMs, inclusive, from missed.
+// addDispute makes the host need the samples from sinceMs to lastMs again, because it can have held ones as good.
+func (c *coverage) addDispute(sinceMs, lastMs int64) {
+	if disputed := (missedRange{max(sinceMs, 1) - 1, lastMs + 1}); sinceMs <= lastMs {
+		c.missed, c.newDisputes = insertRange(c.missed, disputed), insertRange(c.newDisputes, disputed)
+	}
+}
+
+// insertRange returns the union of the ascending ranges and added, in at most maxMissedRangeCount ranges.
+func insertRange(ranges []missedRange, added missedRange) (union []missedRange) {
+	index, _ := slices.BinarySearchFunc(ranges, added.afterMs,
+		func(r missedRange, afterMs int64) int { return cmp.Compare(r.afterMs, afterMs) })
+	for _, r := range slices.Insert(ranges, index, added) {
+		if count := len(union); count == maxMissedRangeCount || count > 0 && r.afterMs < union[count-1].beforeMs {
+			union[count-1].beforeMs = max(union[count-1].beforeMs, r.beforeMs)
+		} else {
+			union = append(union, r)
+		}
+	}
+	return union
+}
+
+// removeMissed removes the times up to lastMs, inclusive, from missed, except for those in newDisputes.
 func (c *coverage) removeMissed(lastMs int64) {
 	for len(c.missed) > 0 && c.missed[0].beforeMs <= lastMs+1 {
 		c.missed = c.missed[1:]
 	}
 	if len(c.missed) == 0 {
 		c.missed = nil
-		return
+	} else {
+		c.missed[0].afterMs = max(c.missed[0].afterMs, lastMs)
 	}
-	c.missed[0].afterMs = max(c.missed[0].afterMs, lastMs)
+	for _, disputed := range c.newDisputes {
+		c.missed = insertRange(c.missed, disputed)
+	}
 }
 
 // listCoverages yields the coverage of each present and each removed channel.

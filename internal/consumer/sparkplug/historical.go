@@ -110,7 +110,10 @@ func (n *edgeNode) publishHistorical(d *device, w *window, samples []missedSampl
 		}
 		encoded.Properties = []payload.Property{newQualityProperty(quality), newBoundProperty("Bound", bound)}
 		flags := state{isHeld: sample.IsHeld, isDisputed: sample.Quality == client.Disputed}
-		flags.disputedSinceMs, _ = sample.GetDisputeStartMs()
+		if sinceMs, endsDispute := sample.GetDisputeStartMs(); endsDispute {
+			flags.disputedSinceMs = sinceMs
+			w.parts[sample.channel.Name].addDispute(sinceMs, sample.TimeMs)
+		}
 		encoded.Properties = appendHeldProperties(encoded.Properties, &flags, &state{})
 		if resolution := sample.channel.TimeResolution; resolution != channel.TimeResolution {
 			encoded.Properties = append(encoded.Properties, newTimeResolutionProperty(resolution))

@@ -80,6 +80,7 @@ func newWindow(d *device, lengthMs int64, excluded map[string]bool) *window {
 	}
 	for _, c := range coverages {
 		part := &windowPart{coverage: c}
+		c.newDisputes = nil
 		for _, r := range c.missed {
 			if r.afterMs+1 < fromMs+lengthMs {
 				part.missed = append(part.missed, r)
@@ -114,6 +115,12 @@ func (w *window) selectSilentChannels(d *device) {
 // overlaps reports whether a missed range has a time from fromMs to below toMs.
 func (p *windowPart) overlaps(fromMs, toMs int64) bool {
 	return slices.ContainsFunc(p.missed, func(r missedRange) bool { return fromMs < r.beforeMs && toMs > r.afterMs+1 })
+}
+
+// addDispute makes the host need the part of a dispute from sinceMs to markMs that precedes the range with markMs.
+func (p *windowPart) addDispute(sinceMs, markMs int64) {
+	index := slices.IndexFunc(p.missed, func(r missedRange) bool { return markMs < r.beforeMs })
+	p.coverage.addDispute(sinceMs, p.missed[index].afterMs)
 }
 
 func (w *window) addSeries(series *client.Series) error {

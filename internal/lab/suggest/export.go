@@ -30,7 +30,7 @@ func splitWideColumns(value, bound string) (stream, unit string, isValid bool) {
 }
 
 func isWideExport(columns []string) bool {
-	if len(columns) < 3 || len(columns)%2 == 0 || columns[0] != "time" {
+	if len(columns) < 3 || columns[0] != "time" {
 		return false
 	}
 	_, _, isValid := splitWideColumns(columns[1], columns[2])
@@ -82,7 +82,9 @@ func (e *exportReader) addRow(cells []string) error {
 	}
 	for index := 1; index+1 < len(columns); index += 2 {
 		stream, unit, isValid := splitWideColumns(columns[index], columns[index+1])
-		if !isValid {
+		if name, _, _ := strings.Cut(columns[index], " ["); !isValid && strings.HasSuffix(name, " held") {
+			break
+		} else if !isValid {
 			return fmt.Errorf("the column %q is not followed by its bound", columns[index])
 		}
 		if err := e.addSample(stream, unit, cells[0], cells[index], cells[index+1]); err != nil {
@@ -94,7 +96,7 @@ func (e *exportReader) addRow(cells []string) error {
 
 // addSample ignores gaps and samples without a number, which have no bound.
 func (e *exportReader) addSample(stream, unit, timeText, valueText, boundText string) error {
-	if boundText == "" {
+	if boundText == "" || boundText == "uncertain" {
 		return nil
 	}
 	segments := strings.Split(table.UnescapeFormula(stream), "/")
@@ -102,7 +104,8 @@ func (e *exportReader) addSample(stream, unit, timeText, valueText, boundText st
 		return fmt.Errorf("the stream %q is not SITE/DEVICE/CHANNEL", stream)
 	}
 	sampleTime, timeErr := time.Parse(time.RFC3339, timeText)
-	bound, boundErr := e.numbers.Parse(strings.TrimSuffix(boundText, " time_estimated"))
+	boundText, _, _ = strings.Cut(boundText, " time_") // The estimate's mark or the resolution follows.
+	bound, boundErr := e.numbers.Parse(boundText)
 	value, valueErr := e.numbers.Parse(valueText)
 	channel, err := e.recordings.getChannel(
 		record.Tag{Address: segments[2], Name: segments[2], Unit: table.UnescapeFormula(unit)})

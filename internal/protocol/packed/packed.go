@@ -25,6 +25,19 @@ const (
 
 	// interruptionMarkMs is the as-of time of a row without samples that sets FollowsInterruption in the next row.
 	interruptionMarkMs = -1
+	// flagMarkMs is the as-of time of a row without samples whose origin lag flags samples of the preceding sparse row,
+	// flagsPerMark at a time. A reader that ignores it takes a held sample as Good, and a dispute as NoData.
+	flagMarkMs   = -2
+	flagsPerMark = 32
+)
+
+// baseQualities gives the code that a row has for each live quality, and flaggedQualities what a flag makes of a code.
+var (
+	baseQualities = [schema.MaxQuality + 1]schema.Quality{
+		schema.Good: schema.Good, schema.SensorFault: schema.SensorFault, schema.NoData: schema.NoData,
+		schema.Held: schema.Good, schema.DisputeMark: schema.NoData,
+	}
+	flaggedQualities = [...]schema.Quality{schema.Good: schema.Held, schema.NoData: schema.DisputeMark}
 )
 
 // Header describes the samples of one lane that share one as-of time.
@@ -75,12 +88,15 @@ const PrefixSize = 1
 // AppendPrefix appends what precedes the first row of a message.
 func AppendPrefix(dst []byte) []byte { return append(dst, version) }
 
+// appendMark appends a row without samples that repeats the lane's state in header.
+func appendMark(dst []byte, header Header, markMs, originLag int64) []byte {
+	header.FollowsInterruption, header.AsOfMs, header.OriginMs = false, markMs, markMs-originLag
+	return appendHeader(dst, &header, 0, 0)
+}
+
 func appendHeader(dst []byte, header *Header, flags byte, count int) []byte {
 	if header.FollowsInterruption {
-		mark := *header
-		mark.FollowsInterruption = false
-		mark.AsOfMs, mark.OriginMs = interruptionMarkMs, interruptionMarkMs
-		dst = appendHeader(dst, &mark, 0, 0)
+		dst = appendMark(dst, *header, interruptionMarkMs, 0)
 	}
 	if header.Shed {
 		flags |= shedFlag
@@ -106,9 +122,23 @@ func AppendDense(dst []byte, header *Header, values []schema.Value, columns []in
 // AppendSparse appends a row with any samples. Without samples it carries only the lane's state.
 func AppendSparse(dst []byte, header *Header, samples []Sample) []byte {
 	dst = appendHeader(dst, header, 0, len(samples))
-	for _, sample := range samples {
-		dst = append(binary.AppendUvarint(dst, uint64(sample.Column)), byte(sample.Quality))
+	flaggedCount := 0 // The number of samples up to the last flagged one.
+	for index, sample := range samples {
+		quality := baseQualities[sample.Quality]
+		if quality != sample.Quality {
+			flaggedCount = index + 1
+		}
+		dst = append(binary.AppendUvarint(dst, uint64(sample.Column)), byte(quality))
 		dst = wire.AppendFloat64(wire.AppendUint64(dst, uint64(sample.Value)), sample.Bound)
+	}
+	for group := range slices.Chunk(samples[:flaggedCount], flagsPerMark) {
+		var flags int64
+		for bit, sample := range group {
+			if baseQualities[sample.Quality] != sample.Quality {
+				flags |= 1 << bit
+			}
+		}
+		dst = appendMark(dst, *header, flagMarkMs, flags)
 	}
 	return dst
 }
@@ -126,6 +156,7 @@ func (d *Decoder) Decode(data []byte) ([]Row, error) {
 	if len(data) > 0 {
 		reader.ExpectVersion("packed rows", version)
 	}
+	var unflagged []Sample // The samples to which the next flag mark applies.
 	for reader.Len() > 0 {
 		d.rows = append(d.rows, Row{})
 		row := &d.rows[len(d.rows)-1]
@@ -134,11 +165,31 @@ func (d *Decoder) Decode(data []byte) ([]Row, error) {
 			*row = Row{Header: Header{FollowsInterruption: true}}
 			d.readRow(reader, row)
 		}
+		if row.AsOfMs == flagMarkMs {
+			unflagged = applyFlags(reader, unflagged, row.AsOfMs-row.OriginMs)
+			d.rows = d.rows[:len(d.rows)-1]
+		} else {
+			unflagged = row.Samples
+		}
 	}
 	if err := reader.Err(); err != nil {
 		return nil, fmt.Errorf("parse packed rows: %w", err)
 	}
 	return d.rows, nil
+}
+
+// applyFlags applies flags to the first flagsPerMark of samples, and returns the others.
+func applyFlags(reader *wire.Reader, samples []Sample, flags int64) []Sample {
+	count := min(len(samples), flagsPerMark)
+	for bit := range count {
+		if quality := &samples[bit].Quality; flags>>bit&1 != 0 && flaggedQualities[*quality] != schema.Absent {
+			*quality, flags = flaggedQualities[*quality], flags&^(1<<bit)
+		}
+	}
+	if flags != 0 {
+		reader.Fail(fmt.Errorf("the flags %#x apply to no sample", flags))
+	}
+	return samples[count:]
 }
 
 func (d *Decoder) readRow(reader *wire.Reader, row *Row) {
@@ -161,7 +212,7 @@ func (d *Decoder) readRow(reader *wire.Reader, row *Row) {
 		for ; count > 0 && reader.Err() == nil; count-- {
 			d.samples = append(d.samples, Sample{
 				Column:  int(reader.ReadUvarintMax(schema.MaxChannelCount - 1)),
-				Quality: schema.Quality(reader.ReadUvarintMax(uint64(schema.MaxQuality))),
+				Quality: schema.Quality(reader.ReadUvarintMax(uint64(schema.NoData))),
 				Value:   schema.Value(reader.ReadUint64()),
 				Bound:   reader.ReadFloat64(),
 			})

@@ -51,6 +51,30 @@ func TestInterruptionIsARowWithoutSamples(t *testing.T) {
 	}
 }
 
+func TestFlagsFollowInRowsWithoutSamples(t *testing.T) {
+	header := Header{DeviceID: 1, Shed: true, AsOfMs: 5, OriginMs: 5}
+	samples := []Sample{{Quality: schema.Held, Value: 9}, {Column: 1, Quality: schema.DisputeMark, Value: 3}}
+	const expected = "01" + "20" + "0500000000000000" + "00" + "02" +
+		"00" + "01" + "0900000000000000" + "0000000000000000" + "01" + "03" + "0300000000000000" + "0000000000000000" +
+		"01" + "20" + "feffffffffffffff" + "06" + "00"
+	if actual := hex.EncodeToString(AppendSparse(nil, &header, samples)); actual != expected {
+		t.Errorf("encoding is %s, expected %s", actual, expected)
+	}
+	for column := 2; column < 4*flagsPerMark; column++ {
+		samples = append(samples, Sample{Column: column, Quality: schema.Good + schema.Quality(column%3)})
+	}
+	samples[flagsPerMark-1].Quality, samples[2*flagsPerMark].Quality = schema.Held, schema.DisputeMark
+	header.FollowsInterruption = true
+	data := AppendSparse(AppendSparse(AppendPrefix(nil), &header, samples), &header, samples[1:])
+	expectedRows := []Row{{Header: header, Samples: samples}, {Header: header, Samples: samples[1:]}}
+	if rows, err := new(Decoder).Decode(data); err != nil || !reflect.DeepEqual(rows, expectedRows) {
+		t.Errorf("decoded rows are %+v, %v; expected %+v", rows, err, expectedRows)
+	}
+	if _, err := new(Decoder).Decode(appendMark(AppendPrefix(nil), header, flagMarkMs, 1)); err == nil {
+		t.Error("a flag without a sample was accepted")
+	}
+}
+
 func FuzzDecode(f *testing.F) {
 	data, _ := encodeExample()
 	f.Add(data)

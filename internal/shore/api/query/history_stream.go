@@ -7,6 +7,7 @@ import (
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/protocol/failover"
+	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/api/admission"
 	"twinsync.example/twinsync/internal/shore/api/convert"
 	"twinsync.example/twinsync/internal/shore/api/selection"
@@ -155,22 +156,26 @@ func fillChunk(chunk *apiv1.Chunk, samples []history.Sample) {
 	chunk.TimeDeltas = make([]int64, len(samples))
 	chunk.Qualities = make([]byte, len(samples))
 	chunk.Values = make([]uint64, len(samples))
+	setFlag := func(flags *[]bool, index int) {
+		if *flags == nil {
+			*flags = make([]bool, len(samples))
+		}
+		(*flags)[index] = true
+	}
 	previousMs, hasOneBound := int64(0), true
 	for index, sample := range samples {
 		chunk.TimeDeltas[index] = sample.TimeMs - previousMs
 		chunk.Qualities[index] = byte(sample.Quality.GetReported())
 		chunk.Values[index] = uint64(sample.Value)
+		if sample.Quality.GetReported() == schema.Disputed {
+			chunk.Qualities[index] = byte(schema.NoData)
+			setFlag(&chunk.Disputed, index)
+		}
 		if sample.Quality.IsHeld() {
-			if chunk.Held == nil {
-				chunk.Held = make([]bool, len(samples))
-			}
-			chunk.Held[index] = true
+			setFlag(&chunk.Held, index)
 		}
 		if sample.IsTimeEstimated {
-			if chunk.TimesEstimated == nil {
-				chunk.TimesEstimated = make([]bool, len(samples))
-			}
-			chunk.TimesEstimated[index] = true
+			setFlag(&chunk.TimesEstimated, index)
 		}
 		previousMs, hasOneBound = sample.TimeMs, hasOneBound && sample.Bound == first.Bound
 	}
