@@ -133,6 +133,7 @@ func TestExportsKeepUnitsAndExactChannels(t *testing.T) {
 	for index := range int64(50) {
 		device.Write(apitest.Readings{"speed": 12 + float64(index)/100, "code": index * index % 17})
 	}
+	device.Write(apitest.Readings{"code": schema.QualifiedValue{Quality: schema.Held, Value: 4}})
 	for _, format := range []string{"csv", "wide-csv"} {
 		var output strings.Builder
 		expect.NoError(t, export.Write(t.Context(), cluster.NewClient(apitest.ReadToken),
