@@ -72,10 +72,17 @@ func (s *ruleSet) assignRule(n *jsonNode, isScalar bool) {
 	if found := s.exact[n.indexedPath]; found != nil && isScalar && n.indexedPath != n.path {
 		n.rule, n.isPinned = found, true
 		return
-	} else if found := s.findRule(n.path); found != nil {
-		n.rule = found
-		return
 	}
+	found := s.findRule(n.path)
+	if s.assignWildcard(n); found != nil && isScalar && found.role == table.RoleFault && n.isQuality() &&
+		n.rule.isWildcard { // It is an exception to the wildcard, and describes the same values.
+		n.rule = &rule{role: found.role, prefix: n.rule.prefix, isWildcard: true}
+	} else if found != nil {
+		n.rule = found
+	}
+}
+
+func (s *ruleSet) assignWildcard(n *jsonNode) {
 	for _, r := range s.wildcards {
 		if n.rule == r || n.rule != nil && !n.rule.isWildcard {
 			return

@@ -98,7 +98,7 @@ func (c *Documents) ListIdentities(format table.Format) map[string][]string {
 func (d *Decoder) proposeMapping(roots []any) table.Mapping {
 	var proposals []proposal
 	roleByEntry, textCounts := map[string]table.Role{}, map[string]map[string]int{}
-	hasArrival := false
+	hasArrival, pathRoles := false, map[string]table.Role{}
 	for _, root := range roots {
 		j, err := d.newDocument(root)
 		if err != nil {
@@ -116,6 +116,9 @@ func (d *Decoder) proposeMapping(roots []any) table.Mapping {
 				role == table.RoleFault && p.role == table.RoleQuality {
 				roleByEntry[p.entry] = p.role
 			}
+			if pathRoles[p.node.path] != table.RoleQuality && (p.role == table.RoleQuality || p.node.text == "0") {
+				pathRoles[p.node.path] = p.role
+			}
 			textCounts[p.entry][p.node.text]++
 		}
 	}
@@ -132,6 +135,14 @@ func (d *Decoder) proposeMapping(roots []any) table.Mapping {
 			return roleByEntry[outer] == table.RoleValue
 		}) {
 			mapping.Add(role, p.entry)
+		}
+	}
+	rules := newRuleSet(&table.Format{Mapping: mapping})
+	for _, path := range slices.Sorted(maps.Keys(pathRoles)) { // Each field that a wildcard matches has its own codes.
+		n := jsonNode{path: path}
+		if rules.assignRule(&n, false); pathRoles[path] == table.RoleFault &&
+			n.getRole() == table.RoleQuality && n.rule.isWildcard {
+			mapping.Add(table.RoleFault, path)
 		}
 	}
 	if hasArrival && mapping[table.RoleTime] != nil {
