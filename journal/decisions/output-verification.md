@@ -41,6 +41,9 @@ fails if a replica is outvoted without an injected fault.
 | A snapshot that no peer can judge | It is adopted after 1 s. Otherwise a leader whose only running peer needs a copy would never regain a quorum. |
 | After an upgrade no running peer has the agreed state | The leader verifies itself. Its peers will be copies of it, so waiting for the first copy would prove nothing. |
 
+`TestDigestShowsEachKindOfDifference` plants each kind. `TestReplicaWithAWrongStateAcknowledgesNothingAndCopiesTheSite` runs a
+whole site, and fails if acknowledgements skip the wait.
+
 Not covered: memory that changes after it was hashed, until the device's next turn; files on disk, which have checksums; and a
 key that a wrong entry wrote, if the replica restarts and replays before it is outvoted.
 

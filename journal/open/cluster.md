@@ -67,11 +67,12 @@ after each restore. `TestRestoreWithALostDiskAndSlowClocksUnderRandomFaults` che
 
 ## Not attempted
 
-These come from reading, and were not reproduced. Each costs availability or disk space, and none a reading or an answer.
+These come from reading, unless a row says otherwise. Each costs availability or disk space, and none a reading or an answer.
 
 | Point | What a fix needs |
 | --- | --- |
 | After an upgrade, the only replica with the agreed state dies before the others have copied it | The site waits for it, or for `recover`. Adopting another state automatically needs a new epoch, because the agreed one was served. |
+| Three twins with 1,000 new sites do not become ready within 90 s | This one was reproduced, on a busy machine. One mutex serializes a node's sites, each call flushes all replicas, and sites are found by linear search; the profile showed that lock's holders using over half a core, out of 1.1. Skipping the excision of empty stores at the 2,000 first transfers did not help. It needs work per active site only. |
 | A leader does not truncate its log during a transfer | A limit would keep a slow transfer from ever finishing. |
 
 J52 to J55, J57 to J61, the device in J62, and D16 were not reproduced.

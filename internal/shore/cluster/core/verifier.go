@@ -98,8 +98,9 @@ func (v *verifier) addPeerDigests(p *peer, digests ...stateDigest) {
 
 // findCommonDigests returns the own digest and p's at the newest unverified index that both have.
 func (v *verifier) findCommonDigests(p *peer) (own, other stateDigest, found bool) {
-	if window := v.peers[p.name]; window != nil {
-		for _, other = range slices.Backward(*window) {
+	if window := v.peers[p.name]; window != nil && len(v.own) > 0 {
+		end, _ := window.searchIndex(v.own[len(v.own)-1].index + 1)
+		for _, other = range slices.Backward((*window)[:end]) {
 			if other.index <= v.verified.index {
 				break
 			}
