@@ -103,6 +103,7 @@ func TestP3PagesAndWindowsHoldEveryReadingOfOneTimestamp(t *testing.T) {
 func TestHistoryIsTheSameInEveryForm(t *testing.T) {
 	c := apitest.New(t)
 	from, to := writeHistory(c)
+	c.Advance(time.Minute) // Otherwise the time after the last sample becomes a gap between two reads.
 	samples, gaps := map[string][]string{}, map[string][]*apiv1.Gap{}
 	expect.NoError(t,
 		c.NewClient(apitest.ReadToken).ReadHistory(t.Context(),
