@@ -223,3 +223,20 @@ func TestRemovedChannelKeepsItsAlarmPastAnEarlyCheckpoint(t *testing.T) {
 	o.backfill(first, startMs+1100, startMs+3100, 25)
 	o.expectEvents("raised 1100")
 }
+
+func TestRemovedChannelKeepsItsAlarmPastTheFirstCheckpointOfANewSpool(t *testing.T) {
+	o := newOrderFixture(t, 0)
+	writer := o.device
+	o.advance(2000)
+	channels := newTestChannels()[1:]
+	o.restart(func([]schema.Channel) []schema.Channel { return channels })
+	inTransit := o.startBackfill(writer).encodeNumber(startMs+1100, 25)
+	o.device = o.device.restart(t, channels)
+	o.device.register.InstallationID++
+	for o.register(o.device).Status != protocol.Accepted {
+		o.nowMs += 1000
+	}
+	o.sendCheckpoint()
+	o.save(inTransit)
+	o.expectEvents("raised 1100")
+}

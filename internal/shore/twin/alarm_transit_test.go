@@ -262,3 +262,13 @@ func TestEditsRaiseStaysWhileALaterLiveValueMeetsTheEditedRule(t *testing.T) {
 	o.expectEvents("raised 1100", "raised 1200")
 	expect.Equal(t, "possible repeats", o.listPossibleRepeats(), []int64{1200})
 }
+
+func TestEditsRaiseHidesNoLaterExcursionThatLastsUntilTheEdit(t *testing.T) {
+	o := newOrderFixture(t, 0)
+	o.runNumber(18, tickMs*time.Millisecond, o.live)
+	o.advance(1000)
+	o.setCondition("speed > 15")
+	o.backfill(o.device, startMs+1200, startMs+1500, 10)
+	o.backfill(o.device, startMs+1500, startMs+2000, 25)
+	o.expectEvents("raised 1100", "raised 1500")
+}

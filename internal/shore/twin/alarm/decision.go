@@ -64,7 +64,7 @@ func (e *evaluation) addDecision(key *sortKey, change transition) {
 	if e.wasExcluded {
 		t.decisions = slices.Insert(t.decisions, index, added)
 	} else {
-		t.appendDecision(&added)
+		t.appendDecision(&added, e.recorder.engine)
 		index = len(t.decisions) - 1
 	}
 	if added.isRaised {
@@ -93,19 +93,19 @@ func (t *timeline) findDecisionAfter(key *sortKey) int {
 
 // appendDecision keeps only the first and each start's last of equal decisions that backfill repeats. Otherwise
 // shedding in rotation would add one per turn, while backfill is stopped.
-func (t *timeline) appendDecision(added *decision) {
+func (t *timeline) appendDecision(added *decision, engine *Engine) {
 	if count := len(t.decisions); count >= 2 {
 		before, last := &t.decisions[count-2], &t.decisions[count-1]
 		if last.isRepeated && !last.isRaised && before.isActive == last.isActive && last.isActive == added.isActive &&
-			last.key.end.SharesBoot(added.key.end) {
+			last.key.end.SharesBoot(added.key.end) && (before.isRepeated || !engine.HasVersion(6)) {
 			t.decisions = t.decisions[:count-1]
 		}
 	}
 	t.decisions = append(t.decisions, *added)
 }
 
-// noteLiveReading keeps the newest decision from being dropped if z is the opposite zone. Backfill can find an opposite
-// decision there, and spool damage can destroy the row that separates it from an earlier one. t can be nil.
+// noteLiveReading keeps the newest decision and the next from being dropped if z is the opposite zone. Backfill can
+// find an opposite decision there, and spool damage can destroy the rows that separate it from others. t can be nil.
 func (t *timeline) noteLiveReading(z zone) {
 	if t == nil || z < zoneClear {
 		return
@@ -145,7 +145,9 @@ func (e *evaluation) raiseLateAlarms() {
 			} else if end > start && !decisions[end-1].key.end.SharesBoot(decisions[end].key.end) {
 				e.recordJoin(decisions[start:end], decisions[end:])
 			}
-			isRaised = isRaised || decisions[end].isRaised
+			isOver := e.editRaise.isAt(&decisions[end]) && e.editRaise.endMs <= decisions[start].timeMs
+			// An edit's raise is no raise of an excursion that begins after its own has ended.
+			isRaised = isRaised || decisions[end].isRaised && !isOver
 		}
 		if end > start && !isRaised {
 			e.raiseExcursion(start, unknown)

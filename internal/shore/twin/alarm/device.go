@@ -116,6 +116,10 @@ func (d *Device) findColumn(p *point, frame *Frame) int {
 
 // AddCheckpoint records that the spool has no pending row before settled. hasLost reports whether it has lost a row.
 func (d *Device) AddCheckpoint(settled position.Position, hasLost func(position.Range) bool) {
+	if d.settled.IsBefore(d.retiredBefore) && settled.Lineage > max(d.settled.Lineage, 1) && d.engine.HasVersion(6) {
+		// A new spool's first checkpoint can overtake the backfill that the replaced one has sent.
+		d.retiredBefore = position.Max(d.retiredBefore, settled.WithIndex(settled.Index+1))
+	}
 	d.settled = settled
 	for _, p := range d.points {
 		if p.timeline != nil {

@@ -35,7 +35,7 @@ func (e *evaluation) endExcursion() {
 		e.ensureTimeline()
 		removal := decision{key: e.last.sortKey, isEdit: true}
 		removal.key.revision, e.wasExcluded = e.revision, false
-		e.timeline.appendDecision(&removal)
+		e.timeline.appendDecision(&removal, e.recorder.engine)
 	}
 }
 
