@@ -32,7 +32,12 @@ func TestStatisticOfACircularChannelIsRightOrRefused(t *testing.T) {
 		`avg_over_time({__name__=~".*value", device="wtg1"}[1m])`,
 		"avg_over_time((ONE + 5)[1s:1ms])", "avg(rad(WIND))",
 		"avg(WIND * pi() / 180)", "avg(last_over_time(WIND[1m]))", "last_over_time(avg(WIND)[1m:50ms])",
-		`avg(WIND and on (device) twinsync_value{channel="power"})`,
+		`avg(WIND and on (device) twinsync_value{channel="power"})`, "avg(sum by (device) (WIND))", "avg(abs(WIND))",
+		"avg(WIND * (pi() / 180))", "avg(WIND / (360 / 16))", "avg(WIND / (8 + 8))", "avg(-WIND)",
+		"avg(sum_over_time(WIND[1ms:1ms]) / count_over_time(WIND[1ms:1ms]))",
+		"avg_over_time(vector(scalar(ONE))[1s:1ms])",
+		`sum(WIND * on (device) (twinsync_value{channel="pitch"} > bool 0) / 100)`,
+		"avg_over_time((scalar(ONE) * vector(time()))[1s:1ms])",
 	} {
 		result := queryRange(t, c, expand(query), nowMs, nowMs, "1")
 		if result.status != http.StatusUnprocessableEntity || !strings.Contains(result.Error, "atan2") {
@@ -50,6 +55,7 @@ func TestStatisticOfACircularChannelIsRightOrRefused(t *testing.T) {
 		{`avg(twinsync_bound{channel="wind"})`, 0},
 		{"sum(avg by (device) (WIND) > bool 180)", 1},
 		{"max(WIND)", 350},
+		{`avg(sum_over_time(twinsync_value{channel="pitch"}[1m]) * 20)`, 440},
 		{"avg((WIND + 180) % 360)", 180},
 		{"deg(avg(sin(rad(WIND))) atan2 avg(cos(rad(WIND))))", 0},
 		// The first reading holds for nearly all of the time.

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -26,16 +27,17 @@ var (
 		"delta", "idelta", "deriv", "predict_linear", "rate", "irate", "increase",
 	}
 	linearAggregations = []parser.ItemType{parser.AVG, parser.SUM, parser.STDDEV, parser.STDVAR, parser.QUANTILE}
-	// functionScales holds the functions whose result is circular if their first series is, with the factor between
-	// the periods. circularAggregations is the same for the factor 1.
-	functionScales = map[string]float64{
-		"avg_over_time": 1, "min_over_time": 1, "max_over_time": 1, "first_over_time": 1, "last_over_time": 1,
-		"quantile_over_time": 1, "label_replace": 1, "label_join": 1, "sort": 1, "sort_desc": 1, "round": 1, "ceil": 1,
-		"floor": 1, "clamp": 1, "clamp_min": 1, "clamp_max": 1, "rad": math.Pi / 180, "deg": 180 / math.Pi,
+	// periodlessFunctions and periodlessAggregations turn a circular operand into a result that is not. Any other
+	// result is taken to be circular.
+	periodlessFunctions = []string{
+		"sin", "cos", "tan", "sgn", "timestamp", "absent", "absent_over_time", "present_over_time", "count_over_time",
+		"changes", "resets", "stddev_over_time", "stdvar_over_time", "delta", "idelta", "deriv", "rate", "irate",
+		"increase",
 	}
-	circularAggregations = []parser.ItemType{
-		parser.AVG, parser.MIN, parser.MAX, parser.QUANTILE, parser.TOPK, parser.BOTTOMK,
+	periodlessAggregations = []parser.ItemType{
+		parser.COUNT, parser.COUNT_VALUES, parser.GROUP, parser.STDDEV, parser.STDVAR,
 	}
+	functionScales = map[string]float64{"rad": math.Pi / 180, "deg": 180 / math.Pi}
 )
 
 // circularChannels holds the names of the channels with one period, by the position of their selector in the query.
@@ -107,7 +109,7 @@ func (c *spanCheck) interpretResult(result parser.Value, period float64) error {
 		"period none", c.statistic, series, period, c.alternative)
 }
 
-// listSpanChecks returns the checks of all statistics in expression. It restricts its selectors to c.
+// listSpanChecks returns the checks of all statistics in expression.
 func (c circularChannels) listSpanChecks(expression parser.Expr, period float64) (checks []spanCheck) {
 	parser.Inspect(expression, func(node parser.Node, path []parser.Node) error {
 		var check spanCheck
@@ -127,7 +129,7 @@ func (c circularChannels) listSpanChecks(expression parser.Expr, period float64)
 				check.alternative = "`twinsync aggregate`, or deg(avg(sin(rad(X))) atan2 avg(cos(rad(X))))"
 			}
 		}
-		if scale := c.restrictToCircular(operand); scale != 0 {
+		if operand, scale := c.isolateCircular(operand); scale != 0 {
 			check.query = fmt.Sprintf(span+" > %[2]v", operand, scale*period/2)
 			// A subquery evaluates the statistic at its own steps.
 			for _, ancestor := range slices.Backward(path) {
@@ -149,78 +151,122 @@ func findSeriesArgument(call *parser.Call) parser.Expr {
 	return call.Args[slices.IndexFunc(call.Args, isSeries)]
 }
 
-// restrictToCircular returns the period of expression as a multiple of that of c, or 0 if it has none. It restricts
-// the selectors that give it that period to c.
-func (c circularChannels) restrictToCircular(expression parser.Expr) (scale float64) {
+// isolateCircular returns a copy of expression that has only the channels of c, and the factor by which it multiplies
+// their period. That is 0 if expression is not circular. The copy has means for sums, and lacks varying factors.
+func (c circularChannels) isolateCircular(expression parser.Expr) (isolated parser.Expr, scale float64) {
 	switch node := expression.(type) {
 	case *parser.VectorSelector:
-		names := c[node.PosRange.Start]
-		if len(names) == 0 {
-			return 0
+		if names := c[node.PosRange.Start]; len(names) > 0 {
+			return restrictSelector(*node, names), 1
 		}
-		alternatives := make([]string, len(names))
-		for index, name := range names {
-			alternatives[index] = regexp.QuoteMeta(name)
-		}
-		node.LabelMatchers = append(node.LabelMatchers,
-			labels.MustNewMatcher(labels.MatchRegexp, "channel", strings.Join(alternatives, "|")))
-		if node.Name == "" {
-			node.LabelMatchers = append(node.LabelMatchers,
-				labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, valueMetric))
-		}
-		return 1
 	case *parser.MatrixSelector:
-		return c.restrictToCircular(node.VectorSelector)
+		copied := *node
+		copied.VectorSelector, scale = c.isolateCircular(node.VectorSelector)
+		return &copied, scale
 	case *parser.SubqueryExpr:
-		return c.restrictToCircular(node.Expr)
+		copied := *node
+		copied.Expr, scale = c.isolateCircular(node.Expr)
+		return &copied, scale
 	case *parser.ParenExpr:
-		return c.restrictToCircular(node.Expr)
+		isolated, scale = c.isolateCircular(node.Expr)
+		return &parser.ParenExpr{Expr: isolated}, scale
 	case *parser.UnaryExpr:
-		return c.restrictToCircular(node.Expr)
+		copied := *node
+		copied.Expr, scale = c.isolateCircular(node.Expr)
+		return &copied, scale
 	case *parser.AggregateExpr:
-		if slices.Contains(circularAggregations, node.Op) {
-			return c.restrictToCircular(node.Expr)
+		if copied := *node; !slices.Contains(periodlessAggregations, node.Op) {
+			if copied.Expr, scale = c.isolateCircular(node.Expr); node.Op == parser.SUM {
+				copied.Op = parser.AVG
+			}
+			return &copied, scale
 		}
 	case *parser.Call:
-		if factor := functionScales[node.Func.Name]; factor != 0 {
-			return factor * c.restrictToCircular(findSeriesArgument(node))
-		}
+		return c.isolateArgument(*node)
 	case *parser.BinaryExpr:
-		return c.restrictOperands(node)
+		return c.isolateOperands(node)
 	}
-	return 0
+	return expression, 0
 }
 
-func (c circularChannels) restrictOperands(node *parser.BinaryExpr) (scale float64) {
-	switch left, right := getConstant(node.LHS), getConstant(node.RHS); {
-	case node.Op == parser.MUL && left != 0:
-		return left * c.restrictToCircular(node.RHS)
-	case node.Op == parser.MUL && right != 0:
-		return right * c.restrictToCircular(node.LHS)
-	case node.Op == parser.DIV && right != 0:
-		return c.restrictToCircular(node.LHS) / right
+func restrictSelector(selector parser.VectorSelector, channels []string) *parser.VectorSelector {
+	alternatives := make([]string, len(channels))
+	for index, name := range channels {
+		alternatives[index] = regexp.QuoteMeta(name)
+	}
+	selector.LabelMatchers = append(slices.Clone(selector.LabelMatchers),
+		labels.MustNewMatcher(labels.MatchRegexp, "channel", strings.Join(alternatives, "|")))
+	if selector.Name == "" {
+		selector.LabelMatchers = append(selector.LabelMatchers,
+			labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, valueMetric))
+	}
+	return &selector
+}
+
+func (c circularChannels) isolateArgument(call parser.Call) (parser.Expr, float64) {
+	for index := 0; index < len(call.Args) && !slices.Contains(periodlessFunctions, call.Func.Name); index++ {
+		if isolated, scale := c.isolateCircular(call.Args[index]); scale != 0 {
+			call.Args = slices.Clone(call.Args)
+			if call.Args[index] = isolated; call.Func.Name == "sum_over_time" {
+				call.Func = parser.Functions["avg_over_time"]
+			}
+			return &call, scale * cmp.Or(functionScales[call.Func.Name], 1)
+		}
+	}
+	return &call, 0
+}
+
+func (c circularChannels) isolateOperands(node *parser.BinaryExpr) (parser.Expr, float64) {
+	left, leftScale := c.isolateCircular(node.LHS)
+	right, rightScale := c.isolateCircular(node.RHS)
+	leftConstant, rightConstant := math.Abs(foldConstant(node.LHS)), math.Abs(foldConstant(node.RHS))
+	copied := *node
+	copied.LHS, copied.RHS = left, right
+	switch {
+	case node.ReturnBool || leftScale == 0 && rightScale == 0:
+		return node, 0
+	case node.Op == parser.MUL && leftConstant > 0:
+		return &copied, leftConstant * rightScale
+	case node.Op == parser.MUL && rightConstant > 0:
+		return &copied, leftScale * rightConstant
+	case node.Op == parser.DIV && rightConstant > 0:
+		return &copied, leftScale / rightConstant
 	case node.Op == parser.ADD || node.Op == parser.SUB || node.Op == parser.LOR:
-		return max(c.restrictToCircular(node.LHS), c.restrictToCircular(node.RHS))
-	case node.ReturnBool:
+		return &copied, cmp.Or(min(leftScale, rightScale), leftScale, rightScale)
 	case node.Op.IsComparisonOperator() && node.LHS.Type() == parser.ValueTypeScalar:
-		return c.restrictToCircular(node.RHS)
+		copied.LHS = node.LHS
+		return &copied, rightScale
 	case node.Op.IsComparisonOperator() || node.Op.IsSetOperator() || node.Op == parser.MOD:
-		return c.restrictToCircular(node.LHS)
+		copied.RHS = node.RHS
+		return &copied, leftScale
 	}
-	return 0
+	if leftScale == 0 {
+		left, leftScale = right, rightScale
+	}
+	if left.Type() != node.Type() {
+		left = &parser.Call{Func: parser.Functions["vector"], Args: parser.Expressions{left}}
+	}
+	return &parser.ParenExpr{Expr: left}, leftScale
 }
 
-// getConstant returns the magnitude of expression if that is a number or pi(), or else 0.
-func getConstant(expression parser.Expr) float64 {
+// foldConstant returns the value of expression if that has only numbers, pi(), * and /, or else NaN.
+func foldConstant(expression parser.Expr) float64 {
 	switch node := expression.(type) {
 	case *parser.NumberLiteral:
-		return math.Abs(node.Val)
+		return node.Val
 	case *parser.ParenExpr:
-		return getConstant(node.Expr)
+		return foldConstant(node.Expr)
 	case *parser.Call:
 		if node.Func.Name == "pi" {
 			return math.Pi
 		}
+	case *parser.BinaryExpr:
+		switch left, right := foldConstant(node.LHS), foldConstant(node.RHS); node.Op {
+		case parser.MUL:
+			return left * right
+		case parser.DIV:
+			return left / right
+		}
 	}
-	return 0
+	return math.NaN()
 }
