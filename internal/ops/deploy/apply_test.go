@@ -56,3 +56,20 @@ func TestCreateRefusesAChannelListThatIsTooLargeToUpload(t *testing.T) {
 	_, err := createDeployment(t, strings.Join(lines, ""))
 	expect.Equal(t, fmt.Sprint(err), strings.Contains(fmt.Sprint(err), "shorten its names or units"), true)
 }
+
+func TestEachChangeOfASiteConfigRaisesTheGeneration(t *testing.T) {
+	directory := expect.Must(createDeployment(t, channelList))
+	var previous, twin config.Twin
+	for _, edit := range [][2]string{
+		{"", ""}, {"wtg2]", "wtg2, wtg3]"},
+		{"- names:", "- commissioned: false\n    names:"},
+		{"twins:", "lag_limits: {low: 20s}\ntwins:"},
+	} {
+		editFile(t, filepath.Join(directory, PlanName), edit[0], edit[1])
+		expect.Must(Apply(directory, nil))
+		previous, twin = twin, config.Twin{}
+		expect.NoError(t, config.Load(filepath.Join(directory, "twin-1", configName), &twin))
+		expect.Equal(t, "higher after "+edit[1], twin.Topology.Generation > previous.Topology.Generation, true)
+	}
+	expect.Equal(t, "uncommissioned", twin.Planned["fenmark"].Uncommissioned, []string{"wtg1", "wtg2", "wtg3"})
+}
