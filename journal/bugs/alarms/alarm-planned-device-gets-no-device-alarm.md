@@ -1,5 +1,7 @@
 # After the loss of all twins, a cut-off device got no alarm
 
+Superseded by [One configuration in each site's log](../../decisions/site-config.md).
+
 **Found by:** an audit with simulated devices.
 
 **Symptom:** Two devices were cut off while all twins were wiped. Neither got a `device` alarm.

@@ -1,5 +1,7 @@
 # Backfill repeated an edit's raise
 
+Superseded by [Each reading has one revision of its rule](../../decisions/rule-revisions.md).
+
 **Found by:** an independent test of the fix for readings in transit.
 
 **Symptom:** A lower threshold or a shorter delay raised the live value during a short outage, and backfill raised the

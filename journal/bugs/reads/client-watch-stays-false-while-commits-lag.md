@@ -1,5 +1,7 @@
 # A watch looked current while commits lagged
 
+Superseded by [Three answers that are refused instead of wrong](../../decisions/refused-answers.md).
+
 **Found by:** an independent test of the clients.
 
 **Symptom:** With syncs of 1.1 s on both followers, a watch held `false` for a value of up to 2.9 s, and `Delay` stayed small.
