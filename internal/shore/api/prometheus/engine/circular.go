@@ -21,12 +21,14 @@ import (
 // while the values span at most half a period. So for each such statistic, a second query looks for a wider span.
 
 var (
-	// linearFunctions and linearAggregations combine values by their sum, their differences or their order.
-	linearFunctions = []string{
-		"avg_over_time", "sum_over_time", "stddev_over_time", "stdvar_over_time", "quantile_over_time",
-		"delta", "idelta", "deriv", "predict_linear", "rate", "irate", "increase",
+	// safeFunctions and safeAggregations select or count values. Any other range function or aggregation is checked.
+	safeFunctions = []string{
+		"min_over_time", "max_over_time", "first_over_time", "last_over_time", "count_over_time", "present_over_time",
+		"absent_over_time", "changes", "resets",
 	}
-	linearAggregations = []parser.ItemType{parser.AVG, parser.SUM, parser.STDDEV, parser.STDVAR, parser.QUANTILE}
+	safeAggregations = []parser.ItemType{
+		parser.MIN, parser.MAX, parser.TOPK, parser.BOTTOMK, parser.COUNT, parser.COUNT_VALUES, parser.GROUP,
+	}
 	// periodlessFunctions and periodlessAggregations turn a circular operand into a result that is not. Any other
 	// result is taken to be circular.
 	periodlessFunctions = []string{
@@ -117,13 +119,14 @@ func (c circularChannels) listSpanChecks(expression parser.Expr, period float64)
 		var span string
 		switch node := node.(type) {
 		case *parser.Call:
-			if check.statistic = node.Func.Name; slices.Contains(linearFunctions, check.statistic) {
-				operand, span = findSeriesArgument(node), "max_over_time(%[1]v) - min_over_time(%[1]v)"
+			index := slices.Index(node.Func.ArgTypes, parser.ValueTypeMatrix)
+			if check.statistic = node.Func.Name; index >= 0 && !slices.Contains(safeFunctions, check.statistic) {
+				operand, span = node.Args[index], "max_over_time(%[1]v) - min_over_time(%[1]v)"
 				check.alternative = "`twinsync history --window`, or " +
 					"deg(avg_over_time(sin(rad(X))[10m:]) atan2 avg_over_time(cos(rad(X))[10m:]))"
 			}
 		case *parser.AggregateExpr:
-			if check.statistic = node.Op.String(); slices.Contains(linearAggregations, node.Op) {
+			if check.statistic = node.Op.String(); !slices.Contains(safeAggregations, node.Op) {
 				grouping := strings.ReplaceAll(strings.TrimPrefix(node.ShortString(), check.statistic), "%", "%%")
 				operand, span = node.Expr, "max"+grouping+"(%[1]v) - min"+grouping+"(%[1]v)"
 				check.alternative = "`twinsync aggregate`, or deg(avg(sin(rad(X))) atan2 avg(cos(rad(X))))"
@@ -143,12 +146,6 @@ func (c circularChannels) listSpanChecks(expression parser.Expr, period float64)
 		return nil
 	})
 	return checks
-}
-
-// findSeriesArgument returns the first argument of call that is no scalar.
-func findSeriesArgument(call *parser.Call) parser.Expr {
-	isSeries := func(argument parser.Expr) bool { return argument.Type() != parser.ValueTypeScalar }
-	return call.Args[slices.IndexFunc(call.Args, isSeries)]
 }
 
 // isolateCircular returns a copy of expression that has only the channels of c, and the factor by which it multiplies
