@@ -220,15 +220,18 @@ func (r *result) checkHistory(t *testing.T, resolutionMs int64) {
 	}
 }
 
-// countBits encodes scans in frames of 40 at the given level, without the held flags, which the source determines.
-func countBits(channels []schema.Channel, scans []schema.RowTable, level uint8) (bitCount float64) {
+// countBits encodes scans in frames of 40 at the given level.
+func countBits(channels []schema.Channel, scans []schema.RowTable, level uint8, hasFlags bool) (bitCount float64) {
 	encoder := codec.NewEncoder(channels, 1)
 	for frame := range slices.Chunk(scans, 40) {
 		rows := schema.RowTable{Width: tagCount}
 		for _, scan := range frame {
 			rows.Times, rows.Values = append(rows.Times, scan.Times...), append(rows.Values, scan.Values...)
 			for _, quality := range scan.Qualities {
-				rows.Qualities = append(rows.Qualities, quality.GetBase())
+				if !hasFlags {
+					quality = quality.GetBase()
+				}
+				rows.Qualities = append(rows.Qualities, quality)
 			}
 		}
 		bitCount += 8 * float64(len(encoder.Encode(nil, &rows, schema.Parameters{Level: level})))
@@ -236,18 +239,19 @@ func countBits(channels []schema.Channel, scans []schema.RowTable, level uint8) 
 	return bitCount
 }
 
-// getCostRatio returns the bits of the scans at level, as a multiple of those of the same readings as rows.
-func (r *result) getCostRatio(level uint8) float64 {
+// getCostRatio returns the bits of the scans at level, as a multiple of those of the same readings as rows. Without
+// hasFlags it leaves out the held flags, and so measures only how the assembler groups the samples.
+func (r *result) getCostRatio(level uint8, hasFlags bool) float64 {
 	var rows []schema.RowTable
 	for index, timeMs := range r.rows.Times {
 		qualities, values := r.rows.Row(index)
 		rows = append(rows, schema.RowTable{Times: []int64{timeMs}, Qualities: qualities, Values: values})
 	}
-	return countBits(r.channels, r.scans, level) / countBits(r.channels, rows, level)
+	return countBits(r.channels, r.scans, level, hasFlags) / countBits(r.channels, rows, level, false)
 }
 
 func TestExactTimestampsThatShareAJitterCostAboutAsMuchAsRows(t *testing.T) {
-	if ratio := (server{restamps: true, sharesJitter: true}).run(t, 1000).getCostRatio(0); ratio > 1.2 {
+	if ratio := (server{restamps: true, sharesJitter: true}).run(t, 1000).getCostRatio(0, true); ratio > 1.2 {
 		t.Errorf("the nominal bounds cost %.2f times as much as rows, expected at most 1.2", ratio)
 	}
 }
@@ -268,9 +272,14 @@ func TestScansAreRightAndCostAsMuchAsRows(t *testing.T) {
 			r := s.run(t, scanCount)
 			r.checkHistory(t, s.resolutionMs)
 			expect.Equal(t, "the number of disputes", r.disputeCount, 0)
-			for _, level := range []uint8{0, schema.MaxLevel} {
-				ratio := r.getCostRatio(level)
-				t.Logf("level %d: %.3f times the bits of rows in %d scans", level, ratio, len(r.scans))
+			for level, maxFlaggedRatio := range map[uint8]float64{0: 1.7, schema.MaxLevel: 1.25} {
+				ratio, flaggedRatio := r.getCostRatio(level, s.restamps), r.getCostRatio(level, true)
+				t.Logf("level %d: %.3f times the bits of rows in %d scans, %.3f with held flags", level, ratio,
+					len(r.scans), flaggedRatio)
+				if flaggedRatio > maxFlaggedRatio {
+					t.Errorf("level %d costs %.2f times as much as rows with held flags, expected at most %v", level,
+						flaggedRatio, maxFlaggedRatio)
+				}
 				if ratio > 1.1 {
 					t.Errorf("level %d costs %.2f times as much as rows, expected at most 1.1", level, ratio)
 				}
