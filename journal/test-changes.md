@@ -266,3 +266,89 @@ handler that aborts once still passes. It found the undoing of the exemption str
 `TestDashboardShowsEveryWideningInForceForItsFilter` failed once at a load average of 100: its click opened no row. The test
 clicked by coordinates while the panels around the log could still be growing; that cause is inferred. It now clicks the element
 itself, with the same assertions. This change was not reviewed.
+
+## Changes in the fifth release
+
+This review is independent and model-made. It read the diff of every test, fixture and CI script since 23608a3.
+
+### The simulation, the checker and CI
+
+| Commit | Change | Review |
+| --- | --- | --- |
+| cd69035 | The simulated writer accepts a refused timestamp of `Write` after a rollback has undone clocks that were ahead, while an accepted row is not earlier. | The old test was wrong: it contradicted P4. With the refusal planted away, seed 9700009 has 316 as-of regressions. The exemption is narrow: a refusal that lasts 5 s too long still fails 2 seeds of `TestRandomFaults`. Accepted. Nothing demands that such a device recovers, since its lead is ten years. |
+| 25e51f5 | `TestOutvotedReplicaNeverServesItsOwnState` asserts that nothing is released, instead of timing how soon the replica notices. | Stricter, and the old measure could never reach 0. A read gate and an acknowledgement that are each one entry early both fail it. The old measure keeps its own test. |
+| 25e51f5 | A test of cluster time changes the expected offset when it steps the clocks, not a second earlier. | As strict: the old one expected the offset before its cause. Read only. |
+| 25e51f5 | Alarm seed 509063 becomes an expected failure. | **Weaker.** The bug is old, and the seed had passed by luck: of 36 timings of its scenario, 8 fail with 23608a3, 9 with 73dbf4d, and 21 from 25e51f5 on. Accepted only as the record of an open bug. It skips on one symptom, so it would hide another violation in that run. |
+| 25e51f5 | A replica that is outvoted without an injected fault fails the run. | Stricter. |
+| fe2b1f6 | The alarm checker follows corrected raises, and lets an edit's raise move to the excursion that continues it. Five planted bugs are added, and the edit seeds may find them. | Stricter; see the table below. Without a planted bug those seeds pass, so they cannot satisfy that test by themselves. |
+| ccb98e8 | The checker compares a held sample as a good one. | **Not accepted**: P1 now depends on that flag, and no fault test saw it. It is now checked in every read, subscription and history, also under random faults. A codec that drops the flags of widened frames then fails with 378 violations. |
+| 73bf469 | `eval` accepts a measured sample that is flagged held in a widened frame. | Weaker than ccb98e8, in the safe direction. Accepted: a missing flag still fails. |
+| 67bce5e, 338ca15 | Seeds 9700853, 9700038 and 517 become assertions. | Stricter. |
+| 7c26dc8, 73dbf4d | Fixtures and planted bugs follow the split of `Site` and the new `SiteConfig`. | As strict. |
+| 1a98a42 | An expected failure fails once its bug is gone, and so does `.ci/run-known-bugs`. | Stricter. |
+| 0142482 | CI runs groups side by side, with longer timeouts of `go test` for the browser and interop groups. | As strict: no command, seed count or limit of a test has gone. Two planted failing groups each fail the run. |
+| ad6b1f9, 73dbf4d | The upgrade test takes 23608a3 instead of two builds before it. Fixtures of the alarm formats 3 and 4 are deleted. | Accepted: the releases wrote the formats 1, 2 and 5, and the others are now refused by name. |
+
+The edit seeds of `-seeds 200` give 13,107 journals with a raise. Each row changes every journal in one way, and counts those
+that the checker then reports.
+
+| Change of the journal | Before fe2b1f6 | fe2b1f6 |
+| --- | --- | --- |
+| None | 24 | 0 |
+| The first raise is deleted | 11,790 | 12,018 |
+| The last raise is deleted | 11,582 | 11,684 |
+| The first raise is repeated | 11,862 | 11,843 |
+| The final state is inverted | 12,260 | 12,259 |
+
+In no row does the old checker alone report more journals than the 24 that it reports unchanged. All of those have a correction.
+
+### Other tests
+
+| Commit | Change | Review |
+| --- | --- | --- |
+| ccb98e8 | `TestScansAreRightAndCostAsMuchAsRows` failed, and now encodes without the held flags. | **Weaker. Not accepted** as it was: the flags are required, but nothing limited their cost. Sources that restamp have the limit of 1.1 with flags again. The others cost 1.62 times as much as rows at nominal bounds and 1.16 at `max_bound`, and have the limits 1.7 and 1.25. |
+| ccb98e8 | Tests of withdrawals and corrections expect disputes. Five expected failures become assertions, two of them of the flag instead of the number. | Accepted: the feature was replaced, and each still forbids a contradicted good sample. Those two numbers can still differ from the controller's. |
+| ccb98e8 | Tests of learned intervals and rests are deleted. So are two that forbade held samples after jitter and for 5 s after a stall, and half of a third. | **Weaker**: such samples now exist, and are flagged. Accepted, because the inference was removed by design. A stopped controller has a stricter test. |
+| ccb98e8, 537c385, 7bbec75 | Three scripts leave `testdata/known-bugs`. | Accepted: unchanged, all three give the right result with 2e86bc3, the JSON one by a refusal. Each has a test in Go. |
+| 537c385 | JSON scenarios run with the proposed mapping, and 12 are deleted. Three tests of indexed addresses and inherited machines go. Tables in tests end with a line ending. | Accepted for the guesses that were removed: no fault became a good value. One changed result recorded a regression, described below. Two inputs that used to get a question now get a proposal that must be checked, such as `boot` for the time. |
+| 537c385 | The retained message of `TestMQTTWithMosquitto` has its own channel. The test of a last line runs at three sizes. | As strict, and stricter. |
+| 6b8ceb7 | A lost OPC UA message no longer has to end the session. Three tests move. | The old test demanded the loss of the queues. A client that does not mark the loss fails the new one. Accepted. |
+| 7bbec75 | A watch must become unavailable while commits lag, instead of reporting a delay. | Stricter, and it settles the objection to 495d9ba. A tolerance of 3 s instead of 0.3 s fails it. |
+| 73dbf4d | Tests of plans, removals and lag limits use `SiteConfig`. | As strict. The deleted tests of outdated files, ignored rules and released logs each have a successor with the same cases. |
+| 338ca15 | A late raise is expected at 1200 instead of 1100. | Accepted: the reading at 1100 precedes the edit that selects its stream. |
+| 338ca15, fe2b1f6, 94b89f0, eb2d8fb | Expected failures become assertions, with the same inputs. | Stricter. |
+| 2e86bc3 | A comparison of history's forms first advances the clock. | As strict: the samples and the outage are the same, and the old range could gain a gap between two reads. Read only. |
+| 7e43d4d | Browser tests expect rows that keep their position, instead of refused clicks. Another token cannot repeat a command. | Accepted: they now demand that the aimed alarm is acknowledged, also by touch. The test of a double click no longer waits for a notice, but without the guard it fails in 5 of 5 runs. The ignored pixels have an alpha of at most 4. |
+
+### Reproductions
+
+Three reproductions fed nested JSON without a mapping, which is now refused with a proposal. Their inputs and assertions are
+unchanged, and they apply what `probe` proposes. All pass with 2e86bc3, also with `CONTROL=1`.
+
+The first replacement of `user-status-code-zero-after-192` declared `good_quality: [0, 192]`, and was **not accepted**. With the
+proposed mapping the fixed bug was back: good readings were saved as `sensor_fault`. 317c750 fixes the proposal.
+
+```diff
+--- a/bugs/user-status-code-zero-after-192/run.sh
++++ b/bugs/user-status-code-zero-after-192/run.sh
+@@ -20,2 +20,5 @@
+ END
++config=$tmp/d/plant/t1/config.yaml
++proposal=$("$bin" probe --config "$config" "$tmp/input.json" 2>/dev/null | grep -E '^  [a-z_]+: ') || fail 'probe proposes no mapping'
++printf 'source:\n%s\n' "$proposal" >>"$config"
+ feed "$tmp/input.json"
+--- a/cases/json-failed-reading-leaves-no-fault/run.sh
++++ b/cases/json-failed-reading-leaves-no-fault/run.sh
+@@ -20,2 +20,4 @@
+ END
++mapping=$("$bin" probe --config "$device_config" input.json 2>/dev/null | grep '^  mapping: ') || fail 'probe proposes no mapping'
++set_source "$mapping"
+ feed input.json
+--- a/cases/json-top-level-tag-id-is-ignored/run.sh
++++ b/cases/json-top-level-tag-id-is-ignored/run.sh
+@@ -22,2 +22,4 @@
+ printf "$format\n" wind 7 power 900 >input.json
++mapping=$("$bin" probe --config "$device_config" input.json 2>/dev/null | grep '^  mapping: ') || fail 'probe proposes no mapping'
++set_source "id_field: propertyAlias, $mapping"
+ feed input.json
+```
