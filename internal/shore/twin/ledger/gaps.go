@@ -202,6 +202,15 @@ func (c *channelRows) estimateFirstTime() int64 {
 	return firstMs
 }
 
+// findNewestMs returns the newestMs of r or of its last ancestor with one, or 0. r can be nil.
+func (r *run) findNewestMs() int64 {
+	for ; r != nil; r = r.parent {
+		if r.newestMs != 0 {
+			return r.newestMs
+		}
+	}
+	return 0
+}
 
 // appendEndTimes appends the time from the last known sample of the run at index to the channel's next sample. The run
 // was not closed, so it can have had further rows. known holds the times of its known rows in c.
@@ -214,9 +223,7 @@ func (l *Ledger) appendEndTimes(
 			lastMs = times.LastMs
 		}
 	}
-	for earlier := r; lastMs == 0 && earlier != nil; earlier = earlier.parent {
-		lastMs = earlier.newestMs
-	}
+	lastMs = cmp.Or(lastMs, r.findNewestMs())
 	if lastMs == 0 && !r.isKept {
 		// The source's timestamps can precede the registration too.
 		lastMs = r.listedMs - 1
@@ -234,12 +241,15 @@ func (l *Ledger) appendEndTimes(
 		FirstMs: times.FirstMs, LastMs: max(c.nextRunMs, lastMs) + clock.MaxSkew.Milliseconds(), IsUncertain: true,
 		IsLabel: times.IsLabel,
 	}
+	if r.isBridge {
+		downtime.FirstMs = r.parent.findNewestMs() + 1
+	}
 	if c.nextRunMs > times.FirstMs {
 		times.LastMs = c.nextRunMs - 1
 	} else if c.nextRunMs == 0 {
 		downtime.LastMs = times.LastMs
 	}
-	return append(dst, times, downtime)
+	return history.AppendUnlessEmpty(append(dst, times), downtime)
 }
 
 // GetLastTimes returns the last accepted timestamp in history of the channel called name and of its lane. Either is 0

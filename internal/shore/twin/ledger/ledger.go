@@ -181,7 +181,8 @@ func (l *Ledger) appendRun(installationID uint64, listed *protocol.Run, parent *
 // addEnd records what child states about the end of r.
 func (r *run) addEnd(child *protocol.Run) {
 	r.isTruncated = r.isTruncated || child.ParentEnd == protocol.RunTruncated
-	isClosed := child.ParentEnd == protocol.RunClosed && child.FirstIndex >= r.knownEnd
+	// The runs of a bridge before its last can have been interrupted.
+	isClosed := !r.isBridge && child.ParentEnd == protocol.RunClosed && child.FirstIndex >= r.knownEnd
 	r.knownEnd = max(r.knownEnd, child.FirstIndex)
 	for priority := 0; isClosed && priority < len(r.lanes); priority++ {
 		r.lanes[priority].removeMissing(rangeset.Range{Start: child.FirstIndex, End: endless})

@@ -29,7 +29,8 @@ func (d *modelDevice) compareWithModel(t *testing.T, isExact bool, seed uint64) 
 		}
 		for _, complete := range listCompleteTimes(d.written, channel, modelList.Channels[channel].Priority) {
 			if index := slices.IndexFunc(times, func(missing history.MissingTimes) bool {
-				return !missing.IsUncertain && missing.FirstMs < complete.beforeMs && missing.LastMs > complete.afterMs
+				return !missing.IsUncertain && !missing.HasAcceptedSamples &&
+					missing.FirstMs < complete.beforeMs && missing.LastMs > complete.afterMs
 			}); index >= 0 && isExact && !d.hasSteppedBack {
 				t.Fatalf("seed %d: channel %d lacks nothing in %+v, but has %+v", seed, channel, complete, times[index])
 			}
