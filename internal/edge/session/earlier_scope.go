@@ -17,7 +17,7 @@ type earlierScope struct {
 // resumeEarlierScope sends those samples in a live segment of their own scope, and reports whether the lane has to wait
 // until it is saved.
 func (s *Sender) resumeEarlierScope(now time.Duration, l *lane) bool {
-	if l.earlier.end == 0 {
+	if s.adoptEarlierSamples(now, l); l.earlier.end == 0 {
 		return false
 	}
 	var channels []int
@@ -36,7 +36,7 @@ func (s *Sender) resumeEarlierScope(now time.Duration, l *lane) bool {
 	}
 	s.abandonLive(l)
 	l.discardSamplesBefore(l.earlier.end)
-	return false
+	return s.resumeEarlierScope(now, l)
 }
 
 // discardSamplesBefore keeps only the times of the latest samples below the spool index end. Sent live in a later

@@ -22,7 +22,7 @@ func (s *Sender) changeEpoch(now time.Duration, directive *protocol.Directive) e
 	}
 	for priority := range s.lanes {
 		// The new epoch has no live values, so each lane resumes with all of its latest samples.
-		s.lanes[priority].savedEnd = 0
+		s.lanes[priority].savedEnd, s.lanes[priority].earlierSamples = 0, nil
 		s.lanes[priority].markUnsentSamples()
 	}
 	for _, retired := range s.retired {

@@ -7,6 +7,7 @@ import (
 
 	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/codec"
+	"twinsync.example/twinsync/internal/edge/spool"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/protocol/lan"
 	"twinsync.example/twinsync/internal/schema"
@@ -34,6 +35,8 @@ type lane struct {
 	latest  []latestSample
 	buffer  rowBuffer
 	earlier earlierScope
+	// earlierSamples holds those of earlier starts that adoptEarlierSamples has yet to take. Their Channel is a column.
+	earlierSamples []spool.LatestSample
 	// skip is what the samples that the lane resumes with will state.
 	skip schema.Skip
 	// hasUnsentSample marks the channels whose next live sample follows one that the lane cannot resume with.
@@ -108,7 +111,7 @@ func newLane(now time.Duration, priority schema.Priority, channels schema.Lane, 
 // setChannels replaces all that the lane has per channel. Its buffer must be empty.
 func (l *lane) setChannels(now time.Duration, channels schema.Lane) {
 	width := len(channels.Channels)
-	l.Lane, l.cost, l.overrides = channels, newCostEstimator(now, channels.Channels), nil
+	l.Lane, l.cost, l.overrides, l.earlierSamples = channels, newCostEstimator(now, channels.Channels), nil, nil
 	l.latest, l.sentValues = make([]latestSample, width), make([]schema.QualifiedValue, width)
 	l.hasUnsentSample, l.hasLiveSample, l.omissionEnds = make([]bool, width), make([]bool, width), make([]uint64, width)
 	l.ownerTimeout, l.topLevel = protocol.GetOwnerTimeout(channels.Channels), 0

@@ -21,6 +21,9 @@ func (s *Sender) updateMapping(now time.Duration, wallMs int64, heartbeat *lan.H
 		s.steps.addStep(change.stepMs, exceedsMaxSkew(s.dispute.errorMs))
 	}
 	s.updateDispute(now, wallMs, change)
+	if change.isFirst || change.isNewEra {
+		s.reportError(s.spool.SetEra(s.timeline.era))
+	}
 	if !change.isFirst && !change.isNewEra && change.stepMs >= 0 {
 		return
 	}
@@ -61,6 +64,7 @@ func (s *Sender) startRun(keepsLatestSamples bool) {
 		l.markUnsentSamples()
 		clear(l.hasLiveSample)
 		clear(l.sentValues)
+		l.earlierSamples = nil
 		if keepsLatestSamples {
 			l.discardSamplesBefore(l.earlier.end)
 			l.earlier = earlierScope{

@@ -22,7 +22,7 @@ func (s *Sender) resume(now time.Duration, l *lane) {
 		}
 	}
 	s.bufferResumedSamples(now, l, channels, l.claimedEnd)
-	l.skip = schema.SkipNone
+	l.skip, l.earlierSamples = schema.SkipNone, nil
 	// The lane is due at once, but not overdue.
 	l.isLive, l.sentAt = true, now-l.allocation.MaxInterval
 	s.isReportDue = true

@@ -139,6 +139,7 @@ func New(options Options, now time.Duration, wallMs int64) *Sender {
 			s.lanes[priority].markUnsentSamples()
 		}
 	}
+	s.loadEarlierSamples()
 	return s
 }
 

@@ -116,11 +116,12 @@ func (s *Sender) acceptRow(now time.Duration, isCallerTime bool) error {
 	isExpected := s.row.IsCorrection || !isFuture && s.isLateChange()
 	s.markRefused(isFuture)
 	s.row.IsBelowFloor = !s.row.Provisional && s.row.TimeMs <= s.getAsOfFloorMs()
-	index, err := s.spool.Append(now, &s.row)
-	sample := latestSample{timeMs: s.row.TimeMs, index: index, writtenAt: now, isCallerTime: isCallerTime}
-	if s.timeline.mapped {
+	sample := latestSample{timeMs: s.row.TimeMs, index: s.spool.EndIndex(), writtenAt: now, isCallerTime: isCallerTime}
+	if s.row.LeadMs = 0; s.timeline.mapped {
 		sample.leadMs = s.timeline.getLeadMs(sample.timeMs, now, isCallerTime)
+		s.row.LeadMs = sample.leadMs + 1
 	}
+	_, err := s.spool.Append(now, &s.row)
 	for priority := range s.lanes {
 		isRefused = s.addToLane(now, &s.lanes[priority], sample, isFuture) || isRefused
 	}

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/edge/spool/spoolpb"
 	"twinsync.example/twinsync/internal/protocol"
@@ -76,6 +77,7 @@ func (s *Spool) appendProgress(dst []byte) []byte {
 		Ledger: s.encodeLedger(), Shifts: encodeShifts(s.shifts.recent),
 		LiveLimitMs: s.live.limitMs, EarlierEpochsLiveMs: s.live.earlierEpochsMs,
 		DisputedRows: encodeIndexes(s.disputedRows), HostBootId: s.options.HostBootID,
+		Era: uint32(s.leads.era), EraStart: s.leads.startIndex,
 	})
 	s.progressSize = len(records) - len(dst)
 	return records
@@ -91,6 +93,7 @@ func (s *Spool) applyProgress(progress *spoolpb.Progress) {
 		newestMs: progress.GetLiveLimitMs(), limitMs: progress.GetLiveLimitMs(),
 		earlierEpochsMs: progress.GetEarlierEpochsLiveMs(),
 	}
+	s.leads = eraRows{clock.Era(progress.GetEra()), progress.GetEraStart()}
 	s.disputedRows = decodeIndexes(progress.GetDisputedRows(), maxRowIndex, maxListLength)
 }
 

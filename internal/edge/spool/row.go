@@ -23,6 +23,8 @@ type Row struct {
 	IsCorrection bool
 	// IsBelowFloor means that no sample can become live, because an earlier epoch has served later ones.
 	IsBelowFloor bool
+	// LeadMs exceeds the lead of TimeMs over the cluster time of the write, or is 0 if that is unknown; see SetEra.
+	LeadMs int64
 }
 
 // hasSample reports whether a refused sample, or another one, is in the row.
@@ -47,6 +49,7 @@ const (
 	// flagWideQualities gives each quality 4 bits instead of 2.
 	flagWideQualities
 	flagBelowFloor
+	flagLead
 	allFlags = 1<<iota - 1
 )
 
@@ -69,6 +72,10 @@ func (r *Row) append(dst []byte, index uint64) []byte {
 		dst[flags] |= flagRefused
 		dst = wire.AppendBytes(dst, mask)
 	}
+	if r.LeadMs > 0 {
+		dst[flags] |= flagLead
+		dst = binary.AppendVarint(dst, r.LeadMs)
+	}
 	packedStart := len(dst)
 	qualityBits := 2
 	if slices.ContainsFunc(r.Qualities, func(quality schema.Quality) bool { return quality > schema.NoData }) {
@@ -88,7 +95,7 @@ func (r *Row) append(dst []byte, index uint64) []byte {
 // storedRow is a row record whose samples are still encoded.
 type storedRow struct {
 	index                          uint64
-	timeMs                         int64
+	timeMs, leadMs                 int64
 	provisional, isCorrection      bool
 	hasWideQualities, isBelowFloor bool
 	// refused has one bit per channel, up to the last that is set.
@@ -103,7 +110,7 @@ func (r *storedRow) isRefused(channel int) bool {
 func (r *storedRow) decode(row *Row) error {
 	row.TimeMs, row.Provisional, row.IsCorrection, row.IsBelowFloor = r.timeMs, r.provisional, r.isCorrection,
 		r.isBelowFloor
-	row.Refused = row.Refused[:0]
+	row.LeadMs, row.Refused = r.leadMs, row.Refused[:0]
 	return r.decodeSamples(len(row.Qualities), func(channel int, quality schema.Quality, value schema.Value) {
 		if row.Qualities[channel], row.Values[channel] = quality, value; r.isRefused(channel) {
 			row.Refused = append(row.Refused, channel)
@@ -140,6 +147,9 @@ func parseRow(body []byte) (storedRow, error) {
 	parsed.provisional, parsed.isCorrection = flags&flagProvisional != 0, flags&flagCorrection != 0
 	if flags&flagRefused != 0 {
 		parsed.refused = reader.ReadBytes()
+	}
+	if flags&flagLead != 0 {
+		parsed.leadMs = reader.ReadVarint()
 	}
 	parsed.samples = reader.ReadRest()
 	return parsed, reader.Err()

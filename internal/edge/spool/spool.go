@@ -70,6 +70,7 @@ type Spool struct {
 	shifts  timeShifts
 	newest  newestTimes
 	live    liveTimes
+	leads   eraRows
 	// disputedRows ends at maxRowIndex while a dispute lasts; see SetTimesDisputed.
 	disputedRows rangeset.Set
 	start        startState

@@ -414,7 +414,10 @@ type Progress struct {
 	// Pairs of start and end of the rows that were stamped while cluster time was wrong. The last end is 2^62 while it is.
 	DisputedRows []uint64 `protobuf:"varint,10,rep,packed,name=disputed_rows,json=disputedRows,proto3" json:"disputed_rows,omitempty"`
 	// The CRC-32C of the host's boot ID, or 0.
-	HostBootId    uint32 `protobuf:"fixed32,11,opt,name=host_boot_id,json=hostBootId,proto3" json:"host_boot_id,omitempty"`
+	HostBootId uint32 `protobuf:"fixed32,11,opt,name=host_boot_id,json=hostBootId,proto3" json:"host_boot_id,omitempty"`
+	// The leads of the rows from era_start on refer to the cluster time of era.
+	Era           uint32 `protobuf:"fixed32,12,opt,name=era,proto3" json:"era,omitempty"`
+	EraStart      uint64 `protobuf:"varint,13,opt,name=era_start,json=eraStart,proto3" json:"era_start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -522,6 +525,20 @@ func (x *Progress) GetDisputedRows() []uint64 {
 func (x *Progress) GetHostBootId() uint32 {
 	if x != nil {
 		return x.HostBootId
+	}
+	return 0
+}
+
+func (x *Progress) GetEra() uint32 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *Progress) GetEraStart() uint64 {
+	if x != nil {
+		return x.EraStart
 	}
 	return 0
 }
@@ -1066,7 +1083,7 @@ const file_spool_proto_rawDesc = "" +
 	"\n" +
 	"run_number\x18\v \x01(\x04R\trunNumber\x12\x1d\n" +
 	"\n" +
-	"list_start\x18\f \x01(\x04R\tlistStart\"\xe8\x03\n" +
+	"list_start\x18\f \x01(\x04R\tlistStart\"\x97\x04\n" +
 	"\bProgress\x12,\n" +
 	"\x04file\x18\x01 \x01(\v2\x18.twinsync.spool.FileInfoR\x04file\x12\x1b\n" +
 	"\tend_index\x18\x02 \x01(\x04R\bendIndex\x12\x1b\n" +
@@ -1080,7 +1097,9 @@ const file_spool_proto_rawDesc = "" +
 	"\rdisputed_rows\x18\n" +
 	" \x03(\x04R\fdisputedRows\x12 \n" +
 	"\fhost_boot_id\x18\v \x01(\aR\n" +
-	"hostBootId\"\x89\x03\n" +
+	"hostBootId\x12\x10\n" +
+	"\x03era\x18\f \x01(\aR\x03era\x12\x1b\n" +
+	"\tera_start\x18\r \x01(\x04R\beraStart\"\x89\x03\n" +
 	"\x06Ledger\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x122\n" +
 	"\apending\x18\x02 \x03(\v2\x18.twinsync.spool.IndexSetR\apending\x129\n" +
