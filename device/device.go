@@ -18,7 +18,6 @@ import (
 
 	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/codec/modelpool"
-	"twinsync.example/twinsync/internal/edge/divergence"
 	"twinsync.example/twinsync/internal/edge/modelcache"
 	"twinsync.example/twinsync/internal/edge/session"
 	"twinsync.example/twinsync/internal/edge/spool"
@@ -221,12 +220,12 @@ func (d *Device) poll() {
 	})
 }
 
-func init() {
-	divergence.Inject = func(device any) (wasLive bool) {
-		d := device.(*Device)
-		d.update(func(time.Duration) { wasLive = d.sender.InjectDivergence() })
-		return wasLive
-	}
+// InjectDivergence corrupts one lane's predictor, for fault tests. Shore rejects the lane's next
+// frame, and the device starts a new segment. It reports whether a lane was live.
+func (d *Device) InjectDivergence() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.sender.InjectDivergence()
 }
 
 // Close syncs the spool and disconnects. It does not wait for shore: the next Open of the data

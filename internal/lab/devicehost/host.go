@@ -17,7 +17,6 @@ import (
 
 	"twinsync.example/twinsync/device"
 	"twinsync.example/twinsync/internal/base/clock"
-	"twinsync.example/twinsync/internal/edge/divergence"
 	"twinsync.example/twinsync/internal/lab/supervise"
 	"twinsync.example/twinsync/internal/lab/workload"
 	"twinsync.example/twinsync/internal/ops/config"
@@ -160,7 +159,7 @@ func (h *host) injectFault(fault supervise.Fault) {
 	case supervise.Diverge:
 		for index := range h.devices {
 			if h.devices[index].name == fault.Device {
-				divergence.Inject(h.devices[index].Device)
+				h.devices[index].InjectDivergence()
 			}
 		}
 	}
