@@ -32,6 +32,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A device's clock that leads cluster time](decisions/device-clock-lead.md)
 - [Timestamps and ages on the device](decisions/device-clock.md)
 - [Keeping or abandoning live segments in an outage](decisions/device-outage.md)
+- [A new channel list without a restart](decisions/device-reconfiguration.md)
 - [What the spool records as saved](decisions/device-spool.md)
 - [Corrupt and slow disks](decisions/disk-faults.md)
 - [Epochs and the refill from spools](decisions/epochs.md)
@@ -84,6 +85,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [Backfill for Sparkplug hosts](decisions/sparkplug-backfill.md)
 - [The Sparkplug B publisher](decisions/sparkplug-publisher.md)
 - [What the spool knows after a disk fault](decisions/spool-durability.md)
+- [What the spool knows about rows that it lacks](decisions/spool-extents.md)
 - [Subscriptions: fan-out, resumption and ageing](decisions/subscriptions.md)
 - [Where a time resolution lives](decisions/time-resolution.md)
 - [The apply path](decisions/twin-apply.md)

@@ -25,7 +25,6 @@ In each case, two executions leave the same bytes on the device and on shore.
 | --- | --- | --- |
 | If only part of a stated range of refused samples is lost, and lies among other samples, it is in no gap. | `TestLostPartOfRefusedRowsIsAGapAmongRegularSamples` | Marking the times that the range shares with the loss report gave false `lost` gaps in alarm seed 200728, and was undone. Existing gaps in the range are `uncertain`. |
 | A power loss of only the last skipped row leaves a short false `lost` gap if the lane has resumed in several frames, or together with a later row (edit seed 2132). | `TestPowerLossOfARowThatALaneResumedWithInSeveralFramesLeavesNoGap` | None. A frame would have to state the row of each resumed sample. |
-| A sample of an earlier start does not become live. | `TestLatestSampleOfAnEarlierRunBecomesLive` | Undone; see below. |
 | Expired channel lists count toward a device's limit. | `TestChannelListWithoutRetainedRowsStopsCountingTowardTheLimit` | Two designs were rejected before any code. Not counting such a list removes the only bound on a twin's memory. Deleting it breaks retained rollups, which name the first list with an equal definition, and the spans of a replica with a longer retention. |
 
 ## Limits
@@ -63,10 +62,3 @@ The three seeds were run again on eb118ea.
   milliseconds. A step begins a new era, which replaces the interval, so no delay masks it.
 - Two sightings in [audit.md](../measurements/audit.md) cannot be repeated: seeds 951229 and 950232 now draw other scenarios, and the ledger of the
   row that seemed 68 ms too young is gone.
-
-## Undone: making an earlier run's sample live
-
-Shore made a backfilled sample of an ended start live if it was fresh with 65 s added to its age. An independent test
-showed two wrong answers: an age that was too low after a source timestamp over 65 s ahead, and an older reading that
-replaced the newest after a step back of the source's clock. Backfill states neither age nor order, so the value stays
-stale (`TestLatestSampleOfAnEarlierRunBecomesLive`).

@@ -1,13 +1,5 @@
 # Open questions of the sources
 
-## A change of type in a piped source
-
-The rows after it wait until shore has acknowledged the live frames before it, which can make `high` stale for about a second
-(`TestChangeOfTypeHoldsNoRowUntilShoreResponds`). [Not waiting](../bugs/sources/source-type-change-waits-for-backlog.md) was tried, and
-hid excursions. The fix is a new channel list without a restart of the device.
-
-## Others
-
 | Item | State |
 | --- | --- |
 | `interval: 1s` gives `high` a stale limit of 4 s | Documented, and stated in `staleAfter`. By calculation a held value is then up to 1.8 s old before it is sent, so 2 s would make it stale in each period. |

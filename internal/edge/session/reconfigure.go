@@ -113,7 +113,8 @@ func (s *Sender) retireChannels(previous, next *schema.Schema) {
 	for index, channel := range previous.Channels {
 		if _, isListed := next.FindChannel(channel.Name); !isListed {
 			l, column := &s.lanes[channel.Priority], previous.LaneIndexes[index]
-			s.retired[channel.Name] = &retiredChannel{l.latest[column].withoutValue(), l.hasSampleAfterLiveFrames(column)}
+			latest := l.latest[column].withoutValue()
+			s.retired[channel.Name] = &retiredChannel{latest, l.hasSampleAfterLiveFrames(column)}
 		}
 	}
 }

@@ -92,7 +92,8 @@ func (l *rowLog) readLatestSamples(f *file) (samples []LatestSample, isIntact bo
 			} else if row.TimeMs != samples[channel].TimeMs {
 				samples[channel] = LatestSample{
 					QualifiedValue: schema.QualifiedValue{Quality: quality, Value: row.Values[channel]},
-					TimeMs:         row.TimeMs, LeadMs: row.LeadMs, Index: index, RunNumber: f.run.Number, Scope: f.scope,
+					TimeMs:         row.TimeMs, LeadMs: row.LeadMs,
+					Index: index, RunNumber: f.run.Number, Scope: f.scope,
 				}
 			}
 		}

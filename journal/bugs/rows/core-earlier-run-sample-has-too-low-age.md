@@ -6,6 +6,6 @@
 
 **Cause:** Shore inferred age and order from the timestamps of backfill.
 
-**Fix:** That change is [undone](../../open/rows.md#undone-making-an-earlier-runs-sample-live).
+**Fix:** That change is [undone](../../decisions/spool-extents.md#making-an-earlier-runs-sample-live).
 
 **Test:** The reproduction. No Go test was added for the removed code.
