@@ -43,10 +43,10 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.site }} lacks its replica on {{ $labels.twin }}. Stop no other twin."}
       - alert: TwinsyncPathBroken
-        expr: max by (site, gateway, twin) (twinsync_broken_path and on (instance, site) twinsync_replica_ready == 1)
+        expr: max by (site, source, twin) (twinsync_broken_path and on (instance, site) twinsync_replica_ready == 1)
         for: 2m
         labels: {severity: warning}
-        annotations: {summary: "Gateway {{ $labels.site }}/{{ $labels.gateway }} does not reach {{ $labels.twin }}."}
+        annotations: {summary: "{{ $labels.source }} of {{ $labels.site }} does not reach {{ $labels.twin }}."}
       - alert: TwinsyncReplicaOutvoted
         expr: increase(twinsync_replica_outvoted_total[1h]) > 0
         labels: {severity: warning}

@@ -484,7 +484,7 @@ tests:
         values: '1x20'
       - series: 'twinsync_missing_twin{site="s", instance="a", twin="c"}'
         values: '1x20'
-      - series: 'twinsync_broken_path{site="s", instance="a", gateway="g", twin="b"}'
+      - series: 'twinsync_broken_path{site="s", instance="a", source="g", twin="b"}'
         values: '1x20'
       - series: 'twinsync_replica_outvoted_total{site="s", instance="a"}'
         values: '0x5 1x15'
@@ -494,12 +494,12 @@ tests:
       - series: 'twinsync_missing_twin{site="s", instance="c", twin="a"}'
         values: '1x20'
     promql_expr_test:
-      - expr: count by (alertname, gateway, twin) (ALERTS{alertstate="firing"})
+      - expr: count by (alertname, source, twin) (ALERTS{alertstate="firing"})
         eval_time: 10m
         exp_samples:
           - {labels: '{alertname="TwinsyncRedundancyLost"}', value: 1}
           - {labels: '{alertname="TwinsyncTwinMissing", twin="c"}', value: 1}
-          - {labels: '{alertname="TwinsyncPathBroken", gateway="g", twin="b"}', value: 1}
+          - {labels: '{alertname="TwinsyncPathBroken", source="g", twin="b"}', value: 1}
           - {labels: '{alertname="TwinsyncReplicaOutvoted"}', value: 1}
 
   - name: one clock is wrong, then cluster time is an hour ahead, then behind

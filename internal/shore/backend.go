@@ -133,7 +133,7 @@ func (r apiReplica) GetStatus() *apiv1.ReplicaStatus {
 	redundancy := r.node.Cluster.GetRedundancy(r.Site())
 	result.MissingTwins = redundancy.MissingTwins
 	for _, path := range redundancy.BrokenPaths {
-		result.BrokenPaths = append(result.BrokenPaths, &apiv1.BrokenPath{Gateway: path.Gateway, Twin: path.Twin})
+		result.BrokenPaths = append(result.BrokenPaths, &apiv1.BrokenPath{Source: path.Source, Twin: path.Twin})
 	}
 	result.StalledGateways = r.selectOwnGateways(r.node.link.ListStalledGateways())
 	result.IncompatibleGateways = r.selectOwnGateways(r.node.link.ListIncompatibleGateways())

@@ -16,6 +16,9 @@ become stricter.
 The reports list gateways that are reached, not those that are missing, so a twin that has just started cannot look
 connected. A gateway that reaches no twin is in no report, and therefore blocks nothing. The wait of 15 s after a start is gone.
 
+The first version judged each peer by its own report. An independent test cut the path between the two followers: the
+leader's `/readyz` succeeded, and its stop ended the quorum. Reports now also list the nodes that their sender hears.
+
 A twin hears a gateway even if its answers are dropped. So the gateway flags its packets on a path whose acknowledgements
 are overdue. That takes a spare bit of the first byte.
 

@@ -300,7 +300,7 @@ type ReplicaStatus struct {
 	StalledGateways []string `protobuf:"bytes,10,rep,name=stalled_gateways,json=stalledGateways,proto3" json:"stalled_gateways,omitempty"`
 	// The gateways that reach this node with another version of the link protocol, and so save nothing.
 	IncompatibleGateways []string `protobuf:"bytes,11,rep,name=incompatible_gateways,json=incompatibleGateways,proto3" json:"incompatible_gateways,omitempty"`
-	// The site's twins whose replica this node does not know to be a ready voter.
+	// The site's twins that no node hears, or whose replica is no ready voter.
 	MissingTwins []string      `protobuf:"bytes,12,rep,name=missing_twins,json=missingTwins,proto3" json:"missing_twins,omitempty"`
 	BrokenPaths  []*BrokenPath `protobuf:"bytes,13,rep,name=broken_paths,json=brokenPaths,proto3" json:"broken_paths,omitempty"`
 	// The last entry of which another replica has made the same. No later one is served or acknowledged.
@@ -455,10 +455,10 @@ func (x *ReplicaStatus) GetClockOffset() *durationpb.Duration {
 	return nil
 }
 
-// BrokenPath names a gateway that exchanges datagrams with some of its site's twins, but not with a running one.
+// BrokenPath names a gateway or twin that reaches some twin, but not this running one.
 type BrokenPath struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Gateway       string                 `protobuf:"bytes,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	Source        string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
 	Twin          string                 `protobuf:"bytes,2,opt,name=twin,proto3" json:"twin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -494,9 +494,9 @@ func (*BrokenPath) Descriptor() ([]byte, []int) {
 	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *BrokenPath) GetGateway() string {
+func (x *BrokenPath) GetSource() string {
 	if x != nil {
-		return x.Gateway
+		return x.Source
 	}
 	return ""
 }
@@ -1780,10 +1780,10 @@ const file_twinsync_v1_status_proto_rawDesc = "" +
 	"\fbroken_paths\x18\r \x03(\v2\x17.twinsync.v1.BrokenPathR\vbrokenPaths\x12%\n" +
 	"\x0everified_index\x18\x0e \x01(\x04R\rverifiedIndex\x12%\n" +
 	"\x0eoutvoted_count\x18\x0f \x01(\x04R\routvotedCount\x12<\n" +
-	"\fclock_offset\x18\x10 \x01(\v2\x19.google.protobuf.DurationR\vclockOffset\":\n" +
+	"\fclock_offset\x18\x10 \x01(\v2\x19.google.protobuf.DurationR\vclockOffset\"8\n" +
 	"\n" +
-	"BrokenPath\x12\x18\n" +
-	"\agateway\x18\x01 \x01(\tR\agateway\x12\x12\n" +
+	"BrokenPath\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\tR\x06source\x12\x12\n" +
 	"\x04twin\x18\x02 \x01(\tR\x04twin\"\xe2\x04\n" +
 	"\bCounters\x12\x1a\n" +
 	"\breadings\x18\x01 \x01(\x04R\breadings\x12 \n" +

@@ -21,8 +21,8 @@ func (p *Printer) printRedundancy(replicas map[string]*apiv1.SiteStatus) {
 			lines[fmt.Sprintf("TWIN MISSING: %s is down, unreachable or not ready; stop no other twin", twin)] = true
 		}
 		for _, path := range status.Replica.GetBrokenPaths() {
-			lines[fmt.Sprintf("PATH BROKEN: %s does not reach %s; check its link address and UDP in both directions",
-				path.Gateway, path.Twin)] = true
+			lines[fmt.Sprintf("PATH BROKEN: %s does not reach %s; check the address and the firewall, both ways",
+				path.Source, path.Twin)] = true
 		}
 	}
 	for _, line := range slices.Sorted(maps.Keys(lines)) {

@@ -25,7 +25,7 @@ func TestEveryNodeKnowsWhetherASiteToleratesAStop(t *testing.T) {
 	connect := func(index int, hasDevices bool) {
 		s.hosts[index].driver.SetGateways(map[string][]core.Gateway{site: {{Name: "g", HasDevices: hasDevices}}})
 	}
-	toSecond, toThird := core.BrokenPath{Gateway: "g", Twin: "twin-2"}, core.BrokenPath{Gateway: "g", Twin: "twin-3"}
+	toSecond, toThird := core.BrokenPath{Source: "g", Twin: "twin-2"}, core.BrokenPath{Source: "g", Twin: "twin-3"}
 	expectRedundancy("a link outage", core.Redundancy{}, true)
 	connect(0, false)
 	expectRedundancy("a standby with one path",
@@ -37,4 +37,17 @@ func TestEveryNodeKnowsWhetherASiteToleratesAStop(t *testing.T) {
 	expectRedundancy("two paths", core.Redundancy{BrokenPaths: []core.BrokenPath{toThird}}, true)
 	s.crash(s.hosts[2])
 	expectRedundancy("a stopped twin", core.Redundancy{MissingTwins: []string{"twin-3"}}, false)
+}
+
+func TestLeaderMayNotStopWhileItsFollowersDoNotReachEachOther(t *testing.T) {
+	s, leader, follower, third := startSite(t, 1)
+	s.blocked[[2]*host{follower, third}] = true
+	s.run(2 * time.Second)
+	for _, h := range []*host{leader, third} {
+		actual := h.driver.GetRedundancy(s.getLocalTime(h), site)
+		expect.Equal(t, "missing twins on "+h.name, actual.MissingTwins, nil)
+		expect.Equal(t, "broken paths on "+h.name, actual.BrokenPaths,
+			[]core.BrokenPath{{Source: follower.name, Twin: third.name}})
+		expect.Equal(t, "tolerates a stop on "+h.name, actual.ToleratesStop(), false)
+	}
 }

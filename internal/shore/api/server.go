@@ -152,7 +152,7 @@ func (s *Server) addRoutes(fallback http.Handler) {
 	s.mux.Handle(grpchealth.NewHandler(healthChecker{s}, options))
 	s.mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	s.mux.HandleFunc("GET /readyz", newCheckHandler(s.isReady, "stop no twin now: a replica is down, has no quorum "+
-		"or is catching up, or a gateway reaches only one twin or has a stalled link"))
+		"or is catching up, a path between twins is broken, or a gateway reaches only one twin or is stalled"))
 	s.mux.HandleFunc("GET /servingz", newCheckHandler(s.isServing,
 		"a replica on this node has no quorum or is catching up"))
 	s.mux.Handle("GET /metrics",

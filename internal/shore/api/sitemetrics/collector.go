@@ -103,8 +103,8 @@ func (e emitter) emitStatus(status *apiv1.SiteStatus) {
 		e.withLabel("twin", twin).emitGauge("missing_twin", "1 for a twin whose replica is not a ready voter.", 1)
 	}
 	for _, path := range replica.GetBrokenPaths() {
-		e.withLabel("gateway", path.Gateway).withLabel("twin", path.Twin).emitGauge("broken_path",
-			"1 for a running twin that a gateway does not reach, although it reaches another.", 1)
+		e.withLabel("source", path.Source).withLabel("twin", path.Twin).emitGauge("broken_path",
+			"1 for a running twin that a gateway or twin does not reach, although it reaches another.", 1)
 	}
 	e.emitGauge("incompatible_gateways", "Gateways that this node refuses for their protocol version.",
 		float64(len(replica.GetIncompatibleGateways())))

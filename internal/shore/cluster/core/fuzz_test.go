@@ -56,15 +56,10 @@ func FuzzReports(f *testing.F) {
 	example := []report{
 		{
 			site: "north", memberID: 1, flags: flagReady, term: 2, last: storage.Position{Term: 2, Index: 9},
-			membership: membership,
+			membership: membership, gateways: []Gateway{{Name: "gateway-1", HasDevices: true}},
 		},
 	}
-	fuzzFormat(f, example, func(reports []report, dst []byte) []byte {
-		for _, r := range reports {
-			dst = r.appendTo(dst)
-		}
-		return dst
-	}, parseReports)
+	fuzzFormat(f, nodeReport{[]string{"twin-2"}, example}, nodeReport.appendTo, parseReports)
 }
 
 func FuzzEntryData(f *testing.F) {

@@ -26,6 +26,8 @@ type peer struct {
 	processCount, ownProcessCount uint64
 	// reports describes all replicas on the peer, as of the uptime reportedAt.
 	reports []report
+	// heardPeers holds the nodes that the peer heard at that time.
+	heardPeers []string
 	// reportIndexes maps a site to its index in reports.
 	reportIndexes map[string]int
 	hasReported   bool
@@ -86,10 +88,11 @@ func (n *Node) sealEnvelope(p *peer) {
 
 // sendReports also sends the topology to the peers that may lack it.
 func (n *Node) sendReports(peers ...*peer) {
-	var payload []byte
-	for _, r := range n.replicas {
-		payload = r.getReport().appendTo(payload)
+	own := nodeReport{heardPeers: n.listHeardPeers(), replicas: make([]report, len(n.replicas))}
+	for index, r := range n.replicas {
+		own.replicas[index] = r.getReport()
 	}
+	payload := own.appendTo(nil)
 	for _, p := range peers {
 		if p.generation < n.topology.Generation && n.uptime >= p.nextTopology {
 			p.nextTopology = n.uptime + topologyInterval
@@ -210,15 +213,16 @@ func (n *Node) receiveItem(p *peer, i item) error {
 }
 
 func (n *Node) receiveReports(p *peer, payload []byte) error {
-	reports, err := parseReports(payload)
+	parsed, err := parseReports(payload)
 	if err != nil {
 		return err
 	}
+	reports := parsed.replicas
 	p.reports, p.reportIndexes, p.hasReported = reports, make(map[string]int, len(reports)), true
 	for index := range reports {
 		p.reportIndexes[reports[index].site] = index
 	}
-	p.reportedAt = n.uptime
+	p.heardPeers, p.reportedAt = parsed.heardPeers, n.uptime
 	p.isForeign = n.isPeerForeign(p)
 	for _, r := range n.replicas {
 		received := p.findReport(r.site)

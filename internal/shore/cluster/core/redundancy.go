@@ -1,6 +1,7 @@
 package core
 
 import (
+	"maps"
 	"slices"
 	"time"
 )
@@ -11,21 +12,25 @@ type Gateway struct {
 	HasDevices bool
 }
 
-// BrokenPath names a gateway that reaches some of its site's twins, but not Twin.
-type BrokenPath struct{ Gateway, Twin string }
+// BrokenPath names a gateway or a twin that reaches some node, but not Twin.
+type BrokenPath struct{ Source, Twin string }
 
 // Redundancy says what a site lacks, by the reports of all nodes.
 type Redundancy struct {
-	// MissingTwins holds the site's twins whose replica is not known to be a ready voter.
+	// MissingTwins holds the site's twins that are down, or whose replica is no ready voter.
 	MissingTwins []string
 	// BrokenPaths leaves out the twins that do not report, and the gateways that reach none.
 	BrokenPaths []BrokenPath
-	// HasSinglePath means that a gateway with devices reaches exactly one twin.
+	// HasSinglePath means that a gateway with devices reaches exactly one twin, or two twins do not reach each other.
 	HasSinglePath bool
+	// isIncomplete means that a running twin's report is unknown.
+	isIncomplete bool
 }
 
 // ToleratesStop reports whether the site keeps its quorum and its gateways if any one twin stops or loses its disk.
-func (r Redundancy) ToleratesStop() bool { return len(r.MissingTwins) == 0 && !r.HasSinglePath }
+func (r Redundancy) ToleratesStop() bool {
+	return len(r.MissingTwins) == 0 && !r.HasSinglePath && !r.isIncomplete
+}
 
 // SetGateways replaces the gateways that reach this node, by site. The caller does not modify bySite afterwards.
 func (n *Node) SetGateways(bySite map[string][]Gateway) { n.gateways = bySite }
@@ -34,32 +39,71 @@ func (n *Node) SetGateways(bySite map[string][]Gateway) { n.gateways = bySite }
 func (n *Node) GetRedundancy(now time.Duration, site string) (result Redundancy) {
 	n.now = now
 	placement, _ := n.topology.FindStoredSite(site)
-	var reportingTwins, gatewayNames []string
-	reachedTwins, hasDevices := map[string][]string{}, map[string]bool{}
+	reports := map[string]report{}
+	var reportingTwins, runningTwins []string
 	for _, twin := range placement.Replicas {
 		report, isRecent := n.findNodeReport(twin, site)
-		if !report.has(flagReadyVoter) {
+		if isRecent {
+			reports[twin], reportingTwins = report, append(reportingTwins, twin)
+		}
+		isHeardByPeer := slices.ContainsFunc(n.peers, func(p *peer) bool { return n.isHeardBy(twin, p.name) })
+		if isRecent || isHeardByPeer {
+			runningTwins = append(runningTwins, twin)
+		}
+		// One that only a peer hears is named by its broken path.
+		if !report.has(flagReadyVoter) && (isRecent || !isHeardByPeer) {
 			result.MissingTwins = append(result.MissingTwins, twin)
 		}
-		if isRecent {
-			reportingTwins = append(reportingTwins, twin)
+	}
+	result.addGatewayPaths(reportingTwins, reports)
+	for _, source := range runningTwins {
+		for _, twin := range reportingTwins {
+			if source != twin && !n.isHeardBy(source, twin) {
+				result.BrokenPaths = append(result.BrokenPaths, BrokenPath{source, twin})
+				result.HasSinglePath = true
+			}
 		}
-		for _, gateway := range report.gateways {
-			gatewayNames = append(gatewayNames, gateway.Name)
+	}
+	// A node outside the site can lack a twin's report although no path within the site is broken.
+	result.isIncomplete = len(reportingTwins) < len(runningTwins)
+	return result
+}
+
+func (r *Redundancy) addGatewayPaths(twins []string, reports map[string]report) {
+	reachedTwins, hasDevices := map[string][]string{}, map[string]bool{}
+	for _, twin := range twins {
+		for _, gateway := range reports[twin].gateways {
 			reachedTwins[gateway.Name] = append(reachedTwins[gateway.Name], twin)
 			hasDevices[gateway.Name] = hasDevices[gateway.Name] || gateway.HasDevices
 		}
 	}
-	slices.Sort(gatewayNames)
-	for _, gateway := range slices.Compact(gatewayNames) {
-		result.HasSinglePath = result.HasSinglePath || hasDevices[gateway] && len(reachedTwins[gateway]) == 1
-		for _, twin := range reportingTwins {
+	for _, gateway := range slices.Sorted(maps.Keys(reachedTwins)) {
+		r.HasSinglePath = r.HasSinglePath || hasDevices[gateway] && len(reachedTwins[gateway]) == 1
+		for _, twin := range twins {
 			if !slices.Contains(reachedTwins[gateway], twin) {
-				result.BrokenPaths = append(result.BrokenPaths, BrokenPath{gateway, twin})
+				r.BrokenPaths = append(r.BrokenPaths, BrokenPath{gateway, twin})
 			}
 		}
 	}
-	return result
+}
+
+// listHeardPeers returns the nodes whose reports have lately reached this one.
+func (n *Node) listHeardPeers() (names []string) {
+	for _, p := range n.peers {
+		if n.isHeard(p) {
+			names = append(names, p.name)
+		}
+	}
+	return names
+}
+
+// isHeardBy reports whether the node called receiver, which may be this one, is known to get the reports of source.
+func (n *Node) isHeardBy(source, receiver string) bool {
+	if receiver == n.options.Name {
+		return n.isHeard(n.findPeer(source))
+	}
+	p := n.findPeer(receiver)
+	return n.isHeard(p) && slices.Contains(p.heardPeers, source)
 }
 
 // findNodeReport returns the report on site of the node called name, which may be this one.

@@ -71,11 +71,30 @@ func readGateways(reader *wire.Reader) (gateways []Gateway) {
 	return gateways
 }
 
-func parseReports(payload []byte) ([]report, error) {
+// nodeReport is the payload of an itemReports.
+type nodeReport struct {
+	heardPeers []string
+	replicas   []report
+}
+
+func (n nodeReport) appendTo(dst []byte) []byte {
+	dst = binary.AppendUvarint(dst, uint64(len(n.heardPeers)))
+	for _, name := range n.heardPeers {
+		dst = wire.AppendString(dst, name)
+	}
+	for _, replica := range n.replicas {
+		dst = replica.appendTo(dst)
+	}
+	return dst
+}
+
+func parseReports(payload []byte) (parsed nodeReport, err error) {
 	reader := wire.NewReader(payload)
-	var reports []report
+	for count := reader.ReadCount(); count > 0 && reader.Err() == nil; count-- {
+		parsed.heardPeers = append(parsed.heardPeers, reader.ReadString())
+	}
 	for reader.Len() > 0 {
-		reports = append(reports, report{
+		parsed.replicas = append(parsed.replicas, report{
 			site:            reader.ReadString(),
 			lineage:         storage.ReadLineage(reader),
 			memberID:        reader.ReadUint64(),
@@ -88,7 +107,7 @@ func parseReports(payload []byte) ([]report, error) {
 			gateways:        readGateways(reader),
 		})
 	}
-	return reports, reader.Err()
+	return parsed, reader.Err()
 }
 
 func (p *peer) findReport(site string) report {
@@ -131,10 +150,15 @@ func (r *replica) getReport() report {
 func (r *replica) getRecentReport(p *peer) (report, bool) { return r.node.findRecentReport(p, r.site) }
 
 func (n *Node) findRecentReport(p *peer, site string) (report, bool) {
-	if p == nil || !p.hasReported || n.uptime-p.reportedAt > reportLifetime {
+	if !n.isHeard(p) {
 		return report{}, false
 	}
 	return p.findReport(site), true
+}
+
+// isHeard reports whether p exists and has lately sent reports.
+func (n *Node) isHeard(p *peer) bool {
+	return p != nil && p.hasReported && n.uptime-p.reportedAt <= reportLifetime
 }
 
 // hasMemberFlag reports whether member, a peer's replica of this lineage, has lately reported flag.
