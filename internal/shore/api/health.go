@@ -40,9 +40,43 @@ func (s *Server) isReady(ctx context.Context) bool {
 // serves. A site that is down everywhere must not take all nodes out of a load balancer.
 func (s *Server) isServing(ctx context.Context) bool {
 	results := runBarriers(ctx, s.listLocalSites())
+	if len(results) == 0 {
+		return s.canForward(ctx)
+	}
 	isAnswered := func(err error) bool { return err == nil || errors.Is(err, live.ErrUsePeer) }
-	return len(results) == 0 ||
-		slices.ContainsFunc(results, isAnswered) && !errors.Is(errors.Join(results...), live.ErrPeerReady)
+	return slices.ContainsFunc(results, isAnswered) && !errors.Is(errors.Join(results...), live.ErrPeerReady)
+}
+
+// canForward reports whether this node reaches the API of any node that holds a site. It asks for /healthz, because
+// two nodes without replicas could ask each other for /servingz without end.
+func (s *Server) canForward(ctx context.Context) bool {
+	var urls []string
+	for _, placement := range s.backend.ListSites() {
+		urls = append(urls, placement.URLs...)
+	}
+	slices.Sort(urls)
+	urls = slices.Compact(urls)
+	ctx, cancel := context.WithTimeout(ctx, live.BarrierTimeout)
+	defer cancel()
+	results := make(chan bool, len(urls))
+	for _, url := range urls {
+		go func() { results <- s.isPeerHealthy(ctx, url) }()
+	}
+	for range urls {
+		if <-results {
+			return true
+		}
+	}
+	return len(urls) == 0
+}
+
+func (s *Server) isPeerHealthy(ctx context.Context, url string) bool {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/healthz", nil)
+	if err != nil {
+		return false
+	}
+	response, err := s.transport.Load().Do(request)
+	return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
 }
 
 // newCheckHandler needs no token, so failureText names no site.

@@ -132,3 +132,14 @@ func TestNodeServesUnlessAPeerAnswersForMoreSites(t *testing.T) {
 		}
 	}
 }
+
+func TestNodeWithoutAReplicaServesOnlyWhileItReachesOne(t *testing.T) {
+	c := apitest.NewFleet(t, 2, map[string][]int{site: {0}})
+	getStatus := func() int {
+		status, _ := sendRequest(t, http.MethodGet, c.Nodes[1].URL+"/servingz", "")
+		return status
+	}
+	expect.Equal(t, "status", getStatus(), http.StatusOK)
+	c.Nodes[0].Stop()
+	expect.Equal(t, "status without a peer", getStatus(), http.StatusServiceUnavailable)
+}
