@@ -55,7 +55,7 @@ func (m *Register) Append(dst []byte) []byte {
 	dst = wire.AppendUint64(append(dst, version, kindRegister, m.CodecVersion), m.InstallationID)
 	dst = wire.AppendUint64(append(binary.AppendUvarint(dst, m.BootCount), m.SchemaHash[:]...), uint64(m.Epoch))
 	if len(m.Runs) == 0 {
-		return m.LegacyStart.append(dst)
+		return m.appendLegacyFields(dst)
 	}
 	return m.Extents.AppendFields(AppendRuns(dst, m.Runs, m.SchemaHash))
 }

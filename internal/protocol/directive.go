@@ -49,8 +49,8 @@ type Directive struct {
 	Revision uint64
 	Status   RegistrationStatus
 	Reason   string
-	// RegisterSequence is the sequence number of the incarnation's newest Register that the twin has accepted, or of the
-	// one that RunSuperseded answers. Controls and ModelHash refer to the channel list of that.
+	// RegisterSequence is the sequence number of the incarnation's newest Register that the twin has accepted, or of
+	// the one that RunSuperseded answers. Controls and ModelHash refer to the channel list of that.
 	RegisterSequence uint64
 	// Epoch is the twin's. Revision has no meaning in another.
 	Epoch Epoch

@@ -9,8 +9,11 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 )
 
-// MaxExtentCount limits Extents.List, and MaxChannelRangeCount limits Extent.Channels. A longer set is widened.
-const MaxExtentCount, MaxChannelRangeCount = 1024, 8
+// MaxExtentCount limits Extents.List.
+const MaxExtentCount = 1024
+
+// MaxChannelRangeCount limits Extent.Channels. A longer set is widened.
+const MaxChannelRangeCount = 8
 
 // MaxExtentDistanceMs is the longest time between consecutive timestamps of an Extent that was not joined.
 const MaxExtentDistanceMs = 1000
@@ -60,7 +63,8 @@ func (e *Extent) GetDistanceMs(other *Extent) int64 {
 	return max(e.MinMs, other.MinMs) - min(e.MaxMs, other.MaxMs)
 }
 
-// Join widens e to include other, which does not start before it. The caller clears Channels if their channel lists differ.
+// Join widens e to include other, which does not start before it. The caller clears Channels if their channel lists
+// differ.
 func (e *Extent) Join(other *Extent) {
 	e.IsRefused = e.IsRefused || other.IsRefused
 	e.IsUncertain = e.IsUncertain || other.IsUncertain ||

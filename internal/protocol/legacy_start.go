@@ -17,7 +17,7 @@ type LegacyStart struct {
 	CleanFromCount uint64
 }
 
-func (s *LegacyStart) append(dst []byte) []byte {
+func (s *LegacyStart) appendLegacyFields(dst []byte) []byte {
 	dst = AppendBoots(binary.LittleEndian.AppendUint32(dst, s.BootNonce), s.EarlierBoots)
 	return binary.AppendUvarint(s.StartTimes.Append(dst), s.CleanFromCount)
 }

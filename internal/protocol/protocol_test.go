@@ -12,9 +12,17 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 )
 
-var testDirective = Directive{Revision: 9, AsOfFloorMs: 1 << 41, Status: Refused, Reason: "name in use", Controls: []ChannelControl{
-	{Channel: 3, Guards: []float64{-1, 13.2}}, {Channel: 300, LeaseBound: 0.005, LeaseExpiryMs: 1 << 41},
-}, Epoch: 1 << 63, Checkpoint: Checkpoint{InstallationID: 7, TimestampScope: 1 << 31, EndIndex: 300, TimeMs: 1 << 41}}
+var testDirective = Directive{
+	Revision:    9,
+	AsOfFloorMs: 1 << 41,
+	Status:      Refused,
+	Reason:      "name in use",
+	Controls: []ChannelControl{
+		{Channel: 3, Guards: []float64{-1, 13.2}}, {Channel: 300, LeaseBound: 0.005, LeaseExpiryMs: 1 << 41},
+	},
+	Epoch:      1 << 63,
+	Checkpoint: Checkpoint{InstallationID: 7, TimestampScope: 1 << 31, EndIndex: 300, TimeMs: 1 << 41},
+}
 
 func listTestControls(t testing.TB) []Control {
 	uploaded, err := schema.New([]schema.Channel{{Name: "rotor_speed", Bound: 0.02, MaxBound: 0.08}})
@@ -23,7 +31,14 @@ func listTestControls(t testing.TB) []Control {
 	}
 	extents := Extents{Rows: rangeset.Range{Start: 7, End: 1 << 40}, List: []Extent{
 		{Start: 2, Ends: [...]uint64{5, 0, 3}, MinMs: 1 << 41, MaxMs: 1 << 42, IsLost: true, IsUncertain: true},
-		{Start: 9, Ends: [...]uint64{0, 10, 0}, MinMs: 1, MaxMs: 1, Channels: rangeset.Set{{Start: 1, End: 3}}, IsRefused: true},
+		{
+			Start:     9,
+			Ends:      [...]uint64{0, 10, 0},
+			MinMs:     1,
+			MaxMs:     1,
+			Channels:  rangeset.Set{{Start: 1, End: 3}},
+			IsRefused: true,
+		},
 	}}
 	return []Control{
 		&Register{

@@ -7,8 +7,11 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 )
 
-// MaxRunCount limits Register.Runs, and MaxRunListCount limits Run.Lists.
-const MaxRunCount, MaxRunListCount = 1024, 16
+// MaxRunCount limits Register.Runs.
+const MaxRunCount = 1024
+
+// MaxRunListCount limits Run.Lists.
+const MaxRunListCount = 16
 
 // RunID identifies a Run. It is random and not 0.
 type RunID uint64
@@ -60,7 +63,10 @@ func AppendRuns(dst []byte, runs []Run, previous schema.Hash) []byte {
 		dst = binary.AppendUvarint(binary.AppendUvarint(dst, run.Number), run.FirstIndex)
 		dst = binary.AppendUvarint(append(dst, byte(run.ParentEnd)), uint64(len(run.Lists)))
 		for _, list := range run.Lists {
-			dst = wire.AppendBool(binary.AppendUvarint(dst, list.FirstIndex-run.FirstIndex), list.SchemaHash != previous)
+			dst = wire.AppendBool(
+				binary.AppendUvarint(dst, list.FirstIndex-run.FirstIndex),
+				list.SchemaHash != previous,
+			)
 			if list.SchemaHash != previous {
 				dst, previous = append(dst, list.SchemaHash[:]...), list.SchemaHash
 			}

@@ -1,5 +1,7 @@
 # Positions: counting the rows that shore lacks
 
+Superseded by [Gaps from what the device states](stated-gaps.md).
+
 All data is simulated.
 
 ## The problem

@@ -34,13 +34,6 @@ A client has seen an as-of time an hour ahead. For that hour, an earlier one bre
 time. `TestP4DeviceThatFollowedClocksAheadIsLiveOnceThatTimeHasPassed` shows that the device waits no longer than that, and
 `TestP4HoldsWhenARollbackUndoesClocksAhead` that the refused rows reach history.
 
-### As-of moves back if a rollback meets a lost device disk and slow timestamps (D15)
-
-No disk then knows the last as-of time that was served. The state is the same as if nothing had been served after the backup,
-and the late reading were the newest. The survivor of a `recover` can lag, so its time is no bound either. The only safe floor
-is the time of the rollback, which would leave every slow or late channel without a value, and its alarms without a reading,
-after each restore. `TestRestoreWithALostDiskAndSlowClocksUnderRandomFaults` checks the other promises.
-
 ### Others
 
 | Point | Reason |

@@ -23,22 +23,18 @@ In each case, two executions leave the same bytes on the device and on shore.
 
 | Bug | Expected failure | Attempt |
 | --- | --- | --- |
-| If only part of a stated range of refused samples is lost, and lies among other samples, it is in no gap. | `TestLostPartOfRefusedRowsIsAGapAmongRegularSamples` | Marking the times that the range shares with the loss report gave false `lost` gaps in alarm seed 200728, and was undone. Existing gaps in the range are `uncertain`. |
-| A power loss of only the last skipped row leaves a short false `lost` gap if the lane has resumed in several frames, or together with a later row (edit seed 2132). | `TestPowerLossOfARowThatALaneResumedWithInSeveralFramesLeavesNoGap` | None. A frame would have to state the row of each resumed sample. |
 | Expired channel lists count toward a device's limit. | `TestChannelListWithoutRetainedRowsStopsCountingTowardTheLimit` | Two designs were rejected before any code. Not counting such a list removes the only bound on a twin's memory. Deleting it breaks retained rollups, which name the first list with an equal definition, and the spans of a replica with a longer retention. |
 
 ## Limits
 
 | Limit | Reason |
 | --- | --- |
-| Alarms remember only the last excursion that spans a restart, and shore 65,536 starts of a lineage. Rows that a newer copy of a disk brings do not split an earlier excursion. | Such a copy can return at any time, so an exact answer needs state for every restart for ever. The earlier excursion was raised once. |
+| Alarms remember only the last excursion that spans a restart, and shore 2,048 runs of a device. Rows that a newer copy of a disk brings do not split an earlier excursion. | Such a copy can return at any time, so an exact answer needs state for every restart for ever. The earlier excursion was raised once. |
 | After a lost live row, refused readings of the same frame can be ordered too early, and so join an earlier excursion. | The accepted timestamp that orders them was destroyed with its row, and the spool's format has no copy. [Ordering by their own times](../bugs/alarms/refused-rows-after-lost-live-row-repeat-alarm.md) missed alarms. |
 | A channel is an unknown stream if the spool has dropped every row of the only lists that had it, and no twin has those. | Its name is on no disk. The read fails, and claims nothing. |
-| A `pending` gap is an upper bound under decimation and after a step back of the clock. | Exact times would cost the bytes that decimation saves. |
-| If a start accepts earlier times again, a pending row from before that is in no gap until it arrives (decimation seed 8000009 at eb118ea). | Its time is later than that of the next live sample, so its position does not give it. |
-| A `lost` gap can reach into delivered rows if a channel had no accepted sample before the loss (300 ms in `TestLossBeforeTheFirstAcceptedSampleMarksNoDeliveredRow`). | The first accepted one was a resumed sample, which has no position. |
-| If the clock steps forward at a damaged row, other gaps within the step read `lost` (fade seed 8000101). | The row can have had any time between those of its neighbours. |
-| A restore marks only the [4 newest ranges](../bugs/rows/evicted-refused-rows-are-not-marked.md) of evicted refused timestamps. | The spool's format holds 8. |
+| A `pending` gap is an upper bound under decimation. | Exact times would cost the bytes that decimation saves. |
+| A `lost` gap is wider than its rows, and uncertain, if a spool file has more than 16 runs of timestamps or the spool more than 64 unreported losses. | The device joins the closest extents. |
+| After a restore, a device with a replaced disk has no live value with a timestamp up to 2 s after the restore. | Only the former disk knew which as-of times were served. |
 
 ## Sightings of the black-box audit
 

@@ -53,7 +53,8 @@ type gapCheck struct {
 	// those of the rows next to a start.
 	lossTimes    intervals
 	restartTimes []int64
-	// floodTimes spans the refused timestamps if a row is lost and there are more runs of them than a spool keeps apart.
+	// floodTimes spans the refused timestamps if a row is lost and there are more runs of them than a spool keeps
+	// apart.
 	floodTimes intervals
 }
 

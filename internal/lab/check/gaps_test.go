@@ -1,6 +1,10 @@
 package check
 
-import "testing"
+import (
+	"testing"
+
+	"twinsync.example/twinsync/internal/schema"
+)
 
 func TestCheckerFindsMissingAndUnexplainedGaps(t *testing.T) {
 	const complete, damaged, paused = "1 2 3 4 5 6 7", "1 !2 3 4 5 6 7", "1 2@9000"
@@ -16,12 +20,14 @@ func TestCheckerFindsMissingAndUnexplainedGaps(t *testing.T) {
 		"lost":                         {damaged, Interruptions{}, []Gap{{1, 200, "lost", false}}, 0},
 		"loss in no gap":               {damaged, Interruptions{}, nil, 1},
 		"refused loss at its position": {"1 !2@9000 3@200 4@300", Interruptions{}, []Gap{{1, 200, "lost", false}}, 1},
-		"refused loss at its time":     {"1 !2@9000 3@200 4@300", Interruptions{}, []Gap{{9000, 9001, "lost", false}}, 0},
-		"refused loss in no gap":       {"1 !2@9000 3@200 4@300", Interruptions{}, nil, 1},
-		"kill as an uncertain loss":    {complete, restarted, []Gap{{101, 200, "lost", true}}, 1},
-		"loss as no_data":              {damaged, restarted, []Gap{{1, 200, "no_data", false}}, 1},
-		"replaced disk as no_data":     {damaged, replaced, []Gap{{1, 200, "no_data", false}}, 0},
-		"replaced disk in no gap":      {"1 !2 3@400", replaced, nil, 1},
+		"refused loss at its time": {
+			"1 !2@9000 3@200 4@300", Interruptions{}, []Gap{{9000, 9001, "lost", false}}, 0,
+		},
+		"refused loss in no gap":    {"1 !2@9000 3@200 4@300", Interruptions{}, nil, 1},
+		"kill as an uncertain loss": {complete, restarted, []Gap{{101, 200, "lost", true}}, 1},
+		"loss as no_data":           {damaged, restarted, []Gap{{1, 200, "no_data", false}}, 1},
+		"replaced disk as no_data":  {damaged, replaced, []Gap{{1, 200, "no_data", false}}, 0},
+		"replaced disk in no gap":   {"1 !2 3@400", replaced, nil, 1},
 		"delivered rows as lost": {
 			damaged, Interruptions{}, []Gap{{1, 200, "lost", false}, {401, 500, "lost", false}}, 1,
 		},
@@ -37,6 +43,32 @@ func TestCheckerFindsMissingAndUnexplainedGaps(t *testing.T) {
 		checker.CheckGaps(0, truth, []StreamHistory{{samples, test.gaps}}, test.interruptions)
 		if checker.violations.GapViolations != test.violationCount {
 			t.Errorf("%s: found %q; expected %d violations", name, checker.examples, test.violationCount)
+		}
+	}
+}
+
+func TestCheckerAllowsAnUncertainLostGapOnlyAmongAFloodOfRefusedTimestamps(t *testing.T) {
+	for _, test := range []struct {
+		runCount       int64
+		gap            Gap
+		violationCount int64
+	}{
+		{maxRefusedRunCount + 1, Gap{301, 400, "lost", true}, 0},
+		{maxRefusedRunCount, Gap{301, 400, "lost", true}, 1},
+		{maxRefusedRunCount + 1, Gap{301, 400, "lost", false}, 1},
+		{maxRefusedRunCount + 1, Gap{501, 600, "lost", true}, 1},
+	} {
+		truth, samples := parseReadings("1 !2 3 4 5 6 7")
+		for index := range test.runCount {
+			rows := schema.RowTable{Width: 1}
+			rows.AppendRow(350 - index)
+			truth.RecordRefused(&rows, 0)
+		}
+		checker := New([]*Truth{truth}, Options{})
+		gaps := []Gap{{1, 200, "lost", false}, test.gap}
+		checker.CheckGaps(0, truth, []StreamHistory{{samples, gaps}}, Interruptions{})
+		if checker.violations.GapViolations != test.violationCount {
+			t.Errorf("%+v: found %q", test, checker.examples)
 		}
 	}
 }

@@ -33,17 +33,11 @@ func TestTwoCopiesOfADiskRepeatNoAlarm(t *testing.T) {
 func TestLossBeforeTheFirstAcceptedSampleMarksNoDeliveredRow(t *testing.T) {
 	t.Parallel()
 	_, err := runStressed(t.Context(), newAlarmOptions(8000109, addDeviceActions))
-	if err != nil && strings.Contains(err.Error(), "which no fault explains") {
-		t.Skipf("expected failure: %.300v", err)
-	}
 	expect.NoError(t, err)
 }
 
 func TestDamagedRowAtAClockStepMarksNoOtherGapAsLost(t *testing.T) {
 	t.Parallel()
 	_, err := runStressed(t.Context(), newCombinationOptions(8000101, 14, addFade))
-	if err != nil && strings.Contains(err.Error(), "which no fault explains") {
-		t.Skipf("expected failure: %.300v", err)
-	}
 	expect.NoError(t, err)
 }

@@ -69,8 +69,13 @@ func (d *deviceState) describeForAlarms() alarm.DeviceInfo {
 		return alarm.DeviceInfo{Name: d.name}
 	}
 	return alarm.DeviceInfo{
-		Name: d.name, Schema: d.info.Schema,
-		Start: position.Position{Lineage: d.owner.lineage, BootCount: d.owner.BootCount, Index: d.ledger.GetListStart()},
+		Name:   d.name,
+		Schema: d.info.Schema,
+		Start: position.Position{
+			Lineage:   d.owner.lineage,
+			BootCount: d.owner.BootCount,
+			Index:     d.ledger.GetListStart(),
+		},
 	}
 }
 

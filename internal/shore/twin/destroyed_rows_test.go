@@ -56,7 +56,14 @@ func TestLostPartOfRefusedRowsIsAGapAmongRegularSamples(t *testing.T) {
 	device := f.addDevice("a")
 	f.runLive(device.startSegment(schema.High, false), 10_000)
 	f.save(device.encodeControl(&protocol.Extents{Rows: rangeset.Range{Start: 100, End: 103}, List: []protocol.Extent{
-		{Start: 100, Ends: [...]uint64{102, 0, 0}, MinMs: startMs + 50, MaxMs: startMs + 150, IsRefused: true, IsLost: true},
+		{
+			Start:     100,
+			Ends:      [...]uint64{102, 0, 0},
+			MinMs:     startMs + 50,
+			MaxMs:     startMs + 150,
+			IsRefused: true,
+			IsLost:    true,
+		},
 		{Start: 102, Ends: [...]uint64{103, 0, 0}, MinMs: startMs + 250, MaxMs: startMs + 250, IsRefused: true},
 	}}))
 	backfill := device.startSegment(schema.High, true)

@@ -224,8 +224,11 @@ func (d *testDevice) getRun() *protocol.Run { return &d.register.Runs[len(d.regi
 // beginRun appends a run to those that the device lists. Its first registration sets FirstIndex, unless that is set.
 func (d *testDevice) beginRun() {
 	run := protocol.Run{
-		ID: protocol.RunID(d.register.InstallationID<<48 + d.incarnation<<32 + d.register.BootCount), Number: d.register.BootCount,
-		Lists: []protocol.RunList{{SchemaHash: d.schema.Hash}},
+		ID: protocol.RunID(
+			d.register.InstallationID<<48 + d.incarnation<<32 + d.register.BootCount,
+		),
+		Number: d.register.BootCount,
+		Lists:  []protocol.RunList{{SchemaHash: d.schema.Hash}},
 	}
 	if d.hasRuns() {
 		run.ParentID = d.getRun().ID

@@ -21,9 +21,15 @@ func (w *worker) countLegacyRows(
 	// An earlier release does not say whether a frame that follows a skip has all samples of its own rows.
 	lacksSamples := parameters.Rows.LacksSamples || followsSkip && !parameters.Rows.IsStated
 	frame := legacy.Frame{
-		Span: &source.span, Rows: &w.rows, SavedMs: w.ingester.timeMs, IsDecimated: parameters.Decimated,
-		FollowsSkip: followsSkip, OmitsSamples: !isBackfill && (parameters.Decimated || lacksSamples),
-		CleanFromCount: source.cleanFromCount, ListStart: device.legacy.listStart, LacksSamples: parameters.Rows.LacksSamples,
+		Span:           &source.span,
+		Rows:           &w.rows,
+		SavedMs:        w.ingester.timeMs,
+		IsDecimated:    parameters.Decimated,
+		FollowsSkip:    followsSkip,
+		OmitsSamples:   !isBackfill && (parameters.Decimated || lacksSamples),
+		CleanFromCount: source.cleanFromCount,
+		ListStart:      device.legacy.listStart,
+		LacksSamples:   parameters.Rows.LacksSamples,
 	}
 	if device.isLive(source) {
 		frame.LiveValues = &device.lanes[priority]
@@ -41,13 +47,13 @@ func (w *worker) countLegacyRows(
 	frame.IsNominal = frame.IsComplete && parameters.Level == 0
 	hasRows := len(w.rows.Times) > 0
 	if frame.IsInferred {
-		frame.Range, hasRows = inferRange(&frame, target.Ledger.GetEnd())
+		frame.Range, hasRows = inferRange(&frame, target.GetEnd())
 	}
 	if !hasRows {
-		frame.Range = position.Range{Start: target.Ledger.GetEnd(), End: target.Ledger.GetEnd()}
+		frame.Range = position.Range{Start: target.GetEnd(), End: target.GetEnd()}
 		return frame.Frame
 	}
-	target.Ledger.AddFrame(&frame.Frame)
+	target.AddFrame(&frame.Frame)
 	target.Missing.AddFrame(&frame)
 	w.updateMissingRows(device, priority)
 	return frame.Frame
@@ -84,7 +90,10 @@ func (w *worker) updateMissingRows(device *deviceState, priority schema.Priority
 func (d *deviceState) locateLegacyBoot(sender *registration, header *protocol.SegmentHeader) position.Position {
 	switch {
 	case sender.lineage != 0 && header.BootCount == sender.BootCount:
-		return d.legacy.lineages.AddSegment(sender.lineage, protocol.Boot{Count: sender.BootCount, Nonce: sender.BootNonce})
+		return d.legacy.lineages.AddSegment(
+			sender.lineage,
+			protocol.Boot{Count: sender.BootCount, Nonce: sender.BootNonce},
+		)
 	case sender.lineage == 0 || header.BootNonce == 0 || header.BootCount > sender.BootCount:
 		return d.locateRow(sender, protocol.RowPosition{BootCount: header.BootCount})
 	}
@@ -133,16 +142,16 @@ func (i *ingester) applyLegacyLoss(device *deviceState, incarnation uint64, lost
 	}
 	for priority := range schema.Priority(schema.PriorityCount) {
 		target := &device.legacy.lanes[priority]
-		if target.Ledger.IsSaved(loss.Rows) {
+		if target.IsSaved(loss.Rows) {
 			continue
 		}
 		// A lane without channels has saved nothing.
 		if device.info != nil && len(device.lanes[priority].values) > 0 {
 			i.lastLossMs = i.timeMs
 		}
-		target.Ledger.AddLoss(loss.Rows)
+		target.AddLoss(loss.Rows)
 		i.workers[0].writeLostRefusedRows(device, priority, loss)
-		if lost.HasPositions() || target.Ledger.GetEnd().Lineage == 0 && !target.Missing.IsEmpty() {
+		if lost.HasPositions() || target.GetEnd().Lineage == 0 && !target.Missing.IsEmpty() {
 			target.Missing.AddLoss(loss)
 		}
 		i.workers[0].updateMissingRows(device, priority)
@@ -156,9 +165,12 @@ func (i *ingester) closeLegacyRows(device *deviceState, end position.Position) {
 		return
 	}
 	for priority := range schema.Priority(schema.PriorityCount) {
-		device.legacy.lanes[priority].Ledger.CloseRows(end)
+		device.legacy.lanes[priority].CloseRows(end)
 		if !end.IsBefore(device.legacy.listStart) {
-			device.legacy.lanes[priority].Missing.EndFormerList(device.info.Schema, device.describeLane(priority, i.timeMs))
+			device.legacy.lanes[priority].Missing.EndFormerList(
+				device.info.Schema,
+				device.describeLane(priority, i.timeMs),
+			)
 		}
 		i.workers[0].updateMissingRows(device, priority)
 	}

@@ -33,7 +33,10 @@ func (f *fixture) expectUpgradeKeepsGaps() {
 			gaps = append(gaps, page.Gaps...)
 			return nil
 		}))
-		return slices.DeleteFunc(gaps, func(gap history.Gap) bool { return gap.Reason != history.GapLost && !gap.IsUncertain })
+		return slices.DeleteFunc(
+			gaps,
+			func(gap history.Gap) bool { return gap.Reason != history.GapLost && !gap.IsUncertain },
+		)
 	}
 	expected, owner := listGaps(), device.owner
 	upgraded := newLegacyDevice(f.t, "a", device.info.Schema.Channels)
@@ -393,7 +396,11 @@ func TestGapsOfTheSecondReleaseLastUntilAnUpgradedDeviceFillsThem(t *testing.T) 
 
 		upgraded := newLegacyDevice(t, "a", newTestChannels()).restart(t, newTestChannels())
 		upgraded.register.Runs = []protocol.Run{
-			{ID: protocol.DeriveRunID(7, 1, 0), Number: 1, Lists: []protocol.RunList{{SchemaHash: upgraded.schema.Hash}}},
+			{
+				ID:     protocol.DeriveRunID(7, 1, 0),
+				Number: 1,
+				Lists:  []protocol.RunList{{SchemaHash: upgraded.schema.Hash}},
+			},
 		}
 		upgraded.beginRun()
 		upgraded.register.Extents.List = []protocol.Extent{

@@ -17,7 +17,7 @@ const maxRefusedRangeCount = 32
 func (d *deviceState) describeLane(priority schema.Priority, nowMs int64) *legacy.LaneState {
 	return &legacy.LaneState{
 		Priority: priority, TimeMs: nowMs, CheckpointMs: d.refill.checkpoint.TimeMs,
-		ClosedEnd: d.legacy.lanes[priority].Ledger.GetClosedEnd(), ListStart: d.legacy.listStart,
+		ClosedEnd: d.legacy.lanes[priority].GetClosedEnd(), ListStart: d.legacy.listStart,
 		Owner: &d.owner.Register, OwnerStart: d.owner.getStart(), Lists: d.schemas,
 	}
 }
@@ -30,7 +30,7 @@ func (d *deviceState) listLegacyTimes(channel *schema.Channel, nowMs int64) (tim
 	for index := range d.legacy.refusedRows {
 		refused := &d.legacy.refusedRows[index]
 		if priority, found := d.findRefusedLane(refused, channel); found &&
-			d.legacy.lanes[priority].Ledger.AwaitsRows(d.locateRefusedRows(refused, priority)) {
+			d.legacy.lanes[priority].AwaitsRows(d.locateRefusedRows(refused, priority)) {
 			// A sample at ToMs can be saved already, so the gap follows it.
 			times = append(times, history.MissingTimes{FirstMs: refused.FromMs, LastMs: refused.ToMs + 1})
 		}

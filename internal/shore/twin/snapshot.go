@@ -130,7 +130,7 @@ func (s *state) readHeader(reader *wire.Reader) (version uint8, deviceCount int)
 		s.alarmRetention.readState(reader)
 	case versionWithoutEpoch:
 	default:
-		reader.Fail(fmt.Errorf("twin snapshot version %d is not supported: this build reads versions %d to %d, except 4",
+		reader.Fail(fmt.Errorf("twin snapshot version %d is not supported: this build reads %d to %d, except 4",
 			version, versionWithoutEpoch, snapshotVersion))
 	}
 	s.index = reader.ReadUvarint()

@@ -177,7 +177,8 @@ func (e *evaluation) mergeSpans(index int) {
 }
 
 // closeGap merges the span at index and the next if no reading between them can still arrive, and reports whether it
-// did. frame, which can be nil, has the ledger only of its own start and list: in another, the channel can be in another lane.
+// did. frame, which can be nil, has the ledger only of its own start and list: in another, the channel can be in
+// another lane.
 func (e *evaluation) closeGap(index int, frame *Frame, hasLost func(position.Range) bool) bool {
 	before := &e.timeline.spans[index]
 	from, to := before.End, e.timeline.spans[index+1].Start

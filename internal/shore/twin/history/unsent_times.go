@@ -15,7 +15,11 @@ type LastTimes struct{ ChannelMs, LaneMs int64 }
 
 // AppendShedTimes appends the times up to nowMs of the samples of channel that a shed lane leaves in the spool.
 // checkpointMs is a time at or before that of the device's first pending row, or 0.
-func (l LastTimes) AppendShedTimes(dst []MissingTimes, channel *schema.Channel, checkpointMs, nowMs int64) []MissingTimes {
+func (l LastTimes) AppendShedTimes(
+	dst []MissingTimes,
+	channel *schema.Channel,
+	checkpointMs, nowMs int64,
+) []MissingTimes {
 	firstMs := cmp.Or(checkpointMs, nowMs)
 	if l.LaneMs != 0 && l.ChannelMs == 0 {
 		firstMs = l.LaneMs + 1

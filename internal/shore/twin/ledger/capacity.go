@@ -67,7 +67,7 @@ func (l *Ledger) Compact(archive *Archive) {
 // isFinished reports whether m has times, and no row that the device has yet to send.
 func (r *run) isFinished(target *lane, m *missingRows) bool {
 	kept := intersect(m.Range, rangeset.Range{End: r.keptEnd})
-	return !(m.isArchived && m.Start >= r.knownEnd) && kept.End != endless &&
+	return (!m.isArchived || m.Start < r.knownEnd) && kept.End != endless &&
 		target.saved.CountWithin(kept)+target.lost.CountWithin(kept) == kept.Count()
 }
 

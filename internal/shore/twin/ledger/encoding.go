@@ -64,7 +64,11 @@ func (r *run) append(dst []byte, lists []*schema.Schema) []byte {
 }
 
 func readRun(reader *wire.Reader, lists []*schema.Schema) *run {
-	r := &run{id: protocol.RunID(reader.ReadUint64()), installationID: reader.ReadUint64(), start: position.Read(reader)}
+	r := &run{
+		id:             protocol.RunID(reader.ReadUint64()),
+		installationID: reader.ReadUint64(),
+		start:          position.Read(reader),
+	}
 	readFlags(reader, &r.isBridge, &r.isTruncated)
 	r.firstIndex, r.knownEnd = reader.ReadUvarint(), reader.ReadUvarint()
 	r.listedMs, r.oldestMs, r.newestMs = readTime(reader), readTime(reader), readTime(reader)

@@ -23,7 +23,10 @@ func (l *Ledger) AddExtents(sender position.Position, statement *protocol.Extent
 			for _, extent := range statement.List {
 				hasLoss = r.addExtent(priority, extent, rows) || hasLoss
 			}
-			slices.SortStableFunc(target.extents, func(a, b protocol.Extent) int { return cmp.Compare(a.Start, b.Start) })
+			slices.SortStableFunc(
+				target.extents,
+				func(a, b protocol.Extent) int { return cmp.Compare(a.Start, b.Start) },
+			)
 		}
 	})
 	return hasLoss
@@ -78,7 +81,8 @@ func (l *lane) narrowRefusedExtents(frame *Frame) {
 		rows, minMs, maxMs := later.GetRows(), later.MinMs, later.MaxMs
 		for _, tag := range frame.Tags {
 			timeMs := frame.Rows.Times[min(tag.Row, uint64(len(frame.Rows.Times)-1))]
-			if !tag.IsTimeEstimated && rows.Start <= tag.Index && tag.Index < rows.End && minMs <= timeMs && timeMs <= maxMs {
+			if !tag.IsTimeEstimated && rows.Start <= tag.Index && tag.Index < rows.End && minMs <= timeMs &&
+				timeMs <= maxMs {
 				earlier.MaxMs, later.MinMs = min(earlier.MaxMs, timeMs), timeMs
 			}
 		}
@@ -88,7 +92,10 @@ func (l *lane) narrowRefusedExtents(frame *Frame) {
 
 // limitExtents removes the extents whose rows history has, and joins others beyond maxCount.
 func (l *lane) limitExtents(maxCount int) {
-	l.extents = slices.DeleteFunc(l.extents, func(extent protocol.Extent) bool { return !l.hasMissing(extent.GetRows()) })
+	l.extents = slices.DeleteFunc(
+		l.extents,
+		func(extent protocol.Extent) bool { return !l.hasMissing(extent.GetRows()) },
+	)
 	for len(l.extents) > maxCount {
 		slices.SortStableFunc(l.extents, func(a, b protocol.Extent) int { return cmp.Compare(a.Start, b.Start) })
 		first, second := l.findClosestExtents()

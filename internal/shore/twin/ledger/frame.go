@@ -123,8 +123,8 @@ func (r *run) adoptList(frame *Frame) {
 	}
 }
 
-// narrowLimits limits the missing samples by those of frame, whose rows are the elements of l.missing from first to end.
-// oldestMs is its least accepted timestamp.
+// narrowLimits limits the missing samples by those of frame, whose rows are the elements of l.missing from first to
+// end. oldestMs is its least accepted timestamp.
 func (l *lane) narrowLimits(frame *Frame, first, end int, oldestMs int64) {
 	for index := range l.missing {
 		m := &l.missing[index]

@@ -155,9 +155,6 @@ func (c *channelRows) appendUnreportedTimes(
 	}
 	if rows[0].Start >= c.run.keptEnd {
 		times.IsLost, times.IsUncertain = true, true
-		// No statement has said whether a refused sample lies within these times.
-		times.HasAcceptedSamples = times.HasAcceptedSamples || c.hasAcceptedSamples && times.FirstMs > c.limit.afterMs &&
-			c.run.statedRows.CountWithin(rows[0]) == 0
 	}
 	return history.AppendUnlessEmpty(dst, times)
 }
@@ -176,7 +173,12 @@ func (c *channelRows) appendImpliedTimes(dst []history.MissingTimes) []history.M
 		FirstMs: c.limit.afterMs + 1, LastMs: min(c.limit.beforeMs-1, c.run.newestMs), FrameMs: c.frameMs,
 	}
 	unstated := subtract(rows, c.run.statedRows, c.lane.saved, c.lane.lost)
-	if c.limit.afterMs == 0 && len(unstated) > 0 {
+	if len(unstated) == 0 {
+		return dst
+	}
+	// No statement will ever say whether the refused samples of destroyed rows lay within these times.
+	times.HasAcceptedSamples = c.hasAcceptedSamples && unstated[0].Start >= c.run.keptEnd
+	if c.limit.afterMs == 0 {
 		// The device sends a statement with such a frame, which can overtake it.
 		times.FirstMs = min(c.estimateFirstTime(), times.LastMs)
 		if unstated[0].Start < c.run.keptEnd {

@@ -28,7 +28,8 @@ type InheritedRows struct {
 
 // Inherit appends a run of an earlier release as the child of the tip. newestMs is its greatest timestamp, or 0.
 func (l *Ledger) Inherit(
-	installationID uint64, listed *protocol.Run, lineage uint32, lanes *[schema.PriorityCount]InheritedLane, newestMs int64,
+	installationID uint64, listed *protocol.Run, lineage uint32, lanes *[schema.PriorityCount]InheritedLane,
+	newestMs int64,
 ) {
 	parent := l.getTip()
 	if parent != nil {

@@ -137,7 +137,10 @@ func (l Lane) HasLost(rows position.Range) bool {
 // FindPending returns the shortest range with each of rows that precedes GetEnd, and that the device has yet to send.
 func (l Lane) FindPending(rows position.Range) position.Range {
 	r, target, indexes := l.find(rows.Intersect(position.Range{End: l.GetEnd()}))
-	return locateHull(rows.Start, subtract(intersect(indexes, rangeset.Range{End: r.keptEnd}), target.saved, target.lost))
+	return locateHull(
+		rows.Start,
+		subtract(intersect(indexes, rangeset.Range{End: r.keptEnd}), target.saved, target.lost),
+	)
 }
 
 // FindUnexpected returns the shortest range with each of rows that is not saved, and that another copy of the disk has

@@ -147,7 +147,10 @@ func (l *Ledger) addRun(installationID uint64, listed *protocol.Run, previous *r
 			if parent == previous {
 				parent.knownEnd = max(parent.knownEnd, listed.FirstIndex)
 			}
-			bridge = protocol.Run{Number: parent.start.BootCount + 1, FirstIndex: min(parent.knownEnd, listed.FirstIndex)}
+			bridge = protocol.Run{
+				Number:     parent.start.BootCount + 1,
+				FirstIndex: min(parent.knownEnd, listed.FirstIndex),
+			}
 		}
 		if bridge.Number < listed.Number {
 			parent = l.appendRun(installationID, &bridge, parent, nowMs)

@@ -49,6 +49,8 @@ func (d *modelDevice) restoreSnapshot(t *testing.T) {
 	d.ledger = restored
 }
 
+func arePending(times history.MissingTimes) bool { return !times.IsLost && !times.IsUncertain }
+
 func TestMissingTimesMatchTheModel(t *testing.T) {
 	for name, limits := range map[string]*capacities{
 		"default": nil, "capacities of 2": {runCount: 2, finishedCount: 2, limitCount: 2, extentCount: 2},
@@ -69,14 +71,13 @@ func TestMissingTimesMatchTheModel(t *testing.T) {
 					}
 				}
 				d.register()
-				for d.sendBackfill(schema.High) || d.sendBackfill(schema.Low) {
+				for hasSent := true; hasSent; {
+					hasSent = d.sendBackfill(schema.High) || d.sendBackfill(schema.Low)
 				}
 				d.sendCheckpoint()
 				d.compareWithModel(t, limits == nil, seed)
 				for channel := range modelChannelCount {
-					if times := d.listTimes(channel); slices.ContainsFunc(times, func(missing history.MissingTimes) bool {
-						return !missing.IsLost && !missing.IsUncertain
-					}) {
+					if times := d.listTimes(channel); slices.ContainsFunc(times, arePending) {
 						t.Fatalf("seed %d: channel %d has pending times after backfill: %+v", seed, channel, times)
 					}
 				}

@@ -124,7 +124,10 @@ func listExtents(rows []*modelRow, isLost bool) (list []protocol.Extent) {
 }
 
 func (d *modelDevice) statePending() {
-	d.ledger.AddExtents(d.start, &protocol.Extents{Rows: rangeset.Range{End: d.getEnd()}, List: listExtents(d.spool, false)})
+	d.ledger.AddExtents(
+		d.start,
+		&protocol.Extents{Rows: rangeset.Range{End: d.getEnd()}, List: listExtents(d.spool, false)},
+	)
 	for _, row := range d.spool {
 		row.isKnown = row.isSampled
 	}
@@ -133,8 +136,11 @@ func (d *modelDevice) statePending() {
 
 func (d *modelDevice) compact() {
 	d.ledger.Compact(&Archive{
-		Lists: Lists{modelList.Hash: modelList}, DeviceLists: []*schema.Schema{modelList},
-		Write: func(channel string, times history.MissingTimes) { d.stored[channel] = append(d.stored[channel], times) },
+		Lists:       Lists{modelList.Hash: modelList},
+		DeviceLists: []*schema.Schema{modelList},
+		Write: func(channel string, times history.MissingTimes) {
+			d.stored[channel] = append(d.stored[channel], times)
+		},
 	})
 }
 
@@ -185,7 +191,10 @@ func (d *modelDevice) sendLiveFrame(lane schema.Priority) {
 	}
 	parameters := &schema.Parameters{Omissions: schema.Omissions{IsStated: true}}
 	frame := Frame{Priority: lane, Parameters: parameters}
-	frame.Range = position.Range{Start: d.start.WithIndex(rows[0].index), End: d.start.WithIndex(rows[len(rows)-1].index + 1)}
+	frame.Range = position.Range{
+		Start: d.start.WithIndex(rows[0].index),
+		End:   d.start.WithIndex(rows[len(rows)-1].index + 1),
+	}
 	if lane == schema.High && slices.ContainsFunc(rows, func(row *modelRow) bool { return row.isRefused }) {
 		parameters.Rows.LacksSamples, parameters.Omissions.Channels = true, rangeset.Set{{End: 1}}
 	}
@@ -204,7 +213,8 @@ func (d *modelDevice) sendLiveFrame(lane schema.Priority) {
 		parameters.Decimated = true
 		isSent = func(row *modelRow, channel int) bool { return isLast(row, channel) || isFirst(row, channel) }
 	case 1:
-		parameters.Skip, parameters.Rows.LacksSamples, frame.Start, isSent = schema.SkipInterruption, false, frame.End, isLast
+		parameters.Skip, parameters.Rows.LacksSamples = schema.SkipInterruption, false
+		frame.Start, isSent = frame.End, isLast
 		if slices.ContainsFunc(modelList.Lanes[lane].Indexes, func(channel int) bool {
 			return hasSample(rows, channel) && !hasSample(d.spool[d.getRun().FirstIndex:rows[0].index], channel)
 		}) {
@@ -235,8 +245,13 @@ func (d *modelDevice) sendBackfill(lane schema.Priority) bool {
 	}
 	start := d.ledger.Locate(d.start, protocol.RowPosition{BootCount: d.spool[first].runNumber, Index: uint64(first)})
 	d.sendFrame(&Frame{
-		Frame:    position.Frame{Range: position.Range{Start: start, End: start.WithIndex(uint64(end))}, IsNominal: true, IsBackfill: true},
-		Priority: lane, Parameters: &schema.Parameters{},
+		Frame: position.Frame{
+			Range:      position.Range{Start: start, End: start.WithIndex(uint64(end))},
+			IsNominal:  true,
+			IsBackfill: true,
+		},
+		Priority:   lane,
+		Parameters: &schema.Parameters{},
 	}, d.spool[first:end], func(*modelRow, int) bool { return true })
 	return true
 }

@@ -62,6 +62,7 @@ func listCompleteTimes(rows []*modelRow, channel int, lane schema.Priority) (com
 func isReported(times []history.MissingTimes, gap modelGap) bool {
 	return slices.ContainsFunc(times, func(missing history.MissingTimes) bool {
 		return missing.FirstMs <= gap.timeMs && gap.timeMs <= missing.LastMs && !missing.IsLabel &&
-			(missing.IsLost == gap.isLost || gap.isLost && !missing.IsUncertain || missing.IsLost && missing.IsUncertain)
+			(missing.IsLost == gap.isLost || gap.isLost && !missing.IsUncertain ||
+				missing.IsLost && missing.IsUncertain)
 	})
 }

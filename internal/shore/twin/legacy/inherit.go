@@ -1,10 +1,11 @@
 // Package legacy applies the Raft logs and reads the snapshots of the releases whose devices stated no runs, with the
-// rules by which those inferred gaps. A device's state leaves it at its first registration with runs. Its rules must not
-// change, or stored gaps would.
+// rules by which those inferred gaps. A device's state leaves it at its first registration with runs. Its rules must
+// not change, or stored gaps would.
 package legacy
 
 import (
 	"math"
+	"slices"
 
 	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/schema"
@@ -48,7 +49,7 @@ func (l *Lane) Inherit(first position.Position) ledger.InheritedLane {
 		tail.columns = append(tail.columns, neighbours{afterMs: timeMs, hasPrevious: true})
 	}
 	var end uint64
-	for _, r := range append(m.ranges[:len(m.ranges):len(m.ranges)], tail) {
+	for _, r := range append(slices.Clip(m.ranges), tail) {
 		// A range is repeated for each of its channel lists.
 		indexes := getIndexes(r.rows)
 		if indexes.Start = max(indexes.Start, end); indexes.Count() > 0 && !r.isLost {

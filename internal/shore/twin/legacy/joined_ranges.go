@@ -29,8 +29,13 @@ func joinClosestRanges(w *history.Writer, device string, priority schema.Priorit
 	}
 	if closest > 0 {
 		earlier, later := &m.ranges[closest-1], &m.ranges[closest]
-		w.WriteDeliveredRows(device, later.schema, priority, position.Range{Start: earlier.rows.End, End: later.rows.Start},
-			func(column int) (firstMs, lastMs int64, exists bool) { return earlier.getTimesBetween(later, column) })
+		w.WriteDeliveredRows(
+			device,
+			later.schema,
+			priority,
+			position.Range{Start: earlier.rows.End, End: later.rows.Start},
+			func(column int) (firstMs, lastMs int64, exists bool) { return earlier.getTimesBetween(later, column) },
+		)
 		m.ranges[closest].joinEarlier(&m.ranges[closest-1])
 		m.ranges = slices.Delete(m.ranges, closest-1, closest)
 	}

@@ -203,7 +203,12 @@ func ReadLedger(reader *wire.Reader) Ledger {
 
 // ReadLedgerOfVersion3 reads the ledger in a snapshot of that version.
 func ReadLedgerOfVersion3(reader *wire.Reader) Ledger {
-	l := Ledger{end: position.Read(reader), closedEnd: position.Read(reader), pending: ReadSet(reader), lost: ReadSet(reader)}
+	l := Ledger{
+		end:       position.Read(reader),
+		closedEnd: position.Read(reader),
+		pending:   ReadSet(reader),
+		lost:      ReadSet(reader),
+	}
 	for count := reader.ReadCount(); count > 0 && reader.Err() == nil; count-- {
 		l.bootEnds = append(l.bootEnds, position.Read(reader))
 	}

@@ -12,7 +12,10 @@ import (
 )
 
 func newRange(bootCount, start, end uint64) position.Range {
-	return position.Range{Start: position.Position{Lineage: 1, BootCount: bootCount, Index: start}, End: position.Position{Lineage: 1, BootCount: bootCount, Index: end}}
+	return position.Range{
+		Start: position.Position{Lineage: 1, BootCount: bootCount, Index: start},
+		End:   position.Position{Lineage: 1, BootCount: bootCount, Index: end},
+	}
 }
 
 func newRegister(installationID, bootCount uint64, nonce uint32, earlier ...protocol.Boot) protocol.Register {
@@ -40,7 +43,12 @@ func TestSetMatchesAListOfPositions(t *testing.T) {
 		var isMember [count]bool
 		for range 20 {
 			start, end := rapid.IntRange(0, count).Draw(t, "start"), rapid.IntRange(0, count).Draw(t, "end")
-			window, isAdded, expected := position.Range{Start: getPosition(start), End: getPosition(end)}, rapid.Bool().Draw(t, "add"), false
+			window, isAdded, expected := position.Range{
+				Start: getPosition(start),
+				End:   getPosition(end),
+			}, rapid.Bool().
+				Draw(t, "add"),
+				false
 			for rank := start; rank < end; rank++ {
 				expected, isMember[rank] = expected || isMember[rank], isAdded
 			}
@@ -103,7 +111,14 @@ func TestPendingRowsBetweenSavedOnesAreLostAfterARollback(t *testing.T) {
 func TestUnsentRowsOfAReplacedSpoolAreLost(t *testing.T) {
 	var ledger Ledger
 	ledger.AddFrame(newNominalFrame(newRange(1, 0, 10)))
-	ledger.AddFrame(newNominalFrame(position.Range{Start: position.Position{Lineage: 2, BootCount: 1, Index: 0}, End: position.Position{Lineage: 2, BootCount: 1, Index: 5}}))
+	ledger.AddFrame(
+		newNominalFrame(
+			position.Range{
+				Start: position.Position{Lineage: 2, BootCount: 1, Index: 0},
+				End:   position.Position{Lineage: 2, BootCount: 1, Index: 5},
+			},
+		),
+	)
 	expect.Equal(t, "lost", ledger.GetLost(), Set{{
 		Start: position.Position{Lineage: 1, BootCount: 1, Index: 10}, End: position.Position{Lineage: 2},
 	}})
@@ -168,7 +183,9 @@ func TestOmittedStartsDoNotHideARollback(t *testing.T) {
 		lineages.AddSegment(1, earlier[0])
 	}
 	// The disk returns to start 1. The registration omits the new starts 2 to 12.
-	number := lineages.AddBoot(new(newRegister(0, 14, 2, []protocol.Boot{{Count: 1, Nonce: 1}, {Count: 13, Nonce: 2}}...)))
+	number := lineages.AddBoot(
+		new(newRegister(0, 14, 2, []protocol.Boot{{Count: 1, Nonce: 1}, {Count: 13, Nonce: 2}}...)),
+	)
 	for bootCount, expected := range map[uint64]uint32{1: 1, 2: 2, 3: 2, 14: 2} {
 		expect.Equal(t, "lineage of a row", lineages.Locate(number, bootCount, 0).Lineage, expected)
 	}

@@ -52,5 +52,10 @@ func TestOmittedStartWithoutASegmentIsNoRollback(t *testing.T) {
 	first := protocol.Boot{Count: 1, Nonce: 1}
 	lineages.AddSegment(lineages.AddBoot(new(newRegister(0, 1, 1))), first)
 	lineages.AddBoot(new(newRegister(0, 2, 2, []protocol.Boot{first}...)))
-	expect.Equal(t, "lineage", lineages.AddBoot(new(newRegister(0, 14, 14, first, protocol.Boot{Count: 13, Nonce: 13}))), 1)
+	expect.Equal(
+		t,
+		"lineage",
+		lineages.AddBoot(new(newRegister(0, 14, 14, first, protocol.Boot{Count: 13, Nonce: 13}))),
+		1,
+	)
 }

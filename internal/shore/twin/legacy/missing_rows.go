@@ -270,7 +270,12 @@ func (m *MissingRows) addChannels(frame *Frame) {
 		afterMs := cmp.Or(frame.findSampleTime(column, true), frame.getNewestMs(), endMs)
 		times, isNew := neighbours{afterMs: afterMs, beforeMs: endMs, hasPrevious: true}, true
 		for _, r := range m.ranges[:last+1] {
-			if other, found := history.FindColumn(r.schema, priority, channel.Name); found && r.rows.Start == frame.End {
+			if other, found := history.FindColumn(
+				r.schema,
+				priority,
+				channel.Name,
+			); found &&
+				r.rows.Start == frame.End {
 				times, isNew = r.columns[other], false
 			}
 		}
@@ -454,7 +459,12 @@ func (m *MissingRows) EndFormerList(channels *schema.Schema, lane *LaneState) {
 // UpdateMissingRows brings missing in line with the lane's ledger. Beyond maxRangeCount, it moves lost ranges to the
 // Store and then joins pending ones. lists is LaneState.Lists.
 func UpdateMissingRows(
-	w *history.Writer, device string, priority schema.Priority, missing *MissingRows, ledger *Ledger, lists []*schema.Schema,
+	w *history.Writer,
+	device string,
+	priority schema.Priority,
+	missing *MissingRows,
+	ledger *Ledger,
+	lists []*schema.Schema,
 ) {
 	for index := len(missing.ranges) - 1; index >= 0; index-- {
 		switch r := &missing.ranges[index]; {

@@ -25,7 +25,11 @@ type LaneState struct {
 }
 
 // AppendTimes appends the times in which channel can lack samples of m's lane.
-func (m *MissingRows) AppendTimes(dst []history.MissingTimes, channel *schema.Channel, lane *LaneState) []history.MissingTimes {
+func (m *MissingRows) AppendTimes(
+	dst []history.MissingTimes,
+	channel *schema.Channel,
+	lane *LaneState,
+) []history.MissingTimes {
 	for index := range m.ranges {
 		r := &m.ranges[index]
 		if column, found := history.FindColumn(r.schema, lane.Priority, channel.Name); found {
@@ -64,7 +68,11 @@ func (l *LaneState) appendEarlierStarts(dst []history.MissingTimes, pendingMs in
 
 // appendTrailingTimes appends the times of the rows that no frame has passed, for a channel whose last sample is at
 // lastMs. Those before a reported loss, and those of earlier starts, are pending until a checkpoint has passed them.
-func (m *MissingRows) appendTrailingTimes(dst []history.MissingTimes, lastMs int64, lane *LaneState) []history.MissingTimes {
+func (m *MissingRows) appendTrailingTimes(
+	dst []history.MissingTimes,
+	lastMs int64,
+	lane *LaneState,
+) []history.MissingTimes {
 	next, pendingMs := position.Max(m.end, lane.ClosedEnd), lane.CheckpointMs
 	if lastMs != 0 {
 		pendingMs = lastMs + 1
@@ -76,10 +84,20 @@ func (m *MissingRows) appendTrailingTimes(dst []history.MissingTimes, lastMs int
 		// The indexes of a lineage continue from one start to the next.
 		start := loss.Rows.Start
 		if pendingMs != 0 && next.IsBefore(start) && (next.Lineage < start.Lineage || next.Index < start.Index) {
-			dst = history.AppendUnlessEmpty(dst, history.MissingTimes{FirstMs: pendingMs, LastMs: loss.FromMs - 1, EndsAtSample: true})
+			dst = history.AppendUnlessEmpty(
+				dst,
+				history.MissingTimes{FirstMs: pendingMs, LastMs: loss.FromMs - 1, EndsAtSample: true},
+			)
 		}
-		dst = history.AppendUnlessEmpty(dst,
-			history.MissingTimes{FirstMs: max(loss.FromMs, lastMs+1), LastMs: loss.ToMs, IsLost: true, EndsAtSample: true})
+		dst = history.AppendUnlessEmpty(
+			dst,
+			history.MissingTimes{
+				FirstMs:      max(loss.FromMs, lastMs+1),
+				LastMs:       loss.ToMs,
+				IsLost:       true,
+				EndsAtSample: true,
+			},
+		)
 		next, pendingMs = position.Max(next, loss.Rows.End), max(pendingMs, loss.ToMs+1)
 	}
 	if next.IsBefore(lane.OwnerStart) {
@@ -147,7 +165,11 @@ func (m *MissingRows) appendTimes(
 
 // appendReportedTimes appends the times that the device has reported for the lost range r. They are those of the rows
 // next to it in the spool, which differ from the neighbours of column if their timestamps were refused.
-func (m *MissingRows) appendReportedTimes(dst []history.MissingTimes, r *missingRange, column int) []history.MissingTimes {
+func (m *MissingRows) appendReportedTimes(
+	dst []history.MissingTimes,
+	r *missingRange,
+	column int,
+) []history.MissingTimes {
 	for _, loss := range m.losses {
 		isBetweenNeighbours := loss.FromMs == r.columns[column].afterMs+1 && loss.FromMs < r.getBeforeMs(column)
 		// The times of a report that starts earlier are also those of rows that the lane has saved.
@@ -184,10 +206,16 @@ func (r *missingRange) appendSteppedTimes(dst []history.MissingTimes, times neig
 	// The previous sample was not in the future when it was written, so all rows of r were written within durationMs.
 	durationMs := r.savedMs - times.afterMs + clock.MaxSkew.Milliseconds()
 	if 0 < times.beforeMs && times.beforeMs < times.afterMs {
-		dst = history.AppendUnlessEmpty(dst, history.MissingTimes{FirstMs: times.beforeMs - durationMs, LastMs: times.beforeMs - 1})
+		dst = history.AppendUnlessEmpty(
+			dst,
+			history.MissingTimes{FirstMs: times.beforeMs - durationMs, LastMs: times.beforeMs - 1},
+		)
 	}
 	if firstMs := r.start.FirstRowMs; firstMs != 0 {
-		dst = history.AppendUnlessEmpty(dst, history.MissingTimes{FirstMs: firstMs, LastMs: min(firstMs+durationMs, times.afterMs-1)})
+		dst = history.AppendUnlessEmpty(
+			dst,
+			history.MissingTimes{FirstMs: firstMs, LastMs: min(firstMs+durationMs, times.afterMs-1)},
+		)
 	}
 	return dst
 }

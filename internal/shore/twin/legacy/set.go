@@ -41,7 +41,10 @@ func (s *Set) Add(added position.Range) {
 	first := sort.Search(len(*s), func(index int) bool { return !(*s)[index].End.IsBefore(added.Start) })
 	end := first
 	for ; end < len(*s) && !added.End.IsBefore((*s)[end].Start); end++ {
-		added = position.Range{Start: position.Min(added.Start, (*s)[end].Start), End: position.Max(added.End, (*s)[end].End)}
+		added = position.Range{
+			Start: position.Min(added.Start, (*s)[end].Start),
+			End:   position.Max(added.End, (*s)[end].End),
+		}
 	}
 	*s = slices.Replace(*s, first, end, added)
 }
@@ -52,7 +55,13 @@ func (s *Set) Remove(removed position.Range) {
 	if first >= end || removed.IsEmpty() {
 		return
 	}
-	head, tail := position.Range{Start: (*s)[first].Start, End: removed.Start}, position.Range{Start: removed.End, End: (*s)[end-1].End}
+	head, tail := position.Range{
+		Start: (*s)[first].Start,
+		End:   removed.Start,
+	}, position.Range{
+		Start: removed.End,
+		End:   (*s)[end-1].End,
+	}
 	*s = slices.Delete(*s, first, end)
 	s.Add(head)
 	s.Add(tail)
@@ -77,5 +86,8 @@ func ReadSet(reader *wire.Reader) (s Set) {
 
 // InferRange returns the positions that stand for the rows of an earlier release from firstMs to lastMs, inclusive.
 func InferRange(firstMs, lastMs int64) position.Range {
-	return position.Range{Start: position.Position{Index: uint64(max(firstMs, 0))}, End: position.Position{Index: uint64(max(lastMs, 0)) + 1}}
+	return position.Range{
+		Start: position.Position{Index: uint64(max(firstMs, 0))},
+		End:   position.Position{Index: uint64(max(lastMs, 0)) + 1},
+	}
 }
