@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -88,13 +87,12 @@ func TestAlarmsUnderRandomFaultsThatOnceFailed(t *testing.T) {
 // which Options.Seed varies.
 func TestAlarmsOfTwoDiskCopiesAroundAClockStep(t *testing.T) {
 	t.Parallel()
-	var err error
-	for offset := uint64(0); offset < 12 && err == nil; offset++ {
+	for offset := range uint64(12) {
 		options := newAlarmOptions(509063, addDeviceActions)
 		options.Seed += offset
-		_, err = runStressed(t.Context(), options)
+		_, err := runStressed(t.Context(), options)
+		expect.NoError(t, err)
 	}
-	expect.Failure(t, err != nil && strings.Contains(err.Error(), "the alarm of wtg0002/"), "%v", err)
 }
 
 // newAlarmOptions returns a run in which changeScenario follows the draw of the faults. Odd seeds have tight bounds on

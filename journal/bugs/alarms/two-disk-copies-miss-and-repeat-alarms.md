@@ -17,3 +17,8 @@ both seeds.
 
 **Cost and limits.** Alarm state has version 4. Ordering the starts by time would be exact with right clocks, but would
 miss alarms with wrong ones. Keeping every crash's gap open would lose the correction of a raise's time.
+
+**Later.** Seed 509063 had passed by its timing, and failed in 21 of 36 others. The order of the copies counted as unknown only if the
+other copy had a *saved* reading of the stream with a later time, and on a slow link it had only sent widened live frames. The time at
+which that copy was last heard now counts too, which left 1 failure. In that one, the part before an unknown order was raised
+without the mark. All 36 now pass.

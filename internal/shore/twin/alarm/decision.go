@@ -150,7 +150,7 @@ func (e *evaluation) raiseLateAlarms() {
 			isRaised = isRaised || decisions[end].isRaised && !isOver
 		}
 		if end > start && !isRaised {
-			e.raiseExcursion(start, unknown)
+			e.raiseExcursion(start, end, unknown)
 			decisions = e.timeline.decisions
 		}
 		start = max(end, start+1)

@@ -17,6 +17,8 @@ type Device struct {
 	settled position.Position
 	// firstSender is the first Frame.SenderStart of the newest lineage that has one.
 	firstSender position.Position
+	// otherCopyMs is heardMs as of that frame, so it is the cluster time of the other copy's last live row.
+	otherCopyMs int64
 	// retiredBefore follows the last row that can have a reading of a retired point.
 	retiredBefore position.Position
 	// coveredFrom, unless it is zero, precedes only rows that were written after createdMs, the latest creation of a
@@ -58,6 +60,11 @@ func (d *Device) AddFrame(frame *Frame) {
 	if frame.Positions.IsInferred {
 		frame.Positions.Range = position.Range{}
 	}
+	if frame.SenderStart.Lineage > d.firstSender.Lineage {
+		if d.firstSender = frame.SenderStart; d.engine.HasVersion(6) {
+			d.otherCopyMs = d.heardMs
+		}
+	}
 	hasRows := len(frame.Rows.Times) > 0
 	if frame.IsLive && hasRows {
 		d.heardMs = frame.TimeMs
@@ -66,9 +73,6 @@ func (d *Device) AddFrame(frame *Frame) {
 		}
 	}
 	rows := &frame.Positions
-	if frame.SenderStart.Lineage > d.firstSender.Lineage {
-		d.firstSender = frame.SenderStart
-	}
 	isPlain := frame.IsLive && rows.IsComplete
 	for _, p := range d.listFramePoints(frame) {
 		// A nominal frame extends the saved rows, and a widened one a gap.
@@ -94,7 +98,7 @@ func (d *Device) AddFrame(frame *Frame) {
 func (d *Device) newEvaluation(p *point) *evaluation {
 	return &evaluation{
 		point: p, recorder: &d.recorder, settled: &d.settled, firstSender: d.firstSender, written: p.channel,
-		coveredFrom: &d.coveredFrom,
+		coveredFrom: &d.coveredFrom, otherCopyMs: d.otherCopyMs,
 	}
 }
 

@@ -56,9 +56,9 @@ func (e *evaluation) noteFormerReading(sample *Sample) {
 	}
 }
 
-// raiseExcursion raises the excursion that starts with the decision at index, late, unless it takes over e.editRaise.
+// raiseExcursion raises the excursion of the decisions from index up to end, late, unless it takes over e.editRaise.
 // It can delete a later decision.
-func (e *evaluation) raiseExcursion(index int, unknown unknownOrder) {
+func (e *evaluation) raiseExcursion(index, end int, unknown unknownOrder) {
 	first, eventCount := &e.timeline.decisions[index], len(e.recorder.pending)
 	first.isRaised = true
 	canContinue := e.canContinueEditRaise(index)
@@ -68,7 +68,9 @@ func (e *evaluation) raiseExcursion(index int, unknown unknownOrder) {
 	}
 	e.raise(e.recorder, first.transition, true)
 	e.describeRaises(eventCount, first.key.revision)
-	if canContinue {
+	// Only an unknown order separates an excursion from an active decision.
+	isSeparated := end < len(e.timeline.decisions) && e.timeline.decisions[end].isActive
+	if canContinue || isSeparated && e.recorder.engine.HasVersion(6) {
 		e.markPossibleRepeat(first.timeMs, eventCount)
 	} else {
 		e.checkOrder(unknown, index, eventCount)

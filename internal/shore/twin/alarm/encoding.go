@@ -149,7 +149,9 @@ func (c *coder) codeDevice(d *Device) {
 	if c.codeRetiredPoints(d); c.version >= 5 {
 		c.codePositions(&d.coveredFrom)
 	}
-	c.codeVarints(&d.heardMs, &d.lastSilentMs)
+	if c.codeVarints(&d.heardMs, &d.lastSilentMs); c.version >= 6 {
+		c.codeVarints(&d.otherCopyMs)
+	}
 	c.codeOperatorState(d.silence)
 	for _, p := range d.points {
 		c.codePoint(p)

@@ -63,9 +63,9 @@ type evaluation struct {
 	settled, coveredFrom *position.Position
 	// frameStart precedes the rows of the frame.
 	frameStart position.Position
-	// firstSender is that of the Device, and frameTimeMs is Frame.TimeMs.
-	firstSender position.Position
-	frameTimeMs int64
+	// firstSender and otherCopyMs are those of the Device, and frameTimeMs is Frame.TimeMs.
+	firstSender              position.Position
+	otherCopyMs, frameTimeMs int64
 	// hasUnorderedSample means that the key of one of the frame's samples is a guess.
 	hasUnorderedSample bool
 	// undeterminedMs is the timestamp of a reading that may meet the condition without deciding it, or 0.

@@ -48,6 +48,10 @@ func (e *evaluation) isOutOfOrder(end position.Position, timeMs int64) bool {
 	if end.Lineage != e.firstSender.Lineage || !end.IsBefore(e.firstSender) {
 		return false
 	}
+	if timeMs <= e.otherCopyMs {
+		// No span need have that row, since the other copy can have left it to backfill.
+		return true
+	}
 	for index := 0; index < len(e.timeline.spans) && e.timeline.spans[index].Start.Lineage < end.Lineage; index++ {
 		last := &e.timeline.spans[index].last
 		isOfEarlierLineage := 0 < last.end.Lineage && last.end.Lineage < end.Lineage
