@@ -789,9 +789,11 @@ type Alarm struct {
 	Unit  string   `protobuf:"bytes,16,opt,name=unit,proto3" json:"unit,omitempty"`
 	// The alarm keeps being raised, or turning undetermined, more than 3 times a minute. It is held active, or
 	// undetermined, until it settles, and the journal summarizes those transitions.
-	Chattering    bool `protobuf:"varint,17,opt,name=chattering,proto3" json:"chattering,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Chattering bool `protobuf:"varint,17,opt,name=chattering,proto3" json:"chattering,omitempty"`
+	// The condition that the raise met. An edit of the rule can have replaced it since.
+	RaiseCondition string `protobuf:"bytes,18,opt,name=raise_condition,json=raiseCondition,proto3" json:"raise_condition,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Alarm) Reset() {
@@ -941,6 +943,13 @@ func (x *Alarm) GetChattering() bool {
 		return x.Chattering
 	}
 	return false
+}
+
+func (x *Alarm) GetRaiseCondition() string {
+	if x != nil {
+		return x.RaiseCondition
+	}
+	return ""
 }
 
 // AlarmTransition is an event that the journal has summarized.
@@ -1874,7 +1883,7 @@ const file_twinsync_v1_alarm_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\tR\x04site\"\x8b\x01\n" +
 	"\x16ListAlarmRulesResponse\x12,\n" +
 	"\x05rules\x18\x01 \x03(\v2\x16.twinsync.v1.AlarmRuleR\x05rules\x12C\n" +
-	"\x11unavailable_sites\x18\x02 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites\"\xdd\x04\n" +
+	"\x11unavailable_sites\x18\x02 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites\"\x86\x05\n" +
 	"\x05Alarm\x12\x12\n" +
 	"\x04rule\x18\x01 \x01(\tR\x04rule\x12\x16\n" +
 	"\x06stream\x18\x02 \x01(\tR\x06stream\x121\n" +
@@ -1896,7 +1905,8 @@ const file_twinsync_v1_alarm_proto_rawDesc = "" +
 	"\x04unit\x18\x10 \x01(\tR\x04unit\x12\x1e\n" +
 	"\n" +
 	"chattering\x18\x11 \x01(\bR\n" +
-	"chatteringB\b\n" +
+	"chattering\x12'\n" +
+	"\x0fraise_condition\x18\x12 \x01(\tR\x0eraiseConditionB\b\n" +
 	"\x06_value\"\xb1\x01\n" +
 	"\x0fAlarmTransition\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.twinsync.v1.AlarmEventKindR\x04kind\x12A\n" +

@@ -61,7 +61,7 @@ func (p *Printer) PrintAlarms(alarms []*apiv1.Alarm, totalCount int) {
 	for _, alarm := range alarms {
 		p.printRow(alarm, formatEnum(alarm.Severity, "SEVERITY_"), formatAlarmState(alarm), alarm.Rule, alarm.Stream,
 			formatRaiseSequence(alarm), formatTime(alarm.RaiseTime), formatAlarmValue(alarm),
-			cmp.Or(alarm.Message, alarm.Condition))
+			cmp.Or(alarm.Message, alarm.RaiseCondition, alarm.Condition))
 	}
 	if totalCount > len(alarms) {
 		p.printText(fmt.Sprintf("# %d of %d alarms; --limit shows more", len(alarms), totalCount))

@@ -72,6 +72,8 @@ func convertAlarm(site string, source *alarm.Alarm) alert {
 		a.Labels.Name = undeterminedName
 		return a
 	}
+	a.Annotations.Condition = source.GetRaiseCondition()
+	a.Annotations.Summary = cmp.Or(source.Message, a.Annotations.Condition)
 	a.Labels.Sequence = strconv.FormatUint(source.NoticeSequence, 10)
 	a.StartsAt = time.UnixMilli(source.Raise.TimeMs).UTC()
 	a.Annotations.Raised = a.StartsAt.Format(time.RFC3339Nano)

@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
 func TestChannelThatTheTwinsLearnOfAfterEditsIsEvaluatedByTheRuleOfItsTime(t *testing.T) {
@@ -46,6 +48,29 @@ func TestChannelThatTheTwinsLearnOfAfterEditsIsEvaluatedByTheRuleOfItsTime(t *te
 				}
 				o.expectEvents(expected...)
 			})
+		}
+	}
+}
+
+func TestRaiseKeepsItsConditionAfterAnEdit(t *testing.T) {
+	for _, isLate := range []bool{false, true} {
+		o := newOrderFixture(t, 0)
+		if isLate {
+			o.advance(5000)
+		} else {
+			o.runNumber(25, time.Second, o.live)
+		}
+		o.setCondition("speed > 30")
+		o.setCondition("speed > 40")
+		if isLate {
+			o.backfill(o.device, startMs+1100, startMs+2100, 25)
+		}
+		for _, expected := range []string{"speed > 20", "speed > 40"} {
+			o.restoreSnapshot(o.takeSnapshot())
+			expect.Equal(t, "condition", new(o.getAlarm("a", "overspeed")).GetRaiseCondition(), expected)
+			o.nowMs += tickMs
+			o.runNumber(10, time.Second, o.live)
+			o.runNumber(45, time.Second, o.live)
 		}
 	}
 }

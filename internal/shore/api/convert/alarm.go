@@ -29,7 +29,7 @@ func Alarm(site string, a *alarm.Alarm) *apiv1.Alarm {
 	}
 	if a.Raise.Sequence != 0 {
 		message.RaiseSequence, message.RaiseTime = a.Raise.Sequence, Time(a.Raise.TimeMs)
-		message.Late = a.Raise.IsLate
+		message.Late, message.RaiseCondition = a.Raise.IsLate, a.GetRaiseCondition()
 	}
 	if a.Raise.Sequence != 0 && a.Channel != "" {
 		message.Value, message.Bound = new(a.Raise.Value), a.Raise.Bound

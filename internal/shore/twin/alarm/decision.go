@@ -55,8 +55,10 @@ func (e *evaluation) addDecision(key *sortKey, change transition) {
 	eventCount := len(e.recorder.pending)
 	if change.isActive != e.status.IsActive || change.isActive && followsExclusion {
 		e.applyTransition(e.recorder, change, e.isLate)
-		e.describeRaises(eventCount, key.revision)
 		added.isRaised = change.isActive
+		if added.isRaised {
+			e.describeRaise(eventCount, &added)
+		}
 	}
 	if e.wasExcluded = t != nil && index < len(t.decisions); t == nil {
 		return
@@ -75,11 +77,23 @@ func (e *evaluation) addDecision(key *sortKey, change transition) {
 	}
 }
 
-// describeRaises gives the condition of revision to the pending raises from startIndex on.
-func (e *evaluation) describeRaises(startIndex int, revision uint32) {
+// describeRaise gives the condition of its revision to the raise of d, whose events are the pending ones from
+// startIndex on.
+func (e *evaluation) describeRaise(startIndex int, d *decision) {
+	r := e.findRule(d.key.revision)
+	if r == nil {
+		return
+	}
 	for index := startIndex; index < len(e.recorder.pending); index++ {
-		if event, r := &e.recorder.pending[index], e.findRule(revision); r != nil && event.Kind == EventRaised {
+		if event := &e.recorder.pending[index]; event.Kind == EventRaised {
 			event.Alarm.Condition = r.Condition
+		} else if event.Kind == EventCorrected && event.Alarm.Raise.TimeMs == d.timeMs {
+			event.Alarm.Raise.FormerCondition = r.Condition
+		}
+	}
+	for raise := range e.iterateRaises {
+		if raise.TimeMs == d.timeMs && d.key.revision != e.revision && e.recorder.engine.HasVersion(6) {
+			raise.FormerCondition = r.Condition
 		}
 	}
 }

@@ -63,11 +63,11 @@ func (e *evaluation) raiseExcursion(index, end int, unknown unknownOrder) {
 	first.isRaised = true
 	canContinue := e.canContinueEditRaise(index)
 	if canContinue && e.canTransferEditRaise(index) {
-		e.transferEditRaise(first.transition)
+		e.transferEditRaise(first)
 		return
 	}
 	e.raise(e.recorder, first.transition, true)
-	e.describeRaises(eventCount, first.key.revision)
+	e.describeRaise(eventCount, first)
 	// Only an unknown order separates an excursion from an active decision.
 	isSeparated := end < len(e.timeline.decisions) && e.timeline.decisions[end].isActive
 	if canContinue || isSeparated && e.recorder.engine.HasVersion(6) {
@@ -105,11 +105,13 @@ func (t *timeline) coversReadings(fromMs int64, key *sortKey) bool {
 	return index == 0 || index > 0 && t.spans[index].first.timeMs <= fromMs
 }
 
-// transferEditRaise corrects e.editRaise to change, and withdraws the edit's decision.
-func (e *evaluation) transferEditRaise(change transition) {
+// transferEditRaise corrects e.editRaise to first, and withdraws the edit's decision.
+func (e *evaluation) transferEditRaise(first *decision) {
 	t, raise, index := e.timeline, e.editRaise, e.findEditRaise()
 	e.editRaise = nil
-	e.correctRaise(e.recorder, raise.timeMs, change)
+	eventCount := len(e.recorder.pending)
+	e.correctRaise(e.recorder, raise.timeMs, first.transition)
+	e.describeRaise(eventCount, first)
 	if index < 0 {
 		return
 	}

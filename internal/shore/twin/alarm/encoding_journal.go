@@ -58,7 +58,7 @@ func (c *coder) codeStatus(status *Status) {
 	if status.Raise.Sequence != 0 {
 		c.codeVarints(&status.Raise.TimeMs)
 		c.codeBools(&status.Raise.IsLate)
-		c.codeFloats(&status.Raise.Value, &status.Raise.Bound)
+		c.codeRaiseValue(&status.Raise)
 	}
 	if c.version < 2 {
 		status.NoticeSequence = status.Raise.Sequence
@@ -66,6 +66,12 @@ func (c *coder) codeStatus(status *Status) {
 	}
 	c.codeBools(&status.IsChattering)
 	c.codeUvarints(&status.NoticeSequence)
+}
+
+func (c *coder) codeRaiseValue(raise *Raise) {
+	if c.codeFloats(&raise.Value, &raise.Bound); c.version >= 6 {
+		c.codeStrings(&raise.FormerCondition)
+	}
 }
 
 func (c *coder) codeEvent(event *Event) {
@@ -135,6 +141,6 @@ func (c *coder) codeLimiters(state *chatter) {
 	}
 	if c.codeVarints(&state.raise.TimeMs); state.raise.TimeMs != 0 {
 		c.codeBools(&state.raise.IsLate)
-		c.codeFloats(&state.raise.Value, &state.raise.Bound)
+		c.codeRaiseValue(&state.raise)
 	}
 }

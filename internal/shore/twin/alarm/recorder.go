@@ -81,6 +81,13 @@ func (p *point) getNewestRaise() Raise {
 	return p.status.Raise
 }
 
+// iterateRaises yields the raises that p holds: the shown one, and a later one that is summarized.
+func (p *point) iterateRaises(yield func(*Raise) bool) {
+	if (p.status.Raise.TimeMs == 0 || yield(&p.status.Raise)) && p.chatter != nil && p.chatter.raise.TimeMs != 0 {
+		yield(&p.chatter.raise)
+	}
+}
+
 // reportRaise makes the alarm unacknowledged, unless it is silenced or the raise is summarized.
 func (p *point) reportRaise(r *recorder, change transition, isLate, isSummarized, isSuperseded bool) {
 	raise := Raise{TimeMs: change.timeMs, IsLate: isLate, Value: change.value, Bound: change.bound}

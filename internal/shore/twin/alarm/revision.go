@@ -37,6 +37,11 @@ func (e *evaluation) endRevision(former *rule, editMs int64) {
 	if !e.recorder.engine.HasVersion(5) {
 		return
 	}
+	for raise := range e.iterateRaises {
+		if former != nil && raise.FormerCondition == "" && e.recorder.engine.HasVersion(6) {
+			raise.FormerCondition = former.Condition
+		}
+	}
 	if editMs > 0 {
 		// The live value precedes the edit, even if its clock is ahead.
 		editMs = max(editMs, e.asOfMs)

@@ -68,6 +68,8 @@ type Raise struct {
 	IsLate bool
 	// Value and Bound are those of the newest sample that met the condition.
 	Value, Bound float64
+	// FormerCondition is that of the revision which has raised the alarm, or empty while that is the rule's.
+	FormerCondition string
 }
 
 // GetState returns the highest State that applies.
@@ -100,6 +102,9 @@ type Alarm struct {
 	Severity                 alarmrule.Severity
 	Status
 }
+
+// GetRaiseCondition returns the condition that a.Raise met.
+func (a *Alarm) GetRaiseCondition() string { return cmp.Or(a.Raise.FormerCondition, a.Condition) }
 
 // CompareUrgency orders alarms as an operator's list does.
 func CompareUrgency(a, b *Alarm) int {

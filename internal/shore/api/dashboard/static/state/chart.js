@@ -22,7 +22,7 @@ const THRESHOLD_PATTERN = /.*(?:[<>]=?|[=!]=)\s*([+-]?[\d.]+(?:e[+-]?\d+)?)(?![\
  * @param {number} nowMs Cluster time.
  * @returns {void}
  */
-export function openAlarmChart({ stream, condition, raiseTime, active, unacknowledged }, nowMs) {
+export function openAlarmChart({ stream, condition, raiseCondition, raiseTime, active, unacknowledged }, nowMs) {
   const { device, channel } = splitStream(stream);
   const raised = active || unacknowledged ? raiseTime : undefined;
   const endMs = Math.min(parseTimestamp(raised) + DEFAULT_LENGTH_MS / 2, nowMs || Infinity);
@@ -32,7 +32,7 @@ export function openAlarmChart({ stream, condition, raiseTime, active, unacknowl
     range: "",
     end: raised ? toTimestamp(endMs) : "",
     raised,
-    threshold: THRESHOLD_PATTERN.exec(condition)?.[1],
+    threshold: THRESHOLD_PATTERN.exec((raised && raiseCondition) || condition)?.[1],
   });
 }
 

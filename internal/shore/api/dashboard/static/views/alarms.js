@@ -59,7 +59,7 @@ function describeState({ state, active, unacknowledged, cause, shelvedUntil, lat
  * @returns {string}
  */
 function describeMessage({ alarm, endedMs }) {
-  const text = alarm.message || alarm.condition;
+  const text = alarm.message || alarm.raiseCondition || alarm.condition;
   if (!alarm.active && !alarm.unacknowledged) {
     const state = describeEnum(alarm.state);
     return isSilenced(alarm) ? `Not active, ${state}` : joinParts(["Not raised", alarm.condition], ": ");
