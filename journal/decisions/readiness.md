@@ -20,6 +20,7 @@ The first version judged each peer by its own report. An independent test cut th
 leader's `/readyz` succeeded, and its stop ended the quorum. Reports now also list the nodes that their sender hears.
 
 A twin hears a gateway even if its answers are dropped. So the gateway flags its packets on a path whose acknowledgements
-are overdue. That takes a spare bit of the first byte.
+are overdue. That takes a spare bit of the first byte. A path with 80% loss still passed a probe every few seconds, so
+the twin also counts the missing packet numbers.
 
 `/servingz` ignores a site that no twin serves. Otherwise one site's outage would take every twin out of a load balancer.

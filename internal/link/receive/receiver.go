@@ -24,6 +24,8 @@ const (
 	// ackHistory is how many packet numbers an acknowledgement covers at most.
 	ackHistory        = 256
 	maxReceivedRanges = 16
+	// lossWindow is how many packet numbers isLossy considers.
+	lossWindow = 24
 )
 
 // Transmit sends datagram, which it may keep, to the gateway.
@@ -36,6 +38,8 @@ type Receiver struct {
 	identity      link.Identity
 	identityStart uint64
 	received      rangeset.Set
+	// firstNumber is that of the connection's first packet. Numbers continue from an earlier connection.
+	firstNumber uint64
 	// receiveTime belongs to the highest packet number; heardTime to the latest datagram.
 	receiveTime, heardTime time.Duration
 	hasHeard               bool
@@ -129,6 +133,9 @@ func (r *Receiver) completeHeader(header *link.PacketHeader) bool {
 }
 
 func (r *Receiver) recordPacket(now time.Duration, header link.PacketHeader) {
+	if len(r.received) == 0 {
+		r.firstNumber = header.Number
+	}
 	if end := r.received.GetEnd(); header.Number >= end {
 		r.receiveTime, r.isStalled, r.isUnanswered = now, header.IsStalled, header.IsUnanswered
 		r.hasGap = r.hasGap || header.Number > end
@@ -146,9 +153,20 @@ func (r *Receiver) isGatewayHeard(now time.Duration) bool {
 // IsStalled reports whether the gateway is heard and says that nothing is being saved.
 func (r *Receiver) IsStalled(now time.Duration) bool { return r.isStalled && r.isGatewayHeard(now) }
 
-// IsConnected reports whether datagrams pass in both directions.
+// IsConnected reports whether most datagrams pass in both directions.
 func (r *Receiver) IsConnected(now time.Duration) bool {
-	return len(r.received) > 0 && now-r.receiveTime <= link.ReceiverIdleTimeout && !r.isUnanswered
+	return len(r.received) > 0 && now-r.receiveTime <= link.ReceiverIdleTimeout && !r.isUnanswered && !r.isLossy()
+}
+
+// isLossy reports whether over half of the newest packets are missing. A path that only some probes pass cannot take
+// over a site's data.
+func (r *Receiver) isLossy() bool {
+	end := r.received.GetEnd()
+	start, receivedCount := max(end-min(end, lossWindow), r.firstNumber), uint64(0)
+	for _, numbers := range r.received {
+		receivedCount += max(numbers.End, start) - max(numbers.Start, start)
+	}
+	return 2*receivedCount < end-start
 }
 
 // HasDevices reports whether any device sends through the gateway.

@@ -1,6 +1,7 @@
 package receive
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -17,4 +18,15 @@ func TestGatewayIsConnectedOnlyWhileBothDirectionsWork(t *testing.T) {
 		expect.Equal(t, "connected", receiver.IsConnected(time.Second), !isUnanswered)
 	}
 	expect.Equal(t, "connected after silence", receiver.IsConnected(2*time.Second+link.ReceiverIdleTimeout), false)
+}
+
+func TestGatewayIsNotConnectedOverAPathThatLosesMostPackets(t *testing.T) {
+	for step, expected := range map[uint64]bool{1: true, 2: true, 3: false} {
+		var receiver Receiver
+		for number := uint64(1000); number < 1100; number += step {
+			header := link.PacketHeader{IsLong: true, Number: number}
+			expect.Must(receiver.HandleDatagram(0, header.Append(nil), NewDemux()))
+		}
+		expect.Equal(t, fmt.Sprint("connected with one packet in ", step), receiver.IsConnected(0), expected)
+	}
 }
