@@ -1,6 +1,7 @@
 package deterministic
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -33,6 +34,17 @@ func addReconfigurations(random *rand.Rand, options *Options) {
 }
 
 func TestReconfigurationUnderRandomFaults(t *testing.T) { runCombination(t, 15, addReconfigurations) }
+
+// In these seeds a list moves channels to other lanes, and is replaced before shore has it.
+func TestShortLivedChannelListLeavesAPendingGap(t *testing.T) {
+	for _, seed := range []uint64{47, 91} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			_, err := runStressed(t.Context(), newCombinationOptions(seed, 15, addReconfigurations))
+			expect.NoError(t, err)
+		})
+	}
+}
 
 func TestAlarmsAcrossReconfigurationUnderRandomFaults(t *testing.T) {
 	for offset := range (*seedCount + 19) / 20 {

@@ -73,6 +73,11 @@ func (l *Ledger) AddFrame(frame *Frame) {
 		r.adoptList(frame)
 		if !frame.IsBackfill && rows.End >= target.end {
 			target.addLiveFrame(frame, first, end, newestMs)
+			// A lane resumes without the samples that the previous list had in another lane.
+			if first > 0 && target.missing[first-1].End == rows.Start &&
+				r.getListHash(rows.Start-1) != r.getListHash(rows.Start) {
+				target.missing[first-1].hasLastRow = false
+			}
 		}
 		target.narrowLimits(frame, first, end, oldestMs)
 	}
