@@ -1,5 +1,14 @@
 # Alarms: what stays open, and what is no bug
 
+## Open
+
+- **Rows that were reported lost, and that an older copy of the disk then returns,** reach history but no alarm
+  (`TestAlarmsOfLostRowsThatAnOlderDiskCopyReturns`, 5 of 16 timings). If such a row was the only clear one between two excursions, the
+  second has no raise of its own; the alarm was active for both. The copy's start continues the lineage, as one after a power
+  loss does, so its frames have no `UnexpectedRows`. A new lineage would not suffice: a span's summary cannot be split, and only
+  an excursion across a restart is remembered. The frame's own neighbouring rows could be evaluated again, with each raise marked as a
+  possible repeat. Not attempted.
+
 ## No bug
 
 - Removing a rule or a device ends its alarms and alerts. An operator asks for that, and the journal has the event.
