@@ -11,15 +11,24 @@ import (
 	"twinsync.example/twinsync/internal/schema/table"
 )
 
-// tagReaders holds the first device of a site that reads each set of tags.
+// tagReaders holds the first device of a site that reads each set of tags, or has each MQTT session.
 type tagReaders map[string]string
 
-// checkTags refuses a device that would store another's readings under its own name. A loopback address only gets a
-// warning, because it names another server on each machine.
+// checkTags refuses a device that would store another's readings under its own name, or share its MQTT session.
+// For tags, a loopback address only gets a warning, because it names another server on each machine.
 func (r *renderer) checkTags(readers tagReaders, name string, settings config.Source, rows []table.ChannelRow) error {
 	address, err := settings.ParseURL()
 	if err != nil || settings.URL == "" {
 		return err
+	}
+	if settings.ClientID != "" {
+		session := fmt.Sprint(strings.ToLower(address.Host), " ", settings.ClientID)
+		if other, isTaken := readers[session]; isTaken {
+			return fmt.Errorf("the devices %s and %s would take each other's messages with the client_id %q at %s; "+
+				"put {device} in it, or set separate_networks if each device reaches a broker of its own there",
+				other, name, settings.ClientID, address.Host)
+		}
+		readers[session] = name
 	}
 	var tags []string
 	for _, row := range rows {

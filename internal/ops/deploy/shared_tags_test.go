@@ -20,6 +20,8 @@ func TestDevicesThatWouldReadTheSameTagsAreRefused(t *testing.T) {
 		"b"), newGroup("modbus://plc", "b")
 	separate.SeparateNetworks, secondUnit.Source.UnitID = true, new(uint8(2))
 	filtered.Source.Filter = map[string]string{"turbine": "{device}"}
+	sharedID, ownID := newGroup(broker+"{device}", "a", "b"), newGroup(broker+"{device}", "a", "b")
+	sharedID.Source.ClientID, ownID.Source.ClientID = "scada", "scada-{device}"
 	for _, test := range []struct {
 		groups            []DeviceGroup
 		address, expected string
@@ -36,6 +38,8 @@ func TestDevicesThatWouldReadTheSameTagsAreRefused(t *testing.T) {
 		{[]DeviceGroup{newGroup("", "a", "b")}, "speed", ""},
 		{[]DeviceGroup{separate}, "ns=2;s=Speed", ""},
 		{[]DeviceGroup{filtered}, "speed", ""},
+		{[]DeviceGroup{sharedID}, "speed", "refusal"},
+		{[]DeviceGroup{ownID}, "speed", ""},
 	} {
 		path := filepath.Join(t.TempDir(), "channels.csv")
 		expect.NoError(t,
@@ -44,7 +48,7 @@ func TestDevicesThatWouldReadTheSameTagsAreRefused(t *testing.T) {
 			[]string{"g"})
 		result, err := Create(filepath.Join(t.TempDir(), "d"), plan, map[string]string{"channels.csv": path})
 		actual := ""
-		if strings.Contains(fmt.Sprint(err), "the same tags") {
+		if strings.Contains(fmt.Sprint(err), "the devices a and b would") {
 			actual = "refusal"
 		} else if expect.NoError(t, err); strings.Contains(fmt.Sprint(result.Warnings), "the same tags") {
 			actual = "warning"
