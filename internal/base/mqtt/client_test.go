@@ -116,6 +116,7 @@ func TestBacklogOfTheCallerIsNoTimeout(t *testing.T) {
 			expect.NoError(t, context.Cause(c.Context))
 			<-c.Messages
 		}
+		synctest.Wait() // A net.Pipe also blocks the write of the last message's empty payload, which follows it.
 	})
 }
 
