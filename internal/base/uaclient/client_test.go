@@ -130,6 +130,8 @@ func TestSavedSessionHasItsSequenceOnlyAfterAStopAndAppliesOnlyToItsURL(t *testi
 	for isFinal, expected := range map[bool]uint32{true: 5, false: 0} {
 		options := Options{URL: "a", Directory: t.TempDir(), KeepsSession: true, Logger: slog.New(slog.DiscardHandler)}
 		c, _, item := newSubscribedClient(options)
+		c.PrepareCommit()()
+		addValues(t, c, 5, 1)
 		c.saveSession(isFinal)
 		loaded := New(options).session
 		expect.Equal(t, "the token", loaded.Token.String(), c.session.Token.String())

@@ -69,7 +69,7 @@ func (c *Client) TakeLossCount() (count uint64) {
 }
 
 // Receive returns the messages of one round, in which each subscription reports, in order. The messages are valid also
-// with an error, after which the caller has to connect anew. The next call acknowledges them.
+// with an error, after which the caller has to connect anew. The server keeps them until they are committed.
 func (c *Client) Receive(ctx context.Context) ([]*Message, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
@@ -95,6 +95,25 @@ func (c *Client) Receive(ctx context.Context) ([]*Message, error) {
 	}
 	c.messages[len(c.messages)-1].IsComplete = true
 	return c.messages, err
+}
+
+// PrepareCommit returns the function that lets Receive acknowledge the messages that it has returned so far, or nil if
+// there is no new one.
+func (c *Client) PrepareCommit() (commit func()) {
+	sequences := map[*subscription]uint32{}
+	for _, s := range c.session.Subscriptions {
+		if s.NextSequence != s.CommittedSequence {
+			sequences[s] = s.NextSequence
+		}
+	}
+	if len(sequences) == 0 {
+		return nil
+	}
+	return func() {
+		for s, sequence := range sequences {
+			s.CommittedSequence = sequence
+		}
+	}
 }
 
 // receiveRound returns the earliest of the subscriptions' last messages, or nil if one of them has more to send.
@@ -173,7 +192,8 @@ func (c *Client) publish(ctx context.Context) error {
 		s.lastMessage, s.isResumed = message, false
 	}
 	for _, available := range response.AvailableSequenceNumbers {
-		if isBefore(available, s.NextSequence) && len(c.acknowledgements) < c.limits.monitor.getCount() {
+		if s.CommittedSequence != 0 && isBefore(available, s.CommittedSequence) &&
+			len(c.acknowledgements) < c.limits.monitor.getCount() {
 			c.acknowledgements = append(c.acknowledgements,
 				&ua.SubscriptionAcknowledgement{SubscriptionID: s.ID, SequenceNumber: available})
 		}
@@ -301,7 +321,8 @@ func (m *Message) addChange(item *Item, value *ua.DataValue, isRead bool) {
 	if item.hasLoss && !isSame {
 		value.Status |= OverflowBits
 	}
-	m.Changes = append(m.Changes, Change{Item: item, Value: value, IsRepeat: isSame || isRead})
+	isRepeat := isRead || isSame && item.queuedCount == 0
+	m.Changes = append(m.Changes, Change{Item: item, Value: value, IsRepeat: isRepeat})
 	item.LastTimestamp, item.needsRead, item.hasLoss = value.SourceTimestamp, false, false
 	item.IsOrphaned = item.IsOrphaned || hasCode(value.Status, ua.StatusBadNodeIDUnknown, ua.StatusBadNodeIDInvalid)
 }

@@ -37,7 +37,7 @@ type sessionState struct {
 	// Items is keyed by client handle. Handles are random, so that an item which the client has forgotten
 	// cannot deliver its values to another.
 	Items map[uint32]*Item
-	// IsFinal means that the client has stopped, so that each subscription's NextSequence is current.
+	// IsFinal means that the client has stopped, so that each subscription's CommittedSequence is current.
 	IsFinal bool
 	// needsTransfer means that Subscriptions belong to an earlier session.
 	needsTransfer bool
@@ -62,8 +62,9 @@ func (c *Client) loadSession() {
 	}
 	for _, s := range saved.Subscriptions {
 		if !saved.IsFinal {
-			s.NextSequence = 0
+			s.CommittedSequence = 0
 		}
+		s.NextSequence = s.CommittedSequence
 	}
 	c.session = saved
 }

@@ -21,7 +21,9 @@ const (
 type subscription struct {
 	ID uint32
 	// NextSequence is that of the first message that has not been delivered, or 0 if that is unknown.
-	NextSequence uint32
+	NextSequence uint32 `json:"-"`
+	// CommittedSequence is the same for the first message that the caller may still need again.
+	CommittedSequence uint32
 	// PublishingMs and KeepAliveCount are the server's revisions.
 	PublishingMs   float64
 	KeepAliveCount uint32
@@ -77,7 +79,7 @@ func (c *Client) createSubscription(ctx context.Context) (*subscription, error) 
 	if len(c.session.Subscriptions) >= c.limits.subscriptionCount {
 		return nil, nil
 	}
-	s := &subscription{NextSequence: 1, heardAt: time.Now()}
+	s := &subscription{NextSequence: 1, CommittedSequence: 1, heardAt: time.Now()}
 	p := c.getParameters(s)
 	response, err := send[*ua.CreateSubscriptionResponse](ctx, c, &ua.CreateSubscriptionRequest{
 		RequestedPublishingInterval: p.RequestedPublishingInterval, RequestedLifetimeCount: p.RequestedLifetimeCount,

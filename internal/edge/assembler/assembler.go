@@ -8,6 +8,7 @@ package assembler
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"twinsync.example/twinsync/internal/schema"
@@ -56,6 +57,23 @@ type Scan struct {
 	schema.RowTable
 	// IsLate means that the rows hold changes out of order, and a schema.DisputeMark for each held value that they end.
 	IsLate bool
+}
+
+// RemoveSamples makes the selected samples Absent, and removes the rows that have no other.
+func (s *Scan) RemoveSamples(isRemoved func(channel int, timeMs int64, q schema.Quality, v schema.Value) bool) {
+	all := s.RowTable
+	s.Reset(s.Width)
+	for row, timeMs := range all.Times {
+		qualities, values := all.Row(row)
+		for channel, quality := range qualities {
+			if quality != schema.Absent && isRemoved(channel, timeMs, quality, values[channel]) {
+				qualities[channel], values[channel] = schema.Absent, 0
+			}
+		}
+		if slices.Max(qualities) != schema.Absent {
+			s.AppendRows(&all, row, row+1)
+		}
+	}
 }
 
 type sample struct {
@@ -213,6 +231,12 @@ func (a *Assembler) NextScan(nowMs int64) *Scan {
 
 // GetDeadlineMs returns when NextScan has a scan without further input. It is valid after NextScan has returned nil.
 func (a *Assembler) GetDeadlineMs() int64 { return a.deadlineMs }
+
+// HasPendingChange reports whether a change that has arrived by nowMs is in no scan yet.
+func (a *Assembler) HasPendingChange(nowMs int64) bool {
+	g, _ := a.findEarliestChange()
+	return g.arrivalMs <= nowMs
+}
 
 func (a *Assembler) buildScan() *Scan {
 	sortSamples(a.samples)

@@ -40,6 +40,7 @@ type adaptation struct {
 	KeptIntervalMs     int64 `json:"kept_interval_ms,omitempty"`
 	DeclaredIntervalMs int64 `json:"declared_interval_ms,omitempty"`
 	learnedCadence
+	tagDefinition
 	// SourceUnit applies while the channel also has Conversion.
 	SourceUnit string `json:"source_unit,omitempty"`
 	Conversion string `json:"conversion,omitempty"`
@@ -92,6 +93,9 @@ func (t *tagStates) restoreTag(index int, saved *adaptation) (interval time.Dura
 	if stamping := &t.holding.Stampings[index]; stamping.IsDeclared && stamping.Period > 0 {
 		stamping.Period = max(stamping.Period, t.keptIntervals[index])
 	}
+	if saved.Hash == t.definitions[index].Hash {
+		t.definitions[index] = saved.tagDefinition
+	}
 	if t.declaredIntervals[index] > 0 {
 		return t.keptIntervals[index]
 	}
@@ -99,6 +103,7 @@ func (t *tagStates) restoreTag(index int, saved *adaptation) (interval time.Dura
 }
 
 func (t *tagStates) saveTag(index int, saved *adaptation) {
+	saved.tagDefinition = t.definitions[index]
 	if stamping := t.holding.Stampings[index]; !stamping.IsDeclared {
 		saved.Mode, saved.PeriodMs = stamping.Mode.String(), stamping.Period.Milliseconds()
 	}

@@ -263,11 +263,11 @@ func (s *deviceSink) WaitUntilDurable(ctx context.Context) error {
 			diskErr = cmp.Or(diskErr, err)
 		}
 		switch status := s.Status(); {
-		case diskErr != nil && status.RowsLost > s.durableLostCount:
-			s.durableLostCount = status.RowsLost
+		case diskErr != nil && status.RowsLost > s.durableLostCount.Load():
+			s.durableLostCount.Store(status.RowsLost)
 			return fmt.Errorf("reconnecting, so that the broker repeats lost rows: %w", diskErr)
 		case err == nil, diskErr != nil && status.RowsSaved >= writtenCount:
-			s.durableLostCount = status.RowsLost
+			s.durableLostCount.Store(status.RowsLost)
 			return nil
 		case !clock.Sleep(ctx, commitInterval):
 			return err

@@ -69,7 +69,6 @@ func newOPCUAAdapter(s *Source, options Options) (_ *opcuaAdapter, err error) {
 	if a.options, err = NewOPCUAOptions(options.Settings, options.DataDirectory, s.logger); err != nil {
 		return nil, err
 	}
-	s.canRepeat = a.settings.Timestamps == config.TimestampsSource
 	s.setMinInterval(getConfirmationInterval(a.settings.Interval, a.settings.Interval, 1))
 	if s.tags, err = newTagStates(options); err != nil {
 		return nil, err

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"twinsync.example/twinsync/internal/edge/assembler"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/table"
@@ -27,7 +29,15 @@ type tagStates struct {
 	// declaredIntervals holds the channel list's, or 0, and keptIntervals those that an earlier release has learned.
 	declaredIntervals, keptIntervals []time.Duration
 	// numbers holds the decimal mark of each channel's texts.
-	numbers []table.NumberFormat
+	numbers     []table.NumberFormat
+	definitions []tagDefinition
+}
+
+// tagDefinition identifies the settings that give a channel's numbers their meaning. Its samples before SinceMs, in
+// Unix milliseconds, can have another one. SinceMs is 0 until the first subscription with these settings.
+type tagDefinition struct {
+	Hash    string `json:"definition,omitempty"`
+	SinceMs int64  `json:"defined_ms,omitempty"`
 }
 
 func newTagStates(options Options) (*tagStates, error) {
@@ -47,6 +57,11 @@ func newTagStates(options Options) (*tagStates, error) {
 		}
 		t.holding.Stampings = append(t.holding.Stampings, stamping)
 		t.declaredIntervals = append(t.declaredIntervals, row.Interval)
+		hash := xxhash.Sum64(fmt.Appendf(nil, "%q", []string{
+			settings.URL, row.Unit, row.GetField("member"), row.GetField("scale"), row.GetField("offset"),
+			row.GetField("states"),
+		}))
+		t.definitions = append(t.definitions, tagDefinition{Hash: fmt.Sprintf("%x", hash)})
 		if row.Name == settings.Heartbeat {
 			t.holding.HeartbeatChannel = index
 			t.holding.HeartbeatTimeout = max(cmp.Or(row.Interval, defaultHeartbeatInterval), settings.Interval) * 3 / 2
@@ -71,9 +86,12 @@ func (s *Source) ListModes() []schema.Mode {
 // getMode needs an OPC UA source.
 func (s *Source) getMode(index int) schema.Mode { return s.tags.holding.Stampings[index].Mode }
 
-// noteStampings saves the modes that the timestamps have decided.
+// noteStampings saves the modes that the timestamps have decided, and the start of each new definition.
 func (w *rowWriter) noteStampings() {
 	for index, stamping := range w.tags.holding.Stampings {
+		if definition := &w.tags.definitions[index]; definition.SinceMs == 0 {
+			definition.SinceMs, w.hasUnsavedAdaptations = w.sink.GetTimestampMs(w.sink.Now().UnixMilli()), true
+		}
 		if stamping == w.tags.saved[index] {
 			continue
 		}

@@ -36,15 +36,13 @@ func (s *subscriptionState) addBackwardSample(c change, publishMs int64) {
 		"delay", (time.Duration(publishMs-sample.Time.Ms) * time.Millisecond).String())
 }
 
-// noteGoodValue takes each notification. A session's first two numbers can contradict what an earlier one has held,
-// because a server may first repeat the old one.
+// noteGoodValue takes each notification. A new number can contradict what an earlier session has held.
 func (s *subscriptionState) noteGoodValue(c *change, value *ua.DataValue, times publishTimes) {
 	item := &s.items[c.Channel]
 	if !hasGoodStatus(value) {
 		return
 	}
-	if item.numberCount < 2 && (item.lastGood == nil || !reflect.DeepEqual(item.lastGood.Value, value.Value)) {
-		item.numberCount++
+	if item.lastGood == nil || !reflect.DeepEqual(item.lastGood.Value, value.Value) {
 		c.sourceMs = times.convertTime(getTimestamp(value))
 		c.isBeforeSession = c.sourceMs <= s.scans.startMs && times.publishMs-c.sourceMs < maxBacklogMs &&
 			!s.replacesOldTimes && !s.trustsSourceTime &&

@@ -280,3 +280,54 @@ func TestDeviceWith2000TagsRunsOnASmallPLC(t *testing.T) {
 		})
 	}
 }
+
+// A constant makes each scan wait for its evidence, so every kill finds changes that are in no row yet.
+func TestKilledDeviceLosesAndRepeatsNoChange(t *testing.T) {
+	for name, startServer := range map[string]func(*testing.T) (source.Options, *peertest.Server){
+		"asyncua": source.StartAsyncua,
+		"node-opcua": func(t *testing.T) (source.Options, *peertest.Server) {
+			return source.StartLimitedOPCUAServer(t, "{}")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			options, server := startServer(t)
+			f := startRecovery(t, options.Settings, server, 12)
+			f.startChanges()
+			kill := f.stopNode
+			for range 6 {
+				f.disrupt(func() {
+					kill()
+					_, kill = f.startDeviceProcess()
+				})
+			}
+			f.stopChanges()
+			f.checkHistoryEqualsLog()
+			expect.Equal(t, "whether a sample is disputed", strings.Contains(f.GetLog(), "now disputed"), false)
+		})
+	}
+}
+
+func TestEditedChannelKeepsItsHeldHistory(t *testing.T) {
+	options, server := source.StartAsyncua(t)
+	f := startRecovery(t, options.Settings, server, 1)
+	time.Sleep(time.Second)
+	list := "channel,bound,max_bound,priority,type,offset\nc0,0,0,normal,float,5\n"
+	expect.NoError(t, os.WriteFile(filepath.Join(f.deviceDirectory, "channels.csv"), []byte(list), 0o600))
+	f.disrupt(f.reload)
+	f.waitForTwin("c0", func(v *client.Value) bool { return v.GetFloat() == 5 })
+	expect.Equal(t, "history", f.listRuns("c0"), []string{"good 0", "good 5"})
+}
+
+// listRuns returns the quality and the number of each run of equal samples in history, apart from a dispute's end.
+func (f *recoveryFixture) listRuns(channel string) (runs []string) {
+	query := client.Query{Patterns: []string{"plant/wtg1/" + channel}, From: time.UnixMilli(f.log["c0"][0].TimeMs)}
+	expect.NoError(f.t, f.reader.ReadHistory(f.t.Context(), query, func(series *client.Series) error {
+		for _, sample := range series.Samples {
+			if _, endsDispute := sample.GetDisputeStartMs(); !endsDispute {
+				runs = append(runs, fmt.Sprint(sample.Quality, " ", sample.Number.Float()))
+			}
+		}
+		return nil
+	}))
+	return slices.Compact(runs)
+}

@@ -35,9 +35,8 @@ type monitoredItem struct {
 	grantedInterval time.Duration
 	// latest is the last notification, or nil before the first.
 	latest *ua.DataValue
-	// lastGood is the last notification with a Good status, or nil. numberCount counts its first two values.
-	lastGood    *ua.DataValue
-	numberCount int
+	// lastGood is the last notification with a Good status, or nil.
+	lastGood *ua.DataValue
 	// backward is set while latest is out of order.
 	backward *backwardValue
 	// hasFailedRead means that the last Read has returned a status that is not good.

@@ -45,7 +45,7 @@ func (a *opcuaAdapter) runSubscription(ctx context.Context, writer *rowWriter) e
 		return err
 	}
 	defer writer.noteStampings()
-	defer s.state.scans.drain()
+	defer s.commitAll(ctx)
 	writer.reportConnected()
 	unchecked := s.uncheckedChannels
 	s.uncheckedChannels = nil
@@ -64,6 +64,7 @@ func (a *opcuaAdapter) runSubscription(ctx context.Context, writer *rowWriter) e
 		reading.Go(func() { reader.run(readContext, writer.sink.Now) })
 	}
 	var adaptedAt time.Time
+	var commit opcuaCommit
 	for retryAt := time.Now().Add(itemRetryInterval); ; {
 		messages, receiveErr := s.client.Receive(ctx)
 		for _, reader := range readers {
@@ -76,6 +77,7 @@ func (a *opcuaAdapter) runSubscription(ctx context.Context, writer *rowWriter) e
 		if err := s.handleMessages(ctx, messages); err != nil || receiveErr != nil {
 			return cmp.Or(err, receiveErr)
 		}
+		s.advanceCommit(ctx, &commit)
 		if a.reportLosses(writer); time.Now().After(retryAt) {
 			if err := s.monitorItems(ctx, writer); err != nil {
 				return err

@@ -227,6 +227,8 @@ type discardSink struct{}
 
 func (discardSink) Now() time.Time { return time.Now() }
 
+func (discardSink) GetTimestampMs(timeMs int64) int64 { return timeMs }
+
 func (discardSink) WriteScan(*assembler.Scan, bool) error { return nil }
 
 func (discardSink) StartSession() {}

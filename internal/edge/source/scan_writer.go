@@ -40,6 +40,8 @@ type scanWriter struct {
 	lastPeerChanges []assembler.Change
 	// startMs follows every sample of the earlier sessions.
 	startMs int64
+	// comparedCounts holds how many numbers of each channel disputeEarlierSessions has compared.
+	comparedCounts []int
 }
 
 // newScanWriter takes the ConfirmInterval of measured.
@@ -52,6 +54,7 @@ func newScanWriter(writer *rowWriter, confirmInterval time.Duration) *scanWriter
 	}
 	options.ConfirmInterval, options.NeedsReads, w.startMs = confirmInterval, true, writer.sink.Now().UnixMilli()
 	w.measured, w.lastPeerChanges = assembler.New(options), make([]assembler.Change, len(writer.channels))
+	w.comparedCounts = make([]int, len(writer.channels))
 	w.applyChannels()
 	return w
 }
@@ -128,23 +131,39 @@ func (w *scanWriter) addBatch(changes []change) {
 }
 
 // disputeEarlierSessions asks the spool, which outlives sessions and runs, about the changes from before this session.
+// That takes a channel's first two new numbers, because a server may first repeat the old one.
 func (w *scanWriter) disputeEarlierSessions(changes []change, batch []assembler.Change) {
 	var old []device.Change
-	sourceByChange := map[device.Change]*change{}
-	for index := range changes {
-		if c := &changes[index]; c.isBeforeSession && batch[index].Quality == schema.Good {
-			old = append(old, device.Change{Channel: c.Channel, TimeMs: c.sourceMs, Value: batch[index].Value})
-			sourceByChange[old[len(old)-1]] = c
+	sourceByChange := map[device.Change]change{}
+	for index, c := range changes {
+		if !c.isBeforeSession || batch[index].Quality != schema.Good || w.comparedCounts[c.Channel] >= 2 ||
+			w.isWritten(c.Channel, c.sourceMs, schema.Good, batch[index].Value) {
+			continue
 		}
+		w.comparedCounts[c.Channel]++
+		timeMs := max(w.sink.GetTimestampMs(c.sourceMs), w.tags.definitions[c.Channel].SinceMs)
+		old = append(old, device.Change{Channel: c.Channel, TimeMs: timeMs, Value: batch[index].Value})
+		c.sourceMs += timeMs - w.sink.GetTimestampMs(c.sourceMs)
+		sourceByChange[old[len(old)-1]] = c
 	}
 	if len(old) == 0 {
 		return
 	}
 	for _, late := range w.sink.ListContradicted(old) {
+		c := sourceByChange[late]
 		w.measured.DisputeEarlierSession(
-			assembler.Change{Channel: late.Channel, TimeMs: late.TimeMs, Quality: schema.Good, Value: late.Value},
-			w.startMs, sourceByChange[late].Time.Ms != late.TimeMs)
+			assembler.Change{Channel: late.Channel, TimeMs: c.sourceMs, Quality: schema.Good, Value: late.Value},
+			w.startMs, c.Time.Ms != c.sourceMs && late.TimeMs > w.tags.definitions[c.Channel].SinceMs)
 	}
+}
+
+// isWritten reports whether an earlier session has a sample of the sink's clock, which a server has then sent again.
+// The clocks of two sessions differ slightly, and a time resolution moves each session's samples differently.
+func (w *scanWriter) isWritten(channel int, timeMs int64, quality schema.Quality, value schema.Value) bool {
+	return timeMs <= w.startMs && slices.ContainsFunc([]time.Duration{0, w.scanInterval / 2},
+		func(tolerance time.Duration) bool {
+			return w.sink.HasEarlierSample(channel, w.sink.GetTimestampMs(timeMs), tolerance, quality, value)
+		})
 }
 
 // isMovedRepeat reports whether c repeats a reading whose timestamp a time resolution has moved. The copies would get
@@ -177,10 +196,18 @@ func (w *scanWriter) writeScansAt(nowMs int64) {
 				w.warn(disputeWarning, "a change arrived after its old value was held, which is now disputed", nil,
 					"delay", w.sink.Now().Sub(time.UnixMilli(scan.Times[0])).Round(time.Millisecond).String())
 			}
-			_ = w.writeScan(scan, a == w.peer)
-			w.measureScan(scan)
+			if w.measureScan(scan); a == w.measured && w.tags != nil {
+				scan.RemoveSamples(w.isWritten)
+			}
+			if len(scan.Times) > 0 {
+				_ = w.writeScan(scan, a == w.peer)
+			}
 		}
 	}
+}
+
+func (w *scanWriter) hasPendingChange(arrivedBy time.Time) bool {
+	return w.measured.HasPendingChange(arrivedBy.UnixMilli()) || w.peer.HasPendingChange(arrivedBy.UnixMilli())
 }
 
 // getTimeout returns the time after which writeScans has a scan without further changes.

@@ -3,6 +3,7 @@ package source
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"twinsync.example/twinsync/device"
@@ -19,7 +20,7 @@ type deviceSink struct {
 	setupMutex sync.Mutex
 	setup      *nodeSetup
 	// durableLostCount is the number of lost rows at the end of the last WaitUntilDurable.
-	durableLostCount uint64
+	durableLostCount atomic.Uint64
 }
 
 func openSink(setup *nodeSetup) (*deviceSink, error) {
@@ -99,4 +100,8 @@ func (s *deviceSink) WriteScan(scan *assembler.Scan, isPeerTime bool) error {
 		s.AddCorrectedSamples(count)
 	}
 	return s.WriteRowsSampled(s.start, s.startTimestamp.UnixMilli(), &scan.RowTable)
+}
+
+func (s *deviceSink) GetTimestampMs(timeMs int64) int64 {
+	return s.GetTimestamp(s.start.Add(time.UnixMilli(timeMs).Sub(s.startTimestamp))).UnixMilli()
 }

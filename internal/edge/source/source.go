@@ -31,6 +31,8 @@ const (
 type Sink interface {
 	// Now returns a time that never steps.
 	Now() time.Time
+	// GetTimestampMs returns the timestamp that a sample at timeMs of Now gets, after any correction of the clock.
+	GetTimestampMs(timeMs int64) int64
 	// WriteScan takes a scan whose storage is reused. Its times are the peer's Unix times if isPeerTime, and are
 	// otherwise derived from Now.
 	WriteScan(scan *assembler.Scan, isPeerTime bool) error
@@ -95,7 +97,7 @@ type Source struct {
 	// reconnects is false for standard input.
 	reconnects bool
 	// canRepeat means that the peer can deliver a timestamped row again: a retained MQTT message, input
-	// that starts over, or an OPC UA value with its source timestamp.
+	// that starts over, or an OPC UA message that was not acknowledged.
 	canRepeat bool
 	logger    *slog.Logger
 	advisor   advisor

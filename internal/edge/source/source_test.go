@@ -59,6 +59,8 @@ func (r *Recorder) Now() time.Time {
 	return r.fixedNow
 }
 
+func (r *Recorder) GetTimestampMs(timeMs int64) int64 { return timeMs }
+
 func (r *Recorder) StartSession() {}
 
 func (r *Recorder) WaitUntilDurable(context.Context) error { return nil }
