@@ -24,6 +24,8 @@ export class FleetHealth {
   rowByKey = new Map();
   /** @type {Badge[]} */
   gateways = [];
+  /** @type {Badge[]} */
+  shoreFaults = [];
   matchCount = 0;
   /** @type {number | undefined} Undefined unless the state is current. */
   problemCount;
@@ -48,7 +50,7 @@ export class FleetHealth {
    * @param {boolean} isVisible
    * @returns {void}
    */
-  update({ overview, status, turbines, linkSilenceMs }, isVisible) {
+  update({ overview, status, replicas, turbines, linkSilenceMs }, isVisible) {
     const { reply: { devices = [], gateways = [] } = {}, error } = this.poller;
     const [isKnown, reportAges] = [!error && !overview.isExpired, getReportAges(status)];
     this.gateways = gateways.map(({ gateway, reporting }) => {
@@ -57,6 +59,7 @@ export class FleetHealth {
       }
       return { state: "stale", label: `${gateway} is ${isKnown ? "not reporting" : "unknown"}` };
     });
+    this.shoreFaults = replicas.listFaults().map((label) => ({ state: "fault", label }));
     const staleNames = new Set(turbines.filter(({ states }) => states[0] === "stale").map(({ name }) => name));
     /** @type {(health: DeviceHealth) => string} */
     const getLabel = ({ device, state }) => {
@@ -71,7 +74,7 @@ export class FleetHealth {
       return { health, label, state: label !== "connected" ? "stale" : health.problems.length > 0 ? "fault" : "fresh" };
     });
     this.rowByKey = new Map(rows.map((row) => [row.health.device, row]));
-    const problems = [...rows, ...this.gateways].filter(({ state }) => state !== "fresh");
+    const problems = [...rows, ...this.gateways, ...this.shoreFaults].filter(({ state }) => state !== "fresh");
     this.problemCount = isKnown ? problems.length : undefined;
     this.#updateOrder(rows, isVisible ? (getParameter("health") ?? "") : undefined);
   }

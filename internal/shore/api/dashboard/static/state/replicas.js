@@ -118,6 +118,20 @@ export class ReplicaMonitor {
     });
   }
 
+  /** @returns {string[]} What any ready replica misses. One that is cut off would name all of its peers. */
+  listFaults() {
+    const faults = [...this.#pollerByUrl.values()].flatMap(({ reply, error, isExpired }) => {
+      if (error || isExpired || !reply?.replica?.ready) {
+        return [];
+      }
+      return [
+        ...reply.replica.missingTwins.map((twin) => `${twin} is missing; stop no other twin`),
+        ...reply.replica.brokenPaths.map(({ gateway, twin }) => `${gateway} does not reach ${twin}`),
+      ];
+    });
+    return [...new Set(faults)].toSorted();
+  }
+
   /** @returns {void} */
   stop() {
     this.setUrls([]);

@@ -21,6 +21,7 @@ const REPORTED_COLUMNS = [
   ["Spool", ({ spoolFillPercent }) => `≈ ${spoolFillPercent}%`],
   ["Rows pending", ({ rowsPending }) => `≈ ${formatNumber(rowsPending)}`],
   ["Rows lost", ({ rowsLost }) => formatNumber(rowsLost)],
+  ["Source losses", ({ sourceLosses }) => formatNumber(sourceLosses)],
   ["Disputes", ({ correctedSamples }) => formatNumber(correctedSamples)],
 ];
 const NUMBER_TITLES = ["Last heard", "Channel list", ...REPORTED_COLUMNS.map(([title]) => title), "bit/s"];
@@ -81,7 +82,7 @@ export function HealthView({ health }) {
     h(
       "div",
       { id: "gateways" },
-      health.gateways.map((badge) => h(Badge, badge)),
+      [...health.gateways, ...health.shoreFaults].map((badge) => h(Badge, badge)),
     ),
     h(StableTable, {
       id: "health-rows",
