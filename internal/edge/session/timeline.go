@@ -71,7 +71,10 @@ func getMagnitude(value int64) int64 { return max(value, -value) }
 // isCurrent reports whether the mapping is of the era that the last heartbeat has named.
 func (t *timeline) isCurrent() bool { return t.mapped && t.heard.era == t.era }
 
-func (t *timeline) getTimeMs(at time.Duration) int64 { return at.Milliseconds() + t.offsetMs }
+func (t *timeline) getTimeMs(at time.Duration) int64 {
+	// UnixMilli rounds down, also a negative at, which precedes the process's start.
+	return time.Unix(0, int64(at)).UnixMilli() + t.offsetMs
+}
 
 // getLowerMs returns a cluster time from which the age of an event at monotonic time at is never
 // underestimated.

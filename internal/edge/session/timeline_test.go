@@ -241,3 +241,12 @@ func TestDelayOfTheSiteNetworkRefutesOnlyAClockThatLeadsByMore(t *testing.T) {
 		}
 	}
 }
+
+func TestTimestampsStayRegularBeforeTheStartOfTheProcess(t *testing.T) {
+	line := newTimeline(0, 1000)
+	for at, expectedMs := range map[time.Duration]int64{-1700 * time.Microsecond: 998, 300 * time.Microsecond: 1000} {
+		if timeMs := line.getTimeMs(at); timeMs != expectedMs {
+			t.Errorf("the timestamp at %v is %d, expected %d", at, timeMs, expectedMs)
+		}
+	}
+}
