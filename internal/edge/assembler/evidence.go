@@ -93,6 +93,9 @@ func (a *Assembler) Confirm(publishMs int64) {
 			}
 		}
 	}
+	for index := 0; e.publishMs == 0 && index < len(a.tags); index++ { // A backlog can precede the first call.
+		a.tags[index].unobservedMs = max(a.tags[index].unobservedMs, publishMs-e.intervalMs-maxStallMs)
+	}
 	e.publishMs = publishMs
 }
 

@@ -156,9 +156,13 @@ func (s *subscriptionState) handlePublish(
 	for _, notification := range notifications {
 		newest[notification.ClientHandle] = notification.Value
 	}
+	if publishMs < s.scans.startMs { // It is republished, and an earlier process has had it without a wait.
+		s.publishMs = publishMs
+	}
 	times := publishTimes{
 		clock: &s.clock, previousMs: s.publishMs, publishMs: publishMs, arrivedMs: arrivedMs,
 		replacesOldTimes: s.replacesOldTimes,
+		isOverdue:        publishMs-s.publishMs > s.clock.maxHoldMs+(s.roundTrip+assembler.MaxMargin).Milliseconds(),
 	}
 	for _, notification := range notifications {
 		s.addNotification(int(notification.ClientHandle), notification.Value, newest[notification.ClientHandle], times)
@@ -221,13 +225,15 @@ func (s *subscriptionState) addNotification(channelIndex int, value, newest *ua.
 	default:
 		c.Time.Ms, c.uncertaintyMs, skewMs = item.findChangeTime(previous, value, newest, times)
 	}
+	if skewMs != 0 || c.uncertaintyMs == assembler.Never {
+		// The mark outlasts the change, because each start and end of it costs a frame and a write to the spool.
+		s.writer.estimatedEndMs = times.publishMs + maxLatenessMs
+	}
 	if value.Status&overflowBits == overflowBits {
 		c.uncertaintyMs = assembler.Never
 		s.writer.warn(recordWarning, "the server's queue overflowed and dropped samples", nil, "channel", channel.Name)
 	}
 	if skewMs != 0 {
-		// The mark outlasts the change, because each start and end of it costs a frame and a write to the spool.
-		s.writer.estimatedEndMs = times.publishMs + maxLatenessMs
 		s.writer.warn(clockWarning, "a source timestamp disagrees with the server's clock, which is used instead; "+
 			"if the server passes on old values, set source.timestamps to source", nil,
 			"channel", channel.Name, "skew", (time.Duration(skewMs) * time.Millisecond).String())

@@ -343,3 +343,27 @@ func TestLateChangeDisputesTheSamplesBeforeTwoBadStatuses(t *testing.T) {
 func TestLateChangeDisputesTheSamplesBeforeALateBadStatus(t *testing.T) {
 	expect.Equal(t, "hasContradictedSample", publishChangeAfterTwoFailures(t, 2000).hasContradictedSample(), false)
 }
+
+func TestQueuedChangesThatRepeatATimestampAreNeverDatedLater(t *testing.T) {
+	for _, stepMs := range []int64{1000, 60_000} {
+		s := newScriptedServer(t, 0)
+		var queued [][2]int64
+		for timeMs := int64(100); timeMs <= 16_000; timeMs += 100 {
+			if queued = append(queued, [2]int64{timeMs / stepMs * stepMs, timeMs}); timeMs <= 1500 {
+				s.publish(timeMs, timeMs, false, queued...)
+				queued = nil
+			}
+		}
+		s.publish(16_000, 16_000, false, queued...)
+		s.keepAlive(16_100, 17_000)
+		values := map[string]bool{}
+		for _, sample := range s.getSamples("a") {
+			valueMs := noonMs + expect.Must(strconv.ParseInt(sample.text, 10, 64))
+			if values[sample.text] = true; sample.timeMs > valueMs+100 && sample.text != "16000" {
+				t.Fatalf("%v is dated %d ms after its reading", sample, sample.timeMs-valueMs)
+			}
+		}
+		expect.Equal(t, "the number of values", len(values), 160)
+		expect.Equal(t, "whether the times are estimated", s.writer.estimatedEndMs > noonMs+16_000, true)
+	}
+}

@@ -23,6 +23,8 @@ type publishTimes struct {
 	previousMs, publishMs, arrivedMs int64
 	// replacesOldTimes means that a timestamp beyond MaxLateness, or out of order, comes from a wrong clock.
 	replacesOldTimes bool
+	// isOverdue means that the response's changes can have waited in the server's queues since previousMs.
+	isOverdue bool
 }
 
 func (t publishTimes) convertTime(timestamp time.Time) int64 {
@@ -110,7 +112,7 @@ func (c *itemClock) findChangeTime(
 	switch {
 	case timestamp.IsZero(), isRepeated && !c.isAmendment(previous, value, times.publishMs),
 		c.isRestored(previous, value, times):
-		timeMs = times.publishMs
+		return c.findUndatedTime(value, reportedMs, times)
 	case timeMs > times.publishMs+toleranceMs || c.leadMs > toleranceMs, reportedMs-timeMs > maxBacklogMs,
 		times.replacesOldTimes && (isOld || isBackward):
 		skewMs, timeMs = timeMs-times.publishMs, c.findExposureTime(value, newest, reportedMs, times)
@@ -125,19 +127,40 @@ func (c *itemClock) findChangeTime(
 		} else if hasGoodStatus(value) {
 			return timeMs, 0, 0
 		}
-		timeMs = times.publishMs
+		return c.findUndatedTime(value, reportedMs, times)
 	}
 	c.lastMs = max(c.lastMs+1, timeMs)
 	return c.lastMs, max(c.lastMs-reportedMs, 0), skewMs
 }
 
+// findUndatedTime is findChangeTime for a value whose timestamp does not date it. One that can have waited in a queue
+// gets the earliest possible time, with an uncertainty of assembler.Never, because a later one could make it fresh.
+func (c *itemClock) findUndatedTime(
+	value *ua.DataValue, reportedMs int64, times publishTimes,
+) (timeMs, uncertaintyMs, skewMs int64) {
+	if !times.isOverdue {
+		c.lastMs = max(c.lastMs+1, times.publishMs)
+		return c.lastMs, max(c.lastMs-reportedMs, 0), 0
+	}
+	c.lastMs = max(c.lastMs+1, reportedMs, times.findServerTime(value, reportedMs))
+	return c.lastMs, assembler.Never, 0
+}
+
+// findServerTime returns when the server got value after reportedMs, or 0 if it does not state that.
+func (t publishTimes) findServerTime(value *ua.DataValue, reportedMs int64) int64 {
+	if timeMs := t.convertTime(value.ServerTimestamp); timeMs > reportedMs-maxJitterMs && timeMs <= t.publishMs &&
+		!value.ServerTimestamp.Equal(value.SourceTimestamp) {
+		return timeMs
+	}
+	return 0
+}
+
 // findExposureTime returns when the server got a value whose source timestamp does not tell that.
 func (c *itemClock) findExposureTime(value, newest *ua.DataValue, reportedMs int64, times publishTimes) int64 {
-	isPlausible := func(timeMs int64) bool { return timeMs > reportedMs-maxJitterMs && timeMs <= times.publishMs }
-	if serverMs := times.convertTime(value.ServerTimestamp); isPlausible(serverMs) &&
-		!value.ServerTimestamp.Equal(value.SourceTimestamp) {
+	if serverMs := times.findServerTime(value, reportedMs); serverMs != 0 {
 		return serverMs
 	}
+	isPlausible := func(timeMs int64) bool { return timeMs > reportedMs-maxJitterMs && timeMs <= times.publishMs }
 	// node-opcua copies the source timestamp into the server timestamp.
 	if newestMs := getTimestamp(newest).UnixMilli(); !isPlausible(newestMs + c.sourceOffsetMs) {
 		c.sourceOffsetMs = times.publishMs - newestMs
