@@ -133,7 +133,11 @@ func recordTags(ctx context.Context, options *Options, settings config.Source, d
 	recordContext, cancel := context.WithTimeout(ctx, options.Duration)
 	defer cancel()
 	err = s.Record(recordContext, func(sample record.Sample) {
-		tags[sample.Channel].samples = append(tags[sample.Channel].samples, sample)
+		t := tags[sample.Channel]
+		if len(t.samples) == 1 { // An OPC UA item's first value has the time of its response, which can follow this one.
+			t.samples[0].Time.Ms = min(t.samples[0].Time.Ms, sample.Time.Ms-1)
+		}
+		t.samples = append(t.samples, sample)
 	})
 	for index, mode := range s.ListModes() {
 		tags[index].cells["mode"] = tags[index].proposeMode(mode).String()

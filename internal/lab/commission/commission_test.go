@@ -69,6 +69,10 @@ func TestMachinesAreSiblingsWithNumberedNamesAndTheSameTags(t *testing.T) {
 		{"Line1.a Line2.b", "", "[] Line1.a=Line1.a Line2.b=Line2.b"},
 		{"t1 t2", "", "[] t1=t1 t2=t2"},
 		{"1.a 2.a", "", "[1 2] a={device}.a"},
+		{"1.b.1 1.b.2 2.b.1 2.b.2", "", "[1 2] b.1={device}.b.1 b.2={device}.b.2"},
+		{"1.b.1 1.b.2 2.b.1 2.b.2", "2", "[1 2] b.1={device}.b.1 b.2={device}.b.2"},
+		{"S.1.1.a S.1.2.a", "", "[1 2] a=S.1.{device}.a"},
+		{"T1.T1_a T2.T2_a", "", "[T1 T2] T1_a={device}.{device}_a"},
 	} {
 		var tags []*tag
 		for name := range strings.FieldsSeq(test.tags) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math/bits"
 	"regexp"
 	"slices"
 	"strings"
@@ -15,55 +16,99 @@ import (
 var (
 	digits = regexp.MustCompile(`\d+`)
 	// locationColumns are those in which the channel list expands config.DevicePlaceholder.
-	locationColumns = []string{"address", "topic"}
+	locationColumns = []string{"topic", "address"}
 )
 
-// generalize returns t with the placeholder for each whole word that equals name, and without its path up to name. It
-// returns nil if t's location does not have name.
-func (t *tag) generalize(name *regexp.Regexp) *tag {
-	cells, hasName := maps.Clone(t.cells), false
+// maxOccurrenceCount limits the occurrences of a machine's name in one location that can become the placeholder.
+const maxOccurrenceCount = 6
+
+// machines describes those of one source.
+type machines struct {
+	names []string
+	// depth is the index of a machine's name in the path of its tags.
+	depth int
+	// isLocation holds the getLocation of each tag of the source.
+	isLocation map[string]bool
+}
+
+// replaceOccurrences returns t with replacement for each whole word that matches name and whose index has its bit in
+// mask, and the number of all such words.
+func (t *tag) replaceOccurrences(name *regexp.Regexp, mask uint, replacement string) (_ *tag, count int) {
+	cells := maps.Clone(t.cells)
 	for _, column := range locationColumns {
 		// A namespace is no part of a node's name.
-		prefix, identifier, isNode := strings.Cut(cells[column], ";s=")
-		if prefix += ";s="; !isNode {
-			prefix, identifier = "", cells[column]
+		done, rest, isNode := strings.Cut(cells[column], ";s=")
+		if done += ";s="; !isNode {
+			done, rest = "", cells[column]
 		}
-		// A match takes the separator with which the next one would start.
-		for replaced := ""; replaced != identifier && name.MatchString(identifier); hasName = true {
-			replaced, identifier = identifier, name.ReplaceAllString(identifier, "${1}\x00${2}")
+		for match := name.FindStringSubmatchIndex(rest); match != nil; match = name.FindStringSubmatchIndex(rest) {
+			word := rest[match[2]:match[3]]
+			if mask>>count&1 != 0 {
+				word = replacement
+			}
+			done, rest, count = done+rest[:match[2]]+word, rest[match[3]:], count+1
 		}
-		cells[column] = prefix + strings.ReplaceAll(identifier, "\x00", config.DevicePlaceholder)
+		cells[column] = done + rest
 	}
-	if !hasName {
+	return &tag{path: t.path, cells: cells}, count
+}
+
+// generalize returns t with the placeholder for name, and without its path up to name, or nil if its location lacks name.
+// A blade can have the name of its turbine, so it replaces the fewest occurrences that give another machine's tag.
+func (m *machines) generalize(t *tag, name *regexp.Regexp) *tag {
+	_, count := t.replaceOccurrences(name, 0, "")
+	if count == 0 {
 		return nil
 	}
-	path := t.path
-	if index := slices.IndexFunc(path, name.MatchString); index >= 0 && index+1 < len(path) {
-		path = path[index+1:]
-	} else if index >= 0 {
-		path = []string{strings.Trim(name.ReplaceAllString(path[index], "${1}"), "._- ")}
+	best, bestCount := uint(1), maxOccurrenceCount+1
+	for mask := uint(1); count > 1 && mask < 1<<min(count, maxOccurrenceCount); mask++ {
+		if bits.OnesCount(mask) < bestCount && slices.ContainsFunc(m.names, func(other string) bool {
+			sibling, _ := t.replaceOccurrences(name, mask, other)
+			return sibling.getLocation() != t.getLocation() && m.isLocation[sibling.getLocation()]
+		}) {
+			best, bestCount = mask, bits.OnesCount(mask)
+		}
 	}
-	return &tag{path: path, cells: cells}
+	general, _ := t.replaceOccurrences(name, best, config.DevicePlaceholder)
+	index := slices.IndexFunc(t.path, name.MatchString)
+	if m.depth < len(t.path) && name.MatchString(t.path[m.depth]) {
+		index = m.depth
+	}
+	if index >= 0 && index+1 < len(t.path) {
+		general.path = t.path[index+1:]
+	} else if index >= 0 {
+		match := name.FindStringSubmatchIndex(t.path[index])
+		general.path = []string{strings.Trim(t.path[index][:match[2]]+t.path[index][match[1]:], "._- ")}
+	}
+	return general
 }
 
 func (t *tag) getLocation() string {
 	return fmt.Sprintf("%q", []string{t.cells["address"], t.cells["member"], t.cells["topic"]})
 }
 
-// listDeviceTags returns the tags whose location has the name device, with the placeholder for it.
-func listDeviceTags(tags []*tag, device string) (selected []*tag) {
-	name := regexp.MustCompile(`(^|[^\pL\d])` + regexp.QuoteMeta(device) + `($|[^\pL\d])`)
+// listDeviceTags returns the tags whose location has the name device, with the placeholder for it. It leaves out those
+// of the other machines.
+func (m *machines) listDeviceTags(tags []*tag, device string) (selected []*tag) {
+	name := regexp.MustCompile(`(?:^|[^\pL\d])(` + regexp.QuoteMeta(device) + `)(?:$|[^\pL\d])`)
 	for _, t := range tags {
-		if general := t.generalize(name); general != nil {
+		if m.depth < len(t.path) && t.path[m.depth] != device && slices.Contains(m.names, t.path[m.depth]) {
+			continue
+		}
+		if general := m.generalize(t, name); general != nil {
 			selected = append(selected, general)
 		}
 	}
 	return selected
 }
 
-// detectDevices returns the names of the machines, in order, or nil if the tags look like those of one. Machines are
+// detectDevices returns the machines, in order, or none if the tags look like those of one. Machines are
 // siblings whose names differ only in their digits, which share most of their tags, and which have most of all tags.
-func detectDevices(tags []*tag) []string {
+func detectDevices(tags []*tag) machines {
+	isLocation := map[string]bool{}
+	for _, t := range tags {
+		isLocation[t.getLocation()] = true
+	}
 	for depth := 0; ; depth++ {
 		tagsByName, namesByFamily := map[string][]*tag{}, map[string][]string{}
 		for _, t := range tags {
@@ -77,12 +122,13 @@ func detectDevices(tags []*tag) []string {
 			tagsByName[name] = append(tagsByName[name], t)
 		}
 		if len(tagsByName) == 0 {
-			return nil
+			return machines{}
 		}
 		for _, names := range namesByFamily {
 			slices.SortFunc(names, compareNames)
-			if devices, tagCount := listSimilarDevices(names, tagsByName); len(devices) > 1 && 2*tagCount > len(tags) {
-				return devices
+			m, tagCount := machines{names, depth, isLocation}, 0
+			if m.names, tagCount = m.listSimilarDevices(tagsByName); len(m.names) > 1 && 2*tagCount > len(tags) {
+				return m
 			}
 		}
 	}
@@ -91,11 +137,11 @@ func detectDevices(tags []*tag) []string {
 // compareNames puts WTG2 before WTG10.
 func compareNames(a, b string) int { return cmp.Or(len(a)-len(b), strings.Compare(a, b)) }
 
-// listSimilarDevices returns those of names that share most tags with the first, and the number of their tags.
-func listSimilarDevices(names []string, tagsByName map[string][]*tag) (devices []string, tagCount int) {
+// listSimilarDevices returns those of m.names that share most tags with the first, and the number of their tags.
+func (m *machines) listSimilarDevices(tagsByName map[string][]*tag) (devices []string, tagCount int) {
 	isInFirst := map[string]bool{}
-	for index, name := range names {
-		own, sharedCount := listDeviceTags(tagsByName[name], name), 0
+	for index, name := range m.names {
+		own, sharedCount := m.listDeviceTags(tagsByName[name], name), 0
 		for _, t := range own {
 			if isInFirst[t.getLocation()] = isInFirst[t.getLocation()] || index == 0; isInFirst[t.getLocation()] {
 				sharedCount++
@@ -110,16 +156,17 @@ func listSimilarDevices(names []string, tagsByName map[string][]*tag) (devices [
 
 // selectDevice returns the tags of one machine, and the names of all.
 func selectDevice(options *Options, tags []*tag) (selected []*tag, devices []string, err error) {
+	var m machines
 	if !options.IsOneDevice {
-		devices = detectDevices(tags)
+		m = detectDevices(tags)
 	}
-	if options.Device != "" && !slices.Contains(devices, options.Device) {
-		devices = []string{options.Device}
-	} else if len(devices) == 0 {
+	if options.Device != "" && !slices.Contains(m.names, options.Device) {
+		m = machines{names: []string{options.Device}}
+	} else if len(m.names) == 0 {
 		return tags, nil, nil
 	}
-	device := cmp.Or(options.Device, devices[0])
-	if selected = listDeviceTags(tags, device); len(selected) == 0 {
+	device, devices := cmp.Or(options.Device, m.names[0]), m.names
+	if selected = m.listDeviceTags(tags, device); len(selected) == 0 {
 		return nil, nil, fmt.Errorf("no address or topic of the %d tags has the name %q", len(tags), device)
 	}
 	options.Logger.Info("listing the tags of one machine for all; --one-device lists every tag of the source",

@@ -50,7 +50,7 @@ func discoverTags(ctx context.Context, options *Options, proposed *config.Source
 		return nil, nil, err
 	}
 	if settings.URL != proposed.URL { // Each machine has its own server, whose addresses need not name it.
-		if own := listDeviceTags(tags, options.Device); len(own) > 0 && 2*len(own) > len(tags) {
+		if own := new(machines).listDeviceTags(tags, options.Device); len(own) > 0 && 2*len(own) > len(tags) {
 			tags = own
 		}
 		return tags, []string{options.Device}, nil
