@@ -17,11 +17,13 @@ var (
 	valueKey = regexp.MustCompile(`(?i)^(body|(double|float|int(eger)?|bool(ean)?)_?value)$`)
 	faultKey = regexp.MustCompile(`(?i)^(is_?)?(err(or)?|fail(ed|ure)?|fault|exception|bad)` +
 		`_?(code|msg|message|text)?$`)
+	successKey   = regexp.MustCompile(`(?i)^(is_?)?(ok|success)$`)
 	singularKeys = strings.NewReplacer("qualities", "quality", "timestamps", "timestamp", "timestamp", "timestamp",
 		"times", "time")
 	// identityPath matches a member that names a machine, and remarkPath a text that changes on one machine.
-	identityPath = regexp.MustCompile(`(?i)(` + machineWords + `)[a-z_-]*\.(id|name|number|serial\w*)$`)
-	remarkPath   = regexp.MustCompile(`(?i)stat(e|us)|mode|type|kind|m(essa|s)g|note|text|desc|comment|event|alarm|` +
+	identityPath = regexp.MustCompile(`(?i)(` + machineWords + `)[a-z_-]*\.(id|name|number|serial\w*)$|` +
+		`(^|\.)(slave|unit)_?(id|address)$`)
+	remarkPath = regexp.MustCompile(`(?i)stat(e|us)|mode|type|kind|m(essa|s)g|note|text|desc|comment|event|alarm|` +
 		`level|reason|version|firmware|seq|uuid|request|trace|(^|\.)_id`)
 )
 
@@ -192,7 +194,8 @@ func (p *proposer) classifyField(n *jsonNode, o *jsonObject) table.Role {
 		quality.qualifier == statusCode && (isBadOPCUACode(n.text) || n.text == "0" && n.parent.parent != nil),
 		quality.qualifier == statusCode && n.text == "0" && isTag:
 		return table.RoleFault
-	case info.qualifier == validFlag, qualityNode != nil && isVerdict, n.field == o.quality && o.value >= 0,
+	case successKey.MatchString(n.key) && isVerdict, info.qualifier == validFlag,
+		qualityNode != nil && isVerdict, n.field == o.quality && o.value >= 0,
 		quality.isRecordQuality() && (isCode || qualityNode == n && !isNumber),
 		qualityNode != nil && qualityNode != n && isCode && (quality.qualifier != statusText || info.valueRank >= 0):
 		return table.RoleQuality
