@@ -294,7 +294,7 @@ func TestKilledDeviceLosesAndRepeatsNoChange(t *testing.T) {
 			f := startRecovery(t, options.Settings, server, 12)
 			f.startChanges()
 			kill := f.stopNode
-			for range 6 {
+			for range 9 {
 				f.disrupt(func() {
 					kill()
 					_, kill = f.startDeviceProcess()
@@ -303,6 +303,49 @@ func TestKilledDeviceLosesAndRepeatsNoChange(t *testing.T) {
 			f.stopChanges()
 			f.checkHistoryEqualsLog()
 			expect.Equal(t, "whether a sample is disputed", strings.Contains(f.GetLog(), "now disputed"), false)
+		})
+	}
+}
+
+// relayGateway puts a relay between the gateway and each device that starts later.
+func (s *testSite) relayGateway() *peertest.Relay {
+	var settings config.Device
+	path := filepath.Join(s.deviceDirectory, "config.yaml")
+	expect.NoError(s.t, config.Load(path, &settings))
+	relay := peertest.StartRelay(s.t, settings.Gateways[0])
+	settings.Gateways = []string{relay.Address}
+	expect.NoError(s.t, config.Save(path, &settings))
+	return relay
+}
+
+func TestLateChangeDisputesHistoryAcrossAnOutageAndARestart(t *testing.T) {
+	for _, test := range []struct{ hasOutage, isKilled bool }{{true, false}, {false, true}, {true, true}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			options, server := source.StartAsyncua(t)
+			f := startRecovery(t, options.Settings, server, 1)
+			gateway, kill := f.relayGateway(), f.stopNode
+			restart := func() {
+				kill()
+				_, kill = f.startDeviceProcess()
+			}
+			f.disrupt(restart)
+			change := loggedChange{"c0", 7, time.Now().UnixMilli()}
+			f.waitForTwin("c0", func(v *client.Value) bool { return v.AsOf.UnixMilli() > change.TimeMs+300 })
+			if test.hasOutage {
+				gateway.SetMode(peertest.Refuse)
+			}
+			if time.Sleep(time.Second); test.isKilled {
+				kill()
+			}
+			expect.NoError(t, json.NewEncoder(server.Input).Encode([]loggedChange{change}))
+			if time.Sleep(time.Second); test.isKilled {
+				f.disrupt(restart)
+			}
+			f.disrupt(restart)
+			gateway.SetMode(peertest.Forward)
+			expected := []string{"good 0", "good 7", "disputed 0", "good 7"}
+			expect.WaitUntil(t, func() bool { return slices.Equal(f.listRuns("c0"), expected) },
+				func() string { return fmt.Sprintf("history is %q, expected %q", f.listRuns("c0"), expected) })
 		})
 	}
 }
