@@ -71,8 +71,9 @@ linters:
             - {pkg: twinsync.example/twinsync/internal/link, desc: consumers read through client}
             - {pkg: twinsync.example/twinsync/internal/codec, desc: consumers read through client}
         lab:
-          files: ["$all", "!$test", "!**/cmd/**", "!**/internal/lab/**"]
+          files: ["$all", "!$test", "!**/cmd/**", "!**/internal/lab/**", "!**/internal/ops/commission/**"]
           deny:
+            - {pkg: twinsync.example/twinsync/internal/ops/commission, desc: it uses lab/suggest for its bounds}
             - {pkg: twinsync.example/twinsync/internal/lab, desc: only cmd and tests import lab}
         checker:
           files: ["**/internal/lab/check/**", "!$test"]

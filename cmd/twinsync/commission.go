@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"twinsync.example/twinsync/internal/lab/commission"
+	"twinsync.example/twinsync/internal/ops/commission"
 	"twinsync.example/twinsync/internal/ops/config"
 )
 

@@ -14,7 +14,7 @@ import (
 
 	"twinsync.example/twinsync/internal/base/duration"
 	"twinsync.example/twinsync/internal/edge/source"
-	"twinsync.example/twinsync/internal/lab/commission"
+	"twinsync.example/twinsync/internal/ops/commission"
 )
 
 const defaultProbeDuration, defaultRecordingDuration = 5 * time.Second, time.Minute

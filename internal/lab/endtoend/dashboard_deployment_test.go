@@ -79,6 +79,10 @@ func TestDashboardInFirefoxOnHTTPSReplicasWithAScopedToken(t *testing.T) {
 	// The page signs out and in again without the node that served it.
 	s.stopNode("twin-1", syscall.SIGKILL)
 	f.waitForText("#connection", "Live from twin-[23]")
+	f.click("#views [value=health]")
+	f.waitForText("#gateways .badge", `.*twin-1 is missing; stop no other twin.*`)
+	f.waitForText("#health th", `.*ROWS LOST\|SOURCE LOSSES\|DISPUTES.*`)
+	f.click("#views [value=trend]")
 	f.click("#sign-out")
 	signIn("admin")
 	f.waitForText("#site", "north south")

@@ -126,7 +126,7 @@ export class ReplicaMonitor {
       }
       return [
         ...reply.replica.missingTwins.map((twin) => `${twin} is missing; stop no other twin`),
-        ...reply.replica.brokenPaths.map(({ gateway, twin }) => `${gateway} does not reach ${twin}`),
+        ...reply.replica.brokenPaths.map(({ source, twin }) => `${source} does not reach ${twin}`),
       ];
     });
     return [...new Set(faults)].toSorted();

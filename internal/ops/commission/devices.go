@@ -53,7 +53,7 @@ func (t *tag) replaceOccurrences(name *regexp.Regexp, mask uint, replacement str
 	return &tag{path: t.path, cells: cells}, count
 }
 
-// generalize returns t with the placeholder for name, and without its path up to name, or nil if its location lacks name.
+// generalize returns t with the placeholder for name and without its path up to name, or nil if it lacks name.
 // A blade can have the name of its turbine, so it replaces the fewest occurrences that give another machine's tag.
 func (m *machines) generalize(t *tag, name *regexp.Regexp) *tag {
 	_, count := t.replaceOccurrences(name, 0, "")
@@ -126,9 +126,9 @@ func detectDevices(tags []*tag) machines {
 		}
 		for _, names := range namesByFamily {
 			slices.SortFunc(names, compareNames)
-			m, tagCount := machines{names, depth, isLocation}, 0
-			if m.names, tagCount = m.listSimilarDevices(tagsByName); len(m.names) > 1 && 2*tagCount > len(tags) {
-				return m
+			m := machines{names, depth, isLocation}
+			if devices, tagCount := m.listSimilarDevices(tagsByName); len(devices) > 1 && 2*tagCount > len(tags) {
+				return machines{devices, depth, isLocation}
 			}
 		}
 	}

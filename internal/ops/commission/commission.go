@@ -134,7 +134,7 @@ func recordTags(ctx context.Context, options *Options, settings config.Source, d
 	defer cancel()
 	err = s.Record(recordContext, func(sample record.Sample) {
 		t := tags[sample.Channel]
-		if len(t.samples) == 1 { // An OPC UA item's first value has the time of its response, which can follow this one.
+		if len(t.samples) == 1 { // An OPC UA item's first value has the time of its response, which can be later.
 			t.samples[0].Time.Ms = min(t.samples[0].Time.Ms, sample.Time.Ms-1)
 		}
 		t.samples = append(t.samples, sample)
