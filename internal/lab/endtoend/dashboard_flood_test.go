@@ -32,9 +32,11 @@ func (p *page) advanceClocks(duration time.Duration) {
 // expectInViewport checks that nothing covers the middle of the first match of selector.
 func (p *page) expectInViewport(selector string) {
 	p.t.Helper()
-	x, y := p.getCentre(selector)
-	if !evaluate[bool](p, fmt.Sprintf(`!!document.elementFromPoint(%v, %v)?.closest(%q)`, x, y, selector)) {
-		p.t.Errorf("%s is not visible at its position %v, %v", selector, x, y)
+	// One evaluation, because the layout can change between two.
+	if !evaluate[bool](p, fmt.Sprintf(`(({x, y, width, height}) =>
+		!!document.elementFromPoint(x + width / 2, y + height / 2)?.closest(%[1]q))(
+		document.querySelector(%[1]q).getBoundingClientRect())`, selector)) {
+		p.t.Errorf("%s is not visible at its centre", selector)
 	}
 }
 

@@ -24,7 +24,7 @@ func TestDashboardClockRunsOnWithoutLogEntries(t *testing.T) {
 	expected := time.UnixMilli(c.NowMs()).UTC().Add(6 * time.Second).Format(time.DateTime)
 	p, previous := openPage(startBrowser(t), t, serveDashboard(t, c)), ""
 	waitUntil(t, func() error {
-		text := evaluate[string](p, `document.querySelector("#clock").textContent`)
+		text := evaluate[string](p, `document.querySelector("#clock")?.textContent ?? ""`)
 		if text < previous {
 			t.Errorf("the clock has stepped from %s to %s", previous, text)
 		}
