@@ -190,6 +190,7 @@ func appendChunk(samples []check.Sample, chunk *apiv1.Chunk) ([]check.Sample, er
 		samples = append(samples, check.Sample{
 			AsOfMs: timeMs, Value: schema.Value(chunk.GetValues()[index]), Bound: bounds[min(index, len(bounds)-1)],
 			Quality: qualities[apiv1.Quality(chunk.GetQualities()[index])],
+			IsHeld:  index < len(chunk.GetHeld()) && chunk.GetHeld()[index],
 		})
 	}
 	return samples, nil

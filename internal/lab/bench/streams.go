@@ -67,6 +67,7 @@ func parseValue(channel *schema.Channel, value *apiv1.Value) (sample check.Sampl
 	}
 	sample = check.Sample{
 		AsOfMs: value.GetAsOf().AsTime().UnixMilli(), Bound: value.GetBound(), Quality: qualities[value.GetQuality()],
+		IsHeld: value.GetHeld(),
 	}
 	number, isFloat := value.GetNumber().(*apiv1.Value_Value)
 	switch {

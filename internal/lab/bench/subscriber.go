@@ -158,7 +158,7 @@ func (s *subscriber) observeRow(row *client.Row, isSnapshot bool) {
 		stream := streams[received.Channel]
 		sample := check.Sample{
 			AsOfMs: row.AsOfMs, Value: received.Number, Bound: received.Bound, Quality: received.Quality,
-			IsDecimated: row.IsDecimated(), FollowsInterruption: row.FollowsInterruption(),
+			IsHeld: received.IsHeld, IsDecimated: row.IsDecimated(), FollowsInterruption: row.FollowsInterruption(),
 		}
 		if isSnapshot {
 			s.observer.ObserveValue(stream, sample)
@@ -191,6 +191,7 @@ func (s *subscriber) checkAges(ctx context.Context) error {
 			}
 			observer.ObserveHeldValue(stream, check.Sample{
 				AsOfMs: value.AsOf.UnixMilli(), Value: value.Number, Bound: value.Bound, Quality: value.Quality,
+				IsHeld: value.IsHeld,
 			})
 			observer.CheckAge(stream, value.GetAge().Milliseconds(), value.IsStale(), now.UnixMilli())
 		}

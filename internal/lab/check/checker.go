@@ -22,6 +22,8 @@ type Sample struct {
 	Value   schema.Value
 	Bound   float64
 	Quality schema.Quality
+	// IsHeld is the flag of a number that repeats an earlier measurement.
+	IsHeld bool
 	// IsDecimated is the flag of a live value from a decimated lane.
 	IsDecimated bool
 	// FollowsInterruption is the flag of a subscription's row before which the device skipped rows.
@@ -150,6 +152,12 @@ func (s *Sample) Describes(kind schema.Kind, quality schema.Quality, value schem
 	return s.Quality == quality && (quality != schema.Good || s.Value == value)
 }
 
+// matchesReading is Describes together with the held flag, which only a widened sample may add.
+func (s *Sample) matchesReading(channel *schema.Channel, quality schema.Quality, value schema.Value) bool {
+	return s.Describes(channel.Kind, quality.GetBase(), value) &&
+		(s.IsHeld == quality.IsHeld() || s.IsHeld && s.Bound > channel.Bound)
+}
+
 func formatValue(channel *schema.Channel, quality schema.Quality, value schema.Value) string {
 	switch {
 	case quality != schema.Good:
@@ -176,20 +184,20 @@ func (c *Checker) matchReading(
 			continue
 		}
 		written = rows[index].getReading(stream.Channel)
-		if sample.Describes(channel.Kind, written.quality, written.value) {
+		if sample.matchesReading(channel, written.getFlaggedQuality(), written.value) {
 			return written, true
 		}
 	}
 	if fallback.quality != schema.Absent && fallback.timeMs == sample.AsOfMs {
 		written = *fallback
-		if sample.Describes(channel.Kind, written.quality, written.value) {
+		if sample.matchesReading(channel, written.getFlaggedQuality(), written.value) {
 			return written, true
 		}
 	}
-	c.reportViolation(&c.violations.BoundViolations, "P1: %s received %s = %s ± %v as of %d, but the reading was %s",
+	c.reportViolation(&c.violations.BoundViolations,
+		"P1: %s received %s = %s ± %v (held: %v) as of %d, but the reading was %s (held: %v)",
 		observer, c.formatStream(stream), formatValue(channel, sample.Quality, sample.Value), sample.Bound,
-		sample.AsOfMs,
-		formatValue(channel, written.quality, written.value))
+		sample.IsHeld, sample.AsOfMs, formatValue(channel, written.quality, written.value), written.isHeld)
 	return written, false
 }
 

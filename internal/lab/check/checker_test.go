@@ -78,6 +78,10 @@ func expectViolations(t *testing.T, checker *Checker, expected Violations) {
 	}
 }
 
+func newCounterSample(timeMs int64, value schema.Value, bound float64) Sample {
+	return Sample{AsOfMs: timeMs, Value: value, Bound: bound, Quality: schema.Good}
+}
+
 func TestP1ValueIsWithinBound(t *testing.T) {
 	for name, test := range map[string]struct {
 		stream  Stream
@@ -88,14 +92,15 @@ func TestP1ValueIsWithinBound(t *testing.T) {
 		"one ulp past the bound": {speed, newSample(3, math.Nextafter(3.5, 4), 0.5), true},
 		"NaN value":              {speed, newSample(3, math.NaN(), 0.5), true},
 		"time never written": {
-			speed, Sample{getTimeMs(3) + 1, schema.FloatValue(3), 0.5, schema.Good, false, false}, true,
+			speed, Sample{AsOfMs: getTimeMs(3) + 1, Value: schema.FloatValue(3), Bound: 0.5, Quality: schema.Good},
+			true,
 		},
 		"channel not sampled":     {temperature, newSample(3, 60, 1), true},
 		"number for sensor fault": {speed, newSample(faultRow, 0, 0.5), true},
 		"sensor fault":            {speed, Sample{AsOfMs: getTimeMs(faultRow), Quality: schema.SensorFault}, false},
 		"invented sensor fault":   {speed, Sample{AsOfMs: getTimeMs(3), Quality: schema.SensorFault}, true},
-		"exact counter":           {counter, Sample{startMs, counterStart, 0, schema.Good, false, false}, false},
-		"counter rounded":         {counter, Sample{startMs, counterStart - 1, 0, schema.Good, false, false}, true},
+		"exact counter":           {counter, newCounterSample(startMs, counterStart, 0), false},
+		"counter rounded":         {counter, newCounterSample(startMs, counterStart-1, 0), true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			checker := newChecker(newTruth("a", 0))
@@ -272,7 +277,7 @@ func TestP5SubscriptionAnnouncesBeforeValue(t *testing.T) {
 	subscriber.ObserveUpdate(speed, newSample(2, 2, 2))
 	subscriber.ObserveAnnouncement(Announcement{0, schema.High, schema.MaxLevel, getTimeMs(3)})
 	subscriber.ObserveUpdate(speed, newSample(3, 3, 4))
-	subscriber.ObserveUpdate(counter, Sample{startMs, counterStart, 1, schema.Good, false, false})
+	subscriber.ObserveUpdate(counter, newCounterSample(startMs, counterStart, 1))
 	expectViolations(t, checker, Violations{UnannouncedWidenings: 1, MaxBoundViolations: 2})
 }
 
@@ -327,7 +332,7 @@ func TestReleaseTruthKeepsHeldValues(t *testing.T) {
 	checker := newChecker(truth)
 	subscriber := checker.AddSubscriber("subscriber")
 	subscriber.ObserveUpdate(speed, newSample(50, 50, 0.5))
-	subscriber.ObserveUpdate(counter, Sample{getTimeMs(40), counterStart + 40, 0, schema.Good, false, false})
+	subscriber.ObserveUpdate(counter, newCounterSample(getTimeMs(40), counterStart+40, 0))
 	subscriber.ObserveUpdate(temperature, newSample(0, 60, 1))
 	subscriber.SampleLag(getTimeMs(60))
 	checker.ReleaseTruth(-1000)

@@ -208,7 +208,7 @@ func (c *Client) observe(stream Stream, sample *Sample) bool {
 	c.valueCount++
 	held.sampledAtMs, held.isWidened = cursor.sampledAtMs, sample.Bound > channel.Bound
 	if cursor.qualities == nil ||
-		!sample.Describes(channel.Kind, cursor.qualities[stream.Channel], cursor.values[stream.Channel]) {
+		!sample.matchesReading(channel, cursor.qualities[stream.Channel], cursor.values[stream.Channel]) {
 		held.sampledAtMs = c.searchTruth(stream, *sample)
 	}
 	return sample.Bound != channel.Bound && c.checker.checkMaxBound(c.name, stream, *sample) && held.isWidened

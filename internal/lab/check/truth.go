@@ -43,12 +43,21 @@ type reading struct {
 	timeMs      int64
 	sampledAtMs int64
 	quality     schema.Quality
+	isHeld      bool
 	value       schema.Value
 	origin      writeOrigin
 }
 
 func (r *row) getReading(channel int) reading {
-	return reading{r.timeMs, r.sampledAtMs, r.qualities[channel], r.values[channel], r.origin}
+	quality := r.qualities[channel]
+	return reading{r.timeMs, r.sampledAtMs, quality.GetBase(), quality.IsHeld(), r.values[channel], r.origin}
+}
+
+func (r *reading) getFlaggedQuality() schema.Quality {
+	if r.isHeld {
+		return schema.Held
+	}
+	return r.quality
 }
 
 // window is an immutable view of a device's rows, so clients read it without a lock.
@@ -185,9 +194,6 @@ func (t *Truth) insertRows(block *schema.RowTable, clockErrorMs int64, origin wr
 	for index, timeMs := range block.Times {
 		qualities, values := block.Row(index)
 		added := row{timeMs, timeMs - clockErrorMs, slices.Clone(qualities), slices.Clone(values), origin}
-		for channel, quality := range qualities {
-			added.qualities[channel] = quality.GetBase()
-		}
 		origin.index++
 		if count := len(next.rows); count == 0 || next.rows[count-1].timeMs <= timeMs {
 			next.rows = append(next.rows, added)
@@ -227,7 +233,7 @@ func (t *Truth) findPriority(channel int, sample *Sample) schema.Priority {
 	if window := t.window.Load(); len(window.lists) > 1 {
 		for _, candidate := range slices.Backward(window.findRows(sample.AsOfMs)) {
 			if !candidate.origin.isRefused &&
-				sample.Describes(t.Channels[channel].Kind, candidate.qualities[channel], candidate.values[channel]) {
+				sample.matchesReading(&t.Channels[channel], candidate.qualities[channel], candidate.values[channel]) {
 				return window.lists[candidate.origin.listIndex][channel].Priority
 			}
 		}

@@ -39,6 +39,7 @@ func (s *simulation) createClients(duration time.Duration) {
 func getSample(value twin.Value) check.Sample {
 	return check.Sample{
 		AsOfMs: value.AsOfMs, Value: value.Value, Bound: value.Bound, Quality: value.Quality.GetReported(),
+		IsHeld: value.Quality.IsHeld(),
 	}
 }
 
@@ -144,7 +145,7 @@ func (u *subscriber) readBatch(site *twin.Site, batch *twin.Batch) {
 					sample := check.Sample{
 						AsOfMs: timeMs, Value: rows.Values[cell], Bound: update.GetBound(row, column),
 						Quality: rows.Qualities[cell].GetReported(), IsDecimated: update.Parameters.Decimated,
-						FollowsInterruption: update.FollowsInterruption(),
+						IsHeld: rows.Qualities[cell].IsHeld(), FollowsInterruption: update.FollowsInterruption(),
 					}
 					stream := u.devices[deviceIndex].findStream(update.Device.Schema, channel)
 					u.client.ObserveUpdate(stream, sample)

@@ -53,7 +53,7 @@ func (e estimatedSamples) add(channel int, sample check.Sample) {
 // findReading returns the index of the sample at timeMs that describes the reading of channel in row, or -1.
 func (e estimatedSamples) findReading(timeMs int64, row *schema.RowTable, channels []schema.Channel, channel int) int {
 	return slices.IndexFunc(e[timeMs][channel], func(sample check.Sample) bool {
-		return sample.Describes(channels[channel].Kind, row.Qualities[channel], row.Values[channel])
+		return sample.Describes(channels[channel].Kind, row.Qualities[channel].GetBase(), row.Values[channel])
 	})
 }
 

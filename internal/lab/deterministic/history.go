@@ -91,6 +91,7 @@ func (d *deviceProcess) readHistory(ctx context.Context, site *twin.Site) (devic
 		for _, sample := range page.Samples {
 			next := check.Sample{
 				AsOfMs: sample.TimeMs, Value: sample.Value, Bound: sample.Bound, Quality: sample.Quality.GetReported(),
+				IsHeld: sample.Quality.IsHeld(),
 			}
 			stream.Samples = append(stream.Samples, next)
 			if sample.IsTimeEstimated {
