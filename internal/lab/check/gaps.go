@@ -56,6 +56,8 @@ type gapCheck struct {
 	// floodTimes spans the refused timestamps if a row is lost and there are more runs of them than a spool keeps
 	// apart.
 	floodTimes intervals
+	// mustBeCertain means that the device started once, and that no timestamp was refused.
+	mustBeCertain bool
 }
 
 // A run of refused timestamps ascends in steps of at most maxRefusedStepMs. A spool keeps maxRefusedRunCount extents,
@@ -95,6 +97,8 @@ func (c *gapCheck) listCauses(isLost map[uint32]bool) {
 	rows := slices.SortedStableFunc(slices.Values(c.truth.window.Load().rows), func(a, b row) int {
 		return cmp.Compare(a.origin.index, b.origin.index)
 	})
+	c.mustBeCertain = slices.Equal(c.interruptions.StartIndexes, []uint32{0}) &&
+		!slices.ContainsFunc(rows, func(r row) bool { return r.origin.isRefused })
 	if len(isLost) > 0 {
 		c.floodTimes = findFloodTimes(rows)
 	}
@@ -200,6 +204,8 @@ func (c *gapCheck) checkReasons(channel int, history *StreamHistory) {
 		switch {
 		case findSample(history.Samples, gap.FromMs) != findSample(history.Samples, gap.ToMs):
 			c.fail(channel, "has a sample within %+v", gap)
+		case gap.IsUncertain && c.mustBeCertain:
+			c.fail(channel, "has %+v, although no restart or refused timestamp can make it uncertain", gap)
 		case gap.Reason == "lost" && c.lossTimes.overlaps(history.findNeighbours(gap.FromMs-errorMs, gap.ToMs+errorMs)):
 		case gap.Reason == "lost" && gap.IsUncertain && len(c.interruptions.ReplacedIndexes) > 0 &&
 			slices.ContainsFunc(c.restartTimes, isAround):

@@ -31,6 +31,9 @@ func TestCheckerFindsMissingAndUnexplainedGaps(t *testing.T) {
 		"delivered rows as lost": {
 			damaged, Interruptions{}, []Gap{{1, 200, "lost", false}, {401, 500, "lost", false}}, 1,
 		},
+		"uncertain without a restart": {
+			damaged, Interruptions{StartIndexes: []uint32{0}}, []Gap{{1, 200, "lost", true}}, 1,
+		},
 		"sample within a gap":         {damaged, Interruptions{}, []Gap{{1, 300, "lost", false}}, 1},
 		"pause":                       {paused, Interruptions{}, []Gap{{250, 9000, "no_data", false}}, 0},
 		"pause as lost":               {paused, Interruptions{}, []Gap{{250, 9000, "lost", false}}, 1},
