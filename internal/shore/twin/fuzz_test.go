@@ -20,6 +20,7 @@ func FuzzApply(f *testing.F) {
 	}
 	f.Add(command.Append(nil))
 	f.Add(device.register.Append(nil))
+	f.Add(device.encodeLoss(startMs, startMs+1000).Payload)
 	f.Add((&protocol.LostRange{FromMs: math.MinInt64, ToMs: math.MaxInt64}).Append(nil))
 	f.Add(device.startSegment(schema.High, false).encodeTimes(startMs, 1).Payload)
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -64,10 +64,13 @@ func (l *Ledger) Compact(archive *Archive) {
 	}
 }
 
+// hasOnlyStoredTimes reports whether m was archived, and no row of it has become known since.
+func (r *run) hasOnlyStoredTimes(m *missingRows) bool { return m.isArchived && m.Start >= r.knownEnd }
+
 // isFinished reports whether m has times, and no row that the device has yet to send.
 func (r *run) isFinished(target *lane, m *missingRows) bool {
 	kept := intersect(m.Range, rangeset.Range{End: r.keptEnd})
-	return (!m.isArchived || m.Start < r.knownEnd) && kept.End != endless &&
+	return !r.hasOnlyStoredTimes(m) && kept.End != endless &&
 		target.saved.CountWithin(kept)+target.lost.CountWithin(kept) == kept.Count()
 }
 

@@ -47,7 +47,7 @@ func (r *run) addExtent(priority schema.Priority, extent protocol.Extent, rows r
 	}
 	// A device repeats the report of a loss until it is saved.
 	if !extent.IsLost || !slices.ContainsFunc(target.extents, func(other protocol.Extent) bool {
-		return reflect.DeepEqual(other, extent)
+		return other.Start == extent.Start && reflect.DeepEqual(other, extent)
 	}) {
 		target.extents = append(target.extents, extent)
 	}

@@ -56,7 +56,7 @@ func (f *Frame) hasColumns(list *schema.Schema) bool {
 func (l *Ledger) AddFrame(frame *Frame) {
 	l.ends[frame.Priority] = position.Max(l.ends[frame.Priority], frame.End)
 	r := l.findRun(frame.Start)
-	if r == nil {
+	if r == nil || frame.End.IsBefore(frame.Start) {
 		return
 	}
 	target, rows := &r.lanes[frame.Priority], frame.getIndexes()

@@ -19,7 +19,9 @@ func (l *Ledger) ListMissingTimes(name string, lists Lists) (times []history.Mis
 	for index, r := range l.runs {
 		for priority := range schema.Priority(schema.PriorityCount) {
 			for missing := range r.lanes[priority].missing {
-				times = l.appendTimes(times, rangeID{index, priority, missing}, name, lists)
+				if !r.hasOnlyStoredTimes(&r.lanes[priority].missing[missing]) {
+					times = l.appendTimes(times, rangeID{index, priority, missing}, name, lists)
+				}
 			}
 		}
 	}

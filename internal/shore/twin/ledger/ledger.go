@@ -104,11 +104,15 @@ func (l *Ledger) FollowsUnstoredRun(request *protocol.Register) bool {
 func (l *Ledger) AddRegistration(request *protocol.Register, nowMs int64) (start position.Position, hasLoss bool) {
 	var previous *run
 	formerTip := l.getTip()
+	// An unknown run before a known one is in a bridge, or forgotten.
+	firstNew := len(request.Runs)
+	for firstNew > 0 && l.findID(request.Runs[firstNew-1].ID) == nil {
+		firstNew--
+	}
 	for index := range request.Runs {
 		listed := &request.Runs[index]
 		known := l.findID(listed.ID)
-		isKnown := func(later protocol.Run) bool { return l.findID(later.ID) != nil }
-		if known == nil && !slices.ContainsFunc(request.Runs[index+1:], isKnown) {
+		if known == nil && index >= firstNew {
 			known = l.addRun(request.InstallationID, listed, previous, nowMs)
 			hasLoss = hasLoss || listed.ParentEnd == protocol.RunTruncated
 		}

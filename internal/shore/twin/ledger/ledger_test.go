@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
@@ -114,4 +115,32 @@ func TestRunsOfOtherDiskCopiesFollowAllEarlierOnes(t *testing.T) {
 	}
 	expect.Equal(t, "whether a replaced run is superseded",
 		l.IsSuperseded(&protocol.Register{Runs: []protocol.Run{newRun(11, 10, 11)}}), true)
+}
+
+// BenchmarkCrashLoop registers the most runs that a device can list, and reads one channel's times.
+func BenchmarkCrashLoop(b *testing.B) {
+	request := protocol.Register{Extents: protocol.Extents{Rows: rangeset.Range{End: protocol.MaxRunCount}}}
+	for index := range uint64(protocol.MaxRunCount) {
+		request.Runs = append(request.Runs, protocol.Run{
+			ID: protocol.RunID(index + 1), ParentID: protocol.RunID(index), Number: index + 1, FirstIndex: index,
+			ParentEnd: protocol.RunInterrupted,
+			Lists:     []protocol.RunList{{FirstIndex: index, SchemaHash: modelList.Hash}},
+		})
+		timeMs := modelStartMs + 1000*int64(index)
+		request.Extents.List = append(request.Extents.List,
+			protocol.Extent{Start: index, Ends: [...]uint64{index + 1, 0, index + 1}, MinMs: timeMs, MaxMs: timeMs})
+	}
+	var l Ledger
+	b.Run("register", func(b *testing.B) {
+		for b.Loop() {
+			l = Ledger{}
+			start, _ := l.AddRegistration(&request, modelStartMs)
+			l.AddExtents(start, &request.Extents)
+		}
+	})
+	b.Run("read", func(b *testing.B) {
+		for b.Loop() {
+			l.ListMissingTimes("fast", Lists{modelList.Hash: modelList})
+		}
+	})
 }
