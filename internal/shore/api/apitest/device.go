@@ -2,6 +2,7 @@ package apitest
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"twinsync.example/twinsync/internal/codec"
@@ -40,6 +41,8 @@ type Device struct {
 	schema     *schema.Schema
 	encoders   [schema.PriorityCount]*codec.Encoder
 	sequences  [schema.PriorityCount]uint64
+	// rowEnds follows the rows of each lane's live frames. A row's index is its time, unless that has stepped back.
+	rowEnds [schema.PriorityCount]uint64
 	// endedCount is the number of live segments that StartSegments has ended.
 	endedCount uint32
 }
@@ -58,9 +61,17 @@ func (c *Cluster) AddDevice(site, name string, channels ...schema.Channel) *Devi
 func (d *Device) Restart(channels []schema.Channel, lastFrames ...protocol.Message) {
 	parsed, err := schema.New(channels)
 	expect.NoError(d.cluster.t, err)
-	*d = Device{cluster: d.cluster, site: d.site, name: d.name, bootCount: d.bootCount + 1, schema: parsed}
+	first := slices.Max(d.rowEnds[:])
+	*d = Device{
+		cluster: d.cluster, site: d.site, name: d.name, bootCount: d.bootCount + 1, schema: parsed,
+		rowEnds: [...]uint64{first, first, first},
+	}
 	register := &protocol.Register{
 		CodecVersion: codec.Version, InstallationID: 1, BootCount: d.bootCount, SchemaHash: parsed.Hash,
+		Runs: []protocol.Run{{
+			ID: protocol.RunID(d.bootCount), ParentID: protocol.RunID(d.bootCount - 1), Number: d.bootCount,
+			FirstIndex: first, Lists: []protocol.RunList{{FirstIndex: first, SchemaHash: parsed.Hash}},
+		}},
 	}
 	segment := d.getSegment(protocol.ControlSegment)
 	d.cluster.Commit(d.site, twin.Input{Messages: append(lastFrames,
@@ -136,6 +147,16 @@ func (d *Device) EncodeFrame(priority schema.Priority, rows *schema.RowTable) pr
 		d.encoders[priority] = codec.NewEncoder(d.schema.Lanes[priority].Channels, message.Segment.Hash())
 		message.Payload = protocol.SegmentHeader{Priority: priority}.Append(nil)
 	}
-	message.Payload = d.encoders[priority].Encode(message.Payload, rows, d.Parameters[priority])
+	parameters := d.Parameters[priority]
+	covered := &parameters.Rows
+	covered.IsStated, covered.Start, covered.End = true, d.rowEnds[priority], d.rowEnds[priority]
+	if len(rows.Times) > 0 {
+		if parameters.Skip != schema.SkipNone {
+			covered.Start = max(covered.Start, uint64(rows.Times[0]))
+		}
+		covered.End = max(covered.Start, uint64(slices.Max(rows.Times))) + 1
+	}
+	d.rowEnds[priority] = covered.End
+	message.Payload = d.encoders[priority].Encode(message.Payload, rows, parameters)
 	return message
 }
