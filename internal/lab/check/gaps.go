@@ -160,9 +160,16 @@ func (c *gapCheck) checkDestroyedReadings(channel int, readings []writtenReading
 		if around.fromMs == written.timeMs {
 			continue
 		}
-		// Nothing states the timestamp of a row on a replaced disk, so one out of sequence need have no gap.
-		if mayBeUnknown && findWriteNeighbours(readings, written.origin.index) != around {
-			continue
+		// A device can lack the time of a row out of sequence: its disk was replaced, its time was still provisional, or
+		// damage has met a crash. The gap is then at the row's position, and in the last case uncertain.
+		if writes := findWriteNeighbours(readings, written.origin.index); writes != around {
+			if mayBeUnknown || writes.toMs-1 <= writes.fromMs && !written.origin.isRefused ||
+				slices.ContainsFunc(history.Gaps, func(gap Gap) bool {
+					return gap.FromMs < writes.toMs && gap.ToMs > writes.fromMs && gap.Reason == "lost" &&
+						(gap.IsUncertain || !written.origin.isRefused)
+				}) {
+				continue
+			}
 		}
 		if mayBeUnknown && around.toMs-getRegularDistanceMs(&c.truth.Channels[channel]) <= around.fromMs {
 			continue

@@ -16,14 +16,14 @@ func TestCheckerFindsMissingAndUnexplainedGaps(t *testing.T) {
 		gaps           []Gap
 		violationCount int64
 	}{
-		"no gap":                       {complete, Interruptions{}, nil, 0},
-		"lost":                         {damaged, Interruptions{}, []Gap{{1, 200, "lost", false}}, 0},
-		"loss in no gap":               {damaged, Interruptions{}, nil, 1},
-		"refused loss at its position": {"1 !2@9000 3@200 4@300", Interruptions{}, []Gap{{1, 200, "lost", false}}, 1},
-		"refused loss at its time": {
+		"no gap":                  {complete, Interruptions{}, nil, 0},
+		"lost":                    {damaged, Interruptions{}, []Gap{{1, 200, "lost", false}}, 0},
+		"loss in no gap":          {damaged, Interruptions{}, nil, 1},
+		"outlier at its position": {"1 !2@9000 3@200 4@300", Interruptions{}, []Gap{{1, 200, "lost", false}}, 0},
+		"outlier at its time": {
 			"1 !2@9000 3@200 4@300", Interruptions{}, []Gap{{9000, 9001, "lost", false}}, 0,
 		},
-		"refused loss in no gap":    {"1 !2@9000 3@200 4@300", Interruptions{}, nil, 1},
+		"outlier in no gap":         {"1 !2@9000 3@200 4@300", Interruptions{}, nil, 1},
 		"kill as an uncertain loss": {complete, restarted, []Gap{{101, 200, "lost", true}}, 1},
 		"loss as no_data":           {damaged, restarted, []Gap{{1, 200, "no_data", false}}, 1},
 		"replaced disk as no_data":  {damaged, replaced, []Gap{{1, 200, "no_data", false}}, 0},
@@ -72,6 +72,30 @@ func TestCheckerAllowsAnUncertainLostGapOnlyAmongAFloodOfRefusedTimestamps(t *te
 		checker.CheckGaps(0, truth, []StreamHistory{{samples, gaps}}, Interruptions{})
 		if checker.violations.GapViolations != test.violationCount {
 			t.Errorf("%+v: found %q", test, checker.examples)
+		}
+	}
+}
+
+func TestCheckerRequiresTheCertainGapOfARefusedReadingAtItsTime(t *testing.T) {
+	for gap, violationCount := range map[Gap]int64{
+		{9000, 9001, "lost", false}: 0, {1, 200, "lost", true}: 0, {1, 200, "lost", false}: 1,
+	} {
+		truth, samples := parseReadings("1")
+		for _, timeMs := range []int64{9000, 200} {
+			rows := schema.RowTable{Width: 1}
+			qualities, _ := rows.AppendRow(timeMs)
+			if qualities[0] = schema.Good; timeMs == 9000 {
+				truth.RecordRefused(&rows, 0)
+				truth.MarkOptional(timeMs, timeMs)
+			} else {
+				truth.Record(&rows, 0)
+				samples = append(samples, Sample{AsOfMs: timeMs, Quality: schema.Good})
+			}
+		}
+		checker := New([]*Truth{truth}, Options{})
+		checker.CheckGaps(0, truth, []StreamHistory{{samples, []Gap{gap}}}, Interruptions{StartIndexes: []uint32{0, 2}})
+		if checker.violations.GapViolations != violationCount {
+			t.Errorf("%+v: found %q; expected %d violations", gap, checker.examples, violationCount)
 		}
 	}
 }
