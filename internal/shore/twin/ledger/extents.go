@@ -19,7 +19,10 @@ func (l *Ledger) AddExtents(sender position.Position, statement *protocol.Extent
 		r.statedRows.Add(stated)
 		for priority := range schema.Priority(schema.PriorityCount) {
 			target := &r.lanes[priority]
-			target.cutExtents(stated, func(extent, _ *protocol.Extent) bool { return !extent.IsLost })
+			target.cutExtents(stated, func(_, later *protocol.Extent) bool {
+				narrowByStatement(later, stated.End, statement)
+				return !later.IsLost
+			})
 			for _, extent := range statement.List {
 				hasLoss = r.addExtent(priority, extent, rows) || hasLoss
 			}
@@ -31,6 +34,20 @@ func (l *Ledger) AddExtents(sender position.Position, statement *protocol.Extent
 	})
 	return hasLoss
 }
+
+// narrowByStatement limits the times of the rows of extent from end on by the refused ones of statement before them.
+// An older copy of the disk states only those.
+func narrowByStatement(extent *protocol.Extent, end uint64, statement *protocol.Extents) {
+	for index := range statement.List {
+		other := &statement.List[index]
+		if isAscending(extent) && isAscending(other) && extent.Start < end && other.GetRows().End == end &&
+			other.MaxMs <= extent.MaxMs {
+			extent.MinMs = max(extent.MinMs, other.MaxMs)
+		}
+	}
+}
+
+func isAscending(extent *protocol.Extent) bool { return extent.IsRefused && !extent.IsUncertain }
 
 // addExtent adds the part of extent in rows to one lane. It reports whether that is news of a loss.
 func (r *run) addExtent(priority schema.Priority, extent protocol.Extent, rows rangeset.Range) (hasLoss bool) {
@@ -75,7 +92,7 @@ func (l *lane) cutExtents(rows rangeset.Range, prepare func(earlier, later *prot
 // narrowRefusedExtents limits the times of the ascending extents of refused samples by those of a backfill frame.
 func (l *lane) narrowRefusedExtents(frame *Frame) {
 	l.cutExtents(frame.getIndexes(), func(earlier, later *protocol.Extent) bool {
-		if !later.IsRefused || later.IsUncertain {
+		if !isAscending(later) {
 			return false
 		}
 		rows, minMs, maxMs := later.GetRows(), later.MinMs, later.MaxMs
