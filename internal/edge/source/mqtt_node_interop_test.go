@@ -4,6 +4,7 @@ package source_test
 
 import (
 	"bufio"
+	"cmp"
 	"bytes"
 	"context"
 	"fmt"
@@ -73,6 +74,11 @@ func (s *testSite) editSource(edit func(*config.Source)) {
 	expect.NoError(s.t, config.Save(path, &settings))
 }
 
+// changeTimeout makes the next reload connect again, which one with unchanged settings does not.
+func (s *testSite) changeTimeout() {
+	s.editSource(func(s *config.Source) { s.Timeout = cmp.Or(s.Timeout, 5*time.Second) + time.Millisecond })
+}
+
 // waitForSpeeds expects each speed from 1 to count exactly once, for as long as history keeps growing.
 func (s *testSite) waitForSpeeds(start time.Time, count int) {
 	s.t.Helper()
@@ -140,11 +146,16 @@ func TestMQTTHistoryEqualsThePublishedMessagesUnderFaults(t *testing.T) {
 				kill()
 				reload, kill = site.startDeviceProcess()
 			}
+			reloadSource := func() {
+				site.changeTimeout()
+				reload()
+			}
 			for range 3 {
-				for _, fault := range []func(){breakConnections, restart, func() { reload() }} {
+				for _, fault := range []func(){breakConnections, restart, reloadSource} {
 					time.Sleep(500 * time.Millisecond)
 					site.waitForConnection(fault)
 				}
+				reload()
 			}
 			close(stop)
 			publisher.Wait()

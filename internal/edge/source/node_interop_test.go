@@ -112,6 +112,8 @@ func TestRetainedMessageLeavesOneSample(t *testing.T) {
 	publishNext(1)
 	publishNext(1, "-r")
 	expect.NoError(t, node.Reload(t.Context()))
+	site.changeTimeout()
+	expect.NoError(t, node.Reload(t.Context()))
 	publishNext(2)
 	broker.Kill()
 	peertest.StartServer(t, port, "sbin/mosquitto", "-c", configPath)

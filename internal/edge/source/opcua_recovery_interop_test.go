@@ -128,6 +128,11 @@ func (f *recoveryFixture) breakConnection(during func()) {
 
 func (f *recoveryFixture) reload() { expect.NoError(f.t, f.node.Reload(f.t.Context())) }
 
+func (f *recoveryFixture) reloadSource() {
+	f.changeTimeout()
+	f.reload()
+}
+
 func (f *recoveryFixture) waitForLastValues() {
 	f.WaitUntil(f.t, "each tag's last value, fresh", func() bool {
 		values, err := f.reader.GetValues(f.t.Context(), "plant/wtg1/*")
@@ -192,8 +197,10 @@ func (f *recoveryFixture) checkHistoryEqualsLog() {
 // runFaults breaks the connection, reloads the device with and without one, and restarts it.
 func (f *recoveryFixture) runFaults() {
 	f.breakConnection(func() {})
-	f.disrupt(f.reload)
+	f.reload()
+	f.disrupt(f.reloadSource)
 	f.breakConnection(f.reload)
+	f.breakConnection(f.reloadSource)
 	f.disrupt(func() {
 		f.stopNode()
 		time.Sleep(2 * time.Second)
