@@ -48,9 +48,16 @@ func TestShortLivedChannelListLeavesAPendingGap(t *testing.T) {
 
 func TestAlarmsAcrossReconfigurationUnderRandomFaults(t *testing.T) {
 	for offset := range (*seedCount + 19) / 20 {
-		runAlarmSeed(t, *firstSeed+offset, func(options *Options) {
-			addReconfigurations(rand.New(rand.NewPCG(options.Seed, 15)), options)
-			slices.SortStableFunc(options.Scenario.Events, compareStarts)
-		})
+		runAlarmSeed(t, *firstSeed+offset, addSortedReconfigurations)
 	}
+}
+
+// In this seed a disk is rolled back to before a list that moves channels back from other lanes.
+func TestUnknownEndOfARunStartsAfterTheSamplesOfEarlierLists(t *testing.T) {
+	runAlarmSeed(t, 152, addSortedReconfigurations)
+}
+
+func addSortedReconfigurations(options *Options) {
+	addReconfigurations(rand.New(rand.NewPCG(options.Seed, 15)), options)
+	slices.SortStableFunc(options.Scenario.Events, compareStarts)
 }

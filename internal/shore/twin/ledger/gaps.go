@@ -88,9 +88,31 @@ func (l *Ledger) appendTimes(dst []history.MissingTimes, id rangeID, name string
 	}
 	dst = c.appendImpliedTimes(dst)
 	if hasUnknownEnd {
-		dst = l.appendEndTimes(dst, id.run, &c, dst[count:])
+		known := dst[count:]
+		if c.followsOtherColumns(id.priority, lists) {
+			known = []history.MissingTimes{{LastMs: r.newestMs}}
+		}
+		dst = l.appendEndTimes(dst, id.run, &c, known)
 	}
 	return dst
+}
+
+// followsOtherColumns reports whether a list between the lane's last frame and c has other columns in the lane than c.
+// c.limit then omits the samples of that list.
+func (c *channelRows) followsOtherColumns(priority schema.Priority, lists Lists) bool {
+	for _, earlier := range slices.Backward(c.run.lists) {
+		if earlier.FirstIndex > c.Start {
+			continue
+		}
+		if list := lists[earlier.SchemaHash]; list != nil && c.list != nil &&
+			!list.Lanes[priority].HasSameChannels(&c.list.Lanes[priority]) {
+			return true
+		}
+		if earlier.FirstIndex < c.lane.end {
+			break
+		}
+	}
+	return false
 }
 
 // findLaneChannel returns the index in list, which can be nil, of the channel called name, if it has priority.
