@@ -2,12 +2,10 @@
 
 ## Open
 
-- **Rows that were reported lost, and that an older copy of the disk then returns,** reach history but no alarm
-  (`TestAlarmsOfLostRowsThatAnOlderDiskCopyReturns`, 5 of 16 timings). If such a row was the only clear one between two excursions, the
-  second has no raise of its own; the alarm was active for both. The copy's start continues the lineage, as one after a power
-  loss does, so its frames have no `UnexpectedRows`. A new lineage would not suffice: a span's summary cannot be split, and only
-  an excursion across a restart is remembered. The frame's own neighbouring rows could be evaluated again, with each raise marked as a
-  possible repeat. Not attempted.
+- **A lost row that an older copy of the disk returns as its last one** can be the only clear reading between two excursions. The second
+  then has no raise of its own, although the alarm was active for both (`TestReturnedRowAtTheEndOfItsFrameSplitsAnExcursion`). A span's
+  summary cannot be split, so returned rows are evaluated with their frame alone, which lacks the next excursion. That took seed 4420374
+  from 5 failures in 16 timings to 2 in 40. The rest needs the first decision after each lost gap. Not attempted.
 
 ## No bug
 

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -94,18 +93,6 @@ func TestAlarmsOfTwoDiskCopiesAroundAClockStep(t *testing.T) {
 		_, err := runStressed(t.Context(), options)
 		expect.NoError(t, err)
 	}
-}
-
-// Spool damage destroys rows, and an older copy of the disk then returns with them. The outcome depends on the timing.
-func TestAlarmsOfLostRowsThatAnOlderDiskCopyReturns(t *testing.T) {
-	t.Parallel()
-	var err error
-	for offset := uint64(0); offset < 16 && err == nil; offset++ {
-		options := newAlarmOptions(4420374, addDeviceActions)
-		options.Seed += offset
-		_, err = runStressed(t.Context(), options)
-	}
-	expect.Failure(t, err != nil && strings.Contains(err.Error(), "raised none"), "%v", err)
 }
 
 // newAlarmOptions returns a run in which changeScenario follows the draw of the faults. Odd seeds have tight bounds on

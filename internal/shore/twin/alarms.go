@@ -153,6 +153,8 @@ func (w *worker) evaluateAlarms(
 		if 0 < source.boot.Lineage && source.boot.Lineage < frame.SenderStart.Lineage &&
 			device.isOwner(source.incarnation) {
 			frame.UnexpectedRows = awaited.unexpected
+		} else if w.ingester.alarms.HasVersion(6) {
+			frame.ReturnedRows = awaited.unexpected
 		}
 	}
 	device.alarms.AddFrame(&frame)

@@ -152,6 +152,8 @@ func (e *evaluation) addFrame(frame *Frame, column int) {
 		e.isLate = true
 		if !frame.UnexpectedRows.IsEmpty() {
 			e.addRowsOfClosedGap(frame, column)
+		} else if !frame.ReturnedRows.IsEmpty() {
+			e.addReturnedRows(frame, column)
 		}
 		e.finishSpan(e.addSavedFrame(frame, column))
 		// No better copy of the reading follows, and no live value has shown it.

@@ -33,6 +33,8 @@ type Frame struct {
 	// UnexpectedRows covers the rows of the frame that an earlier spool has lost or never had.
 	SenderStart    position.Position
 	UnexpectedRows position.Range
+	// ReturnedRows is the same for a sender that continues their lineage, as a start on an older copy of the disk can.
+	ReturnedRows position.Range
 	// PendingRows covers the rows of a backfill frame that were pending until it came.
 	PendingRows position.Range
 	// IsLive means that the frame updates live values, so Schema is the device's present channel list.
