@@ -160,8 +160,8 @@ func (c *gapCheck) checkDestroyedReadings(channel int, readings []writtenReading
 		if around.fromMs == written.timeMs {
 			continue
 		}
-		// A device can lack the time of a row out of sequence: its disk was replaced, its time was still provisional, or
-		// damage has met a crash. The gap is then at the row's position, and in the last case uncertain.
+		// A device can lack the time of a row out of sequence: its disk was replaced, its time was still provisional,
+		// or damage has met a crash. The gap is then at the row's position, and in the last case uncertain.
 		if writes := findWriteNeighbours(readings, written.origin.index); writes != around {
 			if mayBeUnknown || writes.toMs-1 <= writes.fromMs && !written.origin.isRefused ||
 				slices.ContainsFunc(history.Gaps, func(gap Gap) bool {

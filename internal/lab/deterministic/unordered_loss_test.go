@@ -24,10 +24,7 @@ func TestTwoCopiesOfADiskRepeatNoAlarm(t *testing.T) {
 	options := newAlarmOptions(200050, addDeviceActions)
 	options.ChecksMarkedRepeats = true
 	_, err := runStressed(t.Context(), options)
-	if err != nil && strings.Contains(err.Error(), "raised again") {
-		t.Skipf("expected failure: %.300v", err)
-	}
-	expect.NoError(t, err)
+	expect.Failure(t, err != nil && strings.Contains(err.Error(), "raised again"), "%.300v", err)
 }
 
 func TestLossBeforeTheFirstAcceptedSampleMarksNoDeliveredRow(t *testing.T) {
