@@ -27,6 +27,9 @@ The example is the live value 18, then 19, 25 and 10 in transit, and an edit fro
 The raise moves only if no reading in between is clear under the edited rule, because the operator may have acknowledged it. If a gap
 can hide such a reading, or a later live value needs the raise, the excursion gets its own, marked as a possible repeat.
 
+An edit's *clear* has the mirror case: 25 is cleared by `> 30`, and the readings in transit rise to 35. That raise cannot be withheld, since the
+journal has the clear and a live 35 must notify before backfill can tell. It is marked as a possible repeat.
+
 ## The checker
 
 It ignored corrections, so it accepted the edit's raise and demanded the second one. With the fix, about 24 of 150 seeds failed that

@@ -272,3 +272,30 @@ func TestEditsRaiseHidesNoLaterExcursionThatLastsUntilTheEdit(t *testing.T) {
 	o.backfill(o.device, startMs+1500, startMs+2000, 25)
 	o.expectEvents("raised 1100", "raised 1500")
 }
+
+func TestRaiseAfterTheClearOfAnEditInAnOutageIsAPossibleRepeat(t *testing.T) {
+	// The edit clears the live value 25. The readings from 2100 through 4100 are in transit, and the edit is at 3100.
+	for name, test := range map[string]struct {
+		before, after, live float64
+		raises, repeats     []int64
+	}{
+		"backfill continues it": {35, 35, 10, []int64{1100, 3200}, []int64{3200}},
+		"live frames do":        {35, 35, 35, []int64{1100, 4100}, []int64{4100}},
+		"it has ended before":   {10, 35, 10, []int64{1100, 3200}, nil},
+		"it does not return":    {35, 25, 10, []int64{1100}, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := newOrderFixture(t, 0)
+			o.runNumber(25, time.Second, o.live)
+			o.advance(1000)
+			o.setCondition("speed > 30")
+			o.advance(1000)
+			o.reconnect()
+			o.runNumber(test.live, time.Second, o.live)
+			o.backfill(o.device, startMs+2100, startMs+3200, test.before)
+			o.backfill(o.device, startMs+3200, startMs+4100, test.after)
+			expect.Equal(t, "raises", o.listEventTimes("raised"), test.raises)
+			expect.Equal(t, "possible repeats", o.listPossibleRepeats(), test.repeats)
+		})
+	}
+}

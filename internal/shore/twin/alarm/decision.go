@@ -69,7 +69,10 @@ func (e *evaluation) addDecision(key *sortKey, change transition) {
 		t.appendDecision(&added, e.recorder.engine)
 		index = len(t.decisions) - 1
 	}
-	if added.isRaised {
+	followsGap := e.isLate || len(t.spans) > 1 || t.spans[0].End.IsBefore(e.frameStart)
+	if added.isRaised && followsGap && e.followsEditClear(index) {
+		e.markPossibleRepeat(added.timeMs, eventCount)
+	} else if added.isRaised {
 		e.checkOrder(e.findUnknownOrder(), index, eventCount)
 	}
 	if key.end.Lineage > 0 && !key.end.SharesBoot(t.decisions[index-1].key.end) {

@@ -70,11 +70,19 @@ func (e *evaluation) raiseExcursion(index, end int, unknown unknownOrder) {
 	e.describeRaise(eventCount, first)
 	// Only an unknown order separates an excursion from an active decision.
 	isSeparated := end < len(e.timeline.decisions) && e.timeline.decisions[end].isActive
-	if canContinue || isSeparated && e.recorder.engine.HasVersion(6) {
+	if canContinue || isSeparated && e.recorder.engine.HasVersion(6) || e.followsEditClear(index) {
 		e.markPossibleRepeat(first.timeMs, eventCount)
 	} else {
 		e.checkOrder(unknown, index, eventCount)
 	}
+}
+
+// followsEditClear reports whether only an edit's clear separates the decision at index from an earlier excursion. If
+// the live value that the edit has judged was not the last reading before it, the two can be one.
+func (e *evaluation) followsEditClear(index int) bool {
+	decisions := e.timeline.decisions
+	return index >= 2 && !decisions[index].isEdit && decisions[index-1].isEdit && !decisions[index-1].isActive &&
+		decisions[index-2].isActive && e.recorder.engine.HasVersion(6)
 }
 
 // findEditRaise returns the index of the decision of e.editRaise. It is -1 if compactDecisions has dropped that as an
