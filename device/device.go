@@ -64,6 +64,9 @@ type Device struct {
 	values    []Value
 	// syncedLostCount is the number of rows lost since Open, as of the last call of Sync.
 	syncedLostCount uint64
+	// hasRoom is the result of the last test of the disk, which applies until roomExpiry.
+	hasRoom    bool
+	roomExpiry time.Duration
 }
 
 // Open recovers the spool and starts connecting. It does not wait for a gateway: readings can be

@@ -68,3 +68,16 @@ The assembler has about 900 lines. The period is `source.interval`, and no times
 
 With node-opcua and asyncua, `go test -tags interop ./internal/edge/source -run Scans` found no sample that differs from the
 server's log in 26 deliveries of about 3,500 samples, and no dispute.
+
+## Readers of the previous release
+
+Packed rows first had the quality codes 5 and 6, and the released Go client refuses a message with either. A field in the
+request would need two formats and two caches, and a bitmap beside `rows` would end their free concatenation. The flags
+follow in rows without samples instead, which the format has always told readers to skip. `wide-csv` first appended `held` to
+the bound, which made a numeric column text for every source that holds a value.
+
+## Tags that all come to rest
+
+Two undeclared tags that have always moved and then stop together go stale. The released version held them, and with them the
+values of a stopped controller whose tags never repeat. The server sends the same messages in both cases, also when the
+tags move again, so no rule keeps one fresh and the other stale. `mode` or `heartbeat` decides it.

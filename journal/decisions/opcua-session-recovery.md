@@ -65,8 +65,28 @@ Against node-opcua 2.182.2 on loopback, with `maxSessions` 1 and a simulated cou
 2,000 tags at `interval: 100ms`, on a server with 1,000 items, 250 per subscription, 100 nodes per Read and messages of
 16 KiB, were all fresh in ten of ten checks. The device took 15% of a core and 88 MB, and the server 44%.
 
-## Not done
+## Acknowledgement after the sync
 
-A message is acknowledged with the next Publish request, not after the spool's sync. A crash can therefore lose the scans
-that were being assembled, and a power loss also the last second. Later acknowledgements would make a restart republish
-rows that the spool has, which needs the repeat filter for samples on the device's own timeline.
+At first a message was acknowledged with the next Publish request, so a crash lost the scans in assembly. The device now
+notes the sequence numbers twice a second, waits until the assembler has written the changes before that moment, syncs, and
+then acknowledges. A new process therefore gets up to a second of samples again.
+
+| Way to skip them | Result |
+| --- | --- |
+| A file with each item's last written timestamp | Not built. It is exact under any clock, but a crash between the row and the file repeats rows, and a sync of both doubles the cost. |
+| Each channel's newest time in the spool | Not built. It would drop an unwritten late change. |
+| **The spool's stored rows, by value and time** | Chosen. It never skips what the spool lacks. It misses repeats if the device's clock is wrong and not yet corrected. |
+
+`TestKilledDeviceLosesAndRepeatsNoChange` kills the device nine times, three of them without a gateway. It found three more
+faults:
+
+- node-opcua sends a value again after a reconnection. That copy restarted the item, so the republished original became an
+  initial value, and 1 or 2 of 755 changes had no sample.
+- The repeat filter ignored provisional rows. Runs without cluster time then overlapped, and their estimated times moved by
+  up to 303 ms: 151 to 201 of about 1,100 changes were not at their time.
+- A timestamp from before the process's start was rounded up.
+
+A republished change also precedes the spool's newest held number, so it must be recognized before it can dispute that.
+
+A change that repeats its timestamp used to get the time of its response. After a recovery that made a backlog fresh, so it
+now gets the earliest possible time if the response is overdue.

@@ -245,6 +245,20 @@ func TestMQTTMessageIsAcknowledgedOnlyAfterItsSync(t *testing.T) {
 	}
 }
 
+func TestMQTTMessagesWaitWhileTheirRowsWouldBeLost(t *testing.T) {
+	t.Parallel()
+	port, _ := StartOpenBroker(t, "")
+	r, stop := startPersistentSource(t, port, "\na,0,0,low", true)
+	defer stop()
+	r.isFull.Store(true)
+	r.waitForLog(t, "messages wait at the broker", 1)
+	publishMessage(t, port, "plant/a", fmt.Sprintf(`{"time": %d, "a": 7}`, noonMs))
+	time.Sleep(2 * mqttPingInterval)
+	expect.Equal(t, "the sample count on a full disk", len(r.getSamples("a")), 0)
+	r.isFull.Store(false)
+	r.waitForValue(t, "a", "7")
+}
+
 func TestMQTTScanThatExceedsTheBrokersWindowIsComplete(t *testing.T) {
 	t.Parallel()
 	const topicCount, scanCount = 80, 100

@@ -138,7 +138,7 @@ func (s *mqttSession) readMessages(ctx, commitContext context.Context) error {
 		if s.running == nil {
 			s.rereadDeadLetters()
 		}
-		timeout := s.writeScans()
+		timeout := min(s.writeScans(), mqttPingInterval) // The result of CanKeepRows must be recent.
 		if s.scans.sinkError != nil {
 			return s.scans.sinkError
 		}
@@ -146,6 +146,9 @@ func (s *mqttSession) readMessages(ctx, commitContext context.Context) error {
 		persistent, clean := s.persistent.Messages, s.clean.Messages
 		if len(s.next.rejected) >= maxRejectedCount {
 			persistent, clean = nil, nil
+		} else if persistent != nil && !s.scans.sink.CanKeepRows() {
+			s.scans.warn(sinkWarning, "the disk is full and shore is out of reach, so messages wait at the broker", nil)
+			persistent = nil
 		}
 		var ended *mqtt.Client
 		select {
@@ -166,7 +169,9 @@ func (s *mqttSession) readMessages(ctx, commitContext context.Context) error {
 			ended = s.clean
 		}
 		if ended != nil {
-			s.addMessages(s.persistent)
+			if persistent != nil {
+				s.addMessages(s.persistent)
+			}
 			s.addMessages(s.clean)
 			return context.Cause(ended.Context)
 		}

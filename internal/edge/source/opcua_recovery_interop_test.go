@@ -301,8 +301,11 @@ func TestKilledDeviceLosesAndRepeatsNoChange(t *testing.T) {
 			f := startRecovery(t, options.Settings, server, 12)
 			f.startChanges()
 			kill := f.stopNode
-			for range 9 {
+			gateway := f.relayGateway()
+			for count := range 9 {
 				f.disrupt(func() {
+					// The processes 3 to 5 never learn cluster time.
+					gateway.SetMode(map[bool]peertest.RelayMode{true: peertest.Refuse, false: peertest.Forward}[count/3 == 1])
 					kill()
 					_, kill = f.startDeviceProcess()
 				})

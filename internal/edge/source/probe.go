@@ -231,6 +231,8 @@ func (discardSink) GetTimestampMs(timeMs int64) int64 { return timeMs }
 
 func (discardSink) WriteScan(*assembler.Scan, bool) error { return nil }
 
+func (discardSink) CanKeepRows() bool { return true }
+
 func (discardSink) StartSession() {}
 
 func (discardSink) ListContradicted([]device.Change) []device.Change { return nil }

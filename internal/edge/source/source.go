@@ -42,6 +42,8 @@ type Sink interface {
 	StartSession()
 	// WaitUntilDurable returns nil once the rows written so far survive a power loss. It can run beside other calls.
 	WaitUntilDurable(ctx context.Context) error
+	// CanKeepRows is that of device.Device.
+	CanKeepRows() bool
 	// HasEarlierSample is that of device.Device.
 	HasEarlierSample(channel int, timeMs int64, tolerance time.Duration, q schema.Quality, v schema.Value) bool
 	// ListContradicted is that of device.Device.

@@ -50,6 +50,7 @@ type Recorder struct {
 	advisedResolution time.Duration
 	log               strings.Builder
 	lossCount         atomic.Uint64
+	isFull            atomic.Bool
 }
 
 func (r *Recorder) Now() time.Time {
@@ -60,6 +61,8 @@ func (r *Recorder) Now() time.Time {
 }
 
 func (r *Recorder) GetTimestampMs(timeMs int64) int64 { return timeMs }
+
+func (r *Recorder) CanKeepRows() bool { return !r.isFull.Load() }
 
 func (r *Recorder) StartSession() {}
 

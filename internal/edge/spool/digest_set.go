@@ -160,7 +160,7 @@ func loadRepeatFilter(
 func (f *RepeatFilter) recoverDigests(source *file, startIndex uint64) {
 	keys := listChannelKeys(source.schema)
 	for index, row := range f.log.readRows(source) {
-		if index >= startIndex && !row.Provisional {
+		if index >= startIndex {
 			f.addRow(index, row, keys)
 		}
 	}

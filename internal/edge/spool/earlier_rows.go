@@ -64,7 +64,7 @@ func (f *RepeatFilter) loadEarlierRows(set *digestSet) *earlierRows {
 	}
 	records := f.log.newScanner(source)
 	for row, err := records.readRow(); err == nil; row, err = records.readRow() {
-		if set.rows.Start <= row.index && row.index < set.rows.End && !row.provisional {
+		if set.rows.Start <= row.index && row.index < set.rows.End {
 			row.refused, row.samples = nil, slices.Clone(row.samples)
 			loaded.rows = append(loaded.rows, row)
 		}
@@ -77,6 +77,7 @@ func (f *RepeatFilter) loadEarlierRows(set *digestSet) *earlierRows {
 type comparison struct{ hasEqual, hasOther bool }
 
 // compareWithEarlierRows returns a comparison per channel of row, or nil if no earlier row lies within toleranceMs.
+// Provisional rows count only if row is provisional.
 func (f *RepeatFilter) compareWithEarlierRows(row *Row, toleranceMs int64) (results []comparison) {
 	sets := f.selectEarlierSets(row.TimeMs, toleranceMs)
 	if !f.takeReadCredit(sets) {
@@ -99,7 +100,9 @@ func (f *RepeatFilter) compareWithEarlierRows(row *Row, toleranceMs int64) (resu
 		}
 		first := sort.Search(len(rows), func(index int) bool { return rows[index].timeMs >= row.TimeMs-toleranceMs })
 		for index := first; index < len(rows) && rows[index].timeMs <= row.TimeMs+toleranceMs; index++ {
-			if results == nil {
+			if rows[index].provisional && !row.Provisional {
+				continue
+			} else if results == nil {
 				results = make([]comparison, len(row.Qualities))
 			}
 			f.readDebtBytes += int64(len(rows[index].samples))
@@ -138,13 +141,13 @@ func (f *RepeatFilter) removeStoredRepeats(row *Row) (hasRemoved bool) {
 }
 
 // HasEarlierSample reports whether earlier sessions have sample within toleranceMs of timeMs, and no other value of
-// channel, from which sample could be a return.
+// channel, from which sample could be a return. A provisional row counts with its uncorrected time.
 func (f *RepeatFilter) HasEarlierSample(channel int, timeMs, toleranceMs int64, sample schema.QualifiedValue) bool {
 	if f == nil || len(f.selectEarlierSets(timeMs, toleranceMs)) == 0 {
 		return false
 	}
 	row := NewRow(f.schema)
 	row.TimeMs = timeMs
-	row.Qualities[channel], row.Values[channel] = sample.Quality, sample.Value
+	row.Qualities[channel], row.Values[channel], row.Provisional = sample.Quality, sample.Value, true
 	return slices.Contains(f.compareWithEarlierRows(row, toleranceMs), comparison{hasEqual: true})
 }

@@ -62,6 +62,23 @@ func (s *Spool) reserveRowSpace() error {
 	return s.enforceSizeLimit()
 }
 
+// probeName is the file with which HasRoom tests for probeSize bytes.
+const probeName, probeSize = "space.probe", 1 << 20
+
+// HasRoom reports whether the disk takes probeSize bytes, for which saved rows make way. Unlike a refused Append,
+// that uses up no row index.
+func (s *Spool) HasRoom() bool {
+	err := s.retryWrite(func() error {
+		probe, err := s.log.directory.Create(probeName)
+		if err != nil {
+			return err
+		}
+		_, err = probe.Write(make([]byte, probeSize))
+		return errors.Join(err, probe.Close(), s.log.directory.Remove(probeName))
+	})
+	return err == nil
+}
+
 // releaseSpace deletes the oldest saved file if err means that the disk is full, and reports whether it did.
 func (s *Spool) releaseSpace(err error) bool {
 	if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {

@@ -69,3 +69,14 @@ func TestOpenRefusesADirectoryThatWasNeverWritable(t *testing.T) {
 		}
 	}
 }
+
+func TestRoomIsKnownBeforeARowIsRefused(t *testing.T) {
+	disk := newFaultyDisk()
+	s := openSpool(t, disk, spool.Options{})
+	usedBytes := disk.getUsedBytes()
+	for freeBytes, expected := range map[int]bool{1000: false, 2 << 20: true} {
+		disk.capacity = usedBytes + freeBytes
+		expect.Equal(t, "HasRoom", s.HasRoom(), expected)
+		expect.Equal(t, "the used bytes", disk.getUsedBytes(), usedBytes)
+	}
+}

@@ -59,10 +59,11 @@ func (r *Row) hashSample(channel int, key uint64) uint64 {
 }
 
 // addRow records the row at index. Its digest is the sum of its samples', so channel order does not matter.
+// A provisional row, whose time can change, gets none.
 func (f *RepeatFilter) addRow(index uint64, row *Row, channelKeys []uint64) {
 	var rowDigest uint64
 	for channel, key := range channelKeys {
-		if row.Qualities[channel] != schema.Absent {
+		if row.Qualities[channel] != schema.Absent && !row.Provisional {
 			digest := row.hashSample(channel, key)
 			f.lastSamples[key], rowDigest = digest, rowDigest+digest
 		}
@@ -74,7 +75,9 @@ func (f *RepeatFilter) addRow(index uint64, row *Row, channelKeys []uint64) {
 	set.rows.End = index + 1
 	set.minMs = min(set.minMs, row.TimeMs)
 	set.maxMs = max(set.maxMs, row.TimeMs)
-	set.digests = append(set.digests, rowDigest)
+	if !row.Provisional {
+		set.digests = append(set.digests, rowDigest)
+	}
 }
 
 // setSchema follows the start of a file with rowSchema.

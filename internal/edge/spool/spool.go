@@ -143,7 +143,7 @@ func (s *Spool) Append(now time.Duration, row *Row) (uint64, error) {
 	if err != nil {
 		s.log.unwrittenRows.AddIndex(index)
 		s.log.unwrittenRows.LimitLength(maxListLength)
-	} else if s.repeats != nil && !row.Provisional {
+	} else if s.repeats != nil {
 		s.repeats.addRow(index, row, s.repeats.channelKeys)
 	}
 	return index, errors.Join(rotateErr, err)
