@@ -304,9 +304,10 @@ func TestKilledDeviceLosesAndRepeatsNoChange(t *testing.T) {
 			gateway := f.relayGateway()
 			for count := range 9 {
 				f.disrupt(func() {
-					// The processes 3 to 5 never learn cluster time.
-					gateway.SetMode(map[bool]peertest.RelayMode{true: peertest.Refuse, false: peertest.Forward}[count/3 == 1])
 					kill()
+					if gateway.SetMode(peertest.Forward); count/3 == 1 { // These processes never learn cluster time.
+						gateway.SetMode(peertest.Refuse)
+					}
 					_, kill = f.startDeviceProcess()
 				})
 			}

@@ -169,6 +169,7 @@ func runFaults(t *testing.T, peer *clockPeer, columns string) {
 	time.Sleep(faultDuration)
 	peer.start(t)
 	waitForRecovery()
+	site.changeTimeout()
 	expect.NoError(t, node.Reload(t.Context()))
 	waitForRecovery()
 
