@@ -1,7 +1,6 @@
 package deterministic
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -24,22 +23,9 @@ func TestRuleEditsUnderRandomFaultsThatOnceFailed(t *testing.T) {
 	// In 444 a loss precedes a list edit and a kill.
 	// In 2231 an edit's delay starts at a live value that is not the last reading before the edit.
 	// In 517 a removed channel returns to its rule.
-	for _, seed := range []uint64{12, 21, 70, 297, 444, 517, 2231} {
+	// In 2132 a power loss takes the last row that a lane has skipped.
+	for _, seed := range []uint64{12, 21, 70, 297, 444, 517, 2132, 2231} {
 		runAlarmSeed(t, seed, addAlarmEdits)
-	}
-}
-
-func TestRuleEditsWithKnownIssues(t *testing.T) {
-	// In 2132 history reports a loss that no fault explains.
-	for seed, symptom := range map[uint64]string{2132: "which no fault explains"} {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			_, err := runStressed(t.Context(), newAlarmOptions(seed, addAlarmEdits))
-			if err != nil && strings.Contains(err.Error(), symptom) {
-				t.Skipf("expected failure: %.300v", err)
-			}
-			expect.NoError(t, err)
-		})
 	}
 }
 

@@ -3,6 +3,8 @@ package clustertime
 import (
 	"testing"
 	"time"
+
+	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
 // restartWithGateways starts all nodes after a day, with wallError. Only the first hears the gateways.
@@ -84,9 +86,8 @@ func TestRightClocksUndoAStartAheadThatNoGatewayWitnessed(t *testing.T) {
 	c := restartWithGateways(time.Hour)
 	c.run(startWitnessTimeout)
 	c.cutPower(time.Second, [3]time.Duration{})
-	if leadMs := c.clocks[0].GetTimeMs(c.now) - c.getWallMs(0); leadMs > 5 {
-		t.Skipf("expected failure: cluster time is %d ms ahead", leadMs)
-	}
+	leadMs := c.clocks[0].GetTimeMs(c.now) - c.getWallMs(0)
+	expect.Failure(t, leadMs > 5, "cluster time is %d ms ahead", leadMs)
 }
 
 func TestStopForTheDurationOfTheLeadUndoesAStartAhead(t *testing.T) {
