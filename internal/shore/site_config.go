@@ -71,23 +71,23 @@ type configStatus struct {
 	planned *plannedConfig
 	// isNewSite means that the site has neither been restored nor had an alarm event.
 	isNewSite bool
-	// adoptedGeneration is the highest that the node has seen.
-	adoptedGeneration uint64
+	// newestGeneration is the highest that the node or one of its peers has.
+	newestGeneration uint64
 }
 
 func (n *Node) getConfigStatus(group *cluster.Group) configStatus {
 	site := getMachine(group).Twin
 	return configStatus{
 		inForce: site.GetConfig(), planned: (*n.plannedConfigs.Load())[group.Site()],
-		isNewSite: site.GetAlarms().Sequence == 0, adoptedGeneration: n.Cluster.GetTopology().Generation,
+		isNewSite: site.GetAlarms().Sequence == 0, newestGeneration: n.Cluster.GetNewestGeneration(),
 	}
 }
 
 // needsProposal reports whether the planned configuration is newer than the one in force. After a rollback the site
-// accepts any revision, so only adoptedGeneration keeps an outdated one from undoing a later one.
+// accepts any revision, so only newestGeneration keeps an outdated one from undoing a later one.
 func (s configStatus) needsProposal() bool {
 	return s.planned != nil && s.planned.command != nil && s.inForce.IsReplacedBy(s.planned.revision) &&
-		(s.inForce.IsCommitted() || s.isNewSite || s.planned.revision >= s.adoptedGeneration)
+		(s.inForce.IsCommitted() || s.isNewSite || s.planned.revision >= s.newestGeneration)
 }
 
 // blocksLinkData reports whether a site without a committed configuration can expect one, from this twin or, if it is
@@ -117,9 +117,11 @@ func (n *Node) proposeConfig(ctx context.Context, group *cluster.Group) {
 	var compared *plannedConfig
 	for interval := directoryInterval; clock.Sleep(ctx, interval); {
 		interval = directoryInterval
+		// A ready replica has heard its leader, so a status that is read afterwards has the leader's generation.
+		isReady := group.Status().Ready
 		switch status := n.getConfigStatus(group); {
 		case status.needsProposal():
-			if group.Status().Ready && n.isSitePlanned(group.Site()) {
+			if isReady && n.isSitePlanned(group.Site()) {
 				group.Propose(status.planned.command)
 				interval = configRetryInterval
 			}

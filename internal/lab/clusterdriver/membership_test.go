@@ -6,8 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/shore/cluster/clustertest"
+	"twinsync.example/twinsync/internal/shore/cluster/core"
+	"twinsync.example/twinsync/internal/shore/cluster/storage"
+	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
 func TestDeadMachineIsReplacedAfterRestartOfTheOthers(t *testing.T) {
@@ -93,4 +98,27 @@ func TestSitesShareMessages(t *testing.T) {
 	if few, many := countMessages(3), countMessages(30); many > 2*few {
 		t.Errorf("30 idle sites send %d messages and 3 send %d", many, few)
 	}
+}
+
+func TestEmptiedNodeKnowsTheNewestGenerationOnceItIsReadyAfterARecovery(t *testing.T) {
+	s, survivor, emptied, third := startSite(t, 1)
+	outdated := s.topology
+	s.changeTopology(survivor, func(*config.Topology) {})
+	s.run(time.Second)
+	s.hasWorkload = false
+	s.crash(s.hosts...)
+	expect.NoError(t, ChangeDisk(survivor.fs, func(disk *storage.Disk) error {
+		return core.ForceRecovery(disk.FindLog(site), startTimeMs, 1)
+	}))
+	for _, h := range []*host{emptied, third} {
+		h.topology, h.fs = outdated, vfs.NewCrashableMem()
+	}
+	// The survivor's first messages, which have the topology, find no connection.
+	s.blocked[[2]*host{survivor, emptied}], s.blocked[[2]*host{survivor, third}] = true, true
+	s.start(s.hosts...)
+	s.run(150 * time.Millisecond)
+	clear(s.blocked)
+	s.runUntil("the replica was ready", 10*time.Second, func() bool { return s.getStatus(emptied, site).Ready })
+	expect.Equal(t, "adopted generation", emptied.driver.GetTopology().Generation, outdated.Generation)
+	expect.Equal(t, "newest generation", emptied.driver.GetNewestGeneration(), s.topology.Generation)
 }

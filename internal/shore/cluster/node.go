@@ -257,6 +257,13 @@ func (n *Node) GetTopology() config.Topology {
 	return n.core.GetTopology()
 }
 
+// GetNewestGeneration is core.Node.GetNewestGeneration.
+func (n *Node) GetNewestGeneration() uint64 {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.core.GetNewestGeneration()
+}
+
 // GetServingTopology is GetTopology with the nodes that still serve a site that is moving away from them.
 func (n *Node) GetServingTopology() config.Topology {
 	n.mutex.Lock()

@@ -41,6 +41,16 @@ func (n *Node) getNodeName(member uint64) string {
 // GetTopology returns the topology with the highest generation seen. The caller must not modify it.
 func (n *Node) GetTopology() topology.Topology { return n.topology }
 
+// GetNewestGeneration returns the highest generation of this node's topology and its peers'. Every envelope states the
+// sender's, so it is known before the topology itself arrives.
+func (n *Node) GetNewestGeneration() uint64 {
+	generation := n.topology.Generation
+	for _, p := range n.peers {
+		generation = max(generation, p.generation)
+	}
+	return generation
+}
+
 // GetServingTopology returns the topology with each planned site's replicas followed by the other nodes that are still
 // its voters. Those serve the site until the planned ones have copied it.
 func (n *Node) GetServingTopology() topology.Topology {
