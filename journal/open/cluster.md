@@ -76,6 +76,7 @@ J52 to J55, J57 to J61, the device in J62, and D16 were not reproduced.
 | --- | --- |
 | A slow channel's reading has a widened bound before the announcement's time | It was fixed before 23608a3, and this list was not updated. `twin/bound_levels.go` repeats the announcement; see `TestP5AnnouncementsCoverEveryValueAtItsAsOfTime`. |
 | A value was flagged as decimated despite `decimate: no` | The device ignores a request to decimate such a lane (`TestChannelListForbidsDecimation`). By reading, the flag is the lane's present state, and the audit compared it with the list under which the value was written. After an edit allows decimation or moves the channel, the old value is rightly flagged, because newer readings can have been skipped. The audit's run was not repeated. |
+| A `decimate: no` channel that an edit moves into a decimated lane is flagged `decimated` for some seconds | No sample is skipped. The device sends the rows of the former list before it switches, and decimates only when it encodes a frame, by the list then in force (`TestChannelThatForbidsDecimationSkipsNoSampleWhenItJoinsADecimatedLane`). The flag is the lane's, from its last frame, so it lasts from the list's acceptance to the lane's next frame. It is true of the lane's other values, and errs towards undetermined for this one. |
 | Only one twin backed up a site that was removed under 27bcaae | The topology does not list such a site, so only replicas with a quorum hold it. After a restore it is on one twin, whose backups omitted it; they now include it (`TestRestoreKeepsASiteThatTheTopologyLacks`). `status` still omits it. |
 | An old `.partial` file blocks a new one | By reading, `backup` refuses to replace a file that holds a site which the new one lacks, and says so. |
 | Without systemd, `install` can signal a node that is stopping | By reading, it can. The node is then down, which `TwinsyncNodeDown` reports. |

@@ -149,3 +149,35 @@ func TestRandomChannelListsLoseNoSample(t *testing.T) {
 		expect.Equal(t, "losses", h.shore.Lost, nil)
 	}
 }
+
+func TestChannelThatForbidsDecimationSkipsNoSampleWhenItJoinsADecimatedLane(t *testing.T) {
+	h := newLiveHarness(t)
+	h.editChannels(func(channels []schema.Channel) []schema.Channel {
+		channels[0].ForbidsDecimation = true
+		return channels
+	})
+	// The gateway goes on asking for decimation after the second edit.
+	h.hasCredit = false
+	h.setAllocations(lan.Allocation{WaitsForRequest: true, MaxInterval: 8 * time.Second})
+	requestFrames := func(count int) {
+		for range count {
+			h.run(time.Second)
+			h.request(schema.High, lan.Step{}, lan.MaxDuration)
+			h.request(schema.Normal, lan.Step{Decimated: true}, lan.MaxDuration)
+			h.request(schema.Low, lan.Step{}, lan.MaxDuration)
+		}
+	}
+	requestFrames(5)
+	h.run(500 * time.Millisecond)
+	expect.Equal(t, "decimated before the move", h.getLastFrame(schema.Normal).Decimated, true)
+	first, firstFrame := len(h.readings), len(h.shore.Frames)
+	h.editChannels(func(channels []schema.Channel) []schema.Channel {
+		channels[0].Priority = schema.Normal
+		return channels
+	})
+	requestFrames(5)
+	h.write = nil
+	requestFrames(3)
+	expect.Equal(t, "decimated after the move", h.getLastFrame(schema.Normal).Decimated, false)
+	h.expectAllLive(first, firstFrame)
+}
