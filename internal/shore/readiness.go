@@ -12,7 +12,7 @@ func (n *Node) reportGateways() {
 	bySite := map[string][]cluster.Gateway{}
 	for _, gateway := range n.link.ListConnectedGateways() {
 		bySite[gateway.Site] = append(bySite[gateway.Site],
-			cluster.Gateway{Name: gateway.Node, HasDevices: gateway.HasDevices})
+			cluster.Gateway{Name: gateway.Node, HasDevices: gateway.HasDevices, IsVerified: gateway.IsVerified})
 	}
 	n.Cluster.SetGateways(bySite)
 }

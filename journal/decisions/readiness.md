@@ -23,4 +23,10 @@ A twin hears a gateway even if its answers are dropped. So the gateway flags its
 are overdue. That takes a spare bit of the first byte. A path with 80% loss still passed a probe every few seconds, so
 the twin also counts the missing packet numbers.
 
+That count began anew with each connection, whose first packet then meant no loss, and a lossy path is dialled again and
+again. Carrying the count over from the gateway's last connection would not help a twin that has just restarted, which is
+when `/readyz` is asked. Calling a new path broken would make `status` report one after every start. So a path has a third
+state: until its received packets outnumber the missing by 5, it is neither broken nor counted. A gateway with only such
+paths blocks the stop. More probes on a new path would shorten the 4 s, and were not tried.
+
 `/servingz` ignores a site that no twin serves. Otherwise one site's outage would take every twin out of a load balancer.

@@ -22,18 +22,25 @@ func TestEveryNodeKnowsWhetherASiteToleratesAStop(t *testing.T) {
 			expect.Equal(t, situation+" tolerates a stop", actual.ToleratesStop(), toleratesStop)
 		}
 	}
-	connect := func(index int, hasDevices bool) {
-		s.hosts[index].driver.SetGateways(map[string][]core.Gateway{site: {{Name: "g", HasDevices: hasDevices}}})
+	connect := func(index int, gateway core.Gateway) {
+		gateway.Name = "g"
+		s.hosts[index].driver.SetGateways(map[string][]core.Gateway{site: {gateway}})
 	}
 	toSecond, toThird := core.BrokenPath{Source: "g", Twin: "twin-2"}, core.BrokenPath{Source: "g", Twin: "twin-3"}
 	expectRedundancy("a link outage", core.Redundancy{}, true)
-	connect(0, false)
+	connect(0, core.Gateway{IsVerified: true})
 	expectRedundancy("a standby with one path",
 		core.Redundancy{BrokenPaths: []core.BrokenPath{toSecond, toThird}}, true)
-	connect(0, true)
+	connect(0, core.Gateway{HasDevices: true})
+	expectRedundancy("one new path",
+		core.Redundancy{BrokenPaths: []core.BrokenPath{toSecond, toThird}, HasSinglePath: true}, false)
+	connect(0, core.Gateway{HasDevices: true, IsVerified: true})
 	expectRedundancy("one path",
 		core.Redundancy{BrokenPaths: []core.BrokenPath{toSecond, toThird}, HasSinglePath: true}, false)
-	connect(1, true)
+	connect(1, core.Gateway{HasDevices: true})
+	expectRedundancy("a new second path",
+		core.Redundancy{BrokenPaths: []core.BrokenPath{toThird}, HasSinglePath: true}, false)
+	connect(1, core.Gateway{HasDevices: true, IsVerified: true})
 	expectRedundancy("two paths", core.Redundancy{BrokenPaths: []core.BrokenPath{toThird}}, true)
 	s.crash(s.hosts[2])
 	expectRedundancy("a stopped twin", core.Redundancy{MissingTwins: []string{"twin-3"}}, false)

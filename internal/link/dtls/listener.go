@@ -111,11 +111,13 @@ func (l *Listener) GetAddress() string { return l.listener.Addr().String() }
 type ConnectedGateway struct {
 	pki.Name
 	HasDevices bool
+	// IsVerified is receive.Receiver.IsVerified.
+	IsVerified bool
 }
 
 // ListConnectedGateways returns the connected gateways of the sites that this node hosts.
 func (l *Listener) ListConnectedGateways() (gateways []ConnectedGateway) {
-	hasDevices := map[pki.Name]bool{}
+	hasDevices, isVerified := map[pki.Name]bool{}, map[pki.Name]bool{}
 	names := l.listGateways(func(session *shoreSession) bool {
 		name := session.connection.Peer.Name
 		site, found := l.options.FindSite(name.Site)
@@ -123,10 +125,11 @@ func (l *Listener) ListConnectedGateways() (gateways []ConnectedGateway) {
 			return false
 		}
 		hasDevices[name] = hasDevices[name] || session.receiver.HasDevices(site.GetDemux())
+		isVerified[name] = isVerified[name] || session.receiver.IsVerified()
 		return true
 	})
 	for _, name := range names {
-		gateways = append(gateways, ConnectedGateway{name, hasDevices[name]})
+		gateways = append(gateways, ConnectedGateway{name, hasDevices[name], isVerified[name]})
 	}
 	return gateways
 }

@@ -24,8 +24,11 @@ const (
 	// ackHistory is how many packet numbers an acknowledgement covers at most.
 	ackHistory        = 256
 	maxReceivedRanges = 16
-	// lossWindow is how many packet numbers isLossy considers.
+	// lossWindow is how many packet numbers countPackets considers.
 	lossWindow = 24
+	// verificationMargin is by how many the received packets of a new connection must outnumber the missing ones. With
+	// 80% loss, one connection in 256 gets there.
+	verificationMargin = 5
 )
 
 // Transmit sends datagram, which it may keep, to the gateway.
@@ -153,20 +156,29 @@ func (r *Receiver) isGatewayHeard(now time.Duration) bool {
 // IsStalled reports whether the gateway is heard and says that nothing is being saved.
 func (r *Receiver) IsStalled(now time.Duration) bool { return r.isStalled && r.isGatewayHeard(now) }
 
-// IsConnected reports whether most datagrams pass in both directions.
+// IsConnected reports whether datagrams pass in both directions, and at most half of the newest are missing. A path
+// that only some probes pass cannot take over a site's data.
 func (r *Receiver) IsConnected(now time.Duration) bool {
-	return len(r.received) > 0 && now-r.receiveTime <= link.ReceiverIdleTimeout && !r.isUnanswered && !r.isLossy()
+	receivedCount, missingCount := r.countPackets()
+	return receivedCount > 0 && receivedCount >= missingCount && now-r.receiveTime <= link.ReceiverIdleTimeout &&
+		!r.isUnanswered
 }
 
-// isLossy reports whether over half of the newest packets are missing. A path that only some probes pass cannot take
-// over a site's data.
-func (r *Receiver) isLossy() bool {
+// IsVerified reports whether IsConnected rests on enough packets. The first packet of a connection says nothing of its
+// loss, and a lossy path is dialled again and again.
+func (r *Receiver) IsVerified() bool {
+	receivedCount, missingCount := r.countPackets()
+	return receivedCount+missingCount == lossWindow || receivedCount >= missingCount+verificationMargin
+}
+
+// countPackets covers the connection's newest packet numbers, at most lossWindow.
+func (r *Receiver) countPackets() (receivedCount, missingCount uint64) {
 	end := r.received.GetEnd()
-	start, receivedCount := max(end-min(end, lossWindow), r.firstNumber), uint64(0)
+	start := max(end-min(end, lossWindow), r.firstNumber)
 	for _, numbers := range r.received {
 		receivedCount += max(numbers.End, start) - max(numbers.Start, start)
 	}
-	return 2*receivedCount < end-start
+	return receivedCount, end - start - receivedCount
 }
 
 // HasDevices reports whether any device sends through the gateway.

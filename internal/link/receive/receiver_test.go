@@ -30,3 +30,16 @@ func TestGatewayIsNotConnectedOverAPathThatLosesMostPackets(t *testing.T) {
 		expect.Equal(t, fmt.Sprint("connected with one packet in ", step), receiver.IsConnected(0), expected)
 	}
 }
+
+func TestNewConnectionIsVerifiedOnlyByEnoughPackets(t *testing.T) {
+	for step, expectedCount := range map[uint64]int{1: verificationMargin, 2: lossWindow/2 + 1} {
+		var receiver Receiver
+		packetCount := 0
+		for number := uint64(1000); !receiver.IsVerified(); number += step {
+			header := link.PacketHeader{IsLong: true, Number: number}
+			expect.Must(receiver.HandleDatagram(0, header.Append(nil), NewDemux()))
+			packetCount++
+		}
+		expect.Equal(t, fmt.Sprint("packet count with one packet in ", step), packetCount, expectedCount)
+	}
+}

@@ -10,6 +10,9 @@ import (
 type Gateway struct {
 	Name       string
 	HasDevices bool
+	// IsVerified is false while the connection is too new for its loss to be known. Such a path is not broken, but no
+	// stop may rely on it.
+	IsVerified bool
 }
 
 // BrokenPath names a gateway or a twin that reaches some node, but not Twin.
@@ -21,7 +24,8 @@ type Redundancy struct {
 	MissingTwins []string
 	// BrokenPaths leaves out the twins that do not report, and the gateways that reach none.
 	BrokenPaths []BrokenPath
-	// HasSinglePath means that a gateway with devices reaches exactly one twin, or two twins do not reach each other.
+	// HasSinglePath means that a gateway with devices reaches some twin but has fewer than two verified paths, or that
+	// two twins do not reach each other.
 	HasSinglePath bool
 	// isIncomplete means that a running twin's report is unknown.
 	isIncomplete bool
@@ -70,15 +74,18 @@ func (n *Node) GetRedundancy(now time.Duration, site string) (result Redundancy)
 }
 
 func (r *Redundancy) addGatewayPaths(twins []string, reports map[string]report) {
-	reachedTwins, hasDevices := map[string][]string{}, map[string]bool{}
+	reachedTwins, hasDevices, verifiedCounts := map[string][]string{}, map[string]bool{}, map[string]int{}
 	for _, twin := range twins {
 		for _, gateway := range reports[twin].gateways {
 			reachedTwins[gateway.Name] = append(reachedTwins[gateway.Name], twin)
 			hasDevices[gateway.Name] = hasDevices[gateway.Name] || gateway.HasDevices
+			if gateway.IsVerified {
+				verifiedCounts[gateway.Name]++
+			}
 		}
 	}
 	for _, gateway := range slices.Sorted(maps.Keys(reachedTwins)) {
-		r.HasSinglePath = r.HasSinglePath || hasDevices[gateway] && len(reachedTwins[gateway]) == 1
+		r.HasSinglePath = r.HasSinglePath || hasDevices[gateway] && verifiedCounts[gateway] < 2
 		for _, twin := range twins {
 			if !slices.Contains(reachedTwins[gateway], twin) {
 				r.BrokenPaths = append(r.BrokenPaths, BrokenPath{gateway, twin})

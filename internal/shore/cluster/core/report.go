@@ -60,13 +60,15 @@ func (r report) appendTo(dst []byte) []byte {
 	dst = binary.AppendUvarint(dst, uint64(len(r.gateways)))
 	for _, gateway := range r.gateways {
 		dst = wire.AppendBool(wire.AppendString(dst, gateway.Name), gateway.HasDevices)
+		dst = wire.AppendBool(dst, gateway.IsVerified)
 	}
 	return dst
 }
 
 func readGateways(reader *wire.Reader) (gateways []Gateway) {
 	for count := reader.ReadCount(); count > 0 && reader.Err() == nil; count-- {
-		gateways = append(gateways, Gateway{Name: reader.ReadString(), HasDevices: reader.ReadBool()})
+		gateways = append(gateways,
+			Gateway{Name: reader.ReadString(), HasDevices: reader.ReadBool(), IsVerified: reader.ReadBool()})
 	}
 	return gateways
 }
