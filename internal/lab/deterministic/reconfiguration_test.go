@@ -35,9 +35,9 @@ func addReconfigurations(random *rand.Rand, options *Options) {
 
 func TestReconfigurationUnderRandomFaults(t *testing.T) { runCombination(t, 15, addReconfigurations) }
 
-// In these seeds a list moves channels to other lanes, and is replaced before shore has it.
-func TestShortLivedChannelListLeavesAPendingGap(t *testing.T) {
-	for _, seed := range []uint64{47, 91} {
+// In these seeds a list moves channels to other lanes, and is replaced or lost before each lane has sent a frame.
+func TestShortLivedChannelListLeavesAGap(t *testing.T) {
+	for _, seed := range []uint64{47, 91, 332, 342} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			_, err := runStressed(t.Context(), newCombinationOptions(seed, 15, addReconfigurations))

@@ -89,7 +89,7 @@ func (l *Ledger) appendTimes(dst []history.MissingTimes, id rangeID, name string
 	dst = c.appendImpliedTimes(dst)
 	if hasUnknownEnd {
 		known := dst[count:]
-		if c.followsOtherColumns(id.priority, lists) {
+		if c.Start >= r.knownEnd && c.followsOtherColumns(id.priority, lists) {
 			known = []history.MissingTimes{{LastMs: r.newestMs}}
 		}
 		dst = l.appendEndTimes(dst, id.run, &c, known)
