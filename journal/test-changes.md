@@ -278,10 +278,10 @@ This review is independent and model-made. It read the diff of every test, fixtu
 | cd69035 | The simulated writer accepts a refused timestamp of `Write` after a rollback has undone clocks that were ahead, while an accepted row is not earlier. | The old test was wrong: it contradicted P4. With the refusal planted away, seed 9700009 has 316 as-of regressions. The exemption is narrow: a refusal that lasts 5 s too long still fails 2 seeds of `TestRandomFaults`. Accepted. Nothing demands that such a device recovers, since its lead is ten years. |
 | 25e51f5 | `TestOutvotedReplicaNeverServesItsOwnState` asserts that nothing is released, instead of timing how soon the replica notices. | Stricter, and the old measure could never reach 0. A read gate and an acknowledgement that are each one entry early both fail it. The old measure keeps its own test. |
 | 25e51f5 | A test of cluster time changes the expected offset when it steps the clocks, not a second earlier. | As strict: the old one expected the offset before its cause. Read only. |
-| 25e51f5 | Alarm seed 509063 becomes an expected failure. | **Weaker.** The bug is old, and the seed had passed by luck: of 36 timings of its scenario, 8 fail with 23608a3, 9 with 73dbf4d, and 21 from 25e51f5 on. Accepted only as the record of an open bug. It skips on one symptom, so it would hide another violation in that run. |
+| 25e51f5 | Alarm seed 509063 becomes an expected failure. | **Weaker.** The bug is old, and the seed had passed by luck: of 36 timings of its scenario, 8 fail with 23608a3, 9 with 73dbf4d, and 21 from 25e51f5 on. Accepted only as the record of an open bug. With runs (bf648e6) all 36 pass, and 12 of them are assertions. |
 | 25e51f5 | A replica that is outvoted without an injected fault fails the run. | Stricter. |
 | fe2b1f6 | The alarm checker follows corrected raises, and lets an edit's raise move to the excursion that continues it. Five planted bugs are added, and the edit seeds may find them. | Stricter; see the table below. Without a planted bug those seeds pass, so they cannot satisfy that test by themselves. |
-| ccb98e8 | The checker compares a held sample as a good one. | **Not accepted**: P1 now depends on that flag, and no fault test saw it. It is now checked in every read, subscription and history, also under random faults. A codec that drops the flags of widened frames then fails with 378 violations. |
+| ccb98e8 | The checker compares a held sample as a good one. | **Not accepted**: P1 now depends on that flag, and no fault test saw it. Since f19769a it is checked in every read, subscription and history, also under random faults. A codec that drops the flags of widened frames then fails with 378 violations. |
 | 73bf469 | `eval` accepts a measured sample that is flagged held in a widened frame. | Weaker than ccb98e8, in the safe direction. Accepted: a missing flag still fails. |
 | 67bce5e, 338ca15 | Seeds 9700853, 9700038 and 517 become assertions. | Stricter. |
 | 7c26dc8, 73dbf4d | Fixtures and planted bugs follow the split of `Site` and the new `SiteConfig`. | As strict. |
@@ -302,6 +302,25 @@ that the checker then reports.
 
 In no row does the old checker alone report more journals than the 24 that it reports unchanged. All of those have a correction.
 
+### Runs and extents
+
+| Commit | Change | Review |
+| --- | --- | --- |
+| 3b056ba, 67851ba | A destroyed reading out of sequence needs a lost gap at its own time. After seed 12 failed, a gap at its position is enough again if it is uncertain, or the timestamp was not refused. | Stricter than 23608a3, which accepted a gap anywhere between the two, and weaker than 3b056ba. Accepted. |
+| 3b056ba | An uncertain lost gap may lie anywhere among a device's refused timestamps, if a row is lost and they form more than 8 runs. | **Weaker.** Accepted: the design merges a flood of outliers, and says so by the flag. The exemption applied in none of about 350 runs. |
+| b189993, 1cc31e7 | `IgnoresP4` is deleted. After a restore and a replaced disk, a last row from within 2 s of the restore need not be live. | Stricter, and weaker only where P4 forbids what the test demanded. |
+| 7e8e537 | Six planted bugs point at the new code. | As strict: each is found. Two were first "found" by seeds 12 and 13, which then failed without them, and were run again without those. That test means nothing while a seed fails; CI runs the seeds first. |
+| 5ba9a44, 3b056ba | The twin's gap tests state runs and extents. Lost gaps are 99 ms shorter at an end, and those of a replaced spool are always uncertain. Sixteen tests now cover only released logs. | Shorter gaps are stricter. The flag is **weaker**: in 300 seeds, 38% of the lost gaps of devices with a replaced disk were certain, and none is now. Accepted, because the manual always said so. For the live path, the reference model and the simulation replace those sixteen. |
+| 5ba9a44 | The checker is otherwise unchanged, and so ignores `uncertain`. The reference model exempts such gaps. | **Not enough** for a design that can answer `uncertain`. Since 593d9d5, a device that started once and refused no timestamp may have no such gap. A twin that always sets the flag fails that. |
+| 6d3ea3c | The reference model also exempts ranges that are a gap only between distant samples. | Weaker than its first version. Accepted: the simulation still refuses a gap between regular samples. Read only. |
+| 5ba9a44 | `TestChangeOfUnitRemovesTheAlarm` adds a checkpoint and an acknowledgement. | The old test was wrong: its device stated no rows. With one that does, it fails on 23608a3 too, whose manual keeps the alarm. |
+| fe3757d | Spool tests of boots, start times and received ends give way to tests of runs and statements. A loss includes its neighbours' times. Shore, not the device, reports a replaced spool. | Accepted: that API is gone. The checker still refuses a gap that holds a sample, and demands one for a replaced disk. Read only. |
+| 2e77077 | Tests of the read-ahead buffer and of a close without a sync are deleted. A reload into another data directory must be refused. | Accepted: a reload no longer restarts the device. The test of a blocked sync stays, and the limit of 15 s is the same. |
+| 92f0a56, 0be9b58 | Fault tests of sources change a setting, so that a reload still reconnects. | Stricter: they now have both kinds of reload. |
+| 5d8f572, c9894e7 | Seed 4420374 becomes an expected failure, and then gives way to one that does not depend on timing. | Accepted. Its 16 timings pass, but its author still saw 2 of 40 fail, so the bug is open and listed. |
+| d8754f6, 2d0de95, 79697f0 | Expected failures become assertions or strict, and unused harnesses are deleted. | Stricter. |
+| bbe13f5 | The API's test devices state runs. | Stricter: they had used the path for released logs. |
+
 ### Other tests
 
 | Commit | Change | Review |
@@ -319,6 +338,8 @@ In no row does the old checker alone report more journals than the 24 that it re
 | 338ca15, fe2b1f6, 94b89f0, eb2d8fb | Expected failures become assertions, with the same inputs. | Stricter. |
 | 2e86bc3 | A comparison of history's forms first advances the clock. | As strict: the samples and the outage are the same, and the old range could gain a gap between two reads. Read only. |
 | 7e43d4d | Browser tests expect rows that keep their position, instead of refused clicks. Another token cannot repeat a command. | Accepted: they now demand that the aimed alarm is acknowledged, also by touch. The test of a double click no longer waits for a notice, but without the guard it fails in 5 of 5 runs. The ignored pixels have an alpha of at most 4. |
+| 2732b6c | The flood test runs alone in CI, after it failed once at a load average of 150. | As strict: it was alone at 23608a3 too, and its limits are the same. |
+| 244ec27, 5ad178f | A browser test reads a position and what covers it in one evaluation. A table has one more column. | As strict. |
 
 ### Reproductions
 
