@@ -25,6 +25,17 @@ In each case, two executions leave the same bytes on the device and on shore.
 | --- | --- | --- |
 | Expired channel lists count toward a device's limit. | `TestChannelListWithoutRetainedRowsStopsCountingTowardTheLimit` | Two designs were rejected before any code. Not counting such a list removes the only bound on a twin's memory. Deleting it breaks retained rollups, which name the first list with an equal definition, and the spans of a replica with a longer retention. |
 
+## Failing seeds with reconfigurations
+
+Seeds 351 to 550 of `TestReconfigurationUnderRandomFaults` and `TestAlarmsAcrossReconfigurationUnderRandomFaults` had three
+failures in 400 runs at 6904987c. None is fixed, and the checker is unchanged.
+
+| Seed | Violation | Cause |
+| --- | --- | --- |
+| 393, alarms | An uncertain `lost` gap on channels that a list had removed for one row | The disk was wiped before shore had that list, so shore cannot know which channels the row had. |
+| 496 | Uncertain `lost` gaps among delivered samples | After a step back of cluster time, the wiped rows of a later run were stated with the times of an earlier run's samples. Whether the gaps or the checker are wrong is open. |
+| 523, alarms | A raise with an on-delay is dated 3.1 s before the time that the checker expects | Not found. The next row after the raise has a refused timestamp. |
+
 ## Limits
 
 | Limit | Reason |
