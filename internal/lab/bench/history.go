@@ -220,12 +220,7 @@ func (r *run) readAnnouncements(ctx context.Context, replicas []int) error {
 			surge.ObserveAnnouncement(announcement.GetTime().AsTime().UnixMilli(),
 				uint8(announcement.GetOldLevel()), uint8(announcement.GetNewLevel()))
 			if device, isKnown := r.table.deviceIndexes[announcement.GetDevice()]; isKnown {
-				r.checker.LogAnnouncement(check.Announcement{
-					Device:      device,
-					Priority:    priorities[announcement.GetPriority()],
-					Level:       uint8(announcement.GetNewLevel()),
-					EffectiveMs: announcement.GetEffectiveTime().AsTime().UnixMilli(),
-				})
+				r.checker.LogAnnouncement(convertAnnouncement(device, announcement))
 			}
 		}
 		request.PageToken, r.result.SurgeResponseMs = page.GetNextPageToken(), surge.ResponseMs

@@ -117,16 +117,23 @@ func (s *subscriber) handleUpdate(update *client.Update) error {
 	return nil
 }
 
+func convertAnnouncement(deviceIndex int, announcement *apiv1.Announcement) check.Announcement {
+	kind := announcement.GetKind()
+	return check.Announcement{
+		Device: deviceIndex, Priority: priorities[announcement.GetPriority()], Level: uint8(announcement.GetNewLevel()),
+		EffectiveMs: announcement.GetEffectiveTime().AsTime().UnixMilli(),
+		KeepsLevel: kind != apiv1.AnnouncementKind_ANNOUNCEMENT_KIND_WIDEN &&
+			kind != apiv1.AnnouncementKind_ANNOUNCEMENT_KIND_NARROW,
+	}
+}
+
 func (s *subscriber) observeAnnouncement(announcement *apiv1.Announcement) {
 	deviceIndex, isKnown := s.table.deviceIndexes[announcement.GetDevice()]
 	if !isKnown {
 		return
 	}
 	effectiveMs := announcement.GetEffectiveTime().AsTime().UnixMilli()
-	converted := check.Announcement{
-		Device: deviceIndex, Priority: priorities[announcement.GetPriority()], Level: uint8(announcement.GetNewLevel()),
-		EffectiveMs: effectiveMs,
-	}
+	converted := convertAnnouncement(deviceIndex, announcement)
 	s.observer.ObserveAnnouncement(converted)
 	switch announcement.GetKind() {
 	case apiv1.AnnouncementKind_ANNOUNCEMENT_KIND_SHED:

@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"twinsync.example/twinsync/internal/schema"
@@ -15,6 +16,9 @@ type Announcement struct {
 	// Level applies to values whose as-of time is at least EffectiveMs.
 	Level       uint8
 	EffectiveMs int64
+	// KeepsLevel means that the entry is neither a widening nor a narrowing. Level is then the lane's present one, and
+	// EffectiveMs, which can precede the last narrowing, is that of another change.
+	KeepsLevel bool
 }
 
 type change[T any] struct {
@@ -47,12 +51,25 @@ type announcementLog struct {
 	uses map[levelUse]uint8
 }
 
-// LogAnnouncement adds an entry of the durable log. Add all entries, in log order, before Report.
+// LogAnnouncement adds an entry of the durable log. One goroutine adds all, in log order, before Report.
 func (c *Checker) LogAnnouncement(announcement Announcement) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	lane := getLaneID(announcement.Device, announcement.Priority)
-	c.log.entries[lane] = append(c.log.entries[lane], change[uint8]{announcement.EffectiveMs, announcement.Level})
+	c.log.entries[lane] = c.appendLevel(c.log.entries[lane], announcement)
+}
+
+// appendLevel adds a widening or narrowing to a lane's levels. Any other announcement allows no bound, and must not
+// state a level below the present one.
+func (c *Checker) appendLevel(levels changes[uint8], announcement Announcement) changes[uint8] {
+	if !announcement.KeepsLevel {
+		return append(levels, change[uint8]{announcement.EffectiveMs, announcement.Level})
+	}
+	if present := levels.getValueAt(math.MaxInt64); announcement.Level < present {
+		c.reportViolation(&c.violations.UnannouncedWidenings,
+			"P5: the %v lane of %s has bound level %d, but an announcement effective at %d states level %d",
+			announcement.Priority, c.devices[announcement.Device].Name, present, announcement.EffectiveMs,
+			announcement.Level)
+	}
+	return levels
 }
 
 // requireAnnouncement notes that the log must cover the sample's bound, which is at most MaxBound.

@@ -271,11 +271,11 @@ func TestP4AsOfNeverDecreasesPerClient(t *testing.T) {
 func TestP5SubscriptionAnnouncesBeforeValue(t *testing.T) {
 	checker := newChecker(newTruth("a", 0))
 	subscriber := checker.AddSubscriber("subscriber")
-	subscriber.ObserveAnnouncement(Announcement{0, schema.High, 1, startMs})
+	subscriber.ObserveAnnouncement(Announcement{0, schema.High, 1, startMs, false})
 	subscriber.ObserveUpdate(speed, newSample(1, 2, 1))
 	expectViolations(t, checker, Violations{})
 	subscriber.ObserveUpdate(speed, newSample(2, 2, 2))
-	subscriber.ObserveAnnouncement(Announcement{0, schema.High, schema.MaxLevel, getTimeMs(3)})
+	subscriber.ObserveAnnouncement(Announcement{0, schema.High, schema.MaxLevel, getTimeMs(3), false})
 	subscriber.ObserveUpdate(speed, newSample(3, 3, 4))
 	subscriber.ObserveUpdate(counter, newCounterSample(startMs, counterStart, 1))
 	expectViolations(t, checker, Violations{UnannouncedWidenings: 1, MaxBoundViolations: 2})
@@ -284,8 +284,8 @@ func TestP5SubscriptionAnnouncesBeforeValue(t *testing.T) {
 func TestP5AnnouncementAppliesFromItsEffectiveTime(t *testing.T) {
 	checker := newChecker(newTruth("a", 0))
 	subscriber := checker.AddSubscriber("subscriber")
-	subscriber.ObserveAnnouncement(Announcement{0, schema.High, 1, getTimeMs(2)})
-	subscriber.ObserveAnnouncement(Announcement{0, schema.High, 0, getTimeMs(4)})
+	subscriber.ObserveAnnouncement(Announcement{0, schema.High, 1, getTimeMs(2), false})
+	subscriber.ObserveAnnouncement(Announcement{0, schema.High, 0, getTimeMs(4), false})
 	for index := 1; index <= 4; index++ {
 		subscriber.ObserveUpdate(speed, newSample(index, float64(index), 1))
 	}
@@ -294,8 +294,8 @@ func TestP5AnnouncementAppliesFromItsEffectiveTime(t *testing.T) {
 
 func TestP5LogCoversPointReads(t *testing.T) {
 	checker := newChecker(newTruth("a", 0))
-	checker.LogAnnouncement(Announcement{0, schema.High, 1, getTimeMs(2)})
-	checker.LogAnnouncement(Announcement{0, schema.High, 0, getTimeMs(4)})
+	checker.LogAnnouncement(Announcement{0, schema.High, 1, getTimeMs(2), false})
+	checker.LogAnnouncement(Announcement{0, schema.High, 0, getTimeMs(4), false})
 	reader := checker.AddReader("reader")
 	for index := 1; index <= 4; index++ {
 		reader.ObserveValue(speed, newSample(index, float64(index), 1))
@@ -306,7 +306,7 @@ func TestP5LogCoversPointReads(t *testing.T) {
 func TestLagCountsStallAndFindsWorstDevice(t *testing.T) {
 	checker := newChecker(newTruth("steady", 0), newTruth("stalled", 0))
 	subscriber := checker.AddSubscriber("subscriber")
-	subscriber.ObserveAnnouncement(Announcement{0, schema.High, 1, startMs})
+	subscriber.ObserveAnnouncement(Announcement{0, schema.High, 1, startMs, false})
 	for index := 10; index < rowCount; index++ {
 		subscriber.SampleLag(getTimeMs(index) + 300)
 		subscriber.ObserveUpdate(Stream{0, 0}, newSample(index, float64(index), 1))

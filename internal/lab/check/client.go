@@ -118,7 +118,7 @@ func (c *Checker) addClient(name string, followed []int) *Client {
 // One message can hold values from before and after a change, so the effective time decides.
 func (c *Client) ObserveAnnouncement(announcement Announcement) {
 	lane := getLaneID(announcement.Device, announcement.Priority)
-	c.levels[lane] = append(c.levels[lane], change[uint8]{announcement.EffectiveMs, announcement.Level})
+	c.levels[lane] = c.checker.appendLevel(c.levels[lane], announcement)
 }
 
 // ResetAnnouncements forgets what was announced. A snapshot restates what still holds.

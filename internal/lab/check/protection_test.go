@@ -121,9 +121,9 @@ func TestWindowMeanIsWeightedByTimeAndUnwrapped(t *testing.T) {
 func TestOscillationCountsPromptRewidenings(t *testing.T) {
 	checker := newChecker(newTruth("a", 0))
 	for index, level := range []uint8{1, 2, 1, 2, 0} {
-		checker.LogAnnouncement(Announcement{0, schema.Low, level, startMs + int64(index)*1000})
+		checker.LogAnnouncement(Announcement{0, schema.Low, level, startMs + int64(index)*1000, false})
 	}
-	checker.LogAnnouncement(Announcement{0, schema.Low, 1, startMs + 60_000})
+	checker.LogAnnouncement(Announcement{0, schema.Low, 1, startMs + 60_000, false})
 	if report := checker.Report(); report.LevelChanges != 6 || report.Oscillations != 1 {
 		t.Errorf("%d level changes and %d oscillations, expected 6 and 1", report.LevelChanges, report.Oscillations)
 	}

@@ -47,6 +47,7 @@ func (s *simulation) convertAnnouncement(announcement twin.Announcement) check.A
 	return check.Announcement{
 		Device: s.deviceIndexes[announcement.Device.Name], Priority: announcement.Priority,
 		Level: announcement.NewLevel, EffectiveMs: announcement.EffectiveMs,
+		KeepsLevel: announcement.Kind != twin.Widen && announcement.Kind != twin.Narrow,
 	}
 }
 
