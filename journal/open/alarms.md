@@ -1,12 +1,5 @@
 # Alarms: what stays open, and what is no bug
 
-## Open
-
-- **A lost row that an older copy of the disk returns as its last one** can be the only clear reading between two excursions. The second
-  then has no raise of its own, although the alarm was active for both (`TestReturnedRowAtTheEndOfItsFrameSplitsAnExcursion`). A span's
-  summary cannot be split, so returned rows are evaluated with their frame alone, which lacks the next excursion. That took seed 4420374
-  from 5 failures in 16 timings to 2 in 40. The rest needs the first decision after each lost gap. Not attempted.
-
 ## No bug
 
 - Removing a rule or a device ends its alarms and alerts. An operator asks for that, and the journal has the event.

@@ -41,6 +41,7 @@ func (e *evaluation) addDecision(key *sortKey, change transition) {
 		added.isEdit, added.followsFormerClear = true, e.tail.zone == zoneClear
 	}
 	e.followDecision(&added)
+	e.updateClosedGaps(&added)
 	t, index, followsExclusion := e.timeline, 0, e.wasExcluded
 	if t != nil {
 		if index = t.postponeEdits(&added); !t.hasOnlyExclusionsFrom(index) {

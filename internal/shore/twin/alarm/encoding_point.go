@@ -131,6 +131,13 @@ func (c *coder) codeDecision(d *decision) {
 	}
 }
 
+func (c *coder) codeClosedGap(gap *closedGap) {
+	c.codePositions(&gap.Start, &gap.End)
+	c.codeSortKey(&gap.previous)
+	codeOptional(c, &gap.next, c.codeDecision)
+	c.codeBools(&gap.hasClear)
+}
+
 // codeRetiredPoints codes what the channel list and the rules do not give: the rule and channel of each retired point.
 func (c *coder) codeRetiredPoints(d *Device) {
 	retired := d.listRetiredPoints()
@@ -180,6 +187,7 @@ func (c *coder) codePoint(p *point) {
 	}
 	if c.version >= 6 {
 		codeOptional(c, &p.editRaise, c.codeEditRaise)
+		codeList(c, &p.closedGaps, c.codeClosedGap)
 	}
 	hasTimeline := p.timeline != nil
 	if c.codeBools(&hasTimeline); !hasTimeline {

@@ -38,6 +38,8 @@ type point struct {
 	// joined is the part without a raise of the last excursion that spans a restart, or nil. Its key is from before
 	// that restart. Rows that a newer copy of the disk has there can show it to be an excursion of its own.
 	joined *decision
+	// closedGaps holds the gaps that were closed last, the oldest first.
+	closedGaps []closedGap
 	// priorMs is the timestamp up to which all readings but pending ones were saved before the point existed, or 0.
 	priorMs int64
 	// silencedMs is the cluster time at which the alarm was last shelved or suppressed.

@@ -18,30 +18,60 @@ func (e *evaluation) addReturnedRows(frame *Frame, column int) {
 		return
 	}
 	firstRow, endRow := frame.findRowIndexes(frame.ReturnedRows)
-	decisions := e.listFrameDecisions(frame, column)
-	for index := 1; index < len(decisions); index++ {
+	if firstRow, endRow = max(firstRow, 0), min(endRow, len(frame.Rows.Times)); firstRow >= endRow {
+		return
+	}
+	decisions, readings := e.listFrameDecisions(frame, column)
+	// firstClearRow is the first row whose clear reading no raise of this frame follows.
+	firstClearRow := firstRow
+	for index := 1; index < len(decisions) && firstClearRow <= endRow; index++ {
 		d := &decisions[index]
 		row := int(d.key.end.Index) - 1
-		if !d.isActive || decisions[index-1].isActive || row < firstRow || !e.followsCreation(d.timeMs) {
-			continue
+		if d.isActive && !decisions[index-1].isActive && row >= firstRow && e.followsCreation(d.timeMs) {
+			e.raisePossibleRepeat(d)
+			firstClearRow = row + 1
 		}
-		eventCount := len(e.recorder.pending)
-		e.raise(e.recorder, d.transition, true)
-		e.describeRaise(eventCount, d)
-		if e.markPossibleRepeat(d.timeMs, eventCount); row >= endRow {
+	}
+	// A run at either end of the frame can complete its on delay with the readings of another frame.
+	for _, r := range []*run{readings.getHead(), &readings.tail} {
+		if r.zone == zoneAlarm && !r.isDecided && r.startMs <= frame.Rows.Times[endRow-1] &&
+			frame.Rows.Times[firstRow] <= r.endMs {
+			e.undeterminedMs = r.startMs
+		}
+	}
+	// The excursion that a clear reading separates can begin in a later frame, and the off delay can end there.
+	for row := endRow - 1; row >= firstClearRow; row-- {
+		if sample := frame.getSample(row, column); e.isClear(&sample) {
+			if !e.raiseAfterClosedGap(frame.ReturnedRows) {
+				e.undeterminedMs = sample.TimeMs
+			}
 			return
 		}
 	}
-	// An excursion in the next frame can have been separated too.
-	if last := &decisions[len(decisions)-1]; !last.isActive && int(last.key.end.Index) > firstRow &&
-		int(last.key.end.Index) <= endRow {
-		e.undeterminedMs = last.timeMs
+}
+
+// isClear reports whether sample is clear under the rule of its time.
+func (e *evaluation) isClear(sample *Sample) bool {
+	r := e.findRule(e.findRevision(sample.TimeMs))
+	return r != nil && sample.Quality != schema.Absent && e.classifyByRule(r, sample).zone == zoneClear
+}
+
+// raisePossibleRepeat raises d late, whether its excursion has a raise or not.
+func (e *evaluation) raisePossibleRepeat(d *decision) {
+	eventCount := len(e.recorder.pending)
+	e.raise(e.recorder, d.transition, true)
+	e.describeRaise(eventCount, d)
+	e.markPossibleRepeat(d.timeMs, eventCount)
+	for _, gap := range e.closedGaps {
+		if gap.next != nil && gap.next.timeMs == d.timeMs {
+			gap.next.isActive = false
+		}
 	}
 }
 
-// listFrameDecisions returns an inactive decision, and then those of the readings in column of frame alone. The index
-// in a decision's key follows its row in frame.Rows.
-func (e *evaluation) listFrameDecisions(frame *Frame, column int) []decision {
+// listFrameDecisions returns an inactive decision, and then those of the readings in column of frame alone, with
+// the summary of those readings. The index in a decision's key follows its row in frame.Rows.
+func (e *evaluation) listFrameDecisions(frame *Frame, column int) ([]decision, summary) {
 	// A last decision after all readings keeps theirs from becoming events.
 	t := &timeline{decisions: []decision{{}, {key: sortKey{end: position.Position{Lineage: math.MaxUint32}}}}}
 	isolated := &evaluation{
@@ -59,5 +89,5 @@ func (e *evaluation) listFrameDecisions(frame *Frame, column int) []decision {
 			isolated.addSample(&readings, &key, &sample, isolated.classify(&sample).zone)
 		}
 	}
-	return t.decisions[:len(t.decisions)-1]
+	return t.decisions[:len(t.decisions)-1], readings
 }

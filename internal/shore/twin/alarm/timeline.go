@@ -204,6 +204,9 @@ func (e *evaluation) closeGap(index int, frame *Frame, hasLost func(position.Ran
 	// measureDistance tells whether a reading is missing.
 	if !isAdjacent && from.SharesBoot(to) && (hasLost(gap) || !isPassed && !e.settled.SharesBoot(to)) {
 		before.interrupt()
+		e.recordClosedGap(index, gap)
+	} else if !isAdjacent && !from.SharesBoot(to) {
+		e.recordClosedGap(index, gap)
 	}
 	e.mergeSpans(index)
 	return true
