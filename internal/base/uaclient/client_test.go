@@ -141,3 +141,14 @@ func TestSavedSessionHasItsSequenceOnlyAfterAStopAndAppliesOnlyToItsURL(t *testi
 		expect.Equal(t, "HasItems at another URL", New(options).HasItems(), false)
 	}
 }
+
+func TestOnlyAnEqualValueWithItsTimestampIsARepeat(t *testing.T) {
+	var message Message
+	var item Item
+	var repeats []bool
+	for _, number := range []int64{1, 1, 2} {
+		message.addChange(&item, &ua.DataValue{Value: ua.MustVariant(number), SourceTimestamp: time.Unix(1, 0)}, false)
+		repeats = append(repeats, message.Changes[len(repeats)].IsRepeat)
+	}
+	expect.Equal(t, "IsRepeat", repeats, []bool{false, true, false})
+}

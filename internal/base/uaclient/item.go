@@ -40,8 +40,8 @@ type Item struct {
 	QueueSize  uint32
 	// HasNoFilter means that the server has refused to report a new timestamp as a change.
 	HasNoFilter bool
-	// LastTimestamp is the source timestamp of the last delivered value.
-	LastTimestamp time.Time
+	// LastHash identifies the source timestamp and the content of the last delivered value.
+	LastHash uint64
 	// IsOrphaned means that the node was deleted. A new node with the same ID needs a new item.
 	IsOrphaned bool
 	// Refusal is not good if the server has refused the item, which then delivers nothing.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/gopcua/opcua/id"
 	"github.com/gopcua/opcua/ua"
 
@@ -317,13 +318,17 @@ func (c *Client) addNotification(s *subscription, message *Message, item *Item, 
 }
 
 func (m *Message) addChange(item *Item, value *ua.DataValue, isRead bool) {
-	isSame := !value.SourceTimestamp.IsZero() && value.SourceTimestamp.Equal(item.LastTimestamp)
+	content := ua.DataValue{Value: value.Value, SourceTimestamp: value.SourceTimestamp}
+	content.UpdateMask()
+	encoded, _ := content.Encode() // It has been decoded, so it can be encoded.
+	hash := xxhash.Sum64(encoded)
+	isSame := !value.SourceTimestamp.IsZero() && hash == item.LastHash
 	if item.hasLoss && !isSame {
 		value.Status |= OverflowBits
 	}
 	isRepeat := isRead || isSame && item.queuedCount == 0
 	m.Changes = append(m.Changes, Change{Item: item, Value: value, IsRepeat: isRepeat})
-	item.LastTimestamp, item.needsRead, item.hasLoss = value.SourceTimestamp, false, false
+	item.LastHash, item.needsRead, item.hasLoss = hash, false, false
 	item.IsOrphaned = item.IsOrphaned || hasCode(value.Status, ua.StatusBadNodeIDUnknown, ua.StatusBadNodeIDInvalid)
 }
 

@@ -20,8 +20,8 @@ func (s *opcuaSubscription) appendNotifications(
 	selectMember, previous := s.newMemberSelector(ctx, change.Value), s.variables[change.Item]
 	selectPrevious := s.newMemberSelector(ctx, previous)
 	for _, index := range s.channelsByItem[change.Item] {
-		if change.IsRepeat && s.state.items[index].latest == nil {
-			s.state.startItem(index, s.state.writer.sink.Now().UnixMilli(), change.Item)
+		if item := &s.state.items[index]; change.IsRepeat && item.latest == nil {
+			item.startsWithRepeat = true
 		}
 		tag := s.tags[index]
 		value, err := selectMember(tag.member)

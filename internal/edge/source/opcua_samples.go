@@ -108,7 +108,7 @@ func getConfirmationInterval(samplingInterval, publishingInterval time.Duration,
 // startItem records that the server monitors a channel from startMs on.
 func (s *subscriptionState) startItem(channelIndex int, startMs int64, source *uaclient.Item) {
 	item := &s.items[channelIndex]
-	item.state, item.latest, item.startMs = monitored, nil, startMs
+	item.state, item.latest, item.startMs, item.startsWithRepeat = monitored, nil, startMs, false
 	item.node, item.itemRate = source.Node, itemRate{}
 	s.setSampling(channelIndex, source.SamplingMs, source.QueueSize)
 }

@@ -35,6 +35,8 @@ func (t publishTimes) convertTime(timestamp time.Time) int64 {
 type itemClock struct {
 	// startMs is when the item was created, and lastMs the time of its last change, or 0.
 	startMs, lastMs int64
+	// startsWithRepeat means that an earlier process can have had the first value, which is then no change.
+	startsWithRepeat bool
 	// samplingMs is how long the server may take to notice a change.
 	samplingMs int64
 	// changePublishMs is the last response with a change.
@@ -78,7 +80,7 @@ func (c *itemClock) findFirstTime(timestamp time.Time, times publishTimes) (time
 		timeMs = max(times.publishMs, c.lastMs+1)
 	case timestamp.IsZero() || timeMs > times.publishMs+toleranceMs: // The value's age is unknown.
 		timeMs, isInitial = times.publishMs, true
-	case timeMs < c.startMs:
+	case timeMs < c.startMs || c.startsWithRepeat:
 		// The next change can be stamped before startMs too.
 		c.lastMs = max(timeMs, 1)
 		return times.publishMs, true
