@@ -48,6 +48,7 @@ range lost a channel's lower limit, and the estimate for that case began too lat
 | An extent always limits its samples. | After damage at the end of a run, the device knows only a neighbour's time, and the intersection was empty. | An uncertain extent widens to the samples around it. |
 | The next run's first timestamp ends a crash for every channel. | A channel with its own timestamps resumed 100 ms later, and its destroyed reading was in no gap. | A second range covers the time after it. |
 | Refused timestamps can be joined if they are close. | Out of order, they cannot be narrowed, so one damaged row made 4 s lost. | They must ascend, backfill narrows them, and such a join is a capacity's last choice. |
+| The sample after the end of a run is from the next run. | After a step back of the clock it was from an earlier one, and a channel that had paused got a lost gap (seed 9700039). | The range is void if it holds a sample from before the next run. |
 | Shore can enforce the as-of floor of a replaced disk by itself. | The writer then gets no warning for a row that never becomes live. | The directive states the floor. |
 
 ## What changes for a reader

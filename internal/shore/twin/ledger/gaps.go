@@ -271,7 +271,8 @@ func (l *Ledger) appendEndTimes(
 		downtime.FirstMs = r.parent.findNewestMs() + 1
 	}
 	if c.nextRunMs > times.FirstMs {
-		times.LastMs = c.nextRunMs - 1
+		// A sample before the next run is of another one, and tells nothing about the end of this one.
+		times.LastMs, times.EndsAtSample, times.IsBetweenSamples = c.nextRunMs-1, false, true
 	} else if c.nextRunMs == 0 {
 		downtime.LastMs = times.LastMs
 	}
