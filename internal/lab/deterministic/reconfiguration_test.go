@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -60,4 +61,32 @@ func TestUnknownEndOfARunStartsAfterTheSamplesOfEarlierLists(t *testing.T) {
 func addSortedReconfigurations(options *Options) {
 	addReconfigurations(rand.New(rand.NewPCG(options.Seed, 15)), options)
 	slices.SortStableFunc(options.Scenario.Events, compareStarts)
+}
+
+// In this seed a channel returns to the list while refused samples of an earlier list are pending.
+func TestNewAlarmPointEvaluatesPendingRefusedSamples(t *testing.T) {
+	runAlarmSeed(t, 523, addSortedReconfigurations)
+}
+
+func TestWipedRowOfAnUnknownListMarksNoRemovedChannel(t *testing.T) {
+	t.Parallel()
+	_, err := runStressed(t.Context(), newAlarmOptions(393, addSortedReconfigurations))
+	expect.Failure(t, isOnlyAnUncertainLostGap(err), "%.600v", err)
+}
+
+func TestWipedRowsAfterAStepOfClusterTimeMarkNoDeliveredRow(t *testing.T) {
+	t.Parallel()
+	_, err := runStressed(t.Context(), newCombinationOptions(496, 15, addReconfigurations))
+	expect.Failure(t, isOnlyAnUncertainLostGap(err), "%.600v", err)
+}
+
+// isOnlyAnUncertainLostGap reports whether each example in err is an unexplained gap that is lost and uncertain.
+func isOnlyAnUncertainLostGap(err error) bool {
+	if err == nil {
+		return false
+	}
+	examples := strings.Split(err.Error(), "\n")[1:]
+	return len(examples) > 0 && !slices.ContainsFunc(examples, func(example string) bool {
+		return !strings.Contains(example, "Reason:lost IsUncertain:true")
+	})
 }

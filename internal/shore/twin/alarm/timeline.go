@@ -98,6 +98,12 @@ func (e *evaluation) addSavedSample(index int, frame *Frame, sample *Sample, row
 		}
 	}
 	isNew := hasPosition && t.spans[index].End.IsBefore(key.end) || !hasPosition && previous.precedes(&key)
+	// The first span of a new point includes rows that were pending then, and so has not evaluated their samples.
+	if index == 0 && isRefused && hasPosition && frame.PendingRows.Start.IsBefore(key.end) &&
+		!frame.PendingRows.End.IsBefore(key.end) && !frame.Positions.End.IsBefore(previous.end) &&
+		e.recorder.engine.HasVersion(5) {
+		isNew = isNew || previous.precedes(&key)
+	}
 	// Until the stream has a reading, one can be from before the rule or the point.
 	isPrior := sample.TimeMs <= e.priorMs && frame.Positions.Start.IsBefore(t.spans[0].End)
 	if isPrior && !frame.PendingRows.IsEmpty() && frame.PendingRows.Start.IsBefore(t.spans[0].End) {
