@@ -47,7 +47,10 @@ func (i *ingester) migrateLegacyRows(device *deviceState, request *registration)
 			runs, last.FirstIndex = append(runs, listed), listed.FirstIndex
 		}
 	}
-	for _, listed := range append(runs, last) {
+	// An upgraded spool states the first row that it has kept, and can report the loss of earlier ones.
+	runs = append(runs, last)
+	runs[0].FirstIndex = 0
+	for _, listed := range runs {
 		start = old.lineages.Locate(owner.lineage, listed.Number, listed.FirstIndex)
 		start.Lineage = max(start.Lineage, 1)
 		var lanes [schema.PriorityCount]ledger.InheritedLane

@@ -420,3 +420,30 @@ func TestGapsOfTheSecondReleaseLastUntilAnUpgradedDeviceFillsThem(t *testing.T) 
 			map[history.GapReason]int64{history.GapLost: lostMs})
 	}
 }
+
+func TestRowsThatASpoolDroppedBeforeItsUpgradeAreLost(t *testing.T) {
+	for bootCount := range uint64(2) {
+		f := newFixture(t, Options{})
+		f.isReleased = true
+		device := f.addDevice("a")
+		if bootCount > 0 {
+			device = device.restart(t, newTestChannels())
+			f.register(device)
+		}
+		f.runLive(device.startSegment(schema.High, false), 1000)
+		f.advance(9000)
+		upgraded, count := device.restart(t, newTestChannels()), device.register.BootCount
+		upgraded.register.Runs = []protocol.Run{{
+			ID: protocol.DeriveRunID(7, count, 1), Number: count, FirstIndex: 80,
+			Lists: []protocol.RunList{{FirstIndex: 80, SchemaHash: device.schema.Hash}},
+		}}
+		upgraded.beginRun()
+		lost := newExtent(startMs, startMs+7900)
+		lost.IsLost = true
+		upgraded.register.Extents.List = []protocol.Extent{lost, newExtent(startMs+8000, f.nowMs-tickMs)}
+		f.register(upgraded)
+		f.expectGaps("speed", f.nowMs,
+			history.Gap{FromMs: startMs + 901, ToMs: startMs + 7901, Reason: history.GapLost},
+			history.Gap{FromMs: startMs + 7901, ToMs: f.nowMs, Reason: history.GapPending})
+	}
+}

@@ -178,8 +178,12 @@ func (l *Ledger) appendRun(installationID uint64, listed *protocol.Run, parent *
 		id: listed.ID, installationID: installationID, start: start, parent: parent, firstIndex: listed.FirstIndex,
 		knownEnd: listed.FirstIndex, listedMs: nowMs,
 	}
+	// The first run of an upgraded spool can state only the first row that it has kept.
+	if listed.Number == 1 {
+		added.firstIndex = 0
+	}
 	for priority := range added.lanes {
-		added.lanes[priority] = newLane(listed.FirstIndex)
+		added.lanes[priority] = newLane(added.firstIndex)
 	}
 	l.runs = append(l.runs, added)
 	return added
