@@ -208,6 +208,10 @@ func (l *rowLog) migrateFiles(headers []*spoolpb.Header) {
 			if f.run.FirstIndex = f.rows.Start; previous.Number+1 == f.run.Number {
 				f.run.ParentID = previous.ID
 			}
+			// No earlier run can have the rows of deleted files.
+			if f.run.Number == 1 {
+				f.run.FirstIndex = 0
+			}
 			previous = f.run
 		}
 		f.run, f.listStart = previous, previous.FirstIndex

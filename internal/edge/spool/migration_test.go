@@ -94,6 +94,14 @@ func TestOpenReadsVersions4And5(t *testing.T) {
 	}
 }
 
+// testdata/version5_overflow has the last files of a spool that has overflowed before any connection.
+func TestFirstRunOfAnEarlierVersionIncludesItsDeletedRows(t *testing.T) {
+	s := openTestdata(t, "version5_overflow")
+	expect.Equal(t, "first index", s.ListRuns(false)[0].FirstIndex, 0)
+	losses := s.ListUnreportedLosses()
+	expect.Equal(t, "whether row 0 is stated as lost", len(losses) > 0 && losses[0].Start == 0, true)
+}
+
 // A backup of format version 1 has only a time. The spool's rows start before it, so nothing is lost.
 func TestRefillOfAVersion1BackupLosesNoKeptRow(t *testing.T) {
 	s := openTestdata(t, "version2_unsent")
