@@ -154,8 +154,8 @@ func (e *evaluation) addFrame(frame *Frame, column int) {
 		e.isLate = true
 		if !frame.UnexpectedRows.IsEmpty() {
 			e.addRowsOfClosedGap(frame, column)
-		} else if !frame.ReturnedRows.IsEmpty() {
-			e.addReturnedRows(frame, column)
+		} else if returned := e.findReturnedRows(frame); !returned.IsEmpty() {
+			e.addReturnedRows(frame, returned, column)
 		}
 		e.finishSpan(e.addSavedFrame(frame, column))
 		// No better copy of the reading follows, and no live value has shown it.

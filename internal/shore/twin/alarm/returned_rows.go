@@ -8,16 +8,33 @@ import (
 	"twinsync.example/twinsync/internal/shore/twin/position"
 )
 
-// addReturnedRows follows the arrival of frame.ReturnedRows, if a span has closed their gap. A summary cannot be split,
-// so the frame is evaluated by itself. Each excursion that those rows can have begun, completed or separated from an
-// earlier one is raised as a possible repeat.
-func (e *evaluation) addReturnedRows(frame *Frame, column int) {
+// findReturnedRows returns the shortest range with frame.ReturnedRows and the frame's pending rows in closed gaps. Lost
+// rows stay pending if backfill has passed them, and the disk was rolled back before the report of their loss.
+func (p *point) findReturnedRows(frame *Frame) position.Range {
+	returned := frame.ReturnedRows
+	for _, gap := range p.closedGaps {
+		if frame.PendingRows.IsEmpty() || !gap.Overlaps(frame.PendingRows) {
+			continue
+		}
+		rows := gap.Intersect(frame.PendingRows)
+		if !returned.IsEmpty() {
+			rows.Start, rows.End = position.Min(rows.Start, returned.Start), position.Max(rows.End, returned.End)
+		}
+		returned = rows
+	}
+	return returned
+}
+
+// addReturnedRows follows the arrival of the rows returned, if a span has closed their gap. A summary cannot be
+// split, so the frame is evaluated by itself. Each excursion that those rows can have begun, completed or separated
+// from an earlier one is raised as a possible repeat.
+func (e *evaluation) addReturnedRows(frame *Frame, returned position.Range, column int) {
 	if !slices.ContainsFunc(e.timeline.spans, func(s span) bool {
-		return s.Overlaps(frame.ReturnedRows) && !s.last.end.IsBefore(frame.ReturnedRows.End)
+		return s.Overlaps(returned) && !s.last.end.IsBefore(returned.End)
 	}) {
 		return
 	}
-	firstRow, endRow := frame.findRowIndexes(frame.ReturnedRows)
+	firstRow, endRow := frame.findRowIndexes(returned)
 	if firstRow, endRow = max(firstRow, 0), min(endRow, len(frame.Rows.Times)); firstRow >= endRow {
 		return
 	}
@@ -42,7 +59,7 @@ func (e *evaluation) addReturnedRows(frame *Frame, column int) {
 	// The excursion that a clear reading separates can begin in a later frame, and the off delay can end there.
 	for row := endRow - 1; row >= firstClearRow; row-- {
 		if sample := frame.getSample(row, column); e.isClear(&sample) {
-			if !e.raiseAfterClosedGap(frame.ReturnedRows) {
+			if !e.raiseAfterClosedGap(returned) {
 				e.undeterminedMs = sample.TimeMs
 			}
 			return

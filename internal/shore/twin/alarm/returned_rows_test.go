@@ -69,3 +69,10 @@ func TestReturnedRowThatCanCompleteAnOnDelayIsUndetermined(t *testing.T) {
 		{"backfill a at=4 skip", "95 50"}, {"backfill a at=3 returned=3", "95"},
 	}), "at 3: undetermined", 1)
 }
+
+func TestReturnedRowWhoseLossWasNeverReportedSplitsAnExcursion(t *testing.T) {
+	expectEventCount(t, runSteps(t, [][2]string{
+		{"rule hot", "temp > 90"}, {"live a at=1", "50"}, {"live a at=6 skip", "50"},
+		{"backfill a at=2", "95"}, {"backfill a at=4 skip", "95 50"}, {"backfill a at=3 pending=3", "50"},
+	}), "at 4: raised", 1)
+}

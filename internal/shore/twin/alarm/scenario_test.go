@@ -70,7 +70,7 @@ func (s *scenario) restoreEngine() error {
 //	live|backfill DEVICE... at=S [row=S] [skip] [decimated] [lineage=N] [boot=N] [refused|estimated=ROW],
 //	    with temp's readings as input; x is a fault, and - no sample. Each boot is a timestamp scope. A row's index
 //	    is row, by default at, in milliseconds.
-//	    returned=S names a row that was lost.
+//	    returned=S names a row that was lost, and pending=S one that was pending.
 //	checkpoint DEVICE row=S [lineage=N] [boot=N]
 //	load at=S, with a stored state in base64 as input
 //	intervals S, a new channel list; backfill with the argument former has the previous one
@@ -192,6 +192,9 @@ func (s *scenario) addReadings(data *datadriven.TestData, devices []string, numb
 	}
 	if row, found := numbers["returned"]; found {
 		frame.ReturnedRows = position.Range{Start: getPosition(numbers, row-1), End: getPosition(numbers, row)}
+	}
+	if row, found := numbers["pending"]; found {
+		frame.PendingRows = position.Range{Start: getPosition(numbers, row-1), End: getPosition(numbers, row)}
 	}
 	if data.HasArg("former") {
 		frame.Schema = s.formerSchema
