@@ -138,14 +138,8 @@ func (c *Core) closeConnection(d *device, reason error) {
 }
 
 // answerLinkQuery reports no devices to one whose Hello could be refused, so that it stays where it is served.
-func (c *Core) answerLinkQuery(now time.Duration, d *device, query *lan.LinkQuery) {
-	if query.RequestsTrial {
-		c.sender.RequestTrial()
-	}
-	answer := lan.LinkAnswer{LinkUp: c.isLinkUp, HasPassedTrial: c.sender.HasPassedTrial(now)}
-	if c.isLinkUp {
-		answer.SaveDelay, answer.IsDisturbed = c.sender.GetSaveDelay(now), c.sender.IsDisturbed(now)
-	}
+func (c *Core) answerLinkQuery(d *device) {
+	answer := lan.LinkAnswer{LinkUp: c.isLinkUp}
 	if c.deviceByName[d.name] == nil {
 		answer.DeviceCount = uint32(len(c.devices))
 	}
@@ -158,8 +152,8 @@ func (c *Core) HandleMessage(now time.Duration, id ConnectionID, message lan.Mes
 	if d == nil {
 		return
 	}
-	if query, isQuery := message.(*lan.LinkQuery); isQuery {
-		c.answerLinkQuery(now, d, query)
+	if _, isQuery := message.(*lan.LinkQuery); isQuery {
+		c.answerLinkQuery(d)
 		return
 	}
 	d.heardTime = now

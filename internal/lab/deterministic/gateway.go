@@ -51,8 +51,6 @@ type gatewayProcess struct {
 	inbox            queue[func()]
 	decoder          lan.Decoder
 	ticker           ticker
-	// network is nil unless it is impaired.
-	network *impairedNetwork
 }
 
 func (s *simulation) createGateways() {
@@ -125,25 +123,17 @@ func (g *gatewayProcess) maintainPath(index int) {
 
 // SendReplica implements gateway.Output.
 func (g *gatewayProcess) SendReplica(index int, packet []byte) {
-	record := linkemu.Packet{Payload: padRecord(packet), Destination: g.paths[index].session}
-	if !g.isIsolated() && !g.network.capturePacket(g.now, linkemu.Uplink, record) {
-		g.uplink.Send(g.now, record)
+	if !g.isIsolated() {
+		g.uplink.Send(g.now, linkemu.Packet{Payload: padRecord(packet), Destination: g.paths[index].session})
 	}
 }
 
 // SendDevice implements gateway.Output.
 func (g *gatewayProcess) SendDevice(id gateway.ConnectionID, data []byte) {
-	c := g.connections[id]
-	if c == nil {
-		return
+	if connection := g.connections[id]; connection != nil {
+		connection.received = append(connection.received, data...)
+		connection.device.wake()
 	}
-	c.deviceArrivalTime = max(c.deviceArrivalTime, g.now+g.network.drawLANDelay())
-	if c.deviceArrivalTime == g.now {
-		c.deliver(data)
-		return
-	}
-	data = slices.Clone(data)
-	g.timers.add(c.deviceArrivalTime, func() { c.deliver(data) })
 }
 
 // CloseDevice implements gateway.Output.
@@ -169,9 +159,6 @@ func decodeMessages(decoder *lan.Decoder, data []byte, handle func(lan.Message))
 
 // deliverDatagrams moves what has crossed the link into the sockets of running processes.
 func (s *simulation) deliverDatagrams() {
-	for _, g := range s.gateways {
-		g.network.releasePackets(s)
-	}
 	for packet, found := s.uplink.Receive(s.now); found; packet, found = s.uplink.Receive(s.now) {
 		session, datagram := packet.Destination.(*gatewayConnection), unpadRecord(packet.Payload)
 		if r := s.replicas[session.replicaIndex]; r.isRunning {
@@ -179,15 +166,9 @@ func (s *simulation) deliverDatagrams() {
 		}
 	}
 	for packet, found := s.downlink.Receive(s.now); found; packet, found = s.downlink.Receive(s.now) {
-		if !packet.Destination.(*gatewayConnection).gateway.network.capturePacket(s.now, linkemu.Downlink, packet) {
-			s.deliverToGateway(packet)
+		session, datagram := packet.Destination.(*gatewayConnection), unpadRecord(packet.Payload)
+		if g := session.gateway; g.isRunning && !g.isIsolated() && g.paths[session.replicaIndex].session == session {
+			g.inbox.add(s.now, func() { g.require(g.core.HandleDatagram(g.getNow(), session.replicaIndex, datagram)) })
 		}
-	}
-}
-
-func (s *simulation) deliverToGateway(packet linkemu.Packet) {
-	session, datagram := packet.Destination.(*gatewayConnection), unpadRecord(packet.Payload)
-	if g := session.gateway; g.isRunning && !g.isIsolated() && g.paths[session.replicaIndex].session == session {
-		g.inbox.add(s.now, func() { g.require(g.core.HandleDatagram(g.getNow(), session.replicaIndex, datagram)) })
 	}
 }
