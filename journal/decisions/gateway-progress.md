@@ -1,8 +1,8 @@
 # Leaving a gateway that is half dead
 
 This design is built and measured, but is not in the product: it still misses the limit of 3 s under heavy loss, and causes rare
-switches in a lossy fade ([what remains](#what-remains)). Its code and tests are in the unmerged commit "Leave a gateway for a
-standby that makes better progress". [gateway-choice.md](gateway-choice.md) still describes the rule in use.
+switches in a lossy fade ([what remains](#what-remains)). Its code and tests are in 8af46ae1, and ccce5e9b
+removes them: revert that commit to continue. [gateway-choice.md](gateway-choice.md) still describes the rule in use.
 
 ## The problem
 
