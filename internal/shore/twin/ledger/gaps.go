@@ -202,7 +202,10 @@ func (c *channelRows) appendImpliedTimes(dst []history.MissingTimes) []history.M
 	}
 	// No statement will ever say whether the refused samples of destroyed rows lay within these times.
 	times.HasAcceptedSamples = c.hasAcceptedSamples && unstated[0].Start >= c.run.keptEnd
-	if c.limit.afterMs == 0 {
+	if c.limit.afterMs == 0 && c.run.oldestMs == 0 && c.run.newestMs != 0 {
+		// An earlier release has not recorded where the run's times begin, so these can include those of other runs.
+		times.FirstMs, times.HasAcceptedSamples = c.run.findNewestMsBefore(times.LastMs)+1, true
+	} else if c.limit.afterMs == 0 {
 		// The device sends a statement with such a frame, which can overtake it.
 		times.FirstMs = min(c.estimateFirstTime(), times.LastMs)
 		if unstated[0].Start < c.run.keptEnd {
@@ -226,6 +229,16 @@ func (c *channelRows) estimateFirstTime() int64 {
 		}
 	}
 	return firstMs
+}
+
+// findNewestMsBefore returns the newestMs of the last ancestor of r that has one below limitMs, or else limitMs-1.
+func (r *run) findNewestMsBefore(limitMs int64) int64 {
+	for earlier := r.parent; earlier != nil; earlier = earlier.parent {
+		if earlier.newestMs != 0 && earlier.newestMs < limitMs {
+			return earlier.newestMs
+		}
+	}
+	return limitMs - 1
 }
 
 // findNewestMs returns the newestMs of r or of its last ancestor with one, or 0. r can be nil.

@@ -144,3 +144,19 @@ func BenchmarkCrashLoop(b *testing.B) {
 		}
 	})
 }
+
+func TestInheritedRunThatTheSpoolLacksMarksNoEarlierRun(t *testing.T) {
+	var l Ledger
+	first := protocol.Run{ID: 1, Number: 1, Lists: []protocol.RunList{{SchemaHash: modelList.Hash}}}
+	l.Inherit(7, &first, 1, new([schema.PriorityCount]InheritedLane), 5000)
+	second := protocol.Run{ID: 2, Number: 2, FirstIndex: 50, Lists: first.Lists}
+	l.Inherit(7, &second, 1, &[schema.PriorityCount]InheritedLane{{
+		End: 90, Missing: []InheritedRows{{Rows: rangeset.Range{Start: 50, End: 80}}},
+	}}, 9000)
+	l.AddRegistration(&protocol.Register{
+		InstallationID: 7, Runs: []protocol.Run{first, {ID: 3, ParentID: 1, Number: 3, FirstIndex: 50}},
+	}, 10_000)
+	expect.Equal(t, "times", l.ListMissingTimes("fast", Lists{modelList.Hash: modelList}), []history.MissingTimes{
+		{FirstMs: 5001, LastMs: 9000, IsLost: true, IsUncertain: true, HasAcceptedSamples: true},
+	})
+}
