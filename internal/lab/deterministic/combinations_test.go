@@ -125,7 +125,7 @@ func TestRestoreWithALostDiskAndSlowClocksUnderRandomFaults(t *testing.T) {
 	runCombination(t, 13, func(random *rand.Rand, options *Options) {
 		removeReplicaClockSteps(options)
 		addEvents(options, append(newShoreClockEvents(random), newRollbackEvent(random), newDeviceDiskEvent(random))...)
-		options.WipesForeignDisks = true
+		options.ExemptsClockSetback, options.WipesForeignDisks = true, true
 	})
 }
 

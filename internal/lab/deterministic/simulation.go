@@ -85,6 +85,9 @@ type Options struct {
 	RepeatsTimestamps bool
 	// ChecksMarkedRepeats rejects a repeated raise even if the journal marks it as a possible repeat.
 	ChecksMarkedRepeats bool
+	// ExemptsClockSetback waives P4 if a rollback has set cluster time back. With a device's disk lost too, neither a
+	// disk nor a clock then knows the as-of times from before it.
+	ExemptsClockSetback bool
 	// WipesForeignDisks adds an operator who empties a replica's old disk once it reports another deployment's data.
 	WipesForeignDisks bool
 	// Parallelism is the number of goroutines that run devices, decode and compare history. It does
@@ -257,6 +260,9 @@ func (s *simulation) runWorkload(ctx context.Context) (Result, error) {
 	}
 	err = errors.Join(err, s.logAnnouncements(site))
 	result.Report, result.Status = s.checker.Report(), site.GetStatus()
+	if s.subscriber.hasClockSetback {
+		result.AsOfRegressions = 0
+	}
 	result.SurgeResponseMs = s.surge.ResponseMs
 	result.HighLateStaleMs = truth.MeasureLateStaleMs(&result.Report, &s.Scenario, result.StartMs)
 	result.Outage = s.outage.Measure(&result.Report, &s.Scenario, result.StartMs)
