@@ -47,6 +47,8 @@ refused samples and dated a raise 3.1 s early.
 | A channel is an unknown stream if the spool has dropped every row of the only lists that had it, and no twin has those. | Its name is on no disk. The read fails, and claims nothing. |
 | A `pending` gap is an upper bound under decimation. | Exact times would cost the bytes that decimation saves. |
 | A `lost` gap is wider than its rows, and uncertain, if a spool file has more than 16 runs of timestamps or the spool more than 64 unreported losses. | The device joins the closest extents. |
+| The rows of a replaced disk make every distance between two samples in their times `lost` and uncertain, also where other runs have samples closer together than they were. | An extent does not state each time. The checker rejects that in seed 42000018 of `TestRestoreWithALostDiskAndSlowClocksUnderRandomFaults`. |
+| An as-of time can move back if a restore meets a lost device disk and also sets cluster time back. | No disk and no clock then knows the times that were served. |
 | After a restore, a device with a replaced disk has no live value with a timestamp up to 2 s after the restore. | Only the former disk knew which as-of times were served. |
 
 ## Sightings of the black-box audit

@@ -262,6 +262,10 @@ func (l *Ledger) appendEndTimes(
 			lastMs = times.LastMs
 		}
 	}
+	// The lane can have sent none of the rows that the other lanes have.
+	if lastMs == 0 && c.Start == r.firstIndex && r.keptEnd < r.knownEnd && r.oldestMs != 0 {
+		lastMs = r.oldestMs - 1
+	}
 	lastMs = cmp.Or(lastMs, r.findNewestMs())
 	if lastMs == 0 && !r.isKept {
 		// The source's timestamps can precede the registration too.
