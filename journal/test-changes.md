@@ -283,6 +283,8 @@ This review is independent and model-made. It read the diff of every test, fixtu
 | fe2b1f6 | The alarm checker follows corrected raises, and lets an edit's raise move to the excursion that continues it. Five planted bugs are added, and the edit seeds may find them. | Stricter; see the table below. Without a planted bug those seeds pass, so they cannot satisfy that test by themselves. |
 | ccb98e8 | The checker compares a held sample as a good one. | **Not accepted**: P1 now depends on that flag, and no fault test saw it. Since f19769a it is checked in every read, subscription and history, also under random faults. A codec that drops the flags of widened frames then fails with 378 violations. |
 | 73bf469 | `eval` accepts a measured sample that is flagged held in a widened frame. | Weaker than ccb98e8, in the safe direction. Accepted: a missing flag still fails. |
+| bcabe52 | Only widenings and narrowings set a lane's level in the check of P5. | The old check was wrong: a backdated announcement of another kind hid a widening, and docs/format/storage.md gives it no such effect. It is otherwise stricter, and a planted unannounced widening still fails it. |
+| 8af46ae, ccce5e9 | The simulation gains impaired gateways, and loses them with the reverted rule. | As strict: no earlier test or draw differs. |
 | 67bce5e, 338ca15 | Seeds 9700853, 9700038 and 517 become assertions. | Stricter. |
 | 7c26dc8, 73dbf4d | Fixtures and planted bugs follow the split of `Site` and the new `SiteConfig`. | As strict. |
 | 1a98a42 | An expected failure fails once its bug is gone, and so does `.ci/run-known-bugs`. | Stricter. |
@@ -317,8 +319,9 @@ In no row does the old checker alone report more journals than the 24 that it re
 | fe3757d | Spool tests of boots, start times and received ends give way to tests of runs and statements. A loss includes its neighbours' times. Shore, not the device, reports a replaced spool. | Accepted: that API is gone. The checker still refuses a gap that holds a sample, and demands one for a replaced disk. Read only. |
 | 2e77077 | Tests of the read-ahead buffer and of a close without a sync are deleted. A reload into another data directory must be refused. | Accepted: a reload no longer restarts the device. The test of a blocked sync stays, and the limit of 15 s is the same. |
 | 92f0a56, 0be9b58 | Fault tests of sources change a setting, so that a reload still reconnects. | Stricter: they now have both kinds of reload. |
-| 5d8f572, c9894e7 | Seed 4420374 becomes an expected failure, and then gives way to one that does not depend on timing. | Accepted. Its 16 timings pass, but its author still saw 2 of 40 fail, so the bug is open and listed. |
+| 5d8f572, c9894e7 | Seed 4420374 becomes an expected failure, and then gives way to one that does not depend on timing. | Accepted: its 16 timings pass, and 998658e makes the new test an assertion. |
 | d8754f6, 2d0de95, 79697f0 | Expected failures become assertions or strict, and unused harnesses are deleted. | Stricter. |
+| 5d6da8c | Reconfiguration seeds 393 and 496 are expected failures. | Stricter: each skips only if all of its examples are uncertain lost gaps. The checker got no exemption for them. |
 | bbe13f5 | The API's test devices state runs. | Stricter: they had used the path for released logs. |
 
 ### Other tests
@@ -340,6 +343,7 @@ In no row does the old checker alone report more journals than the 24 that it re
 | 7e43d4d | Browser tests expect rows that keep their position, instead of refused clicks. Another token cannot repeat a command. | Accepted: they now demand that the aimed alarm is acknowledged, also by touch. The test of a double click no longer waits for a notice, but without the guard it fails in 5 of 5 runs. The ignored pixels have an alpha of at most 4. |
 | 2732b6c | The flood test runs alone in CI, after it failed once at a load average of 150. | As strict: it was alone at 23608a3 too, and its limits are the same. |
 | 244ec27, 5ad178f | A browser test reads a position and what covers it in one evaluation. A table has one more column. | As strict. |
+| 66dee18 | An MQTT test waits for its broker's last write before it ends. | As strict: the assertions precede the wait. |
 
 ### Reproductions
 
@@ -372,4 +376,24 @@ proposed mapping the fixed bug was back: good readings were saved as `sensor_fau
 +mapping=$("$bin" probe --config "$device_config" input.json 2>/dev/null | grep '^  mapping: ') || fail 'probe proposes no mapping'
 +set_source "id_field: propertyAlias, $mapping"
  feed input.json
+```
+
+`connector-retained-message-stored-again` needed a reload to reconnect, which an unchanged source no longer does. The replacement
+first changes the topic filter to one that matches the same topic. It is as strict: it passes with 23608a3 and with this release,
+and shows the old bug, a sixth sample 3 ms from the fifth, when the search for an earlier sample is planted away.
+
+```diff
+--- a/bugs/connector-retained-message-stored-again/case.py
++++ b/bugs/connector-retained-message-stored-again/case.py
+@@ -1,2 +1,2 @@
+-import json, signal, time
++import json, os, signal, time
+ from cluster import *
+@@ -19,2 +19,6 @@
+     time.sleep(3)
++    # A reload keeps an unchanged source connected. This filter matches the same topic.
++    config_path = "d/plant/t1/config.yaml"
++    with open(os.path.join(cluster.directory, config_path)) as config:
++        cluster.write_file(config_path, config.read().replace('"topic": "meter"', '"topic": "meter/#"'))
+     device.send_signal(signal.SIGHUP)
 ```
