@@ -82,8 +82,9 @@ func (d *deviceProcess) writeRow() {
 	}
 	isRefused := errors.Is(err, session.ErrTimestampBackward) || errors.Is(err, session.ErrTimestampFuture)
 	// After a crash, a new epoch gets no live sample within a margin of the last one from before.
-	isBelowFloor := errors.Is(err, session.ErrTimestampBackward) && d.hasRollback() && d.firstRowIndex > 0 &&
-		d.getNow() < maxFloorWait
+	isBelowFloor := errors.Is(err, session.ErrTimestampBackward) &&
+		(d.hasRollback() && d.firstRowIndex > 0 && d.getNow() < maxFloorWait ||
+			d.mayPrecedeReplacedDisk(d.row.Times[0]))
 	mayLag := d.mayUseLaggingTime()
 	// A restore can set cluster time, and so the timestamps of Write, back behind rows that were live.
 	isRefusedByLag := mayLag && (errors.Is(err, session.ErrTimestampFuture) || d.usesOwnClock && d.rollbackCount > 0)
@@ -160,10 +161,8 @@ func (d *deviceProcess) isLastRowLive() (isLive bool) {
 	// A timestamp that was accepted in one era can be future in the next.
 	// Write's timestamps never step back, so they stay ahead if a restore sets back a cluster time that was ahead.
 	mayStayAhead := d.usesOwnClock && d.rollbackCount > 0 && d.getMaxClockLeadMs() > 0
-	// A disk that is gone can have served any as-of time up to the rollback.
-	mayBeBelowFloor := d.rollbackCount > 0 && len(d.diskReplacedMs) > 0 &&
-		d.writer.lastAcceptedMs <= d.subscriber.epochStartMs+clock.MaxSkew.Milliseconds()
-	if mayBeBelowFloor || d.writer.lastAcceptedMs == 0 || !d.isScheduled() || site == nil || mayStayAhead ||
+	if d.mayPrecedeReplacedDisk(d.writer.lastAcceptedMs) || d.writer.lastAcceptedMs == 0 ||
+		!d.isScheduled() || site == nil || mayStayAhead ||
 		d.clusterTime.lastLagAt > d.writer.lastAcceptedAt {
 		return true
 	}
@@ -174,4 +173,11 @@ func (d *deviceProcess) isLastRowLive() (isLive bool) {
 		}
 	})
 	return isLive
+}
+
+// mayPrecedeReplacedDisk reports whether a disk that is gone can have served an as-of time after timeMs. That is any
+// time up to the last rollback.
+func (d *deviceProcess) mayPrecedeReplacedDisk(timeMs int64) bool {
+	return d.rollbackCount > 0 && len(d.diskReplacedMs) > 0 && (d.subscriber.seenRollbackCount != d.rollbackCount ||
+		timeMs <= d.subscriber.epochStartMs+clock.MaxSkew.Milliseconds())
 }
