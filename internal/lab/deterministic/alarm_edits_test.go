@@ -18,6 +18,12 @@ func TestRuleEditsUnderRandomFaults(t *testing.T) {
 	}
 }
 
+func TestCorrectionOfAnEditsRaiseIsJustifiedAfterARollback(t *testing.T) {
+	t.Parallel()
+	_, err := runStressed(t.Context(), newAlarmOptions(42000027, addAlarmEdits))
+	expect.Failure(t, err != nil && strings.Contains(err.Error(), "the readings do not justify"), "%.900v", err)
+}
+
 func TestRuleEditsUnderRandomFaultsThatOnceFailed(t *testing.T) {
 	// In 12 and 297 an estimate meets a damaged header. In 21 and 70 an edit's raise meets an excursion in transit.
 	// In 444 a loss precedes a list edit and a kill.

@@ -121,12 +121,20 @@ func newDeviceDiskEvent(random *rand.Rand) workload.Event {
 	}
 }
 
+func addRestoreWithALostDisk(random *rand.Rand, options *Options) {
+	removeReplicaClockSteps(options)
+	addEvents(options, append(newShoreClockEvents(random), newRollbackEvent(random), newDeviceDiskEvent(random))...)
+	options.ExemptsClockSetback, options.WipesForeignDisks = true, true
+}
+
 func TestRestoreWithALostDiskAndSlowClocksUnderRandomFaults(t *testing.T) {
-	runCombination(t, 13, func(random *rand.Rand, options *Options) {
-		removeReplicaClockSteps(options)
-		addEvents(options, append(newShoreClockEvents(random), newRollbackEvent(random), newDeviceDiskEvent(random))...)
-		options.ExemptsClockSetback, options.WipesForeignDisks = true, true
-	})
+	runCombination(t, 13, addRestoreWithALostDisk)
+}
+
+func TestReplacedDiskMarksNoGapAmongOverlappingRuns(t *testing.T) {
+	t.Parallel()
+	_, err := runStressed(t.Context(), newCombinationOptions(42000018, 13, addRestoreWithALostDisk))
+	expect.Failure(t, isOnlyAnUncertainLostGap(err), "%.600v", err)
 }
 
 func addFade(random *rand.Rand, options *Options) {
