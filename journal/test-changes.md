@@ -269,7 +269,8 @@ itself, with the same assertions. This change was not reviewed.
 
 ## Changes in the fifth release
 
-This review is independent and model-made. It read the diff of every test, fixture and CI script since 23608a3.
+This review is independent and model-made. It read the changed and deleted lines of tests, fixtures and CI scripts
+since 23608a3, and of the deleted spool tests mostly the names. Where a row names no experiment, it had none.
 
 ### The simulation, the checker and CI
 
@@ -322,6 +323,11 @@ In no row does the old checker alone report more journals than the 24 that it re
 | 5d8f572, c9894e7 | Seed 4420374 becomes an expected failure, and then gives way to one that does not depend on timing. | Accepted: its 16 timings pass, and 998658e makes the new test an assertion. |
 | d8754f6, 2d0de95, 79697f0 | Expected failures become assertions or strict, and unused harnesses are deleted. | Stricter. |
 | 5d6da8c | Reconfiguration seeds 393 and 496 are expected failures. | Stricter: each skips only if all of its examples are uncertain lost gaps. The checker got no exemption for them. |
+| 449dd5d | P4 is waived again for a restore with a lost disk and slow clocks, but only if cluster time has gone back. | **Weaker** than b189993, and stricter than 23608a3, which waived it in every such run: it applies in 5 of 25. Accepted, as the manual states that limit. The known issue has no expected failure, and none of the 25 shows it. |
+| fd0111b | The writer accepts a refused timestamp up to 2 s after a restore, or until the subscriber has seen it, if the disk was replaced. | **Weaker.** Accepted: P4 requires that refusal, and the reading must still reach history. Read only. |
+| eddedb9 | Seeds 42000018 and 42000027 are expected failures. | Stricter: CI drew neither. The second skips on one symptom, so it would hide a further violation. |
+| 60d8f46, 6904987, 7b2bb0f, a4d2f8c | Further seeds and timings become assertions. Devices can change their list without a restart, in new tests only. | Stricter. |
+| 46286fc, 62815bc, cfdf963 | Formatting, a moved package and a further generated one. | As strict. |
 | bbe13f5 | The API's test devices state runs. | Stricter: they had used the path for released logs. |
 
 ### Other tests
