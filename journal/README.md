@@ -40,6 +40,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [Fleet health within 1 kbps](decisions/fleet-health.md)
 - [Running a fleet](decisions/fleet.md)
 - [Leaving a gateway that is cut off](decisions/gateway-choice.md)
+- [Leaving a gateway that is half dead](decisions/gateway-progress.md)
 - [A takeover in a fade](decisions/gateway-takeover.md)
 - [Held values are flagged, and disputed instead of retracted](decisions/held-and-disputed.md)
 - [History layout: frames, checkpoints and what a snapshot holds](decisions/history-layout.md)
@@ -72,20 +73,25 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [The read barrier](decisions/read-barrier.md)
 - [What /readyz permits](decisions/readiness.md)
 - [Recovering the record after a storm](decisions/record-recovery.md)
+- [Three answers that are refused instead of wrong](decisions/refused-answers.md)
 - [Streams that leave](decisions/removed-streams.md)
 - [Several readings with one timestamp](decisions/repeated-timestamps.md)
 - [Recovery of a replica whose disk may be old](decisions/replica-recovery.md)
 - [Log, snapshots and transfer](decisions/replica-storage.md)
-- [Positions: counting the rows that shore lacks](decisions/row-positions.md)
+- [Positions: counting the rows that shore lacks](decisions/row-positions.md): **superseded** by [Gaps from what the device states](decisions/stated-gaps.md).
+- [Each reading has one revision of its rule](decisions/rule-revisions.md)
 - [Typos, reloads and alerts](decisions/safe-changes.md)
 - [The scan assembler](decisions/scan-assembler.md): **superseded** by [held values are flagged](decisions/held-and-disputed.md), for the rules of holding and correction.
 - [Checksums and lengths shared by a block](decisions/shared-checksums.md)
 - [The order of shedding announcements](decisions/shedding-order.md)
 - [The seeded simulation](decisions/simulation.md)
+- [One configuration in each site's log](decisions/site-config.md)
+- [The parts of a site's state machine](decisions/site-parts.md)
 - [Backfill for Sparkplug hosts](decisions/sparkplug-backfill.md)
 - [The Sparkplug B publisher](decisions/sparkplug-publisher.md)
 - [What the spool knows after a disk fault](decisions/spool-durability.md)
 - [What the spool knows about rows that it lacks](decisions/spool-extents.md)
+- [Gaps from what the device states](decisions/stated-gaps.md)
 - [Subscriptions: fan-out, resumption and ageing](decisions/subscriptions.md)
 - [Where a time resolution lives](decisions/time-resolution.md)
 - [The apply path](decisions/twin-apply.md)
@@ -103,6 +109,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [Compression against CPU and memory](measurements/codec-cpu.md)
 - [How far the payload is from its floor](measurements/codec-entropy-floor.md)
 - [What the fixes cost](measurements/cost-of-fixes.md)
+- [What runs, held flags and compared outputs cost the link](measurements/cost-of-runs-and-flags.md)
 - [Link rates when readings arrive on change](measurements/delivery-on-change.md)
 - [The cost of 600 devices on one machine](measurements/device-runtime.md)
 - [Figures of the first release](measurements/first-release-figures.md)
@@ -173,7 +180,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [An older state file undid a revocation](bugs/alarms/alarm-older-state-file-undoes-revocation.md)
 - [One token could take every subscription of a node](bugs/alarms/alarm-one-token-takes-all-subscriptions.md)
 - [Short pauses hid a dead channel](bugs/alarms/alarm-pauses-hide-dead-channel.md)
-- [After the loss of all twins, a cut-off device got no alarm](bugs/alarms/alarm-planned-device-gets-no-device-alarm.md)
+- [After the loss of all twins, a cut-off device got no alarm](bugs/alarms/alarm-planned-device-gets-no-device-alarm.md): **superseded** by [One configuration in each site's log](bugs/alarms/../../decisions/site-config.md).
 - [A planned rule got no guards](bugs/alarms/alarm-planned-rule-without-guard.md)
 - [An excursion that outlasted a link cut was dated at the reconnection](bugs/alarms/alarm-raise-after-outage-has-wrong-time.md)
 - [A re-added device with pending rows repeated its alarms after a restore](bugs/alarms/alarm-readded-device-with-pending-rows-repeats-alarms.md)
@@ -203,7 +210,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A restore was taken for a rollback if a backlog had over 8 starts](bugs/alarms/core-restore-after-restarts-repeats-alarms.md)
 - [A changed interval missed, or invented, the delayed alarms of a backlog](bugs/alarms/core-shorter-interval-misses-delayed-alarm.md)
 - [A channel that changed with its rule lost its alarms](bugs/alarms/core-unit-change-with-rule-drops-alarms.md)
-- [Backfill repeated an edit's raise](bugs/alarms/failed-alarm-lowered-threshold-repeats-raise-in-outage.md)
+- [Backfill repeated an edit's raise](bugs/alarms/failed-alarm-lowered-threshold-repeats-raise-in-outage.md): **superseded** by [Each reading has one revision of its rule](bugs/alarms/../../decisions/rule-revisions.md).
 - [Twins disagreed on alarms after an upgrade](bugs/alarms/known-alarm-journals-differ-after-upgrade.md)
 - [A value that returned within one timestamp was dropped](bugs/alarms/known-repeated-reading-misses-alarm.md)
 - [A sequence from before a restore hid or acknowledged new raises](bugs/alarms/known-second-restore-lowers-alarm-numbers.md)
@@ -349,7 +356,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A watch omitted a device that was planned after its start](bugs/reads/client-watch-omits-newly-planned-device.md)
 - [A watch kept the last result of a removed device](bugs/reads/client-watch-omits-removed-device.md)
 - [`watch` printed an as-of time that moved backward](bugs/reads/client-watch-prints-time-backward.md)
-- [A watch looked current while commits lagged](bugs/reads/client-watch-stays-false-while-commits-lag.md)
+- [A watch looked current while commits lagged](bugs/reads/client-watch-stays-false-while-commits-lag.md): **superseded** by [Three answers that are refused instead of wrong](bugs/reads/../../decisions/refused-answers.md).
 - [An aggregate refused `°C` with `degC`](bugs/reads/core-aggregate-refuses-equal-units.md)
 - [`announcements` showed one device's bounds for another](bugs/reads/core-announcements-table-shows-other-devices-bound.md)
 - [A watch repeated one excursion after a device's restart](bugs/reads/core-watch-flaps-after-device-restart.md)

@@ -19,3 +19,9 @@
 | Modbus replies have no fuzz target. | Not attempted. |
 | `.ci/run` runs no fault test with a race-detector binary. | Run once with `GOFLAGS=-race GORACE=log_path=FILE`: 13 tests, 11 minutes, no race. The training test missed its 60 s, so a model's deployment is not covered. |
 | Three gateway tests [depend on their seeds](../decisions/shared-checksums.md#tests-that-depend-on-the-loss-draws). | A sweep of 24 seeds did not finish. |
+
+## Under other load
+
+At a load average of about 150 on 32 cores, `TestFloodsOfOneTokenStayUnderTheMemoryCapAndStarveNoOther` gave the other token the status 503. The
+cause was not traced, and `.ci/run` runs that test alone. The search for planted bugs passes vacuously while a seed fails without one, so
+`.ci/run` runs the seeds first.
