@@ -1,5 +1,7 @@
 package history
 
+import "slices"
+
 // The ranks of holes. A hole gives its reason only to the parts of a gap that none of a lower rank explains.
 const (
 	rankMissingRows = iota
@@ -22,9 +24,29 @@ func (h *hole) getRank() int {
 
 // visitGaps divides the gap of the stretch that was measured last by reason. A hole absorbs the time up to a sample or
 // another hole within gapThresholdMs of it, which is the ordinary distance between samples. So the reason at a time
-// depends on nothing further away than that, which is all that a read sees beyond its range.
+// depends on nothing further away than that, which is all that a read sees beyond its range. A part that is lost for
+// certain stays so, although a device can state the same rows again with rougher times.
 func (c *coverage) visitGaps(measured stretch, visit func(Gap)) {
-	c.divideGap(Gap{FromMs: measured.gapStartMs, ToMs: measured.endMs}, c.lastMs+1, rankMissingRows, visit)
+	gap := Gap{FromMs: measured.gapStartMs, ToMs: measured.endMs}
+	isUncertainLoss := func(h hole) bool { return h.reason == GapLost && h.isUncertain }
+	if !slices.ContainsFunc(c.active, isUncertainLoss) {
+		c.divideGap(gap, c.lastMs+1, rankMissingRows, visit)
+		return
+	}
+	certain := *c
+	certain.active = slices.DeleteFunc(slices.Clone(c.active), isUncertainLoss)
+	certain.divideGap(gap, c.lastMs+1, rankMissingRows, func(outer Gap) {
+		if outer.Reason == GapLost {
+			visit(outer)
+			return
+		}
+		c.divideGap(gap, c.lastMs+1, rankMissingRows, func(part Gap) {
+			part.FromMs, part.ToMs = max(part.FromMs, outer.FromMs), min(part.ToMs, outer.ToMs)
+			if part.FromMs < part.ToMs {
+				visit(part)
+			}
+		})
+	})
 }
 
 // divideGap gives the parts of gap the reasons of the active holes from rank on, and otherwise GapNoData.
