@@ -330,15 +330,18 @@ In no row does the old checker alone report more journals than the 24 that it re
 | 46286fc, 62815bc, cfdf963 | Formatting, a moved package and a further generated one. | As strict. |
 | bbe13f5 | The API's test devices state runs. | Stricter: they had used the path for released logs. |
 
-### Pending gaps after an upgrade (not reviewed)
+### Pending gaps after an upgrade (not accepted)
 
 Under load, `TestUpgradeFromRelease` failed in 10 of 20 runs for da0133f and 00972d6. Those stored no positions, so rows that an
 upgraded spool sends again read as `pending` among their saved copies until they arrive. That is an open bug, since stored history must read
 the same. From 56f44ce on, the test waits for such gaps to end, for those two releases only, and then compares as before; 10 of 10 runs
 passed. **That is weaker**, so a run that sees them ends as an expected failure. It is a race, and cannot fail once the bug is gone.
-No independent review has confirmed the change. Remove the wait with the bug.
+The independent, model-made review rejects the change: the old test was right, and the wait discards whole reads, with any wrong
+samples in them. Fix the product, and restore the old comparison.
 
 The same test found that a refill split a stored `lost` gap, and made a part of it uncertain. 73a51b7 fixes that in the product.
+By reading, the review found that it also makes a disjoint uncertain loss certain: with a certain one at 701 to 1999 ms, an uncertain one at 2500 to
+3000, the next sample at 3100 and a threshold of 2000.
 
 ### Other tests
 
