@@ -335,7 +335,7 @@ In no row does the old checker alone report more journals than the 24 that it re
 Under load, `TestUpgradeFromRelease` failed in 10 of 20 runs for da0133f and 00972d6. Those stored no positions, so rows that an
 upgraded spool sends again read as `pending` among their saved copies until they arrive. That is an open bug, since stored history must read
 the same. From 56f44ce on, the test waits for such gaps to end, for those two releases only, and then compares as before; 10 of 10 runs
-passed. **That is weaker**, so a run that sees them ends as an expected failure. It is a race, and cannot fail once the bug is gone.
+passed. **That is weaker**, so a run that sees them ends as an expected failure (3199e52). It is a race, and cannot fail once the bug is gone.
 The independent, model-made review rejects the change: the old test was right, and the wait discards whole reads, with any wrong
 samples in them. Fix the product, and restore the old comparison.
 
