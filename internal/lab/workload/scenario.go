@@ -44,6 +44,8 @@ const (
 	TargetStandbyReplica = "replica:standby"
 	TargetAllReplicas    = "replica:all"
 	TargetGateway        = "gateway"
+	// TargetBackupLink is for set_link and link_down, which act on the primary link without a target.
+	TargetBackupLink = "link:backup"
 )
 
 const (
@@ -65,11 +67,24 @@ func (s Seconds) Duration() time.Duration {
 type Scenario struct {
 	DurationS Seconds            `json:"duration_s"`
 	Link      linkemu.Conditions `json:"link"`
-	Readers   Readers            `json:"readers"`
+	// BackupLink, unless it is nil, is a second, metered link. Link stays the preferred one.
+	BackupLink *BackupLink `json:"backup_link,omitempty"`
+	Readers    Readers     `json:"readers"`
 	// SourceSkewS is how far the timestamps of all rows are ahead of the time at which they are written.
 	SourceSkewS Seconds `json:"source_skew_s,omitempty"`
 	// Events is ordered by AtS.
 	Events []Event `json:"events"`
+}
+
+// BackupLink has the fields and the defaults of Scenario.Link.
+type BackupLink struct{ linkemu.Conditions }
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (b *BackupLink) UnmarshalJSON(data []byte) (err error) {
+	if b.Conditions, err = linkemu.DefaultConditions().Merge(data); err != nil {
+		return fmt.Errorf("backup_link: %w", err)
+	}
+	return nil
 }
 
 // Readers describes the client load.
@@ -107,7 +122,7 @@ func (e *Event) GetEnd() (time.Duration, bool) {
 	return e.AtS.Duration() + e.ForS.Duration(), true
 }
 
-// ChangesLink reports whether the event acts on the link, and so has no target.
+// ChangesLink reports whether the event acts on a link.
 func (e *Event) ChangesLink() bool { return e.Action == ActionSetLink || e.Action == ActionLinkDown }
 
 // ListThresholds returns the thresholds of a guards event: 100, -100, 200 and so on.
@@ -148,12 +163,30 @@ func (e *Event) SelectDevices(devices []Device) []int {
 	return indexes
 }
 
-// GetLinkAt returns the link's conditions at time at: Link, changed by every set_link and
+// IsInForce reports whether the event has started by time at, and has not been undone.
+func (e *Event) IsInForce(at time.Duration) bool {
+	end, hasEnd := e.GetEnd()
+	return at >= e.AtS.Duration() && (!hasEnd || at < end)
+}
+
+// GetLinkAt returns the primary link's conditions at time at: Link, changed by every set_link and
 // link_down event in force. Events may overlap. They change the link only at AtS and GetEnd.
 func (s *Scenario) GetLinkAt(at time.Duration) linkemu.Conditions {
-	conditions := s.Link
+	return s.applyLinkEvents(s.Link, false, at)
+}
+
+// ListLinksAt returns the conditions of the primary link at time at, and then those of the backup link, if any.
+func (s *Scenario) ListLinksAt(at time.Duration) []linkemu.Conditions {
+	links := []linkemu.Conditions{s.GetLinkAt(at)}
+	if s.BackupLink != nil {
+		links = append(links, s.applyLinkEvents(s.BackupLink.Conditions, true, at))
+	}
+	return links
+}
+
+func (s *Scenario) applyLinkEvents(conditions linkemu.Conditions, isBackup bool, at time.Duration) linkemu.Conditions {
 	for _, event := range s.Events {
-		if end, ends := event.GetEnd(); at < event.AtS.Duration() || ends && at >= end {
+		if !event.IsInForce(at) || (event.Target == TargetBackupLink) != isBackup {
 			continue
 		}
 		switch event.Action {
@@ -168,8 +201,11 @@ func (s *Scenario) GetLinkAt(at time.Duration) linkemu.Conditions {
 }
 
 // FindLastOutage returns the start and end of the last link_down event that starts by time at. A
-// permanent one ends after any run.
+// permanent one ends after any run. With a backup link, the loss of one link is no outage.
 func (s *Scenario) FindLastOutage(at time.Duration) (from, to time.Duration, exists bool) {
+	if s.BackupLink != nil {
+		return 0, 0, false
+	}
 	for _, event := range slices.Backward(s.Events) {
 		if event.Action == ActionLinkDown && event.AtS.Duration() <= at {
 			end, hasEnd := event.GetEnd()
@@ -230,6 +266,9 @@ func (s *Scenario) validate(devices []Device) error {
 		if err := s.Events[index].validate(devices); err != nil {
 			return fmt.Errorf("events[%d]: %w", index, err)
 		}
+		if s.Events[index].Target == TargetBackupLink && s.BackupLink == nil {
+			return fmt.Errorf("events[%d]: the target %s needs backup_link", index, TargetBackupLink)
+		}
 	}
 	slices.SortStableFunc(s.Events, func(a, b Event) int { return cmp.Compare(a.AtS, b.AtS) })
 	return nil
@@ -243,6 +282,9 @@ func (e *Event) validate(devices []Device) error {
 		checkRange("offset_s", e.OffsetS, -maxSeconds, maxSeconds))
 	if err != nil {
 		return err
+	}
+	if e.ChangesLink() && e.Target != "" && e.Target != TargetBackupLink {
+		return fmt.Errorf("%s takes the target %s or none, not %q", e.Action, TargetBackupLink, e.Target)
 	}
 	switch e.Action {
 	case ActionSetLink:
