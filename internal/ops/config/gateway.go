@@ -15,8 +15,10 @@ type Gateway struct {
 	Listen string `yaml:"listen"`
 	// Replicas holds the shore nodes, at their addresses as seen from the site.
 	Replicas []Endpoint `yaml:"replicas"`
-	// LinkKbps is the most that the site's gateways together may send, IP headers included.
-	LinkKbps  int       `yaml:"link_kbps"`
+	// LinkKbps is the short form of Links for one link with that rate.
+	LinkKbps int `yaml:"link_kbps,omitempty"`
+	// Links holds the site's links, the preferred one first.
+	Links     []Link    `yaml:"links,omitempty"`
 	LagLimits LagLimits `yaml:"lag_limits,omitempty"`
 	// BatchRows never sends a high lane's rows one by one. That saves a seventh of all nodes' CPU time
 	// and adds up to 100 ms of lag, so it is off unless CPU is short; see journal/measurements/batch-rows.md.
@@ -38,11 +40,7 @@ type Endpoint struct {
 func (c *Gateway) Complete(directory string) error {
 	problems := []error{
 		ResolvePath("credential", &c.Credential, directory), ValidateAddress("listen", c.Listen),
-		c.LagLimits.validate(),
-	}
-	if c.LinkKbps <= 0 {
-		problems = append(problems,
-			fmt.Errorf("link_kbps is %d; expected the link's rate in kilobits per second", c.LinkKbps))
+		c.LagLimits.validate(), ValidateLinks(c.LinkKbps, c.Links),
 	}
 	if !(c.BackfillSpeed >= 0) {
 		problems = append(problems,

@@ -80,10 +80,11 @@ func (t Twin) GetNode() config.Node {
 	}
 }
 
-// Site is a group of devices behind one link.
+// Site is a group of devices behind the same links.
 type Site struct {
 	Name          string           `yaml:"name"`
-	LinkKbps      int              `yaml:"link_kbps"`
+	LinkKbps      int              `yaml:"link_kbps,omitempty"`
+	Links         []config.Link    `yaml:"links,omitempty"`
 	BatchRows     bool             `yaml:"batch_rows,omitempty"`
 	BackfillSpeed float64          `yaml:"backfill_speed,omitempty"`
 	Gateways      []Machine        `yaml:"gateways"`
@@ -164,7 +165,8 @@ func (p *Plan) Complete(directory string) error {
 	}
 	for index := range p.Sites {
 		site := &p.Sites[index]
-		if err := errors.Join(names.add("site", site.Name), site.complete(directory)); err != nil {
+		err := errors.Join(names.add("site", site.Name), site.complete(directory), site.checkLinks(p.Twins))
+		if err != nil {
 			problems = append(problems, fmt.Errorf("site %q: %w", site.Name, err))
 		}
 	}

@@ -236,6 +236,7 @@ func (r *renderer) renderGateways(plan *Plan, site Site) error {
 			Listen:        gateway.getListenAddress(0),
 			Replicas:      replicas,
 			LinkKbps:      site.LinkKbps,
+			Links:         site.Links,
 			BatchRows:     site.BatchRows,
 			BackfillSpeed: site.BackfillSpeed,
 			LagLimits:     plan.LagLimits,
