@@ -139,8 +139,8 @@ func TestPlaceReplicasSpreadsEvenlyAndMovesLittle(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		siteNames := listNames("site", rapid.IntRange(1, 40).Draw(t, "sites"))
 		nodes := listNames("node", rapid.IntRange(4, 12).Draw(t, "nodes"))
-		before := PlaceReplicas(siteNames, nodes[1:], nil)
-		after := PlaceReplicas(siteNames, nodes, before)
+		before := PlaceReplicas(siteNames, listNodes(nodes[1:]), nil)
+		after := PlaceReplicas(siteNames, listNodes(nodes), before)
 		counts, moveCount := map[string]int{nodes[0]: 0}, 0
 		for index, site := range after {
 			if len(slices.Compact(slices.Sorted(slices.Values(site.Replicas)))) != config.ReplicaCount {
@@ -163,7 +163,7 @@ func TestPlaceReplicasSpreadsEvenlyAndMovesLittle(t *testing.T) {
 func TestPlaceReplicasBalancesLeaders(t *testing.T) {
 	for siteCount, nodeCount := range map[int]int{10: 3, 30: 9} {
 		counts := map[string]int{}
-		for _, site := range PlaceReplicas(listNames("site", siteCount), listNames("node", nodeCount), nil) {
+		for _, site := range PlaceReplicas(listNames("site", siteCount), listNodes(listNames("node", nodeCount)), nil) {
 			counts[site.Replicas[0]]++
 		}
 		if loads := slices.Collect(maps.Values(counts)); len(loads) != nodeCount ||

@@ -7,17 +7,21 @@ import (
 	"twinsync.example/twinsync/internal/ops/config"
 )
 
-// PlaceReplicas gives each site three of nodes, so that replica counts differ by at most one.
-// It keeps as much of previous as that allows, because a move copies a site's history.
+// PlaceReplicas gives each site three of nodes, in as many zones as possible, and then makes the replica counts as
+// equal as the zones allow. It keeps as much of previous as that allows, because a move copies a site's history.
 // A site's first replica is its preferred leader. It requires at least three nodes.
-func PlaceReplicas(siteNames, nodes []string, previous []config.Site) []config.Site {
-	replicaCounts := map[string]int{}
+func PlaceReplicas(siteNames []string, nodes []config.Node, previous []config.Site) []config.Site {
+	zones, replicaCounts := newZoneMap(nodes), map[string]int{}
+	var names []string
+	for _, node := range nodes {
+		names = append(names, node.Name)
+	}
 	sites := make([]config.Site, len(siteNames))
 	for index, name := range siteNames {
 		sites[index].Name = name
 		old, _ := (&config.Topology{Sites: previous}).FindSite(name)
 		for _, node := range old.Replicas {
-			if slices.Contains(nodes, node) {
+			if zones.allowsReplica(sites[index].Replicas, node) {
 				sites[index].Replicas = append(sites[index].Replicas, node)
 				replicaCounts[node]++
 			}
@@ -25,15 +29,17 @@ func PlaceReplicas(siteNames, nodes []string, previous []config.Site) []config.S
 	}
 	for index := range sites {
 		for site := &sites[index]; len(site.Replicas) < config.ReplicaCount; {
-			candidates := slices.DeleteFunc(slices.Clone(nodes), func(node string) bool {
-				return slices.Contains(site.Replicas, node)
+			candidates := slices.DeleteFunc(slices.Clone(names), func(node string) bool {
+				return !zones.allowsReplica(site.Replicas, node)
 			})
 			node := slices.MinFunc(candidates, compareCounts(replicaCounts))
 			site.Replicas = append(site.Replicas, node)
 			replicaCounts[node]++
 		}
 	}
-	balanceReplicas(sites, nodes, replicaCounts)
+	for index, isMoved := 0, true; isMoved; {
+		index, isMoved = moveReplica(sites, index, names, zones, replicaCounts)
+	}
 	balanceLeaders(sites)
 	return sites
 }
@@ -42,21 +48,29 @@ func compareCounts(counts map[string]int) func(a, b string) int {
 	return func(a, b string) int { return cmp.Compare(counts[a], counts[b]) }
 }
 
-// balanceReplicas moves replicas from the most to the least loaded node. Such a replica always
-// exists, since the former holds more sites than the latter. Moves are spread over the sites.
-func balanceReplicas(sites []config.Site, nodes []string, counts map[string]int) {
-	for index := 0; ; index = (index + 1) % len(sites) {
-		source, target := slices.MaxFunc(nodes, compareCounts(counts)), slices.MinFunc(nodes, compareCounts(counts))
-		if counts[source]-counts[target] <= 1 {
-			return
-		}
-		replicas := sites[index].Replicas
-		if position := slices.Index(replicas, source); position >= 0 && !slices.Contains(replicas, target) {
-			replicas[position] = target
-			counts[source]--
-			counts[target]++
+// moveReplica moves one replica from the most loaded node that can give one to the least loaded node that can take it,
+// if their counts differ by more than one. It searches sites from startIndex on, so that moves are spread over them.
+func moveReplica(
+	sites []config.Site, startIndex int, nodes []string, zones zoneMap, counts map[string]int,
+) (nextIndex int, isMoved bool) {
+	sources := slices.SortedStableFunc(slices.Values(nodes), func(a, b string) int { return counts[b] - counts[a] })
+	for _, target := range slices.SortedStableFunc(slices.Values(nodes), compareCounts(counts)) {
+		for _, source := range sources {
+			for offset := 0; offset < len(sites) && counts[source]-counts[target] > 1; offset++ {
+				index := (startIndex + offset) % len(sites)
+				replicas := sites[index].Replicas
+				position := slices.Index(replicas, source)
+				if position >= 0 &&
+					zones.allowsReplica(slices.Delete(slices.Clone(replicas), position, position+1), target) {
+					replicas[position] = target
+					counts[source]--
+					counts[target]++
+					return index + 1, true
+				}
+			}
 		}
 	}
+	return 0, false
 }
 
 // balanceLeaders reorders replicas until no leader leads two sites more than one of its followers.
@@ -80,7 +94,9 @@ func balanceLeaders(sites []config.Site) {
 }
 
 // placeSites places the planned sites, and the other sites of previous, whose data is kept.
-func placeSites(plannedNames, nodes []string, previous *config.Topology) (planned, removed []config.Site) {
+func placeSites(
+	plannedNames []string, nodes []config.Node, previous *config.Topology,
+) (planned, removed []config.Site) {
 	names, stored := slices.Clone(plannedNames), previous.ListStoredSites()
 	for _, site := range stored {
 		if !slices.Contains(names, site.Name) {

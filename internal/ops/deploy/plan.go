@@ -65,6 +65,8 @@ func (m Machine) getListenAddress(portOffset int) string {
 // Twin is a shore node.
 type Twin struct {
 	Machine `yaml:",inline"`
+	// Zone names the twins that can fail together, such as those of one building. All twins have one, or none.
+	Zone string `yaml:"zone,omitempty"`
 	// LinkAddress is where gateways send, if the link translates the twin's address.
 	LinkAddress string `yaml:"link_address,omitempty"`
 	// Drain moves all of the node's replicas to other nodes.
@@ -77,6 +79,7 @@ type Twin struct {
 func (t Twin) GetNode() config.Node {
 	return config.Node{
 		Name: t.Name, APIAddress: t.getAddress(0), LinkAddress: t.getAddress(1), PeerAddress: t.getAddress(2),
+		Zone: t.Zone,
 	}
 }
 
@@ -179,7 +182,8 @@ func (p *Plan) Complete(directory string) error {
 			}
 		}
 	}
-	return errors.Join(append(problems, p.checkTwinPorts(), config.ValidateAlertmanagers(p.Alertmanagers))...)
+	return errors.Join(append(problems, p.checkTwinPorts(), p.checkZones(),
+		config.ValidateAlertmanagers(p.Alertmanagers))...)
 }
 
 // checkTwinPorts fails if two twins would listen on one TCP port of one host.

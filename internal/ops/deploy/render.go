@@ -203,7 +203,8 @@ func (r *renderer) updateTopology(plan *Plan) {
 			r.next.AlarmRules[site.Name] = site.Alarms
 		}
 	}
-	topology.Sites, topology.RemovedSites = placeSites(siteNames, plan.listActiveTwins(), &r.previous.Topology)
+	topology.Sites, topology.RemovedSites = placeSites(siteNames, plan.listActiveNodes(), &r.previous.Topology)
+	r.warnings = append(r.warnings, listFatalZoneLosses(&topology)...)
 	r.next.FormerReplicas = r.previous.listFormerReplicas(topology.ListStoredSites(), plan.listActiveTwins())
 	r.next.RemovedDevices = r.listRemovedDevices()
 	r.next.Planned, r.next.LagLimits = listPlannedNodes(plan), plan.LagLimits

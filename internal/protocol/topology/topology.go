@@ -30,6 +30,8 @@ type Node struct {
 	PeerAddress string `yaml:"peer_address"`
 	LinkAddress string `yaml:"link_address"`
 	APIAddress  string `yaml:"api_address"`
+	// Zone names the nodes that can fail together. It is empty if the plan has no zones.
+	Zone string `yaml:"zone,omitempty"`
 }
 
 // IsLoopback reports whether only this machine can reach address. Everywhere else the API uses TLS.

@@ -12,8 +12,8 @@ import (
 	"twinsync.example/twinsync/internal/shore/cluster/storage"
 )
 
-// A stored topology can have versionWithoutRemovedSites.
-const topologyVersion, versionWithoutRemovedSites = 2, 1
+// A stored topology can have an earlier version.
+const topologyVersion, versionWithoutZones, versionWithoutRemovedSites = 3, 2, 1
 
 // A member ID is 31 bits that identify the node, then 32 random bits. A Raft configuration is
 // thereby enough to route messages, and a node that lost its promises never reuses an ID.
@@ -148,7 +148,7 @@ func appendTopology(dst []byte, value topology.Topology) []byte {
 	dst = binary.AppendUvarint(append(dst, topologyVersion), value.Generation)
 	dst = binary.AppendUvarint(dst, uint64(len(value.Nodes)))
 	for _, node := range value.Nodes {
-		for _, text := range []string{node.Name, node.PeerAddress, node.LinkAddress, node.APIAddress} {
+		for _, text := range []string{node.Name, node.PeerAddress, node.LinkAddress, node.APIAddress, node.Zone} {
 			dst = wire.AppendString(dst, text)
 		}
 	}
@@ -169,17 +169,22 @@ func appendSites(dst []byte, sites []topology.Site) []byte {
 func parseTopology(data []byte) (topology.Topology, error) {
 	reader := wire.NewReader(data)
 	hasRemovedSites := !bytes.HasPrefix(data, []byte{versionWithoutRemovedSites})
-	if hasRemovedSites {
+	hasZones := hasRemovedSites && !bytes.HasPrefix(data, []byte{versionWithoutZones})
+	if hasZones {
 		reader.ExpectVersion("topology", topologyVersion)
 	} else {
 		reader.ReadUint8()
 	}
 	value := topology.Topology{Generation: reader.ReadUvarint()}
 	for range reader.ReadCount() {
-		value.Nodes = append(value.Nodes, topology.Node{
+		node := topology.Node{
 			Name: reader.ReadString(), PeerAddress: reader.ReadString(),
 			LinkAddress: reader.ReadString(), APIAddress: reader.ReadString(),
-		})
+		}
+		if hasZones {
+			node.Zone = reader.ReadString()
+		}
+		value.Nodes = append(value.Nodes, node)
 	}
 	value.Sites = readSites(reader)
 	if hasRemovedSites {
