@@ -138,8 +138,14 @@ func (c *Core) closeConnection(d *device, reason error) {
 }
 
 // answerLinkQuery reports no devices to one whose Hello could be refused, so that it stays where it is served.
-func (c *Core) answerLinkQuery(d *device) {
-	answer := lan.LinkAnswer{LinkUp: c.isLinkUp}
+func (c *Core) answerLinkQuery(now time.Duration, d *device, query *lan.LinkQuery) {
+	if query.RequestsTrial {
+		c.sender.RequestTrial()
+	}
+	answer := lan.LinkAnswer{LinkUp: c.isLinkUp, HasPassedTrial: c.sender.HasPassedTrial(now)}
+	if c.isLinkUp {
+		answer.SaveDelay, answer.IsDisturbed = c.sender.GetSaveDelay(now), c.sender.IsDisturbed(now)
+	}
 	if c.deviceByName[d.name] == nil {
 		answer.DeviceCount = uint32(len(c.devices))
 	}
@@ -152,8 +158,8 @@ func (c *Core) HandleMessage(now time.Duration, id ConnectionID, message lan.Mes
 	if d == nil {
 		return
 	}
-	if _, isQuery := message.(*lan.LinkQuery); isQuery {
-		c.answerLinkQuery(d)
+	if query, isQuery := message.(*lan.LinkQuery); isQuery {
+		c.answerLinkQuery(now, d, query)
 		return
 	}
 	d.heardTime = now

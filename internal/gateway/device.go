@@ -206,6 +206,7 @@ func (d *device) sendHeartbeat(now time.Duration) {
 		ClusterTimeLowerMs: lowerMs,
 		UncertaintyMs:      uint32(clusterTime.Upper.Milliseconds() - lowerMs),
 		Era:                era,
+		InputAge:           now - d.heardTime,
 		LinkUp:             core.isLinkUp,
 		LeasesAllowed:      core.allocation.AllowsLeases,
 		DeviceCount:        uint32(len(core.devices)),

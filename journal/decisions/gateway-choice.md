@@ -1,5 +1,7 @@
 # Leaving a gateway that is cut off
 
+The rule for leaving is superseded by [Leaving a gateway that is half dead](gateway-progress.md).
+
 ## The problem
 
 A device left a gateway only when it fell silent. One that was cut off from shore kept sending heartbeats, so every device

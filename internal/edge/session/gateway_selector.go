@@ -17,9 +17,12 @@ const (
 	timeoutHalfLife     = 10 * time.Second
 	// lateTimerLimit is the delay of Poll from which this machine counts as short of CPU.
 	lateTimerLimit = 30 * time.Millisecond
-	// linkSwitchDelay is how long a standby must reach shore while the active gateway does not. It exceeds
-	// the difference between the times at which two gateways notice an outage of both.
-	linkSwitchDelay = 2 * lan.HeartbeatInterval
+	// After a failover only a gateway that saves nothing is left, for a hold time within these limits.
+	minHoldTime, maxHoldTime = 10 * time.Second, 5 * time.Minute
+	// A site follows once one in quorumDivisor of its devices has left a gateway.
+	quorumDivisor = 10
+	// maxAnswerDelay is below TCP's least retransmission timeout, so a later answer shows loss or a queue on the LAN.
+	maxAnswerDelay = 150 * time.Millisecond
 	// The standbys are queried at intervals that double within these limits, from each change of the connections.
 	// Heartbeats may come a little early, and at minQueryInterval each brings a query.
 	minQueryInterval, maxQueryInterval = lan.HeartbeatInterval / 2, 10 * time.Second
@@ -42,18 +45,10 @@ type GatewayConnection interface {
 	HasInputAfter(time time.Duration) bool
 }
 
-// standby is a connection that has sent no Hello.
-type standby struct {
-	connection GatewayConnection
-	// isLinkUp means that all of its answers from linkUpAt on, in this outage of the active gateway, were positive.
-	isLinkUp bool
-	linkUpAt time.Duration
-}
-
-// GatewaySelector connects a Sender to a gateway that is alive and reaches shore. Among those it prefers the one
-// with the most devices, because two gateways that share a link can neither measure it nor keep one order of
-// priorities. Its owner dials every gateway, and after any call of it or of the Sender calls Flush, and Poll at
-// GetDeadline.
+// GatewaySelector connects a Sender to a gateway, and leaves it for a standby that makes better progress. Otherwise
+// it prefers the one with the most devices, because two gateways that share a link can neither measure it nor keep one
+// order of priorities (journal/decisions/gateway-progress.md). Its owner dials every gateway, and after any call of it
+// or of the Sender calls Flush, and Poll at GetDeadline.
 type GatewaySelector struct {
 	sender *Sender
 	// standbys is ordered by age. active is nil while there is no gateway.
@@ -63,14 +58,19 @@ type GatewaySelector struct {
 	heardAt, activateAt time.Duration
 	// timeout was last changed at timeoutSetAt.
 	timeout, timeoutSetAt time.Duration
-	// isActiveCutOff and activeDeviceCount are from the last heartbeat, and zero before the first.
-	isActiveCutOff    bool
-	activeDeviceCount uint32
-	// The standbys were last queried at queriedAt, and the connections last changed at changedAt.
+	// These are from the last heartbeat, and zero before the first. isInputStalled means that the gateway had received
+	// nothing since a frame that was minHeartbeatTimeout old.
+	isActiveCutOff, isInputStalled bool
+	activeDeviceCount              uint32
+	// The standbys were last queried at queriedAt, when activeDeviceCount was queriedDeviceCount. The connections last
+	// changed at changedAt.
 	queriedAt, changedAt time.Duration
-	// mergeAt is the earliest move to a gateway with more devices, which must not undo a failover at once.
-	mergeAt     time.Duration
-	switchCount uint64
+	queriedDeviceCount   uint32
+	// activatedAt is when active got the unsaved frames.
+	activatedAt time.Duration
+	// holdEnd is the earliest move from a gateway that saves anything. holdTime is the last hold after late frames.
+	holdEnd, holdTime time.Duration
+	switchCount       uint64
 }
 
 // NewGatewaySelector returns a selector without connections.
@@ -128,56 +128,77 @@ func (g *GatewaySelector) HandleMessage(
 		return nil
 	}
 	g.recordHeard(now)
+	if err := g.sender.Handle(now, wallMs, message); err != nil {
+		g.activateAt = now + RefusalDelay
+		return err
+	}
 	if heartbeat, isHeartbeat := message.(*lan.Heartbeat); isHeartbeat {
 		g.handleHeartbeat(now, heartbeat)
 	}
-	err := g.sender.Handle(now, wallMs, message)
-	if err != nil {
-		g.activateAt = now + RefusalDelay
-	}
-	return err
-}
-
-func (g *GatewaySelector) setLinkState(isLinkUp bool, deviceCount uint32) {
-	g.isActiveCutOff, g.activeDeviceCount = !isLinkUp, deviceCount
-	if isLinkUp {
-		for index := range g.standbys {
-			g.standbys[index].isLinkUp = false
-		}
-	}
+	return nil
 }
 
 // handleHeartbeat queries the standbys if that is due, so that their answers are as recent as heartbeat.
 func (g *GatewaySelector) handleHeartbeat(now time.Duration, heartbeat *lan.Heartbeat) {
-	g.setLinkState(heartbeat.LinkUp, heartbeat.DeviceCount)
-	interval := minQueryInterval
-	if heartbeat.LinkUp {
-		interval = min(max(g.queriedAt-g.changedAt, minQueryInterval), maxQueryInterval)
+	g.isActiveCutOff, g.activeDeviceCount = !heartbeat.LinkUp, heartbeat.DeviceCount
+	g.isInputStalled = g.sender.getUnsavedAge(now, now-heartbeat.InputAge) >= minHeartbeatTimeout
+	interval := min(max(g.queriedAt-g.changedAt, minQueryInterval), maxQueryInterval)
+	haveDevicesLeft := g.activeDeviceCount < g.queriedDeviceCount-g.queriedDeviceCount/quorumDivisor
+	if g.rankActive(now+trialAdvance, 0) != progressTimely || haveDevicesLeft || now < g.holdEnd {
+		interval = minQueryInterval
+	}
+	if g.rankActive(now, 0) == progressTimely {
+		for index := range g.standbys {
+			g.standbys[index].recordComparison(now, false)
+		}
 	}
 	if now-g.queriedAt < interval {
 		return
 	}
-	g.queriedAt = now
-	for _, s := range g.standbys {
-		s.connection.Send(lan.Append(nil, &lan.LinkQuery{}))
+	g.queriedAt, g.queriedDeviceCount = now, g.activeDeviceCount
+	for index := range g.standbys {
+		if s := &g.standbys[index]; !s.isQueried {
+			s.isQueried, s.queriedAt = true, now
+			requestsTrial := now >= g.holdEnd && g.rankActive(now+trialAdvance, s.saveDelay) == progressLate
+			s.connection.Send(lan.Append(nil, &lan.LinkQuery{RequestsTrial: requestsTrial}))
+		}
 	}
 }
 
 func (g *GatewaySelector) handleLinkAnswer(now time.Duration, connection GatewayConnection, answer *lan.LinkAnswer) {
 	index := slices.IndexFunc(g.standbys, func(s standby) bool { return s.connection == connection })
-	if index < 0 || g.active == nil {
+	if index < 0 {
 		return
 	}
+	s := &g.standbys[index]
+	s.isQueried, s.saveDelay = false, answer.SaveDelay
+	if g.active == nil {
+		return
+	}
+	// The device does not return to a gateway that still shows a fault.
+	if now < g.holdEnd && (now-s.queriedAt > maxAnswerDelay || g.holdTime > 0 && answer.IsDisturbed) {
+		g.holdEnd = max(g.holdEnd, now+minHoldTime)
+	}
+	activeProgress, isHeld := g.rankActive(now, answer.SaveDelay), now < g.holdEnd
+	s.recordComparison(now, rankStandby(answer) > activeProgress && (!isHeld || activeProgress == progressNone))
 	// activeDeviceCount includes this device, so such a standby has more devices than would be left behind.
 	isLarger := g.activeDeviceCount > 0 && answer.DeviceCount >= g.activeDeviceCount
-	switch s := &g.standbys[index]; {
-	case isLarger && answer.LinkUp != g.isActiveCutOff && now >= g.mergeAt:
+	// Only late frames cause a trial, so those devices have left for that reason. The rest must not split the site.
+	isChosenByOthers := answer.HasPassedTrial && rankStandby(answer) == progressTimely && !isHeld &&
+		g.activeDeviceCount > 0 && answer.DeviceCount > g.activeDeviceCount/quorumDivisor
+	hasLead := s.isBetter && s.lead >= switchLead
+	switch {
+	case isLarger && answer.LinkUp != g.isActiveCutOff && !isHeld:
 		g.activateStandby(now, index, "the standby serves more devices")
-	case !g.isActiveCutOff:
-	case !answer.LinkUp || !s.isLinkUp:
-		s.isLinkUp, s.linkUpAt = answer.LinkUp, now
-	case now-s.linkUpAt >= linkSwitchDelay:
-		g.failOver(now, index, "it does not reach shore, and the standby does")
+	case hasLead && activeProgress == progressNone:
+		g.failOver(now, index, minHoldTime, "it does not reach shore, and the standby does")
+	case hasLead && answer.HasPassedTrial || isChosenByOthers:
+		// If late frames soon follow the device, their cause is common, and a trial misses it.
+		if now-g.holdEnd > maxHoldTime {
+			g.holdTime = 0
+		}
+		g.holdTime = min(max(2*g.holdTime, minHoldTime), maxHoldTime)
+		g.failOver(now, index, g.holdTime, "it saves frames late, and the standby is on time")
 	}
 }
 
@@ -216,13 +237,13 @@ func (g *GatewaySelector) Poll(now time.Duration) {
 		g.timeout, g.timeoutSetAt = min(2*(now-g.heardAt), maxHeartbeatTimeout), now
 	default:
 		g.recordHeard(now)
-		g.failOver(now, 0, "it is silent")
+		g.failOver(now, 0, minHoldTime, "it is silent")
 	}
 }
 
 // failOver leaves a gateway that has failed this device. If the others stay with it, the fault may be lasting.
-func (g *GatewaySelector) failOver(now time.Duration, index int, reason string) {
-	g.mergeAt = now + maxQueryInterval
+func (g *GatewaySelector) failOver(now time.Duration, index int, holdTime time.Duration, reason string) {
+	g.holdEnd = max(g.holdEnd, now+holdTime)
 	g.activateStandby(now, index, reason)
 }
 
@@ -234,8 +255,11 @@ func (g *GatewaySelector) activateStandby(now time.Duration, index int, reason s
 	}
 	g.active, g.heardAt = g.standbys[index].connection, now
 	g.standbys = slices.Delete(g.standbys, index, index+1)
-	g.changedAt = now
-	g.setLinkState(true, 0)
+	for index := range g.standbys {
+		g.standbys[index].isBetter, g.standbys[index].lead = false, 0
+	}
+	g.changedAt, g.activatedAt = now, now
+	g.isActiveCutOff, g.isInputStalled, g.activeDeviceCount = false, false, 0
 	g.sender.Connect(now)
 }
 

@@ -16,11 +16,15 @@ type fakeGateway struct {
 	deviceCount                  uint32
 	queryCount                   int
 	abandonReason                string
+	// frameAge is that of the device's oldest unsaved frame while this gateway is active.
+	frameAge, inputAge, saveDelay                 time.Duration
+	isDisturbed, dropsFullPackets, hasPassedTrial bool
 }
 
 func (g *fakeGateway) Send(data []byte) {
 	if message, _, _ := new(lan.Decoder).Decode(data); message != nil {
-		if _, isQuery := message.(*lan.LinkQuery); isQuery {
+		if query, isQuery := message.(*lan.LinkQuery); isQuery {
+			g.hasPassedTrial = g.hasPassedTrial || query.RequestsTrial && !g.dropsFullPackets
 			g.queryCount++
 		}
 	}
@@ -56,16 +60,30 @@ func (f *selectorFixture) run(duration time.Duration) {
 	for end := f.now + duration; f.now < end; f.now += step {
 		for _, g := range []*fakeGateway{f.first, f.second} {
 			if !g.isPaused && f.GetActive() == g && f.now%lan.HeartbeatInterval == 0 {
-				heartbeat := lan.Heartbeat{LinkUp: g.isLinkUp, DeviceCount: max(g.deviceCount, 1)}
+				heartbeat := lan.Heartbeat{LinkUp: g.isLinkUp, DeviceCount: max(g.deviceCount, 1), InputAge: g.inputAge}
+				f.sender.lanes[schema.High].live = &segment{unsaved: []unsavedFrame{{sentAt: f.now - g.frameAge}}}
 				expect.Must(0, f.HandleMessage(f.now, 1, g, &heartbeat))
 			}
 			for ; !g.isPaused && g.queryCount > 0; g.queryCount-- {
-				answer := lan.LinkAnswer{LinkUp: g.isLinkUp, DeviceCount: g.deviceCount}
+				answer := lan.LinkAnswer{
+					LinkUp: g.isLinkUp, DeviceCount: g.deviceCount, SaveDelay: g.saveDelay, IsDisturbed: g.isDisturbed,
+					HasPassedTrial: g.hasPassedTrial,
+				}
 				expect.Must(0, f.HandleMessage(f.now, 1, g, &answer))
 			}
 		}
 		f.Poll(f.now)
 		f.Flush()
+	}
+}
+
+// flapFirst makes frames late for two heartbeats, count times.
+func (f *selectorFixture) flapFirst(count int, pause time.Duration) {
+	for range count {
+		f.first.frameAge = 3 * time.Second
+		f.run(2 * lan.HeartbeatInterval)
+		f.first.frameAge = 0
+		f.run(pause)
 	}
 }
 
@@ -80,6 +98,34 @@ func TestGatewayChoice(t *testing.T) {
 		},
 		"only the active one is cut off": {func(f *selectorFixture) { f.first.isLinkUp = false }, true},
 		"only the standby is cut off":    {func(f *selectorFixture) { f.second.isLinkUp = false }, false},
+		"frames are late":                {func(f *selectorFixture) { f.first.frameAge = 3 * time.Second }, true},
+		"frames are late, and the standby is disturbed": {
+			func(f *selectorFixture) { f.first.frameAge, f.second.isDisturbed = 3*time.Second, true }, false,
+		},
+		"frames are late, and the standby fails its trial": {
+			func(f *selectorFixture) { f.first.frameAge, f.second.dropsFullPackets = 3*time.Second, true }, false,
+		},
+		"frames are late, and the standby is about as slow": {
+			func(f *selectorFixture) { f.first.frameAge, f.second.saveDelay = 3*time.Second, 2500*time.Millisecond },
+			false,
+		},
+		"the active one is cut off, and the standby is disturbed": {
+			func(f *selectorFixture) { f.first.isLinkUp, f.second.isDisturbed = false, true }, true,
+		},
+		"frames do not reach the active one": {
+			func(f *selectorFixture) { f.first.frameAge, f.first.inputAge = time.Second, 1100*time.Millisecond }, true,
+		},
+		"the device has sent nothing since its frame": {
+			func(f *selectorFixture) { f.first.frameAge, f.first.inputAge = time.Second, 990*time.Millisecond }, false,
+		},
+		"a fifth has left for a standby that passed a trial": {func(f *selectorFixture) {
+			f.first.deviceCount, f.second.deviceCount, f.second.hasPassedTrial = 240, 60, true
+		}, true},
+		"a fifth has left without a trial": {
+			func(f *selectorFixture) { f.first.deviceCount, f.second.deviceCount = 240, 60 }, false,
+		},
+		"short faults follow each other": {func(f *selectorFixture) { f.flapFirst(3, 600*time.Millisecond) }, true},
+		"short faults are far apart":     {func(f *selectorFixture) { f.flapFirst(3, 10*time.Second) }, false},
 		"the standby is paused": {
 			func(f *selectorFixture) { f.first.isLinkUp, f.second.isPaused = false, true }, false,
 		},
@@ -126,4 +172,34 @@ func TestFailoverIsNotUndoneAtOnce(t *testing.T) {
 	expect.Equal(t, "the second gateway is active", f.GetActive() == f.second, true)
 	f.run(maxQueryInterval)
 	expect.Equal(t, "the first gateway is active", f.GetActive() == f.first, true)
+}
+
+func TestDeviceDoesNotReturnOverALossyLAN(t *testing.T) {
+	f := newSelectorFixture(t)
+	f.first.isPaused = true
+	f.run(time.Second)
+	f.AddConnection(f.now, f.first)
+	for range 20 {
+		f.first.isPaused = true
+		f.run(400 * time.Millisecond)
+		f.first.isPaused = false
+		f.run(2 * time.Second)
+	}
+	expect.Equal(t, "switches", f.GetSwitchCount(), 1)
+	f.run(minHoldTime + maxQueryInterval)
+	expect.Equal(t, "the first gateway is active", f.GetActive() == f.first, true)
+}
+
+func TestSwitchesThatDoNotHelpBecomeRare(t *testing.T) {
+	f := newSelectorFixture(t)
+	f.first.deviceCount, f.first.frameAge, f.second.frameAge = 0, 3*time.Second, 3*time.Second
+	for range 300 {
+		previous := f.GetActive()
+		f.run(time.Second)
+		if f.GetActive() != previous {
+			f.AddConnection(f.now, previous)
+		}
+	}
+	// The holds last 10, 20, 40, 80 and 160 s.
+	expect.Equal(t, "switches", f.GetSwitchCount(), 5)
 }

@@ -51,6 +51,8 @@ type gatewayProcess struct {
 	inbox            queue[func()]
 	decoder          lan.Decoder
 	ticker           ticker
+	// network is nil unless it is impaired.
+	network *impairedNetwork
 }
 
 func (s *simulation) createGateways() {
@@ -123,17 +125,25 @@ func (g *gatewayProcess) maintainPath(index int) {
 
 // SendReplica implements gateway.Output.
 func (g *gatewayProcess) SendReplica(index int, packet []byte) {
-	if !g.isIsolated() {
-		g.uplink.Send(g.now, linkemu.Packet{Payload: padRecord(packet), Destination: g.paths[index].session})
+	record := linkemu.Packet{Payload: padRecord(packet), Destination: g.paths[index].session}
+	if !g.isIsolated() && !g.network.capturePacket(g.now, linkemu.Uplink, record) {
+		g.uplink.Send(g.now, record)
 	}
 }
 
 // SendDevice implements gateway.Output.
 func (g *gatewayProcess) SendDevice(id gateway.ConnectionID, data []byte) {
-	if connection := g.connections[id]; connection != nil {
-		connection.received = append(connection.received, data...)
-		connection.device.wake()
+	c := g.connections[id]
+	if c == nil {
+		return
 	}
+	c.deviceArrivalTime = max(c.deviceArrivalTime, g.now+g.network.drawLANDelay())
+	if c.deviceArrivalTime == g.now {
+		c.deliver(data)
+		return
+	}
+	data = slices.Clone(data)
+	g.timers.add(c.deviceArrivalTime, func() { c.deliver(data) })
 }
 
 // CloseDevice implements gateway.Output.
@@ -159,6 +169,9 @@ func decodeMessages(decoder *lan.Decoder, data []byte, handle func(lan.Message))
 
 // deliverDatagrams moves what has crossed the link into the sockets of running processes.
 func (s *simulation) deliverDatagrams() {
+	for _, g := range s.gateways {
+		g.network.releasePackets(s)
+	}
 	for packet, found := s.uplink.Receive(s.now); found; packet, found = s.uplink.Receive(s.now) {
 		session, datagram := packet.Destination.(*gatewayConnection), unpadRecord(packet.Payload)
 		if r := s.replicas[session.replicaIndex]; r.isRunning {
@@ -166,9 +179,15 @@ func (s *simulation) deliverDatagrams() {
 		}
 	}
 	for packet, found := s.downlink.Receive(s.now); found; packet, found = s.downlink.Receive(s.now) {
-		session, datagram := packet.Destination.(*gatewayConnection), unpadRecord(packet.Payload)
-		if g := session.gateway; g.isRunning && !g.isIsolated() && g.paths[session.replicaIndex].session == session {
-			g.inbox.add(s.now, func() { g.require(g.core.HandleDatagram(g.getNow(), session.replicaIndex, datagram)) })
+		if !packet.Destination.(*gatewayConnection).gateway.network.capturePacket(s.now, linkemu.Downlink, packet) {
+			s.deliverToGateway(packet)
 		}
+	}
+}
+
+func (s *simulation) deliverToGateway(packet linkemu.Packet) {
+	session, datagram := packet.Destination.(*gatewayConnection), unpadRecord(packet.Payload)
+	if g := session.gateway; g.isRunning && !g.isIsolated() && g.paths[session.replicaIndex].session == session {
+		g.inbox.add(s.now, func() { g.require(g.core.HandleDatagram(g.getNow(), session.replicaIndex, datagram)) })
 	}
 }

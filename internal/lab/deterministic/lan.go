@@ -15,6 +15,8 @@ type connection struct {
 	id       gateway.ConnectionID
 	received []byte
 	isClosed bool
+	// The last bytes that were sent in each direction arrive at these times, and later ones cannot overtake them.
+	gatewayArrivalTime, deviceArrivalTime time.Duration
 }
 
 func (g *gatewayProcess) accept(d *deviceProcess) *connection {
@@ -38,10 +40,22 @@ func (c *connection) Send(data []byte) {
 			g.core.HandleMessage(g.getNow(), c.id, message)
 		}))
 	}
-	c.device.deferAction(func() { g.inbox.add(g.now, handle) })
+	c.device.deferAction(func() {
+		c.gatewayArrivalTime = max(c.gatewayArrivalTime, g.network.drawInboundArrival(g.now, len(data)))
+		g.inbox.add(c.gatewayArrivalTime, handle)
+	})
 }
 
-func (c *connection) Abandon(string) { c.close() }
+// deliver puts data into the device's socket.
+func (c *connection) deliver(data []byte) {
+	c.received = append(c.received, data...)
+	c.device.wake()
+}
+
+func (c *connection) Abandon(string) {
+	c.close()
+	c.device.deferAction(func() { c.gateway.gatewaySwitchCount++ })
+}
 
 func (c *connection) HasInputAfter(time.Duration) bool { return len(c.received) > 0 }
 

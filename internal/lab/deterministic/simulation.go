@@ -90,6 +90,8 @@ type Options struct {
 	ExemptsClockSetback bool
 	// WipesForeignDisks adds an operator who empties a replica's old disk once it reports another deployment's data.
 	WipesForeignDisks bool
+	// GatewayImpairment may be nil.
+	GatewayImpairment *GatewayImpairment
 	// Parallelism is the number of goroutines that run devices, decode and compare history. It does
 	// not change the result. The default is 1.
 	Parallelism int
@@ -115,6 +117,8 @@ type Result struct {
 	ModelLaneSeconds int `json:"model_lane_seconds"`
 	// LeaseStarts counts the streams for which the subscriber received the start of a lease.
 	LeaseStarts int64 `json:"-"`
+	// GatewaySwitchCount counts the moves of a device to another gateway during the workload.
+	GatewaySwitchCount int `json:"-"`
 	// DrainTime is the time from the last reading until all were saved and every stream was served.
 	DrainTime time.Duration `json:"-"`
 	// GuardTime is the longest time from a guards event until the devices had applied it.
@@ -154,8 +158,9 @@ type simulation struct {
 	// dueDevices holds the devices that run in the current step.
 	dueDevices []*deviceProcess
 	// divergenceCount counts the predictors that were corrupted on devices.
-	divergenceCount   uint64
-	backfillByteCount int
+	divergenceCount    uint64
+	backfillByteCount  int
+	gatewaySwitchCount int
 	// rollbackCount counts the restores and the forced recoveries.
 	rollbackCount int
 	clusterTime   clusterTimeState
@@ -223,6 +228,8 @@ func (s *simulation) runWorkload(ctx context.Context) (Result, error) {
 	duration := s.Scenario.DurationS.Duration()
 	s.createClients(duration)
 	s.scheduleEvents()
+	s.scheduleGatewayImpairment()
+	s.gatewaySwitchCount = 0
 	s.scheduleModelChanges()
 	s.scheduleAlarmEdit(0)
 	if err := s.runUntil(ctx, "finish", never, func() bool { return s.now >= s.start+duration }); err != nil {
@@ -237,7 +244,7 @@ func (s *simulation) runWorkload(ctx context.Context) (Result, error) {
 	if site := s.findNewestSite(); site != nil {
 		result.Models = site.ListModels()
 	}
-	result.ModelLaneSeconds = s.modelLaneSeconds
+	result.ModelLaneSeconds, result.GatewaySwitchCount = s.modelLaneSeconds, s.gatewaySwitchCount
 	result.GuardTime, result.LeaseStarts = s.guards.maxApplyTime, s.subscriber.leaseStartCount
 	var err error
 	if !s.SkipHistory {

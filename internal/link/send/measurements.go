@@ -15,6 +15,8 @@ type measurements struct {
 	baseRoundTrip capacity.WindowedMinimum
 	// roundTripDeviation is the mean difference between consecutive round trips of a path.
 	roundTripDeviation time.Duration
+	disturbances       disturbances
+	trial              trial
 }
 
 // baseRoundTripWindow outlasts the queue of a fade or a probe.

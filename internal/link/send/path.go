@@ -37,9 +37,9 @@ type sentPacket struct {
 	lossTime time.Duration
 	size     int
 	// sentTotal counts the bytes sent on all paths, up to and including this packet.
-	sentTotal             int64
-	state                 packetState
-	isPrimary, isMTUProbe bool
+	sentTotal                      int64
+	state                          packetState
+	isPrimary, isMTUProbe, isTrial bool
 	// blocks is nil once the packet is no longer in flight.
 	blocks []*sentBlock
 }
@@ -223,7 +223,8 @@ func (p *path) recordRoundTrip(now, roundTrip time.Duration, packet sentPacket) 
 		p.roundTripDeviation += (2*decrease - p.roundTripDeviation) / 16
 	}
 	p.roundTrip = roundTrip
-	if packet.isPrimary {
+	p.disturbances.recordRoundTrip(now, roundTrip, p.estimator.GetSendingTime(packet.size)+3*p.roundTripDeviation)
+	if packet.isPrimary && !packet.isTrial {
 		p.baseRoundTrip.Record(now, max(roundTrip-p.estimator.GetSendingTime(packet.size), 0), baseRoundTripWindow)
 	}
 }
@@ -248,6 +249,8 @@ func (p *path) resolvePacket(now time.Duration, packet *sentPacket, set rangeset
 			})
 		}
 		p.reportFate(now, packet, fateReceived)
+		p.disturbances.recordPacket(now, false)
+		p.trial.recordArrival(now, packet)
 		packet.state = received
 		packet.release(p, now)
 	case packet.state == inFlight || packet.state == timedOut:
@@ -271,6 +274,7 @@ func (p *path) declareLost(now time.Duration, packet *sentPacket) {
 		report.RunTime = max(packet.sendTime-p.lastLoss.sendTime, time.Nanosecond)
 	}
 	p.lastLoss = *packet
+	p.disturbances.recordPacket(now, true)
 	p.estimator.AddPacket(report)
 }
 

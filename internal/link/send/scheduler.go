@@ -24,11 +24,11 @@ type Transmit func(pathIndex int, packet []byte)
 
 // packetBuilder collects the blocks of one packet.
 type packetBuilder struct {
-	path       *path
-	data       []byte
-	blocks     []*sentBlock
-	maxSize    int
-	isMTUProbe bool
+	path                *path
+	data                []byte
+	blocks              []*sentBlock
+	maxSize             int
+	isMTUProbe, isTrial bool
 }
 
 func (b *packetBuilder) getFreeBytes() int { return b.maxSize - len(b.data) }
@@ -67,6 +67,7 @@ func (s *Sender) Poll(now time.Duration, transmit Transmit) {
 	if s.primary != nil {
 		s.sendRequests(now, transmit)
 		s.sendMTUProbe(now, transmit)
+		s.sendTrial(now, transmit)
 	}
 	if s.IsUp(now) {
 		for s.pacer.CanSend() && s.primary.isConnected {
@@ -135,11 +136,13 @@ func (s *Sender) startPacket(now time.Duration, destination *path) *packetBuilde
 
 func (s *Sender) sendPacket(now time.Duration, packet *packetBuilder, transmit Transmit) {
 	size := len(packet.data) + link.PacketOverhead
-	s.pacer.Charge(size)
+	if !packet.isTrial {
+		s.pacer.Charge(size)
+	}
 	s.counters.Total += int64(size)
 	packet.path.recordPacket(sentPacket{
 		sendTime: now, size: size, sentTotal: s.counters.Total, blocks: packet.blocks,
-		isPrimary: packet.path == s.primary, isMTUProbe: packet.isMTUProbe,
+		isPrimary: packet.path == s.primary, isMTUProbe: packet.isMTUProbe, isTrial: packet.isTrial,
 	})
 	transmit(packet.path.index, packet.data)
 }

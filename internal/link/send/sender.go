@@ -69,6 +69,8 @@ type Sender struct {
 	progressTime time.Duration
 	// silenceEnd is a round trip after the primary path was last silent.
 	silenceEnd time.Duration
+	// applyDelay is the last link.Ack.ApplyDelay on the primary path.
+	applyDelay time.Duration
 
 	measurements
 	pacer    link.Pacer
@@ -178,12 +180,16 @@ func (s *Sender) HandleDatagram(now time.Duration, pathIndex int, datagram []byt
 		s.downloadRate.recordAck(now, source.minReturnDelay.GetExcess(now, now-message.ReceiveTime-message.AckDelay))
 		s.clusterClock.observeAck(now, message.Replica, source.roundTrip)
 		if message.Replica.Ready {
+			if s.progressTime > 0 && !s.IsUp(now) {
+				s.disturbances.record(now)
+			}
 			s.progressTime = now
 		}
 		if source == s.primary {
+			s.applyDelay = message.ApplyDelay
 			s.backfill.observeDelay(now, message.ApplyDelay, s.GetCapacity())
 		}
-		if newest.isPrimary && !newest.isMTUProbe {
+		if newest.isPrimary && !newest.isMTUProbe && !newest.isTrial {
 			s.estimator.AddSample(now, source.newSample(newest, message), s.counters.Total)
 		}
 	}

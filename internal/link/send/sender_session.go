@@ -27,15 +27,20 @@ type senderSession struct {
 	// lacks every registration, and then rejects each new keyframe, which on a slow link would never let Control pass.
 	isControlFirst bool
 
-	reportFlow *Flow
-	// unsavedCloses holds the closed flows of each unsaved report.
-	unsavedCloses [][]link.FlowID
-	reportTime    time.Duration
-	status        *protocol.GatewayStatus
+	reportFlow     *Flow
+	unsavedReports []unsavedReport
+	reportTime     time.Duration
+	status         *protocol.GatewayStatus
 
 	// Shore has each feed up to announcedSerials at least, and the Sender has applied it up to heldSerials.
 	announcedSerials, heldSerials [link.FeedCount]uint64
 	pendingCommits                []pendingCommit
+}
+
+// unsavedReport holds the flows whose close a report states.
+type unsavedReport struct {
+	queueTime time.Duration
+	closed    []link.FlowID
 }
 
 // pendingCommit holds committed blocks whose payloads are not saved until the feed of rejections is held
@@ -70,7 +75,7 @@ func (s *senderSession) countBoundDevices() (count int) {
 
 // queueReport queues a report if there is news and it is not too early.
 func (s *senderSession) queueReport(now time.Duration) {
-	if now-s.reportTime < reportInterval || len(s.unsavedCloses) >= maxUnsavedReports {
+	if now-s.reportTime < reportInterval || len(s.unsavedReports) >= maxUnsavedReports {
 		return
 	}
 	message := link.Report{Status: s.status}
@@ -87,7 +92,7 @@ func (s *senderSession) queueReport(now time.Duration) {
 	s.reportFlow.enqueue(now, message.Append(nil))
 	// A status must not wait behind the registrations of a takeover.
 	s.reportFlow.expedite()
-	s.unsavedCloses = append(s.unsavedCloses, message.Closed)
+	s.unsavedReports = append(s.unsavedReports, unsavedReport{now, message.Closed})
 	s.reportTime, s.status = now, nil
 }
 
@@ -118,12 +123,12 @@ func (s *senderSession) completeCommits() {
 		}
 		return true
 	})
-	for uint64(len(s.unsavedCloses)) > s.reportFlow.writtenCount-s.reportFlow.savedCount {
-		for _, id := range s.unsavedCloses[0] {
+	for uint64(len(s.unsavedReports)) > s.reportFlow.writtenCount-s.reportFlow.savedCount {
+		for _, id := range s.unsavedReports[0].closed {
 			queue := s.queues[id.Class]
 			queue.freeHandles = append(queue.freeHandles, id.Handle)
 		}
-		s.unsavedCloses = s.unsavedCloses[1:]
+		s.unsavedReports = s.unsavedReports[1:]
 	}
 }
 

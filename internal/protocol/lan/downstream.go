@@ -59,6 +59,8 @@ type Heartbeat struct {
 	// DeviceTimeMs is the SentMs of the last Ping plus the time since its arrival, or 0 without one. The device's
 	// monotonic clock showed at least that when the heartbeat was sent.
 	DeviceTimeMs int64
+	// InputAge is the time since the gateway last received a message on this connection.
+	InputAge time.Duration
 	// LinkUp is false while nothing is being saved on shore.
 	LinkUp        bool
 	LeasesAllowed bool
@@ -77,6 +79,7 @@ func (m *Heartbeat) appendBody(dst []byte) []byte {
 	dst = binary.LittleEndian.AppendUint32(dst, uint32(m.Era))
 	dst = binary.AppendUvarint(dst, uint64(min(max(m.WallMs, 0), clock.MaxClusterTimeMs)))
 	dst = binary.AppendUvarint(dst, uint64(min(m.DeviceTimeMs, clock.MaxClusterTimeMs)))
+	dst = appendDuration(dst, m.InputAge)
 	dst = wire.AppendBool(wire.AppendBool(dst, m.LinkUp), m.LeasesAllowed)
 	dst = binary.AppendUvarint(dst, uint64(m.DeviceCount))
 	for _, allocation := range m.Allocations {
@@ -97,6 +100,7 @@ func (m *Heartbeat) readBody(reader *wire.Reader) {
 	m.Era = clock.Era(reader.ReadUint32())
 	m.WallMs = int64(reader.ReadUvarintMax(clock.MaxClusterTimeMs))
 	m.DeviceTimeMs = int64(reader.ReadUvarintMax(clock.MaxClusterTimeMs))
+	m.InputAge = readDuration(reader)
 	m.LinkUp, m.LeasesAllowed = reader.ReadBool(), reader.ReadBool()
 	m.DeviceCount = reader.ReadUvarint32()
 	for lane := range m.Allocations {

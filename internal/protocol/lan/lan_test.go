@@ -38,9 +38,12 @@ func listMessages() []Message {
 		&Close{Segment: 9},
 		&Ping{SentMs: 70_000},
 		&Status{BackfillPending: 1, SpoolLost: 2, TimestampsRefused: 3},
+		&LinkAnswer{LinkUp: true, DeviceCount: 2, SaveDelay: 650 * time.Millisecond, IsDisturbed: true},
+		&LinkAnswer{HasPassedTrial: true},
+		&LinkQuery{RequestsTrial: true},
 		&Heartbeat{
 			ClusterTimeLowerMs: 1_800_000_000_000, UncertaintyMs: 620, LinkUp: true, BackfillCredit: 4000,
-			DeviceCount: 600, DeviceTimeMs: 70_150,
+			DeviceCount: 600, DeviceTimeMs: 70_150, InputAge: 80 * time.Millisecond,
 			Allocations: [3]Allocation{2: {
 				Step: Step{Level: 4, Shed: true}, Reason: schema.ReasonOverload, Decision: 65535,
 				MaxInterval: 9 * time.Second, WaitsForRequest: true, RequestedSpan: 4 * time.Second,
