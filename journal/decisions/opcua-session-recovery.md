@@ -75,7 +75,8 @@ then acknowledges. A new process therefore gets up to a second of samples again.
 | --- | --- |
 | A file with each item's last written timestamp | Not built. It is exact under any clock, but a crash between the row and the file repeats rows, and a sync of both doubles the cost. |
 | Each channel's newest time in the spool | Not built. It would drop an unwritten late change. |
-| **The spool's stored rows, by value and time** | Chosen. It never skips what the spool lacks. It misses repeats if the device's clock is wrong and not yet corrected. |
+| The spool's stored rows, by value and time | Looked up by the new process's clock, it missed repeats while that clock was wrong. With a clock one hour behind, it also took a new change for an equal sample of an hour earlier, and dropped it. |
+| **The same, at the server's timestamp plus the offset that the earlier process used** | Chosen. The offset is written before its first row, and only when it moves by a quarter of a scan, so a right clock costs one write. |
 
 `TestKilledDeviceLosesAndRepeatsNoChange` kills the device nine times, three of them without a gateway. It found three more
 faults:

@@ -92,6 +92,7 @@ func newSubscriptionState(
 	}
 	holdTime := s.publishingInterval * time.Duration(s.keepAliveCount)
 	s.clock.maxHoldMs, s.scans = holdTime.Milliseconds(), newScanWriter(writer, holdTime)
+	s.scans.setServerClock(&s.clock)
 	return s
 }
 

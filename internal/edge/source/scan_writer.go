@@ -42,6 +42,9 @@ type scanWriter struct {
 	startMs int64
 	// comparedCounts holds how many numbers of each channel disputeEarlierSessions has compared.
 	comparedCounts []int
+	// serverClock is nil unless the peer is an OPC UA server.
+	serverClock *serverClock
+	rowOffsets  rowOffsets
 }
 
 // newScanWriter takes the ConfirmInterval of measured.
@@ -160,10 +163,43 @@ func (w *scanWriter) disputeEarlierSessions(changes []change, batch []assembler.
 // isWritten reports whether an earlier session has a sample of the sink's clock, which a server has then sent again.
 // The clocks of two sessions differ slightly, and a time resolution moves each session's samples differently.
 func (w *scanWriter) isWritten(channel int, timeMs int64, quality schema.Quality, value schema.Value) bool {
-	return timeMs <= w.startMs && slices.ContainsFunc([]time.Duration{0, w.scanInterval / 2},
-		func(tolerance time.Duration) bool {
-			return w.sink.HasEarlierSample(channel, w.sink.GetTimestampMs(timeMs), tolerance, quality, value)
-		})
+	if timeMs > w.startMs {
+		return false
+	}
+	serverMs, presentMs := w.convertToServerTime(timeMs)
+	for _, offsetMs := range w.rowOffsets.listOffsets(serverMs, presentMs, w.getOffsetToleranceMs()) {
+		for _, tolerance := range [...]time.Duration{0, w.scanInterval / 2} {
+			if w.sink.HasEarlierSample(channel, serverMs+offsetMs, tolerance, quality, value) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// setServerClock makes w record the offsets with which it writes the samples of that clock.
+func (w *scanWriter) setServerClock(clock *serverClock) {
+	var err error
+	w.serverClock = clock
+	if w.rowOffsets, err = loadRowOffsets(w.directory); err != nil {
+		w.warn(adaptationWarning, "cannot read "+rowOffsetsName+", so history can get some samples twice", err)
+	}
+}
+
+// convertToServerTime also returns what a row written now adds to serverMs.
+func (w *scanWriter) convertToServerTime(timeMs int64) (serverMs, offsetMs int64) {
+	serverMs = timeMs - w.serverClock.offsetMs
+	return serverMs, w.sink.GetTimestampMs(timeMs) - serverMs
+}
+
+func (w *scanWriter) getOffsetToleranceMs() int64 { return max(w.scanInterval.Milliseconds()/4, 1) }
+
+func (w *scanWriter) recordRowOffset(scan *assembler.Scan) {
+	fromMs, offsetMs := w.convertToServerTime(slices.Min(scan.Times))
+	nowMs, _ := w.convertToServerTime(w.sink.Now().UnixMilli())
+	if err := w.rowOffsets.recordOffset(fromMs, nowMs, offsetMs, w.getOffsetToleranceMs()); err != nil {
+		w.warn(adaptationWarning, "cannot write "+rowOffsetsName+", so a crash can repeat some samples", err)
+	}
 }
 
 // isMovedRepeat reports whether c repeats a reading whose timestamp a time resolution has moved. The copies would get
@@ -196,8 +232,10 @@ func (w *scanWriter) writeScansAt(nowMs int64) {
 				w.warn(disputeWarning, "a change arrived after its old value was held, which is now disputed", nil,
 					"delay", w.sink.Now().Sub(time.UnixMilli(scan.Times[0])).Round(time.Millisecond).String())
 			}
-			if w.measureScan(scan); a == w.measured && w.tags != nil {
-				scan.RemoveSamples(w.isWritten)
+			if w.measureScan(scan); a == w.measured && w.serverClock != nil {
+				if scan.RemoveSamples(w.isWritten); len(scan.Times) > 0 {
+					w.recordRowOffset(scan)
+				}
 			}
 			if len(scan.Times) > 0 {
 				_ = w.writeScan(scan, a == w.peer)
