@@ -38,14 +38,21 @@ If the disk fails, withholding acknowledgements would stop live values, so rows 
 rows are lost, the device reconnects without acknowledging. One run of 3,000 messages with a full disk kept all, live. With
 a link outage and a kill as well, history had all 3,000, one of them twice, and `lost` gaps between repeated samples.
 
-The device therefore stops reading while shore is out of reach and a probe file of 1 MiB cannot be written. Keeping refused
-rows in memory was not built: their digests would outlive a kill, and make the filter drop the broker's repeats. With 3,000
+The device therefore stops reading while shore is out of reach and a probe file of 1 MiB cannot be written. With 3,000
 simulated messages at 100 a second, an 8 MiB tmpfs and a kill, one run each, no message was missing:
 
 | Order of the faults | Before | After |
 | --- | --- | --- |
 | Link, then disk | 533 false `lost` gaps | 4, from the 100 ms for which a probe applies |
 | Disk, then link | 65 messages twice, 1 gap | None twice, 161 gaps from the time until the outage is noticed |
+
+The remaining gaps were of rows in transit, which the disk had refused and whose live frames the device gave up after 10 s.
+The spool now keeps up to 4 MiB of refused rows in memory. That had been rejected because their digests would outlive a kill,
+and make the filter drop the broker's repeats. They need none: the filter also compares stored rows, and those in memory
+end with the process. `TestMQTTMessagesInTransitSurviveAFullDiskAndAnOutage` has no gap and no repeat now.
+
+With a kill as well, no exact answer exists. The disk knows that rows were refused, but not which of them shore has saved
+or the broker still has. The device takes the repeats, at most one window of the broker, and states the loss as uncertain.
 
 ## Invalid messages
 

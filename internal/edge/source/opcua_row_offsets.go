@@ -90,4 +90,6 @@ func (r *rowOffsets) listOffsets(serverMs, presentMs, toleranceMs int64) (offset
 	return offsetsMs
 }
 
-func isWithin(differenceMs, toleranceMs int64) bool { return max(differenceMs, -differenceMs) <= toleranceMs }
+func isWithin(differenceMs, toleranceMs int64) bool {
+	return max(differenceMs, -differenceMs) <= toleranceMs
+}

@@ -30,8 +30,9 @@ func (s *Spool) newEndMark() *spoolpb.EndMark {
 			Scope: checkpoint.TimestampScope, EndIndex: checkpoint.EndIndex, TimeMs: checkpoint.TimeMs,
 			RunNumber: checkpoint.BootCount,
 		},
-		LostRowCount:   s.GetLostRowCount(),
-		HasFailedWrite: s.log.endIndex > 0 && s.log.unwrittenRows.Contains(s.log.endIndex-1),
+		LostRowCount: s.GetLostRowCount(),
+		HasFailedWrite: s.log.endIndex > 0 && s.log.unwrittenRows.Contains(s.log.endIndex-1) ||
+			s.CheckPendingRowsWritten() != nil,
 	}
 }
 

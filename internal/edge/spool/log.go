@@ -37,6 +37,8 @@ type file struct {
 	schema *schema.Schema
 	// extents ascends by Start.
 	extents []extent
+	// unwritten ascends by index.
+	unwritten []unwrittenRow
 	// sealedAt is the uptime before which all of the file's rows were appended.
 	sealedAt time.Duration
 	// readErr is the error of a block that Open could not read. fileInfo can then be a guess.
@@ -64,6 +66,8 @@ type rowLog struct {
 	previousExtents []extent
 	// unwrittenRows holds the rows that the disk refused. It explains a missing row.
 	unwrittenRows rangeset.Set
+	// unwrittenBytes is at least the size of the files' unwritten rows.
+	unwrittenBytes int
 	// sealedFiles await their last sync, and obsoleteNames another attempt to delete them.
 	sealedFiles   []openFile
 	obsoleteNames []string

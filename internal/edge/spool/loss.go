@@ -1,6 +1,7 @@
 package spool
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -15,7 +16,7 @@ func (s *Spool) recordMissingRows(rows rangeset.Range) {
 		return
 	}
 	cause := ErrDamaged
-	if s.log.unwrittenRows.CountWithin(rows) > 0 {
+	if s.log.unwrittenRows.CountWithin(rows) > 0 || s.start.followsFailedWrite && rows.End <= s.start.firstIndex {
 		cause = ErrWrite
 	} else if s.refilledRows.Overlaps(rows) {
 		cause = errNotRefilled
@@ -25,6 +26,10 @@ func (s *Spool) recordMissingRows(rows rangeset.Range) {
 
 // recordLoss removes rows, which extents describe, from every lane.
 func (s *Spool) recordLoss(rows rangeset.Range, extents []extent, cause error) {
+	// A source that waits for a sync sends such rows again, and nothing tells which of them it still has.
+	for index := range extents {
+		extents[index].IsUncertain = extents[index].IsUncertain || s.options.SkipRepeats && errors.Is(cause, ErrWrite)
+	}
 	if s.markLost(rows, extents, cause) > 0 {
 		s.repeats.discardDigests(rows)
 	}

@@ -173,6 +173,7 @@ func (r *recovery) listUnsyncedFiles() {
 // applyEndMark adds to the recovered log what only the mark knows, and reports the missing tail as lost.
 func (r *recovery) applyEndMark() {
 	mark := r.mark
+	r.start.followsFailedWrite = mark.GetHasFailedWrite()
 	r.losses.totalCount = max(r.losses.totalCount, mark.GetLostRowCount())
 	r.epoch = cmp.Or(r.epoch, protocol.Epoch(mark.GetEpoch()))
 	if stored := mark.GetCheckpoint(); protocol.Epoch(mark.GetEpoch()) == r.epoch && stored.GetScope() != 0 {

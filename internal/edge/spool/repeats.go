@@ -68,16 +68,21 @@ func (f *RepeatFilter) addRow(index uint64, row *Row, channelKeys []uint64) {
 			f.lastSamples[key], rowDigest = digest, rowDigest+digest
 		}
 	}
+	if f.includeRow(index, row.TimeMs); !row.Provisional {
+		f.open.digests = append(f.open.digests, rowDigest)
+	}
+}
+
+// includeRow extends the open set to the row at index, which then matches only while the log has it.
+func (f *RepeatFilter) includeRow(index uint64, timeMs int64) {
+	if f == nil {
+		return
+	}
 	if f.open == nil {
-		f.open = &digestSet{rows: rangeset.Range{Start: index}, minMs: row.TimeMs, maxMs: row.TimeMs}
+		f.open = &digestSet{rows: rangeset.Range{Start: index}, minMs: timeMs, maxMs: timeMs}
 	}
-	set := f.open
-	set.rows.End = index + 1
-	set.minMs = min(set.minMs, row.TimeMs)
-	set.maxMs = max(set.maxMs, row.TimeMs)
-	if !row.Provisional {
-		set.digests = append(set.digests, rowDigest)
-	}
+	f.open.rows.End = index + 1
+	f.open.minMs, f.open.maxMs = min(f.open.minMs, timeMs), max(f.open.maxMs, timeMs)
 }
 
 // setSchema follows the start of a file with rowSchema.

@@ -31,6 +31,10 @@ type scanner struct {
 	// isStrict makes an unreadable block an error. Otherwise it is damage, and readErr holds its error.
 	isStrict bool
 	readErr  error
+	// endIndex follows the last result of readRow. If hasDiskRow, diskRow is a later one that was read ahead.
+	endIndex   uint64
+	diskRow    storedRow
+	hasDiskRow bool
 }
 
 // peek returns the buffered bytes from offset on: at least size, unless the file ends first.
@@ -124,8 +128,27 @@ func (s *scanner) readRecord() (byte, []byte, error) {
 	}
 }
 
-// readRow returns the next row record, or io.EOF.
-func (s *scanner) readRow() (storedRow, error) {
+// readRow returns the file's next row, from the disk or from memory, or io.EOF.
+func (s *scanner) readRow() (row storedRow, err error) {
+	if !s.hasDiskRow {
+		if s.diskRow, err = s.readDiskRow(); err != nil && !errors.Is(err, io.EOF) {
+			return row, err
+		}
+		s.hasDiskRow = err == nil
+	}
+	switch unwritten := s.file.findUnwrittenRow(s.endIndex); {
+	case unwritten != nil && (!s.hasDiskRow || unwritten.index < s.diskRow.index):
+		row = *unwritten
+	case s.hasDiskRow:
+		row, s.hasDiskRow = s.diskRow, false
+	default:
+		return row, io.EOF
+	}
+	s.endIndex = row.index + 1
+	return row, nil
+}
+
+func (s *scanner) readDiskRow() (storedRow, error) {
 	for {
 		kind, body, err := s.readRecord()
 		if err != nil {

@@ -88,7 +88,9 @@ type startState struct {
 	hasProvisionalRows   bool
 	// isRestartUnrecorded means that the previous start did not close the spool, and no file states that yet.
 	isRestartUnrecorded bool
-	damagedBytes        int64
+	// followsFailedWrite means that the previous start ended with rows that the disk had refused.
+	followsFailedWrite bool
+	damagedBytes       int64
 }
 
 // Schema returns the schema of appended rows.
@@ -117,8 +119,8 @@ func (s *Spool) GetUsage() Usage {
 }
 
 // Append writes row with one write call and makes it pending in each lane in which it has a
-// sample. The row gets an index even on an error: if it is not on disk when a Reader needs it,
-// it is reported as lost then.
+// sample. The row gets an index even on an error: if it is neither on disk nor in memory when a
+// Reader needs it, it is reported as lost then.
 func (s *Spool) Append(now time.Duration, row *Row) (uint64, error) {
 	s.log.uptime = now + s.start.uptimeOffset
 	var rotateErr error
@@ -141,8 +143,8 @@ func (s *Spool) Append(now time.Duration, row *Row) (uint64, error) {
 	s.buffer = row.append(s.buffer[:0], index)
 	err := s.writeBuffer()
 	if err != nil {
-		s.log.unwrittenRows.AddIndex(index)
-		s.log.unwrittenRows.LimitLength(maxListLength)
+		s.log.keepUnwrittenRow(index, s.buffer)
+		s.repeats.includeRow(index, row.TimeMs)
 	} else if s.repeats != nil {
 		s.repeats.addRow(index, row, s.repeats.channelKeys)
 	}

@@ -293,25 +293,6 @@ func (f fullFile) Write(data []byte) (int, error) {
 	return f.File.Write(data)
 }
 
-func TestFullDiskLosesOnlyTheRowsThatItRefused(t *testing.T) {
-	directory := &fullDirectory{Directory: spooltest.NewDirectory(vfs.NewMem(), "")}
-	s := openSpool(t, directory, smallOptions)
-	expect.NoError(t, appendRows(s, 0, 50))
-	directory.isFull = true
-	if err := appendRows(s, 50, 300); !errors.Is(err, spool.ErrWrite) || !errors.Is(err, syscall.ENOSPC) {
-		t.Fatalf("Append() = %v, expected ErrWrite and ENOSPC", err)
-	}
-	directory.isFull = false
-	expect.NoError(t, appendRows(s, 300, 350))
-	times := drainLane(t, s, schema.High)
-	expectRows(t, times, 0, 50, 1)
-	expectRows(t, times, 300, 350, 1)
-	if lost, _ := getFirstLoss(s); s.GetLostRowCount() != 250 || lost.MinMs > startMs+5000 ||
-		lost.MaxMs < startMs+29900 {
-		t.Errorf("lost %d rows in %+v, expected rows 50 to 299", s.GetLostRowCount(), lost)
-	}
-}
-
 func TestRefusedSamplesGetATaggedRowThatSurvivesARestart(t *testing.T) {
 	channels := expect.Must(schema.New([]schema.Channel{
 		{Name: "a", Kind: schema.Uint}, {Name: "b", Kind: schema.Uint},

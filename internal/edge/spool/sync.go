@@ -53,6 +53,7 @@ func (s *Spool) PrepareSync(now time.Duration) *SyncJob {
 	s.log.uptime = now + s.start.uptimeOffset
 	job := &SyncJob{directory: s.log.directory, backlog: &s.backlog}
 	job.err = s.enforceRetention()
+	s.releaseUnwrittenRows()
 	job.obsoleteNames = slices.Concat(s.evictAtSync(), s.shifts.prune(s.log.files[0].rows.Start), s.log.obsoleteNames)
 	s.log.obsoleteNames = nil
 	job.err = errors.Join(job.err, s.writeShiftFiles())

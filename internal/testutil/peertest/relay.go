@@ -16,6 +16,8 @@ const (
 	DropResponses
 	// Refuse closes every connection.
 	Refuse
+	// DropAll discards both directions.
+	DropAll
 )
 
 // Relay forwards TCP connections on loopback.
@@ -68,7 +70,7 @@ func (r *Relay) copyData(to, from net.Conn, isResponse bool) {
 			return
 		}
 		r.mutex.Lock()
-		isDropped := isResponse && r.mode == DropResponses
+		isDropped := r.mode == DropAll || isResponse && r.mode == DropResponses
 		r.mutex.Unlock()
 		if !isDropped {
 			_, _ = to.Write(buffer[:size]) // The other direction ends the connection.

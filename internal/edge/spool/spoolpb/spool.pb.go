@@ -851,7 +851,7 @@ type EndMark struct {
 	// The earliest time of the spool's first extent, or 0.
 	OriginMs     int64  `protobuf:"zigzag64,9,opt,name=origin_ms,json=originMs,proto3" json:"origin_ms,omitempty"`
 	LostRowCount uint64 `protobuf:"varint,10,opt,name=lost_row_count,json=lostRowCount,proto3" json:"lost_row_count,omitempty"`
-	// The disk refused the last row or the last sync.
+	// The disk refused the last row, a pending one or the last sync.
 	HasFailedWrite bool `protobuf:"varint,11,opt,name=has_failed_write,json=hasFailedWrite,proto3" json:"has_failed_write,omitempty"`
 	// No row follows the mark, and no restart is unrecorded.
 	IsClosed      bool `protobuf:"varint,12,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
