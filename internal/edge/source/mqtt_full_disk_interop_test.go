@@ -59,8 +59,9 @@ func TestMQTTMessagesInTransitSurviveAFullDiskAndAnOutage(t *testing.T) {
 			var publisher sync.WaitGroup
 			publisher.Go(func() { publishLines(t, port, reader) })
 			publisher.Go(func() {
-				for ; !isClosed(stop); time.Sleep(time.Until(start.Add(time.Duration(count+1) * 10 * time.Millisecond))) {
+				for !isClosed(stop) {
 					count++
+					time.Sleep(time.Until(start.Add(time.Duration(count) * 10 * time.Millisecond)))
 					fmt.Fprint(writer, formatSpeed(start, count))
 				}
 				_ = writer.Close()

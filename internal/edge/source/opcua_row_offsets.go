@@ -31,7 +31,8 @@ type rowOffset struct {
 type rowOffsets struct {
 	// path is empty for a probe.
 	path string
-	// list ascends by the time of writing. The last element has no ToMs yet. earlier is its copy from the session's start.
+	// list ascends by the time of writing. The last element has no ToMs yet.
+	// earlier is its copy from the session's start.
 	list, earlier []rowOffset
 }
 
