@@ -1,6 +1,9 @@
 package check
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // AlarmRule is the condition "value > Threshold" with its delays. A reading of at most ClearThreshold is clear.
 type AlarmRule struct {
@@ -16,6 +19,9 @@ type AlarmTransition struct {
 	IsActive bool
 	// MayBeRepeat means that the journal marks the raise as a possible repeat.
 	MayBeRepeat bool
+	// HasValue means that the event is a raise that states its reading, as Value and Bound.
+	HasValue     bool
+	Value, Bound float64
 }
 
 // AlarmCorrection is a journal event that gives the raise at RaisedMs its true time.
@@ -109,8 +115,9 @@ func (c *alarmCheck) locateTransitions() (raises []locatedRaise) {
 			ends = c.raises
 		}
 		indexes := locateDelayEnd(ends, event.TimeMs)
+		isWithinBound := func(index int) bool { return math.Abs(c.readings[index].number-event.Value) <= event.Bound }
 		switch {
-		case len(indexes) == 0:
+		case len(indexes) == 0, event.HasValue && !slices.ContainsFunc(indexes, isWithinBound):
 			c.fail("the readings do not justify %+v", event)
 		case event.IsRaised:
 			raises = append(raises, locatedRaise{event.TimeMs, indexes, event.MayBeRepeat})

@@ -95,6 +95,9 @@ func (s *simulation) logAlarms(site *twin.Site) (counts AlarmCounts, err error) 
 			journal.IsRemoved, journal.Transitions = false, append(journal.Transitions, check.AlarmTransition{
 				TimeMs: event.EffectiveMs, IsRaised: event.Kind == alarm.EventRaised, IsActive: event.Alarm.IsActive,
 				MayBeRepeat: !s.ChecksMarkedRepeats && slices.Contains(markedTimesMs[key], event.EffectiveMs),
+				// A summarized raise has no sequence and no value.
+				HasValue: event.Kind == alarm.EventRaised && event.Sequence != 0,
+				Value:    raise.Value, Bound: raise.Bound,
 			})
 		case alarm.EventCorrected:
 			correction, err := truth.ParseCorrection(event.Comment, event.EffectiveMs, shownRaises[key], shown)
