@@ -1,9 +1,5 @@
 # Alarms: what stays open, and what is no bug
 
-In rule-edit seed 42000027 (`TestCorrectionOfAnEditsRaiseIsJustifiedAfterARollback`), an edit in an outage raises the live value, the
-device's disk is rolled back, and the raise is then corrected to an excursion 3.1 s later under the former rule with its on delay. The
-checker rejects the correction. Whether it or the engine is wrong has not been examined.
-
 ## No bug
 
 - Removing a rule or a device ends its alarms and alerts. An operator asks for that, and the journal has the event.

@@ -783,7 +783,8 @@ type Alarm struct {
 	RaiseTime *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=raise_time,json=raiseTime,proto3" json:"raise_time,omitempty"`
 	// The readings arrived by backfill, had refused timestamps, or were stale on arrival.
 	Late bool `protobuf:"varint,13,opt,name=late,proto3" json:"late,omitempty"`
-	// The newest reading that met the condition at that time. It is absent for a built-in alarm.
+	// The newest reading that met the condition at that time. It is absent for a built-in alarm, and while
+	// decimation has left that reading to backfill.
 	Value *float64 `protobuf:"fixed64,14,opt,name=value,proto3,oneof" json:"value,omitempty"`
 	Bound float64  `protobuf:"fixed64,15,opt,name=bound,proto3" json:"bound,omitempty"`
 	Unit  string   `protobuf:"bytes,16,opt,name=unit,proto3" json:"unit,omitempty"`

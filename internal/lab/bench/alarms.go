@@ -178,6 +178,9 @@ func (a *alarmLoad) logTransitions(journal []*apiv1.AlarmEvent) error {
 		shown := truth.ShownRaise{
 			TimeMs: event.Alarm.RaiseTime.AsTime().UnixMilli(), Value: event.Alarm.GetValue(), Bound: event.Alarm.Bound,
 		}
+		if event.Alarm.Value == nil {
+			shown.Bound = math.Inf(1)
+		}
 		if event.Kind == apiv1.AlarmEventKind_ALARM_EVENT_KIND_CORRECTED {
 			timeMs := event.EffectiveTime.AsTime().UnixMilli()
 			correction, err := truth.ParseCorrection(event.Comment, timeMs, shownRaises[key], shown)

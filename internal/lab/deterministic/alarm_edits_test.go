@@ -21,7 +21,7 @@ func TestRuleEditsUnderRandomFaults(t *testing.T) {
 func TestCorrectionOfAnEditsRaiseIsJustifiedAfterARollback(t *testing.T) {
 	t.Parallel()
 	_, err := runStressed(t.Context(), newAlarmOptions(42000027, addAlarmEdits))
-	expect.Failure(t, err != nil && strings.Contains(err.Error(), "the readings do not justify"), "%.900v", err)
+	expect.NoError(t, err)
 }
 
 func TestRuleEditsUnderRandomFaultsThatOnceFailed(t *testing.T) {

@@ -78,7 +78,7 @@ func convertAlarm(site string, source *alarm.Alarm) alert {
 	a.StartsAt = time.UnixMilli(source.Raise.TimeMs).UTC()
 	a.Annotations.Raised = a.StartsAt.Format(time.RFC3339Nano)
 	a.Annotations.Late = strconv.FormatBool(source.Raise.IsLate)
-	if source.Channel != "" {
+	if source.Channel != "" && source.Raise.HasValue() {
 		a.Annotations.Value = fmt.Sprintf("%s ± %s %s", formatNumber(source.Raise.Value),
 			formatNumber(source.Raise.Bound), source.Unit)
 	}

@@ -330,10 +330,13 @@ func TestBackfillCorrectsTheValueOfARaiseBetweenDecimatedSamples(t *testing.T) {
 	o.save(o.live.encodeNumber(o.nowMs, 25))
 	o.nowMs += 1000
 	o.save(o.live.encodeNumber(o.nowMs, 40))
+	if raise := o.getAlarm("a", "overspeed").Raise; raise.TimeMs != startMs+1600 || raise.HasValue() {
+		t.Errorf("before backfill the raise is %+v, expected one at %d without a value", raise, startMs+1600)
+	}
 	o.backfill(o.device, startMs+1100, startMs+1200, 25)
 	o.backfill(o.device, startMs+1200, startMs+2200, 40)
 	expect.Equal(t, "corrections", o.listEventTimes("corrected"), []int64{1600})
-	if raise := o.getAlarm("a", "overspeed").Raise; raise.Value+raise.Bound < 40 || raise.IsLate {
+	if raise := o.getAlarm("a", "overspeed").Raise; !raise.HasValue() || raise.Value+raise.Bound < 40 || raise.IsLate {
 		t.Errorf("the raise is %+v, expected a live one with the reading 40", raise)
 	}
 }

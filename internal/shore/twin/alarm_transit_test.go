@@ -299,3 +299,25 @@ func TestRaiseAfterTheClearOfAnEditInAnOutageIsAPossibleRepeat(t *testing.T) {
 		})
 	}
 }
+
+func TestEditsRaiseTakesNoValueFromADecimatedSampleBeforeTheDelaysEnd(t *testing.T) {
+	o := newOrderFixture(t, 300*time.Millisecond)
+	o.runNumber(18, tickMs*time.Millisecond, o.live)
+	o.advance(1100)
+	o.executeAlarmCommand(alarm.Command{
+		Action: alarm.SetRules, Rules: []alarmrule.Rule{{Name: "overspeed", Condition: "speed > 15"}},
+	})
+	o.live.parameters.Decimated, o.live.parameters.Overrides = true, []schema.Override{{Guards: []float64{15, 20}}}
+	o.save(o.live.encodeNumber(startMs+1200, 25), o.live.encodeNumber(startMs+1800, 10))
+	o.backfill(o.device, startMs+1200, startMs+1300, 25)
+	o.backfill(o.device, startMs+1300, startMs+1800, 40)
+	o.backfill(o.device, startMs+1800, startMs+1900, 10)
+	for _, event := range o.readAlarmJournal() {
+		if raise := event.Alarm.Raise; raise.TimeMs == startMs+1500 && raise.Value+raise.Bound < 40 {
+			t.Errorf("the %v event has the raise %+v, expected the reading 40 or none", event.Kind, raise)
+		}
+	}
+	raise := o.getAlarm("a", "overspeed").Raise
+	expect.Equal(t, "time of the raise", raise.TimeMs-startMs, 1500)
+	expect.Equal(t, "whether the raise has a value", raise.HasValue(), true)
+}

@@ -31,7 +31,7 @@ func Alarm(site string, a *alarm.Alarm) *apiv1.Alarm {
 		message.RaiseSequence, message.RaiseTime = a.Raise.Sequence, Time(a.Raise.TimeMs)
 		message.Late, message.RaiseCondition = a.Raise.IsLate, a.GetRaiseCondition()
 	}
-	if a.Raise.Sequence != 0 && a.Channel != "" {
+	if a.Raise.Sequence != 0 && a.Channel != "" && a.Raise.HasValue() {
 		message.Value, message.Bound = new(a.Raise.Value), a.Raise.Bound
 	}
 	return message

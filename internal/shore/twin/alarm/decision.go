@@ -14,6 +14,11 @@ type transition struct {
 	value, bound float64
 }
 
+// lacksValueOf reports whether t, whose delay has ended between two decimated samples, needs the value of other.
+func (t *transition) lacksValueOf(other *transition) bool {
+	return t.bound == unknownBound || math.Abs(t.value-other.value) > t.bound+other.bound
+}
+
 // decision is a transition at its position. It stays true whichever readings arrive later, since those can only
 // lengthen its run. Consecutive active decisions are one excursion. A later decision can extend or split an
 // excursion, but never joins two, so an excursion can be raised as soon as it is known.
@@ -223,8 +228,7 @@ func (e *evaluation) mergeDecisions(first, next *decision) {
 	first.isEdit = false
 	switch {
 	case first.isActive && earlier.isRaised && !later.isRaised && !later.isRepeated && earlier.timeMs == later.timeMs &&
-		math.Abs(earlier.value-later.value) > earlier.bound+later.bound && e.recorder.engine.HasVersion(5):
-		// The delay has ended between two decimated samples.
+		earlier.lacksValueOf(&later.transition) && e.recorder.engine.HasVersion(5):
 		first.transition = later.transition
 		e.correctRaise(e.recorder, earlier.timeMs, later.transition)
 	case !first.isActive || earlier.isRaised || !later.isRaised:

@@ -76,6 +76,8 @@ type evaluation struct {
 	hasOtherUnit bool
 	// isLate means that the present sample is no fresh live value, and isRepeated that backfill brings it again.
 	isLate, isRepeated bool
+	// isDecimated means that readings can be omitted before each sample of the frame.
+	isDecimated bool
 	// isEdit means that the present revision decides at a reading of an earlier one.
 	isEdit bool
 	// restartsAtBadSamples applies the log of an earlier release as that release did.
@@ -136,6 +138,7 @@ func (e *evaluation) addFrame(frame *Frame, column int) {
 		e.timeline = e.newTimeline()
 	}
 	e.isRepeated, e.restartsAtBadSamples = !isSaved, rows.IsInferred
+	e.isDecimated = frame.Parameters.Decimated && e.recorder.engine.HasVersion(6)
 	isNewest := !rows.End.IsBefore(e.end)
 	if isNewest && e.canLackReadingsBefore(frame, column) {
 		e.tail = interruption

@@ -177,7 +177,13 @@ func (e *evaluation) holdLastReading(s *summary, next *reading, nextZone zone) {
 	case s.last.isBad:
 	case distanceMs > 0:
 		s.tail.heldMs, s.tail.endMs = s.tail.heldMs+distanceMs-1, next.timeMs-1
+		bound := s.tail.bound
+		if e.isDecimated {
+			// The guards keep the omitted readings in the zone, but nothing limits their values.
+			s.tail.bound = unknownBound
+		}
 		e.checkDelay(&s.tail, &s.last.sortKey)
+		s.tail.bound = bound
 	case nextZone == s.tail.zone && !next.isBad:
 		// The two readings share one millisecond.
 		s.tail.heldMs--

@@ -2,6 +2,7 @@ package alarm
 
 import (
 	"cmp"
+	"math"
 
 	"twinsync.example/twinsync/internal/schema/alarmrule"
 )
@@ -66,11 +67,17 @@ type Raise struct {
 	// TimeMs is the readings' time at which the on delay ended.
 	TimeMs int64
 	IsLate bool
-	// Value and Bound are those of the newest sample that met the condition.
+	// Value and Bound are those of the newest reading at TimeMs. Bound is infinite unless HasValue.
 	Value, Bound float64
 	// FormerCondition is that of the revision which has raised the alarm, or empty while that is the rule's.
 	FormerCondition string
 }
+
+// unknownBound is the bound of a reading that decimation has omitted.
+var unknownBound = math.Inf(1)
+
+// HasValue reports whether shore has the reading at r.TimeMs.
+func (r *Raise) HasValue() bool { return r.Bound != unknownBound }
 
 // GetState returns the highest State that applies.
 func (s *Status) GetState() State {
