@@ -107,12 +107,13 @@ func (t *Topology) Validate() error {
 			return fmt.Errorf("topology node %q: %w", node.Name, err)
 		}
 	}
-	sites := t.ListStoredSites()
-	for index, site := range sites {
+	isListed := map[string]bool{}
+	for _, site := range t.ListStoredSites() {
 		err := t.validateSite(site)
-		if slices.ContainsFunc(sites[:index], func(other Site) bool { return other.Name == site.Name }) {
+		if isListed[site.Name] {
 			err = errors.New("is listed twice")
 		}
+		isListed[site.Name] = true
 		if err != nil {
 			return fmt.Errorf("topology site %q: %w", site.Name, err)
 		}

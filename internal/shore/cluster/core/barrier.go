@@ -53,6 +53,7 @@ func (b *readBarriers) add(callback func(error)) {
 		callback(fmt.Errorf("%w: %d reads are waiting", ErrUnavailable, maxBarrierCount))
 	default:
 		b.waiting = append(b.waiting, &barrier{round: b.lastRound + 1, startedAt: r.node.uptime, callback: callback})
+		r.markDirty()
 	}
 }
 
@@ -127,7 +128,11 @@ func (b *readBarriers) tick() {
 	if r.node.now-b.sentAt >= readRetryInterval {
 		b.abandonRound()
 	}
-	if len(b.waiting) > 0 && r.isDiskSlow() {
+	if len(b.waiting) == 0 {
+		return
+	}
+	r.markDirty()
+	if r.isDiskSlow() {
 		b.failAll(r.newUnavailableError())
 	}
 	b.waiting = slices.DeleteFunc(b.waiting, func(waiter *barrier) bool {

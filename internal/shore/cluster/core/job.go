@@ -12,6 +12,8 @@ type jobQueue struct {
 	kind JobKind
 	// name prefixes the errors of the queue's jobs.
 	name string
+	// replica is nil for the node's own queue.
+	replica *replica
 	// jobs[0] is running.
 	jobs []*Job
 	// hasPanicked means that jobs[0] has ended, and blocks the others for good.
@@ -27,13 +29,26 @@ func (n *Node) submit(queue *jobQueue, run func() error, complete func()) {
 	job := &Job{Kind: queue.kind, Run: run, queue: queue, complete: complete}
 	queue.jobs = append(queue.jobs, job)
 	if len(queue.jobs) == 1 {
-		n.jobs = append(n.jobs, job)
+		n.startJob(job)
+	}
+}
+
+func (n *Node) startJob(job *Job) {
+	n.jobs = append(n.jobs, job)
+	if job.Kind == JobApply {
+		n.applyCount++
 	}
 }
 
 // Complete reports that job.Run has returned err. An error stops the node, or after a panic the replica.
 func (n *Node) Complete(now time.Duration, job *Job, err error) {
 	n.now = now
+	if job.Kind == JobApply {
+		n.applyCount--
+	}
+	if r := job.queue.replica; r != nil {
+		r.markDirty()
+	}
 	if cause, isPanic := errors.AsType[*machinePanic](err); isPanic {
 		job.queue.hasPanicked = true
 		cause.stopReplica()
@@ -49,7 +64,7 @@ func (n *Node) Complete(now time.Duration, job *Job, err error) {
 	queue.jobs[0] = nil
 	queue.jobs = queue.jobs[1:]
 	if !queue.isIdle() {
-		n.jobs = append(n.jobs, queue.jobs[0])
+		n.startJob(queue.jobs[0])
 	}
 	if job.complete != nil {
 		job.complete()

@@ -21,7 +21,7 @@ func (r *replica) afterWrite(callback func()) {
 	switch {
 	case r.log.HasChanges():
 		writer.next = append(writer.next, callback)
-	case r.isWriting:
+	case r.log.IsWriting():
 		writer.current = append(writer.current, callback)
 	default:
 		callback()
@@ -33,18 +33,12 @@ func (n *Node) startWrite() {
 	if !writer.queue.isIdle() || !n.disk.HasChanges() {
 		return
 	}
-	for _, r := range n.replicas {
-		r.isWriting = r.log.HasChanges()
-	}
 	write := n.disk.Seal(n.clock.GetState(n.now))
 	writer.startedAt = n.uptime
 	writer.current, writer.next = writer.next, nil
 	n.submit(&writer.queue, write.Commit, func() {
 		write.Finish()
 		writer.lastDuration = n.uptime - writer.startedAt
-		for _, r := range n.replicas {
-			r.isWriting = false
-		}
 		for _, callback := range writer.current {
 			callback()
 		}

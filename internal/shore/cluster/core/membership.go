@@ -128,6 +128,7 @@ func (m *membershipReconciler) deleteReplicaIfMoved() {
 // deleteReplica removes r, which must have no running job, with its log and its store.
 func (n *Node) deleteReplica(r *replica) {
 	n.replicas = slices.DeleteFunc(n.replicas, func(other *replica) bool { return other == r })
+	delete(n.replicasBySite, r.site)
 	r.cancelRequests(r.newUnavailableError())
 	r.appender.resetLog(storage.Snapshot{})
 	n.disk.DeleteLog(r.log)

@@ -23,11 +23,18 @@ type Node struct {
 	bootID   uint64
 	peers    []*peer
 	replicas []*replica
-	writer   logWriter
-	jobs     []*Job
-	sealed   []Message
-	stopping bool
-	err      error
+	// replicasBySite indexes replicas, and placements indexes topology.
+	replicasBySite map[string]*replica
+	placements     map[string]sitePlacement
+	// dirtyReplicas holds those that the next Flush visits, and digestSenders those with unsent digests.
+	dirtyReplicas, digestSenders []*replica
+	// applyCount is the number of running apply jobs.
+	applyCount int
+	writer     logWriter
+	jobs       []*Job
+	sealed     []Message
+	stopping   bool
+	err        error
 	// gateways is the last argument of SetGateways.
 	gateways map[string][]Gateway
 
@@ -49,6 +56,8 @@ func New(options Options, disk *storage.Disk, now time.Duration, wallMs int64) (
 		lastTick: now,
 		random:   rand.New(rand.NewChaCha8(options.Seed)),
 		writer:   logWriter{queue: jobQueue{kind: JobLogWrite, name: "write the log"}},
+
+		replicasBySite: map[string]*replica{},
 	}
 	n.bootID = n.random.Uint64()
 	// Without data, the node holds nothing that was served, and no origin shows which deployment its time is from.
@@ -71,14 +80,7 @@ func New(options Options, disk *storage.Disk, now time.Duration, wallMs int64) (
 	return n, n.err
 }
 
-func (n *Node) findReplica(site string) *replica {
-	for _, r := range n.replicas {
-		if r.site == site {
-			return r
-		}
-	}
-	return nil
-}
+func (n *Node) findReplica(site string) *replica { return n.replicasBySite[site] }
 
 // getReplica returns site's replica for a call from outside, or an ErrUnavailable.
 func (n *Node) getReplica(now time.Duration, site string) (*replica, error) {
@@ -114,6 +116,7 @@ func (n *Node) Tick(now time.Duration, wallMs int64) {
 		for _, r := range n.replicas {
 			r.tick()
 		}
+		n.sendDigests()
 	}
 	if n.uptime >= n.nextReport {
 		n.nextReport = n.uptime + reportInterval
@@ -130,16 +133,22 @@ func (n *Node) Tick(now time.Duration, wallMs int64) {
 
 // Flush returns the messages and jobs that the calls since the last Flush have produced.
 func (n *Node) Flush() Output {
-	for _, r := range n.replicas {
-		if n.err == nil {
+	for index := 0; index < len(n.dirtyReplicas) && n.err == nil; index++ {
+		r := n.dirtyReplicas[index]
+		if n.findReplica(r.site) == r {
 			r.flush()
 		}
+		r.isDirty = false
 	}
+	n.dirtyReplicas = n.dirtyReplicas[:0]
 	if n.err != nil {
 		return Output{}
 	}
 	n.startWrite()
-	n.sendDigestsIfIdle()
+	// The sites that apply entries at the same time share a message. The next tick sends at the latest.
+	if n.applyCount == 0 {
+		n.sendDigests()
+	}
 	for _, p := range n.peers {
 		n.sealEnvelope(p)
 	}

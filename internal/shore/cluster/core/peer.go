@@ -198,6 +198,7 @@ func (n *Node) receiveItem(p *peer, i item) error {
 	if r == nil || r.err != nil || !r.lineage.accept(i.lineage) {
 		return nil
 	}
+	r.markDirty()
 	switch i.kind {
 	case itemRaft:
 		return r.raft.receiveMessage(p, i.payload)

@@ -15,6 +15,12 @@ import (
 // A stored topology can have an earlier version.
 const topologyVersion, versionWithoutZones, versionWithoutRemovedSites = 3, 2, 1
 
+// sitePlacement is one site's part of the topology. The zero value is that of a site that it lacks.
+type sitePlacement struct {
+	replicas  []string
+	isPlanned bool
+}
+
 // A member ID is 31 bits that identify the node, then 32 random bits. A Raft configuration is
 // thereby enough to route messages, and a node that lost its promises never reuses an ID.
 func getNodeKey(name string) uint64 { return uint64(crc32.ChecksumIEEE([]byte(name)) >> 1) }
@@ -110,7 +116,12 @@ func (n *Node) adoptTopology(next topology.Topology) {
 			n.peers = append(n.peers, added)
 		}
 	}
+	n.placements = map[string]sitePlacement{}
+	for index, site := range next.ListStoredSites() {
+		n.placements[site.Name] = sitePlacement{replicas: site.Replicas, isPlanned: index < len(next.Sites)}
+	}
 	for _, r := range n.replicas {
+		r.placement = n.placements[r.site]
 		r.membership.resetCache()
 	}
 	for _, site := range next.ListStoredSites() {

@@ -43,6 +43,7 @@ func (p *proposer) add(command []byte) {
 		p.progressAt = r.node.uptime
 	}
 	p.pending = append(p.pending, pendingCommand{data: command, proposedAt: r.node.now})
+	r.markDirty()
 	p.pendingBytes += getQueuedBytes(command)
 	for p.pendingBytes > maxQueuedBytes {
 		p.dropOldest()
@@ -77,8 +78,9 @@ func (p *proposer) tick() {
 	for len(p.pending) > 0 && n.now-p.pending[0].proposedAt > commandLifetime {
 		p.dropOldest()
 	}
-	if n.uptime-p.progressAt >= forwardTimeout {
+	if len(p.pending) > 0 && n.uptime-p.progressAt >= forwardTimeout {
 		p.restartForwarding()
+		p.replica.markDirty()
 	}
 }
 

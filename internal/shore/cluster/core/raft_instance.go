@@ -47,6 +47,7 @@ func (i *raftInstance) start() {
 		r.node.Fail(err)
 	}
 	i.rawNode, i.mayHaveOutput = rawNode, true
+	r.markDirty()
 	i.term = r.log.CurrentTerm
 	i.changeRole(raft.StateFollower, raft.None)
 }
@@ -54,6 +55,7 @@ func (i *raftInstance) start() {
 // getForInput returns rawNode for a call that may produce output.
 func (i *raftInstance) getForInput() *raft.RawNode {
 	i.mayHaveOutput = true
+	i.replica.markDirty()
 	return i.rawNode
 }
 

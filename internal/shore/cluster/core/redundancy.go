@@ -42,10 +42,9 @@ func (n *Node) SetGateways(bySite map[string][]Gateway) { n.gateways = bySite }
 // GetRedundancy describes site, which need not have a replica on this node.
 func (n *Node) GetRedundancy(now time.Duration, site string) (result Redundancy) {
 	n.now = now
-	placement, _ := n.topology.FindStoredSite(site)
 	reports := map[string]report{}
 	var reportingTwins, runningTwins []string
-	for _, twin := range placement.Replicas {
+	for _, twin := range n.placements[site].replicas {
 		report, isRecent := n.findNodeReport(twin, site)
 		if isRecent {
 			reports[twin], reportingTwins = report, append(reportingTwins, twin)

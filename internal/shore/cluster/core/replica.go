@@ -17,8 +17,10 @@ type replica struct {
 	counters Counters
 	// err is the panic that has stopped the replica, or nil.
 	err error
-	// isWriting means that the node's write in flight includes log.
-	isWriting bool
+	// placement is the site's part of the node's topology.
+	placement sitePlacement
+	// isDirty means that the replica is in node.dirtyReplicas.
+	isDirty bool
 	// transferQueue reads and stages the chunks of sender and receiver.
 	transferQueue jobQueue
 
@@ -42,13 +44,14 @@ type replica struct {
 func newReplica(n *Node, log *storage.Log) *replica {
 	r := &replica{
 		node: n, site: log.Site, logger: n.options.Logger.With("site", log.Site), log: log,
-		transferQueue: jobQueue{kind: JobTransfer, name: "transfer a snapshot of site " + log.Site},
+		placement: n.placements[log.Site],
 	}
+	r.transferQueue = jobQueue{kind: JobTransfer, name: "transfer a snapshot of site " + log.Site, replica: r}
 	r.raft = raftInstance{replica: r}
 	r.appender = logAppender{replica: r}
 	r.applier = applier{
 		replica: r, machine: n.options.NewStateMachine(log.Site, log.GetStore()), dispatched: log.Snapshot,
-		queue:   jobQueue{kind: JobApply, name: "update the state of site " + log.Site},
+		queue:   jobQueue{kind: JobApply, name: "update the state of site " + log.Site, replica: r},
 		version: n.options.ApplyVersion,
 	}
 	r.verifier = verifier{replica: r, gate: new(OutputGate), peers: map[string]*digestWindow{}}
@@ -61,7 +64,7 @@ func newReplica(n *Node, log *storage.Log) *replica {
 	r.lineage = lineageTracker{replica: r}
 	r.membership = membershipReconciler{replica: r}
 	r.snapshots = snapshotter{
-		replica: r, queue: jobQueue{kind: JobSnapshot, name: "write a snapshot of site " + log.Site},
+		replica: r, queue: jobQueue{kind: JobSnapshot, name: "write a snapshot of site " + log.Site, replica: r},
 	}
 	r.sender = snapshotSender{replica: r}
 	r.receiver = snapshotReceiver{replica: r}
@@ -70,7 +73,7 @@ func newReplica(n *Node, log *storage.Log) *replica {
 
 func (n *Node) addReplica(log *storage.Log) {
 	r := newReplica(n, log)
-	n.replicas = append(n.replicas, r)
+	n.replicas, n.replicasBySite[r.site] = append(n.replicas, r), r
 	if log.MemberID == 0 {
 		r.recovery.takeNewMemberID()
 		return
@@ -102,11 +105,11 @@ func (r *replica) tick() {
 	}
 	r.proposer.tick()
 	r.reads.tick()
-	r.verifier.sendDigests()
 }
 
 // maintain runs every reportInterval.
 func (r *replica) maintain() {
+	r.markDirty()
 	if r.err != nil {
 		r.reopenIfSuperseded()
 		return
@@ -120,6 +123,13 @@ func (r *replica) maintain() {
 		r.membership.proposeNextChange()
 	}
 	r.membership.deleteReplicaIfMoved()
+}
+
+// markDirty makes the next Node.Flush visit the replica.
+func (r *replica) markDirty() {
+	if !r.isDirty {
+		r.isDirty, r.node.dirtyReplicas = true, append(r.node.dirtyReplicas, r)
+	}
 }
 
 // flush sends what the calls since the last flush have queued.
@@ -144,15 +154,9 @@ func (r *replica) cancelRequests(err error) {
 }
 
 // getReplicaNames returns the nodes on which the topology places the site, planned or removed.
-func (r *replica) getReplicaNames() []string {
-	site, _ := r.node.topology.FindStoredSite(r.site)
-	return site.Replicas
-}
+func (r *replica) getReplicaNames() []string { return r.placement.replicas }
 
-func (r *replica) isPlanned() bool {
-	_, found := r.node.topology.FindSite(r.site)
-	return found
-}
+func (r *replica) isPlanned() bool { return r.placement.isPlanned }
 
 // getMembership returns the Raft configuration in force.
 func (r *replica) getMembership() storage.Membership { return r.applier.dispatched.Membership }

@@ -34,6 +34,9 @@ func (v *verifier) addOwnDigests(digests digestWindow, isSoleVoter bool) {
 		return
 	}
 	v.own.addDigests(digests...)
+	if n := v.replica.node; v.unsentCount == 0 {
+		n.digestSenders = append(n.digestSenders, v.replica)
+	}
 	v.unsentCount += len(digests)
 	if isSoleVoter {
 		v.markVerified(v.getNewestDigest())
@@ -53,14 +56,11 @@ func (v *verifier) sendDigests() {
 	v.unsentCount = 0
 }
 
-// sendDigestsIfIdle lets the sites that apply entries at the same time share a message. The next tick sends at the
-// latest.
-func (n *Node) sendDigestsIfIdle() {
-	if !slices.ContainsFunc(n.replicas, func(r *replica) bool { return r.applier.queue.isRunning() }) {
-		for _, r := range n.replicas {
-			r.verifier.sendDigests()
-		}
+func (n *Node) sendDigests() {
+	for _, r := range n.digestSenders {
+		r.verifier.sendDigests()
 	}
+	n.digestSenders = n.digestSenders[:0]
 }
 
 // getNewestDigest is also in each report, which makes up for a lost itemDigests.

@@ -44,6 +44,7 @@ func (l *Log) DiscardUnconfirmed() error {
 	if err != nil {
 		return err
 	}
-	l.Last, l.changed = Position{Term: term, Index: index}, true
+	l.Last = Position{Term: term, Index: index}
+	l.MarkChanged()
 	return nil
 }

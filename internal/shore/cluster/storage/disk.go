@@ -3,7 +3,6 @@
 package storage
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -71,7 +70,10 @@ type Disk struct {
 	manifestMarker    *atomicfs.Marker
 	syncedLogs        *syncedLogsFS
 	logs              []*Log
-	batch             *pebble.Batch
+	// changedLogs holds those of logs that the next write includes.
+	changedLogs []*Log
+	spans       spanTracker
+	batch       *pebble.Batch
 	// reportDamage marks the database as damaged and calls Options.OnDamage, once.
 	reportDamage func(cause error)
 	// replacesQuarantine holds until the first write to a database that replaces a damaged one.
@@ -133,7 +135,7 @@ func open(options Options) (*Disk, error) {
 	}
 	// Values take kilobytes. Both settings make compactions cheaper (journal/decisions/replica-storage.md).
 	d.pebbleOptions.Levels[0].BlockSize = 32 << 10
-	d.pebbleOptions.Experimental.SpanPolicyFunc = getSpanPolicy
+	d.pebbleOptions.Experimental.SpanPolicyFunc = d.spans.getPolicy
 	// The default of a shard per core would leave each shard one or two tables on a large machine.
 	d.pebbleOptions.Experimental.FileCacheShards = 2
 	d.pebbleOptions.EnsureDefaults()
@@ -159,13 +161,6 @@ func open(options Options) (*Disk, error) {
 	d.hasUnusedMarker = exists(d.fs, d.directory, unusedMarkerName)
 	d.replacesQuarantine = isQuarantined && d.Topology == nil && !d.hasUnusedMarker
 	return d, nil
-}
-
-// getSpanPolicy ends a table where a site's log or store ends. A log's tables then never overlap,
-// so Pebble moves and drops them without rewriting them.
-func getSpanPolicy(startKey []byte) (pebble.SpanPolicy, []byte, error) {
-	prefixLength := max(bytes.IndexByte(startKey, 0)+1, min(len(startKey), 1))
-	return pebble.SpanPolicy{}, store.GetPrefixEnd(startKey[:prefixLength]), nil
 }
 
 // createDirectories syncs every ancestor, or a power loss could drop the whole data directory.
@@ -254,7 +249,8 @@ func (d *Disk) FindLog(site string) *Log {
 // CreateLog adds an empty log for site.
 func (d *Disk) CreateLog(site string) *Log {
 	// Nodes that have all lost their data to damage must not create the site anew.
-	log := &Log{Metadata: Metadata{WasDiscarded: d.replacesQuarantine}, Site: site, disk: d, changed: true}
+	log := &Log{Metadata: Metadata{WasDiscarded: d.replacesQuarantine}, Site: site, disk: d}
+	log.MarkChanged()
 	d.logs = append(d.logs, log)
 	return log
 }
@@ -263,6 +259,7 @@ func (d *Disk) CreateLog(site string) *Log {
 func (d *Disk) DeleteLog(log *Log) {
 	log.DisableStore()
 	d.logs = slices.DeleteFunc(d.logs, func(other *Log) bool { return other == log })
+	d.changedLogs = slices.DeleteFunc(d.changedLogs, func(other *Log) bool { return other == log })
 	d.deletePrefix(getSitePrefix(keyLog, log.Site))
 	d.deletePrefix(getSitePrefix(keyStore, log.Site))
 	d.deletePrefix(getSitePrefix(keyApplied, log.Site))
@@ -289,9 +286,7 @@ func (d *Disk) GetStore(site string) store.Store {
 func (d *Disk) SetTopology(encoded []byte) { d.set([]byte{keyTopology}, encoded) }
 
 // HasChanges reports whether Seal has anything to write.
-func (d *Disk) HasChanges() bool {
-	return !d.batch.Empty() || slices.ContainsFunc(d.logs, (*Log).HasChanges)
-}
+func (d *Disk) HasChanges() bool { return !d.batch.Empty() || len(d.changedLogs) > 0 }
 
 // Write is one atomic change of the disk.
 type Write struct {
@@ -303,17 +298,15 @@ type Write struct {
 
 // Seal returns the changes so far. The caller commits and finishes the write before the next Seal.
 func (d *Disk) Seal(clock clustertime.State) Write {
-	write := Write{batch: d.batch}
-	d.replacesQuarantine = false
-	for _, log := range d.logs {
+	write := Write{batch: d.batch, logs: d.changedLogs}
+	d.replacesQuarantine, d.changedLogs = false, nil
+	d.spans.updateBoundaries(d.pebbleOptions.MemTableSize)
+	for _, log := range write.logs {
 		if d.hasUnusedMarker && (log.Last.Index > 0 || log.WasDiscarded) {
 			d.hasUnusedMarker, write.prepare = false, d.removeUnusedMarker
 		}
-		if log.changed {
-			d.set(getMetadataKey(log.Site), log.encode())
-			log.changed, log.sealedIndex = false, log.Last.Index
-			write.logs = append(write.logs, log)
-		}
+		d.set(getMetadataKey(log.Site), log.encode())
+		log.changed, log.isWriting, log.sealedIndex = false, true, log.Last.Index
 	}
 	d.set([]byte{keyClock},
 		binary.AppendVarint(binary.AppendVarint([]byte{formatVersion}, clock.FloorMs), clock.ErrorMs))

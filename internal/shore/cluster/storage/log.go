@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// cacheBytes of durable entries stay in memory, for applying and for followers that lag a little.
-	cacheBytes = 2 << 20
+	// Up to cacheBytes of durable entries stay in memory, for applying and for followers that lag a little. At most
+	// cachedCommittedCount of them are committed, so that a site with small entries takes little memory.
+	cacheBytes, cachedCommittedCount = 2 << 20, 128
 	// entryOverheadBytes approximates the memory of an entry besides its data.
 	entryOverheadBytes = 160
 )
@@ -35,14 +36,21 @@ type Log struct {
 	// The entries up to durableIndex are in the database; those up to sealedIndex will be after
 	// the write in flight.
 	durableIndex, sealedIndex uint64
-	changed                   bool
+	changed, isWriting        bool
 	// markedIndex is that of the highest MarkApplied so far, which can exceed the stored commit index.
 	markedIndex     uint64
 	isStoreDisabled atomic.Bool
 }
 
 // MarkChanged includes Metadata in the disk's next write.
-func (l *Log) MarkChanged() { l.changed = true }
+func (l *Log) MarkChanged() {
+	if !l.changed {
+		l.changed, l.disk.changedLogs = true, append(l.disk.changedLogs, l)
+	}
+}
+
+// IsWriting reports whether the disk's write in flight includes this log.
+func (l *Log) IsWriting() bool { return l.isWriting }
 
 // HasChanges reports whether the disk's next write includes this log.
 func (l *Log) HasChanges() bool { return l.changed }
@@ -78,7 +86,8 @@ func (l *Log) Append(entries []*raftpb.Entry) {
 	}
 	l.cache = append(l.cache, entries...)
 	l.cachedBytes += getSize(entries...)
-	l.changed = true
+	l.disk.spans.addBytes(l.Site, getSize(entries...))
+	l.MarkChanged()
 }
 
 // Reset discards every entry and continues the log after snapshot.
@@ -94,7 +103,7 @@ func (l *Log) Reset(snapshot Snapshot) {
 	l.cachedBytes = 0
 	l.durableIndex = 0
 	l.sealedIndex = 0
-	l.changed = true
+	l.MarkChanged()
 }
 
 // Truncate discards the entries up to index, which must not exceed Snapshot.Index.
@@ -107,13 +116,15 @@ func (l *Log) Truncate(index uint64) error {
 		return err
 	}
 	l.disk.deleteRange(l.getKey(l.Truncated.Index+1), l.getKey(index+1))
-	l.Truncated, l.changed = Position{Term: term, Index: index}, true
+	l.Truncated = Position{Term: term, Index: index}
+	l.MarkChanged()
 	return nil
 }
 
 func (l *Log) markDurable() {
-	l.durableIndex = l.sealedIndex
-	for l.cachedBytes > cacheBytes && l.cache[0].GetIndex() <= l.durableIndex {
+	l.durableIndex, l.isWriting = l.sealedIndex, false
+	for len(l.cache) > 0 && l.getCacheStart() <= l.durableIndex &&
+		(l.cachedBytes > cacheBytes || l.getCacheStart()+cachedCommittedCount <= l.Commit) {
 		l.cachedBytes -= getSize(l.cache[0])
 		l.cache = l.cache[1:]
 	}

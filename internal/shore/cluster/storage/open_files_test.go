@@ -1,10 +1,12 @@
 package storage
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -43,6 +45,12 @@ func getTablePrefix(table int) []byte { return getSitePrefix(keyStore, fmt.Sprin
 
 // writeTables flushes valueCount values of 4 kB to each of tableCount stores, which never share a table.
 func writeTables(test testing.TB, disk *Disk, tableCount, valueCount int) {
+	var boundaries [][]byte
+	for table := range tableCount {
+		boundaries = append(boundaries, getTablePrefix(table))
+	}
+	slices.SortFunc(boundaries, bytes.Compare)
+	disk.spans.boundaries.Store(&boundaries)
 	random, value := rand.NewChaCha8([32]byte{}), make([]byte, 4000)
 	for table := range tableCount {
 		for index := range uint32(valueCount) {
