@@ -139,10 +139,14 @@ func (c *Core) closeConnection(d *device, reason error) {
 
 // answerLinkQuery reports no devices to one whose Hello could be refused, so that it stays where it is served.
 func (c *Core) answerLinkQuery(now time.Duration, d *device, query *lan.LinkQuery) {
-	if query.RequestsTrial {
+	if query.HasLateFrames {
 		c.sender.RequestTrial()
+	} else if query.IsStarved {
+		c.sender.RequestFadeTrial()
 	}
-	answer := lan.LinkAnswer{LinkUp: c.isLinkUp, HasPassedTrial: c.sender.HasPassedTrial(now)}
+	answer := lan.LinkAnswer{
+		LinkUp: c.isLinkUp, HasPassedTrial: c.sender.HasPassedTrial(now), IsFaster: c.sender.IsFaster(),
+	}
 	if c.isLinkUp {
 		answer.SaveDelay, answer.IsDisturbed = c.sender.GetSaveDelay(now), c.sender.IsDisturbed(now)
 	}

@@ -9,10 +9,8 @@ import (
 
 const (
 	// A frame is late once it has been unsaved for lateSaveDelay, which is P2's limit, and for saveDelayMargin more
-	// than the standby needs. The margin covers one repair.
-	lateSaveDelay, saveDelayMargin = 2 * time.Second, time.Second
-	// trialAdvance is how long before a frame is late the standby is asked for a trial, which takes a round trip.
-	trialAdvance = 500 * time.Millisecond
+	// than the standby can need. The margin covers the intervals of acknowledgements and heartbeats.
+	lateSaveDelay, saveDelayMargin = 2 * time.Second, 600 * time.Millisecond
 	// switchLead is how long a standby must have made better progress. It exceeds the difference between the times at
 	// which two gateways notice a fault of both. A lead shrinks leadDecayDivisor times slower than it grows, so that
 	// the faults of a flapping gateway add up.
@@ -34,8 +32,8 @@ type standby struct {
 	// isQueried means that the query from queriedAt is unanswered.
 	isQueried bool
 	queriedAt time.Duration
-	// saveDelay is from the last answer.
-	saveDelay time.Duration
+	// answer is the last one.
+	answer lan.LinkAnswer
 	// isBetter is the result of the comparison with the active gateway at comparedAt, and lead their balance.
 	isBetter         bool
 	comparedAt, lead time.Duration
@@ -51,15 +49,32 @@ func (s *standby) recordComparison(now time.Duration, isBetter bool) {
 	s.isBetter, s.comparedAt = isBetter, now
 }
 
-// rankActive judges the active gateway by this device's frames. standbyDelay is the standby's LinkAnswer.SaveDelay.
-func (g *GatewaySelector) rankActive(now, standbyDelay time.Duration) progress {
-	switch delay := min(g.sender.getUnsavedAge(now, 0), now-g.activatedAt); {
+// rankActive judges the active gateway by this device's frames. It is not blamed for a delay that the standby's answer
+// explains too.
+func (g *GatewaySelector) rankActive(now time.Duration, answer *lan.LinkAnswer) progress {
+	switch {
 	case g.isActiveCutOff:
 		return progressNone
-	case g.isInputStalled || delay >= max(lateSaveDelay, standbyDelay+saveDelayMargin):
+	case g.hasLateFrames(now, answer.SaveDelay) || answer.IsFaster && g.isStarved(now):
 		return progressLate
 	}
 	return progressTimely
+}
+
+// hasLateFrames reports whether a frame has not reached the active gateway, or takes longer than standbyDelay explains.
+func (g *GatewaySelector) hasLateFrames(now, standbyDelay time.Duration) bool {
+	delay := min(g.sender.getUnsavedAge(now, 0), now-g.activatedAt)
+	return g.isInputStalled || delay >= max(lateSaveDelay, standbyDelay+saveDelayMargin)
+}
+
+// isStarved reports whether a lane is shed, or its rows are late if their wait for a request counts too.
+func (g *GatewaySelector) isStarved(now time.Duration) bool {
+	for priority := range g.sender.lanes {
+		if g.sender.lanes[priority].allocation.Shed {
+			return true
+		}
+	}
+	return min(g.sender.getUnsavedRowAge(now), now-g.activatedAt) >= lateSaveDelay
 }
 
 // rankStandby judges a standby by its own messages. A link that disturbs those would delay frames too.
@@ -82,6 +97,17 @@ func (s *Sender) getUnsavedAge(now, start time.Duration) time.Duration {
 				return now - sentAt
 			}
 		}
+	}
+	return 0
+}
+
+// getUnsavedRowAge returns for how long High has had a row that is not saved, be it in a frame or not, or 0.
+func (s *Sender) getUnsavedRowAge(now time.Duration) time.Duration {
+	switch l := &s.lanes[schema.High]; {
+	case l.live != nil && len(l.live.unsaved) > 0:
+		return now - l.live.unsaved[0].waitStart
+	case l.buffer.getRowCount() > 0:
+		return now - l.sentAt
 	}
 	return 0
 }

@@ -144,10 +144,12 @@ func (g *GatewaySelector) handleHeartbeat(now time.Duration, heartbeat *lan.Hear
 	g.isInputStalled = g.sender.getUnsavedAge(now, now-heartbeat.InputAge) >= minHeartbeatTimeout
 	interval := min(max(g.queriedAt-g.changedAt, minQueryInterval), maxQueryInterval)
 	haveDevicesLeft := g.activeDeviceCount < g.queriedDeviceCount-g.queriedDeviceCount/quorumDivisor
-	if g.rankActive(now+trialAdvance, 0) != progressTimely || haveDevicesLeft || now < g.holdEnd {
+	// No standby can do better than one that saves at once.
+	isTimely := g.rankActive(now, &lan.LinkAnswer{IsFaster: true}) == progressTimely
+	if !isTimely || haveDevicesLeft || now < g.holdEnd {
 		interval = minQueryInterval
 	}
-	if g.rankActive(now, 0) == progressTimely {
+	if isTimely {
 		for index := range g.standbys {
 			g.standbys[index].recordComparison(now, false)
 		}
@@ -159,8 +161,11 @@ func (g *GatewaySelector) handleHeartbeat(now time.Duration, heartbeat *lan.Hear
 	for index := range g.standbys {
 		if s := &g.standbys[index]; !s.isQueried {
 			s.isQueried, s.queriedAt = true, now
-			requestsTrial := now >= g.holdEnd && g.rankActive(now+trialAdvance, s.saveDelay) == progressLate
-			s.connection.Send(lan.Append(nil, &lan.LinkQuery{RequestsTrial: requestsTrial}))
+			var query lan.LinkQuery
+			if now >= g.holdEnd && !g.isActiveCutOff {
+				query.HasLateFrames, query.IsStarved = g.hasLateFrames(now, s.answer.SaveDelay), g.isStarved(now)
+			}
+			s.connection.Send(lan.Append(nil, &query))
 		}
 	}
 }
@@ -171,7 +176,7 @@ func (g *GatewaySelector) handleLinkAnswer(now time.Duration, connection Gateway
 		return
 	}
 	s := &g.standbys[index]
-	s.isQueried, s.saveDelay = false, answer.SaveDelay
+	s.isQueried, s.answer = false, *answer
 	if g.active == nil {
 		return
 	}
@@ -179,7 +184,7 @@ func (g *GatewaySelector) handleLinkAnswer(now time.Duration, connection Gateway
 	if now < g.holdEnd && (now-s.queriedAt > maxAnswerDelay || g.holdTime > 0 && answer.IsDisturbed) {
 		g.holdEnd = max(g.holdEnd, now+minHoldTime)
 	}
-	activeProgress, isHeld := g.rankActive(now, answer.SaveDelay), now < g.holdEnd
+	activeProgress, isHeld := g.rankActive(now, answer), now < g.holdEnd
 	s.recordComparison(now, rankStandby(answer) > activeProgress && (!isHeld || activeProgress == progressNone))
 	// activeDeviceCount includes this device, so such a standby has more devices than would be left behind.
 	isLarger := g.activeDeviceCount > 0 && answer.DeviceCount >= g.activeDeviceCount

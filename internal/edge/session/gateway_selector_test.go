@@ -16,15 +16,17 @@ type fakeGateway struct {
 	deviceCount                  uint32
 	queryCount                   int
 	abandonReason                string
-	// frameAge is that of the device's oldest unsaved frame while this gateway is active.
-	frameAge, inputAge, saveDelay                 time.Duration
-	isDisturbed, dropsFullPackets, hasPassedTrial bool
+	// frameAge is that of the device's oldest unsaved frame while this gateway is active. Its rows had waited for
+	// rowWait.
+	frameAge, rowWait, inputAge, saveDelay                  time.Duration
+	isDisturbed, dropsFullPackets, hasPassedTrial, isFaster bool
+	shedsLow                                                bool
 }
 
 func (g *fakeGateway) Send(data []byte) {
 	if message, _, _ := new(lan.Decoder).Decode(data); message != nil {
 		if query, isQuery := message.(*lan.LinkQuery); isQuery {
-			g.hasPassedTrial = g.hasPassedTrial || query.RequestsTrial && !g.dropsFullPackets
+			g.hasPassedTrial = g.hasPassedTrial || !g.dropsFullPackets && *query != lan.LinkQuery{}
 			g.queryCount++
 		}
 	}
@@ -61,13 +63,15 @@ func (f *selectorFixture) run(duration time.Duration) {
 		for _, g := range []*fakeGateway{f.first, f.second} {
 			if !g.isPaused && f.GetActive() == g && f.now%lan.HeartbeatInterval == 0 {
 				heartbeat := lan.Heartbeat{LinkUp: g.isLinkUp, DeviceCount: max(g.deviceCount, 1), InputAge: g.inputAge}
-				f.sender.lanes[schema.High].live = &segment{unsaved: []unsavedFrame{{sentAt: f.now - g.frameAge}}}
+				heartbeat.Allocations[schema.Low].Shed = g.shedsLow
+				frame := unsavedFrame{sentAt: f.now - g.frameAge, waitStart: f.now - g.frameAge - g.rowWait}
+				f.sender.lanes[schema.High].live = &segment{unsaved: []unsavedFrame{frame}}
 				expect.Must(0, f.HandleMessage(f.now, 1, g, &heartbeat))
 			}
 			for ; !g.isPaused && g.queryCount > 0; g.queryCount-- {
 				answer := lan.LinkAnswer{
 					LinkUp: g.isLinkUp, DeviceCount: g.deviceCount, SaveDelay: g.saveDelay, IsDisturbed: g.isDisturbed,
-					HasPassedTrial: g.hasPassedTrial,
+					HasPassedTrial: g.hasPassedTrial, IsFaster: g.hasPassedTrial && g.isFaster,
 				}
 				expect.Must(0, f.HandleMessage(f.now, 1, g, &answer))
 			}
@@ -109,6 +113,17 @@ func TestGatewayChoice(t *testing.T) {
 			func(f *selectorFixture) { f.first.frameAge, f.second.saveDelay = 3*time.Second, 2500*time.Millisecond },
 			false,
 		},
+		"rows wait for requests": {func(f *selectorFixture) { f.first.rowWait = 3 * time.Second }, false},
+		"rows wait for requests, and the standby is faster": {
+			func(f *selectorFixture) { f.first.rowWait, f.second.isFaster = 3*time.Second, true }, true,
+		},
+		"a lane is shed": {func(f *selectorFixture) { f.first.shedsLow = true }, false},
+		"a lane is shed, and the standby is faster": {
+			func(f *selectorFixture) { f.first.shedsLow, f.second.isFaster = true, true }, true,
+		},
+		"rows are on time, and the standby is faster": {func(f *selectorFixture) {
+			f.first.rowWait, f.second.isFaster, f.second.hasPassedTrial = time.Second, true, true
+		}, false},
 		"the active one is cut off, and the standby is disturbed": {
 			func(f *selectorFixture) { f.first.isLinkUp, f.second.isDisturbed = false, true }, true,
 		},

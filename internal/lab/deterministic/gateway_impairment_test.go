@@ -36,8 +36,8 @@ func measureBlindTime(result *Result) (longest, total time.Duration) {
 	return longest, total
 }
 
-// knownGatewayFailures holds, by fault, a seed that fails with the default number of devices.
-var knownGatewayFailures = map[string]uint64{"congested": 307, "lossy-fade": 329}
+// gatewayRegressionSeeds holds, by fault, seeds in which a standby has chance losses or a trial meets a full link.
+var gatewayRegressionSeeds = map[string][]uint64{"congested": {307, 316}, "lossy": {316}, "lossy-fade": {329}}
 
 // runGatewayFault simulates 35 s for each seed. addFault adds a fault with a drawn start, and verify takes the result.
 func runGatewayFault(
@@ -48,9 +48,8 @@ func runGatewayFault(
 	for offset := range *gatewaySeedCount {
 		seeds = append(seeds, *firstSeed+offset)
 	}
-	failingSeed, hasFailingSeed := knownGatewayFailures[name]
-	if hasFailingSeed = hasFailingSeed && *gatewayDeviceCount == defaultGatewayDeviceCount; hasFailingSeed {
-		seeds = append(seeds, failingSeed)
+	if *gatewayDeviceCount == defaultGatewayDeviceCount {
+		seeds = append(seeds, gatewayRegressionSeeds[name]...)
 	}
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
@@ -67,11 +66,7 @@ func runGatewayFault(
 			expect.NoError(t, err, result.Err(), farm.Close())
 			longest, total := measureBlindTime(&result)
 			t.Logf("%s: blind for %v, %v in total; %d switches", t.Name(), longest, total, result.GatewaySwitchCount)
-			err = verify(&result)
-			if hasFailingSeed && seed == failingSeed {
-				expect.Failure(t, err != nil, "%v", err)
-			}
-			expect.NoError(t, err)
+			expect.NoError(t, verify(&result))
 		})
 	}
 }

@@ -17,6 +17,8 @@ type measurements struct {
 	roundTripDeviation time.Duration
 	disturbances       disturbances
 	trial              trial
+	// adoptedRate is the other gateway's estimate for the link while this one is a standby, and otherwise 0.
+	adoptedRate float64
 }
 
 // baseRoundTripWindow outlasts the queue of a fade or a probe.

@@ -223,7 +223,7 @@ func (p *path) recordRoundTrip(now, roundTrip time.Duration, packet sentPacket) 
 		p.roundTripDeviation += (2*decrease - p.roundTripDeviation) / 16
 	}
 	p.roundTrip = roundTrip
-	p.disturbances.recordRoundTrip(now, roundTrip, p.estimator.GetSendingTime(packet.size)+3*p.roundTripDeviation)
+	p.recordQueueDelay(now, roundTrip, &packet)
 	if packet.isPrimary && !packet.isTrial {
 		p.baseRoundTrip.Record(now, max(roundTrip-p.estimator.GetSendingTime(packet.size), 0), baseRoundTripWindow)
 	}

@@ -18,10 +18,15 @@ func (s *Sender) SetDeviceCount(count int) {
 	}
 	deviceShare := float64(count) / float64(max(s.deviceCount+otherCount, 1))
 	s.estimator.SetShare(s.getShare(deviceShare))
-	s.isStandby = count == 0
+	s.isStandby, s.adoptedRate = count == 0, 0
 	if deviceShare < maxStandbyShare && s.otherCapacityKbps > 0 {
 		// The report is rounded, which must not make the configured rate look like a fade.
-		s.estimator.AdoptCapacity(float64(s.otherCapacityKbps+1) * bytesPerKilobit / s.getShare(1-deviceShare))
+		s.adoptedRate = float64(s.otherCapacityKbps+1) * bytesPerKilobit / s.getShare(1-deviceShare)
+		if s.IsFaster() {
+			s.estimator.AdoptCapacity(s.trial.rate)
+		} else {
+			s.estimator.AdoptCapacity(s.adoptedRate)
+		}
 		s.isStandby = true
 	}
 }

@@ -7,54 +7,106 @@ import (
 )
 
 const (
-	// trialInterval is the least time between two trials, and how long a pass holds.
-	trialInterval = 3 * time.Second
-	// A trial occupies the link for trialTime at its known rate, within these limits of the packet count.
+	// trialValidity is how long a pass holds.
+	trialValidity = 5 * time.Second
+	// The interval doubles within these limits while trials keep being requested, as they are in a deep fade.
+	minTrialInterval, maxTrialInterval = time.Second, 32 * time.Second
+	// The full packets of a trial occupy the link for trialTime at its known rate, within these limits of their count.
 	trialTime                                = 100 * time.Millisecond
 	minTrialPacketCount, maxTrialPacketCount = 3, 8
+	// emptyTrialPacketCount more packets measure the loss.
+	emptyTrialPacketCount = 16
+	// fasterRatio is the least ratio of a trial's rate to the active gateway's estimate that contradicts the estimate.
+	fasterRatio = 2
 )
 
-// trial is a burst of full packets. A standby's small packets pass a short queue or a path that drops large ones, so
-// they cannot show that it would carry a site's frames. A trial passes if at most one packet is lost.
+// trial is a burst of packets. A standby's small packets pass a short queue or a path that drops large ones, and are
+// too few to measure loss, so they cannot show that it would carry a site's frames. A trial passes if at most one full
+// packet is lost.
 type trial struct {
-	isRequested bool
-	// startTime is when the last one was sent, which passes once missingCount more packets have arrived.
+	isRequested, isFaster bool
+	// The last one was sent at startTime, after startTotal bytes. It passes once missingCount more full packets arrive.
 	startTime    time.Duration
+	startTotal   int64
 	missingCount int
-	// No trial starts before nextTime. The last one that passed holds until passExpiry.
-	nextTime, passExpiry time.Duration
+	// No trial starts before nextTime, which is at least interval after startTime.
+	nextTime, interval time.Duration
+	// The last one that passed holds until passExpiry. It crossed the link with at least rate, in bytes per second.
+	passExpiry time.Duration
+	rate       float64
+	// fadeExpiry lies beyond the trial that follows one that has confirmed a fade. If the fade ends meanwhile, the
+	// active gateway thus has time to raise its estimate.
+	fadeExpiry time.Duration
+}
+
+func (t *trial) includes(packet *sentPacket) bool {
+	return packet.isTrial && packet.sendTime == t.startTime
 }
 
 func (t *trial) recordArrival(now time.Duration, packet *sentPacket) {
-	if packet.isTrial && packet.sendTime == t.startTime {
+	if t.includes(packet) && packet.size >= link.BaseMTU {
 		if t.missingCount--; t.missingCount == 0 {
-			t.passExpiry = now + trialInterval
+			t.passExpiry, t.rate = now+trialValidity, 0
+			t.nextTime = max(t.nextTime, t.startTime+trialValidity-minTrialInterval/2)
 		}
 	}
 }
 
-// RequestTrial has the next Poll start a trial, unless one is recent or the link is known to be disturbed.
+// recordQueueDelay takes the delay of the newest acknowledged packet, which is known within tolerance. estimate is the
+// link's known rate.
+func (t *trial) recordQueueDelay(packet *sentPacket, delay, tolerance time.Duration, estimate float64) {
+	byteCount := float64(packet.sentTotal - t.startTotal)
+	if t.missingCount <= 0 && t.rate == 0 {
+		t.rate = byteCount / (packet.sendTime - t.startTime + delay + tolerance).Seconds()
+	}
+	if t.includes(packet) && byteCount < fasterRatio*estimate*(delay-tolerance).Seconds() {
+		t.fadeExpiry = t.nextTime + disturbanceMemory
+	}
+}
+
+// RequestTrial has the next Poll start a trial, unless one is recent or the link has just been disturbed.
 func (s *Sender) RequestTrial() { s.trial.isRequested = true }
+
+// RequestFadeTrial is RequestTrial if a trial could contradict the active gateway's estimate of the capacity.
+func (s *Sender) RequestFadeTrial() {
+	if fasterRatio*s.adoptedRate <= float64(s.options.RateKbps)*bytesPerKilobit && s.adoptedRate > 0 {
+		s.RequestTrial()
+	}
+}
 
 // HasPassedTrial reports whether the link has recently carried a burst of this gateway's full packets.
 func (s *Sender) HasPassedTrial(now time.Duration) bool { return now < s.trial.passExpiry }
 
+// IsFaster reports whether a recent trial has shown that the active gateway's fade is not the link's. Heavy loss
+// would mislead this gateway's estimate too.
+func (s *Sender) IsFaster() bool { return s.trial.isFaster }
+
 // sendTrial bypasses the pacer, since a standby's share would spread the burst over seconds.
 func (s *Sender) sendTrial(now time.Duration, transmit Transmit) {
 	t := &s.trial
-	isDue := t.isRequested && now >= t.nextTime && s.primary.isHealthy(now) && !s.IsDisturbed(now)
+	t.isFaster = s.HasPassedTrial(now) && now >= t.fadeExpiry && !s.IsDisturbed(now) && s.adoptedRate > 0 &&
+		t.rate >= fasterRatio*s.adoptedRate && s.disturbances.getRoundCount() <= minRoundCount+1
+	// Trials precede the end of a disturbance, so that they renew it if its cause lasts.
+	isDue := t.isRequested && now >= t.nextTime && s.primary.isHealthy(now) && !s.IsDisturbed(now+disturbanceMemory/2)
 	t.isRequested = false
 	if !isDue {
 		return
 	}
 	size := s.GetPacketSize()
 	count := s.estimator.GetLinkRate() * trialTime.Seconds() / float64(size+link.PacketOverhead)
-	packetCount := int(min(max(count, minTrialPacketCount), maxTrialPacketCount))
-	t.startTime, t.nextTime, t.missingCount = now, now+trialInterval, packetCount-1
-	for range packetCount {
+	fullCount := int(min(max(count, minTrialPacketCount), maxTrialPacketCount))
+	if t.interval *= 2; now-t.nextTime > disturbanceMemory {
+		t.interval = 0
+	}
+	t.interval = min(max(t.interval, minTrialInterval), maxTrialInterval)
+	t.startTime, t.startTotal, t.nextTime = now, s.counters.Total, now+t.interval
+	t.missingCount = fullCount - 1
+	for index := range emptyTrialPacketCount + fullCount {
 		packet := s.startPacket(now, s.primary)
-		packet.data, packet.isTrial = link.AppendPadding(packet.data, size), true
-		s.counters.Optional += int64(size + link.PacketOverhead)
+		if packet.isTrial = true; index >= emptyTrialPacketCount {
+			packet.data = link.AppendPadding(packet.data, size)
+		}
+		s.counters.Optional += int64(len(packet.data) + link.PacketOverhead)
 		s.sendPacket(now, packet, transmit)
 	}
 }

@@ -40,7 +40,9 @@ func listMessages() []Message {
 		&Status{BackfillPending: 1, SpoolLost: 2, TimestampsRefused: 3},
 		&LinkAnswer{LinkUp: true, DeviceCount: 2, SaveDelay: 650 * time.Millisecond, IsDisturbed: true},
 		&LinkAnswer{HasPassedTrial: true},
-		&LinkQuery{RequestsTrial: true},
+		&LinkAnswer{IsFaster: true},
+		&LinkQuery{HasLateFrames: true},
+		&LinkQuery{IsStarved: true},
 		&Heartbeat{
 			ClusterTimeLowerMs: 1_800_000_000_000, UncertaintyMs: 620, LinkUp: true, BackfillCredit: 4000,
 			DeviceCount: 600, DeviceTimeMs: 70_150, InputAge: 80 * time.Millisecond,
