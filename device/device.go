@@ -46,6 +46,8 @@ type Device struct {
 	dialMutex sync.Mutex
 	// syncMutex orders syncs. It is taken before mutex, and held without it while the disk works.
 	syncMutex sync.Mutex
+	// syncDelay is the argument of InjectSyncDelay. mutex guards it.
+	syncDelay time.Duration
 
 	mutex    sync.Mutex
 	isClosed bool

@@ -86,6 +86,15 @@ func (d *Device) syncSpool() error {
 		return ErrClosed
 	}
 	job := d.spool.PrepareSync(clock.Now())
+	delay := d.syncDelay
 	d.mutex.Unlock()
+	time.Sleep(delay)
 	return job.Run()
+}
+
+// InjectSyncDelay makes each later sync of the spool take delay longer, for fault tests.
+func (d *Device) InjectSyncDelay(delay time.Duration) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.syncDelay = delay
 }

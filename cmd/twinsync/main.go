@@ -50,6 +50,7 @@ func newRootCommand() *cobra.Command {
 		newConditionCommand(),
 		newDemoCommand(),
 		newDeviceCommand(),
+		newEmulateNetworkCommand(),
 		newEvalCommand(),
 		newGatewayCommand(),
 		newGetCommand(),

@@ -27,12 +27,13 @@ func newTwinCommand() *cobra.Command {
 			ctx, cancel := context.WithCancel(command.Context())
 			defer cancel()
 			context.AfterFunc(ctx, exitAfterShutdownTimeout)
-			node, err := shore.Start(settings, slog.Default())
+			var disk supervise.Disk
+			node, err := shore.StartOnFS(settings, disk.NewFS(), slog.Default())
 			if err != nil {
 				return err
 			}
 			slog.Info("twin started", "data_dir", settings.DataDirectory)
-			supervised := supervise.Watch(ctx, func(fault supervise.Fault) { injectTwinFault(node, fault) })
+			supervised := supervise.Watch(ctx, func(fault supervise.Fault) { injectTwinFault(node, &disk, fault) })
 			go func() {
 				<-node.Cluster.Done()
 				cancel()
@@ -60,12 +61,14 @@ func exitAfterShutdownTimeout() {
 	os.Exit(1)
 }
 
-func injectTwinFault(node *shore.Node, fault supervise.Fault) {
+func injectTwinFault(node *shore.Node, disk *supervise.Disk, fault supervise.Fault) {
 	switch fault.Action {
 	case supervise.ClockStep:
 		node.Clock.Step(time.Duration(fault.OffsetSeconds * float64(time.Second)))
 	case supervise.Isolate:
 		node.Cluster.SetIsolated(fault.Enabled)
+	case supervise.SlowDisk:
+		disk.SetSyncDelay(fault.SyncDelay)
 	case supervise.Diverge:
 		if err := node.InjectDivergence(fault.Device); err != nil {
 			slog.Error("divergence was not injected", "device", fault.Device, "error", err)

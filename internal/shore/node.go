@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/link/dtls"
 	"twinsync.example/twinsync/internal/ops/config"
@@ -51,6 +53,11 @@ type Node struct {
 
 // Start opens the node's data directory and its three listeners.
 func Start(settings config.Twin, logger *slog.Logger) (*Node, error) {
+	return StartOnFS(settings, vfs.Default, logger)
+}
+
+// StartOnFS is Start with the data directory on fs, which can inject faults.
+func StartOnFS(settings config.Twin, fs vfs.FS, logger *slog.Logger) (*Node, error) {
 	credential, err := pki.LoadRole(settings.Credential, pki.RoleTwin)
 	if err != nil {
 		return nil, err
@@ -68,7 +75,7 @@ func Start(settings config.Twin, logger *slog.Logger) (*Node, error) {
 	n.Cluster, err = cluster.Open(cluster.Options{
 		DataDirectory: settings.DataDirectory, Topology: settings.Topology, Credential: credential,
 		ListenAddress: settings.Listen.Peer, Clock: &n.Clock, Logger: logger, ExpectsGatewayTimes: true,
-		Retention: settings.Retention,
+		Retention: settings.Retention, FS: fs,
 		NewStateMachine: func(site string, storage store.Store) cluster.StateMachine {
 			return NewMachine(site, storage, twinOptions, logger)
 		},

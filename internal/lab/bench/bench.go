@@ -260,10 +260,7 @@ func (r *run) verify(ctx context.Context) error {
 		return fmt.Errorf("no replica serves after the run: %q", r.result.Failures)
 	}
 	fmt.Fprintln(r.options.Progress, "Comparing history.")
-	link, err := r.cluster.Link.GetStatus(ctx, linkemu.NoIntervals)
-	if err == nil {
-		link, err = r.cluster.Link.GetStatus(ctx, int(r.cluster.StartTime.Sub(link.StartTime)/linkemu.IntervalLength))
-	}
+	links, err := r.readLinks(ctx)
 	if err = errors.Join(err, r.sampleStatus(ctx), r.readAnnouncements(ctx, r.servingReplicas)); err != nil {
 		return err
 	}
@@ -282,7 +279,7 @@ func (r *run) verify(ctx context.Context) error {
 	result.IsTrained, result.DeliveryReport = r.cluster.IsTrained, r.cluster.Workload.Delivery.GetReport()
 	result.Report, result.SubscriberGaps = r.checker.Report(), r.missedCount.Load()
 	result.Readings = result.HistoryValuesChecked + result.ReadingsMissing + result.ReadingsDestroyed
-	result.addLinkUse(&link)
+	result.addLinkUse(links)
 	result.addCheckerLoad(slices.Max(r.checkerLoads))
 	r.addCounters(ctx, result)
 	var outage truth.OutageMeter

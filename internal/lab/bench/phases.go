@@ -15,6 +15,8 @@ import (
 type Phase struct {
 	AtS   float64 `json:"at_s"`
 	Event string  `json:"event"`
+	// BlindMsMax is the longest blind time that reaches into the phase, from its own start to the phase's end at most.
+	BlindMsMax int64 `json:"blind_ms_max"`
 	// HighLagMsMax is the worst lag of any high stream at any subscriber.
 	HighLagMsMax int64 `json:"high_lag_ms_max"`
 	// The next three say from when on every high stream was fresh, every stream was fresh, and no
@@ -97,6 +99,7 @@ func (p *Phase) measure(samples []check.LagSample, startMs int64, isUnready func
 		p.WidenedAfterMs = new(samples[index].TimeMs - startMs)
 	}
 	for _, sample := range samples {
+		p.BlindMsMax = max(p.BlindMsMax, sample.BlindMs)
 		p.HighLagMsMax = max(p.HighLagMsMax, sample.Priorities[schema.High].MaxLagMs)
 	}
 }

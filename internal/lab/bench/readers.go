@@ -81,7 +81,7 @@ func (r *Result) addRequests(name string, recorder *latencyRecorder) {
 type getValuesFunc func(ctx context.Context, replica int, patterns ...string) ([]*apiv1.Value, error)
 
 func (r *run) getValues(ctx context.Context, replica int, patterns ...string) ([]*apiv1.Value, error) {
-	response, err := r.cluster.Replicas[replica].GetValues(ctx, &apiv1.GetValuesRequest{Streams: patterns})
+	response, err := r.cluster.Readers[replica].GetValues(ctx, &apiv1.GetValuesRequest{Streams: patterns})
 	if err != nil {
 		return nil, err
 	}
@@ -94,7 +94,7 @@ func (r *run) getValuesAsJSON(ctx context.Context, replica int, patterns ...stri
 	if err != nil {
 		return nil, err
 	}
-	url := r.cluster.APIURLs[replica] + twinsyncv1connect.TwinServiceGetValuesProcedure
+	url := r.cluster.ReaderURLs[replica] + twinsyncv1connect.TwinServiceGetValuesProcedure
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
 	if err != nil {
 		return nil, err

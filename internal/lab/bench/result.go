@@ -7,10 +7,8 @@ import (
 	"maps"
 	"slices"
 	"text/tabwriter"
-	"time"
 
 	"twinsync.example/twinsync/internal/lab/check"
-	"twinsync.example/twinsync/internal/lab/linkemu"
 	"twinsync.example/twinsync/internal/lab/localcluster"
 	"twinsync.example/twinsync/internal/lab/workload"
 )
@@ -27,12 +25,13 @@ type Result struct {
 	workload.DeliveryReport
 	check.Report
 
-	WireBitsPerReading    float64 `json:"wire_bits_per_reading"`
-	PayloadBitsPerReading float64 `json:"payload_bits_per_reading"`
-	SuppressedFraction    float64 `json:"suppressed_fraction"`
-	UplinkKbpsMean        float64 `json:"uplink_kbps_mean"`
-	UplinkKbpsPeak        float64 `json:"uplink_kbps_peak"`
-	DownlinkKbpsMean      float64 `json:"downlink_kbps_mean"`
+	WireBitsPerReading    float64            `json:"wire_bits_per_reading"`
+	PayloadBitsPerReading float64            `json:"payload_bits_per_reading"`
+	SuppressedFraction    float64            `json:"suppressed_fraction"`
+	UplinkKbpsMean        float64            `json:"uplink_kbps_mean"`
+	UplinkKbpsPeak        float64            `json:"uplink_kbps_peak"`
+	DownlinkKbpsMean      float64            `json:"downlink_kbps_mean"`
+	Links                 map[string]LinkUse `json:"links"`
 
 	FailoverKeyframes uint64 `json:"failover_keyframes"`
 	Keyframes         uint64 `json:"keyframes"`
@@ -88,29 +87,6 @@ func (r *Result) getBitsPerReading(byteCount int64) float64 {
 	return 8 * float64(byteCount) / float64(max(1, r.Readings))
 }
 
-func sumBytes(intervals []int64) (total int64) {
-	for _, byteCount := range intervals {
-		total += byteCount
-	}
-	return total
-}
-
-func getKbps(intervals []int64) float64 {
-	return 8 * float64(sumBytes(intervals)) / float64(int64(max(1,
-		len(intervals)))*linkemu.IntervalLength.Milliseconds())
-}
-
-// addLinkUse sets the rates over the run, and the bits per reading over the run and the drain.
-// status starts at the run's first interval.
-func (r *Result) addLinkUse(status *linkemu.Status) {
-	up, down := status.Uplink.Intervals, status.Downlink.Intervals
-	r.WireBitsPerReading = r.getBitsPerReading(sumBytes(up) + sumBytes(down))
-	count := min(len(up), len(down), int(r.DurationS/linkemu.IntervalLength.Seconds()))
-	r.uplinkBytes, r.downlinkBytes = up[:count], down[:count]
-	r.UplinkKbpsMean, r.DownlinkKbpsMean = getKbps(r.uplinkBytes), getKbps(r.downlinkBytes)
-	r.UplinkKbpsPeak = (&linkemu.Counters{Intervals: r.uplinkBytes}).GetPeakKbps(time.Second)
-}
-
 // WriteText prints the result for a person.
 func (r *Result) WriteText(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
@@ -126,6 +102,11 @@ func (r *Result) WriteText(output io.Writer) error {
 		"%d oscillations; drained in %.1f s.",
 		r.Keyframes, r.FailoverKeyframes, r.Elections, r.Divergences, r.LocalRepairs, r.LevelChanges, r.Oscillations,
 		r.DrainS)
+	if backup, hasBackup := r.Links[localcluster.LinkNames[1]]; hasBackup {
+		printf("The primary link carried %d bytes, and the backup link %d.", r.Links[localcluster.LinkNames[0]].Bytes,
+			backup.Bytes)
+	}
+	printf("The longest blind time was %d ms.", r.BlindMsMax)
 
 	if counts := r.Protection; counts != nil {
 		printf("Condition %s: %d events, %d guards applied, %d leased values.", counts.Condition,
@@ -144,10 +125,11 @@ func (r *Result) WriteText(output io.Writer) error {
 	printf("worst: %s\t\t%d\t%d\t%d", r.WorstDevice.Name, r.WorstDevice.LagMsP99, r.WorstDevice.LagMsP999,
 		r.WorstDevice.LagMsMax)
 
-	printf("\nat, s\tmax high lag\thigh fresh\tall fresh\twidened\tnominal\treplicas\tevent (times in ms after it)")
+	printf("\nat, s\tblind\tmax high lag\thigh fresh\tall fresh\twidened\tnominal\treplicas\t" +
+		"event (times in ms after it)")
 	for _, phase := range r.Phases {
-		printf("%v\t%d\t%s\t%s\t%s\t%s\t%s\t%s", phase.AtS, phase.HighLagMsMax, formatMs(phase.HighFreshAfterMs),
-			formatMs(phase.AllFreshAfterMs),
+		printf("%v\t%d\t%d\t%s\t%s\t%s\t%s\t%s\t%s", phase.AtS, phase.BlindMsMax, phase.HighLagMsMax,
+			formatMs(phase.HighFreshAfterMs), formatMs(phase.AllFreshAfterMs),
 			formatMs(phase.WidenedAfterMs), formatMs(phase.NominalAfterMs), formatMs(phase.ReplicasReadyAfterMs),
 			phase.Event)
 	}

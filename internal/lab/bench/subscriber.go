@@ -17,7 +17,7 @@ const ageCheckInterval = 100 * time.Millisecond
 
 // newClient returns a client with failover that prefers the replica with index modulo their count.
 func (r *run) newClient(index int) (*client.Client, error) {
-	urls := r.cluster.APIURLs
+	urls := r.cluster.ReaderURLs
 	first := index % len(urls)
 	return client.New(client.Options{
 		URLs: slices.Concat(urls[first:], urls[:first]), Token: r.cluster.Token, TLSConfig: r.cluster.TLSConfig,

@@ -47,6 +47,7 @@ func newLiveTruth(
 	live.checker = check.New(live.truths, check.Options{
 		StartMs: startMs, EndMs: startMs + w.Scenario.DurationS.Duration().Milliseconds(),
 		WasSpoolReplaced: wasSpoolReplaced,
+		IsDeviceOffline:  truth.NewOfflineSchedule(&w.Scenario, w.Devices, startMs).IsDeviceOffline,
 	})
 	return live, nil
 }

@@ -39,6 +39,8 @@ type Options struct {
 	// WasSpoolReplaced, if it is set, reports whether a fault replaced the device's disk from fromMs to toMs. The
 	// device then cannot know that it skipped rows.
 	WasSpoolReplaced func(device int, fromMs, toMs int64) bool
+	// IsDeviceOffline, if it is set, reports whether a fault has stopped the device, or every link of its site.
+	IsDeviceOffline func(device int, timeMs int64) bool
 }
 
 // Checker collects the findings of all clients. It is safe for concurrent use.

@@ -57,7 +57,9 @@ type Client struct {
 	leaseCounts []int
 	// oldestAsOfMs holds, per device, the oldest of its lanes' newest as-of times at the last lag sample.
 	// It is math.MaxInt64 for a device that the client does not follow.
-	oldestAsOfMs  []atomic.Int64
+	oldestAsOfMs []atomic.Int64
+	// blindMs holds, for each device to which the client was blind at the last lag sample, for how long.
+	blindMs       map[int]int64
 	sampleIndex   int
 	valueCount    int64
 	lagHistograms [schema.PriorityCount]*hdrhistogram.Histogram
@@ -96,6 +98,7 @@ func (c *Checker) addClient(name string, followed []int) *Client {
 		levels:       make([]changes[uint8], len(c.lanes)),
 		modes:        make([]laneModes, len(c.lanes)),
 		leases:       map[Stream]changes[float64]{},
+		blindMs:      map[int]int64{},
 		leaseCounts:  make([]int, len(c.devices)),
 		oldestAsOfMs: make([]atomic.Int64, len(c.devices)),
 	}

@@ -42,6 +42,8 @@ func (l *LagCounts) add(other *LagCounts) {
 type LagSample struct {
 	TimeMs     int64
 	Priorities [schema.PriorityCount]LagCounts
+	// BlindMs is the longest unbroken time, up to TimeMs, for which a subscriber has been blind to a device.
+	BlindMs int64
 	// highLagCounts counts the high streams by lag, rounded up to a multiple of lagBucketMs. The last
 	// bucket holds all greater lags.
 	highLagCounts [lagBucketCount]uint32
@@ -50,6 +52,7 @@ type LagSample struct {
 const lagBucketMs, lagBucketCount = 10, 160
 
 func (s *LagSample) add(other *LagSample) {
+	s.BlindMs = max(s.BlindMs, other.BlindMs)
 	for priority := range s.Priorities {
 		s.Priorities[priority].add(&other.Priorities[priority])
 	}
@@ -116,6 +119,7 @@ func (c *Client) takeSample(timeMs int64) {
 			oldestAsOfMs = min(oldestAsOfMs, newestAsOfMs)
 			if priority == schema.High {
 				checker.deviceLags[deviceIndex].record(counts.MaxLagMs)
+				c.sampleBlindTime(deviceIndex, &counts, sample)
 			}
 		}
 		if oldestAsOfMs != math.MaxInt64 {

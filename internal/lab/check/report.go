@@ -87,6 +87,8 @@ type Report struct {
 	Violations
 	HistoryCounts
 	Priorities Priorities `json:"priorities"`
+	// BlindMsMax is the highest LagSample.BlindMs.
+	BlindMsMax int64 `json:"blind_ms_max"`
 	// Service is the result of GetService.
 	Service Service `json:"service"`
 	// WorstDevice is the device with the highest 99th percentile of high lag.
@@ -132,6 +134,9 @@ func (c *Checker) Report() Report {
 				c.devices[index].Name, lagMs, histogram.ValueAtQuantile(99.9), histogram.Max(),
 			}
 		}
+	}
+	for index := range c.timeline {
+		report.BlindMsMax = max(report.BlindMsMax, c.timeline[index].BlindMs)
 	}
 	report.Service = report.GetService()
 	return report

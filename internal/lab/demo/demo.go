@@ -73,13 +73,13 @@ func printIntroduction(cluster *localcluster.Cluster, output io.Writer) error {
 	fmt.Fprintf(output, "\n%d devices, %d streams, over %v kbps with %v ms delay and %v%% loss, %s.\n\n",
 		len(w.Devices), streamCount, link.RateKbps, link.DelayMs, link.LossPercent,
 		localcluster.DescribeStart(cluster.IsTrained))
-	fmt.Fprintf(output, "  Dashboard  %s/#token=%s\n", cluster.APIURLs[0], cluster.Token)
+	fmt.Fprintf(output, "  Dashboard  %s/#token=%s\n", cluster.ReaderURLs[0], cluster.Token)
 	fmt.Fprintf(output, "  Processes  %s\n", filepath.Join(cluster.DataDirectory, runfile.Name))
 	stream := localcluster.DefaultSite + "/" + w.Devices[0].Name + "/" + w.Devices[0].Channels[0].Name
 	fmt.Fprintf(output, "  Read       twinsync get %s\n\n", quoteForShell(stream))
 	fmt.Fprintf(output,
 		"  curl -H 'Authorization: Bearer %s' -H 'Content-Type: application/json' \\\n    -d %s %s%s\n\n",
-		cluster.Token, quoteForShell(fmt.Sprintf(`{"streams": [%q]}`, stream)), cluster.APIURLs[0],
+		cluster.Token, quoteForShell(fmt.Sprintf(`{"streams": [%q]}`, stream)), cluster.ReaderURLs[0],
 		twinsyncv1connect.TwinServiceGetValuesProcedure)
 	figures, err := w.MeasureHold(min(len(w.Devices), sampledDeviceCount))
 	if err == nil {

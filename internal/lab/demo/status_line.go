@@ -69,7 +69,7 @@ func getTerminalWidth(output io.Writer) (width int) {
 func (s *statusLine) describeLink(ctx context.Context) string {
 	ctx, cancel := context.WithTimeout(ctx, statusInterval)
 	defer cancel()
-	status, err := s.cluster.Link.GetStatus(ctx, linkemu.NoIntervals)
+	status, err := s.cluster.Links[0].GetStatus(ctx, linkemu.NoIntervals)
 	if err != nil {
 		return "link emulator unreachable"
 	}

@@ -8,6 +8,7 @@ import (
 
 	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/lab/check"
+	"twinsync.example/twinsync/internal/lab/truth"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin"
@@ -26,6 +27,7 @@ func (s *simulation) createClients(duration time.Duration) {
 	}
 	s.checker = check.New(truths, check.Options{
 		StartMs: getTimeMs(s.start), EndMs: getTimeMs(s.start + duration),
+		IsDeviceOffline: truth.NewOfflineSchedule(&s.Scenario, s.Workload.Devices, getTimeMs(s.start)).IsDeviceOffline,
 		WasSpoolReplaced: func(device int, fromMs, toMs int64) bool {
 			return slices.ContainsFunc(s.devices[device].diskReplacedMs, func(atMs int64) bool {
 				return fromMs <= atMs && atMs <= toMs

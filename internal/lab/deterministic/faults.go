@@ -53,6 +53,15 @@ func (s faultSite) ListReplicas() (nodes []faults.Node) {
 	return nodes
 }
 
+func (s faultSite) ListTwins() (nodes []faults.Node) {
+	for _, replica := range s.replicas {
+		nodes = append(nodes, replica)
+	}
+	return nodes
+}
+
+func (s faultSite) GetShore() *workload.Shore { return &s.Scenario.Shore }
+
 func (s faultSite) ListGateways() (nodes []faults.Node) {
 	for _, gateway := range s.gateways {
 		nodes = append(nodes, gateway)

@@ -178,6 +178,9 @@ type simulation struct {
 // Run simulates options.Scenario. The error reports a node's failure or a lack of progress;
 // Result.Err reports broken promises.
 func Run(ctx context.Context, options Options) (result Result, err error) {
+	if err := checkSupport(&options.Scenario); err != nil {
+		return Result{}, err
+	}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	s := &simulation{
 		Options: options, start: never, random: rand.New(rand.NewPCG(options.Seed, 0)), deviceIndexes: map[string]int{},

@@ -156,6 +156,10 @@ func (h *host) injectFault(fault supervise.Fault) {
 	switch fault.Action {
 	case supervise.ClockStep:
 		h.wall.Step(workload.Seconds(fault.OffsetSeconds).Duration())
+	case supervise.SlowDisk:
+		for index := range h.devices {
+			h.devices[index].InjectSyncDelay(fault.SyncDelay)
+		}
 	case supervise.Diverge:
 		for index := range h.devices {
 			if h.devices[index].name == fault.Device {

@@ -4,7 +4,6 @@ package faults
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"twinsync.example/twinsync/internal/lab/workload"
@@ -14,6 +13,8 @@ import (
 type State struct {
 	KillCount, PauseCount, IsolateCount int
 	ClockOffset                         time.Duration
+	// SyncDelay is added to each sync of the node's disk.
+	SyncDelay time.Duration
 }
 
 // Add counts event in if sign is 1, and out again if sign is -1.
@@ -28,6 +29,8 @@ func (s *State) Add(event *workload.Event, sign int) {
 		s.IsolateCount += sign
 	case workload.ActionClockStep:
 		s.ClockOffset += time.Duration(sign) * event.OffsetS.Duration()
+	case workload.ActionSlowDisk:
+		s.SyncDelay += time.Duration(sign) * time.Duration(event.DelayMs*float64(time.Millisecond))
 	}
 }
 
@@ -54,7 +57,10 @@ type DiskCopy struct {
 
 // Site is the set of nodes and the link that events act on.
 type Site interface {
+	GetShore() *workload.Shore
+	// ListReplicas returns the twins that hold the site, and ListTwins all twins.
 	ListReplicas() []Node
+	ListTwins() []Node
 	ListGateways() []Node
 	// ListDevices returns the nodes that run the devices of event's target.
 	ListDevices(event *workload.Event) []Node
@@ -66,6 +72,8 @@ type Site interface {
 	CopyShore(action string) (DiskCopy, error)
 	// UpdateLink sets the link to the scenario's conditions at the present time.
 	UpdateLink() error
+	// ChangePaths applies change to the site's Paths, and brings the network into the result.
+	ChangePaths(change func(*Paths)) error
 	// ChangeGuards adds thresholds to every stream, or removes them.
 	ChangeGuards(thresholds []float64, isSet bool) error
 	// RunOnNodes calls action for each of nodes, as simultaneously as the site allows.
@@ -88,6 +96,8 @@ type playback struct {
 	event   workload.Event
 	targets []Node
 	copies  map[Node]DiskCopy
+	// impairment is set from the start of an event that changes paths.
+	impairment *impairment
 	// shore is set if the event starts an epoch.
 	shore DiskCopy
 }
@@ -101,16 +111,22 @@ func ListSteps(site Site, event workload.Event) (steps []Step) {
 	if event.StartsEpoch() {
 		steps = append(steps, Step{At: (event.AtS - event.AgeS).Duration(), Run: p.copyShore})
 	}
-	steps = append(steps, Step{At: event.AtS.Duration(), Run: p.start, StartsEpoch: event.StartsEpoch()})
-	if end, hasEnd := event.GetEnd(); hasEnd {
-		steps = append(steps, Step{At: end, Run: p.end})
+	for index, period := range event.ListPeriods() {
+		if index == 0 {
+			steps = append(steps, Step{At: period.From, Run: p.start, StartsEpoch: event.StartsEpoch()})
+		} else {
+			steps = append(steps, Step{At: period.From, Run: func() error { return p.setInForce(true) }})
+		}
+		if event.ForS != nil {
+			steps = append(steps, Step{At: period.To, Run: func() error { return p.setInForce(false) }})
+		}
 	}
 	return steps
 }
 
 // copyDisks copies every candidate's disk, because the target is known only when the event starts.
 func (p *playback) copyDisks() (err error) {
-	for _, candidate := range p.listCandidates() {
+	for _, candidate := range listCandidates(p.site, &p.event) {
 		if p.copies[candidate], err = candidate.CopyDisk(); err != nil {
 			return err
 		}
@@ -124,15 +140,11 @@ func (p *playback) copyShore() (err error) {
 }
 
 func (p *playback) start() (err error) {
-	switch {
-	case p.event.ChangesLink():
-		err = p.site.UpdateLink()
-	case p.event.Action == workload.ActionGuards:
-		err = p.site.ChangeGuards(p.event.ListThresholds(), true)
-	default:
-		p.targets = p.selectTargets()
-		err = p.site.RunOnNodes(p.targets, p.injectFault)
+	p.targets = selectTargets(p.site, &p.event, nil)
+	if event, isImpairment := p.event.ToImpairment(); isImpairment {
+		p.impairment = newImpairment(p.site, &event, p.targets)
 	}
+	err = p.setInForce(true)
 	if err == nil && p.event.StartsEpoch() {
 		err = errors.Join(p.shore.Restore(), p.shore.Discard())
 	}
@@ -143,6 +155,23 @@ func (p *playback) start() (err error) {
 		err = errors.Join(err, diskCopy.Discard())
 	}
 	return err
+}
+
+// setInForce applies the event to what start has selected, or undoes it.
+func (p *playback) setInForce(isInForce bool) error {
+	switch {
+	case p.event.ChangesLink():
+		return p.site.UpdateLink()
+	case p.event.Action == workload.ActionGuards:
+		return p.site.ChangeGuards(p.event.ListThresholds(), isInForce)
+	case p.impairment != nil:
+		return p.site.ChangePaths(func(paths *Paths) { paths.setInForce(p.impairment, isInForce) })
+	case isInForce:
+		return p.site.RunOnNodes(p.targets, p.injectFault)
+	}
+	return p.site.RunOnNodes(p.targets, func(target Node) error {
+		return target.ChangeFaults(func(state *State) { state.Add(&p.event, -1) })
+	})
 }
 
 func (p *playback) injectFault(target Node) error {
@@ -158,50 +187,4 @@ func (p *playback) injectFault(target Node) error {
 		target.InjectDivergence()
 	}
 	return nil
-}
-
-func (p *playback) end() error {
-	if p.event.ChangesLink() {
-		return p.site.UpdateLink()
-	}
-	if p.event.Action == workload.ActionGuards {
-		return p.site.ChangeGuards(p.event.ListThresholds(), false)
-	}
-	return p.site.RunOnNodes(p.targets, func(target Node) error {
-		return target.ChangeFaults(func(state *State) { state.Add(&p.event, -1) })
-	})
-}
-
-// listCandidates returns every node that the event's target can mean.
-func (p *playback) listCandidates() []Node {
-	switch {
-	case p.event.TargetsReplica():
-		return p.site.ListReplicas()
-	case p.event.Target == workload.TargetGateway:
-		return p.site.ListGateways()
-	default:
-		return p.site.ListDevices(&p.event)
-	}
-}
-
-// selectTargets resolves the event's target now. A role that no node holds at the moment, such as
-// the leader during an election, means the first candidate that is not already faulty.
-func (p *playback) selectTargets() []Node {
-	candidates := p.listCandidates()
-	var activeName string
-	switch p.event.Target {
-	case workload.TargetActiveReplica, workload.TargetStandbyReplica:
-		activeName = p.site.FindLeader()
-	case workload.TargetGateway:
-		activeName = p.site.FindActiveGateway()
-	default:
-		return candidates
-	}
-	if healthy := slices.DeleteFunc(slices.Clone(candidates), Node.IsFaulty); len(healthy) > 0 {
-		candidates = healthy
-	}
-	index := slices.IndexFunc(candidates, func(candidate Node) bool {
-		return (candidate.GetName() == activeName) != (p.event.Target == workload.TargetStandbyReplica)
-	})
-	return []Node{candidates[max(0, index)]}
 }

@@ -25,6 +25,8 @@ const (
 type Route struct {
 	Listen string `json:"listen" yaml:"listen"`
 	Target string `json:"target" yaml:"target"`
+	// Direction is that of the datagrams to Target. A configuration file's routes all use the uplink.
+	Direction Direction `json:"-" yaml:"-"`
 }
 
 // Config is the content of the link emulator's configuration file.
@@ -60,6 +62,8 @@ type Status struct {
 type destination struct {
 	socket  *net.UDPConn
 	address netip.AddrPort
+	// deliver, unless it is nil, replaces the socket.
+	deliver func()
 }
 
 // Relay carries all of its UDP routes over one shared pair of bottlenecks, in real time.
@@ -165,7 +169,7 @@ func (r *Relay) startRoute(route Route) error {
 		return err
 	}
 	r.listeners = append(r.listeners, listener)
-	r.goroutines.Go(func() { r.serveRoute(listener, target) })
+	r.goroutines.Go(func() { r.serveRoute(listener, target, route.Direction) })
 	return nil
 }
 
@@ -175,7 +179,7 @@ type session struct {
 	lastUsed time.Time
 }
 
-func (r *Relay) serveRoute(listener *net.UDPConn, target *net.UDPAddr) {
+func (r *Relay) serveRoute(listener *net.UDPConn, target *net.UDPAddr, direction Direction) {
 	sessions := map[netip.AddrPort]*session{}
 	r.readDatagrams(listener, func(payload []byte, client netip.AddrPort) {
 		if sessions[client] == nil {
@@ -188,12 +192,12 @@ func (r *Relay) serveRoute(listener *net.UDPConn, target *net.UDPAddr) {
 			sessions[client] = &session{socket: socket}
 			r.goroutines.Go(func() {
 				r.readDatagrams(socket, func(reply []byte, _ netip.AddrPort) {
-					r.sendPacket(Downlink, reply, destination{listener, client})
+					r.sendPacket(direction.Reverse(), reply, destination{socket: listener, address: client})
 				})
 			})
 		}
 		sessions[client].lastUsed = time.Now()
-		r.sendPacket(Uplink, payload, destination{socket: sessions[client].socket})
+		r.sendPacket(direction, payload, destination{socket: sessions[client].socket})
 	})
 	for _, session := range sessions {
 		_ = session.socket.Close()
@@ -265,7 +269,9 @@ func (r *Relay) deliverPackets() {
 		packets, deadline = r.receivePackets(packets[:0])
 		for _, packet := range packets {
 			// A failed write is a lost packet: the target has stopped, or the session was evicted.
-			if to := packet.Destination.(destination); to.address.IsValid() {
+			if to := packet.Destination.(destination); to.deliver != nil {
+				to.deliver()
+			} else if to.address.IsValid() {
 				_, _ = to.socket.WriteToUDPAddrPort(packet.Payload, to.address)
 			} else {
 				_, _ = to.socket.Write(packet.Payload)

@@ -22,7 +22,8 @@ func startEchoRelay(t *testing.T, conditions Conditions) *Relay {
 		}
 	}()
 	t.Cleanup(func() { _ = server.Close() })
-	routes := []Route{{"127.0.0.1:0", server.LocalAddr().String()}, {"127.0.0.1:0", server.LocalAddr().String()}}
+	route := Route{Listen: "127.0.0.1:0", Target: server.LocalAddr().String()}
+	routes := []Route{route, route}
 	relay, err := StartRelay(Config{Routes: routes, ControlAddress: "127.0.0.1:0", Link: conditions}, slog.Default())
 	if err != nil {
 		t.Fatal(err)
@@ -80,7 +81,9 @@ func TestControlChangesOnlyTheNamedConditions(t *testing.T) {
 
 func TestControlRefusesToListenOffLoopback(t *testing.T) {
 	config := Config{
-		Routes:         []Route{{"127.0.0.1:0", startEchoRelay(t, DefaultConditions()).GetListenAddress(0)}},
+		Routes: []Route{
+			{Listen: "127.0.0.1:0", Target: startEchoRelay(t, DefaultConditions()).GetListenAddress(0)},
+		},
 		ControlAddress: ":0", Link: DefaultConditions(),
 	}
 	if _, err := StartRelay(config, slog.Default()); err == nil || !strings.Contains(err.Error(), "loopback") {

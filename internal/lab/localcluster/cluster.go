@@ -51,7 +51,11 @@ type Cluster struct {
 	// HTTP adds Token to its requests. Replicas holds a client for each of APIURLs.
 	HTTP     *http.Client
 	Replicas []twinsyncv1connect.TwinServiceClient
-	Link     linkemu.Client
+	// ReaderURLs and Readers are APIURLs and Replicas behind the scenario's impairments of clients.
+	ReaderURLs []string
+	Readers    []twinsyncv1connect.TwinServiceClient
+	// Links holds the primary link, and then any backup link.
+	Links []linkemu.Client
 	// WrapRollback, if it is set, must call rollBack, which kills the twins and restores or recovers the site.
 	WrapRollback func(rollBack func() error) error
 
@@ -59,6 +63,7 @@ type Cluster struct {
 	lockFile *os.File
 	ports    portSet
 	nodes    []*node
+	network  network
 	// schemaHashes holds the hash of each device's channel list.
 	schemaHashes []schema.Hash
 	// fail ends the context that Start returned.
@@ -182,7 +187,7 @@ func (c *Cluster) writeRunFile() error {
 	// A trace row's as-of time is start_time plus its time column, also if the run skips the trace's empty start.
 	startTime := c.StartTime.Add(-c.Workload.TraceOffset)
 	run := runfile.Run{
-		StartTime: startTime.UTC().Format(runfile.TimeLayout), Site: c.Site, Token: c.Token, API: c.APIURLs,
+		StartTime: startTime.UTC().Format(runfile.TimeLayout), Site: c.Site, Token: c.Token, API: c.ReaderURLs,
 	}
 	for _, node := range c.nodes {
 		run.Processes = append(run.Processes, node.describe())

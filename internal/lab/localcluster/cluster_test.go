@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"net"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -30,12 +31,12 @@ func TestPartitionSeparatesTargetedDevices(t *testing.T) {
 
 func TestReservedPortIsFreeOnlyForItsNode(t *testing.T) {
 	var first, second portSet
-	address, other := first.reserve("tcp", firstRandomPort), second.reserve("tcp", firstRandomPort)
+	address, other := first.reserveAPI(), second.reserveAPI()
 	if first.err != nil || second.err != nil || address == other {
 		t.Fatalf("addresses = %q and %q, errors = %v and %v; expected two addresses", address, other, first.err,
 			second.err)
 	}
-	listener, err := bindAddress("tcp", address)
+	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		t.Fatal(err)
 	}

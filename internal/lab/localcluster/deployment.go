@@ -5,16 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
 	"os"
 	"path/filepath"
-	"runtime"
 	"time"
 
 	"twinsync.example/twinsync/device"
 	"twinsync.example/twinsync/internal/base/atomicfile"
 	"twinsync.example/twinsync/internal/lab/devicehost"
-	"twinsync.example/twinsync/internal/lab/linkemu"
 	"twinsync.example/twinsync/internal/lab/workload"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/ops/pki"
@@ -46,8 +43,8 @@ func (c *Cluster) getPath(elements ...string) string {
 type deployment struct {
 	*Cluster
 	authority *pki.Authority
-	// replicas holds each twin's address on the site's side of the link.
-	replicas         []config.Endpoint
+	// linkEndpoints holds, for each link, each twin's address on the site's side of it.
+	linkEndpoints    [][]config.Endpoint
 	gatewayAddresses []string
 	modelPaths       []string
 	errs             []error
@@ -65,9 +62,10 @@ func (c *Cluster) deploy() error {
 	if err != nil {
 		return err
 	}
-	d.addLink(twins)
+	d.addLinks(twins)
 	d.addGateways()
 	d.addDeviceHosts()
+	d.addNetwork()
 	return errors.Join(c.ports.err, errors.Join(d.errs...), os.MkdirAll(c.getPath(logsDirectory), 0o700))
 }
 
@@ -128,14 +126,16 @@ func (d *deployment) addTwins() (_ []config.Node, err error) {
 	}
 	// A later run in the same data directory has other addresses, so it needs a higher generation.
 	topology := config.Topology{Generation: uint64(time.Now().UnixMilli()), Sites: []config.Site{{Name: d.Site}}}
-	for index := range config.ReplicaCount {
+	for _, described := range d.scenario.ListTwins() {
 		twin := config.Node{
-			Name: fmt.Sprintf("twin-%d", index+1), APIAddress: d.ports.reserve("tcp", firstAPIPort),
-			PeerAddress: d.ports.reserveRandom("tcp"), LinkAddress: d.ports.reserveRandom("udp"),
+			Name: described.Name, Zone: described.Zone, APIAddress: d.ports.reserveAPI(),
+			PeerAddress: d.ports.reserveRandom(), LinkAddress: d.ports.reserveRandom(),
 		}
 		topology.Nodes = append(topology.Nodes, twin)
 		topology.Sites[0].Replicas = append(topology.Sites[0].Replicas, twin.Name)
 		d.APIURLs = append(d.APIURLs, twin.GetAPIURL())
+		twin.APIAddress = d.routeAddress(clients, pathEnd{workload.TwinNode, twin.Name}, twin.APIAddress)
+		d.ReaderURLs = append(d.ReaderURLs, twin.GetAPIURL())
 	}
 	var token config.Token
 	token, d.Token = config.NewToken("demo", config.RoleAdmin, nil)
@@ -147,7 +147,7 @@ func (d *deployment) addTwins() (_ []config.Node, err error) {
 		d.addNode(twin.Name, RoleTwin, "twin", config.Twin{
 			Credential:    d.issueCredential(pki.Name{Role: pki.RoleTwin, Node: twin.Name}),
 			DataDirectory: d.getPath(twin.Name),
-			Topology:      topology,
+			Topology:      d.routeTopology(twin.Name, topology),
 			Tokens:        []config.Token{token},
 			Planned:       map[string]config.PlannedNodes{d.Site: planned},
 			InitialModels: d.modelPaths,
@@ -155,49 +155,6 @@ func (d *deployment) addTwins() (_ []config.Node, err error) {
 		})
 	}
 	return topology.Nodes, nil
-}
-
-func (d *deployment) addLink(twins []config.Node) {
-	var routes []linkemu.Route
-	for _, twin := range twins {
-		route := linkemu.Route{Listen: d.ports.reserveRandom("udp"), Target: twin.LinkAddress}
-		routes = append(routes, route)
-		d.replicas = append(d.replicas, config.Endpoint{Name: twin.Name, Address: route.Listen})
-	}
-	d.Link.Address = d.ports.reserveRandom("tcp")
-	d.addNode("link", RoleLink, "link", linkemu.Config{
-		Routes: routes, ControlAddress: d.Link.Address, Link: d.Workload.Scenario.Link, Seed: d.options.Workload.Seed,
-	})
-}
-
-func getGatewayName(index int) string { return fmt.Sprintf("gateway-%d", index+1) }
-
-func (d *deployment) addGateways() {
-	for range gatewayCount {
-		d.gatewayAddresses = append(d.gatewayAddresses, d.ports.reserveRandom("tcp"))
-	}
-	for index, address := range d.gatewayAddresses {
-		name := getGatewayName(index)
-		d.addNode(name, RoleGateway, "gateway", config.Gateway{
-			Credential: d.issueCredential(pki.Name{Role: pki.RoleGateway, Site: d.Site, Node: name}),
-			Listen:     address,
-			Replicas:   d.replicas,
-			LinkKbps:   getHighestKbps(&d.Workload.Scenario),
-			BatchRows:  len(d.Workload.Devices) > maxDevicesPerCore*runtime.NumCPU(),
-		})
-	}
-}
-
-// maxDevicesPerCore is how many devices one core carries, with all nodes, at one frame per row.
-const maxDevicesPerCore = 200
-
-// getHighestKbps returns the link's clear-sky rate, which is what an operator configures.
-func getHighestKbps(scenario *workload.Scenario) int {
-	highest := scenario.Link.RateKbps
-	for _, event := range scenario.Events {
-		highest = max(highest, scenario.GetLinkAt(event.AtS.Duration()).RateKbps)
-	}
-	return int(math.Ceil(highest))
 }
 
 func (d *deployment) addDeviceHosts() {
@@ -211,7 +168,7 @@ func (d *deployment) addDeviceHosts() {
 		host := d.addNode(name, RoleDevice, devicehost.CommandName, devicehost.Config{
 			Workload:            d.options.Workload,
 			Devices:             deviceIndexes,
-			Gateways:            d.gatewayAddresses,
+			Gateways:            d.routeGateways(name),
 			PathCount:           d.getPathCount(),
 			UsesAllCores:        d.usesLookAhead(),
 			SyncInterval:        syncInterval,
@@ -232,8 +189,10 @@ func (d *deployment) addDeviceHosts() {
 func partitionDevices(w *workload.Workload, devicesPerProcess int) [][]int {
 	signatures := make([]string, len(w.Devices))
 	for eventIndex, event := range w.Scenario.Events {
-		for _, deviceIndex := range event.SelectDevices(w.Devices) {
-			signatures[deviceIndex] += fmt.Sprint(eventIndex, " ")
+		for _, end := range []*workload.Event{&event, event.SwapEnds()} {
+			for _, deviceIndex := range end.SelectDevices(w.Devices) {
+				signatures[deviceIndex] += fmt.Sprint(eventIndex, " ")
+			}
 		}
 	}
 	var processes [][]int

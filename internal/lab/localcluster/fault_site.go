@@ -27,6 +27,10 @@ func convertNodes(nodes []*node) (converted []faults.Node) {
 
 func (s faultSite) ListReplicas() []faults.Node { return convertNodes(s.listNodes(RoleTwin)) }
 
+func (s faultSite) ListTwins() []faults.Node { return s.ListReplicas() }
+
+func (s faultSite) GetShore() *workload.Shore { return &s.Workload.Scenario.Shore }
+
 func (s faultSite) ListGateways() []faults.Node { return convertNodes(s.listNodes(RoleGateway)) }
 
 func (s faultSite) ListDevices(event *workload.Event) []faults.Node {
@@ -44,7 +48,7 @@ func (s faultSite) UpdateLink() error {
 	// rounding of an injected event's time.
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.Link.SetConditions(s.ctx, s.scenario.GetLinkAt(time.Since(s.StartTime)+time.Millisecond))
+	return s.setLinks(s.ctx, s.scenario.ListLinksAt(time.Since(s.StartTime)+time.Millisecond))
 }
 
 // ChangeGuards sends one command for each threshold and each group of devices that fits a command.

@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -17,44 +18,65 @@ const (
 	maxPortAttempts                  = 1000
 )
 
-// portSet reserves loopback ports for the lifetime of a cluster. A port is reserved by binding
-// the same number in the protocol that its node does not use, which other clusters test for.
+// portSet reserves loopback ports for the lifetime of a cluster. A port is reserved by binding a UDP port that no
+// node uses, which other clusters test for.
 type portSet struct {
 	reservations []io.Closer
-	// err is the first failure. After one, reserve returns an unusable address.
+	// err is the first failure. After one, the methods return an unusable address.
 	err error
 }
 
-// reserve returns the first free address of network, "tcp" or "udp", from firstPort on.
-func (p *portSet) reserve(network string, firstPort int) string {
-	otherNetwork := map[string]string{"tcp": "udp", "udp": "tcp"}[network]
+// reserveAPI returns the first free TCP address from firstAPIPort on. Its reservation has the same number.
+func (p *portSet) reserveAPI() string {
+	return p.reserve(func(attempt int) (port, reservedPort int) {
+		return firstAPIPort + attempt, firstAPIPort + attempt
+	})
+}
+
+// reserveRandom returns an address that is free for TCP and UDP. Its port is even, and its reservation the next.
+func (p *portSet) reserveRandom() string {
+	return p.reserve(func(int) (port, reservedPort int) {
+		port = firstRandomPort + 2*rand.IntN(randomPortCount/2)
+		return port, port + 1
+	})
+}
+
+func (p *portSet) reserve(getPorts func(attempt int) (port, reservedPort int)) string {
 	var err error
-	for port := firstPort; port < firstPort+maxPortAttempts; port++ {
-		address := fmt.Sprintf("127.0.0.1:%d", port)
-		var reservation, probe io.Closer
-		if reservation, err = bindAddress(otherNetwork, address); err != nil {
+	for attempt := range maxPortAttempts {
+		port, reservedPort := getPorts(attempt)
+		var reservation io.Closer
+		if reservation, err = bindPort("udp", reservedPort); err != nil {
 			continue
 		}
-		if probe, err = bindAddress(network, address); err == nil {
+		if err = probePort("tcp", port); err == nil && port != reservedPort {
+			err = probePort("udp", port)
+		}
+		if err == nil {
 			p.reservations = append(p.reservations, reservation)
-			p.err = errors.Join(p.err, probe.Close())
-			return address
+			return formatAddress(port)
 		}
 		err = errors.Join(err, reservation.Close())
 	}
-	p.err = errors.Join(p.err, fmt.Errorf("no free loopback port from %d on: %w", firstPort, err))
+	p.err = cmp.Or(p.err, fmt.Errorf("no free loopback port in %d attempts: %w", maxPortAttempts, err))
 	return ""
 }
 
-func (p *portSet) reserveRandom(network string) string {
-	return p.reserve(network, firstRandomPort+rand.IntN(randomPortCount))
+func formatAddress(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
+
+func probePort(network string, port int) error {
+	socket, err := bindPort(network, port)
+	if err != nil {
+		return err
+	}
+	return socket.Close()
 }
 
-func bindAddress(network, address string) (io.Closer, error) {
+func bindPort(network string, port int) (io.Closer, error) {
 	if network == "tcp" {
-		return net.Listen(network, address)
+		return net.Listen(network, formatAddress(port))
 	}
-	return net.ListenPacket(network, address)
+	return net.ListenPacket(network, formatAddress(port))
 }
 
 func (p *portSet) close() (err error) {

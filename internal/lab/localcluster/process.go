@@ -23,6 +23,7 @@ const (
 	RoleGateway = "gateway"
 	RoleLink    = "link"
 	RoleDevice  = "device"
+	RoleNetwork = "network"
 )
 
 // stopTimeout is the time between SIGTERM and SIGKILL.
@@ -84,6 +85,9 @@ func (n *node) applyFaults(before faults.State) {
 	}
 	if isIsolated := n.faults.IsolateCount > 0; isIsolated != (before.IsolateCount > 0) {
 		n.sendFault(supervise.Fault{Action: supervise.Isolate, Enabled: isIsolated})
+	}
+	if n.faults.SyncDelay != before.SyncDelay {
+		n.sendFault(supervise.Fault{Action: supervise.SlowDisk, SyncDelay: n.faults.SyncDelay})
 	}
 	if n.faults.PauseCount > 0 {
 		n.sendSignal(syscall.SIGSTOP)

@@ -15,10 +15,12 @@ import (
 // the twins that host the site. A gateway reaches a later host directly, without the link emulator.
 func (d *deployment) findTwins() ([]config.Node, error) {
 	directory := d.options.Deployment
-	if slices.ContainsFunc(d.scenario.Events, func(event workload.Event) bool { return event.TargetsReplica() }) {
-		return nil,
-			fmt.Errorf("the scenario has a fault of a replica, but the twins of %s are not this command's processes",
-				directory)
+	involvesTwins := func(event workload.Event) bool {
+		return event.TargetsReplica() || event.SwapEnds().TargetsReplica()
+	}
+	if slices.ContainsFunc(d.scenario.Events, involvesTwins) || d.scenario.ZoneRoundTripMs > 0 {
+		return nil, fmt.Errorf("the scenario has zones or a fault of a replica, but the twins of %s are not this "+
+			"command's processes", directory)
 	}
 	authority, topology, err := deploy.Load(directory)
 	if err != nil {
@@ -41,7 +43,7 @@ func (d *deployment) findTwins() ([]config.Node, error) {
 	options, err := client.Discovery{
 		URLs: d.APIURLs, TokenFile: filepath.Join(directory, "admin.token"), CAFile: filepath.Join(directory, "ca.pem"),
 	}.FindOptions()
-	d.authority = authority
+	d.authority, d.ReaderURLs = authority, d.APIURLs
 	d.Token = options.Token
 	d.TLSConfig = options.TLSConfig
 	return hosts, err

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"time"
@@ -15,7 +14,6 @@ import (
 	"twinsync.example/twinsync/internal/lab/faults"
 	"twinsync.example/twinsync/internal/lab/linkemu"
 	"twinsync.example/twinsync/internal/lab/workload"
-	"twinsync.example/twinsync/internal/ops/config"
 )
 
 // EventRecord describes an event that was played.
@@ -28,7 +26,7 @@ type EventRecord struct {
 }
 
 func (r EventRecord) String() string {
-	words := []string{r.Action, r.Target, r.Direction, string(r.Link)}
+	words := []string{r.Action, r.Target, r.Direction, r.Peer, string(r.Link)}
 	if len(r.Nodes) == 1 {
 		words = append(words, "("+r.Nodes[0]+")")
 	}
@@ -89,25 +87,17 @@ func (c *Cluster) playEvent(ctx context.Context, event workload.Event) error {
 	return nil
 }
 
-// Heal ends every fault except clock steps, and sets the link to conditions. Gateways that are
+// Heal ends every fault except clock steps, and sets the primary link to conditions. Gateways that are
 // configured for a lower rate restart with the new one. Call it after Play has returned.
 func (c *Cluster) Heal(ctx context.Context, conditions linkemu.Conditions) error {
 	healErr := runOnNodes(c.nodes, func(n *node) error {
 		return n.ChangeFaults(func(state *faults.State) { *state = faults.State{ClockOffset: state.ClockOffset} })
 	})
-	if err := errors.Join(healErr, c.Link.SetConditions(ctx, conditions)); err != nil {
+	healed := workload.Scenario{Link: conditions, BackupLink: c.Workload.Scenario.BackupLink}
+	err := errors.Join(healErr, c.ChangePaths(func(paths *faults.Paths) { *paths = faults.Paths{} }),
+		c.setLinks(ctx, healed.ListLinksAt(0)))
+	if err != nil {
 		return err
 	}
-	return runOnNodes(c.listNodes(RoleGateway), func(n *node) error {
-		var file config.Gateway
-		if err := config.Load(c.getConfigPath(n.name), &file); err != nil ||
-			float64(file.LinkKbps) >= conditions.RateKbps {
-			return err
-		}
-		file.LinkKbps = int(math.Ceil(conditions.RateKbps))
-		if err := config.Save(c.getConfigPath(n.name), file); err != nil {
-			return err
-		}
-		return n.terminate(true)
-	})
+	return c.raiseGatewayRates(conditions.RateKbps)
 }

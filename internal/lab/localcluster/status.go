@@ -43,10 +43,12 @@ func (c *Cluster) connectReplicas() {
 			&http.Transport{MaxIdleConnsPerHost: connectionsPerReplica, TLSClientConfig: c.TLSConfig}, c.Token,
 		},
 	}
-	for _, url := range c.APIURLs {
-		// Compression would only cost CPU on loopback.
-		c.Replicas = append(c.Replicas,
-			twinsyncv1connect.NewTwinServiceClient(c.HTTP, url, connect.WithAcceptCompression("gzip", nil, nil)))
+	// Compression would only cost CPU on loopback.
+	noCompression := connect.WithAcceptCompression("gzip", nil, nil)
+	for index, url := range c.APIURLs {
+		c.Replicas = append(c.Replicas, twinsyncv1connect.NewTwinServiceClient(c.HTTP, url, noCompression))
+		c.Readers = append(c.Readers,
+			twinsyncv1connect.NewTwinServiceClient(c.HTTP, c.ReaderURLs[index], noCompression))
 	}
 }
 
@@ -162,14 +164,14 @@ func (c *Cluster) CountDevices(isCounted func(devicehost.Session) bool) (count i
 // startNodes starts the devices once the twins serve. Until then hundreds of them would redial, and
 // where the kernel's ephemeral range is wide, one could take a server's port before it is bound.
 func (c *Cluster) startNodes(ctx context.Context) error {
-	firstHost := slices.IndexFunc(c.nodes, func(n *node) bool { return n.role == RoleDevice })
-	if err := runOnNodes(c.nodes[:firstHost], (*node).start); err != nil {
+	servers := slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n.role == RoleDevice })
+	if err := runOnNodes(servers, (*node).start); err != nil {
 		return err
 	}
 	if err := WaitUntil(ctx, readyTimeout, func() error { return c.CheckReplicas(ctx) }); err != nil {
 		return err
 	}
-	if err := runOnNodes(c.nodes[firstHost:], (*node).start); err != nil {
+	if err := runOnNodes(c.listNodes(RoleDevice), (*node).start); err != nil {
 		return err
 	}
 	err := WaitUntil(ctx, readyTimeout, func() error {

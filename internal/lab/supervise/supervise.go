@@ -7,6 +7,9 @@ import (
 	"encoding/json"
 	"io"
 	"os"
+	"time"
+
+	"twinsync.example/twinsync/internal/lab/netemu"
 )
 
 // Environment marks a supervised node. It is not part of the command line, so a script that
@@ -18,20 +21,28 @@ const (
 	ClockStep = "clock_step"
 	Isolate   = "isolate"
 	Diverge   = "diverge"
+	// SlowDisk replaces the delay of each sync. SetPath is for the network emulator.
+	SlowDisk = "slow_disk"
+	SetPath  = "set_path"
 )
 
 // Fault is one JSON value on a supervised node's standard input.
 type Fault struct {
-	Action        string  `json:"action"`
-	OffsetSeconds float64 `json:"offset_s,omitempty"`
-	Enabled       bool    `json:"enabled,omitempty"`
-	Device        string  `json:"device,omitempty"`
+	Action        string        `json:"action"`
+	OffsetSeconds float64       `json:"offset_s,omitempty"`
+	Enabled       bool          `json:"enabled,omitempty"`
+	Device        string        `json:"device,omitempty"`
+	SyncDelay     time.Duration `json:"sync_delay_ns,omitempty"`
+	Path          netemu.Path   `json:"path,omitzero"`
 }
+
+// IsSupervised reports whether the demo has started this process.
+func IsSupervised() bool { return os.Getenv(Environment) != "" }
 
 // Watch calls inject for each Fault and returns a context that ends with standard input.
 // For an unsupervised node it returns ctx.
 func Watch(ctx context.Context, inject func(Fault)) context.Context {
-	if os.Getenv(Environment) == "" {
+	if !IsSupervised() {
 		return ctx
 	}
 	ctx, cancel := context.WithCancel(ctx)

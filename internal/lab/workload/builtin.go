@@ -80,6 +80,8 @@ func openBuiltIn(options Options) (*Workload, error) {
 		event := &w.Scenario.Events[index]
 		event.AtS *= timeScale
 		event.AgeS *= timeScale
+		event.OnS *= timeScale
+		event.OffS *= timeScale
 		if event.ForS != nil {
 			*event.ForS *= timeScale
 		}

@@ -17,7 +17,7 @@ func TestDrawnFaultsAreValidReproducibleAndDisjoint(t *testing.T) {
 	}
 	var previousEnd time.Duration
 	for index, event := range events {
-		if err := event.validate([]Device{{Name: "wtg0001"}}); err != nil {
+		if err := event.validate(&Scenario{}, []Device{{Name: "wtg0001"}}); err != nil {
 			t.Errorf("events[%d]: %v", index, err)
 		}
 		if event.AtS.Duration() < previousEnd {

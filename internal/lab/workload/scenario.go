@@ -9,13 +9,11 @@ import (
 	"io"
 	"math"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/lab/linkemu"
-	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/protocol/topology"
 )
 
 // The actions of an Event.
@@ -28,6 +26,9 @@ const (
 	ActionRollback  = "rollback"
 	ActionIsolate   = "isolate"
 	ActionClockStep = "clock_step"
+	ActionSlowDisk  = "slow_disk"
+	// ActionImpair changes the network paths between Event.Target and Event.Peer.
+	ActionImpair = "impair"
 	// ActionDiverge corrupts a predictor on a replica or a device.
 	ActionDiverge = "diverge"
 	// ActionRestore destroys all replicas and restores a backup. ActionRecover destroys two, and forces
@@ -36,16 +37,6 @@ const (
 	ActionRecover = "recover"
 	// ActionGuards adds Event.GuardCount guards to every stream in one burst.
 	ActionGuards = "guards"
-)
-
-// The targets that have no argument. The others are "device:NAME" and "devices:PERCENT".
-const (
-	TargetActiveReplica  = "replica:active"
-	TargetStandbyReplica = "replica:standby"
-	TargetAllReplicas    = "replica:all"
-	TargetGateway        = "gateway"
-	// TargetBackupLink is for set_link and link_down, which act on the primary link without a target.
-	TargetBackupLink = "link:backup"
 )
 
 const (
@@ -70,6 +61,7 @@ type Scenario struct {
 	// BackupLink, unless it is nil, is a second, metered link. Link stays the preferred one.
 	BackupLink *BackupLink `json:"backup_link,omitempty"`
 	Readers    Readers     `json:"readers"`
+	Shore
 	// SourceSkewS is how far the timestamps of all rows are ahead of the time at which they are written.
 	SourceSkewS Seconds `json:"source_skew_s,omitempty"`
 	// Events is ordered by AtS.
@@ -93,6 +85,8 @@ type Readers struct {
 	PointReadsPerS float64 `json:"point_reads_per_s"`
 	// ZipfS skews the streams that are read. It can be at most 1, which rand.NewZipf refuses.
 	ZipfS float64 `json:"zipf_s"`
+	// Zone is where the readers are. If it is empty, they reach every twin without delay.
+	Zone string `json:"zone,omitempty"`
 }
 
 // Event is one fault or change of the link.
@@ -100,16 +94,25 @@ type Event struct {
 	AtS    Seconds `json:"at_s"`
 	Action string  `json:"action"`
 	Target string  `json:"target,omitempty"`
+	// Peer is the other end of the paths that impair changes. It has the syntax of Target.
+	Peer string `json:"peer,omitempty"`
 	// ForS is the time until the action is undone. nil means that it is permanent.
 	ForS *Seconds `json:"for_s,omitempty"`
-	// Link holds the fields that set_link changes; see Scenario.GetLinkAt.
+	// OnS and OffS, unless they are 0, make the event flap: until its end it is in force for OnS and undone for
+	// OffS in turn, always on the same nodes.
+	OnS  Seconds `json:"on_s,omitempty"`
+	OffS Seconds `json:"off_s,omitempty"`
+	// Link holds the fields that set_link or impair changes; see Scenario.GetLinkAt.
 	Link json.RawMessage `json:"link,omitempty"`
-	// Direction is "up", "down", or "both" or empty, for link_down.
+	// Direction is "up", "down", or "both" or empty, for link_down. For impair it is "out" of Target, "in" to it,
+	// or "both" or empty.
 	Direction string `json:"direction,omitempty"`
 	// AgeS is the age of the state that rollback, restore or recover returns to.
 	AgeS Seconds `json:"age_s,omitempty"`
 	// GuardCount is the number of thresholds per stream, for guards.
 	GuardCount int `json:"guard_count,omitempty"`
+	// DelayMs is what slow_disk adds to each sync.
+	DelayMs float64 `json:"delay_ms,omitempty"`
 	// OffsetS is the step of clock_step.
 	OffsetS Seconds `json:"offset_s,omitempty"`
 }
@@ -120,6 +123,34 @@ func (e *Event) GetEnd() (time.Duration, bool) {
 		return 0, false
 	}
 	return e.AtS.Duration() + e.ForS.Duration(), true
+}
+
+// Period is a time in which an event is in force. To is math.MaxInt64 if the event is permanent.
+type Period struct{ From, To time.Duration }
+
+// ListPeriods returns one Period, or several in order if the event flaps.
+func (e *Event) ListPeriods() (periods []Period) {
+	end, hasEnd := e.GetEnd()
+	if !hasEnd {
+		end = math.MaxInt64
+	}
+	if !e.isFlapping() {
+		return []Period{{e.AtS.Duration(), end}}
+	}
+	for from := e.AtS.Duration(); from < end; from += e.OnS.Duration() + e.OffS.Duration() {
+		periods = append(periods, Period{from, min(from+e.OnS.Duration(), end)})
+	}
+	return periods
+}
+
+func (e *Event) isFlapping() bool { return e.OnS.Duration() > 0 }
+
+// IsInForce reports whether at is in one of ListPeriods.
+func (e *Event) IsInForce(at time.Duration) bool {
+	if end, hasEnd := e.GetEnd(); at < e.AtS.Duration() || hasEnd && at >= end {
+		return false
+	}
+	return !e.isFlapping() || (at-e.AtS.Duration())%(e.OnS.Duration()+e.OffS.Duration()) < e.OnS.Duration()
 }
 
 // ChangesLink reports whether the event acts on a link.
@@ -136,41 +167,8 @@ func (e *Event) ListThresholds() (thresholds []float64) {
 // StartsEpoch reports whether the event rolls the whole site back.
 func (e *Event) StartsEpoch() bool { return e.Action == ActionRestore || e.Action == ActionRecover }
 
-// TargetsReplica reports whether the event is a fault of one replica or of all.
-func (e *Event) TargetsReplica() bool {
-	return e.Target == TargetActiveReplica || e.Target == TargetStandbyReplica || e.Target == TargetAllReplicas
-}
-
-// SelectDevices returns the indexes of the devices that the event targets: none for a replica
-// or gateway target, and an evenly spaced subset for "devices:PERCENT".
-func (e *Event) SelectDevices(devices []Device) []int {
-	var indexes []int
-	switch kind, argument, _ := strings.Cut(e.Target, ":"); kind {
-	case "device":
-		if index := slices.IndexFunc(devices, func(d Device) bool { return d.Name == argument }); index >= 0 {
-			indexes = append(indexes, index)
-		}
-	case "devices":
-		percent, err := strconv.ParseFloat(strings.TrimSuffix(argument, "%"), 64)
-		if err != nil || !(percent > 0 && percent <= 100) {
-			return nil
-		}
-		count := max(1, int(math.Round(percent*float64(len(devices))/100)))
-		for position := range count {
-			indexes = append(indexes, position*len(devices)/count)
-		}
-	}
-	return indexes
-}
-
-// IsInForce reports whether the event has started by time at, and has not been undone.
-func (e *Event) IsInForce(at time.Duration) bool {
-	end, hasEnd := e.GetEnd()
-	return at >= e.AtS.Duration() && (!hasEnd || at < end)
-}
-
 // GetLinkAt returns the primary link's conditions at time at: Link, changed by every set_link and
-// link_down event in force. Events may overlap. They change the link only at AtS and GetEnd.
+// link_down event in force. Events may overlap. They change the link only at the ends of their periods.
 func (s *Scenario) GetLinkAt(at time.Duration) linkemu.Conditions {
 	return s.applyLinkEvents(s.Link, false, at)
 }
@@ -207,12 +205,9 @@ func (s *Scenario) FindLastOutage(at time.Duration) (from, to time.Duration, exi
 		return 0, 0, false
 	}
 	for _, event := range slices.Backward(s.Events) {
-		if event.Action == ActionLinkDown && event.AtS.Duration() <= at {
-			end, hasEnd := event.GetEnd()
-			if !hasEnd {
-				end = math.MaxInt64
-			}
-			return event.AtS.Duration(), end, true
+		if event.Action == ActionLinkDown && !event.isFlapping() && event.AtS.Duration() <= at {
+			period := event.ListPeriods()[0]
+			return period.From, period.To, true
 		}
 	}
 	return 0, 0, false
@@ -258,77 +253,20 @@ func (s *Scenario) validate(devices []Device) error {
 		checkRange("readers.subscribers", s.Readers.Subscribers, 0, 10_000),
 		checkRange("readers.point_reads_per_s", s.Readers.PointReadsPerS, 0, 1e6),
 		checkRange("readers.zipf_s", s.Readers.ZipfS, 0, 10),
-		checkRange("the number of events", len(s.Events), 0, maxEventCount))
+		checkRange("the number of events", len(s.Events), 0, maxEventCount),
+		s.Shore.validate(s.Readers))
 	if err != nil {
 		return err
 	}
+	if count := len(s.ListTwins()); count != topology.ReplicaCount {
+		return fmt.Errorf("twins has %d elements; expected the site's %d replicas", count, topology.ReplicaCount)
+	}
 	for index := range s.Events {
-		if err := s.Events[index].validate(devices); err != nil {
+		if err := s.Events[index].validate(s, devices); err != nil {
 			return fmt.Errorf("events[%d]: %w", index, err)
-		}
-		if s.Events[index].Target == TargetBackupLink && s.BackupLink == nil {
-			return fmt.Errorf("events[%d]: the target %s needs backup_link", index, TargetBackupLink)
 		}
 	}
 	slices.SortStableFunc(s.Events, func(a, b Event) int { return cmp.Compare(a.AtS, b.AtS) })
-	return nil
-}
-
-func (e *Event) validate(devices []Device) error {
-	err := cmp.Or(
-		checkRange("at_s", e.AtS, 0, maxSeconds),
-		checkRange("for_s", *cmp.Or(e.ForS, new(Seconds)), 0, maxSeconds),
-		checkRange("age_s", e.AgeS, 0, maxSeconds),
-		checkRange("offset_s", e.OffsetS, -maxSeconds, maxSeconds))
-	if err != nil {
-		return err
-	}
-	if e.ChangesLink() && e.Target != "" && e.Target != TargetBackupLink {
-		return fmt.Errorf("%s takes the target %s or none, not %q", e.Action, TargetBackupLink, e.Target)
-	}
-	switch e.Action {
-	case ActionSetLink:
-		if e.Link == nil {
-			return errors.New("set_link needs a link object")
-		}
-		_, err := linkemu.DefaultConditions().Merge(e.Link)
-		return err
-	case ActionLinkDown:
-		if !slices.Contains([]string{"", "up", "down", "both"}, e.Direction) {
-			return fmt.Errorf("direction %q is not up, down or both", e.Direction)
-		}
-		return nil
-	case ActionKill, ActionPause, ActionWipe, ActionRollback, ActionIsolate, ActionClockStep, ActionDiverge:
-		return e.validateFault(devices)
-	case ActionGuards:
-		return checkRange("guard_count", e.GuardCount, 1, schema.MaxGuardCount)
-	case ActionRestore, ActionRecover:
-		if e.Target != TargetAllReplicas || e.AgeS == 0 || e.AgeS > e.AtS || e.ForS == nil {
-			return fmt.Errorf("%s needs the target %s, for_s, and an age_s of at most at_s", e.Action,
-				TargetAllReplicas)
-		}
-		return nil
-	}
-	return fmt.Errorf("action %q is not set_link, link_down, kill, pause, wipe, rollback, isolate, clock_step, "+
-		"diverge, guards, restore or recover", e.Action)
-}
-
-func (e *Event) validateFault(devices []Device) error {
-	isReplica := e.TargetsReplica()
-	switch {
-	case !isReplica && e.Target != TargetGateway && len(e.SelectDevices(devices)) == 0:
-		return fmt.Errorf("target %q is not replica:active, replica:standby, replica:all, gateway, "+
-			"device:NAME with a device of this run, or devices:PERCENT with a percentage above 0 and up to 100",
-			e.Target)
-	case e.Action == ActionIsolate && !isReplica && e.Target != TargetGateway:
-		return fmt.Errorf("isolate needs a replica or the gateway as its target, not %q", e.Target)
-	case e.Action == ActionDiverge && e.Target == TargetGateway:
-		return errors.New("diverge needs a replica or device as its target, because a gateway has no predictors")
-	case e.Action == ActionRollback && e.AgeS == 0:
-		return errors.New("rollback needs age_s")
-	case e.Action == ActionClockStep && e.OffsetS == 0:
-		return errors.New("clock_step needs offset_s")
-	}
 	return nil
 }
 

@@ -33,9 +33,19 @@ func TestLinkEventsChangeOnlyTheirTarget(t *testing.T) {
 
 func TestInvalidScenarioNamesTheCause(t *testing.T) {
 	for text, expected := range map[string]string{
-		`{"backup_link": {"rate": 64}}`:                                  "backup_link: ",
-		`{"events": [{"action": "link_down", "target": "link:backup"}]}`: "needs backup_link",
-		`{"events": [{"action": "link_down", "target": "gateway"}]}`:     "takes the target link:backup",
+		`{"backup_link": {"rate": 64}}`:                                       "backup_link: ",
+		`{"events": [{"action": "link_down", "target": "link:backup"}]}`:      "needs backup_link",
+		`{"events": [{"action": "link_down", "target": "gateway"}]}`:          "takes the target link:backup",
+		`{"events": [{"action": "kill", "target": "zone:d"}]}`:                "none of the twins and zones",
+		`{"events": [{"action": "kill", "target": "clients"}]}`:               "is for impair",
+		`{"events": [{"action": "slow_disk", "target": "twin:twin-1"}]}`:      "delay_ms is 0",
+		`{"events": [{"action": "link_down", "on_s": 1, "off_s": 1}]}`:        "need for_s",
+		`{"events": [{"action": "link_down", "on_s": 1, "for_s": 9}]}`:        "off_s is 0",
+		`{"events": [{"action": "impair", "target": "gateway", "link": {}}]}`: `peer "" is not`,
+		`{"twins": [{"name": "one", "zone": "a"}]}`:                           "the number of twins",
+		`{"readers": {"zone": "d"}}`:                                          "no twin's zone",
+
+		`{"events": [{"action": "impair", "target": "gateway", "peer": "clients", "link": {}}]}`: "no packets",
 	} {
 		if _, err := parseScenario(text); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%s: the error is %v; expected one with %q", text, err, expected)

@@ -1,0 +1,112 @@
+package localcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"runtime"
+	"time"
+
+	"twinsync.example/twinsync/internal/lab/linkemu"
+	"twinsync.example/twinsync/internal/lab/workload"
+	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/ops/pki"
+)
+
+// LinkNames holds the name of each element of workload.Scenario.ListLinksAt.
+var LinkNames = [...]string{"primary", "backup"}
+
+const (
+	// maxDevicesPerCore is how many devices one core carries, with all nodes, at one frame per row.
+	maxDevicesPerCore = 200
+	// backupBudgetMB makes the backup link a metered one, whose budget no run exhausts.
+	backupBudgetMB = 1e6
+)
+
+// addLinks adds one link emulator for each link of the scenario.
+func (d *deployment) addLinks(twins []config.Node) {
+	initial := d.scenario
+	initial.Events = nil
+	for index, conditions := range initial.ListLinksAt(0) {
+		file := linkemu.Config{
+			ControlAddress: d.ports.reserveRandom(), Link: conditions, Seed: d.options.Workload.Seed + uint64(index),
+		}
+		var endpoints []config.Endpoint
+		for _, twin := range twins {
+			route := linkemu.Route{Listen: d.ports.reserveRandom(), Target: twin.LinkAddress}
+			file.Routes = append(file.Routes, route)
+			endpoints = append(endpoints, config.Endpoint{Name: twin.Name, Address: route.Listen})
+		}
+		d.linkEndpoints = append(d.linkEndpoints, endpoints)
+		d.Links = append(d.Links, linkemu.Client{Address: file.ControlAddress})
+		d.addNode([...]string{"link", "link-backup"}[index], RoleLink, "link", file)
+	}
+}
+
+func getGatewayName(index int) string { return fmt.Sprintf("gateway-%d", index+1) }
+
+func (d *deployment) addGateways() {
+	for index := range gatewayCount {
+		name := getGatewayName(index)
+		file := config.Gateway{
+			Credential: d.issueCredential(pki.Name{Role: pki.RoleGateway, Site: d.Site, Node: name}),
+			Listen:     d.ports.reserveRandom(),
+			Replicas:   d.routeEndpoints(name, d.linkEndpoints[0]),
+			BatchRows:  len(d.Workload.Devices) > maxDevicesPerCore*runtime.NumCPU(),
+		}
+		if d.scenario.BackupLink == nil {
+			file.LinkKbps = getHighestKbps(&d.scenario, 0)
+		} else {
+			addresses := map[string]string{}
+			for _, endpoint := range d.routeEndpoints(name, d.linkEndpoints[1]) {
+				addresses[endpoint.Name] = endpoint.Address
+			}
+			file.Links = []config.Link{{Name: LinkNames[0], RateKbps: getHighestKbps(&d.scenario, 0)}, {
+				Name: LinkNames[1], RateKbps: getHighestKbps(&d.scenario, 1), TwinAddresses: addresses,
+				MonthlyBudgetMB: backupBudgetMB,
+			}}
+		}
+		d.gatewayAddresses = append(d.gatewayAddresses, file.Listen)
+		d.addNode(name, RoleGateway, "gateway", file)
+	}
+}
+
+// getHighestKbps returns a link's clear-sky rate, which is what an operator configures.
+func getHighestKbps(scenario *workload.Scenario, linkIndex int) int {
+	const beforeStart = -time.Second
+	highest := scenario.ListLinksAt(beforeStart)[linkIndex].RateKbps
+	for _, event := range scenario.Events {
+		highest = max(highest, scenario.ListLinksAt(event.AtS.Duration())[linkIndex].RateKbps)
+	}
+	return int(math.Ceil(highest))
+}
+
+func (c *Cluster) setLinks(ctx context.Context, links []linkemu.Conditions) (err error) {
+	for index, conditions := range links {
+		err = errors.Join(err, c.Links[index].SetConditions(ctx, conditions))
+	}
+	return err
+}
+
+// raiseGatewayRates restarts the gateways whose primary link is configured for less than rateKbps, with that rate.
+func (c *Cluster) raiseGatewayRates(rateKbps float64) error {
+	return runOnNodes(c.listNodes(RoleGateway), func(n *node) error {
+		var file config.Gateway
+		if err := config.Load(c.getConfigPath(n.name), &file); err != nil {
+			return err
+		}
+		configured := &file.LinkKbps
+		if len(file.Links) > 0 {
+			configured = &file.Links[0].RateKbps
+		}
+		if float64(*configured) >= rateKbps {
+			return nil
+		}
+		*configured = int(math.Ceil(rateKbps))
+		if err := config.Save(c.getConfigPath(n.name), file); err != nil {
+			return err
+		}
+		return n.terminate(true)
+	})
+}
