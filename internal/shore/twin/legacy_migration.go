@@ -62,6 +62,9 @@ func (i *ingester) migrateLegacyRows(device *deviceState, request *registration)
 			}
 		}
 		device.ledger.Inherit(owner.InstallationID, &listed, start.Lineage, &lanes, newestMs)
+		if len(old.lineages) == 0 || start.Lineage == 1 && listed.Number < old.lineages.GetFirstBootCount() {
+			device.markUnnumberedRuns()
+		}
 	}
 	device.ledger.AddCheckpoint(device.getSettled())
 	device.firstCountedRun = position.Position{Lineage: 1, BootCount: request.BootCount}
@@ -69,6 +72,20 @@ func (i *ingester) migrateLegacyRows(device *deviceState, request *registration)
 		device.firstCountedRun.BootCount = old.lineages.GetFirstBootCount()
 	}
 	return start.WithIndex(0)
+}
+
+// markUnnumberedRuns gives the times that history lacks to the runs that the ledger has inherited so far.
+func (d *deviceState) markUnnumberedRuns() {
+	var missing [schema.PriorityCount][]ledger.InheritedRows
+	for priority := range missing {
+		missing[priority] = d.legacy.lanes[priority].ListUnsavedTimes()
+	}
+	// A checkpoint without a row is that of a restore, which knows nothing of skipped rows.
+	var checkpointMs int64
+	if d.refill.checkpoint.EndIndex > 0 {
+		checkpointMs = d.refill.checkpoint.TimeMs
+	}
+	d.ledger.MarkUnnumbered(&missing, checkpointMs)
 }
 
 // storeLegacyTimes stores the device's gaps that are not pending. The pending ones are lost unless isSameSpool.

@@ -116,6 +116,7 @@ func (l *Ledger) removeOldestRuns(count int, archive *Archive) {
 		}
 	}
 	l.runs = slices.Delete(l.runs, 0, count)
+	l.unnumbered.runCount = max(l.unnumbered.runCount-count, 0)
 }
 
 func (r *run) limitLane(target *lane, capacities *capacities) {

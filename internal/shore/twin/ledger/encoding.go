@@ -16,7 +16,11 @@ func (l *Ledger) Append(dst []byte, lists []*schema.Schema) []byte {
 	for _, end := range l.ends {
 		dst = end.Append(dst)
 	}
-	dst = binary.AppendUvarint(l.settled.Append(dst), uint64(len(l.runs)))
+	for _, missing := range l.unnumbered.missing {
+		dst = appendMissing(dst, missing, lists)
+	}
+	dst = appendNumbers(l.settled.Append(dst), uint64(l.unnumbered.runCount), uint64(l.unnumbered.checkpointMs),
+		uint64(len(l.runs)))
 	for index, r := range l.runs {
 		distance := 0
 		if r.parent != nil {
@@ -35,7 +39,11 @@ func Read(reader *wire.Reader, lists []*schema.Schema) Ledger {
 	for priority := range l.ends {
 		l.ends[priority] = position.Read(reader)
 	}
+	for priority := range l.unnumbered.missing {
+		l.unnumbered.missing[priority] = readMissing(reader, lists)
+	}
 	l.settled = position.Read(reader)
+	l.unnumbered.runCount, l.unnumbered.checkpointMs = int(reader.ReadUvarint32()), readTime(reader)
 	l.runs = readList(reader, func() *run {
 		distance := int(reader.ReadUvarintMax(uint64(len(l.runs))))
 		next := readRun(reader, lists)
@@ -84,8 +92,13 @@ func readRun(reader *wire.Reader, lists []*schema.Schema) *run {
 
 func (l *lane) append(dst []byte, lists []*schema.Schema) []byte {
 	dst = (&protocol.Extents{List: l.extents}).AppendFields(dst)
-	dst = appendNumbers(appendSet(appendSet(dst, l.saved), l.lost), l.end, l.passedEnd, uint64(len(l.missing)))
-	for _, m := range l.missing {
+	dst = appendNumbers(appendSet(appendSet(dst, l.saved), l.lost), l.end, l.passedEnd)
+	return appendMissing(dst, l.missing, lists)
+}
+
+func appendMissing(dst []byte, missing []missingRows, lists []*schema.Schema) []byte {
+	dst = binary.AppendUvarint(dst, uint64(len(missing)))
+	for _, m := range missing {
 		dst = appendFlags(dst, m.hasAcceptedSamples, m.hasLastRow, m.isPassed, m.isJoined, m.isArchived)
 		// End+1 wraps to 0 for an endless range.
 		dst = appendNumbers(dst, m.Start, m.End+1, uint64(m.frameMs), uint64(slices.Index(lists, m.list)+1),
@@ -102,7 +115,12 @@ func (l *lane) append(dst []byte, lists []*schema.Schema) []byte {
 func readLane(reader *wire.Reader, lists []*schema.Schema) lane {
 	l := lane{extents: protocol.ReadExtents(reader).List, saved: readSet(reader), lost: readSet(reader)}
 	l.end, l.passedEnd = reader.ReadUvarint(), reader.ReadUvarint()
-	l.missing = readList(reader, func() (m missingRows) {
+	l.missing = readMissing(reader, lists)
+	return l
+}
+
+func readMissing(reader *wire.Reader, lists []*schema.Schema) []missingRows {
+	return readList(reader, func() (m missingRows) {
 		readFlags(reader, &m.hasAcceptedSamples, &m.hasLastRow, &m.isPassed, &m.isJoined, &m.isArchived)
 		m.Start, m.End, m.frameMs = reader.ReadUvarint(), reader.ReadUvarint()-1, readTime(reader)
 		if number := reader.ReadUvarintMax(uint64(len(lists))); number > 0 {
@@ -116,7 +134,6 @@ func readLane(reader *wire.Reader, lists []*schema.Schema) lane {
 		})
 		return m
 	})
-	return l
 }
 
 func readList[T any](reader *wire.Reader, readItem func() T) (items []T) {

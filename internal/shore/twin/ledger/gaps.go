@@ -84,7 +84,14 @@ func (l *Ledger) appendTimes(dst []history.MissingTimes, id rangeID, name string
 		return l.appendEndTimes(dst, id.run, &c, nil)
 	}
 	for index := range c.lane.extents {
-		dst = c.appendStatedTimes(dst, &c.lane.extents[index])
+		extent := &c.lane.extents[index]
+		if id.run >= l.unnumbered.runCount || isAscending(extent) {
+			dst = c.appendStatedTimes(dst, extent)
+			continue
+		}
+		for _, stated := range c.appendStatedTimes(nil, extent) {
+			dst = l.unnumbered.appendTimes(dst, stated, id.priority, name)
+		}
 	}
 	dst = c.appendImpliedTimes(dst)
 	if hasUnknownEnd {

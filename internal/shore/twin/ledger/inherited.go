@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"cmp"
+
 	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
@@ -26,6 +28,15 @@ type InheritedRows struct {
 	FrameMs           int64
 }
 
+func (i *InheritedRows) convert() missingRows {
+	return missingRows{
+		Range: i.Rows, list: i.List, frameMs: i.FrameMs,
+		limits: newLimits(len(i.AfterMs), func(column int) interval {
+			return interval{i.AfterMs[column], cmp.Or(i.BeforeMs[column], unlimited.beforeMs)}
+		}),
+	}
+}
+
 // Inherit appends a run of an earlier release as the child of the tip. newestMs is its greatest timestamp, or 0.
 func (l *Ledger) Inherit(
 	installationID uint64, listed *protocol.Run, lineage uint32, lanes *[schema.PriorityCount]InheritedLane,
@@ -42,15 +53,7 @@ func (l *Ledger) Inherit(
 		target.saved, target.lost, target.end, target.missing = source.Saved, source.Lost, source.End, nil
 		l.ends[priority], r.knownEnd = source.LaneEnd, max(r.knownEnd, source.End)
 		for _, rows := range source.Missing {
-			target.missing = append(target.missing, missingRows{
-				Range: rows.Rows, list: rows.List, frameMs: rows.FrameMs,
-				limits: newLimits(len(rows.AfterMs), func(column int) interval {
-					if rows.BeforeMs[column] == 0 {
-						return interval{rows.AfterMs[column], unlimited.beforeMs}
-					}
-					return interval{rows.AfterMs[column], rows.BeforeMs[column]}
-				}),
-			})
+			target.missing = append(target.missing, rows.convert())
 		}
 		// The Store has the times of those.
 		for _, lost := range source.Lost {

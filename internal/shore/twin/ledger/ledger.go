@@ -24,7 +24,8 @@ type Ledger struct {
 	// ends holds each lane's position after the newest row that a frame has covered.
 	ends [schema.PriorityCount]position.Position
 	// settled is the latest checkpoint.
-	settled position.Position
+	settled    position.Position
+	unnumbered unnumberedRows
 	// capacities is nil except in tests.
 	capacities *capacities
 }

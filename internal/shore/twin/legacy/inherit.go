@@ -74,6 +74,24 @@ func (r *missingRange) inherit(first position.Position, indexes rangeset.Range) 
 	return rows
 }
 
+// ListUnsavedTimes returns the times of the lane's pending ranges, and those after its last samples, without rows.
+func (l *Lane) ListUnsavedTimes() (list []ledger.InheritedRows) {
+	m := &l.Missing
+	for _, r := range m.ranges {
+		if r.isLost {
+			continue
+		}
+		rows := ledger.InheritedRows{List: r.schema, FrameMs: r.frameMs}
+		for column, times := range r.columns {
+			rows.AfterMs = append(rows.AfterMs, times.afterMs)
+			// A BeforeMs of 0 would be unlimited.
+			rows.BeforeMs = append(rows.BeforeMs, max(r.getBeforeMs(column), 1))
+		}
+		list = append(list, rows)
+	}
+	return append(list, ledger.InheritedRows{List: m.schema, AfterMs: m.lastMs, BeforeMs: make([]int64, len(m.lastMs))})
+}
+
 // FindPending returns the shortest range with each pending position of rows.
 func (l *Lane) FindPending(rows position.Range) position.Range {
 	pending := l.pending.Intersect(rows)
