@@ -29,6 +29,25 @@ type hole struct {
 	isVoid, hasNoSample bool
 }
 
+func newHole(missing *MissingTimes) hole {
+	reason := GapPending
+	if missing.IsLost {
+		reason = GapLost
+	} else if missing.IsUncertain {
+		reason = GapNoData
+	}
+	return hole{
+		timeRange: timeRange{missing.FirstMs, missing.LastMs}.limit(), reason: reason,
+		isSkipped: !missing.HasAcceptedSamples, frameMs: missing.FrameMs, endsAtSample: missing.EndsAtSample,
+		isBetweenSamples: missing.IsBetweenSamples, isUncertain: missing.IsUncertain, isLabel: missing.IsLabel,
+		isInTransit: missing.IsInTransit,
+	}
+}
+
+func sortHoles(holes []hole) {
+	slices.SortStableFunc(holes, func(a, b hole) int { return compareStarts(a.timeRange, b.timeRange) })
+}
+
 // getStartMs returns when readings can first be missing between consecutive samples at lastMs and nextMs. A frame has
 // each channel's last sample, so what a slow channel skipped is within one frame of nextMs.
 func (h *hole) getStartMs(lastMs, nextMs, intervalMs int64) int64 {
@@ -139,7 +158,7 @@ func (r *Reader) listHoles(fromMs, toMs int64) ([][]hole, error) {
 	holes := make([][]hole, len(r.state.Streams))
 	for stream := 0; stream < len(holes) && err == nil; stream++ {
 		holes[stream], err = r.appendSkips(slices.Clip(lost), &r.state.Streams[stream], listDelivered, fromMs, toMs)
-		slices.SortStableFunc(holes[stream], func(a, b hole) int { return compareStarts(a.timeRange, b.timeRange) })
+		sortHoles(holes[stream])
 	}
 	return holes, err
 }
@@ -173,19 +192,8 @@ func (r *Reader) appendSkips(
 	delivered, err := listDelivered()
 	for _, joined := range all {
 		for _, missing := range subtractDeliveredRows(joined, stream.Channel.Name, delivered) {
-			rows, reason := timeRange{minMs: missing.FirstMs, maxMs: missing.LastMs}, GapPending
-			if missing.IsLost {
-				reason = GapLost
-			} else if missing.IsUncertain {
-				reason = GapNoData
-			}
-			if rows.overlaps(fromMs, toMs) {
-				dst = append(dst, hole{
-					timeRange: rows.limit(), reason: reason, isSkipped: !missing.HasAcceptedSamples,
-					frameMs: missing.FrameMs, endsAtSample: missing.EndsAtSample,
-					isBetweenSamples: missing.IsBetweenSamples, isUncertain: missing.IsUncertain,
-					isLabel: missing.IsLabel, isInTransit: missing.IsInTransit,
-				})
+			if (timeRange{missing.FirstMs, missing.LastMs}).overlaps(fromMs, toMs) {
+				dst = append(dst, newHole(&missing))
 			}
 		}
 	}

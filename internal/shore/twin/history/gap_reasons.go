@@ -22,31 +22,64 @@ func (h *hole) getRank() int {
 	return rankMissingRows
 }
 
+func (h *hole) isLoss(isUncertain bool) bool { return h.reason == GapLost && h.isUncertain == isUncertain }
+
 // visitGaps divides the gap of the stretch that was measured last by reason. A hole absorbs the time up to a sample or
 // another hole within gapThresholdMs of it, which is the ordinary distance between samples. So the reason at a time
-// depends on nothing further away than that, which is all that a read sees beyond its range. A part that is lost for
-// certain stays so, although a device can state the same rows again with rougher times.
+// depends on nothing further away than that, which is all that a read sees beyond its range.
 func (c *coverage) visitGaps(measured stretch, visit func(Gap)) {
-	gap := Gap{FromMs: measured.gapStartMs, ToMs: measured.endMs}
-	isUncertainLoss := func(h hole) bool { return h.reason == GapLost && h.isUncertain }
-	if !slices.ContainsFunc(c.active, isUncertainLoss) {
-		c.divideGap(gap, c.lastMs+1, rankMissingRows, visit)
-		return
+	trimmed := *c
+	if slices.ContainsFunc(c.active, func(h hole) bool { return h.isLoss(true) }) {
+		trimmed.active = c.trimUncertainLosses(measured.endMs)
 	}
-	certain := *c
-	certain.active = slices.DeleteFunc(slices.Clone(c.active), isUncertainLoss)
-	certain.divideGap(gap, c.lastMs+1, rankMissingRows, func(outer Gap) {
-		if outer.Reason == GapLost {
-			visit(outer)
-			return
-		}
-		c.divideGap(gap, c.lastMs+1, rankMissingRows, func(part Gap) {
-			part.FromMs, part.ToMs = max(part.FromMs, outer.FromMs), min(part.ToMs, outer.ToMs)
-			if part.FromMs < part.ToMs {
-				visit(part)
+	trimmed.divideGap(Gap{FromMs: measured.gapStartMs, ToMs: measured.endMs}, c.lastMs+1, rankMissingRows, visit)
+}
+
+// trimUncertainLosses returns the active holes before the sample at endMs. A device can state the rows of a certain loss
+// again with rougher times, so an uncertain loss gives up the gap of each certain one that it overlaps.
+func (c *coverage) trimUncertainLosses(endMs int64) (holes []hole) {
+	for _, whole := range c.active {
+		rest := whole
+		for index := 0; whole.isLoss(true) && index < len(c.active); index++ {
+			certain := &c.active[index]
+			if !certain.isLoss(false) || certain.getRank() != whole.getRank() ||
+				!certain.overlaps(whole.minMs, whole.maxMs+1) {
+				continue
 			}
-		})
-	})
+			earlier, absorbed := rest, c.findAbsorbedTimes(certain, endMs)
+			earlier.maxMs, rest.minMs = min(rest.maxMs, absorbed.minMs-1), max(rest.minMs, absorbed.maxMs+1)
+			holes = append(holes, earlier)
+		}
+		holes = append(holes, rest)
+	}
+	holes = slices.DeleteFunc(holes, func(h hole) bool { return h.minMs > h.maxMs })
+	sortHoles(holes)
+	return holes
+}
+
+// findAbsorbedTimes returns the times of certain, a loss, and those next to it that are lost without any uncertain loss.
+func (c *coverage) findAbsorbedTimes(certain *hole, endMs int64) timeRange {
+	previousMs, nextMs, isNextPending := c.lastMs, endMs, false
+	for index := range c.active {
+		other := &c.active[index]
+		if other.isLoss(true) || other.getRank() > certain.getRank() {
+			continue
+		}
+		if other.minMs < certain.minMs {
+			previousMs = max(previousMs, other.maxMs)
+		}
+		if other.maxMs > certain.maxMs && other.minMs < nextMs {
+			nextMs, isNextPending = other.minMs, other.reason == GapPending
+		}
+	}
+	absorbed := certain.timeRange
+	if absorbed.minMs-previousMs <= c.definition.gapThresholdMs {
+		absorbed.minMs = min(absorbed.minMs, previousMs+1)
+	}
+	if nextMs-absorbed.maxMs <= c.definition.gapThresholdMs && !isNextPending {
+		absorbed.maxMs = max(absorbed.maxMs, nextMs-1)
+	}
+	return absorbed
 }
 
 // divideGap gives the parts of gap the reasons of the active holes from rank on, and otherwise GapNoData.

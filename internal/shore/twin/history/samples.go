@@ -3,7 +3,10 @@ package history
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
+
+	"twinsync.example/twinsync/internal/schema"
 )
 
 // Pause is the error with which the visitor of ReadSamples accepts a Page and suspends the read. The
@@ -70,6 +73,23 @@ func (f *gapFinder) addGap(gap Gap) {
 	default:
 		f.gaps = append(f.gaps, gap)
 	}
+}
+
+// ListGaps returns the gaps that ReadSamples finds among the ascending sampleTimesMs of channel, given missing. It
+// needs no Store, so a model can check both.
+func ListGaps(channel *schema.Channel, sampleTimesMs []int64, missing []MissingTimes) []Gap {
+	finder := gapFinder{
+		toMs: math.MaxInt64, presentMs: math.MaxInt64,
+		definitions: []definedChannel{{NewDefinition(channel, 0), channel}},
+	}
+	for index := range missing {
+		finder.coverage.waiting = append(finder.coverage.waiting, newHole(&missing[index]))
+	}
+	sortHoles(finder.coverage.waiting)
+	for _, timeMs := range sampleTimesMs {
+		finder.addSample(timeMs, 0)
+	}
+	return finder.gaps
 }
 
 // ReadSamples calls visit with the samples and gaps of a range. It decodes each span once for

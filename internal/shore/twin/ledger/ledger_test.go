@@ -28,6 +28,9 @@ func (d *modelDevice) compareWithModel(t *testing.T, isExact bool, seed uint64) 
 				t.Fatalf("seed %d: channel %d has no missing times for %+v, only %v", seed, channel, gap, times)
 			}
 		}
+		if isExact {
+			d.compareGapsWithModel(t, channel, times, seed)
+		}
 		for _, complete := range listCompleteTimes(d.written, channel, modelList.Channels[channel].Priority) {
 			if index := slices.IndexFunc(times, func(missing history.MissingTimes) bool {
 				return !missing.IsUncertain && !missing.HasAcceptedSamples &&
@@ -35,6 +38,24 @@ func (d *modelDevice) compareWithModel(t *testing.T, isExact bool, seed uint64) 
 			}); index >= 0 && isExact && !d.hasSteppedBack {
 				t.Fatalf("seed %d: channel %d lacks nothing in %+v, but has %+v", seed, channel, complete, times[index])
 			}
+		}
+	}
+}
+
+// compareGapsWithModel requires each missing sample in a gap that history computes from times. The gap must be certain
+// if a certain loss holds the sample, and uncertain if only an uncertain loss does and overlaps no certain one.
+func (d *modelDevice) compareGapsWithModel(t *testing.T, channel int, times []history.MissingTimes, seed uint64) {
+	sampleTimesMs := append(listSampleTimes(d.written, channel), 2*modelStartMs)
+	gaps := history.ListGaps(&modelList.Channels[channel], sampleTimesMs, times)
+	for _, missing := range listModelGaps(d.written, channel) {
+		if _, hasSample := slices.BinarySearch(sampleTimesMs, missing.timeMs); hasSample {
+			continue
+		}
+		index := slices.IndexFunc(gaps, func(gap history.Gap) bool {
+			return gap.FromMs <= missing.timeMs && missing.timeMs < gap.ToMs
+		})
+		if index < 0 || !hasModelReason(gaps[index], missing, times) {
+			t.Fatalf("seed %d: channel %d has no gap for %+v in %v, from %v", seed, channel, missing, gaps, times)
 		}
 	}
 }

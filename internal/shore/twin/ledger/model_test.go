@@ -66,3 +66,35 @@ func isReported(times []history.MissingTimes, gap modelGap) bool {
 				missing.IsLost && missing.IsUncertain)
 	})
 }
+
+// listSampleTimes returns, ascending, the times of the samples of channel that history has.
+func listSampleTimes(rows []*modelRow, channel int) (timesMs []int64) {
+	for _, row := range rows {
+		if row.isDelivered[channel] {
+			timesMs = append(timesMs, row.timeMs)
+		}
+	}
+	slices.Sort(timesMs)
+	return timesMs
+}
+
+// hasModelReason reports whether gap has the reason of one of times that holds missing. A certain loss has precedence
+// over the uncertain ones, and also replaces those that it overlaps.
+func hasModelReason(gap history.Gap, missing modelGap, times []history.MissingTimes) bool {
+	hasCertainLoss := func(firstMs, lastMs int64) bool {
+		return slices.ContainsFunc(times, func(other history.MissingTimes) bool {
+			return other.IsLost && !other.IsUncertain && other.FirstMs <= lastMs && firstMs <= other.LastMs
+		})
+	}
+	return slices.ContainsFunc(times, func(holder history.MissingTimes) bool {
+		switch {
+		case missing.timeMs < holder.FirstMs || holder.LastMs < missing.timeMs:
+			return false
+		case !holder.IsLost:
+			return !holder.IsUncertain && gap.Reason == history.GapPending
+		case gap.IsUncertain:
+			return gap.Reason == history.GapLost && holder.IsUncertain && !hasCertainLoss(missing.timeMs, missing.timeMs)
+		}
+		return gap.Reason == history.GapLost && hasCertainLoss(holder.FirstMs, holder.LastMs)
+	})
+}
