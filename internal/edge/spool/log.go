@@ -46,6 +46,8 @@ type file struct {
 	// isFailing means that a Reader's last attempt failed, as all have since the uptime failingSince.
 	isFailing    bool
 	failingSince time.Duration
+	// isMigrated means that an earlier format version has written the file.
+	isMigrated bool
 }
 
 // rowLog is the sequence of log files, and the times of the rows that were ever in it. It knows nothing of shore.

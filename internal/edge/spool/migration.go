@@ -214,7 +214,7 @@ func (l *rowLog) migrateFiles(headers []*spoolpb.Header) {
 			}
 			previous = f.run
 		}
-		f.run, f.listStart = previous, previous.FirstIndex
+		f.run, f.listStart, f.isMigrated = previous, previous.FirstIndex, true
 		if position == 0 || l.files[position-1].scope != f.scope {
 			scopeCounts[f.run.Number]++
 		}
@@ -249,6 +249,38 @@ func (l *rowLog) estimateExtents(f *file, hasSteppedBack bool) (list []extent) {
 		list[index].IsUncertain = list[index].IsUncertain || hasSteppedBack
 	}
 	return list
+}
+
+// splitMigratedExtents gives the rows from firstPending on their own times, if a migrated file has that row. Shore can
+// lack the positions of the saved rows before it, and then cannot narrow the times of the whole file.
+func (l *rowLog) splitMigratedExtents(firstPending uint64) {
+	if len(l.files) == 0 || !l.findFile(firstPending).isMigrated {
+		return
+	}
+	f, minMs, isIntact := l.findFile(firstPending), int64(math.MaxInt64), false
+	records := l.newScanner(f)
+	row, err := records.readRow()
+	for ; err == nil; row, err = records.readRow() {
+		if row.index >= firstPending && row.provisional {
+			return
+		} else if row.index >= firstPending {
+			minMs, isIntact = min(minMs, row.timeMs), isIntact || row.index == firstPending
+		}
+	}
+	if !isIntact || !errors.Is(err, io.EOF) {
+		return
+	}
+	for index, whole := range f.extents {
+		saved, hasSaved := whole.cut(rangeset.Range{End: firstPending}, nil)
+		if pending, hasPending := whole.cut(rangeset.Range{Start: firstPending, End: maxRowIndex}, nil); hasSaved &&
+			hasPending {
+			pending.MinMs = min(max(pending.MinMs, minMs), pending.MaxMs)
+			saved.isUnordered, pending.isUnordered = true, true
+			f.extents[index] = saved
+			f.extents = append(f.extents, pending)
+		}
+	}
+	f.extents = joinExtents(f.extents, math.MaxInt, 0)
 }
 
 // migrateEndMark takes the first record of the end mark, and reads the second if there is one.

@@ -45,6 +45,7 @@ func TestOpenReadsVersion2(t *testing.T) {
 	s := openTestdata(t, "version2")
 	expect.Equal(t, "identity", s.Identity(), spool.Identity{InstallationID: 7, RunNumber: 3})
 	expect.Equal(t, "first pending row", s.GetFirstPending(), 200)
+	expect.Equal(t, "first stated time", s.StateExtents(0).List[0].MinMs, newRow(200).TimeMs)
 	expect.NoError(t, appendRows(s, 300, 310), s.StartEpoch(firstEpoch, protocol.Checkpoint{}))
 	expectStatedRows(t, s, 200, 310)
 	expectRows(t, drainLane(t, s, schema.High), 200, 310, 1)

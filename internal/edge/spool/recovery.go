@@ -94,6 +94,7 @@ func (r *recovery) load(current *schema.Schema) (first fileInfo, err error) {
 	}
 	r.listUnsyncedFiles()
 	r.applyEndMark()
+	r.log.splitMigratedExtents(r.GetFirstPending())
 	return r.startFirstRun(), nil
 }
 

@@ -80,12 +80,8 @@ func (d *deviceState) markUnnumberedRuns() {
 	for priority := range missing {
 		missing[priority] = d.legacy.lanes[priority].ListUnsavedTimes()
 	}
-	// A checkpoint without a row is that of a restore, which knows nothing of skipped rows.
-	var checkpointMs int64
-	if d.refill.checkpoint.EndIndex > 0 {
-		checkpointMs = d.refill.checkpoint.TimeMs
-	}
-	d.ledger.MarkUnnumbered(&missing, checkpointMs)
+	// The second release added both skips and checkpoints. A restore sets only a checkpoint's time.
+	d.ledger.MarkUnnumbered(&missing, d.refill.checkpoint.EndIndex > 0)
 }
 
 // storeLegacyTimes stores the device's gaps that are not pending. The pending ones are lost unless isSameSpool.

@@ -9,7 +9,7 @@ import (
 )
 
 // upgradeUnnumberedDevice registers the next start of released. Like an upgraded spool, that states the rows from
-// pendingMs on with the times of their whole file.
+// pendingMs on as one extent, whichever of them are saved.
 func (f *fixture) upgradeUnnumberedDevice(released *testDevice, pendingMs int64) (*testDevice, protocol.Extent) {
 	upgraded := released.restart(f.t, newTestChannels())
 	upgraded.register.Runs = []protocol.Run{
@@ -17,7 +17,6 @@ func (f *fixture) upgradeUnnumberedDevice(released *testDevice, pendingMs int64)
 	}
 	upgraded.beginRun()
 	pending := newExtent(pendingMs, f.nowMs-tickMs)
-	pending.MinMs = startMs
 	upgraded.register.Extents.List = []protocol.Extent{pending}
 	f.register(upgraded)
 	return upgraded, pending
@@ -31,7 +30,7 @@ func TestRowsThatAnUpgradedSpoolRepeatsAreInNoGap(t *testing.T) {
 		f.runLive(live, 1000)
 		f.nowMs += 1000
 		f.runLive(live, 1000)
-		f.save(released.encodeControl(&protocol.Checkpoint{EndIndex: 25, TimeMs: startMs + 2500}))
+		f.save(released.encodeControl(&protocol.Checkpoint{EndIndex: 5, TimeMs: startMs}))
 		f.runAfterSkip(live, 2*tickMs)
 		f.runLive(live, 1700)
 		pause := history.Gap{FromMs: startMs + 1000, ToMs: startMs + 2000}
@@ -39,9 +38,10 @@ func TestRowsThatAnUpgradedSpoolRepeatsAreInNoGap(t *testing.T) {
 		f.expectGaps("speed", f.nowMs, pause, skip)
 
 		f.nowMs += 2000
-		upgraded, stated := f.upgradeUnnumberedDevice(released, startMs+2500)
+		upgraded, stated := f.upgradeUnnumberedDevice(released, startMs+500)
 		if stated.IsLost = reason == history.GapLost; stated.IsLost {
 			f.save(upgraded.encodeControl(&protocol.Extents{List: []protocol.Extent{stated}}))
+			pause.Reason, pause.IsUncertain = reason, true
 		}
 		skip.Reason = reason
 		unsent := history.Gap{FromMs: startMs + 4901, ToMs: f.nowMs, Reason: reason}
@@ -49,7 +49,10 @@ func TestRowsThatAnUpgradedSpoolRepeatsAreInNoGap(t *testing.T) {
 
 		backfill := upgraded.startSegment(schema.High, true)
 		backfill.header.BootCount = 1
-		f.save(backfill.encodeRange(startMs+2500, startMs+3500)...)
+		f.save(backfill.encodeRange(startMs+500, startMs+1000)...)
+		backfill.nextRows = schema.FrameRows{IsStated: true, Start: 10, End: 35}
+		f.save(backfill.encodeRange(startMs+2000, startMs+3500)...)
+		pause.Reason, pause.IsUncertain = history.GapNoData, false
 		f.expectGaps("speed", f.nowMs, pause, unsent)
 	}
 }
@@ -61,7 +64,7 @@ func TestRowsThatTheFirstReleaseSkippedArePendingAfterTheUpgrade(t *testing.T) {
 	// That release states neither a skip nor a checkpoint.
 	f.nowMs += 3000
 	f.runLive(released.startSegment(schema.High, false), 1000)
-	f.upgradeUnnumberedDevice(released, startMs+1000)
+	f.upgradeUnnumberedDevice(released, startMs+500)
 	f.expectGaps("speed", f.nowMs,
 		history.Gap{FromMs: startMs + 1000, ToMs: startMs + 4000, Reason: history.GapPending})
 }

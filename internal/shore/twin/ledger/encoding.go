@@ -19,8 +19,8 @@ func (l *Ledger) Append(dst []byte, lists []*schema.Schema) []byte {
 	for _, missing := range l.unnumbered.missing {
 		dst = appendMissing(dst, missing, lists)
 	}
-	dst = appendNumbers(l.settled.Append(dst), uint64(l.unnumbered.runCount), uint64(l.unnumbered.checkpointMs),
-		uint64(len(l.runs)))
+	dst = appendFlags(l.settled.Append(dst), l.unnumbered.hasSkips)
+	dst = appendNumbers(dst, uint64(l.unnumbered.runCount), uint64(len(l.runs)))
 	for index, r := range l.runs {
 		distance := 0
 		if r.parent != nil {
@@ -43,7 +43,7 @@ func Read(reader *wire.Reader, lists []*schema.Schema) Ledger {
 		l.unnumbered.missing[priority] = readMissing(reader, lists)
 	}
 	l.settled = position.Read(reader)
-	l.unnumbered.runCount, l.unnumbered.checkpointMs = int(reader.ReadUvarint32()), readTime(reader)
+	l.unnumbered.hasSkips, l.unnumbered.runCount = reader.ReadBool(), int(reader.ReadUvarint32())
 	l.runs = readList(reader, func() *run {
 		distance := int(reader.ReadUvarintMax(uint64(len(l.runs))))
 		next := readRun(reader, lists)

@@ -10,16 +10,16 @@ import (
 type unnumberedRows struct {
 	// runCount is the number of leading elements of Ledger.runs that it describes.
 	runCount int
-	// checkpointMs is at or before the time of the first pending row, or 0.
-	checkpointMs int64
+	// hasSkips means that the frames stated the rows that they skipped, unlike those of the first release.
+	hasSkips bool
 	// missing holds each lane's times that history lacked at the upgrade. Its elements have no rows.
 	missing [schema.PriorityCount][]missingRows
 }
 
 // MarkUnnumbered records that the frames of all runs so far stated no positions. missing holds each lane's pending
-// times, and those after its last samples. checkpointMs is the time of the device's checkpoint, or 0.
-func (l *Ledger) MarkUnnumbered(missing *[schema.PriorityCount][]InheritedRows, checkpointMs int64) {
-	l.unnumbered = unnumberedRows{runCount: len(l.runs), checkpointMs: checkpointMs}
+// times, and those after its last samples. It lacks the former unless hasSkips.
+func (l *Ledger) MarkUnnumbered(missing *[schema.PriorityCount][]InheritedRows, hasSkips bool) {
+	l.unnumbered = unnumberedRows{runCount: len(l.runs), hasSkips: hasSkips}
 	for priority := range missing {
 		for _, rows := range missing[priority] {
 			l.unnumbered.missing[priority] = append(l.unnumbered.missing[priority], rows.convert())
@@ -28,21 +28,21 @@ func (l *Ledger) MarkUnnumbered(missing *[schema.PriorityCount][]InheritedRows, 
 }
 
 // appendTimes appends the parts of stated in which the channel called name lacked samples in the lane with priority.
-// The first release recorded no skipped rows, so stated also labels the gaps that history has after the checkpoint.
+// stated also labels the gaps that history has anyway, if the release can have missed them or the rows are lost.
 func (u *unnumberedRows) appendTimes(
 	dst []history.MissingTimes, stated history.MissingTimes, priority schema.Priority, name string,
 ) []history.MissingTimes {
+	isKnown := false
 	for _, m := range u.missing[priority] {
 		if index, found := findLaneChannel(m.list, priority, name); found {
 			limit, part := m.limits.get(m.list.LaneIndexes[index]), stated
 			part.FirstMs, part.LastMs = max(part.FirstMs, limit.afterMs+1), min(part.LastMs, limit.beforeMs-1)
-			part.FrameMs = m.frameMs
+			part.FrameMs, isKnown = m.frameMs, u.hasSkips
 			dst = history.AppendUnlessEmpty(dst, part)
 		}
 	}
-	// Times that all precede the checkpoint are those after a step back of the clock.
-	if u.checkpointMs <= stated.LastMs {
-		stated.FirstMs = max(stated.FirstMs, u.checkpointMs)
+	if isKnown && !stated.IsLost {
+		return dst
 	}
 	stated.IsLabel, stated.IsUncertain = true, stated.IsLost
 	return append(dst, stated)
