@@ -55,3 +55,21 @@ range lost a channel's lower limit, and the estimate for that case began too lat
 
 A lost gap starts at the first lost reading, not 1 ms after the sample before it. Skipped rows of a replaced or rolled-back spool read as
 `lost` and uncertain from the next registration on, since that disk can return. They were pending until a checkpoint.
+
+## Rows without positions
+
+The first two releases stored no positions, so no saved row narrows what their upgraded spool states. Saved history read as `pending`
+in 10 of 20 runs of `TestUpgradeFromRelease`, and would have stayed `lost` had the spool dropped those rows.
+
+| Option | Result |
+| --- | --- |
+| One lower limit per channel, at its first pending sample | Not built: saved rows between two pending ranges stay pending. |
+| Limit the extents to the times that the release lacked, and label existing gaps from the device's checkpoint on | 3 of 16 runs failed. A checkpoint has the time of its file's first row, so the label took 100 ms of a stored `no_data` gap. |
+| **The same, with a label only for the first release or a loss, and a spool that states its first pending row's own time** | 20 of 20 runs passed, at a load of 50 on 32 cores. |
+
+## A loss that is stated twice
+
+After a restore a device states damaged rows again, with rougher times. The first fix computed the certain gaps without any
+uncertain loss, so a certain one also absorbed a disjoint uncertain one. Leaving out only those that overlap a certain one was
+rejected: that overlap can lie beyond a read's margin, so a subrange would read differently. An uncertain loss now gives up just the gap of
+each certain one that it overlaps. The model had checked only the ledger's output, and now checks the gaps too; it fails on the first fix in seed 36.

@@ -10,6 +10,8 @@ In each case, two executions leave the same bytes on the device and on shore.
 | --- | --- | --- |
 | A power loss, or a crash on a disk that refuses every write | The device wrote a row that reached neither disk nor shore, or it did not. Damage to the marker of the last unsynced row looks the same. | `no_data`, `uncertain` |
 | A replaced or rolled-back spool | The former copy had unsent rows, or none. | `lost`, `uncertain` |
+| A replaced spool whose rows' times hold the samples of another run | A destroyed row lay between two of those samples, or elsewhere in its extent (`TestStatementOmitsTheTimesWithinAnExtent`). | `lost`, `uncertain`, between all of them |
+| A replaced spool with a row whose channel list shore has only as a hash | The list had the channel, or another one in its place. Accepting a registration only after all its lists would delay live data, and a spool can have dropped them. | `lost`, `uncertain`, on every channel |
 | A restore, and a device that has not returned | It sent rows after the backup, or had stopped. | `uncertain`, and `lost` once it is removed |
 | A damaged row | It had a sample of a slow channel, or none. | `lost` on all channels of the lane |
 | Two copies of a disk that both ran, one without reaching shore | Either ran first, with a clock that was wrong by the difference. | Evaluated in the order of arrival, with marked repeats if the timestamps contradict that |
@@ -25,19 +27,6 @@ In each case, two executions leave the same bytes on the device and on shore.
 | --- | --- | --- |
 | Expired channel lists count toward a device's limit. | `TestChannelListWithoutRetainedRowsStopsCountingTowardTheLimit` | Two designs were rejected before any code. Not counting such a list removes the only bound on a twin's memory. Deleting it breaks retained rollups, which name the first list with an equal definition, and the spans of a replica with a longer retention. |
 
-## Failing seeds with reconfigurations
-
-Seeds 351 to 550 of `TestReconfigurationUnderRandomFaults` and `TestAlarmsAcrossReconfigurationUnderRandomFaults` had three
-failures in 400 runs at 6904987c. Two are expected failures, and the checker is unchanged.
-
-| Seed | Violation | Cause |
-| --- | --- | --- |
-| 393, alarms (`TestWipedRowOfAnUnknownListMarksNoRemovedChannel`) | An uncertain `lost` gap on channels that a list had removed for one row | The disk was wiped before shore had that list, so shore cannot know which channels the row had. |
-| 496 (`TestWipedRowsAfterAStepOfClusterTimeMarkNoDeliveredRow`) | Uncertain `lost` gaps among delivered samples | After a step back of cluster time, the wiped rows of a later run were stated with the times of an earlier run's samples. Whether the gaps or the checker are wrong is open. |
-
-The third, alarm seed 523, is fixed. A new point's first span included the rows that were pending then, so it skipped their
-refused samples and dated a raise 3.1 s early.
-
 ## Limits
 
 | Limit | Reason |
@@ -47,7 +36,6 @@ refused samples and dated a raise 3.1 s early.
 | A channel is an unknown stream if the spool has dropped every row of the only lists that had it, and no twin has those. | Its name is on no disk. The read fails, and claims nothing. |
 | A `pending` gap is an upper bound under decimation. | Exact times would cost the bytes that decimation saves. |
 | A `lost` gap is wider than its rows, and uncertain, if a spool file has more than 16 runs of timestamps or the spool more than 64 unreported losses. | The device joins the closest extents. |
-| The rows of a replaced disk make every distance between two samples in their times `lost` and uncertain, also where other runs have samples closer together than they were. | An extent does not state each time. The checker rejects that in seed 42000018 of `TestRestoreWithALostDiskAndSlowClocksUnderRandomFaults`. |
 | An as-of time can move back if a restore meets a lost device disk and also sets cluster time back. | No disk and no clock then knows the times that were served. |
 | After a restore, a device with a replaced disk has no live value with a timestamp up to 2 s after the restore. | Only the former disk knew which as-of times were served. |
 

@@ -37,6 +37,18 @@ func TestBacklogOfManyFilesIsOneExtent(t *testing.T) {
 	expect.Equal(t, "extents of saved rows", s.StateExtents(0).List, nil)
 }
 
+// So if the disk is lost, any distance between the samples of other runs in the extent's times can lack a sample.
+func TestStatementOmitsTheTimesWithinAnExtent(t *testing.T) {
+	for _, middleMs := range []int64{50, 100, 150} {
+		s, middle := openSpool(t, newFaultyDisk(), spool.Options{}), newRow(1)
+		middle.TimeMs = startMs + middleMs
+		expect.NoError(t, appendRows(s, 0, 1))
+		expect.Must(s.Append(0, middle))
+		expect.NoError(t, appendRows(s, 2, 3))
+		expect.Equal(t, "extents", s.StateExtents(0).List, []protocol.Extent{newExtent(3)})
+	}
+}
+
 func TestOutlierWidensNoOtherExtent(t *testing.T) {
 	s := openSpool(t, newFaultyDisk(), spool.Options{})
 	expect.NoError(t, appendRows(s, 0, 15))

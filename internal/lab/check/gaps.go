@@ -41,6 +41,9 @@ type Interruptions struct {
 	// TimestampErrorMs is how far the timestamp of a row on a replaced disk can lie from those of its neighbours.
 	// A site knows at most the range of the refused ones, so all of that range can be lost.
 	TimestampErrorMs int64
+	// UnknownLists holds the channel lists that the site lacks, as indexes among the truth's first one and the arguments
+	// of Truth.ChangeChannels.
+	UnknownLists []uint8
 }
 
 // gapCheck compares the gaps of a device's streams with its rows.
@@ -56,6 +59,11 @@ type gapCheck struct {
 	// floodTimes spans the refused timestamps if a row is lost and there are more runs of them than a spool keeps
 	// apart.
 	floodTimes intervals
+	// replacedTimes holds the times from each lost row of a replaced disk to its neighbours in its start. A device states
+	// only the range of such timestamps, so the samples of another start within it do not tell where they were.
+	replacedTimes intervals
+	// unknownRows holds the rows of a replaced disk whose channel list the site lacks. They can have had any channel.
+	unknownRows []row
 	// mustBeCertain means that the device started once, and that no timestamp was refused.
 	mustBeCertain bool
 }
@@ -102,6 +110,7 @@ func (c *gapCheck) listCauses(isLost map[uint32]bool) {
 	if len(isLost) > 0 {
 		c.floodTimes = findFloodTimes(rows)
 	}
+	c.listReplacedRows(rows, isLost)
 	previousMs, followsLoss := int64(math.MinInt64), false
 	addLoss := func(nextMs int64) {
 		c.lossTimes = append(c.lossTimes, interval{previousMs, max(previousMs, nextMs)}, interval{nextMs, nextMs})
@@ -126,6 +135,45 @@ func (c *gapCheck) listCauses(isLost map[uint32]bool) {
 	if followsLoss || slices.Contains(c.interruptions.ReplacedIndexes, c.truth.writeCount) {
 		addLoss(math.MaxInt64)
 	}
+}
+
+// listReplacedRows sets replacedTimes and unknownRows from rows, which are in the order of writing.
+func (c *gapCheck) listReplacedRows(rows []row, isLost map[uint32]bool) {
+	// A write has one row for each estimate of its time.
+	previousByEstimate := map[uint8]row{}
+	for _, written := range rows {
+		index := written.origin.index
+		if !c.precedesReplacement(index) {
+			return
+		}
+		if slices.Contains(c.interruptions.UnknownLists, written.origin.listIndex) {
+			c.unknownRows = append(c.unknownRows, written)
+		}
+		if written.origin.isRefused {
+			continue
+		}
+		previous, found := previousByEstimate[written.origin.estimate]
+		if found && (isLost[index] || isLost[previous.origin.index]) && previous.timeMs < written.timeMs &&
+			!slices.ContainsFunc(c.interruptions.StartIndexes, func(first uint32) bool {
+				return previous.origin.index < first && first <= index
+			}) {
+			c.replacedTimes.add(previous.timeMs, written.timeMs)
+		}
+		previousByEstimate[written.origin.estimate] = written
+	}
+}
+
+// precedesReplacement reports whether a disk was replaced after the write at index.
+func (c *gapCheck) precedesReplacement(index uint32) bool {
+	return slices.ContainsFunc(c.interruptions.ReplacedIndexes, func(first uint32) bool { return index < first })
+}
+
+// hasUnknownRow reports whether gap holds one of unknownRows whose list lacks channel.
+func (c *gapCheck) hasUnknownRow(channel int, gap Gap) bool {
+	return slices.ContainsFunc(c.unknownRows, func(written row) bool {
+		return gap.FromMs <= written.timeMs && written.timeMs < gap.ToMs &&
+			c.truth.window.Load().lists[written.origin.listIndex][channel].Name == ""
+	})
 }
 
 // findFloodTimes returns the range of the refused timestamps of rows, if they are more than maxRefusedRunCount runs.
@@ -154,8 +202,7 @@ func (c *gapCheck) checkDestroyedReadings(channel int, readings []writtenReading
 			continue
 		}
 		around := history.findNeighbours(written.timeMs+1, written.timeMs)
-		mayBeUnknown := len(c.interruptions.ReplacedIndexes) > 0 &&
-			written.origin.index < slices.Max(c.interruptions.ReplacedIndexes)
+		mayBeUnknown := c.precedesReplacement(written.origin.index)
 		// No gap can hold a time that has a sample.
 		if around.fromMs == written.timeMs {
 			continue
@@ -218,6 +265,8 @@ func (c *gapCheck) checkReasons(channel int, history *StreamHistory) {
 			slices.ContainsFunc(c.restartTimes, isAround):
 			// A site need not know at which restart the disk was replaced.
 		case gap.Reason == "lost" && gap.IsUncertain && c.floodTimes.overlaps(around):
+		case gap.Reason == "lost" && gap.IsUncertain &&
+			(c.replacedTimes.overlaps(interval{gap.FromMs, gap.FromMs}) || c.hasUnknownRow(channel, gap)):
 		case gap.Reason == "no_data" && (around.toMs-getRegularDistanceMs(definition) > around.fromMs ||
 			slices.ContainsFunc(c.restartTimes, isAround)):
 		default:

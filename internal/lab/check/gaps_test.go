@@ -99,3 +99,63 @@ func TestCheckerRequiresTheCertainGapOfARefusedReadingAtItsTime(t *testing.T) {
 		}
 	}
 }
+
+func TestCheckerAllowsAnUncertainLostGapWithinTheTimesOfAReplacedDisk(t *testing.T) {
+	// The second start steps back into the times of the destroyed rows.
+	const readings = "1 !2 !3 !4 5@50 6@110 7@120 8@130 9@210 10@220 11@230 12@310 13@320 14@330"
+	restarted := Interruptions{StartIndexes: []uint32{0, 4}}
+	replaced := Interruptions{StartIndexes: []uint32{0, 4}, ReplacedIndexes: []uint32{4}}
+	for name, test := range map[string]struct {
+		interruptions  Interruptions
+		gap            Gap
+		violationCount int64
+	}{
+		"within them":        {replaced, Gap{211, 220, "lost", true}, 0},
+		"as a certain gap":   {replaced, Gap{211, 220, "lost", false}, 1},
+		"after them":         {replaced, Gap{311, 320, "lost", true}, 1},
+		"with the same disk": {restarted, Gap{211, 220, "lost", true}, 1},
+	} {
+		truth, samples := parseReadings(readings)
+		gaps := []Gap{{1, 50, "lost", true}, {51, 110, "lost", true}, {131, 210, "lost", true}, {231, 310, "lost", true}}
+		checker := New([]*Truth{truth}, Options{})
+		checker.CheckGaps(0, truth, []StreamHistory{{samples, append(gaps, test.gap)}}, test.interruptions)
+		if checker.violations.GapViolations != test.violationCount {
+			t.Errorf("%s: found %q; expected %d violations", name, checker.examples, test.violationCount)
+		}
+	}
+}
+
+func TestCheckerAllowsAnUncertainLostGapAtAReplacedRowOfAnUnknownList(t *testing.T) {
+	for name, test := range map[string]struct {
+		replacedIndexes []uint32
+		unknownLists    []uint8
+		listedName      string
+		gap             Gap
+		violationCount  int64
+	}{
+		"at the row":            {[]uint32{6}, []uint8{1}, "", Gap{200, 300, "lost", true}, 0},
+		"as a certain gap":      {[]uint32{6}, []uint8{1}, "", Gap{200, 300, "lost", false}, 1},
+		"beside the row":        {[]uint32{6}, []uint8{1}, "", Gap{201, 300, "lost", true}, 1},
+		"with a known list":     {[]uint32{6}, nil, "", Gap{200, 300, "lost", true}, 1},
+		"with the same disk":    {nil, []uint8{1}, "", Gap{200, 300, "lost", true}, 1},
+		"with a listed channel": {[]uint32{6}, []uint8{1}, "speed", Gap{200, 300, "lost", true}, 1},
+	} {
+		truth, samples := parseReadings("1 2")
+		for timeMs := int64(200); timeMs < 600; timeMs += 100 {
+			rows := schema.RowTable{Width: 1}
+			if qualities, _ := rows.AppendRow(timeMs); timeMs == 200 {
+				truth.ChangeChannels([]schema.Channel{{Name: test.listedName}})
+			} else {
+				truth.ChangeChannels(truth.Channels)
+				qualities[0], samples = schema.Good, append(samples, Sample{AsOfMs: timeMs, Quality: schema.Good})
+			}
+			truth.Record(&rows, 0)
+		}
+		checker := New([]*Truth{truth}, Options{})
+		checker.CheckGaps(0, truth, []StreamHistory{{samples, []Gap{test.gap}}},
+			Interruptions{ReplacedIndexes: test.replacedIndexes, UnknownLists: test.unknownLists})
+		if checker.violations.GapViolations != test.violationCount {
+			t.Errorf("%s: found %q; expected %d violations", name, checker.examples, test.violationCount)
+		}
+	}
+}

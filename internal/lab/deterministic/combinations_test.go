@@ -131,10 +131,11 @@ func TestRestoreWithALostDiskAndSlowClocksUnderRandomFaults(t *testing.T) {
 	runCombination(t, 13, addRestoreWithALostDisk)
 }
 
-func TestReplacedDiskMarksNoGapAmongOverlappingRuns(t *testing.T) {
+// In this seed two later runs have samples within the times of a replaced disk's rows.
+func TestRowsOfAReplacedDiskAreUncertainAmongOverlappingRuns(t *testing.T) {
 	t.Parallel()
 	_, err := runStressed(t.Context(), newCombinationOptions(42000018, 13, addRestoreWithALostDisk))
-	expect.Failure(t, isOnlyAnUncertainLostGap(err), "%.600v", err)
+	expect.NoError(t, err)
 }
 
 func addFade(random *rand.Rand, options *Options) {

@@ -28,6 +28,8 @@ const (
 type deviceActionState struct {
 	priorityChangeCount, removalCount int
 	sourceClockOffset                 time.Duration
+	// listHashes holds that of each argument of Truth.ChangeChannels.
+	listHashes []schema.Hash
 }
 
 // spooledRow locates the bytes of a row in the spool.
@@ -101,6 +103,7 @@ func (d *deviceProcess) changeChannelList() {
 	}
 	d.listedSchema = listedSchema
 	d.truth.ChangeChannels(channels)
+	d.actions.listHashes = append(d.actions.listHashes, listedSchema.Hash)
 	d.require(d.ChangeFaults(func(*faults.State) {}))
 }
 

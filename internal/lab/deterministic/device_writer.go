@@ -148,6 +148,7 @@ func (d *deviceProcess) recordMappedRows() {
 	if !d.sender.IsMapped() {
 		return
 	}
+	d.recordStatedShifts()
 	for _, provisional := range d.writer.provisionalRows {
 		provisional.row.Times[0] += d.sender.GetTimeMs(0) - d.writer.provisionalOffsetMs
 		d.recordRow(&provisional.row, provisional.rowAt, provisional.writtenAtMs, false)

@@ -16,6 +16,10 @@ type provisionalRun struct {
 	rows  []provisionalRow
 	// isUnmapped means that the truth lacks the rows.
 	isUnmapped bool
+	// spoolIndex is that of the first row. If isStated, statedShiftMs is the estimate of the disk that wrote it.
+	spoolIndex    uint64
+	isStated      bool
+	statedShiftMs int64
 }
 
 // logProvisionalRow copies the last row that was written, if it is provisional.
@@ -25,7 +29,8 @@ func (d *deviceProcess) logProvisionalRow() {
 		return
 	}
 	if len(rows) == 1 {
-		d.provisionalRuns = append(d.provisionalRuns, provisionalRun{first: d.truth.GetNextWrite()})
+		d.provisionalRuns = append(d.provisionalRuns,
+			provisionalRun{first: d.truth.GetNextWrite(), spoolIndex: d.spool.EndIndex() - 1})
 	}
 	run, last := &d.provisionalRuns[len(d.provisionalRuns)-1], rows[len(rows)-1]
 	last.row.Times = slices.Clone(last.row.Times)
@@ -37,6 +42,22 @@ func (d *deviceProcess) endProvisionalRun() {
 	if count := len(d.writer.provisionalRows); count > 0 {
 		d.provisionalRuns[len(d.provisionalRuns)-1].isUnmapped = true
 		d.truth.SkipWrites(count)
+	}
+}
+
+// recordStatedShifts follows a mapping. Shore can get the estimated times of rows that a disk fault then destroys.
+func (d *deviceProcess) recordStatedShifts() {
+	for index := range d.provisionalRuns {
+		run := &d.provisionalRuns[index]
+		if !run.isUnmapped || run.isStated || d.countReplacementsAfter(run.first) > 0 {
+			continue
+		}
+		run.isStated = true
+		for _, extent := range d.spool.StateExtents(run.spoolIndex).List {
+			if extent.Start == run.spoolIndex && !extent.IsUncertain {
+				run.statedShiftMs = extent.MinMs - run.rows[0].row.Times[0]
+			}
+		}
 	}
 }
 
@@ -99,8 +120,8 @@ func (e estimatedSamples) takeShift(rows []provisionalRow, channels []schema.Cha
 }
 
 // recordEstimatedRows adds the provisional rows to the truth, at the times that the device has estimated for them.
-// Only history knows the estimates, so they are found by the rows' values. It leaves the times in samples.
-// It fails if an estimate is wrong although the device's wall clock and cluster time were always right.
+// It finds the estimates in history by the rows' values, unless a replaced disk took all rows. It leaves the times in
+// samples. It fails if an estimate is wrong although the device's wall clock and cluster time were always right.
 func (d *deviceProcess) recordEstimatedRows(samples estimatedSamples) error {
 	var estimate uint8
 	for _, run := range d.provisionalRuns {
@@ -114,6 +135,8 @@ func (d *deviceProcess) recordEstimatedRows(samples estimatedSamples) error {
 			shiftMs, found := samples.takeShift(run.rows, d.schema.Channels)
 			if !found && (estimateCount > 0 || !run.isUnmapped) {
 				break
+			} else if !found && isOnReplacedDisk {
+				shiftMs = run.statedShiftMs
 			}
 			errorMs := run.rows[0].row.Times[0] + shiftMs - run.rows[0].writtenAtMs
 			if found && d.isTimestampWrong(errorMs) && !d.hadWrongClock && !d.clusterTime.hasLagged {

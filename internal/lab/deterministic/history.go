@@ -144,6 +144,11 @@ func (s *simulation) checkDeviceHistory(ctx context.Context, site *twin.Site, de
 	}
 	// The runs that release their truth are too large for this.
 	if s.keepsTruth() {
+		for index, hash := range device.actions.listHashes {
+			if !site.HasChannelList(hash) {
+				device.interruptions.UnknownLists = append(device.interruptions.UnknownLists, uint8(index+1))
+			}
+		}
 		s.checker.CheckGaps(deviceIndex, written, stored.streams, device.interruptions)
 	}
 	return device.checkEstimateMarks(&stored)

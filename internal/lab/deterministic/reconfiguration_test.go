@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -68,25 +67,14 @@ func TestNewAlarmPointEvaluatesPendingRefusedSamples(t *testing.T) {
 	runAlarmSeed(t, 523, addSortedReconfigurations)
 }
 
-func TestWipedRowOfAnUnknownListMarksNoRemovedChannel(t *testing.T) {
-	t.Parallel()
-	_, err := runStressed(t.Context(), newAlarmOptions(393, addSortedReconfigurations))
-	expect.Failure(t, isOnlyAnUncertainLostGap(err), "%.600v", err)
+// In this seed a disk is wiped before shore has a list that removed channels for one row.
+func TestWipedRowOfAnUnknownListIsAnUncertainLoss(t *testing.T) {
+	runAlarmSeed(t, 393, addSortedReconfigurations)
 }
 
-func TestWipedRowsAfterAStepOfClusterTimeMarkNoDeliveredRow(t *testing.T) {
+// In this seed the estimated times of a wiped run lie among the samples of the run before it.
+func TestWipedRowsAreLostAtTheirEstimatedTimes(t *testing.T) {
 	t.Parallel()
 	_, err := runStressed(t.Context(), newCombinationOptions(496, 15, addReconfigurations))
-	expect.Failure(t, isOnlyAnUncertainLostGap(err), "%.600v", err)
-}
-
-// isOnlyAnUncertainLostGap reports whether each example in err is an unexplained gap that is lost and uncertain.
-func isOnlyAnUncertainLostGap(err error) bool {
-	if err == nil {
-		return false
-	}
-	examples := strings.Split(err.Error(), "\n")[1:]
-	return len(examples) > 0 && !slices.ContainsFunc(examples, func(example string) bool {
-		return !strings.Contains(example, "Reason:lost IsUncertain:true")
-	})
+	expect.NoError(t, err)
 }

@@ -165,3 +165,35 @@ func TestCrashOfAChannelThatLeavesALaneKeepsEarlierGapsCertain(t *testing.T) {
 	f.saveCheckpoint(f.crashDevice(device, listChannels(schema.Low)))
 	f.expectGaps("speed", startMs+9000, history.Gap{FromMs: startMs, ToMs: startMs + 9000})
 }
+
+func TestRowsOfAReplacedSpoolAreUncertainBetweenAllSamplesOfAnotherRun(t *testing.T) {
+	f := newFixture(t, Options{})
+	device := f.addDevice("a")
+	f.runLive(device.startSegment(schema.High, false), 1000)
+	f.save(device.encodePending(startMs+1000, startMs+1200))
+	f.save(f.replaceSpool(device).startSegment(schema.High, true).encodeTimes(startMs+1020, startMs+1070, startMs+1300))
+	newGap := func(fromMs, toMs int64) history.Gap {
+		return history.Gap{FromMs: startMs + fromMs, ToMs: startMs + toMs, Reason: history.GapLost, IsUncertain: true}
+	}
+	f.expectGaps("speed", startMs+1300, newGap(1000, 1020), newGap(1021, 1070), newGap(1071, 1300))
+}
+
+// Shore has only the hash of the list, which does not tell whether it had the channel.
+func TestRowOfAReplacedSpoolIsUncertainInEachChannelUntilItsListIsKnown(t *testing.T) {
+	f := newFixture(t, Options{})
+	device, edited := f.addDevice("a"), newTestDevice(t, "b", newTestChannels()[1:])
+	live := device.startSegment(schema.High, false)
+	f.runLive(live, 1000)
+	device.getRun().Lists = append(device.getRun().Lists, protocol.RunList{FirstIndex: 10, SchemaHash: edited.schema.Hash},
+		protocol.RunList{FirstIndex: 11, SchemaHash: device.schema.Hash})
+	f.register(device)
+	f.save(device.encodePending(startMs+1000, startMs+1000))
+	f.nowMs += tickMs
+	f.runLive(device.startSegment(schema.High, false), 1000)
+	f.replaceSpool(device)
+	gap := history.Gap{FromMs: startMs + 1000, ToMs: startMs + 1100, Reason: history.GapLost, IsUncertain: true}
+	f.expectGaps("speed", startMs+2000, gap)
+	f.register(edited)
+	f.expectGaps("speed", startMs+2000)
+	f.expectGaps("power", startMs+2000, gap)
+}

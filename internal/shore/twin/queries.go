@@ -56,6 +56,13 @@ func (q *querier) FindSavedChannels(query history.Query) (isSaved []bool, err er
 	return isSaved, err
 }
 
+// HasChannelList reports whether a device has uploaded the channel list with hash.
+func (q *querier) HasChannelList(hash schema.Hash) bool {
+	q.stateMutex.Lock()
+	defer q.stateMutex.Unlock()
+	return q.schemas[hash] != nil
+}
+
 // RecordedDevice is a device that can have history.
 type RecordedDevice struct {
 	*Device
