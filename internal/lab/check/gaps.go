@@ -41,8 +41,8 @@ type Interruptions struct {
 	// TimestampErrorMs is how far the timestamp of a row on a replaced disk can lie from those of its neighbours.
 	// A site knows at most the range of the refused ones, so all of that range can be lost.
 	TimestampErrorMs int64
-	// UnknownLists holds the channel lists that the site lacks, as indexes among the truth's first one and the arguments
-	// of Truth.ChangeChannels.
+	// UnknownLists holds the channel lists that the site lacks, as indexes among the truth's first one and the
+	// arguments of Truth.ChangeChannels.
 	UnknownLists []uint8
 }
 
@@ -59,8 +59,8 @@ type gapCheck struct {
 	// floodTimes spans the refused timestamps if a row is lost and there are more runs of them than a spool keeps
 	// apart.
 	floodTimes intervals
-	// replacedTimes holds the times from each lost row of a replaced disk to its neighbours in its start. A device states
-	// only the range of such timestamps, so the samples of another start within it do not tell where they were.
+	// replacedTimes holds the times from each lost row of a replaced disk to its neighbours in its start. A device
+	// states only the range of such timestamps, so the samples of another start within it do not tell where they were.
 	replacedTimes intervals
 	// unknownRows holds the rows of a replaced disk whose channel list the site lacks. They can have had any channel.
 	unknownRows []row

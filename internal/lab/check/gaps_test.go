@@ -116,7 +116,9 @@ func TestCheckerAllowsAnUncertainLostGapWithinTheTimesOfAReplacedDisk(t *testing
 		"with the same disk": {restarted, Gap{211, 220, "lost", true}, 1},
 	} {
 		truth, samples := parseReadings(readings)
-		gaps := []Gap{{1, 50, "lost", true}, {51, 110, "lost", true}, {131, 210, "lost", true}, {231, 310, "lost", true}}
+		gaps := []Gap{
+			{1, 50, "lost", true}, {51, 110, "lost", true}, {131, 210, "lost", true}, {231, 310, "lost", true},
+		}
 		checker := New([]*Truth{truth}, Options{})
 		checker.CheckGaps(0, truth, []StreamHistory{{samples, append(gaps, test.gap)}}, test.interruptions)
 		if checker.violations.GapViolations != test.violationCount {

@@ -184,7 +184,8 @@ func TestRowOfAReplacedSpoolIsUncertainInEachChannelUntilItsListIsKnown(t *testi
 	device, edited := f.addDevice("a"), newTestDevice(t, "b", newTestChannels()[1:])
 	live := device.startSegment(schema.High, false)
 	f.runLive(live, 1000)
-	device.getRun().Lists = append(device.getRun().Lists, protocol.RunList{FirstIndex: 10, SchemaHash: edited.schema.Hash},
+	device.getRun().Lists = append(device.getRun().Lists,
+		protocol.RunList{FirstIndex: 10, SchemaHash: edited.schema.Hash},
 		protocol.RunList{FirstIndex: 11, SchemaHash: device.schema.Hash})
 	f.register(device)
 	f.save(device.encodePending(startMs+1000, startMs+1000))

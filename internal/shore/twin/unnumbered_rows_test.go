@@ -24,8 +24,8 @@ func (f *fixture) upgradeUnnumberedDevice(released *testDevice, pendingMs int64)
 
 func TestRowsThatAnUpgradedSpoolRepeatsAreInNoGap(t *testing.T) {
 	for _, reason := range []history.GapReason{history.GapPending, history.GapLost} {
-		f := newFixture(t, Options{})
-		released := f.addUncountedDevice("a")
+		f, released := newFixture(t, Options{}), newLegacyDevice(t, "a", newTestChannels())
+		f.register(released)
 		live := released.startSegment(schema.High, false)
 		f.runLive(live, 1000)
 		f.nowMs += 1000
@@ -58,8 +58,8 @@ func TestRowsThatAnUpgradedSpoolRepeatsAreInNoGap(t *testing.T) {
 }
 
 func TestRowsThatTheFirstReleaseSkippedArePendingAfterTheUpgrade(t *testing.T) {
-	f := newFixture(t, Options{})
-	released := f.addUncountedDevice("a")
+	f, released := newFixture(t, Options{}), newLegacyDevice(t, "a", newTestChannels())
+	f.register(released)
 	f.runLive(released.startSegment(schema.High, false), 1000)
 	// That release states neither a skip nor a checkpoint.
 	f.nowMs += 3000

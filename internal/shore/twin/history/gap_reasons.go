@@ -22,7 +22,9 @@ func (h *hole) getRank() int {
 	return rankMissingRows
 }
 
-func (h *hole) isLoss(isUncertain bool) bool { return h.reason == GapLost && h.isUncertain == isUncertain }
+func (h *hole) isLoss(isUncertain bool) bool {
+	return h.reason == GapLost && h.isUncertain == isUncertain
+}
 
 // visitGaps divides the gap of the stretch that was measured last by reason. A hole absorbs the time up to a sample or
 // another hole within gapThresholdMs of it, which is the ordinary distance between samples. So the reason at a time
@@ -35,8 +37,8 @@ func (c *coverage) visitGaps(measured stretch, visit func(Gap)) {
 	trimmed.divideGap(Gap{FromMs: measured.gapStartMs, ToMs: measured.endMs}, c.lastMs+1, rankMissingRows, visit)
 }
 
-// trimUncertainLosses returns the active holes before the sample at endMs. A device can state the rows of a certain loss
-// again with rougher times, so an uncertain loss gives up the gap of each certain one that it overlaps.
+// trimUncertainLosses returns the active holes before the sample at endMs. A device can state the rows of a certain
+// loss again with rougher times, so an uncertain loss gives up the gap of each certain one that it overlaps.
 func (c *coverage) trimUncertainLosses(endMs int64) (holes []hole) {
 	for _, whole := range c.active {
 		rest := whole
@@ -57,7 +59,7 @@ func (c *coverage) trimUncertainLosses(endMs int64) (holes []hole) {
 	return holes
 }
 
-// findAbsorbedTimes returns the times of certain, a loss, and those next to it that are lost without any uncertain loss.
+// findAbsorbedTimes returns the times of certain, a loss, and those next to it that the certain losses absorb.
 func (c *coverage) findAbsorbedTimes(certain *hole, endMs int64) timeRange {
 	previousMs, nextMs, isNextPending := c.lastMs, endMs, false
 	for index := range c.active {

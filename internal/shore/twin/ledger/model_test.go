@@ -93,7 +93,8 @@ func hasModelReason(gap history.Gap, missing modelGap, times []history.MissingTi
 		case !holder.IsLost:
 			return !holder.IsUncertain && gap.Reason == history.GapPending
 		case gap.IsUncertain:
-			return gap.Reason == history.GapLost && holder.IsUncertain && !hasCertainLoss(missing.timeMs, missing.timeMs)
+			return gap.Reason == history.GapLost && holder.IsUncertain &&
+				!hasCertainLoss(missing.timeMs, missing.timeMs)
 		}
 		return gap.Reason == history.GapLost && hasCertainLoss(holder.FirstMs, holder.LastMs)
 	})
