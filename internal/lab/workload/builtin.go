@@ -22,6 +22,8 @@ type builtIn struct {
 	StormShape stormShape    `json:"storm_shape"`
 	BadInputs  bool          `json:"bad_inputs"`
 	Timestamps timestampKind `json:"timestamps"`
+	// TagCount, unless it is 0, gives each turbine that many tags at 1 Hz and slower.
+	TagCount int `json:"tags"`
 	// SurgeBounds is the size of a surge that lasts as long as the first event.
 	SurgeBounds float64 `json:"surge_bounds"`
 
@@ -66,7 +68,7 @@ func openBuiltIn(options Options) (*Workload, error) {
 		return nil, err
 	}
 	w := &Workload{Scenario: definition.Scenario, farm: &farm{seed: options.Seed, badInputs: definition.BadInputs}}
-	w.farm.timestamps = definition.Timestamps
+	w.farm.timestamps, w.farm.tags = definition.Timestamps, listTags(definition.TagCount)
 	deviceCount := cmp.Or(options.DeviceCount, definition.deviceCount)
 	w.Devices = w.farm.listDevices(deviceCount, options.BoundScale, definition.priorities)
 	if err := w.Scenario.validate(w.Devices); err != nil {
@@ -99,17 +101,29 @@ func openBuiltIn(options Options) (*Workload, error) {
 	return w, nil
 }
 
+func (f *farm) listSensors() (list []sensor) {
+	if f.tags == nil {
+		return sensors
+	}
+	for _, tag := range f.tags {
+		list = append(list, tag.sensor)
+	}
+	return list
+}
+
 func (f *farm) listDevices(deviceCount int, boundScale float64, priorities []schema.Priority) []Device {
-	channels := make([]schema.Channel, len(sensors))
-	for index := range sensors {
-		channels[index] = sensors[index].Channel
+	var channels []schema.Channel
+	for index, sensor := range f.listSensors() {
+		channels = append(channels, sensor.Channel)
 		if priorities != nil {
 			channels[index].Priority = priorities[index]
 		}
 	}
 	channels = scaleBounds(channels, boundScale)
 	badInputChannels := slices.Clone(channels)
-	badInputChannels[slowChannelIndex].Interval = slowInterval
+	if f.badInputs {
+		badInputChannels[slowChannelIndex].Interval = slowInterval
+	}
 	devices := make([]Device, deviceCount)
 	for index := range devices {
 		devices[index] = Device{Name: fmt.Sprintf("wtg%04d", index+1), Channels: channels}

@@ -2,7 +2,6 @@ package workload
 
 import (
 	"io"
-	"math"
 	"math/rand/v2"
 
 	"twinsync.example/twinsync/internal/schema"
@@ -16,6 +15,8 @@ type farm struct {
 	surge     surge
 	// timestamps is empty if all samples of a tick have its time.
 	timestamps timestampKind
+	// tags, unless it is nil, replaces the sensors at 10 Hz.
+	tags []tag
 }
 
 // surge adds noise with a deviation of boundCount bounds to every float channel of every turbine at
@@ -65,7 +66,7 @@ func (s *turbineSource) Next(row *schema.RowTable) error {
 		if surge := &s.farm.surge; s.timeMs >= surge.startMs && s.timeMs < surge.endMs {
 			number += surge.boundCount * sensor.Bound * s.noise.NormFloat64()
 		}
-		values[index] = schema.FloatValue(math.Floor(number*sensor.stepsPerUnit+0.5) / sensor.stepsPerUnit)
+		values[index] = sensor.quantize(number)
 	}
 	if s.hasBadInputs {
 		injectBadInputs(s.timeMs/tickMs, qualities, values)

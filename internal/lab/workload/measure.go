@@ -107,9 +107,9 @@ func (w *Workload) GetNoiseSigmas(deviceIndex int) []float64 {
 		return nil
 	}
 	noiseFactor := newTurbine(w.farm.seed, deviceIndex).noiseFactor
-	sigmas := make([]float64, len(sensors))
-	for index := range sensors {
-		sigmas[index] = sensors[index].noise * noiseFactor
+	var sigmas []float64
+	for _, sensor := range w.farm.listSensors() {
+		sigmas = append(sigmas, sensor.noise*noiseFactor)
 	}
 	return sigmas
 }

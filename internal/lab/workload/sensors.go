@@ -19,6 +19,11 @@ type sensor struct {
 	measure func(t *turbine) float64
 }
 
+// quantize rounds number to the resolution of a Float sensor.
+func (s *sensor) quantize(number float64) schema.Value {
+	return schema.FloatValue(math.Floor(number*s.stepsPerUnit+0.5) / s.stepsPerUnit)
+}
+
 // newSensor returns a Float channel whose noise is noiseRatio times its bound.
 func newSensor(
 	name, unit string, priority schema.Priority, bound, noiseRatio float64, measure func(*turbine) float64,

@@ -123,6 +123,9 @@ func (w *Workload) OpenReadings(deviceIndex int) (Source, error) {
 	if w.trace != nil {
 		return w.trace.newSource(deviceIndex, len(w.Devices), w.endMs)
 	}
+	if w.farm.tags != nil {
+		return newTagSource(w.farm.newSource(deviceIndex, w.endMs)), nil
+	}
 	if w.farm.timestamps != "" {
 		return &stampedSource{turbineSource: w.farm.newSource(deviceIndex, w.endMs)}, nil
 	}
