@@ -48,6 +48,9 @@ type report struct {
 	digest          stateDigest
 	// gateways holds those of the site that reach the node.
 	gateways []Gateway
+	// witness and delegated are those of delegation.
+	witness   uint64
+	delegated finalAnswer
 }
 
 func (r report) has(flag reportFlags) bool { return r.flags&flag != 0 }
@@ -62,7 +65,7 @@ func (r report) appendTo(dst []byte) []byte {
 		dst = wire.AppendBool(wire.AppendString(dst, gateway.Name), gateway.HasDevices)
 		dst = wire.AppendBool(dst, gateway.IsVerified)
 	}
-	return dst
+	return r.delegated.appendTo(wire.AppendUint64(dst, r.witness))
 }
 
 func readGateways(reader *wire.Reader) (gateways []Gateway) {
@@ -107,6 +110,8 @@ func parseReports(payload []byte) (parsed nodeReport, err error) {
 			lastChangeIndex: reader.ReadUvarint(),
 			digest:          readDigest(reader),
 			gateways:        readGateways(reader),
+			witness:         reader.ReadUint64(),
+			delegated:       readFinalAnswer(reader),
 		})
 	}
 	return parsed, reader.Err()
@@ -130,6 +135,7 @@ func (r *replica) getReport() report {
 	result := report{
 		site: r.site, lineage: r.log.Lineage, term: r.raft.term, last: r.log.Last, membership: dispatched.Membership,
 		lastChangeIndex: lastChangeIndex, digest: r.verifier.getNewestDigest(), gateways: r.node.gateways[r.site],
+		witness: r.delegation.witness, delegated: r.delegation.getHeldAnswer(),
 	}
 	if r.recovery.isMemberIDDurable {
 		result.memberID = r.log.MemberID
