@@ -44,12 +44,12 @@ var secondFaults = []struct {
 	{"crash and restart", func(o faultOrder) {
 		o.kill(o.second)
 		o.start(o.second)
-	}, []int{1, 0, 0, 0}},
+	}, []int{0, 0, 0, 0}},
 	{"rollback and restart", func(o faultOrder) {
 		o.kill(o.second)
 		o.second.fs = o.oldDisk
 		o.start(o.second)
-	}, []int{1, 0, 0, 0}},
+	}, []int{0, 0, 0, 0}},
 	{"crashes of both in turn", func(o faultOrder) {
 		for _, h := range []*host{o.second, o.survivor} {
 			o.run(3 * time.Second)
@@ -72,7 +72,7 @@ var secondFaults = []struct {
 	{"clean stop, and the first returns", func(o faultOrder) {
 		o.shutDown(o.second)
 		o.bringBackAbsent()
-	}, []int{2, 2, 2, 2}},
+	}, []int{1, 0, 2, 2}},
 	{"lost disk, and both return", func(o faultOrder) {
 		o.kill(o.second)
 		o.second.fs = vfs.NewCrashableMem()

@@ -36,9 +36,6 @@ func (n *Node) SealCleanStop() storage.Write {
 // chooseCleanStopWitness returns another voter that is running, or 0. The proof needs only that voter's process count,
 // so one whose last report predates its recovery serves too.
 func (r *replica) chooseCleanStopWitness() (witness uint64) {
-	if r.delegation.witness != 0 {
-		return r.delegation.witness
-	}
 	for _, voter := range r.getMembership().Voters {
 		if r.hasMemberFlag(voter, flagRecovered) {
 			return voter

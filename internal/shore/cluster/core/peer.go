@@ -195,7 +195,7 @@ func (n *Node) receiveItem(p *peer, i item) error {
 		return n.receiveReports(p, i.payload)
 	}
 	r := n.findReplica(i.site)
-	if r == nil || r.err != nil || r.delegation.witness != 0 || !r.lineage.accept(i.lineage) {
+	if r == nil || r.err != nil || !r.lineage.accept(i.lineage) {
 		return nil
 	}
 	r.markDirty()
@@ -228,7 +228,6 @@ func (n *Node) receiveReports(p *peer, payload []byte) error {
 	for _, r := range n.replicas {
 		received := p.findReport(r.site)
 		r.lineage.discardIfSuperseded(received)
-		r.delegation.receiveReport(p, received)
 		r.recovery.receiveAnswer(p, received)
 		r.verifier.receiveReport(p, received)
 	}

@@ -78,10 +78,6 @@ func (c *recovery) receiveAnswer(p *peer, answer report) {
 		answer.last = previous.last
 	}
 	c.answers[p.name] = answer
-	if final := answer.delegated; final.memberID != 0 && final.memberID != r.log.MemberID &&
-		answer.lastChangeIndex <= answer.membership.Index && answer.last.Compare(final.last) >= 0 {
-		c.answers[r.node.getNodeName(final.memberID)] = report{memberID: final.memberID, term: final.term}
-	}
 	if c.state == awaitingAnswers && len(c.listMissingAnswers()) > 0 && !c.provesCleanStop(p, answer) {
 		// A member that the leader does not count need not wait for a voter that may be down.
 		isCurrent := answer.has(flagLeader) && answer.membership.Index >= r.getMembership().Index

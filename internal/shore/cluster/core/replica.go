@@ -34,7 +34,6 @@ type replica struct {
 	batcher    batcher
 	reads      readBarriers
 	recovery   recovery
-	delegation delegation
 	lineage    lineageTracker
 	membership membershipReconciler
 	snapshots  snapshotter
@@ -62,7 +61,6 @@ func newReplica(n *Node, log *storage.Log) *replica {
 	r.batcher = batcher{replica: r}
 	r.reads = readBarriers{replica: r}
 	r.recovery = recovery{replica: r}
-	r.delegation = delegation{replica: r}
 	r.lineage = lineageTracker{replica: r}
 	r.membership = membershipReconciler{replica: r}
 	r.snapshots = snapshotter{
@@ -105,7 +103,6 @@ func (r *replica) tick() {
 	} else {
 		r.election.tick()
 	}
-	r.delegation.tick()
 	r.proposer.tick()
 	r.reads.tick()
 }

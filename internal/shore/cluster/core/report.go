@@ -48,9 +48,6 @@ type report struct {
 	digest          stateDigest
 	// gateways holds those of the site that reach the node.
 	gateways []Gateway
-	// witness and delegated are those of delegation.
-	witness   uint64
-	delegated finalAnswer
 }
 
 func (r report) has(flag reportFlags) bool { return r.flags&flag != 0 }
@@ -65,7 +62,7 @@ func (r report) appendTo(dst []byte) []byte {
 		dst = wire.AppendBool(wire.AppendString(dst, gateway.Name), gateway.HasDevices)
 		dst = wire.AppendBool(dst, gateway.IsVerified)
 	}
-	return r.delegated.appendTo(wire.AppendUint64(dst, r.witness))
+	return dst
 }
 
 func readGateways(reader *wire.Reader) (gateways []Gateway) {
@@ -110,8 +107,6 @@ func parseReports(payload []byte) (parsed nodeReport, err error) {
 			lastChangeIndex: reader.ReadUvarint(),
 			digest:          readDigest(reader),
 			gateways:        readGateways(reader),
-			witness:         reader.ReadUint64(),
-			delegated:       readFinalAnswer(reader),
 		})
 	}
 	return parsed, reader.Err()
@@ -135,7 +130,6 @@ func (r *replica) getReport() report {
 	result := report{
 		site: r.site, lineage: r.log.Lineage, term: r.raft.term, last: r.log.Last, membership: dispatched.Membership,
 		lastChangeIndex: lastChangeIndex, digest: r.verifier.getNewestDigest(), gateways: r.node.gateways[r.site],
-		witness: r.delegation.witness, delegated: r.delegation.getHeldAnswer(),
 	}
 	if r.recovery.isMemberIDDurable {
 		result.memberID = r.log.MemberID
