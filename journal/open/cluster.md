@@ -14,8 +14,9 @@ Suppose that replica R, after a clean stop, could serve with either peer alone.
 R's disk and all that B has received are the same in both, so they serve in run 2 too, without that reading. Run 2 loses one
 disk, which is tolerated. So at most one peer can suffice at a time, even if the peers pass that role between them. A refused
 connection does not separate the runs, because a firewall can refuse too. `TestOnlyOnePeerConfirmsACleanStop` shows that one
-does. After a crash (J17, D11) none suffices: see
-[the fix for clean stops](../bugs/cluster/known-restart-with-one-twin-down-stops-site.md).
+does. The same runs, with A and R exchanged in the second, show that a site cannot both survive the crash and restart of A
+while R is down, and serve with A and R while B is down. [Exclusion](../decisions/crash-during-maintenance.md) chooses the
+former, so once R has been down for a second, neither peer alone suffices for it.
 
 ### Right clocks do not undo a start ahead that no gateway witnessed (J19)
 

@@ -1,4 +1,4 @@
-"""twin-2 stops cleanly, twin-1 dies, and twin-2 starts again. With CONTROL=1, twin-3 dies in place of twin-1."""
+"""twin-2 stops cleanly, twin-1 dies, and twin-2 starts again. With CONTROL=1, twin-1 dies before the stop."""
 import signal
 import sys
 import time
@@ -8,9 +8,12 @@ from deployment import IS_CONTROL, Deployment, finish, wait_until
 deployment = Deployment(sys.argv[1], devices=["t1"])
 deployment.start_all()
 time.sleep(2)
+if IS_CONTROL:
+    deployment.stop_nodes("twin-1", signal_number=signal.SIGKILL)
 deployment.stop_nodes("twin-2")
 time.sleep(2)
-deployment.stop_nodes("twin-3" if IS_CONTROL else "twin-1", signal_number=signal.SIGKILL)
+if not IS_CONTROL:
+    deployment.stop_nodes("twin-1", signal_number=signal.SIGKILL)
 time.sleep(3)
 deployment.start_nodes("twin-2")
 is_serving = wait_until(lambda: deployment.get_value("plant/t1/x", 2).get("stale") is False, 40, is_required=False)

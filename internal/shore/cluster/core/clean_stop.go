@@ -37,6 +37,9 @@ func (n *Node) SealCleanStop() storage.Write {
 // so one whose last report predates its recovery serves too.
 func (r *replica) chooseCleanStopWitness() (witness uint64) {
 	for _, voter := range r.getMembership().Voters {
+		if r.exclusion.isExcluded(r.node.findMemberPeer(voter)) {
+			continue // the next process must learn its promise from the partner's answer
+		}
 		if r.hasMemberFlag(voter, flagRecovered) {
 			return voter
 		}

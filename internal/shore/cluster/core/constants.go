@@ -36,6 +36,13 @@ const (
 	maxWriteDuration = time.Minute
 )
 
+// A voter is excluded after this silence. Only a closed connection tells a stop from a partition, which may end just as
+// another begins.
+const (
+	closedExclusionDelay = 500 * time.Millisecond
+	silentExclusionDelay = time.Minute
+)
+
 // Proposals.
 const (
 	idleEntryInterval = 100 * time.Millisecond

@@ -17,6 +17,7 @@
 //     change of membership (applier.applyMembershipChange).
 //   - A restarted replica does not trust its disk. It drops Raft messages until its peers have
 //     answered, and then withholds some votes (recovery.mayStep).
+//   - While one voter is down, the other two drop its messages until both have readmitted it (exclusion).
 //   - A heartbeat carries the term of the entry at its commit index, so that a follower that has
 //     lost acknowledged entries notices (recovery.checkHeartbeat). It rejoins under a new member ID.
 //   - A leader answers a voter's ReadIndex request without a round of heartbeats, because the two

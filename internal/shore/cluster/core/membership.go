@@ -3,7 +3,6 @@ package core
 import (
 	"slices"
 	"strings"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -53,18 +52,6 @@ func (m *membershipReconciler) isObsolete(member uint64) bool {
 	return !slices.Contains(m.replica.getReplicaNames(), name) || current != 0 && current != member
 }
 
-// isAbsent reports whether voter is to be excluded. Every later quorum then holds both other voters, so either confirms
-// the other's restart.
-func (m *membershipReconciler) isAbsent(voter uint64) bool {
-	n := m.replica.node
-	p := n.findMemberPeer(voter)
-	if p == nil || n.isHeard(p) {
-		return false
-	}
-	silence := n.uptime - p.reportedAt
-	return !p.hasReported && silence > reportLifetime || silence > time.Minute
-}
-
 func hasMember(membership storage.Membership, member uint64) bool {
 	return membership.IsVoter(member) || slices.Contains(membership.Learners, member)
 }
@@ -80,10 +67,6 @@ func (m *membershipReconciler) proposeNextChange() {
 	}
 	if index := slices.IndexFunc(membership.Learners, m.isObsolete); index >= 0 {
 		m.proposeChange(newChange(raftpb.ConfChangeRemoveNode, membership.Learners[index]))
-		return
-	}
-	if index := slices.IndexFunc(membership.Voters, m.isAbsent); index >= 0 && len(membership.Voters) == 3 {
-		m.proposeChange(newChange(raftpb.ConfChangeAddLearnerNode, membership.Voters[index]))
 		return
 	}
 	for _, name := range names {
@@ -123,9 +106,7 @@ func newChange(kind raftpb.ConfChangeType, member uint64) *raftpb.ConfChangeSing
 
 // proposeChange ignores a refusal, because proposeNextChange runs again.
 func (m *membershipReconciler) proposeChange(changes ...*raftpb.ConfChangeSingle) {
-	_ = m.replica.raft.getForInput().ProposeConfChange(&raftpb.ConfChangeV2{
-		Changes: changes, Transition: raftpb.ConfChangeTransitionJointImplicit.Enum(),
-	})
+	_ = m.replica.raft.getForInput().ProposeConfChange(&raftpb.ConfChangeV2{Changes: changes})
 }
 
 // deleteReplicaIfMoved deletes a replica that the topology has moved, once the site's leader

@@ -177,7 +177,8 @@ func (n *Node) BeginShutdown() { n.stopping = true }
 // IsDrained reports whether stopping the node now would cause no election and drop no command.
 func (n *Node) IsDrained() bool {
 	return n.err != nil || !slices.ContainsFunc(n.replicas, func(r *replica) bool {
-		return r.raft.isLeader() && r.handover.findSuccessor() != 0 || len(r.proposer.pending) > 0
+		return r.raft.isLeader() && r.handover.findSuccessor() != 0 || len(r.proposer.pending) > 0 ||
+			r.exclusion.isReleasing()
 	})
 }
 

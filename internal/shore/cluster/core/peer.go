@@ -35,6 +35,8 @@ type peer struct {
 	reportedAt    time.Duration
 	nextTopology  time.Duration
 	outbox        []byte
+	// hasClosedConnection means that the connection ended while the peer was heard, as when its process ends.
+	hasClosedConnection bool
 }
 
 func (n *Node) findPeer(name string) *peer {
@@ -195,7 +197,7 @@ func (n *Node) receiveItem(p *peer, i item) error {
 		return n.receiveReports(p, i.payload)
 	}
 	r := n.findReplica(i.site)
-	if r == nil || r.err != nil || !r.lineage.accept(i.lineage) {
+	if r == nil || r.err != nil || r.exclusion.isExcluded(p) || !r.lineage.accept(i.lineage) {
 		return nil
 	}
 	r.markDirty()
@@ -223,11 +225,12 @@ func (n *Node) receiveReports(p *peer, payload []byte) error {
 	for index := range reports {
 		p.reportIndexes[reports[index].site] = index
 	}
-	p.heardPeers, p.reportedAt = parsed.heardPeers, n.uptime
+	p.heardPeers, p.reportedAt, p.hasClosedConnection = parsed.heardPeers, n.uptime, false
 	p.isForeign = n.isPeerForeign(p)
 	for _, r := range n.replicas {
 		received := p.findReport(r.site)
 		r.lineage.discardIfSuperseded(received)
+		r.exclusion.receiveReport(p, received)
 		r.recovery.receiveAnswer(p, received)
 		r.verifier.receiveReport(p, received)
 	}
@@ -238,7 +241,7 @@ func (n *Node) receiveReports(p *peer, payload []byte) error {
 // a leader, the election starts without waiting for a timeout.
 func (n *Node) LoseConnection(now time.Duration, name string) {
 	if p := n.findPeer(name); p != nil && n.err == nil {
-		n.now = now
+		n.now, p.hasClosedConnection = now, p.hasClosedConnection || n.isHeard(p)
 		n.endSession(p)
 	}
 }

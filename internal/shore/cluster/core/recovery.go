@@ -13,7 +13,8 @@ type recoveryState uint8
 const (
 	// recovered: the replica holds everything that it may have promised under its member ID.
 	recovered recoveryState = iota
-	// awaitingAnswers: it ignores Raft until every other voter has sent a report, or one proves a clean stop.
+	// awaitingAnswers: it ignores Raft until every other voter has sent a report, or one proves a clean
+	// stop or covers an exclusion.
 	awaitingAnswers
 	// catchingUp: it votes as if its log ended at floor, and neither campaigns nor serves.
 	catchingUp
@@ -78,7 +79,8 @@ func (c *recovery) receiveAnswer(p *peer, answer report) {
 		answer.last = previous.last
 	}
 	c.answers[p.name] = answer
-	if c.state == awaitingAnswers && len(c.listMissingAnswers()) > 0 && !c.provesCleanStop(p, answer) {
+	isSufficient := c.provesCleanStop(p, answer) || r.exclusion.isVouchedBy(p, answer)
+	if c.state == awaitingAnswers && len(c.listMissingAnswers()) > 0 && !isSufficient {
 		// A member that the leader does not count need not wait for a voter that may be down.
 		isCurrent := answer.has(flagLeader) && answer.membership.Index >= r.getMembership().Index
 		if isCurrent && !answer.membership.IsVoter(r.log.MemberID) {
@@ -215,6 +217,7 @@ func (c *recovery) takeNewMemberID() {
 	r := c.replica
 	member := newMemberID(r.node.options.Name, r.node.random.Uint32())
 	c.becomeRecovered()
+	r.exclusion.reset()
 	c.abstainTerm, c.isMemberIDDurable = 0, false
 	r.log.MemberID = member
 	r.log.MarkChanged()

@@ -34,6 +34,7 @@ type replica struct {
 	batcher    batcher
 	reads      readBarriers
 	recovery   recovery
+	exclusion  exclusion
 	lineage    lineageTracker
 	membership membershipReconciler
 	snapshots  snapshotter
@@ -61,6 +62,7 @@ func newReplica(n *Node, log *storage.Log) *replica {
 	r.batcher = batcher{replica: r}
 	r.reads = readBarriers{replica: r}
 	r.recovery = recovery{replica: r}
+	r.exclusion = exclusion{replica: r}
 	r.lineage = lineageTracker{replica: r}
 	r.membership = membershipReconciler{replica: r}
 	r.snapshots = snapshotter{
@@ -114,6 +116,7 @@ func (r *replica) maintain() {
 		r.reopenIfSuperseded()
 		return
 	}
+	r.exclusion.maintain()
 	r.lineage.bootstrapIfNew()
 	r.verifier.compareDigests()
 	r.snapshots.startIfDue()

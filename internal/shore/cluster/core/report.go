@@ -48,6 +48,7 @@ type report struct {
 	digest          stateDigest
 	// gateways holds those of the site that reach the node.
 	gateways []Gateway
+	promises []promiseReport
 }
 
 func (r report) has(flag reportFlags) bool { return r.flags&flag != 0 }
@@ -62,7 +63,7 @@ func (r report) appendTo(dst []byte) []byte {
 		dst = wire.AppendBool(wire.AppendString(dst, gateway.Name), gateway.HasDevices)
 		dst = wire.AppendBool(dst, gateway.IsVerified)
 	}
-	return dst
+	return appendPromises(dst, r.promises)
 }
 
 func readGateways(reader *wire.Reader) (gateways []Gateway) {
@@ -107,6 +108,7 @@ func parseReports(payload []byte) (parsed nodeReport, err error) {
 			lastChangeIndex: reader.ReadUvarint(),
 			digest:          readDigest(reader),
 			gateways:        readGateways(reader),
+			promises:        readPromises(reader),
 		})
 	}
 	return parsed, reader.Err()
@@ -130,6 +132,7 @@ func (r *replica) getReport() report {
 	result := report{
 		site: r.site, lineage: r.log.Lineage, term: r.raft.term, last: r.log.Last, membership: dispatched.Membership,
 		lastChangeIndex: lastChangeIndex, digest: r.verifier.getNewestDigest(), gateways: r.node.gateways[r.site],
+		promises: r.exclusion.listPromises(),
 	}
 	if r.recovery.isMemberIDDurable {
 		result.memberID = r.log.MemberID

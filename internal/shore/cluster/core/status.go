@@ -78,7 +78,8 @@ func (r *replica) isReady() bool {
 }
 
 func (r *replica) isReadyVoter() bool {
-	return r.isReady() && r.hasRedundancy() && r.isSoleMemberOnNode() && !r.isDiskSlow()
+	return r.isReady() && r.hasRedundancy() && r.isSoleMemberOnNode() && !r.isDiskSlow() &&
+		!r.exclusion.isExcludedByPeer()
 }
 
 // isSoleMemberOnNode reports whether the replica is a voter and its node's previous member ID is gone.
@@ -115,10 +116,14 @@ func (e statusExplainer) explainUnready() string {
 	case foreign != "" && (!r.raft.hasLeader() || !r.hasRedundancy()):
 		return fmt.Sprintf("this node and %s hold data of different deployments; "+
 			"empty the data directory that is wrong", foreign)
+	case r.recovery.state == awaitingAnswers && len(r.recovery.listMissingAnswers()) == 0:
+		return "the site has no other voter, and accepts data once a second twin has started and copied it"
 	case r.recovery.state == awaitingAnswers:
 		return fmt.Sprintf("restarted, and cannot verify its disk until %s answers; "+
 			"if that machine is lost, replace it in the topology",
 			joinNames(r.recovery.listMissingAnswers()))
+	case r.exclusion.explainBlockage() != "":
+		return r.exclusion.explainBlockage()
 	case r.receiver.spaceErr != nil:
 		return "the last snapshot transfer failed: " + r.receiver.spaceErr.Error()
 	case r.receiver.isActive() || r.appender.state == installingSnapshot:
@@ -141,6 +146,8 @@ func (e statusExplainer) explainUnready() string {
 		return fmt.Sprintf("a write to the disk has taken %v", r.node.getWriteLatency().Round(TickInterval))
 	case !r.hasRedundancy():
 		return "the site has one voter, and accepts data once a second replica has copied it"
+	case r.isReady() && r.exclusion.isExcludedByPeer():
+		return "up to date, and waiting to be readmitted by both other twins"
 	case r.isReady():
 		return "up to date, and waiting to become this node's only voter"
 	case r.applier.getLagMs() <= maxApplyLagMs && r.verifier.getLagMs() > maxApplyLagMs:

@@ -1,0 +1,67 @@
+# A crash while another twin is down
+
+## Problem
+
+A restarted replica needed both peers' answers, since it cannot tell that its disk is old. With one twin down for
+maintenance, a crash of either other one therefore stopped the site until a person acted
+(`TestAvailabilityInEachOrderOfFaults` at the commit before the first design).
+
+## Options
+
+| Design | Rule |
+| --- | --- |
+| Delegated answer (DELEGATED) | A stopping replica leaves its final term and position with its witness, which answers for it. |
+| Committed exclusion (COMMITTED) | The leader demotes the absent voter to a learner through the log. |
+| Promised exclusion (chosen) | Each running voter promises the other to ignore every other node. The membership stays at three. |
+
+All three ran through every order of two faults in the cluster simulation. A cell counts in how many of the two choices of
+the second twin the site serves within 3 s. Its four digits are for a first twin that has stopped cleanly, was killed, has been cut
+off for 2 s, and has been cut off for a minute. `-` means that the site never recovered, even with all three running.
+
+| The second twin | Before | Delegated | Committed | Promised |
+| --- | --- | --- | --- | --- |
+| crashes and restarts | 0000 | 1000 | 2202 | 2202 |
+| restarts on an old disk | 0000 | 1000 | --0- | 2202 |
+| crashes, and then the survivor does | 0000 | 0000 | 2202 | 2202 |
+| crashes together with the survivor | 0000 | 0000 | 0000 | 0000 |
+| restarts cleanly | 2222 | 2222 | 2222 | 2222 |
+| dies, and the first returns | 1022 | 1022 | 0020 | 0020 |
+| stops cleanly, and the first returns | 1022 | 2222 | 0020 | 1022 |
+| loses its disk, and both return | 2222 | 2222 | --2- | 2222 |
+| Sum of 64 | 26 | 31 | 26 | 41 |
+
+- **The delegated answer** loses nothing, but covers only a clean stop followed by a crash of the twin that is not the
+  witness. It also makes a shutdown wait for the witness, which exceeded the 50 ms of `TestFailoverTime`.
+- **The committed exclusion** was the expected winner. But two voters have no quorum once one loses its disk, so the
+  site needed `recover` after a fault that it used to survive. 6 of 80 random seeds failed.
+- **A promise** gives the same proof, that no quorum has formed without the partner. It is held by the partner's
+  process and not by its disk, so even an empty twin can release it. It costs no log entry and no write, and does not wake a site.
+
+## What it costs
+
+No rule wins every order. If B vouches for A's restart while C is down, then A must not serve with C behind B's back.
+So once C is excluded, it cannot replace a twin that dies; before, it could if it had stopped cleanly and its witness survived.
+The operator then starts the dead twin, empty if need be, or removes it. A crash with a restart is far more common than a
+death, and needs no person now. The known issue on clean stops thus remains, and covers both peers.
+
+For the same reason a silent twin is excluded only after a minute. A partition can move to another twin, and two connected
+twins should then serve. A closed connection shows that the process has ended, and counts after 500 ms.
+
+Promises are not stored, so a simultaneous crash of both running twins still needs the third.
+
+## Checks
+
+`exclusion.pml` reduces Raft to its premise, that each quorum knows the last decision, and lets promises begin and end at
+any time. Reports are lost, repeated and reordered, and restarts are crashes, clean stops or rollbacks. `check-model` finds no
+violation in 2.1 million states with two restarts and one promise. It does find one without any of these rules:
+
+| Rule removed | Also caught by a simulated test |
+| --- | --- |
+| The promiser waits until the holder has reported the end | Yes |
+| A restarted promiser adopts its promise | No: it promises again within 100 ms |
+| The holder's log must cover the promiser's | No: a ready holder's log nearly always does |
+| Only a recovered promiser's report sets that target | Not tried |
+| A bound replica's clean stop names its partner | Not tried |
+
+A breadth-first search passed 38 million states without finishing, since it stores the states within atomic steps. The model has no change of membership:
+a holder vouches only while its membership is stable and is that of the promise.
