@@ -30,3 +30,12 @@ A step to 576 took it to 2.0 s.
 An ID of 4 random bytes costs 0.27% of a full packet. A counter would fit in 2, but must then never wrap onto a live session.
 Only the replica asks for an ID. It validates a new address before it answers there (RFC 9853), so data is received throughout
 and acknowledgements pause for one round trip.
+
+## A smaller MTU looked like a collapse
+
+With 150 simulated turbines, a step to 576 bytes blinded `high` for 15 s. The black hole was detected in time, but the capacity
+estimator had seen the same losses. It lowered its rate from 3,960 to 14 kbps, which left 40 kB of encoded frames for a link
+that it probed back up by doubling. With 30 turbines the packets are small anyway, so no test had shown it.
+
+A black hole now discards what the estimator has concluded from loss alone; a queue that grew still counts. The worst blind time
+is 0.9 s with 150 turbines (4 seeds) and with 600 (2 seeds).

@@ -138,3 +138,17 @@ func TestDevicesStayInAFaultOfBothGateways(t *testing.T) {
 		})
 	}
 }
+
+// With 150 devices most packets are large, and their loss resembles a collapse of the link's rate.
+func TestHighIsBlindForUnderThreeSecondsWhenTheMTUShrinks(t *testing.T) {
+	t.Parallel()
+	const duration = 12 * time.Second
+	farm := expect.Must(workload.Open(workload.Options{Name: "normal", DeviceCount: 150, Seed: 1, Duration: duration}))
+	scenario := workload.Scenario{DurationS: workload.Seconds(duration.Seconds()), Link: linkemu.DefaultConditions()}
+	scenario.Events = []workload.Event{{AtS: 4, Action: workload.ActionSetLink, Link: []byte(`{"mtu_bytes": 576}`)}}
+	result, err := Run(t.Context(), Options{Workload: farm, Seed: 1, SkipHistory: true, Scenario: scenario})
+	expect.NoError(t, err, result.Err(), farm.Close())
+	if _, total := measureBlindTime(&result); total > 3*time.Second || result.GatewaySwitchCount > 0 {
+		t.Errorf("blind for %v with %d switches, expected at most 3 s and none", total, result.GatewaySwitchCount)
+	}
+}

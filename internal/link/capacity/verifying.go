@@ -9,6 +9,9 @@ import (
 // maxVerifyTime ends a test with the packets that it has, since there are no probes meanwhile.
 const maxVerifyTime = 10 * time.Second
 
+// blackHoleTime exceeds the time that path MTU discovery needs to notice a smaller MTU.
+const blackHoleTime = 4 * time.Second
+
 func (e *Estimator) becomeVerifying(now time.Duration) {
 	e.state, e.stateTime = Verifying, now
 	evidence := window{first: e.lossWatch.start, last: e.history.getLast(), total: span{counts: e.lossWatch.counts}}
@@ -59,4 +62,20 @@ func (e *Estimator) updateVerifying(now, sendTime time.Duration) {
 	}
 	e.lossWatch = lossWatch{}
 	e.becomeSteady(now, e.stateTime)
+}
+
+// DiscardLoss undoes what was concluded from the latest losses, because the size of those packets explains them.
+func (e *Estimator) DiscardLoss(now time.Duration) {
+	switch {
+	case e.state == Draining && e.finding.verdict == queueGrows:
+		return
+	case e.state == Draining:
+		e.rate, e.resumeTime = e.previousRate, now
+	case e.state == Verifying:
+		e.loss = e.finding.window.first.loss
+	case len(e.history.points) > 0:
+		e.loss = e.history.points[max(e.history.findPoint(now-blackHoleTime)-1, 0)].loss
+	}
+	e.lossWatch = lossWatch{}
+	e.becomeSteady(now, now)
 }

@@ -122,16 +122,19 @@ func (m *mtuDiscovery) recordLoss(sendTime time.Duration, size int) {
 	}
 }
 
-// recordArrival takes a received packet, after the losses that preceded it on its path. It detects a black hole.
-func (m *mtuDiscovery) recordArrival(sendTime time.Duration, size int) {
+// recordArrival takes a received packet, after the losses that preceded it on its path. It reports whether it
+// has detected a black hole.
+func (m *mtuDiscovery) recordArrival(sendTime time.Duration, size int) bool {
 	if m.pendingLostSize > 0 {
 		m.lostSizes = append(m.lostSizes, m.pendingLostSize)
 		m.pendingLostSize, m.witnessTime = 0, sendTime
 	}
 	m.lostSizes = slices.DeleteFunc(m.lostSizes, func(lostSize int) bool { return lostSize <= size })
-	if len(m.lostSizes) >= blackHoleEpisodeCount {
-		previousSize := m.confirmedSize
-		m.confirmedSize = link.BasePacketSize
-		m.becomeSearching(previousSize)
+	if len(m.lostSizes) < blackHoleEpisodeCount {
+		return false
 	}
+	previousSize := m.confirmedSize
+	m.confirmedSize = link.BasePacketSize
+	m.becomeSearching(previousSize)
+	return true
 }

@@ -116,7 +116,9 @@ func (p *path) reportFate(now time.Duration, packet *sentPacket, fate packetFate
 	case packet.isMTUProbe:
 		p.mtu.recordProbe(now, size, fate)
 	case fate == fateReceived:
-		p.mtu.recordArrival(packet.sendTime, size)
+		if p.mtu.recordArrival(packet.sendTime, size) {
+			p.estimator.DiscardLoss(now)
+		}
 	case fate == fateLost && !p.isQueued():
 		p.mtu.recordLoss(packet.sendTime, size)
 	}
