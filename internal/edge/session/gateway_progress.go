@@ -67,14 +67,15 @@ func (g *GatewaySelector) hasLateFrames(now, standbyDelay time.Duration) bool {
 	return g.isInputStalled || delay >= max(lateSaveDelay, standbyDelay+saveDelayMargin)
 }
 
-// isStarved reports whether a lane is shed, or its rows are late if their wait for a request counts too.
+// isStarved reports whether a lane is shed, or a row of High is late before its frame is even requested.
 func (g *GatewaySelector) isStarved(now time.Duration) bool {
 	for priority := range g.sender.lanes {
 		if g.sender.lanes[priority].allocation.Shed {
 			return true
 		}
 	}
-	return min(g.sender.getUnsavedRowAge(now), now-g.activatedAt) >= lateSaveDelay
+	high := &g.sender.lanes[schema.High]
+	return high.buffer.getRowCount() > 0 && now-max(high.sentAt, g.activatedAt) >= lateSaveDelay
 }
 
 // rankStandby judges a standby by its own messages. A link that disturbs those would delay frames too.
@@ -97,17 +98,6 @@ func (s *Sender) getUnsavedAge(now, start time.Duration) time.Duration {
 				return now - sentAt
 			}
 		}
-	}
-	return 0
-}
-
-// getUnsavedRowAge returns for how long High has had a row that is not saved, be it in a frame or not, or 0.
-func (s *Sender) getUnsavedRowAge(now time.Duration) time.Duration {
-	switch l := &s.lanes[schema.High]; {
-	case l.live != nil && len(l.live.unsaved) > 0:
-		return now - l.live.unsaved[0].waitStart
-	case l.buffer.getRowCount() > 0:
-		return now - l.sentAt
 	}
 	return 0
 }

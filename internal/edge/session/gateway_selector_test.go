@@ -16,8 +16,8 @@ type fakeGateway struct {
 	deviceCount                  uint32
 	queryCount                   int
 	abandonReason                string
-	// frameAge is that of the device's oldest unsaved frame while this gateway is active. Its rows had waited for
-	// rowWait.
+	// frameAge is that of the device's oldest unsaved frame while this gateway is active. An unsent row has waited
+	// for rowWait.
 	frameAge, rowWait, inputAge, saveDelay                  time.Duration
 	isDisturbed, dropsFullPackets, hasPassedTrial, isFaster bool
 	shedsLow                                                bool
@@ -64,8 +64,9 @@ func (f *selectorFixture) run(duration time.Duration) {
 			if !g.isPaused && f.GetActive() == g && f.now%lan.HeartbeatInterval == 0 {
 				heartbeat := lan.Heartbeat{LinkUp: g.isLinkUp, DeviceCount: max(g.deviceCount, 1), InputAge: g.inputAge}
 				heartbeat.Allocations[schema.Low].Shed = g.shedsLow
-				frame := unsavedFrame{sentAt: f.now - g.frameAge, waitStart: f.now - g.frameAge - g.rowWait}
-				f.sender.lanes[schema.High].live = &segment{unsaved: []unsavedFrame{frame}}
+				high := &f.sender.lanes[schema.High]
+				high.live = &segment{unsaved: []unsavedFrame{{sentAt: f.now - g.frameAge}}}
+				high.sentAt, high.buffer.infos = f.now-g.rowWait, make([]rowInfo, 1)
 				expect.Must(0, f.HandleMessage(f.now, 1, g, &heartbeat))
 			}
 			for ; !g.isPaused && g.queryCount > 0; g.queryCount-- {

@@ -222,10 +222,6 @@ func (s *Sender) sendLiveFrame(now time.Duration, l *lane, step lan.Step, rowCou
 	frame.hasFirstSample = l.earlier.end == 0 && s.sendSkippedExtents(now, l, &rows.RowTable, mayHaveSkipped)
 	l.buffer.removePrefix(&rows)
 
-	frame.waitStart = now
-	if rowCount > 0 {
-		frame.waitStart = l.sentAt
-	}
 	l.sent, l.sentAt = parameters, max(l.sentAt, rows.writtenAt)
 	l.sentEnd = max(l.sentEnd, rows.endIndex)
 	if l.isLive && l.buffer.getRowCount() == 0 {

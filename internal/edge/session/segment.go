@@ -22,8 +22,7 @@ const (
 // unsavedFrame is a frame that is kept to be sent again through another gateway.
 type unsavedFrame struct {
 	lan.Frame
-	// waitStart is when the rows of a live frame began to wait for it.
-	sentAt, waitStart time.Duration
+	sentAt time.Duration
 	// rows holds the spool rows that this frame keeps from backfill while it is unsaved.
 	rows rangeset.Range
 	// isNominal means that saving the frame saves all of rows at nominal bounds.

@@ -72,8 +72,9 @@ func (s *Sender) IsDisturbed(now time.Duration) bool { return now < s.disturbanc
 // GetSaveDelay returns how long a message can now take from its sending until it is known to be saved, with the repairs
 // that the recent loss makes likely, and at least one. The Sender must be up.
 func (s *Sender) GetSaveDelay(now time.Duration) time.Duration {
-	repairTime := time.Duration((s.disturbances.getRoundCount() - 1) * float64(s.primary.roundTrip))
-	delay := s.primary.roundTrip + s.applyDelay
+	roundTrip := s.primary.getMaxRoundTrip()
+	repairTime := time.Duration((s.disturbances.getRoundCount() - 1) * float64(roundTrip))
+	delay := roundTrip + s.applyDelay
 	if reports := s.session.unsavedReports; len(reports) > 0 {
 		delay = max(delay, now-reports[0].queueTime-standbyAckDelay)
 	}

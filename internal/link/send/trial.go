@@ -11,11 +11,13 @@ const (
 	trialValidity = 5 * time.Second
 	// The interval doubles within these limits while trials keep being requested, as they are in a deep fade.
 	minTrialInterval, maxTrialInterval = time.Second, 32 * time.Second
-	// The full packets of a trial occupy the link for trialTime at its known rate, within these limits of their count.
+	// The full packets of a trial occupy the link for trialTime at its known rate, within these limits of their
+	// count. On a slow link they are smaller, down to minTrialPacketSize, or the active gateway would see a fade.
 	trialTime                                = 100 * time.Millisecond
 	minTrialPacketCount, maxTrialPacketCount = 3, 8
-	// emptyTrialPacketCount more packets measure the loss.
-	emptyTrialPacketCount = 16
+	minTrialPacketSize                       = link.PacketOverhead + 40
+	// Empty packets measure the loss. They take at most trialTime too.
+	maxEmptyPacketCount = 16
 	// fasterRatio is the least ratio of a trial's rate to the active gateway's estimate that contradicts the estimate.
 	fasterRatio = 2
 )
@@ -44,7 +46,7 @@ func (t *trial) includes(packet *sentPacket) bool {
 }
 
 func (t *trial) recordArrival(now time.Duration, packet *sentPacket) {
-	if t.includes(packet) && packet.size >= link.BaseMTU {
+	if t.includes(packet) && packet.size >= minTrialPacketSize {
 		if t.missingCount--; t.missingCount == 0 {
 			t.passExpiry, t.rate = now+trialValidity, 0
 			t.nextTime = max(t.nextTime, t.startTime+trialValidity-minTrialInterval/2)
@@ -92,19 +94,20 @@ func (s *Sender) sendTrial(now time.Duration, transmit Transmit) {
 	if !isDue {
 		return
 	}
-	size := s.GetPacketSize()
-	count := s.estimator.GetLinkRate() * trialTime.Seconds() / float64(size+link.PacketOverhead)
-	fullCount := int(min(max(count, minTrialPacketCount), maxTrialPacketCount))
+	byteCount := int(s.estimator.GetLinkRate() * trialTime.Seconds())
+	size := min(max(byteCount/minTrialPacketCount, minTrialPacketSize), s.GetPacketSize()+link.PacketOverhead)
+	fullCount := min(max(byteCount/size, minTrialPacketCount), maxTrialPacketCount)
+	emptyCount := min(byteCount/emptyPacketSize, maxEmptyPacketCount)
 	if t.interval *= 2; now-t.nextTime > disturbanceMemory {
 		t.interval = 0
 	}
 	t.interval = min(max(t.interval, minTrialInterval), maxTrialInterval)
 	t.startTime, t.startTotal, t.nextTime = now, s.counters.Total, now+t.interval
 	t.missingCount = fullCount - 1
-	for index := range emptyTrialPacketCount + fullCount {
+	for index := range emptyCount + fullCount {
 		packet := s.startPacket(now, s.primary)
-		if packet.isTrial = true; index >= emptyTrialPacketCount {
-			packet.data = link.AppendPadding(packet.data, size)
+		if packet.isTrial = true; index >= emptyCount {
+			packet.data = link.AppendPadding(packet.data, size-link.PacketOverhead)
 		}
 		s.counters.Optional += int64(len(packet.data) + link.PacketOverhead)
 		s.sendPacket(now, packet, transmit)
