@@ -21,12 +21,6 @@ In each case, two executions leave the same bytes on the device and on shore.
 
 `uncertain` is a flag and no fifth reason, because a program that looks for `lost` would take an unknown reason for harmless.
 
-## Open
-
-| Bug | Expected failure | Attempt |
-| --- | --- | --- |
-| Expired channel lists count toward a device's limit. | `TestChannelListWithoutRetainedRowsStopsCountingTowardTheLimit` | Two designs were rejected before any code. Not counting such a list removes the only bound on a twin's memory. Deleting it breaks retained rollups, which name the first list with an equal definition, and the spans of a replica with a longer retention. |
-
 ## Limits
 
 | Limit | Reason |

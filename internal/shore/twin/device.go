@@ -41,8 +41,7 @@ type deviceState struct {
 	revision           uint64
 	refusal            Refusal
 	refusedIncarnation uint64
-	// schemas holds every schema that the device's history may use. It is only appended to.
-	schemas []*schema.Schema
+	channelLists
 	// segments is in order of creation.
 	segments []*segment
 	lanes    [schema.PriorityCount]lane
@@ -102,6 +101,7 @@ type lane struct {
 func newDeviceState(name string) *deviceState {
 	return &deviceState{
 		name: name, retired: map[string]streamState{}, guards: map[string][]float64{}, legacy: &legacyRows{},
+		channelLists: channelLists{unusedSince: map[*schema.Schema]retentionMark{}},
 	}
 }
 
@@ -164,6 +164,9 @@ func (d *deviceState) replaceSchema(info *Device) {
 		target, column := d.locateStream(index)
 		target.values[column], target.summaries[column] = stream.value, stream.summary
 	}
+	if d.listGeneration > 0 {
+		maps.DeleteFunc(d.retired, func(name string, _ streamState) bool { return !d.hasChannel(name) })
+	}
 	info.FormerChannels = slices.Sorted(maps.Keys(d.retired))
 }
 
@@ -181,36 +184,6 @@ func (d *deviceState) getHeldResolution(previous *schema.Schema, name string) (r
 		resolution = max(resolution, channels.Channels[index].TimeResolution)
 	}
 	return resolution
-}
-
-// findSchema returns the device's schema with hash, or nil.
-func (d *deviceState) findSchema(hash schema.Hash) *schema.Schema {
-	index := slices.IndexFunc(d.schemas, func(candidate *schema.Schema) bool { return candidate.Hash == hash })
-	if index < 0 {
-		return nil
-	}
-	return d.schemas[index]
-}
-
-// hasReachedSchemaLimit reports whether the device may get no further channel list.
-func (d *deviceState) hasReachedSchemaLimit() bool {
-	channelCount := 0
-	for _, channels := range d.schemas {
-		channelCount += len(channels.Channels)
-	}
-	return len(d.schemas) >= schema.MaxListCount || channelCount >= schema.MaxTotalChannelCount
-}
-
-// addSchema adds channels to the device's schemas, unless it has too many.
-func (d *deviceState) addSchema(channels *schema.Schema) bool {
-	if d.findSchema(channels.Hash) != nil {
-		return true
-	}
-	if d.hasReachedSchemaLimit() {
-		return false
-	}
-	d.schemas = append(d.schemas, channels)
-	return true
 }
 
 func (d *deviceState) isOwner(incarnation uint64) bool {

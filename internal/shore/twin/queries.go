@@ -123,7 +123,8 @@ func (q *querier) openReader(deviceName string, channels []string) (*history.Rea
 	}
 	captured := history.DeviceState{
 		Name: deviceName, Index: q.index, TimeMs: q.timeMs, HorizonMs: q.retention.horizonMs, Schemas: device.schemas,
-		ExpiredUptimeMs: q.getExpiredUptimeMs(), Streams: make([]history.Stream, 0, len(channels)),
+		ListGeneration: device.listGeneration, ExpiredUptimeMs: q.getExpiredUptimeMs(),
+		Streams: make([]history.Stream, 0, len(channels)),
 	}
 	for _, name := range channels {
 		stream, found := device.findStream(name)

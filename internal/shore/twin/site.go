@@ -136,6 +136,7 @@ func (s *Site) startEntry(input Input) (isSweep bool) {
 	}
 	for _, device := range s.devices {
 		s.ingester.workers[0].expireSegments(device)
+		s.sweepChannelLists(device)
 	}
 	if input.HasPartialUpload == nil || !input.HasPartialUpload(input.TimeMs) {
 		s.ingester.repeatSchemaRequests()

@@ -109,7 +109,7 @@ func (d *deviceState) appendFields(dst []byte, includesLegacy bool) []byte {
 	if d.legacy != nil && includesLegacy {
 		dst = d.legacy.appendState(dst)
 	} else if d.legacy == nil {
-		dst = d.firstCountedRun.Append(d.ledger.Append(dst, d.schemas))
+		dst = d.appendUse(d.firstCountedRun.Append(d.ledger.Append(dst, d.schemas)))
 	}
 	dst = appendMap(dst, d.retired, func(dst []byte, stream streamState) []byte {
 		return wire.AppendString(append(stream.summary.Append(appendValue(dst, &stream.value)), byte(stream.kind)),
@@ -122,7 +122,7 @@ func (d *deviceState) appendFields(dst []byte, includesLegacy bool) []byte {
 func (s *state) readDeviceState(reader *wire.Reader, version uint8) {
 	d := newDeviceState(reader.ReadString())
 	s.addDevice(d)
-	d.schemas = readList(reader, func(reader *wire.Reader) *schema.Schema { return readSchemaHash(reader, s.schemas) })
+	d.schemas = readList(reader, s.readDeviceList)
 	d.refusal = Refusal{Device: d.name, Reason: reader.ReadString()}
 	readTimes(reader, &d.refusal.TimeMs, &d.schemaRequestMs, &d.lastMessageMs, &d.lastRefusalMs)
 	d.revision = reader.ReadUvarint()
@@ -160,6 +160,7 @@ func (s *state) readDeviceState(reader *wire.Reader, version uint8) {
 		d.readLegacyState(reader)
 	} else {
 		d.legacy, d.ledger, d.firstCountedRun = nil, ledger.Read(reader, d.schemas), position.Read(reader)
+		d.readUse(reader)
 	}
 	readMap(reader, d.retired, func(reader *wire.Reader) streamState {
 		return streamState{

@@ -121,11 +121,11 @@ func (r *Reader) DeleteExpired(closedBeforeMs int64) error {
 	spans := getPrefixRange(r.archive.newKey(tableSpans, r.state.Name))
 	err := iterate(r.openIterator, spans, func(key []byte, value *wire.Reader) error {
 		closedMs := value.ReadVarint()
-		// While the log is applied again, the Store has spans of channel lists that the state lacks.
-		if readSpanID(new(*value)).Index > r.state.Index {
+		// Its channel list can have expired. While the log is applied again, the Store is ahead of the state.
+		span, _ := readSpanFields(value)
+		if span.id.Index > r.state.Index {
 			return nil
 		}
-		span := ReadSpan(value, r.state.Schemas)
 		if rows := span.getRetainedRows(horizonMs); rows != emptyRange && closedMs >= r.state.ExpiredUptimeMs {
 			oldestMs = min(oldestMs, rows.minMs)
 			return nil

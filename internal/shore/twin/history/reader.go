@@ -78,10 +78,12 @@ type DeviceState struct {
 	HorizonMs int64
 	// A span that was closed before ExpiredUptimeMs is beyond retention, whatever its timestamps.
 	ExpiredUptimeMs int64
-	// Schemas holds at most schema.MaxListCount channel lists, and is only ever appended to.
-	Schemas   []*schema.Schema
-	OpenSpans []Span
-	Streams   []Stream
+	// Schemas holds at most schema.MaxListCount channel lists. One is replaced only once its spans and live rollups are
+	// beyond retention. ListGeneration then changes, because a rebuilt rollup names the first list with its definition.
+	Schemas        []*schema.Schema
+	ListGeneration uint64
+	OpenSpans      []Span
+	Streams        []Stream
 }
 
 // Reader reads the selected streams of one device as of one log entry.

@@ -61,7 +61,7 @@ type rollup struct {
 	splitMs int64
 	isStale bool
 	// fingerprint identifies what head must cover. It is the sum of a hash of each hole and of each
-	// span with unsummarized rows, plus the count of live samples.
+	// span with unsummarized rows, plus the count of live samples and the shifted DeviceState.ListGeneration.
 	fingerprint uint64
 	// tail covers the times from splitMs, which have live samples only.
 	tail []Summary
@@ -123,6 +123,10 @@ func (e *extent) readRollups(
 	ranges := make([]rollupRange, len(streams))
 	for index, stream := range streams {
 		ranges[index] = rollupRange{stream: stream, fromMs: fromMs, rollups: make([]rollup, windowCount)}
+		for window := range ranges[index].rollups {
+			// The low bits count samples.
+			ranges[index].rollups[window].fingerprint = e.reader.state.ListGeneration << 32
+		}
 		e.markStale(&ranges[index])
 		ranges[index].markDisputed(disputes[stream])
 		if err := e.reader.loadRollups(&ranges[index]); err != nil {

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
-	"slices"
 
 	"twinsync.example/twinsync/internal/base/prefetch"
 	"twinsync.example/twinsync/internal/base/wire"
@@ -210,6 +209,17 @@ func (s *Span) appendSource(dst []byte) []byte {
 
 // ReadSpan reads what Append wrote. schemas must hold the span's schema.
 func ReadSpan(reader *wire.Reader, schemas []*schema.Schema) Span {
+	span, hash := readSpanFields(reader)
+	span.Schema = FindSchema(schemas, hash)
+	if span.Schema == nil || len(span.Schema.Lanes[span.Priority].Channels) == 0 {
+		reader.Fail(fmt.Errorf("schema %x is unknown or has no %v lane", hash, span.Priority))
+		return Span{}
+	}
+	return span
+}
+
+// readSpanFields is ReadSpan with the hash in place of Span.Schema.
+func readSpanFields(reader *wire.Reader) (Span, schema.Hash) {
 	span := Span{id: readSpanID(reader)}
 	hash := schema.ReadHash(reader)
 	span.Priority = schema.Priority(reader.ReadUvarintMax(schema.PriorityCount - 1))
@@ -227,13 +237,7 @@ func ReadSpan(reader *wire.Reader, schemas []*schema.Schema) Span {
 	span.rows = readTimeRange(reader)
 	span.unsummarized, span.unsummarizedCount = readTimeRange(reader), reader.ReadUvarint()
 	span.tail = bytes.Clone(reader.ReadBytes())
-	index := slices.IndexFunc(schemas, func(candidate *schema.Schema) bool { return candidate.Hash == hash })
-	if index < 0 || len(schemas[index].Lanes[span.Priority].Channels) == 0 {
-		reader.Fail(fmt.Errorf("schema %x is unknown or has no %v lane", hash, span.Priority))
-		return Span{}
-	}
-	span.Schema = schemas[index]
-	return span
+	return span, hash
 }
 
 // getPartKey returns the key of a span's checkpoint (part 0) or of a chunk (part 1 and above).

@@ -223,6 +223,23 @@ func (l *Ledger) GetListStart() uint64 {
 	return 0
 }
 
+// UsesList reports whether a missing row has the channel list channels, or times that are indexed by it.
+func (l *Ledger) UsesList(channels *schema.Schema) bool {
+	for priority := range schema.PriorityCount {
+		if slices.ContainsFunc(l.unnumbered.missing[priority], func(m missingRows) bool { return m.list == channels }) {
+			return true
+		}
+		for _, r := range l.runs {
+			if slices.ContainsFunc(r.lanes[priority].missing, func(m missingRows) bool {
+				return m.list == channels || !r.hasOnlyStoredTimes(&m) && r.getListHash(m.Start) == channels.Hash
+			}) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // getListHash returns that of the channel list of the row at index, or zero if it is unknown.
 func (r *run) getListHash(index uint64) schema.Hash {
 	for _, list := range slices.Backward(r.lists) {
