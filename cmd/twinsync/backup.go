@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -122,6 +123,9 @@ A site is restored on the node that the topology lists as its first replica. The
 replicas start with empty data directories and copy it. Running devices then send again
 what the backup lacks, as far as their spools hold it.
 
+Cluster time starts from the twins' clocks. If those can be behind the times that the old
+twins served, and the site has restarted too, give the true time with --not-before.
+
 To roll back one site of a running cluster, stop any one of its twins, run this on it with
 --replace-site, and start it again. The site's other replicas then discard their data and
 copy it. The other sites are unchanged.`,
@@ -129,6 +133,9 @@ copy it. The other sites are unchanged.`,
 	}
 	replacedSite := command.Flags().String("replace-site", "",
 		"restore only this site, and discard what the cluster holds of it")
+	notBefore := command.Flags().Time("not-before", time.Time{}, []string{time.RFC3339},
+		"start cluster time no earlier than this RFC 3339 time; it cannot be set back afterwards")
+	command.MarkFlagsMutuallyExclusive("replace-site", "not-before")
 	return withTwinConfig(command, func(arguments []string, settings config.Twin, credential *pki.Credential) error {
 		backup, err := os.Open(arguments[0])
 		if err != nil {
@@ -146,6 +153,15 @@ copy it. The other sites are unchanged.`,
 			backup)
 		if err != nil {
 			return err
+		}
+		if !notBefore.IsZero() {
+			if err := cluster.RaiseClusterTime(settings.DataDirectory, notBefore.UnixMilli()); err != nil {
+				return fmt.Errorf("apply --not-before; empty the data directory and restore again: %w", err)
+			}
+		} else {
+			command.Printf("this machine's clock reads %s; if the old twins served a later time, repair the twins' "+
+				"clocks before you start them, or restore again with --not-before\n",
+				time.Now().UTC().Format(time.RFC3339))
 		}
 		for _, site := range restored {
 			command.Printf("restored site %s\n", site)

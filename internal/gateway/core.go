@@ -67,6 +67,7 @@ type Core struct {
 	allocation     allocator.Result
 	requester      requester
 	tickMeter      tickMeter
+	setback        timeSetback
 	models         []*cachedModel
 
 	// connections includes the standby connections. devices holds the others, in order of activation.
@@ -225,6 +226,7 @@ func (c *Core) HandleDatagram(now time.Duration, index int, datagram []byte) err
 // Tick allocates, sends heartbeats and transmits. Call it every TickInterval.
 func (c *Core) Tick(now time.Duration) {
 	c.tickMeter.recordTick(now)
+	c.measureClusterTime(now)
 	c.sender.SetDeviceCount(len(c.devices))
 	if isUp := c.sender.IsUp(now); isUp != c.isLinkUp {
 		c.isLinkUp = isUp

@@ -87,6 +87,7 @@ func (d *device) handleMessage(now time.Duration, message lan.Message) error {
 		}
 	case *lan.Ping:
 		d.ping, d.pingTime = *message, now
+		d.core.setback.addWitness(message.SetbackFromMs)
 	case *lan.ModelRequest:
 		d.modelRequest = *message
 	case *lan.Status:
@@ -195,17 +196,19 @@ func (d *device) needsHeartbeat(now time.Duration) bool {
 			return true
 		}
 	}
-	return d.backfill.credit != last.BackfillCredit || d.core.isLinkUp != last.LinkUp || now >= d.heartbeatDue
+	return d.backfill.credit != last.BackfillCredit || d.core.isLinkUp != last.LinkUp || now >= d.heartbeatDue ||
+		d.core.setback.fromMs != last.SetbackFromMs
 }
 
 func (d *device) sendHeartbeat(now time.Duration) {
 	core, message := d.core, &d.heartbeat
-	clusterTime, era := core.sender.GetClusterTime(now)
+	clusterTime, era := core.measureClusterTime(now)
 	lowerMs := clusterTime.Lower.Milliseconds()
 	*message = lan.Heartbeat{
 		ClusterTimeLowerMs: lowerMs,
 		UncertaintyMs:      uint32(clusterTime.Upper.Milliseconds() - lowerMs),
 		Era:                era,
+		SetbackFromMs:      core.setback.fromMs,
 		InputAge:           now - d.heardTime,
 		LinkUp:             core.isLinkUp,
 		LeasesAllowed:      core.allocation.AllowsLeases,

@@ -60,6 +60,8 @@ type Directive struct {
 	// AsOfFloorMs is the timestamp up to which an accepted device may send no sample live, or 0. It is set if a restore
 	// has met a replaced disk, so that nobody knows the as-of times that were served.
 	AsOfFloorMs int64
+	// FollowsRollback means that a restore or a recovery has started Epoch.
+	FollowsRollback bool
 	// ModelHash names the codec model of the registered schema that is saved in Epoch, or is 0.
 	ModelHash uint64
 	// IsTrainingSource means that shore is collecting the device's rows for a model, and needs them at nominal bounds.
@@ -77,7 +79,7 @@ func (d *Directive) Append(dst []byte) []byte {
 	dst = wire.AppendString(append(dst, byte(d.Status)), d.Reason)
 	dst = binary.AppendUvarint(wire.AppendUint64(dst, uint64(d.Epoch)), d.ModelHash)
 	dst = binary.AppendVarint(binary.AppendVarint(dst, d.RetentionMs), d.AsOfFloorMs)
-	dst = wire.AppendBool(dst, d.IsTrainingSource)
+	dst = wire.AppendBool(wire.AppendBool(dst, d.FollowsRollback), d.IsTrainingSource)
 	hasCheckpoint := d.Checkpoint != Checkpoint{}
 	dst = wire.AppendBool(dst, hasCheckpoint)
 	if hasCheckpoint {
@@ -127,7 +129,7 @@ func ParseDirective(payload []byte) (Directive, error) {
 		RetentionMs:      reader.ReadVarint(),
 		AsOfFloorMs:      reader.ReadVarint(),
 	}
-	directive.IsTrainingSource = reader.ReadBool()
+	directive.FollowsRollback, directive.IsTrainingSource = reader.ReadBool(), reader.ReadBool()
 	if reader.ReadBool() {
 		directive.Checkpoint = ReadCheckpoint(reader)
 	}

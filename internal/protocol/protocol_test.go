@@ -14,9 +14,9 @@ import (
 
 var testDirective = Directive{
 	Revision:    9,
-	AsOfFloorMs: 1 << 41,
-	Status:      Refused,
-	Reason:      "name in use",
+	AsOfFloorMs: 1 << 41, FollowsRollback: true,
+	Status: Refused,
+	Reason: "name in use",
 	Controls: []ChannelControl{
 		{Channel: 3, Guards: []float64{-1, 13.2}}, {Channel: 300, LeaseBound: 0.005, LeaseExpiryMs: 1 << 41},
 	},

@@ -25,12 +25,12 @@ In each case, two executions leave the same bytes on the device and on shore.
 
 | Limit | Reason |
 | --- | --- |
-| Alarms remember only the last excursion that spans a restart, and shore 2,048 runs of a device. Rows that a newer copy of a disk brings do not split an earlier excursion. | Such a copy can return at any time, so an exact answer needs state for every restart for ever. The earlier excursion was raised once. |
+| An alarm remembers 16 gaps singly and all older ones as one, and shore 2,048 runs of a device. A clear reading that returns to an older gap gives a marked raise with another gap's time, and the alarm is briefly undetermined. | A copy of a disk can return at any time, so an exact answer needs state for every restart for ever. |
 | After a lost live row, refused readings of the same frame can be ordered too early, and so join an earlier excursion. | The accepted timestamp that orders them was destroyed with its row, and the spool's format has no copy. [Ordering by their own times](../bugs/alarms/refused-rows-after-lost-live-row-repeat-alarm.md) missed alarms. |
 | A channel is an unknown stream if the spool has dropped every row of the only lists that had it, and no twin has those. | Its name is on no disk. The read fails, and claims nothing. |
 | A `pending` gap is an upper bound under decimation. | Exact times would cost the bytes that decimation saves. |
 | A `lost` gap is wider than its rows, and uncertain, if a spool file has more than 16 runs of timestamps or the spool more than 64 unreported losses. | The device joins the closest extents. |
-| An as-of time can move back if a restore meets a lost device disk and also sets cluster time back. | No disk and no clock then knows the times that were served. |
+| An as-of time can move back if a restore sets cluster time back, a device has lost its disk, and no witness is left. | No process, disk or clock then knows the times that were served; see [the floor](../decisions/as-of-floor.md). |
 | After a restore, a device with a replaced disk has no live value with a timestamp up to 2 s after the restore. | Only the former disk knew which as-of times were served. |
 
 ## Sightings of the black-box audit

@@ -154,6 +154,7 @@ func (s *Sender) handleDirective(now time.Duration, payload []byte) error {
 		return err
 	}
 	c.directive, c.hasDirective = directive, true
+	s.setback.followsRollback = s.setback.followsRollback || directive.FollowsRollback
 	c.hasLease = slices.ContainsFunc(directive.Controls, func(request protocol.ChannelControl) bool {
 		return request.LeaseBound > 0
 	})

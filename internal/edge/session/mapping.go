@@ -12,11 +12,12 @@ const pingInterval = 10 * time.Second
 
 // updateMapping takes cluster time from a heartbeat, and corrects what was derived from the previous mapping.
 func (s *Sender) updateMapping(now time.Duration, wallMs int64, heartbeat *lan.Heartbeat) {
+	change := s.timeline.observeHeartbeat(now, wallMs, heartbeat)
+	s.observeSetback(now, wallMs, heartbeat.SetbackFromMs, change)
 	if now >= s.pingDue {
 		s.pingDue = now + pingInterval
-		s.send(&lan.Ping{SentMs: max(now.Milliseconds(), 1)})
+		s.send(&lan.Ping{SentMs: max(now.Milliseconds(), 1), SetbackFromMs: s.setback.witnessedMs})
 	}
-	change := s.timeline.observeHeartbeat(now, wallMs, heartbeat)
 	if !change.isFirst && exceedsMaxSkew(change.stepMs) {
 		s.steps.addStep(change.stepMs, exceedsMaxSkew(s.dispute.errorMs))
 	}

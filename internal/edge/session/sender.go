@@ -89,6 +89,7 @@ type Sender struct {
 	// channel's latest sample: those of earlier runs, and those that a new mapping showed to be future.
 	discardedLiveMs int64
 	earlierRuns     earlierRuns
+	setback         timeSetback
 
 	counters        Counters
 	health          healthState
@@ -132,7 +133,7 @@ func New(options Options, now time.Duration, wallMs int64) *Sender {
 		writeTimesMs: make([]int64, width),
 	}
 	s.discardedLiveMs = s.spool.GetNewestLiveMs()
-	s.earlierRuns.liveMs = s.discardedLiveMs
+	s.earlierRuns.liveMs, s.setback.initialLiveMs = s.discardedLiveMs, s.discardedLiveMs
 	for priority := range s.lanes {
 		s.lanes[priority] = newLane(now, schema.Priority(priority), current.Lanes[priority], s.firstIndex)
 		if s.hasEarlierRuns() {

@@ -69,9 +69,6 @@ type subscriber struct {
 	epoch             protocol.Epoch
 	// epochStartMs is the cluster time at which it first read from the epoch of the last rollback.
 	epochStartMs int64
-	// The next two are set only with ExemptsClockSetback. newestTimeMs is the greatest cluster time that it has read.
-	newestTimeMs    int64
-	hasClockSetback bool
 }
 
 func (u *subscriber) step() {
@@ -89,7 +86,6 @@ func (u *subscriber) step() {
 		if replica.getStatus().Ready {
 			u.seenRollbackCount, u.index = u.rollbackCount, 0
 			u.epoch, u.epochStartMs = machine.Twin.GetEpoch(), machine.Twin.GetStatus().TimeMs
-			u.hasClockSetback = u.hasClockSetback || u.epochStartMs < u.newestTimeMs
 			u.client.ResetAnnouncements()
 			machine.Twin.View(u.readSnapshot)
 			u.verifyBeforeRollback(machine.Twin)
@@ -98,9 +94,6 @@ func (u *subscriber) step() {
 	}
 	if u.epoch != 0 && machine.Twin.GetEpoch() != u.epoch {
 		return // A replica with a disk of an earlier epoch has no quorum, so it would not answer.
-	}
-	if u.ExemptsClockSetback {
-		u.newestTimeMs = max(u.newestTimeMs, machine.Twin.GetStatus().TimeMs)
 	}
 	batches, _, isRetained := machine.Twin.ReadBatches(u.index)
 	if !isRetained {

@@ -124,7 +124,7 @@ func newDeviceDiskEvent(random *rand.Rand) workload.Event {
 func addRestoreWithALostDisk(random *rand.Rand, options *Options) {
 	removeReplicaClockSteps(options)
 	addEvents(options, append(newShoreClockEvents(random), newRollbackEvent(random), newDeviceDiskEvent(random))...)
-	options.ExemptsClockSetback, options.WipesForeignDisks = true, true
+	options.WipesForeignDisks = true
 }
 
 func TestRestoreWithALostDiskAndSlowClocksUnderRandomFaults(t *testing.T) {

@@ -87,6 +87,9 @@ func (s *simulation) restoreBackup(fs *vfs.MemFS, chunks [][]byte) error {
 			return err
 		}
 		core.AdoptBackup(disk.CreateLog(siteName), s.replicas[0].name, staged.Snapshot, s.random.Uint64())
+		if s.StatesRestoreTime {
+			disk.Clock.FloorMs = s.getTrueTimeMs()
+		}
 		return nil
 	})
 }

@@ -83,11 +83,12 @@ type Options struct {
 	RequestsLeases bool
 	// RepeatsTimestamps makes every caller of WriteAt repeat timestamps, even if a fault destroys its disk.
 	RepeatsTimestamps bool
+	// UsesDeviceClocks makes every device leave its timestamps to Write.
+	UsesDeviceClocks bool
 	// ChecksMarkedRepeats rejects a repeated raise even if the journal marks it as a possible repeat.
 	ChecksMarkedRepeats bool
-	// ExemptsClockSetback waives P4 if a rollback has set cluster time back. With a device's disk lost too, neither a
-	// disk nor a clock then knows the as-of times from before it.
-	ExemptsClockSetback bool
+	// StatesRestoreTime gives each restore the true time as its --not-before.
+	StatesRestoreTime bool
 	// WipesForeignDisks adds an operator who empties a replica's old disk once it reports another deployment's data.
 	WipesForeignDisks bool
 	// GatewayImpairment may be nil.
@@ -270,9 +271,6 @@ func (s *simulation) runWorkload(ctx context.Context) (Result, error) {
 	}
 	err = errors.Join(err, s.logAnnouncements(site))
 	result.Report, result.Status = s.checker.Report(), site.GetStatus()
-	if s.subscriber.hasClockSetback {
-		result.AsOfRegressions = 0
-	}
 	result.SurgeResponseMs = s.surge.ResponseMs
 	result.HighLateStaleMs = truth.MeasureLateStaleMs(&result.Report, &s.Scenario, result.StartMs)
 	result.Outage = s.outage.Measure(&result.Report, &s.Scenario, result.StartMs)

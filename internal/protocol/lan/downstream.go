@@ -54,6 +54,8 @@ type Heartbeat struct {
 	ClusterTimeLowerMs int64
 	UncertaintyMs      uint32
 	Era                clock.Era
+	// SetbackFromMs is the latest cluster time from which a new era has gone back, or 0 if the site knows of none.
+	SetbackFromMs int64
 	// WallMs is the wall clock of the gateway, or 0. With that of the device it can refute cluster time.
 	WallMs int64
 	// DeviceTimeMs is the SentMs of the last Ping plus the time since its arrival, or 0 without one. The device's
@@ -77,6 +79,7 @@ func (m *Heartbeat) appendBody(dst []byte) []byte {
 	dst = binary.AppendUvarint(append(dst, kindHeartbeat), uint64(max(m.ClusterTimeLowerMs, 0)))
 	dst = binary.AppendUvarint(dst, uint64(m.UncertaintyMs))
 	dst = binary.LittleEndian.AppendUint32(dst, uint32(m.Era))
+	dst = binary.AppendUvarint(dst, uint64(min(m.SetbackFromMs, clock.MaxClusterTimeMs)))
 	dst = binary.AppendUvarint(dst, uint64(min(max(m.WallMs, 0), clock.MaxClusterTimeMs)))
 	dst = binary.AppendUvarint(dst, uint64(min(m.DeviceTimeMs, clock.MaxClusterTimeMs)))
 	dst = appendDuration(dst, m.InputAge)
@@ -98,6 +101,7 @@ func (m *Heartbeat) appendBody(dst []byte) []byte {
 func (m *Heartbeat) readBody(reader *wire.Reader) {
 	m.ClusterTimeLowerMs, m.UncertaintyMs = int64(reader.ReadUvarintMax(clock.MaxClusterTimeMs)), reader.ReadUvarint32()
 	m.Era = clock.Era(reader.ReadUint32())
+	m.SetbackFromMs = int64(reader.ReadUvarintMax(clock.MaxClusterTimeMs))
 	m.WallMs = int64(reader.ReadUvarintMax(clock.MaxClusterTimeMs))
 	m.DeviceTimeMs = int64(reader.ReadUvarintMax(clock.MaxClusterTimeMs))
 	m.InputAge = readDuration(reader)

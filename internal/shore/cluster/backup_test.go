@@ -197,3 +197,22 @@ func TestReplaceSiteDoesNotMoveClusterTimeAhead(t *testing.T) {
 	punctual.start(0, 1, 2)
 	requireErrorText(t, replaceSite(punctual), "would move cluster time")
 }
+
+func TestRestoredClusterStartsNoEarlierThanTheStatedTime(t *testing.T) {
+	t.Parallel()
+	old := newTestCluster(t, 3)
+	old.start(0, 1, 2)
+	old.commit(old.waitForLeader(), "history", 1)
+	backup := old.waitForBackup()
+
+	c, notBeforeMs := newTestCluster(t, 3), time.Now().Add(time.Hour).UnixMilli()
+	directory := c.options[0].DataDirectory
+	_, _, err := RestoreBackup(directory, clustertest.GetNodeName(0), c.options[0].Topology, bytes.NewReader(backup))
+	expect.NoError(t, err, RaiseClusterTime(directory, notBeforeMs))
+	c.start(0, 1, 2)
+	leader := c.nodes[c.waitForLeader()]
+	waitUntil(t, "cluster time is at least the stated one", func() bool {
+		nowMs, isValid := leader.Group(testSite).NowMs()
+		return isValid && nowMs >= notBeforeMs
+	})
+}

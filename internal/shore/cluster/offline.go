@@ -85,6 +85,14 @@ func RestoreBackup(
 	return restored, skipped, err
 }
 
+// RaiseClusterTime makes the stopped node's cluster time start no earlier than timeMs, once the node holds a site.
+func RaiseClusterTime(directory string, timeMs int64) error {
+	return changeDisk(directory, func(disk *storage.Disk) error {
+		disk.Clock.FloorMs = max(disk.Clock.FloorMs, timeMs)
+		return nil
+	})
+}
+
 // ReplaceSite rolls one site back to a backup, on the stopped node called name. The site's other replicas then discard
 // their data and copy it. The node's other sites are unchanged.
 func ReplaceSite(directory, name, site string, backup io.Reader) error {

@@ -129,7 +129,7 @@ func (i *ingester) refuseOtherEpoch(device *deviceState, candidate *registration
 
 // describeEpoch completes a directive to the device.
 func (i *ingester) describeEpoch(device *deviceState, directive *protocol.Directive) {
-	directive.Epoch = i.epoch
+	directive.Epoch, directive.FollowsRollback = i.epoch, i.entry.IsRollback
 	if device.refill.isInherited || directive.Status == protocol.OtherEpoch {
 		directive.Checkpoint = device.refill.checkpoint
 	}
