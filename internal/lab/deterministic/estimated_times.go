@@ -131,12 +131,16 @@ func (d *deviceProcess) recordEstimatedRows(samples estimatedSamples) error {
 		if run.isUnmapped {
 			maxEstimateCount++
 		}
-		for estimateCount := range maxEstimateCount {
+		for estimateCount := 0; estimateCount < maxEstimateCount; estimateCount++ {
 			shiftMs, found := samples.takeShift(run.rows, d.schema.Channels)
 			if !found && (estimateCount > 0 || !run.isUnmapped) {
 				break
 			} else if !found && isOnReplacedDisk {
 				shiftMs = run.statedShiftMs
+			}
+			if found && d.wasDisputedAt(run.first, run.rows[0].row.Times[0]+shiftMs) {
+				// History marks the start's own times too, and those are no further estimate.
+				maxEstimateCount++
 			}
 			errorMs := run.rows[0].row.Times[0] + shiftMs - run.rows[0].writtenAtMs
 			if found && d.isTimestampWrong(errorMs) && !d.hadWrongClock && !d.clusterTime.hasLagged {
@@ -158,4 +162,11 @@ func (d *deviceProcess) recordEstimatedRows(samples estimatedSamples) error {
 		}
 	}
 	return nil
+}
+
+// wasDisputedAt reports whether the start that made write has given it timeMs, while it disputed cluster time.
+func (d *deviceProcess) wasDisputedAt(write check.Write, timeMs int64) bool {
+	return slices.ContainsFunc(d.writtenRows, func(row writtenRow) bool {
+		return row.isDisputed && row.timeMs == timeMs && row.write != nil && row.write.Index == write.Index
+	})
 }
