@@ -96,3 +96,21 @@ func TestFurtherRowsOfANewerDiskCopySplitACorrectedExcursion(t *testing.T) {
 	o.expectEvents("raised 4100", "raised 4100")
 	expect.Equal(t, "possible repeats", o.listPossibleRepeats(), []int64{4100})
 }
+
+func TestFurtherRowsOfANewerDiskCopySplitAnExcursionBeforeALaterRestart(t *testing.T) {
+	o := newOrderFixture(t, 0)
+	first := o.device
+	o.runNumber(25, time.Second, o.live)
+	o.restartOnOlderCopy()
+	second := o.device
+	o.runNumber(25, time.Second, o.live)
+	o.sendCheckpoint()
+	o.restartOnOlderCopy()
+	o.runNumber(25, time.Second, o.live)
+	o.sendCheckpoint()
+	o.device.register = second.register
+	o.startOtherCopy()
+	o.backfill(first, startMs+2100, startMs+2500, 10)
+	o.expectEvents("raised 1100", "raised 4100")
+	expect.Equal(t, "possible repeats", o.listPossibleRepeats(), []int64{4100})
+}

@@ -2,7 +2,7 @@ package alarm
 
 import "twinsync.example/twinsync/internal/shore/twin/position"
 
-// maxClosedGapCount limits point.closedGaps. A clear that returns to an older gap makes the alarm briefly undetermined.
+// maxClosedGapCount limits point.closedGaps. The first then stands for all that were closed before the others.
 const maxClosedGapCount = 16
 
 // closedGap is a range of rows that a span has closed without their readings. If an older copy of the disk returns a
@@ -15,6 +15,30 @@ type closedGap struct {
 	next     *decision
 	// hasClear means that such a reading has returned while next was nil.
 	hasClear bool
+	// isMerged means that Range covers several gaps and the rows between them. The other fields are those of one.
+	isMerged bool
+}
+
+// getRank orders gaps by how surely a returned clear reading needs the raise of their next decision.
+func (g *closedGap) getRank() int {
+	switch {
+	case g.hasClear:
+		return 3
+	case g.next == nil:
+		return 1
+	case g.next.isActive:
+		return 2
+	}
+	return 0
+}
+
+// merge makes g stand for older too.
+func (g *closedGap) merge(older closedGap) {
+	rows := position.Range{Start: position.Min(g.Start, older.Start), End: position.Max(g.End, older.End)}
+	if older.getRank() > g.getRank() {
+		*g = older
+	}
+	g.Range, g.isMerged = rows, true
 }
 
 // recordClosedGap precedes the merge of the span at index and the next, between which the rows of gap are missing.
@@ -27,7 +51,10 @@ func (e *evaluation) recordClosedGap(index int, gap position.Range) {
 	if next := max(t.findDecisionAfter(&added.previous), 1); next < len(t.decisions) {
 		added.next = new(t.decisions[next])
 	}
-	e.closedGaps = append(e.closedGaps[max(len(e.closedGaps)+1-maxClosedGapCount, 0):], added)
+	if e.closedGaps = append(e.closedGaps, added); len(e.closedGaps) > maxClosedGapCount {
+		e.closedGaps[1].merge(e.closedGaps[0])
+		e.closedGaps = e.closedGaps[1:]
+	}
 }
 
 // updateClosedGaps makes added the next decision of each closed gap that has no earlier one.
@@ -45,7 +72,8 @@ func (e *evaluation) updateClosedGaps(added *decision) {
 	}
 }
 
-// raiseAfterClosedGap follows the return of rows with a clear reading. It reports whether their gap is still known.
+// raiseAfterClosedGap follows the return of rows with a clear reading. It reports whether it knows which
+// decision follows them.
 func (e *evaluation) raiseAfterClosedGap(rows position.Range) bool {
 	var last *closedGap
 	for index, gap := range e.closedGaps {
@@ -59,5 +87,5 @@ func (e *evaluation) raiseAfterClosedGap(rows position.Range) bool {
 	if last.hasClear = last.next == nil; last.next != nil && last.next.isActive {
 		e.raisePossibleRepeat(last.next)
 	}
-	return true
+	return !last.isMerged
 }

@@ -135,7 +135,7 @@ func (c *coder) codeClosedGap(gap *closedGap) {
 	c.codePositions(&gap.Start, &gap.End)
 	c.codeSortKey(&gap.previous)
 	codeOptional(c, &gap.next, c.codeDecision)
-	c.codeBools(&gap.hasClear)
+	c.codeBools(&gap.hasClear, &gap.isMerged)
 }
 
 // codeRetiredPoints codes what the channel list and the rules do not give: the rule and channel of each retired point.

@@ -80,7 +80,8 @@ func (e *evaluation) raisePossibleRepeat(d *decision) {
 	e.describeRaise(eventCount, d)
 	e.markPossibleRepeat(d.timeMs, eventCount)
 	for _, gap := range e.closedGaps {
-		if gap.next != nil && gap.next.timeMs == d.timeMs {
+		// Each gap of a merged one can separate an excursion of its own.
+		if gap.next != nil && gap.next.timeMs == d.timeMs && !gap.isMerged {
 			gap.next.isActive = false
 		}
 	}

@@ -1,6 +1,7 @@
 package alarm
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -75,4 +76,36 @@ func TestReturnedRowWhoseLossWasNeverReportedSplitsAnExcursion(t *testing.T) {
 		{"rule hot", "temp > 90"}, {"live a at=1", "50"}, {"live a at=6 skip", "50"},
 		{"backfill a at=2", "95"}, {"backfill a at=4 skip", "95 50"}, {"backfill a at=3 pending=3", "50"},
 	}), "at 4: raised", 1)
+}
+
+// loseRows returns steps in which the rows at 3, 5, 7 and so on are lost, more than a point remembers singly. All other
+// readings from time 2 on are number.
+func loseRows(number string) [][2]string {
+	const lastS = 2 * (maxClosedGapCount + 5)
+	steps := [][2]string{
+		{"rule hot", "temp > 90"}, {"live a at=1", "50"}, {fmt.Sprintf("live a at=%d skip", lastS+1), number},
+		{"backfill a at=2", number},
+	}
+	for timeS := 4; timeS <= lastS; timeS += 2 {
+		steps = append(steps, [2]string{fmt.Sprintf("backfill a at=%d skip", timeS), number})
+	}
+	return steps
+}
+
+func TestUnreportedRowThatReturnsAfterManyGapsRaisesItsExcursion(t *testing.T) {
+	for _, timeS := range []int{3, 5, 7, 13} {
+		events := runSteps(t, append(loseRows("50"),
+			[2]string{fmt.Sprintf("backfill a at=%d pending=%d", timeS, timeS), "95"}))
+		expectEventCount(t, events, fmt.Sprintf("at %d: raised", timeS), 1)
+	}
+}
+
+func TestEachClearThatReturnsAfterManyGapsRaisesTheExcursionAfterIt(t *testing.T) {
+	steps := loseRows("95")
+	for _, step := range []string{"backfill a at=3 pending=3", "backfill a at=5 returned=5"} {
+		steps = append(steps, [2]string{step, "50"})
+		events := runSteps(t, steps)
+		expectEventCount(t, events, ": raised", 1)
+		expectEventCount(t, events, ": undetermined", 1)
+	}
 }

@@ -234,6 +234,7 @@ func (e *evaluation) closeSettledGaps(hasLost func(position.Range) bool) {
 	}
 	for len(t.spans) > maxFormerSpanCount && t.spans[maxFormerSpanCount].End.IsBefore(e.settled.WithIndex(0)) {
 		t.spans[0].interrupt()
+		e.recordClosedGap(0, position.Range{Start: t.spans[0].End, End: t.spans[1].Start})
 		e.mergeSpans(0)
 		e.finishSpan(0)
 	}

@@ -140,8 +140,12 @@ func (e *evaluation) addRowsOfClosedGap(frame *Frame, column int) {
 		return !d.isActive && d.key.end.SharesBoot(rows.End)
 	})
 	// The first decision of a timeline has no key.
-	if joined := e.joined; hasClear && joined != nil &&
-		(joined.key.end.Lineage == 0 || joined.key.end.SharesBoot(frame.Positions.End)) {
+	joined, runStart := e.joined, frame.Positions.End.WithIndex(0)
+	if !hasClear || joined == nil || joined.key.end.Lineage != 0 && joined.key.end.IsBefore(runStart) {
+		return
+	}
+	// A later restart can have replaced what joined knew of this one. Without the gap, its raise stands for both.
+	if joined.key.end.SharesBoot(frame.Positions.End) || !e.raiseAfterClosedGap(frame.UnexpectedRows) {
 		eventCount := len(e.recorder.pending)
 		e.raise(e.recorder, joined.transition, true)
 		e.markPossibleRepeat(joined.timeMs, eventCount)
