@@ -160,3 +160,31 @@ func TestCheckerFollowsCorrectionsAndTheRaiseOfAnEdit(t *testing.T) {
 		}
 	}
 }
+
+// One copy of a disk runs offline and reads 11 at 100. The other reads 11 and 0 from 200 on. The first has run either
+// before the second, or after it with a clock that was behind, and both orders leave the same bytes on every disk.
+func TestNoUnmarkedJournalFitsBothOrdersOfTwoDiskCopies(t *testing.T) {
+	const liveEvents = "raise@200 clear@300"
+	for name, test := range map[string]struct {
+		transitions      string
+		isMarked         bool
+		expectedFailures []bool
+	}{
+		"no raise":       {liveEvents, false, []bool{false, true}},
+		"unmarked raise": {liveEvents + " late@100", false, []bool{true, false}},
+		"marked raise":   {liveEvents + " late@100", true, []bool{false, false}},
+	} {
+		var failures []bool
+		for _, readings := range []string{"0 11 11 0 0 !0", "0 11@200 0 11@100 0@400 !0"} {
+			truth, history := parseReadings(readings)
+			checker, transitions := New([]*Truth{truth}, Options{}), parseTransitions(test.transitions)
+			transitions[len(transitions)-1].MayBeRepeat = test.isMarked
+			checker.checkAlarms(Stream{}, truth, history,
+				&AlarmJournal{Rule: AlarmRule{Threshold: 10, ClearThreshold: 9}, Transitions: transitions})
+			failures = append(failures, checker.violations.AlarmViolations > 0)
+		}
+		if !slices.Equal(failures, test.expectedFailures) {
+			t.Errorf("%s: the failures of the two orders are %v, expected %v", name, failures, test.expectedFailures)
+		}
+	}
+}

@@ -1,9 +1,10 @@
 package deterministic
 
 import (
-	"strings"
+	"slices"
 	"testing"
 
+	"twinsync.example/twinsync/internal/lab/workload"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
@@ -19,12 +20,21 @@ func TestReplacedSpoolWithOnlyRefusedRowsLeavesAnUncertainGap(t *testing.T) {
 	expect.NoError(t, err)
 }
 
-func TestTwoCopiesOfADiskRepeatNoAlarm(t *testing.T) {
+// The seed's last rollback returns a device to a copy of its disk that has run offline. No journal can then be exact
+// (check.TestNoUnmarkedJournalFitsBothOrdersOfTwoDiskCopies), so it must mark each repeat. Without that, it has none.
+func TestOnlyTwoCopiesOfADiskInTurnRepeatAnAlarm(t *testing.T) {
 	t.Parallel()
+	result, err := runStressed(t.Context(), newAlarmOptions(200050, addDeviceActions))
+	expect.NoError(t, err)
+	expect.Equal(t, "whether raises are marked", result.Alarms.PossibleRepeats > 0, true)
+
 	options := newAlarmOptions(200050, addDeviceActions)
+	options.Scenario.Events = slices.DeleteFunc(options.Scenario.Events, func(event workload.Event) bool {
+		return event.Action == workload.ActionRollback && event.Target == "device:wtg0001"
+	})
 	options.ChecksMarkedRepeats = true
-	_, err := runStressed(t.Context(), options)
-	expect.Failure(t, err != nil && strings.Contains(err.Error(), "raised again"), "%.300v", err)
+	_, err = runStressed(t.Context(), options)
+	expect.NoError(t, err)
 }
 
 func TestLossBeforeTheFirstAcceptedSampleMarksNoDeliveredRow(t *testing.T) {

@@ -114,3 +114,23 @@ func TestFurtherRowsOfANewerDiskCopySplitAnExcursionBeforeALaterRestart(t *testi
 	o.expectEvents("raised 1100", "raised 4100")
 	expect.Equal(t, "possible repeats", o.listPossibleRepeats(), []int64{4100})
 }
+
+// These are the readings of check.TestNoUnmarkedJournalFitsBothOrdersOfTwoDiskCopies.
+func TestExcursionOfACopyThatRanOfflineIsRaisedAsAPossibleRepeat(t *testing.T) {
+	o := newOrderFixture(t, 0)
+	o.restartOnOlderCopy()
+	o.runNumber(25, time.Second, o.live)
+	o.runNumber(10, time.Second, o.live)
+	o.sendCheckpoint()
+	offline := o.device.restartOnOtherCopy(t)
+	offline.getRun().FirstIndex = getRowIndex(startMs + 1100)
+	o.device = offline.restart(t, newTestChannels())
+	for o.register(o.device).Status != protocol.Accepted {
+		o.nowMs += 1000
+	}
+	o.backfill(offline, startMs+1100, startMs+2000, 25)
+	o.runNumber(10, time.Second, o.device.startSegment(schema.High, false))
+	expect.Equal(t, "raises", o.listEventTimes("raised"), []int64{3100, 1100})
+	expect.Equal(t, "possible repeats", o.listPossibleRepeats(), []int64{1100})
+	expect.Equal(t, "active", o.getAlarm("a", "overspeed").IsActive, false)
+}

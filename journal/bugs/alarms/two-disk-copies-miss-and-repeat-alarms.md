@@ -22,3 +22,10 @@ miss alarms with wrong ones. Keeping every crash's gap open would lose the corre
 other copy had a *saved* reading of the stream with a later time, and on a slow link it had only sent widened live frames. The time at
 which that copy was last heard now counts too, which left 1 failure. In that one, the part before an unknown order was raised
 without the mark. All 36 now pass.
+
+**Why the mark stays.** Copy A runs offline and reads above the threshold. Copy B reaches shore, and reads above and then clear. If A
+ran first, that is one excursion. If it ran second with a clock that was behind, it is two. A's disk depends only on its clock and its
+readings, so both orders leave the same bytes everywhere. No raise misses an alarm in one order, and a plain raise repeats one in the
+other (`TestNoUnmarkedJournalFitsBothOrdersOfTwoDiskCopies`). Of the 66 repeats of seed 200050, 49 are in or next after such a start.
+The other 17 are in rows that return to a closed gap. Their order is known, and they are the price of bounded state: an exact answer
+needs a summary on both sides of every restart for as long as a copy can return.
