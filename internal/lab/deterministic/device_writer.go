@@ -162,7 +162,10 @@ func (d *deviceProcess) isLastRowLive() (isLive bool) {
 	// A timestamp that was accepted in one era can be future in the next.
 	// Write's timestamps never step back, so they stay ahead if a restore sets back a cluster time that was ahead.
 	mayStayAhead := d.usesOwnClock && d.rollbackCount > 0 && d.getMaxClockLeadMs() > 0
-	if d.mayPrecedeReplacedDisk(d.writer.lastAcceptedMs) || d.writer.lastAcceptedMs == 0 ||
+	// A restart looks like a rollback of the disk, after which P4 forbids a timestamp of a time that was set back.
+	isSetBack := d.usesOwnClock && d.rollbackCount > 0 && d.firstRowIndex > 0 &&
+		d.writer.lastAcceptedMs < getTimeMs(d.writer.lastAcceptedAt)-maxClusterTimeLagMs && d.clusterTime.hasLagged
+	if isSetBack || d.mayPrecedeReplacedDisk(d.writer.lastAcceptedMs) || d.writer.lastAcceptedMs == 0 ||
 		!d.isScheduled() || site == nil || mayStayAhead ||
 		d.clusterTime.lastLagAt > d.writer.lastAcceptedAt {
 		return true
