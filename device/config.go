@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"twinsync.example/twinsync/internal/edge/spool"
@@ -80,6 +81,14 @@ type Config struct {
 	// WallClock returns Unix milliseconds. It replaces the system's wall clock in fault tests.
 	WallClock func() int64
 
+	// ApplyRevision receives the Config of each revision of the plan that reaches a device from LoadConfig, and must
+	// pass it, with the program's own fields, to Reconfigure. An error refuses the revision. By default the device
+	// applies a revision by itself, unless the channels' names, order, units, kinds or intervals change.
+	ApplyRevision func(next Config) error
+
+	// file and plannedChannels are what LoadConfig has read, or nil.
+	file            *config.Device
+	plannedChannels []Channel
 	// credential is nil until LoadCredential.
 	credential *pki.Credential
 }
@@ -90,12 +99,20 @@ func LoadConfig(path string) (Config, error) {
 	if err := config.Load(path, &file); err != nil {
 		return Config{}, err
 	}
-	channels, err := table.ReadChannels(file.Channels, file.ChannelsEncoding)
+	return newConfig(file)
+}
+
+func newConfig(file config.Device) (Config, error) {
+	rows, err := file.ReadChannelRows()
 	return Config{
-		CredentialFile: file.Credential, DataDirectory: file.DataDirectory, Gateways: file.Gateways, Channels: channels,
-		SpoolRetention: file.SpoolRetention, SpoolMaxBytes: file.SpoolMaxBytes, Revoked: file.Revoked,
+		CredentialFile: file.Credential, DataDirectory: file.DataDirectory, Gateways: slices.Clone(file.Gateways),
+		Channels: table.ListChannels(rows), SpoolRetention: file.SpoolRetention, SpoolMaxBytes: file.SpoolMaxBytes,
+		Revoked: file.Revoked, file: &file, plannedChannels: table.ListChannels(rows),
 	}, err
 }
+
+// GetFile returns the settings that LoadConfig has read, or nil. `twinsync device` takes its source from them.
+func (c *Config) GetFile() *config.Device { return c.file }
 
 func (c *Config) getSpoolOptions() spool.Options {
 	return spool.Options{

@@ -41,13 +41,15 @@ type Device struct {
 	workers sync.WaitGroup
 	// stopGateways ends the connections and waits for that. dialMutex guards it, and is taken before mutex.
 	stopGateways func()
-	// dialed is what they were started with.
+	// dialed is what they were started with, and config the last one that was applied.
 	dialed    dialSettings
+	config    Config
 	dialMutex sync.Mutex
 	// syncMutex orders syncs. It is taken before mutex, and held without it while the disk works.
 	syncMutex sync.Mutex
 	// syncDelay is the argument of InjectSyncDelay. mutex guards it.
 	syncDelay time.Duration
+	revisions revisionFollower
 
 	mutex    sync.Mutex
 	isClosed bool
@@ -107,7 +109,9 @@ func Open(config Config) (*Device, error) {
 	d.timer = time.AfterFunc(session.Never, d.poll)
 	ctx, stop := context.WithCancel(context.Background())
 	d.stop = stop
+	d.config, d.revisions = config, newRevisionFollower()
 	d.startGateways(&config, credential)
+	d.startFollower(ctx, config)
 	d.workers.Go(func() { d.syncPeriodically(ctx, cmp.Or(config.SyncInterval, DefaultSyncInterval)) })
 	d.workers.Go(func() { d.runBackfill(ctx) })
 	return d, nil
@@ -208,6 +212,7 @@ func (d *Device) flush(now time.Duration) {
 		d.warning = errors.Join(d.warning, err)
 	}
 	d.gateways.Flush()
+	d.sendRevisionStatus()
 	if d.sender.HasBackfill(now) {
 		d.requestBackfill()
 	}

@@ -111,6 +111,10 @@ func (d *Device) handleMessage(now time.Duration, c *connection, message lan.Mes
 	if d.gateways.GetActive() == c {
 		d.gatewayRefusal = ""
 	}
+	if offer, isOffer := message.(*lan.Revision); isOffer {
+		d.revisions.deliveries.Add(offer.Data)
+		return nil
+	}
 	return d.gateways.HandleMessage(now, d.wallClock(), c, message)
 }
 

@@ -24,7 +24,13 @@ func (d *Device) Reconfigure(config Config) error {
 			config.DataDirectory)
 	}
 	if err == nil {
-		err = d.applyConfig(&config, func() error { return d.setChannels(&config, channels) })
+		err = d.applyConfig(&config, func() error {
+			err := d.setChannels(&config, channels)
+			if err == nil {
+				d.config = config
+			}
+			return err
+		})
 	}
 	if err != nil {
 		return fmt.Errorf("reconfigure device %s: %w", d.name.Node, err)
@@ -59,6 +65,7 @@ func (d *Device) applyConfig(config *Config, change func() error) error {
 	if err := change(); err != nil {
 		return err
 	}
+	d.config.Gateways, d.config.Revoked, d.config.credential = config.Gateways, config.Revoked, credential
 	if !d.dialed.isEqual(newDialSettings(config, credential)) {
 		d.stopGateways()
 		d.startGateways(config, credential)

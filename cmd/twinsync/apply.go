@@ -6,12 +6,15 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"twinsync.example/twinsync/internal/ops/deploy"
 )
+
+const irreversibleTitle = "These effects cannot be undone once the nodes have the new revision:"
 
 func newApplyCommand() *cobra.Command {
 	var directory string
@@ -27,18 +30,15 @@ func newApplyCommand() *cobra.Command {
 				return err
 			}
 			output := command.OutOrStdout()
-			printList(output, "These effects cannot be undone once the nodes have the new files:", change.Irreversible)
 			if isDryRun {
+				printList(output, irreversibleTitle, change.Irreversible)
 				printWarnings(output, change.Result)
 				printList(output, "These secrets would be revoked:", change.Revoked)
 				printList(output, "These would change:", joinPaths(directory, change.Changed))
 				fmt.Fprintln(output, "The plan is valid. This was a dry run, so nothing was written.")
 				return nil
 			}
-			if len(change.Irreversible) > 0 && !isConfirmed && !askForConfirmation(command) {
-				return errors.New("nothing was written; correct the plan, or confirm these effects with --yes")
-			}
-			if err := change.Write(); err != nil {
+			if err := writeChange(command, change, isConfirmed); err != nil {
 				return err
 			}
 			printDeployResult(output, directory, change.Result)
@@ -52,6 +52,15 @@ func newApplyCommand() *cobra.Command {
 	flags.BoolVar(&isDryRun, "dry-run", false, "validate the plan and print its effects, but write nothing")
 	flags.BoolVar(&isConfirmed, "yes", false, "confirm a change that deletes data or revokes a secret")
 	return command
+}
+
+// writeChange prints the irreversible effects of change, and writes it once they are confirmed.
+func writeChange(command *cobra.Command, change *deploy.Change, isConfirmed bool) error {
+	printList(command.OutOrStdout(), irreversibleTitle, change.Irreversible)
+	if len(change.Irreversible) > 0 && !isConfirmed && !askForConfirmation(command) {
+		return errors.New("nothing was written; correct the plan, or confirm these effects with --yes")
+	}
+	return change.Write()
 }
 
 // askForConfirmation reports whether a user at a terminal types "yes".
@@ -74,16 +83,24 @@ func printWarnings(output io.Writer, result deploy.Result) {
 	}
 }
 
-func printDeployResult(output io.Writer, directory string, result deploy.Result) {
+func printLocalChanges(output io.Writer, directory string, result deploy.Result) {
 	printWarnings(output, result)
 	if len(result.Revoked) > 0 {
 		fmt.Fprintln(output, "Revoked:", strings.Join(result.Revoked, ", "))
 	}
+	printList(output, "Copy each of these to its machine, then start or reload the node:",
+		joinPaths(directory, result.Local))
+}
+
+func printDeployResult(output io.Writer, directory string, result deploy.Result) {
+	printLocalChanges(output, directory, result)
 	if len(result.Changed) == 0 {
 		fmt.Fprintln(output, "No node's files changed.")
 	}
-	printList(output, "Copy each of these to its machine, then start or reload the node:",
-		joinPaths(directory, result.Changed))
+	carried := slices.DeleteFunc(slices.Clone(result.Changed), func(name string) bool {
+		return slices.Contains(result.Local, name)
+	})
+	printList(output, "Run `twinsync rollout` to update these, or copy and reload them:", joinPaths(directory, carried))
 }
 
 // printList prints nothing for an empty list.

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
@@ -30,15 +31,17 @@ func TestApplyDeletesHistoryOnlyWithConfirmation(t *testing.T) {
 		isAccepted                    bool
 		expectedRetention             string
 	}{
-		{"60d", "--dry-run=false", "Copy each", true, "1440h"},
+		{"60d", "--dry-run=false", "twinsync rollout", true, "1440h"},
 		{"90d", "--dry-run", "twin-3", true, "1440h"},
 		{"45d", "--dry-run", "falls from 60d to 45d", true, "1440h"},
 		{"1m", "--yes=false", "m is minutes", false, "1440h"},
-		{"45d", "--yes", "Copy each", true, "1080h"},
+		{"45d", "--yes", "twinsync rollout", true, "1080h"},
 	} {
 		expect.NoError(t, os.WriteFile(planPath, []byte(plan+"retention: "+step.retention+"\n"), 0o600))
 		output, err := execute("apply", step.flag)
-		settings := string(expect.Must(os.ReadFile(filepath.Join(directory, "twin-1", "config.yaml"))))
+		var twin config.Twin
+		expect.NoError(t, config.Load(filepath.Join(directory, "twin-1", "config.yaml"), &twin))
+		settings := string(expect.Must(config.Encode(&twin)))
 		if (err == nil) != step.isAccepted || !strings.Contains(output, step.expectedText) ||
 			!strings.Contains(settings, "retention: "+step.expectedRetention) {
 			t.Errorf("%+v: the error is %v, and the output and configuration are\n%s\n%s", step, err, output, settings)

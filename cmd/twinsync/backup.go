@@ -201,6 +201,12 @@ replace its machine in the topology.`,
 		if err := cluster.ForceRecovery(settings.DataDirectory, arguments[0]); err != nil {
 			return err
 		}
+		// The catalog has the replicas of the first site.
+		if sites := settings.Topology.Sites; len(sites) > 0 && sites[0].Name == arguments[0] {
+			if err := cluster.ForceCatalogRecovery(settings.DataDirectory); err != nil {
+				return err
+			}
+		}
 		command.Printf("site %s now continues from %s; start the node\n", arguments[0], credential.Node)
 		return nil
 	})

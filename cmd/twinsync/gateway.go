@@ -43,10 +43,7 @@ func newGatewayCommand() *cobra.Command {
 				if err := config.Load(configPath, &changed); err != nil {
 					return err
 				}
-				node.Reload(changed)
-				config.WarnOfRestart(slog.Default(), settings, changed, credential, changed.Credential, "replicas",
-					"revoked")
-				return nil
+				return node.Reload(changed)
 			})
 			return node.Close()
 		},

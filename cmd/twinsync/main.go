@@ -64,6 +64,7 @@ func newRootCommand() *cobra.Command {
 		newProbeCommand(),
 		newRecoverCommand(),
 		newRestoreCommand(),
+		newRolloutCommand(),
 		newSimulateCommand(),
 		newSimulateDevicesCommand(),
 		newSparkplugCommand(),

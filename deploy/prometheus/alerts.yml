@@ -241,6 +241,20 @@ groups:
         labels: {severity: info}
         annotations:
           summary: "The devices of {{ $labels.site }} run {{ $value }} versions."
+      # A rollout takes well under a minute.
+      - alert: TwinsyncNodeDiffersFromPlan
+        expr: >
+          min by (site, node) (twinsync_node_differs_from_plan and on (instance, site) twinsync_replica_ready == 1) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }}/{{ $labels.node }} differs from the plan; see `twinsync rollout status`."
+      - alert: TwinsyncTwinDiffersFromPlan
+        expr: twinsync_twin_differs_from_plan == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The twin {{ $labels.instance }} differs from the plan; see `twinsync rollout status`."
       - alert: TwinsyncDeviceChannelListChanged
         expr: >
           count by (site, device) (count by (site, device, channel_list) (

@@ -423,6 +423,26 @@ tests:
         eval_time: 180m
         exp_samples: []
 
+  - name: a rollout misses a device and a twin, and reaches another device late
+    interval: 1m
+    input_series:
+      - series: 'up{job="twinsync", instance="a"}'
+        values: '1x20'
+      - series: 'twinsync_replica_ready{site="s", instance="a"}'
+        values: '1x20'
+      - series: 'twinsync_node_differs_from_plan{site="s", instance="a", node="missed"}'
+        values: '1x20'
+      - series: 'twinsync_node_differs_from_plan{site="s", instance="a", node="late"}'
+        values: '1x3 0x17'
+      - series: 'twinsync_twin_differs_from_plan{instance="a"}'
+        values: '1x20'
+    promql_expr_test:
+      - expr: count by (alertname, node) (ALERTS{alertstate="firing", alertname=~".*DiffersFromPlan"})
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="TwinsyncNodeDiffersFromPlan", node="missed"}', value: 1}
+          - {labels: '{alertname="TwinsyncTwinDiffersFromPlan"}', value: 1}
+
   - name: a gateway that has never reported is refused for its version, and then upgraded
     interval: 1m
     input_series:

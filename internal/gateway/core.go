@@ -53,6 +53,7 @@ type CoreOptions struct {
 	Logger        *slog.Logger
 	// GetWallMs returns the wall clock for heartbeats. It may be nil.
 	GetWallMs func() int64
+	Revisions RevisionOptions
 }
 
 // Core is the gateway's deterministic logic. It is not safe for concurrent use.
@@ -69,6 +70,7 @@ type Core struct {
 	tickMeter      tickMeter
 	setback        timeSetback
 	models         []*cachedModel
+	revisions      distributor
 
 	// connections includes the standby connections. devices holds the others, in order of activation.
 	connections  map[ConnectionID]*device
@@ -214,7 +216,7 @@ func (c *Core) HandleDatagram(now time.Duration, index int, datagram []byte) err
 		return err
 	}
 	c.options.Logger.Warn("starting a new link session; devices will reconnect", "reason", err)
-	c.health = healthReporter{}
+	c.health, c.revisions.own.isReported = healthReporter{}, false
 	for _, d := range slices.Clone(c.devices) {
 		// The device is not at fault, and a Refuse would make its writes return ErrRefused.
 		c.Disconnect(d.id)
@@ -239,7 +241,7 @@ func (c *Core) Tick(now time.Duration) {
 	}
 	if now-c.statusTime >= statusInterval {
 		c.status = c.measureStatus(now)
-		c.status.HealthChanges = c.takeHealthChanges(now)
+		c.status.HealthChanges, c.status.Revisions = c.takeHealthChanges(now), c.takeRevisionReports(now)
 		c.sender.SendStatus(c.status)
 		c.logAllocation()
 	}
@@ -248,6 +250,7 @@ func (c *Core) Tick(now time.Duration) {
 		c.requestFrames(now)
 	}
 	c.serveModels(now)
+	c.distributeRevision(now)
 	c.linkLog.update(c.options.Logger, c.sender)
 	for _, d := range c.devices {
 		if d.needsHeartbeat(now) {

@@ -41,6 +41,7 @@ type device struct {
 	backfill backfillAccount
 	// modelRequest has no Hash unless it waits for an answer.
 	modelRequest lan.ModelRequest
+	revision     revisionHolder
 
 	// heartbeatDue keeps its phase through extra heartbeats, so that the devices stay spread out.
 	heardTime, heartbeatDue time.Duration
@@ -88,6 +89,8 @@ func (d *device) handleMessage(now time.Duration, message lan.Message) error {
 	case *lan.Ping:
 		d.ping, d.pingTime = *message, now
 		d.core.setback.addWitness(message.SetbackFromMs)
+	case *lan.RevisionStatus:
+		d.revision.setStatus(*message)
 	case *lan.ModelRequest:
 		d.modelRequest = *message
 	case *lan.Status:

@@ -43,6 +43,8 @@ type Gateway struct {
 	flushQueue chan *outbox
 	// handshakeBytes counts what handshakes have sent since the last tick.
 	handshakeBytes atomic.Int64
+	follower       *config.Follower[config.Gateway, *config.Gateway]
+	deliveries     config.Deliveries
 
 	mutex       sync.Mutex
 	core        *Core
@@ -66,6 +68,7 @@ func Start(options Options) (*Gateway, error) {
 		credential: options.Credential, logger: options.Logger, listener: listener,
 		connections: map[ConnectionID]*connection{}, flushQueue: make(chan *outbox, maxConnectionCount),
 	}
+	g.deliveries = config.NewDeliveries()
 	g.handshakes.Limit = cmp.Or(options.connectionLimit, maxConnectionCount)
 	g.ctx, g.cancel = context.WithCancel(context.Background())
 	senderOptions := send.SenderOptions{
@@ -76,8 +79,10 @@ func Start(options Options) (*Gateway, error) {
 		Name: options.Credential.Node, SenderOptions: senderOptions, Logger: options.Logger,
 		BatchRows: options.Config.BatchRows, BackfillSpeed: options.Config.BackfillSpeed,
 		GetWallMs: func() int64 { return time.Now().UnixMilli() },
+		Revisions: RevisionOptions{Verifier: options.Credential, Deliver: g.deliveries.Add},
 	}, (*socketOutput)(g))
-	g.Reload(options.Config)
+	g.applySettings(options.Config)
+	g.startFollower(options.Config)
 	g.workers.Go(g.acceptDevices)
 	g.workers.Go(g.runTimer)
 	for range writerCount {
@@ -89,15 +94,21 @@ func Start(options Options) (*Gateway, error) {
 // GetAddress returns the address at which devices connect.
 func (g *Gateway) GetAddress() string { return g.listener.Addr().String() }
 
-// Reload applies the replica list and the revocations of settings, and ends the connections of
-// revoked credentials. The other settings take a restart.
-func (g *Gateway) Reload(settings config.Gateway) {
-	saveRevoked := g.credential.AddRevoked(settings.Revoked, g.logger)
-	defer saveRevoked()
+// applySettings applies the reloadableKeys of settings.
+func (g *Gateway) applySettings(settings config.Gateway) {
+	g.revoke(settings.Revoked)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.configured = settings.Replicas
 	g.startSessions(g.configured)
+}
+
+// revoke adds serials to the revocations, and ends the connections of revoked credentials.
+func (g *Gateway) revoke(serials []string) {
+	saveRevoked := g.credential.AddRevoked(serials, g.logger)
+	defer saveRevoked()
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
 	for _, session := range g.replicas {
 		if session != nil && session.connection != nil && g.credential.IsRevoked(session.connection.Peer) {
 			session.setConnection(nil)

@@ -204,7 +204,7 @@ func TestDevicesAreRefusedWithTheCause(t *testing.T) {
 	_, reader = f.connect(credential, hello)
 	readUntil[*lan.Heartbeat](f, reader, nil)
 	f.settings.Revoked = []string{credential.Serial}
-	f.gateway.Reload(f.settings)
+	expect.NoError(t, f.gateway.Reload(f.settings))
 	if reason := readUntil[*lan.Refuse](f, reader, nil).Reason; !strings.Contains(reason, "revoked") {
 		t.Errorf("a revoked device was refused with %q", reason)
 	}

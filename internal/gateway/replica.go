@@ -257,5 +257,6 @@ func (s *replicaSession) handleDatagram(datagram []byte) error {
 		g.placement = placement
 		g.startSessions(g.listReplicas())
 	}
+	g.core.AnnounceRevision(placement.Revision)
 	return nil
 }

@@ -68,6 +68,9 @@ func ReadBinding(reader *wire.Reader) Binding {
 	return b
 }
 
+// revisionMarker, the connection of no device, precedes a protocol.RevisionReport among a Report's health changes.
+var revisionMarker = protocol.HealthChange{Fields: protocol.FieldConnection}
+
 // Report is a message of the session flow.
 type Report struct {
 	// Closed lists flows of which every block is committed and no more follow.
@@ -86,6 +89,9 @@ func (r Report) Append(dst []byte) []byte {
 		for _, change := range r.Status.HealthChanges {
 			dst = change.Append(dst)
 		}
+		for _, report := range r.Status.Revisions {
+			dst = report.Append(revisionMarker.Append(dst))
+		}
 	}
 	return dst
 }
@@ -99,7 +105,11 @@ func ReadReport(reader *wire.Reader) Report {
 	if reader.Len() > 0 {
 		status := protocol.ReadGatewayStatus(reader)
 		for reader.Len() > 0 && reader.Err() == nil {
-			status.HealthChanges = append(status.HealthChanges, protocol.ReadHealthChange(reader))
+			if change := protocol.ReadHealthChange(reader); change == revisionMarker {
+				status.Revisions = append(status.Revisions, protocol.ReadRevisionReport(reader))
+			} else {
+				status.HealthChanges = append(status.HealthChanges, change)
+			}
 		}
 		r.Status = &status
 	}

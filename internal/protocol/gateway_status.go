@@ -27,6 +27,8 @@ type GatewayStatus struct {
 	Forecast           HistoryForecast
 	// HealthChanges is news, not state, so Append leaves it to the enclosing report.
 	HealthChanges []HealthChange
+	// Revisions is news too.
+	Revisions []RevisionReport
 }
 
 // HistoryForecast extrapolates the backlog of a gateway's devices, in seconds from its report.

@@ -66,6 +66,8 @@ func (n *Node) startAPI(settings config.Twin) error {
 	}
 	n.api = api.New(api.Options{
 		Backend:       n,
+		Rollouts:      rolloutService{n},
+		Authority:     &n.credential.Trust,
 		ToleratesStop: n.toleratesStop,
 		Tokens:        n.selectValidTokens(settings.Tokens),
 		MemoryBytes:   settings.APIMemoryMiB << 20,

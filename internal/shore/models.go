@@ -21,6 +21,16 @@ func (m *Machine) findModel(name string) ([]byte, bool) {
 	return data, err == nil
 }
 
+// SetRevisionSource lets gateways download what find returns, beside the models. It precedes any use of m.
+func (m *Machine) SetRevisionSource(find func(name string) ([]byte, bool)) {
+	m.Demux.SetObjectSource(func(name string) ([]byte, bool) {
+		if object, found := find(name); found {
+			return object, true
+		}
+		return m.findModel(name)
+	})
+}
+
 // readInitialModels reads the files of config.Twin.InitialModels.
 func readInitialModels(paths []string) (uploads []*twin.ModelUpload, err error) {
 	for _, path := range paths {

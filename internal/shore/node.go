@@ -18,8 +18,10 @@ import (
 	"twinsync.example/twinsync/internal/link/dtls"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/ops/pki"
+	"twinsync.example/twinsync/internal/protocol/topology"
 	"twinsync.example/twinsync/internal/shore/alertmanager"
 	"twinsync.example/twinsync/internal/shore/api"
+	"twinsync.example/twinsync/internal/shore/catalog"
 	"twinsync.example/twinsync/internal/shore/cluster"
 	"twinsync.example/twinsync/internal/shore/store"
 	"twinsync.example/twinsync/internal/shore/twin"
@@ -47,6 +49,10 @@ type Node struct {
 	settings       config.Twin
 	apiCertificate atomic.Pointer[tls.Certificate]
 	alertMetrics   *alertmanager.Metrics
+	follower       *config.Follower[config.Twin, *config.Twin]
+	// inForce holds the settings of the last reload or revision.
+	inForce atomic.Pointer[config.Twin]
+	served  atomic.Pointer[servedRevision]
 	// plannedConfigs holds, by site, what the settings of the last reload give.
 	plannedConfigs atomic.Pointer[map[string]*plannedConfig]
 }
@@ -68,16 +74,20 @@ func StartOnFS(settings config.Twin, fs vfs.FS, logger *slog.Logger) (*Node, err
 		return nil, err
 	}
 	n := &Node{credential: credential, logger: logger}
-	twinOptions := twin.Options{
-		Retention: settings.Retention, AlarmRetention: settings.AlarmRetention,
-		Limiter: history.NewLimiter(runtime.GOMAXPROCS(0) / 2),
+	if err := n.checkRevision(&settings); err != nil {
+		return nil, err
 	}
+	n.inForce.Store(&settings)
+	n.follower = config.NewFollower(settings, config.FollowerOptions[config.Twin]{
+		Apply: n.applySettings, Revoke: n.revoke, Report: n.setServedRevision, Logger: logger,
+	})
+	limiter := history.NewLimiter(runtime.GOMAXPROCS(0) / 2)
 	n.Cluster, err = cluster.Open(cluster.Options{
 		DataDirectory: settings.DataDirectory, Topology: settings.Topology, Credential: credential,
 		ListenAddress: settings.Listen.Peer, Clock: &n.Clock, Logger: logger, ExpectsGatewayTimes: true,
-		Retention: settings.Retention, FS: fs,
+		Retention: settings.Retention, FS: fs, HasCatalog: true, Answer: n.answerPeer,
 		NewStateMachine: func(site string, storage store.Store) cluster.StateMachine {
-			return NewMachine(site, storage, twinOptions, logger)
+			return n.newStateMachine(site, storage, limiter)
 		},
 	})
 	if err != nil {
@@ -91,10 +101,25 @@ func StartOnFS(settings config.Twin, fs vfs.FS, logger *slog.Logger) (*Node, err
 	ctx, stop := context.WithCancel(context.Background())
 	n.stop = stop
 	n.registerDiskMetric()
+	n.registerRevisionMetric()
 	n.alertMetrics = alertmanager.NewMetrics(n.api.GetMetricsRegisterer())
 	n.workers.Go(func() { n.followGroups(ctx) })
+	n.workers.Go(func() { n.followRevisions(ctx) })
+	n.workers.Go(func() { n.journalOwnRevision(ctx) })
 	n.workers.Go(func() { n.trainModels(ctx, settings.Training, initialModels) })
 	return n, nil
+}
+
+func (n *Node) newStateMachine(site string, storage store.Store, limiter *history.Limiter) cluster.StateMachine {
+	if site == topology.CatalogName {
+		return catalog.NewMachine()
+	}
+	settings := n.inForce.Load()
+	machine := NewMachine(site, storage, twin.Options{
+		Retention: settings.Retention, AlarmRetention: settings.AlarmRetention, Limiter: limiter,
+	}, n.logger)
+	machine.SetRevisionSource(func(name string) ([]byte, bool) { return n.findRevisionObject(site, name) })
+	return machine
 }
 
 func (n *Node) listen(settings config.Twin) (err error) {
@@ -103,6 +128,7 @@ func (n *Node) listen(settings config.Twin) (err error) {
 	n.link, err = dtls.Listen(dtls.ListenerOptions{
 		Address: settings.Listen.Link, Credential: n.credential, Logger: n.logger,
 		ObserveGatewayTime: n.Cluster.ObserveGatewayTime,
+		GetRevision:        func() uint64 { return n.follower.GetRevision().GetNumber() },
 		FindSite:           n.findLinkSite, GetTopology: func() config.Topology { return n.directory.Load().topology },
 	})
 	if err != nil {
@@ -156,15 +182,17 @@ func completeListen(settings *config.Twin, nodeName string) {
 	settings.Listen.Peer = cmp.Or(settings.Listen.Peer, self.PeerAddress)
 }
 
-// Reload applies the topology, tokens, revocations, sites' configurations and API
-// certificate of settings, or after an error none of them. It logs any other change, which takes a restart.
-func (n *Node) Reload(settings config.Twin) error {
+// Reload applies settings, which the node's directory has given, or after an error none of them.
+func (n *Node) Reload(settings config.Twin) error { return n.follower.Reload(settings) }
+
+// applySettings is config.FollowerOptions.Apply.
+func (n *Node) applySettings(settings config.Twin) (restartKeys []string, _ error) {
 	credential, err := n.loadAPICredential(settings.APICertificate)
-	if err != nil {
-		return err
+	if err = errors.Join(err, n.checkRevision(&settings)); err != nil {
+		return nil, err
 	}
 	if err := n.Cluster.SetTopology(settings.Topology); err != nil {
-		return err
+		return nil, err
 	}
 	saveRevoked := n.credential.AddRevoked(settings.Revoked, n.logger)
 	defer saveRevoked()
@@ -172,9 +200,10 @@ func (n *Node) Reload(settings config.Twin) error {
 	n.api.SetTokens(n.selectValidTokens(settings.Tokens))
 	n.setAPICredential(credential)
 	completeListen(&settings, n.credential.Node)
-	config.WarnOfRestart(n.logger, n.settings, settings, n.credential, settings.Credential,
-		"topology", "tokens", "revoked", "planned", "removed_devices", "alarm_rules", "lag_limits", "api_certificate")
-	return nil
+	n.inForce.Store(&settings)
+	return config.ListRestartKeys(n.settings, settings, n.credential, settings.Credential, "topology", "tokens",
+		"revoked", "planned", "removed_devices", "alarm_rules", "lag_limits", "api_certificate", "retention",
+		"alarm_retention"), nil
 }
 
 // InjectDivergence corrupts a predictor of device on this node alone, in every site that has it.

@@ -1,10 +1,8 @@
 package shore
 
 import (
-	"bytes"
 	"context"
 	"fmt"
-	"log/slog"
 	"slices"
 	"time"
 
@@ -18,7 +16,7 @@ import (
 // configRetryInterval is the time until a SiteConfig that was lost is proposed again.
 const configRetryInterval = 500 * time.Millisecond
 
-// plannedConfig is a site's configuration as the node's own file has it.
+// plannedConfig is a site's configuration as the node's settings have it.
 type plannedConfig struct {
 	revision uint64
 	// command is nil if the configuration is too large for the log.
@@ -32,7 +30,7 @@ func EncodeSiteConfig(settings *config.Twin, site string) ([]byte, error) {
 	siteConfig := twin.SiteConfig{
 		Revision: settings.Topology.Generation, Gateways: nodes.Gateways, RemovedDevices: settings.RemovedDevices[site],
 		Rules: settings.AlarmRules[site], LagLimits: settings.LagLimits.Resolve(),
-		RetentionMs: settings.Retention.Milliseconds(),
+		RetentionMs: settings.Retention.Milliseconds(), IsSigned: settings.GetRevision() != nil,
 	}
 	for _, name := range nodes.Devices {
 		siteConfig.Devices = append(siteConfig.Devices,
@@ -67,7 +65,7 @@ func (n *Node) setPlannedConfigs(settings *config.Twin) {
 // configStatus is what a replica knows of its site's configuration.
 type configStatus struct {
 	inForce *twin.SiteConfig
-	// planned is nil if a peer has brought a topology with the site, which the node's own file lacks.
+	// planned is nil if a peer has brought a topology with the site, which the node's settings lack.
 	planned *plannedConfig
 	// isNewSite means that the site has neither been restored nor had an alarm event.
 	isNewSite bool
@@ -96,39 +94,27 @@ func (s configStatus) blocksLinkData() bool {
 	return s.needsProposal() || s.planned == nil && s.isNewSite
 }
 
-// reportDifference logs an error if the configuration in force, which the planned one cannot replace, differs from it.
-func (s configStatus) reportDifference(site string, logger *slog.Logger) {
-	inForce := *s.inForce
-	if inForce.Revision = s.planned.revision; !bytes.Equal(WrapConfigCommand(&inForce), s.planned.command) {
-		logger.Error("the configured devices, alarm rules or limits are not applied, because their generation is not "+
-			"above the one in force; install the newest files, or run `twinsync apply`",
-			"site", site, "generation", s.planned.revision, "generation_in_force", s.inForce.Revision)
-	}
-}
-
 // awaitsConfig reports whether the site takes no link data yet. Rules do not evaluate what was saved before them, and
 // readers would take the first devices for all.
 func (n *Node) awaitsConfig(group *cluster.Group) bool {
 	return !getMachine(group).Twin.GetConfig().IsCommitted() && n.getConfigStatus(group).blocksLinkData()
 }
 
-// proposeConfig brings the planned configuration into the log of a replica's site, until ctx ends.
+// proposeConfig brings the planned configuration into the log of a replica's site, and the retention into its state
+// machine, until ctx ends.
 func (n *Node) proposeConfig(ctx context.Context, group *cluster.Group) {
-	var compared *plannedConfig
+	var applied *config.Twin
 	for interval := directoryInterval; clock.Sleep(ctx, interval); {
 		interval = directoryInterval
+		if settings := n.inForce.Load(); settings != applied {
+			applied = settings
+			getMachine(group).Twin.SetRetention(settings.Retention, settings.AlarmRetention)
+		}
 		// A ready replica has heard its leader, so a status that is read afterwards has the leader's generation.
 		isReady := group.Status().Ready
-		switch status := n.getConfigStatus(group); {
-		case status.needsProposal():
-			if isReady && n.isSitePlanned(group.Site()) {
-				group.Propose(status.planned.command)
-				interval = configRetryInterval
-			}
-		case status.planned != compared && status.planned != nil && status.planned.command != nil &&
-			!status.inForce.IsReplacedBy(status.planned.revision):
-			compared = status.planned
-			status.reportDifference(group.Site(), n.logger)
+		if status := n.getConfigStatus(group); isReady && status.needsProposal() && n.isSitePlanned(group.Site()) {
+			group.Propose(status.planned.command)
+			interval = configRetryInterval
 		}
 	}
 }

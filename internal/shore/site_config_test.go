@@ -1,8 +1,6 @@
 package shore
 
 import (
-	"log/slog"
-	"strings"
 	"testing"
 
 	"twinsync.example/twinsync/internal/ops/config"
@@ -36,15 +34,4 @@ func TestOutdatedConfigurationReplacesNoNewerOne(t *testing.T) {
 		expect.Equal(t, name, []bool{test.status.needsProposal(), test.status.blocksLinkData()},
 			[]bool{test.isProposed, test.blocksData})
 	}
-}
-
-func TestIgnoredConfigurationIsReported(t *testing.T) {
-	var output strings.Builder
-	logger := slog.New(slog.NewTextHandler(&output, nil))
-	status := configStatus{inForce: &twin.SiteConfig{Revision: 6}, planned: newPlannedConfig()}
-	status.reportDifference("known", logger)
-	expect.Equal(t, "log with the same configuration", output.String(), "")
-	status.planned = newPlannedConfig(alarmrule.Rule{Name: "hot", Condition: "x > 1"})
-	status.reportDifference("known", logger)
-	expect.Equal(t, "reported", strings.Contains(output.String(), "not applied"), true)
 }

@@ -76,6 +76,78 @@ func (ConnectionState) EnumDescriptor() ([]byte, []int) {
 	return file_twinsync_v1_health_proto_rawDescGZIP(), []int{0}
 }
 
+// NodeRevision compares what a gateway or a device has last reported with its site's revision of the plan.
+type NodeRevision struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 if the node has reported none.
+	Running uint64 `protobuf:"varint,1,opt,name=running,proto3" json:"running,omitempty"`
+	Planned uint64 `protobuf:"varint,2,opt,name=planned,proto3" json:"planned,omitempty"`
+	// How the node differs from the plan, or empty.
+	Difference string `protobuf:"bytes,3,opt,name=difference,proto3" json:"difference,omitempty"`
+	// Whether it has refused the planned revision, or applied only a part, so that waiting will not help.
+	NeedsAction   bool `protobuf:"varint,4,opt,name=needs_action,json=needsAction,proto3" json:"needs_action,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeRevision) Reset() {
+	*x = NodeRevision{}
+	mi := &file_twinsync_v1_health_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeRevision) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeRevision) ProtoMessage() {}
+
+func (x *NodeRevision) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsync_v1_health_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeRevision.ProtoReflect.Descriptor instead.
+func (*NodeRevision) Descriptor() ([]byte, []int) {
+	return file_twinsync_v1_health_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *NodeRevision) GetRunning() uint64 {
+	if x != nil {
+		return x.Running
+	}
+	return 0
+}
+
+func (x *NodeRevision) GetPlanned() uint64 {
+	if x != nil {
+		return x.Planned
+	}
+	return 0
+}
+
+func (x *NodeRevision) GetDifference() string {
+	if x != nil {
+		return x.Difference
+	}
+	return ""
+}
+
+func (x *NodeRevision) GetNeedsAction() bool {
+	if x != nil {
+		return x.NeedsAction
+	}
+	return false
+}
+
 // DeviceHealth describes one device. The fields from version on are the device's last report, which can
 // be minutes late when many devices change at once, and remains after a disconnection.
 type DeviceHealth struct {
@@ -118,14 +190,16 @@ type DeviceHealth struct {
 	ResolutionSavingPercent uint32               `protobuf:"varint,19,opt,name=resolution_saving_percent,json=resolutionSavingPercent,proto3" json:"resolution_saving_percent,omitempty"`
 	// How often since the device's start its source revealed readings that did not reach the spool, to within a
 	// tenth: a lost or invalid message, a queue overflow, or an expired subscription.
-	SourceLosses  uint64 `protobuf:"varint,20,opt,name=source_losses,json=sourceLosses,proto3" json:"source_losses,omitempty"`
+	SourceLosses uint64 `protobuf:"varint,20,opt,name=source_losses,json=sourceLosses,proto3" json:"source_losses,omitempty"`
+	// Absent if the site has no signed revision, or the device is not in it or has never connected.
+	Revision      *NodeRevision `protobuf:"bytes,30,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeviceHealth) Reset() {
 	*x = DeviceHealth{}
-	mi := &file_twinsync_v1_health_proto_msgTypes[0]
+	mi := &file_twinsync_v1_health_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -137,7 +211,7 @@ func (x *DeviceHealth) String() string {
 func (*DeviceHealth) ProtoMessage() {}
 
 func (x *DeviceHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_health_proto_msgTypes[0]
+	mi := &file_twinsync_v1_health_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -150,7 +224,7 @@ func (x *DeviceHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceHealth.ProtoReflect.Descriptor instead.
 func (*DeviceHealth) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_health_proto_rawDescGZIP(), []int{0}
+	return file_twinsync_v1_health_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *DeviceHealth) GetSite() string {
@@ -293,20 +367,29 @@ func (x *DeviceHealth) GetSourceLosses() uint64 {
 	return 0
 }
 
+func (x *DeviceHealth) GetRevision() *NodeRevision {
+	if x != nil {
+		return x.Revision
+	}
+	return nil
+}
+
 // GatewayHealth describes a gateway that is in the plan or has reported.
 type GatewayHealth struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Site    string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
 	Gateway string                 `protobuf:"bytes,2,opt,name=gateway,proto3" json:"gateway,omitempty"`
 	// Whether shore has saved a report of it in the last 15 s.
-	Reporting     bool `protobuf:"varint,3,opt,name=reporting,proto3" json:"reporting,omitempty"`
+	Reporting bool `protobuf:"varint,3,opt,name=reporting,proto3" json:"reporting,omitempty"`
+	// Absent if the site has no signed revision, or the gateway is not in it.
+	Revision      *NodeRevision `protobuf:"bytes,10,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GatewayHealth) Reset() {
 	*x = GatewayHealth{}
-	mi := &file_twinsync_v1_health_proto_msgTypes[1]
+	mi := &file_twinsync_v1_health_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -318,7 +401,7 @@ func (x *GatewayHealth) String() string {
 func (*GatewayHealth) ProtoMessage() {}
 
 func (x *GatewayHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_health_proto_msgTypes[1]
+	mi := &file_twinsync_v1_health_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -331,7 +414,7 @@ func (x *GatewayHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayHealth.ProtoReflect.Descriptor instead.
 func (*GatewayHealth) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_health_proto_rawDescGZIP(), []int{1}
+	return file_twinsync_v1_health_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *GatewayHealth) GetSite() string {
@@ -355,6 +438,13 @@ func (x *GatewayHealth) GetReporting() bool {
 	return false
 }
 
+func (x *GatewayHealth) GetRevision() *NodeRevision {
+	if x != nil {
+		return x.Revision
+	}
+	return nil
+}
+
 type GetFleetHealthRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A site name, which may contain *. Empty selects every site.
@@ -365,7 +455,7 @@ type GetFleetHealthRequest struct {
 
 func (x *GetFleetHealthRequest) Reset() {
 	*x = GetFleetHealthRequest{}
-	mi := &file_twinsync_v1_health_proto_msgTypes[2]
+	mi := &file_twinsync_v1_health_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -377,7 +467,7 @@ func (x *GetFleetHealthRequest) String() string {
 func (*GetFleetHealthRequest) ProtoMessage() {}
 
 func (x *GetFleetHealthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_health_proto_msgTypes[2]
+	mi := &file_twinsync_v1_health_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -390,7 +480,7 @@ func (x *GetFleetHealthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFleetHealthRequest.ProtoReflect.Descriptor instead.
 func (*GetFleetHealthRequest) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_health_proto_rawDescGZIP(), []int{2}
+	return file_twinsync_v1_health_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GetFleetHealthRequest) GetSite() string {
@@ -412,7 +502,7 @@ type GetFleetHealthResponse struct {
 
 func (x *GetFleetHealthResponse) Reset() {
 	*x = GetFleetHealthResponse{}
-	mi := &file_twinsync_v1_health_proto_msgTypes[3]
+	mi := &file_twinsync_v1_health_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +514,7 @@ func (x *GetFleetHealthResponse) String() string {
 func (*GetFleetHealthResponse) ProtoMessage() {}
 
 func (x *GetFleetHealthResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_health_proto_msgTypes[3]
+	mi := &file_twinsync_v1_health_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +527,7 @@ func (x *GetFleetHealthResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFleetHealthResponse.ProtoReflect.Descriptor instead.
 func (*GetFleetHealthResponse) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_health_proto_rawDescGZIP(), []int{3}
+	return file_twinsync_v1_health_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetFleetHealthResponse) GetDevices() []*DeviceHealth {
@@ -465,7 +555,14 @@ var File_twinsync_v1_health_proto protoreflect.FileDescriptor
 
 const file_twinsync_v1_health_proto_rawDesc = "" +
 	"\n" +
-	"\x18twinsync/v1/health.proto\x12\vtwinsync.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17twinsync/v1/value.proto\"\xed\x06\n" +
+	"\x18twinsync/v1/health.proto\x12\vtwinsync.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17twinsync/v1/value.proto\"\x85\x01\n" +
+	"\fNodeRevision\x12\x18\n" +
+	"\arunning\x18\x01 \x01(\x04R\arunning\x12\x18\n" +
+	"\aplanned\x18\x02 \x01(\x04R\aplanned\x12\x1e\n" +
+	"\n" +
+	"difference\x18\x03 \x01(\tR\n" +
+	"difference\x12!\n" +
+	"\fneeds_action\x18\x04 \x01(\bR\vneedsAction\"\xa4\a\n" +
 	"\fDeviceHealth\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\tR\x06device\x122\n" +
@@ -489,11 +586,14 @@ const file_twinsync_v1_health_proto_rawDesc = "" +
 	"\x11corrected_samples\x18\x11 \x01(\x04R\x10correctedSamples\x12Q\n" +
 	"\x17advised_time_resolution\x18\x12 \x01(\v2\x19.google.protobuf.DurationR\x15advisedTimeResolution\x12:\n" +
 	"\x19resolution_saving_percent\x18\x13 \x01(\rR\x17resolutionSavingPercent\x12#\n" +
-	"\rsource_losses\x18\x14 \x01(\x04R\fsourceLosses\"[\n" +
+	"\rsource_losses\x18\x14 \x01(\x04R\fsourceLosses\x125\n" +
+	"\brevision\x18\x1e \x01(\v2\x19.twinsync.v1.NodeRevisionR\brevision\"\x92\x01\n" +
 	"\rGatewayHealth\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\tR\agateway\x12\x1c\n" +
-	"\treporting\x18\x03 \x01(\bR\treporting\"+\n" +
+	"\treporting\x18\x03 \x01(\bR\treporting\x125\n" +
+	"\brevision\x18\n" +
+	" \x01(\v2\x19.twinsync.v1.NodeRevisionR\brevision\"+\n" +
 	"\x15GetFleetHealthRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\"\xca\x01\n" +
 	"\x16GetFleetHealthResponse\x123\n" +
@@ -519,29 +619,32 @@ func file_twinsync_v1_health_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsync_v1_health_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinsync_v1_health_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_twinsync_v1_health_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_twinsync_v1_health_proto_goTypes = []any{
 	(ConnectionState)(0),           // 0: twinsync.v1.ConnectionState
-	(*DeviceHealth)(nil),           // 1: twinsync.v1.DeviceHealth
-	(*GatewayHealth)(nil),          // 2: twinsync.v1.GatewayHealth
-	(*GetFleetHealthRequest)(nil),  // 3: twinsync.v1.GetFleetHealthRequest
-	(*GetFleetHealthResponse)(nil), // 4: twinsync.v1.GetFleetHealthResponse
-	(*durationpb.Duration)(nil),    // 5: google.protobuf.Duration
-	(*SiteError)(nil),              // 6: twinsync.v1.SiteError
+	(*NodeRevision)(nil),           // 1: twinsync.v1.NodeRevision
+	(*DeviceHealth)(nil),           // 2: twinsync.v1.DeviceHealth
+	(*GatewayHealth)(nil),          // 3: twinsync.v1.GatewayHealth
+	(*GetFleetHealthRequest)(nil),  // 4: twinsync.v1.GetFleetHealthRequest
+	(*GetFleetHealthResponse)(nil), // 5: twinsync.v1.GetFleetHealthResponse
+	(*durationpb.Duration)(nil),    // 6: google.protobuf.Duration
+	(*SiteError)(nil),              // 7: twinsync.v1.SiteError
 }
 var file_twinsync_v1_health_proto_depIdxs = []int32{
 	0, // 0: twinsync.v1.DeviceHealth.state:type_name -> twinsync.v1.ConnectionState
-	5, // 1: twinsync.v1.DeviceHealth.last_heard:type_name -> google.protobuf.Duration
-	5, // 2: twinsync.v1.DeviceHealth.clock_skew:type_name -> google.protobuf.Duration
-	5, // 3: twinsync.v1.DeviceHealth.advised_time_resolution:type_name -> google.protobuf.Duration
-	1, // 4: twinsync.v1.GetFleetHealthResponse.devices:type_name -> twinsync.v1.DeviceHealth
-	2, // 5: twinsync.v1.GetFleetHealthResponse.gateways:type_name -> twinsync.v1.GatewayHealth
-	6, // 6: twinsync.v1.GetFleetHealthResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	6, // 1: twinsync.v1.DeviceHealth.last_heard:type_name -> google.protobuf.Duration
+	6, // 2: twinsync.v1.DeviceHealth.clock_skew:type_name -> google.protobuf.Duration
+	6, // 3: twinsync.v1.DeviceHealth.advised_time_resolution:type_name -> google.protobuf.Duration
+	1, // 4: twinsync.v1.DeviceHealth.revision:type_name -> twinsync.v1.NodeRevision
+	1, // 5: twinsync.v1.GatewayHealth.revision:type_name -> twinsync.v1.NodeRevision
+	2, // 6: twinsync.v1.GetFleetHealthResponse.devices:type_name -> twinsync.v1.DeviceHealth
+	3, // 7: twinsync.v1.GetFleetHealthResponse.gateways:type_name -> twinsync.v1.GatewayHealth
+	7, // 8: twinsync.v1.GetFleetHealthResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_twinsync_v1_health_proto_init() }
@@ -556,7 +659,7 @@ func file_twinsync_v1_health_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsync_v1_health_proto_rawDesc), len(file_twinsync_v1_health_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net/http"
 	"strconv"
 	"strings"
 	"unicode"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/api/twinsync/v1/twinsyncv1connect"
 	"twinsync.example/twinsync/client"
 	"twinsync.example/twinsync/internal/protocol/failover"
 )
@@ -52,6 +54,8 @@ func (p *Printer) printHealthSummary(ctx context.Context, options client.Options
 	for _, gateway := range health.Gateways {
 		if !gateway.Reporting {
 			p.printText("  gateway "+gateway.Gateway, "NOT REPORTING")
+		} else if difference := gateway.GetRevision().GetDifference(); difference != "" {
+			p.printText("  gateway "+gateway.Gateway, removeControls(difference))
 		}
 	}
 	counts := map[apiv1.ConnectionState]int{}
@@ -71,6 +75,27 @@ func (p *Printer) printHealthSummary(ctx context.Context, options client.Options
 	}
 	if len(unhealthy) > maxProblemRowCount {
 		p.printText("  more devices", "see 'twinsync status --devices'")
+	}
+}
+
+// printTwinRevisions prints the twins that answer and differ from the plan. A token with a site scope sees none.
+func (p *Printer) printTwinRevisions(ctx context.Context, options client.Options) {
+	transport := failover.NewTransport(options.TLSConfig)
+	defer transport.CloseIdleConnections()
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	ctx = failover.WithHeader(ctx, http.Header{"Authorization": {"Bearer " + options.Token}})
+	for _, url := range options.URLs {
+		rollout, err := twinsyncv1connect.NewRolloutServiceClient(transport, url).GetRollout(ctx,
+			&apiv1.GetRolloutRequest{})
+		for _, twin := range rollout.GetTwins() {
+			if twin.Reachable && twin.Difference != "" {
+				p.printText("twin "+twin.Twin, removeControls(twin.Difference))
+			}
+		}
+		if err == nil {
+			return
+		}
 	}
 }
 

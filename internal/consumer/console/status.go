@@ -33,6 +33,9 @@ func (p *Printer) PrintStatus(ctx context.Context, options client.Options, site 
 			p.printHealthSummary(ctx, options, name)
 		}
 	}
+	if !p.isJSON {
+		p.printTwinRevisions(ctx, options)
+	}
 	for _, err := range failures {
 		if partial, isPartial := errors.AsType[*client.PartialError](err); isPartial {
 			for _, missing := range partial.Sites {

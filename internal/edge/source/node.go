@@ -22,6 +22,9 @@ type Node struct {
 	input      *Input
 	logger     *slog.Logger
 	reloads    chan reload
+	// opened is closed once Run has set device, and stopping when Run takes no more reloads.
+	opened, stopping chan struct{}
+	device           *device.Device
 }
 
 // reload is a request to Run, which sends its error to result.
@@ -54,21 +57,22 @@ func (i *sourceInputs) isEqual(other *sourceInputs) bool {
 // NewNode returns a node for the configuration file at configPath. It reads from input if the
 // file names no source.
 func NewNode(configPath string, input io.Reader, logger *slog.Logger) *Node {
-	return &Node{configPath: configPath, input: NewInput(input), logger: logger, reloads: make(chan reload)}
+	return &Node{
+		configPath: configPath, input: NewInput(input), logger: logger, reloads: make(chan reload),
+		opened: make(chan struct{}), stopping: make(chan struct{}),
+	}
 }
 
-func (n *Node) loadSetup() (*nodeSetup, error) {
-	source, err := loadSource(n.configPath, Options{Input: n.input, Logger: n.logger})
+func (n *Node) loadSetup(loaded device.Config) (*nodeSetup, error) {
+	source, err := newDeviceSource(loaded.GetFile(), Options{Input: n.input, Logger: n.logger})
 	if err != nil {
 		return nil, err
 	}
 	if len(source.IgnoredColumns) > 0 {
 		n.logger.Warn("ignoring columns of the channel list", "columns", source.IgnoredColumns)
 	}
-	setup := &nodeSetup{source: source, inputs: source.inputs}
-	if setup.device, err = device.LoadConfig(n.configPath); err != nil {
-		return nil, err
-	}
+	setup := &nodeSetup{source: source, inputs: source.inputs, device: loaded}
+	setup.device.ApplyRevision = n.applyConfig
 	if err := setup.device.LoadCredential(); err != nil {
 		return nil, err
 	}
@@ -96,7 +100,11 @@ func loadSource(configPath string, options Options) (*Source, error) {
 	if err := config.Load(configPath, &settings); err != nil {
 		return nil, err
 	}
-	rows, err := table.ReadChannelRows(settings.Channels, settings.ChannelsEncoding)
+	return newDeviceSource(&settings, options)
+}
+
+func newDeviceSource(settings *config.Device, options Options) (*Source, error) {
+	rows, err := settings.ReadChannelRows()
 	if err != nil {
 		return nil, err
 	}
@@ -124,7 +132,17 @@ func ExpandDeviceName(rows []table.ChannelRow, name string) []table.ChannelRow {
 // Reload makes Run apply the current files, unless they are invalid. The device stays open. So does the connection to
 // the source, unless its settings or what it reads have changed.
 func (n *Node) Reload(ctx context.Context) error {
-	setup, err := n.loadSetup()
+	select {
+	case <-n.opened:
+		return n.device.Reload()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// applyConfig is device.Config.ApplyRevision.
+func (n *Node) applyConfig(next device.Config) error {
+	setup, err := n.loadSetup(next)
 	if err != nil {
 		return err
 	}
@@ -132,15 +150,19 @@ func (n *Node) Reload(ctx context.Context) error {
 	select {
 	case n.reloads <- reload{setup, result}:
 		return <-result
-	case <-ctx.Done():
-		return ctx.Err()
+	case <-n.stopping:
+		return device.ErrClosed
 	}
 }
 
 // Run returns when ctx ends, or when standard input has ended and shore has saved its readings.
 func (n *Node) Run(ctx context.Context) error {
 	n.input.stop = ctx.Done()
-	setup, err := n.loadSetup()
+	loaded, err := device.LoadConfig(n.configPath)
+	if err != nil {
+		return err
+	}
+	setup, err := n.loadSetup(loaded)
 	if err != nil {
 		return err
 	}
@@ -148,10 +170,14 @@ func (n *Node) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	n.device = sink.Device
+	close(n.opened)
 	for isReloaded := true; isReloaded; {
 		isReloaded, err = n.runSource(ctx, sink)
 	}
-	return errors.Join(n.finishInput(ctx, sink, err), sink.Close())
+	err = n.finishInput(ctx, sink, err)
+	close(n.stopping)
+	return errors.Join(err, sink.Close())
 }
 
 // runSource runs the sink's source until it ends, or a reload has stopped it.

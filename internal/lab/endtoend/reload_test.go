@@ -10,7 +10,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/ops/deploy"
@@ -68,10 +67,10 @@ func TestReloadReplacesTheAPICertificateAndNamesWhatNeedsARestart(t *testing.T) 
 	s.waitForLog("twin-1", `"configuration was not reloaded","error":"load api_certificate`)
 	waitForSerial(serial)
 
-	settings.APICertificate, settings.Retention = "", time.Hour
+	settings.APICertificate, settings.APIMemoryMiB = "", 512
 	issue(settings.Credential, credential.Name)
 	reload("twin-1", configPath, &settings)
-	s.waitForLog("twin-1", `after a restart","settings":["credential","retention"]`)
+	s.waitForLog("twin-1", `after a restart","settings":["credential","api_memory_mib"]`)
 
 	var gateway config.Gateway
 	expect.NoError(t, config.Load(s.getPath(gatewayNode, "config.yaml"), &gateway))

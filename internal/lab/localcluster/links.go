@@ -50,6 +50,8 @@ func (d *deployment) addGateways() {
 	for index := range gatewayCount {
 		name := getGatewayName(index)
 		file := config.Gateway{
+			// The plan of Options.Deployment does not know the link emulator.
+			Origin:     config.Origin{Standalone: true},
 			Credential: d.issueCredential(pki.Name{Role: pki.RoleGateway, Site: d.Site, Node: name}),
 			Listen:     d.ports.reserveRandom(),
 			Replicas:   d.routeEndpoints(name, d.linkEndpoints[0]),

@@ -47,6 +47,8 @@ type ListenerOptions struct {
 	FindSite func(name string) (Site, bool)
 	// GetTopology returns the current topology, of which each gateway is told its site's part.
 	GetTopology func() config.Topology
+	// GetRevision, which may be nil, returns Placement.Revision.
+	GetRevision func() uint64
 	// ObserveGatewayTime, which may be nil, receives what a gateway passes to SendGatewayTime.
 	ObserveGatewayTime func(timeMs int64)
 	Logger             *slog.Logger
@@ -96,6 +98,9 @@ func Listen(options ListenerOptions) (*Listener, error) {
 	if err != nil {
 		_ = socket.Close()
 		return nil, fmt.Errorf("listen for gateways: %w", err)
+	}
+	if options.GetRevision == nil {
+		options.GetRevision = func() uint64 { return 0 }
 	}
 	l := &Listener{options: options, listener: listener}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
@@ -197,7 +202,7 @@ func (l *Listener) serveGateway(connection *Connection) {
 	session := &shoreSession{connection: connection}
 	l.addSession(session)
 	defer l.removeSession(session)
-	placementTime := clock.Now() - placementInterval
+	placementTime, announcedRevision := clock.Now()-placementInterval, uint64(0)
 	connection.Serve(l.options.Logger, func(packet []byte) error {
 		if timeMs, isTime := parseGatewayTime(packet); isTime {
 			if l.options.ObserveGatewayTime != nil {
@@ -205,9 +210,10 @@ func (l *Listener) serveGateway(connection *Connection) {
 			}
 			return nil
 		}
-		if now := clock.Now(); now-placementTime >= placementInterval {
-			placementTime = now
+		if now := clock.Now(); now-placementTime >= placementInterval || l.options.GetRevision() != announcedRevision {
+			placementTime, announcedRevision = now, l.options.GetRevision()
 			if placement, found := findPlacement(l.options.GetTopology(), connection.Peer.Site); found {
+				placement.Revision = announcedRevision
 				connection.Send(placement.append(nil))
 			}
 		}

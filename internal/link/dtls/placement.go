@@ -23,6 +23,8 @@ type Placement struct {
 	// Generation is that of the topology. The highest one counts.
 	Generation uint64
 	Replicas   []config.Endpoint
+	// Revision is the one whose objects the node serves, or 0.
+	Revision uint64
 }
 
 func findPlacement(topology config.Topology, siteName string) (Placement, bool) {
@@ -41,7 +43,7 @@ func (p Placement) append(dst []byte) []byte {
 	for _, replica := range p.Replicas {
 		dst = wire.AppendString(wire.AppendString(dst, replica.Name), replica.Address)
 	}
-	return dst
+	return binary.AppendUvarint(dst, p.Revision)
 }
 
 // ParsePlacement parses a datagram from a replica. It returns nil if that is not a placement.
@@ -56,6 +58,8 @@ func ParsePlacement(datagram []byte) (*Placement, error) {
 			Name: reader.ReadString(), Address: reader.ReadString(),
 		})
 	}
+	placement.Revision = reader.ReadUvarint()
+	reader.ReadRest() // A later release can add fields.
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("parse placement: %w", err)
 	}

@@ -142,6 +142,7 @@ func (s *Sender) SetPolicy(policy Policy) { s.policy = policy }
 func (s *Sender) SendStatus(status protocol.GatewayStatus) {
 	if replaced := s.session.status; replaced != nil {
 		status.HealthChanges = append(replaced.HealthChanges, status.HealthChanges...)
+		status.Revisions = append(replaced.Revisions, status.Revisions...)
 	}
 	s.session.status = &status
 }

@@ -1,17 +1,25 @@
 package config
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
+	"os"
 	"time"
+
+	"twinsync.example/twinsync/internal/ops/pki"
+	"twinsync.example/twinsync/internal/ops/revision"
+	"twinsync.example/twinsync/internal/schema/table"
 )
 
 // Device configures `twinsync device`.
 type Device struct {
+	Origin        `yaml:",inline"`
 	Credential    string `yaml:"credential"`
 	DataDirectory string `yaml:"data_dir"`
 	// Gateways holds the gateways' addresses, the preferred one first.
 	Gateways []string `yaml:"gateways,flow"`
-	// Channels is the path of the channel list.
+	// Channels is the path of the channel list. A revision's list replaces it, unless the file has been edited.
 	Channels string `yaml:"channels"`
 	// ChannelsEncoding is the channel list's table.Format.Encoding.
 	ChannelsEncoding string `yaml:"channels_encoding,omitempty"`
@@ -21,10 +29,21 @@ type Device struct {
 	SpoolMaxBytes  int64         `yaml:"spool_max_bytes,omitempty"`
 	// Revoked holds the serial numbers of revoked gateway credentials.
 	Revoked []string `yaml:"revoked,omitempty"`
+	// SourceID is Source.GetLocalID for the plan that the device's own file is from, and PlannedSourceID for the
+	// revision's. Addresses that are meant for one server must not be read from another.
+	SourceID        string `yaml:"source_id,omitempty"`
+	PlannedSourceID string `yaml:"planned_source_id,omitempty"`
+
+	// plannedList is the revision's channel list, or nil if Channels applies.
+	plannedList []byte
 }
 
 // Complete implements File.
 func (c *Device) Complete(directory string) error {
+	if c.SourceID != "" && c.PlannedSourceID != "" && c.SourceID != c.PlannedSourceID {
+		return errors.New("the plan has another source URL or login, which a rollout does not carry; " +
+			"install the device's directory")
+	}
 	problems := []error{
 		ResolvePath("credential", &c.Credential, directory), ResolvePath("data_dir", &c.DataDirectory, directory),
 		ResolvePath("channels", &c.Channels, directory), c.Source.Complete(directory),
@@ -36,4 +55,43 @@ func (c *Device) Complete(directory string) error {
 		problems = append(problems, ValidateAddress("an entry of gateways", address))
 	}
 	return errors.Join(problems...)
+}
+
+// ReadChannelRows returns the device's channel list.
+func (c *Device) ReadChannelRows() ([]table.ChannelRow, error) {
+	if c.plannedList == nil {
+		return table.ReadChannelRows(c.Channels, c.ChannelsEncoding)
+	}
+	return table.DecodeChannelRows(bytes.NewReader(c.plannedList), c.Channels, c.ChannelsEncoding)
+}
+
+func (c *Device) getCredentialPath() string { return c.Credential }
+
+func (*Device) getRole() pki.Role { return pki.RoleDevice }
+
+func (c *Device) readPart(source *revision.Revision, name pki.Name) (err error) {
+	part, found := source.FindDevice(name.Node)
+	if !found {
+		return fmt.Errorf("the plan has no device %q", name.Node)
+	}
+	if err := DecodePart(source, part.Settings, c); err != nil {
+		return err
+	}
+	c.Source, c.Revoked = c.Source.ForDevice(name.Node), source.Revoked
+	c.plannedList, err = source.Read(part.Channels)
+	return err
+}
+
+// dropListIfEdited makes the file at c.Channels apply, and reports true, if it differs from the list that came with it.
+func (c *Device) dropListIfEdited(first *revision.Revision, name string) bool {
+	own, err := os.ReadFile(c.Channels)
+	if first == nil || err != nil || bytes.Equal(own, c.plannedList) {
+		return false
+	}
+	part, _ := first.FindDevice(name)
+	if original, err := first.Read(part.Channels); err != nil || bytes.Equal(own, original) {
+		return false
+	}
+	c.plannedList = nil
+	return true
 }

@@ -18,16 +18,30 @@ type File interface {
 	Complete(directory string) error
 }
 
-// Load reads the YAML file at path into file and completes it. An unknown key is an error.
+// Load reads the YAML file at path into file and completes it. An unknown key is an error. A NodeFile also gets its
+// part of the highest revision on the node's disk.
 func Load(path string, file File) error {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return fmt.Errorf("read configuration: %w", err)
+	if node, isNode := file.(NodeFile); isNode {
+		return loadNode(path, node)
 	}
-	if err = decode(text, file); err == nil {
-		err = file.Complete(filepath.Dir(path))
+	if _, err := readFile(path, file); err != nil {
+		return err
 	}
-	if err != nil {
+	return completeFile(path, file)
+}
+
+func readFile(path string, file File) (text []byte, err error) {
+	if text, err = os.ReadFile(path); err != nil {
+		return nil, fmt.Errorf("read configuration: %w", err)
+	}
+	if err := decode(text, file); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return text, nil
+}
+
+func completeFile(path string, file File) error {
+	if err := file.Complete(filepath.Dir(path)); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil

@@ -10,6 +10,7 @@ const DefaultBackfillSpeed = 5.5
 
 // Gateway configures one of a site's gateways.
 type Gateway struct {
+	Origin     `yaml:",inline"`
 	Credential string `yaml:"credential"`
 	// Listen is the address at which devices connect.
 	Listen string `yaml:"listen"`

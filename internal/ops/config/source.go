@@ -2,6 +2,8 @@ package config
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"maps"
@@ -100,6 +102,13 @@ func (s Source) ForDevice(name string) Source {
 		s.Filter[field] = strings.ReplaceAll(value, DevicePlaceholder, name)
 	}
 	return s
+}
+
+// GetLocalID returns a digest of the settings that no revision holds.
+func (s Source) GetLocalID() (string, error) {
+	local, _, err := Split(&Device{Source: s})
+	digest := sha256.Sum256(local)
+	return hex.EncodeToString(digest[:8]), err
 }
 
 // ParseURL returns URL with its default port. For standard input the result has an empty scheme.

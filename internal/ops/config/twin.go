@@ -34,6 +34,7 @@ const (
 
 // Twin configures one shore node.
 type Twin struct {
+	Origin        `yaml:",inline"`
 	Credential    string `yaml:"credential"`
 	DataDirectory string `yaml:"data_dir"`
 	// Listen holds the local addresses. An empty one is the node's address in Topology.
@@ -42,8 +43,7 @@ type Twin struct {
 	Tokens   []Token  `yaml:"tokens"`
 	// Revoked holds the serial numbers of revoked credentials, and the hashes of revoked tokens.
 	Revoked []string `yaml:"revoked,omitempty"`
-	// Planned holds each site's gateways and devices. A change of it, RemovedDevices, AlarmRules or LagLimits takes
-	// effect only with a higher Topology.Generation.
+	// Planned holds each site's gateways and devices.
 	Planned map[string]PlannedNodes `yaml:"planned,omitempty"`
 	// RemovedDevices holds, by site, the devices that have left the plan. They have history but no live
 	// values.

@@ -12,12 +12,9 @@ import (
 	"twinsync.example/twinsync/internal/shore/twin/alarm"
 )
 
-// checkSiteConfig refuses a configuration of site that is too large for a twin to apply in any generation.
-func (r *renderer) checkSiteConfig(site string) error {
-	settings := config.Twin{
-		Topology: config.Topology{Generation: math.MaxUint64}, Planned: r.next.Planned, LagLimits: r.next.LagLimits,
-		RemovedDevices: r.next.RemovedDevices, AlarmRules: r.next.AlarmRules, Retention: r.next.Retention,
-	}
+// checkSiteConfig refuses a configuration of site that is too large for a twin to apply under any number.
+func checkSiteConfig(settings config.Twin, site string) error {
+	settings.Topology.Generation = math.MaxUint64
 	if _, err := shore.EncodeSiteConfig(&settings, site); err != nil {
 		return fmt.Errorf("site %q: %w", site, err)
 	}

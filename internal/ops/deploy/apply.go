@@ -13,6 +13,7 @@ import (
 	"twinsync.example/twinsync/internal/base/atomicfile"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/ops/pki"
+	"twinsync.example/twinsync/internal/ops/revision"
 )
 
 const (
@@ -25,6 +26,8 @@ const (
 type Result struct {
 	// Changed holds the relative paths of the node directories and clients' files that differ.
 	Changed []string
+	// Local holds those of Changed in which more differs than a rollout carries.
+	Local []string
 	// Revoked holds the nodes and tokens whose secrets are revoked.
 	Revoked []string
 	// Warnings names the ignored columns of the channel lists.
@@ -36,6 +39,8 @@ type Result struct {
 // Change is an update of a deployment directory that is validated but not yet written.
 type Change struct {
 	Result
+	// Revision is what the directory holds after Write.
+	Revision  *revision.Revision
 	directory string
 	// files maps the relative path of each file that differs to its new content.
 	files map[string][]byte
@@ -120,9 +125,24 @@ func (r *renderer) prepare(directory string, plan *Plan) (*Change, error) {
 	if err := r.render(plan); err != nil {
 		return nil, err
 	}
-	change := &Change{directory: directory, files: map[string][]byte{}, state: r.next}
+	signed, isNew, err := r.signRevision(directory)
+	if err != nil {
+		return nil, err
+	}
+	r.next.Topology.Generation, r.next.Revisions = signed.Number, r.previous.Revisions
+	r.next.addKnownRevision(signed)
+	change := &Change{Revision: signed, directory: directory, files: map[string][]byte{}, state: r.next}
+	if err := r.addRevisionFiles(directory, signed); err != nil {
+		return nil, err
+	}
+	if isNew && r.earlierPlan == 0 {
+		if err := archivePlan(change.files, plan, signed.Number); err != nil {
+			return nil, err
+		}
+	}
 	change.Warnings, change.interimState = r.warnings, r.previous
 	change.interimState.Revoked, change.interimState.RevokedRoles = r.next.Revoked, r.next.RevokedRoles
+	change.interimState.RevokedSites = r.next.RevokedSites
 	change.Revoked, change.Irreversible = r.revoked, r.listIrreversible()
 	for _, path := range slices.Sorted(maps.Keys(r.files)) {
 		existing, err := os.ReadFile(filepath.Join(directory, path))
@@ -133,14 +153,18 @@ func (r *renderer) prepare(directory string, plan *Plan) (*Change, error) {
 			continue
 		}
 		change.files[path] = r.files[path]
-		if node := filepath.Dir(path); node != "." {
+		switch node, name := filepath.Dir(path), filepath.Base(path); {
+		case node != "." && (name == revisionName || name == channelsName):
 			change.Changed = append(change.Changed, node)
-		} else if filepath.Ext(path) == tokenExtension || path == clientAuthorityName && existing != nil {
-			change.Changed = append(change.Changed, path)
+		case node != ".":
+			change.Local = append(change.Local, node)
+		case filepath.Ext(path) == tokenExtension || path == clientAuthorityName && existing != nil:
+			change.Local = append(change.Local, path)
 		}
 	}
 	unreported, err := r.listUnreported(directory)
-	change.Changed = slices.Compact(slices.Sorted(slices.Values(append(change.Changed, unreported...))))
+	change.Local = slices.Compact(slices.Sorted(slices.Values(append(change.Local, unreported...))))
+	change.Changed = slices.Compact(slices.Sorted(slices.Values(append(change.Changed, change.Local...))))
 	// Only deploy/install reads an identity, so a new one is no change that a node needs.
 	for node, name := range r.nodeNames {
 		path, identity := filepath.Join(node, identityName), fmt.Appendln(nil, name)
@@ -175,8 +199,8 @@ func (c *Change) writeForCaller() (Result, error) {
 	return c.Result, c.MarkReported()
 }
 
-// Write records the revocations, and writes the secrets, the configurations that refer to them, and the state, so that
-// the next run completes an interrupted one.
+// Write records the revocations, and writes the secrets, the revisions and configurations that refer to them, and the
+// state, so that the next run completes an interrupted one.
 func (c *Change) Write() error {
 	err := atomicfile.Write(filepath.Join(c.directory, unreportedName), []byte(strings.Join(c.Changed, "\n")))
 	if err != nil {
@@ -187,9 +211,10 @@ func (c *Change) Write() error {
 			return err
 		}
 	}
-	for _, isConfig := range []bool{false, true} {
+	phaseByName := map[string]int{revisionName: 1, configName: 2}
+	for phase := range len(phaseByName) + 1 {
 		for path, content := range c.files {
-			if (filepath.Base(path) == configName) != isConfig {
+			if phaseByName[filepath.Base(path)] != phase {
 				continue
 			}
 			if err := atomicfile.Write(filepath.Join(c.directory, path), content); err != nil {

@@ -3,6 +3,7 @@ package deploy
 import (
 	"fmt"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -17,7 +18,7 @@ func TestChangesOfAnInterruptedRunAreListedAgain(t *testing.T) {
 	interrupted := expect.Must(Prepare(directory, nil))
 	expect.NoError(t, interrupted.Write())
 	expect.Equal(t, "changed paths", expect.Must(Apply(directory, nil)).Changed,
-		[]string{"fenmark/wtg1", "fenmark/wtg2"})
+		[]string{"fenmark/wtg1", "fenmark/wtg2", "twin-1", "twin-2", "twin-3"})
 	expect.Equal(t, "count after a complete run", len(expect.Must(Apply(directory, nil)).Changed), 0)
 }
 
@@ -38,7 +39,8 @@ func TestTwinFileWithAnotherTokenHashRevivesNoToken(t *testing.T) {
 	for node, isAmbiguous := range map[string]bool{"twin-3.old": false, "twin-1": true, "twin-3": true} {
 		directory := expect.Must(createDeployment(t, channelList))
 		hash := config.HashSecret(strings.TrimSpace(readText(directory, "read.token")))
-		text := strings.Replace(readText(directory, "twin-3/config.yaml"), hash, otherHash, 1)
+		text := strings.Replace(readSettings[config.Twin](directory, "twin-3"), hash, otherHash, 1)
+		text = regexp.MustCompile("(?m)^revision:.*$").ReplaceAllString(text, "")
 		expect.NoError(t, atomicfile.Write(filepath.Join(directory, node, configName), []byte(text)))
 		change := expect.Must(Prepare(directory, nil))
 		nextHash := change.state.TokenHashes["read.token"]

@@ -117,12 +117,13 @@ func TestApplyRevokesReplacedAndRemovedNodes(t *testing.T) {
 	}
 }
 
-func TestApplyChangesOnlyDevicesAfterABoundChange(t *testing.T) {
+func TestBoundChangeNeedsNoInstallation(t *testing.T) {
 	directory, err := createDeployment(t, channelList)
 	expect.NoError(t, err)
 	editFile(t, filepath.Join(directory, "channels.csv"), "0.02", "0.01")
 	if result, err := Apply(directory, nil); err != nil ||
-		!slices.Equal(result.Changed, []string{"fenmark/wtg1", "fenmark/wtg2"}) {
+		len(result.Local) > 0 ||
+		!slices.Equal(result.Changed, []string{"fenmark/wtg1", "fenmark/wtg2", "twin-1", "twin-2", "twin-3"}) {
 		t.Errorf("result = %+v, err = %v", result, err)
 	}
 }

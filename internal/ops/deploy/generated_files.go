@@ -7,6 +7,7 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/ops/pki"
@@ -18,9 +19,15 @@ func (s *state) mergeGeneratedFiles(directory string, authority *pki.Authority) 
 	// The patterns are valid, and Glob has no other error.
 	twins, _ := fs.Glob(os.DirFS(directory), "*/"+configName)
 	siteNodes, _ := fs.Glob(os.DirFS(directory), "*/*/"+configName)
+	load := func(file string, settings config.NodeFile) bool {
+		site, node := path.Split(path.Dir(file))
+		name := pki.Name{Site: strings.TrimSuffix(site, "/"), Node: node}
+		return config.LoadFirst(filepath.Join(directory, file), settings, authority, name) == nil
+	}
 	var twinSettings []*config.Twin
 	for _, file := range twins {
-		if settings := new(config.Twin); config.Load(filepath.Join(directory, file), settings) == nil {
+		if settings := new(config.Twin); load(file, settings) {
+			s.addKnownRevision(settings.GetRevision())
 			s.addRevoked(settings.Revoked...)
 			// A copy under another name is not what apply wrote last.
 			if _, isNode := settings.Topology.FindNode(path.Dir(file)); isNode {
@@ -38,12 +45,12 @@ func (s *state) mergeGeneratedFiles(directory string, authority *pki.Authority) 
 	for _, file := range siteNodes {
 		var device config.Device
 		var gateway config.Gateway
-		if config.Load(filepath.Join(directory, file), &device) == nil {
+		if load(file, &device) {
 			known, found := s.Spools[path.Dir(file)], resolveSpoolLimits(device.SpoolRetention, device.SpoolMaxBytes)
 			s.Spools[path.Dir(file)] = spoolLimits{
 				Retention: max(known.Retention, found.Retention), MaxBytes: max(known.MaxBytes, found.MaxBytes),
 			}
-		} else if config.Load(filepath.Join(directory, file), &gateway) == nil {
+		} else if load(file, &gateway) {
 			s.addRevoked(gateway.Revoked...)
 		}
 	}
@@ -64,8 +71,7 @@ func (s *state) mergeTwin(settings *config.Twin) {
 		s.mergeToken(token.Name+tokenExtension, token.SHA256, settings.Topology.Generation > s.Topology.Generation)
 	}
 	if settings.Topology.Generation > s.Topology.Generation {
-		s.Topology, s.RemovedDevices, s.AlarmRules = settings.Topology, settings.RemovedDevices, settings.AlarmRules
-		s.Planned, s.LagLimits = settings.Planned, settings.LagLimits
+		s.Topology, s.RemovedDevices = settings.Topology, settings.RemovedDevices
 		s.Retention, s.AlarmRetention = settings.Retention, settings.AlarmRetention
 	}
 	s.Retention = max(s.Retention, settings.Retention)

@@ -16,6 +16,18 @@ func readText(directory, name string) string {
 	return string(expect.Must(os.ReadFile(filepath.Join(directory, name))))
 }
 
+// readSettings returns the YAML of all settings of node, without the number of their revision.
+func readSettings[Settings any](directory, node string) string {
+	settings := any(new(Settings)).(config.File)
+	if err := config.Load(filepath.Join(directory, node, configName), settings); err != nil {
+		panic(err)
+	}
+	if twin, isTwin := settings.(*config.Twin); isTwin {
+		twin.Topology.Generation = 0
+	}
+	return string(expect.Must(config.Encode(settings)))
+}
+
 func readSerial(directory, node string) string {
 	return expect.Must(pki.Load(filepath.Join(directory, node, credentialName))).Serial
 }
@@ -25,7 +37,7 @@ func TestOlderStateUndoesNothing(t *testing.T) {
 	olderState, planPath := readText(directory, stateName), filepath.Join(directory, PlanName)
 	editFile(t, planPath, "wtg2", "wtg3")
 	expect.Must(Apply(directory, []string{"fenmark/wtg1", "twin-1", "read.token"}))
-	twinText, serial := readText(directory, "twin-2/config.yaml"), readSerial(directory, "fenmark/wtg1")
+	twinText, serial := readSettings[config.Twin](directory, "twin-2"), readSerial(directory, "fenmark/wtg1")
 	_, applied, err := Load(directory)
 	expect.NoError(t, err)
 	restoreState := func() {
@@ -34,7 +46,7 @@ func TestOlderStateUndoesNothing(t *testing.T) {
 
 	restoreState()
 	expect.Must(Apply(directory, nil))
-	expect.Equal(t, "twin's configuration", readText(directory, "twin-2/config.yaml"), twinText)
+	expect.Equal(t, "twin's configuration", readSettings[config.Twin](directory, "twin-2"), twinText)
 	expect.Equal(t, "credential in use", readSerial(directory, "fenmark/wtg1"), serial)
 
 	restoreState()
@@ -82,7 +94,7 @@ func TestRevocationReachesThoseWhoTrustTheRole(t *testing.T) {
 		serial := readSerial(directory, node)
 		expect.Must(Apply(directory, []string{node}))
 		expect.Equal(t, node+" in a device's and a client's file", [2]bool{
-			strings.Contains(readText(directory, "fenmark/wtg1/config.yaml"), serial),
+			strings.Contains(readSettings[config.Device](directory, "fenmark/wtg1"), serial),
 			strings.Contains(readText(directory, "ca.pem"), serial),
 		}, expected)
 	}

@@ -7,14 +7,13 @@ import (
 	"maps"
 	"os"
 	"path"
-	"reflect"
 	"slices"
 	"strings"
-	"time"
 
 	"twinsync.example/twinsync/internal/edge/source"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/ops/pki"
+	"twinsync.example/twinsync/internal/ops/revision"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/alarmrule"
 	"twinsync.example/twinsync/internal/schema/table"
@@ -42,15 +41,21 @@ type renderer struct {
 	files map[string][]byte
 	// nodeNames holds each node's name by its directory.
 	nodeNames map[string]pki.Name
+	// draft holds what travels, and files what does not.
+	draft *revision.Draft
+	// earlierPlan is the number under which the plan has been applied before, or 0 for the present plan.
+	earlierPlan uint64
+	isUndo      bool
 }
 
 func newRenderer(authority *pki.Authority, previous state, replaced []string) *renderer {
 	next := newState()
 	next.Version, next.Revoked = stateVersion, slices.Clone(previous.Revoked)
 	maps.Copy(next.RevokedRoles, previous.RevokedRoles)
+	maps.Copy(next.RevokedSites, previous.RevokedSites)
 	return &renderer{
 		authority: authority, previous: previous, next: next, replaced: replaced, files: map[string][]byte{},
-		nodeNames: map[string]pki.Name{},
+		nodeNames: map[string]pki.Name{}, draft: revision.NewDraft(),
 	}
 }
 
@@ -61,38 +66,44 @@ func (r *renderer) render(plan *Plan) error {
 	}
 	r.updateTopology(plan)
 	tokens := r.issueTokens(plan)
-	r.files[clientAuthorityName] = append(pki.EncodeRevoked(r.next.listRevoked(pki.RoleTwin)),
+	r.files[clientAuthorityName] = append(pki.EncodeRevoked(r.next.listRevoked("", pki.RoleTwin)),
 		r.authority.EncodeCertificate()...)
+	shared := config.Twin{
+		Origin:         config.Origin{FirstRevision: revisionName},
+		Credential:     credentialName,
+		DataDirectory:  dataName,
+		Topology:       r.next.Topology,
+		Planned:        listPlannedNodes(plan),
+		RemovedDevices: r.next.RemovedDevices,
+		AlarmRules:     listAlarmRules(plan),
+		Alertmanagers:  plan.Alertmanagers,
+		Tokens:         tokens,
+		Revoked:        r.next.Revoked,
+		Retention:      plan.Retention,
+		AlarmRetention: plan.AlarmRetention,
+		APIMemoryMiB:   plan.APIMemoryMiB,
+		LagLimits:      plan.LagLimits,
+		Training:       plan.Training,
+	}
 	for _, twin := range plan.Twins {
-		err := r.addConfig(twin.Name, &config.Twin{
-			Credential:     credentialName,
-			DataDirectory:  dataName,
-			Topology:       r.next.Topology,
-			Planned:        r.next.Planned,
-			RemovedDevices: r.next.RemovedDevices,
-			AlarmRules:     r.next.AlarmRules,
-			Alertmanagers:  plan.Alertmanagers,
-			Tokens:         tokens,
-			Revoked:        r.next.Revoked,
-			Listen: config.Listen{
-				API: twin.getListenAddress(0), Link: twin.getListenAddress(1), Peer: twin.getListenAddress(2),
-			},
-			APICertificate: twin.APICertificate,
-			Retention:      plan.Retention,
-			AlarmRetention: plan.AlarmRetention,
-			APIMemoryMiB:   plan.APIMemoryMiB,
-			LagLimits:      plan.LagLimits,
-			Training:       plan.Training,
-		})
+		settings := shared
+		settings.APICertificate, settings.Listen = twin.APICertificate, config.Listen{
+			API: twin.getListenAddress(0), Link: twin.getListenAddress(1), Peer: twin.getListenAddress(2),
+		}
+		planned, err := r.addConfig(twin.Name, &settings)
 		if err != nil {
 			return err
 		}
+		r.draft.Settings = r.draft.AddObject(planned)
 	}
 	for _, site := range plan.Sites {
+		r.draft.Sites[site.Name] = &revision.SiteDraft{
+			Devices: map[string]revision.DevicePart{}, Revoked: r.next.listRevoked(site.Name, pki.RoleGateway),
+		}
 		if err := errors.Join(r.renderGateways(plan, site), r.renderDevices(site)); err != nil {
 			return err
 		}
-		if err := errors.Join(r.checkSiteConfig(site.Name), r.checkAlarmRules(&site)); err != nil {
+		if err := errors.Join(checkSiteConfig(shared, site.Name), r.checkAlarmRules(&site)); err != nil {
 			return err
 		}
 	}
@@ -141,6 +152,9 @@ func (r *renderer) getFormerRole(node string) pki.Role {
 func (r *renderer) revokeSecret(name, id string, role pki.Role) {
 	r.next.addRevoked(id)
 	r.next.RevokedRoles[id], r.revoked = role, append(r.revoked, name)
+	if site, _, isInSite := strings.Cut(name, "/"); isInSite {
+		r.next.RevokedSites[id] = site
+	}
 }
 
 func (r *renderer) mayKeepSecret(name, id string) bool {
@@ -190,33 +204,32 @@ func (r *renderer) issueTokens(plan *Plan) []config.Token {
 	return tokens
 }
 
+func listAlarmRules(plan *Plan) map[string][]alarmrule.Rule {
+	bySite := map[string][]alarmrule.Rule{}
+	for _, site := range plan.Sites {
+		if len(site.Alarms) > 0 {
+			bySite[site.Name] = site.Alarms
+		}
+	}
+	return bySite
+}
+
+// updateTopology leaves the generation to the revision, whose number it is.
 func (r *renderer) updateTopology(plan *Plan) {
-	topology := config.Topology{Generation: r.previous.Topology.Generation}
+	var topology config.Topology
 	for _, twin := range plan.Twins {
 		topology.Nodes = append(topology.Nodes, twin.GetNode())
 	}
 	var siteNames []string
-	r.next.AlarmRules = map[string][]alarmrule.Rule{}
 	for _, site := range plan.Sites {
 		siteNames = append(siteNames, site.Name)
-		if len(site.Alarms) > 0 {
-			r.next.AlarmRules[site.Name] = site.Alarms
-		}
 	}
 	topology.Sites, topology.RemovedSites = placeSites(siteNames, plan.listActiveNodes(), &r.previous.Topology)
 	r.warnings = append(r.warnings, listFatalZoneLosses(&topology)...)
 	r.next.FormerReplicas = r.previous.listFormerReplicas(topology.ListStoredSites(), plan.listActiveTwins())
 	r.next.RemovedDevices = r.listRemovedDevices()
-	r.next.Planned, r.next.LagLimits = listPlannedNodes(plan), plan.LagLimits
 	r.next.Retention = cmp.Or(plan.Retention, config.DefaultRetention)
 	r.next.AlarmRetention = config.ResolveAlarmRetention(plan.AlarmRetention, plan.Retention)
-	if !reflect.DeepEqual(topology, r.previous.Topology) || !r.next.hasSameSiteConfigs(&r.previous) {
-		topology.Generation++
-		// The previous state can be from a backup, so only the clock exceeds every generation that twins have seen.
-		if topology.Generation > 1 {
-			topology.Generation = max(topology.Generation, uint64(time.Now().UnixMilli()))
-		}
-	}
 	r.next.Topology = topology
 }
 
@@ -233,6 +246,7 @@ func (r *renderer) renderGateways(plan *Plan, site Site) error {
 	}
 	for _, gateway := range site.Gateways {
 		file := &config.Gateway{
+			Origin:        config.Origin{FirstRevision: revisionName},
 			Credential:    credentialName,
 			Listen:        gateway.getListenAddress(0),
 			Replicas:      replicas,
@@ -241,11 +255,13 @@ func (r *renderer) renderGateways(plan *Plan, site Site) error {
 			BatchRows:     site.BatchRows,
 			BackfillSpeed: site.BackfillSpeed,
 			LagLimits:     plan.LagLimits,
-			Revoked:       r.next.Revoked,
+			Revoked:       r.next.listRevoked(site.Name, pki.RoleTwin, pki.RoleGateway, pki.RoleDevice),
 		}
-		if err := r.addConfig(path.Join(site.Name, gateway.Name), file); err != nil {
+		planned, err := r.addConfig(path.Join(site.Name, gateway.Name), file)
+		if err != nil {
 			return err
 		}
+		r.draft.Sites[site.Name].Settings = r.draft.AddObject(planned)
 	}
 	return nil
 }
@@ -263,7 +279,6 @@ func (g *DeviceGroup) readSchema() (*schema.Schema, error) {
 }
 
 func (r *renderer) renderDevices(site Site) error {
-	revoked := r.next.listRevoked(pki.RoleGateway)
 	var gateways []string
 	for _, gateway := range site.Gateways {
 		gateways = append(gateways, gateway.getAddress(0))
@@ -281,22 +296,34 @@ func (r *renderer) renderDevices(site Site) error {
 		if err != nil {
 			return err
 		}
+		sourceID, err := group.Source.GetLocalID()
+		if err != nil {
+			return err
+		}
+		shared := config.Device{
+			Origin:           config.Origin{FirstRevision: revisionName},
+			Credential:       credentialName,
+			DataDirectory:    dataName,
+			Gateways:         gateways,
+			Channels:         channelsName,
+			ChannelsEncoding: group.ChannelsEncoding,
+			Source:           group.Source,
+			SpoolRetention:   group.SpoolRetention,
+			SpoolMaxBytes:    group.SpoolMaxBytes,
+			SourceID:         sourceID,
+			PlannedSourceID:  sourceID,
+		}
+		_, planned, err := config.Split(&shared)
+		if err != nil {
+			return err
+		}
+		part := revision.DevicePart{Settings: r.draft.AddObject(planned), Channels: r.draft.AddObject(channels)}
 		for _, name := range group.Names {
-			node := path.Join(site.Name, name)
-			r.files[path.Join(node, channelsName)] = channels
-			settings := &config.Device{
-				Credential:       credentialName,
-				DataDirectory:    dataName,
-				Gateways:         gateways,
-				Channels:         channelsName,
-				ChannelsEncoding: group.ChannelsEncoding,
-				Source:           group.Source.ForDevice(name),
-				SpoolRetention:   group.SpoolRetention,
-				SpoolMaxBytes:    group.SpoolMaxBytes,
-				Revoked:          revoked,
-			}
+			node, settings := path.Join(site.Name, name), shared
+			settings.Source = group.Source.ForDevice(name)
+			r.files[path.Join(node, channelsName)], r.draft.Sites[site.Name].Devices[name] = channels, part
 			r.next.Spools[node] = resolveSpoolLimits(group.SpoolRetention, group.SpoolMaxBytes)
-			if err := r.addConfig(node, settings); err != nil {
+			if _, err := r.addConfig(node, &settings); err != nil {
 				return err
 			}
 			ignored, err := source.ValidateChannels(settings.Source, source.ExpandDeviceName(rows, name))
@@ -317,12 +344,13 @@ func (r *renderer) renderDevices(site Site) error {
 	return nil
 }
 
-// addConfig adds a node's configuration and validates it as the node will.
-func (r *renderer) addConfig(node string, file config.File) error {
-	if err := errors.Join(r.addYAML(path.Join(node, configName), file), file.Complete(node)); err != nil {
-		return fmt.Errorf("configuration of %s: %w", node, err)
+// addConfig adds a node's own file, and returns the rest of its settings. It validates them as the node will.
+func (r *renderer) addConfig(node string, file config.File) (planned []byte, err error) {
+	r.files[path.Join(node, configName)], planned, err = config.Split(file)
+	if err = errors.Join(err, file.Complete(node)); err != nil {
+		return nil, fmt.Errorf("configuration of %s: %w", node, err)
 	}
-	return nil
+	return planned, nil
 }
 
 func (r *renderer) addYAML(path string, file any) (err error) {

@@ -19,7 +19,7 @@ func TestNextRunCompletesAnInterruptedRevocation(t *testing.T) {
 
 	expect.Must(Apply(directory, nil))
 	hash := config.HashSecret(strings.TrimSpace(readText(directory, "read.token")))
-	twinText := readText(directory, "twin-1/config.yaml")
+	twinText := readSettings[config.Twin](directory, "twin-1")
 	expect.Equal(t, "the twin has the new token", strings.Contains(twinText, hash), true)
 }
 

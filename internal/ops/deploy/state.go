@@ -3,17 +3,14 @@ package deploy
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
-	"reflect"
 	"slices"
 	"time"
 
 	"twinsync.example/twinsync/internal/edge/spool"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/ops/pki"
-	"twinsync.example/twinsync/internal/schema/alarmrule"
 )
 
 const (
@@ -35,17 +32,20 @@ type state struct {
 	Revoked []string `yaml:"revoked"`
 	// RevokedRoles holds the role of each element of Revoked for which that is known.
 	RevokedRoles map[string]pki.Role `yaml:"revoked_roles,omitempty"`
-	// Planned and LagLimits are those of config.Twin.
-	Planned   map[string]config.PlannedNodes `yaml:"planned,omitempty"`
-	LagLimits config.LagLimits               `yaml:"lag_limits,omitempty"`
+	// RevokedSites holds the site of each revoked gateway and device for which that is known.
+	RevokedSites map[string]string `yaml:"revoked_sites,omitempty"`
+	// Revisions holds the newest revisions that are known here, in ascending order. Topology.Generation is the one that
+	// was applied last.
+	Revisions []uint64 `yaml:"revisions,omitempty,flow"`
 	// RemovedDevices is config.Twin.RemovedDevices.
 	RemovedDevices map[string][]string `yaml:"removed_devices,omitempty"`
-	// AlarmRules is config.Twin.AlarmRules.
-	AlarmRules map[string][]alarmrule.Rule `yaml:"alarm_rules,omitempty"`
+	// Earlier releases wrote these keys, which are ignored.
+	ReleasedPlanned    any `yaml:"planned,omitempty"`
+	ReleasedLagLimits  any `yaml:"lag_limits,omitempty"`
+	ReleasedAlarmRules any `yaml:"alarm_rules,omitempty"`
 	// AlarmUnits holds the unit that each planned rule has on the twins, by getAlarmUnitKey.
 	AlarmUnits map[string]string `yaml:"alarm_units,omitempty"`
-	// Retention and AlarmRetention are the plan's, with their defaults, or 0 if they are unknown. Devices learn of a
-	// change of Retention with the next topology generation.
+	// Retention and AlarmRetention are the plan's, with their defaults, or 0 if they are unknown.
 	Retention      time.Duration `yaml:"retention,omitempty"`
 	AlarmRetention time.Duration `yaml:"alarm_retention,omitempty"`
 	// Spools maps a device's directory to its limits, if they are known.
@@ -73,16 +73,9 @@ func resolveSpoolLimits(retention time.Duration, maxBytes int64) spoolLimits {
 func newState() state {
 	return state{
 		Credentials: map[string]issuedCredential{}, RevokedRoles: map[string]pki.Role{},
-		Spools: map[string]spoolLimits{}, TokenHashes: map[string]string{}, AlarmUnits: map[string]string{},
+		RevokedSites: map[string]string{},
+		Spools:       map[string]spoolLimits{}, TokenHashes: map[string]string{}, AlarmUnits: map[string]string{},
 	}
-}
-
-// hasSameSiteConfigs reports whether s and other give each site the same twin.SiteConfig, apart from its revision.
-func (s *state) hasSameSiteConfigs(other *state) bool {
-	return reflect.DeepEqual(s.Planned, other.Planned) && s.LagLimits.Resolve() == other.LagLimits.Resolve() &&
-		maps.EqualFunc(s.RemovedDevices, other.RemovedDevices, slices.Equal) &&
-		maps.EqualFunc(s.AlarmRules, other.AlarmRules, slices.Equal) &&
-		cmp.Or(s.Retention, config.DefaultRetention) == cmp.Or(other.Retention, config.DefaultRetention)
 }
 
 func (s *state) isRevoked(secretID string) bool { return slices.Contains(s.Revoked, secretID) }
@@ -95,10 +88,10 @@ func (s *state) addRevoked(secretIDs ...string) {
 	}
 }
 
-// listRevoked returns the revoked secrets that can have role.
-func (s *state) listRevoked(role pki.Role) []string {
+// listRevoked returns the revoked secrets that can have one of roles, and are not of another site than site.
+func (s *state) listRevoked(site string, roles ...pki.Role) []string {
 	return slices.DeleteFunc(slices.Clone(s.Revoked), func(id string) bool {
-		return cmp.Or(s.RevokedRoles[id], role) != role
+		return !slices.Contains(roles, cmp.Or(s.RevokedRoles[id], roles[0])) || cmp.Or(s.RevokedSites[id], site) != site
 	})
 }
 
@@ -115,12 +108,16 @@ func loadState(directory string) (*pki.Authority, state, error) {
 	if err := config.Load(filepath.Join(directory, stateName), &loaded); err != nil {
 		return nil, loaded, err
 	}
+	authority, err := loadAuthority(directory)
+	return authority, loaded, err
+}
+
+func loadAuthority(directory string) (*pki.Authority, error) {
 	text, err := os.ReadFile(filepath.Join(directory, authorityName))
 	if err != nil {
-		return nil, loaded, fmt.Errorf("read authority: %w", err)
+		return nil, fmt.Errorf("read authority: %w", err)
 	}
-	authority, err := pki.ParseAuthority(text)
-	return authority, loaded, err
+	return pki.ParseAuthority(text)
 }
 
 // Load returns the authority of the deployment in directory, and the topology that was applied last.

@@ -24,8 +24,8 @@ var (
 
 // Authority signs the credentials of one deployment.
 type Authority struct {
-	certificate *x509.Certificate
-	key         any
+	Trust
+	key any
 }
 
 // NewAuthority generates an authority and returns it with the PEM text that ParseAuthority reads.
@@ -47,7 +47,7 @@ func ParseAuthority(text []byte) (*Authority, error) {
 	if err != nil {
 		return nil, fmt.Errorf("parse authority: %w", err)
 	}
-	return &Authority{certificate: pair.Leaf, key: pair.PrivateKey}, nil
+	return &Authority{Trust: Trust{pair.Leaf}, key: pair.PrivateKey}, nil
 }
 
 // EncodeCertificate returns the authority's public certificate as PEM text, for API clients.
@@ -90,7 +90,7 @@ func createCertificate(template *x509.Certificate, issuer *Authority) ([]byte, e
 		return nil, fmt.Errorf("generate key: %w", err)
 	}
 	if issuer == nil {
-		issuer = &Authority{certificate: template, key: key}
+		issuer = &Authority{Trust: Trust{template}, key: key}
 	}
 	template.NotBefore, template.NotAfter = notBefore, notAfter
 	certificate, err := x509.CreateCertificate(rand.Reader, template, issuer.certificate, key.Public(), issuer.key)

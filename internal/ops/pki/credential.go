@@ -58,6 +58,7 @@ func GetPeer(certificate *x509.Certificate) Peer {
 // Credential is a node's own identity and its trust in others. It is safe for concurrent use.
 type Credential struct {
 	Peer
+	Trust
 	// Certificate holds the node's certificate alone: every peer already has the authority's.
 	Certificate tls.Certificate
 	// Roots holds the authority's certificate.
@@ -105,7 +106,9 @@ func Parse(text []byte) (*Credential, error) {
 		return nil, fmt.Errorf("parse authority certificate: %w", err)
 	}
 	pair.Certificate = pair.Certificate[:1]
-	credential := &Credential{Peer: GetPeer(pair.Leaf), Certificate: pair, Roots: x509.NewCertPool()}
+	credential := &Credential{
+		Peer: GetPeer(pair.Leaf), Certificate: pair, Roots: x509.NewCertPool(), Trust: Trust{root},
+	}
 	credential.Roots.AddCert(root)
 	return credential, nil
 }

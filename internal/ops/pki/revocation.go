@@ -96,6 +96,24 @@ func LoadClientTLSConfig(path string) (*tls.Config, error) {
 	}}, nil
 }
 
+// LoadTwinTLSConfig is LoadClientTLSConfig for a client that asks for serverName, and accepts any twin's credential.
+func LoadTwinTLSConfig(path, serverName string) (*tls.Config, error) {
+	base, err := LoadClientTLSConfig(path)
+	if err != nil {
+		return nil, err
+	}
+	verifier := &Credential{Roots: base.RootCAs}
+	return &tls.Config{
+		ServerName: serverName,
+		// Verify replaces the host name check with a check of the role.
+		InsecureSkipVerify: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			_, err := verifier.Verify([][]byte{state.PeerCertificates[0].Raw}, Name{Role: RoleTwin})
+			return errors.Join(err, base.VerifyConnection(state))
+		},
+	}, nil
+}
+
 // NewRevokedError returns the error that refuses p's revoked certificate.
 func (p Peer) NewRevokedError() error {
 	return fmt.Errorf("certificate %s of %v is revoked", p.Serial, p.Name)

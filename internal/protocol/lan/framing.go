@@ -39,10 +39,12 @@ const (
 	kindModelRequest
 	kindModelPart
 	kindPing
+	kindRevisionStatus
+	kindRevision
 )
 
-// Message is *Hello, *Frame, *Report, *Close, *Status, *LinkQuery, *Ping or *ModelRequest from a device, and
-// *Heartbeat, *Reject, *Directive, *LinkAnswer, *ModelPart or *Refuse from a gateway.
+// Message is *Hello, *Frame, *Report, *Close, *Status, *LinkQuery, *Ping, *ModelRequest or *RevisionStatus
+// from a device, and *Heartbeat, *Reject, *Directive, *LinkAnswer, *ModelPart, *Revision or *Refuse from a gateway.
 type Message interface {
 	appendBody(dst []byte) []byte
 }
@@ -113,6 +115,10 @@ func parseRareBody(kind uint8, body []byte) (Message, error) {
 		message = &Refuse{}
 	case kindModelRequest:
 		message = &ModelRequest{}
+	case kindRevisionStatus:
+		message = &RevisionStatus{}
+	case kindRevision:
+		message = &Revision{}
 	case kindPing:
 		message = &Ping{}
 	case kindModelPart:

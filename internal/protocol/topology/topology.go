@@ -131,5 +131,8 @@ func (t *Topology) validateSite(site Site) error {
 			return fmt.Errorf("replica %q is not in nodes", name)
 		}
 	}
+	if site.Name == CatalogName {
+		return nil
+	}
 	return schema.ValidateName(site.Name)
 }

@@ -121,15 +121,16 @@ func ReadChannelRows(path, encoding string) ([]ChannelRow, error) {
 		return nil, fmt.Errorf("read the channel list: %w", err)
 	}
 	defer func() { _ = file.Close() }()
-	return parseEncodedChannelRows(file, path, encoding)
+	return DecodeChannelRows(file, path, encoding)
 }
 
 // ParseChannelRows parses a channel list in UTF-8. name identifies input in errors.
 func ParseChannelRows(input io.Reader, name string) ([]ChannelRow, error) {
-	return parseEncodedChannelRows(input, name, "")
+	return DecodeChannelRows(input, name, "")
 }
 
-func parseEncodedChannelRows(input io.Reader, name, encoding string) ([]ChannelRow, error) {
+// DecodeChannelRows is ParseChannelRows for a list in encoding.
+func DecodeChannelRows(input io.Reader, name, encoding string) ([]ChannelRow, error) {
 	lines, err := NewLineReader(input, encoding)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)

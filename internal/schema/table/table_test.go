@@ -141,7 +141,7 @@ func TestExactChannelsRefuseRounding(t *testing.T) {
 
 func TestWindows1252NeedsItsSetting(t *testing.T) {
 	text := channelHeader + "oil,\xb0C,1,1,low"
-	rows, err := parseEncodedChannelRows(strings.NewReader(text), "list.csv", "windows-1252")
+	rows, err := DecodeChannelRows(strings.NewReader(text), "list.csv", "windows-1252")
 	if err != nil || rows[0].Unit != "°C" {
 		t.Errorf("rows = %v, %v", ListChannels(rows), err)
 	}

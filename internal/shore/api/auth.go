@@ -13,6 +13,7 @@ import (
 	publicapi "twinsync.example/twinsync/api"
 	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/ops/pki"
 	"twinsync.example/twinsync/internal/shore/api/admission"
 	"twinsync.example/twinsync/internal/shore/api/apierror"
 )
@@ -70,6 +71,12 @@ func (s *Server) findToken(authorization string) (*config.Token, error) {
 	secret = strings.TrimSpace(secret)
 	if !strings.EqualFold(scheme, "Bearer") || secret == "" {
 		return nil, apierror.New(connect.CodeUnauthenticated, `the request has no header "Authorization: Bearer TOKEN"`)
+	}
+	if s.authority != nil && strings.HasPrefix(secret, pki.BearerPrefix) {
+		if err := s.authority.VerifyBearer(secret, time.Now()); err != nil {
+			return nil, connect.NewError(connect.CodeUnauthenticated, err)
+		}
+		return &authorityToken, nil
 	}
 	hash := []byte(config.HashSecret(secret))
 	tokens := *s.tokens.Load()

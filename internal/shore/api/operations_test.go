@@ -81,6 +81,9 @@ func TestGRPCWithReflection(t *testing.T) {
 func TestAlertRulesUseExportedMetrics(t *testing.T) {
 	c := apitest.New(t)
 	c.AddDevice(site, "wtg1")
+	c.Commit(site, twin.Input{Configs: [][]byte{
+		(&twin.SiteConfig{Revision: 1, IsSigned: true, Gateways: []string{"gateway"}}).Append(nil),
+	}})
 	c.Commit(site, twin.Input{Gateways: []protocol.GatewayStatus{{Name: "gateway", DeviceCount: 1}}})
 	c.Nodes[0].SetMode(site, apitest.Isolated) // Only a fault has the metrics of missing twins and broken paths.
 	_, metrics := sendRequest(t, http.MethodGet, c.Nodes[0].URL+"/metrics", "", "Authorization",
@@ -88,8 +91,9 @@ func TestAlertRulesUseExportedMetrics(t *testing.T) {
 	rules, err := os.ReadFile("../../../deploy/prometheus/alerts.yml")
 	expect.NoError(t, err)
 	for _, name := range regexp.MustCompile(`twinsync_\w+`).FindAllString(string(rules), -1) {
-		// Package alertmanager exports those, and has the same test. Package shore exports the free space.
-		if !strings.HasPrefix(name, "twinsync_alertmanager_") && name != "twinsync_disk_free_bytes" {
+		// Package alertmanager exports those, and has the same test. Package shore exports the other two.
+		if !strings.HasPrefix(name, "twinsync_alertmanager_") && name != "twinsync_disk_free_bytes" &&
+			name != "twinsync_twin_differs_from_plan" {
 			expect.Equal(t, "presence of "+name, strings.Contains(metrics, "# TYPE "+name+" "), true)
 		}
 	}

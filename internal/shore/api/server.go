@@ -26,6 +26,7 @@ import (
 	"twinsync.example/twinsync/api/twinsync/v1/twinsyncv1connect"
 	"twinsync.example/twinsync/internal/base/anonymous"
 	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/ops/pki"
 	"twinsync.example/twinsync/internal/protocol/failover"
 	"twinsync.example/twinsync/internal/shore/api/admission"
 	"twinsync.example/twinsync/internal/shore/api/apierror"
@@ -54,6 +55,10 @@ const (
 type Options struct {
 	Backend Backend
 	Tokens  []config.Token
+	// Rollouts, if set, is served too.
+	Rollouts twinsyncv1connect.RolloutServiceHandler
+	// Authority, if set, makes what it has signed a token with the admin role.
+	Authority *pki.Trust
 	// MemoryBytes is the budget of all requests. It defaults to config.DefaultAPIMemoryMiB.
 	MemoryBytes int64
 	// AnonymousConnectionLimit defaults to maxAnonymousConnectionCount.
@@ -70,6 +75,7 @@ type Options struct {
 type Server struct {
 	backend       Backend
 	toleratesStop func() bool
+	authority     *pki.Trust
 	logger        *slog.Logger
 	tokens        atomic.Pointer[[]config.Token]
 	mux           *http.ServeMux
@@ -97,6 +103,7 @@ func New(options Options) *Server {
 	s := &Server{
 		backend:        options.Backend,
 		toleratesStop:  options.ToleratesStop,
+		authority:      options.Authority,
 		logger:         cmp.Or(options.Logger, slog.Default()),
 		mux:            http.NewServeMux(),
 		subscriptions:  newStreamLimits("subscriptions", maxSubscriptionCount, sendTimeout),
@@ -109,7 +116,7 @@ func New(options Options) *Server {
 	s.metrics = newMetrics(s)
 	s.SetTokens(options.Tokens)
 	s.transport.Store(&forwardTransport{Transport: failover.NewTransport(nil)})
-	s.addRoutes(options.Fallback)
+	s.addRoutes(options.Fallback, options.Rollouts)
 
 	protocols := new(http.Protocols)
 	protocols.SetHTTP1(true)
@@ -131,7 +138,7 @@ func New(options Options) *Server {
 	return s
 }
 
-func (s *Server) addRoutes(fallback http.Handler) {
+func (s *Server) addRoutes(fallback http.Handler, rollouts twinsyncv1connect.RolloutServiceHandler) {
 	// Replies are not compressed: gzip would take longer than building them.
 	options := connect.WithHandlerOptions(connect.WithReadMaxBytes(maxRequestSize),
 		connect.WithCompressMinBytes(math.MaxInt),
@@ -140,6 +147,9 @@ func (s *Server) addRoutes(fallback http.Handler) {
 		connect.WithInterceptors(s.metrics.newInterceptor(), newRateLimiter(),
 			connect.UnaryInterceptorFunc(admitReplies)))
 	s.mux.Handle(path, allowAnyOrigin(s.RequireRole(config.RoleRead, acceptPlainJSON(handler))))
+	if rollouts != nil {
+		s.addRolloutRoutes(rollouts, options)
+	}
 
 	s.prometheus = prometheus.NewHandler(markWithoutFailover(s), s.getClusterTime)
 	s.mux.Handle(prometheus.PathPrefix, s.RequireRole(config.RoleRead, s.prometheus))

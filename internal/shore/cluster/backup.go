@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/ops/pki"
+	"twinsync.example/twinsync/internal/protocol/topology"
 	"twinsync.example/twinsync/internal/shore/cluster/core"
 	"twinsync.example/twinsync/internal/shore/cluster/storage"
 	"twinsync.example/twinsync/internal/shore/cluster/transport"
@@ -41,13 +42,13 @@ func (n *Node) serveBackup(ctx context.Context, writer io.Writer) error {
 	if _, err := io.WriteString(writer, backupMagic); err != nil {
 		return err
 	}
-	topology := n.GetTopology()
+	planned := n.GetTopology()
 	var readyGroups []*Group
-	for _, group := range n.Groups() {
+	for _, group := range n.listGroups() {
 		err := group.checkBackupSource(ctx)
 		if err == nil {
 			readyGroups = append(readyGroups, group)
-		} else if site, _ := topology.FindSite(group.site); slices.Contains(site.Replicas, n.options.Name) {
+		} else if site, _ := planned.FindSite(group.site); slices.Contains(site.Replicas, n.options.Name) {
 			reason := fmt.Appendf(nil, "site %s is not backed up: %v", group.site, err)
 			if err := writeRecord(writer, recordOmission, reason); err != nil {
 				return err
@@ -70,7 +71,7 @@ func (n *Node) serveBackup(ctx context.Context, writer io.Writer) error {
 // checkBackupSource returns nil if the replica holds everything that was saved. A restored site that the topology lacks
 // never gets a quorum, and its only voter is its only copy.
 func (g *Group) checkBackupSource(ctx context.Context) error {
-	_, isListed := new(g.node.GetTopology()).FindStoredSite(g.site)
+	_, isListed := new(g.node.GetTopology().WithCatalog()).FindStoredSite(g.site)
 	if status := g.Status(); !isListed && status.IsLeader && status.HasAgreedState && len(status.Members) == 1 {
 		return nil
 	}
@@ -136,7 +137,7 @@ func ListBackupSites(backup io.Reader) ([]string, error) {
 
 func readBackupSites(backup io.Reader, handleOmission func(error) error) (sites []string, err error) {
 	err = readBackup(bufio.NewReader(backup), handleOmission, func(chunk []byte) error {
-		if site, isHeader := storage.ParseChunkSite(chunk); isHeader {
+		if site, isHeader := storage.ParseChunkSite(chunk); isHeader && site != topology.CatalogName {
 			sites = append(sites, site)
 		}
 		return nil

@@ -18,6 +18,7 @@ import (
 	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/ops/pki"
+	"twinsync.example/twinsync/internal/protocol/topology"
 	"twinsync.example/twinsync/internal/shore/cluster/core"
 	"twinsync.example/twinsync/internal/shore/cluster/storage"
 	"twinsync.example/twinsync/internal/shore/cluster/transport"
@@ -49,6 +50,10 @@ type Options struct {
 	// NewStateMachine is called when a replica is opened or created. It must be quick, must not
 	// call the node, and must return a pointer.
 	NewStateMachine func(site string, store store.Store) StateMachine
+	// HasCatalog adds the group topology.CatalogName, which only GetCatalog and backups show.
+	HasCatalog bool
+	// Answer, if set, returns the result of a peer's Ask.
+	Answer func(request []byte) ([]byte, error)
 	// Retention is that of history. A shorter one lets a node with a full disk start.
 	Retention time.Duration
 	// ExpectsGatewayTimes promises calls to ObserveGatewayTime.
@@ -108,6 +113,7 @@ func (n *Node) start(address string) (err error) {
 	options := core.Options{
 		Name:               n.options.Name,
 		Topology:           n.options.Topology,
+		HasCatalog:         n.options.HasCatalog,
 		Logger:             n.options.Logger,
 		NewStateMachine:    n.options.NewStateMachine,
 		SnapshotInterval:   n.options.SnapshotInterval,
@@ -132,6 +138,7 @@ func (n *Node) start(address string) (err error) {
 		MaxMessageBytes: core.MaxMessageBytes,
 		Receive:         n.receive,
 		ServeStream:     n.serveBackup,
+		Answer:          n.answer,
 		Disconnect:      func(name string) { n.run(func(now time.Duration) { n.core.LoseConnection(now, name) }) },
 	})
 	n.run(func(now time.Duration) {
@@ -243,8 +250,13 @@ func (n *Node) Group(site string) *Group {
 	return n.groups[site]
 }
 
-// Groups returns this node's replicas, sorted by site.
+// Groups returns this node's replicas of sites, sorted by site.
 func (n *Node) Groups() []*Group {
+	return slices.DeleteFunc(n.listGroups(), func(group *Group) bool { return group.site == topology.CatalogName })
+}
+
+// listGroups is Groups with the catalog.
+func (n *Node) listGroups() []*Group {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	return slices.SortedFunc(maps.Values(n.groups), func(a, b *Group) int { return cmp.Compare(a.site, b.site) })
@@ -254,7 +266,7 @@ func (n *Node) Groups() []*Group {
 func (n *Node) GetTopology() config.Topology {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return n.core.GetTopology()
+	return n.core.GetTopology().WithoutCatalog()
 }
 
 // GetNewestGeneration is core.Node.GetNewestGeneration.
@@ -268,14 +280,14 @@ func (n *Node) GetNewestGeneration() uint64 {
 func (n *Node) GetServingTopology() config.Topology {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return n.core.GetServingTopology()
+	return n.core.GetServingTopology().WithoutCatalog()
 }
 
-// SetTopology adopts topology if its generation is higher, and spreads it to the peers. The
+// SetTopology adopts next if its generation is higher, and spreads it to the peers. The
 // sites' leaders then move the replicas.
-func (n *Node) SetTopology(topology config.Topology) (err error) {
+func (n *Node) SetTopology(next config.Topology) (err error) {
 	n.run(func(time.Duration) {
-		err = n.core.SetTopology(topology)
+		err = n.core.SetTopology(next)
 		n.followTopology()
 	})
 	return err

@@ -64,6 +64,7 @@ func RestoreBackup(
 		if err != nil {
 			return err
 		}
+		imports, catalogs := splitCatalog(imports)
 		imports = slices.DeleteFunc(imports, func(staged *storage.Import) bool {
 			site, found := topology.FindStoredSite(staged.Site)
 			// Another twin's backup can have restored an unlisted site already.
@@ -79,6 +80,10 @@ func RestoreBackup(
 			return fmt.Errorf(
 				"the backup holds the sites %q, and the topology lists %s as the first replica of none of them",
 				skipped, name)
+		}
+		// The catalog has the replicas of the first site, so it is lost only together with that.
+		if len(topology.Sites) > 0 && slices.Contains(restored, topology.Sites[0].Name) {
+			imports = append(imports, catalogs...)
 		}
 		return installBackup(disk, name, imports)
 	})

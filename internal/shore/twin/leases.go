@@ -67,7 +67,8 @@ func (q *querier) ListLeases() []Lease {
 func (c *controller) applyGatewayReports(reports []protocol.GatewayStatus) {
 	for _, report := range reports {
 		c.applyHealthChanges(report.Name, report.HealthChanges)
-		report.HealthChanges = nil
+		c.nodeRevisions = c.nodeRevisions.withReports(report.Name, report.Revisions)
+		report.HealthChanges, report.Revisions = nil, nil
 		c.gateways = slices.DeleteFunc(c.gateways, func(old Gateway) bool {
 			return old.Name == report.Name || c.timeMs-old.ReceivedMs > gatewayTimeoutMs
 		})

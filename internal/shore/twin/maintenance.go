@@ -112,7 +112,7 @@ func (m *maintainer) maintainDevice(ctx context.Context, name string) error {
 	m.stateMutex.Lock()
 	device := m.deviceByName[name]
 	uptimeMs := m.uptimeMs
-	timeMs := m.timeMs
+	expiryMs := m.timeMs - m.retentionMs
 	horizonMs := m.retention.horizonMs
 	if device == nil {
 		m.stateMutex.Unlock()
@@ -134,6 +134,6 @@ func (m *maintainer) maintainDevice(ctx context.Context, name string) error {
 				return err
 			}
 		}
-		return reader.RebuildRollups(ctx, timeMs-m.retentionMs)
+		return reader.RebuildRollups(ctx, expiryMs)
 	})
 }

@@ -20,6 +20,8 @@ const siteConfigVersion = 1
 type SiteConfig struct {
 	// Revision orders SiteConfigs, because the nodes get theirs at different times.
 	Revision uint64
+	// IsSigned means that Revision is one that the gateways and devices get too.
+	IsSigned bool
 	Gateways []string
 	Devices  []PlannedDevice
 	// RemovedDevices have left the plan. They leave the View, the Batches and the Status. The state machine keeps
@@ -87,7 +89,7 @@ func (c *SiteConfig) Append(dst []byte) []byte {
 	for _, limit := range cmp.Or(c.LagLimits, schema.DefaultLagLimits()) {
 		dst = binary.AppendVarint(dst, int64(limit))
 	}
-	return appendTimes(dst, c.RetentionMs)
+	return wire.AppendBool(appendTimes(dst, c.RetentionMs), c.IsSigned)
 }
 
 func readSiteConfig(reader *wire.Reader) *SiteConfig {
@@ -103,6 +105,7 @@ func readSiteConfig(reader *wire.Reader) *SiteConfig {
 		config.LagLimits[priority] = time.Duration(reader.ReadVarint())
 	}
 	readTimes(reader, &config.RetentionMs)
+	config.IsSigned = reader.ReadBool()
 	return config
 }
 
@@ -167,6 +170,6 @@ func (c *controller) setConfig(config *SiteConfig) {
 // rollBackConfig lets any revision replace the restored one, which stays in force until then.
 func (s *state) rollBackConfig() {
 	restored := *s.config
-	restored.Revision, restored.isCommitted = 0, false
+	restored.Revision, restored.IsSigned, restored.isCommitted = 0, false, false
 	s.config = &restored
 }

@@ -111,7 +111,7 @@ func (s *state) appendHeader(dst []byte) []byte {
 	for _, counter := range s.counters.listFields() {
 		dst = binary.AppendUvarint(dst, *counter)
 	}
-	dst = binary.AppendUvarint(dst, s.skippedSequenceCount)
+	dst = s.nodeRevisions.appendState(binary.AppendUvarint(dst, s.skippedSequenceCount))
 	hashes := slices.SortedFunc(maps.Keys(s.schemas), func(a, b schema.Hash) int { return bytes.Compare(a[:], b[:]) })
 	dst = appendList(dst, hashes, func(dst []byte, hash schema.Hash) []byte {
 		return wire.AppendBytes(dst, s.schemas[hash].Append(nil))
@@ -141,6 +141,9 @@ func (s *state) readHeader(reader *wire.Reader) (version uint8, deviceCount int)
 	}
 	if version > thirdReleaseVersion {
 		s.skippedSequenceCount = reader.ReadUvarint()
+	}
+	if version > fourthReleaseVersion {
+		s.nodeRevisions = readNodeRevisions(reader)
 	}
 	readEach(reader, func() {
 		channels, err := schema.Parse(reader.ReadBytes())

@@ -27,12 +27,13 @@ type state struct {
 	skippedSequenceCount uint64
 	schemas              map[schema.Hash]*schema.Schema
 	// devices is in order of creation. It includes those that were never accepted.
-	devices      []*deviceState
-	deviceByName map[string]*deviceState
-	nextDeviceID uint32
-	gateways     []Gateway
-	leases       []*Lease
-	results      resultLog
+	devices       []*deviceState
+	deviceByName  map[string]*deviceState
+	nextDeviceID  uint32
+	gateways      []Gateway
+	nodeRevisions NodeRevisions
+	leases        []*Lease
+	results       resultLog
 	// retention is that of history.
 	retention, alarmRetention retentionClock
 	config                    *SiteConfig
@@ -50,13 +51,13 @@ func newState() state {
 
 // sharedState is what the parts of a Site have in common.
 type sharedState struct {
-	name                          string
-	retentionMs, alarmRetentionMs int64
-	archive                       *history.Archive
+	name    string
+	archive *history.Archive
 
 	// stateMutex guards the fields below, and the ingester. Apply holds it throughout.
 	stateMutex sync.Mutex
 	state
+	retentionMs, alarmRetentionMs int64
 	// err is the Store failure that left the state incomplete.
 	err          error
 	localRepairs uint64

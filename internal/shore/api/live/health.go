@@ -69,6 +69,7 @@ func (s *Site) GetFleetHealth() (*apiv1.GetFleetHealthResponse, error) {
 		response.Gateways = append(response.Gateways,
 			&apiv1.GatewayHealth{Site: s.Name, Gateway: name, Reporting: isReporting[name]})
 	}
+	s.addRevisions(response, plan)
 	return response, nil
 }
 

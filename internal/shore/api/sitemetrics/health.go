@@ -8,9 +8,11 @@ func (e emitter) emitFleetHealth(health *apiv1.GetFleetHealthResponse) {
 	for _, gateway := range health.Gateways {
 		e.withLabel("gateway", gateway.Gateway).emitFlag("gateway_reporting",
 			"Whether a planned or known gateway has reported in the last 15 s.", gateway.Reporting)
+		e.withLabel("node", gateway.Gateway).emitRevision(gateway.Revision)
 	}
 	for _, device := range health.Devices {
 		e.withLabel("device", device.Device).emitDevice(device)
+		e.withLabel("node", device.Device).emitRevision(device.Revision)
 	}
 }
 
@@ -43,4 +45,12 @@ func (e emitter) emitDevice(device *apiv1.DeviceHealth) {
 		"The share of the device's payload that a time resolution would save, or 0 unless that is most of it.",
 		float64(device.ResolutionSavingPercent)/100)
 	e.emitGauge("device_payload_bytes_per_second", "The device's saved payload.", float64(device.BitsPerSecond)/8)
+}
+
+func (e emitter) emitRevision(revision *apiv1.NodeRevision) {
+	if revision != nil {
+		e.emitFlag("node_differs_from_plan",
+			"Whether a gateway or a device runs other settings than those of its site's revision.",
+			revision.Difference != "")
+	}
 }

@@ -93,7 +93,8 @@ func (n *Node) SetTopology(next topology.Topology) error {
 	if err := validateTopology(next); err != nil {
 		return err
 	}
-	isChanged := !bytes.Equal(appendTopology(nil, next), appendTopology(nil, n.topology))
+	isChanged := !bytes.Equal(appendTopology(nil, next.WithoutCatalog()),
+		appendTopology(nil, n.topology.WithoutCatalog()))
 	if next.Generation == n.topology.Generation && isChanged {
 		return fmt.Errorf("the topology has changed, so its generation must be above %d", n.topology.Generation)
 	}
@@ -105,6 +106,9 @@ func (n *Node) SetTopology(next topology.Topology) error {
 
 // adoptTopology keeps the peers that next omits: they may be needed to move their replicas.
 func (n *Node) adoptTopology(next topology.Topology) {
+	if n.options.HasCatalog {
+		next = next.WithCatalog()
+	}
 	n.topology = next
 	n.clock.SetNodeCount(len(next.Nodes))
 	n.disk.SetTopology(appendTopology(nil, next))

@@ -81,6 +81,8 @@ type ClockWitness interface {
 type Options struct {
 	Name     string
 	Topology topology.Topology
+	// HasCatalog adds the group topology.CatalogName to every topology.
+	HasCatalog bool
 	// Seed must differ for each start of each node: nonces and member IDs derive from it.
 	Seed            [32]byte
 	Logger          *slog.Logger

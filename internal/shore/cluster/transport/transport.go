@@ -26,6 +26,7 @@ import (
 const (
 	purposeMessages = 1
 	purposeStream   = 2
+	purposeRequest  = 3
 )
 
 const (
@@ -49,6 +50,8 @@ type Options struct {
 	Disconnect func(name string)
 	// ServeStream answers a connection from OpenStream.
 	ServeStream func(context.Context, io.Writer) error
+	// Answer returns the result of a peer's Ask.
+	Answer func(request []byte) ([]byte, error)
 }
 
 // Transport is safe for concurrent use.
@@ -123,6 +126,9 @@ func (t *Transport) serveConnection(raw net.Conn) error {
 			t.sendKeepalives(ctx, connection, remote)
 		})
 		return t.receiveMessages(reader, remote.Node)
+	case purposeRequest:
+		_ = raw.SetDeadline(time.Now().Add(streamIdleTimeout))
+		return errors.Join(t.serveRequest(reader, connection), connection.Close())
 	case purposeStream:
 		writer := streamWriter{connection, t.options.Credential, remote}
 		return errors.Join(t.options.ServeStream(ctx, writer), connection.Close())

@@ -1,0 +1,219 @@
+package gateway
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"twinsync.example/twinsync/internal/ops/revision"
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/protocol/lan"
+)
+
+const (
+	// offerRetryInterval is the time until a node that has refused a revision gets it again. The cause can have ended.
+	offerRetryInterval = 10 * time.Second
+	// revisionFetchTimeout moves a download to the end of the queue, in case that its replica lacks the object.
+	revisionFetchTimeout = time.Minute
+	// revisionReportBytes limits the reports of one status, so that 600 devices take about 3 s. overloadCostFactor
+	// divides it while the link has no spare capacity.
+	revisionReportBytes = 800
+)
+
+// RevisionOptions make a Core follow the revisions that shore announces.
+type RevisionOptions struct {
+	// Verifier is nil if it does not.
+	Verifier revision.Verifier
+	// Deliver receives the gateway's own part, encoded. It must not block or call the Core.
+	Deliver func(data []byte)
+}
+
+// revisionHolder is what a distributor knows of the gateway or of a device's connection.
+type revisionHolder struct {
+	status lan.RevisionStatus
+	// hasStatus is false until the node has sent one. isReported means that shore has been told the present one.
+	hasStatus, isReported bool
+	// offeredNumber is the last revision that the node was offered, and retryTime when it may get that again.
+	offeredNumber uint64
+	retryTime     time.Duration
+}
+
+func (h *revisionHolder) setStatus(status lan.RevisionStatus) {
+	h.isReported = h.isReported && status.State == h.status.State
+	h.status, h.hasStatus = status, true
+}
+
+func (h *revisionHolder) needsOffer(now time.Duration, number uint64) bool {
+	return h.status.AcceptsRevisions && h.status.State.Number < number &&
+		(h.offeredNumber != number || now >= h.retryTime)
+}
+
+// revisionFetch is a download of a manifest or an object.
+type revisionFetch struct {
+	name string
+	// cancel has no effect once the download has ended. A damaged one is repeated at its deadline too.
+	cancel   func()
+	deadline time.Duration
+}
+
+// distributor fetches the newest revision of the site, each object at most once and only if a node lacks it, and
+// offers the gateway and its devices their parts.
+type distributor struct {
+	announcedNumber uint64
+	// site is the manifest of announcedNumber, or nil until it has arrived. parts holds its devices' objects.
+	site  *revision.Revision
+	parts map[string]revision.DevicePart
+	// objects can also hold those of the previous manifest.
+	objects revision.Objects
+	fetches []revisionFetch
+	own     revisionHolder
+	// ownRevision is the one that the gateway runs, or nil.
+	ownRevision *revision.Revision
+	// offerTime is the earliest next offer to a device.
+	offerTime time.Duration
+}
+
+// AnnounceRevision reports that a replica serves the revision with number.
+func (c *Core) AnnounceRevision(number uint64) {
+	r := &c.revisions
+	if number <= r.announcedNumber || c.options.Revisions.Verifier == nil {
+		return
+	}
+	for _, fetch := range r.fetches {
+		fetch.cancel()
+	}
+	r.announcedNumber, r.site, r.fetches = number, nil, nil
+}
+
+// SetOwnRevision reports the gateway's state, and the revision that it runs or nil.
+func (c *Core) SetOwnRevision(state protocol.RevisionState, inUse *revision.Revision) {
+	c.revisions.own.setStatus(lan.NewRevisionStatus(state, inUse.ListObjects()))
+	c.revisions.ownRevision = inUse
+}
+
+// distributeRevision makes at most one offer to a device, which also spreads the keyframes that follow.
+func (c *Core) distributeRevision(now time.Duration) {
+	r := &c.revisions
+	if r.announcedNumber == 0 || r.site == nil && !c.findManifest(now) {
+		return
+	}
+	if r.own.needsOffer(now, r.site.Number) {
+		if data := c.prepareOffer(now, &r.own, []revision.Hash{r.site.Settings}); data != nil {
+			c.options.Revisions.Deliver(data)
+		}
+	}
+	for _, d := range c.devices {
+		if now < r.offerTime || !d.revision.needsOffer(now, r.site.Number) {
+			continue
+		}
+		// A device that has left the plan gets the manifest alone, and says so.
+		var hashes []revision.Hash
+		if part, found := r.parts[d.name]; found {
+			hashes = part.ListHashes()
+		}
+		if data := c.prepareOffer(now, &d.revision, hashes); data != nil {
+			d.send(&lan.Revision{Data: data})
+			r.offerTime = now + time.Duration(len(data)/modelPartSize)*TickInterval + 1
+		}
+	}
+}
+
+// findManifest reports whether it has set the distributor's site.
+func (c *Core) findManifest(now time.Duration) bool {
+	r := &c.revisions
+	if r.ownRevision.GetNumber() == r.announcedNumber {
+		r.setSite(r.ownRevision)
+		return true
+	}
+	c.fetchRevisionObject(now, revision.GetManifestName(r.announcedNumber), func(data []byte) {
+		site, err := revision.ParseManifest(data, c.options.Revisions.Verifier)
+		if err != nil {
+			c.options.Logger.Error("ignoring a downloaded revision", "error", err)
+		} else if site.Number == r.announcedNumber {
+			r.setSite(site)
+		}
+	})
+	return false
+}
+
+func (r *distributor) setSite(site *revision.Revision) {
+	r.site, r.parts, r.objects = site, site.ListDevices(), site.Select(site.ListHashes(), r.objects).Objects
+}
+
+// prepareOffer returns the manifest with those of hashes that holder lacks, or nil while it downloads one of them.
+func (c *Core) prepareOffer(now time.Duration, holder *revisionHolder, hashes []revision.Hash) []byte {
+	r, isComplete := &c.revisions, true
+	hashes = slices.DeleteFunc(hashes, func(hash revision.Hash) bool {
+		return slices.Contains(holder.status.HeldObjects, string(hash))
+	})
+	for _, hash := range hashes {
+		if r.objects[hash] == nil {
+			isComplete = false
+			c.fetchRevisionObject(now, string(hash), func(data []byte) {
+				r.objects[revision.HashObject(data)] = slices.Clone(data)
+			})
+		}
+	}
+	if !isComplete {
+		return nil
+	}
+	holder.offeredNumber, holder.retryTime = r.site.Number, now+offerRetryInterval
+	return r.site.Select(hashes, r.objects).Encode()
+}
+
+// fetchRevisionObject starts the download of name, unless one has started within revisionFetchTimeout.
+func (c *Core) fetchRevisionObject(now time.Duration, name string, handle func(data []byte)) {
+	r := &c.revisions
+	index := slices.IndexFunc(r.fetches, func(fetch revisionFetch) bool { return fetch.name == name })
+	switch {
+	case index < 0:
+		index, r.fetches = len(r.fetches), append(r.fetches, revisionFetch{name: name})
+	case now < r.fetches[index].deadline:
+		return
+	default:
+		r.fetches[index].cancel()
+	}
+	// FetchObject fails only for a longer name.
+	r.fetches[index].cancel, _ = c.sender.FetchObject(name, func(data []byte) {
+		c.options.Logger.Info("downloaded a part of a revision", "object", name, "bytes", len(data))
+		handle(data)
+	})
+	r.fetches[index].deadline = now + revisionFetchTimeout
+}
+
+// takeRevisionReports returns the states that shore has not been told, as far as they fit one status.
+func (c *Core) takeRevisionReports(now time.Duration) (reports []protocol.RevisionReport) {
+	if c.revisions.announcedNumber == 0 || !c.isLinkUp {
+		return nil
+	}
+	due := map[string]*revisionHolder{}
+	addIfDue := func(name string, holder *revisionHolder) {
+		if holder.hasStatus && !holder.isReported {
+			due[name] = holder
+		}
+	}
+	addIfDue(c.options.Name, &c.revisions.own)
+	for _, d := range c.devices {
+		if !d.isSilent(now) {
+			addIfDue(d.name, &d.revision)
+		}
+	}
+	budget := revisionReportBytes
+	if !c.allocation.AllowsLeases {
+		budget /= overloadCostFactor
+	}
+	for _, name := range slices.Sorted(maps.Keys(due)) {
+		state := due[name].status.State
+		index := slices.IndexFunc(reports, func(report protocol.RevisionReport) bool { return report.State == state })
+		if index < 0 {
+			index, reports = len(reports), append(reports, protocol.RevisionReport{State: state})
+		} else {
+			budget += len(reports[index].Append(nil))
+		}
+		reports[index].Names, due[name].isReported = append(reports[index].Names, name), true
+		if budget -= len(reports[index].Append(nil)); budget <= 0 {
+			break
+		}
+	}
+	return reports
+}

@@ -1,0 +1,261 @@
+package config
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"go.yaml.in/yaml/v4"
+
+	"twinsync.example/twinsync/internal/base/atomicfile"
+	"twinsync.example/twinsync/internal/ops/pki"
+	"twinsync.example/twinsync/internal/ops/revision"
+	"twinsync.example/twinsync/internal/protocol"
+)
+
+// FollowerOptions connect a Follower to its node. No two of the functions run concurrently.
+type FollowerOptions[Settings any] struct {
+	// Apply makes next the node's settings, or after an error changes nothing. It returns the keys that take a restart.
+	Apply func(next Settings) (restartKeys []string, err error)
+	// Probe, if set, precedes Apply for a delivered revision. It fails if next would cut the node off.
+	Probe func(next Settings) error
+	// Revoke receives the revocations of a delivered revision that the node cannot use.
+	Revoke func(serials []string)
+	// Report, if set, receives each new state, and the revision in force or nil.
+	Report func(state protocol.RevisionState, inUse *revision.Revision)
+	Logger *slog.Logger
+}
+
+// nodePointer is the constraint of a pointer to a node's settings.
+type nodePointer[Settings any] interface {
+	*Settings
+	NodeFile
+}
+
+// Follower moves a running node to the highest revision that it can use, whether that has come with its directory or
+// over the network. It is safe for concurrent use.
+type Follower[Settings any, Pointer nodePointer[Settings]] struct {
+	options FollowerOptions[Settings]
+	// path is that of the node's file, or empty.
+	path string
+	// mutex orders the changes. It guards current, the settings in force.
+	mutex   sync.Mutex
+	current Settings
+	// inUse and state are those of current. The latter also has the last refusal.
+	inUse atomic.Pointer[revision.Revision]
+	state atomic.Pointer[protocol.RevisionState]
+}
+
+// NewFollower returns the follower of a node that has started with settings.
+func NewFollower[Settings any, Pointer nodePointer[Settings]](
+	settings Settings, options FollowerOptions[Settings],
+) *Follower[Settings, Pointer] {
+	f := &Follower[Settings, Pointer]{options: options, path: Pointer(&settings).getOrigin().path}
+	f.setCurrent(settings, nil)
+	return f
+}
+
+// GetRevision returns the revision in force, or nil.
+func (f *Follower[Settings, Pointer]) GetRevision() *revision.Revision { return f.inUse.Load() }
+
+// GetState returns what the node reports.
+func (f *Follower[Settings, Pointer]) GetState() protocol.RevisionState { return *f.state.Load() }
+
+// Reload applies next, which Load has returned. An error can also mean that the directory's revision was not used.
+func (f *Follower[Settings, Pointer]) Reload(next Settings) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	origin := *Pointer(&next).getOrigin()
+	if inUse := f.GetRevision(); origin.inUse.GetNumber() < inUse.GetNumber() && !origin.Standalone {
+		// The revision in force has not reached the cache.
+		if err := f.load(&next, inUse); err != nil {
+			return err
+		}
+	}
+	restartKeys, err := f.options.Apply(next)
+	if err != nil {
+		f.refuse(origin.inUse.GetNumber(), err)
+		return err
+	}
+	if f.setCurrent(next, restartKeys); origin.state.RefusedNumber != 0 {
+		return errors.New(origin.state.DescribeDifference(origin.state.RefusedNumber))
+	}
+	return nil
+}
+
+// ReloadFile is Reload with the present content of the node's directory.
+func (f *Follower[Settings, Pointer]) ReloadFile() error {
+	var next Settings
+	if err := Load(f.path, Pointer(&next)); err != nil {
+		return err
+	}
+	return f.Reload(next)
+}
+
+// Deliveries passes encoded revisions to Follower.Run.
+type Deliveries chan []byte
+
+// NewDeliveries returns an empty queue.
+func NewDeliveries() Deliveries { return make(Deliveries, 1) }
+
+// Add copies data, and does not block. It drops data if one is waiting, since a revision is offered until it is in
+// force.
+func (d Deliveries) Add(data []byte) {
+	select {
+	case d <- slices.Clone(data):
+	default:
+	}
+}
+
+// Run calls Deliver for each of deliveries until ctx ends.
+func (f *Follower[Settings, Pointer]) Run(ctx context.Context, deliveries Deliveries) {
+	for {
+		select {
+		case data := <-deliveries:
+			_ = f.Deliver(data) // It has logged and reported the error.
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// Deliver verifies an encoded revision, and applies it if it is higher than the one in force. It may lack the objects
+// that the node has.
+func (f *Follower[Settings, Pointer]) Deliver(data []byte) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	var offered *revision.Revision
+	credential, err := pki.Load(Pointer(&f.current).getCredentialPath())
+	if err == nil {
+		offered, err = revision.Parse(data, credential)
+	}
+	if err != nil {
+		f.options.Logger.Error("ignoring a delivered revision", "error", err)
+		return err
+	}
+	inUse := f.GetRevision()
+	if offered.Number <= inUse.GetNumber() {
+		return nil
+	}
+	if inUse != nil && offered.Site != "" {
+		offered = offered.SelectNode(credential.Node, inUse.Objects)
+	}
+	if err := f.applyDelivered(offered); err != nil {
+		f.options.Revoke(listRevoked(offered, credential.Role))
+		f.refuse(offered.Number, err)
+		return err
+	}
+	return nil
+}
+
+func (f *Follower[Settings, Pointer]) applyDelivered(offered *revision.Revision) error {
+	var next Settings
+	if err := f.load(&next, offered); err != nil {
+		return err
+	}
+	if f.options.Probe != nil {
+		if err := f.options.Probe(next); err != nil {
+			return err
+		}
+	}
+	restartKeys, err := f.options.Apply(next)
+	if err == nil {
+		f.setCurrent(next, restartKeys)
+	}
+	return err
+}
+
+// load fills next from the node's file and source.
+func (f *Follower[Settings, Pointer]) load(next *Settings, source *revision.Revision) error {
+	if f.path == "" {
+		return errors.New("its settings are not from a configuration file")
+	}
+	loader, err := newNodeLoader(f.path, Pointer(next))
+	if err != nil {
+		return err
+	} else if loader.isStandalone {
+		return errors.New("its configuration file sets standalone")
+	} else if err := loader.loadCredential(); err != nil {
+		return err
+	}
+	return loader.loadRevision(source, Pointer(next))
+}
+
+// listRevoked reads no other setting, since any of them can be why the node refuses source.
+func listRevoked(source *revision.Revision, role pki.Role) []string {
+	if role == pki.RoleDevice {
+		return source.Revoked
+	}
+	var settings struct {
+		Revoked []string `yaml:"revoked"`
+	}
+	text, _ := source.Read(source.Settings) // The refusal reports a missing object.
+	_ = yaml.Load(text, &settings)
+	return settings.Revoked
+}
+
+func (f *Follower[Settings, Pointer]) setCurrent(settings Settings, restartKeys []string) {
+	f.current = settings
+	origin, logger := Pointer(&settings).getOrigin(), f.options.Logger
+	state := origin.state
+	if len(restartKeys) > 0 {
+		logger.Warn("changed settings take effect only after a restart", "settings", restartKeys)
+		state.Problem = protocol.LimitRevisionProblem("needs a restart for " + strings.Join(restartKeys, ", "))
+	} else if state.Problem != "" {
+		logger.Warn("the node departs from the plan", "revision", state.Number, "reason", state.Problem)
+	}
+	if origin.inUse.GetNumber() > f.GetRevision().GetNumber() {
+		logger.Info("revision in force", "revision", origin.inUse.Number)
+	}
+	f.inUse.Store(origin.inUse)
+	if err := saveCache(Pointer(&settings).getCredentialPath()+cacheExtension, origin); err != nil {
+		logger.Warn("after a restart, the node will run an earlier revision until it gets this one again", "error", err)
+	}
+	f.setState(state)
+}
+
+// saveCache writes the revision in force to path, unless it is there.
+func saveCache(path string, origin *Origin) error {
+	if origin.inUse == nil {
+		return nil
+	}
+	data := origin.inUse.Encode()
+	if cached, _ := os.ReadFile(path); slices.Equal(cached, data) {
+		return nil
+	}
+	if err := atomicfile.Write(path, data); err != nil {
+		return fmt.Errorf("cache revision %d: %w", origin.inUse.Number, err)
+	}
+	return nil
+}
+
+func (f *Follower[Settings, Pointer]) refuse(number uint64, reason error) {
+	state := f.GetState()
+	if number <= state.Number {
+		return
+	}
+	// Without their directories, devices have the same reason, which a gateway then reports once.
+	text := reason.Error()
+	if directory := filepath.Dir(f.path); directory != "." {
+		text = strings.ReplaceAll(text, directory+string(filepath.Separator), "")
+	}
+	state.RefusedNumber, state.Problem = number, protocol.LimitRevisionProblem(text)
+	if state != f.GetState() {
+		f.options.Logger.Error("keeping the previous revision", "revision", state.Number, "refused_revision", number,
+			"error", reason)
+		f.setState(state)
+	}
+}
+
+func (f *Follower[Settings, Pointer]) setState(state protocol.RevisionState) {
+	if f.state.Store(&state); f.options.Report != nil {
+		f.options.Report(state, f.GetRevision())
+	}
+}

@@ -1,0 +1,46 @@
+package lan
+
+import (
+	"encoding/binary"
+
+	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/protocol"
+)
+
+// RevisionStatus follows a connection's first Hello, and each change of what it says.
+type RevisionStatus struct {
+	State protocol.RevisionState
+	// AcceptsRevisions is false for a device whose program makes its own settings.
+	AcceptsRevisions bool
+	// HeldObjects holds the hashes of the objects that a Revision may leave out.
+	HeldObjects []string
+}
+
+// NewRevisionStatus returns the status of a node that accepts revisions.
+func NewRevisionStatus(state protocol.RevisionState, heldObjects []string) RevisionStatus {
+	return RevisionStatus{State: state, AcceptsRevisions: true, HeldObjects: heldObjects}
+}
+
+func (m *RevisionStatus) appendBody(dst []byte) []byte {
+	dst = wire.AppendBool(m.State.Append(append(dst, kindRevisionStatus)), m.AcceptsRevisions)
+	dst = binary.AppendUvarint(dst, uint64(len(m.HeldObjects)))
+	for _, hash := range m.HeldObjects {
+		dst = wire.AppendString(dst, hash)
+	}
+	return dst
+}
+
+func (m *RevisionStatus) readBody(reader *wire.Reader) {
+	m.State, m.AcceptsRevisions = protocol.ReadRevisionState(reader), reader.ReadBool()
+	for count := reader.ReadCount(); count > 0 && reader.Err() == nil; count-- {
+		m.HeldObjects = append(m.HeldObjects, reader.ReadString())
+	}
+	reader.ReadRest() // A later release can add fields.
+}
+
+// Revision offers a device its part of a revision, which the device verifies.
+type Revision struct{ Data []byte }
+
+func (m *Revision) appendBody(dst []byte) []byte { return append(append(dst, kindRevision), m.Data...) }
+
+func (m *Revision) readBody(reader *wire.Reader) { m.Data = reader.ReadRest() }

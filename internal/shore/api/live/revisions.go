@@ -1,0 +1,38 @@
+package live
+
+import (
+	"slices"
+
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/shore/twin"
+)
+
+// addRevisions says how each planned node of health differs from plan, if that is from a signed revision.
+func (s *Site) addRevisions(health *apiv1.GetFleetHealthResponse, plan *twin.SiteConfig) {
+	if !plan.IsSigned {
+		return
+	}
+	states := s.Twin.GetNodeRevisions()
+	describeNode := func(name string) *apiv1.NodeRevision {
+		state := states[name]
+		return &apiv1.NodeRevision{
+			Running: state.Number, Planned: plan.Revision, Difference: state.DescribeDifference(plan.Revision),
+			NeedsAction: state.NeedsAction(plan.Revision),
+		}
+	}
+	for _, gateway := range health.Gateways {
+		if slices.Contains(plan.Gateways, gateway.Gateway) {
+			gateway.Revision = describeNode(gateway.Gateway)
+		}
+	}
+	planned := slices.Sorted(slices.Values(plan.ListDeviceNames()))
+	for _, device := range health.Devices {
+		_, isPlanned := slices.BinarySearch(planned, device.Device)
+		if !isPlanned || device.State == apiv1.ConnectionState_CONNECTION_STATE_PLANNED {
+			continue
+		}
+		if device.Revision = describeNode(device.Device); device.Revision.Difference != "" {
+			device.Problems = append(device.Problems, device.Revision.Difference)
+		}
+	}
+}
