@@ -77,6 +77,37 @@ groups:
           min by (site) (twinsync_gateway_report_age_seconds and on (instance, site) twinsync_replica_ready == 1) > 10
         labels: {severity: critical}
         annotations: {summary: "No gateway of {{ $labels.site }} has reported for {{ $value | humanizeDuration }}."}
+      # While no gateway reports, TwinsyncLinkDown is the one alert for the site.
+      - alert: TwinsyncLinkUnavailable
+        expr: >
+          max by (site, link) (
+            (twinsync_link_down_gateways + ignoring (state) twinsync_link_state{state="recovering"})
+            and on (instance, site) twinsync_replica_ready == 1) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Link {{ $labels.link }} of {{ $labels.site }} does not work, so the site depends on its others."
+      - alert: TwinsyncLinkBudgetRunsOut
+        expr: >
+          min by (site, link) (
+            twinsync_link_budget_exhausted_in_seconds and on (instance, site) twinsync_replica_ready == 1) > 0 < Inf
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            Link {{ $labels.link }} of {{ $labels.site }} will use up its budget in about {{ $value | humanizeDuration }}.
+      - alert: TwinsyncLinkBudgetExhausted
+        expr: >
+          min by (site, link) (
+            twinsync_link_budget_exhausted_in_seconds and on (instance, site) twinsync_replica_ready == 1) == 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Link {{ $labels.link }} of {{ $labels.site }} has used up its budget, and carries nothing."
+      - alert: TwinsyncLinkMinDelayRefuted
+        expr: max by (site, link) (twinsync_link_min_delay_refuted and on (instance, site) twinsync_replica_ready == 1) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "Link {{ $labels.link }} of {{ $labels.site }} is faster than its min_delay, which is ignored."
       - alert: TwinsyncGatewayIncompatible
         expr: max by (site) (twinsync_incompatible_gateways) > 0
         labels: {severity: critical}

@@ -22,6 +22,36 @@ tests:
           - {labels: '{alertname="TwinsyncAllNodesDown", severity="critical"}', value: 1}
           - {labels: '{alertname="TwinsyncSiteUnavailable", severity="critical"}', value: 1}
 
+  - name: a standby link dies, and another spends its budget
+    interval: 1m
+    input_series:
+      - series: 'up{job="twinsync", instance="a"}'
+        values: '1x200'
+      - series: 'twinsync_replica_ready{site="s", instance="a"}'
+        values: '1x60'
+      - series: 'twinsync_link_down_gateways{site="s", instance="a", link="lte"}'
+        values: '0x4 2x9 0x50'
+      - series: 'twinsync_link_state{site="s", instance="a", link="lte", state="recovering"}'
+        values: '0x60'
+      - series: 'twinsync_link_budget_exhausted_in_seconds{site="s", instance="a", link="satellite"}'
+        values: 'Inf Inf Inf Inf Inf 900-60x15 0x40'
+      - series: 'twinsync_link_min_delay_refuted{site="s", instance="a", link="satellite"}'
+        values: '0x20 1x40'
+    promql_expr_test:
+      - expr: count by (alertname, link) (ALERTS{alertstate="firing", link!=""})
+        eval_time: 4m
+        exp_samples: []
+      - expr: count by (alertname, link) (ALERTS{alertstate="firing", link!=""})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="TwinsyncLinkUnavailable", link="lte"}', value: 1}
+          - {labels: '{alertname="TwinsyncLinkBudgetRunsOut", link="satellite"}', value: 1}
+      - expr: count by (alertname, link) (ALERTS{alertstate="firing", link!=""})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="TwinsyncLinkBudgetExhausted", link="satellite"}', value: 1}
+          - {labels: '{alertname="TwinsyncLinkMinDelayRefuted", link="satellite"}', value: 1}
+
   - name: the nodes of one site stop while others run
     interval: 1m
     input_series:

@@ -54,9 +54,9 @@ func (c *Core) reallocate(now time.Duration) {
 		SizeError: c.requester.sizeMeter.getError(), HighSizeError: c.requester.highSizeMeter.getError(),
 		Queued: c.measureQueues(now), Lanes: input.Lanes,
 	}
-	input.IsHolding = c.sender.IsHolding()
+	input.IsHolding, input.AgeExcess = c.sender.IsHolding(), c.sender.GetAgeExcess(now)
 	input.UnusedShare = c.tickMeter.unusedShare
-	input.HasBackfill = c.isBackfillLimitedByLink()
+	input.SavesBytes = c.sender.IsMetered() || c.isBackfillLimitedByLink()
 	for priority := range input.Lanes {
 		input.Lanes[priority] = input.Lanes[priority][:0]
 		for _, d := range c.devices {
@@ -69,6 +69,7 @@ func (c *Core) reallocate(now time.Duration) {
 		}
 	}
 	c.allocation = c.allocator.Allocate(now, input)
+	c.sender.SetDemand(c.allocation.NominalDemand, c.allocation.WidenedDemand)
 	for _, d := range c.devices {
 		for priority := range d.lanes {
 			d.lanes[priority].followAllocation()

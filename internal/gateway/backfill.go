@@ -32,7 +32,7 @@ type backfillAccount struct {
 
 // grantBackfill fills the window with grants to the devices that have backfill, in turn.
 func (c *Core) grantBackfill(now time.Duration) {
-	if c.allocation.IsDegraded {
+	if c.allocation.IsDegraded || !c.sender.AllowsBackfill() {
 		// Frames for unused credit would wait here until their devices give them up.
 		for _, d := range c.devices {
 			d.backfill.credit = min(d.backfill.credit, d.backfill.usedBytes)

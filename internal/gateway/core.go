@@ -199,7 +199,27 @@ func (c *Core) activate(now time.Duration, d *device, hello *lan.Hello) error {
 	return nil
 }
 
-// SetReplicaConnected reports that the replica with the small number index has a new session, or none.
+// SetTuning replaces the fields of CoreOptions with the same names.
+func (c *Core) SetTuning(limits schema.LagLimits, batchRows bool, backfillSpeed float64) {
+	c.options.LagLimits, c.options.BatchRows, c.options.BackfillSpeed = limits, batchRows, backfillSpeed
+	c.sender.SetLagLimits(limits)
+	c.allocator.Configure(limits, batchRows)
+}
+
+// SetLinks is send.Sender.SetLinks.
+func (c *Core) SetLinks(links []send.LinkOptions) { c.sender.SetLinks(links) }
+
+// AssignPath is send.Sender.AssignPath.
+func (c *Core) AssignPath(index int, linkName, replicaName string) {
+	c.sender.AssignPath(index, linkName, replicaName)
+}
+
+// TakeDialPermit is send.Sender.TakeDialPermit.
+func (c *Core) TakeDialPermit(now time.Duration, index int) bool {
+	return c.sender.TakeDialPermit(now, index)
+}
+
+// SetReplicaConnected reports that the path with the small number index has a new session, or none.
 func (c *Core) SetReplicaConnected(index int, isConnected bool) {
 	c.sender.SetPathConnected(index, isConnected)
 }
@@ -242,7 +262,10 @@ func (c *Core) Tick(now time.Duration) {
 	if now-c.statusTime >= statusInterval {
 		c.status = c.measureStatus(now)
 		c.status.HealthChanges, c.status.Revisions = c.takeHealthChanges(now), c.takeRevisionReports(now)
+		c.status.Links = c.sender.TakeLinkStatuses(now)
 		c.sender.SendStatus(c.status)
+		c.linkLog.updateStates(c.options.Logger, c.status.Links)
+		c.status.Links = nil
 		c.logAllocation()
 	}
 	c.sender.Poll(now, c.output.SendReplica)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/link/dtls"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/ops/revision"
@@ -14,7 +15,9 @@ import (
 )
 
 // reloadableKeys are the settings that applySettings changes.
-var reloadableKeys = []string{"replicas", "revoked"}
+var reloadableKeys = []string{
+	"replicas", "revoked", "link_kbps", "links", "lag_limits", "batch_rows", "backfill_speed",
+}
 
 // startFollower applies the revisions that the Core delivers, until the gateway closes.
 func (g *Gateway) startFollower(started config.Gateway) {
@@ -38,11 +41,13 @@ func (g *Gateway) startFollower(started config.Gateway) {
 // Reload applies settings, which the gateway's directory has given.
 func (g *Gateway) Reload(settings config.Gateway) error { return g.follower.Reload(settings) }
 
-// probeReplicas fails unless the gateway reaches a twin at an address of next.
+// probeReplicas fails unless the gateway reaches a twin over a link of next.
 func (g *Gateway) probeReplicas(next config.Gateway) error {
+	routes := listRoutes(config.ResolveLinks(next.LinkKbps, next.Links), next.Replicas)
 	g.mutex.Lock()
 	keepsSession := slices.ContainsFunc(g.replicas, func(session *replicaSession) bool {
-		return session != nil && session.connection != nil && slices.Contains(next.Replicas, session.endpoint)
+		return session != nil && session.connection != nil && slices.Contains(routes, session.route) &&
+			!g.core.IsReplicaSilent(clock.Now(), session.index)
 	})
 	g.mutex.Unlock()
 	if keepsSession {
@@ -50,11 +55,11 @@ func (g *Gateway) probeReplicas(next config.Gateway) error {
 	}
 	ctx, cancel := context.WithTimeout(g.ctx, dialTimeout)
 	defer cancel()
-	problems := make([]error, len(next.Replicas))
+	problems := make([]error, len(routes))
 	var dials sync.WaitGroup
-	for index, endpoint := range next.Replicas {
+	for index, item := range routes {
 		dials.Go(func() {
-			connection, err := dtls.Dial(ctx, endpoint, g.credential, dtls.DialOptions{SentBytes: &g.handshakeBytes})
+			connection, err := dtls.Dial(ctx, item.Endpoint, g.credential, g.getDialOptions(item))
 			if problems[index] = err; err == nil {
 				connection.Close()
 				cancel()

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"twinsync.example/twinsync/internal/base/anonymous"
@@ -41,16 +40,17 @@ type Gateway struct {
 	handshakes anonymous.Connections
 	// flushQueue holds each outbox with unsent messages once.
 	flushQueue chan *outbox
-	// handshakeBytes counts what handshakes have sent since the last tick.
-	handshakeBytes atomic.Int64
-	follower       *config.Follower[config.Gateway, *config.Gateway]
-	deliveries     config.Deliveries
+	follower   *config.Follower[config.Gateway, *config.Gateway]
+	deliveries config.Deliveries
 
 	mutex       sync.Mutex
 	core        *Core
 	connections map[ConnectionID]*connection
 	lastID      ConnectionID
-	// replicas is indexed like the Core's replicas. A removed replica leaves nil.
+	links       []config.Link
+	// linkCounters holds, by link name, the sockets' bytes since the last tick.
+	linkCounters map[string]*dtls.ByteCounters
+	// replicas is indexed like the Core's paths: one for each replica and link. A removed path leaves nil.
 	replicas []*replicaSession
 	// configured holds the replicas of the configuration, and placement shore's newest list, if any.
 	configured []config.Endpoint
@@ -71,9 +71,7 @@ func Start(options Options) (*Gateway, error) {
 	g.deliveries = config.NewDeliveries()
 	g.handshakes.Limit = cmp.Or(options.connectionLimit, maxConnectionCount)
 	g.ctx, g.cancel = context.WithCancel(context.Background())
-	senderOptions := send.SenderOptions{
-		RateKbps: options.Config.LinkKbps, LagLimits: options.Config.LagLimits.Resolve(),
-	}
+	senderOptions := send.SenderOptions{LagLimits: options.Config.LagLimits.Resolve()}
 	rand.Read(senderOptions.Seed[:])
 	g.core = NewCore(CoreOptions{
 		Name: options.Credential.Node, SenderOptions: senderOptions, Logger: options.Logger,
@@ -99,8 +97,11 @@ func (g *Gateway) applySettings(settings config.Gateway) {
 	g.revoke(settings.Revoked)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	g.core.SetTuning(settings.LagLimits.Resolve(), settings.BatchRows, settings.BackfillSpeed)
+	g.setLinks(config.ResolveLinks(settings.LinkKbps, settings.Links))
 	g.configured = settings.Replicas
 	g.startSessions(g.configured)
+	g.startSessions(g.listReplicas())
 }
 
 // revoke adds serials to the revocations, and ends the connections of revoked credentials.
@@ -145,7 +146,7 @@ func (g *Gateway) runTimer() {
 			return
 		case <-ticker.C:
 			g.mutex.Lock()
-			g.core.sender.ChargeHandshakes(int(g.handshakeBytes.Swap(0)))
+			g.chargeSockets()
 			g.core.Tick(clock.Now())
 			g.mutex.Unlock()
 		}

@@ -179,7 +179,7 @@ func TestGatewayFollowsItsSiteToAnotherNode(t *testing.T) {
 			var names []string
 			for _, session := range f.gateway.replicas {
 				if session != nil {
-					names = append(names, session.endpoint.Name)
+					names = append(names, session.route.Name)
 				}
 			}
 			return slices.Equal(names, expected)

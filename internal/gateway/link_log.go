@@ -2,9 +2,11 @@ package gateway
 
 import (
 	"log/slog"
+	"slices"
 
 	"twinsync.example/twinsync/internal/link"
 	"twinsync.example/twinsync/internal/link/send"
+	"twinsync.example/twinsync/internal/protocol"
 )
 
 // linkLog holds the conditions of the link as they were last logged.
@@ -12,6 +14,33 @@ type linkLog struct {
 	// mtuDeficit is link.MaxMTU minus the path MTU.
 	mtuDeficit int
 	isStalled  bool
+	links      []protocol.LinkStatus
+}
+
+// updateStates logs the links whose state differs from that in the last list. A site's only link has the log of IsUp.
+func (l *linkLog) updateStates(logger *slog.Logger, links []protocol.LinkStatus) {
+	for _, status := range links {
+		var previous protocol.LinkStatus
+		if index := slices.IndexFunc(l.links, func(old protocol.LinkStatus) bool {
+			return old.Name == status.Name
+		}); index >= 0 {
+			previous = l.links[index]
+		}
+		if status.IsMinDelayRefuted && !previous.IsMinDelayRefuted {
+			logger.Warn("a round trip took less than twice min_delay, which is ignored", "link", status.Name)
+		}
+		switch {
+		case status.State == previous.State:
+		case status.State == protocol.LinkExhausted:
+			logger.Error("a link has used up its budget", "link", status.Name, "day_bytes", status.Usage.DayBytes,
+				"month_bytes", status.Usage.MonthBytes)
+		case len(links) > 1:
+			logger.Info("a link changed its state", "link", status.Name, "state", status.State.String())
+		}
+	}
+	if links != nil {
+		l.links = links
+	}
 }
 
 // update logs what has changed since its last call.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/link"
 	"twinsync.example/twinsync/internal/link/dtls"
 	"twinsync.example/twinsync/internal/ops/config"
 )
@@ -26,14 +27,14 @@ const (
 	timeReportInterval   = 6 * time.Second
 )
 
-// replicaSession keeps a DTLS session to one replica. A restarted replica sends no error, so
+// replicaSession keeps a DTLS session to one replica over one link. A restarted replica sends no error, so
 // silence starts a second handshake. The old session stays until that succeeds, because after an
 // outage it works at once.
 type replicaSession struct {
-	gateway  *Gateway
-	index    int
-	endpoint config.Endpoint
-	cancel   context.CancelFunc
+	gateway *Gateway
+	index   int
+	route   route
+	cancel  context.CancelFunc
 	// connection is guarded by the Gateway's lock. It is nil while there is no session.
 	connection *dtls.Connection
 	// The same lock guards the rest. refusalBackoff is 0 once the replica has answered in a session.
@@ -59,14 +60,14 @@ func (g *Gateway) listReplicas() []config.Endpoint {
 	return endpoints
 }
 
-// startSessions gives each endpoint a session. A node that is no longer listed keeps its own until it
+// startSessions gives each replica a session on each link. A node that is no longer listed keeps its own until it
 // falls silent, since its successor may not be ready yet. The caller holds the lock.
-func (g *Gateway) startSessions(endpoints []config.Endpoint) {
-	for _, endpoint := range endpoints {
+func (g *Gateway) startSessions(replicas []config.Endpoint) {
+	for _, next := range listRoutes(g.links, replicas) {
 		index := slices.IndexFunc(g.replicas, func(session *replicaSession) bool {
-			return session != nil && session.endpoint.Name == endpoint.Name
+			return session != nil && session.route.linkName == next.linkName && session.route.Name == next.Name
 		})
-		if index >= 0 && g.replicas[index].endpoint == endpoint {
+		if index >= 0 && g.replicas[index].route == next {
 			continue
 		}
 		if index >= 0 {
@@ -76,8 +77,9 @@ func (g *Gateway) startSessions(endpoints []config.Endpoint) {
 			g.replicas = append(g.replicas, nil)
 		}
 		ctx, cancel := context.WithCancel(g.ctx)
-		session := &replicaSession{gateway: g, index: slices.Index(g.replicas, nil), endpoint: endpoint, cancel: cancel}
+		session := &replicaSession{gateway: g, index: slices.Index(g.replicas, nil), route: next, cancel: cancel}
 		g.replicas[session.index] = session
+		g.core.AssignPath(session.index, next.linkName, next.Name)
 		g.workers.Go(func() { session.maintain(ctx) })
 	}
 }
@@ -93,8 +95,8 @@ func (s *replicaSession) stop() {
 // placement, so the configured ones count too. The caller holds the lock.
 func (s *replicaSession) isListed() bool {
 	g := s.gateway
-	return slices.Contains(g.listReplicas(), s.endpoint) ||
-		!g.core.isLinkUp && slices.Contains(g.configured, s.endpoint)
+	return slices.Contains(listRoutes(g.links, g.listReplicas()), s.route) ||
+		!g.core.isLinkUp && slices.Contains(listRoutes(g.links, g.configured), s.route)
 }
 
 // stopIfUnlisted stops a session to a node that no longer hosts the site, and reports whether the
@@ -123,10 +125,11 @@ func (s *replicaSession) needsDial() bool {
 	return !s.gateway.isIsolated && (s.connection == nil || s.gateway.core.IsReplicaSilent(clock.Now(), s.index))
 }
 
-func (s *replicaSession) isDialDue() bool {
+// takeDialPermit reports whether a handshake may start now.
+func (s *replicaSession) takeDialPermit(ctx context.Context) bool {
 	s.gateway.mutex.Lock()
 	defer s.gateway.mutex.Unlock()
-	return clock.Now() >= s.dialTime
+	return ctx.Err() == nil && clock.Now() >= s.dialTime && s.gateway.core.TakeDialPermit(clock.Now(), s.index)
 }
 
 // reportTime tells a replica that may be starting how far cluster time has come, if the wall clock agrees.
@@ -144,6 +147,7 @@ func (s *replicaSession) reportTime() {
 	interval, _ := g.core.sender.GetClusterTime(clock.Now())
 	if timeMs := interval.GetMidpointMs(); time.Since(time.UnixMilli(timeMs)).Abs() <= clock.MaxSkew/2 {
 		s.connection.SendGatewayTime(timeMs)
+		g.core.sender.ChargeBudget(s.route.linkName, dtls.GatewayTimeSize)
 	}
 }
 
@@ -157,8 +161,9 @@ func (s *replicaSession) maintain(ctx context.Context) {
 	ticker := time.NewTicker(redialCheckInterval)
 	defer ticker.Stop()
 	// The first dial is unconditional: any configured node can say where the site is now.
-	for isFirst := true; ; isFirst = false {
-		if isFirst || s.needsDial() && !s.stopIfUnlisted(ctx) && s.isDialDue() {
+	for isFirst := true; ; {
+		if (isFirst || s.needsDial() && !s.stopIfUnlisted(ctx)) && s.takeDialPermit(ctx) {
+			isFirst = false
 			s.dial(ctx, ticker.C)
 		}
 		s.reportTime()
@@ -176,7 +181,8 @@ func (s *replicaSession) dial(ctx context.Context, ticks <-chan time.Time) {
 	g := s.gateway
 	dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	options := dtls.DialOptions{IsBackground: g.isLinkUp(), SentBytes: &g.handshakeBytes}
+	options := g.getDialOptions(s.route)
+	options.IsBackground = g.isLinkUp()
 	g.workers.Go(func() {
 		for dialContext.Err() == nil {
 			select {
@@ -188,10 +194,11 @@ func (s *replicaSession) dial(ctx context.Context, ticks <-chan time.Time) {
 			}
 		}
 	})
-	connection, err := dtls.Dial(dialContext, s.endpoint, g.credential, options)
+	connection, err := dtls.Dial(dialContext, s.route.Endpoint, g.credential, options)
 	if err != nil {
 		if ctx.Err() == nil && s.needsDial() {
-			g.logger.Warn("cannot connect to a replica", "replica", s.endpoint.Name, "error", err)
+			g.logger.Warn("cannot connect to a replica", "replica", s.route.Name, "link", s.route.linkName, "error",
+				err)
 		}
 		// A network error or a timeout has cost little, and the link's return must be noticed at once.
 		if _, isNetworkError := errors.AsType[*net.OpError](err); !isNetworkError && dialContext.Err() == nil {
@@ -207,7 +214,7 @@ func (s *replicaSession) dial(ctx context.Context, ticks <-chan time.Time) {
 		connection.Close()
 		return
 	}
-	g.logger.Info("connected to a replica", "replica", s.endpoint.Name)
+	g.logger.Info("connected to a replica", "replica", s.route.Name, "link", s.route.linkName)
 	s.setConnection(connection)
 	s.unsentTimeReportCount, s.nextTimeReport = timeReportCount+laterTimeReportCount, 0
 	g.workers.Go(func() { s.readAcks(ctx, connection) })
@@ -248,12 +255,14 @@ func (s *replicaSession) delayNextDial() {
 func (s *replicaSession) handleDatagram(datagram []byte) error {
 	g := s.gateway
 	placement, err := dtls.ParsePlacement(datagram)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case placement == nil:
+	}
+	if placement == nil {
 		return g.core.HandleDatagram(clock.Now(), s.index, datagram)
-	case g.placement == nil || placement.Generation >= g.placement.Generation:
+	}
+	g.core.sender.ChargeBudget(s.route.linkName, len(datagram)+link.PacketOverhead)
+	if g.placement == nil || placement.Generation >= g.placement.Generation {
 		g.placement = placement
 		g.startSessions(g.listReplicas())
 	}

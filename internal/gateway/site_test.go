@@ -31,6 +31,9 @@ type testSite struct {
 	cores      []*Core
 	devices    []*testDevice
 	byName     map[string]*testDevice
+	// links, unless it is nil, is the gateways' list. gatewayCount includes those that were killed.
+	links        []send.LinkOptions
+	gatewayCount int
 	// tickInterval, unless it is 0, models a gateway that is short of CPU.
 	tickInterval time.Duration
 	// sampleBits is the cost of a sample at nominal bounds.
@@ -80,25 +83,40 @@ func newTestSite(t testing.TB, conditions linkemu.Conditions, seed uint64, devic
 func newTestSiteWithLimits(
 	t testing.TB, conditions linkemu.Conditions, limits schema.LagLimits, seed uint64, deviceCounts ...int,
 ) *testSite {
-	s := &testSite{t: t, conditions: conditions, sampleBits: 1, byName: map[string]*testDevice{}}
-	s.shore = linksim.NewShore(conditions, seed, s.deliver)
-	s.shore.VerifyFrames = s.completeFrames
-	for index, count := range deviceCounts {
-		options := send.SenderOptions{
-			RateKbps: int(conditions.RateKbps), LagLimits: limits, Seed: [32]byte{byte(index)},
-		}
-		core := NewCore(CoreOptions{
-			Name: fmt.Sprint("gateway", index), SenderOptions: options, Logger: slog.New(slog.DiscardHandler),
-		}, testOutput{s, index})
-		s.cores = append(s.cores, core)
-		s.shore.AddGateway(core)
-		for range count {
-			s.addDevice(core, fmt.Sprint("wtg", len(s.devices)), 1)
-		}
+	s := newEmptyTestSite(t, conditions, seed)
+	for _, count := range deviceCounts {
+		s.addGateway(limits, count)
 	}
 	s.run(15 * time.Second)
 	s.resetMeasurements()
 	return s
+}
+
+func newEmptyTestSite(t testing.TB, conditions linkemu.Conditions, seed uint64) *testSite {
+	s := &testSite{t: t, conditions: conditions, sampleBits: 1, byName: map[string]*testDevice{}}
+	s.shore = linksim.NewShore(conditions, seed, s.deliver)
+	s.shore.VerifyFrames = s.completeFrames
+	return s
+}
+
+func (s *testSite) addGateway(limits schema.LagLimits, deviceCount int) {
+	index := s.gatewayCount
+	s.gatewayCount++
+	options := send.SenderOptions{RateKbps: int(s.conditions.RateKbps), LagLimits: limits, Seed: [32]byte{byte(index)}}
+	core := NewCore(CoreOptions{
+		Name: fmt.Sprint("gateway", index), SenderOptions: options, Logger: slog.New(slog.DiscardHandler),
+	}, testOutput{s, index})
+	if s.links != nil {
+		core.SetLinks(s.links)
+	}
+	for path := range len(s.links) * linksim.ReplicaCount {
+		core.AssignPath(path, s.links[path/linksim.ReplicaCount].Name, fmt.Sprint(path%linksim.ReplicaCount))
+	}
+	s.cores = append(s.cores, core)
+	s.shore.AddGateway(core)
+	for range deviceCount {
+		s.addDevice(core, fmt.Sprint("wtg", len(s.devices)), 1)
+	}
 }
 
 func (s *testSite) addDevice(core *Core, name string, incarnation uint64) *testDevice {

@@ -31,6 +31,10 @@ func TestBacklogOfThePriorityWithTheShorterLagLimitIsWidened(t *testing.T) {
 
 func TestBacklogOfThePriorityWithTheShorterLagLimitIsDecimatedInTime(t *testing.T) {
 	t.Parallel()
-	lag := runSurgeWithLowLimit(t, time.Minute, 30*time.Second).getLag(schema.Normal, 1)
+	// The lag depends on the phase of the lanes' frames at the end of the surge.
+	var lag time.Duration
+	for _, seconds := range []time.Duration{20, 25, 30, 35, 40} {
+		lag = max(lag, runSurgeWithLowLimit(t, time.Minute, seconds*time.Second).getLag(schema.Normal, 1))
+	}
 	expect.Failure(t, lag > 10*time.Second, "Normal lags by %v, expected at most 10s", lag)
 }

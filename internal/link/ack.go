@@ -51,10 +51,13 @@ type Ack struct {
 	Committed   [ClassCount]rangeset.Set
 	// Refused holds the blocks whose shared chunks could not be verified, until they are applied in their full form.
 	Refused [ClassCount]rangeset.Set
+	// Usage describes the links with a budget. Until the session has reported its links, every acknowledgement has it.
+	Usage []BudgetUsage
 }
 
 // These are the highest bits of the flags byte. The bits of listFlags start at the lowest.
 const (
+	flagHasUsage   = 1 << 5
 	flagHasRefused = 1 << 6
 	flagHasEra     = 1 << 7
 )
@@ -99,6 +102,9 @@ func (a *Ack) append(dst []byte) []byte {
 	if slices.ContainsFunc(a.Refused[:], func(set rangeset.Set) bool { return len(set) > 0 }) {
 		flags |= flagHasRefused
 	}
+	if len(a.Usage) > 0 {
+		flags |= flagHasUsage
+	}
 	for bit, flag := range a.listFlags() {
 		if *flag {
 			flags |= 1 << bit
@@ -123,6 +129,9 @@ func (a *Ack) append(dst []byte) []byte {
 		for _, set := range a.Refused {
 			dst = AppendRangeSet(dst, set)
 		}
+	}
+	if flags&flagHasUsage != 0 {
+		dst = appendUsage(dst, a.Usage)
 	}
 	return dst
 }
@@ -158,6 +167,9 @@ func ParseAck(data []byte) (*Ack, error) {
 		for class := range a.Refused {
 			a.Refused[class] = ReadRangeSet(reader)
 		}
+	}
+	if flags&flagHasUsage != 0 {
+		a.Usage = readUsage(reader)
 	}
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("parse acknowledgement: %w", err)

@@ -68,7 +68,7 @@ func TestGoldenPacket(t *testing.T) {
 		Class: High, Number: 300, IndexWidth: 2,
 		Chunks: []Chunk{{Handle: 3, Index: 5, Payload: []byte("ab")}, {Handle: 9, Index: 2, Payload: []byte("c")}},
 	}
-	const expected = "04341221ac02846009a404616263"
+	const expected = "05341221ac02846009a404616263"
 	if actual := hex.EncodeToString(b.Append(PacketHeader{Number: 0x1234}.Append(nil))); actual != expected {
 		t.Errorf("packet is %s, expected %s", actual, expected)
 	}

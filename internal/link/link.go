@@ -14,7 +14,7 @@ package link
 import "time"
 
 // Version is the version of packets and acknowledgements. Each end refuses any other.
-const Version = 4
+const Version = 5
 
 // Class selects a queue. Each class numbers its own blocks and flows, so that a backlog in one
 // leaves no holes in the acknowledgements of another.

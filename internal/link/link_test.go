@@ -288,7 +288,7 @@ func TestVersionMismatchIsNamedAtBothEnds(t *testing.T) {
 	ack[0]++
 	siteError := newFixture(t, linkemu.DefaultConditions(), 1).sender.HandleDatagram(0, 0, ack)
 	for _, err := range []error{shoreError, siteError} {
-		if !bytes.Contains(fmt.Append(nil, err), []byte("link protocol version 5 is not supported")) {
+		if !bytes.Contains(fmt.Append(nil, err), []byte("link protocol version 6 is not supported")) {
 			t.Errorf("error %v does not name the version", err)
 		}
 	}

@@ -12,7 +12,11 @@ const (
 	longHeaderFlag = 0x80
 	stalledFlag    = 0x40
 	unansweredFlag = 0x20
+	secondaryFlag  = 0x10
 )
+
+// IsSecondary returns PacketHeader.IsSecondary of packet.
+func IsSecondary(packet []byte) bool { return len(packet) > 0 && packet[0]&secondaryFlag != 0 }
 
 // ShortNumberWidth is the number of packet number bits in a short header.
 const ShortNumberWidth = 16
@@ -52,8 +56,10 @@ type PacketHeader struct {
 	IsStalled bool
 	// IsUnanswered means that this replica's acknowledgements have stopped arriving.
 	IsUnanswered bool
-	Number       uint64
-	Identity     Identity
+	// IsSecondary means that another link carries the session, so only packets are to be acknowledged on this one.
+	IsSecondary bool
+	Number      uint64
+	Identity    Identity
 }
 
 // Append appends the header to dst.
@@ -64,6 +70,9 @@ func (h PacketHeader) Append(dst []byte) []byte {
 	}
 	if h.IsUnanswered {
 		first |= unansweredFlag
+	}
+	if h.IsSecondary {
+		first |= secondaryFlag
 	}
 	if h.IsLong {
 		return h.Identity.Append(binary.AppendUvarint(append(dst, first|longHeaderFlag), h.Number))
@@ -77,7 +86,7 @@ func HasOtherVersion(packet []byte) bool {
 }
 
 func getPacketVersion(first byte) byte {
-	return first &^ (longHeaderFlag | stalledFlag | unansweredFlag)
+	return first &^ (longHeaderFlag | stalledFlag | unansweredFlag | secondaryFlag)
 }
 
 // ReadPacketHeader reads what PacketHeader.Append wrote.
@@ -89,6 +98,7 @@ func ReadPacketHeader(reader *wire.Reader) PacketHeader {
 	}
 	h := PacketHeader{
 		IsLong: first&longHeaderFlag != 0, IsStalled: first&stalledFlag != 0, IsUnanswered: first&unansweredFlag != 0,
+		IsSecondary: first&secondaryFlag != 0,
 	}
 	if h.IsLong {
 		h.Number, h.Identity = reader.ReadUvarintMax(MaxNumber), ReadIdentity(reader)

@@ -6,6 +6,9 @@ import (
 	"twinsync.example/twinsync/internal/base/wire"
 )
 
+// linksMarker is no valid name.
+const linksMarker = "/"
+
 // GatewayStatus is a gateway's periodic report to shore. Rates count bytes from the IP header inward.
 type GatewayStatus struct {
 	Name        string
@@ -25,6 +28,8 @@ type GatewayStatus struct {
 	// ModelSavingPercent is by how much models have recently reduced the live bits of bounded samples.
 	ModelSavingPercent uint8
 	Forecast           HistoryForecast
+	// Links is nil in most reports, and the previous list then still holds.
+	Links []LinkStatus
 	// HealthChanges is news, not state, so Append leaves it to the enclosing report.
 	HealthChanges []HealthChange
 	// Revisions is news too.
@@ -48,7 +53,11 @@ func (s *GatewayStatus) listCounters() []*uint64 {
 
 // Append appends the status to dst. The enclosing format supplies the version.
 // An empty string, which is no gateway's name, marks a forecast, so that stored reports without one stay valid.
+// linksMarker does the same for Links.
 func (s *GatewayStatus) Append(dst []byte) []byte {
+	if len(s.Links) > 0 {
+		dst = appendLinkStatuses(wire.AppendString(dst, linksMarker), s.Links)
+	}
 	if s.Forecast != (HistoryForecast{}) || s.Name == "" {
 		dst = binary.AppendUvarint(wire.AppendString(dst, ""), uint64(s.Forecast.CompletionS))
 		dst = binary.AppendUvarint(dst, uint64(s.Forecast.LossS))
@@ -64,6 +73,9 @@ func (s *GatewayStatus) Append(dst []byte) []byte {
 // ReadGatewayStatus reads what Append wrote.
 func ReadGatewayStatus(reader *wire.Reader) GatewayStatus {
 	status := GatewayStatus{Name: reader.ReadString()}
+	if status.Name == linksMarker {
+		status.Links, status.Name = readLinkStatuses(reader), reader.ReadString()
+	}
 	if status.Name == "" {
 		status.Forecast = HistoryForecast{CompletionS: reader.ReadUvarint32(), LossS: reader.ReadUvarint32()}
 		status.Name = reader.ReadString()

@@ -23,6 +23,76 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// LinkState is what the site does with one of its links.
+type LinkState int32
+
+const (
+	// No gateway has reported recently.
+	LinkState_LINK_STATE_UNSPECIFIED LinkState = 0
+	// The gateway has just started, and has had no answer yet.
+	LinkState_LINK_STATE_CONNECTING LinkState = 1
+	LinkState_LINK_STATE_ACTIVE     LinkState = 2
+	// It carries what the active link cannot carry in time.
+	LinkState_LINK_STATE_ASSISTING LinkState = 3
+	LinkState_LINK_STATE_STANDBY   LinkState = 4
+	// It answers, but has not worked well for long enough to be used again.
+	LinkState_LINK_STATE_RECOVERING LinkState = 5
+	LinkState_LINK_STATE_DOWN       LinkState = 6
+	// It has used up a budget, and carries nothing until the next period.
+	LinkState_LINK_STATE_EXHAUSTED LinkState = 7
+)
+
+// Enum value maps for LinkState.
+var (
+	LinkState_name = map[int32]string{
+		0: "LINK_STATE_UNSPECIFIED",
+		1: "LINK_STATE_CONNECTING",
+		2: "LINK_STATE_ACTIVE",
+		3: "LINK_STATE_ASSISTING",
+		4: "LINK_STATE_STANDBY",
+		5: "LINK_STATE_RECOVERING",
+		6: "LINK_STATE_DOWN",
+		7: "LINK_STATE_EXHAUSTED",
+	}
+	LinkState_value = map[string]int32{
+		"LINK_STATE_UNSPECIFIED": 0,
+		"LINK_STATE_CONNECTING":  1,
+		"LINK_STATE_ACTIVE":      2,
+		"LINK_STATE_ASSISTING":   3,
+		"LINK_STATE_STANDBY":     4,
+		"LINK_STATE_RECOVERING":  5,
+		"LINK_STATE_DOWN":        6,
+		"LINK_STATE_EXHAUSTED":   7,
+	}
+)
+
+func (x LinkState) Enum() *LinkState {
+	p := new(LinkState)
+	*p = x
+	return p
+}
+
+func (x LinkState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (LinkState) Descriptor() protoreflect.EnumDescriptor {
+	return file_twinsync_v1_status_proto_enumTypes[0].Descriptor()
+}
+
+func (LinkState) Type() protoreflect.EnumType {
+	return &file_twinsync_v1_status_proto_enumTypes[0]
+}
+
+func (x LinkState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use LinkState.Descriptor instead.
+func (LinkState) EnumDescriptor() ([]byte, []int) {
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{0}
+}
+
 // TrainingState is what shore's trainer does for one channel list.
 type TrainingState int32
 
@@ -70,11 +140,11 @@ func (x TrainingState) String() string {
 }
 
 func (TrainingState) Descriptor() protoreflect.EnumDescriptor {
-	return file_twinsync_v1_status_proto_enumTypes[0].Descriptor()
+	return file_twinsync_v1_status_proto_enumTypes[1].Descriptor()
 }
 
 func (TrainingState) Type() protoreflect.EnumType {
-	return &file_twinsync_v1_status_proto_enumTypes[0]
+	return &file_twinsync_v1_status_proto_enumTypes[1]
 }
 
 func (x TrainingState) Number() protoreflect.EnumNumber {
@@ -83,7 +153,7 @@ func (x TrainingState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TrainingState.Descriptor instead.
 func (TrainingState) EnumDescriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{0}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{1}
 }
 
 // Site names a site and the nodes that hold its replicas.
@@ -840,6 +910,121 @@ func (x *Gateway) GetForecast() *HistoryForecast {
 	return nil
 }
 
+// Link is one of a site's links. Bytes count both directions and all gateways, from the IP header inward.
+type Link struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// As the gateway with the most devices sees it.
+	State LinkState `protobuf:"varint,2,opt,name=state,proto3,enum=twinsync.v1.LinkState" json:"state,omitempty"`
+	// The reporting gateways for which the link is down.
+	DownGateways []string `protobuf:"bytes,3,rep,name=down_gateways,json=downGateways,proto3" json:"down_gateways,omitempty"`
+	// The bytes of the current UTC day and month.
+	DayBytes   uint64 `protobuf:"varint,4,opt,name=day_bytes,json=dayBytes,proto3" json:"day_bytes,omitempty"`
+	MonthBytes uint64 `protobuf:"varint,5,opt,name=month_bytes,json=monthBytes,proto3" json:"month_bytes,omitempty"`
+	// 0 means no limit.
+	DailyBudgetBytes   uint64 `protobuf:"varint,6,opt,name=daily_budget_bytes,json=dailyBudgetBytes,proto3" json:"daily_budget_bytes,omitempty"`
+	MonthlyBudgetBytes uint64 `protobuf:"varint,7,opt,name=monthly_budget_bytes,json=monthlyBudgetBytes,proto3" json:"monthly_budget_bytes,omitempty"`
+	// When a budget will be used up, or 0 if one is. Absent unless that is expected before its period ends.
+	ExhaustedIn *durationpb.Duration `protobuf:"bytes,8,opt,name=exhausted_in,json=exhaustedIn,proto3" json:"exhausted_in,omitempty"`
+	// A round trip was shorter than twice the link's min_delay, which is therefore not subtracted from ages.
+	MinDelayRefuted bool `protobuf:"varint,9,opt,name=min_delay_refuted,json=minDelayRefuted,proto3" json:"min_delay_refuted,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Link) Reset() {
+	*x = Link{}
+	mi := &file_twinsync_v1_status_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Link) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Link) ProtoMessage() {}
+
+func (x *Link) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsync_v1_status_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Link.ProtoReflect.Descriptor instead.
+func (*Link) Descriptor() ([]byte, []int) {
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Link) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Link) GetState() LinkState {
+	if x != nil {
+		return x.State
+	}
+	return LinkState_LINK_STATE_UNSPECIFIED
+}
+
+func (x *Link) GetDownGateways() []string {
+	if x != nil {
+		return x.DownGateways
+	}
+	return nil
+}
+
+func (x *Link) GetDayBytes() uint64 {
+	if x != nil {
+		return x.DayBytes
+	}
+	return 0
+}
+
+func (x *Link) GetMonthBytes() uint64 {
+	if x != nil {
+		return x.MonthBytes
+	}
+	return 0
+}
+
+func (x *Link) GetDailyBudgetBytes() uint64 {
+	if x != nil {
+		return x.DailyBudgetBytes
+	}
+	return 0
+}
+
+func (x *Link) GetMonthlyBudgetBytes() uint64 {
+	if x != nil {
+		return x.MonthlyBudgetBytes
+	}
+	return 0
+}
+
+func (x *Link) GetExhaustedIn() *durationpb.Duration {
+	if x != nil {
+		return x.ExhaustedIn
+	}
+	return nil
+}
+
+func (x *Link) GetMinDelayRefuted() bool {
+	if x != nil {
+		return x.MinDelayRefuted
+	}
+	return false
+}
+
 // GatewayTotals sums the gateways' reports so that each device counts at most once. A sum of Gateway messages
 // counts it twice after a takeover.
 type GatewayTotals struct {
@@ -861,7 +1046,7 @@ type GatewayTotals struct {
 
 func (x *GatewayTotals) Reset() {
 	*x = GatewayTotals{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[8]
+	mi := &file_twinsync_v1_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +1058,7 @@ func (x *GatewayTotals) String() string {
 func (*GatewayTotals) ProtoMessage() {}
 
 func (x *GatewayTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[8]
+	mi := &file_twinsync_v1_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +1071,7 @@ func (x *GatewayTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayTotals.ProtoReflect.Descriptor instead.
 func (*GatewayTotals) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{8}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GatewayTotals) GetAge() *durationpb.Duration {
@@ -958,7 +1143,7 @@ type HistoryForecast struct {
 
 func (x *HistoryForecast) Reset() {
 	*x = HistoryForecast{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[9]
+	mi := &file_twinsync_v1_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +1155,7 @@ func (x *HistoryForecast) String() string {
 func (*HistoryForecast) ProtoMessage() {}
 
 func (x *HistoryForecast) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[9]
+	mi := &file_twinsync_v1_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +1168,7 @@ func (x *HistoryForecast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryForecast.ProtoReflect.Descriptor instead.
 func (*HistoryForecast) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{9}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HistoryForecast) GetCompleteIn() *durationpb.Duration {
@@ -1012,7 +1197,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[10]
+	mi := &file_twinsync_v1_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +1209,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[10]
+	mi := &file_twinsync_v1_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +1222,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{10}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Refusal) GetDevice() string {
@@ -1074,7 +1259,7 @@ type LaneCounts struct {
 
 func (x *LaneCounts) Reset() {
 	*x = LaneCounts{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[11]
+	mi := &file_twinsync_v1_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1271,7 @@ func (x *LaneCounts) String() string {
 func (*LaneCounts) ProtoMessage() {}
 
 func (x *LaneCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[11]
+	mi := &file_twinsync_v1_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1284,7 @@ func (x *LaneCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneCounts.ProtoReflect.Descriptor instead.
 func (*LaneCounts) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{11}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LaneCounts) GetPriority() Priority {
@@ -1158,7 +1343,7 @@ type ModelStatus struct {
 
 func (x *ModelStatus) Reset() {
 	*x = ModelStatus{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[12]
+	mi := &file_twinsync_v1_status_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1170,7 +1355,7 @@ func (x *ModelStatus) String() string {
 func (*ModelStatus) ProtoMessage() {}
 
 func (x *ModelStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[12]
+	mi := &file_twinsync_v1_status_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1183,7 +1368,7 @@ func (x *ModelStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelStatus.ProtoReflect.Descriptor instead.
 func (*ModelStatus) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{12}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ModelStatus) GetChannelList() string {
@@ -1297,13 +1482,15 @@ type SiteStatus struct {
 	Models []*ModelStatus `protobuf:"bytes,12,rep,name=models,proto3" json:"models,omitempty"`
 	// Absent unless a gateway's newest report has devices.
 	GatewayTotals *GatewayTotals `protobuf:"bytes,13,opt,name=gateway_totals,json=gatewayTotals,proto3" json:"gateway_totals,omitempty"`
+	// In the order of preference.
+	Links         []*Link `protobuf:"bytes,20,rep,name=links,proto3" json:"links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SiteStatus) Reset() {
 	*x = SiteStatus{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[13]
+	mi := &file_twinsync_v1_status_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1502,7 @@ func (x *SiteStatus) String() string {
 func (*SiteStatus) ProtoMessage() {}
 
 func (x *SiteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[13]
+	mi := &file_twinsync_v1_status_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1515,7 @@ func (x *SiteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteStatus.ProtoReflect.Descriptor instead.
 func (*SiteStatus) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{13}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SiteStatus) GetSite() string {
@@ -1422,6 +1609,13 @@ func (x *SiteStatus) GetGatewayTotals() *GatewayTotals {
 	return nil
 }
 
+func (x *SiteStatus) GetLinks() []*Link {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
 type GetStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A site name, which may contain *. Empty selects every site.
@@ -1432,7 +1626,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[14]
+	mi := &file_twinsync_v1_status_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1444,7 +1638,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[14]
+	mi := &file_twinsync_v1_status_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1457,7 +1651,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{14}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetStatusRequest) GetSite() string {
@@ -1477,7 +1671,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[15]
+	mi := &file_twinsync_v1_status_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1683,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[15]
+	mi := &file_twinsync_v1_status_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1696,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{15}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetStatusResponse) GetSites() []*SiteStatus {
@@ -1545,7 +1739,7 @@ type DeviceOverview struct {
 
 func (x *DeviceOverview) Reset() {
 	*x = DeviceOverview{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[16]
+	mi := &file_twinsync_v1_status_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1557,7 +1751,7 @@ func (x *DeviceOverview) String() string {
 func (*DeviceOverview) ProtoMessage() {}
 
 func (x *DeviceOverview) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[16]
+	mi := &file_twinsync_v1_status_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1570,7 +1764,7 @@ func (x *DeviceOverview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceOverview.ProtoReflect.Descriptor instead.
 func (*DeviceOverview) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{16}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DeviceOverview) GetSite() string {
@@ -1660,7 +1854,7 @@ type GetOverviewRequest struct {
 
 func (x *GetOverviewRequest) Reset() {
 	*x = GetOverviewRequest{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[17]
+	mi := &file_twinsync_v1_status_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1672,7 +1866,7 @@ func (x *GetOverviewRequest) String() string {
 func (*GetOverviewRequest) ProtoMessage() {}
 
 func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[17]
+	mi := &file_twinsync_v1_status_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1685,7 +1879,7 @@ func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOverviewRequest.ProtoReflect.Descriptor instead.
 func (*GetOverviewRequest) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{17}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetOverviewRequest) GetSite() string {
@@ -1705,7 +1899,7 @@ type GetOverviewResponse struct {
 
 func (x *GetOverviewResponse) Reset() {
 	*x = GetOverviewResponse{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[18]
+	mi := &file_twinsync_v1_status_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1911,7 @@ func (x *GetOverviewResponse) String() string {
 func (*GetOverviewResponse) ProtoMessage() {}
 
 func (x *GetOverviewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[18]
+	mi := &file_twinsync_v1_status_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1924,7 @@ func (x *GetOverviewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOverviewResponse.ProtoReflect.Descriptor instead.
 func (*GetOverviewResponse) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{18}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetOverviewResponse) GetDevices() []*DeviceOverview {
@@ -1823,7 +2017,18 @@ const file_twinsync_v1_status_proto_rawDesc = "" +
 	"superseded\x18\r \x01(\bR\n" +
 	"superseded\x120\n" +
 	"\x14model_saving_percent\x18\x0e \x01(\rR\x12modelSavingPercent\x128\n" +
-	"\bforecast\x18\x0f \x01(\v2\x1c.twinsync.v1.HistoryForecastR\bforecast\"\xc2\x02\n" +
+	"\bforecast\x18\x0f \x01(\v2\x1c.twinsync.v1.HistoryForecastR\bforecast\"\xf5\x02\n" +
+	"\x04Link\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x16.twinsync.v1.LinkStateR\x05state\x12#\n" +
+	"\rdown_gateways\x18\x03 \x03(\tR\fdownGateways\x12\x1b\n" +
+	"\tday_bytes\x18\x04 \x01(\x04R\bdayBytes\x12\x1f\n" +
+	"\vmonth_bytes\x18\x05 \x01(\x04R\n" +
+	"monthBytes\x12,\n" +
+	"\x12daily_budget_bytes\x18\x06 \x01(\x04R\x10dailyBudgetBytes\x120\n" +
+	"\x14monthly_budget_bytes\x18\a \x01(\x04R\x12monthlyBudgetBytes\x12<\n" +
+	"\fexhausted_in\x18\b \x01(\v2\x19.google.protobuf.DurationR\vexhaustedIn\x12*\n" +
+	"\x11min_delay_refuted\x18\t \x01(\bR\x0fminDelayRefuted\"\xc2\x02\n" +
 	"\rGatewayTotals\x12+\n" +
 	"\x03age\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x03age\x12!\n" +
 	"\fdevice_count\x18\x02 \x01(\x04R\vdeviceCount\x12)\n" +
@@ -1864,7 +2069,7 @@ const file_twinsync_v1_status_proto_rawDesc = "" +
 	" \x01(\rR\x0emodelLaneCount\x12A\n" +
 	"\x0etraining_state\x18\v \x01(\x0e2\x1a.twinsync.v1.TrainingStateR\rtrainingState\x12#\n" +
 	"\rtraining_node\x18\f \x01(\tR\ftrainingNode\x12'\n" +
-	"\x0ftraining_reason\x18\r \x01(\tR\x0etrainingReason\"\xe2\x04\n" +
+	"\x0ftraining_reason\x18\r \x01(\tR\x0etrainingReason\"\x8b\x05\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x124\n" +
@@ -1880,7 +2085,8 @@ const file_twinsync_v1_status_proto_rawDesc = "" +
 	" \x01(\v2\x1a.google.protobuf.TimestampR\x0ehistoryHorizon\x12\x14\n" +
 	"\x05epoch\x18\v \x01(\tR\x05epoch\x120\n" +
 	"\x06models\x18\f \x03(\v2\x18.twinsync.v1.ModelStatusR\x06models\x12A\n" +
-	"\x0egateway_totals\x18\r \x01(\v2\x1a.twinsync.v1.GatewayTotalsR\rgatewayTotals\"&\n" +
+	"\x0egateway_totals\x18\r \x01(\v2\x1a.twinsync.v1.GatewayTotalsR\rgatewayTotals\x12'\n" +
+	"\x05links\x18\x14 \x03(\v2\x11.twinsync.v1.LinkR\x05links\"&\n" +
 	"\x10GetStatusRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\"\x87\x01\n" +
 	"\x11GetStatusResponse\x12-\n" +
@@ -1905,7 +2111,16 @@ const file_twinsync_v1_status_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\tR\x04site\"\x91\x01\n" +
 	"\x13GetOverviewResponse\x125\n" +
 	"\adevices\x18\x01 \x03(\v2\x1b.twinsync.v1.DeviceOverviewR\adevices\x12C\n" +
-	"\x11unavailable_sites\x18\x02 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites*\xb8\x01\n" +
+	"\x11unavailable_sites\x18\x02 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites*\xd5\x01\n" +
+	"\tLinkState\x12\x1a\n" +
+	"\x16LINK_STATE_UNSPECIFIED\x10\x00\x12\x19\n" +
+	"\x15LINK_STATE_CONNECTING\x10\x01\x12\x15\n" +
+	"\x11LINK_STATE_ACTIVE\x10\x02\x12\x18\n" +
+	"\x14LINK_STATE_ASSISTING\x10\x03\x12\x16\n" +
+	"\x12LINK_STATE_STANDBY\x10\x04\x12\x19\n" +
+	"\x15LINK_STATE_RECOVERING\x10\x05\x12\x13\n" +
+	"\x0fLINK_STATE_DOWN\x10\x06\x12\x18\n" +
+	"\x14LINK_STATE_EXHAUSTED\x10\a*\xb8\x01\n" +
 	"\rTrainingState\x12\x1e\n" +
 	"\x1aTRAINING_STATE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16TRAINING_STATE_WAITING\x10\x01\x12\x1a\n" +
@@ -1926,71 +2141,76 @@ func file_twinsync_v1_status_proto_rawDescGZIP() []byte {
 	return file_twinsync_v1_status_proto_rawDescData
 }
 
-var file_twinsync_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinsync_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_twinsync_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_twinsync_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_twinsync_v1_status_proto_goTypes = []any{
-	(TrainingState)(0),            // 0: twinsync.v1.TrainingState
-	(*Site)(nil),                  // 1: twinsync.v1.Site
-	(*ListSitesRequest)(nil),      // 2: twinsync.v1.ListSitesRequest
-	(*ListSitesResponse)(nil),     // 3: twinsync.v1.ListSitesResponse
-	(*Member)(nil),                // 4: twinsync.v1.Member
-	(*ReplicaStatus)(nil),         // 5: twinsync.v1.ReplicaStatus
-	(*BrokenPath)(nil),            // 6: twinsync.v1.BrokenPath
-	(*Counters)(nil),              // 7: twinsync.v1.Counters
-	(*Gateway)(nil),               // 8: twinsync.v1.Gateway
-	(*GatewayTotals)(nil),         // 9: twinsync.v1.GatewayTotals
-	(*HistoryForecast)(nil),       // 10: twinsync.v1.HistoryForecast
-	(*Refusal)(nil),               // 11: twinsync.v1.Refusal
-	(*LaneCounts)(nil),            // 12: twinsync.v1.LaneCounts
-	(*ModelStatus)(nil),           // 13: twinsync.v1.ModelStatus
-	(*SiteStatus)(nil),            // 14: twinsync.v1.SiteStatus
-	(*GetStatusRequest)(nil),      // 15: twinsync.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),     // 16: twinsync.v1.GetStatusResponse
-	(*DeviceOverview)(nil),        // 17: twinsync.v1.DeviceOverview
-	(*GetOverviewRequest)(nil),    // 18: twinsync.v1.GetOverviewRequest
-	(*GetOverviewResponse)(nil),   // 19: twinsync.v1.GetOverviewResponse
-	(*durationpb.Duration)(nil),   // 20: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 21: google.protobuf.Timestamp
-	(Priority)(0),                 // 22: twinsync.v1.Priority
-	(*SiteError)(nil),             // 23: twinsync.v1.SiteError
+	(LinkState)(0),                // 0: twinsync.v1.LinkState
+	(TrainingState)(0),            // 1: twinsync.v1.TrainingState
+	(*Site)(nil),                  // 2: twinsync.v1.Site
+	(*ListSitesRequest)(nil),      // 3: twinsync.v1.ListSitesRequest
+	(*ListSitesResponse)(nil),     // 4: twinsync.v1.ListSitesResponse
+	(*Member)(nil),                // 5: twinsync.v1.Member
+	(*ReplicaStatus)(nil),         // 6: twinsync.v1.ReplicaStatus
+	(*BrokenPath)(nil),            // 7: twinsync.v1.BrokenPath
+	(*Counters)(nil),              // 8: twinsync.v1.Counters
+	(*Gateway)(nil),               // 9: twinsync.v1.Gateway
+	(*Link)(nil),                  // 10: twinsync.v1.Link
+	(*GatewayTotals)(nil),         // 11: twinsync.v1.GatewayTotals
+	(*HistoryForecast)(nil),       // 12: twinsync.v1.HistoryForecast
+	(*Refusal)(nil),               // 13: twinsync.v1.Refusal
+	(*LaneCounts)(nil),            // 14: twinsync.v1.LaneCounts
+	(*ModelStatus)(nil),           // 15: twinsync.v1.ModelStatus
+	(*SiteStatus)(nil),            // 16: twinsync.v1.SiteStatus
+	(*GetStatusRequest)(nil),      // 17: twinsync.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),     // 18: twinsync.v1.GetStatusResponse
+	(*DeviceOverview)(nil),        // 19: twinsync.v1.DeviceOverview
+	(*GetOverviewRequest)(nil),    // 20: twinsync.v1.GetOverviewRequest
+	(*GetOverviewResponse)(nil),   // 21: twinsync.v1.GetOverviewResponse
+	(*durationpb.Duration)(nil),   // 22: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 23: google.protobuf.Timestamp
+	(Priority)(0),                 // 24: twinsync.v1.Priority
+	(*SiteError)(nil),             // 25: twinsync.v1.SiteError
 }
 var file_twinsync_v1_status_proto_depIdxs = []int32{
-	1,  // 0: twinsync.v1.ListSitesResponse.sites:type_name -> twinsync.v1.Site
-	4,  // 1: twinsync.v1.ReplicaStatus.members:type_name -> twinsync.v1.Member
-	6,  // 2: twinsync.v1.ReplicaStatus.broken_paths:type_name -> twinsync.v1.BrokenPath
-	20, // 3: twinsync.v1.ReplicaStatus.clock_offset:type_name -> google.protobuf.Duration
-	20, // 4: twinsync.v1.Gateway.age:type_name -> google.protobuf.Duration
-	10, // 5: twinsync.v1.Gateway.forecast:type_name -> twinsync.v1.HistoryForecast
-	20, // 6: twinsync.v1.GatewayTotals.age:type_name -> google.protobuf.Duration
-	10, // 7: twinsync.v1.GatewayTotals.forecast:type_name -> twinsync.v1.HistoryForecast
-	20, // 8: twinsync.v1.HistoryForecast.complete_in:type_name -> google.protobuf.Duration
-	20, // 9: twinsync.v1.HistoryForecast.loss_in:type_name -> google.protobuf.Duration
-	21, // 10: twinsync.v1.Refusal.time:type_name -> google.protobuf.Timestamp
-	22, // 11: twinsync.v1.LaneCounts.priority:type_name -> twinsync.v1.Priority
-	20, // 12: twinsync.v1.ModelStatus.age:type_name -> google.protobuf.Duration
-	0,  // 13: twinsync.v1.ModelStatus.training_state:type_name -> twinsync.v1.TrainingState
-	5,  // 14: twinsync.v1.SiteStatus.replica:type_name -> twinsync.v1.ReplicaStatus
-	21, // 15: twinsync.v1.SiteStatus.time:type_name -> google.protobuf.Timestamp
-	7,  // 16: twinsync.v1.SiteStatus.counters:type_name -> twinsync.v1.Counters
-	12, // 17: twinsync.v1.SiteStatus.lanes:type_name -> twinsync.v1.LaneCounts
-	8,  // 18: twinsync.v1.SiteStatus.gateways:type_name -> twinsync.v1.Gateway
-	11, // 19: twinsync.v1.SiteStatus.refusals:type_name -> twinsync.v1.Refusal
-	21, // 20: twinsync.v1.SiteStatus.history_horizon:type_name -> google.protobuf.Timestamp
-	13, // 21: twinsync.v1.SiteStatus.models:type_name -> twinsync.v1.ModelStatus
-	9,  // 22: twinsync.v1.SiteStatus.gateway_totals:type_name -> twinsync.v1.GatewayTotals
-	14, // 23: twinsync.v1.GetStatusResponse.sites:type_name -> twinsync.v1.SiteStatus
-	23, // 24: twinsync.v1.GetStatusResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	20, // 25: twinsync.v1.DeviceOverview.high_lag:type_name -> google.protobuf.Duration
-	20, // 26: twinsync.v1.DeviceOverview.fresh_for:type_name -> google.protobuf.Duration
-	20, // 27: twinsync.v1.DeviceOverview.high_fresh_for:type_name -> google.protobuf.Duration
-	20, // 28: twinsync.v1.DeviceOverview.max_age:type_name -> google.protobuf.Duration
-	17, // 29: twinsync.v1.GetOverviewResponse.devices:type_name -> twinsync.v1.DeviceOverview
-	23, // 30: twinsync.v1.GetOverviewResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	2,  // 0: twinsync.v1.ListSitesResponse.sites:type_name -> twinsync.v1.Site
+	5,  // 1: twinsync.v1.ReplicaStatus.members:type_name -> twinsync.v1.Member
+	7,  // 2: twinsync.v1.ReplicaStatus.broken_paths:type_name -> twinsync.v1.BrokenPath
+	22, // 3: twinsync.v1.ReplicaStatus.clock_offset:type_name -> google.protobuf.Duration
+	22, // 4: twinsync.v1.Gateway.age:type_name -> google.protobuf.Duration
+	12, // 5: twinsync.v1.Gateway.forecast:type_name -> twinsync.v1.HistoryForecast
+	0,  // 6: twinsync.v1.Link.state:type_name -> twinsync.v1.LinkState
+	22, // 7: twinsync.v1.Link.exhausted_in:type_name -> google.protobuf.Duration
+	22, // 8: twinsync.v1.GatewayTotals.age:type_name -> google.protobuf.Duration
+	12, // 9: twinsync.v1.GatewayTotals.forecast:type_name -> twinsync.v1.HistoryForecast
+	22, // 10: twinsync.v1.HistoryForecast.complete_in:type_name -> google.protobuf.Duration
+	22, // 11: twinsync.v1.HistoryForecast.loss_in:type_name -> google.protobuf.Duration
+	23, // 12: twinsync.v1.Refusal.time:type_name -> google.protobuf.Timestamp
+	24, // 13: twinsync.v1.LaneCounts.priority:type_name -> twinsync.v1.Priority
+	22, // 14: twinsync.v1.ModelStatus.age:type_name -> google.protobuf.Duration
+	1,  // 15: twinsync.v1.ModelStatus.training_state:type_name -> twinsync.v1.TrainingState
+	6,  // 16: twinsync.v1.SiteStatus.replica:type_name -> twinsync.v1.ReplicaStatus
+	23, // 17: twinsync.v1.SiteStatus.time:type_name -> google.protobuf.Timestamp
+	8,  // 18: twinsync.v1.SiteStatus.counters:type_name -> twinsync.v1.Counters
+	14, // 19: twinsync.v1.SiteStatus.lanes:type_name -> twinsync.v1.LaneCounts
+	9,  // 20: twinsync.v1.SiteStatus.gateways:type_name -> twinsync.v1.Gateway
+	13, // 21: twinsync.v1.SiteStatus.refusals:type_name -> twinsync.v1.Refusal
+	23, // 22: twinsync.v1.SiteStatus.history_horizon:type_name -> google.protobuf.Timestamp
+	15, // 23: twinsync.v1.SiteStatus.models:type_name -> twinsync.v1.ModelStatus
+	11, // 24: twinsync.v1.SiteStatus.gateway_totals:type_name -> twinsync.v1.GatewayTotals
+	10, // 25: twinsync.v1.SiteStatus.links:type_name -> twinsync.v1.Link
+	16, // 26: twinsync.v1.GetStatusResponse.sites:type_name -> twinsync.v1.SiteStatus
+	25, // 27: twinsync.v1.GetStatusResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	22, // 28: twinsync.v1.DeviceOverview.high_lag:type_name -> google.protobuf.Duration
+	22, // 29: twinsync.v1.DeviceOverview.fresh_for:type_name -> google.protobuf.Duration
+	22, // 30: twinsync.v1.DeviceOverview.high_fresh_for:type_name -> google.protobuf.Duration
+	22, // 31: twinsync.v1.DeviceOverview.max_age:type_name -> google.protobuf.Duration
+	19, // 32: twinsync.v1.GetOverviewResponse.devices:type_name -> twinsync.v1.DeviceOverview
+	25, // 33: twinsync.v1.GetOverviewResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_twinsync_v1_status_proto_init() }
@@ -2004,8 +2224,8 @@ func file_twinsync_v1_status_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsync_v1_status_proto_rawDesc), len(file_twinsync_v1_status_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   19,
+			NumEnums:      2,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -118,6 +118,9 @@ func (p *Printer) printSite(replicas map[string]*apiv1.SiteStatus) (isReady bool
 			p.printText("  history", describeForecast(totals.Forecast))
 		}
 	}
+	for _, link := range newest.Links {
+		p.printText("  link "+link.Name, describeLink(link))
+	}
 	for _, gateway := range newest.Gateways {
 		if gateway.Superseded {
 			p.printText("  gateway "+gateway.Name,

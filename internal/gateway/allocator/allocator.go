@@ -59,10 +59,13 @@ type Input struct {
 	IsFaded       bool
 	// IsHolding means that the link's queue may be growing, so Rate can be far too high.
 	IsHolding bool
-	// HasBackfill gives the link's spare capacity to backfill instead of short frames and copies. Leases stay.
-	HasBackfill bool
+	// SavesBytes spends no spare capacity on short frames and copies, because backfill needs it or bytes cost money.
+	// Leases stay.
+	SavesBytes bool
 	// TransitTime is the time from a request until its frame is saved. RepairTime includes the repair of a loss.
 	TransitTime, RepairTime time.Duration
+	// AgeExcess is by how much the age that clients see exceeds the lag.
+	AgeExcess time.Duration
 	// Queued holds the encoded frames that wait for the link, lost ones included.
 	Queued [schema.PriorityCount]float64
 	// SizeError is the share by which the latest frames of Normal and Low exceeded their reports, and HighSizeError
@@ -94,6 +97,8 @@ type Result struct {
 	IsDegraded bool
 	// Demand is in bytes per second. Backlog is the bytes of the unsent rows that are older than Interval.
 	Demand, Backlog float64
+	// NominalDemand is the Demand if no lane were degraded, and WidenedDemand that with all but High at max_bound.
+	NominalDemand, WidenedDemand float64
 }
 
 // Allocator holds the hysteresis state. Everything else follows from the Input.
@@ -114,12 +119,18 @@ type Allocator struct {
 
 // New returns an Allocator. With batchRows it never has High send each row at once.
 func New(limits schema.LagLimits, batchRows bool) *Allocator {
-	a := &Allocator{limits: limits}
+	a := &Allocator{}
+	a.Configure(limits, batchRows)
+	return a
+}
+
+// Configure replaces the arguments of New.
+func (a *Allocator) Configure(limits schema.LagLimits, batchRows bool) {
+	a.limits, a.firstTier = limits, 0
 	if batchRows {
 		a.firstTier = slices.IndexFunc(tiers, func(item tier) bool { return item.highShare > 0 })
 	}
-	a.tierIndex = a.firstTier
-	return a
+	a.tierIndex = max(a.tierIndex, a.firstTier)
 }
 
 // GetInitialResult returns the schedules that hold until the link has been measured.
@@ -155,8 +166,8 @@ func (p *plan) buildResult() Result {
 		p.leaseTime = p.now + p.getLongestLimit()
 	}
 	result.AllowsLeases = p.now >= p.leaseTime
-	if p.input.HasBackfill && !result.IsDegraded {
-		chosen = backfillTier
+	if p.input.SavesBytes && !result.IsDegraded {
+		chosen = savingTier
 	}
 	if p.input.IsHolding {
 		chosen.highShare = max(chosen.highShare, holdingHighShare)
@@ -173,6 +184,8 @@ func (p *plan) buildResult() Result {
 			Span: p.convertSpan(priority, span),
 		}
 		for _, lane := range p.input.Lanes[priority] {
+			result.NominalDemand += p.getRate(priority, lane, lan.Step{})
+			result.WidenedDemand += p.getRate(priority, lane, getWidenedStep(priority, lane))
 			if cost := p.getLevelCost(lane, lane.Level); !lane.Decimated && !lane.Shed {
 				result.Backlog += max(cost.Backlog-cost.Rate*interval, 0)
 			}

@@ -46,6 +46,23 @@ func (p *plan) shortenHighInterval() {
 	}
 }
 
+// ageStepCount is the number of intervals that allowForAgeExcess tries.
+const ageStepCount = 3
+
+// allowForAgeExcess shortens High's interval until a frame that needs no repair arrives before clients flag its
+// predecessor as stale, or as far as widening and decimating the other lanes pays for it.
+func (p *plan) allowForAgeExcess() {
+	longer, limit := p.maxIntervals[schema.High], p.limits[schema.High].Seconds()
+	shortest := max(p.deadlines[schema.High]-p.input.AgeExcess.Seconds()-highMargin*limit, limit/shortIntervalRange)
+	for step := 0; step < ageStepCount && shortest < longer; step++ {
+		p.maxIntervals[schema.High] = shortest + (longer-shortest)*float64(step)/ageStepCount
+		if p.getSpareRate(true) >= 0 {
+			return
+		}
+	}
+	p.maxIntervals[schema.High] = longer
+}
+
 // chooseSpan returns the longest span, as a share of the longest interval, with which the next deadlines are met.
 func (p *plan) chooseSpan() float64 {
 	c := criterion{span: 1, start: 1.0 / bucketCount, end: 2 * minSpan, hasAllHorizons: true}

@@ -52,6 +52,7 @@ func newPlan(now time.Duration, allocator *Allocator, input *Input) *plan {
 	}
 	p.horizons = p.listHorizons()
 	p.shortenHighInterval()
+	p.allowForAgeExcess()
 	for priority, lanes := range input.Lanes {
 		for _, lane := range lanes {
 			p.demands[priority].addLane(p.getDemand(schema.Priority(priority), lane, lane.Step), 1)
@@ -105,14 +106,20 @@ func (p *plan) getSpareRate(decimates bool) float64 {
 	for priority := range schema.Priority(schema.PriorityCount) {
 		size += p.input.Queued[priority]
 		for _, lane := range p.input.Lanes[priority] {
-			var step lan.Step
-			if priority != schema.High {
-				step = lan.Step{Level: lane.Report.TopLevel, Decimated: decimates && lane.AllowsDecimation}
-			}
+			step := getWidenedStep(priority, lane)
+			step.Decimated = decimates && lane.AllowsDecimation && priority != schema.High
 			rate -= p.getRate(priority, lane, step)
 		}
 	}
 	return rate - size/p.getLongestInterval()
+}
+
+// getWidenedStep returns nominal bounds for High, and max_bound for the other priorities.
+func getWidenedStep(priority schema.Priority, lane *Lane) lan.Step {
+	if priority == schema.High {
+		return lan.Step{}
+	}
+	return lan.Step{Level: lane.Report.TopLevel}
 }
 
 // getLevelCost returns the lane's report for level, with the rows that it has written since.

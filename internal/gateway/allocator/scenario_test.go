@@ -85,7 +85,7 @@ func (s *scenario) setLink(t *testing.T, data *datadriven.TestData) {
 	data.MaybeScanArgs(t, "loss", &s.input.LossRate)
 	data.MaybeScanArgs(t, "size-error", &s.input.SizeError)
 	data.MaybeScanArgs(t, "high-size-error", &s.input.HighSizeError)
-	data.MaybeScanArgs(t, "backfill", &s.input.HasBackfill)
+	data.MaybeScanArgs(t, "backfill", &s.input.SavesBytes)
 	data.MaybeScanArgs(t, "faded", &s.input.IsFaded)
 	data.MaybeScanArgs(t, "queued", &s.input.Queued[0], &s.input.Queued[1], &s.input.Queued[2])
 }

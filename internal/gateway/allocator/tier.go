@@ -25,9 +25,9 @@ var tiers = []tier{
 	{1, 0.2, 0, 30 * time.Millisecond},
 }
 
-// backfillTier replaces the chosen tier while backfill waits for the link. Longer frames of Normal and Low gain almost
+// savingTier replaces the chosen tier during Input.SavesBytes. Longer frames of Normal and Low gain almost
 // nothing, and leave less buffer for the next peak (journal/decisions/record-recovery.md).
-var backfillTier = tier{1, 0.4, 0, 30 * time.Millisecond}
+var savingTier = tier{1, 0.4, 0, 30 * time.Millisecond}
 
 // holdingHighShare is the least highShare during Input.IsHolding. Frames of single rows are mostly overhead, which a
 // collapsed link would drop and then have to repair.

@@ -96,9 +96,9 @@ func (s faultSite) FindActiveGateway() string {
 }
 
 func (s faultSite) UpdateLink() error {
-	s.conditions = s.Scenario.GetLinkAt(s.now - s.start)
-	s.uplink.SetConditions(s.now, s.conditions)
-	s.downlink.SetConditions(s.now, s.conditions)
+	for index, conditions := range s.Scenario.ListLinksAt(s.now - s.start) {
+		s.links[index].setConditions(s.now, conditions)
+	}
 	return nil
 }
 

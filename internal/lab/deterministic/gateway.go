@@ -29,14 +29,18 @@ func unpadRecord(record []byte) []byte { return record[:len(record)-recordOverhe
 
 // gatewayConnection is a DTLS session. Either end forgets it without telling the other.
 type gatewayConnection struct {
-	gateway      *gatewayProcess
-	replicaIndex int
-	receiver     receive.Receiver
+	gateway *gatewayProcess
+	link    *emulatedLink
+	// pathIndex is the gateway's number for the replica on the link.
+	replicaIndex, pathIndex int
+	receiver                receive.Receiver
 }
 
-// path is a gateway's connection to one replica.
+// path is a gateway's connection to one replica over one link.
 type path struct {
-	session *gatewayConnection
+	link         *emulatedLink
+	replicaIndex int
+	session      *gatewayConnection
 	// handshakeEnd is when the handshake in progress ends, or 0.
 	handshakeEnd time.Duration
 }
@@ -69,10 +73,17 @@ func (g *gatewayProcess) boot() {
 	}
 	g.markStarted()
 	options := gateway.CoreOptions{Name: g.name, Logger: g.newLogger(), GetWallMs: g.getWallMs}
-	options.RateKbps, options.LagLimits = int(g.Scenario.Link.RateKbps), schema.DefaultLagLimits()
+	options.LagLimits = schema.DefaultLagLimits()
 	binary.LittleEndian.PutUint64(options.Seed[:], g.random.Uint64())
 	g.core = gateway.NewCore(options, g)
-	g.paths, g.connections = make([]path, len(g.replicas)), map[gateway.ConnectionID]*connection{}
+	g.paths, g.connections = nil, map[gateway.ConnectionID]*connection{}
+	g.core.SetLinks(g.listLinkOptions())
+	for _, item := range g.links {
+		for replicaIndex, replica := range g.replicas {
+			g.core.AssignPath(len(g.paths), item.options.Name, replica.name)
+			g.paths = append(g.paths, path{link: item, replicaIndex: replicaIndex})
+		}
+	}
 }
 
 func (g *gatewayProcess) kill() {
@@ -107,17 +118,22 @@ func (g *gatewayProcess) step() {
 
 // maintainPath dials a replica that has no session or is silent. The old session serves until then.
 func (g *gatewayProcess) maintainPath(index int) {
-	path, replica := &g.paths[index], g.replicas[index]
-	isReachable := replica.isScheduled() && !g.isIsolated() && !g.conditions.UplinkDown && !g.conditions.DownlinkDown
+	path := &g.paths[index]
+	replica, conditions := g.replicas[path.replicaIndex], &path.link.conditions
+	isReachable := replica.isScheduled() && !g.isIsolated() && !conditions.UplinkDown && !conditions.DownlinkDown
 	switch {
 	case !isReachable || (path.session != nil && !g.core.IsReplicaSilent(g.getNow(), index)):
 		path.handshakeEnd = 0
 	case path.handshakeEnd == 0:
-		path.handshakeEnd = g.now + handshakeFlightCount*time.Duration(g.conditions.DelayMs*float64(time.Millisecond))
+		if g.core.TakeDialPermit(g.getNow(), index) {
+			path.handshakeEnd = g.now + handshakeFlightCount*time.Duration(conditions.DelayMs*float64(time.Millisecond))
+		}
 	case g.now >= path.handshakeEnd:
-		path.session, path.handshakeEnd = &gatewayConnection{gateway: g, replicaIndex: index}, 0
+		path.session = &gatewayConnection{gateway: g, link: path.link, replicaIndex: path.replicaIndex,
+			pathIndex: index}
+		path.handshakeEnd = 0
 		replica.sessions = append(slices.DeleteFunc(replica.sessions, func(old *gatewayConnection) bool {
-			return old.gateway == g
+			return old.gateway == g && old.link == path.link
 		}), path.session)
 		g.core.SetReplicaConnected(index, true)
 	}
@@ -127,7 +143,7 @@ func (g *gatewayProcess) maintainPath(index int) {
 func (g *gatewayProcess) SendReplica(index int, packet []byte) {
 	record := linkemu.Packet{Payload: padRecord(packet), Destination: g.paths[index].session}
 	if !g.isIsolated() && !g.network.capturePacket(g.now, linkemu.Uplink, record) {
-		g.uplink.Send(g.now, record)
+		g.paths[index].link.uplink.Send(g.now, record)
 	}
 }
 
@@ -172,13 +188,19 @@ func (s *simulation) deliverDatagrams() {
 	for _, g := range s.gateways {
 		g.network.releasePackets(s)
 	}
-	for packet, found := s.uplink.Receive(s.now); found; packet, found = s.uplink.Receive(s.now) {
+	for _, item := range s.links {
+		s.deliverLinkDatagrams(item)
+	}
+}
+
+func (s *simulation) deliverLinkDatagrams(item *emulatedLink) {
+	for packet, found := item.uplink.Receive(s.now); found; packet, found = item.uplink.Receive(s.now) {
 		session, datagram := packet.Destination.(*gatewayConnection), unpadRecord(packet.Payload)
 		if r := s.replicas[session.replicaIndex]; r.isRunning {
 			r.inbox.add(s.now, func() { r.handleDatagram(session, datagram) })
 		}
 	}
-	for packet, found := s.downlink.Receive(s.now); found; packet, found = s.downlink.Receive(s.now) {
+	for packet, found := item.downlink.Receive(s.now); found; packet, found = item.downlink.Receive(s.now) {
 		if !packet.Destination.(*gatewayConnection).gateway.network.capturePacket(s.now, linkemu.Downlink, packet) {
 			s.deliverToGateway(packet)
 		}
@@ -187,7 +209,7 @@ func (s *simulation) deliverDatagrams() {
 
 func (s *simulation) deliverToGateway(packet linkemu.Packet) {
 	session, datagram := packet.Destination.(*gatewayConnection), unpadRecord(packet.Payload)
-	if g := session.gateway; g.isRunning && !g.isIsolated() && g.paths[session.replicaIndex].session == session {
-		g.inbox.add(s.now, func() { g.require(g.core.HandleDatagram(g.getNow(), session.replicaIndex, datagram)) })
+	if g := session.gateway; g.isRunning && !g.isIsolated() && g.paths[session.pathIndex].session == session {
+		g.inbox.add(s.now, func() { g.require(g.core.HandleDatagram(g.getNow(), session.pathIndex, datagram)) })
 	}
 }

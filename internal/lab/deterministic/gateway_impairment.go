@@ -86,7 +86,9 @@ func (n *impairedNetwork) releasePackets(s *simulation) {
 			deliver(packet)
 		}
 	}
-	drain(n.uplink, func(packet linkemu.Packet) { s.uplink.Send(s.now, packet) })
+	drain(n.uplink, func(packet linkemu.Packet) {
+		packet.Destination.(*gatewayConnection).link.uplink.Send(s.now, packet)
+	})
 	drain(n.downlink, s.deliverToGateway)
 }
 

@@ -249,7 +249,7 @@ func (r *replicaProcess) tick() {
 	r.hasLostDisk = r.hasLostDisk && !state.Ready
 	for _, session := range r.sessions {
 		session.receiver.Poll(r.getNow(), machine.Demux, state, func(datagram []byte) {
-			r.downlink.Send(r.now, linkemu.Packet{Payload: padRecord(datagram), Destination: session})
+			session.link.downlink.Send(r.now, linkemu.Packet{Payload: padRecord(datagram), Destination: session})
 		})
 	}
 }

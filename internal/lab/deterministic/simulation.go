@@ -93,6 +93,8 @@ type Options struct {
 	WipesForeignDisks bool
 	// GatewayImpairment may be nil.
 	GatewayImpairment *GatewayImpairment
+	// BackupBudget is the backup link's daily budget in bytes. At 0 it has one that no run uses up.
+	BackupBudget uint64
 	// Parallelism is the number of goroutines that run devices, decode and compare history. It does
 	// not change the result. The default is 1.
 	Parallelism int
@@ -107,9 +109,11 @@ type Result struct {
 	IsTrained bool `json:"trained"`
 	// StartMs is the time of the workload's start in Report.Timeline.
 	StartMs int64 `json:"-"`
-	// Uplink and Downlink hold the Intervals of the workload's duration.
-	Uplink   linkemu.Counters `json:"-"`
-	Downlink linkemu.Counters `json:"-"`
+	// Links describes each link by its name. Uplink and Downlink hold the primary link's totals, and all links'
+	// Intervals of the workload's duration.
+	Links    map[string]LinkResult `json:"links"`
+	Uplink   linkemu.Counters      `json:"-"`
+	Downlink linkemu.Counters      `json:"-"`
 	// Status is the twin's at the end of the run.
 	Status twin.Status `json:"-"`
 	// Models is the twin's at the end of the workload.
@@ -145,15 +149,14 @@ type simulation struct {
 	random *rand.Rand
 	err    error
 
-	replicas         []*replicaProcess
-	gateways         []*gatewayProcess
-	devices          []*deviceProcess
-	deviceIndexes    map[string]int
-	uplink, downlink *linkemu.Bottleneck
-	conditions       linkemu.Conditions
-	outage           truth.OutageMeter
-	surge            truth.SurgeMeter
-	timers           queue[func()]
+	replicas      []*replicaProcess
+	gateways      []*gatewayProcess
+	devices       []*deviceProcess
+	deviceIndexes map[string]int
+	links         []*emulatedLink
+	outage        truth.OutageMeter
+	surge         truth.SurgeMeter
+	timers        queue[func()]
 	// wakeTimes holds, by device index, a time before which the device has no work.
 	wakeTimes []time.Duration
 	// dueDevices holds the devices that run in the current step.
@@ -214,9 +217,7 @@ func Run(ctx context.Context, options Options) (result Result, err error) {
 }
 
 func (s *simulation) createProcesses() {
-	s.conditions = s.Scenario.Link
-	s.uplink = linkemu.NewBottleneck(linkemu.Uplink, s.conditions, s.Seed)
-	s.downlink = linkemu.NewBottleneck(linkemu.Downlink, s.conditions, s.Seed)
+	s.createLinks()
 	s.createReplicas()
 	s.createGateways()
 	s.createDevices()
@@ -240,11 +241,8 @@ func (s *simulation) runWorkload(ctx context.Context) (Result, error) {
 		return Result{}, err
 	}
 	s.subscriber.client.SampleLag(s.getTrueTimeMs())
-	firstInterval := int(s.start / linkemu.IntervalLength)
-	result := Result{
-		StartMs: getTimeMs(s.start), Uplink: s.uplink.GetCounters(s.now, firstInterval),
-		Downlink: s.downlink.GetCounters(s.now, firstInterval),
-	}
+	result := Result{StartMs: getTimeMs(s.start)}
+	s.measureLinks(&result)
 	if site := s.findNewestSite(); site != nil {
 		result.Models = site.ListModels()
 	}

@@ -24,6 +24,8 @@ type Conditions struct {
 	RateKbps float64 `json:"rate_kbps" yaml:"rate_kbps"`
 	// DelayMs is the one-way propagation delay.
 	DelayMs float64 `json:"delay_ms" yaml:"delay_ms"`
+	// MinDelayMs is the least delay that the site declares for the link. It changes no packet.
+	MinDelayMs float64 `json:"min_delay_ms,omitempty" yaml:"min_delay_ms,omitempty"`
 	// JitterMs is the maximum of a uniform extra delay, which preserves packet order.
 	JitterMs    float64 `json:"jitter_ms" yaml:"jitter_ms"`
 	LossPercent float64 `json:"loss_percent" yaml:"loss_percent"`
@@ -55,6 +57,9 @@ func DefaultConditions() Conditions {
 	return Conditions{RateKbps: 4000, DelayMs: 300, LossPercent: 1, LossBurst: 1}
 }
 
+// GetMinDelay returns MinDelayMs.
+func (c Conditions) GetMinDelay() time.Duration { return convertMilliseconds(c.MinDelayMs) }
+
 // Validate reports the first field that is out of range.
 func (c Conditions) Validate() error {
 	for _, field := range []struct {
@@ -63,6 +68,7 @@ func (c Conditions) Validate() error {
 	}{
 		{"rate_kbps", c.RateKbps, 1, 1e7},
 		{"delay_ms", c.DelayMs, 0, 60_000},
+		{"min_delay_ms", c.MinDelayMs, 0, 2000},
 		{"jitter_ms", c.JitterMs, 0, 60_000},
 		{"loss_percent", c.LossPercent, 0, 100},
 		{"loss_burst", c.LossBurst, 0, 1e6},

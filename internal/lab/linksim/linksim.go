@@ -28,7 +28,33 @@ type Gateway interface {
 	HandleDatagram(now time.Duration, index int, datagram []byte) error
 }
 
-type route struct{ gateway, replica int }
+// route names a path. Those from ReplicaCount on cross the backup link.
+type route struct{ gateway, path int }
+
+func (r route) getReplica() int { return r.path % ReplicaCount }
+
+// Link holds both directions of a link.
+type Link struct{ Uplink, Downlink *linkemu.Bottleneck }
+
+// NewLink returns an idle link.
+func NewLink(conditions linkemu.Conditions, seed uint64) Link {
+	return Link{
+		linkemu.NewBottleneck(linkemu.Uplink, conditions, seed),
+		linkemu.NewBottleneck(linkemu.Downlink, conditions, seed),
+	}
+}
+
+// SetConditions changes both directions of the link.
+func (l Link) SetConditions(now time.Duration, conditions linkemu.Conditions) {
+	l.Uplink.SetConditions(now, conditions)
+	l.Downlink.SetConditions(now, conditions)
+}
+
+// CountBytes returns all that was offered to the link.
+func (l Link) CountBytes(now time.Duration) int64 {
+	return l.Uplink.GetCounters(now, linkemu.NoIntervals).OfferedBytes +
+		l.Downlink.GetCounters(now, linkemu.NoIntervals).OfferedBytes
+}
 
 type proposal struct {
 	replica int
@@ -38,21 +64,26 @@ type proposal struct {
 
 // Shore is the link and three replicas that share one Demux.
 type Shore struct {
-	Uplink, Downlink *linkemu.Bottleneck
-	Demux            *receive.Demux
+	Link
+	// Backup, unless it is nil, is a second link. The gateways that are added later get the next ReplicaCount paths on
+	// it.
+	Backup *Link
+	Demux  *receive.Demux
 	// Deliver is the twin. It may call the Demux's Reject and Send.
 	Deliver func(message protocol.Message)
 	// VerifyFrames decides on frames with a shared checksum. If it is nil, they are refused.
 	VerifyFrames protocol.FrameVerifier
 	// ByteCost is the time that the twin takes per payload byte.
 	ByteCost time.Duration
+	// TimeOffset steps cluster time forward.
+	TimeOffset time.Duration
 	// DropsProposals makes replicas that are ready commit nothing.
 	DropsProposals bool
 	// Log holds every applied command.
 	Log [][]byte
 
 	gateways  []Gateway
-	receivers [][ReplicaCount]receive.Receiver
+	receivers [][]receive.Receiver
 	isDead    [ReplicaCount]bool
 	leader    int
 	// electionEnd is when commits resume after the leader's death.
@@ -65,25 +96,32 @@ type Shore struct {
 // NewShore returns a Shore without gateways.
 func NewShore(conditions linkemu.Conditions, seed uint64, deliver func(protocol.Message)) *Shore {
 	return &Shore{
-		Uplink:   linkemu.NewBottleneck(linkemu.Uplink, conditions, seed),
-		Downlink: linkemu.NewBottleneck(linkemu.Downlink, conditions, seed),
-		Demux:    receive.NewDemux(),
-		Deliver:  deliver,
+		Link:    NewLink(conditions, seed),
+		Demux:   receive.NewDemux(),
+		Deliver: deliver,
 	}
 }
 
 // AddGateway connects gateway to every replica and returns its index for Send.
 func (s *Shore) AddGateway(gateway Gateway) int {
-	s.gateways, s.receivers = append(s.gateways, gateway), append(s.receivers, [ReplicaCount]receive.Receiver{})
-	for replica := range ReplicaCount {
-		gateway.SetReplicaConnected(replica, true)
+	receivers := make([]receive.Receiver, len(s.listLinks())*ReplicaCount)
+	s.gateways, s.receivers = append(s.gateways, gateway), append(s.receivers, receivers)
+	for path := range receivers {
+		gateway.SetReplicaConnected(path, true)
 	}
 	return len(s.gateways) - 1
 }
 
+func (s *Shore) listLinks() []Link {
+	if s.Backup == nil {
+		return []Link{s.Link}
+	}
+	return []Link{s.Link, *s.Backup}
+}
+
 // Send offers a gateway's packet to the uplink.
-func (s *Shore) Send(now time.Duration, gateway, replica int, packet []byte) {
-	s.Uplink.Send(now, wrapDatagram(route{gateway, replica}, packet))
+func (s *Shore) Send(now time.Duration, gateway, path int, packet []byte) {
+	s.listLinks()[path/ReplicaCount].Uplink.Send(now, wrapDatagram(route{gateway, path}, packet))
 }
 
 // wrapDatagram pads datagram by the size of the DTLS record, which the emulator does not add.
@@ -92,12 +130,6 @@ func wrapDatagram(destination route, datagram []byte) linkemu.Packet {
 }
 
 const recordSize = link.PacketOverhead - linkemu.HeaderSize
-
-// SetConditions changes both directions of the link.
-func (s *Shore) SetConditions(now time.Duration, conditions linkemu.Conditions) {
-	s.Uplink.SetConditions(now, conditions)
-	s.Downlink.SetConditions(now, conditions)
-}
 
 // GetLeader returns the index of the leader.
 func (s *Shore) GetLeader() int { return s.leader }
@@ -125,56 +157,69 @@ func (s *Shore) Kill(now time.Duration, replica int) {
 func (s *Shore) Restart(replica int) {
 	s.isDead[replica] = false
 	for index, gateway := range s.gateways {
-		s.receivers[index][replica] = receive.Receiver{}
-		gateway.SetReplicaConnected(replica, true)
+		for path := replica; path < len(s.receivers[index]); path += ReplicaCount {
+			s.receivers[index][path] = receive.Receiver{}
+			gateway.SetReplicaConnected(path, true)
+		}
 	}
 }
 
 // Step delivers, commits and acknowledges what is due. Call it every link.PollInterval.
 func (s *Shore) Step(now time.Duration) error {
-	if err := s.receivePackets(now); err != nil {
-		return err
+	links := s.listLinks()
+	for _, item := range links {
+		if err := s.receivePackets(now, item.Uplink); err != nil {
+			return err
+		}
 	}
 	if err := s.commitProposals(now); err != nil {
 		return err
 	}
 	for gateway := range s.gateways {
-		for replica, isDead := range s.isDead {
-			if isDead {
+		for path := range s.receivers[gateway] {
+			destination := route{gateway, path}
+			if s.isDead[destination.getReplica()] {
 				continue
 			}
 			state := link.ReplicaState{
-				ClusterTimeMs: StartTimeMs + now.Milliseconds(), Ready: now >= s.electionEnd,
-				Leader: replica == s.leader,
+				ClusterTimeMs: s.GetTimeMs(now), Ready: now >= s.electionEnd,
+				Leader: destination.getReplica() == s.leader,
 			}
-			s.receivers[gateway][replica].Poll(now, s.Demux, state, func(datagram []byte) {
-				s.Downlink.Send(now, wrapDatagram(route{gateway, replica}, datagram))
+			s.receivers[gateway][path].Poll(now, s.Demux, state, func(datagram []byte) {
+				links[path/ReplicaCount].Downlink.Send(now, wrapDatagram(destination, datagram))
 			})
 		}
 	}
-	for packet, found := s.Downlink.Receive(now); found; packet, found = s.Downlink.Receive(now) {
-		destination := packet.Destination.(route)
-		if err := s.gateways[destination.gateway].HandleDatagram(now, destination.replica,
-			packet.Payload[recordSize:]); err != nil {
-			return err
+	for _, item := range links {
+		for packet, found := item.Downlink.Receive(now); found; packet, found = item.Downlink.Receive(now) {
+			destination := packet.Destination.(route)
+			err := s.gateways[destination.gateway].HandleDatagram(now, destination.path, packet.Payload[recordSize:])
+			if err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
-func (s *Shore) receivePackets(now time.Duration) error {
-	for packet, found := s.Uplink.Receive(now); found; packet, found = s.Uplink.Receive(now) {
+// GetTimeMs returns the cluster time at virtual time now.
+func (s *Shore) GetTimeMs(now time.Duration) int64 {
+	return StartTimeMs + (s.TimeOffset + now).Milliseconds()
+}
+
+func (s *Shore) receivePackets(now time.Duration, uplink *linkemu.Bottleneck) error {
+	for packet, found := uplink.Receive(now); found; packet, found = uplink.Receive(now) {
 		destination := packet.Destination.(route)
-		if s.isDead[destination.replica] {
+		if s.isDead[destination.getReplica()] {
 			continue
 		}
-		command, err := s.receivers[destination.gateway][destination.replica].HandleDatagram(now,
+		command, err := s.receivers[destination.gateway][destination.path].HandleDatagram(now,
 			packet.Payload[recordSize:], s.Demux)
 		if err != nil {
 			return err
 		}
 		if command != nil && !s.DropsProposals {
-			s.proposals = append(s.proposals, proposal{destination.replica, now, command})
+			s.proposals = append(s.proposals, proposal{destination.getReplica(), now, command})
 		}
 	}
 	return nil
@@ -184,7 +229,7 @@ func (s *Shore) commitProposals(now time.Duration) error {
 	if now < s.electionEnd {
 		return nil
 	}
-	timeMs := StartTimeMs + now.Milliseconds()
+	timeMs := s.GetTimeMs(now)
 	s.Demux.SetFrameVerifier(s.VerifyFrames)
 	for ; len(s.proposals) > 0 && now-s.proposals[0].time >= commitDelay &&
 		s.busyUntil <= now; s.proposals = s.proposals[1:] {

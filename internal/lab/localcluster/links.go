@@ -57,17 +57,18 @@ func (d *deployment) addGateways() {
 			Replicas:   d.routeEndpoints(name, d.linkEndpoints[0]),
 			BatchRows:  len(d.Workload.Devices) > maxDevicesPerCore*runtime.NumCPU(),
 		}
-		if d.scenario.BackupLink == nil {
-			file.LinkKbps = getHighestKbps(&d.scenario, 0)
-		} else {
+		file.Links = []config.Link{
+			{Name: LinkNames[0], RateKbps: getHighestKbps(&d.scenario, 0), MinDelay: d.scenario.Link.GetMinDelay()},
+		}
+		if backup := d.scenario.BackupLink; backup != nil {
 			addresses := map[string]string{}
 			for _, endpoint := range d.routeEndpoints(name, d.linkEndpoints[1]) {
 				addresses[endpoint.Name] = endpoint.Address
 			}
-			file.Links = []config.Link{{Name: LinkNames[0], RateKbps: getHighestKbps(&d.scenario, 0)}, {
+			file.Links = append(file.Links, config.Link{
 				Name: LinkNames[1], RateKbps: getHighestKbps(&d.scenario, 1), TwinAddresses: addresses,
-				MonthlyBudgetMB: backupBudgetMB,
-			}}
+				MonthlyBudgetMB: backupBudgetMB, MinDelay: backup.GetMinDelay(),
+			})
 		}
 		d.gatewayAddresses = append(d.gatewayAddresses, file.Listen)
 		d.addNode(name, RoleGateway, "gateway", file)
@@ -98,10 +99,7 @@ func (c *Cluster) raiseGatewayRates(rateKbps float64) error {
 		if err := config.Load(c.getConfigPath(n.name), &file); err != nil {
 			return err
 		}
-		configured := &file.LinkKbps
-		if len(file.Links) > 0 {
-			configured = &file.Links[0].RateKbps
-		}
+		configured := &file.Links[0].RateKbps
 		if float64(*configured) >= rateKbps {
 			return nil
 		}

@@ -104,6 +104,17 @@ func NewEstimator(ceiling float64) *Estimator {
 	return &Estimator{ceiling: ceiling, share: 1, packetSize: link.MaxMTU, rate: math.Inf(1), loss: newLoss()}
 }
 
+// SetCeiling changes the configured rate.
+func (e *Estimator) SetCeiling(ceiling float64) { e.ceiling = ceiling }
+
+// GetPause returns for how long nothing may be sent from now on.
+func (e *Estimator) GetPause(now time.Duration) time.Duration {
+	if e.NeedsPadding(now) {
+		return 0
+	}
+	return max(e.resumeTime-now, 0)
+}
+
 // GetState returns the state.
 func (e *Estimator) GetState() State { return e.state }
 

@@ -9,7 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
-	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/pion/dtls/v4"
@@ -77,21 +77,10 @@ type Connection struct {
 type DialOptions struct {
 	// IsBackground repeats an unanswered flight less often.
 	IsBackground bool
-	// SentBytes, unless it is nil, counts the handshake's datagrams, from the IP header inward.
-	SentBytes *atomic.Int64
-}
-
-// countingSocket adds what it writes to sentBytes, until that is set to nil.
-type countingSocket struct {
-	net.PacketConn
-	sentBytes atomic.Pointer[atomic.Int64]
-}
-
-func (s *countingSocket) WriteTo(datagram []byte, address net.Addr) (int, error) {
-	if sentBytes := s.sentBytes.Load(); sentBytes != nil {
-		sentBytes.Add(int64(len(datagram) + ipUDPHeaderSize))
-	}
-	return s.PacketConn.WriteTo(datagram, address)
+	// DSCP marks the session's datagrams to the replica.
+	DSCP int
+	// Counters may be nil.
+	Counters *ByteCounters
 }
 
 // Dial completes a handshake with a replica. Each call uses a new source port, because a listener
@@ -111,13 +100,15 @@ func Dial(
 	if dialOptions.IsBackground {
 		options = append(options, dtls.WithFlightInterval(backgroundFlightInterval))
 	}
-	socket, err := (&net.ListenConfig{Control: forbidFragmentation}).ListenPacket(ctx, "udp", ":0")
+	control := func(network, _ string, socket syscall.RawConn) error {
+		return configureSocket(network, socket, dialOptions.DSCP)
+	}
+	socket, err := (&net.ListenConfig{Control: control}).ListenPacket(ctx, "udp", ":0")
 	if err != nil {
 		return nil, fmt.Errorf("dial replica %q: %w", replica.Name, err)
 	}
-	counting := &countingSocket{PacketConn: socket}
-	counting.sentBytes.Store(dialOptions.SentBytes)
-	defer counting.sentBytes.Store(nil)
+	counting := newCountingSocket(socket, address, dialOptions.Counters)
+	defer counting.isEstablished.Store(true)
 	session, err := dtls.Client(counting, address, options...)
 	if err != nil {
 		_ = socket.Close()

@@ -10,6 +10,9 @@ import (
 // gatewayTimeMarker starts a datagram with a gateway's time. As a packet's first byte it would name version 63.
 const gatewayTimeMarker = 0x3f
 
+// GatewayTimeSize is the size of such a datagram, from the IP header inward.
+const GatewayTimeSize = link.PacketOverhead + 7
+
 // SendGatewayTime tells a replica the cluster time that the gateway has carried forward.
 func (c *Connection) SendGatewayTime(timeMs int64) {
 	c.Send(binary.AppendUvarint([]byte{gatewayTimeMarker}, uint64(timeMs)))

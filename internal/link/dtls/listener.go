@@ -17,6 +17,7 @@ import (
 	"twinsync.example/twinsync/internal/link/receive"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/ops/pki"
+	"twinsync.example/twinsync/internal/protocol"
 )
 
 const (
@@ -24,7 +25,7 @@ const (
 	maxHandshakeCount = 1024
 	// maxSessionsPerGateway bounds the sessions that restarts leave behind. Sessions have no idle
 	// timeout, so that they survive an outage of any length.
-	maxSessionsPerGateway = 4
+	maxSessionsPerGateway = 4 * protocol.MaxLinkCount
 	// socketBufferSize absorbs the datagrams of many sites while the process is not scheduled.
 	socketBufferSize = 4 << 20
 	// incompatibleTimeout is how long a packet of another version keeps its gateway listed.
@@ -210,7 +211,9 @@ func (l *Listener) serveGateway(connection *Connection) {
 			}
 			return nil
 		}
-		if now := clock.Now(); now-placementTime >= placementInterval || l.options.GetRevision() != announcedRevision {
+		now := clock.Now()
+		isPlacementDue := now-placementTime >= placementInterval || l.options.GetRevision() != announcedRevision
+		if isPlacementDue && !link.IsSecondary(packet) {
 			placementTime, announcedRevision = now, l.options.GetRevision()
 			if placement, found := findPlacement(l.options.GetTopology(), connection.Peer.Site); found {
 				placement.Revision = announcedRevision

@@ -68,12 +68,12 @@ func TestSessionWorksAtTheBaseMTUAndSurvivesANATRebinding(t *testing.T) {
 	endpoint, proposals := startListener(t, issuer.Issue(pki.RoleTwin, "", "twin-1"))
 	relay := startNAT(t, endpoint.Address)
 	endpoint.Address = relay.front.LocalAddr().String()
-	var sentBytes atomic.Int64
+	var counters ByteCounters
 	connection := expect.Must(Dial(t.Context(), endpoint, issuer.Issue(pki.RoleGateway, "fenmark", "gateway-1"),
-		DialOptions{SentBytes: &sentBytes}))
+		DialOptions{Counters: &counters}))
 	defer connection.Close()
-	if size := sentBytes.Load(); size < link.BaseMTU {
-		t.Errorf("SentBytes = %d, expected more than one datagram of the handshake", size)
+	if size, total := counters.HandshakeSent.Load(), counters.Overhead.Load(); size < link.BaseMTU || total <= size {
+		t.Errorf("the handshake sent %d of %d bytes, expected more than one datagram, and answers", size, total)
 	}
 	var ackCount atomic.Int64
 	go connection.Serve(slog.New(slog.DiscardHandler), func([]byte) error {

@@ -14,8 +14,10 @@ import (
 
 // The versions of the stored formats: a command in the Raft log, and the Demux snapshot.
 const (
-	commandVersion = 2
-	stateVersion   = 2
+	commandVersion = 3
+	stateVersion   = 3
+	// ledgerVersion is the first version of the snapshot with the usage of links.
+	ledgerVersion = 3
 	// outboxVersion is the version of both in the first release, in which a session had a byte stream
 	// in place of feeds, each report began with an offset in it, and blocks had another table. The stream and
 	// the offset are skipped: only a gateway
@@ -53,6 +55,7 @@ type Demux struct {
 	// timeMs is the cluster time of the last entry.
 	timeMs   int64
 	statuses []protocol.GatewayStatus
+	ledger   usageLedger
 	// refused holds the last identities whose commands named a dropped session. It is replaced, never
 	// modified. Only acknowledgements use it and the next command renews it, so snapshots omit it.
 	refused    []link.Identity
@@ -66,6 +69,7 @@ type demuxView struct {
 	timeMs   int64
 	sessions []*sessionView
 	refused  []link.Identity
+	ledger   usageLedger
 }
 
 type sessionView struct {
@@ -73,6 +77,7 @@ type sessionView struct {
 	heardMs      int64
 	deviceCount  uint64
 	capacityKbps uint64
+	links        sessionLinks
 	applied      [link.ClassCount]rangeset.Set
 	refused      [link.ClassCount]rangeset.Set
 	feeds        [link.FeedCount]feed
@@ -217,7 +222,9 @@ func (d *Demux) EndEntry(timeMs int64) (publish func()) {
 	d.sessions = slices.DeleteFunc(d.sessions, func(session *demuxSession) bool {
 		return session.isBroken || timeMs-session.heardMs > sessionExpiryMs
 	})
-	view := &demuxView{timeMs: timeMs, refused: d.refused, sessions: make([]*sessionView, len(d.sessions))}
+	view := &demuxView{
+		timeMs: timeMs, refused: d.refused, ledger: d.ledger, sessions: make([]*sessionView, len(d.sessions)),
+	}
 	for index, session := range d.sessions {
 		view.sessions[index] = session.getView()
 	}
@@ -257,12 +264,15 @@ func (v *demuxView) hasDropped(id link.Identity) bool {
 	return v.timeMs > id.SessionID || slices.Contains(v.refused, id)
 }
 
-// sumOtherGateways returns the totals of the live gateways with devices, other than incarnation.
-func (v *demuxView) sumOtherGateways(incarnation uint64) (deviceCount, capacityKbps uint64) {
+// sumOtherGateways returns the totals of the live gateways with devices, other than own. A capacity counts only
+// if it is that of the link that own uses.
+func (v *demuxView) sumOtherGateways(own *sessionView) (deviceCount, capacityKbps uint64) {
 	for _, session := range v.sessions {
-		if session.identity.Incarnation != incarnation && session.deviceCount > 0 &&
-			v.timeMs-session.heardMs <= sessionLiveMs {
-			deviceCount, capacityKbps = deviceCount+session.deviceCount, capacityKbps+session.capacityKbps
+		if session != own && session.deviceCount > 0 && v.timeMs-session.heardMs <= sessionLiveMs {
+			deviceCount += session.deviceCount
+			if session.links.getActiveName() == own.links.getActiveName() {
+				capacityKbps += session.capacityKbps
+			}
 		}
 	}
 	return deviceCount, min(capacityKbps, link.MaxNumber)

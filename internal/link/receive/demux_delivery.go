@@ -163,6 +163,9 @@ func (d *delivery) applyReport(payload []byte) error {
 		d.session.closeFlow(id)
 	}
 	if parsed.Status != nil {
+		if links := parsed.Status.Links; len(links) > 0 {
+			d.demux.ledger, d.session.links = d.demux.ledger.addReport(d.session.heardMs, d.session.links, links)
+		}
 		d.demux.statuses = append(d.demux.statuses, *parsed.Status)
 		d.session.capacityKbps = 0
 		if parsed.Status.DeviceCount > 0 {

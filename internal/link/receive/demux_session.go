@@ -31,6 +31,7 @@ type demuxSession struct {
 	// capacityKbps is that of the Sender's last status, or 0 if it had no devices. Only acknowledgements
 	// use it and the next status replaces it, so snapshots omit it.
 	capacityKbps uint64
+	links        sessionLinks
 
 	// The remaining fields are derived from those above.
 
@@ -78,7 +79,7 @@ func (s *demuxSession) getView() *sessionView {
 		s.removeObsoleteItems()
 		s.view = &sessionView{
 			identity: s.identity, heardMs: s.heardMs, deviceCount: s.deviceCount, capacityKbps: s.capacityKbps,
-			feeds: s.feeds,
+			feeds: s.feeds, links: s.links,
 		}
 		for class, set := range s.applied {
 			s.view.applied[class], s.view.refused[class] = slices.Clone(set), slices.Clone(s.refused[class])

@@ -18,9 +18,9 @@ func (d *Demux) AppendState(dst []byte) []byte {
 	dst = binary.AppendVarint(append(dst, stateVersion), d.timeMs)
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(d.lastSerial)), uint64(len(d.sessions)))
 	for _, session := range d.sessions {
-		dst = session.append(dst)
+		dst = session.links.append(session.append(dst))
 	}
-	return dst
+	return d.ledger.append(dst)
 }
 
 // Restore replaces the state with what AppendState wrote. After an error the state is unchanged.
@@ -31,12 +31,19 @@ func (d *Demux) Restore(state []byte) error {
 	sessions := make([]*demuxSession, reader.ReadUvarintMax(maxSessionCount))
 	for index := range sessions {
 		sessions[index] = readDemuxSession(reader, version)
+		if version >= ledgerVersion {
+			sessions[index].links = readSessionLinks(reader)
+		}
+	}
+	var ledger usageLedger
+	if version >= ledgerVersion {
+		ledger = readUsageLedger(reader)
 	}
 	if err := reader.Finish(); err != nil {
 		return fmt.Errorf("restore link state: %w", err)
 	}
 	d.sessions, d.lastSerial = sessions, lastSerial
-	d.statuses = nil
+	d.statuses, d.ledger = nil, ledger
 	d.Publish(timeMs)
 	return nil
 }

@@ -21,6 +21,8 @@ const (
 	copyAckInterval = 2 * link.AckInterval
 	// urgentAckInterval limits the extra acknowledgements that report a loss or a change of role.
 	urgentAckInterval = 200 * time.Millisecond
+	// usageInterval is the time between acknowledgements with link.Ack.Usage.
+	usageInterval = time.Second
 	// ackHistory is how many packet numbers an acknowledgement covers at most.
 	ackHistory        = 256
 	maxReceivedRanges = 16
@@ -46,13 +48,13 @@ type Receiver struct {
 	// receiveTime belongs to the highest packet number; heardTime to the latest datagram.
 	receiveTime, heardTime time.Duration
 	hasHeard               bool
-	// isStalled and isUnanswered are the flags of the highest packet.
-	isStalled, isUnanswered bool
+	// These are the flags of the highest packet.
+	isStalled, isUnanswered, isSecondary bool
 
 	// These describe the packets since the last acknowledgement.
-	hasPacket, hasOriginal, hasGap bool
-	ackTime, urgentAckTime         time.Duration
-	ackedState                     link.ReplicaState
+	hasPacket, hasOriginal, hasGap    bool
+	ackTime, urgentAckTime, usageTime time.Duration
+	ackedState                        link.ReplicaState
 
 	applyTimer applyTimer
 	joiner     sliceJoiner
@@ -141,6 +143,7 @@ func (r *Receiver) recordPacket(now time.Duration, header link.PacketHeader) {
 	}
 	if end := r.received.GetEnd(); header.Number >= end {
 		r.receiveTime, r.isStalled, r.isUnanswered = now, header.IsStalled, header.IsUnanswered
+		r.isSecondary = header.IsSecondary
 		r.hasGap = r.hasGap || header.Number > end
 	}
 	r.hasPacket = r.received.AddIndex(header.Number) || r.hasPacket
@@ -157,11 +160,11 @@ func (r *Receiver) isGatewayHeard(now time.Duration) bool {
 func (r *Receiver) IsStalled(now time.Duration) bool { return r.isStalled && r.isGatewayHeard(now) }
 
 // IsConnected reports whether datagrams pass in both directions, and at most half of the newest are missing. A path
-// that only some probes pass cannot take over a site's data.
+// that only some probes pass, or a standby link, cannot take over a site's data.
 func (r *Receiver) IsConnected(now time.Duration) bool {
 	receivedCount, missingCount := r.countPackets()
 	return receivedCount > 0 && receivedCount >= missingCount && now-r.receiveTime <= link.ReceiverIdleTimeout &&
-		!r.isUnanswered
+		!r.isUnanswered && !r.isSecondary
 }
 
 // IsVerified reports whether IsConnected rests on enough packets. The first packet of a connection says nothing of its
@@ -198,7 +201,7 @@ func (r *Receiver) Poll(now time.Duration, demux *Demux, state link.ReplicaState
 	if !isDue && r.hasUrgentNews(state) && now-r.urgentAckTime >= urgentAckInterval {
 		isDue, r.urgentAckTime = true, now
 	}
-	if isDue {
+	if isDue && (r.hasPacket || !r.isSecondary) {
 		transmit(r.buildAck(now, view, state))
 		r.ackTime, r.ackedState = now, state
 		r.hasPacket, r.hasOriginal = false, false
@@ -237,7 +240,10 @@ func (r *Receiver) buildAck(now time.Duration, view *demuxView, state link.Repli
 		AckDelay:           now - r.receiveTime,
 		ApplyDelay:         r.applyTimer.delay,
 	}
-	message.OtherDeviceCount, message.OtherCapacityKbps = view.sumOtherGateways(r.identity.Incarnation)
+	message.OtherDeviceCount, message.OtherCapacityKbps = view.sumOtherGateways(session)
+	if len(session.links) == 0 || !r.isSecondary && now-r.usageTime >= usageInterval {
+		message.Usage, r.usageTime = view.ledger.listBudgetUsage(session.links), now
+	}
 	for kind := range session.feeds {
 		message.FeedSerials[kind] = session.feeds[kind].lastSerial
 	}

@@ -20,8 +20,8 @@ func TestClusterTimeAfterASecondAcknowledgement(t *testing.T) {
 		"a new era replaces it":              {link.ReplicaState{ClusterTimeMs: 10_500, Era: 2}, 10_500, 16_501},
 	} {
 		var s Sender
-		s.clusterClock.observeAck(0, link.ReplicaState{ClusterTimeMs: 10_000, Era: 1}, roundTrip)
-		s.clusterClock.observeAck(time.Second, test.replica, pause)
+		s.clusterClock.observeAck(0, link.ReplicaState{ClusterTimeMs: 10_000, Era: 1}, roundTrip, 0)
+		s.clusterClock.observeAck(time.Second, test.replica, pause, 0)
 		interval, era := s.GetClusterTime(time.Second)
 		expect.Equal(t, name+": lower bound", interval.Lower.Milliseconds(), test.expectedLowerMs)
 		expect.Equal(t, name+": upper bound", interval.Upper.Milliseconds(), test.expectedUpperMs)

@@ -45,13 +45,16 @@ func (s *Sender) stopDownloads(source *path) {
 // sendRequests starts, confirms and repairs the downloads. They share one replica, which applies
 // their common rate and their order, and they stay with it while it is healthy.
 func (s *Sender) sendRequests(now time.Duration, transmit Transmit) {
-	if s.downloadSource == nil || !s.downloadSource.isHealthy(now) && s.primary.isHealthy(now) {
-		s.downloadSource = s.primary
+	u := s.active
+	if old := s.downloadSource; old == nil || old.uplink != u || !old.isHealthy(now) && u.primary.isHealthy(now) {
+		s.downloadSource = u.primary
 	}
 	source := s.downloadSource
-	rate := s.downloadRate.update(now, source.roundTrip, s.GetCapacity())
+	rate := u.downloadRate.update(now, source.roundTrip, u.getCapacity())
 	for _, item := range s.paths {
-		s.endObsoleteDownloads(now, item, rate, transmit)
+		if item.isConnected && !item.uplink.meter.isExhausted {
+			item.uplink.endObsoleteDownloads(now, item, rate, transmit)
+		}
 	}
 	if !source.isConnected || !source.replica.Ready {
 		return
@@ -74,19 +77,19 @@ func (s *Sender) sendRequests(now time.Duration, transmit Transmit) {
 			d.start(now, source, s.lastDownloadID, afterSerial)
 		}
 		if request := d.takeRequest(now, rate, isBehind); request != nil {
-			packet := s.startPacket(now, source)
+			packet := u.startPacket(now, source)
 			packet.data = request.Append(packet.data)
-			s.sendPacket(now, packet, transmit)
+			u.sendPacket(now, packet, transmit)
 		}
 	}
 }
 
 // endObsoleteDownloads stops a replica that still sends a download which has moved or was canceled.
-func (s *Sender) endObsoleteDownloads(now time.Duration, source *path, rate float64, transmit Transmit) {
+func (u *uplink) endObsoleteDownloads(now time.Duration, source *path, rate float64, transmit Transmit) {
 	if source.obsoleteDownloadIDs == [link.DownloadKindCount]uint64{} || now < source.downloadEndTime {
 		return
 	}
-	packet := s.startPacket(now, source)
+	packet := u.startPacket(now, source)
 	for kind := range link.DownloadKindCount {
 		if id := source.obsoleteDownloadIDs[kind]; id != 0 {
 			request := link.Request{Kind: kind, ID: id, Rate: uint64(rate), ConfirmedOffset: link.MaxNumber}
@@ -95,7 +98,7 @@ func (s *Sender) endObsoleteDownloads(now time.Duration, source *path, rate floa
 	}
 	clear(source.obsoleteDownloadIDs[:])
 	source.downloadEndTime = now + source.roundTrip
-	s.sendPacket(now, packet, transmit)
+	u.sendPacket(now, packet, transmit)
 }
 
 func (s *Sender) handlePart(now time.Duration, source *path, datagram []byte) error {
@@ -108,7 +111,7 @@ func (s *Sender) handlePart(now time.Duration, source *path, datagram []byte) er
 		source.obsoleteDownloadIDs[part.Kind] = part.ID
 		return nil
 	}
-	s.downloadRate.recordPart(now, len(datagram))
+	source.uplink.downloadRate.recordPart(now, len(datagram))
 	if err := d.addPart(now, part); err != nil {
 		return err
 	}

@@ -44,9 +44,12 @@ type sentPacket struct {
 	blocks []*sentBlock
 }
 
-// path is a Sender's connection to one replica. It detects loss and measures delay.
+// path is a Sender's connection to one replica over one link. It detects loss and measures delay.
 type path struct {
-	index       int
+	index int
+	// uplink is nil once its link has been removed. replicaName relates the paths of different links.
+	uplink      *uplink
+	replicaName string
 	isConnected bool
 	nextNumber  uint64
 	// sendTime is that of the last packet, and emptySendTime that of the last empty one.
@@ -71,6 +74,8 @@ type path struct {
 
 	// connectionCount tells the clocks of the replica's processes apart.
 	connectionCount int
+	// dialTime is that of the last handshake, and firstDialTime that of the first since the replica last answered.
+	dialTime, firstDialTime time.Duration
 	// lastLoss is the last packet that was declared lost.
 	lastLoss sentPacket
 
@@ -86,6 +91,10 @@ func (p *path) reset(isConnected bool) {
 	}
 	*p = path{
 		index:           p.index,
+		uplink:          p.uplink,
+		replicaName:     p.replicaName,
+		dialTime:        p.dialTime,
+		firstDialTime:   p.firstDialTime,
 		measurements:    p.measurements,
 		isConnected:     isConnected,
 		nextNumber:      p.nextNumber,
@@ -226,6 +235,7 @@ func (p *path) recordRoundTrip(now, roundTrip time.Duration, packet sentPacket) 
 	}
 	p.roundTrip = roundTrip
 	p.recordQueueDelay(now, roundTrip, &packet)
+	p.quality.recordRoundTrip(roundTrip)
 	if packet.isPrimary && !packet.isTrial {
 		p.baseRoundTrip.Record(now, max(roundTrip-p.estimator.GetSendingTime(packet.size), 0), baseRoundTripWindow)
 	}
@@ -252,6 +262,7 @@ func (p *path) resolvePacket(now time.Duration, packet *sentPacket, set rangeset
 		}
 		p.reportFate(now, packet, fateReceived)
 		p.disturbances.recordPacket(now, false)
+		p.quality.recordPacket(packet, false)
 		p.trial.recordArrival(now, packet)
 		packet.state = received
 		packet.release(p, now)
@@ -277,6 +288,7 @@ func (p *path) declareLost(now time.Duration, packet *sentPacket) {
 	}
 	p.lastLoss = *packet
 	p.disturbances.recordPacket(now, true)
+	p.quality.recordPacket(packet, true)
 	p.estimator.AddPacket(report)
 }
 

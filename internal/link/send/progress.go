@@ -67,14 +67,14 @@ func (m *measurements) recordQueueDelay(now, roundTrip time.Duration, packet *se
 
 // IsDisturbed reports whether this gateway's packets have recently met a queue or an outage. A standby causes
 // neither, so it then shares the fault of the gateway that has the devices.
-func (s *Sender) IsDisturbed(now time.Duration) bool { return now < s.disturbances.end }
+func (s *Sender) IsDisturbed(now time.Duration) bool { return now < s.active.disturbances.end }
 
 // GetSaveDelay returns how long a message can now take from its sending until it is known to be saved, with the repairs
 // that the recent loss makes likely, and at least one. The Sender must be up.
 func (s *Sender) GetSaveDelay(now time.Duration) time.Duration {
-	roundTrip := s.primary.getMaxRoundTrip()
-	repairTime := time.Duration((s.disturbances.getRoundCount() - 1) * float64(roundTrip))
-	delay := roundTrip + s.applyDelay
+	roundTrip := s.active.primary.getMaxRoundTrip()
+	repairTime := time.Duration((s.active.disturbances.getRoundCount() - 1) * float64(roundTrip))
+	delay := roundTrip + s.active.applyDelay
 	if reports := s.session.unsavedReports; len(reports) > 0 {
 		delay = max(delay, now-reports[0].queueTime-standbyAckDelay)
 	}

@@ -32,33 +32,33 @@ const (
 // getCopyCount is the rule for redundancy. It returns the copies that a High block needs now, if it must
 // arrive within slack: the measured loss gives the transmissions that it needs in all, and they are
 // divided among the rounds of repair that still fit.
-func (s *Sender) getCopyCount(slack time.Duration) int {
-	roundCount := 1 + max(slack-s.GetTransitTime(), 0)/s.getRepairRoundTime()
-	return s.divideAttempts(int(roundCount)) - 1
+func (u *uplink) getCopyCount(slack time.Duration) int {
+	roundCount := 1 + max(slack-u.getTransitTime(), 0)/u.getRepairRoundTime()
+	return u.divideAttempts(int(roundCount)) - 1
 }
 
 // divideAttempts returns the transmissions in each of roundCount rounds.
-func (s *Sender) divideAttempts(roundCount int) int {
-	attemptCount := max(math.Log(maxMissProbability)/math.Log(s.GetLossRate()), minAttemptCount)
+func (u *uplink) divideAttempts(roundCount int) int {
+	attemptCount := max(math.Log(maxMissProbability)/math.Log(u.getLossRate()), minAttemptCount)
 	return int(min(math.Ceil(attemptCount/float64(roundCount)), maxAttemptCount))
 }
 
 // getTimelyCopyCount returns the copies of a High block's repair that must arrive by the deadline too.
-func (s *Sender) getTimelyCopyCount() int {
-	if s.GetLossRate() <= maxSingleRepairLoss {
+func (u *uplink) getTimelyCopyCount() int {
+	if u.getLossRate() <= maxSingleRepairLoss {
 		return 0
 	}
-	return s.divideAttempts(1) - 1
+	return u.divideAttempts(1) - 1
 }
 
 // planCopies sets the copies of a High block's transmission at now.
-func (s *Sender) planCopies(now time.Duration, sent *sentBlock, isRepair bool) {
-	sent.copyLimit = s.getCopyCount(sent.deadline - now)
+func (u *uplink) planCopies(now time.Duration, sent *sentBlock, isRepair bool) {
+	sent.copyLimit = u.getCopyCount(sent.deadline - now)
 	sent.reservedCopyCount = sent.copyLimit
 	if !isRepair {
 		// Repairs are few, but the copies of all first transmissions take a share that the caller decides.
-		sent.reservedCopyCount = s.policy.CopyCount
-		sent.copyLimit = max(sent.copyLimit, s.policy.CopyCount)
+		sent.reservedCopyCount = u.sender.policy.CopyCount
+		sent.copyLimit = max(sent.copyLimit, u.sender.policy.CopyCount)
 	}
 }
 
@@ -68,36 +68,37 @@ func (s *Sender) getHighDeadline(queueTime time.Duration) time.Duration {
 }
 
 // isHighLate reports whether new High data has waited for maxCopyPrecedence, here or at the caller.
-func (s *Sender) isHighLate(now time.Duration) bool {
-	return s.canSend(link.High) &&
-		max(s.GetWait(now, link.High), s.policy.HighWait-s.policy.FrameInterval) >= maxCopyPrecedence
+func (u *uplink) isHighLate(now time.Duration) bool {
+	policy := &u.sender.policy
+	return u.canSend(link.High) &&
+		max(u.sender.GetWait(now, link.High), policy.HighWait-policy.FrameInterval) >= maxCopyPrecedence
 }
 
 // getCopySpacing returns the time between a transmission and each of its copyCount copies. It exceeds most
 // bursts of loss, as long as the last copy leaves within half a round trip.
-func (s *Sender) getCopySpacing(copyCount int) time.Duration {
-	spacing := min(3*s.estimator.GetBurstTime(), s.baseRoundTrip.GetValue()/time.Duration(2*copyCount))
+func (u *uplink) getCopySpacing(copyCount int) time.Duration {
+	spacing := min(3*u.estimator.GetBurstTime(), u.baseRoundTrip.GetValue()/time.Duration(2*copyCount))
 	return max(spacing, minCopySpacing)
 }
 
 // needsCopy reports whether the block's next copy is due. One that is a round trip late is dropped.
-func (s *Sender) needsCopy(now time.Duration, sent *sentBlock, isLinkIdle bool) bool {
+func (u *uplink) needsCopy(now time.Duration, sent *sentBlock, isLinkIdle bool) bool {
 	if sent.copyCount >= sent.copyLimit || sent.copyCount >= sent.reservedCopyCount && !isLinkIdle {
 		return false
 	}
 	age := now - sent.sendTime
-	return age >= time.Duration(sent.copyCount+1)*s.getCopySpacing(sent.copyLimit) &&
-		age < max(s.baseRoundTrip.GetValue(), maxAttemptCount*minCopySpacing)
+	return age >= time.Duration(sent.copyCount+1)*u.getCopySpacing(sent.copyLimit) &&
+		age < max(u.baseRoundTrip.GetValue(), maxAttemptCount*minCopySpacing)
 }
 
 // chooseCopyPath returns the path of a block's copy number index. Each copy goes to another
 // replica while there is one, so that no death and single loss together remove them all.
-func (s *Sender) chooseCopyPath(now time.Duration, index int) *path {
-	others := slices.DeleteFunc(slices.Clone(s.paths), func(item *path) bool {
-		return item == s.primary || !item.isConnected || item.isSilent(now)
+func (u *uplink) chooseCopyPath(now time.Duration, index int) *path {
+	others := slices.DeleteFunc(slices.Clone(u.paths), func(item *path) bool {
+		return item == u.primary || !item.isConnected || item.isSilent(now)
 	})
 	if index >= len(others) {
-		return s.primary
+		return u.primary
 	}
 	slices.SortStableFunc(others, func(a, b *path) int { return a.getRank(now) - b.getRank(now) })
 	return others[index]
@@ -105,14 +106,14 @@ func (s *Sender) chooseCopyPath(now time.Duration, index int) *path {
 
 // buildCopies returns a packet of High blocks whose next copy is due, or nil. Copies beyond the reserved
 // ones are sent only if isLinkIdle.
-func (s *Sender) buildCopies(now time.Duration, isLinkIdle bool) *packetBuilder {
-	blocks := s.session.queues[link.High].blocks
-	first := slices.IndexFunc(blocks, func(sent *sentBlock) bool { return s.needsCopy(now, sent, isLinkIdle) })
-	if first < 0 || s.isHolding || s.isHighLate(now) {
+func (u *uplink) buildCopies(now time.Duration, isLinkIdle bool) *packetBuilder {
+	blocks := u.sender.session.queues[link.High].blocks
+	first := slices.IndexFunc(blocks, func(sent *sentBlock) bool { return u.needsCopy(now, sent, isLinkIdle) })
+	if first < 0 || u != u.sender.active || u.isHolding || u.isHighLate(now) {
 		return nil
 	}
 	index := blocks[first].copyCount
-	packet := s.startPacket(now, s.chooseCopyPath(now, index))
+	packet := u.startPacket(now, u.chooseCopyPath(now, index))
 	if len(blocks[first].data) > packet.getFreeBytes() {
 		// The MTU has shrunk or the path needs a long header. The block's retransmission is sliced instead.
 		blocks[first].copyCount++
@@ -121,12 +122,12 @@ func (s *Sender) buildCopies(now time.Duration, isLinkIdle bool) *packetBuilder 
 	for _, sent := range blocks[first:] {
 		// Taking copies a little early halves the number of packets.
 		isDue := sent == blocks[first] ||
-			sent.copyCount == index && s.needsCopy(now+link.PollInterval, sent, isLinkIdle)
+			sent.copyCount == index && u.needsCopy(now+link.PollInterval, sent, isLinkIdle)
 		if isDue && len(sent.data) <= packet.getFreeBytes() {
 			sent.copyCount++
 			packet.addBlock(sent)
 		}
 	}
-	s.counters.Optional += int64(len(packet.data) + link.PacketOverhead)
+	u.counters.Optional += int64(len(packet.data) + link.PacketOverhead)
 	return packet
 }

@@ -42,8 +42,9 @@ type repairState struct {
 	hasFailed bool
 	// deadline is when a High block must be saved.
 	deadline time.Duration
-	// sendTime is that of the first transmission or the latest retransmission.
+	// sendTime and carrier are those of the first transmission or the latest retransmission.
 	sendTime time.Duration
+	carrier  *uplink
 	// inFlightCount counts the packets with the block that are neither received nor lost.
 	inFlightCount int
 	// copyCount of the copyLimit copies of that transmission are sent. The first reservedCopyCount
@@ -56,7 +57,7 @@ type repairState struct {
 }
 
 // recordTransmission starts a first transmission or a retransmission.
-func (r *repairState) recordTransmission(now time.Duration) {
+func (r *repairState) recordTransmission(now time.Duration, carrier *uplink) {
 	if r.phase == phaseHeld {
 		// A slice is not committed while another is missing, which is no fault of its holder.
 		if !r.isSlice {
@@ -65,7 +66,7 @@ func (r *repairState) recordTransmission(now time.Duration) {
 		r.timeoutCount++
 	}
 	r.phase, r.holder = phaseInFlight, nil
-	r.sendTime, r.copyCount = now, 0
+	r.sendTime, r.carrier, r.copyCount = now, carrier, 0
 }
 
 // recordPacket counts a packet with the block or a copy of it.
@@ -101,15 +102,18 @@ func (r *repairState) recordLoss() {
 
 // needsRetransmission reports whether every transmission was lost or has failed to commit, or,
 // for an urgent block, has gone unacknowledged for too long.
-func (r *repairState) needsRetransmission(now time.Duration, primary *path) bool {
+func (r *repairState) needsRetransmission(now time.Duration, active *uplink) bool {
 	switch {
 	case r.phase == phaseLost || r.phase == phaseRefused:
 		return true
 	case r.phase == phaseInFlight:
-		return r.isUrgent && now-r.sendTime > primary.getMaxRoundTrip()+urgentMargin
+		return r.isUrgent && (r.carrier.isBypassed || now-r.sendTime > r.carrier.primary.getMaxRoundTrip()+urgentMargin)
 	case r.inFlightCount > 0:
 		return false
-	case !r.holder.isHealthy(now) && primary.isHealthy(now):
+	case r.holder.uplink != active || active.isBypassed:
+		// The commit may have to be reported over another link than the arrival was.
+		return now-r.holdTime > outageTimeout+link.CommitTimeout
+	case !r.holder.isHealthy(now) && active.primary.isHealthy(now):
 		return now-r.holdTime > handoverTimeout
 	}
 	return now-r.holdTime > link.CommitTimeout<<min(r.timeoutCount, maxCommitBackoff)

@@ -7,17 +7,8 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 )
 
-const (
-	// Empty packets keep every path measured. They are more frequent on the primary path of a
-	// gateway with devices, and on all paths while the primary one is silent.
-	idleProbeInterval    = time.Second
-	primaryProbeInterval = 250 * time.Millisecond
-	outageProbeInterval  = 100 * time.Millisecond
-	// maxProbeShare limits them on a slow link. They bypass the pacer, and so do their acknowledgements.
-	maxProbeShare = 0.1
-	// bulkBatchDelay is how long a message outside Control and High may wait for a packet to fill.
-	bulkBatchDelay = 50 * time.Millisecond
-)
+// bulkBatchDelay is how long a message outside Control and High may wait for a packet to fill.
+const bulkBatchDelay = 50 * time.Millisecond
 
 // Transmit sends packet, which it may keep, to the replica of a path.
 type Transmit func(pathIndex int, packet []byte)
@@ -38,111 +29,40 @@ func (b *packetBuilder) addBlock(sent *sentBlock) {
 	sent.recordPacket()
 }
 
-// Poll sends what is due and what the pacer allows. Call it every PollInterval.
-func (s *Sender) Poll(now time.Duration, transmit Transmit) {
-	for _, item := range s.paths {
-		item.detectLosses(now)
-	}
-	for _, queue := range s.session.queues {
-		queue.dropStoppedMessages()
-	}
-	if len(s.session.queues[link.Control].messages) == 0 {
-		s.session.isControlFirst = false
-	}
-	s.session.queueReport(now)
-	if s.primary != nil && s.primary.isSilent(now) {
-		s.silenceEnd = now + s.primary.roundTrip
-	}
-	s.choosePrimary(now)
-	s.estimator.SetPacketSize(s.GetPacketSize() + link.PacketOverhead)
-	s.isHolding = s.estimator.IsHolding(now)
-	s.pacer.Refill(now, s.estimator.GetPacingRate(now))
-	s.backfill.update(now, s.GetCapacity(), s.IsUp(now) && s.session.queues[link.Backfill].canFormBlock())
-	if s.isStandby || !s.IsUp(now) {
-		s.estimator.Suspend(now)
-	} else {
-		s.estimator.Poll(now)
-	}
-	s.updateStall(now)
-	if s.primary != nil {
-		s.sendRequests(now, transmit)
-		s.sendMTUProbe(now, transmit)
-		s.sendTrial(now, transmit)
-	}
-	if s.IsUp(now) {
-		for s.pacer.CanSend() && s.primary.isConnected {
-			packet := s.buildPacket(now)
-			if packet == nil {
-				break
-			}
-			s.sendPacket(now, packet, transmit)
-		}
-	}
-	for _, item := range s.paths {
-		// A path that drops only large packets answers an empty one, so after a silence only those count.
-		sendTime := item.sendTime
-		if now < s.silenceEnd {
-			sendTime = item.emptySendTime
-		}
-		if item.isConnected && now-sendTime >= s.getProbeInterval(now, item) {
-			item.emptySendTime = now
-			s.sendPacket(now, s.startPacket(now, item), transmit)
-		}
-	}
-}
-
 // sendMTUProbe sends padding of the size that path MTU discovery wants to test, if any.
-func (s *Sender) sendMTUProbe(now time.Duration, transmit Transmit) {
-	if !s.primary.isConnected || s.primary.isSilent(now) || !s.pacer.CanSend() {
+func (u *uplink) sendMTUProbe(now time.Duration, transmit Transmit) {
+	if !u.primary.isConnected || u.primary.isSilent(now) || !u.pacer.CanSend() {
 		return
 	}
-	if size := s.mtu.takeProbeSize(now); size > 0 {
-		packet := s.startPacket(now, s.primary)
+	if size := u.mtu.takeProbeSize(now); size > 0 {
+		packet := u.startPacket(now, u.primary)
 		packet.data, packet.isMTUProbe = link.AppendPadding(packet.data, size), true
-		s.counters.Optional += int64(size + link.PacketOverhead)
-		s.sendPacket(now, packet, transmit)
+		u.counters.Optional += int64(size + link.PacketOverhead)
+		u.sendPacket(now, packet, transmit)
 	}
 }
 
-func (s *Sender) choosePrimary(now time.Duration) {
-	for _, item := range s.paths {
-		if s.primary == nil || item.isBetterThan(now, s.primary) {
-			s.primary = item
-		}
-	}
-}
-
-func (s *Sender) getProbeInterval(now time.Duration, item *path) time.Duration {
-	seconds := float64(len(s.paths)*emptyPacketSize) / (maxProbeShare * s.GetCapacity())
-	// Two probes within outageTimeout keep the link up through the loss of one.
-	shortest := min(time.Duration(seconds*float64(time.Second)), idleProbeInterval/2)
-	switch {
-	case s.deviceCount == 0:
-		return idleProbeInterval
-	case !s.IsUp(now) || !s.primary.isHealthy(now) || now < s.silenceEnd:
-		return max(outageProbeInterval, shortest)
-	case item == s.primary:
-		return max(primaryProbeInterval, shortest)
-	}
-	return idleProbeInterval
-}
-
-func (s *Sender) startPacket(now time.Duration, destination *path) *packetBuilder {
-	header := destination.getHeader(s.session.identity)
-	header.IsStalled, header.IsUnanswered = s.isStalled, s.NeedsRedial(now, destination.index)
-	size := s.mtu.confirmedSize
+func (u *uplink) startPacket(now time.Duration, destination *path) *packetBuilder {
+	header := destination.getHeader(u.sender.session.identity)
+	header.IsStalled, header.IsUnanswered = u.sender.isStalled, destination.isSilent(now-redialDelay)
+	header.IsSecondary = u != u.sender.active
+	size := u.mtu.confirmedSize
 	return &packetBuilder{path: destination, data: header.Append(make([]byte, 0, size)), maxSize: size}
 }
 
-func (s *Sender) sendPacket(now time.Duration, packet *packetBuilder, transmit Transmit) {
+func (u *uplink) sendPacket(now time.Duration, packet *packetBuilder, transmit Transmit) {
 	size := len(packet.data) + link.PacketOverhead
 	if !packet.isTrial {
-		s.pacer.Charge(size)
+		u.pacer.Charge(size)
 	}
-	s.counters.Total += int64(size)
+	u.counters.Total += int64(size)
+	u.meter.addBytes(size)
+	if len(packet.blocks) > 0 {
+		u.blockSendTime = now
+	}
 	packet.path.recordPacket(sentPacket{
-		sendTime: now, size: size, sentTotal: s.counters.Total, blocks: packet.blocks,
-		isPrimary: packet.path == s.primary, isMTUProbe: packet.isMTUProbe, isTrial: packet.isTrial,
+		sendTime: now, size: size, sentTotal: u.counters.Total, blocks: packet.blocks,
+		isPrimary: packet.path == u.primary, isMTUProbe: packet.isMTUProbe, isTrial: packet.isTrial,
 	})
 	transmit(packet.path.index, packet.data)
 }
@@ -150,33 +70,30 @@ func (s *Sender) sendPacket(now time.Duration, packet *packetBuilder, transmit T
 // buildPacket returns the most important packet that is due, or nil: repairs, copies, High, Control,
 // the other live classes, unreserved copies, backfill, and then the padding of a capacity probe. Copies
 // precede High because on a slow link High is always due.
-func (s *Sender) buildPacket(now time.Duration) *packetBuilder {
-	if detour := s.buildDetour(now); detour != nil {
+func (u *uplink) buildPacket(now time.Duration) *packetBuilder {
+	if detour := u.buildDetour(now); detour != nil {
 		return detour
 	}
-	packet, lastClass := s.startPacket(now, s.primary), link.Backfill
-	if s.isHolding || s.isHighLate(now) {
-		lastClass = link.High
-	}
-	s.addRetransmissions(now, packet, lastClass)
-	isProbing := s.estimator.NeedsPadding(now)
+	packet := u.startPacket(now, u.primary)
+	u.addRetransmissions(now, packet, u.isHolding || u.isHighLate(now))
+	isProbing := u.estimator.NeedsPadding(now)
 	if len(packet.blocks) == 0 {
-		if copies := s.buildCopies(now, !s.isDue(now, link.Low)); copies != nil {
+		if copies := u.buildCopies(now, !u.isDue(now, link.Low)); copies != nil {
 			return copies
 		}
-		if !isProbing && !s.isDue(now, link.Backfill) {
+		if !isProbing && !u.isDue(now, link.Backfill) {
 			return nil
 		}
 	}
-	for _, class := range s.orderClasses(now) {
-		if s.canSend(class) {
-			s.addNewBlock(now, packet, class)
+	for _, class := range u.sender.orderClasses(now) {
+		if u.canSend(class) {
+			u.addNewBlock(now, packet, class)
 		}
 	}
 	if isProbing {
 		// Packets of one size have the same sending time, whatever the link's rate has become.
-		s.counters.Optional += int64(max(s.GetPacketSize()-len(packet.data), 0))
-		packet.data = link.AppendPadding(packet.data, s.GetPacketSize())
+		u.counters.Optional += int64(max(u.getPacketSize()-len(packet.data), 0))
+		packet.data = link.AppendPadding(packet.data, u.getPacketSize())
 	} else if len(packet.blocks) == 0 {
 		return nil
 	}
@@ -185,13 +102,13 @@ func (s *Sender) buildPacket(now time.Duration) *packetBuilder {
 
 // buildDetour returns urgent retransmissions for another replica if the primary's acknowledgement is overdue, or
 // nil. The primary may be dead, and to wait until it counts as silent would cost them a further round.
-func (s *Sender) buildDetour(now time.Duration) *packetBuilder {
-	if !s.primary.isOverdue(now, 0) || now-s.primary.progressTime <= urgentMargin {
+func (u *uplink) buildDetour(now time.Duration) *packetBuilder {
+	if !u.primary.isOverdue(now, 0) || now-u.primary.progressTime <= urgentMargin {
 		return nil
 	}
-	packet := s.startPacket(now, s.chooseCopyPath(now, 0))
-	if packet.path != s.primary && packet.path.replica.Ready {
-		s.addRetransmissions(now, packet, link.High)
+	packet := u.startPacket(now, u.chooseCopyPath(now, 0))
+	if packet.path != u.primary && packet.path.replica.Ready {
+		u.addRetransmissions(now, packet, true)
 	}
 	if len(packet.blocks) == 0 {
 		return nil
@@ -199,24 +116,24 @@ func (s *Sender) buildDetour(now time.Duration) *packetBuilder {
 	return packet
 }
 
-func (s *Sender) canSend(class link.Class) bool {
-	return s.session.queues[class].canFormBlock() && (class <= link.High || !s.isHolding) &&
-		(class != link.Backfill || s.backfill.CanSend())
+func (u *uplink) canSend(class link.Class) bool {
+	return u.classes[class] && u.sender.session.queues[class].canFormBlock() && (class <= link.High || !u.isHolding) &&
+		(class != link.Backfill || u.sender.backfill.CanSend())
 }
 
 // isDue reports whether the classes up to last fill a packet or have waited long enough.
-func (s *Sender) isDue(now time.Duration, last link.Class) bool {
+func (u *uplink) isDue(now time.Duration, last link.Class) bool {
 	size := 0
-	for _, queue := range s.session.queues[:last+1] {
-		if !s.canSend(queue.class) {
+	for _, queue := range u.sender.session.queues[:last+1] {
+		if !u.canSend(queue.class) {
 			continue
 		}
 		delay := bulkBatchDelay
 		if queue.class <= link.High {
-			delay = s.policy.BatchDelay
+			delay = u.sender.policy.BatchDelay
 		}
 		size += queue.queuedBytes
-		if size >= s.GetPacketSize()-blockOverhead || queue.getWait(now) >= delay {
+		if size >= u.getPacketSize()-blockOverhead || queue.getWait(now) >= delay {
 			return true
 		}
 	}
@@ -238,37 +155,40 @@ func (s *Sender) orderClasses(now time.Duration) [link.ClassCount]link.Class {
 	return order
 }
 
-func (s *Sender) addNewBlock(now time.Duration, packet *packetBuilder, class link.Class) {
-	queueTime := now - s.GetWait(now, class)
-	sent := s.session.queues[class].formBlock(s.GetPacketSize() - len(packet.data))
+func (u *uplink) addNewBlock(now time.Duration, packet *packetBuilder, class link.Class) {
+	queueTime := now - u.sender.GetWait(now, class)
+	sent := u.sender.session.queues[class].formBlock(u.getPacketSize() - len(packet.data))
 	if sent == nil {
 		return
 	}
-	sent.recordTransmission(now)
+	sent.recordTransmission(now, u)
 	if class == link.High {
-		sent.deadline = s.getHighDeadline(queueTime)
-		s.planCopies(now, sent, false)
+		sent.deadline = u.sender.getHighDeadline(queueTime)
+		u.planCopies(now, sent, false)
 	}
 	packet.addBlock(sent)
 	if class == link.Backfill {
-		s.counters.Optional += int64(len(sent.data))
-		s.backfill.Charge(len(sent.data))
+		u.counters.Optional += int64(len(sent.data))
+		u.sender.backfill.Charge(len(sent.data))
 	}
 }
 
-// addRetransmissions starts a packet with lost blocks up to lastClass, since a block cannot be split to fit behind
-// new data. It stops at a class that a more important one's backlog would keep waiting.
-func (s *Sender) addRetransmissions(now time.Duration, packet *packetBuilder, lastClass link.Class) {
+// addRetransmissions starts a packet with lost blocks, since a block cannot be split to fit behind new data. It stops
+// at a class that a more important one's backlog would keep waiting, and with isUrgentOnly after High.
+func (u *uplink) addRetransmissions(now time.Duration, packet *packetBuilder, isUrgentOnly bool) {
 	backlog := 0
-	for _, queue := range s.session.queues[:lastClass+1] {
+	for _, queue := range u.sender.session.queues {
+		if !u.classes[queue.class] || isUrgentOnly && queue.class > link.High {
+			continue
+		}
 		// High ranks with Control, and Low with Normal.
-		if backlog >= s.GetPacketSize()-blockOverhead &&
+		if backlog >= u.getPacketSize()-blockOverhead &&
 			(queue.class == link.Normal || queue.class == link.Backfill) {
 			return
 		}
 		for index := 0; index < len(queue.blocks); index++ { //nolint:intrange // sliceBlock extends queue.blocks.
 			sent := queue.blocks[index]
-			if !sent.needsRetransmission(now, s.primary) {
+			if !sent.needsRetransmission(now, u.sender.active) || u.isProbablyReceived(sent) {
 				continue
 			}
 			if sent.phase == phaseHeld {
@@ -283,12 +203,12 @@ func (s *Sender) addRetransmissions(now time.Duration, packet *packetBuilder, la
 			if len(sent.data) > packet.getFreeBytes() {
 				return
 			}
-			sent.recordTransmission(now)
+			sent.recordTransmission(now, u)
 			if queue.class == link.High {
-				s.planCopies(now, sent, true)
+				u.planCopies(now, sent, true)
 			}
 			packet.addBlock(sent)
-			s.counters.Retransmitted += int64(len(sent.data))
+			u.counters.Retransmitted += int64(len(sent.data))
 		}
 		backlog += queue.queuedBytes
 	}

@@ -38,14 +38,15 @@ func TestUrgentRepairAvoidsOnlyAPrimaryWhoseAcknowledgementIsOverdue(t *testing.
 		"idle until a failover": {idleProbeInterval, initialRoundTrip / 2, true},
 	} {
 		s := newConnectedSender(4000)
-		s.primary = s.paths[0]
+		u := s.active
+		u.classes = u.listClasses(true, true)
 		for _, item := range s.paths {
 			item.replica.Ready = true
 		}
-		s.primary.progressTime = now - test.progressAge
-		s.primary.recordPacket(sentPacket{sendTime: now - test.unansweredAge})
+		u.primary.progressTime = now - test.progressAge
+		u.primary.recordPacket(sentPacket{sendTime: now - test.unansweredAge})
 		s.session.queues[link.High].blocks = []*sentBlock{{data: []byte{1}, flows: []*Flow{{}}}}
-		if packet := s.buildPacket(now); (packet.path == s.primary) != test.expectsPrimary {
+		if packet := u.buildPacket(now); (packet.path == u.primary) != test.expectsPrimary {
 			t.Errorf("with a primary that is %s, the repair took path %d", name, packet.path.index)
 		}
 	}
@@ -54,9 +55,10 @@ func TestUrgentRepairAvoidsOnlyAPrimaryWhoseAcknowledgementIsOverdue(t *testing.
 func TestCopiesYieldToHighDataThatWaitsAtTheCaller(t *testing.T) {
 	s := newConnectedSender(4000)
 	s.session.queues[link.High].pushMessage(queuedMessage{flow: &Flow{}, payload: []byte{1}})
+	s.active.classes[link.High] = true
 	for wait, expected := range map[time.Duration]bool{800 * time.Millisecond: false, time.Second: true} {
 		s.SetPolicy(Policy{FrameInterval: 800 * time.Millisecond, HighWait: wait})
-		if actual := s.isHighLate(0); actual != expected {
+		if actual := s.active.isHighLate(0); actual != expected {
 			t.Errorf("isHighLate() = %v at a HighWait of %v, expected %v", actual, wait, expected)
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/link"
-	"twinsync.example/twinsync/internal/link/capacity"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 )
@@ -34,7 +33,7 @@ var ErrSessionDropped = errors.New("shore no longer holds this gateway's session
 
 // SenderOptions configures a Sender.
 type SenderOptions struct {
-	// RateKbps is the most that the site's gateways together may send.
+	// RateKbps is that of the link protocol.DefaultLinkName, which is the only one until SetLinks.
 	RateKbps  int
 	LagLimits schema.LagLimits
 	// Seed determines the incarnations. It must differ between processes.
@@ -62,26 +61,24 @@ type Sender struct {
 	session *senderSession
 	policy  Policy
 
+	// links is in the order of preference. active is the one that carries the session.
+	links  []*uplink
+	active *uplink
+	// paths is indexed like the caller's connections.
 	paths []*path
-	// primary carries the blocks. It is nil until a path is added.
-	primary *path
-	// progressTime is when a ready replica last acknowledged a new packet.
-	progressTime time.Duration
-	// silenceEnd is a round trip after the primary path was last silent.
-	silenceEnd time.Duration
-	// applyDelay is the last link.Ack.ApplyDelay on the primary path.
-	applyDelay time.Duration
-
-	measurements
-	pacer    link.Pacer
-	backfill backfillLimiter
-	counters Counters
+	// alternativeTime is since when another link has reached a ready replica while active has not, or 0.
+	alternativeTime time.Duration
+	// linkReportTime is when TakeLinkStatuses last returned any.
+	linkReportTime time.Duration
+	// removedCounters holds the totals of the links that SetLinks has removed.
+	removedCounters Counters
+	// backfillLink is nil while backfill must wait.
+	backfillLink *uplink
+	backfill     backfillLimiter
 
 	deviceCount, otherDeviceCount, otherCapacityKbps uint64
-	// isStandby suspends the estimator, because this gateway sends too little to measure the link.
+	// isStandby suspends the estimators, because this gateway sends too little to measure a link.
 	isStandby bool
-	// isHolding is the estimator's IsHolding at the last Poll.
-	isHolding bool
 
 	clusterClock clusterClock
 
@@ -89,7 +86,6 @@ type Sender struct {
 	// downloadSource serves all downloads. fetches holds the objects to download, the running one first.
 	downloadSource *path
 	lastDownloadID uint64
-	downloadRate   downloadRate
 	fetches        []*objectFetch
 
 	// savedReportCount had its value, or no report was expected, at reportProgressTime.
@@ -105,44 +101,71 @@ type Counters struct {
 	Optional, Retransmitted int64
 }
 
+func (c *Counters) add(other Counters) {
+	c.Total, c.Optional = c.Total+other.Total, c.Optional+other.Optional
+	c.Retransmitted += other.Retransmitted
+}
+
 // NewSender returns a Sender without paths.
 func NewSender(options SenderOptions) *Sender {
-	s := &Sender{options: options, random: rand.New(rand.NewChaCha8(options.Seed)), progressTime: -outageTimeout}
-	rate := float64(options.RateKbps) * bytesPerKilobit
-	ceiling := max(min(rate*utilization, rate-standbyRate), rate/2)
-	s.estimator = capacity.NewEstimator(ceiling)
-	s.session, s.backfill.maxRate = newSenderSession(s.random.Uint64()), ceiling
-	s.downloadRate.share = initialDownloadShare
-	s.mtu = newMTUDiscovery()
+	s := &Sender{options: options, random: rand.New(rand.NewChaCha8(options.Seed))}
+	s.session = newSenderSession(s.random.Uint64())
+	s.SetLinks([]LinkOptions{{Name: protocol.DefaultLinkName, RateKbps: options.RateKbps}})
+	s.backfill.maxRate = s.active.estimator.GetLinkRate()
 	for kind := range link.DownloadKindCount {
 		s.downloads[kind].kind = kind
 	}
 	return s
 }
 
-// SetPathConnected reports that the replica with the small number index has a new connection,
-// with a new Receiver, or has none any more.
-func (s *Sender) SetPathConnected(index int, isConnected bool) {
-	for len(s.paths) <= index {
-		s.paths = append(s.paths, &path{index: len(s.paths), measurements: &s.measurements})
+// Poll sends what is due and what the pacers allow. Call it every PollInterval.
+func (s *Sender) Poll(now time.Duration, transmit Transmit) {
+	for _, u := range s.links {
+		u.updatePaths(now)
 	}
-	s.paths[index].reset(isConnected)
-	s.stopDownloads(s.paths[index])
+	for _, queue := range s.session.queues {
+		queue.dropStoppedMessages()
+	}
+	if len(s.session.queues[link.Control].messages) == 0 {
+		s.session.isControlFirst = false
+	}
+	s.session.queueReport(now)
+	s.chooseLinks(now)
+	for _, u := range s.links {
+		u.updatePacing(now)
+	}
+	s.backfill.update(now, s.getBackfillCapacity(), s.IsUp(now) && s.session.queues[link.Backfill].canFormBlock())
+	s.updateStall(now)
+	s.assistUrgently(now, transmit)
+	if u := s.active; len(u.paths) > 0 && !u.meter.isExhausted {
+		s.sendRequests(now, transmit)
+		u.sendMTUProbe(now, transmit)
+		u.sendTrial(now, transmit)
+		if u.isUsable() && u.isUp(now) && !u.isBypassed {
+			u.sendBlocks(now, u.listClasses(true, true), transmit)
+		}
+	}
+	s.assistWithLoad(now, transmit)
+	for _, u := range s.links {
+		u.sendProbes(now, transmit)
+	}
 }
 
-// ChargeHandshakes takes size bytes, which handshakes have sent, from the pacer. On a full link their queue would
-// otherwise look like a fade. The other gateway dials the same replicas, so they count twice.
-func (s *Sender) ChargeHandshakes(size int) { s.pacer.Charge(2 * size) }
+// SetLagLimits replaces SenderOptions.LagLimits.
+func (s *Sender) SetLagLimits(limits schema.LagLimits) { s.options.LagLimits = limits }
 
 // SetPolicy replaces the policy.
 func (s *Sender) SetPolicy(policy Policy) { s.policy = policy }
 
-// SendStatus has status delivered to shore, unless a newer one replaces it first. Its HealthChanges are
-// delivered in either case.
+// SendStatus has status delivered to shore, unless a newer one replaces it first. Its HealthChanges and the
+// newest Links are delivered in either case.
 func (s *Sender) SendStatus(status protocol.GatewayStatus) {
 	if replaced := s.session.status; replaced != nil {
 		status.HealthChanges = append(replaced.HealthChanges, status.HealthChanges...)
 		status.Revisions = append(replaced.Revisions, status.Revisions...)
+		if status.Links == nil {
+			status.Links = replaced.Links
+		}
 	}
 	s.session.status = &status
 }
@@ -162,14 +185,15 @@ func (s *Sender) OpenFlow(
 
 // HandleDatagram takes a datagram from the replica of a connected path. It may call FlowHandlers.
 func (s *Sender) HandleDatagram(now time.Duration, pathIndex int, datagram []byte) error {
+	source := s.paths[pathIndex]
+	source.uplink.recordDatagram(now, len(datagram))
 	if link.IsPart(datagram) {
-		return s.handlePart(now, s.paths[pathIndex], datagram)
+		return s.handlePart(now, source, datagram)
 	}
 	message, err := link.ParseAck(datagram)
 	if err != nil {
 		return err
 	}
-	source := s.paths[pathIndex]
 	if message.Identity.Incarnation != s.session.identity.Incarnation {
 		source.acceptsShortHeader = false
 		return nil
@@ -178,21 +202,10 @@ func (s *Sender) HandleDatagram(now time.Duration, pathIndex int, datagram []byt
 		return s.restartSession(nil)
 	}
 	if newest, isNew := source.applyAck(now, message); isNew {
-		s.downloadRate.recordAck(now, source.minReturnDelay.GetExcess(now, now-message.ReceiveTime-message.AckDelay))
-		s.clusterClock.observeAck(now, message.Replica, source.roundTrip)
-		if message.Replica.Ready {
-			if s.progressTime > 0 && !s.IsUp(now) {
-				s.disturbances.record(now)
-			}
-			s.progressTime = now
-		}
-		if source == s.primary {
-			s.applyDelay = message.ApplyDelay
-			s.backfill.observeDelay(now, message.ApplyDelay, s.GetCapacity())
-		}
-		if newest.isPrimary && !newest.isMTUProbe && !newest.isTrial {
-			s.estimator.AddSample(now, source.newSample(newest, message), s.counters.Total)
-		}
+		source.uplink.observeAck(now, source, newest, message)
+	}
+	if message.Replica.Ready {
+		s.mergeUsage(now, message.Usage)
 	}
 	if s.session.identity.SessionID == 0 {
 		s.session.identity = message.Identity
@@ -213,22 +226,24 @@ func (s *Sender) restartSession(cause error) error {
 		item.reset(item.isConnected)
 		s.stopDownloads(item)
 	}
+	for _, u := range s.links {
+		u.meter.restartSession()
+	}
 	return errors.Join(ErrSessionDropped, cause)
 }
 
-// IsUp reports whether a replica that can commit is receiving packets.
-func (s *Sender) IsUp(now time.Duration) bool {
-	return now-s.progressTime < outageTimeout
-}
-
-// NeedsRedial reports whether a connected path's replica has been silent for so long that it may
-// have restarted and lost the session.
-func (s *Sender) NeedsRedial(now time.Duration, index int) bool {
-	return s.paths[index].isSilent(now - redialDelay)
-}
+// AllowsBackfill reports false while backfill waits for a link without a budget.
+func (s *Sender) AllowsBackfill() bool { return s.backfillLink != nil }
 
 // GetBackfillRate returns the most that backfill may take at present, in bytes per second.
-func (s *Sender) GetBackfillRate() float64 { return s.backfill.getRate(s.GetCapacity()) }
+func (s *Sender) GetBackfillRate() float64 { return s.backfill.getRate(s.getBackfillCapacity()) }
+
+func (s *Sender) getBackfillCapacity() float64 {
+	if s.backfillLink == nil {
+		return 0
+	}
+	return s.backfillLink.getCapacity()
+}
 
 // SetMaxBackfillRate limits GetBackfillRate.
 func (s *Sender) SetMaxBackfillRate(rate float64) { s.backfill.maxRate = rate }
@@ -238,7 +253,7 @@ func (s *Sender) GetBacklog(now time.Duration, class link.Class) int {
 	queue := s.session.queues[class]
 	size := queue.queuedBytes
 	for _, sent := range queue.blocks {
-		if sent.needsRetransmission(now, s.primary) {
+		if sent.needsRetransmission(now, s.active) {
 			size += len(sent.data)
 		}
 	}
@@ -251,4 +266,10 @@ func (s *Sender) GetWait(now time.Duration, class link.Class) time.Duration {
 }
 
 // GetCounters returns the totals since NewSender.
-func (s *Sender) GetCounters() Counters { return s.counters }
+func (s *Sender) GetCounters() Counters {
+	total := s.removedCounters
+	for _, u := range s.links {
+		total.add(u.counters)
+	}
+	return total
+}

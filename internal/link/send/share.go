@@ -17,15 +17,18 @@ func (s *Sender) SetDeviceCount(count int) {
 		otherCount -= min(uint64(max(count-s.session.countBoundDevices(), 0)), otherCount)
 	}
 	deviceShare := float64(count) / float64(max(s.deviceCount+otherCount, 1))
-	s.estimator.SetShare(s.getShare(deviceShare))
-	s.isStandby, s.adoptedRate = count == 0, 0
-	if deviceShare < maxStandbyShare && s.otherCapacityKbps > 0 {
+	for _, u := range s.links {
+		u.estimator.SetShare(u.getShare(deviceShare))
+		u.adoptedRate = 0
+	}
+	s.isStandby = count == 0
+	if u := s.active; deviceShare < maxStandbyShare && s.otherCapacityKbps > 0 {
 		// The report is rounded, which must not make the configured rate look like a fade.
-		s.adoptedRate = float64(s.otherCapacityKbps+1) * bytesPerKilobit / s.getShare(1-deviceShare)
+		u.adoptedRate = float64(s.otherCapacityKbps+1) * bytesPerKilobit / u.getShare(1-deviceShare)
 		if s.IsFaster() {
-			s.estimator.AdoptCapacity(s.trial.rate)
+			u.estimator.AdoptCapacity(u.trial.rate)
 		} else {
-			s.estimator.AdoptCapacity(s.adoptedRate)
+			u.estimator.AdoptCapacity(u.adoptedRate)
 		}
 		s.isStandby = true
 	}
@@ -33,10 +36,10 @@ func (s *Sender) SetDeviceCount(count int) {
 
 // getShare returns the part of the link for a gateway with deviceShare of the devices. The shares of two gateways
 // with devices add up to the link. One without any sends only standbyRate, for which the other leaves room.
-func (s *Sender) getShare(deviceShare float64) float64 {
+func (u *uplink) getShare(deviceShare float64) float64 {
 	if deviceShare == 1 {
 		return 1
 	}
-	reserved := min(sessionRate/s.estimator.GetLinkRate(), 0.25)
+	reserved := min(sessionRate/u.estimator.GetLinkRate(), 0.25)
 	return reserved + (1-2*reserved)*deviceShare
 }

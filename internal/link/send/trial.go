@@ -67,49 +67,52 @@ func (t *trial) recordQueueDelay(packet *sentPacket, delay, tolerance time.Durat
 }
 
 // RequestTrial has the next Poll start a trial, unless one is recent or the link has just been disturbed.
-func (s *Sender) RequestTrial() { s.trial.isRequested = true }
+func (s *Sender) RequestTrial() { s.active.trial.isRequested = true }
 
 // RequestFadeTrial is RequestTrial if a trial could contradict the active gateway's estimate of the capacity.
 func (s *Sender) RequestFadeTrial() {
-	if fasterRatio*s.adoptedRate <= float64(s.options.RateKbps)*bytesPerKilobit && s.adoptedRate > 0 {
+	if fasterRatio*s.active.adoptedRate <= float64(s.active.options.RateKbps)*bytesPerKilobit &&
+		s.active.adoptedRate > 0 {
 		s.RequestTrial()
 	}
 }
 
 // HasPassedTrial reports whether the link has recently carried a burst of this gateway's full packets.
-func (s *Sender) HasPassedTrial(now time.Duration) bool { return now < s.trial.passExpiry }
+func (s *Sender) HasPassedTrial(now time.Duration) bool { return now < s.active.trial.passExpiry }
 
 // IsFaster reports whether a recent trial has shown that the active gateway's fade is not the link's. Heavy loss
 // would mislead this gateway's estimate too.
-func (s *Sender) IsFaster() bool { return s.trial.isFaster }
+func (s *Sender) IsFaster() bool { return s.active.trial.isFaster }
 
 // sendTrial bypasses the pacer, since a standby's share would spread the burst over seconds.
-func (s *Sender) sendTrial(now time.Duration, transmit Transmit) {
-	t := &s.trial
-	t.isFaster = s.HasPassedTrial(now) && now >= t.fadeExpiry && !s.IsDisturbed(now) && s.adoptedRate > 0 &&
-		t.rate >= fasterRatio*s.adoptedRate && s.disturbances.getRoundCount() <= minRoundCount+1
+func (u *uplink) sendTrial(now time.Duration, transmit Transmit) {
+	t := &u.trial
+	t.isFaster = u.sender.HasPassedTrial(now) && now >= t.fadeExpiry && !u.sender.IsDisturbed(now) &&
+		u.adoptedRate > 0 &&
+		t.rate >= fasterRatio*u.adoptedRate && u.disturbances.getRoundCount() <= minRoundCount+1
 	// Trials precede the end of a disturbance, so that they renew it if its cause lasts.
-	isDue := t.isRequested && now >= t.nextTime && s.primary.isHealthy(now) && !s.IsDisturbed(now+disturbanceMemory/2)
+	isDue := t.isRequested && now >= t.nextTime && u.primary.isHealthy(now) &&
+		!u.sender.IsDisturbed(now+disturbanceMemory/2)
 	t.isRequested = false
 	if !isDue {
 		return
 	}
-	byteCount := int(s.estimator.GetLinkRate() * trialTime.Seconds())
-	size := min(max(byteCount/minTrialPacketCount, minTrialPacketSize), s.GetPacketSize()+link.PacketOverhead)
+	byteCount := int(u.estimator.GetLinkRate() * trialTime.Seconds())
+	size := min(max(byteCount/minTrialPacketCount, minTrialPacketSize), u.getPacketSize()+link.PacketOverhead)
 	fullCount := min(max(byteCount/size, minTrialPacketCount), maxTrialPacketCount)
 	emptyCount := min(byteCount/emptyPacketSize, maxEmptyPacketCount)
 	if t.interval *= 2; now-t.nextTime > disturbanceMemory {
 		t.interval = 0
 	}
 	t.interval = min(max(t.interval, minTrialInterval), maxTrialInterval)
-	t.startTime, t.startTotal, t.nextTime = now, s.counters.Total, now+t.interval
+	t.startTime, t.startTotal, t.nextTime = now, u.counters.Total, now+t.interval
 	t.missingCount = fullCount - 1
 	for index := range emptyCount + fullCount {
-		packet := s.startPacket(now, s.primary)
+		packet := u.startPacket(now, u.primary)
 		if packet.isTrial = true; index >= emptyCount {
 			packet.data = link.AppendPadding(packet.data, size-link.PacketOverhead)
 		}
-		s.counters.Optional += int64(len(packet.data) + link.PacketOverhead)
-		s.sendPacket(now, packet, transmit)
+		u.counters.Optional += int64(len(packet.data) + link.PacketOverhead)
+		u.sendPacket(now, packet, transmit)
 	}
 }

@@ -7,15 +7,12 @@ import (
 	"slices"
 	"time"
 
+	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 )
 
 const (
-	// DefaultLinkName names the link of a site that has only link_kbps.
-	DefaultLinkName = "primary"
-	// MaxLinkCount limits the links of a site.
-	MaxLinkCount = 4
-	maxDSCP      = 63
+	maxDSCP = 63
 	// maxBudgetMB keeps a budget in bytes far from overflow.
 	maxBudgetMB = 1e9
 	// maxMinDelay is several times the delay through a geostationary satellite.
@@ -45,7 +42,7 @@ func ResolveLinks(linkKbps int, links []Link) []Link {
 	if len(links) > 0 {
 		return links
 	}
-	return []Link{{Name: DefaultLinkName, RateKbps: linkKbps}}
+	return []Link{{Name: protocol.DefaultLinkName, RateKbps: linkKbps}}
 }
 
 // ValidateLinks checks the fields link_kbps and links, of which exactly one must be set.
@@ -55,8 +52,8 @@ func ValidateLinks(linkKbps int, links []Link) error {
 		return fmt.Errorf("link_kbps is %d; expected the link's rate in kilobits per second", linkKbps)
 	case len(links) > 0 && linkKbps != 0:
 		return errors.New("both link_kbps and links are set; move link_kbps to the rate_kbps of the first link")
-	case len(links) > MaxLinkCount:
-		return fmt.Errorf("links has %d entries; the maximum is %d", len(links), MaxLinkCount)
+	case len(links) > protocol.MaxLinkCount:
+		return fmt.Errorf("links has %d entries; the maximum is %d", len(links), protocol.MaxLinkCount)
 	}
 	var problems []error
 	for index, link := range links {

@@ -84,7 +84,9 @@ func TestAlertRulesUseExportedMetrics(t *testing.T) {
 	c.Commit(site, twin.Input{Configs: [][]byte{
 		(&twin.SiteConfig{Revision: 1, IsSigned: true, Gateways: []string{"gateway"}}).Append(nil),
 	}})
-	c.Commit(site, twin.Input{Gateways: []protocol.GatewayStatus{{Name: "gateway", DeviceCount: 1}}})
+	c.Commit(site, twin.Input{Gateways: []protocol.GatewayStatus{
+		{Name: "gateway", DeviceCount: 1, Links: []protocol.LinkStatus{{Name: "primary"}}},
+	}})
 	c.Nodes[0].SetMode(site, apitest.Isolated) // Only a fault has the metrics of missing twins and broken paths.
 	_, metrics := sendRequest(t, http.MethodGet, c.Nodes[0].URL+"/metrics", "", "Authorization",
 		"Bearer "+apitest.ReadToken)

@@ -70,6 +70,9 @@ func (c *controller) applyGatewayReports(reports []protocol.GatewayStatus) {
 		c.nodeRevisions = c.nodeRevisions.withReports(report.Name, report.Revisions)
 		report.HealthChanges, report.Revisions = nil, nil
 		c.gateways = slices.DeleteFunc(c.gateways, func(old Gateway) bool {
+			if old.Name == report.Name && report.Links == nil {
+				report.Links = old.Links
+			}
 			return old.Name == report.Name || c.timeMs-old.ReceivedMs > gatewayTimeoutMs
 		})
 		c.gateways = append(c.gateways, Gateway{GatewayStatus: report, ReceivedMs: c.timeMs})

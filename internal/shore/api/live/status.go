@@ -64,6 +64,7 @@ func (s *Site) GetStatus() *apiv1.SiteStatus {
 	}
 	message.GatewayTotals = sumGateways(message.Gateways,
 		s.countReportableDevices(message.Gateways, max(nowMs, status.TimeMs)))
+	message.Links = summarizeLinks(status.Gateways, max(nowMs, status.TimeMs))
 	for _, refusal := range status.Refusals {
 		message.Refusals = append(message.Refusals,
 			&apiv1.Refusal{Device: refusal.Device, Reason: refusal.Reason, Time: convert.Time(refusal.TimeMs)})

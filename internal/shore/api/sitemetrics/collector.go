@@ -38,6 +38,9 @@ func (c Collector) Collect(output chan<- prometheus.Metric) {
 		if status.GatewayTotals != nil {
 			e.emitGatewayTotals(status.GatewayTotals)
 		}
+		for _, link := range status.Links {
+			e.withLabel("link", link.Name).emitLink(link)
+		}
 		for _, model := range status.Models {
 			e.withLabel("channel_list", model.ChannelList).emitModel(model)
 		}

@@ -3,6 +3,7 @@
 import { describeError, hasCode } from "../api/node_pool.js";
 import { describeEnum, parseDuration } from "../api/wire.js";
 import { formatAge, formatCount, formatInterval, formatTime, joinParts } from "../base/format.js";
+import { describeLink, needsAttention } from "../state/links.js";
 import { isPower } from "../state/power.js";
 import { GATEWAY_REPORT_LIFETIME_MS } from "../state/replicas.js";
 import { setParameters } from "../state/route.js";
@@ -157,6 +158,22 @@ function getLinkBadge(lanes, { liveKbps }) {
 
 /**
  * @param {SiteState} site
+ * @returns {ComponentChildren} Nothing for a single link that needs no attention.
+ */
+function renderLinkList({ status }) {
+  const links = status?.status.links ?? [];
+  if (!status || (links.length < 2 && !links.some(needsAttention))) {
+    return null;
+  }
+  const items = links.map((link) => {
+    const badge = describeLink(link, status.isExpired);
+    return h("li", { key: link.name, title: badge.label }, h(Badge, badge));
+  });
+  return h("ul", { id: "links" }, items);
+}
+
+/**
+ * @param {SiteState} site
  * @returns {ComponentChildren}
  */
 function renderLink(site) {
@@ -175,6 +192,7 @@ function renderLink(site) {
       "link-state",
       getTotalsBadge(site, (totals) => getLinkBadge(lanes, totals)),
     ),
+    renderLinkList(site),
   );
 }
 

@@ -1,0 +1,58 @@
+package dtls
+
+import (
+	"cmp"
+	"net"
+	"sync/atomic"
+)
+
+// ipv6ExtraSize is by how much the header of IPv6 exceeds that of IPv4.
+const ipv6ExtraSize = 20
+
+// ByteCounters counts what a gateway's sockets carry besides the datagrams of their sessions with IPv4 headers.
+type ByteCounters struct {
+	// HandshakeSent counts the datagrams that handshakes send, from the IP header inward.
+	HandshakeSent atomic.Int64
+	// Overhead counts handshakes in both directions, and the longer headers of IPv6.
+	Overhead atomic.Int64
+}
+
+// countingSocket updates ByteCounters.
+type countingSocket struct {
+	net.PacketConn
+	counters        *ByteCounters
+	extraHeaderSize int64
+	isEstablished   atomic.Bool
+}
+
+func newCountingSocket(socket net.PacketConn, peer *net.UDPAddr, counters *ByteCounters) *countingSocket {
+	s := &countingSocket{PacketConn: socket, counters: cmp.Or(counters, &ByteCounters{})}
+	if peer.IP.To4() == nil {
+		s.extraHeaderSize = ipv6ExtraSize
+	}
+	return s
+}
+
+// countDatagram returns the size of a datagram from the IP header inward if it belongs to the handshake, or 0.
+func (s *countingSocket) countDatagram(size int) int64 {
+	if s.isEstablished.Load() {
+		s.counters.Overhead.Add(s.extraHeaderSize)
+		return 0
+	}
+	wireSize := int64(size+ipUDPHeaderSize) + s.extraHeaderSize
+	s.counters.Overhead.Add(wireSize)
+	return wireSize
+}
+
+func (s *countingSocket) WriteTo(datagram []byte, address net.Addr) (int, error) {
+	s.counters.HandshakeSent.Add(s.countDatagram(len(datagram)))
+	return s.PacketConn.WriteTo(datagram, address)
+}
+
+func (s *countingSocket) ReadFrom(buffer []byte) (int, net.Addr, error) {
+	size, address, err := s.PacketConn.ReadFrom(buffer)
+	if err == nil {
+		s.countDatagram(size)
+	}
+	return size, address, err
+}

@@ -1,0 +1,157 @@
+package send
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"twinsync.example/twinsync/internal/link"
+	"twinsync.example/twinsync/internal/protocol"
+)
+
+const (
+	// linkReportInterval is the time between reports of the links, unless a state changes or a budget is being spent.
+	linkReportInterval = 10 * time.Second
+	// reservationTime is by how much the reported bytes of a link with a budget run ahead. It covers the time until
+	// the other gateway learns of them, and what a crash would leave unreported.
+	reservationTime = 4 * time.Second
+	// backfillAdvance is the share of a budget by which backfill may spend it faster than evenly, and maxBackfillShare
+	// the share that it may reach.
+	backfillAdvance, maxBackfillShare = 0.1, 0.8
+	// byteRateMemory is the time constant of protocol.LinkStatus.ByteRate.
+	byteRateMemory = 20 * time.Second
+	// typicalAckSize counts from the IP header inward.
+	typicalAckSize = 120
+)
+
+// usageMeter counts a link's bytes in both directions. Shore adds up the reports of all gateways, and returns the sum.
+type usageMeter struct {
+	// usage is the site's: the greatest total that shore has stated, and this gateway's bytes since.
+	usage protocol.LinkUsage
+	// isKnown means that shore has stated a total, or that it has none.
+	isKnown, isExhausted bool
+	// sessionBytes counts this gateway's bytes in the session. reportedBytes is the last LinkStatus.SessionBytes.
+	sessionBytes, reportedBytes int64
+	// intervalBytes have been added since measureTime. lastRate is that of the interval before, in bytes per second.
+	intervalBytes      int64
+	measureTime        time.Duration
+	lastRate, meanRate float64
+	// reportedState is the last LinkStatus.State.
+	reportedState protocol.LinkState
+}
+
+func (m *usageMeter) addBytes(size int) {
+	m.usage = m.usage.Add(int64(size))
+	m.sessionBytes, m.intervalBytes = m.sessionBytes+int64(size), m.intervalBytes+int64(size)
+}
+
+// restartSession keeps usage, which the new session's first report passes on to shore.
+func (m *usageMeter) restartSession() {
+	m.sessionBytes, m.reportedBytes, m.reportedState = 0, 0, protocol.LinkConnecting
+}
+
+func (m *usageMeter) measureRate(now time.Duration) {
+	if elapsed := (now - m.measureTime).Seconds(); elapsed > 0 {
+		m.lastRate, m.intervalBytes, m.measureTime = float64(m.intervalBytes)/elapsed, 0, now
+		m.meanRate += (m.lastRate - m.meanRate) * (1 - math.Exp(-elapsed/byteRateMemory.Seconds()))
+	}
+}
+
+func (u *uplink) hasBudget() bool { return u.options.DailyBudget > 0 || u.options.MonthlyBudget > 0 }
+
+// updateUsage starts a new period when cluster time does, and stops a link whose budget is used up.
+func (s *Sender) updateUsage(now time.Duration, u *uplink) {
+	m := &u.meter
+	if clusterTime, _ := s.GetClusterTime(now); s.clusterClock.isMeasured {
+		m.usage = m.usage.MoveTo(clusterTime.Lower.Milliseconds())
+	}
+	wasExhausted := m.isExhausted
+	m.isExhausted = m.isKnown && slices.ContainsFunc(u.listBudgetPeriods(), func(period protocol.BudgetPeriod) bool {
+		return period.GetRemainingBytes() <= 0
+	})
+	if wasExhausted && !m.isExhausted {
+		u.condition, u.changeTime, u.failureTime = linkFailed, now, now
+	}
+}
+
+func (u *uplink) listBudgetPeriods() []protocol.BudgetPeriod {
+	return u.meter.usage.ListBudgetPeriods(u.options.DailyBudget, u.options.MonthlyBudget)
+}
+
+// hasSpareBudget reports whether the link has used less than an even pace allows at cluster time timeMs.
+func (u *uplink) hasSpareBudget(timeMs int64) bool {
+	return u.meter.isKnown && !slices.ContainsFunc(u.listBudgetPeriods(), func(period protocol.BudgetPeriod) bool {
+		elapsedShare := time.UnixMilli(timeMs).Sub(period.Start).Seconds() / period.End.Sub(period.Start).Seconds()
+		return float64(period.UsedBytes) >= float64(period.Budget)*min(elapsedShare+backfillAdvance, maxBackfillShare)
+	})
+}
+
+// mergeUsage takes link.Ack.Usage of a ready replica.
+func (s *Sender) mergeUsage(now time.Duration, list []link.BudgetUsage) {
+	if !s.clusterClock.isMeasured {
+		return
+	}
+	for _, u := range s.links {
+		m := &u.meter
+		if !m.isKnown {
+			// The bytes so far were counted before the day was known.
+			clusterTime, _ := s.GetClusterTime(now)
+			m.usage = protocol.LinkUsage{}.MoveTo(clusterTime.Lower.Milliseconds()).Add(m.sessionBytes)
+			m.isKnown = true
+		}
+		for _, item := range list {
+			if item.NameHash == link.HashName(u.options.Name) {
+				m.usage = m.usage.Merge(item.Total.Add(m.sessionBytes - int64(item.SessionBytes)))
+			}
+		}
+	}
+}
+
+// TakeLinkStatuses returns protocol.GatewayStatus.Links for the next status, which is nil unless they are due. Call it
+// about once a second.
+func (s *Sender) TakeLinkStatuses(now time.Duration) (statuses []protocol.LinkStatus) {
+	isDue := now-s.linkReportTime >= linkReportInterval
+	for _, u := range s.links {
+		m := &u.meter
+		m.measureRate(now)
+		isDue = isDue || u.getState(now) != m.reportedState ||
+			u.hasBudget() && m.sessionBytes+int64(m.lastRate*reservationTime.Seconds()/2) > m.reportedBytes
+	}
+	if !isDue {
+		return nil
+	}
+	s.linkReportTime = now
+	for _, u := range s.links {
+		m, state := &u.meter, u.getState(now)
+		reservedBytes := m.sessionBytes
+		if u.hasBudget() && (state == protocol.LinkActive || state == protocol.LinkAssisting) {
+			reservedBytes += int64(m.lastRate * reservationTime.Seconds())
+		}
+		m.reportedBytes, m.reportedState = max(m.reportedBytes, reservedBytes), state
+		statuses = append(statuses, protocol.LinkStatus{
+			Name: u.options.Name, State: state, CapacityKbps: uint64(u.getCapacity()/bytesPerKilobit + 0.5),
+			ByteRate: uint64(m.meanRate), SessionBytes: uint64(m.reportedBytes), Usage: m.usage,
+			IsMinDelayRefuted: u.isMinDelayRefuted(),
+			DailyBudget:       u.options.DailyBudget, MonthlyBudget: u.options.MonthlyBudget,
+		})
+	}
+	return statuses
+}
+
+func (u *uplink) getState(now time.Duration) protocol.LinkState {
+	switch {
+	case u.meter.isExhausted:
+		return protocol.LinkExhausted
+	case u.condition == linkFailed:
+		return protocol.LinkDown
+	case u == u.sender.active:
+		return protocol.LinkActive
+	case !u.hasAnswered:
+		return protocol.LinkConnecting
+	case u.condition == linkRecovering:
+		return protocol.LinkRecovering
+	case u.isAssisting(now):
+		return protocol.LinkAssisting
+	}
+	return protocol.LinkStandby
+}

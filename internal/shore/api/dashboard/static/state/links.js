@@ -1,0 +1,63 @@
+// The states and the bytes of a site's links.
+
+import { parseDuration } from "../api/wire.js";
+import { formatAge, joinParts } from "../base/format.js";
+
+/** @import {Link} from "#messages" */
+/** @import {Badge, State} from "./values.js" */
+
+const BYTES_PER_MEGABYTE = 1e6;
+
+/** @type {Record<string, [State, string]>} */
+const STATES = {
+  LINK_STATE_CONNECTING: ["partial", "connecting"],
+  LINK_STATE_ACTIVE: ["fresh", "active"],
+  LINK_STATE_ASSISTING: ["widened", "assisting"],
+  LINK_STATE_STANDBY: ["fresh", "standby"],
+  LINK_STATE_RECOVERING: ["partial", "recovering"],
+  LINK_STATE_DOWN: ["fault", "down"],
+  LINK_STATE_EXHAUSTED: ["fault", "exhausted"],
+};
+
+/**
+ * @param {Link} link
+ * @returns {boolean} Whether the link has a budget or a wrong setting.
+ */
+export function needsAttention(link) {
+  return Number(link.dailyBudgetBytes) > 0 || Number(link.monthlyBudgetBytes) > 0 || link.minDelayRefuted;
+}
+
+/**
+ * @param {number} usedBytes
+ * @param {number} budget 0 if there is none.
+ * @param {string} period
+ * @returns {string}
+ */
+function describeUsage(usedBytes, budget, period) {
+  /** @type {(size: number) => string} */
+  const formatSize = (size) => (size / BYTES_PER_MEGABYTE).toLocaleString("en", { maximumFractionDigits: 1 });
+  return `${formatSize(usedBytes)}${budget > 0 ? ` of ${formatSize(budget)}` : ""} MB ${period}`;
+}
+
+/**
+ * @param {Link} link
+ * @param {boolean} isExpired Whether the status that has link is too old to describe the present.
+ * @returns {Badge}
+ */
+export function describeLink(link, isExpired) {
+  const [state, stateName] = (!isExpired && STATES[link.state]) || ["stale", "unknown"];
+  const [dailyBudget, monthlyBudget] = [Number(link.dailyBudgetBytes), Number(link.monthlyBudgetBytes)];
+  const remainingMs = link.exhaustedIn ? parseDuration(link.exhaustedIn) : undefined;
+  const problems = joinParts([
+    state !== "fault" && link.downGateways.length > 0 && `down for ${link.downGateways.join(", ")}`,
+    remainingMs !== undefined && (remainingMs > 0 ? `runs out in ≈ ${formatAge(remainingMs)}` : "budget used up"),
+    link.minDelayRefuted && "min_delay ignored",
+  ]);
+  const label = joinParts([
+    `${link.name} ${stateName}`,
+    problems,
+    dailyBudget > 0 && describeUsage(Number(link.dayBytes), dailyBudget, "today"),
+    (monthlyBudget > 0 || dailyBudget === 0) && describeUsage(Number(link.monthBytes), monthlyBudget, "this month"),
+  ]);
+  return { state: problems && state !== "stale" ? "fault" : state, label };
+}
