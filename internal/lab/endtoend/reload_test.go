@@ -74,7 +74,7 @@ func TestReloadReplacesTheAPICertificateAndNamesWhatNeedsARestart(t *testing.T) 
 
 	var gateway config.Gateway
 	expect.NoError(t, config.Load(s.getPath(gatewayNode, "config.yaml"), &gateway))
-	gateway.Listen, gateway.Links[0].RateKbps, gateway.Revoked = "127.0.0.1:1", 100, []string{"1"}
+	gateway.Listen, gateway.LinkKbps, gateway.Revoked = "127.0.0.1:1", 100, []string{"1"}
 	reload(gatewayNode, s.getPath(gatewayNode, "config.yaml"), &gateway)
 	s.waitForLog(gatewayNode, `after a restart","settings":["listen"]`)
 }
