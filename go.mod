@@ -13,6 +13,7 @@ require (
 	github.com/cockroachdb/pebble/v2 v2.1.7
 	github.com/eclipse/paho.golang v0.24.0
 	github.com/eclipse/paho.mqtt.golang v1.5.2
+	github.com/expr-lang/expr v1.18.1
 	github.com/gopcua/opcua v0.9.6
 	github.com/klauspost/compress v1.21.1
 	github.com/parquet-go/parquet-go v0.34.2

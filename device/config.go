@@ -11,6 +11,7 @@ import (
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/ops/pki"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/expression"
 	"twinsync.example/twinsync/internal/schema/table"
 )
 
@@ -142,6 +143,11 @@ func (c *Config) validate() (*schema.Schema, error) {
 		if channel.MaxBound == 0 {
 			channels[index].MaxBound = channel.Bound
 		}
+	}
+	if program, err := expression.Compile(channels); err == nil {
+		channels = program.CompleteChannels()
+	} else {
+		problems = append(problems, err)
 	}
 	validated, err := schema.New(channels)
 	return validated, errors.Join(append(problems, err)...)

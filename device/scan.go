@@ -50,7 +50,7 @@ func (d *Device) writeScan(
 	rows *Rows, writeRow func(now time.Duration, timeMs int64, qualities []Quality, values []Value) error,
 ) error {
 	return d.write(func(now time.Duration) (err error) {
-		d.sender.BeginScan()
+		d.sender.BeginScan(rows)
 		defer d.sender.EndScan(now)
 		for index := 0; index < len(rows.Times) && !errors.Is(err, ErrInvalidRow); index++ {
 			qualities, values := rows.Row(index)

@@ -66,6 +66,9 @@ const (
 	MaxNameLength   = 128
 	// MaxTimeResolution limits Channel.TimeResolution.
 	MaxTimeResolution = time.Minute
+	// MaxExpressionLength and MaxStatesLength limit the bytes of Channel.Expression and Channel.States.
+	MaxExpressionLength = 1024
+	MaxStatesLength     = 32 << 10
 )
 
 // Channel describes one sensor channel of a device.
@@ -91,7 +94,14 @@ type Channel struct {
 	// ForbidsDecimation keeps all channels of this priority from being decimated. Under overload they
 	// are shed instead.
 	ForbidsDecimation bool
+	// Expression, unless empty, makes the device compute the channel from others; see docs/format/expressions.md.
+	Expression string
+	// States gives expressions the names of the channel's codes, as in "Running=1;Stopped=0".
+	States string
 }
+
+// IsComputed reports whether the channel has an Expression.
+func (c *Channel) IsComputed() bool { return c.Expression != "" }
 
 // NotPeriodic is the Period of a channel that is not circular although its unit is degrees.
 const NotPeriodic = -1
@@ -164,6 +174,10 @@ func (c *Channel) Validate() error {
 		problem = fmt.Sprintf("kind %d is unknown", c.Kind)
 	case c.Kind != Float && c.MaxBound != 0:
 		problem = "an integer channel is exact, so bound and max_bound must be 0"
+	case len(c.Expression) > MaxExpressionLength || !utf8.ValidString(c.Expression):
+		problem = fmt.Sprintf("expression must be UTF-8 text of at most %d bytes", MaxExpressionLength)
+	case len(c.States) > MaxStatesLength || !utf8.ValidString(c.States):
+		problem = fmt.Sprintf("states must be UTF-8 text of at most %d bytes", MaxStatesLength)
 	case c.Interval < 0:
 		problem = fmt.Sprintf("interval %v is negative", c.Interval)
 	case c.Period != NotPeriodic && (!(c.Period >= 0) || math.IsInf(c.Period, 0)):

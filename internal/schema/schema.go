@@ -18,10 +18,14 @@ const (
 	extendedVersion = 2
 	// resolutionVersion adds Channel.TimeResolution.
 	resolutionVersion = 3
+	// expressionVersion adds Channel.Expression and States.
+	expressionVersion = 4
 )
 
 func (c *Channel) getLowestVersion() byte {
 	switch {
+	case c.Expression != "" || c.States != "":
+		return expressionVersion
 	case c.TimeResolution != 0:
 		return resolutionVersion
 	case c.Period != 0 || c.IsCounter || c.ForbidsDecimation:
@@ -115,6 +119,9 @@ func (s *Schema) Append(dst []byte) []byte {
 		if version >= resolutionVersion {
 			dst = binary.AppendVarint(dst, int64(channel.TimeResolution))
 		}
+		if version >= expressionVersion {
+			dst = wire.AppendString(wire.AppendString(dst, channel.Expression), channel.States)
+		}
 	}
 	return dst
 }
@@ -123,9 +130,9 @@ func (s *Schema) Append(dst []byte) []byte {
 func Parse(data []byte) (*Schema, error) {
 	reader := wire.NewReader(data)
 	version := reader.ReadUint8()
-	if reader.Err() == nil && (version < basicVersion || version > resolutionVersion) {
+	if reader.Err() == nil && (version < basicVersion || version > expressionVersion) {
 		return nil, fmt.Errorf("parse schema: format version %d is not %d to %d", version, basicVersion,
-			resolutionVersion)
+			expressionVersion)
 	}
 	channels := make([]Channel, reader.ReadUvarintMax(MaxChannelCount))
 	for index := range channels {
@@ -144,6 +151,9 @@ func Parse(data []byte) (*Schema, error) {
 		}
 		if version >= resolutionVersion {
 			channels[index].TimeResolution = time.Duration(reader.ReadVarint())
+		}
+		if version >= expressionVersion {
+			channels[index].Expression, channels[index].States = reader.ReadString(), reader.ReadString()
 		}
 	}
 	if err := reader.Finish(); err != nil {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/protocol/lan"
 )
 
@@ -20,6 +21,9 @@ func (s *Sender) updateMapping(now time.Duration, wallMs int64, heartbeat *lan.H
 	}
 	if !change.isFirst && exceedsMaxSkew(change.stepMs) {
 		s.steps.addStep(change.stepMs, exceedsMaxSkew(s.dispute.errorMs))
+	}
+	if max(change.stepMs, -change.stepMs) > clock.Tolerance.Milliseconds() {
+		s.computed.resetWindows()
 	}
 	s.updateDispute(now, wallMs, change)
 	if change.isFirst || change.isNewEra {

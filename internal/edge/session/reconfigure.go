@@ -36,6 +36,7 @@ func (s *Sender) SetSchema(now time.Duration, next *schema.Schema) {
 	s.steps.remapChannels(previous, next)
 	s.row = *spool.NewRow(next)
 	s.reportError(s.spool.SetSchema(next))
+	s.setComputedChannels()
 
 	c := &s.control
 	c.listSequence, c.needsRegister, c.modelState = unsentSequence, true, modelState{}

@@ -81,6 +81,7 @@ type Sender struct {
 	row          spool.Row
 	writeTimesMs []int64
 	isInScan     bool
+	computed     computedChannels
 	// retired holds each channel that SetSchema has removed.
 	retired map[string]*retiredChannel
 	// unreportedFutureCount counts the rows from before the first mapping that the writer has yet to hear of.
@@ -141,6 +142,7 @@ func New(options Options, now time.Duration, wallMs int64) *Sender {
 		}
 	}
 	s.loadEarlierSamples()
+	s.setComputedChannels()
 	return s
 }
 

@@ -51,7 +51,8 @@ func (s *Sender) WriteDelayed(
 			s.writeTimesMs[channel] = s.row.TimeMs
 		}
 	}
-	return s.row.TimeMs, s.acceptRow(now, false)
+	timeMs := s.row.TimeMs
+	return timeMs, s.acceptRow(now, false)
 }
 
 // WriteAt takes a row in schema order with the caller's timestamp. wallMs is the wall clock.
@@ -83,15 +84,23 @@ func newRowWarning(timeMs int64, cause error) error {
 
 func formatTime(timeMs int64) string { return time.UnixMilli(timeMs).UTC().Format(time.RFC3339Nano) }
 
-// loadRow copies the caller's samples into s.row, with NaN and infinities as sensor faults.
+// loadRow copies the caller's samples into s.row, with NaN and infinities as sensor faults. They can omit the
+// computed channels with which the list ends.
 func (s *Sender) loadRow(qualities []schema.Quality, values []schema.Value) error {
 	channels := s.spool.Schema().Channels
-	if len(qualities) != len(channels) || len(values) != len(channels) {
+	s.computed.rowIndex++
+	if len(values) != len(qualities) || len(qualities) > len(channels) ||
+		slices.ContainsFunc(channels[len(qualities):], func(c schema.Channel) bool { return !c.IsComputed() }) {
 		return fmt.Errorf("%w: %d qualities and %d values for %d channels", ErrInvalidRow, len(qualities), len(values),
 			len(channels))
 	}
+	clear(s.row.Qualities[len(qualities):])
+	clear(s.row.Values[len(values):])
 	for channel, quality := range qualities {
 		value := values[channel]
+		if quality != schema.Absent && channels[channel].IsComputed() {
+			return fmt.Errorf("%w: channel %q is computed, and takes no sample", ErrInvalidRow, channels[channel].Name)
+		}
 		if quality > schema.MaxQuality || quality == schema.Disputed {
 			return fmt.Errorf("%w: quality %d of channel %q is unknown", ErrInvalidRow, quality, channels[channel].Name)
 		}
@@ -107,8 +116,8 @@ func (s *Sender) loadRow(qualities []schema.Quality, values []schema.Value) erro
 	return nil
 }
 
-// acceptRow spools s.row and gives it to the lanes. A spool error does not stop live data.
-func (s *Sender) acceptRow(now time.Duration, isCallerTime bool) error {
+// storeRow spools s.row and gives it to the lanes. A spool error does not stop live data.
+func (s *Sender) storeRow(now time.Duration, isCallerTime bool) error {
 	s.updateReadiness(now)
 	s.dispute.usesTimeline = s.dispute.usesTimeline || !isCallerTime
 	s.recordDispute()
@@ -124,9 +133,6 @@ func (s *Sender) acceptRow(now time.Duration, isCallerTime bool) error {
 	_, err := s.spool.Append(now, &s.row)
 	for priority := range s.lanes {
 		isRefused = s.addToLane(now, &s.lanes[priority], sample, isFuture) || isRefused
-	}
-	if !s.isInScan {
-		s.EndScan(now)
 	}
 	if !isRefused || isExpected {
 		return err
@@ -145,9 +151,8 @@ func (s *Sender) acceptRow(now time.Duration, isCallerTime bool) error {
 // isLateChange reports whether each sample of s.row precedes its channel's latest one, which is held or disputes.
 // Such a timestamp is right, and no warning is due.
 func (s *Sender) isLateChange() bool {
-	current := s.spool.Schema()
 	for channel, quality := range s.row.Qualities {
-		latest := &s.lanes[current.Channels[channel].Priority].latest[current.LaneIndexes[channel]]
+		latest := s.getLatest(channel)
 		if quality != schema.Absent && (latest.quality <= schema.NoData || s.row.TimeMs > latest.timeMs) {
 			return false
 		}

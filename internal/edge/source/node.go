@@ -13,6 +13,7 @@ import (
 	"twinsync.example/twinsync/device"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/ops/pki"
+	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/table"
 )
 
@@ -90,7 +91,9 @@ func (n *Node) loadSetup(loaded device.Config) (*nodeSetup, error) {
 	}
 	setup.inputs.secrets = append(setup.inputs.secrets, source.deviceID)
 	err = source.loadAdaptations(setup.device.DataDirectory)
-	setup.device.Channels = source.ListChannels()
+	// The source's rows omit the computed channels, which therefore come last.
+	setup.device.Channels = append(source.ListChannels(),
+		slices.DeleteFunc(setup.device.Channels, func(c schema.Channel) bool { return !c.IsComputed() })...)
 	return setup, err
 }
 

@@ -80,8 +80,10 @@ func (s *deviceSink) SetChannels(channels []schema.Channel) error {
 func (s *deviceSink) applySetup(setup nodeSetup, learned []schema.Channel) error {
 	setup.device.Channels = slices.Clone(setup.device.Channels)
 	for index := range learned {
-		channel := &setup.device.Channels[index]
-		channel.Kind, channel.Interval = learned[index].Kind, learned[index].Interval
+		if !learned[index].IsComputed() {
+			channel := &setup.device.Channels[index]
+			channel.Kind, channel.Interval = learned[index].Kind, learned[index].Interval
+		}
 	}
 	err := s.Reconfigure(setup.device)
 	if err == nil {

@@ -118,6 +118,7 @@ func New(options Options) (*Source, error) {
 	if err != nil {
 		return nil, err
 	}
+	options.Channels = table.ListMeasuredRows(options.Channels)
 	s := &Source{reconnects: address.Scheme != "", canRepeat: true, scanInterval: options.Settings.Interval}
 	s.inputs = sourceInputs{settings: options.Settings, rows: options.Channels}
 	s.format, s.documents = options.Settings.Format, options.Documents

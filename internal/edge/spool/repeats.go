@@ -40,9 +40,14 @@ type RepeatFilter struct {
 	obsoleteNames []string
 }
 
-// listChannelKeys identifies each channel by what gives its numbers their meaning.
+// listChannelKeys identifies each channel by what gives its numbers their meaning. A computed one, which no source
+// repeats, gets 0.
 func listChannelKeys(channels *schema.Schema) (keys []uint64) {
 	for _, channel := range channels.Channels {
+		if channel.IsComputed() {
+			keys = append(keys, 0)
+			continue
+		}
 		keys = append(keys,
 			xxhash.Sum64(wire.AppendString(wire.AppendString([]byte{byte(channel.Kind)}, channel.Name), channel.Unit)))
 	}
@@ -63,7 +68,7 @@ func (r *Row) hashSample(channel int, key uint64) uint64 {
 func (f *RepeatFilter) addRow(index uint64, row *Row, channelKeys []uint64) {
 	var rowDigest uint64
 	for channel, key := range channelKeys {
-		if row.Qualities[channel] != schema.Absent && !row.Provisional {
+		if row.Qualities[channel] != schema.Absent && !row.Provisional && key != 0 {
 			digest := row.hashSample(channel, key)
 			f.lastSamples[key], rowDigest = digest, rowDigest+digest
 		}

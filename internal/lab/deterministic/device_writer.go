@@ -67,7 +67,7 @@ func (d *deviceProcess) getTimestampError() time.Duration {
 // writeRow writes d.row. The rows of one write share a flush.
 func (d *deviceProcess) writeRow() {
 	if d.source.RowNumber == 1 {
-		d.sender.BeginScan()
+		d.sender.BeginScan(&d.source.Write.RowTable)
 	}
 	if d.source.RowNumber == len(d.source.Write.Times) {
 		defer d.sender.EndScan(d.getNow())

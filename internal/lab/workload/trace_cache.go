@@ -31,6 +31,7 @@ func openTraceCache(cacheDirectory, channelsPath string, devicePaths []string) (
 	if err != nil {
 		return nil, err
 	}
+	channelRows = table.ListMeasuredRows(channelRows)
 	var cachePath string
 	if cacheDirectory != "" {
 		name, err := getCacheName(format, append([]string{channelsPath}, devicePaths...))

@@ -31,7 +31,7 @@ func (r *renderer) checkTags(readers tagReaders, name string, settings config.So
 		readers[session] = name
 	}
 	var tags []string
-	for _, row := range rows {
+	for _, row := range table.ListMeasuredRows(rows) {
 		tags = append(tags, fmt.Sprintf("%q", []string{
 			cmp.Or(row.GetField("address"), row.Name), row.GetField("member"),
 			cmp.Or(row.GetField("topic"), settings.Topic),

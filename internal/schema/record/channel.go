@@ -121,14 +121,13 @@ func (c *Channel) parseFaultValues(row *table.ChannelRow) error {
 
 func (c *Channel) parseStates(row *table.ChannelRow) error {
 	c.states = map[string]table.Number{}
-	isSeparator := func(character rune) bool { return strings.ContainsRune("|;,", character) }
-	for pair := range strings.FieldsFuncSeq(row.GetField("states"), isSeparator) {
-		name, value, _ := strings.Cut(pair, "=")
-		number, err := table.ParsePlainNumber(strings.TrimSpace(value))
+	for name, value := range schema.SplitStates(row.GetField("states")) {
+		number, err := table.ParsePlainNumber(value)
 		if err != nil {
+			pair := strings.TrimSuffix(name+"="+value, "=")
 			return row.NewError("states", fmt.Errorf("%q is not TEXT=NUMBER, as in Running=1|Stopped=0", pair))
 		}
-		c.states[strings.ToLower(strings.TrimSpace(name))] = number
+		c.states[strings.ToLower(name)] = number
 	}
 	return nil
 }

@@ -8,7 +8,7 @@ import (
 // deliveryColumns say how a channel reaches shore, and nothing about how a source reads it.
 var deliveryColumns = []string{"bound", "max_bound", "priority", "period", "counter", "decimate"}
 
-// IsReadLike reports whether c and other differ at most in bound, max_bound, priority, period, counter and decimate.
+// IsReadLike reports whether c and other differ at most in deliveryColumns.
 func (c ChannelRow) IsReadLike(other ChannelRow) bool {
 	return c.Kind == other.Kind && maps.Equal(c.listSourceCells(), other.listSourceCells())
 }

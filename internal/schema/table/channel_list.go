@@ -158,6 +158,9 @@ func DecodeChannelRows(input io.Reader, name, encoding string) ([]ChannelRow, er
 		}
 		lineByName[row.Name] = row.row.Line
 	}
+	if err := checkExpressions(rows); err != nil {
+		return nil, err
+	}
 	return rows, nil
 }
 

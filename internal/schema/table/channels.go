@@ -18,7 +18,8 @@ var KindNames = []string{schema.Float: "float", schema.Int: "int", schema.Uint: 
 // ChannelRow is one row of a channel list.
 type ChannelRow struct {
 	schema.Channel
-	// HasType is false if the row has no type. Kind is then Int if max_bound is 0, else Float.
+	// HasType is false if the row has no type. Kind is then Int if max_bound is 0, else Float. A computed channel is
+	// also Float unless its results are always integers.
 	HasType bool
 	row     Row
 	list    *channelList
@@ -93,6 +94,8 @@ func (c *ChannelRow) NewError(name string, err error) error {
 // parse fills in the Channel.
 func (c *ChannelRow) parse() error {
 	c.Name, c.Unit = c.GetField("channel"), c.GetField("unit")
+	// A spreadsheet's formula starts with "=".
+	c.Expression = strings.TrimPrefix(c.GetField("expression"), "=")
 	var boundErr, maxBoundErr, priorityErr error
 	c.Bound, boundErr = c.ParseField("bound", -1)
 	c.MaxBound, maxBoundErr = c.ParseField("max_bound", c.Bound)
@@ -126,7 +129,7 @@ func (c *ChannelRow) parseType() error {
 	text := c.GetField("type")
 	c.HasType = text != ""
 	if !c.HasType {
-		if c.MaxBound == 0 {
+		if c.MaxBound == 0 && !c.IsComputed() {
 			c.Kind = schema.Int
 		}
 		return nil

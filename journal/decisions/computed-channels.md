@@ -1,0 +1,35 @@
+# Computed channels run on the device
+
+An operator's trial could write none of four ordinary alarm rules, such as "stopped while windy", because a rule compares one
+stream with one number.
+
+## Where to evaluate
+
+| Place | Result |
+| --- | --- |
+| On shore, at read time, with interval arithmetic | Not built. A widened input makes the result undetermined just when a storm makes it matter, and history, guards, backfill and alarms would each need a second kind of stream. |
+| In the source's assembler | Not built. The Go package would lack it, and the assembler does not know which samples the device refuses. |
+| **In the device's sender, before the row is spooled** | Chosen. The sender already has each channel's newest live sample, and corrects its time with the clock. Everything behind it sees an ordinary channel. |
+
+## The library
+
+`expr` parses the text. `cel-go` was not tried, because it has no `and` and `or`, which is what engineers type. `expr`'s own
+machine is not used: it skips the second operand of `and`, so a mean in it would miss samples and `bad and false` could not
+be false, and its integers wrap at 63 bits, below a status word's. The syntax tree becomes closures instead.
+`BenchmarkEvaluate` takes 0.4 to 0.7 µs per evaluation without an allocation, on a busy machine.
+
+Three things that the parser accepts are refused, because they would silently mean something else: `not a == b`, which is
+`(not a) == b`; `a ^ b`, which is a power; and a mean of a direction. It also repeats the middle of `a < b < c`, so 80 nested
+comparisons in 500 bytes would take 2^80 steps. The limit is therefore on operations, not only on the text.
+
+## One result per scan
+
+Evaluating each row was the first idea. With a timestamp per tag, it shows the new power beside the old wind for a few
+milliseconds of every scan, which raises alarms without a delay. The sender now looks ahead in the scan, and evaluates in the
+row of the last input. An input that comes in a later write, as with one MQTT topic per tag, cannot be awaited. Its result
+follows 1 ms later, so a rule on such a channel needs an on delay.
+
+## Means
+
+A running sum with subtraction keeps the rounding error of one outlier for ever. The window is a queue of two stacks, which
+only adds. `TestRateAndMeanEqualTheirDefinitions` has readings of 1e30 among those below 1.
