@@ -84,7 +84,7 @@ type Config struct {
 
 	// ApplyRevision receives the Config of each revision of the plan that reaches a device from LoadConfig, and must
 	// pass it, with the program's own fields, to Reconfigure. An error refuses the revision. By default the device
-	// applies a revision by itself, unless the channels' names, order, units, kinds or intervals change.
+	// applies a revision by itself, unless the measured channels' names, order, units, kinds or intervals change.
 	ApplyRevision func(next Config) error
 
 	// file and plannedChannels are what LoadConfig has read, or nil.

@@ -12,6 +12,7 @@ import (
 	"twinsync.example/twinsync/internal/ops/revision"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/protocol/lan"
+	"twinsync.example/twinsync/internal/schema"
 )
 
 // errOwnConfig is why a device takes no revision.
@@ -86,10 +87,11 @@ func (d *Device) applyCompatibleRevision(planned Config) error {
 	}
 	if !slices.Equal(planned.Channels, next.plannedChannels) {
 		isWrittenAlike := func(a, b Channel) bool {
-			return a.Name == b.Name && a.Unit == b.Unit && a.Kind == b.Kind && a.Interval == b.Interval
+			return a.Name == b.Name && a.Unit == b.Unit && a.Kind == b.Kind && a.Interval == b.Interval &&
+				a.IsComputed() == b.IsComputed()
 		}
-		if !slices.Equal(next.Channels, next.plannedChannels) ||
-			!slices.EqualFunc(planned.Channels, next.Channels, isWrittenAlike) {
+		if !slices.Equal(next.Channels, next.plannedChannels) || !slices.EqualFunc(
+			schema.TrimComputed(planned.Channels), schema.TrimComputed(next.Channels), isWrittenAlike) {
 			return errors.New("its program cannot change its channels while it runs; " +
 				"install the device's directory, and restart it")
 		}

@@ -103,6 +103,14 @@ type Channel struct {
 // IsComputed reports whether the channel has an Expression.
 func (c *Channel) IsComputed() bool { return c.Expression != "" }
 
+// TrimComputed returns channels without the computed ones with which it ends. A writer's rows can omit those.
+func TrimComputed(channels []Channel) []Channel {
+	for len(channels) > 0 && channels[len(channels)-1].IsComputed() {
+		channels = channels[:len(channels)-1]
+	}
+	return channels
+}
+
 // NotPeriodic is the Period of a channel that is not circular although its unit is degrees.
 const NotPeriodic = -1
 

@@ -21,6 +21,9 @@ type computedChannels struct {
 	// row of the scan has an input.
 	rowIndex  int
 	isAwaited []bool
+	// A writer's row has minWidth to maxWidth samples, so that it stays valid when computed channels at the end of
+	// the list come and go.
+	minWidth, maxWidth int
 }
 
 type computedState struct {
@@ -32,13 +35,18 @@ type computedState struct {
 
 // setComputedChannels follows each change of the channel list.
 func (s *Sender) setComputedChannels() {
-	program, err := expression.Compile(s.spool.Schema().Channels)
+	channels, previous := s.spool.Schema().Channels, s.computed
+	program, err := expression.Compile(channels)
 	if s.reportError(err); err != nil {
 		program = &expression.Program{}
-	} else if s.computed.program != nil {
-		program.InheritWindows(s.computed.program)
+	} else if previous.program != nil {
+		program.InheritWindows(previous.program)
 	}
 	s.computed = computedChannels{program: program, states: make([]computedState, len(program.Outputs))}
+	s.computed.minWidth, s.computed.maxWidth = len(schema.TrimComputed(channels)), len(channels)
+	if s.computed.minWidth == previous.minWidth {
+		s.computed.maxWidth = max(len(channels), previous.maxWidth)
+	}
 	for _, output := range program.Outputs {
 		s.computed.inputs = append(s.computed.inputs, output.Inputs...)
 	}

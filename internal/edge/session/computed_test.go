@@ -153,3 +153,11 @@ func TestComputedChannelTakesNoSample(t *testing.T) {
 		expect.Equal(t, fmt.Sprint("whether ", len(qualities), " are invalid"), errors.Is(err, ErrInvalidRow), true)
 	}
 }
+
+func TestRowStaysValidWhenAComputedChannelIsRemoved(t *testing.T) {
+	h := newComputingHarness(t, "a", "b")
+	h.sender.SetSchema(h.now, expect.Must(schema.New(h.sender.spool.Schema().Channels[:3])))
+	h.check(h.sender.WriteAt(h.now, h.getWallMs(), epochMs, []schema.Quality{schema.Good, 0, 0, 0},
+		[]schema.Value{7, 0, 0, 0}))
+	expect.Equal(t, "c0", h.listComputed(0), []string{"0 good 7"})
+}

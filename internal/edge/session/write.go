@@ -89,17 +89,18 @@ func formatTime(timeMs int64) string { return time.UnixMilli(timeMs).UTC().Forma
 func (s *Sender) loadRow(qualities []schema.Quality, values []schema.Value) error {
 	channels := s.spool.Schema().Channels
 	s.computed.rowIndex++
-	if len(values) != len(qualities) || len(qualities) > len(channels) ||
-		slices.ContainsFunc(channels[len(qualities):], func(c schema.Channel) bool { return !c.IsComputed() }) {
+	if len(values) != len(qualities) || len(qualities) < s.computed.minWidth || len(qualities) > s.computed.maxWidth {
 		return fmt.Errorf("%w: %d qualities and %d values for %d channels", ErrInvalidRow, len(qualities), len(values),
 			len(channels))
 	}
-	clear(s.row.Qualities[len(qualities):])
-	clear(s.row.Values[len(values):])
+	clear(s.row.Qualities)
+	clear(s.row.Values)
 	for channel, quality := range qualities {
 		value := values[channel]
-		if quality != schema.Absent && channels[channel].IsComputed() {
-			return fmt.Errorf("%w: channel %q is computed, and takes no sample", ErrInvalidRow, channels[channel].Name)
+		if quality == schema.Absent {
+			continue
+		} else if channel >= len(channels) || channels[channel].IsComputed() {
+			return fmt.Errorf("%w: the channel at index %d is computed, and takes no sample", ErrInvalidRow, channel)
 		}
 		if quality > schema.MaxQuality || quality == schema.Disputed {
 			return fmt.Errorf("%w: quality %d of channel %q is unknown", ErrInvalidRow, quality, channels[channel].Name)

@@ -24,6 +24,8 @@ type Device struct {
 	// ChannelsEncoding is the channel list's table.Format.Encoding.
 	ChannelsEncoding string `yaml:"channels_encoding,omitempty"`
 	Source           Source `yaml:"source,omitempty"`
+	// RuleChannels follow those of the list.
+	RuleChannels []table.RuleChannel `yaml:"rule_channels,omitempty"`
 	// SpoolRetention and SpoolMaxBytes limit the spool. Zero selects the default.
 	SpoolRetention time.Duration `yaml:"spool_retention,omitempty"`
 	SpoolMaxBytes  int64         `yaml:"spool_max_bytes,omitempty"`
@@ -58,11 +60,16 @@ func (c *Device) Complete(directory string) error {
 }
 
 // ReadChannelRows returns the device's channel list.
-func (c *Device) ReadChannelRows() ([]table.ChannelRow, error) {
+func (c *Device) ReadChannelRows() (rows []table.ChannelRow, err error) {
 	if c.plannedList == nil {
-		return table.ReadChannelRows(c.Channels, c.ChannelsEncoding)
+		rows, err = table.ReadChannelRows(c.Channels, c.ChannelsEncoding)
+	} else {
+		rows, err = table.DecodeChannelRows(bytes.NewReader(c.plannedList), c.Channels, c.ChannelsEncoding)
 	}
-	return table.DecodeChannelRows(bytes.NewReader(c.plannedList), c.Channels, c.ChannelsEncoding)
+	if err != nil {
+		return nil, err
+	}
+	return table.AppendRuleChannels(rows, c.RuleChannels...)
 }
 
 func (c *Device) getCredentialPath() string { return c.Credential }

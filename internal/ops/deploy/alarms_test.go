@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/alarmrule"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
@@ -31,7 +33,12 @@ func TestApplyRefusesARuleThatCannotFire(t *testing.T) {
 		"code == 1.5":                     "hold integers",
 		"code < 0":                        "hold integers",
 		"oil < 100 degC and code > 5":     "one comparison",
-		"10 < oil < 20":                   "one comparison",
+		"10 < oil < 20":                   "",
+		"oil > code or bit(code, 2)":      "",
+		"oil + 1":                         "not true or false",
+		"oil > 1 and gust > 5":            `no channel "gust"`,
+		"code & 4 != 0":                   "bitand",
+		"":                                "one comparison",
 		"rotor_speed > 13.2 rpm for 10 s": "one comparison",
 	} {
 		editFile(t, path, "'"+previous+"'", "'"+condition+"'")
@@ -118,5 +125,24 @@ func TestDirectoryFromABackupReusesNoGeneration(t *testing.T) {
 		}
 		first := addRule(directory)
 		expect.Equal(t, "generation has risen", addRule(backupDirectory) > first, true)
+	})
+}
+
+func TestExpressionRuleWatchesAComputedChannel(t *testing.T) {
+	directory, err := createDeployment(t,
+		"channel,bound,max_bound,priority,states\nwind,1,2,normal\nstate,0,0,low,Run=1\n")
+	expect.NoError(t, err)
+	editFile(t, filepath.Join(directory, PlanName), "  link_kbps:",
+		`  alarms: [{name: idle, condition: "state != 'Run' and wind > 5"}]`+"\n  link_kbps:")
+	expect.NoError(t, expect.Must(Prepare(directory, nil)).Write())
+	var device config.Device
+	var twin config.Twin
+	expect.NoError(t, config.Load(filepath.Join(directory, "fenmark", "wtg1", configName), &device),
+		config.Load(filepath.Join(directory, "twin-1", configName), &twin))
+	expect.Equal(t, "the added channel", expect.Must(device.ReadChannelRows())[2].Channel, schema.Channel{
+		Name: "idle", Priority: schema.Normal, Kind: schema.Int, Expression: "state != 'Run' and wind > 5",
+	})
+	expect.Equal(t, "the rules", twin.AlarmRules["fenmark"], []alarmrule.Rule{
+		{Name: "idle", Condition: "fenmark/*/idle != 0", Message: "state != 'Run' and wind > 5"},
 	})
 }

@@ -16,6 +16,7 @@ import (
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/alarmrule"
+	"twinsync.example/twinsync/internal/schema/table"
 )
 
 // PlanName is the plan's file name in a deployment directory.
@@ -108,6 +109,9 @@ type DeviceGroup struct {
 	Commissioned *bool `yaml:"commissioned,omitempty"`
 	// SeparateNetworks states that each device reaches a server of its own at the URL of Source.
 	SeparateNetworks bool `yaml:"separate_networks,omitempty"`
+
+	// ruleChannels is set by resolveExpressionRules.
+	ruleChannels []table.RuleChannel
 }
 
 // Token is an API token whose secret Apply generates.
@@ -203,7 +207,7 @@ func (p *Plan) checkTwinPorts() error {
 }
 
 func (s *Site) complete(directory string) error {
-	problems := []error{config.ValidateAlarmRules(s.Name, s.Alarms)}
+	var problems []error
 	names := nameSet{}
 	if count := len(s.Gateways); count < 1 || count > 2 {
 		problems = append(problems, fmt.Errorf("gateways has %d nodes; expected 1 or 2", count))

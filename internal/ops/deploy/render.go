@@ -60,6 +60,10 @@ func newRenderer(authority *pki.Authority, previous state, replaced []string) *r
 }
 
 func (r *renderer) render(plan *Plan) error {
+	plan, err := r.resolveExpressionRules(plan)
+	if err != nil {
+		return err
+	}
 	// Credentials come first, because every configuration holds the revocation list.
 	if err := r.issueCredentials(plan); err != nil {
 		return err
@@ -267,11 +271,12 @@ func (r *renderer) renderGateways(plan *Plan, site Site) error {
 }
 
 func (g *DeviceGroup) readSchema() (*schema.Schema, error) {
-	channels, err := table.ReadChannels(g.Channels, g.ChannelsEncoding)
+	settings := config.Device{Channels: g.Channels, ChannelsEncoding: g.ChannelsEncoding, RuleChannels: g.ruleChannels}
+	rows, err := settings.ReadChannelRows()
 	if err != nil {
 		return nil, err
 	}
-	list, err := schema.New(channels)
+	list, err := schema.New(table.ListChannels(rows))
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", g.Channels, err)
 	}
@@ -308,6 +313,7 @@ func (r *renderer) renderDevices(site Site) error {
 			Channels:         channelsName,
 			ChannelsEncoding: group.ChannelsEncoding,
 			Source:           group.Source,
+			RuleChannels:     group.ruleChannels,
 			SpoolRetention:   group.SpoolRetention,
 			SpoolMaxBytes:    group.SpoolMaxBytes,
 			SourceID:         sourceID,

@@ -20,6 +20,9 @@ import (
 // maxOperationCount limits an evaluation. "a < b < c" and "b in [a, c]" repeat b, so the text's length does not.
 const maxOperationCount = 4096
 
+// ErrUnknownChannel is wrapped if an expression names a channel that its list lacks.
+var ErrUnknownChannel = errors.New("the list has no channel")
+
 // operand is a compiled node, and what is known of it.
 type operand struct {
 	node
@@ -163,8 +166,8 @@ func combine(combined node, resultType valueType, operands ...operand) operand {
 func (c *compiler) compileInput(name string) operand {
 	index, isListed := c.indexByName[name]
 	if !isListed {
-		return c.fail("the list has no channel %q; names are case-sensitive, and one with other characters than "+
-			"letters, digits, _ and . is written channel('NAME')", name)
+		return c.fail("%w %q; names are case-sensitive, and one with other characters than "+
+			"letters, digits, _ and . is written channel('NAME')", ErrUnknownChannel, name)
 	}
 	channel, dependencies := &c.channels[index], []int{index}
 	if channel.IsComputed() {

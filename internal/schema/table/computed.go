@@ -1,7 +1,9 @@
 package table
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 
 	"twinsync.example/twinsync/internal/schema"
@@ -25,7 +27,17 @@ func (c *ChannelRow) findSetColumn(columns [][2]string) (name string) {
 	return ""
 }
 
-// checkExpressions also sets each row's States, and the Kind of the computed channels without a type. A list without
+// compileRows also sets each row's States.
+func compileRows(rows []ChannelRow) (*expression.Program, error) {
+	for index := range rows {
+		if row := &rows[index]; row.findSetColumn(scalingCells) == "" { // The states are raw numbers.
+			row.States = row.GetField("states")
+		}
+	}
+	return expression.Compile(ListChannels(rows))
+}
+
+// checkExpressions also sets the Kind of the computed channels without a type. A list without
 // an expression keeps its encoding.
 func checkExpressions(rows []ChannelRow) error {
 	if !slices.ContainsFunc(rows, func(row ChannelRow) bool { return row.IsComputed() }) {
@@ -37,11 +49,8 @@ func checkExpressions(rows []ChannelRow) error {
 			return row.NewError(column, errors.New("a channel with an expression is not read from the source; "+
 				`empty this cell, or put "#" before the name of the column expression`))
 		}
-		if row.findSetColumn(scalingCells) == "" { // The states are raw numbers.
-			row.States = row.GetField("states")
-		}
 	}
-	program, err := expression.Compile(ListChannels(rows))
+	program, err := compileRows(rows)
 	if mistake, isMistake := errors.AsType[*expression.Error](err); isMistake {
 		return rows[mistake.Channel].NewError("expression", mistake.Err)
 	}
@@ -56,4 +65,44 @@ func checkExpressions(rows []ChannelRow) error {
 // ListMeasuredRows returns the rows that a source has to read.
 func ListMeasuredRows(rows []ChannelRow) []ChannelRow {
 	return slices.DeleteFunc(slices.Clone(rows), func(row ChannelRow) bool { return row.IsComputed() })
+}
+
+// RuleChannel is the computed channel of a planned rule whose condition is an expression.
+type RuleChannel struct {
+	Name       string `yaml:"name"`
+	Expression string `yaml:"expression"`
+}
+
+// AppendRuleChannels returns a copy of rows, which are not empty, with a row for each of channels. Each has the highest
+// priority of its inputs.
+func AppendRuleChannels(rows []ChannelRow, channels ...RuleChannel) ([]ChannelRow, error) {
+	if len(channels) == 0 {
+		return rows, nil
+	}
+	listedCount, rows := len(rows), slices.Clone(rows)
+	for _, channel := range channels {
+		if slices.ContainsFunc(rows, func(row ChannelRow) bool { return row.Name == channel.Name }) {
+			return nil, fmt.Errorf("the rule needs a channel called %q, and the list has one; rename the rule",
+				channel.Name)
+		}
+		rows = append(rows, ChannelRow{list: rows[0].list, Channel: schema.Channel{
+			Name: channel.Name, Expression: cmp.Or(channel.Expression, " "), Priority: schema.Low,
+		}})
+	}
+	program, err := compileRows(rows)
+	if err != nil {
+		return nil, err
+	}
+	for _, output := range program.Outputs {
+		row := &rows[output.Channel]
+		if output.Channel < listedCount {
+			continue
+		} else if !output.IsWhole {
+			return nil, fmt.Errorf("%q is a number, and not true or false", row.Expression)
+		}
+		for _, input := range output.Inputs {
+			row.Kind, row.Priority = schema.Int, min(row.Priority, rows[input].Priority)
+		}
+	}
+	return rows, nil
 }
