@@ -11,8 +11,8 @@ const (
 	// A frame is late once it has been unsaved for lateSaveDelay, which is P2's limit, and for saveDelayMargin more
 	// than the standby can need. The margin covers the intervals of acknowledgements and heartbeats.
 	lateSaveDelay, saveDelayMargin = 2 * time.Second, 600 * time.Millisecond
-	// switchLead is how long a standby must have made better progress. It exceeds the difference between the times at
-	// which two gateways notice a fault of both. A lead shrinks leadDecayDivisor times slower than it grows, so that
+	// switchLead is how long only the standby must have reached shore. It exceeds the difference between the times at
+	// which two gateways notice an outage of both. A lead shrinks leadDecayDivisor times slower than it grows, so that
 	// the faults of a flapping gateway add up.
 	switchLead, leadDecayDivisor = 2 * lan.HeartbeatInterval, 10
 )

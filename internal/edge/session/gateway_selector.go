@@ -191,13 +191,12 @@ func (g *GatewaySelector) handleLinkAnswer(now time.Duration, connection Gateway
 	// Only late frames cause a trial, so those devices have left for that reason. The rest must not split the site.
 	isChosenByOthers := answer.HasPassedTrial && rankStandby(answer) == progressTimely && !isHeld &&
 		g.activeDeviceCount > 0 && answer.DeviceCount > g.activeDeviceCount/quorumDivisor
-	hasLead := s.isBetter && s.lead >= switchLead
 	switch {
 	case isLarger && answer.LinkUp != g.isActiveCutOff && !isHeld:
 		g.activateStandby(now, index, "the standby serves more devices")
-	case hasLead && activeProgress == progressNone:
+	case s.isBetter && activeProgress == progressNone && s.lead >= switchLead:
 		g.failOver(now, index, minHoldTime, "it does not reach shore, and the standby does")
-	case hasLead && answer.HasPassedTrial || isChosenByOthers:
+	case s.isBetter && activeProgress == progressLate && answer.HasPassedTrial || isChosenByOthers:
 		// If late frames soon follow the device, their cause is common, and a trial misses it.
 		if now-g.holdEnd > maxHoldTime {
 			g.holdTime = 0

@@ -20,13 +20,27 @@ type fakeGateway struct {
 	// for rowWait.
 	frameAge, rowWait, inputAge, saveDelay                  time.Duration
 	isDisturbed, dropsFullPackets, hasPassedTrial, isFaster bool
-	shedsLow                                                bool
+	shedsLow, isTrialRequested                              bool
+	// A trial passes from trialStart + fakeTrialTime on, for 5 s.
+	trialStart time.Duration
+}
+
+const fakeTrialTime = 2 * lan.HeartbeatInterval
+
+func (g *fakeGateway) runTrial(now time.Duration) {
+	const validity = 5 * time.Second
+	if g.isTrialRequested && now >= g.trialStart+validity {
+		g.trialStart = now
+	}
+	if g.isTrialRequested = false; g.trialStart > 0 {
+		g.hasPassedTrial = now >= g.trialStart+fakeTrialTime && now < g.trialStart+validity
+	}
 }
 
 func (g *fakeGateway) Send(data []byte) {
 	if message, _, _ := new(lan.Decoder).Decode(data); message != nil {
 		if query, isQuery := message.(*lan.LinkQuery); isQuery {
-			g.hasPassedTrial = g.hasPassedTrial || !g.dropsFullPackets && *query != lan.LinkQuery{}
+			g.isTrialRequested = g.isTrialRequested || !g.dropsFullPackets && *query != lan.LinkQuery{}
 			g.queryCount++
 		}
 	}
@@ -69,7 +83,7 @@ func (f *selectorFixture) run(duration time.Duration) {
 				high.sentAt, high.buffer.infos = f.now-g.rowWait, make([]rowInfo, 1)
 				expect.Must(0, f.HandleMessage(f.now, 1, g, &heartbeat))
 			}
-			for ; !g.isPaused && g.queryCount > 0; g.queryCount-- {
+			for g.runTrial(f.now); !g.isPaused && g.queryCount > 0; g.queryCount-- {
 				answer := lan.LinkAnswer{
 					LinkUp: g.isLinkUp, DeviceCount: g.deviceCount, SaveDelay: g.saveDelay, IsDisturbed: g.isDisturbed,
 					HasPassedTrial: g.hasPassedTrial, IsFaster: g.hasPassedTrial && g.isFaster,
@@ -142,6 +156,14 @@ func TestGatewayChoice(t *testing.T) {
 		},
 		"short faults follow each other": {func(f *selectorFixture) { f.flapFirst(3, 600*time.Millisecond) }, true},
 		"short faults are far apart":     {func(f *selectorFixture) { f.flapFirst(3, 10*time.Second) }, false},
+		"short outages follow each other": {func(f *selectorFixture) {
+			for range 3 {
+				f.first.isLinkUp = false
+				f.run(2 * lan.HeartbeatInterval)
+				f.first.isLinkUp = true
+				f.run(600 * time.Millisecond)
+			}
+		}, true},
 		"the standby is paused": {
 			func(f *selectorFixture) { f.first.isLinkUp, f.second.isPaused = false, true }, false,
 		},

@@ -77,8 +77,12 @@ func (s *Sender) RequestFadeTrial() {
 	}
 }
 
-// HasPassedTrial reports whether the link has recently carried a burst of this gateway's full packets.
-func (s *Sender) HasPassedTrial(now time.Duration) bool { return now < s.active.trial.passExpiry }
+// HasPassedTrial reports whether the link has recently carried a burst of this gateway's full packets, and shore
+// has saved the reports from before it. A shore that answers and saves nothing is no fault of the active gateway.
+func (s *Sender) HasPassedTrial(now time.Duration) bool {
+	t, reports := &s.active.trial, s.session.unsavedReports
+	return now < t.passExpiry && (len(reports) == 0 || reports[0].queueTime > t.startTime-reportInterval)
+}
 
 // IsFaster reports whether a recent trial has shown that the active gateway's fade is not the link's. Heavy loss
 // would mislead this gateway's estimate too.
