@@ -1,12 +1,15 @@
 package main
 
 import (
+	"strings"
+
 	"github.com/spf13/cobra"
 
 	"twinsync.example/twinsync/internal/base/duration"
 	"twinsync.example/twinsync/internal/lab/demo"
 	"twinsync.example/twinsync/internal/lab/devicehost"
 	"twinsync.example/twinsync/internal/lab/localcluster"
+	"twinsync.example/twinsync/internal/lab/workload"
 	"twinsync.example/twinsync/internal/ops/config"
 )
 
@@ -29,6 +32,7 @@ func newDemoCommand() *cobra.Command {
 	}
 	addClusterFlags(command, &options)
 	addTrainingFlags(command, &training, demoTrainingEffort)
+	command.AddCommand(newHostNodesCommand())
 	return command
 }
 
@@ -36,8 +40,12 @@ func newDemoCommand() *cobra.Command {
 func addClusterFlags(command *cobra.Command, options *localcluster.Options) {
 	addWorkloadFlags(command, &options.Workload)
 	flags := command.Flags()
-	flags.IntVar(&options.DevicesPerProcess, "devices-per-process", localcluster.DefaultDevicesPerProcess,
-		"the most devices that share a process")
+	flags.IntVar(&options.DevicesPerProcess, "devices-per-process", 0,
+		"the most devices that share a process (default 100, or 1000 in a fleet of more than 8 sites)")
+	flags.StringVar(&options.Workload.FleetDirectory, "fleet", "", "run the sites of this directory's fleet.json")
+	flags.IntVar(&options.Workload.SiteCount, "sites", 0, "keep only this many of a fleet's sites, the first ones")
+	flags.Lookup("workload").Usage += "; or a fleet: " + strings.Join(workload.ListFleetNames(), ", ")
+	command.MarkFlagsMutuallyExclusive("fleet", "workload", "trace")
 	flags.StringVar(&options.DataDirectory, "data-dir", "",
 		"keep data, logs and run.json here (default: a temporary directory)")
 	flags.Var(duration.NewFlag(&options.DeviceSyncInterval, 0), "device-sync-interval",

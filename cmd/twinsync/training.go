@@ -38,6 +38,9 @@ func (t *trainingFlags) trainModels(command *cobra.Command, run workload.Options
 	if !(t.effort > 0 && t.effort <= train.MaxEffort) {
 		return nil, fmt.Errorf("--training-effort is %v; expected above 0 and at most %d", t.effort, train.MaxEffort)
 	}
+	if run.IsFleet() && (t.traceDirectory != "" || command.Flags().Changed("training-seed")) {
+		return nil, errors.New("--training-trace and --training-seed are only for a single site")
+	}
 	if isSameFile(t.traceDirectory, run.TraceDirectory) {
 		return nil, fmt.Errorf("the training trace %s is the trace of the run, so the model would know its readings",
 			t.traceDirectory)

@@ -128,8 +128,8 @@ func TestExamplesAgainstADemo(t *testing.T) {
 		t.Fatalf("%v: %s", err, output)
 	}
 	demo, _, err := localcluster.Start(t.Context(), localcluster.Options{
-		Executable: executable, DevicesPerProcess: localcluster.DefaultDevicesPerProcess,
-		Workload: workload.Options{DeviceCount: 4, Seed: 1, Duration: time.Minute},
+		Executable: executable,
+		Workload:   workload.Options{DeviceCount: 4, Seed: 1, Duration: time.Minute},
 	})
 	expect.NoError(t, err)
 	defer func() { expect.NoError(t, demo.Close()) }()

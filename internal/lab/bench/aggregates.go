@@ -41,7 +41,7 @@ func parseStatistics(message statisticsMessage) check.Statistics {
 func (p *protection) checkAggregate(ctx context.Context, replica int) error {
 	before, beforeErr := p.getValues(ctx, replica, p.pattern)
 	start := time.Now()
-	aggregate, err := p.cluster.Replicas[replica].GetAggregate(ctx,
+	aggregate, err := p.site.Replicas[replica].GetAggregate(ctx,
 		&apiv1.GetAggregateRequest{Streams: []string{p.pattern}})
 	p.aggregateLatency.record(start, err)
 	after, afterErr := p.getValues(ctx, replica, p.pattern)
@@ -53,7 +53,7 @@ func (p *protection) checkAggregate(ctx context.Context, replica int) error {
 	}
 	var members []check.Member
 	for index, value := range before {
-		stream, isKnown := p.table.streams[value.GetStream()]
+		stream, isKnown := p.table.findStream(value.GetStream())
 		fromMs := value.GetAsOf().AsTime().UnixMilli()
 		if !isKnown || p.isFromEarlierRun(fromMs) {
 			return nil
@@ -76,7 +76,7 @@ func (p *protection) checkWindows(ctx context.Context, replica, deviceIndex int,
 	if stream.Channel < 0 {
 		return nil
 	}
-	response, err := p.cluster.Replicas[replica].GetWindows(ctx, &apiv1.GetWindowsRequest{
+	response, err := p.site.Replicas[replica].GetWindows(ctx, &apiv1.GetWindowsRequest{
 		Streams: []string{p.table.getName(stream)}, Length: durationpb.New(windowLength),
 		From: timestamppb.New(p.cluster.StartTime), To: timestamppb.New(p.cluster.StartTime.Add(p.duration)),
 	})

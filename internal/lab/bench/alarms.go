@@ -41,7 +41,7 @@ func newAlarmLoad(r *run) (*alarmLoad, error) {
 	if r.options.Alarms {
 		level = truth.RareAlarms
 	}
-	rules, err := truth.ListAlarmRules(r.cluster.Workload, r.table.site, fmt.Sprint("bench-", r.startMs, "-"), level)
+	rules, err := truth.ListAlarmRules(r.site.Workload, r.table.site, fmt.Sprint("bench-", r.startMs, "-"), level)
 	if err != nil {
 		return nil, err
 	}
@@ -50,7 +50,7 @@ func newAlarmLoad(r *run) (*alarmLoad, error) {
 	}
 	a := &alarmLoad{run: r, rules: rules, guardedFromMs: math.MaxInt64}
 	a.latency, a.ruleLatency = newLatencyRecorder(), newLatencyRecorder()
-	a.client, err = r.newClient(0)
+	a.client, err = r.newClient(r.site.ReaderURLs, 0)
 	return a, err
 }
 
@@ -119,7 +119,7 @@ func (a *alarmLoad) watchEvents(ctx context.Context) error {
 func (a *alarmLoad) verify(ctx context.Context) error {
 	defer a.client.Close()
 	// A restore can undo the rules and the journal, so only the simulation checks alarms across one.
-	if slices.ContainsFunc(a.cluster.Workload.Scenario.Events, func(e workload.Event) bool { return e.StartsEpoch() }) {
+	if slices.ContainsFunc(a.site.Workload.Scenario.Events, func(e workload.Event) bool { return e.StartsEpoch() }) {
 		return nil
 	}
 	// Removing the rules also saves the summaries of the alarms that chatter.
@@ -204,7 +204,7 @@ func (a *alarmLoad) logTransitions(journal []*apiv1.AlarmEvent) error {
 	for _, device := range a.table.devices {
 		for _, rule := range a.rules {
 			name := a.table.formatStream(device.Name, rule.Channel)
-			if stream, exists := a.table.streams[name]; exists && !a.cluster.HasEarlierRun {
+			if stream, exists := a.table.findStream(name); exists && !a.cluster.HasEarlierRun {
 				a.checker.LogAlarms(stream, check.AlarmJournal{
 					Rule: rule.Checked, GuardedFromMs: a.guardedFromMs,
 					Transitions: transitions[pointKey{rule.Name, name}],

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/xml"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -212,5 +213,21 @@ func TestConfirmationRisesAndBisectsItsLastStep(t *testing.T) {
 			return kbps >= sufficientKbps, nil
 		}))
 		expect.Equal(t, fmt.Sprint("probes for ", sufficientKbps, " kbps"), probed, expected)
+	}
+}
+
+func TestSplitZipfTableKeepsEachStreamsWeight(t *testing.T) {
+	whole := newZipfTable(5, 1, 7)
+	weights := map[int]float64{}
+	for partIndex, part := range whole.split([]int{2, 3}) {
+		previous := 0.0
+		for rank, index := range part.indexes {
+			weights[2*partIndex+index], previous = part.cumulative[rank]-previous, part.cumulative[rank]
+		}
+	}
+	for rank, index := range whole.indexes {
+		if expected := 1 / float64(rank+1); math.Abs(weights[index]-expected) > 1e-9 {
+			t.Errorf("stream %d has the weight %v; expected %v", index, weights[index], expected)
+		}
 	}
 }

@@ -15,6 +15,8 @@ import (
 
 const (
 	monitorInterval = 250 * time.Millisecond
+	// siteStatusSpacing keeps the status requests of a fleet a small part of its load.
+	siteStatusSpacing = 50 * time.Millisecond
 	// settleTime is how long after a fault its keyframes can still arrive.
 	settleTime = 10 * time.Second
 )
@@ -28,7 +30,7 @@ type statusSample struct {
 
 // sampleStatus appends to r.statusSamples, if a replica answers.
 func (r *run) sampleStatus(ctx context.Context) error {
-	status, err := r.cluster.GetStatus(ctx)
+	status, err := r.site.GetStatus(ctx)
 	if err != nil {
 		return err
 	}
@@ -42,17 +44,38 @@ func (r *run) addStatusSample(status *apiv1.SiteStatus) {
 	})
 }
 
-// monitorReplicas extends r.unreadyRanges from each failed check to the next one.
-func (r *run) monitorReplicas(ctx context.Context) error {
+// monitorStatus samples the site's status until ctx ends. The sites of a fleet take turns.
+func (r *run) monitorStatus(ctx context.Context) error {
+	if !r.waitForTurn(ctx, siteStatusSpacing) {
+		return nil
+	}
+	return repeatUntilDone(ctx, max(monitorInterval, time.Duration(len(r.runs))*siteStatusSpacing), func() error {
+		_ = r.sampleStatus(ctx) // No replica answers during some faults.
+		return nil
+	})
+}
+
+// monitorReplicas extends b.unreadyRanges from each failed check to the next one.
+func (b *benchmark) monitorReplicas(ctx context.Context) error {
 	return repeatUntilDone(ctx, monitorInterval, func() error {
-		from := time.Since(r.cluster.StartTime)
-		if r.cluster.CheckReplicas(ctx) != nil && ctx.Err() == nil {
-			r.unreadyRanges = append(r.unreadyRanges, timeRange{
-				from, time.Since(r.cluster.StartTime) + monitorInterval,
+		from := time.Since(b.cluster.StartTime)
+		if b.checkReplicas(ctx) != nil && ctx.Err() == nil {
+			b.unreadyRanges = append(b.unreadyRanges, timeRange{
+				from, time.Since(b.cluster.StartTime) + monitorInterval,
 			})
 		}
 		return nil
 	})
+}
+
+func (b *benchmark) checkReplicas(ctx context.Context) (err error) {
+	if b.cluster.Fleet.IsSingleSite {
+		return b.cluster.Sites[0].CheckReplicas(ctx)
+	}
+	for index := 0; err == nil && index < len(b.cluster.TwinNames); index++ {
+		err = b.cluster.CheckServing(ctx, index)
+	}
+	return err
 }
 
 type timeRange struct{ from, to time.Duration }
@@ -124,25 +147,27 @@ func checkDivergences(
 	return nil
 }
 
-// addCounters sets the fields of result that come from the replicas' counters.
-func (r *run) addCounters(ctx context.Context, result *Result) {
-	first, last := r.statusSamples[0], r.statusSamples[len(r.statusSamples)-1]
-	getIncrease := func(get func(*apiv1.Counters) uint64) uint64 { return get(last.counters) - get(first.counters) }
-	result.FailoverKeyframes = countFailoverKeyframes(r.statusSamples, r.cluster.ListEvents(),
-		countLanes(r.table.devices))
+// addCounters sets the fields of the result that come from the replicas' counters.
+func (b *benchmark) addCounters() {
+	result := &b.result
+	getIncrease := func(get func(*apiv1.Counters) uint64) (total uint64) {
+		for _, r := range b.runs {
+			total += get(r.statusSamples[len(r.statusSamples)-1].counters) - get(r.statusSamples[0].counters)
+		}
+		return total
+	}
+	for _, r := range b.runs {
+		first, last, records := r.statusSamples[0], r.statusSamples[len(r.statusSamples)-1], r.site.ListEvents()
+		result.FailoverKeyframes += countFailoverKeyframes(r.statusSamples, records, countLanes(r.table.devices))
+		result.Elections += last.term - first.term
+		result.LocalRepairs += r.localRepairCount
+		r.addFailure(checkDivergences(first.counters, last.counters, records, r.table.devices))
+	}
 	result.Keyframes = getIncrease((*apiv1.Counters).GetKeyframes)
 	result.Divergences = getIncrease((*apiv1.Counters).GetDivergences)
-	if err := checkDivergences(first.counters, last.counters, r.cluster.ListEvents(), r.table.devices); err != nil {
-		result.Failures = append(result.Failures, err.Error())
-	}
 	result.BackfillReadings = getIncrease((*apiv1.Counters).GetBackfillReadings)
-	result.Elections = last.term - first.term
 	if liveCount := getIncrease((*apiv1.Counters).GetReadings); liveCount > 0 {
 		result.SuppressedFraction = 1 - float64(getIncrease((*apiv1.Counters).GetCorrections))/float64(liveCount)
 	}
 	result.PayloadBitsPerReading = result.getBitsPerReading(int64(getIncrease((*apiv1.Counters).GetFrameBytes)))
-	for index := range r.cluster.Replicas {
-		status, _ := r.cluster.GetReplicaStatus(ctx, index)
-		result.LocalRepairs += status.GetCounters().GetLocalRepairs()
-	}
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -39,7 +38,7 @@ func (r *run) drain(ctx context.Context) error {
 	var savedCount uint64
 	for {
 		err := localcluster.WaitUntil(ctx, drainTimeout, func() error {
-			count, err := r.cluster.CountDevices(func(session devicehost.Session) bool { return session.IsDrained })
+			count, err := r.site.CountDevices(func(session devicehost.Session) bool { return session.IsDrained })
 			if err == nil && count < len(r.table.devices) {
 				err = fmt.Errorf("%d of %d devices still hold unsaved readings", len(r.table.devices)-count,
 					len(r.table.devices))
@@ -49,7 +48,7 @@ func (r *run) drain(ctx context.Context) error {
 		if err == nil {
 			return nil
 		}
-		status, _ := r.cluster.GetStatus(ctx)
+		status, _ := r.site.GetStatus(ctx)
 		counters := status.GetCounters()
 		if total := counters.GetReadings() + counters.GetBackfillReadings(); total > savedCount {
 			savedCount = total
@@ -61,7 +60,7 @@ func (r *run) drain(ctx context.Context) error {
 
 // listSpoolReplacements returns the workload times, in milliseconds, at which an event replaced the device's disk.
 func (r *run) listSpoolReplacements(deviceIndex int) (timesMs []int64) {
-	for _, record := range r.cluster.ListEvents() {
+	for _, record := range r.site.ListEvents() {
 		if (record.Action == workload.ActionWipe || record.Action == workload.ActionRollback) &&
 			slices.Contains(record.SelectDevices(r.table.devices), deviceIndex) {
 			timesMs = append(timesMs, record.AppliedAt.Milliseconds())
@@ -79,16 +78,18 @@ func (r *run) wasSpoolReplaced(deviceIndex int, fromMs, toMs int64) bool {
 // compareHistory checks all of history against what the devices wrote.
 // Devices rotate over the replicas, so a replica that lacks history is found.
 func (r *run) compareHistory(ctx context.Context) error {
-	sessions, err := r.cluster.ReadSessions()
+	sessions, err := r.site.ReadSessions()
 	if err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(min(runtime.GOMAXPROCS(0)+1, maxHistoryWorkers))
 	for index, device := range r.table.devices {
+		r.observeLateness(index, sessions[index])
+		r.historySlots <- struct{}{}
 		group.Go(func() error {
+			defer func() { <-r.historySlots }()
 			destroyedMs := slices.Max(append(r.listSpoolReplacements(index), -1))
-			truth, startIndexes, err := rebuildTruth(r.cluster.Workload, index, r.startMs, sessions[index], destroyedMs)
+			truth, startIndexes, err := rebuildTruth(r.site.Workload, index, r.startMs, sessions[index], destroyedMs)
 			if err == nil {
 				interruptions := check.Interruptions{StartIndexes: startIndexes}
 				if destroyedMs >= 0 {
@@ -104,6 +105,18 @@ func (r *run) compareHistory(ctx context.Context) error {
 		})
 	}
 	return group.Wait()
+}
+
+// observeLateness notes how late the device's host made its writes, unless a fault of the device can be the cause.
+func (r *run) observeLateness(deviceIndex int, sessions []devicehost.Session) {
+	for _, event := range r.site.Workload.Scenario.Events {
+		if slices.Contains(event.SelectDevices(r.table.devices), deviceIndex) {
+			return
+		}
+	}
+	for _, session := range sessions {
+		r.maxLateMs = max(r.maxLateMs, session.MaxLateMs)
+	}
 }
 
 // compareDevice also checks windows if the device ran without an interruption, so that history has all of truth.
@@ -131,7 +144,7 @@ func (r *run) compareDevice(
 
 // getHistoryRange covers the run, with its time resolution, and an hour after it, where no sample may be.
 func (r *run) getHistoryRange() (from, to *timestamppb.Timestamp) {
-	start := r.cluster.StartTime.Add(-r.cluster.Workload.Delivery.TimeResolution)
+	start := r.cluster.StartTime.Add(-r.site.Workload.Delivery.TimeResolution)
 	return timestamppb.New(start), timestamppb.New(r.cluster.StartTime.Add(r.duration + time.Hour))
 }
 
@@ -140,14 +153,14 @@ func (r *run) readHistory(ctx context.Context, replica, deviceIndex int) ([]chec
 	device := r.table.devices[deviceIndex]
 	request := &apiv1.StreamHistoryRequest{Streams: []string{r.table.formatStream(device.Name, "*")}}
 	request.From, request.To = r.getHistoryRange()
-	responses, err := r.cluster.Replicas[replica].StreamHistory(ctx, request)
+	responses, err := r.site.Replicas[replica].StreamHistory(ctx, request)
 	if err != nil {
 		return nil, err
 	}
 	columns := make([]check.StreamHistory, len(device.Channels))
 	for err == nil && responses.Receive() {
 		for _, chunk := range responses.Msg().GetChunks() {
-			if stream, isKnown := r.table.streams[r.table.formatStream(device.Name, chunk.GetChannel())]; isKnown &&
+			if stream, isKnown := r.table.findChannel(device.Name, chunk.GetChannel()); isKnown &&
 				err == nil {
 				column := &columns[stream.Channel]
 				column.Samples, err = appendChunk(column.Samples, chunk)
@@ -200,14 +213,14 @@ func appendChunk(samples []check.Sample, chunk *apiv1.Chunk) ([]check.Sample, er
 func (r *run) readAnnouncements(ctx context.Context, replicas []int) error {
 	const pageSize, pageTimeout = 10_000, 5 * time.Second
 	failureCount := 0
-	surge := truth.NewSurgeMeter(&r.cluster.Workload.Scenario, r.startMs, r.cluster.Workload.SurgeStart)
+	surge := truth.NewSurgeMeter(&r.site.Workload.Scenario, r.startMs, r.site.Workload.SurgeStart)
 	request := &apiv1.ListAnnouncementsRequest{Streams: []string{r.table.formatStream("*", "*")}, PageSize: pageSize}
 	for {
 		var page *apiv1.ListAnnouncementsResponse
 		err := retryWhileUnavailable(ctx, func() (err error) {
 			pageCtx, cancel := context.WithTimeout(ctx, pageTimeout)
 			defer cancel()
-			page, err = r.cluster.Replicas[replicas[failureCount%len(replicas)]].ListAnnouncements(pageCtx, request)
+			page, err = r.site.Replicas[replicas[failureCount%len(replicas)]].ListAnnouncements(pageCtx, request)
 			if err != nil {
 				failureCount++
 			}
@@ -223,7 +236,7 @@ func (r *run) readAnnouncements(ctx context.Context, replicas []int) error {
 				r.checker.LogAnnouncement(convertAnnouncement(device, announcement))
 			}
 		}
-		request.PageToken, r.result.SurgeResponseMs = page.GetNextPageToken(), surge.ResponseMs
+		request.PageToken, r.surgeResponseMs = page.GetNextPageToken(), surge.ResponseMs
 		if request.GetPageToken() == "" {
 			return nil
 		}

@@ -78,7 +78,7 @@ type linkFinder struct {
 
 // SelectSearchWorkload selects storm unless a workload or a trace is set.
 func (o *Options) SelectSearchWorkload() {
-	if o.Workload.Name == "" && o.Workload.TraceDirectory == "" {
+	if o.Workload.Name == "" && o.Workload.TraceDirectory == "" && o.Workload.FleetDirectory == "" {
 		o.Workload.Name = "storm"
 	}
 }

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -26,16 +27,39 @@ type Phase struct {
 	NominalAfterMs   *int64 `json:"nominal_after_ms"`
 	// WidenedAfterMs is when the first widened value was held, or null if there was none.
 	WidenedAfterMs *int64 `json:"widened_after_ms"`
-	// ReplicasReadyAfterMs says from when on all three replicas served, to within monitorInterval.
+	// ReplicasReadyAfterMs says from when on all replicas served, to within monitorInterval.
 	ReplicasReadyAfterMs *int64 `json:"replicas_ready_after_ms"`
+	// TwinCoresMax is the highest mean CPU use of one twin, to within usageInterval.
+	TwinCoresMax float64 `json:"twin_cores_max"`
 }
 
 // listPhases returns the phases of a run, with only AtS and Event set.
 func listPhases(records []localcluster.EventRecord, duration time.Duration) []Phase {
 	phases := []Phase{{Event: "start"}}
+	// Equal events of several sites are one.
+	getKey := func(record *localcluster.EventRecord) string {
+		return fmt.Sprint(record.ListPeriods(), record)
+	}
+	siteCounts := map[string]int{}
+	for _, record := range records {
+		if record.Site != "" {
+			record.Site = ""
+			siteCounts[getKey(&record)]++
+		}
+	}
 	for _, record := range records {
 		name := record.String()
-		phases = append(phases, Phase{AtS: float64(record.AtS), Event: name})
+		if record.Site != "" {
+			record.Site = ""
+			count := siteCounts[getKey(&record)]
+			if count == 0 {
+				continue
+			} else if count > 1 {
+				name = fmt.Sprintf("%v at %d sites", record, count)
+			}
+			delete(siteCounts, getKey(&record))
+		}
+		phases = append(phases, Phase{AtS: record.AtS.Duration().Seconds(), Event: name})
 		if end, ends := record.GetEnd(); ends && end < duration {
 			phases = append(phases, Phase{AtS: end.Seconds(), Event: "end of " + name})
 		}

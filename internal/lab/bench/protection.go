@@ -76,17 +76,17 @@ func newProtection(r *run) (*protection, error) {
 		aggregateLatency: newLatencyRecorder(),
 	}
 	for _, device := range r.table.devices {
-		stream, exists := r.table.streams[r.table.formatStream(device.Name, channels[selected].Name)]
+		stream, exists := r.table.findChannel(device.Name, channels[selected].Name)
 		p.channels = append(p.channels, -1)
 		if exists {
 			p.streams, p.channels[stream.Device] = append(p.streams, stream), stream.Channel
 		}
 	}
 	var err error
-	p.threshold, err = findMedian(r.cluster.Workload, selected)
+	p.threshold, err = findMedian(r.site.Workload, selected)
 	p.condition = r.checker.AddCondition(p.streams, p.threshold)
 	if err == nil {
-		p.client, err = r.newClient(0)
+		p.client, err = r.newClient(r.site.ReaderURLs, 0)
 	}
 	return p, err
 }
@@ -127,7 +127,7 @@ func (p *protection) start(ctx context.Context, group *errgroup.Group) {
 			requestCount++
 			requestCtx, cancel := context.WithTimeout(ctx, 4*readTimeout)
 			defer cancel()
-			replica := requestCount % len(p.cluster.Replicas)
+			replica := requestCount % len(p.site.Replicas)
 			return errors.Join(p.evaluateCondition(requestCtx), p.checkAggregate(requestCtx, replica))
 		})
 	})
@@ -148,7 +148,7 @@ func (p *protection) observeLiveSample(stream check.Stream, sample *check.Sample
 func (p *protection) parseResult(
 	result *client.ConditionResult,
 ) (stream check.Stream, asOfMs int64, verdict check.Verdict, isKnown bool) {
-	stream, isKnown = p.table.streams[result.Stream]
+	stream, isKnown = p.table.findStream(result.Stream)
 	switch {
 	case result.Truth == apiv1.Truth_TRUTH_TRUE:
 		verdict = check.True
@@ -206,7 +206,7 @@ func (p *protection) watchCondition(ctx context.Context) error {
 func (p *protection) retryOnReplicas(ctx context.Context, request func(context.Context, int) error) error {
 	for attempt := 0; p.cluster.SleepUntil(ctx, time.Since(p.cluster.StartTime)+queryInterval); attempt++ {
 		requestCtx, cancel := context.WithTimeout(ctx, 4*readTimeout)
-		err := request(requestCtx, attempt%len(p.cluster.Replicas))
+		err := request(requestCtx, attempt%len(p.site.Replicas))
 		cancel()
 		if isServerDefect(err) {
 			return fmt.Errorf("a command of the protection job: %w", err)
@@ -225,20 +225,20 @@ func (p *protection) addGuards(ctx context.Context) error {
 		request.Streams = append(request.Streams, p.table.getName(p.streams[index]))
 	}
 	if err := p.retryOnReplicas(ctx, func(ctx context.Context, replica int) error {
-		_, err := p.cluster.Replicas[replica].AddGuard(ctx, request)
+		_, err := p.site.Replicas[replica].AddGuard(ctx, request)
 		return err
 	}); err != nil {
 		return err
 	}
 	return p.retryOnReplicas(ctx, func(ctx context.Context, replica int) error {
-		response, err := p.cluster.Replicas[replica].ListGuards(ctx,
+		response, err := p.site.Replicas[replica].ListGuards(ctx,
 			&apiv1.ListGuardsRequest{Streams: []string{p.pattern}})
 		if err != nil {
 			return err
 		}
 		p.guardedCount = 0
 		for _, guard := range response.GetGuards() {
-			if stream, isKnown := p.table.streams[guard.GetStream()]; isKnown && guard.GetApplied() &&
+			if stream, isKnown := p.table.findStream(guard.GetStream()); isKnown && guard.GetApplied() &&
 				guard.GetThreshold() == p.threshold {
 				p.condition.MarkGuarded(stream, time.Now().UnixMilli())
 				p.guardedCount++
@@ -258,7 +258,7 @@ func (p *protection) requestLease(ctx context.Context) error {
 		Duration: durationpb.New(min(p.duration/2, time.Hour)),
 	}
 	return p.retryOnReplicas(ctx, func(ctx context.Context, replica int) error {
-		_, err := p.cluster.Replicas[replica].RequestLease(ctx, request)
+		_, err := p.site.Replicas[replica].RequestLease(ctx, request)
 		return err
 	})
 }

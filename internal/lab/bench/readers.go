@@ -2,86 +2,43 @@ package bench
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"net/http"
-	"sync"
 	"time"
 
-	"github.com/HdrHistogram/hdrhistogram-go"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/api/twinsync/v1/twinsyncv1connect"
+	"twinsync.example/twinsync/client"
 	"twinsync.example/twinsync/internal/lab/check"
 )
 
 const (
 	// readsPerWorker is the rate of one sequential point reader, per second.
-	// remoteReadsPerWorker replaces it for a deployment, where a read can take tens of milliseconds.
+	// remoteReadsPerWorker replaces it for a deployment or across zones, where a read can take tens of milliseconds.
 	readsPerWorker, remoteReadsPerWorker = 125, 10
-	// plainReadInterval paces the plain HTTP client.
+	// plainReadInterval paces the plain HTTP clients of all sites together.
 	plainReadInterval = 20 * time.Millisecond
 	// crossSiteReadPeriod is prime, so that the reads that span sites visit every node.
 	crossSiteReadPeriod = 17
 	// readTimeout moves a reader past a paused replica.
 	readTimeout = 500 * time.Millisecond
+	// clientReadTimeout replaces it for the Go client, which fails over by itself.
+	clientReadTimeout = 5 * time.Second
 )
-
-// Latency describes one kind of request. Percentiles cover the answered ones.
-type Latency struct {
-	Answered int64 `json:"answered"`
-	// Failed counts requests to a replica that was down, paused or without a quorum.
-	Failed int64   `json:"failed"`
-	MsP50  float64 `json:"ms_p50"`
-	MsP99  float64 `json:"ms_p99"`
-	MsMax  float64 `json:"ms_max"`
-}
-
-// latencyRecorder is safe for concurrent use.
-type latencyRecorder struct {
-	mutex        sync.Mutex
-	microseconds *hdrhistogram.Histogram
-	failedCount  int64
-	// defect is the first error for which isServerDefect holds.
-	defect error
-}
-
-func newLatencyRecorder() *latencyRecorder {
-	return &latencyRecorder{microseconds: hdrhistogram.New(1, time.Hour.Microseconds(), 3)}
-}
-
-func (l *latencyRecorder) record(start time.Time, err error) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if err != nil || l.microseconds.RecordValue(time.Since(start).Microseconds()) != nil {
-		l.failedCount++
-	}
-	if l.defect == nil && isServerDefect(err) {
-		l.defect = err
-	}
-}
-
-func (l *latencyRecorder) summarize() Latency {
-	getMs := func(percent float64) float64 { return float64(l.microseconds.ValueAtQuantile(percent)) / 1000 }
-	return Latency{l.microseconds.TotalCount(), l.failedCount, getMs(50), getMs(99), getMs(100)}
-}
-
-// addRequests adds the summary of recorder under name, and its defect as a failure.
-func (r *Result) addRequests(name string, recorder *latencyRecorder) {
-	r.Requests[name] = recorder.summarize()
-	if recorder.defect != nil {
-		r.Failures = append(r.Failures, fmt.Sprintf("a %s request failed: %v", name, recorder.defect))
-	}
-}
 
 // getValuesFunc reads patterns from the replica with the given index.
 type getValuesFunc func(ctx context.Context, replica int, patterns ...string) ([]*apiv1.Value, error)
 
 func (r *run) getValues(ctx context.Context, replica int, patterns ...string) ([]*apiv1.Value, error) {
-	response, err := r.cluster.Readers[replica].GetValues(ctx, &apiv1.GetValuesRequest{Streams: patterns})
+	response, err := r.site.Readers[replica].GetValues(ctx, &apiv1.GetValuesRequest{Streams: patterns})
 	if err != nil {
 		return nil, err
 	}
@@ -94,7 +51,7 @@ func (r *run) getValuesAsJSON(ctx context.Context, replica int, patterns ...stri
 	if err != nil {
 		return nil, err
 	}
-	url := r.cluster.ReaderURLs[replica] + twinsyncv1connect.TwinServiceGetValuesProcedure
+	url := r.site.ReaderURLs[replica] + twinsyncv1connect.TwinServiceGetValuesProcedure
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
@@ -121,6 +78,7 @@ type pointReader struct {
 	client       *check.Client
 	read         getValuesFunc
 	latency      *latencyRecorder
+	timeout      time.Duration
 	requestCount int
 }
 
@@ -128,13 +86,14 @@ type pointReader struct {
 func (p *pointReader) readOnce(ctx context.Context, pattern string) error {
 	p.epochMutex.RLock()
 	defer p.epochMutex.RUnlock()
-	requestCtx, cancel := context.WithTimeout(ctx, readTimeout)
+	requestCtx, cancel := context.WithTimeout(ctx, p.timeout)
 	defer cancel()
 	p.requestCount++
 	start := time.Now()
-	values, err := p.read(requestCtx, p.requestCount%len(p.cluster.Replicas), pattern)
+	replica := p.requestCount % len(p.site.Replicas)
+	values, err := p.read(requestCtx, replica, pattern)
 	if ctx.Err() == nil {
-		p.latency.record(start, err)
+		p.latency.recordAt(p.site.TwinNames[replica], start, err)
 	}
 	return p.checkValues(p.client, values, start)
 }
@@ -145,7 +104,7 @@ func (r *run) checkValues(client *check.Client, values []*apiv1.Value, start tim
 		return err
 	}
 	for _, value := range values {
-		stream, isKnown := r.table.streams[value.GetStream()]
+		stream, isKnown := r.table.findStream(value.GetStream())
 		sample, err := parseValue(r.table.getChannel(stream), value)
 		if !isKnown || r.isFromEarlierRun(sample.AsOfMs) {
 			continue
@@ -175,17 +134,56 @@ func repeatUntilDone(ctx context.Context, interval time.Duration, action func() 
 	}
 }
 
-// runPointReader reads single streams with skewed popularity.
-func (r *run) runPointReader(
-	ctx context.Context, workerIndex int, interval time.Duration, popularity *zipfTable,
-) error {
-	reader := &pointReader{
-		r, r.checker.AddReader(fmt.Sprint("point reader ", workerIndex)), r.getValues, r.pointLatency, workerIndex,
+func (b *benchmark) getPointReadRate() float64 {
+	return cmp.Or(b.options.PointReadsPerS, b.cluster.Fleet.Scenario.Readers.PointReadsPerS)
+}
+
+// startPointReaders starts enough sequential readers for the site's share of the point reads. In a fleet, and across
+// zones, they use the Go client.
+func (r *run) startPointReaders(ctx context.Context, group *errgroup.Group) {
+	hasZones := r.cluster.Fleet.Scenario.ZoneRoundTripMs > 0
+	rate := r.readShare * r.getPointReadRate()
+	workerCount := math.Ceil(rate / readsPerWorker)
+	if r.options.Deployment != "" || hasZones {
+		workerCount = math.Ceil(rate / remoteReadsPerWorker)
 	}
-	random := rand.New(rand.NewPCG(r.options.Workload.Seed, uint64(workerIndex)))
+	interval := time.Duration(min(workerCount/rate*float64(time.Second), float64(r.duration+time.Hour)))
+	var connection *client.Client
+	if hasZones || !r.cluster.Fleet.IsSingleSite {
+		var err error
+		if connection, err = r.newClient(r.site.ReaderURLs, int(r.site.Options.Seed%math.MaxInt32)); err != nil {
+			group.Go(func() error { return err })
+			return
+		}
+		context.AfterFunc(ctx, connection.Close)
+	}
+	for index := range int(workerCount) {
+		reader := &pointReader{
+			r, r.checker.AddReader(fmt.Sprint("point reader ", index)), r.getValues, r.pointLatency, readTimeout, index,
+		}
+		if connection != nil {
+			reader.read, reader.timeout = readThroughClient(connection), clientReadTimeout
+		}
+		group.Go(func() error { return reader.readPoints(ctx, uint64(index), interval) })
+	}
+}
+
+func readThroughClient(connection *client.Client) getValuesFunc {
+	return func(ctx context.Context, _ int, patterns ...string) (converted []*apiv1.Value, _ error) {
+		values, err := connection.GetValues(ctx, patterns...)
+		for index := range values {
+			converted = append(converted, values[index].GetProto())
+		}
+		return converted, err
+	}
+}
+
+// readPoints reads single streams with skewed popularity.
+func (p *pointReader) readPoints(ctx context.Context, workerIndex uint64, interval time.Duration) error {
+	random := rand.New(rand.NewPCG(p.site.Options.Seed, workerIndex))
 	time.Sleep(time.Duration(random.Int64N(int64(min(interval, readTimeout)))))
 	return repeatUntilDone(ctx, interval, func() error {
-		return reader.readOnce(ctx, r.table.names[popularity.drawIndex(random)])
+		return p.readOnce(ctx, p.table.getName(p.table.getStreamAt(p.popularity.drawIndex(random))))
 	})
 }
 
@@ -193,9 +191,14 @@ func (r *run) runPointReader(
 // device. Consecutive replies for one stream are what exposes a replica that lags. With
 // ReadsAnyNode some patterns span all sites, and the reader checks its own site's part.
 func (r *run) runPlainReader(ctx context.Context) error {
-	reader := &pointReader{r, r.checker.AddReader("plain HTTP client"), r.getValuesAsJSON, r.plainLatency, 0}
-	return repeatUntilDone(ctx, plainReadInterval, func() error {
-		device := r.table.devices[reader.requestCount/(2*len(r.cluster.Replicas))%len(r.table.devices)]
+	reader := &pointReader{
+		r, r.checker.AddReader("plain HTTP client"), r.getValuesAsJSON, r.plainLatency, readTimeout, 0,
+	}
+	if !r.waitForTurn(ctx, plainReadInterval) {
+		return nil
+	}
+	return repeatUntilDone(ctx, time.Duration(len(r.runs))*plainReadInterval, func() error {
+		device := r.table.devices[reader.requestCount/(2*len(r.site.Replicas))%len(r.table.devices)]
 		if r.options.ReadsAnyNode && reader.requestCount%crossSiteReadPeriod == 0 {
 			return reader.readOnce(ctx, "*/"+device.Name+"/*")
 		}

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -16,10 +17,13 @@ import (
 // Result is the report of one run. docs/bench.md defines its fields.
 type Result struct {
 	Devices     int     `json:"devices"`
+	Streams     int     `json:"streams"`
 	DurationS   float64 `json:"duration_s"`
 	LinkKbps    float64 `json:"link_kbps"`
 	Subscribers int     `json:"subscribers"`
-	Readings    int64   `json:"readings"`
+	// PointReadsPerS counts the failed reads too.
+	PointReadsPerS float64 `json:"point_reads_per_s"`
+	Readings       int64   `json:"readings"`
 	// IsTrained means that devices had a model at the start.
 	IsTrained bool `json:"trained"`
 	workload.DeliveryReport
@@ -43,18 +47,27 @@ type Result struct {
 	SubscriberGaps int64 `json:"subscriber_gaps"`
 	// DrainS is the time from the end of the run until no device held an unsaved reading.
 	DrainS float64 `json:"drain_s"`
+	// ReadyS is the time from the start of the twins until they served every site.
+	ReadyS float64 `json:"ready_s"`
 
-	Phases     []Phase              `json:"phases"`
-	Outage     *check.Outage        `json:"outage,omitempty"`
-	Requests   map[string]Latency   `json:"requests"`
-	Resources  map[string]Resources `json:"resources"`
-	Protection *ProtectionCounts    `json:"protection,omitempty"`
+	Phases    []Phase               `json:"phases"`
+	Outage    *check.Outage         `json:"outage,omitempty"`
+	Requests  map[string]Latency    `json:"requests"`
+	Resources map[string]Resources  `json:"resources"`
+	Twins     map[string]TwinResult `json:"twins"`
+	// Sites is nil unless the run is a fleet.
+	Sites      map[string]SiteResult `json:"sites,omitempty"`
+	Protection *ProtectionCounts     `json:"protection,omitempty"`
 	// Footprints holds one element per running process and footprintInterval.
 	Footprints []localcluster.Footprint `json:"footprints,omitempty"`
 	// SurgeResponseMs is truth.SurgeMeter.ResponseMs.
 	SurgeResponseMs *int64 `json:"surge_response_ms,omitempty"`
 	// CheckerBusyFraction is the highest share of a second that a subscriber spent checking values.
 	CheckerBusyFraction float64 `json:"checker_busy_fraction"`
+	// DeviceLateMsMax is the longest that a device without faults wrote a row after it was due.
+	DeviceLateMsMax int64 `json:"device_late_ms_max"`
+	// MachineSaturatedFraction is the share of the run in which this machine's cores were over 90% busy.
+	MachineSaturatedFraction float64 `json:"machine_saturated_fraction"`
 	// Warnings describes what makes a figure unreliable without failing the run.
 	Warnings []string `json:"warnings,omitempty"`
 	// Failures describes what went wrong besides a violation, such as a replica that did not rejoin.
@@ -63,15 +76,6 @@ type Result struct {
 	// uplinkBytes and downlinkBytes hold one count per linkemu.IntervalLength of the run.
 	uplinkBytes, downlinkBytes []int64
 	linkRates                  []point
-}
-
-// Resources describes the processes of one role during the run.
-type Resources struct {
-	Processes int `json:"processes"`
-	// Cores is the mean CPU use of all of them together.
-	Cores float64 `json:"cores"`
-	// PeakMemoryMB is the highest resident size of one of them.
-	PeakMemoryMB float64 `json:"peak_memory_mb"`
 }
 
 // Err returns an error if a promise was broken or the system did not recover.
@@ -125,13 +129,13 @@ func (r *Result) WriteText(output io.Writer) error {
 	printf("worst: %s\t\t%d\t%d\t%d", r.WorstDevice.Name, r.WorstDevice.LagMsP99, r.WorstDevice.LagMsP999,
 		r.WorstDevice.LagMsMax)
 
-	printf("\nat, s\tblind\tmax high lag\thigh fresh\tall fresh\twidened\tnominal\treplicas\t" +
+	printf("\nat, s\tblind\tmax high lag\thigh fresh\tall fresh\twidened\tnominal\treplicas\ttwin cores\t" +
 		"event (times in ms after it)")
 	for _, phase := range r.Phases {
-		printf("%v\t%d\t%d\t%s\t%s\t%s\t%s\t%s\t%s", phase.AtS, phase.BlindMsMax, phase.HighLagMsMax,
+		printf("%v\t%d\t%d\t%s\t%s\t%s\t%s\t%s\t%.2f\t%s", phase.AtS, phase.BlindMsMax, phase.HighLagMsMax,
 			formatMs(phase.HighFreshAfterMs), formatMs(phase.AllFreshAfterMs),
 			formatMs(phase.WidenedAfterMs), formatMs(phase.NominalAfterMs), formatMs(phase.ReplicasReadyAfterMs),
-			phase.Event)
+			phase.TwinCoresMax, phase.Event)
 	}
 	if r.SurgeResponseMs != nil {
 		printf("\nThe first widened frame was on the link %d ms after the step of demand.", *r.SurgeResponseMs)
@@ -147,6 +151,10 @@ func (r *Result) WriteText(output io.Writer) error {
 		resources := r.Resources[role]
 		printf("%s\t%d\t%.2f\t%.0f", role, resources.Processes, resources.Cores, resources.PeakMemoryMB)
 	}
+	for _, name := range slices.Sorted(maps.Keys(r.Twins)) {
+		printf("  %s\t1\t%.2f\t%.0f", name, r.Twins[name].Cores, r.Twins[name].PeakMemoryMB)
+	}
+	r.printSites(printf)
 	for _, warning := range r.Warnings {
 		printf("\nWarning: %s.", warning)
 	}
@@ -154,6 +162,23 @@ func (r *Result) WriteText(output io.Writer) error {
 		printf("\nNo promise was broken.")
 	}
 	return table.Flush()
+}
+
+// printSites lists the sites of a fleet with the longest blind time and the highest lag.
+func (r *Result) printSites(printf func(format string, arguments ...any)) {
+	const maxSiteCount = 10
+	names := slices.SortedFunc(maps.Keys(r.Sites), func(a, b string) int {
+		return cmp.Or(cmp.Compare(r.Sites[b].BlindMsMax, r.Sites[a].BlindMsMax),
+			cmp.Compare(r.Sites[b].Priorities.High.LagMsP99, r.Sites[a].Priorities.High.LagMsP99), cmp.Compare(a, b))
+	})
+	if len(names) > 0 {
+		printf("\nworst of %d sites\tdevices\tblind, ms\thigh p99, ms\thigh fresh", len(names))
+	}
+	for _, name := range names[:min(len(names), maxSiteCount)] {
+		site := r.Sites[name]
+		printf("%s\t%d\t%d\t%d\t%.3f%%", name, site.Devices, site.BlindMsMax, site.Priorities.High.LagMsP99,
+			100*site.Priorities.High.FreshFraction)
+	}
 }
 
 func formatMs(milliseconds *int64) string {

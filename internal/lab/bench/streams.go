@@ -2,7 +2,9 @@ package bench
 
 import (
 	"fmt"
+	"sort"
 	"strconv"
+	"strings"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/internal/lab/check"
@@ -14,24 +16,53 @@ import (
 type streamTable struct {
 	site          string
 	devices       []workload.Device
-	names         []string
-	streams       map[string]check.Stream
 	deviceIndexes map[string]int
+	// channelIndexes and firstStreams are indexed like devices. The latter counts the streams of the earlier ones.
+	channelIndexes []map[string]int
+	firstStreams   []int
+	streamCount    int
 }
 
 func newStreamTable(site string, devices []workload.Device) *streamTable {
-	table := &streamTable{
-		site: site, devices: devices, streams: map[string]check.Stream{}, deviceIndexes: map[string]int{},
-	}
+	table := &streamTable{site: site, devices: devices, deviceIndexes: map[string]int{}}
+	// Devices often share one slice of channels.
+	indexesByList := map[*schema.Channel]map[string]int{}
 	for deviceIndex, device := range devices {
-		table.deviceIndexes[device.Name] = deviceIndex
-		for channelIndex, channel := range device.Channels {
-			name := table.formatStream(device.Name, channel.Name)
-			table.names = append(table.names, name)
-			table.streams[name] = check.Stream{Device: deviceIndex, Channel: channelIndex}
+		list := &device.Channels[0]
+		if indexesByList[list] == nil {
+			indexesByList[list] = map[string]int{}
+			for channelIndex, channel := range device.Channels {
+				indexesByList[list][channel.Name] = channelIndex
+			}
 		}
+		table.deviceIndexes[device.Name] = deviceIndex
+		table.channelIndexes = append(table.channelIndexes, indexesByList[list])
+		table.firstStreams = append(table.firstStreams, table.streamCount)
+		table.streamCount += len(device.Channels)
 	}
 	return table
+}
+
+func (t *streamTable) findChannel(device, channel string) (_ check.Stream, isKnown bool) {
+	deviceIndex, isKnown := t.deviceIndexes[device]
+	if !isKnown {
+		return check.Stream{}, false
+	}
+	channelIndex, isKnown := t.channelIndexes[deviceIndex][channel]
+	return check.Stream{Device: deviceIndex, Channel: channelIndex}, isKnown
+}
+
+func (t *streamTable) findStream(name string) (_ check.Stream, isKnown bool) {
+	site, rest, _ := strings.Cut(name, "/")
+	device, channel, _ := strings.Cut(rest, "/")
+	stream, isKnown := t.findChannel(device, channel)
+	return stream, isKnown && site == t.site
+}
+
+// getStreamAt returns the stream with the given index among those of all devices.
+func (t *streamTable) getStreamAt(index int) check.Stream {
+	deviceIndex := sort.SearchInts(t.firstStreams, index+1) - 1
+	return check.Stream{Device: deviceIndex, Channel: index - t.firstStreams[deviceIndex]}
 }
 
 // formatStream returns a stream's name, or a pattern if an argument is "*".

@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -15,26 +14,27 @@ import (
 // ageCheckInterval is the time between checks of one device's locally aged values.
 const ageCheckInterval = 100 * time.Millisecond
 
-// newClient returns a client with failover that prefers the replica with index modulo their count.
-func (r *run) newClient(index int) (*client.Client, error) {
-	urls := r.cluster.ReaderURLs
-	first := index % len(urls)
-	return client.New(client.Options{
-		URLs: slices.Concat(urls[first:], urls[:first]), Token: r.cluster.Token, TLSConfig: r.cluster.TLSConfig,
-	})
-}
-
-// subscriber follows every stream of some devices through the Go client and checks every sample.
+// subscriber checks every sample that one subscription receives of some of a site's devices.
 type subscriber struct {
 	*run
+	// index counts the site's earlier subscribers.
 	index         int
 	deviceIndexes []int
-	subscription  *client.Subscription
-	observer      *check.Client
-	load          loadMeter
+	// observer checks the updates, and heldObserver the values that the subscription holds.
+	observer, heldObserver *check.Client
+	ageCheckCount          int
 	// streams maps a client.Device's Index and channel to the checker's stream. It is nil for a
 	// device that is not in the workload.
 	streams [][]check.Stream
+}
+
+// addObservers selects the subscriber's devices, and returns the patterns for them.
+func (s *subscriber) addObservers() (patterns []string) {
+	s.deviceIndexes, patterns = s.selectDevices(s.index)
+	s.observer = s.checker.AddPartialSubscriber(fmt.Sprint("subscriber ", s.index), s.deviceIndexes)
+	s.heldObserver = s.checker.AddReader(fmt.Sprint("the held values of subscriber ", s.index))
+	s.ageCheckCount = rand.IntN(len(s.table.devices))
+	return patterns
 }
 
 // selectDevices returns the devices that a subscriber follows, and the patterns for them.
@@ -52,38 +52,12 @@ func (r *run) selectDevices(subscriberIndex int) (deviceIndexes []int, patterns 
 	return deviceIndexes[:count], patterns
 }
 
-// runSubscriber returns when ctx ends.
-func (r *run) runSubscriber(ctx context.Context, index int) error {
-	deviceIndexes, patterns := r.selectDevices(index)
-	observer := r.checker.AddPartialSubscriber(fmt.Sprint("subscriber ", index), deviceIndexes)
-	connection, err := r.newClient(index)
-	if err != nil {
-		return err
-	}
-	defer connection.Close()
-	s := &subscriber{
-		run: r, index: index, deviceIndexes: deviceIndexes, subscription: connection.NewSubscription(patterns...),
-		observer: observer,
-	}
-	ageErr := make(chan error, 1)
-	ageCtx, stopAgeChecks := context.WithCancel(ctx)
-	go func() { ageErr <- s.checkAges(ageCtx) }()
-	err = s.subscription.Run(ctx, s.handleUpdate)
-	stopAgeChecks()
-	r.checkerLoads[index] = s.load.peakFraction
-	observer.SampleLag(time.Now().UnixMilli())
-	if otherErr := <-ageErr; ctx.Err() != nil {
-		return otherErr
-	}
-	return fmt.Errorf("subscriber %d: %w", index, err)
-}
-
 // findStreams returns the checker's stream for each of the device's channels, or nil.
 func (r *run) findStreams(device *client.Device) []check.Stream {
 	streams := make([]check.Stream, len(device.Channels))
 	for index, channel := range device.Channels {
 		var isKnown bool
-		streams[index], isKnown = r.table.streams[r.table.formatStream(device.Name, channel.Name)]
+		streams[index], isKnown = r.table.findChannel(device.Name, channel.Name)
 		if !isKnown {
 			return nil
 		}
@@ -91,9 +65,7 @@ func (r *run) findStreams(device *client.Device) []check.Stream {
 	return streams
 }
 
-func (s *subscriber) handleUpdate(update *client.Update) error {
-	now := time.Now()
-	defer func() { s.load.addBusyTime(now, time.Now()) }()
+func (s *subscriber) handleUpdate(update *client.Update, now time.Time) error {
 	if err := s.truth.catchUp(now); err != nil {
 		return err
 	}
@@ -146,7 +118,7 @@ func (s *subscriber) observeAnnouncement(announcement *apiv1.Announcement) {
 		s.observer.ObserveDecimation(converted, false)
 	}
 	for _, change := range announcement.GetChanges() {
-		stream := s.table.streams[s.table.formatStream(announcement.GetDevice(), change.GetChannel())]
+		stream, _ := s.table.findChannel(announcement.GetDevice(), change.GetChannel())
 		if announcement.GetKind() == apiv1.AnnouncementKind_ANNOUNCEMENT_KIND_LEASE_START {
 			s.observer.ObserveLease(stream, change.GetNewBound(), effectiveMs)
 		} else if announcement.GetKind() == apiv1.AnnouncementKind_ANNOUNCEMENT_KIND_LEASE_END {
@@ -178,30 +150,25 @@ func (s *subscriber) observeRow(row *client.Row, isSnapshot bool) {
 	}
 }
 
-// checkAges reads the subscription's held values as a job would. It runs beside the handler, so
-// it also covers the times at which no replica answers.
-func (s *subscriber) checkAges(ctx context.Context) error {
-	observer := s.checker.AddReader(fmt.Sprint("the held values of subscriber ", s.index))
-	checkCount := rand.IntN(len(s.table.devices))
-	return repeatUntilDone(ctx, ageCheckInterval, func() error {
-		checkCount++
-		deviceIndex := s.deviceIndexes[checkCount%len(s.deviceIndexes)]
-		for channel := range s.table.devices[deviceIndex].Channels {
-			stream := check.Stream{Device: deviceIndex, Channel: channel}
-			value, isHeld := s.subscription.FindValue(s.table.getName(stream))
-			now := time.Now()
-			if !isHeld || s.isFromEarlierRun(value.AsOf.UnixMilli()) {
-				continue
-			}
-			if err := s.truth.catchUp(now); err != nil {
-				return err
-			}
-			observer.ObserveHeldValue(stream, check.Sample{
-				AsOfMs: value.AsOf.UnixMilli(), Value: value.Number, Bound: value.Bound, Quality: value.Quality,
-				IsHeld: value.IsHeld,
-			})
-			observer.CheckAge(stream, value.GetAge().Milliseconds(), value.IsStale(), now.UnixMilli())
+// checkAges reads the values that subscription holds of the next device, as a job would.
+func (s *subscriber) checkAges(subscription *client.Subscription) error {
+	s.ageCheckCount++
+	deviceIndex := s.deviceIndexes[s.ageCheckCount%len(s.deviceIndexes)]
+	for channel := range s.table.devices[deviceIndex].Channels {
+		stream := check.Stream{Device: deviceIndex, Channel: channel}
+		value, isHeld := subscription.FindValue(s.table.getName(stream))
+		now := time.Now()
+		if !isHeld || s.isFromEarlierRun(value.AsOf.UnixMilli()) {
+			continue
 		}
-		return nil
-	})
+		if err := s.truth.catchUp(now); err != nil {
+			return err
+		}
+		s.heldObserver.ObserveHeldValue(stream, check.Sample{
+			AsOfMs: value.AsOf.UnixMilli(), Value: value.Number, Bound: value.Bound, Quality: value.Quality,
+			IsHeld: value.IsHeld,
+		})
+		s.heldObserver.CheckAge(stream, value.GetAge().Milliseconds(), value.IsStale(), now.UnixMilli())
+	}
+	return nil
 }

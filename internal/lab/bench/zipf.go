@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sort"
 )
 
 // zipfTable draws indexes with Zipf-distributed popularity. Unlike rand.Zipf it allows any
@@ -28,4 +29,25 @@ func newZipfTable(count int, exponent float64, seed uint64) *zipfTable {
 func (z *zipfTable) drawIndex(random *rand.Rand) int {
 	rank, _ := slices.BinarySearch(z.cumulative, random.Float64()*z.cumulative[len(z.cumulative)-1])
 	return z.indexes[rank]
+}
+
+func (z *zipfTable) getWeight() float64 { return z.cumulative[len(z.cumulative)-1] }
+
+// split divides the indexes into consecutive ranges with the lengths counts, which are not 0. It returns a table for
+// each range, whose indexes start at 0 and keep their weights.
+func (z *zipfTable) split(counts []int) []*zipfTable {
+	var parts []*zipfTable
+	var starts []int
+	for index := range counts {
+		parts, starts = append(parts, &zipfTable{}), append(starts, sumElements(counts[:index]))
+	}
+	totals, previous := make([]float64, len(counts)), 0.0
+	for rank, index := range z.indexes {
+		partIndex := sort.SearchInts(starts, index+1) - 1
+		part := parts[partIndex]
+		totals[partIndex], previous = totals[partIndex]+z.cumulative[rank]-previous, z.cumulative[rank]
+		part.cumulative = append(part.cumulative, totals[partIndex])
+		part.indexes = append(part.indexes, index-starts[partIndex])
+	}
+	return parts
 }

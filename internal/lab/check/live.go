@@ -71,7 +71,19 @@ func (c *Client) CheckHighLag(stream Stream, askedAtMs int64) {
 }
 
 // getLiveFraction returns the share of the due readings of priority that subscribers received, or 1 if none was due.
-func (c *Checker) getLiveFraction(priority schema.Priority) float64 {
+func getLiveFraction(checkers []*Checker, priority schema.Priority) float64 {
+	var dueCount, receivedCount int64
+	for _, c := range checkers {
+		due, received := c.countLiveReadings(priority)
+		dueCount, receivedCount = dueCount+due, receivedCount+received
+	}
+	if dueCount == 0 {
+		return 1
+	}
+	return float64(receivedCount) / float64(dueCount)
+}
+
+func (c *Checker) countLiveReadings(priority schema.Priority) (dueCount, receivedCount int64) {
 	dueCounts := make([]int64, len(c.written))
 	for deviceIndex, written := range c.written {
 		for second, counts := range written {
@@ -80,15 +92,11 @@ func (c *Checker) getLiveFraction(priority schema.Priority) float64 {
 			}
 		}
 	}
-	var dueCount, receivedCount int64
 	for _, client := range c.clients {
 		receivedCount += client.liveCounts[priority]
 		for _, deviceIndex := range client.followed {
 			dueCount += dueCounts[deviceIndex]
 		}
 	}
-	if dueCount == 0 {
-		return 1
-	}
-	return float64(receivedCount) / float64(dueCount)
+	return dueCount, receivedCount
 }

@@ -2,6 +2,8 @@ package check
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	"twinsync.example/twinsync/internal/schema"
@@ -116,41 +118,58 @@ func (c *Checker) Report() Report {
 	for _, condition := range c.conditions {
 		condition.verifyEvents()
 	}
-	report := Report{
-		Violations: c.violations, HistoryCounts: c.history, Examples: c.examples, Timeline: c.timeline,
-		Priorities: Priorities{
-			c.summarizePriority(schema.High), c.summarizePriority(schema.Normal), c.summarizePriority(schema.Low),
-		},
-	}
-	report.SkipsChecked, report.InterruptedValues = c.checkedSkipCount.Load(), c.interruptionCount.Load()
-	report.LevelChanges, report.Oscillations = c.log.countChanges()
-	for _, client := range c.clients {
-		report.ValuesChecked += client.valueCount
-	}
-	for index := range c.deviceLags {
-		histogram := c.deviceLags[index].histogram
-		if lagMs := histogram.ValueAtQuantile(99); lagMs > report.WorstDevice.LagMsP99 {
-			report.WorstDevice = DeviceReport{
-				c.devices[index].Name, lagMs, histogram.ValueAtQuantile(99.9), histogram.Max(),
-			}
-		}
-	}
-	for index := range c.timeline {
-		report.BlindMsMax = max(report.BlindMsMax, c.timeline[index].BlindMs)
-	}
-	report.Service = report.GetService()
+	report := Report{Examples: c.examples, Timeline: c.timeline}
+	report.summarize(map[string]*Checker{"": c})
 	return report
 }
 
-func (c *Checker) summarizePriority(priority schema.Priority) PriorityReport {
+// summarize sets all but Examples and Timeline, from checkers by the prefix of their devices' names.
+func (r *Report) summarize(checkers map[string]*Checker) {
+	for _, prefix := range slices.Sorted(maps.Keys(checkers)) {
+		r.addCounts(prefix, checkers[prefix])
+	}
+	all := slices.Collect(maps.Values(checkers))
+	r.Priorities = Priorities{
+		r.summarizePriority(all, schema.High), r.summarizePriority(all, schema.Normal),
+		r.summarizePriority(all, schema.Low),
+	}
+	for index := range r.Timeline {
+		r.BlindMsMax = max(r.BlindMsMax, r.Timeline[index].BlindMs)
+	}
+	r.Service = r.GetService()
+}
+
+func (r *Report) addCounts(devicePrefix string, c *Checker) {
+	addFields(&r.Violations, &c.violations)
+	addFields(&r.HistoryCounts, &c.history)
+	r.SkipsChecked += c.checkedSkipCount.Load()
+	r.InterruptedValues += c.interruptionCount.Load()
+	changeCount, oscillationCount := c.log.countChanges()
+	r.LevelChanges, r.Oscillations = r.LevelChanges+changeCount, r.Oscillations+oscillationCount
+	for _, client := range c.clients {
+		r.ValuesChecked += client.valueCount
+	}
+	for index := range c.deviceLags {
+		histogram := c.deviceLags[index].histogram
+		if lagMs := histogram.ValueAtQuantile(99); lagMs > r.WorstDevice.LagMsP99 {
+			r.WorstDevice = DeviceReport{
+				devicePrefix + c.devices[index].Name, lagMs, histogram.ValueAtQuantile(99.9), histogram.Max(),
+			}
+		}
+	}
+}
+
+func (r *Report) summarizePriority(checkers []*Checker, priority schema.Priority) PriorityReport {
 	var total, ages LagCounts
 	histogram := newLagHistogram()
-	for _, client := range c.clients {
-		ages.add(&client.ageCounts[priority])
-		histogram.Merge(client.lagHistograms[priority])
+	for _, c := range checkers {
+		for _, client := range c.clients {
+			ages.add(&client.ageCounts[priority])
+			histogram.Merge(client.lagHistograms[priority])
+		}
 	}
-	for index := range c.timeline {
-		total.add(&c.timeline[index].Priorities[priority])
+	for index := range r.Timeline {
+		total.add(&r.Timeline[index].Priorities[priority])
 	}
 	getPercentile := func(percent float64) int64 {
 		return min(histogram.ValueAtQuantile(percent), total.MaxLagMs)
@@ -165,7 +184,7 @@ func (c *Checker) summarizePriority(priority schema.Priority) PriorityReport {
 		FreshNominalFraction:         total.GetFraction(total.FreshNominalCount),
 		FreshCompleteFraction:        total.GetFraction(total.FreshCompleteCount),
 		FreshNominalCompleteFraction: total.GetFraction(total.FreshNominalCompleteCount),
-		LiveFraction:                 c.getLiveFraction(priority),
+		LiveFraction:                 getLiveFraction(checkers, priority),
 		UnflaggedFraction:            ages.GetFraction(ages.FreshCount),
 	}
 }

@@ -1,6 +1,7 @@
 package demo
 
 import (
+	"cmp"
 	"context"
 	"crypto/subtle"
 	"encoding/json"
@@ -9,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
@@ -67,9 +69,14 @@ func serveControl(ctx context.Context, cluster *localcluster.Cluster, listener n
 		reply, status, err := c.startAction(ctx, r.PathValue("name"))
 		writeReply(w, reply, status, err)
 	})
-	readings := newReadingSource(cluster.Workload, cluster.StartTime)
+	readings := map[string]*readingSource{}
+	for _, site := range cluster.Sites {
+		readings[site.Name] = newReadingSource(site.Name, site.Workload, cluster.StartTime)
+	}
 	routes.HandleFunc("GET /readings", func(w http.ResponseWriter, r *http.Request) {
-		reply, err := readings.read(r.URL.Query(), time.Now())
+		// The first site's source refuses the streams of an unknown site.
+		site, _, _ := strings.Cut(r.URL.Query().Get("stream"), "/")
+		reply, err := cmp.Or(readings[site], readings[cluster.Sites[0].Name]).read(r.URL.Query(), time.Now())
 		writeReply(w, reply, http.StatusBadRequest, err)
 	})
 	server := &http.Server{Handler: requireToken(cluster.Token, routes), ReadHeaderTimeout: 5 * time.Second}
@@ -120,7 +127,7 @@ type actionReply struct {
 func (c *control) startAction(ctx context.Context, name string) (actionReply, int, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	event, isFault := createFaultEvent(name, c.cluster.GetLinkConditions())
+	event, isFault := createFaultEvent(name, c.cluster.Sites[0].GetLinkConditions())
 	duration := stormLength
 	switch {
 	case !isFault && name != stormAction:
@@ -132,11 +139,7 @@ func (c *control) startAction(ctx context.Context, name string) (actionReply, in
 		return actionReply{time.Until(c.busyUntil[name]).Seconds()}, http.StatusOK, nil
 	case isFault:
 		duration = event.ForS.Duration()
-		c.actions.Go(func() {
-			if err := c.cluster.Inject(ctx, event); err != nil {
-				slog.Error("a dashboard action failed", "action", name, "error", err)
-			}
-		})
+		c.injectFault(ctx, name)
 	default:
 		if err := c.cluster.TriggerStorm(); err != nil {
 			return actionReply{}, http.StatusConflict, err
@@ -144,4 +147,22 @@ func (c *control) startAction(ctx context.Context, name string) (actionReply, in
 	}
 	c.busyUntil[name] = time.Now().Add(duration)
 	return actionReply{duration.Seconds()}, http.StatusOK, nil
+}
+
+// injectFault changes the link of every site, or kills the leader of the first.
+func (c *control) injectFault(ctx context.Context, name string) {
+	for _, site := range c.cluster.Sites {
+		event, _ := createFaultEvent(name, site.GetLinkConditions())
+		if !c.cluster.Fleet.IsSingleSite {
+			event.Site = site.Name
+		}
+		c.actions.Go(func() {
+			if err := c.cluster.Inject(ctx, event); err != nil {
+				slog.Error("a dashboard action failed", "action", name, "error", err)
+			}
+		})
+		if !event.ChangesLink() {
+			return
+		}
+	}
 }

@@ -34,7 +34,8 @@ func TestReadingsContinueAndEndAtPresent(t *testing.T) {
 		t.Fatal(err)
 	}
 	const startMs = 1_000_000
-	source, stream := newReadingSource(w, time.UnixMilli(startMs)), "fenmark/wtg0002/"+w.Devices[1].Channels[0].Name
+	source := newReadingSource("fenmark", w, time.UnixMilli(startMs))
+	stream := "fenmark/wtg0002/" + w.Devices[1].Channels[0].Name
 	read := func(fromMs, nowMs int64) []any {
 		reply, err := source.read(url.Values{"stream": {stream}, "from_ms": {fmt.Sprint(fromMs)}},
 			time.UnixMilli(nowMs))

@@ -24,7 +24,7 @@ const sampledDeviceCount = 100
 
 // Run serves until ctx ends or, if options.Workload.Duration is set, until that has passed.
 func Run(ctx context.Context, options localcluster.Options, output io.Writer) (err error) {
-	// A trace ends, because a row's as-of time is promised to be start_time plus its time.
+	// A trace ends, also in a fleet, because a row's as-of time is promised to be start_time plus its time.
 	options.Workload.Endless = options.Workload.Duration == 0 && options.Workload.TraceDirectory == ""
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -32,7 +32,7 @@ func Run(ctx context.Context, options localcluster.Options, output io.Writer) (e
 	}
 	defer func() { _ = listener.Close() }()
 	options.ControlURL, options.TolerateCrashes = "http://"+listener.Addr().String(), true
-	fmt.Fprintln(output, "Starting 3 twins, 2 gateways, the link emulator and the simulated devices.")
+	fmt.Fprintln(output, "Starting the twins, the gateways, the link emulator and the simulated devices.")
 	cluster, clusterCtx, err := localcluster.Start(ctx, options)
 	if err != nil {
 		if ctx.Err() != nil {
@@ -65,27 +65,34 @@ func Run(ctx context.Context, options localcluster.Options, output io.Writer) (e
 }
 
 func printIntroduction(cluster *localcluster.Cluster, output io.Writer) error {
-	w, link := cluster.Workload, cluster.Workload.Scenario.Link
-	streamCount := 0
-	for _, device := range w.Devices {
-		streamCount += len(device.Channels)
+	site := cluster.Sites[0]
+	w, link := site.Workload, site.Workload.Scenario.Link
+	deviceCount, streamCount := cluster.Fleet.CountDevices()
+	if cluster.Fleet.IsSingleSite {
+		fmt.Fprintf(output, "\n%d devices, %d streams, over %v kbps with %v ms delay and %v%% loss, %s.\n\n",
+			deviceCount, streamCount, link.RateKbps, link.DelayMs, link.LossPercent,
+			localcluster.DescribeStart(site.IsTrained))
+	} else {
+		fmt.Fprintf(output, "\n%d sites, %d devices, %d streams, on %d twins.\n\n", len(cluster.Sites), deviceCount,
+			streamCount, len(cluster.TwinNames))
 	}
-	fmt.Fprintf(output, "\n%d devices, %d streams, over %v kbps with %v ms delay and %v%% loss, %s.\n\n",
-		len(w.Devices), streamCount, link.RateKbps, link.DelayMs, link.LossPercent,
-		localcluster.DescribeStart(cluster.IsTrained))
 	fmt.Fprintf(output, "  Dashboard  %s/#token=%s\n", cluster.ReaderURLs[0], cluster.Token)
 	fmt.Fprintf(output, "  Processes  %s\n", filepath.Join(cluster.DataDirectory, runfile.Name))
-	stream := localcluster.DefaultSite + "/" + w.Devices[0].Name + "/" + w.Devices[0].Channels[0].Name
+	stream := site.Name + "/" + w.Devices[0].Name + "/" + w.Devices[0].Channels[0].Name
 	fmt.Fprintf(output, "  Read       twinsync get %s\n\n", quoteForShell(stream))
 	fmt.Fprintf(output,
 		"  curl -H 'Authorization: Bearer %s' -H 'Content-Type: application/json' \\\n    -d %s %s%s\n\n",
 		cluster.Token, quoteForShell(fmt.Sprintf(`{"streams": [%q]}`, stream)), cluster.ReaderURLs[0],
 		twinsyncv1connect.TwinServiceGetValuesProcedure)
-	figures, err := w.MeasureHold(min(len(w.Devices), sampledDeviceCount))
-	if err == nil {
-		fmt.Fprintf(output, "%v\nPress Ctrl-C to stop.\n\n", figures)
+	if cluster.Fleet.IsSingleSite {
+		figures, err := w.MeasureHold(min(len(w.Devices), sampledDeviceCount))
+		if err != nil {
+			return err
+		}
+		fmt.Fprintln(output, figures)
 	}
-	return err
+	fmt.Fprint(output, "Press Ctrl-C to stop.\n\n")
+	return nil
 }
 
 // quoteForShell keeps a trace's device and channel names text in a command that the user pastes.

@@ -11,7 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"twinsync.example/twinsync/internal/lab/localcluster"
 	"twinsync.example/twinsync/internal/lab/workload"
 	"twinsync.example/twinsync/internal/schema"
 )
@@ -35,6 +34,7 @@ type deviceCursor struct {
 
 // readingSource regenerates the simulated sensors' readings.
 type readingSource struct {
+	site     string
 	workload *workload.Workload
 	startMs  int64
 
@@ -43,8 +43,8 @@ type readingSource struct {
 	cursors map[int]*deviceCursor
 }
 
-func newReadingSource(w *workload.Workload, startTime time.Time) *readingSource {
-	return &readingSource{workload: w, startMs: startTime.UnixMilli(), cursors: map[int]*deviceCursor{}}
+func newReadingSource(site string, w *workload.Workload, startTime time.Time) *readingSource {
+	return &readingSource{site: site, workload: w, startMs: startTime.UnixMilli(), cursors: map[int]*deviceCursor{}}
 }
 
 // read answers a query with stream, from_ms and optionally to_ms, both inclusive Unix times.
@@ -74,7 +74,7 @@ func (s *readingSource) read(query url.Values, now time.Time) (*readingsReply, e
 }
 
 func (s *readingSource) findStream(name string) (deviceIndex, channelIndex int, err error) {
-	deviceName, channelName, _ := strings.Cut(strings.TrimPrefix(name, localcluster.DefaultSite+"/"), "/")
+	deviceName, channelName, _ := strings.Cut(strings.TrimPrefix(name, s.site+"/"), "/")
 	deviceIndex = slices.IndexFunc(s.workload.Devices, func(d workload.Device) bool {
 		return d.Name == deviceName
 	})

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/term"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/api/twinsync/v1/twinsyncv1connect"
 	"twinsync.example/twinsync/internal/lab/linkemu"
 	"twinsync.example/twinsync/internal/lab/localcluster"
 	"twinsync.example/twinsync/internal/schema"
@@ -26,7 +27,7 @@ const (
 
 // statusLine remembers the counters of the previous line, because rates are differences.
 type statusLine struct {
-	cluster     *localcluster.Cluster
+	site        *localcluster.Site
 	linkTime    time.Time
 	uplinkBytes int64
 	counters    *apiv1.Counters
@@ -34,12 +35,16 @@ type statusLine struct {
 
 // showStatus prints events as they are played, and a status line that a terminal shows in place.
 func showStatus(ctx context.Context, cluster *localcluster.Cluster, output io.Writer) {
-	line := &statusLine{cluster: cluster}
+	line := &statusLine{site: cluster.Sites[0]}
 	line.describeLink(ctx)
 	eventCount := 0
 	for cluster.SleepUntil(ctx, time.Since(cluster.StartTime).Truncate(statusInterval)+statusInterval) {
-		text := fmt.Sprintf("%4.0f s  %s  %s", time.Since(cluster.StartTime).Seconds(), line.describeLink(ctx),
-			line.describeTwins(ctx))
+		text := fmt.Sprintf("%4.0f s  ", time.Since(cluster.StartTime).Seconds())
+		if cluster.Fleet.IsSingleSite {
+			text += line.describeLink(ctx) + "  " + line.describeTwins(ctx)
+		} else {
+			text += describeFleet(ctx, cluster)
+		}
 		if ctx.Err() != nil {
 			break
 		}
@@ -69,7 +74,7 @@ func getTerminalWidth(output io.Writer) (width int) {
 func (s *statusLine) describeLink(ctx context.Context) string {
 	ctx, cancel := context.WithTimeout(ctx, statusInterval)
 	defer cancel()
-	status, err := s.cluster.Links[0].GetStatus(ctx, linkemu.NoIntervals)
+	status, err := s.site.Links[0].GetStatus(ctx, linkemu.NoIntervals)
 	if err != nil {
 		return "link emulator unreachable"
 	}
@@ -85,9 +90,9 @@ func (s *statusLine) describeTwins(ctx context.Context) string {
 	var status *apiv1.SiteStatus
 	var overview *apiv1.GetOverviewResponse
 	readyCount, lag := 0, ""
-	for index, replica := range s.cluster.Replicas {
+	for index, replica := range s.site.Replicas {
 		replicaCtx, cancel := context.WithTimeout(ctx, replicaTimeout)
-		replicaStatus, err := s.cluster.GetReplicaStatus(replicaCtx, index)
+		replicaStatus, err := s.site.GetReplicaStatus(replicaCtx, index)
 		if err == nil {
 			readyCount++
 		}
@@ -95,7 +100,8 @@ func (s *statusLine) describeTwins(ctx context.Context) string {
 			if response, err := replica.GetOverview(replicaCtx, &apiv1.GetOverviewRequest{}); err == nil {
 				status = replicaStatus
 				overview = response
-				lag = s.describeLag(replicaCtx, index)
+				channel := findLagChannel(s.site)
+				lag = describeLag(replicaCtx, replica, channel.Priority.String(), s.site.Name+"/*/"+channel.Name)
 			}
 		}
 		cancel()
@@ -106,14 +112,38 @@ func (s *statusLine) describeTwins(ctx context.Context) string {
 	return lag + "  " + strings.Join(s.listFigures(status, overview, readyCount), "  ")
 }
 
-// describeLag compares as-of times with this machine's clock. The twins' ages are upper bounds,
-// which exceed the lag by the uncertainty of the clock mapping.
-func (s *statusLine) describeLag(ctx context.Context, replica int) string {
-	channel := slices.MinFunc(s.cluster.Workload.Devices[0].Channels, func(a, b schema.Channel) int {
+// findLagChannel returns the first of the site's first device's channels with the highest priority.
+func findLagChannel(site *localcluster.Site) schema.Channel {
+	return slices.MinFunc(site.Workload.Devices[0].Channels, func(a, b schema.Channel) int {
 		return cmp.Compare(a.Priority, b.Priority)
 	})
-	response, _ := s.cluster.Replicas[replica].GetValues(ctx,
-		&apiv1.GetValuesRequest{Streams: []string{localcluster.DefaultSite + "/*/" + channel.Name}})
+}
+
+// describeFleet counts the twins that serve all of their sites, and reads one stream of each site.
+func describeFleet(ctx context.Context, cluster *localcluster.Cluster) string {
+	var streams []string
+	for _, site := range cluster.Sites {
+		streams = append(streams, site.Name+"/"+site.Workload.Devices[0].Name+"/"+findLagChannel(site).Name)
+	}
+	servingCount, lag := 0, "lag unknown"
+	for index, twin := range cluster.Replicas {
+		twinCtx, cancel := context.WithTimeout(ctx, replicaTimeout)
+		if cluster.CheckServing(twinCtx, index) == nil {
+			if servingCount++; servingCount == 1 {
+				lag = describeLag(twinCtx, twin, "site", streams...)
+			}
+		}
+		cancel()
+	}
+	return fmt.Sprintf("%s  twins %d/%d", lag, servingCount, len(cluster.Replicas))
+}
+
+// describeLag compares as-of times with this machine's clock. The twins' ages are upper bounds,
+// which exceed the lag by the uncertainty of the clock mapping.
+func describeLag(
+	ctx context.Context, twin twinsyncv1connect.TwinServiceClient, label string, patterns ...string,
+) string {
+	response, _ := twin.GetValues(ctx, &apiv1.GetValuesRequest{Streams: patterns})
 	var lags []int64
 	for _, value := range response.GetValues() {
 		if value.GetAsOf() != nil {
@@ -124,7 +154,7 @@ func (s *statusLine) describeLag(ctx context.Context, replica int) string {
 		return "lag unknown"
 	}
 	slices.Sort(lags)
-	return fmt.Sprintf("%v lag %d ms (max %d)", channel.Priority, lags[len(lags)/2], lags[len(lags)-1])
+	return fmt.Sprintf("%v lag %d ms (max %d)", label, lags[len(lags)/2], lags[len(lags)-1])
 }
 
 func (s *statusLine) listFigures(
@@ -145,7 +175,7 @@ func (s *statusLine) listFigures(
 	}
 	figures = append(figures,
 		fmt.Sprintf("widened %d  stale %d  replicas %d/%d", widenedCount, staleCount, readyCount,
-			len(s.cluster.Replicas)))
+			len(s.site.Replicas)))
 	if pendingCount := status.GetGatewayTotals().GetBackfillPending(); pendingCount > 0 {
 		figures = append(figures, fmt.Sprintf("backfill %d rows", pendingCount))
 	}

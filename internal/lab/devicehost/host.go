@@ -4,6 +4,7 @@
 package devicehost
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,8 +45,9 @@ type Config struct {
 	PathCount int `yaml:"path_count,omitempty"`
 	// UsesAllCores lifts the limit of one thread.
 	UsesAllCores bool `yaml:"uses_all_cores"`
-	// RunDirectory holds the schedule and the ledgers.
-	RunDirectory string `yaml:"run_dir"`
+	// RunDirectory holds the schedule, and LedgerDirectory, which defaults to one in it, the ledgers of the site.
+	RunDirectory    string `yaml:"run_dir"`
+	LedgerDirectory string `yaml:"ledger_dir"`
 }
 
 // savedSpoolBytes holds 20 minutes of a turbine's saved rows. All devices share one disk.
@@ -53,7 +55,9 @@ const savedSpoolBytes = 8 << 20
 
 // Complete implements config.File.
 func (c *Config) Complete(directory string) error {
+	c.LedgerDirectory = cmp.Or(c.LedgerDirectory, filepath.Join(c.RunDirectory, "ledgers"))
 	return errors.Join(
+		config.ResolvePath("ledger_dir", &c.LedgerDirectory, directory),
 		config.ResolvePath("credential_dir", &c.CredentialDirectory, directory),
 		config.ResolvePath("data_dir", &c.DataDirectory, directory),
 		config.ResolvePath("run_dir", &c.RunDirectory, directory))
@@ -98,7 +102,7 @@ func Run(ctx context.Context, settings Config) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, h.close()) }()
-	if h.ledger, err = createLedger(settings.RunDirectory); err != nil {
+	if h.ledger, err = createLedger(settings.LedgerDirectory); err != nil {
 		return err
 	}
 	if err := h.runOnDevices(h.openDevice); err != nil {
@@ -270,6 +274,7 @@ func (h *host) getDueMs(hosted *hostedDevice) int64 { return h.schedule.StartMs 
 
 func (h *host) makeNextWrite(hosted *hostedDevice) error {
 	skewMs := h.workload.Scenario.SourceSkewS.Duration().Milliseconds()
+	hosted.session.MaxLateMs = max(hosted.session.MaxLateMs, time.Now().UnixMilli()-h.getDueMs(hosted))
 	hosted.isRefusing = !hosted.writeRows(h.schedule.StartMs + skewMs)
 	if hosted.isRefusing {
 		return nil

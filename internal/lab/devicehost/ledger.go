@@ -14,6 +14,8 @@ type Session struct {
 	// The device took the first WrittenCount rows that were due from workload time FirstMs on, and
 	// reported the first SavedCount of them saved. Unless IsFinished, it may have taken one more write.
 	FirstMs, WrittenCount, SavedCount int64
+	// MaxLateMs is the longest time from when a write was due until the host made it.
+	MaxLateMs int64
 	// ModelHash names the model that the device has, or is 0.
 	ModelHash uint64
 	// IsAccepted means that the twin has accepted the device, IsStarted that FirstMs is set, and
@@ -29,10 +31,7 @@ type ledger struct {
 	buffer []byte
 }
 
-func getLedgerDirectory(runDirectory string) string { return filepath.Join(runDirectory, "ledgers") }
-
-func createLedger(runDirectory string) (*ledger, error) {
-	directory := getLedgerDirectory(runDirectory)
+func createLedger(directory string) (*ledger, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
@@ -49,9 +48,9 @@ func (l *ledger) write(sessions []Session) (err error) {
 }
 
 // ReadSessions returns, for each of deviceCount devices, its sessions from oldest to newest.
-func ReadSessions(runDirectory string, deviceCount int) ([][]Session, error) {
+func ReadSessions(ledgerDirectory string, deviceCount int) ([][]Session, error) {
 	devices := make([][]Session, deviceCount)
-	entries, err := os.ReadDir(getLedgerDirectory(runDirectory))
+	entries, err := os.ReadDir(ledgerDirectory)
 	if os.IsNotExist(err) {
 		return devices, nil
 	}
@@ -59,7 +58,7 @@ func ReadSessions(runDirectory string, deviceCount int) ([][]Session, error) {
 		return nil, err
 	}
 	for _, entry := range entries {
-		path := filepath.Join(getLedgerDirectory(runDirectory), entry.Name())
+		path := filepath.Join(ledgerDirectory, entry.Name())
 		data, err := os.ReadFile(path)
 		if err != nil {
 			return nil, err

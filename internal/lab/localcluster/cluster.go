@@ -1,10 +1,9 @@
-// Package localcluster runs a whole site on one machine: three twins, two gateways, the link
+// Package localcluster runs a site or a fleet on one machine: the twins, and each site's two gateways, link
 // emulator and simulated devices, as separate processes with real sockets and disks. It also
 // plays a scenario's faults against them. The twins can instead be those of a running deployment.
 package localcluster
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -18,44 +17,34 @@ import (
 	"syscall"
 	"time"
 
-	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
-	"twinsync.example/twinsync/api/twinsync/v1/twinsyncv1connect"
+	"golang.org/x/sync/errgroup"
+
 	"twinsync.example/twinsync/internal/lab/devicehost"
-	"twinsync.example/twinsync/internal/lab/linkemu"
 	"twinsync.example/twinsync/internal/lab/workload"
 	"twinsync.example/twinsync/internal/ops/runfile"
-	"twinsync.example/twinsync/internal/schema"
 )
 
 // DefaultSite is the name of the simulated site, unless Options.Site is set.
 const DefaultSite = "fenmark"
 
-// Cluster is a running site. Its exported fields do not change after Start.
+// Cluster is a running fleet of one or more sites. Its exported fields do not change after Start.
 type Cluster struct {
-	Site          string
 	DataDirectory string
-	Workload      *workload.Workload
+	Fleet         *workload.Fleet
+	Sites         []*Site
+	// Twins holds all twins.
+	Twins
 	// StartTime is the time of the workload's time 0.
 	StartTime time.Time
-	// InitialStatus is the site's status before any device has written a row.
-	InitialStatus *apiv1.SiteStatus
-	// IsTrained means that devices had a model at StartTime.
-	IsTrained bool
+	// ReadyTime is how long the twins took from their start until they served every site.
+	ReadyTime time.Duration
 	// HasEarlierRun means that the twins may hold values from before StartTime.
 	HasEarlierRun bool
-	// APIURLs holds the twins' base URLs, and Token their administrator token.
-	APIURLs []string
-	Token   string
+	// Token is the twins' administrator token, which HTTP adds to its requests.
+	Token string
+	HTTP  *http.Client
 	// TLSConfig verifies the certificates of a deployment's twins.
 	TLSConfig *tls.Config
-	// HTTP adds Token to its requests. Replicas holds a client for each of APIURLs.
-	HTTP     *http.Client
-	Replicas []twinsyncv1connect.TwinServiceClient
-	// ReaderURLs and Readers are APIURLs and Replicas behind the scenario's impairments of clients.
-	ReaderURLs []string
-	Readers    []twinsyncv1connect.TwinServiceClient
-	// Links holds the primary link, and then any backup link.
-	Links []linkemu.Client
 	// WrapRollback, if it is set, must call rollBack, which kills the twins and restores or recovers the site.
 	WrapRollback func(rollBack func() error) error
 
@@ -64,8 +53,6 @@ type Cluster struct {
 	ports    portSet
 	nodes    []*node
 	network  network
-	// schemaHashes holds the hash of each device's channel list.
-	schemaHashes []schema.Hash
 	// fail ends the context that Start returned.
 	fail context.CancelCauseFunc
 
@@ -73,9 +60,7 @@ type Cluster struct {
 	// isServing means that run.json exists and follows the processes.
 	isServing bool
 	schedule  devicehost.Schedule
-	// scenario is the workload's scenario plus the link events that were injected since.
-	scenario workload.Scenario
-	records  []EventRecord
+	records   []EventRecord
 }
 
 // Start launches the nodes and returns once the twins serve and have accepted every device.
@@ -84,7 +69,7 @@ type Cluster struct {
 // The returned context ends with ctx, or with the cause when a node fails by itself. A node that a
 // script kills is not a failure, and the cluster does not restart it.
 func Start(ctx context.Context, options Options) (*Cluster, context.Context, error) {
-	c := &Cluster{Site: cmp.Or(options.Site, DefaultSite), options: options}
+	c := &Cluster{options: options}
 	ctx, c.fail = context.WithCancelCause(ctx)
 	err := c.prepare()
 	if err == nil {
@@ -98,7 +83,6 @@ func Start(ctx context.Context, options Options) (*Cluster, context.Context, err
 
 func (c *Cluster) prepare() (err error) {
 	options := &c.options
-	options.DevicesPerProcess = cmp.Or(options.DevicesPerProcess, DefaultDevicesPerProcess)
 	if options.DevicesPerProcess < 0 {
 		return fmt.Errorf("the number of devices per process is %d; expected at least 1", options.DevicesPerProcess)
 	}
@@ -113,28 +97,25 @@ func (c *Cluster) prepare() (err error) {
 	if err := c.openDataDirectory(); err != nil {
 		return err
 	}
-	if trace := &options.Workload.TraceDirectory; *trace != "" {
-		// A script may restart a device host from another working directory.
-		if *trace, err = filepath.Abs(*trace); err != nil {
-			return err
+	// A script may restart a device host from another working directory.
+	for _, directory := range []*string{&options.Workload.TraceDirectory, &options.Workload.FleetDirectory} {
+		if *directory != "" {
+			if *directory, err = filepath.Abs(*directory); err != nil {
+				return err
+			}
+			options.Workload.CacheDirectory = c.getPath(runDirectory)
 		}
-		options.Workload.CacheDirectory = c.getPath(runDirectory)
 	}
-	if c.Workload, err = workload.Open(options.Workload); err != nil {
+	if c.Fleet, err = options.openFleet(); err != nil {
 		return err
 	}
-	for _, device := range c.Workload.Devices {
-		channels, err := schema.New(device.Channels)
+	for _, described := range c.Fleet.Sites {
+		site, err := newSite(c, described)
 		if err != nil {
 			return err
 		}
-		c.schemaHashes = append(c.schemaHashes, channels.Hash)
+		c.Sites = append(c.Sites, site)
 	}
-	c.scenario = options.AdjustScenario(c.Workload)
-	if err := c.scenario.Link.Validate(); err != nil {
-		return fmt.Errorf("link: %w", err)
-	}
-	c.Workload.Scenario = c.scenario
 	return c.deploy()
 }
 
@@ -163,12 +144,11 @@ func (c *Cluster) openDataDirectory() (err error) {
 }
 
 func (c *Cluster) launch(ctx context.Context) error {
-	c.connectReplicas()
 	if err := c.startNodes(ctx); err != nil {
 		return fmt.Errorf("start the cluster: %w", err)
 	}
 	// Every host reads the schedule within its poll interval, so all of them start on time.
-	c.StartTime = time.Now().Add(max(workload.StartDelay, 2*devicehost.PollInterval)).
+	c.StartTime = time.Now().Add(max(workload.StartDelay, 2*devicehost.PollInterval, c.getFleetStartDelay())).
 		Truncate(100 * time.Millisecond)
 	if requested := c.options.StartTime; !requested.IsZero() {
 		if requested.Before(c.StartTime) {
@@ -182,12 +162,24 @@ func (c *Cluster) launch(ctx context.Context) error {
 	return errors.Join(devicehost.WriteSchedule(c.getPath(runDirectory), c.schedule), c.writeRunFile())
 }
 
+// getFleetStartDelay returns the time that the readers of a fleet get to prepare and to subscribe.
+func (c *Cluster) getFleetStartDelay() time.Duration {
+	if c.Fleet.IsSingleSite {
+		return 0
+	}
+	_, streamCount := c.Fleet.CountDevices()
+	return time.Duration(len(c.Sites))*5*time.Millisecond + time.Duration(streamCount)*4*time.Microsecond
+}
+
 // writeRunFile needs the mutex.
 func (c *Cluster) writeRunFile() error {
 	// A trace row's as-of time is start_time plus its time column, also if the run skips the trace's empty start.
-	startTime := c.StartTime.Add(-c.Workload.TraceOffset)
+	startTime := c.StartTime.Add(-c.Sites[0].Workload.TraceOffset)
 	run := runfile.Run{
-		StartTime: startTime.UTC().Format(runfile.TimeLayout), Site: c.Site, Token: c.Token, API: c.ReaderURLs,
+		StartTime: startTime.UTC().Format(runfile.TimeLayout), Site: c.Sites[0].Name, Token: c.Token, API: c.ReaderURLs,
+	}
+	for _, site := range c.Sites {
+		run.Sites = append(run.Sites, site.Name)
 	}
 	for _, node := range c.nodes {
 		run.Processes = append(run.Processes, node.describe())
@@ -208,25 +200,47 @@ func (c *Cluster) handleChange(crash error) {
 	}
 }
 
-// ReadSessions returns what the device hosts have recorded, by device index.
-func (c *Cluster) ReadSessions() ([][]devicehost.Session, error) {
-	return devicehost.ReadSessions(c.getPath(runDirectory), len(c.Workload.Devices))
-}
-
-// TriggerStorm adds a front to a built-in workload, as soon as all device hosts can know of it.
+// TriggerStorm adds a front to every site, as soon as all device hosts can know of it.
 func (c *Cluster) TriggerStorm() error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	start := time.Since(c.StartTime) + 4*devicehost.PollInterval
-	if err := c.Workload.TriggerStorm(start); err != nil {
-		return err
+	for _, site := range c.Sites {
+		if site.Options.TraceDirectory != "" {
+			return errors.New("a storm cannot be added to a trace")
+		}
+	}
+	for _, site := range c.Sites {
+		if err := site.Workload.TriggerStorm(start); err != nil {
+			return err
+		}
 	}
 	c.schedule.Storms = append(c.schedule.Storms, start)
 	return devicehost.WriteSchedule(c.getPath(runDirectory), c.schedule)
 }
 
-func (c *Cluster) listNodes(role string) []*node {
-	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n.role != role })
+func (c *Cluster) listNodes(role string) []*node { return selectNodes(c.nodes, role) }
+
+func selectNodes(nodes []*node, role string) []*node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return n.role != role })
+}
+
+// maxParallelSiteCount limits the requests of the harness itself that a fleet's twins get at once.
+const maxParallelSiteCount = 16
+
+// RunOnSites calls action for every site, until one fails. The error names the site of a fleet.
+func (c *Cluster) RunOnSites(ctx context.Context, action func(ctx context.Context, siteIndex int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxParallelSiteCount)
+	for index, site := range c.Sites {
+		group.Go(func() error {
+			if ctx.Err() != nil {
+				return context.Cause(ctx)
+			}
+			return site.WrapError(action(ctx, index))
+		})
+	}
+	return group.Wait()
 }
 
 // runOnNodes calls action for all nodes at once and waits.
@@ -247,8 +261,8 @@ func (c *Cluster) Close() error {
 	c.isServing = false
 	c.mutex.Unlock()
 	errs := []error{runOnNodes(c.nodes, func(n *node) error { return n.terminate(false) }), c.ports.close()}
-	if c.Workload != nil {
-		errs = append(errs, c.Workload.Close())
+	if c.Fleet != nil {
+		errs = append(errs, c.Fleet.Close())
 	}
 	if c.lockFile != nil {
 		errs = append(errs, os.RemoveAll(c.getPath(runfile.Name)), c.lockFile.Close())

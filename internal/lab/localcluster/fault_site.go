@@ -15,7 +15,10 @@ import (
 // faultSite is the cluster as a faults.Site, for one event that ends early with ctx.
 type faultSite struct {
 	*Cluster
-	ctx context.Context
+	// site is the event's site, or the first one. replicaNames holds the twins of the former, or all twins.
+	site         *Site
+	replicaNames []string
+	ctx          context.Context
 }
 
 func convertNodes(nodes []*node) (converted []faults.Node) {
@@ -25,35 +28,47 @@ func convertNodes(nodes []*node) (converted []faults.Node) {
 	return converted
 }
 
-func (s faultSite) ListReplicas() []faults.Node { return convertNodes(s.listNodes(RoleTwin)) }
-
-func (s faultSite) ListTwins() []faults.Node { return s.ListReplicas() }
-
-func (s faultSite) GetShore() *workload.Shore { return &s.Workload.Scenario.Shore }
-
-func (s faultSite) ListGateways() []faults.Node { return convertNodes(s.listNodes(RoleGateway)) }
-
-func (s faultSite) ListDevices(event *workload.Event) []faults.Node {
-	selected := event.SelectDevices(s.Workload.Devices)
-	isSpared := func(n *node) bool { return !slices.Contains(selected, n.deviceIndexes[0]) }
-	return convertNodes(slices.DeleteFunc(s.listNodes(RoleDevice), isSpared))
+func (c *Cluster) newFaultSite(ctx context.Context, event *workload.Event) faultSite {
+	if index := slices.IndexFunc(c.Sites, func(site *Site) bool { return site.Name == event.Site }); index >= 0 {
+		return faultSite{c, c.Sites[index], c.Sites[index].TwinNames, ctx}
+	}
+	return faultSite{c, c.Sites[0], c.TwinNames, ctx}
 }
 
-func (s faultSite) FindLeader() string { return s.findLeader(s.ctx) }
+func (s faultSite) ListReplicas() []faults.Node {
+	isOther := func(twin faults.Node) bool { return !slices.Contains(s.replicaNames, twin.GetName()) }
+	return slices.DeleteFunc(s.ListTwins(), isOther)
+}
 
-func (s faultSite) FindActiveGateway() string { return s.findActiveGateway(s.ctx) }
+func (s faultSite) ListTwins() []faults.Node { return convertNodes(s.listNodes(RoleTwin)) }
+
+func (s faultSite) GetShore() *workload.Shore { return &s.Fleet.Scenario.Shore }
+
+func (s faultSite) ListGateways() []faults.Node {
+	return convertNodes(selectNodes(s.site.nodes, RoleGateway))
+}
+
+func (s faultSite) ListDevices(event *workload.Event) []faults.Node {
+	selected := event.SelectDevices(s.site.Workload.Devices)
+	isSpared := func(n *node) bool { return !slices.Contains(selected, n.deviceIndexes[0]) }
+	return convertNodes(slices.DeleteFunc(selectNodes(s.site.nodes, RoleDevice), isSpared))
+}
+
+func (s faultSite) FindLeader() string { return s.site.findLeader(s.ctx) }
+
+func (s faultSite) FindActiveGateway() string { return s.site.findActiveGateway(s.ctx) }
 
 func (s faultSite) UpdateLink() error {
 	// The mutex orders the requests of simultaneous events. The extra millisecond absorbs the
 	// rounding of an injected event's time.
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.setLinks(s.ctx, s.scenario.ListLinksAt(time.Since(s.StartTime)+time.Millisecond))
+	return s.site.setLinks(s.ctx, s.site.scenario.ListLinksAt(time.Since(s.StartTime)+time.Millisecond))
 }
 
 // ChangeGuards sends one command for each threshold and each group of devices that fits a command.
 func (s faultSite) ChangeGuards(thresholds []float64, isSet bool) error {
-	connection, err := client.New(client.Options{URLs: s.APIURLs, Token: s.Token, TLSConfig: s.TLSConfig})
+	connection, err := client.New(client.Options{URLs: s.site.APIURLs, Token: s.Token, TLSConfig: s.TLSConfig})
 	if err != nil {
 		return err
 	}
@@ -64,8 +79,8 @@ func (s faultSite) ChangeGuards(thresholds []float64, isSet bool) error {
 	}
 	var patterns []string
 	maxChannelCount := 1
-	for _, device := range s.Workload.Devices {
-		patterns = append(patterns, s.Site+"/"+device.Name+"/*")
+	for _, device := range s.site.Workload.Devices {
+		patterns = append(patterns, s.site.Name+"/"+device.Name+"/*")
 		maxChannelCount = max(maxChannelCount, len(device.Channels))
 	}
 	for _, threshold := range thresholds {

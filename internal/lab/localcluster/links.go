@@ -3,7 +3,6 @@ package localcluster
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"runtime"
 	"time"
@@ -25,12 +24,12 @@ const (
 )
 
 // addLinks adds one link emulator for each link of the scenario.
-func (d *deployment) addLinks(twins []config.Node) {
-	initial := d.scenario
+func (d *siteDeployment) addLinks(twins []config.Node) {
+	initial := d.site.scenario
 	initial.Events = nil
 	for index, conditions := range initial.ListLinksAt(0) {
 		file := linkemu.Config{
-			ControlAddress: d.ports.reserveRandom(), Link: conditions, Seed: d.options.Workload.Seed + uint64(index),
+			ControlAddress: d.ports.reserveRandom(), Link: conditions, Seed: d.site.Options.Seed + uint64(index),
 		}
 		var endpoints []config.Endpoint
 		for _, twin := range twins {
@@ -39,39 +38,44 @@ func (d *deployment) addLinks(twins []config.Node) {
 			endpoints = append(endpoints, config.Endpoint{Name: twin.Name, Address: route.Listen})
 		}
 		d.linkEndpoints = append(d.linkEndpoints, endpoints)
-		d.Links = append(d.Links, linkemu.Client{Address: file.ControlAddress})
-		d.addNode([...]string{"link", "link-backup"}[index], RoleLink, "link", file)
+		d.site.Links = append(d.site.Links, linkemu.Client{Address: file.ControlAddress})
+		d.addSiteNode([...]string{"link", "link-backup"}[index], RoleLink, "link", file, d.getTrafficLoad())
 	}
 }
 
-func getGatewayName(index int) string { return fmt.Sprintf("gateway-%d", index+1) }
+// getTrafficLoad returns the share of a shared host that the site's link takes, or both of its gateways.
+func (d *siteDeployment) getTrafficLoad() float64 {
+	return float64(len(d.site.Workload.Devices)) / maxHostedGatewayDevices
+}
 
-func (d *deployment) addGateways() {
-	for index := range gatewayCount {
-		name := getGatewayName(index)
+var gatewayNames = []string{"gateway-1", "gateway-2"}
+
+func (d *siteDeployment) addGateways() {
+	scenario := &d.site.scenario
+	for _, name := range gatewayNames {
 		file := config.Gateway{
 			// The plan of Options.Deployment does not know the link emulator.
 			Origin:     config.Origin{Standalone: true},
-			Credential: d.issueCredential(pki.Name{Role: pki.RoleGateway, Site: d.Site, Node: name}),
+			Credential: d.issueSiteCredential(pki.RoleGateway, name),
 			Listen:     d.ports.reserveRandom(),
 			Replicas:   d.routeEndpoints(name, d.linkEndpoints[0]),
-			BatchRows:  len(d.Workload.Devices) > maxDevicesPerCore*runtime.NumCPU(),
+			BatchRows:  len(d.site.Workload.Devices) > maxDevicesPerCore*runtime.NumCPU(),
 		}
 		file.Links = []config.Link{
-			{Name: LinkNames[0], RateKbps: getHighestKbps(&d.scenario, 0), MinDelay: d.scenario.Link.GetMinDelay()},
+			{Name: LinkNames[0], RateKbps: getHighestKbps(scenario, 0), MinDelay: scenario.Link.GetMinDelay()},
 		}
-		if backup := d.scenario.BackupLink; backup != nil {
+		if backup := scenario.BackupLink; backup != nil {
 			addresses := map[string]string{}
 			for _, endpoint := range d.routeEndpoints(name, d.linkEndpoints[1]) {
 				addresses[endpoint.Name] = endpoint.Address
 			}
 			file.Links = append(file.Links, config.Link{
-				Name: LinkNames[1], RateKbps: getHighestKbps(&d.scenario, 1), TwinAddresses: addresses,
+				Name: LinkNames[1], RateKbps: getHighestKbps(scenario, 1), TwinAddresses: addresses,
 				MonthlyBudgetMB: backupBudgetMB, MinDelay: backup.GetMinDelay(),
 			})
 		}
 		d.gatewayAddresses = append(d.gatewayAddresses, file.Listen)
-		d.addNode(name, RoleGateway, "gateway", file)
+		d.addSiteNode(name, RoleGateway, "gateway", file, d.getTrafficLoad()/2)
 	}
 }
 
@@ -85,18 +89,19 @@ func getHighestKbps(scenario *workload.Scenario, linkIndex int) int {
 	return int(math.Ceil(highest))
 }
 
-func (c *Cluster) setLinks(ctx context.Context, links []linkemu.Conditions) (err error) {
+func (s *Site) setLinks(ctx context.Context, links []linkemu.Conditions) (err error) {
 	for index, conditions := range links {
-		err = errors.Join(err, c.Links[index].SetConditions(ctx, conditions))
+		err = errors.Join(err, s.Links[index].SetConditions(ctx, conditions))
 	}
 	return err
 }
 
 // raiseGatewayRates restarts the gateways whose primary link is configured for less than rateKbps, with that rate.
-func (c *Cluster) raiseGatewayRates(rateKbps float64) error {
-	return runOnNodes(c.listNodes(RoleGateway), func(n *node) error {
+// It leaves those in a shared host as they are.
+func (s *Site) raiseGatewayRates(rateKbps float64) error {
+	return runOnNodes(selectNodes(s.nodes, RoleGateway), func(n *node) error {
 		var file config.Gateway
-		if err := config.Load(c.getConfigPath(n.name), &file); err != nil {
+		if err := config.Load(s.cluster.getConfigPath(n.name), &file); err != nil {
 			return err
 		}
 		configured := &file.Links[0].RateKbps
@@ -104,7 +109,7 @@ func (c *Cluster) raiseGatewayRates(rateKbps float64) error {
 			return nil
 		}
 		*configured = int(math.Ceil(rateKbps))
-		if err := config.Save(c.getConfigPath(n.name), file); err != nil {
+		if err := config.Save(s.cluster.getConfigPath(n.name), file); err != nil {
 			return err
 		}
 		return n.terminate(true)

@@ -24,11 +24,11 @@ const (
 )
 
 // getPathCount returns device.Config.LookAheadPathCount.
-func (c *Cluster) getPathCount() int {
-	switch deviceCount := len(c.Workload.Devices); {
-	case deviceCount > maxLookAheadDevicesPerCore*runtime.NumCPU():
+func (d *deployment) getPathCount() int {
+	switch {
+	case d.deviceCount > maxLookAheadDevicesPerCore*runtime.NumCPU():
 		return minPathCount
-	case deviceCount > maxFullLookAheadDevicesPerCore*runtime.NumCPU():
+	case d.deviceCount > maxFullLookAheadDevicesPerCore*runtime.NumCPU():
 		return codec.DefaultPathCount / 2
 	}
 	return codec.DefaultPathCount
@@ -36,7 +36,7 @@ func (c *Cluster) getPathCount() int {
 
 // usesLookAhead reports whether a host's devices can need more than one core, as when all lanes are
 // first widened. On one thread, writes would then wait for other devices' encoders, as no real device's do.
-func (c *Cluster) usesLookAhead() bool { return c.getPathCount() > minPathCount }
+func (d *deployment) usesLookAhead() bool { return d.getPathCount() > minPathCount }
 
 func (c *Cluster) getModelPath(data []byte) string {
 	return c.getPath(runDirectory, codec.HashModel(data).String()+".model")
@@ -54,16 +54,16 @@ func (d *deployment) writeModels() (paths []string) {
 
 // cacheModel gives a device the model that it would have downloaded before the run, which takes minutes on a slow
 // link. A model from an earlier run in the data directory stays.
-func (c *Cluster) cacheModel(deviceIndex int, hostDirectory string) error {
-	data := c.options.Models[c.schemaHashes[deviceIndex]]
+func (s *Site) cacheModel(deviceIndex int, hostDirectory string) error {
+	data := s.cluster.options.Models[s.schemaHashes[deviceIndex]]
 	if data == nil {
 		return nil
 	}
-	directory := filepath.Join(hostDirectory, c.Workload.Devices[deviceIndex].Name)
+	directory := filepath.Join(hostDirectory, s.Workload.Devices[deviceIndex].Name)
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	if err := os.Link(c.getModelPath(data), filepath.Join(directory, modelcache.FileName)); !os.IsExist(err) {
+	if err := os.Link(s.cluster.getModelPath(data), filepath.Join(directory, modelcache.FileName)); !os.IsExist(err) {
 		return err
 	}
 	return nil
@@ -71,26 +71,27 @@ func (c *Cluster) cacheModel(deviceIndex int, hostDirectory string) error {
 
 // waitForModels returns once the site has saved Options.Models, and every device has the model of its channel
 // list. That can also be one from an earlier run in the data directory. It sets InitialStatus and IsTrained.
-func (c *Cluster) waitForModels(ctx context.Context) error {
-	return WaitUntil(ctx, readyTimeout+c.scenario.GetDeliveryTimeout(c.options.Models), func() (err error) {
-		if c.InitialStatus, err = c.GetStatus(ctx); err != nil {
+func (s *Site) waitForModels(ctx context.Context) error {
+	timeout := readyTimeout + s.scenario.GetDeliveryTimeout(s.cluster.options.Models)
+	return WaitUntil(ctx, timeout, func() (err error) {
+		if s.InitialStatus, err = s.GetStatus(ctx); err != nil {
 			return err
 		}
-		return c.checkModels()
+		return s.checkModels()
 	})
 }
 
-func (c *Cluster) checkModels() error {
+func (s *Site) checkModels() error {
 	saved, expected := map[string]*apiv1.ModelStatus{}, map[schema.Hash]string{}
-	for _, model := range c.InitialStatus.GetModels() {
+	for _, model := range s.InitialStatus.GetModels() {
 		saved[model.GetChannelList()] = model
 	}
-	for schemaHash, data := range c.options.Models {
+	for schemaHash, data := range s.cluster.options.Models {
 		expected[schemaHash] = codec.HashModel(data).String()
 	}
-	devices, err := c.ReadSessions()
+	devices, err := s.ReadSessions()
 	for index, sessions := range devices {
-		model, hash := saved[fmt.Sprintf("%x", c.schemaHashes[index])], expected[c.schemaHashes[index]]
+		model, hash := saved[fmt.Sprintf("%x", s.schemaHashes[index])], expected[s.schemaHashes[index]]
 		isReplaceable := model.GetModel() == "" || model.GetImported()
 		if hash != "" && isReplaceable && model.GetModel() != hash {
 			return fmt.Errorf("the site has not saved model %s", hash)
@@ -99,14 +100,14 @@ func (c *Cluster) checkModels() error {
 			continue
 		}
 		if len(sessions) == 0 || codec.ModelHash(sessions[len(sessions)-1].ModelHash).String() != model.GetModel() {
-			return fmt.Errorf("device %s does not have model %s", c.Workload.Devices[index].Name, model.GetModel())
+			return fmt.Errorf("device %s does not have model %s", s.Workload.Devices[index].Name, model.GetModel())
 		}
-		c.IsTrained = true
+		s.IsTrained = true
 	}
 	return err
 }
 
-// DescribeStart returns the word for Cluster.IsTrained in a report.
+// DescribeStart returns the word for Site.IsTrained in a report.
 func DescribeStart(isTrained bool) string {
 	if isTrained {
 		return "trained"

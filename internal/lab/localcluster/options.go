@@ -2,6 +2,7 @@ package localcluster
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -10,8 +11,8 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 )
 
-// DefaultDevicesPerProcess keeps the demo's per-process overhead small.
-const DefaultDevicesPerProcess = 100
+// The defaults of Options.DevicesPerProcess keep the per-process overhead small.
+const defaultDevicesPerProcess, defaultDevicesPerSharedHost = 100, 1000
 
 // Each of Options.KillCount's kills lasts killSeconds, and the next follows killSpacingSeconds after its start.
 const killSeconds, killSpacingSeconds = 2, 6
@@ -62,6 +63,25 @@ func (o *Options) ValidateFaults() error {
 		return fmt.Errorf("the fault interval is %v; expected at least %v", o.FaultInterval, minFaultInterval)
 	}
 	return nil
+}
+
+// openFleet opens the fleet that Workload selects, or its single site with the adjusted scenario.
+func (o *Options) openFleet() (*workload.Fleet, error) {
+	if o.Workload.IsFleet() {
+		if o.LinkKbps != 0 || o.KillCount != 0 || o.FaultInterval != 0 || o.Deployment != "" {
+			return nil, errors.New("a link rate, kills, a fault interval and a deployment are only for a single site")
+		}
+		return workload.OpenFleet(o.Workload)
+	}
+	w, err := workload.Open(o.Workload)
+	if err != nil {
+		return nil, err
+	}
+	w.Scenario = o.AdjustScenario(w)
+	if err := w.Scenario.Link.Validate(); err != nil {
+		return nil, errors.Join(fmt.Errorf("link: %w", err), w.Close())
+	}
+	return workload.NewSingleSiteFleet(cmp.Or(o.Site, DefaultSite), o.Workload, w), nil
 }
 
 // AdjustScenario returns the workload's scenario with LinkKbps, KillCount and FaultInterval applied.

@@ -15,7 +15,9 @@ const (
 	// Other ports are drawn from below the kernel's ephemeral range, where no outgoing
 	// connection can take one while its node is down. On some machines that range starts at 16384.
 	firstRandomPort, randomPortCount = 12000, 4000
-	maxPortAttempts                  = 1000
+	// A large fleet also draws higher ones, up to the start of Linux's default ephemeral range.
+	maxRandomPortCount = 32768 - firstRandomPort
+	maxPortAttempts    = 1000
 )
 
 // portSet reserves loopback ports for the lifetime of a cluster. A port is reserved by binding a UDP port that no
@@ -36,7 +38,7 @@ func (p *portSet) reserveAPI() string {
 // reserveRandom returns an address that is free for TCP and UDP. Its port is even, and its reservation the next.
 func (p *portSet) reserveRandom() string {
 	return p.reserve(func(int) (port, reservedPort int) {
-		port = firstRandomPort + 2*rand.IntN(randomPortCount/2)
+		port = firstRandomPort + 2*rand.IntN(min(max(randomPortCount, 4*len(p.reservations)), maxRandomPortCount)/2)
 		return port, port + 1
 	})
 }

@@ -44,6 +44,8 @@ type node struct {
 	command       []string
 	dataDirectory string
 	logPath       string
+	// threadCount, unless it is 0, is the process's GOMAXPROCS.
+	threadCount int
 	// deviceIndexes lists the workload's devices that a device host runs.
 	deviceIndexes []int
 	// deviceNames lists those devices, or the first device for a twin.
@@ -104,6 +106,9 @@ func (n *node) start() error {
 	}
 	command := exec.Command(n.command[0], n.command[1:]...)
 	command.Env = append(os.Environ(), supervise.Environment+"=1")
+	if n.threadCount > 0 {
+		command.Env = append(command.Env, fmt.Sprint("GOMAXPROCS=", n.threadCount))
+	}
 	command.Stdout = log
 	command.Stderr = log
 	command.SysProcAttr = newProcessAttributes()

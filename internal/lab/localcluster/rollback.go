@@ -28,7 +28,9 @@ func (s faultSite) CopyShore(action string) (faults.DiskCopy, error) {
 	if action == workload.ActionRecover {
 		disk, err := source.CopyDisk()
 		return faults.DiskCopy{
-			Restore: func() error { return errors.Join(wipeTwins(), disk.Restore(), runCommand("recover", s.Site)) },
+			Restore: func() error {
+				return errors.Join(wipeTwins(), disk.Restore(), runCommand("recover", s.site.Name))
+			},
 			Discard: disk.Discard,
 		}, err
 	}

@@ -30,6 +30,9 @@ func (r EventRecord) String() string {
 	if len(r.Nodes) == 1 {
 		words = append(words, "("+r.Nodes[0]+")")
 	}
+	if r.Site != "" {
+		words = append(words, "at", r.Site)
+	}
 	return strings.Join(strings.Fields(strings.Join(words, " ")), " ")
 }
 
@@ -40,30 +43,32 @@ func (c *Cluster) ListEvents() []EventRecord {
 	return slices.Clone(c.records)
 }
 
+// ListEvents returns the events played so far that concern the site.
+func (s *Site) ListEvents() []EventRecord {
+	return slices.DeleteFunc(s.cluster.ListEvents(), func(record EventRecord) bool {
+		return !record.ConcernsSite(s.Name)
+	})
+}
+
 // Play runs the scenario's events at their times and returns when all are over. If ctx ends
 // first, the faults in force stay in force.
 func (c *Cluster) Play(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	for _, event := range c.Workload.Scenario.Events {
+	for _, event := range c.Fleet.Scenario.Events {
 		group.Go(func() error { return c.playEvent(ctx, event) })
 	}
 	return group.Wait()
 }
 
-// Inject plays one more event, starting now, and returns when it is over.
+// Inject plays one more event, starting now, and returns when it is over. It must change no path, and in a fleet it
+// must target no gateway or device.
 func (c *Cluster) Inject(ctx context.Context, event workload.Event) error {
 	event.AtS = workload.Seconds(time.Since(c.StartTime).Seconds())
 	c.mutex.Lock()
-	c.scenario.Events = append(slices.Clip(c.scenario.Events), event)
+	scenario := &c.newFaultSite(ctx, &event).site.scenario
+	scenario.Events = append(slices.Clip(scenario.Events), event)
 	c.mutex.Unlock()
 	return c.playEvent(ctx, event)
-}
-
-// GetLinkConditions returns what the scenario and the injected events make of the link at present.
-func (c *Cluster) GetLinkConditions() linkemu.Conditions {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.scenario.GetLinkAt(time.Since(c.StartTime))
 }
 
 // SleepUntil waits for the workload's time at, and reports false if ctx ends first.
@@ -72,7 +77,7 @@ func (c *Cluster) SleepUntil(ctx context.Context, at time.Duration) bool {
 }
 
 func (c *Cluster) playEvent(ctx context.Context, event workload.Event) error {
-	for _, step := range faults.ListSteps(faultSite{c, ctx}, event) {
+	for _, step := range faults.ListSteps(c.newFaultSite(ctx, &event), event) {
 		if !c.SleepUntil(ctx, step.At) {
 			return nil
 		}
@@ -87,17 +92,22 @@ func (c *Cluster) playEvent(ctx context.Context, event workload.Event) error {
 	return nil
 }
 
-// Heal ends every fault except clock steps, and sets the primary link to conditions. Gateways that are
-// configured for a lower rate restart with the new one. Call it after Play has returned.
-func (c *Cluster) Heal(ctx context.Context, conditions linkemu.Conditions) error {
-	healErr := runOnNodes(c.nodes, func(n *node) error {
+// Heal ends every fault except clock steps. Each link returns to its initial conditions, the primary one at no less
+// than the default rate, so that a slow link's drain is short. Call it after Play has returned.
+func (c *Cluster) Heal(ctx context.Context) error {
+	err := runOnNodes(c.nodes, func(n *node) error {
 		return n.ChangeFaults(func(state *faults.State) { *state = faults.State{ClockOffset: state.ClockOffset} })
 	})
-	healed := workload.Scenario{Link: conditions, BackupLink: c.Workload.Scenario.BackupLink}
-	err := errors.Join(healErr, c.ChangePaths(func(paths *faults.Paths) { *paths = faults.Paths{} }),
-		c.setLinks(ctx, healed.ListLinksAt(0)))
-	if err != nil {
+	if err = errors.Join(err, c.ChangePaths(func(paths *faults.Paths) { *paths = faults.Paths{} })); err != nil {
 		return err
 	}
-	return c.raiseGatewayRates(conditions.RateKbps)
+	return c.RunOnSites(ctx, func(ctx context.Context, index int) error {
+		site := c.Sites[index]
+		healed := workload.Scenario{Link: site.Workload.Scenario.Link, BackupLink: site.Workload.Scenario.BackupLink}
+		healed.Link.RateKbps = max(healed.Link.RateKbps, linkemu.DefaultConditions().RateKbps)
+		if err := site.setLinks(ctx, healed.ListLinksAt(0)); err != nil {
+			return err
+		}
+		return site.raiseGatewayRates(healed.Link.RateKbps)
+	})
 }

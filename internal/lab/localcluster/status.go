@@ -4,14 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"time"
 
-	"connectrpc.com/connect"
-
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
-	"twinsync.example/twinsync/api/twinsync/v1/twinsyncv1connect"
 	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/lab/devicehost"
 )
@@ -24,39 +20,11 @@ const (
 	pollInterval = 100 * time.Millisecond
 )
 
-// tokenTransport adds the bearer token to every request.
-type tokenTransport struct {
-	*http.Transport
-	token string
-}
-
-func (t tokenTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	request = request.Clone(request.Context())
-	request.Header.Set("Authorization", "Bearer "+t.token)
-	return t.Transport.RoundTrip(request)
-}
-
-func (c *Cluster) connectReplicas() {
-	const connectionsPerReplica = 1024
-	c.HTTP = &http.Client{
-		Transport: tokenTransport{
-			&http.Transport{MaxIdleConnsPerHost: connectionsPerReplica, TLSClientConfig: c.TLSConfig}, c.Token,
-		},
-	}
-	// Compression would only cost CPU on loopback.
-	noCompression := connect.WithAcceptCompression("gzip", nil, nil)
-	for index, url := range c.APIURLs {
-		c.Replicas = append(c.Replicas, twinsyncv1connect.NewTwinServiceClient(c.HTTP, url, noCompression))
-		c.Readers = append(c.Readers,
-			twinsyncv1connect.NewTwinServiceClient(c.HTTP, c.ReaderURLs[index], noCompression))
-	}
-}
-
 // GetReplicaStatus returns the site's status at Replicas[index], or an error unless it serves reads.
-func (c *Cluster) GetReplicaStatus(ctx context.Context, index int) (*apiv1.SiteStatus, error) {
+func (s *Site) GetReplicaStatus(ctx context.Context, index int) (*apiv1.SiteStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	response, err := c.Replicas[index].GetStatus(ctx, &apiv1.GetStatusRequest{Site: c.Site})
+	response, err := s.Replicas[index].GetStatus(ctx, &apiv1.GetStatusRequest{Site: s.Name})
 	switch {
 	case err != nil:
 	case len(response.GetSites()) == 0:
@@ -66,24 +34,24 @@ func (c *Cluster) GetReplicaStatus(ctx context.Context, index int) (*apiv1.SiteS
 	default:
 		return response.GetSites()[0], nil
 	}
-	return nil, fmt.Errorf("the twin at %s is not ready: %w", c.APIURLs[index], err)
+	return nil, fmt.Errorf("the twin at %s is not ready: %w", s.APIURLs[index], err)
 }
 
 // GetStatus returns the status of the first replica that answers and serves reads.
-func (c *Cluster) GetStatus(ctx context.Context) (*apiv1.SiteStatus, error) {
+func (s *Site) GetStatus(ctx context.Context) (*apiv1.SiteStatus, error) {
 	type answer struct {
 		status *apiv1.SiteStatus
 		err    error
 	}
-	answers := make(chan answer, len(c.Replicas))
-	for index := range c.Replicas {
+	answers := make(chan answer, len(s.Replicas))
+	for index := range s.Replicas {
 		go func() {
-			status, err := c.GetReplicaStatus(ctx, index)
+			status, err := s.GetReplicaStatus(ctx, index)
 			answers <- answer{status, err}
 		}()
 	}
 	var errs []error
-	for range c.Replicas {
+	for range s.Replicas {
 		next := <-answers
 		if next.err == nil {
 			return next.status, nil
@@ -94,9 +62,9 @@ func (c *Cluster) GetStatus(ctx context.Context) (*apiv1.SiteStatus, error) {
 }
 
 // findLeader waits out an election, and returns "" if that takes longer than statusTimeout.
-func (c *Cluster) findLeader(ctx context.Context) (leader string) {
+func (s *Site) findLeader(ctx context.Context) (leader string) {
 	_ = WaitUntil(ctx, statusTimeout, func() error {
-		status, err := c.GetStatus(ctx)
+		status, err := s.GetStatus(ctx)
 		leader = status.GetReplica().GetLeader()
 		if err == nil && leader == "" {
 			err = errors.New("no leader")
@@ -106,16 +74,16 @@ func (c *Cluster) findLeader(ctx context.Context) (leader string) {
 	return leader
 }
 
-// findActiveGateway returns the gateway that reported the most devices, or "" if none did.
-func (c *Cluster) findActiveGateway(ctx context.Context) string {
-	status, _ := c.GetStatus(ctx)
+// findActiveGateway returns the gateway that reported the most devices, or no node's name if none did.
+func (s *Site) findActiveGateway(ctx context.Context) string {
+	status, _ := s.GetStatus(ctx)
 	var active *apiv1.Gateway
 	for _, gateway := range status.GetGateways() {
 		if gateway.GetDeviceCount() > active.GetDeviceCount() {
 			active = gateway
 		}
 	}
-	return active.GetName()
+	return s.qualifyName(active.GetName())
 }
 
 // WaitUntil polls condition until it returns nil. After timeout it returns condition's last error.
@@ -135,54 +103,46 @@ func WaitUntil(ctx context.Context, timeout time.Duration, condition func() erro
 }
 
 // CheckReplicas returns an error unless all of Replicas serve reads.
-func (c *Cluster) CheckReplicas(ctx context.Context) error {
-	for index := range c.Replicas {
-		if _, err := c.GetReplicaStatus(ctx, index); err != nil {
+func (s *Site) CheckReplicas(ctx context.Context) error {
+	for index := range s.Replicas {
+		if _, err := s.GetReplicaStatus(ctx, index); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// HasExited reports whether the cluster started the twin of Replicas[index] and that process has ended.
-func (c *Cluster) HasExited(index int) bool {
-	twins := c.listNodes(RoleTwin)
-	return index < len(twins) && twins[index].getCurrent() == nil
-}
-
-// CountDevices returns the number of devices whose newest session satisfies isCounted.
-func (c *Cluster) CountDevices(isCounted func(devicehost.Session) bool) (count int, err error) {
-	devices, err := c.ReadSessions()
-	for _, sessions := range devices {
-		if len(sessions) > 0 && isCounted(sessions[len(sessions)-1]) {
-			count++
-		}
-	}
-	return count, err
-}
-
-// startNodes starts the devices once the twins serve. Until then hundreds of them would redial, and
-// where the kernel's ephemeral range is wide, one could take a server's port before it is bound.
-func (c *Cluster) startNodes(ctx context.Context) error {
-	servers := slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n.role == RoleDevice })
-	if err := runOnNodes(servers, (*node).start); err != nil {
-		return err
-	}
-	if err := WaitUntil(ctx, readyTimeout, func() error { return c.CheckReplicas(ctx) }); err != nil {
-		return err
-	}
-	if err := runOnNodes(c.listNodes(RoleDevice), (*node).start); err != nil {
-		return err
-	}
+// waitForDevices returns once the twins have accepted every device of the site, and the devices have their models.
+func (s *Site) waitForDevices(ctx context.Context) error {
 	err := WaitUntil(ctx, readyTimeout, func() error {
-		count, err := c.CountDevices(func(session devicehost.Session) bool { return session.IsAccepted })
-		if err == nil && count < len(c.Workload.Devices) {
-			err = fmt.Errorf("%d of %d devices are registered", count, len(c.Workload.Devices))
+		count, err := s.CountDevices(func(session devicehost.Session) bool { return session.IsAccepted })
+		if err == nil && count < len(s.Workload.Devices) {
+			err = fmt.Errorf("%d of %d devices are registered", count, len(s.Workload.Devices))
 		}
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	return c.waitForModels(ctx)
+	return s.waitForModels(ctx)
+}
+
+// startNodes starts the devices once the twins serve. Until then hundreds of them would redial, and
+// where the kernel's ephemeral range is wide, one could take a server's port before it is bound.
+func (c *Cluster) startNodes(ctx context.Context) error {
+	startTime := time.Now()
+	servers := slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n.role == RoleDevice })
+	if err := runOnNodes(servers, (*node).start); err != nil {
+		return err
+	}
+	if err := c.RunOnSites(ctx, func(ctx context.Context, index int) error {
+		return WaitUntil(ctx, readyTimeout, func() error { return c.Sites[index].CheckReplicas(ctx) })
+	}); err != nil {
+		return err
+	}
+	c.ReadyTime = time.Since(startTime)
+	if err := runOnNodes(c.listNodes(RoleDevice), (*node).start); err != nil {
+		return err
+	}
+	return c.RunOnSites(ctx, func(ctx context.Context, index int) error { return c.Sites[index].waitForDevices(ctx) })
 }

@@ -7,15 +7,6 @@ import (
 	"github.com/prometheus/procfs"
 )
 
-// Usage is the resource use of one role's processes since the cluster started.
-type Usage struct {
-	ProcessCount int
-	// CPU is the total over the role's processes.
-	CPU time.Duration
-	// PeakMemoryBytes is the highest resident size of one process. It is 0 without /proc.
-	PeakMemoryBytes uint64
-}
-
 // usageMeter accumulates the resource use of a node's successive processes.
 type usageMeter struct {
 	exitedCPU, runningCPU time.Duration
@@ -40,33 +31,34 @@ func (m *usageMeter) sample(pid int) {
 	}
 }
 
-func (u *Usage) add(meter *usageMeter) {
-	u.ProcessCount++
-	u.CPU += meter.exitedCPU + meter.runningCPU
-	u.PeakMemoryBytes = max(u.PeakMemoryBytes, meter.peakMemoryBytes)
-}
-
-// RoleSupervisor is the key of the calling process in the result of GetUsage.
+// RoleSupervisor is the name and the role of the calling process in the result of ListUsage.
 const RoleSupervisor = "supervisor"
 
-// GetUsage returns the resource use of each role.
-func (c *Cluster) GetUsage() map[string]Usage {
-	roles := map[string]Usage{}
-	add := func(role string, meter *usageMeter) {
-		usage := roles[role]
-		usage.add(meter)
-		roles[role] = usage
-	}
+// Usage is the resource use of one node's processes since the cluster started.
+type Usage struct {
+	Name, Role string
+	// ThreadCount is the most cores that the node can use, or 0 if the cluster has set no limit.
+	ThreadCount int
+	CPU         time.Duration
+	// PeakMemoryBytes is the highest resident size. It is 0 without /proc.
+	PeakMemoryBytes uint64
+}
+
+func (m *usageMeter) getUsage(name, role string, threadCount int) Usage {
+	return Usage{name, role, threadCount, m.exitedCPU + m.runningCPU, m.peakMemoryBytes}
+}
+
+// ListUsage returns the resource use of every node, always in the same order.
+func (c *Cluster) ListUsage() (usages []Usage) {
 	for _, node := range c.nodes {
 		node.mutex.Lock()
 		if node.current != nil {
 			node.usage.sample(node.lastPID)
 		}
-		add(node.role, &node.usage)
+		usages = append(usages, node.usage.getUsage(node.name, node.role, node.threadCount))
 		node.mutex.Unlock()
 	}
 	var own usageMeter
 	own.sample(os.Getpid())
-	add(RoleSupervisor, &own)
-	return roles
+	return append(usages, own.getUsage(RoleSupervisor, RoleSupervisor, 0))
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"twinsync.example/twinsync/internal/lab/linkemu"
 )
@@ -21,6 +22,9 @@ type Route struct {
 	To     string `yaml:"to"`
 	Listen string `yaml:"listen"`
 	Target string `yaml:"target"`
+	// FixedDelay, unless it is 0, states that the paths between the nodes have only that delay, and never change. TCP
+	// then bypasses the stack.
+	FixedDelay time.Duration `yaml:"fixed_delay,omitempty"`
 }
 
 // Path holds the conditions of the packets from one node to another.

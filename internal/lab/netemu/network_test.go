@@ -18,11 +18,14 @@ import (
 
 // startNetwork returns a network with a route from "client" to target, and the route's address.
 func startNetwork(t *testing.T, target string) (*netemu.Network, string) {
+	return startRoute(t, netemu.Route{Target: target})
+}
+
+func startRoute(t *testing.T, route netemu.Route) (*netemu.Network, string) {
 	// Both protocols are free on the second port of the group.
 	address := (&net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: peertest.ReservePortNumber(t) + 1}).String()
-	network := expect.Must(netemu.Start(netemu.Config{
-		Routes: []netemu.Route{{From: "client", To: "a-server", Listen: address, Target: target}},
-	}, slog.New(slog.DiscardHandler)))
+	route.From, route.To, route.Listen = "client", "a-server", address
+	network := expect.Must(netemu.Start(netemu.Config{Routes: []netemu.Route{route}}, slog.New(slog.DiscardHandler)))
 	t.Cleanup(func() { _ = network.Close() })
 	return network, address
 }
@@ -113,5 +116,21 @@ func TestOneWayCutDropsOnlyItsDatagrams(t *testing.T) {
 	_ = client.SetReadDeadline(time.Now().Add(300 * time.Millisecond))
 	if _, err := client.Read([]byte{0}); !os.IsTimeout(err) {
 		t.Errorf("reading the reply returned %v; expected a timeout", err)
+	}
+}
+
+func TestFixedDelayAppliesEachWay(t *testing.T) {
+	t.Parallel()
+	const delay = 50 * time.Millisecond
+	listener := expect.Must(net.Listen("tcp", "127.0.0.1:0"))
+	_, address := startRoute(t, netemu.Route{Target: listener.Addr().String(), FixedDelay: delay})
+	client, server := expect.Must(net.Dial("tcp", address)), expect.Must(listener.Accept())
+	defer func() { _, _ = listener.Close(), client.Close() }()
+	start := time.Now()
+	expect.Must(client.Write([]byte("echo")))
+	expect.Must(io.CopyN(server, server, 4))
+	expect.NoError(t, server.Close())
+	if reply := expect.Must(io.ReadAll(client)); string(reply) != "echo" || time.Since(start) < 2*delay {
+		t.Errorf("received %q after %v; expected the request after at least %v", reply, time.Since(start), 2*delay)
 	}
 }

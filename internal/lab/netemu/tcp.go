@@ -133,17 +133,25 @@ func (r *tcpRelay) acceptConnections(listener net.Listener, routeIndex int) {
 }
 
 func (r *tcpRelay) serveConnection(accepted *net.TCPConn, routeIndex int) {
+	if route := r.routes[routeIndex]; route.FixedDelay > 0 {
+		r.delayConnection(accepted, route)
+		return
+	}
 	ctx, cancel := context.WithTimeout(r.ctx, connectTimeout)
 	defer cancel()
 	emulated, err := gonet.DialTCPWithBind(ctx, r.stack, tcpip.FullAddress{Addr: clientAddress},
 		tcpip.FullAddress{Addr: serverAddress, Port: uint16(routeIndex + 1)}, ipv4.ProtocolNumber)
 	if err != nil {
-		// A reset is the closest that an accepted connection has to a refusal.
-		_ = accepted.SetLinger(0)
-		_ = accepted.Close()
+		resetConnection(accepted)
 		return
 	}
-	r.joinConnections(accepted, emulated)
+	r.joinConnections(accepted, emulated, copyStream)
+}
+
+// resetConnection is the closest that an accepted connection has to a refusal.
+func resetConnection(accepted *net.TCPConn) {
+	_ = accepted.SetLinger(0)
+	_ = accepted.Close()
 }
 
 // connectTarget answers a SYN as the route's target does.
@@ -161,18 +169,21 @@ func (r *tcpRelay) connectTarget(request *tcp.ForwarderRequest) {
 		_ = target.Close()
 		return
 	}
-	r.joinConnections(target.(*net.TCPConn), gonet.NewTCPConn(&events, endpoint))
+	r.joinConnections(target, gonet.NewTCPConn(&events, endpoint), copyStream)
 }
 
-// joinConnections copies both ways until either connection ends. No node half-closes a connection.
-func (r *tcpRelay) joinConnections(kernel, emulated net.Conn) {
+func copyStream(_ context.Context, to, from net.Conn) { _, _ = io.Copy(to, from) }
+
+// joinConnections calls forward for both directions, until either call returns. No node half-closes a connection.
+func (r *tcpRelay) joinConnections(first, second net.Conn, forward func(ctx context.Context, to, from net.Conn)) {
 	ctx, cancel := context.WithCancel(r.ctx)
-	copyStream := func(to, from net.Conn) {
-		defer cancel()
-		_, _ = io.Copy(to, from)
+	defer cancel()
+	for _, ends := range [][2]net.Conn{{first, second}, {second, first}} {
+		go func() {
+			defer cancel()
+			forward(ctx, ends[0], ends[1])
+		}()
 	}
-	go copyStream(kernel, emulated)
-	go copyStream(emulated, kernel)
 	<-ctx.Done()
-	_, _ = kernel.Close(), emulated.Close()
+	_, _ = first.Close(), second.Close()
 }

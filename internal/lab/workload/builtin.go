@@ -8,6 +8,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"twinsync.example/twinsync/internal/schema"
 )
@@ -53,7 +54,8 @@ func loadBuiltIn(name string, options Options) (builtIn, error) {
 	}
 	data, err := scenarioFiles.ReadFile("scenarios/" + name + ".json")
 	if err != nil {
-		return definition, fmt.Errorf("workload %q is not one of %s", name, strings.Join(ListNames(), ", "))
+		return definition, fmt.Errorf("workload %q is not one of %s", name,
+			strings.Join(append(ListNames(), ListFleetNames()...), ", "))
 	}
 	if err := decodeJSON(data, &definition); err != nil {
 		return definition, fmt.Errorf("workload %q: %w", name, err)
@@ -68,26 +70,14 @@ func openBuiltIn(options Options) (*Workload, error) {
 		return nil, err
 	}
 	w := &Workload{Scenario: definition.Scenario, farm: &farm{seed: options.Seed, badInputs: definition.BadInputs}}
-	w.farm.timestamps, w.farm.tags = definition.Timestamps, listTags(definition.TagCount)
+	w.farm.timestamps, w.farm.tags = definition.Timestamps, listTags(cmp.Or(options.TagCount, definition.TagCount))
 	deviceCount := cmp.Or(options.DeviceCount, definition.deviceCount)
 	w.Devices = w.farm.listDevices(deviceCount, options.BoundScale, definition.priorities)
 	if err := w.Scenario.validate(w.Devices); err != nil {
 		return nil, fmt.Errorf("workload %q: %w", name, err)
 	}
-	timeScale := Seconds(1)
-	if options.Duration > 0 {
-		timeScale = min(1, Seconds(options.Duration.Seconds())/w.Scenario.DurationS)
-	}
-	for index := range w.Scenario.Events {
-		event := &w.Scenario.Events[index]
-		event.AtS *= timeScale
-		event.AgeS *= timeScale
-		event.OnS *= timeScale
-		event.OffS *= timeScale
-		if event.ForS != nil {
-			*event.ForS *= timeScale
-		}
-	}
+	timeScale := getTimeScale(options.Duration, w.Scenario.DurationS)
+	compressEvents(w.Scenario.Events, timeScale)
 	if definition.SurgeBounds > 0 {
 		event := &w.Scenario.Events[0]
 		end, _ := event.GetEnd()
@@ -99,6 +89,27 @@ func openBuiltIn(options Options) (*Workload, error) {
 		w.StormPeak = (definition.StormShape.getPeak() * timeScale).Duration()
 	}
 	return w, nil
+}
+
+// getTimeScale returns the factor that compresses a built-in workload of durationS into duration, or 1.
+func getTimeScale(duration time.Duration, durationS Seconds) Seconds {
+	if duration <= 0 {
+		return 1
+	}
+	return min(1, Seconds(duration.Seconds())/durationS)
+}
+
+func compressEvents(events []Event, timeScale Seconds) {
+	for index := range events {
+		event := &events[index]
+		event.AtS *= timeScale
+		event.AgeS *= timeScale
+		event.OnS *= timeScale
+		event.OffS *= timeScale
+		if event.ForS != nil {
+			*event.ForS *= timeScale
+		}
+	}
 }
 
 func (f *farm) listSensors() (list []sensor) {

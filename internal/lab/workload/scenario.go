@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"os"
 	"slices"
 	"time"
 
@@ -94,6 +95,8 @@ type Event struct {
 	AtS    Seconds `json:"at_s"`
 	Action string  `json:"action"`
 	Target string  `json:"target,omitempty"`
+	// Site names the site of an event in a fleet, unless the event concerns only twins and clients.
+	Site string `json:"site,omitempty"`
 	// Peer is the other end of the paths that impair changes. It has the syntax of Target.
 	Peer string `json:"peer,omitempty"`
 	// ForS is the time until the action is undone. nil means that it is permanent.
@@ -219,6 +222,19 @@ func newDefaultScenario() Scenario {
 	}
 }
 
+// readJSON is decodeJSON for the file at path, which may start with a byte order mark.
+func readJSON(path string, target any) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	data, err := io.ReadAll(io.LimitReader(file, maxScenarioSize+1))
+	if err := errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	return decodeJSON(bytes.TrimPrefix(data, []byte("\ufeff")), target)
+}
+
 // decodeJSON decodes one object over the defaults in target and refuses unknown fields.
 func decodeJSON(data []byte, target any) error {
 	if len(data) > maxScenarioSize {
@@ -242,12 +258,32 @@ func decodeJSON(data []byte, target any) error {
 	return nil
 }
 
-// validate checks s against the run's devices and sorts its events.
+// validate checks the scenario of a single site against the run's devices and sorts its events.
 func (s *Scenario) validate(devices []Device) error {
+	if err := s.validateFields(); err != nil {
+		return err
+	}
+	if count := len(s.ListTwins()); count != topology.ReplicaCount {
+		return fmt.Errorf("twins has %d elements; expected the site's %d replicas", count, topology.ReplicaCount)
+	}
+	for index, event := range s.Events {
+		if event.Site != "" {
+			return fmt.Errorf("events[%d]: site is only for the events of a fleet", index)
+		}
+		if err := event.validate(s, devices); err != nil {
+			return fmt.Errorf("events[%d]: %w", index, err)
+		}
+	}
+	sortEvents(s.Events)
+	return nil
+}
+
+// validateFields checks all but the elements of Events.
+func (s *Scenario) validateFields() error {
 	if err := s.Link.Validate(); err != nil {
 		return fmt.Errorf("link: %w", err)
 	}
-	err := cmp.Or(
+	return cmp.Or(
 		checkRange("duration_s", s.DurationS, 0, maxSeconds),
 		checkRange("source_skew_s", s.SourceSkewS, 0, Seconds(clock.MaxSkew.Seconds())),
 		checkRange("readers.subscribers", s.Readers.Subscribers, 0, 10_000),
@@ -255,19 +291,10 @@ func (s *Scenario) validate(devices []Device) error {
 		checkRange("readers.zipf_s", s.Readers.ZipfS, 0, 10),
 		checkRange("the number of events", len(s.Events), 0, maxEventCount),
 		s.Shore.validate(s.Readers))
-	if err != nil {
-		return err
-	}
-	if count := len(s.ListTwins()); count != topology.ReplicaCount {
-		return fmt.Errorf("twins has %d elements; expected the site's %d replicas", count, topology.ReplicaCount)
-	}
-	for index := range s.Events {
-		if err := s.Events[index].validate(s, devices); err != nil {
-			return fmt.Errorf("events[%d]: %w", index, err)
-		}
-	}
-	slices.SortStableFunc(s.Events, func(a, b Event) int { return cmp.Compare(a.AtS, b.AtS) })
-	return nil
+}
+
+func sortEvents(events []Event) {
+	slices.SortStableFunc(events, func(a, b Event) int { return cmp.Compare(a.AtS, b.AtS) })
 }
 
 func checkRange[T ~int | ~float64](name string, value, low, high T) error {

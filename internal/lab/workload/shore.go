@@ -10,12 +10,14 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 )
 
-const maxTwinCount, maxZoneRoundTripMs = 16, 10_000
+const maxTwinCount, maxCoreCount, maxZoneRoundTripMs = 16, 1024, 10_000
 
 // Twin is one shore node.
 type Twin struct {
 	Name string `json:"name"`
 	Zone string `json:"zone"`
+	// CoreCount, unless it is 0, limits the threads that run the twin's Go code at once.
+	CoreCount int `json:"cores,omitempty"`
 }
 
 // Shore describes the twins of a run.
@@ -29,7 +31,7 @@ type Shore struct {
 // ListTwins returns Twins, or else three twins in the zones a, b and c.
 func (s *Shore) ListTwins() []Twin {
 	if len(s.Twins) == 0 {
-		return []Twin{{"twin-1", "a"}, {"twin-2", "b"}, {"twin-3", "c"}}
+		return []Twin{{Name: "twin-1", Zone: "a"}, {Name: "twin-2", Zone: "b"}, {Name: "twin-3", Zone: "c"}}
 	}
 	return s.Twins
 }
@@ -66,6 +68,9 @@ func (s *Shore) validate(readers Readers) error {
 		if err := schema.ValidateName(twin.Zone); err != nil {
 			return fmt.Errorf("twins[%d]: zone %w", index, err)
 		}
+		if err := checkRange("cores", twin.CoreCount, 0, maxCoreCount); err != nil {
+			return fmt.Errorf("twins[%d]: %w", index, err)
+		}
 		if slices.ContainsFunc(twins[:index], func(other Twin) bool { return other.Name == twin.Name }) {
 			return fmt.Errorf("twins[%d]: the name %q is listed twice", index, twin.Name)
 		}
@@ -85,5 +90,6 @@ func (s *Shore) validate(readers Readers) error {
 // reservedNamePrefixes keeps a twin's name, which is also its directory's, apart from those of the other nodes and
 // of the files in a run's data directory.
 var reservedNamePrefixes = []string{
-	TargetClients, "config", "credentials", "devices", "gateway", "link", "lock", "logs", "network", "run", "sites",
+	TargetClients, "config", "credentials", "devices", "gateway", "hosts", "link", "lock", "logs", "network", "run",
+	"sites",
 }

@@ -75,12 +75,9 @@ func (e *Event) ToImpairment() (Event, bool) {
 	return impairment, impairment.Action == ActionImpair
 }
 
-// ChangesPaths reports whether the scenario ever delays or impairs a path between nodes of the two kinds.
-func (s *Scenario) ChangesPaths(first, second NodeKind) bool {
+// ImpairsPaths reports whether an event impairs a path between nodes of the two kinds.
+func (s *Scenario) ImpairsPaths(first, second NodeKind) bool {
 	isPair := func(a, b NodeKind) bool { return a == first && b == second || a == second && b == first }
-	if s.ZoneRoundTripMs > 0 && (isPair(TwinNode, TwinNode) || isPair(ClientNode, TwinNode) && s.Readers.Zone != "") {
-		return true
-	}
 	return slices.ContainsFunc(s.Events, func(event Event) bool {
 		impairment, isImpairment := event.ToImpairment()
 		return isImpairment && isPair(getNodeKind(impairment.Target), getNodeKind(impairment.Peer))

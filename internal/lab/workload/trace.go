@@ -1,11 +1,9 @@
 package workload
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -41,7 +39,9 @@ func openTrace(options Options) (*Workload, error) {
 	t.loops = deviceCount > len(t.Recordings)
 	w := &Workload{trace: t, Devices: t.listDevices(deviceCount, options.BoundScale), Scenario: newDefaultScenario()}
 	scenarioPath := filepath.Join(options.TraceDirectory, "scenario.json")
-	if err := readScenario(scenarioPath, &w.Scenario, w.Devices); err != nil {
+	if options.IgnoresScenario {
+		w.Scenario.DurationS = Seconds(options.Duration.Seconds())
+	} else if err := readScenario(scenarioPath, &w.Scenario, w.Devices); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", scenarioPath, err), w.Close())
 	}
 	if t.IsElapsed && w.Scenario.DurationS.Duration().Milliseconds() > t.OriginMs {
@@ -90,17 +90,9 @@ func readFormat(path string) (table.Format, error) {
 
 // readScenario leaves scenario unchanged if there is no file at path.
 func readScenario(path string, scenario *Scenario, devices []Device) error {
-	file, err := os.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	if err := readJSON(path, scenario); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
-		return err
-	}
-	data, err := io.ReadAll(io.LimitReader(file, maxScenarioSize+1))
-	if err := errors.Join(err, file.Close()); err != nil {
-		return err
-	}
-	if err := decodeJSON(bytes.TrimPrefix(data, []byte("\ufeff")), scenario); err != nil {
 		return err
 	}
 	return scenario.validate(devices)

@@ -26,6 +26,13 @@ type Options struct {
 	// Name is one of ListNames; empty means "normal". It excludes TraceDirectory.
 	Name           string
 	TraceDirectory string
+	// FleetDirectory holds a fleet.json. SiteCount, unless it is 0, keeps that many sites of a fleet.
+	FleetDirectory string
+	SiteCount      int
+	// IgnoresScenario gives a trace the default scenario in place of its scenario.json.
+	IgnoresScenario bool
+	// TagCount, unless it is 0, gives each simulated turbine that many tags at 1 Hz and slower.
+	TagCount int
 	// CacheDirectory lets the processes of a run share one binary copy of the trace. If it is
 	// empty, each Open parses the trace into a temporary file.
 	CacheDirectory string
@@ -81,9 +88,16 @@ type Workload struct {
 
 // Open prepares the workload that options selects.
 func Open(options Options) (*Workload, error) {
+	if options.IsFleet() {
+		return nil, errors.New("a fleet runs only in demo, and in bench without --find-min-link")
+	}
+	if options.SiteCount != 0 {
+		return nil, errors.New("a number of sites is only for a fleet")
+	}
 	options.BoundScale = cmp.Or(options.BoundScale, 1)
 	err := cmp.Or(
 		checkRange("the device count", options.DeviceCount, 0, maxDeviceCount),
+		checkRange("tags", options.TagCount, 0, schema.MaxChannelCount),
 		checkRange("the bound scale", options.BoundScale, 1e-6, 1e6),
 		checkRange("the duration in seconds", options.Duration.Seconds(), 0, maxSeconds),
 		options.Delivery.complete())

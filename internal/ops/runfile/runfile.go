@@ -19,8 +19,10 @@ const TimeLayout = "2006-01-02T15:04:05.000Z"
 
 // Run describes a running demo.
 type Run struct {
-	StartTime string    `json:"start_time"`
-	Site      string    `json:"site"`
+	StartTime string `json:"start_time"`
+	Site      string `json:"site"`
+	// Sites lists every site. Site is the first.
+	Sites     []string  `json:"sites,omitempty"`
 	Token     string    `json:"token"`
 	API       []string  `json:"api"`
 	Processes []Process `json:"processes"`

@@ -1,0 +1,53 @@
+package localcluster
+
+import (
+	"fmt"
+	"slices"
+
+	"twinsync.example/twinsync/internal/lab/workload"
+)
+
+// HostCommandName is the subcommand of demo that runs several nodes of one role. Its arguments are the role and
+// the nodes' configuration files.
+const HostCommandName = "host-nodes"
+
+// maxUnsharedSiteCount is the size up to which a fleet has one process per node.
+const maxUnsharedSiteCount = 8
+
+// What one shared host carries. Each limit takes about a third of its threads.
+const (
+	sharedHostThreadCount   = 2
+	maxHostedNodeCount      = 50
+	maxHostedReadingsPerS   = 200_000
+	maxHostedGatewayDevices = 2000
+)
+
+// sharedHost is a process that runs the nodes of several sites.
+type sharedHost struct {
+	*node
+	// load is the share of the limits that its nodes take.
+	load float64
+}
+
+// canShareHosts reports whether the site's nodes of role may be in one process with others. Those that an event
+// targets have their own, so that every fault is a real signal.
+func (s *Site) canShareHosts(role string) bool {
+	kinds := map[string]workload.NodeKind{RoleGateway: workload.GatewayNode, RoleDevice: workload.DeviceNode}
+	kind, canBeTarget := kinds[role]
+	return len(s.cluster.Fleet.Sites) > maxUnsharedSiteCount &&
+		!slices.ContainsFunc(s.scenario.Events, func(event workload.Event) bool {
+			return canBeTarget && (event.GetTargetKind() == kind || event.SwapEnds().GetTargetKind() == kind)
+		})
+}
+
+// addToSharedHost runs the node with the configuration at configPath, which takes the share load of a host.
+func (d *deployment) addToSharedHost(role, configPath string, load float64) {
+	load = max(load, 1.0/maxHostedNodeCount)
+	host := d.openHosts[role]
+	if host == nil || host.load+load > 1 {
+		name := fmt.Sprintf("hosts/%s-%d", role, len(d.listNodes(role))+1)
+		host = &sharedHost{node: d.addProcess(name, role, "demo", HostCommandName, role)}
+		host.threadCount, d.openHosts[role] = sharedHostThreadCount, host
+	}
+	host.command, host.load = append(host.command, configPath), host.load+load
+}
