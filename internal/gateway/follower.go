@@ -59,7 +59,10 @@ func (g *Gateway) probeReplicas(next config.Gateway) error {
 	var dials sync.WaitGroup
 	for index, item := range routes {
 		dials.Go(func() {
-			connection, err := dtls.Dial(ctx, item.Endpoint, g.credential, g.getDialOptions(item))
+			g.mutex.Lock()
+			options := g.getDialOptions(item)
+			g.mutex.Unlock()
+			connection, err := dtls.Dial(ctx, item.Endpoint, g.credential, options)
 			if problems[index] = err; err == nil {
 				connection.Close()
 				cancel()

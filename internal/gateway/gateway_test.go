@@ -162,6 +162,23 @@ func TestFramesAreSavedAcrossASilentReplicaRestart(t *testing.T) {
 	f.expectSaved(stream, reader, 1)
 }
 
+func TestNamingTheOnlyLinkKeepsItsConnections(t *testing.T) {
+	t.Parallel()
+	f := newSocketFixture(t)
+	stream, reader := f.connect(f.issuer.Issue(pki.RoleDevice, "fenmark", "wtg1"), lan.Append(nil, &testHello))
+	f.expectSaved(stream, reader, 0)
+	getConnection := func() *dtls.Connection {
+		f.gateway.mutex.Lock()
+		defer f.gateway.mutex.Unlock()
+		return f.gateway.replicas[0].connection
+	}
+	before := getConnection()
+	f.settings.LinkKbps, f.settings.Links = 0, []config.Link{{Name: "microwave", RateKbps: 2000}}
+	f.check(f.gateway.Reload(f.settings))
+	f.expectSaved(stream, reader, 1)
+	expect.Equal(t, "the connection is kept", getConnection() == before, true)
+}
+
 func TestGatewayFollowsItsSiteToAnotherNode(t *testing.T) {
 	t.Parallel()
 	f := newSocketFixture(t)

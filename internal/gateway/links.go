@@ -2,7 +2,9 @@ package gateway
 
 import (
 	"cmp"
+	"maps"
 	"math"
+	"slices"
 
 	"twinsync.example/twinsync/internal/link/dtls"
 	"twinsync.example/twinsync/internal/link/send"
@@ -20,22 +22,41 @@ type route struct {
 
 // setLinks replaces the list of links. The sessions of a removed link end. The caller holds the lock.
 func (g *Gateway) setLinks(links []config.Link) {
-	previous := g.linkCounters
-	g.links, g.linkCounters = links, map[string]*dtls.ByteCounters{}
+	counters := map[string]*dtls.ByteCounters{}
 	var options []send.LinkOptions
 	for _, item := range links {
-		g.linkCounters[item.Name] = cmp.Or(previous[item.Name], &dtls.ByteCounters{})
+		previousName := g.findPreviousName(item, links)
+		counters[item.Name] = cmp.Or(g.linkCounters[previousName], &dtls.ByteCounters{})
+		for _, session := range g.replicas {
+			if session != nil && session.route.linkName == previousName {
+				session.route.linkName = item.Name
+			}
+		}
 		options = append(options, send.LinkOptions{
-			Name: item.Name, RateKbps: item.RateKbps, MinDelay: item.MinDelay,
+			Name: item.Name, PreviousName: previousName, RateKbps: item.RateKbps, MinDelay: item.MinDelay,
 			DailyBudget: convertBudget(item.DailyBudgetMB), MonthlyBudget: convertBudget(item.MonthlyBudgetMB),
 		})
 	}
+	g.links, g.linkCounters = links, counters
 	for _, session := range g.replicas {
 		if session != nil && g.linkCounters[session.route.linkName] == nil {
 			session.stop()
 		}
 	}
 	g.core.SetLinks(options)
+}
+
+// findPreviousName returns the name of item in the present list. If that lacks it, item renames a link that is not
+// in next and has its routes, as when link_kbps becomes the first of links. The caller holds the lock.
+func (g *Gateway) findPreviousName(item config.Link, next []config.Link) string {
+	for _, old := range g.links {
+		isKept := slices.ContainsFunc(next, func(other config.Link) bool { return other.Name == old.Name })
+		if !isKept && g.linkCounters[item.Name] == nil && old.DSCP == item.DSCP &&
+			maps.Equal(old.TwinAddresses, item.TwinAddresses) {
+			return old.Name
+		}
+	}
+	return item.Name
 }
 
 // convertBudget rounds up, so that a tiny budget does not become none.
@@ -57,10 +78,8 @@ func listRoutes(links []config.Link, replicas []config.Endpoint) (routes []route
 	return routes
 }
 
-// getDialOptions returns the options of an urgent handshake on a route.
+// getDialOptions returns the options of an urgent handshake on a route. The caller holds the lock.
 func (g *Gateway) getDialOptions(item route) dtls.DialOptions {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
 	return dtls.DialOptions{DSCP: item.dscp, Counters: g.linkCounters[item.linkName]}
 }
 

@@ -33,9 +33,9 @@ const (
 type replicaSession struct {
 	gateway *Gateway
 	index   int
-	route   route
 	cancel  context.CancelFunc
-	// connection is guarded by the Gateway's lock. It is nil while there is no session.
+	// route and connection are guarded by the Gateway's lock. connection is nil while there is no session.
+	route      route
 	connection *dtls.Connection
 	// The same lock guards the rest. refusalBackoff is 0 once the replica has answered in a session.
 	refusalBackoff, dialTime time.Duration
@@ -181,8 +181,10 @@ func (s *replicaSession) dial(ctx context.Context, ticks <-chan time.Time) {
 	g := s.gateway
 	dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	options := g.getDialOptions(s.route)
-	options.IsBackground = g.isLinkUp()
+	g.mutex.Lock()
+	dialed, options := s.route, g.getDialOptions(s.route)
+	options.IsBackground = g.core.isLinkUp
+	g.mutex.Unlock()
 	g.workers.Go(func() {
 		for dialContext.Err() == nil {
 			select {
@@ -194,11 +196,10 @@ func (s *replicaSession) dial(ctx context.Context, ticks <-chan time.Time) {
 			}
 		}
 	})
-	connection, err := dtls.Dial(dialContext, s.route.Endpoint, g.credential, options)
+	connection, err := dtls.Dial(dialContext, dialed.Endpoint, g.credential, options)
 	if err != nil {
 		if ctx.Err() == nil && s.needsDial() {
-			g.logger.Warn("cannot connect to a replica", "replica", s.route.Name, "link", s.route.linkName, "error",
-				err)
+			g.logger.Warn("cannot connect to a replica", "replica", dialed.Name, "link", dialed.linkName, "error", err)
 		}
 		// A network error or a timeout has cost little, and the link's return must be noticed at once.
 		if _, isNetworkError := errors.AsType[*net.OpError](err); !isNetworkError && dialContext.Err() == nil {

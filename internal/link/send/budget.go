@@ -15,6 +15,8 @@ const (
 	// reservationTime is by how much the reported bytes of a link with a budget run ahead. It covers the time until
 	// the other gateway learns of them, and what a crash would leave unreported.
 	reservationTime = 4 * time.Second
+	// A standby can start at its full rate. It reserves half of that time, but at most maxStandingShare of a budget.
+	maxStandingShare = 0.01
 	// backfillAdvance is the share of a budget by which backfill may spend it faster than evenly, and maxBackfillShare
 	// the share that it may reach.
 	backfillAdvance, maxBackfillShare = 0.1, 0.8
@@ -45,7 +47,7 @@ func (m *usageMeter) addBytes(size int) {
 	m.sessionBytes, m.intervalBytes = m.sessionBytes+int64(size), m.intervalBytes+int64(size)
 }
 
-// restartSession keeps usage, which the new session's first report passes on to shore.
+// restartSession starts a count that shore does not know yet. It keeps usage, which the next report passes on.
 func (m *usageMeter) restartSession() {
 	m.sessionBytes, m.reportedBytes, m.reportedState = 0, 0, protocol.LinkConnecting
 }
@@ -115,7 +117,7 @@ func (s *Sender) TakeLinkStatuses(now time.Duration) (statuses []protocol.LinkSt
 		m := &u.meter
 		m.measureRate(now)
 		isDue = isDue || u.getState(now) != m.reportedState ||
-			u.hasBudget() && m.sessionBytes+int64(m.lastRate*reservationTime.Seconds()/2) > m.reportedBytes
+			u.hasBudget() && m.sessionBytes+u.getReservation(now)/2 > m.reportedBytes
 	}
 	if !isDue {
 		return nil
@@ -123,11 +125,7 @@ func (s *Sender) TakeLinkStatuses(now time.Duration) (statuses []protocol.LinkSt
 	s.linkReportTime = now
 	for _, u := range s.links {
 		m, state := &u.meter, u.getState(now)
-		reservedBytes := m.sessionBytes
-		if u.hasBudget() && (state == protocol.LinkActive || state == protocol.LinkAssisting) {
-			reservedBytes += int64(m.lastRate * reservationTime.Seconds())
-		}
-		m.reportedBytes, m.reportedState = max(m.reportedBytes, reservedBytes), state
+		m.reportedBytes, m.reportedState = max(m.reportedBytes, m.sessionBytes+u.getReservation(now)), state
 		statuses = append(statuses, protocol.LinkStatus{
 			Name: u.options.Name, State: state, CapacityKbps: uint64(u.getCapacity()/bytesPerKilobit + 0.5),
 			ByteRate: uint64(m.meanRate), SessionBytes: uint64(m.reportedBytes), Usage: m.usage,
@@ -136,6 +134,21 @@ func (s *Sender) TakeLinkStatuses(now time.Duration) (statuses []protocol.LinkSt
 		})
 	}
 	return statuses
+}
+
+// getReservation returns the bytes by which a report runs ahead.
+func (u *uplink) getReservation(now time.Duration) int64 {
+	if !u.hasBudget() || u.meter.isExhausted {
+		return 0
+	}
+	size := u.getCapacity() * reservationTime.Seconds() / 2
+	for _, period := range u.listBudgetPeriods() {
+		size = min(size, maxStandingShare*float64(period.Budget))
+	}
+	if u == u.sender.active || u.isAssisting(now) {
+		size = max(size, u.meter.lastRate*reservationTime.Seconds())
+	}
+	return int64(size)
 }
 
 func (u *uplink) getState(now time.Duration) protocol.LinkState {

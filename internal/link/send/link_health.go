@@ -76,6 +76,9 @@ func (u *uplink) recordAnswer(now time.Duration) {
 	if u.isBypassed && now-u.answerTime < maxSilenceTimeout {
 		u.silenceTimeout, u.silenceExpiry = min((now-u.answerTime)*5/4, maxSilenceTimeout), now+silenceMemory
 	}
+	if !u.hasAnswered {
+		u.expectationTime = now
+	}
 	u.answerTime, u.hasAnswered, u.isBypassed = now, true, false
 	if u.condition != linkFailed {
 		return

@@ -1,6 +1,7 @@
 package send
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,6 +11,8 @@ import (
 // LinkOptions describes one of a site's links.
 type LinkOptions struct {
 	Name string
+	// PreviousName, unless it is empty, is the name that the link has had until this SetLinks.
+	PreviousName string
 	// RateKbps is the most that the site's gateways together may send.
 	RateKbps int
 	// DailyBudget and MonthlyBudget limit the bytes of both directions and all gateways. 0 means no limit.
@@ -24,7 +27,7 @@ func (s *Sender) SetLinks(list []LinkOptions) {
 	previous := s.links
 	s.links = nil
 	for _, options := range list {
-		u := findLink(previous, options.Name)
+		u := findLink(previous, cmp.Or(options.PreviousName, options.Name))
 		if u == nil {
 			u = newUplink(s, options)
 		}

@@ -179,7 +179,7 @@ func (s *Sender) TakeDialPermit(now time.Duration, index int) bool {
 	} else {
 		item.firstDialTime = now
 	}
-	if item.dialTime == 0 {
+	if item.dialTime == 0 && !u.hasAnswered {
 		u.expectationTime = max(u.expectationTime, now+startupTimeout)
 	}
 	item.dialTime = now

@@ -59,6 +59,9 @@ func (u *uplink) setOptions(options LinkOptions) {
 	if options.MinDelay < u.getTrustedDelay() {
 		u.sender.clusterClock.distrust(u.getTrustedDelay())
 	}
+	if options.Name != u.options.Name {
+		u.meter.restartSession()
+	}
 	u.options = options
 	rate := float64(options.RateKbps) * bytesPerKilobit
 	u.estimator.SetCeiling(max(min(rate*utilization, rate-standbyRate), rate/2))
