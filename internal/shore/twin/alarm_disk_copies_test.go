@@ -115,22 +115,45 @@ func TestFurtherRowsOfANewerDiskCopySplitAnExcursionBeforeALaterRestart(t *testi
 	expect.Equal(t, "possible repeats", o.listPossibleRepeats(), []int64{4100})
 }
 
+// returnToOfflineCopy starts the device on the other copy of its disk, which has had a start without a connection
+// from 1100 on. It returns that start.
+func (o *orderFixture) returnToOfflineCopy() *testDevice {
+	o.sendCheckpoint()
+	offline := o.device.restartOnOtherCopy(o.t)
+	offline.getRun().FirstIndex = getRowIndex(startMs + 1100)
+	o.device = offline.restart(o.t, newTestChannels())
+	for o.register(o.device).Status != protocol.Accepted {
+		o.nowMs += 1000
+	}
+	o.live = o.device.startSegment(schema.High, false)
+	return offline
+}
+
 // These are the readings of check.TestNoUnmarkedJournalFitsBothOrdersOfTwoDiskCopies.
 func TestExcursionOfACopyThatRanOfflineIsRaisedAsAPossibleRepeat(t *testing.T) {
 	o := newOrderFixture(t, 0)
 	o.restartOnOlderCopy()
 	o.runNumber(25, time.Second, o.live)
 	o.runNumber(10, time.Second, o.live)
-	o.sendCheckpoint()
-	offline := o.device.restartOnOtherCopy(t)
-	offline.getRun().FirstIndex = getRowIndex(startMs + 1100)
-	o.device = offline.restart(t, newTestChannels())
-	for o.register(o.device).Status != protocol.Accepted {
-		o.nowMs += 1000
-	}
-	o.backfill(offline, startMs+1100, startMs+2000, 25)
-	o.runNumber(10, time.Second, o.device.startSegment(schema.High, false))
+	o.backfill(o.returnToOfflineCopy(), startMs+1100, startMs+2000, 25)
+	o.runNumber(10, time.Second, o.live)
 	expect.Equal(t, "raises", o.listEventTimes("raised"), []int64{3100, 1100})
 	expect.Equal(t, "possible repeats", o.listPossibleRepeats(), []int64{1100})
 	expect.Equal(t, "active", o.getAlarm("a", "overspeed").IsActive, false)
+}
+
+func TestClearOfACopyThatRanOfflineEndsNoLaterExcursion(t *testing.T) {
+	o := newOrderFixture(t, 0)
+	o.restartOnOlderCopy()
+	o.runNumber(25, time.Second, o.live)
+	o.backfill(o.returnToOfflineCopy(), startMs+1100, startMs+2000, 10)
+	o.restoreSnapshot(o.takeSnapshot())
+	o.expectEvents("raised 3100")
+	expect.Equal(t, "active", o.getAlarm("a", "overspeed").IsActive, true)
+
+	// If the offline copy ran last, with a clock that was behind, this is a new excursion.
+	nextMs := o.nowMs - startMs
+	o.runNumber(25, time.Second, o.live)
+	expect.Equal(t, "raises", o.listEventTimes("raised"), []int64{3100, nextMs})
+	expect.Equal(t, "possible repeats", o.listPossibleRepeats(), []int64{nextMs})
 }

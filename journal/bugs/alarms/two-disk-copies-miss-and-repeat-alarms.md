@@ -29,3 +29,8 @@ readings, so both orders leave the same bytes everywhere. No raise misses an ala
 other (`TestNoUnmarkedJournalFitsBothOrdersOfTwoDiskCopies`). Of the 66 repeats of seed 200050, 49 are in or next after such a start.
 The other 17 are in rows that return to a closed gap. Their order is known, and they are the price of bounded state: an exact answer
 needs a summary on both sides of every restart for as long as a copy can return.
+
+**The state.** With other timing, seed 200050 ended inactive: the offline start's clear sorted after the other copy's raise of 8 s later,
+and the next start's readings never lasted for the on delay. Such a start now ends no excursion of the other copy
+(`TestClearOfACopyThatRanOfflineEndsNoLaterExcursion`). If it did run last, the alarm stays active until the next clear reading, which
+is the safer error, and the next excursion gets a marked raise.

@@ -34,7 +34,8 @@ type decision struct {
 	// isEdit means that an edit has decided at a reading from before it. followsFormerClear means that the former rule
 	// was clear at that reading or a later one.
 	isEdit, followsFormerClear bool
-	// isExclusion means that the rule did not select the stream. That ends an excursion, but leaves the alarm's state.
+	// isExclusion ends an excursion, but leaves the alarm's state. The rule did not select the stream, or the order of
+	// two copies of a disk is unknown.
 	isExclusion bool
 }
 
@@ -47,6 +48,7 @@ func (e *evaluation) addDecision(key *sortKey, change transition) {
 	}
 	e.followDecision(&added)
 	e.updateClosedGaps(&added)
+	e.keepStateOfOtherCopy(&added)
 	t, index, followsExclusion := e.timeline, 0, e.wasExcluded
 	if t != nil {
 		if index = t.postponeEdits(&added); !t.hasOnlyExclusionsFrom(index) {
@@ -59,12 +61,18 @@ func (e *evaluation) addDecision(key *sortKey, change transition) {
 		followsExclusion = index > 0 && t.decisions[index-1].isExclusion
 	}
 	eventCount := len(e.recorder.pending)
+	// Such an exclusion can be that of keepStateOfOtherCopy.
+	mayRepeat := change.isActive && e.status.IsActive && followsExclusion && e.firstSender.Lineage > 1 &&
+		e.recorder.engine.HasVersion(6)
 	if change.isActive != e.status.IsActive || change.isActive && followsExclusion {
 		e.applyTransition(e.recorder, change, e.isLate)
 		added.isRaised = change.isActive
 		if added.isRaised {
 			e.describeRaise(eventCount, &added)
 		}
+	}
+	if mayRepeat {
+		e.markPossibleRepeat(added.timeMs, eventCount)
 	}
 	if e.wasExcluded = t != nil && index < len(t.decisions); t == nil {
 		return
@@ -74,6 +82,9 @@ func (e *evaluation) addDecision(key *sortKey, change transition) {
 	} else {
 		t.appendDecision(&added, e.recorder.engine)
 		index = len(t.decisions) - 1
+	}
+	if mayRepeat {
+		return
 	}
 	followsGap := e.isLate || len(t.spans) > 1 || t.spans[0].End.IsBefore(e.frameStart)
 	if added.isRaised && followsGap && e.followsEditClear(index) {

@@ -37,6 +37,8 @@ func (e *evaluation) findUnknownOrder() unknownOrder {
 	for index := 0; e.firstSender.Lineage > 1 && index < len(e.timeline.decisions); index++ {
 		if key := &e.timeline.decisions[index].key; key.acceptedMs > 0 && e.isOutOfOrder(key.end, key.acceptedMs) {
 			result = unknownOrder{fromMs: min(result.fromMs, key.acceptedMs), endIndex: index + 2}
+		} else if key.acceptedMs == 0 && index+1 == result.endIndex && e.recorder.engine.HasVersion(6) {
+			result.endIndex++ // repeatState has added it.
 		}
 	}
 	return result
@@ -112,6 +114,35 @@ func (lostRows) HasLost(rows position.Range) bool { return !rows.IsEmpty() }
 
 func (lostRows) HasOneList(position.Range) bool { return true }
 
+// repeatState repeats the last decision at next, unless it is there or later. Its key has no time. An inactive
+// decision precedes it, because a summary can hide the clear between it and an excursion that is inserted before next.
+func (t *timeline) repeatState(next position.Position) {
+	if last := t.decisions[len(t.decisions)-1]; last.key.end.IsBefore(next) {
+		t.decisions = append(t.decisions, decision{key: sortKey{end: next}},
+			decision{key: sortKey{end: next}, transition: last.transition, isRaised: true})
+	}
+}
+
+// keepStateOfOtherCopy precedes the insertion of added. If that is out of order, it ends no excursion of the other
+// copy, and leaves a later clear of that copy in force.
+func (e *evaluation) keepStateOfOtherCopy(added *decision) {
+	t := e.timeline
+	if t == nil || e.firstSender.Lineage <= 1 || !e.recorder.engine.HasVersion(6) {
+		return
+	}
+	last := t.decisions[len(t.decisions)-1]
+	isOfOtherCopy := last.key.end.Lineage < e.firstSender.Lineage || last.key.acceptedMs == 0
+	if !isOfOtherCopy || last.isExclusion || last.key.compare(&added.key) > 0 ||
+		!last.isActive && last.timeMs <= added.timeMs || !e.isOutOfOrder(added.key.end, added.key.acceptedMs) {
+		return
+	}
+	if t.repeatState(e.firstSender); last.isActive {
+		// In the other order that excursion can have ended, so the next one is raised as a possible repeat.
+		t.decisions = append(t.decisions, decision{key: sortKey{end: e.firstSender}, isExclusion: true})
+		e.wasExcluded = true
+	}
+}
+
 // addRowsOfClosedGap evaluates the readings in column that frame has for a gap which a span has closed. A summary
 // cannot be split, so they get the same boot count and indexes in the sender's lineage, where no row has those.
 func (e *evaluation) addRowsOfClosedGap(frame *Frame, column int) {
@@ -128,12 +159,7 @@ func (e *evaluation) addRowsOfClosedGap(frame *Frame, column int) {
 	// No reading holds across the rows between two such frames.
 	moved.Positions.Range, moved.Ledger = rows, lostRows{}
 	// Later readings have decided the alarm's state, so that decision stays the last.
-	next := position.Position{Lineage: rows.End.Lineage, BootCount: rows.End.BootCount + 1}
-	if last := t.decisions[len(t.decisions)-1]; last.key.end.IsBefore(next) {
-		// The summary can hide a clear, so an inactive decision separates the rows' excursion from a later one.
-		t.decisions = append(t.decisions, decision{key: sortKey{end: next}},
-			decision{key: sortKey{end: next}, transition: last.transition, isRaised: true})
-	}
+	t.repeatState(position.Position{Lineage: rows.End.Lineage, BootCount: rows.End.BootCount + 1})
 	e.end, e.hasUnorderedSample = position.Max(e.end, rows.End), true
 	e.finishSpan(e.addSavedFrame(&moved, 0))
 	hasClear := slices.ContainsFunc(t.decisions, func(d decision) bool {
