@@ -96,9 +96,11 @@ type apiReplica struct {
 
 func (r apiReplica) GetTwin() *twin.Site { return getMachine(r.Group).Twin }
 
+func (r apiReplica) NowMs() (int64, bool) { return r.GetMaxTimeMs() }
+
 func (r apiReplica) Barrier(ctx context.Context) error {
 	err := r.Group.Barrier(ctx)
-	if errors.Is(err, cluster.ErrDiskSlow) {
+	if errors.Is(err, cluster.ErrDiskSlow) || errors.Is(err, cluster.ErrCutOff) {
 		return fmt.Errorf("%w; %w", err, live.ErrUsePeer)
 	}
 	if errors.Is(err, cluster.ErrPeerReady) {
@@ -127,7 +129,7 @@ func (r apiReplica) GetStatus() *apiv1.ReplicaStatus {
 		OutvotedCount: status.OutvotedCount,
 	}
 	if status.Era != 0 {
-		nowMs, _ := r.NowMs()
+		nowMs, _ := r.Group.NowMs()
 		result.ClockOffset = durationpb.New(time.Duration(r.node.Clock.NowMs()-nowMs) * time.Millisecond)
 	}
 	redundancy := r.node.Cluster.GetRedundancy(r.Site())

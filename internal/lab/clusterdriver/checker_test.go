@@ -32,6 +32,8 @@ type checker struct {
 	proposedCount, barrierCount int
 	latestTimeMs                int64
 	expectedTimeOffsetMs        int64
+	// maxPathDelayMs is the longest one-way delay of an emulated path so far, by which a node's time can be behind.
+	maxPathDelayMs int64
 	// ignoredHost holds another run's data.
 	ignoredHost *host
 }
@@ -112,7 +114,11 @@ func (c *checker) checkTime(h *host, appliedTimeMs int64) {
 	if !valid {
 		return // the node has been paused or cut off since the barrier began
 	}
-	if timeMs < appliedTimeMs || timeMs < c.latestTimeMs-maxTimeSpreadMs || max(errorMs, -errorMs) > maxTimeErrorMs {
+	if maxTimeMs, _ := h.driver.GetMaxTimeMs(c.s.getLocalTime(h)); maxTimeMs < c.latestTimeMs-maxTimeSpreadMs {
+		c.s.fail("ages on %s count to %d ms, after %d ms was handed out", h.name, maxTimeMs, c.latestTimeMs)
+	}
+	if timeMs < appliedTimeMs || timeMs < c.latestTimeMs-maxTimeSpreadMs-c.maxPathDelayMs || errorMs > maxTimeErrorMs ||
+		-errorMs > maxTimeErrorMs+2*c.maxPathDelayMs {
 		c.s.fail("cluster time on %s is %d ms, %d ms from true time, after %d ms was handed out", h.name, timeMs,
 			errorMs, c.latestTimeMs)
 	}

@@ -118,6 +118,13 @@ func (d *Driver) NowMs(now time.Duration) (int64, bool) {
 	return d.GetClock().GetTimeMs(now), now <= validUntil
 }
 
+// GetMaxTimeMs is NowMs for ages: no replica's NowMs is later.
+func (d *Driver) GetMaxTimeMs(now time.Duration) (int64, bool) {
+	offset, _ := d.GetClock().GetOffset()
+	timeMs, isValid := d.NowMs(now)
+	return max(timeMs, (now + offset + d.GetClock().GetMaxPeerLead()).Milliseconds()), isValid
+}
+
 // CopyDisk returns what a power loss would leave of the disk now.
 func (d *Driver) CopyDisk() *vfs.MemFS { return d.options.FS.CrashClone(vfs.CrashCloneCfg{}) }
 

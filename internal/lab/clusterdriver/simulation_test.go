@@ -47,15 +47,17 @@ type packet struct {
 
 // simulation runs nodes on a virtual network in steps of 1 ms, and checks them throughout.
 type simulation struct {
-	test      *testing.T
-	seed      uint64
-	random    *rand.Rand
-	now       time.Duration
-	hosts     []*host
-	topology  config.Topology
-	packets   []packet
-	blocked   map[[2]*host]bool
-	lossRate  float64
+	test     *testing.T
+	seed     uint64
+	random   *rand.Rand
+	now      time.Duration
+	hosts    []*host
+	topology config.Topology
+	packets  []packet
+	blocked  map[[2]*host]bool
+	lossRate float64
+	// network replaces packets for the pairs of hosts that have a path in it.
+	network   Network
 	sentCount int
 	// receivedBytes counts the bytes that were sent to each node.
 	receivedBytes map[string]int
@@ -71,7 +73,7 @@ type simulation struct {
 func newSimulation(test *testing.T, seed uint64, nodeCount int, sites ...config.Site) *simulation {
 	s := &simulation{
 		test: test, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), receivedBytes: map[string]int{},
-		blocked: map[[2]*host]bool{}, hasWorkload: true,
+		blocked: map[[2]*host]bool{}, hasWorkload: true, network: Network{Seed: seed},
 	}
 	s.checker = newChecker(s)
 	s.topology = clustertest.NewTopology(slices.Repeat([]string{"127.0.0.1:1"}, nodeCount), sites...)
@@ -159,6 +161,7 @@ func (s *simulation) crash(hosts ...*host) {
 	for _, h := range hosts {
 		if h.driver != nil {
 			h.fs, h.driver = h.driver.Crash(), nil
+			s.network.EndProcess(s.now, h.name)
 		}
 	}
 }
@@ -189,6 +192,9 @@ func (s *simulation) send(from *host, message core.Message) {
 	s.receivedBytes[message.To] += len(message.Data)
 	to := s.findHost(message.To)
 	s.sentCount++
+	if s.network.Send(s.now, from.name, message) {
+		return
+	}
 	if message.Bulk && s.bulkBytesPerSecond > 0 {
 		duration := time.Duration(len(message.Data)) * time.Second / time.Duration(s.bulkBytesPerSecond)
 		s.bulkIdleAt = max(s.bulkIdleAt, s.now) + duration
@@ -212,6 +218,12 @@ func (s *simulation) send(from *host, message core.Message) {
 
 func (s *simulation) step() {
 	s.now += time.Millisecond
+	isRunning := func(name string) bool { return s.findHost(name).isRunning() }
+	if err := s.network.Poll(s.now, isRunning, func(from, to string, data []byte) {
+		s.packets = append(s.packets, packet{from: s.findHost(from), to: s.findHost(to), data: data})
+	}); err != nil {
+		s.fail("the transport refused a packet: %v", err)
+	}
 	s.packets = slices.DeleteFunc(s.packets, func(p packet) bool {
 		isDue := p.dueAt <= s.now && !p.to.paused
 		if isDue && p.to.driver != nil {

@@ -190,12 +190,12 @@ func (p *Plan) Complete(directory string) error {
 		config.ValidateAlertmanagers(p.Alertmanagers))...)
 }
 
-// checkTwinPorts fails if two twins would listen on one TCP port of one host.
+// checkTwinPorts fails if two twins would listen on one TCP or UDP port of one host.
 func (p *Plan) checkTwinPorts() error {
 	twinByAddress := map[string]string{}
 	for _, twin := range p.Twins {
 		node := twin.GetNode()
-		for _, address := range []string{node.APIAddress, node.PeerAddress} {
+		for _, address := range []string{node.APIAddress, node.PeerAddress, twin.getAddress(1)} {
 			if other, isTaken := twinByAddress[address]; isTaken {
 				return fmt.Errorf("twins %q and %q both listen on %s; a twin uses its port and the next two", other,
 					twin.Name, address)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"twinsync.example/twinsync/internal/base/clock"
@@ -31,6 +32,9 @@ var ErrUnavailable = core.ErrUnavailable
 
 // ErrPeerReady is the ErrUnavailable of a replica whose peer has lately reported that it serves the site.
 var ErrPeerReady = core.ErrPeerReady
+
+// ErrCutOff is the ErrPeerReady of an intact replica that lacks its leader or lags, and has a good path to that peer.
+var ErrCutOff = core.ErrCutOff
 
 // ErrDiskSlow is the ErrUnavailable of a replica that leaves reads to a peer with a much faster disk.
 var ErrDiskSlow = core.ErrDiskSlow
@@ -85,14 +89,26 @@ func (g *Group) BeginRead() (verify func(context.Context) error) { return g.gate
 
 // NowMs returns cluster time, which never decreases, and whether a peer has confirmed it within
 // the last second. It takes no lock.
-func (g *Group) NowMs() (int64, bool) {
-	n, now := g.node, clock.Now()
-	valid := now <= time.Duration(n.timeValidUntil.Load())
-	timeMs := (now + time.Duration(n.timeOffset.Load())).Milliseconds()
+func (g *Group) NowMs() (int64, bool) { return g.node.time.read(g.node.timeValidUntil.Load()) }
+
+// GetMaxTimeMs is NowMs for ages: no replica's NowMs is later.
+func (g *Group) GetMaxTimeMs() (int64, bool) {
+	return g.node.maxTime.read(g.node.timeValidUntil.Load())
+}
+
+// publishedTime is a clock that is read without a lock.
+type publishedTime struct {
+	// offset is the clock minus monotonic time, and lastMs the last time that read has returned.
+	offset, lastMs atomic.Int64
+}
+
+func (t *publishedTime) read(validUntil int64) (timeMs int64, isValid bool) {
+	now := clock.Now()
+	timeMs, isValid = (now + time.Duration(t.offset.Load())).Milliseconds(), int64(now) <= validUntil
 	for {
-		last := n.lastTimeMs.Load()
-		if timeMs <= last || n.lastTimeMs.CompareAndSwap(last, timeMs) {
-			return max(timeMs, last), valid
+		lastMs := t.lastMs.Load()
+		if timeMs <= lastMs || t.lastMs.CompareAndSwap(lastMs, timeMs) {
+			return max(timeMs, lastMs), isValid
 		}
 	}
 }

@@ -77,8 +77,9 @@ type Node struct {
 	// recordedRetention is the longest one since the disk last had recoveredFreeBytes. checkFreeSpace owns it.
 	recordedRetention time.Duration
 
-	// The clock's offset and validity for Group.NowMs, and the last time that it returned.
-	timeOffset, timeValidUntil, lastTimeMs atomic.Int64
+	// The clocks of Group.NowMs and Group.GetMaxTimeMs, and the monotonic time until which they are valid.
+	time, maxTime  publishedTime
+	timeValidUntil atomic.Int64
 
 	// mutex guards the fields below. It is never held during a disk write or a state machine call.
 	mutex   sync.Mutex
@@ -131,9 +132,15 @@ func (n *Node) start(address string) (err error) {
 	if err != nil {
 		return fmt.Errorf("listen for peers: %w", err)
 	}
+	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(listener.Addr().(*net.TCPAddr).AddrPort()))
+	if err != nil {
+		n.options.Logger.Warn("the peer port is not free for UDP, so packet loss between the twins will delay reads",
+			"error", err)
+	}
 	n.transport = transport.New(transport.Options{
 		Credential:      n.options.Credential,
 		Listener:        listener,
+		Socket:          socket,
 		Logger:          n.options.Logger,
 		MaxMessageBytes: core.MaxMessageBytes,
 		Receive:         n.receive,
@@ -185,7 +192,8 @@ func (n *Node) run(call func(now time.Duration)) {
 // publishTime precedes whatever can make a later cluster time visible: an apply job or a barrier.
 func (n *Node) publishTime() {
 	offset, validUntil := n.core.GetClock().GetOffset()
-	n.timeOffset.Store(int64(offset))
+	n.maxTime.offset.Store(int64(offset + n.core.GetClock().GetMaxPeerLead()))
+	n.time.offset.Store(int64(offset))
 	n.timeValidUntil.Store(int64(validUntil))
 }
 

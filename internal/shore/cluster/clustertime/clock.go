@@ -3,7 +3,8 @@
 //
 // Cluster time runs on the monotonic clock. Every message carries the sender's cluster time and
 // the receiver adopts it if it is later, so connected nodes differ by one network delay at most.
-// Wall clocks count only through their median. journal/decisions/cluster-time.md has the reasons.
+// Ages use an upper bound of the peers' times (distance.go). Wall clocks count only through their median.
+// journal/decisions/cluster-time.md has the reasons.
 package clustertime
 
 import (
@@ -70,6 +71,7 @@ type peerClock struct {
 	// monotonic bounds the peer's monotonic clock from below. It rests on the fastest message so
 	// far, so a delayed message does not make a wall clock look slow.
 	monotonic clock.Interval
+	distance  distance
 }
 
 // getSentAt returns the latest local monotonic time at which the peer can have taken the reading.
@@ -86,6 +88,7 @@ type Clock struct {
 	offset, confirmedAt time.Duration
 	wallOffsetMs        int64
 	peers               map[string]peerClock
+	leads               peerLeads
 	lastTick            time.Duration
 	start               startState
 	step                stepState
@@ -175,14 +178,16 @@ func (c *Clock) GetReading(now time.Duration, name string) Stamp {
 // Observe takes the reading in a message from the peer called name.
 func (c *Clock) Observe(now time.Duration, name string, reading Stamp) {
 	received := clock.Interval{At: now, Lower: reading.Monotonic, Upper: reading.Monotonic}
-	switch previous, found := c.peers[name]; {
-	case !found:
-		c.peers[name] = peerClock{reading, received}
-	case reading.Monotonic >= previous.Monotonic:
-		c.peers[name] = peerClock{reading, previous.monotonic.CompensateDelay(received)}
+	peer, found := c.peers[name]
+	if !found {
+		peer.Stamp, peer.monotonic = reading, received
+	} else if reading.Monotonic >= peer.Monotonic {
+		peer.Stamp, peer.monotonic = reading, peer.monotonic.CompensateDelay(received)
 	}
+	hasRoundTrip := reading.Echo > 0 && now-reading.Echo <= readingLifetime
 	// A node enters an era only by a recent reading: the peer may stop before a faster message corrects it.
-	isRecent := reading.Echo > 0 && now-reading.Echo <= clock.Tolerance
+	isRecent := hasRoundTrip && peer.distance.isRecent(now, now-reading.Echo)
+	c.peers[name] = peer
 	if reading.Era == 0 || reading.Era > c.era && !isRecent {
 		return
 	}
@@ -192,13 +197,19 @@ func (c *Clock) Observe(now time.Duration, name string, reading Stamp) {
 		c.step.deadline = min(c.step.deadline, now) // a gateway may have confirmed the era to that peer alone
 	}
 	c.synchronize(now, reading.Time, reading.Era)
+	if reading.Era == c.era && hasRoundTrip && reading.Monotonic == peer.Monotonic {
+		c.leads.setOffset(c.era, name, reading.Time-reading.Echo)
+	}
 	if reading.Era == c.era && reading.WitnessedLeadMs != 0 && !c.hasWitness(now, reading.WitnessedLeadMs) {
 		c.step.witnessLeadsMs = append(c.step.witnessLeadsMs, reading.WitnessedLeadMs)
 	}
 }
 
 // RemovePeer discards the readings of a peer that has restarted.
-func (c *Clock) RemovePeer(name string) { delete(c.peers, name) }
+func (c *Clock) RemovePeer(name string) {
+	delete(c.peers, name)
+	c.leads.retirePeer(name)
+}
 
 // Advance moves cluster time up to timeMs, which is known to have passed.
 func (c *Clock) Advance(now time.Duration, timeMs int64) {
@@ -241,9 +252,10 @@ func (c *Clock) Tick(now time.Duration, wallMs int64) Lead {
 	elapsed := now - c.lastTick
 	c.lastTick, c.wallOffsetMs = now, wallMs-now.Milliseconds()
 	if c.IsSynchronized() {
+		c.leads.slew(elapsed)
 		return c.correctOffset(now, elapsed)
 	}
-	if wallTimesMs := c.findStableWallTimes(now, elapsed); wallTimesMs != nil {
+	if wallTimesMs := c.findStableWallTimes(now, elapsed); wallTimesMs != nil && !c.hearsEra(now) {
 		c.witness.waited += elapsed
 		c.beginEra(now, wallTimesMs)
 	}

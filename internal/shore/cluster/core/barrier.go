@@ -45,9 +45,8 @@ func (n *Node) Barrier(now time.Duration, site string, callback func(error)) {
 
 func (b *readBarriers) add(callback func(error)) {
 	r := b.replica
-	isLeaderless := !r.raft.hasLeader() && r.election.getLeaderSilence() > confirmTimeout
 	switch {
-	case !r.mayServe() || !r.hasRedundancy() || isLeaderless || r.isDiskSlow():
+	case !r.mayServe() || !r.hasRedundancy() || b.isCutOff() || r.isDiskSlow():
 		callback(r.newUnavailableError())
 	case len(b.waiting) >= maxBarrierCount:
 		callback(fmt.Errorf("%w: %d reads are waiting", ErrUnavailable, maxBarrierCount))
@@ -55,6 +54,27 @@ func (b *readBarriers) add(callback func(error)) {
 		b.waiting = append(b.waiting, &barrier{round: b.lastRound + 1, startedAt: r.node.uptime, callback: callback})
 		r.markDirty()
 	}
+}
+
+// getConfirmTimeout outlasts a failover, and a round on a slow path to the leader.
+func (b *readBarriers) getConfirmTimeout() time.Duration {
+	r, n := b.replica, b.replica.node
+	timeout := confirmTimeout + 5*n.roundTrip
+	if p := n.findMemberPeer(r.raft.leader); p != nil {
+		timeout = max(timeout, confirmTimeout+p.path.getDistance())
+	}
+	return min(timeout, barrierTimeout)
+}
+
+// isCutOff reports whether a barrier would time out: no leader is known although a failover has had its time, or the
+// leader's answers take that long.
+func (b *readBarriers) isCutOff() bool {
+	r, n := b.replica, b.replica.node
+	if !r.raft.hasLeader() {
+		return r.election.getLeaderSilence() > b.getConfirmTimeout()
+	}
+	leader := n.findMemberPeer(r.raft.leader)
+	return n.isHeard(leader) && n.getDelay(leader).current > b.getConfirmTimeout()
 }
 
 func (b *readBarriers) requestReadIndex() {
@@ -147,11 +167,12 @@ func (b *readBarriers) tick() {
 func (b *readBarriers) checkTimeout(waiter *barrier) error {
 	r := b.replica
 	switch waited := r.node.uptime - waiter.startedAt; {
-	case waiter.index == 0 && waited >= confirmTimeout:
-		return fmt.Errorf("%w: no quorum of site %s answered within %v", ErrUnavailable, r.site, confirmTimeout)
+	case waiter.index == 0 && waited >= b.getConfirmTimeout():
+		return fmt.Errorf("%w: no quorum of site %s answered within %v",
+			r.findUnavailableCause(), r.site, b.getConfirmTimeout())
 	case waited >= barrierTimeout:
 		return fmt.Errorf("%w: site %s has applied entry %d and needs entry %d",
-			ErrUnavailable, r.site, r.applier.index, waiter.index)
+			r.findUnavailableCause(), r.site, r.applier.index, waiter.index)
 	}
 	return nil
 }

@@ -81,6 +81,9 @@ func (b *batcher) proposeEntries() {
 		b.queue = slices.Delete(b.queue, 0, len(data.commands))
 		b.queuedBytes -= size
 		b.repeats, b.nextEntryAt = nil, r.node.uptime+idleEntryInterval
+		if len(data.commands) == 0 {
+			b.nextEntryAt = b.nextEntryAt.Truncate(idleEntryInterval) // idle sites share their messages and fsyncs
+		}
 	}
 }
 

@@ -12,12 +12,18 @@ const MaxMessageBytes = 64 << 20
 // MaxCommandBytes bounds a command.
 const MaxCommandBytes = 1 << 20
 
-// Failure detection. These durations count only time in which the node itself was running.
+// Failure detection. These durations count only time in which the node itself was running. They are those of a LAN, and
+// their users add the round trips that they wait for, of at most maxRoundTrip each.
 const (
-	heartbeatTicks = 3
-	// quorumCheckTicks is how long a leader continues without a quorum, at least.
-	quorumCheckTicks = 50
-	leaderTimeout    = 150 * time.Millisecond
+	maxRoundTrip = 500 * time.Millisecond
+	// roundTripWindow is the time after which the shortest and the longest round trip are measured anew.
+	roundTripWindow = 500 * time.Millisecond
+	// keepaliveInterval is the longest time without an envelope to a peer.
+	keepaliveInterval = 30 * time.Millisecond
+	heartbeatInterval = 30 * time.Millisecond
+	// quorumCheckHeartbeats is the least number of unanswered rounds of heartbeats after which a leader steps down.
+	quorumCheckHeartbeats = 8
+	leaderTimeout         = 150 * time.Millisecond
 	// campaignStagger separates the voters' first campaigns, which avoids split votes.
 	campaignStagger = 20 * time.Millisecond
 	// preVoteTimeout is short because a pre-vote disturbs no one.
@@ -28,10 +34,8 @@ const (
 	reportInterval   = 100 * time.Millisecond
 	reportLifetime   = 500 * time.Millisecond
 	topologyInterval = time.Second
-	// A disk is slow if a write takes slowWriteThreshold while a ready peer's takes at most
-	// fastWriteThreshold. An entry is applied only after its write, which can wait for another.
-	slowWriteThreshold = 250 * time.Millisecond
-	fastWriteThreshold = slowWriteThreshold / 2
+	// slowDelay is the time for a write or an answer beyond which a voter yields to one that needs half as long.
+	slowDelay = 250 * time.Millisecond
 	// maxWriteDuration stops a node whose disk hangs, which bounds what waits for the write.
 	maxWriteDuration = time.Minute
 )
@@ -78,8 +82,8 @@ const (
 	// installDelay is how long a leader waits for the install before it probes the receiver again.
 	installDelay = 2 * time.Second
 	// rebalanceDelay is how long the preferred leader must have been ready.
-	rebalanceDelay   = 10 * time.Second
-	handoverInterval = time.Second
+	rebalanceDelay, maxRebalanceDelay = 10 * time.Second, 10 * time.Minute
+	handoverInterval                  = time.Second
 	// deletionDelay lets the reads finish that began before a replica was removed.
 	deletionDelay = 10 * time.Second
 )

@@ -12,6 +12,9 @@
 //
 //   - Only a leader is ticked. A follower's timers are in election, which is faster than Raft's,
 //     deterministic, and also reacts to the end of a connection.
+//   - A leader is ticked only when a member or its quorum needs a heartbeat (heartbeater). Otherwise its
+//     node's envelopes and reports show that it lives (election.isLeaderAlive).
+//   - Followers drop the entries and heartbeats of a leader with a slow path (isPeerPathSlow).
 //   - A pre-vote response does not wait for the log write (logAppender.append), since it promises nothing.
 //   - A change of the commit index alone is not synced (logAppender.write), unless it commits a
 //     change of membership (applier.applyMembershipChange).

@@ -1,6 +1,14 @@
 package core
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"twinsync.example/twinsync/internal/shore/cluster/storage"
+)
 
 // election replaces Raft's election timer, which is slower and draws from crypto/rand. All times
 // are uptimes.
@@ -11,6 +19,10 @@ type election struct {
 	// voteTimeout is how long the current term's votes may take; it is 0 while there is a leader.
 	voteTimeout time.Duration
 	lastLeader  uint64
+	// hasSuspicion means that this replica or another has lost the leader since the last campaign.
+	hasSuspicion bool
+	// hasBrokenTie holds from a refusal by admitPreVote until the next term. Perhaps only the rival can win.
+	hasBrokenTie bool
 }
 
 func (e *election) observeLeader() { e.leaderHeardAt = e.replica.node.uptime }
@@ -32,15 +44,17 @@ func (e *election) finish(leader uint64) {
 // awaitVotes gives a new term's election the time to finish.
 func (e *election) awaitVotes() {
 	// A vote waits for the write in flight and then its own. The peers' disks are probably like this one.
-	minTimeout := minVoteTimeout + 2*e.replica.node.getWriteLatency()
+	n := e.replica.node
+	minTimeout := minVoteTimeout + 2*n.getWriteLatency() + 2*n.roundTrip
 	e.voteTimeout = min(max(2*e.voteTimeout, minTimeout), maxVoteTimeout)
+	e.hasBrokenTie = false
 	e.postponeCampaign(e.voteTimeout)
 }
 
 // resetBackoff schedules a campaign as if no term had failed.
 func (e *election) resetBackoff() {
 	e.voteTimeout = 0
-	e.postponeCampaign(preVoteTimeout)
+	e.postponeCampaign(preVoteTimeout + e.replica.node.roundTrip)
 }
 
 func (e *election) postponeCampaign(timeout time.Duration) {
@@ -53,13 +67,64 @@ func (e *election) tick() {
 	r := e.replica
 	switch {
 	case r.raft.hasLeader():
-		if e.getLeaderSilence() >= leaderTimeout {
+		if !e.isLeaderAlive(r.node.getLeaderTimeout()) {
 			e.handleLeaderLoss()
 		}
-	case r.node.uptime >= e.campaignAt && e.mayCampaign():
+	case r.node.uptime >= e.campaignAt && e.mayCampaign() && e.canWin():
 		_ = r.raft.getForInput().Campaign() // MsgHup never fails
-		e.postponeCampaign(preVoteTimeout)
+		e.hasSuspicion = false
+		e.postponeCampaign(preVoteTimeout + r.node.roundTrip)
 	}
+}
+
+// isLeaderAlive reports whether the leader has sent a message within timeout, or its node has and still leads.
+func (e *election) isLeaderAlive(timeout time.Duration) bool {
+	r, n := e.replica, e.replica.node
+	if e.getLeaderSilence() < timeout {
+		return true
+	}
+	p := n.findMemberPeer(r.raft.leader)
+	report, _ := r.getRecentReport(p)
+	if r.hasMemberFlag(r.raft.leader, flagLeader) && report.term == r.raft.term &&
+		hasMember(report.membership, r.log.MemberID) && !r.isPeerPathSlow(p) {
+		e.leaderHeardAt = max(e.leaderHeardAt, p.heardAt)
+	}
+	return e.getLeaderSilence() < timeout
+}
+
+// canWin keeps the replicas of a node that is cut off, slow or just back from campaigning without end.
+func (e *election) canWin() bool {
+	r, n, voters := e.replica, e.replica.node, e.replica.getMembership().GetAllVoters()
+	isHeard := func(voter uint64) bool { return n.isHeard(n.findMemberPeer(voter)) }
+	hasLeader := func(voter uint64) bool {
+		return n.isResponsive(n.findMemberPeer(voter)) && r.hasMemberFlag(voter, flagHasLeader)
+	}
+	return (len(voters) == 1 || slices.ContainsFunc(voters, isHeard)) && !r.isPathSlow() &&
+		(e.hasSuspicion || !slices.ContainsFunc(voters, hasLeader))
+}
+
+// admitPreVote reports whether Raft may answer m. Two pre-candidates that grant each other's requests split the vote,
+// so of two with equal logs, the one with the lower member ID repeats its own request instead.
+func (e *election) admitPreVote(m *raftpb.Message) bool {
+	r := e.replica
+	r.raft.processOutput()
+	// The leader's last envelopes to its two followers can be a keepaliveInterval apart.
+	if r.raft.hasLeader() && !r.raft.isLeader() && !e.isLeaderAlive(r.node.getLeaderTimeout()-keepaliveInterval) {
+		e.handleLeaderLoss()
+		r.raft.processOutput()
+	}
+	e.hasSuspicion = true
+	order := storage.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}.Compare(r.log.Last)
+	if r.raft.hasLeader() || m.GetTerm() != r.raft.term+1 || order < 0 {
+		return true // Raft refuses it
+	}
+	if r.raft.role == raft.StatePreCandidate && order == 0 && r.log.MemberID < m.GetFrom() &&
+		!e.hasBrokenTie && e.mayCampaign() && e.canWin() {
+		e.campaignAt, e.hasBrokenTie = r.node.uptime, true
+		return false
+	}
+	e.postponeCampaign(preVoteTimeout + r.node.roundTrip)
+	return true
 }
 
 func (e *election) mayCampaign() bool {
@@ -81,6 +146,6 @@ func (e *election) handleLeaderLoss() {
 			delay += campaignStagger
 		}
 	}
-	e.campaignAt, e.voteTimeout = r.node.uptime+delay, 0
+	e.campaignAt, e.voteTimeout, e.hasSuspicion = r.node.uptime+delay, 0, true
 	_ = r.raft.getForInput().ForgetLeader() // fails only with lease-based reads
 }

@@ -42,7 +42,10 @@ type header struct {
 	generation      uint64
 	// processCount is the sender's peer.processCount for the receiver.
 	processCount uint64
-	reading      clustertime.Stamp
+	// reportVersion is the sender's peer.reportVersion for the receiver.
+	reportVersion uint64
+	stamp         pathStamp
+	reading       clustertime.Stamp
 }
 
 type item struct {
@@ -56,6 +59,8 @@ func (h header) appendTo(dst []byte) []byte {
 	dst = wire.AppendUint64(append(dst, envelopeVersion), h.bootID)
 	dst = wire.AppendUint64(wire.AppendUint64(dst, h.challenge), h.echo)
 	dst = wire.AppendUint64(binary.AppendUvarint(dst, h.generation), h.processCount)
+	dst = binary.AppendVarint(binary.AppendUvarint(dst, h.reportVersion), int64(h.stamp.sentAt))
+	dst = binary.AppendVarint(binary.AppendVarint(dst, int64(h.stamp.echo)), int64(h.stamp.holdTime))
 	dst = binary.AppendVarint(binary.AppendVarint(dst, int64(h.reading.Monotonic)), int64(h.reading.Echo))
 	dst = binary.AppendVarint(binary.AppendVarint(dst, h.reading.WallMs), int64(h.reading.Time))
 	dst = binary.LittleEndian.AppendUint32(dst, uint32(h.reading.Era))
@@ -76,7 +81,11 @@ func parseEnvelope(data []byte) (header, []item, error) {
 	reader.ExpectVersion("peer protocol", envelopeVersion)
 	h := header{
 		bootID: reader.ReadUint64(), challenge: reader.ReadUint64(), echo: reader.ReadUint64(),
-		generation: reader.ReadUvarint(), processCount: reader.ReadUint64(),
+		generation: reader.ReadUvarint(), processCount: reader.ReadUint64(), reportVersion: reader.ReadUvarint(),
+		stamp: pathStamp{
+			sentAt: time.Duration(reader.ReadVarint()), echo: time.Duration(reader.ReadVarint()),
+			holdTime: time.Duration(reader.ReadVarint()),
+		},
 		reading: clustertime.Stamp{
 			Monotonic: time.Duration(reader.ReadVarint()), Echo: time.Duration(reader.ReadVarint()),
 			WallMs: reader.ReadVarint(), Time: time.Duration(reader.ReadVarint()), Era: clock.Era(reader.ReadUint32()),

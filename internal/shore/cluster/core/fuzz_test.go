@@ -59,7 +59,8 @@ func FuzzReports(f *testing.F) {
 			membership: membership, gateways: []Gateway{{Name: "gateway-1", HasDevices: true}},
 		},
 	}
-	fuzzFormat(f, nodeReport{[]string{"twin-2"}, example}, nodeReport.appendTo, parseReports)
+	state := nodeState{5, []peerDelay{{"twin-2", delay{6, 9}}}}
+	fuzzFormat(f, nodeReport{state, 8, 7, example}, nodeReport.appendTo, parseReports)
 }
 
 func FuzzEntryData(f *testing.F) {

@@ -35,7 +35,7 @@ func (h *handover) tick() {
 		h.postponeRebalance()
 	}
 	elapsed := r.node.uptime - h.startedAt
-	if h.state == handoverRunning && elapsed >= leaderTimeout {
+	if h.state == handoverRunning && elapsed >= leaderTimeout+2*r.node.roundTrip {
 		h.abort()
 	}
 	if h.state == handoverBackoff && elapsed >= handoverInterval {
@@ -52,8 +52,9 @@ func (h *handover) isDue() bool {
 		return true
 	}
 	// With one site there is no load to balance, and a handover pauses commits for a moment.
-	isUnbalanced := len(n.topology.Sites) > 1 && n.uptime-h.preferredUnreadyAt > rebalanceDelay
 	names := r.getReplicaNames()
+	isUnbalanced := len(n.topology.WithoutCatalog().Sites) > 1 && n.uptime-h.preferredUnreadyAt > rebalanceDelay &&
+		!n.findPeer(names[0]).slowness.isPenalized(n.uptime)
 	isDrained := len(names) > 0 && !slices.Contains(names, n.options.Name)
 	// A handover would restart the snapshot transfers.
 	return (isUnbalanced || isDrained) && !r.sender.isActive()

@@ -1,9 +1,6 @@
 package core
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // logWriter has one write in flight. Changes made meanwhile share the next fsync.
 type logWriter struct {
@@ -56,13 +53,4 @@ func (n *Node) getWriteDuration() time.Duration {
 // getWriteLatency returns how long a write takes at present.
 func (n *Node) getWriteLatency() time.Duration {
 	return max(n.writer.lastDuration, n.getWriteDuration())
-}
-
-// isDiskSlow reports whether the site is better served by a peer, whose disk is much faster. If
-// all disks are slow, none is.
-func (r *replica) isDiskSlow() bool {
-	return r.node.getWriteLatency() > slowWriteThreshold &&
-		slices.ContainsFunc(r.applier.dispatched.Membership.Voters, func(voter uint64) bool {
-			return r.hasMemberFlag(voter, flagReady) && r.hasMemberFlag(voter, flagFastDisk)
-		})
 }

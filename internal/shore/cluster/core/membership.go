@@ -129,6 +129,7 @@ func (m *membershipReconciler) deleteReplicaIfMoved() {
 func (n *Node) deleteReplica(r *replica) {
 	n.replicas = slices.DeleteFunc(n.replicas, func(other *replica) bool { return other == r })
 	delete(n.replicasBySite, r.site)
+	n.publisher.deletionVersion = n.publisher.version + 1
 	r.cancelRequests(r.newUnavailableError())
 	r.appender.resetLog(storage.Snapshot{})
 	n.disk.DeleteLog(r.log)

@@ -31,6 +31,7 @@ type Node struct {
 	// applyCount is the number of running apply jobs.
 	applyCount int
 	writer     logWriter
+	publisher  reportPublisher
 	jobs       []*Job
 	sealed     []Message
 	stopping   bool
@@ -42,6 +43,8 @@ type Node struct {
 	// uptime omits pauses of this process, so that a node never takes its own stall for a peer's.
 	uptime                   time.Duration
 	nextRaftTick, nextReport time.Duration
+	// roundTrip is the distance to the peers that the timers follow.
+	roundTrip time.Duration
 }
 
 // New starts a node on disk, which the caller closes once the node and its jobs are finished.
@@ -111,6 +114,7 @@ func (n *Node) Tick(now time.Duration, wallMs int64) {
 			"repair the time service, or, only if the clocks are right, stop all shore nodes and then start them",
 			"lead_ms", lead.Ms)
 	}
+	n.tickPaths()
 	for n.nextRaftTick <= n.uptime+TickInterval/2 {
 		n.nextRaftTick += TickInterval
 		for _, r := range n.replicas {

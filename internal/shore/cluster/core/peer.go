@@ -26,8 +26,13 @@ type peer struct {
 	processCount, ownProcessCount uint64
 	// reports describes all replicas on the peer, as of the uptime reportedAt.
 	reports []report
-	// heardPeers holds the nodes that the peer heard at that time.
-	heardPeers []string
+	state   nodeState
+	// reportVersion is that of reports, or 0. acknowledgedVersion is the peer's reportVersion for this node.
+	reportVersion, acknowledgedVersion uint64
+	path                               path
+	// heardAt is the uptime of the last envelope of the session.
+	heardAt  time.Duration
+	slowness slowness
 	// reportIndexes maps a site to its index in reports.
 	reportIndexes map[string]int
 	hasReported   bool
@@ -61,6 +66,7 @@ func (n *Node) newEnvelope(p *peer) []byte {
 	h := header{
 		bootID: n.bootID, challenge: p.challenge, echo: p.echo, generation: n.topology.Generation,
 		processCount: p.processCount, reading: n.clock.GetReading(n.now, p.name),
+		reportVersion: p.reportVersion, stamp: p.path.newStamp(n.getRunningTime()),
 	}
 	return h.appendTo(make([]byte, 0, 256))
 }
@@ -73,34 +79,23 @@ func (n *Node) send(p *peer, i item) {
 	case i.kind == itemChunk:
 		n.sealed = append(n.sealed, Message{To: p.name, Data: i.appendTo(n.newEnvelope(p)), Bulk: true})
 		return
-	case p.outbox == nil:
-		p.outbox = n.newEnvelope(p)
 	}
+	n.openEnvelope(p)
 	p.outbox = i.appendTo(p.outbox)
 	if len(p.outbox) >= envelopeBytes {
 		n.sealEnvelope(p)
 	}
 }
 
-func (n *Node) sealEnvelope(p *peer) {
-	if p.outbox != nil {
-		n.sealed, p.outbox = append(n.sealed, Message{To: p.name, Data: p.outbox}), nil
+func (n *Node) openEnvelope(p *peer) {
+	if p.outbox == nil {
+		p.outbox = n.newEnvelope(p)
 	}
 }
 
-// sendReports also sends the topology to the peers that may lack it.
-func (n *Node) sendReports(peers ...*peer) {
-	own := nodeReport{heardPeers: n.listHeardPeers(), replicas: make([]report, len(n.replicas))}
-	for index, r := range n.replicas {
-		own.replicas[index] = r.getReport()
-	}
-	payload := own.appendTo(nil)
-	for _, p := range peers {
-		if p.generation < n.topology.Generation && n.uptime >= p.nextTopology {
-			p.nextTopology = n.uptime + topologyInterval
-			n.send(p, item{kind: itemTopology, payload: appendTopology(nil, n.topology)})
-		}
-		n.send(p, item{kind: itemReports, payload: payload})
+func (n *Node) sealEnvelope(p *peer) {
+	if p.outbox != nil {
+		n.sealed, p.outbox = append(n.sealed, Message{To: p.name, Data: p.outbox}), nil
 	}
 }
 
@@ -122,7 +117,9 @@ func (n *Node) Receive(now time.Duration, from string, data []byte) error {
 	if p == nil || !n.acceptHeader(p, h) {
 		return err
 	}
-	p.ownProcessCount = h.processCount
+	p.ownProcessCount, p.acknowledgedVersion = h.processCount, h.reportVersion
+	p.heardAt = n.uptime
+	p.path.measureRoundTrip(n.getRunningTime(), h.stamp)
 	isObserved := n.observeClock(p, h.reading)
 	for _, i := range items {
 		if itemErr := n.receiveItem(p, i); itemErr != nil {
@@ -178,14 +175,16 @@ func (n *Node) receiveTopology(payload []byte) error {
 func (n *Node) acceptHeader(p *peer, h header) bool {
 	restarted := h.bootID != p.bootID
 	if restarted {
-		p.bootID, p.nextTopology = h.bootID, 0
+		p.bootID, p.nextTopology, p.slowness = h.bootID, 0, slowness{}
 		p.processCount++
 		n.clock.RemovePeer(p.name)
 		n.endSession(p)
 	}
 	p.generation = h.generation
-	if restarted || h.challenge != p.echo {
-		p.echo = h.challenge
+	isNewSession := restarted || h.challenge != p.echo
+	p.path.recordStamp(n.getRunningTime(), h.stamp, isNewSession)
+	if isNewSession {
+		p.echo, p.acknowledgedVersion = h.challenge, 0
 		n.sealEnvelope(p)
 		n.sendReports(p)
 	}
@@ -215,26 +214,11 @@ func (n *Node) receiveItem(p *peer, i item) error {
 	}
 }
 
-func (n *Node) receiveReports(p *peer, payload []byte) error {
-	parsed, err := parseReports(payload)
-	if err != nil {
-		return err
-	}
-	reports := parsed.replicas
-	p.reports, p.reportIndexes, p.hasReported = reports, make(map[string]int, len(reports)), true
-	for index := range reports {
-		p.reportIndexes[reports[index].site] = index
-	}
-	p.heardPeers, p.reportedAt, p.hasClosedConnection = parsed.heardPeers, n.uptime, false
-	p.isForeign = n.isPeerForeign(p)
-	for _, r := range n.replicas {
-		received := p.findReport(r.site)
-		r.lineage.discardIfSuperseded(received)
-		r.exclusion.receiveReport(p, received)
-		r.recovery.receiveAnswer(p, received)
-		r.verifier.receiveReport(p, received)
-	}
-	return nil
+func (r *replica) observeReport(p *peer, received report) {
+	r.lineage.discardIfSuperseded(received)
+	r.exclusion.receiveReport(p, received)
+	r.recovery.receiveAnswer(p, received)
+	r.verifier.receiveReport(p, received)
 }
 
 // LoseConnection reports that the connection to the node called name has ended. If that node is
@@ -250,6 +234,7 @@ func (n *Node) LoseConnection(now time.Duration, name string) {
 func (n *Node) endSession(p *peer) {
 	p.challenge = n.random.Uint64()
 	p.reports, p.reportIndexes, p.hasReported = nil, nil, false
+	p.reportVersion, p.path.isMeasured = 0, false
 	for _, r := range n.replicas {
 		if getMemberNodeKey(r.raft.leader) == p.key {
 			r.election.handleLeaderLoss()

@@ -78,7 +78,15 @@ func (p *proposer) tick() {
 	for len(p.pending) > 0 && n.now-p.pending[0].proposedAt > commandLifetime {
 		p.dropOldest()
 	}
-	if len(p.pending) > 0 && n.uptime-p.progressAt >= forwardTimeout {
+	if len(p.pending) == 0 {
+		return
+	}
+	// Only the time through which the leader has received everything counts, so a slow path gets no repetitions.
+	confirmedAt := n.uptime
+	if leader := n.findMemberPeer(p.replica.raft.leader); leader != nil {
+		confirmedAt = leader.path.confirmedAt
+	}
+	if confirmedAt-p.progressAt >= forwardTimeout+2*n.roundTrip {
 		p.restartForwarding()
 		p.replica.markDirty()
 	}

@@ -31,8 +31,8 @@ func (i *raftInstance) start() {
 		Storage:                   raftStorage{r.log, i},
 		Applied:                   r.applier.dispatched.Index,
 		Logger:                    raftLogger{r.logger},
-		ElectionTick:              quorumCheckTicks,
-		HeartbeatTick:             heartbeatTicks,
+		ElectionTick:              quorumCheckHeartbeats,
+		HeartbeatTick:             1,
 		MaxSizePerMsg:             batchBytes,
 		MaxInflightMsgs:           maxInflightMessages,
 		MaxInflightBytes:          maxInflightBytes,
@@ -188,8 +188,13 @@ func (i *raftInstance) receiveMessage(p *peer, payload []byte) error {
 	if kind == raftpb.MsgReadIndex && r.reads.answerFollower(m) {
 		return nil
 	}
-	if (kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat) && m.GetTerm() >= i.term {
+	switch isFromLeader := kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat; {
+	case isFromLeader && r.isPeerPathSlow(p):
+		return nil
+	case isFromLeader && m.GetTerm() >= i.term:
 		r.election.observeLeader()
+	case kind == raftpb.MsgPreVote && !r.election.admitPreVote(m):
+		return nil
 	}
 	i.isRepeatingProbe = kind == raftpb.MsgHeartbeatResp && i.isLeader() &&
 		i.getProgress(m.GetFrom()).State == tracker.StateProbe

@@ -93,23 +93,13 @@ func (r *Redundancy) addGatewayPaths(twins []string, reports map[string]report) 
 	}
 }
 
-// listHeardPeers returns the nodes whose reports have lately reached this one.
-func (n *Node) listHeardPeers() (names []string) {
-	for _, p := range n.peers {
-		if n.isHeard(p) {
-			names = append(names, p.name)
-		}
-	}
-	return names
-}
-
 // isHeardBy reports whether the node called receiver, which may be this one, is known to get the reports of source.
 func (n *Node) isHeardBy(source, receiver string) bool {
 	if receiver == n.options.Name {
 		return n.isHeard(n.findPeer(source))
 	}
 	p := n.findPeer(receiver)
-	return n.isHeard(p) && slices.Contains(p.heardPeers, source)
+	return n.isHeard(p) && p.state.getDelay(source) != noAnswer
 }
 
 // findNodeReport returns the report on site of the node called name, which may be this one.

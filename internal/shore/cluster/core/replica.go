@@ -19,6 +19,7 @@ type replica struct {
 	err error
 	// placement is the site's part of the node's topology.
 	placement sitePlacement
+	published versionedReport
 	// isDirty means that the replica is in node.dirtyReplicas.
 	isDirty bool
 	// transferQueue reads and stages the chunks of sender and receiver.
@@ -29,6 +30,7 @@ type replica struct {
 	applier    applier
 	verifier   verifier
 	election   election
+	heartbeats heartbeater
 	handover   handover
 	proposer   proposer
 	batcher    batcher
@@ -57,6 +59,7 @@ func newReplica(n *Node, log *storage.Log) *replica {
 	}
 	r.verifier = verifier{replica: r, gate: new(OutputGate), peers: map[string]*digestWindow{}}
 	r.election = election{replica: r}
+	r.heartbeats = heartbeater{replica: r}
 	r.handover = handover{replica: r}
 	r.proposer = proposer{replica: r, origin: n.random.Uint64(), firstSequence: 1}
 	r.batcher = batcher{replica: r}
@@ -98,7 +101,7 @@ func (r *replica) tick() {
 	}
 	r.raft.processOutput()
 	if r.raft.isLeader() {
-		r.raft.getForInput().Tick()
+		r.heartbeats.tick()
 		r.election.observeLeader()
 		r.batcher.proposeEntries()
 		r.handover.tick()

@@ -15,7 +15,7 @@ const (
 	// flagRecovered: the replica holds everything that it may have promised before its restart.
 	flagRecovered
 	flagReady
-	// flagCanLead: ready, not shutting down, its disk keeps up, and it has applied its membership changes.
+	// flagCanLead: ready, not shutting down, it is not slow, and it has applied its membership changes.
 	flagCanLead
 	// flagHasCommitted: the replica knows of a committed entry after the bootstrap.
 	flagHasCommitted
@@ -23,15 +23,15 @@ const (
 	flagUnsettled
 	// flagWasDiscarded: the replica has dropped a log of this site.
 	flagWasDiscarded
-	// flagFastDisk: a write takes at most fastWriteThreshold.
-	flagFastDisk
+	// flagHasLeader: the replica leads or follows a leader.
+	flagHasLeader
 	// flagDivergedByUpgrade: the state is not the one that the log has chosen after an upgrade.
 	flagDivergedByUpgrade
 	// flagReadyVoter is Status.Ready.
 	flagReadyVoter
 )
 
-// report is what a replica tells every peer ten times a second. Recovery, bootstrap and
+// report is what a replica tells every peer, within 100 ms of a change. Recovery, bootstrap and
 // membership decisions rest on reports. The zero value stands for a node without a replica.
 type report struct {
 	site    string
@@ -74,44 +74,20 @@ func readGateways(reader *wire.Reader) (gateways []Gateway) {
 	return gateways
 }
 
-// nodeReport is the payload of an itemReports.
-type nodeReport struct {
-	heardPeers []string
-	replicas   []report
-}
-
-func (n nodeReport) appendTo(dst []byte) []byte {
-	dst = binary.AppendUvarint(dst, uint64(len(n.heardPeers)))
-	for _, name := range n.heardPeers {
-		dst = wire.AppendString(dst, name)
+func readReport(reader *wire.Reader) report {
+	return report{
+		site:            reader.ReadString(),
+		lineage:         storage.ReadLineage(reader),
+		memberID:        reader.ReadUint64(),
+		flags:           reportFlags(reader.ReadUvarintMax(math.MaxUint16)),
+		term:            reader.ReadUvarint(),
+		last:            storage.ReadPosition(reader),
+		membership:      storage.ReadMembership(reader),
+		lastChangeIndex: reader.ReadUvarint(),
+		digest:          readDigest(reader),
+		gateways:        readGateways(reader),
+		promises:        readPromises(reader),
 	}
-	for _, replica := range n.replicas {
-		dst = replica.appendTo(dst)
-	}
-	return dst
-}
-
-func parseReports(payload []byte) (parsed nodeReport, err error) {
-	reader := wire.NewReader(payload)
-	for count := reader.ReadCount(); count > 0 && reader.Err() == nil; count-- {
-		parsed.heardPeers = append(parsed.heardPeers, reader.ReadString())
-	}
-	for reader.Len() > 0 {
-		parsed.replicas = append(parsed.replicas, report{
-			site:            reader.ReadString(),
-			lineage:         storage.ReadLineage(reader),
-			memberID:        reader.ReadUint64(),
-			flags:           reportFlags(reader.ReadUvarintMax(math.MaxUint16)),
-			term:            reader.ReadUvarint(),
-			last:            storage.ReadPosition(reader),
-			membership:      storage.ReadMembership(reader),
-			lastChangeIndex: reader.ReadUvarint(),
-			digest:          readDigest(reader),
-			gateways:        readGateways(reader),
-			promises:        readPromises(reader),
-		})
-	}
-	return parsed, reader.Err()
 }
 
 func (p *peer) findReport(site string) report {
@@ -141,11 +117,11 @@ func (r *replica) getReport() report {
 	result.flags.set(flagLeader, r.raft.isLeader())
 	result.flags.set(flagRecovered, r.recovery.state == recovered && r.err == nil)
 	result.flags.set(flagReady, isReady)
-	result.flags.set(flagCanLead, isReady && !r.node.stopping && !r.isDiskSlow() && r.applier.index >= lastChangeIndex)
+	result.flags.set(flagCanLead, isReady && !r.node.stopping && !r.isSlow() && r.applier.index >= lastChangeIndex)
 	result.flags.set(flagHasCommitted, r.log.Commit > bootstrapIndex)
 	result.flags.set(flagUnsettled, dispatched.Index < min(lastChangeIndex, r.log.Commit))
 	result.flags.set(flagWasDiscarded, r.log.WasDiscarded)
-	result.flags.set(flagFastDisk, r.node.getWriteLatency() <= fastWriteThreshold)
+	result.flags.set(flagHasLeader, r.raft.hasLeader())
 	result.flags.set(flagReadyVoter, r.isReadyVoter())
 	result.flags.set(flagDivergedByUpgrade, r.applier.isDivergedByUpgrade())
 	return result

@@ -78,7 +78,7 @@ func (r *replica) isReady() bool {
 }
 
 func (r *replica) isReadyVoter() bool {
-	return r.isReady() && r.hasRedundancy() && r.isSoleMemberOnNode() && !r.isDiskSlow() &&
+	return r.isReady() && r.hasRedundancy() && r.isSoleMemberOnNode() && !r.isSlow() &&
 		!r.exclusion.isExcludedByPeer()
 }
 
@@ -91,16 +91,25 @@ func (r *replica) isSoleMemberOnNode() bool {
 
 func (r *replica) newUnavailableError() error {
 	reason := statusExplainer{r}.explainUnready()
-	cause := ErrUnavailable
+	return fmt.Errorf("%w: site %s on %s: %s", r.findUnavailableCause(), r.site, r.node.options.Name, reason)
+}
+
+// findUnavailableCause returns the ErrUnavailable that says where a refused read should go.
+func (r *replica) findUnavailableCause() error {
 	if r.isDiskSlow() {
-		cause = ErrDiskSlow
-	} else if slices.ContainsFunc(r.node.peers, func(p *peer) bool {
-		report, _ := r.getRecentReport(p)
-		return report.has(flagReady) && !(lineageTracker{r}).isForeign(report)
-	}) {
+		return ErrDiskSlow
+	}
+	cause := ErrUnavailable
+	for _, p := range r.node.peers {
+		if report, _ := r.getRecentReport(p); !report.has(flagReady) || r.lineage.isForeign(report) {
+			continue
+		}
+		if r.err == nil && r.recovery.state == recovered && r.applier.hasAgreedState() && r.node.isResponsive(p) {
+			return ErrCutOff
+		}
 		cause = ErrPeerReady
 	}
-	return fmt.Errorf("%w: site %s on %s: %s", cause, r.site, r.node.options.Name, reason)
+	return cause
 }
 
 func joinNames(names []string) string { return strings.Join(names, " and ") }
@@ -134,7 +143,8 @@ func (e statusExplainer) explainUnready() string {
 		_, reason := r.lineage.findBootstrapVoters()
 		return reason
 	case !r.node.clock.IsSynchronized():
-		return "cluster time is unknown until a running node or three wall clocks are heard"
+		return "cluster time is unknown until three wall clocks are heard, or a running node with a steady round " +
+			"trip below 1s"
 	case !r.raft.hasLeader():
 		return e.explainMissingLeader()
 	case r.verifier.isOutvoted:
@@ -142,8 +152,11 @@ func (e statusExplainer) explainUnready() string {
 	case r.applier.isDiverged():
 		return "its state can differ after the upgrade, and it waits for its turn to copy a ready leader; " +
 			"if no replica is ready, see `twinsync recover --help`"
-	case r.node.getWriteLatency() > slowWriteThreshold:
+	case r.node.getWriteLatency() > slowDelay:
 		return fmt.Sprintf("a write to the disk has taken %v", r.node.getWriteLatency().Round(TickInterval))
+	case r.isPathSlow():
+		return fmt.Sprintf("its peers take over %v to answer it, and at most half as long to answer each other; "+
+			"check its network", slowDelay)
 	case !r.hasRedundancy():
 		return "the site has one voter, and accepts data once a second replica has copied it"
 	case r.isReady() && r.exclusion.isExcludedByPeer():

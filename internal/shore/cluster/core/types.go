@@ -19,6 +19,9 @@ var ErrUnavailable = errors.New("unavailable")
 // ErrPeerReady is the ErrUnavailable of a replica whose peer has lately reported that it serves the site.
 var ErrPeerReady = fmt.Errorf("%w", ErrUnavailable)
 
+// ErrCutOff is the ErrPeerReady of an intact replica that lacks its leader or lags, and has a good path to that peer.
+var ErrCutOff = fmt.Errorf("%w", ErrPeerReady)
+
 // ErrDiskSlow is the ErrUnavailable of a replica that leaves reads to a peer with a much faster disk.
 var ErrDiskSlow = fmt.Errorf("%w, because its disk is slow", ErrUnavailable)
 

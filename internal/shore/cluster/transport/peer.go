@@ -6,10 +6,12 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"os"
 	"sync/atomic"
 	"time"
 
 	"twinsync.example/twinsync/internal/ops/pki"
+	"twinsync.example/twinsync/internal/shore/cluster/transport/repair"
 )
 
 const (
@@ -24,10 +26,11 @@ type peer struct {
 	name, address string
 	cancel        context.CancelFunc
 	channels      [2]channel
+	outbound      *outbound
 }
 
 type channel struct {
-	queue       chan []byte
+	queue       chan repair.Frame
 	queuedBytes atomic.Int64
 	connected   atomic.Bool
 	// wake ends the wait before the next dial.
@@ -46,11 +49,13 @@ func (t *Transport) SetPeer(name, address string) {
 		previous.cancel()
 	}
 	ctx, cancel := context.WithCancel(t.ctx)
-	p := &peer{name: name, address: address, cancel: cancel}
+	p := &peer{name: name, address: address, cancel: cancel, outbound: newOutbound()}
 	t.peers[name] = p
+	t.workers.Go(func() { t.maintainSession(ctx, p) })
+	t.workers.Go(func() { p.outbound.sendProbes(ctx) })
 	for index := range p.channels {
 		c := &p.channels[index]
-		c.queue, c.wake = make(chan []byte, queueLength), make(chan struct{}, 1)
+		c.queue, c.wake = make(chan repair.Frame, queueLength), make(chan struct{}, 1)
 		t.workers.Go(func() { t.maintainChannel(ctx, p, c) })
 	}
 }
@@ -63,9 +68,12 @@ func (t *Transport) findPeer(name string) *peer {
 
 func (t *Transport) wakePeer(name string) {
 	p := t.findPeer(name)
-	for index := 0; p != nil && index < len(p.channels); index++ {
+	if p == nil {
+		return
+	}
+	for _, wake := range []chan struct{}{p.channels[0].wake, p.channels[1].wake, p.outbound.wake} {
 		select {
-		case p.channels[index].wake <- struct{}{}:
+		case wake <- struct{}{}:
 		default:
 		}
 	}
@@ -73,35 +81,43 @@ func (t *Transport) wakePeer(name string) {
 
 // Send queues data for the node called name. It drops data if there is no connection or its queue is full.
 func (t *Transport) Send(name string, data []byte, bulk bool) {
-	p := t.findPeer(name)
-	if p == nil {
-		return
+	switch p := t.findPeer(name); {
+	case p == nil:
+	case bulk:
+		p.channels[1].enqueue(repair.Frame{Message: data})
+	default:
+		p.outbound.send(data, &p.channels[0])
 	}
-	c := &p.channels[0]
-	if bulk {
-		c = &p.channels[1]
-	}
+}
+
+func (c *channel) enqueue(frame repair.Frame) {
 	if !c.connected.Load() || c.queuedBytes.Load() > maxQueuedBytes {
 		return
 	}
 	select {
-	case c.queue <- data:
-		c.queuedBytes.Add(int64(len(data)))
+	case c.queue <- frame:
+		c.queuedBytes.Add(int64(len(frame.Message)))
 	default:
 	}
 }
 
 func (t *Transport) maintainChannel(ctx context.Context, p *peer, c *channel) {
 	isPrimary, lastError := c == &p.channels[0], ""
+	purpose := byte(purposeBulk)
+	if isPrimary {
+		purpose = purposeOrdered
+	}
 	for delay := minRedialDelay; ctx.Err() == nil; delay = min(2*delay, maxRedialDelay) {
-		connection, err := dial(ctx, t.options.Credential, p.name, p.address, purposeMessages)
+		connection, err := dial(ctx, t.options.Credential, p.name, p.address, purpose)
 		if err == nil {
 			startedAt := time.Now()
-			err = c.sendMessages(ctx, connection, t.options.Credential)
+			err = c.sendMessages(ctx, connection, t.options.Credential, p.outbound)
 			if time.Since(startedAt) > maxRedialDelay {
 				delay, lastError = minRedialDelay, ""
 			}
-			if isPrimary {
+			isRepaired := errors.Is(err, os.ErrDeadlineExceeded) && p.outbound.isAnswered()
+			if isPrimary && !isRepaired {
+				p.outbound.reset()
 				t.options.Disconnect(p.name)
 			}
 		}
@@ -121,13 +137,15 @@ func (t *Transport) maintainChannel(ctx context.Context, p *peer, c *channel) {
 }
 
 // sendMessages writes the queue to connection until the connection fails, and returns why.
-func (c *channel) sendMessages(ctx context.Context, connection *tls.Conn, credential *pki.Credential) error {
+func (c *channel) sendMessages(
+	ctx context.Context, connection *tls.Conn, credential *pki.Credential, out *outbound,
+) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	context.AfterFunc(ctx, func() { _ = connection.NetConn().Close() })
-	go func() { cancel(receiveKeepalives(connection, credential)) }()
+	go func() { cancel(receiveKeepalives(connection, credential, out)) }()
 	for len(c.queue) > 0 { // what the previous connection left is out of date
-		c.queuedBytes.Add(-int64(len(<-c.queue)))
+		c.queuedBytes.Add(-int64(len((<-c.queue).Message)))
 	}
 	c.connected.Store(true)
 	defer c.connected.Store(false)
@@ -136,9 +154,12 @@ func (c *channel) sendMessages(ctx context.Context, connection *tls.Conn, creden
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
-		case data := <-c.queue:
-			c.queuedBytes.Add(-int64(len(data)))
-			err := WriteFrame(writer, data)
+		case frame := <-c.queue:
+			c.queuedBytes.Add(-int64(len(frame.Message)))
+			var err error
+			if frame.Header == nil || !out.isDelivered(frame) {
+				err = WriteFrame(writer, frame.Header, frame.Message)
+			}
 			if err == nil && len(c.queue) == 0 {
 				err = writer.Flush()
 			}
@@ -153,10 +174,14 @@ func getRemote(connection *tls.Conn) pki.Peer {
 	return pki.GetPeer(connection.ConnectionState().PeerCertificates[0])
 }
 
-func receiveKeepalives(connection *tls.Conn, credential *pki.Credential) error {
+func receiveKeepalives(connection *tls.Conn, credential *pki.Credential, out *outbound) error {
+	heardAt := time.Now()
 	for buffer, remote := make([]byte, 64), getRemote(connection); !credential.IsRevoked(remote); {
 		_ = connection.SetReadDeadline(time.Now().Add(keepaliveTimeout)) // fails only if Read does
-		if _, err := connection.Read(buffer); err != nil {
+		if _, err := connection.Read(buffer); err == nil {
+			heardAt = time.Now()
+		} else if !errors.Is(err, os.ErrDeadlineExceeded) || !out.isAnswered() ||
+			time.Since(heardAt) > repairedKeepaliveTimeout {
 			return err
 		}
 	}

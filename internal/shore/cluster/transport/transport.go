@@ -2,7 +2,8 @@
 // drops messages rather than wait for a peer.
 //
 // A node dials two connections to each peer, so that bulk data never delays a heartbeat. Messages
-// flow from the dialer; the other direction carries only keepalives.
+// flow from the dialer; the other direction carries only keepalives. A DTLS session to the same port repairs the
+// ordinary messages that TCP is slow to deliver (package repair).
 package transport
 
 import (
@@ -20,28 +21,34 @@ import (
 
 	"twinsync.example/twinsync/internal/base/anonymous"
 	"twinsync.example/twinsync/internal/ops/pki"
+	"twinsync.example/twinsync/internal/shore/cluster/transport/repair"
 )
 
 // The first byte of a connection.
 const (
-	purposeMessages = 1
-	purposeStream   = 2
-	purposeRequest  = 3
+	purposeBulk    = 1
+	purposeStream  = 2
+	purposeRequest = 3
+	purposeOrdered = 4
 )
 
 const (
 	handshakeTimeout  = 5 * time.Second
 	keepaliveInterval = time.Second
 	// keepaliveTimeout replaces a connection across a partition, on which TCP would back off for minutes.
-	keepaliveTimeout  = 3 * time.Second
-	maxHandshakeCount = 1024
-	bufferBytes       = 64 << 10
+	keepaliveTimeout = 3 * time.Second
+	// repairedKeepaliveTimeout applies instead while datagrams pass.
+	repairedKeepaliveTimeout = 30 * time.Second
+	maxHandshakeCount        = 1024
+	bufferBytes              = 64 << 10
 )
 
 // Options configure a transport. The callbacks run concurrently on its goroutines.
 type Options struct {
-	Credential      *pki.Credential
-	Listener        net.Listener
+	Credential *pki.Credential
+	Listener   net.Listener
+	// Socket, unless it is nil, has the port of Listener. The transport closes it.
+	Socket          *net.UDPConn
 	Logger          *slog.Logger
 	MaxMessageBytes int
 	// Receive owns data. An error closes the connection.
@@ -56,26 +63,32 @@ type Options struct {
 
 // Transport is safe for concurrent use.
 type Transport struct {
-	options Options
-	ctx     context.Context
-	cancel  context.CancelFunc
-	workers sync.WaitGroup
-	mutex   sync.Mutex
-	peers   map[string]*peer
+	options  Options
+	ctx      context.Context
+	cancel   context.CancelFunc
+	workers  sync.WaitGroup
+	mutex    sync.Mutex
+	peers    map[string]*peer
+	inbounds map[string]*inbound
 	// handshakes holds the accepted connections that have not authenticated.
 	handshakes anonymous.Connections
 }
 
 // New returns a transport that closes options.Listener when it is closed.
 func New(options Options) *Transport {
-	t := &Transport{options: options, peers: map[string]*peer{}}
+	t := &Transport{options: options, peers: map[string]*peer{}, inbounds: map[string]*inbound{}}
 	t.handshakes.Limit = maxHandshakeCount
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	return t
 }
 
 // Serve starts to accept connections.
-func (t *Transport) Serve() { t.workers.Go(t.acceptConnections) }
+func (t *Transport) Serve() {
+	t.workers.Go(t.acceptConnections)
+	if t.options.Socket != nil {
+		t.workers.Go(t.acceptSessions)
+	}
+}
 
 // Close returns once no callback is running. It may be called again.
 func (t *Transport) Close() {
@@ -119,13 +132,13 @@ func (t *Transport) serveConnection(raw net.Conn) error {
 	}
 	_ = raw.SetDeadline(time.Time{})
 	switch remote := getRemote(connection); purpose {
-	case purposeMessages:
+	case purposeBulk, purposeOrdered:
 		t.wakePeer(remote.Node)
 		t.workers.Go(func() {
 			defer cancel()
 			t.sendKeepalives(ctx, connection, remote)
 		})
-		return t.receiveMessages(reader, remote.Node)
+		return t.receiveMessages(reader, remote.Node, purpose)
 	case purposeRequest:
 		_ = raw.SetDeadline(time.Now().Add(streamIdleTimeout))
 		return errors.Join(t.serveRequest(reader, connection), connection.Close())
@@ -152,25 +165,34 @@ func (t *Transport) sendKeepalives(ctx context.Context, connection net.Conn, rem
 	}
 }
 
-func (t *Transport) receiveMessages(reader io.Reader, from string) error {
+func (t *Transport) receiveMessages(reader io.Reader, from string, purpose byte) error {
 	for {
-		data, err := ReadFrame(reader, t.options.MaxMessageBytes)
+		data, err := ReadFrame(reader, t.options.MaxMessageBytes+repair.MaxHeaderBytes)
 		if err != nil {
 			return err
 		}
-		if err := t.options.Receive(from, data); err != nil {
+		if purpose == purposeOrdered {
+			_, err = t.receivePacket(from, data)
+		} else {
+			err = t.options.Receive(from, data)
+		}
+		if err != nil {
 			t.options.Logger.Warn("invalid message", "node", from, "error", err)
 			return err
 		}
 	}
 }
 
-// WriteFrame writes data after its length as four little-endian bytes.
-func WriteFrame(writer io.Writer, data []byte) error {
-	if _, err := writer.Write(binary.LittleEndian.AppendUint32(nil, uint32(len(data)))); err != nil {
-		return err
+// WriteFrame writes the concatenation of parts after its length as four little-endian bytes.
+func WriteFrame(writer io.Writer, parts ...[]byte) error {
+	size := 0
+	for _, part := range parts {
+		size += len(part)
 	}
-	_, err := writer.Write(data)
+	_, err := writer.Write(binary.LittleEndian.AppendUint32(nil, uint32(size)))
+	for index := 0; index < len(parts) && err == nil; index++ {
+		_, err = writer.Write(parts[index])
+	}
 	return err
 }
 

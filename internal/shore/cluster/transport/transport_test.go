@@ -24,15 +24,17 @@ type testNode struct {
 }
 
 func startTestNode(test *testing.T, credential *pki.Credential) *testNode {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		test.Fatal(err)
-	}
+	return startTestNodeOn(test, credential, expect.Must(net.Listen("tcp", "127.0.0.1:0")), nil)
+}
+
+func startTestNodeOn(
+	test *testing.T, credential *pki.Credential, listener net.Listener, socket *net.UDPConn,
+) *testNode {
 	n := &testNode{
 		address: listener.Addr().String(), received: make(chan string, 1<<16), disconnected: make(chan string, 1<<10),
 	}
 	n.Transport = New(Options{
-		Credential: credential, Listener: listener, Logger: slog.New(slog.DiscardHandler),
+		Credential: credential, Listener: listener, Socket: socket, Logger: slog.New(slog.DiscardHandler),
 		MaxMessageBytes: testMessageBytes,
 		Receive: func(from string, data []byte) error {
 			n.received <- from + ":" + string(data)
