@@ -6,3 +6,7 @@ package api
 
 // SiteHeader names a request header that restricts a request to one site, whatever its patterns.
 const SiteHeader = "Twinsync-Site"
+
+// UnverifiedHeader names a request header. With the value "true", a replica answers from its last state without a
+// quorum, and marks the reply as unverified.
+const UnverifiedHeader = "Twinsync-Unverified"

@@ -30,12 +30,18 @@ const DefaultTimeout = 30 * time.Second
 
 // Options configures a Client.
 type Options struct {
-	// URLs holds the nodes' base URLs, the preferred one first. Off loopback they must be https.
+	// URLs holds the nodes' base URLs, the preferred one first, unless another is nearer by over 10 ms.
+	// Off loopback they must be https.
 	URLs  []string
 	Token string
 	// TLSConfig verifies the nodes' certificates. Nil selects the system's roots.
 	TLSConfig *tls.Config
 	Timeout   time.Duration
+	// Linearizable makes each GetValues wait for a quorum, so that it also returns what other clients have seen.
+	Linearizable bool
+	// Unverified reads a twin's last values, history and alarms even without a quorum. Every value is stale, and can be
+	// older than one that was returned before. Every other call fails. Use a separate Client for that.
+	Unverified bool
 }
 
 // Client is safe for concurrent use.
@@ -47,6 +53,8 @@ type Client struct {
 	pool        *failover.Pool
 	routes      routeCache
 	pointQueues pointQueues
+	roundTrips  failover.RoundTrips
+	session     failover.Session
 }
 
 // New validates options. It opens no connection.
@@ -60,14 +68,23 @@ func New(options Options) (*Client, error) {
 		}
 	}
 	options.URLs, options.Timeout = slices.Clone(options.URLs), cmp.Or(options.Timeout, DefaultTimeout)
-	transport := failover.NewTransport(options.TLSConfig)
-	return &Client{
+	c := &Client{
 		options:     options,
 		header:      http.Header{"Authorization": {"Bearer " + options.Token}},
-		transport:   transport,
-		pool:        failover.NewPool(transport, options.URLs),
+		transport:   failover.NewTransport(options.TLSConfig),
 		pointQueues: pointQueues{bySite: map[string][]*pointBatch{}},
-	}, nil
+	}
+	if options.Unverified {
+		c.header.Set(api.UnverifiedHeader, "true")
+	}
+	c.pool = c.newPool(options.URLs)
+	return c, nil
+}
+
+func (c *Client) newPool(urls []string) *failover.Pool {
+	pool := failover.NewPool(c.transport, urls)
+	pool.RoundTrips = &c.roundTrips
+	return pool
 }
 
 func validateURL(text string) error {
@@ -92,8 +109,17 @@ func (c *Client) restrictToSite(ctx context.Context, site string) context.Contex
 	return failover.WithHeader(ctx, header)
 }
 
-// callWithDelay sends request to the nodes that findPool returns for selections.
+// callWithDelay is send for a reply that shows the state of the selected sites without their positions.
 func callWithDelay[Request, Response any](
+	ctx context.Context, c *Client, hedgeDelay time.Duration, method failover.Method[Request, Response],
+	request *Request, selections ...string,
+) (*Response, error) {
+	defer c.session.Invalidate(listSelectedSites(selections)...)
+	return send(ctx, c, hedgeDelay, method, request, selections...)
+}
+
+// send sends request to the nodes that findPool returns for selections.
+func send[Request, Response any](
 	ctx context.Context, c *Client, hedgeDelay time.Duration, method failover.Method[Request, Response],
 	request *Request, selections ...string,
 ) (*Response, error) {
@@ -141,14 +167,15 @@ func checkComplete(response interface{ GetUnavailableSites() []*apiv1.SiteError 
 
 // ListSites returns the sites that the token may read.
 func (c *Client) ListSites(ctx context.Context) ([]*apiv1.Site, error) {
-	response, err := call(ctx, c, failover.Stub.ListSites, &apiv1.ListSitesRequest{})
+	response, err := send(ctx, c, failover.SilenceTimeout, failover.Stub.ListSites, &apiv1.ListSitesRequest{})
 	return response.GetSites(), err
 }
 
 // GetStatus returns one replica's state for each site that matches site; "" matches all.
 // To see one particular replica, use a Client with only its URL.
 func (c *Client) GetStatus(ctx context.Context, site string) ([]*apiv1.SiteStatus, error) {
-	response, err := call(ctx, c, failover.Stub.GetStatus, &apiv1.GetStatusRequest{Site: site}, site)
+	response, err := send(ctx, c, failover.SilenceTimeout, failover.Stub.GetStatus,
+		&apiv1.GetStatusRequest{Site: site}, site)
 	return response.GetSites(), checkComplete(response, err)
 }
 

@@ -17,7 +17,7 @@ const maxBatchStreamCount = 1000
 
 // pointQueues coalesces concurrent reads of single streams, because a stream costs a node far less
 // than a request (journal/measurements/point-reads.md). Each site has one request in flight. A read joins only
-// a request that is not yet sent, so it stays linearizable.
+// a request that is not yet sent, so it presents all that its caller has seen.
 type pointQueues struct {
 	mutex sync.Mutex
 	// bySite has an entry for each site with a request in flight: its unsent batches, in order.

@@ -17,8 +17,8 @@ import (
 
 const (
 	// A message's age counts from the request's send time, so a slow start and the drift margin make every
-	// later message seem older. If all messages of one renewalWindow seem older than maxMessageAge, a new
-	// request resets that error.
+	// later message seem older. If all messages of one renewalWindow seem older than maxMessageAge and the
+	// round trips of a start, a new request resets that error.
 	renewalWindow = 5 * time.Second
 	maxMessageAge = 50 * time.Millisecond
 )
@@ -90,11 +90,13 @@ func (f *follower[Request, Message]) run(ctx context.Context, r route) error {
 				return errRenew
 			}
 			cursors, isOutageReported = [][]byte{progress.GetCursor()}, false
+			r.client.session.Observe(progress)
+			r.client.startDiscovery(now)
 			handlerErr = f.handle(message, createdAt)
 			if handlerErr != nil {
 				return handlerErr
 			}
-			if now-createdAt <= maxMessageAge {
+			if now-createdAt <= maxMessageAge+failover.StartRoundTripCount*r.pool.GetLongestRoundTrip() {
 				lastOnTimeAt = now
 			} else if now-lastOnTimeAt > renewalWindow {
 				return errRenew

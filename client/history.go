@@ -56,6 +56,8 @@ type Series struct {
 	Gaps           []*apiv1.Gap
 	// Progress is the estimated share of the query that is complete, from 0 to 1.
 	Progress float64
+	// IsUnverified means that the Client has Options.Unverified, so the series can lack what was saved last.
+	IsUnverified bool
 }
 
 // ReadHistory passes the saved samples and the gaps of a query to visit, one device after
@@ -70,6 +72,7 @@ func (c *Client) ReadHistory(ctx context.Context, query Query, visit func(*Serie
 	var partial PartialError
 	for index, r := range routes {
 		reader := historyReader{series: Series{Site: r.site}, visit: func(series *Series) error {
+			c.session.Invalidate(r.site)
 			series.Progress = (float64(index) + series.Progress) / float64(len(routes))
 			return visit(series)
 		}}
@@ -151,7 +154,7 @@ func (r *historyReader) handleMessage(message *apiv1.StreamHistoryResponse) erro
 		r.series.Device, r.delivered = message.GetDevice(), map[string]deliveredRange{}
 	}
 	for _, chunk := range message.GetChunks() {
-		r.series.Progress = message.GetProgress()
+		r.series.Progress, r.series.IsUnverified = message.GetProgress(), message.GetUnverified()
 		if err := r.decodeChunk(chunk); err != nil {
 			return err
 		}

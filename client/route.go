@@ -25,8 +25,9 @@ const (
 
 // route holds the nodes that serve one site.
 type route struct {
-	site string
-	pool *failover.Pool
+	site   string
+	pool   *failover.Pool
+	client *Client
 	// patterns holds those that select the site. Another site's pattern would fail once that site is removed.
 	patterns []string
 	// isOptional means that the site's absence is no error, and hasOtherSites that it becomes so after a message.
@@ -67,24 +68,44 @@ func (c *Client) listHosts(site *apiv1.Site) []string {
 	return hosts
 }
 
-// findPool returns the nodes for a unary call. selections holds the call's patterns, site or
-// lease ID, each of which starts with a site. It never waits: any node answers, so a missing or
-// outdated route only costs a forward.
-func (c *Client) findPool(selections []string) *failover.Pool {
-	if len(selections) == 0 || c.pool.Len() == 1 {
-		return c.pool
-	}
-	site, _, _ := strings.Cut(selections[0], "/")
-	for _, selection := range selections[1:] {
-		if other, _, _ := strings.Cut(selection, "/"); other != site {
-			return c.pool
+// listSelectedSites returns the sites of a call's patterns, site or lease ID, each of which starts with a site. It
+// returns none if the call can concern any site.
+func listSelectedSites(selections []string) (sites []string) {
+	for _, selection := range selections {
+		site, _, _ := strings.Cut(selection, "/")
+		// A condition can omit its site and device.
+		if site == "" || strings.ContainsAny(site, "*<>=!") {
+			return nil
+		}
+		if len(sites) == 0 || site != sites[len(sites)-1] {
+			sites = append(sites, site)
 		}
 	}
-	now := clock.GetElapsed()
+	return sites
+}
+
+// startDiscovery refreshes the routes and the round trips in the background, if that is due.
+func (c *Client) startDiscovery(now time.Duration) {
 	refreshAt := c.routes.refreshAt.Load()
-	if int64(now) >= refreshAt && c.routes.refreshAt.CompareAndSwap(refreshAt, int64(now+discoveryInterval)) {
+	if c.pool.Len() > 1 && int64(now) >= refreshAt &&
+		c.routes.refreshAt.CompareAndSwap(refreshAt, int64(now+discoveryInterval)) {
+		go c.roundTrips.Measure(context.Background(), c.transport, c.options.URLs)
 		go c.refreshRoutes()
 	}
+}
+
+// findPool returns the nodes for a unary call. It never waits: any node answers, so a missing or
+// outdated route only costs a forward.
+func (c *Client) findPool(selections []string) *failover.Pool {
+	now := clock.GetElapsed()
+	if len(selections) > 0 {
+		c.startDiscovery(now)
+	}
+	sites := listSelectedSites(selections)
+	if len(sites) != 1 {
+		return c.pool
+	}
+	site := sites[0]
 	table := c.routes.table.Load()
 	if table != nil && now-table.listedAt < maxRouteAge && table.poolBySite[site] != nil {
 		return table.poolBySite[site]
@@ -110,7 +131,7 @@ func (c *Client) refreshRoutes() {
 		case previous != nil && previous.poolBySite[name] != nil && previous.poolBySite[name].HasURLs(urls):
 			table.poolBySite[name] = previous.poolBySite[name]
 		default:
-			table.poolBySite[name] = failover.NewPool(c.transport, urls)
+			table.poolBySite[name] = c.newPool(urls)
 		}
 	}
 	c.routes.table.Store(table)
@@ -136,7 +157,7 @@ func (c *Client) findRoutes(ctx context.Context, patterns []pattern.Pattern) ([]
 	}
 	var routes []route
 	for _, site := range sites {
-		r := route{site: site.GetName()}
+		r := route{site: site.GetName(), client: c}
 		for _, p := range patterns {
 			if p.Site.Match(r.site) {
 				r.patterns = append(r.patterns, p.String())
@@ -147,7 +168,7 @@ func (c *Client) findRoutes(ctx context.Context, patterns []pattern.Pattern) ([]
 			continue
 		}
 		// A stream can outlast all of the site's present hosts, and any node forwards it.
-		r.pool = failover.NewPool(c.transport, slices.Concat(c.splitURLs(site)))
+		r.pool = c.newPool(slices.Concat(c.splitURLs(site)))
 		routes = append(routes, r)
 	}
 	return routes, nil

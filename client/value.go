@@ -67,6 +67,8 @@ type Value struct {
 	Decimated bool
 	// IsHeld means that the source measured Number earlier, and that its server still reported it at AsOf.
 	IsHeld bool
+	// IsUnverified means that the Client has Options.Unverified. The value is stale.
+	IsUnverified bool
 	// DisputedSince is set if Quality is Disputed. The held values from then up to AsOf are disputed.
 	DisputedSince time.Time
 
@@ -122,6 +124,7 @@ func (v *Value) GetProto() *apiv1.Value {
 		Shed:         v.Shed,
 		Decimated:    v.Decimated,
 		Held:         v.IsHeld,
+		Unverified:   v.IsUnverified,
 	}
 	if v.TimeResolution != 0 {
 		message.TimeResolution = durationpb.New(v.TimeResolution)
@@ -143,9 +146,9 @@ func (v *Value) GetProto() *apiv1.Value {
 	return message
 }
 
-// GetValues returns the newest saved value of each stream that matches a pattern. No call
-// returns an older value than an earlier call did, whichever nodes answer. Concurrent calls for
-// one stream each share requests.
+// GetValues returns the newest saved value of each stream that matches a pattern, as the nearest replica has it.
+// That is never older than what the Client had returned or delivered before the call, whichever nodes answer. See also
+// Options.Linearizable. Concurrent calls for one stream each share requests.
 func (c *Client) GetValues(ctx context.Context, patterns ...string) ([]Value, error) {
 	if len(patterns) == 1 && pattern.Glob(patterns[0]).IsLiteral() {
 		if parsed, err := pattern.Parse(patterns[0]); err == nil {
@@ -157,7 +160,13 @@ func (c *Client) GetValues(ctx context.Context, patterns ...string) ([]Value, er
 
 func (c *Client) requestValues(ctx context.Context, patterns []string) ([]Value, error) {
 	sentAt := clock.GetElapsed()
-	response, err := call(ctx, c, failover.Stub.GetSnapshot, &apiv1.GetValuesRequest{Streams: patterns}, patterns...)
+	read := c.session.BeginRead(sentAt, listSelectedSites(patterns)...)
+	request := &apiv1.GetValuesRequest{Streams: patterns}
+	if !c.options.Linearizable {
+		request.Positions = read.Positions
+	}
+	response, err := send(ctx, c, failover.SilenceTimeout, failover.Stub.GetSnapshot, request, patterns...)
+	c.session.FinishRead(read, response.GetPositions())
 	var values []Value
 	for _, message := range response.GetSites() {
 		update, err := newSiteState(message.GetProgress().GetSite()).applyMessage(message, sentAt)
@@ -172,6 +181,7 @@ func (c *Client) requestValues(ctx context.Context, patterns []string) ([]Value,
 		for _, device := range update.Devices {
 			for channel := range device.Channels {
 				values = append(values, device.getValue(channel, sentAt))
+				values[len(values)-1].IsUnverified = response.GetUnverified()
 			}
 		}
 	}

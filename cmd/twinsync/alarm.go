@@ -91,7 +91,7 @@ func newRuleRemoveCommand() *cobra.Command {
 func newAlarmListCommand() *cobra.Command {
 	request := &apiv1.ListAlarmsRequest{}
 	var states, severities []string
-	command := attachReader(&cobra.Command{
+	command := attachUnverifiedReader(&cobra.Command{
 		Use: "list [PATTERN...]", Short: "Print the alarms that are not normal, the most urgent first",
 	}, func(r *reader) error {
 		var stateErr, severityErr error
@@ -138,7 +138,7 @@ func parseEnums[Enum interface {
 func newAlarmJournalCommand() *cobra.Command {
 	request := &apiv1.ListAlarmEventsRequest{}
 	var period time.Duration
-	command := attachReader(&cobra.Command{
+	command := attachUnverifiedReader(&cobra.Command{
 		Use: "journal [PATTERN...]", Short: "Print one site's transitions and acknowledgements, oldest first",
 	}, func(r *reader) error {
 		request.Streams = r.arguments

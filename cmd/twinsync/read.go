@@ -19,6 +19,7 @@ import (
 	"twinsync.example/twinsync/internal/base/duration"
 	"twinsync.example/twinsync/internal/consumer/console"
 	"twinsync.example/twinsync/internal/consumer/export"
+	"twinsync.example/twinsync/internal/protocol/failover"
 )
 
 // reader is what a command that calls the API works with.
@@ -51,6 +52,7 @@ func attachReader(command *cobra.Command, run func(*reader) error) *cobra.Comman
 		if err != nil {
 			return err
 		}
+		r.options.Unverified, _ = flags.GetBool(unverifiedFlag) // It is false for a command without that flag.
 		r.client, err = client.New(r.options)
 		if err != nil {
 			return err
@@ -59,9 +61,23 @@ func attachReader(command *cobra.Command, run func(*reader) error) *cobra.Comman
 		r.ctx = command.Context()
 		r.arguments = arguments
 		r.printer = console.NewPrinter(command.OutOrStdout(), r.isJSON)
-		return cmp.Or(run(r), r.printer.Flush())
+		err = cmp.Or(run(r), r.printer.Flush())
+		if r.options.Unverified && err == nil {
+			command.PrintErrln("warning: unverified: this is one twin's last state, and can lack what was saved later")
+		} else if !r.options.Unverified && flags.Lookup(unverifiedFlag) != nil && failover.IsUnavailable(err) {
+			err = fmt.Errorf("%w\nWithout a quorum, --%s shows a running twin's last state", err, unverifiedFlag)
+		}
+		return err
 	}
 	return command
+}
+
+const unverifiedFlag = "unverified"
+
+// attachUnverifiedReader is attachReader for a command that can also read without a quorum.
+func attachUnverifiedReader(command *cobra.Command, run func(*reader) error) *cobra.Command {
+	command.Flags().Bool(unverifiedFlag, false, "read a twin's last state, even without a quorum; every value is stale")
+	return attachReader(command, run)
 }
 
 // getPatterns returns the arguments, or a pattern for every stream if there are none.
@@ -81,7 +97,7 @@ func (r *reader) ignoreInterrupt(err error) error {
 }
 
 func newGetCommand() *cobra.Command {
-	return attachReader(&cobra.Command{
+	return attachUnverifiedReader(&cobra.Command{
 		Use: "get [PATTERN...]", Short: "Print current values with their bounds and ages",
 		Example: "  twinsync get 'fenmark/wtg0001/*'",
 	}, func(r *reader) error {
@@ -157,7 +173,7 @@ func newHistoryCommand() *cobra.Command {
 	var span rangeFlags
 	var path, format string
 	var window time.Duration
-	command := attachReader(&cobra.Command{
+	command := attachUnverifiedReader(&cobra.Command{
 		Use: "history PATTERN...", Short: "Export saved samples and gaps, or print their statistics",
 		Args: cobra.MinimumNArgs(1),
 		Example: "  twinsync history 'fenmark/wtg0001/*' --from 1h --output wtg0001.parquet\n  twinsync history " +

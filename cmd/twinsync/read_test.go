@@ -159,3 +159,28 @@ func TestWatchPrintsAnnouncementsAndTheOnsetOfStaleness(t *testing.T) {
 	}
 	expect.NoError(t, lines.Err())
 }
+
+func TestReadCommandsOfferTheLastStateWithoutAQuorum(t *testing.T) {
+	c, device := startReadCluster(t)
+	expect.NoError(t, runReadCommand(t.Context(), io.Discard, "alarm", "rule", "set", "hot", "temperature > 50"))
+	device.Write(apitest.Readings{"temperature": 60.0})
+	for _, node := range c.Nodes {
+		node.SetMode(apitest.Site, apitest.Isolated)
+	}
+	for command, expected := range map[string]string{
+		"get fenmark/wtg1/temperature":     "STALE, UNVERIFIED",
+		"history fenmark/wtg1/temperature": ",good,",
+		"alarm list":                       "hot",
+		"alarm journal":                    "hot",
+	} {
+		err := runReadCommand(t.Context(), io.Discard, strings.Fields(command)...)
+		if err == nil || !strings.Contains(err.Error(), "--unverified") {
+			t.Errorf("%s failed with %v, expected a mention of --unverified", command, err)
+		}
+		var output strings.Builder
+		expect.NoError(t, runReadCommand(t.Context(), &output, strings.Fields(command+" --unverified")...))
+		if !strings.Contains(output.String(), expected) {
+			t.Errorf("%s --unverified printed %q, expected %q", command, output.String(), expected)
+		}
+	}
+}

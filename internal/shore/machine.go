@@ -140,7 +140,10 @@ func (m *Machine) GetDigest() uint64 {
 }
 
 // ReleaseOutputs implements core.Digester.
-func (m *Machine) ReleaseOutputs(index uint64) { m.acknowledgements.publishThrough(index) }
+func (m *Machine) ReleaseOutputs(index uint64) {
+	m.acknowledgements.publishThrough(index)
+	m.Twin.MarkVerified(index)
+}
 
 // ListClockLeadsMs implements core.ClockWitness with the devices' health.
 func (m *Machine) ListClockLeadsMs() (leadsMs []int64) {

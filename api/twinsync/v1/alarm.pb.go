@@ -712,8 +712,10 @@ type ListAlarmRulesResponse struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Rules            []*AlarmRule           `protobuf:"bytes,1,rep,name=rules,proto3" json:"rules,omitempty"`
 	UnavailableSites []*SiteError           `protobuf:"bytes,2,rep,name=unavailable_sites,json=unavailableSites,proto3" json:"unavailable_sites,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The request had the header Twinsync-Unverified, so the reply can lack what was saved last.
+	Unverified    bool `protobuf:"varint,3,opt,name=unverified,proto3" json:"unverified,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListAlarmRulesResponse) Reset() {
@@ -758,6 +760,13 @@ func (x *ListAlarmRulesResponse) GetUnavailableSites() []*SiteError {
 		return x.UnavailableSites
 	}
 	return nil
+}
+
+func (x *ListAlarmRulesResponse) GetUnverified() bool {
+	if x != nil {
+		return x.Unverified
+	}
+	return false
 }
 
 // Alarm is the state of one rule for one stream.
@@ -1359,8 +1368,10 @@ type ListAlarmsResponse struct {
 	// These two ignore the filters too.
 	UnfilteredCount     uint32 `protobuf:"varint,4,opt,name=unfiltered_count,json=unfilteredCount,proto3" json:"unfiltered_count,omitempty"`
 	UnacknowledgedCount uint32 `protobuf:"varint,5,opt,name=unacknowledged_count,json=unacknowledgedCount,proto3" json:"unacknowledged_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The request had the header Twinsync-Unverified, so the reply can lack what was saved last.
+	Unverified    bool `protobuf:"varint,6,opt,name=unverified,proto3" json:"unverified,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListAlarmsResponse) Reset() {
@@ -1426,6 +1437,13 @@ func (x *ListAlarmsResponse) GetUnacknowledgedCount() uint32 {
 		return x.UnacknowledgedCount
 	}
 	return 0
+}
+
+func (x *ListAlarmsResponse) GetUnverified() bool {
+	if x != nil {
+		return x.Unverified
+	}
+	return false
 }
 
 type WatchAlarmsRequest struct {
@@ -1799,8 +1817,10 @@ type ListAlarmEventsResponse struct {
 	Events []*AlarmEvent `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
 	// The after_sequence of the next page, or 0 after the last.
 	NextAfterSequence uint64 `protobuf:"varint,2,opt,name=next_after_sequence,json=nextAfterSequence,proto3" json:"next_after_sequence,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The request had the header Twinsync-Unverified, so the reply can lack what was saved last.
+	Unverified    bool `protobuf:"varint,3,opt,name=unverified,proto3" json:"unverified,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListAlarmEventsResponse) Reset() {
@@ -1847,6 +1867,13 @@ func (x *ListAlarmEventsResponse) GetNextAfterSequence() uint64 {
 	return 0
 }
 
+func (x *ListAlarmEventsResponse) GetUnverified() bool {
+	if x != nil {
+		return x.Unverified
+	}
+	return false
+}
+
 var File_twinsync_v1_alarm_proto protoreflect.FileDescriptor
 
 const file_twinsync_v1_alarm_proto_rawDesc = "" +
@@ -1881,10 +1908,13 @@ const file_twinsync_v1_alarm_proto_rawDesc = "" +
 	"request_id\x18\x04 \x01(\tR\trequestId\"\x1a\n" +
 	"\x18RemoveAlarmRulesResponse\"+\n" +
 	"\x15ListAlarmRulesRequest\x12\x12\n" +
-	"\x04site\x18\x01 \x01(\tR\x04site\"\x8b\x01\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\"\xab\x01\n" +
 	"\x16ListAlarmRulesResponse\x12,\n" +
 	"\x05rules\x18\x01 \x03(\v2\x16.twinsync.v1.AlarmRuleR\x05rules\x12C\n" +
-	"\x11unavailable_sites\x18\x02 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites\"\x86\x05\n" +
+	"\x11unavailable_sites\x18\x02 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites\x12\x1e\n" +
+	"\n" +
+	"unverified\x18\x03 \x01(\bR\n" +
+	"unverified\"\x86\x05\n" +
 	"\x05Alarm\x12\x12\n" +
 	"\x04rule\x18\x01 \x01(\tR\x04rule\x12\x16\n" +
 	"\x06stream\x18\x02 \x01(\tR\x06stream\x121\n" +
@@ -1954,14 +1984,17 @@ const file_twinsync_v1_alarm_proto_rawDesc = "" +
 	"\x06_stale\"6\n" +
 	"\bAlarmKey\x12\x12\n" +
 	"\x04rule\x18\x01 \x01(\tR\x04rule\x12\x16\n" +
-	"\x06stream\x18\x02 \x01(\tR\x06stream\"\x84\x02\n" +
+	"\x06stream\x18\x02 \x01(\tR\x06stream\"\xa4\x02\n" +
 	"\x12ListAlarmsResponse\x12*\n" +
 	"\x06alarms\x18\x01 \x03(\v2\x12.twinsync.v1.AlarmR\x06alarms\x12\x1f\n" +
 	"\vtotal_count\x18\x02 \x01(\rR\n" +
 	"totalCount\x12C\n" +
 	"\x11unavailable_sites\x18\x03 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites\x12)\n" +
 	"\x10unfiltered_count\x18\x04 \x01(\rR\x0funfilteredCount\x121\n" +
-	"\x14unacknowledged_count\x18\x05 \x01(\rR\x13unacknowledgedCount\"H\n" +
+	"\x14unacknowledged_count\x18\x05 \x01(\rR\x13unacknowledgedCount\x12\x1e\n" +
+	"\n" +
+	"unverified\x18\x06 \x01(\bR\n" +
+	"unverified\"H\n" +
 	"\x12WatchAlarmsRequest\x12\x18\n" +
 	"\astreams\x18\x01 \x03(\tR\astreams\x12\x18\n" +
 	"\acursors\x18\x02 \x03(\fR\acursors\"\xc1\x01\n" +
@@ -1989,10 +2022,13 @@ const file_twinsync_v1_alarm_proto_rawDesc = "" +
 	"\x02to\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\x12%\n" +
 	"\x0eafter_sequence\x18\x04 \x01(\x04R\rafterSequence\x12\x1b\n" +
 	"\tpage_size\x18\x05 \x01(\rR\bpageSize\x12 \n" +
-	"\vtransitions\x18\x06 \x01(\bR\vtransitions\"z\n" +
+	"\vtransitions\x18\x06 \x01(\bR\vtransitions\"\x9a\x01\n" +
 	"\x17ListAlarmEventsResponse\x12/\n" +
 	"\x06events\x18\x01 \x03(\v2\x17.twinsync.v1.AlarmEventR\x06events\x12.\n" +
-	"\x13next_after_sequence\x18\x02 \x01(\x04R\x11nextAfterSequence*u\n" +
+	"\x13next_after_sequence\x18\x02 \x01(\x04R\x11nextAfterSequence\x12\x1e\n" +
+	"\n" +
+	"unverified\x18\x03 \x01(\bR\n" +
+	"unverified*u\n" +
 	"\bSeverity\x12\x18\n" +
 	"\x14SEVERITY_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSEVERITY_LOW\x10\x01\x12\x13\n" +

@@ -525,8 +525,10 @@ type GetHistoryResponse struct {
 	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	// The page's site, if it is unavailable and the request spans sites. The next page skips its rest.
 	UnavailableSites []*SiteError `protobuf:"bytes,3,rep,name=unavailable_sites,json=unavailableSites,proto3" json:"unavailable_sites,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The request had the header Twinsync-Unverified, so the reply can lack what was saved last.
+	Unverified    bool `protobuf:"varint,4,opt,name=unverified,proto3" json:"unverified,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetHistoryResponse) Reset() {
@@ -578,6 +580,13 @@ func (x *GetHistoryResponse) GetUnavailableSites() []*SiteError {
 		return x.UnavailableSites
 	}
 	return nil
+}
+
+func (x *GetHistoryResponse) GetUnverified() bool {
+	if x != nil {
+		return x.Unverified
+	}
+	return false
 }
 
 type StreamHistoryRequest struct {
@@ -798,7 +807,9 @@ type StreamHistoryResponse struct {
 	Device string                 `protobuf:"bytes,1,opt,name=device,proto3" json:"device,omitempty"`
 	Chunks []*Chunk               `protobuf:"bytes,2,rep,name=chunks,proto3" json:"chunks,omitempty"`
 	// The estimated share of the request that is complete, from 0 to 1.
-	Progress      float64 `protobuf:"fixed64,3,opt,name=progress,proto3" json:"progress,omitempty"`
+	Progress float64 `protobuf:"fixed64,3,opt,name=progress,proto3" json:"progress,omitempty"`
+	// The request had the header Twinsync-Unverified, so the reply can lack what was saved last.
+	Unverified    bool `protobuf:"varint,4,opt,name=unverified,proto3" json:"unverified,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -852,6 +863,13 @@ func (x *StreamHistoryResponse) GetProgress() float64 {
 		return x.Progress
 	}
 	return 0
+}
+
+func (x *StreamHistoryResponse) GetUnverified() bool {
+	if x != nil {
+		return x.Unverified
+	}
+	return false
 }
 
 // Window holds the statistics of one stream: from is inclusive, to exclusive.
@@ -1138,8 +1156,10 @@ type GetWindowsResponse struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Series           []*WindowSeries        `protobuf:"bytes,1,rep,name=series,proto3" json:"series,omitempty"`
 	UnavailableSites []*SiteError           `protobuf:"bytes,2,rep,name=unavailable_sites,json=unavailableSites,proto3" json:"unavailable_sites,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The request had the header Twinsync-Unverified, so the reply can lack what was saved last.
+	Unverified    bool `protobuf:"varint,3,opt,name=unverified,proto3" json:"unverified,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetWindowsResponse) Reset() {
@@ -1186,6 +1206,13 @@ func (x *GetWindowsResponse) GetUnavailableSites() []*SiteError {
 	return nil
 }
 
+func (x *GetWindowsResponse) GetUnverified() bool {
+	if x != nil {
+		return x.Unverified
+	}
+	return false
+}
+
 var File_twinsync_v1_history_proto protoreflect.FileDescriptor
 
 const file_twinsync_v1_history_proto_rawDesc = "" +
@@ -1224,11 +1251,14 @@ const file_twinsync_v1_history_proto_rawDesc = "" +
 	"\x02to\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\x12\x1b\n" +
 	"\tpage_size\x18\x04 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x05 \x01(\tR\tpageToken\"\xae\x01\n" +
+	"page_token\x18\x05 \x01(\tR\tpageToken\"\xce\x01\n" +
 	"\x12GetHistoryResponse\x12+\n" +
 	"\x06series\x18\x01 \x03(\v2\x13.twinsync.v1.SeriesR\x06series\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12C\n" +
-	"\x11unavailable_sites\x18\x03 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites\"\xaf\x01\n" +
+	"\x11unavailable_sites\x18\x03 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites\x12\x1e\n" +
+	"\n" +
+	"unverified\x18\x04 \x01(\bR\n" +
+	"unverified\"\xaf\x01\n" +
 	"\x14StreamHistoryRequest\x12\x18\n" +
 	"\astreams\x18\x01 \x03(\tR\astreams\x12.\n" +
 	"\x04from\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12*\n" +
@@ -1248,11 +1278,14 @@ const file_twinsync_v1_history_proto_rawDesc = "" +
 	"\x0ftime_resolution\x18\n" +
 	" \x01(\v2\x19.google.protobuf.DurationR\x0etimeResolution\x12\x12\n" +
 	"\x04held\x18\v \x03(\bR\x04held\x12\x1a\n" +
-	"\bdisputed\x18\f \x03(\bR\bdisputed\"w\n" +
+	"\bdisputed\x18\f \x03(\bR\bdisputed\"\x97\x01\n" +
 	"\x15StreamHistoryResponse\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\tR\x06device\x12*\n" +
 	"\x06chunks\x18\x02 \x03(\v2\x12.twinsync.v1.ChunkR\x06chunks\x12\x1a\n" +
-	"\bprogress\x18\x03 \x01(\x01R\bprogress\"\xca\x03\n" +
+	"\bprogress\x18\x03 \x01(\x01R\bprogress\x12\x1e\n" +
+	"\n" +
+	"unverified\x18\x04 \x01(\bR\n" +
+	"unverified\"\xca\x03\n" +
 	"\x06Window\x12.\n" +
 	"\x04from\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12*\n" +
 	"\x02to\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\x12\x1d\n" +
@@ -1279,10 +1312,13 @@ const file_twinsync_v1_history_proto_rawDesc = "" +
 	"\astreams\x18\x01 \x03(\tR\astreams\x12.\n" +
 	"\x04from\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12*\n" +
 	"\x02to\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\x121\n" +
-	"\x06length\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x06length\"\x8c\x01\n" +
+	"\x06length\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x06length\"\xac\x01\n" +
 	"\x12GetWindowsResponse\x121\n" +
 	"\x06series\x18\x01 \x03(\v2\x19.twinsync.v1.WindowSeriesR\x06series\x12C\n" +
-	"\x11unavailable_sites\x18\x02 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites*\x8d\x01\n" +
+	"\x11unavailable_sites\x18\x02 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites\x12\x1e\n" +
+	"\n" +
+	"unverified\x18\x03 \x01(\bR\n" +
+	"unverified*\x8d\x01\n" +
 	"\tGapReason\x12\x1a\n" +
 	"\x16GAP_REASON_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12GAP_REASON_NO_DATA\x10\x01\x12\x13\n" +

@@ -1893,8 +1893,10 @@ type GetOverviewResponse struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Devices          []*DeviceOverview      `protobuf:"bytes,1,rep,name=devices,proto3" json:"devices,omitempty"`
 	UnavailableSites []*SiteError           `protobuf:"bytes,2,rep,name=unavailable_sites,json=unavailableSites,proto3" json:"unavailable_sites,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The request had the header Twinsync-Unverified, so the reply can lack what was saved last.
+	Unverified    bool `protobuf:"varint,3,opt,name=unverified,proto3" json:"unverified,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetOverviewResponse) Reset() {
@@ -1939,6 +1941,13 @@ func (x *GetOverviewResponse) GetUnavailableSites() []*SiteError {
 		return x.UnavailableSites
 	}
 	return nil
+}
+
+func (x *GetOverviewResponse) GetUnverified() bool {
+	if x != nil {
+		return x.Unverified
+	}
+	return false
 }
 
 var File_twinsync_v1_status_proto protoreflect.FileDescriptor
@@ -2108,10 +2117,13 @@ const file_twinsync_v1_status_proto_rawDesc = "" +
 	" \x01(\rR\x0edecimatedCount\x122\n" +
 	"\amax_age\x18\v \x01(\v2\x19.google.protobuf.DurationR\x06maxAge\"(\n" +
 	"\x12GetOverviewRequest\x12\x12\n" +
-	"\x04site\x18\x01 \x01(\tR\x04site\"\x91\x01\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\"\xb1\x01\n" +
 	"\x13GetOverviewResponse\x125\n" +
 	"\adevices\x18\x01 \x03(\v2\x1b.twinsync.v1.DeviceOverviewR\adevices\x12C\n" +
-	"\x11unavailable_sites\x18\x02 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites*\xd5\x01\n" +
+	"\x11unavailable_sites\x18\x02 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites\x12\x1e\n" +
+	"\n" +
+	"unverified\x18\x03 \x01(\bR\n" +
+	"unverified*\xd5\x01\n" +
 	"\tLinkState\x12\x1a\n" +
 	"\x16LINK_STATE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15LINK_STATE_CONNECTING\x10\x01\x12\x15\n" +

@@ -313,8 +313,10 @@ type ListStreamsResponse struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Devices          []*DeviceChannels      `protobuf:"bytes,1,rep,name=devices,proto3" json:"devices,omitempty"`
 	UnavailableSites []*SiteError           `protobuf:"bytes,2,rep,name=unavailable_sites,json=unavailableSites,proto3" json:"unavailable_sites,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The request had the header Twinsync-Unverified, so the reply can lack what was saved last.
+	Unverified    bool `protobuf:"varint,3,opt,name=unverified,proto3" json:"unverified,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListStreamsResponse) Reset() {
@@ -359,6 +361,13 @@ func (x *ListStreamsResponse) GetUnavailableSites() []*SiteError {
 		return x.UnavailableSites
 	}
 	return nil
+}
+
+func (x *ListStreamsResponse) GetUnverified() bool {
+	if x != nil {
+		return x.Unverified
+	}
+	return false
 }
 
 type ListUnmatchedPatternsRequest struct {
@@ -418,7 +427,9 @@ func (x *ListUnmatchedPatternsRequest) GetIncludeFormer() bool {
 type ListUnmatchedPatternsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A site without devices may still match a pattern that names no device, so it omits those.
-	Streams       []string `protobuf:"bytes,1,rep,name=streams,proto3" json:"streams,omitempty"`
+	Streams []string `protobuf:"bytes,1,rep,name=streams,proto3" json:"streams,omitempty"`
+	// The request had the header Twinsync-Unverified, so the reply can lack what was saved last.
+	Unverified    bool `protobuf:"varint,2,opt,name=unverified,proto3" json:"unverified,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -458,6 +469,13 @@ func (x *ListUnmatchedPatternsResponse) GetStreams() []string {
 		return x.Streams
 	}
 	return nil
+}
+
+func (x *ListUnmatchedPatternsResponse) GetUnverified() bool {
+	if x != nil {
+		return x.Unverified
+	}
+	return false
 }
 
 // The number of steps times the number of selected streams must not exceed 65,536.
@@ -802,15 +820,21 @@ const file_twinsync_v1_steps_proto_rawDesc = "" +
 	"\x12ListStreamsRequest\x12\x18\n" +
 	"\astreams\x18\x01 \x03(\tR\astreams\x12.\n" +
 	"\x04from\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12*\n" +
-	"\x02to\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\"\x91\x01\n" +
+	"\x02to\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\"\xb1\x01\n" +
 	"\x13ListStreamsResponse\x125\n" +
 	"\adevices\x18\x01 \x03(\v2\x1b.twinsync.v1.DeviceChannelsR\adevices\x12C\n" +
-	"\x11unavailable_sites\x18\x02 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites\"_\n" +
+	"\x11unavailable_sites\x18\x02 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites\x12\x1e\n" +
+	"\n" +
+	"unverified\x18\x03 \x01(\bR\n" +
+	"unverified\"_\n" +
 	"\x1cListUnmatchedPatternsRequest\x12\x18\n" +
 	"\astreams\x18\x01 \x03(\tR\astreams\x12%\n" +
-	"\x0einclude_former\x18\x02 \x01(\bR\rincludeFormer\"9\n" +
+	"\x0einclude_former\x18\x02 \x01(\bR\rincludeFormer\"Y\n" +
 	"\x1dListUnmatchedPatternsResponse\x12\x18\n" +
-	"\astreams\x18\x01 \x03(\tR\astreams\"\xb4\x02\n" +
+	"\astreams\x18\x01 \x03(\tR\astreams\x12\x1e\n" +
+	"\n" +
+	"unverified\x18\x02 \x01(\bR\n" +
+	"unverified\"\xb4\x02\n" +
 	"\x0fGetStepsRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
 	"\adevices\x18\x02 \x03(\tR\adevices\x12\x1a\n" +

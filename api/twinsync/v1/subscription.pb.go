@@ -631,8 +631,11 @@ type GetSnapshotResponse struct {
 	// For each site, the first message of a packed subscription, without a cursor or announcements.
 	Sites            []*SubscribeResponse `protobuf:"bytes,1,rep,name=sites,proto3" json:"sites,omitempty"`
 	UnavailableSites []*SiteError         `protobuf:"bytes,2,rep,name=unavailable_sites,json=unavailableSites,proto3" json:"unavailable_sites,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	Positions        []*ReadPosition      `protobuf:"bytes,3,rep,name=positions,proto3" json:"positions,omitempty"`
+	// The request had the header Twinsync-Unverified, so the reply can lack what was saved last.
+	Unverified    bool `protobuf:"varint,4,opt,name=unverified,proto3" json:"unverified,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetSnapshotResponse) Reset() {
@@ -677,6 +680,20 @@ func (x *GetSnapshotResponse) GetUnavailableSites() []*SiteError {
 		return x.UnavailableSites
 	}
 	return nil
+}
+
+func (x *GetSnapshotResponse) GetPositions() []*ReadPosition {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+func (x *GetSnapshotResponse) GetUnverified() bool {
+	if x != nil {
+		return x.Unverified
+	}
+	return false
 }
 
 var File_twinsync_v1_subscription_proto protoreflect.FileDescriptor
@@ -734,10 +751,14 @@ const file_twinsync_v1_subscription_proto_rawDesc = "" +
 	"\x04rows\x18\x05 \x01(\fR\x04rows\x12*\n" +
 	"\x06values\x18\x06 \x03(\v2\x12.twinsync.v1.ValueR\x06values\x12'\n" +
 	"\x0fexpired_streams\x18\a \x03(\tR\x0eexpiredStreams\x12'\n" +
-	"\x0fremoved_devices\x18\b \x03(\tR\x0eremovedDevices\"\x90\x01\n" +
+	"\x0fremoved_devices\x18\b \x03(\tR\x0eremovedDevices\"\xe9\x01\n" +
 	"\x13GetSnapshotResponse\x124\n" +
 	"\x05sites\x18\x01 \x03(\v2\x1e.twinsync.v1.SubscribeResponseR\x05sites\x12C\n" +
-	"\x11unavailable_sites\x18\x02 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSitesB6Z4twinsync.example/twinsync/api/twinsync/v1;twinsyncv1b\x06proto3"
+	"\x11unavailable_sites\x18\x02 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites\x127\n" +
+	"\tpositions\x18\x03 \x03(\v2\x19.twinsync.v1.ReadPositionR\tpositions\x12\x1e\n" +
+	"\n" +
+	"unverified\x18\x04 \x01(\bR\n" +
+	"unverifiedB6Z4twinsync.example/twinsync/api/twinsync/v1;twinsyncv1b\x06proto3"
 
 var (
 	file_twinsync_v1_subscription_proto_rawDescOnce sync.Once
@@ -768,6 +789,7 @@ var file_twinsync_v1_subscription_proto_goTypes = []any{
 	(*Announcement)(nil),          // 12: twinsync.v1.Announcement
 	(*Value)(nil),                 // 13: twinsync.v1.Value
 	(*SiteError)(nil),             // 14: twinsync.v1.SiteError
+	(*ReadPosition)(nil),          // 15: twinsync.v1.ReadPosition
 }
 var file_twinsync_v1_subscription_proto_depIdxs = []int32{
 	1,  // 0: twinsync.v1.Progress.missed:type_name -> twinsync.v1.Missed
@@ -786,11 +808,12 @@ var file_twinsync_v1_subscription_proto_depIdxs = []int32{
 	13, // 13: twinsync.v1.SubscribeResponse.values:type_name -> twinsync.v1.Value
 	6,  // 14: twinsync.v1.GetSnapshotResponse.sites:type_name -> twinsync.v1.SubscribeResponse
 	14, // 15: twinsync.v1.GetSnapshotResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	15, // 16: twinsync.v1.GetSnapshotResponse.positions:type_name -> twinsync.v1.ReadPosition
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_twinsync_v1_subscription_proto_init() }

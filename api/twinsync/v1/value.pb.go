@@ -222,6 +222,8 @@ type Value struct {
 	Held bool `protobuf:"varint,16,opt,name=held,proto3" json:"held,omitempty"`
 	// Present with QUALITY_DISPUTED: the held values from this time up to as_of are disputed.
 	DisputedSince *timestamppb.Timestamp `protobuf:"bytes,17,opt,name=disputed_since,json=disputedSince,proto3" json:"disputed_since,omitempty"`
+	// The request had the header Twinsync-Unverified. The value is stale, and can be older than one that was served before.
+	Unverified    bool `protobuf:"varint,18,opt,name=unverified,proto3" json:"unverified,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -386,6 +388,13 @@ func (x *Value) GetDisputedSince() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *Value) GetUnverified() bool {
+	if x != nil {
+		return x.Unverified
+	}
+	return false
+}
+
 type isValue_Number interface {
 	isValue_Number()
 }
@@ -509,16 +518,90 @@ func (x *SiteError) GetReason() string {
 	return ""
 }
 
+// ReadPosition is what a client has seen of one site. docs/format/api.md says how a client maintains it.
+type ReadPosition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Site  string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	// As in Progress.
+	Epoch string `protobuf:"bytes,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Index uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	// An upper bound of cluster time, in Unix microseconds, at the moment that the request was sent.
+	ClusterTimeUs int64 `protobuf:"varint,4,opt,name=cluster_time_us,json=clusterTimeUs,proto3" json:"cluster_time_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadPosition) Reset() {
+	*x = ReadPosition{}
+	mi := &file_twinsync_v1_value_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadPosition) ProtoMessage() {}
+
+func (x *ReadPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsync_v1_value_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadPosition.ProtoReflect.Descriptor instead.
+func (*ReadPosition) Descriptor() ([]byte, []int) {
+	return file_twinsync_v1_value_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ReadPosition) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *ReadPosition) GetEpoch() string {
+	if x != nil {
+		return x.Epoch
+	}
+	return ""
+}
+
+func (x *ReadPosition) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ReadPosition) GetClusterTimeUs() int64 {
+	if x != nil {
+		return x.ClusterTimeUs
+	}
+	return 0
+}
+
 type GetValuesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Streams       []string               `protobuf:"bytes,1,rep,name=streams,proto3" json:"streams,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Streams []string               `protobuf:"bytes,1,rep,name=streams,proto3" json:"streams,omitempty"`
+	// The positions of the client's last replies. A replica that has reached a site's position answers for it without
+	// a quorum's round trip. The values are then no older than those replies', but can lack another client's.
+	Positions     []*ReadPosition `protobuf:"bytes,2,rep,name=positions,proto3" json:"positions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetValuesRequest) Reset() {
 	*x = GetValuesRequest{}
-	mi := &file_twinsync_v1_value_proto_msgTypes[3]
+	mi := &file_twinsync_v1_value_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +613,7 @@ func (x *GetValuesRequest) String() string {
 func (*GetValuesRequest) ProtoMessage() {}
 
 func (x *GetValuesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_value_proto_msgTypes[3]
+	mi := &file_twinsync_v1_value_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,7 +626,7 @@ func (x *GetValuesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetValuesRequest.ProtoReflect.Descriptor instead.
 func (*GetValuesRequest) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_value_proto_rawDescGZIP(), []int{3}
+	return file_twinsync_v1_value_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetValuesRequest) GetStreams() []string {
@@ -553,18 +636,28 @@ func (x *GetValuesRequest) GetStreams() []string {
 	return nil
 }
 
+func (x *GetValuesRequest) GetPositions() []*ReadPosition {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
 type GetValuesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Ordered by site, device and the device's channel list. No stream appears twice.
-	Values           []*Value     `protobuf:"bytes,1,rep,name=values,proto3" json:"values,omitempty"`
-	UnavailableSites []*SiteError `protobuf:"bytes,2,rep,name=unavailable_sites,json=unavailableSites,proto3" json:"unavailable_sites,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	Values           []*Value        `protobuf:"bytes,1,rep,name=values,proto3" json:"values,omitempty"`
+	UnavailableSites []*SiteError    `protobuf:"bytes,2,rep,name=unavailable_sites,json=unavailableSites,proto3" json:"unavailable_sites,omitempty"`
+	Positions        []*ReadPosition `protobuf:"bytes,3,rep,name=positions,proto3" json:"positions,omitempty"`
+	// The request had the header Twinsync-Unverified, so the reply can lack what was saved last.
+	Unverified    bool `protobuf:"varint,4,opt,name=unverified,proto3" json:"unverified,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetValuesResponse) Reset() {
 	*x = GetValuesResponse{}
-	mi := &file_twinsync_v1_value_proto_msgTypes[4]
+	mi := &file_twinsync_v1_value_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +669,7 @@ func (x *GetValuesResponse) String() string {
 func (*GetValuesResponse) ProtoMessage() {}
 
 func (x *GetValuesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_value_proto_msgTypes[4]
+	mi := &file_twinsync_v1_value_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +682,7 @@ func (x *GetValuesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetValuesResponse.ProtoReflect.Descriptor instead.
 func (*GetValuesResponse) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_value_proto_rawDescGZIP(), []int{4}
+	return file_twinsync_v1_value_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetValuesResponse) GetValues() []*Value {
@@ -606,11 +699,25 @@ func (x *GetValuesResponse) GetUnavailableSites() []*SiteError {
 	return nil
 }
 
+func (x *GetValuesResponse) GetPositions() []*ReadPosition {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+func (x *GetValuesResponse) GetUnverified() bool {
+	if x != nil {
+		return x.Unverified
+	}
+	return false
+}
+
 var File_twinsync_v1_value_proto protoreflect.FileDescriptor
 
 const file_twinsync_v1_value_proto_rawDesc = "" +
 	"\n" +
-	"\x17twinsync/v1/value.proto\x12\vtwinsync.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x8f\x05\n" +
+	"\x17twinsync/v1/value.proto\x12\vtwinsync.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xaf\x05\n" +
 	"\x05Value\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x05value\x18\x02 \x01(\x01H\x00R\x05value\x12\x1d\n" +
@@ -630,19 +737,32 @@ const file_twinsync_v1_value_proto_rawDesc = "" +
 	"\tdecimated\x18\x0e \x01(\bR\tdecimated\x12B\n" +
 	"\x0ftime_resolution\x18\x0f \x01(\v2\x19.google.protobuf.DurationR\x0etimeResolution\x12\x12\n" +
 	"\x04held\x18\x10 \x01(\bR\x04held\x12A\n" +
-	"\x0edisputed_since\x18\x11 \x01(\v2\x1a.google.protobuf.TimestampR\rdisputedSinceB\b\n" +
+	"\x0edisputed_since\x18\x11 \x01(\v2\x1a.google.protobuf.TimestampR\rdisputedSince\x12\x1e\n" +
+	"\n" +
+	"unverified\x18\x12 \x01(\bR\n" +
+	"unverifiedB\b\n" +
 	"\x06number\"6\n" +
 	"\bEstimate\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\x01R\x05value\x12\x14\n" +
 	"\x05bound\x18\x02 \x01(\x01R\x05bound\"7\n" +
 	"\tSiteError\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\",\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"v\n" +
+	"\fReadPosition\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\tR\x05epoch\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12&\n" +
+	"\x0fcluster_time_us\x18\x04 \x01(\x03R\rclusterTimeUs\"e\n" +
 	"\x10GetValuesRequest\x12\x18\n" +
-	"\astreams\x18\x01 \x03(\tR\astreams\"\x84\x01\n" +
+	"\astreams\x18\x01 \x03(\tR\astreams\x127\n" +
+	"\tpositions\x18\x02 \x03(\v2\x19.twinsync.v1.ReadPositionR\tpositions\"\xdd\x01\n" +
 	"\x11GetValuesResponse\x12*\n" +
 	"\x06values\x18\x01 \x03(\v2\x12.twinsync.v1.ValueR\x06values\x12C\n" +
-	"\x11unavailable_sites\x18\x02 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites*y\n" +
+	"\x11unavailable_sites\x18\x02 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites\x127\n" +
+	"\tpositions\x18\x03 \x03(\v2\x19.twinsync.v1.ReadPositionR\tpositions\x12\x1e\n" +
+	"\n" +
+	"unverified\x18\x04 \x01(\bR\n" +
+	"unverified*y\n" +
 	"\aQuality\x12\x17\n" +
 	"\x13QUALITY_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fQUALITY_GOOD\x10\x01\x12\x18\n" +
@@ -674,7 +794,7 @@ func file_twinsync_v1_value_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsync_v1_value_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_twinsync_v1_value_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_twinsync_v1_value_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_twinsync_v1_value_proto_goTypes = []any{
 	(Quality)(0),                  // 0: twinsync.v1.Quality
 	(Priority)(0),                 // 1: twinsync.v1.Priority
@@ -682,26 +802,29 @@ var file_twinsync_v1_value_proto_goTypes = []any{
 	(*Value)(nil),                 // 3: twinsync.v1.Value
 	(*Estimate)(nil),              // 4: twinsync.v1.Estimate
 	(*SiteError)(nil),             // 5: twinsync.v1.SiteError
-	(*GetValuesRequest)(nil),      // 6: twinsync.v1.GetValuesRequest
-	(*GetValuesResponse)(nil),     // 7: twinsync.v1.GetValuesResponse
-	(*timestamppb.Timestamp)(nil), // 8: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 9: google.protobuf.Duration
+	(*ReadPosition)(nil),          // 6: twinsync.v1.ReadPosition
+	(*GetValuesRequest)(nil),      // 7: twinsync.v1.GetValuesRequest
+	(*GetValuesResponse)(nil),     // 8: twinsync.v1.GetValuesResponse
+	(*timestamppb.Timestamp)(nil), // 9: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 10: google.protobuf.Duration
 }
 var file_twinsync_v1_value_proto_depIdxs = []int32{
-	8, // 0: twinsync.v1.Value.as_of:type_name -> google.protobuf.Timestamp
-	9, // 1: twinsync.v1.Value.age:type_name -> google.protobuf.Duration
-	0, // 2: twinsync.v1.Value.quality:type_name -> twinsync.v1.Quality
-	1, // 3: twinsync.v1.Value.priority:type_name -> twinsync.v1.Priority
-	9, // 4: twinsync.v1.Value.stale_after:type_name -> google.protobuf.Duration
-	9, // 5: twinsync.v1.Value.time_resolution:type_name -> google.protobuf.Duration
-	8, // 6: twinsync.v1.Value.disputed_since:type_name -> google.protobuf.Timestamp
-	3, // 7: twinsync.v1.GetValuesResponse.values:type_name -> twinsync.v1.Value
-	5, // 8: twinsync.v1.GetValuesResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	9,  // 0: twinsync.v1.Value.as_of:type_name -> google.protobuf.Timestamp
+	10, // 1: twinsync.v1.Value.age:type_name -> google.protobuf.Duration
+	0,  // 2: twinsync.v1.Value.quality:type_name -> twinsync.v1.Quality
+	1,  // 3: twinsync.v1.Value.priority:type_name -> twinsync.v1.Priority
+	10, // 4: twinsync.v1.Value.stale_after:type_name -> google.protobuf.Duration
+	10, // 5: twinsync.v1.Value.time_resolution:type_name -> google.protobuf.Duration
+	9,  // 6: twinsync.v1.Value.disputed_since:type_name -> google.protobuf.Timestamp
+	6,  // 7: twinsync.v1.GetValuesRequest.positions:type_name -> twinsync.v1.ReadPosition
+	3,  // 8: twinsync.v1.GetValuesResponse.values:type_name -> twinsync.v1.Value
+	5,  // 9: twinsync.v1.GetValuesResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	6,  // 10: twinsync.v1.GetValuesResponse.positions:type_name -> twinsync.v1.ReadPosition
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_twinsync_v1_value_proto_init() }
@@ -719,7 +842,7 @@ func file_twinsync_v1_value_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsync_v1_value_proto_rawDesc), len(file_twinsync_v1_value_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

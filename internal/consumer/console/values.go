@@ -35,6 +35,9 @@ func formatState(value *apiv1.Value) string {
 	if value.GetHeld() {
 		states = []string{"held", states[0]}
 	}
+	if value.GetUnverified() {
+		states = append(states, "UNVERIFIED")
+	}
 	if value.GetShed() {
 		states = append(states, "shed")
 	} else if value.GetDecimated() {

@@ -6,11 +6,14 @@ import (
 	"slices"
 	"time"
 
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/lab/check"
 	"twinsync.example/twinsync/internal/lab/truth"
 	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/protocol/failover"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/api/live"
 	"twinsync.example/twinsync/internal/shore/twin"
 )
 
@@ -166,23 +169,34 @@ func (u *subscriber) readBatch(site *twin.Site, batch *twin.Batch) {
 	}
 }
 
-// reader reads one device at a time and rotates over the replicas, as a plain HTTP client does.
+// reader reads one device at a time and rotates over the replicas. It passes a barrier, as a plain HTTP client does,
+// and between two barriers it presents its position.
 type reader struct {
 	*simulation
 	client *check.Client
 	// requestCount identifies the request in progress; the answer to an earlier one is ignored.
 	requestCount int
 	nextAt       time.Duration
+	// isAwaitingBarrier means that a read is in progress, which a concurrent one could overtake.
+	isAwaitingBarrier bool
+	session           failover.Session
+	// localReadCount is Result.LocalReads, of localRequestCount attempts.
+	localRequestCount int
+	localReadCount    int64
 }
 
 func (r *reader) step() {
 	if r.now < r.nextAt {
+		if !r.isAwaitingBarrier && r.now%localReadInterval == 0 {
+			r.readLocally()
+		}
 		return
 	}
 	r.requestCount++
 	request, askedAtMs := r.requestCount, r.getTrueTimeMs()
 	replica := r.replicas[request%len(r.replicas)]
-	r.nextAt = r.now + clientTimeout
+	read, sentAt := r.session.BeginRead(r.now, siteName), r.now
+	r.nextAt, r.isAwaitingBarrier = r.now+clientTimeout, replica.isRunning
 	if !replica.isRunning {
 		r.nextAt = r.now + readInterval
 		return
@@ -192,24 +206,31 @@ func (r *reader) step() {
 			if request != r.requestCount {
 				return
 			}
-			r.nextAt = r.now + readInterval
+			r.nextAt, r.isAwaitingBarrier = r.now+readInterval, false
 			if err == nil {
-				// Consecutive requests read one device on every replica, which exposes any that lags.
-				r.readDevice(replica, request/(2*len(r.replicas))%len(r.devices), askedAtMs)
+				getElapsed := func() time.Duration { return r.now - sentAt }
+				r.session.FinishRead(read, r.readDevice(newLiveSite(replica), replica, askedAtMs, getElapsed))
 			}
 		})
 	})
 }
 
-func (r *reader) readDevice(replica *replicaProcess, deviceIndex int, askedAtMs int64) {
-	nowMs, isTimeValid := replica.driver.NowMs(replica.getNow())
+// readDevice returns the reply's positions.
+func (r *reader) readDevice(
+	site *live.Site, replica *replicaProcess, askedAtMs int64, getElapsed func() time.Duration,
+) (positions []*apiv1.ReadPosition) {
+	// Consecutive requests read one device on every replica, which exposes any that lags.
+	deviceIndex := r.requestCount / (2 * len(r.replicas)) % len(r.devices)
+	nowMs, isTimeValid := site.Replica.NowMs()
 	if !isTimeValid {
-		return
+		return nil
 	}
-	if leadMs := nowMs - r.getTrueTimeMs(); r.Stress && leadMs > maxClusterTimeLeadMs+r.getMaxClockLeadMs() {
+	replicaNowMs, _ := replica.driver.NowMs(replica.getNow())
+	if leadMs := replicaNowMs - r.getTrueTimeMs(); r.Stress && leadMs > maxClusterTimeLeadMs+r.getMaxClockLeadMs() {
 		replica.require(fmt.Errorf("cluster time is %d ms ahead", leadMs))
 	}
-	replica.getMachine().Twin.View(func(view *twin.View) {
+	site.View(func(view *twin.View) {
+		positions = r.listPositions(site, live.GetPosition(view), getElapsed)
 		device, isKnown := view.FindDevice(r.devices[deviceIndex].name)
 		listed := r.devices[deviceIndex].schema
 		if isKnown {
@@ -231,6 +252,7 @@ func (r *reader) readDevice(replica *replicaProcess, deviceIndex int, askedAtMs 
 		}
 	})
 	r.verifyBeforeRollback(replica.getMachine().Twin)
+	return positions
 }
 
 // findNewestSite returns the twin that has applied the most, or nil.

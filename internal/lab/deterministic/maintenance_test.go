@@ -46,8 +46,9 @@ func TestRandomRollbacksDuringMaintenance(t *testing.T) {
 				DurationS: workload.Seconds(randomDuration.Seconds()), Link: linkemu.DefaultConditions(),
 				Events: newMaintenanceEvents(rand.New(rand.NewPCG(seed, 45))),
 			}
-			_, err := runStressed(t.Context(), Options{Seed: seed, Workload: farm, Scenario: scenario})
+			result, err := runStressed(t.Context(), Options{Seed: seed, Workload: farm, Scenario: scenario})
 			expect.NoError(t, err)
+			expect.Equal(t, "has read without a barrier", result.LocalReads > 0, true)
 		})
 	}
 }

@@ -122,6 +122,8 @@ type Result struct {
 	ModelLaneSeconds int `json:"model_lane_seconds"`
 	// LeaseStarts counts the streams for which the subscriber received the start of a lease.
 	LeaseStarts int64 `json:"-"`
+	// LocalReads counts the reads that a replica answered without a barrier.
+	LocalReads int64 `json:"-"`
 	// GatewaySwitchCount counts the moves of a device to another gateway during the workload.
 	GatewaySwitchCount int `json:"-"`
 	// DrainTime is the time from the last reading until all were saved and every stream was served.
@@ -248,6 +250,7 @@ func (s *simulation) runWorkload(ctx context.Context) (Result, error) {
 	}
 	result.ModelLaneSeconds, result.GatewaySwitchCount = s.modelLaneSeconds, s.gatewaySwitchCount
 	result.GuardTime, result.LeaseStarts = s.guards.maxApplyTime, s.subscriber.leaseStartCount
+	result.LocalReads = s.reader.localReadCount
 	var err error
 	if !s.SkipHistory {
 		err = s.runUntil(ctx, "save every reading", max(minDrainTimeout, duration), s.isDrained)

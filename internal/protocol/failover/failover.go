@@ -24,6 +24,11 @@ const (
 	// QueryTimeout replaces SilenceTimeout for requests that read history.
 	QueryTimeout = 5 * time.Second
 
+	// answerRoundTripCount round trips extend a timeout: to the node, and from there to its quorum.
+	answerRoundTripCount = 2
+	// StartRoundTripCount adds, for a new stream, those of TCP, TLS and the verification by a peer.
+	StartRoundTripCount = 5
+
 	maxResponseSize = 256 << 20
 )
 
@@ -37,8 +42,12 @@ func WithHeader(ctx context.Context, header http.Header) context.Context {
 	return context.WithValue(ctx, headerKey{}, header)
 }
 
-// Pool is a list of equivalent nodes. It prefers the one that answered last.
+// Pool is a list of equivalent nodes. It prefers the nearest one, and after a failure the one that answered last.
 type Pool struct {
+	// RoundTrips can be set before the first call.
+	RoundTrips   *RoundTrips
+	appliedTable atomic.Pointer[roundTripTable]
+
 	urls      []string
 	stubs     []Stub
 	preferred atomic.Int32
@@ -101,12 +110,13 @@ func Call[Request, Response any](
 ) (*Response, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	hedgeDelay += answerRoundTripCount * pool.GetLongestRoundTrip()
 	results := make(chan result[Response], len(pool.stubs))
 	hedge := time.NewTimer(hedgeDelay)
 	defer hedge.Stop()
 	// idle holds the nodes without a request in flight, in the order of their next attempt.
 	idle, failures := make([]int, len(pool.stubs)), make([]string, len(pool.stubs))
-	first := int(pool.preferred.Load())
+	first := pool.getPreferred()
 	for offset := range idle {
 		idle[offset] = (first + offset) % len(idle)
 	}

@@ -53,13 +53,13 @@ func (f *Follower[Request, Message]) Receive(ctx context.Context, request *Reque
 		}
 	}
 	if f.searchCount == 0 {
-		f.searchStart = int(f.Pool.preferred.Load())
+		f.searchStart = f.Pool.getPreferred()
 	}
 	// Other streams change the preferred node, so a search keeps its own order.
 	index := (f.searchStart + f.searchCount) % nodeCount
 	timeout := f.Timeout << min(f.timeoutCount/nodeCount, maxTimeoutDoublings)
 	streamCtx, cancel := context.WithCancel(ctx)
-	watchdog := time.AfterFunc(timeout, cancel)
+	watchdog := time.AfterFunc(timeout+StartRoundTripCount*f.Pool.GetLongestRoundTrip(), cancel)
 	defer watchdog.Stop()
 	defer cancel()
 
@@ -78,7 +78,7 @@ func (f *Follower[Request, Message]) Receive(ctx context.Context, request *Reque
 			if err := handle(stream.Msg()); err != nil {
 				return err
 			}
-			watchdog.Reset(timeout)
+			watchdog.Reset(timeout + answerRoundTripCount*f.Pool.GetLongestRoundTrip())
 		}
 		err = stream.Err()
 	}

@@ -60,6 +60,7 @@ type read struct {
 func measureWait(s *Server, r read) (time.Duration, error) {
 	ctx, request := s.admission.StartRequest(context.Background(), r.token, nil)
 	defer request.Finish()
+	ctx = context.WithValue(ctx, callerKey{}, &caller{admission: request})
 	start := time.Now()
 	_, err := siteCall[apiv1.GetValuesRequest, apiv1.GetValuesResponse]{
 		kind: r.kind, answer: func(context.Context, *localSite, *selection.Target) (*apiv1.GetValuesResponse, error) {

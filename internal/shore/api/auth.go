@@ -32,7 +32,9 @@ type caller struct {
 	// site, if not empty, is the only site that the request concerns.
 	site        string
 	isForwarded bool
-	receivedAt  time.Duration
+	// isUnverified means that the request needs no quorum; see publicapi.UnverifiedHeader.
+	isUnverified bool
+	receivedAt   time.Duration
 	// isJSON is set if the reply is JSON.
 	isJSON    bool
 	admission *admission.Request
@@ -43,6 +45,8 @@ type caller struct {
 type callerKey struct{}
 
 func getCaller(ctx context.Context) *caller { return ctx.Value(callerKey{}).(*caller) }
+
+func (c *caller) getElapsed() time.Duration { return clock.Now() - c.receivedAt }
 
 func (c *caller) mayAccess(site string) bool {
 	return len(c.token.Sites) == 0 || slices.Contains(c.token.Sites, site)
@@ -113,6 +117,9 @@ func (s *Server) RequireRole(role config.Role, next http.Handler) http.Handler {
 		if err == nil {
 			s.anonymous.Remove(admission.GetConnection(r.Context()))
 			err = c.checkRole(role)
+		}
+		if err == nil {
+			c.isUnverified, err = parseUnverifiedHeader(r.Header)
 		}
 		if err != nil {
 			s.metrics.refusedRequests.Inc()

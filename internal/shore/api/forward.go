@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strconv"
 
 	"connectrpc.com/connect"
 
@@ -93,5 +94,6 @@ func (s *Server) prepareForward(ctx context.Context, t *selection.Target) (conte
 	}
 	return failover.WithHeader(ctx, http.Header{
 		"Authorization": {c.authorization}, publicapi.SiteHeader: {t.Site}, forwardedHeader: {"1"},
+		publicapi.UnverifiedHeader: {strconv.FormatBool(c.isUnverified)},
 	}), f.pool, nil
 }

@@ -80,7 +80,7 @@ func (s *Server) StreamHistory(
 				}
 				return write(message)
 			}
-			if local, found := s.findSite(t.Site); found {
+			if local, found := s.findSiteForRead(ctx, t.Site); found {
 				err := local.queries.StreamHistory(ctx, t, request, verifyBeforeSending(ctx, local, send))
 				// Only its barrier, which precedes the first message, can fail in this way.
 				if !shouldForward(ctx, t, err) {

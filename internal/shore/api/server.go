@@ -144,7 +144,7 @@ func (s *Server) addRoutes(fallback http.Handler, rollouts twinsyncv1connect.Rol
 		connect.WithCompressMinBytes(math.MaxInt),
 		connect.WithCodec(jsoncodec.Codec("json")), connect.WithCodec(jsoncodec.Codec("json; charset=utf-8")))
 	path, handler := twinsyncv1connect.NewTwinServiceHandler(s, options,
-		connect.WithInterceptors(s.metrics.newInterceptor(), newRateLimiter(),
+		connect.WithInterceptors(s.metrics.newInterceptor(), newRateLimiter(), unverifiedMarker{},
 			connect.UnaryInterceptorFunc(admitReplies)))
 	s.mux.Handle(path, allowAnyOrigin(s.RequireRole(config.RoleRead, acceptPlainJSON(handler))))
 	if rollouts != nil {

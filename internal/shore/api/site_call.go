@@ -41,6 +41,8 @@ type siteCall[Request, Response any] struct {
 	// getMemory returns the bytes that the answer takes for streamCount streams. If it is nil, a reply
 	// is charged once it is built.
 	getMemory func(streamCount int64) int64
+	// positions holds, by site, those with which a read of values may skip its barrier.
+	positions map[string]*apiv1.ReadPosition
 }
 
 // scanTimeout limits a call that scans. It leaves time to write the error before the server's own timeout.
@@ -63,7 +65,14 @@ func (c siteCall[Request, Response]) run(ctx context.Context, s *Server, t *sele
 }
 
 func (c siteCall[Request, Response]) routeCall(ctx context.Context, s *Server, t *selection.Target) (*Response, error) {
-	if local, found := s.findSite(t.Site); found {
+	if local, found := s.findSiteForRead(ctx, t.Site); found {
+		if reader := local.BeginLocalRead(c.positions[t.Site], getCaller(ctx).getElapsed); reader != nil {
+			// A stream that this replica lacks can have been saved meanwhile, so only a barrier refuses one.
+			response, err := c.runLocally(ctx, s, &localSite{Site: reader}, t)
+			if connect.CodeOf(err) != connect.CodeNotFound && !failover.IsUnavailable(err) {
+				return response, err
+			}
+		}
 		response, err := c.runLocally(ctx, s, local, t)
 		if !shouldForward(ctx, t, err) {
 			return response, err

@@ -2,10 +2,12 @@ package api
 
 import (
 	"context"
+	"time"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/internal/protocol/failover"
 	"twinsync.example/twinsync/internal/shore/api/live"
+	"twinsync.example/twinsync/internal/shore/api/selection"
 )
 
 // GetAggregate implements TwinService.
@@ -59,8 +61,8 @@ func (s *Server) GetSnapshot(ctx context.Context, request *apiv1.GetValuesReques
 		return nil, err
 	}
 	responses, unavailable, err := siteCall[apiv1.GetValuesRequest, apiv1.GetSnapshotResponse]{
-		request: request, method: failover.Stub.GetSnapshot, answer: answerLive(live.GetSnapshot),
-		getMemory: chargePerStream(bytesPerPackedValue),
+		request: request, method: failover.Stub.GetSnapshot, answer: answerValues(live.GetSnapshot),
+		getMemory: chargePerStream(bytesPerPackedValue), positions: indexPositions(request.Positions),
 	}.gather(ctx, s, targets)
 	if err == nil {
 		err = s.checkSpanningPatterns(ctx, request.Streams, liveStreams, unavailable...)
@@ -70,6 +72,7 @@ func (s *Server) GetSnapshot(ctx context.Context, request *apiv1.GetValuesReques
 	}
 	response := &apiv1.GetSnapshotResponse{
 		Sites: concatenate(responses, (*apiv1.GetSnapshotResponse).GetSites), UnavailableSites: unavailable,
+		Positions: concatenate(responses, (*apiv1.GetSnapshotResponse).GetPositions),
 	}
 	deviceCount := 0
 	for _, message := range response.Sites {
@@ -85,8 +88,8 @@ func (s *Server) GetValues(ctx context.Context, request *apiv1.GetValuesRequest)
 		return nil, err
 	}
 	responses, unavailable, err := siteCall[apiv1.GetValuesRequest, apiv1.GetValuesResponse]{
-		request: request, method: failover.Stub.GetValues, answer: answerLive(live.GetValues),
-		getMemory: chargePerStream(bytesPerValue),
+		request: request, method: failover.Stub.GetValues, answer: answerValues(live.GetValues),
+		getMemory: chargePerStream(bytesPerValue), positions: indexPositions(request.Positions),
 	}.gather(ctx, s, targets)
 	if err == nil {
 		err = s.checkSpanningPatterns(ctx, request.Streams, liveStreams, unavailable...)
@@ -95,6 +98,29 @@ func (s *Server) GetValues(ctx context.Context, request *apiv1.GetValuesRequest)
 		return nil, err
 	}
 	values := concatenate(responses, (*apiv1.GetValuesResponse).GetValues)
-	response := &apiv1.GetValuesResponse{Values: values, UnavailableSites: unavailable}
+	response := &apiv1.GetValuesResponse{
+		Values: values, UnavailableSites: unavailable,
+		Positions: concatenate(responses, (*apiv1.GetValuesResponse).GetPositions),
+	}
 	return response, checkMatched(len(values), targets, unavailable)
+}
+
+// answerValues adapts a read of values to siteCall.answer.
+func answerValues[Response any](
+	read func(*live.Site, *selection.Target, func() time.Duration) (*Response, error),
+) func(context.Context, *localSite, *selection.Target) (*Response, error) {
+	return func(ctx context.Context, local *localSite, t *selection.Target) (*Response, error) {
+		return read(local.Site, t, getCaller(ctx).getElapsed)
+	}
+}
+
+func indexPositions(positions []*apiv1.ReadPosition) map[string]*apiv1.ReadPosition {
+	if len(positions) == 0 {
+		return nil
+	}
+	bySite := make(map[string]*apiv1.ReadPosition, len(positions))
+	for _, position := range positions {
+		bySite[position.Site] = position
+	}
+	return bySite
 }

@@ -68,7 +68,7 @@ func (g *Group) Barrier(ctx context.Context) error {
 	result := make(chan error, 1)
 	g.node.run(func(now time.Duration) {
 		if g.node.groups[g.site] != g {
-			result <- fmt.Errorf("%w: the replica of site %s has moved to another node", ErrUnavailable, g.site)
+			result <- g.newMovedError()
 			return
 		}
 		g.node.core.Barrier(now, g.site, func(err error) {
@@ -86,6 +86,32 @@ func (g *Group) Barrier(ctx context.Context) error {
 
 // BeginRead is core.OutputGate.BeginRead.
 func (g *Group) BeginRead() (verify func(context.Context) error) { return g.gate.BeginRead() }
+
+// BeginPastRead is core.OutputGate.BeginPastRead.
+func (g *Group) BeginPastRead() (verifiedIndex uint64, verify func(context.Context, uint64) error) {
+	return g.gate.BeginPastRead()
+}
+
+// MayReadLocally is core.Node.MayReadLocally.
+func (g *Group) MayReadLocally() bool {
+	g.node.mutex.Lock()
+	defer g.node.mutex.Unlock()
+	return g.node.groups[g.site] == g && g.node.core.MayReadLocally(clock.Now(), g.site)
+}
+
+// CheckLastState is core.Node.CheckLastState.
+func (g *Group) CheckLastState() error {
+	g.node.mutex.Lock()
+	defer g.node.mutex.Unlock()
+	if g.node.groups[g.site] != g {
+		return g.newMovedError()
+	}
+	return g.node.core.CheckLastState(clock.Now(), g.site)
+}
+
+func (g *Group) newMovedError() error {
+	return fmt.Errorf("%w: the replica of site %s has moved to another node", ErrUnavailable, g.site)
+}
 
 // NowMs returns cluster time, which never decreases, and whether a peer has confirmed it within
 // the last second. It takes no lock.

@@ -20,17 +20,24 @@ type publisher struct {
 	// These need no lock. They are at least as new as view.
 	alarmView       atomic.Pointer[alarm.View]
 	publishedConfig atomic.Pointer[SiteConfig]
+	// verifiedIndex is the last argument of MarkVerified.
+	verifiedIndex atomic.Uint64
 }
 
 // View holds the live values as of one log entry.
 type View struct {
-	epoch        protocol.Epoch
-	index        uint64
-	timeMs       int64
-	newestAsOfMs int64
+	viewPosition
+	epoch protocol.Epoch
+	undo  *undoLog
 	// devices is ordered by name. It is replaced, never modified.
 	devices []*Device
 	byName  map[string]*deviceView
+}
+
+// viewPosition is the part of a View, besides its lanes, that most entries change.
+type viewPosition struct {
+	index                uint64
+	timeMs, newestAsOfMs int64
 }
 
 // deviceView is the published copy of a device's lanes.
@@ -38,6 +45,7 @@ type deviceView struct {
 	info   *Device
 	values [schema.PriorityCount][]Value
 	bounds [schema.PriorityCount]laneBounds
+	undo   [schema.PriorityCount]undoLink
 }
 
 // View calls read with the newest View, which is valid only during the call. Apply cannot publish
@@ -88,9 +96,9 @@ func (v *View) GetValue(device *Device, channelIndex int) Value {
 		}
 		channelIndex = index
 	}
-	priority := channels.Channels[channelIndex].Priority
-	value := published.values[priority][channels.LaneIndexes[channelIndex]]
-	value.Shed, value.Decimated = published.bounds[priority].Shed, published.bounds[priority].Decimated
+	values, bounds := v.getLane(published, channels.Channels[channelIndex].Priority)
+	value := values[channels.LaneIndexes[channelIndex]]
+	value.Shed, value.Decimated = bounds.Shed, bounds.Decimated
 	return value
 }
 
@@ -101,14 +109,15 @@ func (v *View) GetGuards(device *Device, channelIndex int) []float64 {
 	if published == nil || published.info.ID != device.ID {
 		return nil
 	}
-	priority := device.Schema.Channels[channelIndex].Priority
-	return published.bounds[priority].findOverride(device.Schema.LaneIndexes[channelIndex]).Guards
+	_, bounds := v.getLane(published, device.Schema.Channels[channelIndex].Priority)
+	return bounds.findOverride(device.Schema.LaneIndexes[channelIndex]).Guards
 }
 
 // GetLane returns the state of one of device's lanes.
 func (v *View) GetLane(device *Device, priority schema.Priority) LaneStatus {
 	if published := v.byName[device.Name]; published != nil {
-		return published.bounds[priority].LaneStatus
+		_, bounds := v.getLane(published, priority)
+		return bounds.LaneStatus
 	}
 	return LaneStatus{}
 }
@@ -119,8 +128,8 @@ func (v *View) GetLane(device *Device, priority schema.Priority) LaneStatus {
 func (v *View) ListStandingAnnouncements(device *Device) (announcements []Announcement) {
 	if published := v.byName[device.Name]; published != nil {
 		for priority := range schema.Priority(schema.PriorityCount) {
-			announcements = published.bounds[priority].appendActiveAnnouncements(announcements, published.info,
-				priority)
+			_, bounds := v.getLane(published, priority)
+			announcements = bounds.appendActiveAnnouncements(announcements, published.info, priority)
 		}
 	}
 	return announcements
@@ -143,6 +152,7 @@ func (v *View) update(source *state, devices []*deviceState) {
 		}
 		for priority := range device.lanes {
 			if source := &device.lanes[priority]; source.isChanged {
+				v.undo.saveLane(published, schema.Priority(priority))
 				published.values[priority] = append(published.values[priority][:0], source.values...)
 				published.bounds[priority], source.isChanged = source.laneBounds, false
 				v.newestAsOfMs = max(v.newestAsOfMs, source.newestMs)
@@ -150,6 +160,7 @@ func (v *View) update(source *state, devices []*deviceState) {
 		}
 	}
 	if hasNewDevice {
+		v.undo.entries = nil
 		v.devices = make([]*Device, 0, len(v.byName))
 		for _, published := range v.byName {
 			v.devices = append(v.devices, published.info)
@@ -168,6 +179,11 @@ func (p *publisher) publishBatch(source *state, applied *entry, batch *Batch) {
 	p.publishAlarms(source)
 	p.viewMutex.Lock()
 	defer p.viewMutex.Unlock()
+	if applied.isNewEra || source.epoch != p.view.epoch {
+		p.view.undo.entries = nil
+	} else {
+		p.view.undo.beginEntry(source.index, p.verifiedIndex.Load(), p.view.viewPosition)
+	}
 	p.view.update(source, applied.touched)
 	if applied.isNewEra {
 		// Subscribers hold origins of the previous era, so they start again from the View.
@@ -183,7 +199,7 @@ func (p *publisher) resetView(source *state) {
 	p.publishAlarms(source)
 	p.viewMutex.Lock()
 	defer p.viewMutex.Unlock()
-	p.view = View{byName: map[string]*deviceView{}}
+	p.view = View{byName: map[string]*deviceView{}, undo: new(undoLog)}
 	for _, device := range source.devices {
 		device.published = nil
 		for priority := range device.lanes {

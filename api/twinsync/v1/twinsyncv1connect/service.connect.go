@@ -117,7 +117,7 @@ const (
 
 // TwinServiceClient is a client for the twinsync.v1.TwinService service.
 type TwinServiceClient interface {
-	// GetValues returns the newest saved value of each stream. It is linearizable.
+	// GetValues returns the newest saved value of each stream. Without positions it is linearizable.
 	GetValues(context.Context, *v1.GetValuesRequest) (*v1.GetValuesResponse, error)
 	// GetSnapshot is GetValues in the packed form, which is several times faster for many streams.
 	GetSnapshot(context.Context, *v1.GetValuesRequest) (*v1.GetSnapshotResponse, error)
@@ -700,7 +700,7 @@ func (c *twinServiceClient) GetFleetHealth(ctx context.Context, req *v1.GetFleet
 
 // TwinServiceHandler is an implementation of the twinsync.v1.TwinService service.
 type TwinServiceHandler interface {
-	// GetValues returns the newest saved value of each stream. It is linearizable.
+	// GetValues returns the newest saved value of each stream. Without positions it is linearizable.
 	GetValues(context.Context, *v1.GetValuesRequest) (*v1.GetValuesResponse, error)
 	// GetSnapshot is GetValues in the packed form, which is several times faster for many streams.
 	GetSnapshot(context.Context, *v1.GetValuesRequest) (*v1.GetSnapshotResponse, error)

@@ -36,25 +36,37 @@ func (Codec) Marshal(message any) ([]byte, error) {
 	switch response := message.(type) {
 	case *apiv1.GetValuesResponse:
 		if len(response.UnavailableSites) == 0 {
-			return marshalValues(response.Values), nil
+			return marshalValues(response), nil
 		}
 	case *apiv1.GetHistoryResponse:
 		if len(response.UnavailableSites) == 0 {
 			dst := appendList([]byte(`{"series":`), response.Series, appendSeries)
 			dst = appendString(append(dst, `,"nextPageToken":`...), response.NextPageToken)
-			return append(dst, `,"unavailableSites":[]}`...), nil
+			return appendReplyEnd(dst, response.Unverified), nil
 		}
 	}
 	return protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(message.(proto.Message))
 }
 
 // The typical sizes of elements, for preallocation.
-const typicalValueJSONSize, typicalSampleJSONSize = 300, 110
+const typicalValueJSONSize, typicalSampleJSONSize = 320, 110
 
 // marshalValues returns the JSON of a GetValuesResponse. Like all below, it is equivalent to protojson's.
-func marshalValues(values []*apiv1.Value) []byte {
-	dst := append(make([]byte, 0, (len(values)+1)*typicalValueJSONSize), `{"values":`...)
-	return append(appendList(dst, values, appendValue), `,"unavailableSites":[]}`...)
+func marshalValues(response *apiv1.GetValuesResponse) []byte {
+	dst := append(make([]byte, 0, (len(response.Values)+1)*typicalValueJSONSize), `{"values":`...)
+	dst = append(appendList(dst, response.Values, appendValue), `,"positions":`...)
+	return appendReplyEnd(appendList(dst, response.Positions, appendPosition), response.Unverified)
+}
+
+func appendReplyEnd(dst []byte, isUnverified bool) []byte {
+	return append(strconv.AppendBool(append(dst, `,"unavailableSites":[],"unverified":`...), isUnverified), '}')
+}
+
+func appendPosition(dst []byte, position *apiv1.ReadPosition) []byte {
+	dst = appendString(append(dst, `{"site":`...), position.Site)
+	dst = appendString(append(dst, `,"epoch":`...), position.Epoch)
+	dst = strconv.AppendUint(append(dst, `,"index":"`...), position.Index, 10)
+	return append(strconv.AppendInt(append(dst, `","clusterTimeUs":"`...), position.ClusterTimeUs, 10), `"}`...)
 }
 
 func appendList[Element any](dst []byte, elements []Element, appendElement func([]byte, Element) []byte) []byte {
@@ -144,6 +156,7 @@ func appendValue(dst []byte, value *apiv1.Value) []byte {
 	dst = strconv.AppendBool(append(dst, `,"shed":`...), value.Shed)
 	dst = strconv.AppendBool(append(dst, `,"decimated":`...), value.Decimated)
 	dst = strconv.AppendBool(append(appendTimeResolution(dst, value.TimeResolution), `,"held":`...), value.Held)
+	dst = strconv.AppendBool(append(dst, `,"unverified":`...), value.Unverified)
 	return append(appendDisputedSince(dst, value.DisputedSince), '}')
 }
 

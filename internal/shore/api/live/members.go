@@ -59,7 +59,7 @@ func (s *Site) viewMembers(
 	}
 	selector := selection.NewSelector(t.Patterns)
 	var devices []*twin.Device
-	s.Twin.View(func(view *twin.View) { devices = selector.ListCandidates(view) })
+	s.View(func(view *twin.View) { devices = selector.ListCandidates(view) })
 	for isCurrent := false; !isCurrent; {
 		if err := selection.CheckRequired(t.Required, devices); err != nil {
 			return err
@@ -69,7 +69,7 @@ func (s *Site) viewMembers(
 			unregistered: selector.ListUnregisteredStreams(s.Twin.GetConfig().ListDeviceNames(), devices),
 		}
 		found.members, found.streamCount = selector.ListMembers(devices)
-		s.Twin.View(func(view *twin.View) {
+		s.View(func(view *twin.View) {
 			current := selector.ListCandidates(view)
 			isCurrent, devices = slices.Equal(current, devices), current
 			if isCurrent {
@@ -88,7 +88,7 @@ func (s *Site) viewStream(
 	if !p.Device.IsLiteral() || !p.Channel.IsLiteral() {
 		return false
 	}
-	s.Twin.View(func(view *twin.View) {
+	s.View(func(view *twin.View) {
 		if device, found := view.FindDevice(string(p.Device)); found {
 			channels := selection.MatchChannels(device.Schema, p.Channel)
 			exists = len(channels) > 0

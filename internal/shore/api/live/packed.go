@@ -3,6 +3,7 @@ package live
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
@@ -14,8 +15,10 @@ import (
 	"twinsync.example/twinsync/internal/shore/twin"
 )
 
-// GetSnapshot returns the part of the reply that s holds.
-func GetSnapshot(s *Site, t *selection.Target) (*apiv1.GetSnapshotResponse, error) {
+// GetSnapshot is GetValues in the packed form.
+func GetSnapshot(
+	s *Site, t *selection.Target, getElapsed func() time.Duration,
+) (*apiv1.GetSnapshotResponse, error) {
 	state, err := s.CopySnapshot(t, false)
 	if err != nil {
 		return nil, err
@@ -27,7 +30,8 @@ func GetSnapshot(s *Site, t *selection.Target) (*apiv1.GetSnapshotResponse, erro
 		},
 	}
 	message.Rows = s.PackSnapshot(message, packed.AppendPrefix(nil), state)
-	return &apiv1.GetSnapshotResponse{Sites: []*apiv1.SubscribeResponse{message}}, nil
+	positions, err := s.ListPositions(state.Position, getElapsed)
+	return &apiv1.GetSnapshotResponse{Sites: []*apiv1.SubscribeResponse{message}, Positions: positions}, err
 }
 
 // PackSnapshot adds the layouts and devices of state to message, and appends its rows to dst.
@@ -56,7 +60,7 @@ func (s *Site) DescribeDevice(message *apiv1.SubscribeResponse, isLayoutSent map
 				Priority:       convert.Priority(channel.Priority),
 				Kind:           convert.Kind(channel.Kind),
 				Interval:       durationpb.New(channel.Interval),
-				StaleAfter:     durationpb.New(channel.StaleAfter(s.Twin.GetConfig().LagLimits)),
+				StaleAfter:     durationpb.New(s.getStaleAfter(channel)),
 				TimeResolution: convert.TimeResolution(channel),
 			})
 		}

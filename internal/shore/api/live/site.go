@@ -23,6 +23,12 @@ type Replica interface {
 	// BeginRead precedes reads of the twin. verify returns nil once another replica has verified all that they can
 	// have seen.
 	BeginRead() (verify func(context.Context) error)
+	// BeginPastRead is BeginRead for reads of chosen entries. verify does not wait for one up to verifiedIndex.
+	BeginPastRead() (verifiedIndex uint64, verify func(context.Context, uint64) error)
+	// MayReadLocally reports whether the replica has verified its disk and keeps up with a leader.
+	MayReadLocally() bool
+	// CheckLastState returns nil if the twin has been up to date since the node started, and otherwise the reason.
+	CheckLastState() error
 	// NowMs returns an upper bound of cluster time, or false if none is known.
 	NowMs() (int64, bool)
 	// Propose submits an encoded twin.Command at least once.
@@ -46,6 +52,10 @@ type Site struct {
 	Name    string
 	Replica Replica
 	Twin    *twin.Site
+	// IsUnverified is set by BeginUnverifiedRead.
+	IsUnverified bool
+	// past is nil if the site serves the newest View.
+	past *pastRead
 }
 
 // NewSite returns the site that reads the present twin of replica.

@@ -137,11 +137,11 @@ func (s *Site) getFreshDuration(value *StreamValue, nowMs int64) time.Duration {
 	if s.isStale(value, nowMs) {
 		return 0
 	}
-	return max(value.Channel.StaleAfter(s.Twin.GetConfig().LagLimits)-clock.GetAge(nowMs, value.OriginMs), 0)
+	return max(s.getStaleAfter(value.Channel)-clock.GetAge(nowMs, value.OriginMs), 0)
 }
 
 func (s *Site) isStale(value *StreamValue, nowMs int64) bool {
-	return s.Twin.GetConfig().IsStale(value.Channel, &value.Value, nowMs)
+	return s.IsUnverified || s.Twin.GetConfig().IsStale(value.Channel, &value.Value, nowMs)
 }
 
 // GetStreamName returns the full name of value's stream.
@@ -165,8 +165,8 @@ type ValueBuilder struct {
 // Build returns the message for value.
 func (b *ValueBuilder) Build(value *StreamValue) *apiv1.Value {
 	channel, lane := value.Channel, &b.lanes[value.Channel.Priority]
-	config := b.Site.Twin.GetConfig()
-	if staleAfter := channel.StaleAfter(config.LagLimits); lane.staleAfter.AsDuration() != staleAfter {
+	staleAfter := b.Site.getStaleAfter(channel)
+	if lane.staleAfter == nil || lane.staleAfter.AsDuration() != staleAfter {
 		lane.staleAfter = durationpb.New(staleAfter)
 	}
 	if lane.timeResolution.AsDuration() != channel.TimeResolution {
@@ -180,7 +180,8 @@ func (b *ValueBuilder) Build(value *StreamValue) *apiv1.Value {
 		Stream:         b.Site.GetStreamName(value),
 		Bound:          channel.Bound,
 		NominalBound:   channel.Bound,
-		Stale:          config.IsStale(channel, &value.Value, b.NowMs),
+		Stale:          b.Site.isStale(value, b.NowMs),
+		Unverified:     b.Site.IsUnverified,
 		Quality:        apiv1.Quality_QUALITY_NO_DATA,
 		Unit:           channel.Unit,
 		Priority:       convert.Priority(channel.Priority),
@@ -213,8 +214,10 @@ func (b *ValueBuilder) Build(value *StreamValue) *apiv1.Value {
 	return message
 }
 
-// GetValues returns the part of the reply that s holds.
-func GetValues(s *Site, t *selection.Target) (*apiv1.GetValuesResponse, error) {
+// GetValues returns the part of the reply that s holds. getElapsed is as in BeginLocalRead.
+func GetValues(
+	s *Site, t *selection.Target, getElapsed func() time.Duration,
+) (*apiv1.GetValuesResponse, error) {
 	state, err := s.CopySnapshot(t, false)
 	if err != nil {
 		return nil, err
@@ -224,5 +227,6 @@ func GetValues(s *Site, t *selection.Target) (*apiv1.GetValuesResponse, error) {
 	for value := range state.IterateValues() {
 		response.Values = append(response.Values, builder.Build(&value))
 	}
-	return response, nil
+	response.Positions, err = s.ListPositions(state.Position, getElapsed)
+	return response, err
 }

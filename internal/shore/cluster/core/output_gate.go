@@ -24,11 +24,18 @@ type OutputGate struct {
 // BeginRead must precede a read of the state machine. verify must follow it, before its result leaves the node, and
 // can be called again after further reads. It returns nil once a peer has verified all that they can have seen.
 func (g *OutputGate) BeginRead() (verify func(context.Context) error) {
+	_, verifyIndex := g.BeginPastRead()
+	return func(ctx context.Context) error { return verifyIndex(ctx, g.startedIndex.Load()) }
+}
+
+// BeginPastRead is BeginRead for a reader that can choose its entry. verify takes the highest index that it has read,
+// and does not wait for one up to verifiedIndex.
+func (g *OutputGate) BeginPastRead() (verifiedIndex uint64, verify func(context.Context, uint64) error) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	generation := g.generation
-	return func(ctx context.Context) error {
-		for index := g.startedIndex.Load(); ; {
+	return g.verifiedIndex, func(ctx context.Context, index uint64) error {
+		for {
 			changed, err := g.checkIndex(generation, index)
 			if changed == nil {
 				return err

@@ -20,11 +20,14 @@ type verifier struct {
 	verified stateDigest
 	// isOutvoted means that two peers share a digest that differs from the own at that index.
 	isOutvoted bool
+	// hasCaughtUp means that the replica has been ready with its present state machine.
+	hasCaughtUp bool
 }
 
 // resetState follows each replacement of the replica's state.
 func (v *verifier) resetState() {
 	v.own, v.unsentCount, v.verified, v.isOutvoted = nil, 0, stateDigest{}, false
+	v.hasCaughtUp = false
 	v.gate.invalidate()
 }
 
@@ -177,6 +180,7 @@ func (v *verifier) markVerified(digest stateDigest) {
 		return
 	}
 	v.verified = digest
+	v.hasCaughtUp = v.hasCaughtUp || v.replica.isReady()
 	if digester, isDigester := v.replica.applier.machine.(Digester); isDigester {
 		digester.ReleaseOutputs(digest.index)
 	}

@@ -1,9 +1,15 @@
+import { SitePosition } from "./read_positions.js";
+import { splitStream } from "./wire.js";
+
 /** @import {Methods} from "#messages" */
 
 /** A call also goes to the next node after hedgeMs without a reply, and fails after timeoutMs. */
 const LIVE_LIMITS = { hedgeMs: 400, timeoutMs: 3000 };
 const QUERY_LIMITS = { hedgeMs: 3000, timeoutMs: 30_000 };
 const QUERY_METHODS = ["GetHistory", "GetWindows", "ListAnnouncements", "ListDecisions", "GetChannelCosts"];
+const UNVERIFIED_HEADERS = { "Twinsync-Unverified": "true" };
+/** The methods that a twin can answer without a quorum. */
+const UNVERIFIED_METHODS = ["GetValues", "GetOverview", "GetHistory", "GetWindows", "ListAlarms", "ListAlarmRules"];
 
 /** A browser opens six HTTP/1.1 connections to a node. Reads of history must leave some to live reads. */
 const MAX_HISTORY_CALL_COUNT = 3;
@@ -46,7 +52,7 @@ export function describeError(error) {
 export async function fetchJson(url, token, options) {
   const response = await fetch(url, {
     ...options,
-    headers: { Authorization: `Bearer ${token}`, "Content-Type": "application/json" },
+    headers: { Authorization: `Bearer ${token}`, "Content-Type": "application/json", ...options.headers },
   });
   const body = await response.json();
   if (!response.ok) {
@@ -59,12 +65,16 @@ export async function fetchJson(url, token, options) {
 export class NodePool {
   /** @type {(() => void)[]} Starts each call of callHistory that has not ended. The first ones are running. */
   #historyCalls = [];
+  /** @type {Map<string, SitePosition>} */
+  #positionBySite = new Map();
 
   /**
    * @param {string[]} urls Base URLs, in order of preference. The owner may replace them.
    * @param {string} token
+   * @param {boolean} [isUnverified] Reads then show a twin's last state, even without a quorum.
    */
-  constructor(urls, token) {
+  constructor(urls, token, isUnverified = false) {
+    this.isUnverified = isUnverified;
     this.urls = urls;
     this.token = token;
     this.currentUrl = urls[0];
@@ -90,6 +100,19 @@ export class NodePool {
   }
 
   /**
+   * Reads values that are no older than those of any earlier call, without a quorum's round trip.
+   * @param {string[]} streams Patterns of one site.
+   * @param {boolean} [isPartOfQuery] As in call.
+   * @returns {Promise<Methods["GetValues"]["reply"]>}
+   */
+  getValues(streams, isPartOfQuery = false) {
+    const { site } = splitStream(streams[0]);
+    const position = this.#positionBySite.get(site) ?? new SitePosition();
+    this.#positionBySite.set(site, position);
+    return position.read((positions) => this.call("GetValues", { streams, positions }, isPartOfQuery));
+  }
+
+  /**
    * @template {keyof Methods} Method
    * @param {Method} method
    * @param {Methods[Method]["request"]} request
@@ -101,6 +124,7 @@ export class NodePool {
     const [hedgeMs, timeoutMs] = [limits.hedgeMs, (isPartOfQuery ? QUERY_LIMITS : limits).timeoutMs];
     const start = Math.max(this.urls.indexOf(this.currentUrl), 0);
     const untriedUrls = [...this.urls.slice(start), ...this.urls.slice(0, start)];
+    const headers = this.isUnverified && UNVERIFIED_METHODS.includes(method) ? UNVERIFIED_HEADERS : undefined;
     const attempts = new AbortController();
     const signal = AbortSignal.any([attempts.signal, AbortSignal.timeout(timeoutMs)]);
     let pendingCount = 0;
@@ -121,6 +145,7 @@ export class NodePool {
           resolve(
             await fetchJson(`${url}/twinsync.v1.TwinService/${method}`, this.token, {
               method: "POST",
+              headers,
               body: JSON.stringify(request),
               signal,
             }),

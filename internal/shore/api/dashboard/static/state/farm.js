@@ -70,7 +70,7 @@ export class FarmState {
     this.chart.update(status && this.channelRows.find(({ channel }) => channel === this.channel)?.value);
     this.power.update([...exampleRows, ...this.channelRows].map(({ value }) => value));
     this.colouring.select(getParameter("colour"), (channel) => {
-      const getValues = () => pool.call("GetValues", { streams: [`${name}/*/${channel}`] });
+      const getValues = () => pool.getValues([`${name}/*/${channel}`]);
       return new Poller(getValues, COLOUR_INTERVAL_MS);
     });
     /** @type {(selection: Turbine[]) => string[]} */

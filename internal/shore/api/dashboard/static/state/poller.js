@@ -11,8 +11,8 @@ const REFRESH_MARGIN_MS = 150;
 const MIN_INTERVAL_MS = 150;
 
 /**
- * Repeats one request, never two at once. Reads are linearizable, so each reply is at least as new
- * as the previous one, whichever replica sends it.
+ * Repeats one request, never two at once. Each reply is at least as new as the previous one, whichever replica sends
+ * it, unless it is unverified.
  * @template Reply
  */
 export class Poller {
@@ -68,9 +68,9 @@ export class Poller {
     return getElapsedMs(this.sentMs);
   }
 
-  /** @returns {boolean} Whether reply is too old to describe the present. */
+  /** @returns {boolean} Whether reply is unverified, or too old to describe the present. */
   get isExpired() {
-    return this.elapsedMs > REPLY_LIFETIME_MS;
+    return this.elapsedMs > REPLY_LIFETIME_MS || Boolean(Object(this.reply).unverified);
   }
 
   /** @returns {void} */

@@ -97,7 +97,7 @@ export class FarmPower {
     const staleCount = aggregate.staleMembers.filter((name) => !aggregate.badMembers.includes(name)).length;
     if (staleCount > 0 && staleCount < aggregate.memberCount) {
       // The twin's sum includes stale values, so one stopped turbine would leave no current figure for the others.
-      const { values } = await this.#pool.call("GetValues", { streams });
+      const { values } = await this.#pool.getValues(streams);
       const current = selectComparable(values, { elapsedMs: 0, isExpired: false });
       if (current.length > 0) {
         return { aggregate: sumValues(current), turbineCount, staleCount: values.filter(({ stale }) => stale).length };

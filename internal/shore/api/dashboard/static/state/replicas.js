@@ -1,6 +1,6 @@
 import { NodePool, describeError } from "../api/node_pool.js";
 import { parseDuration, parseTimestamp } from "../api/wire.js";
-import { getNowMs } from "../base/clock.js";
+import { getElapsedMs, getNowMs } from "../base/clock.js";
 import { Poller } from "./poller.js";
 
 /** @import {SiteStatus} from "#messages" */
@@ -11,6 +11,10 @@ import { Poller } from "./poller.js";
  */
 
 const STATUS_INTERVAL_MS = 500;
+/** The shortest of this many requests is a replica's round trip. */
+const ROUND_TRIP_COUNT = 10;
+/** Replicas on one LAN differ by less. */
+const NEARER_MARGIN_MS = 10;
 /** A gateway reports every second, unless the link is down. */
 export const GATEWAY_REPORT_LIFETIME_MS = 4000;
 
@@ -36,6 +40,8 @@ export function getLinkSilenceMs(newest) {
 export class ReplicaMonitor {
   /** @type {Map<string, Poller<SiteStatus>>} */
   #pollerByUrl = new Map();
+  /** @type {Map<string, number[]>} The durations of the last requests. */
+  #roundTripsByUrl = new Map();
   /** The newest log entry, and cluster time less the page's time when that was first seen. */
   #clock = { entryTimeMs: 0, offsetMs: 0 };
   #site;
@@ -66,7 +72,32 @@ export class ReplicaMonitor {
    */
   #startPoller(url) {
     const node = new NodePool([url], this.#token);
-    return new Poller(async () => (await node.call("GetStatus", { site: this.#site })).sites[0], STATUS_INTERVAL_MS);
+    return new Poller(async () => {
+      const sentMs = getNowMs();
+      const { sites } = await node.call("GetStatus", { site: this.#site });
+      const roundTripsMs = [...(this.#roundTripsByUrl.get(url) ?? []), getElapsedMs(sentMs)];
+      this.#roundTripsByUrl.set(url, roundTripsMs.slice(-ROUND_TRIP_COUNT));
+      return sites[0];
+    }, STATUS_INTERVAL_MS);
+  }
+
+  /**
+   * @param {string} currentUrl
+   * @returns {string} A ready replica that is clearly nearer than currentUrl, or else currentUrl.
+   */
+  findNearest(currentUrl) {
+    /** @type {(url: string) => number} NaN until a replica's connection is open and has been measured twice. */
+    const getRoundTripMs = (url) => {
+      const roundTripsMs = this.#roundTripsByUrl.get(url) ?? [];
+      return roundTripsMs.length > 2 ? Math.min(...roundTripsMs) : NaN;
+    };
+    let nearest = currentUrl;
+    for (const { url, state } of this.listReplicas()) {
+      if (state === "fresh" && getRoundTripMs(url) + NEARER_MARGIN_MS < getRoundTripMs(nearest)) {
+        nearest = url;
+      }
+    }
+    return nearest;
   }
 
   /**

@@ -83,7 +83,7 @@ export class TrendState {
       text.split(",").flatMap((pattern) => pattern.trim() || []),
     );
     const streams = devices.flatMap((device) => channels.map((channel) => `${this.#site}/${device}/${channel}`));
-    const reply = await this.#reportFailure(this.#pool.call("GetValues", { streams }));
+    const reply = await this.#reportFailure(this.#pool.getValues(streams));
     if (reply) {
       this.addStreams(reply.values.map(({ stream }) => stream.slice(stream.indexOf("/") + 1)));
     }
@@ -124,7 +124,7 @@ export class TrendState {
    * @returns {Promise<SeriesLoader>}
    */
   async #createLoader(name, lengthMs) {
-    const { values } = await this.#pool.call("GetValues", { streams: [`${this.#site}/${name}`] }, true);
+    const { values } = await this.#pool.getValues([`${this.#site}/${name}`], true);
     return new SeriesLoader(this.#pool, undefined, values[0], lengthMs);
   }
 

@@ -20,6 +20,7 @@ export const VALUES_INTERVAL_MS = 250;
 /** @type {[string, State, (value: Value) => boolean][]} The first that holds gives a value its state. */
 const CONDITIONS = [
   ["stale", "stale", ({ stale }) => stale],
+  ["unverified", "stale", ({ unverified }) => unverified],
   ["shed", "stale", ({ shed }) => shed],
   ["sensor fault", "fault", ({ quality }) => quality === "QUALITY_SENSOR_FAULT"],
   ["no data", "fault", ({ quality, stale }) => quality === "QUALITY_NO_DATA" && !stale],
@@ -73,7 +74,7 @@ export function getValueState(value, { elapsedMs, isExpired }) {
     conditions.unshift(state === "fresh" ? "fresh" : describeEnum(value.quality));
   }
   // Of a stale value, only the cause is worth the space.
-  const text = (aged.stale ? conditions.slice(0, 1 + Number(value.shed)) : conditions).join(", ");
+  const text = (aged.stale ? conditions.slice(0, 1 + Number(value.unverified || value.shed)) : conditions).join(", ");
   return { state, label: text[0].toUpperCase() + text.slice(1), ageMs, conditions };
 }
 
@@ -89,7 +90,7 @@ export function followDeviceValues(pool, site, device, intervalMs) {
   let received;
   return new Poller(async () => {
     const sentMs = getNowMs();
-    const { values } = await pool.call("GetValues", { streams: [`${site}/${device}/*`] });
+    const { values } = await pool.getValues([`${site}/${device}/*`]);
     return (received = mergeValues(received, values, sentMs));
   }, intervalMs);
 }

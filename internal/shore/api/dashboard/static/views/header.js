@@ -17,7 +17,11 @@ export function Logo() {
  * @param {Session} session
  * @returns {BadgeState}
  */
-function getConnectionBadge({ sites, pool, site: { current: site } }) {
+function getConnectionBadge({ sites, pool, isUnverified, site: { current: site } }) {
+  if (isUnverified) {
+    const node = site?.overview.reply && site.replicas.getNodeName(site.pool.currentUrl);
+    return { state: "stale", label: joinParts(["Unverified", node], " from ") };
+  }
   if (site?.overview.isExpired) {
     return { state: "stale", label: `No data for ${formatAge(site.overview.elapsedMs)}` };
   }

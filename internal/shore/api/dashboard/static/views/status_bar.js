@@ -13,7 +13,12 @@ import { h } from "../third_party/preact/preact.mjs";
  * @param {Session} session
  * @returns {string} Why the page is not live, or empty. A screen reader repeats each change, so it has no age.
  */
-function describeOutage({ sites, siteName, site: { current: site } }) {
+function describeOutage({ sites, siteName, isUnverified, site: { current: site } }) {
+  if (isUnverified) {
+    return site?.overview.error
+      ? `No twin can show its last state (${describeError(site.overview.error)}).`
+      : "Unverified: one twin's last state, which can lack what was saved later. All values are stale.";
+  }
   if (site?.overview.isExpired) {
     return `All values are stale: no replica serves this site (${describeError(site.overview.error)}). Retrying.`;
   }
@@ -55,10 +60,14 @@ function renderCritical({ critical: { reply, isExpired }, lacksRules }) {
  */
 export function StatusBar({ session }) {
   const [summary, outage] = [session.site.current?.alarmSummary, describeOutage(session)];
+  const { isUnverified } = session;
+  const onClick = () => session.setUnverified(!isUnverified);
+  const isOffered = isUnverified || session.site.current?.overview.isExpired;
   return h(
     "div",
     { id: "status-bar" },
     summary && renderCritical(summary),
     h("p", { id: "alarm", role: "alert", title: outage, hidden: outage === "" }, h("span", null, outage)),
+    isOffered && h("button", { id: "unverified", onClick }, isUnverified ? "Hide unverified data" : "Show last values"),
   );
 }
