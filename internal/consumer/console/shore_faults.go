@@ -6,14 +6,13 @@ import (
 	"slices"
 	"time"
 
-	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/internal/base/clock"
 )
 
-// printRedundancy names what any ready one of replicas misses. One that is cut off would name all of its peers.
-func (p *Printer) printRedundancy(replicas map[string]*apiv1.SiteStatus) {
+// listRedundancyFaults names what any ready replica misses. One that is cut off would name all of its peers.
+func (r siteReplicas) listRedundancyFaults() []string {
 	lines := map[string]bool{}
-	for _, status := range replicas {
+	for _, status := range r {
 		if !status.Replica.GetReady() {
 			continue
 		}
@@ -25,27 +24,26 @@ func (p *Printer) printRedundancy(replicas map[string]*apiv1.SiteStatus) {
 				path.Source, path.Twin)] = true
 		}
 	}
-	for _, line := range slices.Sorted(maps.Keys(lines)) {
-		p.printText("  redundancy", line)
-	}
+	return slices.Sorted(maps.Keys(lines))
 }
 
-// printClockOffset reports cluster time that most twins' wall clocks contradict.
-func (p *Printer) printClockOffset(replicas map[string]*apiv1.SiteStatus) {
+// describeClockOffset returns "" unless most twins' wall clocks contradict cluster time.
+func (r siteReplicas) describeClockOffset() string {
 	var offsets []time.Duration
-	for _, status := range replicas {
+	for _, status := range r {
 		if offset := status.Replica.GetClockOffset(); offset != nil {
 			offsets = append(offsets, offset.AsDuration())
 		}
 	}
 	if len(offsets) == 0 {
-		return
+		return ""
 	}
 	slices.Sort(offsets)
 	const advice = `the twins' clocks; see "Cluster time" in docs/replication.md`
 	if lead := -offsets[len(offsets)/2]; lead > clock.MaxSkew {
-		p.printText("  clocks", fmt.Sprintf("CLUSTER TIME IS %v AHEAD of %s", lead.Round(time.Second), advice))
+		return fmt.Sprintf("CLUSTER TIME IS %v AHEAD of %s", lead.Round(time.Second), advice)
 	} else if lag := offsets[(len(offsets)-1)/2]; lag > clock.MaxSkew {
-		p.printText("  clocks", fmt.Sprintf("CLUSTER TIME IS %v BEHIND %s", lag.Round(time.Second), advice))
+		return fmt.Sprintf("CLUSTER TIME IS %v BEHIND %s", lag.Round(time.Second), advice)
 	}
+	return ""
 }

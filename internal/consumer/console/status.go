@@ -18,44 +18,85 @@ import (
 // statusTimeout is how long one node may take to answer.
 const statusTimeout = 3 * time.Second
 
-// PrintStatus asks every node for the sites that match site, and prints each replica that
-// answered. It fails unless every site has a ready replica.
+// siteReplicas holds the statuses of one site by node.
+type siteReplicas map[string]*apiv1.SiteStatus
+
+func (r siteReplicas) getNewest() (newest *apiv1.SiteStatus) {
+	for _, status := range r {
+		if newest == nil || status.Replica.GetAppliedIndex() > newest.Replica.GetAppliedIndex() {
+			newest = status
+		}
+	}
+	return newest
+}
+
+func (r siteReplicas) isServing() bool {
+	for _, status := range r {
+		if status.Replica.GetReady() {
+			return true
+		}
+	}
+	return false
+}
+
+// PrintStatus asks every node for the sites that match site. It prints a summary of several sites, and the details of a
+// few, or with JSON each replica that answered. It fails unless every site has a ready replica.
 func (p *Printer) PrintStatus(ctx context.Context, options client.Options, site string) error {
-	replicasBySite, failures := collectStatuses(ctx, options, site)
-	if len(replicasBySite) == 0 {
+	sites, failures := collectStatuses(ctx, options, site)
+	if len(sites) == 0 {
 		return errors.Join(failures...)
 	}
-	var unready []string
-	for _, name := range slices.Sorted(maps.Keys(replicasBySite)) {
-		if !p.printSite(replicasBySite[name]) {
-			unready = append(unready, name)
-		} else if !p.isJSON {
-			p.printHealthSummary(ctx, options, name)
+	names, unanswered := slices.Sorted(maps.Keys(sites)), listUnansweredSites(sites, failures)
+	unready := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return sites[name].isServing() })
+	var health fleetHealth
+	if !p.isJSON && len(unready) < len(names) {
+		health = collectHealth(ctx, options, site)
+	}
+	if !p.isJSON && len(names) > 1 {
+		p.printFleetSummary(sites, unanswered, health)
+	}
+	if p.isJSON || len(names) <= maxDetailedSiteCount {
+		for _, name := range names {
+			p.printSite(sites[name])
+			if sites[name].isServing() {
+				p.printHealthSummary(health, name)
+			}
 		}
 	}
 	if !p.isJSON {
 		p.printTwinRevisions(ctx, options)
 	}
 	for _, err := range failures {
+		p.printText("# " + failover.GetMessage(err))
+	}
+	for _, missing := range unanswered {
+		unready = append(unready, missing.Site)
+	}
+	if len(unready) > 0 {
+		return fmt.Errorf("no replica is ready for: %s", joinSiteNames(unready))
+	}
+	return nil
+}
+
+// listUnansweredSites returns the sites that failures name, and of which no node has sent a status.
+func listUnansweredSites(sites map[string]siteReplicas, failures []error) (unanswered []*apiv1.SiteError) {
+	isListed := map[string]bool{}
+	for _, err := range failures {
 		if partial, isPartial := errors.AsType[*client.PartialError](err); isPartial {
 			for _, missing := range partial.Sites {
-				if replicasBySite[missing.Site] == nil && !slices.Contains(unready, missing.Site) {
-					unready = append(unready, missing.Site)
+				if sites[missing.Site] == nil && !isListed[missing.Site] {
+					unanswered, isListed[missing.Site] = append(unanswered, missing), true
 				}
 			}
 		}
-		p.printText("# " + failover.GetMessage(err))
 	}
-	if len(unready) > 0 {
-		return fmt.Errorf("no replica is ready for: %s", strings.Join(unready, ", "))
-	}
-	return nil
+	return unanswered
 }
 
 // collectStatuses returns the statuses by site and node.
 func collectStatuses(
 	ctx context.Context, options client.Options, site string,
-) (map[string]map[string]*apiv1.SiteStatus, []error) {
+) (map[string]siteReplicas, []error) {
 	replies, failures := make([][]*apiv1.SiteStatus, len(options.URLs)), make([]error, len(options.URLs))
 	var group sync.WaitGroup
 	for index, url := range options.URLs {
@@ -71,10 +112,10 @@ func collectStatuses(
 		})
 	}
 	group.Wait()
-	replicasBySite := map[string]map[string]*apiv1.SiteStatus{}
+	replicasBySite := map[string]siteReplicas{}
 	for _, status := range slices.Concat(replies...) {
 		if replicasBySite[status.Site] == nil {
-			replicasBySite[status.Site] = map[string]*apiv1.SiteStatus{}
+			replicasBySite[status.Site] = siteReplicas{}
 		}
 		replicasBySite[status.Site][status.Replica.GetNode()] = status
 	}
@@ -82,14 +123,8 @@ func collectStatuses(
 	return replicasBySite, slices.CompactFunc(failures, func(a, b error) bool { return a.Error() == b.Error() })
 }
 
-// printSite reports whether any of replicas is ready.
-func (p *Printer) printSite(replicas map[string]*apiv1.SiteStatus) (isReady bool) {
-	var newest *apiv1.SiteStatus
-	for _, status := range replicas {
-		if newest == nil || status.Replica.GetAppliedIndex() > newest.Replica.GetAppliedIndex() {
-			newest = status
-		}
-	}
+func (p *Printer) printSite(replicas siteReplicas) {
+	newest := replicas.getNewest()
 	p.printText(fmt.Sprintf("site %s: %d devices, %d streams, cluster time %s, epoch %s",
 		newest.Site, newest.DeviceCount, newest.StreamCount, formatTime(newest.Time), newest.Epoch))
 	for _, node := range slices.Sorted(maps.Keys(replicas)) {
@@ -103,13 +138,16 @@ func (p *Printer) printSite(replicas map[string]*apiv1.SiteStatus) (isReady bool
 		if refused := replica.GetIncompatibleGateways(); len(refused) > 0 {
 			state += "; GATEWAY REFUSED: install this release on " + strings.Join(refused, ", ")
 		}
-		isReady = isReady || replica.GetReady()
 		p.printRow(replicas[node], "  replica "+node,
 			fmt.Sprintf("%s, term %d, applied %d, %s", replica.GetRole(), replica.GetTerm(), replica.GetAppliedIndex(),
 				state))
 	}
-	p.printRedundancy(replicas)
-	p.printClockOffset(replicas)
+	for _, line := range replicas.listRedundancyFaults() {
+		p.printText("  redundancy", line)
+	}
+	if line := replicas.describeClockOffset(); line != "" {
+		p.printText("  clocks", line)
+	}
 	if totals := newest.GatewayTotals; totals != nil {
 		p.printText("  link", fmt.Sprintf("%d of %d kbps, %d rows to backfill on %d of %d devices, reported %s ago",
 			totals.SendKbps, totals.CapacityKbps, totals.BackfillPending, totals.DeviceCount, newest.DeviceCount,
@@ -159,7 +197,6 @@ func (p *Printer) printSite(replicas map[string]*apiv1.SiteStatus) (isReady bool
 	for _, refusal := range newest.Refusals {
 		p.printText("  refused "+refusal.Device, formatTime(refusal.Time)+" "+refusal.Reason)
 	}
-	return isReady
 }
 
 func hasModel(model *apiv1.ModelStatus) bool { return model.Model != "" }
