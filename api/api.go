@@ -4,7 +4,8 @@ package api
 //go:generate go tool -modfile=../tools/go.mod buf lint
 //go:generate go tool -modfile=../tools/go.mod buf generate
 
-// SiteHeader names a request header that restricts a request to one site, whatever its patterns.
+// SiteHeader names a request header that restricts a request to a list of sites, separated by commas, whatever its
+// patterns.
 const SiteHeader = "Twinsync-Site"
 
 // UnverifiedHeader names a request header. With the value "true", a replica answers from its last state without a

@@ -118,23 +118,24 @@ func (c *Client) WatchAlarms(ctx context.Context, handle func(*AlarmUpdate) erro
 		return err
 	}
 	deliver := serializeHandler(&sync.Mutex{}, handle)
-	return c.runPerSite(ctx, parsed, func(ctx context.Context, r route) error {
-		f := follower[apiv1.WatchAlarmsRequest, apiv1.WatchAlarmsResponse]{
-			method: failover.Stub.WatchAlarms, getProgress: (*apiv1.WatchAlarmsResponse).GetProgress,
-			emptySnapshot: &apiv1.WatchAlarmsResponse{Progress: &apiv1.Progress{Snapshot: true}},
-			newRequest: func(cursors [][]byte) *apiv1.WatchAlarmsRequest {
-				return &apiv1.WatchAlarmsRequest{Streams: r.patterns, Cursors: cursors}
-			},
-			handle: func(message *apiv1.WatchAlarmsResponse, _ time.Duration) error {
-				progress := message.GetProgress()
-				return deliver(&AlarmUpdate{
-					Site: r.site, Snapshot: progress.GetSnapshot(), Alarms: message.GetAlarms(),
-					Missed: progress.GetMissed(), EpochChanged: progress.GetEpochChanged(),
-					Events: message.GetEvents(), Sequence: message.GetSequence(),
-				})
-			},
-			handleOutage: func(err error) error { return deliver(&AlarmUpdate{Site: r.site, Unavailable: err}) },
-		}
-		return f.run(ctx, r)
-	})
+	return streamKind[apiv1.WatchAlarmsRequest, apiv1.WatchAlarmsResponse]{
+		method: failover.Stub.WatchAlarms, getProgress: (*apiv1.WatchAlarmsResponse).GetProgress, isSharable: true,
+		emptySnapshot: &apiv1.WatchAlarmsResponse{Progress: &apiv1.Progress{Snapshot: true}},
+		newRequest: func(patterns []string, cursors [][]byte) *apiv1.WatchAlarmsRequest {
+			return &apiv1.WatchAlarmsRequest{Streams: patterns, Cursors: cursors}
+		},
+		newHandler: func(site string) siteHandler[apiv1.WatchAlarmsResponse] {
+			return siteHandler[apiv1.WatchAlarmsResponse]{
+				handle: func(message *apiv1.WatchAlarmsResponse, _ time.Duration) error {
+					progress := message.GetProgress()
+					return deliver(&AlarmUpdate{
+						Site: site, Snapshot: progress.GetSnapshot(), Alarms: message.GetAlarms(),
+						Missed: progress.GetMissed(), EpochChanged: progress.GetEpochChanged(),
+						Events: message.GetEvents(), Sequence: message.GetSequence(),
+					})
+				},
+				handleOutage: func(err error) error { return deliver(&AlarmUpdate{Site: site, Unavailable: err}) },
+			}
+		},
+	}.follow(ctx, c, parsed)
 }

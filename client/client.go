@@ -15,6 +15,7 @@ import (
 	"net/netip"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -102,10 +103,10 @@ func validateURL(text string) error {
 // Close closes idle connections. Calls in progress end with their contexts.
 func (c *Client) Close() { c.transport.CloseIdleConnections() }
 
-// restrictToSite returns a context whose requests carry the token and concern only site.
-func (c *Client) restrictToSite(ctx context.Context, site string) context.Context {
+// restrictToSites returns a context whose requests carry the token and concern only sites.
+func (c *Client) restrictToSites(ctx context.Context, sites ...string) context.Context {
 	header := c.header.Clone()
-	header.Set(api.SiteHeader, site)
+	header.Set(api.SiteHeader, strings.Join(sites, ","))
 	return failover.WithHeader(ctx, header)
 }
 

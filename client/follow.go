@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -21,13 +22,32 @@ const (
 	// round trips of a start, a new request resets that error.
 	renewalWindow = 5 * time.Second
 	maxMessageAge = 50 * time.Millisecond
+	// searchInterval is how long a shared stream stays on its node after it has tried all for an unavailable site.
+	searchInterval = 5 * time.Second
 )
 
-// runPerSite calls run concurrently for each site that a pattern selects, now or later, until
-// one call fails. Sites have separate connections, so none can delay another.
-func (c *Client) runPerSite(
-	ctx context.Context, patterns []pattern.Pattern, run func(context.Context, route) error,
-) error {
+// streamKind describes one of the streaming methods.
+type streamKind[Request, Message any] struct {
+	method      failover.StreamMethod[Request, Message]
+	newRequest  func(patterns []string, cursors [][]byte) *Request
+	getProgress func(*Message) *apiv1.Progress
+	// emptySnapshot is handled in place of a message when a site has left the plan.
+	emptySnapshot *Message
+	// isSharable lets many sites share a stream and its heartbeat.
+	isSharable bool
+	newHandler func(site string) siteHandler[Message]
+}
+
+// siteHandler takes what a stream has of one site.
+type siteHandler[Message any] struct {
+	// handle receives each message with a lower bound of the monotonic time of its creation.
+	handle func(message *Message, createdAt time.Duration) error
+	// handleOutage is called once each time that every node has failed.
+	handleOutage func(error) error
+}
+
+// follow handles the messages of each site that a pattern selects, now or later, until a handler or a request fails.
+func (k streamKind[Request, Message]) follow(ctx context.Context, c *Client, patterns []pattern.Pattern) error {
 	routes, err := c.findRoutes(ctx, patterns)
 	if err != nil {
 		return err
@@ -36,17 +56,19 @@ func (c *Client) runPerSite(
 	group, ctx := errgroup.WithContext(ctx)
 	started := map[string]bool{}
 	for isFirstRound := true; ; isFirstRound = false {
-		for _, r := range routes {
-			if !started[r.site] {
-				// The nodes learn of an added site at different times.
-				started[r.site], r.isOptional = true, !isFirstRound
-				group.Go(func() error { return run(c.restrictToSite(ctx, r.site), r) })
+		routes = slices.DeleteFunc(routes, func(r route) bool { return started[r.site] })
+		for _, shared := range groupRoutes(routes, k.isSharable) {
+			// The nodes learn of an added site at different times.
+			f := &follower[Request, Message]{
+				streamKind: k, client: c, route: shared[0], isOptional: !isFirstRound,
+				sites: map[string]*followedSite[Message]{},
 			}
+			for _, r := range shared {
+				started[r.site], f.sites[r.site] = true, &followedSite[Message]{siteHandler: k.newHandler(r.site)}
+			}
+			group.Go(func() error { return f.run(ctx) })
 		}
-		if !hasWildcard {
-			return group.Wait()
-		}
-		if !clock.Sleep(ctx, discoveryInterval) {
+		if !hasWildcard || !clock.Sleep(ctx, discoveryInterval) {
 			return group.Wait()
 		}
 		// The running sites report a lasting failure; a transient one is retried next time.
@@ -54,83 +76,160 @@ func (c *Client) runPerSite(
 	}
 }
 
-// follower resumes one site's subscription from its cursor, on whichever node answers.
-type follower[Request, Message any] struct {
-	method      failover.StreamMethod[Request, Message]
-	newRequest  func(cursors [][]byte) *Request
-	getProgress func(*Message) *apiv1.Progress
-	// emptySnapshot is handled in place of a message when the site has left the plan.
-	emptySnapshot *Message
-	// handle receives each message with a lower bound of the monotonic time of its creation.
-	handle func(message *Message, createdAt time.Duration) error
-	// handleOutage is called once each time that every node has failed.
-	handleOutage func(error) error
+type followedSite[Message any] struct {
+	siteHandler[Message]
+	// cursor is nil before the first message, and after the site's removal.
+	cursor           []byte
+	isOutageReported bool
 }
 
-var errRenew = errors.New("the stream is due for renewal")
+func (s *followedSite[Message]) reportOutage(cause error) error {
+	if s.isOutageReported {
+		return nil
+	}
+	s.isOutageReported = true
+	return s.handleOutage(cause)
+}
 
-func (f *follower[Request, Message]) run(ctx context.Context, r route) error {
-	stream := failover.Follower[Request, Message]{Pool: r.pool, Method: f.method, Timeout: failover.SilenceTimeout}
-	stream.HasGap = func(message *Message) bool { return f.getProgress(message).GetMissed() != nil }
-	var cursors [][]byte
-	isOutageReported := false
+// follower resumes one stream of one or more sites from their cursors, on whichever node answers.
+type follower[Request, Message any] struct {
+	streamKind[Request, Message]
+	client *Client
+	route  route
+	sites  map[string]*followedSite[Message]
+	// isOptional means that the sites' absence is no error.
+	isOptional bool
+	// skippedCount nodes were left since searchStartedAt, because they did not serve one of the sites.
+	skippedCount    int
+	searchStartedAt time.Duration
+}
+
+var (
+	errRenew    = errors.New("the stream is due for renewal")
+	errSkipNode = errors.New("another node may serve a site that this one does not")
+)
+
+func (f *follower[Request, Message]) run(ctx context.Context) error {
+	ctx = f.client.restrictToSites(ctx, slices.Sorted(maps.Keys(f.sites))...)
+	stream := failover.Follower[Request, Message]{
+		Pool: f.route.pool, Method: f.method, Timeout: failover.SilenceTimeout,
+		HasGap: func(message *Message) bool { return f.getProgress(message).GetMissed() != nil },
+	}
 	for {
-		// A node checks no pattern of a request with a cursor, so only the site can then be missing.
-		r.isOptional = r.isOptional || r.hasOtherSites && cursors != nil
-		var handlerErr error
-		sentAt := clock.GetElapsed()
-		// lastOnTimeAt is when a message last arrived within maxMessageAge.
-		lastOnTimeAt := sentAt
-		err := stream.Receive(ctx, f.newRequest(cursors), func(message *Message) error {
-			progress, now := f.getProgress(message), clock.GetElapsed()
-			elapsed := time.Duration(progress.GetElapsedUs()) * time.Microsecond
-			createdAt := sentAt + elapsed - clock.GetDriftMargin(elapsed)
-			if createdAt > now {
-				// This machine's clock stood still, as in a paused VM, so sentAt is no longer a valid base for ages.
-				return errRenew
-			}
-			cursors, isOutageReported = [][]byte{progress.GetCursor()}, false
-			r.client.session.Observe(progress)
-			r.client.startDiscovery(now)
-			handlerErr = f.handle(message, createdAt)
-			if handlerErr != nil {
-				return handlerErr
-			}
-			if now-createdAt <= maxMessageAge+failover.StartRoundTripCount*r.pool.GetLongestRoundTrip() {
-				lastOnTimeAt = now
-			} else if now-lastOnTimeAt > renewalWindow {
-				return errRenew
-			}
-			return nil
-		})
+		isHandlerErr, err := f.receive(ctx, &stream)
 		switch {
-		case handlerErr != nil:
-			return handlerErr
-		case connect.CodeOf(err) == connect.CodeNotFound && r.isOptional:
-			if cursors != nil {
-				if err := f.reportRemoval(err); err != nil {
-					return err
-				}
+		case errors.Is(err, errSkipNode):
+			f.route.pool.SkipPreferred()
+		case errors.Is(err, errRenew):
+		case isHandlerErr:
+			return err
+		case connect.CodeOf(err) == connect.CodeNotFound && f.isOptional:
+			remove := func(site *followedSite[Message]) error { return f.removeSite(site, err) }
+			if err := f.visitSites(remove); err != nil {
+				return err
 			}
-			cursors, isOutageReported = nil, true
 			if !clock.Sleep(ctx, discoveryInterval) {
 				return ctx.Err()
 			}
-		case err != nil && !errors.Is(err, errRenew) && !failover.IsUnavailable(err):
+		case err != nil && !failover.IsUnavailable(err):
 			return err
-		case stream.HasTriedAll() && !isOutageReported:
-			isOutageReported = true
-			if err := f.handleOutage(err); err != nil {
+		case stream.HasTriedAll():
+			report := func(site *followedSite[Message]) error { return site.reportOutage(err) }
+			if err := f.visitSites(report); err != nil {
 				return err
 			}
 		}
 	}
 }
 
-// reportRemoval ends all that the handler holds of the site, and reports cause as an outage.
-func (f *follower[Request, Message]) reportRemoval(cause error) error {
-	if err := f.handle(f.emptySnapshot, clock.GetElapsed()); err != nil {
+func (f *follower[Request, Message]) visitSites(visit func(*followedSite[Message]) error) error {
+	for _, name := range slices.Sorted(maps.Keys(f.sites)) {
+		if err := visit(f.sites[name]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// receive handles the messages of one request. isHandlerErr is set if this side has ended it.
+func (f *follower[Request, Message]) receive(
+	ctx context.Context, stream *failover.Follower[Request, Message],
+) (isHandlerErr bool, err error) {
+	var cursors [][]byte
+	for _, site := range f.sites {
+		if site.cursor != nil {
+			cursors = append(cursors, site.cursor)
+		}
+	}
+	// A node checks no pattern of a request with a cursor, so only the site can then be missing.
+	f.isOptional = f.isOptional || f.route.hasOtherSites && cursors != nil
+	sentAt := clock.GetElapsed()
+	// lastOnTimeAt is when a message last arrived within maxMessageAge.
+	lastOnTimeAt := sentAt
+	handle := func(message *Message) error {
+		progress, now := f.getProgress(message), clock.GetElapsed()
+		site := f.sites[progress.GetSite()]
+		if site == nil {
+			return connect.NewError(connect.CodeInternal, errors.New("a node sent a site that was not requested"))
+		}
+		if progress.GetUnavailable() != "" {
+			return f.handleUnavailable(site, progress, now)
+		}
+		elapsed := time.Duration(progress.GetElapsedUs()) * time.Microsecond
+		createdAt := sentAt + elapsed - clock.GetDriftMargin(elapsed)
+		if createdAt > now {
+			// This machine's clock stood still, as in a paused VM, so sentAt is no longer a valid base for ages.
+			return errRenew
+		}
+		site.cursor, site.isOutageReported = progress.GetCursor(), false
+		f.client.session.Observe(progress)
+		f.client.startDiscovery(now)
+		if err := site.handle(message, createdAt); err != nil {
+			return err
+		}
+		if now-createdAt <= maxMessageAge+failover.StartRoundTripCount*f.route.pool.GetLongestRoundTrip() {
+			lastOnTimeAt = now
+		} else if now-lastOnTimeAt > renewalWindow {
+			return errRenew
+		}
+		return nil
+	}
+	err = stream.Receive(ctx, f.newRequest(f.route.patterns, cursors), func(message *Message) error {
+		err := handle(message)
+		isHandlerErr = err != nil
+		return err
+	})
+	return isHandlerErr, err
+}
+
+// handleUnavailable takes a shared stream's report that its node cannot read site. Only a node that is cut off does so
+// while another could, so the stream tries the others before it reports an outage.
+func (f *follower[Request, Message]) handleUnavailable(
+	site *followedSite[Message], progress *apiv1.Progress, now time.Duration,
+) error {
+	cause := errors.New(progress.GetUnavailable())
+	if progress.GetRemoved() {
+		return f.removeSite(site, connect.NewError(connect.CodeNotFound, cause))
+	}
+	if now-f.searchStartedAt > searchInterval {
+		f.skippedCount = 0
+	}
+	if !site.isOutageReported && f.skippedCount < f.route.pool.Len()-1 {
+		f.skippedCount, f.searchStartedAt = f.skippedCount+1, now
+		return errSkipNode
+	}
+	return site.reportOutage(connect.NewError(connect.CodeUnavailable, cause))
+}
+
+// removeSite ends all that the handler holds of site, and reports cause as an outage.
+func (f *follower[Request, Message]) removeSite(site *followedSite[Message], cause error) error {
+	hasState := site.cursor != nil
+	site.cursor, site.isOutageReported = nil, true
+	if !hasState {
+		return nil
+	}
+	if err := site.handle(f.emptySnapshot, clock.GetElapsed()); err != nil {
 		return err
 	}
-	return f.handleOutage(cause)
+	return site.handleOutage(cause)
 }

@@ -76,7 +76,7 @@ func (c *Client) ReadHistory(ctx context.Context, query Query, visit func(*Serie
 			series.Progress = (float64(index) + series.Progress) / float64(len(routes))
 			return visit(series)
 		}}
-		err := reader.run(c.restrictToSite(ctx, r.site), r.pool, query)
+		err := reader.run(c.restrictToSites(ctx, r.site), r.pool, query)
 		if err == nil {
 			continue
 		}

@@ -207,48 +207,52 @@ func (c *Client) WatchCondition(
 		}
 		return handle(update)
 	})
-	return c.runPerSite(ctx, []pattern.Pattern{parsed.Pattern}, func(ctx context.Context, r route) error {
-		streams, isUnavailable := watchedStreams{}, false
-		reportOutage := func(err error) error {
-			if isUnavailable {
-				return nil
+	// A result holds only while its own site's heartbeats arrive, so sites share no stream.
+	return streamKind[apiv1.WatchConditionRequest, apiv1.WatchConditionResponse]{
+		method: failover.Stub.WatchCondition, getProgress: (*apiv1.WatchConditionResponse).GetProgress,
+		emptySnapshot: &apiv1.WatchConditionResponse{Progress: &apiv1.Progress{Snapshot: true}},
+		newRequest: func(_ []string, cursors [][]byte) *apiv1.WatchConditionRequest {
+			return &apiv1.WatchConditionRequest{
+				Condition: text, Cursors: cursors, RequireMeasured: slices.Contains(options, RequireMeasured),
 			}
-			isUnavailable = true
-			return deliver(&ConditionUpdate{Site: r.site, Unavailable: err})
+		},
+		newHandler: func(site string) siteHandler[apiv1.WatchConditionResponse] {
+			return newConditionHandler(site, deliver)
+		},
+	}.follow(ctx, c, []pattern.Pattern{parsed.Pattern})
+}
+
+func newConditionHandler(site string, deliver func(*ConditionUpdate) error) siteHandler[apiv1.WatchConditionResponse] {
+	streams, isUnavailable := watchedStreams{}, false
+	reportOutage := func(err error) error {
+		if isUnavailable {
+			return nil
 		}
-		f := follower[apiv1.WatchConditionRequest, apiv1.WatchConditionResponse]{
-			method: failover.Stub.WatchCondition, getProgress: (*apiv1.WatchConditionResponse).GetProgress,
-			emptySnapshot: &apiv1.WatchConditionResponse{Progress: &apiv1.Progress{Snapshot: true}},
-			newRequest: func(cursors [][]byte) *apiv1.WatchConditionRequest {
-				return &apiv1.WatchConditionRequest{
-					Condition: text, Cursors: cursors, RequireMeasured: slices.Contains(options, RequireMeasured),
-				}
-			},
-			handle: func(message *apiv1.WatchConditionResponse, createdAt time.Duration) error {
-				lagMs := max(message.GetProgress().GetClusterTimeMs()-message.GetProgress().GetEntryTimeMs(), 0)
-				update := &ConditionUpdate{
-					Site:         r.site,
-					Delay:        clock.GetElapsed() - createdAt + time.Duration(lagMs)*time.Millisecond,
-					Snapshot:     message.GetProgress().GetSnapshot(),
-					Missed:       message.GetProgress().GetMissed(),
-					EpochChanged: message.GetProgress().GetEpochChanged(),
-					Events:       convertResults(message.GetEvents(), createdAt),
-				}
-				streams.completeUpdate(update)
-				isLate := update.Delay > maxConditionDelay
-				if !isLate || update.Snapshot || len(update.Events) > 0 {
-					isUnavailable = false
-					if err := deliver(update); err != nil || !isLate {
-						return err
-					}
-				}
-				return reportOutage(connect.NewError(connect.CodeUnavailable,
-					fmt.Errorf("site %q: its results arrive %v late", r.site, update.Delay.Round(time.Millisecond))))
-			},
-			handleOutage: reportOutage,
+		isUnavailable = true
+		return deliver(&ConditionUpdate{Site: site, Unavailable: err})
+	}
+	handle := func(message *apiv1.WatchConditionResponse, createdAt time.Duration) error {
+		lagMs := max(message.GetProgress().GetClusterTimeMs()-message.GetProgress().GetEntryTimeMs(), 0)
+		update := &ConditionUpdate{
+			Site:         site,
+			Delay:        clock.GetElapsed() - createdAt + time.Duration(lagMs)*time.Millisecond,
+			Snapshot:     message.GetProgress().GetSnapshot(),
+			Missed:       message.GetProgress().GetMissed(),
+			EpochChanged: message.GetProgress().GetEpochChanged(),
+			Events:       convertResults(message.GetEvents(), createdAt),
 		}
-		return f.run(ctx, r)
-	})
+		streams.completeUpdate(update)
+		isLate := update.Delay > maxConditionDelay
+		if !isLate || update.Snapshot || len(update.Events) > 0 {
+			isUnavailable = false
+			if err := deliver(update); err != nil || !isLate {
+				return err
+			}
+		}
+		return reportOutage(connect.NewError(connect.CodeUnavailable,
+			fmt.Errorf("site %q: its results arrive %v late", site, update.Delay.Round(time.Millisecond))))
+	}
+	return siteHandler[apiv1.WatchConditionResponse]{handle: handle, handleOutage: reportOutage}
 }
 
 // GetAggregate returns the bounded sum, mean, minimum and maximum of streams with one unit.

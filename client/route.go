@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -21,17 +22,21 @@ const (
 	discoveryInterval = 10 * time.Second
 	// maxRouteAge keeps a client that was idle from calling only nodes that have since left.
 	maxRouteAge = 2 * discoveryInterval
+	// Fewer than minSharingCount sites have a connection each, so that none can delay another. maxSharingCount bounds a
+	// request's header.
+	minSharingCount, maxSharingCount = 9, 250
 )
 
 // route holds the nodes that serve one site.
 type route struct {
-	site   string
-	pool   *failover.Pool
-	client *Client
+	site string
+	pool *failover.Pool
+	// hosts holds the nodes of pool that have a replica.
+	hosts []string
 	// patterns holds those that select the site. Another site's pattern would fail once that site is removed.
 	patterns []string
-	// isOptional means that the site's absence is no error, and hasOtherSites that it becomes so after a message.
-	isOptional, hasOtherSites bool
+	// hasOtherSites means that the site's absence is no error once it has sent a message.
+	hasOtherSites bool
 }
 
 // routeTable holds the pools of unary calls. It is immutable.
@@ -157,7 +162,7 @@ func (c *Client) findRoutes(ctx context.Context, patterns []pattern.Pattern) ([]
 	}
 	var routes []route
 	for _, site := range sites {
-		r := route{site: site.GetName(), client: c}
+		r := route{site: site.GetName()}
 		for _, p := range patterns {
 			if p.Site.Match(r.site) {
 				r.patterns = append(r.patterns, p.String())
@@ -168,8 +173,27 @@ func (c *Client) findRoutes(ctx context.Context, patterns []pattern.Pattern) ([]
 			continue
 		}
 		// A stream can outlast all of the site's present hosts, and any node forwards it.
-		r.pool = c.newPool(slices.Concat(c.splitURLs(site)))
+		hosts, others := c.splitURLs(site)
+		r.hosts, r.pool = hosts, c.newPool(slices.Concat(hosts, others))
 		routes = append(routes, r)
 	}
 	return routes, nil
+}
+
+// groupRoutes returns the routes of each stream. Those that share one have the same nodes and patterns.
+func groupRoutes(routes []route, isSharable bool) (groups [][]route) {
+	byKey := map[string][]route{}
+	for _, r := range routes {
+		key := fmt.Sprintf("%q %q", r.hosts, r.patterns)
+		byKey[key] = append(byKey[key], r)
+	}
+	for _, key := range slices.Sorted(maps.Keys(byKey)) {
+		size := 1
+		if count := len(byKey[key]); isSharable && count >= minSharingCount {
+			streamCount := (count + maxSharingCount - 1) / maxSharingCount
+			size = (count + streamCount - 1) / streamCount
+		}
+		groups = slices.AppendSeq(groups, slices.Chunk(byKey[key], size))
+	}
+	return groups
 }

@@ -63,38 +63,42 @@ func (c *Client) NewSubscription(patterns ...string) *Subscription {
 
 // Run receives updates until ctx ends, handle fails or a node refuses the request. It calls
 // handle, which may be nil, for one Update at a time, after the held values include it, and at
-// least every 200 ms per site while a quorum answers. After 300 ms of silence it resumes on
-// another node, with no sample lost or repeated unless Update.Missed says so.
+// least every 200 ms while a quorum answers. That holds per site for up to 8 sites; among more, an idle one has an
+// Update every 3 s. After 300 ms of silence it resumes on another node, with no sample lost or repeated unless
+// Update.Missed says so.
 func (s *Subscription) Run(ctx context.Context, handle func(*Update) error) error {
 	patterns, err := pattern.ParseList(s.patterns)
 	if err != nil {
 		return err
 	}
 	deliver := serializeHandler(&s.handlerMutex, handle)
-	return s.client.runPerSite(ctx, patterns, func(ctx context.Context, r route) error {
-		site := newSiteState(r.site)
-		s.mutex.Lock()
-		s.sites[r.site] = site
-		s.mutex.Unlock()
-		f := follower[apiv1.SubscribeRequest, apiv1.SubscribeResponse]{
-			method: failover.Stub.Subscribe, getProgress: (*apiv1.SubscribeResponse).GetProgress,
-			emptySnapshot: &apiv1.SubscribeResponse{Progress: &apiv1.Progress{Snapshot: true}},
-			newRequest: func(cursors [][]byte) *apiv1.SubscribeRequest {
-				return &apiv1.SubscribeRequest{Streams: r.patterns, Cursors: cursors, Packed: true}
-			},
-			handle: func(message *apiv1.SubscribeResponse, createdAt time.Duration) error {
-				s.mutex.Lock()
-				update, err := site.applyMessage(message, createdAt)
-				s.mutex.Unlock()
-				if err != nil {
-					return fmt.Errorf("subscription to site %q: %w", r.site, err)
-				}
-				return deliver(update)
-			},
-			handleOutage: func(err error) error { return deliver(&Update{Site: r.site, Unavailable: err}) },
-		}
-		return f.run(ctx, r)
-	})
+	return streamKind[apiv1.SubscribeRequest, apiv1.SubscribeResponse]{
+		method: failover.Stub.Subscribe, getProgress: (*apiv1.SubscribeResponse).GetProgress, isSharable: true,
+		emptySnapshot: &apiv1.SubscribeResponse{Progress: &apiv1.Progress{Snapshot: true}},
+		newRequest: func(patterns []string, cursors [][]byte) *apiv1.SubscribeRequest {
+			return &apiv1.SubscribeRequest{Streams: patterns, Cursors: cursors, Packed: true}
+		},
+		newHandler: func(site string) siteHandler[apiv1.SubscribeResponse] { return s.addSite(site, deliver) },
+	}.follow(ctx, s.client, patterns)
+}
+
+func (s *Subscription) addSite(name string, deliver func(*Update) error) siteHandler[apiv1.SubscribeResponse] {
+	site := newSiteState(name)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.sites[name] = site
+	return siteHandler[apiv1.SubscribeResponse]{
+		handle: func(message *apiv1.SubscribeResponse, createdAt time.Duration) error {
+			s.mutex.Lock()
+			update, err := site.applyMessage(message, createdAt)
+			s.mutex.Unlock()
+			if err != nil {
+				return fmt.Errorf("subscription to site %q: %w", name, err)
+			}
+			return deliver(update)
+		},
+		handleOutage: func(err error) error { return deliver(&Update{Site: name, Unavailable: err}) },
+	}
 }
 
 // serializeHandler returns a function that calls handle, if it is not nil, with mutex held.

@@ -286,7 +286,7 @@ func (n *suspendedNode) ListSites(context.Context, *apiv1.ListSitesRequest) (*ap
 func (n *suspendedNode) Subscribe(
 	ctx context.Context, _ *apiv1.SubscribeRequest, stream *connect.ServerStream[apiv1.SubscribeResponse],
 ) error {
-	progress := &apiv1.Progress{Index: n.callCount.Add(1)}
+	progress := &apiv1.Progress{Site: site, Index: n.callCount.Add(1)}
 	if progress.Index == 1 {
 		progress.ElapsedUs = time.Hour.Microseconds()
 	}

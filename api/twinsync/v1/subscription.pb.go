@@ -51,7 +51,9 @@ type Progress struct {
 	Epoch string `protobuf:"bytes,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Set, with missed, on the snapshot that answers a cursor of another epoch. History lacks the
 	// samples of the old epoch until the devices have sent them again.
-	EpochChanged  bool `protobuf:"varint,11,opt,name=epoch_changed,json=epochChanged,proto3" json:"epoch_changed,omitempty"`
+	EpochChanged bool `protobuf:"varint,11,opt,name=epoch_changed,json=epochChanged,proto3" json:"epoch_changed,omitempty"`
+	// Set with unavailable once the site has left the plan. If it returns, it starts with a snapshot.
+	Removed       bool `protobuf:"varint,12,opt,name=removed,proto3" json:"removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -159,6 +161,13 @@ func (x *Progress) GetEpoch() string {
 func (x *Progress) GetEpochChanged() bool {
 	if x != nil {
 		return x.EpochChanged
+	}
+	return false
+}
+
+func (x *Progress) GetRemoved() bool {
+	if x != nil {
+		return x.Removed
 	}
 	return false
 }
@@ -700,7 +709,7 @@ var File_twinsync_v1_subscription_proto protoreflect.FileDescriptor
 
 const file_twinsync_v1_subscription_proto_rawDesc = "" +
 	"\n" +
-	"\x1etwinsync/v1/subscription.proto\x12\vtwinsync.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1etwinsync/v1/announcement.proto\x1a\x17twinsync/v1/value.proto\"\xdd\x02\n" +
+	"\x1etwinsync/v1/subscription.proto\x12\vtwinsync.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1etwinsync/v1/announcement.proto\x1a\x17twinsync/v1/value.proto\"\xf7\x02\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x14\n" +
@@ -714,7 +723,8 @@ const file_twinsync_v1_subscription_proto_rawDesc = "" +
 	"\rentry_time_ms\x18\t \x01(\x03R\ventryTimeMs\x12\x14\n" +
 	"\x05epoch\x18\n" +
 	" \x01(\tR\x05epoch\x12#\n" +
-	"\repoch_changed\x18\v \x01(\bR\fepochChanged\"\xaa\x01\n" +
+	"\repoch_changed\x18\v \x01(\bR\fepochChanged\x12\x18\n" +
+	"\aremoved\x18\f \x01(\bR\aremoved\"\xaa\x01\n" +
 	"\x06Missed\x12\x1f\n" +
 	"\vafter_index\x18\x01 \x01(\x04R\n" +
 	"afterIndex\x12#\n" +

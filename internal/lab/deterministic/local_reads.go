@@ -9,8 +9,8 @@ import (
 	"twinsync.example/twinsync/internal/shore/twin"
 )
 
-// localReadInterval gives each replica one read between two barriers.
-const localReadInterval = readInterval / 4
+// localReadInterval allows one or two reads between two barriers.
+const localReadInterval = readInterval * 3 / 4
 
 // apiReplica is the part of live.Replica that a read of values needs after its barrier.
 type apiReplica struct {

@@ -69,6 +69,9 @@ func NewPool(transport connect.HTTPClient, urls []string) *Pool {
 // Len returns the number of nodes.
 func (p *Pool) Len() int { return len(p.stubs) }
 
+// SkipPreferred makes the next node the preferred one.
+func (p *Pool) SkipPreferred() { p.preferred.Store(int32((p.getPreferred() + 1) % len(p.stubs))) }
+
 // HasURLs reports whether the pool was created with urls.
 func (p *Pool) HasURLs(urls []string) bool { return slices.Equal(p.urls, urls) }
 

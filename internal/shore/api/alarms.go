@@ -107,7 +107,7 @@ func (s *Server) WatchAlarms(
 		return err
 	}
 	r := relay[apiv1.WatchAlarmsRequest, apiv1.WatchAlarmsResponse]{
-		server: s, patterns: patterns,
+		server: s, patterns: patterns, heartbeat: subscription.NewSharedHeartbeat(),
 		requestHash: subscription.HashRequest(append([]string{"alarms"}, patterns...)...),
 		method:      failover.Stub.WatchAlarms, getProgress: (*apiv1.WatchAlarmsResponse).GetProgress,
 		snapshotBytesPerStream: bytesPerPackedValue,

@@ -29,8 +29,8 @@ type caller struct {
 	token *config.Token
 	// authorization is the request's header, for forwarding.
 	authorization string
-	// site, if not empty, is the only site that the request concerns.
-	site        string
+	// sites, if not empty, holds the only sites that the request concerns, sorted.
+	sites       []string
 	isForwarded bool
 	// isUnverified means that the request needs no quorum; see publicapi.UnverifiedHeader.
 	isUnverified bool
@@ -108,7 +108,7 @@ func (s *Server) RequireRole(role config.Role, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		c := &caller{
 			authorization: r.Header.Get("Authorization"),
-			site:          r.Header.Get(publicapi.SiteHeader),
+			sites:         parseSiteHeader(r.Header.Get(publicapi.SiteHeader)),
 			isForwarded:   r.Header.Get(forwardedHeader) != "",
 			receivedAt:    clock.Now(),
 		}

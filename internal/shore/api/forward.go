@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -17,11 +18,23 @@ import (
 	"twinsync.example/twinsync/internal/shore/api/selection"
 )
 
+// findPlacement returns the element of placements for site, as a slice, or none.
+func findPlacement(placements []Placement, site string) []Placement {
+	index, found := slices.BinarySearchFunc(placements, site,
+		func(placement Placement, site string) int { return strings.Compare(placement.Site, site) })
+	if !found {
+		return nil
+	}
+	return placements[index : index+1]
+}
+
+func (s *Server) isPlanned(site string) bool {
+	return findPlacement(s.backend.ListSites(), site) != nil
+}
+
 func (s *Server) getSiteURLs(site string) []string {
-	for _, placement := range s.backend.ListSites() {
-		if placement.Site == site {
-			return placement.URLs
-		}
+	if placements := findPlacement(s.backend.ListSites(), site); placements != nil {
+		return placements[0].URLs
 	}
 	return nil
 }

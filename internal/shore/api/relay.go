@@ -7,6 +7,7 @@ import (
 	"os"
 	"path"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -124,6 +125,8 @@ type relay[Request, Message any] struct {
 	getProgress func(*Message) *apiv1.Progress
 	// checkMessage, if it is set, can end the stream before a site's message is sent.
 	checkMessage func(*Message) error
+	// heartbeat, if it is set, is shared by the sites. Otherwise each sends its own.
+	heartbeat *subscription.SharedHeartbeat
 }
 
 func (r *relay[Request, Message]) serve(
@@ -140,17 +143,38 @@ func (r *relay[Request, Message]) serve(
 				// The sites do not wait for the check, because an unavailable one delays it.
 				group.Go(func() error { return r.server.checkSpanningPatterns(ctx, r.patterns, liveStreams) })
 			}
-			for _, t := range targets {
-				group.Go(func() error { return r.followSite(ctx, t, cursorBySite[t.Site], len(targets) > 1, send) })
+			sites := &siteSet{group: group}
+			sites.spansSites.Store(len(targets) > 1 || len(getCaller(ctx).sites) > 1)
+			var pendingCursors sync.Map
+			sites.follow = func(t *selection.Target) error {
+				// A site that returns to the plan starts anew.
+				stored, _ := pendingCursors.LoadAndDelete(t.Site)
+				cursor, _ := stored.([]byte)
+				return r.followSite(ctx, t, cursor, &sites.spansSites, send)
 			}
+			for site, cursor := range cursorBySite {
+				if r.server.isPlanned(site) {
+					pendingCursors.Store(site, cursor)
+				} else if sites.spansSites.Load() {
+					group.Go(func() error { return r.sendRemoval(site, send) })
+				}
+			}
+			for _, t := range targets {
+				sites.startSite(t)
+			}
+			group.Go(func() error { sites.startNewSites(ctx, r.server.backend, r.patterns); return nil })
 			return group.Wait()
 		})
+}
+
+func (r *relay[Request, Message]) sendRemoval(site string, send func(*Message) error) error {
+	return send(r.newMessage(&apiv1.Progress{Site: site, Unavailable: "the site has left the plan", Removed: true}))
 }
 
 // followSite relays one site. While the site is unavailable, a stream that has other sites says
 // so and continues; any other stream ends, so that its client tries another node.
 func (r *relay[Request, Message]) followSite(
-	ctx context.Context, t *selection.Target, cursor []byte, hasOtherSites bool, send func(*Message) error,
+	ctx context.Context, t *selection.Target, cursor []byte, spansSites *atomic.Bool, send func(*Message) error,
 ) error {
 	c := getCaller(ctx)
 	stateBytes := int64(streamBytes)
@@ -189,10 +213,14 @@ func (r *relay[Request, Message]) followSite(
 		if found {
 			err = r.serveLocally(ctx, local, t, cursor, sendAndTrack)
 		}
+		t.HasOtherSites = spansSites.Load()
 		if !found || shouldForward(ctx, t, err) {
 			err = r.forward(ctx, t, &cursor, sendAndTrack)
 		}
-		if !hasOtherSites || !failover.IsUnavailable(err) || r.server.recheckToken(c) != nil {
+		if t.HasOtherSites && ctx.Err() == nil && !r.server.isPlanned(t.Site) {
+			return r.sendRemoval(t.Site, send)
+		}
+		if !t.HasOtherSites || !failover.IsUnavailable(err) || r.server.recheckToken(c) != nil {
 			return err
 		}
 		if !isOutageReported {
@@ -217,7 +245,7 @@ func (r *relay[Request, Message]) serveLocally(
 	send = verifyBeforeSending(ctx, local, send)
 	s := &subscription.Session[Message]{
 		Site: local.subscriptions, Target: t, Feed: r.newFeed(local, t),
-		ReceivedAt: c.receivedAt, Send: send, RequestHash: r.requestHash,
+		ReceivedAt: c.receivedAt, Send: send, RequestHash: r.requestHash, Heartbeat: r.heartbeat,
 		RunStep: func(compute func() error) error { return r.server.admission.RunFeedStep(ctx, compute) },
 		AdmitSnapshot: func() error {
 			return c.admission.ReserveReply(ctx, t.Site, t.CountStreams(local.Twin)*r.snapshotBytesPerStream)

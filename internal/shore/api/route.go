@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -32,7 +33,7 @@ func (s *Server) findTargets(ctx context.Context, texts []string) ([]*selection.
 			}
 		}
 		for _, placement := range matches {
-			if c.site != "" && c.site != placement.Site {
+			if !c.concerns(placement.Site) {
 				continue
 			}
 			index, found := slices.BinarySearchFunc(targets, placement.Site,
@@ -48,8 +49,8 @@ func (s *Server) findTargets(ctx context.Context, texts []string) ([]*selection.
 		}
 	}
 	if len(targets) == 0 {
-		return nil, apierror.New(connect.CodeNotFound, "no pattern selects site %q of the header %s", c.site,
-			publicapi.SiteHeader)
+		return nil, apierror.New(connect.CodeNotFound, "no pattern selects site %.200q of the header %s",
+			strings.Join(c.sites, ","), publicapi.SiteHeader)
 	}
 	for _, t := range targets {
 		t.HasOtherSites = len(targets) > 1
@@ -61,6 +62,9 @@ func (s *Server) findTargets(ctx context.Context, texts []string) ([]*selection.
 func matchSites(c *caller, placements []Placement, glob pattern.Glob) ([]Placement, error) {
 	if glob.IsLiteral() && !c.mayAccess(string(glob)) {
 		return nil, apierror.New(connect.CodePermissionDenied, "token %q has no access to site %q", c.token.Name, glob)
+	}
+	if glob.IsLiteral() {
+		placements = findPlacement(placements, string(glob))
 	}
 	var matches []Placement
 	for _, placement := range placements {

@@ -33,7 +33,7 @@ func (s *Server) GetStatus(ctx context.Context, request *apiv1.GetStatusRequest)
 		},
 	}.gather(ctx, s, targets)
 	for _, site := range s.backend.ListUnreadyRemovedSites() {
-		if c := getCaller(ctx); request.Site == "" && c.site == "" && c.mayAccess(site.GetSite()) {
+		if c := getCaller(ctx); request.Site == "" && len(c.sites) == 0 && c.mayAccess(site.GetSite()) {
 			unavailable = append(unavailable, site)
 		}
 	}

@@ -21,7 +21,7 @@ func (s *Server) Subscribe(
 		return err
 	}
 	r := relay[apiv1.SubscribeRequest, apiv1.SubscribeResponse]{
-		server: s, patterns: request.Streams,
+		server: s, patterns: request.Streams, heartbeat: subscription.NewSharedHeartbeat(),
 		requestHash: subscription.HashRequest(append([]string{strconv.FormatBool(request.Packed)},
 			request.Streams...)...),
 		method:                 failover.Stub.Subscribe,

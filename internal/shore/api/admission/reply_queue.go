@@ -2,7 +2,6 @@ package admission
 
 import (
 	"context"
-	"slices"
 	"time"
 )
 
@@ -54,9 +53,12 @@ func (r *Request) ReserveReply(ctx context.Context, site string, byteCount int64
 
 // holdsReply reports whether the request has memory for a reply. The caller holds the budget's mutex.
 func (r *Request) holdsReply() bool {
-	return slices.ContainsFunc(r.reservations, func(held reservation) bool {
-		return held.key.usage >= SmallReplies && held.byteCount > 0
-	})
+	for key := range r.reservations {
+		if key.usage >= SmallReplies {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *Request) waitInQueue(ctx context.Context, a *account, key accountKey, byteCount int64) (isReserved bool) {
@@ -98,14 +100,14 @@ func (r *Request) checkDeadlock(key accountKey, byteCount int64) (holdsReply, is
 	// These count only what the waiting requests hold, apart from the reservation that byteCount replaces.
 	waiting, token, own := budget{totalBytes: memory.totalBytes}, tokenAccounts{}, account{}
 	for other := range memory.waiting {
-		for _, held := range other.reservations {
+		for heldKey, heldBytes := range other.reservations {
 			switch {
 			case other.token != r.token:
-				waiting.usedBytes += held.byteCount
-			case held.key != key:
-				waiting.add(&token, &account{}, held.byteCount)
+				waiting.usedBytes += heldBytes
+			case heldKey != key:
+				waiting.add(&token, &account{}, heldBytes)
 			case other != r:
-				waiting.add(&token, &own, held.byteCount)
+				waiting.add(&token, &own, heldBytes)
 			}
 		}
 	}

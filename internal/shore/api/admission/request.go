@@ -3,7 +3,6 @@ package admission
 import (
 	"context"
 	"net/http"
-	"slices"
 )
 
 // largeReplySize is the memory above which a reply is large.
@@ -17,13 +16,8 @@ type Request struct {
 	writer     replyWriter
 
 	// The budget's mutex guards these.
-	reservations []reservation
+	reservations map[accountKey]int64
 	isFinished   bool
-}
-
-type reservation struct {
-	key       accountKey
-	byteCount int64
 }
 
 type requestKey struct{}
@@ -33,7 +27,7 @@ type requestKey struct{}
 func (c *Controller) StartRequest(
 	ctx context.Context, tokenName string, w http.ResponseWriter,
 ) (context.Context, *Request) {
-	r := &Request{controller: c, tokenName: tokenName}
+	r := &Request{controller: c, tokenName: tokenName, reservations: map[accountKey]int64{}}
 	r.writer.ResponseWriter = w
 	r.writer.connection = GetConnection(ctx)
 	c.memory.mutex.Lock()
@@ -55,20 +49,19 @@ func (r *Request) Finish() {
 	memory := &r.controller.memory
 	memory.mutex.Lock()
 	defer memory.mutex.Unlock()
-	r.release(func(accountKey) bool { return true })
+	for key := range r.reservations {
+		r.release(key)
+	}
 	r.isFinished = true
 	delete(r.token.requests, r)
 }
 
-// release frees the reservations that isSelected accepts. The caller holds the budget's mutex.
-func (r *Request) release(isSelected func(accountKey) bool) {
-	r.reservations = slices.DeleteFunc(r.reservations, func(held reservation) bool {
-		if !isSelected(held.key) {
-			return false
-		}
-		r.controller.memory.add(r.token, r.token.getAccount(held.key), -held.byteCount)
-		return true
-	})
+// release frees the reservation for key. The caller holds the budget's mutex.
+func (r *Request) release(key accountKey) {
+	if byteCount, found := r.reservations[key]; found {
+		r.controller.memory.add(r.token, r.token.getAccount(key), -byteCount)
+		delete(r.reservations, key)
+	}
 }
 
 // tryReserve raises the reservation for key to byteCount, if the account's limit allows.
@@ -78,12 +71,7 @@ func (r *Request) tryReserve(key accountKey, byteCount int64) bool {
 		// A hedged request to another node can outlive the handler.
 		return false
 	}
-	index := slices.IndexFunc(r.reservations, func(held reservation) bool { return held.key == key })
-	if index < 0 {
-		index = len(r.reservations)
-		r.reservations = append(r.reservations, reservation{key: key})
-	}
-	increase := byteCount - r.reservations[index].byteCount
+	increase := byteCount - r.reservations[key]
 	if increase <= 0 {
 		return true
 	}
@@ -92,7 +80,7 @@ func (r *Request) tryReserve(key accountKey, byteCount int64) bool {
 		return false
 	}
 	memory.add(r.token, account, increase)
-	r.reservations[index].byteCount = byteCount
+	r.reservations[key] = byteCount
 	return true
 }
 
@@ -139,16 +127,17 @@ func GetReplyUsage(byteCount int64) Usage {
 func (r *Request) ReleaseReply(site string) {
 	r.controller.memory.mutex.Lock()
 	defer r.controller.memory.mutex.Unlock()
-	r.release(func(key accountKey) bool { return key.usage >= SmallReplies && key.site == site })
+	r.release(accountKey{SmallReplies, site})
+	r.release(accountKey{LargeReplies, site})
 }
 
 // FindLargeReply returns a site for which the request has reserved a large reply.
 func (r *Request) FindLargeReply() (site string, found bool) {
 	r.controller.memory.mutex.Lock()
 	defer r.controller.memory.mutex.Unlock()
-	for _, held := range r.reservations {
-		if held.key.usage == LargeReplies && held.byteCount > 0 {
-			return held.key.site, true
+	for key := range r.reservations {
+		if key.usage == LargeReplies {
+			return key.site, true
 		}
 	}
 	return "", false

@@ -47,6 +47,8 @@ type Session[Message any] struct {
 	AdmitSnapshot func() error
 	// RunStep calls compute, which does not block, once the subscription may use a core.
 	RunStep func(compute func() error) error
+	// Heartbeat is that of the stream. Without one, the session sends its own.
+	Heartbeat *SharedHeartbeat
 
 	cursor cursor
 	sentAt time.Duration
@@ -57,6 +59,9 @@ type Session[Message any] struct {
 // Run sends messages until it fails. encodedCursor is nil for a new subscription.
 func (s *Session[Message]) Run(ctx context.Context, encodedCursor []byte) error {
 	defer s.Feed.close()
+	if s.Heartbeat == nil {
+		s.Heartbeat = NewSharedHeartbeat()
+	}
 	s.cursor = cursor{site: s.Site.Name, requestHash: s.RequestHash}
 	var previous *cursor
 	if encodedCursor != nil {
@@ -69,15 +74,38 @@ func (s *Session[Message]) Run(ctx context.Context, encodedCursor []byte) error 
 	if err := s.start(ctx, previous); err != nil {
 		return err
 	}
-	confirmation := s.Site.getNextConfirmation()
+	return s.followLog(ctx)
+}
+
+// followLog sends the changes, and a heartbeat or the cursor after each confirmation if there were none.
+func (s *Session[Message]) followLog(ctx context.Context) error {
+	// role is nil once the session holds it.
+	role, checks := s.Heartbeat.role, &s.Site.readiness
+	takeRole := func() { role, checks = nil, &s.Site.barriers }
+	defer func() {
+		if role == nil {
+			<-s.Heartbeat.role
+		}
+	}()
+	select {
+	case role <- struct{}{}:
+		takeRole()
+	default:
+	}
+	confirmation := checks.getNext()
 	for isConfirmed := false; ; {
-		wake, err := s.sendChanges(isConfirmed && clock.Now()-s.sentAt >= heartbeatInterval/2)
+		now := clock.Now()
+		isDue := now-s.sentAt >= cursorInterval/2 || role == nil && now-s.Heartbeat.getSentAt() >= heartbeatInterval/2
+		wake, err := s.sendChanges(isConfirmed && isDue)
 		if err != nil {
 			return err
 		}
 		if wake != nil {
 			select {
 			case <-wake:
+			case role <- struct{}{}:
+				takeRole()
+				confirmation = checks.getNext()
 			case <-confirmation.done:
 			case <-ctx.Done():
 			}
@@ -89,7 +117,7 @@ func (s *Session[Message]) Run(ctx context.Context, encodedCursor []byte) error 
 			if confirmation.err != nil {
 				return confirmation.err
 			}
-			confirmation, isConfirmed = s.Site.getNextConfirmation(), true
+			confirmation, isConfirmed = checks.getNext(), true
 		default:
 			isConfirmed = false
 		}
@@ -194,6 +222,7 @@ func (s *Session[Message]) flush(progress *apiv1.Progress) error {
 func (s *Session[Message]) buildMessage(progress *apiv1.Progress) (*Message, error) {
 	// Elapsed time is read before cluster time, so a pause between them makes values look older.
 	s.sentAt = clock.Now()
+	s.Heartbeat.sentAt.Store(int64(s.sentAt))
 	nowMs, err := s.Site.GetNowMs()
 	if err == nil && !s.isCatchingUp {
 		err = s.Feed.checkLag(s.cursor.TimeMs, nowMs)

@@ -13,24 +13,56 @@ const (
 	heartbeatInterval = 100 * time.Millisecond
 	// heartbeatTimeout ends the subscriptions of a replica that still applies entries, but late.
 	heartbeatTimeout = 700 * time.Millisecond
+	// cursorInterval keeps an idle site's cursor well within the 10 s for which replicas hold its changes.
+	cursorInterval    = 3 * time.Second
+	readinessInterval = 250 * time.Millisecond
 )
 
 // NewSite returns a site without subscriptions.
 func NewSite(local *live.Site) *Site {
-	return &Site{Site: local, encoders: map[string]*rowEncoder{}}
+	s := &Site{Site: local, encoders: map[string]*rowEncoder{}}
+	s.barriers.check, s.readiness.check = s.passBarrier, s.watchReadiness
+	return s
 }
 
 // Site holds the state that the subscriptions of one replica share.
 type Site struct {
 	*live.Site
 
-	mutex sync.Mutex
-	// confirmation is the newest quorum check, finished or not.
-	confirmation *confirmation
-	encoders     map[string]*rowEncoder
+	// barriers serves the sessions that send heartbeats, and readiness the others.
+	barriers, readiness confirmations
+
+	mutex    sync.Mutex
+	encoders map[string]*rowEncoder
 }
 
-// confirmation is one quorum check, shared by all of a site's subscriptions.
+func (s *Site) passBarrier() error {
+	ctx, cancel := context.WithTimeout(context.Background(), heartbeatTimeout)
+	defer cancel()
+	return s.WaitForQuorum(ctx)
+}
+
+// watchReadiness returns nil after cursorInterval. Only a replica that seems unready meanwhile needs a barrier.
+func (s *Site) watchReadiness() error {
+	for range cursorInterval / readinessInterval {
+		time.Sleep(readinessInterval)
+		if s.Replica.GetTwin() != s.Twin || !s.Replica.MayReadLocally() {
+			if err := s.passBarrier(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// confirmations runs one check at a time for all of a site's subscriptions.
+type confirmations struct {
+	check func() error
+	mutex sync.Mutex
+	// newest can have finished.
+	newest *confirmation
+}
+
 type confirmation struct {
 	startAt time.Duration
 	// err is valid once done is closed.
@@ -38,25 +70,24 @@ type confirmation struct {
 	err  error
 }
 
-// getNextConfirmation returns the pending quorum check, and schedules one if there is none.
+// getNext returns the pending check, and schedules one if there is none.
 // Checks therefore run only while a subscription waits for them.
-func (s *Site) getNextConfirmation() *confirmation {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	next := &confirmation{startAt: clock.Now()}
-	if previous := s.confirmation; previous != nil {
+func (c *confirmations) getNext() *confirmation {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	startAt := clock.Now()
+	if previous := c.newest; previous != nil {
 		select {
 		case <-previous.done:
-			next.startAt = max(next.startAt, previous.startAt+heartbeatInterval)
+			startAt = max(startAt, previous.startAt+heartbeatInterval)
 		default:
 			return previous
 		}
 	}
-	next.done, s.confirmation = make(chan struct{}), next
-	time.AfterFunc(next.startAt-clock.Now(), func() {
-		ctx, cancel := context.WithTimeout(context.Background(), heartbeatTimeout)
-		defer cancel()
-		next.err = s.WaitForQuorum(ctx)
+	next := &confirmation{startAt: startAt, done: make(chan struct{})}
+	c.newest = next
+	time.AfterFunc(startAt-clock.Now(), func() {
+		next.err = c.check()
 		close(next.done)
 	})
 	return next

@@ -1,0 +1,179 @@
+package api_test
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/client"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/api/apitest"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+const sharedSiteCount = 30
+
+func getSharedSite(index int) string { return fmt.Sprintf("site%02d", index) }
+
+// newSharedFleet returns sites whose one stream has the value 0.
+func newSharedFleet(t *testing.T) fleet {
+	hosts := map[string][]int{}
+	for index := range sharedSiteCount {
+		hosts[getSharedSite(index)] = []int{0, 1, 2}
+	}
+	f := fleet{apitest.NewFleet(t, 3, hosts), map[string]*apitest.Device{}}
+	for name := range hosts {
+		f.devices[name] = f.AddDevice(name, "wtg1", schema.Channel{Name: "a"})
+	}
+	f.writeAll(0)
+	return f
+}
+
+func (f fleet) writeAll(number float64) {
+	f.Advance(time.Millisecond)
+	for _, device := range f.devices {
+		device.Write(readings{"a": number})
+	}
+	f.AdvanceWithoutEntry(0) // No idle replica then needs a barrier.
+}
+
+// fleetLog records what a subscription delivers of each site: its numbers, and its outages' codes.
+type fleetLog struct {
+	t      *testing.T
+	mutex  sync.Mutex
+	bySite map[string]string
+}
+
+func subscribeToFleet(t *testing.T, f fleet) *fleetLog {
+	log, done := &fleetLog{t: t, bySite: map[string]string{}}, make(chan error)
+	ctx, cancel := context.WithCancel(t.Context())
+	subscription := f.NewClient(apitest.ReadToken).NewSubscription("*/*/a")
+	go func() {
+		done <- subscription.Run(ctx, func(update *client.Update) error {
+			log.mutex.Lock()
+			defer log.mutex.Unlock()
+			if update.Unavailable != nil {
+				log.bySite[update.Site] += connect.CodeOf(update.Unavailable).String() + " "
+			}
+			for _, row := range update.Rows {
+				log.bySite[update.Site] += fmt.Sprint(new(row.GetValue(0)).GetFloat(), " ")
+			}
+			return nil
+		})
+	}()
+	t.Cleanup(func() { cancel(); _ = expect.Receive(t, done) })
+	return log
+}
+
+// waitForSites waits until each site's log is expected, or that in exceptions.
+func (l *fleetLog) waitForSites(expected string, exceptions map[string]string) {
+	l.t.Helper()
+	var difference string
+	expect.WaitUntil(l.t, func() bool {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		for index := range sharedSiteCount {
+			name := getSharedSite(index)
+			own, isException := exceptions[name]
+			if !isException {
+				own = expected
+			}
+			if l.bySite[name] != own {
+				difference = fmt.Sprintf("%s has %q, expected %q", name, l.bySite[name], own)
+				return false
+			}
+		}
+		return true
+	}, func() string { return difference })
+}
+
+func TestOneBarrierAndOneHeartbeatServeAllSitesOfAStream(t *testing.T) {
+	f := newSharedFleet(t)
+	ctx, stub := f.Nodes[0].NewStub(apitest.ReadToken)
+	stream := expect.Must(stub.Subscribe(ctx, &apiv1.SubscribeRequest{Streams: []string{"*/*/a"}}))
+	countBySite := map[string]int{}
+	for isBusy := false; !isBusy || len(countBySite) < sharedSiteCount; {
+		expect.Equal(t, "has a message", stream.Receive(), true)
+		site := stream.Msg().Progress.Site
+		countBySite[site]++
+		isBusy = isBusy || countBySite[site] == 12
+	}
+	busyCount := 0
+	for _, count := range countBySite {
+		if count > 6 {
+			busyCount++
+		}
+	}
+	expect.Equal(t, "count of sites that send heartbeats", busyCount, 1)
+	if count := f.Nodes[0].BarrierCount.Load(); count > 3*sharedSiteCount {
+		t.Errorf("the node passed %d barriers, expected one per site and one per heartbeat", count)
+	}
+	// Every site renews its cursor.
+	for clear(countBySite); len(countBySite) < sharedSiteCount; countBySite[stream.Msg().Progress.Site]++ {
+		expect.Equal(t, "has a message", stream.Receive(), true)
+	}
+}
+
+func TestSharedStreamLosesAndRepeatsNothingThroughFaults(t *testing.T) {
+	f := newSharedFleet(t)
+	log := subscribeToFleet(t, f)
+	log.waitForSites("0 ", nil)
+
+	// Other nodes serve the site, so that is no outage.
+	f.Nodes[0].SetMode("site07", apitest.Isolated)
+	f.writeAll(1)
+	log.waitForSites("0 1 ", nil)
+
+	f.Nodes[1].Stop()
+	f.Nodes[0].SetMode("site07", apitest.Healthy)
+	f.writeAll(2)
+	log.waitForSites("0 1 2 ", nil)
+
+	for _, node := range f.Nodes {
+		node.SetMode("site08", apitest.Isolated)
+	}
+	f.writeAll(3)
+	log.waitForSites("0 1 2 3 ", map[string]string{"site08": "0 1 2 unavailable "})
+	for _, node := range f.Nodes {
+		node.SetMode("site08", apitest.Healthy)
+	}
+	log.waitForSites("0 1 2 3 ", map[string]string{"site08": "0 1 2 unavailable 3 "})
+}
+
+func TestSharedStreamReportsARemovedSiteAndItsReturn(t *testing.T) {
+	f := newSharedFleet(t)
+	log := subscribeToFleet(t, f)
+	log.waitForSites("0 ", nil)
+	f.RemoveSite("site03")
+	for _, node := range f.Nodes {
+		node.SetMode("site03", apitest.Isolated)
+	}
+	log.waitForSites("0 ", map[string]string{"site03": "0 not_found "})
+	for _, node := range f.Nodes {
+		node.SetMode("site03", apitest.Healthy)
+	}
+	f.AddRemovedSites()
+	log.waitForSites("0 ", map[string]string{"site03": "0 not_found 0 "})
+}
+
+func TestStreamPicksUpANewSite(t *testing.T) {
+	for token, expected := range map[string]bool{apitest.ReadToken: true, apitest.ScopedToken: false} {
+		f := newFleet(t)
+		f.RemoveSite("holm")
+		ctx, stub := f.Nodes[1].NewStub(token)
+		stream := expect.Must(stub.Subscribe(ctx, &apiv1.SubscribeRequest{Streams: []string{"*/*/exact"}}))
+		expect.Equal(t, "has a message", stream.Receive(), true)
+		f.AddRemovedSites()
+		hasSite := false
+		// 30 heartbeats take three times as long as the search for new sites.
+		for count := 0; count < 30 && !hasSite && stream.Receive(); count++ {
+			hasSite = stream.Msg().Progress.Site == "holm" && len(stream.Msg().Values) == 1
+		}
+		expect.Equal(t, "has the new site's snapshot", hasSite, expected)
+	}
+}

@@ -1,0 +1,76 @@
+package api
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/schema/pattern"
+	"twinsync.example/twinsync/internal/shore/api/selection"
+)
+
+// siteDiscoveryInterval is how often a stream looks for new sites.
+const siteDiscoveryInterval = time.Second
+
+// siteSet runs a goroutine for each site of one stream, also for those that join the plan later.
+type siteSet struct {
+	group *errgroup.Group
+	// follow returns nil once its site has left the plan.
+	follow func(*selection.Target) error
+	// running holds the names of the sites whose follow has not returned.
+	running sync.Map
+	// spansSites means that the stream continues while a site is unavailable.
+	spansSites atomic.Bool
+}
+
+func (s *siteSet) startSite(t *selection.Target) {
+	s.running.Store(t.Site, nil)
+	s.group.Go(func() error {
+		defer s.running.Delete(t.Site)
+		return s.follow(t)
+	})
+}
+
+// startNewSites runs until ctx ends, unless the request names each of its sites.
+func (s *siteSet) startNewSites(ctx context.Context, backend Backend, patternTexts []string) {
+	c := getCaller(ctx)
+	patterns, _ := pattern.ParseList(patternTexts) // findTargets has accepted them.
+	if len(c.sites) == 1 || !s.spansSites.Load() &&
+		!slices.ContainsFunc(patterns, func(p pattern.Pattern) bool { return !p.Site.IsLiteral() }) {
+		return
+	}
+	for clock.Sleep(ctx, siteDiscoveryInterval) {
+		for _, placement := range backend.ListSites() {
+			if _, isRunning := s.running.Load(placement.Site); isRunning {
+				continue
+			}
+			t := &selection.Target{Site: placement.Site}
+			for _, p := range patterns {
+				if p.Site.Match(t.Site) {
+					t.Patterns = append(t.Patterns, p)
+				}
+			}
+			if len(t.Patterns) > 0 && c.mayAccess(t.Site) && c.concerns(t.Site) {
+				s.spansSites.Store(true)
+				s.startSite(t)
+			}
+		}
+	}
+}
+
+// parseSiteHeader returns the sites that api.SiteHeader lists, sorted.
+func parseSiteHeader(text string) []string {
+	return slices.Sorted(strings.FieldsFuncSeq(text, func(r rune) bool { return r == ',' || r == ' ' }))
+}
+
+// concerns reports whether the request's site header, if it has one, lists site.
+func (c *caller) concerns(site string) bool {
+	_, isListed := slices.BinarySearch(c.sites, site)
+	return isListed || len(c.sites) == 0
+}
