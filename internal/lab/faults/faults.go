@@ -13,6 +13,8 @@ import (
 type State struct {
 	KillCount, PauseCount, IsolateCount int
 	ClockOffset                         time.Duration
+	// StopCount is the part of KillCount that lets the process shut down first.
+	StopCount int
 	// SyncDelay is added to each sync of the node's disk.
 	SyncDelay time.Duration
 }
@@ -23,6 +25,8 @@ func (s *State) Add(event *workload.Event, sign int) {
 	case workload.ActionKill, workload.ActionWipe, workload.ActionRollback, workload.ActionRestore,
 		workload.ActionRecover:
 		s.KillCount += sign
+	case workload.ActionStop:
+		s.KillCount, s.StopCount = s.KillCount+sign, s.StopCount+sign
 	case workload.ActionPause:
 		s.PauseCount += sign
 	case workload.ActionIsolate:

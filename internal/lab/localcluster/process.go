@@ -69,14 +69,16 @@ func (n *node) ChangeFaults(change func(*faults.State)) error {
 	defer n.transition.Unlock()
 	before := n.faults
 	change(&n.faults)
-	if n.faults.KillCount > 0 {
+	switch {
+	case n.faults.KillCount > n.faults.StopCount:
 		n.stop(syscall.SIGKILL)
-		return nil
-	}
-	if before.KillCount > 0 {
+	case n.faults.StopCount > 0:
+		n.stop(syscall.SIGTERM)
+	case before.KillCount > 0:
 		return n.start()
+	default:
+		n.applyFaults(before)
 	}
-	n.applyFaults(before)
 	return nil
 }
 

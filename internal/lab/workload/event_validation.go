@@ -40,8 +40,8 @@ func (e *Event) validate(scenario *Scenario, devices []Device) error {
 	case ActionImpair:
 		return cmp.Or(e.validateTarget("target", scenario, devices),
 			e.SwapEnds().validateTarget("peer", scenario, devices), e.validateImpairment())
-	case ActionKill, ActionPause, ActionWipe, ActionRollback, ActionIsolate, ActionClockStep, ActionDiverge,
-		ActionSlowDisk:
+	case ActionKill, ActionStop, ActionPause, ActionWipe, ActionRollback, ActionIsolate, ActionClockStep,
+		ActionDiverge, ActionSlowDisk:
 		return cmp.Or(e.validateTarget("target", scenario, devices), e.validateFault())
 	case ActionGuards:
 		return checkRange("guard_count", e.GuardCount, 1, schema.MaxGuardCount)
@@ -52,8 +52,8 @@ func (e *Event) validate(scenario *Scenario, devices []Device) error {
 		}
 		return nil
 	}
-	return fmt.Errorf("action %q is not set_link, link_down, impair, kill, pause, wipe, rollback, isolate, "+
-		"slow_disk, clock_step, diverge, guards, restore or recover", e.Action)
+	return fmt.Errorf("action %q is not set_link, link_down, impair, kill, stop, pause, wipe, rollback, "+
+		"isolate, slow_disk, clock_step, diverge, guards, restore or recover", e.Action)
 }
 
 func (e *Event) validateFlapping() error {

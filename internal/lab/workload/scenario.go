@@ -22,6 +22,7 @@ const (
 	ActionSetLink   = "set_link"
 	ActionLinkDown  = "link_down"
 	ActionKill      = "kill"
+	ActionStop      = "stop"
 	ActionPause     = "pause"
 	ActionWipe      = "wipe"
 	ActionRollback  = "rollback"
