@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"runtime"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -81,6 +82,9 @@ type benchmark struct {
 func Run(ctx context.Context, options Options) (result *Result, err error) {
 	if err := options.validate(); err != nil {
 		return nil, err
+	}
+	if options.Workload.IsFleet() {
+		defer debug.SetGCPercent(debug.SetGCPercent(localcluster.HarnessGCPercent))
 	}
 	fmt.Fprintln(options.Progress, "Starting the cluster.")
 	b := &benchmark{

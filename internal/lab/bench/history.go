@@ -29,7 +29,7 @@ const (
 	// retryTimeout is how long a read after the run may keep failing.
 	retryTimeout = 30 * time.Second
 	// maxHistoryWorkers bounds the memory of the comparison, which holds one device per worker.
-	maxHistoryWorkers = 8
+	maxHistoryWorkers = 16
 )
 
 // drain waits until every device has written its last row and holds nothing unsaved. It returns

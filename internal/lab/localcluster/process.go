@@ -46,6 +46,7 @@ type node struct {
 	logPath       string
 	// threadCount, unless it is 0, is the process's GOMAXPROCS.
 	threadCount int
+	environment []string
 	// deviceIndexes lists the workload's devices that a device host runs.
 	deviceIndexes []int
 	// deviceNames lists those devices, or the first device for a twin.
@@ -111,6 +112,7 @@ func (n *node) start() error {
 	if n.threadCount > 0 {
 		command.Env = append(command.Env, fmt.Sprint("GOMAXPROCS=", n.threadCount))
 	}
+	command.Env = append(command.Env, n.environment...)
 	command.Stdout = log
 	command.Stderr = log
 	command.SysProcAttr = newProcessAttributes()

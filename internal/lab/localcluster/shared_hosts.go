@@ -14,6 +14,9 @@ const HostCommandName = "host-nodes"
 // maxUnsharedSiteCount is the size up to which a fleet has one process per node.
 const maxUnsharedSiteCount = 8
 
+// HarnessGCPercent lets a large fleet fit one machine. The harness's heaps are cheap to mark.
+const HarnessGCPercent = 30
+
 // What one shared host carries. Each limit takes about a third of its threads.
 const (
 	sharedHostThreadCount   = 2
@@ -48,6 +51,7 @@ func (d *deployment) addToSharedHost(role, configPath string, load float64) {
 		name := fmt.Sprintf("hosts/%s-%d", role, len(d.listNodes(role))+1)
 		host = &sharedHost{node: d.addProcess(name, role, "demo", HostCommandName, role)}
 		host.threadCount, d.openHosts[role] = sharedHostThreadCount, host
+		host.environment = []string{fmt.Sprint("GOGC=", HarnessGCPercent)}
 	}
 	host.command, host.load = append(host.command, configPath), host.load+load
 }
