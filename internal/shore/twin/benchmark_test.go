@@ -27,7 +27,11 @@ type farm struct {
 }
 
 func newFarm(b testing.TB, deviceCount int, options Options) *farm {
-	storm, err := workload.Open(workload.Options{Name: "storm", DeviceCount: deviceCount, Endless: true})
+	return newWorkloadFarm(b, "storm", deviceCount, options)
+}
+
+func newWorkloadFarm(b testing.TB, name string, deviceCount int, options Options) *farm {
+	storm, err := workload.Open(workload.Options{Name: name, DeviceCount: deviceCount, Endless: true})
 	expect.NoError(b, err)
 	b.Cleanup(func() { expect.NoError(b, storm.Close()) })
 	b.Chdir(b.TempDir())
