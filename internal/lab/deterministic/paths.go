@@ -3,6 +3,7 @@ package deterministic
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"twinsync.example/twinsync/internal/lab/faults"
 	"twinsync.example/twinsync/internal/lab/workload"
@@ -17,6 +18,9 @@ func checkSupport(scenario *workload.Scenario) error {
 		if _, isImpairment := event.ToImpairment(); isImpairment || event.Action == workload.ActionSlowDisk {
 			return fmt.Errorf("the simulation does not model %s of %s; use bench", event.Action, event.Target)
 		}
+	}
+	if slices.ContainsFunc(scenario.Events, func(e workload.Event) bool { return e.Action == workload.ActionStop }) {
+		return errors.New("the simulation does not model stop; use bench")
 	}
 	return nil
 }
