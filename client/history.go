@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
@@ -228,15 +227,6 @@ func (c *Client) ListStreams(ctx context.Context, query Query) ([]*apiv1.DeviceC
 		Streams: query.Patterns, From: convertTime(query.From), To: convertTime(query.To),
 	}, query.Patterns...)
 	return response.GetDevices(), checkComplete(response, err)
-}
-
-// GetWindows returns each stream's bounded mean, minimum and maximum per window of length.
-func (c *Client) GetWindows(ctx context.Context, query Query, length time.Duration) ([]*apiv1.WindowSeries, error) {
-	response, err := callWithDelay(ctx, c, failover.QueryTimeout, failover.Stub.GetWindows, &apiv1.GetWindowsRequest{
-		Streams: query.Patterns, From: convertTime(query.From), To: convertTime(query.To),
-		Length: durationpb.New(length),
-	}, query.Patterns...)
-	return response.GetSeries(), checkComplete(response, err)
 }
 
 // ReadAnnouncements passes the announcements of a query to visit, site by site, oldest first.

@@ -3,11 +3,8 @@ package main
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"io"
 	"os"
-	"path/filepath"
 	"strings"
 	"time"
 
@@ -15,10 +12,7 @@ import (
 	"golang.org/x/term"
 
 	"twinsync.example/twinsync/client"
-	"twinsync.example/twinsync/internal/base/atomicfile"
-	"twinsync.example/twinsync/internal/base/duration"
 	"twinsync.example/twinsync/internal/consumer/console"
-	"twinsync.example/twinsync/internal/consumer/export"
 	"twinsync.example/twinsync/internal/protocol/failover"
 )
 
@@ -134,6 +128,8 @@ func newStatusCommand() *cobra.Command {
 // rangeFlags holds the text of --from and --to.
 type rangeFlags struct {
 	from, to string
+	// location is nil unless the command has a time zone.
+	location *time.Location
 }
 
 func (f *rangeFlags) addTo(command *cobra.Command, defaultFrom string) {
@@ -143,8 +139,8 @@ func (f *rangeFlags) addTo(command *cobra.Command, defaultFrom string) {
 
 func (f *rangeFlags) newQuery(patterns []string) (client.Query, error) {
 	now := time.Now()
-	from, fromErr := console.ParseTime(f.from, now)
-	to, toErr := console.ParseTime(f.to, now)
+	from, fromErr := console.ParseTime(f.from, now, f.location)
+	to, toErr := console.ParseTime(f.to, now, f.location)
 	return client.Query{Patterns: patterns, From: from, To: to}, cmp.Or(fromErr, toErr)
 }
 
@@ -167,70 +163,6 @@ func newAnnouncementsCommand() *cobra.Command {
 	command.Flags().BoolVar(&isPerLane, "lanes", false,
 		"print every lane instead of one row per decision; a pattern or --json implies it")
 	return command
-}
-
-func newHistoryCommand() *cobra.Command {
-	var span rangeFlags
-	var path, format string
-	var window time.Duration
-	command := attachUnverifiedReader(&cobra.Command{
-		Use: "history PATTERN...", Short: "Export saved samples and gaps, or print their statistics",
-		Args: cobra.MinimumNArgs(1),
-		Example: "  twinsync history 'fenmark/wtg0001/*' --from 1h --output wtg0001.parquet\n  twinsync history " +
-			"'fenmark/*/rotor_speed' --from 24h --window 10m",
-	}, func(r *reader) error {
-		query, err := span.newQuery(r.arguments)
-		if err != nil {
-			return err
-		}
-		if window == 0 {
-			return exportHistory(r, query, path, format)
-		}
-		series, err := r.client.GetWindows(r.ctx, query, window)
-		r.printer.PrintWindows(series)
-		return err
-	})
-	span.addTo(command, "10m")
-	command.Flags().StringVarP(&path, "output", "o", "", "file to write (default standard output)")
-	command.Flags().StringVar(&format, "format", "",
-		"csv, wide-csv, jsonl or parquet (default: by the file's extension, or csv)")
-	command.Flags().Var(duration.NewFlag(&window, 0), "window",
-		"print the mean, minimum and maximum of windows of this length")
-	command.MarkFlagsMutuallyExclusive("window", "output")
-	command.MarkFlagsMutuallyExclusive("window", "format")
-	command.MarkFlagsMutuallyExclusive("json", "format")
-	return command
-}
-
-func exportHistory(r *reader, query client.Query, path, format string) error {
-	if r.isJSON {
-		format = "jsonl"
-	}
-	format = cmp.Or(format, strings.TrimPrefix(filepath.Ext(path), "."), "csv")
-	output, bar := r.command.OutOrStdout(), io.Discard
-	isOnScreen := path == "" && isTerminal(output)
-	if isOnScreen && strings.EqualFold(format, "parquet") {
-		return errors.New("parquet is binary; name a file with --output")
-	}
-	if !isOnScreen && isTerminal(r.command.ErrOrStderr()) {
-		bar = r.command.ErrOrStderr()
-	}
-	write := func(output io.Writer) error {
-		// Excel reads a CSV file as UTF-8 only if it starts with a byte order mark.
-		if path != "" && strings.HasSuffix(strings.ToLower(format), "csv") {
-			if _, err := io.WriteString(output, "\ufeff"); err != nil {
-				return err
-			}
-		}
-		return export.Write(r.ctx, r.client, query, format, output, console.NewProgressBar(bar))
-	}
-	if path == "" {
-		return write(output)
-	}
-	if err := atomicfile.Stream(path, 0o666, write); err != nil {
-		return fmt.Errorf("%s was not written: %w", path, err)
-	}
-	return nil
 }
 
 func isTerminal(stream any) bool {

@@ -1007,8 +1007,10 @@ type WindowSeries struct {
 	Period float64 `protobuf:"fixed64,5,opt,name=period,proto3" json:"period,omitempty"`
 	// As in Series. A sample counts at its own time, so a reading this close to an edge can be in the next window.
 	TimeResolution *durationpb.Duration `protobuf:"bytes,6,opt,name=time_resolution,json=timeResolution,proto3" json:"time_resolution,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Replaces windows if the request has packed.
+	Packed        *PackedWindows `protobuf:"bytes,7,opt,name=packed,proto3" json:"packed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WindowSeries) Reset() {
@@ -1083,20 +1085,174 @@ func (x *WindowSeries) GetTimeResolution() *durationpb.Duration {
 	return nil
 }
 
+func (x *WindowSeries) GetPacked() *PackedWindows {
+	if x != nil {
+		return x.Packed
+	}
+	return nil
+}
+
+// PackedWindows holds the fields of adjacent Windows as columns. A statistic that mean_statuses denies is 0.
+type PackedWindows struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The start of the first window, in Unix milliseconds.
+	FromMs       int64        `protobuf:"varint,1,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
+	LengthsMs    []int64      `protobuf:"varint,2,rep,packed,name=lengths_ms,json=lengthsMs,proto3" json:"lengths_ms,omitempty"`
+	GoodCounts   []uint64     `protobuf:"varint,3,rep,packed,name=good_counts,json=goodCounts,proto3" json:"good_counts,omitempty"`
+	BadCounts    []uint64     `protobuf:"varint,4,rep,packed,name=bad_counts,json=badCounts,proto3" json:"bad_counts,omitempty"`
+	MeanStatuses []MeanStatus `protobuf:"varint,5,rep,packed,name=mean_statuses,json=meanStatuses,proto3,enum=twinsync.v1.MeanStatus" json:"mean_statuses,omitempty"`
+	Means        []float64    `protobuf:"fixed64,6,rep,packed,name=means,proto3" json:"means,omitempty"`
+	MeanBounds   []float64    `protobuf:"fixed64,7,rep,packed,name=mean_bounds,json=meanBounds,proto3" json:"mean_bounds,omitempty"`
+	Minimums     []float64    `protobuf:"fixed64,8,rep,packed,name=minimums,proto3" json:"minimums,omitempty"`
+	Maximums     []float64    `protobuf:"fixed64,9,rep,packed,name=maximums,proto3" json:"maximums,omitempty"`
+	// The bound of both the minimum and the maximum.
+	ExtremeBounds  []float64 `protobuf:"fixed64,10,rep,packed,name=extreme_bounds,json=extremeBounds,proto3" json:"extreme_bounds,omitempty"`
+	Completeness   []float64 `protobuf:"fixed64,11,rep,packed,name=completeness,proto3" json:"completeness,omitempty"`
+	TimesEstimated []bool    `protobuf:"varint,12,rep,packed,name=times_estimated,json=timesEstimated,proto3" json:"times_estimated,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *PackedWindows) Reset() {
+	*x = PackedWindows{}
+	mi := &file_twinsync_v1_history_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PackedWindows) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PackedWindows) ProtoMessage() {}
+
+func (x *PackedWindows) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsync_v1_history_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PackedWindows.ProtoReflect.Descriptor instead.
+func (*PackedWindows) Descriptor() ([]byte, []int) {
+	return file_twinsync_v1_history_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *PackedWindows) GetFromMs() int64 {
+	if x != nil {
+		return x.FromMs
+	}
+	return 0
+}
+
+func (x *PackedWindows) GetLengthsMs() []int64 {
+	if x != nil {
+		return x.LengthsMs
+	}
+	return nil
+}
+
+func (x *PackedWindows) GetGoodCounts() []uint64 {
+	if x != nil {
+		return x.GoodCounts
+	}
+	return nil
+}
+
+func (x *PackedWindows) GetBadCounts() []uint64 {
+	if x != nil {
+		return x.BadCounts
+	}
+	return nil
+}
+
+func (x *PackedWindows) GetMeanStatuses() []MeanStatus {
+	if x != nil {
+		return x.MeanStatuses
+	}
+	return nil
+}
+
+func (x *PackedWindows) GetMeans() []float64 {
+	if x != nil {
+		return x.Means
+	}
+	return nil
+}
+
+func (x *PackedWindows) GetMeanBounds() []float64 {
+	if x != nil {
+		return x.MeanBounds
+	}
+	return nil
+}
+
+func (x *PackedWindows) GetMinimums() []float64 {
+	if x != nil {
+		return x.Minimums
+	}
+	return nil
+}
+
+func (x *PackedWindows) GetMaximums() []float64 {
+	if x != nil {
+		return x.Maximums
+	}
+	return nil
+}
+
+func (x *PackedWindows) GetExtremeBounds() []float64 {
+	if x != nil {
+		return x.ExtremeBounds
+	}
+	return nil
+}
+
+func (x *PackedWindows) GetCompleteness() []float64 {
+	if x != nil {
+		return x.Completeness
+	}
+	return nil
+}
+
+func (x *PackedWindows) GetTimesEstimated() []bool {
+	if x != nil {
+		return x.TimesEstimated
+	}
+	return nil
+}
+
+// GetWindowsRequest selects every window that overlaps the range, so the first and the last can reach beyond it.
 type GetWindowsRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Streams []string               `protobuf:"bytes,1,rep,name=streams,proto3" json:"streams,omitempty"`
 	From    *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
 	To      *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
-	// Windows start at multiples of length since the Unix epoch. The default is 10 minutes.
-	Length        *durationpb.Duration `protobuf:"bytes,4,opt,name=length,proto3" json:"length,omitempty"`
+	// The default is 10 minutes. A length above an hour follows the clocks of timezone, so a day can have 25 hours.
+	Length *durationpb.Duration `protobuf:"bytes,4,opt,name=length,proto3" json:"length,omitempty"`
+	// The calendar months of a window, instead of length.
+	Months uint32 `protobuf:"varint,5,opt,name=months,proto3" json:"months,omitempty"`
+	// An IANA name such as "Europe/Berlin", or an offset such as "+08:00". The default is UTC.
+	Timezone string `protobuf:"bytes,6,opt,name=timezone,proto3" json:"timezone,omitempty"`
+	// The start of any one window. The default is the start of 1970 in timezone.
+	Origin *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=origin,proto3" json:"origin,omitempty"`
+	// If set, the reply is one page of about that many windows, at most 250,000, and the total has no limit.
+	PageSize  uint32 `protobuf:"varint,8,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken string `protobuf:"bytes,9,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// Selects WindowSeries.packed, which is several times cheaper.
+	Packed        bool `protobuf:"varint,10,opt,name=packed,proto3" json:"packed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetWindowsRequest) Reset() {
 	*x = GetWindowsRequest{}
-	mi := &file_twinsync_v1_history_proto_msgTypes[10]
+	mi := &file_twinsync_v1_history_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1264,7 @@ func (x *GetWindowsRequest) String() string {
 func (*GetWindowsRequest) ProtoMessage() {}
 
 func (x *GetWindowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_history_proto_msgTypes[10]
+	mi := &file_twinsync_v1_history_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1277,7 @@ func (x *GetWindowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWindowsRequest.ProtoReflect.Descriptor instead.
 func (*GetWindowsRequest) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_history_proto_rawDescGZIP(), []int{10}
+	return file_twinsync_v1_history_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetWindowsRequest) GetStreams() []string {
@@ -1152,19 +1308,65 @@ func (x *GetWindowsRequest) GetLength() *durationpb.Duration {
 	return nil
 }
 
+func (x *GetWindowsRequest) GetMonths() uint32 {
+	if x != nil {
+		return x.Months
+	}
+	return 0
+}
+
+func (x *GetWindowsRequest) GetTimezone() string {
+	if x != nil {
+		return x.Timezone
+	}
+	return ""
+}
+
+func (x *GetWindowsRequest) GetOrigin() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+func (x *GetWindowsRequest) GetPageSize() uint32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+func (x *GetWindowsRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+func (x *GetWindowsRequest) GetPacked() bool {
+	if x != nil {
+		return x.Packed
+	}
+	return false
+}
+
 type GetWindowsResponse struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Series           []*WindowSeries        `protobuf:"bytes,1,rep,name=series,proto3" json:"series,omitempty"`
 	UnavailableSites []*SiteError           `protobuf:"bytes,2,rep,name=unavailable_sites,json=unavailableSites,proto3" json:"unavailable_sites,omitempty"`
 	// The request had the header Twinsync-Unverified, so the reply can lack what was saved last.
-	Unverified    bool `protobuf:"varint,3,opt,name=unverified,proto3" json:"unverified,omitempty"`
+	Unverified bool `protobuf:"varint,3,opt,name=unverified,proto3" json:"unverified,omitempty"`
+	// Empty in the last page. A stream's series can continue in the next one.
+	NextPageToken string `protobuf:"bytes,4,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// The share of the request that is complete with this page, from 0 to 1.
+	Progress      float64 `protobuf:"fixed64,5,opt,name=progress,proto3" json:"progress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetWindowsResponse) Reset() {
 	*x = GetWindowsResponse{}
-	mi := &file_twinsync_v1_history_proto_msgTypes[11]
+	mi := &file_twinsync_v1_history_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1378,7 @@ func (x *GetWindowsResponse) String() string {
 func (*GetWindowsResponse) ProtoMessage() {}
 
 func (x *GetWindowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_history_proto_msgTypes[11]
+	mi := &file_twinsync_v1_history_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1391,7 @@ func (x *GetWindowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWindowsResponse.ProtoReflect.Descriptor instead.
 func (*GetWindowsResponse) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_history_proto_rawDescGZIP(), []int{11}
+	return file_twinsync_v1_history_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetWindowsResponse) GetSeries() []*WindowSeries {
@@ -1211,6 +1413,20 @@ func (x *GetWindowsResponse) GetUnverified() bool {
 		return x.Unverified
 	}
 	return false
+}
+
+func (x *GetWindowsResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+func (x *GetWindowsResponse) GetProgress() float64 {
+	if x != nil {
+		return x.Progress
+	}
+	return 0
 }
 
 var File_twinsync_v1_history_proto protoreflect.FileDescriptor
@@ -1300,25 +1516,54 @@ const file_twinsync_v1_history_proto_rawDesc = "" +
 	"meanStatus\x12*\n" +
 	"\x0etime_estimated\x18\n" +
 	" \x01(\bH\x00R\rtimeEstimated\x88\x01\x01B\x11\n" +
-	"\x0f_time_estimated\"\xec\x01\n" +
+	"\x0f_time_estimated\"\xa0\x02\n" +
 	"\fWindowSeries\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x12\n" +
 	"\x04unit\x18\x02 \x01(\tR\x04unit\x12-\n" +
 	"\awindows\x18\x03 \x03(\v2\x13.twinsync.v1.WindowR\awindows\x12%\n" +
 	"\x04kind\x18\x04 \x01(\x0e2\x11.twinsync.v1.KindR\x04kind\x12\x16\n" +
 	"\x06period\x18\x05 \x01(\x01R\x06period\x12B\n" +
-	"\x0ftime_resolution\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x0etimeResolution\"\xbc\x01\n" +
+	"\x0ftime_resolution\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x0etimeResolution\x122\n" +
+	"\x06packed\x18\a \x01(\v2\x1a.twinsync.v1.PackedWindowsR\x06packed\"\xa8\x03\n" +
+	"\rPackedWindows\x12\x17\n" +
+	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\x12\x1d\n" +
+	"\n" +
+	"lengths_ms\x18\x02 \x03(\x03R\tlengthsMs\x12\x1f\n" +
+	"\vgood_counts\x18\x03 \x03(\x04R\n" +
+	"goodCounts\x12\x1d\n" +
+	"\n" +
+	"bad_counts\x18\x04 \x03(\x04R\tbadCounts\x12<\n" +
+	"\rmean_statuses\x18\x05 \x03(\x0e2\x17.twinsync.v1.MeanStatusR\fmeanStatuses\x12\x14\n" +
+	"\x05means\x18\x06 \x03(\x01R\x05means\x12\x1f\n" +
+	"\vmean_bounds\x18\a \x03(\x01R\n" +
+	"meanBounds\x12\x1a\n" +
+	"\bminimums\x18\b \x03(\x01R\bminimums\x12\x1a\n" +
+	"\bmaximums\x18\t \x03(\x01R\bmaximums\x12%\n" +
+	"\x0eextreme_bounds\x18\n" +
+	" \x03(\x01R\rextremeBounds\x12\"\n" +
+	"\fcompleteness\x18\v \x03(\x01R\fcompleteness\x12'\n" +
+	"\x0ftimes_estimated\x18\f \x03(\bR\x0etimesEstimated\"\xf8\x02\n" +
 	"\x11GetWindowsRequest\x12\x18\n" +
 	"\astreams\x18\x01 \x03(\tR\astreams\x12.\n" +
 	"\x04from\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12*\n" +
 	"\x02to\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\x121\n" +
-	"\x06length\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x06length\"\xac\x01\n" +
+	"\x06length\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x06length\x12\x16\n" +
+	"\x06months\x18\x05 \x01(\rR\x06months\x12\x1a\n" +
+	"\btimezone\x18\x06 \x01(\tR\btimezone\x122\n" +
+	"\x06origin\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\x06origin\x12\x1b\n" +
+	"\tpage_size\x18\b \x01(\rR\bpageSize\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\t \x01(\tR\tpageToken\x12\x16\n" +
+	"\x06packed\x18\n" +
+	" \x01(\bR\x06packed\"\xf0\x01\n" +
 	"\x12GetWindowsResponse\x121\n" +
 	"\x06series\x18\x01 \x03(\v2\x19.twinsync.v1.WindowSeriesR\x06series\x12C\n" +
 	"\x11unavailable_sites\x18\x02 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites\x12\x1e\n" +
 	"\n" +
 	"unverified\x18\x03 \x01(\bR\n" +
-	"unverified*\x8d\x01\n" +
+	"unverified\x12&\n" +
+	"\x0fnext_page_token\x18\x04 \x01(\tR\rnextPageToken\x12\x1a\n" +
+	"\bprogress\x18\x05 \x01(\x01R\bprogress*\x8d\x01\n" +
 	"\tGapReason\x12\x1a\n" +
 	"\x16GAP_REASON_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12GAP_REASON_NO_DATA\x10\x01\x12\x13\n" +
@@ -1346,7 +1591,7 @@ func file_twinsync_v1_history_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsync_v1_history_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_twinsync_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_twinsync_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_twinsync_v1_history_proto_goTypes = []any{
 	(GapReason)(0),                // 0: twinsync.v1.GapReason
 	(MeanStatus)(0),               // 1: twinsync.v1.MeanStatus
@@ -1360,54 +1605,58 @@ var file_twinsync_v1_history_proto_goTypes = []any{
 	(*StreamHistoryResponse)(nil), // 9: twinsync.v1.StreamHistoryResponse
 	(*Window)(nil),                // 10: twinsync.v1.Window
 	(*WindowSeries)(nil),          // 11: twinsync.v1.WindowSeries
-	(*GetWindowsRequest)(nil),     // 12: twinsync.v1.GetWindowsRequest
-	(*GetWindowsResponse)(nil),    // 13: twinsync.v1.GetWindowsResponse
-	(*timestamppb.Timestamp)(nil), // 14: google.protobuf.Timestamp
-	(Quality)(0),                  // 15: twinsync.v1.Quality
-	(*durationpb.Duration)(nil),   // 16: google.protobuf.Duration
-	(*SiteError)(nil),             // 17: twinsync.v1.SiteError
-	(Kind)(0),                     // 18: twinsync.v1.Kind
-	(*Estimate)(nil),              // 19: twinsync.v1.Estimate
+	(*PackedWindows)(nil),         // 12: twinsync.v1.PackedWindows
+	(*GetWindowsRequest)(nil),     // 13: twinsync.v1.GetWindowsRequest
+	(*GetWindowsResponse)(nil),    // 14: twinsync.v1.GetWindowsResponse
+	(*timestamppb.Timestamp)(nil), // 15: google.protobuf.Timestamp
+	(Quality)(0),                  // 16: twinsync.v1.Quality
+	(*durationpb.Duration)(nil),   // 17: google.protobuf.Duration
+	(*SiteError)(nil),             // 18: twinsync.v1.SiteError
+	(Kind)(0),                     // 19: twinsync.v1.Kind
+	(*Estimate)(nil),              // 20: twinsync.v1.Estimate
 }
 var file_twinsync_v1_history_proto_depIdxs = []int32{
-	14, // 0: twinsync.v1.Sample.time:type_name -> google.protobuf.Timestamp
-	15, // 1: twinsync.v1.Sample.quality:type_name -> twinsync.v1.Quality
-	14, // 2: twinsync.v1.Sample.disputed_since:type_name -> google.protobuf.Timestamp
-	14, // 3: twinsync.v1.Gap.from:type_name -> google.protobuf.Timestamp
-	14, // 4: twinsync.v1.Gap.to:type_name -> google.protobuf.Timestamp
+	15, // 0: twinsync.v1.Sample.time:type_name -> google.protobuf.Timestamp
+	16, // 1: twinsync.v1.Sample.quality:type_name -> twinsync.v1.Quality
+	15, // 2: twinsync.v1.Sample.disputed_since:type_name -> google.protobuf.Timestamp
+	15, // 3: twinsync.v1.Gap.from:type_name -> google.protobuf.Timestamp
+	15, // 4: twinsync.v1.Gap.to:type_name -> google.protobuf.Timestamp
 	0,  // 5: twinsync.v1.Gap.reason:type_name -> twinsync.v1.GapReason
 	2,  // 6: twinsync.v1.Series.samples:type_name -> twinsync.v1.Sample
 	3,  // 7: twinsync.v1.Series.gaps:type_name -> twinsync.v1.Gap
-	16, // 8: twinsync.v1.Series.time_resolution:type_name -> google.protobuf.Duration
-	14, // 9: twinsync.v1.GetHistoryRequest.from:type_name -> google.protobuf.Timestamp
-	14, // 10: twinsync.v1.GetHistoryRequest.to:type_name -> google.protobuf.Timestamp
+	17, // 8: twinsync.v1.Series.time_resolution:type_name -> google.protobuf.Duration
+	15, // 9: twinsync.v1.GetHistoryRequest.from:type_name -> google.protobuf.Timestamp
+	15, // 10: twinsync.v1.GetHistoryRequest.to:type_name -> google.protobuf.Timestamp
 	4,  // 11: twinsync.v1.GetHistoryResponse.series:type_name -> twinsync.v1.Series
-	17, // 12: twinsync.v1.GetHistoryResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	14, // 13: twinsync.v1.StreamHistoryRequest.from:type_name -> google.protobuf.Timestamp
-	14, // 14: twinsync.v1.StreamHistoryRequest.to:type_name -> google.protobuf.Timestamp
-	18, // 15: twinsync.v1.Chunk.kind:type_name -> twinsync.v1.Kind
+	18, // 12: twinsync.v1.GetHistoryResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	15, // 13: twinsync.v1.StreamHistoryRequest.from:type_name -> google.protobuf.Timestamp
+	15, // 14: twinsync.v1.StreamHistoryRequest.to:type_name -> google.protobuf.Timestamp
+	19, // 15: twinsync.v1.Chunk.kind:type_name -> twinsync.v1.Kind
 	3,  // 16: twinsync.v1.Chunk.gaps:type_name -> twinsync.v1.Gap
-	16, // 17: twinsync.v1.Chunk.time_resolution:type_name -> google.protobuf.Duration
+	17, // 17: twinsync.v1.Chunk.time_resolution:type_name -> google.protobuf.Duration
 	8,  // 18: twinsync.v1.StreamHistoryResponse.chunks:type_name -> twinsync.v1.Chunk
-	14, // 19: twinsync.v1.Window.from:type_name -> google.protobuf.Timestamp
-	14, // 20: twinsync.v1.Window.to:type_name -> google.protobuf.Timestamp
-	19, // 21: twinsync.v1.Window.mean:type_name -> twinsync.v1.Estimate
-	19, // 22: twinsync.v1.Window.minimum:type_name -> twinsync.v1.Estimate
-	19, // 23: twinsync.v1.Window.maximum:type_name -> twinsync.v1.Estimate
+	15, // 19: twinsync.v1.Window.from:type_name -> google.protobuf.Timestamp
+	15, // 20: twinsync.v1.Window.to:type_name -> google.protobuf.Timestamp
+	20, // 21: twinsync.v1.Window.mean:type_name -> twinsync.v1.Estimate
+	20, // 22: twinsync.v1.Window.minimum:type_name -> twinsync.v1.Estimate
+	20, // 23: twinsync.v1.Window.maximum:type_name -> twinsync.v1.Estimate
 	1,  // 24: twinsync.v1.Window.mean_status:type_name -> twinsync.v1.MeanStatus
 	10, // 25: twinsync.v1.WindowSeries.windows:type_name -> twinsync.v1.Window
-	18, // 26: twinsync.v1.WindowSeries.kind:type_name -> twinsync.v1.Kind
-	16, // 27: twinsync.v1.WindowSeries.time_resolution:type_name -> google.protobuf.Duration
-	14, // 28: twinsync.v1.GetWindowsRequest.from:type_name -> google.protobuf.Timestamp
-	14, // 29: twinsync.v1.GetWindowsRequest.to:type_name -> google.protobuf.Timestamp
-	16, // 30: twinsync.v1.GetWindowsRequest.length:type_name -> google.protobuf.Duration
-	11, // 31: twinsync.v1.GetWindowsResponse.series:type_name -> twinsync.v1.WindowSeries
-	17, // 32: twinsync.v1.GetWindowsResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	19, // 26: twinsync.v1.WindowSeries.kind:type_name -> twinsync.v1.Kind
+	17, // 27: twinsync.v1.WindowSeries.time_resolution:type_name -> google.protobuf.Duration
+	12, // 28: twinsync.v1.WindowSeries.packed:type_name -> twinsync.v1.PackedWindows
+	1,  // 29: twinsync.v1.PackedWindows.mean_statuses:type_name -> twinsync.v1.MeanStatus
+	15, // 30: twinsync.v1.GetWindowsRequest.from:type_name -> google.protobuf.Timestamp
+	15, // 31: twinsync.v1.GetWindowsRequest.to:type_name -> google.protobuf.Timestamp
+	17, // 32: twinsync.v1.GetWindowsRequest.length:type_name -> google.protobuf.Duration
+	15, // 33: twinsync.v1.GetWindowsRequest.origin:type_name -> google.protobuf.Timestamp
+	11, // 34: twinsync.v1.GetWindowsResponse.series:type_name -> twinsync.v1.WindowSeries
+	18, // 35: twinsync.v1.GetWindowsResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_twinsync_v1_history_proto_init() }
@@ -1428,7 +1677,7 @@ func file_twinsync_v1_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsync_v1_history_proto_rawDesc), len(file_twinsync_v1_history_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -19,6 +19,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"twinsync.example/twinsync/internal/base/calendar"
 	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/base/duration"
 	"twinsync.example/twinsync/internal/consumer/export"
@@ -126,9 +127,9 @@ func formatNames(names []string) string {
 // ambiguousAgePattern matches a duration that can mean the future, or months.
 var ambiguousAgePattern = regexp.MustCompile(`\+|(^|-)[0-9.]+M$`)
 
-// ParseTime reads a timestamp with a zone, a date, which starts at midnight UTC, "now", or a duration that counts
-// back from now. "" is the zero time.
-func ParseTime(text string, now time.Time) (time.Time, error) {
+// ParseTime reads a timestamp with a zone, a date, "now", or a duration that counts back from now. "" is the zero time.
+// With a location, a time of day needs no zone. Without one, a date starts at midnight UTC.
+func ParseTime(text string, now time.Time, location *time.Location) (time.Time, error) {
 	text = strings.TrimSpace(text)
 	if text == "" {
 		return time.Time{}, nil
@@ -145,8 +146,12 @@ func ParseTime(text string, now time.Time) (time.Time, error) {
 	}
 	var dates table.DateFormat
 	timestamp, err := dates.Parse(text)
-	if err == nil && timestamp.HasDate && (timestamp.Zone != "" || !timestamp.HasClock) {
-		if instants, err := timestamp.ListInstants(time.UTC); err == nil {
+	switch {
+	case err != nil || !timestamp.HasDate:
+	case timestamp.Zone == "" && (location != nil || !timestamp.HasClock):
+		return calendar.FindInstant(timestamp.Wall, cmp.Or(location, time.UTC)), nil
+	case timestamp.Zone != "":
+		if instants, err := timestamp.ListInstants(cmp.Or(location, time.UTC)); err == nil {
 			return instants[0], nil
 		}
 	}

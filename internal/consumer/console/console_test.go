@@ -32,18 +32,18 @@ func TestParseTime(t *testing.T) {
 		"2027-01-07t10:30:00,000z",
 		"2027-01-07T11:30:00+0100", "2027-01-07 11:30:00 +01",
 	} {
-		parsed, err := ParseTime(text, now)
+		parsed, err := ParseTime(text, now, nil)
 		expect.NoError(t, err)
 		expect.Equal(t, text, parsed.UTC(), now.Add(-90*time.Minute))
 	}
-	expect.Equal(t, "now", expect.Must(ParseTime("now", now)), now)
+	expect.Equal(t, "now", expect.Must(ParseTime("now", now, nil)), now)
 	for _, text := range []string{"2027-01-07", "7 Jan 2027"} {
-		parsed, err := ParseTime(text, now)
+		parsed, err := ParseTime(text, now, nil)
 		expect.NoError(t, err)
 		expect.Equal(t, text, parsed, now.Add(-12*time.Hour))
 	}
 	for _, text := range []string{"2027-01-07 10:30", "07/01/2027", "10:30"} {
-		if _, err := ParseTime(text, now); err == nil || !strings.Contains(err.Error(), "zone") {
+		if _, err := ParseTime(text, now, nil); err == nil || !strings.Contains(err.Error(), "zone") {
 			t.Errorf("error for %q is %v, expected one that asks for a zone", text, err)
 		}
 	}
@@ -60,11 +60,11 @@ func TestProgressBarEndsItsLineWhenComplete(t *testing.T) {
 
 func TestParseTimeRefusesAmbiguousDurations(t *testing.T) {
 	for _, text := range []string{"+1h", "now+1h", "1M", "now-6M"} {
-		if parsed, err := ParseTime(text, time.Now()); err == nil {
+		if parsed, err := ParseTime(text, time.Now(), nil); err == nil {
 			t.Errorf("%q parses as %v, expected an error", text, parsed)
 		}
 	}
 	for _, text := range []string{"1H30M", "500MS", "NOW-7D"} {
-		expect.Must(ParseTime(text, time.Now()))
+		expect.Must(ParseTime(text, time.Now(), nil))
 	}
 }

@@ -7,9 +7,11 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/client"
+	"twinsync.example/twinsync/internal/consumer/export"
 )
 
 const (
@@ -96,7 +98,7 @@ func formatMean(mean *apiv1.Estimate, status apiv1.MeanStatus, unit string) stri
 }
 
 // PrintWindows prints one row per window, or one JSON object per stream.
-func (p *Printer) PrintWindows(allSeries []*apiv1.WindowSeries) {
+func (p *Printer) PrintWindows(allSeries []*apiv1.WindowSeries, location *time.Location) {
 	if len(allSeries) > 0 {
 		p.printText("STREAM", "FROM", "MEAN", "MINIMUM", "MAXIMUM", "UNIT", "GOOD", "BAD", "COMPLETE")
 	}
@@ -106,7 +108,8 @@ func (p *Printer) PrintWindows(allSeries []*apiv1.WindowSeries) {
 			continue
 		}
 		for _, window := range series.Windows {
-			from := formatTime(window.From) + formatTimeResolution(series.TimeResolution)
+			from := window.From.AsTime().In(location).Format(export.TimeLayout) +
+				formatTimeResolution(series.TimeResolution)
 			if window.GetTimeEstimated() {
 				from += " (estimated times)"
 			}

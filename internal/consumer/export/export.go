@@ -1,4 +1,4 @@
-// Package export writes history as CSV, JSON Lines or Parquet, in bounded memory.
+// Package export writes history and its windows as CSV, JSON Lines or Parquet, in bounded memory.
 // Each format but wide-csv has one record per sample and one per gap; docs/cli.md lists the columns.
 package export
 
@@ -53,22 +53,22 @@ type encoder interface {
 	close() error
 }
 
-var encoders = map[string]func(io.Writer) encoder{
+var encoders = map[string]func(io.Writer, Options) encoder{
 	"csv": newCSVEncoder, "wide-csv": newWideEncoder, "jsonl": newJSONEncoder, "parquet": newParquetEncoder,
 }
 
-// Write reads query and writes it to output in format, a key of encoders. It calls report with
+// Write reads query and writes it to output. It calls report with
 // the share that is complete, which is 1 only in the last call, and the number of records so far.
 // With a client.PartialError, the output is complete for the other sites.
 func Write(
-	ctx context.Context, c *client.Client, query client.Query, format string, output io.Writer,
+	ctx context.Context, c *client.Client, query client.Query, options Options, output io.Writer,
 	report func(float64, int64),
 ) error {
-	newEncoder, found := encoders[strings.ToLower(format)]
+	newEncoder, found := encoders[strings.ToLower(options.Format)]
 	if !found {
-		return fmt.Errorf("format %q is not csv, wide-csv, jsonl or parquet", format)
+		return fmt.Errorf("format %q is not csv, wide-csv, jsonl or parquet", options.Format)
 	}
-	target, recordCount := newEncoder(output), int64(0)
+	target, recordCount := newEncoder(output, options), int64(0)
 	err := c.ReadHistory(ctx, query, func(series *client.Series) error {
 		recordCount += int64(len(series.Samples) + len(series.Gaps))
 		report(min(series.Progress, math.Nextafter(1, 0)), recordCount)

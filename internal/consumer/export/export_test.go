@@ -33,7 +33,7 @@ func exportExample(t *testing.T, format string) *bytes.Buffer {
 	var shares []float64
 	expect.NoError(t,
 		Write(t.Context(), c.NewClient(apitest.ReadToken),
-			client.Query{Patterns: []string{"*/*/*"}, From: from, To: to}, format, &output,
+			client.Query{Patterns: []string{"*/*/*"}, From: from, To: to}, Options{Format: format}, &output,
 			func(share float64, _ int64) { shares = append(shares, share) }))
 	expect.Equal(t, "index of the report of completion", slices.Index(shares, 1), len(shares)-1)
 	return &output
@@ -110,7 +110,8 @@ func TestEveryFormatShowsHeldAndDisputedSamples(t *testing.T) {
 		var output bytes.Buffer
 		query := client.Query{Patterns: []string{"*/*/*"}, From: time.UnixMilli(fromMs), To: time.UnixMilli(markMs + 1)}
 		expect.NoError(t,
-			Write(t.Context(), c.NewClient(apitest.ReadToken), query, format, &output, func(float64, int64) {}))
+			Write(t.Context(), c.NewClient(apitest.ReadToken), query, Options{Format: format}, &output,
+				func(float64, int64) {}))
 		return output.Bytes()
 	}
 	since := formatTime(disputedMs)
@@ -142,7 +143,7 @@ func TestEveryFormatMarksAnUncertainGap(t *testing.T) {
 	series.Samples[0].Quality = client.Good
 	exportSeries := func(format string) []byte {
 		var output bytes.Buffer
-		target := encoders[format](&output)
+		target := encoders[format](&output, Options{})
 		expect.NoError(t, encodeSeries(target, series), target.close())
 		return output.Bytes()
 	}
@@ -162,7 +163,7 @@ func TestEveryFormatMarksAnUncertainGap(t *testing.T) {
 func TestWideCSVTakesLinearTimeInTheReadingsOfOneTime(t *testing.T) {
 	const rowCount = 1_000_000
 	var output bytes.Buffer
-	target := newWideEncoder(&output)
+	target := newWideEncoder(&output, Options{})
 	for index := range 2 * rowCount {
 		if err := target.encode(&record{stream: []string{"a", "b"}[index/rowCount], label: "x"}); err != nil {
 			t.Fatal(err)

@@ -37,7 +37,7 @@ type parquetEncoder struct {
 	rows   []parquetRow
 }
 
-func newParquetEncoder(output io.Writer) encoder {
+func newParquetEncoder(output io.Writer, _ Options) encoder {
 	return &parquetEncoder{
 		writer: parquet.NewGenericWriter[parquetRow](output, parquet.Compression(&parquet.Zstd),
 			parquet.MaxRowsPerRowGroup(rowGroupSize)),

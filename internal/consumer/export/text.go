@@ -13,22 +13,23 @@ import (
 
 type csvEncoder struct {
 	writer *csv.Writer
+	Options
 }
 
-func newCSVEncoder(output io.Writer) encoder {
-	writer := csv.NewWriter(output)
+func newCSVEncoder(output io.Writer, options Options) encoder {
+	writer := options.newCSVWriter(output)
 	// The header stays in the buffer, so it cannot fail, and an error is sticky anyway.
 	_ = writer.Write([]string{
 		"stream", "time", "value", "bound", "unit", "quality", "gap_end", "time_resolution_ms", "gap_uncertain",
 		"held", "disputed_value", "disputed_since",
 	})
-	return csvEncoder{writer}
+	return csvEncoder{writer, options}
 }
 
 func (e csvEncoder) encode(r *record) error {
 	var value, bound, gapEnd, gapUncertain string
 	if r.Quality == client.Good {
-		value, bound = r.Number.Format(r.kind), strconv.FormatFloat(r.Bound, 'g', -1, 64)
+		value, bound = e.convertNumber(r.Number.Format(r.kind)), e.formatFloat(r.Bound)
 	} else if r.isGap() {
 		gapEnd, gapUncertain = formatTime(r.gapEndMs), strconv.FormatBool(r.isGapUncertain)
 	}
@@ -36,7 +37,7 @@ func (e csvEncoder) encode(r *record) error {
 	return e.writer.Write([]string{
 		table.EscapeFormula(r.stream), formatTime(r.TimeMs), value, bound, table.EscapeFormula(r.unit), r.label, gapEnd,
 		strconv.FormatInt(r.timeResolutionMs, 10), gapUncertain, strconv.FormatBool(r.IsHeld),
-		disputedValue, disputedSince,
+		e.convertNumber(disputedValue), disputedSince,
 	})
 }
 
@@ -50,7 +51,7 @@ type jsonEncoder struct {
 	encoder *json.Encoder
 }
 
-func newJSONEncoder(output io.Writer) encoder {
+func newJSONEncoder(output io.Writer, _ Options) encoder {
 	buffer := bufio.NewWriter(output)
 	return jsonEncoder{buffer, json.NewEncoder(buffer)}
 }

@@ -2,7 +2,6 @@ package export
 
 import (
 	"cmp"
-	"encoding/csv"
 	"fmt"
 	"io"
 	"maps"
@@ -32,6 +31,7 @@ type wideCell struct {
 // wideEncoder writes CSV with a row per time, and a value and a bound column per stream and unit.
 // After all of those, each stream with a held sample has a column for that flag.
 type wideEncoder struct {
+	Options
 	output  io.Writer
 	header  []string
 	columns map[[2]string]int
@@ -40,9 +40,10 @@ type wideEncoder struct {
 	heldNames map[int]string
 }
 
-func newWideEncoder(output io.Writer) encoder {
+func newWideEncoder(output io.Writer, options Options) encoder {
 	return &wideEncoder{
-		output: output, header: []string{"time"}, columns: map[[2]string]int{}, heldNames: map[int]string{},
+		Options: options, output: output, header: []string{"time"}, columns: map[[2]string]int{},
+		heldNames: map[int]string{},
 	}
 }
 
@@ -67,7 +68,7 @@ func (e *wideEncoder) encode(r *record) error {
 	}
 	cell := wideCell{timeMs: r.TimeMs, column: e.columns[key], value: r.label, isHeld: r.IsHeld}
 	if r.Quality == client.Good {
-		cell.value, cell.bound = r.Number.Format(r.kind), strconv.FormatFloat(r.Bound, 'g', -1, 64)
+		cell.value, cell.bound = e.convertNumber(r.Number.Format(r.kind)), e.formatFloat(r.Bound)
 	}
 	if r.Quality == client.Good && r.IsTimeEstimated {
 		cell.bound += " time_estimated"
@@ -88,7 +89,7 @@ func (e *wideEncoder) close() error {
 	for _, column := range slices.Sorted(maps.Keys(e.heldNames)) {
 		heldColumns[column], e.header = len(e.header), append(e.header, e.heldNames[column])
 	}
-	writer := csv.NewWriter(e.output)
+	writer := e.newCSVWriter(e.output)
 	// An error of Write is sticky, and Error reports it.
 	_ = writer.Write(e.header)
 	// rowCounts holds the rows of the present time that each column has filled.

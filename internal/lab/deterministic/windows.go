@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"twinsync.example/twinsync/internal/base/calendar"
 	"twinsync.example/twinsync/internal/lab/check"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin"
@@ -46,8 +47,11 @@ func (d *deviceProcess) checkWindows(ctx context.Context, site *twin.Site, strea
 	}
 	var nowMs int64
 	site.View(func(view *twin.View) { nowMs = view.TimeMs() })
-	for _, length := range []time.Duration{shortWindowLength, history.RollupLength} {
-		allSeries, err := site.ReadWindows(ctx, query, length)
+	for _, grid := range []calendar.Grid{
+		{Length: shortWindowLength}, {Length: history.RollupLength},
+		{Length: time.Hour, Origin: time.UnixMilli((query.FromMs + query.ToMs) / 2)},
+	} {
+		allSeries, err := site.ReadWindows(ctx, query, grid)
 		if err != nil {
 			return err
 		}

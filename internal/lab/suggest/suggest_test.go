@@ -137,7 +137,8 @@ func TestExportsKeepUnitsAndExactChannels(t *testing.T) {
 	for _, format := range []string{"csv", "wide-csv"} {
 		var output strings.Builder
 		expect.NoError(t, export.Write(t.Context(), cluster.NewClient(apitest.ReadToken),
-			client.Query{Patterns: []string{"*/*/speed", "*/*/code"}, From: from}, format, &output,
+			client.Query{Patterns: []string{"*/*/speed", "*/*/code"}, From: from}, export.Options{Format: format},
+			&output,
 			func(float64, int64) {}))
 		for _, mark := range []string{"", "\ufeff"} {
 			s, err := suggestFor(t, writeRecording(t, mark+strings.TrimPrefix(output.String(), "\ufeff")), fastLink)

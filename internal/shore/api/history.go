@@ -3,14 +3,12 @@ package api
 import (
 	"cmp"
 	"context"
-	"time"
 
 	"connectrpc.com/connect"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/internal/protocol/failover"
 	"twinsync.example/twinsync/internal/shore/api/admission"
-	"twinsync.example/twinsync/internal/shore/api/apierror"
 	"twinsync.example/twinsync/internal/shore/api/query"
 	"twinsync.example/twinsync/internal/shore/api/selection"
 )
@@ -105,39 +103,4 @@ func (s *Server) StreamHistory(
 				}
 			}
 		})
-}
-
-// GetWindows implements TwinService.
-func (s *Server) GetWindows(ctx context.Context, request *apiv1.GetWindowsRequest) (*apiv1.GetWindowsResponse, error) {
-	targets, err := s.findTargets(ctx, request.Streams)
-	if err != nil {
-		return nil, err
-	}
-	length := request.Length.AsDuration()
-	if length == 0 {
-		length = query.DefaultWindowLength
-	} else if length < 0 || length%time.Millisecond != 0 {
-		return nil, apierror.New(connect.CodeInvalidArgument,
-			"length %v must be a positive whole number of milliseconds", length)
-	}
-	responses, unavailable, err := siteCall[apiv1.GetWindowsRequest, apiv1.GetWindowsResponse]{
-		request: request, method: failover.Stub.GetWindows, kind: historyCall,
-		answer: func(ctx context.Context, local *localSite, t *selection.Target) (*apiv1.GetWindowsResponse, error) {
-			span, err := local.queries.PrepareQuery(ctx, request.From, request.To)
-			if err != nil {
-				return nil, err
-			}
-			series, err := local.queries.ReadWindows(ctx, t, span, length)
-			return &apiv1.GetWindowsResponse{Series: series}, query.ConvertError(err)
-		},
-	}.gather(ctx, s, targets)
-	if err == nil {
-		err = s.checkSpanningPatterns(ctx, request.Streams, recordedStreams, unavailable...)
-	}
-	if err != nil {
-		return nil, err
-	}
-	series := concatenate(responses, (*apiv1.GetWindowsResponse).GetSeries)
-	response := &apiv1.GetWindowsResponse{Series: series, UnavailableSites: unavailable}
-	return response, checkMatched(len(series), targets, unavailable)
 }

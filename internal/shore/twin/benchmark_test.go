@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"twinsync.example/twinsync/internal/base/calendar"
 	"twinsync.example/twinsync/internal/codec"
 	"twinsync.example/twinsync/internal/lab/workload"
 	"twinsync.example/twinsync/internal/protocol"
@@ -256,7 +257,7 @@ func (f *farm) readAllWindows(expectedCount int64) {
 		query := history.Query{
 			Device: device.name, Channels: []string{device.schema.Channels[0].Name}, FromMs: startMs, ToMs: f.nowMs,
 		}
-		windows, err := f.site.ReadWindows(f.t.Context(), query, history.RollupLength)
+		windows, err := f.site.ReadWindows(f.t.Context(), query, calendar.Grid{Length: history.RollupLength})
 		expect.NoError(f.t, err)
 		expect.Equal(f.t, "sample count of the last window",
 			int64(windows[0].Windows[len(windows[0].Windows)-1].GoodCount), expectedCount)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"twinsync.example/twinsync/internal/base/calendar"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin/history"
@@ -24,7 +25,7 @@ func TestSamplesKeepTheirUnitsThrough300ChannelLists(t *testing.T) {
 	}
 	f.restoreSnapshot(f.takeSnapshot())
 	query := history.Query{Device: "a", Channels: []string{"speed"}, FromMs: startMs, ToMs: f.nowMs}
-	series := expect.Must(f.site.ReadWindows(t.Context(), query, history.RollupLength))
+	series := expect.Must(f.site.ReadWindows(t.Context(), query, calendar.Grid{Length: history.RollupLength}))
 	expect.Equal(t, "series count", len(series), listCount)
 	for index := range series {
 		expect.Equal(t, "unit", series[index].Definition.Unit, fmt.Sprint("unit", index))

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"twinsync.example/twinsync/internal/base/calendar"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin/history"
@@ -66,7 +67,8 @@ func TestChannelListWithoutRetainedRowsStopsCountingTowardTheLimit(t *testing.T)
 			f.save(device.startSegment(schema.High, true).encodeRange(fromMs, f.nowMs)...)
 			listUnits := func() (units []string) {
 				query := history.Query{Device: "a", Channels: []string{"speed"}, FromMs: fromMs, ToMs: fromMs + hourMs}
-				for _, series := range expect.Must(f.site.ReadWindows(t.Context(), query, history.RollupLength)) {
+				for _, series := range expect.Must(f.site.ReadWindows(t.Context(), query,
+					calendar.Grid{Length: history.RollupLength})) {
 					units = append(units, fmt.Sprint(series.Windows[0].GoodCount, " ", series.Definition.Unit))
 				}
 				return units

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"twinsync.example/twinsync/internal/base/calendar"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/store"
@@ -94,7 +95,7 @@ func (f *fixture) readWindows(channel string, fromMs, toMs int64, length time.Du
 	f.t.Helper()
 	windows, err := f.site.ReadWindows(f.t.Context(), history.Query{
 		Device: "a", Channels: []string{channel}, FromMs: fromMs, ToMs: toMs,
-	}, length)
+	}, calendar.Grid{Length: length})
 	expect.NoError(f.t, err)
 	return windows[0].Windows
 }
@@ -218,7 +219,8 @@ func TestBadQueriesNameTheCause(t *testing.T) {
 			time.Hour, ErrInvalidQuery,
 		},
 	} {
-		if _, err := f.site.ReadWindows(t.Context(), test.query, test.length); !errors.Is(err, test.expected) {
+		grid := calendar.Grid{Length: test.length}
+		if _, err := f.site.ReadWindows(t.Context(), test.query, grid); !errors.Is(err, test.expected) {
 			t.Errorf("query %+v with length %v returned %v, expected %v", test.query, test.length, err, test.expected)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"testing"
 
+	"twinsync.example/twinsync/internal/base/calendar"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin/history"
@@ -147,7 +148,7 @@ func (f *fixture) hashReads() map[string]string {
 			query := history.Query{
 				Device: name, Channels: []string{channel}, FromMs: startMs - hourMs, ToMs: f.nowMs + hourMs,
 			}
-			windows, err := f.site.ReadWindows(f.t.Context(), query, history.RollupLength)
+			windows, err := f.site.ReadWindows(f.t.Context(), query, calendar.Grid{Length: history.RollupLength})
 			expect.NoError(f.t, err)
 			counts := map[int64]uint64{}
 			for _, sample := range samples {

@@ -6,6 +6,7 @@ import (
 	"os"
 	"testing"
 
+	"twinsync.example/twinsync/internal/base/calendar"
 	"twinsync.example/twinsync/internal/shore/twin/history"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
@@ -35,7 +36,8 @@ func TestUnweightedRollupsAreRebuilt(t *testing.T) {
 		}
 		query := history.Query{Device: "a", Channels: []string{"power"}, FromMs: startMs, ToMs: startMs + hourMs/2}
 		var means []string
-		for _, series := range expect.Must(f.site.ReadWindows(t.Context(), query, history.RollupLength)) {
+		for _, series := range expect.Must(f.site.ReadWindows(t.Context(), query,
+			calendar.Grid{Length: history.RollupLength})) {
 			for _, window := range series.Windows {
 				means = append(means,
 					fmt.Sprintf("%.6g %s %v", window.Mean.Value, series.Definition.Unit, window.Completeness))

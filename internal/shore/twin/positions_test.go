@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"twinsync.example/twinsync/internal/base/calendar"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin/history"
@@ -27,7 +28,7 @@ func (f *fixture) runDecimated(segment *testSegment, durationMs int64) {
 func (f *fixture) readWindow(fromMs int64, length time.Duration) history.Window {
 	f.t.Helper()
 	query := history.Query{Device: "a", Channels: []string{"speed"}, FromMs: fromMs, ToMs: fromMs + 1}
-	return expect.Must(f.site.ReadWindows(f.t.Context(), query, length))[0].Windows[0]
+	return expect.Must(f.site.ReadWindows(f.t.Context(), query, calendar.Grid{Length: length}))[0].Windows[0]
 }
 
 // measureGaps returns the length of the gaps of a/speed by reason.

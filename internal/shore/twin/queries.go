@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
+	"twinsync.example/twinsync/internal/base/calendar"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin/history"
 )
@@ -35,10 +35,10 @@ func (q *querier) ReadHistory(ctx context.Context, query history.Query, visit fu
 
 // ReadWindows returns the windows that overlap the query's range; see history.Reader.ReadWindows.
 func (q *querier) ReadWindows(
-	ctx context.Context, query history.Query, length time.Duration,
+	ctx context.Context, query history.Query, grid calendar.Grid,
 ) (series []history.WindowSeries, err error) {
 	err = q.useReader(query.Device, query.Channels, func(reader *history.Reader) (err error) {
-		series, err = reader.ReadWindows(ctx, query.FromMs, query.ToMs, length)
+		series, err = reader.ReadWindows(ctx, query.FromMs, query.ToMs, grid)
 		return err
 	})
 	return series, err

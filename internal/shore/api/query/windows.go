@@ -1,7 +1,9 @@
 package query
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"runtime"
 	"slices"
 	"time"
@@ -11,6 +13,8 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/base/calendar"
+	"twinsync.example/twinsync/internal/schema/table"
 	"twinsync.example/twinsync/internal/shore/api/admission"
 	"twinsync.example/twinsync/internal/shore/api/apierror"
 	"twinsync.example/twinsync/internal/shore/api/convert"
@@ -21,37 +25,84 @@ import (
 const (
 	// DefaultWindowLength applies to a request without a length.
 	DefaultWindowLength = 10 * time.Minute
-	// maxWindowCount limits the windows of one site's reply.
-	maxWindowCount = 250_000
-	// bytesPerWindow is the memory that a window is charged, with its message and its encoding.
-	bytesPerWindow = 1280
+	// MaxWindowCount limits the windows of one site's reply.
+	MaxWindowCount = 250_000
+	// DefaultWindowPageSize applies to a request with only a page token.
+	DefaultWindowPageSize = 10_000
+	// These are the memory that a window is charged, with its message and its encoding.
+	bytesPerWindow, bytesPerPackedWindow = 1280, 400
 )
+
+// WindowRequest is the form of the windows that a client has asked for.
+type WindowRequest struct {
+	Grid     calendar.Grid
+	IsPacked bool
+}
+
+// ParseWindowRequest validates all but the streams and the range.
+func ParseWindowRequest(request *apiv1.GetWindowsRequest) (WindowRequest, error) {
+	grid := calendar.Grid{Length: request.Length.AsDuration(), MonthCount: int(request.Months)}
+	if grid.Length == 0 && grid.MonthCount == 0 {
+		grid.Length = DefaultWindowLength
+	}
+	var err error
+	if grid.Location, err = table.ParseTimezone(request.Timezone); grid.Location == time.Local {
+		err = errors.New("the time zone Local can differ between the twins; name one, such as Europe/Berlin")
+	}
+	if request.Origin != nil {
+		grid.Origin, err = request.Origin.AsTime(), cmp.Or(err, request.Origin.CheckValid())
+	}
+	if err = cmp.Or(err, grid.Validate()); err != nil {
+		return WindowRequest{}, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	return WindowRequest{Grid: grid, IsPacked: request.Packed}, nil
+}
+
+// listWindowDevices also aligns the grid of request to span.
+func (s *Site) listWindowDevices(t *selection.Target, span TimeRange, request *WindowRequest) ([]historyDevice, error) {
+	request.Grid = request.Grid.AlignTo(span.FromMs)
+	startMs, endMs, _ := request.Grid.Cover(span.FromMs, span.ToMs)
+	if !convert.Time(startMs).IsValid() || !convert.Time(endMs).IsValid() {
+		return nil, apierror.New(connect.CodeInvalidArgument,
+			"windows of %v over the range reach beyond the years 1 to 9999", request.Grid)
+	}
+	return s.listHistoryDevices(t, span)
+}
+
+func countStreams(devices []historyDevice) (count int64) {
+	for _, device := range devices {
+		count += int64(len(device.channels))
+	}
+	return count
+}
 
 // ReadWindows returns the windows of t's streams within span.
 func (s *Site) ReadWindows(
-	ctx context.Context, t *selection.Target, span TimeRange, length time.Duration,
+	ctx context.Context, t *selection.Target, span TimeRange, request WindowRequest,
 ) ([]*apiv1.WindowSeries, error) {
-	lengthMs := length.Milliseconds()
-	getStartMs := func(timeMs int64) int64 { return timeMs - (timeMs%lengthMs+lengthMs)%lengthMs }
-	if !convert.Time(getStartMs(span.FromMs)).IsValid() || !convert.Time(getStartMs(span.ToMs-1)+lengthMs).IsValid() {
-		return nil, apierror.New(connect.CodeInvalidArgument,
-			"windows of %v over the range reach beyond the years 1 to 9999", length)
-	}
-	devices, err := s.listHistoryDevices(t, span)
+	devices, err := s.listWindowDevices(t, span, &request)
 	if err != nil {
 		return nil, err
 	}
-	streamCount := int64(0)
-	for _, device := range devices {
-		streamCount += int64(len(device.channels))
-	}
-	count := (span.ToMs-span.FromMs)/lengthMs + 1
-	if count > maxWindowCount/max(streamCount, 1) {
+	// An unaligned range overlaps one window more than its length holds.
+	_, _, count := request.Grid.Cover(span.FromMs, span.ToMs)
+	if count-1 > MaxWindowCount/max(countStreams(devices), 1) {
 		return nil, apierror.New(connect.CodeInvalidArgument, "%d windows of %v for each of %d streams exceed the "+
-			"limit of %d; shorten the range or lengthen the windows",
-			count, length, streamCount, maxWindowCount)
+			"limit of %d in one reply; set page_size, or export them with --output",
+			count, request.Grid, countStreams(devices), MaxWindowCount)
 	}
-	if err := admission.GetRequest(ctx).ReserveReply(ctx, s.Name, count*streamCount*bytesPerWindow); err != nil {
+	return s.readDevices(ctx, devices, span, request)
+}
+
+func (s *Site) readDevices(
+	ctx context.Context, devices []historyDevice, span TimeRange, request WindowRequest,
+) ([]*apiv1.WindowSeries, error) {
+	_, _, count := request.Grid.Cover(span.FromMs, span.ToMs)
+	size := count * countStreams(devices) * bytesPerWindow
+	if request.IsPacked {
+		size = count * countStreams(devices) * bytesPerPackedWindow
+	}
+	if err := admission.GetRequest(ctx).ReserveReply(ctx, s.Name, size); err != nil {
 		return nil, err
 	}
 	seriesByDevice := make([][]*apiv1.WindowSeries, len(devices))
@@ -65,47 +116,29 @@ func (s *Site) ReadWindows(
 			}
 			var allSeries []history.WindowSeries
 			err := s.Admission.RunScan(ctx, s.Name, func(ctx context.Context) (err error) {
-				allSeries, err = s.readDeviceWindows(ctx, device.newQuery(span), length)
+				allSeries, err = s.Twin.ReadWindows(ctx, device.newQuery(span), request.Grid)
 				return err
 			})
 			for _, series := range allSeries {
-				seriesByDevice[index] = append(seriesByDevice[index], &apiv1.WindowSeries{
+				converted := &apiv1.WindowSeries{
 					Stream:         s.getStreamName(&device, series.Channel),
-					Windows:        convertWindows(series.Windows),
 					Unit:           series.Definition.Unit,
 					Kind:           convert.Kind(series.Definition.Kind),
 					Period:         series.Definition.GetPeriod(),
 					TimeResolution: convert.TimeResolution(series.Definition),
-				})
+				}
+				if request.IsPacked {
+					converted.Packed = packWindows(series.Windows)
+				} else {
+					converted.Windows = convertWindows(series.Windows)
+				}
+				seriesByDevice[index] = append(seriesByDevice[index], converted)
 			}
 			return err
 		})
 	}
-	err = group.Wait()
+	err := group.Wait()
 	return slices.Concat(seriesByDevice...), err
-}
-
-// readDeviceWindows reads as many channels at a time as history.MaxWindowCount allows, which counts rollups.
-func (s *Site) readDeviceWindows(
-	ctx context.Context, query history.Query, length time.Duration,
-) (allSeries []history.WindowSeries, err error) {
-	rollupCount := (query.ToMs-query.FromMs+2*length.Milliseconds())/history.RollupLength.Milliseconds() + 1
-	channels, batchSize := query.Channels, len(query.Channels)
-	if length%history.RollupLength == 0 {
-		batchSize = int(max(history.MaxWindowCount/rollupCount, 1))
-	}
-	for first := 0; first < len(channels); first += batchSize {
-		query.Channels = channels[first:min(first+batchSize, len(channels))]
-		batch, err := s.Twin.ReadWindows(ctx, query, length)
-		if err != nil {
-			return nil, err
-		}
-		for _, series := range batch {
-			series.Channel += first
-			allSeries = append(allSeries, series)
-		}
-	}
-	return allSeries, nil
 }
 
 func convertWindows(windows []history.Window) []*apiv1.Window {
@@ -123,7 +156,7 @@ func convertWindows(windows []history.Window) []*apiv1.Window {
 		}
 		cell.window = apiv1.Window{
 			From: previousTo, To: convert.Time(window.ToMs), GoodCount: window.GoodCount, BadCount: window.BadCount,
-			Completeness: window.Completeness, MeanStatus: apiv1.MeanStatus(window.MeanStatus) + 1,
+			Completeness: window.Completeness, MeanStatus: convertMeanStatus(window.MeanStatus),
 		}
 		for position, estimate := range [...]history.Estimate{window.Mean, window.Minimum, window.Maximum} {
 			cell.estimates[position].Value, cell.estimates[position].Bound = estimate.Value, estimate.Bound

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"pgregory.net/rapid"
 
+	"twinsync.example/twinsync/internal/base/calendar"
 	"twinsync.example/twinsync/internal/codec"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/store"
@@ -71,7 +72,8 @@ func (s *liveStream) read(t rapid.TB, fromMs, toMs int64, length time.Duration) 
 	if err != nil {
 		t.Fatal(err)
 	}
-	return gaps, expect.Must(reader.ReadWindows(context.Background(), fromMs, toMs, length))[0].Windows
+	return gaps, expect.Must(reader.ReadWindows(context.Background(), fromMs, toMs,
+		calendar.Grid{Length: length}))[0].Windows
 }
 
 func TestPendingRowLowersCompletenessHoweverShort(t *testing.T) {

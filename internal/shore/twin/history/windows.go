@@ -3,54 +3,55 @@ package history
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
+
+	"twinsync.example/twinsync/internal/base/calendar"
 )
 
-// MaxWindowCount limits the windows of one read, summed over its series. A window that is a
-// multiple of RollupLength counts once per RollupLength.
+// MaxWindowCount limits the windows of one read, summed over its series.
 const MaxWindowCount = 500_000
 
-// ReadWindows returns the windows that overlap a range, ordered by stream. A stream has one
+const (
+	// maxWindowRangeMs limits the rollups that one read visits per stream.
+	maxWindowRangeMs = 200 * 366 * 24 * 3600 * 1000
+	// maxLoadedRollupCount limits those that are in memory at once.
+	maxLoadedRollupCount = 1 << 15
+)
+
+// ReadWindows returns the windows of grid that overlap a range, ordered by stream. A stream has one
 // WindowSeries for each unit, kind and period that it had in the range, the oldest first.
-//
-// Windows start at multiples of length since the Unix epoch. A multiple of RollupLength is served
-// from rollups; any other length decodes the range.
-func (r *Reader) ReadWindows(ctx context.Context, fromMs, toMs int64, length time.Duration) ([]WindowSeries, error) {
+func (r *Reader) ReadWindows(ctx context.Context, fromMs, toMs int64, grid calendar.Grid) ([]WindowSeries, error) {
 	fromMs, toMs, err := checkRange(fromMs, toMs)
 	if err != nil {
 		return nil, err
+	} else if err := grid.Validate(); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidQuery, err)
 	}
-	if length < time.Millisecond || length%time.Millisecond != 0 {
-		return nil, fmt.Errorf("%w: window length %v must be a positive number of milliseconds", ErrInvalidQuery,
-			length)
-	}
-	lengthMs, usesRollups := length.Milliseconds(), length%RollupLength == 0
-	fromMs, toMs = floorTime(fromMs, lengthMs), ceilTime(toMs, lengthMs)
-	unit := length
-	if usesRollups {
-		unit = RollupLength
-	}
-	if err := checkWindowCount((toMs-fromMs)/unit.Milliseconds(), unit, len(r.state.Streams)); err != nil {
+	fromMs, toMs, windowCount := grid.Cover(fromMs, toMs)
+	if err := checkWindowCount(windowCount, len(r.state.Streams)); err != nil {
 		return nil, err
 	}
+	windows := &windowGrid{boundaries: grid.ListBoundaries(fromMs, toMs)}
+	usesRollups := grid.GetUsualLengthMs() >= time.Hour.Milliseconds() ||
+		!slices.ContainsFunc(windows.boundaries, dividesRollup)
 	e, err := r.newExtent(ctx, fromMs, toMs, usesRollups)
 	if err != nil {
 		return nil, err
 	}
-	grid := &windowGrid{fromMs: fromMs, toMs: toMs, lengthMs: lengthMs}
 	builders := make([]windowBuilder, len(r.state.Streams))
 	for stream := range builders {
 		builders[stream] = windowBuilder{
-			grid: grid, definitions: r.definitions[stream], coverage: e.newCoverage(stream),
+			grid: windows, definitions: r.definitions[stream], coverage: e.newCoverage(stream),
 		}
 		builders[stream].addSummary(e.before[stream])
 	}
 	addSummary := func(stream int, summary *Summary) { builders[stream].addSummary(summary) }
 	if usesRollups {
-		err = e.readRollups(ctx, r.listStreams(), e.fromMs, e.toMs, addSummary)
+		err = e.summarizeRollups(ctx, windows, addSummary)
 	} else {
-		err = e.summarizeSamples(ctx, r.listStreams(), e.fromMs, e.toMs, lengthMs, addSummary)
+		err = e.summarizeSamples(ctx, r.listStreams(), e.fromMs, e.toMs, windows.getEndMs, addSummary)
 	}
 	if err != nil {
 		return nil, err
@@ -60,23 +61,57 @@ func (r *Reader) ReadWindows(ctx context.Context, fromMs, toMs int64, length tim
 		builders[stream].addSummary(e.after[stream])
 		series = builders[stream].finish(series, stream, e)
 	}
-	return series, grid.err
+	return series, windows.err
 }
 
-func checkWindowCount(windowCount int64, length time.Duration, seriesCount int) error {
+func checkWindowCount(windowCount int64, seriesCount int) error {
 	if windowCount > int64(MaxWindowCount/max(seriesCount, 1)) {
-		return fmt.Errorf("%w: %d windows of %v for each of %d channels exceed the limit of %d in total",
-			ErrInvalidQuery, windowCount, length, seriesCount, MaxWindowCount)
+		return fmt.Errorf("%w: %d windows for each of %d channels exceed the limit of %d in total",
+			ErrInvalidQuery, windowCount, seriesCount, MaxWindowCount)
+	}
+	return nil
+}
+
+func dividesRollup(boundaryMs int64) bool { return boundaryMs%rollupMs != 0 }
+
+// summarizeRollups passes the Summaries of all streams to visit, each stream's in order of time. It decodes only the
+// rollup windows that a boundary of grid divides.
+func (e *extent) summarizeRollups(ctx context.Context, grid *windowGrid, visit func(int, *Summary)) error {
+	streams, dividers := e.reader.listStreams(), slices.Clone(grid.boundaries)
+	dividers = slices.DeleteFunc(dividers,
+		func(timeMs int64) bool { return !dividesRollup(timeMs) || timeMs < e.fromMs })
+	if e.toMs-e.fromMs > maxWindowRangeMs {
+		return fmt.Errorf("%w: the windows cover more than 200 years", ErrInvalidQuery)
+	}
+	batchMs := int64(max(maxLoadedRollupCount/max(len(streams), 1), 1)) * rollupMs
+	for fromMs := e.fromMs; fromMs < e.toMs; {
+		toMs, err := min(fromMs+batchMs, e.toMs), ctx.Err()
+		switch {
+		case err != nil:
+		case len(dividers) > 0 && GetRollupStart(dividers[0]) == fromMs:
+			for toMs = fromMs + rollupMs; len(dividers) > 0 && dividers[0] < toMs; {
+				dividers = dividers[1:]
+			}
+			err = e.summarizeSamples(ctx, streams, fromMs, toMs, grid.getEndMs, visit)
+		case len(dividers) > 0:
+			toMs = min(toMs, GetRollupStart(dividers[0]))
+			fallthrough
+		default:
+			err = e.readRollups(ctx, streams, fromMs, toMs, visit)
+		}
+		if fromMs = toMs; err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
 // summarizeSamples decodes a range, and passes the Summaries of each stream to visit in order of time.
 func (e *extent) summarizeSamples(
-	ctx context.Context, streams []int, fromMs, toMs, lengthMs int64, visit func(stream int, summary *Summary),
+	ctx context.Context, streams []int, fromMs, toMs int64, getEndMs func(firstMs int64) int64,
+	visit func(stream int, summary *Summary),
 ) error {
 	summarizers := make([]*summarizer, len(e.holes))
-	getEndMs := func(firstMs int64) int64 { return floorTime(firstMs, lengthMs) + lengthMs }
 	for _, stream := range streams {
 		summarizers[stream] = e.newSummarizer(stream, getEndMs, func(summary *Summary) { visit(stream, summary) })
 	}
@@ -94,10 +129,25 @@ func (e *extent) summarizeSamples(
 
 // windowGrid is the windows of one read.
 type windowGrid struct {
-	fromMs, toMs, lengthMs int64
-	seriesCount            int
+	// boundaries holds the start of each window, and the end of the last.
+	boundaries  []int64
+	seriesCount int
 	// err is set once the series exceed MaxWindowCount.
 	err error
+}
+
+// findEnd returns the index of the first boundary after timeMs, or their number.
+func (g *windowGrid) findEnd(timeMs int64) int {
+	index, _ := slices.BinarySearch(g.boundaries, timeMs+1)
+	return index
+}
+
+// getEndMs returns the first boundary after timeMs.
+func (g *windowGrid) getEndMs(timeMs int64) int64 {
+	if index := g.findEnd(timeMs); index < len(g.boundaries) {
+		return g.boundaries[index]
+	}
+	return math.MaxInt64
 }
 
 // windowTotals accumulates one Window.
@@ -161,6 +211,8 @@ type windowBuilder struct {
 	coverage    coverage
 	previous    Summary
 	series      []seriesTotals
+	// index is that of the window that was visited last.
+	index int
 }
 
 // getWindows returns the windows for samples with definition, or nil if there are too many.
@@ -174,8 +226,8 @@ func (b *windowBuilder) getWindows(definition *definedChannel) []windowTotals {
 	}
 	grid := b.grid
 	grid.seriesCount++
-	windowCount := (grid.toMs - grid.fromMs) / grid.lengthMs
-	grid.err = checkWindowCount(windowCount, time.Duration(grid.lengthMs)*time.Millisecond, grid.seriesCount)
+	windowCount := len(grid.boundaries) - 1
+	grid.err = checkWindowCount(int64(windowCount), grid.seriesCount)
 	if grid.err != nil {
 		return nil
 	}
@@ -187,13 +239,17 @@ func (b *windowBuilder) getWindows(definition *definedChannel) []windowTotals {
 func (b *windowBuilder) visitOverlaps(
 	definition *definedChannel, fromMs, toMs int64, visit func(window *windowTotals, overlapMs int64),
 ) {
-	fromMs, toMs = max(fromMs, b.grid.fromMs), min(toMs, b.grid.toMs)
+	boundaries := b.grid.boundaries
+	fromMs, toMs = max(fromMs, boundaries[0]), min(toMs, boundaries[len(boundaries)-1])
 	if fromMs >= toMs {
 		return
 	}
 	windows := b.getWindows(definition)
-	for index := (fromMs - b.grid.fromMs) / b.grid.lengthMs; fromMs < toMs && windows != nil; index++ {
-		endMs := min(b.grid.fromMs+(index+1)*b.grid.lengthMs, toMs)
+	if fromMs < boundaries[b.index] || fromMs >= boundaries[b.index+1] {
+		b.index = b.grid.findEnd(fromMs) - 1
+	}
+	for index := b.index; fromMs < toMs && windows != nil; index++ {
+		endMs := min(boundaries[index+1], toMs)
 		visit(&windows[index], endMs-fromMs)
 		fromMs = endMs
 	}
@@ -248,8 +304,8 @@ func (b *windowBuilder) finish(all []WindowSeries, stream int, e *extent) []Wind
 		series := WindowSeries{Channel: stream, Definition: totals.definition.channel}
 		series.Windows = make([]Window, len(totals.windows))
 		for index := range series.Windows {
-			fromMs := b.grid.fromMs + int64(index)*b.grid.lengthMs
-			series.Windows[index] = totals.windows[index].getWindow(fromMs, b.grid.lengthMs, totals.definition.period)
+			fromMs, toMs := b.grid.boundaries[index], b.grid.boundaries[index+1]
+			series.Windows[index] = totals.windows[index].getWindow(fromMs, toMs-fromMs, totals.definition.period)
 		}
 		all = append(all, series)
 	}
