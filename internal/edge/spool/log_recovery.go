@@ -202,6 +202,14 @@ func (l *rowLog) describeUnknownRows(originMs int64, checkpoint *protocol.Checkp
 				fromMs = checkpoint.TimeMs
 			}
 		}
+		// Each start has a provisional clock of its own, and the rows get the shift of theirs.
+		if before.isProvisional && after.isProvisional && !before.sharesRun(&after) {
+			if len(l.files) > 0 && l.findFile(rows.Start).run.Number == after.runNumber {
+				fromMs = 0
+			} else {
+				toMs = 0
+			}
+		}
 		guess := newRangeExtent(rows, fromMs, toMs)
 		guess.IsUncertain = guess.IsUncertain || guess.MaxMs-guess.MinMs > protocol.MaxExtentDistanceMs
 		// The times must be of one clock.

@@ -203,3 +203,25 @@ func TestEveryUnsavedSampleIsInAStatedExtent(t *testing.T) {
 		}
 	}
 }
+
+func TestDamagedProvisionalRowsGetNoTimeOfAnotherStartsClock(t *testing.T) {
+	const clockErrorMs = 10 * 365 * 24 * 3600_000
+	disk := newFaultyDisk()
+	s := openSpool(t, disk, spool.Options{})
+	appendProvisionalRows(s, 0, 20, 0)
+	intactSize := s.GetUsage().SizeBytes
+	appendProvisionalRows(s, 20, 23, 0)
+	s = openSpool(t, disk, spool.Options{})
+	appendProvisionalRows(s, 23, 40, -clockErrorMs)
+	// The damage takes the first start's last rows, and the next header, which states their times.
+	editFile(disk, listFiles(disk)[0], func(data []byte) []byte { return data[:intactSize] })
+	editFile(disk, listFiles(disk)[1], func(data []byte) []byte { data[20] ^= 1; return data })
+	s = openSpool(t, disk, spool.Options{})
+	expect.NoError(t, s.ShiftProvisionalTimes(0, newRow(40).TimeMs, 0))
+	expectedEndMs := newRow(40).TimeMs
+	for _, stated := range s.StateExtents(0).List {
+		if stated.MinMs < startMs-1000 || stated.MaxMs > expectedEndMs {
+			t.Errorf("%+v is not within the rows' times, from %d to %d", stated, startMs, expectedEndMs)
+		}
+	}
+}

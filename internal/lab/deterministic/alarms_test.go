@@ -24,10 +24,10 @@ func TestAlarmsUnderRandomFaults(t *testing.T) {
 
 func TestAlarmsUnderRandomFaultsThatOnceFailed(t *testing.T) {
 	// In 100283 and 100415 a resumed sample precedes refused ones. In 100619 a rolled-back disk uses indexes again. In
-	// 100692 a delay meets an estimated time. In 100833 and 100925 an earlier start registers late. In 100259
+	// 100692 a delay meets an estimated time. In 100833 and 100925 an earlier start registers late. In 100219, 100259
 	// and 100794 an estimate follows a damaged header. In 100659 two estimates overlap.
 	for _, seed := range []uint64{
-		100180, 100259, 100283, 100415, 100619, 100659, 100692, 100794, 100833, 100925, 200271,
+		100180, 100219, 100259, 100283, 100415, 100619, 100659, 100692, 100794, 100833, 100925, 200271,
 		200378,
 	} {
 		runAlarmSeed(t, seed, addDeviceActions)
