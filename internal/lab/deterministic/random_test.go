@@ -23,8 +23,9 @@ var (
 func TestRandomFaults(t *testing.T) {
 	// In 310140 a channel's last sample arrives by backfill, and later rows are lost. In 9400376 two losses share
 	// indexes. In 9400650 a power loss takes less than an interval. In 7000313 a loss report starts among saved rows.
-	// In 9700853 the link returns with a heartbeat of a new era, shortly before a recovery.
-	seeds := []uint64{310140, 9400212, 9400376, 9400650, 7000313, 9700853}
+	// In 9700853 the link returns with a heartbeat of a new era, shortly before a recovery. In 77000351 a skip
+	// holds only a refused row.
+	seeds := []uint64{310140, 9400212, 9400376, 9400650, 7000313, 9700853, 77000351}
 	if *seedCount == 1 {
 		seeds = nil
 	}

@@ -6,6 +6,7 @@ import (
 
 	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/twin/history"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
@@ -31,4 +32,16 @@ func TestOmittedSamplesRestartOnlyTheDelaysOfTheirChannel(t *testing.T) {
 				column != 0)
 		}
 	}
+}
+
+func TestRefusedRowJustBeforeASkipIsPending(t *testing.T) {
+	f := newFixture(t, Options{})
+	live := f.addDevice("a").startSegment(schema.High, false)
+	f.runLive(live, 1000)
+	f.nowMs += 3000
+	// Row 10 had a timestamp in the future, and row 11 is the first to be accepted again.
+	live.parameters.Skip, live.parameters.Omissions.Channels = schema.SkipInterruption, rangeset.Set{{End: 3}}
+	live.nextRows = schema.FrameRows{IsStated: true, Start: 11, End: 12}
+	f.save(live.encodeTimes(f.nowMs))
+	f.expectGaps("speed", f.nowMs, history.Gap{FromMs: startMs + 901, ToMs: f.nowMs, Reason: history.GapPending})
 }

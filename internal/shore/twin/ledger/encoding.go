@@ -99,7 +99,7 @@ func (l *lane) append(dst []byte, lists []*schema.Schema) []byte {
 func appendMissing(dst []byte, missing []missingRows, lists []*schema.Schema) []byte {
 	dst = binary.AppendUvarint(dst, uint64(len(missing)))
 	for _, m := range missing {
-		dst = appendFlags(dst, m.hasAcceptedSamples, m.hasLastRow, m.isPassed, m.isJoined, m.isArchived)
+		dst = appendFlags(dst, m.hasAcceptedSamples, m.hasLastRow, m.hasOmissions, m.isPassed, m.isJoined, m.isArchived)
 		// End+1 wraps to 0 for an endless range.
 		dst = appendNumbers(dst, m.Start, m.End+1, uint64(m.frameMs), uint64(slices.Index(lists, m.list)+1),
 			uint64(len(m.limits)))
@@ -121,7 +121,8 @@ func readLane(reader *wire.Reader, lists []*schema.Schema) lane {
 
 func readMissing(reader *wire.Reader, lists []*schema.Schema) []missingRows {
 	return readList(reader, func() (m missingRows) {
-		readFlags(reader, &m.hasAcceptedSamples, &m.hasLastRow, &m.isPassed, &m.isJoined, &m.isArchived)
+		readFlags(reader, &m.hasAcceptedSamples, &m.hasLastRow, &m.hasOmissions, &m.isPassed, &m.isJoined,
+			&m.isArchived)
 		m.Start, m.End, m.frameMs = reader.ReadUvarint(), reader.ReadUvarint()-1, readTime(reader)
 		if number := reader.ReadUvarintMax(uint64(len(lists))); number > 0 {
 			m.list = lists[number-1]

@@ -176,6 +176,7 @@ func (l *lane) addLiveFrame(frame *Frame, first, end int, newestMs int64) {
 			lastEnd = frame.End.Index
 		}
 		m.hasLastRow = m.End == lastEnd && parameters.Omissions.IsStated
+		m.hasOmissions = len(parameters.Omissions.Channels) > 0
 		m.limits = newLimits(frame.Rows.Width, func(column int) interval {
 			limit, lastMs := m.limits.get(column), frame.findTime(column, true)
 			if !parameters.Omissions.MayInclude(column) && (lastMs == 0 || m.hasAcceptedSamples) {

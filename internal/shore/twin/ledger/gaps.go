@@ -193,7 +193,7 @@ func (c *channelRows) appendUnreportedTimes(
 // appendImpliedTimes appends the times of the rows that a frame has skipped, and that no statement covers.
 func (c *channelRows) appendImpliedTimes(dst []history.MissingTimes) []history.MissingTimes {
 	rows := c.getAcceptedRows()
-	if c.hasAcceptedSamples {
+	if c.hasAcceptedSamples || c.hasOmissions {
 		rows = c.Range
 	}
 	rows.End = min(rows.End, c.lane.end)
@@ -208,7 +208,7 @@ func (c *channelRows) appendImpliedTimes(dst []history.MissingTimes) []history.M
 		return dst
 	}
 	// No statement will ever say whether the refused samples of destroyed rows lay within these times.
-	times.HasAcceptedSamples = c.hasAcceptedSamples && unstated[0].Start >= c.run.keptEnd
+	times.HasAcceptedSamples = unstated[0].Start >= max(c.getAcceptedRows().End, c.run.keptEnd)
 	if c.limit.afterMs == 0 && c.run.oldestMs == 0 && c.run.newestMs != 0 {
 		// An earlier release has not recorded where the run's times begin, so these can include those of other runs.
 		times.FirstMs, times.HasAcceptedSamples = c.run.findNewestMsBefore(times.LastMs)+1, true

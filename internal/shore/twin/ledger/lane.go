@@ -35,6 +35,8 @@ type missingRows struct {
 	frameMs int64
 	// hasAcceptedSamples means that only refused samples are missing. hasLastRow means that of the last row.
 	hasAcceptedSamples, hasLastRow bool
+	// hasOmissions means that the frame which passed it has named omitted channels, so the last row can be refused.
+	hasOmissions bool
 	// isPassed means that a live frame has stated each channel's last sample before End.
 	isPassed bool
 	// isJoined means that a capacity has made it include delivered rows.
