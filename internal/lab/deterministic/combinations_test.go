@@ -138,6 +138,13 @@ func TestRowsOfAReplacedDiskAreUncertainAmongOverlappingRuns(t *testing.T) {
 	expect.NoError(t, err)
 }
 
+// In this seed the devices write their last rows before a restore, on disks that were replaced.
+func TestRowsBelowTheAsOfFloorAreNotLate(t *testing.T) {
+	t.Parallel()
+	_, err := runStressed(t.Context(), newCombinationOptions(77000015, 13, addRestoreWithALostDisk))
+	expect.NoError(t, err)
+}
+
 func addFade(random *rand.Rand, options *Options) {
 	addDeviceActions(options)
 	addEvents(options, workload.Event{

@@ -18,6 +18,11 @@ const (
 
 // isUndisturbedSince reports whether nothing from timeMs until now can explain a lag or an interruption of the device.
 func (d *deviceProcess) isUndisturbedSince(timeMs int64) bool {
+	// No row can become live if all are below the as-of floor of a replaced disk.
+	if d.rollbackCount > 0 && len(d.diskReplacedMs) > 0 && !slices.ContainsFunc(d.writtenRows,
+		func(row writtenRow) bool { return !row.isRefused && !d.mayPrecedeReplacedDisk(row.timeMs) }) {
+		return false
+	}
 	link, fromAt := &d.Scenario.Link, time.Duration(timeMs-epochMs)*time.Millisecond-maxRecoveryTime
 	return d.Stress && link.RateKbps >= sufficientRateKbps && link.LossPercent == 0 &&
 		(d.usesOwnClock || !d.repeatsTimestamps) && (!d.clusterTime.hasLagged || d.clusterTime.lastLagAt < fromAt) &&
