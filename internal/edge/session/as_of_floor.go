@@ -27,6 +27,12 @@ func (s *Sender) getAsOfFloorMs() int64 {
 	return max(min(s.discardedLiveMs, s.spool.GetEarlierEpochsLiveMs()), s.getOtherDiskFloorMs())
 }
 
+// mayResumeWith reports whether an accepted sample with timeMs cannot move an as-of time back. It may be the newest one
+// that was sent live, perhaps without arriving.
+func (s *Sender) mayResumeWith(timeMs int64) bool {
+	return timeMs >= s.getAsOfFloorMs() && timeMs > s.getOtherDiskFloorMs()
+}
+
 // getOtherDiskFloorMs returns the newest as-of time that another disk of the device can have served before a restore.
 // The twin states it for a disk that it knows to be replaced, but in a cluster time that can have been set back.
 func (s *Sender) getOtherDiskFloorMs() int64 {

@@ -23,7 +23,7 @@ func (s *Sender) resumeEarlierScope(now time.Duration, l *lane) bool {
 	var channels []int
 	for channel, sample := range l.latest {
 		if sample.quality != schema.Absent && l.sentEnd <= sample.index && sample.index < l.earlier.end &&
-			sample.timeMs > s.getAsOfFloorMs() {
+			s.mayResumeWith(sample.timeMs) {
 			channels = append(channels, channel)
 		}
 	}

@@ -9,7 +9,7 @@ func (s *Sender) HasPendingLiveValue(endIndex uint64) bool {
 		l := &s.lanes[priority]
 		for _, sample := range l.latest {
 			if sample.quality != schema.Absent && sample.index >= l.savedEnd && sample.index < endIndex &&
-				sample.timeMs > s.getAsOfFloorMs() {
+				s.mayResumeWith(sample.timeMs) {
 				return true
 			}
 		}

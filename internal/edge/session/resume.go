@@ -15,7 +15,7 @@ func (s *Sender) resume(now time.Duration, l *lane) {
 	for channel, sample := range l.latest {
 		switch {
 		case sample.quality == schema.Absent || sample.index < l.sentEnd:
-		case sample.timeMs > s.getAsOfFloorMs():
+		case s.mayResumeWith(sample.timeMs):
 			channels = append(channels, channel)
 		default:
 			l.hasUnsentSample[channel] = true
