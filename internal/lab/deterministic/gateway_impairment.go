@@ -10,10 +10,10 @@ import (
 // minRetransmissionTimeout is that of TCP on Linux. It doubles with each loss of a segment.
 const minRetransmissionTimeout = 200 * time.Millisecond
 
-// GatewayImpairment degrades the network of the gateway that is active at the workload time Start, until the end of
-// the run. It draws from generators of its own.
+// GatewayImpairment degrades the network of the gateway that is active at the workload time Start, for Duration or,
+// if that is 0, until the end of the run. It draws from generators of its own.
 type GatewayImpairment struct {
-	Start time.Duration
+	Start, Duration time.Duration
 	// Uplink and Downlink lie between the gateway and the site's link. Without a RateKbps they impair nothing.
 	Uplink, Downlink linkemu.Conditions
 	// The impairment of Uplink and Downlink lasts for OnTime and pauses for OffTime, repeatedly, unless OnTime is 0.
@@ -32,6 +32,7 @@ type impairedNetwork struct {
 	random           *rand.Rand
 	// inboundFreeTime is when the LAN has delivered everything that was sent to the gateway.
 	inboundFreeTime time.Duration
+	hasEnded        bool
 }
 
 func (s *simulation) scheduleGatewayImpairment() {
@@ -49,6 +50,9 @@ func (s *simulation) scheduleGatewayImpairment() {
 		if network.Downlink.RateKbps > 0 {
 			network.downlink = linkemu.NewBottleneck(linkemu.Downlink, network.Downlink, seed)
 		}
+		if network.Duration > 0 {
+			s.timers.add(s.now+network.Duration, func() { network.hasEnded = true })
+		}
 		for _, g := range s.gateways {
 			if g.name == (faultSite{s}).FindActiveGateway() {
 				g.network = network
@@ -59,7 +63,7 @@ func (s *simulation) scheduleGatewayImpairment() {
 
 // capturePacket reports whether packet has entered the impaired path of direction.
 func (n *impairedNetwork) capturePacket(now time.Duration, direction linkemu.Direction, packet linkemu.Packet) bool {
-	if n == nil || n.OnTime > 0 && (now-n.startTime)%(n.OnTime+n.OffTime) >= n.OnTime {
+	if n == nil || n.hasEnded || n.OnTime > 0 && (now-n.startTime)%(n.OnTime+n.OffTime) >= n.OnTime {
 		return false
 	}
 	path := n.uplink
@@ -94,7 +98,7 @@ func (n *impairedNetwork) releasePackets(s *simulation) {
 
 // drawLANDelay returns the time that TCP needs to repair the losses of one segment.
 func (n *impairedNetwork) drawLANDelay() (delay time.Duration) {
-	for n != nil && n.random.Float64()*100 < n.LANLossPercent {
+	for n != nil && !n.hasEnded && n.random.Float64()*100 < n.LANLossPercent {
 		delay = 2*delay + minRetransmissionTimeout
 	}
 	return delay
@@ -104,7 +108,7 @@ func (n *impairedNetwork) drawLANDelay() (delay time.Duration) {
 func (n *impairedNetwork) drawInboundArrival(now time.Duration, byteCount int) time.Duration {
 	// headerSize covers IP, TCP and a TLS record.
 	const headerSize = 74
-	if n != nil && n.InboundLANKbps > 0 {
+	if n != nil && !n.hasEnded && n.InboundLANKbps > 0 {
 		sendingTime := time.Duration(float64(byteCount+headerSize) * 8 / n.InboundLANKbps * float64(time.Millisecond))
 		n.inboundFreeTime = max(n.inboundFreeTime, now) + sendingTime
 		now = n.inboundFreeTime

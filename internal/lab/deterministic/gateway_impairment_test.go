@@ -152,3 +152,26 @@ func TestHighIsBlindForUnderThreeSecondsWhenTheMTUShrinks(t *testing.T) {
 		t.Errorf("blind for %v with %d switches, expected at most 3 s and none", total, result.GatewaySwitchCount)
 	}
 }
+
+// drawGatewayImpairment combines each kind of impairment with a chance of a third.
+func drawGatewayImpairment(random *rand.Rand, options *Options) {
+	drawTime := func(limit time.Duration) time.Duration { return time.Duration(1 + random.Int64N(int64(limit))) }
+	drawPath := func() linkemu.Conditions {
+		return linkemu.Conditions{
+			RateKbps: choose(random, 1e6, 1e6, 8), DelayMs: choose(random, 0.0, 0, 2000),
+			LossPercent: choose(random, 0.0, 0, 50), MTUBytes: choose(random, 0, 0, 300),
+		}
+	}
+	impairment := &GatewayImpairment{
+		Start: drawTime(randomDuration / 2), Duration: drawTime(randomDuration / 2),
+		Uplink: drawPath(), Downlink: drawPath(),
+		InboundLANKbps: choose(random, 0.0, 0, 12), LANLossPercent: choose(random, 0.0, 0, 20),
+	}
+	if random.IntN(3) == 0 {
+		impairment.Uplink.UplinkDown, impairment.Downlink.DownlinkDown = random.IntN(2) == 0, true
+		impairment.OnTime, impairment.OffTime = drawTime(4*time.Second), drawTime(2*time.Second)
+	}
+	options.GatewayImpairment = impairment
+}
+
+func TestImpairedGatewayUnderRandomFaults(t *testing.T) { runCombination(t, 31, drawGatewayImpairment) }

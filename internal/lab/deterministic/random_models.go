@@ -103,6 +103,9 @@ func delayFaults(options *Options) {
 	scenario := &options.Scenario
 	leadS := options.Workload.Scenario.DurationS - scenario.DurationS
 	scenario.DurationS += leadS
+	if options.GatewayImpairment != nil {
+		options.GatewayImpairment.Start += leadS.Duration()
+	}
 	for index := range scenario.Events {
 		if scenario.Events[index].AtS > 0 {
 			scenario.Events[index].AtS += leadS
