@@ -67,6 +67,7 @@ type Core struct {
 	allocatorInput allocator.Input
 	allocation     allocator.Result
 	requester      requester
+	oneWay         oneWayRequester
 	tickMeter      tickMeter
 	setback        timeSetback
 	models         []*cachedModel
@@ -271,6 +272,8 @@ func (c *Core) Tick(now time.Duration) {
 	c.sender.Poll(now, c.output.SendReplica)
 	if c.isLinkUp {
 		c.requestFrames(now)
+	} else if c.sender.NeedsOneWayFrames(now) {
+		c.oneWay.requestFrames(c.devices)
 	}
 	c.serveModels(now)
 	c.distributeRevision(now)

@@ -46,6 +46,8 @@ type device struct {
 	// heartbeatDue keeps its phase through extra heartbeats, so that the devices stay spread out.
 	heardTime, heartbeatDue time.Duration
 	heartbeat               lan.Heartbeat
+	// requestsOneWayFrame holds until a heartbeat has carried it.
+	requestsOneWayFrame bool
 	// ping is the last one, which arrived at pingTime.
 	ping     lan.Ping
 	pingTime time.Duration
@@ -109,6 +111,10 @@ func (d *device) findSegment(number uint32) int {
 }
 
 func (d *device) handleFrame(now time.Duration, frame *lan.Frame) error {
+	if frame.IsOneWay {
+		d.handleOneWayFrame(now, frame)
+		return nil
+	}
 	index := d.findSegment(frame.Segment)
 	if index < 0 {
 		if err := d.openSegment(now, frame); err != nil {
@@ -200,7 +206,7 @@ func (d *device) needsHeartbeat(now time.Duration) bool {
 		}
 	}
 	return d.backfill.credit != last.BackfillCredit || d.core.isLinkUp != last.LinkUp || now >= d.heartbeatDue ||
-		d.core.setback.fromMs != last.SetbackFromMs
+		d.core.setback.fromMs != last.SetbackFromMs || d.requestsOneWayFrame
 }
 
 func (d *device) sendHeartbeat(now time.Duration) {
@@ -219,6 +225,7 @@ func (d *device) sendHeartbeat(now time.Duration) {
 		BackfillCredit:     d.backfill.credit,
 		Saved:              message.Saved[:0],
 	}
+	message.RequestsOneWayFrame, d.requestsOneWayFrame = d.requestsOneWayFrame, false
 	if d.ping.SentMs != 0 {
 		message.DeviceTimeMs = d.ping.SentMs + (now - d.pingTime).Milliseconds()
 	}

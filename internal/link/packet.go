@@ -23,6 +23,7 @@ const ShortNumberWidth = 16
 
 // These take the position of a block's first byte, where their class bits name no class.
 const (
+	oneWayMarker  = 0xf5
 	sliceMarker   = 0xfd
 	requestMarker = 0xfe
 	// paddingMarker makes the rest of the packet padding.
@@ -122,11 +123,12 @@ type EncodedBlock struct {
 	Data []byte
 }
 
-// Body is what follows the header of a packet. That of a command has only blocks.
+// Body is what follows the header of a packet. That of a command has only blocks and one-way frames.
 type Body struct {
-	Blocks   []EncodedBlock
-	Slices   []Slice
-	Requests []Request
+	Blocks       []EncodedBlock
+	Slices       []Slice
+	Requests     []Request
+	OneWayFrames []OneWayFrame
 }
 
 // ParseBody parses data, which the result aliases.
@@ -142,6 +144,8 @@ func parseBody(data []byte, readBlock func(first byte, reader *wire.Reader) Bloc
 		switch data[0] {
 		case sliceMarker:
 			body.Slices = append(body.Slices, readSlice(reader))
+		case oneWayMarker:
+			body.OneWayFrames = append(body.OneWayFrames, readOneWayFrame(reader))
 		case requestMarker:
 			body.Requests = append(body.Requests, readRequest(reader))
 		default:

@@ -69,6 +69,8 @@ type lane struct {
 
 	// live is nil until the first frame, and after its segment was closed.
 	live *segment
+	// isOneWay holds while sendOneWayFrame encodes.
+	isOneWay bool
 	// hasSentRow means that a frame of live has had a row.
 	hasSentRow bool
 	// sent holds the parameters of the last live frame.
@@ -229,7 +231,7 @@ func (s *Sender) sendLiveFrame(now time.Duration, l *lane, step lan.Step, rowCou
 	} else if rowCount > 0 && l.buffer.getRowCount() == 0 {
 		l.sentEnd = max(l.sentEnd, l.earlier.end)
 	}
-	frame.rows, frame.sentEnd = rows.spoolRows, l.sentEnd
+	frame.rows, frame.sentEnd, frame.IsOneWay = rows.spoolRows, l.sentEnd, l.isOneWay
 	frame.isNominal = step.Level == 0 && !step.Decimated && rows.isComplete && rows.skip == schema.SkipNone
 	s.sendFrame(now, l.live, frame)
 	return len(frame.Payload)

@@ -279,6 +279,9 @@ func (s *Sender) handleHeartbeat(now time.Duration, wallMs int64, heartbeat *lan
 	if s.control.hasLease {
 		s.updateOverrides(now)
 	}
+	if heartbeat.RequestsOneWayFrame && !s.isLinkUp {
+		s.sendOneWayFrame(now)
+	}
 }
 
 // findSegment returns the open live or backfill segment with a number, or nil.

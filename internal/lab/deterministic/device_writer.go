@@ -165,6 +165,8 @@ func (d *deviceProcess) isLastRowLive() (isLive bool) {
 	// A restart looks like a rollback of the disk, after which P4 forbids a timestamp of a time that was set back.
 	isSetBack := d.usesOwnClock && d.rollbackCount > 0 && d.firstRowIndex > 0 &&
 		d.writer.lastAcceptedMs < getTimeMs(d.writer.lastAcceptedAt)-maxClusterTimeLagMs && d.clusterTime.hasLagged
+	// The device cannot know whether a one-way frame was served, so P4 forbids an earlier timestamp in a new epoch.
+	isSetBack = isSetBack || d.rollbackCount > 0 && d.writer.lastAcceptedMs < d.oneWayMs
 	if isSetBack || d.mayPrecedeReplacedDisk(d.writer.lastAcceptedMs) || d.writer.lastAcceptedMs == 0 ||
 		!d.isScheduled() || site == nil || mayStayAhead ||
 		d.clusterTime.lastLagAt > d.writer.lastAcceptedAt {

@@ -31,11 +31,13 @@ func (c *connection) Send(data []byte) {
 	if c.isClosed {
 		return
 	}
-	g, data := c.gateway, slices.Clone(data)
+	g, data, acceptedMs := c.gateway, slices.Clone(data), c.device.writer.lastAcceptedMs
 	handle := func() {
 		g.require(decodeMessages(&g.decoder, data, func(message lan.Message) {
 			if frame, isFrame := message.(*lan.Frame); isFrame && frame.Class == lan.ClassBackfill {
 				g.backfillByteCount += len(frame.Payload)
+			} else if isFrame && frame.IsOneWay {
+				c.device.oneWayMs = max(c.device.oneWayMs, acceptedMs)
 			}
 			g.core.HandleMessage(g.getNow(), c.id, message)
 		}))

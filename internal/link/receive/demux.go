@@ -127,6 +127,11 @@ func (d *Demux) Apply(dst []protocol.Message, timeMs int64, command []byte) ([]p
 	for _, item := range body.Blocks {
 		delivery.applyBlock(item)
 	}
+	for _, frame := range body.OneWayFrames {
+		// Without a Route, a rejection reaches no flow. The twin drops a repeated frame by its sequence number.
+		delivery.messages = append(delivery.messages,
+			protocol.Message{Segment: frame.Segment, Sequence: frame.Sequence, Payload: frame.Payload})
+	}
 	return delivery.messages, delivery.err
 }
 

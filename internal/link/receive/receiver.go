@@ -92,7 +92,7 @@ func (r *Receiver) HandleDatagram(now time.Duration, packet []byte, demux *Demux
 			continue
 		}
 		if command == nil {
-			command = header.Identity.Append(append(make([]byte, 0, len(packet)+32), commandVersion))
+			command = startCommand(header.Identity, len(packet))
 		}
 		command = append(command, item.Data...)
 		// A block with shared chunks can wait for the link, which is no delay of the replicas.
@@ -100,8 +100,18 @@ func (r *Receiver) HandleDatagram(now time.Duration, packet []byte, demux *Demux
 			r.applyTimer.startIfIdle(now, item.Class, item.Number)
 		}
 	}
+	for _, frame := range body.OneWayFrames {
+		if command == nil {
+			command = startCommand(header.Identity, len(packet))
+		}
+		command = frame.Append(command)
+	}
 	r.hasOriginal = r.hasOriginal || command != nil || len(body.Blocks) == 0
 	return command, nil
+}
+
+func startCommand(id link.Identity, packetSize int) []byte {
+	return id.Append(append(make([]byte, 0, packetSize+32), commandVersion))
 }
 
 // joinSlices adds the blocks that the slices of body complete to its blocks.

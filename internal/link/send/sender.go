@@ -59,6 +59,7 @@ type Sender struct {
 	options SenderOptions
 	random  *rand.Rand
 	session *senderSession
+	oneWay  oneWayQueue
 	policy  Policy
 
 	// links is in the order of preference. active is the one that carries the session.
@@ -136,6 +137,7 @@ func (s *Sender) Poll(now time.Duration, transmit Transmit) {
 	}
 	s.backfill.update(now, s.getBackfillCapacity(), s.IsUp(now) && s.session.queues[link.Backfill].canFormBlock())
 	s.updateStall(now)
+	s.sendOneWayFrames(now, transmit)
 	s.assistUrgently(now, transmit)
 	if u := s.active; len(u.paths) > 0 && !u.meter.isExhausted {
 		s.sendRequests(now, transmit)

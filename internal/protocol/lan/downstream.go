@@ -66,6 +66,8 @@ type Heartbeat struct {
 	// LinkUp is false while nothing is being saved on shore.
 	LinkUp        bool
 	LeasesAllowed bool
+	// RequestsOneWayFrame asks once for the latest samples of High, in a segment of their own.
+	RequestsOneWayFrame bool
 	// DeviceCount counts the active connections, this one included.
 	DeviceCount uint32
 	Allocations [schema.PriorityCount]Allocation
@@ -83,7 +85,7 @@ func (m *Heartbeat) appendBody(dst []byte) []byte {
 	dst = binary.AppendUvarint(dst, uint64(min(max(m.WallMs, 0), clock.MaxClusterTimeMs)))
 	dst = binary.AppendUvarint(dst, uint64(min(m.DeviceTimeMs, clock.MaxClusterTimeMs)))
 	dst = appendDuration(dst, m.InputAge)
-	dst = wire.AppendBool(wire.AppendBool(dst, m.LinkUp), m.LeasesAllowed)
+	dst = wire.AppendBool(wire.AppendBool(wire.AppendBool(dst, m.LinkUp), m.LeasesAllowed), m.RequestsOneWayFrame)
 	dst = binary.AppendUvarint(dst, uint64(m.DeviceCount))
 	for _, allocation := range m.Allocations {
 		dst = append(allocation.append(dst), byte(allocation.Reason))
@@ -105,7 +107,7 @@ func (m *Heartbeat) readBody(reader *wire.Reader) {
 	m.WallMs = int64(reader.ReadUvarintMax(clock.MaxClusterTimeMs))
 	m.DeviceTimeMs = int64(reader.ReadUvarintMax(clock.MaxClusterTimeMs))
 	m.InputAge = readDuration(reader)
-	m.LinkUp, m.LeasesAllowed = reader.ReadBool(), reader.ReadBool()
+	m.LinkUp, m.LeasesAllowed, m.RequestsOneWayFrame = reader.ReadBool(), reader.ReadBool(), reader.ReadBool()
 	m.DeviceCount = reader.ReadUvarint32()
 	for lane := range m.Allocations {
 		m.Allocations[lane] = Allocation{

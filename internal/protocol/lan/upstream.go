@@ -61,19 +61,22 @@ type Frame struct {
 	Sequence uint64
 	// RowCount is the number of rows in a live or backfill frame.
 	RowCount uint32
+	// IsOneWay answers Heartbeat.RequestsOneWayFrame. The frame is sent once, and never reported as saved.
+	IsOneWay bool
 	Payload  []byte
 }
 
 func (m *Frame) appendBody(dst []byte) []byte {
 	dst = binary.AppendUvarint(append(dst, kindFrame, byte(m.Class)), uint64(m.Segment))
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, m.Sequence), uint64(m.RowCount))
-	return append(dst, m.Payload...)
+	return append(wire.AppendBool(dst, m.IsOneWay), m.Payload...)
 }
 
 func (m *Frame) readBody(reader *wire.Reader) {
 	*m = Frame{
 		Class: Class(reader.ReadUvarintMax(uint64(ClassCount - 1))), Segment: reader.ReadUvarint32(),
-		Sequence: reader.ReadUvarint(), RowCount: reader.ReadUvarint32(), Payload: reader.ReadRest(),
+		Sequence: reader.ReadUvarint(), RowCount: reader.ReadUvarint32(), IsOneWay: reader.ReadBool(),
+		Payload: reader.ReadRest(),
 	}
 }
 
