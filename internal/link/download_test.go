@@ -185,7 +185,9 @@ func TestJitterDoesNotThrottleAnObject(t *testing.T) {
 		}
 		expect.Equal(t, "object is intact", bytes.Equal(object, expected), true)
 	}
-	expect.Failure(t, len(slowSeeds) > 0, "with the seeds %v the object has not arrived after 3 minutes", slowSeeds)
+	if len(slowSeeds) > 0 {
+		t.Errorf("with the seeds %v the object has not arrived after 3 minutes", slowSeeds)
+	}
 }
 
 func TestStallIsReportedWithoutTheLog(t *testing.T) {

@@ -154,7 +154,9 @@ func (u *uplink) recordDatagram(now time.Duration, size int) {
 // observeAck takes an acknowledgement on source whose highest packet, newest, is new.
 func (u *uplink) observeAck(now time.Duration, source *path, newest sentPacket, message *link.Ack) {
 	s := u.sender
-	u.downloadRate.recordAck(now, source.minReturnDelay.GetExcess(now, now-message.ReceiveTime-message.AckDelay))
+	// The deviation measures jitter, and no growing queue.
+	excess := source.minReturnDelay.GetExcess(now, now-message.ReceiveTime-message.AckDelay)
+	u.downloadRate.recordAck(now, excess-2*u.roundTripDeviation)
 	u.measureClusterTime(now, message.Replica, source.roundTrip)
 	u.recordAnswer(now)
 	if message.Replica.Ready {
