@@ -10,6 +10,9 @@ import (
 // bulkBatchDelay is how long a message outside Control and High may wait for a packet to fill.
 const bulkBatchDelay = 50 * time.Millisecond
 
+// maxReportWait is the time after which a report precedes High.
+const maxReportWait = 1500 * time.Millisecond
+
 // Transmit sends packet, which it may keep, to the replica of a path.
 type Transmit func(pathIndex int, packet []byte)
 
@@ -75,6 +78,9 @@ func (u *uplink) buildPacket(now time.Duration) *packetBuilder {
 		return detour
 	}
 	packet := u.startPacket(now, u.primary)
+	if u.addLateReport(now, packet) {
+		return packet
+	}
 	u.addRetransmissions(now, packet, u.isHolding || u.isHighLate(now))
 	isProbing := u.estimator.NeedsPadding(now)
 	if len(packet.blocks) == 0 {
@@ -98,6 +104,27 @@ func (u *uplink) buildPacket(now time.Duration) *packetBuilder {
 		return nil
 	}
 	return packet
+}
+
+// addLateReport reports whether it has added a report that has waited for maxReportWait. After a collapse, High's
+// backlog would otherwise hide the new capacity from shore and the standby, and make the link count as stalled.
+func (u *uplink) addLateReport(now time.Duration, packet *packetBuilder) bool {
+	session := u.sender.session
+	queue, unsentCount := session.queues[link.Control], session.reportFlow.queuedCount
+	if unsentCount == 0 || !u.canSend(link.Control) ||
+		now-session.unsavedReports[len(session.unsavedReports)-unsentCount].queueTime < maxReportWait {
+		return false
+	}
+	size := 2 * blockOverhead
+	for _, message := range queue.messages[:unsentCount] {
+		size += message.getSize()
+	}
+	sent := queue.formBlock(min(size, u.getPacketSize()-len(packet.data)))
+	if sent != nil {
+		sent.recordTransmission(now, u)
+		packet.addBlock(sent)
+	}
+	return sent != nil
 }
 
 // buildDetour returns urgent retransmissions for another replica if the primary's acknowledgement is overdue, or
