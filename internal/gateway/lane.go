@@ -133,13 +133,18 @@ func (l *lane) followAllocation() {
 
 func (l *lane) request(now, span time.Duration) {
 	l.setState(laneRequested)
+	l.requestedSpan, l.requestedBytes = span, l.predictSize(now, span)
+}
+
+// predictSize returns the bytes that a request for span would add to the link's queue.
+func (l *lane) predictSize(now, span time.Duration) float64 {
 	size := l.Report.DecimatedSize
 	if !l.Decimated {
 		cost := l.Report.Levels[min(l.Level, l.Report.TopLevel)]
 		size = cost.Backlog + cost.Rate*min(now-l.ReportTime, lan.IdleReportInterval).Seconds()
 		size *= span.Seconds() / max(now-l.SentTime, span).Seconds()
 	}
-	l.requestedSpan, l.requestedBytes = span, size+l.Report.KeyframeSize+l.Report.FrameOverhead+send.ChunkOverhead
+	return size + l.Report.KeyframeSize + l.Report.FrameOverhead + send.ChunkOverhead
 }
 
 // takeAllocation returns the lane's part of a heartbeat.

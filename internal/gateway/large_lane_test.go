@@ -14,6 +14,7 @@ func TestLargeDecimatedLaneDoesNotDecimateHighRepeatedly(t *testing.T) {
 	s := newTestSite(t, makeConditions(64), 1, 5)
 	s.devices[0].lanes[schema.Normal].addedSize = 15_000
 	s.run(30 * time.Second)
+	s.resetMeasurements()
 	high, startCount := &s.devices[1].heartbeat.Allocations[schema.High], 0
 	for range 600 {
 		wasDecimated := high.Decimated
@@ -22,8 +23,9 @@ func TestLargeDecimatedLaneDoesNotDecimateHighRepeatedly(t *testing.T) {
 			startCount++
 		}
 	}
+	s.expectLag(schema.Low, 1, 10*time.Second)
 	s.devices[0].lanes[schema.Normal].addedSize = 0
 	s.run(30 * time.Second)
 	s.expectNominal()
-	expect.Failure(t, startCount > 1, "High was decimated %d times in a minute of constant demand", startCount)
+	expect.Equal(t, "decimations of High in a minute of constant demand", startCount, 0)
 }

@@ -10,6 +10,9 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 )
 
+// largeFrameTime is the time on the link from which a frame delays others noticeably.
+const largeFrameTime = 500 * time.Millisecond
+
 type schedules = [schema.PriorityCount]allocator.Schedule
 
 // requester asks devices for frames in deadline order, just before the link has room for them.
@@ -18,7 +21,9 @@ type requester struct {
 	// pendingBytes estimates the frames that are requested and have not arrived. It also drains at the link's
 	// rate, because a lane without rows answers late or never.
 	pendingBytes [schema.PriorityCount]float64
-	updateTime   time.Duration
+	// rate is in bytes per second, as of updateTime.
+	rate       float64
+	updateTime time.Duration
 	// tickTime is the decaying maximum of the time between updates, which a gateway that is short of CPU lengthens.
 	tickTime time.Duration
 	// sizeMeter measures the frames of Normal and Low.
@@ -31,7 +36,7 @@ type requester struct {
 func (r *requester) update(now time.Duration, schedules *schedules, rate float64) {
 	elapsed := (now - r.updateTime).Seconds()
 	r.tickTime = max(min(now-r.updateTime, lan.HeartbeatInterval), r.tickTime-r.tickTime/8)
-	r.updateTime = now
+	r.updateTime, r.rate = now, rate
 	for priority := range r.queues {
 		r.queues[priority].addCredit(elapsed, schedules[priority].Interval)
 		r.pendingBytes[priority] = max(r.pendingBytes[priority]-rate*elapsed, 0)
@@ -56,14 +61,21 @@ func (r *requester) requestFrames(
 	for _, priority := range priorities {
 		room -= r.pendingBytes[priority]
 	}
-	for room > 0 {
+	for hasRequested := false; room > 0; {
 		next := r.findEarliestDeadline(now, schedules, priorities)
 		if next == nil {
 			break
 		}
 		// A late lane's frame is longer by its lateness, or it would be stale on arrival.
 		schedule := &schedules[next.priority]
-		next.request(now, schedule.Span+max(now-next.SentTime-schedule.MaxInterval, 0))
+		span := schedule.Span + max(now-next.SentTime-schedule.MaxInterval, 0)
+		if hasRequested && next.priority != schema.High &&
+			next.predictSize(now, span) > r.rate*largeFrameTime.Seconds() {
+			// The frames with earlier deadlines must enter the link's queue first.
+			break
+		}
+		next.request(now, span)
+		hasRequested = true
 		r.queues[next.priority].credit--
 		r.pendingBytes[next.priority] += next.requestedBytes
 		room -= next.requestedBytes
@@ -74,7 +86,15 @@ func (r *requester) requestFrames(
 // findEarliestDeadline returns the most urgent lane of priorities that may be requested now, or nil.
 func (r *requester) findEarliestDeadline(now time.Duration, schedules *schedules, priorities []schema.Priority) *lane {
 	var earliest *lane
-	getDeadline := func(l *lane) time.Duration { return l.SentTime + schedules[l.priority].MaxInterval }
+	shortest := min(schedules[schema.Normal].MaxInterval, schedules[schema.Low].MaxInterval)
+	getDeadline := func(l *lane) time.Duration {
+		interval := schedules[l.priority].MaxInterval
+		if interval > shortest+shortest/4 {
+			// However late, a lane with the longer lag limit yields to one that its long frame could make late too.
+			return max(l.SentTime+interval, now+shortest/2)
+		}
+		return l.SentTime + interval
+	}
 	// Equal deadlines go device by device, so that neither priority bears all of a delay.
 	compare := func(a, b *lane) int {
 		return cmp.Or(cmp.Compare(getDeadline(a), getDeadline(b)), cmp.Compare(a.serial, b.serial))

@@ -6,7 +6,6 @@ import (
 
 	"twinsync.example/twinsync/internal/lab/linkemu"
 	"twinsync.example/twinsync/internal/schema"
-	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
 // runSurgeWithLowLimit returns a site 80 s after a surge to ten times its link's rate.
@@ -32,9 +31,7 @@ func TestBacklogOfThePriorityWithTheShorterLagLimitIsWidened(t *testing.T) {
 func TestBacklogOfThePriorityWithTheShorterLagLimitIsDecimatedInTime(t *testing.T) {
 	t.Parallel()
 	// The lag depends on the phase of the lanes' frames at the end of the surge.
-	var lag time.Duration
 	for _, seconds := range []time.Duration{20, 25, 30, 35, 40} {
-		lag = max(lag, runSurgeWithLowLimit(t, time.Minute, seconds*time.Second).getLag(schema.Normal, 1))
+		runSurgeWithLowLimit(t, time.Minute, seconds*time.Second).expectLag(schema.Normal, 1, 10*time.Second)
 	}
-	expect.Failure(t, lag > 10*time.Second, "Normal lags by %v, expected at most 10s", lag)
 }

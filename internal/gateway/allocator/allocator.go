@@ -143,7 +143,7 @@ func (a *Allocator) Allocate(now time.Duration, input *Input) Result {
 	p.narrowTrainingSources()
 	if p.degrade() {
 		a.restorableLoad = 0
-	} else if p.chooseSpan() == 1 { // Short frames mean that the next deadlines are tight, whatever the load.
+	} else {
 		p.restore((now - a.allocationTime).Seconds())
 	}
 	a.allocationTime = now

@@ -22,6 +22,9 @@ type criterion struct {
 	tolerance float64
 	// isLasting also requires that the present rates could continue indefinitely.
 	isLasting bool
+	// ignoresQueue leaves out the encoded frames of Normal and Low while the rates fit the link. One large frame or a
+	// collapse can make those late whatever High sends.
+	ignoresQueue bool
 	// hasAllHorizons also tests the priority with the shorter lag limit by itself. That load varies with each frame, so
 	// it must not degrade High; see journal/bugs/link/link-unequal-lag-limits-degrade-high-repeatedly.md.
 	hasAllHorizons bool
@@ -134,9 +137,12 @@ func (p *plan) getLoad(c criterion) (load float64) {
 				interval := p.maxIntervals[priority]
 				// A late lane shows that the link carries less than Input.Rate, so its lateness is added to the slack.
 				slack := c.slack*interval + max(p.input.Waits[priority].Seconds()-interval, 0)
-				if p.limits[priority] <= horizon.limit {
-					size += queued[priority] +
-						p.demands[priority].getDueSize(seconds+slack, interval, c.span*interval, p.input.SizeError)
+				if p.limits[priority] > horizon.limit {
+					continue
+				}
+				size += p.demands[priority].getDueSize(seconds+slack, interval, c.span*interval, p.input.SizeError)
+				if !c.ignoresQueue || p.getTotalRate() > p.rate {
+					size += queued[priority]
 				}
 			}
 			load = max(load, size/(p.rate*seconds*(1+c.tolerance*(share-c.start))))

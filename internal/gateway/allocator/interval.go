@@ -23,7 +23,7 @@ func (i *Input) getMaxInterval(limit, remaining time.Duration) float64 {
 	// A repair may be late by as much as makes the lane stale for half of the time that High may be.
 	repairable := (remaining - i.RepairTime).Seconds() / (1 - maxMissProbability/2/max(i.LossRate, typicalLossRate))
 	if repairable >= shortest {
-		return repairable
+		return min(repairable, (remaining - i.TransitTime).Seconds())
 	}
 	// Once no interval leaves time for a repair, a loss is stale for as long with any. The longest is then the
 	// cheapest.

@@ -19,7 +19,12 @@ const maxEstimateError = 2
 // and the first lanes' frames correct the estimates before the rest is used. elapsed is the seconds since the last
 // allocation.
 func (p *plan) restore(elapsed float64) {
+	// Short frames mean that the next deadlines are tight, whatever the load. Shedding does not depend on them.
+	isTight := p.chooseSpan() < 1
 	for index, item := range slices.Backward(stages) {
+		if isTight && item.action != shed {
+			return
+		}
 		for _, next := range p.listRestorations(item) {
 			if !p.isRestorable(item, next) {
 				continue

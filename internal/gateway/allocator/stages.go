@@ -38,7 +38,9 @@ var (
 	// imminent doubles that for the first decimation, because a storm's cost falls while the predictors learn it.
 	imminent = criterion{start: 2 * minSpan, end: 1, span: minSpan, tolerance: 0.5}
 	// fresh lets Normal and Low use their time for a repair, and a bucket's rounding, before High is degraded for them.
-	fresh = criterion{start: 2 * minSpan, end: 1, slack: -1.0 / bucketCount, span: minSpan, tolerance: 0.25}
+	fresh = criterion{
+		start: 2 * minSpan, end: 1, slack: -1.0 / bucketCount, span: minSpan, tolerance: 0.25, ignoresQueue: true,
+	}
 	// lasting ignores the backlog, which after a fade consists of encoded frames that shedding does not remove.
 	lasting = criterion{isLasting: true}
 )
