@@ -9,7 +9,6 @@ import (
 	"twinsync.example/twinsync/internal/link"
 	"twinsync.example/twinsync/internal/protocol/lan"
 	"twinsync.example/twinsync/internal/schema"
-	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
 func TestP2SecondLossDoesNotMakeHighStaleOnAFullLink(t *testing.T) {
@@ -44,18 +43,16 @@ func TestP5CollapseOfTheRateWidensAtOnce(t *testing.T) {
 	}
 }
 
-// With this seed, a block of High needs a repair while the backlog of the collapse drains.
+// A block of High may need a repair while the backlog of the collapse drains.
 func TestP2LossAfterACollapseOfTheRateKeepsHighFresh(t *testing.T) {
 	t.Parallel()
-	s := newTestSite(t, makeConditions(4000), 4, 600)
-	s.sampleBits = 1.5
-	s.setLink(func(conditions *linkemu.Conditions) { conditions.RateKbps = 260 })
-	s.run(11 * time.Second)
-	lag := s.getLag(schema.High, 1)
-	s.resetMeasurements()
-	s.run(5 * time.Second)
-	s.expectLag(schema.High, 1, 2*time.Second)
-	expect.Failure(t, lag > 2*time.Second, "High lagged by %v, expected at most 2s", lag)
+	for _, seed := range []uint64{2, 3, 4} {
+		s := newTestSite(t, makeConditions(4000), seed, 600)
+		s.sampleBits = 1.5
+		s.setLink(func(conditions *linkemu.Conditions) { conditions.RateKbps = 260 })
+		s.run(16 * time.Second)
+		s.expectLag(schema.High, 1, 2*time.Second)
+	}
 }
 
 // A full queue drops large packets and admits small ones, as a path with a smaller MTU does.

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"twinsync.example/twinsync/internal/gateway/allocator"
 	"twinsync.example/twinsync/internal/link"
 	"twinsync.example/twinsync/internal/link/send"
 	"twinsync.example/twinsync/internal/protocol"
@@ -147,10 +146,10 @@ func (d *device) handleFrame(now time.Duration, frame *lan.Frame) error {
 }
 
 // sharesChecksum reports whether a frame of class is worth waiting for other devices, and shore's decoding
-// one block at a time. High's interval tells whether the link is short of capacity.
+// one block at a time.
 func (d *device) sharesChecksum(now time.Duration, class lan.Class) bool {
 	return class < schema.PriorityCount && now >= d.sharingStartTime &&
-		d.core.allocation.Schedules[schema.High].Interval >= allocator.MinSharingInterval
+		d.core.allocation.Schedules[class].SharesChecksum
 }
 
 // openSegment binds a flow under the certificate's name, so a device cannot write as another.

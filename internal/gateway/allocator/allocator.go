@@ -84,6 +84,8 @@ type Schedule struct {
 	MaxInterval time.Duration
 	// Span limits a frame to the oldest rows that were written within it.
 	Span time.Duration
+	// SharesChecksum means that a block carries one checksum for its frames.
+	SharesChecksum bool
 }
 
 // Result holds the decisions that concern the whole site.
@@ -183,6 +185,8 @@ func (p *plan) buildResult() Result {
 			Interval: convertSeconds(interval), MaxInterval: convertSeconds(p.maxIntervals[priority]),
 			Span: p.convertSpan(priority, span),
 		}
+		result.Schedules[priority].SharesChecksum = p.sharesChecksum(priority,
+			result.Schedules[schema.High].Interval.Seconds())
 		for _, lane := range p.input.Lanes[priority] {
 			result.NominalDemand += p.getRate(priority, lane, lan.Step{})
 			result.WidenedDemand += p.getRate(priority, lane, getWidenedStep(priority, lane))

@@ -11,9 +11,14 @@ import (
 // reportTimeout is the age from which a report counts as no demand, because its device has stopped.
 const reportTimeout = 2 * lan.IdleReportInterval
 
-// MinSharingInterval is the shortest frame interval at which a block's frames share a checksum. With shorter ones the
-// link has room, and each loss would delay many blocks.
-const MinSharingInterval = 250 * time.Millisecond
+const (
+	// MinSharingInterval is the interval of High's frames from which the link is short, and all frames of a block share
+	// a checksum. Shore then decodes one block at a time.
+	MinSharingInterval = 250 * time.Millisecond
+	// maxSharingLossRate is the loss up to which High's shorter frames share one too. Each loss then delays many blocks
+	// until its copy arrives.
+	maxSharingLossRate = 0.025
+)
 
 // plan is one allocation in progress. Its times are in seconds, except now.
 type plan struct {
@@ -92,9 +97,9 @@ func (p *plan) getRate(priority schema.Priority, lane *Lane, step lan.Step) floa
 	}
 	interval := p.maxIntervals[priority]
 	if step.Decimated {
-		return p.getOverheadRate(lane, interval) + lane.Report.DecimatedSize*getFrameRate(lane, interval)
+		return p.getOverheadRate(priority, lane, interval) + lane.Report.DecimatedSize*getFrameRate(lane, interval)
 	}
-	return p.getOverheadRate(lane, interval) + lane.Report.Levels[min(step.Level, lane.Report.TopLevel)].Rate
+	return p.getOverheadRate(priority, lane, interval) + lane.Report.Levels[min(step.Level, lane.Report.TopLevel)].Rate
 }
 
 func (p *plan) isSilent(lane *Lane) bool { return p.now-lane.ReportTime >= reportTimeout }
@@ -133,12 +138,17 @@ func (p *plan) getLevelCost(lane *Lane, level uint8) lan.LevelCost {
 }
 
 // getOverheadRate returns the bytes per second of a lane's frames that do not depend on their rows.
-func (p *plan) getOverheadRate(lane *Lane, interval float64) float64 {
+func (p *plan) getOverheadRate(priority schema.Priority, lane *Lane, interval float64) float64 {
 	size := lane.Report.FrameOverhead + p.input.ChunkOverhead
-	if interval >= MinSharingInterval.Seconds() {
+	if p.sharesChecksum(priority, interval) {
 		size = max(size-lane.SharedSize, 0)
 	}
 	return size * getFrameRate(lane, interval)
+}
+
+// sharesChecksum reports whether the frames of priority share checksums at an interval of High's frames, in seconds.
+func (p *plan) sharesChecksum(priority schema.Priority, interval float64) bool {
+	return interval >= MinSharingInterval.Seconds() || priority == schema.High && p.input.LossRate <= maxSharingLossRate
 }
 
 // getFrameRate returns a lane's frames per second. A frame holds the whole rows that fit the interval, at least one.

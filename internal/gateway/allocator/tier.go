@@ -18,7 +18,7 @@ type tier struct {
 // tiers runs from the lowest latency to the fewest bytes. Normal and Low never plan for their longest interval,
 // because an idle link would use up their buffer for a peak. A full link lengthens their frames by itself.
 var tiers = []tier{
-	{0, 0.05, 2, 0},
+	{0, 0.1, 1, 0},
 	{0, 0.2, 1, 0},
 	{0.1, 0.2, 1, 20 * time.Millisecond},
 	{0.2, 0.2, 0, 30 * time.Millisecond},
@@ -61,8 +61,8 @@ func (p *plan) getTierLoad(item tier) float64 {
 	for priority := range schema.Priority(schema.PriorityCount) {
 		interval := p.getInterval(item, priority)
 		for _, lane := range p.input.Lanes[priority] {
-			extraRates[priority] += p.getOverheadRate(lane,
-				interval) - p.getOverheadRate(lane, p.maxIntervals[priority])
+			extraRates[priority] += p.getOverheadRate(priority, lane, interval) -
+				p.getOverheadRate(priority, lane, p.maxIntervals[priority])
 		}
 	}
 	copyCount := float64(max(item.copyCount, p.getReservedCopyCount()))
