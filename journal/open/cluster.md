@@ -45,12 +45,6 @@ time. `TestP4DeviceThatFollowedClocksAheadIsLiveOnceThatTimeHasPassed` shows tha
 | A panic stops the site's replica, and so does a decoder that no stored frames rebuild (D36) | The replica cannot know what its peers make of the entry, and they may have acknowledged it. See `TestPanicInApplyStopsOnlyThatReplica` and [the remedy](../bugs/operations/panicked-site-blocks-backup-and-restore.md). |
 | Other TLS clients accept a revoked twin | No twin takes part in their connection to an impostor. Only certificates that expire would end that, and then a wrong clock would disconnect a site. `TestOnlyTheOwnClientReadsTheRevocationsBesideTheAuthority` shows the limit and the remedy, another host name. |
 
-## Reduced, but open
-
-| Point | State |
-| --- | --- |
-| The pauses of simultaneous divergences add up on a slow link (J56, D36) | On real processes, 60 of 600 simulated turbines were corrupted at once on 500 kbps. `high` lagged by up to 3.1 s, flagged stale, and was fresh after 3.0 s. No checked value was wrong. That is one run on a busy machine. The rebuild is what lets replicas agree on the verdict. |
-
 ## Run without a finding (J73)
 
 | Subject | Run |

@@ -29,6 +29,7 @@ type ingester struct {
 	workers     []*worker
 	workerBytes int
 	entry       entry
+	rebuilds    rebuildLimiter
 }
 
 // entry holds the progress of one Apply.

@@ -78,3 +78,45 @@ func TestRepairWithDamagedStoreIsAnError(t *testing.T) {
 		t.Error("Apply succeeded, expected an error")
 	}
 }
+
+// exhaustRebuilds repeats a block with frames that has a diverged one.
+func (s sharingSite) exhaustRebuilds(frames []protocol.Message) {
+	for range maxFruitlessRebuildCount/len(frames) + 1 {
+		expect.Equal(s.t, "verified", s.applyShared(nil, frames...), false)
+	}
+}
+
+// Without the Store, any further rebuild is an error.
+func TestDevicesThatDivergeTogetherCostALimitedNumberOfRebuilds(t *testing.T) {
+	s := newSharingSite(t)
+	for !s.site.devices[1].segments[0].span.IsFull() {
+		s.saveShared()
+	}
+	s.saveShared()
+	for _, segment := range s.segments[:2] {
+		segment.encoder.InjectDivergence()
+	}
+	frames := s.encodeFrames()
+	s.exhaustRebuilds(frames)
+	expect.NoError(t, s.store.DB.DeleteRange(s.store.Prefix, store.GetPrefixEnd(s.store.Prefix), pebble.NoSync))
+	expect.Equal(t, "verified", s.applyShared(nil, frames[1:]...), false)
+	expect.Equal(t, "rejected", s.apply(frames...).Rejected, frames[:2])
+	expect.Equal(t, "as-of of the intact device", s.getValue("c", "speed").AsOfMs, s.nowMs-tickMs)
+}
+
+func TestPauseOfRebuildsChangesNoResultAndEnds(t *testing.T) {
+	s := newSharingSite(t)
+	s.saveShared()
+	s.segments[0].encoder.InjectDivergence()
+	frames := s.encodeFrames()
+	s.exhaustRebuilds(frames)
+	expect.Equal(t, "verified during the pause", s.applyShared(nil, frames...), false)
+	expect.Equal(t, "verified without the diverged frame", s.applyShared(nil, frames[1:]...), true)
+	s.expectStateOfOwnChecksums()
+
+	s.segments = s.segments[1:]
+	s.nowMs += rebuildPeriodMs
+	expect.NoError(t, s.site.InjectDivergence("b"))
+	s.saveShared()
+	expect.Equal(t, "local repairs", s.site.GetStatus().LocalRepairs, 1)
+}

@@ -270,10 +270,21 @@ func (w *worker) decodeFrame(
 		w.continueSpan(target, spanID, target.decoder)
 	}
 	if target.decoder != nil {
-		if parameters, err := w.decodeAndCount(target, frame, next); err == nil {
+		parameters, err := w.decodeAndCount(target, frame, next)
+		if err == nil {
 			return parameters, nil
 		}
+		if w.ingester.rebuilds.isPaused(w.ingester.uptimeMs) && !errors.Is(err, history.ErrModelUnreadable) {
+			return parameters, errors.Join(history.ErrFrameInvalid, err)
+		}
 	}
+	return w.decodeAfterRebuild(target, high, frame, next, spanID)
+}
+
+// decodeAfterRebuild decodes frame with a decoder from the Store. high is the segment of next.Reference, or nil.
+func (w *worker) decodeAfterRebuild(
+	target, high *segment, frame []byte, next history.FrameInputs, spanID history.SpanID,
+) (_ schema.Parameters, err error) {
 	// This replica's copy of the reference can be what has diverged.
 	if high != nil && target.decoder != nil {
 		next.Reference, err = w.writer.Rebuild(&high.span, nil, history.FrameInputs{})
@@ -282,6 +293,9 @@ func (w *worker) decodeFrame(
 		}
 	}
 	decoder, err := w.writer.Rebuild(&target.span, frame, next)
+	if errors.Is(err, history.ErrFrameInvalid) {
+		w.ingester.rebuilds.recordFruitless(w.ingester.uptimeMs, 1)
+	}
 	if err != nil {
 		return schema.Parameters{}, err
 	}

@@ -16,6 +16,7 @@ import (
 // Frames that share a checksum are decoded before any of them is applied. Decoding changes only their decoders. If
 // the checksum matches, each frame waits in segment.verified for its message, which then takes the usual path.
 // Otherwise every decoder is rebuilt from the Store, so the result depends on no replica's memory.
+// While rebuildLimiter pauses that, each decoder is copied before its frame, and a mismatch restores the copies.
 
 // sharedFrame is one of the frames that share a checksum.
 type sharedFrame struct {
@@ -31,7 +32,7 @@ type sharedFrame struct {
 	rows            *schema.RowTable
 	parameters      schema.Parameters
 	correctionCount uint64
-	// previous is a copy of the decoder from before the frame. It exists if the span is full, or after a rebuild.
+	// previous is a copy of the decoder from before the frame. It exists if the span is full or no rebuild follows.
 	previous *codec.Decoder
 }
 
@@ -47,19 +48,25 @@ func (i *ingester) verifyFrames(
 	if frames == nil {
 		return false
 	}
-	i.decodeSharedFrames(frames, codes, false)
-	if !matchesChecksum(frames, checksum) {
+	isFinal := i.rebuilds.isPaused(i.uptimeMs)
+	i.decodeSharedFrames(frames, codes, isFinal)
+	isVerified := matchesChecksum(frames, checksum)
+	if !isVerified && !isFinal {
 		i.commitWriters()
 		i.runParallel(len(frames), len(frames), func(w *worker, index int) { w.rebuildDecoders(&frames[index]) })
 		i.commitWriters()
 		i.decodeSharedFrames(frames, codes, true)
-		if !matchesChecksum(frames, checksum) {
-			for index := range frames {
-				frames[index].target.decoder = frames[index].previous
-			}
-			return false
+		if isVerified = matchesChecksum(frames, checksum); isVerified {
+			i.localRepairs++
+		} else {
+			i.rebuilds.recordFruitless(i.uptimeMs, len(frames))
 		}
-		i.localRepairs++
+	}
+	if !isVerified {
+		for index := range frames {
+			frames[index].target.decoder = frames[index].previous
+		}
+		return false
 	}
 	for index := range frames {
 		frames[index].target.verified, messages[index].Payload = &frames[index], frames[index].payload
@@ -97,7 +104,7 @@ func (i *ingester) locateFrames(messages []protocol.Message) []sharedFrame {
 }
 
 // decodeSharedFrames decodes frames: from codes in order if there are any, and otherwise from their bodies in parallel.
-func (i *ingester) decodeSharedFrames(frames []sharedFrame, codes []byte, isRebuilt bool) {
+func (i *ingester) decodeSharedFrames(frames []sharedFrame, codes []byte, isFinal bool) {
 	var codeString *codec.CodeString
 	workBytes := 0
 	if len(codes) > 0 {
@@ -109,9 +116,9 @@ func (i *ingester) decodeSharedFrames(frames []sharedFrame, codes []byte, isRebu
 	}
 	i.runParallel(len(frames), 1+workBytes/i.workerBytes, func(w *worker, index int) {
 		frame := &frames[index]
-		err := w.decodeSharedFrame(frame, codeString, isRebuilt || frame.target.span.IsFull())
-		// Before the rebuild, any error may be that of a corrupt decoder.
-		if isRebuilt && (errors.Is(err, history.ErrModelUnreadable) || errors.Is(err, errStateInvalid)) {
+		err := w.decodeSharedFrame(frame, codeString, isFinal || frame.target.span.IsFull())
+		// Before a rebuild, any error may be that of a corrupt decoder.
+		if isFinal && (errors.Is(err, history.ErrModelUnreadable) || errors.Is(err, errStateInvalid)) {
 			w.recordRebuildError(frame.device, frame.target, err)
 		}
 	})

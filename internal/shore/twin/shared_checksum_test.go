@@ -196,6 +196,7 @@ func BenchmarkRefusal(b *testing.B) {
 			}
 			frames[0].Payload[len(frames[0].Payload)-1]++
 			for b.Loop() {
+				f.site.ingester.rebuilds.fruitlessCount = 0
 				expect.Equal(b, "verified", f.applyShared(nil, frames...), false)
 			}
 		})
