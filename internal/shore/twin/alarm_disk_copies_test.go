@@ -157,3 +157,15 @@ func TestClearOfACopyThatRanOfflineEndsNoLaterExcursion(t *testing.T) {
 	expect.Equal(t, "raises", o.listEventTimes("raised"), []int64{3100, nextMs})
 	expect.Equal(t, "possible repeats", o.listPossibleRepeats(), []int64{nextMs})
 }
+
+func TestClearOfAnOfflineCopyThatOutlastsTheOtherEndsItsExcursion(t *testing.T) {
+	o := newOrderFixture(t, 0)
+	o.restartOnOlderCopy()
+	o.runNumber(25, time.Second, o.live)
+	o.advance(3000)
+	offline := o.returnToOfflineCopy()
+	o.backfill(offline, startMs+1100, startMs+6000, 25)
+	o.backfill(offline, startMs+6000, startMs+6500, 10)
+	expect.Equal(t, "clears", o.listEventTimes("cleared"), []int64{6000})
+	expect.Equal(t, "active", o.getAlarm("a", "overspeed").IsActive, false)
+}

@@ -33,4 +33,5 @@ needs a summary on both sides of every restart for as long as a copy can return.
 **The state.** With other timing, seed 200050 ended inactive: the offline start's clear sorted after the other copy's raise of 8 s later,
 and the next start's readings never lasted for the on delay. Such a start now ends no excursion of the other copy
 (`TestClearOfACopyThatRanOfflineEndsNoLaterExcursion`). If it did run last, the alarm stays active until the next clear reading, which
-is the safer error, and the next excursion gets a marked raise.
+is the safer error, and the next excursion gets a marked raise. The first version kept the state even if the start's timestamps went on past
+the other copy's end, and so ignored a right clear in seed 520313.

@@ -130,16 +130,41 @@ func (e *evaluation) keepStateOfOtherCopy(added *decision) {
 	if t == nil || e.firstSender.Lineage <= 1 || !e.recorder.engine.HasVersion(6) {
 		return
 	}
+	if !e.isOutOfOrder(added.key.end, added.key.acceptedMs) {
+		if end := added.key.end; end.Lineage == e.firstSender.Lineage && end.IsBefore(e.firstSender) &&
+			!e.hasUnorderedSample {
+			e.releaseStateOfOtherCopy()
+		}
+		return
+	}
 	last := t.decisions[len(t.decisions)-1]
 	isOfOtherCopy := last.key.end.Lineage < e.firstSender.Lineage || last.key.acceptedMs == 0
 	if !isOfOtherCopy || last.isExclusion || last.key.compare(&added.key) > 0 ||
-		!last.isActive && last.timeMs <= added.timeMs || !e.isOutOfOrder(added.key.end, added.key.acceptedMs) {
+		!last.isActive && last.timeMs <= added.timeMs {
 		return
 	}
 	if t.repeatState(e.firstSender); last.isActive {
 		// In the other order that excursion can have ended, so the next one is raised as a possible repeat.
 		t.decisions = append(t.decisions, decision{key: sortKey{end: e.firstSender}, isExclusion: true})
 		e.wasExcluded = true
+	}
+}
+
+// releaseStateOfOtherCopy undoes keepStateOfOtherCopy, since the start has outlasted that copy by its timestamps too.
+func (e *evaluation) releaseStateOfOtherCopy() {
+	t, count := e.timeline, len(e.timeline.decisions)
+	for count > 1 && t.decisions[count-1].key == (sortKey{end: e.firstSender}) {
+		count--
+	}
+	if count == len(t.decisions) {
+		return
+	}
+	t.decisions, e.laterDecisionCount, e.wasExcluded = t.decisions[:count], 0, false
+	if last, eventCount := &t.decisions[count-1], len(e.recorder.pending); last.isActive != e.status.IsActive {
+		if e.applyTransition(e.recorder, last.transition, true); last.isActive {
+			last.isRaised = true
+			e.markPossibleRepeat(last.timeMs, eventCount)
+		}
 	}
 }
 
