@@ -4,15 +4,15 @@
 
 A restarted replica needed both peers' answers, since it cannot tell that its disk is old. With one twin down for
 maintenance, a crash of either other one therefore stopped the site until a person acted
-(`TestAvailabilityInEachOrderOfFaults` at the commit before the first design).
+(`TestAvailabilityInEachOrderOfFaults` at a5757c88).
 
 ## Options
 
 | Design | Rule |
 | --- | --- |
-| Delegated answer (DELEGATED) | A stopping replica leaves its final term and position with its witness, which answers for it. |
-| Committed exclusion (COMMITTED) | The leader demotes the absent voter to a learner through the log. |
-| Promised exclusion (chosen) | Each running voter promises the other to ignore every other node. The membership stays at three. |
+| Delegated answer (e4dd2040) | A stopping replica leaves its final term and position with its witness, which answers for it. |
+| Committed exclusion (eaba6ba8) | The leader demotes the absent voter to a learner through the log. |
+| Promised exclusion (chosen, 13313463) | Each running voter promises the other to ignore every other node. The membership stays at three. |
 
 All three ran through every order of two faults in the cluster simulation. A cell counts in how many of the two choices of
 the second twin the site serves within 3 s. Its four digits are for a first twin that has stopped cleanly, was killed, has been cut
@@ -53,7 +53,9 @@ Promises are not stored, so a simultaneous crash of both running twins still nee
 
 `exclusion.pml` reduces Raft to its premise, that each quorum knows the last decision, and lets promises begin and end at
 any time. Reports are lost, repeated and reordered, and restarts are crashes, clean stops or rollbacks. `check-model` finds no
-violation in 2.1 million states with two restarts and one promise. It does find one without any of these rules:
+violation in 2.1 million states with two restarts and one promise. With `-DMAX_PROMISES=2`, which lets two replicas
+promise each other, it found none in 39 million states, in 18 minutes and 9 GB. A run with three restarts was stopped
+unfinished. It does find a violation without any one of these rules:
 
 | Rule removed | Also caught by a simulated test |
 | --- | --- |
