@@ -177,3 +177,15 @@ func TestStreamPicksUpANewSite(t *testing.T) {
 		expect.Equal(t, "has the new site's snapshot", hasSite, expected)
 	}
 }
+
+func TestReadOfAllSitesWithPositionsPassesNoBarrier(t *testing.T) {
+	f := newSharedFleet(t)
+	reader, node := f.NewClient(apitest.ReadToken, f.Nodes[0].URL), f.Nodes[0]
+	expect.WaitUntil(t, func() bool {
+		node.BarrierCount.Store(0)
+		expect.Equal(t, "value count", len(expect.Must(reader.GetValues(t.Context(), "*/*/a"))), sharedSiteCount)
+		return node.BarrierCount.Load() == 0
+	}, func() string { return fmt.Sprint("each read passes ", node.BarrierCount.Load(), " barriers") })
+	_, err := reader.GetValues(t.Context(), "*/*/a", "*/*/b")
+	apitest.ExpectError(t, err, connect.CodeNotFound, "no stream of any site")
+}

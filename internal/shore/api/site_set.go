@@ -50,12 +50,7 @@ func (s *siteSet) startNewSites(ctx context.Context, backend Backend, patternTex
 			if _, isRunning := s.running.Load(placement.Site); isRunning {
 				continue
 			}
-			t := &selection.Target{Site: placement.Site}
-			for _, p := range patterns {
-				if p.Site.Match(t.Site) {
-					t.Patterns = append(t.Patterns, p)
-				}
-			}
+			t := &selection.Target{Site: placement.Site, Patterns: selectBySite(patterns, placement.Site)}
 			if len(t.Patterns) > 0 && c.mayAccess(t.Site) && c.concerns(t.Site) {
 				s.spansSites.Store(true)
 				s.startSite(t)

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"connectrpc.com/connect"
 
@@ -18,8 +19,8 @@ const liveStreams, recordedStreams = false, true
 
 // checkSpanningPatterns fails if every site of a pattern that spans several refuses it, which no
 // single site can tell. It ignores the site header, because the Go client asks each site
-// separately. A site that is unavailable or has no devices yet may still match. It asks each site
-// at most once, and none of unavailable.
+// separately. A site that is unavailable or has no devices yet may still match. It asks the sites only for patterns
+// that no ready replica on this node matches, all at once, and none of unavailable.
 func (s *Server) checkSpanningPatterns(
 	ctx context.Context, texts []string, includeFormer bool, unavailable ...*apiv1.SiteError,
 ) error {
@@ -37,31 +38,59 @@ func (s *Server) checkSpanningPatterns(
 			unmatched = append(unmatched, p)
 		}
 	}
+	// dropMatched takes the patterns that site has refused.
+	dropMatched := func(site string, refused []string) {
+		slices.Sort(refused)
+		unmatched = slices.DeleteFunc(unmatched, func(p pattern.Pattern) bool {
+			_, isRefused := slices.BinarySearch(refused, p.String())
+			return p.Site.Match(site) && !isRefused
+		})
+	}
+	for _, site := range unavailable {
+		dropMatched(site.Site, nil)
+	}
+	var targets []*selection.Target
 	for _, placement := range placements {
-		t := &selection.Target{Site: placement.Site}
-		for _, p := range unmatched {
-			if c.mayAccess(t.Site) && p.Site.Match(t.Site) {
-				t.Patterns = append(t.Patterns, p)
-			}
+		if len(unmatched) == 0 {
+			return nil
 		}
-		if len(t.Patterns) == 0 {
+		t := &selection.Target{Site: placement.Site, Patterns: selectBySite(unmatched, placement.Site)}
+		if len(t.Patterns) == 0 || !c.mayAccess(t.Site) {
 			continue
 		}
-		isRefused := map[string]bool{}
-		if !slices.ContainsFunc(unavailable, func(e *apiv1.SiteError) bool { return e.Site == t.Site }) {
-			response, _ := s.listUnmatchedPatterns(ctx, t, includeFormer) // A site that fails refuses nothing.
-			for _, text := range response.GetStreams() {
-				isRefused[text] = true
-			}
+		targets = append(targets, t)
+		// Even an outdated match shows that the pattern is not misspelled, so it needs no barrier.
+		if local, found := s.findSite(t.Site); found && local.Replica.MayReadLocally() {
+			dropMatched(t.Site, formatPatterns(selection.ListUnmatched(t.Patterns, local.Twin, includeFormer)))
 		}
-		unmatched = slices.DeleteFunc(unmatched, func(p pattern.Pattern) bool {
-			return p.Site.Match(t.Site) && !isRefused[p.String()]
-		})
+	}
+	if len(unmatched) == 0 {
+		return nil
+	}
+	responses := make([]*apiv1.ListUnmatchedPatternsResponse, len(targets))
+	var group sync.WaitGroup
+	for index, t := range targets {
+		// A site that fails refuses nothing.
+		group.Go(func() { responses[index], _ = s.listUnmatchedPatterns(ctx, t, includeFormer) })
+	}
+	group.Wait()
+	for index, t := range targets {
+		dropMatched(t.Site, responses[index].GetStreams())
 	}
 	if len(unmatched) > 0 {
 		return newNoMatchError(unmatched[0])
 	}
 	return nil
+}
+
+// selectBySite returns the patterns that select site.
+func selectBySite(patterns []pattern.Pattern, site string) (selected []pattern.Pattern) {
+	for _, p := range patterns {
+		if p.Site.Match(site) {
+			selected = append(selected, p)
+		}
+	}
+	return selected
 }
 
 // ListUnmatchedPatterns implements TwinService.
