@@ -60,7 +60,7 @@ type request struct {
 	parser parser.Parser
 	engine *promql.Engine
 	api    twinsyncv1connect.TwinServiceClient
-	// callCount limits the concurrent calls of api, to the cores that the twin gives large requests.
+	// callCount limits the concurrent large calls of api, to the cores that the twin gives large requests.
 	callCount int
 	// limit is the most series or strings of the reply, or 0.
 	limit       int

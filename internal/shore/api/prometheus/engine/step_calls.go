@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
@@ -21,6 +22,9 @@ const (
 	callsPerSlot = 4
 	// minCallRollupCount is the number of rollups per channel below which a further call costs more than it saves.
 	minCallRollupCount = 256
+	// maxSmallCallCount limits the concurrent calls that read few rollups, as those of an instant query of many small
+	// sites do. They spend their time in barriers, which then share round trips. HTTP/2 allows 250.
+	maxSmallCallCount = 240
 )
 
 // stepCall is one call of GetSteps.
@@ -70,18 +74,32 @@ func (r *selectorRead) listRequests(
 	}
 }
 
+// getCallWeight returns request's share of maxSmallCallCount. At most callCount large calls run at one time.
+func (r *selectorRead) getCallWeight(request *apiv1.GetStepsRequest) int64 {
+	const rollupsPerWeight = 16
+	largeWeight := int64(maxSmallCallCount / r.callCount)
+	if request.Decode {
+		return largeWeight
+	}
+	windowCount := (int64(request.StepCount-1)*request.StepMs+request.RangeMs)/history.RollupLength.Milliseconds() + 1
+	rollupCount := int64(len(request.Devices)*len(request.Channels)) * max(windowCount, int64(request.StepCount))
+	return min(1+rollupCount/rollupsPerWeight, largeWeight)
+}
+
 // runCalls sends requests concurrently, and calls check with each response, one at a time.
 func (r *selectorRead) runCalls(
 	ctx context.Context, requests iter.Seq[*apiv1.GetStepsRequest], check func(stepCall) error,
 ) error {
 	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(r.callCount)
+	slots := semaphore.NewWeighted(maxSmallCallCount)
 	var mutex sync.Mutex
 	for request := range requests {
-		if groupCtx.Err() != nil {
+		weight := r.getCallWeight(request)
+		if slots.Acquire(groupCtx, weight) != nil {
 			break
 		}
 		group.Go(func() error {
+			defer slots.Release(weight)
 			response, err := r.api.GetSteps(groupCtx, request)
 			if err != nil {
 				return err
