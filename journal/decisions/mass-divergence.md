@@ -30,5 +30,13 @@ down then, the site is unavailable until it returns.
 `Apply` alone, for 12 refused blocks of 50 `high` frames and their repetition, with segments of 5 minutes, on 8 processors of a machine
 with a load above 100: 3.57 and 2.01 s before, and 0.31 s in one run after.
 
-The run on real processes says nothing yet. With 600 turbines on 500 kbps and a load of 158, `high` lagged by 9.1 s before the fault, and
-by 10.9 s after it. No checked value was wrong. Repeat `twinsync bench --workload mass-divergence --link-kbps 500` on a quiet machine.
+Real processes have not shown the gain yet. Each row is one run of 600 turbines on 500 kbps, with the fault after 90 s. The figures are
+the greatest lag of `high` in 10 s. No checked value was wrong.
+
+| Limit | Machine's load | Before the fault | The other 540 | The 60 |
+| --- | --- | --- | --- | --- |
+| Without | 77 | 1.42 s | 1.65 s | 2.35 s |
+| With | 158 | 9.06 s | 10.91 s | 10.41 s |
+
+The second run was overloaded. The first did not reproduce the 3.1 s, perhaps because a rebuild of such young segments is short. Repeat
+both on a quiet machine, with the fault after 10 minutes.
