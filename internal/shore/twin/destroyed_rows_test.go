@@ -198,3 +198,19 @@ func TestRowOfAReplacedSpoolIsUncertainInEachChannelUntilItsListIsKnown(t *testi
 	f.expectGaps("speed", startMs+2000)
 	f.expectGaps("power", startMs+2000, gap)
 }
+
+func TestEstimatedTimesOfAReplacedSpoolMarkNoRegularSamplesOfAnEarlierRun(t *testing.T) {
+	f := newFixture(t, Options{})
+	first := f.addDevice("a")
+	// The timestamps lead cluster time by 1 s.
+	f.save(first.startSegment(schema.High, false).encodeRange(startMs, startMs+1000)...)
+	second := first.restart(t, newTestChannels())
+	second.getRun().FirstIndex, second.getRun().Lists[0].FirstIndex = 10, 10
+	f.register(second)
+	live := second.startSegment(schema.High, false)
+	live.parameters.Skip = schema.SkipInterruption
+	f.save(live.encodeTimes(startMs + 1500))
+	f.replaceSpool(second)
+	f.expectGaps("speed", startMs+1500,
+		history.Gap{FromMs: startMs + 1000, ToMs: startMs + 1500, Reason: history.GapLost, IsUncertain: true})
+}

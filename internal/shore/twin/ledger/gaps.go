@@ -219,6 +219,9 @@ func (c *channelRows) appendImpliedTimes(dst []history.MissingTimes) []history.M
 			dst = append(dst, history.MissingTimes{
 				FirstMs: times.FirstMs - history.MaxChannelDelayMs, LastMs: times.FirstMs, HasAcceptedSamples: true,
 			})
+		} else {
+			// No statement will replace the estimate, which can include the samples of other runs.
+			times.HasAcceptedSamples = true
 		}
 	}
 	return c.appendUnreportedTimes(dst, unstated, times)
