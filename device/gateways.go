@@ -113,7 +113,6 @@ func (d *Device) handleMessage(now time.Duration, c *connection, message lan.Mes
 	}
 	if offer, isOffer := message.(*lan.Revision); isOffer {
 		d.revisions.deliveries.Add(offer.Data)
-		return nil
 	}
 	return d.gateways.HandleMessage(now, d.wallClock(), c, message)
 }

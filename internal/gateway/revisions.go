@@ -15,6 +15,10 @@ const (
 	offerRetryInterval = 10 * time.Second
 	// revisionFetchTimeout moves a download to the end of the queue, in case that its replica lacks the object.
 	revisionFetchTimeout = time.Minute
+	// Another device uploads a channel list if one has not applied it within listUploadTimeout. After
+	// maxListUploadCount devices, shore has to ask for it.
+	listUploadTimeout  = 3 * time.Second
+	maxListUploadCount = 3
 	// revisionReportBytes limits the reports of one status, so that 600 devices take about 3 s. overloadCostFactor
 	// divides it while the link has no spare capacity.
 	revisionReportBytes = 800
@@ -66,6 +70,7 @@ type distributor struct {
 	// objects can also hold those of the previous manifest.
 	objects revision.Objects
 	fetches []revisionFetch
+	uploads map[revision.Hash]*listUpload
 	own     revisionHolder
 	// ownRevision is the one that the gateway runs, or nil.
 	ownRevision *revision.Revision
@@ -108,14 +113,49 @@ func (c *Core) distributeRevision(now time.Duration) {
 		}
 		// A device that has left the plan gets the manifest alone, and says so.
 		var hashes []revision.Hash
+		var upload *listUpload
 		if part, found := r.parts[d.name]; found {
 			hashes = part.ListHashes()
+			upload = r.findUnfinishedUpload(&d.revision, part.Channels)
+		}
+		if upload != nil && upload.isInProgress(now, r.site.Number) {
+			continue
 		}
 		if data := c.prepareOffer(now, &d.revision, hashes); data != nil {
-			d.send(&lan.Revision{Data: data})
+			if upload != nil {
+				*upload = listUpload{&d.revision, now + listUploadTimeout, upload.attemptCount + 1}
+			}
+			d.send(&lan.Revision{AssignsUpload: upload != nil, Data: data})
 			r.offerTime = now + time.Duration(len(data)/modelPartSize)*TickInterval + 1
 		}
 	}
+}
+
+// listUpload is the upload of a new channel list to shore by the first device that gets it. The others follow it, so
+// that shore accepts each of them at once.
+type listUpload struct {
+	uploader     *revisionHolder
+	deadline     time.Duration
+	attemptCount int
+}
+
+func (u *listUpload) isInProgress(now time.Duration, number uint64) bool {
+	return now < u.deadline && !u.uploader.status.State.NeedsAction(number)
+}
+
+// findUnfinishedUpload returns nil if holder has the list with hash, or no further device is to upload it.
+func (r *distributor) findUnfinishedUpload(holder *revisionHolder, hash revision.Hash) *listUpload {
+	if slices.Contains(holder.status.HeldObjects, string(hash)) {
+		return nil
+	} else if r.uploads[hash] == nil {
+		r.uploads[hash] = &listUpload{}
+	}
+	upload := r.uploads[hash]
+	if upload.attemptCount >= maxListUploadCount ||
+		upload.uploader != nil && upload.uploader.status.State == (protocol.RevisionState{Number: r.site.Number}) {
+		return nil
+	}
+	return upload
 }
 
 // findManifest reports whether it has set the distributor's site.
@@ -137,6 +177,7 @@ func (c *Core) findManifest(now time.Duration) bool {
 }
 
 func (r *distributor) setSite(site *revision.Revision) {
+	r.uploads = map[revision.Hash]*listUpload{}
 	r.site, r.parts, r.objects = site, site.ListDevices(), site.Select(site.ListHashes(), r.objects).Objects
 }
 

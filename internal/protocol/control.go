@@ -44,6 +44,32 @@ type Register struct {
 	Runs []Run
 	// Extents has no Rows if this epoch has already accepted the present run.
 	Extents Extents
+	// Predecessors holds the ends of the live segments of a former channel list that are in flight. The registration
+	// takes effect after their frames, which could otherwise not become live.
+	Predecessors []SegmentEnd
+}
+
+// SegmentEnd is the sequence number after the last frame of one of the sender's segments.
+type SegmentEnd struct {
+	Number       uint32
+	NextSequence uint64
+}
+
+// AppendSegmentEnds appends ends, of which there is at most one per lane.
+func AppendSegmentEnds(dst []byte, ends []SegmentEnd) []byte {
+	dst = append(dst, byte(len(ends)))
+	for _, end := range ends {
+		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(end.Number)), end.NextSequence)
+	}
+	return dst
+}
+
+// ReadSegmentEnds reads what AppendSegmentEnds wrote.
+func ReadSegmentEnds(reader *wire.Reader) (ends []SegmentEnd) {
+	for range reader.ReadUvarintMax(schema.PriorityCount) {
+		ends = append(ends, SegmentEnd{reader.ReadUvarint32(), reader.ReadUvarint()})
+	}
+	return ends
 }
 
 // Append implements Control. Without Runs it has the format of the last release that stated none.
@@ -57,7 +83,7 @@ func (m *Register) Append(dst []byte) []byte {
 	if len(m.Runs) == 0 {
 		return m.appendLegacyFields(dst)
 	}
-	return m.Extents.AppendFields(AppendRuns(dst, m.Runs, m.SchemaHash))
+	return AppendSegmentEnds(m.Extents.AppendFields(AppendRuns(dst, m.Runs, m.SchemaHash)), m.Predecessors)
 }
 
 func readRegister(reader *wire.Reader, version uint8) *Register {
@@ -73,6 +99,7 @@ func readRegister(reader *wire.Reader, version uint8) *Register {
 		return register
 	}
 	register.Runs, register.Extents = ReadRuns(reader, register.SchemaHash), ReadExtents(reader)
+	register.Predecessors = ReadSegmentEnds(reader)
 	var number uint64
 	for _, run := range register.Runs {
 		if run.ID == 0 || run.Number <= number {

@@ -118,7 +118,9 @@ func (n *Node) newStateMachine(site string, storage store.Store, limiter *histor
 	machine := NewMachine(site, storage, twin.Options{
 		Retention: settings.Retention, AlarmRetention: settings.AlarmRetention, Limiter: limiter,
 	}, n.logger)
-	machine.SetRevisionSource(func(name string) ([]byte, bool) { return n.findRevisionObject(site, name) })
+	machine.SetRevisionSource(func(name string) ([]byte, bool) {
+		return n.served.Load().getSites()[site].FindDownload(name)
+	})
 	return machine
 }
 

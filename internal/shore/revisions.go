@@ -55,18 +55,6 @@ func (n *Node) checkRevision(settings *config.Twin) (err error) {
 	return err
 }
 
-// findRevisionObject returns the manifest or the object of site that a gateway asks for by name.
-func (n *Node) findRevisionObject(site, name string) ([]byte, bool) {
-	part := n.served.Load().getSites()[site]
-	if part == nil {
-		return nil, false
-	} else if name == revision.GetManifestName(part.Number) {
-		return part.Signed, true
-	}
-	object, found := part.Objects[revision.Hash(name)]
-	return object, found
-}
-
 // answerPeer returns the node's state, and its revision if that is above the requested number.
 func (n *Node) answerPeer(request []byte) ([]byte, error) {
 	reader, served := wire.NewReader(request), n.served.Load()

@@ -42,6 +42,8 @@ type control struct {
 	// uploadEnd follows the sequence number of the last SchemaUpload.
 	uploadEnd    uint64
 	uploadedHash schema.Hash
+	// isUploadAssigned means that the gateway has chosen this device to upload its next channel list unasked.
+	isUploadAssigned bool
 	// checkpoint is the last one that was sent. The spool is checked again at checkpointAt.
 	checkpoint   protocol.Checkpoint
 	checkpointAt time.Duration
@@ -106,13 +108,14 @@ func (s *Sender) updateControl(now time.Duration) {
 
 // sendRegister states what shore can lack of the spool, once the times of all rows are final.
 func (s *Sender) sendRegister(now time.Duration) {
-	if !s.timeline.mapped && s.spool.HasUnshiftedRows() || s.hasFramesOfFormerChannels() {
+	if !s.timeline.mapped && s.spool.HasUnshiftedRows() {
 		return
 	}
 	c, identity := &s.control, s.spool.Identity()
 	register := protocol.Register{
 		CodecVersion: codec.Version, InstallationID: identity.InstallationID, BootCount: identity.RunNumber,
 		SchemaHash: s.spool.Schema().Hash, Epoch: s.spool.GetEpoch(), Runs: s.spool.ListRuns(c.isAccepted()),
+		Predecessors: s.listFormerSegmentEnds(),
 	}
 	if !c.isListAccepted() {
 		register.Extents = s.stateExtents(0)

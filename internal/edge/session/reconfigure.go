@@ -6,11 +6,12 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/edge/spool"
+	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 )
 
 // SetSchema gives later rows the channel list next, in the same run. A lane whose channels are equal continues its
-// segment. Any other keeps its new rows buffered until its earlier frames are saved and shore has accepted next.
+// segment. Any other keeps its new rows buffered until shore has applied its earlier frames and accepted next.
 func (s *Sender) SetSchema(now time.Duration, next *schema.Schema) {
 	previous := s.spool.Schema()
 	if next.Hash == previous.Hash {
@@ -40,10 +41,11 @@ func (s *Sender) SetSchema(now time.Duration, next *schema.Schema) {
 
 	c := &s.control
 	c.listSequence, c.needsRegister, c.modelState = unsentSequence, true, modelState{}
-	// This saves a round trip. An edit gives many devices the same list, so shore asks one of them for that.
-	if c.isAccepted() && differsOnlyInLearnedFields(previous, next) {
+	// This saves a round trip. An edit gives many devices the same list, so only one of them uploads that.
+	if c.isAccepted() && (c.isUploadAssigned || differsOnlyInLearnedFields(previous, next)) {
 		s.uploadSchema(now, next)
 	}
+	c.isUploadAssigned = false
 	s.sendHello()
 	s.isReportDue = true
 	s.updateControl(now)
@@ -92,14 +94,14 @@ func (s *Sender) replaceEndingSegment(l *lane) {
 	}
 }
 
-// hasFramesOfFormerChannels reports whether a Register would keep frames that are in flight from becoming live.
-func (s *Sender) hasFramesOfFormerChannels() bool {
+// listFormerSegmentEnds returns protocol.Register.Predecessors.
+func (s *Sender) listFormerSegmentEnds() (ends []protocol.SegmentEnd) {
 	for priority := range s.lanes {
 		if g := s.lanes[priority].live; g != nil && g.hasFormerChannels && len(g.unsaved) > 0 {
-			return true
+			ends = append(ends, protocol.SegmentEnd{Number: g.number, NextSequence: g.nextSequence})
 		}
 	}
-	return false
+	return ends
 }
 
 // retiredChannel is what matters of a removed channel if it returns.

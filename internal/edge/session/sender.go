@@ -229,6 +229,8 @@ func (s *Sender) Handle(now time.Duration, wallMs int64, message lan.Message) (e
 		err = s.handleDirective(now, message.Payload)
 	case *lan.ModelPart:
 		s.handleModelPart(now, message)
+	case *lan.Revision:
+		s.control.isUploadAssigned = message.AssignsUpload
 	case *lan.Reject:
 		err = s.handleReject(now, message.Segment)
 	case *lan.Refuse:

@@ -11,6 +11,7 @@ import (
 	"twinsync.example/twinsync/internal/lab/linkemu"
 	"twinsync.example/twinsync/internal/link"
 	"twinsync.example/twinsync/internal/link/receive"
+	"twinsync.example/twinsync/internal/ops/revision"
 	"twinsync.example/twinsync/internal/protocol/lan"
 	"twinsync.example/twinsync/internal/schema"
 )
@@ -54,7 +55,9 @@ type gatewayProcess struct {
 	lastConnectionID gateway.ConnectionID
 	inbox            queue[func()]
 	decoder          lan.Decoder
-	ticker           ticker
+	// inUse is the revision on the gateway's disk, or nil.
+	inUse  *revision.Revision
+	ticker ticker
 	// network is nil unless it is impaired.
 	network *impairedNetwork
 }
@@ -75,6 +78,7 @@ func (g *gatewayProcess) boot() {
 	options := gateway.CoreOptions{Name: g.name, Logger: g.newLogger(), GetWallMs: g.getWallMs}
 	options.LagLimits = schema.DefaultLagLimits()
 	binary.LittleEndian.PutUint64(options.Seed[:], g.random.Uint64())
+	options.Revisions = gateway.RevisionOptions{Verifier: digestSigner{}, Deliver: g.deliverRevision}
 	g.core = gateway.NewCore(options, g)
 	g.paths, g.connections = nil, map[gateway.ConnectionID]*connection{}
 	g.core.SetLinks(g.listLinkOptions())
@@ -84,6 +88,7 @@ func (g *gatewayProcess) boot() {
 			g.paths = append(g.paths, path{link: item, replicaIndex: replicaIndex})
 		}
 	}
+	g.reportRevision()
 }
 
 func (g *gatewayProcess) kill() {
@@ -210,6 +215,10 @@ func (s *simulation) deliverLinkDatagrams(item *emulatedLink) {
 func (s *simulation) deliverToGateway(packet linkemu.Packet) {
 	session, datagram := packet.Destination.(*gatewayConnection), unpadRecord(packet.Payload)
 	if g := session.gateway; g.isRunning && !g.isIsolated() && g.paths[session.pathIndex].session == session {
-		g.inbox.add(s.now, func() { g.require(g.core.HandleDatagram(g.getNow(), session.pathIndex, datagram)) })
+		g.inbox.add(s.now, func() {
+			// This stands in for the placement datagram.
+			g.core.AnnounceRevision(s.rollout.site.GetNumber())
+			g.require(g.core.HandleDatagram(g.getNow(), session.pathIndex, datagram))
+		})
 	}
 }

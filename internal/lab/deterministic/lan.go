@@ -136,6 +136,8 @@ func (d *deviceProcess) receive(item *dialer) {
 		hasFailed = hasFailed || d.selector.HandleMessage(d.getNow(), d.getWallMs(), c, message) != nil
 		if heartbeat, isHeartbeat := message.(*lan.Heartbeat); isHeartbeat {
 			d.observeHeartbeat(heartbeat)
+		} else if offer, isOffer := message.(*lan.Revision); isOffer {
+			d.recordFailure(d.applyRevision(offer))
 		}
 		d.recordMappedRows()
 	}))

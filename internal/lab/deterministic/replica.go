@@ -78,8 +78,8 @@ func (r *replicaProcess) boot() {
 	logger := r.newLogger()
 	options := core.Options{Name: r.name, Topology: r.topology, Logger: logger,
 		NewStateMachine: func(site string, storage store.Store) core.StateMachine {
-			return shore.NewMachine(site, storage,
-				twin.Options{Parallelism: cmp.Or(r.Parallelism, 1), Retention: r.Retention}, logger)
+			return r.serveRevisions(shore.NewMachine(site, storage,
+				twin.Options{Parallelism: cmp.Or(r.Parallelism, 1), Retention: r.Retention}, logger))
 		}}
 	if r.Stress {
 		options.SnapshotInterval = time.Second + r.drawDuration(8*time.Second)

@@ -70,6 +70,8 @@ type Options struct {
 	Stress bool
 	// ReconfiguresDevices lets a running device change its channel list without a restart.
 	ReconfiguresDevices bool
+	// Rollouts is in order of time, and excludes the actions that change a channel list.
+	Rollouts []Rollout
 	// SpoolMaxBytes and SpoolRetention are each device's limits, or 0 for the defaults.
 	SpoolMaxBytes  int64
 	SpoolRetention time.Duration
@@ -131,6 +133,7 @@ type Result struct {
 	// GuardTime is the longest time from a guards event until the devices had applied it.
 	GuardTime time.Duration `json:"-"`
 	Alarms    AlarmCounts   `json:"-"`
+	Rollout   RolloutResult `json:"-"`
 	// Outage describes the last link outage, if the site recovered from it while the devices wrote.
 	Outage *check.Outage `json:"outage,omitempty"`
 	// BackfillEndS is the workload time of the last backfill. BackfillBytes is the payload that devices sent for it.
@@ -173,6 +176,7 @@ type simulation struct {
 	// uploads holds the replicas' initial models.
 	uploads          []*twin.ModelUpload
 	modelLaneSeconds int
+	rollout          rolloutState
 
 	checker    *check.Checker
 	subscriber *subscriber
@@ -238,6 +242,7 @@ func (s *simulation) runWorkload(ctx context.Context) (Result, error) {
 	s.scheduleGatewayImpairment()
 	s.gatewaySwitchCount = 0
 	s.scheduleModelChanges()
+	s.scheduleRollouts()
 	s.scheduleAlarmEdit(0)
 	if err := s.runUntil(ctx, "finish", never, func() bool { return s.now >= s.start+duration }); err != nil {
 		return Result{}, err
@@ -272,7 +277,7 @@ func (s *simulation) runWorkload(ctx context.Context) (Result, error) {
 	}
 	err = errors.Join(err, s.logAnnouncements(site))
 	result.Report, result.Status = s.checker.Report(), site.GetStatus()
-	result.SurgeResponseMs = s.surge.ResponseMs
+	result.SurgeResponseMs, result.Rollout = s.surge.ResponseMs, s.rollout.result
 	result.HighLateStaleMs = truth.MeasureLateStaleMs(&result.Report, &s.Scenario, result.StartMs)
 	result.Outage = s.outage.Measure(&result.Report, &s.Scenario, result.StartMs)
 	result.BackfillEndS, result.BackfillBytes = s.outage.GetBackfillEnd().Seconds(), s.backfillByteCount
@@ -321,6 +326,7 @@ func (s *simulation) step() {
 		s.stepGuards()
 		s.stepLeases()
 		s.stepWindows()
+		s.measureRollout()
 		s.wipeForeignDisks()
 		if s.now%releaseInterval == 0 && !s.keepsTruth() {
 			truth.Release(s.checker, &s.Scenario, getTimeMs(s.start), s.now-s.start)
@@ -375,7 +381,7 @@ func (s *simulation) areDevicesAccepted() bool {
 
 // isDrained reports whether every fault has ended and the processes that still run have recovered.
 func (s *simulation) isDrained() bool {
-	return s.timers.isEmpty() &&
+	return s.timers.isEmpty() && s.isRolloutDone() &&
 		!slices.ContainsFunc(s.devices, func(d *deviceProcess) bool {
 			return d.hasUnsavedRows() || d.isRunning && d.sender.HasUnsavedReport()
 		}) &&

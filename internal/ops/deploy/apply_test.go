@@ -41,6 +41,7 @@ func TestTwinFileWithAnotherTokenHashRevivesNoToken(t *testing.T) {
 		hash := config.HashSecret(strings.TrimSpace(readText(directory, "read.token")))
 		text := strings.Replace(readSettings[config.Twin](directory, "twin-3"), hash, otherHash, 1)
 		text = regexp.MustCompile("(?m)^revision:.*$").ReplaceAllString(text, "")
+		text = strings.Replace(text, "generation: 0", "generation: 1", 1)
 		expect.NoError(t, atomicfile.Write(filepath.Join(directory, node, configName), []byte(text)))
 		change := expect.Must(Prepare(directory, nil))
 		nextHash := change.state.TokenHashes["read.token"]

@@ -165,12 +165,27 @@ func (r *Revision) GetNumber() uint64 {
 	return r.Number
 }
 
-// ListObjects returns the hashes of r.Objects, or none if r is nil.
+// GetObjects returns nil if r is nil.
+func (r *Revision) GetObjects() Objects {
+	if r == nil {
+		return nil
+	}
+	return r.Objects
+}
+
+// FindDownload returns the manifest or the object that a gateway asks for by name. r is its site's part, or nil.
+func (r *Revision) FindDownload(name string) ([]byte, bool) {
+	if r != nil && name == GetManifestName(r.Number) {
+		return r.Signed, true
+	}
+	object, found := r.GetObjects()[Hash(name)]
+	return object, found
+}
+
+// ListObjects returns the hashes of GetObjects.
 func (r *Revision) ListObjects() (hashes []string) {
-	if r != nil {
-		for _, hash := range slices.Sorted(maps.Keys(r.Objects)) {
-			hashes = append(hashes, string(hash))
-		}
+	for _, hash := range slices.Sorted(maps.Keys(r.GetObjects())) {
+		hashes = append(hashes, string(hash))
 	}
 	return hashes
 }

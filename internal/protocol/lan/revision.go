@@ -39,8 +39,16 @@ func (m *RevisionStatus) readBody(reader *wire.Reader) {
 }
 
 // Revision offers a device its part of a revision, which the device verifies.
-type Revision struct{ Data []byte }
+type Revision struct {
+	// AssignsUpload makes the device upload the channel list with its registration, which saves a round trip.
+	AssignsUpload bool
+	Data          []byte
+}
 
-func (m *Revision) appendBody(dst []byte) []byte { return append(append(dst, kindRevision), m.Data...) }
+func (m *Revision) appendBody(dst []byte) []byte {
+	return append(wire.AppendBool(append(dst, kindRevision), m.AssignsUpload), m.Data...)
+}
 
-func (m *Revision) readBody(reader *wire.Reader) { m.Data = reader.ReadRest() }
+func (m *Revision) readBody(reader *wire.Reader) {
+	m.AssignsUpload, m.Data = reader.ReadBool(), reader.ReadRest()
+}

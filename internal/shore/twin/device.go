@@ -23,7 +23,8 @@ type deviceState struct {
 	owner registration
 	// former holds the incarnations that were replaced last, whose late frames enter history.
 	former []registration
-	// waiting is a registration whose schema is unknown. If isSchemaRequested, it was told to upload the
+	// waiting is a registration whose schema or predecessors are missing.
+	// If isSchemaRequested, it was told to upload the
 	// schema at uptime schemaRequestMs. Otherwise that is when it registered, or 0 if a request has since timed out.
 	waiting           *registration
 	isSchemaRequested bool

@@ -63,6 +63,20 @@ func (i *ingester) routeMessage(index int) {
 	device.queue = append(device.queue, index)
 	i.entry.workBytes += frameOverheadBytes + len(message.Payload)
 	i.markTouched(device)
+	if w := device.waiting; w != nil && w.incarnation == incarnation && i.schemas[w.SchemaHash] != nil {
+		if i.workers[0].applyQueue(device); !device.lacksPredecessors(w) {
+			i.answerRegistration(device, *w, index)
+		}
+	}
+}
+
+// lacksPredecessors reports whether live frames that precede request have yet to be applied. If they never are, the
+// device registers again without them.
+func (d *deviceState) lacksPredecessors(request *registration) bool {
+	return d.isOwner(request.incarnation) && slices.ContainsFunc(request.Predecessors, func(end protocol.SegmentEnd) bool {
+		found := d.findSegment(protocol.SegmentID{Incarnation: request.incarnation, Number: end.Number})
+		return found == nil || found.nextSequence < end.NextSequence
+	})
 }
 
 // refuseReplacedIncarnation makes an incarnation that was replaced after a timeout, but still sends, register again.
@@ -142,7 +156,7 @@ func (i *ingester) answerRegistration(device *deviceState, request registration,
 		// No rule would evaluate its readings. It keeps them until a plan that has it again is in force. An earlier
 		// release has accepted it, and acknowledged the rows that follow in its log.
 		i.refuseIncarnation(device, request.incarnation,
-			fmt.Sprintf("device %q was removed from the plan; if it was added again, reload the twins", device.name))
+			fmt.Sprintf("device %q was removed from the plan; if it was added again, roll the plan out", device.name))
 	case !device.mayRegister(request, i.trafficMs):
 		if device.refusedIncarnation != request.incarnation {
 			device.refusedIncarnation = request.incarnation
@@ -158,6 +172,9 @@ func (i *ingester) answerRegistration(device *deviceState, request registration,
 				device.name, schema.MaxListCount, schema.MaxTotalChannelCount))
 	case channels == nil:
 		i.requestSchema(device, request)
+	case device.lacksPredecessors(&request):
+		i.displaceWaiting(device)
+		device.waiting, device.isSchemaRequested = &request, false
 	default:
 		i.acceptRegistration(device, request, channels, index)
 	}
@@ -231,10 +248,7 @@ func (i *ingester) acceptRegistration(device *deviceState, request registration,
 
 // requestSchema makes request wait for its schema. Only one device at a time uploads it.
 func (i *ingester) requestSchema(device *deviceState, request registration) {
-	if device.waiting != nil {
-		i.refuseIncarnation(device, device.waiting.incarnation, describeNameConflict(device.name))
-	}
-	device.waiting = nil
+	i.displaceWaiting(device)
 	device.isSchemaRequested = !slices.ContainsFunc(i.devices, func(other *deviceState) bool {
 		return other.isSchemaRequested && other.isWaitingFor(request.SchemaHash)
 	})
@@ -244,6 +258,14 @@ func (i *ingester) requestSchema(device *deviceState, request registration) {
 		directive.Status = protocol.SendSchema
 	}
 	i.sendDirective(device, request.incarnation, directive)
+}
+
+// displaceWaiting refuses the waiting registration, which is of another incarnation, if there is one.
+func (i *ingester) displaceWaiting(device *deviceState) {
+	if device.waiting != nil {
+		i.refuseIncarnation(device, device.waiting.incarnation, describeNameConflict(device.name))
+	}
+	device.waiting = nil
 }
 
 func (d *deviceState) isWaitingFor(hash schema.Hash) bool {
@@ -256,7 +278,7 @@ func (i *ingester) repeatSchemaRequests() {
 	var hashes []schema.Hash
 	candidates, isPending := map[schema.Hash]*deviceState{}, map[schema.Hash]bool{}
 	for _, device := range i.devices {
-		if device.waiting == nil {
+		if device.waiting == nil || i.schemas[device.waiting.SchemaHash] != nil {
 			continue
 		}
 		hash := device.waiting.SchemaHash

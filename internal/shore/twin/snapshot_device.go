@@ -180,7 +180,8 @@ func appendRegistration(dst []byte, c registration) []byte {
 	dst = wire.AppendUint64(append(binary.AppendUvarint(dst, c.BootCount), c.SchemaHash[:]...), c.incarnation)
 	dst = protocol.AppendBoots(binary.LittleEndian.AppendUint32(dst, c.BootNonce), c.EarlierBoots)
 	dst = binary.AppendUvarint(c.StartTimes.Append(binary.AppendUvarint(dst, uint64(c.lineage))), c.CleanFromCount)
-	return c.Extents.AppendFields(protocol.AppendRuns(binary.AppendUvarint(dst, c.sequence), c.Runs, c.SchemaHash))
+	dst = c.Extents.AppendFields(protocol.AppendRuns(binary.AppendUvarint(dst, c.sequence), c.Runs, c.SchemaHash))
+	return protocol.AppendSegmentEnds(dst, c.Predecessors)
 }
 
 func readRegistration(reader *wire.Reader, version uint8) (c registration) {
@@ -196,6 +197,7 @@ func readRegistration(reader *wire.Reader, version uint8) (c registration) {
 	if version > fourthReleaseVersion {
 		c.sequence = reader.ReadUvarint()
 		c.Runs, c.Extents = protocol.ReadRuns(reader, c.SchemaHash), protocol.ReadExtents(reader)
+		c.Predecessors = protocol.ReadSegmentEnds(reader)
 	}
 	return c
 }
