@@ -76,6 +76,8 @@ type distributor struct {
 	ownRevision *revision.Revision
 	// offerTime is the earliest next offer to a device.
 	offerTime time.Duration
+	// Until registrationEndTime the lanes of a device can wait for its registration of an offered channel list.
+	registrationEndTime time.Duration
 }
 
 // AnnounceRevision reports that a replica serves the revision with number.
@@ -125,6 +127,7 @@ func (c *Core) distributeRevision(now time.Duration) {
 			if upload != nil {
 				*upload = listUpload{&d.revision, now + listUploadTimeout, upload.attemptCount + 1}
 			}
+			r.registrationEndTime = now + listUploadTimeout
 			d.send(&lan.Revision{AssignsUpload: upload != nil, Data: data})
 			r.offerTime = now + time.Duration(len(data)/modelPartSize)*TickInterval + 1
 		}

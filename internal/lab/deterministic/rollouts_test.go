@@ -13,14 +13,14 @@ import (
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
-// runRollouts halves every bound of deviceCount turbines after 5 s, and restores it after 25 s.
+// runRollouts halves every bound of deviceCount turbines after 2 s, and restores it after 15 s.
 func runRollouts(deviceCount int, seed uint64, events ...workload.Event) (Result, error) {
 	farm := expect.Must(workload.Open(workload.Options{
-		Name: "normal", DeviceCount: deviceCount, Seed: seed, Duration: 40 * time.Second,
+		Name: "normal", DeviceCount: deviceCount, Seed: seed, Duration: 30 * time.Second,
 	}))
 	result, err := Run(context.Background(), Options{
-		Workload: farm, Seed: seed, Rollouts: []Rollout{{5 * time.Second, 0.5}, {25 * time.Second, 1}},
-		Scenario: workload.Scenario{DurationS: 40, Link: linkemu.DefaultConditions(), Events: events},
+		Workload: farm, Seed: seed, Rollouts: []Rollout{{2 * time.Second, 0.5}, {15 * time.Second, 1}},
+		Scenario: workload.Scenario{DurationS: 30, Link: linkemu.DefaultConditions(), Events: events},
 	})
 	return result, errors.Join(err, result.Err(), farm.Close())
 }
@@ -52,9 +52,9 @@ func BenchmarkRollout(b *testing.B) {
 	outage := new(workload.Seconds(5))
 	for name, events := range map[string][]workload.Event{
 		"no fault":      nil,
-		"leader killed": {{AtS: 28, Action: workload.ActionKill, Target: "replica:active"}},
-		"link cut":      {{AtS: 28, Action: workload.ActionLinkDown, ForS: outage}},
-		"restore":       {{AtS: 28, Action: workload.ActionRestore, AgeS: 5}},
+		"leader killed": {{AtS: 19, Action: workload.ActionKill, Target: "replica:active"}},
+		"link cut":      {{AtS: 19, Action: workload.ActionLinkDown, ForS: outage}},
+		"restore":       {{AtS: 19, Action: workload.ActionRestore, AgeS: 5}},
 	} {
 		b.Run(name, func(b *testing.B) {
 			for seed := uint64(1); b.Loop(); seed++ {

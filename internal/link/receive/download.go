@@ -1,12 +1,27 @@
 package receive
 
 import (
+	"slices"
 	"time"
 
 	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/link"
 )
+
+// A directive can be what a device's lanes wait for, and its repair would hold up all later ones for up to two round
+// trips. So each part of that feed is sent again after copyDelay, if the downloads may take minCopyRate bytes a second.
+// A lower rate is that of a link that has no capacity to spare.
+const (
+	copyDelay   = 50 * time.Millisecond
+	minCopyRate = 16_000
+)
+
+// partCopy is a datagram that is to be sent again at dueTime.
+type partCopy struct {
+	datagram []byte
+	dueTime  time.Duration
+}
 
 // download is the replica's end of one byte stream to a gateway. The gateway detects loss, so this
 // end only sends each requested byte once.
@@ -26,8 +41,9 @@ type download struct {
 type downloadServer struct {
 	downloads [link.DownloadKindCount]download
 	// rate is in bytes per second.
-	rate  float64
-	pacer link.Pacer
+	rate   float64
+	pacer  link.Pacer
+	copies []partCopy
 }
 
 func (s *downloadServer) handleRequest(request link.Request) {
@@ -52,6 +68,12 @@ func (s *downloadServer) handleRequest(request link.Request) {
 // sendParts transmits what the pacer allows, from the most important download first.
 func (s *downloadServer) sendParts(now time.Duration, demux *Demux, session *sessionView, transmit Transmit) {
 	s.pacer.Refill(now, s.rate)
+	for ; len(s.copies) > 0 && s.copies[0].dueTime <= now; s.copies = s.copies[1:] {
+		if s.pacer.CanSend() {
+			s.pacer.Charge(len(s.copies[0].datagram) + link.PacketOverhead)
+			transmit(s.copies[0].datagram)
+		}
+	}
 	for kind := range link.DownloadKindCount {
 		d := &s.downloads[kind]
 		if s.pacer.CanSend() && len(d.requested) > 0 && !d.hasRequestedBytes() {
@@ -61,6 +83,10 @@ func (s *downloadServer) sendParts(now time.Duration, demux *Demux, session *ses
 			datagram := d.takePart(kind).Append(nil)
 			s.pacer.Charge(len(datagram) + link.PacketOverhead)
 			transmit(datagram)
+			// A feed that has a backlog uses its rate for that.
+			if kind == link.Directives && s.rate >= minCopyRate && !d.hasRequestedBytes() {
+				s.copies = append(s.copies, partCopy{slices.Clone(datagram), now + copyDelay})
+			}
 		}
 	}
 }

@@ -104,10 +104,17 @@ func (u *uplink) chooseCopyPath(now time.Duration, index int) *path {
 	return others[index]
 }
 
-// buildCopies returns a packet of High blocks whose next copy is due, or nil. Copies beyond the reserved
-// ones are sent only if isLinkIdle.
+// buildCopies returns a packet of High, or else Control, blocks whose next copy is due, or nil. Copies beyond the
+// reserved ones are sent only if isLinkIdle.
 func (u *uplink) buildCopies(now time.Duration, isLinkIdle bool) *packetBuilder {
-	blocks := u.sender.session.queues[link.High].blocks
+	if packet := u.buildClassCopies(now, link.High, isLinkIdle); packet != nil {
+		return packet
+	}
+	return u.buildClassCopies(now, link.Control, isLinkIdle)
+}
+
+func (u *uplink) buildClassCopies(now time.Duration, class link.Class, isLinkIdle bool) *packetBuilder {
+	blocks := u.sender.session.queues[class].blocks
 	first := slices.IndexFunc(blocks, func(sent *sentBlock) bool { return u.needsCopy(now, sent, isLinkIdle) })
 	if first < 0 || u != u.sender.active || u.isHolding || u.isHighLate(now) {
 		return nil

@@ -192,6 +192,8 @@ func (u *uplink) addNewBlock(now time.Duration, packet *packetBuilder, class lin
 	if class == link.High {
 		sent.deadline = u.sender.getHighDeadline(queueTime)
 		u.planCopies(now, sent, false)
+	} else if class == link.Control && u.sender.policy.IsControlUrgent {
+		sent.copyLimit = min(u.sender.policy.CopyCount, 1)
 	}
 	packet.addBlock(sent)
 	if class == link.Backfill {
