@@ -53,8 +53,11 @@ func (d *Device) startFollower(ctx context.Context, started Config) {
 		Probe: func(file config.Device) error { return d.probeGateways(ctx, file.Gateways) },
 		Revoke: func(serials []string) {
 			next := d.getConfig()
+			next.credential = nil // The revision can have renewed it.
 			next.Revoked = slices.Compact(slices.Sorted(slices.Values(slices.Concat(next.Revoked, serials))))
-			_ = d.Reconnect(next) // It fails only after Close.
+			if err := d.Reconnect(next); err != nil {
+				d.logger.Warn("the revocations of a refused revision were not applied", "error", err)
+			}
 		},
 		Report: func(state protocol.RevisionState, inUse *revision.Revision) {
 			d.setRevisionStatus(lan.NewRevisionStatus(state, inUse.ListObjects()))

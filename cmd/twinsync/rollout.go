@@ -36,33 +36,41 @@ func withRolloutConnection(command *cobra.Command, run func(c *rollout.Connectio
 	}
 }
 
-// withPublication makes command call publish, and then follow the revision whose number that returns.
-func withPublication(
-	command *cobra.Command, publish func(*rollout.Connection, rollout.PublishOptions) (uint64, error),
-) {
-	var options rollout.PublishOptions
-	flags := command.Flags()
-	flags.Uint64Var(&options.Overwrite, "overwrite", 0, "replace this revision, although it is from another directory")
-	isConfirmed := flags.Bool("yes", false, "confirm a change that deletes data or revokes a secret")
-	timeoutText := flags.String("timeout", "2m", "how long to wait for the connected nodes")
+// withChanges gives command the flags of one that publishes revisions, and makes it call run.
+func withChanges(command *cobra.Command, run func(*rollout.Connection, rollout.ChangeOptions) error) {
+	isConfirmed := command.Flags().Bool("yes", false, "confirm a change that deletes data or revokes a secret")
+	timeoutText := command.Flags().String("timeout", "2m", "how long to wait for the connected nodes")
 	withRolloutConnection(command, func(c *rollout.Connection, directory string) error {
 		timeout, err := duration.Parse(*timeoutText)
 		if err != nil {
 			return fmt.Errorf("--timeout: %w", err)
 		}
-		options.Write = func(change *deploy.Change) error {
+		write := func(change *deploy.Change) error {
 			if err := writeChange(command, change, *isConfirmed); err != nil {
 				return err
 			}
 			printLocalChanges(command.OutOrStdout(), directory, change.Result)
 			return change.MarkReported()
 		}
+		return run(c, rollout.ChangeOptions{Write: write, Timeout: timeout, Output: command.OutOrStdout()})
+	})
+}
+
+// withPublication makes command call publish, and then follow the revision whose number that returns.
+func withPublication(
+	command *cobra.Command, publish func(*rollout.Connection, rollout.PublishOptions) (uint64, error),
+) {
+	var options rollout.PublishOptions
+	command.Flags().Uint64Var(&options.Overwrite, "overwrite", 0,
+		"replace this revision, although it is from another directory")
+	withChanges(command, func(c *rollout.Connection, changes rollout.ChangeOptions) error {
+		options.Write = changes.Write
 		number, err := publish(c, options)
 		if err != nil {
 			return err
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Revision %d is published.\n", number)
-		return c.Wait(command.Context(), number, timeout, command.OutOrStdout())
+		return c.Wait(command.Context(), number, changes.Timeout, changes.Output)
 	})
 }
 
@@ -81,7 +89,28 @@ func newRolloutCommand() *cobra.Command {
 		}
 		return c.Publish(command.Context(), options)
 	})
-	command.AddCommand(newRolloutStatusCommand(), newRolloutUndoCommand())
+	command.AddCommand(newRolloutRotateCommand(), newRolloutStatusCommand(), newRolloutUndoCommand())
+	return command
+}
+
+func newRolloutRotateCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "rotate",
+		Short: "Give every node a certificate for a new key of its own, and revoke its former one",
+	}
+	isAuthority := command.Flags().Bool("authority", false,
+		"only make the nodes and ca.pem trust a new authority, to which the next rotation moves them")
+	withChanges(command, func(c *rollout.Connection, options rollout.ChangeOptions) error {
+		run, conclusion := c.Rotate, "Every credential is replaced. Back up the deployment directory."
+		if *isAuthority {
+			run, conclusion = c.AddAuthority, "Give every client the new ca.pem, then run `twinsync rollout rotate`."
+		}
+		if err := run(command.Context(), options); err != nil {
+			return err
+		}
+		fmt.Fprintln(options.Output, conclusion)
+		return nil
+	})
 	return command
 }
 

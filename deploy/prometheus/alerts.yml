@@ -280,6 +280,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.site }}/{{ $labels.node }} differs from the plan; see `twinsync rollout status`."
+      - alert: TwinsyncCredentialCopied
+        expr: max by (site, node) (twinsync_node_duplicate_key) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Two machines hold the credential of {{ $labels.site }}/{{ $labels.node }}; use `apply --revoke`."
       - alert: TwinsyncTwinDiffersFromPlan
         expr: twinsync_twin_differs_from_plan == 1
         for: 5m

@@ -464,13 +464,16 @@ tests:
         values: '1x20'
       - series: 'twinsync_node_differs_from_plan{site="s", instance="a", node="late"}'
         values: '1x3 0x17'
+      - series: 'twinsync_node_duplicate_key{site="s", instance="a", node="copied"}'
+        values: '0x4 1x16'
       - series: 'twinsync_twin_differs_from_plan{instance="a"}'
         values: '1x20'
     promql_expr_test:
-      - expr: count by (alertname, node) (ALERTS{alertstate="firing", alertname=~".*DiffersFromPlan"})
+      - expr: count by (alertname, node) (ALERTS{alertstate="firing", alertname=~".*(DiffersFromPlan|Copied)"})
         eval_time: 6m
         exp_samples:
           - {labels: '{alertname="TwinsyncNodeDiffersFromPlan", node="missed"}', value: 1}
+          - {labels: '{alertname="TwinsyncCredentialCopied", node="copied"}', value: 1}
           - {labels: '{alertname="TwinsyncTwinDiffersFromPlan"}', value: 1}
 
   - name: a gateway that has never reported is refused for its version, and then upgraded

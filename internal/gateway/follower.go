@@ -23,11 +23,19 @@ var reloadableKeys = []string{
 func (g *Gateway) startFollower(started config.Gateway) {
 	g.follower = config.NewFollower(started, config.FollowerOptions[config.Gateway]{
 		Apply: func(next config.Gateway) ([]string, error) {
+			if err := g.refreshCredential(); err != nil {
+				return nil, err
+			}
 			g.applySettings(next)
-			return config.ListRestartKeys(started, next, g.credential, next.Credential, reloadableKeys...), nil
+			return config.ListRestartKeys(started, next, reloadableKeys...), nil
 		},
-		Probe:  g.probeReplicas,
-		Revoke: g.revoke,
+		Probe: g.probeReplicas,
+		Revoke: func(serials []string) {
+			if err := g.refreshCredential(); err != nil {
+				g.logger.Warn("keeping the credential in use", "error", err)
+			}
+			g.revoke(serials)
+		},
 		Report: func(state protocol.RevisionState, inUse *revision.Revision) {
 			g.mutex.Lock()
 			defer g.mutex.Unlock()
@@ -40,6 +48,34 @@ func (g *Gateway) startFollower(started config.Gateway) {
 
 // Reload applies settings, which the gateway's directory has given.
 func (g *Gateway) Reload(settings config.Gateway) error { return g.follower.Reload(settings) }
+
+// refreshCredential takes over the credential on disk. With a new certificate it replaces each session before it
+// returns, so that the revocation of the former one ends none.
+func (g *Gateway) refreshCredential() error {
+	hasChanged, err := g.credential.Refresh()
+	if !hasChanged {
+		return err
+	}
+	g.mutex.Lock()
+	sessions := slices.DeleteFunc(slices.Clone(g.replicas), func(s *replicaSession) bool { return s == nil })
+	for _, session := range sessions {
+		session.isOutdated = session.connection != nil
+	}
+	g.mutex.Unlock()
+	isRenewing := func() bool {
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		return slices.ContainsFunc(sessions, func(session *replicaSession) bool {
+			return session.isOutdated && !g.core.IsReplicaSilent(clock.Now(), session.index)
+		})
+	}
+	for deadline := clock.Now() + dialTimeout; isRenewing() && clock.Now() < deadline; {
+		if !clock.Sleep(g.ctx, redialCheckInterval/4) {
+			break
+		}
+	}
+	return nil
+}
 
 // probeReplicas fails unless the gateway reaches a twin over a link of next.
 func (g *Gateway) probeReplicas(next config.Gateway) error {

@@ -41,6 +41,8 @@ type replicaSession struct {
 	refusalBackoff, dialTime time.Duration
 	unsentTimeReportCount    int
 	nextTimeReport           time.Duration
+	// isOutdated means that connection is from the gateway's former certificate.
+	isOutdated bool
 }
 
 // listReplicas returns the nodes that host the site. A configured address takes precedence over
@@ -115,14 +117,15 @@ func (s *replicaSession) setConnection(connection *dtls.Connection) {
 	if s.connection != nil {
 		s.connection.Close()
 	}
-	s.connection = connection
+	s.connection, s.isOutdated = connection, false
 	s.gateway.core.SetReplicaConnected(s.index, connection != nil)
 }
 
 func (s *replicaSession) needsDial() bool {
 	s.gateway.mutex.Lock()
 	defer s.gateway.mutex.Unlock()
-	return !s.gateway.isIsolated && (s.connection == nil || s.gateway.core.IsReplicaSilent(clock.Now(), s.index))
+	return !s.gateway.isIsolated &&
+		(s.connection == nil || s.isOutdated || s.gateway.core.IsReplicaSilent(clock.Now(), s.index))
 }
 
 // takeDialPermit reports whether a handshake may start now.

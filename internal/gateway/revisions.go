@@ -19,9 +19,10 @@ const (
 	// maxListUploadCount devices, shore has to ask for it.
 	listUploadTimeout  = 3 * time.Second
 	maxListUploadCount = 3
-	// revisionReportBytes limits the reports of one status, so that 600 devices take about 3 s. overloadCostFactor
-	// divides it while the link has no spare capacity.
-	revisionReportBytes = 800
+	// The reports of one status take minReportBytes, which is 70 devices that agree. While the link has spare capacity
+	// they take up to reportCapacityShare of a second, since a request for a certificate has 170 bytes.
+	minReportBytes      = 200
+	reportCapacityShare = 0.06
 )
 
 // RevisionOptions make a Core follow the revisions that shore announces.
@@ -69,9 +70,11 @@ type distributor struct {
 	parts map[string]revision.DevicePart
 	// objects can also hold those of the previous manifest.
 	objects revision.Objects
-	fetches []revisionFetch
-	uploads map[revision.Hash]*listUpload
-	own     revisionHolder
+	// certificates is nil until a node has needed site.Certificates, and that has arrived.
+	certificates map[string][]byte
+	fetches      []revisionFetch
+	uploads      map[revision.Hash]*listUpload
+	own          revisionHolder
 	// ownRevision is the one that the gateway runs, or nil.
 	ownRevision *revision.Revision
 	// offerTime is the earliest next offer to a device.
@@ -105,7 +108,7 @@ func (c *Core) distributeRevision(now time.Duration) {
 		return
 	}
 	if r.own.needsOffer(now, r.site.Number) {
-		if data := c.prepareOffer(now, &r.own, []revision.Hash{r.site.Settings}); data != nil {
+		if data := c.prepareOffer(now, c.options.Name, &r.own, []revision.Hash{r.site.Settings}); data != nil {
 			c.options.Revisions.Deliver(data)
 		}
 	}
@@ -123,7 +126,7 @@ func (c *Core) distributeRevision(now time.Duration) {
 		if upload != nil && upload.isInProgress(now, r.site.Number) {
 			continue
 		}
-		if data := c.prepareOffer(now, &d.revision, hashes); data != nil {
+		if data := c.prepareOffer(now, d.name, &d.revision, hashes); data != nil {
 			if upload != nil {
 				*upload = listUpload{&d.revision, now + listUploadTimeout, upload.attemptCount + 1}
 			}
@@ -155,7 +158,7 @@ func (r *distributor) findUnfinishedUpload(holder *revisionHolder, hash revision
 	}
 	upload := r.uploads[hash]
 	if upload.attemptCount >= maxListUploadCount ||
-		upload.uploader != nil && upload.uploader.status.State == (protocol.RevisionState{Number: r.site.Number}) {
+		upload.uploader != nil && upload.uploader.status.State.DescribeDifference(r.site.Number) == "" {
 		return nil
 	}
 	return upload
@@ -180,17 +183,22 @@ func (c *Core) findManifest(now time.Duration) bool {
 }
 
 func (r *distributor) setSite(site *revision.Revision) {
-	r.uploads = map[revision.Hash]*listUpload{}
+	r.uploads, r.certificates = map[revision.Hash]*listUpload{}, nil
 	r.site, r.parts, r.objects = site, site.ListDevices(), site.Select(site.ListHashes(), r.objects).Objects
 }
 
-// prepareOffer returns the manifest with those of hashes that holder lacks, or nil while it downloads one of them.
-func (c *Core) prepareOffer(now time.Duration, holder *revisionHolder, hashes []revision.Hash) []byte {
+// prepareOffer returns the manifest with those of hashes that the node called name lacks, and its certificate. It
+// returns nil while it downloads one of them.
+func (c *Core) prepareOffer(now time.Duration, name string, holder *revisionHolder, hashes []revision.Hash) []byte {
 	r, isComplete := &c.revisions, true
 	hashes = slices.DeleteFunc(hashes, func(hash revision.Hash) bool {
 		return slices.Contains(holder.status.HeldObjects, string(hash))
 	})
-	for _, hash := range hashes {
+	needed, needsCertificate := hashes, r.site.Certificates != "" && holder.status.State.NextKey != ""
+	if needsCertificate {
+		needed = append(slices.Clip(hashes), r.site.Certificates)
+	}
+	for _, hash := range needed {
 		if r.objects[hash] == nil {
 			isComplete = false
 			c.fetchRevisionObject(now, string(hash), func(data []byte) {
@@ -202,7 +210,12 @@ func (c *Core) prepareOffer(now time.Duration, holder *revisionHolder, hashes []
 		return nil
 	}
 	holder.offeredNumber, holder.retryTime = r.site.Number, now+offerRetryInterval
-	return r.site.Select(hashes, r.objects).Encode()
+	if needsCertificate && r.certificates == nil {
+		r.certificates = r.site.Select(needed, r.objects).ReadCertificates()
+	}
+	offer := r.site.Select(hashes, r.objects)
+	offer.OwnCertificate = r.certificates[name]
+	return offer.Encode()
 }
 
 // fetchRevisionObject starts the download of name, unless one has started within revisionFetchTimeout.
@@ -242,9 +255,9 @@ func (c *Core) takeRevisionReports(now time.Duration) (reports []protocol.Revisi
 			addIfDue(d.name, &d.revision)
 		}
 	}
-	budget := revisionReportBytes
-	if !c.allocation.AllowsLeases {
-		budget /= overloadCostFactor
+	budget := minReportBytes
+	if c.allocation.AllowsLeases {
+		budget = max(budget, int(reportCapacityShare*c.sender.GetCapacity()))
 	}
 	for _, name := range slices.Sorted(maps.Keys(due)) {
 		state := due[name].status.State

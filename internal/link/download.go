@@ -40,6 +40,8 @@ const (
 	MaxObjectNameLength = 64
 	// partMarker starts a Part. An Ack starts with the bare Version.
 	partMarker = 0x40 | Version
+	// copiesFlag holds Request.NeedsCopies in the byte of its Kind.
+	copiesFlag = 0x80
 )
 
 // Request starts a download, or confirms and repairs it. It travels in a packet, outside any block,
@@ -53,6 +55,8 @@ type Request struct {
 	ObjectName  string
 	// Rate limits all downloads of the connection together, in bytes per second from the IP header inward.
 	Rate uint64
+	// NeedsCopies asks for each part twice, because a repair would come too late.
+	NeedsCopies bool
 	// The Sender holds the stream up to ConfirmedOffset, and asks for the bytes of Missing once more.
 	// A range that ends at MaxNumber includes the bytes that the stream does not have yet.
 	// A ConfirmedOffset of MaxNumber ends the download.
@@ -62,15 +66,25 @@ type Request struct {
 
 // Append appends the request, with its marker, to a packet.
 func (r *Request) Append(dst []byte) []byte {
-	dst = binary.AppendUvarint(append(dst, requestMarker, byte(r.Kind)), r.ID)
+	kind := byte(r.Kind)
+	if r.NeedsCopies {
+		kind |= copiesFlag
+	}
+	dst = binary.AppendUvarint(append(dst, requestMarker, kind), r.ID)
 	dst = wire.AppendString(binary.AppendUvarint(dst, r.AfterSerial), r.ObjectName)
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, r.Rate), r.ConfirmedOffset)
 	return AppendRangeSet(dst, r.Missing)
 }
 
 func readRequest(reader *wire.Reader) Request {
+	first := reader.ReadUint8()
+	kind := DownloadKind(first &^ copiesFlag)
+	if kind >= DownloadKindCount {
+		reader.Fail(fmt.Errorf("download kind %d is unknown", kind))
+	}
 	return Request{
-		Kind:            readDownloadKind(reader),
+		Kind:            kind,
+		NeedsCopies:     first&copiesFlag != 0,
 		ID:              reader.ReadUvarint(),
 		AfterSerial:     reader.ReadUvarint(),
 		ObjectName:      reader.ReadString(),

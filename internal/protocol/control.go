@@ -83,7 +83,10 @@ func (m *Register) Append(dst []byte) []byte {
 	if len(m.Runs) == 0 {
 		return m.appendLegacyFields(dst)
 	}
-	return AppendSegmentEnds(m.Extents.AppendFields(AppendRuns(dst, m.Runs, m.SchemaHash)), m.Predecessors)
+	if dst = m.Extents.AppendFields(AppendRuns(dst, m.Runs, m.SchemaHash)); len(m.Predecessors) == 0 {
+		return dst
+	}
+	return AppendSegmentEnds(dst, m.Predecessors)
 }
 
 func readRegister(reader *wire.Reader, version uint8) *Register {
@@ -99,7 +102,9 @@ func readRegister(reader *wire.Reader, version uint8) *Register {
 		return register
 	}
 	register.Runs, register.Extents = ReadRuns(reader, register.SchemaHash), ReadExtents(reader)
-	register.Predecessors = ReadSegmentEnds(reader)
+	if reader.Len() > 0 {
+		register.Predecessors = ReadSegmentEnds(reader)
+	}
 	var number uint64
 	for _, run := range register.Runs {
 		if run.ID == 0 || run.Number <= number {

@@ -12,6 +12,9 @@ import (
 // MaxRevisionProblemSize limits RevisionState.Problem, in bytes.
 const MaxRevisionProblemSize = 300
 
+// maxKeyRequestSize allows for a certificate with the longest names.
+const maxKeyRequestSize = 2048
+
 // RevisionState says which revision of the plan a node runs.
 type RevisionState struct {
 	// Number is 0 if the node runs on its own files alone.
@@ -20,6 +23,10 @@ type RevisionState struct {
 	RefusedNumber uint64
 	// Problem is why it cannot, or else how the node departs from Number, or empty.
 	Problem string
+	// Rotation is the one of the credentials that the node takes part in, or 0. NextKey and KeyProof are its
+	// pki.KeyRequest, and empty once it uses its new certificate.
+	Rotation          uint64
+	NextKey, KeyProof string
 }
 
 // LimitRevisionProblem returns text as one line of valid UTF-8 of at most MaxRevisionProblemSize bytes.
@@ -56,7 +63,8 @@ func (s RevisionState) NeedsAction(plannedNumber uint64) bool {
 // Append appends the state with its length, so that a reader skips the fields of a later release.
 func (s RevisionState) Append(dst []byte) []byte {
 	fields := binary.AppendUvarint(binary.AppendUvarint(nil, s.Number), s.RefusedNumber)
-	return wire.AppendBytes(dst, wire.AppendString(fields, s.Problem))
+	fields = binary.AppendUvarint(wire.AppendString(fields, s.Problem), s.Rotation)
+	return wire.AppendBytes(dst, wire.AppendString(wire.AppendString(fields, s.NextKey), s.KeyProof))
 }
 
 // ReadRevisionState reads what RevisionState.Append wrote.
@@ -64,7 +72,11 @@ func ReadRevisionState(reader *wire.Reader) RevisionState {
 	fields := wire.NewReader(reader.ReadBytes())
 	state := RevisionState{
 		Number: fields.ReadUvarint(), RefusedNumber: fields.ReadUvarint(),
-		Problem: LimitRevisionProblem(fields.ReadString()),
+		Problem:  LimitRevisionProblem(fields.ReadString()),
+		Rotation: fields.ReadUvarint(), NextKey: fields.ReadString(), KeyProof: fields.ReadString(),
+	}
+	if size := len(state.NextKey) + len(state.KeyProof); size > maxKeyRequestSize {
+		fields.Fail(fmt.Errorf("a key request of %d bytes exceeds the limit of %d", size, maxKeyRequestSize))
 	}
 	if err := fields.Err(); err != nil {
 		reader.Fail(err)

@@ -15,7 +15,7 @@ import (
 // loadAPICredential reads the file at path, or returns the node's own credential if path is empty.
 func (n *Node) loadAPICredential(path string) (*tls.Certificate, error) {
 	if path == "" {
-		return &n.credential.Certificate, nil
+		return n.credential.GetCertificate(), nil
 	}
 	certificate, err := tls.LoadX509KeyPair(path, path)
 	if err != nil {
@@ -54,7 +54,7 @@ func (n *Node) startAPI(settings config.Twin) error {
 		tlsConfig = &tls.Config{
 			GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 				if hello.ServerName == api.ForwardServerName {
-					return &n.credential.Certificate, nil
+					return n.credential.GetCertificate(), nil
 				}
 				return n.apiCertificate.Load(), nil
 			},
@@ -67,7 +67,7 @@ func (n *Node) startAPI(settings config.Twin) error {
 	n.api = api.New(api.Options{
 		Backend:       n,
 		Rollouts:      rolloutService{n},
-		Authority:     &n.credential.Trust,
+		Authority:     n.credential,
 		ToleratesStop: n.toleratesStop,
 		Tokens:        n.selectValidTokens(settings.Tokens),
 		MemoryBytes:   settings.APIMemoryMiB << 20,

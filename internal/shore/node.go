@@ -81,6 +81,10 @@ func StartOnFS(settings config.Twin, fs vfs.FS, logger *slog.Logger) (*Node, err
 	n.follower = config.NewFollower(settings, config.FollowerOptions[config.Twin]{
 		Apply: n.applySettings, Revoke: n.revoke, Report: n.setServedRevision, Logger: logger,
 	})
+	// The revision can have renewed the credential.
+	if _, err := credential.Refresh(); err != nil {
+		return nil, err
+	}
 	limiter := history.NewLimiter(runtime.GOMAXPROCS(0) / 2)
 	n.Cluster, err = cluster.Open(cluster.Options{
 		DataDirectory: settings.DataDirectory, Topology: settings.Topology, Credential: credential,
@@ -189,6 +193,9 @@ func (n *Node) Reload(settings config.Twin) error { return n.follower.Reload(set
 
 // applySettings is config.FollowerOptions.Apply.
 func (n *Node) applySettings(settings config.Twin) (restartKeys []string, _ error) {
+	if _, err := n.credential.Refresh(); err != nil {
+		return nil, err
+	}
 	credential, err := n.loadAPICredential(settings.APICertificate)
 	if err = errors.Join(err, n.checkRevision(&settings)); err != nil {
 		return nil, err
@@ -203,7 +210,7 @@ func (n *Node) applySettings(settings config.Twin) (restartKeys []string, _ erro
 	n.setAPICredential(credential)
 	completeListen(&settings, n.credential.Node)
 	n.inForce.Store(&settings)
-	return config.ListRestartKeys(n.settings, settings, n.credential, settings.Credential, "topology", "tokens",
+	return config.ListRestartKeys(n.settings, settings, "topology", "tokens",
 		"revoked", "planned", "removed_devices", "alarm_rules", "lag_limits", "api_certificate", "retention",
 		"alarm_retention"), nil
 }

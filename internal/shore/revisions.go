@@ -81,7 +81,15 @@ func (n *Node) askPeer(
 func (n *Node) revoke(serials []string) {
 	saveRevoked := n.credential.AddRevoked(serials, n.logger)
 	defer saveRevoked()
-	n.api.SetTokens(n.selectValidTokens(n.inForce.Load().Tokens))
+	settings := n.inForce.Load()
+	n.api.SetTokens(n.selectValidTokens(settings.Tokens))
+	_, refreshErr := n.credential.Refresh()
+	certificate, err := n.loadAPICredential(settings.APICertificate)
+	if err = errors.Join(refreshErr, err); err != nil {
+		n.logger.Warn("keeping the credential in use", "error", err)
+		return
+	}
+	n.setAPICredential(certificate)
 }
 
 // followRevisions keeps the node on the highest revision of the catalog and of its peers, until ctx ends. The latter

@@ -17,6 +17,7 @@ import (
 	"twinsync.example/twinsync/internal/ops/revision"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/shore/api"
+	"twinsync.example/twinsync/internal/shore/api/live"
 	"twinsync.example/twinsync/internal/shore/api/sitemetrics"
 	"twinsync.example/twinsync/internal/shore/catalog"
 	"twinsync.example/twinsync/internal/shore/cluster"
@@ -87,7 +88,7 @@ func (s rolloutService) GetRollout(ctx context.Context, _ *apiv1.GetRolloutReque
 		twin := &apiv1.TwinRevision{Twin: twins[index].Name, Reachable: state != nil, Difference: "does not answer"}
 		if state != nil {
 			twin.Revision, twin.Difference = state.Number, state.DescribeDifference(response.Revision)
-			twin.NeedsAction = state.NeedsAction(response.Revision)
+			twin.NeedsAction, twin.Rotation = state.NeedsAction(response.Revision), live.DescribeRotation(*state)
 		}
 		response.Twins = append(response.Twins, twin)
 	}

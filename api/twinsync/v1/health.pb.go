@@ -85,7 +85,9 @@ type NodeRevision struct {
 	// How the node differs from the plan, or empty.
 	Difference string `protobuf:"bytes,3,opt,name=difference,proto3" json:"difference,omitempty"`
 	// Whether it has refused the planned revision, or applied only a part, so that waiting will not help.
-	NeedsAction   bool `protobuf:"varint,4,opt,name=needs_action,json=needsAction,proto3" json:"needs_action,omitempty"`
+	NeedsAction bool `protobuf:"varint,4,opt,name=needs_action,json=needsAction,proto3" json:"needs_action,omitempty"`
+	// Absent unless the node takes part in a rotation of the credentials.
+	Rotation      *KeyRotation `protobuf:"bytes,5,opt,name=rotation,proto3" json:"rotation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -148,6 +150,84 @@ func (x *NodeRevision) GetNeedsAction() bool {
 	return false
 }
 
+func (x *NodeRevision) GetRotation() *KeyRotation {
+	if x != nil {
+		return x.Rotation
+	}
+	return nil
+}
+
+// KeyRotation is a node's part in a rotation of the credentials.
+type KeyRotation struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Rotation uint64                 `protobuf:"varint,1,opt,name=rotation,proto3" json:"rotation,omitempty"`
+	// The new public key, and the proof that the node has asked for it. Both are empty once it uses its new certificate.
+	NextKey []byte `protobuf:"bytes,2,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
+	Proof   []byte `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"`
+	// Whether two different keys have been requested in the node's name.
+	Duplicate     bool `protobuf:"varint,4,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyRotation) Reset() {
+	*x = KeyRotation{}
+	mi := &file_twinsync_v1_health_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyRotation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyRotation) ProtoMessage() {}
+
+func (x *KeyRotation) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsync_v1_health_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyRotation.ProtoReflect.Descriptor instead.
+func (*KeyRotation) Descriptor() ([]byte, []int) {
+	return file_twinsync_v1_health_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *KeyRotation) GetRotation() uint64 {
+	if x != nil {
+		return x.Rotation
+	}
+	return 0
+}
+
+func (x *KeyRotation) GetNextKey() []byte {
+	if x != nil {
+		return x.NextKey
+	}
+	return nil
+}
+
+func (x *KeyRotation) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
+func (x *KeyRotation) GetDuplicate() bool {
+	if x != nil {
+		return x.Duplicate
+	}
+	return false
+}
+
 // DeviceHealth describes one device. The fields from version on are the device's last report, which can
 // be minutes late when many devices change at once, and remains after a disconnection.
 type DeviceHealth struct {
@@ -199,7 +279,7 @@ type DeviceHealth struct {
 
 func (x *DeviceHealth) Reset() {
 	*x = DeviceHealth{}
-	mi := &file_twinsync_v1_health_proto_msgTypes[1]
+	mi := &file_twinsync_v1_health_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -211,7 +291,7 @@ func (x *DeviceHealth) String() string {
 func (*DeviceHealth) ProtoMessage() {}
 
 func (x *DeviceHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_health_proto_msgTypes[1]
+	mi := &file_twinsync_v1_health_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -224,7 +304,7 @@ func (x *DeviceHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceHealth.ProtoReflect.Descriptor instead.
 func (*DeviceHealth) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_health_proto_rawDescGZIP(), []int{1}
+	return file_twinsync_v1_health_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *DeviceHealth) GetSite() string {
@@ -389,7 +469,7 @@ type GatewayHealth struct {
 
 func (x *GatewayHealth) Reset() {
 	*x = GatewayHealth{}
-	mi := &file_twinsync_v1_health_proto_msgTypes[2]
+	mi := &file_twinsync_v1_health_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -401,7 +481,7 @@ func (x *GatewayHealth) String() string {
 func (*GatewayHealth) ProtoMessage() {}
 
 func (x *GatewayHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_health_proto_msgTypes[2]
+	mi := &file_twinsync_v1_health_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -414,7 +494,7 @@ func (x *GatewayHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayHealth.ProtoReflect.Descriptor instead.
 func (*GatewayHealth) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_health_proto_rawDescGZIP(), []int{2}
+	return file_twinsync_v1_health_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GatewayHealth) GetSite() string {
@@ -455,7 +535,7 @@ type GetFleetHealthRequest struct {
 
 func (x *GetFleetHealthRequest) Reset() {
 	*x = GetFleetHealthRequest{}
-	mi := &file_twinsync_v1_health_proto_msgTypes[3]
+	mi := &file_twinsync_v1_health_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -467,7 +547,7 @@ func (x *GetFleetHealthRequest) String() string {
 func (*GetFleetHealthRequest) ProtoMessage() {}
 
 func (x *GetFleetHealthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_health_proto_msgTypes[3]
+	mi := &file_twinsync_v1_health_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -480,7 +560,7 @@ func (x *GetFleetHealthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFleetHealthRequest.ProtoReflect.Descriptor instead.
 func (*GetFleetHealthRequest) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_health_proto_rawDescGZIP(), []int{3}
+	return file_twinsync_v1_health_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetFleetHealthRequest) GetSite() string {
@@ -502,7 +582,7 @@ type GetFleetHealthResponse struct {
 
 func (x *GetFleetHealthResponse) Reset() {
 	*x = GetFleetHealthResponse{}
-	mi := &file_twinsync_v1_health_proto_msgTypes[4]
+	mi := &file_twinsync_v1_health_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -514,7 +594,7 @@ func (x *GetFleetHealthResponse) String() string {
 func (*GetFleetHealthResponse) ProtoMessage() {}
 
 func (x *GetFleetHealthResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_health_proto_msgTypes[4]
+	mi := &file_twinsync_v1_health_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -527,7 +607,7 @@ func (x *GetFleetHealthResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFleetHealthResponse.ProtoReflect.Descriptor instead.
 func (*GetFleetHealthResponse) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_health_proto_rawDescGZIP(), []int{4}
+	return file_twinsync_v1_health_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetFleetHealthResponse) GetDevices() []*DeviceHealth {
@@ -555,14 +635,20 @@ var File_twinsync_v1_health_proto protoreflect.FileDescriptor
 
 const file_twinsync_v1_health_proto_rawDesc = "" +
 	"\n" +
-	"\x18twinsync/v1/health.proto\x12\vtwinsync.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17twinsync/v1/value.proto\"\x85\x01\n" +
+	"\x18twinsync/v1/health.proto\x12\vtwinsync.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17twinsync/v1/value.proto\"\xbb\x01\n" +
 	"\fNodeRevision\x12\x18\n" +
 	"\arunning\x18\x01 \x01(\x04R\arunning\x12\x18\n" +
 	"\aplanned\x18\x02 \x01(\x04R\aplanned\x12\x1e\n" +
 	"\n" +
 	"difference\x18\x03 \x01(\tR\n" +
 	"difference\x12!\n" +
-	"\fneeds_action\x18\x04 \x01(\bR\vneedsAction\"\xa4\a\n" +
+	"\fneeds_action\x18\x04 \x01(\bR\vneedsAction\x124\n" +
+	"\brotation\x18\x05 \x01(\v2\x18.twinsync.v1.KeyRotationR\brotation\"x\n" +
+	"\vKeyRotation\x12\x1a\n" +
+	"\brotation\x18\x01 \x01(\x04R\brotation\x12\x19\n" +
+	"\bnext_key\x18\x02 \x01(\fR\anextKey\x12\x14\n" +
+	"\x05proof\x18\x03 \x01(\fR\x05proof\x12\x1c\n" +
+	"\tduplicate\x18\x04 \x01(\bR\tduplicate\"\xa4\a\n" +
 	"\fDeviceHealth\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\tR\x06device\x122\n" +
@@ -619,32 +705,34 @@ func file_twinsync_v1_health_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsync_v1_health_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinsync_v1_health_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_twinsync_v1_health_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_twinsync_v1_health_proto_goTypes = []any{
 	(ConnectionState)(0),           // 0: twinsync.v1.ConnectionState
 	(*NodeRevision)(nil),           // 1: twinsync.v1.NodeRevision
-	(*DeviceHealth)(nil),           // 2: twinsync.v1.DeviceHealth
-	(*GatewayHealth)(nil),          // 3: twinsync.v1.GatewayHealth
-	(*GetFleetHealthRequest)(nil),  // 4: twinsync.v1.GetFleetHealthRequest
-	(*GetFleetHealthResponse)(nil), // 5: twinsync.v1.GetFleetHealthResponse
-	(*durationpb.Duration)(nil),    // 6: google.protobuf.Duration
-	(*SiteError)(nil),              // 7: twinsync.v1.SiteError
+	(*KeyRotation)(nil),            // 2: twinsync.v1.KeyRotation
+	(*DeviceHealth)(nil),           // 3: twinsync.v1.DeviceHealth
+	(*GatewayHealth)(nil),          // 4: twinsync.v1.GatewayHealth
+	(*GetFleetHealthRequest)(nil),  // 5: twinsync.v1.GetFleetHealthRequest
+	(*GetFleetHealthResponse)(nil), // 6: twinsync.v1.GetFleetHealthResponse
+	(*durationpb.Duration)(nil),    // 7: google.protobuf.Duration
+	(*SiteError)(nil),              // 8: twinsync.v1.SiteError
 }
 var file_twinsync_v1_health_proto_depIdxs = []int32{
-	0, // 0: twinsync.v1.DeviceHealth.state:type_name -> twinsync.v1.ConnectionState
-	6, // 1: twinsync.v1.DeviceHealth.last_heard:type_name -> google.protobuf.Duration
-	6, // 2: twinsync.v1.DeviceHealth.clock_skew:type_name -> google.protobuf.Duration
-	6, // 3: twinsync.v1.DeviceHealth.advised_time_resolution:type_name -> google.protobuf.Duration
-	1, // 4: twinsync.v1.DeviceHealth.revision:type_name -> twinsync.v1.NodeRevision
-	1, // 5: twinsync.v1.GatewayHealth.revision:type_name -> twinsync.v1.NodeRevision
-	2, // 6: twinsync.v1.GetFleetHealthResponse.devices:type_name -> twinsync.v1.DeviceHealth
-	3, // 7: twinsync.v1.GetFleetHealthResponse.gateways:type_name -> twinsync.v1.GatewayHealth
-	7, // 8: twinsync.v1.GetFleetHealthResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	2,  // 0: twinsync.v1.NodeRevision.rotation:type_name -> twinsync.v1.KeyRotation
+	0,  // 1: twinsync.v1.DeviceHealth.state:type_name -> twinsync.v1.ConnectionState
+	7,  // 2: twinsync.v1.DeviceHealth.last_heard:type_name -> google.protobuf.Duration
+	7,  // 3: twinsync.v1.DeviceHealth.clock_skew:type_name -> google.protobuf.Duration
+	7,  // 4: twinsync.v1.DeviceHealth.advised_time_resolution:type_name -> google.protobuf.Duration
+	1,  // 5: twinsync.v1.DeviceHealth.revision:type_name -> twinsync.v1.NodeRevision
+	1,  // 6: twinsync.v1.GatewayHealth.revision:type_name -> twinsync.v1.NodeRevision
+	3,  // 7: twinsync.v1.GetFleetHealthResponse.devices:type_name -> twinsync.v1.DeviceHealth
+	4,  // 8: twinsync.v1.GetFleetHealthResponse.gateways:type_name -> twinsync.v1.GatewayHealth
+	8,  // 9: twinsync.v1.GetFleetHealthResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_twinsync_v1_health_proto_init() }
@@ -659,7 +747,7 @@ func file_twinsync_v1_health_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsync_v1_health_proto_rawDesc), len(file_twinsync_v1_health_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

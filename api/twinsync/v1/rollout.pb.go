@@ -138,7 +138,9 @@ type TwinRevision struct {
 	// How it differs from the plan, or empty.
 	Difference string `protobuf:"bytes,4,opt,name=difference,proto3" json:"difference,omitempty"`
 	// Whether it has refused the planned revision, or applied only a part, so that waiting will not help.
-	NeedsAction   bool `protobuf:"varint,5,opt,name=needs_action,json=needsAction,proto3" json:"needs_action,omitempty"`
+	NeedsAction bool `protobuf:"varint,5,opt,name=needs_action,json=needsAction,proto3" json:"needs_action,omitempty"`
+	// Absent unless it takes part in a rotation of the credentials.
+	Rotation      *KeyRotation `protobuf:"bytes,6,opt,name=rotation,proto3" json:"rotation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -206,6 +208,13 @@ func (x *TwinRevision) GetNeedsAction() bool {
 		return x.NeedsAction
 	}
 	return false
+}
+
+func (x *TwinRevision) GetRotation() *KeyRotation {
+	if x != nil {
+		return x.Rotation
+	}
+	return nil
 }
 
 type GetRolloutRequest struct {
@@ -481,7 +490,7 @@ var File_twinsync_v1_rollout_proto protoreflect.FileDescriptor
 
 const file_twinsync_v1_rollout_proto_rawDesc = "" +
 	"\n" +
-	"\x19twinsync/v1/rollout.proto\x12\vtwinsync.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x8a\x02\n" +
+	"\x19twinsync/v1/rollout.proto\x12\vtwinsync.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18twinsync/v1/health.proto\"\x8a\x02\n" +
 	"\fRolloutEntry\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x12\n" +
 	"\x04plan\x18\x02 \x01(\x04R\x04plan\x12.\n" +
@@ -490,7 +499,7 @@ const file_twinsync_v1_rollout_proto_rawDesc = "" +
 	"\fdelivered_by\x18\x05 \x01(\tR\vdeliveredBy\x12\x18\n" +
 	"\adevices\x18\x06 \x01(\tR\adevices\x12\x12\n" +
 	"\x04undo\x18\a \x01(\bR\x04undo\x121\n" +
-	"\x14overwritten_revision\x18\b \x01(\x04R\x13overwrittenRevision\"\x9f\x01\n" +
+	"\x14overwritten_revision\x18\b \x01(\x04R\x13overwrittenRevision\"\xd5\x01\n" +
 	"\fTwinRevision\x12\x12\n" +
 	"\x04twin\x18\x01 \x01(\tR\x04twin\x12\x1c\n" +
 	"\treachable\x18\x02 \x01(\bR\treachable\x12\x1a\n" +
@@ -498,7 +507,8 @@ const file_twinsync_v1_rollout_proto_rawDesc = "" +
 	"\n" +
 	"difference\x18\x04 \x01(\tR\n" +
 	"difference\x12!\n" +
-	"\fneeds_action\x18\x05 \x01(\bR\vneedsAction\"\x13\n" +
+	"\fneeds_action\x18\x05 \x01(\bR\vneedsAction\x124\n" +
+	"\brotation\x18\x06 \x01(\v2\x18.twinsync.v1.KeyRotationR\brotation\"\x13\n" +
 	"\x11GetRolloutRequest\"\xbb\x01\n" +
 	"\x12GetRolloutResponse\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12/\n" +
@@ -540,22 +550,24 @@ var file_twinsync_v1_rollout_proto_goTypes = []any{
 	(*PublishRevisionRequest)(nil),  // 6: twinsync.v1.PublishRevisionRequest
 	(*PublishRevisionResponse)(nil), // 7: twinsync.v1.PublishRevisionResponse
 	(*timestamppb.Timestamp)(nil),   // 8: google.protobuf.Timestamp
+	(*KeyRotation)(nil),             // 9: twinsync.v1.KeyRotation
 }
 var file_twinsync_v1_rollout_proto_depIdxs = []int32{
 	8, // 0: twinsync.v1.RolloutEntry.time:type_name -> google.protobuf.Timestamp
-	1, // 1: twinsync.v1.GetRolloutResponse.twins:type_name -> twinsync.v1.TwinRevision
-	0, // 2: twinsync.v1.GetRolloutResponse.journal:type_name -> twinsync.v1.RolloutEntry
-	2, // 3: twinsync.v1.RolloutService.GetRollout:input_type -> twinsync.v1.GetRolloutRequest
-	4, // 4: twinsync.v1.RolloutService.GetRevision:input_type -> twinsync.v1.GetRevisionRequest
-	6, // 5: twinsync.v1.RolloutService.PublishRevision:input_type -> twinsync.v1.PublishRevisionRequest
-	3, // 6: twinsync.v1.RolloutService.GetRollout:output_type -> twinsync.v1.GetRolloutResponse
-	5, // 7: twinsync.v1.RolloutService.GetRevision:output_type -> twinsync.v1.GetRevisionResponse
-	7, // 8: twinsync.v1.RolloutService.PublishRevision:output_type -> twinsync.v1.PublishRevisionResponse
-	6, // [6:9] is the sub-list for method output_type
-	3, // [3:6] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	9, // 1: twinsync.v1.TwinRevision.rotation:type_name -> twinsync.v1.KeyRotation
+	1, // 2: twinsync.v1.GetRolloutResponse.twins:type_name -> twinsync.v1.TwinRevision
+	0, // 3: twinsync.v1.GetRolloutResponse.journal:type_name -> twinsync.v1.RolloutEntry
+	2, // 4: twinsync.v1.RolloutService.GetRollout:input_type -> twinsync.v1.GetRolloutRequest
+	4, // 5: twinsync.v1.RolloutService.GetRevision:input_type -> twinsync.v1.GetRevisionRequest
+	6, // 6: twinsync.v1.RolloutService.PublishRevision:input_type -> twinsync.v1.PublishRevisionRequest
+	3, // 7: twinsync.v1.RolloutService.GetRollout:output_type -> twinsync.v1.GetRolloutResponse
+	5, // 8: twinsync.v1.RolloutService.GetRevision:output_type -> twinsync.v1.GetRevisionResponse
+	7, // 9: twinsync.v1.RolloutService.PublishRevision:output_type -> twinsync.v1.PublishRevisionResponse
+	7, // [7:10] is the sub-list for method output_type
+	4, // [4:7] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_twinsync_v1_rollout_proto_init() }
@@ -563,6 +575,7 @@ func file_twinsync_v1_rollout_proto_init() {
 	if File_twinsync_v1_rollout_proto != nil {
 		return
 	}
+	file_twinsync_v1_health_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -313,7 +313,8 @@ func (s *Sender) abandonLive(l *lane) {
 	}
 	if l.live != nil && l.live.hasFormerChannels && len(l.live.unsaved) > 0 {
 		s.markFormerChannelsUnsent()
-		s.control.needsRegister = s.control.needsRegister || !s.control.isListAccepted() // Shore waits for these frames.
+		// A registration can be waiting for these frames.
+		s.control.needsRegister = s.control.needsRegister || !s.control.isListAccepted()
 	}
 	s.closeSegment(l, &l.live)
 	l.sentEnd, l.hasSentRow = l.savedEnd, false

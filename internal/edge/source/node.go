@@ -82,7 +82,7 @@ func (n *Node) loadSetup(loaded device.Config) (*nodeSetup, error) {
 		return nil, err
 	}
 	source.deviceID = fmt.Sprintf("%x/%s/%s/",
-		credential.Certificate.Leaf.AuthorityKeyId, credential.Site, credential.Node)
+		credential.DeploymentID, credential.Site, credential.Node)
 	setup.device.SkipRepeats, setup.device.Logger = source.canRepeat, n.logger
 	settings := &setup.inputs.settings
 	for _, path := range []string{settings.PasswordFile, settings.ServerCertificate, settings.ClientCertificate} {

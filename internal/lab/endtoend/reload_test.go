@@ -68,9 +68,10 @@ func TestReloadReplacesTheAPICertificateAndNamesWhatNeedsARestart(t *testing.T) 
 	waitForSerial(serial)
 
 	settings.APICertificate, settings.APIMemoryMiB = "", 512
-	issue(settings.Credential, credential.Name)
+	serial = issue(settings.Credential, credential.Name)
 	reload("twin-1", configPath, &settings)
-	s.waitForLog("twin-1", `after a restart","settings":["credential","api_memory_mib"]`)
+	s.waitForLog("twin-1", `after a restart","settings":["api_memory_mib"]`)
+	waitForSerial(serial)
 
 	var gateway config.Gateway
 	expect.NoError(t, config.Load(s.getPath(gatewayNode, "config.yaml"), &gateway))

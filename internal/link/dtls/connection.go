@@ -46,7 +46,7 @@ const (
 // listOptions returns the options of both ends, which accept only a peer named like expected.
 func listOptions(credential *pki.Credential, expected pki.Name) []dtls.Option {
 	return []dtls.Option{
-		dtls.WithCertificates(credential.Certificate), dtls.WithMinVersion(dtlsprotocol.Version1_3),
+		dtls.WithMinVersion(dtlsprotocol.Version1_3),
 		// The post-quantum key share would triple the handshake's size.
 		dtls.WithEllipticCurves(elliptic.X25519),
 		dtls.WithMTU(link.BaseMTU - ipUDPHeaderSize),
@@ -94,6 +94,7 @@ func Dial(
 	}
 	// A replica keeps its address, so datagrams to the gateway need no connection ID.
 	options := []dtls.ClientOption{dtls.WithConnectionID(dtls.OnlySendCIDGenerator(), dtls.CIDPathMigrationRRC)}
+	options = append(options, dtls.WithCertificates(*credential.GetCertificate()))
 	for _, option := range listOptions(credential, pki.Name{Role: pki.RoleTwin, Node: replica.Name}) {
 		options = append(options, option)
 	}

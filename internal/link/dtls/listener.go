@@ -2,6 +2,7 @@ package dtls
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"net"
@@ -85,6 +86,9 @@ func Listen(options ListenerOptions) (*Listener, error) {
 	_ = socket.(*net.UDPConn).SetReadBuffer(socketBufferSize) // The system's default works too.
 	serverOptions := []dtls.ServerOption{
 		dtls.WithClientAuth(dtls.RequireAnyClientCert),
+		dtls.WithGetCertificate(func(*dtls.ClientHelloInfo) (*tls.Certificate, error) {
+			return options.Credential.GetCertificate(), nil
+		}),
 		// A session survives a NAT rebinding. Answers move once the new address is validated (RFC 9853).
 		dtls.WithConnectionID(dtls.RandomCIDGenerator(link.ConnectionIDSize), dtls.CIDPathMigrationRRC),
 	}

@@ -9,13 +9,8 @@ import (
 	"twinsync.example/twinsync/internal/link"
 )
 
-// A directive can be what a device's lanes wait for, and its repair would hold up all later ones for up to two round
-// trips. So each part of that feed is sent again after copyDelay, if the downloads may take minCopyRate bytes a second.
-// A lower rate is that of a link that has no capacity to spare.
-const (
-	copyDelay   = 50 * time.Millisecond
-	minCopyRate = 16_000
-)
+// copyDelay is the time from a part to its copy. It exceeds most bursts of loss.
+const copyDelay = 50 * time.Millisecond
 
 // partCopy is a datagram that is to be sent again at dueTime.
 type partCopy struct {
@@ -26,8 +21,9 @@ type partCopy struct {
 // download is the replica's end of one byte stream to a gateway. The gateway detects loss, so this
 // end only sends each requested byte once.
 type download struct {
-	id         uint64
-	objectName string
+	id          uint64
+	objectName  string
+	needsCopies bool
 	// lastSerial is that of the last batch in the stream of a feed.
 	lastSerial uint64
 	// buffer holds the stream from bufferStart, up to which the gateway has confirmed it.
@@ -54,7 +50,7 @@ func (s *downloadServer) handleRequest(request link.Request) {
 	if request.ID > d.id {
 		*d = download{id: request.ID, objectName: request.ObjectName, lastSerial: request.AfterSerial}
 	}
-	s.rate = float64(request.Rate)
+	s.rate, d.needsCopies = float64(request.Rate), request.NeedsCopies
 	// An object is resumed from another replica, so ConfirmedOffset may exceed what this one has loaded.
 	if confirmed := min(request.ConfirmedOffset, d.getEnd()); confirmed > d.bufferStart {
 		d.buffer, d.bufferStart = d.buffer[confirmed-d.bufferStart:], confirmed
@@ -84,7 +80,7 @@ func (s *downloadServer) sendParts(now time.Duration, demux *Demux, session *ses
 			s.pacer.Charge(len(datagram) + link.PacketOverhead)
 			transmit(datagram)
 			// A feed that has a backlog uses its rate for that.
-			if kind == link.Directives && s.rate >= minCopyRate && !d.hasRequestedBytes() {
+			if d.needsCopies && !d.hasRequestedBytes() {
 				s.copies = append(s.copies, partCopy{slices.Clone(datagram), now + copyDelay})
 			}
 		}

@@ -87,7 +87,7 @@ func (d *download) takeRecord() ([]byte, bool, error) {
 
 // takeRequest returns the request that is due, or nil. isBehind means that shore has bytes that the
 // gateway lacks. Repairs are a round trip apart, so none repeats bytes that are in flight.
-func (d *download) takeRequest(now time.Duration, rate float64, isBehind bool) *link.Request {
+func (d *download) takeRequest(now time.Duration, rate float64, isBehind, needsCopies bool) *link.Request {
 	if !isBehind {
 		d.progressTime = now
 	}
@@ -96,18 +96,19 @@ func (d *download) takeRequest(now time.Duration, rate float64, isBehind bool) *
 	isFirst := d.lastRequest.ID != d.id
 	// A rate that is too low matters only while there are bytes to send.
 	isRateWrong := float64(d.lastRequest.Rate) > 1.5*rate || isBehind && 1.5*float64(d.lastRequest.Rate) < rate
+	isChanged := isRateWrong || needsCopies != d.lastRequest.NeedsCopies
 	isRepairDue := isFirst || now-d.repairTime >= d.source.roundTrip+partTimeout
-	if !isRateWrong && !isRepairDue {
+	if !isChanged && !isRepairDue {
 		return nil
 	}
 	request := link.Request{
 		Kind: d.kind, ID: d.id, AfterSerial: d.afterSerial, ObjectName: d.objectName,
-		Rate: uint64(rate), ConfirmedOffset: d.received.GetFirstMissing(),
+		Rate: uint64(rate), NeedsCopies: needsCopies, ConfirmedOffset: d.received.GetFirstMissing(),
 	}
 	if isRepairDue {
 		request.Missing = d.listMissing(isFirst || now-d.progressTime >= partTimeout)
 	}
-	if len(request.Missing) == 0 && request.ConfirmedOffset == d.lastRequest.ConfirmedOffset && !isRateWrong {
+	if len(request.Missing) == 0 && request.ConfirmedOffset == d.lastRequest.ConfirmedOffset && !isChanged {
 		return nil
 	}
 	d.lastRequest = request

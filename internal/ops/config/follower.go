@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,11 +23,13 @@ import (
 
 // FollowerOptions connect a Follower to its node. No two of the functions run concurrently.
 type FollowerOptions[Settings any] struct {
-	// Apply makes next the node's settings, or after an error changes nothing. It returns the keys that take a restart.
+	// Apply makes next and the credential on disk the node's, or after an error changes nothing. It returns the keys
+	// that take a restart.
 	Apply func(next Settings) (restartKeys []string, err error)
 	// Probe, if set, precedes Apply for a delivered revision. It fails if next would cut the node off.
 	Probe func(next Settings) error
-	// Revoke receives the revocations of a delivered revision that the node cannot use.
+	// Revoke receives the revocations of a delivered revision that the node cannot use. It also takes over the
+	// credential on disk.
 	Revoke func(serials []string)
 	// Report, if set, receives each new state, and the revision in force or nil.
 	Report func(state protocol.RevisionState, inUse *revision.Revision)
@@ -48,6 +51,8 @@ type Follower[Settings any, Pointer nodePointer[Settings]] struct {
 	// mutex orders the changes. It guards current, the settings in force.
 	mutex   sync.Mutex
 	current Settings
+	// renewal holds what the last revision has done to the credential: the fields of a rotation, and any Problem.
+	renewal protocol.RevisionState
 	// inUse and state are those of current. The latter also has the last refusal.
 	inUse atomic.Pointer[revision.Revision]
 	state atomic.Pointer[protocol.RevisionState]
@@ -58,6 +63,7 @@ func NewFollower[Settings any, Pointer nodePointer[Settings]](
 	settings Settings, options FollowerOptions[Settings],
 ) *Follower[Settings, Pointer] {
 	f := &Follower[Settings, Pointer]{options: options, path: Pointer(&settings).getOrigin().path}
+	f.renewCredential(&settings, Pointer(&settings).getOrigin().inUse)
 	f.setCurrent(settings, nil)
 	return f
 }
@@ -79,6 +85,7 @@ func (f *Follower[Settings, Pointer]) Reload(next Settings) error {
 			return err
 		}
 	}
+	f.renewCredential(&next, Pointer(&next).getOrigin().inUse)
 	restartKeys, err := f.options.Apply(next)
 	if err != nil {
 		f.refuse(origin.inUse.GetNumber(), err)
@@ -144,8 +151,9 @@ func (f *Follower[Settings, Pointer]) Deliver(data []byte) error {
 	if offered.Number <= inUse.GetNumber() {
 		return nil
 	}
-	if inUse != nil && offered.Site != "" {
-		offered = offered.SelectNode(credential.Node, inUse.Objects)
+	f.renewCredential(&f.current, offered)
+	if offered.Site != "" {
+		offered = offered.SelectNode(credential.Node, inUse.GetObjects())
 	}
 	if err := f.applyDelivered(offered); err != nil {
 		f.options.Revoke(listRevoked(offered, credential.Role))
@@ -170,6 +178,29 @@ func (f *Follower[Settings, Pointer]) applyDelivered(offered *revision.Revision)
 		f.setCurrent(next, restartKeys)
 	}
 	return err
+}
+
+// renewCredential takes the step that source, which may be nil, asks of the credential of settings. Like a revocation,
+// that does not depend on whether the node can use the rest of source.
+func (f *Follower[Settings, Pointer]) renewCredential(settings *Settings, source *revision.Revision) {
+	if source == nil || source.Number < f.renewal.Number {
+		return
+	}
+	f.renewal = protocol.RevisionState{Number: source.Number}
+	if source.Rotation == 0 && len(source.Authorities) == 0 {
+		return
+	}
+	request, err := pki.Renew(Pointer(settings).getCredentialPath(), pki.Renewal{
+		Revision: source.Number, Authorities: source.Authorities, Rotation: source.Rotation,
+		NeedsCertificate: source.NeedsCertificates, FindCertificate: source.FindCertificate,
+	})
+	if err != nil {
+		f.options.Logger.Error("the credential was not renewed", "revision", source.Number, "error", err)
+		f.renewal.Problem = protocol.LimitRevisionProblem(err.Error())
+	}
+	if err == nil || request.Key != "" {
+		f.renewal.Rotation, f.renewal.NextKey, f.renewal.KeyProof = source.Rotation, request.Key, request.Proof
+	}
 }
 
 // load fills next from the node's file and source.
@@ -247,14 +278,16 @@ func (f *Follower[Settings, Pointer]) refuse(number uint64, reason error) {
 		text = strings.ReplaceAll(text, directory+string(filepath.Separator), "")
 	}
 	state.RefusedNumber, state.Problem = number, protocol.LimitRevisionProblem(text)
-	if state != f.GetState() {
+	if last := f.GetState(); state.RefusedNumber != last.RefusedNumber || state.Problem != last.Problem {
 		f.options.Logger.Error("keeping the previous revision", "revision", state.Number, "refused_revision", number,
 			"error", reason)
-		f.setState(state)
 	}
+	f.setState(state)
 }
 
 func (f *Follower[Settings, Pointer]) setState(state protocol.RevisionState) {
+	state.Rotation, state.NextKey, state.KeyProof = f.renewal.Rotation, f.renewal.NextKey, f.renewal.KeyProof
+	state.Problem = cmp.Or(f.renewal.Problem, state.Problem)
 	if f.state.Store(&state); f.options.Report != nil {
 		f.options.Report(state, f.GetRevision())
 	}

@@ -79,27 +79,30 @@ func newNodeLoader(path string, file NodeFile) (*nodeLoader, error) {
 	return l, nil
 }
 
-func (l *nodeLoader) setTrust(verifier revision.Verifier, name pki.Name) {
+// setTrust checks the first revision with firstVerifier.
+func (l *nodeLoader) setTrust(verifier, firstVerifier revision.Verifier, name pki.Name) {
 	l.verifier, l.name = verifier, name
 	if l.firstPath != "" {
-		l.first, l.firstErr = l.readRevision(l.firstPath)
+		l.first, l.firstErr = ReadRevision(l.firstPath, firstVerifier)
 	}
 }
 
 func (l *nodeLoader) loadCredential() error {
 	credential, err := pki.LoadRole(l.credentialPath, l.role)
 	if err == nil {
-		l.setTrust(credential, credential.Name)
+		// The directory can be from before the replacement of the authority.
+		l.setTrust(credential, credential.Join(credential.InstalledTrust), credential.Name)
 	}
 	return err
 }
 
-func (l *nodeLoader) readRevision(path string) (*revision.Revision, error) {
+// ReadRevision verifies the revision in the file at path.
+func ReadRevision(path string, verifier revision.Verifier) (*revision.Revision, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read revision: %w", err)
 	}
-	result, err := revision.Parse(data, l.verifier)
+	result, err := revision.Parse(data, verifier)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -120,7 +123,7 @@ func loadNode(path string, file NodeFile) error {
 		return err
 	}
 	// A cache that is damaged, or of an earlier deployment, costs a download.
-	cached, _ := l.readRevision(l.credentialPath + cacheExtension)
+	cached, _ := ReadRevision(l.credentialPath+cacheExtension, l.verifier)
 	if l.firstPath == "" && cached == nil {
 		return completeFile(path, file)
 	}
@@ -167,7 +170,7 @@ func LoadFirst(path string, file NodeFile, verifier revision.Verifier, name pki.
 	if err != nil {
 		return err
 	}
-	if l.setTrust(verifier, name); l.first == nil {
+	if l.setTrust(verifier, verifier, name); l.first == nil {
 		return errors.Join(l.firstErr, completeFile(path, file))
 	}
 	return l.loadRevision(l.first, file)

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
 	"twinsync.example/twinsync/internal/base/atomicfile"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/ops/pki"
@@ -20,6 +22,8 @@ const (
 	authorityName       = "authority.pem"
 	clientAuthorityName = "ca.pem"
 	unreportedName      = ".unreported-changes"
+	// concurrentWriteCount lets the syncs of the nodes' files overlap.
+	concurrentWriteCount = 16
 )
 
 // Result lists the effects of a change.
@@ -45,8 +49,11 @@ type Change struct {
 	// files maps the relative path of each file that differs to its new content.
 	files map[string][]byte
 	state state
-	// interimState is the previous state with the new revocations.
-	interimState state
+	// interimState is the previous state with the new revocations. It precedes the files if savesInterimState.
+	interimState      state
+	savesInterimState bool
+	// obsoletePath, if set, is removed last.
+	obsoletePath string
 }
 
 // Create writes a new deployment into directory, which must be empty or absent. channelLists maps
@@ -93,14 +100,13 @@ func Prepare(directory string, replaced []string) (*Change, error) {
 	if err := config.Load(filepath.Join(directory, PlanName), &plan); err != nil {
 		return nil, err
 	}
-	authority, previous, err := loadState(directory)
+	r, err := loadRenderer(directory, replaced)
 	if err != nil {
 		return nil, err
 	}
-	previous.mergeGeneratedFiles(directory, authority)
 	for _, name := range replaced {
-		_, isNode := previous.Credentials[name]
-		_, isToken := previous.TokenHashes[name]
+		_, isNode := r.previous.Credentials[name]
+		_, isToken := r.previous.TokenHashes[name]
 		if !isNode && !isToken {
 			return nil,
 				fmt.Errorf(
@@ -108,7 +114,7 @@ func Prepare(directory string, replaced []string) (*Change, error) {
 						"or NAME.token", name)
 		}
 	}
-	return newRenderer(authority, previous, replaced).prepare(directory, &plan)
+	return r.prepare(directory, &plan)
 }
 
 // Apply is Prepare and Write, for a caller that needs no confirmation.
@@ -143,6 +149,7 @@ func (r *renderer) prepare(directory string, plan *Plan) (*Change, error) {
 	change.Warnings, change.interimState = r.warnings, r.previous
 	change.interimState.Revoked, change.interimState.RevokedRoles = r.next.Revoked, r.next.RevokedRoles
 	change.interimState.RevokedSites = r.next.RevokedSites
+	change.savesInterimState = len(r.revoked) > 0 || r.isRotation
 	change.Revoked, change.Irreversible = r.revoked, r.listIrreversible()
 	for _, path := range slices.Sorted(maps.Keys(r.files)) {
 		existing, err := os.ReadFile(filepath.Join(directory, path))
@@ -206,21 +213,26 @@ func (c *Change) Write() error {
 	if err != nil {
 		return err
 	}
-	if len(c.Revoked) > 0 {
+	if c.savesInterimState {
 		if err := config.Save(filepath.Join(c.directory, stateName), &c.interimState); err != nil {
 			return err
 		}
 	}
 	phaseByName := map[string]int{revisionName: 1, configName: 2}
 	for phase := range len(phaseByName) + 1 {
+		var writes errgroup.Group
+		writes.SetLimit(concurrentWriteCount)
 		for path, content := range c.files {
-			if phaseByName[filepath.Base(path)] != phase {
-				continue
-			}
-			if err := atomicfile.Write(filepath.Join(c.directory, path), content); err != nil {
-				return err
+			if phaseByName[filepath.Base(path)] == phase {
+				writes.Go(func() error { return atomicfile.Write(filepath.Join(c.directory, path), content) })
 			}
 		}
+		if err := writes.Wait(); err != nil {
+			return err
+		}
 	}
-	return config.Save(filepath.Join(c.directory, stateName), &c.state)
+	if err := config.Save(filepath.Join(c.directory, stateName), &c.state); err != nil || c.obsoletePath == "" {
+		return err
+	}
+	return os.Remove(filepath.Join(c.directory, c.obsoletePath))
 }

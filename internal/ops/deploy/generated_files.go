@@ -94,11 +94,11 @@ func (s *state) mergeToken(name, hash string, isNewer bool) {
 // so this one has replaced any that s has.
 func (s *state) mergeCredential(node string, credential *pki.Credential) {
 	known, isKnown := s.Credentials[node]
-	if s.isRevoked(credential.Serial) {
+	if successor, _ := known.getSuccessor(); s.isRevoked(credential.Serial) || successor.Serial == credential.Serial {
 		return
 	}
 	if known.Serial == credential.Serial {
-		known.Role = credential.Role
+		known.Role, known.PublicKey = credential.Role, getPublicKey(credential)
 		s.Credentials[node] = known
 		return
 	}
@@ -106,6 +106,7 @@ func (s *state) mergeCredential(node string, credential *pki.Credential) {
 		s.addRevoked(known.Serial)
 	}
 	issued, leaf := issuedCredential{Serial: credential.Serial, Role: credential.Role}, credential.Certificate.Leaf
+	issued.PublicKey = getPublicKey(credential)
 	if len(leaf.DNSNames) > 0 {
 		issued.Host = leaf.DNSNames[0]
 	} else if len(leaf.IPAddresses) > 0 {

@@ -29,10 +29,15 @@ type Applied struct {
 // LoadApplied reads the deployment in directory.
 func LoadApplied(directory string) (_ *Applied, err error) {
 	applied := &Applied{directory: directory, ClientAuthorityPath: filepath.Join(directory, clientAuthorityName)}
-	if applied.Verifier, err = pki.LoadTrust(applied.ClientAuthorityPath); err != nil {
+	trust, err := pki.LoadTrust(applied.ClientAuthorityPath)
+	if err != nil {
 		return nil, err
 	}
-	if applied.Revision, err = readRevision(filepath.Join(directory, revisionName), applied.Verifier); err != nil {
+	// The revision in force can be from before the end of the authority's rotation.
+	former, _ := pki.ParseTrust([]byte(applied.loadKnownState().FormerAuthority))
+	applied.Verifier = trust.Join(former)
+	applied.Revision, err = config.ReadRevision(filepath.Join(directory, revisionName), applied.Verifier)
+	if err != nil {
 		return nil, fmt.Errorf("%w; run `twinsync apply` first", err)
 	}
 	var settings config.Twin
@@ -46,10 +51,16 @@ func LoadApplied(directory string) (_ *Applied, err error) {
 	return applied, err
 }
 
+// loadKnownState returns an empty state for a directory that only delivers a revision.
+func (a *Applied) loadKnownState() state {
+	known := newState()
+	_ = config.Load(filepath.Join(a.directory, stateName), &known)
+	return known
+}
+
 // IsKnown reports whether the revision with number was made in, or has been merged into, this directory.
 func (a *Applied) IsKnown(number uint64) bool {
-	known := newState()
-	_ = config.Load(filepath.Join(a.directory, stateName), &known) // The revision alone knows most of them.
+	known := a.loadKnownState()
 	known.addKnownRevision(a.Revision)
 	return known.newHeader().IsDescendedFrom(number)
 }
@@ -63,12 +74,12 @@ func (a *Applied) Renew(
 	if err != nil {
 		return nil, fmt.Errorf("this rollout needs a new revision, and so the authority's key: %w", err)
 	}
-	draft, err := a.Revision.NewDraft(authority)
+	draft, err := a.Revision.NewDraft(a.Verifier)
 	if err != nil {
 		return nil, err
 	}
 	if isSelected != nil {
-		previous, err := inForce.NewDraft(authority)
+		previous, err := inForce.NewDraft(a.Verifier)
 		if err != nil {
 			return nil, err
 		}
@@ -92,28 +103,35 @@ func (a *Applied) Renew(
 // PrepareEarlier is Prepare for the plan and the channel lists that were applied as the revision with planNumber. The
 // result succeeds inForce, and keeps its revocations.
 func PrepareEarlier(directory string, planNumber uint64, inForce *revision.Revision, isUndo bool) (*Change, error) {
-	var plan Plan
-	if err := config.Load(filepath.Join(directory, getArchivedPlanPath(planNumber)), &plan); err != nil {
-		return nil, fmt.Errorf("the plan of revision %d is not in this directory: %w", planNumber, err)
-	}
-	authority, previous, err := loadState(directory)
+	r, plan, err := newEarlierRenderer(directory, planNumber, inForce)
 	if err != nil {
 		return nil, err
 	}
-	previous.mergeGeneratedFiles(directory, authority)
+	r.isUndo = isUndo
+	return r.prepare(directory, plan)
+}
+
+func newEarlierRenderer(directory string, planNumber uint64, inForce *revision.Revision) (*renderer, *Plan, error) {
+	var plan Plan
+	if err := config.Load(filepath.Join(directory, getArchivedPlanPath(planNumber)), &plan); err != nil {
+		return nil, nil, fmt.Errorf("the plan of revision %d is not in this directory: %w", planNumber, err)
+	}
+	r, err := loadRenderer(directory, nil)
+	if err != nil {
+		return nil, nil, err
+	}
 	var settings config.Twin
 	if err := config.DecodePart(inForce, inForce.Settings, &settings); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	settings.Topology.Generation = inForce.Number
 	settings.Retention = cmp.Or(settings.Retention, config.DefaultRetention)
 	settings.AlarmRetention = config.ResolveAlarmRetention(settings.AlarmRetention, settings.Retention)
 	// What is in force counts, although this directory can have a higher number.
-	previous.Topology.Generation = 0
-	previous.addRevoked(settings.Revoked...)
-	previous.addKnownRevision(inForce)
-	previous.mergeTwin(&settings)
-	renderer := newRenderer(authority, previous, nil)
-	renderer.earlierPlan, renderer.isUndo = planNumber, isUndo
-	return renderer.prepare(directory, &plan)
+	r.previous.Topology.Generation = 0
+	r.previous.addRevoked(settings.Revoked...)
+	r.previous.addKnownRevision(inForce)
+	r.previous.mergeTwin(&settings)
+	r.earlierPlan = planNumber
+	return r, &plan, nil
 }

@@ -31,9 +31,10 @@ const (
 
 // renderer computes the files of a deployment from its plan and its previous state.
 type renderer struct {
-	authority      *pki.Authority
-	previous, next state
-	replaced       []string
+	// authority signs the revision. nextAuthority is nil unless it is being replaced.
+	authority, nextAuthority *pki.Authority
+	previous, next           state
+	replaced                 []string
 	// revoked holds the nodes and tokens whose previous secrets end.
 	revoked  []string
 	warnings []string
@@ -46,20 +47,36 @@ type renderer struct {
 	// earlierPlan is the number under which the plan has been applied before, or 0 for the present plan.
 	earlierPlan uint64
 	isUndo      bool
+	// isRotation means that previous has changes that must be recorded before any file has their effects.
+	isRotation bool
 }
 
 func newRenderer(authority *pki.Authority, previous state, replaced []string) *renderer {
-	next := newState()
-	next.Version, next.Revoked = stateVersion, slices.Clone(previous.Revoked)
-	maps.Copy(next.RevokedRoles, previous.RevokedRoles)
-	maps.Copy(next.RevokedSites, previous.RevokedSites)
 	return &renderer{
-		authority: authority, previous: previous, next: next, replaced: replaced, files: map[string][]byte{},
+		authority: authority, previous: previous, next: newState(), replaced: replaced, files: map[string][]byte{},
 		nodeNames: map[string]pki.Name{}, draft: revision.NewDraft(),
 	}
 }
 
+// loadRenderer continues from the state and the generated files in directory.
+func loadRenderer(directory string, replaced []string) (*renderer, error) {
+	authority, previous, err := loadState(directory)
+	if err != nil {
+		return nil, err
+	}
+	r := newRenderer(authority, previous, replaced)
+	if r.nextAuthority, err = loadNextAuthority(directory, authority); err != nil {
+		return nil, err
+	}
+	r.previous.mergeGeneratedFiles(directory, authority)
+	return r, nil
+}
+
 func (r *renderer) render(plan *Plan) error {
+	r.next.Version, r.next.Revoked = stateVersion, slices.Clone(r.previous.Revoked)
+	r.next.RotationState = r.previous.RotationState
+	maps.Copy(r.next.RevokedRoles, r.previous.RevokedRoles)
+	maps.Copy(r.next.RevokedSites, r.previous.RevokedSites)
 	plan, err := r.resolveExpressionRules(plan)
 	if err != nil {
 		return err
@@ -111,6 +128,7 @@ func (r *renderer) render(plan *Plan) error {
 			return err
 		}
 	}
+	r.addRotation()
 	return nil
 }
 
@@ -134,6 +152,9 @@ func (r *renderer) issueCredentials(plan *Plan) error {
 	for _, node := range slices.Sorted(maps.Keys(r.previous.Credentials)) {
 		if serial := r.previous.Credentials[node].Serial; serial != r.next.Credentials[node].Serial {
 			r.revokeSecret(node, serial, r.getFormerRole(node))
+			if successor, found := r.previous.Credentials[node].getSuccessor(); found {
+				r.next.recordRevoked(node, successor.Serial, successor.Role)
+			}
 		}
 	}
 	return errors.Join(problems...)
@@ -154,11 +175,8 @@ func (r *renderer) getFormerRole(node string) pki.Role {
 
 // revokeSecret revokes the secret of the node or token called name. id is its serial number or hash.
 func (r *renderer) revokeSecret(name, id string, role pki.Role) {
-	r.next.addRevoked(id)
-	r.next.RevokedRoles[id], r.revoked = role, append(r.revoked, name)
-	if site, _, isInSite := strings.Cut(name, "/"); isInSite {
-		r.next.RevokedSites[id] = site
-	}
+	r.next.recordRevoked(name, id, role)
+	r.revoked = append(r.revoked, name)
 }
 
 func (r *renderer) mayKeepSecret(name, id string) bool {
@@ -174,7 +192,7 @@ func (r *renderer) issueCredential(name pki.Name, host string) error {
 		r.next.Credentials[node] = old
 		return nil
 	}
-	text, err := r.authority.Issue(name, strings.Fields(host)...)
+	text, err := r.getIssuer().Issue(name, strings.Fields(host)...)
 	if err != nil {
 		return err
 	}
@@ -183,7 +201,10 @@ func (r *renderer) issueCredential(name pki.Name, host string) error {
 		return err
 	}
 	r.files[path.Join(node, credentialName)] = text
-	r.next.Credentials[node] = issuedCredential{Serial: credential.Serial, Host: host, Role: name.Role}
+	r.next.Credentials[node] = issuedCredential{
+		Serial: credential.Serial, Host: host, Role: name.Role, PublicKey: getPublicKey(credential),
+		TrustsNextAuthority: r.nextAuthority != nil,
+	}
 	return nil
 }
 

@@ -24,18 +24,6 @@ const (
 	archiveName = "earlier-plans"
 )
 
-func readRevision(path string, verifier revision.Verifier) (*revision.Revision, error) {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return nil, fmt.Errorf("read revision: %w", err)
-	}
-	result, err := revision.Parse(data, verifier)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return result, nil
-}
-
 // addKnownRevision makes known, which may be nil, and its ancestors those of every later revision.
 func (s *state) addKnownRevision(known *revision.Revision) {
 	if known != nil {
@@ -67,7 +55,7 @@ func getAuthor() string {
 // signRevision returns the applied revision of directory if the draft equals it, and otherwise a new one.
 func (r *renderer) signRevision(directory string) (_ *revision.Revision, isNew bool, _ error) {
 	// An earlier release wrote none, and a damaged one is replaced.
-	applied, _ := readRevision(filepath.Join(directory, revisionName), r.authority)
+	applied, _ := config.ReadRevision(filepath.Join(directory, revisionName), r.authority)
 	if applied != nil && applied.Number == r.previous.Topology.Generation && r.earlierPlan == 0 {
 		if draft, err := applied.NewDraft(r.authority); err == nil && draft.IsEqual(r.draft) {
 			return applied, false, nil
@@ -101,7 +89,7 @@ func (r *renderer) addRevisionFiles(directory string, signed *revision.Revision)
 			return fmt.Errorf("the revision of %s takes %d bytes after compression, and the limit is %d", node,
 				len(data), protocol.MaxPayloadSize)
 		}
-		existing, err := readRevision(filepath.Join(directory, file), r.authority)
+		existing, err := config.ReadRevision(filepath.Join(directory, file), r.authority)
 		if err != nil || existing.Site != part.Site || !slices.Equal(existing.Revoked, part.Revoked) ||
 			!maps.EqualFunc(existing.SelectNode(name.Node).Objects, part.Objects, slices.Equal) {
 			r.files[file] = data

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"twinsync.example/twinsync/internal/edge/spool"
@@ -33,7 +34,8 @@ type state struct {
 	// RevokedRoles holds the role of each element of Revoked for which that is known.
 	RevokedRoles map[string]pki.Role `yaml:"revoked_roles,omitempty"`
 	// RevokedSites holds the site of each revoked gateway and device for which that is known.
-	RevokedSites map[string]string `yaml:"revoked_sites,omitempty"`
+	RevokedSites  map[string]string `yaml:"revoked_sites,omitempty"`
+	RotationState `yaml:",inline"`
 	// Revisions holds the newest revisions that are known here, in ascending order. Topology.Generation is the one that
 	// was applied last.
 	Revisions []uint64 `yaml:"revisions,omitempty,flow"`
@@ -59,6 +61,13 @@ type issuedCredential struct {
 	Host   string `yaml:"host,omitempty"`
 	// Role is empty for a credential of an earlier release whose file is absent.
 	Role pki.Role `yaml:"role,omitempty"`
+	// PublicKey is that of pki.Holder.
+	PublicKey binaryText `yaml:"public_key,omitempty"`
+	// NeedsRotation lasts from the start of a rotation until the node uses Successor, its next certificate.
+	NeedsRotation bool       `yaml:"needs_rotation,omitempty"`
+	Successor     binaryText `yaml:"successor,omitempty"`
+	// TrustsNextAuthority means that the credential's file has that authority's certificate.
+	TrustsNextAuthority bool `yaml:"trusts_next_authority,omitempty"`
 }
 
 type spoolLimits struct {
@@ -85,6 +94,15 @@ func (s *state) addRevoked(secretIDs ...string) {
 		if !s.isRevoked(id) {
 			s.Revoked = append(s.Revoked, id)
 		}
+	}
+}
+
+// recordRevoked revokes the secret of the node or token called name. id is its serial number or hash.
+func (s *state) recordRevoked(name, id string, role pki.Role) {
+	s.addRevoked(id)
+	s.RevokedRoles[id] = role
+	if site, _, isInSite := strings.Cut(name, "/"); isInSite {
+		s.RevokedSites[id] = site
 	}
 }
 

@@ -24,8 +24,10 @@ var (
 
 // Authority signs the credentials of one deployment.
 type Authority struct {
+	// Trust starts with certificate. New credentials get all of it.
 	Trust
-	key any
+	certificate *x509.Certificate
+	key         any
 }
 
 // NewAuthority generates an authority and returns it with the PEM text that ParseAuthority reads.
@@ -47,22 +49,29 @@ func ParseAuthority(text []byte) (*Authority, error) {
 	if err != nil {
 		return nil, fmt.Errorf("parse authority: %w", err)
 	}
-	return &Authority{Trust: Trust{pair.Leaf}, key: pair.PrivateKey}, nil
+	return &Authority{Trust: Trust{[]*x509.Certificate{pair.Leaf}}, certificate: pair.Leaf, key: pair.PrivateKey}, nil
 }
 
-// EncodeCertificate returns the authority's public certificate as PEM text, for API clients.
-func (a *Authority) EncodeCertificate() []byte { return encodeCertificate(a.certificate.Raw) }
-
-// HasIssued reports whether the authority has signed credential.
+// HasIssued reports whether one of the trusted authorities has signed credential.
 func (a *Authority) HasIssued(credential *Credential) bool {
-	return credential.Certificate.Leaf.CheckSignatureFrom(a.certificate) == nil
+	return a.hasSigned(credential.Certificate.Leaf)
 }
 
 // Issue returns a credential file's PEM text: the node's certificate, its private key and the
 // authority's certificate. API clients verify the certificate against hosts.
 func (a *Authority) Issue(name Name, hosts ...string) ([]byte, error) {
+	text, err := createCertificate(newNodeTemplate(name, hosts), a)
+	if err != nil {
+		return nil, err
+	}
+	return append(text, a.EncodeCertificate()...), nil
+}
+
+func newNodeTemplate(name Name, hosts []string) *x509.Certificate {
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: name.Node, OrganizationalUnit: []string{string(name.Role)}},
+		NotBefore:   notBefore,
+		NotAfter:    notAfter,
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth},
 	}
@@ -76,11 +85,7 @@ func (a *Authority) Issue(name Name, hosts ...string) ([]byte, error) {
 			template.DNSNames = append(template.DNSNames, host)
 		}
 	}
-	text, err := createCertificate(template, a)
-	if err != nil {
-		return nil, err
-	}
-	return append(text, a.EncodeCertificate()...), nil
+	return template
 }
 
 // createCertificate returns a certificate and its new key as PEM text. A nil issuer self-signs.
@@ -90,7 +95,7 @@ func createCertificate(template *x509.Certificate, issuer *Authority) ([]byte, e
 		return nil, fmt.Errorf("generate key: %w", err)
 	}
 	if issuer == nil {
-		issuer = &Authority{Trust: Trust{template}, key: key}
+		issuer = &Authority{certificate: template, key: key}
 	}
 	template.NotBefore, template.NotAfter = notBefore, notAfter
 	certificate, err := x509.CreateCertificate(rand.Reader, template, issuer.certificate, key.Public(), issuer.key)

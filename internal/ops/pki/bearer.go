@@ -25,11 +25,11 @@ func (a *Authority) SignBearer(now time.Time) (string, error) {
 }
 
 // VerifyBearer checks a result of Authority.SignBearer at time now.
-func (t *Trust) VerifyBearer(bearer string, now time.Time) error {
+func VerifyBearer(verifier Verifier, bearer string, now time.Time) error {
 	secondsText, signatureText, _ := strings.Cut(strings.TrimPrefix(bearer, BearerPrefix), ".")
 	seconds, secondsErr := strconv.ParseInt(secondsText, 10, 64)
 	signature, err := base64.RawURLEncoding.DecodeString(signatureText)
-	if errors.Join(secondsErr, err, t.VerifySignature([]byte(bearerPurpose+secondsText), signature)) != nil {
+	if errors.Join(secondsErr, err, verifier.VerifySignature([]byte(bearerPurpose+secondsText), signature)) != nil {
 		return errors.New("the bearer token is not signed by this deployment's authority")
 	}
 	if offset := now.Sub(time.Unix(seconds, 0)).Abs(); offset > bearerValidity {

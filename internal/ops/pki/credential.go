@@ -55,7 +55,8 @@ func GetPeer(certificate *x509.Certificate) Peer {
 	return Peer{Name: name, Serial: certificate.SerialNumber.Text(16)}
 }
 
-// Credential is a node's own identity and its trust in others. It is safe for concurrent use.
+// Credential is a node's own identity and its trust in others. Its fields are as of Load, and its
+// methods as of the last Refresh. It is safe for concurrent use.
 type Credential struct {
 	Peer
 	Trust
@@ -66,9 +67,14 @@ type Credential struct {
 	revoked atomic.Pointer[[]string]
 	// path is empty unless the credential is from a file.
 	path string
+	// InstalledTrust and DeploymentID are those of that file, whatever has renewed it.
+	InstalledTrust Trust
+	DeploymentID   []byte
+	renewal        renewal
+	refreshed      atomic.Pointer[Credential]
 }
 
-// Load reads a credential file that Authority.Issue wrote.
+// Load reads a credential file that Authority.Issue wrote, as Renew has renewed it.
 func Load(path string) (*Credential, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
@@ -79,6 +85,7 @@ func Load(path string) (*Credential, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	credential.path = path
+	credential.loadRenewal()
 	return credential, nil
 }
 
@@ -97,28 +104,30 @@ func Parse(text []byte) (*Credential, error) {
 	if err != nil {
 		return nil, fmt.Errorf("parse credential: %w", err)
 	}
-	if len(pair.Certificate) != 2 {
+	if len(pair.Certificate) < 2 {
 		return nil, fmt.Errorf("credential has %d certificates; expected the node's and the authority's",
 			len(pair.Certificate))
 	}
-	root, err := x509.ParseCertificate(pair.Certificate[1])
+	trust, err := ParseTrust(pair.Certificate[1:]...)
 	if err != nil {
-		return nil, fmt.Errorf("parse authority certificate: %w", err)
+		return nil, err
 	}
 	pair.Certificate = pair.Certificate[:1]
-	credential := &Credential{
-		Peer: GetPeer(pair.Leaf), Certificate: pair, Roots: x509.NewCertPool(), Trust: Trust{root},
-	}
-	credential.Roots.AddCert(root)
-	return credential, nil
+	return &Credential{
+		Peer: GetPeer(pair.Leaf), Certificate: pair, Roots: trust.newPool(), Trust: trust, InstalledTrust: trust,
+		DeploymentID: pair.Leaf.AuthorityKeyId,
+	}, nil
 }
 
 // SetRevoked replaces the serial numbers that Verify refuses.
-func (c *Credential) SetRevoked(serials []string) { c.revoked.Store(&serials) }
+func (c *Credential) SetRevoked(serials []string) {
+	c.revoked.Store(new(slices.Sorted(slices.Values(serials))))
+}
 
 // IsRevoked reports whether peer's certificate is revoked. Servers poll it for open connections.
 func (c *Credential) IsRevoked(peer Peer) bool {
-	return slices.Contains(c.ListRevoked(), peer.Serial)
+	_, isRevoked := slices.BinarySearch(c.ListRevoked(), peer.Serial)
+	return isRevoked
 }
 
 // Verify checks a peer's DER certificates: issued by the authority, not revoked, and for the
@@ -132,7 +141,7 @@ func (c *Credential) Verify(rawCertificates [][]byte, expected Name) (Peer, erro
 		return Peer{}, fmt.Errorf("parse peer certificate: %w", err)
 	}
 	peer := GetPeer(leaf)
-	if _, err := leaf.Verify(x509.VerifyOptions{Roots: c.Roots, CurrentTime: notBefore}); err != nil {
+	if _, err := leaf.Verify(x509.VerifyOptions{Roots: c.getCurrent().Roots, CurrentTime: notBefore}); err != nil {
 		return Peer{}, fmt.Errorf("certificate of %v: %w", peer.Name, err)
 	}
 	if c.IsRevoked(peer) {
@@ -148,9 +157,12 @@ func (c *Credential) Verify(rawCertificates [][]byte, expected Name) (Peer, erro
 // only a peer that passes Verify. After the handshake, GetPeer(PeerCertificates[0]) names it.
 func (c *Credential) NewTLSConfig(expected Name) *tls.Config {
 	return &tls.Config{
-		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{c.Certificate},
-		ClientAuth:   tls.RequireAnyClientCert,
+		MinVersion:     tls.VersionTLS13,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.GetCertificate(), nil },
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return c.GetCertificate(), nil
+		},
+		ClientAuth: tls.RequireAnyClientCert,
 		// Verify replaces the host name check with a check of role, site and node.
 		InsecureSkipVerify: true,
 		VerifyPeerCertificate: func(rawCertificates [][]byte, _ [][]*x509.Certificate) error {

@@ -14,15 +14,18 @@ import (
 type Draft struct {
 	// Settings names the twins' YAML.
 	Settings Hash
-	Sites    map[string]*SiteDraft
-	objects  Objects
+	Credentials
+	// Certificates is the twins'.
+	Certificates Hash
+	Sites        map[string]*SiteDraft
+	objects      Objects
 }
 
 // SiteDraft is the content of one site's Manifest.
 type SiteDraft struct {
-	Settings Hash
-	Devices  map[string]DevicePart
-	Revoked  []string
+	Settings, Certificates Hash
+	Devices                map[string]DevicePart
+	Revoked                []string
 }
 
 // NewDraft returns an empty draft.
@@ -34,9 +37,14 @@ func (r *Revision) NewDraft(verifier Verifier) (*Draft, error) {
 	if err != nil {
 		return nil, err
 	}
-	draft := &Draft{Settings: r.Settings, Sites: map[string]*SiteDraft{}, objects: maps.Clone(r.Objects)}
+	draft := &Draft{
+		Settings: r.Settings, Credentials: r.Credentials, Certificates: r.Certificates,
+		Sites: map[string]*SiteDraft{}, objects: maps.Clone(r.Objects),
+	}
 	for name, site := range sites {
-		draft.Sites[name] = &SiteDraft{Settings: site.Settings, Devices: site.ListDevices(), Revoked: site.Revoked}
+		draft.Sites[name] = &SiteDraft{
+			Settings: site.Settings, Certificates: site.Certificates, Devices: site.ListDevices(), Revoked: site.Revoked,
+		}
 	}
 	return draft, nil
 }
@@ -50,9 +58,12 @@ func (d *Draft) AddObject(content []byte) Hash {
 
 // IsEqual reports whether every node has the same part in d and other.
 func (d *Draft) IsEqual(other *Draft) bool {
-	return d.Settings == other.Settings && maps.EqualFunc(d.Sites, other.Sites, func(a, b *SiteDraft) bool {
-		return a.Settings == b.Settings && reflect.DeepEqual(a.Devices, b.Devices) && slices.Equal(a.Revoked, b.Revoked)
-	})
+	isSameSite := func(a, b *SiteDraft) bool {
+		return a.Settings == b.Settings && a.Certificates == b.Certificates && maps.Equal(a.Devices, b.Devices) &&
+			slices.Equal(a.Revoked, b.Revoked)
+	}
+	return d.Settings == other.Settings && d.Certificates == other.Certificates &&
+		reflect.DeepEqual(d.Credentials, other.Credentials) && maps.EqualFunc(d.Sites, other.Sites, isSameSite)
 }
 
 // HoldBack gives each device that is not selected the part that it has in previous, if it has one. It returns the
@@ -82,14 +93,17 @@ func (d *Draft) FindDevice(site, device string) (part DevicePart, found bool) {
 // Sign returns the twins' revision, which holds those of all sites.
 func (d *Draft) Sign(header Header, signer Signer) (*Revision, error) {
 	header.Ancestors = header.Ancestors[max(len(header.Ancestors)-MaxAncestorCount, 0):]
-	root := &Revision{
-		Manifest: Manifest{Header: header, Settings: d.Settings, Sites: map[string]Hash{}},
-		Objects:  Objects{d.Settings: d.objects[d.Settings]},
+	root := &Revision{Objects: Objects{}, Manifest: Manifest{
+		Header: header, Credentials: d.Credentials, Certificates: d.Certificates, Settings: d.Settings,
+		Sites: map[string]Hash{},
+	}}
+	for _, hash := range root.ListHashes() {
+		root.Objects[hash] = d.objects[hash]
 	}
 	for name, site := range d.Sites {
 		manifest := Manifest{
 			Header: Header{Number: header.Number}, Site: name, Settings: site.Settings, Groups: site.listGroups(),
-			Revoked: site.Revoked,
+			Revoked: site.Revoked, Credentials: d.Credentials, Certificates: site.Certificates,
 		}
 		signed, err := signManifest(&manifest, signer)
 		if err != nil {

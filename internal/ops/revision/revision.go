@@ -86,6 +86,9 @@ func (h Header) CheckSuccessorOf(number uint64) error {
 // Manifest is the signed part of a revision, for the twins or for one site.
 type Manifest struct {
 	Header
+	Credentials
+	// Certificates names those that the rotation in progress has issued to the twins, or to the site's nodes.
+	Certificates Hash `json:"certificates,omitempty"`
 	// Site is empty in the twins' manifest.
 	Site string `json:"site,omitempty"`
 	// Settings names the YAML of the twins, or of the site's gateways.
@@ -143,6 +146,9 @@ func (m *Manifest) ListHashes() []Hash {
 	for _, group := range m.Groups {
 		hashes = append(hashes, group.ListHashes()...)
 	}
+	if m.Certificates != "" {
+		hashes = append(hashes, m.Certificates)
+	}
 	return hashes
 }
 
@@ -155,6 +161,8 @@ type Revision struct {
 	// Signed is the manifest with its signature.
 	Signed  []byte
 	Objects Objects
+	// OwnCertificate, if it is not empty, stands in for Certificates. Its node verifies it.
+	OwnCertificate []byte
 }
 
 // GetNumber returns 0 if r is nil.
@@ -220,6 +228,7 @@ func Parse(data []byte, verifier Verifier) (*Revision, error) {
 		object := reader.ReadBytes()
 		objects[HashObject(object)] = object
 	}
+	certificate := reader.ReadBytes()
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("parse revision: %w", err)
 	}
@@ -227,7 +236,7 @@ func Parse(data []byte, verifier Verifier) (*Revision, error) {
 	if err != nil {
 		return nil, err
 	}
-	result.Objects = objects
+	result.Objects, result.OwnCertificate = objects, certificate
 	return result, nil
 }
 
@@ -237,7 +246,7 @@ func (r *Revision) Encode() []byte {
 	for _, hash := range slices.Sorted(maps.Keys(r.Objects)) {
 		data = wire.AppendBytes(data, r.Objects[hash])
 	}
-	return data
+	return wire.AppendBytes(data, r.OwnCertificate)
 }
 
 func (r *Revision) findObject(hash Hash) ([]byte, error) {
@@ -299,7 +308,7 @@ func (r *Revision) ListSites(verifier Verifier) (map[string]*Revision, error) {
 	if r.Site != "" {
 		return nil, fmt.Errorf("revision %d is only the part of site %q", r.Number, r.Site)
 	}
-	sites, hashes := map[string]*Revision{}, []Hash{r.Settings}
+	sites, hashes := map[string]*Revision{}, r.ListHashes()
 	for name := range r.Sites {
 		site, err := r.GetSite(name, verifier)
 		if err != nil {

@@ -58,10 +58,18 @@ type Connection struct {
 }
 
 // Connect reads the directory. It opens no connection.
-func Connect(options Options) (_ *Connection, err error) {
+func Connect(options Options) (*Connection, error) {
 	c := &Connection{options: options}
+	return c, c.loadDirectory()
+}
+
+func (c *Connection) loadDirectory() (err error) {
+	if c.applied != nil {
+		c.Close()
+	}
+	options := c.options
 	if c.applied, err = deploy.LoadApplied(options.Directory); err != nil {
-		return nil, err
+		return err
 	}
 	urls := options.URLs
 	if len(urls) == 0 {
@@ -73,18 +81,18 @@ func Connect(options Options) (_ *Connection, err error) {
 	if options.TokenFile != "" || c.applied.Authority == nil {
 		tokenFile := cmp.Or(options.TokenFile, filepath.Join(options.Directory, defaultTokenName))
 		if c.clientOptions, err = (client.Discovery{URLs: urls, TokenFile: tokenFile}).FindOptions(); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	// Under this name a twin presents its own credential, whatever its api_certificate.
 	c.clientOptions.TLSConfig, err = pki.LoadTwinTLSConfig(c.applied.ClientAuthorityPath, api.ForwardServerName)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	c.clientOptions.Timeout, c.transport = queryTimeout, failover.NewTransport(c.clientOptions.TLSConfig)
 	// The client refuses a URL that would expose the token.
 	_, err = client.New(c.clientOptions)
-	return c, err
+	return err
 }
 
 // Close closes the idle connections.

@@ -13,6 +13,8 @@ import (
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/client"
 	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/ops/deploy"
+	"twinsync.example/twinsync/internal/ops/pki"
 	"twinsync.example/twinsync/internal/protocol/failover"
 )
 
@@ -29,6 +31,17 @@ type Node struct {
 	// Difference is empty if the node runs the revision in force.
 	Difference  string `json:"difference"`
 	NeedsAction bool   `json:"needs_action"`
+
+	report deploy.NodeReport
+}
+
+func newNode(kind, name string, isConnected bool, state *apiv1.NodeRevision) Node {
+	rotation := state.GetRotation()
+	return Node{kind, name, state.GetRunning(), isConnected, state.GetDifference(), state.GetNeedsAction(),
+		deploy.NodeReport{
+			Revision: state.GetRunning(), Rotation: rotation.GetRotation(), HasDuplicate: rotation.GetDuplicate(),
+			Request: pki.KeyRequest{Key: string(rotation.GetNextKey()), Proof: string(rotation.GetProof())},
+		}}
 }
 
 // isPending reports whether the node is expected to take the revision soon.
@@ -91,8 +104,9 @@ func (c *Connection) GetProgress(ctx context.Context) (*Progress, error) {
 		progress.Journal = append(progress.Journal, convertEntry(entry))
 	}
 	for _, twin := range rollout.Twins {
-		progress.Nodes = append(progress.Nodes,
-			Node{"twins", twin.Twin, twin.Revision, twin.Reachable, twin.Difference, twin.NeedsAction})
+		progress.Nodes = append(progress.Nodes, newNode("twins", twin.Twin, twin.Reachable, &apiv1.NodeRevision{
+			Running: twin.Revision, Difference: twin.Difference, NeedsAction: twin.NeedsAction, Rotation: twin.Rotation,
+		}))
 	}
 	return progress, c.addSiteNodes(ctx, progress)
 }
@@ -130,7 +144,7 @@ func (c *Connection) addSiteNodes(ctx context.Context, progress *Progress) error
 }
 
 func (p *Progress) addNode(kind, name string, isConnected bool, state *apiv1.NodeRevision) {
-	node := Node{kind, name, state.GetRunning(), isConnected, state.GetDifference(), state.GetNeedsAction()}
+	node := newNode(kind, name, isConnected, state)
 	switch {
 	case state == nil && !isConnected:
 		node.Difference = "has never connected"
@@ -196,16 +210,27 @@ func (p *Progress) Check() error {
 	return nil
 }
 
-// Wait prints the progress of the revision with number until no node is pending or timeout has passed, and then the
-// differences. It fails unless every connected node runs it.
+// Wait is followProgress, and then prints the differences. It fails unless every connected node runs the revision.
 func (c *Connection) Wait(ctx context.Context, number uint64, timeout time.Duration, output io.Writer) error {
+	progress, err := c.followProgress(ctx, number, timeout, output)
+	if err != nil {
+		return err
+	}
+	progress.PrintDifferences(output)
+	return progress.Check()
+}
+
+// followProgress prints the progress of the revision with number until no node is pending or timeout has passed.
+func (c *Connection) followProgress(
+	ctx context.Context, number uint64, timeout time.Duration, output io.Writer,
+) (*Progress, error) {
 	var printed string
 	var printTime time.Duration
 	for deadline := clock.Now() + timeout; ; {
 		progress, err := c.GetProgress(ctx)
 		if err == nil && progress.Revision > number {
-			return fmt.Errorf("revision %d has replaced revision %d; see `twinsync rollout status`", progress.Revision,
-				number)
+			return nil, fmt.Errorf("revision %d has replaced revision %d; see `twinsync rollout status`",
+				progress.Revision, number)
 		} else if err == nil && progress.Revision < number {
 			err = fmt.Errorf("no twin that answers has revision %d", number)
 		}
@@ -214,14 +239,10 @@ func (c *Connection) Wait(ctx context.Context, number uint64, timeout time.Durat
 			printed, printTime = progress.Summarize(), clock.Now()+time.Second
 			fmt.Fprintln(output, printed)
 		}
-		switch {
-		case isOver && err == nil:
-			progress.PrintDifferences(output)
-			return progress.Check()
-		case isOver:
-			return err
-		case !clock.Sleep(ctx, pollInterval):
-			return errors.New("interrupted; the rollout continues, and `twinsync rollout status` shows it")
+		if isOver {
+			return progress, err
+		} else if !clock.Sleep(ctx, pollInterval) {
+			return nil, errors.New("interrupted; the rollout continues, and `twinsync rollout status` shows it")
 		}
 	}
 }

@@ -77,7 +77,7 @@ func (s *Server) findToken(authorization string) (*config.Token, error) {
 		return nil, apierror.New(connect.CodeUnauthenticated, `the request has no header "Authorization: Bearer TOKEN"`)
 	}
 	if s.authority != nil && strings.HasPrefix(secret, pki.BearerPrefix) {
-		if err := s.authority.VerifyBearer(secret, time.Now()); err != nil {
+		if err := pki.VerifyBearer(s.authority, secret, time.Now()); err != nil {
 			return nil, connect.NewError(connect.CodeUnauthenticated, err)
 		}
 		return &authorityToken, nil

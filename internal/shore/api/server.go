@@ -58,7 +58,7 @@ type Options struct {
 	// Rollouts, if set, is served too.
 	Rollouts twinsyncv1connect.RolloutServiceHandler
 	// Authority, if set, makes what it has signed a token with the admin role.
-	Authority *pki.Trust
+	Authority pki.Verifier
 	// MemoryBytes is the budget of all requests. It defaults to config.DefaultAPIMemoryMiB.
 	MemoryBytes int64
 	// AnonymousConnectionLimit defaults to maxAnonymousConnectionCount.
@@ -75,7 +75,7 @@ type Options struct {
 type Server struct {
 	backend       Backend
 	toleratesStop func() bool
-	authority     *pki.Trust
+	authority     pki.Verifier
 	logger        *slog.Logger
 	tokens        atomic.Pointer[[]config.Token]
 	mux           *http.ServeMux

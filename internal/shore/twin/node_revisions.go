@@ -1,6 +1,7 @@
 package twin
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -15,8 +16,20 @@ const maxNodeRevisionCount = 2 * maxDeviceCount
 // NodeRevision is the last state of a gateway or a device.
 type NodeRevision struct {
 	protocol.RevisionState
-	// gateway has reported it.
-	gateway string
+	// HasDuplicateKey means that two different keys have been requested in the node's name in State.Rotation.
+	HasDuplicateKey bool
+	// gateway has reported it. firstKey is the first that was requested in the rotation.
+	gateway, firstKey string
+}
+
+// noteKey continues the record of the requested keys from last, or from the zero value.
+func (r NodeRevision) noteKey(last NodeRevision) NodeRevision {
+	if last.Rotation == r.Rotation {
+		r.HasDuplicateKey, r.firstKey = last.HasDuplicateKey, last.firstKey
+	}
+	r.firstKey = cmp.Or(r.firstKey, r.NextKey)
+	r.HasDuplicateKey = r.HasDuplicateKey || r.NextKey != "" && r.NextKey != r.firstKey
+	return r
 }
 
 // NodeRevisions holds them by name. A change replaces the map, so that readers can share it.
@@ -36,8 +49,14 @@ func (r NodeRevisions) withReports(gateway string, reports []protocol.RevisionRe
 			last, isKnown := next[name]
 			isLate := last.gateway != gateway &&
 				max(report.State.Number, report.State.RefusedNumber) < max(last.Number, last.RefusedNumber)
-			if !isLate && (isKnown || len(next) < maxNodeRevisionCount) {
-				next[name] = NodeRevision{report.State, gateway}
+			reported := NodeRevision{RevisionState: report.State, gateway: gateway}.noteKey(last)
+			// A copy of the credential that has yet to learn of the rotation must not erase its record.
+			if isLate || last.Rotation != 0 && reported.Number < last.Rotation && reported.Rotation == 0 {
+				last.HasDuplicateKey = last.HasDuplicateKey || reported.HasDuplicateKey
+				reported = last
+			}
+			if isKnown || len(next) < maxNodeRevisionCount {
+				next[name] = reported
 			}
 		}
 	}
@@ -46,15 +65,20 @@ func (r NodeRevisions) withReports(gateway string, reports []protocol.RevisionRe
 
 func (r NodeRevisions) appendState(dst []byte) []byte {
 	return appendList(dst, slices.Sorted(maps.Keys(r)), func(dst []byte, name string) []byte {
-		return r[name].Append(wire.AppendString(wire.AppendString(dst, name), r[name].gateway))
+		node := r[name]
+		dst = wire.AppendString(wire.AppendString(wire.AppendString(dst, name), node.gateway), node.firstKey)
+		return node.Append(wire.AppendBool(dst, node.HasDuplicateKey))
 	})
 }
 
 func readNodeRevisions(reader *wire.Reader) NodeRevisions {
 	revisions := NodeRevisions{}
 	readEach(reader, func() {
-		name, gateway := reader.ReadString(), reader.ReadString()
-		revisions[name] = NodeRevision{protocol.ReadRevisionState(reader), gateway}
+		name := reader.ReadString()
+		revisions[name] = NodeRevision{
+			gateway: reader.ReadString(), firstKey: reader.ReadString(), HasDuplicateKey: reader.ReadBool(),
+			RevisionState: protocol.ReadRevisionState(reader),
+		}
 	})
 	return revisions
 }

@@ -73,10 +73,11 @@ func (i *ingester) routeMessage(index int) {
 // lacksPredecessors reports whether live frames that precede request have yet to be applied. If they never are, the
 // device registers again without them.
 func (d *deviceState) lacksPredecessors(request *registration) bool {
-	return d.isOwner(request.incarnation) && slices.ContainsFunc(request.Predecessors, func(end protocol.SegmentEnd) bool {
+	isMissing := func(end protocol.SegmentEnd) bool {
 		found := d.findSegment(protocol.SegmentID{Incarnation: request.incarnation, Number: end.Number})
 		return found == nil || found.nextSequence < end.NextSequence
-	})
+	}
+	return d.isOwner(request.incarnation) && slices.ContainsFunc(request.Predecessors, isMissing)
 }
 
 // refuseReplacedIncarnation makes an incarnation that was replaced after a timeout, but still sends, register again.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/shore/twin"
 )
 
@@ -15,10 +16,15 @@ func (s *Site) addRevisions(health *apiv1.GetFleetHealthResponse, plan *twin.Sit
 	states := s.Twin.GetNodeRevisions()
 	describeNode := func(name string) *apiv1.NodeRevision {
 		state := states[name]
-		return &apiv1.NodeRevision{
+		result := &apiv1.NodeRevision{
 			Running: state.Number, Planned: plan.Revision, Difference: state.DescribeDifference(plan.Revision),
-			NeedsAction: state.NeedsAction(plan.Revision),
+			NeedsAction: state.NeedsAction(plan.Revision), Rotation: DescribeRotation(state.RevisionState),
 		}
+		if state.HasDuplicateKey && result.Rotation != nil {
+			result.Rotation.Duplicate, result.NeedsAction = true, true
+			result.Difference = "has asked for two different keys, so its credential may have been copied"
+		}
+		return result
 	}
 	for _, gateway := range health.Gateways {
 		if slices.Contains(plan.Gateways, gateway.Gateway) {
@@ -35,4 +41,12 @@ func (s *Site) addRevisions(health *apiv1.GetFleetHealthResponse, plan *twin.Sit
 			device.Problems = append(device.Problems, device.Revision.Difference)
 		}
 	}
+}
+
+// DescribeRotation returns nil unless state is that of a node in a rotation.
+func DescribeRotation(state protocol.RevisionState) *apiv1.KeyRotation {
+	if state.Rotation == 0 {
+		return nil
+	}
+	return &apiv1.KeyRotation{Rotation: state.Rotation, NextKey: []byte(state.NextKey), Proof: []byte(state.KeyProof)}
 }

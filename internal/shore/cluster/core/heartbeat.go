@@ -21,7 +21,7 @@ type heartbeater struct {
 	replica *replica
 	// checkAt and sentAt are uptimes.
 	checkAt, sentAt time.Duration
-	members []memberProgress
+	members         []memberProgress
 }
 
 // tick runs on the leader.
