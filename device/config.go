@@ -82,9 +82,10 @@ type Config struct {
 	// WallClock returns Unix milliseconds. It replaces the system's wall clock in fault tests.
 	WallClock func() int64
 
-	// ApplyRevision receives the Config of each revision of the plan that reaches a device from LoadConfig, and must
-	// pass it, with the program's own fields, to Reconfigure. An error refuses the revision. By default the device
-	// applies a revision by itself, unless the measured channels' names, order, units, kinds or intervals change.
+	// ApplyRevision receives the Config of each revision of the plan that reaches the device, and must
+	// pass it, with the program's own fields, to Reconfigure. An error refuses the revision. By default a device from
+	// LoadConfig applies a revision by itself, unless the measured channels' names, order, units, kinds or intervals
+	// change. Any other takes only its revocations and rotations, and reports whether it has the plan's channels.
 	ApplyRevision func(next Config) error
 
 	// file and plannedChannels are what LoadConfig has read, or nil.

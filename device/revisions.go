@@ -1,6 +1,7 @@
 package device
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,16 +16,12 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 )
 
-// errOwnConfig is why a device takes no revision.
-var errOwnConfig = errors.New("its program does not use device.LoadConfig")
-
 // revisionFollower keeps a device on the plan's newest revision.
 type revisionFollower struct {
-	// Follower is nil unless the Config is from LoadConfig.
 	*config.Follower[config.Device, *config.Device]
 	deliveries config.Deliveries
-	// The device's mutex guards the rest. status has been sent on the connection informed.
-	status   lan.RevisionStatus
+	// The device's mutex guards the rest. status is nil at first, and has been sent on the connection informed.
+	status   *lan.RevisionStatus
 	informed any
 }
 
@@ -34,15 +31,14 @@ func newRevisionFollower() revisionFollower {
 
 // startFollower needs the connections to have been started.
 func (d *Device) startFollower(ctx context.Context, started Config) {
-	if started.file == nil {
-		d.setRevisionStatus(lan.RevisionStatus{State: protocol.RevisionState{Problem: errOwnConfig.Error()}})
-		return
-	}
+	file := cmp.Or(started.file, &config.Device{
+		Credential: started.CredentialFile, DataDirectory: started.DataDirectory, Channels: "the plan's channel list",
+	})
 	apply := started.ApplyRevision
 	if apply == nil {
 		apply = d.applyCompatibleRevision
 	}
-	d.revisions.Follower = config.NewFollower(*started.file, config.FollowerOptions[config.Device]{
+	d.revisions.Follower = config.NewFollower(*file, config.FollowerOptions[config.Device]{
 		Apply: func(file config.Device) ([]string, error) {
 			next, err := newConfig(file)
 			if err != nil {
@@ -50,17 +46,20 @@ func (d *Device) startFollower(ctx context.Context, started Config) {
 			}
 			return nil, apply(next)
 		},
-		Probe: func(file config.Device) error { return d.probeGateways(ctx, file.Gateways) },
+		Probe: func(next config.Device) error {
+			if started.file == nil && started.ApplyRevision == nil {
+				return nil // The program's own gateways stay.
+			}
+			return d.probeGateways(ctx, next.Gateways)
+		},
 		Revoke: func(serials []string) {
-			next := d.getConfig()
-			next.credential = nil // The revision can have renewed it.
-			next.Revoked = slices.Compact(slices.Sorted(slices.Values(slices.Concat(next.Revoked, serials))))
-			if err := d.Reconnect(next); err != nil {
+			if err := d.addRevocations(serials); err != nil {
 				d.logger.Warn("the revocations of a refused revision were not applied", "error", err)
 			}
 		},
 		Report: func(state protocol.RevisionState, inUse *revision.Revision) {
-			d.setRevisionStatus(lan.NewRevisionStatus(state, inUse.ListObjects()))
+			status := &lan.RevisionStatus{State: state, HeldObjects: inUse.ListObjects()}
+			d.update(func(time.Duration) { d.revisions.status, d.revisions.informed = status, nil })
 		},
 		Logger: d.logger,
 	})
@@ -69,8 +68,8 @@ func (d *Device) startFollower(ctx context.Context, started Config) {
 
 // Reload reads the file that LoadConfig has read again, and applies it like a revision; see Config.ApplyRevision.
 func (d *Device) Reload() error {
-	if d.revisions.Follower == nil {
-		return fmt.Errorf("reload device %s: %w", d.name.Node, errOwnConfig)
+	if d.getConfig().file == nil {
+		return fmt.Errorf("reload device %s: its Config is not from LoadConfig", d.name.Node)
 	}
 	return d.revisions.ReloadFile()
 }
@@ -86,7 +85,7 @@ func (d *Device) getConfig() Config {
 func (d *Device) applyCompatibleRevision(planned Config) error {
 	next := d.getConfig()
 	if next.file == nil {
-		return errOwnConfig
+		return d.compareOwnConfig(next, planned)
 	}
 	if !slices.Equal(planned.Channels, next.plannedChannels) {
 		isWrittenAlike := func(a, b Channel) bool {
@@ -109,6 +108,27 @@ func (d *Device) applyCompatibleRevision(planned Config) error {
 	next.Revoked, next.file, next.plannedChannels = planned.Revoked, planned.file, planned.plannedChannels
 	next.CredentialFile, next.credential = planned.CredentialFile, nil
 	return d.Reconfigure(next)
+}
+
+// compareOwnConfig gives own, which the program has made, only the revocations and the credential of planned. It fails
+// if their channels differ.
+func (d *Device) compareOwnConfig(own, planned Config) error {
+	ownChannels, ownErr := own.validate()
+	plannedChannels, err := planned.validate()
+	if err = errors.Join(ownErr, err); err != nil {
+		return err
+	} else if ownChannels.Hash != plannedChannels.Hash {
+		return errors.New("its program has other channels than the plan, and does not use device.LoadConfig")
+	}
+	return d.addRevocations(planned.Revoked)
+}
+
+// addRevocations also takes over the credential on disk, which a revision can have renewed.
+func (d *Device) addRevocations(serials []string) error {
+	next := d.getConfig()
+	next.Revoked = slices.Compact(slices.Sorted(slices.Values(slices.Concat(next.Revoked, serials))))
+	next.credential = nil
+	return d.Reconnect(next)
 }
 
 // probeGateways fails unless the gateway in use is among addresses, or one of them accepts the device and
@@ -146,15 +166,11 @@ func (d *Device) probeGateway(ctx context.Context, address string, credential *p
 	return err
 }
 
-func (d *Device) setRevisionStatus(status lan.RevisionStatus) {
-	d.update(func(time.Duration) { d.revisions.status, d.revisions.informed = status, nil })
-}
-
 // sendRevisionStatus tells the gateway in use what it has not been told. The mutex is held, and Hello has been sent.
 func (d *Device) sendRevisionStatus() {
 	r, active := &d.revisions, d.gateways.GetActive()
-	if active != nil && r.informed != active && (r.status.AcceptsRevisions || r.status.State.Problem != "") {
+	if active != nil && r.informed != active && r.status != nil {
 		r.informed = active
-		active.Send(lan.Append(nil, &r.status))
+		active.Send(lan.Append(nil, r.status))
 	}
 }

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"sync"
+	"time"
 
 	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/link/dtls"
@@ -13,6 +15,9 @@ import (
 	"twinsync.example/twinsync/internal/ops/revision"
 	"twinsync.example/twinsync/internal/protocol"
 )
+
+// linkSettleTime exceeds the time in which a gateway notices an outage.
+const linkSettleTime = 5 * time.Second
 
 // reloadableKeys are the settings that applySettings changes.
 var reloadableKeys = []string{
@@ -29,7 +34,8 @@ func (g *Gateway) startFollower(started config.Gateway) {
 			g.applySettings(next)
 			return config.ListRestartKeys(started, next, reloadableKeys...), nil
 		},
-		Probe: g.probeReplicas,
+		Probe:   g.probeReplicas,
+		Confirm: g.confirmLinks,
 		Revoke: func(serials []string) {
 			if err := g.refreshCredential(); err != nil {
 				g.logger.Warn("keeping the credential in use", "error", err)
@@ -109,4 +115,19 @@ func (g *Gateway) probeReplicas(next config.Gateway) error {
 		return nil
 	}
 	return fmt.Errorf("it would reach no twin: %w", errors.Join(problems...))
+}
+
+// confirmLinks fails if next has changed the links, and the gateway is then cut off. A handshake does not show that of a
+// budget, for example.
+func (g *Gateway) confirmLinks(previous, next config.Gateway) error {
+	if previous.LinkKbps == next.LinkKbps && reflect.DeepEqual(previous.Links, next.Links) {
+		return nil
+	}
+	clock.Sleep(g.ctx, linkSettleTime)
+	for deadline := clock.Now() + dialTimeout; !g.isLinkUp(); {
+		if clock.Now() > deadline || !clock.Sleep(g.ctx, redialCheckInterval) {
+			return errors.New("it has lost its connection to shore with those links")
+		}
+	}
+	return nil
 }

@@ -270,6 +270,6 @@ func (s *replicaSession) handleDatagram(datagram []byte) error {
 		g.placement = placement
 		g.startSessions(g.listReplicas())
 	}
-	g.core.AnnounceRevision(placement.Revision)
+	g.core.AnnounceRevision(clock.Now(), placement.Revision)
 	return nil
 }

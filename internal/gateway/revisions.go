@@ -13,6 +13,8 @@ import (
 const (
 	// offerRetryInterval is the time until a node that has refused a revision gets it again. The cause can have ended.
 	offerRetryInterval = 10 * time.Second
+	// announcementTimeout ends the wait for a revision that a restore has lost. It spans several placements.
+	announcementTimeout = 20 * time.Second
 	// revisionFetchTimeout moves a download to the end of the queue, in case that its replica lacks the object.
 	revisionFetchTimeout = time.Minute
 	// Another device uploads a channel list if one has not applied it within listUploadTimeout. After
@@ -41,6 +43,8 @@ type revisionHolder struct {
 	// offeredNumber is the last revision that the node was offered, and retryTime when it may get that again.
 	offeredNumber uint64
 	retryTime     time.Duration
+	// Until pauseEndTime its last channel list can await shore's acceptance, and another would interrupt its lanes.
+	pauseEndTime time.Duration
 }
 
 func (h *revisionHolder) setStatus(status lan.RevisionStatus) {
@@ -49,7 +53,7 @@ func (h *revisionHolder) setStatus(status lan.RevisionStatus) {
 }
 
 func (h *revisionHolder) needsOffer(now time.Duration, number uint64) bool {
-	return h.status.AcceptsRevisions && h.status.State.Number < number &&
+	return h.hasStatus && h.status.State.Number < number && now >= h.pauseEndTime &&
 		(h.offeredNumber != number || now >= h.retryTime)
 }
 
@@ -64,7 +68,9 @@ type revisionFetch struct {
 // distributor fetches the newest revision of the site, each object at most once and only if a node lacks it, and
 // offers the gateway and its devices their parts.
 type distributor struct {
+	// announcedNumber is the highest that a replica has served lately, and announcedTime when one last said so.
 	announcedNumber uint64
+	announcedTime   time.Duration
 	// site is the manifest of announcedNumber, or nil until it has arrived. parts holds its devices' objects.
 	site  *revision.Revision
 	parts map[string]revision.DevicePart
@@ -84,9 +90,12 @@ type distributor struct {
 }
 
 // AnnounceRevision reports that a replica serves the revision with number.
-func (c *Core) AnnounceRevision(number uint64) {
+func (c *Core) AnnounceRevision(now time.Duration, number uint64) {
 	r := &c.revisions
-	if number <= r.announcedNumber || c.options.Revisions.Verifier == nil {
+	if number < r.announcedNumber && now-r.announcedTime < announcementTimeout || c.options.Revisions.Verifier == nil {
+		return
+	}
+	if r.announcedTime = now; number == r.announcedNumber {
 		return
 	}
 	for _, fetch := range r.fetches {
@@ -97,7 +106,7 @@ func (c *Core) AnnounceRevision(number uint64) {
 
 // SetOwnRevision reports the gateway's state, and the revision that it runs or nil.
 func (c *Core) SetOwnRevision(state protocol.RevisionState, inUse *revision.Revision) {
-	c.revisions.own.setStatus(lan.NewRevisionStatus(state, inUse.ListObjects()))
+	c.revisions.own.setStatus(lan.RevisionStatus{State: state, HeldObjects: inUse.ListObjects()})
 	c.revisions.ownRevision = inUse
 }
 
@@ -119,9 +128,12 @@ func (c *Core) distributeRevision(now time.Duration) {
 		// A device that has left the plan gets the manifest alone, and says so.
 		var hashes []revision.Hash
 		var upload *listUpload
+		hasNewList := false
 		if part, found := r.parts[d.name]; found {
 			hashes = part.ListHashes()
-			upload = r.findUnfinishedUpload(&d.revision, part.Channels)
+			if hasNewList = !slices.Contains(d.revision.status.HeldObjects, string(part.Channels)); hasNewList {
+				upload = r.findUnfinishedUpload(part.Channels)
+			}
 		}
 		if upload != nil && upload.isInProgress(now, r.site.Number) {
 			continue
@@ -130,7 +142,9 @@ func (c *Core) distributeRevision(now time.Duration) {
 			if upload != nil {
 				*upload = listUpload{&d.revision, now + listUploadTimeout, upload.attemptCount + 1}
 			}
-			r.registrationEndTime = now + listUploadTimeout
+			if hasNewList {
+				r.registrationEndTime, d.revision.pauseEndTime = now+listUploadTimeout, now+listUploadTimeout
+			}
 			d.send(&lan.Revision{AssignsUpload: upload != nil, Data: data})
 			r.offerTime = now + time.Duration(len(data)/modelPartSize)*TickInterval + 1
 		}
@@ -149,11 +163,9 @@ func (u *listUpload) isInProgress(now time.Duration, number uint64) bool {
 	return now < u.deadline && !u.uploader.status.State.NeedsAction(number)
 }
 
-// findUnfinishedUpload returns nil if holder has the list with hash, or no further device is to upload it.
-func (r *distributor) findUnfinishedUpload(holder *revisionHolder, hash revision.Hash) *listUpload {
-	if slices.Contains(holder.status.HeldObjects, string(hash)) {
-		return nil
-	} else if r.uploads[hash] == nil {
+// findUnfinishedUpload returns nil if no further device is to upload the list with hash.
+func (r *distributor) findUnfinishedUpload(hash revision.Hash) *listUpload {
+	if r.uploads[hash] == nil {
 		r.uploads[hash] = &listUpload{}
 	}
 	upload := r.uploads[hash]

@@ -42,8 +42,6 @@ func (s RevisionState) DescribeDifference(plannedNumber uint64) string {
 		return ""
 	case s.RefusedNumber >= plannedNumber && s.Number < plannedNumber:
 		return fmt.Sprintf("cannot use revision %d: %s", s.RefusedNumber, s.Problem)
-	case s.Number == 0 && s.Problem != "":
-		return "runs no revision: " + s.Problem
 	case s.Number == 0:
 		return fmt.Sprintf("has not confirmed revision %d", plannedNumber)
 	case s.Number != plannedNumber:
@@ -54,10 +52,9 @@ func (s RevisionState) DescribeDifference(plannedNumber uint64) string {
 	return s.Problem
 }
 
-// NeedsAction reports whether the node has met the revision with plannedNumber, or takes none, and still differs.
+// NeedsAction reports whether the node has met the revision with plannedNumber, and still differs.
 func (s RevisionState) NeedsAction(plannedNumber uint64) bool {
-	takesNone := s.Number == 0 && s.RefusedNumber == 0 && s.Problem != ""
-	return s.DescribeDifference(plannedNumber) != "" && (takesNone || max(s.Number, s.RefusedNumber) >= plannedNumber)
+	return s.DescribeDifference(plannedNumber) != "" && max(s.Number, s.RefusedNumber) >= plannedNumber
 }
 
 // Append appends the state with its length, so that a reader skips the fields of a later release.

@@ -217,7 +217,7 @@ func (s *simulation) deliverToGateway(packet linkemu.Packet) {
 	if g := session.gateway; g.isRunning && !g.isIsolated() && g.paths[session.pathIndex].session == session {
 		g.inbox.add(s.now, func() {
 			// This stands in for the placement datagram.
-			g.core.AnnounceRevision(s.rollout.site.GetNumber())
+			g.core.AnnounceRevision(g.getNow(), s.rollout.site.GetNumber())
 			g.require(g.core.HandleDatagram(g.getNow(), session.pathIndex, datagram))
 		})
 	}

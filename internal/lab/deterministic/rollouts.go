@@ -138,8 +138,9 @@ func (d *deviceProcess) applyRevision(offer *lan.Revision) error {
 func (d *deviceProcess) sendRevisionStatus() {
 	if active := d.getActiveConnection(); len(d.Rollouts) > 0 && active != nil && active != d.informedConnection {
 		d.informedConnection = active
-		active.Send(lan.Append(nil,
-			new(lan.NewRevisionStatus(protocol.RevisionState{Number: d.inUse.GetNumber()}, d.inUse.ListObjects()))))
+		active.Send(lan.Append(nil, &lan.RevisionStatus{
+			State: protocol.RevisionState{Number: d.inUse.GetNumber()}, HeldObjects: d.inUse.ListObjects(),
+		}))
 	}
 }
 

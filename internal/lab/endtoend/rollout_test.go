@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"testing"
 
+	"twinsync.example/twinsync/device"
 	"twinsync.example/twinsync/internal/base/atomicfile"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/ops/deploy"
@@ -189,6 +190,55 @@ func TestNodesKeepThePreviousRevisionIfTheNextWouldCutThemOff(t *testing.T) {
 	o.expectRefusal(fmt.Sprint("twin-2 answers at 127.0.0.1:", port+2), "rollout")
 	o.plan.Twins[1].Port = port
 	o.expectHistory(speedStream, pump.finish())
+}
+
+func TestGatewayReturnsToThePreviousRevisionAfterALinkThatCarriesNothing(t *testing.T) {
+	o, pump := startRolloutSite(t)
+	planned := &o.plan.Sites[0]
+	planned.Devices[0].Channels, planned.LinkKbps = "channels.csv", 0
+	planned.Links = []config.Link{{Name: "primary", RateKbps: 4000, DailyBudgetMB: 1e-6}}
+	o.applyPlan()
+	_, _ = o.tryCommand("rollout") // The gateway can count as offline before it returns.
+	o.waitForStatus("it has lost its connection to shore")
+	o.run("1 of 1 gateways, 1 of 1 devices", "rollout", "undo")
+	o.expectHistory(speedStream, pump.finish())
+}
+
+// openPump opens the device in the test's process, with the Config of its directory after edit.
+func (s *site) openPump(edit func(*device.Config)) {
+	settings := expect.Must(device.LoadConfig(s.getPath(deviceNode, "config.yaml")))
+	edit(&settings)
+	opened := expect.Must(device.Open(settings))
+	s.t.Cleanup(func() { expect.NoError(s.t, opened.Close()) })
+	s.requireSuccess(opened.Write(device.Float("speed", 1)))
+	s.waitForStatus("1 connected, 0 disconnected, 0 never connected; 0 with problems")
+}
+
+func TestProgramFollowsBoundsAndRefusesOtherChannels(t *testing.T) {
+	t.Parallel()
+	o := newSite(t, deploy.DeviceGroup{}).newOperator()
+	o.openPump(func(*device.Config) {})
+	o.applyBound(1)
+	o.run("1 of 1 devices", "rollout")
+	waitUntil(t, func() error { return findText(o.runCommand("get", speedStream, "--json"), `"nominalBound":1,`) })
+	o.requireSuccess(os.WriteFile(filepath.Join(o.directory, "channels.csv"), []byte(channelList+"load,kN,1,1,low\n"),
+		0o600))
+	o.run("", "apply")
+	o.expectRefusal("its program cannot change its channels", "rollout")
+}
+
+func TestProgramWithItsOwnConfigRotatesAndReportsOtherBounds(t *testing.T) {
+	t.Parallel()
+	o := newSite(t, deploy.DeviceGroup{}).newOperator()
+	o.openPump(func(loaded *device.Config) {
+		*loaded = device.Config{
+			CredentialFile: loaded.CredentialFile, DataDirectory: loaded.DataDirectory, Gateways: loaded.Gateways,
+			Channels: loaded.Channels,
+		}
+	})
+	o.run("Every credential is replaced", "rollout", "rotate")
+	o.applyBound(1)
+	o.expectRefusal("its program has other channels than the plan", "rollout")
 }
 
 // The second site's replicas are on other twins than the catalog's quorum.

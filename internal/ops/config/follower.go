@@ -12,14 +12,19 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"go.yaml.in/yaml/v4"
 
 	"twinsync.example/twinsync/internal/base/atomicfile"
+	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/ops/pki"
 	"twinsync.example/twinsync/internal/ops/revision"
 	"twinsync.example/twinsync/internal/protocol"
 )
+
+// revertedRetryInterval is long because each attempt cuts the node off. The first can have met an unrelated outage.
+const revertedRetryInterval = 10 * time.Minute
 
 // FollowerOptions connect a Follower to its node. No two of the functions run concurrently.
 type FollowerOptions[Settings any] struct {
@@ -28,6 +33,8 @@ type FollowerOptions[Settings any] struct {
 	Apply func(next Settings) (restartKeys []string, err error)
 	// Probe, if set, precedes Apply for a delivered revision. It fails if next would cut the node off.
 	Probe func(next Settings) error
+	// Confirm, if set, follows Apply for a delivered revision. If it fails, the node returns to previous.
+	Confirm func(previous, next Settings) error
 	// Revoke receives the revocations of a delivered revision that the node cannot use. It also takes over the
 	// credential on disk.
 	Revoke func(serials []string)
@@ -53,6 +60,9 @@ type Follower[Settings any, Pointer nodePointer[Settings]] struct {
 	current Settings
 	// renewal holds what the last revision has done to the credential: the fields of a rotation, and any Problem.
 	renewal protocol.RevisionState
+	// revertedNumber is the last revision that Confirm has failed for. It is not tried again before retryTime.
+	revertedNumber uint64
+	retryTime      time.Duration
 	// inUse and state are those of current. The latter also has the last refusal.
 	inUse atomic.Pointer[revision.Revision]
 	state atomic.Pointer[protocol.RevisionState]
@@ -148,7 +158,7 @@ func (f *Follower[Settings, Pointer]) Deliver(data []byte) error {
 		return err
 	}
 	inUse := f.GetRevision()
-	if offered.Number <= inUse.GetNumber() {
+	if offered.Number <= inUse.GetNumber() || offered.Number == f.revertedNumber && clock.Now() < f.retryTime {
 		return nil
 	}
 	f.renewCredential(&f.current, offered)
@@ -174,10 +184,18 @@ func (f *Follower[Settings, Pointer]) applyDelivered(offered *revision.Revision)
 		}
 	}
 	restartKeys, err := f.options.Apply(next)
-	if err == nil {
-		f.setCurrent(next, restartKeys)
+	if err != nil {
+		return err
 	}
-	return err
+	if f.options.Confirm != nil {
+		if err := f.options.Confirm(f.current, next); err != nil {
+			f.revertedNumber, f.retryTime = offered.Number, clock.Now()+revertedRetryInterval
+			_, revertErr := f.options.Apply(f.current)
+			return errors.Join(err, revertErr)
+		}
+	}
+	f.setCurrent(next, restartKeys)
+	return nil
 }
 
 // renewCredential takes the step that source, which may be nil, asks of the credential of settings. Like a revocation,
@@ -203,12 +221,19 @@ func (f *Follower[Settings, Pointer]) renewCredential(settings *Settings, source
 	}
 }
 
-// load fills next from the node's file and source.
-func (f *Follower[Settings, Pointer]) load(next *Settings, source *revision.Revision) error {
-	if f.path == "" {
-		return errors.New("its settings are not from a configuration file")
+// newLoader takes the local settings from the node's file, or without one from those in force.
+func (f *Follower[Settings, Pointer]) newLoader() (*nodeLoader, error) {
+	if f.path != "" {
+		return newNodeLoader(f.path, Pointer(new(Settings)))
 	}
-	loader, err := newNodeLoader(f.path, Pointer(next))
+	current := Pointer(&f.current)
+	text, _, err := Split(current)
+	return &nodeLoader{text: text, credentialPath: current.getCredentialPath(), role: current.getRole()}, err
+}
+
+// load fills next from the node's local settings and source.
+func (f *Follower[Settings, Pointer]) load(next *Settings, source *revision.Revision) error {
+	loader, err := f.newLoader()
 	if err != nil {
 		return err
 	} else if loader.isStandalone {
@@ -252,9 +277,9 @@ func (f *Follower[Settings, Pointer]) setCurrent(settings Settings, restartKeys 
 	f.setState(state)
 }
 
-// saveCache writes the revision in force to path, unless it is there.
+// saveCache writes the revision in force to path, unless it is there or no Load would read it.
 func saveCache(path string, origin *Origin) error {
-	if origin.inUse == nil {
+	if origin.inUse == nil || origin.path == "" {
 		return nil
 	}
 	data := origin.inUse.Encode()

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -55,7 +56,7 @@ func TestOlderStateUndoesNothing(t *testing.T) {
 	var twin config.Twin
 	expect.NoError(t, config.Load(filepath.Join(directory, "twin-2/config.yaml"), &twin))
 	expect.Equal(t, "generation has risen", twin.Topology.Generation > applied.Generation, true)
-	expect.Equal(t, "last revocation", twin.Revoked[len(twin.Revoked)-1], serial)
+	expect.Equal(t, "the credential in use is revoked", slices.Contains(twin.Revoked, serial), true)
 }
 
 func TestReductionsNeedConsentWithoutTheNodeDirectories(t *testing.T) {

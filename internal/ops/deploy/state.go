@@ -29,7 +29,7 @@ type state struct {
 	FormerReplicas map[string][]string `yaml:"former_replicas,omitempty"`
 	// Credentials maps a node's directory to its current credential.
 	Credentials map[string]issuedCredential `yaml:"credentials"`
-	// Revoked is config.Twin.Revoked. It only grows.
+	// Revoked is config.Twin.Revoked. It only grows, and is sorted.
 	Revoked []string `yaml:"revoked"`
 	// RevokedRoles holds the role of each element of Revoked for which that is known.
 	RevokedRoles map[string]pki.Role `yaml:"revoked_roles,omitempty"`
@@ -87,12 +87,15 @@ func newState() state {
 	}
 }
 
-func (s *state) isRevoked(secretID string) bool { return slices.Contains(s.Revoked, secretID) }
+func (s *state) isRevoked(secretID string) bool {
+	_, isRevoked := slices.BinarySearch(s.Revoked, secretID)
+	return isRevoked
+}
 
 func (s *state) addRevoked(secretIDs ...string) {
 	for _, id := range secretIDs {
-		if !s.isRevoked(id) {
-			s.Revoked = append(s.Revoked, id)
+		if index, isRevoked := slices.BinarySearch(s.Revoked, id); !isRevoked {
+			s.Revoked = slices.Insert(s.Revoked, index, id)
 		}
 	}
 }
@@ -115,6 +118,7 @@ func (s *state) listRevoked(site string, roles ...pki.Role) []string {
 
 // Complete implements config.File.
 func (s *state) Complete(string) error {
+	slices.Sort(s.Revoked)
 	if s.Version != stateVersion {
 		return fmt.Errorf("version %d is not supported: this build reads version %d", s.Version, stateVersion)
 	}

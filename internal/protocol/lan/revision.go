@@ -10,19 +10,12 @@ import (
 // RevisionStatus follows a connection's first Hello, and each change of what it says.
 type RevisionStatus struct {
 	State protocol.RevisionState
-	// AcceptsRevisions is false for a device whose program makes its own settings.
-	AcceptsRevisions bool
 	// HeldObjects holds the hashes of the objects that a Revision may leave out.
 	HeldObjects []string
 }
 
-// NewRevisionStatus returns the status of a node that accepts revisions.
-func NewRevisionStatus(state protocol.RevisionState, heldObjects []string) RevisionStatus {
-	return RevisionStatus{State: state, AcceptsRevisions: true, HeldObjects: heldObjects}
-}
-
 func (m *RevisionStatus) appendBody(dst []byte) []byte {
-	dst = wire.AppendBool(m.State.Append(append(dst, kindRevisionStatus)), m.AcceptsRevisions)
+	dst = m.State.Append(append(dst, kindRevisionStatus))
 	dst = binary.AppendUvarint(dst, uint64(len(m.HeldObjects)))
 	for _, hash := range m.HeldObjects {
 		dst = wire.AppendString(dst, hash)
@@ -31,7 +24,7 @@ func (m *RevisionStatus) appendBody(dst []byte) []byte {
 }
 
 func (m *RevisionStatus) readBody(reader *wire.Reader) {
-	m.State, m.AcceptsRevisions = protocol.ReadRevisionState(reader), reader.ReadBool()
+	m.State = protocol.ReadRevisionState(reader)
 	for count := reader.ReadCount(); count > 0 && reader.Err() == nil; count-- {
 		m.HeldObjects = append(m.HeldObjects, reader.ReadString())
 	}

@@ -1,0 +1,61 @@
+# Signed revisions, the catalog and rollouts
+
+## Problem
+
+One changed bound took 1,200 logins for 600 turbines, and nothing noticed a turbine that was missed. Each node had a
+complete copy of its configuration. Two operators with their own copies of
+the deployment directory overwrote each other silently.
+
+## Decisions
+
+| Question | Options | Choice and reason |
+| --- | --- | --- |
+| What travels | New types for each part, or the nodes' present YAML without a list of local keys | The YAML. The same loader validates it, and a new setting travels without further code. The cost is that a new secret must be put on the list. |
+| Unit of transfer | One bundle per site, or a manifest with content-addressed objects | Objects. A removed token changes no site's object, so only a manifest of about 300 bytes, plus the names, crosses a metered link. Objects are hashed after compression, so every replica serves the same bytes and a download can resume from another. |
+| Who signs what | One manifest, or one per site | One per site too. A device would otherwise need the hashes of 300 sites to verify its own. |
+| Order | A compare-and-swap on a number in the request, or ancestors in the signed manifest | Ancestors. A number in the request protects only the API, and a copied directory would still overwrite a colleague. |
+| The catalog's placement | Its own field, or the replicas of the first site | The first site's. It inherits zones and draining, an old topology has one at once, and `restore` and `recover` of that site cover it without a new procedure. |
+| Twins without the catalog | A replica on every twin, or a request to a peer | A request, started by the topology's generation, which every envelope already carries. It also spreads a directory's revision while the catalog has no quorum. |
+| Undo | Sign the previous content again, or render the previous plan again | Render. Old content would drop a new site's replicas, shorten a retention without asking, and lock out a replaced token. Rendering reuses every check of `apply`. |
+| A revision that cuts a node off | Apply and revert on silence, or probe first | Probe first, since an attempt then costs no blind time and can be repeated every 10 s. A handshake cannot show an exhausted budget, so a change of links is also reverted, and retried only after 10 minutes. |
+| The operator's login | An admin token, or a short-lived token signed by the authority | Both. With tokens alone, the rollout that replaces the admin token could not authenticate. |
+| Reports | A field of the device's health, or a report of its own | Its own. Health is limited to 100 bytes a second, so 600 devices would take over a minute. Names are front-coded and grouped by state, at about 3 bytes each. |
+
+A source's URL does not travel, but its addresses do. A device therefore refuses a revision whose digest of the local
+source settings differs from its file's: it would read one server's addresses from another.
+
+A program with its own `Config` first reported only that it takes no revisions. That made `status` and every `rollout`
+fail for good on a documented use. It now compares its channels with the plan's.
+
+## Blind time of a changed bound
+
+`Device.Reconfigure` stopped a changed lane for three round trips: until its last frames were saved, until shore had asked
+for the list, and until it had accepted it. `BenchmarkRollout` halves and restores every bound of 600 simulated turbines,
+at 4 Mbps, 300 ms and 1% loss.
+
+| Change | Blind time | Highest `high` lag |
+| --- | --- | --- |
+| None | 970 ms | 2,897 ms |
+| The registration names the frames that precede it, and shore orders them. One device uploads the list unasked, and the others follow it. | 679 ms | 2,635 ms |
+| Also one copy of control blocks and directives | 0 and 194 ms, in two seeds | 1,683 and 2,168 ms |
+
+The first change alone gave 0 ms for 20 turbines, against 388 ms, which suggested that it was enough. With 600, some
+directive is always lost, and its repair holds up the whole feed for up to two round trips.
+
+- Copies of all control blocks, at all times, failed four of the gateway's fade tests. They are now sent only while a
+  rollout is under way.
+- Starting the new segment on the registration's acknowledgement, without its directive, was rejected: a keyframe could be
+  decoded against the former list, with only a 16-bit checksum to stop it, and it would lack the new list's guards.
+- Keeping the former segment live until the acceptance would remove the wait altogether, and is what a round trip above
+  1 s needs. It makes a row's list differ between its live frame and its spool, so it was not tried.
+- A second revision within that wait interrupted the lane. A gateway now leaves a device 3 s after each new list.
+
+## Rotation
+
+| Question | Choice and reason |
+| --- | --- |
+| Who vouches for a request | The node signs it with its present key. If the gateway vouched, a stolen gateway credential would yield device credentials that outlive its revocation. The state keeps each public key, so a request has 170 bytes and not 600. |
+| Delivery of certificates | One object per site, which the gateway splits. Objects are fetched one per round trip, so 600 would take minutes. |
+| Where a node keeps it | A file beside the installed credential, tied to its serial number. Overwriting the credential would let the next `install` bring back a revoked one. |
+| A new authority | Every node must trust it before any certificate is issued. Cross-signing would spare offline nodes that wait, but lengthens every DTLS handshake. Clients need the new `ca.pem` in between, so it takes two commands. |
+| Sessions | A gateway replaces each session before it reports its new certificate. Otherwise the revocation ends all three at once, and a handshake takes 1.5 s. |
