@@ -66,6 +66,7 @@ func (n *Node) startAPI(settings config.Twin) error {
 	}
 	n.api = api.New(api.Options{
 		Backend:       n,
+		AwaitsTokens:  n.awaitsRevision,
 		Rollouts:      rolloutService{n},
 		Authority:     n.credential,
 		ToleratesStop: n.toleratesStop,

@@ -50,6 +50,7 @@ type Node struct {
 	apiCertificate atomic.Pointer[tls.Certificate]
 	alertMetrics   *alertmanager.Metrics
 	follower       *config.Follower[config.Twin, *config.Twin]
+	startGate      startGate
 	// inForce holds the settings of the last reload or revision.
 	inForce atomic.Pointer[config.Twin]
 	served  atomic.Pointer[servedRevision]

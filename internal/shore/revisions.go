@@ -98,6 +98,7 @@ func (n *Node) followRevisions(ctx context.Context) {
 	var triedNumber uint64
 	var retryTime time.Duration
 	for clock.Sleep(ctx, directoryInterval) {
+		n.awaitsRevision() // Without a request too, the gate must open before the next rollout.
 		state := n.getCatalogState()
 		number := max(state.GetHead().Number, n.Cluster.GetNewestGeneration())
 		inForce := n.inForce.Load()

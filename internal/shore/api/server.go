@@ -55,6 +55,8 @@ const (
 type Options struct {
 	Backend Backend
 	Tokens  []config.Token
+	// AwaitsTokens, if set, reports that the node is about to get newer tokens, and accepts none until then.
+	AwaitsTokens func() bool
 	// Rollouts, if set, is served too.
 	Rollouts twinsyncv1connect.RolloutServiceHandler
 	// Authority, if set, makes what it has signed a token with the admin role.
@@ -75,6 +77,7 @@ type Options struct {
 type Server struct {
 	backend       Backend
 	toleratesStop func() bool
+	awaitsTokens  func() bool
 	authority     pki.Verifier
 	logger        *slog.Logger
 	tokens        atomic.Pointer[[]config.Token]
@@ -103,6 +106,7 @@ func New(options Options) *Server {
 	s := &Server{
 		backend:        options.Backend,
 		toleratesStop:  options.ToleratesStop,
+		awaitsTokens:   options.AwaitsTokens,
 		authority:      options.Authority,
 		logger:         cmp.Or(options.Logger, slog.Default()),
 		mux:            http.NewServeMux(),
