@@ -13,7 +13,11 @@ import (
 
 // replaceSpool registers a start of device with an empty spool.
 func (f *fixture) replaceSpool(device *testDevice) *testDevice {
-	next := device.restart(f.t, newTestChannels())
+	return f.replaceSpoolAndList(device, newTestChannels())
+}
+
+func (f *fixture) replaceSpoolAndList(device *testDevice, channels []schema.Channel) *testDevice {
+	next := device.restart(f.t, channels)
 	next.register.InstallationID++
 	next.register.BootCount, next.register.CleanFromCount, next.register.EarlierBoots = 1, 1, nil
 	for f.register(next).Status != protocol.Accepted {
@@ -213,4 +217,28 @@ func TestEstimatedTimesOfAReplacedSpoolMarkNoRegularSamplesOfAnEarlierRun(t *tes
 	f.replaceSpool(second)
 	f.expectGaps("speed", startMs+1500,
 		history.Gap{FromMs: startMs + 1000, ToMs: startMs + 1500, Reason: history.GapLost, IsUncertain: true})
+}
+
+func TestDestroyedRowsOfAChannelThatHasJustChangedItsLaneAreLost(t *testing.T) {
+	f := newFixture(t, Options{})
+	listChannels := func(priority schema.Priority) []schema.Channel {
+		return []schema.Channel{{Name: "speed"}, {Name: "moved", Priority: priority},
+			{Name: "kept", Priority: schema.Low}}
+	}
+	device, edited := f.addDevice("a", listChannels(schema.Normal)...), f.addDevice("b", listChannels(schema.Low)...)
+	f.runLive(device.startSegment(schema.High, false), 1000)
+	for _, priority := range []schema.Priority{schema.Normal, schema.Low} {
+		f.save(device.startSegment(priority, false).encodeRange(startMs, startMs+1000)...)
+	}
+	device.getRun().Lists = append(device.getRun().Lists,
+		protocol.RunList{FirstIndex: 10, SchemaHash: edited.schema.Hash})
+	device.schema, device.register.SchemaHash = edited.schema, edited.schema.Hash
+	f.register(device)
+	f.runLive(device.startSegment(schema.High, false), 3500)
+	next := f.replaceSpoolAndList(device, listChannels(schema.Low))
+	f.saveCheckpoint(next)
+	resumedMs := f.nowMs
+	f.runLive(next.startSegment(schema.Low, false), 1000)
+	f.expectGaps("moved", resumedMs,
+		history.Gap{FromMs: startMs + 901, ToMs: resumedMs, Reason: history.GapLost, IsUncertain: true})
 }

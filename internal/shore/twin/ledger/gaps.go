@@ -276,6 +276,13 @@ func (l *Ledger) appendEndTimes(
 	if lastMs == 0 && c.Start == r.firstIndex && r.keptEnd < r.knownEnd && r.oldestMs != 0 {
 		lastMs = r.oldestMs - 1
 	}
+	// A channel that has joined the lane has no sample in it. Its destroyed rows follow the lane's last frame.
+	if lastMs == 0 && c.index >= 0 && max(c.Start, r.keptEnd) < r.knownEnd && r.oldestMs != 0 {
+		dst = history.AppendUnlessEmpty(dst, history.MissingTimes{
+			FirstMs: max(c.limits.getNewestMs()+1, r.oldestMs), LastMs: r.newestMs,
+			IsLost: true, IsUncertain: true, HasAcceptedSamples: true,
+		})
+	}
 	lastMs = cmp.Or(lastMs, r.findNewestMs())
 	if lastMs == 0 && !r.isKept {
 		// The source's timestamps can precede the registration too.
