@@ -31,7 +31,6 @@ import (
 	"twinsync.example/twinsync/internal/shore/api/admission"
 	"twinsync.example/twinsync/internal/shore/api/apierror"
 	"twinsync.example/twinsync/internal/shore/api/jsoncodec"
-	"twinsync.example/twinsync/internal/shore/api/live"
 	"twinsync.example/twinsync/internal/shore/api/prometheus"
 )
 
@@ -41,6 +40,8 @@ const (
 	maxAnonymousRequestSize = 4 << 10
 	maxHeaderSize           = 64 << 10
 	readTimeout             = 30 * time.Second
+	// shutdownTimeout is the time that requests in progress get to finish.
+	shutdownTimeout = time.Second
 	// sendTimeout disconnects a client that accepts no data. A history stream gets less, because
 	// it pins a view of the store.
 	sendTimeout        = 2 * time.Minute
@@ -231,7 +232,7 @@ func (s *Server) Serve(listener net.Listener, tlsConfig *tls.Config) error {
 // short time to finish. When it returns, no request uses the Backend.
 func (s *Server) Shutdown(ctx context.Context) (err error) {
 	s.endLifetime()
-	ctx, cancel := context.WithTimeout(ctx, live.BarrierTimeout)
+	ctx, cancel := context.WithTimeout(ctx, shutdownTimeout)
 	defer cancel()
 	if s.http.Shutdown(ctx) != nil {
 		err = s.http.Close()

@@ -44,8 +44,11 @@ var (
 	ErrPeerReady = errors.New("a peer is ready")
 )
 
-// BarrierTimeout is above an election, so a read usually waits through one.
-const BarrierTimeout = time.Second
+const (
+	// BarrierTimeout is above an election between distant zones, so a read usually waits through one.
+	BarrierTimeout = 1500 * time.Millisecond
+	verifyTimeout  = time.Second
+)
 
 // Site is a replica on this node.
 type Site struct {
@@ -80,7 +83,7 @@ func (s *Site) WaitForQuorum(ctx context.Context) error {
 func (s *Site) BeginRead() (verify func(context.Context) error) {
 	verifyReplica := s.Replica.BeginRead()
 	return func(ctx context.Context) error {
-		ctx, cancel := context.WithTimeout(ctx, BarrierTimeout)
+		ctx, cancel := context.WithTimeout(ctx, verifyTimeout)
 		defer cancel()
 		if err := verifyReplica(ctx); err != nil {
 			return apierror.New(connect.CodeUnavailable, "site %q: %w", s.Name, err)
