@@ -161,3 +161,22 @@ func TestRandomFaultsDuringMaintenance(t *testing.T) {
 		})
 	}
 }
+
+func TestBusySiteKeepsItsReplayShortOnlyWhileATwinIsExcluded(t *testing.T) {
+	s := newSimulation(t, 1, 3, clustertest.NewSite(site, 0, 1, 2))
+	s.editOptions = func(options *core.Options) { options.SnapshotInterval = time.Hour }
+	s.start(s.hosts...)
+	s.waitForConvergence()
+	h := s.hosts[0]
+	countSnapshotsUnderLoad := func() uint64 {
+		previous := s.getStatus(h, site).SnapshotCount
+		for range 50 {
+			h.driver.Propose(s.getLocalTime(h), site, fmt.Appendf(nil, "%20000d", s.now))
+			s.run(100 * time.Millisecond)
+		}
+		return s.getStatus(h, site).SnapshotCount - previous
+	}
+	expect.Equal(t, "snapshot count with three twins", countSnapshotsUnderLoad(), 0)
+	s.kill(s.hosts[2])
+	expect.Equal(t, "snapshot count with two twins", countSnapshotsUnderLoad(), 4)
+}

@@ -91,6 +91,7 @@ func (a *applier) appendEntry(entries []committedEntry, entry *raftpb.Entry) ([]
 		return nil, err
 	}
 	a.replica.proposer.releaseCommands(data.marks)
+	a.replica.snapshots.replay.addCommands(data.commands)
 	a.dispatched.TimeMs = max(a.dispatched.TimeMs, data.timeMs)
 	return append(entries, committedEntry{
 		Entry: Entry{

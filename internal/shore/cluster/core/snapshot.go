@@ -28,6 +28,7 @@ type snapshotter struct {
 	running, requested []ExportCallback
 	// unverified is the snapshot in progress, from the end of its write until it is adopted or dropped.
 	unverified *writtenSnapshot
+	replay     replayLimit
 }
 
 type writtenSnapshot struct {
@@ -80,7 +81,7 @@ func (s *snapshotter) startIfDue() {
 	period := s.getPeriod()
 	isDue := s.period != 0 && period != s.period && r.applier.dispatched.Index > r.log.Snapshot.Index
 	s.period = period
-	if isDue || len(s.requested) > 0 {
+	if isDue || len(s.requested) > 0 || s.replay.isExceeded() && r.exclusion.findBoundPeer() != nil {
 		s.start()
 	}
 }
@@ -88,12 +89,13 @@ func (s *snapshotter) startIfDue() {
 // start captures the state between two apply jobs, and writes it in the background.
 func (s *snapshotter) start() {
 	r, n := s.replica, s.replica.node
-	s.isRunning = true
+	s.isRunning, s.replay.commandBytes = true, 0
 	s.running, s.requested = s.requested, nil
 	snapshot, exports := r.applier.dispatched, make([]*storage.Export, len(s.running))
 	var writeState func(io.Writer) error
 	var agreement storage.Agreement
 	var lastEntryIndex uint64
+	var stateBytes int
 	capture := func() (err error) {
 		agreement, lastEntryIndex = r.applier.jobAgreement, r.verifier.gate.startedIndex.Load()
 		writeState, err = r.applier.machine.Snapshot()
@@ -103,7 +105,8 @@ func (s *snapshotter) start() {
 		return err
 	}
 	write := func() (err error) {
-		snapshot.FileID, err = n.disk.WriteState(agreement, writeState)
+		snapshot.FileID, err = n.disk.WriteState(agreement,
+			func(output io.Writer) error { return writeState(countingWriter{output, &stateBytes}) })
 		for index := 0; index < len(exports) && err == nil; index++ {
 			err = exports[index].Attach(snapshot)
 		}
@@ -111,6 +114,7 @@ func (s *snapshotter) start() {
 	}
 	r.submitMachineJob(&r.applier.queue, capture, func() {
 		r.submitMachineJob(&s.queue, write, func() {
+			s.replay.stateBytes = stateBytes
 			s.unverified = &writtenSnapshot{snapshot, exports, lastEntryIndex, n.uptime + verifyTimeout}
 		})
 	})
