@@ -216,7 +216,7 @@ func (d *Device) flush(now time.Duration) {
 	if d.sender.HasBackfill(now) {
 		d.requestBackfill()
 	}
-	if deadline := d.gateways.GetDeadline(); deadline != d.timerDeadline {
+	if deadline := min(d.gateways.GetDeadline(), d.sender.GetComputeDeadline()); deadline != d.timerDeadline {
 		d.timerDeadline = deadline
 		d.timer.Reset(deadline - now)
 	}
@@ -246,6 +246,7 @@ func (d *Device) Close() error {
 		d.mutex.Unlock()
 		return nil
 	}
+	d.sender.FlushComputed(clock.Now())
 	d.isClosed = true
 	d.timer.Stop()
 	d.mutex.Unlock()

@@ -31,6 +31,7 @@ func (d *Device) WaitUntilLive(ctx context.Context) error {
 
 // waitForShore calls isPending with the mutex held and the spool's end at the start of the wait.
 func (d *Device) waitForShore(ctx context.Context, isPending func(endIndex uint64) bool) error {
+	d.update(d.sender.FlushComputed)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	endIndex := d.spool.EndIndex()

@@ -26,8 +26,10 @@ comparisons in 500 bytes would take 2^80 steps. The limit is therefore on operat
 
 Evaluating each row was the first idea. With a timestamp per tag, it shows the new power beside the old wind for a few
 milliseconds of every scan, which raises alarms without a delay. The sender now looks ahead in the scan, and evaluates in the
-row of the last input. An input that comes in a later write, as with one MQTT topic per tag, cannot be awaited. Its result
-follows 1 ms later, so a rule on such a channel needs an on delay.
+row of the last input. The first version assumed that an input in a later write cannot be awaited, and corrected the result 1 ms
+later. An independent test then fed an ordinary table with a row per tag, and got a false alarm at each step. Results now wait
+for the inputs that lack their timestamp, but only once the writer has split a timestamp, and for its first. Waiting always would
+give each result with a slower input a row of its own and a scan of delay.
 
 ## Means
 

@@ -24,6 +24,7 @@ type computedChannels struct {
 	// A writer's row has minWidth to maxWidth samples, so that it stays valid when computed channels at the end of
 	// the list come and go.
 	minWidth, maxWidth int
+	split              splitScan
 }
 
 type computedState struct {
@@ -43,6 +44,7 @@ func (s *Sender) setComputedChannels() {
 		program.InheritWindows(previous.program)
 	}
 	s.computed = computedChannels{program: program, states: make([]computedState, len(program.Outputs))}
+	s.computed.split.isUsual = previous.split.isUsual
 	s.computed.minWidth, s.computed.maxWidth = len(schema.TrimComputed(channels)), len(channels)
 	if s.computed.minWidth == previous.minWidth {
 		s.computed.maxWidth = max(len(channels), previous.maxWidth)
@@ -122,6 +124,7 @@ func (s *Sender) getLatest(channel int) *latestSample {
 // acceptRow completes s.row with computed samples and stores it.
 func (s *Sender) acceptRow(now time.Duration, isCallerTime bool) error {
 	if len(s.computed.states) > 0 && !s.row.IsCorrection && !s.timeline.isFuture(s.row.TimeMs, now) {
+		s.followSplitScan(now, isCallerTime)
 		s.notePendingInputs()
 		s.addComputedSamples()
 	}
@@ -164,7 +167,7 @@ func (s *Sender) findNewestInput(output *expression.Output) (newest int, timeMs 
 func (s *Sender) addComputedSamples() {
 	c := &s.computed
 	for position, output := range c.program.Outputs {
-		if !c.isDue(position) ||
+		if !c.isDue(position) || s.awaitsInput(output) ||
 			slices.ContainsFunc(output.Sources, func(source int) bool { return c.states[source].isPending }) {
 			continue
 		}
@@ -187,11 +190,11 @@ func (s *Sender) addComputedSamples() {
 	}
 }
 
-// writeComputedRows gives the outputs that are still due a row of their own, because an input has arrived after a
-// newer one.
+// writeComputedRows gives the outputs that are still due a row of their own, because they have waited for an
+// input, or one has arrived after a newer one.
 func (s *Sender) writeComputedRows(now time.Duration) {
 	for position, output := range s.computed.program.Outputs {
-		if !s.computed.isDue(position) {
+		if !s.computed.isDue(position) || s.awaitsInput(output) {
 			continue
 		}
 		clear(s.row.Qualities)

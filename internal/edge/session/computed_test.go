@@ -50,6 +50,7 @@ func (h *harness) writeScan(samples ...inputSample) (err error) {
 
 // listComputed describes the spool's samples of the computed channel at column.
 func (h *harness) listComputed(column int) (texts []string) {
+	h.sender.Poll(h.now + splitScanTimeout)
 	reader, remaining := h.sender.spool.NewReader(schema.Low), rangeset.Range{End: h.sender.spool.EndIndex()}
 	for remaining.Count() > 0 {
 		var block schema.RowTable
@@ -84,15 +85,15 @@ func TestComputedChannelHasOneSamplePerScan(t *testing.T) {
 func TestInputThatArrivesAfterANewerOneUpdatesTheResult(t *testing.T) {
 	h := newComputingHarness(t, "a > b", "c0 + 10")
 	for _, sample := range []inputSample{
-		{timeMs: 100, value: 5}, {timeMs: 100, channel: 1, value: 2}, {timeMs: 200, value: 6},
+		{timeMs: 90, value: 5}, {timeMs: 100, channel: 1, value: 2}, {timeMs: 200, value: 6},
 		{timeMs: 150, channel: 1, value: 3}, {timeMs: 190, channel: 1, value: 9}, {timeMs: 2300, value: 7},
 	} {
 		h.check(h.writeScan(sample))
 	}
 	expect.Equal(t, "c0", h.listComputed(0),
-		[]string{"100 no_data", "101 good 1", "200 good 1", "201 good 0", "2300 no_data"})
+		[]string{"90 no_data", "100 good 1", "200 good 1", "201 good 0", "2300 no_data"})
 	expect.Equal(t, "c1", h.listComputed(1),
-		[]string{"100 no_data", "101 good 11", "200 good 11", "201 good 10", "2300 no_data"})
+		[]string{"90 no_data", "100 good 11", "200 good 11", "201 good 10", "2300 no_data"})
 }
 
 func TestSampleThatCannotBecomeLiveIsNoInput(t *testing.T) {
@@ -160,4 +161,18 @@ func TestRowStaysValidWhenAComputedChannelIsRemoved(t *testing.T) {
 	h.check(h.sender.WriteAt(h.now, h.getWallMs(), epochMs, []schema.Quality{schema.Good, 0, 0, 0},
 		[]schema.Value{7, 0, 0, 0}))
 	expect.Equal(t, "c0", h.listComputed(0), []string{"0 good 7"})
+}
+
+func TestResultWaitsForSeparateWritesOfItsTimestamp(t *testing.T) {
+	h := newComputingHarness(t, "a - b")
+	for _, sample := range []inputSample{
+		{timeMs: 100, value: 1}, {timeMs: 100, channel: 1, value: 1}, {timeMs: 200, channel: 1, value: 9},
+		{timeMs: 200, value: 9}, {timeMs: 300, value: 8}, {timeMs: 400, value: 5}, {timeMs: 400, channel: 1, value: 5},
+		{timeMs: 500, value: 7},
+	} {
+		h.check(h.writeScan(sample))
+	}
+	expect.Equal(t, "the deadline", h.sender.GetComputeDeadline(), h.now+splitScanTimeout)
+	expect.Equal(t, "c0", h.listComputed(0),
+		[]string{"100 good 0", "200 good 0", "300 good -1", "400 good 0", "500 good 2"})
 }

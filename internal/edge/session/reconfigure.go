@@ -17,6 +17,7 @@ func (s *Sender) SetSchema(now time.Duration, next *schema.Schema) {
 	if next.Hash == previous.Hash {
 		return
 	}
+	s.FlushComputed(now)
 	s.updateReadiness(now)
 	for priority := range s.lanes {
 		if l := &s.lanes[priority]; !l.HasSameChannels(&next.Lanes[priority]) {
