@@ -242,3 +242,14 @@ func TestDestroyedRowsOfAChannelThatHasJustChangedItsLaneAreLost(t *testing.T) {
 	f.expectGaps("moved", resumedMs,
 		history.Gap{FromMs: startMs + 901, ToMs: resumedMs, Reason: history.GapLost, IsUncertain: true})
 }
+
+func TestLossOfTheFirstRowWithAFutureTimestampIsAGap(t *testing.T) {
+	f := newFixture(t, Options{})
+	device := f.addDevice("a")
+	f.runLive(device.startSegment(schema.High, false), 1000)
+	const futureMs = startMs + 3_600_000
+	f.save(device.encodeLoss(futureMs, futureMs))
+	f.save(device.startSegment(schema.High, true).encodeTimes(futureMs + tickMs))
+	f.expectGaps("speed", futureMs+1000,
+		history.Gap{FromMs: futureMs, ToMs: futureMs + tickMs, Reason: history.GapLost})
+}

@@ -62,7 +62,10 @@ func (f *gapFinder) addGap(gap Gap) {
 		gap.FromMs = f.horizonMs
 	}
 	gap.FromMs, gap.ToMs = max(gap.FromMs, f.fromMs), min(gap.ToMs, f.toMs)
-	if gap.Reason != GapLost && !gap.IsUncertain || !f.coverage.hasSample || f.coverage.lastMs < f.presentMs {
+	// Only rows with future timestamps leave a gap in the future.
+	isFutureLoss := gap.Reason == GapLost && !gap.IsUncertain && gap.FromMs > f.presentMs
+	if !isFutureLoss &&
+		(gap.Reason != GapLost && !gap.IsUncertain || !f.coverage.hasSample || f.coverage.lastMs < f.presentMs) {
 		gap.ToMs = min(gap.ToMs, f.presentMs)
 	}
 	switch last := len(f.gaps) - 1; {
