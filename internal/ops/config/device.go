@@ -72,6 +72,17 @@ func (c *Device) ReadChannelRows() (rows []table.ChannelRow, err error) {
 	return table.AppendRuleChannels(rows, c.RuleChannels...)
 }
 
+// ReadPlannedRows returns the channel list of the devices that have part in source.
+func ReadPlannedRows(source *revision.Revision, part revision.DevicePart) (_ []table.ChannelRow, err error) {
+	var settings Device
+	if settings.plannedList, err = source.Read(part.Channels); err != nil {
+		return nil, err
+	} else if err := DecodePart(source, part.Settings, &settings); err != nil {
+		return nil, err
+	}
+	return settings.ReadChannelRows()
+}
+
 func (c *Device) getCredentialPath() string { return c.Credential }
 
 func (*Device) getRole() pki.Role { return pki.RoleDevice }

@@ -17,7 +17,8 @@ import (
 
 func TestApplyRefusesARuleThatCannotFire(t *testing.T) {
 	directory, err := createDeployment(t, "channel,unit,bound,max_bound,priority,type\noil,degC,0.5,2,high,float\n"+
-		"rotor_speed,rpm,0.02,0.08,high,float\ncode,,0,0,high,uint\nhours > 90,h,1,1,low,float\n")
+		"rotor_speed,rpm,0.02,0.08,high,float\ncode,,0,0,high,uint\nhours > 90,h,1,1,low,float\n"+
+		"oil_2,degC,1,1,low,float\n")
 	expect.NoError(t, err)
 	path, previous := filepath.Join(directory, PlanName), "oil > 1"
 	editFile(t, path, "  link_kbps:", "  alarms: [{name: limit, condition: '"+previous+"'}]\n  link_kbps:")
@@ -35,6 +36,9 @@ func TestApplyRefusesARuleThatCannotFire(t *testing.T) {
 		"oil < 100 degC and code > 5":     "one comparison",
 		"10 < oil < 20":                   "",
 		"oil > code or bit(code, 2)":      "",
+		"oil*2 > 5":                       "a wildcard or a product",
+		"oil * 2 > 5":                     "",
+		"*/*/oil*2 > 5":                   "",
 		"oil + 1":                         "not true or false",
 		"oil > 1 and gust > 5":            `no channel "gust"`,
 		"code & 4 != 0":                   "bitand",

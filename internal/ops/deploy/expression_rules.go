@@ -46,10 +46,15 @@ func (r *renderer) resolveSiteRules(site *Site) error {
 	}
 	var problems []error
 	for index := range site.Alarms {
-		if rule := &site.Alarms[index]; !isComparison(rule.Condition, channels) {
-			if err := r.addRuleChannel(site, lists, rule); err != nil {
-				problems = append(problems, fmt.Errorf("alarm rule %q: %w", rule.Name, err))
-			}
+		var err error
+		rule := &site.Alarms[index]
+		if !isComparison(rule.Condition, channels) {
+			err = r.addRuleChannel(site, lists, rule)
+		} else {
+			err = checkNotArithmetic(rule.Condition, lists)
+		}
+		if err != nil {
+			problems = append(problems, fmt.Errorf("alarm rule %q: %w", rule.Name, err))
 		}
 	}
 	return errors.Join(problems...)
@@ -66,6 +71,18 @@ func isComparison(text string, lists [][]schema.Channel) bool {
 		reach.AddChannels(channels)
 	}
 	return reach.CheckForm() == nil
+}
+
+// checkNotArithmetic fails if the pattern of a comparison is a product of channels too, as in "current*3 > 1000".
+func checkNotArithmetic(text string, lists [][]table.ChannelRow) error {
+	for index := 0; strings.Contains(text, "*") && index < len(lists); index++ {
+		if _, err := table.AppendRuleChannels(lists[index],
+			table.RuleChannel{Name: "*", Expression: text}); err == nil {
+			return fmt.Errorf("in %q, * can be a wildcard or a product; put spaces around a product's, "+
+				"or */*/ before a pattern", text)
+		}
+	}
+	return nil
 }
 
 // addRuleChannel takes the channel lists of site.Devices.

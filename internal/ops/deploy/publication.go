@@ -86,6 +86,8 @@ func (a *Applied) Renew(
 		if draft.HoldBack(previous, isSelected) == 0 {
 			return nil, fmt.Errorf("the pattern %q matches no device of the plan; expected DEVICE or SITE/DEVICE, "+
 				"in which * matches any text", pattern)
+		} else if err := a.checkHeldBackRules(inForce, isSelected); err != nil {
+			return nil, err
 		}
 	}
 	known.addKnownRevision(a.Revision)

@@ -1,0 +1,33 @@
+package deploy
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+func TestRolloutToSomeDevicesDisarmsNoRuleOnTheOthers(t *testing.T) {
+	const rule = "{name: fast, condition: speed > 13}"
+	for edited, expected := range map[string]string{
+		"{name: fast, condition: speed > 14}":                       "<nil>",
+		rule + ", {name: both, condition: speed > 13 and wind > 3}": "<nil>",
+		"{name: fast, condition: speed > 13 and wind > 3}":          `rule "fast" would no longer watch fenmark/wtg2`,
+	} {
+		directory := expect.Must(createDeployment(t,
+			"channel,bound,max_bound,priority\nspeed,1,1,high\nwind,1,1,low\n"))
+		path := filepath.Join(directory, PlanName)
+		editFile(t, path, "  link_kbps:", "  alarms: ["+rule+"]\n  link_kbps:")
+		expect.Must(Apply(directory, nil))
+		inForce := expect.Must(LoadApplied(directory)).Revision
+		editFile(t, path, rule, edited)
+		expect.Must(Apply(directory, nil))
+		_, err := expect.Must(LoadApplied(directory)).Renew(inForce, "wtg1",
+			func(_, device string) bool { return device == "wtg1" })
+		if !strings.Contains(fmt.Sprint(err), expected) {
+			t.Errorf("%s gives the error %v, expected %q", edited, err, expected)
+		}
+	}
+}
