@@ -38,7 +38,8 @@ type Options struct {
 	// TLSConfig verifies the nodes' certificates. Nil selects the system's roots.
 	TLSConfig *tls.Config
 	Timeout   time.Duration
-	// Linearizable makes each GetValues wait for a quorum, so that it also returns what other clients have seen.
+	// Linearizable makes each GetValues wait for a quorum even between distant zones, so that it also returns what
+	// other clients have seen.
 	Linearizable bool
 	// Unverified reads a twin's last values, history and alarms even without a quorum. Every value is stale, and can be
 	// older than one that was returned before. Every other call fails. Use a separate Client for that.

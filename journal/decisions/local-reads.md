@@ -44,8 +44,12 @@ age was below the true one.
 ## Cost
 
 Two clients can now see different states, by up to the second of lag at which a replica stops being ready.
-`Options.Linearizable` restores the barrier. Reading locally only where the barrier is slow would have kept a LAN
-linearizable, but programs would then change their behaviour when a deployment gains a zone.
+`Options.Linearizable` restores the barrier.
+
+The first version also read locally on a LAN, so that programs would behave alike everywhere; the table's second row is
+that version. But a harness that compares readers then failed in 1 of 21 runs, and the sources' tests read a value as soon
+as its device has saved it. Released deployments are all on a LAN, and their programs may do the same, for a gain of one
+millisecond. So a node reads locally only while its round trip to a peer is 10 ms or more.
 
 ## Without a quorum
 

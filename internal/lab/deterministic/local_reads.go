@@ -26,6 +26,9 @@ func (r apiReplica) MayReadLocally() bool {
 	return r.process.driver.MayReadLocally(r.process.getNow(), siteName)
 }
 
+// HasDistantPeers has every seed check local reads, whatever its delays.
+func (apiReplica) HasDistantPeers() bool { return true }
+
 func (r apiReplica) BeginPastRead() (uint64, func(context.Context, uint64) error) {
 	return r.process.driver.GetOutputGate(siteName).BeginPastRead()
 }

@@ -72,6 +72,16 @@ func TestReadWithAPositionNeedsNoBarrier(t *testing.T) {
 	}
 }
 
+func TestReadsOnOneLANAreLinearizable(t *testing.T) {
+	l := startLocalReads(t)
+	l.IsOnOneLAN.Store(true)
+	l.Nodes[0].SetMode(site, apitest.Lagging)
+	for _, number := range []float64{2, 3, 4} {
+		l.write(number)
+		l.expectValue(l.reader, number)
+	}
+}
+
 func TestReadWithAPositionShowsOnlyVerifiedEntriesAndWaitsForNone(t *testing.T) {
 	startLocalReads(t).expectLocalValue(apitest.Unverified)
 }

@@ -70,6 +70,8 @@ type Node struct {
 	transport *transport.Transport
 	workers   sync.WaitGroup
 	isolated  atomic.Bool
+	// hasDistantPeers follows each tick.
+	hasDistantPeers atomic.Bool
 	// diskErr receives the first failure of the disk.
 	diskErr   chan error
 	done      chan struct{}
@@ -208,6 +210,7 @@ func (n *Node) receive(from string, data []byte) (err error) {
 func (n *Node) tick(now time.Duration) {
 	n.tickedAt = now
 	n.core.Tick(now, n.options.Clock.NowMs())
+	n.publishDistance()
 }
 
 func (n *Node) runTicker() {

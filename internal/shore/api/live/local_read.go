@@ -60,7 +60,8 @@ func (r *localReplica) NowMs() (int64, bool) {
 // position, or disagrees with it about cluster time. The barrier then also corrects the client's time. getElapsed
 // returns the monotonic time since the request arrived.
 func (s *Site) BeginLocalRead(position *apiv1.ReadPosition, getElapsed func() time.Duration) *Site {
-	if position == nil || s.IsUnverified {
+	// On a LAN a barrier costs under a millisecond, and keeps the reads of all clients in one order.
+	if position == nil || s.IsUnverified || !s.Replica.HasDistantPeers() {
 		return nil
 	}
 	r := &localReplica{Replica: s.Replica, requestTimeUs: position.ClusterTimeUs, getElapsed: getElapsed}

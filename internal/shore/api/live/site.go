@@ -27,6 +27,8 @@ type Replica interface {
 	BeginPastRead() (verifiedIndex uint64, verify func(context.Context, uint64) error)
 	// MayReadLocally reports whether the replica has verified its disk and keeps up with a leader.
 	MayReadLocally() bool
+	// HasDistantPeers reports whether a barrier takes much longer than on a LAN.
+	HasDistantPeers() bool
 	// CheckLastState returns nil if the twin has been up to date since the node started, and otherwise the reason.
 	CheckLastState() error
 	// NowMs returns an upper bound of cluster time, or false if none is known.

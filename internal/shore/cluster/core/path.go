@@ -108,3 +108,6 @@ func (n *Node) tickPaths() {
 
 // getLeaderTimeout allows for one retransmission's share of the round trip.
 func (n *Node) getLeaderTimeout() time.Duration { return leaderTimeout + n.roundTrip/2 }
+
+// GetRoundTrip returns the round trip that the timers follow. It is 0 on a LAN.
+func (n *Node) GetRoundTrip() time.Duration { return n.roundTrip }
