@@ -22,6 +22,9 @@ type applier struct {
 	index  uint64
 	timeMs int64
 	era    clock.Era
+	// lastCommandIndex and lastCommandTimeMs are those of the last dispatched entry with commands, or of a snapshot.
+	lastCommandIndex  uint64
+	lastCommandTimeMs int64
 	// isSuspended means that the state machine did not get the last entry.
 	isSuspended bool
 	// version is Options.ApplyVersion.
@@ -93,6 +96,9 @@ func (a *applier) appendEntry(entries []committedEntry, entry *raftpb.Entry) ([]
 	a.replica.proposer.releaseCommands(data.marks)
 	a.replica.snapshots.replay.addCommands(data.commands)
 	a.dispatched.TimeMs = max(a.dispatched.TimeMs, data.timeMs)
+	if len(data.commands) > 0 {
+		a.lastCommandIndex, a.lastCommandTimeMs = entry.GetIndex(), a.dispatched.TimeMs
+	}
 	return append(entries, committedEntry{
 		Entry: Entry{
 			Index: entry.GetIndex(), TimeMs: a.dispatched.TimeMs, Era: data.era, Epoch: data.epoch,
@@ -170,6 +176,7 @@ func (a *applier) submitUpdate(target storage.Snapshot, update func() error, com
 
 // restoreState queues prepare and then the restore of the state machine from snapshot.
 func (a *applier) restoreState(snapshot storage.Snapshot, prepare func() error, complete func()) {
+	a.lastCommandIndex, a.lastCommandTimeMs = snapshot.Index, snapshot.TimeMs
 	a.submitUpdate(snapshot, func() (err error) {
 		a.jobAgreement = storage.Agreement{ApplyVersion: a.version} // that of the initial state
 		a.replica.verifier.gate.startedIndex.Store(snapshot.Index)
@@ -185,8 +192,5 @@ func (a *applier) restoreState(snapshot storage.Snapshot, prepare func() error, 
 	})
 }
 
-// getLagMs returns the age of the last applied entry.
-func (a *applier) getLagMs() int64 {
-	n := a.replica.node
-	return n.clock.GetTimeMs(n.now) - a.timeMs
-}
+// getLagMs returns for how long the state machine may have been behind.
+func (a *applier) getLagMs() int64 { return a.replica.getLagMs(a.timeMs) }

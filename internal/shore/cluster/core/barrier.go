@@ -83,6 +83,9 @@ func (b *readBarriers) requestReadIndex() {
 	if b.isRoundInFlight || !r.raft.hasLeader() || !hasUnconfirmed {
 		return
 	}
+	if r.raft.isLeader() {
+		r.batcher.prepareRead()
+	}
 	b.lastRound++
 	b.isRoundInFlight, b.sentAt = true, r.node.now
 	r.raft.getForInput().ReadIndex(wire.AppendUint64(wire.AppendUint64(nil, r.proposer.origin), b.lastRound))
@@ -102,9 +105,10 @@ func (b *readBarriers) answerFollower(m *raftpb.Message) bool {
 	if !isQuorum || !r.raft.isLeader() || !r.raft.hasCommittedInTerm() {
 		return false
 	}
+	r.batcher.prepareRead()
 	r.raft.routeMessage(&raftpb.Message{
 		Type: raftpb.MsgReadIndexResp.Enum(), From: m.To, To: m.From,
-		Term: new(r.raft.term), Index: new(r.log.Commit), Entries: m.GetEntries(),
+		Term: new(r.raft.term), Index: new(max(r.log.Commit, r.batcher.idle.wakeIndex)), Entries: m.GetEntries(),
 	})
 	return true
 }
@@ -118,7 +122,7 @@ func (b *readBarriers) confirmRound(state raft.ReadState) {
 	b.isRoundInFlight = b.isRoundInFlight && round < b.lastRound
 	for _, waiter := range b.waiting {
 		if waiter.index == 0 && waiter.round <= round {
-			waiter.index = state.Index
+			waiter.index = max(state.Index, b.replica.batcher.idle.wakeIndex)
 		}
 	}
 	b.releaseApplied()

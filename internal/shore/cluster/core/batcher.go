@@ -1,9 +1,6 @@
 package core
 
-import (
-	"slices"
-	"time"
-)
+import "slices"
 
 type queuedCommand struct {
 	mark
@@ -19,8 +16,7 @@ type batcher struct {
 	queuedBytes   int
 	// repeats holds the marks of origins that resent commands which the log already has.
 	repeats []mark
-	// nextEntryAt is the uptime at which an entry is due even without commands.
-	nextEntryAt time.Duration
+	idle    idleSchedule
 }
 
 // reset follows each change of the leader or the term.
@@ -47,6 +43,7 @@ func (b *batcher) add(batch forward) {
 	if batch.firstSequence < next && !slices.ContainsFunc(b.queue, hasOrigin) {
 		// The origin may have skipped the mark through a snapshot.
 		b.repeats = setMark(b.repeats, mark{batch.origin, next})
+		b.requestEntry(minIdleInterval)
 	}
 	for offset, command := range batch.commands {
 		if batch.firstSequence+uint64(offset) == next && b.queuedBytes < maxQueuedBytes {
@@ -73,17 +70,15 @@ func (b *batcher) mayProposeCommands() bool {
 // proposeEntries proposes the queued commands, or an empty entry if one is due.
 func (b *batcher) proposeEntries() {
 	r := b.replica
-	for b.mayProposeCommands() && len(b.queue) > 0 || r.node.uptime >= b.nextEntryAt {
+	for b.mayProposeCommands() && len(b.queue) > 0 || b.isIdleEntryDue() {
 		data, size := b.buildEntry()
 		if r.raft.getForInput().Propose(data.appendTo(make([]byte, 0, size+128))) != nil {
 			return // a handover is in progress, or too much is uncommitted
 		}
 		b.queue = slices.Delete(b.queue, 0, len(data.commands))
 		b.queuedBytes -= size
-		b.repeats, b.nextEntryAt = nil, r.node.uptime+idleEntryInterval
-		if len(data.commands) == 0 {
-			b.nextEntryAt = b.nextEntryAt.Truncate(idleEntryInterval) // idle sites share their messages and fsyncs
-		}
+		b.repeats = nil
+		b.scheduleIdleEntry(len(data.commands) > 0)
 	}
 }
 

@@ -49,15 +49,29 @@ const (
 
 // Proposals.
 const (
-	idleEntryInterval = 100 * time.Millisecond
-	forwardTimeout    = 200 * time.Millisecond
-	commandLifetime   = 10 * time.Second
-	maxQueuedBytes    = 8 << 20
+	forwardTimeout  = 200 * time.Millisecond
+	commandLifetime = 10 * time.Second
+	maxQueuedBytes  = 8 << 20
 	// batchBytes ends an entry, a forwarded batch, an append message and an apply job.
 	batchBytes          = 512 << 10
 	maxInflightBytes    = 4 << 20
 	maxInflightMessages = 512
 	maxUncommittedBytes = 32 << 20
+)
+
+// Entries without commands.
+const (
+	minIdleInterval, maxIdleInterval = 100 * time.Millisecond, 5 * time.Second
+	idleDivisor                      = 20
+	// maxWaitingCount is the number of entries that the leader has yet to apply at which such entries pause.
+	maxWaitingCount = 2
+	// readMemory is the longest interval between reads that keeps a site at minIdleInterval.
+	readMemory = 500 * time.Millisecond
+	// Members that are not ready get an entry per memberWakeInterval, on at most maxWakeCount sites per reportInterval.
+	memberWakeInterval = 300 * time.Millisecond
+	maxWakeCount       = 100
+	// maxIdleEntryCount is the number of such entries that alone make a snapshot due.
+	maxIdleEntryCount = 250
 )
 
 // Reads.

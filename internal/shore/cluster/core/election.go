@@ -83,13 +83,18 @@ func (e *election) isLeaderAlive(timeout time.Duration) bool {
 	if e.getLeaderSilence() < timeout {
 		return true
 	}
-	p := n.findMemberPeer(r.raft.leader)
-	report, _ := r.getRecentReport(p)
-	if r.hasMemberFlag(r.raft.leader, flagLeader) && report.term == r.raft.term &&
-		hasMember(report.membership, r.log.MemberID) && !r.isPeerPathSlow(p) {
+	if p := n.findMemberPeer(r.raft.leader); e.isLeaderConfirmed(p) && !r.isPeerPathSlow(p) {
 		e.leaderHeardAt = max(e.leaderHeardAt, p.heardAt)
 	}
 	return e.getLeaderSilence() < timeout
+}
+
+// isLeaderConfirmed reports whether the leader's node p, which may be nil, says that it leads this replica.
+func (e *election) isLeaderConfirmed(p *peer) bool {
+	r := e.replica
+	report, _ := r.getRecentReport(p)
+	return report.has(flagLeader) && report.memberID == r.raft.leader && report.lineage == r.log.Lineage &&
+		report.term == r.raft.term && hasMember(report.membership, r.log.MemberID)
 }
 
 // canWin keeps the replicas of a node that is cut off, slow or just back from campaigning without end.
@@ -112,6 +117,9 @@ func (e *election) admitPreVote(m *raftpb.Message) bool {
 	if r.raft.hasLeader() && !r.raft.isLeader() && !e.isLeaderAlive(r.node.getLeaderTimeout()-keepaliveInterval) {
 		e.handleLeaderLoss()
 		r.raft.processOutput()
+	}
+	if r.raft.isLeader() {
+		r.batcher.requestEntry(minIdleInterval) // it tells the sender who leads
 	}
 	e.hasSuspicion = true
 	order := storage.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}.Compare(r.log.Last)

@@ -28,6 +28,8 @@ type Node struct {
 	placements     map[string]sitePlacement
 	// dirtyReplicas holds those that the next Flush visits, and digestSenders those with unsent digests.
 	dirtyReplicas, digestSenders []*replica
+	// wakeCount counts the entries for members that are not ready, in this reportInterval.
+	wakeCount int
 	// applyCount is the number of running apply jobs.
 	applyCount int
 	writer     logWriter
@@ -123,7 +125,7 @@ func (n *Node) Tick(now time.Duration, wallMs int64) {
 		n.sendDigests()
 	}
 	if n.uptime >= n.nextReport {
-		n.nextReport = n.uptime + reportInterval
+		n.nextReport, n.wakeCount = n.uptime+reportInterval, 0
 		for _, r := range slices.Clone(n.replicas) {
 			r.maintain()
 		}

@@ -20,6 +20,8 @@ type replica struct {
 	// placement is the site's part of the node's topology.
 	placement sitePlacement
 	published versionedReport
+	// currentTimeMs is the last cluster time at which isCurrent held.
+	currentTimeMs int64
 	// isDirty means that the replica is in node.dirtyReplicas.
 	isDirty bool
 	// transferQueue reads and stages the chunks of sender and receiver.
@@ -122,11 +124,15 @@ func (r *replica) maintain() {
 	r.exclusion.maintain()
 	r.lineage.bootstrapIfNew()
 	r.verifier.compareDigests()
+	if r.isCurrent() {
+		r.currentTimeMs = r.node.clock.GetTimeMs(r.node.now)
+	}
 	r.snapshots.startIfDue()
 	r.sender.checkTimeouts()
 	r.receiver.checkTimeout()
 	if r.raft.isLeader() {
 		r.membership.proposeNextChange()
+		r.batcher.requestNeededEntry()
 	}
 	r.membership.deleteReplicaIfMoved()
 }

@@ -55,6 +55,7 @@ func (n *Node) Export(now time.Duration, site string, callback ExportCallback) {
 
 func (s *snapshotter) requestExport(callback ExportCallback) {
 	s.requested = append(s.requested, callback)
+	s.replica.markDirty()
 }
 
 func (s *snapshotter) cancelExports(err error) {
@@ -79,7 +80,9 @@ func (s *snapshotter) startIfDue() {
 		return
 	}
 	period := s.getPeriod()
-	isDue := s.period != 0 && period != s.period && r.applier.dispatched.Index > r.log.Snapshot.Index
+	hasGrown := r.applier.lastCommandIndex > r.log.Snapshot.Index ||
+		r.applier.dispatched.Index >= r.log.Snapshot.Index+maxIdleEntryCount
+	isDue := s.period != 0 && period != s.period && hasGrown
 	s.period = period
 	if isDue || len(s.requested) > 0 || s.replay.isExceeded() && r.exclusion.findBoundPeer() != nil {
 		s.start()

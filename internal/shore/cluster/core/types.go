@@ -25,7 +25,8 @@ var ErrCutOff = fmt.Errorf("%w", ErrPeerReady)
 // ErrDiskSlow is the ErrUnavailable of a replica that leaves reads to a peer with a much faster disk.
 var ErrDiskSlow = fmt.Errorf("%w, because its disk is slow", ErrUnavailable)
 
-// Entry is one committed batch of commands. Without commands there is one about every 100 ms.
+// Entry is one committed batch of commands. Without commands there is one every 100 ms, or on a site that has long
+// had neither commands nor readers, at least every 5 s.
 type Entry struct {
 	// Index rises, with gaps where Raft has entries of its own.
 	Index uint64

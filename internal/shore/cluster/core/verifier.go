@@ -27,7 +27,7 @@ type verifier struct {
 // resetState follows each replacement of the replica's state.
 func (v *verifier) resetState() {
 	v.own, v.unsentCount, v.verified, v.isOutvoted = nil, 0, stateDigest{}, false
-	v.hasCaughtUp = false
+	v.hasCaughtUp, v.replica.currentTimeMs = false, 0
 	v.gate.invalidate()
 }
 
@@ -187,11 +187,8 @@ func (v *verifier) markVerified(digest stateDigest) {
 	v.gate.advance(digest.index)
 }
 
-// getLagMs returns the age of the last verified entry.
-func (v *verifier) getLagMs() int64 {
-	n := v.replica.node
-	return n.clock.GetTimeMs(n.now) - v.verified.timeMs
-}
+// getLagMs returns for how long the verified state may have been behind.
+func (v *verifier) getLagMs() int64 { return v.replica.getLagMs(v.verified.timeMs) }
 
 // explainLag says why applied entries are not verified.
 func (v *verifier) explainLag() string {
