@@ -41,7 +41,7 @@ func (s alarmSource) GetConfirmedAlarms(ctx context.Context) (*alarm.View, error
 }
 
 func (s alarmSource) IsLeader() bool {
-	status := s.Status()
+	status := s.GetSummary()
 	return status.IsLeader && (status.Ready || s.isRemoved())
 }
 

@@ -29,16 +29,24 @@ type directory struct {
 	groups     map[string]*cluster.Group
 	// removedGroups holds the replicas of removed sites, also those that are moving away.
 	removedGroups []*cluster.Group
+	// hasMovingReplica means that groups depends on the readiness of a replica.
+	hasMovingReplica bool
 }
 
 // newDirectory leaves out a replica that has moved and can no longer serve. It is deleted only
 // later, and requests for its site must be forwarded meanwhile.
 func newDirectory(nodeName string, topology config.Topology, groups []*cluster.Group) *directory {
 	result := &directory{topology: topology, groups: map[string]*cluster.Group{}}
+	stored, indexes := topology.ListStoredSites(), map[string]int{}
+	for index, site := range stored {
+		indexes[site.Name] = index
+	}
 	for _, group := range groups {
-		site, isStored := topology.FindStoredSite(group.Site())
-		isPlaced := slices.Contains(site.Replicas, nodeName)
-		if _, isPlanned := topology.FindSite(group.Site()); isPlanned && (isPlaced || group.Status().Ready) {
+		index, isStored := indexes[group.Site()]
+		isPlanned := isStored && index < len(topology.Sites)
+		isPlaced := isStored && slices.Contains(stored[index].Replicas, nodeName)
+		result.hasMovingReplica = result.hasMovingReplica || isPlanned && !isPlaced
+		if isPlanned && (isPlaced || group.GetSummary().Ready) {
 			result.groups[group.Site()] = group
 		} else if isStored && !isPlanned {
 			result.removedGroups = append(result.removedGroups, group)
@@ -170,15 +178,17 @@ func (s linkSite) Propose(command []byte) {
 var emptyDemux = receive.NewDemux()
 
 func (s linkSite) GetDemux() *receive.Demux {
-	if !s.group.Status().HasAgreedState {
+	if !s.group.GetSummary().HasAgreedState {
 		return emptyDemux
 	}
 	return getMachine(s.group).Demux
 }
 
 func (s linkSite) GetState() link.ReplicaState {
-	timeMs, isTimeValid := s.group.NowMs()
-	state := GetLinkState(s.group.Status(), timeMs, isTimeValid)
+	timeMs, era, isTimeValid := s.group.GetEraTime()
+	summary := s.group.GetSummary()
+	status := cluster.Status{Ready: summary.Ready, IsLeader: summary.IsLeader, Era: era}
+	state := GetLinkState(status, timeMs, isTimeValid)
 	state.Ready = state.Ready && !s.node.awaitsConfig(s.group)
 	return state
 }

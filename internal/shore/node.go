@@ -7,7 +7,6 @@ import (
 	"errors"
 	"log/slog"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -109,6 +108,7 @@ func StartOnFS(settings config.Twin, fs vfs.FS, logger *slog.Logger) (*Node, err
 	n.registerRevisionMetric()
 	n.alertMetrics = alertmanager.NewMetrics(n.api.GetMetricsRegisterer())
 	n.workers.Go(func() { n.followGroups(ctx) })
+	n.workers.Go(func() { n.proposeConfigs(ctx) })
 	n.workers.Go(func() { n.followRevisions(ctx) })
 	n.workers.Go(func() { n.journalOwnRevision(ctx) })
 	n.workers.Go(func() { n.trainModels(ctx, settings.Training, initialModels) })
@@ -150,21 +150,15 @@ func (n *Node) listen(settings config.Twin) (err error) {
 // followGroups keeps the directory current and runs history maintenance for each hosted replica.
 func (n *Node) followGroups(ctx context.Context) {
 	maintained := map[*cluster.Group]context.CancelFunc{}
+	var lastVersion uint64
 	for ticks := time.Tick(directoryInterval); ; {
-		groups := n.Cluster.Groups()
-		n.directory.Store(newDirectory(n.credential.Node, n.Cluster.GetServingTopology(), groups))
+		if version := n.Cluster.GetPlacementVersion(); version != lastVersion || n.directory.Load().hasMovingReplica {
+			groups := n.Cluster.Groups()
+			n.directory.Store(newDirectory(n.credential.Node, n.Cluster.GetServingTopology(), groups))
+			n.updateMaintenance(ctx, groups, maintained)
+			lastVersion = version
+		}
 		n.reportGateways()
-		for group, cancel := range maintained {
-			if !slices.Contains(groups, group) {
-				cancel()
-				delete(maintained, group)
-			}
-		}
-		for _, group := range groups {
-			if maintained[group] == nil {
-				maintained[group] = n.startMaintenance(ctx, group)
-			}
-		}
 		select {
 		case <-ticks:
 		case <-ctx.Done():
@@ -173,10 +167,25 @@ func (n *Node) followGroups(ctx context.Context) {
 	}
 }
 
+func (n *Node) updateMaintenance(
+	ctx context.Context, groups []*cluster.Group, maintained map[*cluster.Group]context.CancelFunc,
+) {
+	for group, cancel := range maintained {
+		if n.Cluster.Group(group.Site()) != group {
+			cancel()
+			delete(maintained, group)
+		}
+	}
+	for _, group := range groups {
+		if maintained[group] == nil {
+			maintained[group] = n.startMaintenance(ctx, group)
+		}
+	}
+}
+
 func (n *Node) startMaintenance(ctx context.Context, group *cluster.Group) context.CancelFunc {
 	ctx, cancel := context.WithCancel(ctx)
 	n.startNotifiers(ctx, group)
-	n.workers.Go(func() { n.proposeConfig(ctx, group) })
 	n.workers.Go(func() { getMachine(group).Twin.RunMaintenance(ctx, n.logger) })
 	return cancel
 }

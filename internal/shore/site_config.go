@@ -3,6 +3,7 @@ package shore
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -100,23 +101,47 @@ func (n *Node) awaitsConfig(group *cluster.Group) bool {
 	return !getMachine(group).Twin.GetConfig().IsCommitted() && n.getConfigStatus(group).blocksLinkData()
 }
 
-// proposeConfig brings the planned configuration into the log of a replica's site, and the retention into its state
-// machine, until ctx ends.
-func (n *Node) proposeConfig(ctx context.Context, group *cluster.Group) {
-	var applied *config.Twin
-	for interval := directoryInterval; clock.Sleep(ctx, interval); {
-		interval = directoryInterval
-		if settings := n.inForce.Load(); settings != applied {
-			applied = settings
-			getMachine(group).Twin.SetRetention(settings.Retention, settings.AlarmRetention)
+// configProgress is what proposeConfigs has done for one replica.
+type configProgress struct {
+	applied *config.Twin
+	// retryAt is a monotonic time.
+	retryAt time.Duration
+}
+
+// proposeConfigs brings the planned configurations into the logs of the replicas' sites, and the retention into their
+// state machines, until ctx ends.
+func (n *Node) proposeConfigs(ctx context.Context) {
+	progress := map[*cluster.Group]configProgress{}
+	for clock.Sleep(ctx, directoryInterval) {
+		groups := n.Cluster.Groups()
+		for _, group := range groups {
+			progress[group] = n.proposeConfig(group, progress[group])
 		}
-		// A ready replica has heard its leader, so a status that is read afterwards has the leader's generation.
-		isReady := group.Status().Ready
-		if status := n.getConfigStatus(group); isReady && status.needsProposal() && n.isSitePlanned(group.Site()) {
-			group.Propose(status.planned.command)
-			interval = configRetryInterval
+		if len(progress) > len(groups) {
+			maps.DeleteFunc(progress, func(group *cluster.Group, _ configProgress) bool {
+				return n.Cluster.Group(group.Site()) != group
+			})
 		}
 	}
+}
+
+func (n *Node) proposeConfig(group *cluster.Group, progress configProgress) configProgress {
+	site := getMachine(group).Twin
+	if settings := n.inForce.Load(); settings != progress.applied {
+		progress.applied = settings
+		site.SetRetention(settings.Retention, settings.AlarmRetention)
+	}
+	planned := (*n.plannedConfigs.Load())[group.Site()]
+	if planned == nil || !site.GetConfig().IsReplacedBy(planned.revision) || clock.Now() < progress.retryAt ||
+		!group.GetSummary().Ready {
+		return progress
+	}
+	// A ready replica has heard its leader, so a status that is read afterwards has the leader's generation.
+	if status := n.getConfigStatus(group); status.needsProposal() && n.isSitePlanned(group.Site()) {
+		group.Propose(status.planned.command)
+		progress.retryAt = clock.Now() + configRetryInterval
+	}
+	return progress
 }
 
 func (n *Node) isSitePlanned(site string) bool {

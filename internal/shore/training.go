@@ -34,7 +34,7 @@ func (n *Node) trainModels(ctx context.Context, settings config.Training, import
 		byGroup := map[*cluster.Group]termTrainer{}
 		var trainers []*training.Trainer
 		for _, group := range n.Cluster.Groups() {
-			status, trainer := group.Status(), previous[group]
+			status, trainer := group.GetSummary(), previous[group]
 			if !status.IsLeader {
 				continue
 			}

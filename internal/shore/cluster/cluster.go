@@ -21,6 +21,8 @@ type (
 	StateMachine = core.StateMachine
 	// Status describes one replica.
 	Status = core.Status
+	// Summary is the part of Status that can be read without a lock.
+	Summary = core.Summary
 	// Member is one replica in a site's Raft configuration.
 	Member = core.Member
 	// Gateway is a gateway that exchanges datagrams with a node.
@@ -42,6 +44,7 @@ var ErrDiskSlow = core.ErrDiskSlow
 // Group is this node's replica of one site. It is safe for concurrent use. Once the replica has
 // moved to another node, the group stays unavailable.
 type Group struct {
+	*core.SummaryReader
 	node    *Node
 	site    string
 	machine StateMachine
@@ -59,15 +62,15 @@ func (g *Group) StateMachine() StateMachine { return g.machine }
 // process stops first.
 func (g *Group) Propose(command []byte) {
 	command = slices.Clone(command)
-	g.node.run(func(now time.Duration) { g.node.core.Propose(now, g.site, command) })
+	g.node.post(func(now time.Duration) { g.node.core.Propose(now, g.site, command) })
 }
 
 // Barrier returns nil once the state machine holds everything that was committed before the
 // call. Otherwise it returns an ErrUnavailable or the context's error.
 func (g *Group) Barrier(ctx context.Context) error {
 	result := make(chan error, 1)
-	g.node.run(func(now time.Duration) {
-		if g.node.groups[g.site] != g {
+	g.node.post(func(now time.Duration) {
+		if g.node.Group(g.site) != g {
 			result <- g.newMovedError()
 			return
 		}
@@ -93,17 +96,13 @@ func (g *Group) BeginPastRead() (verifiedIndex uint64, verify func(context.Conte
 }
 
 // MayReadLocally is core.Node.MayReadLocally.
-func (g *Group) MayReadLocally() bool {
-	g.node.mutex.Lock()
-	defer g.node.mutex.Unlock()
-	return g.node.groups[g.site] == g && g.node.core.MayReadLocally(clock.Now(), g.site)
-}
+func (g *Group) MayReadLocally() bool { return g.GetSummary().MayReadLocally }
 
 // CheckLastState is core.Node.CheckLastState.
 func (g *Group) CheckLastState() error {
 	g.node.mutex.Lock()
 	defer g.node.mutex.Unlock()
-	if g.node.groups[g.site] != g {
+	if g.node.Group(g.site) != g {
 		return g.newMovedError()
 	}
 	return g.node.core.CheckLastState(clock.Now(), g.site)
@@ -115,26 +114,35 @@ func (g *Group) newMovedError() error {
 
 // NowMs returns cluster time, which never decreases, and whether a peer has confirmed it within
 // the last second. It takes no lock.
-func (g *Group) NowMs() (int64, bool) { return g.node.time.read(g.node.timeValidUntil.Load()) }
+func (g *Group) NowMs() (int64, bool) {
+	timeMs, _, isValid := g.GetEraTime()
+	return timeMs, isValid
+}
+
+// GetEraTime is NowMs with the era of that time.
+func (g *Group) GetEraTime() (timeMs int64, era clock.Era, isValid bool) {
+	published, now := g.node.time.Load(), clock.Now()
+	return raiseTime(&g.node.lastTimeMs, now+published.offset), published.era, now <= published.validUntil
+}
 
 // GetMaxTimeMs is NowMs for ages: no replica's NowMs is later.
 func (g *Group) GetMaxTimeMs() (int64, bool) {
-	return g.node.maxTime.read(g.node.timeValidUntil.Load())
+	published, now := g.node.time.Load(), clock.Now()
+	return raiseTime(&g.node.lastMaxTimeMs, now+published.offset+published.maxPeerLead), now <= published.validUntil
 }
 
-// publishedTime is a clock that is read without a lock.
+// publishedTime is the node's clock for readers without a lock. offset is cluster time minus monotonic time.
 type publishedTime struct {
-	// offset is the clock minus monotonic time, and lastMs the last time that read has returned.
-	offset, lastMs atomic.Int64
+	offset, maxPeerLead, validUntil time.Duration
+	era                             clock.Era
 }
 
-func (t *publishedTime) read(validUntil int64) (timeMs int64, isValid bool) {
-	now := clock.Now()
-	timeMs, isValid = (now + time.Duration(t.offset.Load())).Milliseconds(), int64(now) <= validUntil
+// raiseTime returns the later of lastMs and clusterTime, and stores it in lastMs.
+func raiseTime(lastMs *atomic.Int64, clusterTime time.Duration) int64 {
 	for {
-		lastMs := t.lastMs.Load()
-		if timeMs <= lastMs || t.lastMs.CompareAndSwap(lastMs, timeMs) {
-			return max(timeMs, lastMs), isValid
+		previousMs, timeMs := lastMs.Load(), clusterTime.Milliseconds()
+		if timeMs <= previousMs || lastMs.CompareAndSwap(previousMs, timeMs) {
+			return max(timeMs, previousMs)
 		}
 	}
 }

@@ -6,9 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,7 +16,6 @@ import (
 	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/ops/pki"
-	"twinsync.example/twinsync/internal/protocol/topology"
 	"twinsync.example/twinsync/internal/shore/cluster/core"
 	"twinsync.example/twinsync/internal/shore/cluster/storage"
 	"twinsync.example/twinsync/internal/shore/cluster/transport"
@@ -79,14 +76,15 @@ type Node struct {
 	// recordedRetention is the longest one since the disk last had recoveredFreeBytes. checkFreeSpace owns it.
 	recordedRetention time.Duration
 
-	// The clocks of Group.NowMs and Group.GetMaxTimeMs, and the monotonic time until which they are valid.
-	time, maxTime  publishedTime
-	timeValidUntil atomic.Int64
+	time atomic.Pointer[publishedTime]
+	// lastTimeMs and lastMaxTimeMs are the last results of Group.NowMs and Group.GetMaxTimeMs.
+	lastTimeMs, lastMaxTimeMs atomic.Int64
+	inbox                     inbox
+	groups                    atomic.Pointer[groupSet]
 
 	// mutex guards the fields below. It is never held during a disk write or a state machine call.
 	mutex   sync.Mutex
 	core    *core.Node
-	groups  map[string]*Group
 	stopped bool
 	// tickedAt is the monotonic time of the core's last tick.
 	tickedAt time.Duration
@@ -101,7 +99,9 @@ func Open(options Options) (*Node, error) {
 	if !found {
 		return nil, fmt.Errorf("node %q is not in the topology", options.Name)
 	}
-	n := &Node{options: options, groups: map[string]*Group{}, done: make(chan struct{}), diskErr: make(chan error, 1)}
+	n := &Node{options: options, done: make(chan struct{}), diskErr: make(chan error, 1)}
+	n.time.Store(&publishedTime{validUntil: -1})
+	n.groups.Store(new(groupSet))
 	n.closeOnce = sync.OnceValue(n.shutDown)
 	if err := n.openDisk(); err != nil {
 		return nil, err
@@ -160,11 +160,14 @@ func (n *Node) start(address string) (err error) {
 	return nil
 }
 
-// run calls the core under the mutex and carries out what the core then asks for.
+// run calls the core under the mutex, after the posted calls, and carries out what the core then asks for.
 func (n *Node) run(call func(now time.Duration)) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	now := clock.Now()
+	posted, now := n.inbox.takeCalls(), clock.Now()
+	for _, earlier := range posted {
+		earlier(now)
+	}
 	call(now)
 	if now-n.tickedAt > maxTickDelay {
 		n.tick(now)
@@ -186,17 +189,18 @@ func (n *Node) run(call func(now time.Duration)) {
 	for _, job := range output.Jobs {
 		n.workers.Go(func() {
 			err := job.Run()
-			n.run(func(now time.Duration) { n.core.Complete(now, job, err) })
+			n.post(func(now time.Duration) { n.core.Complete(now, job, err) })
 		})
 	}
 }
 
 // publishTime precedes whatever can make a later cluster time visible: an apply job or a barrier.
 func (n *Node) publishTime() {
-	offset, validUntil := n.core.GetClock().GetOffset()
-	n.maxTime.offset.Store(int64(offset + n.core.GetClock().GetMaxPeerLead()))
-	n.time.offset.Store(int64(offset))
-	n.timeValidUntil.Store(int64(validUntil))
+	source := n.core.GetClock()
+	current := publishedTime{maxPeerLead: source.GetMaxPeerLead(), era: source.GetEra()}
+	if current.offset, current.validUntil = source.GetOffset(); current != *n.time.Load() {
+		n.time.Store(new(current))
+	}
 }
 
 func (n *Node) receive(from string, data []byte) (err error) {
@@ -233,45 +237,7 @@ func (n *Node) runTicker() {
 	}
 }
 
-// followTopology updates the connections and the groups. The caller holds the mutex.
-func (n *Node) followTopology() {
-	for _, node := range n.core.GetTopology().Nodes {
-		if node.Name != n.options.Name {
-			n.transport.SetPeer(node.Name, node.PeerAddress)
-		}
-	}
-	maps.DeleteFunc(n.groups, func(site string, group *Group) bool {
-		return n.core.GetStateMachine(site) != group.machine
-	})
-	for _, site := range n.core.GetSites() {
-		if n.groups[site] == nil {
-			n.groups[site] = &Group{
-				node: n, site: site, machine: n.core.GetStateMachine(site), gate: n.core.GetOutputGate(site),
-			}
-		}
-	}
-}
-
 func (n *Node) fail(err error) { n.run(func(time.Duration) { n.core.Fail(err) }) }
-
-// Group returns this node's replica of site, or nil if it has none.
-func (n *Node) Group(site string) *Group {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	return n.groups[site]
-}
-
-// Groups returns this node's replicas of sites, sorted by site.
-func (n *Node) Groups() []*Group {
-	return slices.DeleteFunc(n.listGroups(), func(group *Group) bool { return group.site == topology.CatalogName })
-}
-
-// listGroups is Groups with the catalog.
-func (n *Node) listGroups() []*Group {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	return slices.SortedFunc(maps.Values(n.groups), func(a, b *Group) int { return cmp.Compare(a.site, b.site) })
-}
 
 // GetTopology returns the topology with the highest generation seen. The caller must not modify it.
 func (n *Node) GetTopology() config.Topology {
@@ -306,14 +272,12 @@ func (n *Node) SetTopology(next config.Topology) (err error) {
 
 // ObserveGatewayTime is clustertime.Clock.ObserveGatewayTime.
 func (n *Node) ObserveGatewayTime(timeMs int64) {
-	n.run(func(now time.Duration) { n.core.GetClock().ObserveGatewayTime(now, timeMs) })
+	n.post(func(now time.Duration) { n.core.GetClock().ObserveGatewayTime(now, timeMs) })
 }
 
 // SetGateways is core.Node.SetGateways.
 func (n *Node) SetGateways(bySite map[string][]Gateway) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	n.core.SetGateways(bySite)
+	n.post(func(time.Duration) { n.core.SetGateways(bySite) })
 }
 
 // GetRedundancy is core.Node.GetRedundancy.

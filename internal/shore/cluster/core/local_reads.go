@@ -10,8 +10,10 @@ import (
 func (n *Node) MayReadLocally(now time.Duration, site string) bool {
 	n.now = now
 	r := n.findReplica(site)
-	return n.err == nil && r != nil && r.isReady() && r.hasRedundancy() && !r.isDiskSlow()
+	return n.err == nil && r != nil && r.mayReadLocally()
 }
+
+func (r *replica) mayReadLocally() bool { return r.isReady() && r.hasRedundancy() && !r.isDiskSlow() }
 
 // CheckLastState returns nil if site's state machine may be shown as unverified: it has been up to date since the
 // process started, and no peer contradicts it. That needs no quorum. Otherwise it returns an ErrUnavailable.

@@ -18,7 +18,10 @@ type membershipReconciler struct {
 }
 
 // resetCache follows each change of the membership or the topology.
-func (m *membershipReconciler) resetCache() { m.members = nil }
+func (m *membershipReconciler) resetCache() {
+	m.members = nil
+	m.replica.node.placementVersion++
+}
 
 func (m *membershipReconciler) listMembers() []Member {
 	if m.members != nil {
@@ -129,6 +132,7 @@ func (m *membershipReconciler) deleteReplicaIfMoved() {
 func (n *Node) deleteReplica(r *replica) {
 	n.replicas = slices.DeleteFunc(n.replicas, func(other *replica) bool { return other == r })
 	delete(n.replicasBySite, r.site)
+	n.placementVersion++
 	n.publisher.deletionVersion = n.publisher.version + 1
 	r.cancelRequests(r.newUnavailableError())
 	r.appender.resetLog(storage.Snapshot{})

@@ -28,6 +28,7 @@ type Node struct {
 	placements     map[string]sitePlacement
 	// dirtyReplicas holds those that the next Flush visits, and digestSenders those with unsent digests.
 	dirtyReplicas, digestSenders []*replica
+	placementVersion             uint64
 	// wakeCount counts the entries for members that are not ready, in this reportInterval.
 	wakeCount int
 	// applyCount is the number of running apply jobs.
@@ -144,6 +145,7 @@ func (n *Node) Flush() Output {
 		if n.findReplica(r.site) == r {
 			r.flush()
 		}
+		r.publishSummary()
 		r.isDirty = false
 	}
 	n.dirtyReplicas = n.dirtyReplicas[:0]
@@ -171,6 +173,7 @@ func (n *Node) Fail(err error) {
 	n.err = err
 	for _, r := range n.replicas {
 		r.cancelRequests(fmt.Errorf("%w: %w", ErrUnavailable, err))
+		r.publishSummary()
 	}
 }
 

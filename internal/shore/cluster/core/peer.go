@@ -235,6 +235,7 @@ func (n *Node) endSession(p *peer) {
 	p.challenge = n.random.Uint64()
 	p.reports, p.reportIndexes, p.hasReported = nil, nil, false
 	p.reportVersion, p.path.isMeasured = 0, false
+	n.placementVersion++
 	for _, r := range n.replicas {
 		if getMemberNodeKey(r.raft.leader) == p.key {
 			r.election.handleLeaderLoss()

@@ -120,6 +120,7 @@ func (n *Node) adoptTopology(next topology.Topology) {
 			n.peers = append(n.peers, added)
 		}
 	}
+	n.placementVersion++
 	n.placements = map[string]sitePlacement{}
 	for index, site := range next.ListStoredSites() {
 		n.placements[site.Name] = sitePlacement{replicas: site.Replicas, isPlanned: index < len(next.Sites)}

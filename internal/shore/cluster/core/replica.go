@@ -20,6 +20,7 @@ type replica struct {
 	// placement is the site's part of the node's topology.
 	placement sitePlacement
 	published versionedReport
+	summary   *SummaryReader
 	// currentTimeMs is the last cluster time at which isCurrent held.
 	currentTimeMs int64
 	// isDirty means that the replica is in node.dirtyReplicas.
@@ -49,7 +50,7 @@ type replica struct {
 func newReplica(n *Node, log *storage.Log) *replica {
 	r := &replica{
 		node: n, site: log.Site, logger: n.options.Logger.With("site", log.Site), log: log,
-		placement: n.placements[log.Site],
+		placement: n.placements[log.Site], summary: new(SummaryReader),
 	}
 	r.transferQueue = jobQueue{kind: JobTransfer, name: "transfer a snapshot of site " + log.Site, replica: r}
 	r.raft = raftInstance{replica: r}
@@ -81,6 +82,7 @@ func newReplica(n *Node, log *storage.Log) *replica {
 func (n *Node) addReplica(log *storage.Log) {
 	r := newReplica(n, log)
 	n.replicas, n.replicasBySite[r.site] = append(n.replicas, r), r
+	n.placementVersion++
 	if log.MemberID == 0 {
 		r.recovery.takeNewMemberID()
 		return

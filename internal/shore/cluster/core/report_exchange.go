@@ -123,8 +123,12 @@ func (n *Node) receiveReports(p *peer, payload []byte) error {
 	}
 	if parsed.baseVersion == 0 {
 		p.reports, p.reportIndexes = nil, make(map[string]int, len(parsed.replicas))
+		n.placementVersion++
 	}
 	for _, received := range parsed.replicas {
+		if p.findReport(received.site).membership.Index != received.membership.Index {
+			n.placementVersion++
+		}
 		if index, found := p.reportIndexes[received.site]; found {
 			p.reports[index] = received
 		} else {
