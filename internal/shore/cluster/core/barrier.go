@@ -45,6 +45,7 @@ func (n *Node) Barrier(now time.Duration, site string, callback func(error)) {
 
 func (b *readBarriers) add(callback func(error)) {
 	r := b.replica
+	r.markDirty()
 	switch {
 	case !r.mayServe() || !r.hasRedundancy() || b.isCutOff() || r.isDiskSlow():
 		callback(r.newUnavailableError())
@@ -52,7 +53,6 @@ func (b *readBarriers) add(callback func(error)) {
 		callback(fmt.Errorf("%w: %d reads are waiting", ErrUnavailable, maxBarrierCount))
 	default:
 		b.waiting = append(b.waiting, &barrier{round: b.lastRound + 1, startedAt: r.node.uptime, callback: callback})
-		r.markDirty()
 	}
 }
 

@@ -65,6 +65,8 @@ const (
 	idleDivisor                      = 20
 	// maxWaitingCount is the number of entries that the leader has yet to apply at which such entries pause.
 	maxWaitingCount = 2
+	// sleepDelay keeps all replicas awake after a change of the node or of a peer. It exceeds closedExclusionDelay.
+	sleepDelay = time.Second
 	// readMemory is the longest interval between reads that keeps a site at minIdleInterval.
 	readMemory = 500 * time.Millisecond
 	// Members that are not ready get an entry per memberWakeInterval, on at most maxWakeCount sites per reportInterval.

@@ -95,5 +95,8 @@ func (r *replica) isCurrent() bool {
 
 // getLagMs returns for how long the replica may have been behind, given the time of the last entry that counts.
 func (r *replica) getLagMs(entryTimeMs int64) int64 {
+	if r.isAsleep() {
+		return 0
+	}
 	return r.node.clock.GetTimeMs(r.node.now) - max(entryTimeMs, r.currentTimeMs)
 }

@@ -48,6 +48,9 @@ type Node struct {
 	nextRaftTick, nextReport time.Duration
 	// roundTrip is the distance to the peers that the timers follow.
 	roundTrip time.Duration
+	condition nodeCondition
+	// awakeUntil is the uptime before which no replica sleeps.
+	awakeUntil time.Duration
 }
 
 // New starts a node on disk, which the caller closes once the node and its jobs are finished.
@@ -118,19 +121,15 @@ func (n *Node) Tick(now time.Duration, wallMs int64) {
 			"lead_ms", lead.Ms)
 	}
 	n.tickPaths()
+	n.wakeIfChanged()
 	for n.nextRaftTick <= n.uptime+TickInterval/2 {
 		n.nextRaftTick += TickInterval
-		for _, r := range n.replicas {
-			r.tick()
-		}
+		n.tickReplicas()
 		n.sendDigests()
 	}
 	if n.uptime >= n.nextReport {
 		n.nextReport, n.wakeCount = n.uptime+reportInterval, 0
-		for _, r := range slices.Clone(n.replicas) {
-			r.maintain()
-		}
-		n.sendReports(n.peers...)
+		n.maintainReplicas()
 	}
 	if n.getWriteDuration() > maxWriteDuration {
 		n.Fail(fmt.Errorf("a write to the disk has not finished in %v; repair the disk and restart the node",

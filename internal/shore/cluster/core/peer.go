@@ -31,8 +31,9 @@ type peer struct {
 	reportVersion, acknowledgedVersion uint64
 	path                               path
 	// heardAt is the uptime of the last envelope of the session.
-	heardAt  time.Duration
-	slowness slowness
+	heardAt   time.Duration
+	condition peerCondition
+	slowness  slowness
 	// reportIndexes maps a site to its index in reports.
 	reportIndexes map[string]int
 	hasReported   bool
@@ -236,6 +237,7 @@ func (n *Node) endSession(p *peer) {
 	p.reports, p.reportIndexes, p.hasReported = nil, nil, false
 	p.reportVersion, p.path.isMeasured = 0, false
 	n.placementVersion++
+	n.wakeAll()
 	for _, r := range n.replicas {
 		if getMemberNodeKey(r.raft.leader) == p.key {
 			r.election.handleLeaderLoss()

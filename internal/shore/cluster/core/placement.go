@@ -121,6 +121,7 @@ func (n *Node) adoptTopology(next topology.Topology) {
 		}
 	}
 	n.placementVersion++
+	n.wakeAll()
 	n.placements = map[string]sitePlacement{}
 	for index, site := range next.ListStoredSites() {
 		n.placements[site.Name] = sitePlacement{replicas: site.Replicas, isPlanned: index < len(next.Sites)}

@@ -37,7 +37,16 @@ func (r Redundancy) ToleratesStop() bool {
 }
 
 // SetGateways replaces the gateways that reach this node, by site. The caller does not modify bySite afterwards.
-func (n *Node) SetGateways(bySite map[string][]Gateway) { n.gateways = bySite }
+func (n *Node) SetGateways(bySite map[string][]Gateway) {
+	for _, gateways := range []map[string][]Gateway{n.gateways, bySite} {
+		for site := range gateways {
+			if r := n.findReplica(site); r != nil && !slices.Equal(n.gateways[site], bySite[site]) {
+				r.wake()
+			}
+		}
+	}
+	n.gateways = bySite
+}
 
 // GetRedundancy describes site, which need not have a replica on this node.
 func (n *Node) GetRedundancy(now time.Duration, site string) (result Redundancy) {

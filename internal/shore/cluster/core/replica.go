@@ -3,6 +3,7 @@ package core
 import (
 	"errors"
 	"log/slog"
+	"time"
 
 	"twinsync.example/twinsync/internal/shore/cluster/storage"
 )
@@ -23,6 +24,8 @@ type replica struct {
 	summary   *SummaryReader
 	// currentTimeMs is the last cluster time at which isCurrent held.
 	currentTimeMs int64
+	// sleepUntil is an uptime, or 0 while the replica is awake.
+	sleepUntil time.Duration
 	// isDirty means that the replica is in node.dirtyReplicas.
 	isDirty bool
 	// transferQueue reads and stages the chunks of sender and receiver.
@@ -139,8 +142,9 @@ func (r *replica) maintain() {
 	r.membership.deleteReplicaIfMoved()
 }
 
-// markDirty makes the next Node.Flush visit the replica.
+// markDirty wakes the replica, and makes the next Node.Flush visit it.
 func (r *replica) markDirty() {
+	r.wake()
 	if !r.isDirty {
 		r.isDirty, r.node.dirtyReplicas = true, append(r.node.dirtyReplicas, r)
 	}

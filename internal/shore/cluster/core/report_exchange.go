@@ -80,6 +80,9 @@ type reportPublisher struct {
 func (p *reportPublisher) updateReports(replicas []*replica) {
 	p.version++
 	for _, r := range replicas {
+		if r.isAsleep() {
+			continue
+		}
 		if p.buffer = r.getReport().appendTo(p.buffer[:0]); !bytes.Equal(p.buffer, r.published.data) {
 			r.published = versionedReport{append(r.published.data[:0], p.buffer...), p.version}
 		}
@@ -124,8 +127,12 @@ func (n *Node) receiveReports(p *peer, payload []byte) error {
 	if parsed.baseVersion == 0 {
 		p.reports, p.reportIndexes = nil, make(map[string]int, len(parsed.replicas))
 		n.placementVersion++
+		n.wakeAll()
 	}
 	for _, received := range parsed.replicas {
+		if r := n.findReplica(received.site); r != nil {
+			r.wake()
+		}
 		if p.findReport(received.site).membership.Index != received.membership.Index {
 			n.placementVersion++
 		}
@@ -138,7 +145,9 @@ func (n *Node) receiveReports(p *peer, payload []byte) error {
 	p.state, p.reportVersion, p.reportedAt, p.hasReported = parsed.nodeState, parsed.version, n.uptime, true
 	p.isForeign, p.hasClosedConnection = n.isPeerForeign(p), false
 	for _, r := range n.replicas {
-		r.observeReport(p, p.findReport(r.site))
+		if !r.isAsleep() {
+			r.observeReport(p, p.findReport(r.site))
+		}
 	}
 	return nil
 }
