@@ -48,6 +48,12 @@ func (w *digestWindow) addDigests(digests ...stateDigest) {
 
 func (w digestWindow) getNewest(count int) digestWindow { return w[max(len(w)-count, 0):] }
 
+// getSince returns the digests from index on.
+func (w digestWindow) getSince(index uint64) digestWindow {
+	position, _ := w.searchIndex(index)
+	return w[position:]
+}
+
 func (d stateDigest) appendTo(dst []byte) []byte {
 	return wire.AppendUint64(binary.AppendUvarint(dst, d.index), d.value)
 }

@@ -180,6 +180,11 @@ func (v *verifier) markVerified(digest stateDigest) {
 		return
 	}
 	v.verified = digest
+	// Only the unsent and the unverified digests are of further use.
+	v.own = v.own.getNewest(max(v.unsentCount, len(v.own.getSince(digest.index))))
+	for _, window := range v.peers {
+		*window = window.getSince(digest.index)
+	}
 	v.hasCaughtUp = v.hasCaughtUp || v.replica.isReady()
 	if digester, isDigester := v.replica.applier.machine.(Digester); isDigester {
 		digester.ReleaseOutputs(digest.index)
