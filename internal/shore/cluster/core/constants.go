@@ -72,8 +72,6 @@ const (
 	// Members that are not ready get an entry per memberWakeInterval, on at most maxWakeCount sites per reportInterval.
 	memberWakeInterval = 300 * time.Millisecond
 	maxWakeCount       = 100
-	// maxIdleEntryCount is the number of such entries that alone make a snapshot due.
-	maxIdleEntryCount = 250
 )
 
 // Reads.

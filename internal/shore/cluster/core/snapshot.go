@@ -80,8 +80,10 @@ func (s *snapshotter) startIfDue() {
 		return
 	}
 	period := s.getPeriod()
+	// Entries without commands count once they are as many as an interval has of the most frequent ones.
+	idleCount := max(uint64(r.node.options.SnapshotInterval/minIdleInterval), 1)
 	hasGrown := r.applier.lastCommandIndex > r.log.Snapshot.Index ||
-		r.applier.dispatched.Index >= r.log.Snapshot.Index+maxIdleEntryCount
+		r.applier.dispatched.Index >= r.log.Snapshot.Index+idleCount
 	isDue := s.period != 0 && period != s.period && hasGrown
 	s.period = period
 	if isDue || len(s.requested) > 0 || s.replay.isExceeded() && r.exclusion.findBoundPeer() != nil {
