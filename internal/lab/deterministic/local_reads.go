@@ -20,7 +20,7 @@ type apiReplica struct {
 
 func (r apiReplica) GetTwin() *twin.Site { return r.process.getMachine().Twin }
 
-func (r apiReplica) NowMs() (int64, bool) { return r.process.driver.NowMs(r.process.getNow()) }
+func (r apiReplica) NowMs() (int64, bool) { return r.process.driver.GetMaxTimeMs(r.process.getNow()) }
 
 func (r apiReplica) MayReadLocally() bool {
 	return r.process.driver.MayReadLocally(r.process.getNow(), siteName)

@@ -11,12 +11,14 @@ import (
 
 // checkSupport returns an error if the scenario has a part that the simulation does not model.
 func checkSupport(scenario *workload.Scenario) error {
-	if len(scenario.Twins) > 0 || scenario.ZoneRoundTripMs > 0 {
-		return errors.New("the simulation does not model twins or zone_round_trip_ms; use bench")
+	if len(scenario.Twins) > 0 || scenario.Readers.Zone != "" {
+		return errors.New("the simulation does not model twins or readers.zone; use bench")
 	}
 	for _, event := range scenario.Events {
-		if _, isImpairment := event.ToImpairment(); isImpairment || event.Action == workload.ActionSlowDisk {
-			return fmt.Errorf("the simulation does not model %s of %s; use bench", event.Action, event.Target)
+		impairment, isImpairment := event.ToImpairment()
+		if isImpairment && !(impairment.TargetsReplica() && impairment.SwapEnds().TargetsReplica()) ||
+			event.Action == workload.ActionSlowDisk && !event.TargetsReplica() {
+			return fmt.Errorf("the simulation models %s only for twins; use bench", event.Action)
 		}
 	}
 	if slices.ContainsFunc(scenario.Events, func(e workload.Event) bool { return e.Action == workload.ActionStop }) {
@@ -25,4 +27,35 @@ func checkSupport(scenario *workload.Scenario) error {
 	return nil
 }
 
-func (faultSite) ChangePaths(func(*faults.Paths)) error { return errors.ErrUnsupported }
+func (s faultSite) ChangePaths(change func(*faults.Paths)) error {
+	change(&s.paths)
+	s.updatePeerPaths()
+	return nil
+}
+
+// updatePeerPaths moves the messages between replicas to peerNetwork, if the scenario ever changes their paths.
+func (s *simulation) updatePeerPaths() {
+	if s.Scenario.ZoneRoundTripMs == 0 && !s.Scenario.ImpairsPaths(workload.TwinNode, workload.TwinNode) {
+		return
+	}
+	s.peerNetwork.Seed = s.Seed
+	for _, from := range s.replicas {
+		for _, to := range s.replicas {
+			if from != to {
+				s.peerNetwork.SetPath(s.now, from.name, to.name, s.paths.GetConditions(&s.Scenario, from.name, to.name))
+			}
+		}
+	}
+}
+
+func (s *simulation) findReplica(name string) *replicaProcess {
+	return s.replicas[slices.IndexFunc(s.replicas, func(r *replicaProcess) bool { return r.name == name })]
+}
+
+func (s *simulation) pollPeerNetwork() {
+	isConnected := func(name string) bool { return s.findReplica(name).isServing() }
+	s.recordError(s.peerNetwork.Poll(s.now, isConnected, func(from, to string, data []byte) {
+		peer := s.findReplica(to)
+		peer.inbox.add(s.now, func() { peer.require(peer.driver.Receive(peer.getNow(), from, data)) })
+	}))
+}

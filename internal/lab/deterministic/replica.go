@@ -68,6 +68,7 @@ func (s *simulation) createReplicas() {
 		r.boot()
 		s.replicas = append(s.replicas, r)
 	}
+	s.updatePeerPaths()
 }
 
 func (r *replicaProcess) boot() {
@@ -92,7 +93,7 @@ func (r *replicaProcess) boot() {
 			if kind == core.JobApply {
 				return 0
 			}
-			return r.drawDuration(r.maxDiskLatency)
+			return r.drawDuration(r.maxDiskLatency) + r.faults.SyncDelay
 		},
 	}, r.getNow(), r.getWallMs())
 	r.require(err)
@@ -105,6 +106,7 @@ func (r *replicaProcess) kill() {
 	}
 	r.isRunning = false
 	r.disk = r.driver.Crash()
+	r.peerNetwork.EndProcess(r.now, r.name)
 	r.inbox = queue[func()]{}
 	r.sessions, r.trainer = nil, termTrainer{}
 	// A killed process closes its connections; a machine that loses power does not.
@@ -189,8 +191,9 @@ func (r *replicaProcess) sendPeer(peer *replicaProcess, handle func()) {
 			latency += r.drawDuration(100 * time.Millisecond)
 		}
 	}
-	if peer.isRunning && !peer.isIsolated() && !r.isIsolated() {
-		peer.inbox.add(r.now+latency, handle)
+	delay, isUp := r.peerNetwork.GetDelay(r.name, peer.name)
+	if isUp && peer.isRunning && !peer.isIsolated() && !r.isIsolated() {
+		peer.inbox.add(r.now+latency+delay, handle)
 	}
 }
 
@@ -209,9 +212,10 @@ func (r *replicaProcess) step() {
 	}
 	for _, message := range r.driver.Poll(r.getNow()) {
 		r.countTraffic(message)
-		peer := r.replicas[slices.IndexFunc(r.replicas, func(peer *replicaProcess) bool {
-			return peer.name == message.To
-		})]
+		peer := r.findReplica(message.To)
+		if !r.isIsolated() && r.peerNetwork.Send(r.now, r.name, message) {
+			continue
+		}
 		r.sendPeer(peer, func() { peer.require(peer.driver.Receive(peer.getNow(), r.name, message.Data)) })
 	}
 	r.require(r.driver.Err())

@@ -19,6 +19,8 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/lab/check"
+	"twinsync.example/twinsync/internal/lab/clusterdriver"
+	"twinsync.example/twinsync/internal/lab/faults"
 	"twinsync.example/twinsync/internal/lab/linkemu"
 	"twinsync.example/twinsync/internal/lab/truth"
 	"twinsync.example/twinsync/internal/lab/workload"
@@ -148,6 +150,10 @@ type Result struct {
 // simulation owns virtual time and every process.
 type simulation struct {
 	Options
+	// paths holds the impairments in force, and peerNetwork applies those between replicas.
+	paths       faults.Paths
+	peerNetwork clusterdriver.Network
+
 	now time.Duration
 	// start is the time of the workload's start, or never during startup.
 	start  time.Duration
@@ -310,6 +316,7 @@ func (s *simulation) step() {
 	}
 	s.stepDevices()
 	s.deliverDatagrams()
+	s.pollPeerNetwork()
 	for _, gateway := range s.gateways {
 		if gateway.isScheduled() {
 			gateway.step()
