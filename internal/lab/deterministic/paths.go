@@ -16,7 +16,7 @@ func checkSupport(scenario *workload.Scenario) error {
 	}
 	for _, event := range scenario.Events {
 		impairment, isImpairment := event.ToImpairment()
-		if isImpairment && !(impairment.TargetsReplica() && impairment.SwapEnds().TargetsReplica()) ||
+		if isImpairment && (!impairment.TargetsReplica() || !impairment.SwapEnds().TargetsReplica()) ||
 			event.Action == workload.ActionSlowDisk && !event.TargetsReplica() {
 			return fmt.Errorf("the simulation models %s only for twins; use bench", event.Action)
 		}

@@ -34,7 +34,8 @@ func (b *batcher) scheduleIdleEntry(hasCommands bool) {
 		return
 	}
 	if n.uptime >= b.idle.frequentUntil && r.applier.dispatched.Index >= r.log.Last.Index {
-		silenceMs := min(n.clock.GetTimeMs(n.now)-r.applier.lastCommandTimeMs, idleDivisor*maxIdleInterval.Milliseconds())
+		silenceMs := n.clock.GetTimeMs(n.now) - r.applier.lastCommandTimeMs
+		silenceMs = min(silenceMs, idleDivisor*maxIdleInterval.Milliseconds())
 		b.idle.nextEntryAt = n.uptime + max(time.Duration(silenceMs)*time.Millisecond/idleDivisor, minIdleInterval)
 	}
 	b.idle.nextEntryAt = b.idle.nextEntryAt.Truncate(minIdleInterval) // idle sites share their messages and fsyncs

@@ -32,7 +32,9 @@ func (n *Node) GetSummaryReader(site string) *SummaryReader {
 func (r *replica) publishSummary() {
 	var summary Summary
 	if r.err == nil && r.node.err == nil && r.node.findReplica(r.site) == r {
-		summary = Summary{r.isReadyVoter(), r.raft.isLeader(), r.applier.hasAgreedState(), r.mayReadLocally(), r.raft.term}
+		summary = Summary{
+			r.isReadyVoter(), r.raft.isLeader(), r.applier.hasAgreedState(), r.mayReadLocally(), r.raft.term,
+		}
 	}
 	if summary != r.summary.GetSummary() {
 		r.summary.current.Store(new(summary))
