@@ -56,7 +56,8 @@ func (c *Core) reallocate(now time.Duration) {
 	}
 	input.IsHolding, input.AgeExcess = c.sender.IsHolding(), c.sender.GetAgeExcess(now)
 	input.UnusedShare = c.tickMeter.unusedShare
-	input.SavesBytes = c.sender.IsMetered() || c.isBackfillLimitedByLink()
+	input.IsMetered = c.sender.IsMetered()
+	input.SavesBytes = input.IsMetered || c.isBackfillLimitedByLink()
 	for priority := range input.Lanes {
 		input.Lanes[priority] = input.Lanes[priority][:0]
 		for _, d := range c.devices {
@@ -77,7 +78,7 @@ func (c *Core) reallocate(now time.Duration) {
 	}
 	c.sender.SetPolicy(send.Policy{
 		CopyCount: c.allocation.CopyCount, BatchDelay: c.allocation.BatchDelay,
-		FrameInterval: c.allocation.Schedules[schema.High].Interval, HighWait: input.Waits[schema.High],
+		FrameInterval: c.allocation.HighPeriod, HighWait: input.Waits[schema.High],
 		IsControlUrgent: now < c.revisions.registrationEndTime,
 	})
 	if c.status.LeasesAllowed && !c.allocation.AllowsLeases {

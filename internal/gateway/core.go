@@ -25,6 +25,8 @@ const (
 	// allocationInterval is half of a row period at 10 Hz, so that a step of demand is answered within two rows.
 	allocationInterval = 50 * time.Millisecond
 	statusInterval     = time.Second
+	// standbyStatusInterval replaces statusInterval for a gateway without devices and news.
+	standbyStatusInterval = 5 * time.Second
 	// nameHoldTimeout is how long a silent connection keeps its name from another incarnation.
 	nameHoldTimeout = 10 * time.Second
 )
@@ -78,16 +80,16 @@ type Core struct {
 	devices      []*device
 	deviceByName map[string]*device
 
-	allocationTime, statusTime, backfillTime time.Duration
-	statusCounters                           send.Counters
-	status                                   protocol.GatewayStatus
-	health                                   healthReporter
-	nameConflictCount                        uint64
-	backfillCursor                           int
-	backfillMeter                            backfillMeter
-	backfillProgress                         progressMeter
-	isLinkUp                                 bool
-	buffer                                   []byte
+	allocationTime, statusTime, reportTime, backfillTime time.Duration
+	statusCounters                                       send.Counters
+	status                                               protocol.GatewayStatus
+	health                                               healthReporter
+	nameConflictCount                                    uint64
+	backfillCursor                                       int
+	backfillMeter                                        backfillMeter
+	backfillProgress                                     progressMeter
+	isLinkUp                                             bool
+	buffer                                               []byte
 }
 
 // NewCore returns a Core without connections.
@@ -261,10 +263,14 @@ func (c *Core) Tick(now time.Duration) {
 		c.grantBackfill(now)
 	}
 	if now-c.statusTime >= statusInterval {
+		hadDevices := c.status.DeviceCount > 0
 		c.status = c.measureStatus(now)
 		c.status.HealthChanges, c.status.Revisions = c.takeHealthChanges(now), c.takeRevisionReports(now)
 		c.status.Links = c.sender.TakeLinkStatuses(now)
-		c.sender.SendStatus(c.status)
+		if hadDevices || c.status.DeviceCount > 0 || c.status.HasNews() || now-c.reportTime >= standbyStatusInterval {
+			c.reportTime = now
+			c.sender.SendStatus(c.status)
+		}
 		c.linkLog.updateStates(c.options.Logger, c.status.Links)
 		c.status.Links = nil
 		c.logAllocation()

@@ -7,16 +7,25 @@ import (
 	"twinsync.example/twinsync/internal/base/wire"
 )
 
-// A packet's first byte holds the version and these flags.
+// A packet's first byte holds the version and these flags. With ackModeFlag, the two bits above it hold the AckMode
+// less 1 in place of their flags.
 const (
 	longHeaderFlag = 0x80
 	stalledFlag    = 0x40
 	unansweredFlag = 0x20
-	secondaryFlag  = 0x10
+	ackModeFlag    = 0x10
+	ackModeShift   = 5
 )
 
-// IsSecondary returns PacketHeader.IsSecondary of packet.
-func IsSecondary(packet []byte) bool { return len(packet) > 0 && packet[0]&secondaryFlag != 0 }
+// IsSecondary reports whether packet has the mode AckSecondary.
+func IsSecondary(packet []byte) bool { return len(packet) > 0 && getAckMode(packet[0]) == AckSecondary }
+
+func getAckMode(first byte) AckMode {
+	if first&ackModeFlag == 0 {
+		return AckPrompt
+	}
+	return AckMode(first&^longHeaderFlag>>ackModeShift + 1)
+}
 
 // ShortNumberWidth is the number of packet number bits in a short header.
 const ShortNumberWidth = 16
@@ -57,10 +66,10 @@ type PacketHeader struct {
 	IsStalled bool
 	// IsUnanswered means that this replica's acknowledgements have stopped arriving.
 	IsUnanswered bool
-	// IsSecondary means that another link carries the session, so only packets are to be acknowledged on this one.
-	IsSecondary bool
-	Number      uint64
-	Identity    Identity
+	// AckMode, unless it is AckPrompt, excludes IsStalled and IsUnanswered.
+	AckMode  AckMode
+	Number   uint64
+	Identity Identity
 }
 
 // Append appends the header to dst.
@@ -72,8 +81,8 @@ func (h PacketHeader) Append(dst []byte) []byte {
 	if h.IsUnanswered {
 		first |= unansweredFlag
 	}
-	if h.IsSecondary {
-		first |= secondaryFlag
+	if h.AckMode != AckPrompt {
+		first = Version | ackModeFlag | byte(h.AckMode-1)<<ackModeShift
 	}
 	if h.IsLong {
 		return h.Identity.Append(binary.AppendUvarint(append(dst, first|longHeaderFlag), h.Number))
@@ -87,7 +96,7 @@ func HasOtherVersion(packet []byte) bool {
 }
 
 func getPacketVersion(first byte) byte {
-	return first &^ (longHeaderFlag | stalledFlag | unansweredFlag | secondaryFlag)
+	return first &^ (longHeaderFlag | stalledFlag | unansweredFlag | ackModeFlag)
 }
 
 // ReadPacketHeader reads what PacketHeader.Append wrote.
@@ -97,9 +106,11 @@ func ReadPacketHeader(reader *wire.Reader) PacketHeader {
 		reader.Fail(fmt.Errorf("link protocol version %d is not supported: this build reads version %d", version,
 			Version))
 	}
-	h := PacketHeader{
-		IsLong: first&longHeaderFlag != 0, IsStalled: first&stalledFlag != 0, IsUnanswered: first&unansweredFlag != 0,
-		IsSecondary: first&secondaryFlag != 0,
+	h := PacketHeader{IsLong: first&longHeaderFlag != 0, AckMode: getAckMode(first)}
+	if h.AckMode == AckPrompt {
+		h.IsStalled, h.IsUnanswered = first&stalledFlag != 0, first&unansweredFlag != 0
+	} else if h.AckMode > AckRare {
+		reader.Fail(fmt.Errorf("acknowledgement mode %d is unknown", h.AckMode))
 	}
 	if h.IsLong {
 		h.Number, h.Identity = reader.ReadUvarintMax(MaxNumber), ReadIdentity(reader)

@@ -44,6 +44,9 @@ type HistoryForecast struct {
 	LossS uint32
 }
 
+// HasNews reports whether the status has a part that later ones do not repeat.
+func (s *GatewayStatus) HasNews() bool { return len(s.Links)+len(s.HealthChanges)+len(s.Revisions) > 0 }
+
 func (s *GatewayStatus) listCounters() []*uint64 {
 	return []*uint64{
 		&s.DeviceCount, &s.CapacityKbps, &s.SendKbps, &s.LiveKbps, &s.BacklogBytes,

@@ -62,6 +62,8 @@ type Input struct {
 	// SavesBytes spends no spare capacity on short frames and copies, because backfill needs it or bytes cost money.
 	// Leases stay.
 	SavesBytes bool
+	// IsMetered means that bytes cost money, so High may wait longer for a packet to fill.
+	IsMetered bool
 	// TransitTime is the time from a request until its frame is saved. RepairTime includes the repair of a loss.
 	TransitTime, RepairTime time.Duration
 	// AgeExcess is by how much the age that clients see exceeds the lag.
@@ -92,8 +94,10 @@ type Schedule struct {
 type Result struct {
 	Schedules [schema.PriorityCount]Schedule
 	// CopyCount is the redundancy of High that fits, and BatchDelay how long it may wait for a packet to fill.
-	CopyCount    int
-	BatchDelay   time.Duration
+	CopyCount  int
+	BatchDelay time.Duration
+	// HighPeriod is the time between a High lane's frames, which slow rows make longer than its Interval.
+	HighPeriod   time.Duration
 	AllowsLeases bool
 	// IsDegraded means that a lane is widened, decimated or shed.
 	IsDegraded bool
@@ -175,11 +179,14 @@ func (p *plan) buildResult() Result {
 		chosen.highShare = max(chosen.highShare, holdingHighShare)
 	}
 	result.CopyCount, result.BatchDelay = max(chosen.copyCount, p.getReservedCopyCount()), chosen.batchDelay
+	sparseDelay := p.getSparseBatchDelay()
+	result.BatchDelay = max(result.BatchDelay, sparseDelay)
 	span := p.chooseSpan()
 	for priority := range schema.Priority(schema.PriorityCount) {
 		interval := p.getInterval(chosen, priority)
 		if priority == schema.High {
-			interval = p.roundToRows(interval)
+			interval = p.roundToRows(p.allowForBatching(interval, sparseDelay))
+			result.HighPeriod = convertSeconds(min(max(interval, p.getRowPeriod()), p.deadlines[priority]))
 		}
 		result.Schedules[priority] = Schedule{
 			Interval: convertSeconds(interval), MaxInterval: convertSeconds(p.maxIntervals[priority]),

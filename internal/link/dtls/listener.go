@@ -207,7 +207,7 @@ func (l *Listener) serveGateway(connection *Connection) {
 	session := &shoreSession{connection: connection}
 	l.addSession(session)
 	defer l.removeSession(session)
-	placementTime, announcedRevision := clock.Now()-placementInterval, uint64(0)
+	announcer := placementAnnouncer{checkTime: clock.Now() - placementInterval}
 	connection.Serve(l.options.Logger, func(packet []byte) error {
 		if timeMs, isTime := parseGatewayTime(packet); isTime {
 			if l.options.ObserveGatewayTime != nil {
@@ -215,13 +215,9 @@ func (l *Listener) serveGateway(connection *Connection) {
 			}
 			return nil
 		}
-		now := clock.Now()
-		isPlacementDue := now-placementTime >= placementInterval || l.options.GetRevision() != announcedRevision
-		if isPlacementDue && !link.IsSecondary(packet) {
-			placementTime, announcedRevision = now, l.options.GetRevision()
-			if placement, found := findPlacement(l.options.GetTopology(), connection.Peer.Site); found {
-				placement.Revision = announcedRevision
-				connection.Send(placement.append(nil))
+		if !link.IsSecondary(packet) {
+			if datagram := announcer.takeDatagram(clock.Now(), &l.options, connection.Peer.Site); datagram != nil {
+				connection.Send(datagram)
 			}
 		}
 		site, found := l.options.FindSite(connection.Peer.Site)

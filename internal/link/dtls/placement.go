@@ -1,6 +1,7 @@
 package dtls
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"time"
@@ -13,9 +14,12 @@ const (
 	// placementMarker starts a placement datagram and holds its version, 1. An acknowledgement starts
 	// with link.Version, which is below 0x80.
 	placementMarker = 0x81
-	// placementInterval is how often a gateway is told, since a datagram may be lost.
-	placementInterval = 5 * time.Second
-	maxPlacementSize  = 16
+	// A datagram may be lost, so a gateway is told placementCount times at placementInterval after each change, and
+	// then
+	// at steadyPlacementInterval.
+	placementCount                             = 3
+	placementInterval, steadyPlacementInterval = 5 * time.Second, time.Minute
+	maxPlacementSize                           = 16
 )
 
 // Placement tells a gateway which nodes host its site, so that it follows a change of replicas.
@@ -25,6 +29,34 @@ type Placement struct {
 	Replicas   []config.Endpoint
 	// Revision is the one whose objects the node serves, or 0.
 	Revision uint64
+}
+
+// placementAnnouncer decides when one connection carries the Placement.
+type placementAnnouncer struct {
+	// datagram was sent sentCount times, last at sendTime. It was last compared with the topology at checkTime.
+	datagram            []byte
+	revision            uint64
+	sentCount           int
+	sendTime, checkTime time.Duration
+}
+
+// takeDatagram returns the site's placement if it is due, or nil.
+func (a *placementAnnouncer) takeDatagram(now time.Duration, options *ListenerOptions, siteName string) []byte {
+	revision := options.GetRevision()
+	if now-a.checkTime < placementInterval && revision == a.revision {
+		return nil
+	}
+	a.checkTime, a.revision = now, revision
+	placement, found := findPlacement(options.GetTopology(), siteName)
+	placement.Revision = revision
+	if datagram := placement.append(nil); !bytes.Equal(datagram, a.datagram) {
+		a.datagram, a.sentCount = datagram, 0
+	}
+	if !found || a.sentCount >= placementCount && now-a.sendTime < steadyPlacementInterval {
+		return nil
+	}
+	a.sentCount, a.sendTime = a.sentCount+1, now
+	return a.datagram
 }
 
 func findPlacement(topology config.Topology, siteName string) (Placement, bool) {

@@ -49,7 +49,8 @@ type Receiver struct {
 	receiveTime, heardTime time.Duration
 	hasHeard               bool
 	// These are the flags of the highest packet.
-	isStalled, isUnanswered, isSecondary bool
+	isStalled, isUnanswered bool
+	ackMode                 link.AckMode
 
 	// These describe the packets since the last acknowledgement.
 	hasPacket, hasOriginal, hasGap    bool
@@ -153,7 +154,7 @@ func (r *Receiver) recordPacket(now time.Duration, header link.PacketHeader) {
 	}
 	if end := r.received.GetEnd(); header.Number >= end {
 		r.receiveTime, r.isStalled, r.isUnanswered = now, header.IsStalled, header.IsUnanswered
-		r.isSecondary = header.IsSecondary
+		r.ackMode = header.AckMode
 		r.hasGap = r.hasGap || header.Number > end
 	}
 	r.hasPacket = r.received.AddIndex(header.Number) || r.hasPacket
@@ -163,7 +164,7 @@ func (r *Receiver) recordPacket(now time.Duration, header link.PacketHeader) {
 }
 
 func (r *Receiver) isGatewayHeard(now time.Duration) bool {
-	return r.hasHeard && now-r.heardTime <= link.ReceiverIdleTimeout
+	return r.hasHeard && now-r.heardTime <= r.ackMode.GetIdleTimeout()
 }
 
 // IsStalled reports whether the gateway is heard and says that nothing is being saved.
@@ -173,8 +174,8 @@ func (r *Receiver) IsStalled(now time.Duration) bool { return r.isStalled && r.i
 // that only some probes pass, or a standby link, cannot take over a site's data.
 func (r *Receiver) IsConnected(now time.Duration) bool {
 	receivedCount, missingCount := r.countPackets()
-	return receivedCount > 0 && receivedCount >= missingCount && now-r.receiveTime <= link.ReceiverIdleTimeout &&
-		!r.isUnanswered && !r.isSecondary
+	return receivedCount > 0 && receivedCount >= missingCount && now-r.receiveTime <= r.ackMode.GetIdleTimeout() &&
+		!r.isUnanswered && r.ackMode != link.AckSecondary
 }
 
 // IsVerified reports whether IsConnected rests on enough packets. The first packet of a connection says nothing of its
@@ -207,11 +208,11 @@ func (r *Receiver) Poll(now time.Duration, demux *Demux, state link.ReplicaState
 	view := demux.view.Load()
 	session := view.findSession(r.identity.Incarnation)
 	r.applyTimer.update(now, session)
-	isDue := now-r.ackTime >= r.getAckInterval(session)
+	isDue := now-r.ackTime >= r.getAckInterval(session) && (r.hasPacket || r.ackMode == link.AckPrompt)
 	if !isDue && r.hasUrgentNews(state) && now-r.urgentAckTime >= urgentAckInterval {
 		isDue, r.urgentAckTime = true, now
 	}
-	if isDue && (r.hasPacket || !r.isSecondary) {
+	if isDue {
 		transmit(r.buildAck(now, view, state))
 		r.ackTime, r.ackedState = now, state
 		r.hasPacket, r.hasOriginal = false, false
@@ -222,6 +223,8 @@ func (r *Receiver) Poll(now time.Duration, demux *Demux, state link.ReplicaState
 
 func (r *Receiver) getAckInterval(session *sessionView) time.Duration {
 	switch {
+	case r.ackMode != link.AckPrompt:
+		return r.ackMode.GetInterval()
 	case r.hasOriginal:
 		return link.AckInterval
 	case r.hasPacket:
@@ -233,7 +236,8 @@ func (r *Receiver) getAckInterval(session *sessionView) time.Duration {
 }
 
 func (r *Receiver) hasUrgentNews(state link.ReplicaState) bool {
-	return r.hasGap && r.hasOriginal || state.Ready != r.ackedState.Ready || state.Leader != r.ackedState.Leader
+	hasNewRole := state.Ready != r.ackedState.Ready || state.Leader != r.ackedState.Leader
+	return r.hasGap && r.hasOriginal || hasNewRole && r.ackMode != link.AckSecondary
 }
 
 func (r *Receiver) buildAck(now time.Duration, view *demuxView, state link.ReplicaState) []byte {
@@ -251,7 +255,7 @@ func (r *Receiver) buildAck(now time.Duration, view *demuxView, state link.Repli
 		ApplyDelay:         r.applyTimer.delay,
 	}
 	message.OtherDeviceCount, message.OtherCapacityKbps = view.sumOtherGateways(session)
-	if len(session.links) == 0 || !r.isSecondary && now-r.usageTime >= usageInterval {
+	if len(session.links) == 0 || r.ackMode != link.AckSecondary && now-r.usageTime >= usageInterval {
 		message.Usage, r.usageTime = view.ledger.listBudgetUsage(session.links), now
 	}
 	for kind := range session.feeds {

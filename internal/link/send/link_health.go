@@ -137,14 +137,14 @@ func (u *uplink) isUnanswered(now time.Duration) bool {
 			return item.isConnected && !item.isSilent(now-standbyTimeout)
 		})
 	case u.sender.deviceCount == 0 || u.isTestPaused(now):
-		return silence >= standbyTimeout
+		return silence >= standbyTimeout+u.ackSlack
 	}
-	return silence >= failureTimeout
+	return silence >= failureTimeout+u.ackSlack
 }
 
 // isSilent reports whether the active link seems to have failed. One silent path is the failure of a replica.
 func (u *uplink) isSilent(now time.Duration) bool {
-	timeout := minSilenceTimeout
+	timeout := minSilenceTimeout + u.ackSlack
 	if now < u.silenceExpiry {
 		timeout = max(timeout, u.silenceTimeout)
 	}

@@ -61,6 +61,10 @@ type path struct {
 	// unansweredTime is when the first unanswered packet was sent; progressTime is when ackedEnd rose.
 	unansweredTime, progressTime time.Duration
 
+	// The acknowledgement of the packets below delayedEnd can take extraAckDelay longer than link.AckInterval.
+	delayedEnd    uint64
+	extraAckDelay time.Duration
+
 	// readyTime is when an acknowledgement last said that the replica is ready.
 	replica            link.ReplicaState
 	readyTime          time.Duration
@@ -146,6 +150,20 @@ func (p *path) getHeader(id link.Identity) link.PacketHeader {
 	return link.PacketHeader{IsLong: !isShort, Number: p.nextNumber, Identity: id}
 }
 
+// recordAckMode takes the mode of the next packet, at now. A Receiver answers at once after a longer pause.
+func (p *path) recordAckMode(now time.Duration, mode link.AckMode) {
+	if interval := mode.GetInterval(); interval > link.AckInterval && now-p.sendTime < 2*interval {
+		p.delayedEnd, p.extraAckDelay = p.nextNumber+1, interval-link.AckInterval
+	}
+}
+
+func (p *path) getExtraAckDelay() time.Duration {
+	if p.ackedEnd < p.delayedEnd {
+		return p.extraAckDelay
+	}
+	return 0
+}
+
 func (p *path) recordPacket(packet sentPacket) {
 	if p.ackedEnd == p.nextNumber {
 		p.unansweredTime = packet.sendTime
@@ -155,8 +173,10 @@ func (p *path) recordPacket(packet sentPacket) {
 	p.nextNumber++
 }
 
-// getMaxRoundTrip returns the longest round trip that jitter explains.
-func (p *path) getMaxRoundTrip() time.Duration { return p.roundTrip + 3*p.roundTripDeviation }
+// getMaxRoundTrip returns the longest round trip that jitter and a relaxed link.AckMode explain.
+func (p *path) getMaxRoundTrip() time.Duration {
+	return p.roundTrip + 3*p.roundTripDeviation + p.getExtraAckDelay()
+}
 
 // isOverdue reports whether a packet has been unanswered for margin beyond a round trip. A path that was idle has
 // made no progress either, but owes no answer.
@@ -167,7 +187,9 @@ func (p *path) isOverdue(now, margin time.Duration) bool {
 // isSilent reports whether acknowledgements have stopped. A growing queue delays packets, but
 // they keep arriving, so it does not make a path silent.
 func (p *path) isSilent(now time.Duration) bool {
-	return p.isOverdue(now, silenceMargin) && now-p.progressTime > silenceMargin+3*p.roundTripDeviation
+	extraDelay := p.getExtraAckDelay()
+	return p.isOverdue(now, silenceMargin+extraDelay) &&
+		now-p.progressTime > silenceMargin+2*extraDelay+3*p.roundTripDeviation
 }
 
 func (p *path) isHealthy(now time.Duration) bool {

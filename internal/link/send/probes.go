@@ -45,6 +45,12 @@ func (u *uplink) sendProbes(now time.Duration, transmit Transmit) {
 		u.sendTestPacket(now, transmit)
 	}
 	for _, item := range u.paths {
+		if mode := u.getAckMode(now, item); mode >= link.AckRelaxed {
+			if item.isConnected && u.isRelaxedProbeDue(now, item, mode) {
+				u.sendProbe(now, item, transmit)
+			}
+			continue
+		}
 		// A path that drops only large packets answers an empty one, so after a silence only those count.
 		sendTime := item.sendTime
 		if now < u.silenceEnd {

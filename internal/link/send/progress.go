@@ -76,7 +76,7 @@ func (s *Sender) GetSaveDelay(now time.Duration) time.Duration {
 	repairTime := time.Duration((s.active.disturbances.getRoundCount() - 1) * float64(roundTrip))
 	delay := roundTrip + s.active.applyDelay
 	if reports := s.session.unsavedReports; len(reports) > 0 {
-		delay = max(delay, now-reports[0].queueTime-standbyAckDelay)
+		delay = max(delay, now-reports[0].queueTime-standbyAckDelay-s.active.ackSlack)
 	}
 	return delay + repairTime
 }

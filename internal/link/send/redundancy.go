@@ -71,7 +71,16 @@ func (s *Sender) getHighDeadline(queueTime time.Duration) time.Duration {
 func (u *uplink) isHighLate(now time.Duration) bool {
 	policy := &u.sender.policy
 	return u.canSend(link.High) &&
-		max(u.sender.GetWait(now, link.High), policy.HighWait-policy.FrameInterval) >= maxCopyPrecedence
+		max(u.sender.GetWait(now, link.High)-u.getPlannedWait(),
+			policy.HighWait-policy.FrameInterval) >= maxCopyPrecedence
+}
+
+// getPlannedWait returns how long High waits on a sparse link although that has room.
+func (u *uplink) getPlannedWait() time.Duration {
+	if u.isSparse {
+		return u.sender.policy.BatchDelay
+	}
+	return 0
 }
 
 // getCopySpacing returns the time between a transmission and each of its copyCount copies. It exceeds most
@@ -137,4 +146,17 @@ func (u *uplink) buildClassCopies(now time.Duration, class link.Class, isLinkIdl
 	}
 	u.counters.Optional += int64(len(packet.data) + link.PacketOverhead)
 	return packet
+}
+
+// addCopies adds the copies that are due, and that fit, to a packet of a sparse link.
+func (u *uplink) addCopies(now time.Duration, packet *packetBuilder) {
+	for _, sent := range u.sender.session.queues[link.High].blocks {
+		if !u.needsCopy(now, sent, true) {
+			continue
+		}
+		if sent.copyCount++; len(sent.data) <= packet.getFreeBytes() {
+			packet.addBlock(sent)
+			u.counters.Optional += int64(len(sent.data))
+		}
+	}
 }

@@ -116,5 +116,10 @@ func (r *repairState) needsRetransmission(now time.Duration, active *uplink) boo
 	case !r.holder.isHealthy(now) && active.primary.isHealthy(now):
 		return now-r.holdTime > handoverTimeout
 	}
-	return now-r.holdTime > link.CommitTimeout<<min(r.timeoutCount, maxCommitBackoff)
+	timeout := link.CommitTimeout << min(r.timeoutCount, maxCommitBackoff)
+	if active.getAckMode(now, r.holder) >= link.AckRelaxed {
+		// The commit is reported only in answer to a later packet.
+		timeout += max(active.ackSlack, link.CommitTimeout)
+	}
+	return now-r.holdTime > timeout
 }

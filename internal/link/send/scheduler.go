@@ -7,7 +7,8 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 )
 
-// bulkBatchDelay is how long a message outside Control and High may wait for a packet to fill.
+// bulkBatchDelay is how long a message outside Control and High may wait for a packet to fill, unless twice
+// Policy.BatchDelay is longer.
 const bulkBatchDelay = 50 * time.Millisecond
 
 // maxReportWait is the time after which a report precedes High.
@@ -48,7 +49,7 @@ func (u *uplink) sendMTUProbe(now time.Duration, transmit Transmit) {
 func (u *uplink) startPacket(now time.Duration, destination *path) *packetBuilder {
 	header := destination.getHeader(u.sender.session.identity)
 	header.IsStalled, header.IsUnanswered = u.sender.isStalled, destination.isSilent(now-redialDelay)
-	header.IsSecondary = u != u.sender.active
+	header.AckMode = u.getAckMode(now, destination)
 	size := u.mtu.confirmedSize
 	return &packetBuilder{path: destination, data: header.Append(make([]byte, 0, size)), maxSize: size}
 }
@@ -60,9 +61,11 @@ func (u *uplink) sendPacket(now time.Duration, packet *packetBuilder, transmit T
 	}
 	u.counters.Total += int64(size)
 	u.meter.addBytes(size)
-	if len(packet.blocks) > 0 {
+	if u.sendTime = now; len(packet.blocks) > 0 {
 		u.blockSendTime = now
+		u.recordBlocks(len(packet.data))
 	}
+	packet.path.recordAckMode(now, u.getAckMode(now, packet.path))
 	packet.path.recordPacket(sentPacket{
 		sendTime: now, size: size, sentTotal: u.counters.Total, blocks: packet.blocks,
 		isPrimary: packet.path == u.primary, isMTUProbe: packet.isMTUProbe, isTrial: packet.isTrial,
@@ -83,7 +86,12 @@ func (u *uplink) buildPacket(now time.Duration) *packetBuilder {
 	}
 	u.addRetransmissions(now, packet, u.isHolding || u.isHighLate(now))
 	isProbing := u.estimator.NeedsPadding(now)
-	if len(packet.blocks) == 0 {
+	if u.isSparse {
+		if len(packet.blocks) == 0 && !u.isDue(now, link.Backfill) && !u.isCopyDue(now) {
+			return nil
+		}
+		u.addCopies(now, packet)
+	} else if len(packet.blocks) == 0 {
 		if copies := u.buildCopies(now, !u.isDue(now, link.Low)); copies != nil {
 			return copies
 		}
@@ -155,7 +163,7 @@ func (u *uplink) isDue(now time.Duration, last link.Class) bool {
 		if !u.canSend(queue.class) {
 			continue
 		}
-		delay := bulkBatchDelay
+		delay := max(bulkBatchDelay, 2*u.sender.policy.BatchDelay)
 		if queue.class <= link.High {
 			delay = u.sender.policy.BatchDelay
 		}

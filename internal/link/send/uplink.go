@@ -35,12 +35,15 @@ type uplink struct {
 	linkHealth
 	assistance
 	delayEvidence
+	trafficLevel
 
 	// isHolding is the estimator's IsHolding at the last Poll.
 	isHolding bool
 	// classes selects what the running sendBlocks may send. blockSendTime is when the link last carried a block.
 	classes       classSet
 	blockSendTime time.Duration
+	// sendTime is that of the last packet.
+	sendTime time.Duration
 }
 
 func newUplink(sender *Sender, options LinkOptions) *uplink {
@@ -83,7 +86,7 @@ func (u *uplink) removePath(item *path) {
 }
 
 // isUp reports whether a replica that can commit is receiving the link's packets.
-func (u *uplink) isUp(now time.Duration) bool { return now-u.progressTime < outageTimeout }
+func (u *uplink) isUp(now time.Duration) bool { return now-u.progressTime < outageTimeout+u.ackSlack }
 
 // updatePaths detects losses and chooses the primary path.
 func (u *uplink) updatePaths(now time.Duration) {
@@ -104,6 +107,7 @@ func (u *uplink) updatePaths(now time.Duration) {
 func (u *uplink) updatePacing(now time.Duration) {
 	u.estimator.SetPacketSize(u.getPacketSize() + link.PacketOverhead)
 	u.isHolding = u.estimator.IsHolding(now)
+	u.updateTrafficLevel(now)
 	u.pacer.Refill(now, u.estimator.GetPacingRate(now))
 	u.assistPacer.Refill(now, u.assistRate*u.getCapacity()/max(u.getPayloadRate(), 1))
 	switch {
@@ -163,7 +167,7 @@ func (u *uplink) observeAck(now time.Duration, source *path, newest sentPacket, 
 		if u.progressTime > 0 && !u.isUp(now) && !u.isIdle() {
 			u.disturbances.record(now)
 		}
-		u.progressTime = now
+		u.progressTime, u.ackSlack = now, u.getAckSlack(now)
 	}
 	if source == u.primary {
 		u.applyDelay = message.ApplyDelay
