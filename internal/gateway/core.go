@@ -153,6 +153,7 @@ func (c *Core) answerLinkQuery(now time.Duration, d *device, query *lan.LinkQuer
 	answer := lan.LinkAnswer{
 		LinkUp: c.isLinkUp, HasPassedTrial: c.sender.HasPassedTrial(now), IsFaster: c.sender.IsFaster(),
 	}
+	_, answer.LinkRank = c.sender.GetLinkRanks(now)
 	if c.isLinkUp {
 		answer.SaveDelay, answer.IsDisturbed = c.sender.GetSaveDelay(now), c.sender.IsDisturbed(now)
 	}

@@ -225,6 +225,7 @@ func (d *device) sendHeartbeat(now time.Duration) {
 		Saved:              message.Saved[:0],
 	}
 	message.RequestsOneWayFrame, d.requestsOneWayFrame = d.requestsOneWayFrame, false
+	message.LinkRank, _ = core.sender.GetLinkRanks(now)
 	if d.ping.SentMs != 0 {
 		message.DeviceTimeMs = d.ping.SentMs + (now - d.pingTime).Milliseconds()
 	}

@@ -110,6 +110,23 @@ func TestDevicesSeeNoOutageWhenTheBackupTakesOver(t *testing.T) {
 	}
 }
 
+func TestGatewaysOfferNoBetterLinkInAFaultOfBoth(t *testing.T) {
+	t.Parallel()
+	s := newSiteWithBackup(t, satellite, 0, ampleBudget)
+	for _, isDown := range []bool{true, false} {
+		s.setPrimaryDown(isDown)
+		var activeRank, standbyRank uint8
+		for range 400 {
+			s.run(testRowPeriod)
+			activeRank = s.devices[0].heartbeat.LinkRank
+			if _, standbyRank = s.cores[1].sender.GetLinkRanks(s.now); standbyRank < activeRank {
+				t.Fatalf("at %v the standby offers link %d in place of %d", s.now, standbyRank, activeRank)
+			}
+		}
+		expect.Equal(t, "both are on the backup", []bool{activeRank == 1, standbyRank == 1}, []bool{isDown, isDown})
+	}
+}
+
 func TestSiteStaysOnTheBackupWhileThePrimaryFlaps(t *testing.T) {
 	t.Parallel()
 	s := newSiteWithBackup(t, satellite, 0, ampleBudget)

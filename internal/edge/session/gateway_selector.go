@@ -62,6 +62,7 @@ type GatewaySelector struct {
 	// nothing since a frame that was minHeartbeatTimeout old.
 	isActiveCutOff, isInputStalled bool
 	activeDeviceCount              uint32
+	activeLinkRank                 uint8
 	// The standbys were last queried at queriedAt, when activeDeviceCount was queriedDeviceCount. The connections last
 	// changed at changedAt.
 	queriedAt, changedAt time.Duration
@@ -141,6 +142,7 @@ func (g *GatewaySelector) HandleMessage(
 // handleHeartbeat queries the standbys if that is due, so that their answers are as recent as heartbeat.
 func (g *GatewaySelector) handleHeartbeat(now time.Duration, heartbeat *lan.Heartbeat) {
 	g.isActiveCutOff, g.activeDeviceCount = !heartbeat.LinkUp, heartbeat.DeviceCount
+	g.activeLinkRank = heartbeat.LinkRank
 	g.isInputStalled = g.sender.getUnsavedAge(now, now-heartbeat.InputAge) >= minHeartbeatTimeout
 	interval := min(max(g.queriedAt-g.changedAt, minQueryInterval), maxQueryInterval)
 	haveDevicesLeft := g.activeDeviceCount < g.queriedDeviceCount-g.queriedDeviceCount/quorumDivisor
@@ -187,13 +189,16 @@ func (g *GatewaySelector) handleLinkAnswer(now time.Duration, connection Gateway
 	activeProgress, isHeld := g.rankActive(now, answer), now < g.holdEnd
 	s.recordComparison(now, rankStandby(answer) > activeProgress && (!isHeld || activeProgress == progressNone))
 	// activeDeviceCount includes this device, so such a standby has more devices than would be left behind.
-	isLarger := g.activeDeviceCount > 0 && answer.DeviceCount >= g.activeDeviceCount
+	isLarger := g.activeDeviceCount > 0 && answer.DeviceCount >= g.activeDeviceCount &&
+		answer.LinkRank <= g.activeLinkRank
 	// Only late frames cause a trial, so those devices have left for that reason. The rest must not split the site.
 	isChosenByOthers := answer.HasPassedTrial && rankStandby(answer) == progressTimely && !isHeld &&
 		g.activeDeviceCount > 0 && answer.DeviceCount > g.activeDeviceCount/quorumDivisor
 	switch {
 	case isLarger && answer.LinkUp != g.isActiveCutOff && !isHeld:
 		g.activateStandby(now, index, "the standby serves more devices")
+	case answer.LinkRank < g.activeLinkRank && rankStandby(answer) == progressTimely && !isHeld:
+		g.failOver(now, index, minHoldTime, "it uses a backup link, and the standby a better one")
 	case s.isBetter && activeProgress == progressNone && s.lead >= switchLead:
 		g.failOver(now, index, minHoldTime, "it does not reach shore, and the standby does")
 	case s.isBetter && activeProgress == progressLate && answer.HasPassedTrial || isChosenByOthers:
@@ -263,7 +268,7 @@ func (g *GatewaySelector) activateStandby(now time.Duration, index int, reason s
 		g.standbys[index].isBetter, g.standbys[index].lead = false, 0
 	}
 	g.changedAt, g.activatedAt = now, now
-	g.isActiveCutOff, g.isInputStalled, g.activeDeviceCount = false, false, 0
+	g.isActiveCutOff, g.isInputStalled, g.activeDeviceCount, g.activeLinkRank = false, false, 0, 0
 	g.sender.Connect(now)
 }
 

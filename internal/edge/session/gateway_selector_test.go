@@ -14,6 +14,7 @@ import (
 type fakeGateway struct {
 	isPaused, isLinkUp, hasInput bool
 	deviceCount                  uint32
+	linkRank                     uint8
 	queryCount                   int
 	abandonReason                string
 	// frameAge is that of the device's oldest unsaved frame while this gateway is active. An unsent row has waited
@@ -77,6 +78,7 @@ func (f *selectorFixture) run(duration time.Duration) {
 		for _, g := range []*fakeGateway{f.first, f.second} {
 			if !g.isPaused && f.GetActive() == g && f.now%lan.HeartbeatInterval == 0 {
 				heartbeat := lan.Heartbeat{LinkUp: g.isLinkUp, DeviceCount: max(g.deviceCount, 1), InputAge: g.inputAge}
+				heartbeat.LinkRank = g.linkRank
 				heartbeat.Allocations[schema.Low].Shed = g.shedsLow
 				high := &f.sender.lanes[schema.High]
 				high.live = &segment{unsaved: []unsavedFrame{{sentAt: f.now - g.frameAge}}}
@@ -86,7 +88,7 @@ func (f *selectorFixture) run(duration time.Duration) {
 			for g.runTrial(f.now); !g.isPaused && g.queryCount > 0; g.queryCount-- {
 				answer := lan.LinkAnswer{
 					LinkUp: g.isLinkUp, DeviceCount: g.deviceCount, SaveDelay: g.saveDelay, IsDisturbed: g.isDisturbed,
-					HasPassedTrial: g.hasPassedTrial, IsFaster: g.hasPassedTrial && g.isFaster,
+					HasPassedTrial: g.hasPassedTrial, IsFaster: g.hasPassedTrial && g.isFaster, LinkRank: g.linkRank,
 				}
 				expect.Must(0, f.HandleMessage(f.now, 1, g, &answer))
 			}
@@ -116,8 +118,20 @@ func TestGatewayChoice(t *testing.T) {
 			func(f *selectorFixture) { f.first.isPaused, f.first.hasInput = true, true }, false,
 		},
 		"only the active one is cut off": {func(f *selectorFixture) { f.first.isLinkUp = false }, true},
-		"only the standby is cut off":    {func(f *selectorFixture) { f.second.isLinkUp = false }, false},
-		"frames are late":                {func(f *selectorFixture) { f.first.frameAge = 3 * time.Second }, true},
+		"only the active one is on a backup link": {func(f *selectorFixture) {
+			f.first.linkRank = 1
+			f.run(maxQueryInterval)
+		}, true},
+		"both are on a backup link": {func(f *selectorFixture) {
+			f.first.linkRank, f.second.linkRank = 1, 1
+			f.run(maxQueryInterval)
+		}, false},
+		"a larger standby is on a backup link": {func(f *selectorFixture) {
+			f.second.linkRank, f.second.deviceCount = 1, 400
+			f.run(maxQueryInterval)
+		}, false},
+		"only the standby is cut off": {func(f *selectorFixture) { f.second.isLinkUp = false }, false},
+		"frames are late":             {func(f *selectorFixture) { f.first.frameAge = 3 * time.Second }, true},
 		"frames are late, and the standby is disturbed": {
 			func(f *selectorFixture) { f.first.frameAge, f.second.isDisturbed = 3*time.Second, true }, false,
 		},

@@ -7,6 +7,21 @@ import (
 	"twinsync.example/twinsync/internal/link"
 )
 
+// rankMemory exceeds the time between two gateways' reactions to one fault of a link, or to its end.
+const rankMemory = 15 * time.Second
+
+// GetLinkRanks returns the least and the greatest index of the links that have been active within rankMemory.
+func (s *Sender) GetLinkRanks(now time.Duration) (best, worst uint8) {
+	best = uint8(slices.Index(s.links, s.active))
+	worst = best
+	for index, u := range s.links {
+		if now < u.rankExpiry {
+			best, worst = min(best, uint8(index)), max(worst, uint8(index))
+		}
+	}
+	return best, worst
+}
+
 // chooseLinks sets the active link and the one for backfill.
 func (s *Sender) chooseLinks(now time.Duration) {
 	for _, u := range s.links {
@@ -82,7 +97,7 @@ func (s *Sender) activateLink(now time.Duration, next *uplink) {
 		next.progressTime = max(next.progressTime, next.expectationTime)
 	}
 	s.active, s.alternativeTime, s.otherCapacityKbps = next, 0, 0
-	previous.isBypassed = false
+	previous.isBypassed, previous.rankExpiry = false, now+rankMemory
 	for _, item := range slices.Concat(previous.paths, next.paths) {
 		// The next packet tells each Receiver of the link's new role.
 		item.sendTime = -maxProbeInterval

@@ -48,6 +48,8 @@ type linkHealth struct {
 	expectationTime        time.Duration
 	// failureTime is when the link was last left, and returnTime when it last answered again after that.
 	failureTime, returnTime, holdTime time.Duration
+	// rankExpiry is rankMemory after the link was last active.
+	rankExpiry time.Duration
 	// testPacketTime is when the link's recovery was last tested with a packet.
 	testPacketTime time.Duration
 	// isBypassed means that the active link is silent, and that other links carry its urgent blocks meanwhile.

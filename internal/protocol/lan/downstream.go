@@ -68,6 +68,8 @@ type Heartbeat struct {
 	LeasesAllowed bool
 	// RequestsOneWayFrame asks once for the latest samples of High, in a segment of their own.
 	RequestsOneWayFrame bool
+	// LinkRank is the least index, in the order of preference, of a link that has recently been the active one.
+	LinkRank uint8
 	// DeviceCount counts the active connections, this one included.
 	DeviceCount uint32
 	Allocations [schema.PriorityCount]Allocation
@@ -86,7 +88,7 @@ func (m *Heartbeat) appendBody(dst []byte) []byte {
 	dst = binary.AppendUvarint(dst, uint64(min(m.DeviceTimeMs, clock.MaxClusterTimeMs)))
 	dst = appendDuration(dst, m.InputAge)
 	dst = wire.AppendBool(wire.AppendBool(wire.AppendBool(dst, m.LinkUp), m.LeasesAllowed), m.RequestsOneWayFrame)
-	dst = binary.AppendUvarint(dst, uint64(m.DeviceCount))
+	dst = binary.AppendUvarint(append(dst, m.LinkRank), uint64(m.DeviceCount))
 	for _, allocation := range m.Allocations {
 		dst = append(allocation.append(dst), byte(allocation.Reason))
 		dst = binary.AppendUvarint(dst, uint64(allocation.Decision))
@@ -108,7 +110,7 @@ func (m *Heartbeat) readBody(reader *wire.Reader) {
 	m.DeviceTimeMs = int64(reader.ReadUvarintMax(clock.MaxClusterTimeMs))
 	m.InputAge = readDuration(reader)
 	m.LinkUp, m.LeasesAllowed, m.RequestsOneWayFrame = reader.ReadBool(), reader.ReadBool(), reader.ReadBool()
-	m.DeviceCount = reader.ReadUvarint32()
+	m.LinkRank, m.DeviceCount = reader.ReadUint8(), reader.ReadUvarint32()
 	for lane := range m.Allocations {
 		m.Allocations[lane] = Allocation{
 			Step:            readStep(reader),

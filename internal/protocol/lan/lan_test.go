@@ -38,13 +38,13 @@ func listMessages() []Message {
 		&Close{Segment: 9},
 		&Ping{SentMs: 70_000},
 		&Status{BackfillPending: 1, SpoolLost: 2, TimestampsRefused: 3},
-		&LinkAnswer{LinkUp: true, DeviceCount: 2, SaveDelay: 650 * time.Millisecond, IsDisturbed: true},
+		&LinkAnswer{LinkUp: true, DeviceCount: 2, SaveDelay: 650 * time.Millisecond, IsDisturbed: true, LinkRank: 1},
 		&LinkAnswer{HasPassedTrial: true},
 		&LinkAnswer{IsFaster: true},
 		&LinkQuery{HasLateFrames: true},
 		&LinkQuery{IsStarved: true},
 		&Heartbeat{
-			ClusterTimeLowerMs: 1_800_000_000_000, UncertaintyMs: 620, LinkUp: true, BackfillCredit: 4000,
+			ClusterTimeLowerMs: 1_800_000_000_000, UncertaintyMs: 620, LinkUp: true, LinkRank: 2, BackfillCredit: 4000,
 			DeviceCount: 600, DeviceTimeMs: 70_150, InputAge: 80 * time.Millisecond,
 			Allocations: [3]Allocation{2: {
 				Step: Step{Level: 4, Shed: true}, Reason: schema.ReasonOverload, Decision: 65535,

@@ -35,16 +35,18 @@ type LinkAnswer struct {
 	// HasPassedTrial means that the burst of a recent trial has arrived, and IsFaster that it did so at twice the rate
 	// that the active gateway estimates.
 	HasPassedTrial, IsFaster bool
+	// LinkRank is the greatest index, in the order of preference, of a link that has recently been the active one.
+	LinkRank uint8
 }
 
 func (m *LinkAnswer) appendBody(dst []byte) []byte {
 	dst = binary.AppendUvarint(wire.AppendBool(append(dst, kindLinkAnswer), m.LinkUp), uint64(m.DeviceCount))
 	dst = wire.AppendBool(appendDuration(dst, m.SaveDelay), m.IsDisturbed)
-	return wire.AppendBool(wire.AppendBool(dst, m.HasPassedTrial), m.IsFaster)
+	return append(wire.AppendBool(wire.AppendBool(dst, m.HasPassedTrial), m.IsFaster), m.LinkRank)
 }
 
 func (m *LinkAnswer) readBody(reader *wire.Reader) {
 	m.LinkUp, m.DeviceCount = reader.ReadBool(), reader.ReadUvarint32()
 	m.SaveDelay, m.IsDisturbed = readDuration(reader), reader.ReadBool()
-	m.HasPassedTrial, m.IsFaster = reader.ReadBool(), reader.ReadBool()
+	m.HasPassedTrial, m.IsFaster, m.LinkRank = reader.ReadBool(), reader.ReadBool(), reader.ReadUint8()
 }
