@@ -28,7 +28,9 @@ type ReplicaState struct {
 type Ack struct {
 	Replica ReplicaState
 	// Identity has the incarnation of the newest packet and the ID of the Demux's state for it.
-	Identity Identity
+	// With OmitsIdentity it is not sent, because it is the one of the highest packet in Received.
+	Identity      Identity
+	OmitsIdentity bool
 	// AcceptsShortHeader means that the Receiver knows the Sender's complete identity.
 	AcceptsShortHeader bool
 	// IsSessionDropped means that the Demux has dropped the state that the Sender's identity names.
@@ -63,7 +65,7 @@ const (
 )
 
 func (a *Ack) listFlags() []*bool {
-	return []*bool{&a.Replica.Ready, &a.Replica.Leader, &a.AcceptsShortHeader, &a.IsSessionDropped}
+	return []*bool{&a.Replica.Ready, &a.Replica.Leader, &a.AcceptsShortHeader, &a.IsSessionDropped, &a.OmitsIdentity}
 }
 
 func (a *Ack) listDurations() []*time.Duration {
@@ -110,7 +112,10 @@ func (a *Ack) append(dst []byte) []byte {
 			flags |= 1 << bit
 		}
 	}
-	dst = binary.AppendUvarint(a.Identity.Append(append(dst, Version, flags)), uint64(max(a.Replica.ClusterTimeMs, 0)))
+	if dst = append(dst, Version, flags); !a.OmitsIdentity {
+		dst = a.Identity.Append(dst)
+	}
+	dst = binary.AppendUvarint(dst, uint64(max(a.Replica.ClusterTimeMs, 0)))
 	if a.Replica.Era != 0 {
 		dst = binary.LittleEndian.AppendUint32(dst, uint32(a.Replica.Era))
 	}
@@ -147,7 +152,10 @@ func ParseAck(data []byte) (*Ack, error) {
 	for bit, flag := range a.listFlags() {
 		*flag = flags&(1<<bit) != 0
 	}
-	a.Identity, a.Replica.ClusterTimeMs = ReadIdentity(reader), int64(reader.ReadUvarintMax(clock.MaxClusterTimeMs))
+	if !a.OmitsIdentity {
+		a.Identity = ReadIdentity(reader)
+	}
+	a.Replica.ClusterTimeMs = int64(reader.ReadUvarintMax(clock.MaxClusterTimeMs))
 	if flags&flagHasEra != 0 {
 		a.Replica.Era = clock.Era(reader.ReadUint32())
 	}

@@ -51,6 +51,7 @@ type fixture struct {
 	restartCount int
 	// These count the frames that verifyFrames has accepted, and its refusals.
 	sharedFrameCount, refusalCount int
+	lastDatagrams                  [linksim.ReplicaCount][]byte
 	// dropsPacket, unless it is nil, selects packets that the uplink loses.
 	dropsPacket func(packet []byte) bool
 }
@@ -72,6 +73,7 @@ func (f *fixture) SetReplicaConnected(index int, isConnected bool) {
 }
 
 func (f *fixture) HandleDatagram(now time.Duration, index int, datagram []byte) error {
+	f.lastDatagrams[index] = datagram
 	err := f.sender.HandleDatagram(now, index, datagram)
 	if errors.Is(err, send.ErrSessionDropped) {
 		f.restartCount++
@@ -262,6 +264,25 @@ func TestSenderStartsAgainAfterItsSessionIsDropped(t *testing.T) {
 	f.write(f.openStream(link.High), 10)
 	f.run(3 * time.Second)
 	f.expectSaved()
+}
+
+func TestP3AcknowledgementOfAnEarlierSessionSavesNothing(t *testing.T) {
+	f := newFixture(t, linkemu.Conditions{RateKbps: 4000, DelayMs: 300}, 1)
+	f.write(f.openStream(link.High), 10)
+	f.run(3 * time.Second)
+	old := f.lastDatagrams
+	f.shore.Demux, f.open = receive.NewDemux(), nil
+	f.run(3 * time.Second)
+	f.sender.SendStatus(protocol.GatewayStatus{Name: "gateway-1"})
+	f.run(3 * time.Second)
+	f.dropsPacket = func([]byte) bool { return true }
+	f.write(f.openStream(link.High), 10)
+	f.run(100 * time.Millisecond)
+	for path, datagram := range old {
+		expect.Equal(t, "the identity is omitted", expect.Must(link.ParseAck(datagram)).OmitsIdentity, true)
+		expect.NoError(t, f.HandleDatagram(f.now, path, datagram))
+	}
+	expect.Equal(t, "saved payloads", f.open[0].flow.GetFirstUnsaved(), 0)
 }
 
 func TestClosedFlowsLeaveNoState(t *testing.T) {

@@ -181,6 +181,11 @@ func (p *plan) buildResult() Result {
 	result.CopyCount, result.BatchDelay = max(chosen.copyCount, p.getReservedCopyCount()), chosen.batchDelay
 	sparseDelay := p.getSparseBatchDelay()
 	result.BatchDelay = max(result.BatchDelay, sparseDelay)
+	// Slow rows make small frames, which shore decodes quickly and which are mostly overhead.
+	isSlow := sparseDelay >= slowBatchDelay
+	if isSlow {
+		chosen.otherShare = max(chosen.otherShare, slowOtherShare)
+	}
 	span := p.chooseSpan()
 	for priority := range schema.Priority(schema.PriorityCount) {
 		interval := p.getInterval(chosen, priority)
@@ -192,8 +197,9 @@ func (p *plan) buildResult() Result {
 			Interval: convertSeconds(interval), MaxInterval: convertSeconds(p.maxIntervals[priority]),
 			Span: p.convertSpan(priority, span),
 		}
-		result.Schedules[priority].SharesChecksum = p.sharesChecksum(priority,
-			result.Schedules[schema.High].Interval.Seconds())
+		result.Schedules[priority].SharesChecksum = isSlow && p.input.LossRate <= maxSharingLossRate ||
+			p.sharesChecksum(priority,
+				result.Schedules[schema.High].Interval.Seconds())
 		for _, lane := range p.input.Lanes[priority] {
 			result.NominalDemand += p.getRate(priority, lane, lan.Step{})
 			result.WidenedDemand += p.getRate(priority, lane, getWidenedStep(priority, lane))

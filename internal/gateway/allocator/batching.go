@@ -15,6 +15,8 @@ const (
 	minSlackDelay = 0.1
 	// maxRowPeriod is the period from which the wait no longer grows.
 	maxRowPeriod = 1.0
+	// From a wait of slowBatchDelay on, Normal and Low have frames of at least slowOtherShare of their lag limits.
+	slowBatchDelay, slowOtherShare = 50 * time.Millisecond, 0.2
 	// batchResolution is that of the link's timer.
 	batchResolution = 10 * time.Millisecond
 )

@@ -33,7 +33,7 @@ func expectSlowSite(t *testing.T, result Result, linkName string, maxKbps float6
 }
 
 func TestSlowSiteTakesLittleOfAFreeLink(t *testing.T) {
-	expectSlowSite(t, runSlowSite(t, workload.Scenario{}), "primary", 17)
+	expectSlowSite(t, runSlowSite(t, workload.Scenario{}), "primary", 16)
 }
 
 func TestSlowSiteTakesLessOfAMeteredLink(t *testing.T) {
@@ -42,7 +42,7 @@ func TestSlowSiteTakesLessOfAMeteredLink(t *testing.T) {
 		Events: []workload.Event{{Action: workload.ActionLinkDown, Direction: "both",
 			ForS: new(workload.Seconds(60))}},
 	})
-	expectSlowSite(t, result, backupLinkName, 12)
+	expectSlowSite(t, result, backupLinkName, 11)
 }
 
 func TestP2SlowSiteOutlivesTheDeathOfEachReplica(t *testing.T) {

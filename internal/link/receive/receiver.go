@@ -26,6 +26,8 @@ const (
 	// ackHistory is how many packet numbers an acknowledgement covers at most.
 	ackHistory        = 256
 	maxReceivedRanges = 16
+	// relaxedAckHistory replaces ackHistory on a connection with few packets.
+	relaxedAckHistory = 32
 	// lossWindow is how many packet numbers countPackets considers.
 	lossWindow = 24
 	// verificationMargin is by how many the received packets of a new connection must outnumber the missing ones. With
@@ -253,6 +255,10 @@ func (r *Receiver) buildAck(now time.Duration, view *demuxView, state link.Repli
 		ReceiveTime:        r.receiveTime,
 		AckDelay:           now - r.receiveTime,
 		ApplyDelay:         r.applyTimer.delay,
+	}
+	message.OmitsIdentity = r.identity.SessionID != 0 && session.identity == r.identity
+	for r.ackMode >= link.AckRelaxed && message.Received[0].End+relaxedAckHistory < r.received.GetEnd() {
+		message.Received = message.Received[1:]
 	}
 	message.OtherDeviceCount, message.OtherCapacityKbps = view.sumOtherGateways(session)
 	if len(session.links) == 0 || r.ackMode != link.AckSecondary && now-r.usageTime >= usageInterval {

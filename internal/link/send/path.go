@@ -51,7 +51,8 @@ type path struct {
 	uplink      *uplink
 	replicaName string
 	isConnected bool
-	nextNumber  uint64
+	// firstNumber is that of the first packet of the present connection and incarnation.
+	firstNumber, nextNumber uint64
 	// sendTime is that of the last packet, and emptySendTime that of the last empty one.
 	sendTime, emptySendTime time.Duration
 	*measurements
@@ -102,6 +103,7 @@ func (p *path) reset(isConnected bool) {
 		measurements:    p.measurements,
 		isConnected:     isConnected,
 		nextNumber:      p.nextNumber,
+		firstNumber:     p.nextNumber,
 		ackedEnd:        p.nextNumber,
 		sendTime:        -idleProbeInterval,
 		roundTrip:       initialRoundTrip,

@@ -199,6 +199,12 @@ func (s *Sender) HandleDatagram(now time.Duration, pathIndex int, datagram []byt
 	if err != nil {
 		return err
 	}
+	if message.OmitsIdentity {
+		if message.Received.GetEnd() <= source.firstNumber {
+			return nil
+		}
+		message.Identity = s.session.identity
+	}
 	if message.Identity.Incarnation != s.session.identity.Incarnation {
 		source.acceptsShortHeader = false
 		return nil
