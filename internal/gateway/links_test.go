@@ -97,6 +97,19 @@ func TestP2BackupTakesOverFromABrokenPrimaryUntilItRecovers(t *testing.T) {
 	}
 }
 
+func TestShortOutageKeepsTheSiteOnTheBackupOnlyBriefly(t *testing.T) {
+	t.Parallel()
+	s := newSiteWithBackup(t, satellite, 0, ampleBudget)
+	s.sampleBits = 40
+	s.run(5 * time.Second)
+	s.setPrimaryDown(true)
+	s.run(2 * time.Second)
+	s.setPrimaryDown(false)
+	// The link answers after a round trip, and is then tested for 2 s.
+	s.run(3 * time.Second)
+	expect.Equal(t, "is on the metered link", s.cores[0].sender.IsMetered(), false)
+}
+
 func TestDevicesSeeNoOutageWhenTheBackupTakesOver(t *testing.T) {
 	t.Parallel()
 	s := newSiteWithBackup(t, satellite, 0, ampleBudget)

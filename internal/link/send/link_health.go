@@ -92,7 +92,7 @@ func (u *uplink) recordAnswer(now time.Duration) {
 
 func (u *uplink) startRecovery(now time.Duration) {
 	u.condition, u.changeTime, u.expectationTime = linkRecovering, now, now+u.primary.roundTrip
-	u.quality.window = qualityWindow{}
+	u.quality.window, u.quality.validTime = qualityWindow{}, now
 }
 
 // recordFailure sets the link's condition to linkFailed or linkRecovering.

@@ -21,6 +21,8 @@ const (
 // linkQuality detects a link that answers and yet delivers too little, or too late.
 type linkQuality struct {
 	window qualityWindow
+	// validTime is when the link's last test began. Earlier packets belong to its failure.
+	validTime time.Duration
 	// impairment is that of the last window, which ended at windowTime. From 1 on the link is impaired.
 	impairment float64
 	windowTime time.Duration
@@ -37,6 +39,9 @@ type qualityWindow struct {
 
 // recordPacket weighs loss by bytes, because a path can drop just the packets that are large enough for data.
 func (q *linkQuality) recordPacket(packet *sentPacket, isLost bool) {
+	if packet.sendTime < q.validTime {
+		return
+	}
 	q.window.packetCount++
 	q.window.totalBytes += packet.size
 	if isLost {
