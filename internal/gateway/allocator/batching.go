@@ -1,7 +1,6 @@
 package allocator
 
 import (
-	"math"
 	"time"
 
 	"twinsync.example/twinsync/internal/schema"
@@ -21,28 +20,30 @@ const (
 	batchResolution = 10 * time.Millisecond
 )
 
-// getRowPeriod returns the time between the rows of High's lanes, at their mean rate. It is infinite without any.
+// getRowPeriod returns the time between the rows of a lane, at the mean rate of the highest priority that has rows. It
+// is 0 without any.
 func (p *plan) getRowPeriod() float64 {
-	var laneCount, rowRate float64
-	for _, lane := range p.input.Lanes[schema.High] {
-		if lane.Report.RowRate > 0 {
-			laneCount, rowRate = laneCount+1, rowRate+lane.Report.RowRate
+	for _, lanes := range p.input.Lanes {
+		var laneCount, rowRate float64
+		for _, lane := range lanes {
+			if lane.Report.RowRate > 0 {
+				laneCount, rowRate = laneCount+1, rowRate+lane.Report.RowRate
+			}
+		}
+		if laneCount > 0 {
+			return laneCount / rowRate
 		}
 	}
-	if laneCount == 0 {
-		return math.Inf(1)
-	}
-	return laneCount / rowRate
+	return 0
 }
 
 // getSparseBatchDelay returns how long High may wait for a packet to fill while the link has room. On a free link the
 // lag limit covers two such waits, because a lost packet's copy travels with the next.
 func (p *plan) getSparseBatchDelay() time.Duration {
-	if p.tierIndex == len(tiers)-1 || len(p.input.Lanes[schema.High])+len(p.input.Lanes[schema.Normal])+
-		len(p.input.Lanes[schema.Low]) == 0 {
+	period := min(p.getRowPeriod(), maxRowPeriod)
+	if period == 0 || p.tierIndex == len(tiers)-1 {
 		return 0
 	}
-	period := min(p.getRowPeriod(), maxRowPeriod)
 	slack := p.deadlines[schema.High] - p.input.AgeExcess.Seconds() - period
 	delay := min(period*batchShare, max(slack/2, minSlackDelay))
 	if p.input.IsMetered {
@@ -53,6 +54,9 @@ func (p *plan) getSparseBatchDelay() time.Duration {
 
 // allowForBatching shortens High's interval by what batching adds to a frame and to the detection of its loss.
 func (p *plan) allowForBatching(interval float64, delay time.Duration) float64 {
+	if delay < slowBatchDelay {
+		return interval
+	}
 	shortest := p.limits[schema.High].Seconds() / shortIntervalRange
 	return min(interval, max(p.maxIntervals[schema.High]-2*delay.Seconds(), shortest))
 }

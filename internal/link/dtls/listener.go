@@ -159,10 +159,11 @@ func (l *Listener) listGateways(isSelected func(*shoreSession) bool) (names []pk
 	l.mutex.Lock()
 	sessions := l.sessions
 	l.mutex.Unlock()
+	isListed := map[pki.Name]bool{}
 	for _, session := range sessions {
 		session.mutex.Lock()
-		if isSelected(session) && !slices.Contains(names, session.connection.Peer.Name) {
-			names = append(names, session.connection.Peer.Name)
+		if name := session.connection.Peer.Name; isSelected(session) && !isListed[name] {
+			names, isListed[name] = append(names, name), true
 		}
 		session.mutex.Unlock()
 	}
