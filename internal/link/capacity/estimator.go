@@ -90,6 +90,8 @@ type Estimator struct {
 	probe probe
 	// probeEnd is the end of the last probe that was started.
 	probeEnd time.Duration
+	// settledMinDelay is minDelay as of the last probe or change of state.
+	settledMinDelay time.Duration
 
 	history   history
 	lossWatch lossWatch
@@ -212,7 +214,7 @@ func (e *Estimator) Poll(now time.Duration) {
 
 // becomeSteady starts a new history with the packets from validTime on.
 func (e *Estimator) becomeSteady(now, validTime time.Duration) {
-	e.state, e.validTime = Steady, validTime
+	e.state, e.validTime, e.settledMinDelay = Steady, validTime, e.minDelay.GetValue()
 	e.probe = probe{start: now + probePause}
 	e.history.clear()
 }

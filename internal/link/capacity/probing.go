@@ -115,7 +115,12 @@ func (e *Estimator) finishProbe(now time.Duration) {
 	}
 	result.rate /= e.share
 	hasCarried := result.shortfall < excessShare/3
+	isFaster := getMeanDelay(points) < e.settledMinDelay.Seconds()
+	e.settledMinDelay = e.minDelay.GetValue()
 	switch {
+	case !hasCarried && isFaster && !finished.isRepetition:
+		// A faster link takes less time for each packet. Jitter has imitated a queue, which a larger gain rules out.
+		e.probe = probe{start: now, gain: raiseGain(finished.gain), isRepetition: true}
 	case !hasCarried && result.hasChanceLoss && !finished.isRepetition:
 		e.probe = probe{start: now, gain: finished.gain, isRepetition: true}
 	case !hasCarried:
@@ -132,9 +137,18 @@ func (e *Estimator) finishProbe(now time.Duration) {
 		e.rate = math.Inf(1)
 	default:
 		e.rate, e.rateError = max(e.rate, min(result.rate, finished.rate)), max(result.rateError, minMargin)
-		// The excess over the capacity triples with each success.
-		e.probe = probe{start: now, gain: min(3*finished.gain-2, maxProbeGain)}
+		e.probe = probe{start: now, gain: raiseGain(finished.gain)}
 	}
+}
+
+// raiseGain triples the excess over the capacity.
+func raiseGain(gain float64) float64 { return min(3*gain-2, maxProbeGain) }
+
+func getMeanDelay(points []point) (delay float64) {
+	for _, item := range points {
+		delay += item.delay / float64(len(points))
+	}
+	return delay
 }
 
 // canOverflow reports whether the queue of any of points, at rate, was near the size that the link is known to hold.
