@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"twinsync.example/twinsync/internal/lab/linkemu"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
@@ -11,7 +12,15 @@ import (
 // One decimated frame of the large lane occupies the link for about half of its lag limit.
 func TestLargeDecimatedLaneDoesNotDecimateHighRepeatedly(t *testing.T) {
 	t.Parallel()
-	s := newTestSite(t, makeConditions(64), 1, 5)
+	// The longest interval lets a repair be late, so the lag limit holds for every frame only without loss.
+	for seed := range uint64(8) {
+		runLargeDecimatedLane(t, makeConditions(64), seed+1, 0.99)
+	}
+	runLargeDecimatedLane(t, linkemu.Conditions{RateKbps: 64, DelayMs: 300}, 1, 1)
+}
+
+func runLargeDecimatedLane(t *testing.T, conditions linkemu.Conditions, seed uint64, freshQuantile float64) {
+	s := newTestSite(t, conditions, seed, 5)
 	s.devices[0].lanes[schema.Normal].addedSize = 15_000
 	s.run(30 * time.Second)
 	s.resetMeasurements()
@@ -23,7 +32,8 @@ func TestLargeDecimatedLaneDoesNotDecimateHighRepeatedly(t *testing.T) {
 			startCount++
 		}
 	}
-	s.expectLag(schema.Low, 1, 10*time.Second)
+	s.expectLag(schema.Low, freshQuantile, 10*time.Second)
+	s.expectLag(schema.Low, 1, 11*time.Second)
 	s.devices[0].lanes[schema.Normal].addedSize = 0
 	s.run(30 * time.Second)
 	s.expectNominal()
