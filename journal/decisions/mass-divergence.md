@@ -17,7 +17,7 @@ then one for each lane of each diverged device.
 | Keep the audited state of every 512 rows in memory | Not built. It shortens a rebuild about tenfold, but doubles the decoders' memory for a rare fault. |
 | After a refusal, refuse all blocks for a while | Not built. One device would cost the site a round trip, and the lanes' own rebuilds remain. |
 | Trust the decoders for 5 s after one rebuild in vain | Built first. One device's fault then turned a replica's later one into a copy of the site, which `TestDigestDoesNotDependOnOptionsRestartsOrLocalRepairs` refuses. |
-| **Trust them after 16 rebuilds in vain within 5 s** | Chosen. A few devices with unshared frames stay below it, and one large block exceeds it. |
+| **Trust them after 16 rebuilds in vain within 5 s** | Chosen. A few devices stay below it. At first one large block exceeded it, so one diverged device left every replica without its local repair, and two corrupt replicas then disagreed with each other and the third. A block now counts as at most 4. |
 
 Trust is safe only since replicas compare a digest of each entry's outputs before anything is visible: a replica that rejects what its
 peers accept is outvoted. A refused block needs its decoders back, so each is copied before its frame while rebuilds pause.

@@ -2,11 +2,13 @@ package twin
 
 import "sync"
 
-// A replica rebuilds at most maxFruitlessRebuildCount decoders in vain, plus those of one block, in each period of
-// uptime. That is more than the lanes of a few devices, and takes up to 0.3 s. The period exceeds the time for which
+// A replica rebuilds at most maxFruitlessRebuildCount decoders in vain in each period of uptime. That is more than the
+// lanes of a few devices. A block counts as at most maxBlockRebuildCount, since one device can fail it. The period
+// exceeds the time for which
 // the frames of devices that diverge together keep arriving.
 const (
 	maxFruitlessRebuildCount = 16
+	maxBlockRebuildCount     = 4
 	rebuildPeriodMs          = 5000
 )
 
@@ -33,7 +35,7 @@ func (l *rebuildLimiter) recordFruitless(uptimeMs int64, decoderCount int) {
 	if l.fruitlessCount == 0 || !l.isInPeriod(uptimeMs) {
 		l.fruitlessCount, l.periodStartMs = 0, uptimeMs
 	}
-	l.fruitlessCount += decoderCount
+	l.fruitlessCount += min(decoderCount, maxBlockRebuildCount)
 }
 
 // isInPeriod is false for the earlier uptime of a restored snapshot.
