@@ -11,7 +11,7 @@ const (
 	dayMs = 24 * 3600_000
 	// A link stops with reserveShare of its budget left, or minReserve bytes if that is more and at most
 	// maxReserveShare. The reserve pays for acknowledgements in flight and for the handshakes of a restarted gateway.
-	reserveShare, maxReserveShare = 0.02, 0.25
+	reserveShare, maxReserveShare = 0.02, 0.5
 	minReserve                    = 64_000
 )
 

@@ -46,10 +46,15 @@ func newBackupLinkOptions(seed uint64) Options {
 }
 
 func TestRandomFaultsWithABackupLink(t *testing.T) {
+	// In 78000061 devices move to a gateway that has not heard of the other's bytes.
+	seeds := []uint64{78000061}
 	for offset := range (*seedCount + 3) / 4 {
-		t.Run(fmt.Sprint(*firstSeed+offset), func(t *testing.T) {
+		seeds = append(seeds, *firstSeed+offset)
+	}
+	for _, seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			options := newBackupLinkOptions(*firstSeed + offset)
+			options := newBackupLinkOptions(seed)
 			result, err := runStressed(t.Context(), options)
 			expect.NoError(t, err)
 			// A rollback of shore together with a restart of the gateways loses the count.

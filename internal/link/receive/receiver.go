@@ -261,7 +261,7 @@ func (r *Receiver) buildAck(now time.Duration, view *demuxView, state link.Repli
 		message.Received = message.Received[1:]
 	}
 	message.OtherDeviceCount, message.OtherCapacityKbps = view.sumOtherGateways(session)
-	if len(session.links) == 0 || r.ackMode != link.AckSecondary && now-r.usageTime >= usageInterval {
+	if len(session.links) == 0 || now-r.usageTime >= usageInterval {
 		message.Usage, r.usageTime = view.ledger.listBudgetUsage(session.links), now
 	}
 	for kind := range session.feeds {

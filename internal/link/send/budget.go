@@ -20,6 +20,8 @@ const (
 	// backfillAdvance is the share of a budget by which backfill may spend it faster than evenly, and maxBackfillShare
 	// the share that it may reach.
 	backfillAdvance, maxBackfillShare = 0.1, 0.8
+	// usageTimeout is the age from which the site's total may lack much of what the other gateway has spent.
+	usageTimeout = 4 * time.Second
 	// byteRateMemory is the time constant of protocol.LinkStatus.ByteRate.
 	byteRateMemory = 20 * time.Second
 	// typicalAckSize counts from the IP header inward.
@@ -61,6 +63,11 @@ func (m *usageMeter) measureRate(now time.Duration) {
 
 func (u *uplink) hasBudget() bool { return u.options.DailyBudget > 0 || u.options.MonthlyBudget > 0 }
 
+// canSpend reports whether the link may carry more than probes.
+func (u *uplink) canSpend(now time.Duration) bool {
+	return !u.hasBudget() || now-u.sender.usageTime < usageTimeout+u.ackSlack
+}
+
 // updateUsage starts a new period when cluster time does, and stops a link whose budget is used up.
 func (s *Sender) updateUsage(now time.Duration, u *uplink) {
 	m := &u.meter
@@ -93,6 +100,7 @@ func (s *Sender) mergeUsage(now time.Duration, list []link.BudgetUsage) {
 	if !s.clusterClock.isMeasured {
 		return
 	}
+	s.usageTime = now
 	for _, u := range s.links {
 		m := &u.meter
 		if !m.isKnown {

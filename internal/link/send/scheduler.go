@@ -35,7 +35,8 @@ func (b *packetBuilder) addBlock(sent *sentBlock) {
 
 // sendMTUProbe sends padding of the size that path MTU discovery wants to test, if any.
 func (u *uplink) sendMTUProbe(now time.Duration, transmit Transmit) {
-	if !u.primary.isConnected || u.primary.isSilent(now) || !u.pacer.CanSend() {
+	if !u.primary.isConnected || u.primary.isSilent(now) || !u.pacer.CanSend() || !u.canSpend(now) ||
+		u.hasBudget() && u.sender.deviceCount == 0 {
 		return
 	}
 	if size := u.mtu.takeProbeSize(now); size > 0 {

@@ -72,6 +72,8 @@ type Sender struct {
 	paths []*path
 	// alternativeTime is since when another link has reached a ready replica while active has not, or 0.
 	alternativeTime time.Duration
+	// usageTime is that of the last acknowledgement of a ready replica. One a second has the budgets' usage.
+	usageTime time.Duration
 	// linkReportTime is when TakeLinkStatuses last returned any.
 	linkReportTime time.Duration
 	// removedCounters holds the totals of the links that SetLinks has removed.

@@ -138,7 +138,7 @@ func (u *uplink) sendBlocks(now time.Duration, classes classSet, transmit Transm
 
 // sendNextPacket returns the size of the packet that it has sent, or 0.
 func (u *uplink) sendNextPacket(now time.Duration, classes classSet, transmit Transmit) int {
-	if !u.pacer.CanSend() || !u.primary.isConnected {
+	if !u.pacer.CanSend() || !u.primary.isConnected || !u.canSpend(now) {
 		return 0
 	}
 	u.classes = classes
