@@ -193,6 +193,9 @@ func (s *Sender) OpenFlow(
 // HandleDatagram takes a datagram from the replica of a connected path. It may call FlowHandlers.
 func (s *Sender) HandleDatagram(now time.Duration, pathIndex int, datagram []byte) error {
 	source := s.paths[pathIndex]
+	if source.uplink == nil {
+		return nil
+	}
 	source.uplink.recordDatagram(now, len(datagram))
 	if link.IsPart(datagram) {
 		return s.handlePart(now, source, datagram)
