@@ -117,8 +117,8 @@ func (g *Gateway) probeReplicas(next config.Gateway) error {
 	return fmt.Errorf("it would reach no twin: %w", errors.Join(problems...))
 }
 
-// confirmLinks fails if next has changed the links, and the gateway is then cut off. A handshake does not show that of a
-// budget, for example.
+// confirmLinks fails if next has changed the links, and the gateway is then cut off. A handshake does not show that of
+// a budget, for example.
 func (g *Gateway) confirmLinks(previous, next config.Gateway) error {
 	if previous.LinkKbps == next.LinkKbps && reflect.DeepEqual(previous.Links, next.Links) {
 		return nil

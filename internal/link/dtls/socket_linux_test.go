@@ -13,7 +13,7 @@ import (
 
 func TestDialMarksItsDatagramsWithTheDSCP(t *testing.T) {
 	server := expect.Must(net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
-	defer server.Close()
+	defer func() { expect.NoError(t, server.Close()) }()
 	expect.NoError(t, expect.Must(server.SyscallConn()).Control(func(descriptor uintptr) {
 		expect.NoError(t, syscall.SetsockoptInt(int(descriptor), syscall.IPPROTO_IP, syscall.IP_RECVTOS, 1))
 	}))
