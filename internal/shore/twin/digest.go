@@ -11,11 +11,12 @@ import (
 	"twinsync.example/twinsync/internal/protocol"
 )
 
-// digestTaskDeviceCount is the number of devices that one task hashes, in about 0.2 ms.
-const digestTaskDeviceCount = 32
+// The numbers of devices and of frames that one task hashes, in about 0.2 ms.
+const digestTaskDeviceCount, digestTaskFrameCount = 128, 256
 
-// GetDigest summarizes the last entry: its Output, its Batch, its writes to the Store, and the state of the devices
-// that it names. Each entry also covers one further device in turn, so a difference in idle state is found too.
+// GetDigest summarizes the last entry: its Output, its Batch, its writes to the Store, the state of the devices that
+// it names, and of their streams those in a lane with a live frame. Each entry also covers all of one device in turn,
+// so a difference in idle state is found too.
 // It must not run concurrently with Apply.
 //
 // The digest is the same on all replicas, so it leaves out what depends on Options, and the decoders, which the frames'
@@ -25,7 +26,7 @@ func (s *Site) GetDigest() uint64 { return s.digest }
 // computeDigest ends the entry that has produced batch. isSweep is true once in sweepIntervalMs.
 func (i *ingester) computeDigest(batch *Batch, isSweep bool) uint64 {
 	// The writes and the devices are summed, because their order depends on the parallelism.
-	sum := i.hashNamedDevices()
+	sum := i.hashNamedDevices() + i.hashLiveLanes()
 	for _, w := range i.workers {
 		sum += w.writer.TakeDigest()
 	}
@@ -50,20 +51,46 @@ func (i *ingester) hashNamedDevices() uint64 {
 	tasks := slices.Collect(slices.Chunk(devices, digestTaskDeviceCount))
 	i.runParallel(len(tasks), len(tasks)/tasksPerWorker, func(w *worker, index int) {
 		for _, device := range tasks[index] {
-			w.buffer = device.appendComparedState(w.buffer[:0])
+			w.buffer = device.appendFields(w.buffer[:0], 0)
 			sum.Add(xxhash.Sum64(w.buffer))
 		}
 	})
 	return sum.Load()
 }
 
+// hashLiveLanes covers the streams of each lane that had a live frame.
+func (i *ingester) hashLiveLanes() uint64 {
+	var sum atomic.Uint64
+	tasks := slices.Collect(slices.Chunk(i.entry.outcomes, digestTaskFrameCount))
+	i.runParallel(len(tasks), len(tasks)/tasksPerWorker, func(w *worker, index int) {
+		for outcomeIndex := range tasks[index] {
+			if update := &tasks[index][outcomeIndex].update; update.Device != nil {
+				live := &i.deviceByName[update.Device.Name].lanes[update.Priority]
+				w.buffer = w.buffer[:0]
+				for column := range live.values {
+					w.buffer = appendValueWords(w.buffer, &live.values[column])
+					w.buffer = live.summaries[column].AppendAccumulators(w.buffer)
+				}
+				sum.Add(xxhash.Sum64(w.buffer))
+			}
+		}
+	})
+	return sum.Load()
+}
+
+// appendValueWords has the fields of appendValue, without the cost of its variable lengths.
+func appendValueWords(dst []byte, value *Value) []byte {
+	dst = wire.AppendUint64(wire.AppendUint64(dst, uint64(value.Quality)), uint64(value.Value))
+	dst = wire.AppendUint64(wire.AppendUint64(dst, uint64(value.AsOfMs)), uint64(value.OriginMs))
+	return wire.AppendFloat64(dst, value.Bound)
+}
+
 // appendAuditedState appends the part of the whole state whose turn it is.
 func (s *state) appendAuditedState(dst []byte, isSweep bool) []byte {
 	if count := uint64(len(s.devices)); count > 0 {
 		device := s.devices[s.index%count]
-		dst = appendList(device.appendComparedState(dst), device.segments, func(dst []byte, open *segment) []byte {
-			return open.appendState(dst)
-		})
+		dst = appendList(device.appendFields(dst, streamFields), device.segments,
+			func(dst []byte, open *segment) []byte { return open.appendState(dst) })
 	}
 	if count := uint64(s.alarms.GetDeviceCount()); count > 0 {
 		dst = s.alarms.AppendDeviceState(dst, int(s.index%count))
@@ -84,8 +111,8 @@ func (o *Output) appendComparedFields(dst []byte) []byte {
 	})
 }
 
-// appendComparedFields leaves out the announcements and the alarm events, which are writes to the Store, and what is
-// copied from the devices' state.
+// appendComparedFields leaves out the announcements and the alarm events, which are writes to the Store, and the
+// devices, which are copied from the state.
 func (b *Batch) appendComparedFields(dst []byte) []byte {
 	dst = appendList(dst, b.Updates.headers, func(dst []byte, header updateHeader) []byte {
 		parameters := &header.parameters
@@ -98,6 +125,11 @@ func (b *Batch) appendComparedFields(dst []byte) []byte {
 	for index, quality := range rows.Qualities {
 		if dst = append(dst, byte(quality)); quality.HasValue() {
 			dst = wire.AppendUint64(dst, uint64(rows.Values[index]))
+		}
+	}
+	for _, restated := range b.Restated {
+		for column := range restated.Values {
+			dst = appendValueWords(dst, &restated.Values[column])
 		}
 	}
 	return appendList(dst, b.Expired, func(dst []byte, expired ExpiredValue) []byte {

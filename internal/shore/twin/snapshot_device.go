@@ -80,13 +80,21 @@ func (s *segment) finishCapture() {
 }
 
 // appendState appends the device's snapshot record, up to the number of its segments.
-func (d *deviceState) appendState(dst []byte) []byte { return d.appendFields(dst, true) }
+func (d *deviceState) appendState(dst []byte) []byte {
+	return d.appendFields(dst, streamFields|legacyFields)
+}
 
-// appendComparedState is appendState without the legacy state. Replicas may differ in that, since earlier releases
-// expired it by their own retention.
-func (d *deviceState) appendComparedState(dst []byte) []byte { return d.appendFields(dst, false) }
+// optionalFields selects the parts of a device's record that a digest can leave out.
+type optionalFields uint8
 
-func (d *deviceState) appendFields(dst []byte, includesLegacy bool) []byte {
+const (
+	// streamFields are the lanes' values and summaries, which are most of the record.
+	streamFields optionalFields = 1 << iota
+	// Replicas may differ in the legacy state, since earlier releases expired it by their own retention.
+	legacyFields
+)
+
+func (d *deviceState) appendFields(dst []byte, included optionalFields) []byte {
 	dst = appendList(wire.AppendString(dst, d.name), d.schemas, appendSchemaHash)
 	dst = appendTimes(wire.AppendString(dst, d.refusal.Reason), d.refusal.TimeMs, d.schemaRequestMs, d.lastMessageMs,
 		d.lastRefusalMs)
@@ -103,10 +111,12 @@ func (d *deviceState) appendFields(dst []byte, includesLegacy bool) []byte {
 	}
 	dst = appendList(appendRegistration(appendDevice(dst, d.info), d.owner), d.former, appendRegistration)
 	for priority := range d.lanes {
-		dst = d.lanes[priority].appendState(dst)
+		if dst = d.lanes[priority].appendState(dst); included&streamFields != 0 {
+			dst = d.lanes[priority].appendStreams(dst)
+		}
 	}
 	dst = wire.AppendBool(appendTimes(dst, d.refill.rollbackMs, d.refill.asOfFloorMs), d.legacy != nil)
-	if d.legacy != nil && includesLegacy {
+	if d.legacy != nil && included&legacyFields != 0 {
 		dst = d.legacy.appendState(dst)
 	} else if d.legacy == nil {
 		dst = d.appendUse(d.firstCountedRun.Append(d.ledger.Append(dst, d.schemas)))
@@ -202,6 +212,7 @@ func readRegistration(reader *wire.Reader, version uint8) (c registration) {
 	return c
 }
 
+// appendState appends what precedes appendStreams.
 func (l *lane) appendState(dst []byte) []byte {
 	dst = appendTimes(binary.AppendUvarint(wire.AppendBool(append(dst, l.Level), l.Shed), l.minSegment), l.newestMs)
 	dst = appendList(dst, l.overrides, func(dst []byte, override schema.Override) []byte {
@@ -218,7 +229,10 @@ func (l *lane) appendState(dst []byte) []byte {
 	for _, origin := range l.causes {
 		dst = appendCause(dst, origin)
 	}
-	dst = appendTimes(appendTimes(dst, l.crossingsMs[:]...), l.leaseStartMs)
+	return appendTimes(appendTimes(dst, l.crossingsMs[:]...), l.leaseStartMs)
+}
+
+func (l *lane) appendStreams(dst []byte) []byte {
 	for column := range l.values {
 		dst = l.summaries[column].Append(appendValue(dst, &l.values[column]))
 	}
