@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"twinsync.example/twinsync/internal/base/heaplimit"
 	"twinsync.example/twinsync/internal/lab/supervise"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/shore"
@@ -27,6 +28,7 @@ func newTwinCommand() *cobra.Command {
 			ctx, cancel := context.WithCancel(command.Context())
 			defer cancel()
 			context.AfterFunc(ctx, exitAfterShutdownTimeout)
+			go heaplimit.Run(ctx)
 			var disk supervise.Disk
 			node, err := shore.StartOnFS(settings, disk.NewFS(), slog.Default())
 			if err != nil {
