@@ -79,14 +79,9 @@ func New(options Options) (*Client, error) {
 	if options.Unverified {
 		c.header.Set(api.UnverifiedHeader, "true")
 	}
-	c.pool = c.newPool(options.URLs)
+	c.pool = failover.NewPool(c.transport, options.URLs)
+	c.pool.RoundTrips = &c.roundTrips
 	return c, nil
-}
-
-func (c *Client) newPool(urls []string) *failover.Pool {
-	pool := failover.NewPool(c.transport, urls)
-	pool.RoundTrips = &c.roundTrips
-	return pool
 }
 
 func validateURL(text string) error {

@@ -136,7 +136,7 @@ func (c *Client) refreshRoutes() {
 		case previous != nil && previous.poolBySite[name] != nil && previous.poolBySite[name].HasURLs(urls):
 			table.poolBySite[name] = previous.poolBySite[name]
 		default:
-			table.poolBySite[name] = c.newPool(urls)
+			table.poolBySite[name] = c.pool.Select(urls)
 		}
 	}
 	c.routes.table.Store(table)
@@ -174,7 +174,7 @@ func (c *Client) findRoutes(ctx context.Context, patterns []pattern.Pattern) ([]
 		}
 		// A stream can outlast all of the site's present hosts, and any node forwards it.
 		hosts, others := c.splitURLs(site)
-		r.hosts, r.pool = hosts, c.newPool(slices.Concat(hosts, others))
+		r.hosts, r.pool = hosts, c.pool.Select(slices.Concat(hosts, others))
 		routes = append(routes, r)
 	}
 	return routes, nil

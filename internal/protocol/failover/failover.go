@@ -66,6 +66,16 @@ func NewPool(transport connect.HTTPClient, urls []string) *Pool {
 	return pool
 }
 
+// Select returns a new pool of the nodes at urls, all of which p has. It shares their stubs, which take tens of
+// kilobytes each, and RoundTrips.
+func (p *Pool) Select(urls []string) *Pool {
+	selected := &Pool{RoundTrips: p.RoundTrips, urls: urls}
+	for _, url := range urls {
+		selected.stubs = append(selected.stubs, p.stubs[slices.Index(p.urls, url)])
+	}
+	return selected
+}
+
 // Len returns the number of nodes.
 func (p *Pool) Len() int { return len(p.stubs) }
 
