@@ -11,8 +11,9 @@ import (
 	"twinsync.example/twinsync/internal/lab/check"
 )
 
-// ageCheckInterval is the time between checks of one device's locally aged values.
-const ageCheckInterval = 100 * time.Millisecond
+// ageCheckInterval is the time between a subscriber's checks of one device's locally aged values. A fleet has ten
+// times the subscribers, and wider devices.
+const ageCheckInterval, fleetAgeCheckInterval = 100 * time.Millisecond, time.Second
 
 // subscriber checks every sample that one subscription receives of some of a site's devices.
 type subscriber struct {

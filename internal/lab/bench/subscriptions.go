@@ -75,8 +75,11 @@ func (b *benchmark) runSubscription(ctx context.Context, index int, parts []*sub
 	ageCtx, stopAgeChecks := context.WithCancel(ctx)
 	go func() {
 		// The checks run beside the handler, so they also cover the times at which no replica answers.
-		checkCount := 0
-		ageErr <- repeatUntilDone(ageCtx, ageCheckInterval, func() error {
+		checkCount, interval := 0, ageCheckInterval
+		if !b.cluster.Fleet.IsSingleSite {
+			interval = fleetAgeCheckInterval
+		}
+		ageErr <- repeatUntilDone(ageCtx, interval, func() error {
 			checkCount++
 			return parts[checkCount%len(parts)].checkAges(subscription)
 		})
