@@ -42,7 +42,8 @@ const (
 type Options struct {
 	FS        vfs.FS
 	Directory string
-	// MemoryBytes is the size of a memtable, and half the size of the block cache.
+	// MemoryBytes is the size of a memtable, and a tenth of the size of the block cache, in which Pebble also reserves
+	// the memtables.
 	MemoryBytes uint64
 	Logger      *slog.Logger
 	// OnFatal receives a write error after which Pebble cannot continue. It must not return,
@@ -114,7 +115,7 @@ func open(options Options) (*Disk, error) {
 		FS:                          options.FS,
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		Logger:                      pebbleLogger{options},
-		CacheSize:                   2 * int64(options.MemoryBytes),
+		CacheSize:                   10 * int64(options.MemoryBytes),
 		MemTableSize:                options.MemoryBytes,
 		MemTableStopWritesThreshold: 4,
 		MaxOpenFiles:                maxOpenFiles,

@@ -84,13 +84,25 @@ func (r *Reader) migrateRollups(ctx context.Context, writer *Writer) error {
 // findUnweightedEnd returns the end of the newest window before beforeMs that has a version 1
 // summary, or the horizon if there is none.
 func (r *Reader) findUnweightedEnd(beforeMs int64) (int64, error) {
-	endMs := r.state.HorizonMs
+	// A new device has no rollups, which one seek shows for all of its streams.
+	endMs, hasRollups := r.state.HorizonMs, false
+	err := iterate(r.openIterator, getPrefixRange(r.archive.newKey(tableRollups, r.state.Name)),
+		func([]byte, *wire.Reader) error {
+			hasRollups = true
+			return errStopIteration
+		})
+	if err != nil {
+		return 0, err
+	}
 	for _, stream := range r.state.Streams {
 		if stream.Live.isUnweighted() && stream.Live.lastMs < beforeMs {
 			endMs = max(endMs, GetRollupStart(stream.Live.lastMs)+rollupMs)
 		}
 		if endMs >= beforeMs {
 			break
+		}
+		if !hasRollups {
+			continue
 		}
 		prefix := r.archive.newKey(tableRollups, r.state.Name, stream.Channel.Name)
 		keys := keyRange{lower: appendKeyTime(prefix, endMs), upper: appendKeyTime(prefix, beforeMs), descending: true}
