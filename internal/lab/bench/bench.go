@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"twinsync.example/twinsync/client"
 	"twinsync.example/twinsync/internal/lab/localcluster"
 )
 
@@ -62,6 +63,7 @@ type benchmark struct {
 	// runs is indexed like the cluster's Sites.
 	runs []*run
 
+	pointClients               []*client.Client
 	pointLatency, plainLatency *latencyRecorder
 	// unreadyRanges holds the times at which some replica did not serve.
 	unreadyRanges []timeRange
@@ -97,7 +99,9 @@ func Run(ctx context.Context, options Options) (result *Result, err error) {
 	}
 	defer func() { err = errors.Join(err, cluster.Close()) }()
 	b.cluster, b.startMs = cluster, cluster.StartTime.UnixMilli()
-	for _, stage := range []func(context.Context) error{b.prepareRuns, b.runUnderLoad, b.verify} {
+	for _, stage := range []func(context.Context) error{
+		b.prepareRuns, b.createPointClients, b.runUnderLoad, b.verify,
+	} {
 		if err := stage(ctx); err != nil || ctx.Err() != nil {
 			return nil, cmp.Or(context.Cause(ctx), err)
 		}

@@ -29,7 +29,8 @@ const (
 	// crossSiteReadPeriod is prime, so that the reads that span sites visit every node.
 	crossSiteReadPeriod = 17
 	// readTimeout moves a reader past a paused replica.
-	readTimeout = 500 * time.Millisecond
+	readTimeout         = 500 * time.Millisecond
+	maxPointClientCount = 20
 	// clientReadTimeout replaces it for the Go client, which fails over by itself.
 	clientReadTimeout = 5 * time.Second
 )
@@ -138,30 +139,37 @@ func (b *benchmark) getPointReadRate() float64 {
 	return cmp.Or(b.options.PointReadsPerS, b.cluster.Fleet.Scenario.Readers.PointReadsPerS)
 }
 
-// startPointReaders starts enough sequential readers for the site's share of the point reads. In a fleet, and across
-// zones, they use the Go client.
+// createPointClients makes the point readers of a fleet, and those across zones, use the Go client. The sites share a
+// few clients, because each client lists all sites periodically.
+func (b *benchmark) createPointClients(ctx context.Context) error {
+	if b.cluster.Fleet.IsSingleSite && b.cluster.Fleet.Scenario.ZoneRoundTripMs == 0 {
+		return nil
+	}
+	for index := range min(len(b.runs), maxPointClientCount) {
+		connection, err := b.newClient(b.cluster.ReaderURLs, index)
+		if err != nil {
+			return err
+		}
+		context.AfterFunc(ctx, connection.Close)
+		b.pointClients = append(b.pointClients, connection)
+	}
+	return nil
+}
+
+// startPointReaders starts enough sequential readers for the site's share of the point reads.
 func (r *run) startPointReaders(ctx context.Context, group *errgroup.Group) {
-	hasZones := r.cluster.Fleet.Scenario.ZoneRoundTripMs > 0
 	rate := r.readShare * r.getPointReadRate()
 	workerCount := math.Ceil(rate / readsPerWorker)
-	if r.options.Deployment != "" || hasZones {
+	if r.options.Deployment != "" || r.cluster.Fleet.Scenario.ZoneRoundTripMs > 0 {
 		workerCount = math.Ceil(rate / remoteReadsPerWorker)
 	}
 	interval := time.Duration(min(workerCount/rate*float64(time.Second), float64(r.duration+time.Hour)))
-	var connection *client.Client
-	if hasZones || !r.cluster.Fleet.IsSingleSite {
-		var err error
-		if connection, err = r.newClient(r.site.ReaderURLs, int(r.site.Options.Seed%math.MaxInt32)); err != nil {
-			group.Go(func() error { return err })
-			return
-		}
-		context.AfterFunc(ctx, connection.Close)
-	}
 	for index := range int(workerCount) {
 		reader := &pointReader{
 			r, r.checker.AddReader(fmt.Sprint("point reader ", index)), r.getValues, r.pointLatency, readTimeout, index,
 		}
-		if connection != nil {
+		if len(r.pointClients) > 0 {
+			connection := r.pointClients[r.siteIndex%len(r.pointClients)]
 			reader.read, reader.timeout = readThroughClient(connection), clientReadTimeout
 		}
 		group.Go(func() error { return reader.readPoints(ctx, uint64(index), interval) })
