@@ -196,16 +196,24 @@ func (b *benchmark) recoverCluster(ctx context.Context) error {
 	if err := b.cluster.Heal(ctx); err != nil {
 		return err
 	}
-	waitForSites := func(wait func(*run, context.Context) error) {
-		// The action never fails, so that one site's failure does not end the wait for the others.
+	waitForSites := func(wait func(*run, context.Context, time.Duration) error, timeout time.Duration) {
+		// The action never fails, so that every site's failure is reported. Those after the first get no time.
+		var hasFailed atomic.Bool
 		_ = b.runOnSites(ctx, func(r *run, ctx context.Context) error {
-			r.addFailure(wait(r, ctx))
+			timeout := timeout
+			if hasFailed.Load() {
+				timeout = 0
+			}
+			if err := wait(r, ctx, timeout); err != nil {
+				r.addFailure(err)
+				hasFailed.Store(true)
+			}
 			return nil
 		})
 	}
-	waitForSites((*run).drain)
+	waitForSites((*run).drain, drainTimeout)
 	b.result.DrainS = (time.Since(b.cluster.StartTime) - b.duration).Seconds()
-	waitForSites((*run).waitForReplicas)
+	waitForSites((*run).waitForReplicas, rejoinTimeout)
 	// Subscribers and watchers receive the last saved values.
 	b.cluster.SleepUntil(ctx, time.Since(b.cluster.StartTime)+readTimeout)
 	return ctx.Err()

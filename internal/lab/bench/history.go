@@ -33,11 +33,11 @@ const (
 )
 
 // drain waits until every device has written its last row and holds nothing unsaved. It returns
-// an error if that stops making progress; the comparison then reports what is missing.
-func (r *run) drain(ctx context.Context) error {
+// an error if that makes no progress for timeout; the comparison then reports what is missing.
+func (r *run) drain(ctx context.Context, timeout time.Duration) error {
 	var savedCount uint64
 	for {
-		err := localcluster.WaitUntil(ctx, drainTimeout, func() error {
+		err := localcluster.WaitUntil(ctx, timeout, func() error {
 			count, err := r.site.CountDevices(func(session devicehost.Session) bool { return session.IsDrained })
 			if err == nil && count < len(r.table.devices) {
 				err = fmt.Errorf("%d of %d devices still hold unsaved readings", len(r.table.devices)-count,
@@ -50,7 +50,7 @@ func (r *run) drain(ctx context.Context) error {
 		}
 		status, _ := r.site.GetStatus(ctx)
 		counters := status.GetCounters()
-		if total := counters.GetReadings() + counters.GetBackfillReadings(); total > savedCount {
+		if total := counters.GetReadings() + counters.GetBackfillReadings(); timeout > 0 && total > savedCount {
 			savedCount = total
 			continue
 		}

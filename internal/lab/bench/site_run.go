@@ -111,8 +111,8 @@ func (r *run) endEpoch(ctx context.Context, rollBack func() error) error {
 
 // waitForReplicas sets r.servingReplicas. It does not wait for a replica that a script has killed,
 // and reports any other that does not serve.
-func (r *run) waitForReplicas(ctx context.Context) error {
-	return localcluster.WaitUntil(ctx, rejoinTimeout, func() (err error) {
+func (r *run) waitForReplicas(ctx context.Context, timeout time.Duration) error {
+	return localcluster.WaitUntil(ctx, timeout, func() (err error) {
 		r.servingReplicas = nil
 		for index, name := range r.site.TwinNames {
 			if _, statusErr := r.site.GetReplicaStatus(ctx, index); statusErr == nil {
