@@ -69,6 +69,7 @@ func applyToFleet(b *testing.B, sites []*Site, log []Input) {
 			if output, err := site.Apply(input); err != nil || len(output.Rejected) > 0 {
 				b.Fatalf("entry %d: %d messages were rejected, error %v", input.Index, len(output.Rejected), err)
 			}
+			site.MarkVerified(input.Index)
 		}
 	}
 }

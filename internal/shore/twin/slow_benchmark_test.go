@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"runtime"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -39,6 +40,12 @@ func (f *farm) recordScans(duration time.Duration) []Input {
 	return log
 }
 
+func getCPUTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	expect.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
 func getLiveHeapBytes() float64 {
 	var memory runtime.MemStats
 	runtime.GC()
@@ -48,7 +55,7 @@ func getLiveHeapBytes() float64 {
 }
 
 // BenchmarkSlowSites applies 20 s to ten sites of 60 turbines with slow tags, whose predictors have had five minutes to
-// settle. It reports the time per reading, and the heap and the snapshot per stream.
+// settle. It reports the CPU time per reading, and the heap and the snapshot per stream.
 func BenchmarkSlowSites(b *testing.B) {
 	for _, name := range []string{"tags-200", "tags-1000"} {
 		b.Run(name, func(b *testing.B) {
@@ -57,6 +64,7 @@ func BenchmarkSlowSites(b *testing.B) {
 			snapshot, before := f.takeSnapshot(), f.site.GetStatus()
 			log := f.recordScans(20 * time.Second)
 			streamCount, heapBytes := float64(before.StreamCount), 0.0
+			var cpuTime time.Duration
 			for b.Loop() {
 				b.StopTimer()
 				heapBytes = -getLiveHeapBytes()
@@ -65,14 +73,16 @@ func BenchmarkSlowSites(b *testing.B) {
 					expect.NoError(b, site.Restore(bytes.NewReader(snapshot)))
 				}
 				b.StartTimer()
+				cpuTime -= getCPUTime(b)
 				applyToFleet(b, sites, log)
+				cpuTime += getCPUTime(b)
 				b.StopTimer()
 				heapBytes += getLiveHeapBytes()
 				runtime.KeepAlive(sites)
 				b.StartTimer()
 			}
 			readingCount := float64(b.N*fleetSiteCount) * float64(f.site.GetStatus().Readings-before.Readings)
-			b.ReportMetric(float64(b.Elapsed())/readingCount, "ns/reading")
+			b.ReportMetric(float64(cpuTime)/readingCount, "cpu-ns/reading")
 			b.ReportMetric(heapBytes/fleetSiteCount/streamCount, "heap-B/stream")
 			b.ReportMetric(float64(len(snapshot))/streamCount, "snapshot-B/stream")
 		})
