@@ -2,6 +2,7 @@ package linkemu
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -13,11 +14,9 @@ import (
 )
 
 const (
-	maxDatagramSize  = 65_535
-	socketBufferSize = 4 << 20
-	// maxSessionCount limits the client addresses of one route. A client that redials from a new
-	// port leaves its old session behind, so the least recently used one is closed at the limit.
-	maxSessionCount = 128
+	maxDatagramSize        = 65_535
+	socketBufferSize       = 4 << 20
+	defaultMaxSessionCount = 128
 )
 
 // Route forwards the datagrams that arrive at Listen to Target over the uplink, and the replies
@@ -36,6 +35,9 @@ type Config struct {
 	ControlAddress string     `yaml:"control_address"`
 	Link           Conditions `yaml:"link"`
 	Seed           uint64     `yaml:"seed"`
+	// MaxSessionCount limits the client addresses of one route. A client that redials from a new port leaves its old
+	// session behind, so the least recently used one is closed at the limit.
+	MaxSessionCount uint `yaml:"max_sessions,omitempty"`
 }
 
 // Complete validates c. It implements config.File.
@@ -68,14 +70,15 @@ type destination struct {
 
 // Relay carries all of its UDP routes over one shared pair of bottlenecks, in real time.
 type Relay struct {
-	logger         *slog.Logger
-	startTime      time.Time
-	listeners      []*net.UDPConn
-	control        *http.Server
-	controlAddress string
-	goroutines     sync.WaitGroup
-	wake           chan struct{}
-	closed         chan struct{}
+	logger          *slog.Logger
+	startTime       time.Time
+	maxSessionCount int
+	listeners       []*net.UDPConn
+	control         *http.Server
+	controlAddress  string
+	goroutines      sync.WaitGroup
+	wake            chan struct{}
+	closed          chan struct{}
 
 	mutex       sync.Mutex
 	bottlenecks [2]*Bottleneck
@@ -87,6 +90,7 @@ func StartRelay(config Config, logger *slog.Logger) (*Relay, error) {
 		return nil, err
 	}
 	r := &Relay{logger: logger, startTime: time.Now(), wake: make(chan struct{}, 1), closed: make(chan struct{})}
+	r.maxSessionCount = int(cmp.Or(config.MaxSessionCount, defaultMaxSessionCount))
 	for _, direction := range []Direction{Uplink, Downlink} {
 		r.bottlenecks[direction] = NewBottleneck(direction, config.Link, config.Seed)
 	}
@@ -183,7 +187,7 @@ func (r *Relay) serveRoute(listener *net.UDPConn, target *net.UDPAddr, direction
 	sessions := map[netip.AddrPort]*session{}
 	r.readDatagrams(listener, func(payload []byte, client netip.AddrPort) {
 		if sessions[client] == nil {
-			evictSession(sessions)
+			r.evictSession(sessions)
 			socket, err := net.DialUDP("udp", nil, target)
 			if err != nil {
 				r.logger.Warn("cannot open a socket to the route's target", "target", target, "error", err)
@@ -204,8 +208,8 @@ func (r *Relay) serveRoute(listener *net.UDPConn, target *net.UDPAddr, direction
 	}
 }
 
-func evictSession(sessions map[netip.AddrPort]*session) {
-	if len(sessions) < maxSessionCount {
+func (r *Relay) evictSession(sessions map[netip.AddrPort]*session) {
+	if len(sessions) < r.maxSessionCount {
 		return
 	}
 	var oldest netip.AddrPort

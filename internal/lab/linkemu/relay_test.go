@@ -50,7 +50,7 @@ func exchangeDatagram(t *testing.T, address, message string) {
 
 func TestRelayCountsAllRoutesAndServesClientsThatRedial(t *testing.T) {
 	relay := startEchoRelay(t, Conditions{RateKbps: 4000})
-	const clientCount = 2*maxSessionCount + 10
+	const clientCount = 2*defaultMaxSessionCount + 10
 	for index := range clientCount {
 		exchangeDatagram(t, relay.GetListenAddress(index%2), strconv.Itoa(1000+index))
 	}

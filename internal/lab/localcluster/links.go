@@ -19,6 +19,8 @@ var LinkNames = [...]string{"primary", "backup"}
 const (
 	// maxDevicesPerCore is how many devices one core carries, with all nodes, at one frame per row.
 	maxDevicesPerCore = 200
+	// maxFleetSessionCount keeps the sockets that redials leave in the links of 1,000 sites within the ephemeral ports.
+	maxFleetSessionCount = 5
 	// backupBudgetMB makes the backup link a metered one, whose budget no run exhausts.
 	backupBudgetMB = 1e6
 )
@@ -30,6 +32,9 @@ func (d *siteDeployment) addLinks(twins []config.Node) {
 	for index, conditions := range initial.ListLinksAt(0) {
 		file := linkemu.Config{
 			ControlAddress: d.ports.reserveRandom(), Link: conditions, Seed: d.site.Options.Seed + uint64(index),
+		}
+		if d.site.canShareHosts(RoleLink) {
+			file.MaxSessionCount = maxFleetSessionCount
 		}
 		var endpoints []config.Endpoint
 		for _, twin := range twins {
