@@ -14,14 +14,25 @@ func checkSupport(scenario *workload.Scenario) error {
 	if len(scenario.Twins) > 0 || scenario.Readers.Zone != "" {
 		return errors.New("the simulation does not model twins or readers.zone; use bench")
 	}
-	for _, event := range scenario.Events {
-		impairment, isImpairment := event.ToImpairment()
-		if isImpairment && (!impairment.TargetsReplica() || !impairment.SwapEnds().TargetsReplica()) ||
-			event.Action == workload.ActionSlowDisk && !event.TargetsReplica() {
-			return fmt.Errorf("the simulation models %s only for twins; use bench", event.Action)
+	for index, event := range scenario.Events {
+		if err := checkEventSupport(&event); err != nil {
+			return fmt.Errorf("events[%d]: %w", index, err)
 		}
 	}
-	if slices.ContainsFunc(scenario.Events, func(e workload.Event) bool { return e.Action == workload.ActionStop }) {
+	return nil
+}
+
+func checkEventSupport(event *workload.Event) error {
+	impairment, isImpairment := event.ToImpairment()
+	kinds := []workload.NodeKind{impairment.GetTargetKind(), impairment.SwapEnds().GetTargetKind()}
+	switch {
+	case isImpairment && slices.Contains(kinds, workload.GatewayNode):
+		return checkGatewaySupport(event)
+	case isImpairment && slices.Contains(kinds, workload.ClientNode):
+		return errors.New("the simulation does not model the paths of clients; use bench")
+	case event.Action == workload.ActionSlowDisk && !event.TargetsReplica():
+		return errors.New("the simulation models slow_disk only for twins; use bench")
+	case event.Action == workload.ActionStop:
 		return errors.New("the simulation does not model stop; use bench")
 	}
 	return nil
@@ -30,6 +41,7 @@ func checkSupport(scenario *workload.Scenario) error {
 func (s faultSite) ChangePaths(change func(*faults.Paths)) error {
 	change(&s.paths)
 	s.updatePeerPaths()
+	s.updateGatewayPaths()
 	return nil
 }
 
