@@ -67,3 +67,18 @@ unfinished. It does find a violation without any one of these rules:
 
 A breadth-first search passed 38 million states without finishing, since it stores the states within atomic steps. The model has no change of membership:
 a holder vouches only while its membership is stable and is that of the promise.
+
+## The restart's own time
+
+The answer comes within 0.3 s of the restart. But nothing is visible until two replicas agree, so the site waits until the
+restarted twin has applied its log again, which was up to 25 s of it. Under a promise a busy site therefore takes more
+snapshots, limited by the state's size, so that the loss of a zone does not make every site write them.
+
+| Simulated turbines | Snapshots | Load per core | Seconds from the restart until fresh values |
+| --- | --- | --- | --- |
+| 60 | Every 25 s | 6 | 0.5, 1.0, 1.1, 1.2, 1.4, 1.8, 3.0, 6.9 |
+| 600 | Every 25 s | 5 to 7 | 13, 19, 30, over 30 |
+| 600 | After 1/64 of the state in commands | 3 to 4 | 3.8, 4.7, 6.8, 7.2, 7.6, 7.9, 12.8 |
+
+The loads differ, so the rows do not show the change's gain. In three of the last runs the restarted twin used 2.5, 5.1 and 7.5 s of CPU
+before it served, for snapshots that were 4, 9 and 15 s old. The limit is now 1/128.
