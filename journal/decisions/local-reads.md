@@ -41,6 +41,9 @@ A client with all three URLs found its own zone's twin from each zone, with medi
 cut off and then the next one killed, none of 5,959 reads failed, the slowest took 0.5 s, no as-of time moved back, and no
 age was below the true one.
 
+The dashboard's modules, run in Node.js from the third zone, chose that zone's twin. They read a turbine's 80 values in
+3.2 ms at the median and 8.9 at p99, against 100 and 111 with the barrier.
+
 ## Cost
 
 Two clients can now see different states, by up to the second of lag at which a replica stops being ready.

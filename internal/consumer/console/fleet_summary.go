@@ -78,6 +78,14 @@ func (s *fleetSummary) addSite(site string, replicas siteReplicas) {
 	} else if forecast != nil {
 		s.addFinding(site, urgencyDegraded, "history is incomplete", describeForecast(forecast))
 	}
+	for _, link := range newest.Links {
+		if link.State == apiv1.LinkState_LINK_STATE_DOWN || len(link.DownGateways) > 0 {
+			s.addFinding(site, urgencyLink, "A LINK IS DOWN", link.Name+" "+describeLink(link))
+		}
+		if link.ExhaustedIn != nil {
+			s.addFinding(site, urgencyLink, "A LINK'S BUDGET RUNS OUT", link.Name+" "+describeLink(link))
+		}
+	}
 	for _, lanes := range newest.Lanes {
 		for state, count := range map[string]uint32{
 			"shed": lanes.Shed, "decimated": lanes.Decimated, "widened": lanes.Widened,
