@@ -17,4 +17,13 @@ func (n *Node) registerDiskMetric() {
 		}
 		return float64(freeBytes)
 	})
+	promauto.With(n.api.GetMetricsRegisterer()).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "twinsync_history_lacking_files",
+		Help: "Files of sealed history that are missing or damaged on this node.",
+	}, func() (count float64) {
+		for _, group := range n.Cluster.Groups() {
+			count += float64(group.CountLackingFiles())
+		}
+		return count
+	})
 }

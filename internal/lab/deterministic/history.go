@@ -309,7 +309,7 @@ func (d *deviceProcess) findUnorderedTimes() map[int64]bool {
 // checkSkip reads, for some decimated values, the history since the stream's previous value.
 func (u *subscriber) checkSkip(site *twin.Site, stream check.Stream, timeMs int64) {
 	afterMs, hasSkipped := u.client.GetSkip()
-	if !hasSkipped {
+	if !hasSkipped || u.replicas[u.replicaIndex].lacksFiles() {
 		return
 	}
 	u.skipCount++

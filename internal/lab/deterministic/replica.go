@@ -42,10 +42,12 @@ type replicaProcess struct {
 	sessions []*gatewayConnection
 	ticker   ticker
 	// sentBytes counts what the replica has sent its peers since trafficTicker last fired.
-	sentBytes     int
-	trafficTicker ticker
-	modelTicker   ticker
-	trainer       termTrainer
+	sentBytes                        int
+	trafficTicker                    ticker
+	modelTicker                      ticker
+	sealingTicker, maintenanceTicker ticker
+	sealedFiles                      *store.SealedFiles
+	trainer                          termTrainer
 }
 
 func (s *simulation) createReplicas() {
@@ -79,8 +81,11 @@ func (r *replicaProcess) boot() {
 	logger := r.newLogger()
 	options := core.Options{Name: r.name, Topology: r.topology, Logger: logger,
 		NewStateMachine: func(site string, storage store.Store) core.StateMachine {
+			r.sealedFiles = storage.Sealed
 			return r.serveRevisions(shore.NewMachine(site, storage,
-				twin.Options{Parallelism: cmp.Or(r.Parallelism, 1), Retention: r.Retention}, logger))
+				twin.Options{
+					Parallelism: cmp.Or(r.Parallelism, 1), Retention: r.Retention, PartitionLength: r.PartitionLength,
+				}, logger))
 		}}
 	if r.Stress {
 		options.SnapshotInterval = time.Second + r.drawDuration(8*time.Second)
@@ -241,6 +246,7 @@ func (r *replicaProcess) tick() {
 	}
 	r.importModels(machine)
 	r.stepTrainer(machine)
+	r.maintainHistory(machine)
 	timeMs, isTimeValid := r.driver.NowMs(r.getNow())
 	status := r.getStatus()
 	if status.OutvotedCount > 0 && !r.hasInjectedFault {
@@ -250,7 +256,7 @@ func (r *replicaProcess) tick() {
 		r.observeClusterTime(&status, timeMs)
 	}
 	state := shore.GetLinkState(status, timeMs, isTimeValid)
-	r.hasLostDisk = r.hasLostDisk && !state.Ready
+	r.hasLostDisk = r.hasLostDisk && (!state.Ready || r.lacksFiles())
 	for _, session := range r.sessions {
 		session.receiver.Poll(r.getNow(), machine.Demux, state, func(datagram []byte) {
 			session.link.downlink.Send(r.now, linkemu.Packet{Payload: padRecord(datagram), Destination: session})

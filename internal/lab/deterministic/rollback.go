@@ -20,7 +20,7 @@ func (s faultSite) CopyShore(action string) (faults.DiskCopy, error) {
 	var install func() (*replicaProcess, *vfs.MemFS, error)
 	for _, index := range s.random.Perm(len(s.replicas)) {
 		source := s.replicas[index]
-		if !source.isScheduled() || !source.getStatus().Ready {
+		if !source.isScheduled() || !source.isWhole() {
 			continue
 		}
 		if action == workload.ActionRecover {
@@ -57,6 +57,7 @@ func (s faultSite) CopyShore(action string) (faults.DiskCopy, error) {
 }
 
 func readChunks(export *storage.Export) (chunks [][]byte, err error) {
+	export.IncludeFiles()
 	for isLast := false; !isLast && err == nil; {
 		var chunk []byte
 		chunk, isLast, err = export.ReadChunk()

@@ -79,6 +79,8 @@ type Options struct {
 	SpoolRetention time.Duration
 	// Retention is the site's, or 0 for the default.
 	Retention time.Duration
+	// PartitionLength, unless it is 0, makes the replicas seal history and run its maintenance.
+	PartitionLength time.Duration
 	// InitialTime is the virtual time at which the processes start, in whole seconds. At 0 a rollup starts.
 	InitialTime time.Duration
 	// ChecksWindows checks windows and history during and after the workload. It needs Stress.
@@ -125,7 +127,8 @@ type Result struct {
 	// ModelLaneSeconds counts the lanes that used their model, once a second during the workload.
 	ModelLaneSeconds int `json:"model_lane_seconds"`
 	// LeaseStarts counts the streams for which the subscriber received the start of a lease.
-	LeaseStarts int64 `json:"-"`
+	LeaseStarts int64         `json:"-"`
+	Sealing     SealingCounts `json:"-"`
 	// LocalReads counts the reads that a replica answered without a barrier.
 	LocalReads int64 `json:"-"`
 	// GatewaySwitchCount counts the moves of a device to another gateway during the workload.
@@ -177,6 +180,7 @@ type simulation struct {
 	backfillByteCount  int
 	gatewaySwitchCount int
 	// rollbackCount counts the restores and the forced recoveries.
+	sealing       SealingCounts
 	rollbackCount int
 	clusterTime   clusterTimeState
 	// uploads holds the replicas' initial models.
@@ -260,6 +264,7 @@ func (s *simulation) runWorkload(ctx context.Context) (Result, error) {
 		result.Models = site.ListModels()
 	}
 	result.ModelLaneSeconds, result.GatewaySwitchCount = s.modelLaneSeconds, s.gatewaySwitchCount
+	result.Sealing = s.sealing
 	result.GuardTime, result.LeaseStarts = s.guards.maxApplyTime, s.subscriber.leaseStartCount
 	result.LocalReads = s.reader.localReadCount
 	var err error
@@ -269,7 +274,7 @@ func (s *simulation) runWorkload(ctx context.Context) (Result, error) {
 		if err == nil && s.Stress {
 			err = s.runUntil(ctx, "make each device's last row live", startupTimeout, s.areLastRowsLive)
 		}
-		err = cmp.Or(err, s.waitForBarriers(ctx))
+		err = cmp.Or(err, s.waitForBarriers(ctx), s.waitForSealedFiles(ctx))
 	}
 	site := s.findNewestSite()
 	if site == nil {

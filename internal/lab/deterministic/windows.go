@@ -24,7 +24,7 @@ func (s *simulation) stepWindows() {
 		return
 	}
 	replica, device := choose(s.random, s.replicas...), choose(s.random, s.devices...)
-	if !replica.isServing() || !replica.getStatus().Ready {
+	if !replica.isServing() || !replica.isWhole() {
 		return
 	}
 	site := replica.getMachine().Twin

@@ -71,6 +71,9 @@ func (n *Node) serveBackup(ctx context.Context, writer io.Writer) error {
 // checkBackupSource returns nil if the replica holds everything that was saved. A restored site that the topology lacks
 // never gets a quorum, and its only voter is its only copy.
 func (g *Group) checkBackupSource(ctx context.Context) error {
+	if count := g.CountLackingFiles(); count > 0 {
+		return fmt.Errorf("%w: the replica lacks %d files of sealed history", ErrUnavailable, count)
+	}
 	_, isListed := new(g.node.GetTopology().WithCatalog()).FindStoredSite(g.site)
 	if status := g.Status(); !isListed && status.IsLeader && status.HasAgreedState && len(status.Members) == 1 {
 		return nil
@@ -92,6 +95,7 @@ func (g *Group) writeBackup(writer io.Writer) (err error) {
 	if err != nil {
 		return err
 	}
+	export.IncludeFiles()
 	for last := false; !last && err == nil; {
 		var chunk []byte
 		chunk, last, err = export.ReadChunk()

@@ -3,10 +3,20 @@ package cluster
 import (
 	"context"
 	"errors"
+	"fmt"
 
+	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/protocol/topology"
 	"twinsync.example/twinsync/internal/shore/cluster/storage"
+)
+
+// The first byte of a request to a peer.
+const (
+	// requestAnswer is for Options.Answer.
+	requestAnswer = iota + 1
+	// requestPart asks for a part of a sealed file.
+	requestPart
 )
 
 var errIsolated = errors.New("the node is isolated")
@@ -16,6 +26,10 @@ func (n *Node) GetCatalog() *Group { return n.Group(topology.CatalogName) }
 
 // Ask returns what Options.Answer makes of request on peer.
 func (n *Node) Ask(ctx context.Context, peer config.Node, request []byte) ([]byte, error) {
+	return n.ask(ctx, peer, append([]byte{requestAnswer}, request...))
+}
+
+func (n *Node) ask(ctx context.Context, peer config.Node, request []byte) ([]byte, error) {
 	if n.isolated.Load() {
 		return nil, errIsolated
 	}
@@ -23,10 +37,17 @@ func (n *Node) Ask(ctx context.Context, peer config.Node, request []byte) ([]byt
 }
 
 func (n *Node) answer(request []byte) ([]byte, error) {
-	if n.isolated.Load() || n.options.Answer == nil {
+	reader := wire.NewReader(request)
+	switch kind := reader.ReadUint8(); {
+	case n.isolated.Load():
 		return nil, errIsolated
+	case kind == requestPart:
+		return n.answerPartRequest(reader)
+	case kind == requestAnswer && n.options.Answer != nil:
+		return n.options.Answer(reader.ReadRest())
+	default:
+		return nil, fmt.Errorf("the node answers no request of kind %d", kind)
 	}
-	return n.options.Answer(request)
 }
 
 // splitCatalog separates the sites of a backup from its catalog, of which it has at most one.

@@ -157,6 +157,7 @@ func (n *Node) start(address string) (err error) {
 	n.transport.Serve()
 	n.workers.Go(n.runTicker)
 	n.workers.Go(n.watchFreeSpace)
+	n.workers.Go(n.runFileFetcher)
 	return nil
 }
 

@@ -151,6 +151,11 @@ func stageBackup(disk *storage.Disk, backup io.Reader, isSelected func(site stri
 	if err == nil && !complete {
 		err = errors.New("the backup is incomplete: it ends inside a site")
 	}
+	for _, staged := range imports {
+		if names := staged.ListAwaitedFiles(); err == nil && len(names) > 0 {
+			err = fmt.Errorf("the backup is incomplete: it lacks the file %s of site %q", names[0], staged.Site)
+		}
+	}
 	return imports, err
 }
 

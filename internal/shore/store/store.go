@@ -1,4 +1,4 @@
-// Package store gives one site its own key range in a node's Pebble database.
+// Package store gives one site its own key range in a node's Pebble database, and its own directory of sealed files.
 package store
 
 import (
@@ -25,6 +25,8 @@ type Database interface {
 type Store struct {
 	DB     Database
 	Prefix []byte
+	// Sealed is nil if the Store has no directory.
+	Sealed *SealedFiles
 }
 
 // NewKey returns a new slice that holds Prefix and then suffix.

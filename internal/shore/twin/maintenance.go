@@ -74,6 +74,8 @@ func (s *sharedState) getExpiredUptimeMs() int64 {
 // maintainer indexes, summarizes and expires what the Store holds, outside Apply.
 type maintainer struct {
 	*querier
+	// sealer is nil if the Store has no sealed files.
+	sealer *history.Sealer
 }
 
 // RunMaintenance deletes history and alarm events beyond retention and rebuilds the rollups that backfill made

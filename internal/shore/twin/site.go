@@ -35,6 +35,8 @@ type Options struct {
 	Retention time.Duration
 	// AlarmRetention is the same for the alarm journal. If it is 0, the journal does not expire.
 	AlarmRetention time.Duration
+	// PartitionLength is the uptime that one sealed file covers. Replicas share files only if they have the same.
+	PartitionLength time.Duration
 	// Parallelism limits the goroutines that decode an entry. With 1, the Site starts none.
 	Parallelism int
 	// Limiter bounds history reads. Sites on one node should share one. The default lets reads
@@ -70,7 +72,11 @@ func New(name string, siteStore store.Store, options Options) *Site {
 	site.ingester = newIngester(shared, site.publisher, parallelism)
 	site.controller = &controller{site.ingester}
 	site.querier = &querier{shared, site.publisher}
-	site.maintainer = &maintainer{site.querier}
+	site.maintainer = &maintainer{querier: site.querier}
+	if siteStore.Sealed != nil {
+		shared.storeGeneration = shared.archive.GetStoreGeneration()
+		site.sealer = shared.archive.NewSealer(cmp.Or(options.PartitionLength, history.DefaultPartitionLength))
+	}
 	site.resetView(&site.state)
 	return site
 }

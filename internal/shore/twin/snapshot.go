@@ -97,7 +97,7 @@ func (s *Site) Restore(source io.Reader) error {
 	}
 	s.stateMutex.Lock()
 	defer s.stateMutex.Unlock()
-	s.state, s.err = restored, nil
+	s.state, s.storeGeneration, s.err = restored, s.archive.GetStoreGeneration(), nil
 	s.resetView(&s.state)
 	return nil
 }

@@ -58,6 +58,8 @@ type sharedState struct {
 	stateMutex sync.Mutex
 	state
 	retentionMs, alarmRetentionMs int64
+	// storeGeneration identifies the contents of the Store that belong to state.
+	storeGeneration uint64
 	// err is the Store failure that left the state incomplete.
 	err          error
 	localRepairs uint64

@@ -97,6 +97,9 @@ func (m *membershipReconciler) proposePromotion(learner uint64) {
 	switch {
 	case len(voters) < len(r.getReplicaNames()) && downIndex < 0:
 		m.proposeChange(promotion)
+	case len(obsolete) > 0 && downIndex < 0 && r.hasMemberFlag(learner, flagLacksFiles) &&
+		!r.hasMemberFlag(obsolete[0], flagLacksFiles):
+		// A whole copy of history stays until its successor is one.
 	case len(obsolete) > 0:
 		// A joint change swaps the two at once, so the number of failures tolerated never drops.
 		m.proposeChange(promotion, newChange(raftpb.ConfChangeRemoveNode, obsolete[max(downIndex, 0)]))
@@ -113,7 +116,7 @@ func (m *membershipReconciler) proposeChange(changes ...*raftpb.ConfChangeSingle
 }
 
 // deleteReplicaIfMoved deletes a replica that the topology has moved, once the site's leader
-// reports a full set of voters without it.
+// reports a full set of voters without it, and none of those can need its sealed files.
 func (m *membershipReconciler) deleteReplicaIfMoved() {
 	r, n := m.replica, m.replica.node
 	names := r.getReplicaNames()
@@ -121,7 +124,11 @@ func (m *membershipReconciler) deleteReplicaIfMoved() {
 	if !isMoved || r.election.getLeaderSilence() < deletionDelay || !r.isIdle() {
 		return
 	}
-	if !slices.ContainsFunc(n.peers, m.isRemovalConfirmedBy) {
+	isNeeded := slices.ContainsFunc(names, func(name string) bool {
+		report, _ := r.getRecentReport(n.findPeer(name))
+		return report.has(flagLacksFiles)
+	})
+	if isNeeded || !slices.ContainsFunc(n.peers, m.isRemovalConfirmedBy) {
 		return
 	}
 	r.logger.Info("deleting the replica, which has moved to another node")

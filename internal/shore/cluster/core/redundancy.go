@@ -20,7 +20,7 @@ type BrokenPath struct{ Source, Twin string }
 
 // Redundancy says what a site lacks, by the reports of all nodes.
 type Redundancy struct {
-	// MissingTwins holds the site's twins that are down, or whose replica is no ready voter.
+	// MissingTwins holds the site's twins that are down, or whose replica is no ready voter or lacks sealed files.
 	MissingTwins []string
 	// BrokenPaths leaves out the twins that do not report, and the gateways that reach none.
 	BrokenPaths []BrokenPath
@@ -63,7 +63,7 @@ func (n *Node) GetRedundancy(now time.Duration, site string) (result Redundancy)
 			runningTwins = append(runningTwins, twin)
 		}
 		// One that only a peer hears is named by its broken path.
-		if !report.has(flagReadyVoter) && (isRecent || !isHeardByPeer) {
+		if (!report.has(flagReadyVoter) || report.has(flagLacksFiles)) && (isRecent || !isHeardByPeer) {
 			result.MissingTwins = append(result.MissingTwins, twin)
 		}
 	}

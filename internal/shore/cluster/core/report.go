@@ -29,6 +29,8 @@ const (
 	flagDivergedByUpgrade
 	// flagReadyVoter is Status.Ready.
 	flagReadyVoter
+	// flagLacksFiles: sealed files are missing or damaged, so the replica is no whole copy of history.
+	flagLacksFiles
 )
 
 // report is what a replica tells every peer, within 100 ms of a change. Recovery, bootstrap and
@@ -122,6 +124,7 @@ func (r *replica) getReport() report {
 	result.flags.set(flagUnsettled, dispatched.Index < min(lastChangeIndex, r.log.Commit))
 	result.flags.set(flagWasDiscarded, r.log.WasDiscarded)
 	result.flags.set(flagHasLeader, r.raft.hasLeader())
+	result.flags.set(flagLacksFiles, r.log.LacksSealedFiles())
 	result.flags.set(flagReadyVoter, r.isReadyVoter())
 	result.flags.set(flagDivergedByUpgrade, r.applier.isDivergedByUpgrade())
 	return result

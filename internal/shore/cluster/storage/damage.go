@@ -8,12 +8,15 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinsync.example/twinsync/internal/shore/store"
 )
 
 // The entries of a data directory.
 const (
 	databaseName  = "db"
 	snapshotsName = "snapshots"
+	sealedName    = "sealed"
 	// damageMarkerName exists from the detection of a damaged database until Quarantine.
 	damageMarkerName = "DAMAGED"
 	quarantinePrefix = "damaged-"
@@ -51,7 +54,7 @@ func checkDamageMarker(options Options) error {
 		options.Directory, ErrDamaged, damageMarkerName)
 }
 
-// Quarantine moves a damaged database and its snapshots to a new subdirectory of directory, and
+// Quarantine moves a damaged database and its files to a new subdirectory of directory, and
 // returns its path. It deletes nothing, because the peers may be damaged too. The marker moves
 // last, so a call after a crash continues the work.
 func Quarantine(fs vfs.FS, directory string) (path string, err error) {
@@ -61,12 +64,12 @@ func Quarantine(fs vfs.FS, directory string) (path string, err error) {
 	if err := fs.MkdirAll(path, 0o700); err != nil {
 		return "", err
 	}
-	for _, name := range []string{databaseName, snapshotsName, damageMarkerName} {
+	for _, name := range []string{databaseName, snapshotsName, sealedName, damageMarkerName} {
 		err := fs.Rename(fs.PathJoin(directory, name), fs.PathJoin(path, name))
 		if err != nil && !errors.Is(err, os.ErrNotExist) {
 			return "", err
 		}
-		if err := errors.Join(syncDirectory(fs, path), syncDirectory(fs, directory)); err != nil {
+		if err := errors.Join(store.SyncDirectory(fs, path), store.SyncDirectory(fs, directory)); err != nil {
 			return "", err
 		}
 	}
@@ -82,7 +85,7 @@ func hasQuarantine(fs vfs.FS, directory string) (bool, error) {
 func (d *Disk) createUnusedMarker() {
 	file, err := d.fs.Create(d.fs.PathJoin(d.directory, unusedMarkerName), vfs.WriteCategoryUnspecified)
 	if err == nil {
-		_ = errors.Join(file.Close(), syncDirectory(d.fs, d.directory))
+		_ = errors.Join(file.Close(), store.SyncDirectory(d.fs, d.directory))
 	}
 }
 
@@ -90,5 +93,5 @@ func (d *Disk) removeUnusedMarker() error {
 	if err := d.fs.Remove(d.fs.PathJoin(d.directory, unusedMarkerName)); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	return syncDirectory(d.fs, d.directory)
+	return store.SyncDirectory(d.fs, d.directory)
 }

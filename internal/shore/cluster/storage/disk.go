@@ -31,6 +31,7 @@ const maxOpenFiles = 74
 const (
 	keyApplied   = 'a'
 	keyClock     = 'c'
+	keyInstall   = 'i'
 	keyLog       = 'l'
 	keyMetadata  = 'm'
 	keyStore     = 's'
@@ -82,7 +83,12 @@ type Disk struct {
 	// hasUnusedMarker holds until a write with a site's data is sealed.
 	hasUnusedMarker bool
 	lastFileID      atomic.Uint64
-	resources       sync.Map // the io.Closer of each open Export and Import
+	sealedFiles     sync.Map // the *store.SealedFiles of each site
+	// deletedSites holds the sites whose logs the next write deletes.
+	deletedSites []string
+	// removals unlinks their files, which must not delay a write.
+	removals  sync.WaitGroup
+	resources sync.Map // the io.Closer of each open Export and Import
 }
 
 // Open opens or creates the disk and deletes the files that no log refers to.
@@ -172,19 +178,11 @@ func (d *Disk) createDirectories() error {
 	for path := d.snapshotDirectory; path != d.fs.PathDir(path); {
 		path = d.fs.PathDir(path)
 		// An ancestor that cannot be read or written is not one that was just created.
-		if err := syncDirectory(d.fs, path); err != nil && path == d.fs.PathDir(d.snapshotDirectory) {
+		if err := store.SyncDirectory(d.fs, path); err != nil && path == d.fs.PathDir(d.snapshotDirectory) {
 			return err
 		}
 	}
 	return nil
-}
-
-func syncDirectory(fs vfs.FS, path string) error {
-	directory, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }
 
 func (d *Disk) load() error {
@@ -211,7 +209,10 @@ func (d *Disk) load() error {
 	if err != nil {
 		return err
 	}
-	return d.removeUnusedFiles()
+	if err := d.finishInstalls(); err != nil {
+		return err
+	}
+	return errors.Join(d.removeUnusedFiles(), d.loadSealedFiles())
 }
 
 // scanPrefix visits the keys from prefix+start, without prefix, until visit returns false.
@@ -259,6 +260,7 @@ func (d *Disk) CreateLog(site string) *Log {
 // DeleteLog removes log and its site's store with the next write.
 func (d *Disk) DeleteLog(log *Log) {
 	log.DisableStore()
+	d.deletedSites = append(d.deletedSites, log.Site)
 	d.logs = slices.DeleteFunc(d.logs, func(other *Log) bool { return other == log })
 	d.changedLogs = slices.DeleteFunc(d.changedLogs, func(other *Log) bool { return other == log })
 	d.deletePrefix(getSitePrefix(keyLog, log.Site))
@@ -280,7 +282,7 @@ func (d *Disk) deletePrefix(prefix []byte) { d.deleteRange(prefix, store.GetPref
 
 // GetStore returns the key range of site's state machine.
 func (d *Disk) GetStore(site string) store.Store {
-	return store.Store{DB: d.db, Prefix: getSitePrefix(keyStore, site)}
+	return store.Store{DB: d.db, Prefix: getSitePrefix(keyStore, site), Sealed: d.GetSealedFiles(site)}
 }
 
 // SetTopology stores an encoded topology with the next write.
@@ -295,12 +297,20 @@ type Write struct {
 	logs  []*Log
 	// prepare, which may be nil, must succeed before the batch is committed.
 	prepare func() error
+	// cleanUp follows the commit.
+	cleanUp func()
 }
 
 // Seal returns the changes so far. The caller commits and finishes the write before the next Seal.
 func (d *Disk) Seal(clock clustertime.State) Write {
 	write := Write{batch: d.batch, logs: d.changedLogs}
-	d.replacesQuarantine, d.changedLogs = false, nil
+	deletedSites := d.deletedSites
+	write.cleanUp = func() {
+		for _, site := range deletedSites {
+			d.removals.Go(func() { _ = d.removeSealedFiles([]string{site}) }) // the next Open repeats it
+		}
+	}
+	d.replacesQuarantine, d.changedLogs, d.deletedSites = false, nil, nil
 	d.spans.updateBoundaries(d.pebbleOptions.MemTableSize)
 	for _, log := range write.logs {
 		if d.hasUnusedMarker && (log.Last.Index > 0 || log.WasDiscarded) {
@@ -323,7 +333,11 @@ func (w Write) Commit() error {
 			return errors.Join(err, w.batch.Close())
 		}
 	}
-	return errors.Join(w.batch.Commit(pebble.Sync), w.batch.Close())
+	err := errors.Join(w.batch.Commit(pebble.Sync), w.batch.Close())
+	if err == nil {
+		w.cleanUp()
+	}
+	return err
 }
 
 // Finish lets the logs evict the committed entries from memory.
@@ -335,6 +349,7 @@ func (w Write) Finish() {
 
 // Close discards the unsealed changes. No other call may be running.
 func (d *Disk) Close() error {
+	d.removals.Wait()
 	var err error
 	for resource := range d.resources.Range {
 		err = errors.Join(err, resource.(io.Closer).Close())

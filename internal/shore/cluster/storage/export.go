@@ -22,6 +22,8 @@ const (
 	chunkState
 	chunkPairs
 	chunkEnd
+	// chunkFile holds a part of a sealed file. Those of a backup precede its chunkEnd.
+	chunkFile
 )
 
 // Export is a site's state and whole store at one log position, read as a sequence of chunks.
@@ -36,17 +38,24 @@ type Export struct {
 	file  vfs.File
 	kind  byte   // of the next chunk
 	count uint64 // of the chunks read
+	// hasFiles means that the export has the sealed files. fileNames holds those that the pairs so far list and that
+	// are not read yet, and fileOffset is the position in the first.
+	hasFiles     bool
+	fileNames    []string
+	fileOffset   int64
+	releaseFiles func()
 }
 
 // BeginExport pins the current contents of site's store. Attach completes the export.
 func (d *Disk) BeginExport(site string) (*Export, error) {
-	prefix := getSitePrefix(keyStore, site)
+	prefix, releaseFiles := getSitePrefix(keyStore, site), d.GetSealedFiles(site).Pin()
 	pairs, err := d.db.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: store.GetPrefixEnd(prefix)})
 	if err != nil {
+		releaseFiles()
 		return nil, err
 	}
 	pairs.First() // ReadChunk returns any error.
-	e := &Export{disk: d, site: site, pairs: pairs, kind: chunkHeader}
+	e := &Export{disk: d, site: site, pairs: pairs, kind: chunkHeader, releaseFiles: releaseFiles}
 	d.resources.Store(e, nil)
 	return e, nil
 }
@@ -57,6 +66,10 @@ func (e *Export) Attach(snapshot Snapshot) (err error) {
 	e.file, err = e.disk.fs.Open(e.disk.getPath(snapshot.FileID))
 	return err
 }
+
+// IncludeFiles adds the sealed files, which a peer fetches by itself. It must precede ReadChunk, which then fails if
+// one is missing or damaged.
+func (e *Export) IncludeFiles() { e.hasFiles = true }
 
 // ReadChunk returns the next chunk, and whether it is the last.
 func (e *Export) ReadChunk() (chunk []byte, last bool, err error) {
@@ -73,11 +86,19 @@ func (e *Export) ReadChunk() (chunk []byte, last bool, err error) {
 	case chunkPairs:
 		chunk, err = e.appendPairs(chunk)
 		complete = !e.pairs.Valid()
+	case chunkFile:
+		chunk, err = e.appendFilePart(chunk)
 	default:
 		last = true
 	}
-	if complete {
+	switch {
+	case !complete:
+	case e.kind < chunkPairs:
 		e.kind++
+	case e.hasFiles && len(e.fileNames) > 0:
+		e.kind = chunkFile
+	default:
+		e.kind = chunkEnd
 	}
 	return binary.LittleEndian.AppendUint32(chunk, crc32.Checksum(chunk, castagnoli)), last, err
 }
@@ -99,14 +120,34 @@ func (e *Export) appendPairs(chunk []byte) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		chunk = wire.AppendBytes(wire.AppendBytes(chunk, e.pairs.Key()[prefixLength:]), value)
+		key := e.pairs.Key()[prefixLength:]
+		if name, isListed := store.ParseManifestKey(key); isListed {
+			e.fileNames = append(e.fileNames, name)
+		}
+		chunk = wire.AppendBytes(wire.AppendBytes(chunk, key), value)
 	}
 	return chunk, e.pairs.Error()
+}
+
+// appendFilePart fills chunk with the next part of a sealed file. It verifies the file before its first.
+func (e *Export) appendFilePart(chunk []byte) ([]byte, error) {
+	files, name, offset := e.disk.GetSealedFiles(e.site), e.fileNames[0], e.fileOffset
+	if offset == 0 {
+		if err := files.Verify(name); err != nil {
+			return nil, err
+		}
+	}
+	part, err := files.ReadPart(name, offset)
+	if e.fileOffset += store.PartBytes; len(part) < store.PartBytes {
+		e.fileNames, e.fileOffset = e.fileNames[1:], 0
+	}
+	return append(binary.AppendUvarint(wire.AppendString(chunk, name), uint64(offset)), part...), err
 }
 
 // Close releases the store's pinned contents and the state file.
 func (e *Export) Close() error {
 	e.disk.resources.Delete(e)
+	e.releaseFiles()
 	if e.file == nil {
 		return e.pairs.Close()
 	}

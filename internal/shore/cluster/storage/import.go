@@ -13,13 +13,20 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/shore/store"
 )
 
 // tableBytes is the size at which a staged table ends.
 const tableBytes = 64 << 20
 
+// nextChunkKinds holds the kinds of chunk that can follow each kind, or start a stream.
+var nextChunkKinds = [...][]byte{
+	0: {chunkHeader}, chunkHeader: {chunkState}, chunkState: {chunkState, chunkPairs},
+	chunkPairs: {chunkPairs, chunkFile, chunkEnd}, chunkFile: {chunkFile, chunkEnd},
+}
+
 // Import stages an Export's chunks in files. Nothing changes for the site until Install, and a
-// restart deletes the staged files.
+// restart deletes the staged files. Sealed files go to their final names, where no manifest lists them yet.
 type Import struct {
 	// Site and Snapshot are set by the first chunk.
 	Site     string
@@ -31,6 +38,8 @@ type Import struct {
 	state    vfs.File
 	table    *sstable.Writer
 	tableIDs []uint64
+	// awaitedFiles holds the sealed files that the pairs list and no chunk has brought.
+	awaitedFiles []string
 }
 
 // BeginImport returns an import that expects the first chunk. The caller installs or closes it.
@@ -49,8 +58,7 @@ func (i *Import) WriteChunk(chunk []byte) (complete bool, err error) {
 	reader := wire.NewReader(chunk[:size])
 	reader.ExpectVersion("snapshot chunk", formatVersion)
 	kind, number := reader.ReadUint8(), reader.ReadUvarint()
-	repeats := kind == i.kind && (kind == chunkState || kind == chunkPairs)
-	if number != i.count || kind > chunkEnd || kind != i.kind+1 && !repeats {
+	if number != i.count || !slices.Contains(nextChunkKinds[i.kind], kind) {
 		reader.Fail(fmt.Errorf("number %d of kind %d is out of order", number, kind))
 	}
 	err = reader.Err()
@@ -74,7 +82,18 @@ func (i *Import) writeBody(reader *wire.Reader) (err error) {
 		_, err = i.state.Write(slices.Clone(reader.ReadRest()))
 	case chunkPairs:
 		for prefix := getSitePrefix(keyStore, i.Site); reader.Len() > 0 && err == nil; {
-			err = i.writePair(slices.Concat(prefix, reader.ReadBytes()), reader.ReadBytes())
+			key := reader.ReadBytes()
+			if name, isListed := store.ParseManifestKey(key); isListed {
+				i.awaitedFiles = append(i.awaitedFiles, name)
+			}
+			err = i.writePair(slices.Concat(prefix, key), reader.ReadBytes())
+		}
+	case chunkFile:
+		name, offset := reader.ReadString(), int64(reader.ReadUvarintMax(1<<62))
+		var isComplete bool
+		isComplete, err = i.disk.GetSealedFiles(i.Site).WritePart(name, offset, slices.Clone(reader.ReadRest()))
+		if isComplete {
+			i.awaitedFiles = slices.DeleteFunc(i.awaitedFiles, func(other string) bool { return other == name })
 		}
 	case chunkEnd:
 		err = i.closeFiles()
@@ -119,11 +138,17 @@ func (i *Import) closeFiles() error {
 	return errors.Join(i.closeTable(), i.disk.finishFile(state))
 }
 
-// Install replaces the site's store atomically, also for concurrent readers. The caller then
-// resets the log to Snapshot. A crash in between leaves a store that is ahead of the log, as
-// any crash does.
+// ListAwaitedFiles returns the sealed files that the store of a complete import lists, and that it has not brought.
+func (i *Import) ListAwaitedFiles() []string { return i.awaitedFiles }
+
+// Install replaces the site's store atomically, also for concurrent readers. The site's log must have no data; see
+// Log.InstallStore. The caller then resets it to Snapshot.
 func (i *Import) Install() error {
 	i.disk.resources.Delete(i)
+	return i.disk.GetSealedFiles(i.Site).ReplaceStore(i.ingestTables)
+}
+
+func (i *Import) ingestTables() error {
 	span := getStoreSpan(i.Site)
 	if len(i.tableIDs) == 0 {
 		return i.disk.db.Excise(context.Background(), span)

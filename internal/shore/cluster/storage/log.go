@@ -92,6 +92,7 @@ func (l *Log) Append(entries []*raftpb.Entry) {
 
 // Reset discards every entry and continues the log after snapshot.
 func (l *Log) Reset(snapshot Snapshot) {
+	l.disk.deletePrefix(getSitePrefix(keyInstall, l.Site))
 	l.disk.deletePrefix(getSitePrefix(keyLog, l.Site))
 	l.Snapshot = snapshot
 	l.Truncated = snapshot.Position

@@ -17,7 +17,10 @@ func (l *Log) GetStore() store.Store {
 }
 
 // DisableStore must precede a deletion of the store. It may run on any goroutine.
-func (l *Log) DisableStore() { l.isStoreDisabled.Store(true) }
+func (l *Log) DisableStore() {
+	l.isStoreDisabled.Store(true)
+	l.disk.GetSealedFiles(l.Site).Invalidate()
+}
 
 type guardedDatabase struct {
 	*pebble.DB

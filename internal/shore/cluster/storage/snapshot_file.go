@@ -12,6 +12,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinsync.example/twinsync/internal/shore/store"
 )
 
 const (
@@ -64,7 +66,7 @@ func (d *Disk) finishFile(file vfs.File) error {
 	if err := errors.Join(file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	return syncDirectory(d.fs, d.snapshotDirectory)
+	return store.SyncDirectory(d.fs, d.snapshotDirectory)
 }
 
 // RemoveFile deletes a snapshot file. A fileID of 0 names no file.

@@ -47,12 +47,7 @@ func (i *Import) CheckSpace(site string) (err error) {
 // any goroutine.
 func (l *Log) DeleteStore() error {
 	l.DisableStore()
-	return l.disk.db.Excise(context.Background(), getStoreSpan(l.Site))
-}
-
-// InstallStore installs staged as the store of l's site.
-func (l *Log) InstallStore(staged *Import) error {
-	err := staged.Install()
-	l.isStoreDisabled.Store(err != nil)
-	return err
+	return l.disk.GetSealedFiles(l.Site).ReplaceStore(func() error {
+		return l.disk.db.Excise(context.Background(), getStoreSpan(l.Site))
+	})
 }

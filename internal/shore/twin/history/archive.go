@@ -31,6 +31,8 @@ const (
 	tableRegimeSamples = 'w'
 	tableRebuildQueue  = 'q'
 	tableRollups       = 'r'
+	tableSealMarker    = 'U'
+	tableSealQueue     = 'u'
 	tableSpans         = 's'
 )
 
@@ -45,6 +47,14 @@ type Archive struct {
 // NewArchive returns the Archive in siteStore. Its reads share limiter.
 func NewArchive(siteStore store.Store, limiter *Limiter) *Archive {
 	return &Archive{store: siteStore, limiter: limiter, models: new(modelpool.Pool)}
+}
+
+// GetStoreGeneration is store.SealedFiles.GetGeneration, or 0 if the Store has no sealed files.
+func (a *Archive) GetStoreGeneration() uint64 {
+	if a.store.Sealed == nil {
+		return 0
+	}
+	return a.store.Sealed.GetGeneration()
 }
 
 // newKey returns the key prefix of names in table. Appending to it never modifies it.
@@ -124,6 +134,15 @@ func iterate(source iteratorSource, keys keyRange, visit func(key []byte, value 
 	return nil
 }
 
+// hasKey reports whether any key starts with prefix.
+func hasKey(source iteratorSource, prefix []byte) (found bool, err error) {
+	err = iterate(source, getPrefixRange(prefix), func([]byte, *wire.Reader) error {
+		found = true
+		return errStopIteration
+	})
+	return found, err
+}
+
 // Writer groups writes into one Pebble batch. It is not safe for concurrent use.
 //
 // Whatever the state machine writes is a function of the log alone, so applying entries again
@@ -174,13 +193,17 @@ func (w *Writer) deleteKey(key []byte) { w.err = errors.Join(w.err, w.getBatch()
 
 // Commit writes what was added since the last Commit.
 func (w *Writer) Commit() error {
+	return w.commitWith(func(batch *pebble.Batch) error { return batch.Commit(pebble.NoSync) })
+}
+
+func (w *Writer) commitWith(commit func(*pebble.Batch) error) error {
 	if w.batch == nil {
 		return nil
 	}
 	batch, err := w.batch, w.err
 	w.batch, w.err = nil, nil
 	if err == nil {
-		err = batch.Commit(pebble.NoSync)
+		err = commit(batch)
 	}
 	if err := errors.Join(err, batch.Close()); err != nil {
 		return fmt.Errorf("write history: %w", err)

@@ -130,8 +130,12 @@ func (r *Reader) DeleteExpired(closedBeforeMs int64) error {
 	for index := range r.state.OpenSpans {
 		oldestMs = min(oldestMs, r.state.OpenSpans[index].getRetainedRows(horizonMs).minMs)
 	}
+	isQueueComplete, err := hasKey(r.openIterator, r.archive.newKey(tableSealMarker))
+	if err != nil {
+		return err
+	}
 	spans := getPrefixRange(r.archive.newKey(tableSpans, r.state.Name))
-	err := iterate(r.openIterator, spans, func(key []byte, value *wire.Reader) error {
+	err = iterate(r.openIterator, spans, func(key []byte, value *wire.Reader) error {
 		closedMs := value.ReadVarint()
 		// Its channel list can have expired. While the log is applied again, the Store is ahead of the state.
 		span, _ := readSpanFields(value)
@@ -145,11 +149,13 @@ func (r *Reader) DeleteExpired(closedBeforeMs int64) error {
 		if closedMs >= closedBeforeMs {
 			return nil
 		}
-		for part := range span.chunkCount + 1 {
-			writer.deleteKey(r.archive.getPartKey(span.id, part))
-		}
 		writer.deleteKey(key)
-		return nil
+		// A sealed span has no parts, and its file expires as a whole.
+		isQueued, err := hasKey(r.openIterator, r.archive.getSealQueueKey(closedMs, span.id))
+		if isQueued || !isQueueComplete {
+			writer.deleteParts(&span)
+		}
+		return err
 	})
 	ranges := []keyRange{
 		getRangeBefore(r.archive.newKey(tableLostRanges, r.state.Name), oldestMs),

@@ -33,6 +33,8 @@ const maxRebuildCount = 4
 type Limiter struct {
 	decoderCount       int
 	rebuilds, decoders *semaphore.Weighted
+	// seals lets one site at a time seal a partition.
+	seals *semaphore.Weighted
 }
 
 // NewLimiter returns a Limiter that lets decoderCount goroutines decode at one time. With a
@@ -41,6 +43,7 @@ func NewLimiter(decoderCount int) *Limiter {
 	decoderCount = max(decoderCount, 1)
 	return &Limiter{
 		decoderCount: decoderCount,
+		seals:        semaphore.NewWeighted(1),
 		rebuilds:     semaphore.NewWeighted(maxRebuildCount),
 		decoders:     semaphore.NewWeighted(int64(decoderCount)),
 	}
@@ -93,7 +96,9 @@ type Reader struct {
 	// do: a snapshot transfer excises the Store, and only open iterators keep seeing the old data.
 	pinned     *pebble.Iterator
 	cloneMutex sync.Mutex
-	state      DeviceState
+	// releaseFiles ends the pin of the sealed files that pinned lists.
+	releaseFiles func()
+	state        DeviceState
 	// definitions holds the result of listDefinitions for each stream.
 	definitions [][]definedChannel
 	// maxPending limits the samples that a scan holds back.
@@ -106,11 +111,18 @@ type Reader struct {
 // NewReader returns a Reader of state and the Store. No entry may have been applied since state
 // was captured.
 func (a *Archive) NewReader(state DeviceState) (*Reader, error) {
+	releaseFiles := func() {}
+	if a.store.Sealed != nil {
+		releaseFiles = a.store.Sealed.Pin()
+	}
 	pinned, err := a.store.DB.NewIter(nil)
 	if err != nil {
+		releaseFiles()
 		return nil, fmt.Errorf("read history: %w", err)
 	}
-	reader := &Reader{archive: a, pinned: pinned, state: state, maxPending: maxPendingSampleCount}
+	reader := &Reader{
+		archive: a, pinned: pinned, releaseFiles: releaseFiles, state: state, maxPending: maxPendingSampleCount,
+	}
 	for _, stream := range state.Streams {
 		reader.definitions = append(reader.definitions, listDefinitions(state.Schemas, stream.Channel.Name))
 	}
@@ -118,7 +130,10 @@ func (a *Archive) NewReader(state DeviceState) (*Reader, error) {
 }
 
 // Close releases the Reader's view of the Store.
-func (r *Reader) Close() error { return r.pinned.Close() }
+func (r *Reader) Close() error {
+	r.releaseFiles()
+	return r.pinned.Close()
+}
 
 func (r *Reader) openIterator(options *pebble.IterOptions) (*pebble.Iterator, error) {
 	r.cloneMutex.Lock()

@@ -28,6 +28,13 @@ type replayer struct {
 	rows    schema.RowTable
 	// resolveNextModel serves the frame next of verifySpan.
 	resolveNextModel codec.ModelResolver
+	// device is the spans'. It is empty in Apply, which must not depend on sealed files.
+	device string
+	// chain is the sealed chain that was read last. Unless resumed is nil, it has decoded the spans before
+	// resumedIndex.
+	chain        *chain
+	resumed      *codec.Decoder
+	resumedIndex int
 }
 
 // readCheckpoint returns the span before span, and the decoder state between the two.
@@ -45,6 +52,11 @@ func (r *replayer) readCheckpoint(span *Span) (previous Span, state []byte, err 
 // seekStart returns a decoder for the first frame of span. It starts stepCount checkpoints
 // before the span's own, or at the keyframe if that is nearer.
 func (r *replayer) seekStart(span *Span, stepCount int) (*codec.Decoder, error) {
+	if index, err := r.findSealedSpan(span); err != nil {
+		return nil, err
+	} else if index >= 0 {
+		return r.seekSealedStart(span, index)
+	}
 	if !span.hasCheckpoint {
 		return codec.NewDecoder(span.GetChannels(), span.identity), nil
 	}
@@ -73,31 +85,77 @@ type decodedFrame struct {
 	isTimeEstimated bool
 }
 
-// decodeSpan passes the frames of span to decoder, and their rows to visit unless that is nil.
-// It stops decoding when visit returns false.
+// frameVisitor receives the payload of a stored frame. Most sealed frames lack their checksum.
+type frameVisitor func(payload []byte, hasChecksum bool) error
+
+// decodeSpan passes the frames of span to decoder, and their rows to visit unless that is nil. It stops decoding when
+// visit returns false. After an error, the rows can be wrong.
 func (r *replayer) decodeSpan(span *Span, decoder *codec.Decoder, visit func(decodedFrame) bool) error {
+	r.resumed = nil
+	index, err := r.findSealedSpan(span)
+	if err != nil {
+		return err
+	} else if index < 0 {
+		visitFrames := func(visit frameVisitor) error { return r.visitUnsealedFrames(span, visit) }
+		_, err := r.decodeFrames(span, decoder, visitFrames, visit)
+		return err
+	}
+	isComplete, err := r.decodeFrames(span, decoder, r.chain.spans[index].visitFrames, visit)
+	if next := index + 1; isComplete && next < len(r.chain.spans) && r.chain.findRunStart(next) < next {
+		r.resumed, r.resumedIndex = decoder, next
+	}
+	return err
+}
+
+// errDecodedEnough ends the frames of decodeFrames.
+var errDecodedEnough = errors.New("no more frames are needed")
+
+// decodeFrames is decodeSpan for the frames of visitFrames, which are of span's segment. It stops only at a checksum,
+// which verifies all frames so far.
+func (r *replayer) decodeFrames(
+	span *Span, decoder *codec.Decoder, visitFrames func(frameVisitor) error, visit func(decodedFrame) bool,
+) (isComplete bool, _ error) {
 	decoder.SetModelResolver(r.resolveStoredModel)
 	needsMore := true
-	decodeFrames := func(frames *wire.Reader) error {
-		for frames.Len() > 0 && needsMore {
-			tags, frame, err := span.SplitPayload(frames.ReadBytes())
-			var parameters schema.Parameters
-			if err == nil {
-				parameters, err = decoder.Decode(frame, &r.rows)
-			}
-			if err != nil {
-				return classifyDecodeError(errCorrupt, fmt.Errorf("frame of span %v: %w", span.id, err))
-			}
-			needsMore = visit == nil || visit(decodedFrame{&r.rows, tags, parameters.IsTimeEstimated})
+	err := visitFrames(func(payload []byte, hasChecksum bool) error {
+		tags, frame, err := span.SplitPayload(payload)
+		var parameters schema.Parameters
+		if err == nil && hasChecksum {
+			parameters, err = decoder.Decode(frame, &r.rows)
+		} else if err == nil {
+			parameters, _, err = decoder.DecodeBody(frame, &r.rows)
+		}
+		if err != nil {
+			return classifyDecodeError(errCorrupt, fmt.Errorf("frame of span %v: %w", span.id, err))
+		}
+		needsMore = needsMore && (visit == nil || visit(decodedFrame{&r.rows, tags, parameters.IsTimeEstimated}))
+		if hasChecksum && !needsMore {
+			return errDecodedEnough
 		}
 		return nil
+	})
+	if errors.Is(err, errDecodedEnough) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// visitUnsealedFrames passes the frames that Pebble and span have to visit, until that returns an error.
+func (r *replayer) visitUnsealedFrames(span *Span, visit frameVisitor) error {
+	visitChunk := func(frames *wire.Reader) (err error) {
+		for frames.Len() > 0 && err == nil {
+			err = visit(frames.ReadBytes(), true)
+		}
+		return err
 	}
 	// While the log is applied again, the Store can hold more chunks than span counts.
 	chunks := keyRange{lower: r.archive.getPartKey(span.id, 1), upper: r.archive.getPartKey(span.id, span.chunkCount+1)}
 	var chunkCount uint64
-	err := iterate(r.source, chunks, func(_ []byte, value *wire.Reader) error {
-		chunkCount++
-		return decodeFrames(value)
+	err := iterate(r.source, chunks, func(key []byte, value *wire.Reader) error {
+		if chunkCount++; !bytes.Equal(key, r.archive.getPartKey(span.id, chunkCount)) {
+			return fmt.Errorf("%w: span %v lacks chunk %d", errCorrupt, span.id, chunkCount)
+		}
+		return visitChunk(value)
 	})
 	if err != nil {
 		return err
@@ -105,7 +163,7 @@ func (r *replayer) decodeSpan(span *Span, decoder *codec.Decoder, visit func(dec
 	if chunkCount != span.chunkCount {
 		return fmt.Errorf("%w: span %v has %d of %d chunks", errCorrupt, span.id, chunkCount, span.chunkCount)
 	}
-	return decodeFrames(wire.NewReader(span.tail))
+	return visitChunk(wire.NewReader(span.tail))
 }
 
 // FrameInputs holds what a frame that is not stored yet can refer to.

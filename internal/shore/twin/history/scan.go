@@ -36,11 +36,13 @@ type scan struct {
 	pending    [][]Sample
 	// emittedEnds holds the key after each stream's emitted samples. A pause can leave it past start.
 	emittedEnds []sampleKey
+	replayers   replayerCache
 }
 
 // selection is a span with the columns that a scan reads.
 type selection struct {
-	span *Span
+	span   *Span
+	replay *replayer
 	// columns[i] is the lane index of the scan's stream at indexes[i].
 	// schemaIndexes[i] is the Sample.schemaIndex of that stream's samples in the span.
 	columns, indexes []int
@@ -70,6 +72,7 @@ func (r *Reader) scanRange(
 		state.end = sampleKey{timeMs: toMs}
 		if err := state.runPass(ctx, spans); err != nil {
 			clear(state.pending)
+			state.replayers = replayerCache{}
 			if err := finishPause(err); err != nil {
 				return err
 			}
@@ -130,8 +133,12 @@ func (s *scan) selectGroup(spans []*Span) (group []*selection, rest []*Span) {
 
 // decodeGroup decodes in parallel. A group that is a whole pass may burst; see Limiter.
 func (s *scan) decodeGroup(ctx context.Context, group []*selection, isWholePass bool) error {
+	tasks, err := s.assignReplayers(group)
+	if err != nil {
+		return err
+	}
 	limiter := s.reader.archive.limiter
-	isBurst := isWholePass && limiter.tryBurst(len(group))
+	isBurst := isWholePass && limiter.tryBurst(len(tasks))
 	if isBurst {
 		defer limiter.decoders.Release(int64(limiter.decoderCount))
 	}
@@ -149,19 +156,40 @@ func (s *scan) decodeGroup(ctx context.Context, group []*selection, isWholePass 
 		}
 		return s.decodeSelection(selected)
 	}
-	if len(group) == 1 {
-		return decode(group[0])
+	runTask := func(task []*selection) (err error) {
+		for index := 0; index < len(task) && err == nil; index++ {
+			err = decode(task[index])
+		}
+		return err
+	}
+	if len(tasks) == 1 {
+		return runTask(tasks[0])
 	}
 	var workers errgroup.Group
-	for _, selected := range group {
-		workers.Go(func() error { return decode(selected) })
+	for _, task := range tasks {
+		workers.Go(func() error { return runTask(task) })
 	}
 	return workers.Wait()
 }
 
+// assignReplayers splits group into tasks, whose selections share a replayer and so decode one after the other.
+func (s *scan) assignReplayers(group []*selection) (tasks [][]*selection, err error) {
+	for _, selected := range group {
+		if selected.replay, err = s.replayers.getReplayer(s.reader, selected.span); err != nil {
+			return nil, err
+		}
+		index := slices.IndexFunc(tasks, func(task []*selection) bool { return task[0].replay == selected.replay })
+		if index < 0 {
+			index, tasks = len(tasks), append(tasks, nil)
+		}
+		tasks[index] = append(tasks[index], selected)
+	}
+	return tasks, nil
+}
+
 // decodeSelection fills selected.samples. It steps back over a bad checkpoint.
 func (s *scan) decodeSelection(selected *selection) error {
-	replay := replayer{archive: s.reader.archive, source: s.reader.openIterator}
+	replay := selected.replay
 	for stepCount := 0; ; stepCount++ {
 		selected.samples = make([][]Sample, len(selected.columns))
 		for index := range selected.samples {

@@ -112,6 +112,9 @@ func NewSpan(id SpanID, identity uint64, channels *schema.Schema, priority schem
 	}
 }
 
+// GetID returns the span's ID.
+func (s *Span) GetID() SpanID { return s.id }
+
 // GetChannels returns the channels of the span's lane.
 func (s *Span) GetChannels() []schema.Channel { return s.Schema.Lanes[s.Priority].Channels }
 
@@ -245,6 +248,18 @@ func (a *Archive) getPartKey(id SpanID, part uint64) []byte {
 	return binary.BigEndian.AppendUint32(id.appendKey(a.newKey(tableFrames)), uint32(part))
 }
 
+// getSpanKey returns the key of a closed span in the device's index.
+func (a *Archive) getSpanKey(device string, span *Span) []byte {
+	return span.id.appendKey(appendKeyTime(a.newKey(tableSpans, device), span.rows.maxMs))
+}
+
+// deleteParts deletes the checkpoint and the chunks of a closed span.
+func (w *Writer) deleteParts(span *Span) {
+	for part := range span.chunkCount + 1 {
+		w.deleteKey(w.archive.getPartKey(span.id, part))
+	}
+}
+
 // AppendFrame adds the payload of a verified frame, whose rows have times, to span.
 func (w *Writer) AppendFrame(span *Span, payload []byte, times []int64) {
 	for _, timeMs := range times {
@@ -269,8 +284,11 @@ func (w *Writer) CloseSpan(device string, span *Span, uptimeMs int64) {
 	if len(span.tail) > 0 {
 		w.writeChunk(span)
 	}
-	key := span.id.appendKey(appendKeyTime(w.archive.newKey(tableSpans, device), span.rows.maxMs))
-	w.setValue(key, span.Append(binary.AppendVarint(nil, uptimeMs)))
+	entry := span.Append(binary.AppendVarint(nil, uptimeMs))
+	w.setValue(w.archive.getSpanKey(device, span), entry)
+	if w.archive.store.Sealed != nil {
+		w.enqueueSpan(device, span.id, uptimeMs, entry)
+	}
 	if span.unsummarizedCount > 0 {
 		w.setValue(span.id.appendKey(w.archive.newKey(tableRebuildQueue, device)), span.unsummarized.append(nil))
 	}

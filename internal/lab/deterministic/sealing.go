@@ -1,0 +1,72 @@
+package deterministic
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"twinsync.example/twinsync/internal/shore"
+)
+
+const sealingInterval, maintenanceInterval = 500 * time.Millisecond, 5 * time.Second
+
+// SealingCounts counts what all replicas did with sealed files.
+type SealingCounts struct {
+	Written, Expired, Fetched int
+}
+
+// maintainHistory does a node's fetching, sealing and expiry between two of its steps.
+func (r *replicaProcess) maintainHistory(machine *shore.Machine) {
+	if r.PartitionLength == 0 || !r.sealingTicker.isDue(r.now, sealingInterval) {
+		return
+	}
+	r.fetchSealedFile()
+	before, err := r.sealedFiles.ListManifest()
+	r.require(err)
+	ctx := context.Background()
+	err = machine.Twin.SealHistory(ctx)
+	if r.maintenanceTicker.isDue(r.now, maintenanceInterval) {
+		err = errors.Join(err, machine.Twin.MaintainDevices(ctx))
+	}
+	// A replica that is not ready can have given up its store.
+	if r.isWhole() {
+		r.require(err)
+	}
+	after, err := r.sealedFiles.ListManifest()
+	r.require(err)
+	isGone := func(name string) bool { return !slices.Contains(after, name) }
+	keptCount := len(slices.DeleteFunc(slices.Clone(before), isGone))
+	r.sealing.Written += len(after) - keptCount
+	r.sealing.Expired += len(before) - keptCount
+}
+
+// fetchSealedFile copies one file that the replica lacks, from the first peer that it reaches and that has it.
+func (r *replicaProcess) fetchSealedFile() {
+	for _, name := range slices.Backward(r.sealedFiles.ListLacking()) {
+		for _, peer := range r.replicas {
+			isReachable := peer != r && peer.isServing() && !r.isIsolated() && peer.getMachine() != nil
+			if isReachable && r.sealedFiles.Fetch(name, peer.sealedFiles.ReadPart) == nil {
+				r.sealing.Fetched++
+				return
+			}
+		}
+	}
+}
+
+// lacksFiles reports whether the replica refuses some reads of history with store.ErrFileUnavailable.
+func (r *replicaProcess) lacksFiles() bool {
+	return r.sealedFiles != nil && len(r.sealedFiles.ListLacking()) > 0
+}
+
+// isWhole reports whether the replica is ready and holds all of history.
+func (r *replicaProcess) isWhole() bool { return r.getStatus().Ready && !r.lacksFiles() }
+
+func (s *simulation) waitForSealedFiles(ctx context.Context) error {
+	if s.PartitionLength == 0 {
+		return nil
+	}
+	return s.runUntil(ctx, "fetch every sealed file", startupTimeout, func() bool {
+		return !slices.ContainsFunc(s.replicas, (*replicaProcess).lacksFiles)
+	})
+}

@@ -1,0 +1,234 @@
+package store
+
+import (
+	"errors"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// tableManifest is the first byte, after the Store's prefix, of the keys that list sealed files.
+const tableManifest = '#'
+
+// ErrStoreReplaced means that a change was prepared for contents that the Store no longer has.
+var ErrStoreReplaced = errors.New("the site's store was replaced")
+
+// SealedOptions configure NewSealedFiles.
+type SealedOptions struct {
+	// DB and Prefix are those of the Store.
+	DB     pebble.Reader
+	Prefix []byte
+	FS     vfs.FS
+	// Directory and its parent are created with the first file.
+	Directory string
+	// MinFreeBytes is the disk space below which no file is written.
+	MinFreeBytes uint64
+	// ReadSnapshotIndex returns the log index of the snapshot from which a restart would apply entries again. Whatever
+	// is written to DB afterwards is durable only if that snapshot is.
+	ReadSnapshotIndex func() (uint64, error)
+}
+
+// SealedFiles holds a site's immutable files. The Store's manifest lists them, one key each. A name determines a
+// file's contents on every replica, so a listed file that is missing or damaged can be fetched from any. It is safe for
+// concurrent use.
+type SealedFiles struct {
+	SealedOptions
+	generation atomic.Uint64
+	// lacking holds the sorted names of the listed files that are missing or damaged.
+	lacking atomic.Pointer[[]string]
+
+	// changeMutex orders the changes of the manifest and of the directory, and guards the maps below.
+	changeMutex sync.Mutex
+	damaged     map[string]bool
+	// unlisted holds, for each file that is no longer listed, the last pin that can have seen it.
+	unlisted map[string]uint64
+
+	// pinMutex is never held during I/O.
+	pinMutex sync.Mutex
+	pins     map[uint64]bool
+	lastPin  uint64
+}
+
+// NewSealedFiles returns the files of a Store. Refresh must precede ListLacking.
+func NewSealedFiles(options SealedOptions) *SealedFiles {
+	f := &SealedFiles{SealedOptions: options, damaged: map[string]bool{}, pins: map[uint64]bool{}}
+	f.lacking.Store(new([]string))
+	return f
+}
+
+// GetManifestKey returns the key that lists the file called name. Its value belongs to the file's writer.
+func (f *SealedFiles) GetManifestKey(name string) []byte {
+	return slices.Concat(f.Prefix, []byte{tableManifest}, []byte(name))
+}
+
+// ParseManifestKey returns the file that key lists, if any. key lacks the Store's prefix.
+func ParseManifestKey(key []byte) (name string, isManifestKey bool) {
+	if len(key) == 0 || key[0] != tableManifest {
+		return "", false
+	}
+	return string(key[1:]), true
+}
+
+func (f *SealedFiles) getPath(name string) string { return f.FS.PathJoin(f.Directory, name) }
+
+// ListManifest returns the sorted names of the listed files.
+func (f *SealedFiles) ListManifest() (names []string, err error) {
+	prefix := f.GetManifestKey("")
+	iterator, err := f.DB.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: GetPrefixEnd(prefix)})
+	if err != nil {
+		return nil, err
+	}
+	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+		names = append(names, string(iterator.Key()[len(prefix):]))
+	}
+	return names, iterator.Close()
+}
+
+// ListDirectory returns the sorted names in the directory, listed or not.
+func (f *SealedFiles) ListDirectory() ([]string, error) {
+	names, err := f.FS.List(f.Directory)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	}
+	slices.Sort(names)
+	return names, err
+}
+
+func containsName(sortedNames []string, name string) bool {
+	_, found := slices.BinarySearch(sortedNames, name)
+	return found
+}
+
+// ListLacking returns the sorted names of the listed files that are missing or damaged. It does not block. The caller
+// must not modify the result.
+func (f *SealedFiles) ListLacking() []string { return *f.lacking.Load() }
+
+// Refresh compares the manifest with the directory, for ListLacking.
+func (f *SealedFiles) Refresh() error { return f.change(func() error { return nil }) }
+
+// change runs modify under changeMutex, and then updates the lacking files.
+func (f *SealedFiles) change(modify func() error) error {
+	f.changeMutex.Lock()
+	defer f.changeMutex.Unlock()
+	if err := modify(); err != nil {
+		return err
+	}
+	listed, err := f.ListManifest()
+	present, listErr := f.ListDirectory()
+	if err := errors.Join(err, listErr); err != nil {
+		return err
+	}
+	f.lacking.Store(new(slices.DeleteFunc(listed, func(name string) bool {
+		return containsName(present, name) && !f.damaged[name]
+	})))
+	return nil
+}
+
+// GetGeneration identifies the Store's contents since they were last replaced.
+func (f *SealedFiles) GetGeneration() uint64 { return f.generation.Load() }
+
+// Invalidate starts a generation without blocking, before the Store is deleted.
+func (f *SealedFiles) Invalidate() { f.generation.Add(1) }
+
+// ReplaceStore starts a generation, whose contents replace writes. The files stay, since the new manifest can list
+// them.
+func (f *SealedFiles) ReplaceStore(replace func() error) error {
+	return f.change(func() error {
+		f.Invalidate()
+		return replace()
+	})
+}
+
+// Commit commits batch, or returns ErrStoreReplaced if generation is over. It does not sync.
+func (f *SealedFiles) Commit(generation uint64, batch *pebble.Batch) error {
+	f.changeMutex.Lock()
+	defer f.changeMutex.Unlock()
+	if generation != f.GetGeneration() {
+		return ErrStoreReplaced
+	}
+	return batch.Commit(pebble.NoSync)
+}
+
+// Pin keeps the files that are listed now, or later, until release is called.
+func (f *SealedFiles) Pin() (release func()) {
+	f.pinMutex.Lock()
+	defer f.pinMutex.Unlock()
+	f.lastPin++
+	pin := f.lastPin
+	f.pins[pin] = true
+	return func() {
+		f.pinMutex.Lock()
+		defer f.pinMutex.Unlock()
+		delete(f.pins, pin)
+	}
+}
+
+// getPinRange returns the oldest pin that is held, or else the next one, and the last pin that was taken.
+func (f *SealedFiles) getPinRange() (oldest, last uint64) {
+	f.pinMutex.Lock()
+	defer f.pinMutex.Unlock()
+	return slices.Min(append(slices.Collect(maps.Keys(f.pins)), f.lastPin+1)), f.lastPin
+}
+
+// RemoveUnlisted unlinks the files that the manifest of generation does not list and that no pin keeps. It must not
+// run between Create and the Commit that lists the file. It calls syncManifest before it unlinks any.
+func (f *SealedFiles) RemoveUnlisted(generation uint64, syncManifest func() error) error {
+	return f.change(func() error {
+		listed, err := f.ListManifest()
+		present, listErr := f.ListDirectory()
+		if err := errors.Join(err, listErr); err != nil {
+			return err
+		} else if generation != f.GetGeneration() {
+			return ErrStoreReplaced
+		}
+		oldestPin, lastPin := f.getPinRange()
+		previous := f.unlisted
+		f.unlisted = map[string]uint64{}
+		syncManifest = sync.OnceValue(syncManifest)
+		for _, name := range present {
+			if containsName(listed, strings.TrimSuffix(name, partialSuffix)) {
+				continue
+			}
+			pin, wasUnlisted := previous[name]
+			if !wasUnlisted {
+				pin = lastPin
+			}
+			if pin >= oldestPin {
+				f.unlisted[name] = pin
+				continue
+			}
+			if err := syncManifest(); err != nil {
+				return err
+			}
+			delete(f.damaged, name)
+			err = errors.Join(err, f.FS.Remove(f.getPath(name)))
+		}
+		return err
+	})
+}
+
+// RemoveAll deletes the directory, unless the Store lists a file.
+func (f *SealedFiles) RemoveAll() error {
+	return f.change(func() error {
+		if listed, err := f.ListManifest(); len(listed) > 0 || err != nil {
+			return err
+		}
+		clear(f.damaged)
+		return f.FS.RemoveAll(f.Directory)
+	})
+}
+
+// SyncDirectory makes the names in the directory at path durable.
+func SyncDirectory(fs vfs.FS, path string) error {
+	directory, err := fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}

@@ -1,0 +1,54 @@
+package twin
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+
+	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/shore/twin/history"
+)
+
+// RunSealing calls SealHistory until ctx ends. It must return before the Store is closed.
+func (m *maintainer) RunSealing(ctx context.Context, logger *slog.Logger) {
+	for clock.Sleep(ctx, maintenanceInterval); ctx.Err() == nil; clock.Sleep(ctx, maintenanceInterval) {
+		if err := m.SealHistory(ctx); err != nil && ctx.Err() == nil {
+			logger.Error("maintenance of sealed history failed", "site", m.name, "error", err)
+		}
+	}
+}
+
+// SealHistory is one history.Sealer.Step. It does nothing if the Store has no sealed files. Calls must not overlap.
+func (m *maintainer) SealHistory(ctx context.Context) error {
+	if m.sealer == nil {
+		return nil
+	}
+	return m.sealer.Step(ctx, m.captureSealState())
+}
+
+// MaintainDevices is one round of RunMaintenance over the devices, without pauses.
+func (m *maintainer) MaintainDevices(ctx context.Context) (err error) {
+	for _, name := range m.listDeviceNames() {
+		err = errors.Join(err, m.maintainDevice(ctx, name))
+	}
+	return err
+}
+
+func (m *maintainer) captureSealState() *history.SealState {
+	m.stateMutex.Lock()
+	defer m.stateMutex.Unlock()
+	captured := &history.SealState{
+		Generation: m.storeGeneration, Index: m.index, UptimeMs: m.uptimeMs, TimeMs: m.timeMs,
+		HorizonMs: m.retention.horizonMs, ExpiredUptimeMs: m.getExpiredUptimeMs(), Schemas: maps.Clone(m.schemas),
+		IdleSpans: map[history.SpanID]bool{},
+	}
+	for _, device := range m.devices {
+		for _, candidate := range device.segments {
+			if candidate.decoder == nil {
+				captured.IdleSpans[candidate.span.GetID()] = true
+			}
+		}
+	}
+	return captured
+}
