@@ -250,6 +250,12 @@ func (d *deviceProcess) canExplainSkip(gap history.Gap) bool {
 		gap.Reason == history.GapLost && len(d.damagedRows)+len(d.diskReplacedMs) > 0
 }
 
+// isExpired reports whether gap is beyond retention, also by the true time.
+func (d *deviceProcess) isExpired(gap history.Gap) bool {
+	return gap.Reason == history.GapBeyondRetention && d.Retention > 0 &&
+		d.getTrueTimeMs()-gap.ToMs >= d.Retention.Milliseconds()
+}
+
 // checkPartialHistory checks stored, which site returned during the run: each sample describes a reading, and
 // each reading before a stream's live value is a sample or lies in a gap that explains its absence.
 func (d *deviceProcess) checkPartialHistory(site *twin.Site, stored *deviceHistory) {
@@ -327,7 +333,7 @@ func (u *subscriber) checkSkip(site *twin.Site, stream check.Stream, timeMs int6
 			reported = append(reported, history.Gap{FromMs: sample.TimeMs, ToMs: sample.TimeMs + 1})
 		}
 		for _, gap := range page.Gaps {
-			if device.canExplainSkip(gap) {
+			if device.canExplainSkip(gap) || device.isExpired(gap) {
 				reported = append(reported, gap)
 			}
 		}
