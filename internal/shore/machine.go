@@ -61,8 +61,9 @@ type Machine struct {
 }
 
 var (
-	_ core.ClockWitness = (*Machine)(nil)
-	_ core.Digester     = (*Machine)(nil)
+	_ core.ClockWitness    = (*Machine)(nil)
+	_ core.SnapshotAdvisor = (*Machine)(nil)
+	_ core.Digester        = (*Machine)(nil)
 )
 
 // NewMachine returns the state machine of a site without data.
@@ -156,6 +157,9 @@ func (m *Machine) ListClockLeadsMs() (leadsMs []int64) {
 	}
 	return leadsMs
 }
+
+// IsSnapshotWorthwhile implements core.SnapshotAdvisor.
+func (m *Machine) IsSnapshotWorthwhile() bool { return m.Twin.IsSnapshotWorthwhile() }
 
 // Snapshot implements cluster.StateMachine. The layout is a version byte, the length of the
 // demultiplexer's state as 32 little-endian bits, that state, and the twin's.

@@ -55,6 +55,7 @@ type Site struct {
 	*maintainer
 	// digest is that of the last entry.
 	digest uint64
+	replay replayMeter
 }
 
 // New returns the empty state of the site called name, whose history is in siteStore.
@@ -123,6 +124,7 @@ func (s *Site) Apply(input Input) (Output, error) {
 	s.digest = s.ingester.computeDigest(batch, isSweep)
 	s.publishBatch(&s.state, &s.ingester.entry, batch)
 	s.ingester.buildSpareDecoders()
+	s.replay.addEntry(&s.state, isSweep)
 	return s.ingester.entry.output, nil
 }
 

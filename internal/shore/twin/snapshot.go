@@ -33,6 +33,7 @@ func (s *Site) Snapshot() (func(io.Writer) error, error) {
 	if s.err != nil {
 		return nil, s.err
 	}
+	s.replay.reset(&s.state)
 	header := s.appendHeader(nil)
 	controls := slices.Insert(s.captureAlarms(), 0, s.appendControls(nil))
 	devices := make([]deviceCapture, len(s.devices))
@@ -99,6 +100,7 @@ func (s *Site) Restore(source io.Reader) error {
 	defer s.stateMutex.Unlock()
 	s.state, s.storeGeneration, s.err = restored, s.archive.GetStoreGeneration(), nil
 	s.resetView(&s.state)
+	s.replay.reset(&s.state)
 	return nil
 }
 

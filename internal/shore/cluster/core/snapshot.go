@@ -84,7 +84,7 @@ func (s *snapshotter) startIfDue() {
 	idleCount := max(uint64(r.node.options.SnapshotInterval/minIdleInterval), 1)
 	hasGrown := r.applier.lastCommandIndex > r.log.Snapshot.Index ||
 		r.applier.dispatched.Index >= r.log.Snapshot.Index+idleCount
-	isDue := s.period != 0 && period != s.period && hasGrown
+	isDue := s.period != 0 && period != s.period && hasGrown && s.isWorthwhile()
 	s.period = period
 	if isDue || len(s.requested) > 0 || s.replay.isExceeded() && r.exclusion.findBoundPeer() != nil {
 		s.start()

@@ -91,7 +91,8 @@ type Options struct {
 	Seed            [32]byte
 	Logger          *slog.Logger
 	NewStateMachine func(site string, store store.Store) StateMachine
-	// SnapshotInterval bounds the log that a restart applies again. The default is 25 s.
+	// SnapshotInterval bounds the log that a restart applies again. The default is 25 s, or more with a
+	// SnapshotAdvisor.
 	SnapshotInterval time.Duration
 	// RetainedEntryCount is the number of entries kept before the snapshot. A replica that lags
 	// further needs the site's whole history. The default is 20 minutes of a busy site.
