@@ -143,7 +143,7 @@ func (s *Spool) Append(now time.Duration, row *Row) (uint64, error) {
 	s.buffer = row.append(s.buffer[:0], index)
 	err := s.writeBuffer()
 	if err != nil {
-		s.log.keepUnwrittenRow(index, s.buffer)
+		s.log.keepUnwrittenRow(index, row.append(nil, index))
 		s.repeats.includeRow(index, row.TimeMs)
 	} else if s.repeats != nil {
 		s.repeats.addRow(index, row, s.repeats.channelKeys)

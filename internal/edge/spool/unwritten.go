@@ -18,7 +18,7 @@ func (l *rowLog) keepUnwrittenRow(index uint64, record []byte) {
 	if l.unwrittenBytes+len(record) > maxUnwrittenBytes {
 		return
 	}
-	if row, err := parseRow(slices.Clone(record[prefixSize+1:])); err == nil {
+	if row, err := parseRow(record[prefixSize+1:]); err == nil {
 		active := l.getActiveFile()
 		active.unwritten = append(active.unwritten, unwrittenRow{row, len(record)})
 		l.unwrittenBytes += len(record)

@@ -4,8 +4,7 @@ import "sync"
 
 // A replica rebuilds at most maxFruitlessRebuildCount decoders in vain in each period of uptime. That is more than the
 // lanes of a few devices. A block counts as at most maxBlockRebuildCount, since one device can fail it. The period
-// exceeds the time for which
-// the frames of devices that diverge together keep arriving.
+// exceeds the time for which the frames of devices that diverge together keep arriving.
 const (
 	maxFruitlessRebuildCount = 16
 	maxBlockRebuildCount     = 4
