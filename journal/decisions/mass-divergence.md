@@ -25,6 +25,10 @@ peers accept is outvoted. A refused block needs its decoders back, so each is co
 The price: a replica's own memory fault within those 5 s costs a copy of the site instead of a local repair. If the third replica is
 down then, the site is unavailable until it returns.
 
+That run also reported as-of times that moved back. The simulated reader takes a replica's state right after its barrier, and
+the API waits for a peer's digest. With the reads of unverified state left out, the same seed had none. What remains is a
+stop: if many devices diverge, and two replicas' own decoders are corrupted within the same 5 s, no two replicas agree.
+
 ## Figures
 
 `Apply` alone, for 12 refused blocks of 50 `high` frames and their repetition, with segments of 5 minutes, on 8 processors of a machine
