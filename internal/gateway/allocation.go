@@ -79,7 +79,7 @@ func (c *Core) reallocate(now time.Duration) {
 	c.sender.SetPolicy(send.Policy{
 		CopyCount: c.allocation.CopyCount, BatchDelay: c.allocation.BatchDelay,
 		FrameInterval: c.allocation.HighPeriod, HighWait: input.Waits[schema.High],
-		IsControlUrgent: now < c.revisions.registrationEndTime,
+		AwaitsRegistrations: now < c.revisions.registrationEndTime,
 	})
 	if c.status.LeasesAllowed && !c.allocation.AllowsLeases {
 		// Shore revokes the leases on this report, or on a degraded frame that overtakes it.

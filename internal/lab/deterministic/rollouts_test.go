@@ -57,7 +57,7 @@ func BenchmarkRollout(b *testing.B) {
 		"restore":       {{AtS: 19, Action: workload.ActionRestore, AgeS: 5}},
 	} {
 		b.Run(name, func(b *testing.B) {
-			for seed := uint64(1); b.Loop(); seed++ {
+			for seed := *firstSeed; b.Loop(); seed++ {
 				result, err := runRollouts(600, seed, events...)
 				expect.NoError(b, err)
 				b.Logf("seed %d: done in %v, blind for %d ms, high lag at most %d ms", seed, result.Rollout.Duration,

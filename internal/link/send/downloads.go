@@ -76,7 +76,7 @@ func (s *Sender) sendRequests(now time.Duration, transmit Transmit) {
 			s.lastDownloadID++
 			d.start(now, source, s.lastDownloadID, afterSerial)
 		}
-		needsCopies := kind == link.Directives && s.policy.IsControlUrgent && s.policy.CopyCount > 0
+		needsCopies := kind == link.Directives && s.policy.AwaitsRegistrations && s.policy.CopyCount > 0
 		if request := d.takeRequest(now, rate, isBehind, needsCopies); request != nil {
 			packet := u.startPacket(now, source)
 			packet.data = request.Append(packet.data)

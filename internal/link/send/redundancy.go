@@ -113,13 +113,15 @@ func (u *uplink) chooseCopyPath(now time.Duration, index int) *path {
 	return others[index]
 }
 
-// buildCopies returns a packet of High, or else Control, blocks whose next copy is due, or nil. Copies beyond the
-// reserved ones are sent only if isLinkIdle.
+// buildCopies returns a packet of one class's blocks whose next copy is due, or nil. Copies beyond the reserved ones
+// are sent only if isLinkIdle.
 func (u *uplink) buildCopies(now time.Duration, isLinkIdle bool) *packetBuilder {
-	if packet := u.buildClassCopies(now, link.High, isLinkIdle); packet != nil {
-		return packet
+	for _, class := range [...]link.Class{link.High, link.Control, link.Normal, link.Low} {
+		if packet := u.buildClassCopies(now, class, isLinkIdle); packet != nil || !u.sender.policy.AwaitsRegistrations {
+			return packet
+		}
 	}
-	return u.buildClassCopies(now, link.Control, isLinkIdle)
+	return nil
 }
 
 func (u *uplink) buildClassCopies(now time.Duration, class link.Class, isLinkIdle bool) *packetBuilder {

@@ -201,7 +201,7 @@ func (u *uplink) addNewBlock(now time.Duration, packet *packetBuilder, class lin
 	if class == link.High {
 		sent.deadline = u.sender.getHighDeadline(queueTime)
 		u.planCopies(now, sent, false)
-	} else if class == link.Control && u.sender.policy.IsControlUrgent {
+	} else if class != link.Backfill && u.sender.policy.AwaitsRegistrations {
 		sent.copyLimit = min(u.sender.policy.CopyCount, 1)
 	}
 	packet.addBlock(sent)

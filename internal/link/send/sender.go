@@ -42,9 +42,9 @@ type SenderOptions struct {
 
 // Policy says how a Sender spends spare capacity on latency.
 type Policy struct {
-	// IsControlUrgent gives Control blocks and directives one copy, while CopyCount is not 0. A lost directive would
-	// hold up all later ones for up to two round trips.
-	IsControlUrgent bool
+	// AwaitsRegistrations means that High lanes wait for their devices' registrations, which follow the last frames
+	// of the other lanes. Those blocks and the directives then get one copy, while CopyCount is not 0.
+	AwaitsRegistrations bool
 	// CopyCount is the number of copies of each High block that the link has room for. Further ones that
 	// the deadline needs are sent if it is idle.
 	CopyCount int
