@@ -21,7 +21,7 @@ const (
 	// maxListUploadCount devices, shore has to ask for it.
 	listUploadTimeout  = 3 * time.Second
 	maxListUploadCount = 3
-	// The reports of one status take minReportBytes, which is 70 devices that agree. While the link has spare capacity
+	// The reports of one status take minReportBytes, which is 70 devices that agree. While no lane is degraded
 	// they take up to reportCapacityShare of a second, since a request for a certificate has 170 bytes.
 	minReportBytes      = 200
 	reportCapacityShare = 0.06
@@ -110,7 +110,7 @@ func (c *Core) SetOwnRevision(state protocol.RevisionState, inUse *revision.Revi
 	c.revisions.ownRevision = inUse
 }
 
-// distributeRevision makes at most one offer to a device, which also spreads the keyframes that follow.
+// distributeRevision makes the offers that are due.
 func (c *Core) distributeRevision(now time.Duration) {
 	r := &c.revisions
 	if r.announcedNumber == 0 || r.site == nil && !c.findManifest(now) {
@@ -122,7 +122,7 @@ func (c *Core) distributeRevision(now time.Duration) {
 		}
 	}
 	for _, d := range c.devices {
-		if now < r.offerTime || !d.revision.needsOffer(now, r.site.Number) {
+		if now <= r.offerTime || !d.revision.needsOffer(now, r.site.Number) {
 			continue
 		}
 		// A device that has left the plan gets the manifest alone, and says so.
@@ -146,9 +146,19 @@ func (c *Core) distributeRevision(now time.Duration) {
 				r.registrationEndTime, d.revision.pauseEndTime = now+listUploadTimeout, now+listUploadTimeout
 			}
 			d.send(&lan.Revision{AssignsUpload: upload != nil, Data: data})
-			r.offerTime = now + time.Duration(len(data)/modelPartSize)*TickInterval + 1
+			r.offerTime = max(r.offerTime, now-TickInterval) + getOfferInterval(len(data), hasNewList)
 		}
 	}
+}
+
+// getOfferInterval spreads the keyframes that follow a new list, the handshakes that can follow any other offer, and the
+// bytes on the LAN.
+func getOfferInterval(size int, hasNewList bool) time.Duration {
+	interval := TickInterval / 4
+	if hasNewList {
+		interval = TickInterval
+	}
+	return max(interval, time.Duration(size)*TickInterval/modelPartSize)
 }
 
 // listUpload is the upload of a new channel list to shore by the first device that gets it. The others follow it, so
@@ -268,7 +278,7 @@ func (c *Core) takeRevisionReports(now time.Duration) (reports []protocol.Revisi
 		}
 	}
 	budget := minReportBytes
-	if c.allocation.AllowsLeases {
+	if !c.allocation.IsDegraded {
 		budget = max(budget, int(reportCapacityShare*c.sender.GetCapacity()))
 	}
 	for _, name := range slices.Sorted(maps.Keys(due)) {

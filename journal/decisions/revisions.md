@@ -38,9 +38,11 @@ at 4 Mbps, 300 ms and 1% loss.
 | None | 970 ms | 2,897 ms |
 | The registration names the frames that precede it, and shore orders them. One device uploads the list unasked, and the others follow it. | 679 ms | 2,635 ms |
 | Also one copy of control blocks and directives | 0 and 194 ms, in two seeds | 1,683 and 2,168 ms |
+| Also one copy of the `normal` and `low` blocks that a registration follows | 0 ms, in three seeds | 1,191 to 1,208 ms |
 
 The first change alone gave 0 ms for 20 turbines, against 388 ms, which suggested that it was enough. With 600, some
-directive is always lost, and its repair holds up the whole feed for up to two round trips.
+directive is always lost, and its repair holds up the whole feed for up to two round trips. The rest
+was the first change's own doing: `high` now also waits for the last `low` frame, whose repair is not urgent.
 
 - Copies of all control blocks, at all times, failed four of the gateway's fade tests. They are now sent only while a
   rollout is under way.

@@ -30,12 +30,18 @@ func (a *Applied) checkHeldBackRules(inForce *revision.Revision, isSelected func
 		if err := errors.Join(plannedErr, watchedErr, remainingErr); err != nil {
 			return err
 		}
+		// A rule can be replaced under another name.
+		losesRule := map[string]bool{}
+		for alarm := range watched {
+			losesRule[alarm[1]] = losesRule[alarm[1]] || !remaining[alarm]
+		}
 		for _, alarm := range slices.SortedFunc(maps.Keys(planned), func(a, b [2]string) int {
 			return slices.Compare(a[:], b[:])
 		}) {
-			if rule, device := alarm[0], alarm[1]; watched[alarm] && !remaining[alarm] && !isSelected(site, device) {
+			rule, device := alarm[0], alarm[1]
+			if losesRule[device] && !remaining[alarm] && !isSelected(site, device) {
 				return fmt.Errorf("alarm rule %q would no longer watch %s/%s, whose present channels lack what it "+
-					"needs; roll out to all devices, or try the new condition as a rule of another name",
+					"needs; roll out to all devices, or add the new rule beside the former one",
 					rule, site, device)
 			}
 		}

@@ -15,6 +15,7 @@ func TestRolloutToSomeDevicesDisarmsNoRuleOnTheOthers(t *testing.T) {
 		"{name: fast, condition: speed > 14}":                       "<nil>",
 		rule + ", {name: both, condition: speed > 13 and wind > 3}": "<nil>",
 		"{name: fast, condition: speed > 13 and wind > 3}":          `rule "fast" would no longer watch fenmark/wtg2`,
+		"{name: both, condition: speed > 13 and wind > 3}":          `rule "both" would no longer watch fenmark/wtg2`,
 	} {
 		directory := expect.Must(createDeployment(t,
 			"channel,bound,max_bound,priority\nspeed,1,1,high\nwind,1,1,low\n"))

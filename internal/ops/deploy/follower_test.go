@@ -78,7 +78,8 @@ func TestDeliveredRevisionOutlastsARestartAndAnOlderDirectory(t *testing.T) {
 
 func TestRevisionHoldsNoSecretOrSourceURL(t *testing.T) {
 	directory := expect.Must(createDeployment(t, channelList))
-	editFile(t, filepath.Join(directory, PlanName), ":4840", ":4840\n      username: hidden\n      password_file: hidden")
+	editFile(t, filepath.Join(directory, PlanName), ":4840",
+		":4840\n      username: hidden\n      password_file: hidden")
 	editFile(t, filepath.Join(directory, PlanName), "tokens:", "alertmanagers: [http://user:hidden@host]\ntokens:")
 	expect.Must(Apply(directory, nil))
 	signed := expect.Must(LoadApplied(directory)).Revision

@@ -68,7 +68,8 @@ func TestOnlyThePresentCredentialGetsACertificate(t *testing.T) {
 		expect.Equal(t, "the present credential", isCertified(request, rotation), true)
 		expect.Equal(t, "a former credential", isCertified(other, rotation), false)
 		expect.Equal(t, "another rotation", isCertified(request, rotation+1), false)
-		expect.Equal(t, "a substituted key", isCertified(pki.KeyRequest{Key: other.Key, Proof: request.Proof}, rotation),
+		expect.Equal(t, "a substituted key",
+			isCertified(pki.KeyRequest{Key: other.Key, Proof: request.Proof}, rotation),
 			false)
 	}
 }

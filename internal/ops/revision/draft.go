@@ -43,7 +43,8 @@ func (r *Revision) NewDraft(verifier Verifier) (*Draft, error) {
 	}
 	for name, site := range sites {
 		draft.Sites[name] = &SiteDraft{
-			Settings: site.Settings, Certificates: site.Certificates, Devices: site.ListDevices(), Revoked: site.Revoked,
+			Settings: site.Settings, Certificates: site.Certificates, Devices: site.ListDevices(),
+			Revoked: site.Revoked,
 		}
 	}
 	return draft, nil

@@ -59,7 +59,8 @@ func TestNoChangedByteOrOtherAuthorityIsAccepted(t *testing.T) {
 
 func TestHoldBackKeepsThePartsOfOtherDevices(t *testing.T) {
 	authority, draft := newAuthority(t), newDraft("new")
-	expect.Equal(t, "selected", draft.HoldBack(newDraft("old"), func(_, device string) bool { return device == "a" }), 1)
+	expect.Equal(t, "selected", draft.HoldBack(newDraft("old"), func(_, device string) bool { return device == "a" }),
+		1)
 	data := expect.Must(draft.Sign(revision.Header{Number: 2}, authority)).Encode()
 	expect.Equal(t, "the lists",
 		[]string{expect.Must(readList(data, authority, "a")), expect.Must(readList(data, authority, "b"))},
