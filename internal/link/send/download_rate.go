@@ -11,6 +11,8 @@ const (
 	maxDownloadShare = 0.5
 	// initialDownloadShare builds no queue on a downlink that is up to 16 times slower than the uplink.
 	initialDownloadShare = maxDownloadShare / 8
+	// standbyDownloadShare of the link's configured rate replaces the capacity at a gateway without devices.
+	standbyDownloadShare = 0.25
 	// minDownlinkRate, 100 kbps, is assumed of a downlink whose uplink has as much.
 	minDownlinkRate = 100 * bytesPerKilobit
 	// minDownloadRate is one part per second.

@@ -50,7 +50,12 @@ func (s *Sender) sendRequests(now time.Duration, transmit Transmit) {
 		s.downloadSource = u.primary
 	}
 	source := s.downloadSource
-	rate := u.downloadRate.update(now, source.roundTrip, u.getCapacity())
+	capacity := u.getCapacity()
+	if s.deviceCount == 0 && len(s.fetches) > 0 {
+		// A gateway without devices measures no capacity, but it downloads the same revisions as the other one.
+		capacity = max(capacity, float64(u.options.RateKbps)*bytesPerKilobit*standbyDownloadShare)
+	}
+	rate := u.downloadRate.update(now, source.roundTrip, capacity)
 	for _, item := range s.paths {
 		if item.isConnected && !item.uplink.meter.isExhausted {
 			item.uplink.endObsoleteDownloads(now, item, rate, transmit)
