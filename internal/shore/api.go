@@ -66,7 +66,7 @@ func (n *Node) startAPI(settings config.Twin) error {
 	}
 	n.api = api.New(api.Options{
 		Backend:       n,
-		AwaitsTokens:  n.awaitsRevision,
+		AwaitsTokens:  n.awaitsTokens,
 		Rollouts:      rolloutService{n},
 		Authority:     n.credential,
 		ToleratesStop: n.toleratesStop,

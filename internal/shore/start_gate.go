@@ -50,3 +50,8 @@ func (n *Node) awaitsRevision() bool {
 	}
 	return !gate.isOpen.Load()
 }
+
+// awaitsTokens is api.Options.AwaitsTokens. No revision makes a revoked token valid.
+func (n *Node) awaitsTokens(hash string) bool {
+	return n.awaitsRevision() && !slices.Contains(n.credential.ListRevoked(), hash)
+}

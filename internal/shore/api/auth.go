@@ -82,10 +82,10 @@ func (s *Server) findToken(authorization string) (*config.Token, error) {
 		}
 		return &authorityToken, nil
 	}
-	if s.awaitsTokens != nil && s.awaitsTokens() {
+	hash := []byte(config.HashSecret(secret))
+	if s.awaitsTokens != nil && s.awaitsTokens(string(hash)) {
 		return nil, apierror.New(connect.CodeUnavailable, "this twin has started, and is getting the plan's revision")
 	}
-	hash := []byte(config.HashSecret(secret))
 	tokens := *s.tokens.Load()
 	match := -1
 	for index := range tokens {

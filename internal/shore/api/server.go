@@ -56,8 +56,8 @@ const (
 type Options struct {
 	Backend Backend
 	Tokens  []config.Token
-	// AwaitsTokens, if set, reports that the node is about to get newer tokens, and accepts none until then.
-	AwaitsTokens func() bool
+	// AwaitsTokens, if set, reports that the node is about to get newer tokens, and cannot judge the one with hash.
+	AwaitsTokens func(hash string) bool
 	// Rollouts, if set, is served too.
 	Rollouts twinsyncv1connect.RolloutServiceHandler
 	// Authority, if set, makes what it has signed a token with the admin role.
@@ -78,7 +78,7 @@ type Options struct {
 type Server struct {
 	backend       Backend
 	toleratesStop func() bool
-	awaitsTokens  func() bool
+	awaitsTokens  func(hash string) bool
 	authority     pki.Verifier
 	logger        *slog.Logger
 	tokens        atomic.Pointer[[]config.Token]
