@@ -216,11 +216,14 @@ func (d *deviceState) announceSchema(info *Device, nowMs int64) (announcements [
 			channel := &info.Schema.Channels[index]
 			// An added channel counts as nominal before. Like one without a value, it starts after the lane's rows.
 			change, asOfMs := BoundChange{index, channel.Bound, channel.BoundAt(level)}, int64(0)
+			// The end of a lease is announced even if the new nominal bound equals the lease's.
+			endsLease := false
 			if oldIndex, found := d.info.Schema.FindChannel(channel.Name); found {
 				oldLane, column := d.locateStream(oldIndex)
 				change.Old, asOfMs = oldLane.getBound(d.info.Schema, oldIndex), oldLane.values[column].AsOfMs
+				endsLease = change.Old < d.info.Schema.Channels[oldIndex].BoundAt(oldLane.Level)
 			}
-			if change.Old != change.New {
+			if change.Old != change.New || endsLease {
 				announcement.Changes = append(announcement.Changes, change)
 				newestMs = max(newestMs, cmp.Or(asOfMs, d.lanes[priority].newestMs))
 			}

@@ -39,3 +39,17 @@ func TestRemovalOfALeasedChannelAnnouncesTheEndOfItsLease(t *testing.T) {
 	expect.Equal(t, "changes", end.Changes, []BoundChange{{fastColumn, 0.1, 1}})
 	expect.Equal(t, "channel", end.Device.Schema.Channels[fastColumn].Name, "fast")
 }
+
+func TestChannelListWithTheBoundOfALeaseAnnouncesTheEndOfThatLease(t *testing.T) {
+	f := newFixture(t, Options{})
+	device := f.addDevice("a", newTwoChannels()...)
+	segment := device.startSegment(schema.High, false)
+	segment.parameters.Overrides = []schema.Override{{Channel: fastColumn, LeaseBound: 0.1}}
+	f.saveColumnSample(segment, fastColumn, startMs, 0)
+	channels := newTwoChannels()
+	channels[fastColumn].Bound = 0.1
+	f.register(device.restart(t, channels))
+	stored := f.listAnnouncements(AnnouncementQuery{ToMs: math.MaxInt64})
+	expect.Equal(t, "kinds", listKinds(stored), []AnnouncementKind{LeaseStart, Reconfigure})
+	expect.Equal(t, "changes", stored[len(stored)-1].Changes, []BoundChange{{fastColumn, 0.1, 0.1}})
+}
