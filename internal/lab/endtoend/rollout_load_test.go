@@ -278,7 +278,6 @@ func (f *farm) measureRollout(title string, injectFault func(), arguments ...str
 		if elapsed = time.Since(start); err != nil {
 			err = fmt.Errorf("%s: %w: %s", title, err, output)
 		}
-		f.t.Log(output)
 		result <- err
 	}()
 	injectFault()
