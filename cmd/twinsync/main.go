@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"twinsync.example/twinsync/internal/base/build"
 	"twinsync.example/twinsync/internal/base/hangup"
 )
 
@@ -35,6 +36,7 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "twinsync",
 		Short:         "Live twins of sensor streams, within a stated error bound, over a slow and lossy link",
+		Version:       build.GetVersion(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 		// A command that reloads nothing ends with its terminal.

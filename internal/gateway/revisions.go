@@ -151,8 +151,8 @@ func (c *Core) distributeRevision(now time.Duration) {
 	}
 }
 
-// getOfferInterval spreads the keyframes that follow a new list, the handshakes that can follow any other offer, and the
-// bytes on the LAN.
+// getOfferInterval spreads the keyframes that follow a new list, the handshakes that can follow any other offer, and
+// the bytes on the LAN.
 func getOfferInterval(size int, hasNewList bool) time.Duration {
 	interval := TickInterval / 4
 	if hasNewList {

@@ -61,3 +61,24 @@ was the first change's own doing: `high` now also waits for the last `low` frame
 | Where a node keeps it | A file beside the installed credential, tied to its serial number. Overwriting the credential would let the next `install` bring back a revoked one. |
 | A new authority | Every node must trust it before any certificate is issued. Cross-signing would spare offline nodes that wait, but lengthens every DTLS handshake. Clients need the new `ca.pem` in between, so it takes two commands. |
 | Sessions | A gateway replaces each session before it reports its new certificate. Otherwise the revocation ends all three at once, and a handshake takes 1.5 s. |
+
+A rotation of 80 turbines first took 45 s, and one of 600 was stopped after 90 s. The allowance of leases, which paced the
+requests, was suspected first, but removing it changed nothing. The standby gateway sends nothing, so its estimate of the
+capacity is minimal, and it downloaded one part a second. It now assumes a quarter of the configured rate for a revision:
+23.8 s for 600. The other [figures](../../docs/performance.md#rollouts-and-restarts) were measured with that build.
+
+## A lease without an end
+
+Seed 56 of `TestRolloutsUnderRandomFaults` set a channel's nominal bound to that of its lease. No bound changed, so nothing
+announced that the lease had ended, and a later widening contradicted the last `lease_start`. The `reconfigure`
+announcement now lists such a channel, with equal bounds.
+
+## Upgrades
+
+The playbook restarts a node if `/proc/PID/exe` differs from the staged binary. A recorded version would be wrong after an
+interrupted run, or with several nodes on one machine. Its test has real nodes, local connections and a script in place of
+`systemctl`; it has not run against systemd or over SSH.
+
+Capabilities and activation at a committed index are not built. Ignoring unknown trailing bytes in today's messages was
+considered as a substitute and rejected: an older replica that ignores a field computes another state, and the length
+checks also detect damage. The next release that changes a protocol must speak this one's too.

@@ -5,7 +5,6 @@ package endtoend_test
 import (
 	"cmp"
 	"context"
-	"errors"
 	"flag"
 	"fmt"
 	"math"
@@ -65,10 +64,11 @@ type announcedBound struct {
 // farm is a site of `twinsync device` processes behind the emulated link, and a subscriber that checks every value.
 type farm struct {
 	*operator
-	link        linkemu.Client
-	startMs     int64
-	stopWriters func()
-	// rowCounts holds the rows that each turbine has written, once stopWriters has returned.
+	link    linkemu.Client
+	startMs int64
+	// stopWriters holds a function for each turbine, which returns its open input.
+	stopWriters []func() *os.File
+	// rowCounts holds the rows that each turbine has written, once its writer has stopped.
 	rowCounts []int
 
 	mutex     sync.Mutex
@@ -131,21 +131,31 @@ func (f *farm) listTurbineNodes() (nodes []string) {
 func (f *farm) startTurbines() {
 	var inputs []*os.File
 	for _, node := range f.listTurbineNodes() {
-		reader, writer, err := os.Pipe()
-		f.requireSuccess(err)
-		f.startNode("device", node, reader)
-		f.requireSuccess(reader.Close())
-		inputs = append(inputs, writer)
+		inputs = append(inputs, f.startTurbine(node))
 	}
 	f.startMs = time.Now().Truncate(time.Second).Add(time.Second).UnixMilli()
-	ctx, cancel := context.WithCancel(f.t.Context())
-	var writers sync.WaitGroup
 	for turbine, input := range inputs {
-		writers.Go(func() { f.noteProblem(errors.Join(f.writeRows(ctx, turbine, input), input.Close())) })
+		f.stopWriters = append(f.stopWriters, f.startWriter(turbine, input))
 	}
-	f.stopWriters = func() {
+}
+
+func (f *farm) startTurbine(node string) (input *os.File) {
+	reader, input, err := os.Pipe()
+	f.requireSuccess(err)
+	f.startNode("device", node, reader)
+	f.requireSuccess(reader.Close())
+	return input
+}
+
+// startWriter continues with the turbine's next row, also if that is overdue.
+func (f *farm) startWriter(turbine int, input *os.File) (stop func() *os.File) {
+	ctx, cancel := context.WithCancel(f.t.Context())
+	var writer sync.WaitGroup
+	writer.Go(func() { f.noteProblem(f.writeRows(ctx, turbine, input)) })
+	return func() *os.File {
 		cancel()
-		writers.Wait()
+		writer.Wait()
+		return input
 	}
 }
 
@@ -319,7 +329,9 @@ func (f *farm) measureBoundChange(title string, bound float64, injectFault func(
 
 // finish requires that history has every reading once.
 func (f *farm) finish() {
-	f.stopWriters()
+	for _, stop := range f.stopWriters {
+		f.requireSuccess(stop().Close())
+	}
 	for _, node := range f.listTurbineNodes() {
 		f.requireSuccess(f.waitForExit(node))
 	}
@@ -379,5 +391,49 @@ func TestRolloutsUnderLoadAndFaultsLoseNoReading(t *testing.T) {
 	})
 	f.waitUntilReady(f.plan.Twins[0])
 	f.measureBoundChange("a restore", 0.5, f.takeBackup())
+	f.finish()
+}
+
+// measureRestart logs what the subscriber has seen from the start of restart until a twin is ready.
+func (f *farm) measureRestart(title string, restart func()) {
+	f.t.Helper()
+	f.waitUntilCurrent()
+	start := time.Now()
+	restart()
+	f.waitUntilReady(f.plan.Twins[0])
+	elapsed := time.Since(start)
+	time.Sleep(2 * highLagLimit)
+	blindTime, maxLag := f.takeLags()
+	f.t.Logf("%s: ready after %.1f s; blind for %d ms, with a high lag of at most %d ms", title, elapsed.Seconds(),
+		blindTime.Milliseconds(), maxLag.Milliseconds())
+}
+
+// The order is that of deploy/playbook.yml.
+func TestRestartsOfAnUpgradeUnderLoadLoseNoReading(t *testing.T) {
+	f := startFarm(t)
+	f.waitUntilReady(f.plan.Twins[0])
+	for _, twin := range f.plan.Twins {
+		f.measureRestart(twin.Name, func() {
+			f.stopNode(twin.Name, syscall.SIGTERM)
+			f.startTwin(twin.Name)
+			f.waitUntilReady(twin)
+		})
+	}
+	for _, gateway := range f.plan.Sites[0].Gateways {
+		f.measureRestart(gateway.Name, func() {
+			f.stopNode(siteName+"/"+gateway.Name, syscall.SIGTERM)
+			f.startNode("gateway", siteName+"/"+gateway.Name, nil)
+		})
+	}
+	f.measureRestart("a tenth of the devices", func() {
+		nodes := f.listTurbineNodes()
+		for turbine, node := range nodes[:(len(nodes)+9)/10] {
+			input := f.stopWriters[turbine]()
+			time.Sleep(turbineIntervalMs * time.Millisecond) // The device reads the rest of its input.
+			f.stopNode(node, syscall.SIGTERM)
+			f.requireSuccess(input.Close())
+			f.stopWriters[turbine] = f.startWriter(turbine, f.startTurbine(node))
+		}
+	})
 	f.finish()
 }

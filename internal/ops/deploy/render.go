@@ -129,7 +129,7 @@ func (r *renderer) render(plan *Plan) error {
 		}
 	}
 	r.addRotation()
-	return nil
+	return r.addYAML(inventoryName, newInventory(plan))
 }
 
 func (r *renderer) issueCredentials(plan *Plan) error {
