@@ -2,6 +2,7 @@ package dtls
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"net"
 	"sync"
@@ -22,7 +23,7 @@ func DialTwin(ctx context.Context, credential *pki.Credential, name, address str
 	if err != nil {
 		return nil, fmt.Errorf("resolve twin %q: %w", name, err)
 	}
-	var options []dtls.ClientOption
+	options := []dtls.ClientOption{dtls.WithCertificates(*credential.GetCertificate())}
 	for _, option := range listTwinOptions(credential, name) {
 		options = append(options, option)
 	}
@@ -49,7 +50,11 @@ func listTwinOptions(credential *pki.Credential, name string) []dtls.Option {
 // closes the sessions and socket, and returns when no call is running.
 func ServeTwins(ctx context.Context, socket *net.UDPConn, credential *pki.Credential, serve func(*Connection)) error {
 	_ = socket.SetReadBuffer(socketBufferSize) // The system's default works too.
-	options := []dtls.ServerOption{dtls.WithClientAuth(dtls.RequireAnyClientCert)}
+	options := []dtls.ServerOption{
+		dtls.WithClientAuth(dtls.RequireAnyClientCert),
+		dtls.WithGetCertificate(
+			func(*dtls.ClientHelloInfo) (*tls.Certificate, error) { return credential.GetCertificate(), nil }),
+	}
 	for _, option := range listTwinOptions(credential, "") {
 		options = append(options, option)
 	}
