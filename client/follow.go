@@ -97,8 +97,8 @@ type follower[Request, Message any] struct {
 	client *Client
 	route  route
 	sites  map[string]*followedSite[Message]
-	// isOptional means that the sites' absence is no error.
-	isOptional bool
+	// isOptional means that the sites' absence is no error. hasReceived means that a node has sent one of them.
+	isOptional, hasReceived bool
 	// skippedCount nodes were left since searchStartedAt, because they did not serve one of the sites.
 	skippedCount    int
 	searchStartedAt time.Duration
@@ -162,7 +162,7 @@ func (f *follower[Request, Message]) receive(
 		}
 	}
 	// A node checks no pattern of a request with a cursor, so only the site can then be missing.
-	f.isOptional = f.isOptional || f.route.hasOtherSites && cursors != nil
+	f.isOptional = f.isOptional || f.route.hasOtherSites && f.hasReceived
 	sentAt := clock.GetElapsed()
 	// lastOnTimeAt is when a message last arrived within maxMessageAge.
 	lastOnTimeAt := sentAt
@@ -181,7 +181,7 @@ func (f *follower[Request, Message]) receive(
 			// This machine's clock stood still, as in a paused VM, so sentAt is no longer a valid base for ages.
 			return errRenew
 		}
-		site.cursor, site.isOutageReported = progress.GetCursor(), false
+		site.cursor, site.isOutageReported, f.hasReceived = progress.GetCursor(), false, true
 		f.client.session.Observe(progress)
 		f.client.startDiscovery(now)
 		if err := site.handle(message, createdAt); err != nil {

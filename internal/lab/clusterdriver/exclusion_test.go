@@ -180,3 +180,19 @@ func TestBusySiteKeepsItsReplayShortOnlyWhileATwinIsExcluded(t *testing.T) {
 	s.kill(s.hosts[2])
 	expect.Equal(t, "snapshot count with two twins", countSnapshotsUnderLoad(), 4)
 }
+
+func TestSleepingSiteSurvivesACrashDuringMaintenance(t *testing.T) {
+	for seed := range uint64(8) {
+		s, _, _, _ := startSite(t, seed)
+		s.hasWorkload = false
+		s.run(2*time.Minute + time.Duration(s.random.IntN(5000))*time.Millisecond)
+		s.shutDown(s.hosts[seed%3])
+		s.run(time.Second)
+		crashed, survivor := s.hosts[(seed+1+seed%2)%3], s.hosts[(seed+2-seed%2)%3]
+		s.kill(crashed)
+		s.start(crashed)
+		if !s.servesWithin(survivor, 3*time.Second) {
+			s.fail("%s has not served within 3 s of the restart", survivor.name)
+		}
+	}
+}

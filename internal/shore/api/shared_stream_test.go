@@ -189,3 +189,25 @@ func TestReadOfAllSitesWithPositionsPassesNoBarrier(t *testing.T) {
 	_, err := reader.GetValues(t.Context(), "*/*/a", "*/*/b")
 	apitest.ExpectError(t, err, connect.CodeNotFound, "no stream of any site")
 }
+
+func TestSharedStreamOutlivesTheRemovalOfAllItsSites(t *testing.T) {
+	f := newSharedFleet(t)
+	log := subscribeToFleet(t, f)
+	log.waitForSites("0 ", nil)
+	setModes := func(mode apitest.Mode) {
+		for site := range f.devices {
+			for _, node := range f.Nodes {
+				node.SetMode(site, mode)
+			}
+		}
+	}
+	for site := range f.devices {
+		f.RemoveSite(site)
+	}
+	setModes(apitest.Isolated)
+	log.waitForSites("0 not_found ", nil)
+	time.Sleep(time.Second) // The silent stream is opened again, and refused.
+	setModes(apitest.Healthy)
+	f.AddRemovedSites()
+	log.waitForSites("0 not_found 0 ", nil)
+}
