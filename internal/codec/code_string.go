@@ -88,5 +88,5 @@ func (d *Decoder) decodeNextCode(codes *CodeString, out *schema.RowTable) ([]byt
 	last := &frame[len(frame)-1]
 	*last = *last&^(0xff>>(bitCount%8)) | 0x80>>(bitCount%8)
 	frame = d.appendChecksum(frame)
-	return frame, w.table.Expand(out, GetRowLimit(len(d.channels)))
+	return frame, d.expandRows(w, out)
 }

@@ -24,7 +24,9 @@ import (
 
 const (
 	// Version is the newest format. Every keyframe and decoder state starts with its version.
-	Version = 4
+	Version = 5
+	// versionWithoutEvents codes event rows as scans. It is only read.
+	versionWithoutEvents = 4
 	// versionWithoutOmissions lacks schema.Omissions, and versionWithoutRows also schema.FrameRows. An Encoder writes
 	// the lowest version that holds what its keyframe states.
 	versionWithoutOmissions = 3
@@ -101,9 +103,12 @@ func (e *Encoder) Encode(dst []byte, rows *schema.RowTable, p schema.Parameters)
 	defer workspaces.Put(w)
 	if !e.hasKeyframe {
 		e.statesRows, e.statesOmissions = p.Rows.IsStated, p.Rows.IsStated && p.Omissions.IsStated
+		if e.statesOmissions {
+			e.separateEvents()
+		}
 		dst = append(dst, e.getVersion())
 	}
-	e.scans.Group(&w.table, rows, e.channels)
+	e.groupRows(w, rows, p.Decimated)
 	e.coder.StartEncoding(dst)
 	e.codeFrame(w, p, &e.chooser, nil)
 	e.recordFrameEnd()
@@ -225,13 +230,14 @@ func (d *Decoder) decodeBody(body []byte, out *schema.RowTable) (schema.Paramete
 	if err := d.coder.Err(); err != nil {
 		return schema.Parameters{}, err
 	}
-	return d.parameters.current, w.table.Expand(out, GetRowLimit(len(d.channels)))
+	return d.parameters.current, d.expandRows(w, out)
 }
 
 // decodeTable fills w.table from the range code at the start of data.
 func (d *Decoder) decodeTable(w *workspace, data, attachment []byte) {
 	d.isAudited = d.isAudited || d.unauditedCount >= AuditRowCount
 	d.coder.StartDecoding(data)
+	w.events.Clear(len(d.channels))
 	d.codeFrame(w, schema.Parameters{}, nil, attachment)
 }
 

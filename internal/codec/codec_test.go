@@ -184,7 +184,7 @@ func TestDivergedEncoderFailsEvenAnEmptyFrame(t *testing.T) {
 
 func TestOtherVersionIsNamed(t *testing.T) {
 	err := decodeFrames(NewDecoder(nil, 0), []byte{Version + 1, 0, 0, 0})
-	if err == nil || !strings.Contains(err.Error(), "codec version 5 is not supported") {
+	if err == nil || !strings.Contains(err.Error(), "codec version 6 is not supported") {
 		t.Fatalf("error is %v, expected one that names the version", err)
 	}
 }

@@ -227,7 +227,7 @@ func findDifference(a, b reflect.Value) string {
 		for index := range a.NumField() {
 			name := a.Type().Field(index).Name
 			if slices.Contains([]string{
-				"coder", "history", "model", "resolve", "channels", "attachment", "sourceEnd", "Rows",
+				"coder", "history", "model", "resolve", "channels", "attachment", "sourceEnd", "Rows", "Omissions",
 			}, name) &&
 				a.Type().Name()+"."+name != "Predictor.channels" {
 				continue

@@ -45,11 +45,15 @@ type lane struct {
 	guardSets  guardSetState
 	grids      field.Grids
 	marks      *markModel
+	// events is nil before version 5.
+	events *scan.EventModel
 }
 
 // workspace is the temporary storage of one frame.
 type workspace struct {
-	table scan.Table
+	// events holds the event rows of a decimated frame, which precede those of table.
+	table, events scan.Table
+	exactColumns  []int
 	// readings and values hold the bounded channels' columns of table.
 	readings, values []float64
 	// quantizers are those of the predictors, which can be in coarseQuantizers.
@@ -116,7 +120,11 @@ func (l *lane) codeFrame(w *workspace, p schema.Parameters, chooser *chooser, at
 	l.codeRingStart(chooser)
 	l.scans.CodeCount(c, table, GetRowLimit(len(l.channels)), l.parameters.current.Decimated)
 	l.codeReference(w, chooser, attachment)
+	mayHaveEvents, previousMs := l.mayHaveEvents(l.parameters.current.Decimated), l.scans.GetLastSampleMs()
 	l.scans.CodeScans(c, table, l.parameters.current.Decimated, w.intervalsMs)
+	if mayHaveEvents && len(table.Times) > 0 {
+		l.codeEvents(w, previousMs)
+	}
 	if l.statesRows {
 		l.codeRows(p.Rows, p.Omissions.Channels, table)
 	}

@@ -28,8 +28,10 @@ func (l *lane) getVersion() byte {
 		flags |= marksFlag
 	}
 	switch {
-	case l.statesOmissions:
+	case l.events != nil:
 		return flags | Version
+	case l.statesOmissions:
+		return flags | versionWithoutEvents
 	case l.statesRows:
 		return flags | versionWithoutOmissions
 	}
@@ -42,6 +44,9 @@ func (l *lane) setVersion(version byte) {
 	version &^= longChecksumFlag
 	l.statesRows = version != versionWithoutRows
 	l.statesOmissions = l.statesRows && version != versionWithoutOmissions
+	if l.statesOmissions && version != versionWithoutEvents {
+		l.separateEvents()
+	}
 }
 
 // RestoreDecoder returns the Decoder that wrote state. channels must be the ones it was made with.
@@ -99,6 +104,9 @@ func (l *lane) visitState(v *entropy.StateVisitor) {
 	l.exactModel.VisitState(v, l.exactChannels)
 	l.reference.visitState(v, len(l.bounds.Columns))
 	l.predictors.visitState(v, len(l.bounds.Columns))
+	if l.events != nil {
+		l.events.VisitState(v)
+	}
 	if l.marks != nil {
 		l.marks.visitState(v)
 	}

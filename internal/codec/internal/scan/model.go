@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -13,8 +14,10 @@ import (
 
 // Model is the state with which both ends predict a lane's times and qualities.
 type Model struct {
-	patterns []field.SamplingPattern
-	offsets  []offset
+	// DeclaredIntervalMs stands in for the full rate's interval until that is known. It is no part of the state.
+	DeclaredIntervalMs int64
+	patterns           []field.SamplingPattern
+	offsets            []offset
 	// current holds the qualities of the last scan, which the next frame can continue.
 	current                             []schema.Quality
 	scanMs, firstSampleMs, lastSampleMs int64
@@ -69,6 +72,9 @@ func (m *Model) GetScanCount() uint64 { return m.scanCount }
 // GetLastSampleMs returns the latest time in the last scan, or math.MinInt64 if that has no sample.
 func (m *Model) GetLastSampleMs() int64 { return m.lastSampleMs }
 
+// GetUnitMs returns the usual interval of the scans that a decimated lane skips, or 0.
+func (m *Model) GetUnitMs() int64 { return cmp.Or(m.rates[0].clock.intervalMs, m.DeclaredIntervalMs) }
+
 // Prefetch requests the state of the channels.
 func (m *Model) Prefetch() {
 	prefetch.LoadSlice(m.patterns)
@@ -120,7 +126,7 @@ func (m *Model) CodeScans(c *entropy.Coder, t *Table, isDecimated bool, interval
 			}
 			differenceMs := t.Times[scan] - m.scanMs
 			// A decimated lane skips whole scans, so it counts in their interval where it can.
-			unitMs := m.rates[0].clock.intervalMs
+			unitMs := m.GetUnitMs()
 			if isDecimated && unitMs > 1 && c.CodeFlag(&m.isMultiple, differenceMs%unitMs == 0) {
 				predicted := (predictedMs + unitMs/2) / unitMs
 				differenceMs = unitMs * (predicted + c.CodeFineInteger(deviation, differenceMs/unitMs-predicted))
