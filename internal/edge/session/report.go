@@ -14,8 +14,8 @@ const (
 	// surgeRatio is the rise of a device's demand that is reported at once.
 	surgeRatio = 1.5
 	// A keyframe takes about segmentOverhead bytes for the segment's identity and header, and keyframeSampleSize
-	// for each value that it cannot predict.
-	segmentOverhead, keyframeSampleSize = 32, 2
+	// for each value that it cannot predict. Its first row takes firstRowOverhead for the time and the step.
+	segmentOverhead, keyframeSampleSize, firstRowOverhead = 32, 2, 6
 )
 
 // reporter decides when a connection's next lan.Report is due.
@@ -49,7 +49,7 @@ func (s *Sender) reportCosts(now, interval time.Duration) {
 		*report = lan.LaneReport{Age: now - l.sentAt, SourceDelay: l.sourceDelay, TopLevel: l.topLevel}
 		if !l.hasSentRow {
 			report.IsEmpty = l.isLive && l.buffer.getRowCount() == 0 && !l.sent.Shed && !l.sent.Decimated
-			report.KeyframeSize = keyframeSampleSize * float64(len(l.Channels))
+			report.KeyframeSize = firstRowOverhead + keyframeSampleSize*float64(len(l.Channels))
 		}
 		if l.live == nil {
 			report.KeyframeSize += segmentOverhead
