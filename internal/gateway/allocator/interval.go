@@ -52,6 +52,11 @@ const ageStepCount = 3
 // allowForAgeExcess shortens High's interval until a frame that needs no repair arrives before clients flag its
 // predecessor as stale, or as far as widening and decimating the other lanes pays for it.
 func (p *plan) allowForAgeExcess() {
+	for priority := schema.Normal; priority <= schema.Low; priority++ {
+		if p.hasReached(decimate) && p.input.Waits[priority].Seconds() > p.maxIntervals[priority]/2 {
+			return // Their backlog needs the rate that seems to be spare.
+		}
+	}
 	longer, limit := p.maxIntervals[schema.High], p.limits[schema.High].Seconds()
 	shortest := max(p.deadlines[schema.High]-p.input.AgeExcess.Seconds()-highMargin*limit, limit/shortIntervalRange)
 	for step := 0; step < ageStepCount && shortest < longer; step++ {

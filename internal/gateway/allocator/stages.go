@@ -41,6 +41,8 @@ var (
 	fresh = criterion{
 		start: 2 * minSpan, end: 1, slack: -1.0 / bucketCount, span: minSpan, tolerance: 0.25, ignoresQueue: true,
 	}
+	// timely accepts no lateness. High has lost its nominal bounds already, so a needless decimation costs little.
+	timely = criterion{start: 2 * minSpan, end: 1, span: minSpan, ignoresQueue: true}
 	// lasting ignores the backlog, which after a fade consists of encoded frames that shedding does not remove.
 	lasting = criterion{isLasting: true}
 )
@@ -59,7 +61,7 @@ var stages = []stage{
 	{decimate, schema.Low, imminent, makeLasting(imminent)},
 	{decimate, schema.Normal, punctual, makeLasting(punctual)},
 	{widen, schema.High, fresh, makeLasting(fresh)},
-	{decimate, schema.High, fresh, makeLasting(fresh)},
+	{decimate, schema.High, timely, makeLasting(timely)},
 	{shed, schema.Low, lasting, lasting},
 	{shed, schema.Normal, lasting, lasting},
 	{shed, schema.High, lasting, lasting},
@@ -118,7 +120,12 @@ func (p *plan) degrade() bool {
 		}
 	}
 	if p.getLoad(stages[current].goal) <= 1 {
-		return false
+		// The next stage can have the stricter criterion.
+		if current+1 == len(stages) || p.stageCount == 0 || len(p.listDegradations(stages[current])) > 0 ||
+			!p.isTriggered(stages[current+1]) {
+			return false
+		}
+		current++
 	}
 	for index := current; index < len(stages) && (index < p.stageCount || p.isTriggered(stages[index])); index++ {
 		item := stages[index]
