@@ -77,7 +77,7 @@ func (c *Core) reallocate(now time.Duration) {
 		}
 	}
 	c.sender.SetPolicy(send.Policy{
-		CopyCount: c.allocation.CopyCount, BatchDelay: c.allocation.BatchDelay,
+		CopyCount: c.allocation.CopyCount, ParityDelay: c.allocation.ParityDelay, BatchDelay: c.allocation.BatchDelay,
 		FrameInterval: c.allocation.HighPeriod, HighWait: input.Waits[schema.High],
 		AwaitsRegistrations: now < c.revisions.registrationEndTime,
 	})

@@ -32,6 +32,7 @@ const ShortNumberWidth = 16
 
 // These take the position of a block's first byte, where their class bits name no class.
 const (
+	parityMarker  = 0xf6
 	oneWayMarker  = 0xf5
 	sliceMarker   = 0xfd
 	requestMarker = 0xfe
@@ -140,6 +141,7 @@ type Body struct {
 	Slices       []Slice
 	Requests     []Request
 	OneWayFrames []OneWayFrame
+	Parity       *Parity
 }
 
 // ParseBody parses data, which the result aliases.
@@ -157,6 +159,8 @@ func parseBody(data []byte, readBlock func(first byte, reader *wire.Reader) Bloc
 			body.Slices = append(body.Slices, readSlice(reader))
 		case oneWayMarker:
 			body.OneWayFrames = append(body.OneWayFrames, readOneWayFrame(reader))
+		case parityMarker:
+			body.Parity = readParity(reader)
 		case requestMarker:
 			body.Requests = append(body.Requests, readRequest(reader))
 		default:

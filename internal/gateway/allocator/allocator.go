@@ -97,7 +97,9 @@ type Result struct {
 	CopyCount  int
 	BatchDelay time.Duration
 	// HighPeriod is the time between a High lane's frames, which slow rows make longer than its Interval.
-	HighPeriod   time.Duration
+	HighPeriod time.Duration
+	// ParityDelay is 0, or the time from a block of High until the parity that replaces its copy.
+	ParityDelay  time.Duration
 	AllowsLeases bool
 	// IsDegraded means that a lane is widened, decimated or shed.
 	IsDegraded bool
@@ -179,6 +181,9 @@ func (p *plan) buildResult() Result {
 		chosen.highShare = max(chosen.highShare, holdingHighShare)
 	}
 	result.CopyCount, result.BatchDelay = max(chosen.copyCount, p.getReservedCopyCount()), chosen.batchDelay
+	if p.hasParity && result.CopyCount == 0 {
+		result.ParityDelay = p.limits[schema.High] / parityDelayDivisor
+	}
 	sparseDelay := p.getSparseBatchDelay()
 	result.BatchDelay = max(result.BatchDelay, sparseDelay)
 	// Slow rows make small frames, which shore decodes quickly and which are mostly overhead.

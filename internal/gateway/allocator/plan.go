@@ -36,7 +36,8 @@ type plan struct {
 	rate, copyRate float64
 	// keyframeSize is the sum over the live lanes.
 	keyframeSize float64
-	hasChanged   bool
+	// hasParity means that copyRate is that of parity.
+	hasParity, hasChanged bool
 }
 
 func newPlan(now time.Duration, allocator *Allocator, input *Input) *plan {

@@ -190,6 +190,9 @@ func (s *scenario) allocate(after time.Duration) string {
 	}
 	fmt.Fprintf(&text, "load %.2f, backlog %.0f, copies %d, leases %v, changes %v\n",
 		result.Demand/s.input.Rate, result.Backlog, result.CopyCount, result.AllowsLeases, slices.Compact(reasons))
+	if result.ParityDelay > 0 {
+		fmt.Fprintf(&text, "parity after %v\n", result.ParityDelay)
+	}
 	return text.String()
 }
 

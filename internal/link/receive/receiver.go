@@ -61,6 +61,7 @@ type Receiver struct {
 
 	applyTimer applyTimer
 	joiner     sliceJoiner
+	parity     parityDecoder
 	downloads  downloadServer
 }
 
@@ -89,6 +90,7 @@ func (r *Receiver) HandleDatagram(now time.Duration, packet []byte, demux *Demux
 	if err := r.joinSlices(&body, session); err != nil {
 		return nil, err
 	}
+	r.parity.restoreBlock(&body)
 	var command []byte
 	for _, item := range body.Blocks {
 		if session.applied[item.Class].Contains(item.Number) {
@@ -143,7 +145,7 @@ func (r *Receiver) completeHeader(header *link.PacketHeader) bool {
 	}
 	if header.Number >= end && header.Identity != r.identity {
 		if header.Identity.Incarnation != r.identity.Incarnation {
-			r.joiner, r.downloads = nil, downloadServer{}
+			r.joiner, r.parity, r.downloads = nil, nil, downloadServer{}
 		}
 		r.identity, r.identityStart = header.Identity, header.Number
 	}

@@ -85,14 +85,17 @@ func (u *uplink) buildPacket(now time.Duration) *packetBuilder {
 	if u.addLateReport(now, packet) {
 		return packet
 	}
-	u.addRetransmissions(now, packet, u.isHolding || u.isHighLate(now))
+	hasParity := u.addParity(now, packet)
+	if !hasParity {
+		u.addRetransmissions(now, packet, u.isHolding || u.isHighLate(now))
+	}
 	isProbing := u.estimator.NeedsPadding(now)
 	if u.isSparse {
-		if len(packet.blocks) == 0 && !u.isDue(now, link.Backfill) && !u.isCopyDue(now) {
+		if len(packet.blocks) == 0 && !hasParity && !u.isDue(now, link.Backfill) && !u.isCopyDue(now) {
 			return nil
 		}
 		u.addCopies(now, packet)
-	} else if len(packet.blocks) == 0 {
+	} else if len(packet.blocks) == 0 && !hasParity {
 		if copies := u.buildCopies(now, !u.isDue(now, link.Low)); copies != nil {
 			return copies
 		}
@@ -109,7 +112,7 @@ func (u *uplink) buildPacket(now time.Duration) *packetBuilder {
 		// Packets of one size have the same sending time, whatever the link's rate has become.
 		u.counters.Optional += int64(max(u.getPacketSize()-len(packet.data), 0))
 		packet.data = link.AppendPadding(packet.data, u.getPacketSize())
-	} else if len(packet.blocks) == 0 {
+	} else if len(packet.blocks) == 0 && !hasParity {
 		return nil
 	}
 	return packet
@@ -193,7 +196,12 @@ func (s *Sender) orderClasses(now time.Duration) [link.ClassCount]link.Class {
 
 func (u *uplink) addNewBlock(now time.Duration, packet *packetBuilder, class link.Class) {
 	queueTime := now - u.sender.GetWait(now, class)
-	sent := u.sender.session.queues[class].formBlock(u.getPacketSize() - len(packet.data))
+	maxBytes := u.getPacketSize() - len(packet.data)
+	hasParity := class == link.High && u.sender.policy.ParityDelay > 0
+	if hasParity {
+		maxBytes -= link.MaxParityOverhead
+	}
+	sent := u.sender.session.queues[class].formBlock(maxBytes)
 	if sent == nil {
 		return
 	}
@@ -203,6 +211,9 @@ func (u *uplink) addNewBlock(now time.Duration, packet *packetBuilder, class lin
 		u.planCopies(now, sent, false)
 	} else if class != link.Backfill && u.sender.policy.AwaitsRegistrations {
 		sent.copyLimit = min(u.sender.policy.CopyCount, 1)
+	}
+	if hasParity {
+		u.parity.addBlock(now, packet.path, sent)
 	}
 	packet.addBlock(sent)
 	if class == link.Backfill {

@@ -48,6 +48,8 @@ type Policy struct {
 	// CopyCount is the number of copies of each High block that the link has room for. Further ones that
 	// the deadline needs are sent if it is idle.
 	CopyCount int
+	// ParityDelay, unless it is 0, is the time after a High block at which its parity is sent.
+	ParityDelay time.Duration
 	// BatchDelay is how long a High message may wait for a packet to fill.
 	BatchDelay time.Duration
 	// FrameInterval is the time between the High messages of a flow, which its lag limit must cover too.

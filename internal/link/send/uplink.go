@@ -31,6 +31,7 @@ type uplink struct {
 	pacer        link.Pacer
 	downloadRate downloadRate
 	counters     Counters
+	parity       parityEncoder
 	meter        usageMeter
 	linkHealth
 	assistance
