@@ -37,7 +37,7 @@ that has the handle next. Its checksum would fail, but its segment number would 
 
 | | Before | After |
 | --- | --- | --- |
-| Real processes, 30 turbines, 30 s without a downlink: `high` flagged stale | Until the repair | 0.3 s |
+| Real processes, 30 turbines, 30 s without a downlink: `high` flagged stale | Until the repair | At most 0.7 s in 11 runs |
 | Simulation, 8 turbines, 45 s, also on change and with the leader or the gateway killed: blind | Until the repair | At most 0.1 s |
 
 ## What it costs

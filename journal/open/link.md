@@ -2,17 +2,6 @@
 
 All runs use simulated devices.
 
-## Open, with an expected failure
-
-Each is flagged or announced, and ends by itself. A fix would change the control rules' limits, and none was landed.
-
-| Point | Run | Test |
-| --- | --- | --- |
-| With unequal lag limits, the priority with the shorter one can turn stale when widening is not enough | After a 30 s surge to ten times the link, `normal` lagged by 13.5 s, with limits of 10 and 60 s. Testing every stage over the shorter interval gave the same lag, and [degrades `high`](../bugs/link/link-unequal-lag-limits-degrade-high-repeatedly.md). | `TestBacklogOfThePriorityWithTheShorterLagLimitIsDecimatedInTime` |
-| A loss just after a collapse makes `high` stale | From 4,000 to 260 kbps, 2 of 32 runs lagged by 2.3 and 2.6 s. Ten seconds later all were at most 1.7 s. A [longer interval](../bugs/link/collapse-repairs-single-row-frames.md) was worse. | `TestP2LossAfterACollapseOfTheRateKeepsHighFresh` |
-| A lane whose decimated frame occupies the link for about half of its lag limit decimates `high` again with each frame | With a frame of 30 kB on 64 kbps, `high` was decimated for 3.5 s in every 4.6 s. | `TestLargeDecimatedLaneDoesNotDecimateHighRepeatedly` |
-| Heavy jitter throttles a model's download | Of 8 drawn sites of 100 turbines with a trained model, one did not start in time: on 187 kbps with 300 ms of jitter and 5% loss, the download took 26 minutes. Jitter reads as a queue, and the rate rises only after a measurement without any delayed acknowledgement, so it falls to one part a second. This fits the earlier trained simulations that did not start. | `TestJitterDoesNotThrottleAnObject` |
-
 ## Flagged lag and recovery
 
 These ran in the deterministic simulation, or on the gateway's model devices where it says so. Every run recovered,
