@@ -203,6 +203,21 @@ func TestStallIsReportedWithoutTheLog(t *testing.T) {
 	}
 }
 
+func TestBacklogOfHighIsNoStall(t *testing.T) {
+	f := newFixture(t, linkemu.Conditions{RateKbps: 100, DelayMs: 300}, 1)
+	high := f.openStream(link.High)
+	f.run(2 * time.Second)
+	// Small payloads leave no room for a report at the end of a packet.
+	for range 8000 {
+		f.write(high, 24)
+	}
+	for range send.StallTimeout/time.Second + 3 {
+		f.sender.SendStatus(protocol.GatewayStatus{})
+		f.run(time.Second)
+		expect.Equal(t, "the link is stalled", f.sender.IsStalled(), false)
+	}
+}
+
 func TestLateDirectiveDoesNotReachTheNextFlowOfItsHandle(t *testing.T) {
 	f := newFixture(t, linkemu.Conditions{RateKbps: 400, DelayMs: 300}, 1)
 	streams := f.openControlStreams(2)
