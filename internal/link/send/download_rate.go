@@ -21,6 +21,9 @@ const (
 	downloadMeasureTime = 3 * link.AckInterval
 	// downloadMeasureBytes makes one part more or less an error of under a quarter.
 	downloadMeasureBytes = 5 * link.BaseMTU
+	// rateStep raises a rate until the downlink saturates. The queue of a larger overshoot would often drop
+	// a directive.
+	rateStep = 1.5
 	// limitedRateStep changes a rate that has saturated the downlink. One step too many for a second
 	// builds a queue of maxDownlinkQueueDelay.
 	limitedRateStep = 1.05
@@ -29,7 +32,7 @@ const (
 )
 
 // downloadRate chooses the rate of downloads. Only the uplink's capacity is known, and the downlink may be
-// slower. So the rate doubles until it is maxDownloadShare of the uplink or the downlink saturates. Then it
+// slower. So the rate grows until it is maxDownloadShare of the uplink or the downlink saturates. Then it
 // follows the queue in small steps, and starts again once the downloads are idle.
 type downloadRate struct {
 	// share is the rate's part of the uplink's capacity. isLimited means that it has saturated the downlink.
@@ -75,10 +78,10 @@ func (r *downloadRate) update(now, roundTrip time.Duration, capacity float64) fl
 			next.isLimited = false
 		case hasQueue && receivedShare < r.share*3/4 && !r.isLimited:
 			// Jitter delays acknowledgements too, but it leaves the rate of arrival as it is. The downlink
-			// carried the rate of two steps before, so less than that is a pause of either end.
+			// carried a quarter of this rate before, so less than that is a pause of either end.
 			next.share, next.isLimited = max(receivedShare, r.share/4)*maxDownloadShare, true
 		case !r.isLimited:
-			next.share = min(2*r.share, maxDownloadShare)
+			next.share = min(rateStep*r.share, maxDownloadShare)
 		case hasQueue:
 			next.share = r.share / limitedRateStep
 		case r.delayedAckCount == 0:
