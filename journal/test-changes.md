@@ -343,6 +343,8 @@ The same test found that a refill split a stored `lost` gap, and made a part of 
 By reading, the review found that it also makes a disjoint uncertain loss certain: with a certain one at 701 to 1999 ms, an uncertain one at 2500 to
 3000, the next sample at 3100 and a threshold of 2000.
 
+308f14c8 and b5209e39 have since fixed both, and restored the test.
+
 ### Other tests
 
 | Commit | Change | Review |
@@ -416,3 +418,71 @@ and shows the old bug, a sixth sample 3 ms from the fifth, when the search for a
 +        cluster.write_file(config_path, config.read().replace('"topic": "meter"', '"topic": "meter/#"'))
      device.send_signal(signal.SIGHUP)
 ```
+
+## Changes after f2ab972c
+
+This review is independent and model-made. It read the changed and deleted lines of the tests, checkers, reproductions and CI scripts. Of the
+bench it read the readers and the comparison of history. Bugs were planted in 06338583. *Before* means the same build with the new exemption
+switched off. Where a row names no experiment, it had none.
+
+### Weaker, and accepted
+
+| Commit | Change | Why the old test was wrong | Experiment |
+| --- | --- | --- | --- |
+| ff56a1f6 | An uncertain `lost` gap may start between the rows of a replaced disk, or hold a row whose channel list shore lacks. The truth takes such rows' estimated times from the spool. Seeds 393, 496 and 42000018 must now pass. | It required what [no byte on shore tells](open/rows.md). In seed 496 its truth was 6.8 s off. | A false gap of that kind was tried between each two samples of one channel on each replaced disk. In those three seeds the checker accepts 502 of 3,329, before 436. In 50 seeds of restores and the scripted setbacks it accepts 2,246 of 13,165, before 2,238. Certain gaps are checked as before. |
+| 23db9d94, 76390a1a | After a rollback, a device's last row need not be live if `Write` stamped it with a lagging time after a restart, or if a one-way frame had a later timestamp. | P4 forbids that row: the device cannot tell its restart from a rollback of its disk, nor whether the frame was served. | "A restarted device is never live after a rollback" fails 13 seeds of `TestRandomFaults -seeds 60`. Before, the same 13 and 9700853, for which the exemption is. A floor that is 60 s too high fails the same 7 cases as before. Seed 9700853 still catches a mapping that is kept across eras. The exemption applies in 5 of the 67 seeds, and is wider than its reason: it does not require that time was set back. |
+| 483e5758 | P2 skips a device while all its rows are below the as-of floor of a replaced disk. | Seed 77000015 required rows to be live that P4 forbids. | Both bugs above fail the same cases of 50 restore seeds as before. That seed now passes without the exemption too, so no test needs it. |
+| a1400647 | A provisional run may have one more estimate, if that is the start's own disputed time. | History marks those times too, and they used up the one estimate of a rolled-back disk. | Unmarked estimates fail the same 11 seeds as before, of 37. None of those seeds used the allowance. |
+| 15001feb | Beside a large decimated lane, `low` must lag by at most 10 s for 99% and 11 s for all on 8 lossy seeds, and by 10 s without loss. It was 10 s for all on one lossy seed. | The promise is 99%, and the allocator lets a repair be late by design. By its author's count, the limit, which 9890f316 had added, failed 3 of 16 seeds before the change of acknowledgements and 5 after it. | The test's subject, that `high` is never decimated, is now asserted on 9 runs instead of one. |
+
+Neither version of the checker noticed an as-of floor that is 10 s too high, in those 50 restore seeds.
+
+### A behaviour was given up
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| 13313463 | The control of `core-clean-stop-needs-one-fixed-peer` kills the peer before the clean stop, instead of killing the other peer after it. | **The old control was right.** It passes with f2ab972c, and fails with fbb89564: a twin that has stopped cleanly can no longer replace either peer. The new control passes with both. That is the price of [surviving a crash during maintenance](decisions/crash-during-maintenance.md), and `TestAvailabilityInEachOrderOfFaults` pins it. Accepted as a trade, with a known issue that covers both peers. |
+| 5340c966 | The harness of the gray reproductions holds a Go client to its own reads, and no longer to those of all readers. Further clients with `Options.Linearizable`, and plain HTTP, keep the old check. | Accepted: P4 is per client, and the changelog has the upgrade step. A separately written version of that check, which also holds a client to its subscription, found no violation. The diff is below. |
+
+```diff
+--- a/bugs/gray-lib/scenario/load.go
++++ b/bugs/gray-lib/scenario/load.go
+@@ func (r *reader) pollValues
+-		for stream, asOfMs := range newestReadMs {
++		completedMs := newestReadMs
++		if r.ownReadMs != nil {
++			completedMs = r.ownReadMs
++		}
++		for stream, asOfMs := range completedMs {
+@@
+ 				newestReadMs[o.stream] = max(newestReadMs[o.stream], o.asOfMs)
++				completedMs[o.stream] = max(completedMs[o.stream], o.asOfMs)
+@@ func startReaders
+-		c := createClient(twin, *twinCount)
+-		go createReader(fmt.Sprint("go", twin)).pollValues(...)
++		for _, name := range []string{"go", "golinearizable"} {
++			options, r := clientOptions, createReader(fmt.Sprint(name, twin))
++			if options.Linearizable = name != "go"; !options.Linearizable {
++				r.ownReadMs = map[string]int64{}
++			}
++			c := createClientWithOptions(options, twin, *twinCount)
++			go r.pollValues(...)
++		}
+```
+
+### As strict or stricter
+
+| Commit | Change | Why, and the experiment |
+| --- | --- | --- |
+| 308f14c8 | The upgrade test no longer waits for `pending` gaps. | Stricter. The file equals the one before 56f44ce. |
+| 089cf1b5 | P4 is no longer waived when a restore sets cluster time back. | Stricter. A device that ignores the setback fails all 8 scripted cases. |
+| c28e31e5, 06287747 | The checker compares the value of every raise. Seed 42000027 must pass. | Stricter. Giving a raise the earlier decimated sample's value fails the twin's scripted test, but neither that seed nor 25 others, so only the scripted test guards the fix. |
+| 4a099c11 | Seed 200050 may repeat an alarm with a mark, and must repeat none without the rollback of its disk. | The expected failure asked for the impossible: a scripted test shows two orders of the disk's copies that leave the same bytes, and need one and two raises. By its author's count, 17 of the seed's 66 marked repeats are due to bounded state instead. Raising a live alarm again fails the new test. |
+| 6ee05e0a | The test of expired channel lists reaches the real limit. | The expected failure counted lists by a replica's own retention, which cannot decide a refusal. Lists that never expire, and lists that expire early, each fail the new test. |
+| 71147194 | Rows that a full disk refuses must be read from memory, and only those beyond it are lost. | The old test required the loss of 250 rows. Keeping no row fails one new test, and forgetting which rows were refused fails both. |
+| b0d54f94 | The cluster checker lets a node's time lag by an emulated path's delay, and checks the upper bound that ages use. | That delay is 0 in every earlier test, so those only gain a check. |
+| 5340c966, dfcf9d2d | The simulated reader also reads without a barrier, in every seed. | Stricter, and it draws nothing. |
+| 4e7c481f, e3dd5067, 9890f316, d419680b | Expected failures of gateways, jitter, a large lane, unequal lag limits and a collapse become assertions. | Stricter: the same limits and seeds, and more seeds or surge lengths. The allocator's golden files follow its new tier. |
+| 5c3cfacf, 8778563a | Seed 100219 became an expected failure, and is an assertion again. | The product was fixed. |
+| 904dd266, 5c3cfacf, 5e8d38eb | The reload test takes other examples of settings that need a restart, and requires a twin's new credential at once. | The former ones now apply live. |
+| a3b34ba0 | The simulation also checks windows of an hour with an origin. | Stricter. |
