@@ -434,6 +434,7 @@ switched off. Where a row names no experiment, it had none.
 | 483e5758 | P2 skips a device while all its rows are below the as-of floor of a replaced disk. | Seed 77000015 required rows to be live that P4 forbids. | Both bugs above fail the same cases of 50 restore seeds as before. That seed now passes without the exemption too, so no test needs it. |
 | a1400647 | A provisional run may have one more estimate, if that is the start's own disputed time. | History marks those times too, and they used up the one estimate of a rolled-back disk. | Unmarked estimates fail the same 11 seeds as before, of 37. None of those seeds used the allowance. |
 | 15001feb | Beside a large decimated lane, `low` must lag by at most 10 s for 99% and 11 s for all on 8 lossy seeds, and by 10 s without loss. It was 10 s for all on one lossy seed. | The promise is 99%, and the allocator lets a repair be late by design. By its author's count, the limit, which 9890f316 had added, failed 3 of 16 seeds before the change of acknowledgements and 5 after it. | The test's subject, that `high` is never decimated, is now asserted on 9 runs instead of one. |
+| e8e2bb9b | A gap beyond retention may explain rows that decimation skipped. | The check had no case for expired history, which the final check has. | Read only: it needs a retention, and a gap whose end is that old by the true time. |
 
 Neither version of the checker noticed an as-of floor that is 10 s too high, in those 50 restore seeds.
 
@@ -486,3 +487,6 @@ Neither version of the checker noticed an as-of floor that is 10 s too high, in 
 | 5c3cfacf, 8778563a | Seed 100219 became an expected failure, and is an assertion again. | The product was fixed. |
 | 904dd266, 5c3cfacf, 5e8d38eb | The reload test takes other examples of settings that need a restart, and requires a twin's new credential at once. | The former ones now apply live. |
 | a3b34ba0 | The simulation also checks windows of an hour with an origin. | Stricter. |
+| 294100e4 | The checks of skips and windows, and the draw of a backup's source, pass over a replica that lacks sealed files. | No earlier test seals, and a run must end with none lacking. |
+| e69c76fb | A new test of restarts sends SIGTERM before it closes a device's input. | The other order exits with status 1 by design. The check of history is the same. |
+| 963c77b7 | The comparison of a restored decoder skips the last frame's omissions, as it does its rows. | Every frame sets them anew. Without the skip only the new test of event rows differs, and in that field. |
