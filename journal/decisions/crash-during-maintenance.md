@@ -79,6 +79,9 @@ snapshots, limited by the state's size, so that the loss of a zone does not make
 | 60 | Every 25 s | 6 | 0.5, 1.0, 1.1, 1.2, 1.4, 1.8, 3.0, 6.9 |
 | 600 | Every 25 s | 5 to 7 | 13, 19, 30, over 30 |
 | 600 | After 1/64 of the state in commands | 3 to 4 | 3.8, 4.7, 6.8, 7.2, 7.6, 7.9, 12.8 |
+| 600 | After 1/128 | 1 to 1.5 | 1.4, 1.8, 3.3, 4.1 |
+| 600 | After 1/256 (chosen) | 1.5 to 1.8 | 1.4, 1.7, 2.4, 3.7 |
 
-The loads differ, so the rows do not show the change's gain. In three of the last runs the restarted twin used 2.5, 5.1 and 7.5 s of CPU
-before it served, for snapshots that were 4, 9 and 15 s old. The limit is now 1/128.
+The loads differ, so the rows do not show the change's gain. In three runs at 1/64 the restarted twin used 2.5, 5.1 and 7.5 s of CPU
+before it served, for snapshots that were 4, 9 and 15 s old. At 1/128 it used 2.5 to 4.8 s, and at 1/256 2.1 to 4.0.
+The state had 45 to 90 MB. What the further snapshots cost a fleet with a zone down was not measured.

@@ -6,7 +6,7 @@ import "io"
 // site then takes more snapshots, but writes at most maxStatePerCommandByte bytes of them for each byte of commands.
 const (
 	minReplayBytes         = 256 << 10
-	maxStatePerCommandByte = 128
+	maxStatePerCommandByte = 256
 )
 
 // replayLimit compares what a restart would apply again with the cost of a snapshot.
