@@ -50,5 +50,6 @@ as the large one, and queued behind it. It is now requested a tick later, and th
 A delayed acknowledgement meant a queue from 50 ms on, whatever the jitter. The threshold now includes twice the measured deviation, which
 a growing queue does not raise.
 
-The rate also grows by a half instead of doubling. On downlinks of 200 to 700 kbps, the overshoot had delayed a directive by over 1.5 s at 3 of
+An object's rate also grows by a half instead of doubling. On downlinks of 200 to 700 kbps, the overshoot had delayed a directive by over 1.5 s at 3 of
 8 rates, and now at none. It still overflows the queue at times. 400 kB take 5.5 s instead of 4.3 on 4 Mbps.
+Copies of directives during the overshoot made it worse. The smaller step for directives too was too slow for the largest one.

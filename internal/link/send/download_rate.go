@@ -21,9 +21,9 @@ const (
 	downloadMeasureTime = 3 * link.AckInterval
 	// downloadMeasureBytes makes one part more or less an error of under a quarter.
 	downloadMeasureBytes = 5 * link.BaseMTU
-	// rateStep raises a rate until the downlink saturates. The queue of a larger overshoot would often drop
-	// a directive.
-	rateStep = 1.5
+	// These raise a rate until the downlink saturates. An object is not urgent, and the queue of a larger overshoot
+	// would often drop a directive.
+	feedRateStep, objectRateStep = 2, 1.5
 	// limitedRateStep changes a rate that has saturated the downlink. One step too many for a second
 	// builds a queue of maxDownlinkQueueDelay.
 	limitedRateStep = 1.05
@@ -66,7 +66,7 @@ func (r *downloadRate) recordPart(now time.Duration, size int) {
 }
 
 // update returns the rate in bytes per second. capacity is the uplink's.
-func (r *downloadRate) update(now, roundTrip time.Duration, capacity float64) float64 {
+func (r *downloadRate) update(now, roundTrip time.Duration, capacity, rateStep float64) float64 {
 	elapsed := now - r.startTime
 	if elapsed >= downloadMeasureTime && elapsed.Seconds()*r.getRate(capacity) >= downloadMeasureBytes {
 		receivedShare := float64(r.receivedBytes) / elapsed.Seconds() / capacity

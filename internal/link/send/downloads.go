@@ -55,7 +55,11 @@ func (s *Sender) sendRequests(now time.Duration, transmit Transmit) {
 		// A gateway without devices measures no capacity, but it downloads the same revisions as the other one.
 		capacity = max(capacity, float64(u.options.RateKbps)*bytesPerKilobit*standbyDownloadShare)
 	}
-	rate := u.downloadRate.update(now, source.roundTrip, capacity)
+	rateStep := float64(feedRateStep)
+	if len(s.fetches) > 0 {
+		rateStep = objectRateStep
+	}
+	rate := u.downloadRate.update(now, source.roundTrip, capacity, rateStep)
 	for _, item := range s.paths {
 		if item.isConnected && !item.uplink.meter.isExhausted {
 			item.uplink.endObsoleteDownloads(now, item, rate, transmit)
