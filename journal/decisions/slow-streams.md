@@ -1,6 +1,6 @@
 # The cost of a slow stream
 
-All data is simulated unless stated. The machine was shared, so times are CPU times, and vary by about 10%.
+All data is simulated unless stated. The machine was shared, so times vary by about 10%.
 
 ## Problem
 
@@ -21,7 +21,10 @@ second, and had all 200 summaries encoded for them, at about 150 ns each.
 A summary's other fields, and the lanes without a frame, now wait for the audit, as idle devices always have.
 `TestDigestShowsEachKindOfDifference` passes unchanged.
 
-DIGEST_TABLE
+| ns per reading, b4f07439 alone, three alternating runs on one thread | Without | With |
+| --- | --- | --- |
+| `BenchmarkSlowSites/tags-200`, CPU time | 926, 915, 888 | 669, 608, 700 |
+| `BenchmarkFleetApply`, ten sites of 600 turbines at 10 Hz, elapsed | 760, 725, 676 | 532, 525, 557 |
 
 ## Snapshots
 
@@ -37,7 +40,8 @@ The price is a longer replay after a crash: by calculation 50 s of the fleet's r
 under five times the frames' bytes would need 330 s, and was not taken. Sites under 1,000 streams keep 25 s, so that 1,000 small sites restart
 as fast as before.
 
-SNAPSHOT_TABLE
+With 162a0cc4's trigger alone, each twin wrote 123 MB in 300 s, in place of 218 (`demo --fleet` with 72 turbines of 200 tags and 8 of 1,000;
+one run each, at the same time). I had expected a quarter. The log and history are probably most of the rest, which I did not measure.
 
 ## Memory
 
