@@ -89,7 +89,7 @@ time for which a subscriber's `high` value was flagged stale. The simulated one 
 | Lossy on its LAN | 2.7 s, repeatedly | 0.4 s | 0 |
 
 No run had more switches than devices. Nine of the 70 real runs failed another check: that build's Go client read without a barrier, and
-one client was 0.1 s behind another.
+one client was 0.1 s behind another. A later build reads behind the barrier on a LAN, and passed all of 25 runs, the lost downlink included.
 
 ## Limits
 

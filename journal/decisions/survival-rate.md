@@ -27,7 +27,18 @@ their first decimated frames compete with a `high` that is widened but not yet d
 - **Parity.** With 600 ms each way no repair is in time, and a thin link has no room for copies. The exclusive or of 200 ms of blocks
   costs about 30% of `high`. It is used only below 3% loss: with 5% in bursts of 4, it raised `high`'s 98th percentile to 2.4 s.
 
-On 88 kbps, seed 12 passes: 6, 472 and 488 ms.
+## Result
+
+The changes were chosen on seed 11. The model is from 48 turbines of another seed. None of this was confirmed on real processes.
+
+| Link; stale ms | `high` | `normal` | `low` | Survives |
+| --- | --- | --- | --- | --- |
+| 88 kbps, seeds 12, 13 and 14 | 6, 20, 9 | 472, 710, 487 | 488, 773, 475 | Yes |
+| 100 kbps, 600 ms each way, seed 11, before the last change | 189 | 761 | 934 | No |
+| 108 kbps, 600 ms each way, seed 12 | 148 | 309 | 326 | No |
+
+At 600 ms, `high` exceeded 2 s only in the first seconds, in which its first frames take 2.4 s. On 206 kbps, seed 12 still met the minimum
+criterion in its first 85 s.
 
 ## What failed, and what was not built
 
