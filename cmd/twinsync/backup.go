@@ -39,10 +39,23 @@ func withTwinConfig(
 func newBackupCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "backup --config FILE OUTPUT",
-		Short: "Write a consistent backup of a running shore node's sites",
-		Args:  cobra.ExactArgs(1),
+		Short: "Back up all sites to a directory, or a running shore node's sites to a file",
+		Long: `Back up all sites to a directory, or a running shore node's sites to a file.
+
+If OUTPUT is a directory, or ends with a slash, it gets every site from any twin that has
+it, and only the sealed history that it lacks. Otherwise the file OUTPUT gets the sites of
+this twin, with all of their history.`,
+		Args: cobra.ExactArgs(1),
 	}
+	command.AddCommand(newVerifyBackupCommand())
+	keepCount := command.Flags().Int("keep", 2, "number of backups of each site that a directory keeps")
 	return withTwinConfig(command, func(arguments []string, settings config.Twin, credential *pki.Credential) error {
+		if isDirectoryPath(arguments[0]) {
+			return saveBackupDirectory(command, cluster.BackupWriter{
+				Directory: cluster.BackupDirectory{Path: arguments[0]}, Credential: credential,
+				Topology: settings.Topology, KeepCount: *keepCount,
+			})
+		}
 		node, found := settings.Topology.FindNode(credential.Node)
 		if !found {
 			return fmt.Errorf("node %q is not in the topology", credential.Node)
@@ -135,13 +148,20 @@ copy it. The other sites are unchanged.`,
 		"restore only this site, and discard what the cluster holds of it")
 	notBefore := command.Flags().Time("not-before", time.Time{}, []string{time.RFC3339},
 		"start cluster time no earlier than this RFC 3339 time; it cannot be set back afterwards")
+	before := command.Flags().Time("before", time.Time{}, []string{time.RFC3339},
+		"use the newest backups in the directory that were taken before this RFC 3339 time")
+	// This saves the copy's time before the site serves. It is off because the twin may be unable to read the
+	// directory, and damage shows only later; see journal/decisions/sealed-history.md.
+	defersHistory := command.Flags().Bool("defer-history", false,
+		"let the node copy sealed history from the directory while it serves; it must be able to read it")
 	command.MarkFlagsMutuallyExclusive("replace-site", "not-before")
 	return withTwinConfig(command, func(arguments []string, settings config.Twin, credential *pki.Credential) error {
-		backup, err := os.Open(arguments[0])
+		backup, closeBackup, err := openBackup(command,
+			cluster.BackupDirectory{Path: arguments[0], Before: *before, DefersFiles: *defersHistory})
 		if err != nil {
 			return err
 		}
-		defer func() { _ = backup.Close() }()
+		defer func() { _ = closeBackup() }()
 		if command.Flags().Changed("replace-site") {
 			if err := cluster.ReplaceSite(settings.DataDirectory, credential.Node, *replacedSite, backup); err != nil {
 				return err

@@ -24,6 +24,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The disk of {{ $labels.instance }} is about to fill. Enlarge it, or shorten 'retention'."
+      - alert: TwinsyncBackupOld
+        expr: min(twinsync_backup_age_seconds) > 36 * 3600
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The last complete backup is over 36 hours old. Read the log of 'twinsync backup'."}
       # The second term covers a site whose nodes are all down, so that it has no series.
       - alert: TwinsyncSiteUnavailable
         expr: >

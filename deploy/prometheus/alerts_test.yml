@@ -528,6 +528,26 @@ tests:
           - {labels: '{alertname="TwinsyncDiskFilling", instance="a"}', value: 1}
           - {labels: '{alertname="TwinsyncDiskFilling", instance="b"}', value: 1}
 
+  - name: the backup gets old, one twin has missed the last one, and one knows of none
+    interval: 1m
+    input_series:
+      - series: 'up{job="twinsync", instance="a"}'
+        values: '1x60'
+      - series: 'twinsync_backup_age_seconds{instance="a"}'
+        values: '127800+60x60'
+      - series: 'twinsync_backup_age_seconds{instance="b"}'
+        values: '214200+60x60'
+      - series: 'twinsync_backup_age_seconds{instance="c"}'
+        values: 'NaN+0x60'
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 50m
+        exp_samples:
+          - {labels: '{alertname="TwinsyncBackupOld"}', value: 1}
+
   - name: a twin is missing, a path is broken, and a replica was outvoted
     interval: 1m
     input_series:

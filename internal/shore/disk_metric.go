@@ -26,4 +26,13 @@ func (n *Node) registerDiskMetric() {
 		}
 		return count
 	})
+	promauto.With(n.api.GetMetricsRegisterer()).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "twinsync_backup_age_seconds", Help: "Time since the last complete backup to a directory, or NaN.",
+	}, func() float64 {
+		age, err := n.Cluster.GetBackupAge()
+		if err != nil {
+			return math.NaN()
+		}
+		return age.Seconds()
+	})
 }

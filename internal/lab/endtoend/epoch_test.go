@@ -56,6 +56,25 @@ func (s *site) takeBackup() (restore func()) {
 	}
 }
 
+// takeDirectoryBackup is takeBackup with a directory, which another twin's command writes twice.
+func (s *site) takeDirectoryBackup() (restore func()) {
+	path := filepath.Join(s.t.TempDir(), "shore") + "/"
+	for _, twin := range s.plan.Twins {
+		s.waitUntilReady(twin)
+	}
+	for range 2 {
+		s.runOperatorCommand("backup", "twin-2", path)
+	}
+	if output, err := newCommand(s.t, "backup", "verify", path).CombinedOutput(); err != nil {
+		s.t.Fatalf("backup verify: %v\n%s", err, output)
+	}
+	return func() {
+		s.destroyTwins("twin-1", "twin-2", "twin-3")
+		s.runOperatorCommand("restore", "twin-1", path)
+		s.startTwins()
+	}
+}
+
 // stopSurvivor stops twin-3, and returns the function that destroys the others and recovers from it.
 func (s *site) stopSurvivor() (forceRecovery func()) {
 	s.waitUntilReady(s.plan.Twins[2])
@@ -82,7 +101,10 @@ func (s *site) waitUntilGuardIsApplied() {
 // list, incarnation and directive revision are all newer than the state that the site returns to.
 func TestRollbackOfTheSiteLosesNoReading(t *testing.T) {
 	t.Parallel()
-	cases := map[string]func(*site) func(){"restore": (*site).takeBackup, "recover": (*site).stopSurvivor}
+	cases := map[string]func(*site) func(){
+		"restore": (*site).takeBackup, "restore-directory": (*site).takeDirectoryBackup,
+		"recover": (*site).stopSurvivor,
+	}
 	for name, copyState := range cases {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -81,21 +81,33 @@ func (g *Group) checkBackupSource(ctx context.Context) error {
 	return g.Barrier(ctx)
 }
 
-// writeBackup writes the site as of one log position, which includes everything applied before the call.
-func (g *Group) writeBackup(writer io.Writer) (err error) {
-	var export *storage.Export
+// beginExport returns the site as of one log position, which includes everything applied before the call.
+func (g *Group) beginExport() (export *storage.Export, epoch uint64, err error) {
 	done := make(chan struct{})
 	g.node.run(func(now time.Duration) {
 		g.node.core.Export(now, g.site, func(result *storage.Export, resultErr error) {
-			export, err = result, resultErr
+			if export, err = result, resultErr; err == nil {
+				epoch = g.node.disk.FindLog(g.site).Lineage.GetEpoch()
+			}
 			close(done)
 		})
 	})
 	<-done
+	return export, epoch, err
+}
+
+// writeBackup writes the site with its sealed files.
+func (g *Group) writeBackup(writer io.Writer) error {
+	export, _, err := g.beginExport()
 	if err != nil {
 		return err
 	}
 	export.IncludeFiles()
+	return writeExport(writer, export)
+}
+
+// writeExport writes the chunks of export as records, and closes it.
+func writeExport(writer io.Writer, export *storage.Export) (err error) {
 	for last := false; !last && err == nil; {
 		var chunk []byte
 		chunk, last, err = export.ReadChunk()

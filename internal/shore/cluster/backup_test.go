@@ -101,7 +101,7 @@ func TestPartialBackupHoldsTheSitesBesideAPanickedOne(t *testing.T) {
 		_, err := FetchPartialBackup(t.Context(), options.Credential, address, &backup)
 		return err == nil
 	})
-	restored, _, err := RestoreBackup(t.TempDir(), clustertest.GetNodeName(0), options.Topology, &backup)
+	restored, _, err := RestoreBackup(t.TempDir(), clustertest.GetNodeName(0), options.Topology, BackupFile{&backup})
 	expect.NoError(t, err)
 	expect.Equal(t, "restored sites", restored, []string{otherSite})
 }
@@ -119,7 +119,8 @@ func TestReplaceSiteRestoresAPanickedSiteAndKeepsTheOthers(t *testing.T) {
 	requireOtherSite()
 	c.kill(1)
 	replaceSite := func(site string, data []byte) error {
-		return ReplaceSite(c.options[1].DataDirectory, clustertest.GetNodeName(1), site, bytes.NewReader(data))
+		return ReplaceSite(c.options[1].DataDirectory, clustertest.GetNodeName(1), site,
+			BackupFile{bytes.NewReader(data)})
 	}
 	requireErrorText(t, replaceSite("east", backup), "holds no replica")
 	requireErrorText(t, replaceSite(testSite, backup[:len(backup)-1]), "incomplete")
@@ -148,7 +149,7 @@ func TestRestoreKeepsASiteThatTheTopologyLacks(t *testing.T) {
 	topology := c.options[0].Topology
 	restore := func(index int) error {
 		_, _, err := RestoreBackup(c.options[index].DataDirectory, clustertest.GetNodeName(index), topology,
-			bytes.NewReader(backup))
+			BackupFile{bytes.NewReader(backup)})
 		return err
 	}
 	requireErrorText(t, restore(1), "first replica")
@@ -191,7 +192,8 @@ func TestReplaceSiteDoesNotMoveClusterTimeAhead(t *testing.T) {
 		c.waitForLeader()
 		c.commit(0, "later", 1)
 		c.kill(0)
-		return ReplaceSite(c.options[0].DataDirectory, clustertest.GetNodeName(0), testSite, bytes.NewReader(backup))
+		return ReplaceSite(c.options[0].DataDirectory, clustertest.GetNodeName(0), testSite,
+			BackupFile{bytes.NewReader(backup)})
 	}
 	expect.NoError(t, replaceSite(ahead))
 	punctual.start(0, 1, 2)
@@ -207,7 +209,8 @@ func TestRestoredClusterStartsNoEarlierThanTheStatedTime(t *testing.T) {
 
 	c, notBeforeMs := newTestCluster(t, 3), time.Now().Add(time.Hour).UnixMilli()
 	directory := c.options[0].DataDirectory
-	_, _, err := RestoreBackup(directory, clustertest.GetNodeName(0), c.options[0].Topology, bytes.NewReader(backup))
+	_, _, err := RestoreBackup(directory, clustertest.GetNodeName(0), c.options[0].Topology,
+		BackupFile{bytes.NewReader(backup)})
 	expect.NoError(t, err, RaiseClusterTime(directory, notBeforeMs))
 	c.start(0, 1, 2)
 	leader := c.nodes[c.waitForLeader()]

@@ -9,6 +9,7 @@ import (
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/protocol/topology"
 	"twinsync.example/twinsync/internal/shore/cluster/storage"
+	"twinsync.example/twinsync/internal/shore/cluster/transport"
 )
 
 // The first byte of a request to a peer.
@@ -17,6 +18,8 @@ const (
 	requestAnswer = iota + 1
 	// requestPart asks for a part of a sealed file.
 	requestPart
+	// requestBackupDone reports a complete backup of the deployment.
+	requestBackupDone
 )
 
 var errIsolated = errors.New("the node is isolated")
@@ -33,7 +36,7 @@ func (n *Node) ask(ctx context.Context, peer config.Node, request []byte) ([]byt
 	if n.isolated.Load() {
 		return nil, errIsolated
 	}
-	return n.transport.Ask(ctx, peer.Name, peer.PeerAddress, request)
+	return transport.Ask(ctx, n.options.Credential, peer.Name, peer.PeerAddress, request)
 }
 
 func (n *Node) answer(request []byte) ([]byte, error) {
@@ -43,6 +46,8 @@ func (n *Node) answer(request []byte) ([]byte, error) {
 		return nil, errIsolated
 	case kind == requestPart:
 		return n.answerPartRequest(reader)
+	case kind == requestBackupDone:
+		return encodeAnswer(nil, n.recordBackup()), nil
 	case kind == requestAnswer && n.options.Answer != nil:
 		return n.options.Answer(reader.ReadRest())
 	default:
@@ -50,10 +55,12 @@ func (n *Node) answer(request []byte) ([]byte, error) {
 	}
 }
 
+func isCatalog(site string) bool { return site == topology.CatalogName }
+
 // splitCatalog separates the sites of a backup from its catalog, of which it has at most one.
 func splitCatalog(imports []*storage.Import) (sites, catalogs []*storage.Import) {
 	for _, staged := range imports {
-		if staged.Site == topology.CatalogName {
+		if isCatalog(staged.Site) {
 			catalogs = append(catalogs, staged)
 		} else {
 			sites = append(sites, staged)

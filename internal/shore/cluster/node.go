@@ -140,15 +140,16 @@ func (n *Node) start(address string) (err error) {
 			"error", err)
 	}
 	n.transport = transport.New(transport.Options{
-		Credential:      n.options.Credential,
-		Listener:        listener,
-		Socket:          socket,
-		Logger:          n.options.Logger,
-		MaxMessageBytes: core.MaxMessageBytes,
-		Receive:         n.receive,
-		ServeStream:     n.serveBackup,
-		Answer:          n.answer,
-		Disconnect:      func(name string) { n.run(func(now time.Duration) { n.core.LoseConnection(now, name) }) },
+		Credential:       n.options.Credential,
+		Listener:         listener,
+		Socket:           socket,
+		Logger:           n.options.Logger,
+		MaxMessageBytes:  core.MaxMessageBytes,
+		Receive:          n.receive,
+		ServeStream:      n.serveBackup,
+		ServeNamedStream: n.serveCheckpoint,
+		Answer:           n.answer,
+		Disconnect:       func(name string) { n.run(func(now time.Duration) { n.core.LoseConnection(now, name) }) },
 	})
 	n.run(func(now time.Duration) {
 		n.tickedAt = now

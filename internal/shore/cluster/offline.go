@@ -45,6 +45,10 @@ func ForceRecovery(directory, site string) error {
 		if err := disk.VerifyState(log.Snapshot.FileID); err != nil {
 			return fmt.Errorf("the snapshot of site %q is unusable; use another twin, or a backup: %w", site, err)
 		}
+		if names := disk.GetSealedFiles(site).ListLacking(); len(names) > 0 {
+			slog.Warn("the replica lacks files of sealed history; keep the other twins' data directories, or copy the "+
+				"files from a backup directory", "site", site, "files", names)
+		}
 		return core.ForceRecovery(log, time.Now().UnixMilli(), rand.Uint32())
 	})
 }
@@ -54,28 +58,30 @@ func ForceRecovery(directory, site string) error {
 // topology, so that no site gets two sources, and never over existing data. A site that topology does not list
 // is restored on the first node, where it waits to be added again.
 func RestoreBackup(
-	directory, name string, topology config.Topology, backup io.Reader,
+	directory, name string, topology config.Topology, backup Backup,
 ) (restored, skipped []string, err error) {
 	if _, found := topology.FindNode(name); !found {
 		return nil, nil, fmt.Errorf("node %q is not in the topology", name)
 	}
 	err = changeDisk(directory, func(disk *storage.Disk) error {
-		imports, err := stageBackup(disk, backup, func(string) bool { return true })
+		imports, err := backup.stage(disk, func(staged string) bool {
+			site, found := topology.FindStoredSite(staged)
+			switch {
+			case isCatalog(staged):
+			// Another twin's backup can have restored an unlisted site already.
+			case found && site.Replicas[0] == name,
+				!found && topology.Nodes[0].Name == name && !hasSiteData(disk, staged):
+				restored = append(restored, staged)
+			default:
+				skipped = append(skipped, staged)
+				return false
+			}
+			return true
+		})
 		if err != nil {
 			return err
 		}
 		imports, catalogs := splitCatalog(imports)
-		imports = slices.DeleteFunc(imports, func(staged *storage.Import) bool {
-			site, found := topology.FindStoredSite(staged.Site)
-			// Another twin's backup can have restored an unlisted site already.
-			if found && site.Replicas[0] == name ||
-				!found && topology.Nodes[0].Name == name && !hasSiteData(disk, staged.Site) {
-				restored = append(restored, staged.Site)
-				return false
-			}
-			skipped = append(skipped, staged.Site)
-			return true
-		})
 		if len(imports) == 0 {
 			return fmt.Errorf(
 				"the backup holds the sites %q, and the topology lists %s as the first replica of none of them",
@@ -100,13 +106,13 @@ func RaiseClusterTime(directory string, timeMs int64) error {
 
 // ReplaceSite rolls one site back to a backup, on the stopped node called name. The site's other replicas then discard
 // their data and copy it. The node's other sites are unchanged.
-func ReplaceSite(directory, name, site string, backup io.Reader) error {
+func ReplaceSite(directory, name, site string, backup Backup) error {
 	return changeDisk(directory, func(disk *storage.Disk) error {
 		log := disk.FindLog(site)
 		if log == nil || log.Lineage == (storage.Lineage{}) {
 			return fmt.Errorf("%s holds no replica of site %q to replace; use a twin that does", directory, site)
 		}
-		imports, err := stageBackup(disk, backup, func(staged string) bool { return staged == site })
+		imports, err := backup.stage(disk, func(staged string) bool { return staged == site })
 		if err != nil {
 			return err
 		} else if len(imports) != 1 {
@@ -128,8 +134,18 @@ func ReplaceSite(directory, name, site string, backup io.Reader) error {
 	})
 }
 
-// stageBackup verifies the selected sites, and the end of the backup, before anything is installed.
-func stageBackup(disk *storage.Disk, backup io.Reader, isSelected func(site string) bool) ([]*storage.Import, error) {
+// Backup is a BackupFile or a BackupDirectory.
+type Backup interface {
+	// stage verifies the selected sites, before anything is installed. It calls isSelected once for each site.
+	stage(disk *storage.Disk, isSelected func(site string) bool) ([]*storage.Import, error)
+}
+
+// BackupFile reads what FetchBackup has written.
+type BackupFile struct{ io.Reader }
+
+var errEndsInsideSite = errors.New("the backup is incomplete: it ends inside a site")
+
+func (backup BackupFile) stage(disk *storage.Disk, isSelected func(site string) bool) ([]*storage.Import, error) {
 	var imports []*storage.Import
 	complete, isSkipping := true, false
 	err := readBackup(bufio.NewReader(backup), ignoreOmission, func(chunk []byte) (err error) {
@@ -149,7 +165,7 @@ func stageBackup(disk *storage.Disk, backup io.Reader, isSelected func(site stri
 		return nil
 	})
 	if err == nil && !complete {
-		err = errors.New("the backup is incomplete: it ends inside a site")
+		err = errEndsInsideSite
 	}
 	for _, staged := range imports {
 		if names := staged.ListAwaitedFiles(); err == nil && len(names) > 0 {

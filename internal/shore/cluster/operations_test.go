@@ -38,7 +38,7 @@ func TestBackupRestoresIntoNewCluster(t *testing.T) {
 	c := newTestCluster(t, 3)
 	restore := func(index int, data []byte) error {
 		_, _, err := RestoreBackup(c.options[index].DataDirectory, clustertest.GetNodeName(index),
-			c.options[index].Topology, bytes.NewReader(data))
+			c.options[index].Topology, BackupFile{bytes.NewReader(data)})
 		return err
 	}
 	corrupt := slices.Clone(backup.Bytes())

@@ -21,12 +21,9 @@ const (
 	// fetchBytesPerSecond leaves most of a gigabit network, and of the disks, to the logs.
 	fetchBytesPerSecond = 48 << 20
 	// A file that no peer has supplied is requested again after fetchRetryInterval.
-	fetchInterval, fetchRetryInterval = 200 * time.Millisecond, 10 * time.Second
+	fetchInterval, fetchRetryInterval = time.Second, 10 * time.Second
 	partTimeout                       = 30 * time.Second
 )
-
-// errPeerRefused is an error in a peer's answer, as opposed to no answer.
-var errPeerRefused = errors.New("the node answered")
 
 // CountLackingFiles returns the number of sealed files that this node's replica lists, and that are missing or damaged.
 func (g *Group) CountLackingFiles() int { return len(g.node.disk.GetSealedFiles(g.site).ListLacking()) }
@@ -35,33 +32,38 @@ func appendPartRequest(site, name string, offset int64) []byte {
 	return binary.AppendUvarint(wire.AppendString(wire.AppendString([]byte{requestPart}, site), name), uint64(offset))
 }
 
-// answerPartRequest returns 1 and the part, or 0 and an error's text.
 func (n *Node) answerPartRequest(request *wire.Reader) ([]byte, error) {
 	site, name, offset := request.ReadString(), request.ReadString(), int64(request.ReadUvarintMax(1<<62))
 	if err := request.Finish(); err != nil {
 		return nil, err
 	}
 	if n.Group(site) == nil {
-		return fmt.Appendf([]byte{0}, "it has no replica of site %q", site), nil
+		return encodeAnswer(nil, fmt.Errorf("it has no replica of site %q", site)), nil
 	}
-	part, err := n.disk.GetSealedFiles(site).ReadPart(name, offset)
-	if err != nil {
-		return append([]byte{0}, err.Error()...), nil
-	}
-	return append([]byte{1}, part...), nil
+	return encodeAnswer(n.disk.GetSealedFiles(site).ReadPart(name, offset)), nil
 }
 
-// parsePartAnswer is the other end of answerPartRequest.
-func parsePartAnswer(answer []byte, err error) ([]byte, error) {
+// encodeAnswer returns 1 and data, or 0 and the text of err.
+func encodeAnswer(data []byte, err error) []byte {
+	if err != nil {
+		return append([]byte{0}, err.Error()...)
+	}
+	return append([]byte{1}, data...)
+}
+
+// parseAnswer undoes encodeAnswer, unless the request has failed with err.
+func parseAnswer(answer []byte, err error) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
 	reader := wire.NewReader(answer)
 	if !reader.ReadBool() {
-		return nil, fmt.Errorf("%w: %s", errPeerRefused, reader.ReadRest())
+		return nil, fmt.Errorf("the node answered: %s", reader.ReadRest())
 	}
 	return reader.ReadRest(), nil
 }
+
+func newFetchLimiter() *rate.Limiter { return rate.NewLimiter(fetchBytesPerSecond, 2*store.PartBytes) }
 
 // fileFetcher copies from the peers the sealed files that a node lacks, one at a time.
 type fileFetcher struct {
@@ -71,6 +73,8 @@ type fileFetcher struct {
 	peers map[string]config.Node
 	// retryTimes holds, by site, the monotonic time of the next attempt after a failed one.
 	retryTimes map[string]time.Duration
+	// restoreSources holds the backup directories that have the files of a restore, until the node lacks none.
+	restoreSources []string
 }
 
 func (n *Node) runFileFetcher() {
@@ -80,19 +84,35 @@ func (n *Node) runFileFetcher() {
 		cancel()
 	})
 	fetcher := fileFetcher{
-		node: n, limiter: rate.NewLimiter(fetchBytesPerSecond, 2*store.PartBytes), peers: map[string]config.Node{},
+		node: n, limiter: newFetchLimiter(), peers: map[string]config.Node{},
 		retryTimes: map[string]time.Duration{},
 	}
+	var err error
+	if fetcher.restoreSources, err = readRestoreSources(n.options.DataDirectory); err != nil {
+		n.options.Logger.Error("the backup directories of the last restore are unknown", "error", err)
+	}
 	for ; ctx.Err() == nil; clock.Sleep(ctx, fetchInterval) {
-		for _, peer := range n.GetTopology().Nodes {
-			fetcher.peers[peer.Name] = peer
+		fetcher.fetchSites(ctx)
+	}
+}
+
+func (f *fileFetcher) fetchSites(ctx context.Context) {
+	n := f.node
+	for _, peer := range n.GetTopology().Nodes {
+		f.peers[peer.Name] = peer
+	}
+	delete(f.peers, n.options.Name)
+	isComplete := true
+	for _, group := range n.listGroups() {
+		if group.CountLackingFiles() > 0 && clock.Now() >= f.retryTimes[group.site] {
+			f.fetchSite(ctx, group)
 		}
-		delete(fetcher.peers, n.options.Name)
-		for _, group := range n.listGroups() {
-			if group.CountLackingFiles() > 0 && clock.Now() >= fetcher.retryTimes[group.site] {
-				fetcher.fetchSite(ctx, group)
-			}
-		}
+		isComplete = isComplete && group.CountLackingFiles() == 0
+	}
+	if isComplete && ctx.Err() == nil && len(f.restoreSources) > 0 {
+		n.options.Logger.Info("all restored history is copied from the backup")
+		f.restoreSources = nil
+		_ = removeRestoreSources(n.options.DataDirectory) // the next start repeats it
 	}
 }
 
@@ -135,11 +155,21 @@ func (f *fileFetcher) listSources(site string) (sources []config.Node) {
 	return sources
 }
 
-// fetchFile tries each of sources, and removes those that do not answer.
+// fetchFile tries the restore's backups, and then each of sources. It removes those that do not answer.
 func (f *fileFetcher) fetchFile(ctx context.Context, site, name string, sources *[]config.Node) error {
-	result := fmt.Errorf("fetch %s", name)
+	result, files := fmt.Errorf("fetch %s", name), f.node.disk.GetSealedFiles(site)
+	for _, path := range f.restoreSources {
+		err := files.Fetch(name, func(name string, offset int64) ([]byte, error) {
+			part, err := BackupDirectory{Path: path}.getFiles(site).ReadPart(name, offset)
+			return part, errors.Join(err, f.limiter.WaitN(ctx, len(part)))
+		})
+		if err == nil {
+			return nil
+		}
+		result = fmt.Errorf("%w; from the backup: %w", result, err)
+	}
 	for _, peer := range slices.Clone(*sources) {
-		err := f.node.disk.GetSealedFiles(site).Fetch(name, func(name string, offset int64) ([]byte, error) {
+		err := files.Fetch(name, func(name string, offset int64) ([]byte, error) {
 			ctx, cancel := context.WithTimeout(ctx, partTimeout)
 			defer cancel()
 			answer, err := f.node.ask(ctx, peer, appendPartRequest(site, name, offset))
@@ -148,7 +178,7 @@ func (f *fileFetcher) fetchFile(ctx context.Context, site, name string, sources 
 			} else {
 				err = f.limiter.WaitN(ctx, len(answer))
 			}
-			return parsePartAnswer(answer, err)
+			return parseAnswer(answer, err)
 		})
 		if err == nil {
 			return nil

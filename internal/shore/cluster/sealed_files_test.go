@@ -128,8 +128,7 @@ func TestBackupCarriesSealedFilesIntoANewCluster(t *testing.T) {
 	expect.Must(FetchBackup(t.Context(), source.Credential, source.Topology.Nodes[1].PeerAddress, &backup))
 
 	c := newTestCluster(t, 3)
-	_, _, err := RestoreBackup(c.options[0].DataDirectory, clustertest.GetNodeName(0), c.options[0].Topology, &backup)
-	expect.NoError(t, err)
+	expect.Must(c.restore(0, BackupFile{&backup}))
 	c.start(0, 1, 2)
 	c.waitForLeader()
 	for index := range c.nodes {

@@ -3,14 +3,12 @@ package store
 import (
 	"errors"
 	"maps"
-	"os"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // tableManifest is the first byte, after the Store's prefix, of the keys that list sealed files.
@@ -24,11 +22,7 @@ type SealedOptions struct {
 	// DB and Prefix are those of the Store.
 	DB     pebble.Reader
 	Prefix []byte
-	FS     vfs.FS
-	// Directory and its parent are created with the first file.
-	Directory string
-	// MinFreeBytes is the disk space below which no file is written.
-	MinFreeBytes uint64
+	SealedDirectory
 	// ReadSnapshotIndex returns the log index of the snapshot from which a restart would apply entries again. Whatever
 	// is written to DB afterwards is durable only if that snapshot is.
 	ReadSnapshotIndex func() (uint64, error)
@@ -59,6 +53,12 @@ type SealedFiles struct {
 func NewSealedFiles(options SealedOptions) *SealedFiles {
 	f := &SealedFiles{SealedOptions: options, damaged: map[string]bool{}, pins: map[uint64]bool{}}
 	f.lacking.Store(new([]string))
+	f.afterPublish = func(name string) error {
+		return f.change(func() error {
+			delete(f.damaged, name)
+			return nil
+		})
+	}
 	return f
 }
 
@@ -75,8 +75,6 @@ func ParseManifestKey(key []byte) (name string, isManifestKey bool) {
 	return string(key[1:]), true
 }
 
-func (f *SealedFiles) getPath(name string) string { return f.FS.PathJoin(f.Directory, name) }
-
 // ListManifest returns the sorted names of the listed files.
 func (f *SealedFiles) ListManifest() (names []string, err error) {
 	prefix := f.GetManifestKey("")
@@ -88,16 +86,6 @@ func (f *SealedFiles) ListManifest() (names []string, err error) {
 		names = append(names, string(iterator.Key()[len(prefix):]))
 	}
 	return names, iterator.Close()
-}
-
-// ListDirectory returns the sorted names in the directory, listed or not.
-func (f *SealedFiles) ListDirectory() ([]string, error) {
-	names, err := f.FS.List(f.Directory)
-	if errors.Is(err, os.ErrNotExist) {
-		return nil, nil
-	}
-	slices.Sort(names)
-	return names, err
 }
 
 func containsName(sortedNames []string, name string) bool {
@@ -222,13 +210,4 @@ func (f *SealedFiles) RemoveAll() error {
 		clear(f.damaged)
 		return f.FS.RemoveAll(f.Directory)
 	})
-}
-
-// SyncDirectory makes the names in the directory at path durable.
-func SyncDirectory(fs vfs.FS, path string) error {
-	directory, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }

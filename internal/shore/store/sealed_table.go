@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"regexp"
 	"slices"
 	"syscall"
 
@@ -31,54 +30,8 @@ const (
 	writebackBytes = 1 << 20
 )
 
-var namePattern = regexp.MustCompile(`^[0-9a-z-]{1,100}\.sst$`)
-
 // ErrFileUnavailable means that this replica's copy of a sealed file is missing or damaged. Another's can be intact.
 var ErrFileUnavailable = errors.New("this replica lacks a file of sealed history")
-
-// ErrNoSpace means that the disk has less than SealedOptions.MinFreeBytes free.
-var ErrNoSpace = errors.New("the disk has no space for a file of sealed history")
-
-func checkName(name string) error {
-	if !namePattern.MatchString(name) {
-		return fmt.Errorf("%q is not the name of a sealed file", name)
-	}
-	return nil
-}
-
-// checkSpace returns an ErrNoSpace before a write could stop the node.
-func (f *SealedFiles) checkSpace() error {
-	// A file system in memory has no usage.
-	if usage, err := f.FS.GetDiskUsage(f.Directory); err == nil && usage.AvailBytes < f.MinFreeBytes {
-		return fmt.Errorf("%w: %d MiB are free, and at least %d are needed", ErrNoSpace, usage.AvailBytes>>20,
-			f.MinFreeBytes>>20)
-	}
-	return nil
-}
-
-// prepareFile precedes the creation of the file called name.
-func (f *SealedFiles) prepareFile(name string) error {
-	if err := errors.Join(checkName(name), f.FS.MkdirAll(f.Directory, 0o700)); err != nil {
-		return err
-	}
-	return f.checkSpace()
-}
-
-// publishFile gives the synced and verified file name+suffix its final name, durably.
-func (f *SealedFiles) publishFile(name, suffix string) error {
-	parent := f.FS.PathDir(f.Directory)
-	err := f.FS.Rename(f.getPath(name+suffix), f.getPath(name))
-	for _, path := range []string{f.Directory, parent, f.FS.PathDir(parent)} {
-		err = errors.Join(err, SyncDirectory(f.FS, path))
-	}
-	if err != nil {
-		return err
-	}
-	return f.change(func() error {
-		delete(f.damaged, name)
-		return nil
-	})
-}
 
 // Write creates the file called name from the pairs that fill adds in ascending order of their keys, which start with a
 // byte above 0 and of which none is a prefix of another. It returns once the file is durable and has been read back.

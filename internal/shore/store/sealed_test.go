@@ -18,7 +18,9 @@ func newTestFiles(t *testing.T) (*SealedFiles, *pebble.DB) {
 	fs := vfs.NewMem()
 	db := expect.Must(pebble.Open("db", &pebble.Options{FS: fs}))
 	t.Cleanup(func() { expect.NoError(t, db.Close()) })
-	files := NewSealedFiles(SealedOptions{DB: db, Prefix: []byte("site/"), FS: fs, Directory: "sealed/site"})
+	files := NewSealedFiles(SealedOptions{
+		DB: db, Prefix: []byte("site/"), SealedDirectory: SealedDirectory{FS: fs, Directory: "sealed/site"},
+	})
 	expect.NoError(t, errors.Join(db.Set(files.GetManifestKey(testName), nil, nil), files.Refresh()))
 	return files, db
 }

@@ -1,9 +1,12 @@
 package twin
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
 	"math"
 	"math/rand/v2"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -41,7 +44,8 @@ func newSealingFixture(t testing.TB, fs vfs.FS, options Options) *sealingFixture
 
 func (f *sealingFixture) addSealedFiles() {
 	f.files = store.NewSealedFiles(store.SealedOptions{
-		DB: f.store.DB, Prefix: f.store.Prefix, FS: f.fs, Directory: "sealed/site",
+		DB: f.store.DB, Prefix: f.store.Prefix,
+		SealedDirectory:   store.SealedDirectory{FS: f.fs, Directory: "sealed/site"},
 		ReadSnapshotIndex: func() (uint64, error) { return f.snapshotIndex, nil },
 	})
 	f.store.Sealed = f.files
@@ -148,6 +152,57 @@ func TestHistoryOfAnEarlierReleaseIsSealedIntoTheSameFiles(t *testing.T) {
 	expect.Equal(t, "keys of frames", upgraded.countKeys("f"), 0)
 	expect.Equal(t, "files", upgraded.listFiles(), current.listFiles())
 	expect.Equal(t, "reads", upgraded.hashReads(), expected)
+}
+
+// The files hold snapshots and Stores as earlier releases wrote them, with their codec versions and checksums.
+func TestStoresOfEarlierReleasesReadTheSameOnceSealed(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"unweighted_rollups", "pending_rows"} {
+		var stored struct {
+			Snapshot []byte
+			Store    [][2][]byte
+		}
+		expect.NoError(t, json.Unmarshal(expect.Must(os.ReadFile("testdata/"+name+".json")), &stored))
+		f := newSealingFixture(t, vfs.NewMem(), Options{PartitionLength: time.Minute})
+		for _, pair := range stored.Store {
+			expect.NoError(t, f.store.DB.Set(pair[0], pair[1], nil))
+		}
+		f.restoreSnapshot(stored.Snapshot)
+		f.index, f.nowMs = f.site.index, f.site.timeMs
+		f.endSegments()
+		device := f.site.ListRecordedDevices()[0]
+		channel := device.Schema.Channels[0].Name
+		expectedSamples, expectedGaps := f.readHistory(device.Name, channel, 0, math.MaxInt64)
+		f.seal()
+		samples, gaps := f.readHistory(device.Name, channel, 0, math.MaxInt64)
+		expect.Equal(t, "there are samples", len(samples) > 0, true)
+		expect.Equal(t, "samples", samples, expectedSamples)
+		expect.Equal(t, "gaps", gaps, expectedGaps)
+		expect.Equal(t, "keys of frames", f.countKeys("f"), 0)
+	}
+}
+
+func TestSealingStepsBackOverABadCheckpoint(t *testing.T) {
+	t.Parallel()
+	f := newSealingFixture(t, vfs.NewMem(), Options{PartitionLength: 15 * time.Minute})
+	live := f.addDevice("a").startSegment(schema.High, false)
+	f.runLive(live, hourMs/2)
+	f.seal()
+	f.runLive(live, hourMs/2)
+	endMs := f.nowMs
+	f.endSegments()
+	iterator, damagedCount := expect.Must(f.store.DB.NewIter(nil)), 0
+	for iterator.SeekGE(f.store.NewKey('f')); bytes.HasPrefix(iterator.Key(), f.store.NewKey('f')); iterator.Next() {
+		if value := iterator.Value(); bytes.HasSuffix(iterator.Key(), make([]byte, 4)) {
+			expect.NoError(t, f.store.DB.Set(iterator.Key(), value[:len(value)-1], nil))
+			damagedCount++
+		}
+	}
+	expect.NoError(t, iterator.Close())
+	expect.Equal(t, "several checkpoints are bad", damagedCount > 3, true)
+	f.seal()
+	expect.Equal(t, "keys of frames", f.countKeys("f"), 0)
+	f.expectCompleteHistory(startMs, endMs, 0.02)
 }
 
 func TestBackfillIntoASealedRangeAddsAFile(t *testing.T) {

@@ -2,10 +2,8 @@ package storage
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -13,33 +11,25 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinsync.example/twinsync/internal/base/wire"
-	"twinsync.example/twinsync/internal/shore/store"
 )
 
 // tableBytes is the size at which a staged table ends.
 const tableBytes = 64 << 20
 
-// nextChunkKinds holds the kinds of chunk that can follow each kind, or start a stream.
-var nextChunkKinds = [...][]byte{
-	0: {chunkHeader}, chunkHeader: {chunkState}, chunkState: {chunkState, chunkPairs},
-	chunkPairs: {chunkPairs, chunkFile, chunkEnd}, chunkFile: {chunkFile, chunkEnd},
-}
-
 // Import stages an Export's chunks in files. Nothing changes for the site until Install, and a
 // restart deletes the staged files. Sealed files go to their final names, where no manifest lists them yet.
 type Import struct {
+	ChunkReader
 	// Site and Snapshot are set by the first chunk.
 	Site     string
 	Snapshot Snapshot
 
 	disk     *Disk
-	kind     byte   // of the previous chunk
-	count    uint64 // of the chunks written
 	state    vfs.File
 	table    *sstable.Writer
 	tableIDs []uint64
-	// awaitedFiles holds the sealed files that the pairs list and no chunk has brought.
-	awaitedFiles []string
+	// copiedFiles holds the sealed files that are complete.
+	copiedFiles []string
 }
 
 // BeginImport returns an import that expects the first chunk. The caller installs or closes it.
@@ -51,26 +41,8 @@ func (d *Disk) BeginImport() *Import {
 
 // WriteChunk stages the next chunk, and reports whether the import is complete and verified.
 func (i *Import) WriteChunk(chunk []byte) (complete bool, err error) {
-	size := len(chunk) - crc32.Size
-	if size < 0 || crc32.Checksum(chunk[:size], castagnoli) != binary.LittleEndian.Uint32(chunk[size:]) {
-		return false, fmt.Errorf("chunk %d: checksum mismatch", i.count)
-	}
-	reader := wire.NewReader(chunk[:size])
-	reader.ExpectVersion("snapshot chunk", formatVersion)
-	kind, number := reader.ReadUint8(), reader.ReadUvarint()
-	if number != i.count || !slices.Contains(nextChunkKinds[i.kind], kind) {
-		reader.Fail(fmt.Errorf("number %d of kind %d is out of order", number, kind))
-	}
-	err = reader.Err()
-	if err == nil {
-		i.kind = kind
-		err = errors.Join(i.writeBody(reader), reader.Finish())
-	}
-	if err != nil {
-		return false, fmt.Errorf("chunk %d: %w", i.count, err)
-	}
-	i.count++
-	return kind == chunkEnd, nil
+	err = i.readChunk(chunk, i.writeBody)
+	return err == nil && i.IsComplete(), err
 }
 
 func (i *Import) writeBody(reader *wire.Reader) (err error) {
@@ -82,18 +54,14 @@ func (i *Import) writeBody(reader *wire.Reader) (err error) {
 		_, err = i.state.Write(slices.Clone(reader.ReadRest()))
 	case chunkPairs:
 		for prefix := getSitePrefix(keyStore, i.Site); reader.Len() > 0 && err == nil; {
-			key := reader.ReadBytes()
-			if name, isListed := store.ParseManifestKey(key); isListed {
-				i.awaitedFiles = append(i.awaitedFiles, name)
-			}
-			err = i.writePair(slices.Concat(prefix, key), reader.ReadBytes())
+			err = i.writePair(slices.Concat(prefix, reader.ReadBytes()), reader.ReadBytes())
 		}
 	case chunkFile:
 		name, offset := reader.ReadString(), int64(reader.ReadUvarintMax(1<<62))
 		var isComplete bool
 		isComplete, err = i.disk.GetSealedFiles(i.Site).WritePart(name, offset, slices.Clone(reader.ReadRest()))
 		if isComplete {
-			i.awaitedFiles = slices.DeleteFunc(i.awaitedFiles, func(other string) bool { return other == name })
+			i.copiedFiles = append(i.copiedFiles, name)
 		}
 	case chunkEnd:
 		err = i.closeFiles()
@@ -139,7 +107,25 @@ func (i *Import) closeFiles() error {
 }
 
 // ListAwaitedFiles returns the sealed files that the store of a complete import lists, and that it has not brought.
-func (i *Import) ListAwaitedFiles() []string { return i.awaitedFiles }
+func (i *Import) ListAwaitedFiles() []string {
+	return slices.DeleteFunc(slices.Clone(i.FileNames), func(name string) bool {
+		return slices.Contains(i.copiedFiles, name)
+	})
+}
+
+// FetchFiles copies through readPart the awaited files that the disk does not already hold intact.
+func (i *Import) FetchFiles(readPart func(name string, offset int64) ([]byte, error)) error {
+	files := i.disk.GetSealedFiles(i.Site)
+	for _, name := range i.ListAwaitedFiles() {
+		if files.Verify(name) != nil {
+			if err := files.Fetch(name, readPart); err != nil {
+				return fmt.Errorf("copy %s: %w", name, err)
+			}
+		}
+		i.copiedFiles = append(i.copiedFiles, name)
+	}
+	return nil
+}
 
 // Install replaces the site's store atomically, also for concurrent readers. The site's log must have no data; see
 // Log.InstallStore. The caller then resets it to Snapshot.

@@ -17,13 +17,18 @@ func (d *Disk) getSealedDirectory(site string) string {
 	return d.fs.PathJoin(d.directory, sealedName, site)
 }
 
+// GetDirectory returns Options.Directory.
+func (d *Disk) GetDirectory() string { return d.directory }
+
 // GetSealedFiles returns the sealed files of site. It may run on any goroutine.
 func (d *Disk) GetSealedFiles(site string) *store.SealedFiles {
 	files, found := d.sealedFiles.Load(site)
 	if !found {
 		files, _ = d.sealedFiles.LoadOrStore(site, store.NewSealedFiles(store.SealedOptions{
-			DB: d.db, Prefix: getSitePrefix(keyStore, site), FS: d.fs, Directory: d.getSealedDirectory(site),
-			MinFreeBytes:      minSealedFreeBytes,
+			DB: d.db, Prefix: getSitePrefix(keyStore, site),
+			SealedDirectory: store.SealedDirectory{
+				FS: d.fs, Directory: d.getSealedDirectory(site), MinFreeBytes: minSealedFreeBytes,
+			},
 			ReadSnapshotIndex: func() (uint64, error) { return d.readSnapshotIndex(site) },
 		}))
 	}

@@ -4,14 +4,16 @@ import (
 	"context"
 	"errors"
 	"io"
+
+	"twinsync.example/twinsync/internal/ops/pki"
 )
 
-// maxRequestBytes limits the argument of Ask.
-const maxRequestBytes = 1 << 10
+// The limits of the argument and of the result of Ask.
+const maxRequestBytes, maxAnswerBytes = 1 << 10, 64 << 20
 
 // Ask returns what Options.Answer makes of request on the node called name, over a connection of its own.
-func (t *Transport) Ask(ctx context.Context, name, address string, request []byte) ([]byte, error) {
-	connection, err := dial(ctx, t.options.Credential, name, address, purposeRequest)
+func Ask(ctx context.Context, credential *pki.Credential, name, address string, request []byte) ([]byte, error) {
+	connection, err := dial(ctx, credential, name, address, purposeRequest)
 	if err != nil {
 		return nil, err
 	}
@@ -21,7 +23,7 @@ func (t *Transport) Ask(ctx context.Context, name, address string, request []byt
 	if err := WriteFrame(connection, request); err != nil {
 		return nil, err
 	}
-	return ReadFrame(connection, t.options.MaxMessageBytes)
+	return ReadFrame(connection, maxAnswerBytes)
 }
 
 func (t *Transport) serveRequest(reader io.Reader, writer io.Writer) error {

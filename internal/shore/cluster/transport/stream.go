@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"net"
 	"time"
@@ -10,6 +12,21 @@ import (
 
 // streamIdleTimeout exceeds the time after which a node with a hung disk stops.
 const streamIdleTimeout = 2 * time.Minute
+
+// OpenNamedStream returns a connection that carries what Options.ServeNamedStream writes for streamName on the node
+// called name.
+func OpenNamedStream(
+	ctx context.Context, credential *pki.Credential, name, address, streamName string,
+) (net.Conn, error) {
+	connection, err := dial(ctx, credential, name, address, purposeNamedStream)
+	if err != nil {
+		return nil, err
+	}
+	if err := WriteFrame(connection, []byte(streamName)); err != nil {
+		return nil, errors.Join(err, connection.Close())
+	}
+	return streamReader{connection, streamIdleTimeout}, nil
+}
 
 // streamWriter fails once the credential of the stream's reader is revoked.
 type streamWriter struct {

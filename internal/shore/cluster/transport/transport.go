@@ -26,10 +26,11 @@ import (
 
 // The first byte of a connection.
 const (
-	purposeBulk    = 1
-	purposeStream  = 2
-	purposeRequest = 3
-	purposeOrdered = 4
+	purposeBulk        = 1
+	purposeStream      = 2
+	purposeRequest     = 3
+	purposeOrdered     = 4
+	purposeNamedStream = 5
 )
 
 const (
@@ -57,6 +58,8 @@ type Options struct {
 	Disconnect func(name string)
 	// ServeStream answers a connection from OpenStream.
 	ServeStream func(context.Context, io.Writer) error
+	// ServeNamedStream answers a connection from OpenNamedStream.
+	ServeNamedStream func(ctx context.Context, streamName string, writer io.Writer) error
 	// Answer returns the result of a peer's Ask.
 	Answer func(request []byte) ([]byte, error)
 }
@@ -142,6 +145,14 @@ func (t *Transport) serveConnection(raw net.Conn) error {
 	case purposeRequest:
 		_ = raw.SetDeadline(time.Now().Add(streamIdleTimeout))
 		return errors.Join(t.serveRequest(reader, connection), connection.Close())
+	case purposeNamedStream:
+		_ = raw.SetReadDeadline(time.Now().Add(streamIdleTimeout))
+		streamName, err := ReadFrame(reader, maxRequestBytes)
+		if err == nil {
+			writer := streamWriter{connection, t.options.Credential, remote}
+			err = t.options.ServeNamedStream(ctx, string(streamName), writer)
+		}
+		return errors.Join(err, connection.Close())
 	case purposeStream:
 		writer := streamWriter{connection, t.options.Credential, remote}
 		return errors.Join(t.options.ServeStream(ctx, writer), connection.Close())

@@ -1,0 +1,194 @@
+package cluster
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinsync.example/twinsync/internal/protocol/topology"
+	"twinsync.example/twinsync/internal/shore/cluster/storage"
+	"twinsync.example/twinsync/internal/shore/store"
+)
+
+const (
+	sitesDirectoryName, catalogDirectoryName = "sites", "catalog"
+	checkpointTimeLayout                     = "20060102T150405.000Z"
+)
+
+var checkpointPattern = regexp.MustCompile(`^(\d{8}T\d{6}\.\d{3}Z)-([0-9a-f]{16})\.backup$`)
+
+// BackupDirectory holds backups of all sites. Each site has a subdirectory with its sealed files, which its checkpoints
+// share.
+type BackupDirectory struct {
+	Path string
+	// Before, unless it is zero, hides the checkpoints from that time on from a restore.
+	Before time.Time
+	// DefersFiles makes a restore leave the sealed files to the node, which copies and verifies them while it serves.
+	DefersFiles bool
+}
+
+// Checkpoint is a backup of one site without its sealed files.
+type Checkpoint struct {
+	Site, Path string
+	Time       time.Time
+	// Epoch is the site's, in hexadecimal.
+	Epoch string
+}
+
+func (d BackupDirectory) getFiles(site string) *store.SealedDirectory {
+	path := filepath.Join(d.Path, sitesDirectoryName, site)
+	if site == topology.CatalogName {
+		path = filepath.Join(d.Path, catalogDirectoryName)
+	}
+	return &store.SealedDirectory{FS: vfs.Default, Directory: path, MinFreeBytes: 2 * minFreeBytes}
+}
+
+// listCheckpoints returns the checkpoints of site, the oldest first.
+func (d BackupDirectory) listCheckpoints(site string) (checkpoints []Checkpoint, _ error) {
+	files := d.getFiles(site)
+	names, err := files.ListDirectory()
+	for _, name := range names {
+		if match := checkpointPattern.FindStringSubmatch(name); match != nil {
+			takenAt, parseErr := time.Parse(checkpointTimeLayout, match[1])
+			checkpoints = append(checkpoints, Checkpoint{site, filepath.Join(files.Directory, name), takenAt, match[2]})
+			err = errors.Join(err, parseErr)
+		}
+	}
+	return checkpoints, err
+}
+
+// ListCheckpoints returns the checkpoints of each site that has any, the oldest first. The catalog counts as a site.
+func (d BackupDirectory) ListCheckpoints() (bySite [][]Checkpoint, _ error) {
+	sites, err := vfs.Default.List(filepath.Join(d.Path, sitesDirectoryName))
+	if err != nil {
+		return nil, fmt.Errorf("%s is not a backup directory: %w", d.Path, err)
+	}
+	slices.Sort(sites)
+	for _, site := range append(sites, topology.CatalogName) {
+		checkpoints, err := d.listCheckpoints(site)
+		if err != nil {
+			return nil, err
+		} else if len(checkpoints) > 0 {
+			bySite = append(bySite, checkpoints)
+		}
+	}
+	if len(bySite) == 0 {
+		return nil, fmt.Errorf("%s holds no complete backup of a site", d.Path)
+	}
+	return bySite, nil
+}
+
+// SelectCheckpoints returns those that a restore uses: the newest of each site.
+func (d BackupDirectory) SelectCheckpoints() (selected []Checkpoint, _ error) {
+	bySite, err := d.ListCheckpoints()
+	for _, checkpoints := range bySite {
+		checkpoints = slices.DeleteFunc(checkpoints, func(checkpoint Checkpoint) bool {
+			return !d.Before.IsZero() && !checkpoint.Time.Before(d.Before)
+		})
+		selected = append(selected, checkpoints[max(len(checkpoints)-1, 0):]...)
+	}
+	return selected, err
+}
+
+// read passes the checkpoint's chunks to handleChunk.
+func (c Checkpoint) read(handleChunk func([]byte) error) error {
+	file, err := os.Open(c.Path)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(readSiteBackup(file, c.Site, handleChunk), file.Close()); err != nil {
+		return fmt.Errorf("%s: %w", c.Path, err)
+	}
+	return nil
+}
+
+// readSiteBackup passes the chunks of a backup of site alone to handleChunk.
+func readSiteBackup(reader io.Reader, site string, handleChunk func([]byte) error) error {
+	isFirst := true
+	return readBackup(bufio.NewReader(reader), ignoreOmission, func(chunk []byte) error {
+		if found, _ := storage.ParseChunkSite(chunk); isFirst && found != site {
+			return fmt.Errorf("the backup is of site %q, not of %q", found, site)
+		}
+		isFirst = false
+		return handleChunk(chunk)
+	})
+}
+
+// listChunkFiles checks the chunks of one site that readChunks supplies, and returns the sealed files that they list.
+func listChunkFiles(readChunks func(handleChunk func([]byte) error) error) ([]string, error) {
+	var chunks storage.ChunkReader
+	err := readChunks(chunks.CheckChunk)
+	if err == nil && !chunks.IsComplete() {
+		err = errEndsInsideSite
+	}
+	return chunks.FileNames, err
+}
+
+// Verify checks every checksum of one site's checkpoints and of their files. It passes each checkpoint to report, with
+// the number of its files and the reasons why it cannot be restored.
+func (d BackupDirectory) Verify(checkpoints []Checkpoint, report func(_ Checkpoint, fileCount int, _ error)) {
+	fileErrors := map[string]error{}
+	for _, checkpoint := range checkpoints {
+		names, err := listChunkFiles(checkpoint.read)
+		for _, name := range names {
+			if _, isVerified := fileErrors[name]; !isVerified {
+				path := filepath.Join(filepath.Dir(checkpoint.Path), name)
+				fileErrors[name] = store.VerifyFile(vfs.Default, path, name)
+			}
+			err = errors.Join(err, fileErrors[name])
+		}
+		report(checkpoint, len(names), err)
+	}
+}
+
+// stage implements Backup.
+func (d BackupDirectory) stage(
+	disk *storage.Disk, isSelected func(site string) bool,
+) (imports []*storage.Import, _ error) {
+	checkpoints, err := d.SelectCheckpoints()
+	if err != nil {
+		return nil, err
+	}
+	for _, checkpoint := range checkpoints {
+		if !isSelected(checkpoint.Site) {
+			continue
+		}
+		staged := disk.BeginImport()
+		err := checkpoint.read(func(chunk []byte) error {
+			_, err := staged.WriteChunk(chunk)
+			return err
+		})
+		if err == nil && !staged.IsComplete() {
+			err = errEndsInsideSite
+		}
+		if err == nil {
+			err = d.stageFiles(disk, staged)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("load the backup of site %s: %w", checkpoint.Site, err)
+		}
+		imports = append(imports, staged)
+	}
+	return imports, nil
+}
+
+func (d BackupDirectory) stageFiles(disk *storage.Disk, staged *storage.Import) error {
+	files := d.getFiles(staged.Site)
+	if !d.DefersFiles {
+		return staged.FetchFiles(files.ReadPart)
+	}
+	for _, name := range staged.FileNames {
+		if _, err := os.Stat(filepath.Join(files.Directory, name)); err != nil {
+			return err
+		}
+	}
+	return addRestoreSource(disk.GetDirectory(), d.Path)
+}

@@ -1,0 +1,67 @@
+package storage
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+
+	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/shore/store"
+)
+
+// nextChunkKinds holds the kinds of chunk that can follow each kind, or start a stream.
+var nextChunkKinds = [...][]byte{
+	0: {chunkHeader}, chunkHeader: {chunkState}, chunkState: {chunkState, chunkPairs},
+	chunkPairs: {chunkPairs, chunkFile, chunkEnd}, chunkFile: {chunkFile, chunkEnd},
+}
+
+// ChunkReader checks the checksums and the order of an Export's chunks. The zero value expects the first.
+type ChunkReader struct {
+	// FileNames holds the sealed files that the pairs so far list.
+	FileNames []string
+
+	kind  byte   // of the previous chunk
+	count uint64 // of the chunks read
+}
+
+// IsComplete reports whether the last chunk was read.
+func (c *ChunkReader) IsComplete() bool { return c.kind == chunkEnd }
+
+// CheckChunk reads the next chunk.
+func (c *ChunkReader) CheckChunk(chunk []byte) error {
+	return c.readChunk(chunk, func(body *wire.Reader) error {
+		body.ReadRest()
+		return nil
+	})
+}
+
+// readChunk passes the body of the next chunk, which is of c.kind, to readBody.
+func (c *ChunkReader) readChunk(chunk []byte, readBody func(*wire.Reader) error) error {
+	size := len(chunk) - crc32.Size
+	if size < 0 || crc32.Checksum(chunk[:size], castagnoli) != binary.LittleEndian.Uint32(chunk[size:]) {
+		return fmt.Errorf("chunk %d: checksum mismatch", c.count)
+	}
+	reader := wire.NewReader(chunk[:size])
+	reader.ExpectVersion("snapshot chunk", formatVersion)
+	kind, number := reader.ReadUint8(), reader.ReadUvarint()
+	if number != c.count || !slices.Contains(nextChunkKinds[c.kind], kind) {
+		reader.Fail(fmt.Errorf("number %d of kind %d is out of order", number, kind))
+	}
+	err := reader.Err()
+	if err == nil {
+		c.kind = kind
+		for pairs := *reader; kind == chunkPairs && pairs.Len() > 0 && pairs.Err() == nil; pairs.ReadBytes() {
+			if name, isListed := store.ParseManifestKey(pairs.ReadBytes()); isListed {
+				c.FileNames = append(c.FileNames, name)
+			}
+		}
+		err = errors.Join(readBody(reader), reader.Finish())
+	}
+	if err != nil {
+		return fmt.Errorf("chunk %d: %w", c.count, err)
+	}
+	c.count++
+	return nil
+}
