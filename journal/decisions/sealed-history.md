@@ -25,3 +25,45 @@ files: a file is a sorted table, and a key's first byte selects its table.
 
 Widened copies that backfill has superseded are kept. Later frames of their segment decode only after them, and dropping one needs a proof
 for each sample that a tighter copy exists. They arise only under overload.
+
+## Measurements
+
+`go test -run '^$' -bench 'Seal$' ./internal/shore/twin` seals two hours of one simulated turbine in fair weather, with the adaptive
+predictor and two rows a frame, and scales the sizes to a day of 600. The machine was a shared 32-core Xeon at a load of 50. Reads are of one
+channel of the `normal` lane. The chosen row has three runs, and the other sealed ones one each.
+
+| Frames are | GB a day | Read a minute, ms | Read an hour, ms |
+| --- | --- | --- | --- |
+| In Pebble | 10.76 | 35 to 46 | 111 to 215 |
+| Sealed with every checkpoint, so only checksums are dropped | 6.35 | 39 | 125 |
+| Sealed with every checksum, so only checkpoints are dropped | 6.98 | 68 | 242 |
+| **Sealed with every third checkpoint** | **3.77** | **75 to 89** | **227 to 259** |
+| Sealed with one checkpoint per chain of 12 | 2.66 | 278 | 549 |
+
+Rollups and the index add 1.32 GB before Pebble compresses them, which gives 5.10 against a target of 5, from 12.1. Every third checkpoint is the
+least loss of speed that comes near the target: it doubles the time of a read, and one per chain would multiply it by five to seven.
+Sealing takes 0.10 to 0.13 cores for 600 turbines, which is one more decoding of every frame. The gain from idle predictors is not measured, since this
+run has no model.
+
+On real processes, with partitions of 40 s, `bench --workload storm-recovery --devices 30 --duration 7m` checked all 10,080,000 readings of history
+without a violation. The three twins made the same six files, one that was deleted came back within 35 s, and two backups ran meanwhile. `high`'s
+p99 was 440 ms. That is one small run without a control, so it does not show that sealing leaves the lag alone at full size.
+
+## What went wrong
+
+- A chain was first one value, and so one block of the table. A test that damaged a block of 1.7 MB took two minutes: Pebble tries every
+  single bit flip in a block whose checksum fails. Values are now stored in pieces of 16 KiB.
+- A crash between the install of a peer's store and the reset of the log used to be harmless, because a store may be ahead of its log. With
+  sealing, the old log can need frames that the new store has released, and the node would stop at every start. The install now
+  records its snapshot in the same ingestion, and a start finishes it.
+- The first simulation of sealing expired no file: its faults, which close the spans, all came after the end of the rollup window. It
+  now fails unless its seeds write, expire and fetch files.
+
+## Backups
+
+A directory that kept only the newest backup could be emptied by its own timer, once three twins were started without data. Checkpoints of
+another epoch are therefore never deleted.
+
+`restore` copies and verifies all files before it installs anything, unless `--defer-history` leaves that to the running twin. Deferring saves
+the copy of 113 of about 150 GB for 30 days, but it is not the default: a twin under systemd cannot read every directory, and a damaged
+backup would be noticed only after the site has started from it. The rest of those bytes are rollups, which each checkpoint repeats.
