@@ -21,6 +21,13 @@ In each case, two executions leave the same bytes on the device and on shore.
 
 `uncertain` is a flag and no fifth reason, because a program that looks for `lost` would take an unknown reason for harmless.
 
+## Open
+
+Seed 78000311 (`TestRowsOfADiskThatIsReplacedTwiceMarkNoDeliveredSample`): the device states 20 rows of a rolled-back start with
+estimated times that overlap the previous start's samples by 1.3 s. Its disk is wiped before it sends them, so shore reports uncertain
+`lost` gaps there. The checker has the same rows 1.9 s later. The rows are really lost. Whether the estimate or the checker's copy
+of it is wrong has not been traced.
+
 ## Limits
 
 | Limit | Reason |
