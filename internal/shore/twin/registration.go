@@ -310,6 +310,8 @@ func (i *ingester) applySchemaUpload(sender *deviceState, channels *schema.Schem
 	i.schemas[channels.Hash] = channels
 	for _, device := range i.devices {
 		if device.isWaitingFor(channels.Hash) {
+			// The queue can hold the registration's last predecessor, after which the device sends no frame.
+			i.workers[0].applyQueue(device)
 			i.answerRegistration(device, *device.waiting, index)
 		}
 	}

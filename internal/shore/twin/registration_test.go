@@ -168,3 +168,25 @@ func TestP4AsOfSurvivesChangedChannelList(t *testing.T) {
 	f.save(third.startSegment(schema.High, false).encodeTimes(startMs + 500))
 	expect.Equal(t, "as-of of a channel that returned", f.getValue("a", "counter").AsOfMs, startMs+900)
 }
+
+func TestRegistrationIsAcceptedWhenItsPredecessorAndAnotherDevicesUploadShareAnEntry(t *testing.T) {
+	f, channels := newFixture(t, Options{}), newTestChannels()
+	follower := f.addDevice("a")
+	segment := follower.startSegment(schema.High, false)
+	lastFrame := segment.encodeTimes(startMs)
+	channels[0].Unit = "changed"
+	uploader := newTestDevice(t, "b", channels)
+	f.apply(uploader.encodeControl(&uploader.register))
+	register := follower.register
+	register.SchemaHash = uploader.schema.Hash
+	register.Predecessors = []protocol.SegmentEnd{{Number: segment.id.Number, NextSequence: 1}}
+	f.apply(follower.encodeControl(&register))
+	output := f.apply(lastFrame, uploader.encodeControl(&protocol.SchemaUpload{Schema: uploader.schema}))
+	var accepted []string
+	for _, reply := range output.Replies {
+		if parseDirective(t, reply).Status == protocol.Accepted {
+			accepted = append(accepted, reply.Device)
+		}
+	}
+	expect.Equal(t, "accepted devices", accepted, []string{"a", "b"})
+}
