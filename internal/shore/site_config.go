@@ -31,7 +31,9 @@ func EncodeSiteConfig(settings *config.Twin, site string) ([]byte, error) {
 	siteConfig := twin.SiteConfig{
 		Revision: settings.Topology.Generation, Gateways: nodes.Gateways, RemovedDevices: settings.RemovedDevices[site],
 		Rules: settings.AlarmRules[site], LagLimits: settings.LagLimits.Resolve(),
-		RetentionMs: settings.Retention.Milliseconds(), IsSigned: settings.GetRevision() != nil,
+		RetentionMs: settings.Retention.Milliseconds(),
+		// No node can get a generation that was set by hand. The twin reports that edit itself.
+		IsSigned: settings.GetRevision() != nil && settings.GetRevision().Number == settings.Topology.Generation,
 	}
 	for _, name := range nodes.Devices {
 		siteConfig.Devices = append(siteConfig.Devices,

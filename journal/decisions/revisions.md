@@ -82,3 +82,10 @@ interrupted run, or with several nodes on one machine. Its test has real nodes, 
 Capabilities and activation at a committed index are not built. Ignoring unknown trailing bytes in today's messages was
 considered as a substitute and rejected: an older replica that ignores a field computes another state, and the length
 checks also detect damage. The next release that changes a protocol must speak this one's too.
+
+## A registration that was never answered
+
+In seed 319 at commit d211fbfe, a device was blind for 33 s after a rollout, until the next election. Its last frame of the former list and
+another device's upload of the new list shared a log entry. The upload answered the waiting registration while that frame
+was still queued, so it seemed to lack a predecessor, and no further frame came to check again. The upload now applies the
+queue first. None of the runs with 600 processes met this; 350 seeds with three turbines did once.
