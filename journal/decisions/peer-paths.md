@@ -81,6 +81,11 @@ The repair has no timer of its own: only an answered probe declares a loss, and 
 At 60 ms it first collapsed for 1.8 s. The cause was above it: a follower repeated all of its pending commands every
 320 ms, on a path that was only late. That timeout now counts only time through which the leader has confirmed everything.
 
+For some time the sessions had no certificate, after a change elsewhere, and TCP worked alone. That showed the repair's
+worth at 600 simulated turbines: `bench --workload gray-peers` was blind for 46 s, long after its 15 s of loss. I blamed
+the thousands of small envelopes that reads cause, each of which takes a datagram, and wrote code to pack them. The
+log's warning named the failed handshake. The packing was dropped without a measurement.
+
 ## Cluster time
 
 A node enters an era only by a reading that is as fast as its path allows. That was 50 ms, and is now also any round trip
