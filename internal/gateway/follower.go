@@ -88,7 +88,12 @@ func (g *Gateway) probeReplicas(next config.Gateway) error {
 	routes := listRoutes(config.ResolveLinks(next.LinkKbps, next.Links), next.Replicas)
 	g.mutex.Lock()
 	keepsSession := slices.ContainsFunc(g.replicas, func(session *replicaSession) bool {
-		return session != nil && session.connection != nil && slices.Contains(routes, session.route) &&
+		// A renamed link keeps its sessions.
+		isKept := func(item route) bool {
+			return item.dscp == session.route.dscp &&
+				item.Endpoint == session.route.Endpoint
+		}
+		return session != nil && session.connection != nil && slices.ContainsFunc(routes, isKept) &&
 			!g.core.IsReplicaSilent(clock.Now(), session.index)
 	})
 	g.mutex.Unlock()

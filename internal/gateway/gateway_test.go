@@ -174,6 +174,9 @@ func TestNamingTheOnlyLinkKeepsItsConnections(t *testing.T) {
 	}
 	before := getConnection()
 	f.settings.LinkKbps, f.settings.Links = 0, []config.Link{{Name: "microwave", RateKbps: 2000}}
+	f.check(f.relay.ChangeConditions([]byte(`{"mtu_bytes": 100}`))) // No handshake passes.
+	f.check(f.gateway.probeReplicas(f.settings))
+	f.check(f.relay.ChangeConditions([]byte(`{"mtu_bytes": 0}`)))
 	f.check(f.gateway.Reload(f.settings))
 	f.expectSaved(stream, reader, 1)
 	expect.Equal(t, "the connection is kept", getConnection() == before, true)

@@ -140,6 +140,14 @@ func TestGatewaysOfferNoBetterLinkInAFaultOfBoth(t *testing.T) {
 	}
 }
 
+func TestStandbyGatewayIsNoAlternativeJustAfterItsSwitchOfLinks(t *testing.T) {
+	t.Parallel()
+	s := newSiteWithBackup(t, satellite, 0, ampleBudget)
+	s.setPrimaryDown(true)
+	s.runUntil(10*time.Second, s.cores[1].sender.IsMetered)
+	expect.Equal(t, "is disturbed", s.cores[1].sender.IsDisturbed(s.now), true)
+}
+
 func TestSiteStaysOnTheBackupWhileThePrimaryFlaps(t *testing.T) {
 	t.Parallel()
 	s := newSiteWithBackup(t, satellite, 0, ampleBudget)

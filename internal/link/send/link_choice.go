@@ -96,6 +96,8 @@ func (s *Sender) activateLink(now time.Duration, next *uplink) {
 	if next.primary.replica.Ready {
 		next.progressTime = max(next.progressTime, next.expectationTime)
 	}
+	// The other gateway's frames are late after the same switch, which its devices must not blame on it.
+	next.disturbances.record(now)
 	s.active, s.alternativeTime, s.otherCapacityKbps = next, 0, 0
 	previous.isBypassed, previous.rankExpiry = false, now+rankMemory
 	for _, item := range slices.Concat(previous.paths, next.paths) {
