@@ -274,12 +274,17 @@ func (s *Sender) updateLane(now time.Duration, l *lane) {
 		}
 		return
 	}
+	awaitsLowerLanes := l.priority == schema.High && l.isSheddingUnannounced() && !s.areLowerLanesAnnounced()
+	if awaitsLowerLanes && l.isLive && !l.buffer.isFull() {
+		// The lower lanes can have a long backlog. High keeps its rows meanwhile, so that its shedding can be undone.
+		return
+	}
 	if l.allocation.Shed && l.isLive {
 		l.suspend(schema.SkipShedding)
 	} else if !l.allocation.Shed && !l.isLive && !s.resumeEarlierScope(now, l) {
 		s.resume(now, l)
 	}
-	if l.priority == schema.High && l.isSheddingUnannounced() && !s.areLowerLanesAnnounced() {
+	if awaitsLowerLanes {
 		return
 	}
 	// Shore must learn of a resumption or the end of decimation although the lane has no new row.

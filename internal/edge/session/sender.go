@@ -269,8 +269,8 @@ func (s *Sender) handleHeartbeat(now time.Duration, wallMs int64, heartbeat *lan
 			s.confirmControl(saved.NextSequence)
 		}
 	}
-	// High has already skipped rows, so its shedding is announced before any lane resumes.
-	isAllocationFixed := s.lanes[schema.High].isSheddingUnannounced()
+	// Once High has skipped rows, its shedding is announced before any lane resumes.
+	isAllocationFixed := s.lanes[schema.High].isSheddingUnannounced() && !s.lanes[schema.High].isLive
 	for priority, allocation := range heartbeat.Allocations {
 		l := &s.lanes[priority]
 		if !isAllocationFixed {
