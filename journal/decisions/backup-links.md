@@ -71,7 +71,7 @@ One run each, cold, with the backup at 1% loss.
 | --- | --- |
 | 24 turbines; the primary is cut, with a backup of 64 kbps and 600 ms | Never blind; `high` 100% fresh and unflagged |
 | 600 turbines in fair weather, with a checksum per frame | Blind for 5.1 s |
-| 600 turbines, cut at the storm's peak, with shared checksums | CUTRESULT |
+| 600 turbines, cut at the storm's peak, with shared checksums | Blind for 4.4 s |
 | Back on the primary after an outage of 30 s | 11 s |
 | `storm-fade` with a backup of 128 kbps and 50 ms | `high` 100% fresh; the backup carried 91 kB |
 
@@ -82,5 +82,5 @@ At the storm's peak, 4% of the `high` lanes at first stayed stale for 30 s. I gu
 gateway, which was wrong. They had been shed for under a second, and a device then froze its allocation until the shedding of its
 other lanes was saved, behind 110 kB of backlog. `high` now keeps its rows while it waits for that, so the shedding can be undone.
 
-A cold storm needs more than 64 kbps. `normal` and `low` are stale for about 30 s after such a cut, and without parity each loss makes
+These runs precede parity. A cold storm needs more than 64 kbps. `normal` and `low` are stale for about 30 s after such a cut, and without parity each loss makes
 some of `high` stale, because no repair over 600 ms is in time.

@@ -42,6 +42,8 @@ clock's uncertainty leave only 0.2 s of the limit. Without copies, every loss wo
 
 ## What the changes exposed
 
+Shorter acknowledgements moved the losses of a download test, whose rate step had to fall to 1.5.
+
 Sharing on a free link lets one diverged device fail a block of many frames. That paused all local repairs of decoders; see
 [mass divergence](mass-divergence.md).
 
