@@ -490,3 +490,5 @@ Neither version of the checker noticed an as-of floor that is 10 s too high, in 
 | 294100e4 | The checks of skips and windows, and the draw of a backup's source, pass over a replica that lacks sealed files. | No earlier test seals, and a run must end with none lacking. |
 | e69c76fb | A new test of restarts sends SIGTERM before it closes a device's input. | The other order exits with status 1 by design. The check of history is the same. |
 | 963c77b7 | The comparison of a restored decoder skips the last frame's omissions, as it does its rows. | Every frame sets them anew. Without the skip only the new test of event rows differs, and in that field. |
+| d63b8d93 | The test of the order of shedding announcements has its short case at a round trip plus 400 ms, instead of 200 ms. | `high` now skips nothing in 200 ms, so it has nothing to announce. A new test keeps that duration, and requires no skip, no announcement and complete history. It fails with the former product code. |
+| 7c0d5e4e | The bench runs fleets, and its point readers use the Go client there and across zones. | Read only, and only its readers and its comparison of history: a single site on a LAN keeps the same checks and timeouts. |
