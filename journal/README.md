@@ -10,8 +10,12 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [Notifying of every raise](decisions/alarm-notification.md)
 - [Alarms in the order of positions](decisions/alarm-order.md)
 - [Alarms](decisions/alarms.md)
+- [Backlogs that made other lanes stale](decisions/allocator-backlogs.md)
 - [A memory budget for the API](decisions/api-memory.md)
 - [Reads of many values, point reads and forwarding](decisions/api-reads.md)
+- [As-of times across a restore that sets cluster time back](decisions/as-of-floor.md)
+- [Several links per site](decisions/backup-links.md)
+- [Calendar windows and their pages](decisions/calendar-windows.md)
 - [Suggesting bounds, and the cost of a channel](decisions/choosing-bounds.md)
 - [Cluster time](decisions/cluster-time.md)
 - [Look-ahead without a model](decisions/codec-cold-look-ahead.md)
@@ -23,7 +27,9 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [Timestamps per channel](decisions/codec-timestamps.md)
 - [The trained predictor](decisions/codec-trained-model.md)
 - [`probe URL` proposes, and the device only executes](decisions/commissioning.md)
+- [Computed channels run on the device](decisions/computed-channels.md)
 - [The unit of a threshold](decisions/condition-units.md)
+- [A crash while another twin is down](decisions/crash-during-maintenance.md)
 - [Figures that equal their data](decisions/dashboard-figures.md)
 - [The dashboard's structure, and rows that never move](decisions/dashboard-structure.md)
 - [The dashboard's trend, and what long ranges hid](decisions/dashboard-trend.md)
@@ -36,7 +42,9 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [What the spool records as saved](decisions/device-spool.md)
 - [Corrupt and slow disks](decisions/disk-faults.md)
 - [Epochs and the refill from spools](decisions/epochs.md)
+- [Expired channel lists](decisions/expired-channel-lists.md)
 - [Field sources: what silence means, and whose clock counts](decisions/field-sources.md)
+- [Answers for many sites](decisions/fleet-answers.md)
 - [Fleet health within 1 kbps](decisions/fleet-health.md)
 - [Running a fleet](decisions/fleet.md)
 - [Leaving a gateway that is cut off](decisions/gateway-choice.md)
@@ -44,6 +52,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A takeover in a fade](decisions/gateway-takeover.md)
 - [Held values are flagged, and disputed instead of retracted](decisions/held-and-disputed.md)
 - [History layout: frames, checkpoints and what a snapshot holds](decisions/history-layout.md)
+- [Idle sites](decisions/idle-sites.md)
 - [One reader, and what to do with text that has two readings](decisions/input-reader.md)
 - [Isolation between sites](decisions/isolation.md)
 - [JSON has a declared mapping](decisions/json-mapping.md)
@@ -54,11 +63,16 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [Directives apart from acknowledgements](decisions/link-downlink.md)
 - [Link format: what to number, and what a frame's header may cost](decisions/link-format.md)
 - [Path MTU, and NAT rebinding](decisions/link-mtu.md)
+- [Bytes that bought nothing](decisions/link-overhead.md)
 - [Repair: retransmission, copies or parity](decisions/link-repair.md)
+- [Reads across zones, and without a quorum](decisions/local-reads.md)
+- [Keeping `high` current without a downlink](decisions/lost-downlink.md)
+- [Many devices that diverge at once](decisions/mass-divergence.md)
 - [Saving and delivering a trained model](decisions/model-delivery.md)
 - [Training without an operator](decisions/model-training.md)
 - [A model that follows the weather](decisions/model-weather.md)
 - [MQTT: a persistent session for timestamps, and a clean one for the rest](decisions/mqtt-sessions.md)
+- [Impairing the paths between any two nodes](decisions/network-emulation.md)
 - [An OPC UA subscription outlives the connection and the process](decisions/opcua-session-recovery.md)
 - [Verifying each entry with a peer](decisions/output-verification.md)
 - [The allocator: when to widen](decisions/overload-allocator.md): **superseded** by [One feasibility test for every overload step](decisions/overload-feasibility.md).
@@ -66,6 +80,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [One feasibility test for every overload step](decisions/overload-feasibility.md)
 - [Late encoding](decisions/overload-late-encoding.md)
 - [The gap to real processes, the cliff, and oscillation](decisions/overload-stability.md)
+- [Paths between twins](decisions/peer-paths.md)
 - [Decimation on shore: flags, watched conditions and pending history](decisions/pending-history.md): **superseded** by [Positions](decisions/row-positions.md).
 - [What a PromQL sample means](decisions/prometheus-api.md)
 - [What became of the third release's exceptions to its promises](decisions/promise-exceptions.md)
@@ -78,21 +93,25 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [Several readings with one timestamp](decisions/repeated-timestamps.md)
 - [Recovery of a replica whose disk may be old](decisions/replica-recovery.md)
 - [Log, snapshots and transfer](decisions/replica-storage.md)
+- [Signed revisions, the catalog and rollouts](decisions/revisions.md)
 - [Positions: counting the rows that shore lacks](decisions/row-positions.md): **superseded** by [Gaps from what the device states](decisions/stated-gaps.md).
 - [Each reading has one revision of its rule](decisions/rule-revisions.md)
 - [Typos, reloads and alerts](decisions/safe-changes.md)
 - [The scan assembler](decisions/scan-assembler.md): **superseded** by [held values are flagged](decisions/held-and-disputed.md), for the rules of holding and correction.
+- [Sealed history: files per partition, and recovery by difference](decisions/sealed-history.md)
 - [Checksums and lengths shared by a block](decisions/shared-checksums.md)
 - [The order of shedding announcements](decisions/shedding-order.md)
 - [The seeded simulation](decisions/simulation.md)
 - [One configuration in each site's log](decisions/site-config.md)
 - [The parts of a site's state machine](decisions/site-parts.md)
+- [The cost of a slow stream](decisions/slow-streams.md)
 - [Backfill for Sparkplug hosts](decisions/sparkplug-backfill.md)
 - [The Sparkplug B publisher](decisions/sparkplug-publisher.md)
 - [What the spool knows after a disk fault](decisions/spool-durability.md)
 - [What the spool knows about rows that it lacks](decisions/spool-extents.md)
 - [Gaps from what the device states](decisions/stated-gaps.md)
 - [Subscriptions: fan-out, resumption and ageing](decisions/subscriptions.md)
+- [Lowering the survival link rate](decisions/survival-rate.md)
 - [Where a time resolution lives](decisions/time-resolution.md)
 - [The apply path](decisions/twin-apply.md)
 - [Means, completeness and gaps](decisions/window-means.md)
@@ -113,6 +132,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [Link rates when readings arrive on change](measurements/delivery-on-change.md)
 - [The cost of 600 devices on one machine](measurements/device-runtime.md)
 - [Figures of the first release](measurements/first-release-figures.md)
+- [The first runs of a whole fleet](measurements/fleet-baseline.md)
 - [The runs behind the sizing tables](measurements/fleet-runs.md)
 - [Stalls of a node with ten sites](measurements/fleet-stalls.md)
 - [The gateway on a machine that is short of CPU](measurements/gateway-runtime.md)
@@ -150,7 +170,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [Chatter absorbed a raise after a quiet minute](bugs/alarms/alarm-chatter-hides-raise-after-quiet-minute.md)
 - [A raise that was dated back before its silencing needed no acknowledgement](bugs/alarms/alarm-corrected-raise-before-silencing-needs-no-acknowledgement.md)
 - [One dead connection stopped all notifications](bugs/alarms/alarm-dead-https-connection-stops-notifications.md)
-- [A raise between decimated samples kept the value of the earlier one](bugs/alarms/alarm-decimated-delayed-raise-has-wrong-value.md)
+- [A raise between decimated samples had the value of the earlier one](bugs/alarms/alarm-decimated-delayed-raise-has-wrong-value.md)
 - [Of several raises, only the last reached Alertmanager](bugs/alarms/alarm-earlier-raises-never-notify.md)
 - [A reading in transit reversed an edit](bugs/alarms/alarm-edit-after-restart-repeats-raise.md)
 - [A rule's edit applied to earlier readings](bugs/alarms/alarm-edit-applies-to-earlier-readings.md)

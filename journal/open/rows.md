@@ -28,6 +28,9 @@ estimated times that overlap the previous start's samples by 1.3 s. Its disk is 
 `lost` gaps there. The checker has the same rows 1.9 s later. The rows are really lost. Whether the estimate or the checker's copy
 of it is wrong has not been traced.
 
+Seen once in three runs on real processes, and not traced: after a restore and a clean restart of a device, 18 rows read `no_data`
+instead of `pending`. The final history had them.
+
 ## Limits
 
 | Limit | Reason |
