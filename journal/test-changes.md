@@ -498,3 +498,19 @@ Neither version of the checker noticed an as-of floor that is 10 s too high, in 
 The simulation's timing changed, so 500105 and 504057 no longer catch that bug, and `TestSimulationFindsPlantedBugs` failed. Seed 602494
 is added to the fixed list: it passes, and fails with the bug planted. No seed was removed. The search for it found ten seeds that fail
 without the bug, which are now expected failures. This is stricter, and was not reviewed by another.
+
+## A second review of f2ab972c to dfd16591
+
+This review is independent and model-made. It read every changed line of the commits that the reviews above do not name. The experiments ran on
+dfd16591.
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| dfd16591 | Adds seed 602494, and ten expected failures. | Stricter. With "ignore a checkpoint" planted, 602494 is the only fixed alarm seed that fails. The expected failures accept any error, so they would hide a further violation. |
+| 7a7f4991 | The simulated reader reads without a barrier a third as often, which the message does not say. | **Weaker**, and the old test was not wrong; accepted. The old interval still passes all 27 seeds of `TestRandomFaults -seeds 20`, so no failure is hidden. A replica that ignores the client's position fails the same 26 seeds with either. |
+| aaad42cc | The rollouts of `TestRolloutOfEveryBoundBlindsNobody` are at 2 and 15 s of 30, instead of 5 and 25 s of 40. | As strict: the assertions are the same, and the old timing passes too. |
+| 00087763 | The simulated reader ages values by the upper bound of cluster time. | As strict: the API does the same. Those 27 seeds pass with the old time too. |
+| a1201b05 | A slow site may take 16 and 11 kbps, instead of 17 and 12. | Stricter. |
+| 77d91206, 1087282d, e2afd098, 57a4c5e4, 7d8e5da5 | Add two seeds, a restore from a directory, a model check and a kind of fault. | Stricter. The new fault has its own test, so earlier seeds keep their draws. |
+| 24ad9fa8, b57333fc, 0b4e5984, 2ad75e5b, 924b3c70, 2191421e | The simulation gains impaired paths, the blind time and rollouts. | As strict: each is off in earlier scenarios, and draws nothing there. The drain also waits for rollouts. Read only. |
+| 051d77b9, 8ac06056, 90478766, 0c4a7f80, 16f5e8d5 | Follow a signature and a setting's short form, drop a log line, and reformat. | No check changed. |
