@@ -168,6 +168,13 @@ func (c *Client) ListSites(ctx context.Context) ([]*apiv1.Site, error) {
 	return response.GetSites(), err
 }
 
+// ListLabels returns the labels of the planned devices that patterns select, or of all if there is no pattern.
+func (c *Client) ListLabels(ctx context.Context, patterns ...string) ([]*apiv1.DeviceLabels, error) {
+	response, err := send(ctx, c, failover.SilenceTimeout, failover.Stub.ListLabels,
+		&apiv1.ListLabelsRequest{Streams: patterns})
+	return response.GetDevices(), err
+}
+
 // GetStatus returns one replica's state for each site that matches site; "" matches all.
 // To see one particular replica, use a Client with only its URL.
 func (c *Client) GetStatus(ctx context.Context, site string) ([]*apiv1.SiteStatus, error) {

@@ -257,13 +257,27 @@ func newConditionHandler(site string, deliver func(*ConditionUpdate) error) site
 
 // GetAggregate returns the bounded sum, mean, minimum and maximum of streams with one unit.
 func (c *Client) GetAggregate(ctx context.Context, patterns ...string) (*apiv1.GetAggregateResponse, error) {
+	return c.GetGroupedAggregate(ctx, nil, patterns...)
+}
+
+// GetGroupedAggregate is GetAggregate with a group for each combination of the labels in groupBy, which can include
+// "site" and "device".
+func (c *Client) GetGroupedAggregate(
+	ctx context.Context, groupBy []string, patterns ...string,
+) (*apiv1.GetAggregateResponse, error) {
 	sentAt := clock.GetElapsed()
-	response, err := call(ctx, c, failover.Stub.GetAggregate, &apiv1.GetAggregateRequest{Streams: patterns},
-		patterns...)
-	if response.GetFreshFor() != nil {
-		// The members age on their way here, as a Value does.
-		addDelay(sentAt, &response.MaxAge, &response.FreshFor)
-		response.Stale = response.Stale || response.FreshFor.AsDuration() == 0
+	response, err := call(ctx, c, failover.Stub.GetAggregate,
+		&apiv1.GetAggregateRequest{Streams: patterns, GroupBy: groupBy}, patterns...)
+	// The members age on their way here, as a Value does.
+	addAge := func(aggregate *apiv1.GetAggregateResponse) {
+		if aggregate.GetFreshFor() != nil {
+			addDelay(sentAt, &aggregate.MaxAge, &aggregate.FreshFor)
+			aggregate.Stale = aggregate.Stale || aggregate.FreshFor.AsDuration() == 0
+		}
+	}
+	addAge(response)
+	for _, group := range response.GetGroups() {
+		addAge(group.Aggregate)
 	}
 	return response, checkComplete(response, err)
 }

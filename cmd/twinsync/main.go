@@ -71,6 +71,7 @@ func newRootCommand() *cobra.Command {
 		newSimulateDevicesCommand(),
 		newSparkplugCommand(),
 		newStatusCommand(),
+		newStreamsCommand(),
 		newTwinCommand(),
 		newWatchCommand(),
 	)

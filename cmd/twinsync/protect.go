@@ -40,14 +40,18 @@ func newConditionCommand() *cobra.Command {
 }
 
 func newAggregateCommand() *cobra.Command {
-	return attachReader(&cobra.Command{
+	var groupBy []string
+	command := attachReader(&cobra.Command{
 		Use: "aggregate PATTERN...", Short: "Print the bounded sum, mean, minimum and maximum of streams",
 		Args: cobra.MinimumNArgs(1),
 	}, func(r *reader) error {
-		aggregate, err := r.client.GetAggregate(r.ctx, r.arguments...)
+		aggregate, err := r.client.GetGroupedAggregate(r.ctx, groupBy, r.arguments...)
 		r.printer.PrintAggregate(aggregate)
 		return err
 	})
+	command.Flags().StringSliceVar(&groupBy, "by", nil,
+		"also print a row for each value of these labels, or site or device")
+	return command
 }
 
 func newGuardCommand() *cobra.Command {

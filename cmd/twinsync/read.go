@@ -169,3 +169,14 @@ func isTerminal(stream any) bool {
 	file, isFile := stream.(*os.File)
 	return isFile && term.IsTerminal(int(file.Fd()))
 }
+
+func newStreamsCommand() *cobra.Command {
+	return attachReader(&cobra.Command{
+		Use: "streams [PATTERN...]", Short: "List streams with their units, labels and descriptions",
+		Example: "  twinsync streams 'fenmark/*{feeder=A}/*_temp'",
+	}, func(r *reader) error {
+		devices, err := r.client.ListStreams(r.ctx, client.Query{Patterns: r.arguments})
+		r.printer.PrintStreams(devices)
+		return err
+	})
+}

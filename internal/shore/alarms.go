@@ -3,8 +3,10 @@ package shore
 import (
 	"context"
 	"math"
+	"sync/atomic"
 	"time"
 
+	"twinsync.example/twinsync/internal/schema/label"
 	"twinsync.example/twinsync/internal/shore/alertmanager"
 	"twinsync.example/twinsync/internal/shore/cluster"
 	"twinsync.example/twinsync/internal/shore/twin/alarm"
@@ -12,7 +14,9 @@ import (
 
 // startNotifiers posts the alarms of a replica's site, until ctx ends.
 func (n *Node) startNotifiers(ctx context.Context, group *cluster.Group) {
-	source := alarmSource{Group: group, isRemoved: func() bool { return !n.isSitePlanned(group.Site()) }}
+	source := alarmSource{
+		Group: group, isRemoved: func() bool { return !n.isSitePlanned(group.Site()) }, labels: &n.labels,
+	}
 	for _, settings := range n.settings.Alertmanagers {
 		notifier := alertmanager.NewNotifier(group.Site(), source, settings, n.alertMetrics, n.logger)
 		n.workers.Go(func() { notifier.Run(ctx) })
@@ -23,7 +27,10 @@ func (n *Node) startNotifiers(ctx context.Context, group *cluster.Group) {
 type alarmSource struct {
 	*cluster.Group
 	isRemoved func() bool
+	labels    *atomic.Pointer[label.Index]
 }
+
+func (s alarmSource) GetLabels() *label.Site { return s.labels.Load().GetSite(s.Site()) }
 
 // removedSiteView stands for the alarms of a site that has left the plan, which nobody can acknowledge.
 var removedSiteView = new(alarm.View)

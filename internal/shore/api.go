@@ -71,6 +71,7 @@ func (n *Node) startAPI(settings config.Twin) error {
 		Authority:     n.credential,
 		ToleratesStop: n.toleratesStop,
 		Tokens:        n.selectValidTokens(settings.Tokens),
+		Labels:        *n.labels.Load(),
 		MemoryBytes:   settings.APIMemoryMiB << 20,
 		Fallback:      dashboard.NewHandler(settings.DemoURL),
 		Logger:        n.logger,

@@ -18,6 +18,7 @@ import (
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/ops/pki"
 	"twinsync.example/twinsync/internal/protocol/topology"
+	"twinsync.example/twinsync/internal/schema/label"
 	"twinsync.example/twinsync/internal/shore/alertmanager"
 	"twinsync.example/twinsync/internal/shore/api"
 	"twinsync.example/twinsync/internal/shore/catalog"
@@ -52,6 +53,7 @@ type Node struct {
 	startGate      startGate
 	// inForce holds the settings of the last reload or revision.
 	inForce atomic.Pointer[config.Twin]
+	labels  atomic.Pointer[label.Index]
 	served  atomic.Pointer[servedRevision]
 	// plannedConfigs holds, by site, what the settings of the last reload give.
 	plannedConfigs atomic.Pointer[map[string]*plannedConfig]
@@ -78,6 +80,7 @@ func StartOnFS(settings config.Twin, fs vfs.FS, logger *slog.Logger) (*Node, err
 		return nil, err
 	}
 	n.inForce.Store(&settings)
+	n.labels.Store(new(settings.BuildLabelIndex(nil)))
 	n.follower = config.NewFollower(settings, config.FollowerOptions[config.Twin]{
 		Apply: n.applySettings, Revoke: n.revoke, Report: n.setServedRevision, Logger: logger,
 	})
@@ -218,12 +221,14 @@ func (n *Node) applySettings(settings config.Twin) (restartKeys []string, _ erro
 	defer saveRevoked()
 	n.setPlannedConfigs(&settings)
 	n.api.SetTokens(n.selectValidTokens(settings.Tokens))
+	n.labels.Store(new(settings.BuildLabelIndex(*n.labels.Load())))
+	n.api.SetLabels(*n.labels.Load())
 	n.setAPICredential(credential)
 	completeListen(&settings, n.credential.Node)
 	n.inForce.Store(&settings)
 	return config.ListRestartKeys(n.settings, settings, "topology", "tokens",
 		"revoked", "planned", "removed_devices", "alarm_rules", "lag_limits", "api_certificate", "retention",
-		"alarm_retention"), nil
+		"alarm_retention", "descriptions"), nil
 }
 
 // InjectDivergence corrupts a predictor of device on this node alone, in every site that has it.

@@ -500,7 +500,9 @@ func (x *WatchConditionResponse) GetEvents() []*ConditionResult {
 type GetAggregateRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The streams must share one unit and one period.
-	Streams       []string `protobuf:"bytes,1,rep,name=streams,proto3" json:"streams,omitempty"`
+	Streams []string `protobuf:"bytes,1,rep,name=streams,proto3" json:"streams,omitempty"`
+	// Names of labels, or site or device. The reply then also has an aggregate for each combination of their values.
+	GroupBy       []string `protobuf:"bytes,2,rep,name=group_by,json=groupBy,proto3" json:"group_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -542,6 +544,68 @@ func (x *GetAggregateRequest) GetStreams() []string {
 	return nil
 }
 
+func (x *GetAggregateRequest) GetGroupBy() []string {
+	if x != nil {
+		return x.GroupBy
+	}
+	return nil
+}
+
+// AggregateGroup is the aggregate of the devices that share the values of the labels in group_by.
+type AggregateGroup struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A label that the devices lack is empty.
+	Labels map[string]string `protobuf:"bytes,1,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// It is stale while any site is unavailable, unless group_by has site.
+	Aggregate     *GetAggregateResponse `protobuf:"bytes,2,opt,name=aggregate,proto3" json:"aggregate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AggregateGroup) Reset() {
+	*x = AggregateGroup{}
+	mi := &file_twinsync_v1_protection_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AggregateGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AggregateGroup) ProtoMessage() {}
+
+func (x *AggregateGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsync_v1_protection_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AggregateGroup.ProtoReflect.Descriptor instead.
+func (*AggregateGroup) Descriptor() ([]byte, []int) {
+	return file_twinsync_v1_protection_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *AggregateGroup) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *AggregateGroup) GetAggregate() *GetAggregateResponse {
+	if x != nil {
+		return x.Aggregate
+	}
+	return nil
+}
+
 type GetAggregateResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The statistics of the members of good quality, stale ones included. Absent if there are none.
@@ -572,14 +636,16 @@ type GetAggregateResponse struct {
 	// True if the lane of any member in the statistics is decimated.
 	Decimated bool `protobuf:"varint,18,opt,name=decimated,proto3" json:"decimated,omitempty"`
 	// The members in the statistics whose bound is wider than nominal.
-	WidenedCount  uint32 `protobuf:"varint,19,opt,name=widened_count,json=widenedCount,proto3" json:"widened_count,omitempty"`
+	WidenedCount uint32 `protobuf:"varint,19,opt,name=widened_count,json=widenedCount,proto3" json:"widened_count,omitempty"`
+	// Ordered by the values of the labels in group_by.
+	Groups        []*AggregateGroup `protobuf:"bytes,20,rep,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetAggregateResponse) Reset() {
 	*x = GetAggregateResponse{}
-	mi := &file_twinsync_v1_protection_proto_msgTypes[6]
+	mi := &file_twinsync_v1_protection_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +657,7 @@ func (x *GetAggregateResponse) String() string {
 func (*GetAggregateResponse) ProtoMessage() {}
 
 func (x *GetAggregateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_protection_proto_msgTypes[6]
+	mi := &file_twinsync_v1_protection_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +670,7 @@ func (x *GetAggregateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAggregateResponse.ProtoReflect.Descriptor instead.
 func (*GetAggregateResponse) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_protection_proto_rawDescGZIP(), []int{6}
+	return file_twinsync_v1_protection_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetAggregateResponse) GetSum() *Estimate {
@@ -740,6 +806,13 @@ func (x *GetAggregateResponse) GetWidenedCount() uint32 {
 	return 0
 }
 
+func (x *GetAggregateResponse) GetGroups() []*AggregateGroup {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
 type GuardRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The patterns must select one site. They are resolved once, when the request arrives.
@@ -754,7 +827,7 @@ type GuardRequest struct {
 
 func (x *GuardRequest) Reset() {
 	*x = GuardRequest{}
-	mi := &file_twinsync_v1_protection_proto_msgTypes[7]
+	mi := &file_twinsync_v1_protection_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +839,7 @@ func (x *GuardRequest) String() string {
 func (*GuardRequest) ProtoMessage() {}
 
 func (x *GuardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_protection_proto_msgTypes[7]
+	mi := &file_twinsync_v1_protection_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +852,7 @@ func (x *GuardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuardRequest.ProtoReflect.Descriptor instead.
 func (*GuardRequest) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_protection_proto_rawDescGZIP(), []int{7}
+	return file_twinsync_v1_protection_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GuardRequest) GetStreams() []string {
@@ -812,7 +885,7 @@ type GuardResponse struct {
 
 func (x *GuardResponse) Reset() {
 	*x = GuardResponse{}
-	mi := &file_twinsync_v1_protection_proto_msgTypes[8]
+	mi := &file_twinsync_v1_protection_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +897,7 @@ func (x *GuardResponse) String() string {
 func (*GuardResponse) ProtoMessage() {}
 
 func (x *GuardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_protection_proto_msgTypes[8]
+	mi := &file_twinsync_v1_protection_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +910,7 @@ func (x *GuardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuardResponse.ProtoReflect.Descriptor instead.
 func (*GuardResponse) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_protection_proto_rawDescGZIP(), []int{8}
+	return file_twinsync_v1_protection_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GuardResponse) GetStreamCount() uint32 {
@@ -862,7 +935,7 @@ type Guard struct {
 
 func (x *Guard) Reset() {
 	*x = Guard{}
-	mi := &file_twinsync_v1_protection_proto_msgTypes[9]
+	mi := &file_twinsync_v1_protection_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +947,7 @@ func (x *Guard) String() string {
 func (*Guard) ProtoMessage() {}
 
 func (x *Guard) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_protection_proto_msgTypes[9]
+	mi := &file_twinsync_v1_protection_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +960,7 @@ func (x *Guard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guard.ProtoReflect.Descriptor instead.
 func (*Guard) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_protection_proto_rawDescGZIP(), []int{9}
+	return file_twinsync_v1_protection_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Guard) GetStream() string {
@@ -928,7 +1001,7 @@ type ListGuardsRequest struct {
 
 func (x *ListGuardsRequest) Reset() {
 	*x = ListGuardsRequest{}
-	mi := &file_twinsync_v1_protection_proto_msgTypes[10]
+	mi := &file_twinsync_v1_protection_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1013,7 @@ func (x *ListGuardsRequest) String() string {
 func (*ListGuardsRequest) ProtoMessage() {}
 
 func (x *ListGuardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_protection_proto_msgTypes[10]
+	mi := &file_twinsync_v1_protection_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1026,7 @@ func (x *ListGuardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGuardsRequest.ProtoReflect.Descriptor instead.
 func (*ListGuardsRequest) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_protection_proto_rawDescGZIP(), []int{10}
+	return file_twinsync_v1_protection_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListGuardsRequest) GetStreams() []string {
@@ -973,7 +1046,7 @@ type ListGuardsResponse struct {
 
 func (x *ListGuardsResponse) Reset() {
 	*x = ListGuardsResponse{}
-	mi := &file_twinsync_v1_protection_proto_msgTypes[11]
+	mi := &file_twinsync_v1_protection_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -985,7 +1058,7 @@ func (x *ListGuardsResponse) String() string {
 func (*ListGuardsResponse) ProtoMessage() {}
 
 func (x *ListGuardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_protection_proto_msgTypes[11]
+	mi := &file_twinsync_v1_protection_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -998,7 +1071,7 @@ func (x *ListGuardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGuardsResponse.ProtoReflect.Descriptor instead.
 func (*ListGuardsResponse) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_protection_proto_rawDescGZIP(), []int{11}
+	return file_twinsync_v1_protection_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListGuardsResponse) GetGuards() []*Guard {
@@ -1030,7 +1103,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_twinsync_v1_protection_proto_msgTypes[12]
+	mi := &file_twinsync_v1_protection_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1115,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_protection_proto_msgTypes[12]
+	mi := &file_twinsync_v1_protection_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1128,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_protection_proto_rawDescGZIP(), []int{12}
+	return file_twinsync_v1_protection_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Lease) GetId() string {
@@ -1108,7 +1181,7 @@ type RequestLeaseRequest struct {
 
 func (x *RequestLeaseRequest) Reset() {
 	*x = RequestLeaseRequest{}
-	mi := &file_twinsync_v1_protection_proto_msgTypes[13]
+	mi := &file_twinsync_v1_protection_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1193,7 @@ func (x *RequestLeaseRequest) String() string {
 func (*RequestLeaseRequest) ProtoMessage() {}
 
 func (x *RequestLeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_protection_proto_msgTypes[13]
+	mi := &file_twinsync_v1_protection_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1206,7 @@ func (x *RequestLeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestLeaseRequest.ProtoReflect.Descriptor instead.
 func (*RequestLeaseRequest) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_protection_proto_rawDescGZIP(), []int{13}
+	return file_twinsync_v1_protection_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RequestLeaseRequest) GetStreams() []string {
@@ -1173,7 +1246,7 @@ type RequestLeaseResponse struct {
 
 func (x *RequestLeaseResponse) Reset() {
 	*x = RequestLeaseResponse{}
-	mi := &file_twinsync_v1_protection_proto_msgTypes[14]
+	mi := &file_twinsync_v1_protection_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1258,7 @@ func (x *RequestLeaseResponse) String() string {
 func (*RequestLeaseResponse) ProtoMessage() {}
 
 func (x *RequestLeaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_protection_proto_msgTypes[14]
+	mi := &file_twinsync_v1_protection_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1271,7 @@ func (x *RequestLeaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestLeaseResponse.ProtoReflect.Descriptor instead.
 func (*RequestLeaseResponse) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_protection_proto_rawDescGZIP(), []int{14}
+	return file_twinsync_v1_protection_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RequestLeaseResponse) GetLease() *Lease {
@@ -1220,7 +1293,7 @@ type ReleaseLeaseRequest struct {
 
 func (x *ReleaseLeaseRequest) Reset() {
 	*x = ReleaseLeaseRequest{}
-	mi := &file_twinsync_v1_protection_proto_msgTypes[15]
+	mi := &file_twinsync_v1_protection_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1305,7 @@ func (x *ReleaseLeaseRequest) String() string {
 func (*ReleaseLeaseRequest) ProtoMessage() {}
 
 func (x *ReleaseLeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_protection_proto_msgTypes[15]
+	mi := &file_twinsync_v1_protection_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1318,7 @@ func (x *ReleaseLeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseLeaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseLeaseRequest) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_protection_proto_rawDescGZIP(), []int{15}
+	return file_twinsync_v1_protection_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReleaseLeaseRequest) GetId() string {
@@ -1270,7 +1343,7 @@ type ReleaseLeaseResponse struct {
 
 func (x *ReleaseLeaseResponse) Reset() {
 	*x = ReleaseLeaseResponse{}
-	mi := &file_twinsync_v1_protection_proto_msgTypes[16]
+	mi := &file_twinsync_v1_protection_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1355,7 @@ func (x *ReleaseLeaseResponse) String() string {
 func (*ReleaseLeaseResponse) ProtoMessage() {}
 
 func (x *ReleaseLeaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_protection_proto_msgTypes[16]
+	mi := &file_twinsync_v1_protection_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1368,7 @@ func (x *ReleaseLeaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseLeaseResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseLeaseResponse) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_protection_proto_rawDescGZIP(), []int{16}
+	return file_twinsync_v1_protection_proto_rawDescGZIP(), []int{17}
 }
 
 type ListLeasesRequest struct {
@@ -1308,7 +1381,7 @@ type ListLeasesRequest struct {
 
 func (x *ListLeasesRequest) Reset() {
 	*x = ListLeasesRequest{}
-	mi := &file_twinsync_v1_protection_proto_msgTypes[17]
+	mi := &file_twinsync_v1_protection_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1393,7 @@ func (x *ListLeasesRequest) String() string {
 func (*ListLeasesRequest) ProtoMessage() {}
 
 func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_protection_proto_msgTypes[17]
+	mi := &file_twinsync_v1_protection_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1406,7 @@ func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesRequest.ProtoReflect.Descriptor instead.
 func (*ListLeasesRequest) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_protection_proto_rawDescGZIP(), []int{17}
+	return file_twinsync_v1_protection_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListLeasesRequest) GetSite() string {
@@ -1353,7 +1426,7 @@ type ListLeasesResponse struct {
 
 func (x *ListLeasesResponse) Reset() {
 	*x = ListLeasesResponse{}
-	mi := &file_twinsync_v1_protection_proto_msgTypes[18]
+	mi := &file_twinsync_v1_protection_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1365,7 +1438,7 @@ func (x *ListLeasesResponse) String() string {
 func (*ListLeasesResponse) ProtoMessage() {}
 
 func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_protection_proto_msgTypes[18]
+	mi := &file_twinsync_v1_protection_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1378,7 +1451,7 @@ func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesResponse.ProtoReflect.Descriptor instead.
 func (*ListLeasesResponse) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_protection_proto_rawDescGZIP(), []int{18}
+	return file_twinsync_v1_protection_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListLeasesResponse) GetLeases() []*Lease {
@@ -1417,9 +1490,16 @@ const file_twinsync_v1_protection_proto_rawDesc = "" +
 	"\x10require_measured\x18\x03 \x01(\bR\x0frequireMeasured\"\x81\x01\n" +
 	"\x16WatchConditionResponse\x121\n" +
 	"\bprogress\x18\x01 \x01(\v2\x15.twinsync.v1.ProgressR\bprogress\x124\n" +
-	"\x06events\x18\x02 \x03(\v2\x1c.twinsync.v1.ConditionResultR\x06events\"/\n" +
+	"\x06events\x18\x02 \x03(\v2\x1c.twinsync.v1.ConditionResultR\x06events\"J\n" +
 	"\x13GetAggregateRequest\x12\x18\n" +
-	"\astreams\x18\x01 \x03(\tR\astreams\"\x99\x06\n" +
+	"\astreams\x18\x01 \x03(\tR\astreams\x12\x19\n" +
+	"\bgroup_by\x18\x02 \x03(\tR\agroupBy\"\xcd\x01\n" +
+	"\x0eAggregateGroup\x12?\n" +
+	"\x06labels\x18\x01 \x03(\v2'.twinsync.v1.AggregateGroup.LabelsEntryR\x06labels\x12?\n" +
+	"\taggregate\x18\x02 \x01(\v2!.twinsync.v1.GetAggregateResponseR\taggregate\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xce\x06\n" +
 	"\x14GetAggregateResponse\x12'\n" +
 	"\x03sum\x18\x01 \x01(\v2\x15.twinsync.v1.EstimateR\x03sum\x12)\n" +
 	"\x04mean\x18\x02 \x01(\v2\x15.twinsync.v1.EstimateR\x04mean\x12/\n" +
@@ -1443,7 +1523,8 @@ const file_twinsync_v1_protection_proto_rawDesc = "" +
 	"\tarc_start\x18\x10 \x01(\x01R\barcStart\x12\x17\n" +
 	"\aarc_end\x18\x11 \x01(\x01R\x06arcEnd\x12\x1c\n" +
 	"\tdecimated\x18\x12 \x01(\bR\tdecimated\x12#\n" +
-	"\rwidened_count\x18\x13 \x01(\rR\fwidenedCount\"x\n" +
+	"\rwidened_count\x18\x13 \x01(\rR\fwidenedCount\x123\n" +
+	"\x06groups\x18\x14 \x03(\v2\x1b.twinsync.v1.AggregateGroupR\x06groups\"x\n" +
 	"\fGuardRequest\x12\x18\n" +
 	"\astreams\x18\x01 \x03(\tR\astreams\x12!\n" +
 	"\tthreshold\x18\x02 \x01(\x01H\x00R\tthreshold\x88\x01\x01\x12\x1d\n" +
@@ -1524,7 +1605,7 @@ func file_twinsync_v1_protection_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsync_v1_protection_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_twinsync_v1_protection_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_twinsync_v1_protection_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_twinsync_v1_protection_proto_goTypes = []any{
 	(Truth)(0),                        // 0: twinsync.v1.Truth
 	(Cause)(0),                        // 1: twinsync.v1.Cause
@@ -1535,57 +1616,62 @@ var file_twinsync_v1_protection_proto_goTypes = []any{
 	(*WatchConditionRequest)(nil),     // 6: twinsync.v1.WatchConditionRequest
 	(*WatchConditionResponse)(nil),    // 7: twinsync.v1.WatchConditionResponse
 	(*GetAggregateRequest)(nil),       // 8: twinsync.v1.GetAggregateRequest
-	(*GetAggregateResponse)(nil),      // 9: twinsync.v1.GetAggregateResponse
-	(*GuardRequest)(nil),              // 10: twinsync.v1.GuardRequest
-	(*GuardResponse)(nil),             // 11: twinsync.v1.GuardResponse
-	(*Guard)(nil),                     // 12: twinsync.v1.Guard
-	(*ListGuardsRequest)(nil),         // 13: twinsync.v1.ListGuardsRequest
-	(*ListGuardsResponse)(nil),        // 14: twinsync.v1.ListGuardsResponse
-	(*Lease)(nil),                     // 15: twinsync.v1.Lease
-	(*RequestLeaseRequest)(nil),       // 16: twinsync.v1.RequestLeaseRequest
-	(*RequestLeaseResponse)(nil),      // 17: twinsync.v1.RequestLeaseResponse
-	(*ReleaseLeaseRequest)(nil),       // 18: twinsync.v1.ReleaseLeaseRequest
-	(*ReleaseLeaseResponse)(nil),      // 19: twinsync.v1.ReleaseLeaseResponse
-	(*ListLeasesRequest)(nil),         // 20: twinsync.v1.ListLeasesRequest
-	(*ListLeasesResponse)(nil),        // 21: twinsync.v1.ListLeasesResponse
-	(*Value)(nil),                     // 22: twinsync.v1.Value
-	(*SiteError)(nil),                 // 23: twinsync.v1.SiteError
-	(*Progress)(nil),                  // 24: twinsync.v1.Progress
-	(*Estimate)(nil),                  // 25: twinsync.v1.Estimate
-	(*timestamppb.Timestamp)(nil),     // 26: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),       // 27: google.protobuf.Duration
-	(MeanStatus)(0),                   // 28: twinsync.v1.MeanStatus
+	(*AggregateGroup)(nil),            // 9: twinsync.v1.AggregateGroup
+	(*GetAggregateResponse)(nil),      // 10: twinsync.v1.GetAggregateResponse
+	(*GuardRequest)(nil),              // 11: twinsync.v1.GuardRequest
+	(*GuardResponse)(nil),             // 12: twinsync.v1.GuardResponse
+	(*Guard)(nil),                     // 13: twinsync.v1.Guard
+	(*ListGuardsRequest)(nil),         // 14: twinsync.v1.ListGuardsRequest
+	(*ListGuardsResponse)(nil),        // 15: twinsync.v1.ListGuardsResponse
+	(*Lease)(nil),                     // 16: twinsync.v1.Lease
+	(*RequestLeaseRequest)(nil),       // 17: twinsync.v1.RequestLeaseRequest
+	(*RequestLeaseResponse)(nil),      // 18: twinsync.v1.RequestLeaseResponse
+	(*ReleaseLeaseRequest)(nil),       // 19: twinsync.v1.ReleaseLeaseRequest
+	(*ReleaseLeaseResponse)(nil),      // 20: twinsync.v1.ReleaseLeaseResponse
+	(*ListLeasesRequest)(nil),         // 21: twinsync.v1.ListLeasesRequest
+	(*ListLeasesResponse)(nil),        // 22: twinsync.v1.ListLeasesResponse
+	nil,                               // 23: twinsync.v1.AggregateGroup.LabelsEntry
+	(*Value)(nil),                     // 24: twinsync.v1.Value
+	(*SiteError)(nil),                 // 25: twinsync.v1.SiteError
+	(*Progress)(nil),                  // 26: twinsync.v1.Progress
+	(*Estimate)(nil),                  // 27: twinsync.v1.Estimate
+	(*timestamppb.Timestamp)(nil),     // 28: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),       // 29: google.protobuf.Duration
+	(MeanStatus)(0),                   // 30: twinsync.v1.MeanStatus
 }
 var file_twinsync_v1_protection_proto_depIdxs = []int32{
 	0,  // 0: twinsync.v1.ConditionResult.truth:type_name -> twinsync.v1.Truth
 	1,  // 1: twinsync.v1.ConditionResult.cause:type_name -> twinsync.v1.Cause
-	22, // 2: twinsync.v1.ConditionResult.value:type_name -> twinsync.v1.Value
+	24, // 2: twinsync.v1.ConditionResult.value:type_name -> twinsync.v1.Value
 	3,  // 3: twinsync.v1.EvaluateConditionResponse.results:type_name -> twinsync.v1.ConditionResult
-	23, // 4: twinsync.v1.EvaluateConditionResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	24, // 5: twinsync.v1.WatchConditionResponse.progress:type_name -> twinsync.v1.Progress
+	25, // 4: twinsync.v1.EvaluateConditionResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	26, // 5: twinsync.v1.WatchConditionResponse.progress:type_name -> twinsync.v1.Progress
 	3,  // 6: twinsync.v1.WatchConditionResponse.events:type_name -> twinsync.v1.ConditionResult
-	25, // 7: twinsync.v1.GetAggregateResponse.sum:type_name -> twinsync.v1.Estimate
-	25, // 8: twinsync.v1.GetAggregateResponse.mean:type_name -> twinsync.v1.Estimate
-	25, // 9: twinsync.v1.GetAggregateResponse.minimum:type_name -> twinsync.v1.Estimate
-	25, // 10: twinsync.v1.GetAggregateResponse.maximum:type_name -> twinsync.v1.Estimate
-	26, // 11: twinsync.v1.GetAggregateResponse.oldest_as_of:type_name -> google.protobuf.Timestamp
-	27, // 12: twinsync.v1.GetAggregateResponse.max_age:type_name -> google.protobuf.Duration
-	23, // 13: twinsync.v1.GetAggregateResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	27, // 14: twinsync.v1.GetAggregateResponse.fresh_for:type_name -> google.protobuf.Duration
-	28, // 15: twinsync.v1.GetAggregateResponse.mean_status:type_name -> twinsync.v1.MeanStatus
-	12, // 16: twinsync.v1.ListGuardsResponse.guards:type_name -> twinsync.v1.Guard
-	23, // 17: twinsync.v1.ListGuardsResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	26, // 18: twinsync.v1.Lease.expiry:type_name -> google.protobuf.Timestamp
-	2,  // 19: twinsync.v1.Lease.state:type_name -> twinsync.v1.LeaseState
-	27, // 20: twinsync.v1.RequestLeaseRequest.duration:type_name -> google.protobuf.Duration
-	15, // 21: twinsync.v1.RequestLeaseResponse.lease:type_name -> twinsync.v1.Lease
-	15, // 22: twinsync.v1.ListLeasesResponse.leases:type_name -> twinsync.v1.Lease
-	23, // 23: twinsync.v1.ListLeasesResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	23, // 7: twinsync.v1.AggregateGroup.labels:type_name -> twinsync.v1.AggregateGroup.LabelsEntry
+	10, // 8: twinsync.v1.AggregateGroup.aggregate:type_name -> twinsync.v1.GetAggregateResponse
+	27, // 9: twinsync.v1.GetAggregateResponse.sum:type_name -> twinsync.v1.Estimate
+	27, // 10: twinsync.v1.GetAggregateResponse.mean:type_name -> twinsync.v1.Estimate
+	27, // 11: twinsync.v1.GetAggregateResponse.minimum:type_name -> twinsync.v1.Estimate
+	27, // 12: twinsync.v1.GetAggregateResponse.maximum:type_name -> twinsync.v1.Estimate
+	28, // 13: twinsync.v1.GetAggregateResponse.oldest_as_of:type_name -> google.protobuf.Timestamp
+	29, // 14: twinsync.v1.GetAggregateResponse.max_age:type_name -> google.protobuf.Duration
+	25, // 15: twinsync.v1.GetAggregateResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	29, // 16: twinsync.v1.GetAggregateResponse.fresh_for:type_name -> google.protobuf.Duration
+	30, // 17: twinsync.v1.GetAggregateResponse.mean_status:type_name -> twinsync.v1.MeanStatus
+	9,  // 18: twinsync.v1.GetAggregateResponse.groups:type_name -> twinsync.v1.AggregateGroup
+	13, // 19: twinsync.v1.ListGuardsResponse.guards:type_name -> twinsync.v1.Guard
+	25, // 20: twinsync.v1.ListGuardsResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	28, // 21: twinsync.v1.Lease.expiry:type_name -> google.protobuf.Timestamp
+	2,  // 22: twinsync.v1.Lease.state:type_name -> twinsync.v1.LeaseState
+	29, // 23: twinsync.v1.RequestLeaseRequest.duration:type_name -> google.protobuf.Duration
+	16, // 24: twinsync.v1.RequestLeaseResponse.lease:type_name -> twinsync.v1.Lease
+	16, // 25: twinsync.v1.ListLeasesResponse.leases:type_name -> twinsync.v1.Lease
+	25, // 26: twinsync.v1.ListLeasesResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_twinsync_v1_protection_proto_init() }
@@ -1596,14 +1682,14 @@ func file_twinsync_v1_protection_proto_init() {
 	file_twinsync_v1_history_proto_init()
 	file_twinsync_v1_subscription_proto_init()
 	file_twinsync_v1_value_proto_init()
-	file_twinsync_v1_protection_proto_msgTypes[7].OneofWrappers = []any{}
+	file_twinsync_v1_protection_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsync_v1_protection_proto_rawDesc), len(file_twinsync_v1_protection_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -24,7 +24,7 @@ var File_twinsync_v1_service_proto protoreflect.FileDescriptor
 
 const file_twinsync_v1_service_proto_rawDesc = "" +
 	"\n" +
-	"\x19twinsync/v1/service.proto\x12\vtwinsync.v1\x1a\x17twinsync/v1/alarm.proto\x1a\x1etwinsync/v1/announcement.proto\x1a\x16twinsync/v1/cost.proto\x1a\x18twinsync/v1/health.proto\x1a\x19twinsync/v1/history.proto\x1a\x1ctwinsync/v1/protection.proto\x1a\x18twinsync/v1/status.proto\x1a\x17twinsync/v1/steps.proto\x1a\x1etwinsync/v1/subscription.proto\x1a\x17twinsync/v1/value.proto2\xaa\x15\n" +
+	"\x19twinsync/v1/service.proto\x12\vtwinsync.v1\x1a\x17twinsync/v1/alarm.proto\x1a\x1etwinsync/v1/announcement.proto\x1a\x16twinsync/v1/cost.proto\x1a\x18twinsync/v1/health.proto\x1a\x19twinsync/v1/history.proto\x1a\x17twinsync/v1/label.proto\x1a\x1ctwinsync/v1/protection.proto\x1a\x18twinsync/v1/status.proto\x1a\x17twinsync/v1/steps.proto\x1a\x1etwinsync/v1/subscription.proto\x1a\x17twinsync/v1/value.proto2\xf9\x15\n" +
 	"\vTwinService\x12J\n" +
 	"\tGetValues\x12\x1d.twinsync.v1.GetValuesRequest\x1a\x1e.twinsync.v1.GetValuesResponse\x12N\n" +
 	"\vGetSnapshot\x12\x1d.twinsync.v1.GetValuesRequest\x1a .twinsync.v1.GetSnapshotResponse\x12L\n" +
@@ -59,7 +59,9 @@ const file_twinsync_v1_service_proto_rawDesc = "" +
 	"\vWatchAlarms\x12\x1f.twinsync.v1.WatchAlarmsRequest\x1a .twinsync.v1.WatchAlarmsResponse0\x01\x12S\n" +
 	"\fUpdateAlarms\x12 .twinsync.v1.UpdateAlarmsRequest\x1a!.twinsync.v1.UpdateAlarmsResponse\x12\\\n" +
 	"\x0fListAlarmEvents\x12#.twinsync.v1.ListAlarmEventsRequest\x1a$.twinsync.v1.ListAlarmEventsResponse\x12J\n" +
-	"\tListSites\x12\x1d.twinsync.v1.ListSitesRequest\x1a\x1e.twinsync.v1.ListSitesResponse\x12J\n" +
+	"\tListSites\x12\x1d.twinsync.v1.ListSitesRequest\x1a\x1e.twinsync.v1.ListSitesResponse\x12M\n" +
+	"\n" +
+	"ListLabels\x12\x1e.twinsync.v1.ListLabelsRequest\x1a\x1f.twinsync.v1.ListLabelsResponse\x12J\n" +
 	"\tGetStatus\x12\x1d.twinsync.v1.GetStatusRequest\x1a\x1e.twinsync.v1.GetStatusResponse\x12P\n" +
 	"\vGetOverview\x12\x1f.twinsync.v1.GetOverviewRequest\x1a .twinsync.v1.GetOverviewResponse\x12Y\n" +
 	"\x0eGetFleetHealth\x12\".twinsync.v1.GetFleetHealthRequest\x1a#.twinsync.v1.GetFleetHealthResponseB6Z4twinsync.example/twinsync/api/twinsync/v1;twinsyncv1b\x06proto3"
@@ -92,40 +94,42 @@ var file_twinsync_v1_service_proto_goTypes = []any{
 	(*UpdateAlarmsRequest)(nil),           // 24: twinsync.v1.UpdateAlarmsRequest
 	(*ListAlarmEventsRequest)(nil),        // 25: twinsync.v1.ListAlarmEventsRequest
 	(*ListSitesRequest)(nil),              // 26: twinsync.v1.ListSitesRequest
-	(*GetStatusRequest)(nil),              // 27: twinsync.v1.GetStatusRequest
-	(*GetOverviewRequest)(nil),            // 28: twinsync.v1.GetOverviewRequest
-	(*GetFleetHealthRequest)(nil),         // 29: twinsync.v1.GetFleetHealthRequest
-	(*GetValuesResponse)(nil),             // 30: twinsync.v1.GetValuesResponse
-	(*GetSnapshotResponse)(nil),           // 31: twinsync.v1.GetSnapshotResponse
-	(*SubscribeResponse)(nil),             // 32: twinsync.v1.SubscribeResponse
-	(*GetHistoryResponse)(nil),            // 33: twinsync.v1.GetHistoryResponse
-	(*StreamHistoryResponse)(nil),         // 34: twinsync.v1.StreamHistoryResponse
-	(*GetWindowsResponse)(nil),            // 35: twinsync.v1.GetWindowsResponse
-	(*ListStreamsResponse)(nil),           // 36: twinsync.v1.ListStreamsResponse
-	(*ListUnmatchedPatternsResponse)(nil), // 37: twinsync.v1.ListUnmatchedPatternsResponse
-	(*GetStepsResponse)(nil),              // 38: twinsync.v1.GetStepsResponse
-	(*GetChannelCostsResponse)(nil),       // 39: twinsync.v1.GetChannelCostsResponse
-	(*ListAnnouncementsResponse)(nil),     // 40: twinsync.v1.ListAnnouncementsResponse
-	(*ListDecisionsResponse)(nil),         // 41: twinsync.v1.ListDecisionsResponse
-	(*EvaluateConditionResponse)(nil),     // 42: twinsync.v1.EvaluateConditionResponse
-	(*WatchConditionResponse)(nil),        // 43: twinsync.v1.WatchConditionResponse
-	(*GetAggregateResponse)(nil),          // 44: twinsync.v1.GetAggregateResponse
-	(*GuardResponse)(nil),                 // 45: twinsync.v1.GuardResponse
-	(*ListGuardsResponse)(nil),            // 46: twinsync.v1.ListGuardsResponse
-	(*RequestLeaseResponse)(nil),          // 47: twinsync.v1.RequestLeaseResponse
-	(*ReleaseLeaseResponse)(nil),          // 48: twinsync.v1.ReleaseLeaseResponse
-	(*ListLeasesResponse)(nil),            // 49: twinsync.v1.ListLeasesResponse
-	(*SetAlarmRulesResponse)(nil),         // 50: twinsync.v1.SetAlarmRulesResponse
-	(*RemoveAlarmRulesResponse)(nil),      // 51: twinsync.v1.RemoveAlarmRulesResponse
-	(*ListAlarmRulesResponse)(nil),        // 52: twinsync.v1.ListAlarmRulesResponse
-	(*ListAlarmsResponse)(nil),            // 53: twinsync.v1.ListAlarmsResponse
-	(*WatchAlarmsResponse)(nil),           // 54: twinsync.v1.WatchAlarmsResponse
-	(*UpdateAlarmsResponse)(nil),          // 55: twinsync.v1.UpdateAlarmsResponse
-	(*ListAlarmEventsResponse)(nil),       // 56: twinsync.v1.ListAlarmEventsResponse
-	(*ListSitesResponse)(nil),             // 57: twinsync.v1.ListSitesResponse
-	(*GetStatusResponse)(nil),             // 58: twinsync.v1.GetStatusResponse
-	(*GetOverviewResponse)(nil),           // 59: twinsync.v1.GetOverviewResponse
-	(*GetFleetHealthResponse)(nil),        // 60: twinsync.v1.GetFleetHealthResponse
+	(*ListLabelsRequest)(nil),             // 27: twinsync.v1.ListLabelsRequest
+	(*GetStatusRequest)(nil),              // 28: twinsync.v1.GetStatusRequest
+	(*GetOverviewRequest)(nil),            // 29: twinsync.v1.GetOverviewRequest
+	(*GetFleetHealthRequest)(nil),         // 30: twinsync.v1.GetFleetHealthRequest
+	(*GetValuesResponse)(nil),             // 31: twinsync.v1.GetValuesResponse
+	(*GetSnapshotResponse)(nil),           // 32: twinsync.v1.GetSnapshotResponse
+	(*SubscribeResponse)(nil),             // 33: twinsync.v1.SubscribeResponse
+	(*GetHistoryResponse)(nil),            // 34: twinsync.v1.GetHistoryResponse
+	(*StreamHistoryResponse)(nil),         // 35: twinsync.v1.StreamHistoryResponse
+	(*GetWindowsResponse)(nil),            // 36: twinsync.v1.GetWindowsResponse
+	(*ListStreamsResponse)(nil),           // 37: twinsync.v1.ListStreamsResponse
+	(*ListUnmatchedPatternsResponse)(nil), // 38: twinsync.v1.ListUnmatchedPatternsResponse
+	(*GetStepsResponse)(nil),              // 39: twinsync.v1.GetStepsResponse
+	(*GetChannelCostsResponse)(nil),       // 40: twinsync.v1.GetChannelCostsResponse
+	(*ListAnnouncementsResponse)(nil),     // 41: twinsync.v1.ListAnnouncementsResponse
+	(*ListDecisionsResponse)(nil),         // 42: twinsync.v1.ListDecisionsResponse
+	(*EvaluateConditionResponse)(nil),     // 43: twinsync.v1.EvaluateConditionResponse
+	(*WatchConditionResponse)(nil),        // 44: twinsync.v1.WatchConditionResponse
+	(*GetAggregateResponse)(nil),          // 45: twinsync.v1.GetAggregateResponse
+	(*GuardResponse)(nil),                 // 46: twinsync.v1.GuardResponse
+	(*ListGuardsResponse)(nil),            // 47: twinsync.v1.ListGuardsResponse
+	(*RequestLeaseResponse)(nil),          // 48: twinsync.v1.RequestLeaseResponse
+	(*ReleaseLeaseResponse)(nil),          // 49: twinsync.v1.ReleaseLeaseResponse
+	(*ListLeasesResponse)(nil),            // 50: twinsync.v1.ListLeasesResponse
+	(*SetAlarmRulesResponse)(nil),         // 51: twinsync.v1.SetAlarmRulesResponse
+	(*RemoveAlarmRulesResponse)(nil),      // 52: twinsync.v1.RemoveAlarmRulesResponse
+	(*ListAlarmRulesResponse)(nil),        // 53: twinsync.v1.ListAlarmRulesResponse
+	(*ListAlarmsResponse)(nil),            // 54: twinsync.v1.ListAlarmsResponse
+	(*WatchAlarmsResponse)(nil),           // 55: twinsync.v1.WatchAlarmsResponse
+	(*UpdateAlarmsResponse)(nil),          // 56: twinsync.v1.UpdateAlarmsResponse
+	(*ListAlarmEventsResponse)(nil),       // 57: twinsync.v1.ListAlarmEventsResponse
+	(*ListSitesResponse)(nil),             // 58: twinsync.v1.ListSitesResponse
+	(*ListLabelsResponse)(nil),            // 59: twinsync.v1.ListLabelsResponse
+	(*GetStatusResponse)(nil),             // 60: twinsync.v1.GetStatusResponse
+	(*GetOverviewResponse)(nil),           // 61: twinsync.v1.GetOverviewResponse
+	(*GetFleetHealthResponse)(nil),        // 62: twinsync.v1.GetFleetHealthResponse
 }
 var file_twinsync_v1_service_proto_depIdxs = []int32{
 	0,  // 0: twinsync.v1.TwinService.GetValues:input_type -> twinsync.v1.GetValuesRequest
@@ -157,43 +161,45 @@ var file_twinsync_v1_service_proto_depIdxs = []int32{
 	24, // 26: twinsync.v1.TwinService.UpdateAlarms:input_type -> twinsync.v1.UpdateAlarmsRequest
 	25, // 27: twinsync.v1.TwinService.ListAlarmEvents:input_type -> twinsync.v1.ListAlarmEventsRequest
 	26, // 28: twinsync.v1.TwinService.ListSites:input_type -> twinsync.v1.ListSitesRequest
-	27, // 29: twinsync.v1.TwinService.GetStatus:input_type -> twinsync.v1.GetStatusRequest
-	28, // 30: twinsync.v1.TwinService.GetOverview:input_type -> twinsync.v1.GetOverviewRequest
-	29, // 31: twinsync.v1.TwinService.GetFleetHealth:input_type -> twinsync.v1.GetFleetHealthRequest
-	30, // 32: twinsync.v1.TwinService.GetValues:output_type -> twinsync.v1.GetValuesResponse
-	31, // 33: twinsync.v1.TwinService.GetSnapshot:output_type -> twinsync.v1.GetSnapshotResponse
-	32, // 34: twinsync.v1.TwinService.Subscribe:output_type -> twinsync.v1.SubscribeResponse
-	33, // 35: twinsync.v1.TwinService.GetHistory:output_type -> twinsync.v1.GetHistoryResponse
-	34, // 36: twinsync.v1.TwinService.StreamHistory:output_type -> twinsync.v1.StreamHistoryResponse
-	35, // 37: twinsync.v1.TwinService.GetWindows:output_type -> twinsync.v1.GetWindowsResponse
-	36, // 38: twinsync.v1.TwinService.ListStreams:output_type -> twinsync.v1.ListStreamsResponse
-	37, // 39: twinsync.v1.TwinService.ListUnmatchedPatterns:output_type -> twinsync.v1.ListUnmatchedPatternsResponse
-	38, // 40: twinsync.v1.TwinService.GetSteps:output_type -> twinsync.v1.GetStepsResponse
-	39, // 41: twinsync.v1.TwinService.GetChannelCosts:output_type -> twinsync.v1.GetChannelCostsResponse
-	40, // 42: twinsync.v1.TwinService.ListAnnouncements:output_type -> twinsync.v1.ListAnnouncementsResponse
-	41, // 43: twinsync.v1.TwinService.ListDecisions:output_type -> twinsync.v1.ListDecisionsResponse
-	42, // 44: twinsync.v1.TwinService.EvaluateCondition:output_type -> twinsync.v1.EvaluateConditionResponse
-	43, // 45: twinsync.v1.TwinService.WatchCondition:output_type -> twinsync.v1.WatchConditionResponse
-	44, // 46: twinsync.v1.TwinService.GetAggregate:output_type -> twinsync.v1.GetAggregateResponse
-	45, // 47: twinsync.v1.TwinService.AddGuard:output_type -> twinsync.v1.GuardResponse
-	45, // 48: twinsync.v1.TwinService.RemoveGuard:output_type -> twinsync.v1.GuardResponse
-	46, // 49: twinsync.v1.TwinService.ListGuards:output_type -> twinsync.v1.ListGuardsResponse
-	47, // 50: twinsync.v1.TwinService.RequestLease:output_type -> twinsync.v1.RequestLeaseResponse
-	48, // 51: twinsync.v1.TwinService.ReleaseLease:output_type -> twinsync.v1.ReleaseLeaseResponse
-	49, // 52: twinsync.v1.TwinService.ListLeases:output_type -> twinsync.v1.ListLeasesResponse
-	50, // 53: twinsync.v1.TwinService.SetAlarmRules:output_type -> twinsync.v1.SetAlarmRulesResponse
-	51, // 54: twinsync.v1.TwinService.RemoveAlarmRules:output_type -> twinsync.v1.RemoveAlarmRulesResponse
-	52, // 55: twinsync.v1.TwinService.ListAlarmRules:output_type -> twinsync.v1.ListAlarmRulesResponse
-	53, // 56: twinsync.v1.TwinService.ListAlarms:output_type -> twinsync.v1.ListAlarmsResponse
-	54, // 57: twinsync.v1.TwinService.WatchAlarms:output_type -> twinsync.v1.WatchAlarmsResponse
-	55, // 58: twinsync.v1.TwinService.UpdateAlarms:output_type -> twinsync.v1.UpdateAlarmsResponse
-	56, // 59: twinsync.v1.TwinService.ListAlarmEvents:output_type -> twinsync.v1.ListAlarmEventsResponse
-	57, // 60: twinsync.v1.TwinService.ListSites:output_type -> twinsync.v1.ListSitesResponse
-	58, // 61: twinsync.v1.TwinService.GetStatus:output_type -> twinsync.v1.GetStatusResponse
-	59, // 62: twinsync.v1.TwinService.GetOverview:output_type -> twinsync.v1.GetOverviewResponse
-	60, // 63: twinsync.v1.TwinService.GetFleetHealth:output_type -> twinsync.v1.GetFleetHealthResponse
-	32, // [32:64] is the sub-list for method output_type
-	0,  // [0:32] is the sub-list for method input_type
+	27, // 29: twinsync.v1.TwinService.ListLabels:input_type -> twinsync.v1.ListLabelsRequest
+	28, // 30: twinsync.v1.TwinService.GetStatus:input_type -> twinsync.v1.GetStatusRequest
+	29, // 31: twinsync.v1.TwinService.GetOverview:input_type -> twinsync.v1.GetOverviewRequest
+	30, // 32: twinsync.v1.TwinService.GetFleetHealth:input_type -> twinsync.v1.GetFleetHealthRequest
+	31, // 33: twinsync.v1.TwinService.GetValues:output_type -> twinsync.v1.GetValuesResponse
+	32, // 34: twinsync.v1.TwinService.GetSnapshot:output_type -> twinsync.v1.GetSnapshotResponse
+	33, // 35: twinsync.v1.TwinService.Subscribe:output_type -> twinsync.v1.SubscribeResponse
+	34, // 36: twinsync.v1.TwinService.GetHistory:output_type -> twinsync.v1.GetHistoryResponse
+	35, // 37: twinsync.v1.TwinService.StreamHistory:output_type -> twinsync.v1.StreamHistoryResponse
+	36, // 38: twinsync.v1.TwinService.GetWindows:output_type -> twinsync.v1.GetWindowsResponse
+	37, // 39: twinsync.v1.TwinService.ListStreams:output_type -> twinsync.v1.ListStreamsResponse
+	38, // 40: twinsync.v1.TwinService.ListUnmatchedPatterns:output_type -> twinsync.v1.ListUnmatchedPatternsResponse
+	39, // 41: twinsync.v1.TwinService.GetSteps:output_type -> twinsync.v1.GetStepsResponse
+	40, // 42: twinsync.v1.TwinService.GetChannelCosts:output_type -> twinsync.v1.GetChannelCostsResponse
+	41, // 43: twinsync.v1.TwinService.ListAnnouncements:output_type -> twinsync.v1.ListAnnouncementsResponse
+	42, // 44: twinsync.v1.TwinService.ListDecisions:output_type -> twinsync.v1.ListDecisionsResponse
+	43, // 45: twinsync.v1.TwinService.EvaluateCondition:output_type -> twinsync.v1.EvaluateConditionResponse
+	44, // 46: twinsync.v1.TwinService.WatchCondition:output_type -> twinsync.v1.WatchConditionResponse
+	45, // 47: twinsync.v1.TwinService.GetAggregate:output_type -> twinsync.v1.GetAggregateResponse
+	46, // 48: twinsync.v1.TwinService.AddGuard:output_type -> twinsync.v1.GuardResponse
+	46, // 49: twinsync.v1.TwinService.RemoveGuard:output_type -> twinsync.v1.GuardResponse
+	47, // 50: twinsync.v1.TwinService.ListGuards:output_type -> twinsync.v1.ListGuardsResponse
+	48, // 51: twinsync.v1.TwinService.RequestLease:output_type -> twinsync.v1.RequestLeaseResponse
+	49, // 52: twinsync.v1.TwinService.ReleaseLease:output_type -> twinsync.v1.ReleaseLeaseResponse
+	50, // 53: twinsync.v1.TwinService.ListLeases:output_type -> twinsync.v1.ListLeasesResponse
+	51, // 54: twinsync.v1.TwinService.SetAlarmRules:output_type -> twinsync.v1.SetAlarmRulesResponse
+	52, // 55: twinsync.v1.TwinService.RemoveAlarmRules:output_type -> twinsync.v1.RemoveAlarmRulesResponse
+	53, // 56: twinsync.v1.TwinService.ListAlarmRules:output_type -> twinsync.v1.ListAlarmRulesResponse
+	54, // 57: twinsync.v1.TwinService.ListAlarms:output_type -> twinsync.v1.ListAlarmsResponse
+	55, // 58: twinsync.v1.TwinService.WatchAlarms:output_type -> twinsync.v1.WatchAlarmsResponse
+	56, // 59: twinsync.v1.TwinService.UpdateAlarms:output_type -> twinsync.v1.UpdateAlarmsResponse
+	57, // 60: twinsync.v1.TwinService.ListAlarmEvents:output_type -> twinsync.v1.ListAlarmEventsResponse
+	58, // 61: twinsync.v1.TwinService.ListSites:output_type -> twinsync.v1.ListSitesResponse
+	59, // 62: twinsync.v1.TwinService.ListLabels:output_type -> twinsync.v1.ListLabelsResponse
+	60, // 63: twinsync.v1.TwinService.GetStatus:output_type -> twinsync.v1.GetStatusResponse
+	61, // 64: twinsync.v1.TwinService.GetOverview:output_type -> twinsync.v1.GetOverviewResponse
+	62, // 65: twinsync.v1.TwinService.GetFleetHealth:output_type -> twinsync.v1.GetFleetHealthResponse
+	33, // [33:66] is the sub-list for method output_type
+	0,  // [0:33] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -209,6 +215,7 @@ func file_twinsync_v1_service_proto_init() {
 	file_twinsync_v1_cost_proto_init()
 	file_twinsync_v1_health_proto_init()
 	file_twinsync_v1_history_proto_init()
+	file_twinsync_v1_label_proto_init()
 	file_twinsync_v1_protection_proto_init()
 	file_twinsync_v1_status_proto_init()
 	file_twinsync_v1_steps_proto_init()

@@ -161,7 +161,8 @@ type Site struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// The base URLs of those nodes' APIs. Other nodes forward the site's requests to them.
-	Urls          []string `protobuf:"bytes,2,rep,name=urls,proto3" json:"urls,omitempty"`
+	Urls          []string          `protobuf:"bytes,2,rep,name=urls,proto3" json:"urls,omitempty"`
+	Labels        map[string]string `protobuf:"bytes,3,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -206,6 +207,13 @@ func (x *Site) GetName() string {
 func (x *Site) GetUrls() []string {
 	if x != nil {
 		return x.Urls
+	}
+	return nil
+}
+
+func (x *Site) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
 	}
 	return nil
 }
@@ -1954,10 +1962,14 @@ var File_twinsync_v1_status_proto protoreflect.FileDescriptor
 
 const file_twinsync_v1_status_proto_rawDesc = "" +
 	"\n" +
-	"\x18twinsync/v1/status.proto\x12\vtwinsync.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17twinsync/v1/value.proto\".\n" +
+	"\x18twinsync/v1/status.proto\x12\vtwinsync.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17twinsync/v1/value.proto\"\xa0\x01\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04urls\x18\x02 \x03(\tR\x04urls\"\x12\n" +
+	"\x04urls\x18\x02 \x03(\tR\x04urls\x125\n" +
+	"\x06labels\x18\x03 \x03(\v2\x1d.twinsync.v1.Site.LabelsEntryR\x06labels\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x12\n" +
 	"\x10ListSitesRequest\"]\n" +
 	"\x11ListSitesResponse\x12'\n" +
 	"\x05sites\x18\x01 \x03(\v2\x11.twinsync.v1.SiteR\x05sites\x12\x1f\n" +
@@ -2154,7 +2166,7 @@ func file_twinsync_v1_status_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsync_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_twinsync_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_twinsync_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_twinsync_v1_status_proto_goTypes = []any{
 	(LinkState)(0),                // 0: twinsync.v1.LinkState
 	(TrainingState)(0),            // 1: twinsync.v1.TrainingState
@@ -2178,51 +2190,53 @@ var file_twinsync_v1_status_proto_goTypes = []any{
 	(*DeviceOverview)(nil),        // 19: twinsync.v1.DeviceOverview
 	(*GetOverviewRequest)(nil),    // 20: twinsync.v1.GetOverviewRequest
 	(*GetOverviewResponse)(nil),   // 21: twinsync.v1.GetOverviewResponse
-	(*durationpb.Duration)(nil),   // 22: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 23: google.protobuf.Timestamp
-	(Priority)(0),                 // 24: twinsync.v1.Priority
-	(*SiteError)(nil),             // 25: twinsync.v1.SiteError
+	nil,                           // 22: twinsync.v1.Site.LabelsEntry
+	(*durationpb.Duration)(nil),   // 23: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 24: google.protobuf.Timestamp
+	(Priority)(0),                 // 25: twinsync.v1.Priority
+	(*SiteError)(nil),             // 26: twinsync.v1.SiteError
 }
 var file_twinsync_v1_status_proto_depIdxs = []int32{
-	2,  // 0: twinsync.v1.ListSitesResponse.sites:type_name -> twinsync.v1.Site
-	5,  // 1: twinsync.v1.ReplicaStatus.members:type_name -> twinsync.v1.Member
-	7,  // 2: twinsync.v1.ReplicaStatus.broken_paths:type_name -> twinsync.v1.BrokenPath
-	22, // 3: twinsync.v1.ReplicaStatus.clock_offset:type_name -> google.protobuf.Duration
-	22, // 4: twinsync.v1.Gateway.age:type_name -> google.protobuf.Duration
-	12, // 5: twinsync.v1.Gateway.forecast:type_name -> twinsync.v1.HistoryForecast
-	0,  // 6: twinsync.v1.Link.state:type_name -> twinsync.v1.LinkState
-	22, // 7: twinsync.v1.Link.exhausted_in:type_name -> google.protobuf.Duration
-	22, // 8: twinsync.v1.GatewayTotals.age:type_name -> google.protobuf.Duration
-	12, // 9: twinsync.v1.GatewayTotals.forecast:type_name -> twinsync.v1.HistoryForecast
-	22, // 10: twinsync.v1.HistoryForecast.complete_in:type_name -> google.protobuf.Duration
-	22, // 11: twinsync.v1.HistoryForecast.loss_in:type_name -> google.protobuf.Duration
-	23, // 12: twinsync.v1.Refusal.time:type_name -> google.protobuf.Timestamp
-	24, // 13: twinsync.v1.LaneCounts.priority:type_name -> twinsync.v1.Priority
-	22, // 14: twinsync.v1.ModelStatus.age:type_name -> google.protobuf.Duration
-	1,  // 15: twinsync.v1.ModelStatus.training_state:type_name -> twinsync.v1.TrainingState
-	6,  // 16: twinsync.v1.SiteStatus.replica:type_name -> twinsync.v1.ReplicaStatus
-	23, // 17: twinsync.v1.SiteStatus.time:type_name -> google.protobuf.Timestamp
-	8,  // 18: twinsync.v1.SiteStatus.counters:type_name -> twinsync.v1.Counters
-	14, // 19: twinsync.v1.SiteStatus.lanes:type_name -> twinsync.v1.LaneCounts
-	9,  // 20: twinsync.v1.SiteStatus.gateways:type_name -> twinsync.v1.Gateway
-	13, // 21: twinsync.v1.SiteStatus.refusals:type_name -> twinsync.v1.Refusal
-	23, // 22: twinsync.v1.SiteStatus.history_horizon:type_name -> google.protobuf.Timestamp
-	15, // 23: twinsync.v1.SiteStatus.models:type_name -> twinsync.v1.ModelStatus
-	11, // 24: twinsync.v1.SiteStatus.gateway_totals:type_name -> twinsync.v1.GatewayTotals
-	10, // 25: twinsync.v1.SiteStatus.links:type_name -> twinsync.v1.Link
-	16, // 26: twinsync.v1.GetStatusResponse.sites:type_name -> twinsync.v1.SiteStatus
-	25, // 27: twinsync.v1.GetStatusResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	22, // 28: twinsync.v1.DeviceOverview.high_lag:type_name -> google.protobuf.Duration
-	22, // 29: twinsync.v1.DeviceOverview.fresh_for:type_name -> google.protobuf.Duration
-	22, // 30: twinsync.v1.DeviceOverview.high_fresh_for:type_name -> google.protobuf.Duration
-	22, // 31: twinsync.v1.DeviceOverview.max_age:type_name -> google.protobuf.Duration
-	19, // 32: twinsync.v1.GetOverviewResponse.devices:type_name -> twinsync.v1.DeviceOverview
-	25, // 33: twinsync.v1.GetOverviewResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	22, // 0: twinsync.v1.Site.labels:type_name -> twinsync.v1.Site.LabelsEntry
+	2,  // 1: twinsync.v1.ListSitesResponse.sites:type_name -> twinsync.v1.Site
+	5,  // 2: twinsync.v1.ReplicaStatus.members:type_name -> twinsync.v1.Member
+	7,  // 3: twinsync.v1.ReplicaStatus.broken_paths:type_name -> twinsync.v1.BrokenPath
+	23, // 4: twinsync.v1.ReplicaStatus.clock_offset:type_name -> google.protobuf.Duration
+	23, // 5: twinsync.v1.Gateway.age:type_name -> google.protobuf.Duration
+	12, // 6: twinsync.v1.Gateway.forecast:type_name -> twinsync.v1.HistoryForecast
+	0,  // 7: twinsync.v1.Link.state:type_name -> twinsync.v1.LinkState
+	23, // 8: twinsync.v1.Link.exhausted_in:type_name -> google.protobuf.Duration
+	23, // 9: twinsync.v1.GatewayTotals.age:type_name -> google.protobuf.Duration
+	12, // 10: twinsync.v1.GatewayTotals.forecast:type_name -> twinsync.v1.HistoryForecast
+	23, // 11: twinsync.v1.HistoryForecast.complete_in:type_name -> google.protobuf.Duration
+	23, // 12: twinsync.v1.HistoryForecast.loss_in:type_name -> google.protobuf.Duration
+	24, // 13: twinsync.v1.Refusal.time:type_name -> google.protobuf.Timestamp
+	25, // 14: twinsync.v1.LaneCounts.priority:type_name -> twinsync.v1.Priority
+	23, // 15: twinsync.v1.ModelStatus.age:type_name -> google.protobuf.Duration
+	1,  // 16: twinsync.v1.ModelStatus.training_state:type_name -> twinsync.v1.TrainingState
+	6,  // 17: twinsync.v1.SiteStatus.replica:type_name -> twinsync.v1.ReplicaStatus
+	24, // 18: twinsync.v1.SiteStatus.time:type_name -> google.protobuf.Timestamp
+	8,  // 19: twinsync.v1.SiteStatus.counters:type_name -> twinsync.v1.Counters
+	14, // 20: twinsync.v1.SiteStatus.lanes:type_name -> twinsync.v1.LaneCounts
+	9,  // 21: twinsync.v1.SiteStatus.gateways:type_name -> twinsync.v1.Gateway
+	13, // 22: twinsync.v1.SiteStatus.refusals:type_name -> twinsync.v1.Refusal
+	24, // 23: twinsync.v1.SiteStatus.history_horizon:type_name -> google.protobuf.Timestamp
+	15, // 24: twinsync.v1.SiteStatus.models:type_name -> twinsync.v1.ModelStatus
+	11, // 25: twinsync.v1.SiteStatus.gateway_totals:type_name -> twinsync.v1.GatewayTotals
+	10, // 26: twinsync.v1.SiteStatus.links:type_name -> twinsync.v1.Link
+	16, // 27: twinsync.v1.GetStatusResponse.sites:type_name -> twinsync.v1.SiteStatus
+	26, // 28: twinsync.v1.GetStatusResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	23, // 29: twinsync.v1.DeviceOverview.high_lag:type_name -> google.protobuf.Duration
+	23, // 30: twinsync.v1.DeviceOverview.fresh_for:type_name -> google.protobuf.Duration
+	23, // 31: twinsync.v1.DeviceOverview.high_fresh_for:type_name -> google.protobuf.Duration
+	23, // 32: twinsync.v1.DeviceOverview.max_age:type_name -> google.protobuf.Duration
+	19, // 33: twinsync.v1.GetOverviewResponse.devices:type_name -> twinsync.v1.DeviceOverview
+	26, // 34: twinsync.v1.GetOverviewResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_twinsync_v1_status_proto_init() }
@@ -2237,7 +2251,7 @@ func file_twinsync_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsync_v1_status_proto_rawDesc), len(file_twinsync_v1_status_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -117,7 +117,9 @@ type ChannelDefinition struct {
 	TimeResolution *durationpb.Duration `protobuf:"bytes,3,opt,name=time_resolution,json=timeResolution,proto3" json:"time_resolution,omitempty"`
 	Counter        bool                 `protobuf:"varint,4,opt,name=counter,proto3" json:"counter,omitempty"`
 	// The distance at which a circular quantity repeats, or 0.
-	Period        float64 `protobuf:"fixed64,5,opt,name=period,proto3" json:"period,omitempty"`
+	Period float64 `protobuf:"fixed64,5,opt,name=period,proto3" json:"period,omitempty"`
+	// Only in ListStreams: the column description of the planned channel list.
+	Description   string `protobuf:"bytes,15,opt,name=description,proto3" json:"description,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -187,12 +189,21 @@ func (x *ChannelDefinition) GetPeriod() float64 {
 	return 0
 }
 
+func (x *ChannelDefinition) GetDescription() string {
+	if x != nil {
+		return x.Description
+	}
+	return ""
+}
+
 // DeviceChannels has a channel once for each unit and time resolution that it has had.
 type DeviceChannels struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
-	Device        string                 `protobuf:"bytes,2,opt,name=device,proto3" json:"device,omitempty"`
-	Channels      []*ChannelDefinition   `protobuf:"bytes,3,rep,name=channels,proto3" json:"channels,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Site     string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	Device   string                 `protobuf:"bytes,2,opt,name=device,proto3" json:"device,omitempty"`
+	Channels []*ChannelDefinition   `protobuf:"bytes,3,rep,name=channels,proto3" json:"channels,omitempty"`
+	// As in DeviceLabels. A removed device has only those of its site.
+	Labels        map[string]string `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -244,6 +255,13 @@ func (x *DeviceChannels) GetDevice() string {
 func (x *DeviceChannels) GetChannels() []*ChannelDefinition {
 	if x != nil {
 		return x.Channels
+	}
+	return nil
+}
+
+func (x *DeviceChannels) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
 	}
 	return nil
 }
@@ -806,17 +824,22 @@ var File_twinsync_v1_steps_proto protoreflect.FileDescriptor
 
 const file_twinsync_v1_steps_proto_rawDesc = "" +
 	"\n" +
-	"\x17twinsync/v1/steps.proto\x12\vtwinsync.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17twinsync/v1/value.proto\"\xb1\x01\n" +
+	"\x17twinsync/v1/steps.proto\x12\vtwinsync.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17twinsync/v1/value.proto\"\xd3\x01\n" +
 	"\x11ChannelDefinition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04unit\x18\x02 \x01(\tR\x04unit\x12B\n" +
 	"\x0ftime_resolution\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x0etimeResolution\x12\x18\n" +
 	"\acounter\x18\x04 \x01(\bR\acounter\x12\x16\n" +
-	"\x06period\x18\x05 \x01(\x01R\x06period\"x\n" +
+	"\x06period\x18\x05 \x01(\x01R\x06period\x12 \n" +
+	"\vdescription\x18\x0f \x01(\tR\vdescription\"\xf4\x01\n" +
 	"\x0eDeviceChannels\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\tR\x06device\x12:\n" +
-	"\bchannels\x18\x03 \x03(\v2\x1e.twinsync.v1.ChannelDefinitionR\bchannels\"\x8a\x01\n" +
+	"\bchannels\x18\x03 \x03(\v2\x1e.twinsync.v1.ChannelDefinitionR\bchannels\x12?\n" +
+	"\x06labels\x18\x04 \x03(\v2'.twinsync.v1.DeviceChannels.LabelsEntryR\x06labels\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8a\x01\n" +
 	"\x12ListStreamsRequest\x12\x18\n" +
 	"\astreams\x18\x01 \x03(\tR\astreams\x12.\n" +
 	"\x04from\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12*\n" +
@@ -892,7 +915,7 @@ func file_twinsync_v1_steps_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsync_v1_steps_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinsync_v1_steps_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_twinsync_v1_steps_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_twinsync_v1_steps_proto_goTypes = []any{
 	(Statistic)(0),                        // 0: twinsync.v1.Statistic
 	(*ChannelDefinition)(nil),             // 1: twinsync.v1.ChannelDefinition
@@ -905,26 +928,28 @@ var file_twinsync_v1_steps_proto_goTypes = []any{
 	(*StepSeries)(nil),                    // 8: twinsync.v1.StepSeries
 	(*DeferredDevice)(nil),                // 9: twinsync.v1.DeferredDevice
 	(*GetStepsResponse)(nil),              // 10: twinsync.v1.GetStepsResponse
-	(*durationpb.Duration)(nil),           // 11: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),         // 12: google.protobuf.Timestamp
-	(*SiteError)(nil),                     // 13: twinsync.v1.SiteError
+	nil,                                   // 11: twinsync.v1.DeviceChannels.LabelsEntry
+	(*durationpb.Duration)(nil),           // 12: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),         // 13: google.protobuf.Timestamp
+	(*SiteError)(nil),                     // 14: twinsync.v1.SiteError
 }
 var file_twinsync_v1_steps_proto_depIdxs = []int32{
-	11, // 0: twinsync.v1.ChannelDefinition.time_resolution:type_name -> google.protobuf.Duration
+	12, // 0: twinsync.v1.ChannelDefinition.time_resolution:type_name -> google.protobuf.Duration
 	1,  // 1: twinsync.v1.DeviceChannels.channels:type_name -> twinsync.v1.ChannelDefinition
-	12, // 2: twinsync.v1.ListStreamsRequest.from:type_name -> google.protobuf.Timestamp
-	12, // 3: twinsync.v1.ListStreamsRequest.to:type_name -> google.protobuf.Timestamp
-	2,  // 4: twinsync.v1.ListStreamsResponse.devices:type_name -> twinsync.v1.DeviceChannels
-	13, // 5: twinsync.v1.ListStreamsResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	0,  // 6: twinsync.v1.GetStepsRequest.statistic:type_name -> twinsync.v1.Statistic
-	1,  // 7: twinsync.v1.StepSeries.channel:type_name -> twinsync.v1.ChannelDefinition
-	8,  // 8: twinsync.v1.GetStepsResponse.series:type_name -> twinsync.v1.StepSeries
-	9,  // 9: twinsync.v1.GetStepsResponse.deferred_devices:type_name -> twinsync.v1.DeferredDevice
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	11, // 2: twinsync.v1.DeviceChannels.labels:type_name -> twinsync.v1.DeviceChannels.LabelsEntry
+	13, // 3: twinsync.v1.ListStreamsRequest.from:type_name -> google.protobuf.Timestamp
+	13, // 4: twinsync.v1.ListStreamsRequest.to:type_name -> google.protobuf.Timestamp
+	2,  // 5: twinsync.v1.ListStreamsResponse.devices:type_name -> twinsync.v1.DeviceChannels
+	14, // 6: twinsync.v1.ListStreamsResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	0,  // 7: twinsync.v1.GetStepsRequest.statistic:type_name -> twinsync.v1.Statistic
+	1,  // 8: twinsync.v1.StepSeries.channel:type_name -> twinsync.v1.ChannelDefinition
+	8,  // 9: twinsync.v1.GetStepsResponse.series:type_name -> twinsync.v1.StepSeries
+	9,  // 10: twinsync.v1.GetStepsResponse.deferred_devices:type_name -> twinsync.v1.DeferredDevice
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_twinsync_v1_steps_proto_init() }
@@ -939,7 +964,7 @@ func file_twinsync_v1_steps_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsync_v1_steps_proto_rawDesc), len(file_twinsync_v1_steps_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

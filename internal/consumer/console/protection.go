@@ -46,6 +46,7 @@ func (p *Printer) PrintAggregate(aggregate *apiv1.GetAggregateResponse) {
 	if len(aggregate.BadMembers) > 0 {
 		p.printText("LEFT OUT", formatNames(aggregate.BadMembers))
 	}
+	p.printAggregateGroups(aggregate.Groups)
 }
 
 // PrintGuardChange prints the number of streams that a guard was added to or removed from.

@@ -13,6 +13,8 @@ type Options struct {
 	Format string
 	// HasDecimalComma makes CSV use a decimal comma, and a semicolon between cells.
 	HasDecimalComma bool
+
+	labels labelTable
 }
 
 func (o Options) newCSVWriter(output io.Writer) *csv.Writer {

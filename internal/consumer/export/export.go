@@ -23,6 +23,7 @@ const TimeLayout = "2006-01-02T15:04:05.000Z07:00"
 type record struct {
 	stream, unit string
 	kind         client.Kind
+	labels       deviceLabels
 	// timeResolutionMs is that of a sample, and 0 for a gap.
 	timeResolutionMs int64
 	client.HistorySample
@@ -68,11 +69,15 @@ func Write(
 	if !found {
 		return fmt.Errorf("format %q is not csv, wide-csv, jsonl or parquet", options.Format)
 	}
+	var err error
+	if options.labels, err = readLabels(ctx, c, query.Patterns); err != nil {
+		return err
+	}
 	target, recordCount := newEncoder(output, options), int64(0)
-	err := c.ReadHistory(ctx, query, func(series *client.Series) error {
+	err = c.ReadHistory(ctx, query, func(series *client.Series) error {
 		recordCount += int64(len(series.Samples) + len(series.Gaps))
 		report(min(series.Progress, math.Nextafter(1, 0)), recordCount)
-		return encodeSeries(target, series)
+		return encodeSeries(target, series, options.labels.getLabels(series.Site, series.Device))
 	})
 	if _, isPartial := errors.AsType[*client.PartialError](err); err != nil && !isPartial {
 		return err
@@ -82,9 +87,10 @@ func Write(
 }
 
 // encodeSeries merges the samples and gaps by time.
-func encodeSeries(target encoder, series *client.Series) error {
+func encodeSeries(target encoder, series *client.Series, labels deviceLabels) error {
 	r := record{
 		stream: pattern.JoinStream(series.Site, series.Device, series.Channel), unit: series.Unit, kind: series.Kind,
+		labels: labels,
 	}
 	for samples, gaps := series.Samples, series.Gaps; len(samples)+len(gaps) > 0; {
 		if len(gaps) > 0 && (len(samples) == 0 || gaps[0].GetFrom().AsTime().UnixMilli() < samples[0].TimeMs) {

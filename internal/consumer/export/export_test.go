@@ -144,7 +144,7 @@ func TestEveryFormatMarksAnUncertainGap(t *testing.T) {
 	exportSeries := func(format string) []byte {
 		var output bytes.Buffer
 		target := encoders[format](&output, Options{})
-		expect.NoError(t, encodeSeries(target, series), target.close())
+		expect.NoError(t, encodeSeries(target, series, deviceLabels{}), target.close())
 		return output.Bytes()
 	}
 	markByFormat := map[string]string{"csv": ",true", "wide-csv": ",uncertain", "jsonl": `"gap_uncertain":true`}

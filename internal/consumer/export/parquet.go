@@ -30,6 +30,7 @@ type parquetRow struct {
 	IsHeld           bool     `parquet:"held"`
 	DisputedValue    *string  `parquet:"disputed_value"`
 	DisputedSince    *int64   `parquet:"disputed_since,timestamp(millisecond)"`
+	Labels           string   `parquet:"labels,dict,optional"`
 }
 
 type parquetEncoder struct {
@@ -47,7 +48,7 @@ func newParquetEncoder(output io.Writer, _ Options) encoder {
 func (e *parquetEncoder) encode(r *record) error {
 	row := parquetRow{
 		Stream: r.stream, Time: r.TimeMs, Unit: r.unit, Quality: r.label, TimeResolutionMs: r.timeResolutionMs,
-		IsHeld: r.IsHeld,
+		IsHeld: r.IsHeld, Labels: r.labels.object,
 	}
 	switch startMs, endsDispute := r.GetDisputeStartMs(); {
 	case endsDispute:

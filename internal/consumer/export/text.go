@@ -19,10 +19,10 @@ type csvEncoder struct {
 func newCSVEncoder(output io.Writer, options Options) encoder {
 	writer := options.newCSVWriter(output)
 	// The header stays in the buffer, so it cannot fail, and an error is sticky anyway.
-	_ = writer.Write([]string{
+	_ = writer.Write(append([]string{
 		"stream", "time", "value", "bound", "unit", "quality", "gap_end", "time_resolution_ms", "gap_uncertain",
 		"held", "disputed_value", "disputed_since",
-	})
+	}, options.labels.header...))
 	return csvEncoder{writer, options}
 }
 
@@ -34,11 +34,11 @@ func (e csvEncoder) encode(r *record) error {
 		gapEnd, gapUncertain = formatTime(r.gapEndMs), strconv.FormatBool(r.isGapUncertain)
 	}
 	disputedValue, disputedSince := r.formatDispute()
-	return e.writer.Write([]string{
+	return e.writer.Write(append([]string{
 		table.EscapeFormula(r.stream), formatTime(r.TimeMs), value, bound, table.EscapeFormula(r.unit), r.label, gapEnd,
 		strconv.FormatInt(r.timeResolutionMs, 10), gapUncertain, strconv.FormatBool(r.IsHeld),
 		e.convertNumber(disputedValue), disputedSince,
-	})
+	}, r.labels.cells...))
 }
 
 func (e csvEncoder) close() error {
@@ -58,22 +58,23 @@ func newJSONEncoder(output io.Writer, _ Options) encoder {
 
 func (e jsonEncoder) encode(r *record) error {
 	line := struct {
-		Stream           string      `json:"stream"`
-		Time             string      `json:"time"`
-		Value            json.Number `json:"value,omitempty"`
-		IntValue         string      `json:"int_value,omitempty"`
-		Bound            *float64    `json:"bound,omitempty"`
-		Unit             string      `json:"unit"`
-		Quality          string      `json:"quality"`
-		GapEnd           string      `json:"gap_end,omitempty"`
-		TimeResolutionMs int64       `json:"time_resolution_ms,omitempty"`
-		IsGapUncertain   bool        `json:"gap_uncertain,omitempty"`
-		IsHeld           bool        `json:"held,omitempty"`
-		DisputedValue    string      `json:"disputed_value,omitempty"`
-		DisputedSince    string      `json:"disputed_since,omitempty"`
+		Stream           string          `json:"stream"`
+		Time             string          `json:"time"`
+		Value            json.Number     `json:"value,omitempty"`
+		IntValue         string          `json:"int_value,omitempty"`
+		Bound            *float64        `json:"bound,omitempty"`
+		Unit             string          `json:"unit"`
+		Quality          string          `json:"quality"`
+		GapEnd           string          `json:"gap_end,omitempty"`
+		TimeResolutionMs int64           `json:"time_resolution_ms,omitempty"`
+		IsGapUncertain   bool            `json:"gap_uncertain,omitempty"`
+		IsHeld           bool            `json:"held,omitempty"`
+		DisputedValue    string          `json:"disputed_value,omitempty"`
+		DisputedSince    string          `json:"disputed_since,omitempty"`
+		Labels           json.RawMessage `json:"labels,omitempty"`
 	}{
 		Stream: r.stream, Time: formatTime(r.TimeMs), Unit: r.unit, Quality: r.label,
-		TimeResolutionMs: r.timeResolutionMs, IsHeld: r.IsHeld,
+		TimeResolutionMs: r.timeResolutionMs, IsHeld: r.IsHeld, Labels: json.RawMessage(r.labels.object),
 	}
 	line.DisputedValue, line.DisputedSince = r.formatDispute()
 	switch {

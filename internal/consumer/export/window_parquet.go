@@ -16,14 +16,15 @@ const minWindowGroupSize = 1 << 16
 // windowParquetEncoder compresses several row groups at once, and commits them in order.
 type windowParquetEncoder struct {
 	writer *parquet.GenericWriter[windowRecord]
+	labels *labelTable
 	// pending holds the series of the next group. Each element of running yields the function that commits a group.
 	pending      []*apiv1.WindowSeries
 	pendingCount int
 	running      []chan func() error
 }
 
-func newWindowParquetEncoder(output io.Writer) windowEncoder {
-	e := &windowParquetEncoder{writer: parquet.NewGenericWriter[windowRecord](output,
+func newWindowParquetEncoder(output io.Writer, labels *labelTable) windowEncoder {
+	e := &windowParquetEncoder{labels: labels, writer: parquet.NewGenericWriter[windowRecord](output,
 		parquet.Compression(&parquet.Zstd))}
 	return windowEncoder{encode: e.encode, close: e.close}
 }
@@ -40,7 +41,7 @@ func (e *windowParquetEncoder) startGroup() {
 	group, series, done := e.writer.BeginGenericRowGroup(), e.pending, make(chan func() error, 1)
 	e.pending, e.pendingCount, e.running = nil, 0, append(e.running, done)
 	go func() {
-		_, err := group.Write(listWindowRecords(series))
+		_, err := group.Write(listWindowRecords(series, e.labels))
 		err = cmp.Or(err, group.Flush())
 		done <- func() error {
 			if err == nil {

@@ -39,6 +39,7 @@ type windowRecord struct {
 	MeanStatus       string `parquet:"mean_status,dict" json:"mean_status"`
 	IsTimeEstimated  bool   `parquet:"time_estimated" json:"time_estimated"`
 	TimeResolutionMs int64  `parquet:"time_resolution_ms,delta" json:"time_resolution_ms"`
+	Labels           string `parquet:"labels,dict,optional" json:"-"`
 }
 
 var meanStatusNames = map[apiv1.MeanStatus]string{
@@ -47,7 +48,7 @@ var meanStatusNames = map[apiv1.MeanStatus]string{
 }
 
 // listWindowRecords points into page.
-func listWindowRecords(page []*apiv1.WindowSeries) []windowRecord {
+func listWindowRecords(page []*apiv1.WindowSeries, labels *labelTable) []windowRecord {
 	records := make([]windowRecord, 0, countWindows(page))
 	for _, series := range page {
 		packed := series.GetPacked()
@@ -57,6 +58,7 @@ func listWindowRecords(page []*apiv1.WindowSeries) []windowRecord {
 		}
 		r.Site, r.Device, _ = strings.Cut(series.Stream, "/")
 		r.Device, r.Channel, _ = strings.Cut(r.Device, "/")
+		r.Labels = labels.getLabels(r.Site, r.Device).object
 		for index, status := range packed.GetMeanStatuses() {
 			r.FromMs, r.ToMs = r.ToMs, r.ToMs+packed.LengthsMs[index]
 			r.GoodCount, r.BadCount = int64(packed.GoodCounts[index]), int64(packed.BadCounts[index])
@@ -97,14 +99,17 @@ func WriteWindows(
 	if err != nil {
 		return err
 	}
+	if options.labels, err = readLabels(ctx, c, query.Patterns); err != nil {
+		return err
+	}
 	var target windowEncoder
 	switch strings.ToLower(options.Format) {
 	case "csv":
 		target = newWindowCSVEncoder(output, options, location)
 	case "jsonl":
-		target = newWindowJSONEncoder(output, location)
+		target = newWindowJSONEncoder(output, &options.labels, location)
 	case "parquet":
-		target = newWindowParquetEncoder(output)
+		target = newWindowParquetEncoder(output, &options.labels)
 	default:
 		return fmt.Errorf("format %q of windows is not csv, jsonl or parquet", options.Format)
 	}
@@ -125,11 +130,11 @@ func WriteWindows(
 func newWindowCSVEncoder(output io.Writer, options Options, location *time.Location) windowEncoder {
 	writer := options.newCSVWriter(output)
 	// An error of Write is sticky, and Error reports it.
-	_ = writer.Write([]string{
+	_ = writer.Write(append([]string{
 		"site", "device", "channel", "unit", "start", "end", "local_start", "mean", "mean_bound", "minimum", "maximum",
 		"extreme_bound", "completeness", "good_count", "bad_count", "mean_status", "time_estimated",
 		"time_resolution_ms",
-	})
+	}, options.labels.header...))
 	formatOptional := func(number *float64) string {
 		if number == nil {
 			return ""
@@ -138,9 +143,9 @@ func newWindowCSVEncoder(output io.Writer, options Options, location *time.Locat
 	}
 	return windowEncoder{
 		encode: func(page []*apiv1.WindowSeries) error {
-			for _, r := range listWindowRecords(page) {
+			for _, r := range listWindowRecords(page, &options.labels) {
 				start, end := time.UnixMilli(r.FromMs).In(location), time.UnixMilli(r.ToMs).In(location)
-				_ = writer.Write([]string{
+				_ = writer.Write(append([]string{
 					table.EscapeFormula(r.Site), table.EscapeFormula(r.Device), table.EscapeFormula(r.Channel),
 					table.EscapeFormula(r.Unit), start.Format(TimeLayout), end.Format(TimeLayout),
 					start.Format(time.DateTime), formatOptional(r.Mean), formatOptional(r.MeanBound),
@@ -148,7 +153,7 @@ func newWindowCSVEncoder(output io.Writer, options Options, location *time.Locat
 					options.formatFloat(r.Completeness), strconv.FormatInt(r.GoodCount, 10),
 					strconv.FormatInt(r.BadCount, 10), r.MeanStatus, strconv.FormatBool(r.IsTimeEstimated),
 					strconv.FormatInt(r.TimeResolutionMs, 10),
-				})
+				}, options.labels.getLabels(r.Site, r.Device).cells...))
 			}
 			return writer.Error()
 		},
@@ -156,19 +161,20 @@ func newWindowCSVEncoder(output io.Writer, options Options, location *time.Locat
 	}
 }
 
-func newWindowJSONEncoder(output io.Writer, location *time.Location) windowEncoder {
+func newWindowJSONEncoder(output io.Writer, labels *labelTable, location *time.Location) windowEncoder {
 	buffer := bufio.NewWriter(output)
 	encoder := json.NewEncoder(buffer)
 	return windowEncoder{
 		encode: func(page []*apiv1.WindowSeries) error {
-			for _, r := range listWindowRecords(page) {
+			for _, r := range listWindowRecords(page, labels) {
 				if err := encoder.Encode(struct {
 					Start string `json:"start"`
 					End   string `json:"end"`
 					windowRecord
+					LabelObject json.RawMessage `json:"labels,omitempty"`
 				}{
 					time.UnixMilli(r.FromMs).In(location).Format(TimeLayout),
-					time.UnixMilli(r.ToMs).In(location).Format(TimeLayout), r,
+					time.UnixMilli(r.ToMs).In(location).Format(TimeLayout), r, json.RawMessage(r.Labels),
 				}); err != nil {
 					return err
 				}

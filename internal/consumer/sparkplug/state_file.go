@@ -46,7 +46,7 @@ func (p *sitePublisher) getStatePath() string {
 
 func isSelected(patterns []pattern.Pattern, site, device, channel string) bool {
 	return slices.ContainsFunc(patterns, func(p pattern.Pattern) bool {
-		return p.Site.Match(site) && p.Device.Match(device) && p.Channel.Match(channel)
+		return p.Site.Match(site) && p.DropLabels().Device.Match(device) && p.Channel.Match(channel)
 	})
 }
 

@@ -45,6 +45,8 @@ type Twin struct {
 	Revoked []string `yaml:"revoked,omitempty"`
 	// Planned holds each site's gateways and devices.
 	Planned map[string]PlannedNodes `yaml:"planned,omitempty"`
+	// Descriptions holds, by a key that LabelGroup states, the description of each channel of one list.
+	Descriptions map[string]map[string]string `yaml:"descriptions,omitempty"`
 	// RemovedDevices holds, by site, the devices that have left the plan. They have history but no live
 	// values.
 	RemovedDevices map[string][]string `yaml:"removed_devices,omitempty"`
@@ -127,7 +129,7 @@ func (t *Token) Validate() error {
 func (c *Twin) Complete(directory string) error {
 	problems := []error{
 		ResolvePath("credential", &c.Credential, directory), ResolvePath("data_dir", &c.DataDirectory, directory),
-		c.Topology.Validate(), c.LagLimits.validate(), c.Training.complete(),
+		c.Topology.Validate(), c.LagLimits.validate(), c.Training.complete(), c.validateLabels(),
 	}
 	if c.APICertificate != "" {
 		problems = append(problems, ResolvePath("api_certificate", &c.APICertificate, directory))

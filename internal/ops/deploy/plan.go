@@ -16,6 +16,7 @@ import (
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/alarmrule"
+	"twinsync.example/twinsync/internal/schema/label"
 	"twinsync.example/twinsync/internal/schema/table"
 )
 
@@ -94,13 +95,17 @@ type Site struct {
 	Gateways      []Machine        `yaml:"gateways"`
 	Devices       []DeviceGroup    `yaml:"devices"`
 	Alarms        []alarmrule.Rule `yaml:"alarms,omitempty"`
+	// Labels apply to each device, unless its group or DeviceLabels overrides them.
+	Labels       label.Set            `yaml:"labels,omitempty,flow"`
+	DeviceLabels map[string]label.Set `yaml:"device_labels,omitempty"`
 }
 
 // DeviceGroup lists devices that share a channel list.
 type DeviceGroup struct {
-	Names            []string `yaml:"names,flow"`
-	Channels         string   `yaml:"channels"`
-	ChannelsEncoding string   `yaml:"channels_encoding,omitempty"`
+	Names            []string  `yaml:"names,flow"`
+	Channels         string    `yaml:"channels"`
+	ChannelsEncoding string    `yaml:"channels_encoding,omitempty"`
+	Labels           label.Set `yaml:"labels,omitempty,flow"`
 	// Source has "{device}" replaced by each device's name.
 	Source         config.Source `yaml:"source,omitempty"`
 	SpoolRetention time.Duration `yaml:"spool_retention,omitempty"`

@@ -106,6 +106,9 @@ func (r *renderer) render(plan *Plan) error {
 		LagLimits:      plan.LagLimits,
 		Training:       plan.Training,
 	}
+	if err := addLabels(plan, &shared); err != nil {
+		return err
+	}
 	for _, twin := range plan.Twins {
 		settings := shared
 		settings.APICertificate, settings.Listen = twin.APICertificate, config.Listen{

@@ -103,6 +103,9 @@ func (r Rule) compileFields() (*Compiled, error) {
 	if err != nil {
 		return nil, err
 	}
+	if set.Pattern.Device.HasLabels() {
+		return nil, fmt.Errorf("condition %q: a rule selects devices by name, and not by labels", r.Condition)
+	}
 	set.RequiresMeasured = r.RequiresMeasured
 	hold, err := set.ApplyDeadband(r.Deadband)
 	return &Compiled{Rule: r, Set: set, Hold: hold}, err

@@ -1,5 +1,5 @@
 // Package pattern parses and matches stream patterns: site/device/channel, where * matches any
-// run of characters within one segment.
+// run of characters within one segment, and the device segment can select by labels.
 package pattern
 
 import (
@@ -67,7 +67,8 @@ func Parse(text string) (Pattern, error) {
 				text, [...]string{"site", "device", "channel"}[index], schema.MaxNameLength)
 		}
 	}
-	return Pattern{Glob(segments[0]), Glob(segments[1]), Glob(segments[2])}, nil
+	p := Pattern{Glob(segments[0]), Glob(segments[1]), Glob(segments[2])}
+	return p, p.validateLabels()
 }
 
 // ParseList validates the patterns of one request.

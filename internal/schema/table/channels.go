@@ -21,8 +21,10 @@ type ChannelRow struct {
 	// HasType is false if the row has no type. Kind is then Int if max_bound is 0, else Float. A computed channel is
 	// also Float unless its results are always integers.
 	HasType bool
-	row     Row
-	list    *channelList
+	// Description is for people, and no part of the device's schema.
+	Description string
+	row         Row
+	list        *channelList
 }
 
 // GetField returns the row's cell in the column called name, or "" if there is no such column.
@@ -94,6 +96,7 @@ func (c *ChannelRow) NewError(name string, err error) error {
 // parse fills in the Channel.
 func (c *ChannelRow) parse() error {
 	c.Name, c.Unit = c.GetField("channel"), c.GetField("unit")
+	c.Description = strings.Join(strings.Fields(c.GetField("description")), " ")
 	// A spreadsheet's formula starts with "=".
 	c.Expression = strings.TrimPrefix(c.GetField("expression"), "=")
 	var boundErr, maxBoundErr, priorityErr error

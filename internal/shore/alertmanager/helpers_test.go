@@ -16,6 +16,7 @@ import (
 
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/schema/alarmrule"
+	"twinsync.example/twinsync/internal/schema/label"
 	"twinsync.example/twinsync/internal/shore/twin/alarm"
 )
 
@@ -24,6 +25,7 @@ const testSite = `fen "mark", {a\b}`
 
 // fakeSource has one alarm per device.
 type fakeSource struct {
+	labels                  atomic.Pointer[label.Site]
 	isFollower, lacksQuorum atomic.Bool
 	view                    atomic.Pointer[alarm.View]
 	events                  atomic.Pointer[[]alarm.Event]
@@ -49,6 +51,10 @@ func (s *fakeSource) setJournal(statuses ...alarm.Status) {
 	}
 	s.events.Store(&events)
 	s.view.Store(view)
+}
+
+func (s *fakeSource) GetLabels() *label.Site {
+	return cmp.Or(s.labels.Load(), label.Index{}.GetSite(""))
 }
 
 func (s *fakeSource) IsLeader() bool         { return !s.isFollower.Load() }

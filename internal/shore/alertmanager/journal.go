@@ -117,7 +117,7 @@ func (t *table) readEvents(j *journalReader, source Source, firstMaxAge time.Dur
 	}
 	for id, raises := range j.raises {
 		for _, raise := range raises {
-			if t.entries[convertAlarm(t.site, raise).Labels] == nil {
+			if t.entries[t.convertAlarm(raise).Labels] == nil {
 				t.supersede(t.setFiring(raise), t.findPresentAlarm(id))
 			}
 		}

@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/schema/label"
 	"twinsync.example/twinsync/internal/shore/twin/alarm"
 )
 
@@ -45,6 +46,8 @@ type Source interface {
 	// GetConfirmedAlarms returns a view with all that was committed before the call, once a peer has verified it.
 	GetConfirmedAlarms(ctx context.Context) (*alarm.View, error)
 	GetAlarms() *alarm.View
+	// GetLabels returns the same address until the labels change.
+	GetLabels() *label.Site
 	// ReadAlarmEvents calls visit with the events after afterSequence, until it returns false. A positive maxAge
 	// leaves out those that were saved earlier.
 	ReadAlarmEvents(afterSequence uint64, maxAge time.Duration, visit func(*alarm.Event) bool) error
@@ -120,8 +123,9 @@ func (n *Notifier) startRequests(ctx context.Context) {
 	now := time.Now()
 	if !n.source.IsLeader() {
 		n.table, n.listed, n.listErr = nil, nil, nil
-	} else if n.table == nil {
-		n.table, n.listAt = newTable(n.site), now
+	} else if siteLabels := n.source.GetLabels(); n.table == nil || n.table.labels != siteLabels {
+		// Labels identify an alert, so the listing ends the alerts that have the former ones.
+		n.table, n.listAt = newTable(n.site, siteLabels), now
 	}
 	if now.Before(n.retryAt) {
 		return

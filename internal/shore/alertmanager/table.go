@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/schema/alarmrule"
+	"twinsync.example/twinsync/internal/schema/label"
 	"twinsync.example/twinsync/internal/shore/twin/alarm"
 )
 
@@ -60,6 +61,7 @@ type deviceAlerts struct {
 // table holds what one Alertmanager should have of a site, and what remains to be posted. It lasts for one leadership.
 type table struct {
 	site    string
+	labels  *label.Site
 	view    *alarm.View
 	devices map[string]deviceAlerts
 	entries map[labels]*entry
@@ -77,9 +79,10 @@ type table struct {
 	replay *journalReader
 }
 
-func newTable(site string) *table {
+func newTable(site string, siteLabels *label.Site) *table {
 	return &table{
-		site: site, entries: map[labels]*entry{}, superseded: map[*entry]time.Time{}, changed: map[*entry]bool{},
+		site: site, labels: siteLabels, entries: map[labels]*entry{}, superseded: map[*entry]time.Time{},
+		changed: map[*entry]bool{},
 	}
 }
 
@@ -136,7 +139,7 @@ func (t *table) updateDevice(previous map[alarmID]*entry, alarms []*alarm.Alarm)
 }
 
 func (t *table) setFiring(source *alarm.Alarm) *entry {
-	a := convertAlarm(t.site, source)
+	a := t.convertAlarm(source)
 	e := t.entries[a.Labels]
 	if e == nil {
 		e = &entry{alert: a, isNew: true}

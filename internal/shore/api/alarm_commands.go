@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"strings"
 
 	"connectrpc.com/connect"
 
@@ -14,6 +13,7 @@ import (
 	"twinsync.example/twinsync/internal/schema/alarmrule"
 	"twinsync.example/twinsync/internal/schema/pattern"
 	"twinsync.example/twinsync/internal/shore/api/apierror"
+	"twinsync.example/twinsync/internal/shore/api/selection"
 	"twinsync.example/twinsync/internal/shore/twin"
 	"twinsync.example/twinsync/internal/shore/twin/alarm"
 )
@@ -134,10 +134,9 @@ func (s *Server) UpdateAlarms(
 		request: request, method: failover.Stub.UpdateAlarms, requestID: &request.RequestId, patterns: request.Streams,
 		command: newAlarmCommand(ctx, command, request.Comment),
 		prepare: func(local *localSite, proposed *twin.Command) error {
-			command.Streams = slices.DeleteFunc(slices.Clone(request.Streams), func(text string) bool {
-				site, _, _ := strings.Cut(text, "/")
-				return !pattern.Glob(site).Match(local.Name)
-			})
+			patterns, _ := pattern.ParseList(request.Streams) // findTargets has accepted them.
+			command.Streams = formatPatterns(s.resolveLabels(
+				&selection.Target{Site: local.Name, Patterns: selectBySite(patterns, local.Name)}).Patterns)
 			proposed.Alarm.Streams = command.Streams
 			return nil
 		},

@@ -102,10 +102,6 @@ func (s *Server) WatchAlarms(
 	ctx context.Context, request *apiv1.WatchAlarmsRequest, stream *connect.ServerStream[apiv1.WatchAlarmsResponse],
 ) error {
 	patterns := getPatternsOrAll(request.Streams)
-	targets, err := s.findTargets(ctx, patterns)
-	if err != nil {
-		return err
-	}
 	r := relay[apiv1.WatchAlarmsRequest, apiv1.WatchAlarmsResponse]{
 		server: s, patterns: patterns, heartbeat: subscription.NewSharedHeartbeat(),
 		requestHash: subscription.HashRequest(append([]string{"alarms"}, patterns...)...),
@@ -121,7 +117,7 @@ func (s *Server) WatchAlarms(
 			return &apiv1.WatchAlarmsResponse{Progress: progress}
 		},
 	}
-	return r.serve(ctx, targets, request.Cursors, stream)
+	return r.serve(ctx, request.Cursors, stream)
 }
 
 func getPatternsOrAll(patterns []string) []string {

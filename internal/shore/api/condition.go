@@ -14,16 +14,13 @@ import (
 	"twinsync.example/twinsync/internal/shore/api/subscription"
 )
 
-func (s *Server) parseCondition(
-	ctx context.Context, text string, requiresMeasured bool,
-) (*condition.Condition, []*selection.Target, error) {
+func parseCondition(text string, requiresMeasured bool) (*condition.Condition, error) {
 	c, err := condition.Parse(text)
 	if err != nil {
-		return nil, nil, connect.NewError(connect.CodeInvalidArgument, err)
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	c.RequiresMeasured = requiresMeasured
-	targets, err := s.findTargets(ctx, []string{c.Pattern.String()})
-	return c, targets, err
+	return c, nil
 }
 
 // checkUnits adds the units of results to units, and refuses a condition that meets several.
@@ -55,7 +52,11 @@ func checkForm(c *condition.Condition, results []*apiv1.ConditionResult) error {
 func (s *Server) EvaluateCondition(
 	ctx context.Context, request *apiv1.EvaluateConditionRequest,
 ) (*apiv1.EvaluateConditionResponse, error) {
-	c, targets, err := s.parseCondition(ctx, request.Condition, request.RequireMeasured)
+	c, err := parseCondition(request.Condition, request.RequireMeasured)
+	if err != nil {
+		return nil, err
+	}
+	targets, err := s.findTargets(ctx, []string{c.Pattern.String()})
 	if err != nil {
 		return nil, err
 	}
@@ -103,7 +104,7 @@ func (s *Server) WatchCondition(
 	ctx context.Context, request *apiv1.WatchConditionRequest,
 	stream *connect.ServerStream[apiv1.WatchConditionResponse],
 ) error {
-	c, targets, err := s.parseCondition(ctx, request.Condition, request.RequireMeasured)
+	c, err := parseCondition(request.Condition, request.RequireMeasured)
 	if err != nil {
 		return err
 	}
@@ -142,5 +143,5 @@ func (s *Server) WatchCondition(
 			return &apiv1.WatchConditionResponse{Progress: progress}
 		},
 	}
-	return r.serve(ctx, targets, request.Cursors, stream)
+	return r.serve(ctx, request.Cursors, stream)
 }

@@ -24,6 +24,8 @@ import (
 // anySite, which is no site's name, is the queue and the account of requests that span sites.
 const anySite = "*"
 
+var errSelectionChanged = errors.New("other devices have the selected labels")
+
 // getQueueName returns the site under which a request about targets queues.
 func getQueueName(targets []*selection.Target) string {
 	if len(targets) > 1 {
@@ -130,8 +132,16 @@ type relay[Request, Message any] struct {
 }
 
 func (r *relay[Request, Message]) serve(
-	ctx context.Context, targets []*selection.Target, cursors [][]byte, stream *connect.ServerStream[Message],
+	ctx context.Context, cursors [][]byte, stream *connect.ServerStream[Message],
 ) error {
+	// A site without a device that has the selected labels can get one later.
+	targets, err := r.server.splitBySite(ctx, r.patterns)
+	if err == nil && len(cursors) == 0 {
+		err = r.server.checkSelectors(getCaller(ctx), r.patterns)
+	}
+	if err != nil {
+		return err
+	}
 	cursorBySite, err := subscription.GroupCursors(cursors, r.requestHash)
 	if err != nil {
 		return err
@@ -177,6 +187,9 @@ func (r *relay[Request, Message]) followSite(
 	ctx context.Context, t *selection.Target, cursor []byte, spansSites *atomic.Bool, send func(*Message) error,
 ) error {
 	c := getCaller(ctx)
+	t = r.server.resolveLabels(t)
+	// relabeled is t for the labels that were checked last.
+	relabeled := t
 	stateBytes := int64(streamBytes)
 	if local, found := r.server.findSite(t.Site); found && r.stateBytesPerStream > 0 {
 		stateBytes += t.CountStreams(local.Twin) * r.stateBytesPerStream
@@ -186,6 +199,11 @@ func (r *relay[Request, Message]) followSite(
 	}
 	isOutageReported := false
 	sendAndTrack := func(message *Message) error {
+		if labels := r.server.GetLabels().GetSite(t.Site); labels != relabeled.Labels {
+			if relabeled = t.ResolveLabels(labels); relabeled.MemberHash != t.MemberHash {
+				return errSelectionChanged
+			}
+		}
 		if r.checkMessage != nil {
 			if err := r.checkMessage(message); err != nil {
 				return err
@@ -216,6 +234,10 @@ func (r *relay[Request, Message]) followSite(
 		t.HasOtherSites = spansSites.Load()
 		if !found || shouldForward(ctx, t, err) {
 			err = r.forward(ctx, t, &cursor, sendAndTrack)
+		}
+		if relabeled.MemberHash != t.MemberHash {
+			t = relabeled
+			continue
 		}
 		if t.HasOtherSites && ctx.Err() == nil && !r.server.isPlanned(t.Site) {
 			return r.sendRemoval(t.Site, send)

@@ -14,8 +14,29 @@ import (
 	"twinsync.example/twinsync/internal/shore/api/selection"
 )
 
-// findTargets validates a request's patterns and splits them by site.
+// findTargets validates a request's patterns and splits them by site. It leaves out the sites in which only label
+// selectors apply, and find no device, unless the request has a site header.
 func (s *Server) findTargets(ctx context.Context, texts []string) ([]*selection.Target, error) {
+	targets, err := s.splitBySite(ctx, texts)
+	if err == nil {
+		err = s.checkSelectors(getCaller(ctx), texts)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if len(getCaller(ctx).sites) == 0 && slices.ContainsFunc(targets, hasDevices) {
+		targets = slices.DeleteFunc(targets, (*selection.Target).IsEmpty)
+	}
+	for _, t := range targets {
+		t.HasOtherSites = len(targets) > 1
+	}
+	return targets, nil
+}
+
+func hasDevices(t *selection.Target) bool { return !t.IsEmpty() }
+
+// splitBySite returns a target for each site that matches a pattern's site segment.
+func (s *Server) splitBySite(ctx context.Context, texts []string) ([]*selection.Target, error) {
 	patterns, err := pattern.ParseList(texts)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
@@ -52,8 +73,13 @@ func (s *Server) findTargets(ctx context.Context, texts []string) ([]*selection.
 		return nil, apierror.New(connect.CodeNotFound, "no pattern selects site %.200q of the header %s",
 			strings.Join(c.sites, ","), publicapi.SiteHeader)
 	}
-	for _, t := range targets {
-		t.HasOtherSites = len(targets) > 1
+	for index, t := range targets {
+		targets[index] = s.resolveLabels(t)
+		if addedCount := len(targets[index].Patterns) - len(t.Patterns); addedCount > 0 {
+			if err := c.chargeRequest(int64(addedCount) * bytesPerSitePattern); err != nil {
+				return nil, err
+			}
+		}
 	}
 	return targets, nil
 }

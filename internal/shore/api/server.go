@@ -28,6 +28,7 @@ import (
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/ops/pki"
 	"twinsync.example/twinsync/internal/protocol/failover"
+	"twinsync.example/twinsync/internal/schema/label"
 	"twinsync.example/twinsync/internal/shore/api/admission"
 	"twinsync.example/twinsync/internal/shore/api/apierror"
 	"twinsync.example/twinsync/internal/shore/api/jsoncodec"
@@ -56,6 +57,7 @@ const (
 type Options struct {
 	Backend Backend
 	Tokens  []config.Token
+	Labels  label.Index
 	// AwaitsTokens, if set, reports that the node is about to get newer tokens, and cannot judge the one with hash.
 	AwaitsTokens func(hash string) bool
 	// Rollouts, if set, is served too.
@@ -82,6 +84,7 @@ type Server struct {
 	authority     pki.Verifier
 	logger        *slog.Logger
 	tokens        atomic.Pointer[[]config.Token]
+	labels        atomic.Pointer[label.Index]
 	mux           *http.ServeMux
 	http          *http.Server
 	metrics       *metrics
@@ -120,6 +123,7 @@ func New(options Options) *Server {
 	s.anonymous.Limit = cmp.Or(options.AnonymousConnectionLimit, maxAnonymousConnectionCount)
 	s.metrics = newMetrics(s)
 	s.SetTokens(options.Tokens)
+	s.SetLabels(options.Labels)
 	s.transport.Store(&forwardTransport{Transport: failover.NewTransport(nil)})
 	s.addRoutes(options.Fallback, options.Rollouts)
 

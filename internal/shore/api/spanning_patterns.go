@@ -31,7 +31,7 @@ func (s *Server) checkSpanningPatterns(
 	var unmatched []pattern.Pattern
 	for _, text := range texts {
 		p, err := pattern.Parse(text)
-		if err != nil || p.Site.IsLiteral() || p.Device == "*" && p.Channel == "*" {
+		if p = p.DropLabels(); err != nil || p.Site.IsLiteral() || p.Device == "*" && p.Channel == "*" {
 			continue // findTargets has reported an error.
 		}
 		if matches, _ := matchSites(c, placements, p.Site); len(matches) > 1 {

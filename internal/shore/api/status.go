@@ -14,7 +14,9 @@ func (s *Server) ListSites(ctx context.Context, _ *apiv1.ListSitesRequest) (*api
 	response := &apiv1.ListSitesResponse{CanControl: getCaller(ctx).token.Role.Includes(config.RoleControl)}
 	for _, placement := range s.backend.ListSites() {
 		if getCaller(ctx).mayAccess(placement.Site) {
-			response.Sites = append(response.Sites, &apiv1.Site{Name: placement.Site, Urls: placement.URLs})
+			response.Sites = append(response.Sites, &apiv1.Site{
+				Name: placement.Site, Urls: placement.URLs, Labels: s.GetLabels().GetSite(placement.Site).Labels,
+			})
 		}
 	}
 	return response, nil

@@ -16,10 +16,6 @@ import (
 func (s *Server) Subscribe(
 	ctx context.Context, request *apiv1.SubscribeRequest, stream *connect.ServerStream[apiv1.SubscribeResponse],
 ) error {
-	targets, err := s.findTargets(ctx, request.Streams)
-	if err != nil {
-		return err
-	}
 	r := relay[apiv1.SubscribeRequest, apiv1.SubscribeResponse]{
 		server: s, patterns: request.Streams, heartbeat: subscription.NewSharedHeartbeat(),
 		requestHash: subscription.HashRequest(append([]string{strconv.FormatBool(request.Packed)},
@@ -40,5 +36,5 @@ func (s *Server) Subscribe(
 	if request.Packed {
 		r.snapshotBytesPerStream = bytesPerPackedValue
 	}
-	return r.serve(ctx, targets, request.Cursors, stream)
+	return r.serve(ctx, request.Cursors, stream)
 }

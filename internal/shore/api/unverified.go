@@ -46,6 +46,7 @@ type unverifiedMarker struct{}
 // findMarkField returns nil for a request that is answered as usual.
 func findMarkField(ctx context.Context, spec connect.Spec) (protoreflect.FieldDescriptor, error) {
 	if !getCaller(ctx).isUnverified || spec.Procedure == twinsyncv1connect.TwinServiceListSitesProcedure ||
+		spec.Procedure == twinsyncv1connect.TwinServiceListLabelsProcedure ||
 		spec.Procedure == twinsyncv1connect.TwinServiceGetStatusProcedure {
 		return nil, nil
 	}

@@ -15,11 +15,17 @@ func (s *Server) GetAggregate(
 	ctx context.Context, request *apiv1.GetAggregateRequest,
 ) (*apiv1.GetAggregateResponse, error) {
 	targets, err := s.findTargets(ctx, request.Streams)
+	if err == nil {
+		err = s.checkGroupNames(getCaller(ctx), request.GroupBy)
+	}
 	if err != nil {
 		return nil, err
 	}
 	parts, unavailable, err := siteCall[apiv1.GetAggregateRequest, apiv1.GetAggregateResponse]{
-		request: request, method: failover.Stub.GetAggregate, answer: answerLive(live.GetAggregate),
+		request: request, method: failover.Stub.GetAggregate,
+		answer: answerLive(func(site *live.Site, t *selection.Target) (*apiv1.GetAggregateResponse, error) {
+			return live.GetAggregate(site, t, request.GroupBy)
+		}),
 		getMemory: chargePerStream(bytesPerPackedValue),
 	}.gather(ctx, s, targets)
 	if err == nil {
@@ -31,7 +37,7 @@ func (s *Server) GetAggregate(
 	if len(targets) == 1 {
 		return parts[0], nil
 	}
-	response, err := live.MergeAggregates(parts, unavailable)
+	response, err := live.MergeAggregates(parts, request.GroupBy, unavailable)
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ package expect
 import (
 	"errors"
 	"reflect"
+	"strings"
 	"testing"
 	"time"
 )
@@ -66,5 +67,13 @@ func Receive[T any](t testing.TB, channel <-chan T) T {
 	case <-time.After(Timeout):
 		t.Fatalf("timeout after %v: the channel delivered no %v", Timeout, reflect.TypeFor[T]())
 		panic("unreachable")
+	}
+}
+
+// Contains fails the test unless text has expected.
+func Contains(t testing.TB, text, expected string) {
+	t.Helper()
+	if !strings.Contains(text, expected) {
+		t.Fatalf("%.2000q lacks %q", text, expected)
 	}
 }

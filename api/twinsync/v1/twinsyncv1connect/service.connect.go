@@ -106,6 +106,8 @@ const (
 	TwinServiceListAlarmEventsProcedure = "/twinsync.v1.TwinService/ListAlarmEvents"
 	// TwinServiceListSitesProcedure is the fully-qualified name of the TwinService's ListSites RPC.
 	TwinServiceListSitesProcedure = "/twinsync.v1.TwinService/ListSites"
+	// TwinServiceListLabelsProcedure is the fully-qualified name of the TwinService's ListLabels RPC.
+	TwinServiceListLabelsProcedure = "/twinsync.v1.TwinService/ListLabels"
 	// TwinServiceGetStatusProcedure is the fully-qualified name of the TwinService's GetStatus RPC.
 	TwinServiceGetStatusProcedure = "/twinsync.v1.TwinService/GetStatus"
 	// TwinServiceGetOverviewProcedure is the fully-qualified name of the TwinService's GetOverview RPC.
@@ -176,6 +178,8 @@ type TwinServiceClient interface {
 	ListAlarmEvents(context.Context, *v1.ListAlarmEventsRequest) (*v1.ListAlarmEventsResponse, error)
 	// ListSites returns the sites that the token may read. It needs no quorum.
 	ListSites(context.Context, *v1.ListSitesRequest) (*v1.ListSitesResponse, error)
+	// ListLabels returns the labels of planned devices. It needs no quorum.
+	ListLabels(context.Context, *v1.ListLabelsRequest) (*v1.ListLabelsResponse, error)
 	// GetStatus returns one replica's state and counters for each site. It needs no quorum.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
 	// GetOverview returns each device's number of streams by state, and its lag.
@@ -369,6 +373,12 @@ func NewTwinServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(twinServiceMethods.ByName("ListSites")),
 			connect.WithClientOptions(opts...),
 		),
+		listLabels: connect.NewClient[v1.ListLabelsRequest, v1.ListLabelsResponse](
+			httpClient,
+			baseURL+TwinServiceListLabelsProcedure,
+			connect.WithSchema(twinServiceMethods.ByName("ListLabels")),
+			connect.WithClientOptions(opts...),
+		),
 		getStatus: connect.NewClient[v1.GetStatusRequest, v1.GetStatusResponse](
 			httpClient,
 			baseURL+TwinServiceGetStatusProcedure,
@@ -421,6 +431,7 @@ type twinServiceClient struct {
 	updateAlarms          *connect.Client[v1.UpdateAlarmsRequest, v1.UpdateAlarmsResponse]
 	listAlarmEvents       *connect.Client[v1.ListAlarmEventsRequest, v1.ListAlarmEventsResponse]
 	listSites             *connect.Client[v1.ListSitesRequest, v1.ListSitesResponse]
+	listLabels            *connect.Client[v1.ListLabelsRequest, v1.ListLabelsResponse]
 	getStatus             *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
 	getOverview           *connect.Client[v1.GetOverviewRequest, v1.GetOverviewResponse]
 	getFleetHealth        *connect.Client[v1.GetFleetHealthRequest, v1.GetFleetHealthResponse]
@@ -671,6 +682,15 @@ func (c *twinServiceClient) ListSites(ctx context.Context, req *v1.ListSitesRequ
 	return nil, err
 }
 
+// ListLabels calls twinsync.v1.TwinService.ListLabels.
+func (c *twinServiceClient) ListLabels(ctx context.Context, req *v1.ListLabelsRequest) (*v1.ListLabelsResponse, error) {
+	response, err := c.listLabels.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetStatus calls twinsync.v1.TwinService.GetStatus.
 func (c *twinServiceClient) GetStatus(ctx context.Context, req *v1.GetStatusRequest) (*v1.GetStatusResponse, error) {
 	response, err := c.getStatus.CallUnary(ctx, connect.NewRequest(req))
@@ -759,6 +779,8 @@ type TwinServiceHandler interface {
 	ListAlarmEvents(context.Context, *v1.ListAlarmEventsRequest) (*v1.ListAlarmEventsResponse, error)
 	// ListSites returns the sites that the token may read. It needs no quorum.
 	ListSites(context.Context, *v1.ListSitesRequest) (*v1.ListSitesResponse, error)
+	// ListLabels returns the labels of planned devices. It needs no quorum.
+	ListLabels(context.Context, *v1.ListLabelsRequest) (*v1.ListLabelsResponse, error)
 	// GetStatus returns one replica's state and counters for each site. It needs no quorum.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
 	// GetOverview returns each device's number of streams by state, and its lag.
@@ -948,6 +970,12 @@ func NewTwinServiceHandler(svc TwinServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(twinServiceMethods.ByName("ListSites")),
 		connect.WithHandlerOptions(opts...),
 	)
+	twinServiceListLabelsHandler := connect.NewUnaryHandlerSimple(
+		TwinServiceListLabelsProcedure,
+		svc.ListLabels,
+		connect.WithSchema(twinServiceMethods.ByName("ListLabels")),
+		connect.WithHandlerOptions(opts...),
+	)
 	twinServiceGetStatusHandler := connect.NewUnaryHandlerSimple(
 		TwinServiceGetStatusProcedure,
 		svc.GetStatus,
@@ -1026,6 +1054,8 @@ func NewTwinServiceHandler(svc TwinServiceHandler, opts ...connect.HandlerOption
 			twinServiceListAlarmEventsHandler.ServeHTTP(w, r)
 		case TwinServiceListSitesProcedure:
 			twinServiceListSitesHandler.ServeHTTP(w, r)
+		case TwinServiceListLabelsProcedure:
+			twinServiceListLabelsHandler.ServeHTTP(w, r)
 		case TwinServiceGetStatusProcedure:
 			twinServiceGetStatusHandler.ServeHTTP(w, r)
 		case TwinServiceGetOverviewProcedure:
@@ -1155,6 +1185,10 @@ func (UnimplementedTwinServiceHandler) ListAlarmEvents(context.Context, *v1.List
 
 func (UnimplementedTwinServiceHandler) ListSites(context.Context, *v1.ListSitesRequest) (*v1.ListSitesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsync.v1.TwinService.ListSites is not implemented"))
+}
+
+func (UnimplementedTwinServiceHandler) ListLabels(context.Context, *v1.ListLabelsRequest) (*v1.ListLabelsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsync.v1.TwinService.ListLabels is not implemented"))
 }
 
 func (UnimplementedTwinServiceHandler) GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error) {

@@ -1,8 +1,11 @@
 package live
 
 import (
+	"cmp"
 	"math"
 	"slices"
+	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -14,6 +17,7 @@ import (
 	"twinsync.example/twinsync/internal/shore/api/apierror"
 	"twinsync.example/twinsync/internal/shore/api/convert"
 	"twinsync.example/twinsync/internal/shore/api/selection"
+	"twinsync.example/twinsync/internal/shore/twin"
 )
 
 // aggregator accumulates the members of one site, or the aggregates of several.
@@ -22,6 +26,9 @@ type aggregator struct {
 	circular              circularMean
 	response              *apiv1.GetAggregateResponse
 	hasUnit               bool
+	// These are the least of the members that addValue has added.
+	asOfMs, originMs int64
+	freshFor         time.Duration
 }
 
 func newAggregator() *aggregator {
@@ -29,6 +36,7 @@ func newAggregator() *aggregator {
 		minimum:  interval.Interval{Low: math.Inf(1), High: math.Inf(1)},
 		maximum:  interval.Interval{Low: math.Inf(-1), High: math.Inf(-1)},
 		response: &apiv1.GetAggregateResponse{},
+		asOfMs:   math.MaxInt64, originMs: math.MaxInt64, freshFor: maxDuration,
 	}
 }
 
@@ -86,60 +94,96 @@ func getInterval(value *StreamValue) interval.Interval {
 	return interval.Interval{Low: math.Nextafter(number, math.Inf(-1)), High: math.Nextafter(number, math.Inf(1))}
 }
 
+// addValue adds one member of s, as of cluster time nowMs.
+func (a *aggregator) addValue(s *Site, value *StreamValue, nowMs int64) error {
+	if err := a.checkUnit(value.Channel.Unit, value.Channel.GetPeriod()); err != nil {
+		return err
+	}
+	r := a.response
+	if s.isStale(value, nowMs) {
+		r.StaleMembers = append(r.StaleMembers, s.GetStreamName(value))
+	}
+	if !value.Quality.IsGood() {
+		r.BadMembers = append(r.BadMembers, s.GetStreamName(value))
+		return nil
+	}
+	r.Decimated = r.Decimated || value.Decimated
+	if value.Bound > value.Channel.Bound {
+		r.WidenedCount++
+	}
+	reading := getInterval(value)
+	a.add(1, reading, reading, reading)
+	if r.Period != 0 {
+		// An arc of the values alone can lie in another half circle than that of the readings.
+		a.circular.add(1, reading, circular.Arc(reading), r.Period)
+	}
+	a.asOfMs, a.originMs = min(a.asOfMs, value.AsOfMs), min(a.originMs, value.OriginMs)
+	a.freshFor = min(a.freshFor, s.getFreshDuration(value, nowMs))
+	return nil
+}
+
+// setAge follows the calls of addValue.
+func (a *aggregator) setAge(nowMs int64) {
+	if r := a.response; r.MemberCount > 0 {
+		r.OldestAsOf, r.MaxAge = convert.Time(a.asOfMs), convert.Age(nowMs, a.originMs)
+		r.FreshFor = durationpb.New(a.freshFor)
+	}
+}
+
 // GetAggregate returns the part of the reply that s holds.
-func GetAggregate(s *Site, t *selection.Target) (*apiv1.GetAggregateResponse, error) {
+func GetAggregate(s *Site, t *selection.Target, groupBy []string) (*apiv1.GetAggregateResponse, error) {
 	state, err := s.CopySnapshot(t, false)
 	if err != nil {
 		return nil, err
 	}
-	a := newAggregator()
-	a.response.BadMembers = slices.Concat(state.FormerStreams, state.UnregisteredStreams)
-	asOfMs := int64(math.MaxInt64)
-	originMs := int64(math.MaxInt64)
-	freshFor := maxDuration
+	total, groups := newAggregator(), newAggregateGroups(groupBy)
+	listAggregators := func(device string) []*aggregator {
+		if len(groupBy) == 0 {
+			return []*aggregator{total}
+		}
+		return []*aggregator{total, groups.getDeviceGroup(t, device)}
+	}
+	for _, stream := range slices.Concat(state.FormerStreams, state.UnregisteredStreams) {
+		for _, a := range listAggregators(strings.Split(stream, "/")[1]) {
+			a.response.BadMembers = append(a.response.BadMembers, stream)
+		}
+	}
+	var device *twin.Device
+	var aggregators []*aggregator
 	for value := range state.IterateValues() {
-		if err := a.checkUnit(value.Channel.Unit, value.Channel.GetPeriod()); err != nil {
-			return nil, err
+		if value.Device != device {
+			device, aggregators = value.Device, listAggregators(value.Device.Name)
 		}
-		if s.isStale(&value, state.NowMs) {
-			a.response.StaleMembers = append(a.response.StaleMembers, s.GetStreamName(&value))
+		for _, a := range aggregators {
+			if err := a.addValue(s, &value, state.NowMs); err != nil {
+				return nil, err
+			}
 		}
-		if !value.Quality.IsGood() {
-			a.response.BadMembers = append(a.response.BadMembers, s.GetStreamName(&value))
-			continue
-		}
-		a.response.Decimated = a.response.Decimated || value.Decimated
-		if value.Bound > value.Channel.Bound {
-			a.response.WidenedCount++
-		}
-		reading := getInterval(&value)
-		a.add(1, reading, reading, reading)
-		if period := a.response.Period; period != 0 {
-			// An arc of the values alone can lie in another half circle than that of the readings.
-			a.circular.add(1, reading, circular.Arc(reading), period)
-		}
-		asOfMs, originMs = min(asOfMs, value.AsOfMs), min(originMs, value.OriginMs)
-		freshFor = min(freshFor, s.getFreshDuration(&value, state.NowMs))
 	}
-	if a.response.MemberCount > 0 {
-		a.response.OldestAsOf, a.response.MaxAge = convert.Time(asOfMs), convert.Age(state.NowMs, originMs)
-		a.response.FreshFor = durationpb.New(freshFor)
+	total.setAge(state.NowMs)
+	for _, group := range groups.byKey {
+		group.setAge(state.NowMs)
 	}
-	return a.finish(), nil
+	total.response.Groups = groups.finish(nil)
+	return total.finish(), nil
 }
 
 // MergeAggregates combines the aggregates of several sites.
 func MergeAggregates(
-	parts []*apiv1.GetAggregateResponse, unavailable []*apiv1.SiteError,
+	parts []*apiv1.GetAggregateResponse, groupBy []string, unavailable []*apiv1.SiteError,
 ) (*apiv1.GetAggregateResponse, error) {
-	a := newAggregator()
+	total, groups := newAggregator(), newAggregateGroups(groupBy)
 	for _, part := range parts {
-		if err := a.merge(part); err != nil {
+		err := total.merge(part)
+		for _, group := range part.Groups {
+			err = cmp.Or(err, groups.getGroup(group.Labels).merge(group.Aggregate))
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
-	a.response.UnavailableSites = unavailable
-	return a.finish(), nil
+	total.response.UnavailableSites, total.response.Groups = unavailable, groups.finish(unavailable)
+	return total.finish(), nil
 }
 
 func (a *aggregator) merge(part *apiv1.GetAggregateResponse) error {

@@ -12,10 +12,12 @@ func (s *Site) ListStreams(t *selection.Target, span TimeRange) ([]*apiv1.Device
 	devices, err := s.listHistoryDevices(t, span)
 	messages, definitions := make([]*apiv1.DeviceChannels, len(devices)), definitionCache{}
 	for index, device := range devices {
-		messages[index] = &apiv1.DeviceChannels{Site: s.Name, Device: device.name}
+		planned := t.Labels.GetDevice(device.name)
+		messages[index] = &apiv1.DeviceChannels{Site: s.Name, Device: device.name, Labels: planned.Labels}
 		for _, name := range device.channels {
 			for _, channel := range device.recorded.ListDefinitions(name) {
-				messages[index].Channels = append(messages[index].Channels, definitions.getMessage(channel))
+				messages[index].Channels = append(messages[index].Channels,
+					definitions.getDescribedMessage(channel, planned.Descriptions[name]))
 			}
 		}
 	}
@@ -23,14 +25,24 @@ func (s *Site) ListStreams(t *selection.Target, span TimeRange) ([]*apiv1.Device
 }
 
 // definitionCache lets the devices with one channel list share its messages.
-type definitionCache map[*schema.Channel]*apiv1.ChannelDefinition
+type definitionCache map[describedChannel]*apiv1.ChannelDefinition
+
+type describedChannel struct {
+	*schema.Channel
+	description string
+}
 
 func (c definitionCache) getMessage(channel *schema.Channel) *apiv1.ChannelDefinition {
-	if c[channel] == nil {
-		c[channel] = &apiv1.ChannelDefinition{
+	return c.getDescribedMessage(channel, "")
+}
+
+func (c definitionCache) getDescribedMessage(channel *schema.Channel, description string) *apiv1.ChannelDefinition {
+	key := describedChannel{channel, description}
+	if c[key] == nil {
+		c[key] = &apiv1.ChannelDefinition{
 			Name: channel.Name, Unit: channel.Unit, TimeResolution: convert.TimeResolution(channel),
-			Counter: channel.IsCounter, Period: channel.GetPeriod(),
+			Counter: channel.IsCounter, Period: channel.GetPeriod(), Description: description,
 		}
 	}
-	return c[channel]
+	return c[key]
 }

@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/label"
 	"twinsync.example/twinsync/internal/schema/pattern"
 	"twinsync.example/twinsync/internal/shore/api/apierror"
 	"twinsync.example/twinsync/internal/shore/twin"
@@ -22,6 +23,11 @@ type Target struct {
 	Required []pattern.Pattern
 	// HasOtherSites means that the request has other targets.
 	HasOtherSites bool
+	// Labels is the argument of ResolveLabels. MemberHash identifies the devices that label selectors have got from it.
+	Labels     *label.Site
+	MemberHash uint64
+	// unresolved holds the request's patterns if Patterns differs from them.
+	unresolved []pattern.Pattern
 }
 
 // ProjectionCache finds the projection of each of a log's updates without matching a pattern.

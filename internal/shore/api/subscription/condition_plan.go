@@ -53,7 +53,7 @@ func (f *conditionFeed) followPlan() {
 		_, isReported := slices.BinarySearch(previous, name)
 		// The view can be ahead of the feed, which then reaches the registration later.
 		_, isRegistered := selection.FindDevice(devices, name)
-		if !isReported && (isRegistered || !f.condition.Pattern.Device.Match(name)) {
+		if !isReported && (isRegistered || len(f.selector.ListGlobs(name)) == 0) {
 			continue
 		}
 		f.unregistered = append(f.unregistered, name)

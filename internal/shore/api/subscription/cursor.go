@@ -21,6 +21,8 @@ type cursor struct {
 	site string
 	// requestHash binds the cursor to the request that produced it.
 	requestHash uint64
+	// memberHash is selection.Target's.
+	memberHash uint64
 	live.Position
 	// isOutdated means that the cursor has an earlier version.
 	isOutdated bool
@@ -40,7 +42,8 @@ func HashRequest(parts ...string) uint64 {
 func (c *cursor) encode() []byte {
 	dst := wire.AppendUint64([]byte{cursorVersion}, uint64(c.Epoch))
 	dst = wire.AppendUint64(wire.AppendString(dst, c.site), c.requestHash)
-	return append(binary.AppendVarint(binary.AppendUvarint(dst, c.Index), c.TimeMs), c.state...)
+	dst = binary.AppendVarint(binary.AppendUvarint(dst, c.Index), c.TimeMs)
+	return append(binary.AppendUvarint(dst, c.memberHash), c.state...)
 }
 
 // parseCursor decodes a cursor, and fails unless it belongs to the request with requestHash.
@@ -62,6 +65,9 @@ func parseCursor(data []byte, requestHash uint64) (*cursor, error) {
 		}
 	}
 	c.Index, c.TimeMs = reader.ReadUvarint(), reader.ReadVarint()
+	if version == cursorVersion {
+		c.memberHash = reader.ReadUvarint()
+	}
 	if state := reader.ReadRest(); version >= versionWithLagLimits {
 		c.state = append(c.state, state...)
 	}

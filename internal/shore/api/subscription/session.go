@@ -62,7 +62,7 @@ func (s *Session[Message]) Run(ctx context.Context, encodedCursor []byte) error 
 	if s.Heartbeat == nil {
 		s.Heartbeat = NewSharedHeartbeat()
 	}
-	s.cursor = cursor{site: s.Site.Name, requestHash: s.RequestHash}
+	s.cursor = cursor{site: s.Site.Name, requestHash: s.RequestHash, memberHash: s.Target.MemberHash}
 	var previous *cursor
 	if encodedCursor != nil {
 		var err error
@@ -131,7 +131,8 @@ func (s *Session[Message]) start(ctx context.Context, previous *cursor) error {
 	if previous == nil {
 		return s.sendSnapshot(nil)
 	}
-	if !s.Feed.resume(previous, !previous.isOutdated && s.Site.holdsPosition(previous.Position)) {
+	isSameSelection := !previous.isOutdated && previous.memberHash == s.cursor.memberHash
+	if !s.Feed.resume(previous, isSameSelection && s.Site.holdsPosition(previous.Position)) {
 		return s.sendSnapshot(&previous.Position)
 	}
 	s.cursor.Position = previous.Position

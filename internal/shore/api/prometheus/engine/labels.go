@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -15,7 +16,7 @@ var metricHelp = map[string]string{
 }
 
 // visitSeries calls visit with each series that a match[] parameter selects, or with all if there is none.
-func (r *request) visitSeries(ctx context.Context, visit func(*seriesKey)) (err error) {
+func (r *request) visitSeries(ctx context.Context, visit func(key *seriesKey, planned map[string]string)) (err error) {
 	selectors, err := r.parser.ParseMetricSelectors(r.Form["match[]"])
 	if err != nil {
 		return newParameterError("match[]", err)
@@ -40,7 +41,7 @@ func (r *request) visitSeries(ctx context.Context, visit func(*seriesKey)) (err 
 		for _, device := range s.devices {
 			for _, channel := range device.Channels {
 				for _, metric := range s.metrics {
-					visit(new(newSeriesKey(metric, device.Site, device.Device, channel)))
+					visit(new(newSeriesKey(metric, device.Site, device.Device, channel)), device.Labels)
 				}
 			}
 		}
@@ -53,14 +54,19 @@ func (r *request) serveSeries(ctx context.Context) (any, error) {
 		return nil, newParameterError("match[]", errors.New("expected at least one selector"))
 	}
 	var all []labels.Labels
-	err := r.visitSeries(ctx, func(key *seriesKey) { all = append(all, key.buildLabels()) })
+	err := r.visitSeries(ctx, func(key *seriesKey, planned map[string]string) {
+		all = append(all, key.buildLabels(planned))
+	})
 	slices.SortFunc(all, labels.Compare)
 	return applyLimit(r, slices.CompactFunc(all, labels.Equal)), err
 }
 
 func (r *request) serveLabelNames(ctx context.Context) (any, error) {
 	names := map[string]bool{}
-	err := r.visitSeries(ctx, func(key *seriesKey) {
+	err := r.visitSeries(ctx, func(key *seriesKey, planned map[string]string) {
+		for name := range planned {
+			names[name] = true
+		}
 		for _, name := range labelNames {
 			if key.getLabel(name) != "" {
 				names[name] = true
@@ -72,7 +78,9 @@ func (r *request) serveLabelNames(ctx context.Context) (any, error) {
 
 func (r *request) serveLabelValues(ctx context.Context) (any, error) {
 	values, name := map[string]bool{}, r.PathValue("name")
-	err := r.visitSeries(ctx, func(key *seriesKey) { values[key.getLabel(name)] = true })
+	err := r.visitSeries(ctx, func(key *seriesKey, planned map[string]string) {
+		values[cmp.Or(key.getLabel(name), planned[name])] = true
+	})
 	delete(values, "")
 	return applyLimit(r, slices.Sorted(maps.Keys(values))), err
 }

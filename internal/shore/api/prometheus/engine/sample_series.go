@@ -51,7 +51,8 @@ func (r *selectorRead) listSampleSeries(ctx context.Context) (all []storage.Seri
 					series := promql.Series{Floats: reader.getPoints(ctx, index, key)}
 					return promql.NewStorageSeries(series).Iterator(reused)
 				}
-				all = append(all, &storage.SeriesEntry{Lset: key.buildLabels(), SampleIteratorFn: newIterator})
+				all = append(all, &storage.SeriesEntry{Lset: key.buildLabels(device.Labels),
+					SampleIteratorFn: newIterator})
 			}
 		}
 	}

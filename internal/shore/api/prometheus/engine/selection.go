@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -20,7 +21,7 @@ import (
 // Every stream has these two metrics.
 const valueMetric, boundMetric = "twinsync_value", "twinsync_bound"
 
-// labelNames is in ascending order.
+// labelNames holds the labels that the plan does not give.
 var labelNames = []string{model.MetricNameLabel, "channel", "device", "site", "time_resolution", "unit"}
 
 // seriesKey holds the labels of a series.
@@ -54,18 +55,25 @@ func (k *seriesKey) getLabel(name string) string {
 	return ""
 }
 
-func (k *seriesKey) buildLabels() labels.Labels {
-	builder := labels.NewScratchBuilder(len(labelNames))
+// buildLabels takes the plan's labels of the device.
+func (k *seriesKey) buildLabels(planned map[string]string) labels.Labels {
+	builder := labels.NewScratchBuilder(len(labelNames) + len(planned))
+	for name, value := range planned {
+		builder.Add(name, value)
+	}
 	for _, name := range labelNames {
 		if value := k.getLabel(name); value != "" {
 			builder.Add(name, value)
 		}
 	}
+	builder.Sort()
 	return builder.Labels()
 }
 
-func (k *seriesKey) matches(matchers []*labels.Matcher) bool {
-	return !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches(k.getLabel(m.Name)) })
+func (k *seriesKey) matches(matchers []*labels.Matcher, planned map[string]string) bool {
+	return !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool {
+		return !m.Matches(cmp.Or(k.getLabel(m.Name), planned[m.Name]))
+	})
 }
 
 // selection is what one selector matches.
@@ -74,6 +82,12 @@ type selection struct {
 	metrics  []string
 	// devices is ordered by site, and has the matching channels only.
 	devices []*apiv1.DeviceChannels
+	// plannedLabels is keyed by the site and the name of each of devices.
+	plannedLabels map[[2]string]map[string]string
+}
+
+func (s *selection) getPlannedLabels(key *seriesKey) map[string]string {
+	return s.plannedLabels[[2]string{key.site, key.device}]
 }
 
 // listChannelNames returns the names of the channels of devices, once each.
@@ -120,7 +134,7 @@ func convertRange(fromMs, toMs int64) (from, to *timestamppb.Timestamp) {
 func (r *request) selectStreams(
 	ctx context.Context, matchers []*labels.Matcher, fromMs, toMs int64,
 ) (*selection, error) {
-	s := &selection{matchers: matchers}
+	s := &selection{matchers: matchers, plannedLabels: map[[2]string]map[string]string{}}
 	for _, metric := range []string{boundMetric, valueMetric} {
 		excludes := func(m *labels.Matcher) bool { return m.Name == model.MetricNameLabel && !m.Matches(metric) }
 		if !slices.ContainsFunc(matchers, excludes) {
@@ -145,10 +159,12 @@ func (r *request) selectStreams(
 	}
 	for _, device := range response.Devices {
 		device.Channels = slices.DeleteFunc(device.Channels, func(channel *apiv1.ChannelDefinition) bool {
-			return !new(newSeriesKey(s.metrics[0], device.Site, device.Device, channel)).matches(matchers)
+			return !new(newSeriesKey(s.metrics[0], device.Site, device.Device, channel)).matches(matchers,
+				device.Labels)
 		})
 		if len(device.Channels) > 0 {
 			s.devices = append(s.devices, device)
+			s.plannedLabels[[2]string{device.Site, device.Device}] = device.Labels
 		}
 	}
 	return s, nil

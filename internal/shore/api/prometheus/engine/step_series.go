@@ -39,7 +39,7 @@ func (r *selectorRead) readStepSeries(ctx context.Context, metric string) ([]sto
 	for index, call := range calls {
 		for _, part := range call.response.Series {
 			key := newSeriesKey(metric, call.request.Site, part.Device, part.Channel)
-			if !key.matches(r.matchers) {
+			if !key.matches(r.matchers, r.getPlannedLabels(&key)) {
 				continue
 			}
 			if table[key] == nil {
@@ -55,7 +55,8 @@ func (r *selectorRead) readStepSeries(ctx context.Context, metric string) ([]sto
 		if r.rangeMs == 0 {
 			series.endHold()
 		}
-		all = append(all, promql.NewStorageSeries(promql.Series{Metric: key.buildLabels(), Floats: series.points}))
+		metric := key.buildLabels(r.getPlannedLabels(&key))
+		all = append(all, promql.NewStorageSeries(promql.Series{Metric: metric, Floats: series.points}))
 	}
 	slices.SortFunc(all, func(a, b storage.Series) int { return labels.Compare(a.Labels(), b.Labels()) })
 	return all, nil
