@@ -96,7 +96,7 @@ type Channel struct {
 	ForbidsDecimation bool
 	// Expression, unless empty, makes the device compute the channel from others; see docs/format/expressions.md.
 	Expression string
-	// States gives expressions the names of the channel's codes, as in "Running=1;Stopped=0".
+	// States names the channel's numbers, as in "Running=1;Stopped=0". See IsCode.
 	States string
 }
 

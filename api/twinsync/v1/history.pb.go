@@ -95,6 +95,8 @@ const (
 	MeanStatus_MEAN_STATUS_CIRCULAR MeanStatus = 3
 	// There is no mean, because the values fit in no half circle.
 	MeanStatus_MEAN_STATUS_DISPERSED MeanStatus = 4
+	// There is no mean, because the channel has states, for which its numbers are codes.
+	MeanStatus_MEAN_STATUS_CODE MeanStatus = 5
 )
 
 // Enum value maps for MeanStatus.
@@ -105,6 +107,7 @@ var (
 		2: "MEAN_STATUS_LINEAR",
 		3: "MEAN_STATUS_CIRCULAR",
 		4: "MEAN_STATUS_DISPERSED",
+		5: "MEAN_STATUS_CODE",
 	}
 	MeanStatus_value = map[string]int32{
 		"MEAN_STATUS_UNSPECIFIED": 0,
@@ -112,6 +115,7 @@ var (
 		"MEAN_STATUS_LINEAR":      2,
 		"MEAN_STATUS_CIRCULAR":    3,
 		"MEAN_STATUS_DISPERSED":   4,
+		"MEAN_STATUS_CODE":        5,
 	}
 )
 
@@ -1569,14 +1573,15 @@ const file_twinsync_v1_history_proto_rawDesc = "" +
 	"\x12GAP_REASON_NO_DATA\x10\x01\x12\x13\n" +
 	"\x0fGAP_REASON_LOST\x10\x02\x12\x1f\n" +
 	"\x1bGAP_REASON_BEYOND_RETENTION\x10\x03\x12\x16\n" +
-	"\x12GAP_REASON_PENDING\x10\x04*\x90\x01\n" +
+	"\x12GAP_REASON_PENDING\x10\x04*\xa6\x01\n" +
 	"\n" +
 	"MeanStatus\x12\x1b\n" +
 	"\x17MEAN_STATUS_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14MEAN_STATUS_NO_VALUE\x10\x01\x12\x16\n" +
 	"\x12MEAN_STATUS_LINEAR\x10\x02\x12\x18\n" +
 	"\x14MEAN_STATUS_CIRCULAR\x10\x03\x12\x19\n" +
-	"\x15MEAN_STATUS_DISPERSED\x10\x04B6Z4twinsync.example/twinsync/api/twinsync/v1;twinsyncv1b\x06proto3"
+	"\x15MEAN_STATUS_DISPERSED\x10\x04\x12\x14\n" +
+	"\x10MEAN_STATUS_CODE\x10\x05B6Z4twinsync.example/twinsync/api/twinsync/v1;twinsyncv1b\x06proto3"
 
 var (
 	file_twinsync_v1_history_proto_rawDescOnce sync.Once

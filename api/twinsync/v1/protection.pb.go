@@ -608,7 +608,7 @@ func (x *AggregateGroup) GetAggregate() *GetAggregateResponse {
 
 type GetAggregateResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The statistics of the members of good quality, stale ones included. Absent if there are none.
+	// The statistics of the members of good quality, stale ones included. Absent if there are none. Codes have no sum or mean.
 	Sum     *Estimate `protobuf:"bytes,1,opt,name=sum,proto3" json:"sum,omitempty"`
 	Mean    *Estimate `protobuf:"bytes,2,opt,name=mean,proto3" json:"mean,omitempty"`
 	Minimum *Estimate `protobuf:"bytes,3,opt,name=minimum,proto3" json:"minimum,omitempty"`

@@ -118,6 +118,8 @@ type ChannelDefinition struct {
 	Counter        bool                 `protobuf:"varint,4,opt,name=counter,proto3" json:"counter,omitempty"`
 	// The distance at which a circular quantity repeats, or 0.
 	Period float64 `protobuf:"fixed64,5,opt,name=period,proto3" json:"period,omitempty"`
+	// The numbers stand for states, so they have no sum, mean or deviation.
+	Code bool `protobuf:"varint,6,opt,name=code,proto3" json:"code,omitempty"`
 	// Only in ListStreams: the column description of the planned channel list.
 	Description   string `protobuf:"bytes,15,opt,name=description,proto3" json:"description,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -187,6 +189,13 @@ func (x *ChannelDefinition) GetPeriod() float64 {
 		return x.Period
 	}
 	return 0
+}
+
+func (x *ChannelDefinition) GetCode() bool {
+	if x != nil {
+		return x.Code
+	}
+	return false
 }
 
 func (x *ChannelDefinition) GetDescription() string {
@@ -824,13 +833,14 @@ var File_twinsync_v1_steps_proto protoreflect.FileDescriptor
 
 const file_twinsync_v1_steps_proto_rawDesc = "" +
 	"\n" +
-	"\x17twinsync/v1/steps.proto\x12\vtwinsync.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17twinsync/v1/value.proto\"\xd3\x01\n" +
+	"\x17twinsync/v1/steps.proto\x12\vtwinsync.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17twinsync/v1/value.proto\"\xe7\x01\n" +
 	"\x11ChannelDefinition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04unit\x18\x02 \x01(\tR\x04unit\x12B\n" +
 	"\x0ftime_resolution\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x0etimeResolution\x12\x18\n" +
 	"\acounter\x18\x04 \x01(\bR\acounter\x12\x16\n" +
-	"\x06period\x18\x05 \x01(\x01R\x06period\x12 \n" +
+	"\x06period\x18\x05 \x01(\x01R\x06period\x12\x12\n" +
+	"\x04code\x18\x06 \x01(\bR\x04code\x12 \n" +
 	"\vdescription\x18\x0f \x01(\tR\vdescription\"\xf4\x01\n" +
 	"\x0eDeviceChannels\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +

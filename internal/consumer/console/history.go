@@ -84,7 +84,7 @@ func formatOptionalEstimate(estimate *apiv1.Estimate) string {
 	return formatEstimate(estimate.Value, estimate.Bound)
 }
 
-// formatMean says when a mean's bound is circular, and why circular values have none.
+// formatMean says when a mean's bound is circular, and why values have none.
 func formatMean(mean *apiv1.Estimate, status apiv1.MeanStatus, unit string) string {
 	text := strings.TrimSpace(formatOptionalEstimate(mean) + " " + unit)
 	switch status {
@@ -92,6 +92,8 @@ func formatMean(mean *apiv1.Estimate, status apiv1.MeanStatus, unit string) stri
 		return text + " (circular)"
 	case apiv1.MeanStatus_MEAN_STATUS_DISPERSED:
 		return "none (the values fit in no half circle)"
+	case apiv1.MeanStatus_MEAN_STATUS_CODE:
+		return "none (the values are codes)"
 	default:
 		return text
 	}

@@ -45,6 +45,7 @@ type windowRecord struct {
 var meanStatusNames = map[apiv1.MeanStatus]string{
 	apiv1.MeanStatus_MEAN_STATUS_NO_VALUE: "no_value", apiv1.MeanStatus_MEAN_STATUS_LINEAR: "linear",
 	apiv1.MeanStatus_MEAN_STATUS_CIRCULAR: "circular", apiv1.MeanStatus_MEAN_STATUS_DISPERSED: "dispersed",
+	apiv1.MeanStatus_MEAN_STATUS_CODE: "code",
 }
 
 // listWindowRecords points into page.
@@ -69,7 +70,8 @@ func listWindowRecords(page []*apiv1.WindowSeries, labels *labelTable) []windowR
 				continue
 			}
 			record.Minimum, record.Maximum = &packed.Minimums[index], &packed.Maximums[index]
-			if record.ExtremeBound = &packed.ExtremeBounds[index]; status != apiv1.MeanStatus_MEAN_STATUS_DISPERSED {
+			record.ExtremeBound = &packed.ExtremeBounds[index]
+			if status == apiv1.MeanStatus_MEAN_STATUS_LINEAR || status == apiv1.MeanStatus_MEAN_STATUS_CIRCULAR {
 				record.Mean, record.MeanBound = &packed.Means[index], &packed.MeanBounds[index]
 			}
 		}

@@ -158,6 +158,7 @@ func DecodeChannelRows(input io.Reader, name, encoding string) ([]ChannelRow, er
 		}
 		lineByName[row.Name] = row.row.Line
 	}
+	markCodes(rows)
 	if err := checkExpressions(rows); err != nil {
 		return nil, err
 	}

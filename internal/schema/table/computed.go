@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/expression"
@@ -27,18 +28,38 @@ func (c *ChannelRow) findSetColumn(columns [][2]string) (name string) {
 	return ""
 }
 
+// getStates returns the column states, unless the channel is scaled: the states are raw numbers.
+func (c *ChannelRow) getStates() string {
+	if c.findSetColumn(scalingCells) != "" {
+		return ""
+	}
+	return c.GetField("states")
+}
+
 // compileRows also sets each row's States.
 func compileRows(rows []ChannelRow) (*expression.Program, error) {
 	for index := range rows {
-		if row := &rows[index]; row.findSetColumn(scalingCells) == "" { // The states are raw numbers.
-			row.States = row.GetField("states")
-		}
+		rows[index].States = rows[index].getStates()
 	}
 	return expression.Compile(ListChannels(rows))
 }
 
-// checkExpressions also sets the Kind of the computed channels without a type. A list without
-// an expression keeps its encoding.
+// markCodes sets the States of the rows that are codes. It leaves out the last names of a text that is too long.
+func markCodes(rows []ChannelRow) {
+	for index := range rows {
+		row := &rows[index]
+		candidate := row.Channel
+		if candidate.States = row.getStates(); len(candidate.States) > schema.MaxStatesLength {
+			end := strings.LastIndexAny(candidate.States[:schema.MaxStatesLength], schema.StateSeparators)
+			candidate.States = candidate.States[:end+1]
+		}
+		if candidate.IsCode() {
+			row.Channel = candidate
+		}
+	}
+}
+
+// checkExpressions also sets the Kind of the computed channels without a type.
 func checkExpressions(rows []ChannelRow) error {
 	if !slices.ContainsFunc(rows, func(row ChannelRow) bool { return row.IsComputed() }) {
 		return nil

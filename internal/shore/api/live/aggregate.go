@@ -25,7 +25,7 @@ type aggregator struct {
 	sum, minimum, maximum interval.Interval
 	circular              circularMean
 	response              *apiv1.GetAggregateResponse
-	hasUnit               bool
+	hasUnit, hasCode      bool
 	// These are the least of the members that addValue has added.
 	asOfMs, originMs int64
 	freshFor         time.Duration
@@ -71,6 +71,9 @@ func (a *aggregator) finish() *apiv1.GetAggregateResponse {
 		r.MeanStatus = apiv1.MeanStatus_MEAN_STATUS_LINEAR
 		a.circular.replaceMean(r, a.minimum.Low, a.maximum.High)
 	}
+	if a.hasCode {
+		r.Sum, r.Mean, r.MeanStatus = nil, nil, apiv1.MeanStatus_MEAN_STATUS_CODE
+	}
 	r.Stale = r.MemberCount == 0 || len(r.StaleMembers)+len(r.BadMembers)+len(r.UnavailableSites) > 0
 	return r
 }
@@ -113,6 +116,7 @@ func (a *aggregator) addValue(s *Site, value *StreamValue, nowMs int64) error {
 	}
 	reading := getInterval(value)
 	a.add(1, reading, reading, reading)
+	a.hasCode = a.hasCode || value.Channel.IsCode()
 	if r.Period != 0 {
 		// An arc of the values alone can lie in another half circle than that of the readings.
 		a.circular.add(1, reading, circular.Arc(reading), r.Period)
@@ -195,6 +199,7 @@ func (a *aggregator) merge(part *apiv1.GetAggregateResponse) error {
 	}
 	r.Decimated = r.Decimated || part.Decimated
 	r.WidenedCount += part.WidenedCount
+	a.hasCode = a.hasCode || part.MeanStatus == apiv1.MeanStatus_MEAN_STATUS_CODE
 	a.add(part.MemberCount, parseEstimate(part.Sum), parseEstimate(part.Minimum), parseEstimate(part.Maximum))
 	if part.Period != 0 {
 		a.circular.addPart(part)

@@ -68,3 +68,29 @@ func TestStatisticOfACircularChannelIsRightOrRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestStatisticOfDifferentCodesIsRefused(t *testing.T) {
+	c := apitest.New(t)
+	channel := schema.Channel{Name: "state", States: "Stopped=0;Running=2;Fault=4"}
+	first, second := c.AddDevice(apitest.Site, "wtg1", channel), c.AddDevice(apitest.Site, "wtg2", channel)
+	var nowMs int64
+	for _, state := range []float64{0, 4} {
+		second.Write(apitest.Readings{"state": 0.0})
+		nowMs = first.Write(apitest.Readings{"state": state})
+	}
+	expand := strings.NewReplacer("STATE", `twinsync_value{channel="state"}`).Replace
+	for _, query := range []string{
+		"avg(STATE)", "sum(STATE)", "stddev(STATE)", "avg_over_time(STATE[1m])", "rate(STATE[1m])",
+	} {
+		result := queryRange(t, c, expand(query), nowMs, nowMs, "1")
+		if result.status != http.StatusUnprocessableEntity || !strings.Contains(result.Error, "codes") {
+			t.Errorf("%s gives status %d, error %q and %s; expected a refusal", query, result.status, result.Error,
+				result.Data)
+		}
+	}
+	for query, expected := range map[string]string{
+		"avg(STATE == bool 4)": "0.5", "max(STATE)": "4", "sum(changes(STATE[1m]))": "1", "count(STATE == 0)": "1",
+	} {
+		expect.Equal(t, query, queryAt(t, c, expand(query), nowMs), expected)
+	}
+}

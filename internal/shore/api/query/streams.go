@@ -41,7 +41,7 @@ func (c definitionCache) getDescribedMessage(channel *schema.Channel, descriptio
 	if c[key] == nil {
 		c[key] = &apiv1.ChannelDefinition{
 			Name: channel.Name, Unit: channel.Unit, TimeResolution: convert.TimeResolution(channel),
-			Counter: channel.IsCounter, Period: channel.GetPeriod(), Description: description,
+			Counter: channel.IsCounter, Period: channel.GetPeriod(), Code: channel.IsCode(), Description: description,
 		}
 	}
 	return c[key]

@@ -161,7 +161,7 @@ func convertWindows(windows []history.Window) []*apiv1.Window {
 		for position, estimate := range [...]history.Estimate{window.Mean, window.Minimum, window.Maximum} {
 			cell.estimates[position].Value, cell.estimates[position].Bound = estimate.Value, estimate.Bound
 		}
-		if window.MeanStatus == history.MeanLinear || window.MeanStatus == history.MeanCircular {
+		if window.MeanStatus.HasMean() {
 			cell.window.Mean = &cell.estimates[0]
 		}
 		if window.IsTimeEstimated {

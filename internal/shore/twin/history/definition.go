@@ -84,3 +84,21 @@ func listDefinitions(schemas []*schema.Schema, name string) []definedChannel {
 	}
 	return definitions
 }
+
+// findNewestChannel returns the stream's newest channel that shares a WindowSeries with definition. Whether a channel
+// is a code or a counter describes all of its series, so a list that first declares it corrects the earlier ones.
+func (r *Reader) findNewestChannel(stream int, definition *definedChannel) *schema.Channel {
+	sharesSeries := func(channel *schema.Channel) bool {
+		return channel.SharesSeries(definition.channel) && channel.GetPeriod() == definition.period
+	}
+	if newest := r.state.Streams[stream].Channel; sharesSeries(newest) {
+		return newest
+	}
+	for _, channels := range slices.Backward(r.state.Schemas) {
+		if index, found := channels.FindChannel(definition.channel.Name); found &&
+			sharesSeries(&channels.Channels[index]) {
+			return &channels.Channels[index]
+		}
+	}
+	return definition.channel
+}

@@ -40,7 +40,7 @@ func TestMeanBoundIsRigorous(t *testing.T) {
 				summary = Summary{}
 			}
 		}
-		mean := totals.getWindow(0, timeMs, 0).Mean
+		mean := totals.getWindow(0, timeMs, &schema.Channel{}, 0).Mean
 		deviation := trueSum.Quo(trueSum, big.NewRat(timeMs, 1))
 		deviation.Abs(deviation.Sub(deviation, new(big.Rat).SetFloat64(mean.Value)))
 		if math.IsInf(mean.Bound, 0) || deviation.Cmp(new(big.Rat).SetFloat64(mean.Bound)) > 0 {

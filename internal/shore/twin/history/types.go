@@ -104,7 +104,12 @@ const (
 	MeanCircular
 	// MeanDispersed means that the values fit in no half circle, so they have no mean.
 	MeanDispersed
+	// MeanCode means that the values are codes, so they have no mean.
+	MeanCode
 )
+
+// HasMean reports whether a Window with the status has a mean.
+func (s MeanStatus) HasMean() bool { return s == MeanLinear || s == MeanCircular }
 
 // Window holds the statistics of one channel from FromMs, inclusive, to ToMs, exclusive.
 type Window struct {

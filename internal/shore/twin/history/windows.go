@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/base/calendar"
+	"twinsync.example/twinsync/internal/schema"
 )
 
 // MaxWindowCount limits the windows of one read, summed over its series.
@@ -182,7 +183,7 @@ func (t *windowTotals) addHold(summary *Summary, holdMs, period float64) {
 	t.isTimeEstimated = t.isTimeEstimated || summary.flags&summaryEndsWithEstimatedTime != 0
 }
 
-func (t *windowTotals) getWindow(fromMs, lengthMs int64, period float64) Window {
+func (t *windowTotals) getWindow(fromMs, lengthMs int64, channel *schema.Channel, period float64) Window {
 	window := Window{
 		FromMs:    fromMs,
 		ToMs:      fromMs + lengthMs,
@@ -195,6 +196,9 @@ func (t *windowTotals) getWindow(fromMs, lengthMs int64, period float64) Window 
 		IsTimeEstimated: t.isTimeEstimated,
 	}
 	window.Mean, window.MeanStatus = t.held.getMean(t.valueCount, t.maxBound == 0, period)
+	if channel.IsCode() && window.MeanStatus != MeanNoValue {
+		window.Mean, window.MeanStatus = Estimate{}, MeanCode
+	}
 	return window
 }
 
@@ -301,11 +305,12 @@ func (b *windowBuilder) finish(all []WindowSeries, stream int, e *extent) []Wind
 		b.getWindows(e.newCoverage(stream).definition)
 	}
 	for _, totals := range b.series {
-		series := WindowSeries{Channel: stream, Definition: totals.definition.channel}
+		series := WindowSeries{Channel: stream, Definition: e.reader.findNewestChannel(stream, totals.definition)}
 		series.Windows = make([]Window, len(totals.windows))
 		for index := range series.Windows {
 			fromMs, toMs := b.grid.boundaries[index], b.grid.boundaries[index+1]
-			series.Windows[index] = totals.windows[index].getWindow(fromMs, toMs-fromMs, totals.definition.period)
+			series.Windows[index] = totals.windows[index].getWindow(fromMs, toMs-fromMs, series.Definition,
+				totals.definition.period)
 		}
 		all = append(all, series)
 	}

@@ -19,6 +19,9 @@ import (
 
 // PromQL takes 359 and 1 degrees for 358 apart. Its statistics of a circular channel are right, as those of a window,
 // while the values span at most half a period. So for each such statistic, a second query looks for a wider span.
+// Codes are checked in the same way, with the period 0: they have a statistic only where all are equal.
+
+const codePeriod = 0
 
 var (
 	// safeFunctions and safeAggregations select or count values. Any other range function or aggregation is checked.
@@ -45,7 +48,7 @@ var (
 // circularChannels holds the names of the channels with one period, by the position of their selector in the query.
 type circularChannels map[posrange.Pos][]string
 
-// recordCircularChannels notes those of the selector's channels that have a period.
+// recordCircularChannels notes those of the selector's channels that have a period or are codes.
 func (r *selectorRead) recordCircularChannels() {
 	if !slices.Contains(r.metrics, valueMetric) {
 		return
@@ -54,13 +57,16 @@ func (r *selectorRead) recordCircularChannels() {
 	defer r.mutex.Unlock()
 	for _, device := range r.devices {
 		for _, channel := range device.Channels {
-			if channel.Period == 0 {
+			period := channel.Period
+			if channel.Code {
+				period = codePeriod
+			} else if period == 0 {
 				continue
 			}
-			if r.circular[channel.Period] == nil {
-				r.circular[channel.Period] = circularChannels{}
+			if r.circular[period] == nil {
+				r.circular[period] = circularChannels{}
 			}
-			if names := r.circular[channel.Period]; !slices.Contains(names[r.position], channel.Name) {
+			if names := r.circular[period]; !slices.Contains(names[r.position], channel.Name) {
 				names[r.position] = append(names[r.position], channel.Name)
 			}
 		}
@@ -105,6 +111,10 @@ func (c *spanCheck) interpretResult(result parser.Value, period float64) error {
 			return nil
 		}
 		series = result[0].Metric
+	}
+	if period == codePeriod {
+		return fmt.Errorf("%s would be wrong for %v: the channel has states, so its numbers are codes. For the "+
+			"share of the code 3 in X, use avg(X == bool 3) or avg_over_time((X == bool 3)[10m:])", c.statistic, series)
 	}
 	return fmt.Errorf("%s would be wrong for %v: the channel is circular, and its values span more than half of the "+
 		"period %v. For the mean of a direction X in degrees, use %s. If the channel does not wrap, give it the "+

@@ -70,6 +70,9 @@ function describeEstimate(estimate, minBound = 0) {
  */
 function describeWindow({ mean, minimum, maximum, meanStatus }, isInteger, unit) {
   const extremes = minimum && maximum ? `, min ${describeEstimate(minimum)}, max ${describeEstimate(maximum)}` : "";
+  if (meanStatus === "MEAN_STATUS_CODE") {
+    return minimum?.value === maximum?.value ? `code ${minimum?.value}` : `codes ${minimum?.value} to ${maximum?.value}`;
+  }
   if (!mean) {
     const reason = meanStatus === CHANGED_CHANNEL_STATUS ? meanStatus : "the values fit in no half circle";
     return `no mean: ${reason}${extremes} ${unit}`;
