@@ -23,11 +23,6 @@ In each case, two executions leave the same bytes on the device and on shore.
 
 ## Open
 
-Seed 78000311 (`TestRowsOfADiskThatIsReplacedTwiceMarkNoDeliveredSample`): the device states 20 rows of a rolled-back start with
-estimated times that overlap the previous start's samples by 1.3 s. Its disk is wiped before it sends them, so shore reports uncertain
-`lost` gaps there. The checker has the same rows 1.9 s later. The rows are really lost. Whether the estimate or the checker's copy
-of it is wrong has not been traced.
-
 Ten of about 1,250 fresh seeds of `TestAlarmsUnderRandomFaults` fail at 597f576b. None has been traced, so the checker may be wrong in
 some. Each is an expected failure in `open_seeds_test.go`, and repeats with `-run AlarmsUnderRandomFaults$ -seeds 1 -first-seed N`.
 
@@ -37,7 +32,6 @@ some. Each is an expected failure in `open_seeds_test.go`, and repeats with `-ru
 | 602071 | The same | It has no change of the list, and has `recover` and `rollback` |
 | 602461 | A destroyed reading lies between two samples without a `lost` gap | `damage_spool`, `clock_step`, `remove_channels` |
 | 601030, 602633 | A subscriber misses one reading of `high`, and the next value does not say so | `diverge`, `link_down`, `rollback`, `clock_step` |
-| 602761 | Uncertain `lost` gaps among delivered samples | `wipe`, `rollback` |
 | 601069 | A write returns `ErrTimestampFuture`, which no fault explains to the checker | `clock_step`, `rollback`, `wipe` |
 
 Seen once in three runs on real processes, and not traced: after a restore and a clean restart of a device, 18 rows read `no_data`
@@ -50,6 +44,7 @@ instead of `pending`. The final history had them.
 | An alarm remembers 16 gaps singly and all older ones as one, and shore 2,048 runs of a device. A clear reading that returns to an older gap gives a marked raise with another gap's time, and the alarm is briefly undetermined. | A copy of a disk can return at any time, so an exact answer needs state for every restart for ever. |
 | After a lost live row, refused readings of the same frame can be ordered too early, and so join an earlier excursion. | The accepted timestamp that orders them was destroyed with its row, and the spool's format has no copy. [Ordering by their own times](../bugs/alarms/refused-rows-after-lost-live-row-repeat-alarm.md) missed alarms. |
 | A channel is an unknown stream if the spool has dropped every row of the only lists that had it, and no twin has those. | Its name is on no disk. The read fails, and claims nothing. |
+| The estimated times of a start that never learned cluster time can lie among the samples of the start before it, and so can its `lost` gaps. | The estimate has only the next start as its limit. A lower limit would be wrong after cluster time has been set back. The samples are marked, and the gaps uncertain. |
 | A `pending` gap is an upper bound under decimation. | Exact times would cost the bytes that decimation saves. |
 | A `lost` gap is wider than its rows, and uncertain, if a spool file has more than 16 runs of timestamps or the spool more than 64 unreported losses. | The device joins the closest extents. |
 | An as-of time can move back if a restore sets cluster time back, a device has lost its disk, and no witness is left. | No process, disk or clock then knows the times that were served; see [the floor](../decisions/as-of-floor.md). |

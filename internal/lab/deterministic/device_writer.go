@@ -30,6 +30,8 @@ type writerState struct {
 	// are not known yet. provisionalOffsetMs is their timestamp minus the monotonic time.
 	provisionalRows     []provisionalRow
 	provisionalOffsetMs int64
+	// isMapped means that recordMappedRows has seen this start's first mapping.
+	isMapped bool
 	// lastAcceptedMs is the timestamp of this start's last row, if that was written without a warning.
 	lastAcceptedMs int64
 	lastAcceptedAt time.Duration
@@ -145,15 +147,15 @@ func (d *deviceProcess) recordRow(row *schema.RowTable, rowAt time.Duration, sam
 
 // recordMappedRows records the provisional rows, once the device has corrected their timestamps.
 func (d *deviceProcess) recordMappedRows() {
-	if !d.sender.IsMapped() {
+	if !d.sender.IsMapped() || d.writer.isMapped {
 		return
 	}
-	d.recordStatedShifts()
 	for _, provisional := range d.writer.provisionalRows {
 		provisional.row.Times[0] += d.sender.GetTimeMs(0) - d.writer.provisionalOffsetMs
 		d.recordRow(&provisional.row, provisional.rowAt, provisional.writtenAtMs, false)
 	}
-	d.writer.provisionalRows = nil
+	d.writer.provisionalRows, d.writer.isMapped = nil, true
+	d.recordStatedEstimates()
 }
 
 // isLastRowLive reports whether the last row is live, if it was written without a warning.

@@ -16,10 +16,16 @@ type provisionalRun struct {
 	rows  []provisionalRow
 	// isUnmapped means that the truth lacks the rows.
 	isUnmapped bool
-	// spoolIndex is that of the first row. If isStated, statedShiftMs is the estimate of the disk that wrote it.
-	spoolIndex    uint64
-	isStated      bool
-	statedShiftMs int64
+	// spoolIndex is that of the first row.
+	spoolIndex uint64
+	// statedEstimates holds the estimates that later starts have made, on each copy of the disk that had the rows.
+	statedEstimates []timeEstimate
+}
+
+// timeEstimate shifts the times of the first rowCount rows of a provisionalRun.
+type timeEstimate struct {
+	shiftMs  int64
+	rowCount int
 }
 
 // logProvisionalRow copies the last row that was written, if it is provisional.
@@ -45,17 +51,25 @@ func (d *deviceProcess) endProvisionalRun() {
 	}
 }
 
-// recordStatedShifts follows a mapping. Shore can get the estimated times of rows that a disk fault then destroys.
-func (d *deviceProcess) recordStatedShifts() {
+// recordStatedEstimates follows the first mapping of a start. Shore can get the estimated times of rows that a disk
+// fault then destroys.
+func (d *deviceProcess) recordStatedEstimates() {
 	for index := range d.provisionalRuns {
 		run := &d.provisionalRuns[index]
-		if !run.isUnmapped || run.isStated || d.countReplacementsAfter(run.first) > 0 {
+		if !d.disk.hasRow(run.rows[0].rowAt.Milliseconds()) {
 			continue
 		}
-		run.isStated = true
 		for _, extent := range d.spool.StateExtents(run.spoolIndex).List {
-			if extent.Start == run.spoolIndex && !extent.IsUncertain {
-				run.statedShiftMs = extent.MinMs - run.rows[0].row.Times[0]
+			if extent.Start != run.spoolIndex || extent.IsUncertain ||
+				d.findWrittenRow(run.first, extent.MinMs) != nil {
+				continue
+			}
+			stated := timeEstimate{
+				shiftMs:  extent.MinMs - run.rows[0].row.Times[0],
+				rowCount: min(int(extent.GetRows().Count()), len(run.rows)),
+			}
+			if !slices.Contains(run.statedEstimates, stated) {
+				run.statedEstimates = append(run.statedEstimates, stated)
 			}
 		}
 	}
@@ -119,54 +133,83 @@ func (e estimatedSamples) takeShift(rows []provisionalRow, channels []schema.Cha
 	return shiftMs, found
 }
 
-// recordEstimatedRows adds the provisional rows to the truth, at the times that the device has estimated for them.
-// It finds the estimates in history by the rows' values, unless a replaced disk took all rows. It leaves the times in
-// samples. It fails if an estimate is wrong although the device's wall clock and cluster time were always right.
-func (d *deviceProcess) recordEstimatedRows(samples estimatedSamples) error {
-	var estimate uint8
-	for _, run := range d.provisionalRuns {
-		// Each disk that returns to an earlier state can make one more estimate.
-		maxEstimateCount := d.countReplacementsAfter(run.first)
-		isOnReplacedDisk := maxEstimateCount > 0
-		if run.isUnmapped {
+// takeEstimates returns the estimates of run that samples shows by the rows' values, and those that a replaced disk has
+// only stated. It leaves the times in samples.
+func (d *deviceProcess) takeEstimates(run *provisionalRun, samples estimatedSamples) (estimates []timeEstimate) {
+	// Each disk that returns to an earlier state can make one more estimate.
+	replacementCount := d.countReplacementsAfter(run.first)
+	maxEstimateCount := replacementCount
+	if run.isUnmapped {
+		maxEstimateCount++
+	}
+	for len(estimates) < maxEstimateCount {
+		shiftMs, found := samples.takeShift(run.rows, d.schema.Channels)
+		if !found {
+			break
+		}
+		if own := d.findWrittenRow(run.first, run.rows[0].row.Times[0]+shiftMs); own != nil && own.isDisputed {
+			// History marks the start's own times too, and those are no further estimate.
 			maxEstimateCount++
 		}
-		for estimateCount := 0; estimateCount < maxEstimateCount; estimateCount++ {
-			shiftMs, found := samples.takeShift(run.rows, d.schema.Channels)
-			if !found && (estimateCount > 0 || !run.isUnmapped) {
-				break
-			} else if !found && isOnReplacedDisk {
-				shiftMs = run.statedShiftMs
-			}
-			if found && d.wasDisputedAt(run.first, run.rows[0].row.Times[0]+shiftMs) {
-				// History marks the start's own times too, and those are no further estimate.
-				maxEstimateCount++
-			}
-			errorMs := run.rows[0].row.Times[0] + shiftMs - run.rows[0].writtenAtMs
-			if found && d.isTimestampWrong(errorMs) && !d.hadWrongClock && !d.clusterTime.hasLagged {
+		estimates = append(estimates, timeEstimate{shiftMs, len(run.rows)})
+	}
+	for _, stated := range run.statedEstimates {
+		if replacementCount > 0 && !slices.Contains(estimates, timeEstimate{stated.shiftMs, len(run.rows)}) {
+			estimates = append(estimates, stated)
+		}
+	}
+	return estimates
+}
+
+// recordEstimatedRows adds the provisional rows to the truth, at the times that the device has estimated for them.
+// It fails if an estimate is wrong although the device's wall clock and cluster time were always right.
+func (d *deviceProcess) recordEstimatedRows(samples estimatedSamples) error {
+	var estimateNumber uint8
+	for _, run := range d.provisionalRuns {
+		estimates := d.takeEstimates(&run, samples)
+		for _, estimate := range estimates {
+			errorMs := run.rows[0].row.Times[0] + estimate.shiftMs - run.rows[0].writtenAtMs
+			if d.isTimestampWrong(errorMs) && !d.hadWrongClock && !d.clusterTime.hasLagged {
 				return fmt.Errorf("the estimated time of write %d of %s is %d ms off, although no clock was wrong",
 					run.first.Index, d.name, errorMs)
 			}
-			estimate++
-			for index, provisional := range run.rows {
-				row, write := provisional.row, run.first
-				row.Times, write.Index = []int64{row.Times[0] + shiftMs}, write.Index+uint32(index)
-				d.truth.RecordEstimated(&row, write, estimate)
-				d.writtenRows = append(d.writtenRows, writtenRow{timeMs: row.Times[0], isDisputed: true})
-				if d.damagedRows[provisional.rowAt.Milliseconds()] {
-					d.truth.MarkDamaged(row.Times[0])
-				} else if isOnReplacedDisk {
-					d.truth.MarkOptional(row.Times[0], row.Times[0])
-				}
-			}
+		}
+		if run.isUnmapped && len(estimates) == 0 {
+			estimates = []timeEstimate{{}}
+		}
+		if run.isUnmapped {
+			// The truth needs each write, including those that no copy of the disk has kept.
+			estimates[0].rowCount = len(run.rows)
+		}
+		for _, estimate := range estimates {
+			estimateNumber++
+			d.recordEstimate(&run, estimate, estimateNumber)
 		}
 	}
 	return nil
 }
 
-// wasDisputedAt reports whether the start that made write has given it timeMs, while it disputed cluster time.
-func (d *deviceProcess) wasDisputedAt(write check.Write, timeMs int64) bool {
-	return slices.ContainsFunc(d.writtenRows, func(row writtenRow) bool {
-		return row.isDisputed && row.timeMs == timeMs && row.write != nil && row.write.Index == write.Index
+func (d *deviceProcess) recordEstimate(run *provisionalRun, estimate timeEstimate, estimateNumber uint8) {
+	for index, provisional := range run.rows[:estimate.rowCount] {
+		row, write := provisional.row, run.first
+		row.Times, write.Index = []int64{row.Times[0] + estimate.shiftMs}, write.Index+uint32(index)
+		d.truth.RecordEstimated(&row, write, estimateNumber)
+		d.writtenRows = append(d.writtenRows, writtenRow{timeMs: row.Times[0], isDisputed: true})
+		if d.damagedRows[provisional.rowAt.Milliseconds()] {
+			d.truth.MarkDamaged(row.Times[0])
+		} else if d.countReplacementsAfter(run.first) > 0 {
+			d.truth.MarkOptional(row.Times[0], row.Times[0])
+		}
+	}
+}
+
+// findWrittenRow returns the row of write if the start that made write has given it timeMs, or else nil.
+func (d *deviceProcess) findWrittenRow(write check.Write, timeMs int64) *writtenRow {
+	index := slices.IndexFunc(d.writtenRows, func(row writtenRow) bool {
+		return row.timeMs == timeMs && row.write != nil && row.write.Index == write.Index
 	})
+	if index < 0 {
+		return nil
+	}
+	return &d.writtenRows[index]
 }

@@ -29,6 +29,4 @@ func TestSubscriberLearnsOfEachSkippedReading(t *testing.T) {
 	expectAlarmSeedsToFail(t, 601030, 602633)
 }
 
-func TestReplacedDiskMarksNoDeliveredSample(t *testing.T) { expectAlarmSeedsToFail(t, 602761) }
-
 func TestTimestampIsRefusedOnlyIfItIsAhead(t *testing.T) { expectAlarmSeedsToFail(t, 601069) }

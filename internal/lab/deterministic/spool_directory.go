@@ -57,6 +57,11 @@ func (d *spoolDirectory) listRows(name string) []spooledRow {
 	return slices.DeleteFunc(slices.Clone(d.rows), func(row spooledRow) bool { return row.name != name })
 }
 
+// hasRow reports whether d.rows has the row of the workload time workloadMs.
+func (d *spoolDirectory) hasRow(workloadMs int64) bool {
+	return slices.ContainsFunc(d.rows, func(row spooledRow) bool { return row.workloadMs == workloadMs })
+}
+
 // invertByte copies the file, because the copy of an earlier disk state can share its bytes.
 func (d *spoolDirectory) invertByte(name string, offset int) {
 	file := d.files[name]
