@@ -60,11 +60,12 @@ func (k streamKind[Request, Message]) follow(ctx context.Context, c *Client, pat
 		for _, shared := range groupRoutes(routes, k.isSharable) {
 			// The nodes learn of an added site at different times.
 			f := &follower[Request, Message]{
-				streamKind: k, client: c, route: shared[0], isOptional: !isFirstRound,
+				streamKind: k, client: c, route: mergeRoutes(shared), isOptional: !isFirstRound,
 				sites: map[string]*followedSite[Message]{},
 			}
 			for _, r := range shared {
-				started[r.site], f.sites[r.site] = true, &followedSite[Message]{siteHandler: k.newHandler(r.site)}
+				started[r.site] = true
+				f.sites[r.site] = &followedSite[Message]{siteHandler: k.newHandler(r.site), isUnchecked: r.isNamed}
 			}
 			group.Go(func() error { return f.run(ctx) })
 		}
@@ -81,6 +82,8 @@ type followedSite[Message any] struct {
 	// cursor is nil before the first message, and after the site's removal.
 	cursor           []byte
 	isOutageReported bool
+	// isUnchecked means that a node can still refuse one of the site's patterns as misspelled.
+	isUnchecked bool
 }
 
 func (s *followedSite[Message]) reportOutage(cause error) error {
@@ -156,13 +159,15 @@ func (f *follower[Request, Message]) receive(
 	ctx context.Context, stream *failover.Follower[Request, Message],
 ) (isHandlerErr bool, err error) {
 	var cursors [][]byte
+	isChecked := f.hasReceived
 	for _, site := range f.sites {
 		if site.cursor != nil {
 			cursors = append(cursors, site.cursor)
 		}
+		isChecked = isChecked && !site.isUnchecked
 	}
 	// A node checks no pattern of a request with a cursor, so only the site can then be missing.
-	f.isOptional = f.isOptional || f.route.hasOtherSites && f.hasReceived
+	f.isOptional = f.isOptional || f.route.hasOtherSites && isChecked
 	sentAt := clock.GetElapsed()
 	// lastOnTimeAt is when a message last arrived within maxMessageAge.
 	lastOnTimeAt := sentAt
@@ -182,6 +187,7 @@ func (f *follower[Request, Message]) receive(
 			return errRenew
 		}
 		site.cursor, site.isOutageReported, f.hasReceived = progress.GetCursor(), false, true
+		site.isUnchecked = false
 		f.client.session.Observe(progress)
 		f.client.startDiscovery(now)
 		if err := site.handle(message, createdAt); err != nil {
@@ -224,7 +230,7 @@ func (f *follower[Request, Message]) handleUnavailable(
 // removeSite ends all that the handler holds of site, and reports cause as an outage.
 func (f *follower[Request, Message]) removeSite(site *followedSite[Message], cause error) error {
 	hasState := site.cursor != nil
-	site.cursor, site.isOutageReported = nil, true
+	site.cursor, site.isOutageReported, site.isUnchecked = nil, true, false
 	if !hasState {
 		return nil
 	}

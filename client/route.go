@@ -33,8 +33,10 @@ type route struct {
 	pool *failover.Pool
 	// hosts holds the nodes of pool that have a replica.
 	hosts []string
-	// patterns holds those that select the site. Another site's pattern would fail once that site is removed.
+	// patterns holds those that select the site.
 	patterns []string
+	// isNamed means that one of patterns selects only this site, and isListed that ListSites has returned it.
+	isNamed, isListed bool
 	// hasOtherSites means that the site's absence is no error once it has sent a message.
 	hasOtherSites bool
 }
@@ -148,6 +150,7 @@ func (c *Client) findRoutes(ctx context.Context, patterns []pattern.Pattern) ([]
 	if err != nil && !failover.IsUnavailable(err) {
 		return nil, err
 	}
+	listedCount := len(sites)
 	for _, p := range patterns {
 		switch {
 		case slices.ContainsFunc(sites, func(site *apiv1.Site) bool { return p.Site.Match(site.GetName()) }):
@@ -161,11 +164,11 @@ func (c *Client) findRoutes(ctx context.Context, patterns []pattern.Pattern) ([]
 		}
 	}
 	var routes []route
-	for _, site := range sites {
-		r := route{site: site.GetName()}
+	for index, site := range sites {
+		r := route{site: site.GetName(), isListed: index < listedCount}
 		for _, p := range patterns {
 			if p.Site.Match(r.site) {
-				r.patterns = append(r.patterns, p.String())
+				r.patterns, r.isNamed = append(r.patterns, p.String()), r.isNamed || p.Site.IsLiteral()
 			}
 			r.hasOtherSites = r.hasOtherSites || string(p.Site) != r.site
 		}
@@ -180,11 +183,14 @@ func (c *Client) findRoutes(ctx context.Context, patterns []pattern.Pattern) ([]
 	return routes, nil
 }
 
-// groupRoutes returns the routes of each stream. Those that share one have the same nodes and patterns.
+// groupRoutes returns the routes of each stream. Those that share one have the same nodes.
 func groupRoutes(routes []route, isSharable bool) (groups [][]route) {
 	byKey := map[string][]route{}
 	for _, r := range routes {
-		key := fmt.Sprintf("%q %q", r.hosts, r.patterns)
+		key := r.site
+		if r.isListed {
+			key = fmt.Sprintf("%q", r.hosts)
+		}
 		byKey[key] = append(byKey[key], r)
 	}
 	for _, key := range slices.Sorted(maps.Keys(byKey)) {
@@ -196,4 +202,16 @@ func groupRoutes(routes []route, isSharable bool) (groups [][]route) {
 		groups = slices.AppendSeq(groups, slices.Chunk(byKey[key], size))
 	}
 	return groups
+}
+
+// mergeRoutes returns the route of a stream that routes share.
+func mergeRoutes(routes []route) route {
+	merged := routes[0]
+	merged.patterns = nil
+	for _, r := range routes {
+		merged.patterns = append(merged.patterns, r.patterns...)
+	}
+	slices.Sort(merged.patterns)
+	merged.patterns = slices.Compact(merged.patterns)
+	return merged
 }

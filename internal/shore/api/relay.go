@@ -3,9 +3,11 @@ package api
 import (
 	"context"
 	"errors"
+	"maps"
 	"net/http"
 	"os"
 	"path"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -135,7 +137,7 @@ func (r *relay[Request, Message]) serve(
 	ctx context.Context, cursors [][]byte, stream *connect.ServerStream[Message],
 ) error {
 	// A site without a device that has the selected labels can get one later.
-	targets, err := r.server.splitBySite(ctx, r.patterns)
+	targets, err := r.server.splitBySite(ctx, r.server.omitRemovedSites(getCaller(ctx), r.patterns))
 	if err == nil && len(cursors) == 0 {
 		err = r.server.checkSelectors(getCaller(ctx), r.patterns)
 	}
@@ -165,7 +167,12 @@ func (r *relay[Request, Message]) serve(
 			for site, cursor := range cursorBySite {
 				if r.server.isPlanned(site) {
 					pendingCursors.Store(site, cursor)
-				} else if sites.spansSites.Load() {
+				}
+			}
+			known := slices.AppendSeq(slices.Clone(getCaller(ctx).sites), maps.Keys(cursorBySite))
+			slices.Sort(known)
+			for _, site := range slices.Compact(known) {
+				if sites.spansSites.Load() && !r.server.isPlanned(site) {
 					group.Go(func() error { return r.sendRemoval(site, send) })
 				}
 			}

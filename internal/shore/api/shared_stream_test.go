@@ -3,6 +3,7 @@ package api_test
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -49,10 +50,12 @@ type fleetLog struct {
 	bySite map[string]string
 }
 
-func subscribeToFleet(t *testing.T, f fleet) *fleetLog {
+func subscribeToFleet(t *testing.T, f fleet) *fleetLog { return subscribeToPatterns(t, f, "*/*/a") }
+
+func subscribeToPatterns(t *testing.T, f fleet, patterns ...string) *fleetLog {
 	log, done := &fleetLog{t: t, bySite: map[string]string{}}, make(chan error)
 	ctx, cancel := context.WithCancel(t.Context())
-	subscription := f.NewClient(apitest.ReadToken).NewSubscription("*/*/a")
+	subscription := f.NewClient(apitest.ReadToken).NewSubscription(patterns...)
 	go func() {
 		done <- subscription.Run(ctx, func(update *client.Update) error {
 			log.mutex.Lock()
@@ -210,4 +213,42 @@ func TestSharedStreamOutlivesTheRemovalOfAllItsSites(t *testing.T) {
 	setModes(apitest.Healthy)
 	f.AddRemovedSites()
 	log.waitForSites("0 not_found 0 ", nil)
+}
+
+func listNamedPatterns() (patterns []string) {
+	for index := range sharedSiteCount {
+		patterns = append(patterns, getSharedSite(index)+"/wtg1/a")
+	}
+	return patterns
+}
+
+func TestNamedSitesShareAStreamThatOutlivesTheRemovalOfOne(t *testing.T) {
+	f := newSharedFleet(t)
+	log := subscribeToPatterns(t, f, listNamedPatterns()...)
+	log.waitForSites("0 ", nil)
+	_, metrics := sendRequest(t, "GET", f.Nodes[0].URL+"/metrics", "", "Authorization", "Bearer "+apitest.ReadToken)
+	if !strings.Contains(metrics, `open_streams{method="Subscribe"} 1`+"\n") {
+		t.Error("the sites do not share one stream")
+	}
+
+	f.RemoveSite("site03")
+	f.Nodes[0].Stop()
+	removed := map[string]string{"site03": "0 not_found "}
+	log.waitForSites("0 ", removed)
+	f.writeAll(1)
+	log.waitForSites("0 1 ", removed)
+	f.AddRemovedSites()
+	log.waitForSites("0 1 ", map[string]string{"site03": "0 not_found 1 "})
+}
+
+func TestSharedStreamRefusesAMisspelledPatternOfANamedSite(t *testing.T) {
+	f := newSharedFleet(t)
+	// The other sites send their snapshots before a failover, and only the next node can check the pattern.
+	f.Nodes[0].SetMode("site05", apitest.Isolated)
+	for _, misspelled := range []string{"site05/wtg1/b", "site99/wtg1/a"} {
+		ctx, cancel := context.WithTimeout(t.Context(), expect.Timeout)
+		err := f.NewClient(apitest.ReadToken).NewSubscription(append(listNamedPatterns(), misspelled)...).Run(ctx, nil)
+		cancel()
+		apitest.ExpectError(t, err, connect.CodeNotFound, misspelled[:6])
+	}
 }

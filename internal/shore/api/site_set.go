@@ -59,6 +59,19 @@ func (s *siteSet) startNewSites(ctx context.Context, backend Backend, patternTex
 	}
 }
 
+// omitRemovedSites returns those of texts that name no site outside the plan, so that a shared stream outlasts
+// one of its sites. It returns all of texts without a site header, or if none would remain.
+func (s *Server) omitRemovedSites(c *caller, texts []string) []string {
+	remaining := slices.DeleteFunc(slices.Clone(texts), func(text string) bool {
+		p, err := pattern.Parse(text)
+		return err == nil && p.Site.IsLiteral() && !s.isPlanned(string(p.Site))
+	})
+	if len(remaining) == 0 || len(c.sites) == 0 {
+		return texts
+	}
+	return remaining
+}
+
 // parseSiteHeader returns the sites that api.SiteHeader lists, sorted.
 func parseSiteHeader(text string) []string {
 	return slices.Sorted(strings.FieldsFuncSeq(text, func(r rune) bool { return r == ',' || r == ' ' }))
