@@ -23,14 +23,11 @@ In each case, two executions leave the same bytes on the device and on shore.
 
 ## Open
 
-Ten of about 1,250 fresh seeds of `TestAlarmsUnderRandomFaults` fail at 597f576b. None has been traced, so the checker may be wrong in
+These of about 1,250 fresh seeds of `TestAlarmsUnderRandomFaults` fail at 597f576b. None has been traced, so the checker may be wrong in
 some. Each is an expected failure in `open_seeds_test.go`, and repeats with `-run AlarmsUnderRandomFaults$ -seeds 1 -first-seed N`.
 
 | Seeds | Symptom | Faults that they share |
 | --- | --- | --- |
-| 600045, 602607, 602662, 602724 | A channel has neither a sample nor a gap for some readings | `change_priorities`, `clock_step`, `kill`, `link_down`, but also others |
-| 602071 | The same | It has no change of the list, and has `recover` and `rollback` |
-| 602461 | A destroyed reading lies between two samples without a `lost` gap | `damage_spool`, `clock_step`, `remove_channels` |
 | 601030, 602633 | A subscriber misses one reading of `high`, and the next value does not say so | `diverge`, `link_down`, `rollback`, `clock_step` |
 | 601069 | A write returns `ErrTimestampFuture`, which no fault explains to the checker | `clock_step`, `rollback`, `wipe` |
 

@@ -122,24 +122,33 @@ func (l *rowLog) scanFile(f *file) (content fileContent, _ error) {
 		case kind == kindRow:
 			if stored, err := parseRow(body); err == nil {
 				if row != nil && stored.decode(row) == nil {
-					content.extents = addScannedRow(content.extents, f, stored.index, row, content.endIndex)
+					content.extents = addRowExtents(content.extents, f, stored.index, row, maxFileExtentCount)
+				} else {
+					content.extents = addUndecodedRowExtent(content.extents, f, &stored)
 				}
+				includeDamagedRows(content.extents, content.endIndex, stored.index)
 				content.endIndex, records.damagedRowCount = max(content.endIndex, stored.index+1), 0
 			}
 		}
 	}
 }
 
-// addScannedRow adds a row that no progress record has described. The last intact one has ended at previousEnd.
-func addScannedRow(list []extent, f *file, index uint64, row *Row, previousEnd uint64) []extent {
-	list = addRowExtents(list, f, index, row, maxFileExtentCount)
+// addUndecodedRowExtent adds an intact row whose channel list is destroyed. Its time is exact, but it can have a sample
+// of any channel. An extent of refused samples also covers any accepted ones.
+func addUndecodedRowExtent(list []extent, f *file, stored *storedRow) []extent {
+	row, end := Row{TimeMs: stored.timeMs, Provisional: stored.provisional}, stored.index+1
+	list, target := selectRowExtent(list, f, stored.index, &row, stored.isBelowFloor || len(stored.refused) > 0)
+	target.Channels, target.Ends = nil, [schema.PriorityCount]uint64{end, end, end}
+	return joinExtents(list, maxFileExtentCount, anyJoinCost)
+}
+
+// includeDamagedRows widens the extents that span the rows from previousEnd up to index, which are damaged.
+func includeDamagedRows(list []extent, previousEnd, index uint64) {
 	for position := range list {
 		if e := &list[position]; index > previousEnd && e.Start < index && e.GetRows().End > index {
-			// It now spans damaged rows, which can have had any sample.
 			e.rowCount, e.Channels, e.Ends = 0, nil, newRangeExtent(e.GetRows(), 0, 0).Ends
 		}
 	}
-	return list
 }
 
 // adoptExtents keeps those extents of deleted files that the log does not have.

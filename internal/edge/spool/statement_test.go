@@ -225,3 +225,17 @@ func TestDamagedProvisionalRowsGetNoTimeOfAnotherStartsClock(t *testing.T) {
 		}
 	}
 }
+
+func TestRowsWithoutAChannelListAreStatedAtTheirOwnTimes(t *testing.T) {
+	disk := newFaultyDisk()
+	s := openSpool(t, disk, spool.Options{})
+	expect.NoError(t, appendRows(s, 0, 20))
+	appendRefusedRow(s, 1000)
+	editFile(disk, listFiles(disk)[0], func(data []byte) []byte { data[20] ^= 1; return data })
+	// No file has the former list, and neither a progress record nor the end mark describes its rows.
+	s = expect.Must(spool.Open(disk, expect.Must(schema.New(testSchema.Channels[:1])), spool.Options{}, 0))
+	expect.Equal(t, "extents", s.StateExtents(0).List, []protocol.Extent{
+		{Ends: [3]uint64{20, 20, 20}, MinMs: startMs, MaxMs: newRow(19).TimeMs},
+		{Start: 20, Ends: [3]uint64{21, 21, 21}, MinMs: 1000, MaxMs: 1000, IsRefused: true},
+	})
+}

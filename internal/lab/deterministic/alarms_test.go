@@ -66,6 +66,10 @@ func TestAlarmsUnderRandomFaultsThatOnceFailed(t *testing.T) {
 	} {
 		runAlarmSeed(t, seed, addDeviceActions)
 	}
+	// In these the timestamps step back at a crash or a rollback that destroys the last rows or their channel list.
+	for _, seed := range []uint64{600045, 602071, 602461, 602607, 602662, 602724} {
+		runAlarmSeed(t, seed, addDeviceActions)
+	}
 	// In 8000229 a stream's first backfill is that of a later start, whose clock is behind.
 	runAlarmSeed(t, 8000229, addDeviceActions)
 	// In 200050 a device runs on two copies of its disk in turn.

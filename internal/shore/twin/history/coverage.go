@@ -24,7 +24,7 @@ type hole struct {
 	isSkipped bool
 	frameMs   int64
 	// The rest are those of MissingTimes.
-	endsAtSample, isBetweenSamples, isUncertain, isLabel, isInTransit bool
+	startsAtSample, endsAtSample, isBetweenSamples, isUncertain, isLabel, isInTransit bool
 	// isVoid means that a sample outside the read has ended the hole, and hasNoSample that none has.
 	isVoid, hasNoSample bool
 }
@@ -40,7 +40,7 @@ func newHole(missing *MissingTimes) hole {
 		timeRange: timeRange{missing.FirstMs, missing.LastMs}.limit(), reason: reason,
 		isSkipped: !missing.HasAcceptedSamples, frameMs: missing.FrameMs, endsAtSample: missing.EndsAtSample,
 		isBetweenSamples: missing.IsBetweenSamples, isUncertain: missing.IsUncertain, isLabel: missing.IsLabel,
-		isInTransit: missing.IsInTransit,
+		isInTransit: missing.IsInTransit, startsAtSample: missing.StartsAtSample,
 	}
 }
 
@@ -118,7 +118,7 @@ func (w *Writer) WriteMissingTimes(device, channel string, lost MissingTimes) {
 		key = wire.AppendBool(key, lost.IsLabel) // A loss can have the same times.
 	}
 	value = wire.AppendBool(wire.AppendBool(value, lost.IsLost), lost.IsUncertain)
-	w.setValue(key, wire.AppendBool(value, lost.IsLabel))
+	w.setValue(key, wire.AppendBool(wire.AppendBool(value, lost.IsLabel), lost.StartsAtSample))
 }
 
 // writeHole stores rows, followed by suffix, and queues their rollups.
@@ -180,6 +180,7 @@ func (r *Reader) appendSkips(
 		}
 		if value.Len() > 0 {
 			lost.IsLost, lost.IsUncertain, lost.IsLabel = value.ReadBool(), value.ReadBool(), value.ReadBool()
+			lost.StartsAtSample = value.Len() > 0 && value.ReadBool()
 		}
 		if lost.FirstMs < toMs {
 			all = append(all, lost)
@@ -228,6 +229,17 @@ func (c *coverage) advance(timeMs int64, definition *definedChannel) {
 
 // measure returns the stretch up to the next sample, at nextMs. nextMs must not decrease between calls.
 func (c *coverage) measure(nextMs int64) stretch {
+	result := c.measureUntil(nextMs)
+	for index := range c.active {
+		if missing := &c.active[index]; missing.startsAtSample && missing.maxMs >= nextMs {
+			missing.minMs = nextMs + 1
+		}
+	}
+	return result
+}
+
+// measureUntil returns the stretch up to nextMs, which need not be the time of a sample.
+func (c *coverage) measureUntil(nextMs int64) stretch {
 	holdMs, gapMs := c.definition.splitDistance(nextMs - c.lastMs)
 	result := stretch{holdEndMs: c.lastMs + holdMs, gapStartMs: nextMs - gapMs, endMs: nextMs}
 	if !c.hasSample && gapMs > 0 {
@@ -256,7 +268,7 @@ func (c *coverage) measure(nextMs int64) stretch {
 
 // measureEnd returns the stretch up to endMs, before which the stream has no further sample.
 func (c *coverage) measureEnd(endMs int64) stretch {
-	result := c.measure(max(endMs, c.lastMs+1))
+	result := c.measureUntil(max(endMs, c.lastMs+1))
 	result.holdEndMs = min(result.holdEndMs, c.lastMs+c.definition.getFinalHoldMs())
 	if !c.hasSample {
 		result.gapStartMs = c.lastMs + 1

@@ -209,6 +209,7 @@ func TestSubrangeHasTheGapsOfTheWholeRangeWithAnyMissingTimes(t *testing.T) {
 				{IsLost: true, IsLabel: true}, {IsLabel: true}, {IsUncertain: true}, {FrameMs: 300},
 				{IsUncertain: true, EndsAtSample: true}, {IsLost: true, HasAcceptedSamples: true},
 				{IsLost: true, IsUncertain: true, EndsAtSample: true},
+				{IsUncertain: true, IsLabel: true, StartsAtSample: true},
 			}).Draw(t, "kind")
 			missing.FirstMs = drawTime.Draw(t, "start") + 1
 			missing.LastMs = missing.FirstMs + drawTime.Draw(t, "length") - 2

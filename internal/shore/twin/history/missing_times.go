@@ -22,6 +22,8 @@ type MissingTimes struct {
 	// EndsAtSample means that the missing rows are consecutive, so any sample from FirstMs on is of another row and
 	// ends the range.
 	EndsAtSample bool
+	// StartsAtSample means that only the part after the last sample in the range counts. It requires IsLabel.
+	StartsAtSample bool
 	// IsBetweenSamples means that the range is void if it holds a sample.
 	IsBetweenSamples bool
 	// HasAcceptedSamples means that history has every sample of the range whose timestamp was not refused, so only an

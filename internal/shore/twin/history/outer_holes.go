@@ -30,13 +30,16 @@ func (e *extent) resolveOuterHoles(ctx context.Context) error {
 				outer = append(outer, outerHole{h, stream, h.timeRange})
 			} else if h.endsAtSample && h.minMs < e.fromMs {
 				outer = append(outer, outerHole{h, stream, timeRange{h.minMs, min(h.maxMs, e.fromMs-1)}})
+			} else if h.startsAtSample && h.maxMs >= e.toMs {
+				outer = append(outer, outerHole{h, stream, timeRange{max(h.minMs, e.toMs), h.maxMs}})
 			}
 		}
 	}
 	slices.SortFunc(outer, func(a, b outerHole) int { return compareStarts(a.probed, b.probed) })
 	for len(outer) > 0 {
 		// The holes of one fault start at nearly the same time in all streams, and share a scan.
-		count := sort.Search(len(outer), func(index int) bool { return outer[index].minMs > outer[0].minMs+1000 })
+		limitMs := outer[0].probed.minMs + 1000
+		count := sort.Search(len(outer), func(index int) bool { return outer[index].probed.minMs > limitMs })
 		if err := e.reader.probeHoles(ctx, outer[:count]); err != nil {
 			return err
 		}

@@ -60,7 +60,7 @@ func Read(reader *wire.Reader, lists []*schema.Schema) Ledger {
 func (r *run) append(dst []byte, lists []*schema.Schema) []byte {
 	dst = r.start.Append(wire.AppendUint64(wire.AppendUint64(dst, uint64(r.id)), r.installationID))
 	dst = appendNumbers(appendFlags(dst, r.isBridge, r.isTruncated), r.firstIndex, r.knownEnd, uint64(r.listedMs),
-		uint64(r.oldestMs), uint64(r.newestMs), uint64(len(r.lists)))
+		uint64(r.newestMs), uint64(len(r.lists)))
 	for _, list := range r.lists {
 		dst = append(binary.AppendUvarint(dst, list.FirstIndex), list.SchemaHash[:]...)
 	}
@@ -79,7 +79,7 @@ func readRun(reader *wire.Reader, lists []*schema.Schema) *run {
 	}
 	readFlags(reader, &r.isBridge, &r.isTruncated)
 	r.firstIndex, r.knownEnd = reader.ReadUvarint(), reader.ReadUvarint()
-	r.listedMs, r.oldestMs, r.newestMs = readTime(reader), readTime(reader), readTime(reader)
+	r.listedMs, r.newestMs = readTime(reader), readTime(reader)
 	r.lists = readList(reader, func() protocol.RunList {
 		return protocol.RunList{FirstIndex: reader.ReadUvarint(), SchemaHash: schema.ReadHash(reader)}
 	})
@@ -92,7 +92,7 @@ func readRun(reader *wire.Reader, lists []*schema.Schema) *run {
 
 func (l *lane) append(dst []byte, lists []*schema.Schema) []byte {
 	dst = (&protocol.Extents{List: l.extents}).AppendFields(dst)
-	dst = appendNumbers(appendSet(appendSet(dst, l.saved), l.lost), l.end, l.passedEnd)
+	dst = appendNumbers(appendSet(appendSet(dst, l.saved), l.lost), l.end, l.passedEnd, uint64(l.oldestMs))
 	return appendMissing(dst, l.missing, lists)
 }
 
@@ -114,7 +114,7 @@ func appendMissing(dst []byte, missing []missingRows, lists []*schema.Schema) []
 
 func readLane(reader *wire.Reader, lists []*schema.Schema) lane {
 	l := lane{extents: protocol.ReadExtents(reader).List, saved: readSet(reader), lost: readSet(reader)}
-	l.end, l.passedEnd = reader.ReadUvarint(), reader.ReadUvarint()
+	l.end, l.passedEnd, l.oldestMs = reader.ReadUvarint(), reader.ReadUvarint(), readTime(reader)
 	l.missing = readMissing(reader, lists)
 	return l
 }

@@ -60,7 +60,7 @@ func (r *run) addExtent(priority schema.Priority, extent protocol.Extent, rows r
 	extent.Ends[priority], extent.IsUncertain = rows.End, extent.IsUncertain || rows != laneRows
 	r.knownEnd = max(r.knownEnd, rows.End)
 	if !extent.IsRefused && !extent.IsUncertain {
-		r.includeTimes(extent.MinMs, extent.MaxMs)
+		r.includeTimes(target, extent.MinMs, extent.MaxMs)
 	}
 	// A device repeats the report of a loss until it is saved.
 	if !extent.IsLost || !slices.ContainsFunc(target.extents, func(other protocol.Extent) bool {

@@ -64,7 +64,7 @@ func (l *Ledger) AddFrame(frame *Frame) {
 	for row, timeMs := range frame.Rows.Times {
 		if frame.isAccepted(row) {
 			oldestMs, newestMs = min(oldestMs, timeMs), max(newestMs, timeMs)
-			r.includeTimes(timeMs, timeMs)
+			r.includeTimes(target, timeMs, timeMs)
 		}
 	}
 	first := target.splitMissing(rows.Start)

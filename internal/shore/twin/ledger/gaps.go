@@ -51,8 +51,11 @@ type channelRows struct {
 	// index is the channel's index in the channel list of the rows, or -1 if that list is unknown.
 	index int
 	limit interval
-	// nextRunMs is the first known time of the runs after run, or 0.
-	nextRunMs int64
+	// nextRunMs is the first known time of the runs after run, and nextLaneMs that of the lane in them. Either can be
+	// 0.
+	nextRunMs, nextLaneMs int64
+	// latestMs limits the timestamps of run that were not future when the next was listed. It is 0 for the tip.
+	latestMs int64
 }
 
 // appendTimes appends the times in which one missing range can have samples of the channel called name.
@@ -76,12 +79,16 @@ func (l *Ledger) appendTimes(dst []history.MissingTimes, id rangeID, name string
 	if index, found := findLaneChannel(c.list, id.priority, name); found {
 		c.limit = c.limits.get(c.list.LaneIndexes[index])
 	}
-	if next := slices.IndexFunc(l.runs[id.run+1:], func(later *run) bool { return later.oldestMs != 0 }); next >= 0 {
-		c.nextRunMs = l.runs[id.run+1+next].oldestMs
+	for next := id.run + 1; next < len(l.runs) && c.nextLaneMs == 0; next++ {
+		c.nextRunMs = cmp.Or(c.nextRunMs, l.runs[next].getOldestMs())
+		c.nextLaneMs = l.runs[next].lanes[id.priority].oldestMs
+	}
+	if id.run < len(l.runs)-1 {
+		c.latestMs = l.runs[id.run+1].listedMs + clock.MaxSkew.Milliseconds()
 	}
 	count := len(dst)
 	if !isInLane {
-		return l.appendEndTimes(dst, id.run, &c, nil)
+		return c.appendEndTimes(dst, nil)
 	}
 	for index := range c.lane.extents {
 		extent := &c.lane.extents[index]
@@ -99,7 +106,7 @@ func (l *Ledger) appendTimes(dst []history.MissingTimes, id rangeID, name string
 		if c.Start >= r.knownEnd && c.followsOtherColumns(id.priority, lists) {
 			known = []history.MissingTimes{{LastMs: r.newestMs}}
 		}
-		dst = l.appendEndTimes(dst, id.run, &c, known)
+		dst = c.appendEndTimes(dst, known)
 	}
 	return dst
 }
@@ -151,6 +158,19 @@ func (c *channelRows) appendStatedTimes(dst []history.MissingTimes, extent *prot
 	if rows.Count() == 0 || c.index >= 0 && len(extent.Channels) > 0 && !extent.Channels.Contains(uint64(c.index)) {
 		return dst
 	}
+	dst = c.appendExtentTimes(dst, extent, rows, times)
+	// Only the next run limits the unknown times of the last rows, and its timestamps do not if they step back.
+	if extent.IsUncertain && !extent.IsRefused && rows.End == c.run.knownEnd && c.run.newestMs >= max(c.nextRunMs, 1) {
+		dst = c.appendExtentTimes(dst, extent, rows,
+			history.MissingTimes{FirstMs: c.run.newestMs + 1, LastMs: c.latestMs, EndsAtSample: true})
+	}
+	return dst
+}
+
+// appendExtentTimes appends times for the rows of extent, with their reason.
+func (c *channelRows) appendExtentTimes(
+	dst []history.MissingTimes, extent *protocol.Extent, rows rangeset.Range, times history.MissingTimes,
+) []history.MissingTimes {
 	if !extent.IsLost {
 		return c.appendUnreportedTimes(dst, subtract(rows, c.lane.saved, c.lane.lost), times)
 	}
@@ -209,7 +229,7 @@ func (c *channelRows) appendImpliedTimes(dst []history.MissingTimes) []history.M
 	}
 	// No statement will ever say whether the refused samples of destroyed rows lay within these times.
 	times.HasAcceptedSamples = unstated[0].Start >= max(c.getAcceptedRows().End, c.run.keptEnd)
-	if c.limit.afterMs == 0 && c.run.oldestMs == 0 && c.run.newestMs != 0 {
+	if c.limit.afterMs == 0 && c.run.getOldestMs() == 0 && c.run.newestMs != 0 {
 		// An earlier release has not recorded where the run's times begin, so these can include those of other runs.
 		times.FirstMs, times.HasAcceptedSamples = c.run.findNewestMsBefore(times.LastMs)+1, true
 	} else if c.limit.afterMs == 0 {
@@ -231,7 +251,7 @@ func (c *channelRows) appendImpliedTimes(dst []history.MissingTimes) []history.M
 func (c *channelRows) estimateFirstTime() int64 {
 	firstMs := c.limits.getNewestMs()
 	if firstMs == 0 || c.isJoined {
-		firstMs = min(c.run.oldestMs, c.run.listedMs)
+		firstMs = min(c.run.getOldestMs(), c.run.listedMs)
 	}
 	for _, extent := range c.lane.extents {
 		if !extent.IsRefused && extent.GetRows().Overlaps(c.Range) {
@@ -261,25 +281,23 @@ func (r *run) findNewestMs() int64 {
 	return 0
 }
 
-// appendEndTimes appends the time from the last known sample of the run at index to the channel's next sample. The run
-// was not closed, so it can have had further rows. known holds the times of its known rows in c.
-func (l *Ledger) appendEndTimes(
-	dst []history.MissingTimes, index int, c *channelRows, known []history.MissingTimes,
-) []history.MissingTimes {
-	r, lastMs := c.run, c.limit.afterMs
+// appendEndTimes appends the time from the last known sample of c.run to the channel's next sample. The run was
+// not closed, so it can have had further rows. known holds the times of its known rows in c.
+func (c *channelRows) appendEndTimes(dst, known []history.MissingTimes) []history.MissingTimes {
+	r, lastMs, oldestMs := c.run, c.limit.afterMs, c.run.getOldestMs()
 	for _, times := range known {
 		if lastMs < times.LastMs && times.LastMs <= r.newestMs {
 			lastMs = times.LastMs
 		}
 	}
 	// The lane can have sent none of the rows that the other lanes have.
-	if lastMs == 0 && c.Start == r.firstIndex && r.keptEnd < r.knownEnd && r.oldestMs != 0 {
-		lastMs = r.oldestMs - 1
+	if lastMs == 0 && c.Start == r.firstIndex && r.keptEnd < r.knownEnd && oldestMs != 0 {
+		lastMs = oldestMs - 1
 	}
 	// A channel that has joined the lane has no sample in it. Its destroyed rows follow the lane's last frame.
-	if lastMs == 0 && c.index >= 0 && max(c.Start, r.keptEnd) < r.knownEnd && r.oldestMs != 0 {
+	if lastMs == 0 && c.index >= 0 && max(c.Start, r.keptEnd) < r.knownEnd && oldestMs != 0 {
 		dst = history.AppendUnlessEmpty(dst, history.MissingTimes{
-			FirstMs: max(c.limits.getNewestMs()+1, r.oldestMs), LastMs: r.newestMs,
+			FirstMs: max(c.limits.getNewestMs()+1, oldestMs), LastMs: r.newestMs,
 			IsLost: true, IsUncertain: true, HasAcceptedSamples: true,
 		})
 	}
@@ -290,7 +308,7 @@ func (l *Ledger) appendEndTimes(
 		dst = append(dst, history.MissingTimes{FirstMs: 1, LastMs: lastMs, IsUncertain: true, IsLabel: true})
 	}
 	times := history.MissingTimes{
-		FirstMs: lastMs + 1, LastMs: max(l.runs[index+1].listedMs+clock.MaxSkew.Milliseconds(), lastMs+1),
+		FirstMs: lastMs + 1, LastMs: max(c.latestMs, lastMs+1),
 		IsLost:      !r.isKept || r.isTruncated || r.keptEnd < r.knownEnd,
 		IsUncertain: true, EndsAtSample: true,
 		// Only a sample of its own tells where the channel's samples end.
@@ -309,6 +327,14 @@ func (l *Ledger) appendEndTimes(
 		times.LastMs, times.EndsAtSample, times.IsBetweenSamples = c.nextRunMs-1, false, true
 	} else if c.nextRunMs == 0 {
 		downtime.LastMs = times.LastMs
+	}
+	if c.nextLaneMs != 0 && c.nextLaneMs <= times.FirstMs {
+		// The timestamps step back between the runs, and can have done so before the unknown rows.
+		dst = history.AppendUnlessEmpty(dst, history.MissingTimes{
+			FirstMs:     min(cmp.Or(oldestMs, c.nextLaneMs), r.findNewestMsBefore(c.nextLaneMs)+1),
+			LastMs:      c.nextLaneMs - 1,
+			IsUncertain: true, IsLabel: true, StartsAtSample: true,
+		})
 	}
 	return history.AppendUnlessEmpty(append(dst, times), downtime)
 }

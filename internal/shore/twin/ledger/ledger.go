@@ -4,6 +4,7 @@
 package ledger
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sort"
@@ -48,9 +49,8 @@ type run struct {
 	isKept  bool
 	// isTruncated means that a child has stated protocol.RunTruncated.
 	isTruncated bool
-	// listedMs is the cluster time of its first statement. oldestMs and newestMs limit its known accepted timestamps,
-	// or are 0.
-	listedMs, oldestMs, newestMs int64
+	// listedMs is the cluster time of its first statement. newestMs is its greatest known accepted timestamp, or 0.
+	listedMs, newestMs int64
 	// statedRows holds the rows for which the extents of lanes are complete.
 	statedRows rangeset.Set
 	lanes      [schema.PriorityCount]lane
@@ -287,11 +287,18 @@ func (l *Ledger) HasOtherCopy() bool {
 	return false
 }
 
-func (r *run) includeTimes(minMs, maxMs int64) {
-	if r.oldestMs == 0 || minMs < r.oldestMs {
-		r.oldestMs = minMs
+func (r *run) includeTimes(target *lane, minMs, maxMs int64) {
+	target.oldestMs, r.newestMs = min(cmp.Or(target.oldestMs, minMs), minMs), max(r.newestMs, maxMs)
+}
+
+// getOldestMs returns the least known accepted timestamp, or 0.
+func (r *run) getOldestMs() (oldestMs int64) {
+	for priority := range r.lanes {
+		if laneMs := r.lanes[priority].oldestMs; laneMs != 0 {
+			oldestMs = min(cmp.Or(oldestMs, laneMs), laneMs)
+		}
 	}
-	r.newestMs = max(r.newestMs, maxMs)
+	return oldestMs
 }
 
 // AddCheckpoint records that each row before end in the spool of its run is saved, or reported as lost.

@@ -1,0 +1,65 @@
+package twin
+
+import (
+	"testing"
+
+	"twinsync.example/twinsync/internal/base/rangeset"
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/twin/history"
+)
+
+// newTimedExtent returns the extent of the rows from start up to end, with times that no index implies.
+func newTimedExtent(start, end uint64, minMs, maxMs int64) protocol.Extent {
+	return protocol.Extent{Start: start, Ends: [...]uint64{end, end, end}, MinMs: minMs, MaxMs: maxMs}
+}
+
+// registerAfterCrash registers the next run of device, whose first row has firstIndex, with extents.
+func (f *fixture) registerAfterCrash(device *testDevice, firstIndex uint64, extents ...protocol.Extent) *testDevice {
+	next := device.restart(f.t, newTestChannels())
+	run := next.getRun()
+	run.ParentEnd, run.FirstIndex, run.Lists[0].FirstIndex = protocol.RunInterrupted, firstIndex, firstIndex
+	next.register.Extents = protocol.Extents{
+		Rows: rangeset.Range{End: extents[len(extents)-1].GetRows().End}, List: extents,
+	}
+	f.register(next)
+	return next
+}
+
+func TestCrashAfterAFutureTimestampLeavesAnUncertainGapBeforeTheNextRun(t *testing.T) {
+	f := newFixture(t, Options{})
+	device := f.addDevice("a")
+	live := device.startSegment(schema.High, false)
+	f.runLive(live, 1000)
+	f.nowMs += 2000
+	f.runLive(live, 1000)
+	f.nowMs += 5000
+	device = f.registerAfterCrash(device, 41, newTimedExtent(40, 41, startMs+hourMs, startMs+hourMs))
+	live = device.startSegment(schema.High, false)
+	live.nextRows = schema.FrameRows{IsStated: true, Start: 41, End: 51}
+	f.runLive(live, 1000)
+	pause := history.Gap{FromMs: startMs + 1000, ToMs: startMs + 3000}
+	f.expectGaps("speed", f.nowMs, pause, history.Gap{FromMs: startMs + 4000, ToMs: startMs + 9000, IsUncertain: true})
+	f.expectGaps("speed", startMs+2000, history.Gap{FromMs: pause.FromMs, ToMs: startMs + 2000})
+	f.expectGaps("speed", startMs+5000, pause,
+		history.Gap{FromMs: startMs + 4000, ToMs: startMs + 5000, IsUncertain: true})
+}
+
+func TestLastRowsWithUnknownTimesAreMissingAlthoughTheNextRunStepsBack(t *testing.T) {
+	for _, expected := range []history.Gap{
+		{FromMs: startMs + 901, ToMs: startMs + 3000, Reason: history.GapPending},
+		{FromMs: startMs + 901, ToMs: startMs + 3000, Reason: history.GapLost, IsUncertain: true},
+	} {
+		f := newFixture(t, Options{})
+		device := f.addDevice("a")
+		f.runLive(device.startSegment(schema.High, false), 1000)
+		f.nowMs += 2000
+		damaged := newTimedExtent(10, 12, startMs-hourMs, startMs+900)
+		damaged.IsUncertain, damaged.IsLost = true, expected.Reason == history.GapLost
+		device = f.registerAfterCrash(device, 12, damaged, newTimedExtent(12, 13, startMs-hourMs, startMs-hourMs))
+		live := device.startSegment(schema.High, false)
+		live.nextRows = schema.FrameRows{IsStated: true, Start: 13, End: 23}
+		f.runLive(live, 1000)
+		f.expectGaps("speed", f.nowMs, expected)
+	}
+}
