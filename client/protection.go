@@ -42,6 +42,8 @@ const (
 	Decimated   = apiv1.Cause_CAUSE_DECIMATED
 	OtherUnit   = apiv1.Cause_CAUSE_OTHER_UNIT
 	NotMeasured = apiv1.Cause_CAUSE_HELD
+	// OtherRevision is a cause of alarms only.
+	OtherRevision = apiv1.Cause_CAUSE_OTHER_REVISION
 )
 
 // ConditionResult is a condition's result for one stream, at Value.AsOf.

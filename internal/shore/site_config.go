@@ -31,7 +31,8 @@ func EncodeSiteConfig(settings *config.Twin, site string) ([]byte, error) {
 	siteConfig := twin.SiteConfig{
 		Revision: settings.Topology.Generation, Gateways: nodes.Gateways, RemovedDevices: settings.RemovedDevices[site],
 		Rules: settings.AlarmRules[site], LagLimits: settings.LagLimits.Resolve(),
-		RetentionMs: settings.Retention.Milliseconds(),
+		WatchedChannels: nodes.WatchedChannels,
+		RetentionMs:     settings.Retention.Milliseconds(),
 		// No node can get a generation that was set by hand. The twin reports that edit itself.
 		IsSigned: settings.GetRevision() != nil && settings.GetRevision().Number == settings.Topology.Generation,
 	}

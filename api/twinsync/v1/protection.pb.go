@@ -96,6 +96,9 @@ const (
 	Cause_CAUSE_OTHER_UNIT Cause = 6
 	// The value is held, and require_measured is set.
 	Cause_CAUSE_HELD Cause = 7
+	// Only in an alarm: the device runs another revision of the plan, so it lacks the rule's channel or computes another
+	// expression.
+	Cause_CAUSE_OTHER_REVISION Cause = 8
 )
 
 // Enum value maps for Cause.
@@ -109,16 +112,18 @@ var (
 		5: "CAUSE_DECIMATED",
 		6: "CAUSE_OTHER_UNIT",
 		7: "CAUSE_HELD",
+		8: "CAUSE_OTHER_REVISION",
 	}
 	Cause_value = map[string]int32{
-		"CAUSE_UNSPECIFIED": 0,
-		"CAUSE_STRADDLE":    1,
-		"CAUSE_STALE":       2,
-		"CAUSE_BAD_QUALITY": 3,
-		"CAUSE_REMOVED":     4,
-		"CAUSE_DECIMATED":   5,
-		"CAUSE_OTHER_UNIT":  6,
-		"CAUSE_HELD":        7,
+		"CAUSE_UNSPECIFIED":    0,
+		"CAUSE_STRADDLE":       1,
+		"CAUSE_STALE":          2,
+		"CAUSE_BAD_QUALITY":    3,
+		"CAUSE_REMOVED":        4,
+		"CAUSE_DECIMATED":      5,
+		"CAUSE_OTHER_UNIT":     6,
+		"CAUSE_HELD":           7,
+		"CAUSE_OTHER_REVISION": 8,
 	}
 )
 
@@ -1573,7 +1578,7 @@ const file_twinsync_v1_protection_proto_rawDesc = "" +
 	"\n" +
 	"TRUTH_TRUE\x10\x01\x12\x0f\n" +
 	"\vTRUTH_FALSE\x10\x02\x12\x16\n" +
-	"\x12TRUTH_UNDETERMINED\x10\x03*\xa8\x01\n" +
+	"\x12TRUTH_UNDETERMINED\x10\x03*\xc2\x01\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eCAUSE_STRADDLE\x10\x01\x12\x0f\n" +
@@ -1583,7 +1588,8 @@ const file_twinsync_v1_protection_proto_rawDesc = "" +
 	"\x0fCAUSE_DECIMATED\x10\x05\x12\x14\n" +
 	"\x10CAUSE_OTHER_UNIT\x10\x06\x12\x0e\n" +
 	"\n" +
-	"CAUSE_HELD\x10\a*\x8d\x01\n" +
+	"CAUSE_HELD\x10\a\x12\x18\n" +
+	"\x14CAUSE_OTHER_REVISION\x10\b*\x8d\x01\n" +
 	"\n" +
 	"LeaseState\x12\x1b\n" +
 	"\x17LEASE_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +

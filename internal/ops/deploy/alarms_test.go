@@ -146,7 +146,8 @@ func TestExpressionRuleWatchesAComputedChannel(t *testing.T) {
 	expect.Equal(t, "the added channel", expect.Must(device.ReadChannelRows())[2].Channel, schema.Channel{
 		Name: "idle", Priority: schema.Normal, Kind: schema.Int, Expression: "state != 'Run' and wind > 5",
 	})
-	expect.Equal(t, "the rules", twin.AlarmRules["fenmark"], []alarmrule.Rule{
-		{Name: "idle", Condition: "fenmark/*/idle != 0", Message: "state != 'Run' and wind > 5"},
-	})
+	expect.Equal(t, "the rules", twin.AlarmRules["fenmark"], []alarmrule.Rule{{
+		Name: "idle", Condition: "fenmark/*/idle != 0", Message: "state != 'Run' and wind > 5",
+		ChannelExpression: "state != 'Run' and wind > 5",
+	}})
 }

@@ -66,7 +66,9 @@ func (a *Applied) readWatchedDevices(
 		}
 		for _, rule := range compiled {
 			streams := rule.Set.Pattern
-			if !slices.ContainsFunc(rows, func(row table.ChannelRow) bool { return streams.Channel.Match(row.Name) }) {
+			if !slices.ContainsFunc(rows, func(row table.ChannelRow) bool {
+				return streams.Channel.Match(row.Name) && rule.AcceptsExpression(&row.Channel)
+			}) {
 				continue
 			}
 			for _, device := range group.Names {

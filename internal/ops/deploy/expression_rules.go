@@ -48,9 +48,12 @@ func (r *renderer) resolveSiteRules(site *Site) error {
 	for index := range site.Alarms {
 		var err error
 		rule := &site.Alarms[index]
-		if !isComparison(rule.Condition, channels) {
+		switch {
+		case rule.ChannelExpression != "":
+			err = errors.New("channel_expression is set by `apply`; write the expression as the condition")
+		case !isComparison(rule.Condition, channels):
 			err = r.addRuleChannel(site, lists, rule)
-		} else {
+		default:
 			err = checkNotArithmetic(rule.Condition, lists)
 		}
 		if err != nil {
@@ -112,6 +115,6 @@ func (r *renderer) addRuleChannel(site *Site, lists [][]table.ChannelRow, rule *
 			fmt.Sprintf("site %q: alarm rule %q omits the devices of %v", site.Name, rule.Name, omission))
 	}
 	rule.Message = cmp.Or(rule.Message, strings.Join(strings.Fields(rule.Condition), " "))
-	rule.Condition = pattern.JoinStream(site.Name, "*", rule.Name) + " != 0"
+	rule.ChannelExpression, rule.Condition = rule.Condition, pattern.JoinStream(site.Name, "*", rule.Name)+" != 0"
 	return nil
 }

@@ -1,12 +1,21 @@
 package deploy
 
-import "twinsync.example/twinsync/internal/ops/config"
+import (
+	"slices"
+
+	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/schema/alarmrule"
+)
 
 // listPlannedNodes returns config.Twin.Planned.
-func listPlannedNodes(plan *Plan) map[string]config.PlannedNodes {
+func listPlannedNodes(plan *Plan) (map[string]config.PlannedNodes, error) {
 	bySite := map[string]config.PlannedNodes{}
 	for _, site := range plan.Sites {
-		var nodes config.PlannedNodes
+		watched, err := listWatchedChannels(&site)
+		if err != nil {
+			return nil, err
+		}
+		nodes := config.PlannedNodes{WatchedChannels: watched}
 		for _, gateway := range site.Gateways {
 			nodes.Gateways = append(nodes.Gateways, gateway.Name)
 		}
@@ -18,5 +27,39 @@ func listPlannedNodes(plan *Plan) map[string]config.PlannedNodes {
 		}
 		bySite[site.Name] = nodes
 	}
-	return bySite
+	return bySite, nil
+}
+
+// listWatchedChannels merges the groups of site in which the rules name the same channels.
+func listWatchedChannels(site *Site) (result []alarmrule.WatchedChannels, _ error) {
+	rules, err := alarmrule.CompileList(site.Alarms)
+	if err != nil || len(rules) == 0 {
+		return nil, err
+	}
+	for _, group := range site.Devices {
+		list, err := group.readSchema()
+		if err != nil {
+			return nil, err
+		}
+		var channels []string
+		for _, rule := range rules {
+			streams := rule.Set.Pattern
+			if _, found := list.FindChannel(string(streams.Channel)); found &&
+				slices.ContainsFunc(group.Names, streams.Device.Match) {
+				channels = append(channels, string(streams.Channel))
+			}
+		}
+		if channels = slices.Compact(slices.Sorted(slices.Values(channels))); len(channels) == 0 {
+			continue
+		}
+		index := slices.IndexFunc(result, func(other alarmrule.WatchedChannels) bool {
+			return slices.Equal(other.Channels, channels)
+		})
+		if index < 0 {
+			index, result = len(result), append(result, alarmrule.WatchedChannels{Channels: channels})
+		}
+		result[index].Devices = append(result[index].Devices, group.Names...)
+		slices.Sort(result[index].Devices)
+	}
+	return result, nil
 }

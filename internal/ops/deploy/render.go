@@ -85,6 +85,10 @@ func (r *renderer) render(plan *Plan) error {
 	if err := r.issueCredentials(plan); err != nil {
 		return err
 	}
+	planned, err := listPlannedNodes(plan)
+	if err != nil {
+		return err
+	}
 	r.updateTopology(plan)
 	tokens := r.issueTokens(plan)
 	r.files[clientAuthorityName] = append(pki.EncodeRevoked(r.next.listRevoked("", pki.RoleTwin)),
@@ -94,7 +98,7 @@ func (r *renderer) render(plan *Plan) error {
 		Credential:     credentialName,
 		DataDirectory:  dataName,
 		Topology:       r.next.Topology,
-		Planned:        listPlannedNodes(plan),
+		Planned:        planned,
 		RemovedDevices: r.next.RemovedDevices,
 		AlarmRules:     listAlarmRules(plan),
 		Alertmanagers:  plan.Alertmanagers,

@@ -64,6 +64,13 @@ type Rule struct {
 	Message  string        `yaml:"message,omitempty"`
 	// RequiresMeasured makes the alarm undetermined while the stream's value is held.
 	RequiresMeasured bool `yaml:"require_measured,omitempty"`
+	// ChannelExpression is set by `apply` if the planned condition is an expression, and Condition watches its channel.
+	ChannelExpression string `yaml:"channel_expression,omitempty"`
+}
+
+// AcceptsExpression reports whether channel is computed as the rule assumes.
+func (r *Rule) AcceptsExpression(channel *schema.Channel) bool {
+	return r.ChannelExpression == "" || r.ChannelExpression == channel.Expression
 }
 
 // Compiled is a valid Rule with its defaults. It is immutable.

@@ -29,6 +29,8 @@ type SiteConfig struct {
 	// registration.
 	RemovedDevices []string
 	Rules          []alarmrule.Rule
+	// WatchedChannels lists no device twice.
+	WatchedChannels []alarmrule.WatchedChannels
 	// LagLimits defaults to schema.DefaultLagLimits.
 	LagLimits schema.LagLimits
 	// RetentionMs is what devices are told. Options.Retention cannot serve, because a Directive must be the same on
@@ -85,7 +87,7 @@ func (c *SiteConfig) Append(dst []byte) []byte {
 		return wire.AppendBool(wire.AppendString(dst, device.Name), device.IsCommissioned)
 	})
 	dst = appendList(dst, slices.Sorted(slices.Values(c.RemovedDevices)), wire.AppendString)
-	dst = appendList(dst, c.Rules, alarm.AppendRule)
+	dst = appendList(appendList(dst, c.Rules, alarm.AppendRule), c.WatchedChannels, alarm.AppendWatchedChannels)
 	for _, limit := range cmp.Or(c.LagLimits, schema.DefaultLagLimits()) {
 		dst = binary.AppendVarint(dst, int64(limit))
 	}
@@ -100,6 +102,7 @@ func readSiteConfig(reader *wire.Reader) *SiteConfig {
 			return PlannedDevice{Name: reader.ReadString(), IsCommissioned: reader.ReadBool()}
 		}),
 		RemovedDevices: readList(reader, (*wire.Reader).ReadString), Rules: readList(reader, alarm.ReadRule),
+		WatchedChannels: readList(reader, alarm.ReadWatchedChannels),
 	}
 	for priority := range config.LagLimits {
 		config.LagLimits[priority] = time.Duration(reader.ReadVarint())
@@ -140,7 +143,8 @@ func (c *controller) applyConfig(data []byte) {
 	}
 	config.isCommitted = true
 	c.setConfig(config)
-	plan, host := alarm.Plan{Rules: rules, LagLimits: config.LagLimits}, alarmHost{ingester: c.ingester}
+	plan := alarm.Plan{Rules: rules, LagLimits: config.LagLimits, WatchedChannels: config.WatchedChannels}
+	host := alarmHost{ingester: c.ingester}
 	for _, device := range config.Devices {
 		if device.IsCommissioned {
 			plan.CommissionedDevices = append(plan.CommissionedDevices, device.Name)

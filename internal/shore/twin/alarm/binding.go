@@ -14,7 +14,9 @@ type binding struct {
 	info    DeviceInfo
 	matches []match
 	// excluded holds the new points for the channels that only former revisions of a rule select.
-	excluded  []*point
+	excluded []*point
+	// unmatched holds the rules that need a placeholder.
+	unmatched []*rule
 	isChanged bool
 }
 
@@ -37,9 +39,12 @@ func (e *Engine) bindRules(host Host, infos []DeviceInfo, nowMs, editMs int64, i
 		if !isEdit && info.Schema != nil && len(e.rules.withFormerPatterns) > 0 {
 			excluded = e.newExcludedPoints(info.Name, e.listNewChannels(host, info))
 		}
-		if len(matches)+len(excluded) > 0 || e.GetDevice(info.Name) != nil {
+		unmatched := e.listUnmatchedRules(info)
+		if len(matches)+len(excluded)+len(unmatched) > 0 || e.GetDevice(info.Name) != nil {
 			d := e.addDevice(info, nowMs)
-			bindings = append(bindings, binding{device: d, info: info, matches: matches, excluded: excluded})
+			bindings = append(bindings, binding{
+				device: d, info: info, matches: matches, excluded: excluded, unmatched: unmatched,
+			})
 		}
 	}
 	host.RunParallel(len(bindings), func(index int) {
@@ -55,13 +60,14 @@ func (e *Engine) bindRules(host Host, infos []DeviceInfo, nowMs, editMs int64, i
 		if len(b.excluded) > 0 {
 			b.device.setPoints(append(b.device.points, b.excluded...))
 		}
+		b.device.replacePlaceholders(b.unmatched, nowMs)
 		for _, p := range b.device.points {
 			previousMs := p.staleAfterMs
 			if p.setLagLimits(e.lagLimits); p.staleAfterMs != previousMs && !p.isRetired() {
 				b.device.newEvaluation(p).followValue(new(streams.GetLiveValue(p.channelIndex)), nowMs)
 			}
 		}
-		if len(b.device.points) > 0 {
+		if len(b.device.points)+len(b.device.placeholders) > 0 {
 			b.device.setLagLimits(e.lagLimits)
 		}
 	})
@@ -70,7 +76,7 @@ func (e *Engine) bindRules(host Host, infos []DeviceInfo, nowMs, editMs int64, i
 		if !d.isSupervised() {
 			d.removePoint(d.silence, nowMs)
 		}
-		if len(d.points) == 0 {
+		if len(d.points)+len(d.placeholders) == 0 {
 			index, _ := e.findDevice(d.deviceName)
 			e.devices = slices.Delete(e.devices, index, index+1)
 			host.SetAlarms(d.deviceName, nil)
@@ -142,6 +148,7 @@ func (e *Engine) replacePoints(streams Streams, d *Device, info *DeviceInfo, mat
 		points[index], added = p, added[1:]
 		p.bind(channels, m)
 		p.setLagLimits(e.lagLimits)
+		d.continuePlaceholder(p)
 		value := streams.GetLiveValue(m.channel)
 		p.asOfMs = value.TimeMs
 		d.newEvaluation(p).startRevisions(editMs)

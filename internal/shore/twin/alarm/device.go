@@ -28,6 +28,8 @@ type Device struct {
 	// points is ordered by channel index and rule name. lanes holds those that take live frames, by priority.
 	points []*point
 	lanes  [schema.PriorityCount][]*point
+	// placeholders is ordered by rule name; see placeholder.go.
+	placeholders []*point
 	// silence is the built-in alarm. The device is silent from silentAfterMs past heardMs, the cluster time of
 	// its last live row. An alarm last explained its silence at cluster time lastSilentMs.
 	silence                              *point

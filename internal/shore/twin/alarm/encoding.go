@@ -129,6 +129,7 @@ func (c *coder) codeRule(r *alarmrule.Rule) {
 	c.codeDurations(&r.OnDelay, &r.OffDelay)
 	if c.codeFloats(&r.Deadband); c.version >= 6 {
 		c.codeBools(&r.RequiresMeasured)
+		c.codeStrings(&r.ChannelExpression)
 	}
 }
 
@@ -151,6 +152,7 @@ func (c *coder) codeDevice(d *Device) {
 	}
 	if c.codeVarints(&d.heardMs, &d.lastSilentMs); c.version >= 6 {
 		c.codeVarints(&d.otherCopyMs)
+		c.codePlaceholders(d)
 	}
 	c.codeOperatorState(d.silence)
 	for _, p := range d.points {
@@ -170,6 +172,7 @@ func (c *coder) codeHeader(e *Engine) {
 	}
 	codeEnum(c, &e.released.version, formatVersion)
 	c.codeBools(&e.released.limitsChatter, &e.released.awaitsPlannedDevices, &e.hasPlan)
+	codeList(c, &e.watchedChannels, c.codeWatchedChannels)
 }
 
 // GetDeviceCount returns the number of devices that have alarms.

@@ -52,7 +52,7 @@ func ReadRule(reader *wire.Reader) (r alarmrule.Rule) {
 
 func (c *coder) codeStatus(status *Status) {
 	c.codeBools(&status.IsActive, &status.IsUnacknowledged, &status.IsSuppressed)
-	codeEnum(c, &status.Cause, CauseHeld)
+	codeEnum(c, &status.Cause, maxCause)
 	c.codeVarints(&status.ShelvedUntilMs)
 	c.codeUvarints(&status.Raise.Sequence)
 	if status.Raise.Sequence != 0 {
@@ -124,7 +124,7 @@ func (c *coder) codeOperatorState(p *point) {
 	} else {
 		c.codeLimiters(p.chatter)
 	}
-	codeEnum(c, &p.chatter.cause, CauseHeld)
+	codeEnum(c, &p.chatter.cause, maxCause)
 	c.codeVarints(&p.chatter.dueMs, &p.chatter.lastMs)
 	summary := string(p.chatter.summary)
 	c.codeStrings(&summary)

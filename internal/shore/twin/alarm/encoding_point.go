@@ -57,6 +57,7 @@ func (c *coder) codeFormerRule(former *formerRule, name string) {
 	c.codeDurations(&definition.OnDelay, &definition.OffDelay)
 	if c.codeFloats(&definition.Deadband); c.version >= 6 {
 		c.codeBools(&definition.RequiresMeasured)
+		c.codeStrings(&definition.ChannelExpression)
 	}
 	if c.reader == nil || definition.Condition == "" {
 		return
@@ -175,7 +176,7 @@ func (c *coder) codePoint(p *point) {
 	c.codeRun(&p.tail)
 	c.codeDifference(&p.asOfMs, p.last.timeMs)
 	c.codeDifference(&p.staleAtMs, p.asOfMs)
-	codeEnum(c, &p.sampleCause, CauseHeld)
+	codeEnum(c, &p.sampleCause, maxCause)
 	c.codeOperatorState(p)
 	if c.version >= 5 {
 		c.codeVarints(&p.priorMs)

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/alarmrule"
 	"twinsync.example/twinsync/internal/shore/twin/position"
 )
 
@@ -14,9 +15,11 @@ type Engine struct {
 	rules ruleSet
 	// lagLimits are those of the Plan.
 	lagLimits schema.LagLimits
+	// watchedChannels are those of the Plan.
+	watchedChannels []alarmrule.WatchedChannels
 	// hasPlan is false until the first Plan of the epoch.
 	hasPlan bool
-	// devices is ordered by name. Each has at least one point, or is absent.
+	// devices is ordered by name. Each has at least one point or placeholder, or is absent.
 	devices []*Device
 	link    *point
 	// lastLinkDownMs is the cluster time at which the link alarm was last found active.

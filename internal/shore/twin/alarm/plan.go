@@ -21,6 +21,7 @@ type Plan struct {
 	LagLimits schema.LagLimits
 	// CommissionedDevices holds the names of the devices that are expected to send.
 	CommissionedDevices []string
+	WatchedChannels     []alarmrule.WatchedChannels
 }
 
 // SetPlan replaces the previous Plan.
@@ -32,6 +33,7 @@ func (e *Engine) SetPlan(host Host, plan *Plan, nowMs int64) {
 	if e.hasPlan {
 		change.editMs = nowMs
 	}
+	e.watchedChannels = plan.WatchedChannels
 	// A plan replaces any rule and is subject to no limit, so it cannot fail.
 	_, _ = e.changeRules(host, change, nowMs)
 	absent := listUnregistered(host, plan.CommissionedDevices)

@@ -1,6 +1,8 @@
 package alarm
 
 import (
+	"cmp"
+
 	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin/position"
@@ -72,8 +74,8 @@ type evaluation struct {
 	hasUnorderedSample bool
 	// undeterminedMs is the timestamp of a reading that may meet the condition without deciding it, or 0.
 	undeterminedMs int64
-	// hasOtherUnit means that the rule of such a reading cannot compare its unit.
-	hasOtherUnit bool
+	// mismatch is why the rule of such a reading cannot evaluate its channel, or CauseNone.
+	mismatch Cause
 	// isLate means that the present sample is no fresh live value, and isRepeated that backfill brings it again.
 	isLate, isRepeated bool
 	// isDecimated means that readings can be omitted before each sample of the frame.
@@ -163,11 +165,7 @@ func (e *evaluation) addFrame(frame *Frame, column int) {
 		e.finishSpan(e.addSavedFrame(frame, column))
 		// No better copy of the reading follows, and no live value has shown it.
 		if e.undeterminedMs != 0 && !frame.IsLive && e.status.Cause == CauseNone && e.recorder.engine.HasVersion(5) {
-			cause := CauseStraddle
-			if e.hasOtherUnit {
-				cause = CauseOtherUnit
-			}
-			e.setCause(e.recorder, cause, e.undeterminedMs)
+			e.setCause(e.recorder, cmp.Or(e.mismatch, CauseStraddle), e.undeterminedMs)
 			e.setCause(e.recorder, CauseNone, e.undeterminedMs)
 		}
 	}
@@ -240,8 +238,8 @@ func (e *evaluation) setSampleCause(class classification, isUnguarded bool) {
 	e.sampleCause = class.getCause(e.status.IsActive)
 	if isUnguarded && class.zone != zoneBad {
 		e.sampleCause = CauseDecimated
-	} else if !e.rule.appliesTo(e.channel.Unit) {
-		e.sampleCause = CauseOtherUnit
+	} else if mismatch := e.rule.findMismatch(e.channel); mismatch != CauseNone {
+		e.sampleCause = mismatch
 	}
 	if !e.isLate || e.status.Cause != CauseStale {
 		e.setCause(e.recorder, e.sampleCause, e.asOfMs)

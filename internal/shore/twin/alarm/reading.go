@@ -64,7 +64,7 @@ func (r *reading) precedes(key *sortKey) bool { return !r.exists() || r.compare(
 type zone uint8
 
 const (
-	// zoneBad suspends a delay. The sample is not good, has another unit than the rule, or is held against it.
+	// zoneBad suspends a delay. The sample is not good, does not match the rule, or is held against it.
 	zoneBad zone = iota
 	// zoneNeutral restarts any delay. The sample is in the deadband or straddles a threshold.
 	zoneNeutral
@@ -90,7 +90,7 @@ func (e *evaluation) classify(sample *Sample) classification {
 }
 
 func (e *evaluation) classifyByRule(r *rule, sample *Sample) classification {
-	if !sample.Quality.IsGood() || !r.appliesTo(e.written.Unit) {
+	if !sample.Quality.IsGood() || r.findMismatch(e.written) != CauseNone {
 		return classification{zone: zoneBad}
 	}
 	if r.Set.RejectsHeld(sample.Quality) {

@@ -108,6 +108,7 @@ func (e *Engine) AddRetiredPoints(host Host, info DeviceInfo, lane *FormerLane, 
 	for _, p := range added {
 		p.end, needsGuards = lane.Settled, needsGuards || p.channel.NeedsGuards()
 		d.replacePresentPoint(p)
+		d.continuePlaceholder(p)
 	}
 	d.setPoints(append(d.points, added...))
 	d.setLagLimits(e.lagLimits)

@@ -14,7 +14,8 @@ import (
 // evaluatesLike reports whether r and other give every reading the same result.
 func (r *rule) evaluatesLike(other *rule) bool {
 	return r.Condition == other.Condition && r.Deadband == other.Deadband && r.OnDelay == other.OnDelay &&
-		r.OffDelay == other.OffDelay && r.RequiresMeasured == other.RequiresMeasured
+		r.OffDelay == other.OffDelay && r.RequiresMeasured == other.RequiresMeasured &&
+		r.ChannelExpression == other.ChannelExpression
 }
 
 // inheritHistory continues the revisions of old, which r replaces for the readings after editMs.

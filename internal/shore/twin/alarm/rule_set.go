@@ -30,6 +30,17 @@ func (r *rule) appliesTo(unit string) bool {
 	return r.Set.AppliesTo(unit)
 }
 
+// findMismatch returns why the rule cannot evaluate the samples of channel, or CauseNone.
+func (r *rule) findMismatch(channel *schema.Channel) Cause {
+	switch {
+	case !r.AcceptsExpression(channel):
+		return CauseOtherRevision
+	case !r.appliesTo(channel.Unit):
+		return CauseOtherUnit
+	}
+	return CauseNone
+}
+
 // canCompare reports whether the samples of two definitions of a channel are one sequence for the rule.
 func (r *rule) canCompare(a, b *schema.Channel) bool {
 	return a.HasSameMeaning(b) || a.Name == b.Name && r.appliesTo(a.Unit) && r.appliesTo(b.Unit)

@@ -89,8 +89,10 @@ func (e *evaluation) addSample(s *summary, key *sortKey, sample *Sample, z zone)
 			e.undeterminedMs = cmp.Or(e.undeterminedMs, sample.TimeMs)
 		}
 	}
-	if z == zoneBad && sample.Quality.IsGood() && r != nil && !r.appliesTo(e.written.Unit) && engine.HasVersion(5) {
-		e.undeterminedMs, e.hasOtherUnit = cmp.Or(e.undeterminedMs, sample.TimeMs), true
+	if z == zoneBad && sample.Quality.IsGood() && r != nil && engine.HasVersion(5) {
+		if mismatch := r.findMismatch(e.written); mismatch != CauseNone {
+			e.undeterminedMs, e.mismatch = cmp.Or(e.undeterminedMs, sample.TimeMs), mismatch
+		}
 	}
 	if z == zoneBad && e.restartsAtBadSamples {
 		z = zoneNeutral

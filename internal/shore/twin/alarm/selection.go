@@ -62,7 +62,7 @@ func (e *Engine) iteratePoints(selection Selection) iter.Seq2[*recorder, *point]
 			if !yield(&d.recorder, d.silence) {
 				return
 			}
-			for _, p := range d.points {
+			for _, p := range append(slices.Clip(d.points), d.placeholders...) {
 				if channels.includes(p.channel.Name) && !yield(&d.recorder, p) {
 					return
 				}

@@ -30,7 +30,7 @@ func (s State) String() string {
 // Cause states why a condition is undetermined.
 type Cause uint8
 
-// The causes, which are those of a watched condition.
+// The causes, of which all but the last are those of a watched condition.
 const (
 	CauseNone Cause = iota
 	CauseStraddle
@@ -39,10 +39,13 @@ const (
 	CauseDecimated
 	CauseOtherUnit
 	CauseHeld
+	// CauseOtherRevision means that the device lacks the rule's planned channel, or computes another expression.
+	CauseOtherRevision
+	maxCause = CauseOtherRevision
 )
 
 func (c Cause) String() string {
-	return [...]string{"", "straddle", "stale", "bad_quality", "decimated", "other_unit", "held"}[c]
+	return [...]string{"", "straddle", "stale", "bad_quality", "decimated", "other_unit", "held", "other_revision"}[c]
 }
 
 // Status is the part of an Alarm that events change.

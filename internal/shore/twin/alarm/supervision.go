@@ -87,6 +87,9 @@ func (d *Device) checkSilence(nowMs int64, isLinkStable bool) {
 // if that lasts and no wider alarm explains it.
 func (d *Device) checkPoints(nowMs int64, isLinkStable bool) {
 	isUnexplained := isLinkStable && nowMs-d.lastSilentMs >= recoveryMs && d.getSilenceMs(nowMs) < 0
+	for _, p := range d.placeholders {
+		p.checkTimers(&d.recorder, nowMs)
+	}
 	for index, p := range d.points {
 		p.checkTimers(&d.recorder, nowMs)
 		d.checkPublishedStaleness(index, nowMs)

@@ -51,7 +51,7 @@ func describeAlarm(device string, r *rule, channel *schema.Channel, status Statu
 // Publish returns the View at the end of the log entry with cluster time nowMs, after TakeEvents. It returns the
 // previous one if nothing has changed.
 func (e *Engine) Publish(nowMs int64) *View {
-	isChanged := e.publish(e.link, nil, nowMs) || len(e.view.Devices) != 1+len(e.devices)
+	isChanged := e.publish(e.link, nil, nil, nowMs) || len(e.view.Devices) != 1+len(e.devices)
 	for _, d := range e.devices {
 		// A stream turns fresh with its frame. Advance finds those that turn stale.
 		if !d.isChanged && d.heardMs == nowMs && d.view.staleCount > 0 {
@@ -59,7 +59,7 @@ func (e *Engine) Publish(nowMs int64) *View {
 				d.checkPublishedStaleness(index, nowMs)
 			}
 		}
-		isChanged = d.publish(d.silence, d.points, nowMs) || isChanged
+		isChanged = d.publish(d.silence, d.points, d.placeholders, nowMs) || isChanged
 	}
 	if !isChanged && e.view.Sequence == e.sequence {
 		return e.view
@@ -82,10 +82,11 @@ func (d *Device) checkPublishedStaleness(index int, nowMs int64) {
 }
 
 // publish reports whether it has replaced r.view.
-func (r *recorder) publish(builtIn *point, points []*point, nowMs int64) bool {
+func (r *recorder) publish(builtIn *point, points, placeholders []*point, nowMs int64) bool {
 	if r.view != nil && !r.isChanged {
 		return false
 	}
+	points = append(slices.Clip(points), placeholders...)
 	var previous []pointView
 	if r.view != nil {
 		previous = r.view.points

@@ -1,0 +1,93 @@
+package twin
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/alarmrule"
+	"twinsync.example/twinsync/internal/shore/twin/alarm"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+var oilChannel = schema.Channel{Name: "oil", Bound: 0.1, MaxBound: 0.1, Priority: schema.Low}
+
+func newExpressionChannel(expression string) schema.Channel {
+	return schema.Channel{Name: "hot", Expression: expression}
+}
+
+// newExpressionConfig is what `apply` makes of a rule that devices "a" and "b" compute, and "c" does not.
+func newExpressionConfig(revision uint64, expression string) SiteConfig {
+	return SiteConfig{
+		Revision:        revision,
+		Rules:           []alarmrule.Rule{{Name: "hot", Condition: "hot != 0", ChannelExpression: expression}},
+		WatchedChannels: []alarmrule.WatchedChannels{{Devices: []string{"a", "b"}, Channels: []string{"hot"}}},
+	}
+}
+
+// expectAlarms checks the alarms of rules that are not normal, before and after a snapshot.
+func (f *fixture) expectAlarms(t *testing.T, expected ...string) {
+	t.Helper()
+	for range 2 {
+		var states []string
+		for a := range f.site.GetAlarms().IterateAlarms(alarm.SelectAll(), false) {
+			if a.Channel != "" {
+				states = append(states, fmt.Sprintf("%s/%s %v %v", a.Device, a.Channel, a.GetState(), a.Cause))
+			}
+		}
+		expect.Equal(t, "alarms", states, expected)
+		f.restoreSnapshot(f.takeSnapshot())
+	}
+}
+
+func TestNewExpressionRuleIsUndeterminedUntilTheDeviceComputesIt(t *testing.T) {
+	f := newFixture(t, Options{})
+	first, second := f.addDevice("a", oilChannel), f.addDevice("b", oilChannel)
+	f.addDevice("c", oilChannel)
+	f.commitConfig(newExpressionConfig(1, "oil > 1"))
+	f.expectAlarms(t, "a/hot undetermined other_revision", "b/hot undetermined other_revision")
+	f.executeAlarmCommand(alarm.Command{Action: alarm.Shelve, Streams: []string{"*/b/hot"}, Duration: time.Minute})
+	for _, device := range []*testDevice{first, second} {
+		device = device.restart(t, []schema.Channel{oilChannel, newExpressionChannel("oil > 1")})
+		f.register(device)
+		f.nowMs += tickMs
+		f.save(device.startSegment(schema.High, false).encodeNumber(f.nowMs, 1))
+	}
+	f.expectAlarms(t, "a/hot unacknowledged ", "b/hot shelved ")
+}
+
+func TestUndoOfAnExpressionRuleRemovesItsUndeterminedAlarms(t *testing.T) {
+	f := newFixture(t, Options{})
+	f.commitConfig(newExpressionConfig(1, "oil > 1"))
+	f.addDevice("a", oilChannel)
+	f.advance(100_000)
+	f.expectAlarms(t, "a/hot undetermined other_revision")
+	f.commitConfig(SiteConfig{Revision: 2})
+	f.expectAlarms(t)
+}
+
+func TestChangedExpressionRuleIgnoresTheFormerExpression(t *testing.T) {
+	f := newFixture(t, Options{})
+	device := f.addDevice("a", oilChannel, newExpressionChannel("oil > 1"))
+	f.commitConfig(newExpressionConfig(1, "oil > 1"))
+	segment := device.startSegment(schema.High, false)
+	saveResult := func(number float64) {
+		f.nowMs += tickMs
+		f.save(segment.encodeNumber(f.nowMs, number))
+	}
+	saveResult(0)
+	f.expectAlarms(t)
+	f.commitConfig(newExpressionConfig(2, "oil > 2"))
+	f.expectAlarms(t, "a/hot undetermined other_revision")
+	saveResult(1)
+	saveResult(0)
+	f.expectAlarms(t, "a/hot undetermined other_revision")
+	device = device.restart(t, []schema.Channel{oilChannel, newExpressionChannel("oil > 2")})
+	f.register(device)
+	segment = device.startSegment(schema.High, false)
+	saveResult(0)
+	f.expectAlarms(t)
+	saveResult(1)
+	f.expectAlarms(t, "a/hot unacknowledged ")
+}
