@@ -59,7 +59,12 @@ func (d *Device) startFollower(ctx context.Context, started Config) {
 		},
 		Report: func(state protocol.RevisionState, inUse *revision.Revision) {
 			status := &lan.RevisionStatus{State: state, HeldObjects: inUse.ListObjects()}
-			d.update(func(time.Duration) { d.revisions.status, d.revisions.informed = status, nil })
+			d.update(func(time.Duration) {
+				if state.NextKey != "" {
+					status.State.InstallationID = d.spool.Identity().InstallationID
+				}
+				d.revisions.status, d.revisions.informed = status, nil
+			})
 		},
 		Logger: d.logger,
 	})

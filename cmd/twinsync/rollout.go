@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -100,8 +101,13 @@ func newRolloutRotateCommand() *cobra.Command {
 	}
 	isAuthority := command.Flags().Bool("authority", false,
 		"only make the nodes and ca.pem trust a new authority, to which the next rotation moves them")
+	acceptedNodes := command.Flags().StringSlice("accept", nil,
+		"certify these gateways and devices although their disks were replaced, as in SITE/DEVICE")
 	withChanges(command, func(c *rollout.Connection, options rollout.ChangeOptions) error {
-		run, conclusion := c.Rotate, "Every credential is replaced. Back up the deployment directory."
+		run := func(ctx context.Context, options rollout.ChangeOptions) error {
+			return c.Rotate(ctx, *acceptedNodes, options)
+		}
+		conclusion := "Every credential is replaced. Back up the deployment directory."
 		if *isAuthority {
 			run, conclusion = c.AddAuthority, "Give every client the new ca.pem, then run `twinsync rollout rotate`."
 		}

@@ -289,7 +289,7 @@ groups:
         expr: max by (site, node) (twinsync_node_duplicate_key) == 1
         labels: {severity: critical}
         annotations:
-          summary: "Two machines hold the credential of {{ $labels.site }}/{{ $labels.node }}; use `apply --revoke`."
+          summary: "Two machines hold a credential of {{ $labels.site }}/{{ $labels.node }}; use `apply --revoke`."
       - alert: TwinsyncTwinDiffersFromPlan
         expr: twinsync_twin_differs_from_plan == 1
         for: 5m

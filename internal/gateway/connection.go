@@ -61,6 +61,11 @@ func (g *Gateway) serveDevice(socket *lan.Socket, tlsConfig *tls.Config) {
 	g.handshakes.Remove(socket)
 	if err != nil {
 		g.logger.Warn("device handshake failed", "address", stream.RemoteAddr(), "error", err)
+		if revoked, isRevoked := errors.AsType[pki.RevokedError](err); isRevoked {
+			g.mutex.Lock()
+			defer g.mutex.Unlock()
+			g.core.NoteRevokedCredential(clock.Now(), revoked.Peer.Name.Node)
+		}
 		return
 	}
 	item.peer = pki.GetPeer(stream.ConnectionState().PeerCertificates[0])

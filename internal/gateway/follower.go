@@ -26,6 +26,10 @@ var reloadableKeys = []string{
 
 // startFollower applies the revisions that the Core delivers, until the gateway closes.
 func (g *Gateway) startFollower(started config.Gateway) {
+	installationID, err := g.credential.LoadInstallationID()
+	if err != nil {
+		g.logger.Warn("a rotation will not recognize this gateway's machine", "error", err)
+	}
 	g.follower = config.NewFollower(started, config.FollowerOptions[config.Gateway]{
 		Apply: func(next config.Gateway) ([]string, error) {
 			if err := g.refreshCredential(); err != nil {
@@ -45,6 +49,7 @@ func (g *Gateway) startFollower(started config.Gateway) {
 		Report: func(state protocol.RevisionState, inUse *revision.Revision) {
 			g.mutex.Lock()
 			defer g.mutex.Unlock()
+			state.InstallationID = installationID
 			g.core.SetOwnRevision(state, inUse)
 		},
 		Logger: g.logger,

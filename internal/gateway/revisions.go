@@ -21,6 +21,8 @@ const (
 	// maxListUploadCount devices, shore has to ask for it.
 	listUploadTimeout  = 3 * time.Second
 	maxListUploadCount = 3
+	// revokedCopyTimeout spans many of a refused device's attempts to connect.
+	revokedCopyTimeout = time.Minute
 	// The reports of one status take minReportBytes, which is 70 devices that agree. While no lane is degraded
 	// they take up to reportCapacityShare of a second, since a request for a certificate has 170 bytes.
 	minReportBytes      = 200
@@ -45,9 +47,12 @@ type revisionHolder struct {
 	retryTime     time.Duration
 	// Until pauseEndTime its last channel list can await shore's acceptance, and another would interrupt its lanes.
 	pauseEndTime time.Duration
+	// revokedCopyDeadline ends status.State.HasRevokedCopy.
+	revokedCopyDeadline time.Duration
 }
 
 func (h *revisionHolder) setStatus(status lan.RevisionStatus) {
+	status.State.HasRevokedCopy = h.status.State.HasRevokedCopy
 	h.isReported = h.isReported && status.State == h.status.State
 	h.status, h.hasStatus = status, true
 }
@@ -108,6 +113,14 @@ func (c *Core) AnnounceRevision(now time.Duration, number uint64) {
 func (c *Core) SetOwnRevision(state protocol.RevisionState, inUse *revision.Revision) {
 	c.revisions.own.setStatus(lan.RevisionStatus{State: state, HeldObjects: inUse.ListObjects()})
 	c.revisions.ownRevision = inUse
+}
+
+// NoteRevokedCredential reports that a machine has presented a revoked credential of the device called name. If that
+// device is connected, the two are different machines, and a rotation can have given the certificate to the wrong one.
+func (c *Core) NoteRevokedCredential(now time.Duration, name string) {
+	if d := c.deviceByName[name]; d != nil {
+		d.revision.revokedCopyDeadline = now + revokedCopyTimeout
+	}
 }
 
 // distributeRevision makes the offers that are due.
@@ -267,6 +280,9 @@ func (c *Core) takeRevisionReports(now time.Duration) (reports []protocol.Revisi
 	}
 	due := map[string]*revisionHolder{}
 	addIfDue := func(name string, holder *revisionHolder) {
+		if hasCopy := now < holder.revokedCopyDeadline; hasCopy != holder.status.State.HasRevokedCopy {
+			holder.status.State.HasRevokedCopy, holder.isReported = hasCopy, false
+		}
 		if holder.hasStatus && !holder.isReported {
 			due[name] = holder
 		}

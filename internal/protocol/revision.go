@@ -27,6 +27,11 @@ type RevisionState struct {
 	// pki.KeyRequest, and empty once it uses its new certificate.
 	Rotation          uint64
 	NextKey, KeyProof string
+	// InstallationID is a secret of the node's disk, which a copy of its credential alone lacks. A twin has none. A
+	// device states it only with NextKey, because its registration has it too.
+	InstallationID uint64
+	// HasRevokedCopy is set by a device's gateway, while another machine presents a revoked credential in its name.
+	HasRevokedCopy bool
 }
 
 // LimitRevisionProblem returns text as one line of valid UTF-8 of at most MaxRevisionProblemSize bytes.
@@ -61,7 +66,9 @@ func (s RevisionState) NeedsAction(plannedNumber uint64) bool {
 func (s RevisionState) Append(dst []byte) []byte {
 	fields := binary.AppendUvarint(binary.AppendUvarint(nil, s.Number), s.RefusedNumber)
 	fields = binary.AppendUvarint(wire.AppendString(fields, s.Problem), s.Rotation)
-	return wire.AppendBytes(dst, wire.AppendString(wire.AppendString(fields, s.NextKey), s.KeyProof))
+	fields = wire.AppendString(wire.AppendString(fields, s.NextKey), s.KeyProof)
+	fields = wire.AppendBool(binary.AppendUvarint(fields, s.InstallationID), s.HasRevokedCopy)
+	return wire.AppendBytes(dst, fields)
 }
 
 // ReadRevisionState reads what RevisionState.Append wrote.
@@ -71,6 +78,7 @@ func ReadRevisionState(reader *wire.Reader) RevisionState {
 		Number: fields.ReadUvarint(), RefusedNumber: fields.ReadUvarint(),
 		Problem:  LimitRevisionProblem(fields.ReadString()),
 		Rotation: fields.ReadUvarint(), NextKey: fields.ReadString(), KeyProof: fields.ReadString(),
+		InstallationID: fields.ReadUvarint(), HasRevokedCopy: fields.ReadBool(),
 	}
 	if size := len(state.NextKey) + len(state.KeyProof); size > maxKeyRequestSize {
 		fields.Fail(fmt.Errorf("a key request of %d bytes exceeds the limit of %d", size, maxKeyRequestSize))

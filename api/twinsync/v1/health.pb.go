@@ -87,7 +87,9 @@ type NodeRevision struct {
 	// Whether it has refused the planned revision, or applied only a part, so that waiting will not help.
 	NeedsAction bool `protobuf:"varint,4,opt,name=needs_action,json=needsAction,proto3" json:"needs_action,omitempty"`
 	// Absent unless the node takes part in a rotation of the credentials.
-	Rotation      *KeyRotation `protobuf:"bytes,5,opt,name=rotation,proto3" json:"rotation,omitempty"`
+	Rotation *KeyRotation `protobuf:"bytes,5,opt,name=rotation,proto3" json:"rotation,omitempty"`
+	// Whether another machine has presented a revoked credential of this connected device within a minute.
+	RevokedCopy   bool `protobuf:"varint,6,opt,name=revoked_copy,json=revokedCopy,proto3" json:"revoked_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -157,6 +159,13 @@ func (x *NodeRevision) GetRotation() *KeyRotation {
 	return nil
 }
 
+func (x *NodeRevision) GetRevokedCopy() bool {
+	if x != nil {
+		return x.RevokedCopy
+	}
+	return false
+}
+
 // KeyRotation is a node's part in a rotation of the credentials.
 type KeyRotation struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -165,9 +174,13 @@ type KeyRotation struct {
 	NextKey []byte `protobuf:"bytes,2,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
 	Proof   []byte `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"`
 	// Whether two different keys have been requested in the node's name.
-	Duplicate     bool `protobuf:"varint,4,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Duplicate bool `protobuf:"varint,4,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
+	// Digests that identify the disk which has asked for the certificate, and the first disk that the site has seen in
+	// the node's name. Both are empty for a twin.
+	Installation      string `protobuf:"bytes,5,opt,name=installation,proto3" json:"installation,omitempty"`
+	FirstInstallation string `protobuf:"bytes,6,opt,name=first_installation,json=firstInstallation,proto3" json:"first_installation,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *KeyRotation) Reset() {
@@ -226,6 +239,20 @@ func (x *KeyRotation) GetDuplicate() bool {
 		return x.Duplicate
 	}
 	return false
+}
+
+func (x *KeyRotation) GetInstallation() string {
+	if x != nil {
+		return x.Installation
+	}
+	return ""
+}
+
+func (x *KeyRotation) GetFirstInstallation() string {
+	if x != nil {
+		return x.FirstInstallation
+	}
+	return ""
 }
 
 // DeviceHealth describes one device. The fields from version on are the device's last report, which can
@@ -635,7 +662,7 @@ var File_twinsync_v1_health_proto protoreflect.FileDescriptor
 
 const file_twinsync_v1_health_proto_rawDesc = "" +
 	"\n" +
-	"\x18twinsync/v1/health.proto\x12\vtwinsync.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17twinsync/v1/value.proto\"\xbb\x01\n" +
+	"\x18twinsync/v1/health.proto\x12\vtwinsync.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17twinsync/v1/value.proto\"\xde\x01\n" +
 	"\fNodeRevision\x12\x18\n" +
 	"\arunning\x18\x01 \x01(\x04R\arunning\x12\x18\n" +
 	"\aplanned\x18\x02 \x01(\x04R\aplanned\x12\x1e\n" +
@@ -643,12 +670,15 @@ const file_twinsync_v1_health_proto_rawDesc = "" +
 	"difference\x18\x03 \x01(\tR\n" +
 	"difference\x12!\n" +
 	"\fneeds_action\x18\x04 \x01(\bR\vneedsAction\x124\n" +
-	"\brotation\x18\x05 \x01(\v2\x18.twinsync.v1.KeyRotationR\brotation\"x\n" +
+	"\brotation\x18\x05 \x01(\v2\x18.twinsync.v1.KeyRotationR\brotation\x12!\n" +
+	"\frevoked_copy\x18\x06 \x01(\bR\vrevokedCopy\"\xcb\x01\n" +
 	"\vKeyRotation\x12\x1a\n" +
 	"\brotation\x18\x01 \x01(\x04R\brotation\x12\x19\n" +
 	"\bnext_key\x18\x02 \x01(\fR\anextKey\x12\x14\n" +
 	"\x05proof\x18\x03 \x01(\fR\x05proof\x12\x1c\n" +
-	"\tduplicate\x18\x04 \x01(\bR\tduplicate\"\xa4\a\n" +
+	"\tduplicate\x18\x04 \x01(\bR\tduplicate\x12\"\n" +
+	"\finstallation\x18\x05 \x01(\tR\finstallation\x12-\n" +
+	"\x12first_installation\x18\x06 \x01(\tR\x11firstInstallation\"\xa4\a\n" +
 	"\fDeviceHealth\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\tR\x06device\x122\n" +

@@ -85,3 +85,27 @@ func TestRotationWaitsForAnOfflineDeviceAndRefusesACopiedCredential(t *testing.T
 	o.run("Every credential is replaced", "rollout", "rotate")
 	o.run("1 of 1 devices", "rollout")
 }
+
+func TestRotationRefusesACopiedCredentialWhileItsNodeIsOffline(t *testing.T) {
+	o, pump := startRolloutSite(t)
+	stolenDevice, stolenGateway := o.copyNode(deviceNode, "stolen"), o.copyNode(gatewayNode, "stolen-gateway")
+	o.run("1 of 1 gateways", "rollout")
+	pump.finish()
+	o.stopNode(gatewayNode, syscall.SIGKILL)
+	o.startNode("gateway", stolenGateway, nil)
+	o.startProducer(stolenDevice, "speed").startStream(0)
+	waitUntil(t, func() error {
+		output, _ := o.tryCommand("rollout", "rotate")
+		return findText(output, gatewayNode+", "+deviceNode+": asks from another disk")
+	})
+	for _, node := range []string{stolenDevice, stolenGateway} {
+		expect.Equal(t, "serial of "+node, o.loadCredential(node).Serial,
+			o.loadCredential(map[string]string{stolenDevice: deviceNode, stolenGateway: gatewayNode}[node]).Serial)
+	}
+
+	// The operator has in fact replaced both machines. The next rotation expects the new disks.
+	o.run("Every credential is replaced", "rollout", "rotate", "--accept", deviceNode+","+gatewayNode)
+	o.run("Every credential is replaced", "rollout", "rotate")
+	o.startProducer(deviceNode, "speed")
+	o.waitForStatus("another machine presents its revoked credential")
+}

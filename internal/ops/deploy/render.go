@@ -210,7 +210,7 @@ func (r *renderer) issueCredential(name pki.Name, host string) error {
 	r.files[path.Join(node, credentialName)] = text
 	r.next.Credentials[node] = issuedCredential{
 		Serial: credential.Serial, Host: host, Role: name.Role, PublicKey: getPublicKey(credential),
-		TrustsNextAuthority: r.nextAuthority != nil,
+		TrustsNextAuthority: r.nextAuthority != nil, Installation: old.Installation,
 	}
 	return nil
 }

@@ -106,6 +106,10 @@ type NodeReport struct {
 	Request  pki.KeyRequest
 	// HasDuplicate means that two different keys have been requested in its name.
 	HasDuplicate bool
+	// Installation identifies the disk that has made Request, and FirstInstallation the node's first one.
+	Installation, FirstInstallation string
+	// IsAccepted means that the operator has confirmed a replacement of the node's disk.
+	IsAccepted bool
 }
 
 // RotationStep is what AdvanceRotation has done.
@@ -221,8 +225,12 @@ func (r *renderer) continueRotation(reports map[string]NodeReport) (step Rotatio
 			err = errors.New("has asked for two different keys, so its credential may have been copied")
 		case report.Rotation != s.Rotation:
 			err = errors.New("has not asked for a certificate")
+		case credential.Successor == "" && !report.IsAccepted &&
+			report.Installation != cmp.Or(credential.Installation, report.FirstInstallation):
+			err = errors.New("asks from another disk than before, as a copy of its credential would; " +
+				"if you have replaced that disk, name the node with --accept")
 		case credential.Successor == "":
-			if err = r.certify(node, report.Request); err == nil {
+			if err = r.certify(node, report); err == nil {
 				issuedCount, err = issuedCount+1, errors.New("has yet to get its certificate")
 			}
 		case report.Request.Key != "":
@@ -251,16 +259,18 @@ func (r *renderer) getFormerName(node string) pki.Name {
 	return pki.Name{Role: r.getFormerRole(node), Site: strings.TrimSuffix(site, "/"), Node: name}
 }
 
-func (r *renderer) certify(node string, request pki.KeyRequest) error {
+func (r *renderer) certify(node string, report NodeReport) error {
 	credential, issuer := r.previous.Credentials[node], cmp.Or(r.nextAuthority, r.authority)
 	if r.previous.isRevoked(credential.Serial) {
 		return errors.New("its credential is revoked")
 	}
-	certificate, err := issuer.Certify(request, r.previous.Rotation, pki.Holder{
+	certificate, err := issuer.Certify(report.Request, r.previous.Rotation, pki.Holder{
 		Peer: pki.Peer{Name: r.getFormerName(node), Serial: credential.Serial}, Key: string(credential.PublicKey),
 	}, strings.Fields(credential.Host)...)
-	credential.Successor = binaryText(certificate)
-	r.previous.Credentials[node] = credential
+	if err == nil {
+		credential.Successor, credential.Installation = binaryText(certificate), report.Installation
+		r.previous.Credentials[node] = credential
+	}
 	return err
 }
 
@@ -273,6 +283,7 @@ func (c issuedCredential) getSuccessor() (_ issuedCredential, found bool) {
 	peer := pki.GetPeer(leaf)
 	return issuedCredential{
 		Serial: peer.Serial, Host: c.Host, Role: peer.Role, PublicKey: binaryText(pki.EncodePublicKey(leaf.PublicKey)),
+		Installation: c.Installation,
 	}, true
 }
 

@@ -66,6 +66,8 @@ type issuedCredential struct {
 	// NeedsRotation lasts from the start of a rotation until the node uses Successor, its next certificate.
 	NeedsRotation bool       `yaml:"needs_rotation,omitempty"`
 	Successor     binaryText `yaml:"successor,omitempty"`
+	// Installation is the NodeReport.Installation that got the last certificate, or empty before the first rotation.
+	Installation string `yaml:"installation,omitempty"`
 	// TrustsNextAuthority means that the credential's file has that authority's certificate.
 	TrustsNextAuthority bool `yaml:"trusts_next_authority,omitempty"`
 }

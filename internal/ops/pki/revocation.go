@@ -114,7 +114,12 @@ func LoadTwinTLSConfig(path, serverName string) (*tls.Config, error) {
 	}, nil
 }
 
-// NewRevokedError returns the error that refuses p's revoked certificate.
-func (p Peer) NewRevokedError() error {
-	return fmt.Errorf("certificate %s of %v is revoked", p.Serial, p.Name)
+// RevokedError refuses the revoked certificate of Peer.
+type RevokedError struct{ Peer Peer }
+
+func (e RevokedError) Error() string {
+	return fmt.Sprintf("certificate %s of %v is revoked", e.Peer.Serial, e.Peer.Name)
 }
+
+// NewRevokedError returns the RevokedError of p.
+func (p Peer) NewRevokedError() error { return RevokedError{p} }

@@ -40,6 +40,7 @@ func newNode(kind, name string, isConnected bool, state *apiv1.NodeRevision) Nod
 	return Node{kind, name, state.GetRunning(), isConnected, state.GetDifference(), state.GetNeedsAction(),
 		deploy.NodeReport{
 			Revision: state.GetRunning(), Rotation: rotation.GetRotation(), HasDuplicate: rotation.GetDuplicate(),
+			Installation: rotation.GetInstallation(), FirstInstallation: rotation.GetFirstInstallation(),
 			Request: pki.KeyRequest{Key: string(rotation.GetNextKey()), Proof: string(rotation.GetProof())},
 		}}
 }

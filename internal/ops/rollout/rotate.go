@@ -67,8 +67,8 @@ func (c *Connection) AddAuthority(ctx context.Context, options ChangeOptions) er
 }
 
 // Rotate begins or continues a rotation, and takes it as far as the connected nodes allow. It fails unless every node
-// has completed it.
-func (c *Connection) Rotate(ctx context.Context, options ChangeOptions) error {
+// has completed it. The disks of acceptedNodes, which are named by their directories, may have been replaced.
+func (c *Connection) Rotate(ctx context.Context, acceptedNodes []string, options ChangeOptions) error {
 	inForce, err := c.getOwnRevision(ctx)
 	if err != nil {
 		return err
@@ -85,7 +85,7 @@ func (c *Connection) Rotate(ctx context.Context, options ChangeOptions) error {
 	progress, err := c.followProgress(ctx, inForce.GetNumber(), options.Timeout, io.Discard)
 	for ; err == nil; mayStart = false {
 		var step deploy.RotationStep
-		step, err = deploy.AdvanceRotation(c.options.Directory, inForce, progress.listReports(), mayStart)
+		step, err = deploy.AdvanceRotation(c.options.Directory, inForce, progress.listReports(acceptedNodes), mayStart)
 		if err != nil {
 			break
 		} else if step.Change == nil {
@@ -98,9 +98,10 @@ func (c *Connection) Rotate(ctx context.Context, options ChangeOptions) error {
 	return err
 }
 
-func (p *Progress) listReports() map[string]deploy.NodeReport {
+func (p *Progress) listReports(acceptedNodes []string) map[string]deploy.NodeReport {
 	reports := map[string]deploy.NodeReport{}
 	for _, node := range p.Nodes {
+		node.report.IsAccepted = slices.Contains(acceptedNodes, node.Name)
 		reports[node.Name] = node.report
 	}
 	return reports

@@ -67,7 +67,7 @@ func (q *querier) ListLeases() []Lease {
 func (c *controller) applyGatewayReports(reports []protocol.GatewayStatus) {
 	for _, report := range reports {
 		c.applyHealthChanges(report.Name, report.HealthChanges)
-		c.nodeRevisions = c.nodeRevisions.withReports(report.Name, report.Revisions)
+		c.nodeRevisions = c.nodeRevisions.withReports(report.Name, report.Revisions, c.getRegisteredInstallation)
 		report.HealthChanges, report.Revisions = nil, nil
 		c.gateways = slices.DeleteFunc(c.gateways, func(old Gateway) bool {
 			if old.Name == report.Name && report.Links == nil {

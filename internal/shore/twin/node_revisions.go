@@ -2,6 +2,7 @@ package twin
 
 import (
 	"cmp"
+	"encoding/binary"
 	"maps"
 	"slices"
 	"time"
@@ -18,6 +19,9 @@ type NodeRevision struct {
 	protocol.RevisionState
 	// HasDuplicateKey means that two different keys have been requested in the node's name in State.Rotation.
 	HasDuplicateKey bool
+	// FirstInstallationID is the first that the site has seen in the node's name. For a device it is 0 until there has
+	// been a second one or a request for a certificate.
+	FirstInstallationID uint64
 	// gateway has reported it. firstKey is the first that was requested in the rotation.
 	gateway, firstKey string
 }
@@ -35,8 +39,31 @@ func (r NodeRevision) noteKey(last NodeRevision) NodeRevision {
 // NodeRevisions holds them by name. A change replaces the map, so that readers can share it.
 type NodeRevisions map[string]NodeRevision
 
-// withReports returns r after the reports of gateway.
-func (r NodeRevisions) withReports(gateway string, reports []protocol.RevisionReport) NodeRevisions {
+// withInstallation returns r with installationID as the node's first, unless it has one.
+func (r NodeRevisions) withInstallation(name string, installationID uint64) NodeRevisions {
+	node, isKnown := r[name]
+	if installationID == 0 || node.FirstInstallationID != 0 || !isKnown && len(r) >= maxNodeRevisionCount {
+		return r
+	}
+	node.FirstInstallationID = installationID
+	next := NodeRevisions{}
+	maps.Copy(next, r)
+	next[name] = node
+	return next
+}
+
+// getRegisteredInstallation returns the installation ID of the device called name, or 0.
+func (s *state) getRegisteredInstallation(name string) uint64 {
+	if device := s.deviceByName[name]; device != nil {
+		return device.owner.InstallationID
+	}
+	return 0
+}
+
+// withReports returns r after the reports of gateway. getRegistered is state.getRegisteredInstallation.
+func (r NodeRevisions) withReports(
+	gateway string, reports []protocol.RevisionReport, getRegistered func(name string) uint64,
+) NodeRevisions {
 	if len(reports) == 0 {
 		return r
 	}
@@ -50,6 +77,11 @@ func (r NodeRevisions) withReports(gateway string, reports []protocol.RevisionRe
 			isLate := last.gateway != gateway &&
 				max(report.State.Number, report.State.RefusedNumber) < max(last.Number, last.RefusedNumber)
 			reported := NodeRevision{RevisionState: report.State, gateway: gateway}.noteKey(last)
+			reported.FirstInstallationID = last.FirstInstallationID
+			if reported.NextKey != "" || reported.InstallationID != 0 {
+				reported.FirstInstallationID = cmp.Or(last.FirstInstallationID, getRegistered(name),
+					reported.InstallationID)
+			}
 			// A copy of the credential that has yet to learn of the rotation must not erase its record.
 			if isLate || last.Rotation != 0 && reported.Number < last.Rotation && reported.Rotation == 0 {
 				last.HasDuplicateKey = last.HasDuplicateKey || reported.HasDuplicateKey
@@ -67,7 +99,7 @@ func (r NodeRevisions) appendState(dst []byte) []byte {
 	return appendList(dst, slices.Sorted(maps.Keys(r)), func(dst []byte, name string) []byte {
 		node := r[name]
 		dst = wire.AppendString(wire.AppendString(wire.AppendString(dst, name), node.gateway), node.firstKey)
-		return node.Append(wire.AppendBool(dst, node.HasDuplicateKey))
+		return node.Append(binary.AppendUvarint(wire.AppendBool(dst, node.HasDuplicateKey), node.FirstInstallationID))
 	})
 }
 
@@ -77,7 +109,7 @@ func readNodeRevisions(reader *wire.Reader) NodeRevisions {
 		name := reader.ReadString()
 		revisions[name] = NodeRevision{
 			gateway: reader.ReadString(), firstKey: reader.ReadString(), HasDuplicateKey: reader.ReadBool(),
-			RevisionState: protocol.ReadRevisionState(reader),
+			FirstInstallationID: reader.ReadUvarint(), RevisionState: protocol.ReadRevisionState(reader),
 		}
 	})
 	return revisions

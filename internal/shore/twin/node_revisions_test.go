@@ -11,7 +11,7 @@ import (
 func addState(revisions NodeRevisions, gateway string, state protocol.RevisionState) NodeRevisions {
 	report := protocol.RevisionReport{State: state, Names: []string{"pump", "pump2"}}
 	report = protocol.ReadRevisionReport(wire.NewReader(report.Append(nil)))
-	revisions = revisions.withReports(gateway, []protocol.RevisionReport{report})
+	revisions = revisions.withReports(gateway, []protocol.RevisionReport{report}, func(string) uint64 { return 0 })
 	return readNodeRevisions(wire.NewReader(revisions.appendState(nil)))
 }
 

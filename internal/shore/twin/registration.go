@@ -206,6 +206,9 @@ func (d *deviceState) mayRegister(request registration, trafficMs int64) bool {
 func (i *ingester) acceptRegistration(device *deviceState, request registration, channels *schema.Schema, index int) {
 	i.workers[0].applyQueue(device)
 	hasNewSpool := request.InstallationID != device.owner.InstallationID
+	if hasNewSpool {
+		i.nodeRevisions = i.nodeRevisions.withInstallation(device.name, device.owner.InstallationID)
+	}
 	if !device.isOwner(request.incarnation) {
 		device.former = slices.DeleteFunc(device.former, func(old registration) bool {
 			return old.incarnation == request.incarnation

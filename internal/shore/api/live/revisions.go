@@ -1,9 +1,12 @@
 package live
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
 	"slices"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/shore/twin"
 )
@@ -19,6 +22,10 @@ func (s *Site) addRevisions(health *apiv1.GetFleetHealthResponse, plan *twin.Sit
 		result := &apiv1.NodeRevision{
 			Running: state.Number, Planned: plan.Revision, Difference: state.DescribeDifference(plan.Revision),
 			NeedsAction: state.NeedsAction(plan.Revision), Rotation: DescribeRotation(state.RevisionState),
+		}
+		if result.RevokedCopy = state.HasRevokedCopy; result.Rotation != nil {
+			result.Rotation.Installation = hashInstallation(state.InstallationID)
+			result.Rotation.FirstInstallation = hashInstallation(state.FirstInstallationID)
 		}
 		if state.HasDuplicateKey && result.Rotation != nil {
 			result.Rotation.Duplicate, result.NeedsAction = true, true
@@ -40,7 +47,20 @@ func (s *Site) addRevisions(health *apiv1.GetFleetHealthResponse, plan *twin.Sit
 		if device.Revision = describeNode(device.Device); device.Revision.Difference != "" {
 			device.Problems = append(device.Problems, device.Revision.Difference)
 		}
+		if device.Revision.RevokedCopy {
+			device.Problems = append(device.Problems,
+				"another machine presents its revoked credential; check which of the two is the device")
+		}
 	}
+}
+
+// hashInstallation keeps installationID secret from readers. It returns "" for 0.
+func hashInstallation(installationID uint64) string {
+	if installationID == 0 {
+		return ""
+	}
+	digest := sha256.Sum256(wire.AppendUint64([]byte("twinsync installation\x00"), installationID))
+	return hex.EncodeToString(digest[:16])
 }
 
 // DescribeRotation returns nil unless state is that of a node in a rotation.

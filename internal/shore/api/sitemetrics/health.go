@@ -52,7 +52,7 @@ func (e emitter) emitRevision(revision *apiv1.NodeRevision) {
 		e.emitFlag("node_differs_from_plan",
 			"Whether a gateway or a device runs other settings than those of its site's revision.",
 			revision.Difference != "")
-		e.emitFlag("node_duplicate_key", "Whether a rotation has had two different requests in the node's name.",
-			revision.GetRotation().GetDuplicate())
+		e.emitFlag("node_duplicate_key", "Whether two machines have used a credential of the node.",
+			revision.GetRotation().GetDuplicate() || revision.RevokedCopy)
 	}
 }
