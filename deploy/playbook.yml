@@ -29,9 +29,13 @@
   tags: stage
   gather_facts: false
   become: true
+  any_errors_fatal: true
   vars:
     architectures: {x86_64: amd64, aarch64: arm64}
   tasks:
+    # The copy would race with that of another node on the same machine.
+    - name: Create the release's directory
+      ansible.builtin.file: {path: /var/lib/twinsync-release, state: directory, mode: "0755"}
     - name: Copy the release
       ansible.builtin.copy:
         src: "{{ playbook_dir }}/../twinsync-linux-{{ architectures[machine.stdout] | default('arm') }}/"
@@ -45,6 +49,7 @@
   hosts: online
   gather_facts: false
   become: true
+  any_errors_fatal: true
   tasks:
     - name: Find the installed node
       ansible.builtin.stat: {path: "/var/lib/twinsync/{{ twinsync_instance }}/config.yaml", get_checksum: false}
@@ -73,6 +78,29 @@
           ansible.builtin.file: {path: "{{ temporary.path }}", state: absent}
           when: temporary.path is defined
 
+# No twin is ready while another is down.
+- name: Start the twins that do not run
+  hosts: twins
+  gather_facts: false
+  become: true
+  any_errors_fatal: true
+  tasks:
+    - &compare
+      name: Compare the running binary with the release
+      ansible.builtin.shell: >
+        cmp -s /var/lib/twinsync-release/twinsync
+        /proc/$(systemctl show --value -p MainPID twinsync-{{ twinsync_role }}@{{ twinsync_instance }})/exe
+      register: comparison
+      changed_when: false
+      failed_when: false
+    - when: comparison.rc > 1
+      block:
+        - &restart
+          name: Restart the node
+          ansible.builtin.shell: >
+            /var/lib/twinsync-release/install && systemctl daemon-reload &&
+            systemctl restart twinsync-{{ twinsync_role }}@{{ twinsync_instance }}
+
 # A failure ends the playbook, so at most one twin or gateway is down.
 - name: Restart the twins, and then the gateways, one at a time
   hosts: twins:gateways
@@ -83,17 +111,10 @@
   vars:
     twin: "{{ inventory_hostname if twinsync_role == 'twin' else groups.twins[0] }}"
   tasks:
-    - &compare
-      name: Compare the running binary with the release
-      ansible.builtin.shell: >
-        cmp -s /var/lib/twinsync-release/twinsync
-        /proc/$(systemctl show --value -p MainPID twinsync-{{ twinsync_role }}@{{ twinsync_instance }})/exe
-      register: comparison
-      changed_when: false
-      failed_when: false
+    - *compare
     - when: comparison.rc != 0
       block:
-        # A node that does not run is started at once, since no twin can be ready without it.
+        # A gateway that does not run is started at once.
         - &wait
           name: Wait for /readyz
           when: comparison.rc == 1
@@ -104,11 +125,7 @@
           until: readiness.status == 200
           retries: 1800
           delay: 2
-        - &restart
-          name: Restart the node
-          ansible.builtin.shell: >
-            /var/lib/twinsync-release/install && systemctl daemon-reload &&
-            systemctl restart twinsync-{{ twinsync_role }}@{{ twinsync_instance }}
+        - *restart
         # /readyz does not cover a gateway without devices.
         - name: Let the gateway connect
           ansible.builtin.wait_for: {timeout: "{{ gateway_pause_s | default(15) }}"}

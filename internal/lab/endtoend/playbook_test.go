@@ -81,4 +81,8 @@ func TestPlaybookInstallsUpgradesAndGoesBack(t *testing.T) {
 	expect.Equal(t, "restarts of an upgrade", runPlaybook("new"), units)
 	expect.Equal(t, "restarts of a second run", len(runPlaybook("new")), 0)
 	expect.Equal(t, "restarts of a return", runPlaybook(""), units)
+
+	expect.NoError(t, exec.Command("sh", "-c", `kill -KILL "$(cat "$0")"`, root+"/"+units[2]+".pid").Run())
+	expect.Equal(t, "restarts of an upgrade with a stopped twin", runPlaybook("new", "--limit", "twins"),
+		[]string{units[2], units[0], units[1]})
 }

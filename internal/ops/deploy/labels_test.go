@@ -19,7 +19,7 @@ func TestTwinGetsLabelsAndDescriptions(t *testing.T) {
 		"  labels: {region: north, model: V80}\n  device_labels: {wtg2: {feeder: 02}}\n  gateways:")
 	var plan Plan
 	expect.NoError(t, config.Load(path, &plan))
-	settings := config.Twin{Planned: listPlannedNodes(&plan)}
+	settings := config.Twin{Planned: expect.Must(listPlannedNodes(&plan))}
 	expect.NoError(t, addLabels(&plan, &settings))
 	descriptions := map[string]string{"power": "Active power"}
 	index := settings.BuildLabelIndex(nil)
