@@ -31,6 +31,12 @@ later. An independent test then fed an ordinary table with a row per tag, and go
 for the inputs that lack their timestamp, but only once the writer has split a timestamp, and for its first. Waiting always would
 give each result with a slower input a row of its own and a scan of delay.
 
+A second test paused a broker, and an OPC UA server, in the middle of a scan. The wait expired, or the server resumed with half
+a scan, and `a - b` was good and wrong once. A longer wait only moves the limit, and delays every result with a slower input.
+Taking any input of the previous scan for missing gives `no_data` after each sample of a slower one. So an input is missing only
+if it was in both previous scans and the writer has paused. That alone still failed 5 runs of 5: a source that merges messages had never
+split a timestamp before the pause, so nothing waited. Such an input is therefore awaited too.
+
 ## Means
 
 A running sum with subtraction keeps the rounding error of one outlier for ever. The window is a queue of two stacks, which

@@ -25,11 +25,18 @@ type computedChannels struct {
 	// the list come and go.
 	minWidth, maxWidth int
 	split              splitScan
+	// histories has an element per output. previousTimesMs holds, by channel, the time of the sample before an input's
+	// newest, and 0 for any other channel.
+	histories       []scanHistory
+	previousTimesMs []int64
+	scan            guardedScan
 }
 
 type computedState struct {
 	// isPending means that an input has a sample that no evaluation has seen.
 	isPending bool
+	// isContinued keeps the result pending while those of an earlier timestamp are written.
+	isContinued bool
 	// disputeStartMs is the start of the range in which an input's held samples are disputed, or 0.
 	disputeStartMs int64
 }
@@ -44,6 +51,8 @@ func (s *Sender) setComputedChannels() {
 		program.InheritWindows(previous.program)
 	}
 	s.computed = computedChannels{program: program, states: make([]computedState, len(program.Outputs))}
+	s.computed.histories = make([]scanHistory, len(program.Outputs))
+	s.computed.previousTimesMs = make([]int64, len(channels))
 	s.computed.split.isUsual = previous.split.isUsual
 	s.computed.minWidth, s.computed.maxWidth = len(schema.TrimComputed(channels)), len(channels)
 	if s.computed.minWidth == previous.minWidth {
@@ -94,7 +103,8 @@ func (c *computedChannels) planScan(rows *schema.RowTable) {
 // isDue reports whether the output at position has to be evaluated before the next row.
 func (c *computedChannels) isDue(position int) bool {
 	index := c.rowIndex*len(c.states) + position
-	return c.states[position].isPending && (index < 0 || index >= len(c.isAwaited) || !c.isAwaited[index])
+	return c.states[position].isPending && !c.states[position].isContinued &&
+		(index < 0 || index >= len(c.isAwaited) || !c.isAwaited[index])
 }
 
 // resetWindows follows a step of the timeline.
@@ -146,7 +156,7 @@ func (s *Sender) notePendingInputs() {
 					state.disputeStartMs = startMs
 				}
 			case quality != schema.Absent && s.row.TimeMs > s.getLatest(input).timeMs:
-				state.isPending = true
+				state.isPending, s.computed.previousTimesMs[input] = true, s.getLatest(input).timeMs
 			}
 		}
 	}
@@ -167,7 +177,7 @@ func (s *Sender) findNewestInput(output *expression.Output) (newest int, timeMs 
 func (s *Sender) addComputedSamples() {
 	c := &s.computed
 	for position, output := range c.program.Outputs {
-		if !c.isDue(position) || s.awaitsInput(output) ||
+		if !c.isDue(position) || s.awaitsInput(position) ||
 			slices.ContainsFunc(output.Sources, func(source int) bool { return c.states[source].isPending }) {
 			continue
 		}
@@ -176,13 +186,14 @@ func (s *Sender) addComputedSamples() {
 		if s.row.TimeMs != max(inputMs, latest.timeMs+1) {
 			continue
 		}
-		c.states[position] = computedState{}
+		c.states[position], c.scan = computedState{}, guardedScan{s, &c.histories[position]}
+		c.scan.history.record(inputMs, c.split.isCut)
 		sample := schema.QualifiedValue{
 			Quality: schema.DisputeMark, Value: schema.Value(max(s.row.TimeMs-state.disputeStartMs, 0)),
 		}
 		if state.disputeStartMs != 0 {
 			output.ResetWindows()
-		} else if sample = output.Evaluate((*rowScan)(s), s.row.TimeMs); inputMs < s.row.TimeMs &&
+		} else if sample = output.Evaluate(&c.scan, s.row.TimeMs); inputMs < s.row.TimeMs &&
 			sample == latest.getValue() {
 			continue
 		}
@@ -194,7 +205,7 @@ func (s *Sender) addComputedSamples() {
 // input, or one has arrived after a newer one.
 func (s *Sender) writeComputedRows(now time.Duration) {
 	for position, output := range s.computed.program.Outputs {
-		if !s.computed.isDue(position) || s.awaitsInput(output) {
+		if !s.computed.isDue(position) || s.awaitsInput(position) {
 			continue
 		}
 		clear(s.row.Qualities)

@@ -115,7 +115,7 @@ func TestDisputeOfAnInputReachesItsComputedChannels(t *testing.T) {
 		h.check(h.writeScan(inputSample{timeMs, 0, 1, schema.Held}, inputSample{timeMs: timeMs + 5, channel: 1}))
 	}
 	h.check(h.writeScan(inputSample{301, 0, 151, schema.DisputeMark}))
-	h.check(h.writeScan(inputSample{timeMs: 400, value: 2}))
+	h.check(h.writeScan(inputSample{timeMs: 400, value: 2}, inputSample{timeMs: 400, channel: 1}))
 	expect.Equal(t, "c0", h.listComputed(0),
 		[]string{"105 held 1", "205 held 1", "305 held 1", "306 dispute_mark from 150", "400 good 2"})
 	expect.Equal(t, "c1", h.listComputed(1),
@@ -175,4 +175,71 @@ func TestResultWaitsForSeparateWritesOfItsTimestamp(t *testing.T) {
 	expect.Equal(t, "the deadline", h.sender.GetComputeDeadline(), h.now+splitScanTimeout)
 	expect.Equal(t, "c0", h.listComputed(0),
 		[]string{"100 good 0", "200 good 0", "300 good -1", "400 good 0", "500 good 2"})
+}
+
+func TestPauseWithinAScanMixesNoTwoScans(t *testing.T) {
+	h := newComputingHarness(t, "a - b")
+	for scan := range int64(5) {
+		h.check(h.writeScan(inputSample{timeMs: 100 + 100*scan, value: schema.Value(scan + 7)}))
+		if scan >= 3 {
+			h.sender.Poll(h.now + splitScanTimeout)
+		}
+		h.check(h.writeScan(inputSample{timeMs: 100 + 100*scan, channel: 1, value: schema.Value(scan)}))
+	}
+	expect.Equal(t, "c0", h.listComputed(0)[2:],
+		[]string{"300 good 7", "400 no_data", "401 good 7", "500 no_data", "501 good 7"})
+}
+
+func TestInputThatMissesTheScanAfterAPauseHasNoData(t *testing.T) {
+	h := newComputingHarness(t, "a - b")
+	for _, timeMs := range []int64{100, 200, 300, 1700, 1800} {
+		samples := []inputSample{
+			{timeMs: timeMs, value: schema.Value(timeMs + 7)},
+			{timeMs: timeMs + 10, channel: 1, value: schema.Value(timeMs)},
+		}
+		if timeMs == 1700 {
+			samples = samples[1:]
+		}
+		h.check(h.writeScan(samples...))
+	}
+	expect.Equal(t, "c0", h.listComputed(0)[2:], []string{"310 good 7", "1710 no_data", "1810 good 7"})
+}
+
+func TestSlowerInputCountsInEveryScan(t *testing.T) {
+	h := newComputingHarness(t, "a - b")
+	for timeMs := int64(100); timeMs <= 1500; timeMs += 100 {
+		h.check(h.writeScan(inputSample{timeMs: timeMs, value: 7}))
+		if timeMs%200 == 100 {
+			h.check(h.writeScan(inputSample{timeMs: timeMs, channel: 1}))
+		}
+		h.sender.Poll(h.now + splitScanTimeout)
+	}
+	for index, text := range h.listComputed(0) {
+		expect.Equal(t, "c0", text, fmt.Sprint(100+100*index, " good 7"))
+	}
+}
+
+func TestResultWaitsInTheFirstScanThatIsSplit(t *testing.T) {
+	h := newComputingHarness(t, "a - b")
+	for timeMs := int64(100); timeMs <= 300; timeMs += 100 {
+		h.check(h.sender.WriteAt(h.now, h.getWallMs(), epochMs+timeMs, []schema.Quality{schema.Good, schema.Good},
+			[]schema.Value{7, 0}))
+	}
+	h.check(h.writeScan(inputSample{timeMs: 400, value: 8}))
+	h.check(h.writeScan(inputSample{timeMs: 400, channel: 1, value: 1}))
+	expect.Equal(t, "c0", h.listComputed(0)[2:], []string{"300 good 7", "400 good 7"})
+}
+
+func TestScanWithATimestampPerTagCanBeSplit(t *testing.T) {
+	h := newComputingHarness(t, "a - b")
+	for timeMs := int64(100); timeMs <= 500; timeMs += 100 {
+		first := inputSample{timeMs: timeMs, value: schema.Value(timeMs + 7)}
+		second := inputSample{timeMs: timeMs + 10, channel: 1, value: schema.Value(timeMs)}
+		if timeMs < 400 {
+			h.check(h.writeScan(first, second))
+		} else {
+			h.check(errors.Join(h.writeScan(first), h.writeScan(second)))
+		}
+	}
+	expect.Equal(t, "c0", h.listComputed(0)[2:], []string{"310 good 7", "410 good 7", "510 good 7"})
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/edge/spool"
-	"twinsync.example/twinsync/internal/schema/expression"
 )
 
 // splitScanTimeout is how long a result waits for further writes with its timestamp.
@@ -16,11 +15,13 @@ const splitScanTimeout = 250 * time.Millisecond
 type splitScan struct {
 	// timeMs is the caller's timestamp of the last row, or 0 before the first.
 	timeMs int64
-	// isUsual means that two writes in a row have had one timestamp.
-	isUsual bool
+	// isUsual means that two writes in a row have had one timestamp, and isFirst that timeMs is the first.
+	isUsual, isFirst bool
 	// isOpen means that results wait for an input with timeMs, until deadline.
 	isOpen   bool
 	deadline time.Duration
+	// isCut is set during FlushComputed.
+	isCut bool
 }
 
 // followSplitScan precedes the evaluation of s.row. It writes the results that have waited for an earlier timestamp.
@@ -31,22 +32,36 @@ func (s *Sender) followSplitScan(now time.Duration, isCallerTime bool) {
 		return
 	}
 	if s.GetComputeDeadline() != Never {
+		states := s.computed.states
+		for position := range states {
+			states[position].isContinued = states[position].isPending && isCallerTime && s.continuesScan(position)
+		}
 		next := s.row
 		s.row = *spool.NewRow(s.spool.Schema())
 		s.computed.rowIndex--
-		s.FlushComputed(now)
+		split.isOpen = false
+		s.writeComputedRows(now)
 		s.computed.rowIndex++
 		s.row = next
+		for position := range states {
+			states[position].isContinued = false
+		}
 	}
-	if split.isOpen = isCallerTime && (split.isUsual || split.timeMs == 0); isCallerTime {
-		split.timeMs, split.deadline = s.row.TimeMs, now+splitScanTimeout
+	if split.isOpen = isCallerTime; isCallerTime {
+		split.isFirst, split.timeMs, split.deadline = split.timeMs == 0, s.row.TimeMs, now+splitScanTimeout
 	}
 }
 
-// awaitsInput reports whether a later write can still bring an input of output with the present timestamp.
-func (s *Sender) awaitsInput(output *expression.Output) bool {
-	return s.computed.split.isOpen && slices.ContainsFunc(output.Inputs, func(input int) bool {
-		return (*rowScan)(s).GetSample(input).TimeMs < s.computed.split.timeMs
+// awaitsInput reports whether a later write can still bring an input of the output at position with the present
+// timestamp. Until the writer has split one, that is expected only of an input of both previous scans.
+func (s *Sender) awaitsInput(position int) bool {
+	c := &s.computed
+	history := c.histories[position]
+	history.record(c.split.timeMs, false)
+	return c.split.isOpen && slices.ContainsFunc(c.program.Outputs[position].Inputs, func(input int) bool {
+		timeMs := (*rowScan)(s).GetSample(input).TimeMs
+		return timeMs < c.split.timeMs &&
+			(c.split.isUsual || c.split.isFirst || history.wasInBothScans(c.previousTimesMs[input], timeMs))
 	})
 }
 
@@ -61,6 +76,7 @@ func (s *Sender) GetComputeDeadline() time.Duration {
 
 // FlushComputed writes the results that wait for further inputs.
 func (s *Sender) FlushComputed(now time.Duration) {
-	s.computed.split.isOpen = false
+	s.computed.split.isOpen, s.computed.split.isCut = false, true
 	s.writeComputedRows(now)
+	s.computed.split.isCut = false
 }
