@@ -34,6 +34,8 @@ type timeline struct {
 	gatewayLeadMs int64
 	// heard is what the latest heartbeats say. It becomes the mapping of a new era once it has settled.
 	heard heardTime
+	// isSuperseded means that a heartbeat since the mapping has named another era.
+	isSuperseded bool
 	// callerOffsetMs is that of the caller's last timestamp. callerWallOffsetMs is the wall clock as
 	// the caller may have read it: a step of the wall clock counts only if the timestamps followed it.
 	callerOffsetMs, callerWallOffsetMs int64
@@ -68,8 +70,8 @@ func newTimeline(now time.Duration, wallMs int64) timeline {
 
 func getMagnitude(value int64) int64 { return max(value, -value) }
 
-// isCurrent reports whether the mapping is of the era that the last heartbeat has named.
-func (t *timeline) isCurrent() bool { return t.mapped && t.heard.era == t.era }
+// isCurrent reports whether the mapping is of the era that the heartbeats name.
+func (t *timeline) isCurrent() bool { return t.mapped && !t.isSuperseded }
 
 func (t *timeline) getTimeMs(at time.Duration) int64 {
 	// UnixMilli rounds down, also a negative at, which precedes the process's start.
@@ -82,9 +84,14 @@ func (t *timeline) getLowerMs(at time.Duration) int64 {
 	return t.cluster.Extrapolate(at).Lower.Milliseconds()
 }
 
-// isFuture reports whether timeMs was certainly more than clock.MaxSkew ahead at monotonic time at.
+// isFuture reports whether timeMs was certainly more than clock.MaxSkew ahead at monotonic time at. Until a new era
+// is mapped, it must be ahead of both eras.
 func (t *timeline) isFuture(timeMs int64, at time.Duration) bool {
-	return t.mapped && clock.IsFuture(timeMs, (t.cluster.Extrapolate(at).Upper+t.maxDelay).Milliseconds())
+	upper := t.cluster.Extrapolate(at).Upper
+	if t.isSuperseded {
+		upper = max(upper, t.heard.interval.Extrapolate(at).Upper)
+	}
+	return t.mapped && clock.IsFuture(timeMs, (upper+t.maxDelay).Milliseconds())
 }
 
 // observeHeartbeat refines the mapping, and steers the timeline toward cluster time.
@@ -92,7 +99,8 @@ func (t *timeline) observeHeartbeat(now time.Duration, wallMs int64, heartbeat *
 	if heartbeat.ClusterTimeLowerMs == 0 {
 		return mappingChange{}
 	}
-	change := mappingChange{isFirst: !t.mapped, isNewEra: t.mapped && heartbeat.Era != t.era}
+	t.isSuperseded = t.isSuperseded || t.mapped && heartbeat.Era != t.era
+	change := mappingChange{isFirst: !t.mapped, isNewEra: t.isSuperseded}
 	t.heard.observe(now, heartbeat)
 	// Heartbeats that waited in the socket while this process was paused arrive together, oldest
 	// first. A new mapping can step the timeline back, so it waits for the end of them.
@@ -108,7 +116,7 @@ func (t *timeline) observeHeartbeat(now time.Duration, wallMs int64, heartbeat *
 	} else if (change.isFirst || change.isNewEra) && leadMs > 0 {
 		return mappingChange{}
 	}
-	t.mapped = true
+	t.mapped, t.isSuperseded = true, false
 	t.era, t.cluster = t.heard.era, t.heard.interval
 	t.gatewayLeadMs = heartbeat.WallMs - heartbeat.ClusterTimeLowerMs
 

@@ -250,3 +250,25 @@ func TestTimestampsStayRegularBeforeTheStartOfTheProcess(t *testing.T) {
 		}
 	}
 }
+
+// The heartbeats that waited during a pause name an era 5 s ahead, which is mapped only once they have ended.
+func TestTimestampOfANewEraIsNotFutureBeforeItsMapping(t *testing.T) {
+	const trueStartMs = 1_800_000_000_000
+	line := newTimeline(0, trueStartMs)
+	observe := func(now time.Duration, lagMs int64, era clock.Era) mappingChange {
+		heartbeat := lan.Heartbeat{
+			ClusterTimeLowerMs: trueStartMs + now.Milliseconds() - 300 - lagMs, UncertaintyMs: 600, Era: era,
+			DeviceTimeMs: now.Milliseconds(),
+		}
+		return line.observeHeartbeat(now, trueStartMs+now.Milliseconds(), &heartbeat)
+	}
+	observe(time.Second, 5000, 1)
+	observe(2*time.Second, 5000, 1)
+	expect.Equal(t, "whether it is future in era 1", line.isFuture(trueStartMs+9000, 9*time.Second), true)
+	expect.Equal(t, "the change by the first heartbeat of era 2", observe(9*time.Second, 0, 2), mappingChange{})
+	expect.Equal(t, "whether a right timestamp is future", line.isFuture(trueStartMs+9000, 9*time.Second), false)
+	expect.Equal(t, "whether a lead of 3 s is future", line.isFuture(trueStartMs+12_000, 9*time.Second), true)
+	// Samples that only era 2 has accepted must be checked again, even if that era is never mapped.
+	observe(9*time.Second, 5000, 1)
+	expect.Equal(t, "whether the return to era 1 is a new era", observe(10*time.Second, 5000, 1).isNewEra, true)
+}
