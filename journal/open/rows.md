@@ -23,14 +23,6 @@ In each case, two executions leave the same bytes on the device and on shore.
 
 ## Open
 
-These of about 1,250 fresh seeds of `TestAlarmsUnderRandomFaults` fail at 597f576b. None has been traced, so the checker may be wrong in
-some. Each is an expected failure in `open_seeds_test.go`, and repeats with `-run AlarmsUnderRandomFaults$ -seeds 1 -first-seed N`.
-
-| Seeds | Symptom | Faults that they share |
-| --- | --- | --- |
-| 601030, 602633 | A subscriber misses one reading of `high`, and the next value does not say so | `diverge`, `link_down`, `rollback`, `clock_step` |
-| 601069 | A write returns `ErrTimestampFuture`, which no fault explains to the checker | `clock_step`, `rollback`, `wipe` |
-
 Seen once in three runs on real processes, and not traced: after a restore and a clean restart of a device, 18 rows read `no_data`
 instead of `pending`. The final history had them.
 

@@ -70,6 +70,10 @@ func TestAlarmsUnderRandomFaultsThatOnceFailed(t *testing.T) {
 	for _, seed := range []uint64{600045, 602071, 602461, 602607, 602662, 602724} {
 		runAlarmSeed(t, seed, addDeviceActions)
 	}
+	// In 601030 and 602633 a corrupt replica rejects a frame. In 601069 a paused device hears of a new era.
+	for _, seed := range []uint64{601030, 601069, 602633} {
+		runAlarmSeed(t, seed, addDeviceActions)
+	}
 	// In 8000229 a stream's first backfill is that of a later start, whose clock is behind.
 	runAlarmSeed(t, 8000229, addDeviceActions)
 	// In 200050 a device runs on two copies of its disk in turn.

@@ -85,8 +85,9 @@ func (u *subscriber) step() {
 		return
 	}
 	u.client.SampleLag(u.getTrueTimeMs())
+	isSnapshotWithheld := replica.isOutputWithheld(machine.Twin.GetStatus().Index)
 	if u.seenRollbackCount != u.rollbackCount {
-		if replica.getStatus().Ready {
+		if replica.getStatus().Ready && !isSnapshotWithheld {
 			u.seenRollbackCount, u.index = u.rollbackCount, 0
 			u.epoch, u.epochStartMs = machine.Twin.GetEpoch(), machine.Twin.GetStatus().TimeMs
 			u.client.ResetAnnouncements()
@@ -99,11 +100,14 @@ func (u *subscriber) step() {
 		return // A replica with a disk of an earlier epoch has no quorum, so it would not answer.
 	}
 	batches, _, isRetained := machine.Twin.ReadBatches(u.index)
-	if !isRetained {
+	if !isRetained && !isSnapshotWithheld {
 		machine.Twin.View(u.readSnapshot)
 		u.verifyBeforeRollback(machine.Twin)
 	}
 	for _, batch := range batches {
+		if replica.isOutputWithheld(batch.Index) {
+			return
+		}
 		u.readBatch(machine.Twin, batch)
 	}
 }
@@ -230,6 +234,9 @@ func (r *reader) readDevice(
 		replica.require(fmt.Errorf("cluster time is %d ms ahead", leadMs))
 	}
 	site.View(func(view *twin.View) {
+		if replica.isOutputWithheld(view.Index()) {
+			return
+		}
 		positions = r.listPositions(site, live.GetPosition(view), getElapsed)
 		device, isKnown := view.FindDevice(r.devices[deviceIndex].name)
 		listed := r.devices[deviceIndex].schema

@@ -167,6 +167,16 @@ func (r *replicaProcess) InjectDivergence() {
 	}
 }
 
+// isOutputWithheld reports whether the replica's state can be wrong, and no peer has verified its entry at index. The
+// API holds back all that is read from unverified entries. Those of an intact replica are checked even so.
+func (r *replicaProcess) isOutputWithheld(index uint64) bool {
+	if !r.hasInjectedFault {
+		return false
+	}
+	verifiedIndex, _ := r.driver.GetOutputGate(siteName).BeginPastRead()
+	return index > verifiedIndex
+}
+
 // getMachine returns nil if the process holds no state machine.
 func (r *replicaProcess) getMachine() *shore.Machine {
 	if !r.isRunning {

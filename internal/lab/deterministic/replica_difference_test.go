@@ -24,8 +24,6 @@ func (s *simulation) scheduleStateLoss(r *replicaProcess, isPeerDown bool) {
 	s.timers.add(s.now+5*time.Second, func() {
 		r.hasInjectedFault = true
 		r.require(r.getMachine().Twin.Restore(&snapshot))
-		// These clients read the twins directly, and not through the API, which waits for a peer's digest.
-		s.subscriber.replicaIndex, s.reader.nextAt, s.reader.requestCount = 1, s.now+4*time.Second, 0
 		if isPeerDown {
 			s.replicas[2].kill()
 			s.timers.add(s.now+3*time.Second, s.replicas[2].boot)
