@@ -42,7 +42,7 @@ func getHeldMs(a, b *modelRow, acceptedMs, staleAfterMs int64) int64 {
 	switch {
 	case a.scope != b.scope && (distanceMs <= 0 || distanceMs > modelIntervalMs*3/2):
 		return -1
-	case a.scope != b.scope:
+	case a.scope != b.scope, 0 <= distanceMs && distanceMs <= modelIntervalMs*5/4:
 		return distanceMs
 	case distanceMs < 0, b.isRefused && !a.isRefused, !b.isRefused && a.timeMs != acceptedMs:
 		return 0

@@ -195,22 +195,23 @@ func (e *evaluation) holdLastReading(s *summary, next *reading, nextZone zone) {
 // measureDistance returns the time between two consecutive readings, and whether the first holds for it. A reading
 // holds while it is fresh, and into another timestamp scope only if no reading was omitted. A step of the source's
 // clock within a scope takes no time.
-func (p *point) measureDistance(previous, next *reading) (distanceMs int64, isHeld bool) {
+func (e *evaluation) measureDistance(previous, next *reading) (distanceMs int64, isHeld bool) {
 	distanceMs = next.timeMs - previous.timeMs
 	if next.scope != previous.scope {
 		intervalMs := max(previous.intervalMs, next.intervalMs)
 		if next.staleAfterMs == 0 {
-			intervalMs = p.channel.Interval.Milliseconds()
+			intervalMs = e.channel.Interval.Milliseconds()
 		}
 		isMeasured := !previous.isEstimated && !next.isEstimated
 		return distanceMs, isMeasured && distanceMs > 0 && distanceMs <= cmp.Or(intervalMs+intervalMs/2, defaultHoldMs)
 	}
-	// A refused timestamp that repeats the accepted one is no step.
-	if distanceMs < 0 || next.isRefused && !previous.isRefused ||
-		!next.isRefused && previous.timeMs != previous.acceptedMs {
+	// A refused timestamp that repeats the accepted one is no step. Nor is one interval, as when cluster time steps.
+	isStep := next.isRefused && !previous.isRefused || !next.isRefused && previous.timeMs != previous.acceptedMs
+	isRegular := distanceMs <= next.intervalMs+next.intervalMs/4 && e.recorder.engine.HasVersion(6)
+	if distanceMs < 0 || isStep && !isRegular {
 		return 0, true
 	}
-	return distanceMs, distanceMs <= cmp.Or(next.staleAfterMs, p.staleAfterMs)
+	return distanceMs, distanceMs <= cmp.Or(next.staleAfterMs, e.staleAfterMs)
 }
 
 // checkDelay records the decision of r once it has lasted for its delay. key is that of a reading of r.
