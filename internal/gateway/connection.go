@@ -64,7 +64,7 @@ func (g *Gateway) serveDevice(socket *lan.Socket, tlsConfig *tls.Config) {
 		if revoked, isRevoked := errors.AsType[pki.RevokedError](err); isRevoked {
 			g.mutex.Lock()
 			defer g.mutex.Unlock()
-			g.core.NoteRevokedCredential(clock.Now(), revoked.Peer.Name.Node)
+			g.core.NoteRevokedCredential(clock.Now(), revoked.Peer.Node)
 		}
 		return
 	}
