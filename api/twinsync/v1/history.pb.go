@@ -895,6 +895,16 @@ type Window struct {
 	MeanStatus   MeanStatus `protobuf:"varint,9,opt,name=mean_status,json=meanStatus,proto3,enum=twinsync.v1.MeanStatus" json:"mean_status,omitempty"`
 	// Present, and true, only if a sample in the window, or one that holds in it, has Sample.time_estimated.
 	TimeEstimated *bool `protobuf:"varint,10,opt,name=time_estimated,json=timeEstimated,proto3,oneof" json:"time_estimated,omitempty"`
+	// Of the same samples as mean, with the same weights. Absent without a mean, and until the statistics of an earlier
+	// release have been converted.
+	StandardDeviation *Estimate `protobuf:"bytes,11,opt,name=standard_deviation,json=standardDeviation,proto3" json:"standard_deviation,omitempty"`
+	// A counter's increase from its value at from to that at to. After a reset it counts from 0. It includes a gap between
+	// two samples of the window, but none across an edge. Absent unless the channel is a counter with two such samples.
+	Increase *Estimate `protobuf:"bytes,12,opt,name=increase,proto3" json:"increase,omitempty"`
+	// For a channel with states: the time of each code, in ascending order of the codes, and of at most 256.
+	States []*StateTime `protobuf:"bytes,13,rep,name=states,proto3" json:"states,omitempty"`
+	// For a channel with states: the rest of the window, which can belong to any. It bounds the error of each duration.
+	UnknownState  *durationpb.Duration `protobuf:"bytes,14,opt,name=unknown_state,json=unknownState,proto3" json:"unknown_state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -999,6 +1009,96 @@ func (x *Window) GetTimeEstimated() bool {
 	return false
 }
 
+func (x *Window) GetStandardDeviation() *Estimate {
+	if x != nil {
+		return x.StandardDeviation
+	}
+	return nil
+}
+
+func (x *Window) GetIncrease() *Estimate {
+	if x != nil {
+		return x.Increase
+	}
+	return nil
+}
+
+func (x *Window) GetStates() []*StateTime {
+	if x != nil {
+		return x.States
+	}
+	return nil
+}
+
+func (x *Window) GetUnknownState() *durationpb.Duration {
+	if x != nil {
+		return x.UnknownState
+	}
+	return nil
+}
+
+// StateTime is the time for which a code holds in a window.
+type StateTime struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Code  float64                `protobuf:"fixed64,1,opt,name=code,proto3" json:"code,omitempty"`
+	// The name in the channel's states, or else the code as text.
+	Name          string               `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Duration      *durationpb.Duration `protobuf:"bytes,3,opt,name=duration,proto3" json:"duration,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StateTime) Reset() {
+	*x = StateTime{}
+	mi := &file_twinsync_v1_history_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StateTime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StateTime) ProtoMessage() {}
+
+func (x *StateTime) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsync_v1_history_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StateTime.ProtoReflect.Descriptor instead.
+func (*StateTime) Descriptor() ([]byte, []int) {
+	return file_twinsync_v1_history_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *StateTime) GetCode() float64 {
+	if x != nil {
+		return x.Code
+	}
+	return 0
+}
+
+func (x *StateTime) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *StateTime) GetDuration() *durationpb.Duration {
+	if x != nil {
+		return x.Duration
+	}
+	return nil
+}
+
 // WindowSeries holds the windows of one stream. A stream whose unit, kind, period or time resolution
 // changed in the range has a series for each, the oldest first, which covers only the samples written under it.
 type WindowSeries struct {
@@ -1019,7 +1119,7 @@ type WindowSeries struct {
 
 func (x *WindowSeries) Reset() {
 	*x = WindowSeries{}
-	mi := &file_twinsync_v1_history_proto_msgTypes[9]
+	mi := &file_twinsync_v1_history_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1131,7 @@ func (x *WindowSeries) String() string {
 func (*WindowSeries) ProtoMessage() {}
 
 func (x *WindowSeries) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_history_proto_msgTypes[9]
+	mi := &file_twinsync_v1_history_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1144,7 @@ func (x *WindowSeries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WindowSeries.ProtoReflect.Descriptor instead.
 func (*WindowSeries) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_history_proto_rawDescGZIP(), []int{9}
+	return file_twinsync_v1_history_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WindowSeries) GetStream() string {
@@ -1113,13 +1213,24 @@ type PackedWindows struct {
 	ExtremeBounds  []float64 `protobuf:"fixed64,10,rep,packed,name=extreme_bounds,json=extremeBounds,proto3" json:"extreme_bounds,omitempty"`
 	Completeness   []float64 `protobuf:"fixed64,11,rep,packed,name=completeness,proto3" json:"completeness,omitempty"`
 	TimesEstimated []bool    `protobuf:"varint,12,rep,packed,name=times_estimated,json=timesEstimated,proto3" json:"times_estimated,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A bound of -1 means that the window lacks the statistic.
+	StandardDeviations      []float64 `protobuf:"fixed64,13,rep,packed,name=standard_deviations,json=standardDeviations,proto3" json:"standard_deviations,omitempty"`
+	StandardDeviationBounds []float64 `protobuf:"fixed64,14,rep,packed,name=standard_deviation_bounds,json=standardDeviationBounds,proto3" json:"standard_deviation_bounds,omitempty"`
+	// Empty unless the channel is a counter.
+	Increases      []float64 `protobuf:"fixed64,15,rep,packed,name=increases,proto3" json:"increases,omitempty"`
+	IncreaseBounds []float64 `protobuf:"fixed64,16,rep,packed,name=increase_bounds,json=increaseBounds,proto3" json:"increase_bounds,omitempty"`
+	// Empty unless the channel has states. Each window has that many of the next elements of the other three.
+	StateCounts      []uint32  `protobuf:"varint,17,rep,packed,name=state_counts,json=stateCounts,proto3" json:"state_counts,omitempty"`
+	StateCodes       []float64 `protobuf:"fixed64,18,rep,packed,name=state_codes,json=stateCodes,proto3" json:"state_codes,omitempty"`
+	StateNames       []string  `protobuf:"bytes,19,rep,name=state_names,json=stateNames,proto3" json:"state_names,omitempty"`
+	StateDurationsMs []int64   `protobuf:"varint,20,rep,packed,name=state_durations_ms,json=stateDurationsMs,proto3" json:"state_durations_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PackedWindows) Reset() {
 	*x = PackedWindows{}
-	mi := &file_twinsync_v1_history_proto_msgTypes[10]
+	mi := &file_twinsync_v1_history_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1131,7 +1242,7 @@ func (x *PackedWindows) String() string {
 func (*PackedWindows) ProtoMessage() {}
 
 func (x *PackedWindows) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_history_proto_msgTypes[10]
+	mi := &file_twinsync_v1_history_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1144,7 +1255,7 @@ func (x *PackedWindows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackedWindows.ProtoReflect.Descriptor instead.
 func (*PackedWindows) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_history_proto_rawDescGZIP(), []int{10}
+	return file_twinsync_v1_history_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PackedWindows) GetFromMs() int64 {
@@ -1231,6 +1342,62 @@ func (x *PackedWindows) GetTimesEstimated() []bool {
 	return nil
 }
 
+func (x *PackedWindows) GetStandardDeviations() []float64 {
+	if x != nil {
+		return x.StandardDeviations
+	}
+	return nil
+}
+
+func (x *PackedWindows) GetStandardDeviationBounds() []float64 {
+	if x != nil {
+		return x.StandardDeviationBounds
+	}
+	return nil
+}
+
+func (x *PackedWindows) GetIncreases() []float64 {
+	if x != nil {
+		return x.Increases
+	}
+	return nil
+}
+
+func (x *PackedWindows) GetIncreaseBounds() []float64 {
+	if x != nil {
+		return x.IncreaseBounds
+	}
+	return nil
+}
+
+func (x *PackedWindows) GetStateCounts() []uint32 {
+	if x != nil {
+		return x.StateCounts
+	}
+	return nil
+}
+
+func (x *PackedWindows) GetStateCodes() []float64 {
+	if x != nil {
+		return x.StateCodes
+	}
+	return nil
+}
+
+func (x *PackedWindows) GetStateNames() []string {
+	if x != nil {
+		return x.StateNames
+	}
+	return nil
+}
+
+func (x *PackedWindows) GetStateDurationsMs() []int64 {
+	if x != nil {
+		return x.StateDurationsMs
+	}
+	return nil
+}
+
 // GetWindowsRequest selects every window that overlaps the range, so the first and the last can reach beyond it.
 type GetWindowsRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1256,7 +1423,7 @@ type GetWindowsRequest struct {
 
 func (x *GetWindowsRequest) Reset() {
 	*x = GetWindowsRequest{}
-	mi := &file_twinsync_v1_history_proto_msgTypes[11]
+	mi := &file_twinsync_v1_history_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1268,7 +1435,7 @@ func (x *GetWindowsRequest) String() string {
 func (*GetWindowsRequest) ProtoMessage() {}
 
 func (x *GetWindowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_history_proto_msgTypes[11]
+	mi := &file_twinsync_v1_history_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1281,7 +1448,7 @@ func (x *GetWindowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWindowsRequest.ProtoReflect.Descriptor instead.
 func (*GetWindowsRequest) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_history_proto_rawDescGZIP(), []int{11}
+	return file_twinsync_v1_history_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetWindowsRequest) GetStreams() []string {
@@ -1370,7 +1537,7 @@ type GetWindowsResponse struct {
 
 func (x *GetWindowsResponse) Reset() {
 	*x = GetWindowsResponse{}
-	mi := &file_twinsync_v1_history_proto_msgTypes[12]
+	mi := &file_twinsync_v1_history_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1549,7 @@ func (x *GetWindowsResponse) String() string {
 func (*GetWindowsResponse) ProtoMessage() {}
 
 func (x *GetWindowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_history_proto_msgTypes[12]
+	mi := &file_twinsync_v1_history_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1562,7 @@ func (x *GetWindowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWindowsResponse.ProtoReflect.Descriptor instead.
 func (*GetWindowsResponse) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_history_proto_rawDescGZIP(), []int{12}
+	return file_twinsync_v1_history_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetWindowsResponse) GetSeries() []*WindowSeries {
@@ -1505,7 +1672,7 @@ const file_twinsync_v1_history_proto_rawDesc = "" +
 	"\bprogress\x18\x03 \x01(\x01R\bprogress\x12\x1e\n" +
 	"\n" +
 	"unverified\x18\x04 \x01(\bR\n" +
-	"unverified\"\xca\x03\n" +
+	"unverified\"\xb3\x05\n" +
 	"\x06Window\x12.\n" +
 	"\x04from\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12*\n" +
 	"\x02to\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\x12\x1d\n" +
@@ -1519,8 +1686,16 @@ const file_twinsync_v1_history_proto_rawDesc = "" +
 	"\vmean_status\x18\t \x01(\x0e2\x17.twinsync.v1.MeanStatusR\n" +
 	"meanStatus\x12*\n" +
 	"\x0etime_estimated\x18\n" +
-	" \x01(\bH\x00R\rtimeEstimated\x88\x01\x01B\x11\n" +
-	"\x0f_time_estimated\"\xa0\x02\n" +
+	" \x01(\bH\x00R\rtimeEstimated\x88\x01\x01\x12D\n" +
+	"\x12standard_deviation\x18\v \x01(\v2\x15.twinsync.v1.EstimateR\x11standardDeviation\x121\n" +
+	"\bincrease\x18\f \x01(\v2\x15.twinsync.v1.EstimateR\bincrease\x12.\n" +
+	"\x06states\x18\r \x03(\v2\x16.twinsync.v1.StateTimeR\x06states\x12>\n" +
+	"\runknown_state\x18\x0e \x01(\v2\x19.google.protobuf.DurationR\funknownStateB\x11\n" +
+	"\x0f_time_estimated\"j\n" +
+	"\tStateTime\x12\x12\n" +
+	"\x04code\x18\x01 \x01(\x01R\x04code\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x125\n" +
+	"\bduration\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\bduration\"\xa0\x02\n" +
 	"\fWindowSeries\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x12\n" +
 	"\x04unit\x18\x02 \x01(\tR\x04unit\x12-\n" +
@@ -1528,7 +1703,7 @@ const file_twinsync_v1_history_proto_rawDesc = "" +
 	"\x04kind\x18\x04 \x01(\x0e2\x11.twinsync.v1.KindR\x04kind\x12\x16\n" +
 	"\x06period\x18\x05 \x01(\x01R\x06period\x12B\n" +
 	"\x0ftime_resolution\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x0etimeResolution\x122\n" +
-	"\x06packed\x18\a \x01(\v2\x1a.twinsync.v1.PackedWindowsR\x06packed\"\xa8\x03\n" +
+	"\x06packed\x18\a \x01(\v2\x1a.twinsync.v1.PackedWindowsR\x06packed\"\xef\x05\n" +
 	"\rPackedWindows\x12\x17\n" +
 	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\x12\x1d\n" +
 	"\n" +
@@ -1546,7 +1721,17 @@ const file_twinsync_v1_history_proto_rawDesc = "" +
 	"\x0eextreme_bounds\x18\n" +
 	" \x03(\x01R\rextremeBounds\x12\"\n" +
 	"\fcompleteness\x18\v \x03(\x01R\fcompleteness\x12'\n" +
-	"\x0ftimes_estimated\x18\f \x03(\bR\x0etimesEstimated\"\xf8\x02\n" +
+	"\x0ftimes_estimated\x18\f \x03(\bR\x0etimesEstimated\x12/\n" +
+	"\x13standard_deviations\x18\r \x03(\x01R\x12standardDeviations\x12:\n" +
+	"\x19standard_deviation_bounds\x18\x0e \x03(\x01R\x17standardDeviationBounds\x12\x1c\n" +
+	"\tincreases\x18\x0f \x03(\x01R\tincreases\x12'\n" +
+	"\x0fincrease_bounds\x18\x10 \x03(\x01R\x0eincreaseBounds\x12!\n" +
+	"\fstate_counts\x18\x11 \x03(\rR\vstateCounts\x12\x1f\n" +
+	"\vstate_codes\x18\x12 \x03(\x01R\n" +
+	"stateCodes\x12\x1f\n" +
+	"\vstate_names\x18\x13 \x03(\tR\n" +
+	"stateNames\x12,\n" +
+	"\x12state_durations_ms\x18\x14 \x03(\x03R\x10stateDurationsMs\"\xf8\x02\n" +
 	"\x11GetWindowsRequest\x12\x18\n" +
 	"\astreams\x18\x01 \x03(\tR\astreams\x12.\n" +
 	"\x04from\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12*\n" +
@@ -1596,7 +1781,7 @@ func file_twinsync_v1_history_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsync_v1_history_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_twinsync_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_twinsync_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_twinsync_v1_history_proto_goTypes = []any{
 	(GapReason)(0),                // 0: twinsync.v1.GapReason
 	(MeanStatus)(0),               // 1: twinsync.v1.MeanStatus
@@ -1609,59 +1794,65 @@ var file_twinsync_v1_history_proto_goTypes = []any{
 	(*Chunk)(nil),                 // 8: twinsync.v1.Chunk
 	(*StreamHistoryResponse)(nil), // 9: twinsync.v1.StreamHistoryResponse
 	(*Window)(nil),                // 10: twinsync.v1.Window
-	(*WindowSeries)(nil),          // 11: twinsync.v1.WindowSeries
-	(*PackedWindows)(nil),         // 12: twinsync.v1.PackedWindows
-	(*GetWindowsRequest)(nil),     // 13: twinsync.v1.GetWindowsRequest
-	(*GetWindowsResponse)(nil),    // 14: twinsync.v1.GetWindowsResponse
-	(*timestamppb.Timestamp)(nil), // 15: google.protobuf.Timestamp
-	(Quality)(0),                  // 16: twinsync.v1.Quality
-	(*durationpb.Duration)(nil),   // 17: google.protobuf.Duration
-	(*SiteError)(nil),             // 18: twinsync.v1.SiteError
-	(Kind)(0),                     // 19: twinsync.v1.Kind
-	(*Estimate)(nil),              // 20: twinsync.v1.Estimate
+	(*StateTime)(nil),             // 11: twinsync.v1.StateTime
+	(*WindowSeries)(nil),          // 12: twinsync.v1.WindowSeries
+	(*PackedWindows)(nil),         // 13: twinsync.v1.PackedWindows
+	(*GetWindowsRequest)(nil),     // 14: twinsync.v1.GetWindowsRequest
+	(*GetWindowsResponse)(nil),    // 15: twinsync.v1.GetWindowsResponse
+	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
+	(Quality)(0),                  // 17: twinsync.v1.Quality
+	(*durationpb.Duration)(nil),   // 18: google.protobuf.Duration
+	(*SiteError)(nil),             // 19: twinsync.v1.SiteError
+	(Kind)(0),                     // 20: twinsync.v1.Kind
+	(*Estimate)(nil),              // 21: twinsync.v1.Estimate
 }
 var file_twinsync_v1_history_proto_depIdxs = []int32{
-	15, // 0: twinsync.v1.Sample.time:type_name -> google.protobuf.Timestamp
-	16, // 1: twinsync.v1.Sample.quality:type_name -> twinsync.v1.Quality
-	15, // 2: twinsync.v1.Sample.disputed_since:type_name -> google.protobuf.Timestamp
-	15, // 3: twinsync.v1.Gap.from:type_name -> google.protobuf.Timestamp
-	15, // 4: twinsync.v1.Gap.to:type_name -> google.protobuf.Timestamp
+	16, // 0: twinsync.v1.Sample.time:type_name -> google.protobuf.Timestamp
+	17, // 1: twinsync.v1.Sample.quality:type_name -> twinsync.v1.Quality
+	16, // 2: twinsync.v1.Sample.disputed_since:type_name -> google.protobuf.Timestamp
+	16, // 3: twinsync.v1.Gap.from:type_name -> google.protobuf.Timestamp
+	16, // 4: twinsync.v1.Gap.to:type_name -> google.protobuf.Timestamp
 	0,  // 5: twinsync.v1.Gap.reason:type_name -> twinsync.v1.GapReason
 	2,  // 6: twinsync.v1.Series.samples:type_name -> twinsync.v1.Sample
 	3,  // 7: twinsync.v1.Series.gaps:type_name -> twinsync.v1.Gap
-	17, // 8: twinsync.v1.Series.time_resolution:type_name -> google.protobuf.Duration
-	15, // 9: twinsync.v1.GetHistoryRequest.from:type_name -> google.protobuf.Timestamp
-	15, // 10: twinsync.v1.GetHistoryRequest.to:type_name -> google.protobuf.Timestamp
+	18, // 8: twinsync.v1.Series.time_resolution:type_name -> google.protobuf.Duration
+	16, // 9: twinsync.v1.GetHistoryRequest.from:type_name -> google.protobuf.Timestamp
+	16, // 10: twinsync.v1.GetHistoryRequest.to:type_name -> google.protobuf.Timestamp
 	4,  // 11: twinsync.v1.GetHistoryResponse.series:type_name -> twinsync.v1.Series
-	18, // 12: twinsync.v1.GetHistoryResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	15, // 13: twinsync.v1.StreamHistoryRequest.from:type_name -> google.protobuf.Timestamp
-	15, // 14: twinsync.v1.StreamHistoryRequest.to:type_name -> google.protobuf.Timestamp
-	19, // 15: twinsync.v1.Chunk.kind:type_name -> twinsync.v1.Kind
+	19, // 12: twinsync.v1.GetHistoryResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	16, // 13: twinsync.v1.StreamHistoryRequest.from:type_name -> google.protobuf.Timestamp
+	16, // 14: twinsync.v1.StreamHistoryRequest.to:type_name -> google.protobuf.Timestamp
+	20, // 15: twinsync.v1.Chunk.kind:type_name -> twinsync.v1.Kind
 	3,  // 16: twinsync.v1.Chunk.gaps:type_name -> twinsync.v1.Gap
-	17, // 17: twinsync.v1.Chunk.time_resolution:type_name -> google.protobuf.Duration
+	18, // 17: twinsync.v1.Chunk.time_resolution:type_name -> google.protobuf.Duration
 	8,  // 18: twinsync.v1.StreamHistoryResponse.chunks:type_name -> twinsync.v1.Chunk
-	15, // 19: twinsync.v1.Window.from:type_name -> google.protobuf.Timestamp
-	15, // 20: twinsync.v1.Window.to:type_name -> google.protobuf.Timestamp
-	20, // 21: twinsync.v1.Window.mean:type_name -> twinsync.v1.Estimate
-	20, // 22: twinsync.v1.Window.minimum:type_name -> twinsync.v1.Estimate
-	20, // 23: twinsync.v1.Window.maximum:type_name -> twinsync.v1.Estimate
+	16, // 19: twinsync.v1.Window.from:type_name -> google.protobuf.Timestamp
+	16, // 20: twinsync.v1.Window.to:type_name -> google.protobuf.Timestamp
+	21, // 21: twinsync.v1.Window.mean:type_name -> twinsync.v1.Estimate
+	21, // 22: twinsync.v1.Window.minimum:type_name -> twinsync.v1.Estimate
+	21, // 23: twinsync.v1.Window.maximum:type_name -> twinsync.v1.Estimate
 	1,  // 24: twinsync.v1.Window.mean_status:type_name -> twinsync.v1.MeanStatus
-	10, // 25: twinsync.v1.WindowSeries.windows:type_name -> twinsync.v1.Window
-	19, // 26: twinsync.v1.WindowSeries.kind:type_name -> twinsync.v1.Kind
-	17, // 27: twinsync.v1.WindowSeries.time_resolution:type_name -> google.protobuf.Duration
-	12, // 28: twinsync.v1.WindowSeries.packed:type_name -> twinsync.v1.PackedWindows
-	1,  // 29: twinsync.v1.PackedWindows.mean_statuses:type_name -> twinsync.v1.MeanStatus
-	15, // 30: twinsync.v1.GetWindowsRequest.from:type_name -> google.protobuf.Timestamp
-	15, // 31: twinsync.v1.GetWindowsRequest.to:type_name -> google.protobuf.Timestamp
-	17, // 32: twinsync.v1.GetWindowsRequest.length:type_name -> google.protobuf.Duration
-	15, // 33: twinsync.v1.GetWindowsRequest.origin:type_name -> google.protobuf.Timestamp
-	11, // 34: twinsync.v1.GetWindowsResponse.series:type_name -> twinsync.v1.WindowSeries
-	18, // 35: twinsync.v1.GetWindowsResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	21, // 25: twinsync.v1.Window.standard_deviation:type_name -> twinsync.v1.Estimate
+	21, // 26: twinsync.v1.Window.increase:type_name -> twinsync.v1.Estimate
+	11, // 27: twinsync.v1.Window.states:type_name -> twinsync.v1.StateTime
+	18, // 28: twinsync.v1.Window.unknown_state:type_name -> google.protobuf.Duration
+	18, // 29: twinsync.v1.StateTime.duration:type_name -> google.protobuf.Duration
+	10, // 30: twinsync.v1.WindowSeries.windows:type_name -> twinsync.v1.Window
+	20, // 31: twinsync.v1.WindowSeries.kind:type_name -> twinsync.v1.Kind
+	18, // 32: twinsync.v1.WindowSeries.time_resolution:type_name -> google.protobuf.Duration
+	13, // 33: twinsync.v1.WindowSeries.packed:type_name -> twinsync.v1.PackedWindows
+	1,  // 34: twinsync.v1.PackedWindows.mean_statuses:type_name -> twinsync.v1.MeanStatus
+	16, // 35: twinsync.v1.GetWindowsRequest.from:type_name -> google.protobuf.Timestamp
+	16, // 36: twinsync.v1.GetWindowsRequest.to:type_name -> google.protobuf.Timestamp
+	18, // 37: twinsync.v1.GetWindowsRequest.length:type_name -> google.protobuf.Duration
+	16, // 38: twinsync.v1.GetWindowsRequest.origin:type_name -> google.protobuf.Timestamp
+	12, // 39: twinsync.v1.GetWindowsResponse.series:type_name -> twinsync.v1.WindowSeries
+	19, // 40: twinsync.v1.GetWindowsResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_twinsync_v1_history_proto_init() }
@@ -1682,7 +1873,7 @@ func file_twinsync_v1_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsync_v1_history_proto_rawDesc), len(file_twinsync_v1_history_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

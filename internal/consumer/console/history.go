@@ -99,10 +99,25 @@ func formatMean(mean *apiv1.Estimate, status apiv1.MeanStatus, unit string) stri
 	}
 }
 
+func formatIncreaseOrStates(window *apiv1.Window) string {
+	if window.UnknownState == nil {
+		return formatOptionalEstimate(window.Increase)
+	}
+	var parts []string
+	for _, state := range window.States {
+		parts = append(parts, state.Name+" "+state.Duration.AsDuration().String())
+	}
+	if unknown := window.UnknownState.AsDuration(); unknown > 0 {
+		parts = append(parts, "(unknown "+unknown.String()+")")
+	}
+	return strings.Join(parts, ", ")
+}
+
 // PrintWindows prints one row per window, or one JSON object per stream.
 func (p *Printer) PrintWindows(allSeries []*apiv1.WindowSeries, location *time.Location) {
 	if len(allSeries) > 0 {
-		p.printText("STREAM", "FROM", "MEAN", "MINIMUM", "MAXIMUM", "UNIT", "GOOD", "BAD", "COMPLETE")
+		p.printText("STREAM", "FROM", "MEAN", "MINIMUM", "MAXIMUM", "UNIT", "GOOD", "BAD", "COMPLETE", "DEVIATION",
+			"INCREASE OR STATES")
 	}
 	for _, series := range allSeries {
 		if p.isJSON {
@@ -119,7 +134,8 @@ func (p *Printer) PrintWindows(allSeries []*apiv1.WindowSeries, location *time.L
 				formatMean(window.Mean, window.MeanStatus, ""),
 				formatOptionalEstimate(window.Minimum), formatOptionalEstimate(window.Maximum), series.Unit,
 				fmt.Sprint(window.GoodCount), fmt.Sprint(window.BadCount),
-				fmt.Sprintf("%.1f%%", math.Floor(1000*window.Completeness)/10))
+				fmt.Sprintf("%.1f%%", math.Floor(1000*window.Completeness)/10),
+				formatOptionalEstimate(window.StandardDeviation), formatIncreaseOrStates(window))
 		}
 	}
 }

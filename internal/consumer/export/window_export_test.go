@@ -39,7 +39,7 @@ func TestWindowsAsCSVWithADecimalComma(t *testing.T) {
 	output, start := exportWindows(t, Options{Format: "csv", HasDecimalComma: true}, 2)
 	lines := strings.Split(output.String(), "\n")
 	expect.Equal(t, "the empty window", strings.Split(lines[1], ";")[7:],
-		strings.Split(";;;;;0;0;0;no_value;false;0", ";"))
+		strings.Split(";;;;;0;0;0;no_value;false;0;;;;;;", ";"))
 	expect.Equal(t, "the other", strings.Split(lines[2], ";")[:12], []string{
 		"fenmark", "wtg1", "'=power", "kW", start.Format(TimeLayout), start.Add(10 * time.Minute).Format(TimeLayout),
 		start.Format(time.DateTime), "2,5", "0", "2,5", "2,5", "0",
@@ -67,4 +67,33 @@ func TestParquetHasMoreWindowsThanOneReply(t *testing.T) {
 		}
 	}
 	expect.Equal(t, "the last mean", *records[count-1].Mean, 2.5)
+}
+
+func TestExportsHaveDeviationIncreaseAndStates(t *testing.T) {
+	c := apitest.New(t)
+	device := c.AddDevice(apitest.Site, "wtg1", schema.Channel{Name: "energy", Kind: schema.Int, IsCounter: true},
+		schema.Channel{Name: "state", States: "Stopped=0;Running=2"})
+	device.Write(apitest.Readings{"energy": int64(10), "state": 0.0})
+	c.Advance(time.Second)
+	timeMs := device.Write(apitest.Readings{"energy": int64(17), "state": 2.0})
+	c.Advance(time.Minute)
+	start := time.UnixMilli(timeMs).Add(-time.Minute)
+	export := func(format string) []byte {
+		var output bytes.Buffer
+		query := client.WindowQuery{Length: time.Hour, Origin: start, Query: client.Query{
+			Patterns: []string{"*/*/*"}, From: start, To: start.Add(time.Hour),
+		}}
+		expect.NoError(t, WriteWindows(t.Context(), c.NewClient(apitest.ReadToken), query, Options{Format: format},
+			&output, func(float64, int64) {}))
+		return output.Bytes()
+	}
+	data := export("parquet")
+	records := expect.Must(parquet.Read[windowRecord](bytes.NewReader(data), int64(len(data))))
+	energy, state := records[0], records[1]
+	expect.Equal(t, "increase", []float64{*energy.Increase, *energy.IncreaseBound}, []float64{7, 0})
+	expect.Equal(t, "the deviation is positive", *energy.Deviation > 0, true)
+	expect.Equal(t, "last state", state.States[1], stateRecord{"Running", 2, 0.25})
+	expect.Equal(t, "seconds", state.States[0].Seconds+state.States[1].Seconds+*state.UnknownStateSeconds, 3600)
+	expect.Equal(t, "a code has a statistic", state.Mean != nil || state.Deviation != nil, false)
+	expect.Equal(t, "CSV has the states", bytes.Contains(export("csv"), []byte("|Running=0.25,")), true)
 }

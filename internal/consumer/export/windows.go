@@ -40,6 +40,14 @@ type windowRecord struct {
 	IsTimeEstimated  bool   `parquet:"time_estimated" json:"time_estimated"`
 	TimeResolutionMs int64  `parquet:"time_resolution_ms,delta" json:"time_resolution_ms"`
 	Labels           string `parquet:"labels,dict,optional" json:"-"`
+
+	Deviation      *float64 `parquet:"standard_deviation" json:"standard_deviation"`
+	DeviationBound *float64 `parquet:"standard_deviation_bound" json:"standard_deviation_bound"`
+	Increase       *float64 `parquet:"increase" json:"increase"`
+	IncreaseBound  *float64 `parquet:"increase_bound" json:"increase_bound"`
+	// States and UnknownStateSeconds are set for a code.
+	States              []stateRecord `parquet:"states,list" json:"states"`
+	UnknownStateSeconds *float64      `parquet:"unknown_state_seconds" json:"unknown_state_seconds"`
 }
 
 var meanStatusNames = map[apiv1.MeanStatus]string{
@@ -60,10 +68,14 @@ func listWindowRecords(page []*apiv1.WindowSeries, labels *labelTable) []windowR
 		r.Site, r.Device, _ = strings.Cut(series.Stream, "/")
 		r.Device, r.Channel, _ = strings.Cut(r.Device, "/")
 		r.Labels = labels.getLabels(r.Site, r.Device).object
+		first := len(records)
 		for index, status := range packed.GetMeanStatuses() {
 			r.FromMs, r.ToMs = r.ToMs, r.ToMs+packed.LengthsMs[index]
 			r.GoodCount, r.BadCount = int64(packed.GoodCounts[index]), int64(packed.BadCounts[index])
 			r.Completeness, r.IsTimeEstimated = packed.Completeness[index], packed.TimesEstimated[index]
+			r.Deviation, r.DeviationBound = findEstimate(packed.StandardDeviations, packed.StandardDeviationBounds,
+				index)
+			r.Increase, r.IncreaseBound = findEstimate(packed.Increases, packed.IncreaseBounds, index)
 			records = append(records, r)
 			record := &records[len(records)-1]
 			if record.MeanStatus = meanStatusNames[status]; status == apiv1.MeanStatus_MEAN_STATUS_NO_VALUE {
@@ -75,8 +87,17 @@ func listWindowRecords(page []*apiv1.WindowSeries, labels *labelTable) []windowR
 				record.Mean, record.MeanBound = &packed.Means[index], &packed.MeanBounds[index]
 			}
 		}
+		addStates(records[first:], packed)
 	}
 	return records
+}
+
+// findEstimate returns the element at index of two packed columns, or nil if the window lacks the statistic.
+func findEstimate(values, bounds []float64, index int) (value, bound *float64) {
+	if index >= len(bounds) || bounds[index] < 0 {
+		return nil, nil
+	}
+	return &values[index], &bounds[index]
 }
 
 func countWindows(page []*apiv1.WindowSeries) (count int) {
@@ -135,7 +156,8 @@ func newWindowCSVEncoder(output io.Writer, options Options, location *time.Locat
 	_ = writer.Write(append([]string{
 		"site", "device", "channel", "unit", "start", "end", "local_start", "mean", "mean_bound", "minimum", "maximum",
 		"extreme_bound", "completeness", "good_count", "bad_count", "mean_status", "time_estimated",
-		"time_resolution_ms",
+		"time_resolution_ms", "standard_deviation", "standard_deviation_bound", "increase", "increase_bound", "states",
+		"unknown_state_seconds",
 	}, options.labels.header...))
 	formatOptional := func(number *float64) string {
 		if number == nil {
@@ -154,7 +176,9 @@ func newWindowCSVEncoder(output io.Writer, options Options, location *time.Locat
 					formatOptional(r.Minimum), formatOptional(r.Maximum), formatOptional(r.ExtremeBound),
 					options.formatFloat(r.Completeness), strconv.FormatInt(r.GoodCount, 10),
 					strconv.FormatInt(r.BadCount, 10), r.MeanStatus, strconv.FormatBool(r.IsTimeEstimated),
-					strconv.FormatInt(r.TimeResolutionMs, 10),
+					strconv.FormatInt(r.TimeResolutionMs, 10), formatOptional(r.Deviation),
+					formatOptional(r.DeviationBound), formatOptional(r.Increase), formatOptional(r.IncreaseBound),
+					options.formatStates(r.States), formatOptional(r.UnknownStateSeconds),
 				}, options.labels.getLabels(r.Site, r.Device).cells...))
 			}
 			return writer.Error()

@@ -326,6 +326,8 @@ func readSegment(reader *wire.Reader, schemas []*schema.Schema, version uint8) *
 func readSummary(reader *wire.Reader, version uint8) history.Summary {
 	if version == versionWithoutEpoch {
 		return history.ReadUnweightedSummary(reader)
+	} else if version <= fourthReleaseVersion {
+		return history.ReadReleasedSummary(reader)
 	}
 	return history.ReadSummary(reader)
 }

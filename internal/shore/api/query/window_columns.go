@@ -5,8 +5,11 @@ import (
 	"twinsync.example/twinsync/internal/shore/twin/history"
 )
 
-func packWindows(windows []history.Window) *apiv1.PackedWindows {
-	count := len(windows)
+// absentBound marks a statistic that a packed window lacks.
+const absentBound = -1
+
+func packWindows(series *history.WindowSeries) *apiv1.PackedWindows {
+	windows, count := series.Windows, len(series.Windows)
 	newColumn := func() []float64 { return make([]float64, count) }
 	packed := &apiv1.PackedWindows{
 		FromMs: windows[0].FromMs, LengthsMs: make([]int64, count), GoodCounts: make([]uint64, count),
@@ -24,7 +27,29 @@ func packWindows(windows []history.Window) *apiv1.PackedWindows {
 		packed.ExtremeBounds[index] = max(window.Minimum.Bound, window.Maximum.Bound)
 		packed.Completeness[index], packed.TimesEstimated[index] = window.Completeness, window.IsTimeEstimated
 	}
+	packed.StandardDeviations, packed.StandardDeviationBounds = packEstimates(windows,
+		func(window *history.Window) (history.Estimate, bool) { return window.Deviation, window.HasDeviation })
+	if series.Definition.IsCounter {
+		packed.Increases, packed.IncreaseBounds = packEstimates(windows,
+			func(window *history.Window) (history.Estimate, bool) { return window.Increase, window.HasIncrease })
+	}
+	if names := listStateNames(series.Definition); names != nil {
+		names.packStates(packed, windows)
+	}
 	return packed
+}
+
+func packEstimates(
+	windows []history.Window, getEstimate func(*history.Window) (estimate history.Estimate, exists bool),
+) (values, bounds []float64) {
+	values, bounds = make([]float64, len(windows)), make([]float64, len(windows))
+	for index := range windows {
+		estimate, exists := getEstimate(&windows[index])
+		if values[index], bounds[index] = estimate.Value, estimate.Bound; !exists {
+			bounds[index] = absentBound
+		}
+	}
+	return values, bounds
 }
 
 func convertMeanStatus(status history.MeanStatus) apiv1.MeanStatus {

@@ -30,7 +30,7 @@ const (
 	// DefaultWindowPageSize applies to a request with only a page token.
 	DefaultWindowPageSize = 10_000
 	// These are the memory that a window is charged, with its message and its encoding.
-	bytesPerWindow, bytesPerPackedWindow = 1280, 400
+	bytesPerWindow, bytesPerPackedWindow = 1600, 560
 )
 
 // WindowRequest is the form of the windows that a client has asked for.
@@ -128,9 +128,9 @@ func (s *Site) readDevices(
 					TimeResolution: convert.TimeResolution(series.Definition),
 				}
 				if request.IsPacked {
-					converted.Packed = packWindows(series.Windows)
+					converted.Packed = packWindows(&series)
 				} else {
-					converted.Windows = convertWindows(series.Windows)
+					converted.Windows = convertWindows(&series)
 				}
 				seriesByDevice[index] = append(seriesByDevice[index], converted)
 			}
@@ -141,11 +141,12 @@ func (s *Site) readDevices(
 	return slices.Concat(seriesByDevice...), err
 }
 
-func convertWindows(windows []history.Window) []*apiv1.Window {
+func convertWindows(series *history.WindowSeries) []*apiv1.Window {
+	windows, names := series.Windows, listStateNames(series.Definition)
 	// One allocation holds all messages of the series.
 	cells := make([]struct {
 		window    apiv1.Window
-		estimates [3]apiv1.Estimate
+		estimates [5]apiv1.Estimate
 	}, len(windows))
 	messages := make([]*apiv1.Window, len(windows))
 	var previousTo *timestamppb.Timestamp
@@ -158,11 +159,22 @@ func convertWindows(windows []history.Window) []*apiv1.Window {
 			From: previousTo, To: convert.Time(window.ToMs), GoodCount: window.GoodCount, BadCount: window.BadCount,
 			Completeness: window.Completeness, MeanStatus: convertMeanStatus(window.MeanStatus),
 		}
-		for position, estimate := range [...]history.Estimate{window.Mean, window.Minimum, window.Maximum} {
+		for position, estimate := range [...]history.Estimate{
+			window.Mean, window.Minimum, window.Maximum, window.Deviation, window.Increase,
+		} {
 			cell.estimates[position].Value, cell.estimates[position].Bound = estimate.Value, estimate.Bound
 		}
 		if window.MeanStatus.HasMean() {
 			cell.window.Mean = &cell.estimates[0]
+		}
+		if window.HasDeviation {
+			cell.window.StandardDeviation = &cell.estimates[3]
+		}
+		if window.HasIncrease {
+			cell.window.Increase = &cell.estimates[4]
+		}
+		if names != nil {
+			cell.window.States, cell.window.UnknownState = names.convertStates(&window)
 		}
 		if window.IsTimeEstimated {
 			cell.window.TimeEstimated = new(true)

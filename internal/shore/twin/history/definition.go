@@ -18,13 +18,16 @@ type Definition struct {
 	gapThresholdMs int64
 	period         float64
 	kind           schema.Kind
+	isCode         bool
 	// schemaIndex is the index of the channel list in DeviceState.Schemas.
 	schemaIndex uint16
 }
 
 // NewDefinition returns the Definition of channel in the device's channel list at schemaIndex.
 func NewDefinition(channel *schema.Channel, schemaIndex int) Definition {
-	definition := Definition{period: channel.GetPeriod(), kind: channel.Kind, schemaIndex: uint16(schemaIndex)}
+	definition := Definition{
+		period: channel.GetPeriod(), kind: channel.Kind, isCode: channel.IsCode(), schemaIndex: uint16(schemaIndex),
+	}
 	if channel.Interval > 0 {
 		definition.intervalMs = max(channel.Interval.Milliseconds(), 1)
 		definition.gapThresholdMs = definition.intervalMs + max(definition.intervalMs/2, sampleJitterMs)

@@ -4,7 +4,6 @@ import (
 	"math"
 
 	"twinsync.example/twinsync/internal/base/circular"
-	"twinsync.example/twinsync/internal/base/wire"
 )
 
 const (
@@ -14,6 +13,8 @@ const (
 	unitRoundoff = 0x1p-53
 	// underflowError exceeds what scaling and division can lose near zero.
 	underflowError = 0x1p-1000
+	// squareUnderflowError is the same for a square, after its root is taken.
+	squareUnderflowError = 0x1p-400
 )
 
 // weightedValues accumulates a weighted mean with its bound. It is empty if weight is 0.
@@ -22,7 +23,9 @@ const (
 type weightedValues struct {
 	// sum and boundSum are scaled by sumScale. With a period, sum adds the values as shifted into arc.
 	weight, sum, boundSum float64
-	minimum, maximum      float64
+	// squares is the weighted sum of the squared distances from the mean, scaled by sumScale twice.
+	squares          float64
+	minimum, maximum float64
 	// arc is zero without a period.
 	arc circular.Arc
 }
@@ -56,12 +59,47 @@ func (v *weightedValues) add(other *weightedValues, weight, period float64) {
 	if other.weight != 1 {
 		factor /= other.weight
 	}
+	var shift float64
+	if period != 0 {
+		shift = float64(v.arc.Include(other.arc, period) * sumScale)
+	}
+	if v.minimum != v.maximum {
+		v.squares += float64(other.squares * factor)
+		if v.weight != 0 {
+			distance := other.getScaledMean() + shift - v.sum/v.weight
+			v.squares += float64(float64(distance*distance) * (float64(v.weight*weight) / (v.weight + weight)))
+		}
+	}
 	v.weight += weight
 	v.sum += float64(other.sum * factor)
 	v.boundSum += float64(other.boundSum * factor)
 	if period != 0 {
-		v.sum += float64(float64(v.arc.Include(other.arc, period)*sumScale) * weight)
+		v.sum += float64(shift * weight)
 	}
+}
+
+func (v *weightedValues) getScaledMean() float64 {
+	if v.weight == 1 {
+		return v.sum
+	}
+	return v.sum / v.weight
+}
+
+// getRelativeError bounds the rounding error of a mean of valueCount values, relative to their largest magnitude.
+func getRelativeError(valueCount uint64) float64 { return 8 * float64(valueCount+4) * unitRoundoff }
+
+// getDeviation returns the standard deviation of values that have a mean, unless its square overflows. It is a
+// seminorm, so errors of at most maxBound change it by at most that.
+func (v *weightedValues) getDeviation(valueCount uint64, maxBound, period float64) (Estimate, bool) {
+	if v.minimum == v.maximum {
+		return Estimate{Bound: maxBound}, true
+	}
+	// Each of the four levels on which values are merged takes the distances between two rounded means.
+	roundingError := float64(8 * getRelativeError(valueCount) * (max(-v.minimum, v.maximum) + period + maxBound))
+	deviation := Estimate{
+		Value: math.Sqrt(v.squares/v.weight) / sumScale, Bound: maxBound + roundingError + squareUnderflowError,
+	}
+	return deviation, deviation.isFinite()
 }
 
 // getMean returns the mean of at most valueCount values. Its bound is the weighted mean of their
@@ -76,7 +114,7 @@ func (v *weightedValues) getMean(valueCount uint64, isExact bool, period float64
 		return Estimate{}, MeanDispersed
 	}
 	mean, meanBound := v.sum/v.weight/sumScale, v.boundSum/v.weight/sumScale
-	relativeError := 8 * float64(valueCount+4) * unitRoundoff
+	relativeError := getRelativeError(valueCount)
 	magnitude := max(-v.minimum, v.maximum)
 	bound := meanBound + float64(relativeError*magnitude) + float64(relativeError*meanBound) + underflowError
 	switch {
@@ -87,45 +125,4 @@ func (v *weightedValues) getMean(valueCount uint64, isExact bool, period float64
 		bound = 0
 	}
 	return Estimate{Value: min(max(mean, v.minimum), v.maximum), Bound: bound}, MeanLinear
-}
-
-// The forms of an encoded weightedValues, each of which adds fields to the one before.
-const (
-	formEmpty = iota
-	formConstant
-	formRange
-	formArc
-)
-
-func (v *weightedValues) append(dst []byte) []byte {
-	form := byte(formEmpty)
-	switch {
-	case v.arc != circular.Arc{}:
-		form = formArc
-	case math.Float64bits(v.minimum) != math.Float64bits(v.maximum):
-		form = formRange
-	case v.weight != 0:
-		form = formConstant
-	}
-	dst = append(dst, form)
-	for _, field := range v.listFields()[:fieldCounts[form]] {
-		dst = wire.AppendFloat64(dst, *field)
-	}
-	return dst
-}
-
-var fieldCounts = [...]int{formEmpty: 0, formConstant: 4, formRange: 5, formArc: 7}
-
-func (v *weightedValues) listFields() []*float64 {
-	return []*float64{&v.weight, &v.sum, &v.boundSum, &v.minimum, &v.maximum, &v.arc.Low, &v.arc.High}
-}
-
-func (v *weightedValues) read(reader *wire.Reader) {
-	form := reader.ReadUvarintMax(formArc)
-	for _, field := range v.listFields()[:fieldCounts[form]] {
-		*field = reader.ReadFloat64()
-	}
-	if form == formConstant {
-		v.maximum = v.minimum
-	}
 }

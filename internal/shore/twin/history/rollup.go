@@ -14,7 +14,7 @@ import (
 // RollupLength is the length of the stored windows, which start at its multiples.
 const RollupLength = 10 * time.Minute
 
-const rollupMs = int64(RollupLength / time.Millisecond)
+const rollupMs, minuteMs = int64(RollupLength / time.Millisecond), int64(time.Minute / time.Millisecond)
 
 // floorTime returns the largest multiple of lengthMs that is at most timeMs.
 func floorTime(timeMs, lengthMs int64) int64 { return timeMs - (timeMs%lengthMs+lengthMs)%lengthMs }
@@ -35,6 +35,8 @@ func getWindowEnd(timeMs int64) int64 { return GetRollupStart(timeMs) + rollupMs
 const (
 	rollupUnweightedLive = iota
 	rollupUnweightedRebuilt
+	rollupReleasedLive
+	rollupReleasedRebuilt
 	rollupLive
 	rollupRebuilt
 )
@@ -226,6 +228,8 @@ func (r *Reader) loadRollups(target *rollupRange) error {
 		switch key[len(keys.lower)] {
 		case rollupUnweightedLive:
 			summary = ReadUnweightedSummary(value)
+		case rollupReleasedLive:
+			summary = ReadReleasedSummary(value)
 		case rollupLive:
 			summary = ReadSummary(value)
 		case rollupRebuilt:

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"math"
 	"slices"
 
 	"twinsync.example/twinsync/internal/schema"
@@ -31,10 +32,10 @@ func (p Point) IsResetAfter(previous Point) bool {
 type run struct {
 	count       uint64
 	first, last Point
-	// sum is scaled by sumScale. resetSum adds the values that precede a counter reset.
-	sum, resetSum      float64
-	minimum, maximum   float64
-	minBound, maxBound float64
+	// sum is scaled by sumScale. resetSum adds the values that precede a counter reset, and resetBound their bounds.
+	sum, resetSum, resetBound float64
+	minimum, maximum          float64
+	minBound, maxBound        float64
 }
 
 func newRun(p Point) run {
@@ -52,9 +53,7 @@ func (r *run) addPoint(p Point) {
 	}
 	r.count++
 	r.sum += float64(p.Value * sumScale)
-	if p.IsResetAfter(r.last) {
-		r.resetSum += r.last.Value
-	}
+	r.addReset(p)
 	r.last = p
 	widenInterval(&r.minimum, &r.maximum, p.Value, p.Value)
 	widenInterval(&r.minBound, &r.maxBound, p.Bound, p.Bound)
@@ -68,13 +67,36 @@ func (r *run) add(next *run) {
 	}
 	r.count += next.count
 	r.sum += next.sum
-	if next.first.IsResetAfter(r.last) {
-		r.resetSum += r.last.Value
-	}
+	r.addReset(next.first)
 	r.resetSum += next.resetSum
+	r.resetBound += next.resetBound
 	r.last = next.last
 	widenInterval(&r.minimum, &r.maximum, next.minimum, next.maximum)
 	widenInterval(&r.minBound, &r.maxBound, next.minBound, next.maxBound)
+}
+
+// addReset includes the counter reset, if there is one, between the last sample and next.
+func (r *run) addReset(next Point) {
+	if next.IsResetAfter(r.last) {
+		r.resetSum += r.last.Value
+		r.resetBound += r.last.Bound
+	}
+}
+
+// getIncrease returns a counter's increase from the first sample to the last. A reset is taken to start from 0.
+func (r *run) getIncrease(kind schema.Kind) Estimate {
+	increase := Estimate{
+		Value: max(r.last.Value-r.first.Value+r.resetSum, 0), Bound: r.first.Bound + r.last.Bound + r.resetBound,
+	}
+	magnitude := math.Abs(r.first.Value) + math.Abs(r.last.Value) + math.Abs(r.resetSum) + increase.Bound
+	if kind == schema.Float || magnitude >= 1/unitRoundoff {
+		var additionCount uint64
+		if r.resetSum != 0 {
+			additionCount = r.count
+		}
+		increase.Bound += float64(getRelativeError(additionCount) * magnitude)
+	}
+	return increase
 }
 
 func widenInterval(low, high *float64, otherLow, otherHigh float64) {

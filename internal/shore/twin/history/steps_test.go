@@ -14,7 +14,6 @@ import (
 
 // TestUsableSummaryGivesTheStepsOfItsSamples includes repeated times, and the summaries of the release that had no run.
 func TestUsableSummaryGivesTheStepsOfItsSamples(t *testing.T) {
-	const minuteMs = 60_000
 	channel := &schema.Channel{Interval: 2 * time.Minute}
 	definitions := []definedChannel{{NewDefinition(channel, 0), channel}}
 	qualities := rapid.SampledFrom([]schema.Quality{schema.Good, schema.Good, schema.SensorFault})

@@ -1,10 +1,8 @@
 package history
 
 import (
-	"encoding/binary"
 	"math"
 
-	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/schema"
 )
 
@@ -23,10 +21,13 @@ type Summary struct {
 	last        weightedValues
 	schemaIndex uint16
 	flags       uint8
-	// run has the good samples, except for a first one at the very start of a rollup window. That
+	// run has the good samples, except for a first one at the very start of a minute. That
 	// boundary sample is kept apart, because it belongs to the range that ends there.
 	run                          run
 	boundaryValue, boundaryBound float64
+	// A code's time up to lastMs is in states, except for the openStateMs of the last good sample's code.
+	states      stateTimes
+	openStateMs int64
 }
 
 // The bits of Summary.flags.
@@ -39,30 +40,28 @@ const (
 	summaryEndsWithEstimatedTime
 	summaryHasRun
 	summaryHasBoundary
-	// summaryHasWideIndex occurs only in the encoding, where the high byte of schemaIndex then follows the flags.
-	summaryHasWideIndex
+	// summaryIsWhole means that the squares, the bounds of resets and the states are valid. The releases lacked them.
+	summaryIsWhole = 1 << 6
 )
 
 func (s *Summary) isUnweighted() bool { return s.flags&summaryIsUnweighted != 0 }
+
+func (s *Summary) isWhole() bool { return s.flags&summaryIsWhole != 0 }
 
 func (s *Summary) getCount() uint64 { return s.goodCount + s.badCount }
 
 // CanAdd reports whether a sample with definition, in the window that starts at startMs, belongs in s.
 func (s *Summary) CanAdd(startMs int64, definition *Definition) bool {
-	return s.lastMs >= startMs && s.schemaIndex == definition.schemaIndex && !s.isUnweighted() || s.getCount() == 0
+	return s.lastMs >= startMs && s.schemaIndex == definition.schemaIndex && s.isWhole() || s.getCount() == 0
 }
 
 // Add includes sample, which is not before any earlier one. Samples with one time share their hold equally.
 func (s *Summary) Add(sample Sample, definition *Definition) {
 	if s.getCount() == 0 {
 		s.firstMs, s.schemaIndex = sample.TimeMs, definition.schemaIndex
-		s.flags = summaryHasRun
+		s.flags = summaryHasRun | summaryIsWhole
 	} else if sample.TimeMs > s.lastMs {
-		holdMs, gapMs := definition.splitDistance(sample.TimeMs - s.lastMs)
-		s.gapMs += gapMs
-		s.held.add(&s.last, float64(holdMs), definition.period)
-		s.last = weightedValues{}
-		s.flags &^= summaryEndsWithEstimatedTime
+		s.endHold(sample.TimeMs, definition)
 	}
 	if sample.IsTimeEstimated {
 		s.flags |= summaryHasEstimatedTime | summaryEndsWithEstimatedTime
@@ -79,15 +78,33 @@ func (s *Summary) Add(sample Sample, definition *Definition) {
 	if bound > s.maxBound {
 		s.maxBound = bound
 	}
-	if s.hasRun() {
-		s.addToRun(Point{sample.TimeMs, number, bound})
+	if s.openStateMs != 0 && number != s.getLastGood().Value {
+		s.states, s.openStateMs = s.getStates(), 0
 	}
+	s.addToRun(Point{sample.TimeMs, number, bound})
 	s.goodCount++
 	if s.last.weight == 0 {
 		s.last = newWeightedValue(number, bound, definition.period)
 		return
 	}
 	s.last.add(new(newWeightedValue(number, bound, definition.period)), 1, definition.period)
+}
+
+// endHold includes the time from the last samples to the next one, at nextMs.
+func (s *Summary) endHold(nextMs int64, definition *Definition) {
+	holdMs, gapMs := definition.splitDistance(nextMs - s.lastMs)
+	s.gapMs += gapMs
+	if definition.isCode && s.last.weight != 0 {
+		s.openStateMs += nextMs - s.lastMs - gapMs
+	}
+	s.held.add(&s.last, float64(holdMs), definition.period)
+	s.last = weightedValues{}
+	s.flags &^= summaryEndsWithEstimatedTime
+}
+
+// getStates returns the time in each state from firstMs to lastMs.
+func (s *Summary) getStates() stateTimes {
+	return s.states.addTime(s.getLastGood().Value, s.openStateMs)
 }
 
 // convertInteger returns the float64 nearest to an integer, and a bound of their difference.
@@ -97,57 +114,6 @@ func convertInteger(value schema.Value, kind schema.Kind) (number, bound float64
 		bound = magnitude * unitRoundoff
 	}
 	return number, bound
-}
-
-// Append appends the encoding that ReadSummary reads.
-func (s *Summary) Append(dst []byte) []byte {
-	dst = binary.AppendUvarint(binary.AppendUvarint(dst, s.goodCount), s.badCount)
-	dst = binary.AppendVarint(binary.AppendVarint(binary.AppendVarint(dst, s.firstMs), s.lastMs), s.gapMs)
-	dst = append(wire.AppendFloat64(dst, s.maxBound), byte(s.schemaIndex))
-	if high := byte(s.schemaIndex >> 8); high > 0 {
-		dst = append(dst, s.flags|summaryHasWideIndex, high)
-	} else {
-		dst = append(dst, s.flags)
-	}
-	return s.appendRun(s.last.append(s.held.append(dst)))
-}
-
-// readSummaryStart reads the fields with which both versions begin.
-func readSummaryStart(reader *wire.Reader) Summary {
-	return Summary{
-		goodCount: reader.ReadUvarint(), badCount: reader.ReadUvarint(),
-		firstMs: reader.ReadVarint(), lastMs: reader.ReadVarint(), gapMs: reader.ReadVarint(),
-	}
-}
-
-// ReadSummary reads what Append wrote.
-func ReadSummary(reader *wire.Reader) Summary {
-	summary := readSummaryStart(reader)
-	summary.maxBound = reader.ReadFloat64()
-	summary.schemaIndex = uint16(reader.ReadUint8())
-	summary.flags = reader.ReadUint8()
-	if summary.flags&summaryHasWideIndex != 0 {
-		summary.flags &^= summaryHasWideIndex
-		summary.schemaIndex |= uint16(reader.ReadUint8()) << 8
-	}
-	summary.held.read(reader)
-	summary.last.read(reader)
-	if summary.hasRun() {
-		summary.readRun(reader)
-	}
-	return summary
-}
-
-// ReadUnweightedSummary reads a version 1 summary. Its statistics are skipped, because they weight
-// all samples equally and can mix units.
-func ReadUnweightedSummary(reader *wire.Reader) Summary {
-	const statisticsSize = 5 * 8
-	summary := readSummaryStart(reader)
-	reader.ReadRaw(statisticsSize)
-	if summary.getCount() > 0 {
-		summary.flags = summaryIsUnweighted
-	}
-	return summary
 }
 
 // summarizer divides one stream's samples into Summaries.

@@ -13,6 +13,7 @@ func (s *Summary) AppendAccumulators(dst []byte) []byte {
 		math.Float64bits(s.held.weight), math.Float64bits(s.held.sum), math.Float64bits(s.held.boundSum),
 		math.Float64bits(s.held.minimum), math.Float64bits(s.held.maximum),
 		math.Float64bits(s.run.sum), math.Float64bits(s.run.resetSum),
+		math.Float64bits(s.held.squares), uint64(s.openStateMs),
 	} {
 		dst = binary.LittleEndian.AppendUint64(dst, word)
 	}

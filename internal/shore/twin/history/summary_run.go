@@ -1,12 +1,5 @@
 package history
 
-import (
-	"encoding/binary"
-	"math"
-
-	"twinsync.example/twinsync/internal/base/wire"
-)
-
 // hasRun reports whether s.run is valid. Summaries from before that field lack it.
 func (s *Summary) hasRun() bool { return s.flags&summaryHasRun != 0 }
 
@@ -18,7 +11,7 @@ func (s *Summary) getBoundary() (Point, bool) {
 // addToRun includes a good sample, before the counts do.
 func (s *Summary) addToRun(p Point) {
 	if p.TimeMs == s.firstMs {
-		if s.getCount() == 0 && p.TimeMs%rollupMs == 0 {
+		if s.getCount() == 0 && p.TimeMs%minuteMs == 0 {
 			s.boundaryValue, s.boundaryBound = p.Value, p.Bound
 			s.flags |= summaryHasBoundary
 			return
@@ -56,51 +49,18 @@ func (s *Summary) deriveRun() run {
 	return derived
 }
 
-// predictedField is a field that usually equals its prediction, and then takes one byte.
-type predictedField struct {
-	field      *float64
-	prediction float64
-}
-
-// listPredictedFields returns the fields of s.run whose predictions follow from the rest of s and from run.first.Value.
-func (s *Summary) listPredictedFields() [8]predictedField {
-	r := &s.run
-	minimum, maximum := s.getExtremes()
-	return [...]predictedField{
-		{&r.last.Value, s.last.minimum}, {&r.resetSum, 0}, {&r.minimum, minimum}, {&r.maximum, maximum},
-		{&r.first.Bound, s.maxBound}, {&r.last.Bound, s.maxBound}, {&r.minBound, s.maxBound}, {&r.maxBound, s.maxBound},
-	}
-}
-
-func (s *Summary) appendRun(dst []byte) []byte {
+// getFirstGood returns the first good sample of a Summary that has one, and a run.
+func (s *Summary) getFirstGood() Point {
 	if boundary, found := s.getBoundary(); found {
-		dst = wire.AppendFloat64(wire.AppendFloat64(dst, boundary.Value), boundary.Bound)
+		return boundary
 	}
-	r := &s.run
-	if r.count == 0 {
-		return dst
-	}
-	dst = binary.AppendVarint(binary.AppendVarint(dst, r.first.TimeMs-s.firstMs), s.lastMs-r.last.TimeMs)
-	dst = wire.AppendFloat64(wire.AppendFloat64(dst, r.first.Value), r.sum)
-	for _, predicted := range s.listPredictedFields() {
-		dst = binary.AppendUvarint(dst, math.Float64bits(*predicted.field)^math.Float64bits(predicted.prediction))
-	}
-	return dst
+	return s.run.first
 }
 
-func (s *Summary) readRun(reader *wire.Reader) {
-	r := &s.run
-	r.count = s.goodCount
-	if s.flags&summaryHasBoundary != 0 {
-		s.boundaryValue, s.boundaryBound = reader.ReadFloat64(), reader.ReadFloat64()
-		r.count--
+// getLastGood returns the last good sample of a Summary that has one, and a run.
+func (s *Summary) getLastGood() Point {
+	if s.run.count == 0 {
+		return s.getFirstGood()
 	}
-	if r.count == 0 {
-		return
-	}
-	r.first.TimeMs, r.last.TimeMs = s.firstMs+reader.ReadVarint(), s.lastMs-reader.ReadVarint()
-	r.first.Value, r.sum = reader.ReadFloat64(), reader.ReadFloat64()
-	for _, predicted := range s.listPredictedFields() {
-		*predicted.field = math.Float64frombits(reader.ReadUvarint() ^ math.Float64bits(predicted.prediction))
-	}
+	return s.run.last
 }

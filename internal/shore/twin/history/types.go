@@ -2,7 +2,11 @@
 // samples, gaps and window statistics. docs/format/storage.md has the formats.
 package history
 
-import "twinsync.example/twinsync/internal/schema"
+import (
+	"math"
+
+	"twinsync.example/twinsync/internal/schema"
+)
 
 // Query selects channels of one device from FromMs, inclusive, to ToMs, exclusive.
 type Query struct {
@@ -92,6 +96,16 @@ type Estimate struct {
 	Value, Bound float64
 }
 
+func (e Estimate) isFinite() bool {
+	return !math.IsInf(e.Value+e.Bound, 0) && !math.IsNaN(e.Value+e.Bound)
+}
+
+// StateTime is the time for which a code holds in a Window.
+type StateTime struct {
+	Code       float64
+	DurationMs int64
+}
+
 // MeanStatus states how a Window's mean was computed, or why it has none.
 type MeanStatus uint8
 
@@ -122,6 +136,12 @@ type Window struct {
 	// before FromMs that still holds.
 	Mean       Estimate
 	MeanStatus MeanStatus
+	// Deviation is the standard deviation of the same samples with the same weights, if HasDeviation.
+	// Increase is that of a counter, from its value at FromMs to that at ToMs, if HasIncrease.
+	HasDeviation, HasIncrease bool
+	Deviation, Increase       Estimate
+	// States is set for a code, in ascending order of the codes. The rest of the window can be in any state.
+	States []StateTime
 	// Completeness is the share of the window, from 0 to 1, that has passed and is not in a gap.
 	Completeness float64
 	// IsTimeEstimated means that a sample in the window, or one that holds in it, has that flag.

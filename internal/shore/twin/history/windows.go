@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/base/calendar"
-	"twinsync.example/twinsync/internal/schema"
 )
 
 // MaxWindowCount limits the windows of one read, summed over its series.
@@ -43,9 +42,7 @@ func (r *Reader) ReadWindows(ctx context.Context, fromMs, toMs int64, grid calen
 	}
 	builders := make([]windowBuilder, len(r.state.Streams))
 	for stream := range builders {
-		builders[stream] = windowBuilder{
-			grid: windows, definitions: r.definitions[stream], coverage: e.newCoverage(stream),
-		}
+		builders[stream] = e.newWindowBuilder(stream, windows)
 		builders[stream].addSummary(e.before[stream])
 	}
 	addSummary := func(stream int, summary *Summary) { builders[stream].addSummary(summary) }
@@ -60,7 +57,7 @@ func (r *Reader) ReadWindows(ctx context.Context, fromMs, toMs int64, grid calen
 	var series []WindowSeries
 	for stream := range builders {
 		builders[stream].addSummary(e.after[stream])
-		series = builders[stream].finish(series, stream, e)
+		series = builders[stream].finish(series)
 	}
 	return series, windows.err
 }
@@ -149,170 +146,4 @@ func (g *windowGrid) getEndMs(timeMs int64) int64 {
 		return g.boundaries[index]
 	}
 	return math.MaxInt64
-}
-
-// windowTotals accumulates one Window.
-type windowTotals struct {
-	goodCount, badCount uint64
-	coveredMs           int64
-	// held includes what holds from before the window. valueCount is at least the number of its
-	// samples, and maxBound at least the bound of each.
-	held            weightedValues
-	valueCount      uint64
-	maxBound        float64
-	isTimeEstimated bool
-}
-
-// addSamples includes summary, except for the hold of its last samples.
-func (t *windowTotals) addSamples(summary *Summary, period float64) {
-	t.goodCount += summary.goodCount
-	t.badCount += summary.badCount
-	t.coveredMs += summary.lastMs - summary.firstMs - summary.gapMs
-	t.held.add(&summary.held, summary.held.weight, period)
-	t.valueCount += summary.goodCount
-	t.maxBound = max(t.maxBound, summary.maxBound)
-	t.isTimeEstimated = t.isTimeEstimated || summary.flags&summaryHasEstimatedTime != 0
-}
-
-// addHold includes the last samples of summary for holdMs.
-func (t *windowTotals) addHold(summary *Summary, holdMs, period float64) {
-	t.held.add(&summary.last, holdMs, period)
-	t.valueCount += summary.goodCount
-	// Both terms cover the last samples. summary.maxBound alone can be that of a sample before the window.
-	t.maxBound = max(t.maxBound, min(summary.maxBound, summary.last.boundSum/sumScale+underflowError))
-	t.isTimeEstimated = t.isTimeEstimated || summary.flags&summaryEndsWithEstimatedTime != 0
-}
-
-func (t *windowTotals) getWindow(fromMs, lengthMs int64, channel *schema.Channel, period float64) Window {
-	window := Window{
-		FromMs:    fromMs,
-		ToMs:      fromMs + lengthMs,
-		GoodCount: t.goodCount,
-		BadCount:  t.badCount,
-		// No reading is further than maxBound from its value, so neither is an extreme.
-		Minimum:         Estimate{t.held.minimum, t.maxBound},
-		Maximum:         Estimate{t.held.maximum, t.maxBound},
-		Completeness:    float64(t.coveredMs) / float64(lengthMs),
-		IsTimeEstimated: t.isTimeEstimated,
-	}
-	window.Mean, window.MeanStatus = t.held.getMean(t.valueCount, t.maxBound == 0, period)
-	if channel.IsCode() && window.MeanStatus != MeanNoValue {
-		window.Mean, window.MeanStatus = Estimate{}, MeanCode
-	}
-	return window
-}
-
-// seriesTotals holds the windows of the samples that agree with definition in unit, kind, period and resolution.
-type seriesTotals struct {
-	definition *definedChannel
-	windows    []windowTotals
-}
-
-// windowBuilder turns one stream's Summaries, in order of time, into windows.
-type windowBuilder struct {
-	grid        *windowGrid
-	definitions []definedChannel
-	coverage    coverage
-	previous    Summary
-	series      []seriesTotals
-	// index is that of the window that was visited last.
-	index int
-}
-
-// getWindows returns the windows for samples with definition, or nil if there are too many.
-func (b *windowBuilder) getWindows(definition *definedChannel) []windowTotals {
-	index := slices.IndexFunc(b.series, func(series seriesTotals) bool {
-		return series.definition.channel.SharesSeries(definition.channel) &&
-			series.definition.period == definition.period
-	})
-	if index >= 0 {
-		return b.series[index].windows
-	}
-	grid := b.grid
-	grid.seriesCount++
-	windowCount := len(grid.boundaries) - 1
-	grid.err = checkWindowCount(int64(windowCount), grid.seriesCount)
-	if grid.err != nil {
-		return nil
-	}
-	b.series = append(b.series, seriesTotals{definition, make([]windowTotals, windowCount)})
-	return b.series[len(b.series)-1].windows
-}
-
-// visitOverlaps calls visit for each window that overlaps a range, with the length of the overlap.
-func (b *windowBuilder) visitOverlaps(
-	definition *definedChannel, fromMs, toMs int64, visit func(window *windowTotals, overlapMs int64),
-) {
-	boundaries := b.grid.boundaries
-	fromMs, toMs = max(fromMs, boundaries[0]), min(toMs, boundaries[len(boundaries)-1])
-	if fromMs >= toMs {
-		return
-	}
-	windows := b.getWindows(definition)
-	if fromMs < boundaries[b.index] || fromMs >= boundaries[b.index+1] {
-		b.index = b.grid.findEnd(fromMs) - 1
-	}
-	for index := b.index; fromMs < toMs && windows != nil; index++ {
-		endMs := min(boundaries[index+1], toMs)
-		visit(&windows[index], endMs-fromMs)
-		fromMs = endMs
-	}
-}
-
-// addSummary includes the stream's next samples, which lie in one window or outside the grid. summary may be nil.
-func (b *windowBuilder) addSummary(summary *Summary) {
-	if summary == nil {
-		return
-	}
-	definition := &b.definitions[summary.schemaIndex]
-	if !b.coverage.hasSample {
-		b.coverage.definition = definition
-	}
-	b.addStretch(b.coverage.measure(summary.firstMs))
-	b.visitOverlaps(definition, summary.firstMs, summary.firstMs+1, func(window *windowTotals, _ int64) {
-		window.addSamples(summary, definition.period)
-	})
-	b.previous = *summary
-	b.coverage.advance(summary.lastMs, definition)
-}
-
-// addStretch includes the time after the previous Summary.
-func (b *windowBuilder) addStretch(measured stretch) {
-	definition, startMs := b.coverage.definition, b.coverage.lastMs
-	if !b.coverage.hasSample {
-		startMs++
-	}
-	b.visitOverlaps(definition, startMs, measured.gapStartMs, func(window *windowTotals, overlapMs int64) {
-		window.coveredMs += overlapMs
-	})
-	if b.previous.last.weight == 0 {
-		return
-	}
-	// A sample holds for at least 1 ms, even if one with another definition has the same time.
-	b.visitOverlaps(definition, startMs, max(measured.holdEndMs, startMs+1),
-		func(window *windowTotals, overlapMs int64) {
-			window.addHold(&b.previous, float64(overlapMs), definition.period)
-		})
-}
-
-// finish appends the stream's series to all. A stream without samples has one, with its newest definition.
-func (b *windowBuilder) finish(all []WindowSeries, stream int, e *extent) []WindowSeries {
-	// Only the next sample can show that the time after the last one's hold lacks no reading.
-	last := b.coverage.measureEnd(e.getEndMs())
-	last.gapStartMs = min(last.gapStartMs, last.holdEndMs)
-	b.addStretch(last)
-	if len(b.series) == 0 {
-		b.getWindows(e.newCoverage(stream).definition)
-	}
-	for _, totals := range b.series {
-		series := WindowSeries{Channel: stream, Definition: e.reader.findNewestChannel(stream, totals.definition)}
-		series.Windows = make([]Window, len(totals.windows))
-		for index := range series.Windows {
-			fromMs, toMs := b.grid.boundaries[index], b.grid.boundaries[index+1]
-			series.Windows[index] = totals.windows[index].getWindow(fromMs, toMs-fromMs, series.Definition,
-				totals.definition.period)
-		}
-		all = append(all, series)
-	}
-	return all
 }

@@ -1,0 +1,215 @@
+package history
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"math/bits"
+
+	"twinsync.example/twinsync/internal/base/wire"
+)
+
+// maskSize is the size of the bitmap with which an encoded Summary starts.
+const maskSize = 6
+
+// summaryCoder writes or reads the fields of a Summary that differ from their predictions, which follow from the
+// earlier fields. One function lists the fields for both directions.
+type summaryCoder struct {
+	// reader is nil while fields are appended to dst.
+	reader *wire.Reader
+	dst    []byte
+	// mask has a bit for each field that differs, and bit is that of the next field.
+	mask, bit uint64
+}
+
+// noSummary is the reference of a Summary that is encoded by itself.
+var noSummary Summary
+
+// Append appends the encoding that ReadSummary reads.
+func (s *Summary) Append(dst []byte) []byte { return s.appendAfter(dst, &noSummary, 0) }
+
+// ReadSummary reads what Append wrote.
+func ReadSummary(reader *wire.Reader) (summary Summary) {
+	summary.readAfter(reader, &noSummary, 0)
+	return summary
+}
+
+// appendAfter is Append for a Summary that is likely to resemble reference, and to start offsetMs after it.
+func (s *Summary) appendAfter(dst []byte, reference *Summary, offsetMs int64) []byte {
+	var mask [8]byte
+	coder := summaryCoder{dst: append(dst, mask[:maskSize]...), bit: 1}
+	coder.codeSummary(s, reference, offsetMs)
+	binary.LittleEndian.PutUint64(mask[:], coder.mask)
+	copy(coder.dst[len(dst):], mask[:maskSize])
+	return coder.dst
+}
+
+// readAfter reads what appendAfter wrote with the same arguments. s is not reference.
+func (s *Summary) readAfter(reader *wire.Reader, reference *Summary, offsetMs int64) {
+	var mask [8]byte
+	copy(mask[:], reader.ReadRaw(maskSize))
+	coder := summaryCoder{reader: reader, mask: binary.LittleEndian.Uint64(mask[:]), bit: 1}
+	coder.codeSummary(s, reference, offsetMs)
+}
+
+// codeInteger returns value while writing, and otherwise what was written.
+func (c *summaryCoder) codeInteger(value, prediction int64) int64 {
+	bit := c.bit
+	c.bit <<= 1
+	switch {
+	case c.reader == nil && value != prediction:
+		c.mask, c.dst = c.mask|bit, binary.AppendVarint(c.dst, value-prediction)
+	case c.reader != nil && c.mask&bit != 0:
+		return prediction + c.reader.ReadVarint()
+	case c.reader != nil:
+		return prediction
+	}
+	return value
+}
+
+// codeFloat codes the difference between the bits of field and prediction, without its leading and trailing zeros.
+func (c *summaryCoder) codeFloat(field *float64, prediction float64) {
+	bit := c.bit
+	c.bit <<= 1
+	if c.reader != nil && c.mask&bit == 0 {
+		*field = prediction
+	} else if c.reader != nil || math.Float64bits(*field) != math.Float64bits(prediction) {
+		c.mask |= bit
+		c.codeDifference(field, prediction)
+	}
+}
+
+func (c *summaryCoder) codeDifference(field *float64, prediction float64) {
+	var word [8]byte
+	if c.reader != nil {
+		header := c.reader.ReadUint8()
+		copy(word[:], c.reader.ReadRaw(int(header&7)+1))
+		zigzag := binary.LittleEndian.Uint64(word[:])
+		*field = math.Float64frombits(math.Float64bits(prediction) + (zigzag>>1^-(zigzag&1))<<(header>>3*2))
+		return
+	}
+	difference := int64(math.Float64bits(*field) - math.Float64bits(prediction))
+	pairCount := bits.TrailingZeros64(uint64(difference)) / 2
+	difference >>= 2 * pairCount
+	zigzag := uint64(difference<<1 ^ difference>>63)
+	size := (bits.Len64(zigzag) + 7) / 8
+	binary.LittleEndian.PutUint64(word[:], zigzag)
+	c.dst = append(append(c.dst, byte(pairCount<<3|(size-1))), word[:size]...)
+}
+
+// codeDerived is codeFloat for a computed prediction, which can be a NaN whose bits depend on the CPU.
+func (c *summaryCoder) codeDerived(field *float64, prediction float64) {
+	if math.IsNaN(prediction) {
+		prediction = 0
+	}
+	c.codeFloat(field, prediction)
+}
+
+// codeField codes an integer field. Writing does not modify it, since readers can share it.
+func codeField[Integer uint8 | uint16 | uint64 | int64](c *summaryCoder, field *Integer, prediction Integer) {
+	if value := c.codeInteger(int64(*field), int64(prediction)); c.reader != nil {
+		*field = Integer(value)
+	}
+}
+
+func (c *summaryCoder) codeSummary(s, reference *Summary, offsetMs int64) {
+	codeField(c, &s.flags, reference.flags)
+	codeField(c, &s.schemaIndex, reference.schemaIndex)
+	codeField(c, &s.goodCount, reference.goodCount)
+	codeField(c, &s.badCount, reference.badCount)
+	codeField(c, &s.firstMs, reference.firstMs+offsetMs)
+	codeField(c, &s.lastMs, s.firstMs+reference.lastMs-reference.firstMs)
+	codeField(c, &s.gapMs, 0)
+	c.codeFloat(&s.maxBound, reference.maxBound)
+	boundaryCount := c.codeBoundary(s, reference)
+	c.codeRun(s, reference, boundaryCount)
+	last := s.getLastGood()
+	c.codeLast(s, reference, last)
+	c.codeHeld(s, last)
+	codeField(c, &s.openStateMs, min(reference.openStateMs, 1)*(s.lastMs-s.firstMs-s.gapMs))
+	if size := c.codeInteger(int64(len(s.states)), 0); c.reader == nil {
+		c.dst = append(c.dst, s.states...)
+	} else if size < 0 || size%stateTimeSize != 0 {
+		c.reader.Fail(errors.New("the states of a summary are not whole pairs"))
+	} else {
+		s.states = stateTimes(c.reader.ReadRaw(int(size)))
+	}
+}
+
+func (c *summaryCoder) codeBoundary(s, reference *Summary) (boundaryCount uint64) {
+	var predicted Point
+	if s.flags&summaryHasBoundary != 0 {
+		boundaryCount, predicted = 1, Point{Value: reference.getLastGood().Value, Bound: s.maxBound}
+	}
+	c.codeFloat(&s.boundaryValue, predicted.Value)
+	c.codeFloat(&s.boundaryBound, predicted.Bound)
+	return boundaryCount
+}
+
+func (c *summaryCoder) codeRun(s, reference *Summary, boundaryCount uint64) {
+	const fieldCount = 13
+	r := &s.run
+	if codeField(c, &r.count, s.goodCount-boundaryCount); r.count == 0 {
+		c.bit <<= fieldCount
+		return
+	}
+	previous := reference.getLastGood().Value
+	if boundaryCount > 0 {
+		previous = s.boundaryValue
+	}
+	codeField(c, &r.first.TimeMs, s.firstMs+max(reference.run.first.TimeMs-reference.firstMs, 0))
+	codeField(c, &r.last.TimeMs, s.lastMs)
+	c.codeFloat(&r.first.Value, previous)
+	c.codeFloat(&r.last.Value, r.first.Value)
+	c.codeFloat(&r.minimum, min(r.first.Value, r.last.Value))
+	c.codeFloat(&r.maximum, max(r.first.Value, r.last.Value))
+	c.codeDerived(&r.sum, float64(float64(r.minimum*sumScale)+float64(r.maximum*sumScale))/2*float64(r.count))
+	c.codeFloat(&r.resetSum, 0)
+	c.codeFloat(&r.resetBound, 0)
+	c.codeFloat(&r.first.Bound, s.maxBound)
+	c.codeFloat(&r.last.Bound, s.maxBound)
+	c.codeFloat(&r.minBound, min(r.first.Bound, r.last.Bound))
+	c.codeFloat(&r.maxBound, s.maxBound)
+}
+
+func (c *summaryCoder) codeLast(s, reference *Summary, last Point) {
+	v := &s.last
+	c.codeFloat(&v.weight, float64(min(s.goodCount, 1)))
+	if v.weight == 0 {
+		last = Point{}
+	}
+	c.codeFloat(&v.minimum, last.Value)
+	c.codeFloat(&v.maximum, last.Value)
+	c.codeDerived(&v.sum, last.Value*sumScale)
+	c.codeDerived(&v.boundSum, last.Bound*sumScale)
+	c.codeFloat(&v.squares, 0)
+	if reference.last.arc.High == 0 {
+		last.Value = 0
+	}
+	c.codeFloat(&v.arc.Low, last.Value)
+	c.codeFloat(&v.arc.High, v.arc.Low)
+}
+
+func (c *summaryCoder) codeHeld(s *Summary, last Point) {
+	v, r := &s.held, &s.run
+	c.codeFloat(&v.weight, float64(int64(min(s.goodCount, 1))*(s.lastMs-s.firstMs-s.gapMs)))
+	var minimum, maximum, mean float64
+	if first := s.getFirstGood().Value; v.weight != 0 {
+		minimum, maximum, mean = first, first, first*sumScale
+		if r.count > 1 {
+			widenInterval(&minimum, &maximum, r.minimum, r.maximum)
+			mean = (r.sum + float64(s.boundaryValue*sumScale) - float64(last.Value*sumScale)) / float64(s.goodCount-1)
+		}
+	}
+	c.codeFloat(&v.minimum, minimum)
+	c.codeFloat(&v.maximum, maximum)
+	c.codeDerived(&v.sum, mean*v.weight)
+	c.codeDerived(&v.boundSum, float64(s.maxBound*sumScale)*v.weight)
+	c.codeFloat(&v.squares, 0)
+	minimum, maximum = v.minimum, v.maximum
+	if s.last.arc.High == 0 {
+		minimum, maximum = 0, 0
+	}
+	c.codeFloat(&v.arc.Low, minimum)
+	c.codeFloat(&v.arc.High, maximum)
+}
