@@ -72,6 +72,8 @@ type Options struct {
 	Stress bool
 	// ReconfiguresDevices lets a running device change its channel list without a restart.
 	ReconfiguresDevices bool
+	// CleanStopShare is the share of a device's kills and restarts before which it closes its spool.
+	CleanStopShare float64
 	// Rollouts is in order of time, and excludes the actions that change a channel list.
 	Rollouts []Rollout
 	// SpoolMaxBytes and SpoolRetention are each device's limits, or 0 for the defaults.

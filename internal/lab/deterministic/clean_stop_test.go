@@ -1,0 +1,42 @@
+package deterministic
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"twinsync.example/twinsync/internal/lab/workload"
+)
+
+// addCleanStops makes most stops of devices clean, and adds restarts. Half of the seeds have them after a restore.
+func addCleanStops(random *rand.Rand, options *Options) {
+	options.CleanStopShare = 0.8
+	addDeviceActions(options)
+	startS := workload.Seconds(20 * random.Float64())
+	if restore := newRollbackEvent(random); random.IntN(2) == 0 && options.InitialReplicaClockOffset == 0 &&
+		!slices.ContainsFunc(options.Scenario.Events, func(event workload.Event) bool {
+			return event.StartsEpoch() || event.Action == workload.ActionClockStep && event.TargetsReplica()
+		}) {
+		addEvents(options, restore)
+		startS, options.WipesForeignDisks = restore.AtS+*restore.ForS, true
+	}
+	for range 1 + random.IntN(3) {
+		addEvents(options, workload.Event{
+			AtS: startS + workload.Seconds(7*random.Float64()), Action: workload.ActionKill, Target: "devices:100",
+			ForS: new(workload.Seconds(choose(random, 0.01, 0.01, 2))),
+		})
+	}
+}
+
+func TestCleanStopsOfDevicesUnderRandomFaults(t *testing.T) { runCombination(t, 51, addCleanStops) }
+
+func TestAlarmsAcrossCleanStopsUnderRandomFaults(t *testing.T) {
+	for offset := range (*seedCount + 19) / 20 {
+		runAlarmSeed(t, *firstSeed+offset, addSortedCleanStops)
+	}
+}
+
+func addSortedCleanStops(options *Options) {
+	addCleanStops(rand.New(rand.NewPCG(options.Seed, 51)), options)
+	slices.SortStableFunc(options.Scenario.Events, compareStarts)
+}
