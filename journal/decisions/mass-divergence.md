@@ -28,6 +28,8 @@ down then, the site is unavailable until it returns.
 That run also reported as-of times that moved back. The simulated reader takes a replica's state right after its barrier, and
 the API waits for a peer's digest. With the reads of unverified state left out, the same seed had none. What remains is a
 stop: if many devices diverge, and two replicas' own decoders are corrupted within the same 5 s, no two replicas agree.
+`TestSiteServesWhenManyDevicesAndTwoReplicasDiverge` is its expected failure. A hash of each decoder during the pause would only shorten
+the 5 s to one frame, and miss corruption that shows later. A fix has to replay the disputed entries without the limit, as a restart does.
 
 ## Figures
 
