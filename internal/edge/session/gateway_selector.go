@@ -67,8 +67,8 @@ type GatewaySelector struct {
 	// changed at changedAt.
 	queriedAt, changedAt time.Duration
 	queriedDeviceCount   uint32
-	// activatedAt is when active got the unsaved frames.
-	activatedAt time.Duration
+	// activatedAt is when active got the unsaved frames. It has saved them in time since timelyFrom.
+	activatedAt, timelyFrom time.Duration
 	// holdEnd is the earliest move from a gateway that saves anything. holdTime is the last hold after late frames.
 	holdEnd, holdTime time.Duration
 	switchCount       uint64
@@ -148,6 +148,12 @@ func (g *GatewaySelector) handleHeartbeat(now time.Duration, heartbeat *lan.Hear
 	haveDevicesLeft := g.activeDeviceCount < g.queriedDeviceCount-g.queriedDeviceCount/quorumDivisor
 	// No standby can do better than one that saves at once.
 	isTimely := g.rankActive(now, &lan.LinkAnswer{IsFaster: true}) == progressTimely
+	if !isTimely {
+		g.timelyFrom = now
+	} else if g.holdTime > 0 && now-g.timelyFrom >= minHoldTime {
+		// The switch has helped, so later delays are a new fault.
+		g.holdTime, g.holdEnd = 0, min(g.holdEnd, now+minHoldTime)
+	}
 	if !isTimely || haveDevicesLeft || now < g.holdEnd {
 		interval = minQueryInterval
 	}
@@ -203,9 +209,6 @@ func (g *GatewaySelector) handleLinkAnswer(now time.Duration, connection Gateway
 		g.failOver(now, index, minHoldTime, "it does not reach shore, and the standby does")
 	case s.isBetter && activeProgress == progressLate && answer.HasPassedTrial || isChosenByOthers:
 		// If late frames soon follow the device, their cause is common, and a trial misses it.
-		if now-g.holdEnd > maxHoldTime {
-			g.holdTime = 0
-		}
 		g.holdTime = min(max(2*g.holdTime, minHoldTime), maxHoldTime)
 		g.failOver(now, index, g.holdTime, "it saves frames late, and the standby is on time")
 	}
@@ -267,7 +270,7 @@ func (g *GatewaySelector) activateStandby(now time.Duration, index int, reason s
 	for index := range g.standbys {
 		g.standbys[index].isBetter, g.standbys[index].lead = false, 0
 	}
-	g.changedAt, g.activatedAt = now, now
+	g.changedAt, g.activatedAt, g.timelyFrom = now, now, now
 	g.isActiveCutOff, g.isInputStalled, g.activeDeviceCount, g.activeLinkRank = false, false, 0, 0
 	g.sender.Connect(now)
 }

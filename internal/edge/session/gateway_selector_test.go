@@ -255,3 +255,22 @@ func TestSwitchesThatDoNotHelpBecomeRare(t *testing.T) {
 	// The holds last 10, 20, 40, 80 and 160 s.
 	expect.Equal(t, "switches", f.GetSwitchCount(), 5)
 }
+
+// The gateways fail in turn, each for 15 s, and a former fault disturbs the standby for 10 s more.
+func TestSwitchThatHelpsDoesNotLengthenTheNextHold(t *testing.T) {
+	f := newSelectorFixture(t)
+	f.first.deviceCount = 0
+	for index := range uint64(6) {
+		impaired := f.GetActive().(*fakeGateway)
+		impaired.frameAge, impaired.isDisturbed = 3*time.Second, true
+		f.run(time.Second)
+		if count := f.GetSwitchCount(); count != index+1 {
+			t.Fatalf("%d switches a second after fault %d, expected one per fault", count, index+1)
+		}
+		f.AddConnection(f.now, impaired)
+		impaired.frameAge = 0
+		f.run(24 * time.Second)
+		impaired.isDisturbed = false
+		f.run(5 * time.Second)
+	}
+}
