@@ -514,3 +514,27 @@ dfd16591.
 | 77d91206, 1087282d, e2afd098, 57a4c5e4, 7d8e5da5 | Add two seeds, a restore from a directory, a model check and a kind of fault. | Stricter. The new fault has its own test, so earlier seeds keep their draws. |
 | 24ad9fa8, b57333fc, 0b4e5984, 2ad75e5b, 924b3c70, 2191421e | The simulation gains impaired paths, the blind time and rollouts. | As strict: each is off in earlier scenarios, and draws nothing there. The drain also waits for rollouts. Read only. |
 | 051d77b9, 8ac06056, 90478766, 0c4a7f80, 16f5e8d5 | Follow a signature and a setting's short form, drop a log line, and reformat. | No check changed. |
+
+## Changes after dfd16591
+
+This review is independent and model-made. Each bug was planted in the reviewed commit, or soon after it, and *before* is its parent.
+
+### Weaker
+
+| Commit | Change | Was the old test wrong? | Experiment and verdict |
+| --- | --- | --- | --- |
+| 6488fc96 | The truth takes the estimated times that each copy of a replaced disk has stated. Seeds 78000311 and 602761 must pass. | Yes: it ignored an estimate that only a rolled-back copy had made. | A spool that states estimated extents 1.5 s early fails 3 of 37 seeds, and 4 before. Seed 21 no longer notices, because the truth copies the statement that is under test. |
+
+### As strict or stricter
+
+| Commit | Change | Why, and the experiment |
+| --- | --- | --- |
+| b8bbaf4f | Six expected failures must pass. The expected failure of 601069 tries 40 timings. | Stricter, and not by luck: of 24 timings of those six scenarios, 13 fail before and none after. The fourth timing of 601069 still had its symptom. |
+| 8aa44975 | Simulated clients get no unverified entry from a replica with an injected fault. Seeds 601030, 601069 and 602633 must pass. | The old clients were wrong: they bypassed the API's gate. With a gate that releases unverified entries, 601030, 602633 and the test of a wrong state fail. A skipped sequence check fails the same 4 of 19 seeds as before. Twelve timings of 601069 pass. |
+| 7d6c4749 | The alarm reference counts up to 1.25 intervals between a refused and an accepted reading as time. | The old rule missed an alarm. As strict, but neither version tests the rule: package `alarm` passes if every forward step counts as time. |
+| 44b6d3a0 | The playbook's test has one more run. | Stricter. |
+
+### Reproductions
+
+The replaced harness of the gray reproductions (5340c966, above) lost a Go client's own reads at each `measure`, and then held it to all readers' again.
+It thus reported P4 in 2 of 3 runs with a congested leader. The reset now keeps `ownReadMs`, as that replacement had intended.
