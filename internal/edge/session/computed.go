@@ -37,6 +37,8 @@ type computedState struct {
 	isPending bool
 	// isContinued keeps the result pending while those of an earlier timestamp are written.
 	isContinued bool
+	// isCut means that the writer has paused after the pending scan.
+	isCut bool
 	// disputeStartMs is the start of the range in which an input's held samples are disputed, or 0.
 	disputeStartMs int64
 }
@@ -187,7 +189,7 @@ func (s *Sender) addComputedSamples() {
 			continue
 		}
 		c.states[position], c.scan = computedState{}, guardedScan{s, &c.histories[position]}
-		c.scan.history.record(inputMs, c.split.isCut)
+		c.scan.history.record(inputMs, c.split.isCut || state.isCut)
 		sample := schema.QualifiedValue{
 			Quality: schema.DisputeMark, Value: schema.Value(max(s.row.TimeMs-state.disputeStartMs, 0)),
 		}

@@ -243,3 +243,18 @@ func TestScanWithATimestampPerTagCanBeSplit(t *testing.T) {
 	}
 	expect.Equal(t, "c0", h.listComputed(0)[2:], []string{"310 good 7", "410 good 7", "510 good 7"})
 }
+
+func TestInputThatMissesTheScanBeforeAPauseHasNoData(t *testing.T) {
+	h := newComputingHarness(t, "a - b")
+	for _, timeMs := range []int64{100, 200, 300, 400, 1800} {
+		samples := []inputSample{
+			{timeMs: timeMs, value: schema.Value(timeMs + 7)},
+			{timeMs: timeMs + 10, channel: 1, value: schema.Value(timeMs)},
+		}
+		if timeMs == 400 {
+			samples = samples[1:]
+		}
+		h.check(h.writeScan(samples...))
+	}
+	expect.Equal(t, "c0", h.listComputed(0)[2:], []string{"310 good 7", "410 no_data", "1810 good 7"})
+}

@@ -65,3 +65,10 @@ func (s *Sender) continuesScan(position int) bool {
 				!history.wasInBothScans(c.previousTimesMs[input], s.getLatest(input).timeMs)
 		})
 }
+
+// followsPause reports whether the writer has skipped more than one of the output's scans before s.row.
+func (s *Sender) followsPause(position int) bool {
+	history := s.computed.histories[position]
+	history.record(s.computed.split.timeMs, false)
+	return float64(s.row.TimeMs-history.timesMs[0]) > maxSpacingRatio*float64(history.timesMs[1]-history.timesMs[2])
+}

@@ -34,6 +34,7 @@ func (s *Sender) followSplitScan(now time.Duration, isCallerTime bool) {
 	if s.GetComputeDeadline() != Never {
 		states := s.computed.states
 		for position := range states {
+			states[position].isCut = states[position].isPending && s.followsPause(position)
 			states[position].isContinued = states[position].isPending && isCallerTime && s.continuesScan(position)
 		}
 		next := s.row
