@@ -47,6 +47,7 @@ func newRootCommand() *cobra.Command {
 		newAggregateCommand(),
 		newAnnouncementsCommand(),
 		newApplyCommand(),
+		newAuditCommand(),
 		newBackupCommand(),
 		newBenchCommand(),
 		newConditionCommand(),

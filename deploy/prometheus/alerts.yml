@@ -326,6 +326,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The API certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+      - alert: TwinsyncTokenExpiring
+        expr: min by (token) (twinsync_api_token_expiry_timestamp_seconds) - time() < 14 * 86400 > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Token {{ $labels.token }} expires in {{ $value | humanizeDuration }}."
       # Route this one to a receiver that does not depend on the Alertmanager that it names.
       - alert: TwinsyncAlertmanagerFailing
         expr: max by (site, alertmanager) (twinsync_alertmanager_failing) == 1

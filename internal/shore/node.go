@@ -21,6 +21,7 @@ import (
 	"twinsync.example/twinsync/internal/schema/label"
 	"twinsync.example/twinsync/internal/shore/alertmanager"
 	"twinsync.example/twinsync/internal/shore/api"
+	"twinsync.example/twinsync/internal/shore/audit"
 	"twinsync.example/twinsync/internal/shore/catalog"
 	"twinsync.example/twinsync/internal/shore/cluster"
 	"twinsync.example/twinsync/internal/shore/store"
@@ -43,6 +44,7 @@ type Node struct {
 	directory  atomic.Pointer[directory]
 	link       *dtls.Listener
 	api        *api.Server
+	audit      *audit.Log
 	stop       context.CancelFunc
 	workers    sync.WaitGroup
 	// settings are those that the node started with.
@@ -81,6 +83,9 @@ func StartOnFS(settings config.Twin, fs vfs.FS, logger *slog.Logger) (*Node, err
 	}
 	n.inForce.Store(&settings)
 	n.labels.Store(new(settings.BuildLabelIndex(nil)))
+	if err := n.openAuditLog(fs); err != nil {
+		return nil, err
+	}
 	n.follower = config.NewFollower(settings, config.FollowerOptions[config.Twin]{
 		Apply: n.applySettings, Revoke: n.revoke, Report: n.setServedRevision, Logger: logger,
 	})
@@ -93,6 +98,7 @@ func StartOnFS(settings config.Twin, fs vfs.FS, logger *slog.Logger) (*Node, err
 		DataDirectory: settings.DataDirectory, Topology: settings.Topology, Credential: credential,
 		ListenAddress: settings.Listen.Peer, Clock: &n.Clock, Logger: logger, ExpectsGatewayTimes: true,
 		Retention: settings.Retention, FS: fs, HasCatalog: true, Answer: n.answerPeer,
+		AnswerForAuditLog: n.audit.Answer,
 		NewStateMachine: func(site string, storage store.Store) cluster.StateMachine {
 			return n.newStateMachine(site, storage, limiter)
 		},
@@ -112,6 +118,7 @@ func StartOnFS(settings config.Twin, fs vfs.FS, logger *slog.Logger) (*Node, err
 	n.alertMetrics = alertmanager.NewMetrics(n.api.GetMetricsRegisterer())
 	n.workers.Go(func() { n.followGroups(ctx) })
 	n.workers.Go(func() { n.proposeConfigs(ctx) })
+	n.workers.Go(func() { n.maintainAuditLog(ctx) })
 	n.workers.Go(func() { n.followRevisions(ctx) })
 	n.workers.Go(func() { n.journalOwnRevision(ctx) })
 	n.workers.Go(func() { n.trainModels(ctx, settings.Training, initialModels) })
@@ -220,15 +227,16 @@ func (n *Node) applySettings(settings config.Twin) (restartKeys []string, _ erro
 	saveRevoked := n.credential.AddRevoked(settings.Revoked, n.logger)
 	defer saveRevoked()
 	n.setPlannedConfigs(&settings)
-	n.api.SetTokens(n.selectValidTokens(settings.Tokens))
+	n.api.SetAccounts(n.selectValidTokens(settings.Tokens), settings.OIDC)
 	n.labels.Store(new(settings.BuildLabelIndex(*n.labels.Load())))
 	n.api.SetLabels(*n.labels.Load())
 	n.setAPICredential(credential)
 	completeListen(&settings, n.credential.Node)
+	n.recordRevision(&settings)
 	n.inForce.Store(&settings)
 	return config.ListRestartKeys(n.settings, settings, "topology", "tokens",
 		"revoked", "planned", "removed_devices", "alarm_rules", "lag_limits", "api_certificate", "retention",
-		"alarm_retention", "descriptions"), nil
+		"alarm_retention", "descriptions", "oidc", "audit_retention"), nil
 }
 
 // InjectDivergence corrupts a predictor of device on this node alone, in every site that has it.

@@ -82,7 +82,7 @@ func (n *Node) revoke(serials []string) {
 	saveRevoked := n.credential.AddRevoked(serials, n.logger)
 	defer saveRevoked()
 	settings := n.inForce.Load()
-	n.api.SetTokens(n.selectValidTokens(settings.Tokens))
+	n.api.SetAccounts(n.selectValidTokens(settings.Tokens), settings.OIDC)
 	_, refreshErr := n.credential.Refresh()
 	certificate, err := n.loadAPICredential(settings.APICertificate)
 	if err = errors.Join(refreshErr, err); err != nil {

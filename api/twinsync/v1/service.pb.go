@@ -24,7 +24,7 @@ var File_twinsync_v1_service_proto protoreflect.FileDescriptor
 
 const file_twinsync_v1_service_proto_rawDesc = "" +
 	"\n" +
-	"\x19twinsync/v1/service.proto\x12\vtwinsync.v1\x1a\x17twinsync/v1/alarm.proto\x1a\x1etwinsync/v1/announcement.proto\x1a\x16twinsync/v1/cost.proto\x1a\x18twinsync/v1/health.proto\x1a\x19twinsync/v1/history.proto\x1a\x17twinsync/v1/label.proto\x1a\x1ctwinsync/v1/protection.proto\x1a\x18twinsync/v1/status.proto\x1a\x17twinsync/v1/steps.proto\x1a\x1etwinsync/v1/subscription.proto\x1a\x17twinsync/v1/value.proto2\xf9\x15\n" +
+	"\x19twinsync/v1/service.proto\x12\vtwinsync.v1\x1a\x19twinsync/v1/account.proto\x1a\x17twinsync/v1/alarm.proto\x1a\x1etwinsync/v1/announcement.proto\x1a\x16twinsync/v1/cost.proto\x1a\x18twinsync/v1/health.proto\x1a\x19twinsync/v1/history.proto\x1a\x17twinsync/v1/label.proto\x1a\x1ctwinsync/v1/protection.proto\x1a\x18twinsync/v1/status.proto\x1a\x17twinsync/v1/steps.proto\x1a\x1etwinsync/v1/subscription.proto\x1a\x17twinsync/v1/value.proto2\x96\x17\n" +
 	"\vTwinService\x12J\n" +
 	"\tGetValues\x12\x1d.twinsync.v1.GetValuesRequest\x1a\x1e.twinsync.v1.GetValuesResponse\x12N\n" +
 	"\vGetSnapshot\x12\x1d.twinsync.v1.GetValuesRequest\x1a .twinsync.v1.GetSnapshotResponse\x12L\n" +
@@ -58,7 +58,9 @@ const file_twinsync_v1_service_proto_rawDesc = "" +
 	"ListAlarms\x12\x1e.twinsync.v1.ListAlarmsRequest\x1a\x1f.twinsync.v1.ListAlarmsResponse\x12R\n" +
 	"\vWatchAlarms\x12\x1f.twinsync.v1.WatchAlarmsRequest\x1a .twinsync.v1.WatchAlarmsResponse0\x01\x12S\n" +
 	"\fUpdateAlarms\x12 .twinsync.v1.UpdateAlarmsRequest\x1a!.twinsync.v1.UpdateAlarmsResponse\x12\\\n" +
-	"\x0fListAlarmEvents\x12#.twinsync.v1.ListAlarmEventsRequest\x1a$.twinsync.v1.ListAlarmEventsResponse\x12J\n" +
+	"\x0fListAlarmEvents\x12#.twinsync.v1.ListAlarmEventsRequest\x1a$.twinsync.v1.ListAlarmEventsResponse\x12D\n" +
+	"\aSignOut\x12\x1b.twinsync.v1.SignOutRequest\x1a\x1c.twinsync.v1.SignOutResponse\x12U\n" +
+	"\fReadAuditLog\x12 .twinsync.v1.ReadAuditLogRequest\x1a!.twinsync.v1.ReadAuditLogResponse0\x01\x12J\n" +
 	"\tListSites\x12\x1d.twinsync.v1.ListSitesRequest\x1a\x1e.twinsync.v1.ListSitesResponse\x12M\n" +
 	"\n" +
 	"ListLabels\x12\x1e.twinsync.v1.ListLabelsRequest\x1a\x1f.twinsync.v1.ListLabelsResponse\x12J\n" +
@@ -93,43 +95,47 @@ var file_twinsync_v1_service_proto_goTypes = []any{
 	(*WatchAlarmsRequest)(nil),            // 23: twinsync.v1.WatchAlarmsRequest
 	(*UpdateAlarmsRequest)(nil),           // 24: twinsync.v1.UpdateAlarmsRequest
 	(*ListAlarmEventsRequest)(nil),        // 25: twinsync.v1.ListAlarmEventsRequest
-	(*ListSitesRequest)(nil),              // 26: twinsync.v1.ListSitesRequest
-	(*ListLabelsRequest)(nil),             // 27: twinsync.v1.ListLabelsRequest
-	(*GetStatusRequest)(nil),              // 28: twinsync.v1.GetStatusRequest
-	(*GetOverviewRequest)(nil),            // 29: twinsync.v1.GetOverviewRequest
-	(*GetFleetHealthRequest)(nil),         // 30: twinsync.v1.GetFleetHealthRequest
-	(*GetValuesResponse)(nil),             // 31: twinsync.v1.GetValuesResponse
-	(*GetSnapshotResponse)(nil),           // 32: twinsync.v1.GetSnapshotResponse
-	(*SubscribeResponse)(nil),             // 33: twinsync.v1.SubscribeResponse
-	(*GetHistoryResponse)(nil),            // 34: twinsync.v1.GetHistoryResponse
-	(*StreamHistoryResponse)(nil),         // 35: twinsync.v1.StreamHistoryResponse
-	(*GetWindowsResponse)(nil),            // 36: twinsync.v1.GetWindowsResponse
-	(*ListStreamsResponse)(nil),           // 37: twinsync.v1.ListStreamsResponse
-	(*ListUnmatchedPatternsResponse)(nil), // 38: twinsync.v1.ListUnmatchedPatternsResponse
-	(*GetStepsResponse)(nil),              // 39: twinsync.v1.GetStepsResponse
-	(*GetChannelCostsResponse)(nil),       // 40: twinsync.v1.GetChannelCostsResponse
-	(*ListAnnouncementsResponse)(nil),     // 41: twinsync.v1.ListAnnouncementsResponse
-	(*ListDecisionsResponse)(nil),         // 42: twinsync.v1.ListDecisionsResponse
-	(*EvaluateConditionResponse)(nil),     // 43: twinsync.v1.EvaluateConditionResponse
-	(*WatchConditionResponse)(nil),        // 44: twinsync.v1.WatchConditionResponse
-	(*GetAggregateResponse)(nil),          // 45: twinsync.v1.GetAggregateResponse
-	(*GuardResponse)(nil),                 // 46: twinsync.v1.GuardResponse
-	(*ListGuardsResponse)(nil),            // 47: twinsync.v1.ListGuardsResponse
-	(*RequestLeaseResponse)(nil),          // 48: twinsync.v1.RequestLeaseResponse
-	(*ReleaseLeaseResponse)(nil),          // 49: twinsync.v1.ReleaseLeaseResponse
-	(*ListLeasesResponse)(nil),            // 50: twinsync.v1.ListLeasesResponse
-	(*SetAlarmRulesResponse)(nil),         // 51: twinsync.v1.SetAlarmRulesResponse
-	(*RemoveAlarmRulesResponse)(nil),      // 52: twinsync.v1.RemoveAlarmRulesResponse
-	(*ListAlarmRulesResponse)(nil),        // 53: twinsync.v1.ListAlarmRulesResponse
-	(*ListAlarmsResponse)(nil),            // 54: twinsync.v1.ListAlarmsResponse
-	(*WatchAlarmsResponse)(nil),           // 55: twinsync.v1.WatchAlarmsResponse
-	(*UpdateAlarmsResponse)(nil),          // 56: twinsync.v1.UpdateAlarmsResponse
-	(*ListAlarmEventsResponse)(nil),       // 57: twinsync.v1.ListAlarmEventsResponse
-	(*ListSitesResponse)(nil),             // 58: twinsync.v1.ListSitesResponse
-	(*ListLabelsResponse)(nil),            // 59: twinsync.v1.ListLabelsResponse
-	(*GetStatusResponse)(nil),             // 60: twinsync.v1.GetStatusResponse
-	(*GetOverviewResponse)(nil),           // 61: twinsync.v1.GetOverviewResponse
-	(*GetFleetHealthResponse)(nil),        // 62: twinsync.v1.GetFleetHealthResponse
+	(*SignOutRequest)(nil),                // 26: twinsync.v1.SignOutRequest
+	(*ReadAuditLogRequest)(nil),           // 27: twinsync.v1.ReadAuditLogRequest
+	(*ListSitesRequest)(nil),              // 28: twinsync.v1.ListSitesRequest
+	(*ListLabelsRequest)(nil),             // 29: twinsync.v1.ListLabelsRequest
+	(*GetStatusRequest)(nil),              // 30: twinsync.v1.GetStatusRequest
+	(*GetOverviewRequest)(nil),            // 31: twinsync.v1.GetOverviewRequest
+	(*GetFleetHealthRequest)(nil),         // 32: twinsync.v1.GetFleetHealthRequest
+	(*GetValuesResponse)(nil),             // 33: twinsync.v1.GetValuesResponse
+	(*GetSnapshotResponse)(nil),           // 34: twinsync.v1.GetSnapshotResponse
+	(*SubscribeResponse)(nil),             // 35: twinsync.v1.SubscribeResponse
+	(*GetHistoryResponse)(nil),            // 36: twinsync.v1.GetHistoryResponse
+	(*StreamHistoryResponse)(nil),         // 37: twinsync.v1.StreamHistoryResponse
+	(*GetWindowsResponse)(nil),            // 38: twinsync.v1.GetWindowsResponse
+	(*ListStreamsResponse)(nil),           // 39: twinsync.v1.ListStreamsResponse
+	(*ListUnmatchedPatternsResponse)(nil), // 40: twinsync.v1.ListUnmatchedPatternsResponse
+	(*GetStepsResponse)(nil),              // 41: twinsync.v1.GetStepsResponse
+	(*GetChannelCostsResponse)(nil),       // 42: twinsync.v1.GetChannelCostsResponse
+	(*ListAnnouncementsResponse)(nil),     // 43: twinsync.v1.ListAnnouncementsResponse
+	(*ListDecisionsResponse)(nil),         // 44: twinsync.v1.ListDecisionsResponse
+	(*EvaluateConditionResponse)(nil),     // 45: twinsync.v1.EvaluateConditionResponse
+	(*WatchConditionResponse)(nil),        // 46: twinsync.v1.WatchConditionResponse
+	(*GetAggregateResponse)(nil),          // 47: twinsync.v1.GetAggregateResponse
+	(*GuardResponse)(nil),                 // 48: twinsync.v1.GuardResponse
+	(*ListGuardsResponse)(nil),            // 49: twinsync.v1.ListGuardsResponse
+	(*RequestLeaseResponse)(nil),          // 50: twinsync.v1.RequestLeaseResponse
+	(*ReleaseLeaseResponse)(nil),          // 51: twinsync.v1.ReleaseLeaseResponse
+	(*ListLeasesResponse)(nil),            // 52: twinsync.v1.ListLeasesResponse
+	(*SetAlarmRulesResponse)(nil),         // 53: twinsync.v1.SetAlarmRulesResponse
+	(*RemoveAlarmRulesResponse)(nil),      // 54: twinsync.v1.RemoveAlarmRulesResponse
+	(*ListAlarmRulesResponse)(nil),        // 55: twinsync.v1.ListAlarmRulesResponse
+	(*ListAlarmsResponse)(nil),            // 56: twinsync.v1.ListAlarmsResponse
+	(*WatchAlarmsResponse)(nil),           // 57: twinsync.v1.WatchAlarmsResponse
+	(*UpdateAlarmsResponse)(nil),          // 58: twinsync.v1.UpdateAlarmsResponse
+	(*ListAlarmEventsResponse)(nil),       // 59: twinsync.v1.ListAlarmEventsResponse
+	(*SignOutResponse)(nil),               // 60: twinsync.v1.SignOutResponse
+	(*ReadAuditLogResponse)(nil),          // 61: twinsync.v1.ReadAuditLogResponse
+	(*ListSitesResponse)(nil),             // 62: twinsync.v1.ListSitesResponse
+	(*ListLabelsResponse)(nil),            // 63: twinsync.v1.ListLabelsResponse
+	(*GetStatusResponse)(nil),             // 64: twinsync.v1.GetStatusResponse
+	(*GetOverviewResponse)(nil),           // 65: twinsync.v1.GetOverviewResponse
+	(*GetFleetHealthResponse)(nil),        // 66: twinsync.v1.GetFleetHealthResponse
 }
 var file_twinsync_v1_service_proto_depIdxs = []int32{
 	0,  // 0: twinsync.v1.TwinService.GetValues:input_type -> twinsync.v1.GetValuesRequest
@@ -160,46 +166,50 @@ var file_twinsync_v1_service_proto_depIdxs = []int32{
 	23, // 25: twinsync.v1.TwinService.WatchAlarms:input_type -> twinsync.v1.WatchAlarmsRequest
 	24, // 26: twinsync.v1.TwinService.UpdateAlarms:input_type -> twinsync.v1.UpdateAlarmsRequest
 	25, // 27: twinsync.v1.TwinService.ListAlarmEvents:input_type -> twinsync.v1.ListAlarmEventsRequest
-	26, // 28: twinsync.v1.TwinService.ListSites:input_type -> twinsync.v1.ListSitesRequest
-	27, // 29: twinsync.v1.TwinService.ListLabels:input_type -> twinsync.v1.ListLabelsRequest
-	28, // 30: twinsync.v1.TwinService.GetStatus:input_type -> twinsync.v1.GetStatusRequest
-	29, // 31: twinsync.v1.TwinService.GetOverview:input_type -> twinsync.v1.GetOverviewRequest
-	30, // 32: twinsync.v1.TwinService.GetFleetHealth:input_type -> twinsync.v1.GetFleetHealthRequest
-	31, // 33: twinsync.v1.TwinService.GetValues:output_type -> twinsync.v1.GetValuesResponse
-	32, // 34: twinsync.v1.TwinService.GetSnapshot:output_type -> twinsync.v1.GetSnapshotResponse
-	33, // 35: twinsync.v1.TwinService.Subscribe:output_type -> twinsync.v1.SubscribeResponse
-	34, // 36: twinsync.v1.TwinService.GetHistory:output_type -> twinsync.v1.GetHistoryResponse
-	35, // 37: twinsync.v1.TwinService.StreamHistory:output_type -> twinsync.v1.StreamHistoryResponse
-	36, // 38: twinsync.v1.TwinService.GetWindows:output_type -> twinsync.v1.GetWindowsResponse
-	37, // 39: twinsync.v1.TwinService.ListStreams:output_type -> twinsync.v1.ListStreamsResponse
-	38, // 40: twinsync.v1.TwinService.ListUnmatchedPatterns:output_type -> twinsync.v1.ListUnmatchedPatternsResponse
-	39, // 41: twinsync.v1.TwinService.GetSteps:output_type -> twinsync.v1.GetStepsResponse
-	40, // 42: twinsync.v1.TwinService.GetChannelCosts:output_type -> twinsync.v1.GetChannelCostsResponse
-	41, // 43: twinsync.v1.TwinService.ListAnnouncements:output_type -> twinsync.v1.ListAnnouncementsResponse
-	42, // 44: twinsync.v1.TwinService.ListDecisions:output_type -> twinsync.v1.ListDecisionsResponse
-	43, // 45: twinsync.v1.TwinService.EvaluateCondition:output_type -> twinsync.v1.EvaluateConditionResponse
-	44, // 46: twinsync.v1.TwinService.WatchCondition:output_type -> twinsync.v1.WatchConditionResponse
-	45, // 47: twinsync.v1.TwinService.GetAggregate:output_type -> twinsync.v1.GetAggregateResponse
-	46, // 48: twinsync.v1.TwinService.AddGuard:output_type -> twinsync.v1.GuardResponse
-	46, // 49: twinsync.v1.TwinService.RemoveGuard:output_type -> twinsync.v1.GuardResponse
-	47, // 50: twinsync.v1.TwinService.ListGuards:output_type -> twinsync.v1.ListGuardsResponse
-	48, // 51: twinsync.v1.TwinService.RequestLease:output_type -> twinsync.v1.RequestLeaseResponse
-	49, // 52: twinsync.v1.TwinService.ReleaseLease:output_type -> twinsync.v1.ReleaseLeaseResponse
-	50, // 53: twinsync.v1.TwinService.ListLeases:output_type -> twinsync.v1.ListLeasesResponse
-	51, // 54: twinsync.v1.TwinService.SetAlarmRules:output_type -> twinsync.v1.SetAlarmRulesResponse
-	52, // 55: twinsync.v1.TwinService.RemoveAlarmRules:output_type -> twinsync.v1.RemoveAlarmRulesResponse
-	53, // 56: twinsync.v1.TwinService.ListAlarmRules:output_type -> twinsync.v1.ListAlarmRulesResponse
-	54, // 57: twinsync.v1.TwinService.ListAlarms:output_type -> twinsync.v1.ListAlarmsResponse
-	55, // 58: twinsync.v1.TwinService.WatchAlarms:output_type -> twinsync.v1.WatchAlarmsResponse
-	56, // 59: twinsync.v1.TwinService.UpdateAlarms:output_type -> twinsync.v1.UpdateAlarmsResponse
-	57, // 60: twinsync.v1.TwinService.ListAlarmEvents:output_type -> twinsync.v1.ListAlarmEventsResponse
-	58, // 61: twinsync.v1.TwinService.ListSites:output_type -> twinsync.v1.ListSitesResponse
-	59, // 62: twinsync.v1.TwinService.ListLabels:output_type -> twinsync.v1.ListLabelsResponse
-	60, // 63: twinsync.v1.TwinService.GetStatus:output_type -> twinsync.v1.GetStatusResponse
-	61, // 64: twinsync.v1.TwinService.GetOverview:output_type -> twinsync.v1.GetOverviewResponse
-	62, // 65: twinsync.v1.TwinService.GetFleetHealth:output_type -> twinsync.v1.GetFleetHealthResponse
-	33, // [33:66] is the sub-list for method output_type
-	0,  // [0:33] is the sub-list for method input_type
+	26, // 28: twinsync.v1.TwinService.SignOut:input_type -> twinsync.v1.SignOutRequest
+	27, // 29: twinsync.v1.TwinService.ReadAuditLog:input_type -> twinsync.v1.ReadAuditLogRequest
+	28, // 30: twinsync.v1.TwinService.ListSites:input_type -> twinsync.v1.ListSitesRequest
+	29, // 31: twinsync.v1.TwinService.ListLabels:input_type -> twinsync.v1.ListLabelsRequest
+	30, // 32: twinsync.v1.TwinService.GetStatus:input_type -> twinsync.v1.GetStatusRequest
+	31, // 33: twinsync.v1.TwinService.GetOverview:input_type -> twinsync.v1.GetOverviewRequest
+	32, // 34: twinsync.v1.TwinService.GetFleetHealth:input_type -> twinsync.v1.GetFleetHealthRequest
+	33, // 35: twinsync.v1.TwinService.GetValues:output_type -> twinsync.v1.GetValuesResponse
+	34, // 36: twinsync.v1.TwinService.GetSnapshot:output_type -> twinsync.v1.GetSnapshotResponse
+	35, // 37: twinsync.v1.TwinService.Subscribe:output_type -> twinsync.v1.SubscribeResponse
+	36, // 38: twinsync.v1.TwinService.GetHistory:output_type -> twinsync.v1.GetHistoryResponse
+	37, // 39: twinsync.v1.TwinService.StreamHistory:output_type -> twinsync.v1.StreamHistoryResponse
+	38, // 40: twinsync.v1.TwinService.GetWindows:output_type -> twinsync.v1.GetWindowsResponse
+	39, // 41: twinsync.v1.TwinService.ListStreams:output_type -> twinsync.v1.ListStreamsResponse
+	40, // 42: twinsync.v1.TwinService.ListUnmatchedPatterns:output_type -> twinsync.v1.ListUnmatchedPatternsResponse
+	41, // 43: twinsync.v1.TwinService.GetSteps:output_type -> twinsync.v1.GetStepsResponse
+	42, // 44: twinsync.v1.TwinService.GetChannelCosts:output_type -> twinsync.v1.GetChannelCostsResponse
+	43, // 45: twinsync.v1.TwinService.ListAnnouncements:output_type -> twinsync.v1.ListAnnouncementsResponse
+	44, // 46: twinsync.v1.TwinService.ListDecisions:output_type -> twinsync.v1.ListDecisionsResponse
+	45, // 47: twinsync.v1.TwinService.EvaluateCondition:output_type -> twinsync.v1.EvaluateConditionResponse
+	46, // 48: twinsync.v1.TwinService.WatchCondition:output_type -> twinsync.v1.WatchConditionResponse
+	47, // 49: twinsync.v1.TwinService.GetAggregate:output_type -> twinsync.v1.GetAggregateResponse
+	48, // 50: twinsync.v1.TwinService.AddGuard:output_type -> twinsync.v1.GuardResponse
+	48, // 51: twinsync.v1.TwinService.RemoveGuard:output_type -> twinsync.v1.GuardResponse
+	49, // 52: twinsync.v1.TwinService.ListGuards:output_type -> twinsync.v1.ListGuardsResponse
+	50, // 53: twinsync.v1.TwinService.RequestLease:output_type -> twinsync.v1.RequestLeaseResponse
+	51, // 54: twinsync.v1.TwinService.ReleaseLease:output_type -> twinsync.v1.ReleaseLeaseResponse
+	52, // 55: twinsync.v1.TwinService.ListLeases:output_type -> twinsync.v1.ListLeasesResponse
+	53, // 56: twinsync.v1.TwinService.SetAlarmRules:output_type -> twinsync.v1.SetAlarmRulesResponse
+	54, // 57: twinsync.v1.TwinService.RemoveAlarmRules:output_type -> twinsync.v1.RemoveAlarmRulesResponse
+	55, // 58: twinsync.v1.TwinService.ListAlarmRules:output_type -> twinsync.v1.ListAlarmRulesResponse
+	56, // 59: twinsync.v1.TwinService.ListAlarms:output_type -> twinsync.v1.ListAlarmsResponse
+	57, // 60: twinsync.v1.TwinService.WatchAlarms:output_type -> twinsync.v1.WatchAlarmsResponse
+	58, // 61: twinsync.v1.TwinService.UpdateAlarms:output_type -> twinsync.v1.UpdateAlarmsResponse
+	59, // 62: twinsync.v1.TwinService.ListAlarmEvents:output_type -> twinsync.v1.ListAlarmEventsResponse
+	60, // 63: twinsync.v1.TwinService.SignOut:output_type -> twinsync.v1.SignOutResponse
+	61, // 64: twinsync.v1.TwinService.ReadAuditLog:output_type -> twinsync.v1.ReadAuditLogResponse
+	62, // 65: twinsync.v1.TwinService.ListSites:output_type -> twinsync.v1.ListSitesResponse
+	63, // 66: twinsync.v1.TwinService.ListLabels:output_type -> twinsync.v1.ListLabelsResponse
+	64, // 67: twinsync.v1.TwinService.GetStatus:output_type -> twinsync.v1.GetStatusResponse
+	65, // 68: twinsync.v1.TwinService.GetOverview:output_type -> twinsync.v1.GetOverviewResponse
+	66, // 69: twinsync.v1.TwinService.GetFleetHealth:output_type -> twinsync.v1.GetFleetHealthResponse
+	35, // [35:70] is the sub-list for method output_type
+	0,  // [0:35] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -210,6 +220,7 @@ func file_twinsync_v1_service_proto_init() {
 	if File_twinsync_v1_service_proto != nil {
 		return
 	}
+	file_twinsync_v1_account_proto_init()
 	file_twinsync_v1_alarm_proto_init()
 	file_twinsync_v1_announcement_proto_init()
 	file_twinsync_v1_cost_proto_init()

@@ -161,8 +161,10 @@ type Site struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// The base URLs of those nodes' APIs. Other nodes forward the site's requests to them.
-	Urls          []string          `protobuf:"bytes,2,rep,name=urls,proto3" json:"urls,omitempty"`
-	Labels        map[string]string `protobuf:"bytes,3,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Urls   []string          `protobuf:"bytes,2,rep,name=urls,proto3" json:"urls,omitempty"`
+	Labels map[string]string `protobuf:"bytes,3,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The caller's role at the site: read, operator, control or admin.
+	Role          string `protobuf:"bytes,4,opt,name=role,proto3" json:"role,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -218,6 +220,13 @@ func (x *Site) GetLabels() map[string]string {
 	return nil
 }
 
+func (x *Site) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
 type ListSitesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -257,8 +266,12 @@ func (*ListSitesRequest) Descriptor() ([]byte, []int) {
 type ListSitesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Sites []*Site                `protobuf:"bytes,1,rep,name=sites,proto3" json:"sites,omitempty"`
-	// Whether the caller's token includes the role control.
-	CanControl    bool `protobuf:"varint,2,opt,name=can_control,json=canControl,proto3" json:"can_control,omitempty"`
+	// Whether the caller has the role control at any site.
+	CanControl bool `protobuf:"varint,2,opt,name=can_control,json=canControl,proto3" json:"can_control,omitempty"`
+	// A token's name, or "user/" and a user's.
+	Caller string `protobuf:"bytes,3,opt,name=caller,proto3" json:"caller,omitempty"`
+	// Absent if the token never expires.
+	ExpiresIn     *durationpb.Duration `protobuf:"bytes,4,opt,name=expires_in,json=expiresIn,proto3" json:"expires_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -305,6 +318,20 @@ func (x *ListSitesResponse) GetCanControl() bool {
 		return x.CanControl
 	}
 	return false
+}
+
+func (x *ListSitesResponse) GetCaller() string {
+	if x != nil {
+		return x.Caller
+	}
+	return ""
+}
+
+func (x *ListSitesResponse) GetExpiresIn() *durationpb.Duration {
+	if x != nil {
+		return x.ExpiresIn
+	}
+	return nil
 }
 
 // Member is one member of a site's Raft group.
@@ -1962,19 +1989,23 @@ var File_twinsync_v1_status_proto protoreflect.FileDescriptor
 
 const file_twinsync_v1_status_proto_rawDesc = "" +
 	"\n" +
-	"\x18twinsync/v1/status.proto\x12\vtwinsync.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17twinsync/v1/value.proto\"\xa0\x01\n" +
+	"\x18twinsync/v1/status.proto\x12\vtwinsync.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17twinsync/v1/value.proto\"\xb4\x01\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04urls\x18\x02 \x03(\tR\x04urls\x125\n" +
-	"\x06labels\x18\x03 \x03(\v2\x1d.twinsync.v1.Site.LabelsEntryR\x06labels\x1a9\n" +
+	"\x06labels\x18\x03 \x03(\v2\x1d.twinsync.v1.Site.LabelsEntryR\x06labels\x12\x12\n" +
+	"\x04role\x18\x04 \x01(\tR\x04role\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x12\n" +
-	"\x10ListSitesRequest\"]\n" +
+	"\x10ListSitesRequest\"\xaf\x01\n" +
 	"\x11ListSitesResponse\x12'\n" +
 	"\x05sites\x18\x01 \x03(\v2\x11.twinsync.v1.SiteR\x05sites\x12\x1f\n" +
 	"\vcan_control\x18\x02 \x01(\bR\n" +
-	"canControl\"6\n" +
+	"canControl\x12\x16\n" +
+	"\x06caller\x18\x03 \x01(\tR\x06caller\x128\n" +
+	"\n" +
+	"expires_in\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\texpiresIn\"6\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\alearner\x18\x02 \x01(\bR\alearner\"\xd5\x04\n" +
@@ -2199,44 +2230,45 @@ var file_twinsync_v1_status_proto_goTypes = []any{
 var file_twinsync_v1_status_proto_depIdxs = []int32{
 	22, // 0: twinsync.v1.Site.labels:type_name -> twinsync.v1.Site.LabelsEntry
 	2,  // 1: twinsync.v1.ListSitesResponse.sites:type_name -> twinsync.v1.Site
-	5,  // 2: twinsync.v1.ReplicaStatus.members:type_name -> twinsync.v1.Member
-	7,  // 3: twinsync.v1.ReplicaStatus.broken_paths:type_name -> twinsync.v1.BrokenPath
-	23, // 4: twinsync.v1.ReplicaStatus.clock_offset:type_name -> google.protobuf.Duration
-	23, // 5: twinsync.v1.Gateway.age:type_name -> google.protobuf.Duration
-	12, // 6: twinsync.v1.Gateway.forecast:type_name -> twinsync.v1.HistoryForecast
-	0,  // 7: twinsync.v1.Link.state:type_name -> twinsync.v1.LinkState
-	23, // 8: twinsync.v1.Link.exhausted_in:type_name -> google.protobuf.Duration
-	23, // 9: twinsync.v1.GatewayTotals.age:type_name -> google.protobuf.Duration
-	12, // 10: twinsync.v1.GatewayTotals.forecast:type_name -> twinsync.v1.HistoryForecast
-	23, // 11: twinsync.v1.HistoryForecast.complete_in:type_name -> google.protobuf.Duration
-	23, // 12: twinsync.v1.HistoryForecast.loss_in:type_name -> google.protobuf.Duration
-	24, // 13: twinsync.v1.Refusal.time:type_name -> google.protobuf.Timestamp
-	25, // 14: twinsync.v1.LaneCounts.priority:type_name -> twinsync.v1.Priority
-	23, // 15: twinsync.v1.ModelStatus.age:type_name -> google.protobuf.Duration
-	1,  // 16: twinsync.v1.ModelStatus.training_state:type_name -> twinsync.v1.TrainingState
-	6,  // 17: twinsync.v1.SiteStatus.replica:type_name -> twinsync.v1.ReplicaStatus
-	24, // 18: twinsync.v1.SiteStatus.time:type_name -> google.protobuf.Timestamp
-	8,  // 19: twinsync.v1.SiteStatus.counters:type_name -> twinsync.v1.Counters
-	14, // 20: twinsync.v1.SiteStatus.lanes:type_name -> twinsync.v1.LaneCounts
-	9,  // 21: twinsync.v1.SiteStatus.gateways:type_name -> twinsync.v1.Gateway
-	13, // 22: twinsync.v1.SiteStatus.refusals:type_name -> twinsync.v1.Refusal
-	24, // 23: twinsync.v1.SiteStatus.history_horizon:type_name -> google.protobuf.Timestamp
-	15, // 24: twinsync.v1.SiteStatus.models:type_name -> twinsync.v1.ModelStatus
-	11, // 25: twinsync.v1.SiteStatus.gateway_totals:type_name -> twinsync.v1.GatewayTotals
-	10, // 26: twinsync.v1.SiteStatus.links:type_name -> twinsync.v1.Link
-	16, // 27: twinsync.v1.GetStatusResponse.sites:type_name -> twinsync.v1.SiteStatus
-	26, // 28: twinsync.v1.GetStatusResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	23, // 29: twinsync.v1.DeviceOverview.high_lag:type_name -> google.protobuf.Duration
-	23, // 30: twinsync.v1.DeviceOverview.fresh_for:type_name -> google.protobuf.Duration
-	23, // 31: twinsync.v1.DeviceOverview.high_fresh_for:type_name -> google.protobuf.Duration
-	23, // 32: twinsync.v1.DeviceOverview.max_age:type_name -> google.protobuf.Duration
-	19, // 33: twinsync.v1.GetOverviewResponse.devices:type_name -> twinsync.v1.DeviceOverview
-	26, // 34: twinsync.v1.GetOverviewResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	23, // 2: twinsync.v1.ListSitesResponse.expires_in:type_name -> google.protobuf.Duration
+	5,  // 3: twinsync.v1.ReplicaStatus.members:type_name -> twinsync.v1.Member
+	7,  // 4: twinsync.v1.ReplicaStatus.broken_paths:type_name -> twinsync.v1.BrokenPath
+	23, // 5: twinsync.v1.ReplicaStatus.clock_offset:type_name -> google.protobuf.Duration
+	23, // 6: twinsync.v1.Gateway.age:type_name -> google.protobuf.Duration
+	12, // 7: twinsync.v1.Gateway.forecast:type_name -> twinsync.v1.HistoryForecast
+	0,  // 8: twinsync.v1.Link.state:type_name -> twinsync.v1.LinkState
+	23, // 9: twinsync.v1.Link.exhausted_in:type_name -> google.protobuf.Duration
+	23, // 10: twinsync.v1.GatewayTotals.age:type_name -> google.protobuf.Duration
+	12, // 11: twinsync.v1.GatewayTotals.forecast:type_name -> twinsync.v1.HistoryForecast
+	23, // 12: twinsync.v1.HistoryForecast.complete_in:type_name -> google.protobuf.Duration
+	23, // 13: twinsync.v1.HistoryForecast.loss_in:type_name -> google.protobuf.Duration
+	24, // 14: twinsync.v1.Refusal.time:type_name -> google.protobuf.Timestamp
+	25, // 15: twinsync.v1.LaneCounts.priority:type_name -> twinsync.v1.Priority
+	23, // 16: twinsync.v1.ModelStatus.age:type_name -> google.protobuf.Duration
+	1,  // 17: twinsync.v1.ModelStatus.training_state:type_name -> twinsync.v1.TrainingState
+	6,  // 18: twinsync.v1.SiteStatus.replica:type_name -> twinsync.v1.ReplicaStatus
+	24, // 19: twinsync.v1.SiteStatus.time:type_name -> google.protobuf.Timestamp
+	8,  // 20: twinsync.v1.SiteStatus.counters:type_name -> twinsync.v1.Counters
+	14, // 21: twinsync.v1.SiteStatus.lanes:type_name -> twinsync.v1.LaneCounts
+	9,  // 22: twinsync.v1.SiteStatus.gateways:type_name -> twinsync.v1.Gateway
+	13, // 23: twinsync.v1.SiteStatus.refusals:type_name -> twinsync.v1.Refusal
+	24, // 24: twinsync.v1.SiteStatus.history_horizon:type_name -> google.protobuf.Timestamp
+	15, // 25: twinsync.v1.SiteStatus.models:type_name -> twinsync.v1.ModelStatus
+	11, // 26: twinsync.v1.SiteStatus.gateway_totals:type_name -> twinsync.v1.GatewayTotals
+	10, // 27: twinsync.v1.SiteStatus.links:type_name -> twinsync.v1.Link
+	16, // 28: twinsync.v1.GetStatusResponse.sites:type_name -> twinsync.v1.SiteStatus
+	26, // 29: twinsync.v1.GetStatusResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	23, // 30: twinsync.v1.DeviceOverview.high_lag:type_name -> google.protobuf.Duration
+	23, // 31: twinsync.v1.DeviceOverview.fresh_for:type_name -> google.protobuf.Duration
+	23, // 32: twinsync.v1.DeviceOverview.high_fresh_for:type_name -> google.protobuf.Duration
+	23, // 33: twinsync.v1.DeviceOverview.max_age:type_name -> google.protobuf.Duration
+	19, // 34: twinsync.v1.GetOverviewResponse.devices:type_name -> twinsync.v1.DeviceOverview
+	26, // 35: twinsync.v1.GetOverviewResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_twinsync_v1_status_proto_init() }

@@ -58,7 +58,7 @@ var (
 )
 
 // checkNode checks that node, the value of the field at path, fits the type expected.
-// It rewrites durations in the form that the library reads, which has no days.
+// It rewrites durations in the form that the library reads, which has no days, and dates as times.
 func checkNode(node *yaml.Node, expected reflect.Type, path string) error {
 	switch kind := expected.Kind(); {
 	case node.Kind == yaml.DocumentNode:
@@ -66,10 +66,20 @@ func checkNode(node *yaml.Node, expected reflect.Type, path string) error {
 	case node.Kind == yaml.AliasNode:
 		// The configuration types are not recursive, so this ends also for an anchor that contains itself.
 		return checkNode(node.Alias, expected, path)
-	case strings.HasPrefix(path, "tokens[") && strings.HasSuffix(path, "].sites") && isEmptyList(node):
+	case (strings.HasPrefix(path, "tokens[") || strings.HasPrefix(path, "oidc.groups[")) &&
+		strings.HasSuffix(path, "].sites") && isEmptyList(node):
 		// Decoded, it would equal an absent scope, so deleting a token's last site would grant all.
-		return fmt.Errorf("line %d: %s is empty; delete the token to end its access, or the key to grant every site",
-			node.Line, path)
+		kind, _, _ := strings.Cut(strings.TrimPrefix(path, "oidc."), "s[")
+		return fmt.Errorf("line %d: %s is empty; delete the %s to end its access, or the key to grant every site",
+			node.Line, path, kind)
+	case expected == reflect.TypeFor[time.Time]():
+		if _, err := time.Parse(time.DateOnly, node.Value); err == nil {
+			node.Value += "T00:00:00Z"
+		} else if _, err := time.Parse(time.RFC3339, node.Value); err != nil {
+			return fmt.Errorf("line %d: %s is %q; expected a date such as 2027-06-30, or an RFC 3339 time", node.Line,
+				path, node.Value)
+		}
+		return nil
 	case node.ShortTag() == "!!null" || reflect.PointerTo(expected).Implements(unmarshalerType):
 		return nil
 	case kind == reflect.Pointer:

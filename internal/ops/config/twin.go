@@ -2,12 +2,8 @@ package config
 
 import (
 	"cmp"
-	"crypto/rand"
-	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"twinsync.example/twinsync/internal/schema/alarmrule"
@@ -38,9 +34,11 @@ type Twin struct {
 	Credential    string `yaml:"credential"`
 	DataDirectory string `yaml:"data_dir"`
 	// Listen holds the local addresses. An empty one is the node's address in Topology.
-	Listen   Listen   `yaml:"listen,omitempty"`
-	Topology Topology `yaml:"topology"`
-	Tokens   []Token  `yaml:"tokens"`
+	Listen         Listen        `yaml:"listen,omitempty"`
+	Topology       Topology      `yaml:"topology"`
+	Tokens         []Token       `yaml:"tokens"`
+	OIDC           *OIDC         `yaml:"oidc,omitempty"`
+	AuditRetention time.Duration `yaml:"audit_retention,omitempty"`
 	// Revoked holds the serial numbers of revoked credentials, and the hashes of revoked tokens.
 	Revoked []string `yaml:"revoked,omitempty"`
 	// Planned holds each site's gateways and devices.
@@ -75,56 +73,6 @@ type Listen struct {
 	API  string `yaml:"api,omitempty"`
 }
 
-// Role is what an API token permits. Each role includes those before it.
-type Role string
-
-// The roles of API tokens.
-const (
-	RoleRead    Role = "read"
-	RoleControl Role = "control"
-	RoleAdmin   Role = "admin"
-)
-
-var roles = []Role{RoleRead, RoleControl, RoleAdmin}
-
-// Includes reports whether r permits everything that required permits.
-func (r Role) Includes(required Role) bool {
-	return slices.Contains(roles, required) && slices.Index(roles, r) >= slices.Index(roles, required)
-}
-
-// Token describes an API token without its secret.
-type Token struct {
-	Name string `yaml:"name"`
-	// SHA256 is HashSecret of the secret.
-	SHA256 string `yaml:"sha256"`
-	Role   Role   `yaml:"role"`
-	// Sites limits the token to these sites; none means all. A file cannot state an empty list.
-	Sites []string `yaml:"sites,omitempty,flow"`
-}
-
-// NewToken returns a token and its random secret.
-func NewToken(name string, role Role, sites []string) (Token, string) {
-	secret := rand.Text()
-	return Token{Name: name, SHA256: HashSecret(secret), Role: role, Sites: sites}, secret
-}
-
-// HashSecret returns the hexadecimal SHA-256 of a token's secret.
-func HashSecret(secret string) string {
-	digest := sha256.Sum256([]byte(secret))
-	return hex.EncodeToString(digest[:])
-}
-
-// Validate checks the role and the form of the hash.
-func (t *Token) Validate() error {
-	if !slices.Contains(roles, t.Role) {
-		return fmt.Errorf("token %q: role %q is not read, control or admin", t.Name, t.Role)
-	}
-	if digest, err := hex.DecodeString(t.SHA256); err != nil || len(digest) != sha256.Size {
-		return fmt.Errorf("token %q: sha256 must be 64 hexadecimal digits", t.Name)
-	}
-	return nil
-}
-
 // Complete implements File.
 func (c *Twin) Complete(directory string) error {
 	problems := []error{
@@ -155,8 +103,5 @@ func (c *Twin) Complete(directory string) error {
 	for site, rules := range c.AlarmRules {
 		problems = append(problems, ValidateAlarmRules(site, rules))
 	}
-	for _, token := range c.Tokens {
-		problems = append(problems, token.Validate())
-	}
-	return errors.Join(problems...)
+	return errors.Join(append(problems, c.completeAccounts(directory))...)
 }

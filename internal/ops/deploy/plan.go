@@ -34,6 +34,8 @@ type Plan struct {
 	Twins          []Twin           `yaml:"twins"`
 	Sites          []Site           `yaml:"sites"`
 	Tokens         []Token          `yaml:"tokens"`
+	OIDC           *config.OIDC     `yaml:"oidc,omitempty"`
+	AuditRetention time.Duration    `yaml:"audit_retention,omitempty"`
 	Retention      time.Duration    `yaml:"retention,omitempty"`
 	AlarmRetention time.Duration    `yaml:"alarm_retention,omitempty"`
 	LagLimits      config.LagLimits `yaml:"lag_limits,omitempty"`
@@ -121,9 +123,10 @@ type DeviceGroup struct {
 
 // Token is an API token whose secret Apply generates.
 type Token struct {
-	Name  string      `yaml:"name"`
-	Role  config.Role `yaml:"role"`
-	Sites []string    `yaml:"sites,omitempty,flow"`
+	Name    string      `yaml:"name"`
+	Role    config.Role `yaml:"role"`
+	Sites   []string    `yaml:"sites,omitempty,flow"`
+	Expires time.Time   `yaml:"expires,omitempty"`
 }
 
 // nameSet checks the names that become paths in one directory.
@@ -183,16 +186,22 @@ func (p *Plan) Complete(directory string) error {
 		}
 	}
 	for _, token := range p.Tokens {
-		problems = append(problems, tokenNames.add("token", token.Name))
-		for _, name := range token.Sites {
-			if !slices.ContainsFunc(p.Sites, func(site Site) bool { return site.Name == name }) {
-				problems = append(problems,
-					fmt.Errorf("token %q: sites lists %q, which is not in the plan", token.Name, name))
-			}
-		}
+		problems = append(problems, tokenNames.add("token", token.Name), p.checkScope("token", token.Name, token.Sites))
+	}
+	for _, group := range cmp.Or(p.OIDC, &config.OIDC{}).Groups {
+		problems = append(problems, p.checkScope("oidc: group", group.Name, group.Sites))
 	}
 	return errors.Join(append(problems, p.checkTwinPorts(), p.checkZones(),
 		config.ValidateAlertmanagers(p.Alertmanagers))...)
+}
+
+func (p *Plan) checkScope(kind, name string, sites []string) error {
+	for _, scoped := range sites {
+		if !slices.ContainsFunc(p.Sites, func(site Site) bool { return site.Name == scoped }) {
+			return fmt.Errorf("%s %q: sites lists %q, which is not in the plan", kind, name, scoped)
+		}
+	}
+	return nil
 }
 
 // checkTwinPorts fails if two twins would listen on one TCP or UDP port of one host.

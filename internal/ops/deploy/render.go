@@ -9,6 +9,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"twinsync.example/twinsync/internal/edge/source"
 	"twinsync.example/twinsync/internal/ops/config"
@@ -103,6 +104,8 @@ func (r *renderer) render(plan *Plan) error {
 		AlarmRules:     listAlarmRules(plan),
 		Alertmanagers:  plan.Alertmanagers,
 		Tokens:         tokens,
+		OIDC:           plan.OIDC,
+		AuditRetention: plan.AuditRetention,
 		Revoked:        r.next.Revoked,
 		Retention:      plan.Retention,
 		AlarmRetention: plan.AlarmRetention,
@@ -224,6 +227,9 @@ func (r *renderer) issueTokens(plan *Plan) []config.Token {
 			token.SHA256 = hash
 		} else {
 			r.files[file] = []byte(secret + "\n")
+		}
+		if token.Expires = planned.Expires; !token.Expires.IsZero() && token.Expires.Before(time.Now()) {
+			r.warnings = append(r.warnings, fmt.Sprintf("token %q has expired", token.Name))
 		}
 		r.next.TokenHashes[file] = token.SHA256
 		tokens = append(tokens, token)

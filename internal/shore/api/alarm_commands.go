@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/protocol/failover"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/alarmrule"
@@ -21,7 +22,7 @@ import (
 const maxAlarmWarningCount = 100
 
 func newAlarmCommand(ctx context.Context, command alarm.Command, comment string) twin.Command {
-	command.Author = alarm.Author{Token: getCaller(ctx).token.Name, Comment: comment}
+	command.Author = alarm.Author{Token: getCaller(ctx).principal.Name, Comment: comment}
 	return twin.Command{Operation: twin.ChangeAlarms, Alarm: command}
 }
 
@@ -114,6 +115,14 @@ func (s *Server) RemoveAlarmRules(
 	}.run(ctx, s)
 }
 
+// getActionRole leaves to an operator the actions that end by themselves.
+func getActionRole(action apiv1.AlarmAction) config.Role {
+	if action == apiv1.AlarmAction_ALARM_ACTION_SUPPRESS || action == apiv1.AlarmAction_ALARM_ACTION_UNSUPPRESS {
+		return config.RoleControl
+	}
+	return config.RoleOperator
+}
+
 // UpdateAlarms implements TwinService.
 func (s *Server) UpdateAlarms(
 	ctx context.Context, request *apiv1.UpdateAlarmsRequest,
@@ -132,7 +141,7 @@ func (s *Server) UpdateAlarms(
 	}
 	return commandCall[apiv1.UpdateAlarmsRequest, apiv1.UpdateAlarmsResponse]{
 		request: request, method: failover.Stub.UpdateAlarms, requestID: &request.RequestId, patterns: request.Streams,
-		command: newAlarmCommand(ctx, command, request.Comment),
+		command: newAlarmCommand(ctx, command, request.Comment), role: getActionRole(request.Action),
 		prepare: func(local *localSite, proposed *twin.Command) error {
 			patterns, _ := pattern.ParseList(request.Streams) // findTargets has accepted them.
 			command.Streams = formatPatterns(s.resolveLabels(

@@ -2,10 +2,7 @@ package api
 
 import (
 	"context"
-	"crypto/subtle"
 	"net/http"
-	"slices"
-	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -13,9 +10,8 @@ import (
 	publicapi "twinsync.example/twinsync/api"
 	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/ops/config"
-	"twinsync.example/twinsync/internal/ops/pki"
+	"twinsync.example/twinsync/internal/shore/account"
 	"twinsync.example/twinsync/internal/shore/api/admission"
-	"twinsync.example/twinsync/internal/shore/api/apierror"
 )
 
 // forwardedHeader marks a request from another node, which is never forwarded again. Any client can
@@ -26,7 +22,10 @@ var errorWriter = connect.NewErrorWriter()
 
 // caller describes an authenticated request.
 type caller struct {
-	token *config.Token
+	server    *Server
+	principal *account.Principal
+	// address is the client's, and path that of its URL.
+	address, path string
 	// authorization is the request's header, for forwarding.
 	authorization string
 	// sites, if not empty, holds the only sites that the request concerns, sorted.
@@ -48,76 +47,47 @@ func getCaller(ctx context.Context) *caller { return ctx.Value(callerKey{}).(*ca
 
 func (c *caller) getElapsed() time.Duration { return clock.Now() - c.receivedAt }
 
-func (c *caller) mayAccess(site string) bool {
-	return len(c.token.Sites) == 0 || slices.Contains(c.token.Sites, site)
-}
+func (c *caller) mayAccess(site string) bool { return c.principal.GetRole(site) != "" }
 
+// checkRole fails unless the caller has role at some site.
 func (c *caller) checkRole(role config.Role) error {
-	if !c.token.Role.Includes(role) {
-		return apierror.New(connect.CodePermissionDenied, "token %q has the role %s; the request needs %s",
-			c.token.Name, c.token.Role, role)
+	if highest := c.principal.GetHighestRole(); !highest.Includes(role) {
+		return c.newDenial("has the role %s; the request needs %s", highest, role)
 	}
 	return nil
 }
 
-// SetTokens replaces the accepted tokens. Open streams of a changed token end at their next message.
-func (s *Server) SetTokens(tokens []config.Token) {
-	tokens = slices.Clone(tokens)
-	for index := range tokens {
-		tokens[index].SHA256 = strings.ToLower(tokens[index].SHA256)
+// checkSiteRole follows mayAccess.
+func (c *caller) checkSiteRole(role config.Role, site string) error {
+	if actual := c.principal.GetRole(site); !actual.Includes(role) {
+		return c.newDenial("has the role %s at site %q; the request needs %s", actual, site, role)
 	}
-	s.tokens.Store(&tokens)
+	return nil
 }
 
-// findToken compares every token's hash in constant time.
-func (s *Server) findToken(authorization string) (*config.Token, error) {
-	scheme, secret, _ := strings.Cut(authorization, " ")
-	secret = strings.TrimSpace(secret)
-	if !strings.EqualFold(scheme, "Bearer") || secret == "" {
-		return nil, apierror.New(connect.CodeUnauthenticated, `the request has no header "Authorization: Bearer TOKEN"`)
+// checkUnscopedRole guards what concerns every site.
+func (c *caller) checkUnscopedRole(role config.Role) error {
+	if !c.principal.GetUnscopedRole().Includes(role) {
+		return c.newDenial("lacks the role %s without a site scope, which this request needs", role)
 	}
-	if s.authority != nil && strings.HasPrefix(secret, pki.BearerPrefix) {
-		if err := pki.VerifyBearer(s.authority, secret, time.Now()); err != nil {
-			return nil, connect.NewError(connect.CodeUnauthenticated, err)
-		}
-		return &authorityToken, nil
-	}
-	hash := []byte(config.HashSecret(secret))
-	if s.awaitsTokens != nil && s.awaitsTokens(string(hash)) {
-		return nil, apierror.New(connect.CodeUnavailable, "this twin has started, and is getting the plan's revision")
-	}
-	tokens := *s.tokens.Load()
-	match := -1
-	for index := range tokens {
-		match = subtle.ConstantTimeSelect(subtle.ConstantTimeCompare(hash, []byte(tokens[index].SHA256)), index, match)
-	}
-	if match < 0 {
-		return nil, apierror.New(connect.CodeUnauthenticated, "the bearer token is not valid")
-	}
-	return &tokens[match], nil
-}
-
-// recheckToken fails if the token of an open stream has been removed or its sites have changed.
-func (s *Server) recheckToken(c *caller) error {
-	token, err := s.findToken(c.authorization)
-	if err == nil && !slices.Equal(token.Sites, c.token.Sites) {
-		return apierror.New(connect.CodeUnavailable, "the sites of token %q changed", token.Name)
-	}
-	return err
+	return nil
 }
 
 // RequireRole returns a handler that passes on only requests whose bearer token includes role.
 func (s *Server) RequireRole(role config.Role, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		c := &caller{
+			server: s, address: r.RemoteAddr, path: r.URL.Path,
 			authorization: r.Header.Get("Authorization"),
 			sites:         parseSiteHeader(r.Header.Get(publicapi.SiteHeader)),
 			isForwarded:   r.Header.Get(forwardedHeader) != "",
 			receivedAt:    clock.Now(),
 		}
 		var err error
-		c.token, err = s.findToken(c.authorization)
-		if err == nil {
+		c.principal, err = s.authenticate(c.authorization)
+		if connect.CodeOf(err) == connect.CodeUnauthenticated {
+			err = c.recordRefusal(err)
+		} else if err == nil {
 			s.anonymous.Remove(admission.GetConnection(r.Context()))
 			err = c.checkRole(role)
 		}
@@ -125,12 +95,11 @@ func (s *Server) RequireRole(role config.Role, next http.Handler) http.Handler {
 			c.isUnverified, err = parseUnverifiedHeader(r.Header)
 		}
 		if err != nil {
-			s.metrics.refusedRequests.Inc()
 			_ = errorWriter.Write(w, r, err) // It fails only if the client is gone.
 			return
 		}
 		var ctx context.Context
-		ctx, c.admission = s.admission.StartRequest(r.Context(), c.token.Name, w)
+		ctx, c.admission = s.admission.StartRequest(r.Context(), c.principal.Name, w)
 		defer c.admission.Finish()
 		r = r.WithContext(context.WithValue(ctx, callerKey{}, c))
 		if err := c.chargeBody(r); err != nil {
@@ -141,14 +110,13 @@ func (s *Server) RequireRole(role config.Role, next http.Handler) http.Handler {
 	})
 }
 
-// requireAllSites guards node-wide data from a token with a site scope. It follows RequireRole.
-func requireAllSites(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if len(getCaller(r.Context()).token.Sites) > 0 {
-			http.Error(w,
-				"this endpoint covers every site, so it needs a token without a site scope", http.StatusForbidden)
+// requireUnscopedRole is RequireRole for node-wide data.
+func (s *Server) requireUnscopedRole(role config.Role, next http.Handler) http.Handler {
+	return s.RequireRole(role, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := getCaller(r.Context()).checkUnscopedRole(role); err != nil {
+			_ = errorWriter.Write(w, r, err) // It fails only if the client is gone.
 			return
 		}
 		next.ServeHTTP(w, r)
-	})
+	}))
 }

@@ -37,6 +37,8 @@ type commandCall[Request, Response any] struct {
 	// requestID points into request.
 	requestID *string
 	patterns  []string
+	// role defaults to config.RoleControl.
+	role config.Role
 	// command holds the operation and its arguments other than streams.
 	command twin.Command
 	// prepare, if set, can refuse the command on the node that would propose it, after a barrier. It also deletes
@@ -48,17 +50,21 @@ type commandCall[Request, Response any] struct {
 
 // run authorizes the command and runs it on its site.
 func (c commandCall[Request, Response]) run(ctx context.Context, s *Server) (*Response, error) {
-	if err := getCaller(ctx).checkRole(config.RoleControl); err != nil {
+	role := cmp.Or(c.role, config.RoleControl)
+	if err := getCaller(ctx).checkRole(role); err != nil {
 		return nil, err
 	}
 	t, err := s.findSingleTarget(ctx, c.patterns)
+	if err == nil {
+		err = getCaller(ctx).checkSiteRole(role, t.Site)
+	}
 	if err != nil {
 		return nil, err
 	}
 	// With an ID, forwarding the request to two nodes cannot apply it twice.
 	*c.requestID = cmp.Or(*c.requestID, rand.Text())
 	command := c.command
-	command.Issuer, command.RequestID = getCaller(ctx).token.Name, *c.requestID
+	command.Issuer, command.RequestID = getCaller(ctx).principal.Name, *c.requestID
 	arguments := fmt.Sprint(command.Operation, command.Threshold, command.Bound, command.Duration)
 	if command.Operation == twin.ChangeAlarms {
 		arguments = string(command.Alarm.Append(nil))
@@ -67,7 +73,12 @@ func (c commandCall[Request, Response]) run(ctx context.Context, s *Server) (*Re
 	return siteCall[Request, Response]{
 		request: c.request, method: c.method, kind: controlCall,
 		answer: func(ctx context.Context, local *localSite, t *selection.Target) (*Response, error) {
-			result, err := local.execute(ctx, t, &command, c.prepare)
+			var recorded *change
+			result, err := local.execute(ctx, t, &command, c.prepare, func() (err error) {
+				recorded, err = getCaller(ctx).recordChange(t.Site, command.RequestID, describeRequest(c.request))
+				return err
+			})
+			recorded.recordResult(err)
 			s.logCommand(ctx, t.Site, c.patterns, &command, err)
 			if err != nil {
 				return nil, err
@@ -100,9 +111,11 @@ func (s *Server) logCommand(ctx context.Context, site string, patterns []string,
 	logger.Info("command applied")
 }
 
-// execute fills command.Streams from t, and returns once the command is applied.
+// execute fills command.Streams from t, and returns once the command is applied. It proposes the command only
+// after recordChange has succeeded.
 func (s *localSite) execute(
 	ctx context.Context, t *selection.Target, command *twin.Command, prepare func(*localSite, *twin.Command) error,
+	recordChange func() error,
 ) (twin.Result, error) {
 	err := s.WaitForQuorum(ctx)
 	if err == nil && prepare != nil {
@@ -142,6 +155,9 @@ func (s *localSite) execute(
 	defer release()
 	if err := s.Twin.CheckResultQuota(command); err != nil {
 		return twin.Result{}, connect.NewError(connect.CodeResourceExhausted, err)
+	}
+	if err := recordChange(); err != nil {
+		return twin.Result{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()

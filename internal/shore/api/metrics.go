@@ -18,7 +18,7 @@ import (
 type metrics struct {
 	registry                      *prometheus.Registry
 	requestDuration               *prometheus.HistogramVec
-	openStreams                   *prometheus.GaugeVec
+	openStreams, tokenExpiry      *prometheus.GaugeVec
 	certificateExpiry             prometheus.Gauge
 	refusedRequests, missedRanges prometheus.Counter
 }
@@ -41,6 +41,9 @@ func newMetrics(s *Server) *metrics {
 		}, []string{"method", "code"}),
 		openStreams: factory.NewGaugeVec(prometheus.GaugeOpts{Name: "open_streams", Help: "Open streaming calls."},
 			[]string{"method"}),
+		tokenExpiry: factory.NewGaugeVec(prometheus.GaugeOpts{
+			Name: "token_expiry_timestamp_seconds", Help: "When a token expires, or +Inf.",
+		}, []string{"token"}),
 		certificateExpiry: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "certificate_expiry_timestamp_seconds", Help: "When the API's certificate expires.",
 		}),

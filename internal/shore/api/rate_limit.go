@@ -16,18 +16,18 @@ const maxRequestRate = 50_000
 
 // newRateLimiter returns an interceptor that enforces maxRequestRate. It follows RequireRole.
 func newRateLimiter() connect.UnaryInterceptorFunc {
-	var limiterByHash sync.Map
+	var limiterByName sync.Map
 	return func(next connect.UnaryFunc) connect.UnaryFunc {
 		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-			token := getCaller(ctx).token
-			limiter, found := limiterByHash.Load(token.SHA256)
+			principal := getCaller(ctx).principal
+			limiter, found := limiterByName.Load(principal.Name)
 			if !found {
-				limiter, _ = limiterByHash.LoadOrStore(token.SHA256, rate.NewLimiter(maxRequestRate, maxRequestRate))
+				limiter, _ = limiterByName.LoadOrStore(principal.Name, rate.NewLimiter(maxRequestRate, maxRequestRate))
 			}
 			if !limiter.(*rate.Limiter).Allow() {
 				return nil, apierror.New(connect.CodeResourceExhausted,
-					"token %q has exceeded %d requests a second on this node; read several streams per request, "+
-						"or subscribe", token.Name, maxRequestRate)
+					"%v has exceeded %d requests a second on this node; read several streams per request, "+
+						"or subscribe", principal, maxRequestRate)
 			}
 			return next(ctx, request)
 		}

@@ -69,15 +69,12 @@ func serveStream[Message any](
 
 	c := getCaller(ctx)
 	var mutex sync.Mutex
-	var checkedTokens any
+	var guard streamGuard
 	err = serve(ctx, func(message *Message) error {
 		mutex.Lock()
 		defer mutex.Unlock()
-		if tokens := s.tokens.Load(); tokens != checkedTokens {
-			if err := s.recheckToken(c); err != nil {
-				return err
-			}
-			checkedTokens = tokens
+		if err := guard.check(c); err != nil {
+			return err
 		}
 		if limits == s.subscriptions {
 			if err := c.admission.AcquireFeedSlot(ctx); err != nil {
@@ -89,7 +86,7 @@ func serveStream[Message any](
 		return stream.Send(message)
 	})
 	if errors.Is(err, os.ErrDeadlineExceeded) {
-		s.logger.Warn("disconnected a client that stopped reading", "token", c.token.Name,
+		s.logger.Warn("disconnected a client that stopped reading", "token", c.principal.Name,
 			"address", stream.Conn().Peer().Addr, "timeout", limits.sendTimeout)
 	}
 	if err != nil && s.lifetime.Err() != nil {
@@ -249,7 +246,7 @@ func (r *relay[Request, Message]) followSite(
 		if t.HasOtherSites && ctx.Err() == nil && !r.server.isPlanned(t.Site) {
 			return r.sendRemoval(t.Site, send)
 		}
-		if !t.HasOtherSites || !failover.IsUnavailable(err) || r.server.recheckToken(c) != nil {
+		if !t.HasOtherSites || !failover.IsUnavailable(err) || new(streamGuard).check(c) != nil {
 			return err
 		}
 		if !isOutageReported {

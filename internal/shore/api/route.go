@@ -87,7 +87,7 @@ func (s *Server) splitBySite(ctx context.Context, texts []string) ([]*selection.
 // matchSites returns the sites within the caller's scope that match glob: at least one.
 func matchSites(c *caller, placements []Placement, glob pattern.Glob) ([]Placement, error) {
 	if glob.IsLiteral() && !c.mayAccess(string(glob)) {
-		return nil, apierror.New(connect.CodePermissionDenied, "token %q has no access to site %q", c.token.Name, glob)
+		return nil, c.newDenial("has no access to site %q", glob)
 	}
 	if glob.IsLiteral() {
 		placements = findPlacement(placements, string(glob))

@@ -88,7 +88,7 @@ func TestRemovedTokenEndsItsStreams(t *testing.T) {
 	stream, err := stub.Subscribe(ctx, &apiv1.SubscribeRequest{Streams: []string{"*/*/*"}})
 	expect.NoError(t, err)
 	expect.Equal(t, "first Receive", stream.Receive(), true)
-	node.Server.SetTokens(apitest.ListTokens()[1:])
+	node.Server.SetAccounts(apitest.ListTokens()[1:], nil)
 	apitest.ExpectError(t, receiveError(stream, nil), connect.CodeUnauthenticated, "not valid")
 }
 

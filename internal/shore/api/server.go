@@ -33,12 +33,14 @@ import (
 	"twinsync.example/twinsync/internal/shore/api/apierror"
 	"twinsync.example/twinsync/internal/shore/api/jsoncodec"
 	"twinsync.example/twinsync/internal/shore/api/prometheus"
+	"twinsync.example/twinsync/internal/shore/audit"
 )
 
 // Limits on requests. docs/api.md lists them with those of the single methods.
 const (
 	maxRequestSize          = 1 << 20
 	maxAnonymousRequestSize = 4 << 10
+	maxSignInRequestSize    = 16 << 10
 	maxHeaderSize           = 64 << 10
 	readTimeout             = 30 * time.Second
 	// shutdownTimeout is the time that requests in progress get to finish.
@@ -57,13 +59,18 @@ const (
 type Options struct {
 	Backend Backend
 	Tokens  []config.Token
-	Labels  label.Index
+	// OIDC is optional, and needs Credential.
+	OIDC *config.OIDC
+	// Audit defaults to a log in memory. CopyAuditLogs, if set, completes it, and says why events can still be missing.
+	Audit         *audit.Log
+	CopyAuditLogs func(context.Context) []string
+	Labels        label.Index
 	// AwaitsTokens, if set, reports that the node is about to get newer tokens, and cannot judge the one with hash.
 	AwaitsTokens func(hash string) bool
 	// Rollouts, if set, is served too.
 	Rollouts twinsyncv1connect.RolloutServiceHandler
-	// Authority, if set, makes what it has signed a token with the admin role.
-	Authority pki.Verifier
+	// Credential, if set, signs sessions, and makes what its authority has signed a token with the admin role.
+	Credential *pki.Credential
 	// MemoryBytes is the budget of all requests. It defaults to config.DefaultAPIMemoryMiB.
 	MemoryBytes int64
 	// AnonymousConnectionLimit defaults to maxAnonymousConnectionCount.
@@ -81,9 +88,11 @@ type Server struct {
 	backend       Backend
 	toleratesStop func() bool
 	awaitsTokens  func(hash string) bool
-	authority     pki.Verifier
+	credential    *pki.Credential
+	audit         *audit.Log
+	copyAuditLogs func(context.Context) []string
 	logger        *slog.Logger
-	tokens        atomic.Pointer[[]config.Token]
+	accounts      atomic.Pointer[accounts]
 	labels        atomic.Pointer[label.Index]
 	mux           *http.ServeMux
 	http          *http.Server
@@ -111,7 +120,9 @@ func New(options Options) *Server {
 		backend:        options.Backend,
 		toleratesStop:  options.ToleratesStop,
 		awaitsTokens:   options.AwaitsTokens,
-		authority:      options.Authority,
+		credential:     options.Credential,
+		audit:          cmp.Or(options.Audit, audit.NewMemoryLog()),
+		copyAuditLogs:  options.CopyAuditLogs,
 		logger:         cmp.Or(options.Logger, slog.Default()),
 		mux:            http.NewServeMux(),
 		subscriptions:  newStreamLimits("subscriptions", maxSubscriptionCount, sendTimeout),
@@ -122,7 +133,7 @@ func New(options Options) *Server {
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	s.anonymous.Limit = cmp.Or(options.AnonymousConnectionLimit, maxAnonymousConnectionCount)
 	s.metrics = newMetrics(s)
-	s.SetTokens(options.Tokens)
+	s.SetAccounts(options.Tokens, options.OIDC)
 	s.SetLabels(options.Labels)
 	s.transport.Store(&forwardTransport{Transport: failover.NewTransport(nil)})
 	s.addRoutes(options.Fallback, options.Rollouts)
@@ -169,18 +180,20 @@ func (s *Server) addRoutes(fallback http.Handler, rollouts twinsyncv1connect.Rol
 	s.mux.Handle(grpcreflect.NewHandlerV1(reflector, options))
 	s.mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, options))
 	s.mux.Handle(grpchealth.NewHandler(healthChecker{s}, options))
+	path, handler = twinsyncv1connect.NewSignInServiceHandler(signInService{s, make(chan struct{}, maxSignInCount)},
+		options, connect.WithReadMaxBytes(maxSignInRequestSize))
+	s.mux.Handle(path, allowAnyOrigin(handler))
 	s.mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	s.mux.HandleFunc("GET /readyz", newCheckHandler(s.isReady, "stop no twin now: a replica is down, has no quorum "+
 		"or is catching up, a path between twins is broken, or a gateway reaches only one twin or is stalled"))
 	s.mux.HandleFunc("GET /servingz", newCheckHandler(s.isServing,
 		"a replica on this node has no quorum or is catching up"))
 	s.mux.Handle("GET /metrics",
-		s.RequireRole(config.RoleRead,
-			requireAllSites(promhttp.HandlerFor(s.metrics.registry, promhttp.HandlerOpts{}))))
+		s.requireUnscopedRole(config.RoleRead, promhttp.HandlerFor(s.metrics.registry, promhttp.HandlerOpts{})))
 	for name, handler := range map[string]http.HandlerFunc{
 		"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace,
 	} {
-		s.mux.Handle("GET /debug/pprof/"+name, s.RequireRole(config.RoleAdmin, requireAllSites(handler)))
+		s.mux.Handle("GET /debug/pprof/"+name, s.requireUnscopedRole(config.RoleAdmin, handler))
 	}
 	if fallback != nil {
 		s.mux.Handle("/", fallback)

@@ -2,6 +2,9 @@ package api
 
 import (
 	"context"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/internal/ops/config"
@@ -11,11 +14,18 @@ import (
 
 // ListSites implements TwinService.
 func (s *Server) ListSites(ctx context.Context, _ *apiv1.ListSitesRequest) (*apiv1.ListSitesResponse, error) {
-	response := &apiv1.ListSitesResponse{CanControl: getCaller(ctx).token.Role.Includes(config.RoleControl)}
+	principal := getCaller(ctx).principal
+	response := &apiv1.ListSitesResponse{
+		CanControl: principal.GetHighestRole().Includes(config.RoleControl), Caller: principal.Name,
+	}
+	if !principal.Expiry.IsZero() {
+		response.ExpiresIn = durationpb.New(time.Until(principal.Expiry))
+	}
 	for _, placement := range s.backend.ListSites() {
 		if getCaller(ctx).mayAccess(placement.Site) {
 			response.Sites = append(response.Sites, &apiv1.Site{
 				Name: placement.Site, Urls: placement.URLs, Labels: s.GetLabels().GetSite(placement.Site).Labels,
+				Role: string(principal.GetRole(placement.Site)),
 			})
 		}
 	}

@@ -20,6 +20,8 @@ const (
 	requestPart
 	// requestBackupDone reports a complete backup of the deployment.
 	requestBackupDone
+	// requestAuditLog is for Options.AnswerForAuditLog.
+	requestAuditLog
 )
 
 var errIsolated = errors.New("the node is isolated")
@@ -30,6 +32,11 @@ func (n *Node) GetCatalog() *Group { return n.Group(topology.CatalogName) }
 // Ask returns what Options.Answer makes of request on peer.
 func (n *Node) Ask(ctx context.Context, peer config.Node, request []byte) ([]byte, error) {
 	return n.ask(ctx, peer, append([]byte{requestAnswer}, request...))
+}
+
+// AskForAuditLog is Ask for Options.AnswerForAuditLog.
+func (n *Node) AskForAuditLog(ctx context.Context, peer config.Node, request []byte) ([]byte, error) {
+	return n.ask(ctx, peer, append([]byte{requestAuditLog}, request...))
 }
 
 func (n *Node) ask(ctx context.Context, peer config.Node, request []byte) ([]byte, error) {
@@ -50,6 +57,8 @@ func (n *Node) answer(request []byte) ([]byte, error) {
 		return encodeAnswer(nil, n.recordBackup()), nil
 	case kind == requestAnswer && n.options.Answer != nil:
 		return n.options.Answer(reader.ReadRest())
+	case kind == requestAuditLog && n.options.AnswerForAuditLog != nil:
+		return n.options.AnswerForAuditLog(reader.ReadRest())
 	default:
 		return nil, fmt.Errorf("the node answers no request of kind %d", kind)
 	}

@@ -49,8 +49,8 @@ type Options struct {
 	NewStateMachine func(site string, store store.Store) StateMachine
 	// HasCatalog adds the group topology.CatalogName, which only GetCatalog and backups show.
 	HasCatalog bool
-	// Answer, if set, returns the result of a peer's Ask.
-	Answer func(request []byte) ([]byte, error)
+	// Answer, if set, returns the result of a peer's Ask, and AnswerForAuditLog that of its AskForAuditLog.
+	Answer, AnswerForAuditLog func(request []byte) ([]byte, error)
 	// Retention is that of history. A shorter one lets a node with a full disk start.
 	Retention time.Duration
 	// ExpectsGatewayTimes promises calls to ObserveGatewayTime.

@@ -104,6 +104,11 @@ const (
 	// TwinServiceListAlarmEventsProcedure is the fully-qualified name of the TwinService's
 	// ListAlarmEvents RPC.
 	TwinServiceListAlarmEventsProcedure = "/twinsync.v1.TwinService/ListAlarmEvents"
+	// TwinServiceSignOutProcedure is the fully-qualified name of the TwinService's SignOut RPC.
+	TwinServiceSignOutProcedure = "/twinsync.v1.TwinService/SignOut"
+	// TwinServiceReadAuditLogProcedure is the fully-qualified name of the TwinService's ReadAuditLog
+	// RPC.
+	TwinServiceReadAuditLogProcedure = "/twinsync.v1.TwinService/ReadAuditLog"
 	// TwinServiceListSitesProcedure is the fully-qualified name of the TwinService's ListSites RPC.
 	TwinServiceListSitesProcedure = "/twinsync.v1.TwinService/ListSites"
 	// TwinServiceListLabelsProcedure is the fully-qualified name of the TwinService's ListLabels RPC.
@@ -172,10 +177,14 @@ type TwinServiceClient interface {
 	ListAlarms(context.Context, *v1.ListAlarmsRequest) (*v1.ListAlarmsResponse, error)
 	// WatchAlarms sends those alarms and then every event of the alarm journal, in order.
 	WatchAlarms(context.Context, *v1.WatchAlarmsRequest) (*connect.ServerStreamForClient[v1.WatchAlarmsResponse], error)
-	// UpdateAlarms acknowledges, shelves or suppresses alarms. It needs the control role.
+	// UpdateAlarms acknowledges or shelves alarms with the operator role, or suppresses them with the control role.
 	UpdateAlarms(context.Context, *v1.UpdateAlarmsRequest) (*v1.UpdateAlarmsResponse, error)
 	// ListAlarmEvents returns one page of a site's alarm journal.
 	ListAlarmEvents(context.Context, *v1.ListAlarmEventsRequest) (*v1.ListAlarmEventsResponse, error)
+	// SignOut ends the caller's session, on other twins within seconds. It does nothing for a token of the plan.
+	SignOut(context.Context, *v1.SignOutRequest) (*v1.SignOutResponse, error)
+	// ReadAuditLog sends sign-ins, refusals and changes, oldest first. It needs the admin role for all sites, and no quorum.
+	ReadAuditLog(context.Context, *v1.ReadAuditLogRequest) (*connect.ServerStreamForClient[v1.ReadAuditLogResponse], error)
 	// ListSites returns the sites that the token may read. It needs no quorum.
 	ListSites(context.Context, *v1.ListSitesRequest) (*v1.ListSitesResponse, error)
 	// ListLabels returns the labels of planned devices. It needs no quorum.
@@ -367,6 +376,18 @@ func NewTwinServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(twinServiceMethods.ByName("ListAlarmEvents")),
 			connect.WithClientOptions(opts...),
 		),
+		signOut: connect.NewClient[v1.SignOutRequest, v1.SignOutResponse](
+			httpClient,
+			baseURL+TwinServiceSignOutProcedure,
+			connect.WithSchema(twinServiceMethods.ByName("SignOut")),
+			connect.WithClientOptions(opts...),
+		),
+		readAuditLog: connect.NewClient[v1.ReadAuditLogRequest, v1.ReadAuditLogResponse](
+			httpClient,
+			baseURL+TwinServiceReadAuditLogProcedure,
+			connect.WithSchema(twinServiceMethods.ByName("ReadAuditLog")),
+			connect.WithClientOptions(opts...),
+		),
 		listSites: connect.NewClient[v1.ListSitesRequest, v1.ListSitesResponse](
 			httpClient,
 			baseURL+TwinServiceListSitesProcedure,
@@ -430,6 +451,8 @@ type twinServiceClient struct {
 	watchAlarms           *connect.Client[v1.WatchAlarmsRequest, v1.WatchAlarmsResponse]
 	updateAlarms          *connect.Client[v1.UpdateAlarmsRequest, v1.UpdateAlarmsResponse]
 	listAlarmEvents       *connect.Client[v1.ListAlarmEventsRequest, v1.ListAlarmEventsResponse]
+	signOut               *connect.Client[v1.SignOutRequest, v1.SignOutResponse]
+	readAuditLog          *connect.Client[v1.ReadAuditLogRequest, v1.ReadAuditLogResponse]
 	listSites             *connect.Client[v1.ListSitesRequest, v1.ListSitesResponse]
 	listLabels            *connect.Client[v1.ListLabelsRequest, v1.ListLabelsResponse]
 	getStatus             *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
@@ -673,6 +696,20 @@ func (c *twinServiceClient) ListAlarmEvents(ctx context.Context, req *v1.ListAla
 	return nil, err
 }
 
+// SignOut calls twinsync.v1.TwinService.SignOut.
+func (c *twinServiceClient) SignOut(ctx context.Context, req *v1.SignOutRequest) (*v1.SignOutResponse, error) {
+	response, err := c.signOut.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ReadAuditLog calls twinsync.v1.TwinService.ReadAuditLog.
+func (c *twinServiceClient) ReadAuditLog(ctx context.Context, req *v1.ReadAuditLogRequest) (*connect.ServerStreamForClient[v1.ReadAuditLogResponse], error) {
+	return c.readAuditLog.CallServerStream(ctx, connect.NewRequest(req))
+}
+
 // ListSites calls twinsync.v1.TwinService.ListSites.
 func (c *twinServiceClient) ListSites(ctx context.Context, req *v1.ListSitesRequest) (*v1.ListSitesResponse, error) {
 	response, err := c.listSites.CallUnary(ctx, connect.NewRequest(req))
@@ -773,10 +810,14 @@ type TwinServiceHandler interface {
 	ListAlarms(context.Context, *v1.ListAlarmsRequest) (*v1.ListAlarmsResponse, error)
 	// WatchAlarms sends those alarms and then every event of the alarm journal, in order.
 	WatchAlarms(context.Context, *v1.WatchAlarmsRequest, *connect.ServerStream[v1.WatchAlarmsResponse]) error
-	// UpdateAlarms acknowledges, shelves or suppresses alarms. It needs the control role.
+	// UpdateAlarms acknowledges or shelves alarms with the operator role, or suppresses them with the control role.
 	UpdateAlarms(context.Context, *v1.UpdateAlarmsRequest) (*v1.UpdateAlarmsResponse, error)
 	// ListAlarmEvents returns one page of a site's alarm journal.
 	ListAlarmEvents(context.Context, *v1.ListAlarmEventsRequest) (*v1.ListAlarmEventsResponse, error)
+	// SignOut ends the caller's session, on other twins within seconds. It does nothing for a token of the plan.
+	SignOut(context.Context, *v1.SignOutRequest) (*v1.SignOutResponse, error)
+	// ReadAuditLog sends sign-ins, refusals and changes, oldest first. It needs the admin role for all sites, and no quorum.
+	ReadAuditLog(context.Context, *v1.ReadAuditLogRequest, *connect.ServerStream[v1.ReadAuditLogResponse]) error
 	// ListSites returns the sites that the token may read. It needs no quorum.
 	ListSites(context.Context, *v1.ListSitesRequest) (*v1.ListSitesResponse, error)
 	// ListLabels returns the labels of planned devices. It needs no quorum.
@@ -964,6 +1005,18 @@ func NewTwinServiceHandler(svc TwinServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(twinServiceMethods.ByName("ListAlarmEvents")),
 		connect.WithHandlerOptions(opts...),
 	)
+	twinServiceSignOutHandler := connect.NewUnaryHandlerSimple(
+		TwinServiceSignOutProcedure,
+		svc.SignOut,
+		connect.WithSchema(twinServiceMethods.ByName("SignOut")),
+		connect.WithHandlerOptions(opts...),
+	)
+	twinServiceReadAuditLogHandler := connect.NewServerStreamHandlerSimple(
+		TwinServiceReadAuditLogProcedure,
+		svc.ReadAuditLog,
+		connect.WithSchema(twinServiceMethods.ByName("ReadAuditLog")),
+		connect.WithHandlerOptions(opts...),
+	)
 	twinServiceListSitesHandler := connect.NewUnaryHandlerSimple(
 		TwinServiceListSitesProcedure,
 		svc.ListSites,
@@ -1052,6 +1105,10 @@ func NewTwinServiceHandler(svc TwinServiceHandler, opts ...connect.HandlerOption
 			twinServiceUpdateAlarmsHandler.ServeHTTP(w, r)
 		case TwinServiceListAlarmEventsProcedure:
 			twinServiceListAlarmEventsHandler.ServeHTTP(w, r)
+		case TwinServiceSignOutProcedure:
+			twinServiceSignOutHandler.ServeHTTP(w, r)
+		case TwinServiceReadAuditLogProcedure:
+			twinServiceReadAuditLogHandler.ServeHTTP(w, r)
 		case TwinServiceListSitesProcedure:
 			twinServiceListSitesHandler.ServeHTTP(w, r)
 		case TwinServiceListLabelsProcedure:
@@ -1181,6 +1238,14 @@ func (UnimplementedTwinServiceHandler) UpdateAlarms(context.Context, *v1.UpdateA
 
 func (UnimplementedTwinServiceHandler) ListAlarmEvents(context.Context, *v1.ListAlarmEventsRequest) (*v1.ListAlarmEventsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsync.v1.TwinService.ListAlarmEvents is not implemented"))
+}
+
+func (UnimplementedTwinServiceHandler) SignOut(context.Context, *v1.SignOutRequest) (*v1.SignOutResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsync.v1.TwinService.SignOut is not implemented"))
+}
+
+func (UnimplementedTwinServiceHandler) ReadAuditLog(context.Context, *v1.ReadAuditLogRequest, *connect.ServerStream[v1.ReadAuditLogResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("twinsync.v1.TwinService.ReadAuditLog is not implemented"))
 }
 
 func (UnimplementedTwinServiceHandler) ListSites(context.Context, *v1.ListSitesRequest) (*v1.ListSitesResponse, error) {

@@ -1,6 +1,7 @@
 import { NodePool, describeError, hasCode } from "../api/node_pool.js";
 import { AlarmCommands } from "./alarm_commands.js";
 import { notifyChange } from "./changes.js";
+import { finishSignIn, hasProvider, startSignIn } from "./provider_sign_in.js";
 import { getParameter, setParameters } from "./route.js";
 import { Session } from "./session.js";
 
@@ -21,19 +22,21 @@ export class AppState {
   session;
   /** Why the previous session ended, or empty. */
   signOutReason = "";
+  hasProvider = false;
   commands = new AlarmCommands();
   #urls = [location.origin];
   #demoUrl = "";
 
   /**
-   * Signs in with the token in the URL, or with that of the tab.
+   * Signs in with the identity provider's answer, the token in the URL, or that of the tab.
    * @returns {Promise<void>}
    */
   async start() {
-    const token = getParameter("token") ?? sessionStorage.getItem(TOKEN_KEY);
+    const issued = await finishSignIn().catch((error) => void (this.signOutReason = describeError(error)));
+    const token = issued ?? getParameter("token") ?? sessionStorage.getItem(TOKEN_KEY);
     // The token must not remain in the address bar or in a bookmark.
     setParameters({ token: "" });
-    this.#demoUrl = await fetchDemoUrl();
+    [this.#demoUrl, this.hasProvider] = await Promise.all([fetchDemoUrl(), hasProvider()]);
     if (token !== null) {
       this.#startSession(token);
     }
@@ -59,6 +62,25 @@ export class AppState {
     this.session?.stop();
     this.session = new Session(new NodePool(this.#urls, token), this.#demoUrl);
     notifyChange();
+  }
+
+  /** @returns {Promise<void>} */
+  async signInAtProvider() {
+    await startSignIn().catch((error) => (this.signOutReason = describeError(error)));
+  }
+
+  /**
+   * Also ends a user's session on the twins.
+   * @returns {Promise<void>}
+   */
+  async endSession() {
+    const call = this.session?.pool.call("SignOut", {});
+    this.signOut("");
+    await call?.catch((error) => {
+      if (!hasCode(error, "unauthenticated") && this.hasProvider) {
+        this.signOutReason = `This tab is signed out, but no twin has ended the session: ${describeError(error)}`;
+      }
+    });
   }
 
   /**

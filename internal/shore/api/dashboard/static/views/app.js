@@ -34,6 +34,8 @@ function SignIn({ app }) {
     "form",
     { id: "sign-in", class: "panel", onSubmit },
     h(Logo, null),
+    app.hasProvider &&
+      h("button", { id: "use-provider", type: "button", onClick: () => app.signInAtProvider() }, "Use your account"),
     h("label", { for: "token" }, "API token"),
     h("input", {
       id: "token",
@@ -56,7 +58,7 @@ function SignIn({ app }) {
  * @returns {ComponentChildren}
  */
 function renderView({ session, commands }, site) {
-  const [list, canControl] = [site.alarms.current, Boolean(session?.sites.reply?.canControl)];
+  const [list, canControl] = [site.alarms.current, Boolean(session?.sites.reply?.sites.some(({ name, role }) => name === site.name && role !== "read"))];
   switch (getView()) {
     case "trend":
       return h(TrendView, { site });
@@ -90,7 +92,7 @@ export function App({ app }) {
   return h(
     "div",
     { id: "dashboard" },
-    h(Header, { session, onSignOut: () => app.signOut("") }),
+    h(Header, { session, onSignOut: () => void app.endSession() }),
     h(StatusBar, { session }),
     site ? h("main", { key: site.name, id: "panels", "data-view": getView() }, renderView(app, site)) : h("main", null),
     h(Notices, { commands, pool: session.pool }),

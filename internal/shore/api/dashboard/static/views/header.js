@@ -1,6 +1,7 @@
 import { formatAge, formatTime, joinParts } from "../base/format.js";
 import { VIEWS, getView, navigate, selectSite } from "../state/route.js";
 import { h } from "../third_party/preact/preact.mjs";
+import { Account } from "./account.js";
 import { Badge, Select } from "./controls.js";
 
 /** @import {ComponentChildren} from "preact" */
@@ -73,6 +74,7 @@ export function Header({ session, onSignOut }) {
     renderTabs(site),
     h(Badge, { id: "connection", ...getConnectionBadge(session) }),
     h("span", { id: "clock", title: "Cluster time" }, site?.status && `${formatTime(site.range.nowMs)} UTC`),
+    h(Account, { session }),
     h("button", { id: "sign-out", class: "link", onClick: onSignOut }, "Sign out"),
   );
 }

@@ -1,0 +1,108 @@
+package account
+
+import (
+	"crypto/rand"
+	"crypto/rsa"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"testing"
+	"time"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"github.com/coreos/go-oidc/v3/oidc/oidctest"
+
+	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/ops/pki"
+	"twinsync.example/twinsync/internal/ops/pki/pkitest"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+func newSettings() *config.OIDC {
+	return &config.OIDC{
+		ClientID: "twinsync", NameClaim: "email", GroupsClaim: "groups", SessionLifetime: time.Hour,
+		Groups: []config.Group{{Name: "shift", Role: config.RoleOperator}, {Name: "owners", Role: config.RoleAdmin}},
+	}
+}
+
+func TestFinishAcceptsOnlyTheIDTokenOfItsAttempt(t *testing.T) {
+	key, otherKey := expect.Must(rsa.GenerateKey(rand.Reader, 2048)), expect.Must(rsa.GenerateKey(rand.Reader, 2048))
+	discovery := &oidctest.Server{PublicKeys: []oidctest.PublicKey{{PublicKey: key.Public(), KeyID: "1",
+		Algorithm: oidc.RS256}}}
+	// This provider takes the code for the ID token.
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/token" {
+			discovery.ServeHTTP(w, r)
+			return
+		}
+		w.Header().Set("Content-Type", "application/json")
+		fmt.Fprintf(w, `{"access_token": "a", "token_type": "bearer", "id_token": %q}`, r.FormValue("code"))
+	}))
+	defer server.Close()
+	discovery.SetIssuer(server.URL)
+	settings := newSettings()
+	settings.Issuer = server.URL
+	provider, redirectURL := NewProvider(settings), "https://shore1:7401/"
+	attempt := expect.Must(provider.Start(t.Context(), redirectURL))
+	finish := func(signer *rsa.PrivateKey, changes map[string]any) (*User, error) {
+		claims := map[string]any{
+			"iss": server.URL, "aud": "twinsync", "sub": "1", "exp": time.Now().Add(time.Hour).Unix(),
+			"email":  "a@example.com",
+			"groups": "shift", "nonce": expect.Must(url.Parse(attempt.URL)).Query().Get("nonce"),
+		}
+		maps.Copy(claims, changes)
+		code := oidctest.SignIDToken(signer, "1", oidc.RS256, string(expect.Must(json.Marshal(claims))))
+		return provider.Finish(t.Context(), redirectURL, code, attempt.Verifier)
+	}
+	expect.Equal(t, "user", *expect.Must(finish(key, nil)), User{"1", "a@example.com", []string{"shift"}})
+	for expected, changes := range map[string]map[string]any{
+		"another sign-in": {"nonce": "other"}, "audience": {"aud": "other"},
+		"different provider": {"iss": "https://other"},
+		"expired":            {"exp": 1}, "printable": {"email": "a\nb"}, "oidc.name_claim": {"email": nil},
+	} {
+		_, err := finish(key, changes)
+		expect.Contains(t, fmt.Sprint(err), expected)
+	}
+	_, err := finish(otherKey, nil)
+	expect.Contains(t, fmt.Sprint(err), "signature")
+}
+
+func TestSessionIsValidOnlyAsATwinOfTheDeploymentHasSignedIt(t *testing.T) {
+	issuer, isNever := pkitest.NewIssuer(t), func(string) bool { return false }
+	start := func(signer *pki.Credential) string {
+		bearer, _, err := NewSessions(newSettings(), signer, isNever).Start(&User{Name: "a", Groups: []string{"shift"}})
+		expect.NoError(t, err)
+		return bearer
+	}
+	signer, verifier := issuer.Issue(pki.RoleTwin, "", "twin-1"), issuer.Issue(pki.RoleTwin, "", "twin-2")
+	sessions, bearer := NewSessions(newSettings(), verifier, isNever), start(signer)
+	expect.Equal(t, "role", expect.Must(sessions.Verify(bearer)).GetRole("fenmark"), config.RoleOperator)
+	forgeries := []string{
+		start(issuer.Issue(pki.RoleGateway, "fenmark", "gateway-1")),
+		start(issuer.Issue(pki.RoleDevice, "fenmark", "a")),
+		start(pkitest.NewIssuer(t).Issue(pki.RoleTwin, "", "twin-1")), SessionPrefix, bearer[:len(bearer)-4],
+	}
+	for index := len(SessionPrefix); index < len(bearer)-1; index += 7 {
+		forgeries = append(forgeries, bearer[:index]+string(bearer[index]^1)+bearer[index+1:])
+	}
+	for _, forgery := range forgeries {
+		_, err := sessions.Verify(forgery)
+		expect.Contains(t, fmt.Sprint(err), "not valid")
+	}
+	for expected, edit := range map[string]func(*config.OIDC){
+		"not valid":     func(settings *config.OIDC) { settings.Issuer = "https://other" },
+		"blocked_users": func(settings *config.OIDC) { settings.BlockedUsers = []string{"A"} },
+		"no group":      func(settings *config.OIDC) { settings.Groups = settings.Groups[1:] },
+	} {
+		settings := newSettings()
+		edit(settings)
+		_, err := NewSessions(settings, verifier, isNever).Verify(bearer)
+		expect.Contains(t, fmt.Sprint(err), expected)
+	}
+	verifier.SetRevoked([]string{signer.Serial})
+	_, err := sessions.Verify(bearer)
+	expect.Contains(t, fmt.Sprint(err), "has ended")
+}

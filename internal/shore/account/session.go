@@ -1,0 +1,134 @@
+package account
+
+import (
+	"crypto/rand"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/ops/pki"
+)
+
+const (
+	// SessionPrefix starts a session's bearer token, and no token of a plan.
+	SessionPrefix  = "session."
+	sessionPurpose = "twinsync session"
+	// maxCachedCount limits the sessions whose signatures are remembered.
+	maxCachedCount = 4096
+)
+
+// session is what a twin signs at a sign-in. Every twin can verify it, so it needs neither the provider nor a quorum.
+type session struct {
+	ID string `json:"id"`
+	// Provider is a hash of the issuer and the client, whose groups mean nothing at another.
+	Provider string    `json:"provider"`
+	User     string    `json:"user"`
+	Groups   []string  `json:"groups"`
+	Start    time.Time `json:"start"`
+	End      time.Time `json:"end"`
+
+	signer pki.Peer
+}
+
+// Sessions issues and verifies sessions under one version of the settings.
+type Sessions struct {
+	settings   *config.OIDC
+	credential *pki.Credential
+	// isSignedOut takes a session's ID.
+	isSignedOut func(string) bool
+	// verified maps the hash of a bearer token to its *session.
+	verified      sync.Map
+	verifiedCount atomic.Int64
+}
+
+// NewSessions returns the sessions of a twin with credential.
+func NewSessions(settings *config.OIDC, credential *pki.Credential, isSignedOut func(id string) bool) *Sessions {
+	return &Sessions{settings: settings, credential: credential, isSignedOut: isSignedOut}
+}
+
+func (s *Sessions) getProviderHash() string {
+	return config.HashSecret(s.settings.Issuer + "\x00" + s.settings.ClientID)[:16]
+}
+
+// Start returns the bearer token of a new session for user. With an error, the principal has only a name.
+func (s *Sessions) Start(user *User) (bearer string, _ *Principal, _ error) {
+	now := time.Now().UTC().Truncate(time.Second)
+	started := &session{
+		ID: rand.Text(), Provider: s.getProviderHash(), User: user.Name, Start: now,
+		End: now.Add(s.settings.SessionLifetime),
+	}
+	for _, group := range s.settings.Groups {
+		if slices.Contains(user.Groups, group.Name) && !slices.Contains(started.Groups, group.Name) {
+			started.Groups = append(started.Groups, group.Name)
+		}
+	}
+	principal, err := s.authorize(started)
+	if err != nil {
+		return "", principal, err
+	}
+	message, _ := json.Marshal(started) // Its fields always encode.
+	statement, err := s.credential.SignStatement(sessionPurpose, message)
+	return SessionPrefix + base64.RawURLEncoding.EncodeToString(statement), principal, err
+}
+
+// authorize applies the present settings, so that a rollout changes open sessions too.
+func (s *Sessions) authorize(open *session) (*Principal, error) {
+	p := &Principal{Name: "user/" + open.User, Session: open.ID, Expiry: open.End}
+	if end := open.Start.Add(s.settings.SessionLifetime); end.Before(p.Expiry) {
+		p.Expiry = end
+	}
+	if slices.ContainsFunc(s.settings.BlockedUsers,
+		func(name string) bool { return strings.EqualFold(name, open.User) }) {
+		return p, fmt.Errorf("%v is in oidc.blocked_users", p)
+	}
+	for _, group := range s.settings.Groups {
+		if slices.Contains(open.Groups, group.Name) {
+			p.Grants = append(p.Grants, Grant{group.Role, group.Sites})
+		}
+	}
+	if len(p.Grants) == 0 {
+		return p, fmt.Errorf("the claim %q of %v has no group that oidc.groups lists", s.settings.GroupsClaim, p)
+	}
+	return p, nil
+}
+
+func (s *Sessions) parse(bearer string) (*session, error) {
+	hash := config.HashSecret(bearer)
+	if cached, found := s.verified.Load(hash); found {
+		return cached.(*session), nil
+	}
+	var open session
+	statement, err := base64.RawURLEncoding.DecodeString(strings.TrimPrefix(bearer, SessionPrefix))
+	if err == nil {
+		statement, open.signer, err = s.credential.VerifyStatement(sessionPurpose, statement,
+			pki.Name{Role: pki.RoleTwin})
+	}
+	if err != nil || json.Unmarshal(statement, &open) != nil || open.Provider != s.getProviderHash() {
+		return nil, errors.New("the session is not valid; sign in again")
+	}
+	if s.verifiedCount.Add(1)%maxCachedCount == 0 {
+		s.verified.Clear()
+	}
+	s.verified.Store(hash, &open)
+	return &open, nil
+}
+
+// Verify returns the holder of a result of Start. With an error, the principal is nil or serves only as a name.
+func (s *Sessions) Verify(bearer string) (*Principal, error) {
+	open, err := s.parse(bearer)
+	if err != nil {
+		return nil, err
+	}
+	p, err := s.authorize(open)
+	if s.credential.IsRevoked(open.signer) || s.isSignedOut(open.ID) {
+		return p, fmt.Errorf("the session of %v has ended; sign in again", p)
+	}
+	return p, err
+}

@@ -1,0 +1,78 @@
+package shore
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/shore/audit"
+)
+
+const (
+	auditDirectoryName = "audit"
+	// auditCopyInterval is how long an event, and so a sign-out, can be on one twin only.
+	auditCopyInterval = 2 * time.Second
+	// auditRequestTimeout covers a TLS handshake between zones, and one chunk.
+	auditRequestTimeout = 3 * time.Second
+)
+
+func (n *Node) openAuditLog(fs vfs.FS) (err error) {
+	n.audit, err = audit.Open(audit.Options{
+		FS: fs, Directory: fs.PathJoin(n.inForce.Load().DataDirectory, auditDirectoryName), Twin: n.credential.Node,
+		GetRetention: func() time.Duration { return n.inForce.Load().GetAuditRetention() },
+	})
+	return err
+}
+
+// copyAuditLogs takes the events of all other twins, and describes those from which it could not.
+func (n *Node) copyAuditLogs(ctx context.Context) []string {
+	peers := n.Cluster.GetTopology().Nodes
+	failures := make([]string, len(peers))
+	var copies sync.WaitGroup
+	for index, peer := range peers {
+		if peer.Name == n.credential.Node {
+			continue
+		}
+		copies.Go(func() {
+			if err := n.audit.CopyFrom(peer.Name, func(request []byte) ([]byte, error) {
+				ctx, cancel := context.WithTimeout(ctx, auditRequestTimeout)
+				defer cancel()
+				return n.Cluster.AskForAuditLog(ctx, peer, request)
+			}); err != nil {
+				failures[index] = fmt.Sprintf("the newest events of %s can be missing: %v", peer.Name, err)
+			}
+		})
+	}
+	copies.Wait()
+	return slices.DeleteFunc(failures, func(failure string) bool { return failure == "" })
+}
+
+// maintainAuditLog runs until ctx ends.
+func (n *Node) maintainAuditLog(ctx context.Context) {
+	for isRunning := true; isRunning; isRunning = clock.Sleep(ctx, auditCopyInterval) {
+		n.copyAuditLogs(ctx) // Status names a missing twin.
+		if err := n.audit.DeleteExpired(); err != nil {
+			n.logger.Warn("deleting expired audit events failed", "error", err)
+		}
+	}
+}
+
+// recordRevision notes that the twin changes to settings, which can have come with its directory.
+func (n *Node) recordRevision(settings *config.Twin) {
+	next := settings.GetRevision()
+	if next.GetNumber() == n.inForce.Load().GetRevision().GetNumber() || next == nil {
+		return
+	}
+	if err := n.audit.Record(audit.Event{
+		Kind: audit.Result, Method: "ApplyRevision",
+		Details: fmt.Sprintf("revision %d, signed by %s, is in force on this twin", next.Number, next.Author),
+	}); err != nil {
+		n.logger.Error("an audit event is lost", "revision", next.Number, "error", err)
+	}
+}
