@@ -70,3 +70,12 @@ func TestTimeInEachState(t *testing.T) {
 		expect.Equal(t, "states", fmt.Sprint(text, "unknown ", window.UnknownState.AsDuration()), expected)
 	}
 }
+
+func TestBoundOfAnIncreaseCoversResetsWithinTheBounds(t *testing.T) {
+	l := newTimeline(t, schema.Channel{Interval: time.Minute, IsCounter: true, Bound: 2, MaxBound: 2})
+	l.writeMinutes(0, 1.9, 0, 1.9, 0, 1.9, 0, 1.9, 0, 1.9, 0)
+	if increase := l.readWindows(0, 1,
+		10*time.Minute)[0].Windows[0].Increase; math.Abs(increase.Value-9.5) > increase.Bound {
+		t.Errorf("the increase is %v, expected 9.5 within its bound", increase)
+	}
+}

@@ -67,12 +67,12 @@ func (f *SealedDirectory) prepareFile(name string) error {
 	return f.checkSpace()
 }
 
-// publishFile gives the synced and verified file name+suffix its final name, durably.
-func (f *SealedDirectory) publishFile(name, suffix string) error {
+// publishFile gives the synced and verified file at path its final name, durably.
+func (f *SealedDirectory) publishFile(path, name string) error {
 	parent := f.FS.PathDir(f.Directory)
-	err := f.FS.Rename(f.getPath(name+suffix), f.getPath(name))
-	for _, path := range []string{f.Directory, parent, f.FS.PathDir(parent)} {
-		err = errors.Join(err, SyncDirectory(f.FS, path))
+	err := f.FS.Rename(path, f.getPath(name))
+	for _, directory := range []string{f.Directory, parent, f.FS.PathDir(parent)} {
+		err = errors.Join(err, SyncDirectory(f.FS, directory))
 	}
 	if err != nil || f.afterPublish == nil {
 		return err
@@ -116,7 +116,7 @@ func (f *SealedDirectory) WritePart(name string, offset int64, data []byte) (isC
 	if err := VerifyFile(f.FS, path, name); err != nil {
 		return false, errors.Join(fmt.Errorf("the copy is damaged: %w", err), f.FS.Remove(path))
 	}
-	return true, f.publishFile(name, partialSuffix)
+	return true, f.publishFile(path, name)
 }
 
 // Fetch copies the file called name through readPart, which is ReadPart on another node. It resumes an earlier attempt.

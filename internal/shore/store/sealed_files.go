@@ -164,9 +164,10 @@ func (f *SealedFiles) getPinRange() (oldest, last uint64) {
 	return slices.Min(append(slices.Collect(maps.Keys(f.pins)), f.lastPin+1)), f.lastPin
 }
 
-// RemoveUnlisted unlinks the files that the manifest of generation does not list and that no pin keeps. It must not
-// run between Create and the Commit that lists the file. It calls syncManifest before it unlinks any.
-func (f *SealedFiles) RemoveUnlisted(generation uint64, syncManifest func() error) error {
+// RemoveUnlisted unlinks the files that the manifest of generation does not list, except keptNames and those that a
+// pin keeps. It must not run between Write and the Commit that lists the file. It calls syncManifest before it unlinks
+// any.
+func (f *SealedFiles) RemoveUnlisted(generation uint64, syncManifest func() error, keptNames ...string) error {
 	return f.change(func() error {
 		listed, err := f.ListManifest()
 		present, listErr := f.ListDirectory()
@@ -180,7 +181,7 @@ func (f *SealedFiles) RemoveUnlisted(generation uint64, syncManifest func() erro
 		f.unlisted = map[string]uint64{}
 		syncManifest = sync.OnceValue(syncManifest)
 		for _, name := range present {
-			if containsName(listed, strings.TrimSuffix(name, partialSuffix)) {
+			if containsName(listed, strings.TrimSuffix(name, partialSuffix)) || slices.Contains(keptNames, name) {
 				continue
 			}
 			pin, wasUnlisted := previous[name]

@@ -21,8 +21,8 @@ import (
 const (
 	// A file has temporarySuffix while it is written, and partialSuffix while it is copied.
 	temporarySuffix, partialSuffix = ".tmp", ".part"
-	// nameKey is the first key of a file. Its value is the file's name.
-	nameKey = "\x00"
+	// nameKey is the last key of a file. Its value is the file's name.
+	nameKey = "\xff"
 	// A value is stored in pieces of pieceBytes, whose keys end with their number. Pebble tries every single bit flip
 	// on a damaged block, which takes minutes for a megabyte.
 	pieceBytes, pieceNumberSize = 16 << 10, 4
@@ -33,14 +33,21 @@ const (
 // ErrFileUnavailable means that this replica's copy of a sealed file is missing or damaged. Another's can be intact.
 var ErrFileUnavailable = errors.New("this replica lacks a file of sealed history")
 
-// Write creates the file called name from the pairs that fill adds in ascending order of their keys, which start with a
-// byte above 0 and of which none is a prefix of another. It returns once the file is durable and has been read back.
-// The caller then lists it.
-func (f *SealedFiles) Write(name string, fill func(add func(key, value []byte) error) error) error {
-	if err := f.prepareFile(name); err != nil {
+// AddPair adds a pair to a file. Keys ascend and start with a byte below 0xff, and none is a prefix of another.
+type AddPair = func(key, value []byte) error
+
+// Write creates the file called name from the pairs that fill adds. It returns once the file is durable and has been
+// read back. The caller then lists it.
+func (f *SealedFiles) Write(name string, fill func(add AddPair) error) error {
+	return f.WriteAndName(name, func(add AddPair) (string, error) { return name, fill(add) })
+}
+
+// WriteAndName is Write for a file whose name depends on its pairs, and which fill returns.
+func (f *SealedFiles) WriteAndName(temporaryName string, fill func(add AddPair) (name string, err error)) error {
+	if err := f.prepareFile(temporaryName); err != nil {
 		return err
 	}
-	path := f.getPath(name + temporarySuffix)
+	path := f.getPath(temporaryName + temporarySuffix)
 	file, err := f.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -62,8 +69,9 @@ func (f *SealedFiles) Write(name string, fill func(add func(key, value []byte) e
 		}
 		return err
 	}
-	if err = add([]byte(nameKey), []byte(name)); err == nil {
-		err = fill(add)
+	name, err := fill(add)
+	if err == nil {
+		err = errors.Join(checkName(name), add([]byte(nameKey), []byte(name)))
 	}
 	if err = errors.Join(err, table.Close()); err == nil {
 		err = f.checkWritten(path, written.Sum64())
@@ -71,7 +79,7 @@ func (f *SealedFiles) Write(name string, fill func(add func(key, value []byte) e
 	if err != nil {
 		return errors.Join(err, f.FS.Remove(path))
 	}
-	return f.publishFile(name, temporarySuffix)
+	return f.publishFile(path, name)
 }
 
 func hashPair(digest *xxhash.Digest, key, value []byte) {
@@ -124,7 +132,7 @@ func readTable(fs vfs.FS, path string, read func(*sstable.Reader, sstable.Iterat
 // VerifyFile checks every checksum of the file at path, and that it was written under name.
 func VerifyFile(fs vfs.FS, path, name string) error {
 	return readTable(fs, path, func(table *sstable.Reader, pairs sstable.Iterator) error {
-		if pair := pairs.First(); pair == nil || !bytes.HasPrefix(pair.K.UserKey, []byte(nameKey)) {
+		if pair := pairs.Last(); pair == nil || !bytes.HasPrefix(pair.K.UserKey, []byte(nameKey)) {
 			return errors.New("it has no name")
 		} else if value, _, err := pair.Value(nil); err != nil || string(value) != name {
 			return errors.Join(err, fmt.Errorf("it was written as %q", value))
@@ -140,24 +148,50 @@ func (f *SealedFiles) Verify(name string) error {
 
 // Seek returns the first pair at or after key in the file called name, or nil. Its errors are those of Verify.
 func (f *SealedFiles) Seek(name string, key []byte) (foundKey, value []byte, err error) {
-	if containsName(f.ListLacking(), name) {
-		return nil, nil, fmt.Errorf("%w: %s", ErrFileUnavailable, f.getPath(name))
-	}
-	err = readTable(f.FS, f.getPath(name), func(_ *sstable.Reader, pairs sstable.Iterator) error {
-		for pair := pairs.SeekGE(key, 0); pair != nil; pair = pairs.Next() {
-			if foundKey == nil {
-				foundKey = bytes.Clone(pair.K.UserKey[:len(pair.K.UserKey)-pieceNumberSize])
-			} else if !bytes.HasPrefix(pair.K.UserKey, foundKey) {
-				break
-			}
-			piece, _, err := pair.Value(nil)
-			if value = append(value, piece...); err != nil || len(piece) < pieceBytes {
+	err = f.readPairs(name, func(pairs sstable.Iterator) (err error) {
+		foundKey, value, err = seekPair(pairs, key)
+		return err
+	})
+	return foundKey, value, err
+}
+
+// ReadValues returns the value of each of keys in the file called name, or nil. Its errors are those of Verify.
+func (f *SealedFiles) ReadValues(name string, keys ...[]byte) ([][]byte, error) {
+	values := make([][]byte, len(keys))
+	return values, f.readPairs(name, func(pairs sstable.Iterator) error {
+		for index, key := range keys {
+			foundKey, value, err := seekPair(pairs, key)
+			if err != nil {
 				return err
+			} else if bytes.Equal(foundKey, key) {
+				values[index] = value
 			}
 		}
 		return nil
 	})
-	return foundKey, value, f.classifyReadError(name, err)
+}
+
+func (f *SealedFiles) readPairs(name string, read func(sstable.Iterator) error) error {
+	if containsName(f.ListLacking(), name) {
+		return fmt.Errorf("%w: %s", ErrFileUnavailable, f.getPath(name))
+	}
+	return f.classifyReadError(name, readTable(f.FS, f.getPath(name),
+		func(_ *sstable.Reader, pairs sstable.Iterator) error { return read(pairs) }))
+}
+
+func seekPair(pairs sstable.Iterator, key []byte) (foundKey, value []byte, err error) {
+	for pair := pairs.SeekGE(key, 0); pair != nil && pair.K.UserKey[0] != nameKey[0]; pair = pairs.Next() {
+		if foundKey == nil {
+			foundKey = bytes.Clone(pair.K.UserKey[:len(pair.K.UserKey)-pieceNumberSize])
+		} else if !bytes.HasPrefix(pair.K.UserKey, foundKey) {
+			break
+		}
+		piece, _, err := pair.Value(nil)
+		if value = append(value, piece...); err != nil || len(piece) < pieceBytes {
+			return foundKey, value, err
+		}
+	}
+	return foundKey, value, pairs.Error()
 }
 
 // classifyReadError has the file replaced, unless the operating system has refused the read for another cause.

@@ -306,9 +306,9 @@ func (f *fixture) addDevice(name string, channels ...schema.Channel) *testDevice
 }
 
 // addUncountedDevice adds a device whose frames state no rows, for timestamps from which no index follows.
-func (f *fixture) addUncountedDevice(name string) *testDevice {
+func (f *fixture) addUncountedDevice() *testDevice {
 	f.t.Helper()
-	device := newLegacyDevice(f.t, name, newTestChannels())
+	device := newLegacyDevice(f.t, "a", newTestChannels())
 	expect.Equal(f.t, "status", f.register(device).Status, protocol.Accepted)
 	return device
 }

@@ -55,6 +55,7 @@ func (w *worker) applyLiveRows(device *deviceState, source *segment, parameters 
 			}
 		}
 	}
+	w.writer.FlushRollups()
 	endsShedding := target.Shed && !parameters.Shed
 	result.isRestated = target.needsRestatement(&parameters)
 	result.announcements = target.announceParameters(&result.update, previousNewestMs, w.ingester.timeMs)
@@ -104,10 +105,10 @@ func hasOtherBound(rows *schema.RowTable, channels []schema.Channel, parameters 
 
 // applyLiveRow updates a lane from one row of w.rows, and makes the row's late samples Absent.
 func (w *worker) applyLiveRow(device *deviceState, update *LaneUpdate, row int) (liveCount, lateCount uint64) {
-	target, channels := &device.lanes[update.Priority], device.info.Schema.Lanes[update.Priority].Channels
+	target := &device.lanes[update.Priority]
 	timeMs, bounds := w.rows.Times[row], w.rows.Bounds[row*w.rows.Width:]
 	qualities, values := w.rows.Row(row)
-	rollupStartMs, originMs := history.GetRollupStart(timeMs), update.GetOriginMs(timeMs, w.ingester.timeMs)
+	minuteStartMs, originMs := history.GetMinuteStart(timeMs), update.GetOriginMs(timeMs, w.ingester.timeMs)
 	for column, quality := range qualities {
 		if quality == schema.Absent {
 			continue
@@ -139,8 +140,8 @@ func (w *worker) applyLiveRow(device *deviceState, update *LaneUpdate, row int) 
 			continue
 		}
 		summary := &target.summaries[column]
-		if !summary.CanAdd(rollupStartMs, &target.definitions[column]) {
-			w.writer.WriteRollup(device.name, channels[column].Name, summary)
+		if !summary.CanAdd(minuteStartMs, &target.definitions[column]) {
+			w.writer.AddRollup(device.getHistoryLane(update.Priority), column, summary)
 		}
 		sample := history.Sample{
 			TimeMs: timeMs, Value: values[column], Bound: bounds[column], Quality: quality,
@@ -149,6 +150,10 @@ func (w *worker) applyLiveRow(device *deviceState, update *LaneUpdate, row int) 
 		summary.Add(sample, &target.definitions[column])
 	}
 	return liveCount, lateCount
+}
+
+func (d *deviceState) getHistoryLane(priority schema.Priority) history.Lane {
+	return history.Lane{Device: d.name, Schema: d.info.Schema, Priority: priority}
 }
 
 // applyHistoricRows accounts for w.rows of a backfill segment or of a replaced live segment.

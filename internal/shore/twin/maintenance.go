@@ -120,17 +120,10 @@ func (m *maintainer) maintainDevice(ctx context.Context, name string) error {
 		m.stateMutex.Unlock()
 		return nil
 	}
-	schemas, isDeletionDue := device.schemas, device.deletedBeforeMs < horizonMs
+	isDeletionDue := device.deletedBeforeMs < horizonMs
 	device.deletedBeforeMs = horizonMs
 	m.stateMutex.Unlock()
-	var channels []string
-	for _, channelList := range schemas {
-		for index := range channelList.Channels {
-			channels = append(channels, channelList.Channels[index].Name)
-		}
-	}
-	slices.Sort(channels)
-	return m.useReader(name, slices.Compact(channels), func(reader *history.Reader) error {
+	return m.readWholeDevice(name, func(reader *history.Reader) error {
 		if isDeletionDue {
 			if err := reader.DeleteExpired(uptimeMs - deletionDelayMs); err != nil {
 				return err
@@ -138,4 +131,25 @@ func (m *maintainer) maintainDevice(ctx context.Context, name string) error {
 		}
 		return reader.RebuildRollups(ctx, expiryMs)
 	})
+}
+
+// readWholeDevice calls read with a Reader of every channel that the device's lists have.
+func (m *maintainer) readWholeDevice(name string, read func(*history.Reader) error) (err error) {
+	m.stateMutex.Lock()
+	var channels []string
+	if device := m.deviceByName[name]; device != nil {
+		for _, channelList := range device.schemas {
+			for index := range channelList.Channels {
+				channels = append(channels, channelList.Channels[index].Name)
+			}
+		}
+	}
+	slices.Sort(channels)
+	reader, err := m.openReaderLocked(name, slices.Compact(channels))
+	m.stateMutex.Unlock()
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, reader.Close()) }()
+	return read(reader)
 }

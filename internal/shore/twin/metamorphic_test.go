@@ -157,6 +157,9 @@ func (f *fixture) hashReads() map[string]string {
 			for _, window := range windows[0].Windows {
 				expect.Equal(f.t, "sample count of a window", window.GoodCount, counts[window.FromMs])
 			}
+			if f.options.PartitionLength != 0 {
+				roundStatistics(windows[0].Windows)
+			}
 			digests[name+"/"+channel] = hashValue([]any{f.getValue(name, channel), samples, gaps, windows[0].Windows})
 		}
 	}

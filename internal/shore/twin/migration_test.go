@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"os"
 	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinsync.example/twinsync/internal/base/calendar"
 	"twinsync.example/twinsync/internal/shore/twin/history"
@@ -21,7 +24,7 @@ func TestUnweightedRollupsAreRebuilt(t *testing.T) {
 	}
 	expect.NoError(t, json.Unmarshal(expect.Must(os.ReadFile("testdata/unweighted_rollups.json")), &stored))
 	for _, isMaintained := range []bool{false, true} {
-		f := newFixture(t, Options{})
+		f := newSealingFixture(t, vfs.NewMem(), Options{PartitionLength: time.Minute})
 		for _, pair := range stored.Store {
 			expect.NoError(t, f.store.DB.Set(pair[0], pair[1], nil))
 		}
@@ -30,8 +33,9 @@ func TestUnweightedRollupsAreRebuilt(t *testing.T) {
 		f.advance(hourMs)
 		f.restoreSnapshot(f.takeSnapshot())
 		if isMaintained {
-			expect.NoError(t, f.site.maintainDevice(t.Context(), "a"))
-			// Without frames, only what maintenance has stored can give the means.
+			expect.NoError(t, f.site.SealHistory(t.Context()))
+			expect.Equal(t, "keys of released rollups", f.countKeys("r"), 0)
+			// Without frames, only the sealed rollups can give the means.
 			expect.NoError(t, f.store.DB.DeleteRange(f.store.NewKey('f'), f.store.NewKey('g'), nil))
 		}
 		query := history.Query{Device: "a", Channels: []string{"power"}, FromMs: startMs, ToMs: startMs + hourMs/2}

@@ -114,6 +114,10 @@ func (q *querier) useReader(deviceName string, channels []string, read func(*his
 func (q *querier) openReader(deviceName string, channels []string) (*history.Reader, error) {
 	q.stateMutex.Lock()
 	defer q.stateMutex.Unlock()
+	return q.openReaderLocked(deviceName, channels)
+}
+
+func (q *querier) openReaderLocked(deviceName string, channels []string) (*history.Reader, error) {
 	if q.err != nil {
 		return nil, q.err
 	}
@@ -124,7 +128,8 @@ func (q *querier) openReader(deviceName string, channels []string) (*history.Rea
 	captured := history.DeviceState{
 		Name: deviceName, Index: q.index, TimeMs: q.timeMs, HorizonMs: q.retention.horizonMs, Schemas: device.schemas,
 		ListGeneration: device.listGeneration, ExpiredUptimeMs: q.getExpiredUptimeMs(),
-		Streams: make([]history.Stream, 0, len(channels)),
+		RollupHorizonMs: q.getRollupHorizonMs(),
+		Streams:         make([]history.Stream, 0, len(channels)),
 	}
 	for _, name := range channels {
 		stream, found := device.findStream(name)

@@ -39,7 +39,7 @@ type referringDevice struct {
 }
 
 func newReferringDevice(t *testing.T, f *fixture) *referringDevice {
-	d := &referringDevice{testDevice: f.addUncountedDevice("a")}
+	d := &referringDevice{testDevice: f.addUncountedDevice()}
 	var run train.Run
 	for priority, lane := range d.schema.Lanes {
 		run[priority] = getSharedRows(lane.Channels, startMs-hourMs, startMs-hourMs+4000*tickMs)

@@ -13,7 +13,7 @@ func TestReadingsWithAnOldDateExpireByTheirArrival(t *testing.T) {
 	const oldMs = startMs - 7*365*24*hourMs
 	for _, isBackfill := range []bool{false, true} {
 		f := newFixture(t, Options{Retention: 3 * time.Hour})
-		device := f.addUncountedDevice("a")
+		device := f.addUncountedDevice()
 		f.advance(4 * hourMs)
 		f.save(device.startSegment(schema.High, isBackfill).encodeRange(oldMs, oldMs+2000)...)
 		expectCount := func(sampleCount int, expectedGaps ...history.Gap) {

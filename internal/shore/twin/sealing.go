@@ -35,13 +35,22 @@ func (m *maintainer) MaintainDevices(ctx context.Context) (err error) {
 	return err
 }
 
+// sealedDevices implements history.DeviceSource.
+type sealedDevices struct{ *maintainer }
+
+func (s sealedDevices) ListDeviceNames() []string { return s.listDeviceNames() }
+
+func (s sealedDevices) ReadDevice(name string, read func(*history.Reader) error) error {
+	return s.readWholeDevice(name, read)
+}
+
 func (m *maintainer) captureSealState() *history.SealState {
 	m.stateMutex.Lock()
 	defer m.stateMutex.Unlock()
 	captured := &history.SealState{
 		Generation: m.storeGeneration, Index: m.index, UptimeMs: m.uptimeMs, TimeMs: m.timeMs,
 		HorizonMs: m.retention.horizonMs, ExpiredUptimeMs: m.getExpiredUptimeMs(), Schemas: maps.Clone(m.schemas),
-		IdleSpans: map[history.SpanID]bool{},
+		RollupHorizonMs: m.getRollupHorizonMs(), RetentionMs: m.retentionMs, IdleSpans: map[history.SpanID]bool{},
 	}
 	for _, device := range m.devices {
 		for _, candidate := range device.segments {

@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -63,7 +64,29 @@ func (f *sealingFixture) seal() {
 	expect.NoError(f.t, f.trySeal())
 }
 
-func (f *sealingFixture) listFiles() []string { return expect.Must(f.files.ListDirectory()) }
+// listFiles returns the files of frames in the directory, and any that is not complete.
+func (f *sealingFixture) listFiles() []string {
+	return slices.DeleteFunc(expect.Must(f.files.ListDirectory()), isRollupFile)
+}
+
+func isRollupFile(name string) bool {
+	return strings.HasPrefix(name, "r-") && strings.HasSuffix(name, ".sst")
+}
+
+// listRollupFiles returns those of the manifest.
+func (f *sealingFixture) listRollupFiles() []string {
+	return slices.DeleteFunc(expect.Must(f.files.ListManifest()), func(name string) bool { return !isRollupFile(name) })
+}
+
+// roundStatistics removes the differences that the order of additions makes, which sealing changes.
+func roundStatistics(windows []history.Window) {
+	for index := range windows {
+		w := &windows[index]
+		for _, number := range []*float64{&w.Mean.Value, &w.Mean.Bound, &w.Deviation.Value, &w.Deviation.Bound} {
+			*number = math.Round(*number*1e5 + 0.123)
+		}
+	}
+}
 
 // countKeys returns the number of keys in a table of the Store.
 func (f *fixture) countKeys(table string) (count int) {
@@ -104,6 +127,7 @@ func TestSealingChangesNoAnswerAndNoFileDependsOnItsTime(t *testing.T) {
 		expect.Equal(t, "reads of sealed history", f.hashReads(), plain.hashReads())
 	}
 	expect.Equal(t, "files", eager.listFiles(), late.listFiles())
+	expect.Equal(t, "files of rollups", eager.listRollupFiles(), late.listRollupFiles())
 }
 
 func TestEveryRangeOfALongSealedChainReadsBack(t *testing.T) {

@@ -329,12 +329,13 @@ func (w *worker) closeSpan(device *deviceState, target *segment) {
 	span := &target.span
 	w.recordModelUses(target)
 	w.writer.CloseSpan(device.name, span, w.ingester.uptimeMs)
-	channels, summaries := device.info.Schema.Lanes[span.Priority].Channels, device.lanes[span.Priority].summaries
+	summaries := device.lanes[span.Priority].summaries
 	for column := range summaries {
 		if span.SharesRollup(&summaries[column]) {
-			w.writer.WriteRollup(device.name, channels[column].Name, &summaries[column])
+			w.writer.AddRollup(device.getHistoryLane(span.Priority), column, &summaries[column])
 		}
 	}
+	w.writer.FlushRollups()
 }
 
 func (w *worker) releaseDecoder(device *deviceState, target *segment) {

@@ -33,6 +33,9 @@ const (
 type Options struct {
 	// Retention is how long history is kept at least.
 	Retention time.Duration
+	// RollupRetention is the same for the statistics of 10 minutes, if the Store has sealed files. It defaults to
+	// Retention, which is also its minimum.
+	RollupRetention time.Duration
 	// AlarmRetention is the same for the alarm journal. If it is 0, the journal does not expire.
 	AlarmRetention time.Duration
 	// PartitionLength is the uptime that one sealed file covers. Replicas share files only if they have the same.
@@ -66,8 +69,9 @@ func New(name string, siteStore store.Store, options Options) *Site {
 	}
 	shared := &sharedState{
 		name: name, retentionMs: cmp.Or(max(options.Retention, 0), defaultRetention).Milliseconds(),
-		alarmRetentionMs: options.AlarmRetention.Milliseconds(),
-		archive:          history.NewArchive(siteStore, options.Limiter), state: newState(),
+		alarmRetentionMs:  options.AlarmRetention.Milliseconds(),
+		rollupRetentionMs: options.RollupRetention.Milliseconds(),
+		archive:           history.NewArchive(siteStore, options.Limiter), state: newState(),
 	}
 	site := &Site{sharedState: shared, publisher: &publisher{}}
 	site.ingester = newIngester(shared, site.publisher, parallelism)
@@ -76,7 +80,8 @@ func New(name string, siteStore store.Store, options Options) *Site {
 	site.maintainer = &maintainer{querier: site.querier}
 	if siteStore.Sealed != nil {
 		shared.storeGeneration = shared.archive.GetStoreGeneration()
-		site.sealer = shared.archive.NewSealer(cmp.Or(options.PartitionLength, history.DefaultPartitionLength))
+		site.sealer = shared.archive.NewSealer(cmp.Or(options.PartitionLength, history.DefaultPartitionLength),
+			sealedDevices{site.maintainer})
 	}
 	site.resetView(&site.state)
 	return site
@@ -151,6 +156,7 @@ func (s *Site) startEntry(input Input) (isSweep bool) {
 	}
 	s.results.expire(s.timeMs)
 	s.retention.advance(s.uptimeMs, s.timeMs, s.retentionMs)
+	s.rollupRetention.advance(s.uptimeMs, s.timeMs, max(s.rollupRetentionMs, s.retentionMs))
 	if s.alarmRetentionMs > 0 {
 		s.alarmRetention.advance(s.uptimeMs, s.timeMs, s.alarmRetentionMs)
 	}

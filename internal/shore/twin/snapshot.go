@@ -108,7 +108,7 @@ func (s *state) appendHeader(dst []byte) []byte {
 	dst = wire.AppendUint64(append(dst, snapshotVersion), uint64(s.epoch))
 	dst = appendTimes(binary.LittleEndian.AppendUint32(dst, uint32(s.era)), s.lastLossMs)
 	dst = s.alarmRetention.appendState(s.models.appendState(s.config.appendState(dst)))
-	dst = binary.AppendUvarint(dst, s.index)
+	dst = binary.AppendUvarint(s.rollupRetention.appendState(dst), s.index)
 	dst = s.retention.appendState(appendTimes(dst, s.timeMs, s.uptimeMs, s.trafficMs, s.lastTrafficUptimeMs))
 	for _, counter := range s.counters.listFields() {
 		dst = binary.AppendUvarint(dst, *counter)
@@ -134,6 +134,9 @@ func (s *state) readHeader(reader *wire.Reader) (version uint8, deviceCount int)
 	default:
 		reader.Fail(fmt.Errorf("twin snapshot version %d is not supported: this build reads %d to %d, except 4",
 			version, versionWithoutEpoch, snapshotVersion))
+	}
+	if version > fourthReleaseVersion {
+		s.rollupRetention.readState(reader)
 	}
 	s.index = reader.ReadUvarint()
 	readTimes(reader, &s.timeMs, &s.uptimeMs, &s.trafficMs, &s.lastTrafficUptimeMs)

@@ -35,10 +35,10 @@ type state struct {
 	leases        []*Lease
 	results       resultLog
 	// retention is that of history.
-	retention, alarmRetention retentionClock
-	config                    *SiteConfig
-	models                    modelState
-	alarms                    *alarm.Engine
+	retention, rollupRetention, alarmRetention retentionClock
+	config                                     *SiteConfig
+	models                                     modelState
+	alarms                                     *alarm.Engine
 }
 
 func newState() state {
@@ -57,7 +57,7 @@ type sharedState struct {
 	// stateMutex guards the fields below, and the ingester. Apply holds it throughout.
 	stateMutex sync.Mutex
 	state
-	retentionMs, alarmRetentionMs int64
+	retentionMs, rollupRetentionMs, alarmRetentionMs int64
 	// storeGeneration identifies the contents of the Store that belong to state.
 	storeGeneration uint64
 	// err is the Store failure that left the state incomplete.
@@ -65,6 +65,10 @@ type sharedState struct {
 	localRepairs uint64
 	// sharedGroupCount counts the groups of frames with a shared checksum that this process was asked to verify.
 	sharedGroupCount uint64
+}
+
+func (s *state) getRollupHorizonMs() int64 {
+	return min(s.rollupRetention.horizonMs, s.retention.horizonMs)
 }
 
 // Name returns the site's name.

@@ -300,7 +300,7 @@ func TestWarningNamesAStreamWithPendingReadings(t *testing.T) {
 	for _, function := range []string{"avg_over_time", "stddev_over_time"} {
 		expression := function + `(twinsync_value{channel="speed"}[1m])`
 		expect.Equal(t, expression, queryRange(t, c, expression, lastMs, lastMs, "1").Warnings,
-			[]string{"readings are pending or lost, and so left out, in fenmark/wtg1/speed"})
+			[]string{"readings are pending, lost or expired, and so left out, in fenmark/wtg1/speed"})
 		expect.Equal(t, "before the skip", queryRange(t, c, expression, firstMs, firstMs, "1").Warnings, nil)
 	}
 }

@@ -20,20 +20,22 @@ const formatVersion = 1
 
 // The first byte of a key, after the Store's prefix, selects its table.
 const (
-	tableAnnouncements = 'a'
-	tableDeliveredRows = 'd'
-	tableDisputes      = 'x'
-	tableFrames        = 'f'
-	tableLostSkips     = 'k'
-	tableLostRanges    = 'l'
-	tableMigration     = 'm'
-	tableModels        = 'p'
-	tableRegimeSamples = 'w'
-	tableRebuildQueue  = 'q'
-	tableRollups       = 'r'
-	tableSealMarker    = 'U'
-	tableSealQueue     = 'u'
-	tableSpans         = 's'
+	tableAnnouncements     = 'a'
+	tableDeliveredRows     = 'd'
+	tableDisputes          = 'x'
+	tableFrames            = 'f'
+	tableLiveRollups       = 'R'
+	tableLostSkips         = 'k'
+	tableLostRanges        = 'l'
+	tableModels            = 'p'
+	tableRegimeSamples     = 'w'
+	tableRebuildQueue      = 'q'
+	tableReleasedMigration = 'm'
+	tableReplacedFiles     = 'g'
+	tableRollups           = 'r'
+	tableSealMarker        = 'U'
+	tableSealQueue         = 'u'
+	tableSpans             = 's'
 )
 
 // Archive is the history of one site. It holds no state but the Store and a cache of its models,
@@ -157,6 +159,7 @@ type Writer struct {
 	err     error
 	// digest is the sum of the hashes of the keys and values since TakeDigest.
 	digest uint64
+	live   liveRecord
 }
 
 // NewWriter returns an empty Writer.

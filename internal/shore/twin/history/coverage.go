@@ -209,6 +209,8 @@ type coverage struct {
 	lastMs     int64
 	definition *definedChannel
 	hasSample  bool
+	// interruptionMs is that of the last Summary.
+	interruptionMs int32
 	// waiting holds the holes that measure has not reached, and active those that it has not passed.
 	waiting, active []hole
 }
@@ -221,10 +223,22 @@ type stretch struct {
 	isInterrupted bool
 }
 
-// advance moves past a sample, or past the last sample of a Summary.
+// interrupt makes the time from startMs a gap.
+func (s *stretch) interrupt(startMs int64) {
+	s.gapStartMs = min(s.gapStartMs, startMs)
+	s.holdEndMs, s.isInterrupted = min(s.holdEndMs, s.gapStartMs), true
+}
+
+// advance moves past a sample.
 func (c *coverage) advance(timeMs int64, definition *definedChannel) {
 	c.lastMs, c.definition = timeMs, definition
-	c.hasSample = true
+	c.hasSample, c.interruptionMs = true, 0
+}
+
+// advancePast moves past the last sample of summary.
+func (c *coverage) advancePast(summary *Summary, definition *definedChannel) {
+	c.advance(summary.lastMs, definition)
+	c.interruptionMs = summary.interruptionMs
 }
 
 // measure returns the stretch up to the next sample, at nextMs. nextMs must not decrease between calls.
@@ -245,6 +259,9 @@ func (c *coverage) measureUntil(nextMs int64) stretch {
 	if !c.hasSample && gapMs > 0 {
 		result.gapStartMs = c.lastMs + 1
 	}
+	if startMs := c.lastMs + int64(c.interruptionMs) - 1; c.interruptionMs > 0 && startMs < nextMs {
+		result.interrupt(startMs)
+	}
 	for len(c.waiting) > 0 && c.waiting[0].minMs < nextMs {
 		c.active, c.waiting = append(c.active, c.waiting[0]), c.waiting[1:]
 	}
@@ -258,9 +275,7 @@ func (c *coverage) measureUntil(nextMs int64) stretch {
 	})
 	for index := range c.active {
 		if missing := &c.active[index]; missing.interrupts(c.lastMs, nextMs, &c.definition.Definition) {
-			result.gapStartMs = min(result.gapStartMs, missing.getStartMs(c.lastMs, nextMs, c.definition.intervalMs))
-			result.holdEndMs = min(result.holdEndMs, result.gapStartMs)
-			result.isInterrupted = true
+			result.interrupt(missing.getStartMs(c.lastMs, nextMs, c.definition.intervalMs))
 		}
 	}
 	return result

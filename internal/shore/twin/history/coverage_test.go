@@ -35,8 +35,9 @@ func newLiveStream(t rapid.TB, interval time.Duration, timesMs []int64, nowMs in
 	for _, timeMs := range timesMs {
 		qualities, values := rows.AppendRow(timeMs)
 		qualities[0], values[0] = schema.Good, schema.FloatValue(float64(timeMs))
-		if !stream.Live.CanAdd(GetRollupStart(timeMs), &definition) {
-			writer.WriteRollup("a", "x", &stream.Live)
+		if !stream.Live.CanAdd(GetMinuteStart(timeMs), &definition) {
+			writer.AddRollup(Lane{"a", channels, schema.High}, 0, &stream.Live)
+			writer.FlushRollups()
 		}
 		stream.Live.Add(Sample{TimeMs: timeMs, Value: values[0], Quality: schema.Good}, &definition)
 		stream.AsOfMs = timeMs
@@ -48,7 +49,7 @@ func newLiveStream(t rapid.TB, interval time.Duration, timesMs []int64, nowMs in
 		t.Fatal(err)
 	}
 	return &liveStream{archive, DeviceState{
-		Name: "a", TimeMs: nowMs, HorizonMs: -100 * rollupMs,
+		Name: "a", TimeMs: nowMs, HorizonMs: -100 * rollupMs, RollupHorizonMs: -100 * rollupMs,
 		Schemas: []*schema.Schema{channels}, OpenSpans: []Span{span}, Streams: []Stream{stream},
 	}}
 }

@@ -15,10 +15,10 @@ type Definition struct {
 	// intervalMs is 0 if the channel declares none.
 	intervalMs int64
 	// gapThresholdMs is the longest distance between two samples that leaves no gap.
-	gapThresholdMs int64
-	period         float64
-	kind           schema.Kind
-	isCode         bool
+	gapThresholdMs    int64
+	period            float64
+	kind              schema.Kind
+	isCode, isCounter bool
 	// schemaIndex is the index of the channel list in DeviceState.Schemas.
 	schemaIndex uint16
 }
@@ -26,7 +26,8 @@ type Definition struct {
 // NewDefinition returns the Definition of channel in the device's channel list at schemaIndex.
 func NewDefinition(channel *schema.Channel, schemaIndex int) Definition {
 	definition := Definition{
-		period: channel.GetPeriod(), kind: channel.Kind, isCode: channel.IsCode(), schemaIndex: uint16(schemaIndex),
+		period: channel.GetPeriod(), kind: channel.Kind, isCode: channel.IsCode(), isCounter: channel.IsCounter,
+		schemaIndex: uint16(schemaIndex),
 	}
 	if channel.Interval > 0 {
 		definition.intervalMs = max(channel.Interval.Milliseconds(), 1)

@@ -38,9 +38,9 @@ func (w *Writer) WriteDisputes(device string, id SpanID, channels []schema.Chann
 	}
 }
 
-// listDisputes returns, for each stream, the disputed times from fromMs to toMs as ascending, disjoint ranges.
-func (r *Reader) listDisputes(fromMs, toMs int64) ([][]timeRange, error) {
-	rangesByName := map[string][]timeRange{}
+// iterateDisputes passes the disputes that overlap a range to visit, each with its log index.
+func (r *Reader) iterateDisputes(fromMs, toMs int64,
+	visit func(index uint64, disputed timeRange, channel string)) error {
 	for _, class := range [...]byte{shortDispute, longDispute} {
 		prefix := r.archive.getDisputePrefix(r.state.Name, class)
 		keys := getRangeFrom(prefix, fromMs)
@@ -51,13 +51,25 @@ func (r *Reader) listDisputes(fromMs, toMs int64) ([][]timeRange, error) {
 			index, disputed, name := value.ReadUint64(), readTimeRange(value), value.ReadString()
 			// While the log is applied again, the Store is ahead of the state.
 			if index <= r.state.Index && disputed.overlaps(fromMs, toMs) {
-				rangesByName[name] = append(rangesByName[name], disputed)
+				visit(index, disputed, name)
 			}
 			return nil
 		})
 		if err != nil {
-			return nil, err
+			return err
 		}
+	}
+	return nil
+}
+
+// listDisputes returns, for each stream, the disputed times from fromMs to toMs as ascending, disjoint ranges.
+func (r *Reader) listDisputes(fromMs, toMs int64) ([][]timeRange, error) {
+	rangesByName := map[string][]timeRange{}
+	err := r.iterateDisputes(fromMs, toMs, func(_ uint64, disputed timeRange, channel string) {
+		rangesByName[channel] = append(rangesByName[channel], disputed)
+	})
+	if err != nil {
+		return nil, err
 	}
 	disputes := make([][]timeRange, len(r.state.Streams))
 	for stream := range disputes {
@@ -88,14 +100,26 @@ func applyDisputes(samples []Sample, disputes []timeRange) []Sample {
 	return samples
 }
 
-// markDisputed marks the rollups whose live summaries have counted a disputed sample as good.
+// markDisputed adds the disputes of samples that a summary may have counted as good.
 func (r *rollupRange) markDisputed(disputes []timeRange) {
 	for _, disputed := range disputes {
 		// Only the part in a window identifies a range there, since its other parts depend on the range of the read.
-		endMs := min(disputed.maxMs+1, r.getEndMs())
-		for startMs := GetRollupStart(max(disputed.minMs, r.fromMs)); startMs < endMs; startMs += rollupMs {
-			part := timeRange{minMs: max(disputed.minMs, startMs), maxMs: min(disputed.maxMs, startMs+rollupMs-1)}
-			r.markStale(part, part.append([]byte{tableDisputes}))
-		}
+		r.visitParts(disputed, func(window *rollup, part timeRange) {
+			window.addHole(part, part.append([]byte{tableDisputes}))
+		})
 	}
+}
+
+// removeDisputedSummaries removes the sealed Summaries of expired samples that were disputed after their file was
+// written, since nothing tells which of those were held.
+func (r *Reader) removeDisputedSummaries(window *rollup, stream int, endMs int64) error {
+	name := r.state.Streams[stream].Channel.Name
+	return r.iterateDisputes(endMs-rollupMs, endMs, func(index uint64, disputed timeRange, channel string) {
+		if index > window.file.index && channel == name {
+			window.markStale(endMs, index)
+			window.sealed = slices.DeleteFunc(slices.Clone(window.sealed), func(summary Summary) bool {
+				return disputed.overlaps(summary.firstMs, summary.lastMs+1)
+			})
+		}
+	})
 }

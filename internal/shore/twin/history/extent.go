@@ -19,7 +19,14 @@ type extent struct {
 	// The read visits all samples from fromMs to toMs. outerFromMs and outerToMs add the longest threshold.
 	fromMs, toMs           int64
 	outerFromMs, outerToMs int64
-	spans                  []*Span
+	// spans has every span that can make a rollup stale, and all others if hasAllSpans. rows covers every sample and
+	// rollup.
+	spans       []*Span
+	hasAllSpans bool
+	rows        timeRange
+	// files holds the rollups from sealedFromMs on.
+	files        []rollupFile
+	sealedFromMs int64
 	// The rest has one element per stream. before has its last samples before fromMs, and after its
 	// first ones from toMs. Either is nil if there are none, or none that matter.
 	holes         [][]hole
@@ -34,7 +41,8 @@ func (r *Reader) getMarginMs(stream int) (marginMs int64) {
 	return marginMs
 }
 
-// newExtent returns the extent of a range. With isAligned, its ends are multiples of rollupMs.
+// newExtent returns the extent of a range. With isAligned, it is for a read of rollups: its ends are multiples of
+// rollupMs, and it reaches beyond the horizon.
 func (r *Reader) newExtent(ctx context.Context, fromMs, toMs int64, isAligned bool) (*extent, error) {
 	var marginMs int64
 	var slowStreams []int
@@ -55,12 +63,13 @@ func (r *Reader) newExtent(ctx context.Context, fromMs, toMs int64, isAligned bo
 	e := &extent{
 		reader: r, before: make([]*Summary, len(r.state.Streams)), after: make([]*Summary, len(r.state.Streams)),
 	}
-	var err error
-	if e.spans, err = r.listStreamSpans(widenRange(marginMs)); err != nil {
+	startMs, endMs := widenRange(marginMs)
+	err := e.listContents(startMs, endMs, isAligned, isAligned || len(slowStreams) > 0)
+	if err != nil {
 		return nil, err
 	}
-	// Only rows that arrived late are retained before the horizon.
-	floorMs = min(r.state.HorizonMs, GetRollupStart(e.getRowRange().minMs))
+	// Only rollups and rows that arrived late are retained before the horizon.
+	floorMs = min(r.state.HorizonMs, GetRollupStart(e.rows.minMs))
 	e.fromMs, e.toMs = widenRange(min(marginMs, maxScanMarginMs))
 	e.outerFromMs, e.outerToMs = widenRange(marginMs)
 	if e.holes, err = r.listHoles(e.outerFromMs, e.outerToMs); err != nil {
@@ -69,26 +78,61 @@ func (r *Reader) newExtent(ctx context.Context, fromMs, toMs int64, isAligned bo
 	if err := e.resolveOuterHoles(ctx); err != nil {
 		return nil, err
 	}
-	if len(slowStreams) == 0 || len(e.spans) == 0 {
+	if len(slowStreams) == 0 || e.rows == emptyRange {
 		return e, nil
 	}
 	return e, e.findNeighbours(ctx, slowStreams)
 }
 
-// getRowRange returns the range of the rows of all spans.
-func (e *extent) getRowRange() timeRange {
-	rows := emptyRange
-	for _, span := range e.spans {
-		rows.include(span.rows.limit().minMs)
-		rows.include(span.rows.limit().maxMs)
+// maxUnindexedRangeMs is the longest range whose rollups are cheaper to visit than the manifest of partitions is.
+const maxUnindexedRangeMs = 2 * blockMs
+
+// listContents sets the spans, the files and the rows of a range.
+func (e *extent) listContents(fromMs, toMs int64, isAligned, needsRollups bool) (err error) {
+	r, sealedToMs := e.reader, toMs
+	e.rows, e.hasAllSpans, e.sealedFromMs = emptyRange, !isAligned, r.state.HorizonMs
+	if isAligned {
+		// Rows before the rollups' horizon are in no file of rollups.
+		e.sealedFromMs, sealedToMs = r.state.RollupHorizonMs, min(toMs, r.state.RollupHorizonMs)
 	}
-	return rows
+	if e.spans, err = r.listLaneSpans(fromMs, toMs, sealedToMs, r.findLanes()); err != nil {
+		return err
+	}
+	for _, span := range e.spans {
+		e.rows.includeRange(span.rows)
+	}
+	if needsRollups {
+		e.files, err = r.archive.listRollupFiles(r.openIterator, max(fromMs, e.sealedFromMs), toMs)
+	}
+	if !isAligned || err != nil || r.archive.store.Sealed == nil {
+		return err
+	} else if fromMs >= r.state.HorizonMs && toMs-fromMs <= maxUnindexedRangeMs {
+		e.rows.includeRange(timeRange{fromMs, toMs - 1})
+		return nil
+	}
+	for index := range e.files {
+		e.rows.includeRange(timeRange{max(e.files[index].fromMs, e.sealedFromMs), e.files[index].toMs - 1})
+	}
+	partitions, err := r.listPartitions(fromMs, toMs)
+	for index := range partitions {
+		e.rows.includeRange(partitions[index].rows)
+	}
+	return err
+}
+
+// listSpans returns the spans that overlap a part of the extent, in the order of Reader.listStreamSpans.
+func (e *extent) listSpans(fromMs, toMs int64) ([]*Span, error) {
+	if !e.hasAllSpans && e.reader.archive.store.Sealed != nil {
+		return e.reader.listStreamSpans(fromMs, toMs)
+	}
+	return slices.DeleteFunc(slices.Clone(e.spans), func(span *Span) bool { return !span.rows.overlaps(fromMs, toMs) }),
+		nil
 }
 
 // findNeighbours fills before and after for streams.
 func (e *extent) findNeighbours(ctx context.Context, streams []int) error {
 	// Limiting the margins to the saved rows keeps a very long interval cheap.
-	rows := e.getRowRange()
+	rows := e.rows
 	fromMs := max(e.outerFromMs, GetRollupStart(rows.minMs))
 	err := e.readRollups(ctx, streams, fromMs, e.fromMs, func(stream int, summary *Summary) {
 		e.before[stream] = summary
@@ -120,5 +164,6 @@ func (e *extent) getEndMs() int64 { return min(e.outerToMs, e.reader.state.TimeM
 func (e *extent) newSummarizer(stream int, getEndMs func(int64) int64, emit func(*Summary)) *summarizer {
 	return &summarizer{
 		definitions: e.reader.definitions[stream], getEndMs: getEndMs, coverage: e.newCoverage(stream), emit: emit,
+		endMs: math.MinInt64,
 	}
 }

@@ -2,11 +2,11 @@ package history
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"slices"
 
 	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/schema"
 )
 
 // maxRebuildWindowCount limits the windows that one call of rebuildRange covers.
@@ -40,9 +40,6 @@ func (r *Reader) RebuildRollups(ctx context.Context, fromMs int64) error {
 			nextMs = toMs
 		}
 	}
-	if err == nil {
-		err = r.migrateRollups(ctx, writer)
-	}
 	if err != nil {
 		return err
 	}
@@ -56,69 +53,6 @@ func (r *Reader) rebuildRange(ctx context.Context, fromMs, toMs int64) error {
 		return err
 	}
 	return e.readRollups(ctx, r.listStreams(), max(fromMs, r.state.HorizonMs), toMs, func(int, *Summary) {})
-}
-
-// migrateRollups rebuilds the newest few windows that have version 1 summaries and were not rebuilt
-// yet. tableMigration holds the time from which none are left. Reads do not depend on it.
-func (r *Reader) migrateRollups(ctx context.Context, writer *Writer) error {
-	key, doneFromMs := r.archive.newKey(tableMigration, r.state.Name), int64(maxTimeMs)
-	err := iterate(r.openIterator, getPrefixRange(key), func(_ []byte, value *wire.Reader) error {
-		doneFromMs = value.ReadVarint()
-		return nil
-	})
-	if err != nil || doneFromMs <= r.state.HorizonMs {
-		return err
-	}
-	toMs, err := r.findUnweightedEnd(doneFromMs)
-	if err != nil {
-		return err
-	}
-	fromMs := toMs - maxRebuildWindowCount*rollupMs
-	writer.setValue(key, binary.AppendVarint(nil, fromMs))
-	if toMs <= r.state.HorizonMs {
-		return nil
-	}
-	return r.rebuildRange(ctx, fromMs, toMs)
-}
-
-// findUnweightedEnd returns the end of the newest window before beforeMs that has a version 1
-// summary, or the horizon if there is none.
-func (r *Reader) findUnweightedEnd(beforeMs int64) (int64, error) {
-	// A new device has no rollups, which one seek shows for all of its streams.
-	endMs, hasRollups := r.state.HorizonMs, false
-	err := iterate(r.openIterator, getPrefixRange(r.archive.newKey(tableRollups, r.state.Name)),
-		func([]byte, *wire.Reader) error {
-			hasRollups = true
-			return errStopIteration
-		})
-	if err != nil {
-		return 0, err
-	}
-	for _, stream := range r.state.Streams {
-		if stream.Live.isUnweighted() && stream.Live.lastMs < beforeMs {
-			endMs = max(endMs, GetRollupStart(stream.Live.lastMs)+rollupMs)
-		}
-		if endMs >= beforeMs {
-			break
-		}
-		if !hasRollups {
-			continue
-		}
-		prefix := r.archive.newKey(tableRollups, r.state.Name, stream.Channel.Name)
-		keys := keyRange{lower: appendKeyTime(prefix, endMs), upper: appendKeyTime(prefix, beforeMs), descending: true}
-		err := iterate(r.openIterator, keys, func(key []byte, value *wire.Reader) error {
-			kind := key[len(keys.lower)]
-			if kind != rollupUnweightedLive && (kind != rollupLive || !new(ReadSummary(value)).isUnweighted()) {
-				return nil
-			}
-			endMs = readKeyTime(key[len(prefix):]) + rollupMs
-			return errStopIteration
-		})
-		if err != nil {
-			return 0, err
-		}
-	}
-	return endMs, nil
 }
 
 // DeleteExpired deletes the device's history that is beyond retention, except for spans that were
@@ -157,12 +91,26 @@ func (r *Reader) DeleteExpired(closedBeforeMs int64) error {
 		}
 		return err
 	})
+	partitions, listErr := r.listPartitions(-maxTimeMs, oldestMs)
+	for index := range partitions {
+		oldestMs = min(oldestMs, partitions[index].rows.minMs)
+	}
+	// The Sealer deletes the live rollups that it needs.
+	rollupHorizonMs := horizonMs
+	if r.archive.store.Sealed != nil {
+		rollupHorizonMs = r.state.RollupHorizonMs
+	}
+	err = errors.Join(err, listErr)
 	ranges := []keyRange{
+		getPrefixRange(r.archive.newKey(tableReleasedMigration, r.state.Name)),
 		getRangeBefore(r.archive.newKey(tableLostRanges, r.state.Name), oldestMs),
 		getRangeBefore(r.archive.newKey(tableDeliveredRows, r.state.Name), oldestMs),
 		getRangeBefore(r.archive.getDisputePrefix(r.state.Name, shortDispute), oldestMs),
 		getRangeBefore(r.archive.getDisputePrefix(r.state.Name, longDispute), oldestMs),
 		getRangeBefore(r.archive.newKey(tableAnnouncements), horizonMs),
+	}
+	for priority := range schema.Priority(schema.PriorityCount) {
+		ranges = append(ranges, getRangeBefore(r.archive.getLivePrefix(r.state.Name, priority), rollupHorizonMs))
 	}
 	for _, stream := range r.state.Streams {
 		ranges = append(ranges,

@@ -1,17 +1,13 @@
 package history
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"math"
-	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/semaphore"
 
-	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/schema"
 )
 
@@ -79,6 +75,8 @@ type DeviceState struct {
 	TimeMs int64
 	// HorizonMs is the start of the oldest rollup window within retention.
 	HorizonMs int64
+	// RollupHorizonMs is the same for sealed rollups. It is at most HorizonMs.
+	RollupHorizonMs int64
 	// A span that was closed before ExpiredUptimeMs is beyond retention, whatever its timestamps.
 	ExpiredUptimeMs int64
 	// Schemas holds at most schema.MaxListCount channel lists. One is replaced only once its spans and live rollups are
@@ -106,6 +104,8 @@ type Reader struct {
 	// isDeferring makes a read of steps add to deferredReadingCount what it would otherwise decode.
 	isDeferring          bool
 	deferredReadingCount uint64
+	// isSealing makes rollups whole, and independent of the time of the read.
+	isSealing bool
 }
 
 // NewReader returns a Reader of state and the Store. No entry may have been applied since state
@@ -147,76 +147,4 @@ func checkRange(fromMs, toMs int64) (int64, int64, error) {
 		return 0, 0, fmt.Errorf("%w: start %d ms must be before end %d ms", ErrInvalidQuery, fromMs, toMs)
 	}
 	return min(max(fromMs, -maxTimeMs), maxTimeMs-1), min(max(toMs, 1-maxTimeMs), maxTimeMs), nil
-}
-
-// listSpans returns the spans that overlap a range, ordered by their oldest row. Their times leave out the
-// rows that are beyond retention.
-func (r *Reader) listSpans(fromMs, toMs int64) ([]*Span, error) {
-	return r.listLaneSpans(fromMs, toMs, math.MaxUint8)
-}
-
-// listStreamSpans is listSpans without the stored spans of lanes that never had one of the streams.
-func (r *Reader) listStreamSpans(fromMs, toMs int64) ([]*Span, error) {
-	var lanes uint8
-	for _, channels := range r.state.Schemas {
-		for _, stream := range r.state.Streams {
-			if index, found := channels.FindChannel(stream.Channel.Name); found {
-				lanes |= 1 << channels.Channels[index].Priority
-			}
-		}
-	}
-	return r.listLaneSpans(fromMs, toMs, lanes)
-}
-
-// listLaneSpans is listSpans without the stored spans whose priority has no bit in lanes.
-func (r *Reader) listLaneSpans(fromMs, toMs int64, lanes uint8) ([]*Span, error) {
-	var spans []*Span
-	addSpan := func(span Span) {
-		span.rows = span.getRetainedRows(r.state.HorizonMs)
-		if span.rows.overlaps(fromMs, toMs) {
-			spans = append(spans, new(span))
-		}
-	}
-	for index := range r.state.OpenSpans {
-		addSpan(r.state.OpenSpans[index])
-	}
-	keys := getRangeFrom(r.archive.newKey(tableSpans, r.state.Name), fromMs)
-	err := iterate(r.openIterator, keys, func(_ []byte, value *wire.Reader) error {
-		if value.ReadVarint() < r.state.ExpiredUptimeMs {
-			return nil
-		}
-		// While the log is applied again, the Store is ahead of the state.
-		lookahead := *value
-		id := readSpanID(&lookahead)
-		lookahead.ReadRaw(len(schema.Hash{}))
-		if priority := lookahead.ReadUint8(); priority < schema.PriorityCount && lanes>>priority&1 == 0 {
-			return nil
-		}
-		isOpen := slices.ContainsFunc(r.state.OpenSpans, func(open Span) bool { return open.id == id })
-		if id.Index > r.state.Index || isOpen {
-			return nil
-		}
-		addSpan(ReadSpan(value, r.state.Schemas))
-		return nil
-	})
-	slices.SortFunc(spans, func(a, b *Span) int { return cmp.Or(compareStarts(a.rows, b.rows), a.id.compare(b.id)) })
-	return spans, err
-}
-
-// FindSavedStreams reports, for each stream, whether its lane has saved rows around a range, which includes
-// those that can still hold at its start. It decodes nothing.
-func (r *Reader) FindSavedStreams(fromMs, toMs int64) ([]bool, error) {
-	var marginMs int64
-	for stream := range r.state.Streams {
-		marginMs = max(marginMs, r.getMarginMs(stream))
-	}
-	spans, err := r.listStreamSpans(max(fromMs, -maxTimeMs)-marginMs, toMs)
-	isSaved := make([]bool, len(r.state.Streams))
-	for index, stream := range r.state.Streams {
-		isSaved[index] = slices.ContainsFunc(spans, func(span *Span) bool {
-			_, found := FindColumn(span.Schema, span.Priority, stream.Channel.Name)
-			return found
-		})
-	}
-	return isSaved, err
 }

@@ -4,7 +4,9 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -28,16 +30,18 @@ func GetRollupStart(timeMs int64) int64 { return floorTime(timeMs, rollupMs) }
 // getWindowEnd returns the end of the rollup window that holds timeMs.
 func getWindowEnd(timeMs int64) int64 { return GetRollupStart(timeMs) + rollupMs }
 
-// The kinds of rollup, in key order. A live one summarizes consecutive samples that became live,
-// which cannot hold a duplicate; a window has one or more. A rebuilt one summarizes merged history,
-// from the start of a window to past its last unsummarized sample. The unweighted kinds hold version 1
-// summaries: a live one only marks its samples for a rebuild, and a rebuilt one is ignored.
+// GetMinuteStart returns the start of the minute that holds timeMs.
+func GetMinuteStart(timeMs int64) int64 { return floorTime(timeMs, minuteMs) }
+
+// The kinds of key in tableRollups, in key order. A rebuilt rollup summarizes merged history, from the start of a
+// window
+// to past its last unsummarized sample. The others are those of the releases: an unweighted live one only marks its
+// samples for a rebuild, and an unweighted rebuilt one is ignored.
 const (
 	rollupUnweightedLive = iota
 	rollupUnweightedRebuilt
 	rollupReleasedLive
 	rollupReleasedRebuilt
-	rollupLive
 	rollupRebuilt
 )
 
@@ -49,44 +53,48 @@ func (a *Archive) getRollupKey(device, channel string, startMs int64, kind byte)
 	return append(appendKeyTime(a.newKey(tableRollups, device, channel), startMs), kind)
 }
 
-// WriteRollup stores the live samples in summary, which lie in one rollup window, and empties it.
-func (w *Writer) WriteRollup(device, channel string, summary *Summary) {
-	key := w.archive.getRollupKey(device, channel, GetRollupStart(summary.lastMs), rollupLive)
-	w.setValue(appendKeyTime(key, summary.lastMs), summary.Append(nil))
-	*summary = Summary{}
+func hashIdentity(identity []byte) uint64 {
+	digest := sha256.Sum256(identity)
+	return binary.LittleEndian.Uint64(digest[:])
 }
 
-// rollup holds one stream's Summaries of one rollup window, in two parts.
+// rollup holds one stream's Summaries of one rollup window, in two parts. Live ones summarize consecutive samples that
+// became live, which cannot hold a duplicate.
 type rollup struct {
 	// head covers the times before splitMs. They need a rebuild if isStale.
 	head    []Summary
 	splitMs int64
 	isStale bool
-	// fingerprint identifies what head must cover. It is the sum of a hash of each hole and of each
-	// span with unsummarized rows, plus the count of live samples and the shifted DeviceState.ListGeneration.
+	// fingerprint identifies what head must cover. It is the sum of holeFingerprint, a hash of each span with
+	// unsummarized rows, the count of live samples and the shifted DeviceState.ListGeneration.
 	fingerprint uint64
 	// tail covers the times from splitMs, which have live samples only.
 	tail []Summary
+	// holeFingerprint is the sum of a hash of each hole and dispute, which all end before holeEndMs.
+	holeFingerprint uint64
+	holeEndMs       int64
+	// sealed holds what file has of the window, and sealedFingerprint the holeFingerprint of that. file is nil if it
+	// has nothing.
+	sealed            []Summary
+	sealedFingerprint uint64
+	file              *rollupFile
 }
 
 // markStale makes the times before endMs need a rebuild, for a cause with fingerprint.
 func (r *rollup) markStale(endMs int64, fingerprint uint64) {
+	if !r.isStale || endMs > r.splitMs {
+		r.splitMs = endMs
+	}
 	r.isStale = true
-	r.splitMs = max(r.splitMs, endMs)
 	r.fingerprint += fingerprint
 }
 
-// addLive includes the window's next live summary.
-func (r *rollup) addLive(summary *Summary) {
-	if !summary.isUnweighted() && (!r.isStale || summary.firstMs >= r.splitMs) {
-		r.tail = append(r.tail, *summary)
-		return
-	}
-	r.markStale(summary.lastMs+1, summary.getCount())
-	for index := range r.tail {
+// markTailStale moves the samples of the tail's first count Summaries into the head.
+func (r *rollup) markTailStale(count int) {
+	for index := range r.tail[:count] {
 		r.markStale(r.tail[index].lastMs+1, r.tail[index].getCount())
 	}
-	r.tail = nil
+	r.tail = r.tail[count:]
 }
 
 // rollupRange holds one stream's rollups, of consecutive windows from fromMs.
@@ -94,67 +102,112 @@ type rollupRange struct {
 	stream  int
 	fromMs  int64
 	rollups []rollup
+	// live holds the live Summaries, except those that lie in sealedLive: the times whose live samples a file has.
+	live       []Summary
+	sealedLive []timeRange
 }
 
 func (r *rollupRange) getEndMs() int64 { return r.fromMs + int64(len(r.rollups))*rollupMs }
 
 func (r *rollupRange) getRollup(timeMs int64) *rollup { return &r.rollups[(timeMs-r.fromMs)/rollupMs] }
 
-// markStale marks the rollups that overlap rows. identity must change whenever those rows do.
-func (r *rollupRange) markStale(rows timeRange, identity []byte) {
-	digest := sha256.Sum256(identity)
-	endMs := min(rows.maxMs, r.getEndMs()-1) + 1
-	for startMs := GetRollupStart(max(rows.minMs, r.fromMs)); startMs < endMs; startMs += rollupMs {
-		r.getRollup(startMs).markStale(min(endMs, startMs+rollupMs), binary.LittleEndian.Uint64(digest[:]))
+// isSealed reports whether a file has the live sample at timeMs.
+func (r *rollupRange) isSealed(timeMs int64) bool {
+	return slices.ContainsFunc(r.sealedLive, func(times timeRange) bool { return times.overlaps(timeMs, timeMs+1) })
+}
+
+// visitParts calls visit with each rollup that overlaps rows, and with their part in its window.
+func (r *rollupRange) visitParts(rows timeRange, visit func(window *rollup, part timeRange)) {
+	for fromMs, lastMs := max(rows.minMs, r.fromMs), min(rows.maxMs, r.getEndMs()-1); fromMs <= lastMs; {
+		endMs := getWindowEnd(fromMs)
+		visit(r.getRollup(fromMs), timeRange{fromMs, min(lastMs, endMs-1)})
+		fromMs = endMs
 	}
 }
 
+// markSpan marks the rollups that overlap rows, of span, unless they were sealed after it was closed. identity must
+// change whenever those rows do.
+func (r *rollupRange) markSpan(span *Span, rows timeRange, identity []byte) {
+	fingerprint := hashIdentity(identity)
+	r.visitParts(rows, func(window *rollup, part timeRange) {
+		if window.file == nil || !span.isClosed || span.closedMs >= window.file.uptimeMs {
+			window.markStale(part.maxMs+1, fingerprint)
+		}
+	})
+}
+
+// addHole includes a hole or a dispute that covers part of the window.
+func (r *rollup) addHole(part timeRange, identity []byte) {
+	if r.holeFingerprint == 0 || part.maxMs >= r.holeEndMs {
+		r.holeEndMs = part.maxMs + 1
+	}
+	r.holeFingerprint += hashIdentity(identity)
+}
+
 // readRollups passes the Summaries of each of streams to visit, in order of time. fromMs and toMs are
-// multiples of rollupMs within the extent. It rebuilds stale heads from frames, and stores them.
+// multiples of rollupMs within the extent.
 func (e *extent) readRollups(
 	ctx context.Context, streams []int, fromMs, toMs int64, visit func(stream int, summary *Summary),
 ) error {
-	if fromMs >= toMs {
-		return nil
+	ranges, err := e.loadRollups(ctx, streams, fromMs, toMs)
+	for _, target := range ranges {
+		for summary := range target.iterateSummaries() {
+			visit(target.stream, summary)
+		}
 	}
-	windowCount := int((toMs - fromMs) / rollupMs)
-	disputes, err := e.reader.listDisputes(fromMs, toMs)
-	if err != nil {
-		return err
+	return err
+}
+
+func (r *rollupRange) iterateSummaries() iter.Seq[*Summary] {
+	return func(yield func(*Summary) bool) {
+		for window := range r.rollups {
+			for _, part := range [...][]Summary{r.rollups[window].head, r.rollups[window].tail} {
+				for index := range part {
+					if !yield(&part[index]) {
+						return
+					}
+				}
+			}
+		}
 	}
+}
+
+// loadRollups returns the rollups of each of streams, or nil for an empty range. It rebuilds stale heads from frames,
+// and stores them.
+func (e *extent) loadRollups(ctx context.Context, streams []int, fromMs, toMs int64) ([]rollupRange, error) {
+	if fromMs >= toMs || len(streams) == 0 {
+		return nil, nil
+	}
+	r, windowCount := e.reader, int((toMs-fromMs)/rollupMs)
 	ranges := make([]rollupRange, len(streams))
 	for index, stream := range streams {
 		ranges[index] = rollupRange{stream: stream, fromMs: fromMs, rollups: make([]rollup, windowCount)}
-		for window := range ranges[index].rollups {
-			// The low bits count samples.
-			ranges[index].rollups[window].fingerprint = e.reader.state.ListGeneration << 32
-		}
-		e.markStale(&ranges[index])
-		ranges[index].markDisputed(disputes[stream])
-		if err := e.reader.loadRollups(&ranges[index]); err != nil {
-			return err
+	}
+	disputes, err := r.listDisputes(fromMs, toMs)
+	hasStreamKeys, keyErr := hasKey(r.openIterator, r.archive.newKey(tableRollups, r.state.Name))
+	if err := errors.Join(err, keyErr, e.loadSealedRollups(ranges), r.loadLiveRecords(ranges)); err != nil {
+		return nil, err
+	}
+	for index := range ranges {
+		if err := e.resolveRange(&ranges[index], disputes[ranges[index].stream], hasStreamKeys); err != nil {
+			return nil, err
 		}
 	}
 	for first := 0; first < windowCount; {
 		run := findStaleRun(ranges, first, windowCount)
 		if err := e.rebuildRun(ctx, run); err != nil {
-			return err
+			return nil, err
 		}
 		first = run.end + 1
 	}
-	for _, target := range ranges {
-		for _, window := range target.rollups {
-			for _, part := range [...][]Summary{window.head, window.tail} {
-				for index := range part {
-					if err := e.reader.checkDefinition(target.stream, &part[index]); err != nil {
-						return err
-					}
-					visit(target.stream, &part[index])
-				}
+	for index := range ranges {
+		for summary := range ranges[index].iterateSummaries() {
+			if err := r.checkDefinition(ranges[index].stream, summary); err != nil {
+				return nil, err
 			}
 		}
 	}
-	return nil
+	return ranges, nil
 }
 
 func (r *Reader) checkDefinition(stream int, summary *Summary) error {
@@ -166,8 +219,84 @@ func (r *Reader) checkDefinition(stream int, summary *Summary) error {
 	return nil
 }
 
-// markStale marks the rollups whose live summaries may lack samples, or may hold a sample across a hole.
-func (e *extent) markStale(target *rollupRange) {
+// resolveRange gives each window of target its tail, and its head unless that is stale.
+func (e *extent) resolveRange(target *rollupRange, disputes []timeRange, hasStreamKeys bool) (err error) {
+	r := e.reader
+	var stored streamKeys
+	if hasStreamKeys {
+		if stored, err = r.readStreamKeys(target); err != nil {
+			return err
+		}
+	}
+	e.markSpans(target)
+	e.markHoles(target)
+	target.markDisputed(disputes)
+	target.orderLive(&r.state.Streams[target.stream], stored.released)
+	if len(target.sealedLive) > 0 {
+		target.live = slices.DeleteFunc(target.live,
+			func(summary Summary) bool { return target.isSealed(summary.lastMs) })
+	}
+	live := target.live
+	for index := range target.rollups {
+		window, endMs, count := &target.rollups[index], target.fromMs+int64(index+1)*rollupMs, 0
+		for count < len(live) && live[count].lastMs < endMs {
+			count++
+		}
+		window.tail, live = live[:count], live[count:]
+		if err := e.resolveWindow(window, target.stream, endMs); err != nil {
+			return err
+		}
+		if window.isStale {
+			window.readHead(stored.rebuilt[endMs-rollupMs], r.isSealing)
+		}
+	}
+	return nil
+}
+
+// resolveWindow decides which part of the window that ends at endMs is stale.
+func (e *extent) resolveWindow(window *rollup, stream int, endMs int64) error {
+	r := e.reader
+	isExpired, isSealed := endMs <= r.state.HorizonMs, window.file != nil
+	switch {
+	// The holes of expired samples are deleted. Only a later dispute can still change them.
+	case isSealed && isExpired && window.holeFingerprint != 0:
+		if err := r.removeDisputedSummaries(window, stream, endMs); err != nil {
+			return err
+		}
+	case !isExpired && window.holeFingerprint != window.sealedFingerprint, !isSealed && window.holeFingerprint != 0:
+		window.markStale(window.holeEndMs, 0)
+	}
+	// Live summaries expire at the horizon, and rows that arrived late outlive them.
+	if isSealed || isExpired {
+		window.markTailStale(len(window.tail))
+	}
+	for index := len(window.tail) - 1; index >= 0; index-- {
+		summary := &window.tail[index]
+		if summary.isUnweighted() || r.isSealing && !summary.isWhole() ||
+			window.isStale && summary.firstMs < window.splitMs {
+			window.markTailStale(index + 1)
+			break
+		}
+	}
+	if !window.isStale {
+		window.head = window.sealed
+		return nil
+	}
+	// A file must not depend on when it is written, and so on where the head ends.
+	if isSealed || r.isSealing {
+		window.markTailStale(len(window.tail))
+		window.splitMs = endMs
+	}
+	// The low bits count samples.
+	window.fingerprint += window.holeFingerprint + r.state.ListGeneration<<32
+	if isSealed {
+		window.fingerprint += hashIdentity(binary.AppendUvarint(nil, window.file.index))
+	}
+	return nil
+}
+
+// markSpans marks the rollups whose live or sealed summaries may lack samples.
+func (e *extent) markSpans(target *rollupRange) {
 	name := e.reader.state.Streams[target.stream].Channel.Name
 	horizonMs := e.reader.state.HorizonMs
 	for _, span := range e.spans {
@@ -175,15 +304,18 @@ func (e *extent) markStale(target *rollupRange) {
 			continue
 		}
 		if _, found := FindColumn(span.Schema, span.Priority, name); found {
-			target.markStale(span.unsummarized,
+			target.markSpan(span, span.unsummarized,
 				wire.AppendUint64(span.id.appendKey([]byte{mergeVersion}), span.unsummarizedCount))
-			// Live summaries expire at the horizon, and rows that arrived late outlive them.
 			if span.rows.minMs < horizonMs {
-				target.markStale(timeRange{minMs: span.rows.minMs, maxMs: min(span.rows.maxMs, horizonMs-1)},
+				target.markSpan(span, timeRange{minMs: span.rows.minMs, maxMs: min(span.rows.maxMs, horizonMs-1)},
 					span.rows.append(wire.AppendUint64(span.id.appendKey([]byte{mergeVersion}), span.rowCount)))
 			}
 		}
 	}
+}
+
+// markHoles adds the holes across which a summary may hold a sample.
+func (e *extent) markHoles(target *rollupRange) {
 	for _, missing := range e.holes[target.stream] {
 		if missing.isLabel {
 			continue
@@ -192,9 +324,7 @@ func (e *extent) markStale(target *rollupRange) {
 		}
 		// A pending range changes with every frame. Only its part in a window identifies it there, so that
 		// the other windows stay valid.
-		endMs := min(missing.maxMs+1, target.getEndMs())
-		for startMs := GetRollupStart(max(missing.minMs, target.fromMs)); startMs < endMs; startMs += rollupMs {
-			part := timeRange{minMs: max(missing.minMs, startMs), maxMs: min(missing.maxMs, startMs+rollupMs-1)}
+		target.visitParts(missing.timeRange, func(window *rollup, part timeRange) {
 			identity := wire.AppendBool([]byte{mergeVersion, byte(missing.reason)}, missing.isSkipped)
 			if missing.endsAtSample {
 				identity = binary.AppendVarint(identity, missing.minMs)
@@ -205,146 +335,7 @@ func (e *extent) markStale(target *rollupRange) {
 			} else {
 				identity = missing.append(identity)
 			}
-			target.markStale(part, identity)
-		}
-	}
-}
-
-// loadRollups adds the live summaries, and fills stale heads from matching rebuilt ones.
-func (r *Reader) loadRollups(target *rollupRange) error {
-	stream := &r.state.Streams[target.stream]
-	// While the log is applied again, the Store also holds summaries from storedEndMs on.
-	storedEndMs := stream.AsOfMs + 1
-	if stream.Live.getCount() > 0 {
-		storedEndMs = stream.Live.firstMs
-	}
-	liveFromMs := max(target.fromMs, r.state.HorizonMs)
-	rebuiltValues := map[*rollup][]byte{}
-	prefix := r.archive.newKey(tableRollups, r.state.Name, stream.Channel.Name)
-	keys := keyRange{lower: appendKeyTime(prefix, target.fromMs), upper: appendKeyTime(prefix, target.getEndMs())}
-	err := iterate(r.openIterator, keys, func(key []byte, value *wire.Reader) error {
-		window := target.getRollup(readKeyTime(key[len(prefix):]))
-		var summary Summary
-		switch key[len(keys.lower)] {
-		case rollupUnweightedLive:
-			summary = ReadUnweightedSummary(value)
-		case rollupReleasedLive:
-			summary = ReadReleasedSummary(value)
-		case rollupLive:
-			summary = ReadSummary(value)
-		case rollupRebuilt:
-			rebuiltValues[window] = slices.Clone(value.ReadRest())
-		}
-		if summary.getCount() > 0 && summary.lastMs >= liveFromMs && summary.lastMs < storedEndMs {
-			window.addLive(&summary)
-		}
-		return nil
-	})
-	if live := &stream.Live; live.getCount() > 0 && live.lastMs >= liveFromMs && live.lastMs < target.getEndMs() {
-		target.getRollup(live.lastMs).addLive(live)
-	}
-	for window, value := range rebuiltValues {
-		window.readHead(wire.NewReader(value))
-	}
-	return err
-}
-
-func (r *rollup) appendHead(dst []byte) []byte {
-	dst = binary.AppendVarint(wire.AppendUint64(dst, r.fingerprint), r.splitMs)
-	for index := range r.head {
-		dst = r.head[index].Append(dst)
-	}
-	return dst
-}
-
-// readHead fills a stale head from what appendHead wrote, if that is intact and covers the same samples.
-func (r *rollup) readHead(value *wire.Reader) {
-	if !r.isStale || value.ReadUint64() != r.fingerprint || value.ReadVarint() != r.splitMs {
-		return
-	}
-	var head []Summary
-	for value.Len() > 0 && value.Err() == nil {
-		head = append(head, ReadSummary(value))
-	}
-	if value.Err() == nil {
-		r.head, r.isStale = head, false
-	}
-}
-
-// staleRun is the windows from first, inclusive, to end, exclusive. Each has a stale rollup in
-// one of ranges, and none needs samples from endMs on.
-type staleRun struct {
-	first, end int
-	endMs      int64
-	// streams holds the keys of ranges.
-	streams []int
-	ranges  map[int]*rollupRange
-}
-
-// findStaleRun returns the longest run that starts at first. It may be empty.
-func findStaleRun(ranges []rollupRange, first, windowCount int) staleRun {
-	run := staleRun{first: first, ranges: map[int]*rollupRange{}}
-	for run.end = first; run.end < windowCount; run.end++ {
-		isStale := false
-		for index := range ranges {
-			candidate := &ranges[index]
-			if !candidate.rollups[run.end].isStale {
-				continue
-			}
-			isStale = true
-			run.endMs = max(run.endMs, candidate.rollups[run.end].splitMs)
-			if run.ranges[candidate.stream] == nil {
-				run.ranges[candidate.stream] = candidate
-				run.streams = append(run.streams, candidate.stream)
-			}
-		}
-		if !isStale {
-			break
-		}
-	}
-	return run
-}
-
-// rebuildRun fills and stores the stale heads of run with one scan.
-func (e *extent) rebuildRun(ctx context.Context, run staleRun) error {
-	if len(run.streams) == 0 {
-		return nil
-	}
-	r, fromMs := e.reader, run.ranges[run.streams[0]].fromMs
-	startMs := fromMs + int64(run.first)*rollupMs
-	if r.isDeferring {
-		r.deferDecoding(e.spans, run.streams, startMs, run.endMs)
-		return nil
-	}
-	summarizers := make([]*summarizer, len(e.holes))
-	for _, stream := range run.streams {
-		summarizers[stream] = e.newSummarizer(stream, getWindowEnd, func(summary *Summary) {
-			window := run.ranges[stream].getRollup(summary.firstMs)
-			window.head = append(window.head, *summary)
+			window.addHole(part, identity)
 		})
 	}
-	err := r.scanRange(ctx, e.spans, run.streams, startMs, run.endMs, func(stream int, samples []Sample) error {
-		target := run.ranges[stream]
-		for _, sample := range samples {
-			if window := target.getRollup(sample.TimeMs); window.isStale && sample.TimeMs < window.splitMs {
-				summarizers[stream].addSample(sample)
-			}
-		}
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	writer := r.archive.NewWriter()
-	for _, stream := range run.streams {
-		summarizers[stream].flush()
-		name := r.state.Streams[stream].Channel.Name
-		for index := run.first; index < run.end; index++ {
-			if window := &run.ranges[stream].rollups[index]; window.isStale {
-				key := r.archive.getRollupKey(r.state.Name, name, fromMs+int64(index)*rollupMs, rollupRebuilt)
-				writer.setValue(key, window.appendHead(nil))
-			}
-		}
-	}
-	return writer.Commit()
 }

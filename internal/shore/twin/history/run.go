@@ -32,7 +32,7 @@ func (p Point) IsResetAfter(previous Point) bool {
 type run struct {
 	count       uint64
 	first, last Point
-	// sum is scaled by sumScale. resetSum adds the values that precede a counter reset, and resetBound their bounds.
+	// sum is scaled by sumScale. resetSum adds the values that precede a counter reset, and resetBound is its error.
 	sum, resetSum, resetBound float64
 	minimum, maximum          float64
 	minBound, maxBound        float64
@@ -80,6 +80,9 @@ func (r *run) addReset(next Point) {
 	if next.IsResetAfter(r.last) {
 		r.resetSum += r.last.Value
 		r.resetBound += r.last.Bound
+	} else if math.Abs(next.Value) <= 2*next.Bound && next.Bound > 0 {
+		// Next to 0, the bounds can hide a reset.
+		r.resetBound += max(r.last.Value+r.last.Bound, 0)
 	}
 }
 

@@ -50,7 +50,7 @@ type selection struct {
 	samples          [][]Sample
 }
 
-// scanRange emits the samples of streams in a range. spans is ordered as by listSpans.
+// scanRange emits the samples of streams in a range. spans is ordered as by listStreamSpans.
 func (r *Reader) scanRange(
 	ctx context.Context, spans []*Span, streams []int, fromMs, toMs int64, emit func(int, []Sample) error,
 ) error {

@@ -18,7 +18,8 @@ type queuedSpan struct {
 	Span
 	device     string
 	schemaHash schema.Hash
-	closedMs   int64
+	// entry is the span's value in its device's index.
+	entry []byte
 }
 
 func (a *Archive) getSealQueueKey(closedMs int64, id SpanID) []byte {
@@ -39,8 +40,11 @@ func (s *Sealer) iterateQueue(fromMs, toMs int64, visit func(span *queuedSpan, e
 	keys := keyRange{lower: appendKeyTime(prefix, fromMs), upper: appendKeyTime(prefix, toMs)}
 	return iterate(s.archive.store.DB.NewIter, keys, func(_ []byte, value *wire.Reader) error {
 		lookahead := *value
-		span := &queuedSpan{device: value.ReadString(), closedMs: value.ReadVarint()}
+		span := &queuedSpan{device: value.ReadString()}
+		entry := *value
+		closedMs := value.ReadVarint()
 		span.Span, span.schemaHash = readSpanFields(value)
+		span.entry, span.closedMs, span.isClosed = bytes.Clone(entry.ReadRest()), closedMs, true
 		return visit(span, lookahead.ReadRest())
 	})
 }
@@ -102,6 +106,10 @@ func (s *Sealer) releaseSpans(ctx context.Context, sealed *partition) error {
 		for _, span := range batch {
 			writer.deleteParts(&span.Span)
 			writer.deleteKey(s.archive.getSealQueueKey(span.closedMs, span.id))
+			// The others mark rollups as stale, until the RollupSealer has included their rows.
+			if span.unsummarizedCount == 0 {
+				writer.deleteKey(s.archive.getSpanKey(span.device, &span.Span))
+			}
 		}
 		if err := s.commit(writer); err != nil {
 			return err

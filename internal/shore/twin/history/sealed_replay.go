@@ -16,22 +16,43 @@ func (r *replayer) findSealedSpan(span *Span) (int, error) {
 	if isUnsealed, err := hasKey(r.source, r.archive.getPartKey(span.id, 1)); isUnsealed || err != nil {
 		return -1, err
 	}
-	entry, err := readValue(r.source, r.archive.getSpanKey(r.device, span))
-	if entry == nil {
+	closedMs, found, err := r.findClosingTime(span)
+	if !found {
 		return -1, err
 	}
-	closedMs := wire.NewReader(entry).ReadVarint()
 	sealed, err := r.archive.findNextPartition(r.source, closedMs)
 	if sealed == nil || sealed.startMs > closedMs {
 		return -1, err
 	}
-	_, value, err := r.archive.store.Sealed.Seek(sealed.fileName, getChainKey(r.device, span))
-	if value == nil || err != nil {
+	key, value, err := r.archive.store.Sealed.Seek(sealed.fileName, getChainKey(r.device, span))
+	if err != nil || key == nil || key[0] != tableFrames {
 		return -1, err
 	}
 	r.resumed = nil
 	r.chain, err = parseChain(value)
 	return r.chain.findSpan(span.id), err
+}
+
+// findClosingTime returns the uptime at which span was closed. A span that a checkpoint names does not state it.
+func (r *replayer) findClosingTime(span *Span) (closedMs int64, found bool, err error) {
+	if span.isClosed {
+		return span.closedMs, true, nil
+	}
+	entry, err := readValue(r.source, r.archive.getSpanKey(r.device, span))
+	if entry != nil || err != nil {
+		return wire.NewReader(entry).ReadVarint(), err == nil, err
+	}
+	err = r.archive.iteratePartitions(r.source, 0, func(sealed partition) error {
+		if found || span.rows.minMs < sealed.rows.minMs || span.rows.maxMs > sealed.rows.maxMs {
+			return nil
+		}
+		return r.archive.iterateIndex(&sealed, r.device, func(entry *wire.Reader) {
+			if candidateMs := entry.ReadVarint(); readSpanID(entry) == span.id {
+				closedMs, found = candidateMs, true
+			}
+		})
+	})
+	return closedMs, found && err == nil, err
 }
 
 // seekSealedStart returns a decoder for the first frame of span, which is at index in r.chain.

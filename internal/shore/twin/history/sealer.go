@@ -35,27 +35,30 @@ type SealState struct {
 	Index      uint64
 	// UptimeMs is the site's. The other times are as in DeviceState.
 	UptimeMs, TimeMs, HorizonMs, ExpiredUptimeMs int64
+	RollupHorizonMs, RetentionMs                 int64
 	Schemas                                      map[schema.Hash]*schema.Schema
 	// IdleSpans holds the closed spans from which a segment can continue.
 	IdleSpans map[SpanID]bool
 }
 
-// Sealer moves the frames of closed spans from Pebble into sealed files, verifies those, and unlinks them once they
-// have expired. It changes no answer. It is not safe for concurrent use.
+// Sealer moves closed spans and past rollups from Pebble into sealed files, verifies those, and unlinks them once they
+// have expired. It is not safe for concurrent use.
 type Sealer struct {
 	archive  *Archive
 	lengthMs int64
+	devices  DeviceSource
 	// state is the newest that a durable snapshot covers, and pending the next. Applying the log again never goes back
 	// before state.
 	state, pending *SealState
 	// undecodable holds the names of the files that could not be made of state's generation. Their spans stay in
 	// Pebble.
 	undecodable map[string]bool
+	rollups     *rollupSealer
 }
 
 // NewSealer returns the Sealer of a, whose Store must have sealed files.
-func (a *Archive) NewSealer(partitionLength time.Duration) *Sealer {
-	return &Sealer{archive: a, lengthMs: partitionLength.Milliseconds()}
+func (a *Archive) NewSealer(partitionLength time.Duration, devices DeviceSource) *Sealer {
+	return &Sealer{archive: a, lengthMs: partitionLength.Milliseconds(), devices: devices}
 }
 
 // Step does the work that an earlier call's state has made due, if a durable snapshot covers that by now.
@@ -67,36 +70,46 @@ func (s *Sealer) Step(ctx context.Context, current *SealState) error {
 	}
 	if s.pending == nil || s.pending.Generation != current.Generation {
 		s.state, s.pending, s.undecodable = nil, current, map[string]bool{}
+		s.rollups = &rollupSealer{archive: s.archive, devices: s.devices, partitionMs: s.lengthMs}
 	}
 	// Without an entry, the replica can be waiting for a manifest that lists its files.
 	if s.pending.Index == 0 {
 		s.pending = current
 	}
+	// Rollups go first, because they must be sealed before their frames expire. Apply never reads them.
+	err = s.rollups.sealDueRanges(ctx, current)
 	if s.pending.Index == 0 || s.pending.Index > snapshotIndex {
-		return files.Refresh()
+		err = errors.Join(err, files.Refresh())
+	} else {
+		err = errors.Join(err, s.advance(ctx, current))
 	}
+	if current.Generation != files.GetGeneration() {
+		return nil // The errors are about a Store that is gone.
+	}
+	return err
+}
+
+// advance does the work of s.pending, which a durable snapshot covers.
+func (s *Sealer) advance(ctx context.Context, current *SealState) (err error) {
 	previous := s.state
 	s.state, s.pending = s.pending, current
 	if err = s.enqueueEarlierSpans(ctx); err == nil {
 		err = s.sealPartitions(ctx)
 	}
 	if ctx.Err() == nil {
-		err = errors.Join(err, s.expirePartitions())
+		err = errors.Join(err, s.expireFiles())
 	}
 	if previous != nil {
 		err = errors.Join(err, s.scrubFiles(ctx, previous.TimeMs))
-	}
-	if s.state.Generation != files.GetGeneration() {
-		return nil // The errors are about a Store that is gone.
 	}
 	return err
 }
 
 // commit is Writer.Commit, unless a peer's snapshot has replaced the Store since s.state.
-func (s *Sealer) commit(writer *Writer) error {
-	return writer.commitWith(func(batch *pebble.Batch) error {
-		return s.archive.store.Sealed.Commit(s.state.Generation, batch)
-	})
+func (s *Sealer) commit(writer *Writer) error { return writer.commitInGeneration(s.state.Generation) }
+
+func (w *Writer) commitInGeneration(generation uint64) error {
+	return w.commitWith(func(batch *pebble.Batch) error { return w.archive.store.Sealed.Commit(generation, batch) })
 }
 
 // sealPartitions seals each partition that is over, and releases its spans.
@@ -146,10 +159,11 @@ func (s *Sealer) findQueuedPartition(fromMs, toMs int64) (next *partition, err e
 func (s *Sealer) sealPartition(ctx context.Context, target *partition) error {
 	var spans []*queuedSpan
 	identity := sha256.New()
-	target.expiryMs = math.MinInt64
+	target.expiryMs, target.rows = math.MinInt64, emptyRange
 	err := s.iterateQueue(target.startMs, target.endMs, func(span *queuedSpan, encoding []byte) error {
 		identity.Write(wire.AppendBytes(nil, encoding))
-		spans, target.expiryMs = append(spans, span), max(target.expiryMs, span.GetExpiryMs())
+		spans = append(spans, span)
+		target.addSpan(&span.Span)
 		return nil
 	})
 	target.fileName = fmt.Sprintf("%s%x.sst", getFileNamePrefix(target.endMs), identity.Sum(nil)[:16])
@@ -164,8 +178,11 @@ func (s *Sealer) sealPartition(ctx context.Context, target *partition) error {
 	}
 	defer s.archive.limiter.seals.Release(1)
 	files := s.archive.store.Sealed
-	err = files.Write(target.fileName, func(add func(key, value []byte) error) error {
-		return s.writeChains(ctx, spans, add)
+	err = files.Write(target.fileName, func(add store.AddPair) error {
+		if err := s.writeChains(ctx, spans, add); err != nil {
+			return err
+		}
+		return writeIndexes(spans, add)
 	})
 	if isDamage(err) {
 		s.undecodable[target.fileName] = true
@@ -179,7 +196,7 @@ func (s *Sealer) sealPartition(ctx context.Context, target *partition) error {
 }
 
 // writeChains passes the chains of spans, which are ordered by their chain keys, to add.
-func (s *Sealer) writeChains(ctx context.Context, spans []*queuedSpan, add func(key, value []byte) error) error {
+func (s *Sealer) writeChains(ctx context.Context, spans []*queuedSpan, add store.AddPair) error {
 	builder := &chainBuilder{}
 	for index, span := range spans {
 		if err := ctx.Err(); err != nil {
@@ -198,6 +215,19 @@ func (s *Sealer) writeChains(ctx context.Context, spans []*queuedSpan, add func(
 		}
 	}
 	return builder.flush()
+}
+
+// writeIndexes passes the index of each device to add. spans is ordered by their chain keys.
+func writeIndexes(spans []*queuedSpan, add store.AddPair) (err error) {
+	var index []byte
+	for position := 0; position < len(spans) && err == nil; position++ {
+		span := spans[position]
+		if index = wire.AppendBytes(index, span.entry); position+1 == len(spans) ||
+			spans[position+1].device != span.device {
+			err, index = add(getIndexKey(span.device), index), index[:0]
+		}
+	}
+	return err
 }
 
 // addSpan leaves out a span that does not decode because retention has deleted it, its model or its channel list.
@@ -221,8 +251,8 @@ func (s *Sealer) addSpan(builder *chainBuilder, span *queuedSpan) (err error) {
 	return err
 }
 
-// expirePartitions unlinks the files that have no row within retention, and any others that are not listed.
-func (s *Sealer) expirePartitions() error {
+// expireFiles unlinks the files that have nothing within retention, and any others that are not listed.
+func (s *Sealer) expireFiles() error {
 	siteStore, writer := s.archive.store, s.archive.NewWriter()
 	err := s.archive.iteratePartitions(siteStore.DB.NewIter, 0, func(sealed partition) error {
 		if sealed.expiryMs < s.state.HorizonMs || sealed.endMs <= s.state.ExpiredUptimeMs {
@@ -230,11 +260,12 @@ func (s *Sealer) expirePartitions() error {
 		}
 		return nil
 	})
-	if err := errors.Join(err, s.commit(writer)); err != nil {
+	keptNames, rollupErr := s.rollups.expireFiles(writer, s.state)
+	if err := errors.Join(err, rollupErr, s.commit(writer)); err != nil {
 		return err
 	}
 	syncManifest := func() error { return siteStore.DB.LogData(nil, pebble.Sync) }
-	return siteStore.Sealed.RemoveUnlisted(s.state.Generation, syncManifest)
+	return siteStore.Sealed.RemoveUnlisted(s.state.Generation, syncManifest, keptNames...)
 }
 
 // scrubFiles verifies the files whose turn has come since cluster time sinceMs. The turn follows from the name, so

@@ -56,6 +56,12 @@ func (r *timeRange) include(timeMs int64) {
 	r.minMs, r.maxMs = min(r.minMs, timeMs), max(r.maxMs, timeMs)
 }
 
+// includeRange includes other, which is not empty, as far as it lies within ±maxTimeMs.
+func (r *timeRange) includeRange(other timeRange) {
+	r.include(other.limit().minMs)
+	r.include(other.limit().maxMs)
+}
+
 func (r timeRange) overlaps(fromMs, toMs int64) bool { return r.minMs < toMs && r.maxMs >= fromMs }
 
 // limit returns the range within ±maxTimeMs, where time arithmetic cannot overflow.
@@ -98,6 +104,9 @@ type Span struct {
 	// unsummarized covers the rows with a sample that is in no live Summary.
 	unsummarized      timeRange
 	unsummarizedCount uint64
+	// closedMs is the uptime at which the span was closed. A listing sets it, with isClosed.
+	closedMs int64
+	isClosed bool
 	// tail holds the length-prefixed frames after the last chunk. It is only appended to.
 	tail []byte
 }

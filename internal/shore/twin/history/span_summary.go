@@ -16,7 +16,7 @@ type SpanSummary struct {
 // ListSpanSummaries returns the device's spans of channels that are within retention, and whose rows
 // ascend in time and are not in the future.
 func (r *Reader) ListSpanSummaries(channels *schema.Schema) (summaries []SpanSummary, err error) {
-	spans, err := r.listSpans(r.state.HorizonMs, r.state.TimeMs+1)
+	spans, err := r.listLaneSpans(r.state.HorizonMs, r.state.TimeMs+1, r.state.TimeMs+1, allLanes)
 	for _, span := range spans {
 		if span.Schema.Hash != channels.Hash || span.isUnordered || span.rows.minMs < r.state.HorizonMs {
 			continue

@@ -88,7 +88,7 @@ func (b *stepBuilder) addInstants(summary *Summary, samples *run, definition *de
 		b.coverage.definition = definition
 	}
 	b.addHold(b.coverage.measure(summary.firstMs).gapStartMs)
-	b.coverage.advance(summary.lastMs, definition)
+	b.coverage.advancePast(summary, definition)
 	b.heldSeries = nil
 	if summary.goodCount == 0 {
 		return

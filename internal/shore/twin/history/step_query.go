@@ -119,7 +119,7 @@ func SharesStepSeries(a, b *schema.Channel) bool {
 // Steps is the result of a StepQuery.
 type Steps struct {
 	Series []StepSeries
-	// IncompleteChannels lists the channels with pending or lost readings at a step or in its range.
+	// IncompleteChannels lists the channels with pending, lost or expired readings at a step or in its range.
 	IncompleteChannels []int
 	// DeferredReadingCount is an estimate of the readings that the query has to decode and may not. If it
 	// is above 0, the other fields are empty.

@@ -14,9 +14,14 @@ type RecentSamples struct {
 	Samples [][]Sample
 }
 
-// findRecentSamples returns the samples of stream in needed, if recent has all that can affect a step.
+// findRecentSamples returns the samples of stream in needed, if s.getRecent has all that can affect a step.
 // A query of the last seconds then decodes nothing, instead of each open span from its start.
-func (s *stepRead) findRecentSamples(recent RecentSamples, stream int, needed timeRange) ([]Sample, bool) {
+func (s *stepRead) findRecentSamples(stream int, needed timeRange) ([]Sample, bool) {
+	// Pebble no longer lists the spans whose late samples a file of rollups has.
+	if len(s.files) > 0 && s.files[len(s.files)-1].toMs > needed.minMs {
+		return nil, false
+	}
+	recent := s.getRecent()
 	samples, asOfMs := recent.Samples[stream], s.reader.state.Streams[stream].AsOfMs
 	schemaIndex := slices.Index(s.reader.state.Schemas, recent.Schema)
 	if s.query.Statistic.IsInstant() {

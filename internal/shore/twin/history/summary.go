@@ -21,6 +21,9 @@ type Summary struct {
 	last        weightedValues
 	schemaIndex uint16
 	flags       uint8
+	// interruptionMs is 0, or 1 more than the time from lastMs to the start of a hole's gap. Only sealed rollups have
+	// it, which outlive the holes.
+	interruptionMs int32
 	// run has the good samples, except for a first one at the very start of a minute. That
 	// boundary sample is kept apart, because it belongs to the range that ends there.
 	run                          run
@@ -50,9 +53,20 @@ func (s *Summary) isWhole() bool { return s.flags&summaryIsWhole != 0 }
 
 func (s *Summary) getCount() uint64 { return s.goodCount + s.badCount }
 
-// CanAdd reports whether a sample with definition, in the window that starts at startMs, belongs in s.
-func (s *Summary) CanAdd(startMs int64, definition *Definition) bool {
-	return s.lastMs >= startMs && s.schemaIndex == definition.schemaIndex && s.isWhole() || s.getCount() == 0
+// maxMinuteIntervalMs is the longest mean interval at which a stream has rollups of a minute. Slower streams decode
+// quickly, and such rollups would be larger than their frames.
+const maxMinuteIntervalMs = 250
+
+// CanAdd reports whether a sample with definition, in the minute that starts at minuteStartMs, belongs in s. A Summary
+// ends with its rollup window, and that of a fast stream with its minute.
+func (s *Summary) CanAdd(minuteStartMs int64, definition *Definition) bool {
+	if s.getCount() == 0 {
+		return true
+	} else if s.schemaIndex != definition.schemaIndex || !s.isWhole() {
+		return false
+	}
+	return s.lastMs >= minuteStartMs || s.lastMs >= GetRollupStart(minuteStartMs) &&
+		(s.lastMs == s.firstMs || int64(s.getCount()-1)*maxMinuteIntervalMs < s.lastMs-s.firstMs)
 }
 
 // Add includes sample, which is not before any earlier one. Samples with one time share their hold equally.
@@ -82,6 +96,7 @@ func (s *Summary) Add(sample Sample, definition *Definition) {
 		s.states, s.openStateMs = s.getStates(), 0
 	}
 	s.addToRun(Point{sample.TimeMs, number, bound})
+	s.trimRun(definition)
 	s.goodCount++
 	if s.last.weight == 0 {
 		s.last = newWeightedValue(number, bound, definition.period)
@@ -102,9 +117,42 @@ func (s *Summary) endHold(nextMs int64, definition *Definition) {
 	s.flags &^= summaryEndsWithEstimatedTime
 }
 
+// trimRun clears what only a counter needs, so that it takes no space.
+func (s *Summary) trimRun(definition *Definition) {
+	if !definition.isCounter {
+		s.run.resetBound = 0
+	}
+}
+
 // getStates returns the time in each state from firstMs to lastMs.
 func (s *Summary) getStates() stateTimes {
 	return s.states.addTime(s.getLastGood().Value, s.openStateMs)
+}
+
+// merge includes next, which starts after s ends. Both are whole and have definition, and no hole lies between them.
+func (s *Summary) merge(next *Summary, definition *Definition) {
+	s.endHold(next.firstMs, definition)
+	s.states, s.openStateMs = s.getStates().addTimes(next.states), next.openStateMs
+	s.held.add(&next.held, next.held.weight, definition.period)
+	if boundary, found := next.getBoundary(); found {
+		s.run.addPoint(boundary)
+	}
+	if next.run.count > 0 {
+		s.run.add(&next.run)
+	}
+	s.trimRun(definition)
+	s.goodCount, s.badCount, s.gapMs = s.goodCount+next.goodCount, s.badCount+next.badCount, s.gapMs+next.gapMs
+	s.lastMs, s.last, s.interruptionMs = next.lastMs, next.last, next.interruptionMs
+	s.maxBound = max(s.maxBound, next.maxBound)
+	s.flags |= next.flags & (summaryHasEstimatedTime | summaryEndsWithEstimatedTime)
+}
+
+// replaceByGap returns a Summary that has the times of s, and in which no sample holds.
+func (s *Summary) replaceByGap() *Summary {
+	return &Summary{
+		firstMs: s.firstMs, lastMs: s.lastMs, gapMs: s.lastMs - s.firstMs, schemaIndex: s.schemaIndex,
+		flags: summaryHasRun | summaryIsWhole, interruptionMs: 1,
+	}
 }
 
 // convertInteger returns the float64 nearest to an integer, and a bound of their difference.
@@ -119,7 +167,8 @@ func convertInteger(value schema.Value, kind schema.Kind) (number, bound float64
 // summarizer divides one stream's samples into Summaries.
 type summarizer struct {
 	definitions []definedChannel
-	// getEndMs returns the end of the window whose first sample is at firstMs.
+	// getEndMs returns the end of the window whose first sample is at firstMs. If it is nil, a Summary ends where a
+	// live one would.
 	getEndMs func(firstMs int64) int64
 	coverage coverage
 	current  Summary
@@ -130,11 +179,16 @@ type summarizer struct {
 
 func (s *summarizer) addSample(sample Sample) {
 	definition := &s.definitions[sample.schemaIndex]
-	if s.current.getCount() > 0 && (sample.TimeMs >= s.endMs || sample.schemaIndex != s.current.schemaIndex ||
+	isAtEnd := sample.TimeMs >= s.endMs
+	if isAtEnd && s.getEndMs == nil {
+		s.endMs = GetMinuteStart(sample.TimeMs) + minuteMs
+		isAtEnd = !s.current.CanAdd(s.endMs-minuteMs, &definition.Definition)
+	}
+	if s.current.getCount() > 0 && (isAtEnd || sample.schemaIndex != s.current.schemaIndex ||
 		s.coverage.measure(sample.TimeMs).isInterrupted) {
 		s.flush()
 	}
-	if s.current.getCount() == 0 {
+	if s.current.getCount() == 0 && s.getEndMs != nil {
 		s.endMs = s.getEndMs(sample.TimeMs)
 	}
 	s.current.Add(sample, &definition.Definition)

@@ -106,7 +106,7 @@ func (c *summaryCoder) codeDerived(field *float64, prediction float64) {
 }
 
 // codeField codes an integer field. Writing does not modify it, since readers can share it.
-func codeField[Integer uint8 | uint16 | uint64 | int64](c *summaryCoder, field *Integer, prediction Integer) {
+func codeField[Integer uint8 | uint16 | uint64 | int32 | int64](c *summaryCoder, field *Integer, prediction Integer) {
 	if value := c.codeInteger(int64(*field), int64(prediction)); c.reader != nil {
 		*field = Integer(value)
 	}
@@ -120,6 +120,7 @@ func (c *summaryCoder) codeSummary(s, reference *Summary, offsetMs int64) {
 	codeField(c, &s.firstMs, reference.firstMs+offsetMs)
 	codeField(c, &s.lastMs, s.firstMs+reference.lastMs-reference.firstMs)
 	codeField(c, &s.gapMs, 0)
+	codeField(c, &s.interruptionMs, 0)
 	c.codeFloat(&s.maxBound, reference.maxBound)
 	boundaryCount := c.codeBoundary(s, reference)
 	c.codeRun(s, reference, boundaryCount)

@@ -97,7 +97,7 @@ func (b *windowBuilder) addSummary(summary *Summary) {
 	b.addStretch(b.coverage.measure(summary.firstMs))
 	series := b.getSeries(definition)
 	if series.channel.IsCounter && summary.goodCount > 0 {
-		b.addCounterSamples(series, summary, definition.gapThresholdMs)
+		b.addCounterSamples(series, summary, &definition.Definition)
 	}
 	b.visitOverlaps(series, summary.firstMs, summary.firstMs+1, func(window *windowTotals, _ int64) {
 		window.addSamples(summary, series.period)
@@ -106,15 +106,15 @@ func (b *windowBuilder) addSummary(summary *Summary) {
 		}
 	})
 	b.previous = *summary
-	b.coverage.advance(summary.lastMs, definition)
+	b.coverage.advancePast(summary, definition)
 }
 
 // addCounterSamples includes the good samples of summary in the increases. The increase up to a sample belongs to the
 // window that ends at or after it. It counts if the sample before is in that window too, or no gap lies between.
-func (b *windowBuilder) addCounterSamples(series *seriesTotals, summary *Summary, gapThresholdMs int64) {
+func (b *windowBuilder) addCounterSamples(series *seriesTotals, summary *Summary, definition *Definition) {
 	first, previous := summary.getFirstGood(), series.lastGood
-	isKnown := summary.hasRun() && (summary.isWhole() || summary.maxBound == 0 || summary.run.resetSum == 0)
-	isAdjacent := first.TimeMs-previous.TimeMs <= gapThresholdMs
+	isKnown := summary.hasRun() && (summary.isWhole() && definition.isCounter || summary.maxBound == 0)
+	isAdjacent := first.TimeMs-previous.TimeMs <= definition.gapThresholdMs
 	if isKnown && series.hasLastGood && previous.TimeMs < first.TimeMs && (isAdjacent || series.windows != nil) {
 		b.visitOverlaps(series, first.TimeMs-1, first.TimeMs, func(window *windowTotals, _ int64) {
 			if window.counter == nil && isAdjacent {

@@ -13,12 +13,8 @@ import (
 // MaxWindowCount limits the windows of one read, summed over its series.
 const MaxWindowCount = 500_000
 
-const (
-	// maxWindowRangeMs limits the rollups that one read visits per stream.
-	maxWindowRangeMs = 200 * 366 * 24 * 3600 * 1000
-	// maxLoadedRollupCount limits those that are in memory at once.
-	maxLoadedRollupCount = 1 << 15
-)
+// maxWindowRangeMs limits the rollups that one read visits per stream.
+const maxWindowRangeMs = 200 * 366 * 24 * 3600 * 1000
 
 // ReadWindows returns the windows of grid that overlap a range, ordered by stream. A stream has one
 // WindowSeries for each unit, kind and period that it had in the range, the oldest first.
@@ -35,7 +31,7 @@ func (r *Reader) ReadWindows(ctx context.Context, fromMs, toMs int64, grid calen
 	}
 	windows := &windowGrid{boundaries: grid.ListBoundaries(fromMs, toMs)}
 	usesRollups := grid.GetUsualLengthMs() >= time.Hour.Milliseconds() ||
-		!slices.ContainsFunc(windows.boundaries, dividesRollup)
+		!slices.ContainsFunc(windows.boundaries, dividesMinute)
 	e, err := r.newExtent(ctx, fromMs, toMs, usesRollups)
 	if err != nil {
 		return nil, err
@@ -70,38 +66,23 @@ func checkWindowCount(windowCount int64, seriesCount int) error {
 	return nil
 }
 
-func dividesRollup(boundaryMs int64) bool { return boundaryMs%rollupMs != 0 }
+func dividesMinute(boundaryMs int64) bool { return boundaryMs%minuteMs != 0 }
 
 // summarizeRollups passes the Summaries of all streams to visit, each stream's in order of time. It decodes only the
-// rollup windows that a boundary of grid divides.
+// rollup windows in which a boundary of grid divides a Summary.
 func (e *extent) summarizeRollups(ctx context.Context, grid *windowGrid, visit func(int, *Summary)) error {
-	streams, dividers := e.reader.listStreams(), slices.Clone(grid.boundaries)
-	dividers = slices.DeleteFunc(dividers,
-		func(timeMs int64) bool { return !dividesRollup(timeMs) || timeMs < e.fromMs })
 	if e.toMs-e.fromMs > maxWindowRangeMs {
 		return fmt.Errorf("%w: the windows cover more than 200 years", ErrInvalidQuery)
 	}
-	batchMs := int64(max(maxLoadedRollupCount/max(len(streams), 1), 1)) * rollupMs
-	for fromMs := e.fromMs; fromMs < e.toMs; {
-		toMs, err := min(fromMs+batchMs, e.toMs), ctx.Err()
-		switch {
-		case err != nil:
-		case len(dividers) > 0 && GetRollupStart(dividers[0]) == fromMs:
-			for toMs = fromMs + rollupMs; len(dividers) > 0 && dividers[0] < toMs; {
-				dividers = dividers[1:]
-			}
-			err = e.summarizeSamples(ctx, streams, fromMs, toMs, grid.getEndMs, visit)
-		case len(dividers) > 0:
-			toMs = min(toMs, GetRollupStart(dividers[0]))
-			fallthrough
-		default:
-			err = e.readRollups(ctx, streams, fromMs, toMs, visit)
-		}
-		if fromMs = toMs; err != nil {
-			return err
-		}
+	read := summaryRead{
+		extent: e, getEndMs: grid.getEndMs, visit: visit,
+		canUse:         func(summary *Summary) bool { return grid.getEndMs(summary.firstMs) > summary.lastMs },
+		getNeededRange: func(_ int, startMs int64) timeRange { return timeRange{startMs, startMs + rollupMs - 1} },
 	}
-	return nil
+	if !slices.ContainsFunc(grid.boundaries, func(boundaryMs int64) bool { return boundaryMs%rollupMs != 0 }) {
+		read.canUse = func(*Summary) bool { return true }
+	}
+	return read.readRange(ctx, e.fromMs, e.toMs)
 }
 
 // summarizeSamples decodes a range, and passes the Summaries of each stream to visit in order of time.

@@ -27,7 +27,7 @@ const (
 
 // The annotations that name streams.
 var (
-	errIncomplete = errors.New("readings are pending or lost, and so left out, in")
+	errIncomplete = errors.New("readings are pending, lost or expired, and so left out, in")
 	errRepeated   = errors.New("only the last of the readings that share a timestamp counts in")
 	errOmitted    = fmt.Errorf("%w: an aggregation leaves out the steps without a value of", annotations.PromQLInfo)
 )

@@ -1,0 +1,225 @@
+package history
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/shore/store"
+)
+
+const (
+	// rollupFilePrefix starts the name of each file of rollups.
+	rollupFilePrefix = "r-"
+	// A block is one stream's rollups of the part of a UTC day that its file covers.
+	blockMs = 24 * 60 * minuteMs
+)
+
+// rollupFile holds the rollups of all streams from fromMs, inclusive, to toMs, exclusive. No two overlap.
+type rollupFile struct {
+	// name has toMs, and a hash of the contents.
+	name         string
+	fromMs, toMs int64
+	// The file has all that was saved up to the log entry with index, uptimeMs and timeMs. Replicas differ in those.
+	index            uint64
+	uptimeMs, timeMs int64
+}
+
+// getRollupNamePrefix returns how the name of a file with toMs, which is not negative, starts. Names sort by it.
+func getRollupNamePrefix(toMs int64) string { return fmt.Sprintf("%s%016x-", rollupFilePrefix, toMs) }
+
+func (f *rollupFile) append(dst []byte) []byte {
+	dst = binary.AppendUvarint(binary.AppendVarint(binary.AppendVarint(dst, f.fromMs), f.toMs), f.index)
+	return binary.AppendVarint(binary.AppendVarint(dst, f.uptimeMs), f.timeMs)
+}
+
+// listRollupFiles returns the files that overlap a range, in ascending order.
+func (a *Archive) listRollupFiles(source iteratorSource, fromMs, toMs int64) (list []rollupFile, err error) {
+	files := a.store.Sealed
+	if files == nil || fromMs >= toMs {
+		return nil, nil
+	}
+	keys := keyRange{
+		lower: files.GetManifestKey(getRollupNamePrefix(max(fromMs, 0) + 1)),
+		upper: store.GetPrefixEnd(files.GetManifestKey(rollupFilePrefix)),
+	}
+	err = iterate(source, keys, func(key []byte, value *wire.Reader) error {
+		name, _ := store.ParseManifestKey(key[len(a.store.Prefix):])
+		file := rollupFile{
+			name, value.ReadVarint(), value.ReadVarint(), value.ReadUvarint(), value.ReadVarint(), value.ReadVarint(),
+		}
+		if file.fromMs >= toMs {
+			return errStopIteration
+		}
+		list = append(list, file)
+		return nil
+	})
+	return list, err
+}
+
+// getBlockKey returns the key of a block. A device's blocks of one day are adjacent, since they are written together.
+func getBlockKey(device string, dayStartMs int64, channel string) []byte {
+	return wire.AppendString(appendKeyTime(wire.AppendString([]byte{tableRollups}, device), dayStartMs), channel)
+}
+
+// hashDefinition identifies a definition for longer than the index of its channel list does.
+func hashDefinition(definition *definedChannel) uint64 {
+	data := append(wire.AppendString(nil, definition.channel.Unit), byte(definition.kind))
+	data = binary.AppendVarint(binary.AppendVarint(data, definition.intervalMs), definition.gapThresholdMs)
+	data = binary.AppendVarint(data, definition.channel.TimeResolution.Milliseconds())
+	data = wire.AppendBool(wire.AppendFloat64(data, definition.period), definition.isCode)
+	return xxhash.Sum64(wire.AppendBool(data, definition.isCounter))
+}
+
+// rollupBlock is the contents of a block.
+type rollupBlock struct {
+	// liveEndMs follows the last live sample that the block has, or is math.MinInt64.
+	liveEndMs int64
+	// holes holds the holeFingerprint of each window that has one, and a Summary.
+	holes     []windowHoles
+	summaries []Summary
+}
+
+type windowHoles struct {
+	startMs     int64
+	fingerprint uint64
+}
+
+// append appends the uncompressed encoding of b, whose Summaries it modifies.
+func (b *rollupBlock) append(dst []byte, definitions []definedChannel) []byte {
+	var used []uint16
+	for index := range b.summaries {
+		summary := &b.summaries[index]
+		position := slices.Index(used, summary.schemaIndex)
+		if position < 0 {
+			position, used = len(used), append(used, summary.schemaIndex)
+		}
+		summary.schemaIndex = uint16(position)
+	}
+	dst = binary.AppendUvarint(binary.AppendVarint(dst, b.liveEndMs), uint64(len(used)))
+	for _, schemaIndex := range used {
+		dst = wire.AppendUint64(dst, hashDefinition(&definitions[schemaIndex]))
+	}
+	dst = binary.AppendUvarint(dst, uint64(len(b.holes)))
+	for _, holes := range b.holes {
+		dst = wire.AppendUint64(binary.AppendVarint(dst, holes.startMs/rollupMs), holes.fingerprint)
+	}
+	dst = binary.AppendUvarint(dst, uint64(len(b.summaries)))
+	for index, reference := 0, &noSummary; index < len(b.summaries); index++ {
+		dst, reference = b.summaries[index].appendAfter(dst, reference, rollupMs), &b.summaries[index]
+	}
+	return dst
+}
+
+// parseBlock reads the compressed result of rollupBlock.append, up to the Summaries that start at endMs. It leaves out
+// those whose channel list has expired.
+func parseBlock(value []byte, definitions []definedChannel, endMs int64) (block rollupBlock, err error) {
+	data, err := getDecompressor().DecodeAll(value, nil)
+	reader := wire.NewReader(data)
+	reader.ExpectVersion("rollup block", formatVersion)
+	block.liveEndMs = reader.ReadVarint()
+	schemaIndexes := make([]int, reader.ReadCount())
+	for index := range schemaIndexes {
+		hash := reader.ReadUint64()
+		schemaIndexes[index] = slices.IndexFunc(definitions, func(definition definedChannel) bool {
+			return definition.channel != nil && hashDefinition(&definition) == hash
+		})
+	}
+	block.holes = make([]windowHoles, reader.ReadCount())
+	for index := range block.holes {
+		block.holes[index] = windowHoles{reader.ReadVarint() * rollupMs, reader.ReadUint64()}
+	}
+	block.summaries = make([]Summary, reader.ReadCount())
+	for index, reference := 0, &noSummary; index < len(block.summaries); index++ {
+		summary := &block.summaries[index]
+		if summary.readAfter(reader, reference, rollupMs); summary.firstMs >= endMs {
+			block.summaries = block.summaries[:index]
+		} else if reference = summary; int(summary.schemaIndex) >= len(schemaIndexes) {
+			reader.Fail(errors.New("a summary has no definition"))
+		}
+	}
+	if err := errors.Join(err, reader.Err()); err != nil {
+		return rollupBlock{}, fmt.Errorf("%w: sealed rollups: %w", errCorrupt, err)
+	}
+	if slices.Contains(schemaIndexes, -1) {
+		block.summaries = slices.DeleteFunc(block.summaries,
+			func(summary Summary) bool { return schemaIndexes[summary.schemaIndex] < 0 })
+	}
+	for index := range block.summaries {
+		block.summaries[index].schemaIndex = uint16(schemaIndexes[block.summaries[index].schemaIndex])
+	}
+	return block, nil
+}
+
+// iterateBlocks passes the encoded blocks of streams that file has in a range to visit, each with its index in streams.
+func (r *Reader) iterateBlocks(
+	file *rollupFile, streams []int, fromMs, toMs int64, visit func(index int, value []byte) error,
+) error {
+	var keys [][]byte
+	for dayMs := floorTime(max(fromMs, file.fromMs), blockMs); dayMs < min(toMs, file.toMs); dayMs += blockMs {
+		for _, stream := range streams {
+			keys = append(keys, getBlockKey(r.state.Name, dayMs, r.state.Streams[stream].Channel.Name))
+		}
+	}
+	values, err := r.archive.store.Sealed.ReadValues(file.name, keys...)
+	for index := 0; index < len(values) && err == nil; index++ {
+		if values[index] != nil {
+			err = visit(index%len(streams), values[index])
+		}
+	}
+	return err
+}
+
+// loadSealedRollups gives ranges, which cover the same windows, what the sealed files have of them.
+func (e *extent) loadSealedRollups(ranges []rollupRange) error {
+	r, toMs := e.reader, ranges[0].getEndMs()
+	fromMs, streams := max(ranges[0].fromMs, e.sealedFromMs), make([]int, len(ranges))
+	for index := range ranges {
+		streams[index] = ranges[index].stream
+	}
+	for index := range e.files {
+		file := &e.files[index]
+		if max(fromMs, file.fromMs) >= min(toMs, file.toMs) {
+			continue
+		}
+		err := r.iterateBlocks(file, streams, fromMs, toMs, func(index int, value []byte) error {
+			block, err := parseBlock(value, r.definitions[streams[index]], toMs)
+			ranges[index].addBlock(&block, file, fromMs, r.state.HorizonMs)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addBlock includes the windows of block from fromMs on.
+func (r *rollupRange) addBlock(block *rollupBlock, file *rollupFile, fromMs, horizonMs int64) {
+	if lastMs := block.liveEndMs - 1; block.liveEndMs != math.MinInt64 {
+		r.sealedLive = append(r.sealedLive, timeRange{max(floorTime(lastMs, blockMs), file.fromMs), lastMs})
+	}
+	for summaries := block.summaries; len(summaries) > 0; {
+		endMs, count := getWindowEnd(summaries[0].firstMs), 0
+		for ; count < len(summaries) && summaries[count].firstMs < endMs; count++ {
+			if endMs > horizonMs {
+				summaries[count].interruptionMs = 0 // The holes are still stored.
+			}
+		}
+		if endMs > fromMs {
+			window := r.getRollup(endMs - 1)
+			window.sealed, window.file = summaries[:count], file
+		}
+		summaries = summaries[count:]
+	}
+	for _, holes := range block.holes {
+		if holes.startMs >= fromMs && holes.startMs < r.getEndMs() {
+			r.getRollup(holes.startMs).sealedFingerprint = holes.fingerprint
+		}
+	}
+}
