@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 
+	"twinsync.example/twinsync/internal/base/rangeset"
+	"twinsync.example/twinsync/internal/edge/spool"
 	"twinsync.example/twinsync/internal/lab/check"
 	"twinsync.example/twinsync/internal/schema"
 )
@@ -56,23 +58,37 @@ func (d *deviceProcess) endProvisionalRun() {
 func (d *deviceProcess) recordStatedEstimates() {
 	for index := range d.provisionalRuns {
 		run := &d.provisionalRuns[index]
-		if !d.disk.hasRow(run.rows[0].rowAt.Milliseconds()) {
+		var stated timeEstimate
+		for stated.rowCount < len(run.rows) && d.disk.hasRow(run.rows[stated.rowCount].rowAt.Milliseconds()) {
+			stated.rowCount++
+		}
+		if stated.rowCount == 0 {
 			continue
 		}
-		for _, extent := range d.spool.StateExtents(run.spoolIndex).List {
-			if extent.Start != run.spoolIndex || extent.IsUncertain ||
-				d.findWrittenRow(run.first, extent.MinMs) != nil {
-				continue
-			}
-			stated := timeEstimate{
-				shiftMs:  extent.MinMs - run.rows[0].row.Times[0],
-				rowCount: min(int(extent.GetRows().Count()), len(run.rows)),
-			}
-			if !slices.Contains(run.statedEstimates, stated) {
-				run.statedEstimates = append(run.statedEstimates, stated)
-			}
+		var found bool
+		stated.shiftMs, found = d.readShift(run, stated.rowCount)
+		if found && d.findWrittenRow(run.first, run.rows[0].row.Times[0]+stated.shiftMs) == nil &&
+			!slices.Contains(run.statedEstimates, stated) {
+			run.statedEstimates = append(run.statedEstimates, stated)
 		}
 	}
+}
+
+// readShift returns the estimate with which backfill would send the first rowCount rows of run. It reads a copy of the
+// disk, because a read reports damage.
+func (d *deviceProcess) readShift(run *provisionalRun, rowCount int) (shiftMs int64, found bool) {
+	copied, err := spool.Open(d.disk.copyWritten(), d.listedSchema, spool.Options{InstallationID: 1}, 0)
+	d.recordFailure(err)
+	if err != nil {
+		return 0, false
+	}
+	reader, block := copied.NewReader(schema.High), new(schema.RowTable)
+	_, err = reader.Read(rangeset.Range{Start: run.spoolIndex, End: run.spoolIndex + uint64(rowCount)}, 1, block)
+	d.recordFailure(err)
+	if tags := reader.GetTags(); len(tags) > 0 && tags[0].IsTimeEstimated {
+		return block.Times[0] - run.rows[tags[0].Index-run.spoolIndex].row.Times[0], true
+	}
+	return 0, false
 }
 
 // estimatedSamples holds, by time and channel, the samples that history marks as having an estimated time.

@@ -52,6 +52,15 @@ func (d *spoolDirectory) copySynced() *spoolDirectory {
 	return clone
 }
 
+// copyWritten returns a directory with the present content of all files.
+func (d *spoolDirectory) copyWritten() *spoolDirectory {
+	clone := newSpoolDirectory()
+	for name, file := range d.files {
+		clone.files[name] = &spoolFile{directory: clone, name: name, data: slices.Clip(file.data)}
+	}
+	return clone
+}
+
 // listRows returns the rows in the file called name.
 func (d *spoolDirectory) listRows(name string) []spooledRow {
 	return slices.DeleteFunc(slices.Clone(d.rows), func(row spooledRow) bool { return row.name != name })
