@@ -14,7 +14,7 @@ test("a window in which the type changed contains the readings of both types", (
   const createSeries = (kind, low, high, completeness) => {
     const [minimum, maximum] = [low, high].map((value) => ({ value, bound: 0 }));
     const range = { from: "1970-01-01T00:00:00Z", to: "1970-01-01T00:00:10Z" };
-    const statistics = { minimum, maximum, mean: minimum, goodCount: "1", badCount: "0" };
+    const statistics = { minimum, maximum, mean: minimum, goodCount: "1", badCount: "0", states: [] };
     const windows = [
       { ...range, ...statistics, completeness, meanStatus: /** @type {const} */ ("MEAN_STATUS_LINEAR") },
     ];

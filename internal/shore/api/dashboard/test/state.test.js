@@ -62,7 +62,7 @@ test("an older value neither replaces a newer one nor renews its age", () => {
 function createWindow(second, statistics = [], bound = 0.5) {
   const [mean, minimum, maximum] = statistics.map((value) => ({ value, bound }));
   const [from, to] = [toTimestamp(second * 1000), toTimestamp(second * 1000 + 1000)];
-  const counts = { goodCount: "1", badCount: "0", completeness: mean ? 1 : 0 };
+  const counts = { goodCount: "1", badCount: "0", states: [], completeness: mean ? 1 : 0 };
   return { from, to, mean, minimum, maximum, meanStatus: "MEAN_STATUS_LINEAR", ...counts };
 }
 
