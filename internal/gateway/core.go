@@ -14,6 +14,7 @@ import (
 	"twinsync.example/twinsync/internal/link"
 	"twinsync.example/twinsync/internal/link/send"
 	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/protocol/capability"
 	"twinsync.example/twinsync/internal/protocol/lan"
 	"twinsync.example/twinsync/internal/schema"
 )
@@ -56,6 +57,8 @@ type CoreOptions struct {
 	// GetWallMs returns the wall clock for heartbeats. It may be nil.
 	GetWallMs func() int64
 	Revisions RevisionOptions
+	// Capabilities holds those of the gateway's build.
+	Capabilities capability.Registry
 }
 
 // Core is the gateway's deterministic logic. It is not safe for concurrent use.
@@ -74,6 +77,7 @@ type Core struct {
 	setback        timeSetback
 	models         []*cachedModel
 	revisions      distributor
+	capabilities   capabilityCheck
 
 	// connections includes the standby connections. devices holds the others, in order of activation.
 	connections  map[ConnectionID]*device
@@ -167,6 +171,10 @@ func (c *Core) answerLinkQuery(now time.Duration, d *device, query *lan.LinkQuer
 func (c *Core) HandleMessage(now time.Duration, id ConnectionID, message lan.Message) {
 	d := c.connections[id]
 	if d == nil {
+		return
+	}
+	if err := c.capabilities.refusal; err != nil {
+		c.closeConnection(d, err)
 		return
 	}
 	if query, isQuery := message.(*lan.LinkQuery); isQuery {
@@ -308,6 +316,7 @@ func (c *Core) measureStatus(now time.Duration) protocol.GatewayStatus {
 		LeasesAllowed: c.allocation.AllowsLeases,
 		BacklogBytes:  uint64(c.allocation.Backlog),
 		Forecast:      c.forecastHistory(now),
+		Capabilities:  c.options.Capabilities.GetSet(),
 	}
 	status.ModelSavingPercent = c.measureModelSaving(now)
 	for _, class := range linkClasses[:schema.PriorityCount] {

@@ -270,6 +270,7 @@ func (s *replicaSession) handleDatagram(datagram []byte) error {
 		g.placement = placement
 		g.startSessions(g.listReplicas())
 	}
+	g.core.SetActiveCapabilities(s.route.Name, placement.Capabilities)
 	g.core.AnnounceRevision(clock.Now(), placement.Revision)
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/protocol/capability"
 	"twinsync.example/twinsync/internal/schema"
 )
 
@@ -47,6 +48,8 @@ type Register struct {
 	// Predecessors holds the ends of the live segments of a former channel list that are in flight. The registration
 	// takes effect after their frames, which could otherwise not become live.
 	Predecessors []SegmentEnd
+	// Capabilities holds those of the device's build.
+	Capabilities capability.Set
 }
 
 // SegmentEnd is the sequence number after the last frame of one of the sender's segments.
@@ -83,10 +86,11 @@ func (m *Register) Append(dst []byte) []byte {
 	if len(m.Runs) == 0 {
 		return m.appendLegacyFields(dst)
 	}
-	if dst = m.Extents.AppendFields(AppendRuns(dst, m.Runs, m.SchemaHash)); len(m.Predecessors) == 0 {
+	dst = m.Extents.AppendFields(AppendRuns(dst, m.Runs, m.SchemaHash))
+	if len(m.Predecessors) == 0 && m.Capabilities == 0 {
 		return dst
 	}
-	return AppendSegmentEnds(dst, m.Predecessors)
+	return m.Capabilities.AppendTail(AppendSegmentEnds(dst, m.Predecessors))
 }
 
 func readRegister(reader *wire.Reader, version uint8) *Register {
@@ -103,7 +107,7 @@ func readRegister(reader *wire.Reader, version uint8) *Register {
 	}
 	register.Runs, register.Extents = ReadRuns(reader, register.SchemaHash), ReadExtents(reader)
 	if reader.Len() > 0 {
-		register.Predecessors = ReadSegmentEnds(reader)
+		register.Predecessors, register.Capabilities = ReadSegmentEnds(reader), capability.ReadTail(reader)
 	}
 	var number uint64
 	for _, run := range register.Runs {

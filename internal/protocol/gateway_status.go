@@ -4,10 +4,11 @@ import (
 	"encoding/binary"
 
 	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/protocol/capability"
 )
 
-// linksMarker is no valid name.
-const linksMarker = "/"
+// The markers are no valid names.
+const linksMarker, capabilitiesMarker = "/", "*"
 
 // GatewayStatus is a gateway's periodic report to shore. Rates count bytes from the IP header inward.
 type GatewayStatus struct {
@@ -28,6 +29,8 @@ type GatewayStatus struct {
 	// ModelSavingPercent is by how much models have recently reduced the live bits of bounded samples.
 	ModelSavingPercent uint8
 	Forecast           HistoryForecast
+	// Capabilities holds those of the gateway's build.
+	Capabilities capability.Set
 	// Links is nil in most reports, and the previous list then still holds.
 	Links []LinkStatus
 	// HealthChanges is news, not state, so Append leaves it to the enclosing report.
@@ -56,8 +59,11 @@ func (s *GatewayStatus) listCounters() []*uint64 {
 
 // Append appends the status to dst. The enclosing format supplies the version.
 // An empty string, which is no gateway's name, marks a forecast, so that stored reports without one stay valid.
-// linksMarker does the same for Links.
+// linksMarker does the same for Links, and capabilitiesMarker for Capabilities.
 func (s *GatewayStatus) Append(dst []byte) []byte {
+	if s.Capabilities != 0 {
+		dst = s.Capabilities.Append(wire.AppendString(dst, capabilitiesMarker))
+	}
 	if len(s.Links) > 0 {
 		dst = appendLinkStatuses(wire.AppendString(dst, linksMarker), s.Links)
 	}
@@ -76,6 +82,9 @@ func (s *GatewayStatus) Append(dst []byte) []byte {
 // ReadGatewayStatus reads what Append wrote.
 func ReadGatewayStatus(reader *wire.Reader) GatewayStatus {
 	status := GatewayStatus{Name: reader.ReadString()}
+	if status.Name == capabilitiesMarker {
+		status.Capabilities, status.Name = capability.Read(reader), reader.ReadString()
+	}
 	if status.Name == linksMarker {
 		status.Links, status.Name = readLinkStatuses(reader), reader.ReadString()
 	}

@@ -147,6 +147,7 @@ func (r apiReplica) GetStatus() *apiv1.ReplicaStatus {
 	}
 	result.StalledGateways = r.selectOwnGateways(r.node.link.ListStalledGateways())
 	result.IncompatibleGateways = r.selectOwnGateways(r.node.link.ListIncompatibleGateways())
+	result.Capabilities = describeCapabilities(r.Group)
 	for _, member := range status.Members {
 		result.Members = append(result.Members, &apiv1.Member{Node: member.Node, Learner: member.Learner})
 	}

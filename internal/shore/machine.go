@@ -14,6 +14,7 @@ import (
 	"twinsync.example/twinsync/internal/link"
 	"twinsync.example/twinsync/internal/link/receive"
 	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/protocol/capability"
 	"twinsync.example/twinsync/internal/shore/cluster"
 	"twinsync.example/twinsync/internal/shore/cluster/core"
 	"twinsync.example/twinsync/internal/shore/store"
@@ -63,6 +64,7 @@ type Machine struct {
 var (
 	_ core.ClockWitness    = (*Machine)(nil)
 	_ core.SnapshotAdvisor = (*Machine)(nil)
+	_ core.CapabilityGate  = (*Machine)(nil)
 	_ core.Digester        = (*Machine)(nil)
 )
 
@@ -78,11 +80,12 @@ func NewMachine(site string, storage store.Store, options twin.Options, logger *
 // Apply implements cluster.StateMachine.
 func (m *Machine) Apply(entry cluster.Entry) error {
 	input := twin.Input{
-		Index:      entry.Index,
-		TimeMs:     entry.TimeMs,
-		Era:        entry.Era,
-		Epoch:      protocol.Epoch(entry.Epoch.ID),
-		IsRollback: entry.Epoch.IsRollback,
+		Index:        entry.Index,
+		TimeMs:       entry.TimeMs,
+		Era:          entry.Era,
+		Epoch:        protocol.Epoch(entry.Epoch.ID),
+		IsRollback:   entry.Epoch.IsRollback,
+		Capabilities: entry.Capabilities,
 	}
 	input.HasPartialUpload = m.Demux.HasPartialUpload
 	if input.IsRollback && input.Epoch != m.Twin.GetEpoch() {
@@ -156,6 +159,11 @@ func (m *Machine) ListClockLeadsMs() (leadsMs []int64) {
 		}
 	}
 	return leadsMs
+}
+
+// SelectSupported implements core.CapabilityGate.
+func (m *Machine) SelectSupported(candidates capability.Set) capability.Set {
+	return m.Twin.SelectSupported(candidates)
 }
 
 // IsSnapshotWorthwhile implements core.SnapshotAdvisor.

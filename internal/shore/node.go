@@ -144,9 +144,11 @@ func (n *Node) listen(settings config.Twin) (err error) {
 	n.settings = settings
 	n.link, err = dtls.Listen(dtls.ListenerOptions{
 		Address: settings.Listen.Link, Credential: n.credential, Logger: n.logger,
-		ObserveGatewayTime: n.Cluster.ObserveGatewayTime,
-		GetRevision:        func() uint64 { return n.follower.GetRevision().GetNumber() },
-		FindSite:           n.findLinkSite, GetTopology: func() config.Topology { return n.directory.Load().topology },
+		GetGatewayCapabilities: n.getGatewayCapabilities,
+		ObserveGatewayTime:     n.Cluster.ObserveGatewayTime,
+		GetRevision:            func() uint64 { return n.follower.GetRevision().GetNumber() },
+		FindSite:               n.findLinkSite,
+		GetTopology:            func() config.Topology { return n.directory.Load().topology },
 	})
 	if err != nil {
 		return err

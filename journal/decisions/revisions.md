@@ -79,9 +79,9 @@ The playbook restarts a node if `/proc/PID/exe` differs from the staged binary. 
 interrupted run, or with several nodes on one machine. Its test has real nodes, local connections and a script in place of
 `systemctl`; it has not run against systemd or over SSH.
 
-Capabilities and activation at a committed index are not built. Ignoring unknown trailing bytes in today's messages was
+[Capabilities](capabilities.md) came later. Ignoring unknown trailing bytes in today's messages was
 considered as a substitute and rejected: an older replica that ignores a field computes another state, and the length
-checks also detect damage. The next release that changes a protocol must speak this one's too.
+checks also detect damage.
 
 ## A registration that was never answered
 

@@ -413,7 +413,9 @@ type ReplicaStatus struct {
 	// How often two peers have contradicted this replica's state since its process started.
 	OutvotedCount uint64 `protobuf:"varint,15,opt,name=outvoted_count,json=outvotedCount,proto3" json:"outvoted_count,omitempty"`
 	// This node's wall clock minus cluster time. It is absent while cluster time is unknown.
-	ClockOffset   *durationpb.Duration `protobuf:"bytes,16,opt,name=clock_offset,json=clockOffset,proto3" json:"clock_offset,omitempty"`
+	ClockOffset *durationpb.Duration `protobuf:"bytes,16,opt,name=clock_offset,json=clockOffset,proto3" json:"clock_offset,omitempty"`
+	// Those that are active on the site, or that some twin supports.
+	Capabilities  []*CapabilityStatus `protobuf:"bytes,30,rep,name=capabilities,proto3" json:"capabilities,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -560,6 +562,119 @@ func (x *ReplicaStatus) GetClockOffset() *durationpb.Duration {
 	return nil
 }
 
+func (x *ReplicaStatus) GetCapabilities() []*CapabilityStatus {
+	if x != nil {
+		return x.Capabilities
+	}
+	return nil
+}
+
+// CapabilityStatus describes a change of behaviour that a release has brought. Until it is active on some site, every
+// node can return to the earlier release.
+type CapabilityStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// Whether this replica's own release has it. If not, the name is the index, and no gateway or device is listed.
+	Known  bool `protobuf:"varint,3,opt,name=known,proto3" json:"known,omitempty"`
+	Active bool `protobuf:"varint,4,opt,name=active,proto3" json:"active,omitempty"`
+	// Whether the plan's hold_capabilities keeps it inactive.
+	Held bool `protobuf:"varint,5,opt,name=held,proto3" json:"held,omitempty"`
+	// The nodes that hold it back: they run an older release, or have not reported. Once it is active, these are the
+	// gateways and devices that were accepted with an older release, and are now refused.
+	LackingTwins    []string `protobuf:"bytes,6,rep,name=lacking_twins,json=lackingTwins,proto3" json:"lacking_twins,omitempty"`
+	LackingGateways []string `protobuf:"bytes,7,rep,name=lacking_gateways,json=lackingGateways,proto3" json:"lacking_gateways,omitempty"`
+	LackingDevices  []string `protobuf:"bytes,8,rep,name=lacking_devices,json=lackingDevices,proto3" json:"lacking_devices,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *CapabilityStatus) Reset() {
+	*x = CapabilityStatus{}
+	mi := &file_twinsync_v1_status_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CapabilityStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CapabilityStatus) ProtoMessage() {}
+
+func (x *CapabilityStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsync_v1_status_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CapabilityStatus.ProtoReflect.Descriptor instead.
+func (*CapabilityStatus) Descriptor() ([]byte, []int) {
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CapabilityStatus) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *CapabilityStatus) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *CapabilityStatus) GetKnown() bool {
+	if x != nil {
+		return x.Known
+	}
+	return false
+}
+
+func (x *CapabilityStatus) GetActive() bool {
+	if x != nil {
+		return x.Active
+	}
+	return false
+}
+
+func (x *CapabilityStatus) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
+}
+
+func (x *CapabilityStatus) GetLackingTwins() []string {
+	if x != nil {
+		return x.LackingTwins
+	}
+	return nil
+}
+
+func (x *CapabilityStatus) GetLackingGateways() []string {
+	if x != nil {
+		return x.LackingGateways
+	}
+	return nil
+}
+
+func (x *CapabilityStatus) GetLackingDevices() []string {
+	if x != nil {
+		return x.LackingDevices
+	}
+	return nil
+}
+
 // BrokenPath names a gateway or twin that reaches some twin, but not this running one.
 type BrokenPath struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -571,7 +686,7 @@ type BrokenPath struct {
 
 func (x *BrokenPath) Reset() {
 	*x = BrokenPath{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[5]
+	mi := &file_twinsync_v1_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -583,7 +698,7 @@ func (x *BrokenPath) String() string {
 func (*BrokenPath) ProtoMessage() {}
 
 func (x *BrokenPath) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[5]
+	mi := &file_twinsync_v1_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -596,7 +711,7 @@ func (x *BrokenPath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BrokenPath.ProtoReflect.Descriptor instead.
 func (*BrokenPath) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{5}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BrokenPath) GetSource() string {
@@ -643,7 +758,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[6]
+	mi := &file_twinsync_v1_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +770,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[6]
+	mi := &file_twinsync_v1_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +783,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{6}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Counters) GetReadings() uint64 {
@@ -812,7 +927,7 @@ type Gateway struct {
 
 func (x *Gateway) Reset() {
 	*x = Gateway{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[7]
+	mi := &file_twinsync_v1_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +939,7 @@ func (x *Gateway) String() string {
 func (*Gateway) ProtoMessage() {}
 
 func (x *Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[7]
+	mi := &file_twinsync_v1_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +952,7 @@ func (x *Gateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gateway.ProtoReflect.Descriptor instead.
 func (*Gateway) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{7}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Gateway) GetName() string {
@@ -969,7 +1084,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[8]
+	mi := &file_twinsync_v1_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1096,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[8]
+	mi := &file_twinsync_v1_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1109,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{8}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Link) GetName() string {
@@ -1081,7 +1196,7 @@ type GatewayTotals struct {
 
 func (x *GatewayTotals) Reset() {
 	*x = GatewayTotals{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[9]
+	mi := &file_twinsync_v1_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1208,7 @@ func (x *GatewayTotals) String() string {
 func (*GatewayTotals) ProtoMessage() {}
 
 func (x *GatewayTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[9]
+	mi := &file_twinsync_v1_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1221,7 @@ func (x *GatewayTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayTotals.ProtoReflect.Descriptor instead.
 func (*GatewayTotals) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{9}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GatewayTotals) GetAge() *durationpb.Duration {
@@ -1178,7 +1293,7 @@ type HistoryForecast struct {
 
 func (x *HistoryForecast) Reset() {
 	*x = HistoryForecast{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[10]
+	mi := &file_twinsync_v1_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1190,7 +1305,7 @@ func (x *HistoryForecast) String() string {
 func (*HistoryForecast) ProtoMessage() {}
 
 func (x *HistoryForecast) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[10]
+	mi := &file_twinsync_v1_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1203,7 +1318,7 @@ func (x *HistoryForecast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryForecast.ProtoReflect.Descriptor instead.
 func (*HistoryForecast) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{10}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HistoryForecast) GetCompleteIn() *durationpb.Duration {
@@ -1232,7 +1347,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[11]
+	mi := &file_twinsync_v1_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1359,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[11]
+	mi := &file_twinsync_v1_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1372,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{11}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Refusal) GetDevice() string {
@@ -1294,7 +1409,7 @@ type LaneCounts struct {
 
 func (x *LaneCounts) Reset() {
 	*x = LaneCounts{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[12]
+	mi := &file_twinsync_v1_status_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1421,7 @@ func (x *LaneCounts) String() string {
 func (*LaneCounts) ProtoMessage() {}
 
 func (x *LaneCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[12]
+	mi := &file_twinsync_v1_status_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1434,7 @@ func (x *LaneCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneCounts.ProtoReflect.Descriptor instead.
 func (*LaneCounts) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{12}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LaneCounts) GetPriority() Priority {
@@ -1378,7 +1493,7 @@ type ModelStatus struct {
 
 func (x *ModelStatus) Reset() {
 	*x = ModelStatus{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[13]
+	mi := &file_twinsync_v1_status_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1505,7 @@ func (x *ModelStatus) String() string {
 func (*ModelStatus) ProtoMessage() {}
 
 func (x *ModelStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[13]
+	mi := &file_twinsync_v1_status_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1518,7 @@ func (x *ModelStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelStatus.ProtoReflect.Descriptor instead.
 func (*ModelStatus) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{13}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ModelStatus) GetChannelList() string {
@@ -1525,7 +1640,7 @@ type SiteStatus struct {
 
 func (x *SiteStatus) Reset() {
 	*x = SiteStatus{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[14]
+	mi := &file_twinsync_v1_status_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1537,7 +1652,7 @@ func (x *SiteStatus) String() string {
 func (*SiteStatus) ProtoMessage() {}
 
 func (x *SiteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[14]
+	mi := &file_twinsync_v1_status_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1550,7 +1665,7 @@ func (x *SiteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteStatus.ProtoReflect.Descriptor instead.
 func (*SiteStatus) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{14}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SiteStatus) GetSite() string {
@@ -1661,7 +1776,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[15]
+	mi := &file_twinsync_v1_status_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1673,7 +1788,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[15]
+	mi := &file_twinsync_v1_status_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1686,7 +1801,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{15}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetStatusRequest) GetSite() string {
@@ -1706,7 +1821,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[16]
+	mi := &file_twinsync_v1_status_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1718,7 +1833,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[16]
+	mi := &file_twinsync_v1_status_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1731,7 +1846,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{16}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetStatusResponse) GetSites() []*SiteStatus {
@@ -1774,7 +1889,7 @@ type DeviceOverview struct {
 
 func (x *DeviceOverview) Reset() {
 	*x = DeviceOverview{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[17]
+	mi := &file_twinsync_v1_status_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +1901,7 @@ func (x *DeviceOverview) String() string {
 func (*DeviceOverview) ProtoMessage() {}
 
 func (x *DeviceOverview) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[17]
+	mi := &file_twinsync_v1_status_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,7 +1914,7 @@ func (x *DeviceOverview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceOverview.ProtoReflect.Descriptor instead.
 func (*DeviceOverview) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{17}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DeviceOverview) GetSite() string {
@@ -1889,7 +2004,7 @@ type GetOverviewRequest struct {
 
 func (x *GetOverviewRequest) Reset() {
 	*x = GetOverviewRequest{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[18]
+	mi := &file_twinsync_v1_status_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1901,7 +2016,7 @@ func (x *GetOverviewRequest) String() string {
 func (*GetOverviewRequest) ProtoMessage() {}
 
 func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[18]
+	mi := &file_twinsync_v1_status_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1914,7 +2029,7 @@ func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOverviewRequest.ProtoReflect.Descriptor instead.
 func (*GetOverviewRequest) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{18}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetOverviewRequest) GetSite() string {
@@ -1936,7 +2051,7 @@ type GetOverviewResponse struct {
 
 func (x *GetOverviewResponse) Reset() {
 	*x = GetOverviewResponse{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[19]
+	mi := &file_twinsync_v1_status_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1948,7 +2063,7 @@ func (x *GetOverviewResponse) String() string {
 func (*GetOverviewResponse) ProtoMessage() {}
 
 func (x *GetOverviewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[19]
+	mi := &file_twinsync_v1_status_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1961,7 +2076,7 @@ func (x *GetOverviewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOverviewResponse.ProtoReflect.Descriptor instead.
 func (*GetOverviewResponse) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{19}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetOverviewResponse) GetDevices() []*DeviceOverview {
@@ -2008,7 +2123,7 @@ const file_twinsync_v1_status_proto_rawDesc = "" +
 	"expires_in\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\texpiresIn\"6\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
-	"\alearner\x18\x02 \x01(\bR\alearner\"\xd5\x04\n" +
+	"\alearner\x18\x02 \x01(\bR\alearner\"\x98\x05\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
@@ -2026,7 +2141,17 @@ const file_twinsync_v1_status_proto_rawDesc = "" +
 	"\fbroken_paths\x18\r \x03(\v2\x17.twinsync.v1.BrokenPathR\vbrokenPaths\x12%\n" +
 	"\x0everified_index\x18\x0e \x01(\x04R\rverifiedIndex\x12%\n" +
 	"\x0eoutvoted_count\x18\x0f \x01(\x04R\routvotedCount\x12<\n" +
-	"\fclock_offset\x18\x10 \x01(\v2\x19.google.protobuf.DurationR\vclockOffset\"8\n" +
+	"\fclock_offset\x18\x10 \x01(\v2\x19.google.protobuf.DurationR\vclockOffset\x12A\n" +
+	"\fcapabilities\x18\x1e \x03(\v2\x1d.twinsync.v1.CapabilityStatusR\fcapabilities\"\xf7\x01\n" +
+	"\x10CapabilityStatus\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
+	"\x05known\x18\x03 \x01(\bR\x05known\x12\x16\n" +
+	"\x06active\x18\x04 \x01(\bR\x06active\x12\x12\n" +
+	"\x04held\x18\x05 \x01(\bR\x04held\x12#\n" +
+	"\rlacking_twins\x18\x06 \x03(\tR\flackingTwins\x12)\n" +
+	"\x10lacking_gateways\x18\a \x03(\tR\x0flackingGateways\x12'\n" +
+	"\x0flacking_devices\x18\b \x03(\tR\x0elackingDevices\"8\n" +
 	"\n" +
 	"BrokenPath\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x12\n" +
@@ -2197,7 +2322,7 @@ func file_twinsync_v1_status_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsync_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_twinsync_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_twinsync_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_twinsync_v1_status_proto_goTypes = []any{
 	(LinkState)(0),                // 0: twinsync.v1.LinkState
 	(TrainingState)(0),            // 1: twinsync.v1.TrainingState
@@ -2206,69 +2331,71 @@ var file_twinsync_v1_status_proto_goTypes = []any{
 	(*ListSitesResponse)(nil),     // 4: twinsync.v1.ListSitesResponse
 	(*Member)(nil),                // 5: twinsync.v1.Member
 	(*ReplicaStatus)(nil),         // 6: twinsync.v1.ReplicaStatus
-	(*BrokenPath)(nil),            // 7: twinsync.v1.BrokenPath
-	(*Counters)(nil),              // 8: twinsync.v1.Counters
-	(*Gateway)(nil),               // 9: twinsync.v1.Gateway
-	(*Link)(nil),                  // 10: twinsync.v1.Link
-	(*GatewayTotals)(nil),         // 11: twinsync.v1.GatewayTotals
-	(*HistoryForecast)(nil),       // 12: twinsync.v1.HistoryForecast
-	(*Refusal)(nil),               // 13: twinsync.v1.Refusal
-	(*LaneCounts)(nil),            // 14: twinsync.v1.LaneCounts
-	(*ModelStatus)(nil),           // 15: twinsync.v1.ModelStatus
-	(*SiteStatus)(nil),            // 16: twinsync.v1.SiteStatus
-	(*GetStatusRequest)(nil),      // 17: twinsync.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),     // 18: twinsync.v1.GetStatusResponse
-	(*DeviceOverview)(nil),        // 19: twinsync.v1.DeviceOverview
-	(*GetOverviewRequest)(nil),    // 20: twinsync.v1.GetOverviewRequest
-	(*GetOverviewResponse)(nil),   // 21: twinsync.v1.GetOverviewResponse
-	nil,                           // 22: twinsync.v1.Site.LabelsEntry
-	(*durationpb.Duration)(nil),   // 23: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 24: google.protobuf.Timestamp
-	(Priority)(0),                 // 25: twinsync.v1.Priority
-	(*SiteError)(nil),             // 26: twinsync.v1.SiteError
+	(*CapabilityStatus)(nil),      // 7: twinsync.v1.CapabilityStatus
+	(*BrokenPath)(nil),            // 8: twinsync.v1.BrokenPath
+	(*Counters)(nil),              // 9: twinsync.v1.Counters
+	(*Gateway)(nil),               // 10: twinsync.v1.Gateway
+	(*Link)(nil),                  // 11: twinsync.v1.Link
+	(*GatewayTotals)(nil),         // 12: twinsync.v1.GatewayTotals
+	(*HistoryForecast)(nil),       // 13: twinsync.v1.HistoryForecast
+	(*Refusal)(nil),               // 14: twinsync.v1.Refusal
+	(*LaneCounts)(nil),            // 15: twinsync.v1.LaneCounts
+	(*ModelStatus)(nil),           // 16: twinsync.v1.ModelStatus
+	(*SiteStatus)(nil),            // 17: twinsync.v1.SiteStatus
+	(*GetStatusRequest)(nil),      // 18: twinsync.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),     // 19: twinsync.v1.GetStatusResponse
+	(*DeviceOverview)(nil),        // 20: twinsync.v1.DeviceOverview
+	(*GetOverviewRequest)(nil),    // 21: twinsync.v1.GetOverviewRequest
+	(*GetOverviewResponse)(nil),   // 22: twinsync.v1.GetOverviewResponse
+	nil,                           // 23: twinsync.v1.Site.LabelsEntry
+	(*durationpb.Duration)(nil),   // 24: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 25: google.protobuf.Timestamp
+	(Priority)(0),                 // 26: twinsync.v1.Priority
+	(*SiteError)(nil),             // 27: twinsync.v1.SiteError
 }
 var file_twinsync_v1_status_proto_depIdxs = []int32{
-	22, // 0: twinsync.v1.Site.labels:type_name -> twinsync.v1.Site.LabelsEntry
+	23, // 0: twinsync.v1.Site.labels:type_name -> twinsync.v1.Site.LabelsEntry
 	2,  // 1: twinsync.v1.ListSitesResponse.sites:type_name -> twinsync.v1.Site
-	23, // 2: twinsync.v1.ListSitesResponse.expires_in:type_name -> google.protobuf.Duration
+	24, // 2: twinsync.v1.ListSitesResponse.expires_in:type_name -> google.protobuf.Duration
 	5,  // 3: twinsync.v1.ReplicaStatus.members:type_name -> twinsync.v1.Member
-	7,  // 4: twinsync.v1.ReplicaStatus.broken_paths:type_name -> twinsync.v1.BrokenPath
-	23, // 5: twinsync.v1.ReplicaStatus.clock_offset:type_name -> google.protobuf.Duration
-	23, // 6: twinsync.v1.Gateway.age:type_name -> google.protobuf.Duration
-	12, // 7: twinsync.v1.Gateway.forecast:type_name -> twinsync.v1.HistoryForecast
-	0,  // 8: twinsync.v1.Link.state:type_name -> twinsync.v1.LinkState
-	23, // 9: twinsync.v1.Link.exhausted_in:type_name -> google.protobuf.Duration
-	23, // 10: twinsync.v1.GatewayTotals.age:type_name -> google.protobuf.Duration
-	12, // 11: twinsync.v1.GatewayTotals.forecast:type_name -> twinsync.v1.HistoryForecast
-	23, // 12: twinsync.v1.HistoryForecast.complete_in:type_name -> google.protobuf.Duration
-	23, // 13: twinsync.v1.HistoryForecast.loss_in:type_name -> google.protobuf.Duration
-	24, // 14: twinsync.v1.Refusal.time:type_name -> google.protobuf.Timestamp
-	25, // 15: twinsync.v1.LaneCounts.priority:type_name -> twinsync.v1.Priority
-	23, // 16: twinsync.v1.ModelStatus.age:type_name -> google.protobuf.Duration
-	1,  // 17: twinsync.v1.ModelStatus.training_state:type_name -> twinsync.v1.TrainingState
-	6,  // 18: twinsync.v1.SiteStatus.replica:type_name -> twinsync.v1.ReplicaStatus
-	24, // 19: twinsync.v1.SiteStatus.time:type_name -> google.protobuf.Timestamp
-	8,  // 20: twinsync.v1.SiteStatus.counters:type_name -> twinsync.v1.Counters
-	14, // 21: twinsync.v1.SiteStatus.lanes:type_name -> twinsync.v1.LaneCounts
-	9,  // 22: twinsync.v1.SiteStatus.gateways:type_name -> twinsync.v1.Gateway
-	13, // 23: twinsync.v1.SiteStatus.refusals:type_name -> twinsync.v1.Refusal
-	24, // 24: twinsync.v1.SiteStatus.history_horizon:type_name -> google.protobuf.Timestamp
-	15, // 25: twinsync.v1.SiteStatus.models:type_name -> twinsync.v1.ModelStatus
-	11, // 26: twinsync.v1.SiteStatus.gateway_totals:type_name -> twinsync.v1.GatewayTotals
-	10, // 27: twinsync.v1.SiteStatus.links:type_name -> twinsync.v1.Link
-	16, // 28: twinsync.v1.GetStatusResponse.sites:type_name -> twinsync.v1.SiteStatus
-	26, // 29: twinsync.v1.GetStatusResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	23, // 30: twinsync.v1.DeviceOverview.high_lag:type_name -> google.protobuf.Duration
-	23, // 31: twinsync.v1.DeviceOverview.fresh_for:type_name -> google.protobuf.Duration
-	23, // 32: twinsync.v1.DeviceOverview.high_fresh_for:type_name -> google.protobuf.Duration
-	23, // 33: twinsync.v1.DeviceOverview.max_age:type_name -> google.protobuf.Duration
-	19, // 34: twinsync.v1.GetOverviewResponse.devices:type_name -> twinsync.v1.DeviceOverview
-	26, // 35: twinsync.v1.GetOverviewResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	8,  // 4: twinsync.v1.ReplicaStatus.broken_paths:type_name -> twinsync.v1.BrokenPath
+	24, // 5: twinsync.v1.ReplicaStatus.clock_offset:type_name -> google.protobuf.Duration
+	7,  // 6: twinsync.v1.ReplicaStatus.capabilities:type_name -> twinsync.v1.CapabilityStatus
+	24, // 7: twinsync.v1.Gateway.age:type_name -> google.protobuf.Duration
+	13, // 8: twinsync.v1.Gateway.forecast:type_name -> twinsync.v1.HistoryForecast
+	0,  // 9: twinsync.v1.Link.state:type_name -> twinsync.v1.LinkState
+	24, // 10: twinsync.v1.Link.exhausted_in:type_name -> google.protobuf.Duration
+	24, // 11: twinsync.v1.GatewayTotals.age:type_name -> google.protobuf.Duration
+	13, // 12: twinsync.v1.GatewayTotals.forecast:type_name -> twinsync.v1.HistoryForecast
+	24, // 13: twinsync.v1.HistoryForecast.complete_in:type_name -> google.protobuf.Duration
+	24, // 14: twinsync.v1.HistoryForecast.loss_in:type_name -> google.protobuf.Duration
+	25, // 15: twinsync.v1.Refusal.time:type_name -> google.protobuf.Timestamp
+	26, // 16: twinsync.v1.LaneCounts.priority:type_name -> twinsync.v1.Priority
+	24, // 17: twinsync.v1.ModelStatus.age:type_name -> google.protobuf.Duration
+	1,  // 18: twinsync.v1.ModelStatus.training_state:type_name -> twinsync.v1.TrainingState
+	6,  // 19: twinsync.v1.SiteStatus.replica:type_name -> twinsync.v1.ReplicaStatus
+	25, // 20: twinsync.v1.SiteStatus.time:type_name -> google.protobuf.Timestamp
+	9,  // 21: twinsync.v1.SiteStatus.counters:type_name -> twinsync.v1.Counters
+	15, // 22: twinsync.v1.SiteStatus.lanes:type_name -> twinsync.v1.LaneCounts
+	10, // 23: twinsync.v1.SiteStatus.gateways:type_name -> twinsync.v1.Gateway
+	14, // 24: twinsync.v1.SiteStatus.refusals:type_name -> twinsync.v1.Refusal
+	25, // 25: twinsync.v1.SiteStatus.history_horizon:type_name -> google.protobuf.Timestamp
+	16, // 26: twinsync.v1.SiteStatus.models:type_name -> twinsync.v1.ModelStatus
+	12, // 27: twinsync.v1.SiteStatus.gateway_totals:type_name -> twinsync.v1.GatewayTotals
+	11, // 28: twinsync.v1.SiteStatus.links:type_name -> twinsync.v1.Link
+	17, // 29: twinsync.v1.GetStatusResponse.sites:type_name -> twinsync.v1.SiteStatus
+	27, // 30: twinsync.v1.GetStatusResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	24, // 31: twinsync.v1.DeviceOverview.high_lag:type_name -> google.protobuf.Duration
+	24, // 32: twinsync.v1.DeviceOverview.fresh_for:type_name -> google.protobuf.Duration
+	24, // 33: twinsync.v1.DeviceOverview.high_fresh_for:type_name -> google.protobuf.Duration
+	24, // 34: twinsync.v1.DeviceOverview.max_age:type_name -> google.protobuf.Duration
+	20, // 35: twinsync.v1.GetOverviewResponse.devices:type_name -> twinsync.v1.DeviceOverview
+	27, // 36: twinsync.v1.GetOverviewResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_twinsync_v1_status_proto_init() }
@@ -2283,7 +2410,7 @@ func file_twinsync_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsync_v1_status_proto_rawDesc), len(file_twinsync_v1_status_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

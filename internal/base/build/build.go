@@ -3,18 +3,26 @@ package build
 
 import (
 	"runtime/debug"
-	"strings"
+	"sync"
 )
 
-// GetVersion returns the main module's tag, or the commit of an untagged build, or "(devel)".
-func GetVersion() string {
-	info, found := debug.ReadBuildInfo()
-	if !found || info.Main.Version == "" {
-		return "(devel)"
+// commitLength is short because every byte of GetVersion crosses the link.
+const commitLength = 7
+
+// release is the newest version in CHANGELOG.md. It is a variable so that the linker can set it.
+var release = "0.5.0"
+
+// GetVersion returns the release, followed by "+" and the commit if the build has recorded one.
+func GetVersion() string { return getVersion() }
+
+var getVersion = sync.OnceValue(func() string {
+	// In a program that imports the device package, the commit is that program's.
+	if info, found := debug.ReadBuildInfo(); found {
+		for _, setting := range info.Settings {
+			if setting.Key == "vcs.revision" {
+				return release + "+" + setting.Value[:min(len(setting.Value), commitLength)]
+			}
+		}
 	}
-	// A pseudo-version is vX.Y.Z-TIME-COMMIT. Every byte of the result crosses the link.
-	if parts := strings.Split(info.Main.Version, "-"); len(parts) > 2 {
-		return parts[len(parts)-1]
-	}
-	return info.Main.Version
-}
+	return release
+})

@@ -73,6 +73,13 @@ func (s *fleetSummary) addSite(site string, replicas siteReplicas) {
 	if line := replicas.describeClockOffset(); line != "" {
 		s.addFinding(site, urgencyRedundancy, line, "")
 	}
+	for _, note := range replicas.listCapabilityNotes() {
+		if note.isRefusal {
+			s.addFinding(site, urgencyLink, note.summary, note.nodes)
+		} else {
+			s.addFinding(site, urgencyDegraded, note.summary, note.nodes)
+		}
+	}
 	if forecast := newest.GatewayTotals.GetForecast(); forecast.GetLossIn() != nil {
 		s.addFinding(site, urgencyLoss, "ROWS WILL BE LOST", describeForecast(forecast))
 	} else if forecast != nil {

@@ -145,6 +145,9 @@ func (p *Printer) printSite(replicas siteReplicas) {
 	for _, line := range replicas.listRedundancyFaults() {
 		p.printText("  redundancy", line)
 	}
+	for _, note := range replicas.listCapabilityNotes() {
+		p.printText("  upgrade", note.String())
+	}
 	if line := replicas.describeClockOffset(); line != "" {
 		p.printText("  clocks", line)
 	}

@@ -115,7 +115,7 @@ func (s *Sender) sendRegister(now time.Duration) {
 	register := protocol.Register{
 		CodecVersion: codec.Version, InstallationID: identity.InstallationID, BootCount: identity.RunNumber,
 		SchemaHash: s.spool.Schema().Hash, Epoch: s.spool.GetEpoch(), Runs: s.spool.ListRuns(c.isAccepted()),
-		Predecessors: s.listFormerSegmentEnds(),
+		Predecessors: s.listFormerSegmentEnds(), Capabilities: s.capabilities,
 	}
 	if !c.isListAccepted() {
 		register.Extents = s.stateExtents(0)

@@ -17,6 +17,7 @@ import (
 	"twinsync.example/twinsync/internal/codec"
 	"twinsync.example/twinsync/internal/edge/spool"
 	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/protocol/capability"
 	"twinsync.example/twinsync/internal/protocol/lan"
 	"twinsync.example/twinsync/internal/schema"
 )
@@ -51,15 +52,18 @@ type Options struct {
 	Models ModelCache
 	// PathCount is that of codec.Encoder.SetPathCount, or 0 for the default.
 	PathCount int
+	// Capabilities holds those of the device's build.
+	Capabilities capability.Registry
 }
 
 // Sender is one device's end of the protocol. It is not safe for concurrent use.
 type Sender struct {
-	name        string
-	incarnation uint64
-	spool       *spool.Spool
-	models      ModelCache
-	pathCount   int
+	name         string
+	incarnation  uint64
+	spool        *spool.Spool
+	models       ModelCache
+	pathCount    int
+	capabilities capability.Set
 	// firstIndex is the spool index of this start's first row.
 	firstIndex        uint64
 	timeline          timeline
@@ -124,6 +128,7 @@ func New(options Options, now time.Duration, wallMs int64) *Sender {
 		spool:        options.Spool,
 		models:       options.Models,
 		pathCount:    cmp.Or(options.PathCount, codec.DefaultPathCount),
+		capabilities: options.Capabilities.GetSet(),
 		firstIndex:   options.Spool.EndIndex(),
 		timeline:     newTimeline(now, wallMs),
 		steps:        newStepHistory(width),
@@ -198,7 +203,7 @@ func (s *Sender) Connect(now time.Duration) {
 
 // sendHello describes the lanes to the gateway.
 func (s *Sender) sendHello() {
-	hello := lan.Hello{Incarnation: s.incarnation}
+	hello := lan.Hello{Incarnation: s.incarnation, Capabilities: s.capabilities}
 	for priority := range s.lanes {
 		l := &s.lanes[priority]
 		hello.ChannelCounts[priority], hello.AllowsDecimation[priority] = uint32(len(l.Channels)), l.AllowsDecimation()

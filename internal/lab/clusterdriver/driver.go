@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"twinsync.example/twinsync/internal/protocol/capability"
 	"twinsync.example/twinsync/internal/shore/cluster/core"
 	"twinsync.example/twinsync/internal/shore/cluster/storage"
 )
@@ -47,15 +48,16 @@ type Driver struct {
 	jobs []scheduledJob
 }
 
-func openDisk(fs *vfs.MemFS, logger *slog.Logger) (*storage.Disk, error) {
+func openDisk(fs *vfs.MemFS, logger *slog.Logger, capabilities capability.Registry) (*storage.Disk, error) {
 	return storage.Open(storage.Options{
 		FS: fs, Directory: Directory, MemoryBytes: 1 << 20, Logger: logger, OnFatal: func(err error) { panic(err) },
+		Capabilities: capabilities,
 	})
 }
 
 // ChangeDisk commits what change does to the disk of a stopped node, as an operator's command does.
 func ChangeDisk(fs *vfs.MemFS, change func(*storage.Disk) error) error {
-	disk, err := openDisk(fs, slog.New(slog.DiscardHandler))
+	disk, err := openDisk(fs, slog.New(slog.DiscardHandler), nil)
 	if err != nil {
 		return err
 	}
@@ -73,7 +75,7 @@ func Open(options Options, now time.Duration, wallMs int64) (*Driver, error) {
 	if options.GetLatency == nil {
 		options.GetLatency = func(core.JobKind) time.Duration { return time.Millisecond }
 	}
-	disk, err := openDisk(options.FS, options.Logger)
+	disk, err := openDisk(options.FS, options.Logger, options.Capabilities)
 	if err != nil {
 		return nil, err
 	}

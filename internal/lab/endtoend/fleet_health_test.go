@@ -20,7 +20,7 @@ func TestFleetHealthFollowsADeviceAndItsGateway(t *testing.T) {
 	p := s.startProducer(deviceNode, "speed")
 	p.startStream(0)
 	s.waitForStatus("1 connected, 0 disconnected, 0 never connected; 0 with problems")
-	row := regexp.MustCompile(`north/pump +connected +\S+ +\(devel\) +1 [0-9a-f]{8} +0s +0% +0 +0 +[1-9]\d+ +0 +0\n`)
+	row := regexp.MustCompile(`north/pump +connected +\S+ +\d\S+ +1 [0-9a-f]{8} +0s +0% +0 +0 +[1-9]\d+ +0 +0\n`)
 	waitUntil(t, func() error {
 		if output := s.runCommand("status", "--devices"); !row.MatchString(output) {
 			return fmt.Errorf("expected %s in:\n%s", row, output)

@@ -3,6 +3,7 @@
 package endtoend_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -32,6 +33,8 @@ type shore struct {
 	defersTwins bool
 	processes   map[string]*exec.Cmd
 	logPaths    []string
+	// executables holds, by node, another binary than the one that TestMain has built.
+	executables map[string]string
 }
 
 func newShore(t *testing.T, siteNames ...string) *shore {
@@ -45,7 +48,7 @@ func newShore(t *testing.T, siteNames ...string) *shore {
 
 // planShore returns a shore with three twins and no site, which is yet to be created.
 func planShore(t *testing.T) *shore {
-	s := &shore{t: t, directory: t.TempDir(), processes: map[string]*exec.Cmd{}}
+	s := &shore{t: t, directory: t.TempDir(), processes: map[string]*exec.Cmd{}, executables: map[string]string{}}
 	s.plan.Tokens = []deploy.Token{{Name: "admin", Role: config.RoleAdmin}}
 	for index := range config.ReplicaCount {
 		s.planTwin(fmt.Sprint("twin-", index+1))
@@ -120,6 +123,7 @@ func (s *shore) startNode(subcommand, name string, input io.Reader, environment 
 	log, err := os.OpenFile(s.getPath(name, "log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	s.requireSuccess(err)
 	command := newCommand(s.t, subcommand, "--config", s.getPath(name, "config.yaml"))
+	command.Path = cmp.Or(s.executables[name], command.Path)
 	command.Stdin, command.Stderr = input, log
 	command.Env = append(command.Env, environment...)
 	s.requireSuccess(errors.Join(command.Start(), log.Close()))

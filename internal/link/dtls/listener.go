@@ -19,6 +19,7 @@ import (
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/ops/pki"
 	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/protocol/capability"
 )
 
 const (
@@ -51,6 +52,8 @@ type ListenerOptions struct {
 	GetTopology func() config.Topology
 	// GetRevision, which may be nil, returns Placement.Revision.
 	GetRevision func() uint64
+	// GetGatewayCapabilities, which may be nil, returns Placement.Capabilities.
+	GetGatewayCapabilities func(site string) capability.Set
 	// ObserveGatewayTime, which may be nil, receives what a gateway passes to SendGatewayTime.
 	ObserveGatewayTime func(timeMs int64)
 	Logger             *slog.Logger

@@ -8,6 +8,7 @@ import (
 
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/protocol/capability"
 )
 
 const (
@@ -29,6 +30,8 @@ type Placement struct {
 	Replicas   []config.Endpoint
 	// Revision is the one whose objects the node serves, or 0.
 	Revision uint64
+	// Capabilities holds the site's active ones that concern gateways.
+	Capabilities capability.Set
 }
 
 // placementAnnouncer decides when one connection carries the Placement.
@@ -48,7 +51,9 @@ func (a *placementAnnouncer) takeDatagram(now time.Duration, options *ListenerOp
 	}
 	a.checkTime, a.revision = now, revision
 	placement, found := findPlacement(options.GetTopology(), siteName)
-	placement.Revision = revision
+	if placement.Revision = revision; options.GetGatewayCapabilities != nil {
+		placement.Capabilities = options.GetGatewayCapabilities(siteName)
+	}
 	if datagram := placement.append(nil); !bytes.Equal(datagram, a.datagram) {
 		a.datagram, a.sentCount = datagram, 0
 	}
@@ -75,7 +80,7 @@ func (p Placement) append(dst []byte) []byte {
 	for _, replica := range p.Replicas {
 		dst = wire.AppendString(wire.AppendString(dst, replica.Name), replica.Address)
 	}
-	return binary.AppendUvarint(dst, p.Revision)
+	return p.Capabilities.AppendTail(binary.AppendUvarint(dst, p.Revision))
 }
 
 // ParsePlacement parses a datagram from a replica. It returns nil if that is not a placement.
@@ -90,8 +95,7 @@ func ParsePlacement(datagram []byte) (*Placement, error) {
 			Name: reader.ReadString(), Address: reader.ReadString(),
 		})
 	}
-	placement.Revision = reader.ReadUvarint()
-	reader.ReadRest() // A later release can add fields.
+	placement.Revision, placement.Capabilities = reader.ReadUvarint(), capability.ReadTail(reader)
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("parse placement: %w", err)
 	}

@@ -42,6 +42,8 @@ type Plan struct {
 	Training       config.Training  `yaml:"training,omitempty"`
 	// Alertmanagers is config.Twin's field.
 	Alertmanagers []config.Alertmanager `yaml:"alertmanagers,omitempty"`
+	// HoldsCapabilities is config.Topology's field.
+	HoldsCapabilities bool `yaml:"hold_capabilities,omitempty"`
 	// APIMemoryMiB applies to each twin.
 	APIMemoryMiB int64 `yaml:"api_memory_mib,omitempty"`
 }

@@ -254,7 +254,7 @@ func listAlarmRules(plan *Plan) map[string][]alarmrule.Rule {
 
 // updateTopology leaves the generation to the revision, whose number it is.
 func (r *renderer) updateTopology(plan *Plan) {
-	var topology config.Topology
+	topology := config.Topology{HoldsCapabilities: plan.HoldsCapabilities}
 	for _, twin := range plan.Twins {
 		topology.Nodes = append(topology.Nodes, twin.GetNode())
 	}

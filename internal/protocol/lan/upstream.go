@@ -5,6 +5,7 @@ import (
 
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/protocol/capability"
 	"twinsync.example/twinsync/internal/schema"
 )
 
@@ -33,6 +34,8 @@ type Hello struct {
 	AllowsDecimation [schema.PriorityCount]bool
 	// Steps holds what the previous gateway decided, which knew the link's capacity.
 	Steps [schema.PriorityCount]Step
+	// Capabilities holds those of the device's build. A gateway sends a later message only to a device that has it.
+	Capabilities capability.Set
 }
 
 func (m *Hello) appendBody(dst []byte) []byte {
@@ -41,7 +44,7 @@ func (m *Hello) appendBody(dst []byte) []byte {
 		dst = wire.AppendBool(binary.AppendUvarint(dst, uint64(count)), m.AllowsDecimation[lane])
 		dst = m.Steps[lane].append(dst)
 	}
-	return dst
+	return m.Capabilities.AppendTail(dst)
 }
 
 func (m *Hello) readBody(reader *wire.Reader) {
@@ -51,6 +54,7 @@ func (m *Hello) readBody(reader *wire.Reader) {
 		m.ChannelCounts[lane] = uint32(reader.ReadUvarintMax(schema.MaxChannelCount))
 		m.AllowsDecimation[lane], m.Steps[lane] = reader.ReadBool(), readStep(reader)
 	}
+	m.Capabilities = capability.ReadTail(reader)
 }
 
 // Frame carries one payload of a segment. On one connection a segment's frames have consecutive

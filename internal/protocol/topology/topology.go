@@ -22,6 +22,8 @@ type Topology struct {
 	Sites      []Site `yaml:"sites"`
 	// RemovedSites have left the plan. Their data stays replicated, but is not served and does not expire.
 	RemovedSites []Site `yaml:"removed_sites,omitempty"`
+	// HoldsCapabilities keeps every site from activating one, so that an upgrade can still be undone.
+	HoldsCapabilities bool `yaml:"hold_capabilities,omitempty"`
 }
 
 // Node holds the addresses at which others reach one shore node.

@@ -153,3 +153,10 @@ func (g *Group) Status() Status {
 	defer g.node.mutex.Unlock()
 	return g.node.core.GetStatus(clock.Now(), g.site)
 }
+
+// ListCapabilities is core.Node.ListCapabilities.
+func (g *Group) ListCapabilities() []core.CapabilityState {
+	g.node.mutex.Lock()
+	defer g.node.mutex.Unlock()
+	return g.node.core.ListCapabilities(g.site)
+}

@@ -6,7 +6,7 @@ import (
 	"twinsync.example/twinsync/internal/protocol"
 )
 
-// sendControls accepts the device's owner, with all of its guards and leases.
+// sendControls accepts the device's owner, with all of its guards and leases, unless its release is too old.
 func (i *ingester) sendControls(device *deviceState) {
 	i.entry.output.Replies = append(i.entry.output.Replies, i.workers[0].encodeControls(device))
 }
@@ -22,6 +22,10 @@ func (i *ingester) sendAllControls(devices []*deviceState) {
 }
 
 func (w *worker) encodeControls(device *deviceState) protocol.Reply {
+	if s := w.ingester; s.findMissingCapabilities(&device.owner) != 0 {
+		return w.encodeDirective(device, device.owner.incarnation,
+			protocol.Directive{Status: protocol.Refused, Reason: s.describeOldRelease(device, &device.owner)})
+	}
 	channels, leases := device.info.Schema.Channels, device.findTightestLeases()
 	w.controls = w.controls[:0]
 	w.thresholds = append(w.thresholds, make([][]float64, max(len(channels)-len(w.thresholds), 0))...)

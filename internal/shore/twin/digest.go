@@ -35,7 +35,7 @@ func (i *ingester) computeDigest(batch *Batch, isSweep bool) uint64 {
 	for _, counter := range i.counters.listFields() {
 		w.buffer = binary.AppendUvarint(w.buffer, *counter)
 	}
-	w.buffer = i.appendAuditedState(w.buffer, isSweep)
+	w.buffer = i.appendAuditedState(i.capabilities.AppendTail(w.buffer), isSweep)
 	return xxhash.Sum64(w.buffer)
 }
 

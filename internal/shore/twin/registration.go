@@ -158,6 +158,8 @@ func (i *ingester) answerRegistration(device *deviceState, request registration,
 		// release has accepted it, and acknowledged the rows that follow in its log.
 		i.refuseIncarnation(device, request.incarnation,
 			fmt.Sprintf("device %q was removed from the plan; if it was added again, roll the plan out", device.name))
+	case i.findMissingCapabilities(&request) != 0:
+		i.refuseIncarnation(device, request.incarnation, i.describeOldRelease(device, &request))
 	case !device.mayRegister(request, i.trafficMs):
 		if device.refusedIncarnation != request.incarnation {
 			device.refusedIncarnation = request.incarnation

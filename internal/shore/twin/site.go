@@ -15,6 +15,7 @@ import (
 	"runtime"
 	"time"
 
+	"twinsync.example/twinsync/internal/protocol/capability"
 	"twinsync.example/twinsync/internal/shore/store"
 	"twinsync.example/twinsync/internal/shore/twin/history"
 )
@@ -45,6 +46,8 @@ type Options struct {
 	// Limiter bounds history reads. Sites on one node should share one. The default lets reads
 	// decode on half of the cores.
 	Limiter *history.Limiter
+	// Capabilities holds those of the build. It has all that an Input activates.
+	Capabilities capability.Registry
 }
 
 // Site is the state of one site. Apply, Snapshot and Restore must not overlap; every other
@@ -72,6 +75,7 @@ func New(name string, siteStore store.Store, options Options) *Site {
 		alarmRetentionMs:  options.AlarmRetention.Milliseconds(),
 		rollupRetentionMs: options.RollupRetention.Milliseconds(),
 		archive:           history.NewArchive(siteStore, options.Limiter), state: newState(),
+		registry: options.Capabilities,
 	}
 	site := &Site{sharedState: shared, publisher: &publisher{}}
 	site.ingester = newIngester(shared, site.publisher, parallelism)
@@ -144,6 +148,7 @@ func (s *Site) startEntry(input Input) (isSweep bool) {
 	}
 	s.controller.startEpoch(&input)
 	s.controller.startEra(input.Era)
+	s.controller.setCapabilities(input.Capabilities)
 	if s.uptimeMs/sweepIntervalMs == previousUptimeMs/sweepIntervalMs {
 		return false
 	}

@@ -12,6 +12,7 @@ import (
 	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/protocol/capability"
 	"twinsync.example/twinsync/internal/schema"
 )
 
@@ -114,6 +115,7 @@ func (s *state) appendHeader(dst []byte) []byte {
 		dst = binary.AppendUvarint(dst, *counter)
 	}
 	dst = s.nodeRevisions.appendState(binary.AppendUvarint(dst, s.skippedSequenceCount))
+	dst = s.capabilities.Append(dst)
 	hashes := slices.SortedFunc(maps.Keys(s.schemas), func(a, b schema.Hash) int { return bytes.Compare(a[:], b[:]) })
 	dst = appendList(dst, hashes, func(dst []byte, hash schema.Hash) []byte {
 		return wire.AppendBytes(dst, s.schemas[hash].Append(nil))
@@ -148,7 +150,7 @@ func (s *state) readHeader(reader *wire.Reader) (version uint8, deviceCount int)
 		s.skippedSequenceCount = reader.ReadUvarint()
 	}
 	if version > fourthReleaseVersion {
-		s.nodeRevisions = readNodeRevisions(reader)
+		s.nodeRevisions, s.capabilities = readNodeRevisions(reader), capability.Read(reader)
 	}
 	readEach(reader, func() {
 		channels, err := schema.Parse(reader.ReadBytes())

@@ -12,6 +12,7 @@ import (
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/codec"
 	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/protocol/capability"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin/history"
 	"twinsync.example/twinsync/internal/shore/twin/ledger"
@@ -191,7 +192,7 @@ func appendRegistration(dst []byte, c registration) []byte {
 	dst = protocol.AppendBoots(binary.LittleEndian.AppendUint32(dst, c.BootNonce), c.EarlierBoots)
 	dst = binary.AppendUvarint(c.StartTimes.Append(binary.AppendUvarint(dst, uint64(c.lineage))), c.CleanFromCount)
 	dst = c.Extents.AppendFields(protocol.AppendRuns(binary.AppendUvarint(dst, c.sequence), c.Runs, c.SchemaHash))
-	return protocol.AppendSegmentEnds(dst, c.Predecessors)
+	return c.Capabilities.Append(protocol.AppendSegmentEnds(dst, c.Predecessors))
 }
 
 func readRegistration(reader *wire.Reader, version uint8) (c registration) {
@@ -207,7 +208,7 @@ func readRegistration(reader *wire.Reader, version uint8) (c registration) {
 	if version > fourthReleaseVersion {
 		c.sequence = reader.ReadUvarint()
 		c.Runs, c.Extents = protocol.ReadRuns(reader, c.SchemaHash), protocol.ReadExtents(reader)
-		c.Predecessors = protocol.ReadSegmentEnds(reader)
+		c.Predecessors, c.Capabilities = protocol.ReadSegmentEnds(reader), capability.Read(reader)
 	}
 	return c
 }

@@ -2,9 +2,11 @@ package twin
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/protocol/capability"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin/alarm"
 	"twinsync.example/twinsync/internal/shore/twin/history"
@@ -23,6 +25,8 @@ type state struct {
 	// lastLossMs is the cluster time at which a device last reported lost readings, or 0.
 	lastLossMs int64
 	counters   Counters
+	// capabilities is Input.Capabilities of the last entry.
+	capabilities capability.Set
 	// skippedSequenceCount counts the announcement sequences that rollbacks have left out.
 	skippedSequenceCount uint64
 	schemas              map[schema.Hash]*schema.Schema
@@ -53,6 +57,9 @@ func newState() state {
 type sharedState struct {
 	name    string
 	archive *history.Archive
+	// registry is Options.Capabilities, and gatewayCapabilities the result of GetGatewayCapabilities.
+	registry            capability.Registry
+	gatewayCapabilities atomic.Uint64
 
 	// stateMutex guards the fields below, and the ingester. Apply holds it throughout.
 	stateMutex sync.Mutex

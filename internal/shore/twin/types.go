@@ -3,6 +3,7 @@ package twin
 import (
 	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/protocol/capability"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin/alarm"
 )
@@ -22,7 +23,9 @@ type Input struct {
 	// started from a state that can lack acknowledged entries.
 	Epoch      protocol.Epoch
 	IsRollback bool
-	Messages   []protocol.Message
+	// Capabilities holds those that are active as of the entry.
+	Capabilities capability.Set
+	Messages     []protocol.Message
 	// Commands holds encoded Commands.
 	Commands [][]byte
 	// Configs holds encoded SiteConfigs, and ReleasedRemovals what the releases had instead.

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/protocol/capability"
 	"twinsync.example/twinsync/internal/shore/cluster/storage"
 )
 
@@ -31,6 +32,7 @@ type applier struct {
 	version uint64
 	// jobAgreement belongs to the jobs of queue, and agreement is its value after the last finished one.
 	agreement, jobAgreement storage.Agreement
+	activation              activation
 }
 
 // applyResult is what an apply job returns.
@@ -39,6 +41,8 @@ type applyResult struct {
 	digests digestWindow
 	// leadsMs holds the clock leads that the entries of the last one's era report.
 	leadsMs []int64
+	// activatable is the result of applier.findActivatable.
+	activatable capability.Set
 }
 
 type committedEntry struct {
@@ -80,6 +84,7 @@ func (a *applier) dispatchEntries(m *raftpb.Message) {
 		if len(entries) > 0 {
 			last := entries[len(entries)-1]
 			a.era, a.isSuspended = last.Era, last.isSuspended
+			a.activation.activatable = result.activatable
 			r.node.clock.ObserveWitnesses(r.node.now, a.era, result.leadsMs)
 			r.verifier.addOwnDigests(result.digests, last.isSoleVoter)
 		}
@@ -112,7 +117,10 @@ func (a *applier) appendEntry(entries []committedEntry, entry *raftpb.Entry) ([]
 // applyEntries runs in a job.
 func (a *applier) applyEntries(log *storage.Log, entries []committedEntry) (result applyResult, err error) {
 	for _, entry := range entries {
-		if err := log.MarkApplied(entry.Index); err != nil {
+		if err := a.activateCapabilities(&entry); err != nil {
+			return result, err
+		}
+		if err := log.MarkApplied(entry.Index, entry.Capabilities); err != nil {
 			return result, err
 		}
 		if err := a.applyEntry(entry); err != nil {
@@ -121,6 +129,7 @@ func (a *applier) applyEntries(log *storage.Log, entries []committedEntry) (resu
 		if agreement := a.jobAgreement; a.isDecided(agreement) && agreement.Own == agreement.Agreed {
 			result.digests = append(result.digests, stateDigest{entry.Index, agreement.Digest, entry.TimeMs})
 		}
+		result.activatable = a.findActivatable(&entry)
 		witness, isWitness := a.machine.(ClockWitness)
 		if isWitness && !entry.isSuspended && entry.Era == entries[len(entries)-1].Era {
 			result.leadsMs = append(result.leadsMs, witness.ListClockLeadsMs()...)
@@ -186,7 +195,7 @@ func (a *applier) restoreState(snapshot storage.Snapshot, prepare func() error, 
 		a.jobAgreement, err = a.replica.node.disk.ReadState(snapshot.FileID, a.machine.Restore)
 		return err
 	}, func() {
-		a.era = 0
+		a.era, a.activation.activatable = 0, 0
 		a.replica.verifier.resetState()
 		complete()
 	})

@@ -90,7 +90,7 @@ func (b *batcher) buildEntry() (data entryData, size int) {
 		epoch: Epoch{ID: r.log.Lineage.GetEpoch(), IsRollback: r.log.Lineage.Generation > 0},
 		entryControl: entryControl{
 			applyVersion: r.applier.version, fingerprint: r.applier.getProposedFingerprint(),
-			isSuspended: !r.isPlanned(),
+			isSuspended: !r.isPlanned(), activated: r.selectActivated(),
 		},
 	}
 	for _, queued := range b.queue {

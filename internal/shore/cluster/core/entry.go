@@ -5,10 +5,11 @@ import (
 
 	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/protocol/capability"
 )
 
-// Entries of the earlier versions can be in a stored log.
-const entryVersion, versionWithoutApplyVersion, versionWithoutEpoch = 3, 2, 1
+// Entries of the earlier versions can be in a stored log. Only one that activates a capability has activationVersion.
+const activationVersion, entryVersion, versionWithoutApplyVersion, versionWithoutEpoch = 4, 3, 2, 1
 
 // mark says that the log holds the commands of origin before nextSequence.
 type mark struct{ origin, nextSequence uint64 }
@@ -21,6 +22,8 @@ type entryControl struct {
 	fingerprint uint64
 	// isSuspended means that the site was not planned, so the state machine does not get the entry.
 	isSuspended bool
+	// activated holds the capabilities that are active from this entry on.
+	activated capability.Set
 }
 
 // entryData is the data of a normal Raft entry.
@@ -34,7 +37,12 @@ type entryData struct {
 }
 
 func (e entryData) appendTo(dst []byte) []byte {
-	dst = binary.AppendUvarint(binary.AppendUvarint(append(dst, entryVersion), e.applyVersion), e.fingerprint)
+	if e.activated != 0 {
+		dst = e.activated.Append(append(dst, activationVersion))
+	} else {
+		dst = append(dst, entryVersion)
+	}
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, e.applyVersion), e.fingerprint)
 	dst = wire.AppendBool(wire.AppendUint64(wire.AppendBool(dst, e.isSuspended), e.epoch.ID), e.epoch.IsRollback)
 	dst = binary.LittleEndian.AppendUint32(dst, uint32(e.era))
 	dst = binary.AppendUvarint(binary.AppendVarint(dst, e.timeMs), uint64(len(e.marks)))
@@ -47,11 +55,11 @@ func (e entryData) appendTo(dst []byte) []byte {
 func parseEntryData(data []byte) (entryData, error) {
 	reader := wire.NewReader(data)
 	var e entryData
-	version := uint8(entryVersion)
-	if len(data) > 0 && (data[0] == versionWithoutEpoch || data[0] == versionWithoutApplyVersion) {
-		version = reader.ReadUint8()
-	} else {
-		reader.ExpectVersion("log entry", entryVersion)
+	version := reader.ReadVersion("log entry", versionWithoutEpoch, activationVersion)
+	if version == activationVersion {
+		e.activated = capability.Read(reader)
+	}
+	if version > versionWithoutApplyVersion {
 		e.applyVersion, e.fingerprint, e.isSuspended = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadBool()
 	}
 	if version != versionWithoutEpoch {

@@ -15,8 +15,8 @@ import (
 	"twinsync.example/twinsync/internal/shore/cluster/storage"
 )
 
-// envelopeVersion also rises with any release that changes what Apply makes of an entry, since replicas must not
-// differ. It is the default of Options.ApplyVersion.
+// envelopeVersion is the default of Options.ApplyVersion. Raising it takes a full stop, so a later change of the
+// protocol or of Apply is a capability instead.
 const envelopeVersion = 7
 
 // itemKind says what an item of an envelope holds.

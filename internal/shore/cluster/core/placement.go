@@ -169,7 +169,7 @@ func appendTopology(dst []byte, value topology.Topology) []byte {
 			dst = wire.AppendString(dst, text)
 		}
 	}
-	return appendSites(appendSites(dst, value.Sites), value.RemovedSites)
+	return wire.AppendBool(appendSites(appendSites(dst, value.Sites), value.RemovedSites), value.HoldsCapabilities)
 }
 
 func appendSites(dst []byte, sites []topology.Site) []byte {
@@ -207,6 +207,7 @@ func parseTopology(data []byte) (topology.Topology, error) {
 	if hasRemovedSites {
 		value.RemovedSites = readSites(reader)
 	}
+	value.HoldsCapabilities = hasZones && reader.ReadBool()
 	if err := reader.Finish(); err != nil {
 		return value, fmt.Errorf("topology: %w", err)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/protocol/capability"
 )
 
 // peerDelay is Node.getDelay for a node whose reports arrive.
@@ -19,6 +20,8 @@ type peerDelay struct {
 type nodeState struct {
 	writeLatency time.Duration
 	heardPeers   []peerDelay
+	// supported holds the capabilities of the node's build, and active those of any of its replicas.
+	supported, active capability.Set
 }
 
 func (s nodeState) getDelay(name string) delay {
@@ -38,6 +41,7 @@ type nodeReport struct {
 
 func (n nodeReport) appendTo(dst []byte) []byte {
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, n.version), n.baseVersion)
+	dst = n.active.Append(n.supported.Append(dst))
 	dst = binary.AppendUvarint(binary.AppendVarint(dst, int64(n.writeLatency)), uint64(len(n.heardPeers)))
 	for _, p := range n.heardPeers {
 		dst = binary.AppendVarint(binary.AppendVarint(wire.AppendString(dst, p.name), int64(p.current)), int64(p.peak))
@@ -51,6 +55,7 @@ func (n nodeReport) appendTo(dst []byte) []byte {
 func parseReports(payload []byte) (parsed nodeReport, err error) {
 	reader := wire.NewReader(payload)
 	parsed.version, parsed.baseVersion = reader.ReadUvarint(), reader.ReadUvarint()
+	parsed.supported, parsed.active = capability.Read(reader), capability.Read(reader)
 	parsed.writeLatency = time.Duration(reader.ReadVarint())
 	for count := reader.ReadCount(); count > 0 && reader.Err() == nil; count-- {
 		parsed.heardPeers = append(parsed.heardPeers, peerDelay{
@@ -93,6 +98,7 @@ func (p *reportPublisher) updateReports(replicas []*replica) {
 func (n *Node) sendReports(peers ...*peer) {
 	n.publisher.updateReports(n.replicas)
 	own := nodeReport{nodeState: nodeState{writeLatency: n.getWriteLatency()}, version: n.publisher.version}
+	own.supported, own.active = n.options.Capabilities.GetSet(), n.findActiveCapabilities()
 	for _, p := range n.peers {
 		if n.isHeard(p) {
 			own.heardPeers = append(own.heardPeers, peerDelay{p.name, n.getDelay(p)})
@@ -144,6 +150,9 @@ func (n *Node) receiveReports(p *peer, payload []byte) error {
 	}
 	p.state, p.reportVersion, p.reportedAt, p.hasReported = parsed.nodeState, parsed.version, n.uptime, true
 	p.isForeign, p.hasClosedConnection = n.isPeerForeign(p), false
+	if n.stopIfTooOld(p); n.err != nil {
+		return nil
+	}
 	for _, r := range n.replicas {
 		if !r.isAsleep() {
 			r.observeReport(p, p.findReport(r.site))

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/protocol/capability"
 	"twinsync.example/twinsync/internal/protocol/topology"
 	"twinsync.example/twinsync/internal/shore/cluster/storage"
 	"twinsync.example/twinsync/internal/shore/store"
@@ -36,6 +37,8 @@ type Entry struct {
 	Era clock.Era
 	// Epoch is that of the leader that made the entry.
 	Epoch Epoch
+	// Capabilities holds those that are active as of the entry.
+	Capabilities capability.Set
 	// Commands may be retained but not modified.
 	Commands [][]byte
 }
@@ -100,6 +103,8 @@ type Options struct {
 	// ApplyVersion identifies the logic of StateMachine.Apply. All running nodes must have the same, which the
 	// default, the peer protocol's version, ensures.
 	ApplyVersion uint64
+	// Capabilities holds those of the node's build.
+	Capabilities capability.Registry
 }
 
 // Message is an envelope for a peer. The network may lose, repeat or reorder it.

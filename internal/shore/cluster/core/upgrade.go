@@ -25,7 +25,10 @@ func (a *applier) advanceAgreement(entry committedEntry) error {
 		if err != nil {
 			return err
 		}
-		*agreement = storage.Agreement{ApplyVersion: entry.applyVersion, Own: max(digest.Sum64(), 1), IsPending: true}
+		*agreement = storage.Agreement{
+			ApplyVersion: entry.applyVersion, Own: max(digest.Sum64(), 1), IsPending: true,
+			Capabilities: agreement.Capabilities,
+		}
 	}
 	if entry.applyVersion != a.version && len(entry.Commands) > 0 {
 		// Equal states do not prove that two releases have written the same to the store for these commands.

@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/protocol/capability"
 )
 
 // Agreement says whether a state is the one that the site's replicas have agreed on since their last upgrade.
@@ -21,6 +22,8 @@ type Agreement struct {
 	IsPending bool
 	// Digest covers the outputs of every entry since the last change of ApplyVersion.
 	Digest uint64
+	// Capabilities holds those that the log has activated.
+	Capabilities capability.Set
 }
 
 // ExtendDigest adds the digest of the next entry's outputs.
@@ -32,9 +35,9 @@ func (a Agreement) write(writer io.Writer) error { return binary.Write(writer, b
 
 func (a *Agreement) read(reader io.Reader, fileVersion byte) error {
 	if fileVersion == versionWithoutDigest {
-		zeroDigest := wire.AppendUint64(nil, 0)
-		storedFields := io.LimitReader(reader, int64(binary.Size(a)-len(zeroDigest)))
-		reader = io.MultiReader(storedFields, bytes.NewReader(zeroDigest))
+		absentFields := make([]byte, binary.Size(a.Digest)+binary.Size(a.Capabilities))
+		storedFields := io.LimitReader(reader, int64(binary.Size(a)-len(absentFields)))
+		reader = io.MultiReader(storedFields, bytes.NewReader(absentFields))
 	}
 	return binary.Read(reader, binary.LittleEndian, a)
 }

@@ -2,20 +2,24 @@ package storage
 
 import (
 	"encoding/binary"
+	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/protocol/capability"
 )
 
-// MarkApplied must precede the store's writes for the entries up to index. It shares their write-ahead log, so it
-// survives whenever they do. Unlike the other methods, it belongs to the goroutine that applies entries.
-func (l *Log) MarkApplied(index uint64) error {
+// MarkApplied must precede the store's writes for the entries up to index, as of which active is active. It shares
+// their write-ahead log, so it survives whenever they do. Unlike the other methods, it belongs to the goroutine that
+// applies entries.
+func (l *Log) MarkApplied(index uint64, active capability.Set) error {
 	if index <= l.markedIndex {
 		return nil
 	}
 	l.markedIndex = index
-	return l.disk.db.Set(getSitePrefix(keyApplied, l.Site), binary.AppendUvarint(nil, index), pebble.NoSync)
+	value := active.AppendTail(binary.AppendUvarint(nil, index))
+	return l.disk.db.Set(getSitePrefix(keyApplied, l.Site), value, pebble.NoSync)
 }
 
 // ClearAppliedMark must accompany the discarding of a log, whose indexes another lineage uses again. It takes effect
@@ -25,10 +29,14 @@ func (l *Log) ClearAppliedMark() {
 	l.disk.deletePrefix(getSitePrefix(keyApplied, l.Site))
 }
 
+// loadMarkedIndex fails if the store can have a format that this build lacks.
 func (l *Log) loadMarkedIndex() error {
 	return scanPrefix(l.disk.db, getSitePrefix(keyApplied, l.Site), nil, func(_, value []byte) (bool, error) {
 		reader := wire.NewReader(value)
 		l.markedIndex = reader.ReadUvarint()
+		if err := l.disk.capabilities.CheckActive(capability.ReadTail(reader)); err != nil {
+			return false, fmt.Errorf("site %s: %w", l.Site, err)
+		}
 		return false, reader.Finish()
 	})
 }

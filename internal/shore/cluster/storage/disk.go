@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 
 	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/protocol/capability"
 	"twinsync.example/twinsync/internal/shore/cluster/clustertime"
 	"twinsync.example/twinsync/internal/shore/store"
 )
@@ -53,6 +54,8 @@ type Options struct {
 	// OnDamage, which may be nil, receives an ErrDamaged when a read or a compaction finds corrupt
 	// data. That read fails, and so does every Open until Quarantine.
 	OnDamage func(error)
+	// Open and ReadState refuse a state in which another capability than Capabilities is active.
+	Capabilities capability.Registry
 }
 
 // Disk collects the changes of all logs in one batch, so that all sites share each fsync.
@@ -63,6 +66,7 @@ type Disk struct {
 	Clock    clustertime.State
 	Topology []byte
 
+	capabilities      capability.Registry
 	fs                vfs.FS
 	directory         string
 	snapshotDirectory string
@@ -105,7 +109,7 @@ func Open(options Options) (*Disk, error) {
 
 func open(options Options) (*Disk, error) {
 	d := &Disk{
-		fs: options.FS, directory: options.Directory,
+		capabilities: options.Capabilities, fs: options.FS, directory: options.Directory,
 		snapshotDirectory: options.FS.PathJoin(options.Directory, snapshotsName),
 	}
 	var reportOnce sync.Once

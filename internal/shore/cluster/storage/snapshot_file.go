@@ -3,6 +3,7 @@ package storage
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -117,7 +118,7 @@ func (d *Disk) ReadState(fileID uint64, readState func(io.Reader) error) (agreem
 		return agreement, err
 	}
 	state, err := verifyState(file, &agreement)
-	if err == nil {
+	if err = cmp.Or(err, d.capabilities.CheckActive(agreement.Capabilities)); err == nil {
 		err = readState(bufio.NewReaderSize(state, fileBufferBytes))
 	}
 	err = errors.Join(err, file.Close())
