@@ -58,7 +58,7 @@ type Node struct {
 	labels  atomic.Pointer[label.Index]
 	served  atomic.Pointer[servedRevision]
 	// plannedConfigs holds, by site, what the settings of the last reload give.
-	plannedConfigs atomic.Pointer[map[string]*plannedConfig]
+	plannedConfigs atomic.Pointer[map[string]*PlannedConfig]
 }
 
 // Start opens the node's data directory and its three listeners.

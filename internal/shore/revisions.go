@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"math"
 	"sync"
 	"time"
@@ -19,8 +18,6 @@ import (
 )
 
 const (
-	// revisionRetryInterval is the time until a revision that the node has refused, or no peer has had, is tried again.
-	revisionRetryInterval = 2 * time.Second
 	// revisionCopyTimeout limits the copy of a revision from a peer.
 	revisionCopyTimeout = 10 * time.Second
 	// uploadPollInterval is how often a proposer looks for its last command in the catalog.
@@ -92,26 +89,27 @@ func (n *Node) revoke(serials []string) {
 	n.setAPICredential(certificate)
 }
 
-// followRevisions keeps the node on the highest revision of the catalog and of its peers, until ctx ends. The latter
-// serves a twin without a replica of the catalog, and any twin while the catalog has no quorum.
+func (n *Node) getRevisionView() catalog.TwinView {
+	return catalog.TwinView{
+		Catalog: n.getCatalogState(), InUse: n.follower.GetRevision(), Generation: n.inForce.Load().Topology.Generation,
+		NewestGeneration: n.Cluster.GetNewestGeneration(),
+	}
+}
+
+// followRevisions runs a catalog.Fetcher until ctx ends.
 func (n *Node) followRevisions(ctx context.Context) {
-	var triedNumber uint64
-	var retryTime time.Duration
+	var fetcher catalog.Fetcher
 	for clock.Sleep(ctx, directoryInterval) {
 		n.awaitsRevision() // Without a request too, the gate must open before the next rollout.
-		state := n.getCatalogState()
-		number := max(state.GetHead().Number, n.Cluster.GetNewestGeneration())
-		inForce := n.inForce.Load()
-		isBehind := state.GetHead().Number > inForce.GetRevision().GetNumber() || number > inForce.Topology.Generation
-		if !isBehind || number == triedNumber && clock.Now() < retryTime {
+		switch view := n.getRevisionView(); fetcher.ChooseSource(clock.Now(), view) {
+		case catalog.SourceNone:
 			continue
-		}
-		if state.GetHead().Number == number {
-			_ = n.follower.Deliver(state.Revision) // It has logged and reported the error.
-		} else {
+		case catalog.SourceCatalog:
+			_ = n.follower.Deliver(view.Catalog.Revision) // It has logged and reported the error.
+		case catalog.SourcePeers:
 			n.copyFromPeers(ctx)
 		}
-		triedNumber, retryTime = number, clock.Now()+revisionRetryInterval
+		fetcher.EndAttempt(clock.Now())
 	}
 }
 
@@ -136,14 +134,13 @@ func (n *Node) copyFromPeers(ctx context.Context) {
 // leads that.
 func (n *Node) journalOwnRevision(ctx context.Context) {
 	for clock.Sleep(ctx, directoryInterval) {
-		group, inUse := n.Cluster.GetCatalog(), n.follower.GetRevision()
-		if group == nil || inUse.GetNumber() <= getCatalog(group).GetHead().Number || !group.Status().IsLeader {
+		group, view := n.Cluster.GetCatalog(), n.getRevisionView()
+		if group == nil || !view.IsAheadOfCatalog() || !group.GetSummary().IsLeader {
 			continue
 		}
 		attempt, cancel := context.WithTimeout(ctx, revisionCopyTimeout)
-		// After the barrier the state has a revision that was published through another twin.
 		if group.Barrier(attempt) == nil {
-			_ = uploadRevision(attempt, group, catalog.NewUpload(inUse, "a twin's directory", true)) // It is repeated.
+			_ = uploadRevision(attempt, group, view.NewOwnUpload()) // It is repeated.
 		}
 		cancel()
 	}
@@ -161,24 +158,17 @@ func (n *Node) getCatalogState() *catalog.State {
 	return &catalog.State{}
 }
 
-// errUploadRefused marks the error of an upload that can never come into force.
-var errUploadRefused = errors.New("the catalog refuses the revision")
-
-// uploadRevision proposes upload chunk by chunk, until it is in the journal or ctx ends.
+// uploadRevision runs a catalog.Uploader until it is done or ctx ends.
 func uploadRevision(ctx context.Context, group *cluster.Group, upload *catalog.Upload) error {
-	for {
-		state := getCatalog(group)
-		command, err := upload.GetNextCommand(state)
-		if err != nil {
-			return fmt.Errorf("%w: %w", errUploadRefused, err)
-		} else if command == nil {
-			return nil
+	for uploader := (catalog.Uploader{Upload: upload}); ; {
+		command, isDone, err := uploader.Poll(clock.Now(), getCatalog(group))
+		if isDone || err != nil {
+			return err
+		} else if command != nil {
+			group.Propose(command)
 		}
-		group.Propose(command)
-		for deadline := clock.Now() + revisionRetryInterval; getCatalog(group) == state && clock.Now() < deadline; {
-			if !clock.Sleep(ctx, uploadPollInterval) {
-				return ctx.Err()
-			}
+		if !clock.Sleep(ctx, uploadPollInterval) {
+			return ctx.Err()
 		}
 	}
 }

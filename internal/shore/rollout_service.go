@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -130,7 +129,7 @@ func (s rolloutService) PublishRevision(
 	if err != nil {
 		return nil, err
 	}
-	if err := s.checkOrder(offered); err != nil {
+	if err := s.node.getRevisionView().CheckOrder(offered); err != nil {
 		return nil, connect.NewError(connect.CodeAborted, err)
 	}
 	if err := s.probeTwins(ctx, topology); err != nil {
@@ -138,7 +137,7 @@ func (s rolloutService) PublishRevision(
 	}
 	tokenName := api.GetTokenName(ctx)
 	switch err := uploadRevision(ctx, group, catalog.NewUpload(offered, "token "+tokenName, false)); {
-	case errors.Is(err, errUploadRefused):
+	case errors.Is(err, catalog.ErrRefused):
 		return nil, connect.NewError(connect.CodeAborted, err)
 	case err != nil:
 		return nil, connect.NewError(connect.CodeUnavailable,
@@ -160,17 +159,6 @@ func (s rolloutService) parseRevision(data []byte) (*revision.Revision, config.T
 		err = config.DecodePart(offered, offered.Settings, &settings)
 	}
 	return offered, settings.Topology, err
-}
-
-// checkOrder compares offered with what the node runs, which the catalog can lack.
-func (s rolloutService) checkOrder(offered *revision.Revision) error {
-	inUse, generation := s.node.follower.GetRevision(), s.node.Cluster.GetNewestGeneration()
-	if inUse != nil && slices.Equal(inUse.Signed, offered.Signed) {
-		return nil
-	} else if offered.Number < generation {
-		return offered.CheckSuccessorOf(generation)
-	}
-	return offered.CheckSuccessorOf(inUse.GetNumber())
 }
 
 // probeTwins fails if next moves a twin that answers to an address at which it does not. The twins would lose each

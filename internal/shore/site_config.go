@@ -17,8 +17,8 @@ import (
 // configRetryInterval is the time until a SiteConfig that was lost is proposed again.
 const configRetryInterval = 500 * time.Millisecond
 
-// plannedConfig is a site's configuration as the node's settings have it.
-type plannedConfig struct {
+// PlannedConfig is a site's configuration as the node's settings have it.
+type PlannedConfig struct {
 	revision uint64
 	// command is nil if the configuration is too large for the log.
 	command []byte
@@ -54,61 +54,81 @@ func WrapConfigCommand(siteConfig *twin.SiteConfig) []byte {
 	return siteConfig.Append([]byte{kindConfig})
 }
 
+// NewPlannedConfig returns the error of EncodeSiteConfig beside a configuration that is never proposed.
+func NewPlannedConfig(settings *config.Twin, site string) (*PlannedConfig, error) {
+	command, err := EncodeSiteConfig(settings, site)
+	return &PlannedConfig{revision: settings.Topology.Generation, command: command}, err
+}
+
 func (n *Node) setPlannedConfigs(settings *config.Twin) {
-	bySite := map[string]*plannedConfig{}
+	bySite := map[string]*PlannedConfig{}
 	for _, site := range settings.Topology.Sites {
-		command, err := EncodeSiteConfig(settings, site.Name)
+		planned, err := NewPlannedConfig(settings, site.Name)
 		if err != nil {
 			n.logger.Error("the site's configuration is too large to apply", "site", site.Name, "error", err)
 		}
-		bySite[site.Name] = &plannedConfig{revision: settings.Topology.Generation, command: command}
+		bySite[site.Name] = planned
 	}
 	n.plannedConfigs.Store(&bySite)
 }
 
-// configStatus is what a replica knows of its site's configuration.
-type configStatus struct {
+// ConfigStatus is what a replica knows of its site's configuration.
+type ConfigStatus struct {
 	inForce *twin.SiteConfig
 	// planned is nil if a peer has brought a topology with the site, which the node's settings lack.
-	planned *plannedConfig
+	planned *PlannedConfig
 	// isNewSite means that the site has neither been restored nor had an alarm event.
 	isNewSite bool
 	// newestGeneration is the highest that the node or one of its peers has.
 	newestGeneration uint64
 }
 
-func (n *Node) getConfigStatus(group *cluster.Group) configStatus {
-	site := getMachine(group).Twin
-	return configStatus{
-		inForce: site.GetConfig(), planned: (*n.plannedConfigs.Load())[group.Site()],
-		isNewSite: site.GetAlarms().Sequence == 0, newestGeneration: n.Cluster.GetNewestGeneration(),
-	}
+// NewConfigStatus describes a replica of site.
+func NewConfigStatus(site *twin.Site, planned *PlannedConfig, newestGeneration uint64) ConfigStatus {
+	return ConfigStatus{site.GetConfig(), planned, site.GetAlarms().Sequence == 0, newestGeneration}
+}
+
+func (n *Node) getConfigStatus(group *cluster.Group) ConfigStatus {
+	return NewConfigStatus(getMachine(group).Twin, (*n.plannedConfigs.Load())[group.Site()],
+		n.Cluster.GetNewestGeneration())
 }
 
 // needsProposal reports whether the planned configuration is newer than the one in force. After a rollback the site
 // accepts any revision, so only newestGeneration keeps an outdated one from undoing a later one.
-func (s configStatus) needsProposal() bool {
+func (s ConfigStatus) needsProposal() bool {
 	return s.planned != nil && s.planned.command != nil && s.inForce.IsReplacedBy(s.planned.revision) &&
 		(s.inForce.IsCommitted() || s.isNewSite || s.planned.revision >= s.newestGeneration)
 }
 
-// blocksLinkData reports whether a site without a committed configuration can expect one, from this twin or, if it is
-// new, from another.
-func (s configStatus) blocksLinkData() bool {
-	return s.needsProposal() || s.planned == nil && s.isNewSite
+// BlocksLinkData reports whether the site lacks a committed configuration and can expect one, from this twin or, if it
+// is new, from another. Rules do not evaluate what was saved before them, and readers would take the first devices
+// for all.
+func (s ConfigStatus) BlocksLinkData() bool {
+	return !s.inForce.IsCommitted() && (s.needsProposal() || s.planned == nil && s.isNewSite)
 }
 
-// awaitsConfig reports whether the site takes no link data yet. Rules do not evaluate what was saved before them, and
-// readers would take the first devices for all.
+// awaitsConfig is ConfigStatus.BlocksLinkData, without a lock in the usual case.
 func (n *Node) awaitsConfig(group *cluster.Group) bool {
-	return !getMachine(group).Twin.GetConfig().IsCommitted() && n.getConfigStatus(group).blocksLinkData()
+	return !getMachine(group).Twin.GetConfig().IsCommitted() && n.getConfigStatus(group).BlocksLinkData()
+}
+
+// ConfigProposer repeats one replica's proposal of its configuration. The zero value is ready to use.
+type ConfigProposer struct{ retryTime time.Duration }
+
+// TakeCommand returns the command to propose now, or nil. The replica must have been ready before status was read, so
+// that status has the leader's generation.
+func (p *ConfigProposer) TakeCommand(now time.Duration, status ConfigStatus) []byte {
+	if now < p.retryTime || !status.needsProposal() {
+		return nil
+	}
+	p.retryTime = now + configRetryInterval
+	return status.planned.command
 }
 
 // configProgress is what proposeConfigs has done for one replica.
 type configProgress struct {
-	applied *config.Twin
-	// retryAt is a monotonic time.
-	retryAt time.Duration
+	applied  *config.Twin
+	proposer ConfigProposer
 }
 
 // proposeConfigs brings the planned configurations into the logs of the replicas' sites, and the retention into their
@@ -135,14 +155,12 @@ func (n *Node) proposeConfig(group *cluster.Group, progress configProgress) conf
 		site.SetRetention(settings.Retention, settings.AlarmRetention)
 	}
 	planned := (*n.plannedConfigs.Load())[group.Site()]
-	if planned == nil || !site.GetConfig().IsReplacedBy(planned.revision) || clock.Now() < progress.retryAt ||
-		!group.GetSummary().Ready {
+	if planned == nil || !site.GetConfig().IsReplacedBy(planned.revision) || !group.GetSummary().Ready {
 		return progress
 	}
-	// A ready replica has heard its leader, so a status that is read afterwards has the leader's generation.
-	if status := n.getConfigStatus(group); status.needsProposal() && n.isSitePlanned(group.Site()) {
-		group.Propose(status.planned.command)
-		progress.retryAt = clock.Now() + configRetryInterval
+	command := progress.proposer.TakeCommand(clock.Now(), n.getConfigStatus(group))
+	if command != nil && n.isSitePlanned(group.Site()) {
+		group.Propose(command)
 	}
 	return progress
 }

@@ -9,7 +9,7 @@ import (
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
-func newPlannedConfig(rules ...alarmrule.Rule) *plannedConfig {
+func buildPlannedConfig(rules ...alarmrule.Rule) *PlannedConfig {
 	var node Node
 	node.setPlannedConfigs(&config.Twin{
 		Topology:   config.Topology{Generation: 5, Sites: []config.Site{{Name: "known"}}},
@@ -19,19 +19,19 @@ func newPlannedConfig(rules ...alarmrule.Rule) *plannedConfig {
 }
 
 func TestOutdatedConfigurationReplacesNoNewerOne(t *testing.T) {
-	planned, empty := newPlannedConfig(), &twin.SiteConfig{}
+	planned, empty := buildPlannedConfig(), &twin.SiteConfig{}
 	for name, test := range map[string]struct {
-		status                 configStatus
+		status                 ConfigStatus
 		isProposed, blocksData bool
 	}{
-		"new site":                 {configStatus{empty, planned, true, 6}, true, true},
-		"site of a later plan":     {configStatus{empty, nil, true, 6}, false, true},
-		"rollback":                 {configStatus{empty, planned, false, 5}, true, true},
-		"rollback, outdated files": {configStatus{empty, planned, false, 6}, false, false},
-		"upgrade":                  {configStatus{&twin.SiteConfig{Revision: 5}, planned, false, 5}, true, true},
-		"upgrade, outdated files":  {configStatus{&twin.SiteConfig{Revision: 6}, planned, true, 6}, false, false},
+		"new site":                 {ConfigStatus{empty, planned, true, 6}, true, true},
+		"site of a later plan":     {ConfigStatus{empty, nil, true, 6}, false, true},
+		"rollback":                 {ConfigStatus{empty, planned, false, 5}, true, true},
+		"rollback, outdated files": {ConfigStatus{empty, planned, false, 6}, false, false},
+		"upgrade":                  {ConfigStatus{&twin.SiteConfig{Revision: 5}, planned, false, 5}, true, true},
+		"upgrade, outdated files":  {ConfigStatus{&twin.SiteConfig{Revision: 6}, planned, true, 6}, false, false},
 	} {
-		expect.Equal(t, name, []bool{test.status.needsProposal(), test.status.blocksLinkData()},
+		expect.Equal(t, name, []bool{test.status.needsProposal(), test.status.BlocksLinkData()},
 			[]bool{test.isProposed, test.blocksData})
 	}
 }

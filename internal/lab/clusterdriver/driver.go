@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"time"
 
@@ -55,9 +56,10 @@ func openDisk(fs *vfs.MemFS, logger *slog.Logger, capabilities capability.Regist
 	})
 }
 
-// ChangeDisk commits what change does to the disk of a stopped node, as an operator's command does.
+// ChangeDisk commits what change does to the disk of a stopped node, as an operator's command does with a
+// release that has every capability.
 func ChangeDisk(fs *vfs.MemFS, change func(*storage.Disk) error) error {
-	disk, err := openDisk(fs, slog.New(slog.DiscardHandler), nil)
+	disk, err := openDisk(fs, slog.New(slog.DiscardHandler), capability.Registry{{Bit: math.MaxUint64}})
 	if err != nil {
 		return err
 	}

@@ -62,9 +62,11 @@ type gatewayProcess struct {
 	network *impairedNetwork
 }
 
+func getGatewayName(index int) string { return fmt.Sprint("gateway-", index+1) }
+
 func (s *simulation) createGateways() {
 	for index := range gatewayCount {
-		g := &gatewayProcess{process: process{simulation: s, name: fmt.Sprint("gateway-", index+1)}}
+		g := &gatewayProcess{process: process{simulation: s, name: getGatewayName(index)}}
 		g.boot()
 		s.gateways = append(s.gateways, g)
 	}
@@ -76,7 +78,7 @@ func (g *gatewayProcess) boot() {
 	}
 	g.markStarted()
 	options := gateway.CoreOptions{Name: g.name, Logger: g.newLogger(), GetWallMs: g.getWallMs}
-	options.LagLimits = schema.DefaultLagLimits()
+	options.LagLimits, options.Capabilities = schema.DefaultLagLimits(), g.startRelease()
 	binary.LittleEndian.PutUint64(options.Seed[:], g.random.Uint64())
 	options.Revisions = gateway.RevisionOptions{Verifier: digestSigner{}, Deliver: g.deliverRevision}
 	g.core = gateway.NewCore(options, g)
@@ -217,7 +219,11 @@ func (s *simulation) deliverToGateway(packet linkemu.Packet) {
 	if g := session.gateway; g.isRunning && !g.isIsolated() && g.paths[session.pathIndex].session == session {
 		g.inbox.add(s.now, func() {
 			// This stands in for the placement datagram.
-			g.core.AnnounceRevision(g.getNow(), s.rollout.site.GetNumber())
+			r := s.replicas[session.replicaIndex]
+			if machine := r.getMachine(); machine != nil {
+				g.core.SetActiveCapabilities(r.name, machine.Twin.GetGatewayCapabilities())
+			}
+			g.core.AnnounceRevision(g.getNow(), r.getServedSite().GetNumber())
 			g.require(g.core.HandleDatagram(g.getNow(), session.pathIndex, datagram))
 		})
 	}

@@ -27,6 +27,7 @@ type process struct {
 	hadWrongClock bool
 	// startedAt is the origin of the monotonic clock, which therefore differs between processes.
 	startedAt time.Duration
+	release   releaseState
 }
 
 func (p *process) GetName() string { return p.name }

@@ -16,6 +16,7 @@ import (
 	"twinsync.example/twinsync/internal/link"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/shore"
+	"twinsync.example/twinsync/internal/shore/catalog"
 	"twinsync.example/twinsync/internal/shore/cluster/core"
 	"twinsync.example/twinsync/internal/shore/store"
 	"twinsync.example/twinsync/internal/shore/twin"
@@ -48,6 +49,7 @@ type replicaProcess struct {
 	sealingTicker, maintenanceTicker ticker
 	sealedFiles                      *store.SealedFiles
 	trainer                          termTrainer
+	revisions                        twinRevisions
 }
 
 func (s *simulation) createReplicas() {
@@ -78,15 +80,22 @@ func (r *replicaProcess) boot() {
 		return
 	}
 	r.markStarted()
-	logger := r.newLogger()
-	options := core.Options{Name: r.name, Topology: r.topology, Logger: logger,
+	logger, capabilities := r.newLogger(), r.startRelease()
+	options := core.Options{Name: r.name, Topology: r.topology, Logger: logger, Capabilities: capabilities,
 		NewStateMachine: func(site string, storage store.Store) core.StateMachine {
+			if site != siteName {
+				return catalog.NewMachine()
+			}
 			r.sealedFiles = storage.Sealed
 			return r.serveRevisions(shore.NewMachine(site, storage,
 				twin.Options{
 					Parallelism: cmp.Or(r.Parallelism, 1), Retention: r.Retention, PartitionLength: r.PartitionLength,
+					Capabilities: capabilities,
 				}, logger))
 		}}
+	if r.UsesCatalog {
+		options.Topology, options.HasCatalog = r.loadRevision(), true
+	}
 	if r.Stress {
 		options.SnapshotInterval = time.Second + r.drawDuration(8*time.Second)
 		options.RetainedEntryCount = 10 + r.random.Uint64N(500)
@@ -101,8 +110,8 @@ func (r *replicaProcess) boot() {
 			return r.drawDuration(r.maxDiskLatency) + r.faults.SyncDelay
 		},
 	}, r.getNow(), r.getWallMs())
-	r.require(err)
 	r.isRunning = err == nil
+	r.handleStop(err)
 }
 
 func (r *replicaProcess) kill() {
@@ -140,7 +149,7 @@ func (r *replicaProcess) WipeDisk() error {
 // replaceDisk does nothing while a replica's disk is lost, because the promises cover one at a time.
 func (r *replicaProcess) replaceDisk(disk *vfs.MemFS) {
 	if !slices.ContainsFunc(r.replicas, func(other *replicaProcess) bool { return other.hasLostDisk }) {
-		r.disk, r.hasLostDisk = disk, true
+		r.disk, r.hasLostDisk, r.revisions.cached = disk, true, nil
 	}
 }
 
@@ -233,7 +242,7 @@ func (r *replicaProcess) step() {
 		}
 		r.sendPeer(peer, func() { peer.require(peer.driver.Receive(peer.getNow(), r.name, message.Data)) })
 	}
-	r.require(r.driver.Err())
+	r.handleStop(r.driver.Err())
 }
 
 func (r *replicaProcess) countTraffic(message core.Message) {
@@ -254,6 +263,7 @@ func (r *replicaProcess) tick() {
 	if machine == nil {
 		return
 	}
+	r.stepRevisions(machine)
 	r.importModels(machine)
 	r.stepTrainer(machine)
 	r.maintainHistory(machine)
@@ -266,7 +276,8 @@ func (r *replicaProcess) tick() {
 		r.observeClusterTime(&status, timeMs)
 	}
 	state := shore.GetLinkState(status, timeMs, isTimeValid)
-	r.hasLostDisk = r.hasLostDisk && (!state.Ready || r.lacksFiles())
+	r.hasLostDisk = r.hasLostDisk && (!state.Ready || r.lacksFiles() || !r.isCatalogReady())
+	state.Ready = state.Ready && !r.awaitsConfig(machine)
 	for _, session := range r.sessions {
 		session.receiver.Poll(r.getNow(), machine.Demux, state, func(datagram []byte) {
 			session.link.downlink.Send(r.now, linkemu.Packet{Payload: padRecord(datagram), Destination: session})
@@ -281,7 +292,7 @@ func (r *replicaProcess) handleDatagram(connection *gatewayConnection, packet []
 	}
 	command, err := connection.receiver.HandleDatagram(r.getNow(), packet, machine.Demux)
 	r.require(err)
-	if command != nil {
+	if command != nil && !r.awaitsConfig(machine) {
 		r.driver.Propose(r.getNow(), siteName, shore.WrapLinkCommand(command))
 	}
 }

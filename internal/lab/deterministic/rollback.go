@@ -9,6 +9,7 @@ import (
 	"twinsync.example/twinsync/internal/lab/clusterdriver"
 	"twinsync.example/twinsync/internal/lab/faults"
 	"twinsync.example/twinsync/internal/lab/workload"
+	"twinsync.example/twinsync/internal/protocol/topology"
 	"twinsync.example/twinsync/internal/shore/cluster/core"
 	"twinsync.example/twinsync/internal/shore/cluster/storage"
 	"twinsync.example/twinsync/internal/shore/twin"
@@ -20,7 +21,7 @@ func (s faultSite) CopyShore(action string) (faults.DiskCopy, error) {
 	var install func() (*replicaProcess, *vfs.MemFS, error)
 	for _, index := range s.random.Perm(len(s.replicas)) {
 		source := s.replicas[index]
-		if !source.isScheduled() || !source.isWhole() {
+		if !source.isScheduled() || !source.isWhole() || !source.isCatalogReady() {
 			continue
 		}
 		if action == workload.ActionRecover {
@@ -28,15 +29,13 @@ func (s faultSite) CopyShore(action string) (faults.DiskCopy, error) {
 			install = func() (*replicaProcess, *vfs.MemFS, error) { return source, disk, s.forceRecovery(disk) }
 			break
 		}
-		source.driver.Export(source.getNow(), siteName, func(export *storage.Export, err error) {
-			if err != nil {
-				return
-			}
-			chunks, err := readChunks(export)
-			source.require(err)
-			install = func() (*replicaProcess, *vfs.MemFS, error) {
-				disk := vfs.NewCrashableMem()
-				return s.replicas[0], disk, s.restoreBackup(disk, chunks)
+		source.exportGroups(func(chunksByGroup map[string][][]byte) {
+			install = func() (_ *replicaProcess, disk *vfs.MemFS, err error) {
+				disk = vfs.NewCrashableMem()
+				for _, group := range s.listGroups() {
+					err = errors.Join(err, s.restoreBackup(disk, group, chunksByGroup[group]))
+				}
+				return s.replicas[0], disk, err
 			}
 		})
 		break
@@ -49,11 +48,38 @@ func (s faultSite) CopyShore(action string) (faults.DiskCopy, error) {
 		s.recordError(err)
 		for _, replica := range s.replicas {
 			replica.disk, replica.hasLostDisk = vfs.NewCrashableMem(), true
+			// A new machine has only the revision of its directory.
+			if s.operator.random.IntN(2) == 0 {
+				replica.revisions.cached = nil
+			}
 		}
 		survivor.disk = disk
 		s.rollbackCount++
 		s.checker.StartEpoch()
 	})
+}
+
+func (s *simulation) listGroups() []string {
+	if s.UsesCatalog {
+		return []string{siteName, topology.CatalogName}
+	}
+	return []string{siteName}
+}
+
+// exportGroups calls finish once every group is exported.
+func (r *replicaProcess) exportGroups(finish func(chunksByGroup map[string][][]byte)) {
+	chunksByGroup := map[string][][]byte{}
+	for _, group := range r.listGroups() {
+		r.driver.Export(r.getNow(), group, func(export *storage.Export, err error) {
+			if err != nil {
+				return
+			}
+			chunksByGroup[group], err = readChunks(export)
+			if r.require(err); len(chunksByGroup) == len(r.listGroups()) {
+				finish(chunksByGroup)
+			}
+		})
+	}
 }
 
 func readChunks(export *storage.Export) (chunks [][]byte, err error) {
@@ -68,15 +94,19 @@ func readChunks(export *storage.Export) (chunks [][]byte, err error) {
 
 func (s *simulation) forceRecovery(fs *vfs.MemFS) error {
 	return clusterdriver.ChangeDisk(fs, func(disk *storage.Disk) error {
-		log := disk.FindLog(siteName)
-		if log == nil || log.Snapshot.Index == 0 {
-			return errors.New("a ready replica has no data on its disk")
+		for _, group := range s.listGroups() {
+			log := disk.FindLog(group)
+			if log == nil || log.Snapshot.Index == 0 {
+				return errors.New("a ready replica has no data on its disk")
+			} else if err := core.ForceRecovery(log, s.getTrueTimeMs(), s.random.Uint32()); err != nil {
+				return err
+			}
 		}
-		return core.ForceRecovery(log, s.getTrueTimeMs(), s.random.Uint32())
+		return nil
 	})
 }
 
-func (s *simulation) restoreBackup(fs *vfs.MemFS, chunks [][]byte) error {
+func (s *simulation) restoreBackup(fs *vfs.MemFS, group string, chunks [][]byte) error {
 	return clusterdriver.ChangeDisk(fs, func(disk *storage.Disk) error {
 		staged := disk.BeginImport()
 		for _, chunk := range chunks {
@@ -87,7 +117,7 @@ func (s *simulation) restoreBackup(fs *vfs.MemFS, chunks [][]byte) error {
 		if err := staged.Install(); err != nil {
 			return err
 		}
-		core.AdoptBackup(disk.CreateLog(siteName), s.replicas[0].name, staged.Snapshot, s.random.Uint64())
+		core.AdoptBackup(disk.CreateLog(group), s.replicas[0].name, staged.Snapshot, s.random.Uint64())
 		if s.StatesRestoreTime {
 			disk.Clock.FloorMs = s.getTrueTimeMs()
 		}

@@ -20,6 +20,10 @@ type Rollout struct {
 	At time.Duration
 	// BoundFactor, above 0 and at most 1, scales the workload's bounds. The checker knows only the latter.
 	BoundFactor float64
+	// The rest needs Options.UsesCatalog. IsInstalled also copies the revision to one twin's directory. HasRival adds a
+	// second operator, who does not know it. SettingsBytes is the size of the twins' part.
+	IsInstalled, HasRival bool
+	SettingsBytes         int
 }
 
 // RolloutResult describes the last Rollout.
@@ -28,6 +32,8 @@ type RolloutResult struct {
 	Duration time.Duration
 	// ListDownloadCount counts the downloads of a channel list, of any revision, that replicas have begun.
 	ListDownloadCount int
+	// PeerCopyCount counts the revisions that twins got from each other, and RefusedRivalCount those of rivals.
+	PeerCopyCount, RefusedRivalCount int
 }
 
 // digestSigner stands in for the authority, whose signatures are random.
@@ -56,20 +62,24 @@ type rolloutState struct {
 
 func (s *simulation) scheduleRollouts() {
 	for index, rollout := range s.Rollouts {
-		s.timers.add(s.start+rollout.At, func() { s.recordError(s.startRollout(uint64(index+1), rollout.BoundFactor)) })
+		number := uint64(index + 1)
+		if s.UsesCatalog {
+			number *= 2 // The twins start with generation 1, and a rival takes the next number.
+		}
+		s.timers.add(s.start+rollout.At, func() { s.recordError(s.startRollout(number, rollout)) })
 	}
 }
 
 // startRollout uses the binary encoding of a schema as the channel list.
-func (s *simulation) startRollout(number uint64, boundFactor float64) error {
+func (s *simulation) startRollout(number uint64, rollout Rollout) error {
 	draft := revision.NewDraft()
 	site := &revision.SiteDraft{Settings: draft.AddObject(nil), Devices: map[string]revision.DevicePart{}}
 	draft.Settings, draft.Sites[siteName] = site.Settings, site
 	for _, d := range s.devices {
 		channels := slices.Clone(d.schema.Channels)
 		for index := range channels {
-			channels[index].Bound *= boundFactor
-			channels[index].MaxBound *= boundFactor
+			channels[index].Bound *= rollout.BoundFactor
+			channels[index].MaxBound *= rollout.BoundFactor
 		}
 		list, err := schema.New(channels)
 		if err != nil {
@@ -81,16 +91,19 @@ func (s *simulation) startRollout(number uint64, boundFactor float64) error {
 	if err == nil {
 		s.rollout.site, err = signed.GetSite(siteName, digestSigner{})
 	}
-	s.rollout.startTime, s.rollout.isDone = s.now, false
+	if s.rollout.startTime, s.rollout.isDone = s.now, false; err == nil && s.UsesCatalog {
+		return s.addRevision(rollout, draft, number)
+	}
 	return err
 }
 
-// serveRevisions gives machine the revision in force.
-func (s *simulation) serveRevisions(machine *shore.Machine) *shore.Machine {
+// serveRevisions gives machine the revision that the twin runs.
+func (r *replicaProcess) serveRevisions(machine *shore.Machine) *shore.Machine {
 	machine.SetRevisionSource(func(name string) ([]byte, bool) {
-		object, found := s.rollout.site.FindDownload(name)
-		if found && name != revision.GetManifestName(s.rollout.site.Number) && name != string(s.rollout.site.Settings) {
-			s.rollout.result.ListDownloadCount++
+		site := r.getServedSite()
+		object, found := site.FindDownload(name)
+		if found && name != revision.GetManifestName(site.Number) && name != string(site.Settings) {
+			r.rollout.result.ListDownloadCount++
 		}
 		return object, found
 	})
@@ -150,7 +163,7 @@ func (s *simulation) isRolloutDone() bool {
 		return true
 	}
 	site := s.findNewestSite()
-	if site == nil {
+	if site == nil || !s.areTwinsCurrent() {
 		return false
 	}
 	states := site.GetNodeRevisions()

@@ -19,7 +19,8 @@ func runRollouts(deviceCount int, seed uint64, events ...workload.Event) (Result
 		Name: "normal", DeviceCount: deviceCount, Seed: seed, Duration: 30 * time.Second,
 	}))
 	result, err := Run(context.Background(), Options{
-		Workload: farm, Seed: seed, Rollouts: []Rollout{{2 * time.Second, 0.5}, {15 * time.Second, 1}},
+		Workload: farm, Seed: seed,
+		Rollouts: []Rollout{{At: 2 * time.Second, BoundFactor: 0.5}, {At: 15 * time.Second, BoundFactor: 1}},
 		Scenario: workload.Scenario{DurationS: 30, Link: linkemu.DefaultConditions(), Events: events},
 	})
 	return result, errors.Join(err, result.Err(), farm.Close())

@@ -24,6 +24,7 @@ import (
 	"twinsync.example/twinsync/internal/lab/linkemu"
 	"twinsync.example/twinsync/internal/lab/truth"
 	"twinsync.example/twinsync/internal/lab/workload"
+	"twinsync.example/twinsync/internal/protocol/capability"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin"
 )
@@ -76,6 +77,10 @@ type Options struct {
 	CleanStopShare float64
 	// Rollouts is in order of time, and excludes the actions that change a channel list.
 	Rollouts []Rollout
+	// UsesCatalog gives the twins a catalog, through which an operator publishes Rollouts, and makes them commit the
+	// site's configuration. Otherwise all twins serve each revision at once.
+	UsesCatalog    bool
+	ReleaseChanges []ReleaseChange
 	// SpoolMaxBytes and SpoolRetention are each device's limits, or 0 for the defaults.
 	SpoolMaxBytes  int64
 	SpoolRetention time.Duration
@@ -141,6 +146,7 @@ type Result struct {
 	GuardTime time.Duration `json:"-"`
 	Alarms    AlarmCounts   `json:"-"`
 	Rollout   RolloutResult `json:"-"`
+	Upgrade   UpgradeResult `json:"-"`
 	// Outage describes the last link outage, if the site recovered from it while the devices wrote.
 	Outage *check.Outage `json:"outage,omitempty"`
 	// BackfillEndS is the workload time of the last backfill. BackfillBytes is the payload that devices sent for it.
@@ -189,6 +195,10 @@ type simulation struct {
 	uploads          []*twin.ModelUpload
 	modelLaneSeconds int
 	rollout          rolloutState
+	operator         operator
+	// activated holds the capabilities that some replica has activated.
+	activated     capability.Set
+	upgradeResult UpgradeResult
 
 	checker    *check.Checker
 	subscriber *subscriber
@@ -235,6 +245,7 @@ func Run(ctx context.Context, options Options) (result Result, err error) {
 }
 
 func (s *simulation) createProcesses() {
+	s.operator.random = rand.New(rand.NewPCG(s.Seed, catalogRandomStream))
 	s.createLinks()
 	s.createReplicas()
 	s.createGateways()
@@ -255,6 +266,7 @@ func (s *simulation) runWorkload(ctx context.Context) (Result, error) {
 	s.gatewaySwitchCount = 0
 	s.scheduleModelChanges()
 	s.scheduleRollouts()
+	s.scheduleReleaseChanges()
 	s.scheduleAlarmEdit(0)
 	if err := s.runUntil(ctx, "finish", never, func() bool { return s.now >= s.start+duration }); err != nil {
 		return Result{}, err
@@ -290,7 +302,7 @@ func (s *simulation) runWorkload(ctx context.Context) (Result, error) {
 	}
 	err = errors.Join(err, s.logAnnouncements(site))
 	result.Report, result.Status = s.checker.Report(), site.GetStatus()
-	result.SurgeResponseMs, result.Rollout = s.surge.ResponseMs, s.rollout.result
+	result.SurgeResponseMs, result.Rollout, result.Upgrade = s.surge.ResponseMs, s.rollout.result, s.upgradeResult
 	result.HighLateStaleMs = truth.MeasureLateStaleMs(&result.Report, &s.Scenario, result.StartMs)
 	result.Outage = s.outage.Measure(&result.Report, &s.Scenario, result.StartMs)
 	result.BackfillEndS, result.BackfillBytes = s.outage.GetBackfillEnd().Seconds(), s.backfillByteCount
@@ -340,7 +352,9 @@ func (s *simulation) step() {
 		s.stepGuards()
 		s.stepLeases()
 		s.stepWindows()
+		s.stepOperator()
 		s.measureRollout()
+		s.checkReleases()
 		s.wipeForeignDisks()
 		if s.now%releaseInterval == 0 && !s.keepsTruth() {
 			truth.Release(s.checker, &s.Scenario, getTimeMs(s.start), s.now-s.start)
@@ -395,7 +409,7 @@ func (s *simulation) areDevicesAccepted() bool {
 
 // isDrained reports whether every fault has ended and the processes that still run have recovered.
 func (s *simulation) isDrained() bool {
-	return s.timers.isEmpty() && s.isRolloutDone() &&
+	return s.timers.isEmpty() && s.isRolloutDone() && s.isUpgradeDone() &&
 		!slices.ContainsFunc(s.devices, func(d *deviceProcess) bool {
 			return d.hasUnsavedRows() || d.isRunning && d.sender.HasUnsavedReport()
 		}) &&
