@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"fmt"
-
 	"twinsync.example/twinsync/internal/protocol/capability"
 )
 
@@ -10,8 +8,8 @@ import (
 type capabilityCheck struct {
 	// activeByReplica holds each one's last statement. They differ while one lags, and fall only with a restore.
 	activeByReplica map[string]capability.Set
-	// refusal is nil unless the build lacks one.
-	refusal error
+	// isTooOld means that the build lacks one.
+	isTooOld bool
 }
 
 // SetActiveCapabilities takes those that replica says concern gateways. While its build lacks one, the gateway sends
@@ -23,12 +21,12 @@ func (c *Core) SetActiveCapabilities(replica string, active capability.Set) {
 	} else if check.activeByReplica == nil {
 		check.activeByReplica = map[string]capability.Set{}
 	}
-	check.activeByReplica[replica], check.refusal = active, nil
+	check.activeByReplica[replica] = active
 	for _, stated := range check.activeByReplica {
 		active |= stated
 	}
-	if err := c.options.Capabilities.CheckActive(active); err != nil {
-		check.refusal = fmt.Errorf("gateway %q takes no device: %w", c.options.Name, err)
+	err := c.options.Capabilities.CheckActive(active)
+	if check.isTooOld = err != nil; check.isTooOld {
 		c.options.Logger.Error("refusing every device", "error", err)
 	}
 }

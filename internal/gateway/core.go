@@ -173,8 +173,10 @@ func (c *Core) HandleMessage(now time.Duration, id ConnectionID, message lan.Mes
 	if d == nil {
 		return
 	}
-	if err := c.capabilities.refusal; err != nil {
-		c.closeConnection(d, err)
+	if c.capabilities.isTooOld {
+		// The device is not at fault, and a Refuse would make its writes return ErrRefused.
+		c.Disconnect(id)
+		c.output.CloseDevice(id)
 		return
 	}
 	if query, isQuery := message.(*lan.LinkQuery); isQuery {

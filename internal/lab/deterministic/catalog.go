@@ -128,7 +128,7 @@ func (s *simulation) stepOperator() {
 	}
 	if s.now >= o.attempt.deadline {
 		o.twin = s.replicas[o.random.IntN(len(s.replicas))]
-		o.twin.startUpload(&o.attempt, func(view catalog.TwinView) *catalog.Upload {
+		o.twin.startUpload(&o.attempt, func(catalog.TwinView) *catalog.Upload {
 			return catalog.NewUpload(offered, "token", false)
 		})
 		return
