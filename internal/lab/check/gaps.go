@@ -38,6 +38,8 @@ type Interruptions struct {
 	// StartIndexes holds the write index of the first row of each start. ReplacedIndexes holds those that follow a
 	// replacement of the disk, after which the device cannot say what it has lost.
 	StartIndexes, ReplacedIndexes []uint32
+	// CleanStopCount counts the starts that have ended by closing the spool.
+	CleanStopCount int
 	// TimestampErrorMs is how far the timestamp of a row on a replaced disk can lie from those of its neighbours.
 	// A site knows at most the range of the refused ones, so all of that range can be lost.
 	TimestampErrorMs int64
@@ -64,7 +66,8 @@ type gapCheck struct {
 	replacedTimes intervals
 	// unknownRows holds the rows of a replaced disk whose channel list the site lacks. They can have had any channel.
 	unknownRows []row
-	// mustBeCertain means that the device started once, and that no timestamp was refused.
+	// mustBeCertain means that no timestamp was refused, and that the device started once, or lost nothing and
+	// always stopped cleanly.
 	mustBeCertain bool
 }
 
@@ -105,7 +108,9 @@ func (c *gapCheck) listCauses(isLost map[uint32]bool) {
 	rows := slices.SortedStableFunc(slices.Values(c.truth.window.Load().rows), func(a, b row) int {
 		return cmp.Compare(a.origin.index, b.origin.index)
 	})
-	c.mustBeCertain = slices.Equal(c.interruptions.StartIndexes, []uint32{0}) &&
+	hasOnlyCleanStops := len(c.interruptions.StartIndexes) == c.interruptions.CleanStopCount+1 &&
+		len(c.interruptions.ReplacedIndexes)+len(isLost) == 0
+	c.mustBeCertain = (slices.Equal(c.interruptions.StartIndexes, []uint32{0}) || hasOnlyCleanStops) &&
 		!slices.ContainsFunc(rows, func(r row) bool { return r.origin.isRefused })
 	if len(isLost) > 0 {
 		c.floodTimes = findFloodTimes(rows)

@@ -1,12 +1,14 @@
 package deterministic
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"twinsync.example/twinsync/internal/lab/linkemu"
 	"twinsync.example/twinsync/internal/lab/truth"
 	"twinsync.example/twinsync/internal/lab/workload"
 	"twinsync.example/twinsync/internal/testutil/expect"
@@ -72,4 +74,46 @@ func addAlarmEdits(options *Options) {
 		}
 	}
 	slices.SortStableFunc(scenario.Events, compareStarts)
+}
+
+// Each edit meets readings in transit on some of the 320 streams, whatever the timing.
+func TestRepeatedEditsOfEveryRuleRaiseEachExcursionOnce(t *testing.T) {
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			options := Options{Seed: seed, Alarms: truth.AlarmLevel{Quantile: 0.7, DeviceCount: 1}}
+			options.Workload = expect.Must(workload.Open(workload.Options{
+				Name: "storm", DeviceCount: 4, Seed: 1, BoundScale: 0.01, Duration: 30 * time.Second,
+			}))
+			options.Scenario = workload.Scenario{DurationS: 30, Link: linkemu.DefaultConditions()}
+			options.Scenario.Link.RateKbps = []float64{30, 30, 4000}[seed]
+			for index := range 6 {
+				level := truth.AlarmLevel{Quantile: []float64{0.3, 0.7}[index%2], DeviceCount: 1}
+				options.AlarmEdits = append(options.AlarmEdits, AlarmEdit{
+					At:    time.Duration(6+4*index) * time.Second,
+					Rules: expect.Must(truth.ListAlarmRules(options.Workload, siteName, "rule-", level)),
+				})
+			}
+			_, err := runStressed(t.Context(), options)
+			expect.NoError(t, err)
+		})
+	}
+}
+
+// The edit judges the live values of the slower lanes, which are still fresh, while 3 s of readings wait at the
+// devices.
+func TestEditInAnOutageRepeatsNoExcursion(t *testing.T) {
+	t.Parallel()
+	farm := expect.Must(workload.Open(workload.Options{
+		Name: "storm", DeviceCount: 16, Seed: 1, BoundScale: 0.01, Duration: 10 * time.Second,
+	}))
+	scenario := workload.Scenario{DurationS: 10, Link: linkemu.DefaultConditions(), Events: []workload.Event{
+		{AtS: 4, Action: workload.ActionLinkDown, ForS: new(workload.Seconds(3.5))},
+	}}
+	rules := expect.Must(truth.ListAlarmRules(farm, siteName, "rule-", truth.AlarmLevel{Quantile: 0.3, DeviceCount: 1}))
+	_, err := runStressed(t.Context(), Options{
+		Workload: farm, Scenario: scenario, Alarms: truth.AlarmLevel{Quantile: 0.7, DeviceCount: 1},
+		AlarmEdits: []AlarmEdit{{At: 7 * time.Second, Rules: rules}},
+	})
+	expect.NoError(t, err)
 }

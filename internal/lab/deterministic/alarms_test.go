@@ -50,8 +50,7 @@ func TestAlarmsUnderRandomFaultsThatOnceFailed(t *testing.T) {
 	// In 100151 the last row of a live frame is damaged, and refused ones follow it.
 	runAlarmSeed(t, 100151, addDeviceActions)
 	runAlarmSeed(t, 320285, addDeviceActions)
-	// In 330219 refused rows follow a lost live row. 602494 fails if shore ignores checkpoints, as 500105 and
-	// 504057 once did.
+	// In 330219 refused rows follow a lost live row. The others have failed with checkpoints ignored.
 	for _, seed := range []uint64{330219, 500105, 504057, 602494} {
 		runAlarmSeed(t, seed, addDeviceActions)
 	}

@@ -40,3 +40,8 @@ func addSortedCleanStops(options *Options) {
 	addCleanStops(rand.New(rand.NewPCG(options.Seed, 51)), options)
 	slices.SortStableFunc(options.Scenario.Events, compareStarts)
 }
+
+func TestCleanRestartLeavesACertainGap(t *testing.T) {
+	t.Parallel()
+	runScripted(t, Options{CleanStopShare: 1}, newTimedEvent(4, workload.ActionKill, "devices:100", 2))
+}

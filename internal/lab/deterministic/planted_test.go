@@ -3,6 +3,7 @@
 package deterministic
 
 import (
+	"cmp"
 	"encoding/json"
 	"os"
 	"os/exec"
@@ -12,15 +13,29 @@ import (
 	"testing"
 )
 
+// scriptedTests names a scenario for each planted bug that so few seeds find that a change of timing could hide it.
+var scriptedTests = map[string]string{
+	"decimate an event":                      "TestDecimationHidesNoEvent",
+	"leave decimation unannounced":           "TestDecimationHidesNoEvent",
+	"never clear pending rows":               "TestCleanRestartLeavesACertainGap",
+	"raise an edit's excursion again":        "TestEditInAnOutageRepeatsNoExcursion",
+	"hide an excursion in an edit's raise":   "TestRepeatedEditsOfEveryRuleRaiseEachExcursionOnce",
+	"vote after rollback":                    "TestRolledBackReplicaElectsNoLeaderThatLacksSavedRows",
+	"store a saved row again":                "TestRolledBackDeviceRepeatsNoSavedRowWithAnEstimatedTime",
+	"skip the shared checksum":               "TestRandomFaultsOfPredictorsUnderSharedChecksums",
+	"ignore a checkpoint":                    "TestRollbackAfterTheLastRowLeavesNoPendingGap",
+	"give an edit's raise to two excursions": "TestRepeatedEditsOfEveryRuleRaiseEachExcursionOnce",
+}
+
 // TestSimulationFindsPlantedBugs builds the simulation with one line of production code replaced,
-// and requires that a seed fails.
+// and requires that a seed fails, or the bug's test in scriptedTests.
 func TestSimulationFindsPlantedBugs(t *testing.T) {
 	for name, bug := range plantedBugs {
 		t.Run(name, func(t *testing.T) {
 			overlay := writeOverlay(t, bug)
-			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay,
-				"-run", "TestRandomFaults|TestDecimationHidesNoEvent|TestAlarmsUnderRandomFaults|"+
-					"TestRuleEditsUnderRandomFaults",
+			pattern := cmp.Or(scriptedTests[name],
+				"TestRandomFaults|TestAlarmsUnderRandomFaults|TestRuleEditsUnderRandomFaults")
+			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-run", pattern,
 				"-failfast", "-seeds", "200", ".").CombinedOutput()
 			failures := regexp.MustCompile(`seed \d+: .*`).FindAll(output, -1)
 			if len(failures) == 0 {

@@ -54,3 +54,21 @@ func TestAlarmsCoverTheRowsOfANewerDiskCopyThatReturns(t *testing.T) {
 	})
 	expect.NoError(t, err, result.Err(), farm.Close())
 }
+
+// The lanes of each device stop at different rows, and it writes no more. Only its checkpoint shows that the lanes
+// which trail have nothing left to send.
+func TestRollbackAfterTheLastRowLeavesNoPendingGap(t *testing.T) {
+	t.Parallel()
+	farm := expect.Must(workload.Open(workload.Options{
+		Name: "storm", DeviceCount: 4, Seed: 1, Duration: 10 * time.Second,
+	}))
+	scenario := workload.Scenario{DurationS: 10, Link: linkemu.DefaultConditions()}
+	for index, device := range farm.Devices {
+		scenario.Events = append(scenario.Events, workload.Event{
+			AtS: 8.8 + 0.3*workload.Seconds(index), Action: workload.ActionRollback, Target: "device:" + device.Name,
+			AgeS: 5, ForS: new(workload.Seconds(1.5)),
+		})
+	}
+	_, err := runStressed(t.Context(), Options{Workload: farm, Scenario: scenario})
+	expect.NoError(t, err)
+}
