@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"crypto/rand"
+	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -52,7 +54,7 @@ func (c *Client) ListAlarms(ctx context.Context, request *apiv1.ListAlarmsReques
 	return response, checkComplete(response, err)
 }
 
-// UpdateAlarms acknowledges, shelves or suppresses alarms, and returns the number that changed.
+// UpdateAlarms acknowledges or silences alarms, or changes the service of devices, and returns the number that changed.
 func (c *Client) UpdateAlarms(ctx context.Context, request *apiv1.UpdateAlarmsRequest) (int, error) {
 	response, err := c.SendAlarmAction(ctx, request)
 	return int(response.GetAlarmCount()), err
@@ -66,7 +68,59 @@ func (c *Client) SendAlarmAction(
 		request = proto.CloneOf(request)
 		request.RequestId = rand.Text()
 	}
-	return call(ctx, c, failover.Stub.UpdateAlarms, request, request.GetStreams()...)
+	streams := request.GetStreams()
+	if len(request.GetAlarms()) > 0 {
+		streams = []string{request.GetAlarms()[0].GetStream()}
+	}
+	return call(ctx, c, failover.Stub.UpdateAlarms, request, streams...)
+}
+
+// maxSeenAlarmCount is the limit of UpdateAlarmsRequest.Alarms.
+const maxSeenAlarmCount = 1000
+
+// UpdateListedAlarms applies the action, the duration and the comment of request to alarms of any number of sites, as
+// ListAlarms has returned them. An alarm that has been raised again since is not acknowledged or shelved. After an
+// error, the response counts the alarms before the failed part.
+func (c *Client) UpdateListedAlarms(
+	ctx context.Context, request *apiv1.UpdateAlarmsRequest, alarms []*apiv1.Alarm,
+) (*apiv1.UpdateAlarmsResponse, error) {
+	total, seenBySite := &apiv1.UpdateAlarmsResponse{}, map[string][]*apiv1.SeenAlarm{}
+	for _, alarm := range alarms {
+		site, _, _ := strings.Cut(alarm.GetStream(), "/")
+		seenBySite[site] = append(seenBySite[site],
+			&apiv1.SeenAlarm{Rule: alarm.GetRule(), Stream: alarm.GetStream(), RaiseSequence: alarm.GetRaiseSequence()})
+	}
+	for _, site := range slices.Sorted(maps.Keys(seenBySite)) {
+		for part := range slices.Chunk(seenBySite[site], maxSeenAlarmCount) {
+			response, err := c.SendAlarmAction(ctx, &apiv1.UpdateAlarmsRequest{
+				Action: request.GetAction(), Duration: request.GetDuration(), Comment: request.GetComment(),
+				Alarms: part,
+			})
+			if err != nil {
+				return total, err
+			}
+			total.AlarmCount += response.GetAlarmCount()
+			total.UnacknowledgedCount += response.GetUnacknowledgedCount()
+		}
+	}
+	return total, nil
+}
+
+// SummarizeAlarmEvents returns the counts and the newest entries of a range of the journals.
+func (c *Client) SummarizeAlarmEvents(
+	ctx context.Context, request *apiv1.SummarizeAlarmEventsRequest,
+) (*apiv1.SummarizeAlarmEventsResponse, error) {
+	response, err := callWithDelay(ctx, c, failover.QueryTimeout, failover.Stub.SummarizeAlarmEvents, request,
+		request.GetStreams()...)
+	return response, checkComplete(response, err)
+}
+
+// GetFleetOverview returns each site's power, freshness, links and worst alarms.
+func (c *Client) GetFleetOverview(
+	ctx context.Context, request *apiv1.GetFleetOverviewRequest,
+) (*apiv1.GetFleetOverviewResponse, error) {
+	response, err := call(ctx, c, failover.Stub.GetFleetOverview, request, request.GetSite())
+	return response, checkComplete(response, err)
 }
 
 // ReadAlarmEvents calls handle with each page of one site's journal, oldest first.

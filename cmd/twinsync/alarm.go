@@ -5,19 +5,20 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/types/known/durationpb"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/internal/base/duration"
 	"twinsync.example/twinsync/internal/schema/alarmrule"
 )
 
-const commentUsage = "text for the alarm journal"
+const (
+	commentUsage  = "text for the alarm journal"
+	severityUsage = "only these severities, such as high,critical"
+)
 
 func newAlarmCommand() *cobra.Command {
 	rule := &cobra.Command{Use: "rule", Short: "Manage alarm rules"}
@@ -30,7 +31,7 @@ func newAlarmCommand() *cobra.Command {
 	}))
 	command := &cobra.Command{Use: "alarm", Short: "List, watch, acknowledge and define alarms"}
 	command.AddCommand(
-		rule, newAlarmListCommand(), newAlarmJournalCommand(),
+		rule, newAlarmListCommand(), newAlarmJournalCommand(), newAlarmSummaryCommand(),
 		attachReader(&cobra.Command{
 			Use: "watch [PATTERN...]", Short: "Print the alarms and then every event, until interrupted",
 		}, func(r *reader) error {
@@ -41,6 +42,9 @@ func newAlarmCommand() *cobra.Command {
 		newAlarmActionCommand("unshelve", "End shelving early", apiv1.AlarmAction_ALARM_ACTION_UNSHELVE),
 		newAlarmActionCommand("suppress", "Silence alarms without a limit", apiv1.AlarmAction_ALARM_ACTION_SUPPRESS),
 		newAlarmActionCommand("unsuppress", "End suppression", apiv1.AlarmAction_ALARM_ACTION_UNSUPPRESS),
+		newAlarmActionCommand("out-of-service", "Silence all present and later alarms of devices for a time",
+			apiv1.AlarmAction_ALARM_ACTION_REMOVE_FROM_SERVICE),
+		newAlarmActionCommand("return-to-service", "End that early", apiv1.AlarmAction_ALARM_ACTION_RETURN_TO_SERVICE),
 	)
 	return command
 }
@@ -88,30 +92,47 @@ func newRuleRemoveCommand() *cobra.Command {
 	return command
 }
 
+// alarmFilterFlags holds the flags that select among a pattern's alarms.
+type alarmFilterFlags struct{ states, severities, words []string }
+
+func (f *alarmFilterFlags) register(command *cobra.Command) {
+	command.Flags().StringSliceVar(&f.states, "state", nil, "only these states, such as unacknowledged,returned")
+	command.Flags().StringSliceVar(&f.severities, "severity", nil, severityUsage)
+	command.Flags().StringArrayVar(&f.words, "search", nil,
+		"only alarms with this text in their stream, rule, message or condition")
+}
+
+func (f *alarmFilterFlags) isSet() bool { return len(f.states)+len(f.severities)+len(f.words) > 0 }
+
+func (f *alarmFilterFlags) newRequest(patterns []string) (*apiv1.ListAlarmsRequest, error) {
+	states, stateErr := parseEnums[apiv1.AlarmState]("--state", f.states, "ALARM_STATE_")
+	severities, severityErr := parseEnums[apiv1.Severity]("--severity", f.severities, "SEVERITY_")
+	return &apiv1.ListAlarmsRequest{
+		Streams: patterns, States: states, Severities: severities, Words: f.words,
+		All: slices.Contains(states, apiv1.AlarmState_ALARM_STATE_NORMAL),
+	}, cmp.Or(stateErr, severityErr)
+}
+
 func newAlarmListCommand() *cobra.Command {
-	request := &apiv1.ListAlarmsRequest{}
-	var states, severities []string
+	var filter alarmFilterFlags
+	var includesAll bool
+	var limit uint32
 	command := attachUnverifiedReader(&cobra.Command{
 		Use: "list [PATTERN...]", Short: "Print the alarms that are not normal, the most urgent first",
 	}, func(r *reader) error {
-		var stateErr, severityErr error
-		request.Streams = r.arguments
-		request.States, stateErr = parseEnums[apiv1.AlarmState]("--state", states, "ALARM_STATE_")
-		request.Severities, severityErr = parseEnums[apiv1.Severity]("--severity", severities, "SEVERITY_")
-		if err := cmp.Or(stateErr, severityErr); err != nil {
+		request, err := filter.newRequest(r.arguments)
+		if err != nil {
 			return err
 		}
-		request.All = request.All || slices.Contains(request.States, apiv1.AlarmState_ALARM_STATE_NORMAL)
+		request.All, request.Limit = request.All || includesAll, limit
 		response, err := r.client.ListAlarms(r.ctx, request)
 		r.printer.PrintAlarms(response.GetAlarms(), int(response.GetTotalCount()))
+		r.printer.PrintOutOfService(response.GetOutOfService())
 		return err
 	})
-	command.Flags().BoolVar(&request.All, "all", false, "also print normal alarms, and every stale one")
-	command.Flags().Uint32Var(&request.Limit, "limit", 0, "the most alarms per site (default 1000)")
-	command.Flags().StringSliceVar(&states, "state", nil, "only these states, such as unacknowledged,returned")
-	command.Flags().StringSliceVar(&severities, "severity", nil, "only these severities, such as high,critical")
-	command.Flags().StringArrayVar(&request.Words, "search", nil,
-		"only alarms with this text in their stream, rule, message or condition")
+	command.Flags().BoolVar(&includesAll, "all", false, "also print normal alarms, and every stale one")
+	command.Flags().Uint32Var(&limit, "limit", 0, "the most alarms per site (default 1000)")
+	filter.register(command)
 	return command
 }
 
@@ -126,67 +147,11 @@ func parseEnums[Enum interface {
 		names = append(names, strings.ToLower(strings.TrimPrefix(fmt.Sprint(Enum(number+1)), prefix)))
 	}
 	for _, word := range words {
-		index := slices.Index(names, strings.ToLower(strings.TrimSpace(word)))
+		index := slices.Index(names, strings.ReplaceAll(strings.ToLower(strings.TrimSpace(word)), "-", "_"))
 		if index < 0 {
 			return nil, fmt.Errorf("%s is %q; expected one of %s", flag, word, strings.Join(names, ", "))
 		}
 		values = append(values, Enum(index+1))
 	}
 	return values, nil
-}
-
-func newAlarmJournalCommand() *cobra.Command {
-	request := &apiv1.ListAlarmEventsRequest{}
-	var period time.Duration
-	command := attachUnverifiedReader(&cobra.Command{
-		Use: "journal [PATTERN...]", Short: "Print one site's transitions and acknowledgements, oldest first",
-	}, func(r *reader) error {
-		request.Streams = r.arguments
-		if r.command.Flags().Changed("since") || !r.command.Flags().Changed("after") {
-			request.From = timestamppb.New(time.Now().Add(-period))
-		}
-		return r.client.ReadAlarmEvents(r.ctx, request, r.printer.PrintAlarmEvents)
-	})
-	command.Flags().Var(duration.NewFlag(&period, 24*time.Hour), "since", "how far back to start")
-	command.Flags().Uint64Var(&request.AfterSequence, "after", 0, "start after the event with this sequence instead")
-	command.Flags().BoolVar(&request.Transitions, "transitions", false, "also print each transition of a summary")
-	return command
-}
-
-func describeAlarmAction(request *apiv1.UpdateAlarmsRequest, response *apiv1.UpdateAlarmsResponse) string {
-	text := fmt.Sprintf("Changed %d alarm(s).", response.AlarmCount)
-	if response.AlarmCount == 0 && request.Comment != "" {
-		text += " The comment is in the journal."
-	}
-	if response.UnacknowledgedCount > 0 && request.Action == apiv1.AlarmAction_ALARM_ACTION_ACKNOWLEDGE {
-		text += fmt.Sprintf(" %d were raised later, and remain unacknowledged.", response.UnacknowledgedCount)
-	}
-	return text
-}
-
-func newAlarmActionCommand(name, summary string, action apiv1.AlarmAction) *cobra.Command {
-	request := &apiv1.UpdateAlarmsRequest{Action: action}
-	var shelvingDuration time.Duration
-	command := attachReader(&cobra.Command{
-		Use: name + " PATTERN...", Short: summary, Args: cobra.MinimumNArgs(1),
-	}, func(r *reader) error {
-		request.Streams, request.Duration = r.arguments, durationpb.New(shelvingDuration)
-		response, err := r.client.SendAlarmAction(r.ctx, request)
-		if err == nil {
-			r.printer.PrintReply(response, describeAlarmAction(request, response))
-		}
-		return err
-	})
-	flags := command.Flags()
-	flags.StringVar(&request.Rule, "rule", "", "only the alarms of this rule")
-	flags.StringVar(&request.Comment, "comment", "", commentUsage)
-	switch action {
-	case apiv1.AlarmAction_ALARM_ACTION_ACKNOWLEDGE:
-		command.Aliases = []string{"ack"}
-		flags.Uint64Var(&request.ThroughSequence, "through", 0,
-			"only alarms whose RAISE in 'alarm list' is at most this")
-	case apiv1.AlarmAction_ALARM_ACTION_SHELVE:
-		flags.Var(duration.NewFlag(&shelvingDuration, time.Hour), "duration", "how long the alarms stay shelved")
-	}
-	return command
 }

@@ -58,6 +58,7 @@ func newRootCommand() *cobra.Command {
 		newGatewayCommand(),
 		newGetCommand(),
 		newAlarmCommand(),
+		newSitesCommand(),
 		newGuardCommand(),
 		newHistoryCommand(),
 		newIdentifyCommand(),

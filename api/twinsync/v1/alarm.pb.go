@@ -92,6 +92,8 @@ const (
 	AlarmState_ALARM_STATE_UNDETERMINED AlarmState = 5
 	AlarmState_ALARM_STATE_SHELVED      AlarmState = 6
 	AlarmState_ALARM_STATE_SUPPRESSED   AlarmState = 7
+	// The alarm is active or undetermined, and its device is out of service.
+	AlarmState_ALARM_STATE_OUT_OF_SERVICE AlarmState = 8
 )
 
 // Enum value maps for AlarmState.
@@ -105,6 +107,7 @@ var (
 		5: "ALARM_STATE_UNDETERMINED",
 		6: "ALARM_STATE_SHELVED",
 		7: "ALARM_STATE_SUPPRESSED",
+		8: "ALARM_STATE_OUT_OF_SERVICE",
 	}
 	AlarmState_value = map[string]int32{
 		"ALARM_STATE_UNSPECIFIED":    0,
@@ -115,6 +118,7 @@ var (
 		"ALARM_STATE_UNDETERMINED":   5,
 		"ALARM_STATE_SHELVED":        6,
 		"ALARM_STATE_SUPPRESSED":     7,
+		"ALARM_STATE_OUT_OF_SERVICE": 8,
 	}
 )
 
@@ -174,6 +178,9 @@ const (
 	// Backfill has shown that an excursion began before its RAISED event, which the comment names. effective_time is
 	// the true time. It is no new raise, and needs no acknowledgement.
 	AlarmEventKind_ALARM_EVENT_KIND_CORRECTED AlarmEventKind = 17
+	// These two are saved for the device's own alarm, and for each other one whose state they change.
+	AlarmEventKind_ALARM_EVENT_KIND_REMOVED_FROM_SERVICE AlarmEventKind = 18
+	AlarmEventKind_ALARM_EVENT_KIND_RETURNED_TO_SERVICE  AlarmEventKind = 19
 )
 
 // Enum value maps for AlarmEventKind.
@@ -197,26 +204,30 @@ var (
 		15: "ALARM_EVENT_KIND_CHATTERED",
 		16: "ALARM_EVENT_KIND_SETTLED",
 		17: "ALARM_EVENT_KIND_CORRECTED",
+		18: "ALARM_EVENT_KIND_REMOVED_FROM_SERVICE",
+		19: "ALARM_EVENT_KIND_RETURNED_TO_SERVICE",
 	}
 	AlarmEventKind_value = map[string]int32{
-		"ALARM_EVENT_KIND_UNSPECIFIED":  0,
-		"ALARM_EVENT_KIND_RAISED":       1,
-		"ALARM_EVENT_KIND_CLEARED":      2,
-		"ALARM_EVENT_KIND_UNDETERMINED": 3,
-		"ALARM_EVENT_KIND_DETERMINED":   4,
-		"ALARM_EVENT_KIND_ACKNOWLEDGED": 5,
-		"ALARM_EVENT_KIND_SHELVED":      6,
-		"ALARM_EVENT_KIND_UNSHELVED":    7,
-		"ALARM_EVENT_KIND_SUPPRESSED":   8,
-		"ALARM_EVENT_KIND_UNSUPPRESSED": 9,
-		"ALARM_EVENT_KIND_REMOVED":      10,
-		"ALARM_EVENT_KIND_RULE_SET":     11,
-		"ALARM_EVENT_KIND_RULE_REMOVED": 12,
-		"ALARM_EVENT_KIND_COMMENTED":    13,
-		"ALARM_EVENT_KIND_RESTORED":     14,
-		"ALARM_EVENT_KIND_CHATTERED":    15,
-		"ALARM_EVENT_KIND_SETTLED":      16,
-		"ALARM_EVENT_KIND_CORRECTED":    17,
+		"ALARM_EVENT_KIND_UNSPECIFIED":          0,
+		"ALARM_EVENT_KIND_RAISED":               1,
+		"ALARM_EVENT_KIND_CLEARED":              2,
+		"ALARM_EVENT_KIND_UNDETERMINED":         3,
+		"ALARM_EVENT_KIND_DETERMINED":           4,
+		"ALARM_EVENT_KIND_ACKNOWLEDGED":         5,
+		"ALARM_EVENT_KIND_SHELVED":              6,
+		"ALARM_EVENT_KIND_UNSHELVED":            7,
+		"ALARM_EVENT_KIND_SUPPRESSED":           8,
+		"ALARM_EVENT_KIND_UNSUPPRESSED":         9,
+		"ALARM_EVENT_KIND_REMOVED":              10,
+		"ALARM_EVENT_KIND_RULE_SET":             11,
+		"ALARM_EVENT_KIND_RULE_REMOVED":         12,
+		"ALARM_EVENT_KIND_COMMENTED":            13,
+		"ALARM_EVENT_KIND_RESTORED":             14,
+		"ALARM_EVENT_KIND_CHATTERED":            15,
+		"ALARM_EVENT_KIND_SETTLED":              16,
+		"ALARM_EVENT_KIND_CORRECTED":            17,
+		"ALARM_EVENT_KIND_REMOVED_FROM_SERVICE": 18,
+		"ALARM_EVENT_KIND_RETURNED_TO_SERVICE":  19,
 	}
 )
 
@@ -256,6 +267,10 @@ const (
 	AlarmAction_ALARM_ACTION_UNSHELVE    AlarmAction = 3
 	AlarmAction_ALARM_ACTION_SUPPRESS    AlarmAction = 4
 	AlarmAction_ALARM_ACTION_UNSUPPRESS  AlarmAction = 5
+	// Silences all present and later alarms of devices for a duration. It needs a comment, and patterns of the form
+	// SITE/DEVICE/*. Repeating it replaces the end and the comment.
+	AlarmAction_ALARM_ACTION_REMOVE_FROM_SERVICE AlarmAction = 6
+	AlarmAction_ALARM_ACTION_RETURN_TO_SERVICE   AlarmAction = 7
 )
 
 // Enum value maps for AlarmAction.
@@ -267,14 +282,18 @@ var (
 		3: "ALARM_ACTION_UNSHELVE",
 		4: "ALARM_ACTION_SUPPRESS",
 		5: "ALARM_ACTION_UNSUPPRESS",
+		6: "ALARM_ACTION_REMOVE_FROM_SERVICE",
+		7: "ALARM_ACTION_RETURN_TO_SERVICE",
 	}
 	AlarmAction_value = map[string]int32{
-		"ALARM_ACTION_UNSPECIFIED": 0,
-		"ALARM_ACTION_ACKNOWLEDGE": 1,
-		"ALARM_ACTION_SHELVE":      2,
-		"ALARM_ACTION_UNSHELVE":    3,
-		"ALARM_ACTION_SUPPRESS":    4,
-		"ALARM_ACTION_UNSUPPRESS":  5,
+		"ALARM_ACTION_UNSPECIFIED":         0,
+		"ALARM_ACTION_ACKNOWLEDGE":         1,
+		"ALARM_ACTION_SHELVE":              2,
+		"ALARM_ACTION_UNSHELVE":            3,
+		"ALARM_ACTION_SUPPRESS":            4,
+		"ALARM_ACTION_UNSUPPRESS":          5,
+		"ALARM_ACTION_REMOVE_FROM_SERVICE": 6,
+		"ALARM_ACTION_RETURN_TO_SERVICE":   7,
 	}
 )
 
@@ -802,8 +821,10 @@ type Alarm struct {
 	Chattering bool `protobuf:"varint,17,opt,name=chattering,proto3" json:"chattering,omitempty"`
 	// The condition that the raise met. An edit of the rule can have replaced it since.
 	RaiseCondition string `protobuf:"bytes,18,opt,name=raise_condition,json=raiseCondition,proto3" json:"raise_condition,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set while its device is out of service, whatever the state.
+	OutOfServiceUntil *timestamppb.Timestamp `protobuf:"bytes,19,opt,name=out_of_service_until,json=outOfServiceUntil,proto3" json:"out_of_service_until,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Alarm) Reset() {
@@ -962,6 +983,196 @@ func (x *Alarm) GetRaiseCondition() string {
 	return ""
 }
 
+func (x *Alarm) GetOutOfServiceUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.OutOfServiceUntil
+	}
+	return nil
+}
+
+// OutOfService describes a device whose alarms are all silenced for a time.
+type OutOfService struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Site   string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	Device string                 `protobuf:"bytes,2,opt,name=device,proto3" json:"device,omitempty"`
+	Since  *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=since,proto3" json:"since,omitempty"`
+	Until  *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=until,proto3" json:"until,omitempty"`
+	// Those of the last ALARM_ACTION_REMOVE_FROM_SERVICE.
+	Token         string `protobuf:"bytes,5,opt,name=token,proto3" json:"token,omitempty"`
+	Comment       string `protobuf:"bytes,6,opt,name=comment,proto3" json:"comment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutOfService) Reset() {
+	*x = OutOfService{}
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutOfService) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutOfService) ProtoMessage() {}
+
+func (x *OutOfService) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutOfService.ProtoReflect.Descriptor instead.
+func (*OutOfService) Descriptor() ([]byte, []int) {
+	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *OutOfService) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *OutOfService) GetDevice() string {
+	if x != nil {
+		return x.Device
+	}
+	return ""
+}
+
+func (x *OutOfService) GetSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
+func (x *OutOfService) GetUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Until
+	}
+	return nil
+}
+
+func (x *OutOfService) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *OutOfService) GetComment() string {
+	if x != nil {
+		return x.Comment
+	}
+	return ""
+}
+
+// AlarmCounts counts the alarms of a device or a site that are not normal.
+type AlarmCounts struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The alarms that are shelved, suppressed or out of service. No other count includes them.
+	SilencedCount uint32 `protobuf:"varint,1,opt,name=silenced_count,json=silencedCount,proto3" json:"silenced_count,omitempty"`
+	ActiveCount   uint32 `protobuf:"varint,2,opt,name=active_count,json=activeCount,proto3" json:"active_count,omitempty"`
+	// This includes alarms that have returned.
+	UnacknowledgedCount uint32 `protobuf:"varint,3,opt,name=unacknowledged_count,json=unacknowledgedCount,proto3" json:"unacknowledged_count,omitempty"`
+	UndeterminedCount   uint32 `protobuf:"varint,4,opt,name=undetermined_count,json=undeterminedCount,proto3" json:"undetermined_count,omitempty"`
+	// The critical alarms among active_count, and among unacknowledged_count.
+	CriticalActiveCount         uint32 `protobuf:"varint,5,opt,name=critical_active_count,json=criticalActiveCount,proto3" json:"critical_active_count,omitempty"`
+	CriticalUnacknowledgedCount uint32 `protobuf:"varint,6,opt,name=critical_unacknowledged_count,json=criticalUnacknowledgedCount,proto3" json:"critical_unacknowledged_count,omitempty"`
+	// The highest severity among active_count.
+	ActiveSeverity Severity `protobuf:"varint,7,opt,name=active_severity,json=activeSeverity,proto3,enum=twinsync.v1.Severity" json:"active_severity,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *AlarmCounts) Reset() {
+	*x = AlarmCounts{}
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AlarmCounts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AlarmCounts) ProtoMessage() {}
+
+func (x *AlarmCounts) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AlarmCounts.ProtoReflect.Descriptor instead.
+func (*AlarmCounts) Descriptor() ([]byte, []int) {
+	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *AlarmCounts) GetSilencedCount() uint32 {
+	if x != nil {
+		return x.SilencedCount
+	}
+	return 0
+}
+
+func (x *AlarmCounts) GetActiveCount() uint32 {
+	if x != nil {
+		return x.ActiveCount
+	}
+	return 0
+}
+
+func (x *AlarmCounts) GetUnacknowledgedCount() uint32 {
+	if x != nil {
+		return x.UnacknowledgedCount
+	}
+	return 0
+}
+
+func (x *AlarmCounts) GetUndeterminedCount() uint32 {
+	if x != nil {
+		return x.UndeterminedCount
+	}
+	return 0
+}
+
+func (x *AlarmCounts) GetCriticalActiveCount() uint32 {
+	if x != nil {
+		return x.CriticalActiveCount
+	}
+	return 0
+}
+
+func (x *AlarmCounts) GetCriticalUnacknowledgedCount() uint32 {
+	if x != nil {
+		return x.CriticalUnacknowledgedCount
+	}
+	return 0
+}
+
+func (x *AlarmCounts) GetActiveSeverity() Severity {
+	if x != nil {
+		return x.ActiveSeverity
+	}
+	return Severity_SEVERITY_UNSPECIFIED
+}
+
 // AlarmTransition is an event that the journal has summarized.
 type AlarmTransition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -977,7 +1188,7 @@ type AlarmTransition struct {
 
 func (x *AlarmTransition) Reset() {
 	*x = AlarmTransition{}
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[8]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1200,7 @@ func (x *AlarmTransition) String() string {
 func (*AlarmTransition) ProtoMessage() {}
 
 func (x *AlarmTransition) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[8]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1213,7 @@ func (x *AlarmTransition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AlarmTransition.ProtoReflect.Descriptor instead.
 func (*AlarmTransition) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{8}
+	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AlarmTransition) GetKind() AlarmEventKind {
@@ -1059,7 +1270,7 @@ type AlarmEvent struct {
 
 func (x *AlarmEvent) Reset() {
 	*x = AlarmEvent{}
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[9]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1282,7 @@ func (x *AlarmEvent) String() string {
 func (*AlarmEvent) ProtoMessage() {}
 
 func (x *AlarmEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[9]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1295,7 @@ func (x *AlarmEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AlarmEvent.ProtoReflect.Descriptor instead.
 func (*AlarmEvent) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{9}
+	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AlarmEvent) GetSequence() uint64 {
@@ -1179,14 +1390,19 @@ type ListAlarmsRequest struct {
 	WordPatterns []string `protobuf:"bytes,11,rep,name=word_patterns,json=wordPatterns,proto3" json:"word_patterns,omitempty"`
 	Late         *bool    `protobuf:"varint,12,opt,name=late,proto3,oneof" json:"late,omitempty"`
 	// Whether the cause is CAUSE_STALE.
-	Stale         *bool `protobuf:"varint,13,opt,name=stale,proto3,oneof" json:"stale,omitempty"`
+	Stale *bool `protobuf:"varint,13,opt,name=stale,proto3,oneof" json:"stale,omitempty"`
+	// If not 0, the reply has only this many of the most urgent alarms of all sites, in one order.
+	TotalLimit uint32 `protobuf:"varint,14,opt,name=total_limit,json=totalLimit,proto3" json:"total_limit,omitempty"`
+	// If the request selects several sites, one that takes longer than this is reported as unavailable, so that it
+	// does not delay the others.
+	SiteTimeout   *durationpb.Duration `protobuf:"bytes,15,opt,name=site_timeout,json=siteTimeout,proto3" json:"site_timeout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListAlarmsRequest) Reset() {
 	*x = ListAlarmsRequest{}
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[10]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1414,7 @@ func (x *ListAlarmsRequest) String() string {
 func (*ListAlarmsRequest) ProtoMessage() {}
 
 func (x *ListAlarmsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[10]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1427,7 @@ func (x *ListAlarmsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAlarmsRequest.ProtoReflect.Descriptor instead.
 func (*ListAlarmsRequest) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{10}
+	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListAlarmsRequest) GetStreams() []string {
@@ -1305,6 +1521,20 @@ func (x *ListAlarmsRequest) GetStale() bool {
 	return false
 }
 
+func (x *ListAlarmsRequest) GetTotalLimit() uint32 {
+	if x != nil {
+		return x.TotalLimit
+	}
+	return 0
+}
+
+func (x *ListAlarmsRequest) GetSiteTimeout() *durationpb.Duration {
+	if x != nil {
+		return x.SiteTimeout
+	}
+	return nil
+}
+
 // AlarmKey identifies an Alarm by its fields of the same names.
 type AlarmKey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1316,7 +1546,7 @@ type AlarmKey struct {
 
 func (x *AlarmKey) Reset() {
 	*x = AlarmKey{}
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[11]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1558,7 @@ func (x *AlarmKey) String() string {
 func (*AlarmKey) ProtoMessage() {}
 
 func (x *AlarmKey) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[11]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1571,7 @@ func (x *AlarmKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AlarmKey.ProtoReflect.Descriptor instead.
 func (*AlarmKey) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{11}
+	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AlarmKey) GetRule() string {
@@ -1358,6 +1588,67 @@ func (x *AlarmKey) GetStream() string {
 	return ""
 }
 
+// SeenAlarm identifies an Alarm, and the raise of it that an operator has seen, by its fields of the same names.
+type SeenAlarm struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rule          string                 `protobuf:"bytes,1,opt,name=rule,proto3" json:"rule,omitempty"`
+	Stream        string                 `protobuf:"bytes,2,opt,name=stream,proto3" json:"stream,omitempty"`
+	RaiseSequence uint64                 `protobuf:"varint,3,opt,name=raise_sequence,json=raiseSequence,proto3" json:"raise_sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SeenAlarm) Reset() {
+	*x = SeenAlarm{}
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SeenAlarm) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SeenAlarm) ProtoMessage() {}
+
+func (x *SeenAlarm) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SeenAlarm.ProtoReflect.Descriptor instead.
+func (*SeenAlarm) Descriptor() ([]byte, []int) {
+	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *SeenAlarm) GetRule() string {
+	if x != nil {
+		return x.Rule
+	}
+	return ""
+}
+
+func (x *SeenAlarm) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
+func (x *SeenAlarm) GetRaiseSequence() uint64 {
+	if x != nil {
+		return x.RaiseSequence
+	}
+	return 0
+}
+
 type ListAlarmsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Within a site: unacknowledged first, then active, then by severity, then the newest first.
@@ -1369,14 +1660,16 @@ type ListAlarmsResponse struct {
 	UnfilteredCount     uint32 `protobuf:"varint,4,opt,name=unfiltered_count,json=unfilteredCount,proto3" json:"unfiltered_count,omitempty"`
 	UnacknowledgedCount uint32 `protobuf:"varint,5,opt,name=unacknowledged_count,json=unacknowledgedCount,proto3" json:"unacknowledged_count,omitempty"`
 	// The request had the header Twinsync-Unverified, so the reply can lack what was saved last.
-	Unverified    bool `protobuf:"varint,6,opt,name=unverified,proto3" json:"unverified,omitempty"`
+	Unverified bool `protobuf:"varint,6,opt,name=unverified,proto3" json:"unverified,omitempty"`
+	// The selected devices that are out of service. The filters do not apply.
+	OutOfService  []*OutOfService `protobuf:"bytes,7,rep,name=out_of_service,json=outOfService,proto3" json:"out_of_service,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListAlarmsResponse) Reset() {
 	*x = ListAlarmsResponse{}
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[12]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1388,7 +1681,7 @@ func (x *ListAlarmsResponse) String() string {
 func (*ListAlarmsResponse) ProtoMessage() {}
 
 func (x *ListAlarmsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[12]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1401,7 +1694,7 @@ func (x *ListAlarmsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAlarmsResponse.ProtoReflect.Descriptor instead.
 func (*ListAlarmsResponse) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{12}
+	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListAlarmsResponse) GetAlarms() []*Alarm {
@@ -1446,6 +1739,13 @@ func (x *ListAlarmsResponse) GetUnverified() bool {
 	return false
 }
 
+func (x *ListAlarmsResponse) GetOutOfService() []*OutOfService {
+	if x != nil {
+		return x.OutOfService
+	}
+	return nil
+}
+
 type WatchAlarmsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty selects every stream.
@@ -1458,7 +1758,7 @@ type WatchAlarmsRequest struct {
 
 func (x *WatchAlarmsRequest) Reset() {
 	*x = WatchAlarmsRequest{}
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[13]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1470,7 +1770,7 @@ func (x *WatchAlarmsRequest) String() string {
 func (*WatchAlarmsRequest) ProtoMessage() {}
 
 func (x *WatchAlarmsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[13]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1483,7 +1783,7 @@ func (x *WatchAlarmsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchAlarmsRequest.ProtoReflect.Descriptor instead.
 func (*WatchAlarmsRequest) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{13}
+	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WatchAlarmsRequest) GetStreams() []string {
@@ -1514,7 +1814,7 @@ type WatchAlarmsResponse struct {
 
 func (x *WatchAlarmsResponse) Reset() {
 	*x = WatchAlarmsResponse{}
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[14]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1526,7 +1826,7 @@ func (x *WatchAlarmsResponse) String() string {
 func (*WatchAlarmsResponse) ProtoMessage() {}
 
 func (x *WatchAlarmsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[14]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1539,7 +1839,7 @@ func (x *WatchAlarmsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchAlarmsResponse.ProtoReflect.Descriptor instead.
 func (*WatchAlarmsResponse) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{14}
+	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WatchAlarmsResponse) GetProgress() *Progress {
@@ -1577,20 +1877,24 @@ type UpdateAlarmsRequest struct {
 	Streams []string `protobuf:"bytes,2,rep,name=streams,proto3" json:"streams,omitempty"`
 	// Empty selects every rule. That includes a built-in alarm if a pattern covers its whole device or site.
 	Rule string `protobuf:"bytes,3,opt,name=rule,proto3" json:"rule,omitempty"`
-	// For ALARM_ACTION_SHELVE: from 1 s to 30 days.
+	// For ALARM_ACTION_SHELVE and ALARM_ACTION_REMOVE_FROM_SERVICE: from 1 s to 30 days.
 	Duration *durationpb.Duration `protobuf:"bytes,4,opt,name=duration,proto3" json:"duration,omitempty"`
-	// If not 0, alarms with a higher raise_sequence, which the operator has not seen, are not acknowledged.
+	// If not 0, alarms with a higher raise_sequence, which the operator has not seen, are not acknowledged or
+	// shelved.
 	ThroughSequence uint64 `protobuf:"varint,5,opt,name=through_sequence,json=throughSequence,proto3" json:"through_sequence,omitempty"`
 	Comment         string `protobuf:"bytes,6,opt,name=comment,proto3" json:"comment,omitempty"`
 	// As in GuardRequest.
-	RequestId     string `protobuf:"bytes,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	RequestId string `protobuf:"bytes,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// In place of streams, rule and through_sequence: up to 1,000 alarms of one site. One whose raise_sequence has
+	// changed is not acknowledged or shelved.
+	Alarms        []*SeenAlarm `protobuf:"bytes,8,rep,name=alarms,proto3" json:"alarms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdateAlarmsRequest) Reset() {
 	*x = UpdateAlarmsRequest{}
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[15]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1906,7 @@ func (x *UpdateAlarmsRequest) String() string {
 func (*UpdateAlarmsRequest) ProtoMessage() {}
 
 func (x *UpdateAlarmsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[15]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1919,7 @@ func (x *UpdateAlarmsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateAlarmsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateAlarmsRequest) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{15}
+	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *UpdateAlarmsRequest) GetAction() AlarmAction {
@@ -1667,13 +1971,20 @@ func (x *UpdateAlarmsRequest) GetRequestId() string {
 	return ""
 }
 
+func (x *UpdateAlarmsRequest) GetAlarms() []*SeenAlarm {
+	if x != nil {
+		return x.Alarms
+	}
+	return nil
+}
+
 type UpdateAlarmsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The number of alarms that changed.
+	// The number of alarms that changed, or of devices for the actions on service.
 	// If it is 0, a comment is saved in a COMMENTED event.
 	AlarmCount uint32 `protobuf:"varint,1,opt,name=alarm_count,json=alarmCount,proto3" json:"alarm_count,omitempty"`
-	// The number of selected alarms that are unacknowledged afterwards. After ALARM_ACTION_ACKNOWLEDGE, those were
-	// raised later than through_sequence or the request.
+	// The number of selected alarms that are unacknowledged afterwards. After acknowledging or shelving, those were
+	// raised later than through_sequence, their SeenAlarm or the request.
 	UnacknowledgedCount uint32 `protobuf:"varint,2,opt,name=unacknowledged_count,json=unacknowledgedCount,proto3" json:"unacknowledged_count,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
@@ -1681,7 +1992,7 @@ type UpdateAlarmsResponse struct {
 
 func (x *UpdateAlarmsResponse) Reset() {
 	*x = UpdateAlarmsResponse{}
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[16]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1693,7 +2004,7 @@ func (x *UpdateAlarmsResponse) String() string {
 func (*UpdateAlarmsResponse) ProtoMessage() {}
 
 func (x *UpdateAlarmsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[16]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,7 +2017,7 @@ func (x *UpdateAlarmsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateAlarmsResponse.ProtoReflect.Descriptor instead.
 func (*UpdateAlarmsResponse) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{16}
+	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *UpdateAlarmsResponse) GetAlarmCount() uint32 {
@@ -1734,14 +2045,15 @@ type ListAlarmEventsRequest struct {
 	// 1,000 by default, and at most 10,000.
 	PageSize uint32 `protobuf:"varint,5,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	// Sets AlarmEvent.transitions. A page is then shorter if they are many.
-	Transitions   bool `protobuf:"varint,6,opt,name=transitions,proto3" json:"transitions,omitempty"`
+	Transitions   bool              `protobuf:"varint,6,opt,name=transitions,proto3" json:"transitions,omitempty"`
+	Filter        *AlarmEventFilter `protobuf:"bytes,7,opt,name=filter,proto3" json:"filter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListAlarmEventsRequest) Reset() {
 	*x = ListAlarmEventsRequest{}
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[17]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1753,7 +2065,7 @@ func (x *ListAlarmEventsRequest) String() string {
 func (*ListAlarmEventsRequest) ProtoMessage() {}
 
 func (x *ListAlarmEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[17]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1766,7 +2078,7 @@ func (x *ListAlarmEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAlarmEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListAlarmEventsRequest) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{17}
+	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListAlarmEventsRequest) GetStreams() []string {
@@ -1811,6 +2123,84 @@ func (x *ListAlarmEventsRequest) GetTransitions() bool {
 	return false
 }
 
+func (x *ListAlarmEventsRequest) GetFilter() *AlarmEventFilter {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
+// AlarmEventFilter selects the events that pass each field that is set.
+type AlarmEventFilter struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Kinds      []AlarmEventKind       `protobuf:"varint,1,rep,packed,name=kinds,proto3,enum=twinsync.v1.AlarmEventKind" json:"kinds,omitempty"`
+	Severities []Severity             `protobuf:"varint,2,rep,packed,name=severities,proto3,enum=twinsync.v1.Severity" json:"severities,omitempty"`
+	// As in ListAlarmsRequest. The token and the comment are searched too.
+	WordPatterns []string `protobuf:"bytes,3,rep,name=word_patterns,json=wordPatterns,proto3" json:"word_patterns,omitempty"`
+	// Selects only the events that have a token.
+	CommandsOnly  bool `protobuf:"varint,4,opt,name=commands_only,json=commandsOnly,proto3" json:"commands_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AlarmEventFilter) Reset() {
+	*x = AlarmEventFilter{}
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AlarmEventFilter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AlarmEventFilter) ProtoMessage() {}
+
+func (x *AlarmEventFilter) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AlarmEventFilter.ProtoReflect.Descriptor instead.
+func (*AlarmEventFilter) Descriptor() ([]byte, []int) {
+	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *AlarmEventFilter) GetKinds() []AlarmEventKind {
+	if x != nil {
+		return x.Kinds
+	}
+	return nil
+}
+
+func (x *AlarmEventFilter) GetSeverities() []Severity {
+	if x != nil {
+		return x.Severities
+	}
+	return nil
+}
+
+func (x *AlarmEventFilter) GetWordPatterns() []string {
+	if x != nil {
+		return x.WordPatterns
+	}
+	return nil
+}
+
+func (x *AlarmEventFilter) GetCommandsOnly() bool {
+	if x != nil {
+		return x.CommandsOnly
+	}
+	return false
+}
+
 type ListAlarmEventsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Oldest first. A page can be empty although more follow.
@@ -1825,7 +2215,7 @@ type ListAlarmEventsResponse struct {
 
 func (x *ListAlarmEventsResponse) Reset() {
 	*x = ListAlarmEventsResponse{}
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[18]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +2227,7 @@ func (x *ListAlarmEventsResponse) String() string {
 func (*ListAlarmEventsResponse) ProtoMessage() {}
 
 func (x *ListAlarmEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[18]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1850,7 +2240,7 @@ func (x *ListAlarmEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAlarmEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListAlarmEventsResponse) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{18}
+	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListAlarmEventsResponse) GetEvents() []*AlarmEvent {
@@ -1872,6 +2262,388 @@ func (x *ListAlarmEventsResponse) GetUnverified() bool {
 		return x.Unverified
 	}
 	return false
+}
+
+type SummarizeAlarmEventsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty selects every stream, of every site.
+	Streams []string `protobuf:"bytes,1,rep,name=streams,proto3" json:"streams,omitempty"`
+	// As in ListAlarmEventsRequest.
+	From   *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	To     *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
+	Filter *AlarmEventFilter      `protobuf:"bytes,4,opt,name=filter,proto3" json:"filter,omitempty"`
+	// The most entries in the reply: 100 by default, and at most 2,000.
+	EntryLimit    uint32 `protobuf:"varint,5,opt,name=entry_limit,json=entryLimit,proto3" json:"entry_limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SummarizeAlarmEventsRequest) Reset() {
+	*x = SummarizeAlarmEventsRequest{}
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SummarizeAlarmEventsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SummarizeAlarmEventsRequest) ProtoMessage() {}
+
+func (x *SummarizeAlarmEventsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SummarizeAlarmEventsRequest.ProtoReflect.Descriptor instead.
+func (*SummarizeAlarmEventsRequest) Descriptor() ([]byte, []int) {
+	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *SummarizeAlarmEventsRequest) GetStreams() []string {
+	if x != nil {
+		return x.Streams
+	}
+	return nil
+}
+
+func (x *SummarizeAlarmEventsRequest) GetFrom() *timestamppb.Timestamp {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *SummarizeAlarmEventsRequest) GetTo() *timestamppb.Timestamp {
+	if x != nil {
+		return x.To
+	}
+	return nil
+}
+
+func (x *SummarizeAlarmEventsRequest) GetFilter() *AlarmEventFilter {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
+func (x *SummarizeAlarmEventsRequest) GetEntryLimit() uint32 {
+	if x != nil {
+		return x.EntryLimit
+	}
+	return 0
+}
+
+// AlarmEventCount is the number of events that have its other fields.
+type AlarmEventCount struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Kind     AlarmEventKind         `protobuf:"varint,1,opt,name=kind,proto3,enum=twinsync.v1.AlarmEventKind" json:"kind,omitempty"`
+	Severity Severity               `protobuf:"varint,2,opt,name=severity,proto3,enum=twinsync.v1.Severity" json:"severity,omitempty"`
+	Token    string                 `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
+	// For RAISED, this includes the raises that CHATTERED and SETTLED events summarize. For the two kinds of service, it
+	// counts devices.
+	Count         uint64 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AlarmEventCount) Reset() {
+	*x = AlarmEventCount{}
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AlarmEventCount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AlarmEventCount) ProtoMessage() {}
+
+func (x *AlarmEventCount) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AlarmEventCount.ProtoReflect.Descriptor instead.
+func (*AlarmEventCount) Descriptor() ([]byte, []int) {
+	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *AlarmEventCount) GetKind() AlarmEventKind {
+	if x != nil {
+		return x.Kind
+	}
+	return AlarmEventKind_ALARM_EVENT_KIND_UNSPECIFIED
+}
+
+func (x *AlarmEventCount) GetSeverity() Severity {
+	if x != nil {
+		return x.Severity
+	}
+	return Severity_SEVERITY_UNSPECIFIED
+}
+
+func (x *AlarmEventCount) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *AlarmEventCount) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+// FrequentAlarm is the number of raises of one alarm.
+type FrequentAlarm struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Rule   string                 `protobuf:"bytes,1,opt,name=rule,proto3" json:"rule,omitempty"`
+	Stream string                 `protobuf:"bytes,2,opt,name=stream,proto3" json:"stream,omitempty"`
+	// That of the last raise.
+	Severity      Severity `protobuf:"varint,3,opt,name=severity,proto3,enum=twinsync.v1.Severity" json:"severity,omitempty"`
+	RaiseCount    uint64   `protobuf:"varint,4,opt,name=raise_count,json=raiseCount,proto3" json:"raise_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FrequentAlarm) Reset() {
+	*x = FrequentAlarm{}
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FrequentAlarm) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FrequentAlarm) ProtoMessage() {}
+
+func (x *FrequentAlarm) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FrequentAlarm.ProtoReflect.Descriptor instead.
+func (*FrequentAlarm) Descriptor() ([]byte, []int) {
+	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *FrequentAlarm) GetRule() string {
+	if x != nil {
+		return x.Rule
+	}
+	return ""
+}
+
+func (x *FrequentAlarm) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
+func (x *FrequentAlarm) GetSeverity() Severity {
+	if x != nil {
+		return x.Severity
+	}
+	return Severity_SEVERITY_UNSPECIFIED
+}
+
+func (x *FrequentAlarm) GetRaiseCount() uint64 {
+	if x != nil {
+		return x.RaiseCount
+	}
+	return 0
+}
+
+// AlarmJournalEntry is one event, or the events of one site with one kind, token, comment and duration
+// within 10 s. Events without a token are never joined.
+type AlarmJournalEntry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first of them.
+	Event      *AlarmEvent `protobuf:"bytes,1,opt,name=event,proto3" json:"event,omitempty"`
+	EventCount uint32      `protobuf:"varint,2,opt,name=event_count,json=eventCount,proto3" json:"event_count,omitempty"`
+	// The number of their devices.
+	DeviceCount uint32 `protobuf:"varint,3,opt,name=device_count,json=deviceCount,proto3" json:"device_count,omitempty"`
+	// The highest of their severities.
+	Severity      Severity `protobuf:"varint,4,opt,name=severity,proto3,enum=twinsync.v1.Severity" json:"severity,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AlarmJournalEntry) Reset() {
+	*x = AlarmJournalEntry{}
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AlarmJournalEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AlarmJournalEntry) ProtoMessage() {}
+
+func (x *AlarmJournalEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AlarmJournalEntry.ProtoReflect.Descriptor instead.
+func (*AlarmJournalEntry) Descriptor() ([]byte, []int) {
+	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *AlarmJournalEntry) GetEvent() *AlarmEvent {
+	if x != nil {
+		return x.Event
+	}
+	return nil
+}
+
+func (x *AlarmJournalEntry) GetEventCount() uint32 {
+	if x != nil {
+		return x.EventCount
+	}
+	return 0
+}
+
+func (x *AlarmJournalEntry) GetDeviceCount() uint32 {
+	if x != nil {
+		return x.DeviceCount
+	}
+	return 0
+}
+
+func (x *AlarmJournalEntry) GetSeverity() Severity {
+	if x != nil {
+		return x.Severity
+	}
+	return Severity_SEVERITY_UNSPECIFIED
+}
+
+type SummarizeAlarmEventsResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Counts []*AlarmEventCount     `protobuf:"bytes,1,rep,name=counts,proto3" json:"counts,omitempty"`
+	// The ten alarms with the most raises, in that order.
+	FrequentAlarms []*FrequentAlarm `protobuf:"bytes,2,rep,name=frequent_alarms,json=frequentAlarms,proto3" json:"frequent_alarms,omitempty"`
+	// The newest first.
+	Entries []*AlarmJournalEntry `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
+	// The number of entries without the limit.
+	EntryCount uint64 `protobuf:"varint,4,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
+	// Nothing else in the reply includes these.
+	UnavailableSites []*SiteError `protobuf:"bytes,5,rep,name=unavailable_sites,json=unavailableSites,proto3" json:"unavailable_sites,omitempty"`
+	// The sites that were restored or recovered in the range, whatever the filter. Their journals can lack events.
+	RestoredSites []string `protobuf:"bytes,6,rep,name=restored_sites,json=restoredSites,proto3" json:"restored_sites,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SummarizeAlarmEventsResponse) Reset() {
+	*x = SummarizeAlarmEventsResponse{}
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SummarizeAlarmEventsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SummarizeAlarmEventsResponse) ProtoMessage() {}
+
+func (x *SummarizeAlarmEventsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SummarizeAlarmEventsResponse.ProtoReflect.Descriptor instead.
+func (*SummarizeAlarmEventsResponse) Descriptor() ([]byte, []int) {
+	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *SummarizeAlarmEventsResponse) GetCounts() []*AlarmEventCount {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
+func (x *SummarizeAlarmEventsResponse) GetFrequentAlarms() []*FrequentAlarm {
+	if x != nil {
+		return x.FrequentAlarms
+	}
+	return nil
+}
+
+func (x *SummarizeAlarmEventsResponse) GetEntries() []*AlarmJournalEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *SummarizeAlarmEventsResponse) GetEntryCount() uint64 {
+	if x != nil {
+		return x.EntryCount
+	}
+	return 0
+}
+
+func (x *SummarizeAlarmEventsResponse) GetUnavailableSites() []*SiteError {
+	if x != nil {
+		return x.UnavailableSites
+	}
+	return nil
+}
+
+func (x *SummarizeAlarmEventsResponse) GetRestoredSites() []string {
+	if x != nil {
+		return x.RestoredSites
+	}
+	return nil
 }
 
 var File_twinsync_v1_alarm_proto protoreflect.FileDescriptor
@@ -1914,7 +2686,7 @@ const file_twinsync_v1_alarm_proto_rawDesc = "" +
 	"\x11unavailable_sites\x18\x02 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites\x12\x1e\n" +
 	"\n" +
 	"unverified\x18\x03 \x01(\bR\n" +
-	"unverified\"\x86\x05\n" +
+	"unverified\"\xd3\x05\n" +
 	"\x05Alarm\x12\x12\n" +
 	"\x04rule\x18\x01 \x01(\tR\x04rule\x12\x16\n" +
 	"\x06stream\x18\x02 \x01(\tR\x06stream\x121\n" +
@@ -1937,8 +2709,24 @@ const file_twinsync_v1_alarm_proto_rawDesc = "" +
 	"\n" +
 	"chattering\x18\x11 \x01(\bR\n" +
 	"chattering\x12'\n" +
-	"\x0fraise_condition\x18\x12 \x01(\tR\x0eraiseConditionB\b\n" +
-	"\x06_value\"\xb1\x01\n" +
+	"\x0fraise_condition\x18\x12 \x01(\tR\x0eraiseCondition\x12K\n" +
+	"\x14out_of_service_until\x18\x13 \x01(\v2\x1a.google.protobuf.TimestampR\x11outOfServiceUntilB\b\n" +
+	"\x06_value\"\xce\x01\n" +
+	"\fOutOfService\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
+	"\x06device\x18\x02 \x01(\tR\x06device\x120\n" +
+	"\x05since\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x120\n" +
+	"\x05until\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x12\x14\n" +
+	"\x05token\x18\x05 \x01(\tR\x05token\x12\x18\n" +
+	"\acomment\x18\x06 \x01(\tR\acomment\"\xf1\x02\n" +
+	"\vAlarmCounts\x12%\n" +
+	"\x0esilenced_count\x18\x01 \x01(\rR\rsilencedCount\x12!\n" +
+	"\factive_count\x18\x02 \x01(\rR\vactiveCount\x121\n" +
+	"\x14unacknowledged_count\x18\x03 \x01(\rR\x13unacknowledgedCount\x12-\n" +
+	"\x12undetermined_count\x18\x04 \x01(\rR\x11undeterminedCount\x122\n" +
+	"\x15critical_active_count\x18\x05 \x01(\rR\x13criticalActiveCount\x12B\n" +
+	"\x1dcritical_unacknowledged_count\x18\x06 \x01(\rR\x1bcriticalUnacknowledgedCount\x12>\n" +
+	"\x0factive_severity\x18\a \x01(\x0e2\x15.twinsync.v1.SeverityR\x0eactiveSeverity\"\xb1\x01\n" +
 	"\x0fAlarmTransition\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.twinsync.v1.AlarmEventKindR\x04kind\x12A\n" +
 	"\x0eeffective_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\reffectiveTime\x12\x16\n" +
@@ -1957,7 +2745,7 @@ const file_twinsync_v1_alarm_proto_rawDesc = "" +
 	"raiseCount\x12-\n" +
 	"\x12undetermined_count\x18\t \x01(\rR\x11undeterminedCount\x12>\n" +
 	"\vtransitions\x18\n" +
-	" \x03(\v2\x1c.twinsync.v1.AlarmTransitionR\vtransitions\"\x86\x04\n" +
+	" \x03(\v2\x1c.twinsync.v1.AlarmTransitionR\vtransitions\"\xe5\x04\n" +
 	"\x11ListAlarmsRequest\x12\x18\n" +
 	"\astreams\x18\x01 \x03(\tR\astreams\x12\x10\n" +
 	"\x03all\x18\x02 \x01(\bR\x03all\x12\x14\n" +
@@ -1976,7 +2764,10 @@ const file_twinsync_v1_alarm_proto_rawDesc = "" +
 	" \x03(\v2\x15.twinsync.v1.AlarmKeyR\x04keys\x12#\n" +
 	"\rword_patterns\x18\v \x03(\tR\fwordPatterns\x12\x17\n" +
 	"\x04late\x18\f \x01(\bH\x03R\x04late\x88\x01\x01\x12\x19\n" +
-	"\x05stale\x18\r \x01(\bH\x04R\x05stale\x88\x01\x01B\t\n" +
+	"\x05stale\x18\r \x01(\bH\x04R\x05stale\x88\x01\x01\x12\x1f\n" +
+	"\vtotal_limit\x18\x0e \x01(\rR\n" +
+	"totalLimit\x12<\n" +
+	"\fsite_timeout\x18\x0f \x01(\v2\x19.google.protobuf.DurationR\vsiteTimeoutB\t\n" +
 	"\a_activeB\x11\n" +
 	"\x0f_unacknowledgedB\r\n" +
 	"\v_chatteringB\a\n" +
@@ -1984,7 +2775,11 @@ const file_twinsync_v1_alarm_proto_rawDesc = "" +
 	"\x06_stale\"6\n" +
 	"\bAlarmKey\x12\x12\n" +
 	"\x04rule\x18\x01 \x01(\tR\x04rule\x12\x16\n" +
-	"\x06stream\x18\x02 \x01(\tR\x06stream\"\xa4\x02\n" +
+	"\x06stream\x18\x02 \x01(\tR\x06stream\"^\n" +
+	"\tSeenAlarm\x12\x12\n" +
+	"\x04rule\x18\x01 \x01(\tR\x04rule\x12\x16\n" +
+	"\x06stream\x18\x02 \x01(\tR\x06stream\x12%\n" +
+	"\x0eraise_sequence\x18\x03 \x01(\x04R\rraiseSequence\"\xe5\x02\n" +
 	"\x12ListAlarmsResponse\x12*\n" +
 	"\x06alarms\x18\x01 \x03(\v2\x12.twinsync.v1.AlarmR\x06alarms\x12\x1f\n" +
 	"\vtotal_count\x18\x02 \x01(\rR\n" +
@@ -1994,7 +2789,8 @@ const file_twinsync_v1_alarm_proto_rawDesc = "" +
 	"\x14unacknowledged_count\x18\x05 \x01(\rR\x13unacknowledgedCount\x12\x1e\n" +
 	"\n" +
 	"unverified\x18\x06 \x01(\bR\n" +
-	"unverified\"H\n" +
+	"unverified\x12?\n" +
+	"\x0eout_of_service\x18\a \x03(\v2\x19.twinsync.v1.OutOfServiceR\foutOfService\"H\n" +
 	"\x12WatchAlarmsRequest\x12\x18\n" +
 	"\astreams\x18\x01 \x03(\tR\astreams\x12\x18\n" +
 	"\acursors\x18\x02 \x03(\fR\acursors\"\xc1\x01\n" +
@@ -2002,7 +2798,7 @@ const file_twinsync_v1_alarm_proto_rawDesc = "" +
 	"\bprogress\x18\x01 \x01(\v2\x15.twinsync.v1.ProgressR\bprogress\x12*\n" +
 	"\x06alarms\x18\x02 \x03(\v2\x12.twinsync.v1.AlarmR\x06alarms\x12/\n" +
 	"\x06events\x18\x03 \x03(\v2\x17.twinsync.v1.AlarmEventR\x06events\x12\x1a\n" +
-	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\x90\x02\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\xc0\x02\n" +
 	"\x13UpdateAlarmsRequest\x120\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x18.twinsync.v1.AlarmActionR\x06action\x12\x18\n" +
 	"\astreams\x18\x02 \x03(\tR\astreams\x12\x12\n" +
@@ -2011,30 +2807,71 @@ const file_twinsync_v1_alarm_proto_rawDesc = "" +
 	"\x10through_sequence\x18\x05 \x01(\x04R\x0fthroughSequence\x12\x18\n" +
 	"\acomment\x18\x06 \x01(\tR\acomment\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\a \x01(\tR\trequestId\"j\n" +
+	"request_id\x18\a \x01(\tR\trequestId\x12.\n" +
+	"\x06alarms\x18\b \x03(\v2\x16.twinsync.v1.SeenAlarmR\x06alarms\"j\n" +
 	"\x14UpdateAlarmsResponse\x12\x1f\n" +
 	"\valarm_count\x18\x01 \x01(\rR\n" +
 	"alarmCount\x121\n" +
-	"\x14unacknowledged_count\x18\x02 \x01(\rR\x13unacknowledgedCount\"\xf4\x01\n" +
+	"\x14unacknowledged_count\x18\x02 \x01(\rR\x13unacknowledgedCount\"\xab\x02\n" +
 	"\x16ListAlarmEventsRequest\x12\x18\n" +
 	"\astreams\x18\x01 \x03(\tR\astreams\x12.\n" +
 	"\x04from\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12*\n" +
 	"\x02to\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\x12%\n" +
 	"\x0eafter_sequence\x18\x04 \x01(\x04R\rafterSequence\x12\x1b\n" +
 	"\tpage_size\x18\x05 \x01(\rR\bpageSize\x12 \n" +
-	"\vtransitions\x18\x06 \x01(\bR\vtransitions\"\x9a\x01\n" +
+	"\vtransitions\x18\x06 \x01(\bR\vtransitions\x125\n" +
+	"\x06filter\x18\a \x01(\v2\x1d.twinsync.v1.AlarmEventFilterR\x06filter\"\xc6\x01\n" +
+	"\x10AlarmEventFilter\x121\n" +
+	"\x05kinds\x18\x01 \x03(\x0e2\x1b.twinsync.v1.AlarmEventKindR\x05kinds\x125\n" +
+	"\n" +
+	"severities\x18\x02 \x03(\x0e2\x15.twinsync.v1.SeverityR\n" +
+	"severities\x12#\n" +
+	"\rword_patterns\x18\x03 \x03(\tR\fwordPatterns\x12#\n" +
+	"\rcommands_only\x18\x04 \x01(\bR\fcommandsOnly\"\x9a\x01\n" +
 	"\x17ListAlarmEventsResponse\x12/\n" +
 	"\x06events\x18\x01 \x03(\v2\x17.twinsync.v1.AlarmEventR\x06events\x12.\n" +
 	"\x13next_after_sequence\x18\x02 \x01(\x04R\x11nextAfterSequence\x12\x1e\n" +
 	"\n" +
 	"unverified\x18\x03 \x01(\bR\n" +
-	"unverified*u\n" +
+	"unverified\"\xeb\x01\n" +
+	"\x1bSummarizeAlarmEventsRequest\x12\x18\n" +
+	"\astreams\x18\x01 \x03(\tR\astreams\x12.\n" +
+	"\x04from\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12*\n" +
+	"\x02to\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\x125\n" +
+	"\x06filter\x18\x04 \x01(\v2\x1d.twinsync.v1.AlarmEventFilterR\x06filter\x12\x1f\n" +
+	"\ventry_limit\x18\x05 \x01(\rR\n" +
+	"entryLimit\"\xa1\x01\n" +
+	"\x0fAlarmEventCount\x12/\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x1b.twinsync.v1.AlarmEventKindR\x04kind\x121\n" +
+	"\bseverity\x18\x02 \x01(\x0e2\x15.twinsync.v1.SeverityR\bseverity\x12\x14\n" +
+	"\x05token\x18\x03 \x01(\tR\x05token\x12\x14\n" +
+	"\x05count\x18\x04 \x01(\x04R\x05count\"\x8f\x01\n" +
+	"\rFrequentAlarm\x12\x12\n" +
+	"\x04rule\x18\x01 \x01(\tR\x04rule\x12\x16\n" +
+	"\x06stream\x18\x02 \x01(\tR\x06stream\x121\n" +
+	"\bseverity\x18\x03 \x01(\x0e2\x15.twinsync.v1.SeverityR\bseverity\x12\x1f\n" +
+	"\vraise_count\x18\x04 \x01(\x04R\n" +
+	"raiseCount\"\xb9\x01\n" +
+	"\x11AlarmJournalEntry\x12-\n" +
+	"\x05event\x18\x01 \x01(\v2\x17.twinsync.v1.AlarmEventR\x05event\x12\x1f\n" +
+	"\vevent_count\x18\x02 \x01(\rR\n" +
+	"eventCount\x12!\n" +
+	"\fdevice_count\x18\x03 \x01(\rR\vdeviceCount\x121\n" +
+	"\bseverity\x18\x04 \x01(\x0e2\x15.twinsync.v1.SeverityR\bseverity\"\xe0\x02\n" +
+	"\x1cSummarizeAlarmEventsResponse\x124\n" +
+	"\x06counts\x18\x01 \x03(\v2\x1c.twinsync.v1.AlarmEventCountR\x06counts\x12C\n" +
+	"\x0ffrequent_alarms\x18\x02 \x03(\v2\x1a.twinsync.v1.FrequentAlarmR\x0efrequentAlarms\x128\n" +
+	"\aentries\x18\x03 \x03(\v2\x1e.twinsync.v1.AlarmJournalEntryR\aentries\x12\x1f\n" +
+	"\ventry_count\x18\x04 \x01(\x04R\n" +
+	"entryCount\x12C\n" +
+	"\x11unavailable_sites\x18\x05 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites\x12%\n" +
+	"\x0erestored_sites\x18\x06 \x03(\tR\rrestoredSites*u\n" +
 	"\bSeverity\x12\x18\n" +
 	"\x14SEVERITY_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSEVERITY_LOW\x10\x01\x12\x13\n" +
 	"\x0fSEVERITY_MEDIUM\x10\x02\x12\x11\n" +
 	"\rSEVERITY_HIGH\x10\x03\x12\x15\n" +
-	"\x11SEVERITY_CRITICAL\x10\x04*\xec\x01\n" +
+	"\x11SEVERITY_CRITICAL\x10\x04*\x8c\x02\n" +
 	"\n" +
 	"AlarmState\x12\x1b\n" +
 	"\x17ALARM_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +
@@ -2044,7 +2881,8 @@ const file_twinsync_v1_alarm_proto_rawDesc = "" +
 	"\x1aALARM_STATE_UNACKNOWLEDGED\x10\x04\x12\x1c\n" +
 	"\x18ALARM_STATE_UNDETERMINED\x10\x05\x12\x17\n" +
 	"\x13ALARM_STATE_SHELVED\x10\x06\x12\x1a\n" +
-	"\x16ALARM_STATE_SUPPRESSED\x10\a*\xd3\x04\n" +
+	"\x16ALARM_STATE_SUPPRESSED\x10\a\x12\x1e\n" +
+	"\x1aALARM_STATE_OUT_OF_SERVICE\x10\b*\xa8\x05\n" +
 	"\x0eAlarmEventKind\x12 \n" +
 	"\x1cALARM_EVENT_KIND_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17ALARM_EVENT_KIND_RAISED\x10\x01\x12\x1c\n" +
@@ -2064,14 +2902,18 @@ const file_twinsync_v1_alarm_proto_rawDesc = "" +
 	"\x19ALARM_EVENT_KIND_RESTORED\x10\x0e\x12\x1e\n" +
 	"\x1aALARM_EVENT_KIND_CHATTERED\x10\x0f\x12\x1c\n" +
 	"\x18ALARM_EVENT_KIND_SETTLED\x10\x10\x12\x1e\n" +
-	"\x1aALARM_EVENT_KIND_CORRECTED\x10\x11*\xb5\x01\n" +
+	"\x1aALARM_EVENT_KIND_CORRECTED\x10\x11\x12)\n" +
+	"%ALARM_EVENT_KIND_REMOVED_FROM_SERVICE\x10\x12\x12(\n" +
+	"$ALARM_EVENT_KIND_RETURNED_TO_SERVICE\x10\x13*\xff\x01\n" +
 	"\vAlarmAction\x12\x1c\n" +
 	"\x18ALARM_ACTION_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18ALARM_ACTION_ACKNOWLEDGE\x10\x01\x12\x17\n" +
 	"\x13ALARM_ACTION_SHELVE\x10\x02\x12\x19\n" +
 	"\x15ALARM_ACTION_UNSHELVE\x10\x03\x12\x19\n" +
 	"\x15ALARM_ACTION_SUPPRESS\x10\x04\x12\x1b\n" +
-	"\x17ALARM_ACTION_UNSUPPRESS\x10\x05B6Z4twinsync.example/twinsync/api/twinsync/v1;twinsyncv1b\x06proto3"
+	"\x17ALARM_ACTION_UNSUPPRESS\x10\x05\x12$\n" +
+	" ALARM_ACTION_REMOVE_FROM_SERVICE\x10\x06\x12\"\n" +
+	"\x1eALARM_ACTION_RETURN_TO_SERVICE\x10\aB6Z4twinsync.example/twinsync/api/twinsync/v1;twinsyncv1b\x06proto3"
 
 var (
 	file_twinsync_v1_alarm_proto_rawDescOnce sync.Once
@@ -2086,74 +2928,105 @@ func file_twinsync_v1_alarm_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsync_v1_alarm_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_twinsync_v1_alarm_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_twinsync_v1_alarm_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_twinsync_v1_alarm_proto_goTypes = []any{
-	(Severity)(0),                    // 0: twinsync.v1.Severity
-	(AlarmState)(0),                  // 1: twinsync.v1.AlarmState
-	(AlarmEventKind)(0),              // 2: twinsync.v1.AlarmEventKind
-	(AlarmAction)(0),                 // 3: twinsync.v1.AlarmAction
-	(*AlarmRule)(nil),                // 4: twinsync.v1.AlarmRule
-	(*SetAlarmRulesRequest)(nil),     // 5: twinsync.v1.SetAlarmRulesRequest
-	(*SetAlarmRulesResponse)(nil),    // 6: twinsync.v1.SetAlarmRulesResponse
-	(*RemoveAlarmRulesRequest)(nil),  // 7: twinsync.v1.RemoveAlarmRulesRequest
-	(*RemoveAlarmRulesResponse)(nil), // 8: twinsync.v1.RemoveAlarmRulesResponse
-	(*ListAlarmRulesRequest)(nil),    // 9: twinsync.v1.ListAlarmRulesRequest
-	(*ListAlarmRulesResponse)(nil),   // 10: twinsync.v1.ListAlarmRulesResponse
-	(*Alarm)(nil),                    // 11: twinsync.v1.Alarm
-	(*AlarmTransition)(nil),          // 12: twinsync.v1.AlarmTransition
-	(*AlarmEvent)(nil),               // 13: twinsync.v1.AlarmEvent
-	(*ListAlarmsRequest)(nil),        // 14: twinsync.v1.ListAlarmsRequest
-	(*AlarmKey)(nil),                 // 15: twinsync.v1.AlarmKey
-	(*ListAlarmsResponse)(nil),       // 16: twinsync.v1.ListAlarmsResponse
-	(*WatchAlarmsRequest)(nil),       // 17: twinsync.v1.WatchAlarmsRequest
-	(*WatchAlarmsResponse)(nil),      // 18: twinsync.v1.WatchAlarmsResponse
-	(*UpdateAlarmsRequest)(nil),      // 19: twinsync.v1.UpdateAlarmsRequest
-	(*UpdateAlarmsResponse)(nil),     // 20: twinsync.v1.UpdateAlarmsResponse
-	(*ListAlarmEventsRequest)(nil),   // 21: twinsync.v1.ListAlarmEventsRequest
-	(*ListAlarmEventsResponse)(nil),  // 22: twinsync.v1.ListAlarmEventsResponse
-	(*durationpb.Duration)(nil),      // 23: google.protobuf.Duration
-	(*SiteError)(nil),                // 24: twinsync.v1.SiteError
-	(Cause)(0),                       // 25: twinsync.v1.Cause
-	(*timestamppb.Timestamp)(nil),    // 26: google.protobuf.Timestamp
-	(*Progress)(nil),                 // 27: twinsync.v1.Progress
+	(Severity)(0),                        // 0: twinsync.v1.Severity
+	(AlarmState)(0),                      // 1: twinsync.v1.AlarmState
+	(AlarmEventKind)(0),                  // 2: twinsync.v1.AlarmEventKind
+	(AlarmAction)(0),                     // 3: twinsync.v1.AlarmAction
+	(*AlarmRule)(nil),                    // 4: twinsync.v1.AlarmRule
+	(*SetAlarmRulesRequest)(nil),         // 5: twinsync.v1.SetAlarmRulesRequest
+	(*SetAlarmRulesResponse)(nil),        // 6: twinsync.v1.SetAlarmRulesResponse
+	(*RemoveAlarmRulesRequest)(nil),      // 7: twinsync.v1.RemoveAlarmRulesRequest
+	(*RemoveAlarmRulesResponse)(nil),     // 8: twinsync.v1.RemoveAlarmRulesResponse
+	(*ListAlarmRulesRequest)(nil),        // 9: twinsync.v1.ListAlarmRulesRequest
+	(*ListAlarmRulesResponse)(nil),       // 10: twinsync.v1.ListAlarmRulesResponse
+	(*Alarm)(nil),                        // 11: twinsync.v1.Alarm
+	(*OutOfService)(nil),                 // 12: twinsync.v1.OutOfService
+	(*AlarmCounts)(nil),                  // 13: twinsync.v1.AlarmCounts
+	(*AlarmTransition)(nil),              // 14: twinsync.v1.AlarmTransition
+	(*AlarmEvent)(nil),                   // 15: twinsync.v1.AlarmEvent
+	(*ListAlarmsRequest)(nil),            // 16: twinsync.v1.ListAlarmsRequest
+	(*AlarmKey)(nil),                     // 17: twinsync.v1.AlarmKey
+	(*SeenAlarm)(nil),                    // 18: twinsync.v1.SeenAlarm
+	(*ListAlarmsResponse)(nil),           // 19: twinsync.v1.ListAlarmsResponse
+	(*WatchAlarmsRequest)(nil),           // 20: twinsync.v1.WatchAlarmsRequest
+	(*WatchAlarmsResponse)(nil),          // 21: twinsync.v1.WatchAlarmsResponse
+	(*UpdateAlarmsRequest)(nil),          // 22: twinsync.v1.UpdateAlarmsRequest
+	(*UpdateAlarmsResponse)(nil),         // 23: twinsync.v1.UpdateAlarmsResponse
+	(*ListAlarmEventsRequest)(nil),       // 24: twinsync.v1.ListAlarmEventsRequest
+	(*AlarmEventFilter)(nil),             // 25: twinsync.v1.AlarmEventFilter
+	(*ListAlarmEventsResponse)(nil),      // 26: twinsync.v1.ListAlarmEventsResponse
+	(*SummarizeAlarmEventsRequest)(nil),  // 27: twinsync.v1.SummarizeAlarmEventsRequest
+	(*AlarmEventCount)(nil),              // 28: twinsync.v1.AlarmEventCount
+	(*FrequentAlarm)(nil),                // 29: twinsync.v1.FrequentAlarm
+	(*AlarmJournalEntry)(nil),            // 30: twinsync.v1.AlarmJournalEntry
+	(*SummarizeAlarmEventsResponse)(nil), // 31: twinsync.v1.SummarizeAlarmEventsResponse
+	(*durationpb.Duration)(nil),          // 32: google.protobuf.Duration
+	(*SiteError)(nil),                    // 33: twinsync.v1.SiteError
+	(Cause)(0),                           // 34: twinsync.v1.Cause
+	(*timestamppb.Timestamp)(nil),        // 35: google.protobuf.Timestamp
+	(*Progress)(nil),                     // 36: twinsync.v1.Progress
 }
 var file_twinsync_v1_alarm_proto_depIdxs = []int32{
 	0,  // 0: twinsync.v1.AlarmRule.severity:type_name -> twinsync.v1.Severity
-	23, // 1: twinsync.v1.AlarmRule.on_delay:type_name -> google.protobuf.Duration
-	23, // 2: twinsync.v1.AlarmRule.off_delay:type_name -> google.protobuf.Duration
+	32, // 1: twinsync.v1.AlarmRule.on_delay:type_name -> google.protobuf.Duration
+	32, // 2: twinsync.v1.AlarmRule.off_delay:type_name -> google.protobuf.Duration
 	4,  // 3: twinsync.v1.SetAlarmRulesRequest.rules:type_name -> twinsync.v1.AlarmRule
 	4,  // 4: twinsync.v1.ListAlarmRulesResponse.rules:type_name -> twinsync.v1.AlarmRule
-	24, // 5: twinsync.v1.ListAlarmRulesResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	33, // 5: twinsync.v1.ListAlarmRulesResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
 	0,  // 6: twinsync.v1.Alarm.severity:type_name -> twinsync.v1.Severity
 	1,  // 7: twinsync.v1.Alarm.state:type_name -> twinsync.v1.AlarmState
-	25, // 8: twinsync.v1.Alarm.cause:type_name -> twinsync.v1.Cause
-	26, // 9: twinsync.v1.Alarm.shelved_until:type_name -> google.protobuf.Timestamp
-	26, // 10: twinsync.v1.Alarm.raise_time:type_name -> google.protobuf.Timestamp
-	2,  // 11: twinsync.v1.AlarmTransition.kind:type_name -> twinsync.v1.AlarmEventKind
-	26, // 12: twinsync.v1.AlarmTransition.effective_time:type_name -> google.protobuf.Timestamp
-	26, // 13: twinsync.v1.AlarmEvent.time:type_name -> google.protobuf.Timestamp
-	26, // 14: twinsync.v1.AlarmEvent.effective_time:type_name -> google.protobuf.Timestamp
-	2,  // 15: twinsync.v1.AlarmEvent.kind:type_name -> twinsync.v1.AlarmEventKind
-	11, // 16: twinsync.v1.AlarmEvent.alarm:type_name -> twinsync.v1.Alarm
-	12, // 17: twinsync.v1.AlarmEvent.transitions:type_name -> twinsync.v1.AlarmTransition
-	1,  // 18: twinsync.v1.ListAlarmsRequest.states:type_name -> twinsync.v1.AlarmState
-	0,  // 19: twinsync.v1.ListAlarmsRequest.severities:type_name -> twinsync.v1.Severity
-	15, // 20: twinsync.v1.ListAlarmsRequest.keys:type_name -> twinsync.v1.AlarmKey
-	11, // 21: twinsync.v1.ListAlarmsResponse.alarms:type_name -> twinsync.v1.Alarm
-	24, // 22: twinsync.v1.ListAlarmsResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	27, // 23: twinsync.v1.WatchAlarmsResponse.progress:type_name -> twinsync.v1.Progress
-	11, // 24: twinsync.v1.WatchAlarmsResponse.alarms:type_name -> twinsync.v1.Alarm
-	13, // 25: twinsync.v1.WatchAlarmsResponse.events:type_name -> twinsync.v1.AlarmEvent
-	3,  // 26: twinsync.v1.UpdateAlarmsRequest.action:type_name -> twinsync.v1.AlarmAction
-	23, // 27: twinsync.v1.UpdateAlarmsRequest.duration:type_name -> google.protobuf.Duration
-	26, // 28: twinsync.v1.ListAlarmEventsRequest.from:type_name -> google.protobuf.Timestamp
-	26, // 29: twinsync.v1.ListAlarmEventsRequest.to:type_name -> google.protobuf.Timestamp
-	13, // 30: twinsync.v1.ListAlarmEventsResponse.events:type_name -> twinsync.v1.AlarmEvent
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	34, // 8: twinsync.v1.Alarm.cause:type_name -> twinsync.v1.Cause
+	35, // 9: twinsync.v1.Alarm.shelved_until:type_name -> google.protobuf.Timestamp
+	35, // 10: twinsync.v1.Alarm.raise_time:type_name -> google.protobuf.Timestamp
+	35, // 11: twinsync.v1.Alarm.out_of_service_until:type_name -> google.protobuf.Timestamp
+	35, // 12: twinsync.v1.OutOfService.since:type_name -> google.protobuf.Timestamp
+	35, // 13: twinsync.v1.OutOfService.until:type_name -> google.protobuf.Timestamp
+	0,  // 14: twinsync.v1.AlarmCounts.active_severity:type_name -> twinsync.v1.Severity
+	2,  // 15: twinsync.v1.AlarmTransition.kind:type_name -> twinsync.v1.AlarmEventKind
+	35, // 16: twinsync.v1.AlarmTransition.effective_time:type_name -> google.protobuf.Timestamp
+	35, // 17: twinsync.v1.AlarmEvent.time:type_name -> google.protobuf.Timestamp
+	35, // 18: twinsync.v1.AlarmEvent.effective_time:type_name -> google.protobuf.Timestamp
+	2,  // 19: twinsync.v1.AlarmEvent.kind:type_name -> twinsync.v1.AlarmEventKind
+	11, // 20: twinsync.v1.AlarmEvent.alarm:type_name -> twinsync.v1.Alarm
+	14, // 21: twinsync.v1.AlarmEvent.transitions:type_name -> twinsync.v1.AlarmTransition
+	1,  // 22: twinsync.v1.ListAlarmsRequest.states:type_name -> twinsync.v1.AlarmState
+	0,  // 23: twinsync.v1.ListAlarmsRequest.severities:type_name -> twinsync.v1.Severity
+	17, // 24: twinsync.v1.ListAlarmsRequest.keys:type_name -> twinsync.v1.AlarmKey
+	32, // 25: twinsync.v1.ListAlarmsRequest.site_timeout:type_name -> google.protobuf.Duration
+	11, // 26: twinsync.v1.ListAlarmsResponse.alarms:type_name -> twinsync.v1.Alarm
+	33, // 27: twinsync.v1.ListAlarmsResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	12, // 28: twinsync.v1.ListAlarmsResponse.out_of_service:type_name -> twinsync.v1.OutOfService
+	36, // 29: twinsync.v1.WatchAlarmsResponse.progress:type_name -> twinsync.v1.Progress
+	11, // 30: twinsync.v1.WatchAlarmsResponse.alarms:type_name -> twinsync.v1.Alarm
+	15, // 31: twinsync.v1.WatchAlarmsResponse.events:type_name -> twinsync.v1.AlarmEvent
+	3,  // 32: twinsync.v1.UpdateAlarmsRequest.action:type_name -> twinsync.v1.AlarmAction
+	32, // 33: twinsync.v1.UpdateAlarmsRequest.duration:type_name -> google.protobuf.Duration
+	18, // 34: twinsync.v1.UpdateAlarmsRequest.alarms:type_name -> twinsync.v1.SeenAlarm
+	35, // 35: twinsync.v1.ListAlarmEventsRequest.from:type_name -> google.protobuf.Timestamp
+	35, // 36: twinsync.v1.ListAlarmEventsRequest.to:type_name -> google.protobuf.Timestamp
+	25, // 37: twinsync.v1.ListAlarmEventsRequest.filter:type_name -> twinsync.v1.AlarmEventFilter
+	2,  // 38: twinsync.v1.AlarmEventFilter.kinds:type_name -> twinsync.v1.AlarmEventKind
+	0,  // 39: twinsync.v1.AlarmEventFilter.severities:type_name -> twinsync.v1.Severity
+	15, // 40: twinsync.v1.ListAlarmEventsResponse.events:type_name -> twinsync.v1.AlarmEvent
+	35, // 41: twinsync.v1.SummarizeAlarmEventsRequest.from:type_name -> google.protobuf.Timestamp
+	35, // 42: twinsync.v1.SummarizeAlarmEventsRequest.to:type_name -> google.protobuf.Timestamp
+	25, // 43: twinsync.v1.SummarizeAlarmEventsRequest.filter:type_name -> twinsync.v1.AlarmEventFilter
+	2,  // 44: twinsync.v1.AlarmEventCount.kind:type_name -> twinsync.v1.AlarmEventKind
+	0,  // 45: twinsync.v1.AlarmEventCount.severity:type_name -> twinsync.v1.Severity
+	0,  // 46: twinsync.v1.FrequentAlarm.severity:type_name -> twinsync.v1.Severity
+	15, // 47: twinsync.v1.AlarmJournalEntry.event:type_name -> twinsync.v1.AlarmEvent
+	0,  // 48: twinsync.v1.AlarmJournalEntry.severity:type_name -> twinsync.v1.Severity
+	28, // 49: twinsync.v1.SummarizeAlarmEventsResponse.counts:type_name -> twinsync.v1.AlarmEventCount
+	29, // 50: twinsync.v1.SummarizeAlarmEventsResponse.frequent_alarms:type_name -> twinsync.v1.FrequentAlarm
+	30, // 51: twinsync.v1.SummarizeAlarmEventsResponse.entries:type_name -> twinsync.v1.AlarmJournalEntry
+	33, // 52: twinsync.v1.SummarizeAlarmEventsResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_twinsync_v1_alarm_proto_init() }
@@ -2165,14 +3038,14 @@ func file_twinsync_v1_alarm_proto_init() {
 	file_twinsync_v1_subscription_proto_init()
 	file_twinsync_v1_value_proto_init()
 	file_twinsync_v1_alarm_proto_msgTypes[7].OneofWrappers = []any{}
-	file_twinsync_v1_alarm_proto_msgTypes[10].OneofWrappers = []any{}
+	file_twinsync_v1_alarm_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsync_v1_alarm_proto_rawDesc), len(file_twinsync_v1_alarm_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   19,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

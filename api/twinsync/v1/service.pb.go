@@ -24,7 +24,7 @@ var File_twinsync_v1_service_proto protoreflect.FileDescriptor
 
 const file_twinsync_v1_service_proto_rawDesc = "" +
 	"\n" +
-	"\x19twinsync/v1/service.proto\x12\vtwinsync.v1\x1a\x19twinsync/v1/account.proto\x1a\x17twinsync/v1/alarm.proto\x1a\x1etwinsync/v1/announcement.proto\x1a\x16twinsync/v1/cost.proto\x1a\x18twinsync/v1/health.proto\x1a\x19twinsync/v1/history.proto\x1a\x17twinsync/v1/label.proto\x1a\x1ctwinsync/v1/protection.proto\x1a\x18twinsync/v1/status.proto\x1a\x17twinsync/v1/steps.proto\x1a\x1etwinsync/v1/subscription.proto\x1a\x17twinsync/v1/value.proto2\x96\x17\n" +
+	"\x19twinsync/v1/service.proto\x12\vtwinsync.v1\x1a\x19twinsync/v1/account.proto\x1a\x17twinsync/v1/alarm.proto\x1a\x1etwinsync/v1/announcement.proto\x1a\x16twinsync/v1/cost.proto\x1a\x17twinsync/v1/fleet.proto\x1a\x18twinsync/v1/health.proto\x1a\x19twinsync/v1/history.proto\x1a\x17twinsync/v1/label.proto\x1a\x1ctwinsync/v1/protection.proto\x1a\x18twinsync/v1/status.proto\x1a\x17twinsync/v1/steps.proto\x1a\x1etwinsync/v1/subscription.proto\x1a\x17twinsync/v1/value.proto2\xe4\x18\n" +
 	"\vTwinService\x12J\n" +
 	"\tGetValues\x12\x1d.twinsync.v1.GetValuesRequest\x1a\x1e.twinsync.v1.GetValuesResponse\x12N\n" +
 	"\vGetSnapshot\x12\x1d.twinsync.v1.GetValuesRequest\x1a .twinsync.v1.GetSnapshotResponse\x12L\n" +
@@ -58,13 +58,15 @@ const file_twinsync_v1_service_proto_rawDesc = "" +
 	"ListAlarms\x12\x1e.twinsync.v1.ListAlarmsRequest\x1a\x1f.twinsync.v1.ListAlarmsResponse\x12R\n" +
 	"\vWatchAlarms\x12\x1f.twinsync.v1.WatchAlarmsRequest\x1a .twinsync.v1.WatchAlarmsResponse0\x01\x12S\n" +
 	"\fUpdateAlarms\x12 .twinsync.v1.UpdateAlarmsRequest\x1a!.twinsync.v1.UpdateAlarmsResponse\x12\\\n" +
-	"\x0fListAlarmEvents\x12#.twinsync.v1.ListAlarmEventsRequest\x1a$.twinsync.v1.ListAlarmEventsResponse\x12D\n" +
+	"\x0fListAlarmEvents\x12#.twinsync.v1.ListAlarmEventsRequest\x1a$.twinsync.v1.ListAlarmEventsResponse\x12k\n" +
+	"\x14SummarizeAlarmEvents\x12(.twinsync.v1.SummarizeAlarmEventsRequest\x1a).twinsync.v1.SummarizeAlarmEventsResponse\x12D\n" +
 	"\aSignOut\x12\x1b.twinsync.v1.SignOutRequest\x1a\x1c.twinsync.v1.SignOutResponse\x12U\n" +
 	"\fReadAuditLog\x12 .twinsync.v1.ReadAuditLogRequest\x1a!.twinsync.v1.ReadAuditLogResponse0\x01\x12J\n" +
 	"\tListSites\x12\x1d.twinsync.v1.ListSitesRequest\x1a\x1e.twinsync.v1.ListSitesResponse\x12M\n" +
 	"\n" +
 	"ListLabels\x12\x1e.twinsync.v1.ListLabelsRequest\x1a\x1f.twinsync.v1.ListLabelsResponse\x12J\n" +
-	"\tGetStatus\x12\x1d.twinsync.v1.GetStatusRequest\x1a\x1e.twinsync.v1.GetStatusResponse\x12P\n" +
+	"\tGetStatus\x12\x1d.twinsync.v1.GetStatusRequest\x1a\x1e.twinsync.v1.GetStatusResponse\x12_\n" +
+	"\x10GetFleetOverview\x12$.twinsync.v1.GetFleetOverviewRequest\x1a%.twinsync.v1.GetFleetOverviewResponse\x12P\n" +
 	"\vGetOverview\x12\x1f.twinsync.v1.GetOverviewRequest\x1a .twinsync.v1.GetOverviewResponse\x12Y\n" +
 	"\x0eGetFleetHealth\x12\".twinsync.v1.GetFleetHealthRequest\x1a#.twinsync.v1.GetFleetHealthResponseB6Z4twinsync.example/twinsync/api/twinsync/v1;twinsyncv1b\x06proto3"
 
@@ -95,47 +97,51 @@ var file_twinsync_v1_service_proto_goTypes = []any{
 	(*WatchAlarmsRequest)(nil),            // 23: twinsync.v1.WatchAlarmsRequest
 	(*UpdateAlarmsRequest)(nil),           // 24: twinsync.v1.UpdateAlarmsRequest
 	(*ListAlarmEventsRequest)(nil),        // 25: twinsync.v1.ListAlarmEventsRequest
-	(*SignOutRequest)(nil),                // 26: twinsync.v1.SignOutRequest
-	(*ReadAuditLogRequest)(nil),           // 27: twinsync.v1.ReadAuditLogRequest
-	(*ListSitesRequest)(nil),              // 28: twinsync.v1.ListSitesRequest
-	(*ListLabelsRequest)(nil),             // 29: twinsync.v1.ListLabelsRequest
-	(*GetStatusRequest)(nil),              // 30: twinsync.v1.GetStatusRequest
-	(*GetOverviewRequest)(nil),            // 31: twinsync.v1.GetOverviewRequest
-	(*GetFleetHealthRequest)(nil),         // 32: twinsync.v1.GetFleetHealthRequest
-	(*GetValuesResponse)(nil),             // 33: twinsync.v1.GetValuesResponse
-	(*GetSnapshotResponse)(nil),           // 34: twinsync.v1.GetSnapshotResponse
-	(*SubscribeResponse)(nil),             // 35: twinsync.v1.SubscribeResponse
-	(*GetHistoryResponse)(nil),            // 36: twinsync.v1.GetHistoryResponse
-	(*StreamHistoryResponse)(nil),         // 37: twinsync.v1.StreamHistoryResponse
-	(*GetWindowsResponse)(nil),            // 38: twinsync.v1.GetWindowsResponse
-	(*ListStreamsResponse)(nil),           // 39: twinsync.v1.ListStreamsResponse
-	(*ListUnmatchedPatternsResponse)(nil), // 40: twinsync.v1.ListUnmatchedPatternsResponse
-	(*GetStepsResponse)(nil),              // 41: twinsync.v1.GetStepsResponse
-	(*GetChannelCostsResponse)(nil),       // 42: twinsync.v1.GetChannelCostsResponse
-	(*ListAnnouncementsResponse)(nil),     // 43: twinsync.v1.ListAnnouncementsResponse
-	(*ListDecisionsResponse)(nil),         // 44: twinsync.v1.ListDecisionsResponse
-	(*EvaluateConditionResponse)(nil),     // 45: twinsync.v1.EvaluateConditionResponse
-	(*WatchConditionResponse)(nil),        // 46: twinsync.v1.WatchConditionResponse
-	(*GetAggregateResponse)(nil),          // 47: twinsync.v1.GetAggregateResponse
-	(*GuardResponse)(nil),                 // 48: twinsync.v1.GuardResponse
-	(*ListGuardsResponse)(nil),            // 49: twinsync.v1.ListGuardsResponse
-	(*RequestLeaseResponse)(nil),          // 50: twinsync.v1.RequestLeaseResponse
-	(*ReleaseLeaseResponse)(nil),          // 51: twinsync.v1.ReleaseLeaseResponse
-	(*ListLeasesResponse)(nil),            // 52: twinsync.v1.ListLeasesResponse
-	(*SetAlarmRulesResponse)(nil),         // 53: twinsync.v1.SetAlarmRulesResponse
-	(*RemoveAlarmRulesResponse)(nil),      // 54: twinsync.v1.RemoveAlarmRulesResponse
-	(*ListAlarmRulesResponse)(nil),        // 55: twinsync.v1.ListAlarmRulesResponse
-	(*ListAlarmsResponse)(nil),            // 56: twinsync.v1.ListAlarmsResponse
-	(*WatchAlarmsResponse)(nil),           // 57: twinsync.v1.WatchAlarmsResponse
-	(*UpdateAlarmsResponse)(nil),          // 58: twinsync.v1.UpdateAlarmsResponse
-	(*ListAlarmEventsResponse)(nil),       // 59: twinsync.v1.ListAlarmEventsResponse
-	(*SignOutResponse)(nil),               // 60: twinsync.v1.SignOutResponse
-	(*ReadAuditLogResponse)(nil),          // 61: twinsync.v1.ReadAuditLogResponse
-	(*ListSitesResponse)(nil),             // 62: twinsync.v1.ListSitesResponse
-	(*ListLabelsResponse)(nil),            // 63: twinsync.v1.ListLabelsResponse
-	(*GetStatusResponse)(nil),             // 64: twinsync.v1.GetStatusResponse
-	(*GetOverviewResponse)(nil),           // 65: twinsync.v1.GetOverviewResponse
-	(*GetFleetHealthResponse)(nil),        // 66: twinsync.v1.GetFleetHealthResponse
+	(*SummarizeAlarmEventsRequest)(nil),   // 26: twinsync.v1.SummarizeAlarmEventsRequest
+	(*SignOutRequest)(nil),                // 27: twinsync.v1.SignOutRequest
+	(*ReadAuditLogRequest)(nil),           // 28: twinsync.v1.ReadAuditLogRequest
+	(*ListSitesRequest)(nil),              // 29: twinsync.v1.ListSitesRequest
+	(*ListLabelsRequest)(nil),             // 30: twinsync.v1.ListLabelsRequest
+	(*GetStatusRequest)(nil),              // 31: twinsync.v1.GetStatusRequest
+	(*GetFleetOverviewRequest)(nil),       // 32: twinsync.v1.GetFleetOverviewRequest
+	(*GetOverviewRequest)(nil),            // 33: twinsync.v1.GetOverviewRequest
+	(*GetFleetHealthRequest)(nil),         // 34: twinsync.v1.GetFleetHealthRequest
+	(*GetValuesResponse)(nil),             // 35: twinsync.v1.GetValuesResponse
+	(*GetSnapshotResponse)(nil),           // 36: twinsync.v1.GetSnapshotResponse
+	(*SubscribeResponse)(nil),             // 37: twinsync.v1.SubscribeResponse
+	(*GetHistoryResponse)(nil),            // 38: twinsync.v1.GetHistoryResponse
+	(*StreamHistoryResponse)(nil),         // 39: twinsync.v1.StreamHistoryResponse
+	(*GetWindowsResponse)(nil),            // 40: twinsync.v1.GetWindowsResponse
+	(*ListStreamsResponse)(nil),           // 41: twinsync.v1.ListStreamsResponse
+	(*ListUnmatchedPatternsResponse)(nil), // 42: twinsync.v1.ListUnmatchedPatternsResponse
+	(*GetStepsResponse)(nil),              // 43: twinsync.v1.GetStepsResponse
+	(*GetChannelCostsResponse)(nil),       // 44: twinsync.v1.GetChannelCostsResponse
+	(*ListAnnouncementsResponse)(nil),     // 45: twinsync.v1.ListAnnouncementsResponse
+	(*ListDecisionsResponse)(nil),         // 46: twinsync.v1.ListDecisionsResponse
+	(*EvaluateConditionResponse)(nil),     // 47: twinsync.v1.EvaluateConditionResponse
+	(*WatchConditionResponse)(nil),        // 48: twinsync.v1.WatchConditionResponse
+	(*GetAggregateResponse)(nil),          // 49: twinsync.v1.GetAggregateResponse
+	(*GuardResponse)(nil),                 // 50: twinsync.v1.GuardResponse
+	(*ListGuardsResponse)(nil),            // 51: twinsync.v1.ListGuardsResponse
+	(*RequestLeaseResponse)(nil),          // 52: twinsync.v1.RequestLeaseResponse
+	(*ReleaseLeaseResponse)(nil),          // 53: twinsync.v1.ReleaseLeaseResponse
+	(*ListLeasesResponse)(nil),            // 54: twinsync.v1.ListLeasesResponse
+	(*SetAlarmRulesResponse)(nil),         // 55: twinsync.v1.SetAlarmRulesResponse
+	(*RemoveAlarmRulesResponse)(nil),      // 56: twinsync.v1.RemoveAlarmRulesResponse
+	(*ListAlarmRulesResponse)(nil),        // 57: twinsync.v1.ListAlarmRulesResponse
+	(*ListAlarmsResponse)(nil),            // 58: twinsync.v1.ListAlarmsResponse
+	(*WatchAlarmsResponse)(nil),           // 59: twinsync.v1.WatchAlarmsResponse
+	(*UpdateAlarmsResponse)(nil),          // 60: twinsync.v1.UpdateAlarmsResponse
+	(*ListAlarmEventsResponse)(nil),       // 61: twinsync.v1.ListAlarmEventsResponse
+	(*SummarizeAlarmEventsResponse)(nil),  // 62: twinsync.v1.SummarizeAlarmEventsResponse
+	(*SignOutResponse)(nil),               // 63: twinsync.v1.SignOutResponse
+	(*ReadAuditLogResponse)(nil),          // 64: twinsync.v1.ReadAuditLogResponse
+	(*ListSitesResponse)(nil),             // 65: twinsync.v1.ListSitesResponse
+	(*ListLabelsResponse)(nil),            // 66: twinsync.v1.ListLabelsResponse
+	(*GetStatusResponse)(nil),             // 67: twinsync.v1.GetStatusResponse
+	(*GetFleetOverviewResponse)(nil),      // 68: twinsync.v1.GetFleetOverviewResponse
+	(*GetOverviewResponse)(nil),           // 69: twinsync.v1.GetOverviewResponse
+	(*GetFleetHealthResponse)(nil),        // 70: twinsync.v1.GetFleetHealthResponse
 }
 var file_twinsync_v1_service_proto_depIdxs = []int32{
 	0,  // 0: twinsync.v1.TwinService.GetValues:input_type -> twinsync.v1.GetValuesRequest
@@ -166,50 +172,54 @@ var file_twinsync_v1_service_proto_depIdxs = []int32{
 	23, // 25: twinsync.v1.TwinService.WatchAlarms:input_type -> twinsync.v1.WatchAlarmsRequest
 	24, // 26: twinsync.v1.TwinService.UpdateAlarms:input_type -> twinsync.v1.UpdateAlarmsRequest
 	25, // 27: twinsync.v1.TwinService.ListAlarmEvents:input_type -> twinsync.v1.ListAlarmEventsRequest
-	26, // 28: twinsync.v1.TwinService.SignOut:input_type -> twinsync.v1.SignOutRequest
-	27, // 29: twinsync.v1.TwinService.ReadAuditLog:input_type -> twinsync.v1.ReadAuditLogRequest
-	28, // 30: twinsync.v1.TwinService.ListSites:input_type -> twinsync.v1.ListSitesRequest
-	29, // 31: twinsync.v1.TwinService.ListLabels:input_type -> twinsync.v1.ListLabelsRequest
-	30, // 32: twinsync.v1.TwinService.GetStatus:input_type -> twinsync.v1.GetStatusRequest
-	31, // 33: twinsync.v1.TwinService.GetOverview:input_type -> twinsync.v1.GetOverviewRequest
-	32, // 34: twinsync.v1.TwinService.GetFleetHealth:input_type -> twinsync.v1.GetFleetHealthRequest
-	33, // 35: twinsync.v1.TwinService.GetValues:output_type -> twinsync.v1.GetValuesResponse
-	34, // 36: twinsync.v1.TwinService.GetSnapshot:output_type -> twinsync.v1.GetSnapshotResponse
-	35, // 37: twinsync.v1.TwinService.Subscribe:output_type -> twinsync.v1.SubscribeResponse
-	36, // 38: twinsync.v1.TwinService.GetHistory:output_type -> twinsync.v1.GetHistoryResponse
-	37, // 39: twinsync.v1.TwinService.StreamHistory:output_type -> twinsync.v1.StreamHistoryResponse
-	38, // 40: twinsync.v1.TwinService.GetWindows:output_type -> twinsync.v1.GetWindowsResponse
-	39, // 41: twinsync.v1.TwinService.ListStreams:output_type -> twinsync.v1.ListStreamsResponse
-	40, // 42: twinsync.v1.TwinService.ListUnmatchedPatterns:output_type -> twinsync.v1.ListUnmatchedPatternsResponse
-	41, // 43: twinsync.v1.TwinService.GetSteps:output_type -> twinsync.v1.GetStepsResponse
-	42, // 44: twinsync.v1.TwinService.GetChannelCosts:output_type -> twinsync.v1.GetChannelCostsResponse
-	43, // 45: twinsync.v1.TwinService.ListAnnouncements:output_type -> twinsync.v1.ListAnnouncementsResponse
-	44, // 46: twinsync.v1.TwinService.ListDecisions:output_type -> twinsync.v1.ListDecisionsResponse
-	45, // 47: twinsync.v1.TwinService.EvaluateCondition:output_type -> twinsync.v1.EvaluateConditionResponse
-	46, // 48: twinsync.v1.TwinService.WatchCondition:output_type -> twinsync.v1.WatchConditionResponse
-	47, // 49: twinsync.v1.TwinService.GetAggregate:output_type -> twinsync.v1.GetAggregateResponse
-	48, // 50: twinsync.v1.TwinService.AddGuard:output_type -> twinsync.v1.GuardResponse
-	48, // 51: twinsync.v1.TwinService.RemoveGuard:output_type -> twinsync.v1.GuardResponse
-	49, // 52: twinsync.v1.TwinService.ListGuards:output_type -> twinsync.v1.ListGuardsResponse
-	50, // 53: twinsync.v1.TwinService.RequestLease:output_type -> twinsync.v1.RequestLeaseResponse
-	51, // 54: twinsync.v1.TwinService.ReleaseLease:output_type -> twinsync.v1.ReleaseLeaseResponse
-	52, // 55: twinsync.v1.TwinService.ListLeases:output_type -> twinsync.v1.ListLeasesResponse
-	53, // 56: twinsync.v1.TwinService.SetAlarmRules:output_type -> twinsync.v1.SetAlarmRulesResponse
-	54, // 57: twinsync.v1.TwinService.RemoveAlarmRules:output_type -> twinsync.v1.RemoveAlarmRulesResponse
-	55, // 58: twinsync.v1.TwinService.ListAlarmRules:output_type -> twinsync.v1.ListAlarmRulesResponse
-	56, // 59: twinsync.v1.TwinService.ListAlarms:output_type -> twinsync.v1.ListAlarmsResponse
-	57, // 60: twinsync.v1.TwinService.WatchAlarms:output_type -> twinsync.v1.WatchAlarmsResponse
-	58, // 61: twinsync.v1.TwinService.UpdateAlarms:output_type -> twinsync.v1.UpdateAlarmsResponse
-	59, // 62: twinsync.v1.TwinService.ListAlarmEvents:output_type -> twinsync.v1.ListAlarmEventsResponse
-	60, // 63: twinsync.v1.TwinService.SignOut:output_type -> twinsync.v1.SignOutResponse
-	61, // 64: twinsync.v1.TwinService.ReadAuditLog:output_type -> twinsync.v1.ReadAuditLogResponse
-	62, // 65: twinsync.v1.TwinService.ListSites:output_type -> twinsync.v1.ListSitesResponse
-	63, // 66: twinsync.v1.TwinService.ListLabels:output_type -> twinsync.v1.ListLabelsResponse
-	64, // 67: twinsync.v1.TwinService.GetStatus:output_type -> twinsync.v1.GetStatusResponse
-	65, // 68: twinsync.v1.TwinService.GetOverview:output_type -> twinsync.v1.GetOverviewResponse
-	66, // 69: twinsync.v1.TwinService.GetFleetHealth:output_type -> twinsync.v1.GetFleetHealthResponse
-	35, // [35:70] is the sub-list for method output_type
-	0,  // [0:35] is the sub-list for method input_type
+	26, // 28: twinsync.v1.TwinService.SummarizeAlarmEvents:input_type -> twinsync.v1.SummarizeAlarmEventsRequest
+	27, // 29: twinsync.v1.TwinService.SignOut:input_type -> twinsync.v1.SignOutRequest
+	28, // 30: twinsync.v1.TwinService.ReadAuditLog:input_type -> twinsync.v1.ReadAuditLogRequest
+	29, // 31: twinsync.v1.TwinService.ListSites:input_type -> twinsync.v1.ListSitesRequest
+	30, // 32: twinsync.v1.TwinService.ListLabels:input_type -> twinsync.v1.ListLabelsRequest
+	31, // 33: twinsync.v1.TwinService.GetStatus:input_type -> twinsync.v1.GetStatusRequest
+	32, // 34: twinsync.v1.TwinService.GetFleetOverview:input_type -> twinsync.v1.GetFleetOverviewRequest
+	33, // 35: twinsync.v1.TwinService.GetOverview:input_type -> twinsync.v1.GetOverviewRequest
+	34, // 36: twinsync.v1.TwinService.GetFleetHealth:input_type -> twinsync.v1.GetFleetHealthRequest
+	35, // 37: twinsync.v1.TwinService.GetValues:output_type -> twinsync.v1.GetValuesResponse
+	36, // 38: twinsync.v1.TwinService.GetSnapshot:output_type -> twinsync.v1.GetSnapshotResponse
+	37, // 39: twinsync.v1.TwinService.Subscribe:output_type -> twinsync.v1.SubscribeResponse
+	38, // 40: twinsync.v1.TwinService.GetHistory:output_type -> twinsync.v1.GetHistoryResponse
+	39, // 41: twinsync.v1.TwinService.StreamHistory:output_type -> twinsync.v1.StreamHistoryResponse
+	40, // 42: twinsync.v1.TwinService.GetWindows:output_type -> twinsync.v1.GetWindowsResponse
+	41, // 43: twinsync.v1.TwinService.ListStreams:output_type -> twinsync.v1.ListStreamsResponse
+	42, // 44: twinsync.v1.TwinService.ListUnmatchedPatterns:output_type -> twinsync.v1.ListUnmatchedPatternsResponse
+	43, // 45: twinsync.v1.TwinService.GetSteps:output_type -> twinsync.v1.GetStepsResponse
+	44, // 46: twinsync.v1.TwinService.GetChannelCosts:output_type -> twinsync.v1.GetChannelCostsResponse
+	45, // 47: twinsync.v1.TwinService.ListAnnouncements:output_type -> twinsync.v1.ListAnnouncementsResponse
+	46, // 48: twinsync.v1.TwinService.ListDecisions:output_type -> twinsync.v1.ListDecisionsResponse
+	47, // 49: twinsync.v1.TwinService.EvaluateCondition:output_type -> twinsync.v1.EvaluateConditionResponse
+	48, // 50: twinsync.v1.TwinService.WatchCondition:output_type -> twinsync.v1.WatchConditionResponse
+	49, // 51: twinsync.v1.TwinService.GetAggregate:output_type -> twinsync.v1.GetAggregateResponse
+	50, // 52: twinsync.v1.TwinService.AddGuard:output_type -> twinsync.v1.GuardResponse
+	50, // 53: twinsync.v1.TwinService.RemoveGuard:output_type -> twinsync.v1.GuardResponse
+	51, // 54: twinsync.v1.TwinService.ListGuards:output_type -> twinsync.v1.ListGuardsResponse
+	52, // 55: twinsync.v1.TwinService.RequestLease:output_type -> twinsync.v1.RequestLeaseResponse
+	53, // 56: twinsync.v1.TwinService.ReleaseLease:output_type -> twinsync.v1.ReleaseLeaseResponse
+	54, // 57: twinsync.v1.TwinService.ListLeases:output_type -> twinsync.v1.ListLeasesResponse
+	55, // 58: twinsync.v1.TwinService.SetAlarmRules:output_type -> twinsync.v1.SetAlarmRulesResponse
+	56, // 59: twinsync.v1.TwinService.RemoveAlarmRules:output_type -> twinsync.v1.RemoveAlarmRulesResponse
+	57, // 60: twinsync.v1.TwinService.ListAlarmRules:output_type -> twinsync.v1.ListAlarmRulesResponse
+	58, // 61: twinsync.v1.TwinService.ListAlarms:output_type -> twinsync.v1.ListAlarmsResponse
+	59, // 62: twinsync.v1.TwinService.WatchAlarms:output_type -> twinsync.v1.WatchAlarmsResponse
+	60, // 63: twinsync.v1.TwinService.UpdateAlarms:output_type -> twinsync.v1.UpdateAlarmsResponse
+	61, // 64: twinsync.v1.TwinService.ListAlarmEvents:output_type -> twinsync.v1.ListAlarmEventsResponse
+	62, // 65: twinsync.v1.TwinService.SummarizeAlarmEvents:output_type -> twinsync.v1.SummarizeAlarmEventsResponse
+	63, // 66: twinsync.v1.TwinService.SignOut:output_type -> twinsync.v1.SignOutResponse
+	64, // 67: twinsync.v1.TwinService.ReadAuditLog:output_type -> twinsync.v1.ReadAuditLogResponse
+	65, // 68: twinsync.v1.TwinService.ListSites:output_type -> twinsync.v1.ListSitesResponse
+	66, // 69: twinsync.v1.TwinService.ListLabels:output_type -> twinsync.v1.ListLabelsResponse
+	67, // 70: twinsync.v1.TwinService.GetStatus:output_type -> twinsync.v1.GetStatusResponse
+	68, // 71: twinsync.v1.TwinService.GetFleetOverview:output_type -> twinsync.v1.GetFleetOverviewResponse
+	69, // 72: twinsync.v1.TwinService.GetOverview:output_type -> twinsync.v1.GetOverviewResponse
+	70, // 73: twinsync.v1.TwinService.GetFleetHealth:output_type -> twinsync.v1.GetFleetHealthResponse
+	37, // [37:74] is the sub-list for method output_type
+	0,  // [0:37] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -224,6 +234,7 @@ func file_twinsync_v1_service_proto_init() {
 	file_twinsync_v1_alarm_proto_init()
 	file_twinsync_v1_announcement_proto_init()
 	file_twinsync_v1_cost_proto_init()
+	file_twinsync_v1_fleet_proto_init()
 	file_twinsync_v1_health_proto_init()
 	file_twinsync_v1_history_proto_init()
 	file_twinsync_v1_label_proto_init()

@@ -1882,7 +1882,10 @@ type DeviceOverview struct {
 	// The streams of decimated lanes. Each is also in one of the counts above.
 	DecimatedCount uint32 `protobuf:"varint,10,opt,name=decimated_count,json=decimatedCount,proto3" json:"decimated_count,omitempty"`
 	// The greatest age of its high streams, or of all if it has none. Absent if one of them has no sample.
-	MaxAge        *durationpb.Duration `protobuf:"bytes,11,opt,name=max_age,json=maxAge,proto3" json:"max_age,omitempty"`
+	MaxAge *durationpb.Duration `protobuf:"bytes,11,opt,name=max_age,json=maxAge,proto3" json:"max_age,omitempty"`
+	// Absent if all of its alarms are normal.
+	AlarmCounts   *AlarmCounts  `protobuf:"bytes,12,opt,name=alarm_counts,json=alarmCounts,proto3" json:"alarm_counts,omitempty"`
+	OutOfService  *OutOfService `protobuf:"bytes,13,opt,name=out_of_service,json=outOfService,proto3" json:"out_of_service,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1990,6 +1993,20 @@ func (x *DeviceOverview) GetDecimatedCount() uint32 {
 func (x *DeviceOverview) GetMaxAge() *durationpb.Duration {
 	if x != nil {
 		return x.MaxAge
+	}
+	return nil
+}
+
+func (x *DeviceOverview) GetAlarmCounts() *AlarmCounts {
+	if x != nil {
+		return x.AlarmCounts
+	}
+	return nil
+}
+
+func (x *DeviceOverview) GetOutOfService() *OutOfService {
+	if x != nil {
+		return x.OutOfService
 	}
 	return nil
 }
@@ -2104,7 +2121,7 @@ var File_twinsync_v1_status_proto protoreflect.FileDescriptor
 
 const file_twinsync_v1_status_proto_rawDesc = "" +
 	"\n" +
-	"\x18twinsync/v1/status.proto\x12\vtwinsync.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17twinsync/v1/value.proto\"\xb4\x01\n" +
+	"\x18twinsync/v1/status.proto\x12\vtwinsync.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17twinsync/v1/alarm.proto\x1a\x17twinsync/v1/value.proto\"\xb4\x01\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04urls\x18\x02 \x03(\tR\x04urls\x125\n" +
@@ -2268,7 +2285,7 @@ const file_twinsync_v1_status_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\tR\x04site\"\x87\x01\n" +
 	"\x11GetStatusResponse\x12-\n" +
 	"\x05sites\x18\x01 \x03(\v2\x17.twinsync.v1.SiteStatusR\x05sites\x12C\n" +
-	"\x11unavailable_sites\x18\x02 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites\"\xcc\x03\n" +
+	"\x11unavailable_sites\x18\x02 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites\"\xca\x04\n" +
 	"\x0eDeviceOverview\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\tR\x06device\x12\x1f\n" +
@@ -2283,7 +2300,9 @@ const file_twinsync_v1_status_proto_rawDesc = "" +
 	"\x0ehigh_fresh_for\x18\t \x01(\v2\x19.google.protobuf.DurationR\fhighFreshFor\x12'\n" +
 	"\x0fdecimated_count\x18\n" +
 	" \x01(\rR\x0edecimatedCount\x122\n" +
-	"\amax_age\x18\v \x01(\v2\x19.google.protobuf.DurationR\x06maxAge\"(\n" +
+	"\amax_age\x18\v \x01(\v2\x19.google.protobuf.DurationR\x06maxAge\x12;\n" +
+	"\falarm_counts\x18\f \x01(\v2\x18.twinsync.v1.AlarmCountsR\valarmCounts\x12?\n" +
+	"\x0eout_of_service\x18\r \x01(\v2\x19.twinsync.v1.OutOfServiceR\foutOfService\"(\n" +
 	"\x12GetOverviewRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\"\xb1\x01\n" +
 	"\x13GetOverviewResponse\x125\n" +
@@ -2352,6 +2371,8 @@ var file_twinsync_v1_status_proto_goTypes = []any{
 	(*timestamppb.Timestamp)(nil), // 25: google.protobuf.Timestamp
 	(Priority)(0),                 // 26: twinsync.v1.Priority
 	(*SiteError)(nil),             // 27: twinsync.v1.SiteError
+	(*AlarmCounts)(nil),           // 28: twinsync.v1.AlarmCounts
+	(*OutOfService)(nil),          // 29: twinsync.v1.OutOfService
 }
 var file_twinsync_v1_status_proto_depIdxs = []int32{
 	23, // 0: twinsync.v1.Site.labels:type_name -> twinsync.v1.Site.LabelsEntry
@@ -2389,13 +2410,15 @@ var file_twinsync_v1_status_proto_depIdxs = []int32{
 	24, // 32: twinsync.v1.DeviceOverview.fresh_for:type_name -> google.protobuf.Duration
 	24, // 33: twinsync.v1.DeviceOverview.high_fresh_for:type_name -> google.protobuf.Duration
 	24, // 34: twinsync.v1.DeviceOverview.max_age:type_name -> google.protobuf.Duration
-	20, // 35: twinsync.v1.GetOverviewResponse.devices:type_name -> twinsync.v1.DeviceOverview
-	27, // 36: twinsync.v1.GetOverviewResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	28, // 35: twinsync.v1.DeviceOverview.alarm_counts:type_name -> twinsync.v1.AlarmCounts
+	29, // 36: twinsync.v1.DeviceOverview.out_of_service:type_name -> twinsync.v1.OutOfService
+	20, // 37: twinsync.v1.GetOverviewResponse.devices:type_name -> twinsync.v1.DeviceOverview
+	27, // 38: twinsync.v1.GetOverviewResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_twinsync_v1_status_proto_init() }
@@ -2403,6 +2426,7 @@ func file_twinsync_v1_status_proto_init() {
 	if File_twinsync_v1_status_proto != nil {
 		return
 	}
+	file_twinsync_v1_alarm_proto_init()
 	file_twinsync_v1_value_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

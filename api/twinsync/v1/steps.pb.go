@@ -121,7 +121,9 @@ type ChannelDefinition struct {
 	// The numbers stand for states, so they have no sum, mean or deviation.
 	Code bool `protobuf:"varint,6,opt,name=code,proto3" json:"code,omitempty"`
 	// Only in ListStreams: the column description of the planned channel list.
-	Description   string `protobuf:"bytes,15,opt,name=description,proto3" json:"description,omitempty"`
+	Description string `protobuf:"bytes,15,opt,name=description,proto3" json:"description,omitempty"`
+	// The names of its numbers, as in "Running=1|Stopped=0". A pair can also end with ";" or ",".
+	States        string `protobuf:"bytes,16,opt,name=states,proto3" json:"states,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -201,6 +203,13 @@ func (x *ChannelDefinition) GetCode() bool {
 func (x *ChannelDefinition) GetDescription() string {
 	if x != nil {
 		return x.Description
+	}
+	return ""
+}
+
+func (x *ChannelDefinition) GetStates() string {
+	if x != nil {
+		return x.States
 	}
 	return ""
 }
@@ -833,7 +842,7 @@ var File_twinsync_v1_steps_proto protoreflect.FileDescriptor
 
 const file_twinsync_v1_steps_proto_rawDesc = "" +
 	"\n" +
-	"\x17twinsync/v1/steps.proto\x12\vtwinsync.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17twinsync/v1/value.proto\"\xe7\x01\n" +
+	"\x17twinsync/v1/steps.proto\x12\vtwinsync.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17twinsync/v1/value.proto\"\xff\x01\n" +
 	"\x11ChannelDefinition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04unit\x18\x02 \x01(\tR\x04unit\x12B\n" +
@@ -841,7 +850,8 @@ const file_twinsync_v1_steps_proto_rawDesc = "" +
 	"\acounter\x18\x04 \x01(\bR\acounter\x12\x16\n" +
 	"\x06period\x18\x05 \x01(\x01R\x06period\x12\x12\n" +
 	"\x04code\x18\x06 \x01(\bR\x04code\x12 \n" +
-	"\vdescription\x18\x0f \x01(\tR\vdescription\"\xf4\x01\n" +
+	"\vdescription\x18\x0f \x01(\tR\vdescription\x12\x16\n" +
+	"\x06states\x18\x10 \x01(\tR\x06states\"\xf4\x01\n" +
 	"\x0eDeviceChannels\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\tR\x06device\x12:\n" +

@@ -34,6 +34,15 @@ func divideUp(a, count float64) float64 {
 	return math.Nextafter(quotient, math.Inf(1))
 }
 
+// multiplyUp returns a*count, rounded toward positive infinity. count is a positive integer.
+func multiplyUp(a, count float64) float64 {
+	product := float64(a * count)
+	if math.FMA(a, count, -product) <= 0 {
+		return product
+	}
+	return math.Nextafter(product, math.Inf(1))
+}
+
 // Add returns the interval of the sum.
 func (i Interval) Add(other Interval) Interval {
 	return Interval{-addUp(-i.Low, -other.Low), addUp(i.High, other.High)}
@@ -42,6 +51,11 @@ func (i Interval) Add(other Interval) Interval {
 // Divide returns the interval of the quotient by a positive count.
 func (i Interval) Divide(count uint32) Interval {
 	return Interval{-divideUp(-i.Low, float64(count)), divideUp(i.High, float64(count))}
+}
+
+// Multiply returns the interval of the product with a positive count.
+func (i Interval) Multiply(count uint32) Interval {
+	return Interval{-multiplyUp(-i.Low, float64(count)), multiplyUp(i.High, float64(count))}
 }
 
 // Min returns the interval of the smaller operand.

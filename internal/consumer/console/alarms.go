@@ -29,6 +29,9 @@ func formatAlarmState(alarm *apiv1.Alarm) string {
 	if alarm.ShelvedUntil != nil {
 		details = append(details, "until "+formatTime(alarm.ShelvedUntil))
 	}
+	if alarm.State == apiv1.AlarmState_ALARM_STATE_OUT_OF_SERVICE {
+		details = append(details, "back in service "+formatTime(alarm.OutOfServiceUntil))
+	}
 	if alarm.Late && (alarm.Active || alarm.Unacknowledged) {
 		details = append(details, "late")
 	}
@@ -65,6 +68,14 @@ func (p *Printer) PrintAlarms(alarms []*apiv1.Alarm, totalCount int) {
 	}
 	if totalCount > len(alarms) {
 		p.printText(fmt.Sprintf("# %d of %d alarms; --limit shows more", len(alarms), totalCount))
+	}
+}
+
+// PrintOutOfService prints a note for each device, except in JSON mode.
+func (p *Printer) PrintOutOfService(entries []*apiv1.OutOfService) {
+	for _, entry := range entries {
+		p.printText(fmt.Sprintf("# %s/%s is out of service until %s, by %s: %s", entry.Site, entry.Device,
+			formatTime(entry.Until), entry.Token, entry.Comment))
 	}
 }
 

@@ -23,6 +23,7 @@ type AlarmCounts struct {
 	Undetermined               int
 	// PossibleRepeats counts the raises that are marked so.
 	PossibleRepeats int
+	Operator        check.OperatorCounts
 }
 
 // setAlarmRules returns once every replica has a rule on each stream.
@@ -70,6 +71,9 @@ func (s *simulation) logAlarms(site *twin.Site) (counts AlarmCounts, err error) 
 		if count := min(len(own), len(events)); err != nil || !slices.Equal(own[:count], events[:count]) {
 			return counts, fmt.Errorf("the alarm journal of %s differs or is unreadable: %w", replica.name, err)
 		}
+	}
+	if s.HasOperators {
+		counts.Operator = s.checker.CheckOperatorJournal(s.describeOperatorJournal(site, events))
 	}
 	events = expandSummaries(append(events, site.ListOpenAlarmSummaries()...))
 	rules, edits, err := s.listAlarmEdits(events)

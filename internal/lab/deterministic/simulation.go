@@ -59,6 +59,8 @@ type Options struct {
 	// Alarms, unless it is zero, puts an alarm rule on every stream. AlarmEdits follow during the workload.
 	Alarms     truth.AlarmLevel
 	AlarmEdits []AlarmEdit
+	// HasOperators makes operators acknowledge and shelve those alarms, and take devices out of service.
+	HasOperators bool
 	// InitialReplicaClockOffset is the error of every replica's wall clock from its first start. A clock_step of
 	// replica:all repairs it.
 	InitialReplicaClockOffset time.Duration
@@ -200,11 +202,12 @@ type simulation struct {
 	activated     capability.Set
 	upgradeResult UpgradeResult
 
-	checker    *check.Checker
-	subscriber *subscriber
-	reader     *reader
-	guards     guardClient
-	alarmRules []truth.AlarmRule
+	checker          *check.Checker
+	subscriber       *subscriber
+	reader           *reader
+	guards           guardClient
+	operatorCommands map[string]check.OperatorCommand
+	alarmRules       []truth.AlarmRule
 }
 
 // Run simulates options.Scenario. The error reports a node's failure or a lack of progress;
@@ -268,6 +271,7 @@ func (s *simulation) runWorkload(ctx context.Context) (Result, error) {
 	s.scheduleRollouts()
 	s.scheduleReleaseChanges()
 	s.scheduleAlarmEdit(0)
+	s.startOperators()
 	if err := s.runUntil(ctx, "finish", never, func() bool { return s.now >= s.start+duration }); err != nil {
 		return Result{}, err
 	}

@@ -127,26 +127,22 @@ func getActionRole(action apiv1.AlarmAction) config.Role {
 func (s *Server) UpdateAlarms(
 	ctx context.Context, request *apiv1.UpdateAlarmsRequest,
 ) (*apiv1.UpdateAlarmsResponse, error) {
-	if request.Action < apiv1.AlarmAction_ALARM_ACTION_ACKNOWLEDGE ||
-		request.Action > apiv1.AlarmAction_ALARM_ACTION_UNSUPPRESS {
-		return nil, apierror.New(connect.CodeInvalidArgument,
-			"action is %v; expected one such as ALARM_ACTION_ACKNOWLEDGE", request.Action)
+	command, err := parseAlarmAction(request)
+	if err != nil {
+		return nil, err
 	}
-	command := alarm.Command{
-		Action: alarm.Action(request.Action - 1), Streams: request.Streams, Duration: request.Duration.AsDuration(),
-		ThroughSequence: request.ThroughSequence,
-	}
-	if request.Rule != "" {
-		command.RuleNames = []string{request.Rule}
-	}
+	streams := command.Streams
 	return commandCall[apiv1.UpdateAlarmsRequest, apiv1.UpdateAlarmsResponse]{
-		request: request, method: failover.Stub.UpdateAlarms, requestID: &request.RequestId, patterns: request.Streams,
+		request: request, method: failover.Stub.UpdateAlarms, requestID: &request.RequestId, patterns: streams,
 		command: newAlarmCommand(ctx, command, request.Comment), role: getActionRole(request.Action),
 		prepare: func(local *localSite, proposed *twin.Command) error {
-			patterns, _ := pattern.ParseList(request.Streams) // findTargets has accepted them.
-			command.Streams = formatPatterns(s.resolveLabels(
-				&selection.Target{Site: local.Name, Patterns: selectBySite(patterns, local.Name)}).Patterns)
-			proposed.Alarm.Streams = command.Streams
+			patterns, _ := pattern.ParseList(streams) // findTargets has accepted them.
+			patterns = s.resolveLabels(
+				&selection.Target{Site: local.Name, Patterns: selectBySite(patterns, local.Name)}).Patterns
+			command.Streams = formatPatterns(patterns)
+			if proposed.Alarm.Streams = command.Streams; command.Action >= alarm.RemoveFromService {
+				proposed.Alarm.Targets = local.listDeviceTargets(patterns)
+			}
 			return nil
 		},
 		newResponse: func(local *localSite, result twin.Result) (*apiv1.UpdateAlarmsResponse, error) {

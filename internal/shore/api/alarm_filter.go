@@ -10,6 +10,7 @@ import (
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/internal/schema/pattern"
 	"twinsync.example/twinsync/internal/shore/api/apierror"
+	"twinsync.example/twinsync/internal/shore/api/convert"
 	"twinsync.example/twinsync/internal/shore/twin/alarm"
 )
 
@@ -53,25 +54,28 @@ func newAlarmFilter(request *apiv1.ListAlarmsRequest) (*alarmFilter, error) {
 		word = strings.ToLower(word)
 		filter.words = append(filter.words, func(text string) bool { return strings.Contains(text, word) })
 	}
-	return filter, cmp.Or(stateErr, severityErr, filter.addWordPatterns(request.WordPatterns))
+	patterns, patternErr := parseWordPatterns(request.WordPatterns)
+	filter.words = append(filter.words, patterns...)
+	return filter, cmp.Or(stateErr, severityErr, patternErr)
 }
 
-func (f *alarmFilter) addWordPatterns(wordPatterns []string) error {
+func parseWordPatterns(wordPatterns []string) (words []wordMatcher, err error) {
 	alternativeCount := 0
 	for _, wordPattern := range wordPatterns {
 		if alternativeCount += strings.Count(wordPattern, ",") + 1; alternativeCount > maxAlarmAlternativeCount {
-			return apierror.New(connect.CodeInvalidArgument, "word_patterns has more than the limit of %d alternatives",
+			return nil, apierror.New(connect.CodeInvalidArgument,
+				"word_patterns has more than the limit of %d alternatives",
 				maxAlarmAlternativeCount)
 		}
 		var globs []pattern.Glob
 		for alternative := range strings.FieldsFuncSeq(wordPattern, func(r rune) bool { return r == ',' }) {
 			globs = append(globs, pattern.Glob("*"+strings.ToLower(alternative)+"*"))
 		}
-		f.words = append(f.words, func(text string) bool {
+		words = append(words, func(text string) bool {
 			return slices.ContainsFunc(globs, func(glob pattern.Glob) bool { return glob.Match(text) })
 		})
 	}
-	return nil
+	return words, nil
 }
 
 func buildEnumSet[Enum ~int32](field string, values []Enum, names map[int32]string) (set uint32, err error) {
@@ -104,11 +108,7 @@ func (m *alarmMatcher) matches(a *alarm.Alarm) bool {
 		accepts(m.request.Active, a.IsActive) && accepts(m.request.Unacknowledged, a.IsUnacknowledged) &&
 		accepts(m.request.Late, a.Raise.IsLate) && accepts(m.request.Stale, a.Cause == alarm.CauseStale) &&
 		accepts(m.request.Chattering, a.IsChattering) && (len(m.words) == 0 || m.hasWords(a)) &&
-		(len(m.keys) == 0 || m.keys[alarmKey{a.Rule, m.getStream(a)}])
-}
-
-func (m *alarmMatcher) getStream(a *alarm.Alarm) string {
-	return pattern.JoinStream(m.site, cmp.Or(a.Device, "*"), cmp.Or(a.Channel, "*"))
+		(len(m.keys) == 0 || m.keys[alarmKey{a.Rule, convert.AlarmStream(m.site, a)}])
 }
 
 func (m *alarmMatcher) hasWords(a *alarm.Alarm) bool {
@@ -118,6 +118,34 @@ func (m *alarmMatcher) hasWords(a *alarm.Alarm) bool {
 		words = slices.DeleteFunc(slices.Clone(m.words), func(hasWord wordMatcher) bool { return hasWord(text) })
 		m.wordsByRule[a.Rule] = words
 	}
-	stream := strings.ToLower(m.getStream(a))
+	stream := strings.ToLower(convert.AlarmStream(m.site, a))
 	return !slices.ContainsFunc(words, func(hasWord wordMatcher) bool { return !hasWord(stream) })
+}
+
+// eventFilter is an AlarmEventFilter.
+type eventFilter struct {
+	// kinds and severities are as in alarmFilter.
+	kinds, severities uint32
+	words             []wordMatcher
+	needsToken        bool
+}
+
+func newEventFilter(message *apiv1.AlarmEventFilter) (*eventFilter, error) {
+	kinds, kindErr := buildEnumSet("kinds", message.GetKinds(), apiv1.AlarmEventKind_name)
+	severities, severityErr := buildEnumSet("severities", message.GetSeverities(), apiv1.Severity_name)
+	words, patternErr := parseWordPatterns(message.GetWordPatterns())
+	return &eventFilter{kinds, severities, words, message.GetCommandsOnly()}, cmp.Or(kindErr, severityErr, patternErr)
+}
+
+func (f *eventFilter) matches(site string, event *alarm.Event) bool {
+	a := &event.Alarm
+	isMatch := (f.kinds == 0 || f.kinds&(1<<(event.Kind+1)) != 0) &&
+		(f.severities == 0 || f.severities&(1<<a.Severity) != 0) && (!f.needsToken || event.Token != "")
+	if !isMatch || len(f.words) == 0 {
+		return isMatch
+	}
+	text := strings.ToLower(strings.Join([]string{
+		convert.AlarmStream(site, a), a.Rule, a.Message, a.Condition, event.Token, event.Comment,
+	}, "\n"))
+	return !slices.ContainsFunc(f.words, func(hasWord wordMatcher) bool { return !hasWord(text) })
 }

@@ -23,6 +23,9 @@ func (s *localSite) checkAlarmPatterns(t *selection.Target) error {
 	for _, device := range s.Twin.GetAlarms().Devices {
 		names = append(names, device.Name)
 	}
+	for _, entry := range s.Twin.GetAlarms().OutOfService {
+		names = append(names, entry.Device)
+	}
 	for _, p := range unmatched {
 		if p.Channel != "*" || !slices.ContainsFunc(names, p.Device.Match) {
 			return apierror.New(connect.CodeNotFound, "pattern %q matches no stream", p)

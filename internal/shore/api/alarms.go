@@ -54,11 +54,12 @@ func (s *Server) ListAlarms(ctx context.Context, request *apiv1.ListAlarmsReques
 	targets, err := s.findOptionalTargets(ctx, request.Streams)
 	limit, limitErr := query.ResolveLimit("limit", request.Limit, defaultAlarmCount, maxAlarmCount)
 	filter, filterErr := newAlarmFilter(request)
-	if err = cmp.Or(err, limitErr, filterErr); err != nil {
+	siteTimeout, timeoutErr := parseSiteTimeout(request.SiteTimeout)
+	if err = cmp.Or(err, limitErr, filterErr, timeoutErr); err != nil {
 		return nil, err
 	}
 	responses, unavailable, err := siteCall[apiv1.ListAlarmsRequest, apiv1.ListAlarmsResponse]{
-		request: request, method: failover.Stub.ListAlarms,
+		request: request, method: failover.Stub.ListAlarms, siteTimeout: siteTimeout,
 		answer: func(_ context.Context, local *localSite, t *selection.Target) (*apiv1.ListAlarmsResponse, error) {
 			// A misspelled pattern must not look like a stream without alarms.
 			if len(request.Streams) > 0 {
@@ -68,7 +69,13 @@ func (s *Server) ListAlarms(ctx context.Context, request *apiv1.ListAlarmsReques
 			}
 			response, matcher := &apiv1.ListAlarmsResponse{}, filter.newMatcher(local.Name)
 			var alarms []*alarm.Alarm
-			for a := range local.Twin.GetAlarms().IterateAlarms(t.Patterns, request.All) {
+			view := local.Twin.GetAlarms()
+			for _, entry := range view.OutOfService {
+				if alarm.Selection(t.Patterns).Includes(entry.Device, "") {
+					response.OutOfService = append(response.OutOfService, convert.OutOfService(local.Name, entry))
+				}
+			}
+			for a := range view.IterateAlarms(t.Patterns, request.All) {
 				response.UnfilteredCount++
 				if a.IsUnacknowledged {
 					response.UnacknowledgedCount++
@@ -88,6 +95,13 @@ func (s *Server) ListAlarms(ctx context.Context, request *apiv1.ListAlarmsReques
 	}
 	response := &apiv1.ListAlarmsResponse{
 		Alarms: concatenate(responses, (*apiv1.ListAlarmsResponse).GetAlarms), UnavailableSites: unavailable,
+		OutOfService: concatenate(responses, (*apiv1.ListAlarmsResponse).GetOutOfService),
+	}
+	if request.TotalLimit > 0 {
+		if len(responses) > 1 {
+			slices.SortStableFunc(response.Alarms, compareUrgency)
+		}
+		response.Alarms = response.Alarms[:min(int(request.TotalLimit), len(response.Alarms))]
 	}
 	for _, part := range responses {
 		response.TotalCount += part.TotalCount
@@ -95,6 +109,17 @@ func (s *Server) ListAlarms(ctx context.Context, request *apiv1.ListAlarmsReques
 		response.UnacknowledgedCount += part.UnacknowledgedCount
 	}
 	return response, err
+}
+
+// compareUrgency is alarm.CompareUrgency for several sites, whose sequences have no common order.
+func compareUrgency(a, b *apiv1.Alarm) int {
+	getRank := func(a *apiv1.Alarm) int {
+		return alarm.GetUrgencyRank(a.Active, a.Unacknowledged, a.State >= apiv1.AlarmState_ALARM_STATE_SHELVED)
+	}
+	if order := cmp.Or(cmp.Compare(getRank(a), getRank(b)), cmp.Compare(b.Severity, a.Severity)); order != 0 {
+		return order
+	}
+	return b.RaiseTime.AsTime().Compare(a.RaiseTime.AsTime())
 }
 
 // WatchAlarms implements TwinService.
@@ -134,7 +159,8 @@ func (s *Server) ListAlarmEvents(
 	target, err := s.findSingleTarget(ctx, getPatternsOrAll(request.Streams))
 	size, sizeErr := query.ResolveLimit("page_size", request.PageSize, defaultAlarmEventCount, maxAlarmEventCount)
 	span, spanErr := query.ParseRange(request.From, request.To)
-	if err = cmp.Or(err, sizeErr, spanErr); err != nil {
+	filter, filterErr := newEventFilter(request.Filter)
+	if err = cmp.Or(err, sizeErr, spanErr, filterErr); err != nil {
 		return nil, err
 	}
 	return siteCall[apiv1.ListAlarmEventsRequest, apiv1.ListAlarmEventsResponse]{
@@ -153,6 +179,9 @@ func (s *Server) ListAlarmEvents(
 			response.NextAfterSequence, err = local.Twin.SearchAlarmEvents(twin.AlarmQuery{
 				Selection: t.Patterns, AfterSequence: request.AfterSequence, FromMs: span.FromMs, ToMs: span.ToMs,
 			}, func(event *alarm.Event) bool {
+				if !filter.matches(local.Name, event) {
+					return true
+				}
 				if weight >= size {
 					return false
 				}

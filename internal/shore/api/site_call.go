@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/internal/protocol/failover"
@@ -43,6 +44,8 @@ type siteCall[Request, Response any] struct {
 	getMemory func(streamCount int64) int64
 	// positions holds, by site, those with which a read of values may skip its barrier.
 	positions map[string]*apiv1.ReadPosition
+	// siteTimeout, if not 0, is the time after which gather reports one of several sites as unavailable.
+	siteTimeout time.Duration
 }
 
 // scanTimeout limits a call that scans. It leaves time to write the error before the server's own timeout.
@@ -165,6 +168,30 @@ func (c siteCall[Request, Response]) forward(ctx context.Context, s *Server, t *
 	return failover.Call(ctx, pool, hedgeDelay, c.method, c.request)
 }
 
+// runAmongSites is run with c.siteTimeout.
+func (c siteCall[Request, Response]) runAmongSites(ctx context.Context, s *Server, t *selection.Target) (*Response,
+	error) {
+	if c.siteTimeout == 0 || !t.HasOtherSites {
+		return c.run(ctx, s, t)
+	}
+	siteCtx, cancel := context.WithTimeout(ctx, c.siteTimeout)
+	defer cancel()
+	response, err := c.run(siteCtx, s, t)
+	if err != nil && siteCtx.Err() != nil && ctx.Err() == nil {
+		return nil, apierror.New(connect.CodeUnavailable, "site %q did not answer within %v", t.Site, c.siteTimeout)
+	}
+	return response, err
+}
+
+// parseSiteTimeout returns the field site_timeout of a request.
+func parseSiteTimeout(field *durationpb.Duration) (time.Duration, error) {
+	if field != nil && field.AsDuration() <= 0 {
+		return 0, apierror.New(connect.CodeInvalidArgument, "site_timeout is %v; expected more than 0",
+			field.AsDuration())
+	}
+	return field.AsDuration(), nil
+}
+
 // gather runs the call on all targets at once and returns the responses in their order. It
 // reports unavailable sites beside the others' responses, unless no site answered.
 func (c siteCall[Request, Response]) gather(
@@ -173,9 +200,9 @@ func (c siteCall[Request, Response]) gather(
 	responses, failures := make([]*Response, len(targets)), make([]error, len(targets))
 	var group sync.WaitGroup
 	for index := 1; index < len(targets); index++ {
-		group.Go(func() { responses[index], failures[index] = c.run(ctx, s, targets[index]) })
+		group.Go(func() { responses[index], failures[index] = c.runAmongSites(ctx, s, targets[index]) })
 	}
-	responses[0], failures[0] = c.run(ctx, s, targets[0])
+	responses[0], failures[0] = c.runAmongSites(ctx, s, targets[0])
 	group.Wait()
 
 	var answered []*Response

@@ -104,6 +104,9 @@ const (
 	// TwinServiceListAlarmEventsProcedure is the fully-qualified name of the TwinService's
 	// ListAlarmEvents RPC.
 	TwinServiceListAlarmEventsProcedure = "/twinsync.v1.TwinService/ListAlarmEvents"
+	// TwinServiceSummarizeAlarmEventsProcedure is the fully-qualified name of the TwinService's
+	// SummarizeAlarmEvents RPC.
+	TwinServiceSummarizeAlarmEventsProcedure = "/twinsync.v1.TwinService/SummarizeAlarmEvents"
 	// TwinServiceSignOutProcedure is the fully-qualified name of the TwinService's SignOut RPC.
 	TwinServiceSignOutProcedure = "/twinsync.v1.TwinService/SignOut"
 	// TwinServiceReadAuditLogProcedure is the fully-qualified name of the TwinService's ReadAuditLog
@@ -115,6 +118,9 @@ const (
 	TwinServiceListLabelsProcedure = "/twinsync.v1.TwinService/ListLabels"
 	// TwinServiceGetStatusProcedure is the fully-qualified name of the TwinService's GetStatus RPC.
 	TwinServiceGetStatusProcedure = "/twinsync.v1.TwinService/GetStatus"
+	// TwinServiceGetFleetOverviewProcedure is the fully-qualified name of the TwinService's
+	// GetFleetOverview RPC.
+	TwinServiceGetFleetOverviewProcedure = "/twinsync.v1.TwinService/GetFleetOverview"
 	// TwinServiceGetOverviewProcedure is the fully-qualified name of the TwinService's GetOverview RPC.
 	TwinServiceGetOverviewProcedure = "/twinsync.v1.TwinService/GetOverview"
 	// TwinServiceGetFleetHealthProcedure is the fully-qualified name of the TwinService's
@@ -181,6 +187,8 @@ type TwinServiceClient interface {
 	UpdateAlarms(context.Context, *v1.UpdateAlarmsRequest) (*v1.UpdateAlarmsResponse, error)
 	// ListAlarmEvents returns one page of a site's alarm journal.
 	ListAlarmEvents(context.Context, *v1.ListAlarmEventsRequest) (*v1.ListAlarmEventsResponse, error)
+	// SummarizeAlarmEvents returns the counts and the newest entries of a range of the sites' journals.
+	SummarizeAlarmEvents(context.Context, *v1.SummarizeAlarmEventsRequest) (*v1.SummarizeAlarmEventsResponse, error)
 	// SignOut ends the caller's session, on other twins within seconds. It does nothing for a token of the plan.
 	SignOut(context.Context, *v1.SignOutRequest) (*v1.SignOutResponse, error)
 	// ReadAuditLog sends sign-ins, refusals and changes, oldest first. It needs the admin role for all sites, and no quorum.
@@ -191,6 +199,8 @@ type TwinServiceClient interface {
 	ListLabels(context.Context, *v1.ListLabelsRequest) (*v1.ListLabelsResponse, error)
 	// GetStatus returns one replica's state and counters for each site. It needs no quorum.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
+	// GetFleetOverview returns each site's power, freshness, links and worst alarms.
+	GetFleetOverview(context.Context, *v1.GetFleetOverviewRequest) (*v1.GetFleetOverviewResponse, error)
 	// GetOverview returns each device's number of streams by state, and its lag.
 	GetOverview(context.Context, *v1.GetOverviewRequest) (*v1.GetOverviewResponse, error)
 	// GetFleetHealth returns the health of each planned or known device and gateway.
@@ -376,6 +386,12 @@ func NewTwinServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(twinServiceMethods.ByName("ListAlarmEvents")),
 			connect.WithClientOptions(opts...),
 		),
+		summarizeAlarmEvents: connect.NewClient[v1.SummarizeAlarmEventsRequest, v1.SummarizeAlarmEventsResponse](
+			httpClient,
+			baseURL+TwinServiceSummarizeAlarmEventsProcedure,
+			connect.WithSchema(twinServiceMethods.ByName("SummarizeAlarmEvents")),
+			connect.WithClientOptions(opts...),
+		),
 		signOut: connect.NewClient[v1.SignOutRequest, v1.SignOutResponse](
 			httpClient,
 			baseURL+TwinServiceSignOutProcedure,
@@ -404,6 +420,12 @@ func NewTwinServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+TwinServiceGetStatusProcedure,
 			connect.WithSchema(twinServiceMethods.ByName("GetStatus")),
+			connect.WithClientOptions(opts...),
+		),
+		getFleetOverview: connect.NewClient[v1.GetFleetOverviewRequest, v1.GetFleetOverviewResponse](
+			httpClient,
+			baseURL+TwinServiceGetFleetOverviewProcedure,
+			connect.WithSchema(twinServiceMethods.ByName("GetFleetOverview")),
 			connect.WithClientOptions(opts...),
 		),
 		getOverview: connect.NewClient[v1.GetOverviewRequest, v1.GetOverviewResponse](
@@ -451,11 +473,13 @@ type twinServiceClient struct {
 	watchAlarms           *connect.Client[v1.WatchAlarmsRequest, v1.WatchAlarmsResponse]
 	updateAlarms          *connect.Client[v1.UpdateAlarmsRequest, v1.UpdateAlarmsResponse]
 	listAlarmEvents       *connect.Client[v1.ListAlarmEventsRequest, v1.ListAlarmEventsResponse]
+	summarizeAlarmEvents  *connect.Client[v1.SummarizeAlarmEventsRequest, v1.SummarizeAlarmEventsResponse]
 	signOut               *connect.Client[v1.SignOutRequest, v1.SignOutResponse]
 	readAuditLog          *connect.Client[v1.ReadAuditLogRequest, v1.ReadAuditLogResponse]
 	listSites             *connect.Client[v1.ListSitesRequest, v1.ListSitesResponse]
 	listLabels            *connect.Client[v1.ListLabelsRequest, v1.ListLabelsResponse]
 	getStatus             *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
+	getFleetOverview      *connect.Client[v1.GetFleetOverviewRequest, v1.GetFleetOverviewResponse]
 	getOverview           *connect.Client[v1.GetOverviewRequest, v1.GetOverviewResponse]
 	getFleetHealth        *connect.Client[v1.GetFleetHealthRequest, v1.GetFleetHealthResponse]
 }
@@ -696,6 +720,15 @@ func (c *twinServiceClient) ListAlarmEvents(ctx context.Context, req *v1.ListAla
 	return nil, err
 }
 
+// SummarizeAlarmEvents calls twinsync.v1.TwinService.SummarizeAlarmEvents.
+func (c *twinServiceClient) SummarizeAlarmEvents(ctx context.Context, req *v1.SummarizeAlarmEventsRequest) (*v1.SummarizeAlarmEventsResponse, error) {
+	response, err := c.summarizeAlarmEvents.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // SignOut calls twinsync.v1.TwinService.SignOut.
 func (c *twinServiceClient) SignOut(ctx context.Context, req *v1.SignOutRequest) (*v1.SignOutResponse, error) {
 	response, err := c.signOut.CallUnary(ctx, connect.NewRequest(req))
@@ -731,6 +764,15 @@ func (c *twinServiceClient) ListLabels(ctx context.Context, req *v1.ListLabelsRe
 // GetStatus calls twinsync.v1.TwinService.GetStatus.
 func (c *twinServiceClient) GetStatus(ctx context.Context, req *v1.GetStatusRequest) (*v1.GetStatusResponse, error) {
 	response, err := c.getStatus.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetFleetOverview calls twinsync.v1.TwinService.GetFleetOverview.
+func (c *twinServiceClient) GetFleetOverview(ctx context.Context, req *v1.GetFleetOverviewRequest) (*v1.GetFleetOverviewResponse, error) {
+	response, err := c.getFleetOverview.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -814,6 +856,8 @@ type TwinServiceHandler interface {
 	UpdateAlarms(context.Context, *v1.UpdateAlarmsRequest) (*v1.UpdateAlarmsResponse, error)
 	// ListAlarmEvents returns one page of a site's alarm journal.
 	ListAlarmEvents(context.Context, *v1.ListAlarmEventsRequest) (*v1.ListAlarmEventsResponse, error)
+	// SummarizeAlarmEvents returns the counts and the newest entries of a range of the sites' journals.
+	SummarizeAlarmEvents(context.Context, *v1.SummarizeAlarmEventsRequest) (*v1.SummarizeAlarmEventsResponse, error)
 	// SignOut ends the caller's session, on other twins within seconds. It does nothing for a token of the plan.
 	SignOut(context.Context, *v1.SignOutRequest) (*v1.SignOutResponse, error)
 	// ReadAuditLog sends sign-ins, refusals and changes, oldest first. It needs the admin role for all sites, and no quorum.
@@ -824,6 +868,8 @@ type TwinServiceHandler interface {
 	ListLabels(context.Context, *v1.ListLabelsRequest) (*v1.ListLabelsResponse, error)
 	// GetStatus returns one replica's state and counters for each site. It needs no quorum.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
+	// GetFleetOverview returns each site's power, freshness, links and worst alarms.
+	GetFleetOverview(context.Context, *v1.GetFleetOverviewRequest) (*v1.GetFleetOverviewResponse, error)
 	// GetOverview returns each device's number of streams by state, and its lag.
 	GetOverview(context.Context, *v1.GetOverviewRequest) (*v1.GetOverviewResponse, error)
 	// GetFleetHealth returns the health of each planned or known device and gateway.
@@ -1005,6 +1051,12 @@ func NewTwinServiceHandler(svc TwinServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(twinServiceMethods.ByName("ListAlarmEvents")),
 		connect.WithHandlerOptions(opts...),
 	)
+	twinServiceSummarizeAlarmEventsHandler := connect.NewUnaryHandlerSimple(
+		TwinServiceSummarizeAlarmEventsProcedure,
+		svc.SummarizeAlarmEvents,
+		connect.WithSchema(twinServiceMethods.ByName("SummarizeAlarmEvents")),
+		connect.WithHandlerOptions(opts...),
+	)
 	twinServiceSignOutHandler := connect.NewUnaryHandlerSimple(
 		TwinServiceSignOutProcedure,
 		svc.SignOut,
@@ -1033,6 +1085,12 @@ func NewTwinServiceHandler(svc TwinServiceHandler, opts ...connect.HandlerOption
 		TwinServiceGetStatusProcedure,
 		svc.GetStatus,
 		connect.WithSchema(twinServiceMethods.ByName("GetStatus")),
+		connect.WithHandlerOptions(opts...),
+	)
+	twinServiceGetFleetOverviewHandler := connect.NewUnaryHandlerSimple(
+		TwinServiceGetFleetOverviewProcedure,
+		svc.GetFleetOverview,
+		connect.WithSchema(twinServiceMethods.ByName("GetFleetOverview")),
 		connect.WithHandlerOptions(opts...),
 	)
 	twinServiceGetOverviewHandler := connect.NewUnaryHandlerSimple(
@@ -1105,6 +1163,8 @@ func NewTwinServiceHandler(svc TwinServiceHandler, opts ...connect.HandlerOption
 			twinServiceUpdateAlarmsHandler.ServeHTTP(w, r)
 		case TwinServiceListAlarmEventsProcedure:
 			twinServiceListAlarmEventsHandler.ServeHTTP(w, r)
+		case TwinServiceSummarizeAlarmEventsProcedure:
+			twinServiceSummarizeAlarmEventsHandler.ServeHTTP(w, r)
 		case TwinServiceSignOutProcedure:
 			twinServiceSignOutHandler.ServeHTTP(w, r)
 		case TwinServiceReadAuditLogProcedure:
@@ -1115,6 +1175,8 @@ func NewTwinServiceHandler(svc TwinServiceHandler, opts ...connect.HandlerOption
 			twinServiceListLabelsHandler.ServeHTTP(w, r)
 		case TwinServiceGetStatusProcedure:
 			twinServiceGetStatusHandler.ServeHTTP(w, r)
+		case TwinServiceGetFleetOverviewProcedure:
+			twinServiceGetFleetOverviewHandler.ServeHTTP(w, r)
 		case TwinServiceGetOverviewProcedure:
 			twinServiceGetOverviewHandler.ServeHTTP(w, r)
 		case TwinServiceGetFleetHealthProcedure:
@@ -1240,6 +1302,10 @@ func (UnimplementedTwinServiceHandler) ListAlarmEvents(context.Context, *v1.List
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsync.v1.TwinService.ListAlarmEvents is not implemented"))
 }
 
+func (UnimplementedTwinServiceHandler) SummarizeAlarmEvents(context.Context, *v1.SummarizeAlarmEventsRequest) (*v1.SummarizeAlarmEventsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsync.v1.TwinService.SummarizeAlarmEvents is not implemented"))
+}
+
 func (UnimplementedTwinServiceHandler) SignOut(context.Context, *v1.SignOutRequest) (*v1.SignOutResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsync.v1.TwinService.SignOut is not implemented"))
 }
@@ -1258,6 +1324,10 @@ func (UnimplementedTwinServiceHandler) ListLabels(context.Context, *v1.ListLabel
 
 func (UnimplementedTwinServiceHandler) GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsync.v1.TwinService.GetStatus is not implemented"))
+}
+
+func (UnimplementedTwinServiceHandler) GetFleetOverview(context.Context, *v1.GetFleetOverviewRequest) (*v1.GetFleetOverviewResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsync.v1.TwinService.GetFleetOverview is not implemented"))
 }
 
 func (UnimplementedTwinServiceHandler) GetOverview(context.Context, *v1.GetOverviewRequest) (*v1.GetOverviewResponse, error) {

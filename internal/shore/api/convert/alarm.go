@@ -17,16 +17,24 @@ var alarmCauses = [...]apiv1.Cause{
 	alarm.CauseOtherRevision: apiv1.Cause_CAUSE_OTHER_REVISION,
 }
 
+// AlarmStream returns Alarm.Stream.
+func AlarmStream(site string, a *alarm.Alarm) string {
+	return pattern.JoinStream(site, cmp.Or(a.Device, "*"), cmp.Or(a.Channel, "*"))
+}
+
 // Alarm converts an alarm of site.
 func Alarm(site string, a *alarm.Alarm) *apiv1.Alarm {
 	message := &apiv1.Alarm{
-		Rule: a.Rule, Stream: pattern.JoinStream(site, cmp.Or(a.Device, "*"), cmp.Or(a.Channel, "*")),
+		Rule: a.Rule, Stream: AlarmStream(site, a),
 		Severity: apiv1.Severity(a.Severity), Condition: a.Condition, Message: a.Message, Unit: a.Unit,
 		State: apiv1.AlarmState(a.GetState()) + 1, Active: a.IsActive, Unacknowledged: a.IsUnacknowledged,
 		Cause: alarmCauses[a.Cause], Chattering: a.IsChattering,
 	}
 	if a.ShelvedUntilMs != 0 {
 		message.ShelvedUntil = Time(a.ShelvedUntilMs)
+	}
+	if a.OutOfServiceUntilMs != 0 {
+		message.OutOfServiceUntil = Time(a.OutOfServiceUntilMs)
 	}
 	if a.Raise.Sequence != 0 {
 		message.RaiseSequence, message.RaiseTime = a.Raise.Sequence, Time(a.Raise.TimeMs)
@@ -45,6 +53,27 @@ func Alarms(site string, alarms []*alarm.Alarm) []*apiv1.Alarm {
 		messages[index] = Alarm(site, alarms[index])
 	}
 	return messages
+}
+
+// AlarmCounts converts counts.
+func AlarmCounts(counts *alarm.Counts) *apiv1.AlarmCounts {
+	return &apiv1.AlarmCounts{
+		SilencedCount: counts.Silenced, ActiveCount: counts.Active, UnacknowledgedCount: counts.Unacknowledged,
+		UndeterminedCount: counts.Undetermined, CriticalActiveCount: counts.CriticalActive,
+		CriticalUnacknowledgedCount: counts.CriticalUnacknowledged,
+		ActiveSeverity:              apiv1.Severity(counts.ActiveSeverity),
+	}
+}
+
+// OutOfService converts an entry of site. It returns nil for the zero value.
+func OutOfService(site string, entry alarm.OutOfService) *apiv1.OutOfService {
+	if entry.UntilMs == 0 {
+		return nil
+	}
+	return &apiv1.OutOfService{
+		Site: site, Device: entry.Device, Since: Time(entry.SinceMs), Until: Time(entry.UntilMs), Token: entry.Token,
+		Comment: entry.Comment,
+	}
 }
 
 // AlarmEvent converts an event of site, without its transitions.

@@ -13,6 +13,7 @@ import (
 	"twinsync.example/twinsync/internal/shore/api/convert"
 	"twinsync.example/twinsync/internal/shore/api/selection"
 	"twinsync.example/twinsync/internal/shore/twin"
+	"twinsync.example/twinsync/internal/shore/twin/alarm"
 )
 
 const maxDuration = time.Duration(math.MaxInt64)
@@ -152,5 +153,23 @@ func GetOverview(s *Site, _ *selection.Target) (*apiv1.GetOverviewResponse, erro
 				&apiv1.DeviceOverview{Site: s.Name, Device: name, FreshFor: durationpb.New(0)})
 		}
 	}
+	s.addAlarms(response.Devices)
 	return response, err
+}
+
+// addAlarms completes devices, which is ordered by name.
+func (s *Site) addAlarms(devices []*apiv1.DeviceOverview) {
+	view := s.Twin.GetAlarms()
+	for _, overview := range devices {
+		overview.OutOfService = convert.OutOfService(s.Name, view.FindOutOfService(overview.Device))
+		index, found := slices.BinarySearchFunc(view.Devices, overview.Device,
+			func(d *alarm.DeviceView, name string) int {
+				return strings.Compare(d.Name, name)
+			})
+		if found && len(view.Devices[index].Alarms) > 0 {
+			var counts alarm.Counts
+			counts.Add(view.Devices[index].Alarms)
+			overview.AlarmCounts = convert.AlarmCounts(&counts)
+		}
+	}
 }

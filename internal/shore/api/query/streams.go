@@ -42,6 +42,7 @@ func (c definitionCache) getDescribedMessage(channel *schema.Channel, descriptio
 		c[key] = &apiv1.ChannelDefinition{
 			Name: channel.Name, Unit: channel.Unit, TimeResolution: convert.TimeResolution(channel),
 			Counter: channel.IsCounter, Period: channel.GetPeriod(), Code: channel.IsCode(), Description: description,
+			States: channel.States,
 		}
 	}
 	return c[key]

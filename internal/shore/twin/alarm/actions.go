@@ -30,8 +30,8 @@ func (e *Engine) updateAlarms(command *Command, nowMs int64) (changedCount int, 
 	if err != nil {
 		return 0, err
 	}
-	if command.Action == Shelve && (command.Duration < time.Second || command.Duration > maxShelvingDuration) {
-		return 0, fmt.Errorf("shelving duration %v must be from 1s to %v", command.Duration, maxShelvingDuration)
+	if err := checkSilencingDuration(command.Duration); err != nil && command.Action == Shelve {
+		return 0, fmt.Errorf("shelving %w", err)
 	}
 	if command.ThroughSequence > e.sequence && command.getVersion() >= 5 {
 		return 0, NewUnknownSequenceError("through_sequence", command.ThroughSequence, e.sequence)
@@ -39,12 +39,17 @@ func (e *Engine) updateAlarms(command *Command, nowMs int64) (changedCount int, 
 	var selected []recordedPoint
 	skipsBuiltIn := command.getVersion() == 1 && len(command.RuleNames) == 0 &&
 		(command.Action == Shelve || command.Action == Suppress)
+	scope, isRenewed := command.newScope(patterns), e.findRenewedPoints()
 	for r, p := range e.iteratePoints(patterns) {
-		if !command.appliesTo(patterns, r.deviceName, p.rule.Name) || skipsBuiltIn && p.channel == nil {
+		name := Target{Rule: p.rule.Name, Device: r.deviceName}
+		if p.channel != nil {
+			name.Channel = p.channel.Name
+		}
+		if !scope.includes(name) || skipsBuiltIn && p.channel == nil {
 			continue
 		}
 		selected = append(selected, recordedPoint{p, r})
-		if p.applyAction(r, command, nowMs) {
+		if !scope.isUnseen(name, p.status.Raise.Sequence, isRenewed[p]) && p.applyAction(r, command, nowMs) {
 			changedCount++
 		}
 	}
@@ -60,18 +65,60 @@ func (e *Engine) updateAlarms(command *Command, nowMs int64) (changedCount int, 
 	return changedCount, nil
 }
 
-// appliesTo reports whether the action concerns an alarm that selection, the parsed Streams, includes.
-func (command *Command) appliesTo(selection Selection, device, rule string) bool {
-	isBuiltIn := rule == alarmrule.LinkName || rule == alarmrule.DeviceName
-	return (len(command.RuleNames) == 0 || slices.Contains(command.RuleNames, rule)) &&
-		(!isBuiltIn || selection.CoversAll(device))
+func checkSilencingDuration(duration time.Duration) error {
+	if duration < time.Second || duration > maxSilencingDuration {
+		return fmt.Errorf("duration %v must be from 1s to %v", duration, maxSilencingDuration)
+	}
+	return nil
+}
+
+// actionScope holds the alarms that a Command concerns. It names each by a Target without a RaiseSequence.
+type actionScope struct {
+	*Command
+	// selection is the parsed Streams.
+	selection     Selection
+	seenSequences map[Target]uint64
+}
+
+func (command *Command) newScope(selection Selection) *actionScope {
+	scope := &actionScope{command, selection, map[Target]uint64{}}
+	for _, target := range command.Targets {
+		scope.seenSequences[Target{Rule: target.Rule, Device: target.Device,
+			Channel: target.Channel}] = target.RaiseSequence
+	}
+	return scope
+}
+
+// includes reports whether the action concerns an alarm that s.selection includes.
+func (s *actionScope) includes(name Target) bool {
+	_, isTarget := s.seenSequences[name]
+	isBuiltIn := name.Rule == alarmrule.LinkName || name.Rule == alarmrule.DeviceName
+	return (isTarget || len(s.Targets) == 0) && (len(s.RuleNames) == 0 || slices.Contains(s.RuleNames, name.Rule)) &&
+		(!isBuiltIn || s.selection.CoversAll(name.Device))
+}
+
+// isUnseen reports whether the action must skip an alarm, because its author has not seen the raise with
+// raiseSequence, or the one of this log entry that isRenewed stands for.
+func (s *actionScope) isUnseen(name Target, raiseSequence uint64, isRenewed bool) bool {
+	seenSequence, isTarget := s.seenSequences[name]
+	switch {
+	case s.Action > Shelve || s.getVersion() < 6:
+		return false
+	case isTarget:
+		return isRenewed || raiseSequence != seenSequence
+	case s.ThroughSequence != 0:
+		return isRenewed || raiseSequence > s.ThroughSequence
+	}
+	return isRenewed && s.Action == Acknowledge
 }
 
 // CountUnacknowledged returns the number of unacknowledged alarms that the action of command concerns.
 func (v *View) CountUnacknowledged(command *Command) (count int, err error) {
 	patterns, err := pattern.ParseList(command.Streams)
+	scope := command.newScope(patterns)
 	for alarm := range v.IterateAlarms(patterns, false) {
-		if alarm.IsUnacknowledged && command.appliesTo(patterns, alarm.Device, alarm.Rule) {
+		if alarm.IsUnacknowledged && scope.includes(Target{Rule: alarm.Rule, Device: alarm.Device,
+			Channel: alarm.Channel}) {
 			count++
 		}
 	}
@@ -83,7 +130,7 @@ func (v *View) CountUnacknowledged(command *Command) (count int, err error) {
 func recordComment(selected []recordedPoint, author Author, nowMs int64) {
 	newest, isRecorded := selected[0], false
 	for _, p := range selected {
-		if status := p.getShownStatus(); status.GetState() != StateNormal {
+		if status := p.recorder.getShownStatus(p.point); status.GetState() != StateNormal {
 			p.recorder.record(p.point, EventCommented, nowMs, author)
 			isRecorded = true
 		} else if status.Raise.Sequence > newest.status.Raise.Sequence {
@@ -101,7 +148,7 @@ func (p *point) applyAction(r *recorder, command *Command, nowMs int64) bool {
 	switch command.Action {
 	case Acknowledge:
 		// A raise of this log entry has no sequence yet, and nobody has seen it.
-		isSeen := status.Raise.Sequence != 0 && !status.IsSilenced() &&
+		isSeen := status.Raise.Sequence != 0 && !r.isSilenced(p) &&
 			(command.ThroughSequence == 0 || status.Raise.Sequence <= command.ThroughSequence)
 		status.IsUnacknowledged = status.IsUnacknowledged && !isSeen
 	case Shelve:
@@ -118,12 +165,12 @@ func (p *point) applyAction(r *recorder, command *Command, nowMs int64) bool {
 	if command.getVersion() == 1 && status.IsSilenced() {
 		status.IsUnacknowledged = false
 	}
-	wasSilenced, kind := p.status.IsSilenced(), EventAcknowledged+EventKind(command.Action)
+	wasSilenced, kind := r.isSilenced(p), EventAcknowledged+EventKind(command.Action)
 	p.status = status
-	if !wasSilenced && status.IsSilenced() {
+	if !wasSilenced && r.isSilenced(p) {
 		p.silencedMs = nowMs
 	}
-	if wasSilenced && !status.IsSilenced() && (status.IsUnacknowledged || p.getShownStatus().IsActive) {
+	if wasSilenced && !r.isSilenced(p) && (status.IsUnacknowledged || r.getShownStatus(p).IsActive) {
 		r.recordNotice(p, kind, nowMs, command.Author)
 	} else {
 		r.record(p, kind, nowMs, command.Author)
@@ -144,6 +191,7 @@ func (e *Engine) RecordRollback(nowMs int64) {
 	for _, d := range e.devices {
 		e.CollectEvents(d)
 	}
+	e.endOutOfService(func(*OutOfService) bool { return true }, author, nowMs)
 	e.InvalidateValues(nowMs)
 }
 

@@ -201,7 +201,7 @@ func (p *point) settleEpisode(r *recorder, aspect int, effectiveMs int64) {
 }
 
 func (p *point) recordSettling(r *recorder, needsNotice bool, effectiveMs int64) {
-	if c := p.chatter; needsNotice && p.status.IsActive && !p.status.IsSilenced() {
+	if c := p.chatter; needsNotice && p.status.IsActive && !r.isSilenced(p) {
 		r.recordNotice(p, EventSettled, effectiveMs, Author{}).Summary = c.takeSummary()
 	} else {
 		r.record(p, EventSettled, effectiveMs, Author{}).Summary = c.takeSummary()

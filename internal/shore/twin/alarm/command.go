@@ -18,7 +18,7 @@ const (
 	maxRuleCount         = 100_000
 	maxWildcardRuleCount = 2000
 	maxPointCount        = 500_000
-	maxShelvingDuration  = 30 * 24 * time.Hour
+	maxSilencingDuration = 30 * 24 * time.Hour
 )
 
 // Errors that Execute wraps. Any other one means that an argument is wrong.
@@ -43,6 +43,21 @@ const (
 	RemoveRules
 )
 
+// These follow the actions of the releases, which no present Command has.
+const (
+	// RemoveFromService applies to the devices of Targets.
+	RemoveFromService = setReleasedDevices + 1 + iota
+	// ReturnToService applies to the devices of Streams.
+	ReturnToService
+)
+
+// Target names an alarm as an operator has seen it, or only a device. The names are those of an Alarm.
+type Target struct {
+	Rule, Device, Channel string
+	// RaiseSequence is the alarm's Raise.Sequence. Once that changes, Acknowledge and Shelve skip the alarm.
+	RaiseSequence uint64
+}
+
 // Command changes rules or alarms.
 type Command struct {
 	Action Action
@@ -50,16 +65,18 @@ type Command struct {
 	Streams []string
 	// RuleNames, if not empty, restricts an action on alarms to those rules.
 	RuleNames []string
-	// Duration is that of Shelve.
+	// Duration is that of Shelve and RemoveFromService.
 	Duration time.Duration
-	// ThroughSequence, if not 0, restricts Acknowledge to alarms that were raised up to that event.
+	// ThroughSequence, if not 0, restricts Acknowledge and Shelve to alarms that were raised up to that event.
 	ThroughSequence uint64
-	Rules           []alarmrule.Rule
-	released        releasedCommand
+	// Targets, if not empty, restricts an action on alarms to those.
+	Targets  []Target
+	Rules    []alarmrule.Rule
+	released releasedCommand
 }
 
-// Execute applies all of command or, with an error, nothing. It returns the number of alarms that an action
-// has changed, or the number of streams of the rules that it has set.
+// Execute applies all of command or, with an error, nothing. It returns the number of alarms or devices that an
+// action has changed, or the number of streams of the rules that it has set.
 func (e *Engine) Execute(host Host, command *Command, nowMs int64) (count int, err error) {
 	e.activateVersion(host, command.getVersion())
 	if err := alarmrule.ValidateText("comment", command.Comment); err != nil {
@@ -71,8 +88,13 @@ func (e *Engine) Execute(host Host, command *Command, nowMs int64) (count int, e
 			return 0, fmt.Errorf("alarm rule %.300q: %w", name, ErrNotFound)
 		}
 	}
-	if command.Action <= Unsuppress {
+	switch {
+	case command.Action <= Unsuppress:
 		return e.updateAlarms(command, nowMs)
+	case command.Action == RemoveFromService:
+		return e.removeFromService(command, nowMs)
+	case command.Action == ReturnToService:
+		return e.returnToService(command, nowMs)
 	}
 	compiled, err := alarmrule.CompileList(command.Rules)
 	if err != nil {

@@ -173,6 +173,7 @@ func (c *coder) codeHeader(e *Engine) {
 	codeEnum(c, &e.released.version, formatVersion)
 	c.codeBools(&e.released.limitsChatter, &e.released.awaitsPlannedDevices, &e.hasPlan)
 	codeList(c, &e.watchedChannels, c.codeWatchedChannels)
+	codeList(c, (*[]OutOfService)(&e.outOfService), c.codeOutOfService)
 }
 
 // GetDeviceCount returns the number of devices that have alarms.

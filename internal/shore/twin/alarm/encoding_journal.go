@@ -1,6 +1,8 @@
 package alarm
 
 import (
+	"fmt"
+
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/schema/alarmrule"
 )
@@ -10,8 +12,15 @@ func (c *coder) codeCommand(command *Command) {
 		c.readReleasedCommand(command)
 		return
 	}
-	c.codeAction(command, RemoveRules)
+	c.codeAction(command, ReturnToService)
+	if c.reader != nil && setReleasedRules <= command.Action && command.Action <= setReleasedDevices {
+		c.reader.Fail(fmt.Errorf("alarm action %d exists only before version 6", command.Action))
+	}
 	codeList(c, &command.Rules, c.codeRule)
+	codeList(c, &command.Targets, func(target *Target) {
+		c.codeStrings(&target.Rule, &target.Device, &target.Channel)
+		c.codeUvarints(&target.RaiseSequence)
+	})
 }
 
 // codeAction codes the fields of command that precede its rules.
@@ -78,12 +87,14 @@ func (c *coder) codeEvent(event *Event) {
 	c.codeVersion("alarm event")
 	c.codeUvarints(&event.Sequence)
 	c.codeVarints(&event.TimeMs, &event.EffectiveMs)
-	codeEnum(c, &event.Kind, EventCorrected)
+	codeEnum(c, &event.Kind, EventReturnedToService)
 	alarm := &event.Alarm
 	c.codeStrings(&event.Token, &event.Comment, &alarm.Rule, &alarm.Device, &alarm.Channel, &alarm.Condition,
 		&alarm.Message, &alarm.Unit)
 	codeEnum(c, &alarm.Severity, alarmrule.Critical)
-	c.codeStatus(&alarm.Status)
+	if c.codeStatus(&alarm.Status); c.version >= 6 {
+		c.codeVarints(&alarm.OutOfServiceUntilMs)
+	}
 	if event.Kind == EventChattered || event.Kind == EventSettled {
 		c.codeStrings((*string)(&event.Summary))
 	}

@@ -20,8 +20,9 @@ type Engine struct {
 	// hasPlan is false until the first Plan of the epoch.
 	hasPlan bool
 	// devices is ordered by name. Each has at least one point or placeholder, or is absent.
-	devices []*Device
-	link    *point
+	devices      []*Device
+	link         *point
+	outOfService serviceList
 	// lastLinkDownMs is the cluster time at which the link alarm was last found active.
 	lastLinkDownMs, nextCheckMs int64
 	// sequence is that of the last event that TakeEvents returned.
@@ -42,7 +43,8 @@ func NewEngine() *Engine {
 
 // IsIdle reports whether frames and time can cause no event.
 func (e *Engine) IsIdle() bool {
-	return len(e.devices) == 0 && !e.link.status.IsActive && e.link.status.ShelvedUntilMs == 0 && e.link.chatter == nil
+	return len(e.devices) == 0 && !e.link.status.IsActive && e.link.status.ShelvedUntilMs == 0 &&
+		e.link.chatter == nil && len(e.outOfService) == 0
 }
 
 // Host is the site whose devices the rules select.

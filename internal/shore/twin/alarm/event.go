@@ -22,13 +22,15 @@ const (
 	EventChattered
 	EventSettled
 	EventCorrected
+	EventRemovedFromService
+	EventReturnedToService
 )
 
 func (k EventKind) String() string {
 	return [...]string{
 		"raised", "cleared", "undetermined", "determined", "acknowledged", "shelved", "unshelved", "suppressed",
 		"unsuppressed", "removed", "rule_set", "rule_removed", "commented", "restored", "chattered", "settled",
-		"corrected",
+		"corrected", "removed_from_service", "returned_to_service",
 	}[k]
 }
 

@@ -44,7 +44,7 @@ type point struct {
 	closedGaps []closedGap
 	// priorMs is the timestamp up to which all readings but pending ones were saved before the point existed, or 0.
 	priorMs int64
-	// silencedMs is the cluster time at which the alarm was last shelved or suppressed.
+	// silencedMs is the cluster time at which the alarm was last silenced; see recorder.getSilencedMs.
 	silencedMs int64
 	// revision counts the edits of the rule. formerRules holds the revisions before it, the oldest first.
 	revision    uint32

@@ -23,8 +23,9 @@ type pendingEvent struct {
 }
 
 // getShownStatus returns p's status as operators see it.
-func (p *point) getShownStatus() Status {
+func (r *recorder) getShownStatus(p *point) Status {
 	status := p.status
+	status.OutOfServiceUntilMs = r.engine.outOfService.find(r.deviceName).UntilMs
 	status.IsUnacknowledged = status.IsUnacknowledged && !status.IsSilenced()
 	if p.isChattering() {
 		status.IsChattering = true
@@ -35,7 +36,7 @@ func (p *point) getShownStatus() Status {
 }
 
 func (r *recorder) describePoint(p *point) Alarm {
-	return describeAlarm(r.deviceName, p.rule, p.channel, p.getShownStatus())
+	return describeAlarm(r.deviceName, p.rule, p.channel, r.getShownStatus(p))
 }
 
 // record adds an event with p's present status.
@@ -101,10 +102,10 @@ func (p *point) reportRaise(r *recorder, change transition, isLate, isSummarized
 	shown := p.status.Raise
 	p.status.Raise = raise
 	record := r.recordNotice
-	if p.status.IsSilenced() {
+	if r.isSilenced(p) {
 		record = r.record
 		// An excursion from before the silencing needs its acknowledgement afterwards.
-		p.status.IsUnacknowledged = p.status.IsUnacknowledged || isLate && change.timeMs < p.silencedMs
+		p.status.IsUnacknowledged = p.status.IsUnacknowledged || isLate && change.timeMs < r.getSilencedMs(p)
 	}
 	// Like a summarized transition, the event has the true activity, even while another episode holds the alarm.
 	record(p, EventRaised, change.timeMs, Author{}).Alarm.IsActive = p.status.IsActive
@@ -135,8 +136,9 @@ func (p *point) correctRaise(r *recorder, raisedMs int64, change transition) {
 	raised := time.UnixMilli(raisedMs).UTC().Format(time.RFC3339Nano)
 	record := r.record
 	// As in reportRaise, an excursion from before the silencing needs an acknowledgement.
-	if change.timeMs < p.silencedMs && p.silencedMs <= raisedMs && r.engine.HasVersion(5) {
-		if p.status.IsSilenced() {
+	if silencedMs := r.getSilencedMs(p); change.timeMs < silencedMs && silencedMs <= raisedMs &&
+		r.engine.HasVersion(5) {
+		if r.isSilenced(p) {
 			p.status.IsUnacknowledged = true
 		} else if p.status.NoticeSequence < p.status.Raise.Sequence {
 			record = r.recordNotice
@@ -187,7 +189,7 @@ func (r *recorder) removePoint(p *point, nowMs int64) {
 	if p.isChattering() {
 		p.recordSummary(r, nowMs)
 	}
-	if status := p.getShownStatus(); status.GetState() != StateNormal {
+	if status := r.getShownStatus(p); status.GetState() != StateNormal {
 		p.status, p.chatter = Status{Raise: p.status.Raise}, nil
 		r.record(p, EventRemoved, nowMs, Author{})
 	}
@@ -196,8 +198,30 @@ func (r *recorder) removePoint(p *point, nowMs int64) {
 // CollectEvents takes the events of d's frames. Call it for devices in an order that all replicas share.
 func (e *Engine) CollectEvents(d *Device) {
 	if d != nil && len(d.pending) > 0 {
-		e.pending, d.pending = append(e.pending, d.pending...), nil
+		e.collectEvents(&d.recorder)
 	}
+}
+
+func (e *Engine) collectEvents(r *recorder) {
+	e.pending, r.pending = append(e.pending, r.pending...), nil
+}
+
+// findRenewedPoints returns the points that this log entry has raised, or given a new need for an acknowledgement.
+// Those events have no sequence yet, so nobody has seen them.
+func (e *Engine) findRenewedPoints() map[*point]bool {
+	isRenewed := map[*point]bool{}
+	addEvents := func(events []pendingEvent) {
+		for index := range events {
+			if event := &events[index]; event.isNotice || event.Kind == EventRaised {
+				isRenewed[event.source] = true
+			}
+		}
+	}
+	addEvents(e.pending)
+	for _, d := range e.devices {
+		addEvents(d.pending)
+	}
+	return isRenewed
 }
 
 // TakeEvents numbers and returns the collected events of the log entry with cluster time nowMs.

@@ -19,11 +19,13 @@ const (
 	StateUndetermined
 	StateShelved
 	StateSuppressed
+	StateOutOfService
 )
 
 func (s State) String() string {
 	return [...]string{
 		"normal", "returned", "acknowledged", "unacknowledged", "undetermined", "shelved", "suppressed",
+		"out_of_service",
 	}[s]
 }
 
@@ -56,6 +58,8 @@ type Status struct {
 	Cause        Cause
 	// ShelvedUntilMs is a cluster time, or 0 if the alarm is not shelved.
 	ShelvedUntilMs int64
+	// OutOfServiceUntilMs is the same for the alarm's device. Only an Alarm has it set.
+	OutOfServiceUntilMs int64
 	// Raise is zero until the alarm is first raised.
 	Raise Raise
 	// NoticeSequence is that of the last event that demanded an acknowledgement: a raise, or the end of silencing or
@@ -85,6 +89,8 @@ func (r *Raise) HasValue() bool { return r.Bound != unknownBound }
 // GetState returns the highest State that applies.
 func (s *Status) GetState() State {
 	switch {
+	case s.OutOfServiceUntilMs != 0 && (s.IsActive || s.Cause != CauseNone):
+		return StateOutOfService
 	case s.IsSuppressed:
 		return StateSuppressed
 	case s.ShelvedUntilMs != 0:
@@ -101,8 +107,11 @@ func (s *Status) GetState() State {
 	return StateNormal
 }
 
-// IsSilenced reports whether the alarm is shelved or suppressed. It needs no acknowledgement meanwhile.
-func (s *Status) IsSilenced() bool { return s.IsSuppressed || s.ShelvedUntilMs != 0 }
+// IsSilenced reports whether the alarm is shelved, suppressed or out of service. It needs no acknowledgement
+// meanwhile.
+func (s *Status) IsSilenced() bool {
+	return s.IsSuppressed || s.ShelvedUntilMs != 0 || s.OutOfServiceUntilMs != 0
+}
 
 // Alarm is one rule's status for one stream. Channel is empty in a built-in alarm, and Device too in that
 // of the link.
@@ -116,19 +125,22 @@ type Alarm struct {
 // GetRaiseCondition returns the condition that a.Raise met.
 func (a *Alarm) GetRaiseCondition() string { return cmp.Or(a.Raise.FormerCondition, a.Condition) }
 
+// GetUrgencyRank returns the first key of CompareUrgency.
+func GetUrgencyRank(isActive, isUnacknowledged, isSilenced bool) int {
+	switch {
+	case isUnacknowledged:
+		return 0
+	case isSilenced:
+		return 3
+	case isActive:
+		return 1
+	}
+	return 2
+}
+
 // CompareUrgency orders alarms as an operator's list does.
 func CompareUrgency(a, b *Alarm) int {
-	getRank := func(status *Status) int {
-		switch {
-		case status.IsUnacknowledged:
-			return 0
-		case status.IsSilenced():
-			return 3
-		case status.IsActive:
-			return 1
-		}
-		return 2
-	}
+	getRank := func(s *Status) int { return GetUrgencyRank(s.IsActive, s.IsUnacknowledged, s.IsSilenced()) }
 	if order := cmp.Or(cmp.Compare(getRank(&a.Status), getRank(&b.Status)), cmp.Compare(b.Severity, a.Severity),
 		cmp.Compare(b.Raise.Sequence, a.Raise.Sequence)); order != 0 {
 		return order

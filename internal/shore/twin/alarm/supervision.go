@@ -26,15 +26,17 @@ var (
 	}}}
 )
 
-// Advance applies what cluster time nowMs makes due: staleness, silence and the end of shelving.
+// Advance applies what cluster time nowMs makes due: staleness, silence and the end of silencing.
 func (e *Engine) Advance(nowMs int64) {
 	if nowMs < e.nextCheckMs {
 		return
 	}
 	e.nextCheckMs = nowMs + checkIntervalMs
+	e.endOutOfService(func(entry *OutOfService) bool { return nowMs >= entry.UntilMs }, Author{}, nowMs)
 	supervisedCount, silentCount, overdueCount := 0, 0, 0
 	for _, d := range e.devices {
-		if !d.isSupervised() {
+		// A device that is out of service can be switched off, so its silence says nothing of the link.
+		if !d.isSupervised() || d.isOutOfService() && d.getSilenceMs(nowMs) >= 0 {
 			continue
 		}
 		supervisedCount++

@@ -16,7 +16,9 @@ type View struct {
 	Sequence uint64
 	// Devices is ordered by name. The first has no name, and holds the link alarm.
 	Devices []*DeviceView
-	rules   map[string]*rule
+	// OutOfService is ordered by device.
+	OutOfService []OutOfService
+	rules        map[string]*rule
 }
 
 // DeviceView is the part of a View for one device.
@@ -68,7 +70,7 @@ func (e *Engine) Publish(nowMs int64) *View {
 	for _, d := range e.devices {
 		devices = append(devices, d.view)
 	}
-	e.view = &View{Sequence: e.sequence, Devices: devices, rules: e.rules.byName}
+	e.view = &View{Sequence: e.sequence, Devices: devices, OutOfService: e.outOfService, rules: e.rules.byName}
 	return e.view
 }
 
@@ -101,7 +103,7 @@ func (r *recorder) publish(builtIn *point, points, placeholders []*point, nowMs 
 			rule: p.rule, channel: p.channel, isStale: p.isStale(nowMs), isRetired: p.isRetired(),
 			isExcluded: p.isExcluded,
 		}
-		status := p.getShownStatus()
+		status := r.getShownStatus(p)
 		isShown := status.GetState() != StateNormal
 		if published.isStale {
 			view.staleCount++

@@ -1,0 +1,34 @@
+package deterministic
+
+import (
+	"testing"
+
+	"twinsync.example/twinsync/internal/lab/linkemu"
+	"twinsync.example/twinsync/internal/lab/truth"
+	"twinsync.example/twinsync/internal/lab/workload"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+func TestOperatorsUnderRandomFaults(t *testing.T) {
+	for offset := range (*seedCount + 5) / 6 {
+		runAlarmSeed(t, *firstSeed+offset, func(options *Options) {
+			addDeviceActions(options)
+			options.HasOperators = true
+		})
+	}
+}
+
+// The random test would pass if no command ever took effect, or none met a later raise.
+func TestOperatorsExerciseEachRuleOfTheirChecker(t *testing.T) {
+	t.Parallel()
+	farm := expect.Must(workload.Open(workload.Options{Name: "storm", DeviceCount: 4, Duration: randomDuration}))
+	result, err := Run(t.Context(), Options{
+		Workload: farm, Alarms: truth.AlarmLevel{Quantile: 0.7, DeviceCount: 1}, HasOperators: true,
+		Scenario: workload.Scenario{DurationS: workload.Seconds(randomDuration.Seconds()),
+			Link: linkemu.DefaultConditions()},
+	})
+	expect.NoError(t, err, result.Err(), farm.Close())
+	if counts := result.Alarms.Operator; min(counts.Covered, counts.Skipped, counts.Silenced, counts.Expired) == 0 {
+		t.Errorf("the counts are %+v; expected none to be 0", counts)
+	}
+}
