@@ -49,12 +49,16 @@ func startDemoUntilCleanup(t testing.TB, arguments ...string) *runfile.Run {
 
 // serveDashboard returns the URL of a page for a cluster whose log the test writes.
 func serveDashboard(t testing.TB, c *apitest.Cluster) string {
+	return serveDashboardWithToken(t, c, apitest.ScopedToken)
+}
+
+func serveDashboardWithToken(t testing.TB, c *apitest.Cluster, token string) string {
 	routes := http.NewServeMux()
 	routes.Handle("/", dashboard.NewHandler(""))
 	routes.Handle("/twinsync.v1.TwinService/", c.Nodes[0].Server)
 	server := httptest.NewServer(routes)
 	t.Cleanup(server.Close)
-	return server.URL + "/#token=" + apitest.ScopedToken
+	return server.URL + "/#token=" + token
 }
 
 func newSingleNodeCluster(t testing.TB) *apitest.Cluster {
@@ -154,6 +158,7 @@ func (p *page) typeText(selector, text string) {
 // replaceText sets an input in one step, so that the page sees no partial text.
 func (p *page) replaceText(selector, text string) {
 	p.t.Helper()
+	p.waitForElement(selector)
 	evaluate[bool](p, fmt.Sprintf(`((input) => (input.value = %q, input.dispatchEvent(new Event("input"))))(
 		document.querySelector(%q))`, text, selector))
 }

@@ -65,7 +65,8 @@ func TestDashboardShowsEveryWideningInForceForItsFilter(t *testing.T) {
 		return fmt.Sprintf("%s Set %s bounds to ×2 overload %sin force", time, lane, extent)
 	}
 
-	p := openPage(startBrowser(t), t, serveDashboard(t, c))
+	p := openPage(startBrowser(t), t, serveDashboard(t, c)+"&view=health")
+	p.waitForText("#conditions li:last-child", `2 turbines widened since `+northLow+": overload")
 	p.waitForText("#log-state", "All turbines: the newest, and all that are in force")
 	p.waitForText("#announcements details:nth-last-child(-n+2)",
 		describeRow(southHigh, "high", "1 turbine ")+`\|`+describeRow(northLow, "low", "2 turbines "))

@@ -47,7 +47,7 @@ func (s *alarmSite) acknowledgeAlarm(stream string) {
 }
 
 func (s *alarmSite) listAcknowledgedStreams() (streams []string) {
-	request := &apiv1.ListAlarmsRequest{Unacknowledged: new(false)}
+	request := &apiv1.ListAlarmsRequest{Unacknowledged: new(false), Limit: 10_000}
 	for _, alarm := range expect.Must(s.twins.ListAlarms(s.t.Context(), request)).Alarms {
 		streams = append(streams, alarm.Stream)
 	}
@@ -183,6 +183,6 @@ func TestDashboardOpensAnAlarmsChartAtItsRaise(t *testing.T) {
 	p.waitForText("#chart-title, #time-controls [aria-pressed=true], #legend-alarm", `a / c0\|1 min\|Live\|`)
 	for _, expected := range []string{"a / trip", "1 alarm"} {
 		evaluate[bool](p, "history.back(), true")
-		p.waitForText("#chart-title, #alarm-count", expected)
+		p.waitForText("#chart-title, .wide #alarm-count", expected)
 	}
 }

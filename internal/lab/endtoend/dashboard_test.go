@@ -163,7 +163,7 @@ func TestDashboardShowsTheFarm(t *testing.T) {
 		p := openPage(browser, t, getDashboardURL(run, 0))
 		p.waitForText("#channels .badge", allFresh)
 		addSite(t, run, "northbank")
-		p.waitForText("#site", "fenmark northbank")
+		p.waitForText("#site", "All sites fenmark northbank")
 		p.typeText("#site", "n")
 		p.waitForText("#connection, #device-count, #channels tr", `Live from twin-\d\|0 turbines`)
 	})
@@ -186,12 +186,15 @@ const stopClocks = `window.resumeClocks = [performance, Date].map((clock) => {
 func TestDashboardMovesBetweenReplicasAndTurnsStaleWithoutThem(t *testing.T) {
 	run := startTraceDemo(t)
 	twins := listTwins(run)
-	p := openPage(startBrowser(t), t, getDashboardURL(run, 0)+"&device=a&power=speed")
+	browser := startBrowser(t)
+	p := openPage(browser, t, getDashboardURL(run, 0)+"&device=a&power=speed")
+	health := openPage(browser, t, getDashboardURL(run, 0)+"&view=health")
 	p.waitForText("#channels .badge", allFresh)
+	health.waitForText("#connection", "Live from .*")
 	evaluate[chromedp.Void](p, recordAsOfRegressions)
 	expectLive := func(node, replicas string) {
 		t.Helper()
-		p.waitForText("#replicas .badge", strings.ReplaceAll(replicas, "up", "(leader|follower)"))
+		health.waitForText("#replicas .badge", strings.ReplaceAll(replicas, "up", "(leader|follower)"))
 		p.waitForText("#connection, #alarm, #channels .badge", `Live from `+node+`\|`+allFresh)
 		checkSpeed(p, run)
 	}
@@ -234,8 +237,8 @@ func (p *page) dispatchClick(selector, substring string) string {
 }
 
 func TestDashboardKeepsAnAnnouncementOpenWhenTheLogArrives(t *testing.T) {
-	p := openPage(startBrowser(t), t, getDashboardURL(startTraceDemo(t), 0))
-	p.waitForText("#device-count", "3 turbines")
+	p := openPage(startBrowser(t), t, getDashboardURL(startTraceDemo(t), 0)+"&view=health")
+	p.waitForText("#health-count", "3 turbines")
 	// The page learns that a widening is in force before the log has it.
 	evaluate[bool](p, `((send, time) => (window.fetch = async (url, options) => {
 		if (!String(url).endsWith("/ListDecisions")) return send(url, options);
@@ -261,17 +264,21 @@ func TestDashboardFollowsTheDemoActions(t *testing.T) {
 	browser := startBrowser(t)
 	p := openPage(browser, t, getDashboardURL(run, 0))
 	p.waitForText("#power-bound", `± [\d.]+ MW`)
+	health := openPage(browser, t, getDashboardURL(run, 0)+"&view=health")
 
 	p.click("[name=storm]")
-	p.waitForText("#announcements summary", `.*Widened \w+ bounds to .* \d+ turbines .*`)
-	p.dispatchClick("#announcements summary", "Widened") // A row of shedding or decimation lists no bounds.
-	p.waitForText("#announcements details[open] div", `wtg00.* On wtg00\d\d: \w+ ± .*`)
-	device := p.dispatchClick("#announcements details[open] button", "wtg")
-	p.waitForText("#log-state, #announcements summary", device+`: .*\|.*bounds to .* in force.*`)
+	health.waitForText("#announcements summary", `.*Widened \w+ bounds to .* \d+ turbines .*`)
+	health.dispatchClick("#announcements summary", "Widened") // A row of shedding or decimation lists no bounds.
+	health.waitForText("#announcements details[open] div", `wtg00.* On wtg00\d\d: \w+ ± .*`)
+	device := health.dispatchClick("#announcements details[open] button", "wtg")
+	health.waitForText("#device-name", device)
+	health.click("#views [value=health]")
+	health.waitForText("#log-state, #announcements summary", device+`: .*\|.*bounds to .* in force.*`)
 
 	p.click("[name=link_cut]")
 	p.waitForText("#connection, #states li:last-child, #link-state", `Link down for .*\|12 Stale\|Stale.*`)
 	p.waitForText("#alarm, #farm small", `The link to this site is down.*(\|\d+s){12}`)
+	health.waitForText("#conditions", `Link down since \d\d-\d\d [\d:]+: no gateway reports`)
 	// Another operator presses the same button.
 	other := openPage(browser, t, getDashboardURL(run, 1))
 	other.click("[name=storm]")
@@ -279,7 +286,7 @@ func TestDashboardFollowsTheDemoActions(t *testing.T) {
 	p.waitForText("#backfill-state", `(Growing|Down \d+%) since .*|Waiting to be sent|Complete in .*`)
 
 	p.click("[name=leader_kill]")
-	p.waitForText("#replicas", `.*(no reply.*leader|leader.*no reply).*`)
+	health.waitForText("#replicas", `.*(no reply since .*leader|leader.*no reply since).*`)
 	p.click("[name=rain_fade]")
 	p.waitForText("#demo-error, [name=rain_fade]", `Rain fade \d+ s\|`)
 }

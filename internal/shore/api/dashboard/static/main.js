@@ -6,6 +6,7 @@ import { stateEvents } from "./state/changes.js";
 import { getParameter } from "./state/route.js";
 import { h, render } from "./third_party/preact/preact.mjs";
 import { App } from "./views/app.js";
+import { getTitle } from "./views/status_bar.js";
 
 const RENDER_INTERVAL_MS = 200;
 
@@ -17,8 +18,7 @@ let isRenderQueued = false;
 function renderPage() {
   isRenderQueued = false;
   app.update();
-  const criticalCount = app.session?.site.current?.alarmSummary.critical.reply?.totalCount;
-  const title = criticalCount ? `(${criticalCount} critical) twinsync` : "twinsync";
+  const title = getTitle(app.session);
   if (document.title !== title) {
     document.title = title;
   }
@@ -36,7 +36,7 @@ function queueRender() {
 // Rendering follows the clock, not replies, so that values turn stale when none arrive.
 setInterval(renderPage, RENDER_INTERVAL_MS);
 stateEvents.addEventListener("change", queueRender);
-for (const type of ["visibilitychange", "click"]) {
+for (const type of ["visibilitychange", "click", "input", "submit"]) {
   document.addEventListener(type, queueRender);
 }
 // Opening a URL with another token changes only the fragment, which does not load the page again.

@@ -6,10 +6,28 @@ import { splitStream } from "./wire.js";
 /** A call also goes to the next node after hedgeMs without a reply, and fails after timeoutMs. */
 const LIVE_LIMITS = { hedgeMs: 400, timeoutMs: 3000 };
 const QUERY_LIMITS = { hedgeMs: 3000, timeoutMs: 30_000 };
-const QUERY_METHODS = ["GetHistory", "GetWindows", "ListAnnouncements", "ListDecisions", "GetChannelCosts"];
+/** A read of several sites waits this long for each, so that one without a quorum delays no other. */
+export const SITE_TIMEOUT = "1s";
+const FLEET_LIMITS = { hedgeMs: 1500, timeoutMs: 5000 };
+const QUERY_METHODS = [
+  "GetHistory",
+  "GetWindows",
+  "ListAnnouncements",
+  "ListDecisions",
+  "GetChannelCosts",
+  "SummarizeAlarmEvents",
+];
 const UNVERIFIED_HEADERS = { "Twinsync-Unverified": "true" };
 /** The methods that a twin can answer without a quorum. */
-const UNVERIFIED_METHODS = ["GetValues", "GetOverview", "GetHistory", "GetWindows", "ListAlarms", "ListAlarmRules"];
+const UNVERIFIED_METHODS = [
+  "GetValues",
+  "GetOverview",
+  "GetFleetOverview",
+  "GetHistory",
+  "GetWindows",
+  "ListAlarms",
+  "ListAlarmRules",
+];
 
 /** A browser opens six HTTP/1.1 connections to a node. Reads of history must leave some to live reads. */
 const MAX_HISTORY_CALL_COUNT = 3;
@@ -120,7 +138,8 @@ export class NodePool {
    * @returns {Promise<Methods[Method]["reply"]>}
    */
   call(method, request, isPartOfQuery = false) {
-    const limits = QUERY_METHODS.includes(method) ? QUERY_LIMITS : LIVE_LIMITS;
+    const liveLimits = Object(request).siteTimeout ? FLEET_LIMITS : LIVE_LIMITS;
+    const limits = QUERY_METHODS.includes(method) ? QUERY_LIMITS : liveLimits;
     const [hedgeMs, timeoutMs] = [limits.hedgeMs, (isPartOfQuery ? QUERY_LIMITS : limits).timeoutMs];
     const start = Math.max(this.urls.indexOf(this.currentUrl), 0);
     const untriedUrls = [...this.urls.slice(start), ...this.urls.slice(0, start)];

@@ -1,6 +1,14 @@
 // Conversions of the API's JSON. A Timestamp is RFC 3339 text, a Duration is text such as "1.250s", and a 64-bit
 // integer is text. The types in "#messages" are generated from the protobuf files.
 
+/** The results of describeEnum for a Severity, in ascending order. */
+export const SEVERITIES = ["low", "medium", "high", "critical"];
+
+const ENUM_PREFIX = new RegExp(
+  "^(ALARM_EVENT_KIND|ALARM_STATE|ANNOUNCEMENT_KIND|CAUSE|CONNECTION_STATE|GAP_REASON|LINK_STATE|PRIORITY|QUALITY|" +
+    "REASON|SEVERITY)_",
+);
+
 /**
  * @param {string} [duration]
  * @returns {number} Milliseconds, or 0 if duration is absent.
@@ -38,10 +46,7 @@ export function toTimestamp(timeMs) {
  * @returns {string} Its words without the enum's name, such as "no data".
  */
 export function describeEnum(name) {
-  return name
-    .replace(/^(ALARM_STATE|ANNOUNCEMENT_KIND|CAUSE|CONNECTION_STATE|GAP_REASON|PRIORITY|QUALITY|REASON|SEVERITY)_/, "")
-    .replaceAll("_", " ")
-    .toLowerCase();
+  return name.replace(ENUM_PREFIX, "").replaceAll("_", " ").toLowerCase();
 }
 
 /**

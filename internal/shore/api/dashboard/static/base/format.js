@@ -113,6 +113,22 @@ export function formatTime(timeMs) {
 
 /**
  * @param {number} timeMs
+ * @returns {string} As formatTime, without the date.
+ */
+export function formatTimeOfDay(timeMs) {
+  return formatTime(timeMs).slice(-"00:00:00".length);
+}
+
+/**
+ * @param {number} timeMs
+ * @returns {string} As formatTime, without the year and the seconds.
+ */
+export function formatMinute(timeMs) {
+  return formatTime(timeMs).slice("2027-".length, -":00".length);
+}
+
+/**
+ * @param {number} timeMs
  * @returns {string} As formatTime, with one to three decimals of the second.
  */
 export function formatSampleTime(timeMs) {
@@ -181,4 +197,23 @@ export function formatCount(count, noun) {
  */
 export function joinParts(parts, separator = " · ") {
   return parts.filter(Boolean).join(separator);
+}
+
+/**
+ * @param {string[]} names
+ * @param {number} maxCount
+ * @returns {string} The first maxCount of names, and the number of the others.
+ */
+export function formatNames(names, maxCount) {
+  const otherCount = names.length - maxCount;
+  return names.slice(0, maxCount).join(", ") + (otherCount > 0 ? ` and ${otherCount.toLocaleString("en")} more` : "");
+}
+
+/**
+ * @param {{value: number | string, bound: number | string}} watts
+ * @returns {{value: string, bound: string, unit: string}} In MW, or in kW below 1 MW.
+ */
+export function formatPower({ value, bound }) {
+  const isSmall = Math.abs(Number(value)) < 1e6;
+  return { ...formatInterval(Number(value), Number(bound), isSmall ? -3 : -6), unit: isSmall ? "kW" : "MW" };
 }

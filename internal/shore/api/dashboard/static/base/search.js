@@ -12,10 +12,20 @@ export function splitSearch(text) {
 }
 
 /**
+ * @param {Record<string, string>} labels
+ * @returns {string[]} As in feeder=A, sorted.
+ */
+export function listLabelTags(labels) {
+  return Object.entries(labels)
+    .map(([name, value]) => `${name}=${value}`)
+    .sort();
+}
+
+/**
  * A known tag selects by that tag alone, even if no item has it. So "A" finds a unit and not every name with that
  * letter, and "connected" never finds "disconnected".
  * @param {string | undefined} text
- * @param {string[]} knownTags A tag can have two words.
+ * @param {string[]} knownTags A tag can have several words.
  * @returns {Search}
  */
 export function parseSearch(text, knownTags) {
@@ -24,7 +34,8 @@ export function parseSearch(text, knownTags) {
   /** @type {Search} */
   const search = { tags: [], words: [], knownTags: known };
   while (remaining.length > 0) {
-    const term = remaining.splice(0, known.has(remaining.slice(0, 2).join(" ")) ? 2 : 1).join(" ");
+    const wordCount = remaining.findLastIndex((_, index) => known.has(remaining.slice(0, index + 1).join(" "))) + 1;
+    const term = remaining.splice(0, wordCount || 1).join(" ");
     (known.has(term) ? search.tags : search.words).push(term);
   }
   return search;
@@ -52,6 +63,9 @@ function containsPattern(text, pattern) {
  * @returns {Item[]} The items that have every tag, and every word in their text or their tags.
  */
 export function filterItems(items, search, describe) {
+  if (search.tags.length + search.words.length === 0) {
+    return items;
+  }
   return items.filter((item) => {
     const description = describe(item);
     const tags = description.tags.map((tag) => tag.toLowerCase());

@@ -1,8 +1,9 @@
-import { describeEnum, parseTimestamp, splitStream } from "../api/wire.js";
+import { SITE_TIMEOUT } from "../api/node_pool.js";
+import { SEVERITIES, describeEnum, parseTimestamp, splitStream } from "../api/wire.js";
 import { getElapsedMs, getNowMs } from "../base/clock.js";
 import { splitSearch } from "../base/search.js";
-import { Poller } from "./poller.js";
-import { getParameter } from "./route.js";
+import { Poller, getFleetTiming } from "./poller.js";
+import { getSorting, sortItems } from "./sorting.js";
 import { StableOrder } from "./stable_order.js";
 
 /** @import {Alarm, AlarmState, ListAlarmsRequest, ListAlarmsResponse, Severity} from "#messages" */
@@ -13,24 +14,26 @@ import { StableOrder } from "./stable_order.js";
  * @typedef {object} AlarmRow
  * @property {Alarm} alarm The last known state.
  * @property {number} [endedMs] When the page learned that the alarm is normal.
+ * @property {boolean} [isUnknown] Its site is unavailable.
  */
 
-export const ALARM_INTERVAL_MS = 500;
 const MAX_ROW_COUNT = 500;
-/** The limit of ListAlarmsRequest.keys. */
-const MAX_KEY_COUNT = 1000;
+/** The limit of ListAlarmsRequest.keys, and of UpdateAlarmsRequest.alarms. */
+export const MAX_KEY_COUNT = 1000;
+/** The limit of ListAlarmsRequest.limit. */
+const MAX_MATCH_COUNT = 100_000;
+const LABEL_WORD = /^[A-Za-z_]\w*=[^=]+$/;
 /** The row of an alarm that has ended has no commands. After this time nobody aims at it. */
 const ENDED_ROW_LIFETIME_MS = 10_000;
 /** The search words that the twin matches exactly. A flag holds in every state, also in "undetermined". */
 const FLAG_TAGS = ["active", "unacknowledged", "chattering", "late", "stale"];
-const STATE_TAGS = ["acknowledged", "returned", "undetermined", "shelved", "suppressed"];
-const SEVERITY_TAGS = ["low", "medium", "high", "critical"];
+const STATE_TAGS = ["acknowledged", "returned", "undetermined", "shelved", "suppressed", "out_of_service"];
 
 /** @type {Record<string, (alarm: Alarm) => number | string>} The keys by which each column ascends. */
 const SORT_KEYS = {
   state: (alarm) => (isSilenced(alarm) ? 4 : 2 * Number(!alarm.active) + Number(!alarm.unacknowledged)),
   stream: ({ stream }) => stream,
-  severity: ({ severity }) => -SEVERITY_TAGS.indexOf(describeEnum(severity)),
+  severity: ({ severity }) => -SEVERITIES.indexOf(describeEnum(severity)),
   rule: ({ rule }) => rule,
   raised: ({ raiseTime }) => -parseTimestamp(raiseTime) || 0,
   value: ({ value }) => -(value ?? -Infinity),
@@ -41,18 +44,25 @@ const SORT_KEYS = {
  * @returns {boolean}
  */
 export function isSilenced({ state }) {
-  return state === "ALARM_STATE_SHELVED" || state === "ALARM_STATE_SUPPRESSED";
+  return ["ALARM_STATE_SHELVED", "ALARM_STATE_SUPPRESSED", "ALARM_STATE_OUT_OF_SERVICE"].includes(state);
 }
 
-/** @returns {{column: string, isReversed: boolean}} */
-export function getSorting() {
-  const text = getParameter("sort") ?? "";
-  const column = Object.keys(SORT_KEYS).find((name) => name === text.replace("-", "")) ?? "state";
-  return { column, isReversed: text.startsWith("-") };
+/** @returns {import("./sorting.js").Sorting} */
+export const getAlarmSorting = () => getSorting("sort", Object.keys(SORT_KEYS));
+
+/**
+ * @param {string} site A name, or * for all sites.
+ * @param {string[]} searchWords One such as feeder=A,B selects turbines by a label.
+ * @returns {{streams: string[], words: string[]}} words holds the others.
+ */
+export function listScopePatterns(site, searchWords) {
+  const selectors = searchWords.filter((word) => LABEL_WORD.test(word)).map((word) => word.replaceAll(",", "|"));
+  const device = selectors.length > 0 ? `*{${selectors.join(",")}}` : "*";
+  return { streams: [`${site}/${device}/*`], words: searchWords.filter((word) => !LABEL_WORD.test(word)) };
 }
 
 /** @type {(alarm: Alarm) => string} */
-const getKey = ({ rule, stream }) => JSON.stringify([rule, stream]);
+export const getKey = ({ rule, stream }) => JSON.stringify([rule, stream]);
 
 /**
  * @param {string} text
@@ -60,10 +70,10 @@ const getKey = ({ rule, stream }) => JSON.stringify([rule, stream]);
  *   part of a message. The twin applies them, because the page has only some alarms.
  */
 function createFilters(text) {
-  const knownTags = [...FLAG_TAGS, ...STATE_TAGS, ...SEVERITY_TAGS];
+  const knownTags = [...FLAG_TAGS, ...STATE_TAGS, ...SEVERITIES];
   // The twin converts the letter case, because JavaScript's rules differ from its own.
   const typedWords = text.split(" ").filter(Boolean);
-  const words = splitSearch(text);
+  const words = splitSearch(text.replace(/\bout of service\b/gi, "out_of_service"));
   /** @type {(word: string) => string[]} */
   const listAlternatives = (word) => word.toLowerCase().split(",").filter(Boolean);
   const wordPatterns = words.filter((word) => !listAlternatives(word).every((term) => knownTags.includes(term)));
@@ -74,7 +84,7 @@ function createFilters(text) {
   const filter = {
     ...Object.fromEntries(tags.filter((tag) => FLAG_TAGS.includes(tag)).map((tag) => [tag, true])),
     states: /** @type {AlarmState[]} */ (listEnums(STATE_TAGS, "ALARM_STATE_")),
-    severities: /** @type {Severity[]} */ (listEnums(SEVERITY_TAGS, "SEVERITY_")),
+    severities: /** @type {Severity[]} */ (listEnums(SEVERITIES, "SEVERITY_")),
     wordPatterns,
   };
   return tags.length > 0 && wordPatterns.length > 0 ? [{ words: [typedWords.join(" ")] }, filter] : [filter];
@@ -85,20 +95,26 @@ export class AlarmList {
   order = new StableOrder();
   /** @type {Map<string, AlarmRow>} It has each of order.keys. */
   rowByKey = new Map();
+  /** @type {Map<string, Alarm>} The alarms that the operator has ticked, as they were then. */
+  selection = new Map();
   #sorting = "";
   #pool;
-  #streams;
+  /** @type {Filter} */
+  #scope;
+  /** @type {Filter} The one that the last reply has applied. */
+  #filter = {};
 
   /**
    * @param {NodePool} pool
-   * @param {string[]} streams Patterns, of any number of sites.
+   * @param {string} site A name, or * for all sites.
    * @param {string} search
    */
-  constructor(pool, streams, search) {
+  constructor(pool, site, search) {
+    const { streams, words } = listScopePatterns(site, search.split(" "));
+    const [filters, { intervalMs, lifetimeMs }] = [createFilters(words.join(" ")), getFleetTiming(site === "*")];
     this.#pool = pool;
-    this.#streams = streams;
-    const filters = createFilters(search);
-    this.poller = new Poller(() => this.#loadRows(filters), ALARM_INTERVAL_MS);
+    this.#scope = { streams, siteTimeout: site === "*" ? SITE_TIMEOUT : undefined };
+    this.poller = Object.assign(new Poller(() => this.#loadRows(filters), intervalMs), { lifetimeMs });
   }
 
   /** @returns {void} */
@@ -111,8 +127,38 @@ export class AlarmList {
    * @returns {Promise<ListAlarmsResponse>}
    */
   async #listMatches([filter, ...others]) {
-    const reply = await this.#pool.call("ListAlarms", { streams: this.#streams, ...filter, limit: MAX_ROW_COUNT });
-    return reply.totalCount === 0 && others.length > 0 ? this.#listMatches(others) : reply;
+    const limits = { limit: MAX_ROW_COUNT, totalLimit: MAX_ROW_COUNT };
+    const reply = await this.#pool.call("ListAlarms", { ...this.#scope, ...filter, ...limits });
+    if (reply.totalCount === 0 && others.length > 0) {
+      return this.#listMatches(others);
+    }
+    this.#filter = filter;
+    return reply;
+  }
+
+  /**
+   * @param {Filter} restriction
+   * @returns {Promise<ListAlarmsResponse>} The matches of the filter that the list shows, beyond its limit too.
+   */
+  listAllMatches(restriction) {
+    const limits = { limit: MAX_MATCH_COUNT, totalLimit: MAX_MATCH_COUNT };
+    return this.#pool.call("ListAlarms", { ...this.#scope, ...this.#filter, ...restriction, ...limits }, true);
+  }
+
+  /**
+   * @param {string[]} keys
+   * @param {boolean} isSelected
+   * @returns {void}
+   */
+  setSelected(keys, isSelected) {
+    for (const key of keys) {
+      const row = this.rowByKey.get(key);
+      if (isSelected && row && row.endedMs === undefined) {
+        this.selection.set(key, row.alarm);
+      } else {
+        this.selection.delete(key);
+      }
+    }
   }
 
   /**
@@ -131,31 +177,32 @@ export class AlarmList {
     const absent = absentKeys.flatMap((key) => this.rowByKey.get(key) ?? []);
     const keys = absent.map(({ alarm: { rule, stream } }) => ({ rule, stream }));
     const isPartial = keys.length > 0 && reply.alarms.length < reply.unfilteredCount;
-    const lookup = isPartial ? await this.#pool.call("ListAlarms", { streams: this.#streams, keys }) : undefined;
-    const unavailableSites = new Set((lookup ?? reply).unavailableSites.map(({ site }) => site));
+    const lookup = isPartial ? await this.#pool.call("ListAlarms", { ...this.#scope, keys }) : undefined;
+    const failures = [...reply.unavailableSites, ...(lookup?.unavailableSites ?? [])];
+    const unavailableSites = new Set(failures.map(({ site }) => site));
     const shownKeys = new Set(this.order.keys);
     this.rowByKey = new Map([...this.rowByKey].filter(([key]) => shownKeys.has(key)));
     for (const { alarm, endedMs = getNowMs() } of absent) {
-      if (!unavailableSites.has(splitStream(alarm.stream).site)) {
-        this.rowByKey.set(getKey(alarm), { alarm, endedMs });
-      }
+      const isUnknown = unavailableSites.has(splitStream(alarm.stream).site);
+      const last = this.rowByKey.get(getKey(alarm));
+      this.rowByKey.set(getKey(alarm), isUnknown ? { ...last, alarm, isUnknown } : { alarm, endedMs });
     }
     [...reply.alarms, ...(lookup?.alarms ?? [])].forEach((alarm) => this.rowByKey.set(getKey(alarm), { alarm }));
     return reply;
   }
 
-  /** @returns {void} */
-  update() {
-    const { column, isReversed } = getSorting();
-    if (this.#sorting !== `${column} ${isReversed}`) {
-      this.#sorting = `${column} ${isReversed}`;
+  /**
+   * @param {boolean} isSortable If not, the list has the default order.
+   * @returns {void}
+   */
+  update(isSortable) {
+    const sorting = { ...getAlarmSorting(), ...(isSortable ? {} : { column: "state", isReversed: false }) };
+    if (this.#sorting !== JSON.stringify(sorting)) {
+      this.#sorting = JSON.stringify(sorting);
       this.order.reset();
     }
-    const [getSortKey, sign] = [SORT_KEYS[column], isReversed ? -1 : 1];
-    // The sort is stable, so equal keys keep the twin's order of urgency.
-    const alarms = (this.poller.reply?.alarms ?? []).toSorted(
-      (a, b) => sign * (Number(getSortKey(a) > getSortKey(b)) - Number(getSortKey(a) < getSortKey(b))),
-    );
+    // Equal keys keep the twin's order of urgency.
+    const alarms = sortItems(this.poller.reply?.alarms ?? [], SORT_KEYS[sorting.column], sorting);
     this.order.update(alarms.map(getKey), (key) => {
       const endedMs = this.rowByKey.get(key)?.endedMs;
       return endedMs !== undefined && getElapsedMs(endedMs) > ENDED_ROW_LIFETIME_MS;

@@ -47,7 +47,7 @@ function followLog(loadFrom) {
   return new Poller(async () => (log = extendLog(log, await loadFrom(log.nextFrom))), LOG_INTERVAL_MS);
 }
 
-/** The selected turbine's announcements, or those of the turbines that the farm's filter selects. */
+/** The selected turbine's announcements, or those of the turbines that the filter selects. */
 export class AnnouncementLog {
   /** @type {Map<string, Row>} Newest first. */
   rowByKey = new Map();
@@ -85,6 +85,11 @@ export class AnnouncementLog {
       async () => listChanges((await pool.call("ListDecisions", { site, inForce: true })).decisions),
       STANDING_INTERVAL_MS,
     );
+  }
+
+  /** @returns {Change[] | undefined} The state of each of the site's lanes that is not nominal, if that is known. */
+  get standingChanges() {
+    return this.#standing.error ? undefined : this.#standing.reply;
   }
 
   /** @returns {void} */
@@ -131,7 +136,7 @@ export class AnnouncementLog {
 
   /**
    * @param {string[]} siteDevices
-   * @param {string[] | undefined} filteredDevices The turbines that the farm's filter selects, unless it selects all.
+   * @param {string[] | undefined} filteredDevices The turbines that the filter selects, unless it selects all.
    * @returns {void}
    */
   update(siteDevices, filteredDevices) {

@@ -102,8 +102,8 @@ export class AppState {
       this.signOut(describeError(error));
     }
     this.session?.update();
-    const critical = this.session?.site.current?.alarmSummary.critical;
-    if (critical?.reply && !critical.error && !critical.isExpired) {
+    const { fleet, fleetAlarms } = this.session ?? {};
+    if (fleet?.isLoaded && !fleet.error && fleetAlarms?.unknownSites.length === 0) {
       this.commands.endOutages();
     }
   }

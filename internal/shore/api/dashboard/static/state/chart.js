@@ -23,11 +23,12 @@ const THRESHOLD_PATTERN = /.*(?:[<>]=?|[=!]=)\s*([+-]?[\d.]+(?:e[+-]?\d+)?)(?![\
  * @returns {void}
  */
 export function openAlarmChart({ stream, condition, raiseCondition, raiseTime, active, unacknowledged }, nowMs) {
-  const { device, channel } = splitStream(stream);
+  const { site, device, channel } = splitStream(stream);
   const raised = active || unacknowledged ? raiseTime : undefined;
   const endMs = Math.min(parseTimestamp(raised) + DEFAULT_LENGTH_MS / 2, nowMs || Infinity);
   selectStream({
-    device: device === "*" ? getParameter("device") : device,
+    site,
+    device: device === "*" ? "" : device,
     channel: channel === "*" ? "" : channel,
     range: "",
     end: raised ? toTimestamp(endMs) : "",

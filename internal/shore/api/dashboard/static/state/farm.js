@@ -1,6 +1,6 @@
 import { parseDuration } from "../api/wire.js";
-import { AnnouncementLog } from "./announcement_log.js";
 import { BacklogTracker } from "./backlog.js";
+import { ChannelTable } from "./channel_table.js";
 import { ChartState } from "./chart.js";
 import { Poller, ResourceSlot } from "./poller.js";
 import { FarmPower } from "./power.js";
@@ -29,9 +29,8 @@ export class FarmState {
   values = new ResourceSlot();
   /** @type {ResourceSlot<Poller<GetValuesResponse>>} The channel by which the tiles are coloured. */
   colouring = new ResourceSlot();
-  /** @type {ResourceSlot<AnnouncementLog>} */
-  log = new ResourceSlot();
-  isLogExtended = false;
+  /** @type {ResourceSlot<ChannelTable>} Empty while the turbines are shown as tiles. */
+  table = new ResourceSlot();
   backlog = new BacklogTracker();
   #site;
 
@@ -44,7 +43,7 @@ export class FarmState {
 
   /** @returns {void} */
   stop() {
-    [this.values, this.colouring, this.log, this.power, this.chart].forEach((resource) => resource.stop());
+    [this.values, this.colouring, this.table, this.power, this.chart].forEach((resource) => resource.stop());
   }
 
   /**
@@ -69,18 +68,14 @@ export class FarmState {
     this.channel = getParameter("channel") ?? this.channelRows[0]?.channel;
     this.chart.update(status && this.channelRows.find(({ channel }) => channel === this.channel)?.value);
     this.power.update([...exampleRows, ...this.channelRows].map(({ value }) => value));
-    this.colouring.select(getParameter("colour"), (channel) => {
+    const isTable = getParameter("layout") === "table";
+    this.colouring.select(isTable ? undefined : getParameter("colour"), (channel) => {
       const getValues = () => pool.getValues([`${name}/*/${channel}`]);
       return new Poller(getValues, COLOUR_INTERVAL_MS);
     });
-    /** @type {(selection: Turbine[]) => string[]} */
-    const listNames = (selection) => selection.map((turbine) => turbine.name);
-    // A restore changes the epoch and rolls the log back, which then uses the same sequences again.
-    this.log
-      .select(
-        status && `${status.status.epoch}/${this.isLogExtended}`,
-        () => new AnnouncementLog(pool, name, this.isLogExtended),
-      )
-      ?.update(listNames(turbines), this.matches.length < turbines.length ? listNames(this.matches) : undefined);
+    const defaultChannels = [this.power.channel, exampleRows[0]?.channel].flatMap((channel) => channel ?? []);
+    this.table
+      .select(isTable ? name : undefined, () => new ChannelTable(pool, name))
+      ?.update(this.matches, defaultChannels);
   }
 }

@@ -1,9 +1,11 @@
 import { describeEnum } from "../api/wire.js";
 import { filterItems, parseSearch } from "../base/search.js";
-import { Poller } from "./poller.js";
+import { AnnouncementLog } from "./announcement_log.js";
+import { Poller, ResourceSlot } from "./poller.js";
 import { GATEWAY_REPORT_LIFETIME_MS, getReportAges } from "./replicas.js";
 import { getParameter } from "./route.js";
 import { StableOrder } from "./stable_order.js";
+import { filterTurbines } from "./turbines.js";
 
 /** @import {DeviceHealth} from "#messages" */
 /** @import {NodePool} from "../api/node_pool.js" */
@@ -26,6 +28,11 @@ export class FleetHealth {
   gateways = [];
   /** @type {Badge[]} */
   shoreFaults = [];
+  /** @type {ResourceSlot<AnnouncementLog>} */
+  log = new ResourceSlot();
+  isLogExtended = false;
+  /** @type {string[] | undefined} The turbines that the log's filter selects, unless it selects all. */
+  logDevices;
   matchCount = 0;
   /** @type {number | undefined} Undefined unless the state is current. */
   problemCount;
@@ -43,6 +50,7 @@ export class FleetHealth {
   /** @returns {void} */
   stop() {
     this.poller.stop();
+    this.log.stop();
   }
 
   /**
@@ -50,7 +58,8 @@ export class FleetHealth {
    * @param {boolean} isVisible
    * @returns {void}
    */
-  update({ overview, status, replicas, turbines, linkSilenceMs }, isVisible) {
+  update(site, isVisible) {
+    const { overview, status, replicas, turbines, linkSilenceMs } = site;
     const { reply: { devices = [], gateways = [] } = {}, error } = this.poller;
     const [isKnown, reportAges] = [!error && !overview.isExpired, getReportAges(status)];
     this.gateways = gateways.map(({ gateway, reporting }) => {
@@ -77,6 +86,25 @@ export class FleetHealth {
     const problems = [...rows, ...this.gateways, ...this.shoreFaults].filter(({ state }) => state !== "fresh");
     this.problemCount = isKnown ? problems.length : undefined;
     this.#updateOrder(rows, isVisible ? (getParameter("health") ?? "") : undefined);
+    this.#updateLog(site, isVisible);
+  }
+
+  /**
+   * @param {SiteState} site
+   * @param {boolean} isVisible
+   * @returns {void}
+   */
+  #updateLog({ pool, name, status, turbines }, isVisible) {
+    // A restore changes the epoch and rolls the log back, which then uses the same sequences again.
+    const key = isVisible && status ? `${status.status.epoch}/${this.isLogExtended}` : undefined;
+    const log = this.log.select(key, () => new AnnouncementLog(pool, name, this.isLogExtended));
+    if (log) {
+      const [all, matches] = [turbines, filterTurbines(turbines, getParameter("filter"))].map((selection) =>
+        selection.map((turbine) => turbine.name),
+      );
+      this.logDevices = matches.length < all.length ? matches : undefined;
+      log.update(all, this.logDevices);
+    }
   }
 
   /**

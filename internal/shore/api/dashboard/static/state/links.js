@@ -20,14 +20,6 @@ const STATES = {
 };
 
 /**
- * @param {Link} link
- * @returns {boolean} Whether the link has a budget or a wrong setting.
- */
-export function needsAttention(link) {
-  return Number(link.dailyBudgetBytes) > 0 || Number(link.monthlyBudgetBytes) > 0 || link.minDelayRefuted;
-}
-
-/**
  * @param {number} usedBytes
  * @param {number} budget 0 if there is none.
  * @param {string} period
@@ -60,4 +52,12 @@ export function describeLink(link, isExpired) {
     (monthlyBudget > 0 || dailyBudget === 0) && describeUsage(Number(link.monthBytes), monthlyBudget, "this month"),
   ]);
   return { state: problems && state !== "stale" ? "fault" : state, label };
+}
+
+/**
+ * @param {Link[]} links Those of a current status.
+ * @returns {Badge | undefined} The first that is neither active nor on standby, or has a problem.
+ */
+export function findLinkProblem(links) {
+  return links.map((link) => describeLink(link, false)).find(({ state }) => state !== "fresh");
 }

@@ -5,10 +5,19 @@ import { notifyChange } from "./changes.js";
 /** @typedef {{elapsedMs: number, isExpired: boolean}} ReplyAge */
 
 /** With the render interval, this keeps the time from the last reply to "stale" under 2 s. */
-const REPLY_LIFETIME_MS = 1600;
+export const REPLY_LIFETIME_MS = 1600;
 /** The time that an early request has for its reply. */
 const REFRESH_MARGIN_MS = 150;
 const MIN_INTERVAL_MS = 150;
+const MAX_RETRY_INTERVAL_MS = 3000;
+
+/**
+ * @param {boolean} spansSites Each request then passes a barrier of every site, and can take SITE_TIMEOUT.
+ * @returns {{intervalMs: number, lifetimeMs: number}} Those of a read of alarms or of the fleet's overview.
+ */
+export function getFleetTiming(spansSites) {
+  return spansSites ? { intervalMs: 1000, lifetimeMs: 4000 } : { intervalMs: 500, lifetimeMs: REPLY_LIFETIME_MS };
+}
 
 /**
  * Repeats one request, never two at once. Each reply is at least as new as the previous one, whichever replica sends
@@ -22,6 +31,8 @@ export class Poller {
   error;
   /** When the request for reply was sent. Counting from then includes every delay of the reply. */
   sentMs = getNowMs();
+  /** The age from which reply is too old to describe the present. */
+  lifetimeMs = REPLY_LIFETIME_MS;
   #isStopped = false;
 
   /**
@@ -59,7 +70,8 @@ export class Poller {
       } catch (error) {
         this.error = error;
       }
-      await new Promise((resolve) => setTimeout(resolve, getIntervalMs() - getElapsedMs(sentMs)));
+      const intervalMs = this.error ? Math.min(getIntervalMs(), MAX_RETRY_INTERVAL_MS) : getIntervalMs();
+      await new Promise((resolve) => setTimeout(resolve, intervalMs - getElapsedMs(sentMs)));
     }
   }
 
@@ -70,7 +82,7 @@ export class Poller {
 
   /** @returns {boolean} Whether reply is unverified, or too old to describe the present. */
   get isExpired() {
-    return this.elapsedMs > REPLY_LIFETIME_MS || Boolean(Object(this.reply).unverified);
+    return this.elapsedMs > this.lifetimeMs || Boolean(Object(this.reply).unverified);
   }
 
   /** @returns {void} */

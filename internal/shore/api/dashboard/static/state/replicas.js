@@ -138,11 +138,11 @@ export class ReplicaMonitor {
     return newest ? getNowMs() + this.#clock.offsetMs : 0;
   }
 
-  /** @returns {(Badge & {url: string})[]} */
+  /** @returns {(Badge & {url: string, silenceMs?: number})[]} silenceMs is the time since an earlier reply. */
   listReplicas() {
-    return [...this.#pollerByUrl].map(([url, { reply, error, isExpired }]) => {
+    return [...this.#pollerByUrl].map(([url, { reply, error, isExpired, elapsedMs }]) => {
       if (error || isExpired || !reply?.replica) {
-        return { url, state: "stale", label: describeError(error) };
+        return { url, state: "stale", label: describeError(error), ...(reply && { silenceMs: elapsedMs }) };
       }
       const { ready, role, reason } = reply.replica;
       return { url, state: ready ? "fresh" : "fault", label: ready ? role : reason };

@@ -4,13 +4,17 @@ import { notifyChange } from "./changes.js";
 
 /**
  * @typedef {"token" | "site" | "view" | "device" | "channel" | "power" | "colour" | "range" | "end" | "trend"
- *   | "log" | "filter" | "search" | "health" | "alarms" | "sort" | "raised" | "threshold"} Parameter
+ *   | "log" | "filter" | "search" | "health" | "alarms" | "sort" | "raised" | "threshold" | "sites" | "sitesort"
+ *   | "powers" | "layout" | "column" | "order" | "state" | "rules" | "journal" | "events" | "hours"
+ *   | "until"} Parameter
  * @typedef {Partial<Record<Parameter, string | string[]>>} Changes Empty values remove a parameter.
  */
 
 /** The time and the threshold that the chart shows for an alarm. */
 const NO_ALARM = { raised: "", threshold: "" };
-export const VIEWS = ["farm", "trend", "alarms", "health", "costs"];
+export const VIEWS = ["fleet", "farm", "trend", "alarms", "journal", "rules", "health", "costs"];
+/** These views cover all sites unless the URL names one. */
+export const SPANNING_VIEWS = ["fleet", "alarms", "journal", "rules"];
 
 /**
  * @param {Parameter} name
@@ -30,7 +34,7 @@ export function listParameters(name) {
 
 /** @returns {string} One of VIEWS. */
 export function getView() {
-  return VIEWS.find((view) => view === getParameter("view")) ?? VIEWS[0];
+  return VIEWS.find((view) => view === getParameter("view")) ?? "farm";
 }
 
 /**
@@ -79,9 +83,12 @@ export function selectStream(changes) {
 }
 
 /**
- * @param {string} site
+ * Keeps the view, if that can show site.
+ * @param {string} site Empty selects all sites.
  * @returns {void}
  */
 export function selectSite(site) {
-  selectStream({ site, view: getParameter("view"), device: "", trend: "" });
+  const isKept = site === "" ? SPANNING_VIEWS.includes(getView()) : getView() !== "fleet";
+  const view = isKept ? getParameter("view") : site === "" ? "fleet" : "";
+  selectStream({ site, view, device: "", trend: "" });
 }

@@ -1,9 +1,16 @@
 import { NodePool } from "../api/node_pool.js";
 import { getElapsedMs, getNowMs } from "../base/clock.js";
+import { AlarmScope } from "./alarm_scope.js";
+import { Annunciator } from "./annunciator.js";
 import { Demo } from "./demo.js";
+import { FleetState } from "./fleet.js";
+import { sumAlarms } from "./fleet_totals.js";
 import { Poller, ResourceSlot } from "./poller.js";
-import { getParameter } from "./route.js";
+import { SPANNING_VIEWS, getParameter, getView, setParameters } from "./route.js";
 import { SiteState } from "./site.js";
+import { SiteList } from "./site_list.js";
+
+/** @import {Site} from "#messages" */
 
 const SITES_INTERVAL_MS = 2000;
 const QUORUM_INTERVAL_MS = 500;
@@ -26,10 +33,19 @@ function selectReachableUrls(urls) {
 export class Session {
   /** @type {ResourceSlot<SiteState>} Empty unless the token has the site siteName. */
   site = new ResourceSlot();
-  /** @type {string | undefined} */
+  /** @type {string | undefined} Undefined while the page shows all sites, or if the token has none. */
   siteName;
-  /** @type {string | undefined} */
-  #defaultName;
+  /** @type {string | undefined} The site of a view that needs one, if the URL names none. */
+  defaultName;
+  /** @type {ResourceSlot<AlarmScope>} */
+  alarms = new ResourceSlot();
+  siteList = new SiteList();
+  /** Those of all sites, and those of the site that is shown if there is one. */
+  fleetAlarms = sumAlarms([]);
+  shownAlarms = this.fleetAlarms;
+  annunciator = new Annunciator();
+  /** Cluster time, or 0 if it is unknown. */
+  nowMs = 0;
   /** @type {string | undefined} The site whose unverified state the user has asked for. */
   #unverifiedName;
   /** @type {ResourceSlot<Poller<unknown>>} While the page is unverified, it gets a reply once the site serves again. */
@@ -43,6 +59,7 @@ export class Session {
   constructor(pool, demoUrl) {
     this.pool = pool;
     this.demo = demoUrl === "" ? undefined : new Demo(demoUrl, pool.token);
+    this.fleet = new FleetState(pool);
     this.sites = new Poller(() => pool.call("ListSites", {}), SITES_INTERVAL_MS);
   }
 
@@ -50,7 +67,20 @@ export class Session {
   stop() {
     this.sites.stop();
     this.site.stop();
+    this.fleet.stop();
+    this.alarms.stop();
     this.#quorumProbe.stop();
+  }
+
+  /** @returns {boolean} */
+  get hasSeveralSites() {
+    return (this.sites.reply?.sites.length ?? 0) > 1;
+  }
+
+  /** @returns {boolean} Whether the view covers all of several sites. */
+  get spansSites() {
+    const view = getView();
+    return this.hasSeveralSites && (view === "fleet" || (SPANNING_VIEWS.includes(view) && !getParameter("site")));
   }
 
   /** @returns {boolean} Whether the page shows a twin's last state, which no quorum has confirmed. */
@@ -69,12 +99,38 @@ export class Session {
   /** @returns {void} */
   update() {
     const sites = this.sites.reply?.sites ?? [];
+    const isFirstList = this.defaultName === undefined;
+    if (isFirstList && this.hasSeveralSites && location.hash.length <= 1) {
+      setParameters({ view: "fleet" });
+    }
     // A site that is added later must not replace the default.
-    this.#defaultName = (sites.find(({ name }) => name === this.#defaultName) ?? sites[0])?.name;
-    this.siteName = getParameter("site") ?? this.#defaultName;
+    const names = [getParameter("site"), this.defaultName, sites[0]?.name];
+    this.defaultName = names.find((candidate) => sites.some(({ name }) => name === candidate));
+    this.siteName = this.spansSites ? undefined : (getParameter("site") ?? this.defaultName);
+    this.#updateSite(sites);
+    const [fleet, site] = [this.fleet, this.site.current];
+    fleet.update(sites, this.#unverifiedName);
+    this.nowMs = site?.range.nowMs || Math.max(fleet.estimateClusterTimeMs(), this.nowMs);
+    this.fleetAlarms = sumAlarms(fleet.rows);
+    this.shownAlarms = site ? sumAlarms(fleet.rows.filter(({ name }) => name === site.name)) : this.fleetAlarms;
+    this.annunciator.update(this.fleetAlarms.criticalUnacknowledgedCount > 0);
+    if (getView() === "fleet") {
+      this.siteList.update(fleet.rows);
+    }
+    const scope = this.spansSites ? "*" : site?.name;
+    this.alarms
+      .select(scope && `${scope}/${this.isUnverified}`, () => new AlarmScope(site?.pool ?? this.pool, String(scope)))
+      ?.update(this.nowMs, sites);
+  }
+
+  /**
+   * @param {Site[]} sites
+   * @returns {void}
+   */
+  #updateSite(sites) {
     const placement = sites.find(({ name }) => name === this.siteName);
-    const urls = selectReachableUrls(placement?.urls ?? []);
-    if (placement) {
+    const urls = selectReachableUrls(placement?.urls ?? [...new Set(sites.flatMap((site) => site.urls))]);
+    if (sites.length > 0) {
       // Any node forwards, so the one that served the page remains the last resort.
       this.pool.urls = [...new Set([...urls, location.origin])];
     }

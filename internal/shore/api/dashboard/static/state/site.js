@@ -1,13 +1,12 @@
-import { AlarmList } from "./alarm_list.js";
-import { AlarmSummary } from "./alarm_summary.js";
 import { CostMeasurement } from "./costs.js";
 import { FarmState } from "./farm.js";
 import { FleetHealth } from "./health.js";
 import { Poller, ResourceSlot } from "./poller.js";
 import { ReplicaMonitor, getLinkSilenceMs } from "./replicas.js";
-import { getParameter, getView } from "./route.js";
+import { getView } from "./route.js";
 import { TimeRange } from "./time_range.js";
 import { TrendState } from "./trend.js";
+import { TurbineDetails } from "./turbine_details.js";
 import { listTurbines } from "./turbines.js";
 import { followDeviceValues, listChannelRows } from "./values.js";
 
@@ -33,10 +32,6 @@ export class SiteState {
   firstDevice;
   /** @type {ChannelRow[]} The channels of firstDevice, which the page offers whichever turbine is selected. */
   exampleRows = [];
-  /** @type {ResourceSlot<AlarmList>} */
-  alarms = new ResourceSlot();
-  /** The comment for the next alarm command. It ends with the site's selection, and so with the sign-in. */
-  comment = "";
   /** @type {ResourceSlot<Poller<Map<string, ReceivedValue>>>} */
   #exampleValues = new ResourceSlot();
 
@@ -55,7 +50,7 @@ export class SiteState {
       OVERVIEW_INTERVAL_MS,
       ({ devices }) => devices.flatMap(({ freshFor, highFreshFor }) => [freshFor, highFreshFor]),
     );
-    this.alarmSummary = new AlarmSummary(pool, name);
+    this.details = new TurbineDetails(pool, name);
     this.health = new FleetHealth(pool, name);
     this.costs = new CostMeasurement(pool, name);
     this.trend = new TrendState(pool, name, this.range);
@@ -64,8 +59,8 @@ export class SiteState {
 
   /** @returns {void} */
   stop() {
-    const shared = [this.replicas, this.overview, this.alarmSummary, this.#exampleValues];
-    [...shared, this.alarms, this.health, this.trend, this.farm].forEach((resource) => resource.stop());
+    const shared = [this.replicas, this.overview, this.details, this.#exampleValues];
+    [...shared, this.health, this.trend, this.farm].forEach((resource) => resource.stop());
   }
 
   /**
@@ -78,7 +73,7 @@ export class SiteState {
     this.status = this.replicas.getNewestStatus();
     this.linkSilenceMs = getLinkSilenceMs(this.status);
     this.range.update(this.replicas.estimateClusterTimeMs());
-    this.turbines = listTurbines(overview.reply?.devices ?? [], overview);
+    this.turbines = listTurbines(overview.reply?.devices ?? [], overview, this.details);
     this.firstDevice = overview.reply?.devices.find(
       ({ freshCount, widenedCount, badCount, staleCount }) => freshCount + widenedCount + badCount + staleCount > 0,
     )?.device;
@@ -87,12 +82,10 @@ export class SiteState {
         followDeviceValues(pool, name, device, EXAMPLE_INTERVAL_MS),
       ),
     );
-    this.alarmSummary.update();
     this.farm.update(view === "farm");
+    this.details.update(view === "farm" ? this.farm.device : undefined, this.turbines.length);
     this.trend.update(view === "trend" && this.status !== undefined);
     this.health.update(this, view === "health");
-    const search = view === "alarms" ? (getParameter("alarms") ?? "") : undefined;
-    this.alarms.select(search, (text) => new AlarmList(pool, [`${name}/*/*`], text))?.update();
     if (view === "costs" && this.status && this.costs.requestedMs === undefined) {
       void this.costs.measure(this.status.clusterTimeMs);
     }

@@ -6,6 +6,8 @@ export class StableOrder {
   /** @type {string[]} */
   keys = [];
   /** The number of rows from the start of the list to the end of the viewport. The view sets it. */
+  viewportEnd = 0;
+  /** The number of rows from the start that keep their index. The view sets it. */
   pinnedCount = 0;
   /** Whether keys is the live order. */
   isSorted = true;

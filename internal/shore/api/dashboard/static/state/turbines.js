@@ -1,10 +1,11 @@
 // The state of each turbine, from a site's overview.
 
-import { parseDuration } from "../api/wire.js";
-import { filterItems, parseSearch } from "../base/search.js";
+import { SEVERITIES, describeEnum, parseDuration } from "../api/wire.js";
+import { filterItems, listLabelTags, parseSearch } from "../base/search.js";
 
 /** @import {DeviceOverview} from "#messages" */
 /** @import {ReplyAge} from "./poller.js" */
+/** @import {TurbineDetails} from "./turbine_details.js" */
 /** @import {State} from "./values.js" */
 /**
  * @typedef {object} Turbine
@@ -12,6 +13,8 @@ import { filterItems, parseSearch } from "../base/search.js";
  * @property {State[]} states All that hold, the most severe first.
  * @property {number} ageMs
  * @property {DeviceOverview} overview
+ * @property {Record<string, string>} labels
+ * @property {string | undefined} operatingState Undefined unless it is current.
  */
 
 /** @type {Record<State, string>} */
@@ -47,15 +50,33 @@ export function listDeviceStates(device, { elapsedMs, isExpired }) {
 /**
  * @param {DeviceOverview[]} devices
  * @param {ReplyAge} reply The state of the reply that holds devices.
+ * @param {TurbineDetails} details
  * @returns {Turbine[]}
  */
-export function listTurbines(devices, { elapsedMs, isExpired }) {
+export function listTurbines(devices, { elapsedMs, isExpired }, details) {
   return devices.map((overview) => ({
     name: overview.device,
     states: listDeviceStates(overview, { elapsedMs, isExpired }),
     ageMs: overview.maxAge ? parseDuration(overview.maxAge) + elapsedMs : Infinity,
     overview,
+    labels: details.getLabels(overview.device),
+    operatingState: details.getOperatingState(overview.device),
   }));
+}
+
+/**
+ * @param {Turbine} turbine
+ * @returns {string[]} What a filter can select it by.
+ */
+function listTags({ states, labels, operatingState, overview: { alarmCounts, outOfService } }) {
+  return [
+    ...states.map((state) => STATE_NAMES[state]),
+    ...listLabelTags(labels),
+    ...(operatingState ? [operatingState] : []),
+    ...(outOfService ? ["out of service"] : []),
+    ...(alarmCounts?.activeCount ? ["active", describeEnum(alarmCounts.activeSeverity)] : []),
+    ...(alarmCounts?.unacknowledgedCount ? ["unacknowledged"] : []),
+  ];
 }
 
 /**
@@ -64,8 +85,7 @@ export function listTurbines(devices, { elapsedMs, isExpired }) {
  * @returns {Turbine[]}
  */
 export function filterTurbines(turbines, text) {
-  return filterItems(turbines, parseSearch(text, Object.values(STATE_NAMES)), ({ name, states }) => ({
-    text: name,
-    tags: states.map((state) => STATE_NAMES[state]),
-  }));
+  const knownTags = [...Object.values(STATE_NAMES), ...SEVERITIES, "active", "unacknowledged", "out of service"];
+  const search = parseSearch(text, text ? [...knownTags, ...turbines.flatMap(listTags)] : []);
+  return filterItems(turbines, search, (turbine) => ({ text: turbine.name, tags: listTags(turbine) }));
 }

@@ -1,6 +1,6 @@
 // Live values, and the state of each.
 
-import { describeEnum, parseDuration, parseTimestamp, splitStream } from "../api/wire.js";
+import { describeEnum, parseDuration, parseTimestamp, splitStream, toDuration } from "../api/wire.js";
 import { getElapsedMs, getNowMs } from "../base/clock.js";
 import { Poller } from "./poller.js";
 
@@ -16,6 +16,7 @@ import { Poller } from "./poller.js";
  */
 
 export const VALUES_INTERVAL_MS = 250;
+const CHANNEL_INTERVAL_MS = 500;
 
 /** @type {[string, State, (value: Value) => boolean][]} The first that holds gives a value its state. */
 const CONDITIONS = [
@@ -93,6 +94,22 @@ export function followDeviceValues(pool, site, device, intervalMs) {
     const { values } = await pool.getValues([`${site}/${device}/*`]);
     return (received = mergeValues(received, values, sentMs));
   }, intervalMs);
+}
+
+/**
+ * @param {NodePool} pool
+ * @param {string} site
+ * @param {string} channel
+ * @returns {Poller<Map<string, Value>>} Its value on each turbine.
+ */
+export function followChannelValues(pool, site, channel) {
+  const loadValues = async () => {
+    const { values } = await pool.getValues([`${site}/*/${channel}`]);
+    return new Map(values.map((value) => [splitStream(value.stream).device, value]));
+  };
+  return new Poller(loadValues, CHANNEL_INTERVAL_MS, (values) =>
+    [...values.values()].map((value) => toDuration(getFreshDurationMs(value))),
+  );
 }
 
 /**

@@ -1,22 +1,41 @@
 import { describeError } from "../api/node_pool.js";
 import { describeEnum, parseTimestamp } from "../api/wire.js";
-import { formatAge, formatMatchCount, formatReading, formatSampleTime, formatTime, joinParts } from "../base/format.js";
-import { getSorting, isSilenced } from "../state/alarm_list.js";
+import {
+  formatAge,
+  formatMatchCount,
+  formatMinute,
+  formatReading,
+  formatSampleTime,
+  formatTime,
+  joinParts,
+} from "../base/format.js";
+import { getAlarmSorting, getKey, isSilenced } from "../state/alarm_list.js";
 import { openAlarmChart } from "../state/chart.js";
-import { setParameters } from "../state/route.js";
 import { h } from "../third_party/preact/preact.mjs";
+import { ACTION_LABELS } from "./action_dialog.js";
 import { CommandButton } from "./command_button.js";
-import { Badge, SearchField, StatusLine, getInputValue } from "./controls.js";
-import { SortButton, StableTable, renderCell } from "./stable_table.js";
+import { Badge, SearchField, SeverityChip, StatusLine, describeOmittedSites, getInputValue } from "./controls.js";
+import { SortButton, StableTable, renderCell, renderSortHeading } from "./stable_table.js";
 
 /** @import {Alarm} from "#messages" */
 /** @import {ComponentChildren} from "preact" */
 /** @import {Action, AlarmCommands} from "../state/alarm_commands.js" */
 /** @import {AlarmList, AlarmRow} from "../state/alarm_list.js" */
-/** @import {SiteState} from "../state/site.js" */
+/** @import {AlarmScope} from "../state/alarm_scope.js" */
+/** @import {AlarmTotals} from "../state/fleet_totals.js" */
 /** @import {State} from "../state/values.js" */
-/** @typedef {{site: SiteState, commands: AlarmCommands, canControl: boolean}} AlarmContext */
+/**
+ * @typedef {object} AlarmContext
+ * @property {AlarmScope} scope
+ * @property {AlarmList} list
+ * @property {AlarmCommands} commands
+ * @property {boolean} canControl Whether the user may give commands at any site of scope.
+ * @property {number} nowMs
+ * @property {AlarmTotals} totals
+ * @property {boolean} isCompact The list shares its view. Its rows have no commands, and follow the live order.
+ */
 
+const ROW_SHELVING_DURATION = "3600s";
 /** @type {Record<string, State>} */
 const BADGE_STATES = {
   unacknowledged: "stale",
@@ -25,6 +44,7 @@ const BADGE_STATES = {
   undetermined: "fault",
   shelved: "decimated",
   suppressed: "decimated",
+  "out of service": "decimated",
 };
 const COLUMN_TITLES = {
   state: "State",
@@ -39,12 +59,12 @@ const COLUMN_TITLES = {
  * @param {Alarm} alarm
  * @returns {string} The state, and what it alone does not say.
  */
-function describeState({ state, active, unacknowledged, cause, shelvedUntil, late, chattering }) {
+function describeState({ state, active, unacknowledged, cause, shelvedUntil, outOfServiceUntil, late, chattering }) {
   const name = describeEnum(state);
-  const hidesFlags = ["undetermined", "shelved", "suppressed"].includes(name);
-  const until = shelvedUntil && formatTime(parseTimestamp(shelvedUntil)).slice("2027-".length, -":00".length);
+  const hidesFlags = ["undetermined", "shelved", "suppressed", "out of service"].includes(name);
+  const until = { shelved: shelvedUntil, "out of service": outOfServiceUntil }[name];
   return joinParts([
-    until && name === "shelved" ? `shelved until ${until}` : name,
+    until ? `${name} until ${formatMinute(parseTimestamp(until))}` : name,
     cause !== "CAUSE_UNSPECIFIED" && describeEnum(cause),
     (hidesFlags || name === "acknowledged") && active && "active",
     hidesFlags && unacknowledged && "unacknowledged",
@@ -71,11 +91,11 @@ function describeMessage({ alarm, endedMs }) {
  * @param {Alarm} alarm
  * @returns {[label: string, action: Action]} The command of the row's second button.
  */
-function getSilencingCommand({ state }) {
+function getSilencingCommand({ state, shelvedUntil }) {
   if (state === "ALARM_STATE_SUPPRESSED") {
     return ["Unsuppress", "UNSUPPRESS"];
   }
-  return state === "ALARM_STATE_SHELVED" ? ["Unshelve", "UNSHELVE"] : ["Shelve 1 h", "SHELVE"];
+  return shelvedUntil ? ["Unshelve", "UNSHELVE"] : ["Shelve 1 h", "SHELVE"];
 }
 
 /**
@@ -83,14 +103,17 @@ function getSilencingCommand({ state }) {
  * @param {AlarmRow} row
  * @returns {ComponentChildren}
  */
-function renderButtons({ site, commands, canControl }, { alarm, endedMs }) {
-  const reason = !canControl ? "This token can only read." : endedMs === undefined ? "" : "The alarm has ended.";
+function renderButtons({ scope, commands }, { alarm, endedMs }) {
+  const endReason = endedMs === undefined ? "" : "The alarm has ended.";
+  const reason = scope.canOperate(alarm) ? endReason : "You can only read this site.";
   const onRefusal = () => commands.refuseClick(alarm);
   /** @type {(action: Action) => void} */
   const sendCommand = (action) => {
-    void commands.send(site.pool, action, alarm, site.comment);
+    void commands.sendForAlarms(scope.pool, { action, comment: scope.comment, duration: ROW_SHELVING_DURATION }, [
+      alarm,
+    ]);
     // The comment belongs to this command from now on, also if it fails.
-    site.comment = "";
+    scope.comment = "";
   };
   const [label, action] = getSilencingCommand(alarm);
   return [
@@ -125,89 +148,155 @@ function renderRow(context, row) {
   const { value, bound } = formatReading(alarm);
   const reading = joinParts([value, alarm.bound > 0 && bound, alarm.unit], " ");
   const nameParts = alarm.stream.replaceAll("/*", "").split(/(?<=\/)/);
-  const severity = describeEnum(alarm.severity);
   const state = BADGE_STATES[describeEnum(alarm.state)];
-  const onClick = () => openAlarmChart(alarm, context.site.range.nowMs);
-  return h(
-    "tr",
-    { class: endedMs === undefined ? "" : "ended" },
-    renderCell(
-      h(Badge, endedMs === undefined ? { state, label: describeState(alarm) } : { state: "fresh", label: "ended" }),
-    ),
-    renderCell(
-      h(
-        "button",
-        { class: "link", onClick },
-        nameParts.map((part) => [part, h("wbr", null)]),
-      ),
-    ),
-    renderCell(h("span", { class: "severity", "data-severity": severity }, severity)),
-    renderCell([h("b", null, alarm.rule), " ", h("span", { class: "message" }, describeMessage(row))]),
-    renderCell(hasRaise ? formatSampleTime(parseTimestamp(alarm.raiseTime)) : "—"),
-    renderCell(hasRaise && alarm.value !== undefined ? reading : "—", "number"),
-    h("td", { class: "actions" }, renderButtons(context, row)),
+  const label = joinParts([row.isUnknown && "last known", describeState(alarm)], ": ");
+  const badge = h(Badge, endedMs === undefined ? { state, label } : { state: "fresh", label: "ended" });
+  const link = h(
+    "button",
+    { class: "link", onClick: () => openAlarmChart(alarm, context.nowMs) },
+    nameParts.map((part) => [part, h("wbr", null)]),
   );
-}
-
-/** @returns {ComponentChildren} */
-function renderHeadings() {
-  const { column, isReversed } = getSorting();
-  const headings = Object.entries(COLUMN_TITLES).map(([name, title]) => {
-    const onClick = () => setParameters({ sort: name === column && !isReversed ? `-${name}` : name });
-    const order = name !== column ? "none" : isReversed ? "descending" : "ascending";
-    return h("th", { "aria-sort": order }, h("button", { class: "link", value: name, onClick }, title));
-  });
-  return [...headings, h("th", null, "Actions")];
+  const severity = renderCell(h(SeverityChip, { severity: describeEnum(alarm.severity) }));
+  const message = [h("b", null, alarm.rule), " ", h("span", { class: "message" }, describeMessage(row))];
+  const raisedMs = parseTimestamp(alarm.raiseTime);
+  const cells = context.isCompact
+    ? [
+        severity,
+        renderCell([h("div", null, message), h("small", null, link)]),
+        renderCell([h("div", null, badge), h("small", null, hasRaise && formatTime(raisedMs).slice("2027-".length))]),
+      ]
+    : [
+        renderCell(badge),
+        renderCell(link),
+        severity,
+        renderCell(message),
+        renderCell(hasRaise ? formatSampleTime(raisedMs) : "—"),
+        renderCell(hasRaise && alarm.value !== undefined ? reading : "—", "number"),
+        h("td", { class: "actions" }, renderButtons(context, row)),
+      ];
+  const checkbox = renderCheckbox(context, [getKey(alarm)], `Select ${alarm.rule} of ${alarm.stream}`);
+  const className = endedMs !== undefined ? "ended" : row.isUnknown ? "unknown" : "";
+  return h("tr", { class: className }, cells, h("td", { class: "select" }, checkbox));
 }
 
 /**
- * @param {AlarmContext & {list: AlarmList}} props
+ * @param {AlarmContext} context
+ * @param {string[]} keys
+ * @param {string} label
+ * @returns {ComponentChildren} It clears the selection of keys if any is selected, and otherwise selects all.
+ */
+function renderCheckbox({ list, scope }, keys, label) {
+  const operableKeys = keys.filter((key) => {
+    const alarm = list.selection.get(key) ?? list.rowByKey.get(key)?.alarm;
+    return alarm && scope.canOperate(alarm);
+  });
+  const [checked, disabled] = [keys.some((key) => list.selection.has(key)), operableKeys.length === 0];
+  const onClick = () => list.setSelected(operableKeys, !checked);
+  return h("label", null, h("input", { type: "checkbox", "aria-label": label, checked, disabled, onClick }));
+}
+
+/**
+ * @param {AlarmContext} context
  * @returns {ComponentChildren}
  */
-export function AlarmsView({ list, ...context }) {
-  const { site } = context;
+function renderHeadings(context) {
+  const { list, isCompact } = context;
+  const sortable = Object.entries(COLUMN_TITLES).map(([name, title]) =>
+    renderSortHeading(getAlarmSorting(), name, title),
+  );
+  const headings = isCompact ? ["Severity", "Alarm", "State"] : ["Actions"];
+  // A selection is cleared as a whole, and only the rows in view or above it are selected.
+  const keys = list.selection.size > 0 ? [...list.selection.keys()] : list.order.keys.slice(0, list.order.viewportEnd);
+  return [
+    !isCompact && sortable,
+    headings.map((title) => h("th", null, title)),
+    h("th", { class: "select" }, renderCheckbox(context, keys, "Select the rows up to the end of the view")),
+  ];
+}
+
+/**
+ * @param {AlarmContext} context
+ * @returns {ComponentChildren} Each opens the dialog that shows what its command would cover.
+ */
+function renderBulkButtons({ scope, list, canControl, isCompact }) {
+  const selectedCount = list.selection.size;
+  const disabled = !canControl || (selectedCount === 0 && !list.poller.reply?.totalCount);
+  const title = selectedCount > 0 ? "The selected alarms" : "Choose among all alarms that match the filter";
+  /** @type {Action[]} */
+  const actions = isCompact ? ["ACKNOWLEDGE", "SHELVE"] : ["ACKNOWLEDGE", "SHELVE", "UNSHELVE"];
+  const buttons = actions.map((action) =>
+    h(
+      "button",
+      { value: action, title, disabled, onClick: () => scope.draftForAlarms(action, list) },
+      `${ACTION_LABELS[action]}…`,
+    ),
+  );
+  return h("div", { id: "bulk-actions", class: "segments" }, buttons);
+}
+
+/**
+ * @param {AlarmContext} context
+ * @returns {ComponentChildren}
+ */
+function renderInputs({ scope, canControl }) {
+  return [
+    h("input", {
+      id: "alarm-comment",
+      placeholder: canControl ? "Comment for the next action" : "This token can only read",
+      "aria-label": "Comment",
+      autocomplete: "off",
+      disabled: !canControl,
+      value: scope.comment,
+      onInput: (event) => (scope.comment = getInputValue(event)),
+    }),
+    h(SearchField, {
+      id: "alarm-search",
+      parameter: "alarms",
+      label: "Filter alarms",
+      placeholder: "Name, state or label",
+    }),
+  ];
+}
+
+/**
+ * @param {AlarmContext} context
+ * @returns {ComponentChildren}
+ */
+export function AlarmsView(context) {
+  const { list, totals, isCompact } = context;
   const { reply, error, isExpired, elapsedMs } = list.poller;
+  const lacksRules = totals.unruledCount === totals.siteCount && reply?.unfilteredCount === 0;
   const notes = [
-    reply && formatMatchCount(reply.totalCount, reply.unfilteredCount, "alarm"),
+    list.selection.size > 0 && `${list.selection.size} selected`,
+    reply &&
+      (isCompact && lacksRules ? "No rules" : formatMatchCount(reply.totalCount, reply.unfilteredCount, "alarm")),
     reply && reply.totalCount > reply.alarms.length && `the ${reply.alarms.length} most urgent are shown`,
-    site.alarmSummary.lacksRules && "this site has no alarm rules",
+    !isCompact && lacksRules && `${totals.siteCount > 1 ? "no site has" : "this site has no"} alarm rules`,
   ];
   const age = reply ? `${formatAge(elapsedMs)} old: ` : "";
-  const problem = (isExpired || (error && !reply)) && age + describeError(error);
+  const failure = (isExpired || (error && !reply)) && age + describeError(error);
   return h(
     "section",
-    { id: "alarms", class: "panel wide" },
+    { id: "alarms", class: isCompact ? "panel compact" : "panel wide" },
     h(
       "div",
       { class: "toolbar" },
       h("h3", null, "Alarms"),
-      h(SortButton, { order: list.order }),
+      !isCompact && h(SortButton, { order: list.order }),
       h(StatusLine, {
         parts: [
-          ["alarm-problem", problem, "error"],
+          ["alarm-problem", failure || describeOmittedSites(reply?.unavailableSites), "error"],
           ["alarm-count", joinParts(notes, "; ")],
         ],
       }),
-      h("input", {
-        id: "alarm-comment",
-        placeholder: context.canControl ? "Comment for the next action" : "This token can only read",
-        "aria-label": "Comment",
-        autocomplete: "off",
-        disabled: !context.canControl,
-        value: site.comment,
-        onInput: (event) => (site.comment = getInputValue(event)),
-      }),
-      h(SearchField, {
-        id: "alarm-search",
-        parameter: "alarms",
-        label: "Filter alarms",
-        placeholder: "Filter by name or state",
-      }),
+      !isCompact && renderInputs(context),
+      renderBulkButtons(context),
     ),
     h(StableTable, {
       id: "alarm-rows",
       order: list.order,
-      headings: renderHeadings(),
+      followsOrder: isCompact,
+      headings: renderHeadings(context),
       renderRow: (key) => {
         const row = list.rowByKey.get(key);
         return row ? renderRow(context, row) : h("tr", null);

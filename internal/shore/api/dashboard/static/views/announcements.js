@@ -3,7 +3,7 @@ import { formatCount, formatTime } from "../base/format.js";
 import { isDeviation } from "../state/announcement_rows.js";
 import { getParameter, selectStream, setParameters } from "../state/route.js";
 import { Component, h } from "../third_party/preact/preact.mjs";
-import { Badge, StatusLine } from "./controls.js";
+import { Badge, SearchField, StatusLine } from "./controls.js";
 import { PointerHold } from "./pointer_hold.js";
 
 /** @import {ComponentChildren} from "preact" */
@@ -92,11 +92,10 @@ export class AnnouncementPanel extends Component {
 
   /** @returns {ComponentChildren} */
   render() {
-    const { farm, turbines } = this.props.site;
-    const { rowByKey = new Map(), device, status = "loading", hasOlderRows } = farm.log.current ?? {};
+    const { health } = this.props.site;
+    const { rowByKey = new Map(), device, status = "loading", hasOlderRows } = health.log.current ?? {};
     const keys = this.#hold.arrangeKeys([...rowByKey.keys()], `${device}/${getParameter("filter")}`);
-    const isFiltered = farm.matches.length < turbines.length;
-    const scope = device ?? (isFiltered ? formatCount(farm.matches.length, "turbine") : "All turbines");
+    const scope = device ?? (health.logDevices ? formatCount(health.logDevices.length, "turbine") : "All turbines");
     const text = `${scope}: ${this.#hold.isUnsorted ? "held under the pointer, with new ones at the end" : status}`;
     const onClick = () => setParameters({ log: device ? "all" : "" });
     return h(
@@ -108,9 +107,10 @@ export class AnnouncementPanel extends Component {
         h("h3", null, "Announcements"),
         h(StatusLine, { parts: [["log-state", text]] }),
         hasOlderRows &&
-          !farm.isLogExtended &&
-          h("button", { id: "log-older", onClick: () => (farm.isLogExtended = true) }, "Load older"),
+          !health.isLogExtended &&
+          h("button", { id: "log-older", onClick: () => (health.isLogExtended = true) }, "Load older"),
         getParameter("device") && h("button", { id: "log-scope", onClick }, device ? "Show all" : "Show selected"),
+        h(SearchField, { id: "device-search", parameter: "filter", label: "Filter turbines", placeholder: "Turbines" }),
       ),
       h(
         "div",

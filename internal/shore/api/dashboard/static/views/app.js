@@ -1,21 +1,13 @@
 import { getView } from "../state/route.js";
 import { h } from "../third_party/preact/preact.mjs";
-import { AlarmsView } from "./alarms.js";
-import { AnnouncementPanel } from "./announcements.js";
-import { Cards } from "./cards.js";
-import { ChannelPanel } from "./channels.js";
-import { ChartPanel } from "./chart.js";
-import { CostsView } from "./costs.js";
+import { ActionDialog } from "./action_dialog.js";
 import { DemoControls, Notices } from "./footer.js";
 import { Header, Logo } from "./header.js";
-import { HealthView } from "./health.js";
+import { renderPanels } from "./panels.js";
 import { StatusBar } from "./status_bar.js";
-import { TilePanel } from "./tiles.js";
-import { TrendView } from "./trend.js";
 
 /** @import {ComponentChildren} from "preact" */
 /** @import {AppState} from "../state/app.js" */
-/** @import {SiteState} from "../state/site.js" */
 
 /** @type {(input: HTMLInputElement | null) => void} */
 const focusInput = (input) => input?.focus();
@@ -53,33 +45,6 @@ function SignIn({ app }) {
 }
 
 /**
- * @param {AppState} app
- * @param {SiteState} site
- * @returns {ComponentChildren}
- */
-function renderView({ session, commands }, site) {
-  const [list, canControl] = [site.alarms.current, Boolean(session?.sites.reply?.sites.some(({ name, role }) => name === site.name && role !== "read"))];
-  switch (getView()) {
-    case "trend":
-      return h(TrendView, { site });
-    case "alarms":
-      return list && h(AlarmsView, { site, list, commands, canControl });
-    case "health":
-      return h(HealthView, { health: site.health });
-    case "costs":
-      return h(CostsView, { site });
-    default:
-      return [
-        h(Cards, { site }),
-        h(TilePanel, { site }),
-        h(ChartPanel, { site }),
-        h(AnnouncementPanel, { site }),
-        h(ChannelPanel, { farm: site.farm }),
-      ];
-  }
-}
-
-/**
  * @param {{app: AppState}} props
  * @returns {ComponentChildren}
  */
@@ -88,13 +53,15 @@ export function App({ app }) {
   if (!session) {
     return h(SignIn, { app });
   }
-  const site = session.site.current;
+  const scope = session.alarms.current;
+  const panels = scope && renderPanels(session, scope, commands);
   return h(
     "div",
     { id: "dashboard" },
     h(Header, { session, onSignOut: () => void app.endSession() }),
     h(StatusBar, { session }),
-    site ? h("main", { key: site.name, id: "panels", "data-view": getView() }, renderView(app, site)) : h("main", null),
+    h("main", scope ? { key: `${scope.site}/${getView()}`, id: "panels", "data-view": getView() } : null, panels),
+    scope?.draft && h(ActionDialog, { scope, draft: scope.draft, commands, nowMs: session.nowMs }),
     h(Notices, { commands, pool: session.pool }),
     session.demo && h(DemoControls, { demo: session.demo }),
   );

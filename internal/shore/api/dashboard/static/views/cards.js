@@ -2,42 +2,23 @@
 
 import { describeError, hasCode } from "../api/node_pool.js";
 import { describeEnum, parseDuration } from "../api/wire.js";
-import { formatAge, formatCount, formatInterval, formatTime, joinParts } from "../base/format.js";
-import { describeLink, needsAttention } from "../state/links.js";
+import { formatAge, formatCount, formatInterval, formatTimeOfDay, joinParts } from "../base/format.js";
+import { findLinkProblem } from "../state/links.js";
 import { isPower } from "../state/power.js";
 import { GATEWAY_REPORT_LIFETIME_MS } from "../state/replicas.js";
 import { setParameters } from "../state/route.js";
 import { STATE_NAMES } from "../state/turbines.js";
 import { h } from "../third_party/preact/preact.mjs";
+import { renderAlarmCard, renderBadge, renderCard, renderFigure } from "./card_parts.js";
 import { Badge, Select } from "./controls.js";
 
-/** @import {GatewayTotals, LaneCounts} from "#messages" */
+/** @import {GatewayTotals, LaneCounts, Link} from "#messages" */
 /** @import {ComponentChildren} from "preact" */
+/** @import {AlarmTotals} from "../state/fleet_totals.js" */
 /** @import {ReplyAge} from "../state/poller.js" */
 /** @import {FarmPower, PowerSum} from "../state/power.js" */
 /** @import {SiteState} from "../state/site.js" */
 /** @import {Badge as BadgeState, State} from "../state/values.js" */
-
-/** @type {(timeMs: number) => string} */
-const formatTimeOfDay = (timeMs) => formatTime(timeMs).slice(-"00:00:00".length);
-
-/**
- * @param {ComponentChildren} title
- * @param {...ComponentChildren} content
- * @returns {ComponentChildren}
- */
-function renderCard(title, ...content) {
-  return h("section", { class: "panel" }, typeof title === "string" ? h("h2", null, title) : title, ...content);
-}
-
-/**
- * @param {string} id
- * @param {BadgeState} badge
- * @returns {ComponentChildren}
- */
-function renderBadge(id, badge) {
-  return h(Badge, { id, title: badge.label, ...badge });
-}
 
 /**
  * @param {SiteState} site
@@ -115,7 +96,7 @@ function renderPower(power) {
   });
   return renderCard(
     h("div", { class: "toolbar" }, h("h2", null, "Farm power"), select),
-    h("p", null, h("strong", { id: "power" }, value), h("span", { id: "power-bound", class: "unit" }, bound)),
+    renderFigure("power", value, bound),
     renderBadge("power-state", badge),
   );
 }
@@ -137,10 +118,11 @@ function getTotalsBadge({ status }, getBadge) {
 
 /**
  * @param {LaneCounts[]} lanes
+ * @param {Link[]} links
  * @param {GatewayTotals} totals
  * @returns {BadgeState}
  */
-function getLinkBadge(lanes, { liveKbps }) {
+function getLinkBadge(lanes, links, { liveKbps }) {
   /** @type {(field: "decimated" | "shed") => string} */
   const listLanes = (field) =>
     joinParts(
@@ -153,23 +135,7 @@ function getLinkBadge(lanes, { liveKbps }) {
   if (listLanes("decimated")) {
     return { state: "decimated", label: `Decimated lanes: ${listLanes("decimated")}` };
   }
-  return { state: "fresh", label: `${liveKbps} kbps live data` };
-}
-
-/**
- * @param {SiteState} site
- * @returns {ComponentChildren} Nothing for a single link that needs no attention.
- */
-function renderLinkList({ status }) {
-  const links = status?.status.links ?? [];
-  if (!status || (links.length < 2 && !links.some(needsAttention))) {
-    return null;
-  }
-  const items = links.map((link) => {
-    const badge = describeLink(link, status.isExpired);
-    return h("li", { key: link.name, title: badge.label }, h(Badge, badge));
-  });
-  return h("ul", { id: "links" }, items);
+  return findLinkProblem(links) ?? { state: "fresh", label: `${liveKbps} kbps live data` };
 }
 
 /**
@@ -177,7 +143,7 @@ function renderLinkList({ status }) {
  * @returns {ComponentChildren}
  */
 function renderLink(site) {
-  const { gatewayTotals, lanes = [] } = site.status?.status ?? {};
+  const { gatewayTotals, lanes = [], links = [] } = site.status?.status ?? {};
   const [sendKbps, capacityKbps] = [Number(gatewayTotals?.sendKbps), Number(gatewayTotals?.capacityKbps)];
   return renderCard(
     "Link use",
@@ -190,9 +156,8 @@ function renderLink(site) {
     ),
     renderBadge(
       "link-state",
-      getTotalsBadge(site, (totals) => getLinkBadge(lanes, totals)),
+      getTotalsBadge(site, (totals) => getLinkBadge(lanes, links, totals)),
     ),
-    renderLinkList(site),
   );
 }
 
@@ -213,7 +178,7 @@ function renderLag({ turbines, overview }) {
   const worst = lagsMs.length > 0 ? formatAge(lagsMs[lagsMs.length - 1]) : "—";
   return renderCard(
     "High-priority lag",
-    h("p", null, h("strong", { id: "lag" }, worst), h("span", { class: "unit" }, "worst")),
+    renderFigure("lag", worst, "worst"),
     h("span", { id: "lag-detail", class: "muted" }, joinParts(details)),
   );
 }
@@ -252,7 +217,7 @@ function getBackfillBadge({ status, turbines, farm }, { backfillPending, spoolLo
  * @param {SiteState} site
  * @returns {ComponentChildren}
  */
-function renderBackfill(site) {
+export function renderBackfill(site) {
   const pendingCount = Number(site.status?.status.gatewayTotals?.backfillPending);
   const badge = getTotalsBadge(site, (totals) => getBackfillBadge(site, totals));
   const progress =
@@ -271,28 +236,11 @@ function renderBackfill(site) {
 }
 
 /**
- * @param {SiteState} site
+ * @param {{site: SiteState, alarms: AlarmTotals}} props
  * @returns {ComponentChildren}
  */
-function renderReplicas({ replicas }) {
-  const items = replicas
-    .listReplicas()
-    .map(({ url, ...badge }) =>
-      h(
-        "li",
-        { key: url, title: `${url}: ${badge.label}` },
-        h("span", null, replicas.getNodeName(url) ?? new URL(url).host),
-        h(Badge, badge),
-      ),
-    );
-  return renderCard("Replicas", h("ul", { id: "replicas" }, items));
-}
-
-/**
- * @param {{site: SiteState}} props
- * @returns {ComponentChildren}
- */
-export function Cards({ site }) {
-  const others = [renderLink, renderLag, renderBackfill, renderReplicas].map((renderPart) => renderPart(site));
-  return h("div", { class: "cards" }, renderStates(site), renderPower(site.farm.power), others);
+export function Cards({ site, alarms }) {
+  const others = [renderLink, renderLag, renderBackfill].map((renderPart) => renderPart(site));
+  const power = renderPower(site.farm.power);
+  return h("div", { class: "cards" }, renderStates(site), power, renderAlarmCard(alarms), others);
 }

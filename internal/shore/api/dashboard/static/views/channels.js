@@ -1,36 +1,50 @@
 import { describeError } from "../api/node_pool.js";
-import { describeEnum } from "../api/wire.js";
-import { formatAge, formatMatchCount, formatReading, formatTimeBound } from "../base/format.js";
-import { filterItems, parseSearch } from "../base/search.js";
-import { getParameter, selectStream } from "../state/route.js";
+import { describeEnum, parseTimestamp } from "../api/wire.js";
+import {
+  formatAge,
+  formatMatchCount,
+  formatMinute,
+  formatReading,
+  formatTimeBound,
+  joinParts,
+} from "../base/format.js";
+import { filterItems, listLabelTags, parseSearch } from "../base/search.js";
+import { getParameter, navigate, selectStream } from "../state/route.js";
+import { findStateName } from "../state/turbine_details.js";
 import { CONDITION_NAMES } from "../state/values.js";
 import { Component, h } from "../third_party/preact/preact.mjs";
-import { Badge, SearchField, StatusLine } from "./controls.js";
+import { Badge, SearchField, StatusLine, describeAlarmCounts } from "./controls.js";
 import { PointerHold } from "./pointer_hold.js";
 
+/** @import {ChannelDefinition} from "#messages" */
 /** @import {ComponentChildren} from "preact" */
-/** @import {FarmState} from "../state/farm.js" */
+/** @import {AlarmScope} from "../state/alarm_scope.js" */
+/** @import {SiteState} from "../state/site.js" */
 /** @import {ChannelRow} from "../state/values.js" */
 
 const PRIORITIES = ["high", "normal", "low"];
 
 /**
  * @param {ChannelRow} row
+ * @param {ChannelDefinition | undefined} definition
  * @param {boolean} isSelected
  * @returns {ComponentChildren}
  */
-function renderRow({ channel, value, ageMs, state, label }, isSelected) {
+function renderRow({ channel, value, ageMs, state, label }, definition, isSelected) {
+  const stateName = definition?.states && value.quality === "QUALITY_GOOD" && findStateName(definition.states, value);
   const reading = formatReading(value);
   const asOf = value.asOf ? `As of ${value.asOf}${formatTimeBound(value)}` : "No sample yet";
   const error = reading.bound + (value.timeResolution ? `,${formatTimeBound(value)}` : "");
   const bound = value.quality === "QUALITY_GOOD" ? value.bound : value.nominalBound;
+  const description = definition?.description;
+  const note = description && h("span", { class: "muted" }, ` ${description}`);
   return h(
     "tr",
     { key: channel, "data-state": state, "aria-current": isSelected, onClick: () => selectStream({ channel }) },
-    h("td", null, h("button", { class: "link", title: channel }, channel)),
+    h("td", null, h("button", { class: "link", title: joinParts([channel, description], ": ") }, channel, note)),
     h("td", { class: "number value" }, reading.value),
     h("td", { title: "The bound, plus the rounding of the value that is shown" }, error),
-    h("td", { class: "muted" }, value.unit),
+    h("td", { class: "muted" }, stateName && stateName !== reading.value ? stateName : value.unit),
     h("td", { class: "number age", title: asOf }, value.age ? formatAge(ageMs) : "—"),
     h("td", { class: "number muted bound", title: `Nominal: ${value.nominalBound}` }, bound),
     h("td", { class: "muted" }, describeEnum(value.priority)),
@@ -47,15 +61,45 @@ function renderRow({ channel, value, ageMs, state, label }, isSelected) {
 }
 
 /**
+ * @param {{site: SiteState, scope: AlarmScope, canControl: boolean}} props
+ * @returns {ComponentChildren} The selected turbine's service, alarms and labels.
+ */
+function TurbineLine({ site, scope, canControl }) {
+  const turbine = site.turbines.find(({ name }) => name === site.farm.device);
+  const { outOfService, alarmCounts, device = "" } = turbine?.overview ?? {};
+  const end = outOfService && formatMinute(parseTimestamp(outOfService.until));
+  const service = outOfService && `Out of service until ${end}, by ${outOfService.token}: ${outOfService.comment}`;
+  /** @type {(id: string, label: string, action: "REMOVE_FROM_SERVICE" | "RETURN_TO_SERVICE") => ComponentChildren} */
+  const renderButton = (id, label, action) =>
+    h("button", { id, disabled: !canControl || !turbine, onClick: () => scope.draftForTurbine(action, device) }, label);
+  const alarms = describeAlarmCounts(alarmCounts);
+  const showAlarms = () => navigate({ site: site.name, view: "alarms", alarms: `/${device}/` });
+  return h(
+    "div",
+    { id: "turbine-line", class: "toolbar" },
+    h(StatusLine, {
+      parts: [
+        ["device-service", service, "warning"],
+        ["device-labels", listLabelTags(turbine?.labels ?? {}).join(" · ")],
+      ],
+    }),
+    alarms && h("button", { id: "device-alarms", class: "link", title: alarms, onClick: showAlarms }, "Show alarms"),
+    outOfService && renderButton("return-to-service", "Return…", "RETURN_TO_SERVICE"),
+    renderButton("remove-from-service", outOfService ? "Extend…" : "Out of service…", "REMOVE_FROM_SERVICE"),
+  );
+}
+
+/**
  * Shows the selected turbine's channels.
- * @extends {Component<{farm: FarmState}>}
+ * @extends {Component<{site: SiteState, scope: AlarmScope, canControl: boolean}>}
  */
 export class ChannelPanel extends Component {
   #hold = new PointerHold();
 
   /** @returns {ComponentChildren} */
   render() {
-    const { device, channel: selected, channelRows, values } = this.props.farm;
+    const { farm, details } = this.props.site;
+    const { device, channel: selected, channelRows, values } = farm;
     const text = getParameter("search");
     const search = parseSearch(text, [
       ...PRIORITIES,
@@ -63,7 +107,7 @@ export class ChannelPanel extends Component {
       ...channelRows.map(({ value }) => value.unit),
     ]);
     const matches = filterItems(channelRows, search, ({ channel, value, conditions }) => ({
-      text: channel,
+      text: `${channel} ${details.getDefinition(channel)?.description ?? ""}`,
       tags: [value.unit, describeEnum(value.priority), ...conditions],
     }));
     const rowByChannel = new Map(channelRows.map((row) => [row.channel, row]));
@@ -85,7 +129,7 @@ export class ChannelPanel extends Component {
     ];
     return h(
       "section",
-      { class: "panel" },
+      { id: "turbine", class: "panel" },
       h(
         "div",
         { class: "toolbar" },
@@ -98,6 +142,7 @@ export class ChannelPanel extends Component {
           placeholder: "Search channels",
         }),
       ),
+      h(TurbineLine, this.props),
       h(
         "div",
         { class: "scroll", ...this.#hold.listeners },
@@ -108,7 +153,7 @@ export class ChannelPanel extends Component {
           h(
             "tbody",
             { id: "channels" },
-            rows.map((row) => renderRow(row, row.channel === selected)),
+            rows.map((row) => renderRow(row, details.getDefinition(row.channel), row.channel === selected)),
           ),
         ),
       ),

@@ -1,8 +1,11 @@
 // Small elements that several views use. Text reaches the page only as text nodes and attribute values.
 
+import { SEVERITIES, describeEnum } from "../api/wire.js";
+import { formatNames, joinParts } from "../base/format.js";
 import { getParameter, setParameters } from "../state/route.js";
 import { h } from "../third_party/preact/preact.mjs";
 
+/** @import {AlarmCounts, SiteError} from "#messages" */
 /** @import {ComponentChildren} from "preact" */
 /** @import {Parameter} from "../state/route.js" */
 /** @import {Badge as BadgeState} from "../state/values.js" */
@@ -13,6 +16,55 @@ import { h } from "../third_party/preact/preact.mjs";
  */
 export function Badge({ state, label, id, title }) {
   return h("span", { id, title, class: "badge", "data-state": state }, label);
+}
+
+/**
+ * @param {{severity: string}} props
+ * @returns {ComponentChildren}
+ */
+export function SeverityChip({ severity }) {
+  return h("span", { class: "severity", "data-severity": severity }, severity);
+}
+
+/**
+ * @param {AlarmCounts | undefined} counts
+ * @returns {string}
+ */
+export function describeAlarmCounts(counts) {
+  return joinParts(
+    [
+      counts?.activeCount && `${counts.activeCount} active (${describeEnum(counts.activeSeverity)})`,
+      counts?.unacknowledgedCount && `${counts.unacknowledgedCount} unacknowledged`,
+      counts?.undeterminedCount && `${counts.undeterminedCount} undetermined`,
+      counts?.silencedCount && `${counts.silencedCount} silenced`,
+    ],
+    ", ",
+  );
+}
+
+/**
+ * @param {AlarmCounts | undefined} counts
+ * @returns {ComponentChildren} The number of active alarms, after the initial of the highest severity. It is filled
+ *   while an alarm is unacknowledged.
+ */
+export function renderAlarmChip(counts) {
+  if (!counts || counts.activeCount + counts.unacknowledgedCount + counts.undeterminedCount === 0) {
+    return null;
+  }
+  const severity = SEVERITIES.find((name) => name === describeEnum(counts.activeSeverity));
+  const inactiveText = counts.unacknowledgedCount > 0 ? "!" : "?";
+  const className = counts.unacknowledgedCount > 0 ? "severity chip" : "severity chip acknowledged";
+  const props = { class: className, title: describeAlarmCounts(counts), "data-severity": severity };
+  return h("b", props, severity ? severity[0].toUpperCase() + counts.activeCount : inactiveText);
+}
+
+/**
+ * @param {SiteError[] | undefined} failures
+ * @returns {string}
+ */
+export function describeOmittedSites(failures = []) {
+  const names = failures.map(({ site }) => site);
+  return names.length > 0 ? `Without the unavailable ${formatNames(names, 3)}` : "";
 }
 
 /**

@@ -1,12 +1,11 @@
 import { formatAge, formatTime, joinParts } from "../base/format.js";
-import { VIEWS, getView, navigate, selectSite } from "../state/route.js";
+import { SPANNING_VIEWS, VIEWS, getView, navigate, selectSite } from "../state/route.js";
 import { h } from "../third_party/preact/preact.mjs";
 import { Account } from "./account.js";
 import { Badge, Select } from "./controls.js";
 
 /** @import {ComponentChildren} from "preact" */
 /** @import {Session} from "../state/session.js" */
-/** @import {SiteState} from "../state/site.js" */
 /** @import {Badge as BadgeState} from "../state/values.js" */
 
 /** @returns {ComponentChildren} */
@@ -18,7 +17,12 @@ export function Logo() {
  * @param {Session} session
  * @returns {BadgeState}
  */
-function getConnectionBadge({ sites, pool, isUnverified, site: { current: site } }) {
+function getConnectionBadge({ sites, pool, isUnverified, spansSites, fleet, fleetAlarms, site: { current: site } }) {
+  if (spansSites && fleet.isLoaded) {
+    const { unknownSites, siteCount } = fleetAlarms;
+    const label = `${siteCount - unknownSites.length} of ${siteCount} sites available`;
+    return { state: unknownSites.length > 0 ? "stale" : "fresh", label };
+  }
   if (isUnverified) {
     const node = site?.overview.reply && site.replicas.getNodeName(site.pool.currentUrl);
     return { state: "stale", label: joinParts(["Unverified", node], " from ") };
@@ -32,26 +36,32 @@ function getConnectionBadge({ sites, pool, isUnverified, site: { current: site }
   if (site?.overview.reply) {
     return { state: "fresh", label: joinParts(["Live", site.replicas.getNodeName(pool.currentUrl)], " from ") };
   }
-  return { state: "stale", label: sites.reply && !site ? "No site" : "Connecting" };
+  return { state: "stale", label: sites.reply && !site && !spansSites ? "No site" : "Connecting" };
 }
 
 /**
- * @param {SiteState | undefined} site
+ * @param {Session} session
  * @returns {ComponentChildren}
  */
-function renderTabs(site) {
-  const alarms = site?.alarmSummary.critical;
-  const unacknowledgedCount = alarms?.isExpired ? "?" : alarms?.reply?.unacknowledgedCount;
+function renderTabs({ site: { current: site }, shownAlarms, fleet, hasSeveralSites, siteName, defaultName }) {
+  const isUnknown = fleet.isLoaded && shownAlarms.unknownSites.length > 0;
+  const knownCount = shownAlarms.unknownSites.length < shownAlarms.siteCount && shownAlarms.unacknowledgedCount;
+  const unacknowledgedCount = joinParts([knownCount, isUnknown && "?"], "");
+  /** @type {(view: string) => void} A view keeps the site that is shown, if it can. */
+  const selectView = (view) => {
+    const name = view === "fleet" ? "" : (siteName ?? (SPANNING_VIEWS.includes(view) ? "" : defaultName));
+    navigate(hasSeveralSites ? { view, site: name } : { view });
+  };
   /** @type {Record<string, [id: string, title: string, count: string | number | undefined]>} */
   const counters = {
     alarms: ["unacknowledged-count", "Unacknowledged alarms", unacknowledgedCount],
     health: ["problem-count", "Devices and gateways with problems", site && (site.health.problemCount ?? "?")],
   };
-  const buttons = VIEWS.map((view) => {
+  const buttons = VIEWS.filter((view) => view !== "fleet" || hasSeveralSites).map((view) => {
     const [id, title, count] = counters[view] ?? [];
     return h(
       "button",
-      { value: view, "aria-pressed": view === getView(), onClick: () => navigate({ view }) },
+      { value: view, "aria-pressed": view === getView(), onClick: () => selectView(view) },
       view[0].toUpperCase() + view.slice(1),
       id && h("span", { id, title, class: "counter" }, count || ""),
     );
@@ -64,16 +74,24 @@ function renderTabs(site) {
  * @returns {ComponentChildren}
  */
 export function Header({ session, onSignOut }) {
-  const site = session.site.current;
+  const [date, time] = formatTime(session.nowMs).split(" ");
+  const clock = [h("span", { class: "date" }, `${date} `), `${time} UTC`];
   const names = session.sites.reply?.sites.map(({ name }) => name) ?? [];
   return h(
     "header",
     null,
     h(Logo, null),
-    h(Select, { id: "site", label: "Site", values: names, selected: site?.name ?? "", onSelect: selectSite }),
-    renderTabs(site),
+    h(Select, {
+      id: "site",
+      label: "Site",
+      values: session.hasSeveralSites ? ["", ...names] : names,
+      selected: session.siteName ?? "",
+      emptyLabel: "All sites",
+      onSelect: selectSite,
+    }),
+    renderTabs(session),
     h(Badge, { id: "connection", ...getConnectionBadge(session) }),
-    h("span", { id: "clock", title: "Cluster time" }, site?.status && `${formatTime(site.range.nowMs)} UTC`),
+    h("span", { id: "clock", title: "Cluster time" }, session.nowMs > 0 && clock),
     h(Account, { session }),
     h("button", { id: "sign-out", class: "link", onClick: onSignOut }, "Sign out"),
   );

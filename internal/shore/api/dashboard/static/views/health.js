@@ -4,7 +4,8 @@ import { formatAge, formatMatchCount } from "../base/format.js";
 import { selectStream } from "../state/route.js";
 import { h } from "../third_party/preact/preact.mjs";
 import { Badge, SearchField, StatusLine } from "./controls.js";
-import { SortButton, StableTable, renderCell } from "./stable_table.js";
+import { describeStart } from "./health_cards.js";
+import { SortButton, StableTable, renderCell, renderRemovedRow } from "./stable_table.js";
 
 /** @import {DeviceHealth} from "#messages" */
 /** @import {ComponentChildren} from "preact" */
@@ -29,11 +30,16 @@ const NUMBER_TITLES = ["Last heard", "Channel list", ...REPORTED_COLUMNS.map(([t
 /**
  * @param {HealthRow} row
  * @param {number} elapsedMs
+ * @param {number} nowMs Cluster time, or 0 if it is unknown.
  * @returns {ComponentChildren}
  */
-function renderRow({ health, state, label }, elapsedMs) {
+function renderRow({ health, state, label }, elapsedMs, nowMs) {
+  const silenceMs = health.lastHeard ? parseDuration(health.lastHeard) + elapsedMs : Infinity;
+  const problems = health.problems.map((text) =>
+    text === "disconnected" ? text + describeStart(nowMs, silenceMs) : text,
+  );
   const numbers = [
-    health.lastHeard ? formatAge(parseDuration(health.lastHeard) + elapsedMs) : "—",
+    health.lastHeard ? formatAge(silenceMs) : "—",
     health.channelList ? `${health.channelCount} · ${health.channelList}` : "—",
     // The device's first report has its version.
     ...REPORTED_COLUMNS.map(([, getText]) => (health.version ? getText(health) : "—")),
@@ -45,16 +51,16 @@ function renderRow({ health, state, label }, elapsedMs) {
     null,
     renderCell(h("button", { class: "link", onClick }, health.device)),
     renderCell(h(Badge, { state, label })),
-    renderCell(health.problems.join("; ")),
+    renderCell(problems.join("; ")),
     numbers.map((text) => renderCell(text, "number")),
   );
 }
 
 /**
- * @param {{health: FleetHealth}} props
+ * @param {{health: FleetHealth, nowMs: number}} props
  * @returns {ComponentChildren}
  */
-export function HealthView({ health }) {
+export function HealthView({ health, nowMs }) {
   const { reply, error, elapsedMs } = health.poller;
   const problem = error && `${formatAge(elapsedMs)} old: ${describeError(error)}`;
   const count = reply && formatMatchCount(health.matchCount, reply.devices.length, "turbine");
@@ -64,7 +70,7 @@ export function HealthView({ health }) {
     h(
       "div",
       { class: "toolbar" },
-      h("h3", null, "Fleet health"),
+      h("h3", null, "Turbines"),
       h(SortButton, { order: health.order }),
       h(StatusLine, {
         parts: [
@@ -93,7 +99,7 @@ export function HealthView({ health }) {
       ],
       renderRow: (device) => {
         const row = health.rowByKey.get(device);
-        return row ? renderRow(row, elapsedMs) : h("tr", { class: "ended" }, renderCell(device), renderCell("removed"));
+        return row ? renderRow(row, elapsedMs, nowMs) : renderRemovedRow(device);
       },
     }),
     h("p", { class: "muted" }, "Version to Disputes are each turbine's last report, which can be minutes old."),

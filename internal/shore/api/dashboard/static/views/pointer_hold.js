@@ -20,6 +20,11 @@ export class PointerHold {
     onPointerDown: ({ pointerType }) => void (this.#touchedMs = pointerType === "touch" ? getNowMs() : -Infinity),
   };
 
+  /** @returns {boolean} Whether a pointer is over the list, or has touched it lately. */
+  get hasPointer() {
+    return this.#isHovered || getElapsedMs(this.#touchedMs) < TOUCH_HOLD_MS;
+  }
+
   /** @returns {boolean} Whether the last call of arrangeKeys kept the previous keys in position. */
   get isHeld() {
     return this.#order.pinnedCount > 0;
@@ -36,8 +41,7 @@ export class PointerHold {
    * @returns {string[]} During a hold, a key that liveKeys lacks stays, and a new one goes to the end.
    */
   arrangeKeys(liveKeys, selection) {
-    const isHeld = this.#isHovered || getElapsedMs(this.#touchedMs) < TOUCH_HOLD_MS;
-    this.#order.pinnedCount = isHeld && selection === this.#selection ? Infinity : 0;
+    this.#order.pinnedCount = this.hasPointer && selection === this.#selection ? Infinity : 0;
     this.#selection = selection;
     this.#order.update(liveKeys);
     return this.#order.keys;

@@ -1,7 +1,10 @@
 import { notifyChange } from "../state/changes.js";
+import { selectColumn } from "../state/sorting.js";
 import { Component, Fragment, createRef, h } from "../third_party/preact/preact.mjs";
+import { PointerHold } from "./pointer_hold.js";
 
 /** @import {ComponentChildren, RefObject} from "preact" */
+/** @import {Sorting} from "../state/sorting.js" */
 /** @import {StableOrder} from "../state/stable_order.js" */
 
 /** The rows that exist beyond each end of the viewport, for the keyboard and for fast scrolling. */
@@ -17,6 +20,27 @@ export function renderCell(content, className) {
 }
 
 /**
+ * @param {string} name
+ * @returns {ComponentChildren} The row of an item that no longer exists.
+ */
+export function renderRemovedRow(name) {
+  return h("tr", { class: "ended" }, renderCell(name), renderCell("removed"));
+}
+
+/**
+ * @param {Sorting} sorting
+ * @param {string} name
+ * @param {string} title
+ * @param {ComponentChildren} [suffix]
+ * @returns {ComponentChildren} The heading of a column, which sorts by it.
+ */
+export function renderSortHeading(sorting, name, title, suffix) {
+  const order = name !== sorting.column ? "none" : sorting.isReversed ? "descending" : "ascending";
+  const button = h("button", { class: "link", value: name, title, onClick: () => selectColumn(sorting, name) }, title);
+  return h("th", { "aria-sort": order }, button, suffix);
+}
+
+/**
  * @param {{order: StableOrder}} props
  * @returns {ComponentChildren}
  */
@@ -29,7 +53,8 @@ export function SortButton({ order }) {
 /**
  * A table whose rows have one height and keep their position. Only the rows near the viewport exist, so its cost
  * does not depend on their number. A click on a cell that is cut off shows its whole text below the table.
- * @extends {Component<{id: string, order: StableOrder, headings: ComponentChildren,
+ * With followsOrder, which is for rows without commands, they keep their position only under a pointer.
+ * @extends {Component<{id: string, order: StableOrder, headings: ComponentChildren, followsOrder?: boolean,
  *   renderRow: (key: string) => ComponentChildren}>}
  */
 export class StableTable extends Component {
@@ -39,6 +64,7 @@ export class StableTable extends Component {
   /** @type {{order?: StableOrder, resetCount?: number}} What the scroll position belongs to. */
   #scrolled = {};
   #detail = "";
+  #hold = new PointerHold();
 
   /** @returns {void} */
   componentDidMount() {
@@ -60,7 +86,9 @@ export class StableTable extends Component {
     const scroller = /** @type {HTMLDivElement} */ (this.#scroller.current);
     const rowHeight = parseFloat(getComputedStyle(scroller).getPropertyValue("--row-height"));
     this.#viewport = { top: scroller.scrollTop, height: scroller.clientHeight, rowHeight };
-    this.props.order.pinnedCount = Math.ceil((scroller.scrollTop + scroller.clientHeight) / rowHeight);
+    const { order, followsOrder } = this.props;
+    order.viewportEnd = Math.ceil((scroller.scrollTop + scroller.clientHeight) / rowHeight);
+    order.pinnedCount = !followsOrder || this.#hold.hasPointer ? order.viewportEnd : 0;
   }
 
   /**
@@ -69,8 +97,10 @@ export class StableTable extends Component {
    */
   #showDetail({ target }) {
     const cell = target instanceof Element ? target.closest(".cell") : null;
-    if (cell && (cell.scrollHeight > cell.clientHeight || cell.scrollWidth > cell.clientWidth)) {
-      this.#detail = cell.textContent ?? "";
+    /** @type {(part: Element) => boolean} */
+    const isCutOff = (part) => part.scrollHeight > part.clientHeight || part.scrollWidth > part.clientWidth;
+    if (cell instanceof HTMLElement && [cell, ...cell.querySelectorAll("div, small")].some(isCutOff)) {
+      this.#detail = cell.innerText;
     }
   }
 
@@ -107,7 +137,11 @@ export class StableTable extends Component {
     const style = { minHeight: top > 0 ? `${Math.floor(top + height)}px` : "0" };
     const closeButton = h("button", { onClick: () => (this.#detail = "") }, "Close");
     return [
-      h("div", { class: "scroll stable", ref: this.#scroller, onScroll }, h("div", { style }, table)),
+      h(
+        "div",
+        { class: "scroll stable", ref: this.#scroller, onScroll, ...this.#hold.listeners },
+        h("div", { style }, table),
+      ),
       this.#detail && h("p", { class: "detail" }, h("span", null, this.#detail), closeButton),
     ];
   }

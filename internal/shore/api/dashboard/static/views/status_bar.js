@@ -1,19 +1,34 @@
 // The bar below the header. It has one height whatever it says, so that it never moves the page.
 
 import { describeError } from "../api/node_pool.js";
-import { formatCount, joinParts } from "../base/format.js";
+import { formatCount, formatNames, joinParts } from "../base/format.js";
 import { navigate } from "../state/route.js";
 import { h } from "../third_party/preact/preact.mjs";
 
 /** @import {ComponentChildren} from "preact" */
-/** @import {AlarmSummary} from "../state/alarm_summary.js" */
+/** @import {AlarmTotals} from "../state/fleet_totals.js" */
 /** @import {Session} from "../state/session.js" */
+
+const MAX_NAMED_COUNT = 3;
+
+/**
+ * @param {Session | undefined} session
+ * @returns {string} The window's title.
+ */
+export function getTitle(session) {
+  const { criticalActiveCount = 0, unknownSites = [] } = session?.fleet.isLoaded ? session.fleetAlarms : {};
+  const counts = [
+    criticalActiveCount > 0 && `${criticalActiveCount} critical`,
+    unknownSites.length > 0 && `${formatCount(unknownSites.length, "site")} unknown`,
+  ];
+  return counts.some(Boolean) ? `(${joinParts(counts, ", ")}) twinsync` : "twinsync";
+}
 
 /**
  * @param {Session} session
  * @returns {string} Why the page is not live, or empty. A screen reader repeats each change, so it has no age.
  */
-function describeOutage({ sites, siteName, isUnverified, site: { current: site } }) {
+function describeOutage({ sites, siteName, isUnverified, spansSites, fleet, fleetAlarms, site: { current: site } }) {
   if (isUnverified) {
     return site?.overview.error
       ? `No twin can show its last state (${describeError(site.overview.error)}).`
@@ -26,6 +41,10 @@ function describeOutage({ sites, siteName, isUnverified, site: { current: site }
     const isDown = site.linkSilenceMs !== undefined;
     return isDown ? "The link to this site is down: no gateway reports. Turbines keep their readings meanwhile." : "";
   }
+  if (spansSites) {
+    const isDown = fleet.error && fleetAlarms.unknownSites.length === fleetAlarms.siteCount;
+    return isDown ? `No site is available (${describeError(fleet.error)}). Retrying.` : "";
+  }
   if (sites.reply) {
     return siteName === undefined ? "This token has access to no site." : `This token has no site "${siteName}".`;
   }
@@ -33,25 +52,47 @@ function describeOutage({ sites, siteName, isUnverified, site: { current: site }
 }
 
 /**
- * @param {AlarmSummary} summary
+ * @param {AlarmTotals} totals
+ * @returns {string} What is unknown comes first, because the end of the text can be cut off.
+ */
+function describeCritical(totals) {
+  const { criticalActiveCount: count, lastKnownCriticalCount, unknownSites, unruledCount, siteCount } = totals;
+  const isPartlyUnknown = unknownSites.length > 0 && unknownSites.length < siteCount;
+  const unknown = isPartlyUnknown ? `Alarms are unknown at ${formatNames(unknownSites, MAX_NAMED_COUNT)}. ` : "";
+  if (count > 0) {
+    const names = totals.critical
+      .slice(0, MAX_NAMED_COUNT)
+      .map(({ rule, stream, unacknowledged }) =>
+        joinParts([rule, stream.replaceAll("/*", ""), !unacknowledged && "(acknowledged)"], " "),
+      );
+    const partly = lastKnownCriticalCount > 0 ? `, ${lastKnownCriticalCount} of them when last known` : "";
+    const tense = lastKnownCriticalCount === count ? "when last known" : `active${partly}`;
+    const list = joinParts([...names, count > names.length && "…"]);
+    return `${unknown}${formatCount(count, "critical alarm")} ${tense}: ${list}`;
+  }
+  if (unknownSites.length > 0) {
+    return isPartlyUnknown ? `${unknown}No other site has an active critical alarm` : "Critical alarms are unknown";
+  }
+  if (unruledCount === siteCount) {
+    return siteCount === 1 ? "This site has no alarm rules" : "No site has alarm rules";
+  }
+  const unruled = unruledCount > 0 && `${formatCount(unruledCount, "site")} without alarm rules`;
+  return joinParts(["No critical alarm is active", unruled]);
+}
+
+/**
+ * @param {Session} session
  * @returns {ComponentChildren}
  */
-function renderCritical({ critical: { reply, isExpired }, lacksRules }) {
-  const { alarms = [], totalCount = 0 } = reply ?? {};
-  const names = alarms.map(({ rule, stream, unacknowledged }) =>
-    joinParts([rule, stream.replaceAll("/*", ""), !unacknowledged && "(acknowledged)"], " "),
-  );
-  let text = lacksRules ? "This site has no alarm rules" : "No critical alarm is active";
-  if (totalCount > 0) {
-    const tense = isExpired ? "when last known" : "active";
-    const list = joinParts([...names, totalCount > names.length && "…"]);
-    text = `${formatCount(totalCount, "critical alarm")} ${tense}: ${list}`;
-  } else if (isExpired || !reply) {
-    text = "Critical alarms are unknown";
+function renderCritical({ fleetAlarms: totals, fleet }) {
+  let level = totals.unknownSites.length > 0 && fleet.isLoaded ? "unknown" : "none";
+  if (totals.criticalActiveCount > 0) {
+    level = totals.critical[0]?.unacknowledged ? "unacknowledged" : "acknowledged";
   }
-  const level = totalCount === 0 ? "none" : alarms[0].unacknowledged ? "unacknowledged" : "acknowledged";
-  const onClick = () => navigate({ view: "alarms", alarms: totalCount > 0 ? "critical active" : "" });
-  return h("button", { id: "critical", "data-level": level, "aria-live": "polite", onClick }, h("span", null, text));
+  const onClick = () =>
+    navigate({ view: "alarms", site: "", alarms: totals.criticalActiveCount > 0 ? "critical active" : "" });
+  const text = h("span", null, describeCritical(totals));
+  return h("button", { id: "critical", "data-level": level, "aria-live": "polite", onClick }, text);
 }
 
 /**
@@ -59,15 +100,21 @@ function renderCritical({ critical: { reply, isExpired }, lacksRules }) {
  * @returns {ComponentChildren}
  */
 export function StatusBar({ session }) {
-  const [summary, outage] = [session.site.current?.alarmSummary, describeOutage(session)];
-  const { isUnverified } = session;
+  const [outage, { isUnverified, annunciator }] = [describeOutage(session), session];
   const onClick = () => session.setUnverified(!isUnverified);
   const isOffered = isUnverified || session.site.current?.overview.isExpired;
+  const soundProps = {
+    id: "sound",
+    title: "Repeats a tone while a critical alarm is unacknowledged",
+    "data-sound": annunciator.state,
+    onClick: () => annunciator.toggle(),
+  };
   return h(
     "div",
     { id: "status-bar" },
-    summary && renderCritical(summary),
+    session.fleetAlarms.siteCount > 0 && renderCritical(session),
     h("p", { id: "alarm", role: "alert", title: outage, hidden: outage === "" }, h("span", null, outage)),
     isOffered && h("button", { id: "unverified", onClick }, isUnverified ? "Hide unverified data" : "Show last values"),
+    h("button", soundProps, `Sound ${annunciator.state}`),
   );
 }

@@ -1,5 +1,5 @@
 import { describeError } from "../api/node_pool.js";
-import { splitStream } from "../api/wire.js";
+import { describeEnum, splitStream } from "../api/wire.js";
 import {
   formatAge,
   formatMatchCount,
@@ -8,11 +8,14 @@ import {
   formatTimeBound,
   joinParts,
 } from "../base/format.js";
+import { listLabelTags } from "../base/search.js";
+import { MAX_COLUMN_COUNT } from "../state/channel_table.js";
 import { getParameter, selectStream, setParameters } from "../state/route.js";
 import { STATE_NAMES, filterTurbines } from "../state/turbines.js";
 import { getNumber, selectComparable } from "../state/values.js";
 import { Component, h } from "../third_party/preact/preact.mjs";
-import { SearchField, Select, StatusLine } from "./controls.js";
+import { ChannelTableView } from "./channel_table.js";
+import { SearchField, Select, StatusLine, describeAlarmCounts, renderAlarmChip } from "./controls.js";
 import { PointerHold } from "./pointer_hold.js";
 
 /** @import {Value} from "#messages" */
@@ -21,8 +24,8 @@ import { PointerHold } from "./pointer_hold.js";
 /** @import {Turbine} from "../state/turbines.js" */
 /** @typedef {{share: number, text: string}} TileColour share is the position from lowest to highest value. */
 
-/** Up to this many tiles are large, and up to the second count they still show their names. */
-const MAX_LARGE_COUNT = 60;
+/** Up to this many tiles are large, and up to the second count they still show their whole names. */
+export const MAX_LARGE_COUNT = 60;
 const MAX_LABELLED_COUNT = 200;
 /** On a screen this narrow the pointer is a finger, so all tiles are large. */
 const NARROW_SCREEN_QUERY = "(max-width: 1279px)";
@@ -98,24 +101,76 @@ function selectMatch(turbines, text) {
  * @param {{colour?: TileColour, isSelected: boolean, isTabStop: boolean}} options
  * @returns {ComponentChildren}
  */
-function renderTile({ name, states, ageMs }, { colour, isSelected, isTabStop }) {
-  const isStale = states[0] === "stale";
-  const details = [...states.map((state) => STATE_NAMES[state]), isStale ? `${formatAge(ageMs)} old` : colour?.text];
+function renderTile({ name, states, ageMs, operatingState, labels, overview }, { colour, isSelected, isTabStop }) {
+  const [isStale, { alarmCounts, outOfService }] = [states[0] === "stale", overview];
+  const details = [
+    ...states.map((state) => STATE_NAMES[state]),
+    isStale ? `${formatAge(ageMs)} old` : colour?.text,
+    operatingState,
+    outOfService && "out of service",
+    describeAlarmCounts(alarmCounts),
+    ...listLabelTags(labels),
+  ];
   return h(
     "button",
     {
       key: name,
-      class: colour && !isStale ? "tile coloured" : "tile",
+      class: joinParts(["tile", colour && !isStale && "coloured", outOfService && "out-of-service"], " "),
       style: colour && { "--share": `${Math.round(100 * colour.share)}%` },
       title: `${name}: ${joinParts(details, ", ")}`,
       tabIndex: isTabStop ? 0 : -1,
       "data-state": states[0],
+      "data-alarm": alarmCounts?.activeCount ? describeEnum(alarmCounts.activeSeverity) : "",
+      "data-number": /\d{1,3}$/.exec(name)?.[0].replace(/^0+(?=.)/, ""),
       "aria-current": isSelected,
       onClick: () => selectStream({ device: name }),
     },
     h("span", null, name),
     h("small", null, isStale && formatShortAge(ageMs)),
+    h("em", null, outOfService ? "Out of service" : operatingState),
+    renderAlarmChip(alarmCounts),
   );
+}
+
+/**
+ * @param {SiteState} site
+ * @returns {ComponentChildren} The choices of what the tiles or the table show.
+ */
+function renderChoices({ farm, details, exampleRows }) {
+  const [table, colourChannel] = [farm.table.current, getParameter("colour") ?? ""];
+  const channels = [...exampleRows, ...farm.channelRows].map(({ channel }) => channel);
+  const layouts = Object.entries({ "": "Tiles", table: "Table" }).map(([layout, label]) => {
+    const onClick = () => setParameters({ layout });
+    return h("button", { value: layout, "aria-pressed": Boolean(layout) === Boolean(table), onClick }, label);
+  });
+  const stateSelect = h(Select, {
+    id: "state-channel",
+    label: "Channel of the operating state",
+    values: details.stateChannels,
+    selected: details.stateChannel ?? "",
+    onSelect: (state) => setParameters({ state }),
+  });
+  return [
+    details.stateChannels.length > 1 && stateSelect,
+    table
+      ? h(Select, {
+          id: "add-column",
+          label: "Add a channel",
+          values: ["", ...channels.filter((channel) => !table.channels.includes(channel))],
+          selected: "",
+          emptyLabel: "Add a channel",
+          onSelect: (channel) => setParameters({ column: [...table.channels, channel].slice(-MAX_COLUMN_COUNT) }),
+        })
+      : h(Select, {
+          id: "colour-channel",
+          label: "Colour by",
+          values: ["", ...channels, colourChannel],
+          selected: colourChannel,
+          emptyLabel: "Colour by state",
+          onSelect: (colour) => setParameters({ colour }),
+        }),
+    h("div", { id: "layout", class: "segments", role: "group", "aria-label": "Layout" }, layouts),
+  ];
 }
 
 /**
@@ -128,7 +183,7 @@ export class TilePanel extends Component {
 
   /** @returns {ComponentChildren} */
   render() {
-    const { turbines, overview, exampleRows, farm } = this.props.site;
+    const { turbines, overview, farm } = this.props.site;
     const names = this.#hold.arrangeKeys(
       farm.matches.map(({ name }) => name),
       getParameter("filter") ?? "",
@@ -137,7 +192,8 @@ export class TilePanel extends Component {
     const colouring = farm.colouring.current;
     const values = colouring ? selectComparable(colouring.reply?.values ?? [], colouring) : [];
     const [colours, tabIndex] = [getColours(values), Math.max(names.indexOf(farm.device ?? ""), 0)];
-    const tiles = names.map((name, index) => {
+    const table = farm.table.current;
+    const tiles = (table ? [] : names).map((name, index) => {
       const turbine = turbineByName.get(name);
       const options = { colour: colours.get(name), isSelected: name === farm.device, isTabStop: index === tabIndex };
       return turbine ? renderTile(turbine, options) : h("span", { key: name });
@@ -146,30 +202,30 @@ export class TilePanel extends Component {
     if (!this.#hold.isHeld) {
       this.#sizeClass = getSizeClass(names.length);
     }
-    const colourChannel = getParameter("colour") ?? "";
     const count = overview.reply && formatMatchCount(farm.matches.length, turbines.length, "turbine");
     const noColour = colouring?.error ? describeError(colouring.error) : "No value";
+    const gridProps = {
+      id: "farm",
+      class: `scroll ${this.#sizeClass}`,
+      role: /** @type {const} */ ("group"),
+      "aria-label": "Turbines",
+      onKeyDown: moveSelection,
+      ...this.#hold.listeners,
+    };
     return h(
       "section",
-      { class: "panel" },
+      { id: "turbines", class: "panel" },
       h(
         "div",
         { class: "toolbar" },
         h("h3", null, "Farm"),
         h(StatusLine, { parts: [["device-count", count]] }),
-        h(Select, {
-          id: "colour-channel",
-          label: "Colour by",
-          values: ["", ...[...exampleRows, ...farm.channelRows].map(({ channel }) => channel), colourChannel],
-          selected: colourChannel,
-          emptyLabel: "Colour by state",
-          onSelect: (colour) => setParameters({ colour }),
-        }),
+        renderChoices(this.props.site),
         h(SearchField, {
           id: "device-search",
           parameter: "filter",
           label: "Filter turbines",
-          placeholder: "Name or state",
+          placeholder: "Name, state or label",
           onEnter: (text) => selectMatch(turbines, text),
         }),
       ),
@@ -181,18 +237,7 @@ export class TilePanel extends Component {
           h("i", null),
           h("span", null, values.length > 0 && describeValue(values[values.length - 1])),
         ),
-      h(
-        "div",
-        {
-          id: "farm",
-          class: `scroll ${this.#sizeClass}`,
-          role: "group",
-          "aria-label": "Turbines",
-          onKeyDown: moveSelection,
-          ...this.#hold.listeners,
-        },
-        tiles,
-      ),
+      table ? h(ChannelTableView, { table, turbines, selected: farm.device }) : h("div", gridProps, tiles),
     );
   }
 }

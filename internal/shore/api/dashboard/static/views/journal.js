@@ -1,0 +1,203 @@
+import { describeError } from "../api/node_pool.js";
+import { describeEnum, parseTimestamp, splitStream, toTimestamp } from "../api/wire.js";
+import {
+  formatAge,
+  formatCount,
+  formatMinute,
+  formatReading,
+  formatTime,
+  joinParts,
+  parseTime,
+} from "../base/format.js";
+import { openAlarmChart } from "../state/chart.js";
+import {
+  KIND_CHOICES,
+  PERIODS_H,
+  getKindChoice,
+  getPeriodEndMs,
+  getPeriodHours,
+  shiftPeriod,
+} from "../state/journal.js";
+import { setParameters } from "../state/route.js";
+import { h } from "../third_party/preact/preact.mjs";
+import { SearchField, Select, SeverityChip, StatusLine, describeOmittedSites } from "./controls.js";
+import { StableTable, renderCell } from "./stable_table.js";
+
+/** @import {Alarm, AlarmEvent, AlarmJournalEntry} from "#messages" */
+/** @import {ComponentChildren} from "preact" */
+/** @import {Journal} from "../state/journal.js" */
+
+const TITLES = ["Saved (UTC)", "Event", "Severity", "Alarm", "Who", "Details and comment"];
+/** A raise is saved within this time of its reading, unless it is late. */
+const MAX_LIVE_DELAY_MS = 10_000;
+
+/**
+ * @param {AlarmEvent} event
+ * @param {Alarm} alarm That of event.
+ * @returns {string}
+ */
+function describeDetails({ kind, time, effectiveTime, raiseCount, undeterminedCount }, alarm) {
+  const { value, bound } = formatReading(alarm);
+  const reading = alarm.value !== undefined && joinParts([value, alarm.bound > 0 && bound, alarm.unit], " ");
+  /** @type {(timestamp?: string) => string} */
+  const describeEnd = (timestamp) => (timestamp ? `until ${formatMinute(parseTimestamp(timestamp))}` : "");
+  const summary = `${formatCount(raiseCount, "more raise")}, ${undeterminedCount} undetermined`;
+  const isLate = parseTimestamp(time) - parseTimestamp(effectiveTime) > MAX_LIVE_DELAY_MS;
+  /** @type {Record<string, string>} */
+  const detailsByKind = {
+    raised: joinParts([reading, alarm.message]),
+    undetermined: describeEnum(alarm.cause),
+    shelved: describeEnd(alarm.shelvedUntil),
+    "removed from service": describeEnd(alarm.outOfServiceUntil),
+    "rule set": alarm.condition,
+    restored: alarm.message,
+  };
+  return joinParts([
+    isLate && `happened ${formatTime(parseTimestamp(effectiveTime))}`,
+    raiseCount + undeterminedCount > 0 ? summary : detailsByKind[describeEnum(kind)],
+  ]);
+}
+
+/**
+ * @param {AlarmJournalEntry} entry
+ * @param {Alarm} alarm That of its first event.
+ * @param {number} nowMs
+ * @returns {ComponentChildren}
+ */
+function renderSubject({ event, eventCount, deviceCount }, alarm, nowMs) {
+  const [{ site, device }, kind] = [splitStream(alarm.stream), describeEnum(event?.kind ?? "")];
+  const turbines = deviceCount > 1 ? `${formatCount(deviceCount, "turbine")} at ${site}` : `${site}/${device}`;
+  if (kind.endsWith(" service")) {
+    return turbines;
+  }
+  if (eventCount > 1) {
+    const isOfRules = kind.startsWith("rule ");
+    const count = h("b", null, formatCount(eventCount, isOfRules ? "rule" : "alarm"));
+    return [count, isOfRules ? ` of ${site}` : ` of ${turbines.replace("/*", "")}`];
+  }
+  const onClick = () => openAlarmChart({ ...alarm, active: true }, nowMs);
+  return [h("b", null, alarm.rule), " ", h("button", { class: "link", onClick }, alarm.stream.replaceAll("/*", ""))];
+}
+
+/**
+ * @param {AlarmJournalEntry | undefined} entry
+ * @param {number} nowMs
+ * @returns {ComponentChildren}
+ */
+function renderRow(entry, nowMs) {
+  const { event } = entry ?? {};
+  if (!entry || !event?.alarm) {
+    return h("tr", null);
+  }
+  const kind = describeEnum(event.kind);
+  // The other rules of an entry have other conditions.
+  const details = kind === "rule set" && entry.eventCount > 1 ? "" : describeDetails(event, event.alarm);
+  return h(
+    "tr",
+    { class: event.token ? "command" : "" },
+    renderCell(formatTime(parseTimestamp(event.time)).slice("2027-".length)),
+    renderCell(kind),
+    renderCell(!kind.endsWith(" service") && h(SeverityChip, { severity: describeEnum(entry.severity) })),
+    renderCell(renderSubject(entry, event.alarm, nowMs)),
+    renderCell(event.token),
+    renderCell([
+      h("span", { class: "muted" }, details),
+      details && " ",
+      h("span", { class: "comment" }, event.comment),
+    ]),
+  );
+}
+
+/**
+ * @param {number} nowMs
+ * @returns {ComponentChildren}
+ */
+function renderPeriodControls(nowMs) {
+  const endMs = getPeriodEndMs();
+  const lengths = PERIODS_H.map((hours) => {
+    const onClick = () => setParameters({ hours: String(hours) });
+    const label = hours > 24 ? `${hours / 24} d` : `${hours} h`;
+    return h("button", { value: hours, "aria-pressed": hours === getPeriodHours(), onClick }, label);
+  });
+  /** @type {(event: {currentTarget: HTMLInputElement}) => void} */
+  const onChange = ({ currentTarget: input }) => {
+    const typedMs = parseTime(input.value, nowMs);
+    const isRefused = input.value.trim() !== "" && Number.isNaN(typedMs);
+    input.setCustomValidity(isRefused ? "Type a past time in UTC, as in 06:00 or 2027-01-07 06:00." : "");
+    if (input.reportValidity()) {
+      setParameters({ until: typedMs ? toTimestamp(typedMs) : "" });
+    }
+  };
+  /** @type {(id: string, label: string, periodCount: number) => ComponentChildren} */
+  const renderStep = (id, label, periodCount) =>
+    h("button", { id, onClick: () => shiftPeriod(periodCount, nowMs) }, label);
+  return [
+    h("div", { id: "journal-hours", class: "segments", role: "group", "aria-label": "Period" }, lengths),
+    h(
+      "div",
+      { class: "segments" },
+      renderStep("journal-earlier", "‹ Earlier", -1),
+      renderStep("journal-later", "Later ›", 1),
+      h("button", { "aria-pressed": endMs === undefined, onClick: () => setParameters({ until: "" }) }, "Now"),
+    ),
+    h("input", {
+      key: endMs,
+      id: "journal-end",
+      placeholder: "Ending at (UTC)",
+      "aria-label": "Ending at (UTC)",
+      autocomplete: "off",
+      defaultValue: endMs === undefined ? "" : formatTime(endMs),
+      onChange,
+    }),
+  ];
+}
+
+/**
+ * @param {{journal: Journal, nowMs: number}} props
+ * @returns {ComponentChildren}
+ */
+export function JournalPanel({ journal, nowMs }) {
+  const { reply, error, elapsedMs = 0 } = journal.summary.current ?? {};
+  const age = reply ? `${formatAge(elapsedMs)} old: ` : "";
+  const problem = error ? age + describeError(error) : describeOmittedSites(reply?.unavailableSites);
+  const [shownCount, count] = [reply?.entries.length ?? 0, Number(reply?.entryCount)];
+  const total = `${count.toLocaleString("en")} ${count === 1 ? "entry" : "entries"}`;
+  const note = shownCount < count ? `; the newest ${shownCount.toLocaleString("en")} are shown` : "";
+  return h(
+    "section",
+    { id: "journal", class: "panel" },
+    h(
+      "div",
+      { class: "toolbar" },
+      h("h3", null, "Journal"),
+      h(StatusLine, {
+        parts: [
+          ["journal-problem", problem, "error"],
+          ["journal-count", reply && total + note],
+        ],
+      }),
+      h(Select, {
+        id: "journal-kind",
+        label: "Events",
+        values: Object.keys(KIND_CHOICES),
+        selected: getKindChoice(),
+        emptyLabel: "All events",
+        onSelect: (events) => setParameters({ events }),
+      }),
+      h(SearchField, {
+        id: "journal-search",
+        parameter: "journal",
+        label: "Filter the journal",
+        placeholder: "Name, person or comment",
+      }),
+    ),
+    h("div", { class: "toolbar" }, renderPeriodControls(nowMs)),
+    h(StableTable, {
+      id: "journal-rows",
+      order: journal.order,
+      followsOrder: true,
+      headings: TITLES.map((title) => h("th", null, title)),
+      renderRow: (key) => renderRow(journal.entryByKey.get(key), nowMs),
+    }),
+  );
+}
