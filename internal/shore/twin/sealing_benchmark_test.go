@@ -7,8 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"twinsync.example/twinsync/internal/shore/twin/history"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
@@ -18,11 +16,7 @@ import (
 func BenchmarkSeal(b *testing.B) {
 	const length = history.DefaultPartitionLength
 	for b.Loop() {
-		source := newWorkloadFarm(b, "normal", 1, Options{PartitionLength: length})
-		f := &sealingFixture{fixture: source.fixture, fs: vfs.Default}
-		snapshot := f.takeSnapshot()
-		f.addSealedFiles()
-		f.restoreSnapshot(snapshot)
+		source, f := newSealedFarm(b, 1, Options{PartitionLength: length})
 		source.run(length-time.Minute, 2)
 		scale := 600 * float64(24*hourMs) / float64(f.nowMs-startMs) / 1e9
 		f.endSegments()
@@ -31,8 +25,8 @@ func BenchmarkSeal(b *testing.B) {
 			for _, pair := range f.dumpStore() {
 				sizes[pair[len(f.store.Prefix):][:1]] += len(pair)
 			}
-			for _, name := range f.listFiles() {
-				sizes["file"] += int(expect.Must(f.fs.Stat("sealed/site/" + name)).Size())
+			for _, name := range expect.Must(f.files.ListManifest()) {
+				sizes["file "+name[:1]] += int(expect.Must(f.fs.Stat("sealed/site/" + name)).Size())
 			}
 			total := 0
 			for _, table := range slices.Sorted(maps.Keys(sizes)) {
