@@ -97,7 +97,7 @@ func StartOnFS(settings config.Twin, fs vfs.FS, logger *slog.Logger) (*Node, err
 	n.Cluster, err = cluster.Open(cluster.Options{
 		DataDirectory: settings.DataDirectory, Topology: settings.Topology, Credential: credential,
 		ListenAddress: settings.Listen.Peer, Clock: &n.Clock, Logger: logger, ExpectsGatewayTimes: true,
-		Retention: settings.Retention, FS: fs, HasCatalog: true, Answer: n.answerPeer,
+		Retention: settings.GetMeanRetention(), FS: fs, HasCatalog: true, Answer: n.answerPeer,
 		AnswerForAuditLog: n.audit.Answer,
 		NewStateMachine: func(site string, storage store.Store) cluster.StateMachine {
 			return n.newStateMachine(site, storage, limiter)
@@ -131,7 +131,8 @@ func (n *Node) newStateMachine(site string, storage store.Store, limiter *histor
 	}
 	settings := n.inForce.Load()
 	machine := NewMachine(site, storage, twin.Options{
-		Retention: settings.Retention, AlarmRetention: settings.AlarmRetention, Limiter: limiter,
+		Retention: settings.GetSiteRetention(site), RollupRetention: settings.GetRollupRetention(),
+		AlarmRetention: settings.AlarmRetention, PartitionLength: settings.PartitionLength, Limiter: limiter,
 	}, n.logger)
 	machine.SetRevisionSource(func(name string) ([]byte, bool) {
 		return n.served.Load().getSites()[site].FindDownload(name)
@@ -238,7 +239,8 @@ func (n *Node) applySettings(settings config.Twin) (restartKeys []string, _ erro
 	n.inForce.Store(&settings)
 	return config.ListRestartKeys(n.settings, settings, "topology", "tokens",
 		"revoked", "planned", "removed_devices", "alarm_rules", "lag_limits", "api_certificate", "retention",
-		"alarm_retention", "descriptions", "oidc", "audit_retention"), nil
+		"alarm_retention", "rollup_retention", "site_retentions",
+		"descriptions", "oidc", "audit_retention"), nil
 }
 
 // InjectDivergence corrupts a predictor of device on this node alone, in every site that has it.

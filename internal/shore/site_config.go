@@ -32,7 +32,7 @@ func EncodeSiteConfig(settings *config.Twin, site string) ([]byte, error) {
 		Revision: settings.Topology.Generation, Gateways: nodes.Gateways, RemovedDevices: settings.RemovedDevices[site],
 		Rules: settings.AlarmRules[site], LagLimits: settings.LagLimits.Resolve(),
 		WatchedChannels: nodes.WatchedChannels,
-		RetentionMs:     settings.Retention.Milliseconds(),
+		RetentionMs:     settings.GetSiteRetention(site).Milliseconds(),
 		// No node can get a generation that was set by hand. The twin reports that edit itself.
 		IsSigned: settings.GetRevision() != nil && settings.GetRevision().Number == settings.Topology.Generation,
 	}
@@ -152,7 +152,8 @@ func (n *Node) proposeConfig(group *cluster.Group, progress configProgress) conf
 	site := getMachine(group).Twin
 	if settings := n.inForce.Load(); settings != progress.applied {
 		progress.applied = settings
-		site.SetRetention(settings.Retention, settings.AlarmRetention)
+		site.SetRetention(settings.GetSiteRetention(group.Site()), settings.GetRollupRetention(),
+			settings.AlarmRetention)
 	}
 	planned := (*n.plannedConfigs.Load())[group.Site()]
 	if planned == nil || !site.GetConfig().IsReplacedBy(planned.revision) || !group.GetSummary().Ready {

@@ -256,14 +256,18 @@ func (d *deviceProcess) isExpired(gap history.Gap) bool {
 		d.getTrueTimeMs()-gap.ToMs >= d.Retention.Milliseconds()
 }
 
+// mayHaveEstimates reports whether history can have rows with estimated times, which the truth gets only after the run.
+func (d *deviceProcess) mayHaveEstimates() bool {
+	return slices.ContainsFunc(d.provisionalRuns, func(run provisionalRun) bool {
+		return run.isUnmapped || d.countReplacementsAfter(run.first) > 0
+	})
+}
+
 // checkPartialHistory checks stored, which site returned during the run: each sample describes a reading, and
 // each reading before a stream's live value is a sample or lies in a gap that explains its absence.
 func (d *deviceProcess) checkPartialHistory(site *twin.Site, stored *deviceHistory) {
 	isOutOfOrder := d.findUnorderedTimes()
-	// The truth gets estimated times only after the run.
-	mayHaveEstimates := slices.ContainsFunc(d.provisionalRuns, func(run provisionalRun) bool {
-		return run.isUnmapped || d.countReplacementsAfter(run.first) > 0
-	})
+	mayHaveEstimates := d.mayHaveEstimates()
 	site.View(func(view *twin.View) {
 		device, isKnown := view.FindDevice(d.name)
 		for index := 0; isKnown && index < len(device.Schema.Channels); index++ {

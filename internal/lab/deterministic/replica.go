@@ -90,7 +90,8 @@ func (r *replicaProcess) boot() {
 			return r.serveRevisions(shore.NewMachine(site, storage,
 				twin.Options{
 					Parallelism: cmp.Or(r.Parallelism, 1), Retention: r.Retention, PartitionLength: r.PartitionLength,
-					Capabilities: capabilities,
+					RollupRetention: r.RollupRetention,
+					Capabilities:    capabilities,
 				}, logger))
 		}}
 	if r.UsesCatalog {

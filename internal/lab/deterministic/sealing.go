@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"twinsync.example/twinsync/internal/shore"
@@ -14,6 +15,10 @@ const sealingInterval, maintenanceInterval = 500 * time.Millisecond, 5 * time.Se
 // SealingCounts counts what all replicas did with sealed files.
 type SealingCounts struct {
 	Written, Expired, Fetched int
+	// WrittenRollups counts the files of rollups among Written.
+	WrittenRollups int
+	// CheckedExpiredWindows counts the windows with statistics that were checked after their samples had expired.
+	CheckedExpiredWindows int64
 }
 
 // maintainHistory does a node's fetching, sealing and expiry between two of its steps.
@@ -38,6 +43,11 @@ func (r *replicaProcess) maintainHistory(machine *shore.Machine) {
 	isGone := func(name string) bool { return !slices.Contains(after, name) }
 	keptCount := len(slices.DeleteFunc(slices.Clone(before), isGone))
 	r.sealing.Written += len(after) - keptCount
+	for _, name := range after {
+		if strings.HasPrefix(name, "r-") && !slices.Contains(before, name) {
+			r.sealing.WrittenRollups++
+		}
+	}
 	r.sealing.Expired += len(before) - keptCount
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -47,6 +48,33 @@ func TestSealingAndExpiryUnderRandomFaults(t *testing.T) {
 			total.Written += result.Sealing.Written
 			total.Expired += result.Sealing.Expired
 			total.Fetched += result.Sealing.Fetched
+		})
+	}
+}
+
+// A window ends among the faults, and its frames expire a few seconds later. Backfill then brings late rows for it.
+func TestRollupsOutliveTheirFramesUnderRandomFaults(t *testing.T) {
+	var writtenCount, checkedCount atomic.Int64
+	runCount := (*seedCount + 39) / 40
+	t.Cleanup(func() {
+		t.Logf("%d files of rollups, %d checks of expired windows", writtenCount.Load(), checkedCount.Load())
+		if runCount > 5 && min(writtenCount.Load(), checkedCount.Load()) == 0 {
+			t.Error("the seeds have sealed no rollup, or checked none after its frames had expired")
+		}
+	})
+	for offset := range runCount {
+		seed := *firstSeed + offset
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			options := newCombinationOptions(seed, 149, func(random *rand.Rand, options *Options) {
+				options.PartitionLength = time.Duration(1+random.IntN(4)) * time.Second
+				options.Retention = time.Duration(3+random.IntN(8)) * time.Second
+				options.RollupRetention = time.Hour
+			})
+			result, err := runStressed(t.Context(), options)
+			expect.NoError(t, err)
+			writtenCount.Add(int64(result.Sealing.WrittenRollups))
+			checkedCount.Add(result.Sealing.CheckedExpiredWindows)
 		})
 	}
 }

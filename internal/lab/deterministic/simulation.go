@@ -88,6 +88,8 @@ type Options struct {
 	SpoolRetention time.Duration
 	// Retention is the site's, or 0 for the default.
 	Retention time.Duration
+	// RollupRetention is the site's, or 0 for Retention.
+	RollupRetention time.Duration
 	// PartitionLength, unless it is 0, makes the replicas seal history and run its maintenance.
 	PartitionLength time.Duration
 	// InitialTime is the virtual time at which the processes start, in whole seconds. At 0 a rollup starts.

@@ -2,6 +2,7 @@ package deterministic
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"twinsync.example/twinsync/internal/base/calendar"
@@ -47,6 +48,7 @@ func (d *deviceProcess) checkWindows(ctx context.Context, site *twin.Site, strea
 	}
 	var nowMs int64
 	site.View(func(view *twin.View) { nowMs = view.TimeMs() })
+	horizonMs := site.GetStatus().HorizonMs
 	for _, grid := range []calendar.Grid{
 		{Length: shortWindowLength}, {Length: history.RollupLength},
 		{Length: time.Hour, Origin: time.UnixMilli((query.FromMs + query.ToMs) / 2)},
@@ -57,11 +59,20 @@ func (d *deviceProcess) checkWindows(ctx context.Context, site *twin.Site, strea
 		}
 		for _, series := range allSeries {
 			var windows []check.Window
+			stream := check.Stream{Device: d.index, Channel: channels[series.Channel]}
+			// An expired sample can hold until then.
+			holdEndMs := horizonMs + 2*series.Definition.Interval.Milliseconds()
 			for _, window := range series.Windows {
-				windows = append(windows, convertWindow(window))
+				if d.RollupRetention == 0 || horizonMs == 0 || window.FromMs > holdEndMs || grid.Length < time.Minute {
+					windows = append(windows, convertWindow(window))
+				} else if !d.mayHaveEstimates() {
+					d.checker.CheckExpiredWindow(stream, convertWindow(window))
+					if window.ToMs <= horizonMs && window.GoodCount > 0 {
+						atomic.AddInt64(&d.sealing.CheckedExpiredWindows, 1)
+					}
+				}
 			}
-			channel := channels[series.Channel]
-			d.checker.CheckWindows(check.Stream{Device: d.index, Channel: channel}, &streams[channel], windows, nowMs)
+			d.checker.CheckWindows(stream, &streams[stream.Channel], windows, nowMs)
 		}
 	}
 	return nil

@@ -56,7 +56,10 @@ type Twin struct {
 	APICertificate string        `yaml:"api_certificate,omitempty"`
 	Retention      time.Duration `yaml:"retention,omitempty"`
 	AlarmRetention time.Duration `yaml:"alarm_retention,omitempty"`
-	LagLimits      LagLimits     `yaml:"lag_limits,omitempty"`
+	// SiteRetentions holds, by site, what replaces Retention.
+	SiteRetentions map[string]time.Duration `yaml:"site_retentions,omitempty"`
+	History        `yaml:",inline"`
+	LagLimits      LagLimits `yaml:"lag_limits,omitempty"`
 	// APIMemoryMiB is the memory budget of all API requests.
 	APIMemoryMiB int64    `yaml:"api_memory_mib,omitempty"`
 	Training     Training `yaml:"training,omitempty"`
@@ -77,7 +80,7 @@ type Listen struct {
 func (c *Twin) Complete(directory string) error {
 	problems := []error{
 		ResolvePath("credential", &c.Credential, directory), ResolvePath("data_dir", &c.DataDirectory, directory),
-		c.Topology.Validate(), c.LagLimits.validate(), c.Training.complete(), c.validateLabels(),
+		c.Topology.Validate(), c.validateHistory(), c.LagLimits.validate(), c.Training.complete(), c.validateLabels(),
 	}
 	if c.APICertificate != "" {
 		problems = append(problems, ResolvePath("api_certificate", &c.APICertificate, directory))
@@ -89,7 +92,7 @@ func (c *Twin) Complete(directory string) error {
 	if c.Retention < 0 {
 		problems = append(problems, fmt.Errorf("retention %v is negative", c.Retention))
 	}
-	c.AlarmRetention = ResolveAlarmRetention(c.AlarmRetention, c.Retention)
+	c.AlarmRetention = ResolveAlarmRetention(c.AlarmRetention, FindLongestRetention(c.Retention, c.SiteRetentions))
 	if c.AlarmRetention < 0 {
 		problems = append(problems, fmt.Errorf("alarm_retention %v is negative", c.AlarmRetention))
 	}

@@ -56,7 +56,7 @@ func (r *renderer) listRetentionLosses() (effects []string) {
 	if change := describeReduction(r.previous.AlarmRetention, r.next.AlarmRetention, describeDuration); change != "" {
 		effects = append(effects, "alarm_retention "+change+", and older alarm events are deleted")
 	}
-	return effects
+	return append(effects, r.listHistoryLosses()...)
 }
 
 // describeReduction returns "" unless a limit can fall. previous is 0 if it is unknown.

@@ -38,6 +38,11 @@ func TestPrepareListsIrreversibleEffects(t *testing.T) {
 		{nil, []string{"read.token", "fenmark/wtg1"}, ""},
 		{[]string{"tokens:", "retention: 1m\ntokens:"}, nil, "retention falls from 30d to 1m (m is minutes"},
 		{[]string{"tokens:", "alarm_retention: 90d\ntokens:"}, nil, "alarm_retention falls from 400d to 90d"},
+		{[]string{"tokens:", "rollup_retention: 1825d\ntokens:"}, nil, "rollup_retention falls from 9132d to 1825d"},
+		{[]string{"tokens:", "rollup_retention: 10000d\ntokens:"}, nil, ""},
+		{[]string{"  gateways:", "  retention: 7d\n  gateways:"}, nil,
+			"retention of site fenmark falls from 30d to 7d"},
+		{[]string{"  gateways:", "  retention: 365d\n  gateways:"}, nil, ""},
 		{[]string{"fenmark", "Fenmark"}, nil, "Fenmark differs in letter case, so it is a new, empty site"},
 		{[]string{"wtg2", "wgt2"}, []string{"fenmark/wtg1"}, "the secrets of fenmark/wtg2 are revoked"},
 		{[]string{"name: read", "name: reader"}, nil, "the secrets of read.token are revoked"},
@@ -65,6 +70,8 @@ func TestPrepareRefusesWhatANodeWouldRefuse(t *testing.T) {
 		"tokens[0].sites is empty":                     {"role: read", "role: read\n  sites: []"},
 		"tokens[1].sites is empty":                     {"role: control", "role: control\n  sites:"},
 		"tokens[2].sites is empty":                     {"role: admin", "role: admin\n  sites:\n  - # north"},
+		"partition_length is 1ms":                      {"tokens:", "partition_length: 1ms\ntokens:"},
+		`of site "fenmark" is not positive`:            {"  gateways:", "  retention: -1h\n  gateways:"},
 		"api_memory_mib is 2":                          {"tokens:", "api_memory_mib: 2\ntokens:"},
 	} {
 		if _, err := prepareEdit(t, nil, pairs...); err == nil || !strings.Contains(err.Error(), expected) {

@@ -73,6 +73,7 @@ func (s *state) mergeTwin(settings *config.Twin) {
 	if settings.Topology.Generation > s.Topology.Generation {
 		s.Topology, s.RemovedDevices = settings.Topology, settings.RemovedDevices
 		s.Retention, s.AlarmRetention = settings.Retention, settings.AlarmRetention
+		s.SiteRetentions, s.RollupRetention = settings.SiteRetentions, settings.RollupRetention
 	}
 	s.Retention = max(s.Retention, settings.Retention)
 	s.AlarmRetention = max(s.AlarmRetention, settings.AlarmRetention)

@@ -31,13 +31,14 @@ const (
 
 // Plan is the one file of a deployment that its owner edits.
 type Plan struct {
-	Twins          []Twin           `yaml:"twins"`
-	Sites          []Site           `yaml:"sites"`
-	Tokens         []Token          `yaml:"tokens"`
-	OIDC           *config.OIDC     `yaml:"oidc,omitempty"`
-	AuditRetention time.Duration    `yaml:"audit_retention,omitempty"`
-	Retention      time.Duration    `yaml:"retention,omitempty"`
-	AlarmRetention time.Duration    `yaml:"alarm_retention,omitempty"`
+	Twins          []Twin        `yaml:"twins"`
+	Sites          []Site        `yaml:"sites"`
+	Tokens         []Token       `yaml:"tokens"`
+	OIDC           *config.OIDC  `yaml:"oidc,omitempty"`
+	AuditRetention time.Duration `yaml:"audit_retention,omitempty"`
+	Retention      time.Duration `yaml:"retention,omitempty"`
+	AlarmRetention time.Duration `yaml:"alarm_retention,omitempty"`
+	config.History `yaml:",inline"`
 	LagLimits      config.LagLimits `yaml:"lag_limits,omitempty"`
 	Training       config.Training  `yaml:"training,omitempty"`
 	// Alertmanagers is config.Twin's field.
@@ -99,6 +100,8 @@ type Site struct {
 	Gateways      []Machine        `yaml:"gateways"`
 	Devices       []DeviceGroup    `yaml:"devices"`
 	Alarms        []alarmrule.Rule `yaml:"alarms,omitempty"`
+	// Retention replaces the plan's.
+	Retention time.Duration `yaml:"retention,omitempty"`
 	// Labels apply to each device, unless its group or DeviceLabels overrides them.
 	Labels       label.Set            `yaml:"labels,omitempty,flow"`
 	DeviceLabels map[string]label.Set `yaml:"device_labels,omitempty"`

@@ -128,7 +128,8 @@ func newEarlierRenderer(directory string, planNumber uint64, inForce *revision.R
 	}
 	settings.Topology.Generation = inForce.Number
 	settings.Retention = cmp.Or(settings.Retention, config.DefaultRetention)
-	settings.AlarmRetention = config.ResolveAlarmRetention(settings.AlarmRetention, settings.Retention)
+	settings.AlarmRetention = config.ResolveAlarmRetention(settings.AlarmRetention,
+		config.FindLongestRetention(settings.Retention, settings.SiteRetentions))
 	// What is in force counts, although this directory can have a higher number.
 	r.previous.Topology.Generation = 0
 	r.previous.addRevoked(settings.Revoked...)

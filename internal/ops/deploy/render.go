@@ -109,6 +109,8 @@ func (r *renderer) render(plan *Plan) error {
 		Revoked:        r.next.Revoked,
 		Retention:      plan.Retention,
 		AlarmRetention: plan.AlarmRetention,
+		SiteRetentions: r.next.SiteRetentions,
+		History:        plan.History,
 		APIMemoryMiB:   plan.APIMemoryMiB,
 		LagLimits:      plan.LagLimits,
 		Training:       plan.Training,
@@ -266,8 +268,7 @@ func (r *renderer) updateTopology(plan *Plan) {
 	r.warnings = append(r.warnings, listFatalZoneLosses(&topology)...)
 	r.next.FormerReplicas = r.previous.listFormerReplicas(topology.ListStoredSites(), plan.listActiveTwins())
 	r.next.RemovedDevices = r.listRemovedDevices()
-	r.next.Retention = cmp.Or(plan.Retention, config.DefaultRetention)
-	r.next.AlarmRetention = config.ResolveAlarmRetention(plan.AlarmRetention, plan.Retention)
+	r.updateRetentions(plan, topology.RemovedSites)
 	r.next.Topology = topology
 }
 

@@ -50,6 +50,9 @@ type state struct {
 	// Retention and AlarmRetention are the plan's, with their defaults, or 0 if they are unknown.
 	Retention      time.Duration `yaml:"retention,omitempty"`
 	AlarmRetention time.Duration `yaml:"alarm_retention,omitempty"`
+	// SiteRetentions and RollupRetention are config.Twin's.
+	SiteRetentions  map[string]time.Duration `yaml:"site_retentions,omitempty"`
+	RollupRetention time.Duration            `yaml:"rollup_retention,omitempty"`
 	// Spools maps a device's directory to its limits, if they are known.
 	Spools map[string]spoolLimits `yaml:"spools,omitempty"`
 	// TokenHashes maps a token's name to the hash of its secret.

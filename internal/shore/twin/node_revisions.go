@@ -122,9 +122,10 @@ func (q *querier) GetNodeRevisions() NodeRevisions {
 	return q.nodeRevisions
 }
 
-// SetRetention replaces Options.Retention and Options.AlarmRetention.
-func (s *Site) SetRetention(retention, alarmRetention time.Duration) {
+// SetRetention replaces the three retentions of Options.
+func (s *Site) SetRetention(retention, rollupRetention, alarmRetention time.Duration) {
 	s.stateMutex.Lock()
 	defer s.stateMutex.Unlock()
 	s.retentionMs, s.alarmRetentionMs = retention.Milliseconds(), alarmRetention.Milliseconds()
+	s.rollupRetentionMs = rollupRetention.Milliseconds()
 }

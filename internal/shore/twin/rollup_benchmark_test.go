@@ -85,7 +85,8 @@ func BenchmarkApplyAtTheEndOfAWindow(b *testing.B) {
 	var extra time.Duration
 	for b.Loop() {
 		f.nowMs = history.GetRollupStart(f.nowMs) + 10*minuteMs
-		extra += timeEntries() - timeEntries()
+		extra += timeEntries()
+		extra -= timeEntries()
 		f.run(time.Second, 10)
 	}
 	b.ReportMetric(float64(extra)/float64(48_000*b.N), "extra-ns/stream")

@@ -12,7 +12,10 @@ import (
 
 // RunSealing calls SealHistory until ctx ends. It must return before the Store is closed.
 func (m *maintainer) RunSealing(ctx context.Context, logger *slog.Logger) {
-	for clock.Sleep(ctx, maintenanceInterval); ctx.Err() == nil; clock.Sleep(ctx, maintenanceInterval) {
+	if m.sealer == nil {
+		return
+	}
+	for interval := min(maintenanceInterval, m.sealer.GetPartitionLength()/2); clock.Sleep(ctx, interval); {
 		if err := m.SealHistory(ctx); err != nil && ctx.Err() == nil {
 			logger.Error("maintenance of sealed history failed", "site", m.name, "error", err)
 		}

@@ -61,6 +61,11 @@ func (a *Archive) NewSealer(partitionLength time.Duration, devices DeviceSource)
 	return &Sealer{archive: a, lengthMs: partitionLength.Milliseconds(), devices: devices}
 }
 
+// GetPartitionLength returns the argument of NewSealer.
+func (s *Sealer) GetPartitionLength() time.Duration {
+	return time.Duration(s.lengthMs) * time.Millisecond
+}
+
 // Step does the work that an earlier call's state has made due, if a durable snapshot covers that by now.
 func (s *Sealer) Step(ctx context.Context, current *SealState) error {
 	files := s.archive.store.Sealed
