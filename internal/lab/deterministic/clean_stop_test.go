@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"twinsync.example/twinsync/internal/lab/workload"
+	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
 // addCleanStops makes most stops of devices clean, and adds restarts. Half of the seeds have them after a restore.
@@ -44,4 +45,11 @@ func addSortedCleanStops(options *Options) {
 func TestCleanRestartLeavesACertainGap(t *testing.T) {
 	t.Parallel()
 	runScripted(t, Options{CleanStopShare: 1}, newTimedEvent(4, workload.ActionKill, "devices:100", 2))
+}
+
+// In this seed a disk returns to a closed copy, after a start that has written two rows without reaching shore.
+func TestRollbackToAClosedSpoolReadsAsDowntime(t *testing.T) {
+	t.Parallel()
+	_, err := runStressed(t.Context(), newCombinationOptions(81003003, 51, addCleanStops))
+	expect.NoError(t, err)
 }
