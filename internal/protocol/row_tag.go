@@ -14,6 +14,10 @@ type RowTag struct {
 	Row uint64
 	// Index is the row's index in the device's spool, which is the same in every copy of it.
 	Index uint64
+	// AcceptedMs is at most the last accepted timestamp of each channel with a refused sample in the row, or 0. It
+	// orders
+	// those samples among the live ones, even if the spool has lost the rows between.
+	AcceptedMs int64
 	// IsTimeEstimated means that the row's run ended before it had measured its clock.
 	IsTimeEstimated bool
 	// IsCorrection means that the row replaces the samples of its scope and time that have lower positions.
@@ -23,7 +27,7 @@ type RowTag struct {
 }
 
 // These bits of the encoded index carry a tag's flags. No spool index has them.
-const estimatedBit, correctionBit, repeatBit = 1 << 63, 1 << 62, 1 << 61
+const estimatedBit, correctionBit, repeatBit, acceptedBit = 1 << 63, 1 << 62, 1 << 61, 1 << 60
 
 // AppendRowTags appends tags, which ascend in both fields. They precede the codec's frame in each
 // payload of a segment whose header HasRowTags.
@@ -40,7 +44,13 @@ func AppendRowTags(dst []byte, tags []RowTag) []byte {
 		if tag.IsRepeat {
 			tag.Index |= repeatBit
 		}
+		if tag.AcceptedMs != 0 {
+			tag.Index |= acceptedBit
+		}
 		dst = binary.AppendUvarint(binary.AppendUvarint(dst, tag.Row-previous.Row), tag.Index-previous.Index)
+		if tag.AcceptedMs != 0 {
+			dst = binary.AppendVarint(dst, tag.AcceptedMs-previous.AcceptedMs)
+		}
 		previous = tag
 	}
 	return dst
@@ -51,10 +61,14 @@ func ParseRowTags(payload []byte) (tags []RowTag, frame []byte, err error) {
 	reader := wire.NewReader(payload)
 	var tag RowTag
 	for range reader.ReadCount() {
+		previousMs := tag.AcceptedMs
 		tag = RowTag{Row: tag.Row + reader.ReadUvarint(), Index: tag.Index + reader.ReadUvarint()}
+		if tag.Index&acceptedBit != 0 {
+			tag.AcceptedMs = previousMs + reader.ReadVarint()
+		}
 		tags = append(tags, RowTag{
-			Row: tag.Row, Index: tag.Index &^ (estimatedBit | correctionBit | repeatBit),
-			IsRepeat:        tag.Index&repeatBit != 0,
+			Row: tag.Row, Index: tag.Index &^ (estimatedBit | correctionBit | repeatBit | acceptedBit),
+			AcceptedMs: tag.AcceptedMs, IsRepeat: tag.Index&repeatBit != 0,
 			IsTimeEstimated: tag.Index&estimatedBit != 0, IsCorrection: tag.Index&correctionBit != 0,
 		})
 	}

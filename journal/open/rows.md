@@ -10,6 +10,7 @@ In each case, two executions leave the same bytes on the device and on shore.
 | --- | --- | --- |
 | A power loss, or a crash on a disk that refuses every write | The device wrote a row that reached neither disk nor shore, or it did not. Damage to the marker of the last unsynced row looks the same. | `no_data`, `uncertain` |
 | A replaced or rolled-back spool | The former copy had unsent rows, or none. | `lost`, `uncertain` |
+| A spool that is rolled back to a cleanly closed copy, after starts that never reached shore | The device ran in between, or was off. | `no_data` |
 | A replaced spool whose rows' times hold the samples of another run | A destroyed row lay between two of those samples, or elsewhere in its extent (`TestStatementOmitsTheTimesWithinAnExtent`). | `lost`, `uncertain`, between all of them |
 | A replaced spool with a row whose channel list shore has only as a hash | The list had the channel, or another one in its place. Accepting a registration only after all its lists would delay live data, and a spool can have dropped them. | `lost`, `uncertain`, on every channel |
 | A restore, and a device that has not returned | It sent rows after the backup, or had stopped. | `uncertain`, and `lost` once it is removed |
@@ -24,14 +25,15 @@ In each case, two executions leave the same bytes on the device and on shore.
 ## Open
 
 Seen once in three runs on real processes, and not traced: after a restore and a clean restart of a device, 18 rows read `no_data`
-instead of `pending`. The final history had them.
+instead of `pending`. The final history had them. In 180 simulated timings of that sequence, with a read of history every 200 ms, it
+did not recur.
 
 ## Limits
 
 | Limit | Reason |
 | --- | --- |
 | An alarm remembers 16 gaps singly and all older ones as one, and shore 2,048 runs of a device. A clear reading that returns to an older gap gives a marked raise with another gap's time, and the alarm is briefly undetermined. | A copy of a disk can return at any time, so an exact answer needs state for every restart for ever. |
-| After a lost live row, refused readings of the same frame can be ordered too early, and so join an earlier excursion. | The accepted timestamp that orders them was destroyed with its row, and the spool's format has no copy. [Ordering by their own times](../bugs/alarms/refused-rows-after-lost-live-row-repeat-alarm.md) missed alarms. |
+| After a lost live row, refused readings of the same frame can be ordered too early, and so join another excursion, if their row has refused channels of one lane that were last accepted at different times. | A row stores only the least of those times. [Ordering by their own times](../bugs/alarms/refused-rows-after-lost-live-row-repeat-alarm.md) missed alarms. |
 | A channel is an unknown stream if the spool has dropped every row of the only lists that had it, and no twin has those. | Its name is on no disk. The read fails, and claims nothing. |
 | The estimated times of a start that never learned cluster time can lie among the samples of the start before it, and so can its `lost` gaps. | The estimate has only the next start as its limit. A lower limit would be wrong after cluster time has been set back. The samples are marked, and the gaps uncertain. |
 | A `pending` gap is an upper bound under decimation. | Exact times would cost the bytes that decimation saves. |

@@ -125,6 +125,7 @@ func (s *Sender) storeRow(now time.Duration, isCallerTime bool) error {
 	isFuture, isRefused := s.timeline.isFuture(s.row.TimeMs, now), isCallerTime && s.precedesEarlierRun()
 	isExpected := s.row.IsCorrection || !isFuture && s.isLateChange()
 	s.markRefused(isFuture)
+	s.row.AcceptedMs = s.findAcceptedTimes()
 	s.row.IsBelowFloor = !s.row.Provisional && s.row.TimeMs <= s.getAsOfFloorMs()
 	sample := latestSample{timeMs: s.row.TimeMs, index: s.spool.EndIndex(), writtenAt: now, isCallerTime: isCallerTime}
 	if s.row.LeadMs = 0; s.timeline.mapped {
@@ -182,6 +183,19 @@ func (s *Sender) markRefused(isFuture bool) {
 			latest.refusedIndex = cmp.Or(latest.refusedIndex, s.spool.EndIndex())
 		}
 	}
+}
+
+// findAcceptedTimes returns the spool.Row.AcceptedMs of s.row. Before the first mapping, latest times can still shift,
+// and no live frame covers the row.
+func (s *Sender) findAcceptedTimes() (timesMs [schema.PriorityCount]int64) {
+	var hasTime [schema.PriorityCount]bool
+	for _, channel := range s.row.Refused {
+		priority, latestMs := s.spool.Schema().Channels[channel].Priority, s.getLatest(channel).timeMs
+		if s.timeline.mapped && (!hasTime[priority] || latestMs < timesMs[priority]) {
+			timesMs[priority], hasTime[priority] = latestMs, true
+		}
+	}
+	return timesMs
 }
 
 // addToLane buffers the lane's samples of s.row that may become live, and reports whether any may not.

@@ -142,17 +142,18 @@ func (r *Reader) appendNext(rowSchema *schema.Schema, block *schema.RowTable) {
 	if r.next.provisional {
 		timeMs, isEstimate = r.spool.shifts.resolveTime(r.next.index, timeMs)
 	}
-	addTag := func(isCorrection bool) {
+	addTag := func(isCorrection bool, acceptedMs int64) {
 		row := uint64(len(block.Times) - 1)
 		r.tags = append(r.tags, protocol.RowTag{
-			Row: row, Index: r.next.index, IsTimeEstimated: isEstimate, IsCorrection: isCorrection,
+			Row: row, Index: r.next.index, AcceptedMs: acceptedMs, IsTimeEstimated: isEstimate,
+			IsCorrection: isCorrection,
 		})
 	}
 	if r.appendSamples(rowSchema, timeMs, false, block) && isEstimate {
-		addTag(false)
+		addTag(false, 0)
 	}
 	if len(r.next.refused) > 0 && r.appendSamples(rowSchema, timeMs, true, block) {
-		addTag(r.next.isCorrection)
+		addTag(r.next.isCorrection, r.next.acceptedMs[r.lane])
 	}
 }
 

@@ -19,6 +19,8 @@ type Row struct {
 	Values      []schema.Value
 	// Refused lists, ascending, the channels whose sample may share TimeMs with another of the scope.
 	Refused []int
+	// AcceptedMs holds each lane's protocol.RowTag.AcceptedMs for those samples.
+	AcceptedMs [schema.PriorityCount]int64
 	// IsCorrection is the protocol.RowTag.IsCorrection of the refused samples.
 	IsCorrection bool
 	// IsBelowFloor means that no sample can become live, because an earlier epoch has served later ones.
@@ -50,6 +52,7 @@ const (
 	flagWideQualities
 	flagBelowFloor
 	flagLead
+	flagAcceptedTimes
 	allFlags = 1<<iota - 1
 )
 
@@ -76,6 +79,12 @@ func (r *Row) append(dst []byte, index uint64) []byte {
 		dst[flags] |= flagLead
 		dst = binary.AppendVarint(dst, r.LeadMs)
 	}
+	if r.AcceptedMs != [schema.PriorityCount]int64{} {
+		dst[flags] |= flagAcceptedTimes
+		for _, timeMs := range r.AcceptedMs {
+			dst = binary.AppendUvarint(dst, uint64(timeMs))
+		}
+	}
 	packedStart := len(dst)
 	qualityBits := 2
 	if slices.ContainsFunc(r.Qualities, func(quality schema.Quality) bool { return quality > schema.NoData }) {
@@ -96,6 +105,7 @@ func (r *Row) append(dst []byte, index uint64) []byte {
 type storedRow struct {
 	index                          uint64
 	timeMs, leadMs                 int64
+	acceptedMs                     [schema.PriorityCount]int64
 	provisional, isCorrection      bool
 	hasWideQualities, isBelowFloor bool
 	// refused has one bit per channel, up to the last that is set.
@@ -110,7 +120,7 @@ func (r *storedRow) isRefused(channel int) bool {
 func (r *storedRow) decode(row *Row) error {
 	row.TimeMs, row.Provisional, row.IsCorrection, row.IsBelowFloor = r.timeMs, r.provisional, r.isCorrection,
 		r.isBelowFloor
-	row.LeadMs, row.Refused = r.leadMs, row.Refused[:0]
+	row.LeadMs, row.AcceptedMs, row.Refused = r.leadMs, r.acceptedMs, row.Refused[:0]
 	return r.decodeSamples(len(row.Qualities), func(channel int, quality schema.Quality, value schema.Value) {
 		if row.Qualities[channel], row.Values[channel] = quality, value; r.isRefused(channel) {
 			row.Refused = append(row.Refused, channel)
@@ -150,6 +160,9 @@ func parseRow(body []byte) (storedRow, error) {
 	}
 	if flags&flagLead != 0 {
 		parsed.leadMs = reader.ReadVarint()
+	}
+	for lane := 0; flags&flagAcceptedTimes != 0 && lane < len(parsed.acceptedMs); lane++ {
+		parsed.acceptedMs[lane] = int64(reader.ReadUvarint())
 	}
 	parsed.samples = reader.ReadRest()
 	return parsed, reader.Err()

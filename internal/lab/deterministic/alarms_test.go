@@ -73,6 +73,8 @@ func TestAlarmsUnderRandomFaultsThatOnceFailed(t *testing.T) {
 	for _, seed := range []uint64{601030, 601069, 602633} {
 		runAlarmSeed(t, seed, addDeviceActions)
 	}
+	// In 81003007 damage destroys the accepted rows on both sides of refused ones.
+	runAlarmSeed(t, 81003007, addDeviceActions)
 	// In 8000229 a stream's first backfill is that of a later start, whose clock is behind.
 	runAlarmSeed(t, 8000229, addDeviceActions)
 	// In 200050 a device runs on two copies of its disk in turn.

@@ -13,3 +13,9 @@ before the next one, so the reading was placed before all readings of the live f
 
 **Cost and limits.** The order stays a guess. Placing the reading by its own timestamp was tried: one that was refused
 as future then hid the accepted readings after it, and seed 7000247 missed alarms.
+
+**The missing fact.** The guess also lost alarms. In alarm seed 81003007 damage destroyed the accepted rows on both sides of some refused
+ones, so their last excursion was ordered before a live raise, joined it, and moved its time. Each refused row now stores its lane's last
+accepted timestamp, and its tag carries that (`TestRefusedRowsBetweenLostRowsRaiseTheirOwnExcursion`). Two options were not built. Ending a
+live frame at each refused row costs a frame per late change. A time for each channel is exact for rows whose refused channels were last
+accepted at different times, where the least of them only narrows the guess, but its size grows with the row.

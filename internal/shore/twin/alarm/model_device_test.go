@@ -106,7 +106,9 @@ func (m *modelDevice) sendFrame(start, end int, frame Frame, isSent func(index i
 			continue
 		}
 		if row.isRefused {
-			frame.Tags = append(frame.Tags, protocol.RowTag{Row: uint64(len(frame.Rows.Times)), Index: row.Index})
+			frame.Tags = append(frame.Tags, protocol.RowTag{
+				Row: uint64(len(frame.Rows.Times)), Index: row.Index, AcceptedMs: row.acceptedMs,
+			})
 		}
 		qualities, values := frame.Rows.AppendRow(row.timeMs)
 		qualities[0], values[0] = schema.Good, schema.FloatValue(getRowValue(m.rows, index))

@@ -24,6 +24,8 @@ type modelRow struct {
 	timeMs            int64
 	value             float64
 	isRefused, isLost bool
+	// acceptedMs is the protocol.RowTag.AcceptedMs of a refused row.
+	acceptedMs int64
 }
 
 // modelInstant is one millisecond in which a good reading holds, with the alarm's state after it.

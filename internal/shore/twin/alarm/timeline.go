@@ -92,9 +92,9 @@ func (e *evaluation) addSavedSample(index int, frame *Frame, sample *Sample, row
 		return
 	}
 	if hasPosition && (isRefused || !previous.precedes(&key)) {
-		key.isRefused, key.acceptedMs = true, 0
+		key.isRefused, key.acceptedMs = true, tag.AcceptedMs
 		if previous.scope == key.scope || previous.end.Lineage == 0 {
-			key.acceptedMs = previous.acceptedMs
+			key.acceptedMs = max(key.acceptedMs, previous.acceptedMs)
 		}
 	}
 	isNew := hasPosition && t.spans[index].End.IsBefore(key.end) || !hasPosition && previous.precedes(&key)
