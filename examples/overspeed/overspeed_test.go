@@ -48,7 +48,7 @@ func runExamples(
 				ctx, cancel := context.WithTimeout(t.Context(), expect.Timeout)
 				command := exec.CommandContext(ctx, program[0], append(program[1:], arguments...)...)
 				command.Env = append(os.Environ(), runMainVariable+"=1", "TWINSYNC_API="+strings.Join(urls, ","),
-					"TWINSYNC_TOKEN="+token, "TWINSYNC_TOKEN_FILE=", "PYTHONUTF8=1")
+					"TWINSYNC_TOKEN="+token, "TWINSYNC_TOKEN_FILE=", "PYTHONUTF8=1", "PYTHONPATH=../../python")
 				command.Stderr = t.Output()
 				output, err := command.StdoutPipe()
 				expect.NoError(t, errors.Join(err, command.Start()))

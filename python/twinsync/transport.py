@@ -1,0 +1,162 @@
+"""Requests to a list of equivalent nodes, in Connect's JSON."""
+
+import contextlib
+import http.client
+import ipaddress
+import json
+import queue
+import ssl
+import threading
+import urllib.parse
+from collections.abc import Iterator
+from pathlib import Path
+
+from .errors import Message, UnavailableError, convert_error
+from .values import read_clock
+
+# A node with a quorum answers, or sends a heartbeat, within this time and two round trips.
+SILENCE_TIMEOUT_S = 0.3
+CONNECT_TIMEOUT_S = 2.0
+REVOKED_PREFIX = "# revoked: "
+NETWORK_ERRORS = (OSError, http.client.HTTPException, json.JSONDecodeError)
+
+
+def is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+class Trust:
+    """The authorities in a PEM file, or the system's, and the twins that the file lists as revoked."""
+
+    def __init__(self, ca_file: str | Path | None) -> None:
+        self.context = ssl.create_default_context(cafile=ca_file)
+        lines = Path(ca_file).read_text().splitlines() if ca_file else []
+        self.revoked = {int(line.removeprefix(REVOKED_PREFIX), 16) for line in lines if line.startswith(REVOKED_PREFIX)}
+
+    def check_peer(self, connection: ssl.SSLSocket) -> None:
+        if int(str((connection.getpeercert() or {})["serialNumber"]), 16) in self.revoked:
+            connection.close()
+            raise ssl.SSLError("the twin's certificate is revoked")
+
+
+class Node:
+    """One twin, with its idle connections. It is safe for concurrent use."""
+
+    def __init__(self, url: str, token: str, trust: Trust) -> None:
+        self.url = url
+        self.round_trip_s = 0.0
+        self._address = urllib.parse.urlsplit(url)
+        self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+        self._trust = trust
+        self._idle: list[http.client.HTTPConnection] = []
+        if self._address.scheme not in ("http", "https") or not self._address.hostname:
+            raise ValueError(f"API URL {url!r} is malformed; expected https://host:port")
+        if self._address.scheme == "http" and not is_loopback(self._address.hostname):
+            raise ValueError(f"API URL {url!r} would send the token unencrypted; off loopback, use https")
+
+    def _connect(self) -> http.client.HTTPConnection:
+        started_at, host = read_clock(), self._address.netloc
+        if self._address.scheme == "http":
+            connection = http.client.HTTPConnection(host, timeout=CONNECT_TIMEOUT_S)
+        else:
+            connection = http.client.HTTPSConnection(host, timeout=CONNECT_TIMEOUT_S, context=self._trust.context)
+        connection.connect()
+        self.round_trip_s = read_clock() - started_at
+        if isinstance(connection.sock, ssl.SSLSocket):
+            self._trust.check_peer(connection.sock)
+            self.round_trip_s /= 2
+        return connection
+
+    def _send(
+        self, connection: http.client.HTTPConnection, method: str, request: Message, timeout_s: float
+    ) -> http.client.HTTPResponse:
+        connection.sock.settimeout(timeout_s)
+        path = f"{self._address.path.rstrip('/')}/twinsync.v1.TwinService/{method}"
+        connection.request("POST", path, json.dumps(request, allow_nan=False).encode(), self._headers)
+        response = connection.getresponse()
+        if response.status == http.HTTPStatus.OK:
+            return response
+        if response.headers.get_content_type() == "application/json":
+            raise convert_error(json.load(response))
+        code = "unimplemented" if response.status == http.HTTPStatus.NOT_FOUND else "unavailable"
+        raise convert_error({"code": code, "message": f"{method} has the HTTP status {response.status}"})
+
+    def call(self, method: str, request: Message, timeout_s: float) -> Message:
+        try:
+            connection, is_reused = self._idle.pop(), True
+        except IndexError:
+            connection, is_reused = self._connect(), False
+        try:
+            reply: Message = json.load(self._send(connection, method, request, timeout_s))
+        except BaseException as error:
+            connection.close()
+            # The node closes a connection that has been idle for long.
+            if is_reused and isinstance(error, (ConnectionError, ssl.SSLEOFError)):
+                return self.call(method, request, timeout_s)
+            raise
+        if connection.sock is not None:
+            self._idle.append(connection)
+        return reply
+
+    def read_stream(self, method: str, request: Message, timeout_s: float) -> Iterator[tuple[Message, float]]:
+        """Yields each message with a time before that of the request. It ends only with an error."""
+        with contextlib.closing(self._connect()) as connection:
+            sent_at, stream_socket = read_clock(), connection.sock
+            with self._send(connection, method, request, timeout_s + 5 * self.round_trip_s) as response:
+                for line in response:
+                    message = json.loads(line)
+                    if "error" in message:
+                        raise convert_error(message["error"])
+                    yield message, sent_at
+                    stream_socket.settimeout(SILENCE_TIMEOUT_S + 2 * self.round_trip_s)
+        raise UnavailableError("the stream has ended")
+
+    def close(self) -> None:
+        while self._idle:
+            self._idle.pop().close()
+
+
+class Pool:
+    """Prefers the node that has answered last."""
+
+    def __init__(self, nodes: list[Node], timeout_s: float) -> None:
+        self.nodes = nodes
+        self._timeout_s = timeout_s
+        self._preferred = 0
+
+    def list_nodes(self) -> list[Node]:
+        preferred = self._preferred
+        return self.nodes[preferred:] + self.nodes[:preferred]
+
+    def call(self, method: str, request: Message, hedge_delay_s: float) -> Message:
+        """Also asks the next node after each failure, or hedge_delay_s of silence. request must be idempotent."""
+        outcomes: queue.SimpleQueue[tuple[Node, Message | Exception]] = queue.SimpleQueue()
+
+        def attempt(node: Node) -> None:
+            try:
+                outcomes.put((node, node.call(method, request, self._timeout_s)))
+            except Exception as error:
+                outcomes.put((node, error))
+
+        untried, deadline = self.list_nodes(), read_clock() + self._timeout_s
+        failures: list[str] = []
+        while len(failures) < len(self.nodes) and (remaining_s := deadline - read_clock()) > 0:
+            if untried:
+                remaining_s = min(remaining_s, hedge_delay_s + 2 * untried[0].round_trip_s)
+                threading.Thread(target=attempt, args=(untried.pop(0),), daemon=True).start()
+            try:
+                node, outcome = outcomes.get(timeout=remaining_s)
+            except queue.Empty:
+                continue
+            if not isinstance(outcome, Exception):
+                self._preferred = self.nodes.index(node)
+                return outcome
+            if not isinstance(outcome, (UnavailableError, *NETWORK_ERRORS)):
+                raise outcome
+            failures.append(f"{node.url}: {outcome}")
+        if len(failures) < len(self.nodes):
+            failures.append(f"no answer within {self._timeout_s} s")
+        raise UnavailableError("; ".join(failures))
