@@ -343,8 +343,9 @@ type AlarmRule struct {
 	Message string `protobuf:"bytes,7,opt,name=message,proto3" json:"message,omitempty"`
 	// A held value leaves the alarm undetermined, and suspends its delays.
 	RequireMeasured bool `protobuf:"varint,11,opt,name=require_measured,json=requireMeasured,proto3" json:"require_measured,omitempty"`
-	// The remaining fields are set in replies only.
+	// In a request, it selects the site if the condition has a wildcard for that.
 	Site string `protobuf:"bytes,8,opt,name=site,proto3" json:"site,omitempty"`
+	// The remaining fields are set in replies only.
 	// The rule comes from the plan, so the API cannot change it.
 	Planned       bool   `protobuf:"varint,9,opt,name=planned,proto3" json:"planned,omitempty"`
 	StreamCount   uint32 `protobuf:"varint,10,opt,name=stream_count,json=streamCount,proto3" json:"stream_count,omitempty"`

@@ -56,6 +56,8 @@ func TestEachRoleAppliesOnlyAtItsOwnSites(t *testing.T) {
 		{user, "UpdateAlarms", `{"streams": ["holm/*/*"], "action": "ALARM_ACTION_SUPPRESS"}`, false},
 		{user, "SetAlarmRules", `{"rules": [{"name": "a", "condition": "fenmark/*/speed > 1"}]}`, true},
 		{user, "SetAlarmRules", `{"rules": [{"name": "a", "condition": "fen*/*/speed > 1"}]}`, true},
+		{signIn("holm-owners"), "SetAlarmRules",
+			`{"rules": [{"name": "a", "site": "fenmark", "condition": "speed > 1"}]}`, true},
 		{user, "RemoveAlarmRules", `{"site": "fenmark", "names": ["a"]}`, true},
 		{user, "AddGuard", `{"streams": ["fenmark/*/speed"], "threshold": 1}`, true},
 		{user, "AddGuard", `{"streams": ["holm/*/speed"], "threshold": 1}`, false},

@@ -49,8 +49,14 @@ func (s *Server) SetAlarmRules(
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	var sitePatterns []string
-	for _, rule := range compiled {
-		sitePatterns = append(sitePatterns, string(rule.Set.Pattern.Site)+"/*/*")
+	for index, rule := range compiled {
+		site := rule.Set.Pattern.Site
+		// The rule would otherwise go to the token's only site, which can be another.
+		if stated := pattern.Glob(request.Rules[index].Site); stated != "" && !site.IsLiteral() &&
+			site.Match(string(stated)) {
+			site = stated
+		}
+		sitePatterns = append(sitePatterns, string(site)+"/*/*")
 	}
 	slices.Sort(sitePatterns)
 	var warnings []string
