@@ -62,8 +62,9 @@ type chooser struct {
 	// Otherwise its trial saves that time.
 	isClose bool
 	// advantage is the number of bits that the model has recently saved, or would have.
-	advantage float32
-	saving    Saving
+	advantage   float32
+	saving      Saving
+	expectation Expectation
 }
 
 func (h *chooser) setModel(model *Model, part *trained.Lane) {
@@ -129,7 +130,7 @@ func (h *chooser) selectPredictor(l *lane, w *workspace) selection {
 	adaptiveBits := h.countAdaptiveBits(l, w, adaptiveLane)
 	h.recordSaving(l, &w.frame, adaptiveBits, modelBits)
 	h.isClose = modelBits > float32(adaptiveBits*minLookAheadRatio)
-	leaveBits, enterBits := h.addSaving(l, float32(adaptiveBits*(1+modelBonus))-modelBits)
+	leaveBits, enterBits := h.addSaving(l, h.part.Experts[index], float32(adaptiveBits*(1+modelBonus))-modelBits)
 	isWarmingUp := !s.selection.isTrained && h.warmUp(l, &w.frame, adaptiveBits-modelBits)
 	switch {
 	case s.selection.isTrained && h.advantage < leaveBits:
@@ -154,13 +155,14 @@ func (h *chooser) selectPredictor(l *lane, w *workspace) selection {
 }
 
 // addSaving adds to h.advantage, and returns its values at which the lane leaves and enters the model.
-func (h *chooser) addSaving(l *lane, savedBits float32) (leaveBits, enterBits float32) {
+func (h *chooser) addSaving(l *lane, expert *trained.Expert, savedBits float32) (leaveBits, enterBits float32) {
 	threshold := getSwitchThreshold(l)
 	limit := float32(maxAdvantageRatio * threshold)
 	// The first frame that uses a model pays for its hash.
 	hashBits := float32(modelHashBits * numeric.ToInt(l.predictors.selection.hash != h.model.hash))
 	if l.parameters.current.Decimated != l.predictors.isDecimated {
-		h.advantage = 0
+		// Decimated frames are so rare that a forecaster would take minutes to earn its use.
+		h.advantage = float32(limit * float32(numeric.ToInt(expert.Forecaster != nil)))
 	}
 	if h.isSampling {
 		savedBits = float32(savedBits * samplingWeight)

@@ -13,6 +13,9 @@ func (l *lane) separateEvents() {
 	var rate rowModel
 	rate.startRate(l.channels, 0)
 	l.scans.DeclaredIntervalMs = rate.durationSumMs
+	l.scans.SetDecimatedPriors()
+	l.parameters.decision.InitializeSmall(0.95, 0.8)
+	l.parameters.clockError.InitializeSmall(0.05, 1)
 }
 
 // mayHaveEvents reports whether the next frame codes its event rows apart, if it has a scan.

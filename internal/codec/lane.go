@@ -63,11 +63,22 @@ type workspace struct {
 	referencedCount        int
 	referenceStart         uint64
 	reference, intervalsMs []int32
-	frame                  trained.Frame
-	trial                  trialSpace
+	// scanIntervalsMs holds the trained.Frame.IntervalsMs of all scans.
+	scanIntervalsMs []int64
+	frame           trained.Frame
+	trial           trialSpace
 }
 
 var workspaces = sync.Pool{New: func() any { return new(workspace) }}
+
+// measureIntervals takes the time of the scan before those of w.table, or 0.
+func (w *workspace) measureIntervals(previousMs int64) {
+	w.scanIntervalsMs = w.scanIntervalsMs[:0]
+	for _, timeMs := range w.table.Times {
+		intervalMs := max(timeMs-previousMs, 1) * int64(numeric.ToInt(previousMs != 0))
+		w.scanIntervalsMs, previousMs = append(w.scanIntervalsMs, intervalMs), timeMs
+	}
+}
 
 // allocate prepares a zero lane for startSegment.
 func (l *lane) allocate(channels []schema.Channel) {
@@ -121,7 +132,14 @@ func (l *lane) codeFrame(w *workspace, p schema.Parameters, chooser *chooser, at
 	l.scans.CodeCount(c, table, GetRowLimit(len(l.channels)), l.parameters.current.Decimated)
 	l.codeReference(w, chooser, attachment)
 	mayHaveEvents, previousMs := l.mayHaveEvents(l.parameters.current.Decimated), l.scans.GetLastSampleMs()
+	previousScanMs := l.scans.GetScanMs()
 	l.scans.CodeScans(c, table, l.parameters.current.Decimated, w.intervalsMs)
+	if l.parameters.current.Decimated {
+		w.measureIntervals(previousScanMs)
+	}
+	if l.events != nil && !l.scans.HasScan() {
+		l.codePreparation(chooser)
+	}
 	if mayHaveEvents && len(table.Times) > 0 {
 		l.codeEvents(w, previousMs)
 	}

@@ -85,7 +85,10 @@ func (l *lane) codeBoundedSamples(w *workspace, chooser *chooser, attachment []b
 		}
 		f.Jumps = f.Jumps[:0]
 		f.Plan = f.Plan[:0]
-		f.Reference = nil
+		f.Reference, f.IntervalsMs = nil, nil
+		if l.parameters.current.Decimated {
+			f.IntervalsMs = w.scanIntervalsMs[start:end]
+		}
 	}
 	if w.table.IsContinued && l.coder.Err() == nil {
 		setScans(0, 1)

@@ -60,22 +60,26 @@ type expertTrainer struct {
 func newExpertTrainer(l *laneTrainer, r *regime, dynamics *trained.Dynamics, level uint8) *expertTrainer {
 	m := l.model
 	t := &expertTrainer{
-		Expert: &trained.Expert{
-			Dynamics: dynamics, Level: level, IsDecimated: r.isDecimated, Residuals: residual.NewModel(),
-		},
-		lane: l, regime: r, random: rand.New(rand.NewPCG(uint64(len(m.Experts)), 2)),
+		Expert: &trained.Expert{Dynamics: dynamics, Level: level, Residuals: residual.NewModel()},
+		lane:   l, regime: r, random: rand.New(rand.NewPCG(uint64(len(m.Experts)), 2)),
 	}
-	if level > 0 && !r.isDecimated && !l.isHigh() {
+	if level > 0 && !l.isHigh() {
 		t.Overlap = overlap
 	}
 	t.Gains = make([]float32, m.ChannelCount*m.GetFilterLength())
-	for channel, column := range l.bounds.Columns {
-		quantizer := l.bounds.Quantizers[channel].WithBound(l.channels[column].BoundAt(level))
-		t.quantizers, t.Steps = append(t.quantizers, quantizer), append(t.Steps, max(quantizer.StepInUnits, 1))
-		t.Magnitudes = append(t.Magnitudes, 0.1)
-	}
+	t.quantizers = l.initializeSteps(t.Expert)
 	t.shrinkGains(1)
 	return t
+}
+
+// initializeSteps sets the Steps and Magnitudes of e, and returns the quantizers of its level.
+func (l *laneTrainer) initializeSteps(e *trained.Expert) (quantizers []residual.Quantizer) {
+	for channel, column := range l.bounds.Columns {
+		quantizer := l.bounds.Quantizers[channel].WithBound(l.channels[column].BoundAt(e.Level))
+		quantizers, e.Steps = append(quantizers, quantizer), append(e.Steps, max(quantizer.StepInUnits, 1))
+		e.Magnitudes = append(e.Magnitudes, 0.1)
+	}
+	return quantizers
 }
 
 // shrinkGains moves the gains by share towards those with which a correction changes only its own

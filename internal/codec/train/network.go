@@ -34,9 +34,7 @@ type networkTrainer struct {
 	inputs  []float32
 	samples []sampleRecord
 
-	// These have the shape of Parameters.
-	gradients, means, variances []float32
-	stepCount                   int
+	adam
 	// batchInputs holds a batch's inputs column by column, and batchGradients its hidden layers' gradients row by row.
 	batchInputs, batchGradients []float32
 	// hiddens holds the hidden layer before each channel.
@@ -54,9 +52,7 @@ func newNetworkTrainer(m *trained.Lane, expert *trained.Expert, random *rand.Ran
 		layout:         m.Layout,
 		expert:         expert,
 		random:         random,
-		gradients:      allocate(len(n.Parameters)),
-		means:          allocate(len(n.Parameters)),
-		variances:      allocate(len(n.Parameters)),
+		adam:           newAdam(n.Parameters),
 		batchInputs:    allocate(batchSize * inputCount),
 		batchGradients: allocate(batchSize * n.HiddenCount),
 		hiddens:        allocate((m.ChannelCount + 1) * n.HiddenCount),
@@ -205,10 +201,21 @@ func (t *networkTrainer) addGradients(slot, row int) {
 
 // rectify sets the outputs and the derivatives of the hidden layer.
 func (t *networkTrainer) rectify(hidden []float32) {
-	for unit, number := range hidden {
-		t.mask[unit] = float32(1 - int32(math.Float32bits(number)>>31))
-	}
+	setRectifierMask(t.mask, hidden)
 	numeric.Multiply(t.rectified, hidden, t.mask)
+}
+
+// setRectifierMask sets mask to the derivatives of the rectifiers of hidden.
+func setRectifierMask(mask, hidden []float32) {
+	for unit, number := range hidden {
+		mask[unit] = float32(1 - int32(math.Float32bits(number)>>31))
+	}
+}
+
+// getScaleGradient is near the gradient of a Poisson likelihood for rare corrections, and of a Laplace one for large
+// residuals, by the logarithm of the expected magnitude.
+func getScaleGradient(magnitude, expected float32) float32 {
+	return min((magnitude-expected)/(0.7*expected+1.2), 4)
 }
 
 // flushOutputGradient passes what the outputs have collected through the rectifiers to gradient.
@@ -221,9 +228,7 @@ func (t *networkTrainer) flushOutputGradient(gradient []float32) {
 func (t *networkTrainer) addOutputGradients(channel int, sample sampleRecord, inputs []float32) {
 	direct := t.GetChannelRow(t.gradients, channel, trained.DirectRow)
 	logMagnitude := min(max(t.scales[channel]+t.PredictScale(t.rectified, channel), -14), 14)
-	expected, magnitude := numeric.GetExp2(logMagnitude), sample.magnitude
-	// This is near the gradient of a Poisson likelihood for rare corrections, and of a Laplace one for large residuals.
-	gradient := min((magnitude-expected)/(0.7*expected+1.2), 4)
+	gradient := getScaleGradient(sample.magnitude, numeric.GetExp2(logMagnitude))
 	numeric.AddScaled(t.GetChannelRow(t.gradients, channel, trained.ScaleRow), t.rectified, gradient)
 	numeric.AddScaled(t.outputGradient, t.GetChannelRow(t.Parameters, channel, trained.ScaleRow), gradient)
 	direct[trained.ScaleBiasIndex] += gradient
@@ -234,27 +239,14 @@ func (t *networkTrainer) addOutputGradients(channel int, sample sampleRecord, in
 
 // takeStep applies the gradients by Adam, with weight decay everywhere but in the direct rows, and clears them.
 func (t *networkTrainer) takeStep(rate float32) {
-	const meanRate, varianceRate, minVariance = 0.1, 0.005, 1e-3
-	t.stepCount++
-	correction := 1 / float32(1-math.Pow(1-varianceRate, float64(t.stepCount)))
+	t.normalizeGradients()
 	decay := rate * weightDecay
-	for index, gradient := range t.gradients {
-		mean := t.means[index] + (gradient-t.means[index])*meanRate
-		variance := t.variances[index] + (gradient*gradient-t.variances[index])*varianceRate
-		t.means[index], t.variances[index] = mean, variance
-		t.gradients[index] = mean / float32(math.Sqrt(float64(variance*correction+minVariance)))
-	}
-	numeric.SubtractScaled(t.Parameters, t.Parameters, decay)
+	t.decayWeights(decay)
 	for channel := range t.layout.ChannelCount {
 		direct := t.GetChannelRow(t.Parameters, channel, trained.DirectRow)
 		numeric.AddScaled(direct, direct, decay/(1-decay))
 		// The direct weights are few and start far from their best values.
 		numeric.AddScaled(direct, t.GetChannelRow(t.gradients, channel, trained.DirectRow), 2*rate)
 	}
-	numeric.AddScaled(t.Parameters, t.gradients, rate)
-	// Limit also keeps the averages from decaying to subnormal numbers.
-	numeric.Limit(t.Parameters, trained.MaxWeight/2)
-	numeric.Limit(t.means, math.MaxFloat32)
-	numeric.Limit(t.variances, math.MaxFloat32)
-	clear(t.gradients)
+	t.applyGradients(rate)
 }

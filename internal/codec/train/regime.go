@@ -23,8 +23,7 @@ const (
 // regime is a kind of weather: windows that one vector autoregression describes.
 type regime struct {
 	// windows is in the order of the series.
-	windows     []window
-	isDecimated bool
+	windows []window
 	// dynamics holds the fit without the reference lane, and then that with it, if there is one.
 	dynamics []*trained.Dynamics
 }
@@ -65,14 +64,7 @@ func (l *laneTrainer) fitRegimes(ctx context.Context) error {
 		return err
 	}
 	slices.SortFunc(l.regimes, func(a, b *regime) int { return cmp.Compare(a.getActivity(), b.getActivity()) })
-	decimated := &regime{isDecimated: true}
-	decimated.windows = l.listWindows(l.listDecimatedSeries(GetScanBudget(l.effort)/8), shortWindowScanCount,
-		decimatedLagCount)
-	if len(decimated.windows) < minScanCount/shortWindowScanCount {
-		return nil
-	}
-	l.regimes = append(l.regimes, decimated)
-	return l.fitDynamics(ctx, decimated, usesLevel)
+	return nil
 }
 
 func (l *laneTrainer) fitAllDynamics(ctx context.Context, usesLevel []bool) error {

@@ -9,10 +9,6 @@ import (
 	"twinsync.example/twinsync/internal/codec/internal/trained"
 )
 
-// decimatedLagCount is the number of earlier changes that predict a decimated scan. Older ones say
-// little, because the intervals vary.
-const decimatedLagCount = 2
-
 // The ridge gives each input a noise of minNoise squared units, priorScanCount scans' worth of one unit,
 // priorShare of one scan's variance, and the relative rounding error of the sums, which is at least minRoundingError.
 const minNoise, priorScanCount, priorShare, minRoundingError = 0.003, 20, 0.1, 1e-7
@@ -67,7 +63,7 @@ func (n *normalEquations) addWindow(w window, weight float64, setRow func(row []
 func (l *laneTrainer) fitDynamics(ctx context.Context, r *regime, usesLevel []bool) error {
 	m := l.model
 	referenceStart, referenceCount := 1+m.GetInputCount(), 0
-	if len(m.ReferenceCenters) > 0 && !r.isDecimated {
+	if len(m.ReferenceCenters) > 0 {
 		referenceCount = trained.GetReferenceInputCount(len(m.ReferenceCenters))
 	}
 	changeStart := referenceStart + referenceCount
@@ -83,9 +79,7 @@ func (l *laneTrainer) fitDynamics(ctx context.Context, r *regime, usesLevel []bo
 				row[channel] *= float32(numeric.ToInt(isUsed))
 			}
 			rest := row[m.GetInputCount():]
-			if r.isDecimated {
-				clear(row[(trained.ChangeRow+decimatedLagCount)*m.Width : m.GetInputCount()])
-			} else if referenceCount > 0 {
+			if referenceCount > 0 {
 				m.SetReferenceInputs(rest[:referenceCount], w.reference[scan*len(m.ReferenceCenters):])
 			}
 			copy(rest[referenceCount:], m.GetRow(w.changes, scan))

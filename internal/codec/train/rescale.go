@@ -76,6 +76,10 @@ func rescaleLane(lane *trained.Lane, factors, highFactors []float32) {
 		rescaleWeights(dynamics.ReferenceWeights, highFactors, 1)
 	}
 	for _, expert := range lane.Experts {
+		if expert.Forecaster != nil {
+			rescaleForecaster(expert, factors)
+			continue
+		}
 		rescaleWeights(expert.Gains, factors, lane.GetFilterLength()/lane.Width)
 		network := &expert.Network
 		for channel, factor := range factors[:lane.ChannelCount] {
@@ -95,5 +99,17 @@ func rescaleLane(lane *trained.Lane, factors, highFactors []float32) {
 			octaves := float32(math.Log2(float64(highFactors[channel])))
 			network.Offsets[trained.NetworkRowCount*lane.Width+channel] += octaves
 		}
+	}
+}
+
+// rescaleForecaster needs no other weights, because they act on normalized numbers.
+func rescaleForecaster(expert *trained.Expert, factors []float32) {
+	for _, sizes := range [][]float32{expert.Forecaster.Spreads, expert.Forecaster.Changes} {
+		for channel := range sizes {
+			sizes[channel] = min(max(sizes[channel]*factors[channel], 1), trained.MaxWeight)
+		}
+	}
+	for channel := range expert.Magnitudes {
+		expert.Magnitudes[channel] *= factors[channel]
 	}
 }

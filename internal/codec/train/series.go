@@ -3,20 +3,18 @@ package train
 import (
 	"context"
 	"math"
-	"math/rand/v2"
 	"slices"
 
 	"twinsync.example/twinsync/internal/codec/internal/numeric"
 	"twinsync.example/twinsync/internal/codec/internal/residual"
 	"twinsync.example/twinsync/internal/codec/internal/scan"
 	"twinsync.example/twinsync/internal/codec/internal/trained"
-	"twinsync.example/twinsync/internal/schema"
 )
 
 const (
 	// minScanCount is the least number of scans of a lane with a model.
 	minScanCount = 256
-	// A window is the piece of a series that is assigned to a regime. It is short where frames have few scans.
+	// A window is the piece of a series that is assigned to a regime. A forecaster draws from short ones.
 	windowScanCount, shortWindowScanCount = 64, 16
 )
 
@@ -171,28 +169,6 @@ func (l *laneTrainer) addReferences(high *laneTrainer) {
 		level := trained.ToReferenceLevel(center, high.bounds.Quantizers[channel].Unit)
 		l.model.ReferenceCenters = append(l.model.ReferenceCenters, float64(level))
 	}
-}
-
-// listDecimatedSeries returns about scanCount scans at the irregular intervals of a decimated lane.
-func (l *laneTrainer) listDecimatedSeries(scanCount int) (all []*series) {
-	limit := schema.DefaultLagLimits()[l.channels[0].Priority].Milliseconds()
-	random, count := rand.New(rand.NewPCG(1, 1)), l.model.ChannelCount
-	// Passes over the same rows differ in their phase.
-	for pass := 0; pass < 16 && scanCount > 0; pass++ {
-		for _, source := range l.series {
-			s, dueMs := new(series), int64(math.MinInt64)
-			for scan := random.IntN(64); scan < len(source.times); scan++ {
-				if timeMs := source.times[scan]; timeMs >= dueMs {
-					s.times = append(s.times, timeMs)
-					s.readings = append(s.readings, source.readings[scan*count:][:count]...)
-					dueMs = timeMs + limit*int64(35+random.IntN(40))/100
-				}
-			}
-			l.deriveFeatures(s)
-			all, scanCount = append(all, s), scanCount-len(s.times)
-		}
-	}
-	return all
 }
 
 // listWindows cuts series into windows that have lagCount scans before them and the drive rows after them.

@@ -117,6 +117,12 @@ func Train(ctx context.Context, channels *schema.Schema, runs []Run, options Opt
 		for _, expert := range lane.listExperts() {
 			tasks = append(tasks, func() error { return expert.train(ctx) })
 		}
+		if len(lane.regimes) > 0 {
+			// The longest tasks go first.
+			forecaster := newForecasterTrainer(lane)
+			lane.model.Experts = append(lane.model.Experts, forecaster.Expert)
+			tasks = slices.Insert(tasks, 0, func() error { return forecaster.train(ctx) })
+		}
 	}
 	if len(tasks) == 0 {
 		return nil, cmp.Or(CheckWidths(channels), ErrTooFewRows)
@@ -176,9 +182,7 @@ func (l *laneTrainer) listExperts() (experts []*expertTrainer) {
 		for _, dynamics := range r.dynamics {
 			l.model.Dynamics = append(l.model.Dynamics, dynamics)
 			levels := []uint8{0, l.topLevel}
-			if r.isDecimated {
-				levels = levels[1:]
-			} else if l.topLevel > 2 && dynamics == r.dynamics[len(r.dynamics)-1] {
+			if l.topLevel > 2 && dynamics == r.dynamics[len(r.dynamics)-1] {
 				levels = []uint8{0, l.topLevel / 2, l.topLevel}
 			}
 			for _, level := range slices.Compact(levels) {

@@ -212,6 +212,11 @@ func (s *Sender) sendLiveFrame(now time.Duration, l *lane, step lan.Step, rowCou
 		l.hasSentRow, l.sentNewestMs = true, max(l.sentNewestMs, slices.Max(rows.Times))
 		s.reportError(s.spool.RecordLiveTime(slices.Max(rows.Times)))
 		parameters.ClockErrorMs = l.clockError.getUpperBound(now, rows.leadMs+l.TimeResolution.Milliseconds())
+	} else if !l.hasSentRow {
+		timeMs := s.timeline.getTimeMs(now)
+		l.live.encoder.ExpectFirstRow(codec.Expectation{TimeMs: timeMs, Model: s.control.downloadHash})
+		leadMs := s.timeline.getLeadMs(timeMs, now, false)
+		parameters.ClockErrorMs = l.clockError.getUpperBound(now, leadMs+l.TimeResolution.Milliseconds())
 	}
 	l.recordSentValues(&rows.RowTable)
 	l.live.encoder.SetReference(s.getReference(l))
@@ -220,7 +225,7 @@ func (s *Sender) sendLiveFrame(now time.Duration, l *lane, step lan.Step, rowCou
 	s.counters.CorrectionCount += l.live.encoder.CorrectionCount() - correctionCount
 	s.control.savingMeter.add(now, l.live.encoder.TakeSaving())
 	frame.hasResumedSamples = rowCount > 0 && l.buffer.startsWithResumedSamples()
-	mayHaveSkipped := frame.hasResumedSamples || step.Decimated || rows.skip != schema.SkipNone
+	mayHaveSkipped := frame.hasResumedSamples || rows.skip != schema.SkipNone
 	frame.hasFirstSample = l.earlier.end == 0 && s.sendSkippedExtents(now, l, &rows.RowTable, mayHaveSkipped)
 	l.buffer.removePrefix(&rows)
 
@@ -291,15 +296,17 @@ func (s *Sender) updateLane(now time.Duration, l *lane) {
 	hasUnsentUpdate := l.buffer.getRowCount() > 0 ||
 		!l.allocation.Shed && (l.sent.Shed || l.sent.Decimated && !l.allocation.Decimated)
 	switch {
-	case l.buffer.isFull() || l.needsAnnouncement() || hasUnsentUpdate && !l.allocation.WaitsForRequest:
+	case l.buffer.isFull() || l.needsAnnouncement(s.control.downloadHash) || hasUnsentUpdate &&
+		!l.allocation.WaitsForRequest:
 		s.flush(now, l, wholeBuffer)
 	case hasUnsentUpdate && l.requestedSpan > 0:
 		s.flush(now, l, l.requestedSpan)
 	}
 }
 
-// needsAnnouncement reports whether shore has to learn of a change without waiting for a request.
-func (l *lane) needsAnnouncement() bool {
+// needsAnnouncement reports whether shore has to learn of a change without waiting for a request. model is
+// the one that the directive names.
+func (l *lane) needsAnnouncement(model codec.ModelHash) bool {
 	if l.allocation.Shed {
 		return l.live == nil || !l.sent.Shed
 	}
@@ -307,7 +314,8 @@ func (l *lane) needsAnnouncement() bool {
 	if l.live == nil {
 		return l.buffer.getRowCount() == 0
 	}
-	return !equalOverrides(l.overrides, l.sent.Overrides)
+	return !equalOverrides(l.overrides, l.sent.Overrides) ||
+		l.buffer.getRowCount() == 0 && l.live.encoder.NeedsPreparation(model)
 }
 
 // abandonLive gives up a lane's live segment. The lane resumes with a keyframe.

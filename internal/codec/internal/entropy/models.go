@@ -120,3 +120,30 @@ func InitializeRare(models ...*BitModel) {
 		*model = NewBitModel(1.0/64, 2)
 	}
 }
+
+// priorCount is the number of observations that a known probability is worth, and uniformCount that of a bit which
+// is close to uniform.
+const priorCount, uniformCount = 4, 24
+
+// InitializeSmall makes m expect a number other than 0 with nonzeroProbability. Each bit of length is then ratio times
+// as likely as one less.
+func (m *IntegerModel) InitializeSmall(nonzeroProbability, ratio float64) {
+	m.isNonzero, m.isNegative = NewBitModel(nonzeroProbability, priorCount), NewBitModel(0.5, uniformCount)
+	// Each level of the tree halves the distance between the lengths that its nodes choose from.
+	for first := len(m.length) / 2; first > 0; first /= 2 {
+		for node := first; node < 2*first; node++ {
+			m.length[node] = NewBitModel(max(ratio/(1+ratio), 1.0/64), priorCount)
+		}
+		ratio = float64(ratio * ratio)
+	}
+}
+
+// InitializeFine is InitializeSmall with nearly uniform bits after the leading one.
+func (m *FineIntegerModel) InitializeFine(nonzeroProbability, ratio float64) {
+	m.InitializeSmall(nonzeroProbability, ratio)
+	for length := range m.leadingBits {
+		for node := range m.leadingBits[length] {
+			m.leadingBits[length][node] = NewBitModel(0.45, priorCount)
+		}
+	}
+}

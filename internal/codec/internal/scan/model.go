@@ -66,6 +66,24 @@ func NewModel(channelCount int) Model {
 // HasScan reports whether the segment has a scan.
 func (m *Model) HasScan() bool { return m.scanCount > 0 }
 
+// SetDecimatedPriors expects one scan in a decimated frame, at an interval that varies by a few units. A lane can have
+// too few such frames to learn that.
+func (m *Model) SetDecimatedPriors() {
+	rate := &m.rates[1]
+	rate.meanCount, m.isMultiple = toFixed(1), entropy.NewBitModel(0.9, 2)
+	rate.count.InitializeSmall(0.15, 0.3)
+	rate.clock.deviation.InitializeFine(0.6, 0.75)
+}
+
+// GetExpectedMs returns the time against which the segment's first scan is coded. HasScan must be false.
+func (m *Model) GetExpectedMs() int64 { return m.scanMs }
+
+// SetExpectedMs replaces the result of GetExpectedMs.
+func (m *Model) SetExpectedMs(timeMs int64) { m.scanMs = timeMs }
+
+// GetScanMs returns the time of the last scan, or 0 if there is none.
+func (m *Model) GetScanMs() int64 { return m.scanMs * int64(numeric.ToInt(m.HasScan())) }
+
 // GetScanCount returns the number of the segment's scans.
 func (m *Model) GetScanCount() uint64 { return m.scanCount }
 

@@ -128,7 +128,9 @@ type Dynamics struct {
 
 // Expert holds everything that codes one kind of weather at one bound level.
 type Expert struct {
+	// Either Dynamics or Forecaster is nil. A Forecaster also replaces Overlap, Gains and Network.
 	Dynamics    *Dynamics
+	Forecaster  *Forecaster
 	Level       uint8
 	IsDecimated bool
 	Overlap     residual.Overlap
@@ -147,7 +149,9 @@ type Expert struct {
 }
 
 // HasReference reports whether the expert needs rows of the reference lane.
-func (e *Expert) HasReference() bool { return len(e.Dynamics.ReferenceWeights) > 0 }
+func (e *Expert) HasReference() bool {
+	return e.Dynamics != nil && len(e.Dynamics.ReferenceWeights) > 0
+}
 
 // The precision with which each kind of weight is stored, relative to the largest of its row.
 const dynamicsLevelCount, gainLevelCount, networkLevelCount = 8191, 255, 255
@@ -207,8 +211,15 @@ func (l *Lane) visitDynamics(v *entropy.StateVisitor, d *Dynamics) {
 
 func (l *Lane) visitExpert(v *entropy.StateVisitor, e *Expert) {
 	index := slices.Index(l.Dynamics, e.Dynamics)
-	entropy.VisitUnsigned(v, &index, len(l.Dynamics)-1)
-	e.Dynamics = l.Dynamics[index]
+	if e.Forecaster != nil {
+		index = len(l.Dynamics)
+	}
+	entropy.VisitUnsigned(v, &index, len(l.Dynamics))
+	if index < len(l.Dynamics) {
+		e.Dynamics = l.Dynamics[index]
+	} else if v.Reader != nil {
+		e.Forecaster = new(Forecaster)
+	}
 	entropy.VisitUnsigned(v, &e.Level, schema.MaxLevel)
 	v.VisitBool(&e.IsDecimated)
 	v.VisitNumbers((*float32)(&e.Overlap))
@@ -227,8 +238,15 @@ func (l *Lane) visitExpert(v *entropy.StateVisitor, e *Expert) {
 		!(e.Overlap >= 0 && e.Overlap <= 0.5 && slices.Min(e.Steps) >= 1 && slices.Min(e.Magnitudes) >= 0) {
 		v.Reader.Fail(errors.New("an expert's overlap, step or magnitude is out of range"))
 	}
-	visitWeights(v, &e.Gains, l.ChannelCount*l.GetFilterLength()/l.Width, l.Width, gainLevelCount)
-	e.Network.visit(v, l.ChannelCount, l.GetNetworkInputCount(e))
+	if e.Forecaster == nil {
+		visitWeights(v, &e.Gains, l.ChannelCount*l.GetFilterLength()/l.Width, l.Width, gainLevelCount)
+		e.Network.visit(v, l.ChannelCount, l.GetNetworkInputCount(e))
+	} else {
+		if v.Reader != nil && (!e.IsDecimated || e.Overlap != 0) {
+			v.Reader.Fail(errors.New("an expert with a forecaster is not decimated, or has an overlap"))
+		}
+		l.visitForecaster(v, e.Forecaster)
+	}
 	if v.Reader != nil {
 		e.Residuals = residual.NewModel()
 	}
@@ -274,8 +292,8 @@ func visitWeights(v *entropy.StateVisitor, weights *[]float32, rowCount, width i
 // MaxModelSize limits a model's encoding.
 const MaxModelSize = 8 << 20
 
-// modelVersion is the first byte of a model's encoding.
-const modelVersion = 1
+// modelVersion is the first byte of a model's encoding. Version 1 has no Forecaster.
+const modelVersion = 2
 
 // Model holds the lanes of one channel list. A lane without a model has no channels.
 type Model struct {
@@ -298,7 +316,7 @@ func (m *Model) Parse(data []byte) error {
 		return fmt.Errorf("its %d bytes exceed the limit of %d", len(data), MaxModelSize)
 	}
 	reader := wire.NewReader(data)
-	reader.ExpectVersion("model", modelVersion)
+	reader.ReadVersion("model", 1, modelVersion)
 	m.SchemaHash = schema.ReadHash(reader)
 	for priority := range m.Lanes {
 		m.Lanes[priority].visit(&entropy.StateVisitor{Reader: reader})

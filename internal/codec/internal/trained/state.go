@@ -27,12 +27,15 @@ type Frame struct {
 	// Reference holds the reference lane's levels, from ReferenceMargin scans before the first scan
 	// to as many after the last, or is empty.
 	Reference []int32
+	// IntervalsMs holds, in a decimated frame, each scan's time since the previous one. It is 0 for a segment's first.
+	IntervalsMs []int64
 
 	// The rest is for encoders. Jumps ascends by scan. Plan is empty, or holds a proposed residual for each sample.
 	Jumps []Jump
 	Plan  []int32
-	// Observer may be nil.
-	Observer Observer
+	// The observers may be nil.
+	Observer         Observer
+	ForecastObserver ForecastObserver
 }
 
 // Observer lets a trainer learn from the samples that a State codes.
@@ -249,6 +252,9 @@ func (s *State) Code(c *entropy.Coder, l *Lane, e *Expert, f *Frame) (correction
 	w := workspaces.Get().(*workspace)
 	defer workspaces.Put(w)
 	s.followSteps(f.Quantizers)
+	if e.Forecaster != nil {
+		return s.codeForecasts(c, w, l, e, f)
+	}
 	jumps := f.Jumps
 	for scan := 0; scan < f.ScanCount && c.Err() == nil; scan++ {
 		if !f.IsContinued {
@@ -277,6 +283,29 @@ func (s *State) codeSample(c *entropy.Coder, e *Expert, f *Frame, cell, channel 
 	quantizer, hidden := &f.Quantizers[channel], s.hidden[:e.Network.HiddenCount]
 	prediction := s.bases[channel] + float64(float64(s.Filter[channel])*quantizer.Unit)
 	class := residual.ToClass(s.scales[channel] + s.scaleBiases[channel] + e.Network.PredictScale(hidden, channel))
+	coded := s.codeValue(c, e, f, cell, channel, class, prediction)
+	if numeric.GetMagnitude(coded) > maxInnovationSteps {
+		s.restartChannel(channel, f.Values[cell])
+		return true
+	}
+	distribution, multiplier := residual.GetDistribution(class)
+	magnitude, expected := float32(int32(numeric.GetMagnitude(coded))), float32(distribution.Magnitude*multiplier)
+	s.learnMagnitude(channel, magnitude, expected, class)
+	var steps float32
+	if coded != 0 {
+		steps = e.Overlap.GetCentroid(distribution, coded)
+		numeric.AddScaled(s.Filter, e.Gains[channel*len(s.Filter):], float32(steps*quantizer.StepInUnits))
+		e.Network.AddSample(hidden, channel, GetSampleInputs(steps, magnitude, e.Magnitudes[channel]))
+	}
+	if f.Observer != nil {
+		f.Observer.ObserveSample(channel, coded, steps*quantizer.StepInUnits, expected)
+	}
+	return coded != 0
+}
+
+// codeValue sets f.Values at cell, and returns its residual.
+func (s *State) codeValue(c *entropy.Coder, e *Expert, f *Frame, cell, channel, class int, prediction float64) int64 {
+	quantizer := &f.Quantizers[channel]
 	var actual int64
 	if !c.IsDecoding {
 		if len(f.Plan) > 0 {
@@ -295,24 +324,12 @@ func (s *State) codeSample(c *entropy.Coder, e *Expert, f *Frame, cell, channel 
 		value += float64(e.Overlap.GetSteps(coded) * quantizer.Step)
 	}
 	f.Values[cell] = value
-	if numeric.GetMagnitude(coded) > maxInnovationSteps {
-		s.bases[channel], s.Filter[channel] = 0, 0
-		s.moveBase(channel, value)
-		return true
-	}
-	distribution, multiplier := residual.GetDistribution(class)
-	magnitude, expected := float32(int32(numeric.GetMagnitude(coded))), float32(distribution.Magnitude*multiplier)
-	s.learnMagnitude(channel, magnitude, expected, class)
-	var steps float32
-	if coded != 0 {
-		steps = e.Overlap.GetCentroid(distribution, coded)
-		numeric.AddScaled(s.Filter, e.Gains[channel*len(s.Filter):], float32(steps*quantizer.StepInUnits))
-		e.Network.AddSample(hidden, channel, GetSampleInputs(steps, magnitude, e.Magnitudes[channel]))
-	}
-	if f.Observer != nil {
-		f.Observer.ObserveSample(channel, coded, steps*quantizer.StepInUnits, expected)
-	}
-	return coded != 0
+	return coded
+}
+
+func (s *State) restartChannel(channel int, value float64) {
+	s.bases[channel], s.Filter[channel] = 0, 0
+	s.moveBase(channel, value)
 }
 
 func (s *State) learnMagnitude(channel int, magnitude, expected float32, class int) {
