@@ -19,6 +19,8 @@ const (
 	// minRoundCount and maxRoundCount.
 	unsavedProbability           = 0.003
 	minRoundCount, maxRoundCount = 2, 10
+	// maxStandbyLoss needs more than maxRoundCount.
+	maxStandbyLoss = 0.9
 	// standbyAckDelay is how long shore may hold back the acknowledgement of a standby's report.
 	standbyAckDelay = time.Second
 )
@@ -45,9 +47,10 @@ func (d *disturbances) recordPacket(now time.Duration, isLost bool) {
 	}
 }
 
-// getRoundCount returns the transmissions that a message can need at the recent loss.
+// getRoundCount returns the transmissions that a message can need at the recent loss. A standby has few packets, and
+// each late frame of a lossy link tests its count again, so that is raised by its standard deviation.
 func (d *disturbances) getRoundCount() float64 {
-	lossShare := d.lossCount / (d.packetCount + 1)
+	lossShare := min((d.lossCount+math.Sqrt(d.lossCount))/(d.packetCount+1), maxStandbyLoss)
 	return min(max(math.Log(unsavedProbability)/math.Log(lossShare), minRoundCount), maxRoundCount)
 }
 
