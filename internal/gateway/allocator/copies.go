@@ -37,7 +37,7 @@ func (p *plan) reserveCopies() float64 {
 	return copyRate
 }
 
-// canAffordParity reports whether parity would fit without shedding a lane.
+// canAffordParity reports whether parity would fit without shedding a lane, and without making High's backlog late.
 func (p *plan) canAffordParity() bool {
 	var rates [schema.PriorityCount]float64
 	for priority, lanes := range p.input.Lanes {
@@ -48,7 +48,8 @@ func (p *plan) canAffordParity() bool {
 			rates[priority] += min(rate, p.getRate(schema.Priority(priority), lane, step))
 		}
 	}
-	return rates[schema.High]*(1+parityShare)+rates[schema.Normal]+rates[schema.Low] <= p.input.Rate
+	return rates[schema.High]*(1+parityShare)+rates[schema.Normal]+rates[schema.Low] <= p.input.Rate &&
+		p.demands[schema.High].backlog*(1+parityShare) <= p.input.Rate*p.deadlines[schema.High]
 }
 
 // getReservedCopyCount rounds copyRate to whole copies. The link sends further ones while it is idle.
