@@ -7,15 +7,15 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 )
 
-// separateEvents enables what version 5 adds to decimated frames.
+// separateEvents enables what version 5 adds for decimated frames. A lane can have too few to learn their statistics.
 func (l *lane) separateEvents() {
 	l.events = new(scan.NewEventModel())
 	var rate rowModel
 	rate.startRate(l.channels, 0)
 	l.scans.DeclaredIntervalMs = rate.durationSumMs
-	l.scans.SetDecimatedPriors()
-	l.parameters.decision.InitializeSmall(0.95, 0.8)
-	l.parameters.clockError.InitializeSmall(0.05, 1)
+	l.scans.SetPriors()
+	l.parameters.setPriors()
+	l.exactModel.SetPriors(l.exactChannels)
 }
 
 // mayHaveEvents reports whether the next frame codes its event rows apart, if it has a scan.

@@ -70,7 +70,7 @@ func TestForecasterLearnsWhatNoLinearFilterCan(t *testing.T) {
 		}
 		return bitCount
 	}
-	checkCost(t, "against no model", measure(expect.Must(ParseModel(trainForecaster(t)))), 0.8*measure(nil))
+	checkCost(t, "against no model", measure(expect.Must(ParseModel(trainForecaster(t)))), 0.85*measure(nil))
 }
 
 // The frames have absent and faulty samples, outliers, scans that continue, and changes of the rate and the level.

@@ -23,5 +23,5 @@ func TestEverySetOfOmittedChannelsHasAFixedEncoding(t *testing.T) {
 		expect.Equal(t, "omissions", expect.Must(decoder.Decode(frame, new(schema.RowTable))).Omissions, sent.Omissions)
 		decoder = expect.Must(RestoreDecoder(channels, decoder.AppendState(nil)))
 	}
-	expect.Equal(t, "CRC-32 of the frames", digest.Sum32(), 4075960376)
+	expect.Equal(t, "CRC-32 of the frames", digest.Sum32(), 3211664874)
 }

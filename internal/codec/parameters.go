@@ -29,6 +29,22 @@ type parameterModel struct {
 	overrides            field.OverrideModel
 	// thresholds is nil until the first override.
 	thresholds *thresholdModel
+	// hasPriors is no part of the state.
+	hasPriors bool
+}
+
+func (m *parameterModel) setPriors() {
+	m.hasPriors, m.namesGuards = true, entropy.NewBitModel(0.1, 1)
+	m.decision.InitializeSmall(0.95, 0.8)
+	m.clockError.InitializeSmall(0.05, 1)
+}
+
+// codeRareBit codes a bit of an allocation that is seldom set.
+func (m *parameterModel) codeRareBit(c *entropy.Coder, bit bool) bool {
+	if !m.hasPriors {
+		return c.CodeRawBit(bit)
+	}
+	return c.CodeFlag(new(entropy.NewBitModel(1.0/16, 0)), bit)
 }
 
 // recentCount is the number of thresholds and lease bounds that a lane remembers.
@@ -85,16 +101,16 @@ func isSameAllocation(a, b *schema.Parameters) bool {
 func (l *lane) codeAllocation(p schema.Parameters, namesGuards bool, attachedGuards GuardSet) bool {
 	c, model := &l.coder, &l.parameters
 	current, previous := &model.current, model.current
-	if c.CodeRawBit(p.Skip != schema.SkipNone) {
+	if model.codeRareBit(c, p.Skip != schema.SkipNone) {
 		current.Skip = schema.SkipShedding
 		if c.CodeRawBit(p.Skip == schema.SkipInterruption) {
 			current.Skip = schema.SkipInterruption
 		}
 	}
-	current.IsTimeEstimated = c.CodeRawBit(p.IsTimeEstimated)
+	current.IsTimeEstimated = model.codeRareBit(c, p.IsTimeEstimated)
 	current.Level = uint8(codeLimited(c, "level", int64(p.Level), schema.MaxLevel, levelBits))
 	current.Decimated = c.CodeRawBit(p.Decimated)
-	current.Shed = c.CodeRawBit(p.Shed)
+	current.Shed = model.codeRareBit(c, p.Shed)
 	current.Reason = schema.Reason(codeLimited(c, "reason", int64(p.Reason), int64(schema.ReasonCount-1), reasonBits))
 	current.Decision += uint16(c.CodeInteger(&model.decision, int64(int16(p.Decision-current.Decision))))
 	if c.CodeFlag(&model.namesGuards, namesGuards) {

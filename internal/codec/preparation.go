@@ -40,6 +40,8 @@ func (l *lane) codePreparation(chooser *chooser) {
 	if c.CodeRawBit(expected.Model != 0 && expected.Model != selected.hash) {
 		selected.hash = ModelHash(c.CodeRawBits(uint64(expected.Model), modelHashBits))
 	}
+	// The first row brings the first allocation.
+	l.parameters.hasNewAllocation = entropy.NewBitModel(0.25, 1)
 	l.checksum.Add(uint64(l.scans.GetExpectedMs()))
 	l.checksum.Add(uint64(selected.hash))
 }

@@ -19,6 +19,7 @@ const (
 	// forecastBudget is the number of weights times scans that a forecaster learns from at an effort of 1. More than
 	// maxForecastPassCount passes over the same scans gain little.
 	forecastBudget, maxForecastPassCount = 6e9, 6
+	minForecastScanCount                 = 2048
 	// The learning rate falls from forecastRate to 0.
 	forecastRate = 0.005
 	// firstScanShare of the episodes start as a segment does, and the others after scans at the full rate.
@@ -54,17 +55,28 @@ type forecasterTrainer struct {
 	forecastGradients
 }
 
+// newForecasterTrainer returns nil if the data or the effort is too small for a forecaster to be worth its download.
 func newForecasterTrainer(l *laneTrainer) *forecasterTrainer {
 	t := &forecasterTrainer{
 		Expert: &trained.Expert{Level: l.topLevel, IsDecimated: true, Residuals: residual.NewModel()},
 		lane:   l, windows: l.listWindows(l.series, shortWindowScanCount, 0), random: rand.New(rand.NewPCG(1, 3)),
 		limitMs: float64(schema.DefaultLagLimits()[l.channels[0].Priority].Milliseconds()),
 	}
+	if t.getScanCount() < minForecastScanCount {
+		return nil
+	}
 	t.quantizers = l.initializeSteps(t.Expert)
 	for _, w := range t.windows {
 		t.maxActivity = max(t.maxActivity, w.activity)
 	}
 	return t
+}
+
+// getScanCount returns the number of scans to learn from.
+func (t *forecasterTrainer) getScanCount() int {
+	budget := forecastBudget * min(t.lane.effort, math.Sqrt(t.lane.effort))
+	return min(int(budget)/t.lane.model.GetForecastWeightCount(),
+		maxForecastPassCount*len(t.windows)*shortWindowScanCount)
 }
 
 func (t *forecasterTrainer) drawIntervalMs() int64 {
@@ -131,9 +143,7 @@ func (t *forecasterTrainer) train(ctx context.Context) error {
 	}
 	t.frame.IntervalsMs, t.frame.ForecastObserver = make([]int64, 1), &t.forecastGradients
 	var episodes [batchSize]episode
-	scanCount := min(forecastBudget*min(t.lane.effort, math.Sqrt(t.lane.effort))/float64(len(t.Forecaster.Weights)),
-		maxForecastPassCount*float64(len(t.windows)*shortWindowScanCount))
-	stepCount := max(int(scanCount)/batchSize, 16)
+	stepCount := t.getScanCount() / batchSize
 	for step := range stepCount {
 		if err := ctx.Err(); err != nil {
 			return err

@@ -117,9 +117,11 @@ func Train(ctx context.Context, channels *schema.Schema, runs []Run, options Opt
 		for _, expert := range lane.listExperts() {
 			tasks = append(tasks, func() error { return expert.train(ctx) })
 		}
-		if len(lane.regimes) > 0 {
+		if len(lane.regimes) == 0 {
+			continue
+		}
+		if forecaster := newForecasterTrainer(lane); forecaster != nil {
 			// The longest tasks go first.
-			forecaster := newForecasterTrainer(lane)
 			lane.model.Experts = append(lane.model.Experts, forecaster.Expert)
 			tasks = slices.Insert(tasks, 0, func() error { return forecaster.train(ctx) })
 		}

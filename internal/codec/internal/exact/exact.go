@@ -49,6 +49,18 @@ type Model struct {
 	isNegative, secondBit [2]entropy.BitModel
 }
 
+// SetPriors makes m and channels expect what a status word does. The zero values know nothing.
+func (m *Model) SetPriors(channels []Channel) {
+	m.length.InitializeSmall(0.8, 0.7)
+	for index := range channels {
+		channel, unlikely := &channels[index], entropy.NewBitModel(0.2, 1)
+		channel.isRepeated, channel.isReverted = unlikely, unlikely
+		for context := range channel.hasChanged {
+			channel.hasChanged[context] = unlikely
+		}
+	}
+}
+
 // Code returns the decoded value, and whether it differs from the channel's previous one.
 func (m *Model) Code(c *entropy.Coder, channel *Channel, value schema.Value) (schema.Value, bool) {
 	previous := channel.getValue()

@@ -16,8 +16,10 @@ import (
 type Model struct {
 	// DeclaredIntervalMs stands in for the full rate's interval until that is known. It is no part of the state.
 	DeclaredIntervalMs int64
-	patterns           []field.SamplingPattern
-	offsets            []offset
+	// hasPriors is no part of the state either.
+	hasPriors bool
+	patterns  []field.SamplingPattern
+	offsets   []offset
 	// current holds the qualities of the last scan, which the next frame can continue.
 	current                             []schema.Quality
 	scanMs, firstSampleMs, lastSampleMs int64
@@ -66,9 +68,10 @@ func NewModel(channelCount int) Model {
 // HasScan reports whether the segment has a scan.
 func (m *Model) HasScan() bool { return m.scanCount > 0 }
 
-// SetDecimatedPriors expects one scan in a decimated frame, at an interval that varies by a few units. A lane can have
-// too few such frames to learn that.
-func (m *Model) SetDecimatedPriors() {
+// SetPriors expects one scan in a decimated frame, at an interval that varies by a few units.
+func (m *Model) SetPriors() {
+	m.hasPriors = true
+	m.rates[0].count.InitializeFine(0.5, 0.75)
 	rate := &m.rates[1]
 	rate.meanCount, m.isMultiple = toFixed(1), entropy.NewBitModel(0.9, 2)
 	rate.count.InitializeSmall(0.15, 0.3)
@@ -105,10 +108,13 @@ func (m *Model) CodeCount(c *entropy.Coder, t *Table, scanLimit int, isDecimated
 	rate := &m.rates[numeric.ToInt(isDecimated)]
 	t.IsContinued = m.HasScan() && c.CodeFlag(&m.isContinued[numeric.ToInt(m.wasCut)], t.IsContinued)
 	continuedCount := numeric.ToInt(t.IsContinued)
-	predicted := roundFixed(rate.meanCount)
+	// A decimated lane's first frame has the first scan beside the newest.
+	firstCount := int64(numeric.ToInt(m.hasPriors && isDecimated && !m.HasScan()))
+	predicted := roundFixed(rate.meanCount) + firstCount
 	newCount := predicted + c.CodeFineInteger(&rate.count, int64(len(t.Times)-continuedCount)-predicted)
 	newCount = c.CheckLimit("scan count", newCount, int64(scanLimit-continuedCount))
-	if difference := toFixed(newCount) - rate.meanCount; numeric.GetMagnitude(difference) > uint64(rate.meanCount/3) {
+	difference := toFixed(max(newCount-firstCount, firstCount)) - rate.meanCount
+	if numeric.GetMagnitude(difference) > uint64(rate.meanCount/3) {
 		rate.meanCount += difference
 	} else {
 		rate.meanCount += difference / 4

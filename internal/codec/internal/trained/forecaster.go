@@ -20,7 +20,7 @@ const (
 	// maxForecastInput keeps unknown weather from giving absurd outputs.
 	maxForecastInput = 12
 	// forecasterLevelCount is the precision of a stored weight, relative to the largest of its row.
-	forecasterLevelCount = 255
+	forecasterLevelCount = 63
 )
 
 // Forecaster predicts the scans of a decimated lane. They are too far apart for a linear filter, so a network predicts
