@@ -121,7 +121,7 @@ func (h *chooser) selectPredictor(l *lane, w *workspace) selection {
 		start, current = s.state, s.selection.expertIndex
 	} else {
 		adaptiveLane = &w.trial.adaptive
-		adaptiveLane.CopyFrom(&s.adaptive)
+		adaptiveLane.CopyFrom(s.adaptive)
 	}
 	if start == nil || s.selection.isTrained && s.selection.hash != h.model.hash {
 		current = -1

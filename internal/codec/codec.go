@@ -18,6 +18,7 @@ import (
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/codec/internal/entropy"
 	"twinsync.example/twinsync/internal/codec/internal/scan"
+	"twinsync.example/twinsync/internal/codec/internal/slow"
 	v1 "twinsync.example/twinsync/internal/codec/v1"
 	"twinsync.example/twinsync/internal/schema"
 )
@@ -42,6 +43,8 @@ const (
 	longChecksumFlag  = 0x80
 	// marksFlag is in the version of a state that has a markModel. No keyframe has it.
 	marksFlag = 0x40
+	// slowFlag is in the version of a segment that has the slow predictor, and no other.
+	slowFlag = 0x20
 	// FrameOverhead is the typical number of a frame's bytes that do not depend on its rows.
 	FrameOverhead = ChecksumSize + 1
 )
@@ -70,8 +73,8 @@ type Encoder struct {
 
 // NewEncoder returns an Encoder whose first frame is a keyframe. identity seeds the checksum.
 func NewEncoder(channels []schema.Channel, identity uint64) *Encoder {
-	encoder := NewHoldEncoder(channels, identity)
-	encoder.predictors.adaptive.GetFullRate().EnableSelection(identity)
+	encoder := newEncoder(channels, identity, slow.FitsLane(channels))
+	encoder.predictors.enableSelection(identity)
 	return encoder
 }
 
@@ -86,8 +89,12 @@ func NewBackfillEncoder(channels []schema.Channel, identity uint64) *Encoder {
 // NewHoldEncoder returns an Encoder that never leaves the hold predictor. It is the reference
 // against which prediction is measured; its frames decode like any others.
 func NewHoldEncoder(channels []schema.Channel, identity uint64) *Encoder {
+	return newEncoder(channels, identity, false)
+}
+
+func newEncoder(channels []schema.Channel, identity uint64, isSlow bool) *Encoder {
 	encoder := &Encoder{chooser: chooser{pathCount: DefaultPathCount}}
-	encoder.allocate(channels)
+	encoder.allocate(channels, isSlow)
 	encoder.startSegment(identity)
 	return encoder
 }
@@ -150,7 +157,7 @@ func NewDecoder(channels []schema.Channel, identity uint64) *Decoder {
 // StartSegment must follow, once.
 func AllocateDecoder(channels []schema.Channel) *Decoder {
 	decoder := &Decoder{}
-	decoder.allocate(channels)
+	decoder.allocate(channels, slow.FitsLane(channels))
 	return decoder
 }
 
@@ -204,7 +211,8 @@ func (d *Decoder) decodeBody(body []byte, out *schema.RowTable) (schema.Paramete
 	if !d.hasKeyframe {
 		if len(body) == 0 {
 			return schema.Parameters{}, wire.ErrTruncated
-		} else if version := body[0] &^ longChecksumFlag; version < versionWithoutRows || version > Version {
+		} else if version := body[0] &^ (longChecksumFlag | slowFlag); version < versionWithoutRows ||
+			version > Version {
 			return schema.Parameters{}, fmt.Errorf(
 				"codec version %d is not supported: this build reads versions %d to %d", version, v1.Version, Version)
 		}

@@ -174,8 +174,21 @@ func sendMixedFrames(
 	t failer, seed uint64, frameCount int, getRows func(frame, rowCount int) schema.FrameRows,
 ) *segment {
 	t.Helper()
-	s := newSegment(newFloatChannel(0.5), newFloatChannel(0.25), newFloatChannel(0.5), newFloatChannel(2),
-		newFloatChannel(0.01), schema.Channel{Kind: schema.Uint}, schema.Channel{})
+	return newSegment(listMixedChannels()...).sendMixedFrames(t, seed, frameCount, getRows)
+}
+
+func listMixedChannels() []schema.Channel {
+	return []schema.Channel{
+		newFloatChannel(0.5), newFloatChannel(0.25), newFloatChannel(0.5), newFloatChannel(2), newFloatChannel(0.01),
+		{Kind: schema.Uint}, {},
+	}
+}
+
+// sendMixedFrames requires that s has the kinds and bounds of listMixedChannels.
+func (s *segment) sendMixedFrames(
+	t failer, seed uint64, frameCount int, getRows func(frame, rowCount int) schema.FrameRows,
+) *segment {
+	t.Helper()
 	noise := signal.NewNoise(seed)
 	var oscillator signal.Resonator
 	var rows schema.RowTable
@@ -228,6 +241,7 @@ func findDifference(a, b reflect.Value) string {
 			name := a.Type().Field(index).Name
 			if slices.Contains([]string{
 				"coder", "history", "model", "resolve", "channels", "attachment", "sourceEnd", "Rows", "Omissions",
+				"Skip",
 			}, name) &&
 				a.Type().Name()+"."+name != "Predictor.channels" {
 				continue

@@ -81,7 +81,7 @@ func (w *workspace) measureIntervals(previousMs int64) {
 }
 
 // allocate prepares a zero lane for startSegment.
-func (l *lane) allocate(channels []schema.Channel) {
+func (l *lane) allocate(channels []schema.Channel, isSlow bool) {
 	l.channels, l.bounds = channels, field.NewBounds(channels)
 	l.scans = scan.NewModel(len(channels))
 	l.exactChannels = make([]exact.Channel, 0, len(channels)-len(l.bounds.Columns))
@@ -95,12 +95,12 @@ func (l *lane) allocate(channels []schema.Channel) {
 	entropy.InitializeRare(&l.parameters.hasNewAllocation, &l.parameters.overrides.HasChanges, &l.reference.startsRing,
 		&l.reference.hasReference, &l.reference.sharesTimes, &l.rows.isIrregular, &l.rows.differsFromScans,
 		&l.rows.differsFromRate, &l.grids.HasChanges)
-	l.predictors.allocate(l.bounds.Quantizers)
+	l.predictors.allocate(l.bounds.Quantizers, isSlow)
 }
 
 func (l *lane) startSegment(identity uint64) {
 	l.identity = identity
-	l.predictors.adaptive.GetFullRate().StartSegment(identity)
+	l.predictors.startSegment(identity)
 	l.unauditedCount = int64(identity % AuditRowCount) // spreads the audits of lanes that start together
 	l.checksum.Add(identity)
 	for index := range l.channels {

@@ -51,9 +51,11 @@ func (m *Model) GetHash() ModelHash { return m.hash }
 // GetSchemaHash returns the hash of the channel list that m was trained for.
 func (m *Model) GetSchemaHash() schema.Hash { return m.parameters.SchemaHash }
 
+func (l *lane) mayHaveExperts() bool { return l.predictors.slow == nil && len(l.bounds.Columns) > 0 }
+
 // findLane returns the part of m, which may be nil, that fits l, or nil.
 func (m *Model) findLane(l *lane) *trained.Lane {
-	if m == nil || len(l.bounds.Columns) == 0 || l.channels[0].Priority >= schema.PriorityCount {
+	if m == nil || !l.mayHaveExperts() || l.channels[0].Priority >= schema.PriorityCount {
 		return nil
 	}
 	if part := &m.parameters.Lanes[l.channels[0].Priority]; part.ChannelCount == len(l.bounds.Columns) {

@@ -13,6 +13,7 @@ import (
 	"twinsync.example/twinsync/internal/codec/internal/entropy"
 	"twinsync.example/twinsync/internal/codec/internal/numeric"
 	"twinsync.example/twinsync/internal/codec/internal/residual"
+	"twinsync.example/twinsync/internal/codec/internal/slow"
 	"twinsync.example/twinsync/internal/codec/internal/trained"
 )
 
@@ -27,6 +28,9 @@ type selection struct {
 
 // predictorSet holds a lane's predictors. Only the selected one runs.
 type predictorSet struct {
+	// A segment has either slow, and no selection, or adaptive.
+	slow      *slow.Predictor
+	adaptive  *adaptive.Lane
 	selection selection
 	// rank is the position of the last expert that a frame named among its candidates, which are in the
 	// order of their regimes. It outlasts a change of the level or of the reference.
@@ -41,23 +45,45 @@ type predictorSet struct {
 
 	isTrained, hasNewModel entropy.BitModel
 	// changes has one bit for each of the last selections, set if it was new. isNew is indexed by their number.
-	changes  uint8
-	isNew    [3]entropy.BitModel
-	ranks    [trained.MaxExpertCount]entropy.BitModel
-	adaptive adaptive.Lane
+	changes uint8
+	isNew   [3]entropy.BitModel
+	ranks   [trained.MaxExpertCount]entropy.BitModel
 }
 
-func (s *predictorSet) allocate(quantizers []residual.Quantizer) {
+func (s *predictorSet) allocate(quantizers []residual.Quantizer, isSlow bool) {
+	if *s = (predictorSet{resolve: s.resolve}); isSlow {
+		s.slow = slow.New(len(quantizers))
+		return
+	}
+	s.adaptive = new(adaptive.Lane)
 	entropy.InitializeRare(&s.isNew[0])
 	s.isNew[1], s.isNew[2] = entropy.NewBitModel(0.2, 4), entropy.NewBitModel(0.4, 4)
 	s.isTrained, s.hasNewModel = entropy.NewBitModel(0.75, 2), entropy.NewBitModel(0.125, 2)
 	s.adaptive.Allocate(quantizers)
 }
 
-func (s *predictorSet) prefetchState() {
-	if s.selection.isTrained {
-		s.state.Prefetch()
+func (s *predictorSet) startSegment(identity uint64) {
+	if s.adaptive != nil {
+		s.adaptive.GetFullRate().StartSegment(identity)
+	}
+}
+
+// enableSelection lets an encoder choose the inputs of filters.
+func (s *predictorSet) enableSelection(identity uint64) {
+	if s.slow != nil {
+		s.slow.EnableSelection(identity)
 	} else {
+		s.adaptive.GetFullRate().EnableSelection(identity)
+	}
+}
+
+func (s *predictorSet) prefetchState() {
+	switch {
+	case s.slow != nil:
+		s.slow.Prefetch()
+	case s.selection.isTrained:
+		s.state.Prefetch()
+	default:
 		prefetch.Load(s.adaptive.GetActive())
 		s.adaptive.GetActive().Prefetch()
 	}
@@ -66,9 +92,12 @@ func (s *predictorSet) prefetchState() {
 // moveEstimate is for fault tests.
 func (s *predictorSet) moveEstimate(index int, unit float64) {
 	getNoChange := func(int) float32 { return 0 }
-	if s.selection.isTrained {
+	switch {
+	case s.slow != nil:
+		s.slow.MoveEstimate(index, unit)
+	case s.selection.isTrained:
 		s.state.Resume(index, s.state.GetEstimate(index, unit)+unit, 0, 0, getNoChange)
-	} else {
+	default:
 		estimate, _ := s.adaptive.GetActive().GetEstimate(index)
 		s.adaptive.GetActive().Resume(index, estimate+unit, 0, 0, getNoChange)
 	}
@@ -89,6 +118,11 @@ func (l *lane) codeBoundedSamples(w *workspace, chooser *chooser, attachment []b
 		if l.parameters.current.Decimated {
 			f.IntervalsMs = w.scanIntervalsMs[start:end]
 		}
+	}
+	if l.predictors.slow != nil {
+		setScans(0, len(w.table.Times))
+		l.correctionCount += uint64(l.predictors.slow.Code(&l.coder, &f.Samples))
+		return
 	}
 	if w.table.IsContinued && l.coder.Err() == nil {
 		setScans(0, 1)
@@ -228,7 +262,7 @@ func (l *lane) codeSelection(next selection, model *Model, hasReference bool) {
 	s.isDecimated = isDecimated
 	if !s.selection.isTrained {
 		if previous.isTrained {
-			resumeAdaptive(&s.adaptive, s.state, l.bounds.Quantizers, isDecimated != isNewRate)
+			resumeAdaptive(s.adaptive, s.state, l.bounds.Quantizers, isDecimated != isNewRate)
 		}
 		s.adaptive.SetDecimated(isDecimated)
 		return
@@ -274,6 +308,10 @@ func resumeAdaptive(to *adaptive.Lane, from *trained.State, quantizers []residua
 }
 
 func (s *predictorSet) visitState(v *entropy.StateVisitor, channelCount int) {
+	if s.slow != nil {
+		s.slow.VisitState(v)
+		return
+	}
 	entropy.VisitSigned(v, &s.isTrained, &s.hasNewModel)
 	v.VisitModels(s.isNew[:])
 	entropy.VisitUnsigned(v, &s.changes, math.MaxUint8)

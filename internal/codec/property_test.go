@@ -75,7 +75,11 @@ func generateReading(noise signal.Noise, wave float64, guards []float64, outlier
 
 func TestEverySampleKeepsItsGuarantees(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		s := newSegment(rapid.SliceOfN(rapid.Custom(drawChannel), 1, 6).Draw(t, "channels")...)
+		channels := rapid.SliceOfN(rapid.Custom(drawChannel), 1, 6).Draw(t, "channels")
+		if rapid.Bool().Draw(t, "is slow") {
+			channels = makeSlow(channels)
+		}
+		s := newSegment(channels...)
 		s.isRestoring = rapid.Bool().Draw(t, "is restoring")
 		noise := signal.NewNoise(rapid.Uint64().Draw(t, "seed"))
 		outlierPeriod := rapid.SampledFrom([]uint64{1, 5, 100, 10000}).Draw(t, "outlier period")

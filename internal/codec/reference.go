@@ -170,7 +170,8 @@ func splitAttachment(stored []byte) (body, attachment []byte, err error) {
 // codeRingStart precedes the scans of a high lane's frame.
 func (l *lane) codeRingStart(chooser *chooser) {
 	m, width := &l.reference, len(l.bounds.Columns)
-	if m.ring != nil || width == 0 || width > trained.MaxChannelCount || l.channels[0].Priority != schema.High {
+	if m.ring != nil || !l.mayHaveExperts() || width > trained.MaxChannelCount ||
+		l.channels[0].Priority != schema.High {
 		return
 	}
 	if l.coder.CodeFlag(&m.startsRing, chooser != nil && chooser.model.refersToHigh()) {
@@ -225,7 +226,7 @@ func (l *lane) codeReference(w *workspace, chooser *chooser, attachment []byte) 
 	times := w.table.Times[numeric.ToInt(w.table.IsContinued):]
 	w.referencedCount = 0
 	w.reference, w.intervalsMs = w.reference[:0], w.intervalsMs[:0]
-	if len(times) < minReferencedScanCount || len(l.bounds.Columns) == 0 || l.channels[0].Priority == schema.High {
+	if len(times) < minReferencedScanCount || !l.mayHaveExperts() || l.channels[0].Priority == schema.High {
 		return
 	}
 	count := 0

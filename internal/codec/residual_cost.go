@@ -74,7 +74,8 @@ func NewCostMeter(model *Model) *CostMeter {
 func (m *CostMeter) MeasureRatio(d *Decoder) (ratio float64, isMeasured bool) {
 	parameters := &d.parameters.current
 	trainedBits := m.trainedBits[d.channels[0].Priority][parameters.Level]
-	if trainedBits == 0 || parameters.Decimated || d.scans.GetScanCount() < minMeasuredScanCount {
+	if trainedBits == 0 || d.predictors.adaptive == nil || parameters.Decimated ||
+		d.scans.GetScanCount() < minMeasuredScanCount {
 		return 0, false
 	}
 	if d.predictors.selection.isTrained {

@@ -27,6 +27,9 @@ func (l *lane) getVersion() byte {
 	if l.marks != nil {
 		flags |= marksFlag
 	}
+	if l.predictors.slow != nil {
+		flags |= slowFlag
+	}
 	switch {
 	case l.events != nil:
 		return flags | Version
@@ -41,7 +44,11 @@ func (l *lane) getVersion() byte {
 // setVersion treats an unknown version as the newest.
 func (l *lane) setVersion(version byte) {
 	l.hasShortChecksum = version&longChecksumFlag == 0
-	version &^= longChecksumFlag
+	if isSlow := version&slowFlag != 0; isSlow != (l.predictors.slow != nil) {
+		l.predictors.allocate(l.bounds.Quantizers, isSlow)
+		l.predictors.startSegment(l.identity)
+	}
+	version &^= longChecksumFlag | slowFlag
 	l.statesRows = version != versionWithoutRows
 	l.statesOmissions = l.statesRows && version != versionWithoutOmissions
 	if l.statesOmissions && version != versionWithoutEvents {
@@ -56,7 +63,7 @@ func RestoreDecoder(channels []schema.Channel, state []byte) (*Decoder, error) {
 	if len(state) > 0 && state[0] == v1.Version {
 		decoder.frozen, err = v1.RestoreDecoder(channels, state)
 	} else {
-		decoder.allocate(channels)
+		decoder.allocate(channels, len(state) > 0 && state[0]&slowFlag != 0)
 		if len(state) > 0 {
 			decoder.setVersion(state[0] &^ marksFlag)
 			if state[0]&marksFlag != 0 {

@@ -25,7 +25,7 @@ const (
 )
 
 func (b *boundedChannel) getOverlap() residual.Overlap {
-	if b.hasEstimate && b.scale.medium < maxOverlapMagnitude {
+	if b.escapes.HasSample && b.scale.medium < maxOverlapMagnitude {
 		return cellOverlap
 	}
 	return 0

@@ -40,11 +40,8 @@ type boundedChannel struct {
 	// estimate is the expected value of the previous reading, given what both ends know. It is
 	// usually closer to that reading than the decoded value was.
 	estimate float64
-	// previousEscape is the last residual that was an escape, in units.
-	previousEscape float32
-	scale          scale
-	hasEstimate    bool
-	wasEscape      bool
+	escapes  residual.Escapes
+	scale    scale
 	// isFiltering selects filter as the predictor. Otherwise the predictor holds the estimate.
 	isFiltering bool
 	// needsNeighbours marks a filter that has started, until it gets its neighbours as inputs.
@@ -85,7 +82,7 @@ func (p *Predictor) SetQuantizers(quantizers []residual.Quantizer) {
 		if p.selector != nil && quantizer.Bound > max(channel.Bound, quantizer.Unit/2/residual.StepMargin) {
 			p.selector.wideningStart = p.selector.rowCount
 		}
-		if quantizer.StepInUnits != channel.StepInUnits && channel.hasEstimate {
+		if quantizer.StepInUnits != channel.StepInUnits && channel.escapes.HasSample {
 			// Part of the prediction error is quantization noise, which scales with the step.
 			channel.scale.multiply(float32(math.Sqrt(float64(channel.StepInUnits / quantizer.StepInUnits))))
 			if channel.isFiltering {
@@ -172,7 +169,7 @@ func (p *Predictor) CodeSample(c *entropy.Coder, group *Group, index int, readin
 		change = channel.filter.predict(&p.history, &group.samples[slot])
 		prediction += float64(float64(change) * channel.Unit)
 	}
-	var actual, coded int64
+	var actual int64
 	var overlap residual.Overlap
 	if group.hasOverlap {
 		overlap = channel.getOverlap()
@@ -183,14 +180,7 @@ func (p *Predictor) CodeSample(c *entropy.Coder, group *Group, index int, readin
 		actual = channel.Quantize(prediction, reading)
 	}
 	class, features := p.mixer.predictClass(&channel.scale)
-	isRegular := channel.hasEstimate
-	if isRegular {
-		coded, isRegular = p.residuals.CodeResidual(c, class, actual)
-	}
-	if !isRegular {
-		previous := math.RoundToEven(float64(numeric.GetAbsolute(channel.previousEscape) / channel.StepInUnits))
-		coded = p.residuals.CodeEscape(c, int64(previous), actual)
-	}
+	coded, isJump := p.residuals.CodeSample(c, &channel.escapes, class, actual, channel.StepInUnits)
 	value := prediction
 	if coded == residual.Exact {
 		value = c.CodeRawFloat(reading)
@@ -198,10 +188,10 @@ func (p *Predictor) CodeSample(c *entropy.Coder, group *Group, index int, readin
 		value += float64(overlap.GetSteps(coded) * channel.Step)
 	}
 	var innovation, estimateError float32
-	if !isRegular && channel.isJump(coded) {
+	if isJump {
 		channel.estimate = value
 	} else {
-		channel.estimate, channel.wasEscape = prediction, !isRegular
+		channel.estimate = prediction
 		innovation = p.learnResidual(c, group, slot, channel, class, features, coded, overlap)
 		if p.selector != nil {
 			estimateError = float32((reading - channel.estimate) / channel.Unit)
@@ -244,23 +234,9 @@ func (p *Predictor) learnResidual(
 	return innovation
 }
 
-// isJump reports whether an escape is a discontinuity, which the models must not learn from. A
-// second escape in a row is a change of scale instead, unless it undoes the first.
-func (b *boundedChannel) isJump(coded int64) bool {
-	escape := float32(float32(coded) * b.StepInUnits)
-	previous, wasEscape := b.previousEscape, b.wasEscape
-	isHuge := numeric.GetAbsolute(escape) > residual.MaxChange || coded == residual.Exact
-	if !b.hasEstimate || isHuge {
-		b.hasEstimate = true
-		return true
-	}
-	b.previousEscape, b.wasEscape = escape, true
-	return !wasEscape || float32(4*numeric.GetAbsolute(escape+previous)) < numeric.GetAbsolute(escape)
-}
-
 // GetEstimate returns the expected value of the last reading of the channel at index, and whether it had one.
 func (p *Predictor) GetEstimate(index int) (float64, bool) {
-	return p.channels[index].estimate, p.channels[index].hasEstimate
+	return p.channels[index].estimate, p.channels[index].escapes.HasSample
 }
 
 // GetChange returns, in units, the channel's change lag rows before the last row. lag is at most 16.
@@ -280,7 +256,7 @@ func (p *Predictor) GetMagnitude(index int) float32 { return p.channels[index].s
 // arguments have the meaning of the Get methods' results.
 func (p *Predictor) Resume(index int, estimate float64, deviation, magnitude float32, getChange func(lag int) float32) {
 	channel := &p.channels[index]
-	channel.estimate, channel.hasEstimate = estimate, true
+	channel.estimate, channel.escapes.HasSample = estimate, true
 	channel.scale = scale{fast: magnitude, medium: magnitude, slow: magnitude}
 	channel.scale.multiply(1)
 	p.history.series[deviationSeries].getRow(0)[index] = float32(deviation * deviationGain)

@@ -51,7 +51,9 @@ type relation struct {
 
 // inputSearch chooses the predictors of a lane's channels on one window.
 type inputSearch struct {
-	regression
+	window
+	// candidates holds the input of each candidate of Selection, without the padding.
+	candidates []input
 	// errors holds those of the filter under review, with its present weights, and filterEnergy their energy.
 	errors          []float32
 	filterEnergy    float32
@@ -63,6 +65,8 @@ type inputSearch struct {
 	// innovations at each screened lag, and one vector of padding.
 	screenedStarts  []int32
 	screenedWeights []float32
+	// covariances is scratch space.
+	covariances []float32
 }
 
 func (s *inputSearch) prepare(from *recording, rowCount int) {
@@ -98,9 +102,13 @@ func (s *inputSearch) selectPredictor(channel *boundedChannel, index int) predic
 	}
 	s.setFilterCandidates(index, extraInputs)
 	s.addNewCandidates(index, len(extraInputs))
-	s.start(newInput(targetSeries, index, 0), errorEnergy/float32(s.rowCount))
+	s.PadCandidates()
+	target := newInput(targetSeries, index, 0)
+	s.Start(s.getSeries(target), s.getEnergy(target), errorEnergy/float32(s.rowCount), func(slot int) float32 {
+		return s.getEnergy(s.candidates[min(slot, len(s.candidates)-1)])
+	})
 	for slot := range baseInputCount + len(extraInputs) {
-		s.choose(slot)
+		s.Choose(slot)
 	}
 	extraInputs, saving := s.addInputs(extraInputs, channel)
 	// A change discards the covariance, and learning it again costs more with more inputs.
@@ -115,27 +123,39 @@ func (s *inputSearch) addInputs(extraInputs []input, channel *boundedChannel) (_
 		float32(2*channel.scale.getDistribution().Information)))
 	noise := float32(float32(rowCount*noiseEnergy) * float32(channel.StepInUnits*channel.StepInUnits))
 	// A change also makes the filter learn its weights again, which pays if others would have been far better.
-	if ratio := (s.filterEnergy + noise) / float32(minRelearningRatio*(s.unexplained+noise)); ratio > 1 {
+	if ratio := (s.filterEnergy + noise) / float32(minRelearningRatio*(s.Unexplained+noise)); ratio > 1 {
 		saving = float32(float32(sampleCount*0.5) * numeric.GetLog2(ratio))
 	}
 	for limit := min(len(extraInputs)+maxAddedCount, maxExtraCount); len(extraInputs) < limit; {
-		slot, excess := s.findBest(sampleCount, noise)
+		slot, excess := s.FindBest(sampleCount, noise)
 		if excess == 0 {
 			break
 		}
 		if slices.Contains(extraInputs, s.candidates[slot]) {
-			s.costs[slot] = math.MaxFloat32
+			s.Costs[slot] = math.MaxFloat32
 			continue
 		}
 		saving, extraInputs = saving+excess, append(extraInputs, s.candidates[slot])
-		s.choose(slot)
+		s.Choose(slot)
 	}
 	return extraInputs, saving
 }
 
+func (s *inputSearch) addCandidate(candidate input, cost float32) {
+	s.candidates = append(s.candidates, candidate)
+	s.AddCandidate(s.getStart(candidate), cost)
+}
+
+func (s *inputSearch) addLags(series, channel, firstLag, lastLag int, cost float32) {
+	for lag := firstLag; lag <= lastLag; lag++ {
+		s.addCandidate(newInput(series, channel, lag), cost)
+	}
+}
+
 // setFilterCandidates makes a filter's inputs the only candidates, in the order of its weights.
 func (s *inputSearch) setFilterCandidates(index int, extraInputs []input) {
-	s.clearCandidates()
+	s.ClearCandidates()
+	s.candidates = s.candidates[:0]
 	s.addLags(deviationSeries, index, 1, 1, 0)
 	s.addLags(changeSeries, index, 1, baseInputCount-1, 0)
 	for _, extra := range extraInputs {
@@ -151,13 +171,13 @@ func (s *inputSearch) screenChannels(f *filter, index int) {
 	for slot, candidate := range s.candidates {
 		numeric.SubtractScaled(s.errors, s.getSeries(candidate), f.numbers[slot])
 	}
-	weighted := s.applyWeights(s.errors)
+	weighted := s.ApplyWeights(s.errors)
 	s.filterEnergy = numeric.DotProduct(weighted, s.errors)
 	errorVariance := s.filterEnergy/float32(s.rowCount) + 1e-20
 	first := max(0, min(index-maxNeighbourCount/2, s.channelCount-maxNeighbourCount))
 	count := min(maxNeighbourCount, s.channelCount)
 	s.covariances = numeric.Resize(s.covariances, numeric.RoundUpToVector(count*screenedLagCount))
-	numeric.Correlate(s.covariances, weighted, s.data, s.screenedStarts[first*screenedLagCount:][:len(s.covariances)])
+	numeric.Correlate(s.covariances, weighted, s.Data, s.screenedStarts[first*screenedLagCount:][:len(s.covariances)])
 	numeric.Multiply(s.covariances, s.covariances, s.covariances)
 	numeric.Multiply(s.covariances, s.covariances, s.screenedWeights[first*screenedLagCount:])
 	s.relations = s.relations[:0]

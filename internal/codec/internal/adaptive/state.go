@@ -47,10 +47,10 @@ func (m *predictorModel) visitState(v *entropy.StateVisitor) {
 }
 
 func (b *boundedChannel) visitState(v *entropy.StateVisitor, index, channelCount int) {
-	v.VisitNumbers(&b.previousEscape, &b.scale.fast, &b.scale.medium, &b.scale.slow)
+	v.VisitNumbers(&b.escapes.Previous, &b.scale.fast, &b.scale.medium, &b.scale.slow)
 	entropy.VisitUnsigned(v, &b.scale.sampleCount, math.MaxUint8)
-	v.VisitBool(&b.hasEstimate)
-	v.VisitBool(&b.wasEscape)
+	v.VisitBool(&b.escapes.HasSample)
+	v.VisitBool(&b.escapes.WasEscape)
 	v.VisitBool(&b.isFiltering)
 	if !b.isFiltering {
 		return

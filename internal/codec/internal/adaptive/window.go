@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"twinsync.example/twinsync/internal/codec/internal/numeric"
+	"twinsync.example/twinsync/internal/codec/internal/regression"
 )
 
 const (
@@ -91,10 +92,9 @@ func (r *recording) finishRow(logScale float32) {
 
 // window holds recent rows column by column, for dot products between inputs.
 type window struct {
-	data                   []float32
+	// Selection.RowWeights makes rows with large errors count less. Its mean is 1.
+	regression.Selection
 	channelCount, rowCount int
-	// rowWeights makes rows with large errors count less. Its mean is 1.
-	rowWeights, weighted []float32
 	// energies caches the weighted sum of squares of each column and lag; 0 means unknown.
 	energies []float32
 }
@@ -103,10 +103,10 @@ type window struct {
 func (w *window) load(from *recording, rowCount int) {
 	w.channelCount, w.rowCount = from.channelCount, rowCount&^(numeric.VectorLength-1)
 	columnCount, length := (targetSeries+1)*w.channelCount, warmUpRowCount+w.rowCount
-	w.data, w.energies = numeric.Resize(w.data, columnCount*length), numeric.Resize(w.energies, columnCount*(maxLag+1))
+	w.Data, w.energies = numeric.Resize(w.Data, columnCount*length), numeric.Resize(w.energies, columnCount*(maxLag+1))
 	clear(w.energies)
 	for channel := range w.channelCount {
-		getNumbers := func(series int) []float32 { return w.data[(series*w.channelCount+channel)*length:][:length] }
+		getNumbers := func(series int) []float32 { return w.Data[(series*w.channelCount+channel)*length:][:length] }
 		changes := getNumbers(changeSeries)
 		deviations := getNumbers(deviationSeries)
 		innovations := getNumbers(innovationSeries)
@@ -128,14 +128,14 @@ func (w *window) load(from *recording, rowCount int) {
 }
 
 func (w *window) loadWeights(from *recording) {
-	w.rowWeights, w.weighted = numeric.Resize(w.rowWeights, w.rowCount), numeric.Resize(w.weighted, w.rowCount)
+	w.RowWeights = numeric.Resize(w.RowWeights, w.rowCount)
 	var total float32
-	for row := range w.rowWeights {
-		w.rowWeights[row] = numeric.GetExp2(-from.logScales[from.getPosition(w.rowCount-row)])
-		total += w.rowWeights[row]
+	for row := range w.RowWeights {
+		w.RowWeights[row] = numeric.GetExp2(-from.logScales[from.getPosition(w.rowCount-row)])
+		total += w.RowWeights[row]
 	}
-	for row := range w.rowWeights {
-		w.rowWeights[row] /= total / float32(w.rowCount)
+	for row := range w.RowWeights {
+		w.RowWeights[row] /= total / float32(w.rowCount)
 	}
 }
 
@@ -145,19 +145,13 @@ func (w *window) getStart(of input) int32 {
 	return int32(w.getColumn(of)*(warmUpRowCount+w.rowCount) + warmUpRowCount - int(of.lag))
 }
 
-func (w *window) getSeries(of input) []float32 { return w.data[w.getStart(of):][:w.rowCount] }
-
-// applyWeights returns series times rowWeights. The result is valid until the next call.
-func (w *window) applyWeights(series []float32) []float32 {
-	numeric.Multiply(w.weighted, series, w.rowWeights)
-	return w.weighted
-}
+func (w *window) getSeries(of input) []float32 { return w.Data[w.getStart(of):][:w.rowCount] }
 
 // getEnergy returns a positive number.
 func (w *window) getEnergy(of input) float32 {
 	energy := &w.energies[w.getColumn(of)*(maxLag+1)+int(of.lag)]
 	if *energy == 0 {
-		*energy = numeric.DotProduct(w.applyWeights(w.getSeries(of)), w.getSeries(of)) + 1e-20
+		*energy = numeric.DotProduct(w.ApplyWeights(w.getSeries(of)), w.getSeries(of)) + 1e-20
 	}
 	return *energy
 }

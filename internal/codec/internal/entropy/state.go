@@ -82,6 +82,13 @@ func (v *StateVisitor) VisitNumbers(fields ...*float32) {
 	}
 }
 
+// VisitNumberSlice is VisitNumbers for the elements of fields.
+func (v *StateVisitor) VisitNumberSlice(fields []float32) {
+	for index := range fields {
+		v.visitNumber(&fields[index])
+	}
+}
+
 // VisitSparseNumbers precedes each group of eight with a mask of those that are not 0. When
 // reading, fields must hold zeros.
 func (v *StateVisitor) VisitSparseNumbers(fields []float32) {

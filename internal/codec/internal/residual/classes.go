@@ -19,7 +19,7 @@ const (
 	digitModelCount = 8
 	// priorCount is the number of observations that a digit's initial probability is worth.
 	priorCount = 150
-	maxClass   = 30 * classesPerOctave
+	MaxClass   = 30 * classesPerOctave
 	// classOffset is the number of octaves from MinMagnitude to 1.
 	classOffset = 10
 )
@@ -129,8 +129,8 @@ func newDistribution(magnitude float32, scale float64, cells *[64]cell) Distribu
 // ToClass converts the log2 of an expected magnitude to a class.
 func ToClass(logMagnitude float32) int {
 	// The comparisons also catch a NaN, whose conversion to an integer depends on the CPU.
-	if position := float32((logMagnitude + classOffset) * classesPerOctave); position >= maxClass {
-		return maxClass
+	if position := float32((logMagnitude + classOffset) * classesPerOctave); position >= MaxClass {
+		return MaxClass
 	} else if position > 0 {
 		return int(position)
 	}

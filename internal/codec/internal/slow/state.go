@@ -1,0 +1,54 @@
+package slow
+
+import (
+	"twinsync.example/twinsync/internal/codec/internal/entropy"
+)
+
+// VisitState visits everything that New does not derive. When reading, p must be new.
+func (p *Predictor) VisitState(v *entropy.StateVisitor) {
+	p.changes.visitState(v)
+	p.residuals.VisitState(v)
+	v.VisitNumbers((*float32)(&p.excess))
+	v.VisitNumberSlice(p.factorVariances[:])
+	filterCount := 0
+	for index := range p.channels {
+		ch := &p.channels[index]
+		v.VisitFloat64(&ch.estimate)
+		v.VisitNumbers(&ch.variance, &ch.loadingVariance, &ch.walk.level, &ch.walk.excess, &ch.walk.evidence,
+			&ch.escapes.Previous)
+		v.VisitNumberSlice(ch.series[:])
+		v.VisitNumberSlice(ch.loadings[:])
+		v.VisitBool(&ch.escapes.HasSample)
+		v.VisitBool(&ch.escapes.WasEscape)
+		if v.VisitBool(&ch.hasFilter); ch.hasFilter {
+			filterCount++
+		}
+	}
+	if v.Reader != nil {
+		p.filters = make([]filter, filterCount)
+	}
+	for index := range p.filters {
+		p.filters[index].visitState(v, len(p.channels))
+	}
+}
+
+// visitState visits one triangle of the covariance, which is exactly symmetric.
+func (f *filter) visitState(v *entropy.StateVisitor, channelCount int) {
+	entropy.VisitUnsigned(v, &f.count, dimension)
+	v.VisitNumberSlice(f.weights.mean[:f.count])
+	for row := range f.getInputs() {
+		entropy.VisitUnsigned(v, &f.inputs[row], newInput(channelCount, 0)-1)
+		v.VisitNumberSlice(f.weights.covariance[row][:row+1])
+		for column := 0; column < row && v.Reader != nil; column++ {
+			f.weights.covariance[column][row] = f.weights.covariance[row][column]
+		}
+	}
+}
+
+func (m *changeModel) visitState(v *entropy.StateVisitor) {
+	entropy.VisitSigned(v, &m.hasChanges, &m.isKept, &m.isChanged[0], &m.isChanged[1])
+	v.VisitModels(m.hasInput[:])
+	v.VisitModels(m.series[0][:])
+	v.VisitModels(m.series[1][:])
+	v.VisitIntegerModels(&m.distance)
+}

@@ -1,0 +1,67 @@
+# A predictor for slow lanes
+
+All data is simulated, except SKAB's pump. *Spar* is NREL's simulation, of which every tenth row was taken.
+
+## Problem
+
+Most of a fleet's streams are tags at 1 Hz and slower. The adaptive predictor took 890 of such a stream's 1,470 bytes on a twin:
+87 rows of history, and room for a filter whether it had one or not. It was worse than holding on tags of 10 s, because it fits 16
+weights to a random walk. A trained model gained nothing (0.981 bits per reading against 0.977 on `tags-200`), and a wide lane had none.
+
+A wide lane has another structure than 80 sensors: hundreds of tags follow a few quantities, such as power. Each chosen input shows
+that quantity only to within its bound, so it takes many to average the error out.
+
+## Options
+
+Bits per bounded sample over 15 minutes, with the real range coder. The lanes are `normal` of `tags-200` and `tags-1000`, `low` of
+`tags-1000`, `normal` of 200 tags in `storm`, and `normal` of spar. *Plant* is a synthetic lane of constants, set points, spikes, ramps
+and machines that switch. Tuning used these, with seeds 1 to 3, so spar and SKAB are not held out.
+
+| Design | 200 | 1000 | low | storm | spar | SKAB | plant |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Hold | 1.716 | 1.226 | 1.723 | 2.497 | 5.807 | 3.232 | 0.570 |
+| Adaptive | 1.064 | 0.860 | 1.849 | 1.812 | 3.264 | 2.978 | 0.411 |
+| Factors alone | 1.571 | 0.863 | 1.722 | 2.305 | 5.744 | 3.225 | 0.560 |
+| Factors, and a filter on fixed own and neighbouring inputs | 1.157 | 0.770 | 1.799 | 1.877 | 4.303 | 3.008 | |
+| Factors, and chosen inputs whose weights the device sends, with a diagonal covariance | 1.182 | 0.738 | 1.744 | 1.833 | 3.708 | 3.077 | 0.493 |
+| **Factors, and up to 8 chosen inputs with recursive least squares** | 1.073 | 0.740 | 1.727 | 1.763 | 3.366 | 3.013 | 0.431 |
+
+The rejected designs were prototypes, and the first with a filter was tuned less. Sent weights would take 12 bytes per input instead
+of 324 per filter. They lost as they had [at 10 Hz](codec-predictor.md): more reviews made them worse, because a regression on
+recorded rows does not describe the closed loop with the new weights.
+
+## What each part gains
+
+Each row removes one part from a late prototype.
+
+| Without | 200 | 1000 | low | storm | spar | SKAB | plant |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| (nothing) | 1.072 | 0.749 | 1.726 | 1.753 | 3.392 | 3.014 | 0.442 |
+| factors | 1.081 | 0.842 | 1.727 | 1.765 | 3.370 | 3.015 | 0.447 |
+| a channel's recent excess of variance | 1.098 | 0.760 | 1.725 | 1.909 | 3.394 | 3.005 | 0.456 |
+| the lane's | 1.078 | 0.751 | 1.728 | 2.019 | 3.543 | 2.997 | 0.446 |
+| own series in a filter's free inputs | 1.091 | 0.760 | 1.725 | 1.772 | 3.413 | 3.034 | 0.453 |
+| true readings in the search's target | 1.098 | 0.753 | 1.726 | 1.764 | 3.384 | 3.019 | 0.449 |
+| decoded values in it | 1.073 | 0.766 | 1.732 | 1.759 | 3.386 | 3.016 | 0.491 |
+| white noise in the model | 1.078 | 0.758 | 1.730 | 1.757 | 3.389 | 3.016 | 0.439 |
+
+## Wrong guesses
+
+- **Loadings should learn fast.** With a prior variance of 0.45, the factors took what filters predict better, and the storm cost 2% to 8% more than
+  without factors. With 0.02 they grow only where many channels agree.
+- **The search should explain the true readings.** Their difference from the estimate lasts for many scans, so it correlates with any
+  slow input, and most tags got a useless filter. The target is now the mean of the true and the decoded change.
+- **Longer memory.** Seven lags instead of three gained nothing. The last innovation as an input gained 3% on `high`.
+- **A diagonal covariance for the factors** costs 4% on the auxiliary tags, and 16 factors gain nothing.
+- **Two factors seemed to fail** on what I took for one common quantity. The channels were the vibrations, which have four. The
+  currents, which have one, cost 0.44 bits, as much as their own random walks alone.
+
+## Cost
+
+A narrow lane has little for factors to find, and eight inputs are fewer than the adaptive predictor's 32: `high` of `tags-200` costs 9% more.
+It uses this predictor anyway, for the memory.
+
+| `BenchmarkSlowSites/tags-200`, per stream | Before | After |
+| --- | --- | --- |
+| Heap, bytes | 1,470 | 1,020 |
+| Snapshot, bytes | 602 | 274 |
