@@ -39,7 +39,7 @@ const (
 // buffer that is discarded.
 type chooser struct {
 	gridFinder field.GridFinder
-	// model is nil, or has the part that fits the lane.
+	// model is nil, or has the part that fits the lane. A slow lane has no part, and takes the model's prior.
 	model     *Model
 	part      *trained.Lane
 	pathCount int
@@ -68,9 +68,6 @@ type chooser struct {
 }
 
 func (h *chooser) setModel(model *Model, part *trained.Lane) {
-	if part == nil {
-		model = nil
-	}
 	if model != h.model {
 		h.model, h.part = model, part
 		h.probe, h.advantage = nil, 0

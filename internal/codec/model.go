@@ -87,7 +87,13 @@ func (l *lane) GetModelHash() (ModelHash, bool) {
 
 // SetModel offers model to e from the next frame on, or withdraws the last one if it is nil. e uses
 // it while it needs fewer bits than the adaptive predictor. The decoder must be able to resolve it.
-func (e *Encoder) SetModel(model *Model) { e.chooser.setModel(model, model.findLane(&e.lane)) }
+func (e *Encoder) SetModel(model *Model) {
+	part := model.findLane(&e.lane)
+	if part == nil && model.findPrior(&e.lane) == nil {
+		model = nil
+	}
+	e.chooser.setModel(model, part)
+}
 
 // DefaultPathCount is the look-ahead of a new Encoder.
 const DefaultPathCount = 32

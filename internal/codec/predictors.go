@@ -28,7 +28,8 @@ type selection struct {
 
 // predictorSet holds a lane's predictors. Only the selected one runs.
 type predictorSet struct {
-	// A segment has either slow, and no selection, or adaptive.
+	// A segment has either slow or adaptive. With slow, selection.isTrained means that the last frame has adopted a
+	// model.
 	slow      *slow.Predictor
 	adaptive  *adaptive.Lane
 	selection selection
@@ -37,6 +38,8 @@ type predictorSet struct {
 	rank int
 	// isDecimated is the flag of the frame in which the last scan started.
 	isDecimated bool
+	// hasAdopted means that slow has started from a model.
+	hasAdopted bool
 	// state is nil until the first trained frame.
 	state *trained.State
 	// model caches the model with selection.hash, and resolve finds it in a decoder.
@@ -105,6 +108,10 @@ func (s *predictorSet) moveEstimate(index int, unit float64) {
 
 // codeBoundedSamples fills w.values. A scan that the frame continues stays with the predictor that started it.
 func (l *lane) codeBoundedSamples(w *workspace, chooser *chooser, attachment []byte) {
+	if l.predictors.slow != nil {
+		l.codeSlowSamples(w, chooser)
+		return
+	}
 	f, width := &w.frame, len(l.bounds.Columns)
 	continuedCount := numeric.ToInt(w.table.IsContinued)
 	setScans := func(start, end int) {
@@ -118,11 +125,6 @@ func (l *lane) codeBoundedSamples(w *workspace, chooser *chooser, attachment []b
 		if l.parameters.current.Decimated {
 			f.IntervalsMs = w.scanIntervalsMs[start:end]
 		}
-	}
-	if l.predictors.slow != nil {
-		setScans(0, len(w.table.Times))
-		l.correctionCount += uint64(l.predictors.slow.Code(&l.coder, &f.Samples))
-		return
 	}
 	if w.table.IsContinued && l.coder.Err() == nil {
 		setScans(0, 1)
@@ -186,8 +188,8 @@ func (l *lane) codeSamples(f *trained.Frame, pathCount int) {
 	}
 }
 
-// getModelPart returns the lane's part of the selected model, or fails and returns nil.
-func (l *lane) getModelPart() *trained.Lane {
+// resolveModel returns the selected model, or fails and returns nil.
+func (l *lane) resolveModel() *Model {
 	s, hash := &l.predictors, l.predictors.selection.hash
 	if l.coder.Err() != nil {
 		return nil
@@ -202,9 +204,14 @@ func (l *lane) getModelPart() *trained.Lane {
 			return nil
 		}
 	}
-	part := s.model.findLane(l)
-	if part == nil {
-		l.coder.Fail(fmt.Errorf("model %v has no expert for this lane", hash))
+	return s.model
+}
+
+// getModelPart returns the lane's part of the selected model, or fails and returns nil.
+func (l *lane) getModelPart() *trained.Lane {
+	part := l.resolveModel().findLane(l)
+	if part == nil && l.coder.Err() == nil {
+		l.coder.Fail(fmt.Errorf("model %v has no expert for this lane", l.predictors.selection.hash))
 	}
 	return part
 }
@@ -309,6 +316,10 @@ func resumeAdaptive(to *adaptive.Lane, from *trained.State, quantizers []residua
 
 func (s *predictorSet) visitState(v *entropy.StateVisitor, channelCount int) {
 	if s.slow != nil {
+		entropy.VisitSigned(v, &s.isTrained)
+		entropy.VisitUnsigned(v, &s.selection.hash, math.MaxUint64)
+		v.VisitBool(&s.selection.isTrained)
+		v.VisitBool(&s.hasAdopted)
 		s.slow.VisitState(v)
 		return
 	}

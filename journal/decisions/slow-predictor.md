@@ -56,6 +56,13 @@ Each row removes one part from a late prototype.
 - **Two factors seemed to fail** on what I took for one common quantity. The channels were the vibrations, which have four. The
   currents, which have one, cost 0.44 bits, as much as their own random walks alone.
 
+## The first two minutes
+
+`TestSlowSiteTakesLittleOfAFreeLink` failed by 1 bit/s, and showed what tuning on 15 minutes had hidden: the first 120 scans of `high` cost
+1.36 bits, against 1.03 with the adaptive predictor. I blamed late filters, but earlier and more frequent reviews made it worse. The
+changes themselves were the cost, about 45 bits for each channel. With implicit own inputs, a unary distance and fewer changes it is 1.26, and
+every longer lane gained 1% to 2% on the tables above. Keeping the covariance across a change lost 1%.
+
 ## Cost
 
 A narrow lane has little for factors to find, and eight inputs are fewer than the adaptive predictor's 32: `high` of `tags-200` costs 9% more.
@@ -65,3 +72,16 @@ It uses this predictor anyway, for the memory.
 | --- | --- | --- |
 | Heap, bytes | 1,470 | 1,020 |
 | Snapshot, bytes | 602 | 274 |
+
+## A model
+
+Experts cost the square of the width, and gained nothing at 1 Hz. What a slow segment lacks is its first minutes of learning, so its model
+is the predictor's own state after coding 2,048 scans of history. A decoder copies it, and needs the model for that frame only.
+
+| Payload, bits per reading, 4 turbines, 15 minutes | Cold | From 100 turbines' 2 minutes | From 12 turbines' 30 minutes | Model |
+| --- | --- | --- | --- | --- |
+| `tags-200` | 1.039 | 0.927 | 0.934 | 16 kB |
+| `tags-1000` | 0.779 | 0.721 | 0.714 | 52 kB |
+
+I had expected little from decoded values, whose suppressed samples are the former predictor's own output. The choice of inputs and the
+loadings carry over all the same. The weight that a segment gives its prior was not tuned.

@@ -46,6 +46,9 @@ func Rescale(data []byte, source, target *schema.Schema) ([]byte, error) {
 		if lane := &model.Lanes[priority]; lane.ChannelCount > 0 {
 			rescaleLane(lane, listUnitFactors(source, target, priority), highFactors)
 		}
+		if prior := &model.Priors[priority]; prior.GetChannelCount() > 0 {
+			prior.Rescale(listUnitFactors(source, target, priority))
+		}
 	}
 	return encodeModel(&model)
 }

@@ -8,6 +8,7 @@ import (
 	"twinsync.example/twinsync/internal/codec/internal/numeric"
 	"twinsync.example/twinsync/internal/codec/internal/residual"
 	"twinsync.example/twinsync/internal/codec/internal/scan"
+	"twinsync.example/twinsync/internal/codec/internal/slow"
 	"twinsync.example/twinsync/internal/codec/internal/trained"
 )
 
@@ -38,10 +39,12 @@ type window struct {
 	activity float64
 }
 
-// loadRuns sets l.series and the model's centers, unless the lane has no use for a model.
+// loadRuns sets l.series and the model's centers, unless the lane has no use for experts. It trains a slow lane's
+// prior.
 func (l *laneTrainer) loadRuns(ctx context.Context, runs []Run) error {
 	count := len(l.bounds.Columns)
-	if count == 0 || count > trained.MaxChannelCount {
+	isSlow := slow.FitsLane(l.channels)
+	if count == 0 || count > trained.MaxChannelCount && !isSlow {
 		return nil
 	}
 	var all []*series
@@ -56,18 +59,30 @@ func (l *laneTrainer) loadRuns(ctx context.Context, runs []Run) error {
 		l.bounds.LoadReadings(s.readings, &table.RowTable)
 		all, scanCount = append(all, s), scanCount+max(len(s.times)-windowScanCount/2, 0)
 	}
+	if isSlow {
+		return l.trainPrior(ctx, all)
+	}
 	if scanCount < minScanCount {
 		return nil
 	}
 	l.series, l.model.Layout = all, trained.NewLayout(count)
-	l.model.Centers = make([]float64, count)
-	for channel := range count {
-		l.model.Centers[channel] = getMedian(all, channel, count, 1+scanCount/1000)
-	}
+	l.model.Centers = listCenters(all, count)
 	for _, s := range all {
 		l.deriveFeatures(s)
 	}
 	return nil
+}
+
+// listCenters returns a typical value of each channel.
+func listCenters(all []*series, channelCount int) (centers []float64) {
+	scanCount := 0
+	for _, s := range all {
+		scanCount += max(len(s.times)-windowScanCount/2, 0)
+	}
+	for channel := range channelCount {
+		centers = append(centers, getMedian(all, channel, channelCount, 1+scanCount/1000))
+	}
+	return centers
 }
 
 // getMedian returns the median of a channel's readings in every stride-th scan, or 0.

@@ -17,6 +17,7 @@ import (
 
 	"twinsync.example/twinsync/internal/codec/internal/field"
 	"twinsync.example/twinsync/internal/codec/internal/scan"
+	"twinsync.example/twinsync/internal/codec/internal/slow"
 	"twinsync.example/twinsync/internal/codec/internal/trained"
 	"twinsync.example/twinsync/internal/schema"
 )
@@ -59,13 +60,14 @@ type Options struct {
 // ErrTooFewRows means that no lane has enough rows for a model.
 var ErrTooFewRows = errors.New("too few rows to train a model")
 
-// ErrLaneTooWide means that a lane has more bounded channels than a model can hold.
+// ErrLaneTooWide means that a lane with fast channels has more bounded channels than a model can hold.
 var ErrLaneTooWide = errors.New("a lane is too wide for a model")
 
 // CheckWidths returns an ErrLaneTooWide for the first lane of channels that no model will cover.
 func CheckWidths(channels *schema.Schema) error {
 	for priority, lane := range channels.Lanes {
-		if count := len(field.NewBounds(lane.Channels).Columns); count > trained.MaxChannelCount {
+		if count := len(field.NewBounds(lane.Channels).Columns); count > trained.MaxChannelCount &&
+			!slow.FitsLane(lane.Channels) {
 			return fmt.Errorf("%w: %v has %d bounded channels, and the limit is %d; "+
 				"move some to another priority or device",
 				ErrLaneTooWide, schema.Priority(priority), count, trained.MaxChannelCount)
@@ -99,6 +101,7 @@ func Train(ctx context.Context, channels *schema.Schema, runs []Run, options Opt
 	var tasks []func() error
 	for priority := range lanes {
 		lanes[priority] = newLaneTrainer(&model.Lanes[priority], channels.Lanes[priority].Channels, options.Effort)
+		lanes[priority].prior = &model.Priors[priority]
 		tasks = append(tasks, func() error { return lanes[priority].loadRuns(ctx, runs) })
 	}
 	if err := runTasks(tasks, options.WorkerCount); err != nil {
@@ -126,7 +129,8 @@ func Train(ctx context.Context, channels *schema.Schema, runs []Run, options Opt
 			tasks = slices.Insert(tasks, 0, func() error { return forecaster.train(ctx) })
 		}
 	}
-	if len(tasks) == 0 {
+	hasPrior := slices.ContainsFunc(lanes[:], func(l *laneTrainer) bool { return l.prior.GetChannelCount() > 0 })
+	if len(tasks) == 0 && !hasPrior {
 		return nil, cmp.Or(CheckWidths(channels), ErrTooFewRows)
 	}
 	if err := runTasks(tasks, options.WorkerCount); err != nil {
@@ -155,6 +159,7 @@ func runTasks(tasks []func() error, workerCount int) error {
 // laneTrainer holds the data and the result of one lane.
 type laneTrainer struct {
 	model    *trained.Lane
+	prior    *slow.Prior
 	channels []schema.Channel
 	bounds   field.Bounds
 	effort   float64

@@ -67,7 +67,7 @@ func (m *ModelStatus) addDevice(device *deviceState) {
 			continue
 		}
 		m.LaneCount++
-		if hash, isUsed := candidate.decoder.GetModelHash(); isUsed && hash == m.Hash {
+		if candidate.decoder.GainsFromModel(m.Hash) {
 			m.ModelLaneCount++
 		}
 	}

@@ -8,21 +8,27 @@ import (
 	"twinsync.example/twinsync/internal/codec/internal/residual"
 )
 
-// inputChange replaces the inputs of one channel's filter. Without any, the channel has no filter.
+// inputChange replaces or removes the filter of one channel.
 type inputChange struct {
-	isChanged bool
-	inputs    []input
+	isChanged, hasFilter bool
+	// inputs holds the chosen ones.
+	inputs []input
 }
+
+// spareSeries holds the channel's own series that follow a filter's chosen inputs, as far as they fit.
+var spareSeries = [...]int{innovationSeries, deviationSeries, changeSeries}
 
 // changeModel holds the contexts of inputChanges.
 type changeModel struct {
-	hasChanges, isKept entropy.BitModel
-	// isChanged is indexed by whether the channel has a filter, and hasInput by the number of earlier ones.
-	isChanged [2]entropy.BitModel
-	hasInput  [dimension]entropy.BitModel
-	// series is indexed by whether the input's channel is an earlier one.
-	series   [2][seriesCount]entropy.BitModel
-	distance entropy.IntegerModel
+	hasChanges, isRemoved, isEarlier entropy.BitModel
+	// isChanged is indexed by whether the channel has a filter, and isKept by whether the input is the channel's own.
+	isChanged, isKept [2]entropy.BitModel
+	// hasInput is indexed by whether the change has added an input.
+	hasInput [2]entropy.BitModel
+	// isFarther holds the unary code of the bit length of the distance to an input's channel.
+	isFarther [8]entropy.BitModel
+	// series is indexed by whether that channel is an earlier one.
+	series [2][seriesCount]entropy.BitModel
 }
 
 // codeChanges precedes a scan's samples.
@@ -44,7 +50,8 @@ func (p *Predictor) codeChanges(c *entropy.Coder, quantizers []residual.Quantize
 			f, p.filters = p.filters[0], p.filters[1:]
 		}
 		if c.CodeFlag(&p.changes.isChanged[numeric.ToInt(ch.hasFilter)], changes[index].isChanged) {
-			f.setInputs(p.codeInputs(c, index, f.getInputs(), changes[index].inputs))
+			f.setInputs(p.codeInputs(c, index, f.getInputs(), &changes[index]))
+			ch.walk.evidence = 0
 		}
 		if ch.hasFilter = f.count > 0; ch.hasFilter {
 			filters = append(filters, f)
@@ -53,24 +60,44 @@ func (p *Predictor) codeChanges(c *entropy.Coder, quantizers []residual.Quantize
 	p.filters = slices.Clone(filters)
 }
 
-// codeInputs returns next, which replaces the inputs former of the channel at index, with the kept ones first.
-func (p *Predictor) codeInputs(c *entropy.Coder, index int, former, next []input) (coded []input) {
+// codeInputs returns the inputs with which change replaces those called former of the channel at index.
+func (p *Predictor) codeInputs(c *entropy.Coder, index int, former []input, change *inputChange) (inputs []input) {
 	m := &p.changes
+	if len(former) > 0 && c.CodeFlag(&m.isRemoved, !change.hasFilter) {
+		return nil
+	}
 	for _, kept := range former {
-		if c.CodeFlag(&m.isKept, slices.Contains(next, kept)) {
-			coded = append(coded, kept)
+		if c.CodeFlag(&m.isKept[numeric.ToInt(kept.getChannel() == index)], slices.Contains(change.inputs, kept)) {
+			inputs = append(inputs, kept)
 		}
 	}
-	added := slices.DeleteFunc(next, func(of input) bool { return slices.Contains(former, of) })
-	for len(coded) < dimension && c.CodeFlag(&m.hasInput[len(coded)], len(added) > 0) {
+	added := slices.DeleteFunc(change.inputs, func(of input) bool { return slices.Contains(former, of) })
+	for count := 0; len(inputs) < dimension && c.CodeFlag(&m.hasInput[min(count, 1)], count < len(added)); count++ {
 		var of input
 		if !c.IsDecoding {
-			of, added = added[0], added[1:]
+			of = added[count]
 		}
-		source := c.CodeChange(&m.distance, int64(index), int64(of.getChannel()))
+		source := int64(index) + m.codeDistance(c, int64(of.getChannel()-index))
 		source = c.CheckLimit("input channel", source, int64(len(p.channels)-1))
 		series := c.CodeSymbol(m.series[numeric.ToInt(int(source) < index)][:], of.getSeries())
-		coded = append(coded, newInput(int(source), series))
+		inputs = append(inputs, newInput(int(source), series))
 	}
-	return coded
+	for _, spare := range spareSeries {
+		if own := newInput(index, spare); len(inputs) < dimension && !slices.Contains(inputs, own) {
+			inputs = append(inputs, own)
+		}
+	}
+	return inputs
+}
+
+// codeDistance codes a distance whose magnitude has at most len(m.isFarther) bits.
+func (m *changeModel) codeDistance(c *entropy.Coder, distance int64) int64 {
+	magnitude, length := numeric.GetMagnitude(distance), 0
+	for length < len(m.isFarther) && c.CodeFlag(&m.isFarther[length], magnitude>>length != 0) {
+		length++
+	}
+	if length == 0 {
+		return 0
+	}
+	return numeric.ApplySign(1<<(length-1)|c.CodeRawBits(magnitude, length-1), c.CodeFlag(&m.isEarlier, distance < 0))
 }

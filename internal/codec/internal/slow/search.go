@@ -16,8 +16,8 @@ const (
 	// The bits that a new filter must save, a change of one, an input that it keeps, and a new input. The last rises by
 	// distanceCost with each bit of the distance between the channels, and by marginCost divided by the window's
 	// samples, because a short window overestimates savings.
-	filterCost, changeCost, keptCost, inputCost = 3, 15, 0.5, 5
-	distanceCost, marginCost                    = 0.875, 100
+	filterCost, changeCost, keptCost, inputCost = 2, 30, 0.5, 5
+	distanceCost, marginCost                    = 0.875, 30
 	// horizon is the ratio of the samples on which a change is expected to pay to those of its window.
 	horizon = 1.3
 	// autocorrelationWeight sets how much less a sample counts if its error resembles the previous one.
@@ -27,9 +27,6 @@ const (
 	// matureSampleCount is the number of samples from which a search removes a filter.
 	matureSampleCount = 128
 )
-
-// spareSeries holds the channel's own series that take a filter's free inputs, for weather that its window lacked.
-var spareSeries = [...]int{innovationSeries, deviationSeries, changeSeries}
 
 var searches = sync.Pool{New: func() any { return new(search) }}
 
@@ -160,12 +157,8 @@ func (s *search) reviewChannel(index int, present *filter, stepInUnits float32) 
 	if len(change.inputs) == 0 {
 		return inputChange{isChanged: present.count > 0 && sampleCount >= matureSampleCount}
 	}
+	change.hasFilter = true
 	change.isChanged = float32(float32(payingCount*0.5)*numeric.GetLog2((energy+noise)/(s.Unexplained+noise))) > cost
-	for _, spare := range spareSeries {
-		if own := newInput(index, spare); len(change.inputs) < dimension && !slices.Contains(change.inputs, own) {
-			change.inputs = append(change.inputs, own)
-		}
-	}
 	return change
 }
 

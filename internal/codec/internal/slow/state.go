@@ -24,11 +24,15 @@ func (p *Predictor) VisitState(v *entropy.StateVisitor) {
 			filterCount++
 		}
 	}
+	visitFilters(v, &p.filters, filterCount, len(p.channels))
+}
+
+func visitFilters(v *entropy.StateVisitor, filters *[]filter, filterCount, channelCount int) {
 	if v.Reader != nil {
-		p.filters = make([]filter, filterCount)
+		*filters = make([]filter, filterCount)
 	}
-	for index := range p.filters {
-		p.filters[index].visitState(v, len(p.channels))
+	for index := range *filters {
+		(*filters)[index].visitState(v, channelCount)
 	}
 }
 
@@ -46,9 +50,10 @@ func (f *filter) visitState(v *entropy.StateVisitor, channelCount int) {
 }
 
 func (m *changeModel) visitState(v *entropy.StateVisitor) {
-	entropy.VisitSigned(v, &m.hasChanges, &m.isKept, &m.isChanged[0], &m.isChanged[1])
-	v.VisitModels(m.hasInput[:])
-	v.VisitModels(m.series[0][:])
-	v.VisitModels(m.series[1][:])
-	v.VisitIntegerModels(&m.distance)
+	entropy.VisitSigned(v, &m.hasChanges, &m.isRemoved, &m.isEarlier)
+	for _, models := range [][]entropy.BitModel{
+		m.isChanged[:], m.isKept[:], m.hasInput[:], m.isFarther[:], m.series[0][:], m.series[1][:],
+	} {
+		v.VisitModels(models)
+	}
 }

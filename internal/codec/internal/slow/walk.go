@@ -6,11 +6,11 @@ import "twinsync.example/twinsync/internal/codec/internal/numeric"
 const (
 	initialLevel, minLevel, maxLevel = -0.875, -14, 40
 	// A level moves by levelGain times a surprise, divided by its evidence, but rises by at most maxLevelStep.
-	levelGain, maxLevelStep       = 1.4, 1.5
-	initialEvidence, maxEvidence  = 2, 70
-	excessGain, excessDecay       = 0.2, 0.9
-	jumpExcess, maxExcess         = 0.7, 20
-	laneExcessGain, maxLaneExcess = 2, 8
+	levelGain, maxLevelStep        = 1.4, 1.5
+	initialEvidence, evidenceDecay = 2, 0.985
+	excessGain, excessDecay        = 0.2, 0.9
+	jumpExcess, maxExcess          = 0.7, 20
+	laneExcessGain, maxLaneExcess  = 2, 8
 	// laneExcessDecay applies once per scan. A lane learns as slowly as if it had lanePadding more channels.
 	laneExcessDecay, lanePadding = 0.7, 10
 	// maxSquaredError limits the effect of an outlier, in predicted variances.
@@ -21,7 +21,7 @@ const (
 type walk struct {
 	// level is its usual one, and excess the recent difference from that.
 	level, excess float32
-	// evidence counts the samples that level has learned from, each by its information.
+	// evidence counts the recent samples that level has learned from, each by its information.
 	evidence float32
 }
 
@@ -35,7 +35,7 @@ func (w *walk) learn(o *observation, variance float32) (surprise float32) {
 	share, squaredError := float32(variance*o.precision), float32(float32(o.innovation*o.innovation)*o.precision)
 	surprise = float32(min(squaredError-o.revealed, maxSquaredError) * share)
 	informed := float32(share * o.information)
-	w.evidence = min(w.evidence+float32(informed*informed), maxEvidence)
+	w.evidence = numeric.FlushToZero(float32(w.evidence*evidenceDecay) + float32(informed*informed))
 	step := min(float32(surprise*levelGain)/(w.evidence+initialEvidence), maxLevelStep)
 	w.level = min(max(w.level+step, minLevel), maxLevel)
 	w.excess = numeric.FlushToZero(min(float32(w.excess*excessDecay)+float32(surprise*excessGain), maxExcess))

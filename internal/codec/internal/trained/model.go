@@ -14,6 +14,7 @@ import (
 	"twinsync.example/twinsync/internal/codec/internal/entropy"
 	"twinsync.example/twinsync/internal/codec/internal/numeric"
 	"twinsync.example/twinsync/internal/codec/internal/residual"
+	"twinsync.example/twinsync/internal/codec/internal/slow"
 	"twinsync.example/twinsync/internal/schema"
 )
 
@@ -292,13 +293,15 @@ func visitWeights(v *entropy.StateVisitor, weights *[]float32, rowCount, width i
 // MaxModelSize limits a model's encoding.
 const MaxModelSize = 8 << 20
 
-// modelVersion is the first byte of a model's encoding. Version 1 has no Forecaster.
+// modelVersion is the first byte of a model's encoding. Version 1 has no Forecaster and no Priors.
 const modelVersion = 2
 
 // Model holds the lanes of one channel list. A lane without a model has no channels.
 type Model struct {
 	SchemaHash schema.Hash
 	Lanes      [schema.PriorityCount]Lane
+	// Priors holds those of the slow lanes, which have no experts.
+	Priors [schema.PriorityCount]slow.Prior
 }
 
 // Append appends the encoding of m, in which weights are rounded.
@@ -306,6 +309,7 @@ func (m *Model) Append(dst []byte) []byte {
 	visitor := entropy.StateVisitor{Data: append(append(dst, modelVersion), m.SchemaHash[:]...)}
 	for priority := range m.Lanes {
 		m.Lanes[priority].visit(&visitor)
+		m.Priors[priority].Visit(&visitor)
 	}
 	return visitor.Data
 }
@@ -316,10 +320,13 @@ func (m *Model) Parse(data []byte) error {
 		return fmt.Errorf("its %d bytes exceed the limit of %d", len(data), MaxModelSize)
 	}
 	reader := wire.NewReader(data)
-	reader.ReadVersion("model", 1, modelVersion)
+	version := reader.ReadVersion("model", 1, modelVersion)
 	m.SchemaHash = schema.ReadHash(reader)
 	for priority := range m.Lanes {
 		m.Lanes[priority].visit(&entropy.StateVisitor{Reader: reader})
+		if version > 1 {
+			m.Priors[priority].Visit(&entropy.StateVisitor{Reader: reader})
+		}
 	}
 	if err := reader.Finish(); err != nil {
 		return err
