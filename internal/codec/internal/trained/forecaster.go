@@ -19,8 +19,6 @@ const (
 	forecastRowCount = 4
 	// maxForecastInput keeps unknown weather from giving absurd outputs.
 	maxForecastInput = 12
-	// forecasterLevelCount is the precision of a stored weight, relative to the largest of its row.
-	forecasterLevelCount = 63
 )
 
 // Forecaster predicts the scans of a decimated lane. They are too far apart for a linear filter, so a network predicts
@@ -95,7 +93,7 @@ func (l Layout) SplitForecastWeights(weights []float32) ForecastWeights {
 	return ForecastWeights{parts[0], parts[1], parts[2], parts[3], parts[4], parts[5]}
 }
 
-func (l Layout) visitForecaster(v *entropy.StateVisitor, f *Forecaster) {
+func (l Layout) visitForecaster(v modelVisitor, f *Forecaster) {
 	visitNumbers(v, &f.Spreads, l.ChannelCount)
 	visitNumbers(v, &f.Changes, l.ChannelCount)
 	v.VisitNumbers(&f.IntervalMs)
@@ -109,7 +107,7 @@ func (l Layout) visitForecaster(v *entropy.StateVisitor, f *Forecaster) {
 		if v.Reader == nil {
 			matrix, rest = rest[:shape.rowCount*shape.width], rest[shape.rowCount*shape.width:]
 		}
-		visitWeights(v, &matrix, shape.rowCount, shape.width, forecasterLevelCount)
+		v.visitWeights(&matrix, shape.rowCount, shape.width, forecasterPrecision)
 		if v.Reader != nil {
 			f.Weights = append(f.Weights, matrix...)
 		}

@@ -154,18 +154,16 @@ func (e *Expert) HasReference() bool {
 	return e.Dynamics != nil && len(e.Dynamics.ReferenceWeights) > 0
 }
 
-// The precision with which each kind of weight is stored, relative to the largest of its row.
-const dynamicsLevelCount, gainLevelCount, networkLevelCount = 8191, 255, 255
-
-// MaxWeight keeps every sum of products finite.
-const MaxWeight = 1 << 20
-
-var errWeight = fmt.Errorf("a weight is not a number from -%d to %[1]d", MaxWeight)
+// modelVisitor visits the fields of a model that has version.
+type modelVisitor struct {
+	*entropy.StateVisitor
+	version uint8
+}
 
 // visit writes the lane, or reads it into a zero Lane.
-func (l *Lane) visit(v *entropy.StateVisitor) {
-	entropy.VisitLength(v, &l.Centers, MaxChannelCount)
-	entropy.VisitLength(v, &l.ReferenceCenters, MaxChannelCount)
+func (l *Lane) visit(v modelVisitor) {
+	entropy.VisitLength(v.StateVisitor, &l.Centers, MaxChannelCount)
+	entropy.VisitLength(v.StateVisitor, &l.ReferenceCenters, MaxChannelCount)
 	if len(l.Centers) == 0 {
 		return
 	}
@@ -183,8 +181,8 @@ func (l *Lane) visit(v *entropy.StateVisitor) {
 }
 
 // visitList stops reading at the first error, so that a short input cannot demand much memory.
-func visitList[T any](v *entropy.StateVisitor, list *[]*T, visit func(*T)) {
-	entropy.VisitLength(v, list, MaxExpertCount)
+func visitList[T any](v modelVisitor, list *[]*T, visit func(*T)) {
+	entropy.VisitLength(v.StateVisitor, list, MaxExpertCount)
 	if v.Reader != nil && len(*list) == 0 {
 		v.Reader.Fail(errors.New("a lane has no dynamics or no expert"))
 	}
@@ -199,36 +197,36 @@ func visitList[T any](v *entropy.StateVisitor, list *[]*T, visit func(*T)) {
 	}
 }
 
-func (l *Lane) visitDynamics(v *entropy.StateVisitor, d *Dynamics) {
+func (l *Lane) visitDynamics(v modelVisitor, d *Dynamics) {
 	hasReference := len(d.ReferenceWeights) > 0
 	v.VisitBool(&hasReference)
 	visitNumbers(v, &d.Biases, l.Width)
-	visitWeights(v, &d.Weights, l.GetInputCount(), l.Width, dynamicsLevelCount)
+	v.visitWeights(&d.Weights, l.GetInputCount(), l.Width, dynamicsPrecision)
 	if hasReference {
-		visitWeights(v, &d.ReferenceWeights, GetReferenceInputCount(len(l.ReferenceCenters)), l.Width,
-			dynamicsLevelCount)
+		v.visitWeights(&d.ReferenceWeights, GetReferenceInputCount(len(l.ReferenceCenters)), l.Width,
+			dynamicsPrecision)
 	}
 }
 
-func (l *Lane) visitExpert(v *entropy.StateVisitor, e *Expert) {
+func (l *Lane) visitExpert(v modelVisitor, e *Expert) {
 	index := slices.Index(l.Dynamics, e.Dynamics)
 	if e.Forecaster != nil {
 		index = len(l.Dynamics)
 	}
-	entropy.VisitUnsigned(v, &index, len(l.Dynamics))
+	entropy.VisitUnsigned(v.StateVisitor, &index, len(l.Dynamics))
 	if index < len(l.Dynamics) {
 		e.Dynamics = l.Dynamics[index]
 	} else if v.Reader != nil {
 		e.Forecaster = new(Forecaster)
 	}
-	entropy.VisitUnsigned(v, &e.Level, schema.MaxLevel)
+	entropy.VisitUnsigned(v.StateVisitor, &e.Level, schema.MaxLevel)
 	v.VisitBool(&e.IsDecimated)
 	v.VisitNumbers((*float32)(&e.Overlap))
 	if v.Reader != nil {
 		e.Order = make([]uint8, l.ChannelCount)
 	}
 	for position := range e.Order {
-		entropy.VisitUnsigned(v, &e.Order[position], uint8(l.ChannelCount-1))
+		entropy.VisitUnsigned(v.StateVisitor, &e.Order[position], uint8(l.ChannelCount-1))
 		if v.Reader != nil && slices.Contains(e.Order[:position], e.Order[position]) {
 			v.Reader.Fail(errors.New("an expert's order repeats a channel"))
 		}
@@ -240,7 +238,7 @@ func (l *Lane) visitExpert(v *entropy.StateVisitor, e *Expert) {
 		v.Reader.Fail(errors.New("an expert's overlap, step or magnitude is out of range"))
 	}
 	if e.Forecaster == nil {
-		visitWeights(v, &e.Gains, l.ChannelCount*l.GetFilterLength()/l.Width, l.Width, gainLevelCount)
+		v.visitWeights(&e.Gains, l.ChannelCount*l.GetFilterLength()/l.Width, l.Width, gainPrecision)
 		e.Network.visit(v, l.ChannelCount, l.GetNetworkInputCount(e))
 	} else {
 		if v.Reader != nil && (!e.IsDecimated || e.Overlap != 0) {
@@ -251,10 +249,10 @@ func (l *Lane) visitExpert(v *entropy.StateVisitor, e *Expert) {
 	if v.Reader != nil {
 		e.Residuals = residual.NewModel()
 	}
-	e.Residuals.VisitState(v)
+	e.Residuals.VisitState(v.StateVisitor)
 }
 
-func visitNumbers(v *entropy.StateVisitor, numbers *[]float32, count int) {
+func visitNumbers(v modelVisitor, numbers *[]float32, count int) {
 	if v.Reader != nil {
 		*numbers = make([]float32, count)
 	}
@@ -264,36 +262,10 @@ func visitNumbers(v *entropy.StateVisitor, numbers *[]float32, count int) {
 	}
 }
 
-func isOutOfRange(weight float32) bool { return !(numeric.GetAbsolute(weight) <= MaxWeight) }
-
-// visitWeights stores each row as whole multiples of its largest magnitude divided by levelCount.
-func visitWeights(v *entropy.StateVisitor, weights *[]float32, rowCount, width int, levelCount int32) {
-	if v.Reader != nil {
-		*weights = make([]float32, rowCount*width)
-	}
-	for row := range slices.Chunk(*weights, width) {
-		quantum := max(slices.Max(row), -slices.Min(row)) / float32(levelCount)
-		if quantum < 1e-12 {
-			quantum = 0
-		}
-		v.VisitNumbers(&quantum)
-		for column := 0; column < width && quantum != 0; column++ {
-			multiple := int32(math.Round(float64(row[column] / quantum)))
-			entropy.VisitSigned(v, &multiple)
-			if v.Reader != nil {
-				row[column] = float32(float32(multiple) * quantum)
-			}
-		}
-		if v.Reader != nil && slices.ContainsFunc(row, isOutOfRange) {
-			v.Reader.Fail(errWeight)
-		}
-	}
-}
-
 // MaxModelSize limits a model's encoding.
 const MaxModelSize = 8 << 20
 
-// modelVersion is the first byte of a model's encoding. Version 1 has no Forecaster and no Priors.
+// modelVersion is the first byte of a model's encoding. Version 1 has no Forecaster and no Priors, and plain weights.
 const modelVersion = 2
 
 // Model holds the lanes of one channel list. A lane without a model has no channels.
@@ -308,7 +280,7 @@ type Model struct {
 func (m *Model) Append(dst []byte) []byte {
 	visitor := entropy.StateVisitor{Data: append(append(dst, modelVersion), m.SchemaHash[:]...)}
 	for priority := range m.Lanes {
-		m.Lanes[priority].visit(&visitor)
+		m.Lanes[priority].visit(modelVisitor{&visitor, modelVersion})
 		m.Priors[priority].Visit(&visitor)
 	}
 	return visitor.Data
@@ -323,7 +295,7 @@ func (m *Model) Parse(data []byte) error {
 	version := reader.ReadVersion("model", 1, modelVersion)
 	m.SchemaHash = schema.ReadHash(reader)
 	for priority := range m.Lanes {
-		m.Lanes[priority].visit(&entropy.StateVisitor{Reader: reader})
+		m.Lanes[priority].visit(modelVisitor{&entropy.StateVisitor{Reader: reader}, version})
 		if version > 1 {
 			m.Priors[priority].Visit(&entropy.StateVisitor{Reader: reader})
 		}

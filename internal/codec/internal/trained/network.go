@@ -99,11 +99,11 @@ func (n *Network) AddSample(hidden []float32, channel int, inputs [2]float32) {
 	}
 }
 
-func (n *Network) visit(v *entropy.StateVisitor, channelCount, inputCount int) {
+func (n *Network) visit(v modelVisitor, channelCount, inputCount int) {
 	extraVectorCount := n.HiddenCount/numeric.VectorLength - 1
-	entropy.VisitUnsigned(v, &extraVectorCount, MaxHiddenCount/numeric.VectorLength-1)
+	entropy.VisitUnsigned(v.StateVisitor, &extraVectorCount, MaxHiddenCount/numeric.VectorLength-1)
 	n.HiddenCount = (extraVectorCount + 1) * numeric.VectorLength
 	visitNumbers(v, &n.Offsets, inputCount)
 	visitNumbers(v, &n.Scales, inputCount)
-	visitWeights(v, &n.Parameters, inputCount+1+channelCount*ChannelRowCount, n.HiddenCount, networkLevelCount)
+	v.visitWeights(&n.Parameters, inputCount+1+channelCount*ChannelRowCount, n.HiddenCount, networkPrecision)
 }
