@@ -91,3 +91,26 @@ func BenchmarkApplyAtTheEndOfAWindow(b *testing.B) {
 	}
 	b.ReportMetric(float64(extra)/float64(48_000*b.N), "extra-ns/stream")
 }
+
+// BenchmarkSealDayOfRollups scales the sealed rollups of a day of one turbine to a year of 600, before and after they
+// are
+// rounded.
+func BenchmarkSealDayOfRollups(b *testing.B) {
+	for b.Loop() {
+		source, f := newSealedFarm(b, 1, Options{
+			PartitionLength: history.DefaultPartitionLength, Retention: 72 * time.Hour,
+			RollupRetention: 10_000 * time.Hour,
+		})
+		f.skipTime(dayMs - f.nowMs%dayMs)
+		source.run(24*time.Hour, 50)
+		for _, stage := range []struct {
+			unit       string
+			durationMs int64
+		}{{"exact-GB/year", 4 * hourMs}, {"rounded-GB/year", 40 * dayMs}} {
+			f.skipTime(stage.durationMs)
+			expect.NoError(b, f.site.SealHistory(b.Context()))
+			size := expect.Must(f.fs.Stat("sealed/site/" + f.listRollupFiles()[0])).Size()
+			b.ReportMetric(float64(size)*600*365/1e9, stage.unit)
+		}
+	}
+}

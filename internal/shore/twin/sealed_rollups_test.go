@@ -81,6 +81,31 @@ func expectSameStatistics(t *testing.T, label string, actual, expected map[strin
 	expect.Equal(t, label+": count", len(actual), len(expected))
 }
 
+// expectRoundedWindows expects the windows of exact, except that each bound can grow by 1/25 and then covers the
+// change.
+func (f *fixture) expectRoundedWindows(exact *fixture) {
+	f.t.Helper()
+	for _, name := range f.site.listDeviceNames() {
+		query := history.Query{Device: name, Channels: []string{"speed"}, FromMs: startMs, ToMs: startMs + hourMs}
+		read := func(f *fixture) []history.Window {
+			return expect.Must(f.site.ReadWindows(f.t.Context(), query,
+				calendar.Grid{Length: 20 * time.Minute}))[0].Windows
+		}
+		expected := read(exact)
+		for index, actual := range read(f) {
+			w := expected[index]
+			for position, estimate := range []history.Estimate{w.Mean, w.Minimum, w.Maximum, w.Deviation} {
+				rounded := []history.Estimate{actual.Mean, actual.Minimum, actual.Maximum, actual.Deviation}[position]
+				growth := rounded.Bound - estimate.Bound
+				if math.Abs(rounded.Value-estimate.Value) > growth+1e-9 || growth > estimate.Bound/25 ||
+					actual.GoodCount != w.GoodCount || actual.Completeness != w.Completeness {
+					f.t.Fatalf("%s has the window %+v, expected %+v", name, actual, w)
+				}
+			}
+		}
+	}
+}
+
 func TestStatisticsOutliveTheirFramesInFilesThatAllReplicasShare(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(4) {
@@ -102,7 +127,11 @@ func TestStatisticsOutliveTheirFramesInFilesThatAllReplicasShare(t *testing.T) {
 					f.maintainFor(durationMs)
 					expect.Equal(t, "keys of rollups and spans", []int{f.countKeys("R"), f.countKeys("s")}, []int{0, 0})
 					f.restoreSnapshot(f.takeSnapshot())
-					expectSameStatistics(t, fmt.Sprint(durationMs, " ms later"), f.describeStatistics(), expected)
+					if durationMs < 30*dayMs {
+						expectSameStatistics(t, fmt.Sprint(durationMs, " ms later"), f.describeStatistics(), expected)
+					} else {
+						f.expectRoundedWindows(plain)
+					}
 				}
 				expect.Equal(t, "files", eager.listRollupFiles(), late.listRollupFiles())
 			}

@@ -147,6 +147,9 @@ func (w *rollupWriter) addDay(ctx context.Context, reader *Reader, streams []int
 			if len(block.summaries) == 0 && block.liveEndMs == math.MinInt64 {
 				continue
 			}
+			if w.file.toMs-w.file.fromMs == monthFileMs {
+				block.round(reader.definitions[stream])
+			}
 			key := getBlockKey(reader.state.Name, floorTime(fromMs, blockMs), reader.state.Streams[stream].Channel.Name)
 			w.buffer = block.append(append(w.buffer[:0], formatVersion), reader.definitions[stream])
 			w.contents.Write(binary.AppendUvarint(slices.Clip(key), uint64(len(w.buffer))))
@@ -157,6 +160,15 @@ func (w *rollupWriter) addDay(ctx context.Context, reader *Reader, streams []int
 		}
 	}
 	return nil
+}
+
+// round rounds the Summaries of b, whose samples have expired. A counter's increases must keep adding up.
+func (b *rollupBlock) round(definitions []definedChannel) {
+	for index := range b.summaries {
+		if summary := &b.summaries[index]; !definitions[summary.schemaIndex].isCounter {
+			summary.round()
+		}
+	}
 }
 
 // buildBlock joins the Summaries of each window of target before toMs, except across a hole or a change of definition.
@@ -177,7 +189,8 @@ func (e *extent) buildBlock(target *rollupRange, toMs int64) rollupBlock {
 		switch {
 		case summary.firstMs >= toMs:
 			return e.addHoles(block, target)
-		case canContinue && block.summaries[count-1].schemaIndex == definition.schemaIndex:
+		case canContinue && block.summaries[count-1].schemaIndex == definition.schemaIndex &&
+			(block.summaries[count-1].flags|summary.flags)&summaryIsRounded == 0:
 			block.summaries[count-1].merge(summary, &definition.Definition)
 		default:
 			block.summaries = append(block.summaries, *summary)

@@ -21,6 +21,8 @@ type Summary struct {
 	last        weightedValues
 	schemaIndex uint16
 	flags       uint8
+	// quantumExponent is valid with summaryIsRounded.
+	quantumExponent int8
 	// interruptionMs is 0, or 1 more than the time from lastMs to the start of a hole's gap. Only sealed rollups have
 	// it, which outlive the holes.
 	interruptionMs int32
@@ -45,6 +47,8 @@ const (
 	summaryHasBoundary
 	// summaryIsWhole means that the squares, the bounds of resets and the states are valid. The releases lacked them.
 	summaryIsWhole = 1 << 6
+	// summaryIsRounded means that round has changed the Summary, which is then not merged.
+	summaryIsRounded = 1 << 7
 )
 
 func (s *Summary) isUnweighted() bool { return s.flags&summaryIsUnweighted != 0 }

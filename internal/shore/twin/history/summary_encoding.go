@@ -20,6 +20,8 @@ type summaryCoder struct {
 	dst    []byte
 	// mask has a bit for each field that differs, and bit is that of the next field.
 	mask, bit uint64
+	// quantum is that of the Summary.
+	quantum float64
 }
 
 // noSummary is the reference of a Summary that is encoded by itself.
@@ -97,6 +99,21 @@ func (c *summaryCoder) codeDifference(field *float64, prediction float64) {
 	c.dst = append(append(c.dst, byte(pairCount<<3|(size-1))), word[:size]...)
 }
 
+// codeMultiple is codeDerived for a field that is a multiple of quantum, unless that is 0.
+func (c *summaryCoder) codeMultiple(field *float64, prediction, quantum float64) {
+	if quantum == 0 {
+		c.codeDerived(field, prediction)
+		return
+	}
+	var predictedCount int64
+	if count := prediction / quantum; math.Abs(count) < maxQuantumCount {
+		predictedCount = int64(math.RoundToEven(count))
+	}
+	if count := c.codeInteger(int64(*field/quantum), predictedCount); c.reader != nil {
+		*field = float64(count) * quantum
+	}
+}
+
 // codeDerived is codeFloat for a computed prediction, which can be a NaN whose bits depend on the CPU.
 func (c *summaryCoder) codeDerived(field *float64, prediction float64) {
 	if math.IsNaN(prediction) {
@@ -106,7 +123,8 @@ func (c *summaryCoder) codeDerived(field *float64, prediction float64) {
 }
 
 // codeField codes an integer field. Writing does not modify it, since readers can share it.
-func codeField[Integer uint8 | uint16 | uint64 | int32 | int64](c *summaryCoder, field *Integer, prediction Integer) {
+func codeField[Integer int8 | uint8 | uint16 | uint64 | int32 | int64](c *summaryCoder, field *Integer,
+	prediction Integer) {
 	if value := c.codeInteger(int64(*field), int64(prediction)); c.reader != nil {
 		*field = Integer(value)
 	}
@@ -114,6 +132,8 @@ func codeField[Integer uint8 | uint16 | uint64 | int32 | int64](c *summaryCoder,
 
 func (c *summaryCoder) codeSummary(s, reference *Summary, offsetMs int64) {
 	codeField(c, &s.flags, reference.flags)
+	codeField(c, &s.quantumExponent, reference.quantumExponent)
+	c.quantum = s.getQuantum()
 	codeField(c, &s.schemaIndex, reference.schemaIndex)
 	codeField(c, &s.goodCount, reference.goodCount)
 	codeField(c, &s.badCount, reference.badCount)
@@ -126,7 +146,7 @@ func (c *summaryCoder) codeSummary(s, reference *Summary, offsetMs int64) {
 	c.codeRun(s, reference, boundaryCount)
 	last := s.getLastGood()
 	c.codeLast(s, reference, last)
-	c.codeHeld(s, last)
+	c.codeHeld(s, reference, last)
 	codeField(c, &s.openStateMs, min(reference.openStateMs, 1)*(s.lastMs-s.firstMs-s.gapMs))
 	if size := c.codeInteger(int64(len(s.states)), 0); c.reader == nil {
 		c.dst = append(c.dst, s.states...)
@@ -142,7 +162,7 @@ func (c *summaryCoder) codeBoundary(s, reference *Summary) (boundaryCount uint64
 	if s.flags&summaryHasBoundary != 0 {
 		boundaryCount, predicted = 1, Point{Value: reference.getLastGood().Value, Bound: s.maxBound}
 	}
-	c.codeFloat(&s.boundaryValue, predicted.Value)
+	c.codeMultiple(&s.boundaryValue, predicted.Value, c.quantum)
 	c.codeFloat(&s.boundaryBound, predicted.Bound)
 	return boundaryCount
 }
@@ -160,12 +180,13 @@ func (c *summaryCoder) codeRun(s, reference *Summary, boundaryCount uint64) {
 	}
 	codeField(c, &r.first.TimeMs, s.firstMs+max(reference.run.first.TimeMs-reference.firstMs, 0))
 	codeField(c, &r.last.TimeMs, s.lastMs)
-	c.codeFloat(&r.first.Value, previous)
-	c.codeFloat(&r.last.Value, r.first.Value)
-	c.codeFloat(&r.minimum, min(r.first.Value, r.last.Value))
-	c.codeFloat(&r.maximum, max(r.first.Value, r.last.Value))
-	c.codeDerived(&r.sum, float64(float64(r.minimum*sumScale)+float64(r.maximum*sumScale))/2*float64(r.count))
-	c.codeFloat(&r.resetSum, 0)
+	c.codeMultiple(&r.first.Value, previous, c.quantum)
+	c.codeMultiple(&r.last.Value, r.first.Value, c.quantum)
+	c.codeMultiple(&r.minimum, min(r.first.Value, r.last.Value), c.quantum)
+	c.codeMultiple(&r.maximum, max(r.first.Value, r.last.Value), c.quantum)
+	c.codeMultiple(&r.sum, float64(float64(r.minimum*sumScale)+float64(r.maximum*sumScale))/2*float64(r.count),
+		getSumQuantum(c.quantum, float64(r.count)))
+	c.codeMultiple(&r.resetSum, 0, c.quantum)
 	c.codeFloat(&r.resetBound, 0)
 	c.codeFloat(&r.first.Bound, s.maxBound)
 	c.codeFloat(&r.last.Bound, s.maxBound)
@@ -191,7 +212,7 @@ func (c *summaryCoder) codeLast(s, reference *Summary, last Point) {
 	c.codeFloat(&v.arc.High, v.arc.Low)
 }
 
-func (c *summaryCoder) codeHeld(s *Summary, last Point) {
+func (c *summaryCoder) codeHeld(s, reference *Summary, last Point) {
 	v, r := &s.held, &s.run
 	c.codeFloat(&v.weight, float64(int64(min(s.goodCount, 1))*(s.lastMs-s.firstMs-s.gapMs)))
 	var minimum, maximum, mean float64
@@ -204,9 +225,9 @@ func (c *summaryCoder) codeHeld(s *Summary, last Point) {
 	}
 	c.codeFloat(&v.minimum, minimum)
 	c.codeFloat(&v.maximum, maximum)
-	c.codeDerived(&v.sum, mean*v.weight)
+	c.codeMultiple(&v.sum, mean*v.weight, getSumQuantum(c.quantum, v.weight))
 	c.codeDerived(&v.boundSum, float64(s.maxBound*sumScale)*v.weight)
-	c.codeFloat(&v.squares, 0)
+	c.codeFloat(&v.squares, reference.held.squares)
 	minimum, maximum = v.minimum, v.maximum
 	if s.last.arc.High == 0 {
 		minimum, maximum = 0, 0
