@@ -6,6 +6,7 @@ import (
 	"runtime"
 
 	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/compress/zstd"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 )
@@ -25,7 +26,7 @@ type windowParquetEncoder struct {
 
 func newWindowParquetEncoder(output io.Writer, labels *labelTable) windowEncoder {
 	e := &windowParquetEncoder{labels: labels, writer: parquet.NewGenericWriter[windowRecord](output,
-		parquet.Compression(&parquet.Zstd))}
+		parquet.Compression(&zstd.Codec{Level: zstd.SpeedFastest}))}
 	return windowEncoder{encode: e.encode, close: e.close}
 }
 

@@ -159,6 +159,9 @@ func BenchmarkLiveState(b *testing.B) {
 	})
 }
 
+// clearCache replaces the Site by one that has decoded no history.
+func (f *fixture) clearCache() { f.restoreSnapshot(f.takeSnapshot()) }
+
 func BenchmarkReadHour(b *testing.B) {
 	f := newFarm(b, 1, Options{})
 	f.run(2*time.Hour, 2)
@@ -171,16 +174,21 @@ func BenchmarkReadHour(b *testing.B) {
 		for _, channel := range selections[index] {
 			query.Channels = append(query.Channels, channel.Name)
 		}
-		b.Run(name, func(b *testing.B) {
-			for b.Loop() {
-				sampleCount := 0
-				expect.NoError(b, f.site.ReadHistory(b.Context(), query, func(page history.Page) error {
-					sampleCount += len(page.Samples)
-					return nil
-				}))
-				expect.Equal(b, "sample count", sampleCount, len(query.Channels)*hourMs/tickMs)
-			}
-		})
+		for _, isRepeated := range []bool{false, true} {
+			b.Run(fmt.Sprintf("%s/repeated=%v", name, isRepeated), func(b *testing.B) {
+				for b.Loop() {
+					if !isRepeated {
+						f.clearCache()
+					}
+					sampleCount := 0
+					expect.NoError(b, f.site.ReadHistory(b.Context(), query, func(page history.Page) error {
+						sampleCount += len(page.Samples)
+						return nil
+					}))
+					expect.Equal(b, "sample count", sampleCount, len(query.Channels)*hourMs/tickMs)
+				}
+			})
+		}
 	}
 }
 

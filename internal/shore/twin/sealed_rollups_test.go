@@ -306,3 +306,18 @@ func TestLogThatIsAppliedAgainAfterSealingCountsNothingTwice(t *testing.T) {
 	expect.Equal(t, "files", f.listRollupFiles(), names)
 	expect.Equal(t, "keys of live rollups", f.countKeys("R"), 0)
 }
+
+func TestRepeatedReadOfClosedSpansDecodesNothing(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, Options{})
+	f.runLive(f.addDevice("a").startSegment(schema.High, false), 25*minuteMs)
+	f.endSegments()
+	f.apply()
+	f.expectCompleteHistory(startMs+minuteMs, startMs+25*minuteMs, 0.02)
+	expect.NoError(t, f.store.DB.DeleteRange(f.store.NewKey('f'), f.store.NewKey('g'), nil))
+	f.expectCompleteHistory(startMs, startMs+25*minuteMs, 0.02)
+	f.expectCompleteHistory(startMs+1000, startMs+2000, 0.02)
+	query := history.Query{Device: "a", Channels: []string{"speed", "power"}, FromMs: startMs, ToMs: f.nowMs}
+	err := f.site.ReadHistory(t.Context(), query, func(history.Page) error { return nil })
+	expect.Equal(t, "a read of another channel has failed", err != nil, true)
+}

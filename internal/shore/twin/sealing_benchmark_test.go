@@ -50,6 +50,7 @@ func (f *farm) timeReads(length time.Duration) float64 {
 	const readCount = 20
 	random, start, device := rand.New(rand.NewPCG(1, 1)), time.Now(), f.devices[0]
 	for range readCount {
+		f.clearCache()
 		fromMs := startMs + random.Int64N(2*hourMs-60_000-length.Milliseconds())
 		channel := device.schema.Lanes[1].Channels[0].Name
 		samples, _ := f.readHistory(device.name, channel, fromMs, fromMs+length.Milliseconds())

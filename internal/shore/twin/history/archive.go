@@ -44,11 +44,13 @@ type Archive struct {
 	store   store.Store
 	limiter *Limiter
 	models  *modelpool.Pool
+	// id differs among the Archives that share limiter.
+	id uint64
 }
 
 // NewArchive returns the Archive in siteStore. Its reads share limiter.
 func NewArchive(siteStore store.Store, limiter *Limiter) *Archive {
-	return &Archive{store: siteStore, limiter: limiter, models: new(modelpool.Pool)}
+	return &Archive{store: siteStore, limiter: limiter, models: new(modelpool.Pool), id: limiter.archiveCount.Add(1)}
 }
 
 // GetStoreGeneration is store.SealedFiles.GetGeneration, or 0 if the Store has no sealed files.

@@ -1,9 +1,11 @@
 package history
 
 import (
+	"container/list"
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/semaphore"
@@ -20,7 +22,7 @@ const maxTimeMs = 1 << 60
 // maxRebuildCount limits the calls of RebuildRollups that hold decoded samples at one time.
 const maxRebuildCount = 4
 
-// Limiter bounds the CPU that history reads take, and the memory of maintenance. The caller of a
+// Limiter bounds the CPU that history reads take, and the memory of maintenance and of their cache. The caller of a
 // query bounds its memory. Sites on one node share one.
 //
 // A short read that finds no decoder running may burst: it takes every slot and decodes all of
@@ -31,6 +33,9 @@ type Limiter struct {
 	rebuilds, decoders *semaphore.Weighted
 	// seals lets one site at a time seal a partition.
 	seals *semaphore.Weighted
+	// columns is nil for reads that are not repeated.
+	columns      *columnCache
+	archiveCount atomic.Uint64
 }
 
 // NewLimiter returns a Limiter that lets decoderCount goroutines decode at one time. With a
@@ -39,6 +44,7 @@ func NewLimiter(decoderCount int) *Limiter {
 	decoderCount = max(decoderCount, 1)
 	return &Limiter{
 		decoderCount: decoderCount,
+		columns:      &columnCache{elements: map[columnKey]*list.Element{}},
 		seals:        semaphore.NewWeighted(1),
 		rebuilds:     semaphore.NewWeighted(maxRebuildCount),
 		decoders:     semaphore.NewWeighted(int64(decoderCount)),

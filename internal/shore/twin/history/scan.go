@@ -133,7 +133,7 @@ func (s *scan) selectGroup(spans []*Span) (group []*selection, rest []*Span) {
 
 // decodeGroup decodes in parallel. A group that is a whole pass may burst; see Limiter.
 func (s *scan) decodeGroup(ctx context.Context, group []*selection, isWholePass bool) error {
-	tasks, err := s.assignReplayers(group)
+	tasks, err := s.assignReplayers(slices.DeleteFunc(slices.Clone(group), s.loadCached))
 	if err != nil {
 		return err
 	}
@@ -154,7 +154,7 @@ func (s *scan) decodeGroup(ctx context.Context, group []*selection, isWholePass 
 			}
 			defer release()
 		}
-		return s.decodeSelection(selected)
+		return s.decodeAndCache(selected)
 	}
 	runTask := func(task []*selection) (err error) {
 		for index := 0; index < len(task) && err == nil; index++ {
@@ -187,19 +187,17 @@ func (s *scan) assignReplayers(group []*selection) (tasks [][]*selection, err er
 	return tasks, nil
 }
 
-// decodeSelection fills selected.samples. It steps back over a bad checkpoint.
-func (s *scan) decodeSelection(selected *selection) error {
-	replay := selected.replay
+// decodeRange fills s.samples. It steps back over a bad checkpoint.
+func (s *selection) decodeRange(start, end sampleKey) error {
 	for stepCount := 0; ; stepCount++ {
-		selected.samples = make([][]Sample, len(selected.columns))
-		for index := range selected.samples {
-			selected.samples[index] = make([]Sample, 0, selected.span.rowCount)
+		s.samples = make([][]Sample, len(s.columns))
+		for index := range s.samples {
+			s.samples[index] = make([]Sample, 0, s.span.rowCount)
 		}
-		decoder, err := replay.seekStart(selected.span, stepCount)
+		decoder, err := s.replay.seekStart(s.span, stepCount)
 		if err == nil {
-			err = replay.decodeSpan(selected.span, decoder, func(frame decodedFrame) bool {
-				return selected.collectRows(frame, s.start, s.end)
-			})
+			err = s.replay.decodeSpan(s.span, decoder,
+				func(frame decodedFrame) bool { return s.collectRows(frame, start, end) })
 		}
 		if !errors.Is(err, errCorrupt) || stepCount == maxStepCount {
 			return err
@@ -232,7 +230,7 @@ func (s *selection) collectRows(frame decodedFrame, start, end sampleKey) bool {
 			}
 			sample.IsTimeEstimated = sample.IsTimeEstimated || tag.IsTimeEstimated
 		}
-		if at := sample.getKey(); at.isBefore(start) || !at.isBefore(end) || timeMs < s.span.rows.minMs {
+		if !s.isInRange(&sample, start, end) {
 			continue
 		}
 		for index, column := range s.columns {
@@ -245,6 +243,11 @@ func (s *selection) collectRows(frame decodedFrame, start, end sampleKey) bool {
 		}
 	}
 	return true
+}
+
+func (s *selection) isInRange(sample *Sample, start, end sampleKey) bool {
+	at := sample.getKey()
+	return !at.isBefore(start) && at.isBefore(end) && sample.TimeMs >= s.span.rows.minMs
 }
 
 func (s *scan) emitBefore(end sampleKey) error {

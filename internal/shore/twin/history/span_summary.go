@@ -35,9 +35,10 @@ func (r *Reader) ListSpanSummaries(channels *schema.Schema) (summaries []SpanSum
 	return summaries, err
 }
 
-// DecodeSerially makes r decode on its caller's goroutine alone, and take no slot from other reads.
+// DecodeSerially makes r decode on its caller's goroutine alone, and take no slot or cache from other reads.
 func (r *Reader) DecodeSerially() {
 	archive := *r.archive
 	archive.limiter = NewLimiter(1)
+	archive.limiter.columns = nil
 	r.archive = &archive
 }

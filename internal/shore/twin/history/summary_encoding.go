@@ -18,8 +18,9 @@ type summaryCoder struct {
 	// reader is nil while fields are appended to dst.
 	reader *wire.Reader
 	dst    []byte
-	// mask has a bit for each field that differs, and bit is that of the next field.
-	mask, bit uint64
+	// mask has a bit for each written field that differs, and skipped for each field to read that does not. bit is that
+	// of the next field.
+	mask, skipped, bit uint64
 	// quantum is that of the Summary.
 	quantum float64
 }
@@ -50,53 +51,55 @@ func (s *Summary) appendAfter(dst []byte, reference *Summary, offsetMs int64) []
 func (s *Summary) readAfter(reader *wire.Reader, reference *Summary, offsetMs int64) {
 	var mask [8]byte
 	copy(mask[:], reader.ReadRaw(maskSize))
-	coder := summaryCoder{reader: reader, mask: binary.LittleEndian.Uint64(mask[:]), bit: 1}
+	coder := summaryCoder{reader: reader, skipped: ^binary.LittleEndian.Uint64(mask[:]), bit: 1}
 	coder.codeSummary(s, reference, offsetMs)
 }
 
 // codeInteger returns value while writing, and otherwise what was written.
 func (c *summaryCoder) codeInteger(value, prediction int64) int64 {
-	bit := c.bit
-	c.bit <<= 1
-	switch {
-	case c.reader == nil && value != prediction:
-		c.mask, c.dst = c.mask|bit, binary.AppendVarint(c.dst, value-prediction)
-	case c.reader != nil && c.mask&bit != 0:
-		return prediction + c.reader.ReadVarint()
-	case c.reader != nil:
+	if c.skipped&c.bit != 0 {
+		c.bit <<= 1
 		return prediction
 	}
+	if c.reader != nil {
+		value = prediction + c.reader.ReadVarint()
+	} else if value != prediction {
+		c.mask, c.dst = c.mask|c.bit, binary.AppendVarint(c.dst, value-prediction)
+	}
+	c.bit <<= 1
 	return value
 }
 
 // codeFloat codes the difference between the bits of field and prediction, without its leading and trailing zeros.
 func (c *summaryCoder) codeFloat(field *float64, prediction float64) {
-	bit := c.bit
-	c.bit <<= 1
-	if c.reader != nil && c.mask&bit == 0 {
+	if c.skipped&c.bit != 0 {
 		*field = prediction
-	} else if c.reader != nil || math.Float64bits(*field) != math.Float64bits(prediction) {
-		c.mask |= bit
+	} else {
 		c.codeDifference(field, prediction)
 	}
+	c.bit <<= 1
 }
 
 func (c *summaryCoder) codeDifference(field *float64, prediction float64) {
-	var word [8]byte
 	if c.reader != nil {
 		header := c.reader.ReadUint8()
-		copy(word[:], c.reader.ReadRaw(int(header&7)+1))
-		zigzag := binary.LittleEndian.Uint64(word[:])
+		var zigzag uint64
+		for index, digit := range c.reader.ReadRaw(int(header&7) + 1) {
+			zigzag |= uint64(digit) << (8 * index & 63)
+		}
 		*field = math.Float64frombits(math.Float64bits(prediction) + (zigzag>>1^-(zigzag&1))<<(header>>3*2))
 		return
 	}
 	difference := int64(math.Float64bits(*field) - math.Float64bits(prediction))
+	if difference == 0 {
+		return
+	}
 	pairCount := bits.TrailingZeros64(uint64(difference)) / 2
 	difference >>= 2 * pairCount
 	zigzag := uint64(difference<<1 ^ difference>>63)
 	size := (bits.Len64(zigzag) + 7) / 8
-	binary.LittleEndian.PutUint64(word[:], zigzag)
-	c.dst = append(append(c.dst, byte(pairCount<<3|(size-1))), word[:size]...)
+	c.dst = binary.LittleEndian.AppendUint64(append(c.dst, byte(pairCount<<3|(size-1))), zigzag)
+	c.mask, c.dst = c.mask|c.bit, c.dst[:len(c.dst)-8+size]
 }
 
 // codeMultiple is codeDerived for a field that is a multiple of quantum, unless that is 0.

@@ -6,8 +6,9 @@ import (
 	"slices"
 )
 
-// maxBatchRollupCount limits the rollup windows that a read holds at one time, summed over its streams.
-const maxBatchRollupCount = 1 << 13
+// A read holds at most maxBatchRollupCount rollup windows at one time, summed over its streams. It holds only the
+// cachedRollupCount that fit in a core's cache, unless a day has more.
+const maxBatchRollupCount, cachedRollupCount = 1 << 15, 1 << 10
 
 // summaryRead passes each stream's Summaries to visit, in order of time. It takes a rollup window from its rollups if
 // canUse accepts them all, and otherwise decodes it.
@@ -41,10 +42,9 @@ func (s *summaryRead) readRange(ctx context.Context, fromMs, toMs int64) (err er
 	}
 	fromMs = GetRollupStart(max(fromMs, s.fromMs, s.rows.minMs))
 	toMs = ceilTime(min(toMs, s.toMs, s.rows.maxMs+1), rollupMs)
-	batchMs := int64(max(maxBatchRollupCount/max(len(s.holes), 1), 1)) * rollupMs
-	if batchMs > blockMs {
-		batchMs -= batchMs % blockMs
-	}
+	streamCount := int64(max(len(s.holes), 1))
+	batchMs := min(max(floorTime(cachedRollupCount/streamCount*rollupMs, blockMs), blockMs),
+		max(maxBatchRollupCount/streamCount, 1)*rollupMs)
 	for fromMs < toMs && err == nil {
 		// A batch ends with a block if it can, so that each is parsed once.
 		endMs := min(floorTime(fromMs+batchMs, min(batchMs, blockMs)), toMs)
