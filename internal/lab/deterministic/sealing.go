@@ -52,16 +52,29 @@ func (r *replicaProcess) maintainHistory(machine *shore.Machine) {
 }
 
 // fetchSealedFile copies one file that the replica lacks, from the first peer that it reaches and that has it.
+// If none has any, it offers their manifests.
 func (r *replicaProcess) fetchSealedFile() {
 	for _, name := range slices.Backward(r.sealedFiles.ListLacking()) {
 		for _, peer := range r.replicas {
-			isReachable := peer != r && peer.isServing() && !r.isIsolated() && peer.getMachine() != nil
-			if isReachable && r.sealedFiles.Fetch(name, peer.sealedFiles.ReadPart) == nil {
+			if r.canFetchFrom(peer) && r.sealedFiles.Fetch(name, peer.sealedFiles.ReadPart) == nil {
 				r.sealing.Fetched++
 				return
 			}
 		}
 	}
+	var manifests [][]byte
+	for _, peer := range r.replicas {
+		if r.lacksFiles() && r.canFetchFrom(peer) {
+			manifest, err := peer.sealedFiles.EncodeManifest()
+			r.require(err)
+			manifests = append(manifests, manifest)
+		}
+	}
+	r.sealedFiles.OfferManifests(manifests...)
+}
+
+func (r *replicaProcess) canFetchFrom(peer *replicaProcess) bool {
+	return peer != r && peer.isServing() && !r.isIsolated() && peer.getMachine() != nil
 }
 
 // lacksFiles reports whether the replica refuses some reads of history with store.ErrFileUnavailable.

@@ -22,6 +22,8 @@ const (
 	requestBackupDone
 	// requestAuditLog is for Options.AnswerForAuditLog.
 	requestAuditLog
+	// requestManifest asks for a site's store.PeerManifest.
+	requestManifest
 )
 
 var errIsolated = errors.New("the node is isolated")
@@ -53,6 +55,8 @@ func (n *Node) answer(request []byte) ([]byte, error) {
 		return nil, errIsolated
 	case kind == requestPart:
 		return n.answerPartRequest(reader)
+	case kind == requestManifest:
+		return n.answerManifestRequest(reader)
 	case kind == requestBackupDone:
 		return encodeAnswer(nil, n.recordBackup()), nil
 	case kind == requestAnswer && n.options.Answer != nil:

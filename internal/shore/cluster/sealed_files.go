@@ -43,6 +43,16 @@ func (n *Node) answerPartRequest(request *wire.Reader) ([]byte, error) {
 	return encodeAnswer(n.disk.GetSealedFiles(site).ReadPart(name, offset)), nil
 }
 
+func (n *Node) answerManifestRequest(request *wire.Reader) ([]byte, error) {
+	site := request.ReadString()
+	if err := request.Finish(); err != nil {
+		return nil, err
+	} else if n.Group(site) == nil {
+		return encodeAnswer(nil, fmt.Errorf("it has no replica of site %q", site)), nil
+	}
+	return encodeAnswer(n.disk.GetSealedFiles(site).EncodeManifest()), nil
+}
+
 // encodeAnswer returns 1 and data, or 0 and the text of err.
 func encodeAnswer(data []byte, err error) []byte {
 	if err != nil {
@@ -138,8 +148,22 @@ func (f *fileFetcher) fetchSite(ctx context.Context, group *Group) {
 	if lastErr != nil && ctx.Err() == nil {
 		logger.Warn("files of sealed history are missing or damaged, and no peer has supplied them",
 			"count", group.CountLackingFiles(), "error", lastErr)
+		files.OfferManifests(f.fetchManifests(ctx, group.site, sources)...)
 		f.retryTimes[group.site] = clock.Now() + fetchRetryInterval
 	}
+}
+
+// fetchManifests returns the manifests of those of sources that have the site.
+func (f *fileFetcher) fetchManifests(ctx context.Context, site string, sources []config.Node) (encodings [][]byte) {
+	ctx, cancel := context.WithTimeout(ctx, partTimeout)
+	defer cancel()
+	for _, peer := range sources {
+		if encoding, err := parseAnswer(f.node.ask(ctx, peer,
+			wire.AppendString([]byte{requestManifest}, site))); err == nil {
+			encodings = append(encodings, encoding)
+		}
+	}
+	return encodings
 }
 
 // listSources returns the site's planned replicas, and then the other peers.

@@ -35,7 +35,9 @@ type SealedFiles struct {
 	SealedOptions
 	generation atomic.Uint64
 	// lacking holds the sorted names of the listed files that are missing or damaged.
-	lacking atomic.Pointer[[]string]
+	lacking   atomic.Pointer[[]string]
+	watermark atomic.Pointer[watermark]
+	offers    atomic.Pointer[[]PeerManifest]
 
 	// changeMutex orders the changes of the manifest and of the directory, and guards the maps below.
 	changeMutex sync.Mutex

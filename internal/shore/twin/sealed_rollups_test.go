@@ -321,3 +321,38 @@ func TestRepeatedReadOfClosedSpansDecodesNothing(t *testing.T) {
 	err := f.site.ReadHistory(t.Context(), query, func(history.Page) error { return nil })
 	expect.Equal(t, "a read of another channel has failed", err != nil, true)
 }
+
+func TestLostFileThatNoPeerHasIsReplacedByAnEquivalent(t *testing.T) {
+	t.Parallel()
+	f, device := newExpiredWindow(t)
+	peer, _ := newExpiredWindow(t)
+	backfill := device.startSegment(schema.High, true)
+	saveMinute := func(minute int64) {
+		frames := backfill.encodeRange(startMs+minute*minuteMs, startMs+(minute+1)*minuteMs)
+		for _, replica := range []*sealingFixture{f, peer} {
+			replica.save(frames...)
+			replica.skipTime(5 * minuteMs)
+		}
+	}
+	offerPeerManifest := func() []string {
+		f.files.OfferManifests(expect.Must(peer.files.EncodeManifest()))
+		_ = f.trySeal() // A round fails while the file is missing.
+		return f.files.ListLacking()
+	}
+	// Only f has a round between the two minutes.
+	saveMinute(5)
+	f.restoreSnapshot(f.takeSnapshot())
+	f.seal()
+	saveMinute(6)
+	lost := f.listRollupFiles()
+	expect.NoError(t, errors.Join(f.fs.Remove("sealed/site/"+lost[0]), f.files.Refresh()))
+	expect.Equal(t, "lacking files while the peer's is older", offerPeerManifest(), lost)
+	for _, replica := range []*sealingFixture{f, peer} {
+		replica.endSegments()
+	}
+	peer.seal()
+	expect.Equal(t, "lacking files", offerPeerManifest(), peer.listRollupFiles())
+	expect.NoError(t, f.files.Fetch(peer.listRollupFiles()[0], peer.files.ReadPart))
+	f.maintainFor(16 * hourMs)
+	f.expectFirstWindow(3600, 6*minuteMs-40)
+}

@@ -51,7 +51,8 @@ func (m *maintainer) captureSealState() *history.SealState {
 	m.stateMutex.Lock()
 	defer m.stateMutex.Unlock()
 	captured := &history.SealState{
-		Generation: m.storeGeneration, Index: m.index, UptimeMs: m.uptimeMs, TimeMs: m.timeMs,
+		Generation: m.storeGeneration, Epoch: uint64(m.epoch),
+		Index: m.index, UptimeMs: m.uptimeMs, TimeMs: m.timeMs,
 		HorizonMs: m.retention.horizonMs, ExpiredUptimeMs: m.getExpiredUptimeMs(), Schemas: maps.Clone(m.schemas),
 		RollupHorizonMs: m.getRollupHorizonMs(), RetentionMs: m.retentionMs, IdleSpans: map[history.SpanID]bool{},
 	}

@@ -38,6 +38,12 @@ func (f *rollupFile) append(dst []byte) []byte {
 	return binary.AppendVarint(binary.AppendVarint(dst, f.uptimeMs), f.timeMs)
 }
 
+func readRollupFile(name string, value *wire.Reader) rollupFile {
+	return rollupFile{
+		name, value.ReadVarint(), value.ReadVarint(), value.ReadUvarint(), value.ReadVarint(), value.ReadVarint(),
+	}
+}
+
 // listRollupFiles returns the files that overlap a range, in ascending order.
 func (a *Archive) listRollupFiles(source iteratorSource, fromMs, toMs int64) (list []rollupFile, err error) {
 	files := a.store.Sealed
@@ -50,9 +56,7 @@ func (a *Archive) listRollupFiles(source iteratorSource, fromMs, toMs int64) (li
 	}
 	err = iterate(source, keys, func(key []byte, value *wire.Reader) error {
 		name, _ := store.ParseManifestKey(key[len(a.store.Prefix):])
-		file := rollupFile{
-			name, value.ReadVarint(), value.ReadVarint(), value.ReadUvarint(), value.ReadVarint(), value.ReadVarint(),
-		}
+		file := readRollupFile(name, value)
 		if file.fromMs >= toMs {
 			return errStopIteration
 		}

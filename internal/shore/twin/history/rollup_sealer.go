@@ -58,6 +58,8 @@ type sealRound struct {
 	files             []rollupFile
 	// due holds the end of each range to seal, by its start.
 	due map[int64]int64
+	// hasDeferred means that a change of a file waits for a later round.
+	hasDeferred bool
 	// obsoleteKeys holds the keys of sealed spans whose rows are all in files of rollups.
 	obsoleteKeys [][]byte
 	openSpans    map[openSpanKey]int64
@@ -87,6 +89,9 @@ func (s *rollupSealer) sealDueRanges(ctx context.Context, state *SealState) erro
 	}
 	if !isTransient(result) {
 		s.roundMs = round.limitMs
+	}
+	if result == nil && !round.hasDeferred {
+		s.publishWatermark(state)
 	}
 	return errors.Join(result, s.deleteKeys(round.obsoleteKeys, state.Generation))
 }
@@ -153,6 +158,8 @@ func (r *sealRound) addChange(timeMs int64, isSealed func(*rollupFile) bool) boo
 		r.state.UptimeMs-file.uptimeMs < min(scrubPartitionCount*r.periodMs, r.state.RetentionMs/retentionDivisor)
 	if fromMs, toMs, found := r.findRange(timeMs); found && !isRecentMonth {
 		r.due[fromMs] = toMs
+	} else if file != nil {
+		r.hasDeferred = true
 	}
 	return false
 }

@@ -65,14 +65,7 @@ func (r *sealRound) writeFile(ctx context.Context, fromMs, toMs int64) error {
 		return fmt.Errorf("seal the rollups from %d to %d ms: %w", fromMs, toMs, err)
 	}
 	writer := r.archive.NewWriter()
-	for _, replaced := range r.files {
-		if replaced.fromMs >= fromMs && replaced.toMs <= toMs && replaced.name != w.file.name {
-			writer.deleteKey(files.GetManifestKey(replaced.name))
-			writer.setLocalValue(append(r.archive.newKey(tableReplacedFiles), replaced.name...),
-				binary.AppendVarint(nil, r.state.UptimeMs))
-		}
-	}
-	writer.setLocalValue(files.GetManifestKey(w.file.name), w.file.append(nil))
+	writer.replaceRollupFiles(r.files, &w.file, r.state.UptimeMs)
 	if err = writer.commitInGeneration(r.state.Generation); err == nil {
 		err = r.deleteKeys(w.liveKeys, r.state.Generation)
 	}
@@ -83,6 +76,19 @@ func (r *sealRound) writeFile(ctx context.Context, fromMs, toMs int64) error {
 		})
 	}
 	return err
+}
+
+// replaceRollupFiles lists file in place of those of files that it covers.
+func (w *Writer) replaceRollupFiles(files []rollupFile, file *rollupFile, uptimeMs int64) {
+	sealed := w.archive.store.Sealed
+	for _, replaced := range files {
+		if replaced.fromMs >= file.fromMs && replaced.toMs <= file.toMs && replaced.name != file.name {
+			w.deleteKey(sealed.GetManifestKey(replaced.name))
+			w.setLocalValue(append(w.archive.newKey(tableReplacedFiles), replaced.name...),
+				binary.AppendVarint(nil, uptimeMs))
+		}
+	}
+	w.setLocalValue(sealed.GetManifestKey(file.name), file.append(nil))
 }
 
 // iterateStreamKeys passes each of the device's keys in tableRollups to visit.

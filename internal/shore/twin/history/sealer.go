@@ -31,8 +31,8 @@ const (
 // SealState is what sealing needs of the state machine, as of one log entry.
 type SealState struct {
 	// Generation is that of the store.SealedFiles when the state was created or restored.
-	Generation uint64
-	Index      uint64
+	Generation   uint64
+	Epoch, Index uint64
 	// UptimeMs is the site's. The other times are as in DeviceState.
 	UptimeMs, TimeMs, HorizonMs, ExpiredUptimeMs int64
 	RollupHorizonMs, RetentionMs                 int64
@@ -82,7 +82,7 @@ func (s *Sealer) Step(ctx context.Context, current *SealState) error {
 		s.pending = current
 	}
 	// Rollups go first, because they must be sealed before their frames expire. Apply never reads them.
-	err = s.rollups.sealDueRanges(ctx, current)
+	err = errors.Join(s.rollups.adoptPeerFiles(current), s.rollups.sealDueRanges(ctx, current))
 	if s.pending.Index == 0 || s.pending.Index > snapshotIndex {
 		err = errors.Join(err, files.Refresh())
 	} else {
