@@ -6,7 +6,6 @@ import (
 	"io"
 	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -96,8 +95,7 @@ func saveBackup(
 	}
 	for _, site := range topology.ListStoredSites() {
 		if !slices.Contains(sites, site.Name) {
-			command.Printf("not in this backup: site %s, which needs a ready replica on one of %s\n", site.Name,
-				strings.Join(site.Replicas, ", "))
+			command.Printf("not in this backup: site %s, which has no ready replica on this twin\n", site.Name)
 		}
 	}
 	return nil

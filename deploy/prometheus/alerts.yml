@@ -290,6 +290,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Two machines hold a credential of {{ $labels.site }}/{{ $labels.node }}; use `apply --revoke`."
+      # Its sites can be whole again on other twins, and then no other alert names it.
+      - alert: TwinsyncTwinLost
+        expr: max(twinsync_twins_lost) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} twins have been silent for `replace_after`; `twinsync status` says what has moved."
       - alert: TwinsyncTwinDiffersFromPlan
         expr: twinsync_twin_differs_from_plan == 1
         for: 5m

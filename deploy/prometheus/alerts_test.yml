@@ -476,6 +476,20 @@ tests:
           - {labels: '{alertname="TwinsyncCredentialCopied", node="copied"}', value: 1}
           - {labels: '{alertname="TwinsyncTwinDiffersFromPlan"}', value: 1}
 
+  - name: a twin stays silent
+    interval: 1m
+    input_series:
+      - series: 'twinsync_twins_lost{instance="a"}'
+        values: '0x4 1x4'
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TwinsyncTwinLost"})
+        eval_time: 3m
+        exp_samples: []
+      - expr: count(ALERTS{alertname="TwinsyncTwinLost"})
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{}', value: 1}
+
   - name: a gateway that has never reported is refused for its version, and then upgraded
     interval: 1m
     input_series:

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -99,8 +100,11 @@ func (g *Gateway) applySettings(settings config.Gateway) {
 	defer g.mutex.Unlock()
 	g.core.SetTuning(settings.LagLimits.Resolve(), settings.BatchRows, settings.BackfillSpeed)
 	g.setLinks(config.ResolveLinks(settings.LinkKbps, settings.Links))
-	g.configured = settings.Replicas
-	g.startSessions(g.configured)
+	// Each twin without the site costs the link a handshake, so an unchanged list is not dialed again.
+	if !slices.Equal(g.configured, settings.Replicas) || !g.core.isLinkUp {
+		g.configured = settings.Replicas
+		g.startSessions(g.configured)
+	}
 	g.startSessions(g.listReplicas())
 }
 

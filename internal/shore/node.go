@@ -53,6 +53,7 @@ type Node struct {
 	alertMetrics   *alertmanager.Metrics
 	follower       *config.Follower[config.Twin, *config.Twin]
 	startGate      startGate
+	controller     controller
 	// inForce holds the settings of the last reload or revision.
 	inForce atomic.Pointer[config.Twin]
 	labels  atomic.Pointer[label.Index]
@@ -78,6 +79,7 @@ func StartOnFS(settings config.Twin, fs vfs.FS, logger *slog.Logger) (*Node, err
 		return nil, err
 	}
 	n := &Node{credential: credential, logger: logger}
+	n.controller.node, n.controller.usages = n, map[string]timedUsage{}
 	if err := n.checkRevision(&settings); err != nil {
 		return nil, err
 	}
@@ -115,12 +117,15 @@ func StartOnFS(settings config.Twin, fs vfs.FS, logger *slog.Logger) (*Node, err
 	n.stop = stop
 	n.registerDiskMetric()
 	n.registerRevisionMetric()
+	n.registerPlacementMetric()
 	n.alertMetrics = alertmanager.NewMetrics(n.api.GetMetricsRegisterer())
 	n.workers.Go(func() { n.followGroups(ctx) })
 	n.workers.Go(func() { n.proposeConfigs(ctx) })
 	n.workers.Go(func() { n.maintainAuditLog(ctx) })
 	n.workers.Go(func() { n.followRevisions(ctx) })
 	n.workers.Go(func() { n.journalOwnRevision(ctx) })
+	n.workers.Go(func() { n.controller.measureUsage(ctx) })
+	n.workers.Go(func() { n.controller.run(ctx) })
 	n.workers.Go(func() { n.trainModels(ctx, settings.Training, initialModels) })
 	return n, nil
 }

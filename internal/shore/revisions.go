@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math"
 	"sync"
 	"time"
@@ -52,9 +53,27 @@ func (n *Node) checkRevision(settings *config.Twin) (err error) {
 	return err
 }
 
-// answerPeer returns the node's state, and its revision if that is above the requested number.
+// The first byte of a request to a peer.
+const (
+	requestRevision = iota + 1
+	requestUsage
+)
+
 func (n *Node) answerPeer(request []byte) ([]byte, error) {
-	reader, served := wire.NewReader(request), n.served.Load()
+	reader := wire.NewReader(request)
+	switch kind := reader.ReadUint8(); kind {
+	case requestRevision:
+		return n.answerRevision(reader)
+	case requestUsage:
+		return n.controller.answerUsage()
+	default:
+		return nil, fmt.Errorf("the twin answers no request of kind %d", kind)
+	}
+}
+
+// answerRevision returns the node's state, and its revision if that is above the requested number.
+func (n *Node) answerRevision(reader *wire.Reader) ([]byte, error) {
+	served := n.served.Load()
 	answer := served.state.Append(nil)
 	if served.inUse.GetNumber() > reader.ReadUvarint() {
 		answer = append(answer, served.inUse.Encode()...)
@@ -62,11 +81,11 @@ func (n *Node) answerPeer(request []byte) ([]byte, error) {
 	return answer, reader.Err()
 }
 
-// askPeer is the other end of answerPeer.
+// askPeer is the other end of answerRevision.
 func (n *Node) askPeer(
 	ctx context.Context, peer config.Node, afterNumber uint64,
 ) (_ protocol.RevisionState, encoded []byte, _ error) {
-	answer, err := n.Cluster.Ask(ctx, peer, binary.AppendUvarint(nil, afterNumber))
+	answer, err := n.Cluster.Ask(ctx, peer, binary.AppendUvarint([]byte{requestRevision}, afterNumber))
 	if err != nil {
 		return protocol.RevisionState{}, nil, err
 	}

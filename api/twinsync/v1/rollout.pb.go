@@ -9,6 +9,7 @@ package twinsyncv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
@@ -486,11 +487,350 @@ func (*PublishRevisionResponse) Descriptor() ([]byte, []int) {
 	return file_twinsync_v1_rollout_proto_rawDescGZIP(), []int{7}
 }
 
+// TwinPlacement describes a twin as it will be once the copies have ended.
+type TwinPlacement struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Twin     string                 `protobuf:"bytes,1,opt,name=twin,proto3" json:"twin,omitempty"`
+	Zone     string                 `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
+	Draining bool                   `protobuf:"varint,3,opt,name=draining,proto3" json:"draining,omitempty"`
+	// Whether any twin hears it, and for how long that has been so at least.
+	Running  bool                 `protobuf:"varint,4,opt,name=running,proto3" json:"running,omitempty"`
+	Duration *durationpb.Duration `protobuf:"bytes,5,opt,name=duration,proto3" json:"duration,omitempty"`
+	// Whether it has been silent for replace_after.
+	Lost         bool   `protobuf:"varint,6,opt,name=lost,proto3" json:"lost,omitempty"`
+	ReplicaCount uint32 `protobuf:"varint,7,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	// The estimated shares of its cores and of its disk. Absent if it has not answered, or there are only three twins.
+	LoadFraction  *float64 `protobuf:"fixed64,8,opt,name=load_fraction,json=loadFraction,proto3,oneof" json:"load_fraction,omitempty"`
+	DiskFraction  *float64 `protobuf:"fixed64,9,opt,name=disk_fraction,json=diskFraction,proto3,oneof" json:"disk_fraction,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TwinPlacement) Reset() {
+	*x = TwinPlacement{}
+	mi := &file_twinsync_v1_rollout_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TwinPlacement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TwinPlacement) ProtoMessage() {}
+
+func (x *TwinPlacement) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsync_v1_rollout_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TwinPlacement.ProtoReflect.Descriptor instead.
+func (*TwinPlacement) Descriptor() ([]byte, []int) {
+	return file_twinsync_v1_rollout_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *TwinPlacement) GetTwin() string {
+	if x != nil {
+		return x.Twin
+	}
+	return ""
+}
+
+func (x *TwinPlacement) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *TwinPlacement) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
+}
+
+func (x *TwinPlacement) GetRunning() bool {
+	if x != nil {
+		return x.Running
+	}
+	return false
+}
+
+func (x *TwinPlacement) GetDuration() *durationpb.Duration {
+	if x != nil {
+		return x.Duration
+	}
+	return nil
+}
+
+func (x *TwinPlacement) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
+func (x *TwinPlacement) GetReplicaCount() uint32 {
+	if x != nil {
+		return x.ReplicaCount
+	}
+	return 0
+}
+
+func (x *TwinPlacement) GetLoadFraction() float64 {
+	if x != nil && x.LoadFraction != nil {
+		return *x.LoadFraction
+	}
+	return 0
+}
+
+func (x *TwinPlacement) GetDiskFraction() float64 {
+	if x != nil && x.DiskFraction != nil {
+		return *x.DiskFraction
+	}
+	return 0
+}
+
+// ReplicaCopy is a replica that a twin has yet to complete.
+type ReplicaCopy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	Twin          string                 `protobuf:"bytes,2,opt,name=twin,proto3" json:"twin,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaCopy) Reset() {
+	*x = ReplicaCopy{}
+	mi := &file_twinsync_v1_rollout_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaCopy) ProtoMessage() {}
+
+func (x *ReplicaCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsync_v1_rollout_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaCopy.ProtoReflect.Descriptor instead.
+func (*ReplicaCopy) Descriptor() ([]byte, []int) {
+	return file_twinsync_v1_rollout_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ReplicaCopy) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *ReplicaCopy) GetTwin() string {
+	if x != nil {
+		return x.Twin
+	}
+	return ""
+}
+
+// PlacementObstacle says why replicas that ought to leave a twin stay.
+type PlacementObstacle struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Twin          string                 `protobuf:"bytes,1,opt,name=twin,proto3" json:"twin,omitempty"`
+	Sites         []string               `protobuf:"bytes,2,rep,name=sites,proto3" json:"sites,omitempty"`
+	Reason        string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlacementObstacle) Reset() {
+	*x = PlacementObstacle{}
+	mi := &file_twinsync_v1_rollout_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlacementObstacle) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlacementObstacle) ProtoMessage() {}
+
+func (x *PlacementObstacle) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsync_v1_rollout_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlacementObstacle.ProtoReflect.Descriptor instead.
+func (*PlacementObstacle) Descriptor() ([]byte, []int) {
+	return file_twinsync_v1_rollout_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *PlacementObstacle) GetTwin() string {
+	if x != nil {
+		return x.Twin
+	}
+	return ""
+}
+
+func (x *PlacementObstacle) GetSites() []string {
+	if x != nil {
+		return x.Sites
+	}
+	return nil
+}
+
+func (x *PlacementObstacle) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+type GetPlacementRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetPlacementRequest) Reset() {
+	*x = GetPlacementRequest{}
+	mi := &file_twinsync_v1_rollout_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetPlacementRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetPlacementRequest) ProtoMessage() {}
+
+func (x *GetPlacementRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsync_v1_rollout_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetPlacementRequest.ProtoReflect.Descriptor instead.
+func (*GetPlacementRequest) Descriptor() ([]byte, []int) {
+	return file_twinsync_v1_rollout_proto_rawDescGZIP(), []int{11}
+}
+
+type GetPlacementResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Whether the controller moves replicas. replace_after is absent otherwise.
+	Automatic     bool                 `protobuf:"varint,1,opt,name=automatic,proto3" json:"automatic,omitempty"`
+	ReplaceAfter  *durationpb.Duration `protobuf:"bytes,2,opt,name=replace_after,json=replaceAfter,proto3" json:"replace_after,omitempty"`
+	Twins         []*TwinPlacement     `protobuf:"bytes,3,rep,name=twins,proto3" json:"twins,omitempty"`
+	Copies        []*ReplicaCopy       `protobuf:"bytes,4,rep,name=copies,proto3" json:"copies,omitempty"`
+	Obstacles     []*PlacementObstacle `protobuf:"bytes,5,rep,name=obstacles,proto3" json:"obstacles,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetPlacementResponse) Reset() {
+	*x = GetPlacementResponse{}
+	mi := &file_twinsync_v1_rollout_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetPlacementResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetPlacementResponse) ProtoMessage() {}
+
+func (x *GetPlacementResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsync_v1_rollout_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetPlacementResponse.ProtoReflect.Descriptor instead.
+func (*GetPlacementResponse) Descriptor() ([]byte, []int) {
+	return file_twinsync_v1_rollout_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *GetPlacementResponse) GetAutomatic() bool {
+	if x != nil {
+		return x.Automatic
+	}
+	return false
+}
+
+func (x *GetPlacementResponse) GetReplaceAfter() *durationpb.Duration {
+	if x != nil {
+		return x.ReplaceAfter
+	}
+	return nil
+}
+
+func (x *GetPlacementResponse) GetTwins() []*TwinPlacement {
+	if x != nil {
+		return x.Twins
+	}
+	return nil
+}
+
+func (x *GetPlacementResponse) GetCopies() []*ReplicaCopy {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
+}
+
+func (x *GetPlacementResponse) GetObstacles() []*PlacementObstacle {
+	if x != nil {
+		return x.Obstacles
+	}
+	return nil
+}
+
 var File_twinsync_v1_rollout_proto protoreflect.FileDescriptor
 
 const file_twinsync_v1_rollout_proto_rawDesc = "" +
 	"\n" +
-	"\x19twinsync/v1/rollout.proto\x12\vtwinsync.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18twinsync/v1/health.proto\"\x8a\x02\n" +
+	"\x19twinsync/v1/rollout.proto\x12\vtwinsync.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18twinsync/v1/health.proto\"\x8a\x02\n" +
 	"\fRolloutEntry\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x12\n" +
 	"\x04plan\x18\x02 \x01(\x04R\x04plan\x12.\n" +
@@ -520,12 +860,39 @@ const file_twinsync_v1_rollout_proto_rawDesc = "" +
 	"\brevision\x18\x01 \x01(\fR\brevision\"4\n" +
 	"\x16PublishRevisionRequest\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\fR\brevision\"\x19\n" +
-	"\x17PublishRevisionResponse2\x8f\x02\n" +
+	"\x17PublishRevisionResponse\"\xd5\x02\n" +
+	"\rTwinPlacement\x12\x12\n" +
+	"\x04twin\x18\x01 \x01(\tR\x04twin\x12\x12\n" +
+	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x1a\n" +
+	"\bdraining\x18\x03 \x01(\bR\bdraining\x12\x18\n" +
+	"\arunning\x18\x04 \x01(\bR\arunning\x125\n" +
+	"\bduration\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\bduration\x12\x12\n" +
+	"\x04lost\x18\x06 \x01(\bR\x04lost\x12#\n" +
+	"\rreplica_count\x18\a \x01(\rR\freplicaCount\x12(\n" +
+	"\rload_fraction\x18\b \x01(\x01H\x00R\floadFraction\x88\x01\x01\x12(\n" +
+	"\rdisk_fraction\x18\t \x01(\x01H\x01R\fdiskFraction\x88\x01\x01B\x10\n" +
+	"\x0e_load_fractionB\x10\n" +
+	"\x0e_disk_fraction\"5\n" +
+	"\vReplicaCopy\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
+	"\x04twin\x18\x02 \x01(\tR\x04twin\"U\n" +
+	"\x11PlacementObstacle\x12\x12\n" +
+	"\x04twin\x18\x01 \x01(\tR\x04twin\x12\x14\n" +
+	"\x05sites\x18\x02 \x03(\tR\x05sites\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x15\n" +
+	"\x13GetPlacementRequest\"\x96\x02\n" +
+	"\x14GetPlacementResponse\x12\x1c\n" +
+	"\tautomatic\x18\x01 \x01(\bR\tautomatic\x12>\n" +
+	"\rreplace_after\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\freplaceAfter\x120\n" +
+	"\x05twins\x18\x03 \x03(\v2\x1a.twinsync.v1.TwinPlacementR\x05twins\x120\n" +
+	"\x06copies\x18\x04 \x03(\v2\x18.twinsync.v1.ReplicaCopyR\x06copies\x12<\n" +
+	"\tobstacles\x18\x05 \x03(\v2\x1e.twinsync.v1.PlacementObstacleR\tobstacles2\xe4\x02\n" +
 	"\x0eRolloutService\x12M\n" +
 	"\n" +
 	"GetRollout\x12\x1e.twinsync.v1.GetRolloutRequest\x1a\x1f.twinsync.v1.GetRolloutResponse\x12P\n" +
 	"\vGetRevision\x12\x1f.twinsync.v1.GetRevisionRequest\x1a .twinsync.v1.GetRevisionResponse\x12\\\n" +
-	"\x0fPublishRevision\x12#.twinsync.v1.PublishRevisionRequest\x1a$.twinsync.v1.PublishRevisionResponseB6Z4twinsync.example/twinsync/api/twinsync/v1;twinsyncv1b\x06proto3"
+	"\x0fPublishRevision\x12#.twinsync.v1.PublishRevisionRequest\x1a$.twinsync.v1.PublishRevisionResponse\x12S\n" +
+	"\fGetPlacement\x12 .twinsync.v1.GetPlacementRequest\x1a!.twinsync.v1.GetPlacementResponseB6Z4twinsync.example/twinsync/api/twinsync/v1;twinsyncv1b\x06proto3"
 
 var (
 	file_twinsync_v1_rollout_proto_rawDescOnce sync.Once
@@ -539,7 +906,7 @@ func file_twinsync_v1_rollout_proto_rawDescGZIP() []byte {
 	return file_twinsync_v1_rollout_proto_rawDescData
 }
 
-var file_twinsync_v1_rollout_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_twinsync_v1_rollout_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_twinsync_v1_rollout_proto_goTypes = []any{
 	(*RolloutEntry)(nil),            // 0: twinsync.v1.RolloutEntry
 	(*TwinRevision)(nil),            // 1: twinsync.v1.TwinRevision
@@ -549,25 +916,38 @@ var file_twinsync_v1_rollout_proto_goTypes = []any{
 	(*GetRevisionResponse)(nil),     // 5: twinsync.v1.GetRevisionResponse
 	(*PublishRevisionRequest)(nil),  // 6: twinsync.v1.PublishRevisionRequest
 	(*PublishRevisionResponse)(nil), // 7: twinsync.v1.PublishRevisionResponse
-	(*timestamppb.Timestamp)(nil),   // 8: google.protobuf.Timestamp
-	(*KeyRotation)(nil),             // 9: twinsync.v1.KeyRotation
+	(*TwinPlacement)(nil),           // 8: twinsync.v1.TwinPlacement
+	(*ReplicaCopy)(nil),             // 9: twinsync.v1.ReplicaCopy
+	(*PlacementObstacle)(nil),       // 10: twinsync.v1.PlacementObstacle
+	(*GetPlacementRequest)(nil),     // 11: twinsync.v1.GetPlacementRequest
+	(*GetPlacementResponse)(nil),    // 12: twinsync.v1.GetPlacementResponse
+	(*timestamppb.Timestamp)(nil),   // 13: google.protobuf.Timestamp
+	(*KeyRotation)(nil),             // 14: twinsync.v1.KeyRotation
+	(*durationpb.Duration)(nil),     // 15: google.protobuf.Duration
 }
 var file_twinsync_v1_rollout_proto_depIdxs = []int32{
-	8, // 0: twinsync.v1.RolloutEntry.time:type_name -> google.protobuf.Timestamp
-	9, // 1: twinsync.v1.TwinRevision.rotation:type_name -> twinsync.v1.KeyRotation
-	1, // 2: twinsync.v1.GetRolloutResponse.twins:type_name -> twinsync.v1.TwinRevision
-	0, // 3: twinsync.v1.GetRolloutResponse.journal:type_name -> twinsync.v1.RolloutEntry
-	2, // 4: twinsync.v1.RolloutService.GetRollout:input_type -> twinsync.v1.GetRolloutRequest
-	4, // 5: twinsync.v1.RolloutService.GetRevision:input_type -> twinsync.v1.GetRevisionRequest
-	6, // 6: twinsync.v1.RolloutService.PublishRevision:input_type -> twinsync.v1.PublishRevisionRequest
-	3, // 7: twinsync.v1.RolloutService.GetRollout:output_type -> twinsync.v1.GetRolloutResponse
-	5, // 8: twinsync.v1.RolloutService.GetRevision:output_type -> twinsync.v1.GetRevisionResponse
-	7, // 9: twinsync.v1.RolloutService.PublishRevision:output_type -> twinsync.v1.PublishRevisionResponse
-	7, // [7:10] is the sub-list for method output_type
-	4, // [4:7] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	13, // 0: twinsync.v1.RolloutEntry.time:type_name -> google.protobuf.Timestamp
+	14, // 1: twinsync.v1.TwinRevision.rotation:type_name -> twinsync.v1.KeyRotation
+	1,  // 2: twinsync.v1.GetRolloutResponse.twins:type_name -> twinsync.v1.TwinRevision
+	0,  // 3: twinsync.v1.GetRolloutResponse.journal:type_name -> twinsync.v1.RolloutEntry
+	15, // 4: twinsync.v1.TwinPlacement.duration:type_name -> google.protobuf.Duration
+	15, // 5: twinsync.v1.GetPlacementResponse.replace_after:type_name -> google.protobuf.Duration
+	8,  // 6: twinsync.v1.GetPlacementResponse.twins:type_name -> twinsync.v1.TwinPlacement
+	9,  // 7: twinsync.v1.GetPlacementResponse.copies:type_name -> twinsync.v1.ReplicaCopy
+	10, // 8: twinsync.v1.GetPlacementResponse.obstacles:type_name -> twinsync.v1.PlacementObstacle
+	2,  // 9: twinsync.v1.RolloutService.GetRollout:input_type -> twinsync.v1.GetRolloutRequest
+	4,  // 10: twinsync.v1.RolloutService.GetRevision:input_type -> twinsync.v1.GetRevisionRequest
+	6,  // 11: twinsync.v1.RolloutService.PublishRevision:input_type -> twinsync.v1.PublishRevisionRequest
+	11, // 12: twinsync.v1.RolloutService.GetPlacement:input_type -> twinsync.v1.GetPlacementRequest
+	3,  // 13: twinsync.v1.RolloutService.GetRollout:output_type -> twinsync.v1.GetRolloutResponse
+	5,  // 14: twinsync.v1.RolloutService.GetRevision:output_type -> twinsync.v1.GetRevisionResponse
+	7,  // 15: twinsync.v1.RolloutService.PublishRevision:output_type -> twinsync.v1.PublishRevisionResponse
+	12, // 16: twinsync.v1.RolloutService.GetPlacement:output_type -> twinsync.v1.GetPlacementResponse
+	13, // [13:17] is the sub-list for method output_type
+	9,  // [9:13] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_twinsync_v1_rollout_proto_init() }
@@ -576,13 +956,14 @@ func file_twinsync_v1_rollout_proto_init() {
 		return
 	}
 	file_twinsync_v1_health_proto_init()
+	file_twinsync_v1_rollout_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsync_v1_rollout_proto_rawDesc), len(file_twinsync_v1_rollout_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

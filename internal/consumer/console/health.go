@@ -4,13 +4,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"net/http"
 	"strconv"
 	"strings"
 	"unicode"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
-	"twinsync.example/twinsync/api/twinsync/v1/twinsyncv1connect"
 	"twinsync.example/twinsync/client"
 	"twinsync.example/twinsync/internal/protocol/failover"
 )
@@ -122,27 +120,6 @@ func (p *Printer) printDeviceProblems(unhealthy []*apiv1.DeviceHealth, getName f
 	}
 	if len(unhealthy) > maxProblemRowCount {
 		p.printText("  more devices", "see 'twinsync status --devices'")
-	}
-}
-
-// printTwinRevisions prints the twins that answer and differ from the plan. A token with a site scope sees none.
-func (p *Printer) printTwinRevisions(ctx context.Context, options client.Options) {
-	transport := failover.NewTransport(options.TLSConfig)
-	defer transport.CloseIdleConnections()
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
-	defer cancel()
-	ctx = failover.WithHeader(ctx, http.Header{"Authorization": {"Bearer " + options.Token}})
-	for _, url := range options.URLs {
-		rollout, err := twinsyncv1connect.NewRolloutServiceClient(transport, url).GetRollout(ctx,
-			&apiv1.GetRolloutRequest{})
-		for _, twin := range rollout.GetTwins() {
-			if twin.Reachable && twin.Difference != "" {
-				p.printText("twin "+twin.Twin, removeControls(twin.Difference))
-			}
-		}
-		if err == nil {
-			return
-		}
 	}
 }
 

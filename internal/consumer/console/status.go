@@ -64,7 +64,7 @@ func (p *Printer) PrintStatus(ctx context.Context, options client.Options, site 
 		}
 	}
 	if !p.isJSON {
-		p.printTwinRevisions(ctx, options)
+		p.printTwins(ctx, options)
 	}
 	for _, err := range failures {
 		p.printText("# " + failover.GetMessage(err))

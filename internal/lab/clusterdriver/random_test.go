@@ -27,6 +27,8 @@ type faultInjector struct {
 	oldDisks map[*host][]*vfs.MemFS
 	// hasLostDisk holds from a wipe or rollback until every site has three ready voters again.
 	hasLostDisk bool
+	// movesNoReplica leaves that to a controller.
+	movesNoReplica bool
 }
 
 func (f *faultInjector) chooseHost() *host {
@@ -100,7 +102,7 @@ func (f *faultInjector) loseDisk(h *host, wipe bool) {
 func (f *faultInjector) moveReplica(h *host) {
 	index := f.random.IntN(len(f.topology.Sites))
 	if replicas := slices.Clone(f.topology.Sites[index].Replicas); h.driver != nil &&
-		!slices.Contains(replicas, h.name) {
+		!slices.Contains(replicas, h.name) && !f.movesNoReplica {
 		replicas[f.random.IntN(len(replicas))] = h.name
 		f.changeTopology(h, func(topology *config.Topology) { topology.Sites[index].Replicas = replicas })
 	}

@@ -42,7 +42,7 @@ func (r *renderer) listSiteLosses() (effects []string) {
 				"drain those twins first to keep its history", site.Name, strings.Join(removed, ", ")))
 		}
 	}
-	return effects
+	return append(effects, r.listUnknownQuorumLosses()...)
 }
 
 // listRetentionLosses describes the retentions that fall, or may.

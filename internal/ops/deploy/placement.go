@@ -5,13 +5,14 @@ import (
 	"slices"
 
 	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/protocol/topology"
 )
 
 // PlaceReplicas gives each site three of nodes, in as many zones as possible, and then makes the replica counts as
 // equal as the zones allow. It keeps as much of previous as that allows, because a move copies a site's history.
 // A site's first replica is its preferred leader. It requires at least three nodes.
 func PlaceReplicas(siteNames []string, nodes []config.Node, previous []config.Site) []config.Site {
-	zones, replicaCounts := newZoneMap(nodes), map[string]int{}
+	zones, replicaCounts := topology.NewZoneLimit(nodes), map[string]int{}
 	var names []string
 	for _, node := range nodes {
 		names = append(names, node.Name)
@@ -21,7 +22,7 @@ func PlaceReplicas(siteNames []string, nodes []config.Node, previous []config.Si
 		sites[index].Name = name
 		old, _ := (&config.Topology{Sites: previous}).FindSite(name)
 		for _, node := range old.Replicas {
-			if zones.allowsReplica(sites[index].Replicas, node) {
+			if zones.AllowsReplica(sites[index].Replicas, node) {
 				sites[index].Replicas = append(sites[index].Replicas, node)
 				replicaCounts[node]++
 			}
@@ -30,7 +31,7 @@ func PlaceReplicas(siteNames []string, nodes []config.Node, previous []config.Si
 	for index := range sites {
 		for site := &sites[index]; len(site.Replicas) < config.ReplicaCount; {
 			candidates := slices.DeleteFunc(slices.Clone(names), func(node string) bool {
-				return !zones.allowsReplica(site.Replicas, node)
+				return !zones.AllowsReplica(site.Replicas, node)
 			})
 			node := slices.MinFunc(candidates, compareCounts(replicaCounts))
 			site.Replicas = append(site.Replicas, node)
@@ -51,7 +52,7 @@ func compareCounts(counts map[string]int) func(a, b string) int {
 // moveReplica moves one replica from the most loaded node that can give one to the least loaded node that can take it,
 // if their counts differ by more than one. It searches sites from startIndex on, so that moves are spread over them.
 func moveReplica(
-	sites []config.Site, startIndex int, nodes []string, zones zoneMap, counts map[string]int,
+	sites []config.Site, startIndex int, nodes []string, zones topology.ZoneLimit, counts map[string]int,
 ) (nextIndex int, isMoved bool) {
 	sources := slices.SortedStableFunc(slices.Values(nodes), func(a, b string) int { return counts[b] - counts[a] })
 	for _, target := range slices.SortedStableFunc(slices.Values(nodes), compareCounts(counts)) {
@@ -61,7 +62,7 @@ func moveReplica(
 				replicas := sites[index].Replicas
 				position := slices.Index(replicas, source)
 				if position >= 0 &&
-					zones.allowsReplica(slices.Delete(slices.Clone(replicas), position, position+1), target) {
+					zones.AllowsReplica(slices.Delete(slices.Clone(replicas), position, position+1), target) {
 					replicas[position] = target
 					counts[source]--
 					counts[target]++

@@ -43,6 +43,7 @@ type Plan struct {
 	Training       config.Training  `yaml:"training,omitempty"`
 	// Alertmanagers is config.Twin's field.
 	Alertmanagers []config.Alertmanager `yaml:"alertmanagers,omitempty"`
+	Placement     Placement             `yaml:"placement,omitempty"`
 	// HoldsCapabilities is config.Topology's field.
 	HoldsCapabilities bool `yaml:"hold_capabilities,omitempty"`
 	// APIMemoryMiB applies to each twin.
@@ -86,7 +87,7 @@ type Twin struct {
 func (t Twin) GetNode() config.Node {
 	return config.Node{
 		Name: t.Name, APIAddress: t.getAddress(0), LinkAddress: t.getAddress(1), PeerAddress: t.getAddress(2),
-		Zone: t.Zone,
+		Zone: t.Zone, IsDraining: t.Drain,
 	}
 }
 
@@ -196,7 +197,7 @@ func (p *Plan) Complete(directory string) error {
 	for _, group := range cmp.Or(p.OIDC, &config.OIDC{}).Groups {
 		problems = append(problems, p.checkScope("oidc: group", group.Name, group.Sites))
 	}
-	return errors.Join(append(problems, p.checkTwinPorts(), p.checkZones(),
+	return errors.Join(append(problems, p.checkTwinPorts(), p.checkZones(), p.Placement.validate(),
 		config.ValidateAlertmanagers(p.Alertmanagers))...)
 }
 

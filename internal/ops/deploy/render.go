@@ -256,7 +256,9 @@ func listAlarmRules(plan *Plan) map[string][]alarmrule.Rule {
 
 // updateTopology leaves the generation to the revision, whose number it is.
 func (r *renderer) updateTopology(plan *Plan) {
-	topology := config.Topology{HoldsCapabilities: plan.HoldsCapabilities}
+	topology := config.Topology{
+		HoldsCapabilities: plan.HoldsCapabilities, Controller: plan.Placement.getControllerOptions(),
+	}
 	for _, twin := range plan.Twins {
 		topology.Nodes = append(topology.Nodes, twin.GetNode())
 	}
@@ -276,8 +278,10 @@ func (r *renderer) renderGateways(plan *Plan, site Site) error {
 	placed, _ := r.next.Topology.FindSite(site.Name)
 	var replicas []config.Endpoint
 	for _, twin := range plan.Twins {
-		// A twin serves until its replicas have moved, and can be the only one that a gateway reaches.
-		if slices.Contains(slices.Concat(placed.Replicas, r.next.FormerReplicas[site.Name]), twin.Name) || twin.Drain {
+		// A twin serves until its replicas have moved, and can be the only one that a gateway reaches. The controller
+		// can move them to any.
+		if slices.Contains(slices.Concat(placed.Replicas, r.next.FormerReplicas[site.Name]), twin.Name) || twin.Drain ||
+			!plan.Placement.IsManual {
 			replicas = append(replicas, config.Endpoint{
 				Name: twin.Name, Address: cmp.Or(twin.LinkAddress, twin.GetNode().LinkAddress),
 			})

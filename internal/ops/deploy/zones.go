@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/protocol/topology"
 	"twinsync.example/twinsync/internal/schema"
 )
 
@@ -39,42 +40,16 @@ func (p *Plan) listActiveNodes() (nodes []config.Node) {
 	return nodes
 }
 
-// zoneMap limits how many of a site's replicas one zone holds.
-type zoneMap struct {
-	zoneByNode      map[string]string
-	maxReplicaCount int
-}
-
-func newZoneMap(nodes []config.Node) zoneMap {
-	zoneByNode, zones := map[string]string{}, map[string]bool{}
-	for _, node := range nodes {
-		zoneByNode[node.Name], zones[node.Zone] = node.Zone, true
-	}
-	return zoneMap{zoneByNode, (config.ReplicaCount + len(zones) - 1) / len(zones)}
-}
-
-func (m zoneMap) countReplicas(replicas []string, zone string) (count int) {
-	for _, node := range replicas {
-		if m.zoneByNode[node] == zone {
-			count++
-		}
-	}
-	return count
-}
-
-// allowsReplica reports whether a site on replicas can have another replica on node.
-func (m zoneMap) allowsReplica(replicas []string, node string) bool {
-	zone, isListed := m.zoneByNode[node]
-	return isListed && !slices.Contains(replicas, node) && m.countReplicas(replicas, zone) < m.maxReplicaCount
-}
-
 // listFatalZoneLosses describes each zone that holds a quorum of some site.
-func listFatalZoneLosses(topology *config.Topology) (warnings []string) {
-	zones := newZoneMap(topology.Nodes)
-	for _, zone := range slices.Compact(slices.Sorted(maps.Values(zones.zoneByNode))) {
+func listFatalZoneLosses(planned *config.Topology) (warnings []string) {
+	zones, isZone := topology.NewZoneLimit(planned.Nodes), map[string]bool{}
+	for _, node := range planned.Nodes {
+		isZone[node.Zone] = true
+	}
+	for _, zone := range slices.Sorted(maps.Keys(isZone)) {
 		var names []string
-		for _, site := range topology.Sites {
-			if zone != "" && zones.countReplicas(site.Replicas, zone) > config.ReplicaCount/2 {
+		for _, site := range planned.Sites {
+			if zone != "" && zones.CountReplicas(site.Replicas, zone) > config.ReplicaCount/2 {
 				names = append(names, site.Name)
 			}
 		}

@@ -24,6 +24,10 @@ type Topology struct {
 	RemovedSites []Site `yaml:"removed_sites,omitempty"`
 	// HoldsCapabilities keeps every site from activating one, so that an upgrade can still be undone.
 	HoldsCapabilities bool `yaml:"hold_capabilities,omitempty"`
+	// Controller is zero if Sites alone places the replicas.
+	Controller ControllerOptions `yaml:"controller,omitempty"`
+	// Placement is no part of the plan, and has its own version. Resolve applies it.
+	Placement Placement `yaml:"-"`
 }
 
 // Node holds the addresses at which others reach one shore node.
@@ -34,6 +38,8 @@ type Node struct {
 	APIAddress  string `yaml:"api_address"`
 	// Zone names the nodes that can fail together. It is empty if the plan has no zones.
 	Zone string `yaml:"zone,omitempty"`
+	// IsDraining makes the controller move the node's replicas away.
+	IsDraining bool `yaml:"drain,omitempty"`
 }
 
 // IsLoopback reports whether only this machine can reach address. Everywhere else the API uses TLS.

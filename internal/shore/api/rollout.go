@@ -28,6 +28,7 @@ func (s *Server) addRolloutRoutes(service twinsyncv1connect.RolloutServiceHandle
 		s.mux.Handle(http.MethodPost+" "+procedure, s.requireUnscopedRole(role, handler))
 	}
 	addRoute(twinsyncv1connect.RolloutServiceGetRolloutProcedure, config.RoleRead, maxRequestSize)
+	addRoute(twinsyncv1connect.RolloutServiceGetPlacementProcedure, config.RoleRead, maxRequestSize)
 	addRoute(twinsyncv1connect.RolloutServiceGetRevisionProcedure, config.RoleAdmin, maxRequestSize)
 	addRoute(twinsyncv1connect.RolloutServicePublishRevisionProcedure, config.RoleAdmin,
 		revision.MaxSize+maxRequestSize)

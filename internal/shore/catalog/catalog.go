@@ -1,5 +1,6 @@
 // Package catalog is the state machine of the Raft group that orders a deployment's revisions. It holds the revision in
-// force and the journal. No site needs its quorum. docs/format/revisions.md has the formats.
+// force, the journal and the placement. No site needs its quorum.
+// docs/format/revisions.md has the formats.
 package catalog
 
 import (
@@ -12,6 +13,7 @@ import (
 
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/ops/revision"
+	"twinsync.example/twinsync/internal/protocol/topology"
 	"twinsync.example/twinsync/internal/shore/cluster/core"
 )
 
@@ -63,6 +65,8 @@ func NewUpload(verified *revision.Revision, deliveredBy string, isInForce bool) 
 type chunk struct {
 	Upload
 	Offset int `json:"offset"`
+	// Placement makes it another command, without an upload.
+	Placement *placementChange `json:"placement,omitempty"`
 }
 
 // GetNextCommand returns the command that continues u in state. It returns nil once u is in the journal, and an error
@@ -100,6 +104,8 @@ type State struct {
 	// Journal holds the newest entries, the oldest first.
 	Journal []Entry  `json:"journal"`
 	Uploads []Upload `json:"uploads"`
+	// Placement is the last one that the controller has committed.
+	Placement topology.Placement `json:"placement,omitzero"`
 }
 
 // GetHead returns the entry of the revision in force, or the zero value.
@@ -167,7 +173,11 @@ func (m *Machine) Apply(entry core.Entry) error {
 		if err := reader.Err(); err != nil {
 			return fmt.Errorf("entry %d of the catalog: %w", entry.Index, err)
 		}
-		m.state.Store(m.GetState().addChunk(entry.TimeMs, &received, reader.ReadRest()))
+		if received.Placement != nil {
+			m.state.Store(m.GetState().changePlacement(entry.TimeMs, received.Placement))
+		} else {
+			m.state.Store(m.GetState().addChunk(entry.TimeMs, &received, reader.ReadRest()))
+		}
 	}
 	return nil
 }

@@ -83,11 +83,16 @@ func (w BackupWriter) ask(ctx context.Context, node config.Node, request []byte)
 	return transport.Ask(ctx, w.Credential, node.Name, node.PeerAddress, request)
 }
 
-// writeSite tries this machine's twin first, and then the site's other replicas. Each attempt keeps the files of the
-// earlier ones.
+// writeSite tries this machine's twin first, and then the site's other replicas. The controller can have moved those to
+// any twin. Each attempt keeps the files of the earlier ones.
 func (w BackupWriter) writeSite(ctx context.Context, site config.Site) SiteBackup {
 	result := SiteBackup{Site: site.Name}
 	names := slices.Clone(site.Replicas)
+	for _, node := range w.Topology.Nodes {
+		if w.Topology.Controller.IsEnabled() && !slices.Contains(names, node.Name) {
+			names = append(names, node.Name)
+		}
+	}
 	if index := slices.Index(names, w.Credential.Node); index > 0 {
 		names[0], names[index] = names[index], names[0]
 	}

@@ -146,3 +146,10 @@ func (s *Status) addDevice(device *deviceState) {
 		}
 	}
 }
+
+// GetReadingCount returns Counters.Readings, and the cluster time of the last entry.
+func (q *querier) GetReadingCount() (count uint64, timeMs int64) {
+	q.stateMutex.Lock()
+	defer q.stateMutex.Unlock()
+	return q.counters.Readings, q.timeMs
+}

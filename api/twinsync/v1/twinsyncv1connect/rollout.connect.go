@@ -42,6 +42,9 @@ const (
 	// RolloutServicePublishRevisionProcedure is the fully-qualified name of the RolloutService's
 	// PublishRevision RPC.
 	RolloutServicePublishRevisionProcedure = "/twinsync.v1.RolloutService/PublishRevision"
+	// RolloutServiceGetPlacementProcedure is the fully-qualified name of the RolloutService's
+	// GetPlacement RPC.
+	RolloutServiceGetPlacementProcedure = "/twinsync.v1.RolloutService/GetPlacement"
 )
 
 // RolloutServiceClient is a client for the twinsync.v1.RolloutService service.
@@ -53,6 +56,8 @@ type RolloutServiceClient interface {
 	// PublishRevision returns once the catalog has committed the revision. It needs the admin role. It fails with
 	// `aborted` if the revision does not succeed the one in force, and has no effect if it is that one.
 	PublishRevision(context.Context, *v1.PublishRevisionRequest) (*v1.PublishRevisionResponse, error)
+	// GetPlacement describes the twins and the replicas that are moving, as this twin sees them. It needs no quorum.
+	GetPlacement(context.Context, *v1.GetPlacementRequest) (*v1.GetPlacementResponse, error)
 }
 
 // NewRolloutServiceClient constructs a client for the twinsync.v1.RolloutService service. By
@@ -84,6 +89,12 @@ func NewRolloutServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(rolloutServiceMethods.ByName("PublishRevision")),
 			connect.WithClientOptions(opts...),
 		),
+		getPlacement: connect.NewClient[v1.GetPlacementRequest, v1.GetPlacementResponse](
+			httpClient,
+			baseURL+RolloutServiceGetPlacementProcedure,
+			connect.WithSchema(rolloutServiceMethods.ByName("GetPlacement")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -92,6 +103,7 @@ type rolloutServiceClient struct {
 	getRollout      *connect.Client[v1.GetRolloutRequest, v1.GetRolloutResponse]
 	getRevision     *connect.Client[v1.GetRevisionRequest, v1.GetRevisionResponse]
 	publishRevision *connect.Client[v1.PublishRevisionRequest, v1.PublishRevisionResponse]
+	getPlacement    *connect.Client[v1.GetPlacementRequest, v1.GetPlacementResponse]
 }
 
 // GetRollout calls twinsync.v1.RolloutService.GetRollout.
@@ -121,6 +133,15 @@ func (c *rolloutServiceClient) PublishRevision(ctx context.Context, req *v1.Publ
 	return nil, err
 }
 
+// GetPlacement calls twinsync.v1.RolloutService.GetPlacement.
+func (c *rolloutServiceClient) GetPlacement(ctx context.Context, req *v1.GetPlacementRequest) (*v1.GetPlacementResponse, error) {
+	response, err := c.getPlacement.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // RolloutServiceHandler is an implementation of the twinsync.v1.RolloutService service.
 type RolloutServiceHandler interface {
 	// GetRollout returns each twin's revision, and the journal. GetFleetHealth has those of gateways and devices.
@@ -130,6 +151,8 @@ type RolloutServiceHandler interface {
 	// PublishRevision returns once the catalog has committed the revision. It needs the admin role. It fails with
 	// `aborted` if the revision does not succeed the one in force, and has no effect if it is that one.
 	PublishRevision(context.Context, *v1.PublishRevisionRequest) (*v1.PublishRevisionResponse, error)
+	// GetPlacement describes the twins and the replicas that are moving, as this twin sees them. It needs no quorum.
+	GetPlacement(context.Context, *v1.GetPlacementRequest) (*v1.GetPlacementResponse, error)
 }
 
 // NewRolloutServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -157,6 +180,12 @@ func NewRolloutServiceHandler(svc RolloutServiceHandler, opts ...connect.Handler
 		connect.WithSchema(rolloutServiceMethods.ByName("PublishRevision")),
 		connect.WithHandlerOptions(opts...),
 	)
+	rolloutServiceGetPlacementHandler := connect.NewUnaryHandlerSimple(
+		RolloutServiceGetPlacementProcedure,
+		svc.GetPlacement,
+		connect.WithSchema(rolloutServiceMethods.ByName("GetPlacement")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/twinsync.v1.RolloutService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case RolloutServiceGetRolloutProcedure:
@@ -165,6 +194,8 @@ func NewRolloutServiceHandler(svc RolloutServiceHandler, opts ...connect.Handler
 			rolloutServiceGetRevisionHandler.ServeHTTP(w, r)
 		case RolloutServicePublishRevisionProcedure:
 			rolloutServicePublishRevisionHandler.ServeHTTP(w, r)
+		case RolloutServiceGetPlacementProcedure:
+			rolloutServiceGetPlacementHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -184,4 +215,8 @@ func (UnimplementedRolloutServiceHandler) GetRevision(context.Context, *v1.GetRe
 
 func (UnimplementedRolloutServiceHandler) PublishRevision(context.Context, *v1.PublishRevisionRequest) (*v1.PublishRevisionResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsync.v1.RolloutService.PublishRevision is not implemented"))
+}
+
+func (UnimplementedRolloutServiceHandler) GetPlacement(context.Context, *v1.GetPlacementRequest) (*v1.GetPlacementResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsync.v1.RolloutService.GetPlacement is not implemented"))
 }

@@ -59,7 +59,7 @@ func FuzzReports(f *testing.F) {
 			membership: membership, gateways: []Gateway{{Name: "gateway-1", HasDevices: true}},
 		},
 	}
-	state := nodeState{5, []peerDelay{{"twin-2", delay{6, 9}}}, 3, 1}
+	state := nodeState{5, []peerDelay{{"twin-2", delay{6, 9}}}, 3, 1, 4}
 	fuzzFormat(f, nodeReport{state, 8, 7, example}, nodeReport.appendTo, parseReports)
 }
 

@@ -24,7 +24,8 @@ func (l lineageTracker) findBootstrapVoters() (voters []uint64, reason string) {
 		report, isRecent := r.getReport(), true
 		if p := n.findPeer(node.Name); p != nil {
 			report, isRecent = r.getRecentReport(p)
-			isRecent = isRecent && p.generation == n.topology.Generation
+			isRecent = isRecent && p.generation == n.topology.Generation &&
+				p.state.placementVersion == n.planned.Placement.Version
 		}
 		switch isReplica := slices.Contains(r.getReplicaNames(), node.Name); {
 		case report.last.Index > 0:

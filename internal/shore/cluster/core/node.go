@@ -15,14 +15,15 @@ import (
 // Node is not safe for concurrent use. Each now is the process's monotonic time. The caller
 // calls Flush after every other call that takes now, or after a batch of them.
 type Node struct {
-	options  Options
-	topology topology.Topology
-	disk     *storage.Disk
-	random   *rand.Rand
-	clock    *clustertime.Clock
-	bootID   uint64
-	peers    []*peer
-	replicas []*replica
+	options Options
+	// planned has the plan's replicas and the controller's placement, and topology is what those resolve to.
+	planned, topology topology.Topology
+	disk              *storage.Disk
+	random            *rand.Rand
+	clock             *clustertime.Clock
+	bootID            uint64
+	peers             []*peer
+	replicas          []*replica
 	// replicasBySite indexes replicas, and placements indexes topology.
 	replicasBySite map[string]*replica
 	placements     map[string]sitePlacement

@@ -166,8 +166,8 @@ func (n *Node) isPeerForeign(p *peer) (isForeign bool) {
 
 func (n *Node) receiveTopology(payload []byte) error {
 	received, err := parseTopology(payload)
-	if err == nil && received.Generation > n.topology.Generation {
-		n.adoptTopology(received)
+	if err == nil {
+		n.mergeTopology(received)
 	}
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
+	"time"
 
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/protocol/topology"
@@ -44,7 +45,7 @@ func (n *Node) getNodeName(member uint64) string {
 	return fmt.Sprintf("removed-%08x", getMemberNodeKey(member))
 }
 
-// GetTopology returns the topology with the highest generation seen. The caller must not modify it.
+// GetTopology returns the newest plan seen, as the newest placement resolves it. The caller must not modify it.
 func (n *Node) GetTopology() topology.Topology { return n.topology }
 
 // GetNewestGeneration returns the highest generation of this node's topology and its peers'. Every envelope states the
@@ -93,8 +94,9 @@ func (n *Node) SetTopology(next topology.Topology) error {
 	if err := validateTopology(next); err != nil {
 		return err
 	}
-	isChanged := !bytes.Equal(appendTopology(nil, next.WithoutCatalog()),
-		appendTopology(nil, n.topology.WithoutCatalog()))
+	next = next.WithoutCatalog()
+	next.Placement = n.planned.Placement
+	isChanged := !bytes.Equal(appendTopology(nil, next), appendTopology(nil, n.planned))
 	if next.Generation == n.topology.Generation && isChanged {
 		return fmt.Errorf("the topology has changed, so its generation must be above %d", n.topology.Generation)
 	}
@@ -104,15 +106,44 @@ func (n *Node) SetTopology(next topology.Topology) error {
 	return nil
 }
 
+// SetPlacement adopts a placement that the catalog has committed if its version is higher, and spreads it to the peers.
+func (n *Node) SetPlacement(placement topology.Placement) {
+	n.mergeTopology(topology.Topology{Placement: placement})
+}
+
+// mergeTopology adopts whichever of the plan and the placement of other is newer.
+func (n *Node) mergeTopology(other topology.Topology) {
+	if next, isChanged := selectNewer(n.planned, other); isChanged {
+		n.adoptTopology(next)
+	}
+}
+
+func selectNewer(own, other topology.Topology) (newer topology.Topology, isChanged bool) {
+	newer, placement := own, own.Placement
+	if other.Generation > own.Generation {
+		newer, isChanged = other, true
+	}
+	if other.Placement.Version > own.Placement.Version {
+		placement, isChanged = other.Placement, true
+	}
+	newer.Placement = placement
+	return newer, isChanged
+}
+
 // adoptTopology keeps the peers that next omits: they may be needed to move their replicas.
 func (n *Node) adoptTopology(next topology.Topology) {
-	if n.options.HasCatalog {
+	// A move wakes only its own site.
+	if next.Generation != n.planned.Generation {
+		n.wakeAll()
+	}
+	n.planned = next.WithoutCatalog()
+	if next = n.planned.Resolve(); n.options.HasCatalog {
 		next = next.WithCatalog()
 	}
 	n.topology = next
 	n.clock.SetNodeCount(len(next.Nodes))
-	n.disk.SetTopology(appendTopology(nil, next))
-	n.options.Logger.Info("topology adopted", "generation", next.Generation)
+	n.disk.SetTopology(appendTopology(nil, n.planned))
+	n.options.Logger.Info("topology adopted", "generation", next.Generation, "placement", next.Placement.Version)
 	for _, node := range next.Nodes {
 		if node.Name != n.options.Name && n.findPeer(node.Name) == nil {
 			added := &peer{name: node.Name, key: getNodeKey(node.Name), challenge: n.random.Uint64()}
@@ -121,12 +152,14 @@ func (n *Node) adoptTopology(next topology.Topology) {
 		}
 	}
 	n.placementVersion++
-	n.wakeAll()
 	n.placements = map[string]sitePlacement{}
 	for index, site := range next.ListStoredSites() {
 		n.placements[site.Name] = sitePlacement{replicas: site.Replicas, isPlanned: index < len(next.Sites)}
 	}
 	for _, r := range n.replicas {
+		if !slices.Equal(r.placement.replicas, n.placements[r.site].replicas) {
+			r.wake()
+		}
 		r.placement = n.placements[r.site]
 		r.membership.resetCache()
 	}
@@ -137,16 +170,14 @@ func (n *Node) adoptTopology(next topology.Topology) {
 	}
 }
 
-// chooseTopology returns the stored topology only if its generation is higher.
+// chooseTopology takes the stored plan only if its generation is higher, and the stored placement always.
 func chooseTopology(configured topology.Topology, encoded []byte) (topology.Topology, error) {
 	if err := validateTopology(configured); err != nil || encoded == nil {
 		return configured, err
 	}
 	stored, err := parseTopology(encoded)
-	if err != nil || stored.Generation > configured.Generation {
-		return stored, err
-	}
-	return configured, nil
+	chosen, _ := selectNewer(configured, stored)
+	return chosen, err
 }
 
 func validateTopology(value topology.Topology) error {
@@ -168,8 +199,12 @@ func appendTopology(dst []byte, value topology.Topology) []byte {
 		for _, text := range []string{node.Name, node.PeerAddress, node.LinkAddress, node.APIAddress, node.Zone} {
 			dst = wire.AppendString(dst, text)
 		}
+		dst = wire.AppendBool(dst, node.IsDraining)
 	}
-	return wire.AppendBool(appendSites(appendSites(dst, value.Sites), value.RemovedSites), value.HoldsCapabilities)
+	dst = wire.AppendBool(appendSites(appendSites(dst, value.Sites), value.RemovedSites), value.HoldsCapabilities)
+	dst = binary.AppendVarint(dst, int64(value.Controller.MaxMoves))
+	dst = binary.AppendVarint(dst, int64(value.Controller.ReplaceAfter))
+	return appendSites(binary.AppendUvarint(dst, value.Placement.Version), value.Placement.Sites)
 }
 
 func appendSites(dst []byte, sites []topology.Site) []byte {
@@ -199,7 +234,7 @@ func parseTopology(data []byte) (topology.Topology, error) {
 			LinkAddress: reader.ReadString(), APIAddress: reader.ReadString(),
 		}
 		if hasZones {
-			node.Zone = reader.ReadString()
+			node.Zone, node.IsDraining = reader.ReadString(), reader.ReadBool()
 		}
 		value.Nodes = append(value.Nodes, node)
 	}
@@ -207,7 +242,13 @@ func parseTopology(data []byte) (topology.Topology, error) {
 	if hasRemovedSites {
 		value.RemovedSites = readSites(reader)
 	}
-	value.HoldsCapabilities = hasZones && reader.ReadBool()
+	if hasZones {
+		value.HoldsCapabilities = reader.ReadBool()
+		value.Controller = topology.ControllerOptions{
+			MaxMoves: int(reader.ReadVarint()), ReplaceAfter: time.Duration(reader.ReadVarint()),
+		}
+		value.Placement = topology.Placement{Version: reader.ReadUvarint(), Sites: readSites(reader)}
+	}
 	if err := reader.Finish(); err != nil {
 		return value, fmt.Errorf("topology: %w", err)
 	}

@@ -22,6 +22,8 @@ type nodeState struct {
 	heardPeers   []peerDelay
 	// supported holds the capabilities of the node's build, and active those of any of its replicas.
 	supported, active capability.Set
+	// placementVersion is that of its topology.Placement.
+	placementVersion uint64
 }
 
 func (s nodeState) getDelay(name string) delay {
@@ -41,7 +43,7 @@ type nodeReport struct {
 
 func (n nodeReport) appendTo(dst []byte) []byte {
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, n.version), n.baseVersion)
-	dst = n.active.Append(n.supported.Append(dst))
+	dst = binary.AppendUvarint(n.active.Append(n.supported.Append(dst)), n.placementVersion)
 	dst = binary.AppendUvarint(binary.AppendVarint(dst, int64(n.writeLatency)), uint64(len(n.heardPeers)))
 	for _, p := range n.heardPeers {
 		dst = binary.AppendVarint(binary.AppendVarint(wire.AppendString(dst, p.name), int64(p.current)), int64(p.peak))
@@ -56,6 +58,7 @@ func parseReports(payload []byte) (parsed nodeReport, err error) {
 	reader := wire.NewReader(payload)
 	parsed.version, parsed.baseVersion = reader.ReadUvarint(), reader.ReadUvarint()
 	parsed.supported, parsed.active = capability.Read(reader), capability.Read(reader)
+	parsed.placementVersion = reader.ReadUvarint()
 	parsed.writeLatency = time.Duration(reader.ReadVarint())
 	for count := reader.ReadCount(); count > 0 && reader.Err() == nil; count-- {
 		parsed.heardPeers = append(parsed.heardPeers, peerDelay{
@@ -99,15 +102,17 @@ func (n *Node) sendReports(peers ...*peer) {
 	n.publisher.updateReports(n.replicas)
 	own := nodeReport{nodeState: nodeState{writeLatency: n.getWriteLatency()}, version: n.publisher.version}
 	own.supported, own.active = n.options.Capabilities.GetSet(), n.findActiveCapabilities()
+	own.placementVersion = n.planned.Placement.Version
 	for _, p := range n.peers {
 		if n.isHeard(p) {
 			own.heardPeers = append(own.heardPeers, peerDelay{p.name, n.getDelay(p)})
 		}
 	}
 	for _, p := range peers {
-		if p.generation < n.topology.Generation && n.uptime >= p.nextTopology {
+		lacksPlacement := n.isHeard(p) && p.state.placementVersion < own.placementVersion
+		if (p.generation < n.topology.Generation || lacksPlacement) && n.uptime >= p.nextTopology {
 			p.nextTopology = n.uptime + topologyInterval
-			n.send(p, item{kind: itemTopology, payload: appendTopology(nil, n.topology)})
+			n.send(p, item{kind: itemTopology, payload: appendTopology(nil, n.planned)})
 		}
 		if p.bootID == 0 {
 			continue // it accepts nothing before this node has heard its challenge

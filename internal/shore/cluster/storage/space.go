@@ -25,6 +25,20 @@ func getStoreSpan(site string) pebble.KeyRange {
 	return pebble.KeyRange{Start: prefix, End: store.GetPrefixEnd(prefix)}
 }
 
+// EstimateSiteBytes returns the size of site's store and sealed files. It may run on any goroutine.
+func (d *Disk) EstimateSiteBytes(site string) (uint64, error) {
+	span, files := getStoreSpan(site), d.GetSealedFiles(site)
+	byteCount, err := d.db.EstimateDiskUsage(span.Start, span.End)
+	names, listErr := files.ListDirectory()
+	for _, name := range names {
+		// Retention can have unlinked it.
+		if info, err := files.FS.Stat(files.FS.PathJoin(files.Directory, name)); err == nil {
+			byteCount += uint64(info.Size())
+		}
+	}
+	return byteCount, errors.Join(err, listErr)
+}
+
 // CheckSpace returns an ErrNoSpace unless the next chunk fits. Before the first, a store as large as site's must fit.
 func (i *Import) CheckSpace(site string) (err error) {
 	var storeBytes uint64

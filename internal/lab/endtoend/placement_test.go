@@ -1,0 +1,101 @@
+//go:build faults
+
+package endtoend_test
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/ops/deploy"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+// waitForVoters waits until isExpected holds for the voters of every site, and all are ready.
+func (s *site) waitForVoters(description string, isExpected func(countByTwin map[string]int) bool) {
+	s.t.Helper()
+	start := time.Now()
+	waitUntil(s.t, func() error {
+		statuses, err := s.client.GetStatus(s.t.Context(), "")
+		countByTwin := map[string]int{}
+		for _, status := range statuses {
+			if replica := status.Replica; len(replica.Members) != 3 || len(replica.MissingTwins) > 0 || !replica.Ready {
+				return fmt.Errorf("site %s has {%v}", status.Site, replica)
+			}
+			for _, member := range status.Replica.Members {
+				countByTwin[member.Node]++
+			}
+		}
+		if err == nil && !isExpected(countByTwin) {
+			err = fmt.Errorf("the voters are %v, expected %s", countByTwin, description)
+		}
+		return err
+	})
+	s.t.Logf("%s after %v", description, time.Since(start).Round(100*time.Millisecond))
+}
+
+func (s *site) waitForAnyTwinLog(expected string) {
+	s.t.Helper()
+	waitUntil(s.t, func() error {
+		var logs []byte
+		for _, twin := range s.plan.Twins {
+			logs = append(logs, expect.Must(os.ReadFile(s.getPath(twin.Name, "log")))...)
+		}
+		return findText(string(logs), expected)
+	})
+}
+
+// The device's site has the catalog, whose leader is the twin that is lost.
+func TestControllerBalancesReplacesAndDrainsTwinsUnderLoad(t *testing.T) {
+	t.Parallel()
+	planned := planShore(t)
+	planned.plan.Placement = deploy.Placement{MaxMoves: 2, ReplaceAfter: 5 * time.Second}
+	s := startSite(planned, deploy.DeviceGroup{})
+	s.plan.Sites[0].Devices[0].Channels = "channels.csv"
+	pump := s.startProducer(deviceNode, "speed")
+	pump.startStream(0)
+	for _, name := range []string{"a", "b", "c", "d"} {
+		s.planSite(name)
+	}
+	s.applyPlan()
+	s.waitForVoters("five sites", func(counts map[string]int) bool { return counts["twin-1"] == 5 })
+	s.waitForAnyTwinLog(`"site_count":5`)
+
+	s.planTwin("twin-4")
+	s.planTwin("twin-5")
+	s.applyPlan()
+	s.client = s.newClient(s.plan.Twins...)
+	s.waitForVoters("three replicas on each twin", func(counts map[string]int) bool {
+		return slices.Equal(slices.Collect(maps.Values(counts)), []int{3, 3, 3, 3, 3})
+	})
+	s.waitForAnyTwinLog(`"to":"twin-5","reason":"load"`)
+	s.waitForStatus("automatic; a twin is replaced after 5s")
+
+	statuses := expect.Must(s.client.GetStatus(t.Context(), siteName))
+	lost := statuses[0].Replica.Leader
+	s.stopNode(lost, syscall.SIGKILL)
+	s.waitForVoters("no replica on the lost twin", func(counts map[string]int) bool { return counts[lost] == 0 })
+	s.waitForStatus("0 replicas, LOST for")
+
+	// The lost twin is still in the plan, and /readyz no longer waits for it.
+	drainedIndex := slices.IndexFunc(s.plan.Twins, func(twin deploy.Twin) bool { return twin.Name != lost })
+	drained := &s.plan.Twins[drainedIndex]
+	s.waitUntilReady(*drained)
+	o := s.newOperator()
+	drained.Drain = true
+	o.applyPlan()
+	o.run("4 of 5 twins", "rollout")
+	s.waitForVoters("no replica on the drained twin", func(counts map[string]int) bool {
+		return counts[drained.Name] == 0
+	})
+	s.stopNode(gatewayNode, syscall.SIGKILL)
+	s.startNode("gateway", gatewayNode, nil)
+	s.waitUntilFresh(speedStream, "the restart of the gateway")
+	s.plan.Twins = slices.DeleteFunc(s.plan.Twins, func(twin deploy.Twin) bool { return twin.Name == lost })
+	s.runOperatorCommand("backup", s.plan.Twins[0].Name, t.TempDir())
+	s.expectHistory(speedStream, pump.finish())
+}
