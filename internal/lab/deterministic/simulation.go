@@ -203,6 +203,8 @@ type simulation struct {
 	// activated holds the capabilities that some replica has activated.
 	activated     capability.Set
 	upgradeResult UpgradeResult
+	// lastRestartEnd is that of a change of release, which is a fault like a kill of Scenario, or 0.
+	lastRestartEnd time.Duration
 
 	checker          *check.Checker
 	subscriber       *subscriber

@@ -24,6 +24,9 @@ func (d *deviceProcess) isUndisturbedSince(timeMs int64) bool {
 		return false
 	}
 	link, fromAt := &d.Scenario.Link, time.Duration(timeMs-epochMs)*time.Millisecond-maxRecoveryTime
+	if d.lastRestartEnd != 0 && fromAt <= d.lastRestartEnd {
+		return false
+	}
 	return d.Stress && link.RateKbps >= sufficientRateKbps && link.LossPercent == 0 &&
 		(d.usesOwnClock || !d.repeatsTimestamps) && (!d.clusterTime.hasLagged || d.clusterTime.lastLagAt < fromAt) &&
 		d.getMaxClockLeadMs() == 0 && !slices.ContainsFunc(d.Scenario.Events, func(event workload.Event) bool {

@@ -84,9 +84,9 @@ func (s *simulation) scheduleReleaseChanges() {
 }
 
 func (s *simulation) changeRelease(node upgradableNode, isNewer bool) {
-	node.getProcess().release.isNewerInstalled = isNewer
+	node.getProcess().release.isNewerInstalled, s.lastRestartEnd = isNewer, s.now+restartTime
 	s.recordError(node.ChangeFaults(func(state *faults.State) { state.KillCount++ }))
-	s.timers.add(s.now+restartTime, func() {
+	s.timers.add(s.lastRestartEnd, func() {
 		s.recordError(node.ChangeFaults(func(state *faults.State) { state.KillCount-- }))
 	})
 }
