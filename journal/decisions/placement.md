@@ -30,4 +30,6 @@ A decision for 1,000 sites on six twins takes 5 ms (`BenchmarkDecide`, on a busy
 - Each topology woke every idle site. A placement wakes only those that move.
 
 The first real-process test balanced five twins in 0.6 s, faster than the controller can: its sites were a second old, not
-yet placed, and had followed the plan. It now waits for the placement, and requires a move for `load`.
+yet placed, and had followed the plan. It now waits for the placement, and requires a move for `load`. Then nothing moved: the twins
+shared a disk that was above the limit for balancing, with its reserved blocks counted as used. Equal disks fill together in
+a real fleet too, so a move for load now only has to leave its target no fuller than its source.

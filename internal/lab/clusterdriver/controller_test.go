@@ -152,7 +152,7 @@ func TestControllerUnderRandomFaults(t *testing.T) {
 						f.oldDisks[h] = append(f.oldDisks[h], h.driver.CopyDisk())
 					}
 				}
-				f.hasLostDisk = f.hasLostDisk && !(f.isSettled() && f.isCatalogSettled())
+				f.hasLostDisk = f.hasLostDisk && (!f.isSettled() || !f.isCatalogSettled())
 				f.inject()
 			}
 			f.heal()

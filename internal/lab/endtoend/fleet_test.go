@@ -28,12 +28,7 @@ const (
 // gateways are never reloaded. At the end no site has a majority on its first three disks.
 func TestFleetChangesOnline(t *testing.T) {
 	t.Parallel()
-	s := planShore(t)
-	s.plan.Placement.IsManual = true // waitUntilPlaced expects the replicas of `apply`.
-	for _, name := range []string{"a", "b", "c"} {
-		s.planSite(name)
-	}
-	s.create(nil)
+	s := newShore(t, "a", "b", "c")
 	var benches sync.WaitGroup
 	defer benches.Wait()
 	startBench := func(site deploy.Site, seed int) {

@@ -37,8 +37,10 @@ type shore struct {
 	executables map[string]string
 }
 
+// newShore leaves the placement to `apply`, as waitUntilPlaced expects.
 func newShore(t *testing.T, siteNames ...string) *shore {
 	s := planShore(t)
+	s.plan.Placement.IsManual = true
 	for _, name := range siteNames {
 		s.planSite(name)
 	}

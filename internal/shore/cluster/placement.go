@@ -23,10 +23,10 @@ func (n *Node) SetPlacement(placement topology.Placement) {
 	})
 }
 
-// GetDiskBytes returns the size of the file system of the data directory, and what is available of it.
+// GetDiskBytes returns the size of the data directory's file system without its reserved blocks, and what is available.
 func (n *Node) GetDiskBytes() (totalBytes, freeBytes uint64, _ error) {
 	usage, err := n.options.FS.GetDiskUsage(n.options.DataDirectory)
-	return usage.TotalBytes, usage.AvailBytes, err
+	return usage.UsedBytes + usage.AvailBytes, usage.AvailBytes, err
 }
 
 // EstimateBytes is storage.Disk.EstimateSiteBytes. It must not run beside Node.Close.

@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 )
@@ -11,9 +12,11 @@ import (
 const (
 	// maxLoad limits what a twin takes over from a lost one, so that a failure overloads no survivor.
 	maxLoad = 0.6
-	// A twin above fullDiskUse gives replicas away. A balancing move fills its target to balancedDiskUse at most, and
-	// any other to maxDiskUse.
+	// A twin above fullDiskUse gives replicas away. A balancing move fills an emptier target to balancedDiskUse at
+	// most, and no move fills one beyond maxDiskUse.
 	balancedDiskUse, fullDiskUse, maxDiskUse = 0.75, 0.85, 0.95
+	// diskTolerance is the difference within which two disks count as equally full.
+	diskTolerance = 0.01
 	// minLoadGain is the share of its source's load by which a balancing move leaves its target below that.
 	minLoadGain = 0.1
 )
@@ -96,7 +99,7 @@ func (f *fleet) evacuate(reason Reason, mustLeave func(*site, *twin) bool, isOut
 			if s.isMoving || !mustLeave(s, from) {
 				continue
 			}
-			switch to, obstacle := f.findTarget(s, from, loadLimit, maxDiskUse); {
+			switch to, obstacle := f.findTarget(s, from, loadLimit); {
 			case isOutage:
 				f.addObstacle(s, from, "several twins are silent, which can be an outage; drain those that are lost")
 			case !s.hasQuorumWithout(from):
@@ -110,14 +113,25 @@ func (f *fleet) evacuate(reason Reason, mustLeave func(*site, *twin) bool, isOut
 	}
 }
 
-// findTarget returns the least loaded twin that can take the replica of s from from, or says why there is none.
-func (f *fleet) findTarget(s *site, from *twin, loadLimit, diskLimit float64) (best *twin, obstacle string) {
-	others, obstacle := s.listOthers(from.Name), "no other twin runs in a zone that can take it"
-	for _, t := range f.twins {
+// iterateTargets yields the twins that the zones allow for the replica of s on from.
+func (f *fleet) iterateTargets(s *site, from *twin) iter.Seq[*twin] {
+	return func(yield func(*twin) bool) {
+		others := s.listOthers(from.Name)
+		for _, t := range f.twins {
+			if t != from && t.usage != nil && !t.IsDraining && f.zones.AllowsReplica(others, t.Name) && !yield(t) {
+				return
+			}
+		}
+	}
+}
+
+// findTarget returns the least loaded twin that can take the replica of s on from, or says why there is none.
+func (f *fleet) findTarget(s *site, from *twin, loadLimit float64) (best *twin, obstacle string) {
+	obstacle = "no other twin runs in a zone that can take it"
+	for t := range f.iterateTargets(s, from) {
 		switch {
-		case t == from || t.usage == nil || t.IsDraining || !f.zones.AllowsReplica(others, t.Name):
-		case t.getDiskUse(s.bytes) > diskLimit:
-			obstacle = fmt.Sprintf("it would fill over %.0f%% of the disk of %s", 100*diskLimit, t.Name)
+		case t.getDiskUse(s.bytes) > maxDiskUse:
+			obstacle = fmt.Sprintf("it would fill over %.0f%% of the disk of %s", 100*maxDiskUse, t.Name)
 		case t.getLoad(s.cores) > loadLimit:
 			obstacle = fmt.Sprintf("it would load over %.0f%% of the cores of %s", 100*loadLimit, t.Name)
 		case best == nil || t.isBetterTarget(best, s):
@@ -135,9 +149,7 @@ func (t *twin) isBetterTarget(other *twin, s *site) bool {
 }
 
 // balance starts the move with the highest positive score from the first of sources that has one.
-func (f *fleet) balance(
-	sources []*twin, reason Reason, loadLimit float64, getScore func(s *site, from, to *twin) float64,
-) (isMoved bool) {
+func (f *fleet) balance(sources []*twin, reason Reason, getScore func(s *site, from, to *twin) float64) (isMoved bool) {
 	for _, from := range sources {
 		var best *site
 		var bestTarget *twin
@@ -147,9 +159,11 @@ func (f *fleet) balance(
 				!s.hasQuorumWithout(from) {
 				continue
 			}
-			to, _ := f.findTarget(s, from, loadLimit, balancedDiskUse)
-			if to != nil && getScore(s, from, to) > bestScore {
-				best, bestTarget, bestScore = s, to, getScore(s, from, to)
+			for to := range f.iterateTargets(s, from) {
+				score := getScore(s, from, to)
+				if score > bestScore || best == s && score == bestScore && to.isBetterTarget(bestTarget, s) {
+					best, bestTarget, bestScore = s, to, score
+				}
 			}
 		}
 		if best != nil {
@@ -172,13 +186,20 @@ func (f *fleet) relieveDisk() (isMoved bool) {
 	sources := slices.DeleteFunc(f.listSources((*twin).getDiskUse), func(t *twin) bool {
 		return t.getDiskUse(0) <= fullDiskUse
 	})
-	return f.balance(sources, ReasonDisk, maxLoad, func(s *site, _, _ *twin) float64 { return s.bytes })
+	return f.balance(sources, ReasonDisk, func(s *site, _, to *twin) float64 {
+		if to.getDiskUse(s.bytes) > balancedDiskUse || to.getLoad(s.cores) > maxLoad {
+			return 0
+		}
+		return s.bytes
+	})
 }
 
 // balanceLoad makes the move that most lowers the higher of two twins' loads. That ends, because each move lowers it.
 func (f *fleet) balanceLoad() (isMoved bool) {
-	return f.balance(f.listSources((*twin).getLoad), ReasonLoad, math.Inf(1), func(s *site, from, to *twin) float64 {
-		if to.getLoad(s.cores) > (1-minLoadGain)*from.getLoad(0) {
+	return f.balance(f.listSources((*twin).getLoad), ReasonLoad, func(s *site, from, to *twin) float64 {
+		// Equally full disks must not keep the load uneven.
+		diskLimit := min(max(balancedDiskUse, from.getDiskUse(0)+diskTolerance), maxDiskUse)
+		if to.getDiskUse(s.bytes) > diskLimit || to.getLoad(s.cores) > (1-minLoadGain)*from.getLoad(0) {
 			return 0
 		}
 		return from.getLoad(0) - max(from.getLoad(-s.cores), to.getLoad(s.cores))

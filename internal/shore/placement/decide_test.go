@@ -51,6 +51,15 @@ func TestFullDiskIsRelievedAndNotRefilled(t *testing.T) {
 	expect.Equal(t, "moves", m.moveCount, 1)
 }
 
+func TestEquallyFullDisksDoNotStopBalancing(t *testing.T) {
+	m := newModel(t, 1, "a", "b", "c", "a")
+	m.addSites(1, SiteUsage{Bytes: 800 * gigabyte}, "t0", "t1", "t2")
+	m.addSites(1, SiteUsage{Bytes: 800 * gigabyte}, "t3", "t1", "t2")
+	m.addSites(10, SiteUsage{ReadingsPerSecond: 10_000}, "t0", "t1", "t2")
+	m.run(2 * time.Hour)
+	expect.Equal(t, "replicas", m.listReplicaCounts(), []int{6, 12, 12, 6})
+}
+
 func TestTwinIsReplacedOnlyOnceItStaysLost(t *testing.T) {
 	m := newModel(t, 1, "a", "b", "c", "a")
 	m.addSites(10, smallSite, "t0", "t1", "t2")
