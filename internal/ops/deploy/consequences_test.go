@@ -79,3 +79,13 @@ func TestPrepareRefusesWhatANodeWouldRefuse(t *testing.T) {
 		}
 	}
 }
+
+func TestRemovalOfTwoUndrainedTwinsNeedsConfirmationWithAController(t *testing.T) {
+	for _, isDrained := range []bool{false, true} {
+		r := newRenderer(nil, newState(), nil)
+		r.previous.Topology.Controller = Placement{}.getControllerOptions()
+		r.previous.Topology.Nodes = listNodes(listNames("twin", 5))
+		r.previous.Topology.Nodes[4].IsDraining, r.next.Topology.Nodes = isDrained, r.previous.Topology.Nodes[:3]
+		expect.Equal(t, "has no effect to confirm", len(r.listSiteLosses()) == 0, isDrained)
+	}
+}
