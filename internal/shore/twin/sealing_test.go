@@ -5,19 +5,15 @@ import (
 	"encoding/json"
 	"errors"
 	"math"
-	"math/rand/v2"
 	"os"
 	"slices"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/store"
@@ -304,29 +300,10 @@ func newUnsealedHistory(t *testing.T, fs vfs.FS) (f *sealingFixture, snapshot []
 
 func TestSealingSurvivesACrashAndAPowerLossAtEveryWrite(t *testing.T) {
 	t.Parallel()
-	disk := vfs.NewCrashableMem()
-	var mutex sync.Mutex
-	var isSealing atomic.Bool
-	var crashes []*vfs.MemFS
-	crash := func() {
-		mutex.Lock()
-		defer mutex.Unlock()
-		for _, percent := range []int{0, 50, 100} {
-			random := rand.New(rand.NewPCG(uint64(len(crashes)), 0))
-			crashes = append(crashes, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}))
-		}
-	}
-	f, snapshot := newUnsealedHistory(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if isSealing.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
-			crash()
-		}
-		return nil
-	})))
+	recorder := newCrashRecorder()
+	f, snapshot := newUnsealedHistory(t, recorder.fs)
 	expected := f.hashReads()
-	isSealing.Store(true)
-	f.seal()
-	isSealing.Store(false)
-	crash()
+	crashes := recorder.recordCrashes(f.seal)
 	expect.Equal(t, "file count", len(f.listFiles()), 2)
 	t.Log("crash count", len(crashes))
 	for _, crashed := range crashes {
@@ -346,16 +323,8 @@ func TestSealingSurvivesACrashAndAPowerLossAtEveryWrite(t *testing.T) {
 func TestSealingSurvivesAFullDiskAtEveryWrite(t *testing.T) {
 	t.Parallel()
 	for writeCount := int64(0); ; writeCount++ {
-		var remainingCount atomic.Int64
-		remainingCount.Store(math.MaxInt64)
-		f, _ := newUnsealedHistory(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-			needsSpace := op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpRemove &&
-				op.Kind != errorfs.OpFileClose && strings.HasPrefix(op.Path, "sealed")
-			if needsSpace && remainingCount.Add(-1) < 0 {
-				return syscall.ENOSPC
-			}
-			return nil
-		})))
+		fs, remainingCount := newFillingFS()
+		f, _ := newUnsealedHistory(t, fs)
 		expected := f.hashReads()
 		remainingCount.Store(writeCount)
 		err := f.trySeal()
