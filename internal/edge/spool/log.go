@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/base/rangeset"
+	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 )
 
@@ -21,6 +22,8 @@ type fileInfo struct {
 	scope uint32
 	// listStart is the index of the run's first row with the file's schema.
 	listStart uint64
+	// earlierLists holds the run's channel lists before that schema. It is never modified in place.
+	earlierLists []protocol.RunList
 	// createdAt is an uptime, or unknownUptime.
 	createdAt time.Duration
 }
@@ -35,6 +38,8 @@ type file struct {
 	size int64
 	// schema is nil if every header that describes it is damaged.
 	schema *schema.Schema
+	// schemaHash is that of schema, or else the one in the file's name.
+	schemaHash schema.Hash
 	// extents ascends by Start.
 	extents []extent
 	// unwritten ascends by index.
@@ -156,7 +161,7 @@ func getAcceptedTimes(list []extent) (minMs, lastMs int64, found bool) {
 // newFile describes the file that follows the active one.
 func (l *rowLog) newFile(info fileInfo, rowSchema *schema.Schema) *file {
 	next := &file{fileInfo: info, rows: rangeset.Range{Start: l.endIndex, End: l.endIndex}, schema: rowSchema}
-	next.createdAt = l.uptime
+	next.createdAt, next.schemaHash = l.uptime, rowSchema.Hash
 	if len(l.files) > 0 {
 		next.number = l.getActiveFile().number + 1
 	}

@@ -30,6 +30,7 @@ func (l *rowLog) loadFiles(sizes map[string]int64, current *schema.Schema) (head
 			name != fmt.Sprintf(fileNameFormat, f.number, f.rows.Start, hash) || f.rows.Start > maxRowIndex {
 			continue
 		}
+		copy(f.schemaHash[:], hash)
 		records := l.newScanner(f)
 		header, err := readHeader(records)
 		if err == nil && schemas[hash] == nil && header.GetSchema() != nil {
@@ -43,7 +44,9 @@ func (l *rowLog) loadFiles(sizes map[string]int64, current *schema.Schema) (head
 		headers, hashes = append(headers, header), append(hashes, hash)
 	}
 	for position, f := range l.files {
-		f.schema = schemas[hashes[position]]
+		if f.schema = schemas[hashes[position]]; f.schema != nil {
+			f.schemaHash = f.schema.Hash
+		}
 	}
 	l.migrateFiles(headers)
 	return headers, nil

@@ -42,7 +42,12 @@ func (l *rowLog) appendHeader(dst []byte) []byte {
 
 func (l *rowLog) encodeFileInfo() *spoolpb.FileInfo {
 	f := l.getActiveFile()
+	var lists []*spoolpb.RunList
+	for _, list := range f.earlierLists {
+		lists = append(lists, &spoolpb.RunList{FirstIndex: list.FirstIndex, SchemaHash: list.SchemaHash[:]})
+	}
 	return &spoolpb.FileInfo{
+		EarlierLists:   lists,
 		InstallationId: l.installationID, Scope: f.scope, ListStart: f.listStart, CreatedAtNs: uint64(f.createdAt),
 		Run: &spoolpb.Run{
 			Id: uint64(f.run.ID), ParentId: uint64(f.run.ParentID), Number: f.run.Number, FirstIndex: f.run.FirstIndex,
@@ -59,6 +64,11 @@ func decodeFileInfo(info *spoolpb.FileInfo) fileInfo {
 			ID: protocol.RunID(stored.GetId()), ParentID: protocol.RunID(stored.GetParentId()),
 			Number: stored.GetNumber(), FirstIndex: stored.GetFirstIndex(),
 		}},
+	}
+	for _, list := range info.GetEarlierLists() {
+		earlier := protocol.RunList{FirstIndex: list.GetFirstIndex()}
+		copy(earlier.SchemaHash[:], list.GetSchemaHash())
+		decoded.earlierLists = append(decoded.earlierLists, earlier)
 	}
 	if stored.GetIsParentInterrupted() {
 		decoded.run.ParentEnd = protocol.RunInterrupted

@@ -75,31 +75,35 @@ func (s *Spool) ListRuns(isAccepted bool) (runs []protocol.Run) {
 		firstNumber = min(s.acceptedRunNumber, s.log.findFile(firstIndex).run.Number)
 	}
 	for _, f := range s.log.files {
-		if f.run.ID == 0 || f.run.Number < firstNumber {
+		if f.run.Number < firstNumber {
 			continue
 		}
-		if len(runs) == 0 || runs[len(runs)-1].ID != f.run.ID {
+		if f.run.ID != 0 && (len(runs) == 0 || runs[len(runs)-1].ID != f.run.ID) {
 			runs = append(runs, f.run.Run)
 			if epoch := f.run.powerLossEpoch; epoch != 0 && epoch != s.epoch {
 				runs[len(runs)-1].ParentEnd = protocol.RunTruncated
 			}
 		}
-		if f.schema != nil {
-			addRunList(&runs[len(runs)-1], protocol.RunList{FirstIndex: f.listStart, SchemaHash: f.schema.Hash})
+		// Shore counts the rows of a file without a run for the run before it.
+		if len(runs) > 0 {
+			runs[len(runs)-1].Lists = f.appendLists(runs[len(runs)-1].Lists)
 		}
 	}
 	// The first is the one that shore knows.
 	return slices.Delete(runs, 1, max(len(runs)+1-protocol.MaxRunCount, 1))
 }
 
-// addRunList appends list, which replaces one that has no row.
-func addRunList(target *protocol.Run, list protocol.RunList) {
-	lists := target.Lists
-	if count := len(lists); count > 0 && lists[count-1].FirstIndex == list.FirstIndex {
-		lists = lists[:count-1]
+// appendLists extends lists by those of the run up to that of f. Each replaces one that has no row.
+func (f *file) appendLists(lists []protocol.RunList) []protocol.RunList {
+	own := protocol.RunList{FirstIndex: f.listStart, SchemaHash: f.schemaHash}
+	for _, list := range append(slices.Clip(f.earlierLists), own) {
+		if last := len(lists) - 1; last < 0 || lists[last].FirstIndex < list.FirstIndex {
+			lists = append(lists, list)
+		} else if lists[last].FirstIndex == list.FirstIndex {
+			lists[last] = list
+		}
 	}
-	lists = append(lists, list)
-	target.Lists = lists[max(len(lists)-protocol.MaxRunListCount, 0):]
+	return lists[max(len(lists)-protocol.MaxRunListCount, 0):]
 }
 
 // ReadHostBootID returns the Options.HostBootID of this host, or 0 on a system other than Linux.

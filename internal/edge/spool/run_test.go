@@ -1,6 +1,7 @@
 package spool_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -153,4 +154,22 @@ func TestRunOnAReadOnlyDiskNamesTheLastStoredOne(t *testing.T) {
 		}
 		previousNumber = run.Number
 	}
+}
+
+// Shore would otherwise read the channels of their lost rows by the list before.
+func TestRunKeepsTheChannelListsOfDamagedAndDroppedFiles(t *testing.T) {
+	other := expect.Must(schema.New([]schema.Channel{{Name: "other"}, {Name: "fast", Kind: schema.Uint}}))
+	expected := []protocol.RunList{{SchemaHash: testSchema.Hash}, {FirstIndex: 10, SchemaHash: other.Hash}}
+	disk := newFaultyDisk()
+	s := openSpool(t, disk, smallOptions)
+	expect.NoError(t, appendRows(s, 0, 10), s.SetSchema(other), appendRows(s, 10, 13))
+	editFile(disk, listFiles(disk)[1], func(data []byte) []byte { data[20] ^= 1; return data })
+	expect.Equal(t, "lists after damage", openSpool(t, disk, smallOptions).ListRuns(false)[0].Lists, expected)
+
+	disk = newFaultyDisk()
+	s = openSpool(t, disk, smallOptions)
+	expect.NoError(t, appendRows(s, 0, 10), s.SetSchema(other), appendRows(s, 10, 13), s.SetSchema(testSchema))
+	expect.Equal(t, "whether rows were dropped", errors.Is(appendRows(s, 13, 10_000), spool.ErrFull), true)
+	expect.Equal(t, "lists after an overflow", openSpool(t, disk, smallOptions).ListRuns(false)[0].Lists,
+		append(expected, protocol.RunList{FirstIndex: 13, SchemaHash: testSchema.Hash}))
 }

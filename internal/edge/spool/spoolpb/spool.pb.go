@@ -95,7 +95,9 @@ type FileInfo struct {
 	// The index of the run's first row with this channel list.
 	ListStart uint64 `protobuf:"varint,4,opt,name=list_start,json=listStart,proto3" json:"list_start,omitempty"`
 	// The running time at the file's creation.
-	CreatedAtNs   uint64 `protobuf:"varint,5,opt,name=created_at_ns,json=createdAtNs,proto3" json:"created_at_ns,omitempty"`
+	CreatedAtNs uint64 `protobuf:"varint,5,opt,name=created_at_ns,json=createdAtNs,proto3" json:"created_at_ns,omitempty"`
+	// The run's channel lists before this one, whose files can be deleted or damaged before shore has learned of them.
+	EarlierLists  []*RunList `protobuf:"bytes,6,rep,name=earlier_lists,json=earlierLists,proto3" json:"earlier_lists,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -165,6 +167,66 @@ func (x *FileInfo) GetCreatedAtNs() uint64 {
 	return 0
 }
 
+func (x *FileInfo) GetEarlierLists() []*RunList {
+	if x != nil {
+		return x.EarlierLists
+	}
+	return nil
+}
+
+// RunList is a protocol.RunList.
+type RunList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstIndex    uint64                 `protobuf:"varint,1,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	SchemaHash    []byte                 `protobuf:"bytes,2,opt,name=schema_hash,json=schemaHash,proto3" json:"schema_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RunList) Reset() {
+	*x = RunList{}
+	mi := &file_spool_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RunList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RunList) ProtoMessage() {}
+
+func (x *RunList) ProtoReflect() protoreflect.Message {
+	mi := &file_spool_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RunList.ProtoReflect.Descriptor instead.
+func (*RunList) Descriptor() ([]byte, []int) {
+	return file_spool_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RunList) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *RunList) GetSchemaHash() []byte {
+	if x != nil {
+		return x.SchemaHash
+	}
+	return nil
+}
+
 // Run is a protocol.Run without its channel lists.
 type Run struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -182,7 +244,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_spool_proto_msgTypes[2]
+	mi := &file_spool_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -194,7 +256,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_spool_proto_msgTypes[2]
+	mi := &file_spool_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -207,7 +269,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_spool_proto_rawDescGZIP(), []int{2}
+	return file_spool_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Run) GetId() uint64 {
@@ -279,7 +341,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_spool_proto_msgTypes[3]
+	mi := &file_spool_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -291,7 +353,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_spool_proto_msgTypes[3]
+	mi := &file_spool_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -304,7 +366,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_spool_proto_rawDescGZIP(), []int{3}
+	return file_spool_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Extent) GetStart() uint64 {
@@ -424,7 +486,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_spool_proto_msgTypes[4]
+	mi := &file_spool_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -436,7 +498,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_spool_proto_msgTypes[4]
+	mi := &file_spool_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -449,7 +511,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_spool_proto_rawDescGZIP(), []int{4}
+	return file_spool_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Progress) GetFile() *FileInfo {
@@ -566,7 +628,7 @@ type Ledger struct {
 
 func (x *Ledger) Reset() {
 	*x = Ledger{}
-	mi := &file_spool_proto_msgTypes[5]
+	mi := &file_spool_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -578,7 +640,7 @@ func (x *Ledger) String() string {
 func (*Ledger) ProtoMessage() {}
 
 func (x *Ledger) ProtoReflect() protoreflect.Message {
-	mi := &file_spool_proto_msgTypes[5]
+	mi := &file_spool_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +653,7 @@ func (x *Ledger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ledger.ProtoReflect.Descriptor instead.
 func (*Ledger) Descriptor() ([]byte, []int) {
-	return file_spool_proto_rawDescGZIP(), []int{5}
+	return file_spool_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Ledger) GetEpoch() uint64 {
@@ -668,7 +730,7 @@ type IndexSet struct {
 
 func (x *IndexSet) Reset() {
 	*x = IndexSet{}
-	mi := &file_spool_proto_msgTypes[6]
+	mi := &file_spool_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +742,7 @@ func (x *IndexSet) String() string {
 func (*IndexSet) ProtoMessage() {}
 
 func (x *IndexSet) ProtoReflect() protoreflect.Message {
-	mi := &file_spool_proto_msgTypes[6]
+	mi := &file_spool_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +755,7 @@ func (x *IndexSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexSet.ProtoReflect.Descriptor instead.
 func (*IndexSet) Descriptor() ([]byte, []int) {
-	return file_spool_proto_rawDescGZIP(), []int{6}
+	return file_spool_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *IndexSet) GetBounds() []uint64 {
@@ -714,7 +776,7 @@ type TimeRange struct {
 
 func (x *TimeRange) Reset() {
 	*x = TimeRange{}
-	mi := &file_spool_proto_msgTypes[7]
+	mi := &file_spool_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +788,7 @@ func (x *TimeRange) String() string {
 func (*TimeRange) ProtoMessage() {}
 
 func (x *TimeRange) ProtoReflect() protoreflect.Message {
-	mi := &file_spool_proto_msgTypes[7]
+	mi := &file_spool_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +801,7 @@ func (x *TimeRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeRange.ProtoReflect.Descriptor instead.
 func (*TimeRange) Descriptor() ([]byte, []int) {
-	return file_spool_proto_rawDescGZIP(), []int{7}
+	return file_spool_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TimeRange) GetFromMs() int64 {
@@ -771,7 +833,7 @@ type TimeShift struct {
 
 func (x *TimeShift) Reset() {
 	*x = TimeShift{}
-	mi := &file_spool_proto_msgTypes[8]
+	mi := &file_spool_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +845,7 @@ func (x *TimeShift) String() string {
 func (*TimeShift) ProtoMessage() {}
 
 func (x *TimeShift) ProtoReflect() protoreflect.Message {
-	mi := &file_spool_proto_msgTypes[8]
+	mi := &file_spool_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +858,7 @@ func (x *TimeShift) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeShift.ProtoReflect.Descriptor instead.
 func (*TimeShift) Descriptor() ([]byte, []int) {
-	return file_spool_proto_rawDescGZIP(), []int{8}
+	return file_spool_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TimeShift) GetEndIndex() uint64 {
@@ -861,7 +923,7 @@ type EndMark struct {
 
 func (x *EndMark) Reset() {
 	*x = EndMark{}
-	mi := &file_spool_proto_msgTypes[9]
+	mi := &file_spool_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +935,7 @@ func (x *EndMark) String() string {
 func (*EndMark) ProtoMessage() {}
 
 func (x *EndMark) ProtoReflect() protoreflect.Message {
-	mi := &file_spool_proto_msgTypes[9]
+	mi := &file_spool_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +948,7 @@ func (x *EndMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndMark.ProtoReflect.Descriptor instead.
 func (*EndMark) Descriptor() ([]byte, []int) {
-	return file_spool_proto_rawDescGZIP(), []int{9}
+	return file_spool_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *EndMark) GetInstallationId() uint64 {
@@ -986,7 +1048,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_spool_proto_msgTypes[10]
+	mi := &file_spool_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1060,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_spool_proto_msgTypes[10]
+	mi := &file_spool_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1073,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_spool_proto_rawDescGZIP(), []int{10}
+	return file_spool_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Checkpoint) GetScope() uint32 {
@@ -1050,14 +1112,20 @@ const file_spool_proto_rawDesc = "" +
 	"\x06Header\x12,\n" +
 	"\x04file\x18\x01 \x01(\v2\x18.twinsync.spool.FileInfoR\x04file\x12\x16\n" +
 	"\x06schema\x18\x02 \x01(\fR\x06schema\x12A\n" +
-	"\x10previous_extents\x18\x03 \x03(\v2\x16.twinsync.spool.ExtentR\x0fpreviousExtents\"\xb3\x01\n" +
+	"\x10previous_extents\x18\x03 \x03(\v2\x16.twinsync.spool.ExtentR\x0fpreviousExtents\"\xf1\x01\n" +
 	"\bFileInfo\x12'\n" +
 	"\x0finstallation_id\x18\x01 \x01(\x06R\x0einstallationId\x12%\n" +
 	"\x03run\x18\x02 \x01(\v2\x13.twinsync.spool.RunR\x03run\x12\x14\n" +
 	"\x05scope\x18\x03 \x01(\aR\x05scope\x12\x1d\n" +
 	"\n" +
 	"list_start\x18\x04 \x01(\x04R\tlistStart\x12\"\n" +
-	"\rcreated_at_ns\x18\x05 \x01(\x04R\vcreatedAtNs\"\xc9\x01\n" +
+	"\rcreated_at_ns\x18\x05 \x01(\x04R\vcreatedAtNs\x12<\n" +
+	"\rearlier_lists\x18\x06 \x03(\v2\x17.twinsync.spool.RunListR\fearlierLists\"K\n" +
+	"\aRunList\x12\x1f\n" +
+	"\vfirst_index\x18\x01 \x01(\x04R\n" +
+	"firstIndex\x12\x1f\n" +
+	"\vschema_hash\x18\x02 \x01(\fR\n" +
+	"schemaHash\"\xc9\x01\n" +
 	"\x03Run\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1b\n" +
 	"\tparent_id\x18\x02 \x01(\x06R\bparentId\x12\x16\n" +
@@ -1165,39 +1233,41 @@ func file_spool_proto_rawDescGZIP() []byte {
 	return file_spool_proto_rawDescData
 }
 
-var file_spool_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_spool_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_spool_proto_goTypes = []any{
 	(*Header)(nil),     // 0: twinsync.spool.Header
 	(*FileInfo)(nil),   // 1: twinsync.spool.FileInfo
-	(*Run)(nil),        // 2: twinsync.spool.Run
-	(*Extent)(nil),     // 3: twinsync.spool.Extent
-	(*Progress)(nil),   // 4: twinsync.spool.Progress
-	(*Ledger)(nil),     // 5: twinsync.spool.Ledger
-	(*IndexSet)(nil),   // 6: twinsync.spool.IndexSet
-	(*TimeRange)(nil),  // 7: twinsync.spool.TimeRange
-	(*TimeShift)(nil),  // 8: twinsync.spool.TimeShift
-	(*EndMark)(nil),    // 9: twinsync.spool.EndMark
-	(*Checkpoint)(nil), // 10: twinsync.spool.Checkpoint
+	(*RunList)(nil),    // 2: twinsync.spool.RunList
+	(*Run)(nil),        // 3: twinsync.spool.Run
+	(*Extent)(nil),     // 4: twinsync.spool.Extent
+	(*Progress)(nil),   // 5: twinsync.spool.Progress
+	(*Ledger)(nil),     // 6: twinsync.spool.Ledger
+	(*IndexSet)(nil),   // 7: twinsync.spool.IndexSet
+	(*TimeRange)(nil),  // 8: twinsync.spool.TimeRange
+	(*TimeShift)(nil),  // 9: twinsync.spool.TimeShift
+	(*EndMark)(nil),    // 10: twinsync.spool.EndMark
+	(*Checkpoint)(nil), // 11: twinsync.spool.Checkpoint
 }
 var file_spool_proto_depIdxs = []int32{
 	1,  // 0: twinsync.spool.Header.file:type_name -> twinsync.spool.FileInfo
-	3,  // 1: twinsync.spool.Header.previous_extents:type_name -> twinsync.spool.Extent
-	2,  // 2: twinsync.spool.FileInfo.run:type_name -> twinsync.spool.Run
-	1,  // 3: twinsync.spool.Progress.file:type_name -> twinsync.spool.FileInfo
-	3,  // 4: twinsync.spool.Progress.extents:type_name -> twinsync.spool.Extent
-	3,  // 5: twinsync.spool.Progress.evicted_extents:type_name -> twinsync.spool.Extent
-	5,  // 6: twinsync.spool.Progress.ledger:type_name -> twinsync.spool.Ledger
-	8,  // 7: twinsync.spool.Progress.shifts:type_name -> twinsync.spool.TimeShift
-	6,  // 8: twinsync.spool.Ledger.pending:type_name -> twinsync.spool.IndexSet
-	3,  // 9: twinsync.spool.Ledger.lost_extents:type_name -> twinsync.spool.Extent
-	7,  // 10: twinsync.spool.Ledger.lost_times:type_name -> twinsync.spool.TimeRange
-	10, // 11: twinsync.spool.EndMark.checkpoint:type_name -> twinsync.spool.Checkpoint
-	3,  // 12: twinsync.spool.EndMark.extents:type_name -> twinsync.spool.Extent
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	4,  // 1: twinsync.spool.Header.previous_extents:type_name -> twinsync.spool.Extent
+	3,  // 2: twinsync.spool.FileInfo.run:type_name -> twinsync.spool.Run
+	2,  // 3: twinsync.spool.FileInfo.earlier_lists:type_name -> twinsync.spool.RunList
+	1,  // 4: twinsync.spool.Progress.file:type_name -> twinsync.spool.FileInfo
+	4,  // 5: twinsync.spool.Progress.extents:type_name -> twinsync.spool.Extent
+	4,  // 6: twinsync.spool.Progress.evicted_extents:type_name -> twinsync.spool.Extent
+	6,  // 7: twinsync.spool.Progress.ledger:type_name -> twinsync.spool.Ledger
+	9,  // 8: twinsync.spool.Progress.shifts:type_name -> twinsync.spool.TimeShift
+	7,  // 9: twinsync.spool.Ledger.pending:type_name -> twinsync.spool.IndexSet
+	4,  // 10: twinsync.spool.Ledger.lost_extents:type_name -> twinsync.spool.Extent
+	8,  // 11: twinsync.spool.Ledger.lost_times:type_name -> twinsync.spool.TimeRange
+	11, // 12: twinsync.spool.EndMark.checkpoint:type_name -> twinsync.spool.Checkpoint
+	4,  // 13: twinsync.spool.EndMark.extents:type_name -> twinsync.spool.Extent
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_spool_proto_init() }
@@ -1205,14 +1275,14 @@ func file_spool_proto_init() {
 	if File_spool_proto != nil {
 		return
 	}
-	file_spool_proto_msgTypes[8].OneofWrappers = []any{}
+	file_spool_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_spool_proto_rawDesc), len(file_spool_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
