@@ -237,3 +237,12 @@ func TestCrashMakesNoGapAtLaterJitter(t *testing.T) {
 	gaps, _ := s.read(t, 0, 1000, time.Second)
 	expect.Equal(t, "gaps", gaps, []Gap{{FromMs: 200, ToMs: 400, IsUncertain: true}})
 }
+
+func TestRangeWithoutASampleKeepsItsReasonAlthoughItEndsInTheFuture(t *testing.T) {
+	s := newLiveStream(t, 100*time.Millisecond, []int64{0, 100}, 2000)
+	s.state.Streams[0].Missing = []MissingTimes{{FirstMs: 101, LastMs: 4999, IsLost: true, IsBetweenSamples: true}}
+	for _, toMs := range []int64{2000, 60_000} {
+		gaps, _ := s.read(t, 0, toMs, time.Minute)
+		expect.Equal(t, "gaps", gaps, []Gap{{FromMs: 101, ToMs: 2000, Reason: GapLost}})
+	}
+}

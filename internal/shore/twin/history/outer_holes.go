@@ -24,9 +24,11 @@ type outerHole struct {
 // resolveOuterHoles sets isVoid and hasNoSample, so that a range has the gaps that a wider read would give it.
 func (e *extent) resolveOuterHoles(ctx context.Context) error {
 	var outer []outerHole
+	// The present ends a read as its range does, and is no sample.
+	endMs := min(e.toMs, e.getEndMs())
 	for stream := range e.holes {
 		for index := range e.holes[stream] {
-			if h := &e.holes[stream][index]; h.isBetweenSamples && (h.minMs < e.fromMs || h.maxMs >= e.toMs) {
+			if h := &e.holes[stream][index]; h.isBetweenSamples && (h.minMs < e.fromMs || h.maxMs >= endMs) {
 				outer = append(outer, outerHole{h, stream, h.timeRange})
 			} else if h.endsAtSample && h.minMs < e.fromMs {
 				outer = append(outer, outerHole{h, stream, timeRange{h.minMs, min(h.maxMs, e.fromMs-1)}})
