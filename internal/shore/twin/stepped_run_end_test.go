@@ -63,3 +63,21 @@ func TestLastRowsWithUnknownTimesAreMissingAlthoughTheNextRunStepsBack(t *testin
 		f.expectGaps("speed", f.nowMs, expected)
 	}
 }
+
+func TestLastRowsWithUnknownTimesCanPrecedeARunThatStepsBack(t *testing.T) {
+	f := newFixture(t, Options{})
+	device := f.addDevice("a")
+	live := device.startSegment(schema.High, false)
+	f.runLive(live, 1000)
+	f.nowMs += 2000
+	live.nextRows = schema.FrameRows{IsStated: true, Start: 10, End: 11}
+	f.save(live.encodeTimes(startMs + 3950))
+	damaged := newTimedExtent(11, 12, startMs+3950, startMs+3950)
+	damaged.IsUncertain, damaged.IsLost = true, true
+	device = f.registerAfterCrash(device, 12, damaged)
+	live = device.startSegment(schema.High, false)
+	live.nextRows = schema.FrameRows{IsStated: true, Start: 12, End: 22}
+	f.runLive(live, 1000)
+	f.expectGaps("speed", startMs+3500,
+		history.Gap{FromMs: startMs + 1000, ToMs: startMs + 3000, Reason: history.GapLost, IsUncertain: true})
+}

@@ -163,6 +163,9 @@ func (c *channelRows) appendStatedTimes(dst []history.MissingTimes, extent *prot
 	if extent.IsUncertain && !extent.IsRefused && rows.End == c.run.knownEnd && c.run.newestMs >= max(c.nextRunMs, 1) {
 		dst = c.appendExtentTimes(dst, extent, rows,
 			history.MissingTimes{FirstMs: c.run.newestMs + 1, LastMs: c.latestMs, EndsAtSample: true})
+		if c.nextLaneMs <= c.run.newestMs {
+			dst = c.appendExtentTimes(dst, extent, rows, c.getTimesBeforeNextRun())
+		}
 	}
 	return dst
 }
@@ -328,15 +331,19 @@ func (c *channelRows) appendEndTimes(dst, known []history.MissingTimes) []histor
 	} else if c.nextRunMs == 0 {
 		downtime.LastMs = times.LastMs
 	}
-	if c.nextLaneMs != 0 && c.nextLaneMs <= times.FirstMs {
-		// The timestamps step back between the runs, and can have done so before the unknown rows.
-		dst = history.AppendUnlessEmpty(dst, history.MissingTimes{
-			FirstMs:     min(cmp.Or(oldestMs, c.nextLaneMs), r.findNewestMsBefore(c.nextLaneMs)+1),
-			LastMs:      c.nextLaneMs - 1,
-			IsUncertain: true, IsLabel: true, StartsAtSample: true,
-		})
+	if c.nextLaneMs <= times.FirstMs {
+		stepped := c.getTimesBeforeNextRun()
+		stepped.IsUncertain = true
+		dst = history.AppendUnlessEmpty(dst, stepped)
 	}
 	return history.AppendUnlessEmpty(append(dst, times), downtime)
+}
+
+// getTimesBeforeNextRun labels the gap that ends at the lane's next run. If the timestamps step back between the runs,
+// they can have done so before the last rows of c.run. The range is empty if that run has no time yet.
+func (c *channelRows) getTimesBeforeNextRun() history.MissingTimes {
+	firstMs := min(cmp.Or(c.run.getOldestMs(), c.nextLaneMs), c.run.findNewestMsBefore(c.nextLaneMs)+1)
+	return history.MissingTimes{FirstMs: firstMs, LastMs: c.nextLaneMs - 1, IsLabel: true, StartsAtSample: true}
 }
 
 // GetLastTimes returns the last accepted timestamp in history of the channel called name and of its lane. Either is 0
