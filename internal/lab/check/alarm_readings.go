@@ -134,6 +134,11 @@ func (c *Checker) listRuleReadings(truth *Truth, channel int, history []Sample, 
 			staleAfter := truth.getStaleAfter(channel, current.timeMs, c.options.LagLimits)
 			r.measureStep(current, next, getRegularDistanceMs(&truth.Channels[channel]),
 				staleAfter.Milliseconds()+staleMarginMs)
+			// A site cannot know that a destroyed row between the two had no reading of the channel.
+			if next.origin.index > current.origin.index+1 &&
+				truth.optional.overlaps(interval{current.timeMs, next.timeMs}) {
+				r.mayRestart, r.minHoldMs = true, 0
+			}
 			laterLists = lists[current.origin.listIndex:next.origin.listIndex]
 		}
 		r.isBeforeRemoval = slices.ContainsFunc(laterLists, func(list []schema.Channel) bool {
@@ -153,6 +158,9 @@ func (r *ruleReading) measureStep(current, next writtenReading, regularMs, stale
 	r.mustRestart = distanceMs > staleAfterMs && !current.origin.isRefused && !next.origin.isRefused
 	if distanceMs > 0 && distanceMs <= staleAfterMs {
 		r.maxHoldMs = distanceMs
+	} else if next.quality != schema.Good {
+		// A reading holds for its own millisecond, unless the next good one takes that.
+		r.maxHoldMs = 1
 	}
 	if !r.mayRestart && current.origin.isRefused == next.origin.isRefused {
 		r.minHoldMs = distanceMs

@@ -46,6 +46,8 @@ type Interruptions struct {
 	// UnknownLists holds the channel lists that the site lacks, as indexes among the truth's first one and the
 	// arguments of Truth.ChangeChannels.
 	UnknownLists []uint8
+	// PresentMs, unless it is 0, is the site's time. History has no gap after both that and its last sample.
+	PresentMs int64
 }
 
 // gapCheck compares the gaps of a device's streams with its rows.
@@ -210,6 +212,10 @@ func (c *gapCheck) checkDestroyedReadings(channel int, readings []writtenReading
 		mayBeUnknown := c.precedesReplacement(written.origin.index)
 		// No gap can hold a time that has a sample.
 		if around.fromMs == written.timeMs {
+			continue
+		}
+		if presentMs := c.interruptions.PresentMs; 0 < presentMs && presentMs < written.timeMs &&
+			around.toMs == math.MaxInt64 && written.origin.isRefused {
 			continue
 		}
 		// A device can lack the time of a row out of sequence: its disk was replaced, its time was still provisional,

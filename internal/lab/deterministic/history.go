@@ -149,6 +149,7 @@ func (s *simulation) checkDeviceHistory(ctx context.Context, site *twin.Site, de
 				device.interruptions.UnknownLists = append(device.interruptions.UnknownLists, uint8(index+1))
 			}
 		}
+		site.View(func(view *twin.View) { device.interruptions.PresentMs = view.TimeMs() })
 		s.checker.CheckGaps(deviceIndex, written, stored.streams, device.interruptions)
 	}
 	return device.checkEstimateMarks(&stored)

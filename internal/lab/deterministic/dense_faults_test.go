@@ -1,0 +1,57 @@
+package deterministic
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"twinsync.example/twinsync/internal/lab/workload"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+// drawDenseDeviceFaults replaces the faults of a scenario by many that hit all devices, since wrong gaps and alarms
+// have
+// mostly needed several of those at once.
+func drawDenseDeviceFaults(options *Options) {
+	random := rand.New(rand.NewPCG(options.Seed, 52))
+	_ = options.Workload.Close()
+	options.Workload = expect.Must(workload.Open(workload.Options{
+		Name: choose(random, "storm", "bad-inputs"), DeviceCount: 2, Seed: options.Seed,
+		BoundScale: choose(random, 1, 0.01), Duration: randomDuration,
+	}))
+	options.Scenario.Events, options.Scenario.Link.RateKbps = nil, choose(random, 30.0, 400)
+	options.ChecksWindows, options.ReconfiguresDevices = true, random.IntN(2) == 0
+	options.CleanStopShare = choose(random, 0, 0.5)
+	for range 2 + random.IntN(4) {
+		addEvents(options, newDeviceActionEvents(random, options.Workload.Devices)...)
+	}
+	for range random.IntN(4) {
+		addEvents(options, newTimedEvent(workload.Seconds(3+22*random.Float64()), workload.ActionKill, "devices:100",
+			workload.Seconds(choose(random, 0.01, 0.2, 2))))
+	}
+	for range choose(random, 0, 0, 1, 1, 2) {
+		addEvents(options, newDeviceDiskEvent(random))
+	}
+	if random.IntN(3) == 0 {
+		addEvents(options, newDeviceClockEvents(random)...)
+	}
+	if random.IntN(4) == 0 {
+		addEvents(options, newRollbackEvent(random))
+	}
+	slices.SortStableFunc(options.Scenario.Events, compareStarts)
+}
+
+func TestDenseRandomFaultsOfDevices(t *testing.T) {
+	for offset := range (*seedCount + 9) / 10 {
+		runAlarmSeed(t, *firstSeed+offset, drawDenseDeviceFaults)
+	}
+}
+
+func TestDenseRandomFaultsOfDevicesThatOnceFailed(t *testing.T) {
+	// In 85000015 a bad reading follows a clock step. In 85000016 a row is lost between two of a slow channel. In
+	// 85000193
+	// damage takes a short-lived channel list. In 85001120 and 85001252 lost rows are dated in the future.
+	for _, seed := range []uint64{85000015, 85000016, 85000193, 85001120, 85001252} {
+		runAlarmSeed(t, seed, drawDenseDeviceFaults)
+	}
+}
