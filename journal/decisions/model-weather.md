@@ -33,6 +33,30 @@ nothing, and is learned from history an hour later.
 **A false alarm.** The first build measured lanes that had sent a keyframe but no row. Their initial residuals gave every
 turbine a ratio above the threshold, and the site replaced its model before the front came. A lane now counts from 64 scans on.
 
+## A threshold misses moderate fronts
+
+On a second generator, the threshold of 1.5 was reached three minutes after the front's arrival. That generator is not in the
+project, so two other fronts stood in for it: `gradual-front`, and fronts that blend NREL's simulation of 8 m/s into that of 18 m/s.
+In the second the ratio never passes 1.3, since the cost grows with the logarithm of the amplitude. Fair weather has up to 1.25
+on single devices, and the worn turbines stay near 1.15, so a lower threshold would fire for ever.
+
+Each device now has a cumulative sum test against its own usual ratio. It takes the same seconds for a large rise, and longer
+for a small one. Times are from the front's arrival at the first turbine, in `simulate`, one run each, on a busy machine.
+
+| Front | Noticed after: threshold | Cumulative sum | At the gateway after |
+| --- | --- | --- | --- |
+| 70% of the height, rising in 20 s; 100 turbines | 49 s | 49 s | |
+| `gradual-front`; 100 turbines | 188 s | 140 s | 289 s, before models were halved |
+| NREL, rising in 30 s; 48 turbines | Never | 58 s | 153 s |
+| NREL, rising in 60 s; 60 turbines | Never | 100 s | 211 s, before models were halved |
+
+The first, second and last rows were used for tuning. A site of 100 turbines needs six times as long as one of 600 to have ten in the
+front. Nothing was noticed in fair weather (200 turbines for 4 minutes; NREL, 100 turbines) or in a storm that the model knew. Those runs are
+too short to give a rate of false alarms, each of which costs a training and a download, at a doubling interval.
+
+In `gradual-front` the first turbines cost five times their usual before they reach the ratio 1, and are not noticed. A test on
+the rise alone would also fire in every storm that the model knows.
+
 ## How much to collect
 
 Times are from the front's arrival. The site has no regime sample, so half as many calm turbines are sources too.

@@ -13,9 +13,12 @@ import (
 
 // See journal/decisions/model-weather.md for the measurements behind these.
 const (
-	// Weather is new once the smoothed cost ratio of enough devices exceeds newWeatherRatio. Each second moves it by
-	// costSmoothingRate towards the measured one.
-	newWeatherRatio, costSmoothingRate = 1.5, 0.25
+	// Each second, a device's excess changes by its cost ratio less a reference: excessMargin times the higher of 1 and
+	// its usual ratio, but at most maxReferenceRatio. Weather is new once the excess of enough devices is above
+	// newWeatherExcess. So a large rise is noticed in seconds, and a small one that lasts is noticed too.
+	excessMargin, maxReferenceRatio, newWeatherExcess = 1.1, 1.5, 3
+	// The usual ratio is the mean of about this many seconds.
+	usualRatioSecondCount = 1800
 	// The sources are affectedSourceCount devices, or one in affectedDeviceRatio if that is fewer.
 	affectedSourceCount, affectedDeviceRatio = 10, 4
 	// Collection starts once weather has been new for confirmationTime. If it has by then reached more than one in
@@ -35,10 +38,24 @@ const (
 	minWeatherInterval, maxWeatherInterval = 5 * time.Minute, 24 * time.Hour
 )
 
+// deviceWeather is the cumulative sum test of one device.
+type deviceWeather struct {
+	usualRatio, excess float64
+	secondCount        int
+}
+
+func (w *deviceWeather) addSecond(ratio float64) {
+	// The limits keep a spike, or a storm that has ended, from counting for many seconds.
+	ratio = min(ratio, 2*maxReferenceRatio)
+	w.secondCount = min(w.secondCount+1, usualRatioSecondCount)
+	w.usualRatio += (ratio - w.usualRatio) / float64(w.secondCount)
+	reference := min(excessMargin*max(w.usualRatio, 1), maxReferenceRatio)
+	w.excess = min(max(w.excess+ratio-reference, 0), 2*newWeatherExcess)
+}
+
 // weatherDetector decides when the devices of one channel list meet weather that their model has not seen.
 type weatherDetector struct {
-	// ratios holds the smoothed twin.DeviceCost.Ratio by device.
-	ratios map[string]float64
+	byDevice map[string]deviceWeather
 	// usualTime is the last time at which the weather was not new.
 	usualTime time.Duration
 	// No collection starts before nextTime, which followed the last one by interval.
@@ -48,31 +65,32 @@ type weatherDetector struct {
 // selectSources takes the costs of one second. It returns the most expensive devices if their weather is new, and
 // otherwise none. With needsUsualWeather, it adds half as many cheap ones.
 func (d *weatherDetector) selectSources(now time.Duration, costs []twin.DeviceCost, needsUsualWeather bool) []string {
-	ratios := make(map[string]float64, len(costs))
-	for index := range costs {
-		cost := &costs[index]
-		// The limit keeps one spike from counting for many seconds.
-		previous := d.ratios[cost.Device]
-		cost.Ratio = previous + (min(cost.Ratio, 2*newWeatherRatio)-previous)*costSmoothingRate
-		ratios[cost.Device] = cost.Ratio
-	}
-	if d.ratios == nil || len(costs) == 0 {
+	if d.byDevice == nil || len(costs) == 0 {
 		d.usualTime = now
 	}
-	d.ratios = ratios
+	byDevice := make(map[string]deviceWeather, len(costs))
+	for _, cost := range costs {
+		weather := d.byDevice[cost.Device]
+		weather.addSecond(cost.Ratio)
+		byDevice[cost.Device] = weather
+	}
+	d.byDevice = byDevice
+	isAffected := func(index int) bool { return byDevice[costs[index].Device].excess > newWeatherExcess }
 	if len(costs) == 0 || now < d.nextTime {
 		return nil
 	}
-	slices.SortStableFunc(costs, func(a, b twin.DeviceCost) int { return cmp.Compare(b.Ratio, a.Ratio) })
+	slices.SortStableFunc(costs, func(a, b twin.DeviceCost) int {
+		return cmp.Or(cmp.Compare(byDevice[b.Device].excess, byDevice[a.Device].excess), cmp.Compare(b.Ratio, a.Ratio))
+	})
 	count := min(affectedSourceCount, (len(costs)+affectedDeviceRatio-1)/affectedDeviceRatio)
-	if costs[count-1].Ratio <= newWeatherRatio {
+	if !isAffected(count - 1) {
 		if now >= d.nextTime+minWeatherInterval {
 			d.interval = 0
 		}
 		d.usualTime = now
 		return nil
 	}
-	isWidespread := costs[len(costs)/affectedDeviceRatio].Ratio > newWeatherRatio
+	isWidespread := isAffected(len(costs) / affectedDeviceRatio)
 	if elapsed := now - d.usualTime; elapsed < confirmationTime || isWidespread && elapsed < fastFrontDelay {
 		return nil
 	}
@@ -89,7 +107,8 @@ func (d *weatherDetector) selectSources(now time.Duration, costs []twin.DeviceCo
 // delayNextCollection follows the end of a collection.
 func (d *weatherDetector) delayNextCollection(now time.Duration) {
 	d.interval = min(max(2*d.interval, minWeatherInterval), maxWeatherInterval)
-	d.nextTime = now + d.interval
+	// The ratios of the next model are on another scale.
+	d.nextTime, d.byDevice = now+d.interval, nil
 }
 
 // readSourceRuns returns the rows at nominal bounds that model's sources have given, or train.ErrTooFewRows if

@@ -177,3 +177,28 @@ func TestChannelListsShareTheEffort(t *testing.T) {
 	}
 	expect.Equal(t, "effort below the minimum", shareEffort(0.01, 1, 600), 0.01)
 }
+
+func TestDetectorNoticesASmallRiseThatLasts(t *testing.T) {
+	for name, c := range map[string]struct {
+		before, after float64
+		isNew         bool
+	}{
+		"a rise above all known weather": {1, 1.3, true}, "a rise to known weather": {0.2, 1.05, false},
+		"devices that have always cost more": {1.3, 1.3, false}, "a storm before the first measurement": {2, 2, true},
+	} {
+		var detector weatherDetector
+		isNoticed := false
+		for second := range 340 {
+			costs := make([]twin.DeviceCost, 100)
+			for index := range costs {
+				costs[index] = twin.DeviceCost{Device: fmt.Sprint(index), Ratio: c.before}
+				if index < affectedSourceCount && second >= 300 {
+					costs[index].Ratio = c.after
+				}
+				costs[index].Ratio += 0.2 * math.Sin(float64(second+index))
+			}
+			isNoticed = isNoticed || detector.selectSources(time.Duration(second)*time.Second, costs, false) != nil
+		}
+		expect.Equal(t, name, isNoticed, c.isNew)
+	}
+}
