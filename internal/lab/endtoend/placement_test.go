@@ -99,3 +99,53 @@ func TestControllerBalancesReplacesAndDrainsTwinsUnderLoad(t *testing.T) {
 	s.runOperatorCommand("backup", s.plan.Twins[0].Name, t.TempDir())
 	s.expectHistory(speedStream, pump.finish())
 }
+
+// The device's spool is deleted, so only the backup has its readings.
+func TestBackupRestoresASiteThatTheControllerHasMoved(t *testing.T) {
+	t.Parallel()
+	planned := planShore(t)
+	planned.planTwin("twin-4")
+	planned.plan.Placement.ReplaceAfter = 5 * time.Second
+	s := startSite(planned, deploy.DeviceGroup{})
+	pump := s.startProducer(deviceNode, "speed")
+	pump.startStream(0)
+	s.waitUntilFresh(speedStream, "the start")
+	s.stopNode("twin-1", syscall.SIGKILL)
+	hasMoved := func(counts map[string]int) bool { return counts["twin-1"] == 0 }
+	s.waitForVoters("no replica on the plan's first twin", hasMoved)
+	readings, backup := pump.finish(), t.TempDir()
+	s.requireSuccess(os.RemoveAll(s.getPath(deviceNode, "data")))
+	s.runOperatorCommand("backup", "twin-1", backup)
+	emptyTwins := func(twins []deploy.Twin) {
+		for _, twin := range twins {
+			if s.processes[twin.Name] != nil {
+				s.stopNode(twin.Name, syscall.SIGKILL)
+			}
+			s.requireSuccess(os.RemoveAll(s.getPath(twin.Name, "data")))
+		}
+	}
+	startTwins := func(twins []deploy.Twin) {
+		for _, twin := range twins {
+			s.startTwin(twin.Name)
+		}
+	}
+
+	emptyTwins(s.plan.Twins)
+	s.runOperatorCommand("restore", "twin-1", backup)
+	startTwins(s.plan.Twins)
+	s.waitForVoters("the placement of the backup", hasMoved)
+	s.expectHistory(speedStream, readings)
+
+	// Only the site's three twins are lost, and the other has deleted its copy.
+	s.waitForLog("twin-1", `"msg":"deleting the replica, which has moved to another node","site":"north"`)
+	emptyTwins(s.plan.Twins[1:])
+	startTwins(s.plan.Twins[1:])
+	s.waitForVoters("an empty site", hasMoved)
+	s.stopNode("twin-3", syscall.SIGTERM)
+	output := s.runCommand("restore", "--config", s.getPath("twin-3", "config.yaml"), "--replace-site", siteName,
+		backup)
+	s.requireSuccess(findText(output, "restored site north"))
+	s.startTwin("twin-3")
+	s.waitUntilReady(s.plan.Twins[2])
+	s.expectHistory(speedStream, readings)
+}
