@@ -89,7 +89,7 @@ func TestMostClocksAheadUnderRandomFaults(t *testing.T) { runCombination(t, 9, a
 
 // In these seeds a device follows cluster time that is ahead, and a rollback then sets that time back.
 func TestP4HoldsWhenARollbackUndoesClocksAhead(t *testing.T) {
-	for _, seed := range []uint64{9700009, 9700025, 9700030, 9700051} {
+	for _, seed := range []uint64{9700009, 9700025, 9700030, 9700051, 81006012} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			_, err := runStressed(t.Context(), newCombinationOptions(seed, 9, addClocksAhead))

@@ -118,12 +118,17 @@ func (d *deviceProcess) writeRow() {
 }
 
 // precedesRowAhead reports whether P4 keeps d.row from being live: Write followed a cluster time that was ahead, a
-// rollback has set that back, and clients can have seen a row that is not earlier.
+// rollback has set that back, and clients can have seen a row that is not earlier. A crash leaves that time known only
+// within a margin.
 func (d *deviceProcess) precedesRowAhead() bool {
-	return d.usesOwnClock && d.rollbackCount > 0 && d.getMaxClockLeadMs() > 0 &&
-		slices.ContainsFunc(d.writtenRows, func(row writtenRow) bool {
-			return !row.isRefused && row.timeMs >= d.row.Times[0]
+	const crashMarginMs = 2000
+	precedes := func(rows []writtenRow, marginMs int64) bool {
+		return slices.ContainsFunc(rows, func(row writtenRow) bool {
+			return !row.isRefused && row.timeMs+marginMs >= d.row.Times[0]
 		})
+	}
+	return d.usesOwnClock && d.rollbackCount > 0 && d.getMaxClockLeadMs() > 0 &&
+		(precedes(d.writtenRows, 0) || precedes(d.writtenRows[:d.firstRowIndex], crashMarginMs))
 }
 
 func (d *deviceProcess) recordRow(row *schema.RowTable, rowAt time.Duration, sampledAtMs int64, isRefused bool) {
