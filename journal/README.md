@@ -5,6 +5,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 
 ## Decisions
 
+- [Accounts and the audit log](decisions/accounts.md)
 - [Checking alarms and gaps against the truth](decisions/alarm-checker.md)
 - [Chatter, restores and reads of the alarm journal](decisions/alarm-journal.md)
 - [Notifying of every raise](decisions/alarm-notification.md)
@@ -16,6 +17,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [As-of times across a restore that sets cluster time back](decisions/as-of-floor.md)
 - [Several links per site](decisions/backup-links.md)
 - [Calendar windows and their pages](decisions/calendar-windows.md)
+- [Capabilities and their activation](decisions/capabilities.md)
 - [Suggesting bounds, and the cost of a channel](decisions/choosing-bounds.md)
 - [Cluster time](decisions/cluster-time.md)
 - [Look-ahead without a model](decisions/codec-cold-look-ahead.md)
@@ -69,6 +71,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [Keeping `high` current without a downlink](decisions/lost-downlink.md)
 - [Many devices that diverge at once](decisions/mass-divergence.md)
 - [Saving and delivering a trained model](decisions/model-delivery.md)
+- [The size of a model](decisions/model-size.md)
 - [Training without an operator](decisions/model-training.md)
 - [A model that follows the weather](decisions/model-weather.md)
 - [MQTT: a persistent session for timestamps, and a clean one for the rest](decisions/mqtt-sessions.md)
@@ -82,6 +85,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [The gap to real processes, the cliff, and oscillation](decisions/overload-stability.md)
 - [Paths between twins](decisions/peer-paths.md)
 - [Decimation on shore: flags, watched conditions and pending history](decisions/pending-history.md): **superseded** by [Positions](decisions/row-positions.md).
+- [The controller that places replicas](decisions/placement.md)
 - [What a PromQL sample means](decisions/prometheus-api.md)
 - [What became of the third release's exceptions to its promises](decisions/promise-exceptions.md)
 - [No query ends a twin](decisions/query-isolation.md)
@@ -104,6 +108,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [The seeded simulation](decisions/simulation.md)
 - [One configuration in each site's log](decisions/site-config.md)
 - [The parts of a site's state machine](decisions/site-parts.md)
+- [A predictor for slow lanes](decisions/slow-predictor.md)
 - [The cost of a slow stream](decisions/slow-streams.md)
 - [Backfill for Sparkplug hosts](decisions/sparkplug-backfill.md)
 - [The Sparkplug B publisher](decisions/sparkplug-publisher.md)
@@ -475,6 +480,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [Rows that only a newer copy of a disk had counted as saved](bugs/rows/returned-disk-copy-hides-rows.md)
 - [Dropped rows of a split decimated frame read as `no_data`](bugs/rows/split-decimated-frame-hides-loss.md)
 - [A damaged header moved estimated times back](bugs/rows/spool-damaged-header-shifts-estimated-times.md)
+- [A step back of the timestamps at a crash hid the last rows](bugs/rows/step-back-at-a-crash-hides-the-last-rows.md)
 - [A subrange had other gap reasons than the whole range](bugs/rows/subrange-has-other-gap-reasons.md)
 - [A subrange still had other gap reasons than the whole range](bugs/rows/subrange-moves-gap-boundary.md)
 - [A short read gave `lost` between saved samples](bugs/rows/subrange-reads-saved-rows-as-lost.md)
