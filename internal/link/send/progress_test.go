@@ -14,7 +14,7 @@ func TestLossAddsRoundsByItsShareOfThePackets(t *testing.T) {
 		lossPeriod, rounds int
 	}{
 		"a standby loses 2%":       {333 * time.Millisecond, 50, minRoundCount},
-		"a standby loses 20%":      {333 * time.Millisecond, 5, 3},
+		"a standby loses 20%":      {333 * time.Millisecond, 5, 4},
 		"a busy gateway loses 2%":  {5 * time.Millisecond, 50, minRoundCount},
 		"a busy gateway loses 20%": {5 * time.Millisecond, 5, 3},
 		"a busy gateway loses 50%": {5 * time.Millisecond, 2, 8},
