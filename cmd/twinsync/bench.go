@@ -73,7 +73,8 @@ func newBenchCommand() *cobra.Command {
 	flags.IntVar(&options.DevicesPerSubscriber, "devices-per-subscriber", 0,
 		"limit each subscriber but the first to this many random devices")
 	flags.StringVar(&options.Deployment, "deployment", "",
-		"start no twins, and be one site of the running deployment in this directory")
+		"start no twins, and be one site, or a fleet's sites, of the running deployment in this directory")
+	flags.Var(&options.Workload.Part, "part", "run only this part of a fleet's sites and readers")
 	flags.StringVar(&options.Site, "site", localcluster.DefaultSite, "the site's name")
 	flags.BoolVar(&options.ReadsAnyNode, "any-node", false,
 		"read from all of the deployment's twins, and with patterns that span sites")

@@ -3,6 +3,8 @@ package bench
 import (
 	"cmp"
 	"fmt"
+	"maps"
+	"regexp"
 	"sync"
 	"time"
 
@@ -19,13 +21,21 @@ type Latency struct {
 	MsMax  float64 `json:"ms_max"`
 	// UnansweredMsMax is the longest time in which every such request failed.
 	UnansweredMsMax int64 `json:"unanswered_ms_max"`
+	// FailureCauses counts the failed requests by their error's text, with N for each number.
+	FailureCauses map[string]int64 `json:"failure_causes,omitempty"`
 }
+
+// maxCauseCount bounds Latency.FailureCauses. Later causes count as "other".
+const maxCauseCount = 32
+
+var numberPattern = regexp.MustCompile(`[0-9][0-9.:]*`)
 
 // latencyRecorder is safe for concurrent use.
 type latencyRecorder struct {
 	mutex        sync.Mutex
 	microseconds *hdrhistogram.Histogram
 	failedCount  int64
+	causeCounts  map[string]int64
 	outage       outage
 	twinOutages  map[string]outage
 	// defect is the first error for which isServerDefect holds.
@@ -35,6 +45,7 @@ type latencyRecorder struct {
 func newLatencyRecorder() *latencyRecorder {
 	return &latencyRecorder{
 		microseconds: hdrhistogram.New(1, time.Hour.Microseconds(), 3), twinOutages: map[string]outage{},
+		causeCounts: map[string]int64{},
 	}
 }
 
@@ -43,6 +54,13 @@ func (l *latencyRecorder) record(start time.Time, err error) {
 	defer l.mutex.Unlock()
 	if err != nil || l.microseconds.RecordValue(time.Since(start).Microseconds()) != nil {
 		l.failedCount++
+	}
+	if err != nil {
+		cause := numberPattern.ReplaceAllString(err.Error(), "N")
+		if l.causeCounts[cause] == 0 && len(l.causeCounts) >= maxCauseCount {
+			cause = "other"
+		}
+		l.causeCounts[cause]++
 	}
 	l.outage.record(start, err)
 	if l.defect == nil && isServerDefect(err) {
@@ -54,6 +72,7 @@ func (l *latencyRecorder) summarize() Latency {
 	getMs := func(percent float64) float64 { return float64(l.microseconds.ValueAtQuantile(percent)) / 1000 }
 	return Latency{
 		l.microseconds.TotalCount(), l.failedCount, getMs(50), getMs(99), getMs(100), l.outage.longest.Milliseconds(),
+		maps.Clone(l.causeCounts),
 	}
 }
 

@@ -145,7 +145,8 @@ func (b *benchmark) createPointClients(ctx context.Context) error {
 	if b.cluster.Fleet.IsSingleSite && b.cluster.Fleet.Scenario.ZoneRoundTripMs == 0 {
 		return nil
 	}
-	for index := range min(len(b.runs), maxPointClientCount) {
+	partCount := max(b.options.Workload.Part.Count, 1)
+	for index := range min(len(b.runs), (maxPointClientCount+partCount-1)/partCount) {
 		connection, err := b.newClient(b.cluster.ReaderURLs, index)
 		if err != nil {
 			return err

@@ -43,7 +43,7 @@ type Options struct {
 	// ControlURL is the demo's control endpoint, which the twins pass on to the dashboard.
 	ControlURL string
 	// Deployment is a directory from `twinsync init` whose twins are running. If it is set, the
-	// cluster starts no twins and acts as that deployment's Site.
+	// cluster starts no twins and acts as that deployment's Site, or as a fleet's sites.
 	Deployment string
 	Site       string
 	// ReadsAnyNode sends requests to all of Deployment's twins, not only to those that host Site.
@@ -68,10 +68,13 @@ func (o *Options) ValidateFaults() error {
 // openFleet opens the fleet that Workload selects, or its single site with the adjusted scenario.
 func (o *Options) openFleet() (*workload.Fleet, error) {
 	if o.Workload.IsFleet() {
-		if o.LinkKbps != 0 || o.KillCount != 0 || o.FaultInterval != 0 || o.Deployment != "" {
-			return nil, errors.New("a link rate, kills, a fault interval and a deployment are only for a single site")
+		if o.LinkKbps != 0 || o.KillCount != 0 || o.FaultInterval != 0 {
+			return nil, errors.New("a link rate, kills and a fault interval are only for a single site")
 		}
 		return workload.OpenFleet(o.Workload)
+	}
+	if o.Workload.Part.Count > 0 {
+		return nil, errors.New("only a fleet has parts")
 	}
 	w, err := workload.Open(o.Workload)
 	if err != nil {

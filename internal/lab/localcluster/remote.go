@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"context"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -10,13 +11,21 @@ import (
 	"twinsync.example/twinsync/internal/ops/deploy"
 )
 
+func involvesTwins(event workload.Event) bool {
+	return event.TargetsReplica() || event.SwapEnds().TargetsReplica()
+}
+
+// markExternalEvent records an event that the operator of Options.Deployment must cause, so that it starts a phase.
+func (c *Cluster) markExternalEvent(ctx context.Context, event workload.Event) {
+	if c.SleepUntil(ctx, event.AtS.Duration()) {
+		c.newFaultSite(ctx, &event).RecordEvent(&event, nil)
+	}
+}
+
 // findTwins takes the authority, the token and the addresses from Options.Deployment.
 func (d *deployment) findTwins() (err error) {
 	directory, scenario := d.options.Deployment, &d.Fleet.Scenario
-	involvesTwins := func(event workload.Event) bool {
-		return event.TargetsReplica() || event.SwapEnds().TargetsReplica()
-	}
-	if slices.ContainsFunc(scenario.Events, involvesTwins) || scenario.ZoneRoundTripMs > 0 {
+	if d.Fleet.IsSingleSite && (slices.ContainsFunc(scenario.Events, involvesTwins) || scenario.ZoneRoundTripMs > 0) {
 		return fmt.Errorf("the scenario has zones or a fault of a replica, but the twins of %s are not this "+
 			"command's processes", directory)
 	}

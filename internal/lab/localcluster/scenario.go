@@ -77,6 +77,10 @@ func (c *Cluster) SleepUntil(ctx context.Context, at time.Duration) bool {
 }
 
 func (c *Cluster) playEvent(ctx context.Context, event workload.Event) error {
+	if c.options.Deployment != "" && involvesTwins(event) {
+		c.markExternalEvent(ctx, event)
+		return nil
+	}
 	for _, step := range faults.ListSteps(c.newFaultSite(ctx, &event), event) {
 		if !c.SleepUntil(ctx, step.At) {
 			return nil

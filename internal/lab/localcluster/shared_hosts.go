@@ -17,6 +17,9 @@ const maxUnsharedSiteCount = 8
 // HarnessGCPercent lets a large fleet fit one machine. The harness's heaps are cheap to mark.
 const HarnessGCPercent = 30
 
+// hostGCPercents holds GOGC by role. Only the devices' heaps are large, and a gateway's many stacks are slow to scan.
+var hostGCPercents = map[string]int{RoleDevice: HarnessGCPercent, RoleGateway: 300, RoleLink: 100}
+
 // What one shared host carries. Each limit takes about a third of its threads.
 const (
 	sharedHostThreadCount   = 2
@@ -51,7 +54,8 @@ func (d *deployment) addToSharedHost(role, configPath string, load float64) {
 		name := fmt.Sprintf("hosts/%s-%d", role, len(d.listNodes(role))+1)
 		host = &sharedHost{node: d.addProcess(name, role, "demo", HostCommandName, role)}
 		host.threadCount, d.openHosts[role] = sharedHostThreadCount, host
-		host.environment = []string{fmt.Sprint("GOGC=", HarnessGCPercent)}
+		// A shrunk stack grows again at its goroutine's next frame.
+		host.environment = []string{fmt.Sprint("GOGC=", hostGCPercents[role]), "GODEBUG=gcshrinkstackoff=1"}
 	}
 	host.command, host.load = append(host.command, configPath), host.load+load
 }

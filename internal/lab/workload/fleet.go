@@ -126,6 +126,9 @@ func (f *Fleet) open(file *fleetFile, options Options) error {
 			return !event.ConcernsSite(site.Name)
 		})
 	}
+	if options.Part.Count > 0 {
+		return f.keepPart(options.Part)
+	}
 	return nil
 }
 

@@ -29,6 +29,8 @@ type Options struct {
 	// FleetDirectory holds a fleet.json. SiteCount, unless it is 0, keeps that many sites of a fleet.
 	FleetDirectory string
 	SiteCount      int
+	// Part, unless it is zero, keeps a share of those sites and of the fleet's readers.
+	Part Part `yaml:"-"`
 	// IgnoresScenario gives a trace the default scenario in place of its scenario.json.
 	IgnoresScenario bool
 	// TagCount, unless it is 0, gives each simulated turbine that many tags at 1 Hz and slower.
