@@ -14,9 +14,12 @@ import (
 // The numbers of devices and of frames that one task hashes, in about 0.2 ms.
 const digestTaskDeviceCount, digestTaskFrameCount = 128, 256
 
+// auditStreamCount keeps the cost of an entry independent of the width of the site's devices.
+const auditStreamCount = 32
+
 // GetDigest summarizes the last entry: its Output, its Batch, its writes to the Store, the state of the devices that
-// it names, and of their streams those in a lane with a live frame. Each entry also covers all of one device in turn,
-// so a difference in idle state is found too.
+// it names, and of their streams those in a lane with a live frame. Each entry also covers one device in turn, with
+// some of its streams, so a difference in idle state is found too.
 // It must not run concurrently with Apply.
 //
 // The digest is the same on all replicas, so it leaves out what depends on Options, and the decoders, which the frames'
@@ -89,7 +92,7 @@ func appendValueWords(dst []byte, value *Value) []byte {
 func (s *state) appendAuditedState(dst []byte, isSweep bool) []byte {
 	if count := uint64(len(s.devices)); count > 0 {
 		device := s.devices[s.index%count]
-		dst = appendList(device.appendFields(dst, streamFields), device.segments,
+		dst = appendList(device.appendAuditedStreams(device.appendFields(dst, 0), s.index/count), device.segments,
 			func(dst []byte, open *segment) []byte { return open.appendState(dst) })
 	}
 	if count := uint64(s.alarms.GetDeviceCount()); count > 0 {
@@ -97,6 +100,20 @@ func (s *state) appendAuditedState(dst []byte, isSweep bool) []byte {
 	}
 	if isSweep {
 		dst = s.alarms.AppendSiteState(s.appendControls(dst))
+	}
+	return dst
+}
+
+// appendAuditedStreams appends at most auditStreamCount streams, and other ones in each following round.
+func (d *deviceState) appendAuditedStreams(dst []byte, round uint64) []byte {
+	if d.info == nil {
+		return dst
+	}
+	streamCount := len(d.info.Schema.Channels)
+	start := int(round%uint64((streamCount-1)/auditStreamCount+1)) * auditStreamCount
+	for index := start; index < min(start+auditStreamCount, streamCount); index++ {
+		source, column := d.locateStream(index)
+		dst = source.summaries[column].Append(appendValue(dst, &source.values[column]))
 	}
 	return dst
 }

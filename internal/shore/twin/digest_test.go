@@ -1,6 +1,7 @@
 package twin
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -74,5 +75,28 @@ func TestDigestShowsEachKindOfDifference(t *testing.T) {
 				t.Errorf("the next %d digests equal those of an intact replica", test.entryCount)
 			}
 		})
+	}
+}
+
+func TestAuditReachesEveryStreamOfAWideDevice(t *testing.T) {
+	channels := make([]schema.Channel, 2*auditStreamCount+1)
+	for index := range channels {
+		channels[index] = schema.Channel{Name: fmt.Sprintf("tag%03d", index), Priority: schema.High}
+	}
+	f := newFixture(t, Options{})
+	f.addDevice("wide", channels...)
+	listAudits := func() (audits []byte) {
+		for f.site.index = 0; f.site.index < 3; f.site.index++ {
+			audits = f.site.appendAuditedState(audits, false)
+		}
+		return audits
+	}
+	expected := listAudits()
+	for column := range channels {
+		value := &f.site.deviceByName["wide"].lanes[schema.High].values[column]
+		original := *value
+		value.Quality, value.Value = schema.Good, 1
+		expect.Equal(t, fmt.Sprint("the audits miss column ", column), slices.Equal(listAudits(), expected), false)
+		*value = original
 	}
 }
