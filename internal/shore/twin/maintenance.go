@@ -90,7 +90,7 @@ func (m *maintainer) RunMaintenance(ctx context.Context, logger *slog.Logger) {
 		if err := m.indexAlarmEvents(ctx); err != nil {
 			logger.Error("indexing alarm events failed", "site", m.name, "error", err)
 		}
-		for _, name := range m.listDeviceNames() {
+		for _, name := range m.listDueDevices(logger) {
 			start := time.Now()
 			if err := m.maintainDevice(ctx, name); err != nil && ctx.Err() == nil && !errors.Is(err, ErrUnknownStream) {
 				logger.Error("history maintenance failed", "site", m.name, "device", name, "error", err)
@@ -98,6 +98,24 @@ func (m *maintainer) RunMaintenance(ctx context.Context, logger *slog.Logger) {
 			clock.Sleep(ctx, time.Since(start)*maintenancePauseFactor)
 		}
 	}
+}
+
+// listDueDevices returns the devices with history to delete or with rollups to rebuild. Opening a reader for each of
+// the
+// others would cost as much as a tenth of their ingestion.
+func (m *maintainer) listDueDevices(logger *slog.Logger) (names []string) {
+	isQueued, err := m.archive.ListQueuedDevices()
+	if err != nil {
+		logger.Error("listing the stale rollups failed", "site", m.name, "error", err)
+	}
+	m.stateMutex.Lock()
+	defer m.stateMutex.Unlock()
+	for _, device := range m.devices {
+		if device.info != nil && (isQueued[device.name] || device.deletedBeforeMs < m.retention.horizonMs) {
+			names = append(names, device.name)
+		}
+	}
+	return names
 }
 
 func (m *maintainer) listDeviceNames() (names []string) {
