@@ -95,14 +95,14 @@ func StartOnFS(settings config.Twin, fs vfs.FS, logger *slog.Logger) (*Node, err
 	if _, err := credential.Refresh(); err != nil {
 		return nil, err
 	}
-	limiter := history.NewLimiter(runtime.GOMAXPROCS(0) / 2)
+	limiter, scheduler := history.NewLimiter(runtime.GOMAXPROCS(0)/2), twin.NewScheduler(runtime.GOMAXPROCS(0))
 	n.Cluster, err = cluster.Open(cluster.Options{
 		DataDirectory: settings.DataDirectory, Topology: settings.Topology, Credential: credential,
 		ListenAddress: settings.Listen.Peer, Clock: &n.Clock, Logger: logger, ExpectsGatewayTimes: true,
 		Retention: settings.GetMeanRetention(), FS: fs, HasCatalog: true, Answer: n.answerPeer,
 		AnswerForAuditLog: n.audit.Answer,
 		NewStateMachine: func(site string, storage store.Store) cluster.StateMachine {
-			return n.newStateMachine(site, storage, limiter)
+			return n.newStateMachine(site, storage, limiter, scheduler)
 		},
 	})
 	if err != nil {
@@ -130,7 +130,9 @@ func StartOnFS(settings config.Twin, fs vfs.FS, logger *slog.Logger) (*Node, err
 	return n, nil
 }
 
-func (n *Node) newStateMachine(site string, storage store.Store, limiter *history.Limiter) cluster.StateMachine {
+func (n *Node) newStateMachine(
+	site string, storage store.Store, limiter *history.Limiter, scheduler *twin.Scheduler,
+) cluster.StateMachine {
 	if site == topology.CatalogName {
 		return catalog.NewMachine()
 	}
@@ -138,6 +140,7 @@ func (n *Node) newStateMachine(site string, storage store.Store, limiter *histor
 	machine := NewMachine(site, storage, twin.Options{
 		Retention: settings.GetSiteRetention(site), RollupRetention: settings.GetRollupRetention(),
 		AlarmRetention: settings.AlarmRetention, PartitionLength: settings.PartitionLength, Limiter: limiter,
+		Scheduler: scheduler,
 	}, n.logger)
 	machine.SetRevisionSource(func(name string) ([]byte, bool) {
 		return n.served.Load().getSites()[site].FindDownload(name)

@@ -2,9 +2,7 @@ package twin
 
 import (
 	"cmp"
-	"runtime"
-	"sync"
-	"sync/atomic"
+	"time"
 
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
@@ -28,8 +26,11 @@ type ingester struct {
 	published   *publisher
 	workers     []*worker
 	workerBytes int
-	entry       entry
-	rebuilds    rebuildLimiter
+	scheduler   *Scheduler
+	// sliceEnd is the monotonic time at which the first worker passes its slot on.
+	sliceEnd time.Duration
+	entry    entry
+	rebuilds rebuildLimiter
 }
 
 // entry holds the progress of one Apply.
@@ -122,32 +123,6 @@ func (i *ingester) applyQueues() {
 			w.applyQueue(device)
 		}
 	})
-}
-
-// runParallel calls task once for each index below taskCount, on at most workerCount workers.
-func (i *ingester) runParallel(taskCount, workerCount int, task func(w *worker, index int)) {
-	// It waits for the tasks, not the goroutines: on a busy node, one can start long after the last task has ended.
-	var tasks sync.WaitGroup
-	tasks.Add(taskCount)
-	var nextIndex atomic.Int64
-	var failure taskPanic
-	runTasks := func(w *worker) {
-		for index := int(nextIndex.Add(1)) - 1; index < taskCount; index = int(nextIndex.Add(1)) - 1 {
-			failure.runTask(task, w, index)
-			tasks.Done()
-			// Go preempts only after 10 ms, and the sites of a node decode at the same time, on all processors.
-			// Timers, reads and Raft's messages would wait for that; see journal/measurements/fleet-stalls.md.
-			if len(i.workers) > 1 {
-				runtime.Gosched()
-			}
-		}
-	}
-	for _, w := range i.workers[1:max(min(workerCount, taskCount, len(i.workers)), 1)] {
-		go runTasks(w)
-	}
-	runTasks(i.workers[0])
-	tasks.Wait()
-	failure.propagatePanic()
 }
 
 // iterateUpdates yields the entry's live frames in message order, except those of removed devices.

@@ -46,6 +46,8 @@ type Options struct {
 	// Limiter bounds history reads. Sites on one node should share one. The default lets reads
 	// decode on half of the cores.
 	Limiter *history.Limiter
+	// Scheduler, which may be nil, is shared by the sites of a node.
+	Scheduler *Scheduler
 	// Capabilities holds those of the build. It has all that an Input activates.
 	Capabilities capability.Registry
 }
@@ -79,6 +81,7 @@ func New(name string, siteStore store.Store, options Options) *Site {
 	}
 	site := &Site{sharedState: shared, publisher: &publisher{}}
 	site.ingester = newIngester(shared, site.publisher, parallelism)
+	site.ingester.scheduler = options.Scheduler
 	site.controller = &controller{site.ingester}
 	site.querier = &querier{shared, site.publisher}
 	site.maintainer = &maintainer{querier: site.querier}
@@ -99,6 +102,8 @@ func (s *Site) Apply(input Input) (Output, error) {
 	if s.err != nil {
 		return Output{}, s.err
 	}
+	s.ingester.beginTurn()
+	defer s.ingester.endTurn()
 	isSweep := s.startEntry(input)
 	defer s.ingester.resetEntry()
 	if input.ReadLink != nil {

@@ -34,6 +34,8 @@ func (s *Site) Snapshot() (func(io.Writer) error, error) {
 	if s.err != nil {
 		return nil, s.err
 	}
+	s.ingester.beginTurn()
+	defer s.ingester.endTurn()
 	s.replay.reset(&s.state)
 	header := s.appendHeader(nil)
 	controls := slices.Insert(s.captureAlarms(), 0, s.appendControls(nil))

@@ -1,0 +1,97 @@
+package twin
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"twinsync.example/twinsync/internal/base/clock"
+)
+
+// timeSlice is how long a worker keeps its processor. Go preempts only after 10 ms, and the sites of a node decode at
+// the same time, so timers, reads and Raft's messages would wait; see journal/measurements/fleet-stalls.md.
+const timeSlice = 500 * time.Microsecond
+
+// Scheduler shares processors between the sites of a node, in turn. Go's scheduler has no priorities, so hundreds of
+// sites that catch up would otherwise queue ahead of each message of a peer. A nil Scheduler has no limit.
+type Scheduler struct{ slots *semaphore.Weighted }
+
+// NewScheduler returns a Scheduler that leaves a quarter of processorCount, rounded down, to other work.
+func NewScheduler(processorCount int) *Scheduler {
+	return &Scheduler{semaphore.NewWeighted(int64(processorCount - processorCount/4))}
+}
+
+func (s *Scheduler) acquireSlot() {
+	if s != nil {
+		_ = s.slots.Acquire(context.Background(), 1) // It fails only if its context ends.
+	}
+}
+
+// tryAcquireSlot fails while another site waits.
+func (s *Scheduler) tryAcquireSlot() bool { return s == nil || s.slots.TryAcquire(1) }
+
+func (s *Scheduler) releaseSlot() {
+	if s != nil {
+		s.slots.Release(1)
+	}
+}
+
+// beginTurn waits for a slot of the scheduler, which the caller holds until endTurn, and between tasks passes on.
+func (i *ingester) beginTurn() {
+	i.scheduler.acquireSlot()
+	i.sliceEnd = clock.Now() + timeSlice
+}
+
+func (i *ingester) endTurn() { i.scheduler.releaseSlot() }
+
+// runParallel calls task once for each index below taskCount, on at most workerCount workers. The first is the caller,
+// within its turn. The others run only while no site waits.
+func (i *ingester) runParallel(taskCount, workerCount int, task func(w *worker, index int)) {
+	// It waits for the tasks, not the goroutines: on a busy node, one can start long after the last task has ended.
+	var tasks sync.WaitGroup
+	tasks.Add(taskCount)
+	var nextIndex atomic.Int64
+	var failure taskPanic
+	runNextTask := func(w *worker) (hasRun bool) {
+		index := int(nextIndex.Add(1)) - 1
+		if index < taskCount {
+			failure.runTask(task, w, index)
+			tasks.Done()
+		}
+		return index < taskCount
+	}
+	for _, w := range i.workers[1:max(min(workerCount, taskCount, len(i.workers)), 1)] {
+		if i.scheduler.tryAcquireSlot() {
+			go i.scheduler.runHelper(func() bool { return runNextTask(w) })
+		}
+	}
+	for runNextTask(i.workers[0]) {
+		if len(i.workers) > 1 && clock.Now() >= i.sliceEnd {
+			i.endTurn()
+			runtime.Gosched()
+			i.beginTurn()
+		}
+	}
+	tasks.Wait()
+	failure.propagatePanic()
+}
+
+// runHelper holds a slot when it starts. It ends after the last task, or after a timeSlice if another site waits.
+func (s *Scheduler) runHelper(runNextTask func() bool) {
+	for sliceEnd := clock.Now() + timeSlice; runNextTask(); {
+		if clock.Now() < sliceEnd {
+			continue
+		}
+		s.releaseSlot()
+		runtime.Gosched()
+		if !s.tryAcquireSlot() {
+			return
+		}
+		sliceEnd = clock.Now() + timeSlice
+	}
+	s.releaseSlot()
+}

@@ -1,0 +1,59 @@
+package twin
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+// runEntry runs taskCount calls of task as one entry of a site with four workers.
+func runEntry(scheduler *Scheduler, taskCount int, task func()) {
+	site := &ingester{workers: []*worker{{}, {}, {}, {}}, scheduler: scheduler}
+	site.beginTurn()
+	defer site.endTurn()
+	site.runParallel(taskCount, len(site.workers), func(*worker, int) { task() })
+}
+
+func TestSchedulerLeavesProcessorsToOtherWork(t *testing.T) {
+	scheduler := NewScheduler(4)
+	var runningCount, finishedCount atomic.Int64
+	var sites sync.WaitGroup
+	for range 8 {
+		sites.Go(func() {
+			runEntry(scheduler, 20, func() {
+				if count := runningCount.Add(1); count > 3 {
+					t.Errorf("%d tasks run at once; expected at most 3", count)
+				}
+				time.Sleep(timeSlice)
+				runningCount.Add(-1)
+				finishedCount.Add(1)
+			})
+		})
+	}
+	sites.Wait()
+	expect.Equal(t, "finished tasks", finishedCount.Load(), 8*20)
+}
+
+func TestLongEntryOfOneSiteDoesNotHoldUpAnother(t *testing.T) {
+	const taskCount = 10_000
+	scheduler := NewScheduler(2)
+	var startedCount atomic.Int64
+	var hasOtherRun atomic.Bool
+	var site sync.WaitGroup
+	site.Go(func() {
+		runEntry(scheduler, taskCount, func() {
+			if startedCount.Add(1); !hasOtherRun.Load() {
+				time.Sleep(timeSlice)
+			}
+		})
+	})
+	expect.WaitUntil(t, func() bool { return startedCount.Load() > 4 }, func() string { return "no task has started" })
+	runEntry(scheduler, 1, func() {
+		expect.Equal(t, "the long entry has tasks left", startedCount.Load() < taskCount, true)
+		hasOtherRun.Store(true)
+	})
+	site.Wait()
+}
