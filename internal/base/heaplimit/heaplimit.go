@@ -15,7 +15,7 @@ const (
 	// The heap may grow by minGrowthBytes or by minPercent, whichever is more, and at most by Go's default. A twin's
 	// large arrays hold no pointers, so they add little to the time of a collection.
 	minGrowthBytes             = 512 << 20
-	minPercent, defaultPercent = 25, 100
+	minPercent, defaultPercent = 50, 100
 	// percentStep keeps changes rare, because each stops the world.
 	percentStep  = 5
 	pollInterval = time.Second
