@@ -106,8 +106,14 @@ func (r apiReplica) GetTwin() *twin.Site { return getMachine(r.Group).Twin }
 
 func (r apiReplica) NowMs() (int64, bool) { return r.GetMaxTimeMs() }
 
-func (r apiReplica) Barrier(ctx context.Context) error {
-	err := r.Group.Barrier(ctx)
+func (r apiReplica) Barrier(ctx context.Context) error { return markForwarding(r.Group.Barrier(ctx)) }
+
+func (r apiReplica) ConfirmQuorum(ctx context.Context) error {
+	return markForwarding(r.Group.ConfirmQuorum(ctx))
+}
+
+// markForwarding adds to a barrier's error whether a peer can take the request.
+func markForwarding(err error) error {
 	if errors.Is(err, cluster.ErrDiskSlow) || errors.Is(err, cluster.ErrCutOff) {
 		return fmt.Errorf("%w; %w", err, live.ErrUsePeer)
 	}
@@ -145,8 +151,8 @@ func (r apiReplica) GetStatus() *apiv1.ReplicaStatus {
 	for _, path := range redundancy.BrokenPaths {
 		result.BrokenPaths = append(result.BrokenPaths, &apiv1.BrokenPath{Source: path.Source, Twin: path.Twin})
 	}
-	result.StalledGateways = r.selectOwnGateways(r.node.link.ListStalledGateways())
-	result.IncompatibleGateways = r.selectOwnGateways(r.node.link.ListIncompatibleGateways())
+	result.StalledGateways = listNodeNames(r.node.link.ListStalledGateways(r.Site()))
+	result.IncompatibleGateways = listNodeNames(r.node.link.ListIncompatibleGateways(r.Site()))
 	result.Capabilities = describeCapabilities(r.Group)
 	for _, member := range status.Members {
 		result.Members = append(result.Members, &apiv1.Member{Node: member.Node, Learner: member.Learner})
@@ -154,11 +160,9 @@ func (r apiReplica) GetStatus() *apiv1.ReplicaStatus {
 	return result
 }
 
-func (r apiReplica) selectOwnGateways(gateways []pki.Name) (names []string) {
+func listNodeNames(gateways []pki.Name) (names []string) {
 	for _, gateway := range gateways {
-		if gateway.Site == r.Site() {
-			names = append(names, gateway.Node)
-		}
+		names = append(names, gateway.Node)
 	}
 	return names
 }

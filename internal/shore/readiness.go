@@ -20,7 +20,7 @@ func (n *Node) reportGateways() {
 // toleratesStop reports whether every site of the deployment, also a removed one, and the catalog survive the stop of
 // any one twin.
 func (n *Node) toleratesStop() bool {
-	return !n.awaitsRevision() && len(n.link.ListStalledGateways()) == 0 &&
+	return !n.awaitsRevision() && len(n.link.ListStalledGateways("")) == 0 &&
 		!slices.ContainsFunc(new(n.Cluster.GetTopology().WithCatalog()).ListStoredSites(), func(site config.Site) bool {
 			return !n.Cluster.GetRedundancy(site.Name).ToleratesStop()
 		})

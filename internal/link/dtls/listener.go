@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pion/dtls/v4"
@@ -32,6 +33,10 @@ const (
 	socketBufferSize = 4 << 20
 	// incompatibleTimeout is how long a packet of another version keeps its gateway listed.
 	incompatibleTimeout = 15 * time.Second
+	// A session without a datagram for idleSessionDelay skips one poll per sessionsPerSkippedPoll sessions of the
+	// node, and at most maxSkippedPollCount. Most are idle, since a site sends its data over one of six.
+	idleSessionDelay                            = 2 * link.AckInterval
+	sessionsPerSkippedPoll, maxSkippedPollCount = 200, 4
 )
 
 // Site is a replica of one site, as its gateways see it. Its methods must not block.
@@ -78,6 +83,8 @@ type shoreSession struct {
 	receiver   receive.Receiver
 	// incompatibleUntil is incompatibleTimeout after the last packet of another version.
 	incompatibleUntil time.Duration
+	// idleAt is a monotonic time.
+	idleAt atomic.Int64
 }
 
 // Listen accepts gateways until Close.
@@ -131,7 +138,7 @@ type ConnectedGateway struct {
 // ListConnectedGateways returns the connected gateways of the sites that this node hosts.
 func (l *Listener) ListConnectedGateways() (gateways []ConnectedGateway) {
 	hasDevices, isVerified := map[pki.Name]bool{}, map[pki.Name]bool{}
-	names := l.listGateways(func(session *shoreSession) bool {
+	names := l.listGateways("", func(session *shoreSession) bool {
 		name := session.connection.Peer.Name
 		site, found := l.options.FindSite(name.Site)
 		if !found || !session.receiver.IsConnected(clock.Now()) {
@@ -147,23 +154,28 @@ func (l *Listener) ListConnectedGateways() (gateways []ConnectedGateway) {
 	return gateways
 }
 
-// ListStalledGateways returns the gateways that reach this node and say that nothing is being saved.
-func (l *Listener) ListStalledGateways() []pki.Name {
-	return l.listGateways(func(session *shoreSession) bool { return session.receiver.IsStalled(clock.Now()) })
+// ListStalledGateways returns the gateways of site, or of all sites for "", that reach this node and say that nothing
+// is
+// being saved.
+func (l *Listener) ListStalledGateways(site string) []pki.Name {
+	return l.listGateways(site, func(session *shoreSession) bool { return session.receiver.IsStalled(clock.Now()) })
 }
 
-// ListIncompatibleGateways returns the gateways that reach this node with another version of the protocol.
-func (l *Listener) ListIncompatibleGateways() []pki.Name {
-	return l.listGateways(func(session *shoreSession) bool { return clock.Now() < session.incompatibleUntil })
+// ListIncompatibleGateways is ListStalledGateways for those with another version of the protocol.
+func (l *Listener) ListIncompatibleGateways(site string) []pki.Name {
+	return l.listGateways(site, func(session *shoreSession) bool { return clock.Now() < session.incompatibleUntil })
 }
 
 // listGateways returns the gateways that have a selected session. isSelected runs under the session's mutex.
-func (l *Listener) listGateways(isSelected func(*shoreSession) bool) (names []pki.Name) {
+func (l *Listener) listGateways(site string, isSelected func(*shoreSession) bool) (names []pki.Name) {
 	l.mutex.Lock()
 	sessions := l.sessions
 	l.mutex.Unlock()
 	isListed := map[pki.Name]bool{}
 	for _, session := range sessions {
+		if site != "" && session.connection.Peer.Site != site {
+			continue
+		}
 		session.mutex.Lock()
 		if name := session.connection.Peer.Name; isSelected(session) && !isListed[name] {
 			names, isListed[name] = append(names, name), true
@@ -228,6 +240,7 @@ func (l *Listener) serveGateway(connection *Connection) {
 		if !found {
 			return fmt.Errorf("this node does not host site %q", connection.Peer.Site)
 		}
+		session.idleAt.Store(int64(clock.Now() + idleSessionDelay))
 		session.mutex.Lock()
 		if link.HasOtherVersion(packet) {
 			session.incompatibleUntil = clock.Now() + incompatibleTimeout
@@ -265,7 +278,7 @@ func (l *Listener) removeSession(session *shoreSession) {
 func (l *Listener) runTimer() {
 	ticker := time.NewTicker(link.PollInterval)
 	defer ticker.Stop()
-	for {
+	for tickCount := 0; ; tickCount++ {
 		select {
 		case <-l.ctx.Done():
 			return
@@ -274,8 +287,11 @@ func (l *Listener) runTimer() {
 		l.mutex.Lock()
 		sessions := l.sessions
 		l.mutex.Unlock()
-		for _, session := range sessions {
-			l.pollSession(session)
+		now, stride := clock.Now(), 1+min(len(sessions)/sessionsPerSkippedPoll, maxSkippedPollCount)
+		for index, session := range sessions {
+			if (tickCount+index)%stride == 0 || int64(now) < session.idleAt.Load() {
+				l.pollSession(session)
+			}
 		}
 	}
 }

@@ -111,12 +111,12 @@ func TestListenerNamesAStalledAndAnIncompatibleGateway(t *testing.T) {
 		expect.WaitUntil(t, func() bool {
 			header.Number, header.IsStalled = header.Number+1, expected != nil
 			connection.Send(header.Append(nil))
-			return slices.Equal(listener.ListStalledGateways(), expected)
+			return slices.Equal(listener.ListStalledGateways(""), expected)
 		}, func() string { return fmt.Sprint("the stalled gateways are not ", expected) })
 	}
-	expect.Equal(t, "incompatible gateways", listener.ListIncompatibleGateways(), nil)
+	expect.Equal(t, "incompatible gateways", listener.ListIncompatibleGateways(""), nil)
 	expect.WaitUntil(t, func() bool {
 		connection.Send([]byte{link.Version - 1, 0, 0})
-		return slices.Equal(listener.ListIncompatibleGateways(), []pki.Name{credential.Name})
+		return slices.Equal(listener.ListIncompatibleGateways(""), []pki.Name{credential.Name})
 	}, func() string { return "the gateway is not listed as incompatible" })
 }

@@ -67,14 +67,21 @@ func (g *Group) Propose(command []byte) {
 
 // Barrier returns nil once the state machine holds everything that was committed before the
 // call. Otherwise it returns an ErrUnavailable or the context's error.
-func (g *Group) Barrier(ctx context.Context) error {
+func (g *Group) Barrier(ctx context.Context) error { return g.passBarrier(ctx, (*core.Node).Barrier) }
+
+// ConfirmQuorum is Barrier with core.Node.ConfirmQuorum.
+func (g *Group) ConfirmQuorum(ctx context.Context) error {
+	return g.passBarrier(ctx, (*core.Node).ConfirmQuorum)
+}
+
+func (g *Group) passBarrier(ctx context.Context, begin func(*core.Node, time.Duration, string, func(error))) error {
 	result := make(chan error, 1)
 	g.node.post(func(now time.Duration) {
 		if g.node.Group(g.site) != g {
 			result <- g.newMovedError()
 			return
 		}
-		g.node.core.Barrier(now, g.site, func(err error) {
+		begin(g.node.core, now, g.site, func(err error) {
 			g.node.publishTime()
 			result <- err
 		})

@@ -80,6 +80,7 @@ type Node struct {
 	// lastTimeMs and lastMaxTimeMs are the last results of Group.NowMs and Group.GetMaxTimeMs.
 	lastTimeMs, lastMaxTimeMs atomic.Int64
 	inbox                     inbox
+	pool                      jobPool
 	groups                    atomic.Pointer[groupSet]
 
 	// mutex guards the fields below. It is never held during a disk write or a state machine call.
@@ -102,6 +103,7 @@ func Open(options Options) (*Node, error) {
 	n := &Node{options: options, done: make(chan struct{}), diskErr: make(chan error, 1)}
 	n.time.Store(&publishedTime{validUntil: -1})
 	n.groups.Store(new(groupSet))
+	n.pool.jobs = make(chan *core.Job)
 	n.closeOnce = sync.OnceValue(n.shutDown)
 	if err := n.openDisk(); err != nil {
 		return nil, err
@@ -189,10 +191,7 @@ func (n *Node) run(call func(now time.Duration)) {
 		}
 	}
 	for _, job := range output.Jobs {
-		n.workers.Go(func() {
-			err := job.Run()
-			n.post(func(now time.Duration) { n.core.Complete(now, job, err) })
-		})
+		n.startJob(job)
 	}
 }
 
@@ -203,13 +202,6 @@ func (n *Node) publishTime() {
 	if current.offset, current.validUntil = source.GetOffset(); current != *n.time.Load() {
 		n.time.Store(new(current))
 	}
-}
-
-func (n *Node) receive(from string, data []byte) (err error) {
-	if !n.isolated.Load() {
-		n.run(func(now time.Duration) { err = n.core.Receive(now, from, data) })
-	}
-	return err
 }
 
 // tick requires the mutex.

@@ -20,6 +20,8 @@ type Replica interface {
 	// Barrier returns once a quorum has confirmed that the twin includes everything that was
 	// committed before the call. Its error says why the replica cannot serve.
 	Barrier(ctx context.Context) error
+	// ConfirmQuorum is Barrier without a fresh entry, so the twin's timers can be late.
+	ConfirmQuorum(ctx context.Context) error
 	// BeginRead precedes reads of the twin. verify returns nil once another replica has verified all that they can
 	// have seen.
 	BeginRead() (verify func(context.Context) error)
@@ -69,10 +71,17 @@ func NewSite(name string, replica Replica) *Site {
 }
 
 // WaitForQuorum returns once the twin holds everything that was saved before the call.
-func (s *Site) WaitForQuorum(ctx context.Context) error {
+func (s *Site) WaitForQuorum(ctx context.Context) error { return s.passBarrier(ctx, s.Replica.Barrier) }
+
+// ConfirmQuorum is WaitForQuorum with Replica.ConfirmQuorum.
+func (s *Site) ConfirmQuorum(ctx context.Context) error {
+	return s.passBarrier(ctx, s.Replica.ConfirmQuorum)
+}
+
+func (s *Site) passBarrier(ctx context.Context, barrier func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, BarrierTimeout)
 	defer cancel()
-	if err := s.Replica.Barrier(ctx); err != nil {
+	if err := barrier(ctx); err != nil {
 		return apierror.New(connect.CodeUnavailable, "site %q: %w", s.Name, err)
 	}
 	if s.Replica.GetTwin() != s.Twin {

@@ -39,6 +39,8 @@ func (f *alarmFeed) resume(previous *cursor, isHeld bool) bool {
 	return isHeld && reader.Finish() == nil
 }
 
+func (f *alarmFeed) dependsOnTimers() bool { return true }
+
 // checkLag never fails, because an event of the journal stays true, however late it is.
 func (f *alarmFeed) checkLag(_, _ int64) error { return nil }
 

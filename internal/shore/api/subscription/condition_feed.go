@@ -207,6 +207,8 @@ func (f *conditionFeed) expireStreams(timeMs int64) {
 	}
 }
 
+func (f *conditionFeed) dependsOnTimers() bool { return true }
+
 // checkLag keeps a result from outlasting its value. Only an entry can turn it stale, so the watch ends instead.
 func (f *conditionFeed) checkLag(entryMs, nowMs int64) error {
 	isOverdue := func(stream watchedStream) bool {

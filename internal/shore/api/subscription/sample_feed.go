@@ -50,6 +50,8 @@ func (f *sampleFeed) resume(_ *cursor, isHeld bool) bool { return isHeld }
 
 func (f *sampleFeed) close() { f.site.releaseEncoder(f.encoder) }
 
+func (f *sampleFeed) dependsOnTimers() bool { return false }
+
 // checkLag never fails, because each sample comes with its age.
 func (f *sampleFeed) checkLag(_, _ int64) error { return nil }
 

@@ -24,6 +24,8 @@ type Feed[Message any] interface {
 	// addBatches adds a prefix of batches, at least one. It returns the prefix's length, and
 	// whether the subscriber has anything to receive.
 	addBatches(batches []*twin.Batch) (count int, hasChanges bool, err error)
+	// dependsOnTimers reports whether an entry without commands can change what the subscriber receives.
+	dependsOnTimers() bool
 	// checkLag fails if the feed's state, as of cluster time entryMs, must not be sent at cluster time nowMs.
 	checkLag(entryMs, nowMs int64) error
 	// flush returns the next message, with ages as of progress, and the feed's state after it.
@@ -81,7 +83,11 @@ func (s *Session[Message]) Run(ctx context.Context, encodedCursor []byte) error 
 func (s *Session[Message]) followLog(ctx context.Context) error {
 	// role is nil once the session holds it.
 	role, checks := s.Heartbeat.role, &s.Site.readiness
-	takeRole := func() { role, checks = nil, &s.Site.barriers }
+	takeRole := func() {
+		if role, checks = nil, &s.Site.quorums; s.Feed.dependsOnTimers() {
+			checks = &s.Site.barriers
+		}
+	}
 	defer func() {
 		if role == nil {
 			<-s.Heartbeat.role

@@ -21,7 +21,8 @@ const (
 // NewSite returns a site without subscriptions.
 func NewSite(local *live.Site) *Site {
 	s := &Site{Site: local, encoders: map[string]*rowEncoder{}}
-	s.barriers.check, s.readiness.check = s.passBarrier, s.watchReadiness
+	s.barriers.check = func() error { return passBarrier(s.WaitForQuorum) }
+	s.quorums.check, s.readiness.check = func() error { return passBarrier(s.ConfirmQuorum) }, s.watchReadiness
 	return s
 }
 
@@ -29,17 +30,18 @@ func NewSite(local *live.Site) *Site {
 type Site struct {
 	*live.Site
 
-	// barriers serves the sessions that send heartbeats, and readiness the others.
-	barriers, readiness confirmations
+	// The sessions that send heartbeats use barriers if their feed depends on timers, and otherwise quorums. The others
+	// use readiness.
+	barriers, quorums, readiness confirmations
 
 	mutex    sync.Mutex
 	encoders map[string]*rowEncoder
 }
 
-func (s *Site) passBarrier() error {
+func passBarrier(barrier func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(context.Background(), heartbeatTimeout)
 	defer cancel()
-	return s.WaitForQuorum(ctx)
+	return barrier(ctx)
 }
 
 // watchReadiness returns nil after cursorInterval. Only a replica that seems unready meanwhile needs a barrier.
@@ -47,7 +49,7 @@ func (s *Site) watchReadiness() error {
 	for range cursorInterval / readinessInterval {
 		time.Sleep(readinessInterval)
 		if s.Replica.GetTwin() != s.Twin || !s.Replica.MayReadLocally() {
-			if err := s.passBarrier(); err != nil {
+			if err := passBarrier(s.WaitForQuorum); err != nil {
 				return err
 			}
 		}
@@ -79,7 +81,8 @@ func (c *confirmations) getNext() *confirmation {
 	if previous := c.newest; previous != nil {
 		select {
 		case <-previous.done:
-			startAt = max(startAt, previous.startAt+heartbeatInterval)
+			// The checks of all sites coincide, so their barriers share one message to each peer.
+			startAt = max(startAt, previous.startAt.Truncate(heartbeatInterval)+heartbeatInterval)
 		default:
 			return previous
 		}

@@ -18,7 +18,12 @@ type barrier struct {
 	index     uint64
 	startedAt time.Duration // an uptime
 	callback  func(error)
+	// needsFreshEntry is false for Node.ConfirmQuorum.
+	needsFreshEntry bool
 }
+
+// readContextSize is that of a round's origin and number. One more byte marks a round that needs no fresh entry.
+const readContextSize = 16
 
 // readBarriers batches barriers: one ReadIndex round is in flight, and those that begin meanwhile
 // share the next.
@@ -35,15 +40,25 @@ type readBarriers struct {
 // before this call, or with an ErrUnavailable. The callback runs inside this or a later call on
 // the node, and must not call the node.
 func (n *Node) Barrier(now time.Duration, site string, callback func(error)) {
+	n.addBarrier(now, site, true, callback)
+}
+
+// ConfirmQuorum is Barrier for a reader that does not depend on the state machine's timers. It leaves a site without
+// commands at its slower rate of entries.
+func (n *Node) ConfirmQuorum(now time.Duration, site string, callback func(error)) {
+	n.addBarrier(now, site, false, callback)
+}
+
+func (n *Node) addBarrier(now time.Duration, site string, needsFreshEntry bool, callback func(error)) {
 	r, err := n.getReplica(now, site)
 	if err != nil {
 		callback(err)
 		return
 	}
-	r.reads.add(callback)
+	r.reads.add(needsFreshEntry, callback)
 }
 
-func (b *readBarriers) add(callback func(error)) {
+func (b *readBarriers) add(needsFreshEntry bool, callback func(error)) {
 	r := b.replica
 	r.markDirty()
 	switch {
@@ -52,7 +67,9 @@ func (b *readBarriers) add(callback func(error)) {
 	case len(b.waiting) >= maxBarrierCount:
 		callback(fmt.Errorf("%w: %d reads are waiting", ErrUnavailable, maxBarrierCount))
 	default:
-		b.waiting = append(b.waiting, &barrier{round: b.lastRound + 1, startedAt: r.node.uptime, callback: callback})
+		b.waiting = append(b.waiting, &barrier{
+			round: b.lastRound + 1, startedAt: r.node.uptime, callback: callback, needsFreshEntry: needsFreshEntry,
+		})
 	}
 }
 
@@ -83,12 +100,19 @@ func (b *readBarriers) requestReadIndex() {
 	if b.isRoundInFlight || !r.raft.hasLeader() || !hasUnconfirmed {
 		return
 	}
-	if r.raft.isLeader() {
+	needsFreshEntry := slices.ContainsFunc(b.waiting, func(waiter *barrier) bool {
+		return waiter.index == 0 && waiter.needsFreshEntry
+	})
+	if r.raft.isLeader() && needsFreshEntry {
 		r.batcher.prepareRead()
 	}
 	b.lastRound++
 	b.isRoundInFlight, b.sentAt = true, r.node.now
-	r.raft.getForInput().ReadIndex(wire.AppendUint64(wire.AppendUint64(nil, r.proposer.origin), b.lastRound))
+	readContext := wire.AppendUint64(wire.AppendUint64(nil, r.proposer.origin), b.lastRound)
+	if !needsFreshEntry {
+		readContext = append(readContext, 1)
+	}
+	r.raft.getForInput().ReadIndex(readContext)
 }
 
 // abandonRound lets the next flush start a round, because Raft may have dropped the one in flight.
@@ -105,7 +129,9 @@ func (b *readBarriers) answerFollower(m *raftpb.Message) bool {
 	if !isQuorum || !r.raft.isLeader() || !r.raft.hasCommittedInTerm() {
 		return false
 	}
-	r.batcher.prepareRead()
+	if len(m.GetEntries()[0].GetData()) <= readContextSize {
+		r.batcher.prepareRead()
+	}
 	r.raft.routeMessage(&raftpb.Message{
 		Type: raftpb.MsgReadIndexResp.Enum(), From: m.To, To: m.From,
 		Term: new(r.raft.term), Index: new(max(r.log.Commit, r.batcher.idle.wakeIndex)), Entries: m.GetEntries(),

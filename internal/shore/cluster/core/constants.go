@@ -63,6 +63,8 @@ const (
 const (
 	minIdleInterval, maxIdleInterval = 100 * time.Millisecond, 5 * time.Second
 	idleDivisor                      = 20
+	// An entry costs a node as much as a hundred readings, so the least interval grows with its replicas.
+	idleIntervalPerReplica, maxInitialIdleInterval = 2 * time.Millisecond, time.Second
 	// maxWaitingCount is the number of entries that the leader has yet to apply at which such entries pause.
 	maxWaitingCount = 2
 	// sleepDelay keeps all replicas awake after a change of the node or of a peer. It exceeds closedExclusionDelay.

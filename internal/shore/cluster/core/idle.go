@@ -26,17 +26,27 @@ func (b *batcher) isIdleEntryDue() bool {
 	return r.node.uptime >= b.idle.nextEntryAt && (isForced || r.log.Last.Index < r.applier.index+maxWaitingCount)
 }
 
+// getInitialIdleInterval returns the time from a command to the next entry without one, on a site without readers.
+func (n *Node) getInitialIdleInterval() time.Duration {
+	interval := min(time.Duration(len(n.replicas))*idleIntervalPerReplica, maxInitialIdleInterval)
+	return max(interval.Truncate(minIdleInterval), minIdleInterval)
+}
+
 // scheduleIdleEntry follows each entry.
 func (b *batcher) scheduleIdleEntry(hasCommands bool) {
 	r, n := b.replica, b.replica.node
-	b.idle.lastEntryAt, b.idle.nextEntryAt = n.uptime, n.uptime+minIdleInterval
+	interval := n.getInitialIdleInterval()
+	if n.uptime < b.idle.frequentUntil {
+		interval = minIdleInterval
+	}
+	b.idle.lastEntryAt, b.idle.nextEntryAt = n.uptime, n.uptime+interval
 	if hasCommands {
 		return
 	}
 	if n.uptime >= b.idle.frequentUntil && r.applier.dispatched.Index >= r.log.Last.Index {
 		silenceMs := n.clock.GetTimeMs(n.now) - r.applier.lastCommandTimeMs
 		silenceMs = min(silenceMs, idleDivisor*maxIdleInterval.Milliseconds())
-		b.idle.nextEntryAt = n.uptime + max(time.Duration(silenceMs)*time.Millisecond/idleDivisor, minIdleInterval)
+		b.idle.nextEntryAt = n.uptime + max(time.Duration(silenceMs)*time.Millisecond/idleDivisor, interval)
 	}
 	b.idle.nextEntryAt = b.idle.nextEntryAt.Truncate(minIdleInterval) // idle sites share their messages and fsyncs
 }

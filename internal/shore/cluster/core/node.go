@@ -36,6 +36,7 @@ type Node struct {
 	applyCount int
 	writer     logWriter
 	publisher  reportPublisher
+	snapshots  snapshotQueue
 	jobs       []*Job
 	sealed     []Message
 	stopping   bool
@@ -50,6 +51,7 @@ type Node struct {
 	// roundTrip is the distance to the peers that the timers follow.
 	roundTrip time.Duration
 	condition nodeCondition
+	load      loadMonitor
 	// awakeUntil is the uptime before which no replica sleeps.
 	awakeUntil time.Duration
 }
@@ -111,7 +113,8 @@ func (n *Node) Tick(now time.Duration, wallMs int64) {
 	if n.err != nil {
 		return
 	}
-	n.uptime += min(now-n.lastTick, 2*TickInterval)
+	tickDelay := now - n.lastTick
+	n.uptime += min(tickDelay, 2*TickInterval)
 	n.now, n.lastTick = now, now
 	if lead := n.clock.Tick(now, wallMs); lead.IsFollowed {
 		n.options.Logger.Warn("cluster time was behind the wall clocks and has stepped forward; "+
@@ -132,6 +135,8 @@ func (n *Node) Tick(now time.Duration, wallMs int64) {
 		n.nextReport, n.wakeCount = n.uptime+reportInterval, 0
 		n.maintainReplicas()
 	}
+	n.startQueuedSnapshots()
+	n.load.update(n, tickDelay)
 	if n.getWriteDuration() > maxWriteDuration {
 		n.Fail(fmt.Errorf("a write to the disk has not finished in %v; repair the disk and restart the node",
 			maxWriteDuration))

@@ -24,6 +24,8 @@ type snapshotter struct {
 	// period is the number of the snapshot interval, in cluster time, that was last seen.
 	period    int64
 	isRunning bool
+	// isQueued means that the replica waits in Node.snapshots.
+	isQueued bool
 	// The exports that wait for the snapshot in progress, and for the next one.
 	running, requested []ExportCallback
 	// unverified is the snapshot in progress, from the end of its write until it is adopted or dropped.
@@ -74,9 +76,14 @@ func (s *snapshotter) getPeriod() int64 {
 	return (n.clock.GetTimeMs(n.now) + phaseMs) / intervalMs
 }
 
+func (s *snapshotter) mayStart() bool {
+	r := s.replica
+	return !s.isRunning && r.appender.state != installingSnapshot && r.hasData() && r.node.clock.IsSynchronized()
+}
+
 func (s *snapshotter) startIfDue() {
 	r := s.replica
-	if s.isRunning || r.appender.state == installingSnapshot || !r.hasData() || !r.node.clock.IsSynchronized() {
+	if !s.mayStart() {
 		return
 	}
 	period := s.getPeriod()
@@ -86,8 +93,10 @@ func (s *snapshotter) startIfDue() {
 		r.applier.dispatched.Index >= r.log.Snapshot.Index+idleCount
 	isDue := s.period != 0 && period != s.period && hasGrown && s.isWorthwhile()
 	s.period = period
-	if isDue || len(s.requested) > 0 || s.replay.isExceeded() && r.exclusion.findBoundPeer() != nil {
+	if len(s.requested) > 0 {
 		s.start()
+	} else if isDue || s.replay.isExceeded() && r.exclusion.findBoundPeer() != nil {
+		r.node.queueSnapshot(r)
 	}
 }
 
@@ -100,7 +109,7 @@ func (s *snapshotter) start() {
 	var writeState func(io.Writer) error
 	var agreement storage.Agreement
 	var lastEntryIndex uint64
-	var stateBytes int
+	stateBytes, startedAt := 0, n.uptime
 	capture := func() (err error) {
 		agreement, lastEntryIndex = r.applier.jobAgreement, r.verifier.gate.startedIndex.Load()
 		writeState, err = r.applier.machine.Snapshot()
@@ -120,6 +129,7 @@ func (s *snapshotter) start() {
 	r.submitMachineJob(&r.applier.queue, capture, func() {
 		r.submitMachineJob(&s.queue, write, func() {
 			s.replay.stateBytes = stateBytes
+			n.chargeSnapshot(startedAt, stateBytes)
 			s.unverified = &writtenSnapshot{snapshot, exports, lastEntryIndex, n.uptime + verifyTimeout}
 		})
 	})

@@ -1,0 +1,64 @@
+package clusterdriver
+
+import (
+	"bytes"
+	"fmt"
+	"log/slog"
+	"strings"
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/shore/cluster/clustertest"
+	"twinsync.example/twinsync/internal/shore/cluster/core"
+)
+
+func TestNodeWritesTwoSnapshotsAtATimeAndLeavesNoSiteOut(t *testing.T) {
+	t.Parallel()
+	var sites []config.Site
+	for index := range 12 {
+		sites = append(sites, clustertest.NewSite(fmt.Sprint("site", index), 0, 1, 2))
+	}
+	s := newSimulation(t, 1, 3, sites...)
+	s.start(s.hosts...)
+	s.waitForConvergence()
+	// Every site is due each 2 s, and two snapshots at a time take 3 s for all.
+	h := s.hosts[0]
+	h.jobLatencies = map[core.JobKind]time.Duration{core.JobSnapshot: 500 * time.Millisecond}
+	s.run(2 * time.Second)
+	countSnapshots := func() (counts []uint64) {
+		for _, site := range sites {
+			counts = append(counts, s.getStatus(h, site.Name).SnapshotCount)
+		}
+		return counts
+	}
+	before := countSnapshots()
+	s.run(9 * time.Second)
+	var total uint64
+	for index, count := range countSnapshots() {
+		if total += count - before[index]; count < before[index]+2 {
+			s.fail("%s took %d snapshots in 9 s; expected about 3", sites[index].Name, count-before[index])
+		}
+	}
+	if total > 38 {
+		s.fail("the node took %d snapshots of 500 ms in 9 s; expected at most two at a time", total)
+	}
+}
+
+func TestLogSaysWhatDelaysANode(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1, 3, clustertest.NewSite(site, 0, 1, 2))
+	var log bytes.Buffer
+	s.editOptions = func(options *core.Options) { options.Logger = slog.New(slog.NewTextHandler(&log, nil)) }
+	s.start(s.hosts...)
+	s.waitForConvergence()
+	s.run(5 * time.Second)
+	if strings.Contains(log.String(), "is slow") {
+		s.fail("a healthy node has warned: %s", &log)
+	}
+	s.hosts[0].jobLatencies = map[core.JobKind]time.Duration{core.JobLogWrite: 720 * time.Millisecond}
+	s.run(5 * time.Second)
+	if !strings.Contains(log.String(), "longest_write_ms=7") {
+		s.fail("no warning has the slow write: %s", &log)
+	}
+}
