@@ -74,7 +74,7 @@ func New(options Options) (*Client, error) {
 		options:     options,
 		header:      http.Header{"Authorization": {"Bearer " + options.Token}},
 		transport:   failover.NewTransport(options.TLSConfig),
-		pointQueues: pointQueues{bySite: map[string][]*pointBatch{}},
+		pointQueues: pointQueues{byKey: map[queueKey][]*pointBatch{}},
 	}
 	if options.Unverified {
 		c.header.Set(api.UnverifiedHeader, "true")

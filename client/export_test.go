@@ -4,7 +4,7 @@ package client
 func (c *Client) CountQueuedReads(site string) (count int) {
 	c.pointQueues.mutex.Lock()
 	defer c.pointQueues.mutex.Unlock()
-	for _, batch := range c.pointQueues.bySite[site] {
+	for _, batch := range c.pointQueues.byKey[queueKey{site: site}] {
 		count += len(batch.streams)
 	}
 	return count

@@ -155,15 +155,19 @@ func (c *Client) GetValues(ctx context.Context, patterns ...string) ([]Value, er
 			return c.readPoint(ctx, string(parsed.Site), patterns[0])
 		}
 	}
-	return c.requestValues(ctx, patterns)
+	return c.requestValues(ctx, patterns, false)
 }
 
-func (c *Client) requestValues(ctx context.Context, patterns []string) ([]Value, error) {
+// requestValues sends one request. With isLocalOnly, the sites of patterns must have the same nodes.
+func (c *Client) requestValues(ctx context.Context, patterns []string, isLocalOnly bool) ([]Value, error) {
 	sentAt := clock.GetElapsed()
 	read := c.session.BeginRead(sentAt, listSelectedSites(patterns)...)
-	request := &apiv1.GetValuesRequest{Streams: patterns}
+	request := &apiv1.GetValuesRequest{Streams: patterns, LocalOnly: isLocalOnly}
 	if !c.options.Linearizable {
 		request.Positions = read.Positions
+	}
+	if isLocalOnly {
+		patterns = patterns[:1]
 	}
 	response, err := send(ctx, c, failover.SilenceTimeout, failover.Stub.GetSnapshot, request, patterns...)
 	c.session.FinishRead(read, response.GetPositions())

@@ -527,8 +527,10 @@ type ReadPosition struct {
 	Index uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	// An upper bound of cluster time, in Unix microseconds, at the moment that the request was sent.
 	ClusterTimeUs int64 `protobuf:"varint,4,opt,name=cluster_time_us,json=clusterTimeUs,proto3" json:"cluster_time_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// In a reply: the node's peers are so far away that it answers without a barrier if it can.
+	AllowsLocalRead bool `protobuf:"varint,5,opt,name=allows_local_read,json=allowsLocalRead,proto3" json:"allows_local_read,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReadPosition) Reset() {
@@ -589,12 +591,22 @@ func (x *ReadPosition) GetClusterTimeUs() int64 {
 	return 0
 }
 
+func (x *ReadPosition) GetAllowsLocalRead() bool {
+	if x != nil {
+		return x.AllowsLocalRead
+	}
+	return false
+}
+
 type GetValuesRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Streams []string               `protobuf:"bytes,1,rep,name=streams,proto3" json:"streams,omitempty"`
 	// The positions of the client's last replies. A replica that has reached a site's position answers for it without
 	// a quorum's round trip. The values are then no older than those replies', but can lack another client's.
-	Positions     []*ReadPosition `protobuf:"bytes,2,rep,name=positions,proto3" json:"positions,omitempty"`
+	Positions []*ReadPosition `protobuf:"bytes,2,rep,name=positions,proto3" json:"positions,omitempty"`
+	// Leave out each site that needs a barrier or another node, or that refuses a pattern, so that no site delays another.
+	// The reply's positions name the sites that it covers.
+	LocalOnly     bool `protobuf:"varint,3,opt,name=local_only,json=localOnly,proto3" json:"local_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -641,6 +653,13 @@ func (x *GetValuesRequest) GetPositions() []*ReadPosition {
 		return x.Positions
 	}
 	return nil
+}
+
+func (x *GetValuesRequest) GetLocalOnly() bool {
+	if x != nil {
+		return x.LocalOnly
+	}
+	return false
 }
 
 type GetValuesResponse struct {
@@ -747,15 +766,18 @@ const file_twinsync_v1_value_proto_rawDesc = "" +
 	"\x05bound\x18\x02 \x01(\x01R\x05bound\"7\n" +
 	"\tSiteError\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"v\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xa2\x01\n" +
 	"\fReadPosition\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\tR\x05epoch\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12&\n" +
-	"\x0fcluster_time_us\x18\x04 \x01(\x03R\rclusterTimeUs\"e\n" +
+	"\x0fcluster_time_us\x18\x04 \x01(\x03R\rclusterTimeUs\x12*\n" +
+	"\x11allows_local_read\x18\x05 \x01(\bR\x0fallowsLocalRead\"\x84\x01\n" +
 	"\x10GetValuesRequest\x12\x18\n" +
 	"\astreams\x18\x01 \x03(\tR\astreams\x127\n" +
-	"\tpositions\x18\x02 \x03(\v2\x19.twinsync.v1.ReadPositionR\tpositions\"\xdd\x01\n" +
+	"\tpositions\x18\x02 \x03(\v2\x19.twinsync.v1.ReadPositionR\tpositions\x12\x1d\n" +
+	"\n" +
+	"local_only\x18\x03 \x01(\bR\tlocalOnly\"\xdd\x01\n" +
 	"\x11GetValuesResponse\x12*\n" +
 	"\x06values\x18\x01 \x03(\v2\x12.twinsync.v1.ValueR\x06values\x12C\n" +
 	"\x11unavailable_sites\x18\x02 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites\x127\n" +

@@ -82,6 +82,9 @@ func (p *Pool) Len() int { return len(p.stubs) }
 // SkipPreferred makes the next node the preferred one.
 func (p *Pool) SkipPreferred() { p.preferred.Store(int32((p.getPreferred() + 1) % len(p.stubs))) }
 
+// GetKey returns a text that is equal for pools of the same nodes in the same order.
+func (p *Pool) GetKey() string { return strings.Join(p.urls, " ") }
+
 // HasURLs reports whether the pool was created with urls.
 func (p *Pool) HasURLs(urls []string) bool { return slices.Equal(p.urls, urls) }
 

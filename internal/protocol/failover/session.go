@@ -26,6 +26,8 @@ type sitePosition struct {
 	// clusterTimeUs is an upper bound of cluster time at the monotonic time sentAt.
 	clusterTimeUs int64
 	sentAt        time.Duration
+	// allowsLocalRead is that of the last reply.
+	allowsLocalRead bool
 }
 
 // Read is a read of values that has begun.
@@ -43,7 +45,7 @@ func (s *Session) BeginRead(now time.Duration, sites ...string) Read {
 	s.sequence++
 	read := Read{sequence: s.sequence, sentAt: now}
 	addPosition := func(site string, p *sitePosition) {
-		if p == nil || p.readAt <= max(p.invalidatedAt, s.invalidatedAt) {
+		if !s.isValid(p) {
 			return
 		}
 		elapsed := now - p.sentAt
@@ -63,6 +65,18 @@ func (s *Session) BeginRead(now time.Duration, sites ...string) Read {
 	return read
 }
 
+// isValid reports whether p, which may be nil, may be presented.
+func (s *Session) isValid(p *sitePosition) bool {
+	return p != nil && p.readAt > max(p.invalidatedAt, s.invalidatedAt)
+}
+
+// ExpectsLocalRead reports whether a node will probably answer a read of site without a barrier.
+func (s *Session) ExpectsLocalRead(site string) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.isValid(s.sites[site]) && s.sites[site].allowsLocalRead
+}
+
 // FinishRead takes the positions of read's reply, before its values are passed on.
 func (s *Session) FinishRead(read Read, positions []*apiv1.ReadPosition) {
 	s.mutex.Lock()
@@ -70,6 +84,7 @@ func (s *Session) FinishRead(read Read, positions []*apiv1.ReadPosition) {
 	for _, position := range positions {
 		if p := s.advance(position.GetSite(), position.GetEpoch(), position.GetIndex()); read.sequence > p.readAt {
 			p.readAt, p.clusterTimeUs, p.sentAt = read.sequence, position.GetClusterTimeUs(), read.sentAt
+			p.allowsLocalRead = position.GetAllowsLocalRead()
 		}
 	}
 }

@@ -18,6 +18,8 @@ const (
 	// requestBytes covers a connection's buffers and goroutine. streamBytes is added for each site of a stream.
 	requestBytes = 32 << 10
 	streamBytes  = 32 << 10
+	// sharedStreamBytes replaces it for a local site of a stream with several, which has no connection of its own.
+	sharedStreamBytes = 16 << 10
 	// bytesPerBodyByte covers a request's body, its decoded message, its patterns and their selector.
 	bytesPerBodyByte = 16
 	// bytesPerSitePattern covers the copies of a pattern for one of the sites that it spans.

@@ -195,7 +195,11 @@ func (r *relay[Request, Message]) followSite(
 	// relabeled is t for the labels that were checked last.
 	relabeled := t
 	stateBytes := int64(streamBytes)
-	if local, found := r.server.findSite(t.Site); found && r.stateBytesPerStream > 0 {
+	local, found := r.server.findSite(t.Site)
+	if found && spansSites.Load() {
+		stateBytes = sharedStreamBytes
+	}
+	if found && r.stateBytesPerStream > 0 {
 		stateBytes += t.CountStreams(local.Twin) * r.stateBytesPerStream
 	}
 	if err := c.admission.Reserve(admission.Streams, t.Site, stateBytes); err != nil {
@@ -237,7 +241,9 @@ func (r *relay[Request, Message]) followSite(
 		}
 		t.HasOtherSites = spansSites.Load()
 		if !found || shouldForward(ctx, t, err) {
-			err = r.forward(ctx, t, &cursor, sendAndTrack)
+			if err = c.admission.Reserve(admission.Streams, t.Site, max(stateBytes, streamBytes)); err == nil {
+				err = r.forward(ctx, t, &cursor, sendAndTrack)
+			}
 		}
 		if relabeled.MemberHash != t.MemberHash {
 			t = relabeled

@@ -3,8 +3,13 @@ package api_test
 import (
 	"context"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,6 +18,7 @@ import (
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/client"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/api"
 	"twinsync.example/twinsync/internal/shore/api/apitest"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
@@ -22,12 +28,12 @@ const sharedSiteCount = 30
 func getSharedSite(index int) string { return fmt.Sprintf("site%02d", index) }
 
 // newSharedFleet returns sites whose one stream has the value 0.
-func newSharedFleet(t *testing.T) fleet {
+func newSharedFleet(t *testing.T, overrides ...func(int, *api.Options)) fleet {
 	hosts := map[string][]int{}
 	for index := range sharedSiteCount {
 		hosts[getSharedSite(index)] = []int{0, 1, 2}
 	}
-	f := fleet{apitest.NewFleet(t, 3, hosts), map[string]*apitest.Device{}}
+	f := fleet{apitest.NewFleet(t, 3, hosts, overrides...), map[string]*apitest.Device{}}
 	for name := range hosts {
 		f.devices[name] = f.AddDevice(name, "wtg1", schema.Channel{Name: "a"})
 	}
@@ -250,5 +256,82 @@ func TestSharedStreamRefusesAMisspelledPatternOfANamedSite(t *testing.T) {
 		err := f.NewClient(apitest.ReadToken).NewSubscription(append(listNamedPatterns(), misspelled)...).Run(ctx, nil)
 		cancel()
 		apitest.ExpectError(t, err, connect.CodeNotFound, misspelled[:6])
+	}
+}
+
+func TestLocalOnlyReadLeavesOutTheSitesThatNeedABarrier(t *testing.T) {
+	f := newSharedFleet(t)
+	ctx, stub := f.Nodes[0].NewStub(apitest.ReadToken)
+	request := &apiv1.GetValuesRequest{Streams: listNamedPatterns()[:4]}
+	request.Positions = expect.Must(stub.GetValues(ctx, request)).Positions[1:]
+	f.AdvanceWithoutEntry(time.Second / 10)
+	f.Nodes[0].SetMode("site01", apitest.Frozen)
+	f.Nodes[0].BarrierCount.Store(0)
+	request.Streams[2], request.LocalOnly = "site02/wtg1/b", true
+	response := expect.Must(stub.GetValues(ctx, request))
+	expect.Equal(t, "counts of values, positions and barriers",
+		[]int{len(response.Values), len(response.Positions), int(f.Nodes[0].BarrierCount.Load())}, []int{1, 1, 0})
+	expect.Equal(t, "stream", response.Values[0].Stream, "site03/wtg1/a")
+}
+
+func TestConcurrentReadsOfManySitesShareRequestsAndOutlastOneSite(t *testing.T) {
+	f := newSharedFleet(t)
+	var requestCount atomic.Int64
+	isOpen := make(chan struct{})
+	var gate atomic.Pointer[chan struct{}]
+	proxy := httputil.NewSingleHostReverseProxy(expect.Must(url.Parse(f.Nodes[0].URL)))
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if closed := gate.Load(); closed != nil {
+			requestCount.Add(1)
+			<-*closed
+		}
+		proxy.ServeHTTP(w, r)
+	}))
+	defer server.Close()
+	reader := f.NewClient(apitest.ReadToken, server.URL)
+	f.writeAll(1)
+	// A client's time is ahead by its request's delay, which on a busy machine can exceed the tolerance.
+	expect.WaitUntil(t, func() bool {
+		f.AdvanceWithoutEntry(0)
+		f.Nodes[0].BarrierCount.Store(0)
+		expect.Must(reader.GetValues(t.Context(), "*/*/a"))
+		return f.Nodes[0].BarrierCount.Load() == 0
+	}, func() string { return "each read passes a barrier" })
+	f.AdvanceWithoutEntry(time.Second / 10)
+	f.Nodes[0].SetMode("site07", apitest.Isolated)
+
+	gate.Store(&isOpen)
+	var reads sync.WaitGroup
+	for _, stream := range listNamedPatterns() {
+		reads.Go(func() {
+			values, err := reader.GetValues(t.Context(), stream)
+			if stream == "site07/wtg1/a" {
+				expect.Equal(t, "code", connect.CodeOf(err), connect.CodeUnavailable)
+			} else if err != nil || len(values) != 1 || values[0].Stream != stream || values[0].GetFloat() != 1 {
+				t.Errorf("%s has %+v and the error %v; expected the value 1", stream, values, err)
+			}
+		})
+	}
+	expect.WaitUntil(t, func() bool { return requestCount.Load() > 0 }, func() string { return "no request" })
+	time.Sleep(200 * time.Millisecond) // The other reads join the next request.
+	close(isOpen)
+	reads.Wait()
+	if count := requestCount.Load(); count > sharedSiteCount/2 {
+		t.Errorf("%d reads took %d requests; expected about 3", sharedSiteCount, count)
+	}
+}
+
+func TestTokenGetsNinetySubscriptionsToAllSites(t *testing.T) {
+	// The sites and the memory are a tenth of 300 and of the default.
+	f := newSharedFleet(t, func(_ int, options *api.Options) { options.MemoryBytes = 768 << 20 / 10 })
+	ctx, stub := f.Nodes[0].NewStub(apitest.ReadToken)
+	for range 90 {
+		stream := expect.Must(stub.Subscribe(ctx, &apiv1.SubscribeRequest{Streams: []string{"*/*/a"}, Packed: true}))
+		for hasSnapshot := map[string]bool{}; len(hasSnapshot) < sharedSiteCount; {
+			if !stream.Receive() || stream.Msg().Progress.Unavailable != "" {
+				t.Fatalf("the stream has %v and the error %v", stream.Msg(), stream.Err())
+			}
+			hasSnapshot[stream.Msg().Progress.Site] = true
+		}
 	}
 }

@@ -44,6 +44,8 @@ type siteCall[Request, Response any] struct {
 	getMemory func(streamCount int64) int64
 	// positions holds, by site, those with which a read of values may skip its barrier.
 	positions map[string]*apiv1.ReadPosition
+	// isLocalOnly makes gather omit the sites that cannot skip it.
+	isLocalOnly bool
 	// siteTimeout, if not 0, is the time after which gather reports one of several sites as unavailable.
 	siteTimeout time.Duration
 }
@@ -197,6 +199,9 @@ func parseSiteTimeout(field *durationpb.Duration) (time.Duration, error) {
 func (c siteCall[Request, Response]) gather(
 	ctx context.Context, s *Server, targets []*selection.Target,
 ) ([]*Response, []*apiv1.SiteError, error) {
+	if c.isLocalOnly {
+		return c.gatherLocalReads(ctx, s, targets), nil, nil
+	}
 	responses, failures := make([]*Response, len(targets)), make([]error, len(targets))
 	var group sync.WaitGroup
 	for index := 1; index < len(targets); index++ {
@@ -218,6 +223,24 @@ func (c siteCall[Request, Response]) gather(
 		}
 	}
 	return answered, unavailable, nil
+}
+
+// gatherLocalReads returns the responses of the sites that answer without a barrier.
+func (c siteCall[Request, Response]) gatherLocalReads(
+	ctx context.Context, s *Server, targets []*selection.Target,
+) (responses []*Response) {
+	for _, t := range targets {
+		local, found := s.findSiteForRead(ctx, t.Site)
+		if !found {
+			continue
+		}
+		if reader := local.BeginLocalRead(c.positions[t.Site], getCaller(ctx).getElapsed); reader != nil {
+			if response, err := c.runLocally(ctx, s, &localSite{Site: reader}, t); err == nil {
+				responses = append(responses, response)
+			}
+		}
+	}
+	return responses
 }
 
 func appendSiteError(dst []*apiv1.SiteError, site string, err error) []*apiv1.SiteError {

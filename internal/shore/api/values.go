@@ -69,6 +69,7 @@ func (s *Server) GetSnapshot(ctx context.Context, request *apiv1.GetValuesReques
 	responses, unavailable, err := siteCall[apiv1.GetValuesRequest, apiv1.GetSnapshotResponse]{
 		request: request, method: failover.Stub.GetSnapshot, answer: answerValues(live.GetSnapshot),
 		getMemory: chargePerStream(bytesPerPackedValue), positions: indexPositions(request.Positions),
+		isLocalOnly: request.LocalOnly,
 	}.gather(ctx, s, targets)
 	if err == nil {
 		err = s.checkSpanningPatterns(ctx, request.Streams, liveStreams, unavailable...)
@@ -84,6 +85,9 @@ func (s *Server) GetSnapshot(ctx context.Context, request *apiv1.GetValuesReques
 	for _, message := range response.Sites {
 		deviceCount += len(message.Devices)
 	}
+	if request.LocalOnly {
+		return response, nil
+	}
 	return response, checkMatched(deviceCount, targets, unavailable)
 }
 
@@ -96,6 +100,7 @@ func (s *Server) GetValues(ctx context.Context, request *apiv1.GetValuesRequest)
 	responses, unavailable, err := siteCall[apiv1.GetValuesRequest, apiv1.GetValuesResponse]{
 		request: request, method: failover.Stub.GetValues, answer: answerValues(live.GetValues),
 		getMemory: chargePerStream(bytesPerValue), positions: indexPositions(request.Positions),
+		isLocalOnly: request.LocalOnly,
 	}.gather(ctx, s, targets)
 	if err == nil {
 		err = s.checkSpanningPatterns(ctx, request.Streams, liveStreams, unavailable...)
@@ -107,6 +112,9 @@ func (s *Server) GetValues(ctx context.Context, request *apiv1.GetValuesRequest)
 	response := &apiv1.GetValuesResponse{
 		Values: values, UnavailableSites: unavailable,
 		Positions: concatenate(responses, (*apiv1.GetValuesResponse).GetPositions),
+	}
+	if request.LocalOnly {
+		return response, nil
 	}
 	return response, checkMatched(len(values), targets, unavailable)
 }

@@ -66,7 +66,8 @@ func appendPosition(dst []byte, position *apiv1.ReadPosition) []byte {
 	dst = appendString(append(dst, `{"site":`...), position.Site)
 	dst = appendString(append(dst, `,"epoch":`...), position.Epoch)
 	dst = strconv.AppendUint(append(dst, `,"index":"`...), position.Index, 10)
-	return append(strconv.AppendInt(append(dst, `","clusterTimeUs":"`...), position.ClusterTimeUs, 10), `"}`...)
+	dst = strconv.AppendInt(append(dst, `","clusterTimeUs":"`...), position.ClusterTimeUs, 10)
+	return append(strconv.AppendBool(append(dst, `","allowsLocalRead":`...), position.AllowsLocalRead), '}')
 }
 
 func appendList[Element any](dst []byte, elements []Element, appendElement func([]byte, Element) []byte) []byte {

@@ -83,7 +83,8 @@ func (s *Site) ListPositions(state Position, getElapsed func() time.Duration) ([
 	if s.IsUnverified {
 		return nil, nil
 	}
-	position := &apiv1.ReadPosition{Site: s.Name, Epoch: state.Epoch.String(), Index: state.Index}
+	position := &apiv1.ReadPosition{Site: s.Name, Epoch: state.Epoch.String(), Index: state.Index,
+		AllowsLocalRead: s.Replica.HasDistantPeers()}
 	if local, isLocal := s.Replica.(*localReplica); isLocal {
 		// Only a barrier renews the time, so it never rests on the clock of a node that may have been paused.
 		position.ClusterTimeUs = local.requestTimeUs
