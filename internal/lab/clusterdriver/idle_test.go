@@ -10,8 +10,8 @@ import (
 )
 
 // startIdleSite returns a site that has had neither a command nor a reader for two minutes.
-func startIdleSite(test *testing.T, seed uint64) (s *simulation, leader, second, third *host) {
-	s, leader, second, third = startSite(test, seed)
+func startIdleSite(test *testing.T) (s *simulation, leader, second, third *host) {
+	s, leader, second, third = startSite(test, 1)
 	s.hasWorkload = false
 	s.run(2 * time.Minute)
 	return s, leader, second, third
@@ -19,7 +19,7 @@ func startIdleSite(test *testing.T, seed uint64) (s *simulation, leader, second,
 
 func TestIdleSiteStaysReadyWithFewEntriesAndSnapshots(t *testing.T) {
 	t.Parallel()
-	s, _, second, _ := startIdleSite(t, 1)
+	s, _, second, _ := startIdleSite(t)
 	before := s.getStatus(second, site)
 	for end := s.now + time.Minute; s.now < end; s.step() {
 		if !s.isSettled() {
@@ -35,7 +35,7 @@ func TestIdleSiteStaysReadyWithFewEntriesAndSnapshots(t *testing.T) {
 
 func TestReadOfAnIdleSiteSeesAFreshEntry(t *testing.T) {
 	t.Parallel()
-	s, _, _, _ := startIdleSite(t, 1)
+	s, _, _, _ := startIdleSite(t)
 	for _, interval := range []time.Duration{3 * time.Second, 400 * time.Millisecond, 50 * time.Millisecond} {
 		for index := range 12 {
 			h, isDone, startMs := s.hosts[index%3], false, s.getWallMs(s.hosts[0])
@@ -60,7 +60,7 @@ func TestIdleSiteFailsOverAndReadmitsAsFastAsABusyOne(t *testing.T) {
 		"kill":       {(*simulation).kill, 100 * time.Millisecond},
 		"power loss": {func(s *simulation, h *host) { s.crash(h) }, 250 * time.Millisecond},
 	} {
-		s, leader, second, _ := startIdleSite(t, 1)
+		s, leader, second, _ := startIdleSite(t)
 		testCase.fault(s, leader)
 		hasPassed := false
 		s.checker.read(second, site, func(err error) { hasPassed = err == nil })
@@ -73,7 +73,7 @@ func TestIdleSiteFailsOverAndReadmitsAsFastAsABusyOne(t *testing.T) {
 
 func TestConfirmedQuorumShowsEveryCommandAndAddsNoEntry(t *testing.T) {
 	t.Parallel()
-	s, leader, second, third := startIdleSite(t, 1)
+	s, leader, second, third := startIdleSite(t)
 	// confirmQuorum returns the state of h once the quorum is confirmed.
 	confirmQuorum := func(h *host) (state clustertest.State) {
 		isDone := false

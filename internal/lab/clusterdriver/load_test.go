@@ -62,3 +62,37 @@ func TestLogSaysWhatDelaysANode(t *testing.T) {
 		s.fail("no warning has the slow write: %s", &log)
 	}
 }
+
+func TestReturningNodeGetsItsEntriesAtALimitedRateAndNoSnapshot(t *testing.T) {
+	t.Parallel()
+	var sites []config.Site
+	for index := range 6 {
+		sites = append(sites, clustertest.NewSite(fmt.Sprint("site", index), 0, 1, 2))
+	}
+	s := newSimulation(t, 1, 3, sites...)
+	s.editOptions = func(options *core.Options) { options.RetainedEntryCount = 10_000 }
+	s.start(s.hosts...)
+	s.waitForConvergence()
+	h, returning := s.hosts[0], s.hosts[2]
+	s.kill(returning)
+	for round := range 40 {
+		for _, site := range sites {
+			h.driver.Propose(s.getLocalTime(h), site.Name, fmt.Appendf(nil, "%50000d", round))
+		}
+		s.run(20 * time.Millisecond)
+	}
+	s.run(time.Second)
+	s.start(returning)
+	for end := s.now + 3*time.Second; s.now < end; {
+		before := s.receivedBytes[returning.name]
+		s.run(50 * time.Millisecond)
+		if count := s.receivedBytes[returning.name] - before; count > 3<<20 {
+			s.fail("the node was sent %d bytes in 50 ms; expected at most 1.2 MB from each peer", count)
+		}
+	}
+	for _, site := range sites {
+		if status := s.getStatus(returning, site.Name); !status.Ready || status.InstalledSnapshotCount > 0 {
+			s.fail("the replica has %+v; expected it to be ready from the log", status)
+		}
+	}
+}

@@ -28,6 +28,7 @@
 //   - Raft forwards no proposals. proposer forwards commands with sequence numbers, and batcher
 //     removes duplicates.
 //   - A repeated probe carries one entry (raftStorage.Entries).
+//   - A leader without budget for a lagging member's entries calls them compacted, and its snapshot unavailable.
 //   - MsgSnap never crosses the network. It starts a chunked transfer (snapshotSender), at whose end
 //     the receiver steps a MsgSnap of its own (snapshotReceiver.finishChunk).
 //   - Membership changes take effect when they are dispatched, before the state machine has applied

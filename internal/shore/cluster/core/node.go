@@ -32,6 +32,8 @@ type Node struct {
 	placementVersion             uint64
 	// wakeCount counts the entries for members that are not ready, in this reportInterval.
 	wakeCount int
+	// catchUpBytes is what leaders may still read for members that are behind. One message can overdraw it.
+	catchUpBytes int
 	// applyCount is the number of running apply jobs.
 	applyCount int
 	writer     logWriter
@@ -125,6 +127,7 @@ func (n *Node) Tick(now time.Duration, wallMs int64) {
 			"lead_ms", lead.Ms)
 	}
 	n.tickPaths()
+	n.refillCatchUpBudget()
 	n.wakeIfChanged()
 	for n.nextRaftTick <= n.uptime+TickInterval/2 {
 		n.nextRaftTick += TickInterval

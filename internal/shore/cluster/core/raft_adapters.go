@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"twinsync.example/twinsync/internal/shore/cluster/storage"
@@ -27,11 +28,27 @@ func (s raftStorage) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error)
 	if s.raft.isRepeatingProbe {
 		maxSize = 0
 	}
-	return s.Log.Entries(low, high, maxSize)
+	r := s.raft.replica
+	isCatchUp := s.raft.isLeader() && low <= r.applier.index && low > s.Truncated.Index
+	if s.raft.isThrottled = isCatchUp && r.node.catchUpBytes <= 0; s.raft.isThrottled {
+		return nil, raft.ErrCompacted // Raft has no other error after which it tries again.
+	}
+	if !isCatchUp {
+		return s.Log.Entries(low, high, maxSize)
+	}
+	entries, err := s.Log.Entries(low, high, min(maxSize, catchUpMessageBytes))
+	for _, entry := range entries {
+		r.node.catchUpBytes -= getQueuedBytes(entry.GetData())
+	}
+	return entries, err
 }
 
 // Snapshot only makes Raft emit a MsgSnap. The transfer that it starts takes a newer snapshot.
 func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
+	if s.raft.isThrottled {
+		s.raft.isThrottled = false
+		return nil, raft.ErrSnapshotTemporarilyUnavailable
+	}
 	return s.Log.Snapshot.GetRaftSnapshot(), nil
 }
 

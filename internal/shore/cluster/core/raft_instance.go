@@ -18,6 +18,8 @@ type raftInstance struct {
 	mayHaveOutput bool
 	// isRepeatingProbe is set while rawNode handles a heartbeat response of a member that it probes.
 	isRepeatingProbe bool
+	// isThrottled means that the last read of entries was refused for lack of Node.catchUpBytes.
+	isThrottled bool
 	// role, leader and term mirror rawNode as of its last output.
 	role         raft.StateType
 	leader, term uint64
