@@ -20,7 +20,7 @@ function beginRead(position) {
   return {
     presented,
     finish: (epoch, index) => {
-      answer({ positions: [{ site: "a", epoch, index: String(index), clusterTimeUs: "1" }] });
+      answer({ positions: [{ site: "a", epoch, index: String(index), clusterTimeUs: "1", allowsLocalRead: true }] });
       return done;
     },
   };

@@ -42,6 +42,7 @@ export class SitePosition {
     }
     const { site, clusterTimeUs, sentMs } = this.#anchor;
     const nowUs = clusterTimeUs + Math.ceil(getElapsedMs(sentMs) * 1000);
-    return [{ site, epoch: this.#epoch, index: String(this.#index), clusterTimeUs: String(nowUs) }];
+    const index = String(this.#index);
+    return [{ site, epoch: this.#epoch, index, clusterTimeUs: String(nowUs), allowsLocalRead: true }];
   }
 }
