@@ -66,6 +66,7 @@ var (
 	_ core.SnapshotAdvisor = (*Machine)(nil)
 	_ core.CapabilityGate  = (*Machine)(nil)
 	_ core.Digester        = (*Machine)(nil)
+	_ core.Scheduled       = (*Machine)(nil)
 )
 
 // NewMachine returns the state machine of a site without data.
@@ -137,6 +138,9 @@ func (m *Machine) Apply(entry cluster.Entry) error {
 	m.acknowledgements.addEntry(entry.Index, m.Demux.EndEntry(entry.TimeMs))
 	return nil
 }
+
+// BeginTurn implements core.Scheduled.
+func (m *Machine) BeginTurn() (endTurn func()) { return m.Twin.BeginTurn() }
 
 // GetDigest implements core.Digester.
 func (m *Machine) GetDigest() uint64 {

@@ -96,3 +96,16 @@ func TestReturningNodeGetsItsEntriesAtALimitedRateAndNoSnapshot(t *testing.T) {
 		}
 	}
 }
+
+func TestSiteKeepsUpAlthoughAJobTakesLongerThanItsEntriesAreApart(t *testing.T) {
+	t.Parallel()
+	s, leader, second, _ := startSite(t, 1)
+	second.jobLatencies = map[core.JobKind]time.Duration{core.JobApply: 30 * time.Millisecond}
+	for range 300 {
+		leader.driver.Propose(s.getLocalTime(leader), site, []byte("command"))
+		s.run(core.TickInterval)
+	}
+	if status := s.getStatus(second, site); status.AppliedIndex+20 < status.CommitIndex {
+		s.fail("%s has applied entry %d of %d", second.name, status.AppliedIndex, status.CommitIndex)
+	}
+}

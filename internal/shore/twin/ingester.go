@@ -27,10 +27,10 @@ type ingester struct {
 	workers     []*worker
 	workerBytes int
 	scheduler   *Scheduler
-	// sliceEnd is the monotonic time at which the first worker passes its slot on.
-	sliceEnd time.Duration
-	entry    entry
-	rebuilds rebuildLimiter
+	// The first worker yields its processor at the monotonic time sliceEnd, and its slot at turnEnd.
+	sliceEnd, turnEnd time.Duration
+	entry             entry
+	rebuilds          rebuildLimiter
 }
 
 // entry holds the progress of one Apply.

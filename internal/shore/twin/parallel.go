@@ -16,6 +16,10 @@ import (
 // the same time, so timers, reads and Raft's messages would wait; see journal/measurements/fleet-stalls.md.
 const timeSlice = 500 * time.Microsecond
 
+// turnLength is how long a site keeps its slot. Most entries take far less, so a large site needs long turns to get its
+// share among hundreds of small ones.
+const turnLength = 5 * time.Millisecond
+
 // Scheduler shares processors between the sites of a node, in turn. Go's scheduler has no priorities, so hundreds of
 // sites that catch up would otherwise queue ahead of each message of a peer. A nil Scheduler has no limit.
 type Scheduler struct{ slots *semaphore.Weighted }
@@ -40,10 +44,16 @@ func (s *Scheduler) releaseSlot() {
 	}
 }
 
-// beginTurn waits for a slot of the scheduler, which the caller holds until endTurn, and between tasks passes on.
+// BeginTurn waits for a slot of Options.Scheduler. Calls of Apply pass it on between their tasks, and endTurn frees it.
+func (s *Site) BeginTurn() (endTurn func()) {
+	s.ingester.beginTurn()
+	return s.ingester.endTurn
+}
+
 func (i *ingester) beginTurn() {
 	i.scheduler.acquireSlot()
-	i.sliceEnd = clock.Now() + timeSlice
+	now := clock.Now()
+	i.sliceEnd, i.turnEnd = now+timeSlice, now+turnLength
 }
 
 func (i *ingester) endTurn() { i.scheduler.releaseSlot() }
@@ -70,14 +80,23 @@ func (i *ingester) runParallel(taskCount, workerCount int, task func(w *worker, 
 		}
 	}
 	for runNextTask(i.workers[0]) {
-		if len(i.workers) > 1 && clock.Now() >= i.sliceEnd {
-			i.endTurn()
-			runtime.Gosched()
-			i.beginTurn()
+		if len(i.workers) > 1 {
+			i.yieldIfDue()
 		}
 	}
 	tasks.Wait()
 	failure.propagatePanic()
+}
+
+func (i *ingester) yieldIfDue() {
+	if now := clock.Now(); now >= i.turnEnd {
+		i.endTurn()
+		runtime.Gosched()
+		i.beginTurn()
+	} else if now >= i.sliceEnd {
+		runtime.Gosched()
+		i.sliceEnd = clock.Now() + timeSlice
+	}
 }
 
 // runHelper holds a slot when it starts. It ends after the last task, or after a timeSlice if another site waits.

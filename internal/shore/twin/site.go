@@ -46,7 +46,7 @@ type Options struct {
 	// Limiter bounds history reads. Sites on one node should share one. The default lets reads
 	// decode on half of the cores.
 	Limiter *history.Limiter
-	// Scheduler, which may be nil, is shared by the sites of a node.
+	// Scheduler, which may be nil, is shared by the sites of a node. With one, Apply requires BeginTurn.
 	Scheduler *Scheduler
 	// Capabilities holds those of the build. It has all that an Input activates.
 	Capabilities capability.Registry
@@ -102,8 +102,6 @@ func (s *Site) Apply(input Input) (Output, error) {
 	if s.err != nil {
 		return Output{}, s.err
 	}
-	s.ingester.beginTurn()
-	defer s.ingester.endTurn()
 	isSweep := s.startEntry(input)
 	defer s.ingester.resetEntry()
 	if input.ReadLink != nil {

@@ -29,13 +29,12 @@ const (
 // with later Applies. Frames that are not in the Store yet are part of the snapshot, so the
 // Store's content does not depend on when snapshots are taken.
 func (s *Site) Snapshot() (func(io.Writer) error, error) {
+	defer s.BeginTurn()()
 	s.stateMutex.Lock()
 	defer s.stateMutex.Unlock()
 	if s.err != nil {
 		return nil, s.err
 	}
-	s.ingester.beginTurn()
-	defer s.ingester.endTurn()
 	s.replay.reset(&s.state)
 	header := s.appendHeader(nil)
 	controls := slices.Insert(s.captureAlarms(), 0, s.appendControls(nil))

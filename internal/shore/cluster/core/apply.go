@@ -17,6 +17,8 @@ type applier struct {
 	replica *replica
 	machine StateMachine
 	queue   jobQueue
+	// lastBatch is that of the last queued job with entries, or nil.
+	lastBatch *entryBatch
 	// dispatched describes the state after the queued jobs.
 	dispatched storage.Snapshot
 	// index, timeMs and era describe the state now. era is 0 from a restore until the next entry.
@@ -33,6 +35,18 @@ type applier struct {
 	// jobAgreement belongs to the jobs of queue, and agreement is its value after the last finished one.
 	agreement, jobAgreement storage.Agreement
 	activation              activation
+}
+
+// Entries join the last job once minMergingJobCount jobs are queued, until it has maxMergedEntryCount.
+const minMergingJobCount, maxMergedEntryCount = 3, 16
+
+// entryBatch is the input of an apply job. Entries can join it until the job starts.
+type entryBatch struct {
+	job     *Job
+	entries []committedEntry
+	// target describes the state after entries.
+	target     storage.Snapshot
+	responders []func()
 }
 
 // applyResult is what an apply job returns.
@@ -75,21 +89,54 @@ func (a *applier) dispatchEntries(m *raftpb.Message) {
 		}
 		a.dispatched.Position = storage.Position{Term: entry.GetTerm(), Index: entry.GetIndex()}
 	}
-	respond, log := r.raft.newResponder(m), r.log
+	r.node.clock.Advance(r.node.now, a.dispatched.TimeMs)
+	if !a.mayExtendBatch() {
+		a.submitBatch()
+	}
+	batch := a.lastBatch
+	batch.entries, batch.target = append(batch.entries, entries...), a.dispatched
+	batch.responders = append(batch.responders, r.raft.newResponder(m))
+}
+
+// mayExtendBatch reports whether the last job is that of lastBatch, and far from starting. Each job's end waits for the
+// node's inbox, so a site with many entries a second would otherwise never catch up on a busy node.
+func (a *applier) mayExtendBatch() bool {
+	jobs := a.queue.jobs
+	return len(jobs) >= minMergingJobCount && a.lastBatch != nil && jobs[len(jobs)-1] == a.lastBatch.job &&
+		len(a.lastBatch.entries) < maxMergedEntryCount
+}
+
+// submitBatch queues a job for a new lastBatch, which the caller fills before the next Flush.
+func (a *applier) submitBatch() {
+	r, log, batch := a.replica, a.replica.log, new(entryBatch)
 	var result applyResult
-	a.submitUpdate(a.dispatched, func() (err error) {
-		result, err = a.applyEntries(log, entries)
+	r.submitMachineJob(&a.queue, func() (err error) {
+		if scheduled, isScheduled := a.machine.(Scheduled); isScheduled {
+			defer scheduled.BeginTurn()()
+		}
+		result, err = a.applyEntries(log, batch.entries)
 		return err
 	}, func() {
-		if len(entries) > 0 {
-			last := entries[len(entries)-1]
-			a.era, a.isSuspended = last.Era, last.isSuspended
-			a.activation.activatable = result.activatable
-			r.node.clock.ObserveWitnesses(r.node.now, a.era, result.leadsMs)
-			r.verifier.addOwnDigests(result.digests, last.isSoleVoter)
-		}
-		respond()
+		a.finishUpdate(batch.target, func() { a.finishBatch(batch, result) })
 	})
+	batch.job, a.lastBatch = a.queue.jobs[len(a.queue.jobs)-1], batch
+}
+
+func (a *applier) finishBatch(batch *entryBatch, result applyResult) {
+	r := a.replica
+	if a.lastBatch == batch {
+		a.lastBatch = nil
+	}
+	if len(batch.entries) > 0 {
+		last := batch.entries[len(batch.entries)-1]
+		a.era, a.isSuspended = last.Era, last.isSuspended
+		a.activation.activatable = result.activatable
+		r.node.clock.ObserveWitnesses(r.node.now, a.era, result.leadsMs)
+		r.verifier.addOwnDigests(result.digests, last.isSoleVoter)
+	}
+	for _, respond := range batch.responders {
+		respond()
+	}
 }
 
 // appendEntry parses a committed entry and appends it to entries.
@@ -176,11 +223,13 @@ func (a *applier) applyMembershipChange(entry *raftpb.Entry) error {
 func (a *applier) submitUpdate(target storage.Snapshot, update func() error, complete func()) {
 	n := a.replica.node
 	n.clock.Advance(n.now, target.TimeMs)
-	a.replica.submitMachineJob(&a.queue, update, func() {
-		a.index, a.timeMs, a.agreement = target.Index, target.TimeMs, a.jobAgreement
-		complete()
-		a.replica.reads.releaseApplied()
-	})
+	a.replica.submitMachineJob(&a.queue, update, func() { a.finishUpdate(target, complete) })
+}
+
+func (a *applier) finishUpdate(target storage.Snapshot, complete func()) {
+	a.index, a.timeMs, a.agreement = target.Index, target.TimeMs, a.jobAgreement
+	complete()
+	a.replica.reads.releaseApplied()
 }
 
 // restoreState queues prepare and then the restore of the state machine from snapshot.

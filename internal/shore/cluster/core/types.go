@@ -84,6 +84,12 @@ type ClockWitness interface {
 	ListClockLeadsMs() []int64
 }
 
+// Scheduled is a StateMachine that shares processors with those of other sites.
+type Scheduled interface {
+	// BeginTurn precedes each run of consecutive calls of Apply, and can wait. endTurn follows them.
+	BeginTurn() (endTurn func())
+}
+
 // Options configure a node.
 type Options struct {
 	Name     string
