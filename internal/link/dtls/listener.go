@@ -33,7 +33,7 @@ const (
 	socketBufferSize = 4 << 20
 	// incompatibleTimeout is how long a packet of another version keeps its gateway listed.
 	incompatibleTimeout = 15 * time.Second
-	// A session without a datagram for idleSessionDelay skips one poll per sessionsPerSkippedPoll sessions of the
+	// A session without new blocks for idleSessionDelay skips one poll per sessionsPerSkippedPoll sessions of the
 	// node, and at most maxSkippedPollCount. Most are idle, since a site sends its data over one of six.
 	idleSessionDelay                            = 2 * link.AckInterval
 	sessionsPerSkippedPoll, maxSkippedPollCount = 200, 4
@@ -240,7 +240,6 @@ func (l *Listener) serveGateway(connection *Connection) {
 		if !found {
 			return fmt.Errorf("this node does not host site %q", connection.Peer.Site)
 		}
-		session.idleAt.Store(int64(clock.Now() + idleSessionDelay))
 		session.mutex.Lock()
 		if link.HasOtherVersion(packet) {
 			session.incompatibleUntil = clock.Now() + incompatibleTimeout
@@ -248,6 +247,7 @@ func (l *Listener) serveGateway(connection *Connection) {
 		command, err := session.receiver.HandleDatagram(clock.Now(), packet, site.GetDemux())
 		session.mutex.Unlock()
 		if command != nil {
+			session.idleAt.Store(int64(clock.Now() + idleSessionDelay))
 			site.Propose(command)
 		}
 		return err

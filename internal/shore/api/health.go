@@ -21,7 +21,7 @@ func runBarriers(ctx context.Context, sites []*live.Site) []error {
 	results := make([]error, len(sites))
 	var group sync.WaitGroup
 	for index, local := range sites {
-		group.Go(func() { results[index] = local.WaitForQuorum(ctx) })
+		group.Go(func() { results[index] = local.ConfirmQuorum(ctx) })
 	}
 	group.Wait()
 	return results
@@ -39,10 +39,17 @@ func (s *Server) isReady(ctx context.Context) bool {
 // isServing reports whether clients should use this node: it answers for one of its sites, and refuses none that a peer
 // serves. A site that is down everywhere must not take all nodes out of a load balancer.
 func (s *Server) isServing(ctx context.Context) bool {
-	results := runBarriers(ctx, s.listLocalSites())
-	if len(results) == 0 {
+	sites := s.listLocalSites()
+	if len(sites) == 0 {
 		return s.canForward(ctx)
 	}
+	// Load balancers ask often. One barrier shows that the node reaches its peers, and so that its other replicas know
+	// whether they are ready.
+	isUnready := func(local *live.Site) bool { return !local.Replica.MayReadLocally() }
+	if len(sites) > 1 && !slices.ContainsFunc(sites, isUnready) && sites[0].ConfirmQuorum(ctx) == nil {
+		return true
+	}
+	results := runBarriers(ctx, sites)
 	isAnswered := func(err error) bool { return err == nil || errors.Is(err, live.ErrUsePeer) }
 	return slices.ContainsFunc(results, isAnswered) && !errors.Is(errors.Join(results...), live.ErrPeerReady)
 }

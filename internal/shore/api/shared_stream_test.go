@@ -335,3 +335,14 @@ func TestTokenGetsNinetySubscriptionsToAllSites(t *testing.T) {
 		}
 	}
 }
+
+func TestServingCheckOfReadySitesPassesOneBarrier(t *testing.T) {
+	f := newSharedFleet(t)
+	node := f.Nodes[0]
+	node.BarrierCount.Store(0)
+	status, _ := sendRequest(t, "GET", node.URL+"/servingz", "")
+	expect.Equal(t, "status and barriers", []int{status, int(node.BarrierCount.Load())}, []int{http.StatusOK, 1})
+	node.SetMode("site09", apitest.Rebuilding)
+	status, _ = sendRequest(t, "GET", node.URL+"/servingz", "")
+	expect.Equal(t, "status", status, http.StatusServiceUnavailable)
+}
