@@ -22,3 +22,4 @@ twins get three machines, and the sites and readers as few as keep them from sat
 The first such run left a second question: what keeps the two twins that never failed from serving while the third returns?
 
 The harness of `fleet-small-sites` does not fit 32 cores either, so the same machines measure those twins too.
+Last, do six twins halve the load of three, and do the figures hold with other seeds?
