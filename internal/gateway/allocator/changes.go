@@ -12,12 +12,42 @@ import (
 type change struct {
 	lane *Lane
 	step lan.Step
-	// weight is the lane's rate in the less degraded of the two states.
+	// weight is the lane's rate in the less degraded of the two states, or its nominal rate if the stage is whole.
 	weight float64
+	// isStarted means that a whole stage has left the lane between its nominal bounds and its top level.
+	isStarted bool
 }
 
-// listDegradations returns the steps that item has yet to take, the heaviest first. A lane's rate falls with
-// each level, so one noisy device is widened repeatedly before any other.
+// isWhole reports whether the stage takes one lane through all its levels before the next. Backfill sends a widened row
+// again in full, whatever its level, so that owes the fewest rows. High lanes take turns instead, level by level, since
+// their live precision matters most. journal/decisions/widening-order.md has the measurements.
+func (s *stage) isWhole() bool { return s.action <= widenSources && s.priority != schema.High }
+
+// newChange returns the change of lane to step. lighter is the less degraded of step and the one before it.
+func (p *plan) newChange(item stage, lane *Lane, step, lighter lan.Step) change {
+	if !item.isWhole() {
+		return change{lane: lane, step: step, weight: p.getRate(item.priority, lane, lighter)}
+	}
+	return change{
+		lane: lane, step: step, weight: p.getRate(item.priority, lane, lan.Step{}),
+		isStarted: lane.Level > 0 && lane.Level < lane.Report.TopLevel,
+	}
+}
+
+// sortChanges puts the started lanes first, and then orders by weight times sign.
+func (p *plan) sortChanges(sign float64) []change {
+	slices.SortStableFunc(p.changes, func(a, b change) int {
+		if a.isStarted == b.isStarted {
+			return cmp.Compare(sign*a.weight, sign*b.weight)
+		} else if a.isStarted {
+			return -1
+		}
+		return 1
+	})
+	return p.changes
+}
+
+// listDegradations returns the steps that item has yet to take, the heaviest first.
 func (p *plan) listDegradations(item stage) []change {
 	p.changes = p.changes[:0]
 	for _, lane := range p.input.Lanes[item.priority] {
@@ -26,15 +56,14 @@ func (p *plan) listDegradations(item stage) []change {
 			if next == step {
 				break
 			}
-			weight := p.getRate(item.priority, lane, step)
+			degradation := p.newChange(item, lane, next, step)
 			if item.action == shed {
-				weight *= p.getTurnLength(lane)
+				degradation.weight *= p.getTurnLength(lane)
 			}
-			p.changes, step = append(p.changes, change{lane, next, weight}), next
+			p.changes, step = append(p.changes, degradation), next
 		}
 	}
-	slices.SortStableFunc(p.changes, func(a, b change) int { return cmp.Compare(b.weight, a.weight) })
-	return p.changes
+	return p.sortChanges(-1)
 }
 
 // includes reports whether the stage concerns a lane of its priority.

@@ -1,7 +1,6 @@
 package allocator
 
 import (
-	"cmp"
 	"slices"
 
 	"twinsync.example/twinsync/internal/protocol/lan"
@@ -93,15 +92,14 @@ func (p *plan) listRestorations(item stage) []change {
 			if previous == step {
 				break
 			}
-			weight := p.getRate(item.priority, lane, previous)
+			restoration := p.newChange(item, lane, previous, previous)
 			if item.action == shed {
-				weight /= p.getTurnLength(lane)
+				restoration.weight /= p.getTurnLength(lane)
 			}
-			p.changes, step = append(p.changes, change{lane, previous, weight}), previous
+			p.changes, step = append(p.changes, restoration), previous
 		}
 	}
-	slices.SortStableFunc(p.changes, func(a, b change) int { return cmp.Compare(a.weight, b.weight) })
-	return p.changes
+	return p.sortChanges(1)
 }
 
 func getPreviousStep(item stage, step lan.Step) lan.Step {

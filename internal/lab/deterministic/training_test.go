@@ -24,7 +24,7 @@ func TestSiteLearnsItsFirstStormOnAFullLink(t *testing.T) {
 	options.Scenario = options.Workload.Scenario
 	options.Scenario.DurationS = 165
 	options.Scenario.Events = []workload.Event{
-		{AtS: 1, Action: workload.ActionSetLink, Link: []byte(`{"rate_kbps": 20}`)},
+		{AtS: 1, Action: workload.ActionSetLink, Link: []byte(`{"rate_kbps": 18}`)},
 		{AtS: 100, Action: workload.ActionKill, Target: workload.TargetActiveReplica, ForS: new(workload.Seconds(2))},
 	}
 	result, err := Run(t.Context(), options)

@@ -12,8 +12,8 @@ const (
 	backfillInterval = 10 * time.Second
 	// payloadShare is the share of a link that frames get, after packet headers, reports and the repair of 1% loss.
 	payloadShare = 0.9
-	// firstLevelSaving is about the share of a lane's bits that doubling its bounds saves. The allocator doubles
-	// similar lanes in turn, so all rows of a priority are owed long before it reaches max_bound.
+	// firstLevelSaving is about the share of a lane's bits that doubling its bounds saves. The estimate takes all
+	// rows of a priority as owed from that saving on. The allocator widens fewer lanes further, so this errs upward.
 	firstLevelSaving = 0.4
 )
 
