@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/ops/pki"
 	"twinsync.example/twinsync/internal/schema"
@@ -116,5 +117,17 @@ func TestRevokedTwinIsRefused(t *testing.T) {
 		path := peertest.WriteFile(t, string(append(pki.EncodeRevoked(revoked), authority.EncodeCertificate()...)))
 		startInterpreter(t, "python3", ".", []string{server.URL}, "TWINSYNC_CA="+path).
 			expect(`list(twins.get_values("*/*/*"))`, expected)
+	}
+}
+
+func TestExactlyTheCommandsGetARequestID(t *testing.T) {
+	t.Parallel()
+	p := startInterpreter(t, "python3", ".", []string{"http://127.0.0.1:1"})
+	methods := apiv1.File_twinsync_v1_service_proto.Services().Get(0).Methods()
+	for index := range methods.Len() {
+		if method := methods.Get(index); !method.IsStreamingServer() {
+			isRead := p.evaluate(fmt.Sprintf("%q.startswith(twinsync.client.READ_PREFIXES)", method.Name())) == "True"
+			expect.Equal(t, string(method.Name()), isRead, method.Input().Fields().ByName("request_id") == nil)
+		}
 	}
 }

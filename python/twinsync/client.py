@@ -23,7 +23,7 @@ Result = TypeVar("Result")
 # A read of history takes its time, so another node is asked only after this.
 QUERY_HEDGE_DELAY_S = 10.0
 QUERY_METHODS = ("GetHistory", "GetWindows", "GetSteps", "GetChannelCosts", "ListStreams", "ListAnnouncements")
-READ_PREFIXES = ("Get", "List", "Evaluate", "SignOut")
+READ_PREFIXES = ("Get", "List", "Evaluate", "Summarize", "SignOut")
 PAGE_SIZE = 50_000
 
 
