@@ -238,6 +238,7 @@ func (s *Sender) sendLiveFrame(now time.Duration, l *lane, step lan.Step, rowCou
 	}
 	frame.rows, frame.sentEnd, frame.IsOneWay = rows.spoolRows, l.sentEnd, l.isOneWay
 	frame.isNominal = step.Level == 0 && !step.Decimated && rows.isComplete && rows.skip == schema.SkipNone
+	s.hasSentLiveFrame[l.priority] = true
 	s.sendFrame(now, l.live, frame)
 	return len(frame.Payload)
 }
@@ -296,26 +297,26 @@ func (s *Sender) updateLane(now time.Duration, l *lane) {
 	hasUnsentUpdate := l.buffer.getRowCount() > 0 ||
 		!l.allocation.Shed && (l.sent.Shed || l.sent.Decimated && !l.allocation.Decimated)
 	switch {
-	case l.buffer.isFull() || l.needsAnnouncement(s.control.downloadHash) || hasUnsentUpdate &&
-		!l.allocation.WaitsForRequest:
+	case l.buffer.isFull() || s.needsAnnouncement(l) || hasUnsentUpdate && !l.allocation.WaitsForRequest:
 		s.flush(now, l, wholeBuffer)
 	case hasUnsentUpdate && l.requestedSpan > 0:
 		s.flush(now, l, l.requestedSpan)
 	}
 }
 
-// needsAnnouncement reports whether shore has to learn of a change without waiting for a request. model is
-// the one that the directive names.
-func (l *lane) needsAnnouncement(model codec.ModelHash) bool {
+// needsAnnouncement reports whether shore has to learn of a change of l without waiting for a request.
+func (s *Sender) needsAnnouncement(l *lane) bool {
 	if l.allocation.Shed {
 		return l.live == nil || !l.sent.Shed
 	}
-	// A lane that is ready before its first row starts its segment, which that row then need not wait for.
+	// A lane that is ready before its first row starts its segment, has the gateway bind it, and names the model. That
+	// row then need not wait for those.
+	isEmpty := l.buffer.getRowCount() == 0
 	if l.live == nil {
-		return l.buffer.getRowCount() == 0
+		return isEmpty
 	}
-	return !equalOverrides(l.overrides, l.sent.Overrides) ||
-		l.buffer.getRowCount() == 0 && l.live.encoder.NeedsPreparation(model)
+	return !equalOverrides(l.overrides, l.sent.Overrides) || isEmpty && !l.hasSentRow &&
+		(!s.hasSentLiveFrame[l.priority] || l.live.encoder.NeedsPreparation(s.control.downloadHash))
 }
 
 // abandonLive gives up a lane's live segment. The lane resumes with a keyframe.

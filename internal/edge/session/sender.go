@@ -111,6 +111,8 @@ type connection struct {
 	backfillCredit, backfillSent uint64
 	reported                     lan.Status
 	reportedAt                   time.Duration
+	// hasSentLiveFrame marks the lanes that have sent a new one. The gateway binds a segment at its first frame.
+	hasSentLiveFrame [schema.PriorityCount]bool
 	// pingDue is the earliest time of the next lan.Ping.
 	pingDue time.Duration
 	// modelRequest has no Hash unless it waits for an answer.
