@@ -60,8 +60,10 @@ func (c *Core) reallocate(now time.Duration) {
 	input.SavesBytes = input.IsMetered || c.isBackfillLimitedByLink()
 	for priority := range input.Lanes {
 		input.Lanes[priority] = input.Lanes[priority][:0]
+		sharedSize := c.sender.GetSharedSize(linkClasses[priority])
 		for _, d := range c.devices {
 			if item := &d.lanes[priority]; item.isAllocated() {
+				item.SharedSize = sharedSize
 				input.Lanes[priority] = append(input.Lanes[priority], &item.Lane)
 			}
 		}

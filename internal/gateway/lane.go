@@ -48,7 +48,7 @@ func newLane(requester *requester, priority schema.Priority, hello *lan.Hello) l
 	return lane{
 		Lane: allocator.Lane{
 			AllowsDecimation: hello.AllowsDecimation[priority], Step: hello.Steps[priority],
-			Reason: schema.ReasonOverload, SharedSize: send.GetSharedSize(linkClasses[priority]),
+			Reason: schema.ReasonOverload,
 		},
 		requester: requester, serial: requester.laneCount,
 		priority: priority, channelCount: float64(hello.ChannelCounts[priority]),

@@ -58,6 +58,7 @@ type classQueue struct {
 	// blocks is ordered by number.
 	blocks     []*sentBlock
 	nextNumber uint64
+	tableMeter tableMeter
 }
 
 // sentBlock is a block that awaits commitment, or a slice of one.
@@ -187,6 +188,7 @@ func (q *classQueue) encodeBlock(chunks []link.Chunk) *sentBlock {
 
 func (q *classQueue) addBlock(sent *sentBlock, chunks []link.Chunk) {
 	sent.flows, sent.isUrgent = make([]*Flow, len(chunks)), q.class <= link.High
+	queuedBytes := q.queuedBytes
 	for position, item := range chunks {
 		flow := q.flows[item.Handle]
 		sent.flows[position] = flow
@@ -200,6 +202,9 @@ func (q *classQueue) addBlock(sent *sentBlock, chunks []link.Chunk) {
 			flow.queuedCount--
 			*message, q.messages = queuedMessage{}, q.messages[1:]
 		}
+	}
+	if sent.fullForm != nil {
+		q.tableMeter.recordBlock(len(sent.data)-(queuedBytes-q.queuedBytes)-2*blockOverhead, len(chunks))
 	}
 	q.blocks = append(q.blocks, sent)
 	q.nextNumber++

@@ -13,11 +13,28 @@ const maxSharedUnsavedCount = 16
 
 // GetSharedSize returns the bytes that a frame of class typically saves by Flow.WriteShared. One of High also loses its
 // length, its end mark and its padding.
-func GetSharedSize(class link.Class) float64 {
+func (s *Sender) GetSharedSize(class link.Class) float64 {
 	if class == link.High {
-		return codec.ChecksumSize + ChunkOverhead + 0.5
+		return codec.ChecksumSize + ChunkOverhead + 0.5 - s.session.queues[class].tableMeter.getChunkSize()
 	}
 	return codec.ChecksumSize
+}
+
+// tableMeter measures by how much blocks exceed their expected size. Handles are nearly free if devices answer in the
+// order of the requests, and take 5 bits each if their rows have different phases.
+type tableMeter struct{ excessBytes, chunkCount float64 }
+
+// tableMeterChunkCount is the meter's memory.
+const tableMeterChunkCount = 1024
+
+func (m *tableMeter) recordBlock(excessBytes, chunkCount int) {
+	decay := max(1-float64(chunkCount)/tableMeterChunkCount, 0)
+	m.excessBytes, m.chunkCount = m.excessBytes*decay+float64(excessBytes), m.chunkCount*decay+float64(chunkCount)
+}
+
+// getChunkSize returns the excess per chunk, in bytes.
+func (m *tableMeter) getChunkSize() float64 {
+	return min(max(m.excessBytes/max(m.chunkCount, 1), 0), ChunkOverhead)
 }
 
 // canShare reports whether the twin can be expected to decode the flow's next frame. Until a payload is saved, the
