@@ -98,7 +98,7 @@ type Result struct {
 	BatchDelay time.Duration
 	// HighPeriod is the time between a High lane's frames, which slow rows make longer than its Interval.
 	HighPeriod time.Duration
-	// ParityDelay is 0, or the time from a block of High until the parity that replaces its copy.
+	// ParityDelay is 0, or the time from a block of High until its parity.
 	ParityDelay  time.Duration
 	AllowsLeases bool
 	// IsDegraded means that a lane is widened, decimated or shed.
@@ -181,7 +181,7 @@ func (p *plan) buildResult() Result {
 		chosen.highShare = max(chosen.highShare, holdingHighShare)
 	}
 	result.CopyCount, result.BatchDelay = max(chosen.copyCount, p.getReservedCopyCount()), chosen.batchDelay
-	if p.hasParity && result.CopyCount == 0 {
+	if p.parityRate > 0 {
 		result.ParityDelay = p.limits[schema.High] / parityDelayDivisor
 	}
 	sparseDelay := p.getSparseBatchDelay()

@@ -12,9 +12,8 @@ const maxMissProbability = 0.001
 // leaves free. On a slow link it then covers four packets, and takes about parityShare of High's rate.
 const parityDelayDivisor, parityShare = 10, 0.3
 
-// reserveCopies returns the bytes per second for one copy of each High frame, if repairs alone would leave High
-// stale. High's freshness outranks the others' bounds, so it may take all that they leave at max_bound. If that
-// is too little, it returns the rate of parity, which outranks every step but shedding.
+// reserveCopies returns the bytes per second for High's redundancy, if repairs alone would leave High stale. Parity
+// outranks every step but the shedding of High. A copy of each frame may take all that the others leave at max_bound.
 func (p *plan) reserveCopies() float64 {
 	missProbability := p.input.LossRate
 	if p.repairSlacks[schema.High] >= min(p.limits[schema.High].Seconds()/intervalRange, p.maxIntervals[schema.High]) {
@@ -27,34 +26,33 @@ func (p *plan) reserveCopies() float64 {
 		return 0
 	}
 	highRate := p.demands[schema.High].rate
-	copyRate := max(min(p.getSpareRate(false), highRate), 0)
+	spareRate := max(p.getSpareRate(false), 0)
 	// Parity replaces one repair, so it does not help where that would often be lost too.
-	p.hasParity = copyRate <= highRate/2 && p.input.LossRate*p.input.LossRate <= maxMissProbability &&
-		p.canAffordParity()
-	if p.hasParity {
-		return min(parityShare*highRate, p.input.Rate*parityShare/(1+parityShare))
+	if p.input.LossRate*p.input.LossRate > maxMissProbability || !p.canAffordParity() {
+		return min(spareRate, highRate)
 	}
-	return copyRate
+	// Copies end as soon as High is late, as at a storm's front, so parity stays beside them.
+	p.parityRate = min(parityShare*highRate, p.input.Rate*parityShare/(1+parityShare))
+	if spareRate < p.parityRate+highRate {
+		return p.parityRate
+	}
+	return p.parityRate + highRate
 }
 
-// canAffordParity reports whether parity would fit without shedding a lane, and without making High's backlog late.
+// canAffordParity reports whether High would fit with parity at its cheapest step, and its backlog would be in time.
 func (p *plan) canAffordParity() bool {
-	var rates [schema.PriorityCount]float64
-	for priority, lanes := range p.input.Lanes {
-		for _, lane := range lanes {
-			step := lan.Step{Level: lane.Report.TopLevel}
-			rate := p.getRate(schema.Priority(priority), lane, step)
-			step.Decimated = lane.AllowsDecimation
-			rates[priority] += min(rate, p.getRate(schema.Priority(priority), lane, step))
-		}
+	var rate float64
+	for _, lane := range p.input.Lanes[schema.High] {
+		widened := lan.Step{Level: lane.Report.TopLevel}
+		decimated := lan.Step{Level: widened.Level, Decimated: lane.AllowsDecimation}
+		rate += min(p.getRate(schema.High, lane, widened), p.getRate(schema.High, lane, decimated))
 	}
-	return rates[schema.High]*(1+parityShare)+rates[schema.Normal]+rates[schema.Low] <= p.input.Rate &&
-		p.demands[schema.High].backlog*(1+parityShare) <= p.input.Rate*p.deadlines[schema.High]
+	return max(rate, p.demands[schema.High].backlog/p.deadlines[schema.High])*(1+parityShare) <= p.input.Rate
 }
 
 // getReservedCopyCount rounds copyRate to whole copies. The link sends further ones while it is idle.
 func (p *plan) getReservedCopyCount() int {
-	if p.copyRate > p.demands[schema.High].rate/2 {
+	if p.copyRate-p.parityRate > p.demands[schema.High].rate/2 {
 		return 1
 	}
 	return 0

@@ -123,7 +123,8 @@ func (p *plan) getLoad(c criterion) (load float64) {
 	}
 	highSeconds := p.deadlines[schema.High] - meanAge
 	// No step shrinks the burst of a repair, so queued frames get a lag limit more.
-	load = max(load, getHighSize(highSeconds)/(p.rate*highSeconds)+
+	surplusSize := high.rate * highSeconds * max(p.input.HighSizeError, 0)
+	load = max(load, (getHighSize(highSeconds)+surplusSize)/(p.rate*highSeconds)+
 		queued[schema.High]/(p.rate*(highSeconds+p.limits[schema.High].Seconds())))
 	horizons := p.horizons
 	if !c.hasAllHorizons {

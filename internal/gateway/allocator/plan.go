@@ -32,12 +32,13 @@ type plan struct {
 	repairSlacks [schema.PriorityCount]float64
 	demands      [schema.PriorityCount]demand
 	horizons     []horizon
-	// rate is what the link carries of new frames, and copyRate of High's copies, in bytes per second.
-	rate, copyRate float64
+	// rate is what the link carries of new frames, and copyRate of High's redundancy, in bytes per second. parityRate
+	// is
+	// a part of that.
+	rate, copyRate, parityRate float64
 	// keyframeSize is the sum over the live lanes.
 	keyframeSize float64
-	// hasParity means that copyRate is that of parity.
-	hasParity, hasChanged bool
+	hasChanged   bool
 }
 
 func newPlan(now time.Duration, allocator *Allocator, input *Input) *plan {

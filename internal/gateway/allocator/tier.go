@@ -66,7 +66,7 @@ func (p *plan) getTierLoad(item tier) float64 {
 		}
 	}
 	copyCount := float64(max(item.copyCount, p.getReservedCopyCount()))
-	copyRate := max((p.demands[schema.High].rate+extraRates[schema.High])*copyCount-p.copyRate, 0)
+	copyRate := max((p.demands[schema.High].rate+extraRates[schema.High])*copyCount-(p.copyRate-p.parityRate), 0)
 	extraRate := extraRates[schema.High] + extraRates[schema.Normal] + extraRates[schema.Low] + copyRate
 	return (p.getLoad(drained) + extraRate/p.rate) / (1 - p.input.UnusedShare)
 }
