@@ -68,10 +68,19 @@ every longer lane gained 1% to 2% on the tables above. Keeping the covariance ac
 A narrow lane has little for factors to find, and eight inputs are fewer than the adaptive predictor's 32: `high` of `tags-200` costs 9% more.
 It uses this predictor anyway, for the memory.
 
-| `BenchmarkSlowSites/tags-200`, per stream | Before | After |
-| --- | --- | --- |
-| Heap, bytes | 1,470 | 1,020 |
-| Snapshot, bytes | 602 | 274 |
+| `BenchmarkSlowSites`, three alternating runs on an idle machine | 200 tags, before | After | 1,000 tags, before | After |
+| --- | --- | --- | --- | --- |
+| Heap, bytes per stream | 1,534 | 1,027 | 1,268 | 776 |
+| Snapshot, bytes per stream | 548 | 283 | 471 | 211 |
+| `Apply`, ns per reading | 768, 626, 720 | 637, 632, 608 | 619, 477, 464 | 541, 591, 533 |
+
+That is 7e3468c9 against 62affae9. I had expected less state to mean less time, but with warm caches a sample took 152 ns against the
+adaptive predictor's 116. Each sample waited for the previous one's effect on the lane's excess, through four divisions and Go's built-in
+`min`. Applying that effect only at corrections, and comparing with branches, made it about 113 ns, for 0.3% more bits. Skipping small
+updates of the factors, or resting channels, gained nothing.
+
+Of the 1,027 bytes, 395 are the stream's open rollup and about 385 the codec's: 107 for filters, 106 for this predictor's channels and contexts, and the rest
+for times, bounds and each lane's other contexts. Packing the filters' symmetric covariances would save 37, and was not built.
 
 ## A model
 

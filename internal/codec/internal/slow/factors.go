@@ -66,7 +66,7 @@ func (f *factorFilter) projectLoadings(loadings *numeric.Vector, common *project
 func (f *factorFilter) addSample(index int, o *observation, common *projection, ownVariance float32) float32 {
 	step, shrinkage := float32(o.innovation*o.precision), float32(o.revealed*o.precision)
 	f.update(&common.gain, step, shrinkage, 1)
-	variance := max(1/shrinkage-common.variance, ownVariance)
+	variance := limitBelow(o.variance/o.revealed-common.variance, ownVariance)
 	remaining := 1 - ownVariance/variance
 	f.samples = append(f.samples, factorSample{
 		index: index, measured: common.mean + o.innovation/o.revealed, variance: variance,
@@ -105,6 +105,6 @@ func (f *factorFilter) finishScan(p *Predictor, quantizers []residual.Quantizer)
 		rate := ch.loadingVariance / (s.variance + float32(ch.loadingVariance*power))
 		f.adaptLoadings(&ch.loadings, &common.gain, float32((s.measured-common.mean)*rate), rate)
 		shrinkage := float32(float32(rate*power) * (1.0 / dimension))
-		ch.loadingVariance = min(float32(ch.loadingVariance*(loadingGrowth-shrinkage)), maxLoadingVariance)
+		ch.loadingVariance = limitAbove(float32(ch.loadingVariance*(loadingGrowth-shrinkage)), maxLoadingVariance)
 	}
 }

@@ -95,7 +95,7 @@ func (f *filter) predict(channels []channel, output *projection) {
 
 // learn follows predict, which has set output.
 func (f *filter) learn(output *projection, o *observation) {
-	variance := max(o.variance, float32(float32(o.innovation*o.innovation)*outlierShare)) + output.variance
+	variance := limitBelow(o.variance, float32(float32(o.innovation*o.innovation)*outlierShare)) + output.variance
 	growth, trace := float32(1), float32(0)
 	for slot := range f.weights.covariance {
 		trace += f.weights.covariance[slot][slot]
@@ -107,5 +107,6 @@ func (f *filter) learn(output *projection, o *observation) {
 	if trace <= maxTrace {
 		growth += float32(o.revealed * forgettingRate)
 	}
-	f.weights.update(&output.gain, o.innovation/variance, o.revealed/variance, growth)
+	precision := 1 / variance
+	f.weights.update(&output.gain, float32(o.innovation*precision), float32(o.revealed*precision), growth)
 }

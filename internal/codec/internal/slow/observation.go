@@ -16,17 +16,14 @@ type observation struct {
 	variance, precision, revealed, information float32
 }
 
-// observe takes the residual coded, and the class and the variance that were predicted for it.
-func observe(class int, coded int64, stepInUnits, variance float32) observation {
+// set takes the residual coded, and the class and the variance that were predicted for it.
+func (o *observation) set(class int, coded int64, stepInUnits, variance float32) {
 	distribution, _ := residual.GetDistribution(class)
-	o := observation{
-		variance: variance, precision: 1 / variance, revealed: revealedShares[class][numeric.ToInt(coded != 0)],
-		information: distribution.Information,
-	}
+	o.innovation, o.variance, o.precision = 0, variance, 1/variance
+	o.revealed, o.information = revealedShares[class][numeric.ToInt(coded != 0)], distribution.Information
 	if coded != 0 {
 		o.innovation = float32(distribution.GetCentroid(coded) * stepInUnits)
 	}
-	return o
 }
 
 // getClassVariance returns the variance of the errors of class, in squared steps.

@@ -101,7 +101,6 @@ func (p *Predictor) Code(c *entropy.Coder, samples *residual.Samples) (correctio
 	for scan := 0; scan < samples.ScanCount && c.Err() == nil; scan++ {
 		p.codeChanges(c, samples.Quantizers)
 		factors.startScan(&p.factorVariances)
-		p.excess.startScan()
 		filters, values := p.filters, samples.Values[scan*width:][:width]
 		for index, reading := range samples.Readings[scan*width:][:width] {
 			var own *filter
@@ -114,6 +113,7 @@ func (p *Predictor) Code(c *entropy.Coder, samples *residual.Samples) (correctio
 				correctionCount += numeric.ToInt(isCorrection)
 			}
 		}
+		p.excess.finishScan(width)
 		factors.finishScan(p, samples.Quantizers)
 	}
 	return correctionCount
@@ -132,8 +132,8 @@ func (p *Predictor) codeSample(
 	}
 	change := limitChange(output.mean + common.mean)
 	value = ch.estimate + float64(float64(change)*quantizer.Unit)
-	squaredStep, walkVariance := float32(quantizer.StepInUnits*quantizer.StepInUnits), ch.walk.getVariance(p.excess)
-	ownVariance, noise := ch.variance+walkVariance, float32(min(squaredStep, 1)*noiseVariance)
+	squaredStep, walkVariance := float32(quantizer.StepInUnits*quantizer.StepInUnits), ch.walk.getVariance(&p.excess)
+	ownVariance, noise := ch.variance+walkVariance, float32(limitAbove(squaredStep, 1)*noiseVariance)
 	variance := ownVariance + common.variance + noise
 	class := findClass(variance / squaredStep)
 
@@ -155,8 +155,11 @@ func (p *Predictor) codeSample(
 		return value, coded != 0
 	}
 
-	o := observe(class, coded, quantizer.StepInUnits, variance)
-	p.excess.learn(ch.walk.learn(&o, walkVariance), len(p.channels))
+	var o observation
+	o.set(class, coded, quantizer.StepInUnits, variance)
+	if p.excess.surprise += ch.walk.learn(&o, walkVariance); coded != 0 {
+		p.excess.learn(len(p.channels))
+	}
 	if own != nil {
 		own.learn(&output, &o)
 	}

@@ -8,7 +8,7 @@ import (
 func (p *Predictor) VisitState(v *entropy.StateVisitor) {
 	p.changes.visitState(v)
 	p.residuals.VisitState(v)
-	v.VisitNumbers((*float32)(&p.excess))
+	v.VisitNumbers(&p.excess.octaves)
 	v.VisitNumberSlice(p.factorVariances[:])
 	filterCount := 0
 	for index := range p.channels {

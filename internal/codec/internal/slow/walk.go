@@ -25,20 +25,20 @@ type walk struct {
 	evidence float32
 }
 
-func (w *walk) getVariance(lane laneExcess) float32 {
-	return numeric.GetExp2(w.level + w.excess + float32(lane))
+func (w *walk) getVariance(lane *laneExcess) float32 {
+	return numeric.GetExp2(w.level + w.excess + lane.octaves)
 }
 
 // learn takes a step of gradient descent on the code length. variance is the result of getVariance. It returns the
 // surprise, which is proportional to the derivative of the log-likelihood by the level.
 func (w *walk) learn(o *observation, variance float32) (surprise float32) {
 	share, squaredError := float32(variance*o.precision), float32(float32(o.innovation*o.innovation)*o.precision)
-	surprise = float32(min(squaredError-o.revealed, maxSquaredError) * share)
+	surprise = float32(limitAbove(squaredError-o.revealed, maxSquaredError) * share)
 	informed := float32(share * o.information)
 	w.evidence = numeric.FlushToZero(float32(w.evidence*evidenceDecay) + float32(informed*informed))
-	step := min(float32(surprise*levelGain)/(w.evidence+initialEvidence), maxLevelStep)
-	w.level = min(max(w.level+step, minLevel), maxLevel)
-	w.excess = numeric.FlushToZero(min(float32(w.excess*excessDecay)+float32(surprise*excessGain), maxExcess))
+	step := limitAbove(float32(surprise*levelGain)/(w.evidence+initialEvidence), maxLevelStep)
+	w.level = clamp(w.level+step, minLevel, maxLevel)
+	w.excess = numeric.FlushToZero(limitAbove(float32(w.excess*excessDecay)+float32(surprise*excessGain), maxExcess))
 	return surprise
 }
 
@@ -46,13 +46,36 @@ func (w *walk) learn(o *observation, variance float32) (surprise float32) {
 func (w *walk) addJump() { w.excess = min(w.excess+jumpExcess, maxExcess) }
 
 // laneExcess is the part of the recent excess that all channels of a lane share.
-type laneExcess float32
-
-func (e *laneExcess) startScan() {
-	*e = laneExcess(numeric.FlushToZero(float32(*e * laneExcessDecay)))
+type laneExcess struct {
+	octaves float32
+	// surprise is the sum of those that octaves lacks. It is 0 between scans.
+	surprise float32
 }
 
-func (e *laneExcess) learn(surprise float32, channelCount int) {
-	step := float32(surprise*laneExcessGain) / float32(channelCount+lanePadding)
-	*e = min(max(*e+laneExcess(step), -maxLaneExcess), maxLaneExcess)
+// learn applies e.surprise. It follows only corrections, so that the CPU can overlap the samples between them.
+func (e *laneExcess) learn(channelCount int) {
+	step := float32(e.surprise*laneExcessGain) / float32(channelCount+lanePadding)
+	e.octaves, e.surprise = clamp(e.octaves+step, -maxLaneExcess, maxLaneExcess), 0
 }
+
+func (e *laneExcess) finishScan(channelCount int) {
+	e.learn(channelCount)
+	e.octaves = numeric.FlushToZero(float32(e.octaves * laneExcessDecay))
+}
+
+// limitAbove, limitBelow and clamp take no NaN. A predicted branch is much faster than the built-in min and max.
+func limitAbove(number, limit float32) float32 {
+	if number > limit {
+		return limit
+	}
+	return number
+}
+
+func limitBelow(number, limit float32) float32 {
+	if number < limit {
+		return limit
+	}
+	return number
+}
+
+func clamp(number, low, high float32) float32 { return limitAbove(limitBelow(number, low), high) }
