@@ -24,6 +24,9 @@ A decision for 1,000 sites on six twins takes 5 ms (`BenchmarkDecide`, on a busy
 
 - A gateway knew only its site's planned twins. After three replacements and a restart it would find none, so it now lists
   all. It dials that list again only when it changes, since each handshake crosses the link.
+- A gateway learned of a move with the revision. Without one it took up to 5 s, in which a small site can move three times, and
+  behind a firewall it never reaches the new twin. Twins now announce a placement at once, and a site moves on only once its
+  gateways reach the remaining replicas.
 - A backup directory asked only the planned twins for a site.
 - `apply` warned of a lost quorum by the plan's replicas. It now also asks before two undrained twins are removed.
 - Two twins with different placements could each have been a new site's first replica. Creation now needs equal versions.

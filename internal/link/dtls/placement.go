@@ -37,26 +37,31 @@ type Placement struct {
 // placementAnnouncer decides when one connection carries the Placement.
 type placementAnnouncer struct {
 	// datagram was sent sentCount times, last at sendTime. It was last compared with the topology at checkTime.
-	datagram            []byte
-	revision            uint64
-	sentCount           int
-	sendTime, checkTime time.Duration
+	datagram []byte
+	// A change of revision or placementVersion is compared at once.
+	revision, placementVersion uint64
+	sentCount                  int
+	sendTime, checkTime        time.Duration
 }
 
 // takeDatagram returns the site's placement if it is due, or nil.
 func (a *placementAnnouncer) takeDatagram(now time.Duration, options *ListenerOptions, siteName string) []byte {
-	revision := options.GetRevision()
-	if now-a.checkTime < placementInterval && revision == a.revision {
+	revision, topology := options.GetRevision(), options.GetTopology()
+	isDue := now-a.checkTime >= placementInterval
+	if !isDue && revision == a.revision && topology.Placement.Version == a.placementVersion {
 		return nil
 	}
-	a.checkTime, a.revision = now, revision
-	placement, found := findPlacement(options.GetTopology(), siteName)
+	a.revision, a.placementVersion = revision, topology.Placement.Version
+	placement, found := findPlacement(topology, siteName)
 	if placement.Revision = revision; options.GetGatewayCapabilities != nil {
 		placement.Capabilities = options.GetGatewayCapabilities(siteName)
 	}
 	if datagram := placement.append(nil); !bytes.Equal(datagram, a.datagram) {
 		a.datagram, a.sentCount = datagram, 0
+	} else if !isDue {
+		return nil // Another site has moved.
 	}
+	a.checkTime = now
 	if !found || a.sentCount >= placementCount && now-a.sendTime < steadyPlacementInterval {
 		return nil
 	}

@@ -6,6 +6,8 @@ import (
 	"iter"
 	"math"
 	"slices"
+
+	"twinsync.example/twinsync/internal/protocol/topology"
 )
 
 // Shares of a twin's cores and of its disk.
@@ -84,6 +86,15 @@ func (s *site) hasQuorumWithout(from *twin) bool {
 	})
 }
 
+// keepsPathsWithout reports whether the site's gateways reach enough of its other replicas. They take seconds to reach
+// a new one, and a firewall can keep them from it for good.
+func (s *site) keepsPathsWithout(from *twin) bool {
+	reached := slices.DeleteFunc(s.listOthers(from.Name), func(name string) bool {
+		return slices.Contains(s.UnreachedTwins, name)
+	})
+	return !from.IsRunning || len(reached) == topology.ReplicaCount-1 || from.IsDraining && len(reached) > 0
+}
+
 // evacuate moves each replica for which mustLeave holds. Small sites go first, so that most are whole again soon.
 func (f *fleet) evacuate(reason Reason, mustLeave func(*site, *twin) bool, isOutage bool) {
 	sites := slices.SortedStableFunc(slices.Values(f.sites), func(a, b *site) int {
@@ -104,6 +115,8 @@ func (f *fleet) evacuate(reason Reason, mustLeave func(*site, *twin) bool, isOut
 				f.addObstacle(s, from, "several twins are silent, which can be an outage; drain those that are lost")
 			case !s.hasQuorumWithout(from):
 				f.addObstacle(s, from, "another replica is not ready")
+			case !s.keepsPathsWithout(from):
+				f.addObstacle(s, from, "a gateway does not reach the other replicas")
 			case to == nil:
 				f.addObstacle(s, from, obstacle)
 			case f.mayStartCopy():
@@ -156,7 +169,7 @@ func (f *fleet) balance(sources []*twin, reason Reason, getScore func(s *site, f
 		bestScore := 0.0
 		for _, s := range f.sites {
 			if s.isMoving || !slices.Contains(s.Replicas, from.Name) || !slices.Contains(s.ReadyVoters, from.Name) ||
-				!s.hasQuorumWithout(from) {
+				!s.hasQuorumWithout(from) || !s.keepsPathsWithout(from) {
 				continue
 			}
 			for to := range f.iterateTargets(s, from) {

@@ -118,6 +118,24 @@ func TestMoveToASilentTwinIsCancelled(t *testing.T) {
 	expect.Equal(t, "replicas", m.topology.Sites[0].Replicas, []string{"t0", "t1", "t2"})
 }
 
+func TestSiteKeepsReplicasThatItsGatewaysReach(t *testing.T) {
+	m := newModel(t, 1, "", "", "", "", "", "")
+	m.unreachedTwins = []string{"t3", "t4", "t5"}
+	m.addSites(12, smallSite, "t0", "t1", "t2")
+	countReached := func() int {
+		counts := m.listReplicaCounts()
+		return counts[0] + counts[1] + counts[2]
+	}
+	m.run(3 * time.Hour)
+	expect.Equal(t, "reached replicas after balancing", countReached(), 2*12)
+	for index := range 3 {
+		m.topology.Nodes[index].IsDraining = true
+	}
+	m.run(3 * time.Hour)
+	expect.Equal(t, "reached replicas after a drain", countReached(), 12)
+	m.expectObstacle("t0", "a gateway does not reach")
+}
+
 func newRandomModel(t *testing.T, seed uint64) *model {
 	layouts := [][]string{
 		{"", "", "", ""}, {"", "", "", "", "", "", ""}, {"a", "b", "c", "a"}, {"a", "b", "c", "a", "b", "c"},

@@ -34,9 +34,11 @@ type model struct {
 	hardware map[string]Usage
 	// silentSince holds the twins that are down.
 	silentSince map[string]time.Duration
-	tracker     PresenceTracker
-	decision    Decision
-	moveCount   int
+	// unreachedTwins holds those that no gateway reaches.
+	unreachedTwins []string
+	tracker        PresenceTracker
+	decision       Decision
+	moveCount      int
 }
 
 // newModel has a twin of 8 cores and 1,000 GB for each of zones.
@@ -103,7 +105,9 @@ func (m *model) getInput() *Input {
 		}
 	}
 	for _, site := range m.sites {
-		input.Sites = append(input.Sites, core.SiteView{Voters: site.voters, ReadyVoters: m.listReadyVoters(site)})
+		input.Sites = append(input.Sites, core.SiteView{
+			Voters: site.voters, ReadyVoters: m.listReadyVoters(site), UnreachedTwins: m.unreachedTwins,
+		})
 	}
 	input.Presences = m.tracker.Observe(&input.FleetView)
 	return input

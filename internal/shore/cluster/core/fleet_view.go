@@ -29,6 +29,8 @@ type SiteView struct {
 	ReadyVoters []string
 	// LackingFiles holds the twins whose replica lacks sealed files.
 	LackingFiles []string
+	// UnreachedTwins holds the running ones that some gateway with devices does not reach, although it reaches another.
+	UnreachedTwins []string
 }
 
 // GetFleetView takes time in proportion to the sites and the nodes.
@@ -58,13 +60,27 @@ func (n *Node) getSiteView(site string) (view SiteView) {
 			view.Voters = append(view.Voters, name)
 		}
 	}
+	var gateways []string
 	for _, node := range n.topology.Nodes {
 		report, _ := n.findNodeReport(node.Name, site)
+		for _, gateway := range report.gateways {
+			if gateway.HasDevices && !slices.Contains(gateways, gateway.Name) {
+				gateways = append(gateways, gateway.Name)
+			}
+		}
 		if report.has(flagReadyVoter) && slices.Contains(voters, report.memberID) {
 			view.ReadyVoters = append(view.ReadyVoters, node.Name)
 		}
 		if report.has(flagLacksFiles) {
 			view.LackingFiles = append(view.LackingFiles, node.Name)
+		}
+	}
+	if len(gateways) == 0 {
+		return view
+	}
+	for _, path := range n.GetRedundancy(n.now, site).BrokenPaths {
+		if slices.Contains(gateways, path.Source) {
+			view.UnreachedTwins = append(view.UnreachedTwins, path.Twin)
 		}
 	}
 	return view
