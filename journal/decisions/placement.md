@@ -19,6 +19,9 @@ replicas at once, and a dead twin left its sites with two until somebody edited 
 | Usage | In the reports every 100 ms, or on request | On request, every 30 s. Changing numbers would keep idle sites' reports awake. |
 
 A decision for 1,000 sites on six twins takes 5 ms (`BenchmarkDecide`, on a busy machine), once a second on one twin.
+On real processes, a fourth twin took 207 of 900 replicas of 300 empty sites within a minute, and nothing moved in the next.
+Under 200 simulated turbines, the drain of the leader and the replacement of a killed one blinded nobody; `high` lagged by at
+most 1.24 s, and history was complete. One run each, with `replace_after: 5s`.
 
 ## What else assumed the plan's placement
 

@@ -238,7 +238,11 @@ func (l *Listener) serveGateway(connection *Connection) {
 		}
 		site, found := l.options.FindSite(connection.Peer.Site)
 		if !found {
-			return fmt.Errorf("this node does not host site %q", connection.Peer.Site)
+			// The gateway has just been told where a planned site is.
+			if _, isPlanned := new(l.options.GetTopology()).FindSite(connection.Peer.Site); isPlanned {
+				return nil
+			}
+			return fmt.Errorf("the plan has no site %q", connection.Peer.Site)
 		}
 		session.mutex.Lock()
 		if link.HasOtherVersion(packet) {
