@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -355,4 +356,40 @@ func TestLostFileThatNoPeerHasIsReplacedByAnEquivalent(t *testing.T) {
 	expect.NoError(t, f.files.Fetch(peer.listRollupFiles()[0], peer.files.ReadPart))
 	f.maintainFor(16 * hourMs)
 	f.expectFirstWindow(3600, 6*minuteMs-40)
+}
+
+func TestDamagedSpanCostsOnlyTheStatisticsThatNeedIt(t *testing.T) {
+	t.Parallel()
+	f := newSealingFixture(t, vfs.NewMem(), rollupOptions)
+	f.skipTime(hourMs)
+	fromMs := f.nowMs
+	f.save(f.addDevice("b").startSegment(schema.High, true).encodeRange(fromMs, fromMs+1000)...)
+	f.advance(2 * decoderTimeoutMs)
+	expect.NoError(t, f.store.DB.DeleteRange(f.store.NewKey('f'), f.store.NewKey('g'), nil))
+	f.runLive(f.addDevice("a").startSegment(schema.High, false), minuteMs)
+	for range 20 {
+		f.skipTime(hourMs)
+		_ = f.trySeal() // The damage fails some rounds.
+	}
+	expect.Equal(t, "good count", f.readWindows("speed", fromMs, fromMs+1, time.Hour)[0].GoodCount, 600)
+}
+
+func TestStreamThatResumesRewritesNoFile(t *testing.T) {
+	t.Parallel()
+	f := newSealingFixture(t, vfs.NewMem(), rollupOptions)
+	live := f.addDevice("a").startSegment(schema.High, false)
+	f.runLive(live, 30_000)
+	f.maintainFor(3 * hourMs)
+	key := f.files.GetManifestKey(f.listRollupFiles()[0])
+	findEntry := func() string {
+		pairs := f.dumpStore()
+		return pairs[slices.IndexFunc(pairs, func(pair string) bool { return strings.HasPrefix(pair, string(key)) })]
+	}
+	entry := findEntry()
+	f.runLive(live, 1000)
+	expect.Equal(t, "keys of live rollups", f.countKeys("R"), 1)
+	f.maintainFor(hourMs)
+	expect.Equal(t, "keys of live rollups after a round", f.countKeys("R"), 0)
+	expect.Equal(t, "manifest", findEntry(), entry)
+	f.expectFirstWindow(300, 30_000)
 }

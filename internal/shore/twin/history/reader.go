@@ -112,6 +112,8 @@ type Reader struct {
 	deferredReadingCount uint64
 	// isSealing makes rollups whole, and independent of the time of the read.
 	isSealing bool
+	// omitsUnreadable leaves out the rollups that need damaged or missing frames, instead of failing.
+	omitsUnreadable bool
 }
 
 // NewReader returns a Reader of state and the Store. No entry may have been applied since state

@@ -107,6 +107,14 @@ type rollupRange struct {
 	sealedLive []timeRange
 }
 
+func newRollupRanges(streams []int, fromMs int64, windowCount int) []rollupRange {
+	ranges := make([]rollupRange, len(streams))
+	for index, stream := range streams {
+		ranges[index] = rollupRange{stream: stream, fromMs: fromMs, rollups: make([]rollup, windowCount)}
+	}
+	return ranges
+}
+
 func (r *rollupRange) getEndMs() int64 { return r.fromMs + int64(len(r.rollups))*rollupMs }
 
 func (r *rollupRange) getRollup(timeMs int64) *rollup { return &r.rollups[(timeMs-r.fromMs)/rollupMs] }
@@ -179,10 +187,7 @@ func (e *extent) loadRollups(ctx context.Context, streams []int, fromMs, toMs in
 		return nil, nil
 	}
 	r, windowCount := e.reader, int((toMs-fromMs)/rollupMs)
-	ranges := make([]rollupRange, len(streams))
-	for index, stream := range streams {
-		ranges[index] = rollupRange{stream: stream, fromMs: fromMs, rollups: make([]rollup, windowCount)}
-	}
+	ranges := newRollupRanges(streams, fromMs, windowCount)
 	disputes, err := r.listDisputes(fromMs, toMs)
 	hasStreamKeys, keyErr := hasKey(r.openIterator, r.archive.newKey(tableRollups, r.state.Name))
 	if err := errors.Join(err, keyErr, e.loadSealedRollups(ranges), r.loadLiveRecords(ranges)); err != nil {
@@ -195,7 +200,9 @@ func (e *extent) loadRollups(ctx context.Context, streams []int, fromMs, toMs in
 	}
 	for first := 0; first < windowCount; {
 		run := findStaleRun(ranges, first, windowCount)
-		if err := e.rebuildRun(ctx, run); err != nil {
+		if err := e.rebuildRun(ctx, run); err != nil && r.omitsUnreadable && !isTransient(err) {
+			run.clearStaleWindows()
+		} else if err != nil {
 			return nil, err
 		}
 		first = run.end + 1

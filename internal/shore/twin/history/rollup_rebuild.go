@@ -104,6 +104,17 @@ func findStaleRun(ranges []rollupRange, first, windowCount int) staleRun {
 	return run
 }
 
+// clearStaleWindows leaves the stale windows of run without statistics.
+func (run *staleRun) clearStaleWindows() {
+	for _, target := range run.ranges {
+		for index := run.first; index < run.end; index++ {
+			if window := &target.rollups[index]; window.isStale {
+				window.head = nil
+			}
+		}
+	}
+}
+
 // rebuildRun fills and stores the stale heads of run with one scan.
 func (e *extent) rebuildRun(ctx context.Context, run staleRun) error {
 	if len(run.streams) == 0 {

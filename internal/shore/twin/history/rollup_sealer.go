@@ -1,6 +1,7 @@
 package history
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -60,7 +61,7 @@ type sealRound struct {
 	due map[int64]int64
 	// hasDeferred means that a change of a file waits for a later round.
 	hasDeferred bool
-	// obsoleteKeys holds the keys of sealed spans whose rows are all in files of rollups.
+	// obsoleteKeys holds the keys of live rollups and of sealed spans that the files of rollups have replaced.
 	obsoleteKeys [][]byte
 	openSpans    map[openSpanKey]int64
 }
@@ -179,18 +180,43 @@ func (r *sealRound) findDueRanges(ctx context.Context) (err error) {
 		}
 		err = errors.Join(err, r.devices.ReadDevice(name, func(reader *Reader) error {
 			reader.DecodeSerially()
-			return errors.Join(r.addStoredRollups(reader), r.addOpenRollups(reader), r.addSpans(ctx, reader),
+			return errors.Join(r.addLiveRollups(reader), r.addSpans(ctx, reader),
 				r.addDisputes(reader))
 		}))
 	}
 	return err
 }
 
-// addStoredRollups adds the live rollups in Pebble, which sealing deletes.
-func (r *sealRound) addStoredRollups(reader *Reader) (err error) {
+// addLiveRollups adds the live Summaries that no file has. That of a stream which has stopped stays in the state, and
+// is
+// stored only after its file once the stream resumes.
+func (r *sealRound) addLiveRollups(reader *Reader) (err error) {
+	streamsByWindow, keysByWindow := map[int64][]int{}, map[int64][][]byte{}
+	for stream := range reader.state.Streams {
+		if live := &reader.state.Streams[stream].Live; live.getCount() > 0 && live.lastMs < r.limitMs {
+			startMs := GetRollupStart(live.lastMs)
+			streamsByWindow[startMs] = append(streamsByWindow[startMs], stream)
+		}
+	}
+	allStreams := reader.listStreams()
 	for priority := range schema.Priority(schema.PriorityCount) {
 		err = errors.Join(err, reader.iterateLiveRecords(priority, 0, max(r.limitMs, 1),
-			func(_ []byte, startMs int64, _ *wire.Reader) { r.addChange(startMs, nil) }))
+			func(key []byte, startMs int64, _ *wire.Reader) {
+				if streamsByWindow[startMs] = allStreams; r.findFile(startMs) != nil {
+					keysByWindow[startMs] = append(keysByWindow[startMs], bytes.Clone(key))
+				}
+			}))
+	}
+	for startMs, streams := range streamsByWindow {
+		isSealed := false
+		if file := r.findFile(startMs); file != nil && r.due[file.fromMs] == 0 && err == nil {
+			isSealed, err = reader.areLiveRollupsSealed(file, streams, startMs)
+		}
+		if isSealed {
+			r.obsoleteKeys = append(r.obsoleteKeys, keysByWindow[startMs]...)
+		} else {
+			r.addChange(startMs, nil)
+		}
 	}
 	return errors.Join(err, reader.iterateStreamKeys(func(_ []byte, startMs int64, kind byte) {
 		if kind == rollupUnweightedLive || kind == rollupReleasedLive {
@@ -199,34 +225,20 @@ func (r *sealRound) addStoredRollups(reader *Reader) (err error) {
 	}))
 }
 
-// addOpenRollups adds the live Summaries of the streams that have stopped, which stay in the state.
-func (r *sealRound) addOpenRollups(reader *Reader) error {
-	streamsByWindow := map[int64][]int{}
-	for stream := range reader.state.Streams {
-		if live := &reader.state.Streams[stream].Live; live.getCount() > 0 && live.lastMs < r.limitMs {
-			startMs := GetRollupStart(live.lastMs)
-			streamsByWindow[startMs] = append(streamsByWindow[startMs], stream)
+// areLiveRollupsSealed reports whether file has every live sample of streams in the window at startMs.
+func (r *Reader) areLiveRollupsSealed(file *rollupFile, streams []int, startMs int64) (bool, error) {
+	e, ranges := extent{reader: r, files: []rollupFile{*file}}, newRollupRanges(streams, startMs, 1)
+	if err := errors.Join(e.loadSealedRollups(ranges), r.loadLiveRecords(ranges)); err != nil {
+		return false, err
+	}
+	for index := range ranges {
+		target := &ranges[index]
+		target.orderLive(&r.state.Streams[target.stream], nil)
+		if count := len(target.live); count > 0 && !target.isSealed(target.live[count-1].lastMs) {
+			return false, nil
 		}
 	}
-	for startMs, streams := range streamsByWindow {
-		file, sealedCount := r.findFile(startMs), 0
-		if file != nil {
-			err := reader.iterateBlocks(file, streams, startMs, startMs+1, func(index int, value []byte) error {
-				block, err := parseBlock(value, nil, 0)
-				if block.liveEndMs > reader.state.Streams[streams[index]].Live.lastMs {
-					sealedCount++
-				}
-				return err
-			})
-			if err != nil {
-				return err
-			}
-		}
-		if sealedCount < len(streams) {
-			r.addChange(startMs, nil)
-		}
-	}
-	return nil
+	return true, nil
 }
 
 // addSpans adds the unsummarized rows of the spans that are open or that Pebble lists.

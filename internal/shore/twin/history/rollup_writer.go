@@ -31,6 +31,8 @@ type rollupWriter struct {
 	// liveKeys holds the keys of the live records that the file replaces.
 	liveKeys [][]byte
 	buffer   []byte
+	// isLastChance means that the live rollups of all devices expire soon, so that no damaged span may hold them up.
+	isLastChance bool
 }
 
 // compareKeyNames orders names as the keys that start with them.
@@ -49,6 +51,7 @@ func (r *sealRound) writeFile(ctx context.Context, fromMs, toMs int64) error {
 	w := rollupWriter{contents: sha256.New(), file: rollupFile{
 		fromMs: fromMs, toMs: toMs, index: r.state.Index, uptimeMs: r.state.UptimeMs, timeMs: r.state.TimeMs,
 	}}
+	w.isLastChance = fromMs-r.state.HorizonMs < r.state.RetentionMs/retentionDivisor
 	w.contents.Write(binary.AppendVarint(nil, fromMs))
 	err := files.WriteAndName(getRollupNamePrefix(toMs)+"new.sst", func(add store.AddPair) (string, error) {
 		w.add = add
@@ -121,7 +124,7 @@ func (r *Reader) listStreamKeys(fromMs, toMs int64) (list [][]byte, err error) {
 // addDevice adds the blocks of all streams of reader.
 func (w *rollupWriter) addDevice(ctx context.Context, reader *Reader) (err error) {
 	reader.DecodeSerially()
-	reader.isSealing = true
+	reader.isSealing, reader.omitsUnreadable = true, w.isLastChance
 	for priority := range schema.Priority(schema.PriorityCount) {
 		err = errors.Join(err, reader.iterateLiveRecords(priority, w.file.fromMs, w.file.toMs,
 			func(key []byte, _ int64, _ *wire.Reader) { w.liveKeys = append(w.liveKeys, bytes.Clone(key)) }))
