@@ -393,3 +393,17 @@ func TestStreamThatResumesRewritesNoFile(t *testing.T) {
 	expect.Equal(t, "manifest", findEntry(), entry)
 	f.expectFirstWindow(300, 30_000)
 }
+
+func TestGapBeforeTheFirstSampleOfAFileOutlivesTheFrames(t *testing.T) {
+	t.Parallel()
+	f := newSealingFixture(t, vfs.NewMem(), rollupOptions)
+	live := f.addUncountedDevice().startSegment(schema.High, false)
+	dayStartMs := f.nowMs + dayMs - f.nowMs%dayMs
+	f.skipTime(dayStartMs + 2*tickMs - f.nowMs)
+	f.runLive(live, 10*minuteMs)
+	for range 3 {
+		window := f.readWindows("speed", dayStartMs, dayStartMs+1, history.RollupLength)[0]
+		expect.Equal(t, "completeness", window.Completeness, float64(10*minuteMs-2*tickMs)/(10*minuteMs))
+		f.maintainFor(16 * hourMs)
+	}
+}

@@ -68,8 +68,8 @@ func (r *Reader) newExtent(ctx context.Context, fromMs, toMs int64, isAligned bo
 	if err != nil {
 		return nil, err
 	}
-	// Only rollups and rows that arrived late are retained before the horizon.
-	floorMs = min(r.state.HorizonMs, GetRollupStart(e.rows.minMs))
+	// Only rows that arrived late are retained before that. From there on, a sample that is not found did not exist.
+	floorMs = min(e.sealedFromMs, GetRollupStart(e.rows.minMs))
 	e.fromMs, e.toMs = widenRange(min(marginMs, maxScanMarginMs))
 	e.outerFromMs, e.outerToMs = widenRange(marginMs)
 	if e.holes, err = r.listHoles(e.outerFromMs, e.outerToMs); err != nil {
