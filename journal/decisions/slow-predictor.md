@@ -85,7 +85,7 @@ for times, bounds and each lane's other contexts. Packing the filters' symmetric
 ## A model
 
 Experts cost the square of the width, and gained nothing at 1 Hz. What a slow segment lacks is its first minutes of learning, so its model
-is the predictor's own state after coding 2,048 scans of history. A decoder copies it, and needs the model for that frame only.
+is the predictor's own state after coding a few thousand scans of history. A decoder copies it, and needs the model for that frame only.
 
 | Payload, bits per reading, 4 turbines, 15 minutes | Cold | From 100 turbines' 2 minutes | From 12 turbines' 30 minutes | Model |
 | --- | --- | --- | --- | --- |
@@ -93,4 +93,19 @@ is the predictor's own state after coding 2,048 scans of history. A decoder copi
 | `tags-1000` | 0.779 | 0.721 | 0.714 | 52 kB |
 
 I had expected little from decoded values, whose suppressed samples are the former predictor's own output. The choice of inputs and the
-loadings carry over all the same. The weight that a segment gives its prior was not tuned.
+loadings carry over all the same. The weight that a segment gives its prior changed the result by under 1% over a factor of 16. A longer
+window for the trainer's search, and changes that cost it nothing, gained 3% on `tags-200` with the tuning seed. On the unseen one below that
+lost 1%, and gained 2% on `tags-1000`.
+
+## Result
+
+`eval --devices 24 --duration 15m --seed 2041`, with `--training-seed 2141` for a model. Neither seed was used for tuning.
+
+| Payload, bits per reading (against `delta_zstd`) | Before | Cold | With a model |
+| --- | --- | --- | --- |
+| `tags-200` | 0.961 (0.47) | 0.971 (0.48) | 0.901 (0.45) |
+| `tags-1000` | 0.828 (0.58) | 0.756 (0.53) | 0.699 (0.49) |
+
+Cold, `tags-1000` misses the target of 0.5. Of its bytes, 59% are residuals of `normal`, 27% those of `low`, which are random walks, 4% framing, 4% first samples
+and 3% later exact ones. A lane that is at `max_bound` from its keyframe on costs 14% more than before on `tags-200`, unless it has a model. On change, the
+flags of held samples add a fifth; they are mostly the sensors' noise.

@@ -12,7 +12,7 @@ import (
 const (
 	// A prior learns from maxPriorScanCount scans, or fewer if they have more than maxPriorSampleCount samples. A slow
 	// predictor forgets older ones anyway.
-	maxPriorScanCount, maxPriorSampleCount = 2048, 1 << 20
+	maxPriorScanCount, maxPriorSampleCount = 4096, 1 << 21
 	// pieceScanCount is the number of consecutive scans of one run. A search's window thus has several devices.
 	pieceScanCount = 32
 )
@@ -20,8 +20,7 @@ const (
 // trainPrior sets l.prior to what a slow predictor learns from coding random pieces of all, if that has enough scans.
 func (l *laneTrainer) trainPrior(ctx context.Context, all []*series) error {
 	count := len(l.bounds.Columns)
-	predictor, values := slow.New(count), make([]float64, pieceScanCount*count)
-	predictor.EnableSelection(0)
+	predictor, values := slow.NewTrainer(count), make([]float64, pieceScanCount*count)
 	var pieces [][]float64
 	scanCount := 0
 	for _, s := range all {

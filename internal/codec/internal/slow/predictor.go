@@ -82,7 +82,7 @@ func New(channelCount int) *Predictor {
 
 // EnableSelection lets an encoder choose inputs. identity spreads the searches of a site's lanes over time.
 func (p *Predictor) EnableSelection(identity uint64) {
-	p.selector = newSelector(len(p.channels), identity)
+	p.selector = newSelector(len(p.channels), identity, devicePolicy)
 }
 
 // Prefetch requests the state of the channels.

@@ -14,7 +14,7 @@ import (
 const (
 	// A Prior has learned from other devices, and from decoded values. A Predictor that adopts it multiplies the
 	// variances of its weights and loadings by priorDoubt, and gives its levels priorEvidence.
-	priorDoubt, priorEvidence = 4, 4
+	priorDoubt, priorEvidence = 8, 4
 )
 
 // Prior is a slow lane's part of a model: what a Predictor has learned, for others to start from.
@@ -30,6 +30,13 @@ type priorChannel struct {
 	loadings               numeric.Vector
 	loadingVariance, level float32
 	hasFilter              bool
+}
+
+// NewTrainer returns a Predictor that encodes only to learn, for NewPrior.
+func NewTrainer(channelCount int) *Predictor {
+	p := New(channelCount)
+	p.selector = newSelector(channelCount, 0, trainerPolicy)
+	return p
 }
 
 // NewPrior returns what p has learned. centers holds a typical value of each channel.

@@ -13,11 +13,11 @@ import (
 const (
 	// maxSourceCount limits the channels, around a channel's own index, that can supply its inputs.
 	maxSourceCount = 96
-	// The bits that a new filter must save, a change of one, an input that it keeps, and a new input. The last rises by
+	// The bits that a new filter must save, an input that it keeps, and a new input. The last rises by
 	// distanceCost with each bit of the distance between the channels, and by marginCost divided by the window's
 	// samples, because a short window overestimates savings.
-	filterCost, changeCost, keptCost, inputCost = 2, 30, 0.5, 5
-	distanceCost, marginCost                    = 0.875, 30
+	filterCost, keptCost, inputCost = 2, 0.5, 5
+	distanceCost, marginCost        = 0.875, 30
 	// horizon is the ratio of the samples on which a change is expected to pay to those of its window.
 	horizon = 1.3
 	// autocorrelationWeight sets how much less a sample counts if its error resembles the previous one.
@@ -32,6 +32,7 @@ var searches = sync.Pool{New: func() any { return new(search) }}
 
 // search chooses the inputs of a lane's filters on one window.
 type search struct {
+	policy
 	// Selection.Data has each input's number before the window and after each of its scans, and then common.
 	regression.Selection
 	scans [][]recordedSample
@@ -64,7 +65,7 @@ func (s *search) reviewLane(scans [][]recordedSample, p *Predictor, quantizers [
 
 // loadWindow takes the last of scans, in whole vectors.
 func (s *search) loadWindow(scans [][]recordedSample) {
-	length, channelCount := min(len(scans), windowLength)&^(numeric.VectorLength-1), len(scans[0])
+	length, channelCount := min(len(scans), s.windowLength)&^(numeric.VectorLength-1), len(scans[0])
 	first := len(scans) - length
 	s.scans = scans[first:]
 	s.Data = numeric.ResizeAndClear(s.Data, channelCount*seriesCount*(length+1)+length)
@@ -142,7 +143,7 @@ func (s *search) reviewChannel(index int, present *filter, stepInUnits float32) 
 	s.listCandidates(index, present, marginCost/sampleCount)
 	s.Start(s.target, s.getEnergy(s.target), energy/sampleCount, func(slot int) float32 { return s.energies[slot] })
 	s.Choose(0)
-	cost := float32(changeCost)
+	cost := s.changeCost
 	if present.count == 0 {
 		energy, cost = s.Unexplained, filterCost
 	}

@@ -7,16 +7,24 @@ import (
 	"twinsync.example/twinsync/internal/codec/internal/residual"
 )
 
-// All of these count scans.
-const (
-	firstReviewAge = 8
-	// A search looks at windowLength scans. The settlingLength ones before them start the deviation series.
-	windowLength, settlingLength = 256, 24
-)
+// firstReviewAge counts scans. The settlingLength ones before a window start the deviation series.
+const firstReviewAge, settlingLength = 8, 24
+
+// policy holds the settings of a search.
+type policy struct {
+	// windowLength is the number of scans that it looks at, and changeCost the bits that a change of a filter must
+	// save.
+	windowLength int
+	changeCost   float32
+}
+
+// A trainer has the memory for longer windows, and its changes are never sent.
+var devicePolicy, trainerPolicy = policy{256, 30}, policy{1024, 5}
 
 // selector chooses inputs on the device. Its choices affect cost only, never correctness. It reviews the lane at ages
 // that double, because the evidence for a new input grows slowly, and then once per window.
 type selector struct {
+	policy
 	// scans holds the recent ones, oldest first.
 	scans        [][]recordedSample
 	channelCount int
@@ -38,8 +46,10 @@ func newShortFloat(number float32) shortFloat {
 
 func (s shortFloat) expand() float32 { return math.Float32frombits(uint32(s) << 16) }
 
-func newSelector(channelCount int, identity uint64) *selector {
-	return &selector{channelCount: channelCount, untilReview: firstReviewAge, jitter: rand.NewPCG(identity, 0)}
+func newSelector(channelCount int, identity uint64, settings policy) *selector {
+	return &selector{
+		policy: settings, channelCount: channelCount, untilReview: firstReviewAge, jitter: rand.NewPCG(identity, 0),
+	}
 }
 
 // recordSample takes the predicted change of the channel at index, the factors' part of that, and the actual one.
@@ -61,15 +71,16 @@ func (s *selector) recordChange(index int, change float32) {
 // startScan returns one change per channel of p, or nil if nothing should change.
 func (s *selector) startScan(p *Predictor, quantizers []residual.Quantizer) (changes []inputChange) {
 	if s.untilReview == 0 {
-		interval := min(len(s.scans), windowLength)
+		interval := min(len(s.scans), s.windowLength)
 		s.untilReview = interval - int(s.jitter.Uint64()%uint64(interval/4))
 		search := searches.Get().(*search)
+		search.policy = s.policy
 		changes = search.reviewLane(s.scans, p, quantizers)
 		searches.Put(search)
 	}
 	s.untilReview--
 	var scan []recordedSample
-	if len(s.scans) < windowLength+settlingLength {
+	if len(s.scans) < s.windowLength+settlingLength {
 		scan = make([]recordedSample, s.channelCount)
 	} else {
 		scan, s.scans = s.scans[0], s.scans[1:]
