@@ -523,7 +523,10 @@ This review is independent and model-made. Each bug was planted in the reviewed 
 
 | Commit | Change | Was the old test wrong? | Experiment and verdict |
 | --- | --- | --- | --- |
-| 6488fc96 | The truth takes the estimated times that each copy of a replaced disk has stated. Seeds 78000311 and 602761 must pass. | Yes: it ignored an estimate that only a rolled-back copy had made. | A spool that states estimated extents 1.5 s early fails 3 of 37 seeds, and 4 before. Seed 21 no longer notices, because the truth copies the statement that is under test. |
+| 6488fc96 | The truth takes the estimated times that each copy of a replaced disk has stated. Seeds 78000311 and 602761 must pass. | Yes: it ignored an estimate that only a rolled-back copy had made. | A spool that states estimated extents 1.5 s early fails 3 of 37 seeds, and 4 before. Seed 21 no longer notices, because the truth copies the statement that is under test. **Not accepted.** f8ede3ff reads the rows instead, and seed 21 fails again. |
+| 2bc2627f | The rows of a start that only a rolled-back disk knew need no gap, if the returning copy was closed. | Yes: that disk equals one that was off. The manual now says so. | Accepted: only the new tests of clean stops can use it. Hidden pending rows fail all 8 of their seeds, as before. It is wider than its reason: with a restore anywhere in the scenario it covers every start. |
+| 326c3d47 | A reading holds for 1 ms before a bad one. A delay may restart between two readings of a slow channel if a row between them can be destroyed. A destroyed reading after the present needs no gap. | Yes, for inputs that it had never seen. | Accepted: 16 seeds of the earlier alarm and edit tests use none of the three. A delay that restarts after 500 ms fails only 1 of the 11 dense seeds, so slow channels' delays have little coverage. |
+| b814ff56 | After a rollback has undone clocks that were ahead, a row within 2 s of an earlier start's need not be live. | Yes: P4 forbids it, since a crash leaves the last live time known only that well. | Accepted. It also covers a start that ended cleanly. Neither version notices a margin of 9 s, in 10 and 11 seeds. |
 
 ### As strict or stricter
 
@@ -532,9 +535,29 @@ This review is independent and model-made. Each bug was planted in the reviewed 
 | b8bbaf4f | Six expected failures must pass. The expected failure of 601069 tries 40 timings. | Stricter, and not by luck: of 24 timings of those six scenarios, 13 fail before and none after. The fourth timing of 601069 still had its symptom. |
 | 8aa44975 | Simulated clients get no unverified entry from a replica with an injected fault. Seeds 601030, 601069 and 602633 must pass. | The old clients were wrong: they bypassed the API's gate. With a gate that releases unverified entries, 601030, 602633 and the test of a wrong state fail. A skipped sequence check fails the same 4 of 19 seeds as before. Twelve timings of 601069 pass. |
 | 7d6c4749 | The alarm reference counts up to 1.25 intervals between a refused and an accepted reading as time. | The old rule missed an alarm. As strict, but neither version tests the rule: package `alarm` passes if every forward step counts as time. |
-| 44b6d3a0 | The playbook's test has one more run. | Stricter. |
+| 44b6d3a0, 9936be94, 316ac2e7, 74ef4980 | Add a run of the playbook, a seed, a test of that limit of 1.25 intervals, and a restore. | Stricter. |
+| 052cb264, 67a1fe4e | Ten planted bugs must fail one scripted test, instead of any of 200 seeds. Gaps after clean stops must be certain. | Stricter: no seed is removed, and all ten fail their tests. |
+| 52de33fb, 9dc8c113, 20ff95fb | Sealed and unsealed windows are compared to 10^-5, and the counts of files leave out rollups. Expired windows have their own check. Two harnesses move. | The order of additions differs, and samples are still compared exactly. The other check needs a new option. Read only, but sealed windows matched a separate oracle on real processes. |
+| ed663216 | A simulated replica offers its peers' manifests if none has a file. | It follows the product, and no check changed. Read only. |
+| c1e4f932, ba0a836f, 270aa37c, a342392c | The simulation gains the catalog, releases and operators. A change of release counts as a fault. | Each needs a new option, and has its own random stream. Read only. |
+| 368dfc4f, 9fb939b2 | `TestFleetChangesOnline` uses manual placement. The controller's own test draws no moves. | As strict: that is the behaviour that it tested. Read only. |
+| 8d137865 | Browser tests read the replicas and announcements in a second window. | As strict: the same faults, and the same or longer patterns. Read only. |
+| e1f171d8 | `TestSiteLearnsItsFirstStormOnAFullLink` has 18 kbps instead of 20. | Its link was no longer full, which it asserts. A narrower one is harder, and the assertions are the same. By its author's run it still fails if the sources are ignored. |
+| e1f171d8, 9950f0a9, 5e12a44e, 816a0ecb, 7e3468c9 | The allocator's recorded outputs, a standby's rounds and a checksum of frames follow the product. | They record behaviour. No limit of a fault test changed with them. Read only. |
 
 ### Reproductions
 
 The replaced harness of the gray reproductions (5340c966, above) lost a Go client's own reads at each `measure`, and then held it to all readers' again.
 It thus reported P4 in 2 of 3 runs with a congested leader. The reset now keeps `ownReadMs`, as that replacement had intended.
+
+`read-aggregate-omits-planned-device` cut off a device by editing the gateway's port in its `config.yaml`, which no longer has one. It thus passed
+without its trigger, or failed its set-up. The replacement shows the bug with 00972d6, and passes with f7440d33. No other reproduction of
+the fixed group edits a key that has moved. This change was made by the review itself.
+
+```diff
+--- a/bugs/read-aggregate-omits-planned-device/check.py
++++ b/bugs/read-aggregate-omits-planned-device/check.py
+@@ -18 +18 @@
+-            file.write(config.replace("15200", "15299"))
++            file.write(config.replace("15200", "15299") if "15200" in config else config + "gateways: [127.0.0.1:15299]\n")
+```
