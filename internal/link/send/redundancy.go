@@ -96,7 +96,12 @@ func (u *uplink) needsCopy(now time.Duration, sent *sentBlock, isLinkIdle bool) 
 		return false
 	}
 	age := now - sent.sendTime
-	return age >= time.Duration(sent.copyCount+1)*u.getCopySpacing(sent.copyLimit) &&
+	spacing := u.getCopySpacing(sent.copyLimit)
+	if sent.hasFailed && sent.sendTime+u.getTransitTime() > sent.deadline {
+		// Each millisecond of a late repair's copy is staleness, which outweighs a second entry in the log.
+		spacing = min(spacing, 3*u.estimator.GetBurstTime())
+	}
+	return age >= time.Duration(sent.copyCount+1)*spacing &&
 		age < max(u.baseRoundTrip.GetValue(), maxAttemptCount*minCopySpacing)
 }
 
