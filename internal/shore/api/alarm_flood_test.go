@@ -225,7 +225,8 @@ func TestFleetOverviewNamesTheWorstAlarmAndEachSiteThatIsLate(t *testing.T) {
 	expect.Must(f.twins.UpdateAlarms(t.Context(), newAcknowledgement("fenmark/a/*", 0, "")))
 	f.write("fenmark/b", 6, 2)
 	f.Nodes[1].SetMode(otherSite, apitest.Frozen)
-	ctx, stub := f.Nodes[0].NewStub(apitest.ReadToken)
+	// A node to which the request is forwarded has the same deadline, and can answer first with its own reason.
+	ctx, stub := f.Nodes[1].NewStub(apitest.ReadToken)
 	response := expect.Must(stub.GetFleetOverview(ctx,
 		&apiv1.GetFleetOverviewRequest{SiteTimeout: durationpb.New(time.Second)}))
 	expect.Equal(t, "reason", response.UnavailableSites[0].Reason, `site "north" did not answer within 1s`)

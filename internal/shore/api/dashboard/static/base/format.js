@@ -3,6 +3,7 @@
 import { parseDuration } from "../api/wire.js";
 
 export const DAY_MS = 86_400_000;
+const COUNT_FORMAT = new Intl.NumberFormat("en");
 const BOUND_DIGIT_COUNT = 2;
 const MAX_VALUE_DIGIT_COUNT = 15;
 /** Every finite float64 is a multiple of 2^-1074. */
@@ -172,13 +173,21 @@ export function formatShortAge(ageMs) {
 }
 
 /**
+ * @param {number | string} count
+ * @returns {string} With thousands separators.
+ */
+export function formatNumber(count) {
+  return COUNT_FORMAT.format(Number(count));
+}
+
+/**
  * @param {number} matchCount
  * @param {number} count
  * @param {string} noun Singular.
  * @returns {string}
  */
 export function formatMatchCount(matchCount, count, noun) {
-  return (matchCount < count ? `${matchCount} of ` : "") + formatCount(count, noun);
+  return (matchCount < count ? `${formatNumber(matchCount)} of ` : "") + formatCount(count, noun);
 }
 
 /**
@@ -187,7 +196,7 @@ export function formatMatchCount(matchCount, count, noun) {
  * @returns {string}
  */
 export function formatCount(count, noun) {
-  return `${count.toLocaleString("en")} ${noun}${count === 1 ? "" : "s"}`;
+  return `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
 }
 
 /**
@@ -206,7 +215,7 @@ export function joinParts(parts, separator = " · ") {
  */
 export function formatNames(names, maxCount) {
   const otherCount = names.length - maxCount;
-  return names.slice(0, maxCount).join(", ") + (otherCount > 0 ? ` and ${otherCount.toLocaleString("en")} more` : "");
+  return names.slice(0, maxCount).join(", ") + (otherCount > 0 ? ` and ${formatNumber(otherCount)} more` : "");
 }
 
 /**

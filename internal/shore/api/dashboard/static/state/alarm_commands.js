@@ -1,7 +1,7 @@
 import { describeError, hasCode } from "../api/node_pool.js";
 import { describeEnum, splitStream } from "../api/wire.js";
 import { getElapsedMs, getNowMs } from "../base/clock.js";
-import { formatCount, joinParts } from "../base/format.js";
+import { formatCount, formatNames, formatNumber, joinParts } from "../base/format.js";
 import { MAX_KEY_COUNT } from "./alarm_list.js";
 
 /** @import {Alarm, SeenAlarm, UpdateAlarmsRequest} from "#messages" */
@@ -32,7 +32,8 @@ import { MAX_KEY_COUNT } from "./alarm_list.js";
 const RETRY_LIMIT_MS = 9 * 60_000;
 /** A browser opens six HTTP/1.1 connections to a node, and live reads need some. */
 const MAX_RUNNING_REQUEST_COUNT = 3;
-export const PARTICIPLES = {
+const MAX_NAMED_SITE_COUNT = 10;
+const PARTICIPLES = {
   ACKNOWLEDGE: "acknowledged",
   SHELVE: "shelved",
   UNSHELVE: "unshelved",
@@ -124,9 +125,9 @@ function describeReplies({ action, subject, size, requests, changedCount, unackn
     return `${subject} ${raisedCount > 0 ? "was raised again, and is not" : "was already"} ${participle}.`;
   }
   const counts = [
-    `${changedCount} ${participle}`,
-    raisedCount > 0 && `${raisedCount} raised again and not ${participle}`,
-    otherCount > 0 && `${otherCount} changed by someone else or ended`,
+    `${formatNumber(changedCount)} ${participle}`,
+    raisedCount > 0 && `${formatNumber(raisedCount)} raised again and not ${participle}`,
+    otherCount > 0 && `${formatNumber(otherCount)} changed by someone else or ended`,
   ];
   return `Of ${subject}: ${joinParts(counts, ", ")}.`;
 }
@@ -140,8 +141,9 @@ function describeFailedPart({ subject, size, requests }) {
     return `${subject} was`;
   }
   const alarms = requests.flatMap((request) => request.alarms ?? []);
+  const verb = alarms.length === 1 ? "was" : "were";
   const sites = [...new Set(alarms.map(({ stream }) => splitStream(stream).site))].sort();
-  return `${alarms.length} of ${subject}, at ${sites.join(", ")}, ${alarms.length === 1 ? "was" : "were"}`;
+  return `${formatNumber(alarms.length)} of ${subject}, at ${formatNames(sites, MAX_NAMED_SITE_COUNT)}, ${verb}`;
 }
 
 /** Sends the operator's commands, and keeps what became of each across views, sites and sign-ins. */

@@ -1,5 +1,5 @@
 import { splitStream } from "../api/wire.js";
-import { formatCount, formatMinute, formatNames, joinParts } from "../base/format.js";
+import { formatCount, formatMinute, formatNames, formatNumber, joinParts } from "../base/format.js";
 import { DURATION_UNITS_MS } from "../state/action_draft.js";
 import { h } from "../third_party/preact/preact.mjs";
 import { Select, SeverityChip, getInputValue } from "./controls.js";
@@ -58,7 +58,7 @@ function renderGroup(group) {
     null,
     h("input", { type: "checkbox", checked: isIncluded, onClick: () => (group.isIncluded = !group.isIncluded) }),
     h(SeverityChip, { severity }),
-    h("b", { class: "number" }, alarms.length.toLocaleString("en")),
+    h("b", { class: "number" }, formatNumber(alarms.length)),
     h("span", null, h("b", null, rule), " ", alarms[0].message, h("small", null, locationsByGroup.get(group))),
   );
 }

@@ -1,6 +1,6 @@
 // What the cards of several views share.
 
-import { formatCount, joinParts } from "../base/format.js";
+import { formatCount, formatNumber, joinParts } from "../base/format.js";
 import { h } from "../third_party/preact/preact.mjs";
 import { Badge } from "./controls.js";
 
@@ -43,7 +43,7 @@ export function renderFigure(id, value, suffix) {
 export function renderAlarmCard({ unknownSites, siteCount, unruledCount, ...counts }) {
   const isUnknown = unknownSites.length === siteCount;
   /** @type {(count: number, text: string) => string | false} */
-  const describeCount = (count, text) => count > 0 && `${count.toLocaleString("en")}\u00a0${text}`;
+  const describeCount = (count, text) => count > 0 && `${formatNumber(count)} ${text}`;
   const details = joinParts([
     unknownSites.length > 0 && `Last known for ${formatCount(unknownSites.length, "site")}`,
     describeCount(counts.unacknowledgedCount, "unacknowledged"),
@@ -55,10 +55,10 @@ export function renderAlarmCard({ unknownSites, siteCount, unruledCount, ...coun
   /** @type {BadgeState} */
   const badge = { state: needsAttention ? "partial" : "fresh", label: details || "None unacknowledged" };
   const hasFigure = !isUnknown && unruledCount < siteCount;
-  const suffix = describeCount(counts.criticalActiveCount, "critical") || "";
+  const suffix = counts.criticalActiveCount > 0 ? `(${formatNumber(counts.criticalActiveCount)} critical)` : "";
   return renderCard(
     "Active alarms",
-    renderFigure("active-alarms", hasFigure ? counts.activeCount.toLocaleString("en") : "—", hasFigure ? suffix : ""),
+    renderFigure("active-alarms", hasFigure ? formatNumber(counts.activeCount) : "—", hasFigure ? suffix : ""),
     renderBadge("active-alarms-state", isUnknown ? { state: "stale", label: "Unknown" } : badge),
   );
 }

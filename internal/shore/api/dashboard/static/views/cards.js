@@ -2,7 +2,7 @@
 
 import { describeError, hasCode } from "../api/node_pool.js";
 import { describeEnum, parseDuration } from "../api/wire.js";
-import { formatAge, formatCount, formatInterval, formatTimeOfDay, joinParts } from "../base/format.js";
+import { formatAge, formatCount, formatInterval, formatNumber, formatTimeOfDay, joinParts } from "../base/format.js";
 import { findLinkProblem } from "../state/links.js";
 import { isPower } from "../state/power.js";
 import { GATEWAY_REPORT_LIFETIME_MS } from "../state/replicas.js";
@@ -227,7 +227,7 @@ export function renderBackfill(site) {
     h(
       "p",
       null,
-      h("strong", { id: "backfill" }, pendingCount >= 0 ? pendingCount.toLocaleString("en") : "—"),
+      h("strong", { id: "backfill" }, pendingCount >= 0 ? formatNumber(pendingCount) : "—"),
       h("span", { class: "unit" }, "rows"),
       h("progress", { value: progress, "aria-label": "Backfill progress" }),
     ),

@@ -17,9 +17,13 @@ export class CommandButton extends Component {
   #changedMs = -Infinity;
   #clickedMs = -Infinity;
 
-  /** @returns {void} */
-  #handleClick() {
-    if (this.props.disabledReason || getElapsedMs(this.#clickedMs) < REACTION_TIME_MS) {
+  /**
+   * @param {MouseEvent} click
+   * @returns {void}
+   */
+  #handleClick(click) {
+    // The first click of a double click can have closed a dialog above this button.
+    if (this.props.disabledReason || click.detail > 1 || getElapsedMs(this.#clickedMs) < REACTION_TIME_MS) {
       return;
     }
     if (getElapsedMs(this.#changedMs) < REACTION_TIME_MS) {
@@ -42,7 +46,7 @@ export class CommandButton extends Component {
         class: isChanging ? `${className} changing` : className,
         title: disabledReason,
         "aria-disabled": disabledReason !== "",
-        onClick: () => this.#handleClick(),
+        onClick: (/** @type {MouseEvent} */ click) => this.#handleClick(click),
       },
       label,
     );

@@ -1,7 +1,7 @@
 // The summary cards of the Fleet view. They cover the sites that its filter selects.
 
 import { parseDuration } from "../api/wire.js";
-import { formatAge, formatCount, formatPower, joinParts } from "../base/format.js";
+import { formatAge, formatCount, formatNumber, formatPower, joinParts } from "../base/format.js";
 import { sumAlarms, sumPower, sumTerms } from "../state/fleet_totals.js";
 import { setParameters } from "../state/route.js";
 import { h } from "../third_party/preact/preact.mjs";
@@ -86,12 +86,12 @@ function renderTurbines(rows) {
   const unavailable = describeUnavailable(rows);
   const details = joinParts([
     unavailable && `Without ${unavailable}`,
-    staleCount > 0 && `${staleCount.toLocaleString("en")} stale`,
+    staleCount > 0 && `${formatNumber(staleCount)} stale`,
     outOfServiceCount > 0 && `${outOfServiceCount} out of service`,
   ]);
   return renderCard(
     "Turbines reporting",
-    renderFigure("reporting", (count - staleCount).toLocaleString("en"), `of ${count.toLocaleString("en")}`),
+    renderFigure("reporting", formatNumber(count - staleCount), `of ${formatNumber(count)}`),
     renderBadge("reporting-state", { state: unavailable || staleCount ? "partial" : "fresh", label: details || "All" }),
   );
 }
@@ -122,7 +122,7 @@ function renderBackfill(rows) {
   const pendingCount = sumTerms(waiting, ({ backfillPending }) => Number(backfillPending));
   return renderCard(
     "Backfill pending",
-    renderFigure("backfill", reports.length > 0 ? pendingCount.toLocaleString("en") : "—", "rows"),
+    renderFigure("backfill", reports.length > 0 ? formatNumber(pendingCount) : "—", "rows"),
     renderBadge("backfill-state", { state, label: details || "Complete" }),
   );
 }

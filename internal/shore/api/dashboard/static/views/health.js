@@ -1,6 +1,6 @@
 import { describeError } from "../api/node_pool.js";
 import { parseDuration } from "../api/wire.js";
-import { formatAge, formatMatchCount } from "../base/format.js";
+import { formatAge, formatMatchCount, formatNumber } from "../base/format.js";
 import { selectStream } from "../state/route.js";
 import { h } from "../third_party/preact/preact.mjs";
 import { Badge, SearchField, StatusLine } from "./controls.js";
@@ -10,9 +10,6 @@ import { SortButton, StableTable, renderCell, renderRemovedRow } from "./stable_
 /** @import {DeviceHealth} from "#messages" */
 /** @import {ComponentChildren} from "preact" */
 /** @import {FleetHealth, HealthRow} from "../state/health.js" */
-
-/** @type {(count: string) => string} */
-const formatNumber = (count) => Number(count).toLocaleString("en");
 
 /** @type {[string, (health: DeviceHealth) => string][]} The columns that hold a device's own last report. */
 const REPORTED_COLUMNS = [

@@ -4,6 +4,7 @@ import {
   formatAge,
   formatCount,
   formatMinute,
+  formatNumber,
   formatReading,
   formatTime,
   joinParts,
@@ -161,8 +162,8 @@ export function JournalPanel({ journal, nowMs }) {
   const age = reply ? `${formatAge(elapsedMs)} old: ` : "";
   const problem = error ? age + describeError(error) : describeOmittedSites(reply?.unavailableSites);
   const [shownCount, count] = [reply?.entries.length ?? 0, Number(reply?.entryCount)];
-  const total = `${count.toLocaleString("en")} ${count === 1 ? "entry" : "entries"}`;
-  const note = shownCount < count ? `; the newest ${shownCount.toLocaleString("en")} are shown` : "";
+  const total = `${formatNumber(count)} ${count === 1 ? "entry" : "entries"}`;
+  const note = shownCount < count ? `; the newest ${formatNumber(shownCount)} are shown` : "";
   return h(
     "section",
     { id: "journal", class: "panel" },

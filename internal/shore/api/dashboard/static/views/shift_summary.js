@@ -1,6 +1,6 @@
 import { describeError } from "../api/node_pool.js";
 import { SEVERITIES, describeEnum, parseTimestamp } from "../api/wire.js";
-import { formatMinute, formatNames, joinParts } from "../base/format.js";
+import { formatMinute, formatNames, formatNumber, joinParts } from "../base/format.js";
 import { sumTerms } from "../state/fleet_totals.js";
 import { getKindChoice } from "../state/journal.js";
 import { getParameter, navigate, selectStream, setParameters } from "../state/route.js";
@@ -13,7 +13,7 @@ import { SeverityChip, StatusLine, describeOmittedSites } from "./controls.js";
 /** @import {Journal, JournalReply} from "../state/journal.js" */
 
 /** @type {(counts: AlarmEventCount[]) => string} */
-const formatSum = (counts) => sumTerms(counts, ({ count }) => Number(count)).toLocaleString("en");
+const formatSum = (counts) => formatNumber(sumTerms(counts, ({ count }) => Number(count)));
 
 /**
  * @param {string} id
@@ -65,7 +65,7 @@ function renderPeriod({ counts, frequentAlarms, restoredSites }) {
     const name = stream.replaceAll("/*", "");
     const onClick = () => setParameters({ journal: `${rule} ${name}` });
     const button = h("button", { class: "link", onClick }, rule, h("small", null, name));
-    return [button, h("b", null, Number(raiseCount).toLocaleString("en"))];
+    return [button, h("b", null, formatNumber(raiseCount))];
   });
   const restored = restoredSites.length > 0 && `Restored, so events can be lost: ${formatNames(restoredSites, 5)}`;
   return [
@@ -101,7 +101,7 @@ function renderStanding({ standing: { reply, error } }, totals) {
   ];
   const items = counters.map(([label, alarms, count]) => [
     h("button", { class: "link", onClick: () => navigate({ view: "alarms", alarms }) }, label),
-    h("b", null, totals.unknownSites.length === totals.siteCount ? "?" : count.toLocaleString("en")),
+    h("b", null, totals.unknownSites.length === totals.siteCount ? "?" : formatNumber(count)),
   ]);
   const unknown = totals.unknownSites.length > 0 && `Last known for ${formatNames(totals.unknownSites, 3)}`;
   const problem = error ? describeError(error) : describeOmittedSites(reply?.unavailableSites);

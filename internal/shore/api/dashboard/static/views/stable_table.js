@@ -1,4 +1,3 @@
-import { notifyChange } from "../state/changes.js";
 import { selectColumn } from "../state/sorting.js";
 import { Component, Fragment, createRef, h } from "../third_party/preact/preact.mjs";
 import { PointerHold } from "./pointer_hold.js";
@@ -131,7 +130,7 @@ export class StableTable extends Component {
     );
     const onScroll = () => {
       this.#measureViewport();
-      notifyChange();
+      this.forceUpdate();
     };
     // A list that gets shorter must not make the browser scroll.
     const style = { minHeight: top > 0 ? `${Math.floor(top + height)}px` : "0" };
