@@ -79,8 +79,6 @@ type operatorCheck struct {
 // CheckOperatorJournal requires that no command covers a raise that its author has not seen, that silencing has exactly
 // the scope and the duration that were asked for, and that it hides no alarm afterwards.
 func (c *Checker) CheckOperatorJournal(journal *OperatorJournal) OperatorCounts {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	check := operatorCheck{
 		Checker: c, OperatorJournal: journal, alarms: map[AlarmName]*alarmHistory{}, serviceEndsMs: map[string]int64{},
 		appliedMs: map[string]int64{},
