@@ -45,14 +45,18 @@ for a small one. Times are from the front's arrival at the first turbine, in `si
 
 | Front | Noticed after: threshold | Cumulative sum | At the gateway after |
 | --- | --- | --- | --- |
-| 70% of the height, rising in 20 s; 100 turbines | 49 s | 49 s | |
-| `gradual-front`; 100 turbines | 188 s | 140 s | 289 s, before models were halved |
-| NREL, rising in 30 s; 48 turbines | Never | 58 s | 153 s |
-| NREL, rising in 60 s; 60 turbines | Never | 100 s | 211 s, before models were halved |
+| 70% of the height, rising in 20 s; 100 turbines | 55 s | 55 s | |
+| `gradual-front`; 100 turbines | 194 s | 146 s | 295 s, before models were halved |
+| NREL, rising in 30 s; 48 turbines | Never | 63 s | 158 s |
+| NREL, rising in 60 s; 60 turbines | Never | 106 s | 217 s, before models were halved |
 
 The first, second and last rows were used for tuning. A site of 100 turbines needs six times as long as one of 600 to have ten in the
 front. Nothing was noticed in fair weather (200 turbines for 4 minutes; NREL, 100 turbines) or in a storm that the model knew. Those runs are
 too short to give a rate of false alarms, each of which costs a training and a download, at a doubling interval.
+
+On `front` with 600 turbines and 205 kbps, the model was at the gateway after 132 s before models were halved (rows, seed 301), and
+after 116 s with both changes (on change, unseen seed 5007): 12 s to notice, 60 to collect, 16 to train and save, 29 to download.
+Separate devices then take it over the LAN, at 26 Mbps in all, which by calculation adds up to 54 s for the last of 600.
 
 In `gradual-front` the first turbines cost five times their usual before they reach the ratio 1, and are not noticed. A test on
 the rise alone would also fire in every storm that the model knows.
