@@ -36,7 +36,10 @@ func newWorkloadFarm(b testing.TB, name string, deviceCount int, options Options
 	expect.NoError(b, err)
 	b.Cleanup(func() { expect.NoError(b, storm.Close()) })
 	b.Chdir(b.TempDir())
-	f := &farm{fixture: &fixture{t: b, store: openStore(b, pebble.Options{}), options: options, nowMs: startMs}}
+	// These are the sizes of a node.
+	nodeOptions := pebble.Options{CacheSize: 160 << 20, MemTableSize: 16 << 20}
+	nodeOptions.Levels[0].BlockSize = 32 << 10
+	f := &farm{fixture: &fixture{t: b, store: openStore(b, nodeOptions), options: options, nowMs: startMs}}
 	f.site = New("site", f.store, options)
 	for index, description := range storm.Devices {
 		source, err := storm.OpenSource(index)

@@ -112,19 +112,28 @@ func readLiveRecord(value *wire.Reader, column uint64, targets []*rollupRange) {
 	}
 	first := ReadSummary(value)
 	if column < uint64(len(targets)) && targets[column] != nil {
-		targets[column].live = append(targets[column].live, first)
+		*targets[column].addLive() = first
 	}
 	for value.Len() > 0 && value.Err() == nil {
 		column, encoding := value.ReadUvarint(), value.ReadBytes()
 		if column >= uint64(len(targets)) || targets[column] == nil {
 			continue
 		}
-		target, reader := targets[column], wire.NewReader(encoding)
-		target.live = append(target.live, Summary{})
-		if target.live[len(target.live)-1].readAfter(reader, &first, 0); reader.Finish() != nil {
+		reader := wire.NewReader(encoding)
+		if targets[column].addLive().readAfter(reader, &first, 0); reader.Finish() != nil {
 			value.Fail(reader.Finish())
 		}
 	}
+}
+
+// addLive appends an empty live Summary.
+func (r *rollupRange) addLive() *Summary {
+	if r.live == nil {
+		// A fast stream has one for each minute, and growing by steps would copy them several times.
+		r.live = make([]Summary, 0, min(len(r.rollups), 3)*int(rollupMs/minuteMs)+1)
+	}
+	r.live = append(r.live, Summary{})
+	return &r.live[len(r.live)-1]
 }
 
 func compareFirstTimes(a, b Summary) int { return cmp.Compare(a.firstMs, b.firstMs) }
