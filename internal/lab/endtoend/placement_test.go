@@ -3,10 +3,14 @@
 package endtoend_test
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"maps"
+	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -49,6 +53,18 @@ func (s *site) waitForAnyTwinLog(expected string) {
 	})
 }
 
+func (s *site) readMetrics(twin deploy.Twin) string {
+	request := expect.Must(http.NewRequestWithContext(s.t.Context(), http.MethodGet,
+		twin.GetNode().GetAPIURL()+"/metrics", nil))
+	token := expect.Must(os.ReadFile(s.getPath("admin.token")))
+	request.Header.Set("Authorization", "Bearer "+strings.TrimSpace(string(token)))
+	response, err := http.DefaultClient.Do(request)
+	s.requireSuccess(err)
+	text, err := io.ReadAll(response.Body)
+	s.requireSuccess(errors.Join(err, response.Body.Close()))
+	return string(text)
+}
+
 // The device's site has the catalog, whose leader is the twin that is lost.
 func TestControllerBalancesReplacesAndDrainsTwinsUnderLoad(t *testing.T) {
 	t.Parallel()
@@ -85,6 +101,7 @@ func TestControllerBalancesReplacesAndDrainsTwinsUnderLoad(t *testing.T) {
 	drainedIndex := slices.IndexFunc(s.plan.Twins, func(twin deploy.Twin) bool { return twin.Name != lost })
 	drained := &s.plan.Twins[drainedIndex]
 	s.waitUntilReady(*drained)
+	waitUntil(t, func() error { return findText(s.readMetrics(*drained), "\ntwinsync_twins_lost 1\n") })
 	o := s.newOperator()
 	drained.Drain = true
 	o.applyPlan()

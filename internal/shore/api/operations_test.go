@@ -95,7 +95,8 @@ func TestAlertRulesUseExportedMetrics(t *testing.T) {
 	for _, name := range regexp.MustCompile(`twinsync_\w+`).FindAllString(string(rules), -1) {
 		// Package alertmanager exports those, and has the same test. Package shore exports the others.
 		if !strings.HasPrefix(name, "twinsync_alertmanager_") && name != "twinsync_disk_free_bytes" &&
-			name != "twinsync_twin_differs_from_plan" && name != "twinsync_backup_age_seconds" {
+			name != "twinsync_twin_differs_from_plan" && name != "twinsync_backup_age_seconds" &&
+			name != "twinsync_twins_lost" {
 			expect.Equal(t, "presence of "+name, strings.Contains(metrics, "# TYPE "+name+" "), true)
 		}
 	}
