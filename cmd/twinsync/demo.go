@@ -24,6 +24,7 @@ func newDemoCommand() *cobra.Command {
 		Short: "Run a simulated wind farm, its link and its twins on this machine, until Ctrl-C",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
+			options.Workload.NamesStates = true
 			if options.Models, err = training.trainModels(command, options.Workload); err != nil {
 				return err
 			}

@@ -159,6 +159,7 @@ func TestDashboardWorksAShiftOnSeveralSitesThroughALeaderKill(t *testing.T) {
 	}
 	p := openPage(startBrowser(t), t, getDashboardURL(run, 0)+"&site=east&device=wtg0002")
 	p.runActions(chromedp.EmulateViewport(1366, 768))
+	p.waitForText(".tile em", `(Partial|Full) load\|(Partial|Full) load`)
 	p.click("#remove-from-service:enabled")
 	p.confirmDraft("repair")
 	p.waitForText("#device-service", "Out of service .*: repair")

@@ -24,6 +24,7 @@ func OpenTrainingWorkload(
 ) (*workload.Workload, error) {
 	history := workload.Options{
 		TraceDirectory: traceDirectory, BoundScale: options.BoundScale, Delivery: options.Delivery,
+		NamesStates: options.NamesStates,
 	}
 	switch {
 	case traceDirectory != "" && seed != nil:

@@ -73,6 +73,9 @@ func openBuiltIn(options Options) (*Workload, error) {
 	w.farm.timestamps, w.farm.tags = definition.Timestamps, listTags(cmp.Or(options.TagCount, definition.TagCount))
 	deviceCount := cmp.Or(options.DeviceCount, definition.deviceCount)
 	w.Devices = w.farm.listDevices(deviceCount, options.BoundScale, definition.priorities)
+	if options.NamesStates {
+		nameStates(w.Devices)
+	}
 	if err := w.Scenario.validate(w.Devices); err != nil {
 		return nil, fmt.Errorf("workload %q: %w", name, err)
 	}
@@ -143,4 +146,15 @@ func (f *farm) listDevices(deviceCount int, boundScale float64, priorities []sch
 		}
 	}
 	return devices
+}
+
+func nameStates(devices []Device) {
+	states := fmt.Sprintf("Parked=%d|Partial load=%d|Full load=%d", stateParked, statePartialLoad, stateFullLoad)
+	for _, device := range devices {
+		for index := range device.Channels {
+			if device.Channels[index].Name == "turbine_state" {
+				device.Channels[index].States = states
+			}
+		}
+	}
 }

@@ -146,7 +146,7 @@ func (f *Fleet) openSite(definition siteDefinition, options Options) (err error)
 		CacheDirectory: options.CacheDirectory, DeviceCount: definition.DeviceCount,
 		Seed: mixSeed(options.Seed, uint64(len(f.Sites))), BoundScale: options.BoundScale,
 		Duration: f.Scenario.DurationS.Duration(), Delivery: options.Delivery,
-		TagCount: definition.TagCount, IgnoresScenario: true,
+		TagCount: definition.TagCount, IgnoresScenario: true, NamesStates: options.NamesStates,
 	}}
 	switch {
 	case definition.Trace == "" && definition.DeviceCount == 0:

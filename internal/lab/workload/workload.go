@@ -46,6 +46,8 @@ type Options struct {
 	// Duration replaces the scenario's duration unless it is 0. A shorter one compresses the
 	// storm and the events of a built-in workload.
 	Duration time.Duration
+	// NamesStates gives the simulated turbines' operating state its names. That changes their channel list's hash.
+	NamesStates bool
 	// Endless keeps sources running after Duration. The storm recurs; events do not.
 	Endless  bool
 	Delivery Delivery
