@@ -20,8 +20,7 @@ copied all of it, and retention rewrote more bytes than it freed.
 | How does a replica get files? | A snapshot carries only the manifest. One mechanism fetches whatever is listed but missing or damaged: after a transfer, a scrub or a failed read. | Files inside the snapshot stream delay live values by the size of history, and one damaged file on the leader would block every transfer. |
 | How does a backup get them? | `backup FILE` appends them. A backup directory holds them under their names, so it copies only new ones. | |
 
-The span index and the rollups are still in Pebble, so a snapshot still grows with history, by their size. They can move into the same
-files: a file is a sorted table, and a key's first byte selects its table.
+The span index and the rollups were left in Pebble, and [sealed later](sealed-rollups.md).
 
 Widened copies that backfill has superseded are kept. Later frames of their segment decode only after them, and dropping one needs a proof
 for each sample that a tighter copy exists. They arise only under overload.
