@@ -148,7 +148,8 @@ func (e *evaluation) appendRun(s *summary, first *reading, next *run) {
 			tail.low, tail.high = min(tail.low, next.low), max(tail.high, next.high)
 		}
 		tail.heldMs, tail.isDecided = tail.heldMs+next.heldMs, tail.isDecided || next.isDecided
-		if tail.endMs+1 != next.startMs {
+		// After a step back within next, its last consecutive readings can start where tail ends by coincidence.
+		if tail.endMs+1 != next.startMs || next.heldMs > next.endMs-next.startMs+1 {
 			tail.startMs = next.startMs
 		}
 		tail.endMs, tail.value, tail.bound = next.endMs, next.value, next.bound
