@@ -239,3 +239,23 @@ func TestRemovedChannelKeepsItsAlarmPastTheFirstCheckpointOfANewSpool(t *testing
 	o.save(inTransit)
 	o.expectEvents("raised 1100")
 }
+
+func TestOlderCopyRepeatsNoAlarmOfARemovedChannel(t *testing.T) {
+	o := newOrderFixture(t, 0)
+	o.runNumber(25, time.Second, o.live)
+	o.runNumber(10, time.Second, o.live)
+	writer, edited := *o.device, o.addDevice("b", newTestChannels()[1:]...)
+	o.device.getRun().Lists = append(o.device.getRun().Lists,
+		protocol.RunList{FirstIndex: getRowIndex(o.nowMs) + 1, SchemaHash: edited.schema.Hash})
+	o.device.schema, o.device.register.SchemaHash = edited.schema, edited.schema.Hash
+	o.register(o.device)
+	o.advance(tickMs)
+	o.sendCheckpoint()
+	o.applyInput(Input{Commands: o.encodeAlarmCommand(
+		alarm.Command{Action: alarm.Acknowledge, Streams: []string{"site/a/speed"}})})
+	o.restart(func(channels []schema.Channel) []schema.Channel { return channels[1:] })
+	// Shore rejects the first frame, which lacks the guards of the removed channel.
+	o.apply(o.startBackfill(&writer).encodeNumber(startMs+1100, 25))
+	o.backfill(&writer, startMs+1100, startMs+2000, 25)
+	expect.Equal(t, "raises", o.listEventTimes("raised"), []int64{1100})
+}

@@ -123,6 +123,13 @@ func newRetiredPoint(device string, r *rule, channel *schema.Channel) *point {
 	return p
 }
 
+// repeatsSettledRows reports whether an older copy of the disk sends frame again, after the point that has evaluated it
+// was removed with its channel.
+func (e *evaluation) repeatsSettledRows(frame *Frame) bool {
+	return e.isRetired() && !e.timeline.spans[0].End.IsBefore(frame.Positions.End) && frame.PendingRows.IsEmpty() &&
+		frame.UnexpectedRows.IsEmpty() && frame.ReturnedRows.IsEmpty() && e.recorder.engine.HasVersion(6)
+}
+
 func compareRuleNames(a, b *point) int { return strings.Compare(a.rule.Name, b.rule.Name) }
 
 // replacePresentPoint removes any point that the rule of retired has on its channel's name, in another unit. Operators

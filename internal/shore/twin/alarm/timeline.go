@@ -104,6 +104,9 @@ func (e *evaluation) addSavedSample(index int, frame *Frame, sample *Sample, row
 		e.recorder.engine.HasVersion(5) {
 		isNew = isNew || previous.precedes(&key)
 	}
+	if !previous.exists() && e.repeatsSettledRows(frame) {
+		return
+	}
 	// Until the stream has a reading, one can be from before the rule or the point.
 	isPrior := sample.TimeMs <= e.priorMs && frame.Positions.Start.IsBefore(t.spans[0].End)
 	if isPrior && !frame.PendingRows.IsEmpty() && frame.PendingRows.Start.IsBefore(t.spans[0].End) {
