@@ -44,7 +44,8 @@ type Run struct {
 	// FirstIndex is the index of its first row, and follows the last row that the spool has of the parent.
 	FirstIndex uint64
 	ParentEnd  RunEnd
-	// Lists ascends by FirstIndex. It can omit the oldest.
+	// Lists ascends by FirstIndex. It can omit the oldest. Those before FirstIndex are of ancestors that the spool no
+	// longer has.
 	Lists []RunList
 }
 

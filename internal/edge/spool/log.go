@@ -22,7 +22,8 @@ type fileInfo struct {
 	scope uint32
 	// listStart is the index of the run's first row with the file's schema.
 	listStart uint64
-	// earlierLists holds the run's channel lists before that schema. It is never modified in place.
+	// earlierLists holds the spool's last changes of the channel list before that schema. It is never modified in
+	// place.
 	earlierLists []protocol.RunList
 	// createdAt is an uptime, or unknownUptime.
 	createdAt time.Duration

@@ -43,7 +43,12 @@ func (s *Spool) StartRun() error {
 // newRun describes the first file of a run. Its ID and scope differ from all others even after a rollback of the disk.
 func (s *Spool) newRun(parentID protocol.RunID, number uint64, parentEnd protocol.RunEnd) fileInfo {
 	random := xxhash.Sum64(wire.AppendUint64(wire.AppendUint64(nil, s.options.InstallationID), number))
+	var earlierLists []protocol.RunList
+	if len(s.log.files) > 0 {
+		earlierLists = s.log.getActiveFile().listChanges()
+	}
 	return fileInfo{
+		earlierLists: earlierLists,
 		run: run{Run: protocol.Run{
 			ID: protocol.RunID(max(random, 1)), ParentID: parentID, Number: number, FirstIndex: s.log.endIndex,
 			ParentEnd: parentEnd,
@@ -80,6 +85,9 @@ func (s *Spool) ListRuns(isAccepted bool) (runs []protocol.Run) {
 		}
 		if f.run.ID != 0 && (len(runs) == 0 || runs[len(runs)-1].ID != f.run.ID) {
 			runs = append(runs, f.run.Run)
+			if !isAccepted && (len(runs) == 1 || runs[len(runs)-2].ID != f.run.ParentID) {
+				runs[len(runs)-1].Lists = f.listChangesBeforeRun()
+			}
 			if epoch := f.run.powerLossEpoch; epoch != 0 && epoch != s.epoch {
 				runs[len(runs)-1].ParentEnd = protocol.RunTruncated
 			}
@@ -93,15 +101,42 @@ func (s *Spool) ListRuns(isAccepted bool) (runs []protocol.Run) {
 	return slices.Delete(runs, 1, max(len(runs)+1-protocol.MaxRunCount, 1))
 }
 
-// appendLists extends lists by those of the run up to that of f. Each replaces one that has no row.
+// listChanges returns the spool's last channel lists, up to that of f.
+func (f *file) listChanges() []protocol.RunList {
+	lists := addRunList(slices.Clone(f.earlierLists),
+		protocol.RunList{FirstIndex: f.listStart, SchemaHash: f.schemaHash})
+	return slices.CompactFunc(lists, func(a, b protocol.RunList) bool { return a.SchemaHash == b.SchemaHash })
+}
+
+// listChangesBeforeRun returns the channel lists of the runs before that of f, unless those had only one.
+func (f *file) listChangesBeforeRun() []protocol.RunList {
+	lists := slices.DeleteFunc(slices.Clone(f.earlierLists), func(list protocol.RunList) bool {
+		return list.FirstIndex >= f.run.FirstIndex
+	})
+	if len(lists) < 2 {
+		return nil
+	}
+	return lists
+}
+
+// appendLists extends lists by those of the run of f, up to its own.
 func (f *file) appendLists(lists []protocol.RunList) []protocol.RunList {
-	own := protocol.RunList{FirstIndex: f.listStart, SchemaHash: f.schemaHash}
-	for _, list := range append(slices.Clip(f.earlierLists), own) {
-		if last := len(lists) - 1; last < 0 || lists[last].FirstIndex < list.FirstIndex {
-			lists = append(lists, list)
-		} else if lists[last].FirstIndex == list.FirstIndex {
-			lists[last] = list
+	for _, list := range f.earlierLists {
+		if f.listStart > f.run.FirstIndex {
+			// The list of an earlier run has lasted into this one, unless the next replaces it.
+			list.FirstIndex = max(list.FirstIndex, f.run.FirstIndex)
+			lists = addRunList(lists, list)
 		}
+	}
+	return addRunList(lists, protocol.RunList{FirstIndex: f.listStart, SchemaHash: f.schemaHash})
+}
+
+// addRunList appends list unless it precedes the last, and replaces one that has no row.
+func addRunList(lists []protocol.RunList, list protocol.RunList) []protocol.RunList {
+	if last := len(lists) - 1; last < 0 || lists[last].FirstIndex < list.FirstIndex {
+		lists = append(lists, list)
+	} else if lists[last].FirstIndex == list.FirstIndex {
+		lists[last] = list
 	}
 	return lists[max(len(lists)-protocol.MaxRunListCount, 0):]
 }

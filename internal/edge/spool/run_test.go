@@ -173,3 +173,16 @@ func TestRunKeepsTheChannelListsOfDamagedAndDroppedFiles(t *testing.T) {
 	expect.Equal(t, "lists after an overflow", openSpool(t, disk, smallOptions).ListRuns(false)[0].Lists,
 		append(expected, protocol.RunList{FirstIndex: 13, SchemaHash: testSchema.Hash}))
 }
+
+func TestRunStatesTheChannelListsOfItsDroppedParent(t *testing.T) {
+	other := expect.Must(schema.New([]schema.Channel{{Name: "other"}, {Name: "fast", Kind: schema.Uint}}))
+	disk := newFaultyDisk()
+	s := openSpool(t, disk, smallOptions)
+	expect.NoError(t, appendRows(s, 0, 10), s.SetSchema(other), appendRows(s, 10, 13))
+	s = openSpool(t, disk, smallOptions)
+	expect.Equal(t, "whether rows were dropped", errors.Is(appendRows(s, 13, 10_000), spool.ErrFull), true)
+	own := protocol.RunList{FirstIndex: 13, SchemaHash: testSchema.Hash}
+	expect.Equal(t, "lists", s.ListRuns(false)[0].Lists,
+		[]protocol.RunList{{SchemaHash: testSchema.Hash}, {FirstIndex: 10, SchemaHash: other.Hash}, own})
+	expect.Equal(t, "lists of an accepted run", s.ListRuns(true)[0].Lists, []protocol.RunList{own})
+}

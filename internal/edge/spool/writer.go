@@ -74,7 +74,7 @@ func (s *Spool) writeHeader() error {
 // SetSchema gives later rows another channel list. The error is one of Append: the list applies in spite of it.
 func (s *Spool) SetSchema(rowSchema *schema.Schema) error {
 	info := s.log.getActiveFile().fileInfo
-	info.earlierLists, info.listStart = s.log.getActiveFile().appendLists(nil), s.log.endIndex
+	info.earlierLists, info.listStart = s.log.getActiveFile().listChanges(), s.log.endIndex
 	s.newest.setSchema(rowSchema)
 	err := s.startFile(info, rowSchema)
 	s.repeats.setSchema(rowSchema)

@@ -253,3 +253,24 @@ func TestLossOfTheFirstRowWithAFutureTimestampIsAGap(t *testing.T) {
 	f.expectGaps("speed", futureMs+1000,
 		history.Gap{FromMs: futureMs, ToMs: futureMs + tickMs, Reason: history.GapLost})
 }
+
+// The spool has dropped all files of a run, whose last rows had a list that shore has not heard of.
+func TestLostRowsOfADroppedRunAreReadByTheListsOfItsChild(t *testing.T) {
+	f := newFixture(t, Options{})
+	device, edited := f.addDevice("a"), f.addDevice("b", newTestChannels()[2:]...)
+	f.runLive(device.startSegment(schema.High, false), 1000)
+	f.nowMs += 1000
+	next := device.restart(t, newTestChannels())
+	next.register.Runs = next.register.Runs[1:]
+	next.getRun().FirstIndex, next.getRun().Lists = 20, []protocol.RunList{
+		{SchemaHash: device.schema.Hash}, {FirstIndex: 10, SchemaHash: edited.schema.Hash},
+		{FirstIndex: 20, SchemaHash: device.schema.Hash},
+	}
+	lost := newExtent(startMs+1000, startMs+1900)
+	lost.IsLost, lost.Channels = true, rangeset.Set{{End: 2}}
+	next.register.Extents = protocol.Extents{Rows: rangeset.Range{End: 20}, List: []protocol.Extent{lost}}
+	f.register(next)
+	f.runLive(next.startSegment(schema.High, false), 1000)
+	f.expectGaps("power", f.nowMs, history.Gap{FromMs: startMs + 1000, ToMs: startMs + 2000, Reason: history.GapLost})
+	f.expectGaps("speed", f.nowMs, history.Gap{FromMs: startMs + 1000, ToMs: startMs + 2000})
+}

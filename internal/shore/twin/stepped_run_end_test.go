@@ -7,6 +7,7 @@ import (
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin/history"
+	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
 // newTimedExtent returns the extent of the rows from start up to end, with times that no index implies.
@@ -80,4 +81,31 @@ func TestLastRowsWithUnknownTimesCanPrecedeARunThatStepsBack(t *testing.T) {
 	f.runLive(live, 1000)
 	f.expectGaps("speed", startMs+3500,
 		history.Gap{FromMs: startMs + 1000, ToMs: startMs + 3000, Reason: history.GapLost, IsUncertain: true})
+}
+
+func TestReplacedSpoolLeavesAShortGapAfterRefusedRows(t *testing.T) {
+	f := newFixture(t, Options{})
+	device := f.addDevice("a")
+	f.runLive(device.startSegment(schema.High, false), 1000)
+	f.save(device.startSegment(schema.High, true).encodeTagged(protocol.RowTag{Index: 10}, startMs+1000))
+	next := f.replaceSpool(device)
+	f.save(next.startSegment(schema.High, true).encodeTimes(startMs + 1300))
+	f.expectGaps("speed", startMs+1300,
+		history.Gap{FromMs: startMs + 1001, ToMs: startMs + 1300, Reason: history.GapLost, IsUncertain: true})
+}
+
+func TestFutureTimestampWidensNoUncertainLossOverLaterGaps(t *testing.T) {
+	f := newFixture(t, Options{})
+	device := f.addDevice("a")
+	f.runLive(device.startSegment(schema.High, false), 1000)
+	damaged := newTimedExtent(10, 11, startMs+900, startMs+900)
+	damaged.IsUncertain, damaged.IsLost = true, true
+	device = f.registerAfterCrash(device, 12, damaged, newTimedExtent(11, 12, startMs+hourMs, startMs+hourMs))
+	live := device.startSegment(schema.High, false)
+	live.nextRows = schema.FrameRows{IsStated: true, Start: 12, End: 60}
+	f.runLive(live, 5000)
+	f.nowMs += 2000
+	f.runLive(live, 1000)
+	_, gaps := f.readHistory("a", "speed", startMs+2000, f.nowMs)
+	expect.Equal(t, "gaps", gaps, []history.Gap{{FromMs: startMs + 6000, ToMs: startMs + 8000}})
 }

@@ -17,3 +17,16 @@ Marking the whole run as uncertain would relabel days of certain gaps after a st
 The first version took the next run's first time from any lane. A lane whose timestamps trail by 6 s then made an earlier gap of another
 lane uncertain, which `TestEachChannelHasItsCrashGapWhereItsOwnSamplesStop` found. Each lane now has its own oldest time. Within a lane this
 can still happen, and errs toward `uncertain`.
+
+## What denser faults found
+
+The general draw gave these six in 1,250 seeds, and each needed three or four faults of one device. `TestDenseRandomFaultsOfDevices` draws
+only such faults, and `TestDenseRandomFaultsWithLimits` adds a small spool. Their first 1,400 runs found:
+
+| Fault | Fix |
+| --- | --- |
+| Shore read the channel indexes of lost rows by the wrong list, if damage or an overflow had taken all files of a list. | Each file names the spool's last changes of the list. The first fix kept them per run, and missed a run that was dropped whole. |
+| A future timestamp widened an uncertain loss, so that every gap for ten years read as `lost`. | The widening ends at the next registration. |
+| An older copy of the disk repeated saved rows of a removed channel, whose new alarm evaluated them again across the rows that it skipped. | Rows before the checkpoint are not evaluated again. |
+
+Most other failures were the checker's, which had never seen alarms on a slow channel or on bad samples.

@@ -96,7 +96,7 @@ type FileInfo struct {
 	ListStart uint64 `protobuf:"varint,4,opt,name=list_start,json=listStart,proto3" json:"list_start,omitempty"`
 	// The running time at the file's creation.
 	CreatedAtNs uint64 `protobuf:"varint,5,opt,name=created_at_ns,json=createdAtNs,proto3" json:"created_at_ns,omitempty"`
-	// The run's channel lists before this one, whose files can be deleted or damaged before shore has learned of them.
+	// The last changes of the channel list before this one, whose files can be gone before shore has learned of them.
 	EarlierLists  []*RunList `protobuf:"bytes,6,rep,name=earlier_lists,json=earlierLists,proto3" json:"earlier_lists,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

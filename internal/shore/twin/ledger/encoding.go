@@ -92,7 +92,8 @@ func readRun(reader *wire.Reader, lists []*schema.Schema) *run {
 
 func (l *lane) append(dst []byte, lists []*schema.Schema) []byte {
 	dst = (&protocol.Extents{List: l.extents}).AppendFields(dst)
-	dst = appendNumbers(appendSet(appendSet(dst, l.saved), l.lost), l.end, l.passedEnd, uint64(l.oldestMs))
+	dst = appendNumbers(appendSet(appendSet(dst, l.saved), l.lost), l.end, l.passedEnd, uint64(l.oldestMs),
+		uint64(l.refusedMs))
 	return appendMissing(dst, l.missing, lists)
 }
 
@@ -115,7 +116,7 @@ func appendMissing(dst []byte, missing []missingRows, lists []*schema.Schema) []
 func readLane(reader *wire.Reader, lists []*schema.Schema) lane {
 	l := lane{extents: protocol.ReadExtents(reader).List, saved: readSet(reader), lost: readSet(reader)}
 	l.end, l.passedEnd, l.oldestMs = reader.ReadUvarint(), reader.ReadUvarint(), readTime(reader)
-	l.missing = readMissing(reader, lists)
+	l.refusedMs, l.missing = readTime(reader), readMissing(reader, lists)
 	return l
 }
 

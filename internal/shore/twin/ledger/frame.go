@@ -97,7 +97,11 @@ func (l *Ledger) AddFrame(frame *Frame) {
 // count updates the sets of rows.
 func (l *lane) count(frame *Frame) {
 	rows := frame.getIndexes()
-	l.end = max(l.end, rows.End)
+	if last := len(frame.Rows.Times) - 1; rows.End > l.end {
+		if l.end, l.refusedMs = rows.End, 0; !frame.isAccepted(last) {
+			l.refusedMs = frame.Rows.Times[last]
+		}
+	}
 	if frame.IsNominal {
 		l.saved.Add(rows)
 		l.lost.Remove(rows)

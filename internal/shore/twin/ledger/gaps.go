@@ -189,7 +189,9 @@ func (c *channelRows) limitAcceptedTimes(extent *protocol.Extent) history.Missin
 	minMs, maxMs := extent.MinMs, extent.MaxMs
 	// The device can know only the time of a neighbouring row.
 	if extent.IsUncertain {
-		minMs, maxMs = cmp.Or(c.limit.afterMs, minMs), max(maxMs, c.run.newestMs, c.nextRunMs-1)
+		// A future timestamp of either run must not make all gaps until then lost.
+		widenedMs := max(c.run.newestMs, c.nextRunMs-1)
+		minMs, maxMs = cmp.Or(c.limit.afterMs, minMs), max(maxMs, min(widenedMs, cmp.Or(c.latestMs, widenedMs)))
 	}
 	isOpen := c.limit.afterMs == 0 || c.limit.beforeMs == unlimited.beforeMs
 	return history.MissingTimes{
@@ -330,6 +332,12 @@ func (c *channelRows) appendEndTimes(dst, known []history.MissingTimes) []histor
 		times.LastMs, times.EndsAtSample, times.IsBetweenSamples = c.nextRunMs-1, false, true
 	} else if c.nextRunMs == 0 {
 		downtime.LastMs = times.LastMs
+	}
+	if times.IsBetweenSamples && c.lane.refusedMs >= times.FirstMs {
+		// The run's own refused samples make times void, and the unknown rows follow those.
+		later := times
+		later.FirstMs, later.IsLabel = c.lane.refusedMs+1, false
+		dst = history.AppendUnlessEmpty(dst, later)
 	}
 	if c.nextLaneMs <= times.FirstMs {
 		stepped := c.getTimesBeforeNextRun()

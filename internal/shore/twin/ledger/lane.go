@@ -17,8 +17,8 @@ type lane struct {
 	saved, lost rangeset.Set
 	// end follows the rows of all frames. passedEnd is the greatest start of a backfill frame.
 	end, passedEnd uint64
-	// oldestMs is its least known accepted timestamp, or 0.
-	oldestMs int64
+	// oldestMs is its least known accepted timestamp, or 0. refusedMs is that of the row before end if it was refused.
+	oldestMs, refusedMs int64
 	// missing holds, ascending and disjoint, the rows of which history can lack a sample at any bound. The last is
 	// endless, unless the run was closed.
 	missing []missingRows

@@ -118,7 +118,7 @@ func (l *Ledger) AddRegistration(request *protocol.Register, nowMs int64) (start
 			hasLoss = hasLoss || listed.ParentEnd == protocol.RunTruncated
 		}
 		if known != nil {
-			known.addLists(listed.Lists)
+			known.addStatedLists(listed.Lists)
 			previous = known
 		}
 	}
@@ -199,6 +199,20 @@ func (r *run) addEnd(child *protocol.Run) {
 	for priority := 0; isClosed && priority < len(r.lanes); priority++ {
 		r.lanes[priority].removeMissing(rangeset.Range{Start: child.FirstIndex, End: endless})
 	}
+}
+
+// addStatedLists records the lists of r, and gives those before its first row to its ancestors.
+func (r *run) addStatedLists(lists []protocol.RunList) {
+	for ; len(lists) > 1 && lists[0].FirstIndex < r.firstIndex; lists = lists[1:] {
+		listed := rangeset.Range{Start: lists[0].FirstIndex, End: lists[1].FirstIndex}
+		r.visitChain(func(ancestor *run, rows rangeset.Range) {
+			if rows = intersect(rows, listed); rows.Count() > 0 &&
+				ancestor.getListHash(rows.Start) != lists[0].SchemaHash {
+				ancestor.addLists([]protocol.RunList{{FirstIndex: rows.Start, SchemaHash: lists[0].SchemaHash}})
+			}
+		})
+	}
+	r.addLists(lists)
 }
 
 // addLists records lists. An older copy of the disk can state fewer than the ledger has. No missing range spans two.
