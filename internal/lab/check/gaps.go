@@ -118,6 +118,7 @@ func (c *gapCheck) listCauses(isLost map[uint32]bool) {
 		c.floodTimes = findFloodTimes(rows)
 	}
 	c.listReplacedRows(rows, isLost)
+	c.listReplacedRefusals(rows, isLost)
 	previousMs, followsLoss := int64(math.MinInt64), false
 	addLoss := func(nextMs int64) {
 		c.lossTimes = append(c.lossTimes, interval{previousMs, max(previousMs, nextMs)}, interval{nextMs, nextMs})
@@ -167,6 +168,23 @@ func (c *gapCheck) listReplacedRows(rows []row, isLost map[uint32]bool) {
 			c.replacedTimes.add(previous.timeMs, written.timeMs)
 		}
 		previousByEstimate[written.origin.estimate] = written
+	}
+}
+
+// listReplacedRefusals adds to replacedTimes the run of refused timestamps up to each that a replaced disk has lost. A
+// device states the pending part of such a run with the first time of all of it.
+func (c *gapCheck) listReplacedRefusals(rows []row, isLost map[uint32]bool) {
+	run := interval{math.MaxInt64, math.MaxInt64}
+	for _, written := range rows {
+		if !written.origin.isRefused || !c.precedesReplacement(written.origin.index) {
+			continue
+		}
+		if written.timeMs < run.toMs || written.timeMs-run.toMs > maxRefusedStepMs {
+			run.fromMs = written.timeMs
+		}
+		if run.toMs = written.timeMs; isLost[written.origin.index] {
+			c.replacedTimes.add(run.fromMs, run.toMs)
+		}
 	}
 }
 

@@ -75,6 +75,11 @@ func TestAlarmsUnderRandomFaultsThatOnceFailed(t *testing.T) {
 	}
 	// In 81003007 damage destroys the accepted rows on both sides of refused ones.
 	runAlarmSeed(t, 81003007, addDeviceActions)
+	// In 81007243 a wiped disk has sent a part of its refused rows. In 81007032 it ends with such rows. In 81007038 a
+	// start's clock steps back to its first timestamp.
+	runAlarmSeed(t, 81007243, addDeviceActions)
+	runAlarmSeed(t, 81007032, addSortedReconfigurations)
+	runAlarmSeed(t, 81007038, addSortedCleanStops)
 	// In 8000229 a stream's first backfill is that of a later start, whose clock is behind.
 	runAlarmSeed(t, 8000229, addDeviceActions)
 	// In 200050 a device runs on two copies of its disk in turn.

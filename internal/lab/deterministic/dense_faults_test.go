@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"twinsync.example/twinsync/internal/lab/workload"
 	"twinsync.example/twinsync/internal/testutil/expect"
@@ -51,7 +52,37 @@ func TestDenseRandomFaultsOfDevicesThatOnceFailed(t *testing.T) {
 	// In 85000015 a bad reading follows a clock step. In 85000016 a row is lost between two of a slow channel. In
 	// 85000193
 	// damage takes a short-lived channel list. In 85001120 and 85001252 lost rows are dated in the future.
-	for _, seed := range []uint64{85000015, 85000016, 85000193, 85001120, 85001252} {
+	// In 81008327 two older copies of a disk repeat rows of a removed channel.
+	for _, seed := range []uint64{81008327, 85000015, 85000016, 85000193, 85001120, 85001252} {
 		runAlarmSeed(t, seed, drawDenseDeviceFaults)
+	}
+	// In 86000001 a spool drops provisional rows, and in 86000004 and 86000077 a run with two channel lists. In
+	// 86000051
+	// damage takes the measurement of a clock. In 86000135 an earlier start registers after the last row. In 86000033
+	// and
+	// 86000173 a dropped run has rows that are dated in the future.
+	for _, seed := range []uint64{86000001, 86000004, 86000033, 86000051, 86000077, 86000135, 86000173} {
+		runAlarmSeed(t, seed, drawDenseFaultsWithLimits)
+	}
+}
+
+// drawDenseFaultsWithLimits adds a small spool, a lost downlink or sealing to drawDenseDeviceFaults.
+func drawDenseFaultsWithLimits(options *Options) {
+	drawDenseDeviceFaults(options)
+	switch random := rand.New(rand.NewPCG(options.Seed, 53)); options.Seed % 4 {
+	case 0, 1:
+		options.SpoolMaxBytes = choose[int64](random, 64<<10, 128<<10)
+		addEvents(options, newTimedEvent(workload.Seconds(2+8*random.Float64()), workload.ActionLinkDown, "", 15))
+	case 2:
+		addLostDownlink(random, options)
+	default:
+		options.PartitionLength = time.Duration(1+random.IntN(4)) * time.Second
+	}
+	slices.SortStableFunc(options.Scenario.Events, compareStarts)
+}
+
+func TestDenseRandomFaultsWithLimits(t *testing.T) {
+	for offset := range (*seedCount + 19) / 20 {
+		runAlarmSeed(t, *firstSeed+offset, drawDenseFaultsWithLimits)
 	}
 }

@@ -161,6 +161,8 @@ func (d *deviceProcess) damageSpool(maxAge time.Duration) {
 	d.disk.invertByte(name, offset)
 	file, rows := d.disk.files[name], d.disk.listRows(name)
 	file.isHeaderDamaged = file.isHeaderDamaged || len(rows) == 0 || offset < rows[0].start
+	d.hasDamagedMetadata = d.hasDamagedMetadata ||
+		!slices.ContainsFunc(rows, func(row spooledRow) bool { return row.start <= offset && offset < row.end })
 	for _, row := range rows {
 		if file.isHeaderDamaged || row.start <= offset && offset < row.end {
 			d.damagedRows[row.workloadMs] = true

@@ -155,7 +155,8 @@ func (d *deviceProcess) takeEstimates(run *provisionalRun, samples estimatedSamp
 	// Each disk that returns to an earlier state can make one more estimate.
 	replacementCount := d.countReplacementsAfter(run.first)
 	maxEstimateCount := replacementCount
-	if run.isUnmapped {
+	// Damage can destroy the measurement of a start's clock.
+	if run.isUnmapped || d.hasDamagedMetadata {
 		maxEstimateCount++
 	}
 	for len(estimates) < maxEstimateCount {

@@ -63,6 +63,16 @@ func (q *querier) HasChannelList(hash schema.Hash) bool {
 	return q.schemas[hash] != nil
 }
 
+// GetAcceptedRunNumber returns the protocol.Run.Number that was last accepted of a device, or 0.
+func (q *querier) GetAcceptedRunNumber(deviceName string) uint64 {
+	q.stateMutex.Lock()
+	defer q.stateMutex.Unlock()
+	if device := q.deviceByName[deviceName]; device != nil {
+		return device.owner.BootCount
+	}
+	return 0
+}
+
 // RecordedDevice is a device that can have history.
 type RecordedDevice struct {
 	*Device
