@@ -109,3 +109,20 @@ func TestFutureTimestampWidensNoUncertainLossOverLaterGaps(t *testing.T) {
 	_, gaps := f.readHistory("a", "speed", startMs+2000, f.nowMs)
 	expect.Equal(t, "gaps", gaps, []history.Gap{{FromMs: startMs + 6000, ToMs: startMs + 8000}})
 }
+
+// After a power loss, a run that the spool has dropped since has used an index again that another lane had sent.
+func TestRowsBeforeThoseOfAnUnlistedRunAreUncertain(t *testing.T) {
+	f := newFixture(t, Options{})
+	device := f.addDevice("a")
+	f.save(device.startSegment(schema.Low, false).encodeRange(startMs, startMs+1100)...)
+	f.runLive(device.startSegment(schema.High, false), 1000)
+	f.nowMs += 4000
+	next := device.restart(t, newTestChannels()).restart(t, newTestChannels())
+	next.register.Runs = next.register.Runs[2:]
+	next.getRun().FirstIndex, next.getRun().Lists[0].FirstIndex = 11, 11
+	lost := newTimedExtent(10, 11, startMs+4900, startMs+4900)
+	lost.IsLost = true
+	next.register.Extents = protocol.Extents{Rows: rangeset.Range{End: 11}, List: []protocol.Extent{lost}}
+	f.register(next)
+	f.expectGaps("speed", startMs+4000, history.Gap{FromMs: startMs + 1000, ToMs: startMs + 4000, IsUncertain: true})
+}

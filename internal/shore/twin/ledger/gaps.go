@@ -56,6 +56,8 @@ type channelRows struct {
 	nextRunMs, nextLaneMs int64
 	// latestMs limits the timestamps of run that were not future when the next was listed. It is 0 for the tip.
 	latestMs int64
+	// precedesBridge means that the device has not stated where run ends.
+	precedesBridge bool
 }
 
 // appendTimes appends the times in which one missing range can have samples of the channel called name.
@@ -85,6 +87,7 @@ func (l *Ledger) appendTimes(dst []history.MissingTimes, id rangeID, name string
 	}
 	if id.run < len(l.runs)-1 {
 		c.latestMs = l.runs[id.run+1].listedMs + clock.MaxSkew.Milliseconds()
+		c.precedesBridge = l.runs[id.run+1].isBridge
 	}
 	count := len(dst)
 	if !isInLane {
@@ -326,6 +329,10 @@ func (c *channelRows) appendEndTimes(dst, known []history.MissingTimes) []histor
 	}
 	if r.isBridge {
 		downtime.FirstMs = r.parent.findNewestMs() + 1
+	} else if c.precedesBridge && c.limit.afterMs != 0 {
+		// The last known rows can be those of a later run, which has used indexes again after a power loss.
+		dst = history.AppendUnlessEmpty(dst,
+			history.MissingTimes{FirstMs: c.limit.afterMs + 1, LastMs: lastMs, IsUncertain: true, IsLabel: true})
 	}
 	if c.nextRunMs > times.FirstMs {
 		// A sample before the next run is of another one, and tells nothing about the end of this one.
