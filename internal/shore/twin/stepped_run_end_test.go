@@ -126,3 +126,17 @@ func TestRowsBeforeThoseOfAnUnlistedRunAreUncertain(t *testing.T) {
 	f.register(next)
 	f.expectGaps("speed", startMs+4000, history.Gap{FromMs: startMs + 1000, ToMs: startMs + 4000, IsUncertain: true})
 }
+
+func TestUnknownRowsOfALaneFollowItsAcceptedOnesAndNoRefusedOnes(t *testing.T) {
+	f := newFixture(t, Options{})
+	device := f.addDevice("a")
+	f.runLive(device.startSegment(schema.High, false), 1000)
+	f.nowMs += 4000
+	f.save(device.startSegment(schema.Low, false).encodeRange(startMs, f.nowMs)...)
+	refused := newTimedExtent(10, 11, startMs+4000, startMs+4000)
+	refused.IsRefused = true
+	f.registerAfterCrash(device, 11, refused)
+	_, gaps := f.readHistory("a", "speed", startMs+2000, startMs+3000)
+	expect.Equal(t, "gaps", gaps,
+		[]history.Gap{{FromMs: startMs + 2000, ToMs: startMs + 3000, Reason: history.GapLost, IsUncertain: true}})
+}

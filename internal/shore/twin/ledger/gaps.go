@@ -89,29 +89,32 @@ func (l *Ledger) appendTimes(dst []history.MissingTimes, id rangeID, name string
 		c.latestMs = l.runs[id.run+1].listedMs + clock.MaxSkew.Milliseconds()
 		c.precedesBridge = l.runs[id.run+1].isBridge
 	}
-	count := len(dst)
 	if !isInLane {
 		return c.appendEndTimes(dst, nil)
 	}
+	// accepted holds the times that can precede those of the run's unknown rows. Refused ones say nothing about that.
+	var accepted []history.MissingTimes
 	for index := range c.lane.extents {
-		extent := &c.lane.extents[index]
+		extent, count := &c.lane.extents[index], len(dst)
 		if id.run >= l.unnumbered.runCount || isAscending(extent) {
 			dst = c.appendStatedTimes(dst, extent)
-			continue
+		} else {
+			for _, stated := range c.appendStatedTimes(nil, extent) {
+				dst = l.unnumbered.appendTimes(dst, stated, id.priority, name)
+			}
 		}
-		for _, stated := range c.appendStatedTimes(nil, extent) {
-			dst = l.unnumbered.appendTimes(dst, stated, id.priority, name)
+		if hasUnknownEnd && !extent.IsRefused {
+			accepted = append(accepted, dst[count:]...)
 		}
 	}
-	dst = c.appendImpliedTimes(dst)
-	if hasUnknownEnd {
-		known := dst[count:]
-		if c.Start >= r.knownEnd && c.followsOtherColumns(id.priority, lists) {
-			known = []history.MissingTimes{{LastMs: r.newestMs}}
-		}
-		dst = c.appendEndTimes(dst, known)
+	count := len(dst)
+	if dst = c.appendImpliedTimes(dst); !hasUnknownEnd {
+		return dst
 	}
-	return dst
+	if c.Start >= r.knownEnd && c.followsOtherColumns(id.priority, lists) {
+		return c.appendEndTimes(dst, []history.MissingTimes{{LastMs: r.newestMs}})
+	}
+	return c.appendEndTimes(dst, append(accepted, dst[count:]...))
 }
 
 // followsOtherColumns reports whether a list between the lane's last frame and c has other columns in the lane than c.
