@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/api/query"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
@@ -78,4 +79,10 @@ func TestBoundOfAnIncreaseCoversResetsWithinTheBounds(t *testing.T) {
 		10*time.Minute)[0].Windows[0].Increase; math.Abs(increase.Value-9.5) > increase.Bound {
 		t.Errorf("the increase is %v, expected 9.5 within its bound", increase)
 	}
+}
+
+func TestLargestReplyOfWindowsFitsTheDefaultMemory(t *testing.T) {
+	l := newTimeline(t, schema.Channel{})
+	windows := l.readWindows(0, query.MaxWindowCount*1000, time.Second)[0].Windows
+	expect.Equal(t, "window count", len(windows), query.MaxWindowCount)
 }

@@ -30,7 +30,7 @@ const (
 	// DefaultWindowPageSize applies to a request with only a page token.
 	DefaultWindowPageSize = 10_000
 	// These are the memory that a window is charged, with its message and its encoding.
-	bytesPerWindow, bytesPerPackedWindow = 1600, 560
+	bytesPerWindow, bytesPerPackedWindow = 1400, 560
 )
 
 // WindowRequest is the form of the windows that a client has asked for.
