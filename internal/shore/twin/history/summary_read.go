@@ -6,9 +6,9 @@ import (
 	"slices"
 )
 
-// A read holds at most maxBatchRollupCount rollup windows at one time, summed over its streams. It holds only the
-// cachedRollupCount that fit in a core's cache, unless a day has more.
-const maxBatchRollupCount, cachedRollupCount = 1 << 15, 1 << 10
+// A read holds at most maxBatchRollupCount rollup windows at one time, summed over its streams, each with up to ten
+// Summaries of a minute. It holds only the cachedRollupCount that fit in a core's cache, unless a day has more.
+const maxBatchRollupCount, cachedRollupCount = 1 << 13, 1 << 10
 
 // summaryRead passes each stream's Summaries to visit, in order of time. It takes a rollup window from its rollups if
 // canUse accepts them all, and otherwise decodes it.
