@@ -39,3 +39,12 @@ bound, guards keep alarms exact at any level, and the other streams stay nominal
 by then the other lanes owe far more.
 
 `eval`'s sustained rate still assumes the former order. It was 9% too low then, so it has more margin now; I did not measure how much.
+
+## At full size
+
+600 turbines, seed 2032, the same model, one run each.
+
+| | Level by level | Lane by lane |
+| --- | --- | --- |
+| `storm-recovery` on 500 kbps: seconds until history is complete; MB of backfill | 113; 3.78 | 81; 2.68 |
+| `storm` on 205 kbps: `high` fresh; the others fresh and live | 99.995%; 100% | 99.989%; 100% |
