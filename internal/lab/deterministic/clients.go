@@ -274,10 +274,33 @@ func (s *simulation) findNewestSite() (newest *twin.Site) {
 }
 
 func (s *simulation) logAnnouncements(site *twin.Site) error {
-	return site.ListAnnouncements(twin.AnnouncementQuery{ToMs: math.MaxInt64},
+	announcements, err := s.listAnnouncements(site)
+	for _, announcement := range announcements {
+		s.checker.LogAnnouncement(s.convertAnnouncement(announcement))
+		s.surge.ObserveAnnouncement(announcement.TimeMs, announcement.OldLevel, announcement.NewLevel)
+	}
+	return err
+}
+
+// listAnnouncements returns the log of site, after the entries that it had before they expired.
+func (s *simulation) listAnnouncements(site *twin.Site) ([]twin.Announcement, error) {
+	horizonMs := site.GetStatus().HorizonMs
+	announcements := slices.DeleteFunc(slices.Clone(s.copiedAnnouncements),
+		func(announcement twin.Announcement) bool { return announcement.TimeMs >= horizonMs })
+	err := site.ListAnnouncements(twin.AnnouncementQuery{ToMs: math.MaxInt64},
 		func(announcement twin.Announcement) bool {
-			s.checker.LogAnnouncement(s.convertAnnouncement(announcement))
-			s.surge.ObserveAnnouncement(announcement.TimeMs, announcement.OldLevel, announcement.NewLevel)
+			announcements = append(announcements, announcement)
 			return true
 		})
+	return announcements, err
+}
+
+// copyAnnouncements keeps the leader's log for the check of P5, if a short retention can end it during the run.
+func (r *replicaProcess) copyAnnouncements(site *twin.Site, isReadyLeader bool) {
+	const interval = 50 * time.Millisecond
+	if r.Retention != 0 && isReadyLeader && r.announcementTicker.isDue(r.now, interval) {
+		announcements, err := r.listAnnouncements(site)
+		r.copiedAnnouncements = announcements
+		r.require(err)
+	}
 }

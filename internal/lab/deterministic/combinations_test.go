@@ -71,11 +71,11 @@ func TestWindowsAndLeasesUnderRandomFaults(t *testing.T) {
 	runCombination(t, 7, func(_ *rand.Rand, options *Options) { addDeviceActions(options) })
 }
 
-func TestRetentionUnderRandomFaults(t *testing.T) {
-	runCombination(t, 8, func(random *rand.Rand, options *Options) {
-		options.Retention = time.Duration(1+random.IntN(15)) * time.Second
-	})
+func addShortRetention(random *rand.Rand, options *Options) {
+	options.Retention = time.Duration(1+random.IntN(15)) * time.Second
 }
+
+func TestRetentionUnderRandomFaults(t *testing.T) { runCombination(t, 8, addShortRetention) }
 
 func addClocksAhead(random *rand.Rand, options *Options) {
 	removeReplicaClockSteps(options)
@@ -169,4 +169,11 @@ func addUndisturbedPeriod(_ *rand.Rand, options *Options) {
 	addDeviceActions(options)
 	options.Scenario.DurationS *= 2
 	options.Scenario.Link.RateKbps, options.Scenario.Link.LossPercent = sufficientRateKbps, 0
+}
+
+// The announcements of the first seconds expire before the run ends.
+func TestWidenedValuesAreAnnouncedAlthoughTheirAnnouncementsExpire(t *testing.T) {
+	t.Parallel()
+	_, err := runStressed(t.Context(), newCombinationOptions(4, 8, addShortRetention))
+	expect.NoError(t, err)
 }

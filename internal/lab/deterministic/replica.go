@@ -270,6 +270,7 @@ func (r *replicaProcess) tick() {
 	r.maintainHistory(machine)
 	timeMs, isTimeValid := r.driver.NowMs(r.getNow())
 	status := r.getStatus()
+	r.copyAnnouncements(machine.Twin, status.IsLeader && status.Ready)
 	if status.OutvotedCount > 0 && !r.hasInjectedFault {
 		r.require(errors.New("its digest differs from its peers', so Apply is not deterministic"))
 	}

@@ -165,6 +165,9 @@ type Result struct {
 // simulation owns virtual time and every process.
 type simulation struct {
 	Options
+	// copiedAnnouncements is the result of the last listAnnouncements that announcementTicker has caused.
+	copiedAnnouncements []twin.Announcement
+	announcementTicker  ticker
 	// paths holds the impairments in force, and peerNetwork applies those between replicas.
 	paths       faults.Paths
 	peerNetwork clusterdriver.Network
