@@ -527,6 +527,7 @@ This review is independent and model-made. Each bug was planted in the reviewed 
 | 2bc2627f | The rows of a start that only a rolled-back disk knew need no gap, if the returning copy was closed. | Yes: that disk equals one that was off. The manual now says so. | Accepted: only the new tests of clean stops can use it. Hidden pending rows fail all 8 of their seeds, as before. It is wider than its reason: with a restore anywhere in the scenario it covers every start. |
 | 326c3d47 | A reading holds for 1 ms before a bad one. A delay may restart between two readings of a slow channel if a row between them can be destroyed. A destroyed reading after the present needs no gap. | Yes, for inputs that it had never seen. | Accepted: 16 seeds of the earlier alarm and edit tests use none of the three. A delay that restarts after 500 ms fails only 1 of the 11 dense seeds, so slow channels' delays have little coverage. |
 | b814ff56 | After a rollback has undone clocks that were ahead, a row within 2 s of an earlier start's need not be live. | Yes: P4 forbids it, since a crash leaves the last live time known only that well. | Accepted. It also covers a start that ended cleanly. Neither version notices a margin of 9 s, in 10 and 11 seeds. |
+| a25183a2, 5ec36ef2 | An uncertain `lost` gap may lie in a run of refused timestamps, up to one that a replaced disk lost. Damage to a record other than a row allows one more estimate per start. The drain waits for a displaced registration. | Yes: a device states only the first time of such a run, and damage can destroy a clock's measurement. | Accepted. Unmarked estimates, and extents that are 1.5 s early, each fail the same 9 of 34 alarm seeds as before. |
 
 ### As strict or stricter
 
@@ -544,6 +545,9 @@ This review is independent and model-made. Each bug was planted in the reviewed 
 | 8d137865 | Browser tests read the replicas and announcements in a second window. | As strict: the same faults, and the same or longer patterns. Read only. |
 | e1f171d8 | `TestSiteLearnsItsFirstStormOnAFullLink` has 18 kbps instead of 20. | Its link was no longer full, which it asserts. A narrower one is harder, and the assertions are the same. By its author's run it still fails if the sources are ignored. |
 | e1f171d8, 9950f0a9, 5e12a44e, 816a0ecb, 7e3468c9 | The allocator's recorded outputs, a standby's rounds and a checksum of frames follow the product. | They record behaviour. No limit of a fault test changed with them. Read only. |
+| 1a6b409b, a6286b73, 8ce15c1d, 2bb15464 | CI gains packages, and the simulation slow lanes. A parameter loses its name. | Stricter, or no check changed. Read only. |
+| 97921140 | The operator checker reports a violation, where it used to deadlock. | No rule changed. Its test of eight violations passes. |
+| 265824b2, e658d10f | The test of alert rules exempts `twinsync_twins_lost`, which the controller's test now reads. A benchmark changes. | As strict. Read only. |
 
 ### Reproductions
 
