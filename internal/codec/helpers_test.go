@@ -7,7 +7,6 @@ import (
 	"reflect"
 	"slices"
 	"strings"
-	"testing"
 
 	"twinsync.example/twinsync/internal/codec/internal/field"
 	"twinsync.example/twinsync/internal/codec/internal/numeric"
@@ -143,7 +142,7 @@ func (s *segment) checkSample(t failer, rows *schema.RowTable, p schema.Paramete
 
 // sendRows sends rowCount rows at 10 Hz in frames of 50, and returns the bits per row.
 func (s *segment) sendRows(
-	t *testing.T, rowCount int, p schema.Parameters,
+	t failer, rowCount int, p schema.Parameters,
 	fillRow func(row int, qualities []schema.Quality, values []schema.Value),
 ) float64 {
 	t.Helper()

@@ -3,6 +3,7 @@ package codec
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"twinsync.example/twinsync/internal/codec/internal/signal"
@@ -25,7 +26,7 @@ func newSlowSchema(otherBound float64) *schema.Schema {
 }
 
 // trainSlowModel trains on the decoded rows of eight devices.
-func trainSlowModel(t *testing.T, channels *schema.Schema) []byte {
+func trainSlowModel(t testing.TB, channels *schema.Schema) []byte {
 	runs := make([]train.Run, 8)
 	for index := range runs {
 		s, plant := newSegment(channels.Channels...), plantSignal{noise: signal.NewNoise(uint64(100 + index))}
@@ -87,4 +88,19 @@ func TestSlowModelFollowsNewBounds(t *testing.T) {
 		t.Errorf("a row takes %.1f bits with the rescaled model, and %.1f with the old one", rescaledBits,
 			unchangedBits)
 	}
+}
+
+// FuzzParseCodedModel overwrites a part of a model with a prior, or of one with range-coded weights.
+func FuzzParseCodedModel(f *testing.F) {
+	channels := newSlowSchema(0.5)
+	models := map[bool][]byte{true: trainSlowModel(f, channels), false: expect.Must(readForecasterModel())}
+	f.Add(true, uint32(3000), []byte{0xff, 0xff, 0x7f, 0x49})
+	f.Add(false, uint32(3000), []byte{0xff, 0xff, 0x7f, 0x49})
+	f.Fuzz(func(t *testing.T, isSlow bool, position uint32, patch []byte) {
+		patched := slices.Clone(models[isSlow])
+		copy(patched[position%uint32(len(patched)):], patch)
+		if _, err := ParseModel(patched); err == nil && isSlow {
+			startSlowSegment(t, channels, patched, new(plantSignal))
+		}
+	})
 }
