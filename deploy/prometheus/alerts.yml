@@ -24,6 +24,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The disk of {{ $labels.instance }} is about to fill. Enlarge it, or shorten 'retention'."
+      # Rollups are sealed every two hours, and those that are not by the end of 'retention' are lost.
+      - alert: TwinsyncSealingFails
+        expr: increase(twinsync_history_sealing_errors_total[3h]) > 0
+        for: 6h
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} keeps failing to seal history. Read its log."}
       - alert: TwinsyncBackupOld
         expr: min(twinsync_backup_age_seconds) > 36 * 3600
         for: 5m

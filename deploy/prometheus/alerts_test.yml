@@ -562,6 +562,20 @@ tests:
         exp_samples:
           - {labels: '{alertname="TwinsyncBackupOld"}', value: 1}
 
+  - name: sealing fails once on one twin, and in every round on another
+    interval: 1h
+    input_series:
+      - series: 'twinsync_history_sealing_errors_total{instance="a"}'
+        values: '0 1x11'
+      - series: 'twinsync_history_sealing_errors_total{instance="b"}'
+        values: '0 1 1 2 2 3 3 4 4 5 5 6 6'
+    alert_rule_test:
+      - eval_time: 10h
+        alertname: TwinsyncSealingFails
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: b}
+            exp_annotations: {summary: b keeps failing to seal history. Read its log.}
+
   - name: a twin is missing, a path is broken, and a replica was outvoted
     interval: 1m
     input_series:

@@ -26,6 +26,9 @@ func (n *Node) registerDiskMetric() {
 		}
 		return count
 	})
+	promauto.With(n.api.GetMetricsRegisterer()).NewCounterFunc(prometheus.CounterOpts{
+		Name: "twinsync_history_sealing_errors_total", Help: "Failed attempts to seal, verify or expire history.",
+	}, func() float64 { return float64(n.sealingErrorCount.Load()) })
 	promauto.With(n.api.GetMetricsRegisterer()).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "twinsync_backup_age_seconds", Help: "Time since the last complete backup to a directory, or NaN.",
 	}, func() float64 {

@@ -60,6 +60,8 @@ type Node struct {
 	served  atomic.Pointer[servedRevision]
 	// plannedConfigs holds, by site, what the settings of the last reload give.
 	plannedConfigs atomic.Pointer[map[string]*PlannedConfig]
+
+	sealingErrorCount atomic.Uint64
 }
 
 // Start opens the node's data directory and its three listeners.
@@ -208,7 +210,7 @@ func (n *Node) startMaintenance(ctx context.Context, group *cluster.Group) conte
 	ctx, cancel := context.WithCancel(ctx)
 	n.startNotifiers(ctx, group)
 	n.workers.Go(func() { getMachine(group).Twin.RunMaintenance(ctx, n.logger) })
-	n.workers.Go(func() { getMachine(group).Twin.RunSealing(ctx, n.logger) })
+	n.workers.Go(func() { getMachine(group).Twin.RunSealing(ctx, n.logger, &n.sealingErrorCount) })
 	return cancel
 }
 

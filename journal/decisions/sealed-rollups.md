@@ -66,6 +66,8 @@ Three alternating runs on one core against dfd16591, by the benchmarks of `inter
 On an idle 32-core EPYC, six runs took 0.031 to 0.035 s for the means. `BenchmarkMonthToParquet` took 8.1 to 10.3 s there on 8 cores, scaled from 60
 turbines, with the twin and the client in one process. The client waits for the twin, which builds one page at a time.
 
+Sealing 4,000 slow streams that all vary took 90 µs per stream for two hours, and 590 µs for the file of the day. That is 0.07 cores for 3.7 million.
+
 Inlining the reader's fast path, and batches that fit a core's cache, each changed the month by less than the noise. A quarter of the burst
 is left. Spreading it needs a copy of every ended summary, 350 bytes each, which snapshots and reads would have to flush; that was not built.
 

@@ -48,6 +48,7 @@ func TestSealingAndExpiryUnderRandomFaults(t *testing.T) {
 			total.Written += result.Sealing.Written
 			total.Expired += result.Sealing.Expired
 			total.Fetched += result.Sealing.Fetched
+			total.WrittenRollups += result.Sealing.WrittenRollups
 		})
 	}
 }

@@ -5,18 +5,21 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"sync/atomic"
 
 	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/shore/twin/history"
 )
 
-// RunSealing calls SealHistory until ctx ends. It must return before the Store is closed.
-func (m *maintainer) RunSealing(ctx context.Context, logger *slog.Logger) {
+// RunSealing calls SealHistory until ctx ends, and adds its failures to errorCount. It must return before the Store is
+// closed.
+func (m *maintainer) RunSealing(ctx context.Context, logger *slog.Logger, errorCount *atomic.Uint64) {
 	if m.sealer == nil {
 		return
 	}
 	for interval := min(maintenanceInterval, m.sealer.GetPartitionLength()/2); clock.Sleep(ctx, interval); {
 		if err := m.SealHistory(ctx); err != nil && ctx.Err() == nil {
+			errorCount.Add(1)
 			logger.Error("maintenance of sealed history failed", "site", m.name, "error", err)
 		}
 	}
