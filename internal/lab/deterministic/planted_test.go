@@ -5,12 +5,19 @@ package deterministic
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/lab/linkemu"
+	"twinsync.example/twinsync/internal/lab/workload"
+	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
 // scriptedTests names a scenario for each planted bug that so few seeds find that a change of timing could hide it.
@@ -22,7 +29,7 @@ var scriptedTests = map[string]string{
 	"hide an excursion in an edit's raise":   "TestRepeatedEditsOfEveryRuleRaiseEachExcursionOnce",
 	"vote after rollback":                    "TestRolledBackReplicaElectsNoLeaderThatLacksSavedRows",
 	"store a saved row again":                "TestRolledBackDeviceRepeatsNoSavedRowWithAnEstimatedTime",
-	"skip the shared checksum":               "TestRandomFaultsOfPredictorsUnderSharedChecksums",
+	"skip the shared checksum":               "TestSharedChecksumsForPlantedBugs",
 	"ignore a checkpoint":                    "TestRollbackAfterTheLastRowLeavesNoPendingGap",
 	"give an edit's raise to two excursions": "TestRepeatedEditsOfEveryRuleRaiseEachExcursionOnce",
 }
@@ -62,4 +69,27 @@ func writeOverlay(t *testing.T, bug plantedBug) string {
 		}
 	}
 	return overlay
+}
+
+// A frame of a corrupted predictor rarely decodes, so only about one run in six needs a shared checksum to show it.
+func TestSharedChecksumsForPlantedBugs(t *testing.T) {
+	for seed := range uint64(48) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			farm := expect.Must(workload.Open(workload.Options{
+				Name: "normal", DeviceCount: 40, Seed: seed, BoundScale: 10, Duration: 20 * time.Second,
+			}))
+			link := linkemu.Conditions{RateKbps: float64(17 + seed%14), DelayMs: 300}
+			scenario := workload.Scenario{DurationS: 20, Link: link}
+			for index, device := range farm.Devices[:24] {
+				scenario.Events = append(scenario.Events, workload.Event{
+					AtS: 6 + workload.Seconds(index)/2, Action: workload.ActionDiverge, Target: "device:" + device.Name,
+				})
+			}
+			result, err := Run(t.Context(), Options{Workload: farm, Scenario: scenario, Seed: seed, SkipHistory: true})
+			if err = errors.Join(err, result.Err(), farm.Close()); err != nil {
+				t.Fatalf("seed %d: %v", seed, err)
+			}
+		})
+	}
 }
