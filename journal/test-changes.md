@@ -548,6 +548,8 @@ This review is independent and model-made. Each bug was planted in the reviewed 
 | 1a6b409b, a6286b73, 8ce15c1d, 2bb15464 | CI gains packages, and the simulation slow lanes. A parameter loses its name. | Stricter, or no check changed. Read only. |
 | 97921140 | The operator checker reports a violation, where it used to deadlock. | No rule changed. Its test of eight violations passes. |
 | 265824b2, e658d10f | The test of alert rules exempts `twinsync_twins_lost`, which the controller's test now reads. A benchmark changes. | As strict. Read only. |
+| e5d88af9 | With a short retention, P5 is also checked against announcements that have since expired. | The old check was wrong: it read the log only at the end. Unannounced widenings fail the new test, with 27,106 violations. |
+| 449d5b2a | The planted bug "skip the shared checksum" must fail a new test of 48 runs. | Stricter: the former test stays, although a change of timing had kept it from finding the bug. Read only. |
 
 ### Reproductions
 
