@@ -177,3 +177,10 @@ func TestWidenedValuesAreAnnouncedAlthoughTheirAnnouncementsExpire(t *testing.T)
 	_, err := runStressed(t.Context(), newCombinationOptions(4, 8, addShortRetention))
 	expect.NoError(t, err)
 }
+
+// In this seed the devices restart after the last row, and backfill lasts for more than 10 s.
+func TestStaleRowsOfAnEarlierStartAreNotLate(t *testing.T) {
+	t.Parallel()
+	_, err := runStressed(t.Context(), newCombinationOptions(81010011, 14, addFade))
+	expect.NoError(t, err)
+}

@@ -7,6 +7,7 @@ import (
 
 	"twinsync.example/twinsync/internal/lab/check"
 	"twinsync.example/twinsync/internal/lab/workload"
+	"twinsync.example/twinsync/internal/schema"
 )
 
 const (
@@ -21,6 +22,11 @@ func (d *deviceProcess) isUndisturbedSince(timeMs int64) bool {
 	// No row can become live if all are below the as-of floor of a replaced disk.
 	if d.rollbackCount > 0 && len(d.diskReplacedMs) > 0 && !slices.ContainsFunc(d.writtenRows,
 		func(row writtenRow) bool { return !row.isRefused && !d.mayPrecedeReplacedDisk(row.timeMs) }) {
+		return false
+	}
+	// A start sends no row of an earlier one live that is stale by then, so it needs a row of its own.
+	if last := len(d.writtenRows) - 1; last >= 0 && last < d.firstRowIndex &&
+		getTimeMs(d.startedAt)-d.writtenRows[last].timeMs >= schema.DefaultLagLimits()[schema.High].Milliseconds() {
 		return false
 	}
 	link, fromAt := &d.Scenario.Link, time.Duration(timeMs-epochMs)*time.Millisecond-maxRecoveryTime
