@@ -128,3 +128,16 @@ func TestDashboardDoesNotRepeatACommandThatTheTwinsHaveForgotten(t *testing.T) {
 	p.typeText("#alarm-notices .retry", "\r")
 	p.waitForText("#alarm-notices span", ".* too old to be repeated safely.*")
 }
+
+// The browser delivers a scroll event with the next frame. An exception would fail the test.
+func TestDashboardIgnoresAScrollOfARemovedList(t *testing.T) {
+	t.Parallel()
+	p := openPage(startBrowser(t), t, newAlarmSite(t, 1).url)
+	p.waitForText("#alarm-count", "0 alarms")
+	evaluate[bool](p, `window.removed = document.querySelector(".stable"), true`)
+	p.click(`#views [value="rules"]`)
+	p.waitForText("#rule-count", "2 rules")
+	evaluate[bool](p, `removed.dispatchEvent(new Event("scroll"))`)
+	p.replaceText("#rule-search", "stop")
+	p.waitForText("#rule-count", "1 of 2 rules")
+}

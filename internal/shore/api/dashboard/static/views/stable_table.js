@@ -82,7 +82,11 @@ export class StableTable extends Component {
 
   /** @returns {void} */
   #measureViewport() {
-    const scroller = /** @type {HTMLDivElement} */ (this.#scroller.current);
+    const scroller = this.#scroller.current;
+    // A scroll event can follow the table's removal.
+    if (!scroller) {
+      return;
+    }
     const rowHeight = parseFloat(getComputedStyle(scroller).getPropertyValue("--row-height"));
     this.#viewport = { top: scroller.scrollTop, height: scroller.clientHeight, rowHeight };
     const { order, followsOrder } = this.props;
