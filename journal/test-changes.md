@@ -528,6 +528,7 @@ This review is independent and model-made. Each bug was planted in the reviewed 
 | 326c3d47 | A reading holds for 1 ms before a bad one. A delay may restart between two readings of a slow channel if a row between them can be destroyed. A destroyed reading after the present needs no gap. | Yes, for inputs that it had never seen. | Accepted: 16 seeds of the earlier alarm and edit tests use none of the three. A delay that restarts after 500 ms fails only 1 of the 11 dense seeds, so slow channels' delays have little coverage. |
 | b814ff56 | After a rollback has undone clocks that were ahead, a row within 2 s of an earlier start's need not be live. | Yes: P4 forbids it, since a crash leaves the last live time known only that well. | Accepted. It also covers a start that ended cleanly. Neither version notices a margin of 9 s, in 10 and 11 seeds. |
 | a25183a2, 5ec36ef2 | An uncertain `lost` gap may lie in a run of refused timestamps, up to one that a replaced disk lost. Damage to a record other than a row allows one more estimate per start. The drain waits for a displaced registration. | Yes: a device states only the first time of such a run, and damage can destroy a clock's measurement. | Accepted. Unmarked estimates, and extents that are 1.5 s early, each fail the same 9 of 34 alarm seeds as before. |
+| 065c9a5e | P2 skips a device whose present start has written no row, and began 2 s or more after its last one. | Yes: that device is not sampling, and its values are flagged stale. | Accepted. In 27 seeds of `TestRandomFaults` and in `TestP2HoldsAgainAfterRandomFaults` it applies only within the 10 s that a restart already excuses. |
 
 ### As strict or stricter
 
