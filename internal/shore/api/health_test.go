@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"testing"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
@@ -16,6 +17,8 @@ type readinessBackend struct {
 }
 
 func (readinessBackend) ListSites() []Placement { return []Placement{{Site: "a"}} }
+
+func (readinessBackend) ConfirmQuorum(context.Context) error { return nil }
 
 func (b readinessBackend) GetReplica(string) (live.Replica, bool) { return b, true }
 
