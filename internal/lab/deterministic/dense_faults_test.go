@@ -11,8 +11,7 @@ import (
 )
 
 // drawDenseDeviceFaults replaces the faults of a scenario by many that hit all devices, since wrong gaps and alarms
-// have
-// mostly needed several of those at once.
+// have mostly needed several of those at once.
 func drawDenseDeviceFaults(options *Options) {
 	random := rand.New(rand.NewPCG(options.Seed, 52))
 	_ = options.Workload.Close()
@@ -49,18 +48,15 @@ func TestDenseRandomFaultsOfDevices(t *testing.T) {
 }
 
 func TestDenseRandomFaultsOfDevicesThatOnceFailed(t *testing.T) {
-	// In 85000015 a bad reading follows a clock step. In 85000016 a row is lost between two of a slow channel. In
-	// 85000193
-	// damage takes a short-lived channel list. In 85001120 and 85001252 lost rows are dated in the future.
+	// In 85000015 a bad reading follows a clock step. In 85000016 a row is lost between two of a slow channel.
+	// In 85000193 damage takes a short-lived channel list. In 85001120 and 85001252 lost rows are dated in the future.
 	// In 81008327 two older copies of a disk repeat rows of a removed channel.
 	for _, seed := range []uint64{81008327, 85000015, 85000016, 85000193, 85001120, 85001252} {
 		runAlarmSeed(t, seed, drawDenseDeviceFaults)
 	}
-	// In 86000001 a spool drops provisional rows, and in 86000004 and 86000077 a run with two channel lists. In
-	// 86000051
-	// damage takes the measurement of a clock. In 86000135 an earlier start registers after the last row. In 86000033
-	// and
-	// 86000173 a dropped run has rows that are dated in the future.
+	// In 86000001 a spool drops provisional rows, and in 86000004 and 86000077 a run with two channel lists.
+	// In 86000051 damage takes the measurement of a clock. In 86000135 an earlier start registers after the last row.
+	// In 86000033 and 86000173 a dropped run has rows that are dated in the future.
 	for _, seed := range []uint64{86000001, 86000004, 86000033, 86000051, 86000077, 86000135, 86000173} {
 		runAlarmSeed(t, seed, drawDenseFaultsWithLimits)
 	}
@@ -85,4 +81,38 @@ func TestDenseRandomFaultsWithLimits(t *testing.T) {
 	for offset := range (*seedCount + 19) / 20 {
 		runAlarmSeed(t, *firstSeed+offset, drawDenseFaultsWithLimits)
 	}
+}
+
+// findFailure returns the first error among several timings of each seed's scenario, or nil.
+func findFailure(t *testing.T, changeScenario func(*Options), seeds ...uint64) error {
+	t.Helper()
+	const timingCount = 12
+	for offset := range uint64(timingCount) {
+		for _, seed := range seeds {
+			options := newAlarmOptions(seed, changeScenario)
+			options.Seed += offset
+			if _, err := runStressed(t.Context(), options); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func TestRowsLostAfterARollbackAndAnOverflowAreInAGap(t *testing.T) {
+	t.Parallel()
+	err := findFailure(t, drawDenseFaultsWithLimits, 81011040, 81011092)
+	expect.Failure(t, err != nil, "%.600v", err)
+}
+
+func TestRowsLostFromAStartWithEstimatedTimesAreInAGap(t *testing.T) {
+	t.Parallel()
+	err := findFailure(t, drawDenseDeviceFaults, 81011251)
+	expect.Failure(t, err != nil, "%.600v", err)
+}
+
+func TestLostGapsOfDroppedRowsWithEstimatedTimesMatchAFault(t *testing.T) {
+	t.Parallel()
+	err := findFailure(t, drawDenseFaultsWithLimits, 81011001, 81011021, 81011113, 81011136)
+	expect.Failure(t, err != nil, "%.600v", err)
 }
