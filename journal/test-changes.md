@@ -551,6 +551,7 @@ This review is independent and model-made. Each bug was planted in the reviewed 
 | 265824b2, e658d10f | The test of alert rules exempts `twinsync_twins_lost`, which the controller's test now reads. A benchmark changes. | As strict. Read only. |
 | e5d88af9 | With a short retention, P5 is also checked against announcements that have since expired. | The old check was wrong: it read the log only at the end. Unannounced widenings fail the new test, with 27,106 violations. |
 | 449d5b2a | The planted bug "skip the shared checksum" must fail a new test of 48 runs. | Stricter: the former test stays, although a change of timing had kept it from finding the bug. Read only. |
+| fbb65be3, 5a92bd25 | Three new bugs become expected failures, over 12 timings of their seeds. A stub follows an interface. | Stricter. Each accepts any error, so it would hide a further violation. Read only. |
 
 ### Reproductions
 
@@ -567,4 +568,21 @@ the fixed group edits a key that has moved. This change was made by the review i
 @@ -18 +18 @@
 -            file.write(config.replace("15200", "15299"))
 +            file.write(config.replace("15200", "15299") if "15200" in config else config + "gateways: [127.0.0.1:15299]\n")
+```
+
+`shore-missing-write-ahead-log-undetected` waits for a new snapshot after it has read history. An idle site writes none for minutes, so the set-up fails if the
+one that covers the rows comes earlier. That happened in 2 of 2 runs with e658d10f and 21f32b04, and with dfd16591 after an added pause of 27 s. The
+replacement lists the snapshots before that read, which narrows the race. It shows the bug with 00972d6 and da0133f, and passes with 21f32b04, also with
+that pause. The review made this change too.
+
+```diff
+--- a/bugs/shore-missing-write-ahead-log-undetected/case.py
++++ b/bugs/shore-missing-write-ahead-log-undetected/case.py
+@@ -68,5 +68,5 @@
+     readings = write_history(cluster)
+-    require(not describe_loss(cluster, 1, readings), "history is incomplete before the fault")
+     list_snapshots = lambda: set(os.listdir(cluster.get_path("twin-1", "data", "snapshots")))
+     snapshots = list_snapshots()
++    require(not describe_loss(cluster, 1, readings), "history is incomplete before the fault")
+     require(wait_until(lambda: list_snapshots() and not list_snapshots() & snapshots, 60), "no snapshot was written")
 ```
