@@ -55,6 +55,17 @@ My first version named the model when it arrived. That is just before the first 
 the hash minutes earlier. These gains need lanes that are ready before their first rows. A device that restarts into a running source pays
 for the time and the hash in its keyframe, as before.
 
+That was tuned on an idle link, as in `simulate`. `bench` writes rows 0.5 s after the last registration, and failed at 64 kbps on real processes:
+devices took their queued empty frames for a stalled gateway, and switched. Such a frame no longer counts as late.
+Three more changes brought that start within the criterion (the others stale for 0.1 and
+0.7 s in seeds 11 and 12), and were dropped, each for a failure that I did not trace:
+
+| Change | Failure |
+| --- | --- |
+| A schema overtakes the queued registrations, which are refused without it and sent again (30 kB) | Seed 3 of the test of shared checksums counts 2 divergences instead of 3, with no wrong value |
+| The other lanes' empty frames wait until `high`'s keyframe is saved | After a recovery in a fade, shore rejects up to 1,610 frames instead of 140 |
+| A new spool sends no checkpoint before its first row, nor while `high` is decimated | Dense seed 86000077 has a hole without a gap. A deep fade causes a switch. |
+
 ## The allocator
 
 | Change | Evidence |

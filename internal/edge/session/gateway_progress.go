@@ -94,7 +94,8 @@ func rankStandby(answer *lan.LinkAnswer) progress {
 func (s *Sender) getUnsavedAge(now, start time.Duration) time.Duration {
 	if g := s.lanes[schema.High].live; g != nil {
 		for index := range g.unsaved {
-			if sentAt := g.unsaved[index].sentAt; sentAt >= start {
+			// Nobody waits for a frame that only prepares the lane.
+			if sentAt := g.unsaved[index].sentAt; sentAt >= start && !g.unsaved[index].isPreparation {
 				return now - sentAt
 			}
 		}

@@ -238,7 +238,7 @@ func (s *Sender) sendLiveFrame(now time.Duration, l *lane, step lan.Step, rowCou
 	}
 	frame.rows, frame.sentEnd, frame.IsOneWay = rows.spoolRows, l.sentEnd, l.isOneWay
 	frame.isNominal = step.Level == 0 && !step.Decimated && rows.isComplete && rows.skip == schema.SkipNone
-	s.hasSentLiveFrame[l.priority] = true
+	s.hasSentLiveFrame[l.priority], frame.isPreparation = true, !l.hasSentRow
 	s.sendFrame(now, l.live, frame)
 	return len(frame.Payload)
 }

@@ -33,6 +33,8 @@ type unsavedFrame struct {
 	hasResumedSamples bool
 	// hasFirstSample means that it has set an element of lane.hasLiveSample.
 	hasFirstSample bool
+	// isPreparation means that it precedes the first row of its live segment.
+	isPreparation bool
 	// sentEnd is the lane's sentEnd after a live frame.
 	sentEnd uint64
 }
