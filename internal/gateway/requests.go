@@ -89,7 +89,7 @@ func (r *requester) findEarliestDeadline(now time.Duration, schedules *schedules
 	shortest := min(schedules[schema.Normal].MaxInterval, schedules[schema.Low].MaxInterval)
 	getDeadline := func(l *lane) time.Duration {
 		interval := schedules[l.priority].MaxInterval
-		if interval > shortest+shortest/4 {
+		if interval > shortest+shortest/4 && !l.Decimated {
 			// However late, a lane with the longer lag limit yields to one that its long frame could make late too.
 			return max(l.SentTime+interval, now+shortest/2)
 		}

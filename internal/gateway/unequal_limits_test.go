@@ -32,6 +32,8 @@ func TestBacklogOfThePriorityWithTheShorterLagLimitIsDecimatedInTime(t *testing.
 	t.Parallel()
 	// The lag depends on the phase of the lanes' frames at the end of the surge.
 	for _, seconds := range []time.Duration{20, 25, 30, 35, 40} {
-		runSurgeWithLowLimit(t, time.Minute, seconds*time.Second).expectLag(schema.Normal, 1, 10*time.Second)
+		s := runSurgeWithLowLimit(t, time.Minute, seconds*time.Second)
+		s.expectLag(schema.Normal, 1, 10*time.Second)
+		s.expectLag(schema.Low, 1, time.Minute)
 	}
 }

@@ -21,7 +21,7 @@ func (p *plan) restore(elapsed float64) {
 	// Short frames mean that the next deadlines are tight, whatever the load. Shedding does not depend on them.
 	isTight := p.chooseSpan() < 1
 	for index, item := range slices.Backward(stages) {
-		if isTight && item.action != shed {
+		if isTight && item.action != shed || p.hasOldRows(item) {
 			return
 		}
 		for _, next := range p.listRestorations(item) {
@@ -47,6 +47,13 @@ func (p *plan) restore(elapsed float64) {
 		p.stageCount = min(p.stageCount, index)
 	}
 	p.restorableLoad = 0
+}
+
+// hasOldRows reports whether item has decimated a lane, and one of its priority has used half of its time. The end of
+// decimation would turn all of a surge's unsent rows into frames at once.
+func (p *plan) hasOldRows(item stage) bool {
+	return item.action == decimate && item.priority != schema.High &&
+		p.input.Waits[item.priority].Seconds() > p.maxIntervals[item.priority]/2 && len(p.listRestorations(item)) > 0
 }
 
 // isRestorable excludes a lane that cannot get a turn, which must not keep all others degraded. A shed lane keeps its
