@@ -1,6 +1,7 @@
 package send
 
 import (
+	"slices"
 	"time"
 
 	"twinsync.example/twinsync/internal/link"
@@ -185,13 +186,23 @@ func (u *uplink) isDue(now time.Duration, last link.Class) bool {
 func (s *Sender) orderClasses(now time.Duration) [link.ClassCount]link.Class {
 	limits, queues := s.options.LagLimits, s.session.queues
 	order := [...]link.Class{link.High, link.Control, link.Normal, link.Low, link.Backfill}
-	if s.session.isControlFirst {
+	if s.session.isControlFirst || s.hasStarvedRegistration(now) {
 		order[0], order[1] = order[1], order[0]
 	}
 	if limits[schema.Low]-queues[link.Low].getWait(now) < limits[schema.Normal]-queues[link.Normal].getWait(now) {
 		order[2], order[3] = order[3], order[2]
 	}
 	return order
+}
+
+// hasStarvedRegistration reports whether High keeps up while a device that has just started waits behind it. The
+// allocator sees no backlog then, and that device can send no frame at all.
+func (s *Sender) hasStarvedRegistration(now time.Duration) bool {
+	control, limit := s.session.queues[link.Control], s.options.LagLimits[schema.High]
+	return control.getWait(now) >= limit/2 && s.session.queues[link.High].getWait(now) < limit/4 &&
+		slices.ContainsFunc(control.messages, func(message queuedMessage) bool {
+			return message.flow != nil && message.flow != s.session.reportFlow && message.flow.GetFirstUnsaved() == 0
+		})
 }
 
 func (u *uplink) addNewBlock(now time.Duration, packet *packetBuilder, class link.Class) {
