@@ -75,6 +75,21 @@ Three more changes brought that start within the criterion (the others stale for
 | Parity stays beside copies, and `high`'s size error counts for its rate (measured together) | 600 ms, seeds 12, 13 and 15: `high` was stale for 528, 466 and 252 ms, and now for 0. The losses differ between such runs. |
 | Parity no longer yields to the other lanes | After a cut at the storm's peak, `high` was stale for 700 ms more, once the first 5 s were over |
 
+## Figures
+
+[Performance](../../docs/performance.md#link-rates) has those in virtual time. Most ran before the three changes of the start were dropped. The final build
+repeated survival on 64 kbps (seed 4014) and the minimum on 195 (seed 4013). The runs at 600 ms used an edited scenario.
+
+These are single runs of `bench` on a shared machine, without the drain, so history is unchecked. No live value was wrong.
+
+| kbps | Build and start | `high` fresh | Others fresh | Result |
+| --- | --- | --- | --- | --- |
+| 64 | Final, with `--start-time`. Simulated devices wrote up to 1.6 s late. | 98.6% | 99.9% | Missed, not traced |
+| 72 | With the schema first | 99.99% | 95.6% | Missed |
+| 80 | Final | 99.94% | 94.1% | Missed |
+| 80 | With the schema first, and the checkpoint postponed | 99.95% | 100% | Survival |
+| 195 | With the schema first, on a saturated machine | 99.97% | 100% | Minimum missed: the others were complete for 84% |
+
 ## What is left
 
 - Two losses within one parity's blocks cost 200 to 400 ms, so at 600 ms about one run in four must miss the criterion by chance. A second
