@@ -28,11 +28,11 @@ Seen once in three runs on real processes, and not traced: after a restore and a
 instead of `pending`. The final history had them. In 180 simulated timings of that sequence, with a read of history every 200 ms, it
 did not recur.
 
-Seven of 450 fresh runs of `-run TestDense` failed on dc5472a6, six of them with a small spool. Each is an expected failure.
+Seven of 450 fresh runs of `-run TestDense` failed on dc5472a6, six of them with a small spool. Six are expected failures.
 
 | Seeds | What is known |
 | --- | --- |
-| 81011040, 81011092 | After a rollback, a start that shore never saw uses row indexes again, and the spool drops its files. The ledger then has that start's lists and times in the first run, so the run's own lost rows are in no gap. Read from the ledger's state; not confirmed by a fix. |
+| 81011092 | After a rollback, a start that shore never saw uses row indexes again, and the spool drops its files. The ledger then has that start's lists and times in the first run, so uncertain `lost` gaps lie between that run's saved rows. In 81011040 and here the run's own lost rows were also in no gap; they are now in an uncertain one. |
 | 81011251 | A rollback destroys rows of a start with estimated times. They precede the estimate, and the start before it was closed, so no uncertain gap covers them. Read from the ledger's state too. |
 | 81011001, 81011021, 81011113, 81011136 | A `lost` gap of dropped provisional rows matches no fault. In the first two it is certain and ten years old. Not traced; the checker may lack an estimate. |
 

@@ -101,7 +101,12 @@ func findFailure(t *testing.T, changeScenario func(*Options), seeds ...uint64) e
 
 func TestRowsLostAfterARollbackAndAnOverflowAreInAGap(t *testing.T) {
 	t.Parallel()
-	err := findFailure(t, drawDenseFaultsWithLimits, 81011040, 81011092)
+	expect.NoError(t, findFailure(t, drawDenseFaultsWithLimits, 81011040))
+}
+
+func TestRollbackAndOverflowLeaveNoLostGapBetweenSavedRows(t *testing.T) {
+	t.Parallel()
+	err := findFailure(t, drawDenseFaultsWithLimits, 81011092)
 	expect.Failure(t, err != nil, "%.600v", err)
 }
 

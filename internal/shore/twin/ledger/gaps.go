@@ -56,8 +56,6 @@ type channelRows struct {
 	nextRunMs, nextLaneMs int64
 	// latestMs limits the timestamps of run that were not future when the next was listed. It is 0 for the tip.
 	latestMs int64
-	// precedesBridge means that the device has not stated where run ends.
-	precedesBridge bool
 }
 
 // appendTimes appends the times in which one missing range can have samples of the channel called name.
@@ -70,6 +68,14 @@ func (l *Ledger) appendTimes(dst []history.MissingTimes, id rangeID, name string
 		list = lists[hash]
 	}
 	hasUnknownEnd, isInLane := c.End == endless && id.run < len(l.runs)-1 && !c.isArchived, true
+	if index, found := findLaneChannel(c.list, id.priority, name); found {
+		c.limit = c.limits.get(c.list.LaneIndexes[index])
+	}
+	if hasUnknownEnd && c.limit.afterMs != 0 && l.precedesBridge(id.run) {
+		// The last known rows, and their lists, can be those of a later run that has used indexes again.
+		dst = history.AppendUnlessEmpty(dst,
+			history.MissingTimes{FirstMs: c.limit.afterMs + 1, LastMs: r.newestMs, IsUncertain: true, IsLabel: true})
+	}
 	if list != nil {
 		c.index, isInLane = findLaneChannel(list, id.priority, name)
 		// The unknown rows at the end of a run can have another list, and so a channel that this one lacks.
@@ -78,16 +84,12 @@ func (l *Ledger) appendTimes(dst []history.MissingTimes, id rangeID, name string
 			return dst
 		}
 	}
-	if index, found := findLaneChannel(c.list, id.priority, name); found {
-		c.limit = c.limits.get(c.list.LaneIndexes[index])
-	}
 	for next := id.run + 1; next < len(l.runs) && c.nextLaneMs == 0; next++ {
 		c.nextRunMs = cmp.Or(c.nextRunMs, l.runs[next].getOldestMs())
 		c.nextLaneMs = l.runs[next].lanes[id.priority].oldestMs
 	}
 	if id.run < len(l.runs)-1 {
 		c.latestMs = l.runs[id.run+1].listedMs + clock.MaxSkew.Milliseconds()
-		c.precedesBridge = l.runs[id.run+1].isBridge
 	}
 	if !isInLane {
 		return c.appendEndTimes(dst, nil)
@@ -115,6 +117,14 @@ func (l *Ledger) appendTimes(dst []history.MissingTimes, id rangeID, name string
 		return c.appendEndTimes(dst, []history.MissingTimes{{LastMs: r.newestMs}})
 	}
 	return c.appendEndTimes(dst, append(accepted, dst[count:]...))
+}
+
+// precedesBridge reports whether a bridge follows l.runs[index] before any run with rows does. The device has then
+// not stated which rows are of that run.
+func (l *Ledger) precedesBridge(index int) bool {
+	later := l.runs[index+1:]
+	next := slices.IndexFunc(later, func(r *run) bool { return r.isBridge || r.knownEnd > r.firstIndex })
+	return next >= 0 && later[next].isBridge
 }
 
 // followsOtherColumns reports whether a list between the lane's last frame and c has other columns in the lane than c.
@@ -332,10 +342,6 @@ func (c *channelRows) appendEndTimes(dst, known []history.MissingTimes) []histor
 	}
 	if r.isBridge {
 		downtime.FirstMs = r.parent.findNewestMs() + 1
-	} else if c.precedesBridge && c.limit.afterMs != 0 {
-		// The last known rows can be those of a later run, which has used indexes again after a power loss.
-		dst = history.AppendUnlessEmpty(dst,
-			history.MissingTimes{FirstMs: c.limit.afterMs + 1, LastMs: lastMs, IsUncertain: true, IsLabel: true})
 	}
 	if c.nextRunMs > times.FirstMs {
 		// A sample before the next run is of another one, and tells nothing about the end of this one.
