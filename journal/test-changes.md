@@ -552,6 +552,7 @@ This review is independent and model-made. Each bug was planted in the reviewed 
 | e5d88af9 | With a short retention, P5 is also checked against announcements that have since expired. | The old check was wrong: it read the log only at the end. Unannounced widenings fail the new test, with 27,106 violations. |
 | 449d5b2a | The planted bug "skip the shared checksum" must fail a new test of 48 runs. | Stricter: the former test stays, although a change of timing had kept it from finding the bug. Read only. |
 | fbb65be3, 5a92bd25 | Three new bugs become expected failures, over 12 timings of their seeds. A stub follows an interface. | Stricter. Each accepts any error, so it would hide a further violation. Read only. |
+| 6429c58c, e34da7e8 | Seed 81011040 must pass in 12 timings, and 81011092 stays an expected failure. A surge also limits the lag of `low`. | Stricter. Read only. |
 
 ### Reproductions
 
