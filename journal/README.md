@@ -7,6 +7,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 
 - [Accounts and the audit log](decisions/accounts.md)
 - [Checking alarms and gaps against the truth](decisions/alarm-checker.md)
+- [Commands on many alarms, and devices out of service](decisions/alarm-floods.md)
 - [Chatter, restores and reads of the alarm journal](decisions/alarm-journal.md)
 - [Notifying of every raise](decisions/alarm-notification.md)
 - [Alarms in the order of positions](decisions/alarm-order.md)
@@ -36,6 +37,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [The dashboard's structure, and rows that never move](decisions/dashboard-structure.md)
 - [The dashboard's trend, and what long ranges hid](decisions/dashboard-trend.md)
 - [How the dashboard reads the twins](decisions/dashboard.md)
+- [Surviving on 64 kbps](decisions/decimated-forecasts.md)
 - [One plan file instead of administrative commands](decisions/deployment-plan.md)
 - [A device's clock that leads cluster time](decisions/device-clock-lead.md)
 - [Timestamps and ages on the device](decisions/device-clock.md)
@@ -48,6 +50,8 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [Field sources: what silence means, and whose clock counts](decisions/field-sources.md)
 - [Answers for many sites](decisions/fleet-answers.md)
 - [Fleet health within 1 kbps](decisions/fleet-health.md)
+- [The fleet's load on a twin](decisions/fleet-load.md)
+- [The fleet's first screen](decisions/fleet-view.md)
 - [Running a fleet](decisions/fleet.md)
 - [Leaving a gateway that is cut off](decisions/gateway-choice.md)
 - [Leaving a gateway that is half dead](decisions/gateway-progress.md)
@@ -103,6 +107,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [Typos, reloads and alerts](decisions/safe-changes.md)
 - [The scan assembler](decisions/scan-assembler.md): **superseded** by [held values are flagged](decisions/held-and-disputed.md), for the rules of holding and correction.
 - [Sealed history: files per partition, and recovery by difference](decisions/sealed-history.md)
+- [Sealed rollups: 25 years of statistics, outside the store](decisions/sealed-rollups.md)
 - [Checksums and lengths shared by a block](decisions/shared-checksums.md)
 - [The order of shedding announcements](decisions/shedding-order.md)
 - [The seeded simulation](decisions/simulation.md)
@@ -119,6 +124,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [Lowering the survival link rate](decisions/survival-rate.md)
 - [Where a time resolution lives](decisions/time-resolution.md)
 - [The apply path](decisions/twin-apply.md)
+- [Widening few lanes far](decisions/widening-order.md)
 - [Means, completeness and gaps](decisions/window-means.md)
 - [Window rollups under backfill](decisions/window-rollups.md)
 - [The simulated farm and trace replay](decisions/workloads.md)
@@ -138,6 +144,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [The cost of 600 devices on one machine](measurements/device-runtime.md)
 - [Figures of the first release](measurements/first-release-figures.md)
 - [The first runs of a whole fleet](measurements/fleet-baseline.md)
+- [The fleet on separate machines](measurements/fleet-machines.md)
 - [The runs behind the sizing tables](measurements/fleet-runs.md)
 - [Stalls of a node with ten sites](measurements/fleet-stalls.md)
 - [The gateway on a machine that is short of CPU](measurements/gateway-runtime.md)

@@ -36,6 +36,9 @@ Seven of 450 fresh runs of `-run TestDense` failed on dc5472a6, six of them with
 | 81011251 | A rollback destroys rows of a start with estimated times. They precede the estimate, and the start before it was closed, so no uncertain gap covers them. A restore has made the ledger forget the two later starts that the rollback destroyed. Read from the ledger's state, and not confirmed by a fix. |
 | 81011001, 81011021, 81011113, 81011136 | A `lost` gap of dropped provisional rows matches no fault. In the first two it is certain and ten years old. In 81011001 the device states those times itself, for one start of a ten-year clock step. `resolveExtents` in the spool drops the fact that a shift is an estimate, so the gap is not uncertain. The checker may also lack the estimates of dropped rows: `takeEstimates` uses stated ones only after a replaced disk. |
 
+A lead: with a change that withheld a new spool's first checkpoint, which was dropped, dense seed 86000077 had a hole without a gap.
+A first checkpoint that is lost might do the same. Not tried.
+
 The gap code anchors the unknown end of an unclosed run at timestamps, and most of its cases and of these bugs follow from that.
 Anchoring it at positions is untried. To look for more, sweep `-run TestDense -seeds N -first-seed M` first: it finds several times as
 many failures per CPU second as the other random tests.
