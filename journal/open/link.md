@@ -43,5 +43,6 @@ of delay and 1% loss. Lag is the worst of any `high` stream.
 
 ## Not investigated
 
+- At 10 to 12 kbps a gateway logged "the link is stalled" in 3 of 3 runs on real processes. History was complete.
 - The pause after a refused shared checksum, which is CPU time that the simulation does not model.
 - Two gateways exceeding `link_kbps` for 2 s.
