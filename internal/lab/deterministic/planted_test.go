@@ -42,8 +42,8 @@ func TestSimulationFindsPlantedBugs(t *testing.T) {
 			overlay := writeOverlay(t, bug)
 			pattern := cmp.Or(scriptedTests[name],
 				"TestRandomFaults|TestAlarmsUnderRandomFaults|TestRuleEditsUnderRandomFaults")
-			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-run", pattern,
-				"-failfast", "-seeds", "200", ".").CombinedOutput()
+			output, _ := exec.CommandContext(t.Context(), "go", "test", "-tags", "faults", "-overlay", overlay,
+				"-run", pattern, "-failfast", "-seeds", "200", ".").CombinedOutput()
 			failures := regexp.MustCompile(`seed \d+: .*`).FindAll(output, -1)
 			if len(failures) == 0 {
 				t.Fatalf("no seed failed:\n%s", output)
