@@ -553,6 +553,7 @@ This review is independent and model-made. Each bug was planted in the reviewed 
 | 449d5b2a | The planted bug "skip the shared checksum" must fail a new test of 48 runs. | Stricter: the former test stays, although a change of timing had kept it from finding the bug. Read only. |
 | fbb65be3, 5a92bd25 | Three new bugs become expected failures, over 12 timings of their seeds. A stub follows an interface. | Stricter. Each accepts any error, so it would hide a further violation. Read only. |
 | 6429c58c, e34da7e8 | Seed 81011040 must pass in 12 timings, and 81011092 stays an expected failure. A surge also limits the lag of `low`. | Stricter. Read only. |
+| 90437f39 | The planted-bug search passes `-tags faults` to its inner `go test`. | The old test was wrong: without the tag, `TestSharedChecksumsForPlantedBugs` of 449d5b2a was not built ("no tests to run"), so "skip the shared checksum" could never be found. As strict: `go list -deps -test` shows that the tag adds only `planted_test.go`, and `go test -list` that the other bugs select the same tests. The scripted test passes all 48 seeds without the bug, and fails 9 with it. The other planted bugs were not run. |
 
 ### Reproductions
 
