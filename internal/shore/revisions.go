@@ -153,13 +153,13 @@ func (n *Node) copyFromPeers(ctx context.Context) {
 // leads that.
 func (n *Node) journalOwnRevision(ctx context.Context) {
 	for clock.Sleep(ctx, directoryInterval) {
-		group, view := n.Cluster.GetCatalog(), n.getRevisionView()
-		if group == nil || !view.IsAheadOfCatalog() || !group.GetSummary().IsLeader {
+		group := n.Cluster.GetCatalog()
+		if group == nil || !n.getRevisionView().IsAheadOfCatalog() || !group.GetSummary().IsLeader {
 			continue
 		}
 		attempt, cancel := context.WithTimeout(ctx, revisionCopyTimeout)
 		if group.Barrier(attempt) == nil {
-			_ = uploadRevision(attempt, group, view.NewOwnUpload()) // It is repeated.
+			n.uploadOwnRevision(attempt, group)
 		}
 		cancel()
 	}
@@ -189,5 +189,12 @@ func uploadRevision(ctx context.Context, group *cluster.Group, upload *catalog.U
 		if !clock.Sleep(ctx, uploadPollInterval) {
 			return ctx.Err()
 		}
+	}
+}
+
+// uploadOwnRevision follows a barrier of group, the catalog. It does nothing unless the node's revision is newer.
+func (n *Node) uploadOwnRevision(ctx context.Context, group *cluster.Group) {
+	if view := n.getRevisionView(); view.IsAheadOfCatalog() {
+		_ = uploadRevision(ctx, group, view.NewOwnUpload()) // It is repeated.
 	}
 }

@@ -135,6 +135,10 @@ func (s rolloutService) PublishRevision(
 	if err := s.probeTwins(ctx, topology); err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
+	// The journal takes no revision after a higher one.
+	if s.node.follower.GetRevision().GetNumber() < offered.Number {
+		s.node.uploadOwnRevision(ctx, group)
+	}
 	tokenName := api.GetTokenName(ctx)
 	switch err := uploadRevision(ctx, group, catalog.NewUpload(offered, "token "+tokenName, false)); {
 	case errors.Is(err, catalog.ErrRefused):
