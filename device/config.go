@@ -75,7 +75,7 @@ type Config struct {
 	// equal rows on both sides of a clock step for one; see journal/decisions/repeated-timestamps.md.
 	SkipRepeats bool
 	// LookAheadPathCount, from 1 to 64, is how many sequences of corrections a widened lane compares.
-	// Fewer than the default take less CPU and more bits; see docs/models.md.
+	// Fewer than the default take less CPU and more bits; see docs/format/predictors.md.
 	LookAheadPathCount int
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger

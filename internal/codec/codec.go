@@ -1,4 +1,4 @@
-// Package codec turns the readings of one lane into frames and back. docs/codec.md explains the
+// Package codec turns the readings of one lane into frames and back. docs/format/predictors.md explains the
 // method, and docs/format/codec.md the formats.
 //
 // The device and the twin run the same code. Every function whose name starts with "code" takes

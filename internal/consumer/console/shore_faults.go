@@ -39,7 +39,7 @@ func (r siteReplicas) describeClockOffset() string {
 		return ""
 	}
 	slices.Sort(offsets)
-	const advice = `the twins' clocks; see "Cluster time" in docs/replication.md`
+	const advice = "the twins' clocks; see docs/clocks.md"
 	if lead := -offsets[len(offsets)/2]; lead > clock.MaxSkew {
 		return fmt.Sprintf("CLUSTER TIME IS %v AHEAD of %s", lead.Round(time.Second), advice)
 	} else if lag := offsets[(len(offsets)-1)/2]; lag > clock.MaxSkew {

@@ -1,5 +1,5 @@
 // Package export writes history and its windows as CSV, JSON Lines or Parquet, in bounded memory.
-// Each format but wide-csv has one record per sample and one per gap; docs/cli.md lists the columns.
+// Each format but wide-csv has one record per sample and one per gap; docs/format/export.md lists the columns.
 package export
 
 import (

@@ -14,7 +14,7 @@ import (
 	"twinsync.example/twinsync/internal/lab/workload"
 )
 
-// Result is the report of one run. docs/bench.md defines its fields.
+// Result is the report of one run. docs/format/bench.md defines its fields.
 type Result struct {
 	Devices     int     `json:"devices"`
 	Streams     int     `json:"streams"`

@@ -36,7 +36,7 @@ import (
 	"twinsync.example/twinsync/internal/shore/audit"
 )
 
-// Limits on requests. docs/api.md lists them with those of the single methods.
+// Limits on requests. docs/format/api.md lists them with those of the single methods.
 const (
 	maxRequestSize          = 1 << 20
 	maxAnonymousRequestSize = 4 << 10

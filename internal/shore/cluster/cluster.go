@@ -1,5 +1,5 @@
 // Package cluster replicates each site's state machine over three shore nodes. It runs the logic
-// of package core on goroutines, TLS connections and a real disk. docs/replication.md describes it.
+// of package core on goroutines, TLS connections and a real disk. docs/format/replication.md describes it.
 package cluster
 
 import (

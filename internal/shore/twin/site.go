@@ -1,5 +1,5 @@
 // Package twin is the deterministic replicated state machine of one site. It turns committed
-// frames into live values, announcements and history. docs/storage.md describes its state.
+// frames into live values, announcements and history. docs/format/storage.md describes its state.
 //
 // A Site has five parts. The ingester applies devices' messages, and the controller everything else in an entry.
 // The publisher holds what live readers see, the querier answers other reads, and the maintainer keeps the Store.

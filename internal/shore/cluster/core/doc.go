@@ -3,7 +3,7 @@
 //
 // It has no goroutine, socket or clock, and a seed determines its random choices. The caller
 // passes in time and messages, and gets back messages to send and jobs to run. Everything that
-// writes to the disk or runs a state machine is a job. docs/replication.md describes the protocol.
+// writes to the disk or runs a state machine is a job. docs/format/replication.md has the rules.
 //
 // # Departures from etcd Raft
 //
