@@ -22,11 +22,6 @@
 
 ## Under other load
 
-`TestWipedReplicaReceivesHistory` can report "lacks command" on a starved machine with the race detector. That is no loss: a proposal
-expires after 10 s, and the test's `commit` waits only for its last command. With 16 copies on 2 cores, dfd16591 gave that message in 3 of
-32 runs. With a check of every command before the wipe, 572720d1 showed 2 of 32 with expired proposals, and none that lacked a committed one.
-The test is unchanged.
-
 At a load average of about 150 on 32 cores, `TestFloodsOfOneTokenStayUnderTheMemoryCapAndStarveNoOther` gave the other token the status 503. The
 cause was not traced, and `.ci/run` runs that test alone. The search for planted bugs passes vacuously while a seed fails without one, so
 `.ci/run` runs the seeds first.

@@ -110,13 +110,19 @@ func (c *testCluster) waitForLeader() (leader int) {
 func (c *testCluster) commit(index int, prefix string, count int) []string {
 	c.test.Helper()
 	var commands []string
+	initialCount := c.getMachine(index).GetState().CommandCount
 	for number := range count {
 		commands = append(commands, fmt.Sprint(prefix, number))
 		c.nodes[index].Group(testSite).Propose([]byte(commands[number]))
 	}
 	waitUntil(c.test, "the commands are applied", func() bool {
-		applied, err := c.getMachine(index).ReadCommands()
-		return err == nil && slices.Contains(applied, commands[count-1])
+		machine := c.getMachine(index)
+		if machine.GetState().CommandCount < initialCount+uint64(count) {
+			return false // copying all commands in each poll would slow the nodes
+		}
+		applied, err := machine.ReadCommands()
+		isMissing := func(command string) bool { return !slices.Contains(applied, command) }
+		return err == nil && !slices.ContainsFunc(commands, isMissing)
 	})
 	return commands
 }
