@@ -32,6 +32,12 @@ func describeCheckpoint(checkpoint cluster.Checkpoint) string {
 	return describeSite(checkpoint.Site) + " as of " + checkpoint.Time.Format(time.RFC3339)
 }
 
+func printLostFiles(command *cobra.Command, subject string, names []string) {
+	if len(names) > 0 {
+		command.PrintErrf("warning: %s lacks the sealed files %q, which were lost on all twins\n", subject, names)
+	}
+}
+
 // saveBackupDirectory runs writer, and prints the result of each site.
 func saveBackupDirectory(command *cobra.Command, writer cluster.BackupWriter) error {
 	if writer.KeepCount < 1 {
@@ -43,6 +49,7 @@ func saveBackupDirectory(command *cobra.Command, writer cluster.BackupWriter) er
 				describeSite(result.Site), result.Node, float64(result.CopiedBytes)/1e6,
 				result.NewFileCount, result.FileCount)
 		}
+		printLostFiles(command, describeSite(result.Site), result.LostNames)
 		if result.Err != nil {
 			command.PrintErrf("failed for %s: %v\n", describeSite(result.Site), result.Err)
 		}
@@ -62,10 +69,11 @@ func newVerifyBackupCommand() *cobra.Command {
 			directory := cluster.BackupDirectory{Path: arguments[0]}
 			bySite, err := directory.ListCheckpoints()
 			for _, checkpoints := range bySite {
-				directory.Verify(checkpoints, func(checkpoint cluster.Checkpoint, fileCount int, damage error) {
-					subject := describeCheckpoint(checkpoint)
+				directory.Verify(checkpoints, func(verified cluster.Checkpoint, files cluster.CheckpointFiles, damage error) {
+					subject := describeCheckpoint(verified)
+					printLostFiles(command, subject, files.LostNames)
 					if damage == nil {
-						command.Printf("verified %s, with %d sealed files\n", subject, fileCount)
+						command.Printf("verified %s, with %d sealed files\n", subject, len(files.Names))
 						return
 					}
 					command.PrintErrf("damaged: %s: %v\n", subject, damage)

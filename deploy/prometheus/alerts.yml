@@ -30,6 +30,10 @@ groups:
         for: 6h
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} keeps failing to seal history. Read its log."}
+      - alert: TwinsyncHistoryLost
+        expr: max(twinsync_history_lost_files) > 0
+        labels: {severity: warning}
+        annotations: {summary: "No twin has {{ $value }} files of sealed history. Copy them from a backup directory."}
       - alert: TwinsyncBackupOld
         expr: min(twinsync_backup_age_seconds) > 36 * 3600
         for: 5m

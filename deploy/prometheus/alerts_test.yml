@@ -576,6 +576,22 @@ tests:
           - exp_labels: {severity: warning, instance: b}
             exp_annotations: {summary: b keeps failing to seal history. Read its log.}
 
+  - name: two sealed files are lost on all twins
+    interval: 1m
+    input_series:
+      - series: 'twinsync_history_lost_files{instance="a"}'
+        values: '0 2 2'
+      - series: 'twinsync_history_lost_files{instance="b"}'
+        values: '0 0 2'
+    alert_rule_test:
+      - eval_time: 0m
+        alertname: TwinsyncHistoryLost
+      - eval_time: 2m
+        alertname: TwinsyncHistoryLost
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: No twin has 2 files of sealed history. Copy them from a backup directory.}
+
   - name: a twin is missing, a path is broken, and a replica was outvoted
     interval: 1m
     input_series:

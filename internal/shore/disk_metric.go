@@ -5,7 +5,20 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"twinsync.example/twinsync/internal/shore/cluster"
 )
+
+// registerGroupSum registers a gauge that is the sum of getCount over the node's replicas.
+func (n *Node) registerGroupSum(name, help string, getCount func(*cluster.Group) int) {
+	options := prometheus.GaugeOpts{Name: name, Help: help}
+	promauto.With(n.api.GetMetricsRegisterer()).NewGaugeFunc(options, func() (sum float64) {
+		for _, group := range n.Cluster.Groups() {
+			sum += float64(getCount(group))
+		}
+		return sum
+	})
+}
 
 func (n *Node) registerDiskMetric() {
 	promauto.With(n.api.GetMetricsRegisterer()).NewGaugeFunc(prometheus.GaugeOpts{
@@ -17,15 +30,10 @@ func (n *Node) registerDiskMetric() {
 		}
 		return float64(freeBytes)
 	})
-	promauto.With(n.api.GetMetricsRegisterer()).NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "twinsync_history_lacking_files",
-		Help: "Files of sealed history that are missing or damaged on this node.",
-	}, func() (count float64) {
-		for _, group := range n.Cluster.Groups() {
-			count += float64(group.CountLackingFiles())
-		}
-		return count
-	})
+	n.registerGroupSum("twinsync_history_lacking_files",
+		"Files of sealed history that are missing or damaged on this node.", (*cluster.Group).CountLackingFiles)
+	n.registerGroupSum("twinsync_history_lost_files",
+		"Files of sealed history that this node lacks, and that no other node has.", (*cluster.Group).CountLostFiles)
 	promauto.With(n.api.GetMetricsRegisterer()).NewCounterFunc(prometheus.CounterOpts{
 		Name: "twinsync_history_sealing_errors_total", Help: "Failed attempts to seal, verify or expire history.",
 	}, func() float64 { return float64(n.sealingErrorCount.Load()) })

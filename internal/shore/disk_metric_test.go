@@ -26,4 +26,5 @@ func TestNodeExportsItsFreeSpace(t *testing.T) {
 	expect.NoError(t, err, response.Body.Close())
 	expect.Equal(t, "has the metric", regexp.MustCompile(`\ntwinsync_disk_free_bytes [1-9]`).Match(metrics), true)
 	expect.Contains(t, string(metrics), "\ntwinsync_history_sealing_errors_total 0\n")
+	expect.Contains(t, string(metrics), "\ntwinsync_history_lost_files 0\n")
 }

@@ -96,7 +96,7 @@ func TestAlertRulesUseExportedMetrics(t *testing.T) {
 		// Package alertmanager exports those, and has the same test. Package shore exports the others.
 		if !strings.HasPrefix(name, "twinsync_alertmanager_") && name != "twinsync_disk_free_bytes" &&
 			name != "twinsync_twin_differs_from_plan" && name != "twinsync_backup_age_seconds" &&
-			name != "twinsync_twins_lost" && name != "twinsync_history_sealing_errors_total" {
+			name != "twinsync_twins_lost" && !strings.HasPrefix(name, "twinsync_history_") {
 			expect.Equal(t, "presence of "+name, strings.Contains(metrics, "# TYPE "+name+" "), true)
 		}
 	}

@@ -71,7 +71,7 @@ func (n *Node) serveBackup(ctx context.Context, writer io.Writer) error {
 // checkBackupSource returns nil if the replica holds everything that was saved. A restored site that the topology lacks
 // never gets a quorum, and its only voter is its only copy.
 func (g *Group) checkBackupSource(ctx context.Context) error {
-	if count := g.CountLackingFiles(); count > 0 {
+	if count := g.node.disk.GetSealedFiles(g.site).CountRecoverable(); count > 0 {
 		return fmt.Errorf("%w: the replica lacks %d files of sealed history", ErrUnavailable, count)
 	}
 	_, isListed := new(g.node.GetTopology().WithCatalog()).FindStoredSite(g.site)

@@ -122,30 +122,45 @@ func readSiteBackup(reader io.Reader, site string, handleChunk func([]byte) erro
 	})
 }
 
-// listChunkFiles checks the chunks of one site that readChunks supplies, and returns the sealed files that they list.
-func listChunkFiles(readChunks func(handleChunk func([]byte) error) error) ([]string, error) {
-	var chunks storage.ChunkReader
+// checkChunks checks the chunks of one site that readChunks supplies, and returns their reader.
+func checkChunks(readChunks func(handleChunk func([]byte) error) error) (*storage.ChunkReader, error) {
+	chunks := new(storage.ChunkReader)
 	err := readChunks(chunks.CheckChunk)
 	if err == nil && !chunks.IsComplete() {
 		err = errEndsInsideSite
 	}
-	return chunks.FileNames, err
+	return chunks, err
+}
+
+// CheckpointFiles holds the sealed files that a checkpoint lists.
+type CheckpointFiles struct {
+	// Names holds those that the backup directory must have.
+	Names []string
+	// LostNames holds those that no twin had, and that the directory lacks too.
+	LostNames []string
+}
+
+func (d BackupDirectory) listCheckpointFiles(site string, chunks *storage.ChunkReader) (CheckpointFiles, error) {
+	presentNames, err := d.getFiles(site).ListDirectory()
+	names, lostNames := chunks.SplitFileNames(presentNames)
+	return CheckpointFiles{names, lostNames}, err
 }
 
 // Verify checks every checksum of one site's checkpoints and of their files. It passes each checkpoint to report, with
-// the number of its files and the reasons why it cannot be restored.
-func (d BackupDirectory) Verify(checkpoints []Checkpoint, report func(_ Checkpoint, fileCount int, _ error)) {
+// its files and the reasons why it cannot be restored.
+func (d BackupDirectory) Verify(checkpoints []Checkpoint, report func(Checkpoint, CheckpointFiles, error)) {
 	fileErrors := map[string]error{}
 	for _, checkpoint := range checkpoints {
-		names, err := listChunkFiles(checkpoint.read)
-		for _, name := range names {
+		chunks, err := checkChunks(checkpoint.read)
+		files, listErr := d.listCheckpointFiles(checkpoint.Site, chunks)
+		for _, name := range files.Names {
 			if _, isVerified := fileErrors[name]; !isVerified {
 				path := filepath.Join(filepath.Dir(checkpoint.Path), name)
 				fileErrors[name] = store.VerifyFile(vfs.Default, path, name)
 			}
 			err = errors.Join(err, fileErrors[name])
 		}
-		report(checkpoint, len(names), err)
+		report(checkpoint, files, errors.Join(err, listErr))
 	}
 }
 
@@ -182,10 +197,13 @@ func (d BackupDirectory) stage(
 
 func (d BackupDirectory) stageFiles(disk *storage.Disk, staged *storage.Import) error {
 	files := d.getFiles(staged.Site)
-	if !d.DefersFiles {
-		return staged.FetchFiles(files.ReadPart)
+	listed, err := d.listCheckpointFiles(staged.Site, &staged.ChunkReader)
+	if err != nil {
+		return err
+	} else if !d.DefersFiles {
+		return staged.FetchFiles(listed.Names, files.ReadPart)
 	}
-	for _, name := range staged.FileNames {
+	for _, name := range listed.Names {
 		if _, err := os.Stat(filepath.Join(files.Directory, name)); err != nil {
 			return err
 		}

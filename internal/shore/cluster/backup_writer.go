@@ -44,6 +44,8 @@ type SiteBackup struct {
 	// CopiedBytes counts the checkpoint and the new files.
 	CopiedBytes             int64
 	NewFileCount, FileCount int
+	// LostNames is CheckpointFiles.LostNames.
+	LostNames []string
 	// OtherEpochCheckpoints holds the checkpoints that only an operator deletes.
 	OtherEpochCheckpoints []Checkpoint
 }
@@ -137,7 +139,7 @@ func (w BackupWriter) writeCheckpoint(
 	epoch = fmt.Sprintf("%016x", wire.NewReader(header).ReadUint64())
 	path := filepath.Join(files.Directory, takenAt.Format(checkpointTimeLayout)+"-"+epoch+".backup")
 	return epoch, atomicfile.Stream(path, 0o600, func(writer io.Writer) error {
-		names, err := listChunkFiles(func(handleChunk func([]byte) error) error {
+		chunks, err := checkChunks(func(handleChunk func([]byte) error) error {
 			return readSiteBackup(io.TeeReader(connection, writer), result.Site, func(chunk []byte) error {
 				result.CopiedBytes += int64(len(chunk))
 				return handleChunk(chunk)
@@ -146,8 +148,12 @@ func (w BackupWriter) writeCheckpoint(
 		if err != nil {
 			return err
 		}
-		result.FileCount = len(names)
-		return w.fetchFiles(ctx, node, names, result)
+		listed, err := w.Directory.listCheckpointFiles(result.Site, chunks)
+		if err != nil {
+			return err
+		}
+		result.FileCount, result.LostNames = len(listed.Names), listed.LostNames
+		return w.fetchFiles(ctx, node, listed.Names, result)
 	})
 }
 
@@ -190,8 +196,8 @@ func (w BackupWriter) deleteObsolete(site, epoch string) (otherEpochs []Checkpoi
 			err = errors.Join(err, os.Remove(checkpoint.Path))
 			continue
 		}
-		names, readErr := listChunkFiles(checkpoint.read)
-		for _, name := range append(names, filepath.Base(checkpoint.Path)) {
+		chunks, readErr := checkChunks(checkpoint.read)
+		for _, name := range append(chunks.FileNames, filepath.Base(checkpoint.Path)) {
 			isListed[name] = true
 		}
 		err = errors.Join(err, readErr)

@@ -24,6 +24,8 @@ const (
 	requestAuditLog
 	// requestManifest asks for a site's store.PeerManifest.
 	requestManifest
+	// requestUnobtainable asks for the result of Node.listUnobtainableFiles.
+	requestUnobtainable
 )
 
 var errIsolated = errors.New("the node is isolated")
@@ -57,6 +59,8 @@ func (n *Node) answer(request []byte) ([]byte, error) {
 		return n.answerPartRequest(reader)
 	case kind == requestManifest:
 		return n.answerManifestRequest(reader)
+	case kind == requestUnobtainable:
+		return n.answerUnobtainableRequest(reader)
 	case kind == requestBackupDone:
 		return encodeAnswer(nil, n.recordBackup()), nil
 	case kind == requestAnswer && n.options.Answer != nil:

@@ -117,7 +117,7 @@ func (f *fileFetcher) fetchSites(ctx context.Context) {
 		if group.CountLackingFiles() > 0 && clock.Now() >= f.retryTimes[group.site] {
 			f.fetchSite(ctx, group)
 		}
-		isComplete = isComplete && group.CountLackingFiles() == 0
+		isComplete = isComplete && n.disk.GetSealedFiles(group.site).CountRecoverable() == 0
 	}
 	if isComplete && ctx.Err() == nil && len(f.restoreSources) > 0 {
 		n.options.Logger.Info("all restored history is copied from the backup")
@@ -131,9 +131,10 @@ func (f *fileFetcher) fetchSite(ctx context.Context, group *Group) {
 	files, logger := f.node.disk.GetSealedFiles(group.site), f.node.options.Logger.With("site", group.site)
 	sources := f.listSources(group.site)
 	var fetchedCount int
-	var lastErr error
+	lastErr := f.updateLostFiles(ctx, group.site, &sources)
 	for _, name := range slices.Backward(files.ListLacking()) {
-		if !slices.Contains(files.ListLacking(), name) || f.node.Group(group.site) != group {
+		if !slices.Contains(files.ListLacking(), name) || slices.Contains(files.ListLost(), name) ||
+			f.node.Group(group.site) != group {
 			continue
 		}
 		if err := f.fetchFile(ctx, group.site, name, &sources); err != nil {
@@ -149,6 +150,8 @@ func (f *fileFetcher) fetchSite(ctx context.Context, group *Group) {
 		logger.Warn("files of sealed history are missing or damaged, and no peer has supplied them",
 			"count", group.CountLackingFiles(), "error", lastErr)
 		files.OfferManifests(f.fetchManifests(ctx, group.site, sources)...)
+	}
+	if lastErr != nil || len(files.ListLost()) > 0 {
 		f.retryTimes[group.site] = clock.Now() + fetchRetryInterval
 	}
 }
@@ -179,6 +182,10 @@ func (f *fileFetcher) listSources(site string) (sources []config.Node) {
 	return sources
 }
 
+func removeSource(sources *[]config.Node, peer config.Node) {
+	*sources = slices.DeleteFunc(*sources, func(other config.Node) bool { return other.Name == peer.Name })
+}
+
 // fetchFile tries the restore's backups, and then each of sources. It removes those that do not answer.
 func (f *fileFetcher) fetchFile(ctx context.Context, site, name string, sources *[]config.Node) error {
 	result, files := fmt.Errorf("fetch %s", name), f.node.disk.GetSealedFiles(site)
@@ -198,7 +205,7 @@ func (f *fileFetcher) fetchFile(ctx context.Context, site, name string, sources 
 			defer cancel()
 			answer, err := f.node.ask(ctx, peer, appendPartRequest(site, name, offset))
 			if err != nil {
-				*sources = slices.DeleteFunc(*sources, func(other config.Node) bool { return other.Name == peer.Name })
+				removeSource(sources, peer)
 			} else {
 				err = f.limiter.WaitN(ctx, len(answer))
 			}

@@ -81,3 +81,19 @@ func (f *SealedFiles) TakeManifests() []PeerManifest {
 	}
 	return nil
 }
+
+// AppendNames appends file names as the last field of a message. It appends nothing for an empty list.
+func AppendNames(dst []byte, names []string) []byte {
+	for _, name := range names {
+		dst = wire.AppendString(dst, name)
+	}
+	return dst
+}
+
+// ReadNames reads what AppendNames has appended, which is the rest of reader.
+func ReadNames(reader *wire.Reader) (names []string) {
+	for reader.Len() > 0 && reader.Err() == nil {
+		names = append(names, reader.ReadString())
+	}
+	return names
+}

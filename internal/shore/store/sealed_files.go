@@ -34,14 +34,14 @@ type SealedOptions struct {
 type SealedFiles struct {
 	SealedOptions
 	generation atomic.Uint64
-	// lacking holds the sorted names of the listed files that are missing or damaged.
-	lacking   atomic.Pointer[[]string]
-	watermark atomic.Pointer[watermark]
-	offers    atomic.Pointer[[]PeerManifest]
+	lacking    atomic.Pointer[lackingFiles]
+	watermark  atomic.Pointer[watermark]
+	offers     atomic.Pointer[[]PeerManifest]
 
-	// changeMutex orders the changes of the manifest and of the directory, and guards the maps below.
+	// changeMutex orders the changes of the manifest and of the directory, and guards the fields below.
 	changeMutex sync.Mutex
 	damaged     map[string]bool
+	lostNames   []string
 	// unlisted holds, for each file that is no longer listed, the last pin that can have seen it.
 	unlisted map[string]uint64
 
@@ -51,10 +51,13 @@ type SealedFiles struct {
 	lastPin  uint64
 }
 
+// lackingFiles holds the sorted names of the listed files that are missing or damaged. lostNames is a subset of names.
+type lackingFiles struct{ names, lostNames []string }
+
 // NewSealedFiles returns the files of a Store. Refresh must precede ListLacking.
 func NewSealedFiles(options SealedOptions) *SealedFiles {
 	f := &SealedFiles{SealedOptions: options, damaged: map[string]bool{}, pins: map[uint64]bool{}}
-	f.lacking.Store(new([]string))
+	f.lacking.Store(new(lackingFiles))
 	f.afterPublish = func(name string) error {
 		return f.change(func() error {
 			delete(f.damaged, name)
@@ -95,9 +98,31 @@ func containsName(sortedNames []string, name string) bool {
 	return found
 }
 
+// IntersectNames returns a new slice of those of names that sortedNames has too.
+func IntersectNames(names, sortedNames []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !containsName(sortedNames, name) })
+}
+
 // ListLacking returns the sorted names of the listed files that are missing or damaged. It does not block. The caller
 // must not modify the result.
-func (f *SealedFiles) ListLacking() []string { return *f.lacking.Load() }
+func (f *SealedFiles) ListLacking() []string { return f.lacking.Load().names }
+
+// ListLost is ListLacking for the files that no other node has either, as of the last SetLost.
+func (f *SealedFiles) ListLost() []string { return f.lacking.Load().lostNames }
+
+// CountRecoverable returns the number of lacking files that are not lost. It does not block.
+func (f *SealedFiles) CountRecoverable() int {
+	lacking := f.lacking.Load()
+	return len(lacking.names) - len(lacking.lostNames)
+}
+
+// SetLost replaces the lost files by sortedNames. A file stops being lost as soon as this replica no longer lacks it.
+func (f *SealedFiles) SetLost(sortedNames []string) error {
+	return f.change(func() error {
+		f.lostNames = sortedNames
+		return nil
+	})
+}
 
 // Refresh compares the manifest with the directory, for ListLacking.
 func (f *SealedFiles) Refresh() error { return f.change(func() error { return nil }) }
@@ -114,9 +139,9 @@ func (f *SealedFiles) change(modify func() error) error {
 	if err := errors.Join(err, listErr); err != nil {
 		return err
 	}
-	f.lacking.Store(new(slices.DeleteFunc(listed, func(name string) bool {
-		return containsName(present, name) && !f.damaged[name]
-	})))
+	names := slices.DeleteFunc(listed, func(name string) bool { return containsName(present, name) && !f.damaged[name] })
+	f.lostNames = IntersectNames(f.lostNames, names)
+	f.lacking.Store(&lackingFiles{names, f.lostNames})
 	return nil
 }
 

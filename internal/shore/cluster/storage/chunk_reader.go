@@ -21,6 +21,8 @@ var nextChunkKinds = [...][]byte{
 type ChunkReader struct {
 	// FileNames holds the sealed files that the pairs so far list.
 	FileNames []string
+	// LostNames holds the files that no node had, which a backup may therefore lack. The last chunk sets it.
+	LostNames []string
 
 	kind  byte   // of the previous chunk
 	count uint64 // of the chunks read
@@ -28,6 +30,19 @@ type ChunkReader struct {
 
 // IsComplete reports whether the last chunk was read.
 func (c *ChunkReader) IsComplete() bool { return c.kind == chunkEnd }
+
+// SplitFileNames divides FileNames into the files that a backup must hold, and the lost ones that are not among
+// presentNames. A lost file can still be in a backup directory, from an earlier run.
+func (c *ChunkReader) SplitFileNames(presentNames []string) (requiredNames, omittedNames []string) {
+	for _, name := range c.FileNames {
+		if slices.Contains(c.LostNames, name) && !slices.Contains(presentNames, name) {
+			omittedNames = append(omittedNames, name)
+		} else {
+			requiredNames = append(requiredNames, name)
+		}
+	}
+	return requiredNames, omittedNames
+}
 
 // CheckChunk reads the next chunk.
 func (c *ChunkReader) CheckChunk(chunk []byte) error {
@@ -56,6 +71,9 @@ func (c *ChunkReader) readChunk(chunk []byte, readBody func(*wire.Reader) error)
 			if name, isListed := store.ParseManifestKey(pairs.ReadBytes()); isListed {
 				c.FileNames = append(c.FileNames, name)
 			}
+		}
+		if kind == chunkEnd {
+			c.LostNames = store.ReadNames(reader)
 		}
 		err = errors.Join(readBody(reader), reader.Finish())
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"io"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -44,6 +45,8 @@ type Export struct {
 	fileNames    []string
 	fileOffset   int64
 	releaseFiles func()
+	// lostNames holds the files that were lost on all nodes when the export began. It has none of their parts.
+	lostNames []string
 }
 
 // BeginExport pins the current contents of site's store. Attach completes the export.
@@ -56,6 +59,7 @@ func (d *Disk) BeginExport(site string) (*Export, error) {
 	}
 	pairs.First() // ReadChunk returns any error.
 	e := &Export{disk: d, site: site, pairs: pairs, kind: chunkHeader, releaseFiles: releaseFiles}
+	e.lostNames = d.GetSealedFiles(site).ListLost()
 	d.resources.Store(e, nil)
 	return e, nil
 }
@@ -68,7 +72,7 @@ func (e *Export) Attach(snapshot Snapshot) (err error) {
 }
 
 // IncludeFiles adds the sealed files, which a peer fetches by itself. It must precede ReadChunk, which then fails if
-// one is missing or damaged.
+// one is missing or damaged, unless it is lost.
 func (e *Export) IncludeFiles() { e.hasFiles = true }
 
 // ReadChunk returns the next chunk, and whether it is the last.
@@ -89,7 +93,7 @@ func (e *Export) ReadChunk() (chunk []byte, last bool, err error) {
 	case chunkFile:
 		chunk, err = e.appendFilePart(chunk)
 	default:
-		last = true
+		chunk, last = store.AppendNames(chunk, e.lostNames), true
 	}
 	switch {
 	case !complete:
@@ -121,7 +125,7 @@ func (e *Export) appendPairs(chunk []byte) ([]byte, error) {
 			return nil, err
 		}
 		key := e.pairs.Key()[prefixLength:]
-		if name, isListed := store.ParseManifestKey(key); isListed {
+		if name, isListed := store.ParseManifestKey(key); isListed && !slices.Contains(e.lostNames, name) {
 			e.fileNames = append(e.fileNames, name)
 		}
 		chunk = wire.AppendBytes(wire.AppendBytes(chunk, key), value)

@@ -107,16 +107,16 @@ func (i *Import) closeFiles() error {
 }
 
 // ListAwaitedFiles returns the sealed files that the store of a complete import lists, and that it has not brought.
+// It omits the lost ones.
 func (i *Import) ListAwaitedFiles() []string {
-	return slices.DeleteFunc(slices.Clone(i.FileNames), func(name string) bool {
-		return slices.Contains(i.copiedFiles, name)
-	})
+	names, _ := i.SplitFileNames(nil)
+	return slices.DeleteFunc(names, func(name string) bool { return slices.Contains(i.copiedFiles, name) })
 }
 
-// FetchFiles copies through readPart the awaited files that the disk does not already hold intact.
-func (i *Import) FetchFiles(readPart func(name string, offset int64) ([]byte, error)) error {
+// FetchFiles copies through readPart those files of names that the disk does not already hold intact.
+func (i *Import) FetchFiles(names []string, readPart func(name string, offset int64) ([]byte, error)) error {
 	files := i.disk.GetSealedFiles(i.Site)
-	for _, name := range i.ListAwaitedFiles() {
+	for _, name := range names {
 		if files.Verify(name) != nil {
 			if err := files.Fetch(name, readPart); err != nil {
 				return fmt.Errorf("copy %s: %w", name, err)

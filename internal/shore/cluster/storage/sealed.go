@@ -47,8 +47,8 @@ func (d *Disk) readSnapshotIndex(site string) (uint64, error) {
 	return metadata.Snapshot.Index, errors.Join(err, closer.Close())
 }
 
-// LacksSealedFiles reports whether a file that the store lists is missing or damaged.
-func (l *Log) LacksSealedFiles() bool { return len(l.disk.GetSealedFiles(l.Site).ListLacking()) > 0 }
+// LacksSealedFiles reports whether a file that the store lists is missing or damaged, and not lost on all nodes.
+func (l *Log) LacksSealedFiles() bool { return l.disk.GetSealedFiles(l.Site).CountRecoverable() > 0 }
 
 // loadSealedFiles finds the files that each log lacks, and deletes those of the sites without a log.
 func (d *Disk) loadSealedFiles() error {
