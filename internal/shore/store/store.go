@@ -3,13 +3,17 @@ package store
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// Database is the part of *pebble.DB that a state machine and its tests use. NewIter fails once the site's
-// keys are deleted.
+// ErrDisabled means that the site's replica has left this node.
+var ErrDisabled = errors.New("this node no longer serves the history")
+
+// Database is the part of *pebble.DB that a state machine and its tests use. NewIter fails with an ErrDisabled once the
+// site's keys are deleted.
 type Database interface {
 	pebble.Reader
 	pebble.Writer

@@ -9,6 +9,7 @@ import (
 
 	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/shore/store"
 	"twinsync.example/twinsync/internal/shore/twin/history"
 )
 
@@ -82,32 +83,28 @@ type maintainer struct {
 // stale, until ctx ends. No answer depends on it; only disk use and the time of window reads do.
 // It must return before the Store is closed.
 func (m *maintainer) RunMaintenance(ctx context.Context, logger *slog.Logger) {
-	for ctx.Err() == nil {
-		clock.Sleep(ctx, maintenanceInterval)
-		if err := m.deleteExpiredAlarmEvents(); err != nil {
-			logger.Error("deleting expired alarm events failed", "site", m.name, "error", err)
+	logFailure := func(message string, err error, attributes ...any) {
+		// A replica that moves away loses its Store shortly before ctx ends.
+		if err != nil && ctx.Err() == nil && !errors.Is(err, store.ErrDisabled) && !errors.Is(err, ErrUnknownStream) {
+			logger.With("site", m.name, "error", err).Error(message, attributes...)
 		}
-		if err := m.indexAlarmEvents(ctx); err != nil {
-			logger.Error("indexing alarm events failed", "site", m.name, "error", err)
-		}
-		for _, name := range m.listDueDevices(logger) {
+	}
+	for clock.Sleep(ctx, maintenanceInterval) {
+		logFailure("deleting expired alarm events failed", m.deleteExpiredAlarmEvents())
+		logFailure("indexing alarm events failed", m.indexAlarmEvents(ctx))
+		isQueued, err := m.archive.ListQueuedDevices()
+		logFailure("listing the stale rollups failed", err)
+		for _, name := range m.listDueDevices(isQueued) {
 			start := time.Now()
-			if err := m.maintainDevice(ctx, name); err != nil && ctx.Err() == nil && !errors.Is(err, ErrUnknownStream) {
-				logger.Error("history maintenance failed", "site", m.name, "device", name, "error", err)
-			}
+			logFailure("history maintenance failed", m.maintainDevice(ctx, name), "device", name)
 			clock.Sleep(ctx, time.Since(start)*maintenancePauseFactor)
 		}
 	}
 }
 
 // listDueDevices returns the devices with history to delete or with rollups to rebuild. Opening a reader for each of
-// the
-// others would cost as much as a tenth of their ingestion.
-func (m *maintainer) listDueDevices(logger *slog.Logger) (names []string) {
-	isQueued, err := m.archive.ListQueuedDevices()
-	if err != nil {
-		logger.Error("listing the stale rollups failed", "site", m.name, "error", err)
-	}
+// the others would cost as much as a tenth of their ingestion.
+func (m *maintainer) listDueDevices(isQueued map[string]bool) (names []string) {
 	m.stateMutex.Lock()
 	defer m.stateMutex.Unlock()
 	for _, device := range m.devices {

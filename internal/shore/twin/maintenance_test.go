@@ -1,7 +1,6 @@
 package twin
 
 import (
-	"log/slog"
 	"testing"
 	"time"
 
@@ -13,7 +12,7 @@ func TestMaintenanceVisitsOnlyDevicesWithWork(t *testing.T) {
 	f := newFixture(t, Options{Retention: time.Hour})
 	expectDue := func(names ...string) {
 		t.Helper()
-		expect.Equal(t, "due devices", f.site.listDueDevices(slog.Default()), names)
+		expect.Equal(t, "due devices", f.site.listDueDevices(expect.Must(f.site.archive.ListQueuedDevices())), names)
 		expect.NoError(t, f.site.MaintainDevices(t.Context()))
 	}
 	live, late := f.addDevice("live").startSegment(schema.High, false), f.addDevice("late")

@@ -31,7 +31,7 @@ func (d guardedDatabase) NewIter(options *pebble.IterOptions) (*pebble.Iterator,
 	iterator, err := d.DB.NewIter(options)
 	if err == nil && d.log.isStoreDisabled.Load() {
 		_ = iterator.Close() // it has read nothing
-		return nil, fmt.Errorf("this node no longer serves the history of site %s", d.log.Site)
+		return nil, fmt.Errorf("%w of site %s", store.ErrDisabled, d.log.Site)
 	}
 	return iterator, err
 }
