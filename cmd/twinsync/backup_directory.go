@@ -68,17 +68,18 @@ func newVerifyBackupCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, arguments []string) error {
 			directory := cluster.BackupDirectory{Path: arguments[0]}
 			bySite, err := directory.ListCheckpoints()
+			report := func(checkpoint cluster.Checkpoint, files cluster.CheckpointFiles, damage error) {
+				subject := describeCheckpoint(checkpoint)
+				printLostFiles(command, subject, files.LostNames)
+				if damage == nil {
+					command.Printf("verified %s, with %d sealed files\n", subject, len(files.Names))
+					return
+				}
+				command.PrintErrf("damaged: %s: %v\n", subject, damage)
+				err = errBackupDamaged
+			}
 			for _, checkpoints := range bySite {
-				directory.Verify(checkpoints, func(verified cluster.Checkpoint, files cluster.CheckpointFiles, damage error) {
-					subject := describeCheckpoint(verified)
-					printLostFiles(command, subject, files.LostNames)
-					if damage == nil {
-						command.Printf("verified %s, with %d sealed files\n", subject, len(files.Names))
-						return
-					}
-					command.PrintErrf("damaged: %s: %v\n", subject, damage)
-					err = errBackupDamaged
-				})
+				directory.Verify(checkpoints, report)
 			}
 			return err
 		},

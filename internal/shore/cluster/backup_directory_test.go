@@ -54,7 +54,9 @@ func (c *testCluster) restore(index int, backup Backup) ([]string, error) {
 func verifyDirectory(directory BackupDirectory) error {
 	bySite, err := directory.ListCheckpoints()
 	for _, checkpoints := range bySite {
-		directory.Verify(checkpoints, func(_ Checkpoint, _ CheckpointFiles, damage error) { err = errors.Join(err, damage) })
+		directory.Verify(checkpoints, func(_ Checkpoint, _ CheckpointFiles, damage error) {
+			err = errors.Join(err, damage)
+		})
 	}
 	return err
 }

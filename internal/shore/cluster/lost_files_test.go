@@ -46,7 +46,8 @@ func TestFileThatIsLostEverywhereStopsNeitherMaintenanceNorBackups(t *testing.T)
 	expect.Equal(t, "lost files of the backup", old.backUp(directory).LostNames, []string{"a.sst"})
 	expect.NoError(t, verifyDirectory(directory))
 	var file bytes.Buffer
-	expect.Must(FetchBackup(t.Context(), old.options[0].Credential, old.options[0].Topology.Nodes[0].PeerAddress, &file))
+	source := old.options[0]
+	expect.Must(FetchBackup(t.Context(), source.Credential, source.Topology.Nodes[0].PeerAddress, &file))
 	for _, backup := range []Backup{BackupFile{&file}, directory} {
 		expect.Must(newTestCluster(t, 3).restore(0, backup))
 	}

@@ -139,7 +139,9 @@ func (f *SealedFiles) change(modify func() error) error {
 	if err := errors.Join(err, listErr); err != nil {
 		return err
 	}
-	names := slices.DeleteFunc(listed, func(name string) bool { return containsName(present, name) && !f.damaged[name] })
+	names := slices.DeleteFunc(listed, func(name string) bool {
+		return containsName(present, name) && !f.damaged[name]
+	})
 	f.lostNames = IntersectNames(f.lostNames, names)
 	f.lacking.Store(&lackingFiles{names, f.lostNames})
 	return nil
