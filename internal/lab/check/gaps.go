@@ -238,7 +238,11 @@ func (c *gapCheck) checkDestroyedReadings(channel int, readings []writtenReading
 		}
 		// A device can lack the time of a row out of sequence: its disk was replaced, its time was still provisional,
 		// or damage has met a crash. The gap is then at the row's position, and in the last case uncertain.
-		if writes := findWriteNeighbours(readings, written.origin.index); writes != around {
+		if writes := findWriteNeighbours(readings, written.origin.index, isReceived); writes != around {
+			if written.origin.isRefused && writes.toMs < writes.fromMs {
+				// A refused neighbour is out of sequence too, so only the accepted ones give the position a time.
+				writes = findWriteNeighbours(readings, written.origin.index, isReceivedAndAccepted)
+			}
 			if mayBeUnknown || writes.toMs-1 <= writes.fromMs && !written.origin.isRefused ||
 				slices.ContainsFunc(history.Gaps, func(gap Gap) bool {
 					return gap.FromMs < writes.toMs && gap.ToMs > writes.fromMs && gap.Reason == "lost" &&
@@ -259,18 +263,21 @@ func (c *gapCheck) checkDestroyedReadings(channel int, readings []writtenReading
 	}
 }
 
-// findWriteNeighbours returns the times of the received readings before and after the write at index.
-func findWriteNeighbours(readings []writtenReading, index uint32) interval {
+func isReceived(r writtenReading) bool { return r.isReceived }
+
+func isReceivedAndAccepted(r writtenReading) bool { return r.isReceived && !r.origin.isRefused }
+
+// findWriteNeighbours returns the times of the selected readings before and after the write at index.
+func findWriteNeighbours(readings []writtenReading, index uint32, isSelected func(writtenReading) bool) interval {
 	neighbours := interval{math.MinInt64, math.MaxInt64}
 	position, _ := slices.BinarySearchFunc(readings, index, func(r writtenReading, index uint32) int {
 		return cmp.Compare(r.origin.index, index)
 	})
-	isReceived := func(r writtenReading) bool { return r.isReceived }
-	if offset := slices.IndexFunc(readings[position:], isReceived); offset >= 0 {
+	if offset := slices.IndexFunc(readings[position:], isSelected); offset >= 0 {
 		neighbours.toMs = readings[position+offset].timeMs
 	}
 	for _, earlier := range slices.Backward(readings[:position]) {
-		if earlier.isReceived {
+		if isSelected(earlier) {
 			neighbours.fromMs = earlier.timeMs
 			break
 		}

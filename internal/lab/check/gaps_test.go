@@ -100,6 +100,30 @@ func TestCheckerRequiresTheCertainGapOfARefusedReadingAtItsTime(t *testing.T) {
 	}
 }
 
+func TestCheckerLocatesARefusedReadingAfterAFutureOneByTheAcceptedReadings(t *testing.T) {
+	for gap, violationCount := range map[Gap]int64{
+		{1, 200, "lost", true}: 0, {1, 200, "lost", false}: 1, {1, 200, "no_data", true}: 1,
+	} {
+		truth, samples := parseReadings("1")
+		for _, timeMs := range []int64{9000, 9100, 200} {
+			rows := schema.RowTable{Width: 1}
+			qualities, _ := rows.AppendRow(timeMs)
+			if qualities[0] = schema.Good; timeMs == 200 {
+				truth.Record(&rows, 0)
+			} else {
+				truth.RecordRefused(&rows, 0)
+			}
+		}
+		truth.MarkOptional(9100, 9100)
+		samples = append(samples, Sample{AsOfMs: 200, Quality: schema.Good}, Sample{AsOfMs: 9000, Quality: schema.Good})
+		checker := New([]*Truth{truth}, Options{})
+		checker.CheckGaps(0, truth, []StreamHistory{{samples, []Gap{gap}}}, Interruptions{StartIndexes: []uint32{0, 3}})
+		if checker.violations.GapViolations != violationCount {
+			t.Errorf("%+v: found %q; expected %d violations", gap, checker.examples, violationCount)
+		}
+	}
+}
+
 func TestCheckerAllowsAnUncertainLostGapWithinTheTimesOfAReplacedDisk(t *testing.T) {
 	// The second start steps back into the times of the destroyed rows.
 	const readings = "1 !2 !3 !4 5@50 6@110 7@120 8@130 9@210 10@220 11@230 12@310 13@320 14@330"
