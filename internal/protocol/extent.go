@@ -35,6 +35,8 @@ type Extent struct {
 	IsLost bool
 	// IsUncertain means that the times can be much wider than those of the samples.
 	IsUncertain bool
+	// IsEstimated means that the rows' start has not measured its clock, and a later start has estimated the times.
+	IsEstimated bool
 }
 
 // GetRows returns the rows of all lanes.
@@ -66,7 +68,7 @@ func (e *Extent) GetDistanceMs(other *Extent) int64 {
 // Join widens e to include other, which does not start before it. The caller clears Channels if their channel lists
 // differ.
 func (e *Extent) Join(other *Extent) {
-	e.IsRefused = e.IsRefused || other.IsRefused
+	e.IsRefused, e.IsEstimated = e.IsRefused || other.IsRefused, e.IsEstimated || other.IsEstimated
 	e.IsUncertain = e.IsUncertain || other.IsUncertain ||
 		e.IsRefused && (other.MinMs < e.MaxMs || other.MinMs-e.MaxMs > MaxExtentDistanceMs)
 	e.Start, e.MinMs, e.MaxMs = min(e.Start, other.Start), min(e.MinMs, other.MinMs), max(e.MaxMs, other.MaxMs)
@@ -97,7 +99,7 @@ type Extents struct {
 func (e *Extents) Append(dst []byte) []byte { return e.AppendFields(append(dst, Version, kindExtents)) }
 
 // The bits of an encoded Extent's first byte.
-const refusedBit, lostBit, uncertainBit = 1, 2, 4
+const refusedBit, lostBit, uncertainBit, estimatedExtentBit = 1, 2, 4, 8
 
 // AppendFields appends the encoding that ReadExtents reads. The enclosing format supplies the version.
 func (e *Extents) AppendFields(dst []byte) []byte {
@@ -105,7 +107,7 @@ func (e *Extents) AppendFields(dst []byte) []byte {
 	previous := Extent{Start: e.Rows.Start}
 	for _, extent := range e.List {
 		var flags byte
-		for bit, isSet := range []bool{extent.IsRefused, extent.IsLost, extent.IsUncertain} {
+		for bit, isSet := range []bool{extent.IsRefused, extent.IsLost, extent.IsUncertain, extent.IsEstimated} {
 			if isSet {
 				flags |= 1 << bit
 			}
@@ -129,10 +131,11 @@ func ReadExtents(reader *wire.Reader) Extents {
 	extents := Extents{Rows: readRange(reader)}
 	previous := Extent{Start: extents.Rows.Start}
 	for range reader.ReadUvarintMax(MaxExtentCount) {
-		flags := reader.ReadUvarintMax(refusedBit | lostBit | uncertainBit)
+		flags := reader.ReadUvarintMax(refusedBit | lostBit | uncertainBit | estimatedExtentBit)
 		extent := Extent{
 			Start:     previous.Start + uint64(reader.ReadVarint()),
 			IsRefused: flags&refusedBit != 0, IsLost: flags&lostBit != 0, IsUncertain: flags&uncertainBit != 0,
+			IsEstimated: flags&estimatedExtentBit != 0,
 		}
 		for lane := range extent.Ends {
 			if count := reader.ReadUvarint(); count > 0 {

@@ -31,6 +31,7 @@ func listTestControls(t testing.TB) []Control {
 	}
 	extents := Extents{Rows: rangeset.Range{Start: 7, End: 1 << 40}, List: []Extent{
 		{Start: 2, Ends: [...]uint64{5, 0, 3}, MinMs: 1 << 41, MaxMs: 1 << 42, IsLost: true, IsUncertain: true},
+		{Start: 3, Ends: [...]uint64{0, 4, 0}, MinMs: 7, MaxMs: 9, IsEstimated: true},
 		{
 			Start:     9,
 			Ends:      [...]uint64{0, 10, 0},

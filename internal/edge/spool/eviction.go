@@ -2,6 +2,7 @@ package spool
 
 import (
 	"errors"
+	"slices"
 	"syscall"
 )
 
@@ -17,6 +18,9 @@ func (s *Spool) detachSavedFiles(shouldEvict func(*file) bool) (names []string) 
 			continue
 		}
 		s.log.detachFile(index)
+		if !slices.ContainsFunc(s.log.files, f.sharesRun) {
+			s.addEvictedRun(f)
+		}
 		names, s.isModified = append(names, f.name), true
 	}
 	return names

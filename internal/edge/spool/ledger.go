@@ -27,6 +27,8 @@ type deliveryLedger struct {
 	refilledRows rangeset.Range
 	// acceptedRunNumber is that of the newest run that shore is known to have accepted, or 0.
 	acceptedRunNumber uint64
+	// evictedRuns holds a file without rows for each run from acceptedRunNumber on whose files are all deleted.
+	evictedRuns []*file
 	// checkpoint is the last result of GetCheckpoint.
 	checkpoint protocol.Checkpoint
 	// lostExtents and lostTimes hold the losses that shore has not saved. lostTimes is from format versions 2 to 5.

@@ -35,13 +35,12 @@ func parseMessage(body []byte, message proto.Message) error {
 
 func (l *rowLog) appendHeader(dst []byte) []byte {
 	return appendMessage(dst, kindHeader, &spoolpb.Header{
-		File: l.encodeFileInfo(), Schema: l.getActiveFile().schema.Append(nil),
+		File: l.encodeFileInfo(l.getActiveFile()), Schema: l.getActiveFile().schema.Append(nil),
 		PreviousExtents: encodeExtents(l.previousExtents),
 	})
 }
 
-func (l *rowLog) encodeFileInfo() *spoolpb.FileInfo {
-	f := l.getActiveFile()
+func (l *rowLog) encodeFileInfo(f *file) *spoolpb.FileInfo {
 	var lists []*spoolpb.RunList
 	for _, list := range f.earlierLists {
 		lists = append(lists, &spoolpb.RunList{FirstIndex: list.FirstIndex, SchemaHash: list.SchemaHash[:]})
@@ -82,9 +81,9 @@ func decodeUptime(nanoseconds uint64) time.Duration {
 
 func (s *Spool) appendProgress(dst []byte) []byte {
 	records := appendMessage(dst, kindProgress, &spoolpb.Progress{
-		File: s.log.encodeFileInfo(), EndIndex: s.log.endIndex, UptimeNs: uint64(s.log.uptime),
+		File: s.log.encodeFileInfo(s.log.getActiveFile()), EndIndex: s.log.endIndex, UptimeNs: uint64(s.log.uptime),
 		Extents: encodeExtents(s.log.getActiveFile().extents), EvictedExtents: encodeExtents(s.log.evictedExtents),
-		Ledger: s.encodeLedger(), Shifts: encodeShifts(s.shifts.recent),
+		Ledger: s.encodeLedger(&s.log), Shifts: encodeShifts(s.shifts.recent),
 		LiveLimitMs: s.live.limitMs, EarlierEpochsLiveMs: s.live.earlierEpochsMs,
 		DisputedRows: encodeIndexes(s.disputedRows), HostBootId: s.options.HostBootID,
 		Era: uint32(s.leads.era), EraStart: s.leads.startIndex,
@@ -107,7 +106,7 @@ func (s *Spool) applyProgress(progress *spoolpb.Progress) {
 	s.disputedRows = decodeIndexes(progress.GetDisputedRows(), maxRowIndex, maxListLength)
 }
 
-func (d *deliveryLedger) encodeLedger() *spoolpb.Ledger {
+func (d *deliveryLedger) encodeLedger(log *rowLog) *spoolpb.Ledger {
 	ledger := &spoolpb.Ledger{
 		Epoch: uint64(d.epoch), LostExtents: encodeExtents(d.lostExtents), LostRowCount: d.losses.totalCount,
 		RefillStart: d.refilledRows.Start, RefillEnd: d.refilledRows.End, AcceptedRunNumber: d.acceptedRunNumber,
@@ -118,6 +117,10 @@ func (d *deliveryLedger) encodeLedger() *spoolpb.Ledger {
 	}
 	for _, lost := range d.lostTimes {
 		ledger.LostTimes = append(ledger.LostTimes, &spoolpb.TimeRange{FromMs: lost.FromMs, ToMs: lost.ToMs})
+	}
+	for _, f := range d.evictedRuns {
+		ledger.EvictedRuns = append(ledger.EvictedRuns,
+			&spoolpb.EvictedRun{File: log.encodeFileInfo(f), SchemaHash: f.schemaHash[:]})
 	}
 	return ledger
 }
@@ -138,6 +141,11 @@ func decodeLedger(ledger *spoolpb.Ledger, endIndex uint64) deliveryLedger {
 	d.lostExtents = joinExtents(d.lostExtents, maxListLength, anyJoinCost)
 	for _, lost := range ledger.GetLostTimes() {
 		d.lostTimes = append(d.lostTimes, protocol.LostRange{FromMs: lost.GetFromMs(), ToMs: lost.GetToMs()})
+	}
+	for _, stored := range ledger.GetEvictedRuns() {
+		f := &file{fileInfo: decodeFileInfo(stored.GetFile())}
+		copy(f.schemaHash[:], stored.GetSchemaHash())
+		d.addEvictedRun(f)
 	}
 	d.losses.hasEarlierLoss = d.HasUnreportedLosses()
 	return d
@@ -169,7 +177,7 @@ func encodeExtents(list []extent) (encoded []*spoolpb.Extent) {
 			Start: e.Start, LaneLengths: lengths, MinMs: e.MinMs, DurationMs: e.MaxMs - e.MinMs,
 			Channels: encodeIndexes(e.Channels), IsRefused: e.IsRefused, IsUncertain: e.IsUncertain,
 			IsProvisional: e.isProvisional, IsUnordered: e.isUnordered, RowCount: e.rowCount, RunNumber: e.runNumber,
-			ListStart: e.listStart,
+			ListStart: e.listStart, IsEstimated: e.IsEstimated,
 		})
 	}
 	return encoded
@@ -183,6 +191,7 @@ func decodeExtents(encoded []*spoolpb.Extent) (list []extent) {
 				MinMs: stored.GetMinMs(), MaxMs: stored.GetMinMs() + stored.GetDurationMs(),
 				Channels:  decodeIndexes(stored.GetChannels(), schema.MaxChannelCount, protocol.MaxChannelRangeCount),
 				IsRefused: stored.GetIsRefused(), IsUncertain: stored.GetIsUncertain(),
+				IsEstimated: stored.GetIsEstimated(),
 			},
 			runNumber: stored.GetRunNumber(), listStart: stored.GetListStart(), rowCount: stored.GetRowCount(),
 			isProvisional: stored.GetIsProvisional(), isUnordered: stored.GetIsUnordered(),

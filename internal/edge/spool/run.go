@@ -1,6 +1,7 @@
 package spool
 
 import (
+	"cmp"
 	"hash/crc32"
 	"os"
 	"slices"
@@ -9,9 +10,13 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
 
+	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/protocol"
 )
+
+// maxEvictedRunCount limits deliveryLedger.evictedRuns, which each progress record has.
+const maxEvictedRunCount = 16
 
 // run is a protocol.Run without its Lists. Its ParentEnd is never protocol.RunTruncated.
 type run struct {
@@ -60,9 +65,26 @@ func (s *Spool) newRun(parentID protocol.RunID, number uint64, parentEnd protoco
 // RecordAcceptance follows shore's acceptance of the present run.
 func (s *Spool) RecordAcceptance() {
 	if number := s.Identity().RunNumber; number != s.acceptedRunNumber && s.log.writer != nil {
-		s.acceptedRunNumber, s.isModified = number, true
+		s.acceptedRunNumber, s.evictedRuns, s.isModified = number, nil, true
 	}
 }
+
+// addEvictedRun keeps the run of f, which has no other file, for ListRuns. Only the child of the accepted run tells
+// shore where a rollback has cut the chain, so the oldest runs are the ones that stay within maxEvictedRunCount.
+func (d *deliveryLedger) addEvictedRun(f *file) {
+	if f.run.ID == 0 || f.run.Number < d.acceptedRunNumber || len(d.evictedRuns) == maxEvictedRunCount {
+		return
+	}
+	kept := &file{
+		fileInfo: f.fileInfo, schemaHash: f.schemaHash, rows: rangeset.Range{Start: f.listStart, End: f.listStart},
+	}
+	if len(d.evictedRuns) > 0 && f.listStart == f.run.FirstIndex {
+		kept.earlierLists = nil // They are those of the runs before it.
+	}
+	d.evictedRuns = append(d.evictedRuns, kept)
+}
+
+func (f *file) sharesRun(other *file) bool { return f.run.ID == other.run.ID }
 
 // isRunStated reports whether shore needs the header of f no longer to follow the chain of runs.
 func (s *Spool) isRunStated(f *file) bool {
@@ -79,7 +101,11 @@ func (s *Spool) ListRuns(isAccepted bool) (runs []protocol.Run) {
 		}
 		firstNumber = min(s.acceptedRunNumber, s.log.findFile(firstIndex).run.Number)
 	}
-	for _, f := range s.log.files {
+	files := slices.Concat(s.evictedRuns, s.log.files)
+	slices.SortStableFunc(files, func(a, b *file) int {
+		return cmp.Or(cmp.Compare(a.rows.Start, b.rows.Start), cmp.Compare(a.run.Number, b.run.Number))
+	})
+	for _, f := range files {
 		if f.run.Number < firstNumber {
 			continue
 		}

@@ -174,15 +174,42 @@ func TestRunKeepsTheChannelListsOfDamagedAndDroppedFiles(t *testing.T) {
 		append(expected, protocol.RunList{FirstIndex: 13, SchemaHash: testSchema.Hash}))
 }
 
-func TestRunStatesTheChannelListsOfItsDroppedParent(t *testing.T) {
+// Shore would otherwise take a run of another copy of the disk for the ancestor of the first listed one.
+func TestDroppedRunsAreListedUntilShoreAcceptsALaterOne(t *testing.T) {
 	other := expect.Must(schema.New([]schema.Channel{{Name: "other"}, {Name: "fast", Kind: schema.Uint}}))
 	disk := newFaultyDisk()
 	s := openSpool(t, disk, smallOptions)
-	expect.NoError(t, appendRows(s, 0, 10), s.SetSchema(other), appendRows(s, 10, 13))
+	s.RecordAcceptance()
+	expect.NoError(t, appendRows(s, 0, 10), s.SetSchema(other), appendRows(s, 10, 13), s.Close(0))
+	expect.NoError(t, appendRows(openSpool(t, disk, smallOptions), 13, 20))
 	s = openSpool(t, disk, smallOptions)
-	expect.Equal(t, "whether rows were dropped", errors.Is(appendRows(s, 13, 10_000), spool.ErrFull), true)
-	own := protocol.RunList{FirstIndex: 13, SchemaHash: testSchema.Hash}
-	expect.Equal(t, "lists", s.ListRuns(false)[0].Lists,
-		[]protocol.RunList{{SchemaHash: testSchema.Hash}, {FirstIndex: 10, SchemaHash: other.Hash}, own})
-	expect.Equal(t, "lists of an accepted run", s.ListRuns(true)[0].Lists, []protocol.RunList{own})
+	expected := s.ListRuns(false)
+	expect.Equal(t, "run numbers", listRunNumbers(s), []uint64{1, 2, 3})
+	expect.Equal(t, "whether rows were dropped", errors.Is(appendRows(s, 20, 10_000), spool.ErrFull), true)
+	expect.Equal(t, "runs after an overflow", s.ListRuns(false), expected)
+	s = openSpool(t, disk, smallOptions)
+	expect.Equal(t, "runs after a kill", s.ListRuns(false)[:3], expected)
+
+	s.RecordAcceptance()
+	expect.Equal(t, "run numbers after the acceptance", listRunNumbers(s), []uint64{3, 4})
+	own := protocol.RunList{FirstIndex: 20, SchemaHash: testSchema.Hash}
+	expect.Equal(t, "lists of a run without its parent", s.ListRuns(false)[0].Lists, []protocol.RunList{
+		{SchemaHash: testSchema.Hash},
+		{FirstIndex: 10, SchemaHash: other.Hash},
+		{FirstIndex: 13, SchemaHash: testSchema.Hash},
+		own,
+	})
+	expect.Equal(t, "lists of an accepted run", s.ListRuns(true)[0].Lists,
+		[]protocol.RunList{{FirstIndex: 10_000, SchemaHash: testSchema.Hash}})
+}
+
+func TestOnlyTheOldestOfManyDroppedRunsAreListed(t *testing.T) {
+	disk := newFaultyDisk()
+	for number := range 40 {
+		expect.NoError(t, appendRows(openSpool(t, disk, smallOptions), number, number+1))
+	}
+	s := openSpool(t, disk, smallOptions)
+	expect.Equal(t, "whether rows were dropped", errors.Is(appendRows(s, 40, 10_000), spool.ErrFull), true)
+	expect.Equal(t, "run numbers", listRunNumbers(s),
+		[]uint64{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 41})
 }

@@ -1,9 +1,11 @@
 package spool_test
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/edge/spool"
@@ -67,6 +69,30 @@ func TestProvisionalRowsAreStatedAtTheirCorrectedTimes(t *testing.T) {
 	expect.NoError(t, s.ShiftProvisionalTimes(0, newRow(300).TimeMs, 3_600_000))
 	for _, opened := range []*spool.Spool{s, openSpool(t, disk, smallOptions)} {
 		expect.Equal(t, "extents", opened.StateExtents(0).List, []protocol.Extent{newExtent(300)})
+	}
+}
+
+// The first start's clock is right, and that of the second is ten years ahead.
+func TestDroppedProvisionalRowsGetAnEstimateOfTheirOwn(t *testing.T) {
+	const shiftMs = -10 * 365 * 24 * 3_600_000
+	disk := newFaultyDisk()
+	appendProvisionalRows(openSpool(t, disk, smallOptions), 0, 20, 0)
+	s := openSpool(t, disk, smallOptions)
+	for number := 100; !s.HasUnreportedLosses(); number++ {
+		row := newRow(number)
+		row.TimeMs, row.Provisional = row.TimeMs-shiftMs, true
+		if _, err := s.Append(0, row); !errors.Is(err, spool.ErrFull) {
+			expect.NoError(t, err)
+		}
+	}
+	expect.NoError(t, s.ShiftProvisionalTimes(time.Hour, newRow(100).TimeMs+time.Hour.Milliseconds(), shiftMs))
+	expected := newExtent(20)
+	expected.IsLost, expected.IsEstimated = true, true
+	for _, opened := range []*spool.Spool{s, openSpool(t, disk, smallOptions)} {
+		list := opened.StateExtents(0).List
+		expect.Equal(t, "extent of the first start", list[0], expected)
+		expect.Equal(t, "first time of the second start", list[1].MinMs, newRow(100).TimeMs)
+		expect.Equal(t, "whether that is an estimate", list[1].IsEstimated, false)
 	}
 }
 

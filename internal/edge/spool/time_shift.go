@@ -1,6 +1,7 @@
 package spool
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -66,8 +67,8 @@ func (t *timeShifts) resolveTime(rowIndex uint64, provisionalMs int64) (timeMs i
 func (t *timeShifts) resolveExtents(list []extent) {
 	for index := range list {
 		if e := &list[index]; e.isProvisional && e.Start < t.getEndIndex() {
-			minMs, _ := t.resolveTime(e.Start, e.MinMs)
-			e.MinMs, e.MaxMs, e.isProvisional = minMs, e.MaxMs+minMs-e.MinMs, false
+			minMs, isEstimate := t.resolveTime(e.Start, e.MinMs)
+			e.MinMs, e.MaxMs, e.IsEstimated, e.isProvisional = minMs, e.MaxMs+minMs-e.MinMs, isEstimate, false
 		}
 	}
 }
@@ -101,38 +102,78 @@ func (s *Spool) ShiftProvisionalTimes(now time.Duration, nowMs, shiftMs int64) e
 	return errors.Join(s.writeShiftFiles(), s.writeProgress())
 }
 
+// unshiftedRun describes the rows of a run whose start ended before it had measured its clock.
+type unshiftedRun struct {
+	number, endIndex uint64
+	// firstMs and lastMs are uncorrected. They are valid if hasTimes.
+	firstMs, lastMs int64
+	hasTimes        bool
+	// duration is the known part of its running time.
+	duration time.Duration
+}
+
 // estimateShifts returns a shift for each run in rows, oldest first. The next start was at startMs, and its clock
 // needed ownShiftMs.
 func (l *rowLog) estimateShifts(rows rangeset.Range, startMs, ownShiftMs int64) (estimates []timeShift) {
-	hasDamagedHeader := slices.ContainsFunc(l.files, func(f *file) bool { return f.createdAt == unknownUptime })
-	for _, files := range slices.Backward(l.groupFilesByScope(rows)) {
-		firstMs, endMs, found := l.readTimes(files)
-		var shiftMs int64
-		if found {
-			shiftMs = estimateShift(endMs, startMs, ownShiftMs)
-			if len(estimates) > 0 && endMs+shiftMs >= startMs {
-				// Both runs have estimated times, which keep the order of their rows.
-				shiftMs = startMs - endMs - 1
-			}
-			estimates = append(estimates, newTimeShift(files[len(files)-1].rows.End, shiftMs, true))
-			startMs = endMs + shiftMs
+	for _, r := range slices.Backward(l.addLostRuns(l.listKeptRuns(rows), rows)) {
+		if !r.hasTimes {
+			startMs -= r.duration.Milliseconds()
+			continue
 		}
-		var duration time.Duration
-		for _, f := range files {
-			duration += max(f.sealedAt-max(f.createdAt, 0), 0)
+		shiftMs := estimateShift(r.lastMs, startMs, ownShiftMs)
+		if len(estimates) > 0 && r.lastMs+shiftMs >= startMs {
+			// Both runs have estimated times, which keep the order of their rows.
+			shiftMs = startMs - r.lastMs - 1
 		}
-		if hasDamagedHeader {
-			// The uptimes are then only limits, and can span earlier runs.
-			duration = time.Duration(min(duration.Milliseconds(), max(endMs-firstMs, 0))) * time.Millisecond
-		}
-		startMs -= duration.Milliseconds()
-		if found && !clock.IsFuture(startMs, firstMs+shiftMs) {
-			// A kill loses the uptime since the last sync. A row that is much earlier has a caller's wrong time.
-			startMs = min(startMs, firstMs+shiftMs)
+		estimates = append(estimates, newTimeShift(r.endIndex, shiftMs, true))
+		// A kill loses the uptime since the last sync. A row that is much earlier has a caller's wrong time.
+		if startMs = r.lastMs + shiftMs - r.duration.Milliseconds(); !clock.IsFuture(startMs, r.firstMs+shiftMs) {
+			startMs = min(startMs, r.firstMs+shiftMs)
 		}
 	}
 	slices.Reverse(estimates)
 	return estimates
+}
+
+// listKeptRuns describes the files that have any of rows.
+func (l *rowLog) listKeptRuns(rows rangeset.Range) (runs []unshiftedRun) {
+	hasDamagedHeader := slices.ContainsFunc(l.files, func(f *file) bool { return f.createdAt == unknownUptime })
+	for _, files := range l.groupFilesByScope(rows) {
+		r := unshiftedRun{number: files[0].run.Number, endIndex: files[len(files)-1].rows.End}
+		r.firstMs, r.lastMs, r.hasTimes = l.readTimes(files)
+		for _, f := range files {
+			r.duration += max(f.sealedAt-max(f.createdAt, 0), 0)
+		}
+		if hasDamagedHeader {
+			// The uptimes are then only limits, and can span earlier runs.
+			r.duration = time.Duration(min(r.duration.Milliseconds(), max(r.lastMs-r.firstMs, 0))) * time.Millisecond
+		}
+		runs = append(runs, r)
+	}
+	return runs
+}
+
+// addLostRuns adds the times of the deleted provisional rows among rows to runs. Those of a run without a file would
+// otherwise get the shift of another start's clock.
+func (l *rowLog) addLostRuns(runs []unshiftedRun, rows rangeset.Range) []unshiftedRun {
+	for _, e := range l.evictedExtents {
+		if !e.isProvisional || !e.GetRows().Overlaps(rows) {
+			continue
+		}
+		index := slices.IndexFunc(runs, func(r unshiftedRun) bool {
+			return r.hasTimes && r.number == e.runNumber && r.number != 0
+		})
+		if index < 0 {
+			index, runs = len(runs), append(runs,
+				unshiftedRun{number: e.runNumber, firstMs: e.MinMs, lastMs: e.MaxMs, hasTimes: true})
+		}
+		r := &runs[index]
+		r.endIndex = max(r.endIndex, min(e.GetRows().End, rows.End))
+		r.firstMs, r.lastMs = min(r.firstMs, e.MinMs), max(r.lastMs, e.MaxMs)
+		r.duration = max(r.duration, time.Duration(r.lastMs-r.firstMs)*time.Millisecond)
+	}
+	slices.SortStableFunc(runs, func(a, b unshiftedRun) int { return cmp.Compare(a.endIndex, b.endIndex) })
+	return runs
 }
 
 // groupFilesByScope returns the files that have any of rows.

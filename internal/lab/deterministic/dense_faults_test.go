@@ -60,6 +60,14 @@ func TestDenseRandomFaultsOfDevicesThatOnceFailed(t *testing.T) {
 	for _, seed := range []uint64{86000001, 86000004, 86000033, 86000051, 86000077, 86000135, 86000173} {
 		runAlarmSeed(t, seed, drawDenseFaultsWithLimits)
 	}
+	// In 81011092 a spool drops the runs after a rollback. In the others it drops a run that never measured its clock.
+	for _, seed := range []uint64{81011001, 81011021, 81011092, 81011113, 81011136, 91000029} {
+		runAlarmSeed(t, seed, drawDenseFaultsWithLimits)
+	}
+	// In 81011251 a rollback cuts a run with estimated times. In 91000038 damage takes the last of some refused rows.
+	for _, seed := range []uint64{81011251, 91000038} {
+		runAlarmSeed(t, seed, drawDenseDeviceFaults)
+	}
 }
 
 // drawDenseFaultsWithLimits adds a small spool, a lost downlink or sealing to drawDenseDeviceFaults.
@@ -83,41 +91,13 @@ func TestDenseRandomFaultsWithLimits(t *testing.T) {
 	}
 }
 
-// findFailure returns the first error among several timings of each seed's scenario, or nil.
-func findFailure(t *testing.T, changeScenario func(*Options), seeds ...uint64) error {
-	t.Helper()
-	const timingCount = 12
-	for offset := range uint64(timingCount) {
-		for _, seed := range seeds {
-			options := newAlarmOptions(seed, changeScenario)
-			options.Seed += offset
-			if _, err := runStressed(t.Context(), options); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
+// The outcome depends on the timing, which Options.Seed varies.
 func TestRowsLostAfterARollbackAndAnOverflowAreInAGap(t *testing.T) {
 	t.Parallel()
-	expect.NoError(t, findFailure(t, drawDenseFaultsWithLimits, 81011040))
-}
-
-func TestRollbackAndOverflowLeaveNoLostGapBetweenSavedRows(t *testing.T) {
-	t.Parallel()
-	err := findFailure(t, drawDenseFaultsWithLimits, 81011092)
-	expect.Failure(t, err != nil, "%.600v", err)
-}
-
-func TestRowsLostFromAStartWithEstimatedTimesAreInAGap(t *testing.T) {
-	t.Parallel()
-	err := findFailure(t, drawDenseDeviceFaults, 81011251)
-	expect.Failure(t, err != nil, "%.600v", err)
-}
-
-func TestLostGapsOfDroppedRowsWithEstimatedTimesMatchAFault(t *testing.T) {
-	t.Parallel()
-	err := findFailure(t, drawDenseFaultsWithLimits, 81011001, 81011021, 81011113, 81011136)
-	expect.Failure(t, err != nil, "%.600v", err)
+	for offset := range uint64(12) {
+		options := newAlarmOptions(81011040, drawDenseFaultsWithLimits)
+		options.Seed += offset
+		_, err := runStressed(t.Context(), options)
+		expect.NoError(t, err)
+	}
 }

@@ -335,6 +335,7 @@ type Extent struct {
 	// 0 if the run is unknown, or if there are several.
 	RunNumber     uint64 `protobuf:"varint,11,opt,name=run_number,json=runNumber,proto3" json:"run_number,omitempty"`
 	ListStart     uint64 `protobuf:"varint,12,opt,name=list_start,json=listStart,proto3" json:"list_start,omitempty"`
+	IsEstimated   bool   `protobuf:"varint,13,opt,name=is_estimated,json=isEstimated,proto3" json:"is_estimated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -451,6 +452,13 @@ func (x *Extent) GetListStart() uint64 {
 		return x.ListStart
 	}
 	return 0
+}
+
+func (x *Extent) GetIsEstimated() bool {
+	if x != nil {
+		return x.IsEstimated
+	}
+	return false
 }
 
 // Progress is the spool's state apart from its rows. The newest in the log is in force. It describes only rows that
@@ -622,8 +630,10 @@ type Ledger struct {
 	AcceptedRunNumber uint64 `protobuf:"varint,8,opt,name=accepted_run_number,json=acceptedRunNumber,proto3" json:"accepted_run_number,omitempty"`
 	// The time of the first row after each unclean restart that format version 3 has recorded.
 	RestartTimesMs []int64 `protobuf:"zigzag64,9,rep,packed,name=restart_times_ms,json=restartTimesMs,proto3" json:"restart_times_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The runs from accepted_run_number on of which no file is left.
+	EvictedRuns   []*EvictedRun `protobuf:"bytes,10,rep,name=evicted_runs,json=evictedRuns,proto3" json:"evicted_runs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ledger) Reset() {
@@ -719,6 +729,66 @@ func (x *Ledger) GetRestartTimesMs() []int64 {
 	return nil
 }
 
+func (x *Ledger) GetEvictedRuns() []*EvictedRun {
+	if x != nil {
+		return x.EvictedRuns
+	}
+	return nil
+}
+
+// EvictedRun describes the file of a run that was deleted last.
+type EvictedRun struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	File          *FileInfo              `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	SchemaHash    []byte                 `protobuf:"bytes,2,opt,name=schema_hash,json=schemaHash,proto3" json:"schema_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EvictedRun) Reset() {
+	*x = EvictedRun{}
+	mi := &file_spool_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EvictedRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EvictedRun) ProtoMessage() {}
+
+func (x *EvictedRun) ProtoReflect() protoreflect.Message {
+	mi := &file_spool_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EvictedRun.ProtoReflect.Descriptor instead.
+func (*EvictedRun) Descriptor() ([]byte, []int) {
+	return file_spool_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *EvictedRun) GetFile() *FileInfo {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
+func (x *EvictedRun) GetSchemaHash() []byte {
+	if x != nil {
+		return x.SchemaHash
+	}
+	return nil
+}
+
 // IndexSet is a set of row indexes.
 type IndexSet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -730,7 +800,7 @@ type IndexSet struct {
 
 func (x *IndexSet) Reset() {
 	*x = IndexSet{}
-	mi := &file_spool_proto_msgTypes[7]
+	mi := &file_spool_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -742,7 +812,7 @@ func (x *IndexSet) String() string {
 func (*IndexSet) ProtoMessage() {}
 
 func (x *IndexSet) ProtoReflect() protoreflect.Message {
-	mi := &file_spool_proto_msgTypes[7]
+	mi := &file_spool_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -755,7 +825,7 @@ func (x *IndexSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexSet.ProtoReflect.Descriptor instead.
 func (*IndexSet) Descriptor() ([]byte, []int) {
-	return file_spool_proto_rawDescGZIP(), []int{7}
+	return file_spool_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *IndexSet) GetBounds() []uint64 {
@@ -776,7 +846,7 @@ type TimeRange struct {
 
 func (x *TimeRange) Reset() {
 	*x = TimeRange{}
-	mi := &file_spool_proto_msgTypes[8]
+	mi := &file_spool_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +858,7 @@ func (x *TimeRange) String() string {
 func (*TimeRange) ProtoMessage() {}
 
 func (x *TimeRange) ProtoReflect() protoreflect.Message {
-	mi := &file_spool_proto_msgTypes[8]
+	mi := &file_spool_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +871,7 @@ func (x *TimeRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeRange.ProtoReflect.Descriptor instead.
 func (*TimeRange) Descriptor() ([]byte, []int) {
-	return file_spool_proto_rawDescGZIP(), []int{8}
+	return file_spool_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TimeRange) GetFromMs() int64 {
@@ -833,7 +903,7 @@ type TimeShift struct {
 
 func (x *TimeShift) Reset() {
 	*x = TimeShift{}
-	mi := &file_spool_proto_msgTypes[9]
+	mi := &file_spool_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +915,7 @@ func (x *TimeShift) String() string {
 func (*TimeShift) ProtoMessage() {}
 
 func (x *TimeShift) ProtoReflect() protoreflect.Message {
-	mi := &file_spool_proto_msgTypes[9]
+	mi := &file_spool_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +928,7 @@ func (x *TimeShift) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeShift.ProtoReflect.Descriptor instead.
 func (*TimeShift) Descriptor() ([]byte, []int) {
-	return file_spool_proto_rawDescGZIP(), []int{9}
+	return file_spool_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TimeShift) GetEndIndex() uint64 {
@@ -923,7 +993,7 @@ type EndMark struct {
 
 func (x *EndMark) Reset() {
 	*x = EndMark{}
-	mi := &file_spool_proto_msgTypes[10]
+	mi := &file_spool_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +1005,7 @@ func (x *EndMark) String() string {
 func (*EndMark) ProtoMessage() {}
 
 func (x *EndMark) ProtoReflect() protoreflect.Message {
-	mi := &file_spool_proto_msgTypes[10]
+	mi := &file_spool_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1018,7 @@ func (x *EndMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndMark.ProtoReflect.Descriptor instead.
 func (*EndMark) Descriptor() ([]byte, []int) {
-	return file_spool_proto_rawDescGZIP(), []int{10}
+	return file_spool_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *EndMark) GetInstallationId() uint64 {
@@ -1048,7 +1118,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_spool_proto_msgTypes[11]
+	mi := &file_spool_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1130,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_spool_proto_msgTypes[11]
+	mi := &file_spool_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1143,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_spool_proto_rawDescGZIP(), []int{11}
+	return file_spool_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Checkpoint) GetScope() uint32 {
@@ -1133,7 +1203,7 @@ const file_spool_proto_rawDesc = "" +
 	"\vfirst_index\x18\x04 \x01(\x04R\n" +
 	"firstIndex\x122\n" +
 	"\x15is_parent_interrupted\x18\x05 \x01(\bR\x13isParentInterrupted\x12(\n" +
-	"\x10power_loss_epoch\x18\x06 \x01(\x06R\x0epowerLossEpoch\"\xfc\x02\n" +
+	"\x10power_loss_epoch\x18\x06 \x01(\x06R\x0epowerLossEpoch\"\x9f\x03\n" +
 	"\x06Extent\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12!\n" +
 	"\flane_lengths\x18\x02 \x03(\x04R\vlaneLengths\x12\x15\n" +
@@ -1151,7 +1221,8 @@ const file_spool_proto_rawDesc = "" +
 	"\n" +
 	"run_number\x18\v \x01(\x04R\trunNumber\x12\x1d\n" +
 	"\n" +
-	"list_start\x18\f \x01(\x04R\tlistStart\"\x97\x04\n" +
+	"list_start\x18\f \x01(\x04R\tlistStart\x12!\n" +
+	"\fis_estimated\x18\r \x01(\bR\visEstimated\"\x97\x04\n" +
 	"\bProgress\x12,\n" +
 	"\x04file\x18\x01 \x01(\v2\x18.twinsync.spool.FileInfoR\x04file\x12\x1b\n" +
 	"\tend_index\x18\x02 \x01(\x04R\bendIndex\x12\x1b\n" +
@@ -1167,7 +1238,7 @@ const file_spool_proto_rawDesc = "" +
 	"\fhost_boot_id\x18\v \x01(\aR\n" +
 	"hostBootId\x12\x10\n" +
 	"\x03era\x18\f \x01(\aR\x03era\x12\x1b\n" +
-	"\tera_start\x18\r \x01(\x04R\beraStart\"\x89\x03\n" +
+	"\tera_start\x18\r \x01(\x04R\beraStart\"\xc8\x03\n" +
 	"\x06Ledger\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x122\n" +
 	"\apending\x18\x02 \x03(\v2\x18.twinsync.spool.IndexSetR\apending\x129\n" +
@@ -1179,7 +1250,14 @@ const file_spool_proto_rawDesc = "" +
 	"\n" +
 	"refill_end\x18\a \x01(\x04R\trefillEnd\x12.\n" +
 	"\x13accepted_run_number\x18\b \x01(\x04R\x11acceptedRunNumber\x12(\n" +
-	"\x10restart_times_ms\x18\t \x03(\x12R\x0erestartTimesMs\"\"\n" +
+	"\x10restart_times_ms\x18\t \x03(\x12R\x0erestartTimesMs\x12=\n" +
+	"\fevicted_runs\x18\n" +
+	" \x03(\v2\x1a.twinsync.spool.EvictedRunR\vevictedRuns\"[\n" +
+	"\n" +
+	"EvictedRun\x12,\n" +
+	"\x04file\x18\x01 \x01(\v2\x18.twinsync.spool.FileInfoR\x04file\x12\x1f\n" +
+	"\vschema_hash\x18\x02 \x01(\fR\n" +
+	"schemaHash\"\"\n" +
 	"\bIndexSet\x12\x16\n" +
 	"\x06bounds\x18\x01 \x03(\x04R\x06bounds\"9\n" +
 	"\tTimeRange\x12\x17\n" +
@@ -1233,7 +1311,7 @@ func file_spool_proto_rawDescGZIP() []byte {
 	return file_spool_proto_rawDescData
 }
 
-var file_spool_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_spool_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_spool_proto_goTypes = []any{
 	(*Header)(nil),     // 0: twinsync.spool.Header
 	(*FileInfo)(nil),   // 1: twinsync.spool.FileInfo
@@ -1242,11 +1320,12 @@ var file_spool_proto_goTypes = []any{
 	(*Extent)(nil),     // 4: twinsync.spool.Extent
 	(*Progress)(nil),   // 5: twinsync.spool.Progress
 	(*Ledger)(nil),     // 6: twinsync.spool.Ledger
-	(*IndexSet)(nil),   // 7: twinsync.spool.IndexSet
-	(*TimeRange)(nil),  // 8: twinsync.spool.TimeRange
-	(*TimeShift)(nil),  // 9: twinsync.spool.TimeShift
-	(*EndMark)(nil),    // 10: twinsync.spool.EndMark
-	(*Checkpoint)(nil), // 11: twinsync.spool.Checkpoint
+	(*EvictedRun)(nil), // 7: twinsync.spool.EvictedRun
+	(*IndexSet)(nil),   // 8: twinsync.spool.IndexSet
+	(*TimeRange)(nil),  // 9: twinsync.spool.TimeRange
+	(*TimeShift)(nil),  // 10: twinsync.spool.TimeShift
+	(*EndMark)(nil),    // 11: twinsync.spool.EndMark
+	(*Checkpoint)(nil), // 12: twinsync.spool.Checkpoint
 }
 var file_spool_proto_depIdxs = []int32{
 	1,  // 0: twinsync.spool.Header.file:type_name -> twinsync.spool.FileInfo
@@ -1257,17 +1336,19 @@ var file_spool_proto_depIdxs = []int32{
 	4,  // 5: twinsync.spool.Progress.extents:type_name -> twinsync.spool.Extent
 	4,  // 6: twinsync.spool.Progress.evicted_extents:type_name -> twinsync.spool.Extent
 	6,  // 7: twinsync.spool.Progress.ledger:type_name -> twinsync.spool.Ledger
-	9,  // 8: twinsync.spool.Progress.shifts:type_name -> twinsync.spool.TimeShift
-	7,  // 9: twinsync.spool.Ledger.pending:type_name -> twinsync.spool.IndexSet
+	10, // 8: twinsync.spool.Progress.shifts:type_name -> twinsync.spool.TimeShift
+	8,  // 9: twinsync.spool.Ledger.pending:type_name -> twinsync.spool.IndexSet
 	4,  // 10: twinsync.spool.Ledger.lost_extents:type_name -> twinsync.spool.Extent
-	8,  // 11: twinsync.spool.Ledger.lost_times:type_name -> twinsync.spool.TimeRange
-	11, // 12: twinsync.spool.EndMark.checkpoint:type_name -> twinsync.spool.Checkpoint
-	4,  // 13: twinsync.spool.EndMark.extents:type_name -> twinsync.spool.Extent
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	9,  // 11: twinsync.spool.Ledger.lost_times:type_name -> twinsync.spool.TimeRange
+	7,  // 12: twinsync.spool.Ledger.evicted_runs:type_name -> twinsync.spool.EvictedRun
+	1,  // 13: twinsync.spool.EvictedRun.file:type_name -> twinsync.spool.FileInfo
+	12, // 14: twinsync.spool.EndMark.checkpoint:type_name -> twinsync.spool.Checkpoint
+	4,  // 15: twinsync.spool.EndMark.extents:type_name -> twinsync.spool.Extent
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_spool_proto_init() }
@@ -1275,14 +1356,14 @@ func file_spool_proto_init() {
 	if File_spool_proto != nil {
 		return
 	}
-	file_spool_proto_msgTypes[9].OneofWrappers = []any{}
+	file_spool_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_spool_proto_rawDesc), len(file_spool_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

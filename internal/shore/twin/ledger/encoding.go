@@ -59,8 +59,8 @@ func Read(reader *wire.Reader, lists []*schema.Schema) Ledger {
 
 func (r *run) append(dst []byte, lists []*schema.Schema) []byte {
 	dst = r.start.Append(wire.AppendUint64(wire.AppendUint64(dst, uint64(r.id)), r.installationID))
-	dst = appendNumbers(appendFlags(dst, r.isBridge, r.isTruncated), r.firstIndex, r.knownEnd, uint64(r.listedMs),
-		uint64(r.newestMs), uint64(len(r.lists)))
+	dst = appendNumbers(appendFlags(dst, r.isBridge, r.isTruncated, r.hasEstimatedTimes), r.firstIndex, r.knownEnd,
+		uint64(r.listedMs), uint64(r.newestMs), uint64(len(r.lists)))
 	for _, list := range r.lists {
 		dst = append(binary.AppendUvarint(dst, list.FirstIndex), list.SchemaHash[:]...)
 	}
@@ -77,7 +77,7 @@ func readRun(reader *wire.Reader, lists []*schema.Schema) *run {
 		installationID: reader.ReadUint64(),
 		start:          position.Read(reader),
 	}
-	readFlags(reader, &r.isBridge, &r.isTruncated)
+	readFlags(reader, &r.isBridge, &r.isTruncated, &r.hasEstimatedTimes)
 	r.firstIndex, r.knownEnd = reader.ReadUvarint(), reader.ReadUvarint()
 	r.listedMs, r.newestMs = readTime(reader), readTime(reader)
 	r.lists = readList(reader, func() protocol.RunList {

@@ -58,7 +58,7 @@ func (r *run) addExtent(priority schema.Priority, extent protocol.Extent, rows r
 	extent.Start, extent.Ends = rows.Start, [schema.PriorityCount]uint64{}
 	// The times can be those of other runs too.
 	extent.Ends[priority], extent.IsUncertain = rows.End, extent.IsUncertain || rows != laneRows
-	r.knownEnd = max(r.knownEnd, rows.End)
+	r.knownEnd, r.hasEstimatedTimes = max(r.knownEnd, rows.End), r.hasEstimatedTimes || extent.IsEstimated
 	if !extent.IsRefused && !extent.IsUncertain {
 		r.includeTimes(target, extent.MinMs, extent.MaxMs)
 	}

@@ -196,7 +196,7 @@ func (c *channelRows) appendExtentTimes(
 	if c.lane.lost.CountWithin(rows) == 0 {
 		return dst
 	}
-	times.IsLost, times.IsUncertain = true, extent.IsUncertain || c.isJoined && !extent.IsRefused
+	times.IsLost, times.IsUncertain = true, extent.IsUncertain || extent.IsEstimated || c.isJoined && !extent.IsRefused
 	return history.AppendUnlessEmpty(dst, times)
 }
 
@@ -302,6 +302,14 @@ func (r *run) findNewestMs() int64 {
 	return 0
 }
 
+// findMeasuredRun returns r or its last ancestor that is no bridge and has no estimated times, or nil.
+func (r *run) findMeasuredRun() *run {
+	for r != nil && (r.isBridge || r.hasEstimatedTimes) {
+		r = r.parent
+	}
+	return r
+}
+
 // appendEndTimes appends the time from the last known sample of c.run to the channel's next sample. The run was
 // not closed, so it can have had further rows. known holds the times of its known rows in c.
 func (c *channelRows) appendEndTimes(dst, known []history.MissingTimes) []history.MissingTimes {
@@ -340,14 +348,17 @@ func (c *channelRows) appendEndTimes(dst, known []history.MissingTimes) []histor
 		FirstMs: times.FirstMs, LastMs: max(c.nextRunMs, lastMs) + clock.MaxSkew.Milliseconds(), IsUncertain: true,
 		IsLabel: times.IsLabel,
 	}
-	if r.isBridge {
-		downtime.FirstMs = r.parent.findNewestMs() + 1
-	}
 	if c.nextRunMs > times.FirstMs {
 		// A sample before the next run is of another one, and tells nothing about the end of this one.
 		times.LastMs, times.EndsAtSample, times.IsBetweenSamples = c.nextRunMs-1, false, true
 	} else if c.nextRunMs == 0 {
 		downtime.LastMs = times.LastMs
+	}
+	if measured := r.findMeasuredRun(); measured != r {
+		// The times of r do not tell when it has ended.
+		dst = history.AppendUnlessEmpty(dst, history.MissingTimes{
+			FirstMs: measured.findNewestMs() + 1, LastMs: downtime.LastMs, IsUncertain: true, IsLabel: true,
+		})
 	}
 	if times.IsBetweenSamples && c.lane.refusedMs >= times.FirstMs {
 		// The run's own refused samples make times void, and the unknown rows follow those.

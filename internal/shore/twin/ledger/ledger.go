@@ -49,6 +49,8 @@ type run struct {
 	isKept  bool
 	// isTruncated means that a child has stated protocol.RunTruncated.
 	isTruncated bool
+	// hasEstimatedTimes means that one of its extents was protocol.Extent.IsEstimated.
+	hasEstimatedTimes bool
 	// listedMs is the cluster time of its first statement. newestMs is its greatest known accepted timestamp, or 0.
 	listedMs, newestMs int64
 	// statedRows holds the rows for which the extents of lanes are complete.

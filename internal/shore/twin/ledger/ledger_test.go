@@ -138,6 +138,35 @@ func TestRunsOfOtherDiskCopiesFollowAllEarlierOnes(t *testing.T) {
 		l.IsSuperseded(&protocol.Register{Runs: []protocol.Run{newRun(11, 10, 11)}}), true)
 }
 
+// A closed run ends at 2 s. Its child is interrupted, and has rows from 50 s to 51 s that are lost.
+func TestEstimatedTimesOfAnInterruptedRunMakeItsGapsUncertain(t *testing.T) {
+	for _, isEstimated := range []bool{false, true} {
+		var l Ledger
+		lists := []protocol.RunList{{SchemaHash: modelList.Hash}}
+		start, _ := l.AddRegistration(&protocol.Register{Runs: []protocol.Run{
+			{ID: 1, Number: 1, Lists: lists},
+			{ID: 2, ParentID: 1, Number: 2, FirstIndex: 10, Lists: lists},
+			{ID: 3, ParentID: 2, Number: 3, FirstIndex: 20, Lists: lists, ParentEnd: protocol.RunInterrupted},
+		}}, 53_000)
+		l.AddExtents(start, &protocol.Extents{Rows: rangeset.Range{End: 30}, List: []protocol.Extent{
+			{Ends: [3]uint64{10}, MinMs: 1000, MaxMs: 2000},
+			{Start: 10, Ends: [3]uint64{20}, MinMs: 50_000, MaxMs: 51_000, IsLost: true, IsEstimated: isEstimated},
+			{Start: 20, Ends: [3]uint64{30}, MinMs: 52_000, MaxMs: 53_000},
+		}})
+		restored := Read(wire.NewReader(l.Append(nil, nil)), nil)
+		gaps := history.ListGaps(&modelList.Channels[0], []int64{999, 53_001},
+			restored.ListMissingTimes("fast", Lists{modelList.Hash: modelList}))
+		for timeMs, reason := range map[int64]history.GapReason{30_000: history.GapNoData, 50_500: history.GapLost} {
+			if !slices.ContainsFunc(gaps, func(gap history.Gap) bool {
+				return gap.FromMs <= timeMs && timeMs < gap.ToMs && gap.Reason == reason &&
+					gap.IsUncertain == isEstimated
+			}) {
+				t.Errorf("gaps are %v, expected %v at %d with IsUncertain %t", gaps, reason, timeMs, isEstimated)
+			}
+		}
+	}
+}
+
 // BenchmarkCrashLoop registers the most runs that a device can list, and reads one channel's times.
 func BenchmarkCrashLoop(b *testing.B) {
 	request := protocol.Register{Extents: protocol.Extents{Rows: rangeset.Range{End: protocol.MaxRunCount}}}
