@@ -39,15 +39,15 @@ func (s *Spool) StartEpoch(epoch protocol.Epoch, held protocol.Checkpoint) error
 	if !hasSavedRows && held == (protocol.Checkpoint{}) {
 		return s.writeProgress()
 	}
-	isOwn := held.InstallationID == s.log.installationID
 	s.refilledRows = rangeset.Range{End: s.log.endIndex}
-	if isOwn {
+	if held.InstallationID == s.log.installationID {
 		s.refilledRows.Start = s.findHeldEnd(held)
+	} else if held.InstallationID == 0 && held.TimeMs != 0 {
+		// The backup of an earlier release can have only a time.
+		s.refilledRows.Start = s.log.findEvictedRowAfter(held.TimeMs)
 	}
-	// Without an epoch, no row was saved that is still kept. Shore's checkpoint from a backup of format
-	// version 1 has only a time, so the number of evicted rows that it lacks is unknown.
-	isCountKnown := held.InstallationID != 0 || held.TimeMs == 0
-	if !hasSavedRows || !isCountKnown {
+	// Without an epoch, no row was saved that is still kept.
+	if !hasSavedRows {
 		s.refilledRows.Start = max(s.refilledRows.Start, oldest.rows.Start)
 	}
 	s.markAllLanesPending(s.refilledRows)
@@ -55,6 +55,18 @@ func (s *Spool) StartEpoch(epoch protocol.Epoch, held protocol.Checkpoint) error
 		s.recordLoss(evicted, s.describeEvictedRows(evicted, &held), errNotRefilled)
 	}
 	return s.writeProgress()
+}
+
+// findEvictedRowAfter returns the start of the first evicted extent with a time after timeMs, or that of the oldest
+// file if it is lower.
+func (l *rowLog) findEvictedRowAfter(timeMs int64) uint64 {
+	index := l.files[0].rows.Start
+	for _, e := range l.evictedExtents {
+		if e.MaxMs > timeMs {
+			index = min(index, e.Start)
+		}
+	}
+	return index
 }
 
 // describeEvictedRows returns the extents of rows, which start at held or after it.

@@ -111,6 +111,18 @@ func TestCheckpointOfAnotherSpoolCoversNoRow(t *testing.T) {
 	expectRefill(t, s, 500, 600)
 }
 
+func TestCheckpointWithOnlyATimeLosesTheEvictedRowsAfterIt(t *testing.T) {
+	directory := spooltest.NewDirectory(vfs.NewMem(), "")
+	s := openInFirstEpoch(t, directory)
+	saveRows(t, s, 0, 100)
+	expect.NoError(t, s.StartRun())
+	saveRows(t, s, 100, 5000)
+	expect.NoError(t, s.StartEpoch(secondEpoch, protocol.Checkpoint{TimeMs: newRow(150).TimeMs}))
+	lost, _ := getFirstLoss(s)
+	expect.Equal(t, "first lost row", lost.Start, 100)
+	expectRefill(t, s, int(lost.GetRows().End), 5000)
+}
+
 func TestFirstEpochCountsNoLossTwice(t *testing.T) {
 	directory := spooltest.NewDirectory(vfs.NewMem(), "")
 	s := openSpool(t, directory, smallOptions)

@@ -70,7 +70,8 @@ func (w *worker) resetDevice(device *deviceState) {
 	device.owner.incarnation, device.lastMessageMs = noIncarnation, w.ingester.trafficMs
 	device.former = nil
 	device.refill.isInherited, device.refill.rollbackMs = true, w.ingester.timeMs
-	if device.refill.checkpoint == (protocol.Checkpoint{}) {
+	// A ledger has the positions of its rows, and pending ones can precede any time.
+	if device.legacy != nil && device.refill.checkpoint == (protocol.Checkpoint{}) {
 		device.refill.checkpoint.TimeMs = device.getOldestLaneTime()
 	}
 	for priority := range device.lanes {

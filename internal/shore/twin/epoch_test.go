@@ -47,6 +47,17 @@ func TestNothingOfADeviceCrossesARollback(t *testing.T) {
 	expect.Equal(t, "restated sample", []any{value.Quality, value.AsOfMs}, []any{schema.Good, lastMs})
 }
 
+// The device then offers all of its rows, and reports those that it has evicted as lost.
+func TestRollbackBeforeTheFirstCheckpointClaimsNoRow(t *testing.T) {
+	f := newFixture(t, Options{})
+	f.applyInput(Input{Epoch: firstEpoch})
+	device := f.addDevice("a")
+	f.runLive(device.startSegment(schema.High, false), 5000)
+	f.applyInput(Input{Epoch: secondEpoch, IsRollback: true})
+	device.register.Epoch = firstEpoch
+	expect.Equal(t, "checkpoint", f.register(device).Checkpoint, protocol.Checkpoint{})
+}
+
 func TestRollbackEndsLeasesAndMakesGuardsPending(t *testing.T) {
 	f := newFixture(t, Options{})
 	live := f.addDevice("a").startSegment(schema.High, false)

@@ -202,7 +202,7 @@ func (d *deviceState) appendUnsentTimes(
 	switch {
 	case d.owner.incarnation == noIncarnation:
 		// Only the device can tell what the rollback has discarded, and a removed one is refused.
-		if firstMs := cmp.Or(source.newestMs, d.refill.checkpoint.TimeMs); firstMs != 0 {
+		if firstMs := cmp.Or(source.newestMs, d.refill.checkpoint.TimeMs, d.getOldestLaneTime()); firstMs != 0 {
 			dst = append(dst, history.MissingTimes{
 				FirstMs: firstMs + 1, LastMs: max(d.refill.rollbackMs, firstMs+1),
 				IsLost: d.isRemoved, IsUncertain: true, IsLabel: true,
