@@ -72,6 +72,7 @@ func writeRecord(writer io.Writer, parts ...[]byte) error {
 // hold what it held at the snapshot, or at a later entry. After an error the state is unchanged.
 func (s *Site) Restore(source io.Reader) error {
 	var buffer bytes.Buffer
+	var decoders decoderBatch
 	readRecord := func(parse func(*wire.Reader)) error {
 		buffer.Reset()
 		if _, err := io.CopyN(&buffer, source, recordHeaderSize); err != nil {
@@ -90,7 +91,10 @@ func (s *Site) Restore(source io.Reader) error {
 	var version uint8
 	err := readRecord(func(reader *wire.Reader) { version, deviceCount = restored.readHeader(reader) })
 	for ; deviceCount > 0 && err == nil; deviceCount-- {
-		err = readRecord(func(reader *wire.Reader) { restored.readDeviceState(reader, version) })
+		err = readRecord(func(reader *wire.Reader) { restored.readDeviceState(reader, version, &decoders) })
+		if err == nil && (deviceCount == 1 || decoders.isFull()) {
+			err = s.restoreDecoders(&decoders)
+		}
 	}
 	if err == nil {
 		err = readRecord(func(reader *wire.Reader) { restored.readControls(reader, version) })

@@ -129,8 +129,8 @@ func (d *deviceState) appendFields(dst []byte, included optionalFields) []byte {
 	return binary.AppendUvarint(appendMap(dst, d.guards, appendFloats), uint64(len(d.segments)))
 }
 
-// readDeviceState adds the device of a snapshot record.
-func (s *state) readDeviceState(reader *wire.Reader, version uint8) {
+// readDeviceState adds the device of a snapshot record. Its segments get their decoders from Site.restoreDecoders.
+func (s *state) readDeviceState(reader *wire.Reader, version uint8, decoders *decoderBatch) {
 	d := newDeviceState(reader.ReadString())
 	s.addDevice(d)
 	d.schemas = readList(reader, s.readDeviceList)
@@ -181,7 +181,7 @@ func (s *state) readDeviceState(reader *wire.Reader, version uint8) {
 	d.info.FormerChannels = slices.Sorted(maps.Keys(d.retired))
 	readMap(reader, d.guards, readFloats)
 	d.segments = readList(reader, func(reader *wire.Reader) *segment {
-		return readSegment(reader, d.schemas, version)
+		return readSegment(reader, d.schemas, version, decoders)
 	})
 }
 
@@ -300,7 +300,7 @@ func (s *segment) appendState(dst []byte) []byte {
 	return binary.AppendUvarint(s.boot.Append(appendList(dst, s.models, appendModelHash)), s.cleanFromCount)
 }
 
-func readSegment(reader *wire.Reader, schemas []*schema.Schema, version uint8) *segment {
+func readSegment(reader *wire.Reader, schemas []*schema.Schema, version uint8, decoders *decoderBatch) *segment {
 	s := &segment{
 		incarnation: reader.ReadUint64(), number: reader.ReadUvarint32(),
 		nextSequence: reader.ReadUvarint(), activeMs: reader.ReadVarint(), span: history.ReadSpan(reader, schemas),
@@ -316,10 +316,7 @@ func readSegment(reader *wire.Reader, schemas []*schema.Schema, version uint8) *
 	}
 	decoderState := reader.ReadRaw(int(min(reader.ReadUint64(), uint64(reader.Len())+1)))
 	if len(decoderState) > 0 {
-		var err error
-		if s.decoder, err = codec.RestoreDecoder(s.span.GetChannels(), decoderState); err != nil {
-			reader.Fail(err)
-		}
+		decoders.addSegment(s, decoderState)
 	}
 	return s
 }

@@ -2,6 +2,7 @@ package twin
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 
 	"twinsync.example/twinsync/internal/schema"
@@ -45,4 +46,14 @@ func TestSnapshotIsUnaffectedByLaterEntries(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestRestoreRebuildsTheDecodersOfSeveralBatches(t *testing.T) {
+	f := newFixture(t, Options{Parallelism: 4})
+	for index := range 2*maxBatchDecoderCount + 1 {
+		f.runLive(f.addDevice(fmt.Sprint("d", index)).startSegment(schema.High, false), 100*int64(1+index%5))
+	}
+	expected := f.takeSnapshot()
+	f.restoreSnapshot(expected)
+	expect.Equal(t, "the restored state equals the snapshot", bytes.Equal(f.takeSnapshot(), expected), true)
 }
