@@ -52,7 +52,7 @@ func (i *ingester) hashNamedDevices() uint64 {
 	}
 	var sum atomic.Uint64
 	tasks := slices.Collect(slices.Chunk(devices, digestTaskDeviceCount))
-	i.runParallel(len(tasks), len(tasks)/tasksPerWorker, func(w *worker, index int) {
+	i.runParallel(len(tasks), i.selectWorkerCount(len(tasks)/tasksPerWorker), func(w *worker, index int) {
 		for _, device := range tasks[index] {
 			w.buffer = device.appendFields(w.buffer[:0], 0)
 			sum.Add(xxhash.Sum64(w.buffer))
@@ -65,7 +65,7 @@ func (i *ingester) hashNamedDevices() uint64 {
 func (i *ingester) hashLiveLanes() uint64 {
 	var sum atomic.Uint64
 	tasks := slices.Collect(slices.Chunk(i.entry.outcomes, digestTaskFrameCount))
-	i.runParallel(len(tasks), len(tasks)/tasksPerWorker, func(w *worker, index int) {
+	i.runParallel(len(tasks), i.selectWorkerCount(len(tasks)/tasksPerWorker), func(w *worker, index int) {
 		for outcomeIndex := range tasks[index] {
 			if update := &tasks[index][outcomeIndex].update; update.Device != nil {
 				live := &i.deviceByName[update.Device.Name].lanes[update.Priority]

@@ -29,8 +29,10 @@ type ingester struct {
 	scheduler   *Scheduler
 	// The first worker yields its processor at the monotonic time sliceEnd, and its slot at turnEnd.
 	sliceEnd, turnEnd time.Duration
-	entry             entry
-	rebuilds          rebuildLimiter
+	// turnEntryCount counts the entries since Site.BeginTurn.
+	turnEntryCount int
+	entry          entry
+	rebuilds       rebuildLimiter
 }
 
 // entry holds the progress of one Apply.
@@ -116,7 +118,7 @@ func (i *ingester) applyQueues() {
 	touched, workBytes := i.entry.touched, i.entry.workBytes
 	i.entry.workBytes = 0
 	taskCount := min(len(touched), 1+tasksPerWorker*workBytes/i.workerBytes)
-	i.runParallel(taskCount, 1+workBytes/i.workerBytes, func(w *worker, index int) {
+	i.runParallel(taskCount, i.selectWorkerCount(1+workBytes/i.workerBytes), func(w *worker, index int) {
 		devices := touched[index*len(touched)/taskCount : (index+1)*len(touched)/taskCount]
 		w.prefetchDevices(devices)
 		for _, device := range devices {

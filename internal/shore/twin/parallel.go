@@ -20,6 +20,9 @@ const timeSlice = 500 * time.Microsecond
 // share among hundreds of small ones.
 const turnLength = 5 * time.Millisecond
 
+// minBacklogEntryCount is the number of entries since BeginTurn from which a site counts as behind.
+const minBacklogEntryCount = 4
+
 // Scheduler shares processors between the sites of a node, in turn. Go's scheduler has no priorities, so hundreds of
 // sites that catch up would otherwise queue ahead of each message of a peer. A nil Scheduler has no limit.
 type Scheduler struct{ slots *semaphore.Weighted }
@@ -47,7 +50,17 @@ func (s *Scheduler) releaseSlot() {
 // BeginTurn waits for a slot of Options.Scheduler. Calls of Apply pass it on between their tasks, and endTurn frees it.
 func (s *Site) BeginTurn() (endTurn func()) {
 	s.ingester.beginTurn()
+	s.ingester.turnEntryCount = 0
 	return s.ingester.endTurn
+}
+
+// selectWorkerCount returns the workers for tasks that justify workerCount in an entry that is applied on time. Once a
+// backlog is applied, as after a restart, its duration matters more than the cost of waking threads.
+func (i *ingester) selectWorkerCount(workerCount int) int {
+	if i.scheduler != nil && i.turnEntryCount >= minBacklogEntryCount {
+		return len(i.workers)
+	}
+	return workerCount
 }
 
 func (i *ingester) beginTurn() {

@@ -143,6 +143,7 @@ func (s *Site) Apply(input Input) (Output, error) {
 // startEntry advances the clocks and does the work that they make due. It reports whether there was any.
 func (s *Site) startEntry(input Input) (isSweep bool) {
 	s.ingester.entry.Input = input
+	s.ingester.turnEntryCount++
 	previousUptimeMs := s.uptimeMs
 	s.uptimeMs += min(max(input.TimeMs-s.timeMs, 0), maxUptimeStepMs)
 	s.index, s.timeMs = input.Index, max(s.timeMs, input.TimeMs)
