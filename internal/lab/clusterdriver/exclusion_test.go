@@ -178,7 +178,7 @@ func TestBusySiteKeepsItsReplayShortOnlyWhileATwinIsExcluded(t *testing.T) {
 	}
 	expect.Equal(t, "snapshot count with three twins", countSnapshotsUnderLoad(), 0)
 	s.kill(s.hosts[2])
-	expect.Equal(t, "snapshot count with two twins", countSnapshotsUnderLoad(), 4)
+	expect.Equal(t, "snapshot count with two twins", countSnapshotsUnderLoad(), 7)
 }
 
 func TestSleepingSiteSurvivesACrashDuringMaintenance(t *testing.T) {

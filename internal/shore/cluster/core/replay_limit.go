@@ -5,8 +5,8 @@ import "io"
 // While a twin is excluded, the site is down from a crash of another until that one has applied its log again. A busy
 // site then takes more snapshots, but writes at most maxStatePerCommandByte bytes of them for each byte of commands.
 const (
-	minReplayBytes         = 256 << 10
-	maxStatePerCommandByte = 256
+	minReplayBytes         = 128 << 10
+	maxStatePerCommandByte = 512
 )
 
 // replayLimit compares what a restart would apply again with the cost of a snapshot.
@@ -23,6 +23,12 @@ func (l *replayLimit) addCommands(commands [][]byte) {
 
 func (l *replayLimit) isExceeded() bool {
 	return l.commandBytes >= max(minReplayBytes, l.stateBytes/maxStatePerCommandByte)
+}
+
+// needsShorterReplay is false during the replay itself: the site is waiting for it, and a snapshot would slow it.
+func (s *snapshotter) needsShorterReplay() bool {
+	r := s.replica
+	return s.replay.isExceeded() && r.verifier.hasCaughtUp && r.exclusion.findBoundPeer() != nil
 }
 
 // countingWriter adds the bytes that it passes on to count.

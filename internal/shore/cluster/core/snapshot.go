@@ -95,7 +95,7 @@ func (s *snapshotter) startIfDue() {
 	s.period = period
 	if len(s.requested) > 0 {
 		s.start()
-	} else if isDue || s.replay.isExceeded() && r.exclusion.findBoundPeer() != nil {
+	} else if isDue || s.needsShorterReplay() {
 		r.node.queueSnapshot(r)
 	}
 }
