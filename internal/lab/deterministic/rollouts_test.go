@@ -15,13 +15,20 @@ import (
 
 // runRollouts halves every bound of deviceCount turbines after 2 s, and restores it after 15 s.
 func runRollouts(deviceCount int, seed uint64, events ...workload.Event) (Result, error) {
+	return runRolloutsOnLink(deviceCount, seed, linkemu.DefaultConditions(), 0.5, events...)
+}
+
+// runRolloutsOnLink is runRollouts with boundFactor for the first rollout. A boundFactor of 1 changes no bound.
+func runRolloutsOnLink(
+	deviceCount int, seed uint64, link linkemu.Conditions, boundFactor float64, events ...workload.Event,
+) (Result, error) {
 	farm := expect.Must(workload.Open(workload.Options{
 		Name: "normal", DeviceCount: deviceCount, Seed: seed, Duration: 30 * time.Second,
 	}))
 	result, err := Run(context.Background(), Options{
 		Workload: farm, Seed: seed,
-		Rollouts: []Rollout{{At: 2 * time.Second, BoundFactor: 0.5}, {At: 15 * time.Second, BoundFactor: 1}},
-		Scenario: workload.Scenario{DurationS: 30, Link: linkemu.DefaultConditions(), Events: events},
+		Rollouts: []Rollout{{At: 2 * time.Second, BoundFactor: boundFactor}, {At: 15 * time.Second, BoundFactor: 1}},
+		Scenario: workload.Scenario{DurationS: 30, Link: link, Events: events},
 	})
 	return result, errors.Join(err, result.Err(), farm.Close())
 }
@@ -35,6 +42,17 @@ func TestRolloutOfEveryBoundBlindsNobody(t *testing.T) {
 	expect.Equal(t, "downloads of the two lists", result.Rollout.ListDownloadCount, 2)
 	expect.Equal(t, fmt.Sprintf("done in %v, within 10 s", result.Rollout.Duration),
 		result.Rollout.Duration < 10*time.Second, true)
+}
+
+// A lane whose bounds change sends nothing until shore has accepted the new list, which takes one round trip.
+func TestRolloutOfAHighBoundBlindsNobodyOnALongRoundTrip(t *testing.T) {
+	t.Parallel()
+	link := linkemu.DefaultConditions()
+	link.DelayMs, link.LossPercent = 800, 0
+	control := expect.Must(runRolloutsOnLink(3, 1, link, 1))
+	expect.Equal(t, "blind time in ms without a changed bound", control.BlindMsMax, 0)
+	result := expect.Must(runRolloutsOnLink(3, 1, link, 0.5))
+	expect.Failure(t, result.BlindMsMax > 0, "blind for %d ms", result.BlindMsMax)
 }
 
 func addRollouts(random *rand.Rand, options *Options) {
