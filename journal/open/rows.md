@@ -28,18 +28,7 @@ Seen once in three runs on real processes, and not traced: after a restore and a
 instead of `pending`. The final history had them. In 180 simulated timings of that sequence, with a read of history every 200 ms, it
 did not recur.
 
-Seven of 450 fresh runs of `-run TestDense` failed on dc5472a6, six of them with a small spool. Six are expected failures.
-
-| Seeds | What is known |
-| --- | --- |
-| 81011092 | After a rollback, a start that shore never saw uses row indexes again, and the spool drops its files. The ledger then has that start's lists and times in the first run, so uncertain `lost` gaps lie between that run's saved rows. In 81011040 and here the run's own lost rows were also in no gap; they are now in an uncertain one. |
-| 81011251 | A rollback destroys rows of a start with estimated times. They precede the estimate, and the start before it was closed, so no uncertain gap covers them. A restore has made the ledger forget the two later starts that the rollback destroyed. Read from the ledger's state, and not confirmed by a fix. |
-| 81011001, 81011021, 81011113, 81011136 | A `lost` gap of dropped provisional rows matches no fault. In the first two it is certain and ten years old. In 81011001 the device states those times itself, for one start of a ten-year clock step. `resolveExtents` in the spool drops the fact that a shift is an estimate, so the gap is not uncertain. The checker may also lack the estimates of dropped rows: `takeEstimates` uses stated ones only after a replaced disk. |
-
-A lead: with a change that withheld a new spool's first checkpoint, which was dropped, dense seed 86000077 had a hole without a gap.
-A first checkpoint that is lost might do the same. Not tried.
-
-The gap code anchors the unknown end of an unclosed run at timestamps, and most of its cases and of these bugs follow from that.
+The gap code anchors the unknown end of an unclosed run at timestamps, and most of its cases follow from that.
 Anchoring it at positions is untried. To look for more, sweep `-run TestDense -seeds N -first-seed M` first: it finds several times as
 many failures per CPU second as the other random tests.
 
@@ -53,6 +42,7 @@ many failures per CPU second as the other random tests.
 | The estimated times of a start that never learned cluster time can lie among the samples of the start before it, and so can its `lost` gaps. | The estimate has only the next start as its limit. A lower limit would be wrong after cluster time has been set back. The samples are marked, and the gaps uncertain. |
 | A `pending` gap is an upper bound under decimation. | Exact times would cost the bytes that decimation saves. |
 | A `lost` gap is wider than its rows, and uncertain, if a spool file has more than 16 runs of timestamps or the spool more than 64 unreported losses. | The device joins the closest extents. |
+| After a rollback of a disk, shore can take a run of the other copy for an ancestor, if a restore has made it forget the runs that the spool has dropped. Uncertain `lost` gaps can then lie between that run's saved rows. | The spool forgets a dropped run once shore has accepted a later one. Keeping all would grow each progress record for ever. |
 | An as-of time can move back if a restore sets cluster time back, a device has lost its disk, and no witness is left. | No process, disk or clock then knows the times that were served; see [the floor](../decisions/as-of-floor.md). |
 | After a restore, a device with a replaced disk has no live value with a timestamp up to 2 s after the restore. | Only the former disk knew which as-of times were served. |
 
