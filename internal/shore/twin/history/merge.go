@@ -107,19 +107,24 @@ func chooseCorrection(first, second Sample) Sample {
 // finishSamples clears the identities of samples that no span can add to. It drops an untagged
 // sample that equals another, which loses no reading: a source that starts over repeats its rows.
 func finishSamples(samples []Sample) []Sample {
-	// finished[first:] has the time of the previous sample.
-	finished, first := samples[:0], 0
-	for _, sample := range samples {
+	// samples[first:count] has the time of the previous sample.
+	first, count := 0, 0
+	for index := range samples {
+		sample := &samples[index]
 		isTagged := sample.isTagged()
 		sample.origin, sample.source, sample.correctionIndex = 0, 0, [6]byte{}
-		if len(finished) == 0 || finished[first].TimeMs != sample.TimeMs {
-			first = len(finished)
-		} else if !isTagged && slices.Contains(finished[first:], sample) {
+		if count == 0 || samples[first].TimeMs != sample.TimeMs {
+			first = count
+		} else if !isTagged && slices.Contains(samples[first:count], *sample) {
 			continue
 		}
-		finished = append(finished, sample)
+		// Copying a sample right after writing its small fields stalls the processor.
+		if count < index {
+			samples[count] = *sample
+		}
+		count++
 	}
-	return finished
+	return samples[:count]
 }
 
 // countBefore returns how many of the ascending samples are before end.
