@@ -62,7 +62,7 @@ func (s *Server) ListAlarms(ctx context.Context, request *apiv1.ListAlarmsReques
 		request: request, method: failover.Stub.ListAlarms, siteTimeout: siteTimeout,
 		answer: func(_ context.Context, local *localSite, t *selection.Target) (*apiv1.ListAlarmsResponse, error) {
 			// A misspelled pattern must not look like a stream without alarms.
-			if len(request.Streams) > 0 {
+			if len(request.Streams) > 0 && len(t.Required) > 0 {
 				if _, err := local.FindMembers(local.exemptDeviceAlarms(t)); err != nil {
 					return nil, err
 				}

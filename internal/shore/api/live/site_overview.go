@@ -82,7 +82,7 @@ func (s *Site) GetSiteOverview(powerChannels []string) (*apiv1.SiteOverview, err
 	if err != nil {
 		return nil, err
 	}
-	status := s.GetStatus()
+	status := s.getTwinStatus()
 	overview := &apiv1.SiteOverview{
 		Site: s.Name, Time: convert.Time(nowMs), DeviceCount: uint32(len(devices)), Power: s.sumPower(readings, nowMs),
 		Lanes: status.Lanes, GatewayTotals: status.GatewayTotals, Links: status.Links,

@@ -8,11 +8,18 @@ import (
 
 // GetStatus returns the status of this replica, without a barrier.
 func (s *Site) GetStatus() *apiv1.SiteStatus {
+	message := s.getTwinStatus()
+	message.Replica = s.Replica.GetStatus()
+	message.Models = convertModels(s.Twin.ListModels(), message.Time.AsTime().UnixMilli())
+	return message
+}
+
+// getTwinStatus is GetStatus without the models and the replica, whose status takes the lock of all of the node's logs.
+func (s *Site) getTwinStatus() *apiv1.SiteStatus {
 	status := s.Twin.GetStatus()
 	nowMs, _ := s.Replica.NowMs()
 	message := &apiv1.SiteStatus{
-		Site: s.Name, Replica: s.Replica.GetStatus(), Time: convert.Time(status.TimeMs),
-		Epoch:       status.Epoch.String(),
+		Site: s.Name, Time: convert.Time(status.TimeMs), Epoch: status.Epoch.String(),
 		DeviceCount: uint32(status.DeviceCount), StreamCount: uint32(status.StreamCount),
 		Counters: &apiv1.Counters{
 			Readings:          status.Readings,
@@ -33,7 +40,6 @@ func (s *Site) GetStatus() *apiv1.SiteStatus {
 			Announcements:     status.Announcements,
 		},
 	}
-	message.Models = convertModels(s.Twin.ListModels(), status.TimeMs)
 	if status.HorizonMs > 0 {
 		message.HistoryHorizon = convert.Time(status.HorizonMs)
 	}

@@ -228,8 +228,15 @@ func (t *Target) CountStreams(site *twin.Site) (streamCount int64) {
 	selector := NewSelector(t.Patterns)
 	var devices []*twin.Device
 	site.View(func(view *twin.View) { devices = selector.ListCandidates(view) })
+	selectsAll := slices.ContainsFunc(t.Patterns, func(p pattern.Pattern) bool {
+		return p.Device == "*" && p.Channel == "*"
+	})
 	for _, device := range devices {
-		streamCount += int64(len(selector.Project(device).Channels))
+		if selectsAll {
+			streamCount += int64(len(device.Schema.Channels))
+		} else {
+			streamCount += int64(len(selector.Project(device).Channels))
+		}
 	}
 	return streamCount
 }
