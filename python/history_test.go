@@ -63,3 +63,38 @@ func TestInstalledWheelReadsHistoryAsDataFrames(t *testing.T) {
 	p.expect(`len(twins.read_windows("*/*/x", start=start, end=start + timedelta(seconds=1), months=1))`, "1")
 	p.expect(`twins.read_history("*/*/x", start=datetime(2027, 1, 1))`, "no time zone")
 }
+
+// cutStreams makes the stream of the first node end silently after two messages, and that of the second fail after one.
+const cutStreams = `exec("import itertools\n` +
+	`def cut(node, count, error):\n` +
+	` read = node.read_finite_stream\n` +
+	` def read_cut(*arguments):\n` +
+	`  yield from itertools.islice((message for message in read(*arguments) if message['chunks']), count)\n` +
+	`  if error: raise error\n` +
+	` node.read_finite_stream = read_cut\n` +
+	`cut(twins._pool.nodes[0], 2, None); cut(twins._pool.nodes[1], 1, OSError())\n` +
+	`twins._pool.list_nodes = twins._pool.nodes.copy", globals())`
+
+func TestHistoryResumesOnAnotherNodeAndReportsAnUnavailableSite(t *testing.T) {
+	c := apitest.NewFleet(t, 3, map[string][]int{apitest.Site: {0, 1, 2}, "holm": {0, 1, 2}})
+	channels := []schema.Channel{{Name: "x", Interval: time.Hour}, {Name: "n", Kind: schema.Int, Interval: time.Hour}}
+	startMs := c.NowMs()
+	for _, name := range []string{"wtg1", "wtg2", "wtg3"} {
+		c.AddDevice(apitest.Site, name, channels...).Write(apitest.Readings{"x": math.NaN(), "n": int64(-3)})
+	}
+	c.AddDevice("holm", "wtg1", channels...).Write(apitest.Readings{"x": 1.0, "n": int64(math.MinInt64)})
+	c.Advance(time.Minute)
+	p := startInterpreter(t, filepath.Join(peertest.GetDirectory(t), "conda", "bin", "python"), ".", c.ListURLs())
+	read := fmt.Sprintf(`twins.read_history("*/*/*", start=datetime.fromtimestamp(%d, UTC))`, startMs/1000)
+	p.expect(`list((samples := (frame := `+read+`)[frame.gap_end.isna()]).quality[:2])`, "['good', 'sensor_fault']")
+	p.expect(`list(samples.value[4:]), list(samples.int_value[4:])`,
+		"([-3.0, nan, nan, 1.0], [-3, None, -9223372036854775808, None])")
+	p.expect(cutStreams, "None")
+	p.expect(read+`.equals(frame)`, "True")
+
+	for _, node := range c.Nodes {
+		node.SetMode("holm", apitest.Isolated)
+	}
+	p.expect(read, "PartialError")
+	p.expect(`error.result.stream.nunique(), list(error.reasons)`, "(6, ['holm'])")
+}

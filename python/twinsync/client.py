@@ -9,7 +9,7 @@ from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import TYPE_CHECKING, Self, TypeVar
 
-from .errors import ApiError, Message, PartialError
+from .errors import ApiError, Message, PartialError, UnavailableError
 from .follower import Follower
 from .streams import ConditionUpdate, ConditionWatch, Subscription
 from .transport import SILENCE_TIMEOUT_S, Node, Pool, Trust
@@ -115,14 +115,14 @@ class Client:
         """Undoes add_guard."""
         return int(self.call("RemoveGuard", {"streams": patterns, "threshold": threshold})["streamCount"])
 
-    def _read_pages(
-        self, method: str, request: Message, start: datetime, end: datetime | None, site_errors: list[Message]
+    def _read_window_pages(
+        self, request: Message, start: datetime, end: datetime | None, site_errors: list[Message]
     ) -> Iterator[Message]:
         """Yields each series, and adds the unavailable sites to site_errors."""
         request = request | {"from": format_time(start), "to": end and format_time(end), "pageSize": PAGE_SIZE}
         while True:
             try:
-                page = self.call(method, request)
+                page = self.call("GetWindows", request)
             except ApiError as error:
                 # This follows the last page of the other sites.
                 if error.code == "aborted" and site_errors:
@@ -136,22 +136,30 @@ class Client:
 
     def read_history(self, *patterns: str, start: datetime, end: datetime | None = None) -> "pandas.DataFrame":
         """Returns a row per saved sample, and per gap, from start up to end. It needs pandas."""
-        from .history import build_sample_frame
+        from .samples import SampleReader
 
-        site_errors: list[Message] = []
-        frame = build_sample_frame(self._read_pages("GetHistory", {"streams": patterns}, start, end, site_errors))
-        return check_complete(frame, site_errors)
+        request = {"streams": patterns, "from": format_time(start), "to": end and format_time(end)}
+        listing, reader = self.call("ListStreams", request), SampleReader(self._pool, request, QUERY_HEDGE_DELAY_S)
+        sites, site_errors = sorted({device["site"] for device in listing["devices"]}), listing["unavailableSites"]
+        for site in sites:
+            try:
+                reader.read_site(site)
+            except UnavailableError as error:
+                if len(sites) == 1 and not site_errors:
+                    raise
+                site_errors.append({"site": site, "reason": error.message})
+        return check_complete(reader.build_frame(), site_errors)
 
     def read_windows(
         self, *patterns: str, start: datetime, end: datetime | None = None, length: timedelta | None = None,
         months: int = 0, timezone: str = "UTC",
     ) -> "pandas.DataFrame":
         """Returns a row per stream and window, of length or calendar months, by default 10 minutes. It needs pandas."""
-        from .history import build_window_frame
+        from .windows import build_window_frame
 
         request: Message = {"streams": patterns, "months": months, "timezone": timezone, "packed": True}
         if length is not None:
             request["length"] = f"{length.total_seconds():f}s"
         site_errors: list[Message] = []
-        frame = build_window_frame(self._read_pages("GetWindows", request, start, end, site_errors), timezone)
+        frame = build_window_frame(self._read_window_pages(request, start, end, site_errors), timezone)
         return check_complete(frame, site_errors)

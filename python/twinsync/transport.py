@@ -18,6 +18,7 @@ from .values import read_clock
 SILENCE_TIMEOUT_S = 0.3
 CONNECT_TIMEOUT_S = 2.0
 REVOKED_PREFIX = "# revoked: "
+SITE_HEADER = "Twinsync-Site"
 NETWORK_ERRORS = (OSError, http.client.HTTPException, json.JSONDecodeError)
 
 
@@ -26,6 +27,15 @@ def is_loopback(host: str) -> bool:
         return ipaddress.ip_address(host).is_loopback
     except ValueError:
         return host == "localhost"
+
+
+def read_messages(response: http.client.HTTPResponse) -> Iterator[Message]:
+    with response:
+        for line in response:
+            message = json.loads(line)
+            if "error" in message:
+                raise convert_error(message["error"])
+            yield message
 
 
 class Trust:
@@ -71,11 +81,13 @@ class Node:
         return connection
 
     def _send(
-        self, connection: http.client.HTTPConnection, method: str, request: Message, timeout_s: float
+        self, connection: http.client.HTTPConnection, method: str, request: Message, timeout_s: float, site: str = ""
     ) -> http.client.HTTPResponse:
+        """Restricts the request to site, unless that is empty."""
         connection.sock.settimeout(timeout_s)
         path = f"{self._address.path.rstrip('/')}/twinsync.v1.TwinService/{method}"
-        connection.request("POST", path, json.dumps(request, allow_nan=False).encode(), self._headers)
+        headers = self._headers | {SITE_HEADER: site} if site else self._headers
+        connection.request("POST", path, json.dumps(request, allow_nan=False).encode(), headers)
         response = connection.getresponse()
         if response.status == http.HTTPStatus.OK:
             return response
@@ -105,14 +117,15 @@ class Node:
         """Yields each message with a time before that of the request. It ends only with an error."""
         with contextlib.closing(self._connect()) as connection:
             sent_at, stream_socket = read_clock(), connection.sock
-            with self._send(connection, method, request, timeout_s + 5 * self.round_trip_s) as response:
-                for line in response:
-                    message = json.loads(line)
-                    if "error" in message:
-                        raise convert_error(message["error"])
-                    yield message, sent_at
-                    stream_socket.settimeout(SILENCE_TIMEOUT_S + 2 * self.round_trip_s)
+            for message in read_messages(self._send(connection, method, request, timeout_s + 5 * self.round_trip_s)):
+                yield message, sent_at
+                stream_socket.settimeout(SILENCE_TIMEOUT_S + 2 * self.round_trip_s)
         raise UnavailableError("the stream has ended")
+
+    def read_finite_stream(self, method: str, request: Message, site: str, timeout_s: float) -> Iterator[Message]:
+        """Yields each message of one site. It fails after timeout_s of silence."""
+        with contextlib.closing(self._connect()) as connection:
+            yield from read_messages(self._send(connection, method, request, timeout_s, site))
 
     def close(self) -> None:
         while self._idle:
