@@ -131,6 +131,8 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 
 ## Measurements
 
+- [The audit of the fifth release](measurements/audit-fifth-release.md)
+- [The promises that the audit checks](measurements/audit-promises.md)
 - [Independent audit](measurements/audit.md)
 - [Backfill at full size](measurements/backfill.md)
 - [The baseline](measurements/baseline.md)
@@ -269,6 +271,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [An outvoted replica served for seconds](bugs/cluster/outvoted-replica-serves-for-seconds.md): **superseded** by [Verifying each entry with a peer](bugs/cluster/../../decisions/output-verification.md).
 - [A panic in `Apply` ended every site on a node](bugs/cluster/panic-in-apply-stops-every-site.md)
 - [A paused device accepted future timestamps](bugs/cluster/pause-admits-future-timestamps.md)
+- [The race detector stalled a burst of commands until they expired](bugs/cluster/race-detector-stalls-a-burst.md)
 - [After a link outage, repaired clocks took effect only after 5 minutes](bugs/cluster/repair-of-slow-clocks-waits-after-outage.md)
 - [Replicas that disagreed about a frame did so for good](bugs/cluster/replicas-disagree-about-a-frame.md): **superseded** by [Verifying each entry with a peer](bugs/cluster/../../decisions/output-verification.md).
 - [A site committed nothing after a rollback and a further failure](bugs/cluster/rolled-back-replica-blocks-commits.md)
