@@ -71,10 +71,14 @@ func (l *Ledger) appendTimes(dst []history.MissingTimes, id rangeID, name string
 	if index, found := findLaneChannel(c.list, id.priority, name); found {
 		c.limit = c.limits.get(c.list.LaneIndexes[index])
 	}
-	if hasUnknownEnd && c.limit.afterMs != 0 && l.precedesBridge(id.run) {
-		// The last known rows, and their lists, can be those of a later run that has used indexes again.
+	framesEndMs := c.limit.afterMs
+	if c.lane.end == r.firstIndex {
+		framesEndMs = c.lane.oldestMs
+	}
+	if hasUnknownEnd && framesEndMs != 0 && l.precedesBridge(id.run) {
+		// The rows after the lane's frames, and their lists, can be those of a later run.
 		dst = history.AppendUnlessEmpty(dst,
-			history.MissingTimes{FirstMs: c.limit.afterMs + 1, LastMs: r.newestMs, IsUncertain: true, IsLabel: true})
+			history.MissingTimes{FirstMs: framesEndMs + 1, LastMs: r.newestMs, IsUncertain: true, IsLabel: true})
 	}
 	if list != nil {
 		c.index, isInLane = findLaneChannel(list, id.priority, name)

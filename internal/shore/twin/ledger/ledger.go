@@ -150,7 +150,7 @@ func (l *Ledger) addRun(installationID uint64, listed *protocol.Run, previous *r
 		}
 		bridge := protocol.Run{Number: 1}
 		if parent != nil {
-			// A spool keeps the last rows of a run that it lists.
+			// The unlisted runs are normally empty. If they are not, their rows count for the parent.
 			if parent == previous {
 				parent.knownEnd = max(parent.knownEnd, listed.FirstIndex)
 			}

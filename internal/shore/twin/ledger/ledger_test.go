@@ -157,14 +157,33 @@ func TestEstimatedTimesOfAnInterruptedRunMakeItsGapsUncertain(t *testing.T) {
 		gaps := history.ListGaps(&modelList.Channels[0], []int64{999, 53_001},
 			restored.ListMissingTimes("fast", Lists{modelList.Hash: modelList}))
 		for timeMs, reason := range map[int64]history.GapReason{30_000: history.GapNoData, 50_500: history.GapLost} {
-			if !slices.ContainsFunc(gaps, func(gap history.Gap) bool {
-				return gap.FromMs <= timeMs && timeMs < gap.ToMs && gap.Reason == reason &&
-					gap.IsUncertain == isEstimated
-			}) {
+			if gap := findGap(gaps, timeMs); gap.Reason != reason || gap.IsUncertain != isEstimated {
 				t.Errorf("gaps are %v, expected %v at %d with IsUncertain %t", gaps, reason, timeMs, isEstimated)
 			}
 		}
 	}
+}
+
+// The rows of the unlisted runs count for the listed run before them, so a crash can lie between any of its extents.
+func TestGapsOfARunBeforeUnlistedOnesAreUncertain(t *testing.T) {
+	var l Ledger
+	lists := []protocol.RunList{{SchemaHash: modelList.Hash}}
+	start, _ := l.AddRegistration(&protocol.Register{Runs: []protocol.Run{
+		{ID: 1, Number: 1, Lists: lists}, {ID: 3, ParentID: 2, Number: 3, FirstIndex: 20, Lists: lists},
+	}}, 53_000)
+	l.AddExtents(start, &protocol.Extents{Rows: rangeset.Range{End: 20}, List: []protocol.Extent{
+		{Ends: [3]uint64{10}, MinMs: 1000, MaxMs: 2000, IsLost: true},
+		{Start: 10, Ends: [3]uint64{20}, MinMs: 50_000, MaxMs: 51_000, IsLost: true},
+	}})
+	gaps := history.ListGaps(&modelList.Channels[0], []int64{999, 51_001},
+		l.ListMissingTimes("fast", Lists{modelList.Hash: modelList}))
+	expect.Equal(t, "IsUncertain at 30 s", findGap(gaps, 30_000).IsUncertain, true)
+	expect.Equal(t, "IsUncertain at 50.5 s", findGap(gaps, 50_500).IsUncertain, false)
+}
+
+// findGap returns the element of gaps that holds timeMs. It panics if there is none.
+func findGap(gaps []history.Gap, timeMs int64) history.Gap {
+	return gaps[slices.IndexFunc(gaps, func(gap history.Gap) bool { return gap.FromMs <= timeMs && timeMs < gap.ToMs })]
 }
 
 // BenchmarkCrashLoop registers the most runs that a device can list, and reads one channel's times.
