@@ -141,6 +141,20 @@ func TestRolloutChangesAndAddsDevicesWithoutALogin(t *testing.T) {
 	o.expectHistory(speedStream, pump.finish())
 }
 
+func TestRolloutCompletesACanaryThatReachedEveryChangedDevice(t *testing.T) {
+	o, pump := startRolloutSite(t)
+	o.applyBound(1)
+	o.run("1 of 1 devices", "rollout", "--devices", "pump")
+	o.run("1 of 1 devices", "rollout")
+	o.applyBound(2)
+	o.run("1 of 1 devices", "rollout")
+	o.waitForBound(speedStream, 2)
+
+	o.run("1 of 1 devices", "rollout", "undo")
+	o.waitForBound(speedStream, 1)
+	o.expectHistory(speedStream, pump.finish())
+}
+
 func TestRolloutNeverOverwritesUnknowinglyOrDropsARevocation(t *testing.T) {
 	first, pump := startRolloutSite(t)
 	second := first.newOperator()

@@ -81,7 +81,8 @@ func (c *Connection) Publish(ctx context.Context, options PublishOptions) (uint6
 	switch {
 	case inForce == nil && isSelected != nil:
 		return 0, errors.New("no revision is in force yet, so the first rollout has to include every device")
-	case inForce != nil && isSelected == nil && c.hasSameContent(inForce):
+	// A revision for some devices is replaced even by equal content, because undo and rotate need one for all.
+	case inForce != nil && inForce.Devices == "" && isSelected == nil && c.hasSameContent(inForce):
 		return inForce.Number, nil
 	case isSelected != nil || next.CheckSuccessorOf(inForce.GetNumber()) != nil:
 		if next, err = c.applied.Renew(inForce, strings.Join(options.Devices, ","), isSelected); err != nil {
