@@ -148,11 +148,16 @@ func (f *farm) listDevices(deviceCount int, boundScale float64, priorities []sch
 	return devices
 }
 
+// nameStates makes codes of turbine_state and alarm_code, so that they have no mean.
 func nameStates(devices []Device) {
-	states := fmt.Sprintf("Parked=%d|Partial load=%d|Full load=%d", stateParked, statePartialLoad, stateFullLoad)
+	stateNames := map[string]string{
+		"turbine_state": fmt.Sprintf("Parked=%d|Partial load=%d|Full load=%d",
+			stateParked, statePartialLoad, stateFullLoad),
+		"alarm_code": fmt.Sprintf("No alarm=0|High wind=%d|Overspeed=%d", alarmHighWind, alarmOverspeed),
+	}
 	for _, device := range devices {
 		for index := range device.Channels {
-			if device.Channels[index].Name == "turbine_state" {
+			if states, found := stateNames[device.Channels[index].Name]; found {
 				device.Channels[index].States = states
 			}
 		}

@@ -84,6 +84,15 @@ func TestTurbineHasEightyChannelsOfWhichFewAreHigh(t *testing.T) {
 	}
 }
 
+func TestNamedStatesMakeCodesOfTheStateAndTheAlarmCode(t *testing.T) {
+	channels := openWorkload(t, Options{DeviceCount: 1, NamesStates: true}).Devices[0].Channels
+	for _, name := range []string{"turbine_state", "alarm_code"} {
+		if channel := channels[findSensor(name)]; !channel.IsCode() {
+			t.Errorf("%s has the states %q, expected a code", name, channel.States)
+		}
+	}
+}
+
 func TestEveryBuiltInWorkloadOpensWithOneDevice(t *testing.T) {
 	for _, name := range ListNames() {
 		w := openWorkload(t, Options{Name: name, DeviceCount: 1, Duration: 12 * time.Second})

@@ -46,7 +46,7 @@ type Options struct {
 	// Duration replaces the scenario's duration unless it is 0. A shorter one compresses the
 	// storm and the events of a built-in workload.
 	Duration time.Duration
-	// NamesStates gives the simulated turbines' operating state its names. That changes their channel list's hash.
+	// NamesStates names the simulated operating states and alarm codes. That changes the channel list's hash.
 	NamesStates bool
 	// Endless keeps sources running after Duration. The storm recurs; events do not.
 	Endless  bool
