@@ -88,8 +88,16 @@ func printLocalChanges(output io.Writer, directory string, result deploy.Result)
 	if len(result.Revoked) > 0 {
 		fmt.Fprintln(output, "Revoked:", strings.Join(result.Revoked, ", "))
 	}
-	printList(output, "Copy each of these to its machine, then start or reload the node:",
-		joinPaths(directory, result.Local))
+	var nodes, tokens []string
+	for _, path := range joinPaths(directory, result.Local) {
+		if filepath.Ext(path) == ".token" {
+			tokens = append(tokens, path)
+		} else {
+			nodes = append(nodes, path)
+		}
+	}
+	printList(output, "Copy each of these to its machine, and run the package's `install` with it:", nodes)
+	printList(output, "Give each of these tokens only to its API client:", tokens)
 }
 
 func printDeployResult(output io.Writer, directory string, result deploy.Result) {

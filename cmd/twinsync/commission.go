@@ -72,10 +72,10 @@ func (f *commissionFlags) run(command *cobra.Command, url string, length time.Du
 		return err
 	}
 	output := command.OutOrStdout()
-	fmt.Fprintf(output, "Wrote %s with %d channels. The site peaks at %.0f kbps, of %.0f usable.\n",
+	fmt.Fprintf(output, "Wrote %s with %d channels. The site peaks at %.1f kbps, of %.0f usable.\n",
 		filepath.Join(o.Directory, commission.ChannelsName), result.ChannelCount, result.PeakKbps, result.BudgetKbps)
 	if result.UnmeasuredCount > 0 {
-		fmt.Fprintf(output, "%d channels with a #note are exact for lack of data; give them bounds.\n",
+		fmt.Fprintf(output, "Give bounds to the channels with a #note, which are exact for lack of data: %d.\n",
 			result.UnmeasuredCount)
 	}
 	fmt.Fprintf(output, "Check the priorities, and tighten every bound that a decision depends on.\n"+

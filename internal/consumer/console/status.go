@@ -205,7 +205,7 @@ func (p *Printer) printSite(replicas siteReplicas) {
 func hasModel(model *apiv1.ModelStatus) bool { return model.Model != "" }
 
 func describeForecast(forecast *apiv1.HistoryForecast) string {
-	text := "incomplete, and backfill is not catching up"
+	text := "incomplete, with no forecast until the backlog shrinks"
 	if forecast.CompleteIn != nil {
 		text = "complete in about " + formatDuration(forecast.CompleteIn)
 	}
