@@ -58,6 +58,16 @@ func (d *deviceProcess) newPrivateModelCache() *modelCache {
 	return &modelCache{device: d, models: map[codec.ModelHash]*codec.Model{}}
 }
 
+// cacheInitialModel gives the device the model of its channel list, which it would have downloaded before the run.
+func (d *deviceProcess) cacheInitialModel() {
+	if data := d.Models[d.schema.Hash]; data != nil {
+		hash := codec.HashModel(data)
+		model, err := parsedModels.Load(hash, func() ([]byte, error) { return data, nil })
+		d.models.models[hash] = model
+		d.require(err)
+	}
+}
+
 // setModels makes models the replicas' initial models.
 func (s *simulation) setModels(models map[schema.Hash][]byte) {
 	s.uploads = nil

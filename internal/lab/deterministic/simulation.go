@@ -64,8 +64,9 @@ type Options struct {
 	// InitialReplicaClockOffset is the error of every replica's wall clock from its first start. A clock_step of
 	// replica:all repairs it.
 	InitialReplicaClockOffset time.Duration
-	// StartsLikeBench starts the workload after workload.StartDelay, as a measurement of a link rate must. Otherwise
-	// it starts at a whole second, 1 to 2 s after the registrations.
+	// StartsLikeBench puts Models into the devices' caches, and starts the workload after workload.StartDelay, as a
+	// measurement of a link rate must. Otherwise the devices download them, during which the uplink's queues drain, and
+	// the workload starts at a whole second, 1 to 2 s later.
 	StartsLikeBench bool
 	// SkipHistory ends the run with the readings, without backfill and the check of history.
 	SkipHistory bool
