@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"math"
 	"strings"
 	"testing"
@@ -8,8 +9,10 @@ import (
 
 	"twinsync.example/twinsync/internal/lab/linkemu"
 	"twinsync.example/twinsync/internal/lab/linksim"
+	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/protocol/lan"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
 func makeConditions(rateKbps float64) linkemu.Conditions {
@@ -260,4 +263,21 @@ func TestProtocolViolationsAreRefusedWithTheirCause(t *testing.T) {
 			t.Errorf("%+v was refused with %q, expected %q", message, s.devices[0].refusal, cause)
 		}
 	}
+}
+
+func TestSchemaUploadsPassQueuedRegistrations(t *testing.T) {
+	s := newTestSite(t, linkemu.Conditions{RateKbps: 64, DelayMs: 300}, 1, 1)
+	for range 600 {
+		s.addDevice(s.cores[0], fmt.Sprint("wtg", len(s.devices)), 1)
+	}
+	upload := protocol.SchemaUpload{Schema: expect.Must(schema.New([]schema.Channel{{Name: "speed"}}))}
+	for _, d := range []*testDevice{s.devices[500], s.devices[400]} {
+		d.core.HandleMessage(s.now, d.id, &lan.Frame{Class: lan.ClassControl, Sequence: 1, Payload: upload.Append(nil)})
+	}
+	// No device writes a row, so only control messages use the link.
+	for end := s.now + time.Second; s.now < end; s.now += TickInterval {
+		expect.NoError(t, s.shore.Step(s.now))
+		s.cores[0].Tick(s.now)
+	}
+	expect.Equal(t, "schemas on shore", s.schemaCount, 2)
 }

@@ -141,6 +141,9 @@ func (d *device) handleFrame(now time.Duration, frame *lan.Frame) error {
 			item.channelCount = d.getChannelCount(frame)
 		}
 		d.core.backfillMeter.recordFrame(frame, item.channelCount)
+	} else if protocol.IsSchemaUpload(frame.Payload) {
+		// Shore accepts none of the queued registrations without their schema, and their devices would repeat them.
+		item.flow.Expedite()
 	}
 	return nil
 }

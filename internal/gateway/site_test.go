@@ -41,6 +41,7 @@ type testSite struct {
 	// backfillRowCount is the rows in each backfill frame, which holds the high lane.
 	backfillRowCount uint32
 	backfillBytes    int
+	schemaCount      int
 	// lags holds each lane's lag every testRowPeriod; changeCount counts changes of allocations.
 	lags        [schema.PriorityCount][]time.Duration
 	changeCount int
@@ -166,6 +167,8 @@ func (s *testSite) deliver(message protocol.Message) {
 	switch number := message.Segment.Number; {
 	case number == backfillSegment:
 		s.backfillBytes += len(message.Payload)
+	case number == protocol.ControlSegment && protocol.IsSchemaUpload(message.Payload):
+		s.schemaCount++
 	case number != protocol.ControlSegment:
 		item := &s.byName[message.Segment.Device].lanes[(number-1)%schema.PriorityCount]
 		tickCount := binary.LittleEndian.Uint32(message.Payload[len(message.Payload)-codec.ChecksumSize:])

@@ -132,6 +132,9 @@ func (m *SchemaUpload) Append(dst []byte) []byte {
 	return m.Schema.Append(append(dst, Version, kindSchemaUpload))
 }
 
+// IsSchemaUpload reports whether a payload of the control segment has the kind of a SchemaUpload.
+func IsSchemaUpload(payload []byte) bool { return len(payload) > 1 && payload[1] == kindSchemaUpload }
+
 // RowPosition names a row of the sender's spool. The zero value precedes all rows, those of former spools too.
 type RowPosition struct {
 	// BootCount is the Run.Number of the row.

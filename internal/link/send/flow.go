@@ -3,6 +3,7 @@ package send
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"time"
 
 	"twinsync.example/twinsync/internal/codec"
@@ -90,12 +91,21 @@ func (f *Flow) enqueueMessage(message queuedMessage) {
 	}
 }
 
-// expedite moves the flow's unsent messages to the front of their queue, whose wait they inherit.
-func (f *Flow) expedite() {
-	messages, count := f.queue.messages, 0
+// Expedite moves the flow's unsent messages ahead of all in their queue that were not expedited.
+func (f *Flow) Expedite() {
+	start := slices.IndexFunc(f.queue.messages, func(message queuedMessage) bool { return !message.isExpedited })
+	if start >= 0 {
+		f.moveMessages(start)
+	}
+}
+
+// moveMessages moves the flow's messages from the index start on to that index, and gives them the wait of the message
+// that was there.
+func (f *Flow) moveMessages(start int) {
+	messages, count := f.queue.messages[start:], 0
 	for index, message := range messages {
 		if message.flow == f {
-			message.queueTime = messages[0].queueTime
+			message.queueTime, message.isExpedited = messages[0].queueTime, true
 			copy(messages[count+1:index+1], messages[count:index])
 			messages[count] = message
 			count++

@@ -28,6 +28,8 @@ type queuedMessage struct {
 	queueTime time.Duration
 	// isShared means that the payload is a whole frame that is to be sent without its checksum.
 	isShared bool
+	// isExpedited holds for a prefix of the queue, which starts with the reports.
+	isExpedited bool
 }
 
 // getSize returns what the message is expected to add to a block.

@@ -91,7 +91,7 @@ func (s *senderSession) queueReport(now time.Duration) {
 	}
 	s.reportFlow.enqueue(now, message.Append(nil))
 	// A status must not wait behind the registrations of a takeover.
-	s.reportFlow.expedite()
+	s.reportFlow.moveMessages(0)
 	s.unsavedReports = append(s.unsavedReports, unsavedReport{now, message.Closed})
 	s.reportTime, s.status = now, nil
 }
