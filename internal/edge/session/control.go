@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// refusedRetryDelay follows a refusal. unansweredRetryDelay follows any other answer that is
-	// not an acceptance, and no answer.
-	refusedRetryDelay    = time.Second
+	// minRetryDelay follows a refusal, and the confirmation of a registration. unansweredRetryDelay follows any other
+	// answer that is not an acceptance, and no answer.
+	minRetryDelay        = time.Second
 	unansweredRetryDelay = 5 * time.Second
 	// maxUnsavedControlCount bounds the control segment, which cannot be abandoned.
 	maxUnsavedControlCount = 16
@@ -132,9 +132,11 @@ func (s *Sender) hasUnsavedRestart() bool {
 	return len(timesMs) > 0 && (c.restartMs != timesMs[len(timesMs)-1] || c.segment.getSavedCount() < c.restartEnd)
 }
 
-func (s *Sender) confirmControl(nextSequence uint64) {
+func (s *Sender) confirmControl(now time.Duration, nextSequence uint64) {
 	c := &s.control
 	c.segment.releaseFrames(nextSequence, func(*unsavedFrame) {})
+	// A registration can have been queued until retryAt, and its directive can arrive after its confirmation.
+	c.retryAt = max(c.retryAt, now+minRetryDelay)
 	s.confirmLosses()
 }
 
@@ -179,7 +181,7 @@ func (s *Sender) handleDirective(now time.Duration, payload []byte) error {
 		c.acceptedEnd = 0
 	case protocol.Refused:
 		c.acceptedEnd = 0
-		s.refusal, c.retryAt = "shore: "+directive.Reason, now+refusedRetryDelay
+		s.refusal, c.retryAt = "shore: "+directive.Reason, now+minRetryDelay
 	}
 	if !c.isAccepted() {
 		s.closeAllSegments()

@@ -46,6 +46,8 @@ type lane struct {
 	omissionEnds []uint64
 	// hasLiveSample marks the channels with a sample of this run in a live frame that is saved or in flight.
 	hasLiveSample []bool
+	// hasOpenedSegment means that the lane has had a live segment since the Sender's start.
+	hasOpenedSegment bool
 	// wasSuspended lasts from suspend until a frame has had a row and no resumed sample remains.
 	wasSuspended bool
 	// requestedSpan is that of the gateway's unanswered request, or 0.
@@ -195,6 +197,7 @@ func (s *Sender) sendLiveFrame(now time.Duration, l *lane, step lan.Step, rowCou
 			header.TimestampScope, header.BootCount = l.earlier.scope, l.earlier.runNumber
 		}
 		l.live = s.openSegment(lan.Class(l.priority), header, l.Channels)
+		l.hasOpenedSegment = true
 		s.counters.KeyframeCount++
 	}
 	parameters := schema.Parameters{
@@ -313,10 +316,17 @@ func (s *Sender) needsAnnouncement(l *lane) bool {
 	// row then need not wait for those.
 	isEmpty := l.buffer.getRowCount() == 0
 	if l.live == nil {
-		return isEmpty
+		return isEmpty && !s.postponesPreparation(l)
 	}
 	return !equalOverrides(l.overrides, l.sent.Overrides) || isEmpty && !l.hasSentRow &&
 		(!s.hasSentLiveFrame[l.priority] || l.live.encoder.NeedsPreparation(s.control.downloadHash))
+}
+
+// postponesPreparation reports whether l, which has no live segment, leaves its keyframe to its first row for as long
+// as the link has no spare capacity. On a full link, the empty keyframes of a new site would all precede any such row.
+func (s *Sender) postponesPreparation(l *lane) bool {
+	isNew := !s.hasEarlierRuns() && !l.hasOpenedSegment
+	return isNew && l.priority != schema.High && !s.leasesAllowed && len(l.overrides) == 0
 }
 
 // abandonLive gives up a lane's live segment. The lane resumes with a keyframe.

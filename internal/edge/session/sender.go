@@ -273,7 +273,7 @@ func (s *Sender) handleHeartbeat(now time.Duration, wallMs int64, heartbeat *lan
 		if l, g := s.findSegment(saved.Segment); g != nil {
 			s.confirmFrames(l, g, saved.NextSequence)
 		} else if saved.Segment == protocol.ControlSegment {
-			s.confirmControl(saved.NextSequence)
+			s.confirmControl(now, saved.NextSequence)
 		}
 	}
 	// Once High has skipped rows, its shedding is announced before any lane resumes.
