@@ -284,3 +284,13 @@ func TestConnectingDevicesAreNoGrowth(t *testing.T) {
 		t.Errorf("%d allocations changed, expected none because the demand fits", s.changeCount)
 	}
 }
+
+func TestParityOfEveryPacketLeavesRoomForRetransmissions(t *testing.T) {
+	t.Parallel()
+	for _, deviceCount := range []int{20, 60} {
+		s := newTestSite(t, linkemu.Conditions{RateKbps: 12, DelayMs: 300, LossPercent: 1}, 1, deviceCount, 0)
+		if elapsed := s.runUntil(2*time.Minute, s.cores[0].sender.IsStalled); elapsed <= 2*time.Minute {
+			t.Errorf("the link of %d devices is stalled after %v", deviceCount, elapsed)
+		}
+	}
+}

@@ -23,6 +23,18 @@ func (e *parityEncoder) addBlock(now time.Duration, destination *path, sent *sen
 	e.Toggle(sent.data)
 }
 
+// addParityOrRetransmissions reports whether it has added the parity. Both need the start of a packet, and take turns,
+// because a parity is due for every packet that takes the link longer than Policy.ParityDelay.
+func (u *uplink) addParityOrRetransmissions(now time.Duration, packet *packetBuilder) bool {
+	followsParity := u.hasSentParity
+	if u.hasSentParity = !followsParity && u.addParity(now, packet); u.hasSentParity {
+		return true
+	}
+	u.addRetransmissions(now, packet, u.isHolding || u.isHighLate(now))
+	u.hasSentParity = followsParity && len(packet.blocks) == 0 && u.addParity(now, packet)
+	return u.hasSentParity
+}
+
 // addParity reports whether it has added the parity to packet, because that is due.
 func (u *uplink) addParity(now time.Duration, packet *packetBuilder) bool {
 	e := &u.parity

@@ -86,10 +86,7 @@ func (u *uplink) buildPacket(now time.Duration) *packetBuilder {
 	if u.addLateReport(now, packet) {
 		return packet
 	}
-	hasParity := u.addParity(now, packet)
-	if !hasParity {
-		u.addRetransmissions(now, packet, u.isHolding || u.isHighLate(now))
-	}
+	hasParity := u.addParityOrRetransmissions(now, packet)
 	isProbing := u.estimator.NeedsPadding(now)
 	if u.isSparse {
 		if len(packet.blocks) == 0 && !hasParity && !u.isDue(now, link.Backfill) && !u.isCopyDue(now) {

@@ -40,6 +40,8 @@ type uplink struct {
 
 	// isHolding is the estimator's IsHolding at the last Poll.
 	isHolding bool
+	// hasSentParity is the last result of addParityOrRetransmissions.
+	hasSentParity bool
 	// classes selects what the running sendBlocks may send. blockSendTime is when the link last carried a block.
 	classes       classSet
 	blockSendTime time.Duration
