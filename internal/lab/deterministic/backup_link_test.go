@@ -109,3 +109,15 @@ func TestSlowLinkFlagsNoFreshValue(t *testing.T) {
 		})
 	}
 }
+
+func TestDevicesRegisterOnALinkThatPromptAcknowledgementsWouldFill(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		farm := expect.Must(workload.Open(workload.Options{DeviceCount: 60, Seed: seed, Duration: time.Second}))
+		link := linkemu.Conditions{RateKbps: 10, DelayMs: 300, LossPercent: 1}
+		result, err := Run(t.Context(), Options{
+			Workload: farm, Scenario: workload.Scenario{DurationS: 1, Link: link}, Seed: seed, SkipHistory: true,
+		})
+		expect.NoError(t, err, result.Err(), farm.Close())
+	}
+}

@@ -73,6 +73,16 @@ func (s *senderSession) countBoundDevices() (count int) {
 	return count
 }
 
+// isFeedBehind reports whether shore has announced an item of a feed that has not arrived.
+func (s *senderSession) isFeedBehind() bool {
+	for kind, serial := range s.announcedSerials {
+		if s.heldSerials[kind] < serial {
+			return true
+		}
+	}
+	return false
+}
+
 // queueReport queues a report if there is news and it is not too early.
 func (s *senderSession) queueReport(now time.Duration) {
 	if now-s.reportTime < reportInterval || len(s.unsavedReports) >= maxUnsavedReports {

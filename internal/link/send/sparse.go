@@ -54,6 +54,9 @@ func (u *uplink) getAckMode(now time.Duration, item *path) link.AckMode {
 	switch {
 	case u != u.sender.active:
 		return link.AckSecondary
+	case u.options.RateKbps*bytesPerKilobit < maxSparseRate/2 && u.sender.session.isFeedBehind():
+		// Prompt acknowledgements fill a downlink of this rate, whose queue then drops the larger parts of a feed.
+		return link.AckRelaxed
 	case now < u.promptEnd || item.isSilent(now-redialDelay):
 		return link.AckPrompt
 	case isQuiet && u.hasBudget():
