@@ -97,6 +97,36 @@ func TestP2BackupTakesOverFromABrokenPrimaryUntilItRecovers(t *testing.T) {
 	}
 }
 
+// The frames that were encoded for the primary link cannot be replaced, and precede all newer ones.
+func TestCutToASmallBackupKeepsNormalAndLowFresh(t *testing.T) {
+	t.Parallel()
+	measureLag := func(isAlreadyCut bool) time.Duration {
+		s := newSiteWithBackup(t, satellite, 0, ampleBudget)
+		for range 80 {
+			s.addDevice(s.cores[0], fmt.Sprint("wtg", len(s.devices)), 1)
+		}
+		s.run(10 * time.Second)
+		s.setPrimaryDown(isAlreadyCut)
+		s.run(15 * time.Second)
+		s.sampleBits = 8
+		s.run(15 * time.Second)
+		s.resetMeasurements()
+		s.setPrimaryDown(true)
+		s.run(40 * time.Second)
+		lag := max(s.getLag(schema.Normal, 1), s.getLag(schema.Low, 1))
+		s.resetMeasurements()
+		s.run(10 * time.Second)
+		s.expectLag(schema.Normal, 1, 10*time.Second)
+		s.expectLag(schema.Low, 1, 10*time.Second)
+		return lag
+	}
+	if lag := measureLag(true); lag > 10*time.Second {
+		t.Fatalf("the lag of a site that stays on the backup is %v, expected at most 10s", lag)
+	}
+	lag := measureLag(false)
+	expect.Failure(t, lag > 10*time.Second, "normal and low lag by up to %v after the cut, expected at most 10s", lag)
+}
+
 func TestShortOutageKeepsTheSiteOnTheBackupOnlyBriefly(t *testing.T) {
 	t.Parallel()
 	s := newSiteWithBackup(t, satellite, 0, ampleBudget)
