@@ -28,6 +28,9 @@ type criterion struct {
 	// hasAllHorizons also tests the priority with the shorter lag limit by itself. That load varies with each frame, so
 	// it must not degrade High; see journal/bugs/link/link-unequal-lag-limits-degrade-high-repeatedly.md.
 	hasAllHorizons bool
+	// extrapolatesHighError applies Input.HighSizeError to High's rate as well as its backlog. That is wrong for a cost
+	// that each lane has once, such as the hash of a new model.
+	extrapolatesHighError bool
 }
 
 // horizon is an interval, in seconds, over which the priorities with a lag limit up to limit are tested.
@@ -122,8 +125,11 @@ func (p *plan) getLoad(c criterion) (load float64) {
 		return max(highBacklog-high.rate*meanAge, 0) + high.rate*seconds
 	}
 	highSeconds := p.deadlines[schema.High] - meanAge
+	var surplusSize float64
+	if c.extrapolatesHighError {
+		surplusSize = high.rate * highSeconds * max(p.input.HighSizeError, 0)
+	}
 	// No step shrinks the burst of a repair, so queued frames get a lag limit more.
-	surplusSize := high.rate * highSeconds * max(p.input.HighSizeError, 0)
 	load = max(load, (getHighSize(highSeconds)+surplusSize)/(p.rate*highSeconds)+
 		queued[schema.High]/(p.rate*(highSeconds+p.limits[schema.High].Seconds())))
 	horizons := p.horizons

@@ -42,7 +42,9 @@ var (
 		start: 2 * minSpan, end: 1, slack: -1.0 / bucketCount, span: minSpan, tolerance: 0.25, ignoresQueue: true,
 	}
 	// timely keeps a buffer. High has lost its nominal bounds already, so a needless decimation costs little.
-	timely = criterion{start: 2 * minSpan, end: 1, slack: 0.5, span: minSpan, ignoresQueue: true}
+	timely = criterion{
+		start: 2 * minSpan, end: 1, slack: 0.5, span: minSpan, ignoresQueue: true, extrapolatesHighError: true,
+	}
 	// lasting ignores the backlog, which after a fade consists of encoded frames that shedding does not remove.
 	lasting = criterion{isLasting: true}
 )
