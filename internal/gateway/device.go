@@ -133,15 +133,16 @@ func (d *device) handleFrame(now time.Duration, frame *lan.Frame) error {
 	if err := write(now, frame.Payload); err != nil {
 		return fmt.Errorf("segment %d: %w", frame.Segment, err)
 	}
-	if frame.Class < schema.PriorityCount {
+	switch {
+	case frame.Class < schema.PriorityCount:
 		d.lanes[frame.Class].handleFrame(now, len(frame.Payload))
-	} else if frame.Class == lan.ClassBackfill {
+	case frame.Class == lan.ClassBackfill:
 		d.backfill.usedBytes += uint64(len(frame.Payload))
 		if item.channelCount == 0 {
 			item.channelCount = d.getChannelCount(frame)
 		}
 		d.core.backfillMeter.recordFrame(frame, item.channelCount)
-	} else if protocol.IsSchemaUpload(frame.Payload) {
+	case protocol.IsSchemaUpload(frame.Payload):
 		// Shore accepts none of the queued registrations without their schema, and their devices would repeat them.
 		item.flow.Expedite()
 	}
