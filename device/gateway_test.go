@@ -122,6 +122,7 @@ func (g *testGateway) serve(stream net.Conn) {
 			g.site.runLocked(func() {
 				if connection.IsActive && !g.isPaused {
 					send(&lan.Heartbeat{
+						LeasesAllowed:      true,
 						ClusterTimeLowerMs: time.Now().UnixMilli(), LinkUp: true, BackfillCredit: 1 << 40,
 						DeviceTimeMs: clock.Now().Milliseconds(), Saved: connection.TakeSaved(),
 					})
