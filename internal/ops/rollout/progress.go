@@ -233,7 +233,8 @@ func (c *Connection) followProgress(
 			return nil, fmt.Errorf("revision %d has replaced revision %d; see `twinsync rollout status`",
 				progress.Revision, number)
 		} else if err == nil && progress.Revision < number {
-			err = fmt.Errorf("no twin that answers has revision %d", number)
+			err = fmt.Errorf("no twin that answers has revision %d; if they were restored meanwhile, "+
+				"run the command again", number)
 		}
 		isOver := clock.Now() > deadline || err == nil && !slices.ContainsFunc(progress.Nodes, Node.isPending)
 		if err == nil && progress.Summarize() != printed && (isOver || clock.Now() >= printTime) {
