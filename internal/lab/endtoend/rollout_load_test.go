@@ -10,6 +10,8 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strconv"
 	"sync"
 	"syscall"
@@ -33,6 +35,8 @@ const (
 	turbineChannelCount = 80
 	turbineIntervalMs   = 100
 	highLagLimit        = 2 * time.Second
+	// minSlowRolloutTurbineCount turbines take some seconds to get a revision.
+	minSlowRolloutTurbineCount = 100
 )
 
 // getReading returns what a simulated turbine writes: a slow wave with noise.
@@ -376,21 +380,84 @@ func TestRolloutsUnderLoadLoseNoReading(t *testing.T) {
 	f.finish()
 }
 
+func (f *farm) findLeader() string {
+	return expect.Must(f.client.GetStatus(f.t.Context(), siteName))[0].Replica.Leader
+}
+
+// cutLink calls during while the link drops every packet.
+func (f *farm) cutLink(during func()) {
+	conditions := linkemu.DefaultConditions()
+	conditions.UplinkDown, conditions.DownlinkDown = true, true
+	f.requireSuccess(f.link.SetConditions(f.t.Context(), conditions))
+	during()
+	f.requireSuccess(f.link.SetConditions(f.t.Context(), linkemu.DefaultConditions()))
+}
+
 func TestRolloutsUnderLoadAndFaultsLoseNoReading(t *testing.T) {
 	f := startFarm(t)
-	statuses := expect.Must(f.client.GetStatus(t.Context(), siteName))
-	leader := statuses[0].Replica.Leader
+	leader := f.findLeader()
 	f.measureBoundChange("the leader killed", 0.5, func() { f.stopNode(leader, syscall.SIGKILL) })
 	f.startTwin(leader)
-	f.measureBoundChange("the link cut for 3 s", 0.25, func() {
-		conditions := linkemu.DefaultConditions()
-		conditions.UplinkDown, conditions.DownlinkDown = true, true
-		f.requireSuccess(f.link.SetConditions(t.Context(), conditions))
-		time.Sleep(3 * time.Second)
-		f.requireSuccess(f.link.SetConditions(t.Context(), linkemu.DefaultConditions()))
-	})
+	f.measureBoundChange("the link cut for 3 s", 0.25, func() { f.cutLink(func() { time.Sleep(3 * time.Second) }) })
 	f.waitUntilReady(f.plan.Twins[0])
 	f.measureBoundChange("a restore", 0.5, f.takeBackup())
+	f.finish()
+}
+
+// prepareAllFaults takes a backup. injectFaults kills the leader, cuts the link, and restores all twins before the link
+// returns, so the nodes that lack the revision get it only from the new epoch.
+func (f *farm) prepareAllFaults() (injectFaults func()) {
+	for _, twin := range f.plan.Twins {
+		f.waitUntilReady(twin)
+	}
+	leader, restore := f.findLeader(), f.takeBackup()
+	return func() {
+		f.stopNode(leader, syscall.SIGKILL)
+		time.Sleep(500 * time.Millisecond)
+		f.cutLink(func() {
+			output, _ := f.tryCommand("rollout", "status")
+			f.t.Log("at the cut: ", regexp.MustCompile(`Revision \d+: .*`).FindString(output))
+			f.startTwin(leader)
+			time.Sleep(2 * time.Second)
+			restore()
+		})
+	}
+}
+
+func TestOneRolloutUnderLoadSurvivesAllFaults(t *testing.T) {
+	if *rolloutTurbineCount < minSlowRolloutTurbineCount {
+		t.Skipf("the rollout would end before its faults; set -rollout-turbines to %d or more",
+			minSlowRolloutTurbineCount)
+	}
+	f := startFarm(t)
+	options := expect.Must(client.Discovery{
+		URLs: []string{f.plan.Twins[0].GetNode().GetAPIURL()}, TokenFile: f.getPath("operator.token"),
+	}.FindOptions())
+	removedOperator := expect.Must(client.New(options))
+	defer removedOperator.Close()
+	expect.Must(removedOperator.ListSites(t.Context()))
+
+	f.plan.Sites[0].Alarms = []alarmrule.Rule{{Name: "overload", Condition: "c0 > 100"}}
+	f.plan.Tokens = f.plan.Tokens[:1]
+	f.applyPlan()
+	f.measureBoundChange("bounds, a rule and a removed operator", 0.5, f.prepareAllFaults())
+	f.requireSuccess(findText(f.runCommand("alarm", "rule", "list"), "c0 > 100"))
+	_, err := removedOperator.ListSites(t.Context())
+	f.requireSuccess(findText(fmt.Sprint(err), "the bearer token is not valid"))
+
+	nodes := f.listTurbineNodes()
+	formerSerials := map[string]string{}
+	for _, node := range nodes {
+		formerSerials[node] = f.loadCredential(node).Serial
+	}
+	isRenewed := func(node string) bool { return f.loadCredential(node).Serial != formerSerials[node] }
+	injectFaults := f.prepareAllFaults()
+	f.measureRollout("a rotation of all credentials", func() {
+		expect.WaitUntil(t, func() bool { return slices.ContainsFunc(nodes[:20], isRenewed) },
+			func() string { return "no credential has changed" })
+		injectFaults()
+	}, "rotate")
+	expect.Equal(t, "turbines with their former credential", len(slices.DeleteFunc(nodes, isRenewed)), 0)
 	f.finish()
 }
 
