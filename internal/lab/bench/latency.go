@@ -34,10 +34,12 @@ var numberPattern = regexp.MustCompile(`[0-9][0-9.:]*`)
 type latencyRecorder struct {
 	mutex        sync.Mutex
 	microseconds *hdrhistogram.Histogram
-	failedCount  int64
-	causeCounts  map[string]int64
-	outage       outage
-	twinOutages  map[string]outage
+	// bySecond is microseconds, less precisely, by the Unix second in which the request began.
+	bySecond    map[int64]*hdrhistogram.Histogram
+	failedCount int64
+	causeCounts map[string]int64
+	outage      outage
+	twinOutages map[string]outage
 	// defect is the first error for which isServerDefect holds.
 	defect error
 }
@@ -45,15 +47,24 @@ type latencyRecorder struct {
 func newLatencyRecorder() *latencyRecorder {
 	return &latencyRecorder{
 		microseconds: hdrhistogram.New(1, time.Hour.Microseconds(), 3), twinOutages: map[string]outage{},
-		causeCounts: map[string]int64{},
+		causeCounts: map[string]int64{}, bySecond: map[int64]*hdrhistogram.Histogram{},
 	}
+}
+
+func newCoarseHistogram() *hdrhistogram.Histogram {
+	return hdrhistogram.New(1, time.Hour.Microseconds(), 2)
 }
 
 func (l *latencyRecorder) record(start time.Time, err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if err != nil || l.microseconds.RecordValue(time.Since(start).Microseconds()) != nil {
+	if elapsed := time.Since(start).Microseconds(); err != nil || l.microseconds.RecordValue(elapsed) != nil {
 		l.failedCount++
+	} else {
+		if l.bySecond[start.Unix()] == nil {
+			l.bySecond[start.Unix()] = newCoarseHistogram()
+		}
+		_ = l.bySecond[start.Unix()].RecordValue(elapsed) // Its range is that of microseconds.
 	}
 	if err != nil {
 		cause := numberPattern.ReplaceAllString(err.Error(), "N")
@@ -74,6 +85,17 @@ func (l *latencyRecorder) summarize() Latency {
 		l.microseconds.TotalCount(), l.failedCount, getMs(50), getMs(99), getMs(100), l.outage.longest.Milliseconds(),
 		maps.Clone(l.causeCounts),
 	}
+}
+
+// getPercentilesMs describes the answered requests that began in the seconds of from, inclusive, to to, exclusive.
+func (l *latencyRecorder) getPercentilesMs(from, to time.Time) (p50, p99 float64) {
+	merged := newCoarseHistogram()
+	for second := from.Unix(); second < to.Unix(); second++ {
+		if histogram := l.bySecond[second]; histogram != nil {
+			merged.Merge(histogram)
+		}
+	}
+	return float64(merged.ValueAtQuantile(50)) / 1000, float64(merged.ValueAtQuantile(99)) / 1000
 }
 
 // addRequests adds the summary of recorder under name, and its defect as a failure.

@@ -8,6 +8,7 @@ import (
 
 	"twinsync.example/twinsync/internal/lab/check"
 	"twinsync.example/twinsync/internal/lab/localcluster"
+	"twinsync.example/twinsync/internal/lab/workload"
 	"twinsync.example/twinsync/internal/schema"
 )
 
@@ -31,6 +32,19 @@ type Phase struct {
 	ReplicasReadyAfterMs *int64 `json:"replicas_ready_after_ms"`
 	// TwinCoresMax is the highest mean CPU use of one twin, to within usageInterval.
 	TwinCoresMax float64 `json:"twin_cores_max"`
+	// These describe the answered point reads that began in the phase, to within a second.
+	PointReadMsP50 float64 `json:"point_read_ms_p50"`
+	PointReadMsP99 float64 `json:"point_read_ms_p99"`
+}
+
+func (b *benchmark) addPhaseLatencies() {
+	to := b.cluster.StartTime.Add(b.duration)
+	for index := range slices.Backward(b.result.Phases) {
+		phase := &b.result.Phases[index]
+		from := b.cluster.StartTime.Add(workload.Seconds(phase.AtS).Duration())
+		phase.PointReadMsP50, phase.PointReadMsP99 = b.pointLatency.getPercentilesMs(from, to)
+		to = from
+	}
 }
 
 // listPhases returns the phases of a run, with only AtS and Event set.

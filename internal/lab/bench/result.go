@@ -55,9 +55,10 @@ type Result struct {
 	Requests  map[string]Latency    `json:"requests"`
 	Resources map[string]Resources  `json:"resources"`
 	Twins     map[string]TwinResult `json:"twins"`
-	// Sites is nil unless the run is a fleet.
-	Sites      map[string]SiteResult `json:"sites,omitempty"`
-	Protection *ProtectionCounts     `json:"protection,omitempty"`
+	// Sites and HighFreshOnlineFraction, which covers all of them, are nil unless the run is a fleet.
+	Sites                   map[string]SiteResult `json:"sites,omitempty"`
+	HighFreshOnlineFraction *float64              `json:"high_fresh_online_fraction,omitempty"`
+	Protection              *ProtectionCounts     `json:"protection,omitempty"`
 	// Footprints holds one element per running process and footprintInterval.
 	Footprints []localcluster.Footprint `json:"footprints,omitempty"`
 	// SurgeResponseMs is truth.SurgeMeter.ResponseMs.

@@ -6,16 +6,7 @@ import (
 
 	"twinsync.example/twinsync/internal/lab/check"
 	"twinsync.example/twinsync/internal/lab/linkemu"
-	"twinsync.example/twinsync/internal/lab/truth"
 )
-
-// SiteResult describes one site of a fleet.
-type SiteResult struct {
-	Devices    int                `json:"devices"`
-	Priorities check.Priorities   `json:"priorities"`
-	BlindMsMax int64              `json:"blind_ms_max"`
-	Links      map[string]LinkUse `json:"links"`
-}
 
 // summarize completes the result from the runs of all sites.
 func (b *benchmark) summarize() {
@@ -47,6 +38,7 @@ func (b *benchmark) summarize() {
 	result.Phases = listPhases(b.cluster.ListEvents(), b.duration)
 	measurePhases(result.Phases, result.Timeline, b.unreadyRanges)
 	b.addResources()
+	b.addPhaseLatencies()
 	result.addCheckerLoad(slices.Max(b.checkerLoads))
 	b.addHarnessLoad()
 }
@@ -54,25 +46,20 @@ func (b *benchmark) summarize() {
 func (b *benchmark) summarizeFleet() {
 	checkers := map[string]*check.Checker{}
 	b.result.Sites = map[string]SiteResult{}
+	var online freshCounts
 	for _, r := range b.runs {
-		report := r.checker.Report()
-		b.result.Sites[r.site.Name] = SiteResult{
-			Devices: len(r.table.devices), Priorities: report.Priorities, BlindMsMax: report.BlindMsMax,
-			Links: sumLinkUse([][]linkemu.Status{r.links}),
-		}
-		checkers[r.site.Name] = r.checker
+		site, siteOnline := r.summarizeSite()
+		b.result.Sites[r.site.Name], checkers[r.site.Name] = site, r.checker
+		online.add(siteOnline)
 	}
+	b.result.HighFreshOnlineFraction = new(online.getFraction())
 	b.result.Report = check.CombineReports(checkers)
 }
 
 func (r *run) summarizeSingleSite() {
 	result := &r.result
 	result.Report, result.SurgeResponseMs = r.checker.Report(), r.surgeResponseMs
-	var outage truth.OutageMeter
-	for _, sample := range r.statusSamples {
-		outage.ObserveBackfill(sample.at, sample.counters.GetBackfillReadings())
-	}
-	result.Outage = outage.Measure(&result.Report, &r.site.Workload.Scenario, r.startMs)
+	result.Outage = r.measureBackfill().Measure(&result.Report, &r.site.Workload.Scenario, r.startMs)
 	if r.protection != nil {
 		r.protection.addResults(result)
 	}

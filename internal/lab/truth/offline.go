@@ -53,3 +53,14 @@ func (s *OfflineSchedule) IsDeviceOffline(deviceIndex int, timeMs int64) bool {
 		return period.From <= at && at < period.To
 	})
 }
+
+// IsAnyDeviceOffline reports whether IsDeviceOffline holds for some device.
+func (s *OfflineSchedule) IsAnyDeviceOffline(timeMs int64) bool {
+	for deviceIndex := range s.stops {
+		if s.IsDeviceOffline(deviceIndex, timeMs) {
+			return true
+		}
+	}
+	// A cut link concerns every device.
+	return s.IsDeviceOffline(0, timeMs)
+}
