@@ -41,6 +41,8 @@ type Config struct {
 	DataDirectory       string `yaml:"data_dir"`
 	// SyncInterval is device.Config.SyncInterval.
 	SyncInterval time.Duration `yaml:"sync_interval"`
+	// SavedSpoolBytes, unless it is 0, lowers device.Config.SpoolSavedMaxBytes from maxSavedSpoolBytes.
+	SavedSpoolBytes int64 `yaml:"saved_spool_bytes,omitempty"`
 	// PathCount is device.Config.LookAheadPathCount.
 	PathCount int `yaml:"path_count,omitempty"`
 	// UsesAllCores lifts the limit of one thread.
@@ -50,8 +52,8 @@ type Config struct {
 	LedgerDirectory string `yaml:"ledger_dir"`
 }
 
-// savedSpoolBytes holds 20 minutes of a turbine's saved rows. All devices share one disk.
-const savedSpoolBytes = 8 << 20
+// maxSavedSpoolBytes holds 20 minutes of a turbine's saved rows. All devices share one disk.
+const maxSavedSpoolBytes = 8 << 20
 
 // Complete implements config.File.
 func (c *Config) Complete(directory string) error {
@@ -134,7 +136,7 @@ func (h *host) openDevice(index int) (err error) {
 		Channels:           h.workload.Devices[deviceIndex].Channels,
 		SyncInterval:       h.config.SyncInterval,
 		WallClock:          h.wall.NowMs,
-		SpoolSavedMaxBytes: savedSpoolBytes,
+		SpoolSavedMaxBytes: min(cmp.Or(h.config.SavedSpoolBytes, maxSavedSpoolBytes), maxSavedSpoolBytes),
 		LookAheadPathCount: h.config.PathCount,
 	})
 	if err != nil {

@@ -18,6 +18,9 @@ import (
 // nothing by it, because each row is written before the write returns.
 const deviceSyncsPerSecond = 100
 
+// savedSpoolBytes limits the saved rows that all simulated devices together keep, so that a long run fits one disk.
+const savedSpoolBytes int64 = 5 << 30
+
 // siteDeployment is the part of a deployment for one site.
 type siteDeployment struct {
 	*deployment
@@ -93,6 +96,7 @@ func (d *siteDeployment) addDeviceHosts() {
 			PathCount:           d.getPathCount(),
 			UsesAllCores:        d.usesLookAhead(),
 			SyncInterval:        syncInterval,
+			SavedSpoolBytes:     savedSpoolBytes / int64(d.deviceCount),
 			CredentialDirectory: d.getCredentialDirectory(pki.RoleDevice),
 			DataDirectory:       directory,
 			RunDirectory:        d.getPath(runDirectory),
