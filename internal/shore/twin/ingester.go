@@ -29,6 +29,7 @@ type ingester struct {
 	scheduler   *Scheduler
 	// The first worker yields its processor at the monotonic time sliceEnd, and its slot at turnEnd.
 	sliceEnd, turnEnd time.Duration
+	turns             turnMeter
 	// turnEntryCount counts the entries since Site.BeginTurn.
 	turnEntryCount int
 	entry          entry

@@ -16,9 +16,29 @@ import (
 // the same time, so timers, reads and Raft's messages would wait; see journal/measurements/fleet-stalls.md.
 const timeSlice = 500 * time.Microsecond
 
-// turnLength is how long a site keeps its slot. Most entries take far less, so a large site needs long turns to get its
-// share among hundreds of small ones.
-const turnLength = 5 * time.Millisecond
+// A site keeps its slot for turnPerReading times its live readings per second, which is the work of about half a second
+// of them, within minTurn and maxTurn. With equal turns, a shortage of processors falls on the largest sites alone, and
+// they cannot catch up while hundreds of small ones wait; see journal/measurements/where-time-goes-fleet.md.
+const turnPerReading, minTurn, maxTurn = 400 * time.Nanosecond, 5 * time.Millisecond, 200 * time.Millisecond
+
+// turnMeter derives the length of a site's turns from its live readings, so backfill earns it none. It is no part of
+// the state.
+type turnMeter struct {
+	// readingCount and uptimeMs are those of the state at the last update.
+	readingCount uint64
+	uptimeMs     int64
+	length       time.Duration
+}
+
+// update takes the state's count of live readings at uptimeMs. A restore can lower both.
+func (m *turnMeter) update(readingCount uint64, uptimeMs int64) {
+	if elapsedMs := uptimeMs - m.uptimeMs; elapsedMs > 0 && readingCount >= m.readingCount {
+		m.length = time.Duration((readingCount-m.readingCount)*1000/uint64(elapsedMs)) * turnPerReading
+	}
+	m.readingCount, m.uptimeMs = readingCount, uptimeMs
+}
+
+func (m *turnMeter) getLength() time.Duration { return min(max(m.length, minTurn), maxTurn) }
 
 // minBacklogEntryCount is the number of entries since BeginTurn from which a site counts as behind.
 const minBacklogEntryCount = 4
@@ -66,7 +86,7 @@ func (i *ingester) selectWorkerCount(workerCount int) int {
 func (i *ingester) beginTurn() {
 	i.scheduler.acquireSlot()
 	now := clock.Now()
-	i.sliceEnd, i.turnEnd = now+timeSlice, now+turnLength
+	i.sliceEnd, i.turnEnd = now+timeSlice, now+i.turns.getLength()
 }
 
 func (i *ingester) endTurn() { i.scheduler.releaseSlot() }

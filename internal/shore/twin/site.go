@@ -137,6 +137,9 @@ func (s *Site) Apply(input Input) (Output, error) {
 	s.publishBatch(&s.state, &s.ingester.entry, batch)
 	s.ingester.buildSpareDecoders()
 	s.replay.addEntry(&s.state, isSweep)
+	if isSweep {
+		s.ingester.turns.update(s.counters.Readings, s.uptimeMs)
+	}
 	return s.ingester.entry.output, nil
 }
 
