@@ -64,7 +64,9 @@ func (r *run) getValuesAsJSON(ctx context.Context, replica int, patterns ...stri
 		return nil, err
 	}
 	defer func() { _ = response.Body.Close() }()
-	if body, err = io.ReadAll(response.Body); err != nil || response.StatusCode != http.StatusOK {
+	if body, err = io.ReadAll(response.Body); err != nil {
+		return nil, fmt.Errorf("%s: read the body: %w", response.Status, err)
+	} else if response.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("%s: %s", response.Status, body)
 	}
 	var reply apiv1.GetValuesResponse
