@@ -27,4 +27,9 @@ func TestDeviceIsOfflineOnlyWithoutAnyWayToShore(t *testing.T) {
 			}
 		}
 	}
+	for second, state := range "..x.x..x.." {
+		if isOffline := schedule.IsAnyDeviceOffline(int64(1000 + 1000*second)); isOffline != (state == 'x') {
+			t.Errorf("IsAnyDeviceOffline is %v at %d s", isOffline, second)
+		}
+	}
 }
