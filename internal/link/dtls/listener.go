@@ -73,8 +73,9 @@ type Listener struct {
 	workers  sync.WaitGroup
 
 	mutex sync.Mutex
-	// sessions is ordered by age. It is replaced, never modified.
-	sessions []*shoreSession
+	// sessions is ordered by age. It is replaced, never modified, and so is each site's part of it in sessionsBySite.
+	sessions       []*shoreSession
+	sessionsBySite map[string][]*shoreSession
 }
 
 type shoreSession struct {
@@ -117,7 +118,7 @@ func Listen(options ListenerOptions) (*Listener, error) {
 	if options.GetRevision == nil {
 		options.GetRevision = func() uint64 { return 0 }
 	}
-	l := &Listener{options: options, listener: listener}
+	l := &Listener{options: options, listener: listener, sessionsBySite: map[string][]*shoreSession{}}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	l.workers.Go(l.acceptGateways)
 	l.workers.Go(l.runTimer)
@@ -155,8 +156,7 @@ func (l *Listener) ListConnectedGateways() (gateways []ConnectedGateway) {
 }
 
 // ListStalledGateways returns the gateways of site, or of all sites for "", that reach this node and say that nothing
-// is
-// being saved.
+// is being saved.
 func (l *Listener) ListStalledGateways(site string) []pki.Name {
 	return l.listGateways(site, func(session *shoreSession) bool { return session.receiver.IsStalled(clock.Now()) })
 }
@@ -170,12 +170,12 @@ func (l *Listener) ListIncompatibleGateways(site string) []pki.Name {
 func (l *Listener) listGateways(site string, isSelected func(*shoreSession) bool) (names []pki.Name) {
 	l.mutex.Lock()
 	sessions := l.sessions
+	if site != "" {
+		sessions = l.sessionsBySite[site]
+	}
 	l.mutex.Unlock()
 	isListed := map[pki.Name]bool{}
 	for _, session := range sessions {
-		if site != "" && session.connection.Peer.Site != site {
-			continue
-		}
 		session.mutex.Lock()
 		if name := session.connection.Peer.Name; isSelected(session) && !isListed[name] {
 			names, isListed[name] = append(names, name), true
@@ -261,8 +261,8 @@ func (l *Listener) serveGateway(connection *Connection) {
 func (l *Listener) addSession(session *shoreSession) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	count := 1
-	for _, other := range slices.Backward(l.sessions) {
+	site, count := session.connection.Peer.Site, 1
+	for _, other := range slices.Backward(l.sessionsBySite[site]) {
 		if other.connection.Peer.Name == session.connection.Peer.Name {
 			count++
 			if count > maxSessionsPerGateway {
@@ -271,12 +271,18 @@ func (l *Listener) addSession(session *shoreSession) {
 		}
 	}
 	l.sessions = append(slices.Clip(l.sessions), session)
+	l.sessionsBySite[site] = append(slices.Clip(l.sessionsBySite[site]), session)
 }
 
 func (l *Listener) removeSession(session *shoreSession) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.sessions = slices.DeleteFunc(slices.Clone(l.sessions), func(other *shoreSession) bool { return other == session })
+	site, isRemoved := session.connection.Peer.Site, func(other *shoreSession) bool { return other == session }
+	l.sessions = slices.DeleteFunc(slices.Clone(l.sessions), isRemoved)
+	l.sessionsBySite[site] = slices.DeleteFunc(slices.Clone(l.sessionsBySite[site]), isRemoved)
+	if len(l.sessionsBySite[site]) == 0 {
+		delete(l.sessionsBySite, site)
+	}
 }
 
 func (l *Listener) runTimer() {
