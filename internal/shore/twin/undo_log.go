@@ -9,6 +9,10 @@ import (
 // maxUndoEntryCount bounds the undo log while no peer verifies. It is 0.6 s of a busy site.
 const maxUndoEntryCount = 64
 
+// maxUndoLag is the number of unverified entries beyond which the undo log is dropped. The replica is then replaying
+// its log and serves no reader, and the copies would take gigabytes on a node with hundreds of sites.
+const maxUndoLag = 4 * maxUndoEntryCount
+
 // undoLog holds what the entries that no peer has verified yet have replaced in the View. Across zones that takes a
 // round trip, for which a reader of an earlier View need not wait.
 type undoLog struct {
@@ -37,8 +41,12 @@ type undoLink struct {
 	position int
 }
 
-// beginEntry trims the entries through verifiedIndex, and adds one for index.
+// beginEntry trims the entries through verifiedIndex, and adds one for index, unless that is beyond maxUndoLag.
 func (l *undoLog) beginEntry(index, verifiedIndex uint64, previous viewPosition) {
+	if index > verifiedIndex+maxUndoLag {
+		l.entries = nil
+		return
+	}
 	count := max(len(l.entries)+1-maxUndoEntryCount, 0)
 	for count < len(l.entries) && l.entries[count].index <= verifiedIndex {
 		count++
