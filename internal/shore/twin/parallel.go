@@ -74,10 +74,23 @@ func (s *Site) BeginTurn() (endTurn func()) {
 	return s.ingester.endTurn
 }
 
+func (i *ingester) hasBacklog() bool {
+	return i.scheduler != nil && i.turnEntryCount >= minBacklogEntryCount
+}
+
+// getSliceLength returns how long the first worker keeps its processor. Each yield queues it behind the node's reads,
+// and most of an entry runs on that worker alone, so a site with a backlog yields less often.
+func (i *ingester) getSliceLength() time.Duration {
+	if i.hasBacklog() {
+		return minTurn
+	}
+	return timeSlice
+}
+
 // selectWorkerCount returns the workers for tasks that justify workerCount in an entry that is applied on time. Once a
 // backlog is applied, as after a restart, its duration matters more than the cost of waking threads.
 func (i *ingester) selectWorkerCount(workerCount int) int {
-	if i.scheduler != nil && i.turnEntryCount >= minBacklogEntryCount {
+	if i.hasBacklog() {
 		return len(i.workers)
 	}
 	return workerCount
@@ -86,7 +99,7 @@ func (i *ingester) selectWorkerCount(workerCount int) int {
 func (i *ingester) beginTurn() {
 	i.scheduler.acquireSlot()
 	now := clock.Now()
-	i.sliceEnd, i.turnEnd = now+timeSlice, now+i.turns.getLength()
+	i.sliceEnd, i.turnEnd = now+i.getSliceLength(), now+i.turns.getLength()
 }
 
 func (i *ingester) endTurn() { i.scheduler.releaseSlot() }
@@ -128,7 +141,7 @@ func (i *ingester) yieldIfDue() {
 		i.beginTurn()
 	} else if now >= i.sliceEnd {
 		runtime.Gosched()
-		i.sliceEnd = clock.Now() + timeSlice
+		i.sliceEnd = clock.Now() + i.getSliceLength()
 	}
 }
 

@@ -57,3 +57,23 @@ func TestLongEntryOfOneSiteDoesNotHoldUpAnother(t *testing.T) {
 	})
 	site.Wait()
 }
+
+func TestTurnFollowsTheRateOfLiveReadings(t *testing.T) {
+	var meter turnMeter
+	expect.Equal(t, "turn before any reading", meter.getLength(), minTurn)
+	for _, step := range []struct {
+		name         string
+		readingCount uint64
+		uptimeMs     int64
+		expected     time.Duration
+	}{
+		{"2,000 readings a second", 2000, 1000, minTurn},
+		{"100,000 readings a second", 202_000, 3000, 100_000 * turnPerReading},
+		{"a restore of an earlier state", 2000, 1000, 100_000 * turnPerReading},
+		{"5 million readings a second", 5_002_000, 2000, maxTurn},
+		{"a second without readings", 5_002_000, 3000, minTurn},
+	} {
+		meter.update(step.readingCount, step.uptimeMs)
+		expect.Equal(t, "turn after "+step.name, meter.getLength(), step.expected)
+	}
+}
