@@ -37,7 +37,8 @@ func (r *run) summarizeSite() (SiteResult, freshCounts) {
 	return SiteResult{
 		Devices: len(r.table.devices), Priorities: report.Priorities, BlindMsMax: report.BlindMsMax,
 		Links: sumLinkUse([][]linkemu.Status{r.links}), HighFreshOnlineFraction: online.getFraction(),
-		HighStalePeriods: listStalePeriods(report.Timeline), BackfillEndS: r.measureBackfill().GetBackfillEnd().Seconds(),
+		HighStalePeriods: listStalePeriods(report.Timeline),
+		BackfillEndS:     r.measureBackfill().GetBackfillEnd().Seconds(),
 	}, online
 }
 
