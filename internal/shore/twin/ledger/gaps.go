@@ -54,6 +54,8 @@ type channelRows struct {
 	// nextRunMs is the first known time of the runs after run, and nextLaneMs that of the lane in them. Either can be
 	// 0.
 	nextRunMs, nextLaneMs int64
+	// previousRunMs is the last known time of the last run before run that has one, or 0.
+	previousRunMs int64
 	// latestMs limits the timestamps of run that were not future when the next was listed. It is 0 for the tip.
 	latestMs int64
 }
@@ -91,6 +93,9 @@ func (l *Ledger) appendTimes(dst []history.MissingTimes, id rangeID, name string
 	for next := id.run + 1; next < len(l.runs) && c.nextLaneMs == 0; next++ {
 		c.nextRunMs = cmp.Or(c.nextRunMs, l.runs[next].getOldestMs())
 		c.nextLaneMs = l.runs[next].lanes[id.priority].oldestMs
+	}
+	for previous := id.run - 1; previous >= 0 && c.previousRunMs == 0; previous-- {
+		c.previousRunMs = l.runs[previous].newestMs
 	}
 	if id.run < len(l.runs)-1 {
 		c.latestMs = l.runs[id.run+1].listedMs + clock.MaxSkew.Milliseconds()
@@ -261,8 +266,10 @@ func (c *channelRows) appendImpliedTimes(dst []history.MissingTimes) []history.M
 		// The device sends a statement with such a frame, which can overtake it.
 		times.FirstMs = min(c.estimateFirstTime(), times.LastMs)
 		if unstated[0].Start < c.run.keptEnd {
+			// A source that catches up can have written any time since the previous run.
 			dst = append(dst, history.MissingTimes{
-				FirstMs: times.FirstMs - history.MaxChannelDelayMs, LastMs: times.FirstMs, HasAcceptedSamples: true,
+				FirstMs: min(times.FirstMs-history.MaxChannelDelayMs, c.previousRunMs+1), LastMs: times.FirstMs,
+				HasAcceptedSamples: true,
 			})
 		} else {
 			// No statement will replace the estimate, which can include the samples of other runs.

@@ -181,6 +181,29 @@ func TestGapsOfARunBeforeUnlistedOnesAreUncertain(t *testing.T) {
 	expect.Equal(t, "IsUncertain at 50.5 s", findGap(gaps, 50_500).IsUncertain, false)
 }
 
+// The source has timestamps that are two days old, and its second run catches up by an hour before its first frame.
+func TestSkippedRowsOfALateSourceArePendingBeforeTheirStatement(t *testing.T) {
+	const lastMs, frameMs, nowMs = modelStartMs, modelStartMs + 3_600_000, modelStartMs + 48*3_600_000
+	var l Ledger
+	lists := []protocol.RunList{{SchemaHash: modelList.Hash}}
+	start, _ := l.AddRegistration(&protocol.Register{Runs: []protocol.Run{
+		{ID: 1, Number: 1, Lists: lists}, {ID: 2, ParentID: 1, Number: 2, FirstIndex: 1, Lists: lists},
+	}}, nowMs)
+	l.AddExtents(start, &protocol.Extents{
+		Rows: rangeset.Range{End: 1}, List: []protocol.Extent{{Ends: [3]uint64{1}, MinMs: lastMs, MaxMs: lastMs}},
+	})
+	rows := schema.RowTable{Width: len(modelList.Lanes[schema.High].Channels)}
+	qualities, _ := rows.AppendRow(frameMs)
+	qualities[0] = schema.Good
+	l.AddFrame(&Frame{
+		Frame:  position.Frame{Range: position.Range{Start: start.WithIndex(50), End: start.WithIndex(51)}},
+		Schema: modelList, Parameters: &schema.Parameters{Skip: schema.SkipInterruption}, Rows: &rows,
+	})
+	gaps := history.ListGaps(&modelList.Channels[0], []int64{lastMs - 1, frameMs},
+		l.ListMissingTimes("fast", Lists{modelList.Hash: modelList}))
+	expect.Equal(t, "reason", findGap(gaps, lastMs+60_000).Reason, history.GapPending)
+}
+
 // findGap returns the element of gaps that holds timeMs. It panics if there is none.
 func findGap(gaps []history.Gap, timeMs int64) history.Gap {
 	return gaps[slices.IndexFunc(gaps, func(gap history.Gap) bool { return gap.FromMs <= timeMs && timeMs < gap.ToMs })]
