@@ -112,7 +112,7 @@ func getRegularDistanceMs(channel *schema.Channel) int64 {
 
 func (c *Checker) listRuleReadings(truth *Truth, channel int, history []Sample, journal *AlarmJournal) []ruleReading {
 	written, lists := truth.listWrittenReadings(channel, history), truth.window.Load().lists
-	readings := make([]ruleReading, len(written))
+	readings, damagedIndexes := make([]ruleReading, len(written)), truth.listDamagedWrites()
 	for index, current := range written {
 		number, isGood := current.value.Float(), current.quality == schema.Good
 		switch truth.Channels[channel].Kind {
@@ -135,8 +135,10 @@ func (c *Checker) listRuleReadings(truth *Truth, channel int, history []Sample, 
 			r.measureStep(current, next, getRegularDistanceMs(&truth.Channels[channel]),
 				staleAfter.Milliseconds()+staleMarginMs)
 			// A site cannot know that a destroyed row between the two had no reading of the channel.
+			// The time of a damaged one need not lie between theirs.
 			if next.origin.index > current.origin.index+1 &&
-				truth.optional.overlaps(interval{current.timeMs, next.timeMs}) {
+				truth.optional.overlaps(interval{current.timeMs, next.timeMs}) ||
+				hasIndexBetween(damagedIndexes, current.origin.index, next.origin.index) {
 				r.mayRestart, r.minHoldMs = true, 0
 			}
 			laterLists = lists[current.origin.listIndex:next.origin.listIndex]
@@ -146,6 +148,23 @@ func (c *Checker) listRuleReadings(truth *Truth, channel int, history []Sample, 
 		})
 	}
 	return readings
+}
+
+// listDamagedWrites returns the indexes of the writes that the device reports as lost, ascending.
+func (t *Truth) listDamagedWrites() (indexes []uint32) {
+	for _, written := range t.window.Load().rows {
+		if t.damaged.contains(written.timeMs) {
+			indexes = append(indexes, written.origin.index)
+		}
+	}
+	slices.Sort(indexes)
+	return indexes
+}
+
+// hasIndexBetween reports whether one of indexes, which ascend, is above after and below before.
+func hasIndexBetween(indexes []uint32, after, before uint32) bool {
+	position, _ := slices.BinarySearch(indexes, after+1)
+	return position < len(indexes) && indexes[position] < before
 }
 
 // measureStep sets what the step from current to next does to a delay. A site may hold a reading from regularMs to

@@ -102,6 +102,27 @@ func TestCheckerFindsFalseRepeatedAndMissingAlarms(t *testing.T) {
 	}
 }
 
+// The row between two readings has no reading of the channel, and a time long before theirs.
+func TestOnlyADamagedRowBetweenTwoReadingsRestartsADelay(t *testing.T) {
+	for damagedMs, violationCount := range map[int64]int64{-9000: 0, -8000: 1} {
+		truth, history := parseReadings("11")
+		for _, timeMs := range []int64{-9000, 200, -8000} {
+			rows := schema.RowTable{Width: 1}
+			if qualities, _ := rows.AppendRow(timeMs); timeMs == 200 {
+				qualities[0], history = schema.Good, append(history, Sample{AsOfMs: timeMs, Quality: schema.Good})
+			}
+			truth.Record(&rows, 0)
+		}
+		truth.MarkDamaged(damagedMs)
+		checker := New([]*Truth{truth}, Options{})
+		checker.checkAlarms(Stream{}, truth, history,
+			&AlarmJournal{Rule: AlarmRule{Threshold: 10, ClearThreshold: 9, OnDelayMs: 150}})
+		if checker.violations.AlarmViolations != violationCount {
+			t.Errorf("damage at %d: found %q; expected %d violations", damagedMs, checker.examples, violationCount)
+		}
+	}
+}
+
 func TestOnlyARemovedChannelJustifiesARemovedAlarm(t *testing.T) {
 	for isChannelRemoved, violationCount := range map[bool]int64{false: 1, true: 0} {
 		truth, history := parseReadings("11 0")

@@ -65,7 +65,8 @@ func TestDenseRandomFaultsOfDevicesThatOnceFailed(t *testing.T) {
 		runAlarmSeed(t, seed, drawDenseFaultsWithLimits)
 	}
 	// In 81011251 a rollback cuts a run with estimated times. In 91000038 damage takes the last of some refused rows.
-	for _, seed := range []uint64{81011251, 91000038} {
+	// In 94000617 it takes a row with a wrong time between two readings of a slow channel.
+	for _, seed := range []uint64{81011251, 91000038, 94000617} {
 		runAlarmSeed(t, seed, drawDenseDeviceFaults)
 	}
 }
