@@ -62,8 +62,14 @@ func checkSupervision() {
 		}
 		for d, timeMs := range changedMs {
 			if sentMs-timeMs > 12000 && sentMs-linkAlarmMs > 35000 && !d.isAccelerated && !d.hasClockSteps {
-				check("ALM-10", "silent device has no alarm", d, isActive[d.getPattern("*")],
-					"silent from %v to %v", timestamp(timeMs), timestamp(sentMs))
+				deferCheck(func() {
+					// A device that a restored site lacks has a minute to register.
+					isAwaited := rollbacks.containsFunc(func(r rollback) bool {
+						return timeMs < r.servingMs && r.stoppedMs < sentMs && sentMs < r.servingMs+75000
+					})
+					check("ALM-10", "silent device has no alarm", d, isActive[d.getPattern("*")] || isAwaited,
+						"silent from %v to %v", timestamp(timeMs), timestamp(sentMs))
+				})
 			}
 		}
 	}

@@ -103,7 +103,8 @@ func (d *deviceRecord) checkRecentHistory(read *historyRead) {
 			}
 			check("HIS-5", subject+" is in "+g.Reason+d.describeExcuse(r, name, g), d,
 				g.Reason == "GAP_REASON_PENDING" ||
-					g.Reason == "GAP_REASON_LOST", "%s %v in %v, read at %v", name, r, g, timestamp(sentMs))
+					g.Reason == "GAP_REASON_LOST", "%s %v in %v, read at %v; gaps %v", name, r, g, timestamp(sentMs),
+				stored.Gaps)
 		}
 	}
 }
