@@ -55,8 +55,11 @@ func checkSupervision() {
 			linkAlarmMs = getNowMs()
 		}
 		previousMs = sentMs
+		isListed := map[*deviceRecord]bool{}
 		for _, v := range reply.Values {
-			if d, _ := parseStream(v.Stream); v.AsOf != newest[v.Stream] || !v.Stale && v.Priority == "PRIORITY_HIGH" {
+			d, _ := parseStream(v.Stream)
+			isListed[d] = true
+			if v.AsOf != newest[v.Stream] || !v.Stale && v.Priority == "PRIORITY_HIGH" {
 				changedMs[d], newest[v.Stream] = getNowMs(), v.AsOf
 			}
 		}
@@ -64,7 +67,7 @@ func checkSupervision() {
 			if sentMs-timeMs > 12000 && sentMs-linkAlarmMs > 35000 && !d.isAccelerated && !d.hasClockSteps {
 				deferCheck(func() {
 					// A device that a restored site lacks has a minute to register.
-					isAwaited := rollbacks.containsFunc(func(r rollback) bool {
+					isAwaited := !isListed[d] && rollbacks.containsFunc(func(r rollback) bool {
 						return timeMs < r.servingMs && r.stoppedMs < sentMs && sentMs < r.servingMs+75000
 					})
 					check("ALM-10", "silent device has no alarm", d, isActive[d.getPattern("*")] || isAwaited,

@@ -136,12 +136,13 @@ func (d *deviceRecord) listExcursions(
 // checkRaises checks that each required excursion has a raise, and each raise an excursion of its own.
 func (d *deviceRecord) checkRaises(rule alarmRule, excursions []*excursion, raises []raise) {
 	isCandidate := func(e *excursion, r raise) bool {
-		hasTime, hasValue := false, r.alarm == nil || r.alarm.Value == ""
+		hasTime, hasValue := false, r.alarm == nil || r.alarm.Value == "" && rule.onDelayMs > 0
 		for index, row := range e.rows {
 			reading, _ := d.getRowReading(row, rule.channel)
 			hasTime = hasTime || r.Time == row.time || rule.onDelayMs > 0 && r.Time > row.time &&
 				r.Time <= e.ends[index]
-			hasValue = hasValue || isWithin(requireValue(r.alarm.Value.Float64()), reading, r.alarm.Bound)
+			hasValue = hasValue || r.alarm.Value != "" && isWithin(requireValue(r.alarm.Value.Float64()), reading,
+				r.alarm.Bound)
 		}
 		return e.canRaise && hasTime && hasValue
 	}

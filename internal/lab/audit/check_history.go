@@ -5,6 +5,7 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -123,7 +124,8 @@ func (d *deviceRecord) describeExcuse(r *row, name string, g gap) string {
 	if d.history[name] == nil && d.isLossy() && d.hasListChanges {
 		return " (excused: shore has no row of this former channel, and so no stream)"
 	}
-	if g.Uncertain && d.isLossy() {
+	hasDestroyedEvidence := len(d.runVersions) > 1 || rollbacks.overlaps(0, math.MaxInt64)
+	if g.Uncertain && g.Reason == "GAP_REASON_NO_DATA" && d.isLossy() && hasDestroyedEvidence {
 		return " (excused: the gap is uncertain)"
 	}
 	if d.hasRollbacks || d.hasPowerLosses {

@@ -141,6 +141,21 @@ func TestFinalHistory(t *testing.T) {
 			r.hasWipes, r.middle.savedEpoch = true, "final"
 			removeSample(r, s, "LOST")
 		}},
+		{"uncertain gap after a restart", "", func(r record, s *series) {
+			r.hasSmallSpool, r.runVersions, r.lostCount = true, []int{0, 0}, 1
+			removeSample(r, s, "NO_DATA")
+			s.Gaps[0].Uncertain = true
+		}},
+		{"uncertain gap without a cause", "HIS-5", func(r record, s *series) {
+			r.hasSmallSpool = true
+			removeSample(r, s, "NO_DATA")
+			s.Gaps[0].Uncertain = true
+		}},
+		{"wiped row before a restore", "HIS-5", func(r record, s *series) {
+			r.hasWipes = true
+			rollbacks.add(rollback{servingMs: r.fetchedMs})
+			removeSample(r, s, "NO_DATA")
+		}},
 		{"gap around a sample", "HIS-4", func(r record, s *series) {
 			s.Gaps = []gap{{From: r.middle.time, To: r.middle.time + 1, Reason: "GAP_REASON_NO_DATA"}}
 		}},
@@ -241,6 +256,9 @@ func TestSubscriptions(t *testing.T) {
 		{"wider than announced", "P5 widening not",
 			func(_ record, m *subscriptionMessage) { m.Values[2].Bound = 0.08 }},
 		{"widened early", "P5 bound wider", func(_ record, m *subscriptionMessage) { m.Values[1].Bound = 0.04 }},
+		{"widened early by a new list", "P5 bound wider", func(_ record, m *subscriptionMessage) {
+			m.Announcements[0].Kind, m.Values[1].Bound = "ANNOUNCEMENT_KIND_RECONFIGURE", 0.04
+		}},
 		{"backward", "P4", func(_ record, m *subscriptionMessage) { slices.Reverse(m.Values) }},
 		{"skipped value", "API-3", func(_ record, m *subscriptionMessage) { m.Values = slices.Delete(m.Values, 1, 2) }},
 	})
@@ -309,6 +327,7 @@ func TestRaises(t *testing.T) {
 			*raises = append(*raises, (*raises)[0])
 		}},
 		{"early", "ALM-1", func(_ record, raises *[]raise) { (*raises)[0].Time -= timestamp(getPeriodMs(0)) }},
+		{"no value", "ALM-1", func(_ record, raises *[]raise) { (*raises)[0].alarm.Value = "" }},
 		{"wrong value", "ALM-1", func(_ record, raises *[]raise) { (*raises)[0].alarm.Value = "1000" }},
 		{"corrected to another excursion", "ALM-3 instant raise corrected", func(_ record, raises *[]raise) {
 			(*raises)[1].CorrectedTime = (*raises)[0].Time
