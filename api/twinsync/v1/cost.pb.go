@@ -24,7 +24,7 @@ const (
 
 type GetChannelCostsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The patterns must select one site. Up to 16 of their devices are measured, evenly spaced by name.
+	// The patterns must select one site. Up to 8 of their devices are measured, evenly spaced by name.
 	Streams []string `protobuf:"bytes,1,rep,name=streams,proto3" json:"streams,omitempty"`
 	// from is inclusive and required; to is exclusive and defaults to the present. The measured span is in the
 	// start of the range that has up to 250,000 samples of a device.

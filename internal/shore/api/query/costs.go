@@ -12,9 +12,10 @@ import (
 	"twinsync.example/twinsync/internal/shore/api/selection"
 )
 
-// These limit a measurement to about 2 s of one core.
+// These limit a measurement to about 4 s of one core. Twice the devices changed no share by more than another draw of
+// them did; see journal/measurements/breadth.md.
 const (
-	maxCostDeviceCount = 16
+	maxCostDeviceCount = 8
 	// MaxCostSampleCount is the number of samples of one device that a measurement holds.
 	MaxCostSampleCount = 250_000
 )

@@ -9,14 +9,17 @@ const QUERY_LIMITS = { hedgeMs: 3000, timeoutMs: 30_000 };
 /** A read of several sites waits this long for each, so that one without a quorum delays no other. */
 export const SITE_TIMEOUT = "1s";
 const FLEET_LIMITS = { hedgeMs: 1500, timeoutMs: 5000 };
-const QUERY_METHODS = [
-  "GetHistory",
-  "GetWindows",
-  "ListAnnouncements",
-  "ListDecisions",
-  "GetChannelCosts",
-  "SummarizeAlarmEvents",
-];
+/** A measurement of costs takes seconds of a core, which an early hedge would take from every twin. */
+const COST_LIMITS = { hedgeMs: 20_000, timeoutMs: 60_000 };
+/** @type {Record<string, typeof LIVE_LIMITS | undefined>} The methods that are no live reads. */
+const LIMITS_BY_METHOD = {
+  GetHistory: QUERY_LIMITS,
+  GetWindows: QUERY_LIMITS,
+  ListAnnouncements: QUERY_LIMITS,
+  ListDecisions: QUERY_LIMITS,
+  SummarizeAlarmEvents: QUERY_LIMITS,
+  GetChannelCosts: COST_LIMITS,
+};
 const UNVERIFIED_HEADERS = { "Twinsync-Unverified": "true" };
 /** The methods that a twin can answer without a quorum. */
 const UNVERIFIED_METHODS = [
@@ -139,7 +142,7 @@ export class NodePool {
    */
   call(method, request, isPartOfQuery = false) {
     const liveLimits = Object(request).siteTimeout ? FLEET_LIMITS : LIVE_LIMITS;
-    const limits = QUERY_METHODS.includes(method) ? QUERY_LIMITS : liveLimits;
+    const limits = LIMITS_BY_METHOD[method] ?? liveLimits;
     const [hedgeMs, timeoutMs] = [limits.hedgeMs, (isPartOfQuery ? QUERY_LIMITS : limits).timeoutMs];
     const start = Math.max(this.urls.indexOf(this.currentUrl), 0);
     const untriedUrls = [...this.urls.slice(start), ...this.urls.slice(0, start)];
