@@ -57,3 +57,16 @@ func TestNewSiteReportsReadingsOlderThanItsRetention(t *testing.T) {
 	f.save(f.addDevice("a").startSegment(schema.Low, true).encodeTimes(startMs-2*hourMs, startMs-hourMs/2))
 	expect.Equal(t, "expired readings", f.site.GetStatus().ExpiredReadings, 1)
 }
+
+func TestLiveSampleThatHasExpiredBetweenLateOnesIsInAGap(t *testing.T) {
+	f := newFixture(t, Options{Retention: 3 * time.Hour})
+	device := f.addUncountedDevice()
+	f.save(device.startSegment(schema.High, false).encodeTimes(startMs + 200))
+	f.advance(2 * hourMs)
+	f.save(device.startSegment(schema.High, true).encodeTimes(startMs, startMs+100, startMs+300, startMs+400))
+	f.advance(2 * hourMs)
+	samples, gaps := f.readHistory("a", "speed", startMs, startMs+500)
+	expect.Equal(t, "sample count", len(samples), 4)
+	expect.Equal(t, "gaps", gaps,
+		[]history.Gap{{FromMs: startMs + 200, ToMs: startMs + 300, Reason: history.GapBeyondRetention}})
+}

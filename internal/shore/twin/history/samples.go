@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -45,8 +46,23 @@ func (f *gapFinder) addSample(timeMs int64, schemaIndex uint16) {
 	if !f.coverage.hasSample {
 		f.coverage.definition = definition
 	}
-	f.addStretch(f.coverage.measure(timeMs))
+	measured := f.coverage.measure(timeMs)
+	if f.coverage.lastMs < f.horizonMs && f.coverage.hasSample && measured.gapStartMs == timeMs {
+		f.addExpiredGap(timeMs)
+	}
+	f.addStretch(measured)
 	f.coverage.advance(timeMs, definition)
+}
+
+// addExpiredGap follows a sample that is retained beyond the horizon because it arrived late. A live sample can have
+// expired between it and the next, at nextMs, even if those are too close for any other gap.
+func (f *gapFinder) addExpiredGap(nextMs int64) {
+	lastMs, definition := f.coverage.lastMs, f.coverage.definition
+	if nextMs-lastMs > cmp.Or(definition.intervalMs*3/2, sampleJitterMs) {
+		f.addGap(Gap{
+			FromMs: lastMs + definition.getFinalHoldMs(), ToMs: min(nextMs, f.horizonMs), Reason: GapBeyondRetention,
+		})
+	}
 }
 
 func (f *gapFinder) addStretch(measured stretch) {
