@@ -88,16 +88,17 @@ func printLocalChanges(output io.Writer, directory string, result deploy.Result)
 	if len(result.Revoked) > 0 {
 		fmt.Fprintln(output, "Revoked:", strings.Join(result.Revoked, ", "))
 	}
-	var nodes, tokens []string
-	for _, path := range joinPaths(directory, result.Local) {
-		if filepath.Ext(path) == ".token" {
-			tokens = append(tokens, path)
+	var nodes, clientFiles []string
+	for _, path := range result.Local {
+		if filepath.Ext(path) == ".token" || path == "ca.pem" {
+			clientFiles = append(clientFiles, path)
 		} else {
 			nodes = append(nodes, path)
 		}
 	}
-	printList(output, "Copy each of these to its machine, and run the package's `install` with it:", nodes)
-	printList(output, "Give each of these tokens only to its API client:", tokens)
+	printList(output, "Copy each of these to its machine, and run the package's `install` with it:",
+		joinPaths(directory, nodes))
+	printList(output, "Give each of these to the API clients that need it:", joinPaths(directory, clientFiles))
 }
 
 func printDeployResult(output io.Writer, directory string, result deploy.Result) {

@@ -107,7 +107,7 @@ func (d *deviceRecord) checkWindow(name string, part *windowSeries, w *window, s
 	}
 }
 
-// findHoldEnd returns the time until which the sample at index holds, as docs/storage.md defines it.
+// findHoldEnd returns the time until which the sample at index holds, by docs/format/history.md.
 func (stored *series) findHoldEnd(index int, channel *device.Channel) timestamp {
 	s := &stored.Samples[index]
 	holdEnd := s.Time + 250
