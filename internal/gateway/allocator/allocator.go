@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"twinsync.example/twinsync/internal/link/capacity"
 	"twinsync.example/twinsync/internal/protocol/lan"
 	"twinsync.example/twinsync/internal/schema"
 )
@@ -123,6 +124,8 @@ type Allocator struct {
 	leaseTime, copyEndTime time.Duration
 	decision               uint16
 	changes                []change
+	// sourceDelays filters the mean lan.LaneReport.SourceDelay of each priority.
+	sourceDelays [schema.PriorityCount]capacity.WindowedMinimum
 }
 
 // New returns an Allocator. With batchRows it never has High send each row at once.

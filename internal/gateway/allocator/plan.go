@@ -11,6 +11,10 @@ import (
 // reportTimeout is the age from which a report counts as no demand, because its device has stopped.
 const reportTimeout = 2 * lan.IdleReportInterval
 
+// sourceDelayWindow exceeds a pause of the devices' writers plus the time until their next reports. The rows of such a
+// pause are late, but shorter frames and parity would only burden the punctual rows after them.
+const sourceDelayWindow = 1500 * time.Millisecond
+
 const (
 	// MinSharingInterval is the interval of High's frames from which the link is short, and all frames of a block share
 	// a checksum. Shore then decodes one block at a time.
@@ -52,7 +56,11 @@ func newPlan(now time.Duration, allocator *Allocator, input *Input) *plan {
 				p.keyframeSize += lane.Report.KeyframeSize
 			}
 		}
-		remaining := limit - totalDelay/time.Duration(max(len(lanes), 1))
+		remaining := limit
+		if len(lanes) > 0 {
+			p.sourceDelays[priority].Record(now, totalDelay/time.Duration(len(lanes)), sourceDelayWindow)
+			remaining -= p.sourceDelays[priority].GetValue()
+		}
 		p.maxIntervals[priority] = input.getMaxInterval(limit, remaining)
 		p.repairSlacks[priority] = (remaining - input.RepairTime).Seconds()
 		p.deadlines[priority] = max((remaining - input.TransitTime).Seconds(), p.maxIntervals[priority])
