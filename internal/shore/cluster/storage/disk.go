@@ -137,6 +137,9 @@ func open(options Options) (*Disk, error) {
 			},
 			// Pebble repeats a failed flush or compaction at once, and forever.
 			BackgroundError: func(err error) {
+				if errors.Is(err, pebble.ErrCancelledCompaction) {
+					return // The install of a snapshot has replaced its input.
+				}
 				pebbleLogger{options}.Errorf("background error: %s", err)
 				if isWriteError(err) {
 					pebbleLogger{options}.Fatalf("%s", err)
