@@ -13,7 +13,7 @@ const maxMissProbability = 0.001
 const parityDelayDivisor, parityShare = 10, 0.3
 
 // reserveCopies returns the bytes per second for High's redundancy, if repairs alone would leave High stale. Parity
-// outranks every step but the shedding of High. A copy of each frame may take all that the others leave at max_bound.
+// outranks every step but shedding. A copy of each frame may take all that the others leave at max_bound.
 func (p *plan) reserveCopies() float64 {
 	missProbability := p.input.LossRate
 	if p.repairSlacks[schema.High] >= min(p.limits[schema.High].Seconds()/intervalRange, p.maxIntervals[schema.High]) {
@@ -40,14 +40,24 @@ func (p *plan) reserveCopies() float64 {
 }
 
 // canAffordParity reports whether High would fit with parity at its cheapest step, and its backlog would be in time.
+// While a repair is late for less than half of the shortest interval, the other lanes must fit too.
 func (p *plan) canAffordParity() bool {
-	var rate float64
-	for _, lane := range p.input.Lanes[schema.High] {
+	rate := max(p.getCheapestRate(schema.High), p.demands[schema.High].backlog/p.deadlines[schema.High])
+	rate *= 1 + parityShare
+	if p.repairSlacks[schema.High] > p.limits[schema.High].Seconds()/intervalRange/2 {
+		rate = (rate + p.getCheapestRate(schema.Normal) + p.getCheapestRate(schema.Low)) / (1 - margin)
+	}
+	return rate <= p.input.Rate
+}
+
+// getCheapestRate returns the bytes per second of the lanes of priority at their cheapest steps without shedding.
+func (p *plan) getCheapestRate(priority schema.Priority) (rate float64) {
+	for _, lane := range p.input.Lanes[priority] {
 		widened := lan.Step{Level: lane.Report.TopLevel}
 		decimated := lan.Step{Level: widened.Level, Decimated: lane.AllowsDecimation}
-		rate += min(p.getRate(schema.High, lane, widened), p.getRate(schema.High, lane, decimated))
+		rate += min(p.getRate(priority, lane, widened), p.getRate(priority, lane, decimated))
 	}
-	return max(rate, p.demands[schema.High].backlog/p.deadlines[schema.High])*(1+parityShare) <= p.input.Rate
+	return rate
 }
 
 // getReservedCopyCount rounds copyRate to whole copies. The link sends further ones while it is idle.
