@@ -57,7 +57,7 @@ too short to give a rate of false alarms, each of which costs a training and a d
 On `front` with 600 turbines and 205 kbps, the model was at the gateway after 132 s before models were halved (rows, seed 301), and
 after 116 s with both changes (on change, unseen seed 5007): 12 s to notice, 60 to collect, 16 to train and save, 29 to download.
 That run missed the minimum on 205 kbps: `high` was fresh for 99.99%, but `normal` complete for 94% and `low` for 87%. The cause was
-not traced, and 210 was not run again. Separate devices then take it over the LAN, at 26 Mbps in all, which by calculation adds up to 54 s for the last of 600.
+[traced later](real-process-rates.md#the-first-storm). Separate devices then take it over the LAN, at 26 Mbps in all, which by calculation adds up to 54 s for the last of 600.
 
 In `gradual-front` the first turbines cost five times their usual before they reach the ratio 1, and are not noticed. A test on
 the rise alone would also fire in every storm that the model knows.

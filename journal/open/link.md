@@ -24,6 +24,13 @@ of delay and 1% loss. Lag is the worst of any `high` stream.
 | A site on two gateways | 220 and 80 model devices; 8 seeds | Lag at most 1.2 s. In a fade to 150 kbps the estimates still compete: `high` is stale for 0 to 5.5%. Nominal bounds return within 6 s of the link. |
 | Resuming a large shed lane decimates `high` | 5 model devices, one with a decimated frame of 30 kB, after a fade to 24 kbps | The documented order, which resumes lanes before it ends any decimation. It lasted 3.5 s while the estimate rose. |
 
+## Expected failures
+
+| Test | Cause | Tried |
+| --- | --- | --- |
+| `TestLongerLagLimitHoldsAfterALongSurge` | With limits of 10 and 60 s, `low` is up to 5 s late. Its decimated lanes are all due at once and yield to `normal`, and restoration then fills the whole limit with a backlog. | Shortening its interval by that of `normal` made it 13.5 s late. |
+| `TestCutToASmallBackupKeepsNormalAndLowFresh` | Frames that were encoded for the primary link precede all newer ones. `normal` and `low` lag by 31 s, against under 10 s on a site that stays on the backup. | Nothing. [New segments](../decisions/decimated-forecasts.md#what-is-left) would take about as many bytes. |
+
 ## Checked by a run
 
 | Point | Run | Result |
@@ -43,6 +50,8 @@ of delay and 1% loss. Lag is the worst of any `high` stream.
 
 ## Not investigated
 
-- At 10 to 12 kbps a gateway logged "the link is stalled" in 3 of 3 runs on real processes. History was complete.
 - The pause after a refused shared checksum, which is CPU time that the simulation does not model.
-- Two gateways exceeding `link_kbps` for 2 s.
+- Two gateways exceeding a link's rate. A standby's handshakes and downloads of revisions add to what the other sends: 79 and 84 kbps
+  over 10 s on a backup of 69, in 2 of 3 runs of the black-box audit.
+- `high` is fresh and unflagged for 95.8% after a cut to a backup of 64 kbps, and a metered site of slow tags takes 10.0 kbps. The
+  targets are 99% and 8 kbps. Neither was measured again after the changes to [the start](../decisions/real-process-rates.md).
