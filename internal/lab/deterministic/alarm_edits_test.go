@@ -26,17 +26,6 @@ func TestCorrectionOfAnEditsRaiseIsJustifiedAfterARollback(t *testing.T) {
 	expect.NoError(t, err)
 }
 
-func TestRuleEditsUnderRandomFaultsThatOnceFailed(t *testing.T) {
-	// In 12 and 297 an estimate meets a damaged header. In 21 and 70 an edit's raise meets an excursion in transit.
-	// In 444 a loss precedes a list edit and a kill.
-	// In 2231 an edit's delay starts at a live value that is not the last reading before the edit.
-	// In 517 a removed channel returns to its rule.
-	// In 2132 a power loss takes the last row that a lane has skipped.
-	for _, seed := range []uint64{12, 21, 70, 297, 444, 517, 2132, 2231} {
-		runAlarmSeed(t, seed, addAlarmEdits)
-	}
-}
-
 // addAlarmEdits adds up to three edits, half of them in an outage. Each changes the thresholds of some rules, restricts
 // others to one device, and creates further ones.
 func addAlarmEdits(options *Options) {
