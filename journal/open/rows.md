@@ -40,6 +40,7 @@ many failures per CPU second as the other random tests.
 | After a lost live row, refused readings of the same frame can be ordered too early, and so join another excursion, if their row has refused channels of one lane that were last accepted at different times. | A row stores only the least of those times. [Ordering by their own times](../bugs/alarms/refused-rows-after-lost-live-row-repeat-alarm.md) missed alarms. |
 | A channel is an unknown stream if the spool has dropped every row of the only lists that had it, and no twin has those. | Its name is on no disk. The read fails, and claims nothing. |
 | The estimated times of a start that never learned cluster time can lie among the samples of the start before it, and so can its `lost` gaps. | The estimate has only the next start as its limit. A lower limit would be wrong after cluster time has been set back. The samples are marked, and the gaps uncertain. |
+| If a run's first live frame overtakes the statement of the rows that it skips, those read as `no_data` until it arrives if they precede both the previous run's last timestamp and the minute before the frame. | Nothing else limits their times, and all gaps of the device would read as `pending` at each start. Waiting for the statement would delay live data by a round trip. |
 | A `pending` gap is an upper bound under decimation. | Exact times would cost the bytes that decimation saves. |
 | A `lost` gap is wider than its rows, and uncertain, if a spool file has more than 16 runs of timestamps or the spool more than 64 unreported losses. | The device joins the closest extents. |
 | After a rollback of a disk, shore can take a run of the other copy for an ancestor, if a restore has made it forget the runs that the spool has dropped. Uncertain `lost` gaps can then lie between that run's saved rows. | The spool forgets a dropped run once shore has accepted a later one. Keeping all would grow each progress record for ever. |
