@@ -61,12 +61,13 @@ func TestDenseRandomFaultsOfDevicesThatOnceFailed(t *testing.T) {
 		runAlarmSeed(t, seed, drawDenseFaultsWithLimits)
 	}
 	// In 81011092 a spool drops the runs after a rollback. In the others it drops a run that never measured its clock.
-	for _, seed := range []uint64{81011001, 81011021, 81011092, 81011113, 81011136, 91000029} {
+	for _, seed := range []uint64{81011001, 81011021, 81011092, 81011113, 81011136, 91000029, 95002400} {
 		runAlarmSeed(t, seed, drawDenseFaultsWithLimits)
 	}
 	// In 81011251 a rollback cuts a run with estimated times. In 91000038 damage takes the last of some refused rows.
 	// In 94000617 it takes a row with a wrong time between two readings of a slow channel.
-	for _, seed := range []uint64{81011251, 91000038, 94000617} {
+	// In 95001219 a rollback takes the measurement of a clock, and rows whose measured times shore has.
+	for _, seed := range []uint64{81011251, 91000038, 94000617, 95001219} {
 		runAlarmSeed(t, seed, drawDenseDeviceFaults)
 	}
 }

@@ -211,18 +211,23 @@ func (c *channelRows) appendExtentTimes(
 
 // limitAcceptedTimes returns the times of extent between the samples around c.
 func (c *channelRows) limitAcceptedTimes(extent *protocol.Extent) history.MissingTimes {
-	minMs, maxMs := extent.MinMs, extent.MaxMs
+	minMs, maxMs, limit := extent.MinMs, extent.MaxMs, c.limit
+	isRough := extent.IsUncertain || extent.IsEstimated && extent.IsLost
+	if c.run.hasEstimatedTimes && !extent.IsEstimated && !extent.IsUncertain {
+		// Another copy of the disk has lost the measurement of the clock, and estimated times limit no measured ones.
+		limit, isRough = unlimited, true
+	}
 	// The device can know only the time of a neighbouring row.
 	if extent.IsUncertain {
 		// A future timestamp of either run must not make all gaps until then lost.
 		widenedMs := max(c.run.newestMs, c.nextRunMs-1)
-		minMs, maxMs = cmp.Or(c.limit.afterMs, minMs), max(maxMs, min(widenedMs, cmp.Or(c.latestMs, widenedMs)))
+		minMs, maxMs = cmp.Or(limit.afterMs, minMs), max(maxMs, min(widenedMs, cmp.Or(c.latestMs, widenedMs)))
 	}
-	isOpen := c.limit.afterMs == 0 || c.limit.beforeMs == unlimited.beforeMs
+	isOpen := limit.afterMs == 0 || limit.beforeMs == unlimited.beforeMs
 	return history.MissingTimes{
-		FirstMs: max(minMs, c.limit.afterMs+1), LastMs: min(maxMs, c.limit.beforeMs-1), FrameMs: c.frameMs,
+		FirstMs: max(minMs, limit.afterMs+1), LastMs: min(maxMs, limit.beforeMs-1), FrameMs: c.frameMs,
 		// The times can be those of other runs too, so only an unusual distance between two samples is a gap.
-		HasAcceptedSamples: c.run.isBridge || extent.IsUncertain && isOpen,
+		HasAcceptedSamples: c.run.isBridge || isRough && isOpen,
 	}
 }
 
@@ -313,9 +318,9 @@ func (r *run) findNewestMs() int64 {
 	return 0
 }
 
-// findMeasuredRun returns r or its last ancestor that is no bridge and has no estimated times, or nil.
+// findMeasuredRun returns r or its last ancestor that is no bridge and has times, none of them estimated, or nil.
 func (r *run) findMeasuredRun() *run {
-	for r != nil && (r.isBridge || r.hasEstimatedTimes) {
+	for r != nil && (r.isBridge || r.hasEstimatedTimes || r.newestMs == 0) {
 		r = r.parent
 	}
 	return r
@@ -365,7 +370,7 @@ func (c *channelRows) appendEndTimes(dst, known []history.MissingTimes) []histor
 	} else if c.nextRunMs == 0 {
 		downtime.LastMs = times.LastMs
 	}
-	if measured := r.findMeasuredRun(); measured != r {
+	if measured := r.findMeasuredRun(); measured.findNewestMs() != r.findNewestMs() {
 		// The times of r do not tell when it has ended.
 		dst = history.AppendUnlessEmpty(dst, history.MissingTimes{
 			FirstMs: measured.findNewestMs() + 1, LastMs: downtime.LastMs, IsUncertain: true, IsLabel: true,

@@ -192,16 +192,61 @@ func TestSkippedRowsOfALateSourceArePendingBeforeTheirStatement(t *testing.T) {
 	l.AddExtents(start, &protocol.Extents{
 		Rows: rangeset.Range{End: 1}, List: []protocol.Extent{{Ends: [3]uint64{1}, MinMs: lastMs, MaxMs: lastMs}},
 	})
-	rows := schema.RowTable{Width: len(modelList.Lanes[schema.High].Channels)}
-	qualities, _ := rows.AppendRow(frameMs)
-	qualities[0] = schema.Good
 	l.AddFrame(&Frame{
 		Frame:  position.Frame{Range: position.Range{Start: start.WithIndex(50), End: start.WithIndex(51)}},
-		Schema: modelList, Parameters: &schema.Parameters{Skip: schema.SkipInterruption}, Rows: &rows,
+		Schema: modelList, Parameters: &schema.Parameters{Skip: schema.SkipInterruption}, Rows: newHighRow(frameMs),
 	})
 	gaps := history.ListGaps(&modelList.Channels[0], []int64{lastMs - 1, frameMs},
 		l.ListMissingTimes("fast", Lists{modelList.Hash: modelList}))
 	expect.Equal(t, "reason", findGap(gaps, lastMs+60_000).Reason, history.GapPending)
+}
+
+// Run 1 has rows from 1 s to 3 s, and its child none that are known. A rollback keeps the first ten rows without the
+// measurement of their clock, and they arrive with the estimated time 50 s.
+func TestEstimatedSamplesHideNoDestroyedRowWithMeasuredTimes(t *testing.T) {
+	var l Ledger
+	lists := []protocol.RunList{{SchemaHash: modelList.Hash}}
+	first := protocol.Run{ID: 1, Number: 1, Lists: lists}
+	register := func(child protocol.Run, extent protocol.Extent) position.Position {
+		child.ParentID, child.Number, child.Lists = 1, 2, lists
+		start, _ := l.AddRegistration(&protocol.Register{Runs: []protocol.Run{first, child}}, 52_000)
+		l.AddExtents(start, &protocol.Extents{Rows: extent.GetRows(), List: []protocol.Extent{extent}})
+		return l.Locate(start, protocol.RowPosition{BootCount: 1})
+	}
+	register(protocol.Run{ID: 2, FirstIndex: 20}, protocol.Extent{Ends: [3]uint64{20}, MinMs: 1000, MaxMs: 3000})
+	start := register(protocol.Run{ID: 3, FirstIndex: 10, ParentEnd: protocol.RunInterrupted},
+		protocol.Extent{Ends: [3]uint64{10}, MinMs: 50_000, MaxMs: 50_000, IsEstimated: true})
+	l.AddFrame(&Frame{
+		Frame: position.Frame{
+			Range: position.Range{Start: start, End: start.WithIndex(10)}, IsBackfill: true, IsNominal: true,
+		},
+		Schema: modelList, Parameters: &schema.Parameters{}, Rows: newHighRow(50_000),
+	})
+	gaps := history.ListGaps(&modelList.Channels[0], []int64{999, 50_000},
+		l.ListMissingTimes("fast", Lists{modelList.Hash: modelList}))
+	expect.Equal(t, "reason at 2.5 s", findGap(gaps, 2500).Reason, history.GapLost)
+	expect.Equal(t, "IsUncertain at 30 s", findGap(gaps, 30_000).IsUncertain, true)
+}
+
+func TestLostRowsWithEstimatedTimesSplitNoRegularSamples(t *testing.T) {
+	var l Ledger
+	start, _ := l.AddRegistration(&protocol.Register{Runs: []protocol.Run{{ID: 1, Number: 1}}}, 0)
+	l.AddExtents(start, &protocol.Extents{List: []protocol.Extent{
+		{Ends: [3]uint64{10}, MinMs: 1000, MaxMs: 9000, IsLost: true, IsEstimated: true},
+	}})
+	gaps := history.ListGaps(&modelList.Channels[0], []int64{1000, 1010, 1020, 9001}, l.ListMissingTimes("fast", nil))
+	expect.Equal(t, "gaps before 1020", slices.ContainsFunc(gaps, func(gap history.Gap) bool {
+		return 1000 < gap.ToMs && gap.ToMs <= 1020
+	}), false)
+	expect.Equal(t, "reason at 5 s", findGap(gaps, 5000).Reason, history.GapLost)
+}
+
+// newHighRow returns a row of the high lane of modelList with a sample of its first channel.
+func newHighRow(timeMs int64) *schema.RowTable {
+	rows := &schema.RowTable{Width: len(modelList.Lanes[schema.High].Channels)}
+	qualities, _ := rows.AppendRow(timeMs)
+	qualities[0] = schema.Good
+	return rows
 }
 
 // findGap returns the element of gaps that holds timeMs. It panics if there is none.
