@@ -77,6 +77,8 @@ Three more changes brought that start within the criterion (the others stale for
 
 ## Figures
 
+These began on an idle link. [A later entry](real-process-rates.md) makes both harnesses start alike.
+
 [Performance](../../docs/performance.md#link-rates) has those in virtual time. Most ran before the three changes of the start were dropped. The final build
 repeated survival on 64 kbps (seed 4014) and the minimum on 195 (seed 4013). The runs at 600 ms used an edited scenario.
 

@@ -24,6 +24,11 @@ of delay and 1% loss. Lag is the worst of any `high` stream.
 | A site on two gateways | 220 and 80 model devices; 8 seeds | Lag at most 1.2 s. In a fade to 150 kbps the estimates still compete: `high` is stale for 0 to 5.5%. Nominal bounds return within 6 s of the link. |
 | Resuming a large shed lane decimates `high` | 5 model devices, one with a decimated frame of 30 kB, after a fade to 24 kbps | The documented order, which resumes lanes before it ends any decimation. It lasted 3.5 s while the estimate rose. |
 
+## Link rates
+
+- Held flags raise the minimum rate on change by about 7% over 23608a3. Skipping the residual of a held sample was not tried.
+- From a new site's start, survival is [missed](../decisions/real-process-rates.md#the-start) on 64 kbps with 600 ms each way, and on 72 kbps on change.
+
 ## Expected failures
 
 | Test | Cause | Tried |
