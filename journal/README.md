@@ -95,6 +95,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [No query ends a twin](decisions/query-isolation.md)
 - [The read barrier](decisions/read-barrier.md)
 - [What /readyz permits](decisions/readiness.md)
+- [Why real processes missed the link rates of virtual time](decisions/real-process-rates.md)
 - [Recovering the record after a storm](decisions/record-recovery.md)
 - [Three answers that are refused instead of wrong](decisions/refused-answers.md)
 - [Streams that leave](decisions/removed-streams.md)
@@ -150,6 +151,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [The runs behind the sizing tables](measurements/fleet-runs.md)
 - [Stalls of a node with ten sites](measurements/fleet-stalls.md)
 - [The gateway on a machine that is short of CPU](measurements/gateway-runtime.md)
+- [Following the manual as a new user](measurements/manual-walkthrough.md)
 - [Measuring the minimum link rate](measurements/min-link-search.md)
 - [The cost of a point read](measurements/point-reads.md)
 - [Latency of point reads, condition events and history](measurements/read-latency.md)
@@ -157,6 +159,8 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A twin's CPU, term by term](measurements/shore-cpu.md)
 - [The Sparkplug B baseline on the wire](measurements/sparkplug-baseline.md)
 - [Link rates of the third release](measurements/third-release-figures.md)
+- [Where a fleet's time goes](measurements/where-time-goes-fleet.md)
+- [Where the time goes in a storm](measurements/where-time-goes-storm.md)
 
 ## Open points
 
@@ -309,6 +313,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A channel list within every limit could not register](bugs/link/link-largest-channel-list-never-registers.md)
 - [A long lag limit for `low` made `normal` stale](bugs/link/link-long-low-limit-makes-normal-stale.md)
 - [Two model uploads cancelled each other](bugs/link/link-model-uploads-livelock.md)
+- [Parity starved all retransmissions on the slowest links](bugs/link/link-parity-starves-retransmissions.md)
 - [Shed lanes got no turn after a gateway takeover](bugs/link/link-takeover-ends-shed-turns.md)
 - [Unequal lag limits degraded `high` repeatedly](bugs/link/link-unequal-lag-limits-degrade-high-repeatedly.md)
 - [A wide lane defeated decimation and was never shed](bugs/link/link-wide-lane-defeats-decimation.md)
@@ -487,6 +492,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A slow channel's dropped reading read as `no_data`](bugs/rows/partial-resumption-hides-lost-sample.md)
 - [A power loss of a row that a lane had resumed with left a false gap](bugs/rows/power-loss-of-resumed-row-leaves-gap.md)
 - [A sample with a refused timestamp ended a lost gap](bugs/rows/refused-sample-ends-lost-gap.md)
+- [A restore to before a device's first checkpoint leaves evicted rows in no gap](bugs/rows/restore-before-first-checkpoint.md)
 - [Rows that only a newer copy of a disk had counted as saved](bugs/rows/returned-disk-copy-hides-rows.md)
 - [Dropped rows of a split decimated frame read as `no_data`](bugs/rows/split-decimated-frame-hides-loss.md)
 - [A damaged header moved estimated times back](bugs/rows/spool-damaged-header-shifts-estimated-times.md)
@@ -494,6 +500,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A subrange had other gap reasons than the whole range](bugs/rows/subrange-has-other-gap-reasons.md)
 - [A subrange still had other gap reasons than the whole range](bugs/rows/subrange-moves-gap-boundary.md)
 - [A short read gave `lost` between saved samples](bugs/rows/subrange-reads-saved-rows-as-lost.md)
+- [Dropped runs and estimated times give wrong gaps](bugs/rows/unstated-facts-after-overflow-and-rollback.md)
 - [An upgrade could drop saved rows of a re-added device](bugs/rows/upgrade-drops-rows-of-readded-device.md)
 
 ### Sources
