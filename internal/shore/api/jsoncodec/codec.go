@@ -2,6 +2,7 @@
 package jsoncodec
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strconv"
@@ -32,7 +33,7 @@ func (Codec) Unmarshal(data []byte, message any) error {
 
 // Marshal implements connect.Codec.
 func (Codec) Marshal(message any) ([]byte, error) {
-	// protojson's reflection would take most of the time of these two replies.
+	// protojson's reflection would take most of the time of these replies.
 	switch response := message.(type) {
 	case *apiv1.GetValuesResponse:
 		if len(response.UnavailableSites) == 0 {
@@ -44,8 +45,32 @@ func (Codec) Marshal(message any) ([]byte, error) {
 			dst = appendString(append(dst, `,"nextPageToken":`...), response.NextPageToken)
 			return appendReplyEnd(dst, response.Unverified), nil
 		}
+	case *apiv1.SubscribeResponse:
+		if len(response.Values) > 0 {
+			return marshalUpdate(response)
+		}
 	}
-	return protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(message.(proto.Message))
+	return marshalOptions.Marshal(message.(proto.Message))
+}
+
+var marshalOptions = protojson.MarshalOptions{EmitDefaultValues: true}
+
+// marshalUpdate leaves all fields of response but its values to protojson. It does not modify response.
+func marshalUpdate(response *apiv1.SubscribeResponse) ([]byte, error) {
+	rest := &apiv1.SubscribeResponse{}
+	for field, value := range response.ProtoReflect().Range {
+		rest.ProtoReflect().Set(field, value)
+	}
+	rest.Values = nil
+	text, err := marshalOptions.Marshal(rest)
+	if err != nil {
+		return nil, err
+	}
+	// Only lists of strings follow the key, and a string cannot contain its unescaped quotes.
+	const key, emptyList = `"values":`, "[]"
+	end := bytes.LastIndex(text, []byte(key+emptyList)) + len(key)
+	dst := append(make([]byte, 0, len(text)+len(response.Values)*typicalValueJSONSize), text[:end]...)
+	return append(appendList(dst, response.Values, appendValue), text[end+len(emptyList):]...), nil
 }
 
 // The typical sizes of elements, for preallocation.

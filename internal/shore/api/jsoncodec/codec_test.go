@@ -50,6 +50,10 @@ func TestValuesEncodeAsProtojsonDoes(t *testing.T) {
 					}}))
 		}
 		expectProtojson(t, response)
+		expectProtojson(t, &apiv1.SubscribeResponse{
+			Progress: &apiv1.Progress{Site: rapid.String().Draw(t, "site")}, Values: response.Values,
+			ExpiredStreams: []string{`"values":[]`},
+		})
 	})
 }
 
