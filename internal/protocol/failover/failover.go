@@ -108,6 +108,18 @@ func (p *Pool) classifyError(index int, err error) error {
 	return connect.NewError(connect.CodeUnavailable, fmt.Errorf("%s: %s", p.urls[index], GetMessage(err)))
 }
 
+// deadlineMargin exceeds the rounding of a request's timeout header, and the drift of two clocks during a call.
+const deadlineMargin = 50 * time.Millisecond
+
+// waitForReportedDeadline waits for the end of ctx if err is a node's report of ctx's own deadline. That can arrive
+// before the local timer fires, and callers recognize their timeout by ctx.Err.
+func waitForReportedDeadline(ctx context.Context, err error) {
+	deadline, hasDeadline := ctx.Deadline()
+	if hasDeadline && connect.CodeOf(err) == connect.CodeDeadlineExceeded && time.Until(deadline) < deadlineMargin {
+		<-ctx.Done()
+	}
+}
+
 // Method is a unary method of Stub, such as Stub.GetValues.
 type Method[Request, Response any] func(Stub, context.Context, *Request) (*Response, error)
 
@@ -158,6 +170,7 @@ func Call[Request, Response any](
 			}
 			err := pool.classifyError(outcome.index, outcome.err)
 			if !IsUnavailable(err) {
+				waitForReportedDeadline(ctx, err)
 				return nil, err
 			}
 			idle = append(idle, outcome.index)

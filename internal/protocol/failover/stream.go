@@ -82,6 +82,7 @@ func (f *Follower[Request, Message]) Receive(ctx context.Context, request *Reque
 		}
 		err = stream.Err()
 	}
+	waitForReportedDeadline(ctx, err)
 	switch {
 	case err == nil || ctx.Err() != nil:
 		return ctx.Err()

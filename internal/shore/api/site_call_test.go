@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"twinsync.example/twinsync/internal/protocol/failover"
 	"twinsync.example/twinsync/internal/shore/api/selection"
 	"twinsync.example/twinsync/internal/testutil/expect"
@@ -32,4 +34,15 @@ func TestScansHaveTheDeadlineOfARequest(t *testing.T) {
 	if deadline.Sub(start) < 55*time.Second || time.Until(*deadline) > time.Minute {
 		t.Errorf("timeout is %v, expected almost 1 minute", deadline.Sub(start))
 	}
+}
+
+func TestSiteTimeoutThatThePeerReportsFirstMakesOnlyItsSiteUnavailable(t *testing.T) {
+	ctx := context.WithValue(t.Context(), callerKey{}, &caller{})
+	_, err := siteCall[int, int]{
+		kind: statusCall, siteTimeout: 40 * time.Millisecond,
+		method: func(failover.Stub, context.Context, *int) (*int, error) {
+			return nil, connect.NewWireError(connect.CodeDeadlineExceeded, context.DeadlineExceeded)
+		},
+	}.runAmongSites(ctx, New(Options{Backend: remoteBackend{}}), &selection.Target{Site: "holm", HasOtherSites: true})
+	expect.Equal(t, "code", connect.CodeOf(err), connect.CodeUnavailable)
 }
