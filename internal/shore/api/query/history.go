@@ -28,7 +28,8 @@ func (s *Site) ReadPage(
 	ctx context.Context, t *selection.Target, span TimeRange, start PageToken, size int,
 ) (*apiv1.GetHistoryResponse, error) {
 	pager := historyPager{
-		site: s, span: span, start: start, remainingCount: size, response: &apiv1.GetHistoryResponse{},
+		site: s, span: span, start: start, remainingCount: size, maxStreamCount: size,
+		response: &apiv1.GetHistoryResponse{},
 	}
 	err := pager.fill(ctx, t)
 	return pager.response, ConvertError(err)
@@ -43,7 +44,10 @@ type historyPager struct {
 	remainingCount int
 	// lastSize is the number of samples and gaps of the previous stream, or 0 if it is unknown.
 	lastSize int
-	response *apiv1.GetHistoryResponse
+	// maxStreamCount limits the streams of one read. It halves after a read that did not fit, and doubles after any
+	// other, because lastSize predicts little where the streams differ in rate.
+	maxStreamCount int
+	response       *apiv1.GetHistoryResponse
 }
 
 // samplePosition is the position after the first count samples of a stream that have timeMs.
@@ -93,7 +97,7 @@ func (p *historyPager) addStreams(
 ) (int, error) {
 	count := 1
 	if p.lastSize > 0 {
-		count = min(max(p.remainingCount/p.lastSize, 1), len(device.channels)-first)
+		count = min(max(p.remainingCount/p.lastSize, 1), len(device.channels)-first, p.maxStreamCount)
 	}
 	device.channels = device.channels[first : first+count]
 	// Only a page's first stream, which is read alone, has samples to skip.
@@ -113,7 +117,7 @@ func (p *historyPager) addStreams(
 			return nil
 		})
 	if errors.Is(err, errPageFull) && count > 1 {
-		p.lastSize = 0
+		p.maxStreamCount = count / 2
 		return 0, nil
 	} else if err != nil && !errors.Is(err, errPageFull) {
 		return 0, err
@@ -127,7 +131,7 @@ func (p *historyPager) addStreams(
 		}
 		return nil
 	})
-	p.lastSize = 0
+	p.lastSize, p.maxStreamCount = 0, min(2*p.maxStreamCount, MaxHistoryPageSize)
 	if start == (samplePosition{timeMs: p.span.FromMs}) {
 		p.lastSize = max(size/count, 1)
 	}
