@@ -8,6 +8,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"path"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -23,7 +24,8 @@ func startCountingProxy(t *testing.T, node *apitest.Node) (string, *atomic.Int64
 	var callCount atomic.Int64
 	next := httputil.NewSingleHostReverseProxy(expect.Must(url.Parse(node.URL)))
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if path.Base(r.URL.Path) != "ListSites" {
+		// The client also measures each node's round trip in the background.
+		if strings.Contains(r.URL.Path, "TwinService") && path.Base(r.URL.Path) != "ListSites" {
 			callCount.Add(1)
 		}
 		next.ServeHTTP(w, r)
