@@ -12,17 +12,22 @@ import { filterItems, listLabelTags, parseSearch } from "../base/search.js";
 import { getParameter, navigate, selectStream } from "../state/route.js";
 import { findStateName } from "../state/turbine_details.js";
 import { CONDITION_NAMES } from "../state/values.js";
-import { Component, h } from "../third_party/preact/preact.mjs";
+import { Component, createRef, h } from "../third_party/preact/preact.mjs";
 import { Badge, SearchField, StatusLine, describeAlarmCounts } from "./controls.js";
 import { PointerHold } from "./pointer_hold.js";
+import { renderSpacer } from "./stable_table.js";
 
 /** @import {ChannelDefinition} from "#messages" */
-/** @import {ComponentChildren} from "preact" */
+/** @import {ComponentChildren, RefObject} from "preact" */
 /** @import {AlarmScope} from "../state/alarm_scope.js" */
 /** @import {SiteState} from "../state/site.js" */
 /** @import {ChannelRow} from "../state/values.js" */
 
 const PRIORITIES = ["high", "normal", "low"];
+/** Only this many rows exist, around the viewport. Rendering 1,000 delays the replies until all values look stale. */
+const MAX_ROW_COUNT = 120;
+/** The rows that exist before the viewport. The first row changes in steps of this. */
+const OVERSCAN_ROW_COUNT = 20;
 
 /**
  * @param {ChannelRow} row
@@ -95,6 +100,22 @@ function TurbineLine({ site, scope, canControl }) {
  */
 export class ChannelPanel extends Component {
   #hold = new PointerHold();
+  /** @type {RefObject<HTMLTableElement | null>} */
+  #table = createRef();
+  #viewport = { firstIndex: 0, rowHeight: 0 };
+
+  /** @returns {void} */
+  componentDidUpdate() {
+    const table = this.#table.current;
+    const body = table?.querySelector("#channels");
+    // Either the table's parent or the page scrolls.
+    if (table?.parentElement && body?.childElementCount === MAX_ROW_COUNT) {
+      const rowHeight = body.getBoundingClientRect().height / MAX_ROW_COUNT;
+      const top = Math.max(table.parentElement.getBoundingClientRect().top, 0) - table.getBoundingClientRect().top;
+      const stepCount = Math.floor(top / rowHeight / OVERSCAN_ROW_COUNT) || 0;
+      this.#viewport = { firstIndex: (stepCount - 1) * OVERSCAN_ROW_COUNT, rowHeight };
+    }
+  }
 
   /** @returns {ComponentChildren} */
   render() {
@@ -117,6 +138,15 @@ export class ChannelPanel extends Component {
         `${device}/${text}`,
       )
       .flatMap((channel) => rowByChannel.get(channel) ?? []);
+    const { firstIndex, rowHeight } = this.#viewport;
+    const omittedCount = Math.max(rows.length - MAX_ROW_COUNT, 0);
+    const start = Math.min(Math.max(firstIndex, 0), omittedCount);
+    const onScroll = () => {
+      this.componentDidUpdate();
+      if (this.#viewport.firstIndex !== firstIndex) {
+        this.forceUpdate();
+      }
+    };
     const { reply, error } = values.current ?? {};
     const count = reply
       ? formatMatchCount(matches.length, channelRows.length, "channel")
@@ -145,16 +175,20 @@ export class ChannelPanel extends Component {
       h(TurbineLine, this.props),
       h(
         "div",
-        { class: "scroll", ...this.#hold.listeners },
+        { class: "scroll", onScroll, ...this.#hold.listeners },
         h(
           "table",
-          { id: "channel-table" },
+          { id: "channel-table", ref: this.#table, "aria-rowcount": rows.length },
           h("thead", null, h("tr", null, headings)),
+          omittedCount > 0 && renderSpacer(start * rowHeight),
           h(
             "tbody",
             { id: "channels" },
-            rows.map((row) => renderRow(row, details.getDefinition(row.channel), row.channel === selected)),
+            rows
+              .slice(start, start + MAX_ROW_COUNT)
+              .map((row) => renderRow(row, details.getDefinition(row.channel), row.channel === selected)),
           ),
+          omittedCount > 0 && renderSpacer((omittedCount - start) * rowHeight),
         ),
       ),
     );

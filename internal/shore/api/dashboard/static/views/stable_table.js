@@ -19,6 +19,14 @@ export function renderCell(content, className) {
 }
 
 /**
+ * @param {number} heightPx
+ * @returns {ComponentChildren} The part of a table that stands for its rows outside the viewport.
+ */
+export function renderSpacer(heightPx) {
+  return h("tbody", { "aria-hidden": true }, h("tr", { class: "spacer-row", style: { height: `${heightPx}px` } }));
+}
+
+/**
  * @param {string} name
  * @returns {ComponentChildren} The row of an item that no longer exists.
  */
@@ -113,24 +121,17 @@ export class StableTable extends Component {
     const { top, height, rowHeight } = this.#viewport;
     const start = Math.min(Math.max(Math.floor(top / rowHeight) - OVERSCAN_ROW_COUNT, 0), order.keys.length);
     const keys = order.keys.slice(start, Math.ceil((top + height) / rowHeight) + OVERSCAN_ROW_COUNT);
-    /** @type {(rowCount: number) => ComponentChildren} */
-    const renderSpacer = (rowCount) =>
-      h(
-        "tbody",
-        { "aria-hidden": true },
-        h("tr", { class: "spacer-row", style: { height: `${rowCount * rowHeight}px` } }),
-      );
     const table = h(
       "table",
       { "aria-rowcount": order.keys.length },
       h("thead", null, h("tr", null, headings)),
-      renderSpacer(start),
+      renderSpacer(start * rowHeight),
       h(
         "tbody",
         { id, onClick: (/** @type {MouseEvent} */ click) => this.#showDetail(click) },
         keys.map((key) => h(Fragment, { key }, renderRow(key))),
       ),
-      renderSpacer(order.keys.length - start - keys.length),
+      renderSpacer((order.keys.length - start - keys.length) * rowHeight),
     );
     const onScroll = () => {
       this.#measureViewport();
