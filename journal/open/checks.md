@@ -22,6 +22,14 @@
 
 ## Under other load
 
+At a load average of about 250 on 32 cores, three tests against node-opcua failed once each, and were not traced:
+
+| Test | Failure | Guess |
+| --- | --- | --- |
+| `TestDeviceWith2000TagsRunsOnASmallPLC` | The tags were not all fresh within 30 s. | The starved server. |
+| `TestHistoryEqualsTheLogOfNodeOPCUAWithOneSession` | History lacked 142 of 2,196 changes, and no loss was counted. | The starved server read several changes of a tag between two of its samples. The test logs what it sends, not what the server has sampled. |
+| `TestScansThroughNodeOPCUA` | With changes that were 2 s late, 74 live samples differed from the log, and the device made 21 disputes. | They were held samples, which a late change disputes. |
+
 At a load average of about 150 on 32 cores, `TestFloodsOfOneTokenStayUnderTheMemoryCapAndStarveNoOther` gave the other token the status 503. The
 cause was not traced, and `.ci/run` runs that test alone. The search for planted bugs passes vacuously while a seed fails without one, so
 `.ci/run` runs the seeds first.

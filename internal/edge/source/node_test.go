@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"twinsync.example/twinsync/client"
 	"twinsync.example/twinsync/device"
 	"twinsync.example/twinsync/internal/edge/source"
@@ -133,12 +135,15 @@ func TestNodeReloadsItsChannelsAndSavesAllInput(t *testing.T) {
 func (s *testSite) listSpeeds(start time.Time) (speeds []int) {
 	s.t.Helper()
 	query := client.Query{Patterns: []string{"plant/wtg1/rotor_speed"}, From: start}
-	expect.NoError(s.t, s.reader.ReadHistory(s.t.Context(), query, func(series *client.Series) error {
+	err := s.reader.ReadHistory(s.t.Context(), query, func(series *client.Series) error {
 		for _, sample := range series.Samples {
 			speeds = append(speeds, int(math.Round(sample.Number.Float())))
 		}
 		return nil
-	}))
+	})
+	if connect.CodeOf(err) != connect.CodeNotFound { // a device that has not registered yet has no speeds
+		expect.NoError(s.t, err)
+	}
 	slices.Sort(speeds)
 	return speeds
 }
