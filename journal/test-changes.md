@@ -588,3 +588,56 @@ that pause. The review made this change too.
 +    require(not describe_loss(cluster, 1, readings), "history is incomplete before the fault")
      require(wait_until(lambda: list_snapshots() and not list_snapshots() & snapshots, 60), "no snapshot was written")
 ```
+
+## Changes after 071b0b5d
+
+These reviews are independent and model-made. A verdict rests on the diff unless it names a run.
+
+### Weaker, and accepted
+
+| Commit | Change | Was the old test wrong? | Review |
+| --- | --- | --- | --- |
+| ba9c786b | `TestWipedReplicaReceivesHistory` commits its 25 large commands one at a time. The helper waits for every command. The burst moves to virtual time, with 1 s for 10. | Yes: the helper returned [expired proposals](bugs/cluster/race-detector-stalls-a-burst.md) as committed. | The history that the wiped replica must receive, and its check, are the same, and the helper is stricter. No test now sends that burst over real sockets. CI runs the same steps, and a failure of the first still fails their group. |
+| 5ec50920 | If a destroyed refused reading follows a future one, its gap may lie between the accepted neighbours. | Yes: the range was inverted, so no gap could meet it. | It applies only to an inverted range. Its test shows that a certain or a `no_data` gap there still fails. |
+| 5307041f | A damaged row may restart a delay if it lies between two readings by position, and not only by time. | Yes: the rule of 326c3d47 missed a row with a wrong timestamp. | It needs a row that the device reports as damaged. Its test shows that one outside the two readings excuses nothing. |
+
+### As strict or stricter
+
+| Commit | Change | Review |
+| --- | --- | --- |
+| d204b2e4 | Three expected failures become six seeds that must pass, at one timing instead of 12. A spool test is merged into a new one. | Stricter, and not by luck: on e074f504 the six pass at all 12 timings, 72 of 72 runs. The merged test keeps both comparisons of lists. |
+| 655062b5 | A busy site with an excluded twin takes 7 snapshots instead of 4. | As strict: the product's threshold was halved, and the count is still exact. |
+| 6e4a5bd9 | A simulated measurement starts with the model in the devices' caches. | Stricter: it removes an idle time that `bench` lacks. Runs with random faults are unchanged. |
+| 28ee2547 | The device tests' gateway states spare capacity. | As strict: no assertion changes. |
+| dd8451e0, e14dd4f6 | Set-up moves into functions, for an expected failure and a test of one rollout under all faults. | As strict: same steps and times. The latter test skips below 100 turbines, so CI does not run it. |
+| 90a75b44, 9490f558 | Fleet reports gain a fresh share without outages. Above 640 devices, the simulated spools keep fewer saved rows. | No criterion changes, and the former share stays. A restore in a large fleet has less to refill from. |
+
+### The black-box audit
+
+| Commit | Change | Was the old checker wrong? | Review |
+| --- | --- | --- | --- |
+| d3a83038, c3fe5a7e | It accepts one forward jump of announcement and alarm numbers per restore, and applies the nominal bound before a widening that precedes a stream's first value. | Yes: both are documented behaviour. | As strict. A model that wrote neither version planted 17 violations in a record. The 10 on these corrections were reported, and all 74 former kinds of check remain. Three passed through two further excuses of d3a83038, for raises without a value and for uncertain gaps. c3fe5a7e narrows those, and reports all 17. |
+
+### Reproductions
+
+The three replacements of the previous section now have their second review.
+
+| Replacement | Experiment | Verdict |
+| --- | --- | --- |
+| The gray harness | One Go client's as-of times were set back by 1 s, with right values, only after `measure` had begun. It is reported against that client's own reads. | As strict. |
+| `read-aggregate-omits-planned-device` | It shows the bug with 00972d6, and passes with 071b0b5d. Its control passes with both. | As strict. |
+| `shore-missing-write-ahead-log-undetected` | It shows the bug with 00972d6, whose control passes, and passes with 071b0b5d. | As strict. The race remains: the control with 071b0b5d failed its set-up, which cannot pass for a right result. |
+
+`readyz-hides-unreachable-twins` failed its set-up, because it looked for the dead address in the gateway's `config.yaml`, which no longer has it. The
+replacement looks in the gateway's log. It shows the bug with 23608a3, and passes with 071b0b5d.
+
+```diff
+--- a/bugs/readyz-hides-unreachable-twins/run.sh
++++ b/bugs/readyz-hides-unreachable-twins/run.sh
+@@ -32 +32 @@
+-"$binary" apply >>processes.log 2>&1 && grep -q 9422 deployment/farm/gateway-1/config.yaml || fail_setup apply
++"$binary" apply >>processes.log 2>&1 || fail_setup apply
+@@ -38 +38,2 @@
+ sleep 45
++grep -q "127.0.0.1:9422" processes.log || fail_setup "the gateway has not dialled the dead address"
+```
