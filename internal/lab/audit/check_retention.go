@@ -56,7 +56,8 @@ func (d *deviceRecord) checkRetainedHistory(history map[string]*series, horizonM
 			g := findGap(stored.Gaps, r.time)
 			check("HIS-8", "reading expired early", d, r.writeMs < horizonMs, "%s %v in %v", name, r, g)
 			check("HIS-8", "expired reading is in "+g.Reason, d,
-				g.Reason == "GAP_REASON_BEYOND_RETENTION" || history[name] == nil, "%s %v in %v", name, r, g)
+				g.Reason == "GAP_REASON_BEYOND_RETENTION" || history[name] == nil,
+				"%s %v; first samples %v, gaps %v", name, r, stored.Samples[:min(3, len(stored.Samples))], stored.Gaps)
 		}
 	}
 	return expiredCount

@@ -111,8 +111,11 @@ func (p *deviceProcess) adoptConfig(config device.Config, version int) device.Co
 		config.ApplyRevision = func(next device.Config) error {
 			p.mutex.Lock()
 			defer p.mutex.Unlock()
-			requireSuccess(p.turbine.Reconfigure(p.adoptConfig(next, 0)))
-			return nil
+			err := p.turbine.Reconfigure(p.adoptConfig(next, 0))
+			if !errors.Is(err, device.ErrClosed) {
+				requireSuccess(err)
+			}
+			return err
 		}
 	}
 	p.channels = buildChannels(p.id, p.profile, version)
@@ -157,7 +160,7 @@ func (p *deviceProcess) runCommand(line string) {
 	case "sample":
 		p.isSampling = number != 0
 	case "close":
-		p.mutex.Lock()
+		// Close waits for ApplyRevision, so it must not hold the mutex.
 		requireSuccess(p.turbine.Close())
 		os.Exit(0)
 	}
