@@ -19,9 +19,6 @@ var ErrInvalidQuery = errors.New("invalid history query")
 // maxTimeMs limits the magnitude of a query's times, so that no time arithmetic overflows.
 const maxTimeMs = 1 << 60
 
-// maxRebuildCount limits the calls of RebuildRollups that hold decoded samples at one time.
-const maxRebuildCount = 4
-
 // Limiter bounds the CPU that history reads take, and the memory of maintenance and of their cache. The caller of a
 // query bounds its memory. Sites on one node share one.
 //
@@ -29,10 +26,11 @@ const maxRebuildCount = 4
 // its spans at once, on fewer than twice as many goroutines. An hour is 7 spans, which would
 // otherwise take two rounds on 8 cores; see journal/measurements/read-latency.md.
 type Limiter struct {
-	decoderCount       int
-	rebuilds, decoders *semaphore.Weighted
-	// seals lets one site at a time seal a partition.
-	seals *semaphore.Weighted
+	decoderCount int
+	decoders     *semaphore.Weighted
+	// seals lets one site at a time seal a partition, and rebuilds one at a time rebuild rollups. After a regional
+	// outage, many sites have stale rollups at once.
+	seals, rebuilds *semaphore.Weighted
 	// columns is nil for reads that are not repeated.
 	columns      *columnCache
 	archiveCount atomic.Uint64
@@ -46,7 +44,7 @@ func NewLimiter(decoderCount int) *Limiter {
 		decoderCount: decoderCount,
 		columns:      &columnCache{elements: map[columnKey]*list.Element{}},
 		seals:        semaphore.NewWeighted(1),
-		rebuilds:     semaphore.NewWeighted(maxRebuildCount),
+		rebuilds:     semaphore.NewWeighted(1),
 		decoders:     semaphore.NewWeighted(int64(decoderCount)),
 	}
 }
