@@ -15,10 +15,10 @@ const maxRebuildWindowCount = 6
 // RebuildRollups rebuilds the stale rollups of the closed spans, so that no query has to. It
 // skips windows before fromMs and in the future. The Reader must select all of the device's channels.
 func (r *Reader) RebuildRollups(ctx context.Context, fromMs int64) error {
-	if err := r.archive.limiter.rebuilds.Acquire(ctx, 1); err != nil {
+	if err := r.archive.limiter.maintenance.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer r.archive.limiter.rebuilds.Release(1)
+	defer r.archive.limiter.maintenance.Release(1)
 	writer := r.archive.NewWriter()
 	var ranges []timeRange
 	queue := getPrefixRange(r.archive.newKey(tableRebuildQueue, r.state.Name))

@@ -28,9 +28,11 @@ const maxTimeMs = 1 << 60
 type Limiter struct {
 	decoderCount int
 	decoders     *semaphore.Weighted
-	// seals lets one site at a time seal a partition, and rebuilds one at a time rebuild rollups. After a regional
-	// outage, many sites have stale rollups at once.
-	seals, rebuilds *semaphore.Weighted
+	// seals lets one site at a time seal a partition.
+	seals *semaphore.Weighted
+	// maintenance lets one site at a time rebuild rollups, or search its devices for those to seal. After a regional
+	// outage many sites have stale rollups, and the search of every site is due at the same cluster time.
+	maintenance *semaphore.Weighted
 	// columns is nil for reads that are not repeated.
 	columns      *columnCache
 	archiveCount atomic.Uint64
@@ -44,7 +46,7 @@ func NewLimiter(decoderCount int) *Limiter {
 		decoderCount: decoderCount,
 		columns:      &columnCache{elements: map[columnKey]*list.Element{}},
 		seals:        semaphore.NewWeighted(1),
-		rebuilds:     semaphore.NewWeighted(1),
+		maintenance:  semaphore.NewWeighted(1),
 		decoders:     semaphore.NewWeighted(int64(decoderCount)),
 	}
 }

@@ -166,6 +166,10 @@ func (r *sealRound) addChange(timeMs int64, isSealed func(*rollupFile) bool) boo
 }
 
 func (r *sealRound) findDueRanges(ctx context.Context) (err error) {
+	if err := r.archive.limiter.maintenance.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer r.archive.limiter.maintenance.Release(1)
 	settlingMs := min(maxSettlingMs, r.state.RetentionMs/2)
 	for _, file := range r.files {
 		fromMs, toMs, found := r.findRange(file.toMs - 1)
