@@ -288,7 +288,7 @@ func (c *channelRows) appendImpliedTimes(dst []history.MissingTimes) []history.M
 func (c *channelRows) estimateFirstTime() int64 {
 	firstMs := c.limits.getNewestMs()
 	if firstMs == 0 || c.isJoined {
-		firstMs = min(c.run.getOldestMs(), c.run.listedMs)
+		firstMs = min(c.getRunStartMs(), c.run.listedMs)
 	}
 	for _, extent := range c.lane.extents {
 		if !extent.IsRefused && extent.GetRows().Overlaps(c.Range) {
@@ -296,6 +296,17 @@ func (c *channelRows) estimateFirstTime() int64 {
 		}
 	}
 	return firstMs
+}
+
+// getRunStartMs returns the least timestamp of c.run, or 0. If neither a statement nor a saved frame has covered its
+// first row, only the previous run limits that.
+func (c *channelRows) getRunStartMs() int64 {
+	r := c.run
+	if c.previousRunMs == 0 || r.statedRows.Contains(r.firstIndex) ||
+		slices.ContainsFunc(r.lanes[:], func(l lane) bool { return l.saved.Contains(r.firstIndex) }) {
+		return r.getOldestMs()
+	}
+	return min(r.getOldestMs(), c.previousRunMs+1)
 }
 
 // findNewestMsBefore returns the newestMs of the last ancestor of r that has one below limitMs, or else limitMs-1.
@@ -337,7 +348,7 @@ func (c *channelRows) appendEndTimes(dst, known []history.MissingTimes) []histor
 	}
 	// The lane can have sent none of the rows that the other lanes have.
 	if lastMs == 0 && c.Start == r.firstIndex && r.keptEnd < r.knownEnd && oldestMs != 0 {
-		lastMs = oldestMs - 1
+		lastMs = c.getRunStartMs() - 1
 	}
 	// A channel that has joined the lane has no sample in it. Its destroyed rows follow the lane's last frame.
 	if lastMs == 0 && c.index >= 0 && max(c.Start, r.keptEnd) < r.knownEnd && oldestMs != 0 {

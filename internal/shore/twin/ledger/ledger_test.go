@@ -182,7 +182,7 @@ func TestGapsOfARunBeforeUnlistedOnesAreUncertain(t *testing.T) {
 }
 
 // The source has timestamps that are two days old, and its second run catches up by an hour before its first frame.
-func TestSkippedRowsOfALateSourceArePendingBeforeTheirStatement(t *testing.T) {
+func TestSkippedFirstRowsWithoutAStatementFollowThePreviousRun(t *testing.T) {
 	const lastMs, frameMs, nowMs = modelStartMs, modelStartMs + 3_600_000, modelStartMs + 48*3_600_000
 	var l Ledger
 	lists := []protocol.RunList{{SchemaHash: modelList.Hash}}
@@ -196,9 +196,15 @@ func TestSkippedRowsOfALateSourceArePendingBeforeTheirStatement(t *testing.T) {
 		Frame:  position.Frame{Range: position.Range{Start: start.WithIndex(50), End: start.WithIndex(51)}},
 		Schema: modelList, Parameters: &schema.Parameters{Skip: schema.SkipInterruption}, Rows: newHighRow(frameMs),
 	})
-	gaps := history.ListGaps(&modelList.Channels[0], []int64{lastMs - 1, frameMs},
-		l.ListMissingTimes("fast", Lists{modelList.Hash: modelList}))
-	expect.Equal(t, "reason", findGap(gaps, lastMs+60_000).Reason, history.GapPending)
+	getReason := func(priority schema.Priority, sampleMs int64) history.GapReason {
+		channel := &modelList.Lanes[priority].Channels[0]
+		times := l.ListMissingTimes(channel.Name, Lists{modelList.Hash: modelList})
+		return findGap(history.ListGaps(channel, []int64{lastMs - 1, sampleMs}, times), lastMs+60_000).Reason
+	}
+	expect.Equal(t, "reason", getReason(schema.High, frameMs), history.GapPending)
+	l.AddRegistration(&protocol.Register{InstallationID: 2, Runs: []protocol.Run{{ID: 3, Number: 1}}}, nowMs)
+	expect.Equal(t, "reason after a wipe", getReason(schema.High, frameMs), history.GapLost)
+	expect.Equal(t, "reason in a lane without a frame", getReason(schema.Low, nowMs), history.GapLost)
 }
 
 // Run 1 has rows from 1 s to 3 s, and its child none that are known. A rollback keeps the first ten rows without the
