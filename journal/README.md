@@ -73,6 +73,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [Repair: retransmission, copies or parity](decisions/link-repair.md)
 - [Reads across zones, and without a quorum](decisions/local-reads.md)
 - [Keeping `high` current without a downlink](decisions/lost-downlink.md)
+- [A sealed file that no twin has](decisions/lost-files.md)
 - [Many devices that diverge at once](decisions/mass-divergence.md)
 - [Saving and delivering a trained model](decisions/model-delivery.md)
 - [The size of a model](decisions/model-size.md)
@@ -139,6 +140,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [The baseline](measurements/baseline.md)
 - [The demo on two cores](measurements/batch-rows.md)
 - [Checking every value at full size](measurements/bench-harness.md)
+- [Every feature, on a small and a large input](measurements/breadth.md)
 - [Compression against CPU and memory](measurements/codec-cpu.md)
 - [How far the payload is from its floor](measurements/codec-entropy-floor.md)
 - [What the fixes cost](measurements/cost-of-fixes.md)
