@@ -610,13 +610,16 @@ These reviews are independent and model-made. A verdict rests on the diff unless
 | 6e4a5bd9 | A simulated measurement starts with the model in the devices' caches. | Stricter: it removes an idle time that `bench` lacks. Runs with random faults are unchanged. |
 | 28ee2547 | The device tests' gateway states spare capacity. | As strict: no assertion changes. |
 | dd8451e0, e14dd4f6 | Set-up moves into functions, for an expected failure and a test of one rollout under all faults. | As strict: same steps and times. The latter test skips below 100 turbines, so CI does not run it. |
+| cb4fafcd | Two lists of alarm seeds move behind the tag `faults`, which their step in CI gains. | As strict in CI: the moved lines are equal, and both names match that step's pattern. Plain `go test` no longer runs them. |
+| eda5a1a7 | A helper of the source tests reads `not_found` as no speeds. | As strict: each caller compares the speeds, or waits for them with a timeout. |
+| 81972ee1 | Adds two seeds. | Stricter. |
 | 90a75b44, 9490f558 | Fleet reports gain a fresh share without outages. Above 640 devices, the simulated spools keep fewer saved rows. | No criterion changes, and the former share stays. A restore in a large fleet has less to refill from. |
 
 ### The black-box audit
 
 | Commit | Change | Was the old checker wrong? | Review |
 | --- | --- | --- | --- |
-| d3a83038, c3fe5a7e | It accepts one forward jump of announcement and alarm numbers per restore, and applies the nominal bound before a widening that precedes a stream's first value. | Yes: both are documented behaviour. | As strict. A model that wrote neither version planted 17 violations in a record. The 10 on these corrections were reported, and all 74 former kinds of check remain. Three passed through two further excuses of d3a83038, for raises without a value and for uncertain gaps. c3fe5a7e narrows those, and reports all 17. |
+| d3a83038, c3fe5a7e | It accepts one forward jump of announcement and alarm numbers per restore, and applies the nominal bound before a widening that precedes a stream's first value. | Yes: both are documented behaviour. | As strict. A model that wrote neither version planted 17 violations in a record. The 10 on these corrections were reported, and all 74 former kinds of check remain. Three passed through two further excuses of d3a83038, for raises without a value and for uncertain gaps. c3fe5a7e narrows those, and reports all 17. The longer wait for a `device` alarm after a restore, in b5a4879b, was accepted from the diff. |
 
 ### Reproductions
 
@@ -641,3 +644,7 @@ replacement looks in the gateway's log. It shows the bug with 23608a3, and passe
  sleep 45
 +grep -q "127.0.0.1:9422" processes.log || fail_setup "the gateway has not dialled the dead address"
 ```
+
+A second model accepted that from the diff.
+
+`ops-downgrade-copy-is-taken-after-apply` now finds the changelog's steps under `## Upgrading`, one level higher. Its check is the same.
