@@ -153,6 +153,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [The runs behind the sizing tables](measurements/fleet-runs.md)
 - [Stalls of a node with ten sites](measurements/fleet-stalls.md)
 - [The gateway on a machine that is short of CPU](measurements/gateway-runtime.md)
+- [Half-dead parts at 600 turbines](measurements/half-dead-parts.md)
 - [Following the manual as a new user](measurements/manual-walkthrough.md)
 - [Measuring the minimum link rate](measurements/min-link-search.md)
 - [The cost of a point read](measurements/point-reads.md)
@@ -503,6 +504,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A subrange still had other gap reasons than the whole range](bugs/rows/subrange-moves-gap-boundary.md)
 - [A short read gave `lost` between saved samples](bugs/rows/subrange-reads-saved-rows-as-lost.md)
 - [Dropped runs and estimated times give wrong gaps](bugs/rows/unstated-facts-after-overflow-and-rollback.md)
+- [The skipped first rows of a run read as `no_data`](bugs/rows/unstated-first-rows-of-a-run.md)
 - [An upgrade could drop saved rows of a re-added device](bugs/rows/upgrade-drops-rows-of-readded-device.md)
 
 ### Sources

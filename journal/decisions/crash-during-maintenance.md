@@ -80,8 +80,47 @@ snapshots, limited by the state's size, so that the loss of a zone does not make
 | 600 | Every 25 s | 5 to 7 | 13, 19, 30, over 30 |
 | 600 | After 1/64 of the state in commands | 3 to 4 | 3.8, 4.7, 6.8, 7.2, 7.6, 7.9, 12.8 |
 | 600 | After 1/128 | 1 to 1.5 | 1.4, 1.8, 3.3, 4.1 |
-| 600 | After 1/256 (chosen) | 1.5 to 1.8 | 1.4, 1.7, 2.4, 3.7 |
+| 600 | After 1/256 | 1.5 to 1.8 | 1.4, 1.7, 2.4, 3.7 |
 
 The loads differ, so the rows do not show the change's gain. In three runs at 1/64 the restarted twin used 2.5, 5.1 and 7.5 s of CPU
 before it served, for snapshots that were 4, 9 and 15 s old. At 1/128 it used 2.5 to 4.8 s, and at 1/256 2.1 to 4.0.
 The state had 45 to 90 MB. What the further snapshots cost a fleet with a zone down was not measured.
+
+### Where the time goes
+
+At 1/256, the leader's crash still missed 3 s, with 3.9 to 8.0 s on a busy machine. A temporary build logged each twin's
+applied index and CPU time every 150 ms, and took a CPU profile from its start. At a load of 200 the twin got half a core, and
+the site was blind without any fault, so the runs below had a raised scheduling priority. Each row is one run of 600
+turbines with five crashes, four of them the leader's, at a load of 90 to 170 on 32 cores. Times are seconds from the restart.
+
+| Build | Disk open | State restored | Entries to replay | Replayed | Ready | Values fresh |
+| --- | --- | --- | --- | --- | --- | --- |
+| 071b0b5d | 0.1 to 0.3 | 0.5 to 1.3 | 83 to 192 | 1.7 to 3.1 | 2.1 to 3.7 | 2.9 to 4.4 |
+| The first three changes below | 0.1 to 0.2 | 0.6 | 84 to 207 | 1.0 to 2.1 | 1.5 to 2.4 | 2.3 to 3.1 |
+| All four | 0.1 | 0.4 to 0.6 | 5 to 89 | 0.6 to 1.2 | 0.9 to 1.6 | 1.6 to 2.4 |
+
+Recovery's answers and the election take about 0.1 s, beside the restore. The leader is not special: the age of the snapshot
+decides, and the scenario's fixed times gave the leader the older one. Between the replay and readiness the twin applies what the
+gateway had sent before it saw the link as down. The rest is the link's round trip.
+
+| Change | Its own gain |
+| --- | --- |
+| Decoders are restored in parallel. They were 84% of a restore. | A state of 49 MB: 0.45 s before, 0.30 s after, twice each. |
+| From the fourth entry of one job, a site uses all its workers | 588 entries: 3.5 and 3.6 s before, 2.9 and 3.0 s after, for 7% more CPU time. |
+| The limit on the replay starts no snapshot during the replay itself | Not measured alone. That snapshot was about a tenth of the start's CPU profile. |
+| Snapshots after 1/512 of the state, and at least 128 KiB | 0.7 s, the last two rows above. The running twins used 0.65 cores in both. |
+
+I expected the second change to halve the replay. But a third of `Apply` is the frames of a shared block, whose codes form
+one string and decode only in order. So only a shorter log helps much. The price is the disk: while a twin is down, the others
+write a snapshot of this site about every 2.5 s, up to the node's limit of 32 MiB/s. No rule of recovery or verification changed.
+
+`bench --workload maintenance-crash` with its 20 subscribers then ran alternately, on the seeds 101 to 103, at a load of 65 to 160:
+
+| Seconds from the restart until fresh values | 071b0b5d | ea313f81 |
+| --- | --- | --- |
+| The follower crashes | 1.9, 2.5, 2.0 | 2.0, 2.3, 1.9 |
+| The leader crashes | 3.3, 3.9, 3.7 | 1.9, 2.4, 1.9 |
+
+On 81972ee1 the follower and the leader took 2.2 and 2.9 s, and 2.4 and 2.2 s, at a load of 50 to 65. At a load of 320 to 500 they
+took 4.8 and 3.7 s, so the target of 3 s needs free cores: a start uses about 3 s of CPU time. The report's `blind_ms_max` is 1.0 to
+1.5 s longer than these times, since the site is blind before the restart too.

@@ -49,7 +49,9 @@ was the first change's own doing: `high` now also waits for the last `low` frame
 - Starting the new segment on the registration's acknowledgement, without its directive, was rejected: a keyframe could be
   decoded against the former list, with only a 16-bit checksum to stop it, and it would lack the new list's guards.
 - Keeping the former segment live until the acceptance would remove the wait altogether, and is what a round trip above
-  1 s needs. It makes a row's list differ between its live frame and its spool, so it was not tried.
+  1 s needs. It makes a row's list differ between its live frame and its spool, so it was not tried. In virtual time and without
+  loss, a rollout is blind for 0 ms at a round trip of 1.0 s, 97 ms at 1.2 s and 679 ms at 1.6 s.
+  `TestRolloutOfAHighBoundBlindsNobodyOnALongRoundTrip` is the expected failure.
 - A second revision within that wait interrupted the lane. A gateway now leaves a device 3 s after each new list.
 
 ## Rotation
@@ -66,6 +68,31 @@ A rotation of 80 turbines first took 45 s, and one of 600 was stopped after 90 s
 requests, was suspected first, but removing it changed nothing. The standby gateway sends nothing, so its estimate of the
 capacity is minimal, and it downloaded one part a second. It now assumes a quarter of the configured rate for a revision:
 23.8 s for 600. The other [figures](../../docs/performance.md#rollouts-and-restarts) were measured with that build.
+
+Later runs took 25.1 s at a load of 86, and 29.6, 30.7 and 30.9 s at 200 to 400, with no blind time. In the first, the three
+revisions took 5, 11 and 5 s, and the command 4 s to write directories. The standby gateway's report of its new certificate
+came 3 s after all devices'. Its handshakes at a minimal estimate of the capacity are my guess; that was not traced.
+
+## All faults in one rollout
+
+`TestOneRolloutUnderLoadSurvivesAllFaults`, with `-rollout-turbines 600`, runs 600 device processes behind the emulated link. Once
+the first turbine has the change, it kills the leader and cuts the link. It restores all twins from a backup of before the
+rollout, and only then does the link return, about 4 s after the kill. A subscriber checks every value against the reading and the
+announced bound. At the end, history must have every reading once.
+
+| Load on 32 cores | Bounds, a rule and a removed operator: done, blind | All credentials: done, blind | Readings in history |
+| --- | --- | --- | --- |
+| 230 | 10.6 s, 8.7 s | 52.0 s, 18.7 s | All 39.0 million |
+| 140 | 9.6 s, 7.7 s | 44.9 s, 9.0 s | All 34.6 million |
+| 440 (81972ee1) | 12.5 s, 10.7 s | 60.8 s, 10.7 s | All 43.0 million |
+
+No value was wrong, the command succeeded without a repetition, the rule was in force and the token was refused. The blind
+times include the cut and the restore, for which no alternative exists. The 18.7 s did not recur. The second run also had three
+moments with a lag above 2 s, each near the delivery of a revision. Four rotations without faults had none.
+
+Twins that are restored on new machines, from directories and a backup that all precede the revision, do not have it, and
+take none from a gateway. With 20 turbines the site served, the command failed at its timeout, and `rollout status` named every node
+that was ahead. Repeating the command ended that in 0.4 s, and its error now says so.
 
 ## A lease without an end
 

@@ -61,6 +61,7 @@ These come from reading, unless a row says otherwise. Each costs availability or
 | --- | --- |
 | After an upgrade, the only replica with the agreed state dies before the others have copied it | The site waits for it, or for `recover`. Adopting another state automatically needs a new epoch, because the agreed one was served. |
 | Three twins with 1,000 new sites do not become ready within 90 s | This one was reproduced, on a busy machine. One mutex serializes a node's sites, each call flushes all replicas, and sites are found by linear search; the profile showed that lock's holders using over half a core, out of 1.1. Skipping the excision of empty stores at the 2,000 first transfers did not help. It needs work per active site only. |
+| Three replicas that all differ stop the site ([mass divergence](../decisions/mass-divergence.md)) | Each could replay from its snapshot by itself. But a replay only overwrites the store, so what a corrupt replica wrote under other keys can remain, and no digest covers that. A safe fix makes a replica whose replay differs from its first result verify the third, and then copy it. That is a new state of recovery, for three faults within 5 s. |
 | A leader does not truncate its log during a transfer | A limit would keep a slow transfer from ever finishing. |
 
 J52 to J55, J57 to J61, the device in J62, and D16 were not reproduced.
