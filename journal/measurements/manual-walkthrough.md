@@ -23,9 +23,16 @@ canaries had always left out a changed device. A site of one turbine, which a ne
 
 ## Two cores
 
-Both README commands ran under `taskset` on two cores of a 32-core machine with a load of 60 to 450, so the cores were shared and slow.
+Both README commands ran under `taskset` on two cores of a 32-core machine with a load of 30 to 450, so the cores were shared and slow.
 
 - `go test ./...` on 071b0b5d, with an empty build cache, took 24 minutes and 33 minutes of CPU. `internal/lab/deterministic` exceeded Go's timeout of 10
   minutes. Alone it took 990 s of CPU, a quarter of it in the alarms' regression seeds, which now run with the fault tests.
-- The demo used 1.3 to 1.8 cores. In three alternating runs of 45 s, no stream was stale in 42 of 44, 0 of 34 and 9 of 41 status lines on cb4fafcd, and in
-  23 of 37, 17 of 39 and 35 of 43 on 23608a3. The load dominates these figures, so they neither confirm nor refute that two idle cores suffice.
+- At a load above 300, the demo of both this release and 23608a3 stalled at times, which told nothing. The table has runs of 45 s at a load of 30 to 70; the first
+  three of f0ba1956 alternated with those of 23608a3. The twins take a fifth more CPU than in 23608a3, which leaves two cores no margin. The cause was not profiled.
+
+| Build | Cores | Devices | Status lines without a stale stream | Twins' CPU, s |
+| --- | --- | --- | --- | --- |
+| 23608a3 | 2 | 600 | 41 of 44, 42 of 44 | 34 |
+| f0ba1956 | 2 | 600 | 34 of 41, 16 of 34, 29 of 35, 42 of 44 | 41 to 42 |
+| f0ba1956 | 3 | 600 | 43 of 44 | 53 |
+| f0ba1956 | 2 | 300 | 43 of 44 | 30 |
