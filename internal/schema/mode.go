@@ -20,9 +20,11 @@ const (
 // String returns the cell of the channel list's mode column.
 func (m Mode) String() string { return [...]string{"", "cyclic", "on_change"}[m] }
 
+var separatorRemover = strings.NewReplacer("_", "", "-", "", " ", "")
+
 // ParseMode accepts "cyclic", "on_change" and "", in any letter case and with any separator.
 func ParseMode(text string) (Mode, error) {
-	switch strings.NewReplacer("_", "", "-", "", " ", "").Replace(strings.ToLower(text)) {
+	switch separatorRemover.Replace(strings.ToLower(text)) {
 	case "":
 		return ModeUndeclared, nil
 	case "cyclic":

@@ -61,8 +61,10 @@ timestamps agreed between Go and Python, and the aggregates within their bounds.
 | `backup` to a directory | 1.2 (0.6) for 46 MB | 44 and 50 (18 in the command) for 2.3 GB; its files are limited to 48 MiB/s |
 | `backup verify` | | 2.7 (2.5) for 2.3 GB |
 
-`apply` is the worst gap that remains: 8.5 ms per device. It loads and verifies every node's revision in turn, and before that it spends
-about 9 s on the YAML of `state.yaml`. Only its first 14 s were profiled.
+`apply` was the worst gap: 8.5 ms per device. A profile of its first 14 s blamed the nodes' revisions and `state.yaml`, which was wrong. In a
+whole profile of 2,000 OPC UA devices with 1,000 tags, 72% was the validation of each device's channel list, and much of that built a
+`strings.Replacer` for each cell. With those built once, three alternating runs took 14.5 to 16.7 s against 26.5 to 30.3. The rest is still
+one validation per device, because its name can be part of an address. It is not parallel, since the rows record which columns were used.
 
 ## Dashboard
 

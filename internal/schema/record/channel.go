@@ -99,8 +99,10 @@ func ParseChannels(rows []table.ChannelRow) ([]Channel, error) {
 	return channels, nil
 }
 
+var faultValueSeparators = strings.NewReplacer("|", " ", ";", " ", ", ", " ", ",0x", " 0x")
+
 func (c *Channel) parseFaultValues(row *table.ChannelRow) error {
-	text := strings.NewReplacer("|", " ", ";", " ", ", ", " ", ",0x", " 0x").Replace(row.GetField("fault_values"))
+	text := faultValueSeparators.Replace(row.GetField("fault_values"))
 	for field := range strings.FieldsSeq(text) {
 		if integerList.MatchString(field) && (!shortFraction.MatchString(field) || !row.MayHaveDecimalComma()) {
 			return row.NewError("fault_values", fmt.Errorf("%q is one number or several; separate numbers with |, "+

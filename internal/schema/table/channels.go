@@ -128,6 +128,8 @@ func (c *ChannelRow) ParseMode() (schema.Mode, error) {
 	return mode, c.NewError("mode", err)
 }
 
+var typeSynonyms = strings.NewReplacer("64", "", "double", "float", "integer", "int")
+
 func (c *ChannelRow) parseType() error {
 	text := c.GetField("type")
 	c.HasType = text != ""
@@ -137,7 +139,7 @@ func (c *ChannelRow) parseType() error {
 		}
 		return nil
 	}
-	name := strings.NewReplacer("64", "", "double", "float", "integer", "int").Replace(strings.ToLower(text))
+	name := typeSynonyms.Replace(strings.ToLower(text))
 	kind := slices.Index(KindNames, name)
 	if kind < 0 {
 		return c.NewError("type", fmt.Errorf("%q is not float, int or uint", text))
@@ -146,11 +148,13 @@ func (c *ChannelRow) parseType() error {
 	return nil
 }
 
+var intervalSpellings = strings.NewReplacer(" ", "", ",", ".", "min", "m")
+
 // parseInterval accepts a duration, or a number of seconds.
 func (c *ChannelRow) parseInterval() error {
 	const maxInterval = 366 * 24 * time.Hour
 	text := c.GetField("interval")
-	interval, err := duration.Parse(strings.NewReplacer(" ", "", ",", ".", "min", "m").Replace(strings.ToLower(text)))
+	interval, err := duration.Parse(intervalSpellings.Replace(strings.ToLower(text)))
 	seconds := interval.Seconds()
 	if err != nil {
 		seconds, err = c.ParseField("interval", 0)
