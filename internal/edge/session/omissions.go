@@ -12,7 +12,9 @@ const openOmissionEnd = math.MaxUint64
 
 // takeOmittedChannels returns the schema.Omissions.Channels of the next live frame, which has rows and covers covered.
 func (l *lane) takeOmittedChannels(rows *schema.RowTable, covered schema.FrameRows) (channels rangeset.Set) {
-	isIncomplete := covered.LacksSamples || covered.Start != l.sent.Rows.End
+	// The frames up to l.sent can be in an abandoned segment, or in an earlier epoch.
+	isIncomplete := covered.LacksSamples || covered.Start != l.sent.Rows.End ||
+		l.wasSuspended && l.sentEnd < covered.Start
 	for column, end := range l.omissionEnds {
 		isSampled := end != 0 && hasSample(rows, column)
 		if isSampled && end <= covered.End {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/base/rangeset"
+	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
@@ -82,4 +83,27 @@ func TestEveryResumedFrameAfterARefusalAdmitsOmissionsOfAllChannels(t *testing.T
 		}
 	}
 	expect.Equal(t, "the resumed frames may omit power", mayOmitPower, []bool{true, true})
+}
+
+// The new epoch lacks the frames that the lane has sent, and the as-of floor can keep any channel from resuming.
+func TestLaneThatResumesInANewEpochWithoutANewRowAdmitsOmissions(t *testing.T) {
+	h := newHarness(t, 1)
+	h.shore.Epoch = 1
+	h.connect()
+	h.run(6 * time.Second)
+	h.write = nil
+	h.run(3 * time.Second)
+	h.shore.Epoch = 2
+	restored := h.shore.NewDirective(protocol.Directive{Status: protocol.OtherEpoch})
+	expect.Equal(t, "whether the connection ends", h.sender.Handle(h.now, h.getWallMs(), restored) != nil, true)
+	first := len(h.shore.Frames)
+	h.connect()
+	h.run(3 * time.Second)
+	var mayOmitAlarm []bool
+	for _, frame := range h.shore.Frames[first:] {
+		if frame.Priority == schema.Normal && !frame.Backfill && len(frame.Times) > 0 {
+			mayOmitAlarm = append(mayOmitAlarm, frame.Omissions.MayInclude(1))
+		}
+	}
+	expect.Equal(t, "the resumed frames may omit alarm", mayOmitAlarm, []bool{true})
 }
