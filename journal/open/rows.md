@@ -28,6 +28,19 @@ Seen once in three runs on real processes, and not traced: after a restore and a
 instead of `pending`. The final history had them. In 180 simulated timings of that sequence, with a read of history every 200 ms, it
 did not recur.
 
+A live sample that has expired between two retained late ones leaves no gap if those are at most 1.5 intervals apart
+(`TestLiveSampleThatHasExpiredBetweenCloseLateOnesIsInAGap`, an expected failure). A mark would have to outlive the retention of its row.
+
+Two seeds of `-run RandomFaults` are expected failures in `open_seeds_test.go`. Both causes are read from logs and code, and no fix has
+confirmed them.
+
+| Seed | What is known |
+| --- | --- |
+| 97000002 of the operators' test | An acknowledgement removes the alarm of a removed channel. The channel returns while its last value is fresh, and that value raises the alarm again. The checker allows one raise per reading, and should allow one after each removal. |
+| 97000079 | Cluster time lags by 3 s and steps forward while a device is paused. The device then refuses a right timestamp as future, with a warning, so the reading goes to history only. Its new era seems to be unmapped yet, and `isFuture` adds no delay for the heartbeats that have waited. |
+
+Fresh seeds still failed in about one of 300 runs before the last fix, so more are likely to.
+
 The gap code anchors the unknown end of an unclosed run at timestamps, and most of its cases follow from that.
 Anchoring it at positions is untried. To look for more, sweep `-run TestDense -seeds N -first-seed M` first: it finds several times as
 many failures per CPU second as the other random tests.
@@ -61,8 +74,6 @@ The three seeds were run again on eb118ea.
 
 ## Leads that were only read
 
-- A row that has expired between two retained late ones leaves no gap if they are within the gap threshold. A mark
-  would have to outlive the retention of its row.
 - After a failed sync, `rewriteFile` stops at an unreadable block, so later rows of that file can stay undurable. A power loss then
   takes them, and a reader reports them as lost. It takes a disk that fails in two ways at once.
 - A late acknowledgement can no longer widen cluster time below a round trip of 1 ms, because `clock.Interval` is not truncated to
