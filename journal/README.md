@@ -151,6 +151,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [The first runs of a whole fleet](measurements/fleet-baseline.md)
 - [The fleet on separate machines](measurements/fleet-machines.md)
 - [The runs behind the sizing tables](measurements/fleet-runs.md)
+- [One hour of the fleet with faults](measurements/fleet-soak.md)
 - [Stalls of a node with ten sites](measurements/fleet-stalls.md)
 - [The gateway on a machine that is short of CPU](measurements/gateway-runtime.md)
 - [Half-dead parts at 600 turbines](measurements/half-dead-parts.md)

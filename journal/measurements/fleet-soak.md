@@ -1,0 +1,63 @@
+# One hour of the fleet with faults
+
+All data is simulated.
+
+## Result
+
+The soak **missed its targets of freshness, and `bench` failed.** It is one run, of d204b2e4 with the first of
+[the later changes](where-time-goes-fleet.md#the-changes).
+
+| Target | Measured |
+| --- | --- |
+| Every value right | History: 9.54 billion values, none wrong or missing; 17,666 unsaved readings were on device disks that faults replaced. Live: 16.9 billion, with 845 reports of P1, which [point to the checker](#the-845-reports). |
+| `high` fresh for 99.9%, outages of links and devices aside | 94.9 to 96.8%, by part. |
+| 99.5% on every site | No site. The best has 99.25%, the median 98.25%, and the site of 600 turbines at 10 Hz 84.9%. The longest blind time is 48 s. |
+| Flat memory | Nearly. A twin has 7.1 to 7.4 GB after 10 minutes, 7.3 to 7.6 after 50, and 8.4 at the end, with a peer down. The peak is 8.9. On the busiest twin the heap's profile has 4.5, 4.7 and 5.1 GB after 7, 30 and 58 minutes. |
+| Flat counts of files | Descriptors are flat, at 360 to 870, with peaks of several thousand after a pause or a partition. The data directory grows from 460 to 1,630 files and 8.1 GB, because nothing is sealed in the first two hours. |
+
+Of 53.7 million point reads, 36,777 failed. The others took 9 to 12 ms at the median and 167 to 181 ms at p99.
+
+## Method
+
+The machines, sites and readers are those of [the table](where-time-goes-fleet.md#method), from a `fleet.json` of 3,600 s with seed 51. Storms repeat.
+
+| Faults | What |
+| --- | --- |
+| Twins, 22 | Six kills, two stops, three pauses of up to 20 s, a wiped disk, two power losses, two disks slowed to 20 operations a second, three partitions (a zone, the readers' twin, one direction), and three gray links (10% loss; 400 ms with jitter and loss; 10 Mbps). |
+| Twins, 2 more | A clock step of 10 minutes. And, unplanned, a full disk. |
+| Regions, 3 | 60 sites lose their links for 40, 120 and 40 s. A twin fails during each. |
+| Sites, 127 | One every 28 s, each on another site, of 18 kinds. Gateways are killed, stopped, paused, isolated or lose packets on the LAN. Links are cut, slowed, lossy or have a lower MTU. Devices are killed, paused, wiped, rolled back or diverge, or have a slow disk or a clock step. |
+
+Never were two twins failed on purpose at once. The disk of `twin-1` had only 8 GiB, since only that volume could lose power. It filled after 3,453 s, the twin
+stopped with its message, and it stayed down. `bench` reports that as a failure for every site, and compared history on the other two.
+
+A twin was ready 22 s after a stop of 10 s, 48 to 94 s after the other single faults, and 128 and 204 s after a kill of 38 s during a regional outage.
+
+## Where the stale time is
+
+This counts the seconds in which a site had any stale `high` stream, without its own faults. The hypervisor withheld 0.6 to 1.2 cores of each twin on average, and over
+2 cores for 11 to 25% of the hour.
+
+| Share | When | Cores withheld from a twin that was needed, over 30 s |
+| --- | --- | --- |
+| 39% | The last 150 s, with `twin-1` stopped | Up to 3.2 |
+| 27% | 300 s from the third regional outage, with `twin-3` killed and catching up | Up to 2.8 |
+| 9% | The first regional outage, with `twin-1` killed | Up to 3.8 |
+| 25% | All else | |
+
+So the fleet has too little slack on two twins of 8 cores when one of them loses a third. A stall then makes gateways skip readings, whose backfill adds load:
+363 million readings were backfilled, and the three regional outages explain about 100 million. In the median half minute 0.3% of the sites were stale, mostly for repairs on
+VSAT, so even calm periods may not reach 99.9%. Twins with reserved cores are unmeasured.
+
+## The 845 reports
+
+Each says that a client received a value for a time at which the checker has no reading. The reports list 36 of them, on 9 sites. I looked each up in history,
+which had been compared in full with what the devices wrote: all 36 are there, with the same time and number. The other 809 were not listed, and so not checked.
+
+| Listed | Circumstance | Cause, from the code |
+| --- | --- | --- |
+| 32 | A tag with a period of 60 s, whose next scan fell into a kill, a wipe or a rollback of its device. History's next sample is 120 s later. | `bench`'s live truth holds the scans that the device never made. `Truth.release` keeps only a channel's newest old reading, so the missed scan displaces the one that is still current. |
+| 4 | Point reads of the last values from before an outage of 120 s, on one site. | Probably a race. Subscribers' times jump by 120 s at the return, which voids the margin of 10 s that `truth.Release` leaves for a read in flight. |
+
+**The checker is not corrected.** Until it is, `bench` can report P1 falsely for slow tags with device faults, and after a long outage. A correction must keep a channel's
+last reading from before each stop of its device, and delay a release by the timeout of a read. It needs an independent review.
