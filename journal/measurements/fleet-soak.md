@@ -45,9 +45,9 @@ This counts the seconds in which a site had any stale `high` stream, without its
 | 9% | The first regional outage, with `twin-1` killed | Up to 3.8 |
 | 25% | All else | |
 
-So the fleet has too little slack on two twins of 8 cores when one of them loses a third. A stall then makes gateways skip readings, whose backfill adds load:
-363 million readings were backfilled, and the three regional outages explain about 100 million. In the median half minute 0.3% of the sites were stale, mostly for repairs on
-VSAT, so even calm periods may not reach 99.9%. Twins with reserved cores are unmeasured.
+So the fleet has too little slack on two twins of 8 cores when one of them loses a third. A stall probably also leaves readings to backfill, which adds load:
+363 million readings were backfilled, and the three regional outages explain about 75 million. In the median half minute 0.3% of the sites were stale. In the short runs that was mostly repairs on
+VSAT. So even calm periods may not reach 99.9%. Twins with reserved cores are unmeasured.
 
 ## The 845 reports
 

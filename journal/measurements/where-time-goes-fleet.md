@@ -31,7 +31,7 @@ their ranges are over the six parts. Their limit is the round trip within a zone
 
 | Phase | Limit, and how it is counted | 50% of the sites; 90%; the last | Read p50; p99, ms | Computing; sending; disk; idle; withheld, % | Why the last were last |
 | --- | --- | --- | --- | --- | --- |
-| Start until live | Twins: 0.3 s, for an election and two joins. Values: 1.4 s, for a scan, the link and a commit. | The three twins were ready after 5.0 to 5.3 s. Every site's values arrived within the lag limit of 2 s. | 7 to 13; 34 to 104 | 48; 21; 1; 26; 1 | 600 replicas join by a copy. That was not profiled. |
+| Start until live | Twins: 0.3 s, for an election and two joins. Values: 1.4 s, for a scan, the link and a commit. | The twins were ready together, after about 5 s. Every site's values arrived within the lag limit of 2 s. | 7 to 13; 34 to 104 | 48; 21; 1; 26; 1 | 600 replicas join by a copy. That was not profiled. |
 | Steady state | Median lag of `high`: 0.61 s on LTE and 0.86 s at 300 ms, for half a scan, the link, and 1.5 round trips between zones. | 0.84 s and 1.06 s. Blind: 0; 0.39 s; 2.0 s | 7 to 26; 189 to 215 | 47; 23; 1; 25; 2 | A repair on VSAT takes a 1 Hz tag past 2 s. The 2.0 s are a stall of that site's machine. |
 | A zone dies at the peak | Blind 0.2 s: 0.23 s to elect and 0.6 s to resend, less a margin of 0.6 s. | Blind: 0; 0.68 s; 1.65 s | 6 to 25; 44 to 154 | 50; 21; 1; 23; 3 | Links of 300 ms. Without the machine that stalled, the last has 0.87 s. |
 | 60 sites return | 0.12 to 0.9 s: three trips over the link. | Live after 0.9 s; 1.6 s; 1.7 s. Other sites blind: 0; 0.19 s; 1.3 s | 9 to 20; 87 to 156 | 54; 26; 1; 16; 2 | Links of 300 ms, with 50 to 200 keyframes to send. |
@@ -72,7 +72,7 @@ Each checked 740 to 880 million live values and 400 to 480 million of history, a
 | 6 | 6 slots, and one rebuild at a time, 15 | 2.8 | 0.8 | 2.3 | 1.5 | 1.3 | 87 | 4.3; 5.2 |
 | 7 | All changes (f0ba1956), 16 | 0.9 | 4.4 | 6.1 | 3.2 | 2.0 | 66 | 4.6; 5.4 |
 
-The blind times of 7 s and more came while a surviving twin lost 2.7 to 3 cores, and only on the two largest sites at 10 Hz. In run 7, zone `b`'s twin
+The blind times of 7 s and more came while a surviving twin lost 2 to 3 cores, and only on the two largest sites at 10 Hz. In run 7, zone `b`'s twin
 lost 1.4 to 1.9 cores around the zone's death, and the ten-minute rollups of all 3.7 million streams were written 8 s after it.
 
 ## The changes
