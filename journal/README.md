@@ -153,6 +153,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [The runs behind the sizing tables](measurements/fleet-runs.md)
 - [One hour of the fleet with faults](measurements/fleet-soak.md)
 - [Stalls of a node with ten sites](measurements/fleet-stalls.md)
+- [Link rates of the release after 23608a3](measurements/fourth-release-figures.md)
 - [The gateway on a machine that is short of CPU](measurements/gateway-runtime.md)
 - [Half-dead parts at 600 turbines](measurements/half-dead-parts.md)
 - [Following the manual as a new user](measurements/manual-walkthrough.md)
