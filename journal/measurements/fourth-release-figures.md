@@ -1,6 +1,6 @@
 # Link rates of the release after 23608a3
 
-All data is simulated. Every run is of 81972ee1 unless another build is named; later commits do not change the link, the codec or the devices.
+All data is simulated. Every run is of 81972ee1 unless another build is named. Later commits leave the link and the codec unchanged.
 
     twinsync bench --json --workload storm --kills 1 --link-kbps N --seed S [--training-seed S+100] \
       --subscribers 2 --point-reads-per-s 200 [--delivery on-change]
