@@ -49,11 +49,15 @@ func (s *Spool) describeMissingRows(rows rangeset.Range) (list []extent) {
 // narrowExtent limits the times of part by those of the intact rows of whole around it. It returns false if they are
 // all the rows that whole has.
 func (s *Spool) narrowExtent(part, whole *extent) (hasMissingRow bool) {
-	wholeRows, intactCount := whole.GetRows(), uint64(0)
+	wholeRows, intactCount, otherCount := whole.GetRows(), uint64(0), uint64(0)
 	hasMin, hasMax := part.Start == whole.Start, part.GetRows().End == wholeRows.End
 	if len(s.log.files) > 0 {
 		for index, row := range s.log.readRows(s.log.findFile(part.Start)) {
-			if index < wholeRows.Start || index >= wholeRows.End || !row.hasSample(whole.IsRefused) {
+			if index < wholeRows.Start || index >= wholeRows.End {
+				continue
+			}
+			if !row.hasSample(whole.IsRefused) {
+				otherCount++
 				continue
 			}
 			intactCount++
@@ -70,8 +74,11 @@ func (s *Spool) narrowExtent(part, whole *extent) (hasMissingRow bool) {
 			}
 		}
 	}
+	// If rows without a sample of whole are missing too, part can consist of those.
+	mayBeEmpty := whole.rowCount > 0 && whole.rowCount+otherCount < wholeRows.Count() &&
+		whole.Start < part.Start && part.GetRows().End < wholeRows.End
 	// Shore narrows an accepted extent by the samples that it has.
-	part.IsUncertain = part.IsUncertain ||
+	part.IsUncertain = part.IsUncertain || part.IsRefused && mayBeEmpty ||
 		part.IsRefused && (!hasMin || !hasMax) && part.MaxMs-part.MinMs > protocol.MaxExtentDistanceMs
 	return whole.rowCount == 0 || intactCount < whole.rowCount
 }

@@ -121,6 +121,36 @@ func TestRefusedTimesOfEvictedRowsAreLostAfterARestore(t *testing.T) {
 	}
 }
 
+// Rows 2 and 4 are damaged. The count of refused rows shows that one of them was refused, but not which.
+func TestRefusedLossIsUncertainIfAnAcceptedRowAmongItsRowsIsDamagedToo(t *testing.T) {
+	disk := newFaultyDisk()
+	s := openSpool(t, disk, spool.Options{})
+	var rowEnds []int64
+	for number := range 7 {
+		if number == 2 {
+			expect.NoError(t, appendRows(s, number, number+1))
+		} else {
+			appendRefusedRow(s, newRow(number).TimeMs-60_000)
+		}
+		rowEnds = append(rowEnds, s.GetUsage().SizeBytes)
+	}
+	expect.NoError(t, s.Close(0))
+	editFile(disk, listFiles(disk)[0], func(data []byte) []byte {
+		data[rowEnds[2]-1] ^= 1
+		data[rowEnds[4]-1] ^= 1
+		return data
+	})
+	s = openSpool(t, disk, spool.Options{})
+	drainLane(t, s, schema.High)
+	isUncertain := map[uint64]bool{}
+	for _, lost := range s.ListUnreportedLosses() {
+		if lost.IsRefused {
+			isUncertain[lost.Start] = lost.IsUncertain
+		}
+	}
+	expect.Equal(t, "IsUncertain by first row", isUncertain, map[uint64]bool{2: true, 4: true})
+}
+
 func TestDamagedRefusedRowIsLostAtItsOwnTime(t *testing.T) {
 	disk := newFaultyDisk()
 	s := openSpool(t, disk, spool.Options{})

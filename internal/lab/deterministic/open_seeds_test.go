@@ -28,3 +28,11 @@ func TestPausedDeviceAcceptsRightTimestampsAfterClusterTimeHasStepped(t *testing
 	_, err := RunRandom(t.Context(), Options{Seed: 97000079})
 	expect.Failure(t, errors.Is(err, session.ErrTimestampFuture), "%.600v", err)
 }
+
+// Damage takes accepted rows among the rows of a refused extent, and refused ones. The spool cannot tell which are
+// which, so it reports an uncertain loss of refused samples for both.
+func TestDamagedAcceptedRowsAmongRefusedOnesLeaveNoOtherLostGap(t *testing.T) {
+	t.Parallel()
+	_, err := runStressed(t.Context(), newAlarmOptions(98000000, addSortedCleanStops))
+	expect.Failure(t, err != nil && strings.Contains(err.Error(), "Reason:lost IsUncertain:true"), "%.600v", err)
+}
