@@ -35,6 +35,8 @@ Values are in seed order. *Late* is `device_late_ms_max`, the longest that a sim
 
 - On change at 236 kbps, `high` was nominal and complete for 99.1 to 99.3% of the time, `normal` complete for 88 to 90% and `low` for 77 to 79%.
   The [held flags](../decisions/real-process-rates.md#the-first-storm) predict a minimum of about 225, so another cause remains.
+  In virtual time (`simulate`, seed 7011, one run each, a later build) 215 and 225 kbps miss, and 236 and 250 pass. So the protocol needs 226 to 236,
+  and something that only real processes have adds the rest. Their devices wrote up to 0.8 s late. That difference is not traced.
 - All seven runs whose devices were over 1 s late missed `high`'s 99.9%, and one other run did. The simulated devices share the machine, so the
   survival rates probably measure the harness too. The third run at 80 kbps saw a saturated machine for 16% of its time.
 - cf9f703 was run only at 555 kbps, the upper end of [its range in virtual time](first-release-figures.md). 23608a3 was not tried below 200.
