@@ -613,6 +613,8 @@ These reviews are independent and model-made. A verdict rests on the diff unless
 | cb4fafcd | Two lists of alarm seeds move behind the tag `faults`, which their step in CI gains. | As strict in CI: the moved lines are equal, and both names match that step's pattern. Plain `go test` no longer runs them. |
 | eda5a1a7 | A helper of the source tests reads `not_found` as no speeds. | As strict: each caller compares the speeds, or waits for them with a timeout. |
 | 81972ee1 | Adds two seeds. | Stricter. |
+| 02b5c15f, de2cd5da, 97472e31, a0295bbf | Add expected failures, and a step of CI for those with the tag `faults`. | Stricter: CI drew none of them before. |
+| 17876bf9, 66e33db7 | `bench` names the cause of a truncated reply. The demo's `alarm_code` gains states. | No check changes: such a reply is still a failure. |
 | 90a75b44, 9490f558 | Fleet reports gain a fresh share without outages. Above 640 devices, the simulated spools keep fewer saved rows. | No criterion changes, and the former share stays. A restore in a large fleet has less to refill from. |
 
 ### The black-box audit
@@ -647,4 +649,4 @@ replacement looks in the gateway's log. It shows the bug with 23608a3, and passe
 
 A second model accepted that from the diff.
 
-`ops-downgrade-copy-is-taken-after-apply` now finds the changelog's steps under `## Upgrading`, one level higher. Its check is the same.
+`ops-downgrade-copy-is-taken-after-apply` now finds the changelog's steps under `## Upgrading`, one level higher. Its check is the same. A second model accepted that from the diff.

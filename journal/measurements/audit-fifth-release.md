@@ -34,6 +34,20 @@ credentials. With six twins a rollout also drains one. History is sealed after 2
 recoveries and empty starts. The runs made 34 million checks of P1, 16 million of P3, 11 million of P4, 29 million of P5, and 185,000 of raises. **No value was outside its bound,
 no saved reading was lost, no as-of time moved back, no widening came unannounced, and no alarm was false, missing or repeated.**
 
+## The repeat after the last fixes
+
+| Commit | Seed | Options | Site faults | Rollouts | Checks of P1; P3 | Reports |
+| --- | --- | --- | --- | --- | --- | --- |
+| d94a19b7 | 51 | All faults and profiles | 18 | 5 | 1.08; 0.66 million | None |
+| | 52 | Mixed releases, six twins, backup link | 19 | 6 | 1.13; 0.49 million | Finding 3, with 46 of 36 kbps at the start. Six of P5. |
+| | 53 | Restores, lost zones, gray faults, link at 30% | 16 | 7 | 1.42; 0.75 million | None |
+| acb22bb2 | 54 | Restores, cuts, fades and kills, for 70 s | 6 | 2 | 0.58; 0.38 million | None |
+
+The reports of P5 are an **open error of the audit**. They are of one stream, and the three that it printed are values that a `WIDEN` had announced, with that bound and an earlier
+effective time. A later `RECONFIGURE` in the same message made `checkMessage` replace that bound by the nominal one, where it should take the wider of the two.
+
+On d94a19b7 the upgrade from 23608a3, without its last step, and the 13 cases of sources passed too.
+
 ## Findings
 
 | | Promise | Finding | State |
@@ -80,7 +94,7 @@ Some needed the [reviewed replacements](../test-changes.md) of their set-up.
 | --- | --- | --- |
 | Fixed bugs, wrong answers and sources | 163: 161 right, 2 failed set-ups | 163: 160 right, 3 failed set-ups |
 | Gray failures | 13 of 13 | 13 of 13 |
-| Sources in the style of public reports, and local days | 13 of 13; the last with `--timezone` | Not run |
+| Sources in the style of public reports, and local days | 13 of 13; the last with `--timezone` | 13 of 13, on d94a19b7 |
 
 None showed its bug. Each failed set-up has since given the right result.
 
