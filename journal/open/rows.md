@@ -40,7 +40,10 @@ code, and no fix has confirmed them.
 | 97000079 | Cluster time lags by 3 s and steps forward while a device is paused. The device then refuses a right timestamp as future, with a warning, so the reading goes to history only. Its new era seems to be unmapped yet, and `isFuture` adds no delay for the heartbeats that have waited. |
 | 98000000 of the clean stops' test | An extent of refused samples spans accepted rows, and damage takes rows of both kinds. The spool has only the count of the refused ones, so it reports a loss of refused samples at the accepted rows too. That gap lies between samples that lack nothing. It is uncertain, but the checker allows such a one only in a flood. An exact answer needs the indexes of the refused rows. |
 
-Fresh seeds still failed in about one of 300 runs before the last fix, so more are likely to.
+Seed 99000002 of `TestCapacitiesWithPowerLossesUnderRandomFaults` has uncertain `lost` gaps between samples that lack nothing. It is not
+traced. It also fails if the spool keeps no dropped run, or 1,024 of them.
+
+Fresh seeds still fail in about one of 300 runs: on the last code, one of the 369 runs of 100 seeds did.
 
 The gap code anchors the unknown end of an unclosed run at timestamps, and most of its cases follow from that.
 Anchoring it at positions is untried. To look for more, sweep `-run TestDense -seeds N -first-seed M` first: it finds several times as
