@@ -36,3 +36,9 @@ func TestDamagedAcceptedRowsAmongRefusedOnesLeaveNoOtherLostGap(t *testing.T) {
 	_, err := runStressed(t.Context(), newAlarmOptions(98000000, addSortedCleanStops))
 	expect.Failure(t, err != nil && strings.Contains(err.Error(), "Reason:lost IsUncertain:true"), "%.600v", err)
 }
+
+func TestPowerLossesInAnOutageLeaveNoLostGapBetweenSavedRows(t *testing.T) {
+	t.Parallel()
+	_, err := runStressed(t.Context(), newPowerLossOptions(99000002))
+	expect.Failure(t, err != nil && strings.Contains(err.Error(), "Reason:lost IsUncertain:true"), "%.600v", err)
+}
