@@ -10,7 +10,7 @@ import (
 const commitLength = 7
 
 // release is the newest version in CHANGELOG.md. It is a variable so that the linker can set it.
-var release = "0.5.0"
+var release = "0.5.1"
 
 // GetVersion returns the release, followed by "+" and the commit if the build has recorded one.
 func GetVersion() string { return getVersion() }

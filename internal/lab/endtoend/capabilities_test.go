@@ -23,7 +23,7 @@ import (
 const (
 	standbyGatewayNode = siteName + "/gateway-2"
 	waitingText        = "capability next waits for nodes that run an older release or do not report: "
-	refusalText        = "is active, and release 0.5.0"
+	refusalText        = "is active, and release 0.5.1"
 )
 
 // nextReleaseEdits turn the source into a release with one more capability, which concerns every node. While that is

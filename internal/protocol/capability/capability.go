@@ -63,9 +63,6 @@ type Definition struct {
 // Registry holds the capabilities of one build. The nil Registry stands for Supported.
 type Registry []Definition
 
-// Supported holds those of this build. It is empty in 0.5.0, whose behaviour every later release starts from.
-var Supported Registry
-
 func (r Registry) iterate() iter.Seq[Definition] {
 	if r == nil {
 		r = Supported
