@@ -76,6 +76,7 @@ type benchmark struct {
 	// historySlots limits the devices whose history is compared at once.
 	historySlots chan struct{}
 	result       Result
+	violations   violationLog
 	// epochMutex is held for writing during a rollback, and for reading from a point read's request to its check.
 	epochMutex sync.RWMutex
 }
@@ -98,6 +99,7 @@ func Run(ctx context.Context, options Options) (result *Result, err error) {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, cluster.Close()) }()
+	defer func() { err = errors.Join(err, b.violations.close(options.Progress)) }()
 	b.cluster, b.startMs = cluster, cluster.StartTime.UnixMilli()
 	for _, stage := range []func(context.Context) error{
 		b.prepareRuns, b.createPointClients, b.runUnderLoad, b.verify,

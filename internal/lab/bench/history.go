@@ -185,7 +185,8 @@ func appendGaps(gaps []check.Gap, chunk *apiv1.Chunk) []check.Gap {
 	for _, gap := range chunk.GetGaps() {
 		gaps = append(gaps, check.Gap{
 			FromMs: gap.GetFrom().AsTime().UnixMilli(), ToMs: gap.GetTo().AsTime().UnixMilli(),
-			Reason: strings.ToLower(strings.TrimPrefix(gap.GetReason().String(), "GAP_REASON_")),
+			Reason:      strings.ToLower(strings.TrimPrefix(gap.GetReason().String(), "GAP_REASON_")),
+			IsUncertain: gap.GetUncertain(),
 		})
 	}
 	return gaps

@@ -45,7 +45,8 @@ type run struct {
 func newRun(b *benchmark, siteIndex int) (r *run, err error) {
 	site := b.cluster.Sites[siteIndex]
 	r = &run{benchmark: b, site: site, siteIndex: siteIndex, table: newStreamTable(site.Name, site.Workload.Devices)}
-	if r.truth, err = newLiveTruth(site.Workload, r.startMs, r.wasSpoolReplaced); err != nil {
+	logViolation := func(description string) { b.violations.write(site.Name, description) }
+	if r.truth, err = newLiveTruth(site.Workload, r.startMs, r.wasSpoolReplaced, logViolation); err != nil {
 		return nil, err
 	}
 	r.checker = r.truth.checker

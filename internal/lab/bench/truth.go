@@ -34,6 +34,7 @@ type liveTruth struct {
 
 func newLiveTruth(
 	w *workload.Workload, startMs int64, wasSpoolReplaced func(device int, fromMs, toMs int64) bool,
+	onViolation func(description string),
 ) (*liveTruth, error) {
 	live := &liveTruth{startMs: startMs, scenario: &w.Scenario}
 	for index, device := range w.Devices {
@@ -46,8 +47,8 @@ func newLiveTruth(
 	}
 	live.checker = check.New(live.truths, check.Options{
 		StartMs: startMs, EndMs: startMs + w.Scenario.DurationS.Duration().Milliseconds(),
-		WasSpoolReplaced: wasSpoolReplaced,
-		IsDeviceOffline:  truth.NewOfflineSchedule(&w.Scenario, w.Devices, startMs).IsDeviceOffline,
+		WasSpoolReplaced: wasSpoolReplaced, OnViolation: onViolation,
+		IsDeviceOffline: truth.NewOfflineSchedule(&w.Scenario, w.Devices, startMs).IsDeviceOffline,
 	})
 	return live, nil
 }

@@ -41,6 +41,8 @@ type Options struct {
 	WasSpoolReplaced func(device int, fromMs, toMs int64) bool
 	// IsDeviceOffline, if it is set, reports whether a fault has stopped the device, or every link of its site.
 	IsDeviceOffline func(device int, timeMs int64) bool
+	// OnViolation, if it is set, gets the description of every violation.
+	OnViolation func(description string)
 }
 
 // Checker collects the findings of all clients. It is safe for concurrent use.
@@ -61,6 +63,9 @@ type Checker struct {
 	checkedSkipCount atomic.Int64
 	// interruptionCount is Report.InterruptedValues.
 	interruptionCount atomic.Int64
+
+	// pendingReleases belongs to the goroutine that calls ReleaseTruth.
+	pendingReleases []pendingRelease
 
 	mutex      sync.Mutex
 	violations Violations
@@ -128,6 +133,9 @@ func (c *Checker) reportViolation(counter *int64, format string, arguments ...an
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	*counter++
+	if c.options.OnViolation != nil {
+		c.options.OnViolation(fmt.Sprintf(format, arguments...))
+	}
 	if *counter <= maxExamplesPerKind {
 		c.examples = append(c.examples, fmt.Sprintf(format, arguments...))
 	}
@@ -173,10 +181,10 @@ func formatValue(channel *schema.Channel, quality schema.Quality, value schema.V
 	}
 }
 
-// matchReading returns the reading of rows, or else fallback, that sample describes. If there is
+// matchReading returns the reading of rows, or else of released, that sample describes. If there is
 // none it reports a P1 violation for observer and returns false. rows have the time of sample.
 func (c *Checker) matchReading(
-	observer string, stream Stream, sample *Sample, rows []row, fallback *reading,
+	observer string, stream Stream, sample *Sample, rows []row, released []reading,
 ) (reading, bool) {
 	channel := c.getChannel(stream)
 	var written reading
@@ -190,8 +198,11 @@ func (c *Checker) matchReading(
 			return written, true
 		}
 	}
-	if fallback.quality != schema.Absent && fallback.timeMs == sample.AsOfMs {
-		written = *fallback
+	for _, candidate := range slices.Backward(released) {
+		if candidate.timeMs != sample.AsOfMs {
+			continue
+		}
+		written = candidate
 		if sample.matchesReading(channel, written.getFlaggedQuality(), written.value) {
 			return written, true
 		}
@@ -201,29 +212,4 @@ func (c *Checker) matchReading(
 		observer, c.formatStream(stream), formatValue(channel, sample.Quality, sample.Value), sample.Bound,
 		sample.IsHeld, sample.AsOfMs, formatValue(channel, written.quality, written.value), written.isHeld)
 	return written, false
-}
-
-// ReleaseTruth frees the readings that are more than marginMs older than the oldest value that a
-// subscriber still waits to replace. The goroutine that records the truth calls it; afterwards
-// CheckHistory needs a Truth that was recorded again.
-func (c *Checker) ReleaseTruth(marginMs int64) {
-	c.mutex.Lock()
-	clients := c.clients
-	c.mutex.Unlock()
-	for deviceIndex, device := range c.devices {
-		oldestMs := int64(math.MaxInt64)
-		for _, client := range clients {
-			oldestMs = min(oldestMs, client.oldestAsOfMs[deviceIndex].Load())
-		}
-		if oldestMs != math.MaxInt64 && oldestMs != never {
-			device.release(oldestMs - marginMs)
-		}
-	}
-}
-
-// ReleaseSuperseded calls Truth.ReleaseSuperseded for every device.
-func (c *Checker) ReleaseSuperseded(fromMs, toMs int64) {
-	for _, device := range c.devices {
-		device.ReleaseSuperseded(fromMs, toMs)
-	}
 }

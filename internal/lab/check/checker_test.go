@@ -327,22 +327,6 @@ func TestLagCountsStallAndFindsWorstDevice(t *testing.T) {
 	}
 }
 
-func TestReleaseTruthKeepsHeldValues(t *testing.T) {
-	truth := newTruth("a", 0)
-	checker := newChecker(truth)
-	subscriber := checker.AddSubscriber("subscriber")
-	subscriber.ObserveUpdate(speed, newSample(50, 50, 0.5))
-	subscriber.ObserveUpdate(counter, newCounterSample(getTimeMs(40), counterStart+40, 0))
-	subscriber.ObserveUpdate(temperature, newSample(0, 60, 1))
-	subscriber.SampleLag(getTimeMs(60))
-	checker.ReleaseTruth(-1000)
-	if count := len(truth.window.Load().rows); count != rowCount-10 {
-		t.Errorf("%d rows remain, expected %d", count, rowCount-10)
-	}
-	checker.AddReader("reader").ObserveValue(temperature, newSample(0, 60, 1))
-	expectViolations(t, checker, Violations{})
-}
-
 // BenchmarkSubscribers has a farm's working set, because cache misses dominate the cost.
 func BenchmarkSubscribers(b *testing.B) {
 	const deviceCount, channelCount, subscriberCount = 600, 80, 20

@@ -2,7 +2,6 @@ package check
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"sync/atomic"
 
@@ -55,9 +54,8 @@ type Client struct {
 	// leases holds the tighter bounds that this client was told, and leaseCounts their number by device.
 	leases      map[Stream]changes[float64]
 	leaseCounts []int
-	// oldestAsOfMs holds, per device, the oldest of its lanes' newest as-of times at the last lag sample.
-	// It is math.MaxInt64 for a device that the client does not follow.
-	oldestAsOfMs []atomic.Int64
+	// heldTimes holds, per followed device, the as-of times at a recent lag sample. It is nil before the first.
+	heldTimes []atomic.Pointer[deviceTimes]
 	// blindMs holds, for each device to which the client was blind at the last lag sample, for how long.
 	blindMs       map[int]int64
 	sampleIndex   int
@@ -90,26 +88,20 @@ func (c *Checker) AddPartialSubscriber(name string, deviceIndexes []int) *Client
 
 func (c *Checker) addClient(name string, followed []int) *Client {
 	client := &Client{
-		checker:      c,
-		name:         name,
-		followed:     followed,
-		cursor:       rowCursor{device: -1},
-		held:         slices.Repeat([]heldValue{{asOfMs: never}}, c.streamCount),
-		levels:       make([]changes[uint8], len(c.lanes)),
-		modes:        make([]laneModes, len(c.lanes)),
-		leases:       map[Stream]changes[float64]{},
-		blindMs:      map[int]int64{},
-		leaseCounts:  make([]int, len(c.devices)),
-		oldestAsOfMs: make([]atomic.Int64, len(c.devices)),
+		checker:     c,
+		name:        name,
+		followed:    followed,
+		cursor:      rowCursor{device: -1},
+		held:        slices.Repeat([]heldValue{{asOfMs: never}}, c.streamCount),
+		levels:      make([]changes[uint8], len(c.lanes)),
+		modes:       make([]laneModes, len(c.lanes)),
+		leases:      map[Stream]changes[float64]{},
+		blindMs:     map[int]int64{},
+		leaseCounts: make([]int, len(c.devices)),
+		heldTimes:   make([]atomic.Pointer[deviceTimes], len(c.devices)),
 	}
 	for priority := range client.lagHistograms {
 		client.lagHistograms[priority] = newLagHistogram()
-	}
-	for index := range client.oldestAsOfMs {
-		client.oldestAsOfMs[index].Store(math.MaxInt64)
-	}
-	for _, index := range followed {
-		client.oldestAsOfMs[index].Store(never)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -242,7 +234,7 @@ func (c *Client) reportRegression(stream Stream, asOfMs, heldAsOfMs int64) {
 func (c *Client) searchTruth(stream Stream, sample Sample) (sampledAtMs int64) {
 	window := c.checker.devices[stream.Device].window.Load()
 	if written, isMatched := c.checker.matchReading(c.name, stream, &sample, window.findRows(sample.AsOfMs),
-		&window.released[stream.Channel]); isMatched {
+		window.released[stream.Channel]); isMatched {
 		return written.sampledAtMs
 	}
 	return sample.AsOfMs

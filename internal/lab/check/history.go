@@ -54,7 +54,7 @@ func (c *Checker) CheckHistory(stream Stream, truth *Truth, samples []Sample) {
 // CheckHistorySample checks one sample that history returned during the run (P1 and the limit of P5).
 func (c *Checker) CheckHistorySample(stream Stream, sample Sample) {
 	rows := c.devices[stream.Device].window.Load().findRows(sample.AsOfMs)
-	c.matchReading("history", stream, &sample, rows, &reading{})
+	c.matchReading("history", stream, &sample, rows, nil)
 	c.checkMaxBound("history", stream, sample)
 }
 
@@ -65,7 +65,7 @@ func (c *Checker) checkTimestamp(stream Stream, truth *Truth, rows []row, sample
 	channel, wrongCount := c.getChannel(stream), 0
 	for index := range samples {
 		sample := &samples[index]
-		if _, isMatched := c.matchReading("history", stream, sample, rows, &reading{}); !isMatched {
+		if _, isMatched := c.matchReading("history", stream, sample, rows, nil); !isMatched {
 			wrongCount++
 		}
 		if c.checkMaxBound("history", stream, *sample) && sample.Bound > channel.Bound &&

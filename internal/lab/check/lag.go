@@ -122,8 +122,8 @@ func (c *Client) takeSample(timeMs int64) {
 				c.sampleBlindTime(deviceIndex, &counts, sample)
 			}
 		}
-		if oldestAsOfMs != math.MaxInt64 {
-			c.oldestAsOfMs[deviceIndex].Store(oldestAsOfMs)
+		if oldestAsOfMs != math.MaxInt64 && c.sampleIndex%heldTimesPeriod == 0 {
+			c.publishHeldTimes(deviceIndex, oldestAsOfMs)
 		}
 	}
 	checker.mutex.Lock()

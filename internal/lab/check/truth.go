@@ -64,8 +64,8 @@ func (r *reading) getFlaggedQuality() schema.Quality {
 type window struct {
 	// rows is ordered by timeMs. Several rows can have one time.
 	rows []row
-	// released holds, per channel, the newest reading that was removed from rows.
-	released []reading
+	// released holds, per channel, the readings that were removed from rows and that a client can still receive.
+	released [][]reading
 	// firstSampledAtMs holds, per channel, when its first reading was taken, or never.
 	firstSampledAtMs []int64
 	// isUnordered means that a timestamp has gone backward, so rows was not written in its order.
@@ -138,7 +138,7 @@ func NewTruth(name string, channels []schema.Channel) *Truth {
 	t.horizonMs = never
 	t.window.Store(&window{
 		lists:            [][]schema.Channel{channels},
-		released:         make([]reading, len(channels)),
+		released:         make([][]reading, len(channels)),
 		firstSampledAtMs: slices.Repeat([]int64{never}, len(channels)),
 	})
 	t.endMs.Store(math.MaxInt64)
@@ -298,32 +298,6 @@ func (t *Truth) CopyMarks() *Truth {
 	return empty
 }
 
-// ReleaseSuperseded frees the rows from fromMs, inclusive, to toMs, exclusive, except those with a
-// channel's newest reading among them.
-func (t *Truth) ReleaseSuperseded(fromMs, toMs int64) {
-	next := *t.window.Load()
-	start, end := next.findIndex(fromMs), next.findIndex(toMs)
-	if start >= end {
-		return
-	}
-	var kept []row
-	hasReading := make([]bool, len(t.Channels))
-	for _, candidate := range slices.Backward(next.rows[start:end]) {
-		isNewest := false
-		for channel, quality := range candidate.qualities {
-			if quality != schema.Absent && !hasReading[channel] {
-				hasReading[channel], isNewest = true, true
-			}
-		}
-		if isNewest {
-			kept = append(kept, candidate)
-		}
-	}
-	slices.Reverse(kept)
-	next.rows = slices.Concat(next.rows[:start], kept, next.rows[end:])
-	t.window.Store(&next)
-}
-
 // listReadings yields a channel's readings from fromMs to toMs, inclusive.
 func (t *Truth) listReadings(channel int, fromMs, toMs int64) iter.Seq[reading] {
 	return func(yield func(reading) bool) {
@@ -332,28 +306,10 @@ func (t *Truth) listReadings(channel int, fromMs, toMs int64) iter.Seq[reading] 
 			return written.quality == schema.Absent || written.timeMs < fromMs || written.timeMs > toMs ||
 				yield(written)
 		}
-		more := visit(window.released[channel])
+		more := !slices.ContainsFunc(window.released[channel], func(written reading) bool { return !visit(written) })
 		for index := window.findIndex(fromMs); more && index < len(window.rows) &&
 			window.rows[index].timeMs <= toMs; index++ {
 			more = visit(window.rows[index].getReading(channel))
 		}
 	}
-}
-
-// release drops the rows before beforeMs, except for each channel's newest reading among them.
-func (t *Truth) release(beforeMs int64) {
-	next := *t.window.Load()
-	count := next.findIndex(beforeMs)
-	next.released = slices.Clone(next.released)
-	// Clients wait for this, so its time must not grow with the length of an outage.
-	for channel := range next.released {
-		for index := count - 1; index >= 0; index-- {
-			if next.rows[index].qualities[channel] != schema.Absent {
-				next.released[channel] = next.rows[index].getReading(channel)
-				break
-			}
-		}
-	}
-	next.rows = slices.Clone(next.rows[count:])
-	t.window.Store(&next)
 }

@@ -1,6 +1,8 @@
 package truth
 
 import (
+	"slices"
+	"strings"
 	"time"
 
 	"twinsync.example/twinsync/internal/lab/check"
@@ -8,7 +10,7 @@ import (
 )
 
 const (
-	// releaseMargin is how much older than every subscriber's values a point read's value may be.
+	// releaseMargin is how long after every subscriber has replaced a value a point read may still return it.
 	releaseMargin = 10 * time.Second
 	// keptOutageTime is the start of an outage whose readings all stay in memory. It exceeds the
 	// age of any frame that a device or gateway still holds after an outage.
@@ -18,9 +20,13 @@ const (
 // Release frees the readings that no client can receive any more, at workload time at of a run that
 // started at startMs.
 func Release(checker *check.Checker, scenario *workload.Scenario, startMs int64, at time.Duration) {
-	checker.ReleaseTruth(releaseMargin.Milliseconds())
+	checker.ReleaseTruth(startMs+at.Milliseconds(), releaseMargin.Milliseconds())
 	// Subscribers keep their values through an outage, and a lane resumes with its latest samples.
-	if from, to, exists := scenario.FindLastOutage(at); exists && at < to {
+	// After a fault of its device, those can be earlier than the truth's latest.
+	hasDeviceFault := slices.ContainsFunc(scenario.Events, func(event workload.Event) bool {
+		return strings.HasPrefix(event.Target, "device")
+	})
+	if from, to, exists := scenario.FindLastOutage(at); exists && at < to && !hasDeviceFault {
 		checker.ReleaseSuperseded(startMs+(from+keptOutageTime).Milliseconds(),
 			startMs+(at-releaseMargin).Milliseconds())
 	}
