@@ -142,7 +142,7 @@ func (n *Node) newStateMachine(
 	machine := NewMachine(site, storage, twin.Options{
 		Retention: settings.GetSiteRetention(site), RollupRetention: settings.GetRollupRetention(),
 		AlarmRetention: settings.AlarmRetention, PartitionLength: settings.PartitionLength, Limiter: limiter,
-		Scheduler: scheduler,
+		Scheduler: scheduler, RetentionSource: NewRetentionSource(settings, site),
 	}, n.logger)
 	machine.SetRevisionSource(func(name string) ([]byte, bool) {
 		return n.served.Load().getSites()[site].FindDownload(name)

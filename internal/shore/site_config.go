@@ -127,8 +127,8 @@ func (p *ConfigProposer) TakeCommand(now time.Duration, status ConfigStatus) []b
 
 // configProgress is what proposeConfigs has done for one replica.
 type configProgress struct {
-	applied  *config.Twin
-	proposer ConfigProposer
+	retention retentionProgress
+	proposer  ConfigProposer
 }
 
 // proposeConfigs brings the planned configurations into the logs of the replicas' sites, and the retention into their
@@ -150,11 +150,7 @@ func (n *Node) proposeConfigs(ctx context.Context) {
 
 func (n *Node) proposeConfig(group *cluster.Group, progress configProgress) configProgress {
 	site := getMachine(group).Twin
-	if settings := n.inForce.Load(); settings != progress.applied {
-		progress.applied = settings
-		site.SetRetention(settings.GetSiteRetention(group.Site()), settings.GetRollupRetention(),
-			settings.AlarmRetention)
-	}
+	n.followRetention(site, &progress.retention)
 	planned := (*n.plannedConfigs.Load())[group.Site()]
 	if planned == nil || !site.GetConfig().IsReplacedBy(planned.revision) || !group.GetSummary().Ready {
 		return progress

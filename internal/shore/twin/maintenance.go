@@ -8,14 +8,11 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/base/clock"
-	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/shore/store"
 	"twinsync.example/twinsync/internal/shore/twin/history"
 )
 
 const (
-	// retentionMarkCount is how many steps the horizon takes per retention period.
-	retentionMarkCount = 64
 	// deletionDelayMs is the uptime for which a closed span is kept whatever its age. An idle
 	// segment needs it, also when the log is applied again after a restart.
 	deletionDelayMs     = 6 * segmentTimeoutMs
@@ -23,54 +20,6 @@ const (
 	// maintenancePauseFactor limits maintenance to a sixteenth of the time.
 	maintenancePauseFactor = 15
 )
-
-// retentionClock computes the horizon as the cluster time of one retention period of uptime ago.
-// Subtracting the period from cluster time would delete everything when clocks step ahead.
-type retentionClock struct {
-	// horizonMs is a multiple of history.RollupLength and never decreases.
-	horizonMs int64
-	// marks ascends. Those before the horizon are dropped, so the first tells the uptime at the horizon.
-	marks []retentionMark
-}
-
-type retentionMark struct {
-	uptimeMs, timeMs int64
-}
-
-func (c *retentionClock) advance(uptimeMs, timeMs, retentionMs int64) {
-	if len(c.marks) == 0 || uptimeMs-c.marks[len(c.marks)-1].uptimeMs >= retentionMs/retentionMarkCount {
-		c.marks = append(c.marks, retentionMark{uptimeMs, timeMs})
-	}
-	for index := 0; index < len(c.marks) && uptimeMs-c.marks[index].uptimeMs >= retentionMs; index++ {
-		if horizonMs := history.GetRollupStart(c.marks[index].timeMs); horizonMs != c.horizonMs {
-			c.horizonMs, c.marks, index = horizonMs, c.marks[index:], 0
-		}
-	}
-}
-
-func (c *retentionClock) appendState(dst []byte) []byte {
-	return appendList(appendTimes(dst, c.horizonMs), c.marks, func(dst []byte, mark retentionMark) []byte {
-		return appendTimes(dst, mark.uptimeMs, mark.timeMs)
-	})
-}
-
-func (c *retentionClock) readState(reader *wire.Reader) {
-	readTimes(reader, &c.horizonMs)
-	c.marks = readList(reader, func(reader *wire.Reader) retentionMark {
-		return retentionMark{reader.ReadVarint(), reader.ReadVarint()}
-	})
-}
-
-// getExpiredUptimeMs returns an uptime so early that the horizon has passed every row that was saved before it, unless
-// the row's timestamp was in the future.
-func (s *sharedState) getExpiredUptimeMs() int64 {
-	if len(s.retention.marks) == 0 {
-		return 0
-	}
-	// Uptime advances no faster than cluster time.
-	first := s.retention.marks[0]
-	return first.uptimeMs - max(first.timeMs-s.retention.horizonMs, 0) - deletionDelayMs
-}
 
 // maintainer indexes, summarizes and expires what the Store holds, outside Apply.
 type maintainer struct {

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
-	"time"
 
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/protocol"
@@ -120,12 +119,4 @@ func (q *querier) GetNodeRevisions() NodeRevisions {
 	q.stateMutex.Lock()
 	defer q.stateMutex.Unlock()
 	return q.nodeRevisions
-}
-
-// SetRetention replaces the three retentions of Options.
-func (s *Site) SetRetention(retention, rollupRetention, alarmRetention time.Duration) {
-	s.stateMutex.Lock()
-	defer s.stateMutex.Unlock()
-	s.retentionMs, s.alarmRetentionMs = retention.Milliseconds(), alarmRetention.Milliseconds()
-	s.rollupRetentionMs = rollupRetention.Milliseconds()
 }

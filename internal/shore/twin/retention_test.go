@@ -1,9 +1,11 @@
 package twin
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin/history"
 	"twinsync.example/twinsync/internal/testutil/expect"
@@ -81,4 +83,90 @@ func TestLiveSampleThatHasExpiredBetweenCloseLateOnesIsInAGap(t *testing.T) {
 	samples, gaps := f.readHistory("a", "speed", startMs, startMs+400)
 	expect.Equal(t, "sample count", len(samples), 4)
 	expect.Failure(t, len(gaps) == 0, "no gap covers the expired sample")
+}
+
+// newRetentionSource returns the source of a revision whose author knew of ancestors.
+func newRetentionSource(revision uint64, ancestors ...uint64) *RetentionSource {
+	return &RetentionSource{
+		Revision: revision, IsDescendedFrom: func(number uint64) bool { return slices.Contains(ancestors, number) },
+	}
+}
+
+// installRetention restarts the site with retention for every kind of history.
+func (f *fixture) installRetention(retention time.Duration, source *RetentionSource) {
+	f.options.Retention, f.options.RollupRetention, f.options.AlarmRetention = retention, retention, retention
+	f.options.RetentionSource = source
+	f.restoreSnapshot(f.takeSnapshot())
+}
+
+func (f *fixture) commitRetention(revision uint64, retention time.Duration) {
+	config := SiteConfig{Revision: revision, RetentionMs: retention.Milliseconds()}
+	f.applyInput(Input{Configs: [][]byte{config.Append(nil)}})
+}
+
+// expectExpiry expects, a minute later, whether the first readings, rollups and alarms have expired.
+func (f *fixture) expectExpiry(label string, expected ...bool) {
+	f.t.Helper()
+	f.advance(minuteMs)
+	expect.Equal(f.t, label, []bool{
+		f.site.retention.horizonMs > startMs, f.site.getRollupHorizonMs() > startMs,
+		f.site.alarmRetention.horizonMs > startMs,
+	}, expected)
+}
+
+// newSiteWithRetention returns a site that has run for 3 hours with revision 20, which keeps everything for 5.
+func newSiteWithRetention(t *testing.T) *fixture {
+	f := newFixture(t, Options{})
+	f.installRetention(5*time.Hour, newRetentionSource(20, 10))
+	f.commitRetention(20, 5*time.Hour)
+	f.advance(3 * hourMs)
+	return f
+}
+
+func TestExpiryFollowsTheCommittedRevision(t *testing.T) {
+	for _, source := range []*RetentionSource{newRetentionSource(10), newRetentionSource(30, 10, 20)} {
+		f := newSiteWithRetention(t)
+		f.installRetention(time.Hour, source)
+		f.expectExpiry("under a revision that is not committed", false, false, false)
+		f.advance(3 * hourMs)
+		f.expectExpiry("after the committed retention", true, false, false)
+		f.installRetention(time.Hour, newRetentionSource(40, 20))
+		f.commitRetention(40, time.Hour)
+		f.expectExpiry("under the committed revision", true, true, true)
+	}
+}
+
+func TestRemovedSiteFollowsTheDescendantsOfItsLastRevision(t *testing.T) {
+	for ancestor, isExpired := range map[uint64]bool{10: false, 20: true} {
+		f, source := newSiteWithRetention(t), newRetentionSource(30, ancestor)
+		source.IsSiteRemoved = true
+		f.installRetention(time.Hour, source)
+		f.expectExpiry("expiry", isExpired, isExpired, isExpired)
+	}
+}
+
+func TestRestoredSiteKeepsItsRetentionUntilAnOperatorShortensIt(t *testing.T) {
+	for _, installed := range []uint64{10, 30} {
+		for _, isDescendant := range []bool{false, true} {
+			f := newSiteWithRetention(t)
+			f.installRetention(time.Hour, newRetentionSource(installed))
+			for epoch := range protocol.Epoch(2) {
+				f.applyInput(Input{Epoch: 7 + epoch, IsRollback: true})
+				f.expectExpiry("after the restore", false, false, false)
+				f.commitRetention(installed, time.Hour)
+				f.restoreSnapshot(f.takeSnapshot())
+				f.expectExpiry("under the installed revision", false, false, false)
+			}
+			revision, retention := f.site.GetRestoredRetention()
+			expect.Equal(t, "restored revision and retention", []any{revision, retention}, []any{uint64(20), 5 * time.Hour})
+			if retention = 2 * time.Hour; isDescendant {
+				retention = time.Hour
+				f.installRetention(retention, newRetentionSource(40, installed, 20))
+			} else {
+				f.installRetention(retention, newRetentionSource(40, installed))
+			}
+			f.commitRetention(40, retention)
+			f.expectExpiry("with consent", true, true, true)
+		}
+	}
 }

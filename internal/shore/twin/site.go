@@ -39,6 +39,9 @@ type Options struct {
 	RollupRetention time.Duration
 	// AlarmRetention is the same for the alarm journal. If it is 0, the journal does not expire.
 	AlarmRetention time.Duration
+	// RetentionSource makes the three retentions subject to the revision that the site has committed. With nil, they
+	// apply as they are.
+	RetentionSource *RetentionSource
 	// PartitionLength is the uptime that one sealed file covers. Replicas share files only if they have the same.
 	PartitionLength time.Duration
 	// Parallelism limits the goroutines that decode an entry. With 1, the Site starts none.
@@ -73,13 +76,11 @@ func New(name string, siteStore store.Store, options Options) *Site {
 		options.Limiter = history.NewLimiter(min(parallelism, runtime.GOMAXPROCS(0)/2))
 	}
 	shared := &sharedState{
-		name: name, retentionMs: cmp.Or(max(options.Retention, 0), defaultRetention).Milliseconds(),
-		alarmRetentionMs:  options.AlarmRetention.Milliseconds(),
-		rollupRetentionMs: options.RollupRetention.Milliseconds(),
-		archive:           history.NewArchive(siteStore, options.Limiter), state: newState(),
+		name: name, archive: history.NewArchive(siteStore, options.Limiter), state: newState(),
 		registry: options.Capabilities,
 	}
 	site := &Site{sharedState: shared, publisher: &publisher{}}
+	site.SetRetention(options.Retention, options.RollupRetention, options.AlarmRetention, options.RetentionSource)
 	site.ingester = newIngester(shared, site.publisher, parallelism)
 	site.ingester.scheduler = options.Scheduler
 	site.controller = &controller{site.ingester}
@@ -99,6 +100,9 @@ func New(name string, siteStore store.Store, options Options) *Site {
 func (s *Site) Apply(input Input) (Output, error) {
 	s.stateMutex.Lock()
 	defer s.stateMutex.Unlock()
+	if s.err == nil {
+		s.err = s.loadExpiryLimits()
+	}
 	if s.err != nil {
 		return Output{}, s.err
 	}
@@ -152,6 +156,7 @@ func (s *Site) startEntry(input Input) (isSweep bool) {
 	s.index, s.timeMs = input.Index, max(s.timeMs, input.TimeMs)
 	if input.IsRollback && input.Epoch != s.epoch {
 		s.skipLostAnnouncements()
+		s.keepRetentionOfBackup()
 	}
 	s.controller.startEpoch(&input)
 	s.controller.startEra(input.Era)
@@ -167,11 +172,7 @@ func (s *Site) startEntry(input Input) (isSweep bool) {
 		s.ingester.repeatSchemaRequests()
 	}
 	s.results.expire(s.timeMs)
-	s.retention.advance(s.uptimeMs, s.timeMs, s.retentionMs)
-	s.rollupRetention.advance(s.uptimeMs, s.timeMs, max(s.rollupRetentionMs, s.retentionMs))
-	if s.alarmRetentionMs > 0 {
-		s.alarmRetention.advance(s.uptimeMs, s.timeMs, s.alarmRetentionMs)
-	}
+	s.advanceHorizons()
 	s.controller.expireModels()
 	return true
 }

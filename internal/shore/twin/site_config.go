@@ -156,6 +156,7 @@ func (c *controller) applyConfig(data []byte) {
 
 // setConfig applies all of config but its alarm.Plan.
 func (c *controller) setConfig(config *SiteConfig) {
+	c.noteRetentionChange(config)
 	previous := c.config
 	c.config = config
 	// Subscribers hold the stale limits of their streams.

@@ -105,6 +105,7 @@ func (s *Site) Restore(source io.Reader) error {
 	s.stateMutex.Lock()
 	defer s.stateMutex.Unlock()
 	s.state, s.storeGeneration, s.err = restored, s.archive.GetStoreGeneration(), nil
+	s.policy.stored = nil
 	s.resetView(&s.state)
 	s.replay.reset(&s.state)
 	return nil

@@ -64,7 +64,9 @@ type sharedState struct {
 	// stateMutex guards the fields below, and the ingester. Apply holds it throughout.
 	stateMutex sync.Mutex
 	state
-	retentionMs, rollupRetentionMs, alarmRetentionMs int64
+	policy retentionPolicy
+	// retentionMs is the retention of readings as of the last sweep.
+	retentionMs int64
 	// storeGeneration identifies the contents of the Store that belong to state.
 	storeGeneration uint64
 	// err is the Store failure that left the state incomplete.

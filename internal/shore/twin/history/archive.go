@@ -32,6 +32,7 @@ const (
 	tableRebuildQueue      = 'q'
 	tableReleasedMigration = 'm'
 	tableReplacedFiles     = 'g'
+	tableRestoredRetention = 'b'
 	tableRollups           = 'r'
 	tableSealMarker        = 'U'
 	tableSealQueue         = 'u'
