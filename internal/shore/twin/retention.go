@@ -72,7 +72,10 @@ func (s *sharedState) isSourceCommitted() bool {
 // of readings, so nothing else expires while the node runs another revision.
 func (s *sharedState) getRetentionPeriods() retentionPeriods {
 	periods, source, restored := s.policy.own, s.policy.source, s.policy.stored.Restored
-	if source != nil && !(source.IsSiteRemoved && s.isSourceCommitted()) {
+	if source != nil && (!source.IsSiteRemoved || !s.isSourceCommitted()) {
+		if !s.config.IsCommitted() {
+			return retentionPeriods{}
+		}
 		periods.readingsMs = max(periods.readingsMs, s.config.RetentionMs)
 	}
 	switch {
@@ -81,8 +84,6 @@ func (s *sharedState) getRetentionPeriods() retentionPeriods {
 	case s.isSourceCommitted():
 		periods.rollupsMs = max(periods.rollupsMs, periods.readingsMs)
 		return periods
-	case s.config.RetentionMs == 0:
-		return retentionPeriods{}
 	}
 	return retentionPeriods{readingsMs: periods.readingsMs}
 }
@@ -124,7 +125,8 @@ func (s *sharedState) noteRetentionChange(next *SiteConfig) {
 	}
 }
 
-// advanceHorizons is part of each sweep.
+// advanceHorizons is part of each sweep. Readings stay until their rollups are sealed, which takes longer than their
+// retention if the replica catches up from the log, lacks a file or fails to write one.
 func (s *sharedState) advanceHorizons() {
 	if revision, source := s.policy.stored.Restored.Revision, s.policy.source; revision != 0 &&
 		s.isSourceCommitted() && (source == nil || source.includesRevision(revision)) {
@@ -132,7 +134,11 @@ func (s *sharedState) advanceHorizons() {
 	}
 	periods, now := s.getRetentionPeriods(), retentionMark{s.uptimeMs, s.timeMs}
 	s.retentionMs = cmp.Or(periods.readingsMs, s.policy.own.readingsMs)
-	s.retention.advance(now, periods.readingsMs, noLimit)
+	limit := noLimit
+	if sealed := s.policy.stored.Sealed; s.hasSealedFiles {
+		limit = retentionMark{sealed.UptimeMs, sealed.TimeMs}
+	}
+	s.retention.advance(now, periods.readingsMs, limit)
 	s.rollupRetention.advance(now, periods.rollupsMs, noLimit)
 	if s.policy.own.alarmsMs > 0 {
 		s.alarmRetention.advance(now, periods.alarmsMs, noLimit)

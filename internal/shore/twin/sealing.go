@@ -50,6 +50,14 @@ func (s sealedDevices) ReadDevice(name string, read func(*history.Reader) error)
 	return s.readWholeDevice(name, read)
 }
 
+func (s sealedDevices) SetSealedMark(mark history.SealedMark, generation uint64) {
+	s.stateMutex.Lock()
+	defer s.stateMutex.Unlock()
+	if generation == s.storeGeneration && s.policy.stored != nil {
+		s.policy.stored.Sealed = mark
+	}
+}
+
 func (m *maintainer) captureSealState() *history.SealState {
 	m.stateMutex.Lock()
 	defer m.stateMutex.Unlock()

@@ -290,8 +290,10 @@ func newUnsealedHistory(t *testing.T, fs vfs.FS) (f *sealingFixture, snapshot []
 		f.runLive(device.startSegment(schema.High, false), 20_000)
 		f.endSegments()
 		if index == 0 {
+			// The partition expires only after its rollups are sealed.
+			f.advance(hourMs / 2)
 			f.seal()
-			f.advance(hourMs + hourMs/2)
+			f.advance(hourMs)
 		}
 	}
 	expect.NoError(t, f.store.DB.LogData(nil, pebble.Sync))

@@ -77,7 +77,7 @@ func New(name string, siteStore store.Store, options Options) *Site {
 	}
 	shared := &sharedState{
 		name: name, archive: history.NewArchive(siteStore, options.Limiter), state: newState(),
-		registry: options.Capabilities,
+		registry: options.Capabilities, hasSealedFiles: siteStore.Sealed != nil,
 	}
 	site := &Site{sharedState: shared, publisher: &publisher{}}
 	site.SetRetention(options.Retention, options.RollupRetention, options.AlarmRetention, options.RetentionSource)

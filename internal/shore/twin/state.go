@@ -55,8 +55,9 @@ func newState() state {
 
 // sharedState is what the parts of a Site have in common.
 type sharedState struct {
-	name    string
-	archive *history.Archive
+	name           string
+	archive        *history.Archive
+	hasSealedFiles bool
 	// registry is Options.Capabilities, and gatewayCapabilities the result of GetGatewayCapabilities.
 	registry            capability.Registry
 	gatewayCapabilities atomic.Uint64

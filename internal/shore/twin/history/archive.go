@@ -34,6 +34,7 @@ const (
 	tableReplacedFiles     = 'g'
 	tableRestoredRetention = 'b'
 	tableRollups           = 'r'
+	tableSealedMark        = 'S'
 	tableSealMarker        = 'U'
 	tableSealQueue         = 'u'
 	tableSpans             = 's'

@@ -2,6 +2,7 @@ package history
 
 import (
 	"encoding/binary"
+	"errors"
 
 	"twinsync.example/twinsync/internal/base/wire"
 )
@@ -16,7 +17,13 @@ type RestoredRetention struct {
 type ExpiryLimits struct {
 	// Restored is zero unless the site's revision may have been made without knowledge of the backup's.
 	Restored RestoredRetention
+	// Sealed keeps frames until their rollups are in files.
+	Sealed SealedMark
 }
+
+// SealedMark means that the files of rollups have every row that was saved before UptimeMs with a time before TimeMs,
+// as far as they ever can.
+type SealedMark struct{ UptimeMs, TimeMs int64 }
 
 // ReadExpiryLimits returns zeros for what the Store lacks.
 func (a *Archive) ReadExpiryLimits() (limits ExpiryLimits, err error) {
@@ -25,7 +32,12 @@ func (a *Archive) ReadExpiryLimits() (limits ExpiryLimits, err error) {
 			limits.Restored = RestoredRetention{value.ReadUvarint(), value.ReadVarint()}
 			return nil
 		})
-	return limits, err
+	markErr := iterate(a.store.DB.NewIter, getPrefixRange(a.newKey(tableSealedMark)),
+		func(_ []byte, value *wire.Reader) error {
+			limits.Sealed = SealedMark{value.ReadVarint(), value.ReadVarint()}
+			return nil
+		})
+	return limits, errors.Join(err, markErr)
 }
 
 // WriteRestoredRetention replaces ExpiryLimits.Restored.
@@ -37,4 +49,16 @@ func (a *Archive) WriteRestoredRetention(restored RestoredRetention) error {
 		writer.setLocalValue(key, binary.AppendVarint(binary.AppendUvarint(nil, restored.Revision), restored.RetentionMs))
 	}
 	return writer.Commit()
+}
+
+// writeSealedMark stores mark, so that a log that is applied again moves the horizon as far as it did before.
+func (s *rollupSealer) writeSealedMark(mark SealedMark, generation uint64) error {
+	writer := s.archive.NewWriter()
+	writer.setLocalValue(s.archive.newKey(tableSealedMark),
+		binary.AppendVarint(binary.AppendVarint(nil, mark.UptimeMs), mark.TimeMs))
+	err := writer.commitInGeneration(generation)
+	if err == nil {
+		s.devices.SetSealedMark(mark, generation)
+	}
+	return err
 }

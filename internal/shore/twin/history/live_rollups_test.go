@@ -25,3 +25,10 @@ func TestSummariesThatAReleaseStoredAfterItsSnapshotCountOnce(t *testing.T) {
 		expect.Equal(t, "sample count", countSamples(target.live), uint64(test.open.lastMs/1000+1))
 	}
 }
+
+func countSamples(summaries []Summary) (count uint64) {
+	for index := range summaries {
+		count += summaries[index].getCount()
+	}
+	return count
+}

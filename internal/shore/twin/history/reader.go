@@ -112,7 +112,7 @@ type Reader struct {
 	deferredReadingCount uint64
 	// isSealing makes rollups whole, and independent of the time of the read.
 	isSealing bool
-	// omitsUnreadable leaves out the rollups that need damaged or missing frames, instead of failing.
+	// omitsUnreadable leaves out the rollups that need frames which no twin can supply, instead of failing.
 	omitsUnreadable bool
 }
 

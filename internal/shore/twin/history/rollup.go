@@ -200,9 +200,11 @@ func (e *extent) loadRollups(ctx context.Context, streams []int, fromMs, toMs in
 	}
 	for first := 0; first < windowCount; {
 		run := findStaleRun(ranges, first, windowCount)
-		if err := e.rebuildRun(ctx, run); err != nil && r.omitsUnreadable && !isTransient(err) {
-			run.clearStaleWindows()
-		} else if err != nil {
+		err := e.rebuildRun(ctx, run)
+		if err != nil && r.omitsUnreadable && r.archive.isFinal(err) {
+			err = r.keepSealedWindows(run)
+		}
+		if err != nil {
 			return nil, err
 		}
 		first = run.end + 1

@@ -71,7 +71,8 @@ func getBlockKey(device string, dayStartMs int64, channel string) []byte {
 	return wire.AppendString(appendKeyTime(wire.AppendString([]byte{tableRollups}, device), dayStartMs), channel)
 }
 
-// hashDefinition identifies a definition for longer than the index of its channel list does.
+// hashDefinition identifies a definition for longer than the index of its channel list does. Files hold it for
+// decades, so no change may alter it, not even one of the constants behind gapThresholdMs.
 func hashDefinition(definition *definedChannel) uint64 {
 	data := append(wire.AppendString(nil, definition.channel.Unit), byte(definition.kind))
 	data = binary.AppendVarint(binary.AppendVarint(data, definition.intervalMs), definition.gapThresholdMs)
@@ -120,9 +121,10 @@ func (b *rollupBlock) append(dst []byte, definitions []definedChannel) []byte {
 	return dst
 }
 
-// parseBlock reads the compressed result of rollupBlock.append, up to the Summaries that start at endMs. It leaves out
-// those whose channel list has expired.
-func parseBlock(value []byte, definitions []definedChannel, endMs int64) (block rollupBlock, err error) {
+// parseBlock reads the compressed result of rollupBlock.append for stream in file, up to the Summaries that start at
+// endMs. It leaves out those whose channel list has expired.
+func (r *Reader) parseBlock(file *rollupFile, value []byte, stream int, endMs int64) (block rollupBlock, err error) {
+	definitions := r.definitions[stream]
 	data, err := getDecompressor().DecodeAll(value, nil)
 	reader := wire.NewReader(data)
 	reader.ExpectVersion("rollup block", formatVersion)
@@ -151,6 +153,11 @@ func parseBlock(value []byte, definitions []definedChannel, endMs int64) (block 
 		return rollupBlock{}, fmt.Errorf("%w: sealed rollups: %w", errCorrupt, err)
 	}
 	if slices.Contains(schemaIndexes, -1) {
+		// While the log is applied again, the Store is ahead of the state.
+		if r.state.ListGeneration == 0 && file.index <= r.state.Index {
+			return rollupBlock{}, fmt.Errorf("%w: %s has rollups of channel %q with a definition that no channel list "+
+				"of device %q has", errCorrupt, file.name, r.state.Streams[stream].Channel.Name, r.state.Name)
+		}
 		block.summaries = slices.DeleteFunc(block.summaries,
 			func(summary Summary) bool { return schemaIndexes[summary.schemaIndex] < 0 })
 	}
@@ -192,7 +199,7 @@ func (e *extent) loadSealedRollups(ranges []rollupRange) error {
 			continue
 		}
 		err := r.iterateBlocks(file, streams, fromMs, toMs, func(index int, value []byte) error {
-			block, err := parseBlock(value, r.definitions[streams[index]], toMs)
+			block, err := r.parseBlock(file, value, streams[index], toMs)
 			ranges[index].addBlock(&block, file, fromMs, r.state.HorizonMs)
 			return err
 		})

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"slices"
 
 	"twinsync.example/twinsync/internal/base/wire"
@@ -104,15 +105,22 @@ func findStaleRun(ranges []rollupRange, first, windowCount int) staleRun {
 	return run
 }
 
-// clearStaleWindows leaves the stale windows of run without statistics.
-func (run *staleRun) clearStaleWindows() {
+// keepSealedWindows leaves the stale windows of run with the statistics that their files have, unless those are
+// disputed.
+func (r *Reader) keepSealedWindows(run staleRun) (err error) {
 	for _, target := range run.ranges {
 		for index := run.first; index < run.end; index++ {
-			if window := &target.rollups[index]; window.isStale {
-				window.head = nil
+			window := &target.rollups[index]
+			if !window.isStale {
+				continue
+			} else if window.file != nil {
+				err = errors.Join(err,
+					r.removeDisputedSummaries(window, target.stream, target.fromMs+int64(index+1)*rollupMs))
 			}
+			window.head = window.sealed
 		}
 	}
+	return err
 }
 
 // rebuildRun fills and stores the stale heads of run with one scan.
@@ -141,12 +149,16 @@ func (e *extent) rebuildRun(ctx context.Context, run staleRun) error {
 			if !window.isStale || sample.TimeMs >= window.splitMs {
 				continue
 			}
-			if summarizers[stream].addSample(sample); window.file != nil && sample.TimeMs < r.state.HorizonMs {
+			if summarizers[stream].addSample(sample); window.file != nil {
 				mergers[stream].addSample(window, sample)
 			}
 		}
 		return nil
 	})
+	if err != nil {
+		return err
+	}
+	isRetained, err := e.findRetainedWindows(ctx, spans, run)
 	if err != nil {
 		return err
 	}
@@ -156,9 +168,13 @@ func (e *extent) rebuildRun(ctx context.Context, run staleRun) error {
 		name := r.state.Streams[stream].Channel.Name
 		for index := run.first; index < run.end; index++ {
 			window, startMs := &run.ranges[stream].rollups[index], fromMs+int64(index)*rollupMs
-			if window.isStale && window.file != nil && startMs < r.state.HorizonMs {
+			if !window.isStale {
+				continue
+			}
+			hasExpired := window.file != nil && startMs < r.state.HorizonMs
+			if hasExpired && !isRetained[window] || !includesTimes(window.head, window.sealed) {
 				mergers[stream].finishWindow(window)
-			} else if window.isStale && !r.isSealing && len(spans) > 0 {
+			} else if !hasExpired && !r.isSealing && len(spans) > 0 {
 				writer.setValue(r.archive.getRollupKey(r.state.Name, name, startMs, rollupRebuilt),
 					window.appendHead(nil))
 			}
@@ -167,71 +183,90 @@ func (e *extent) rebuildRun(ctx context.Context, run staleRun) error {
 	return writer.Commit()
 }
 
+// findRetainedWindows returns the set of the stale windows of run before the horizon whose sealed samples are all
+// retained, because they arrived late. Only the spans that had begun when a file was written can have its samples.
+func (e *extent) findRetainedWindows(ctx context.Context, spans []*Span, run staleRun) (map[*rollup]bool, error) {
+	isRetained := map[*rollup]bool{}
+	for index := range e.files {
+		file, matcher := &e.files[index], sampleMatcher{reader: e.reader}
+		for _, stream := range run.streams {
+			for position := run.first; position < run.end; position++ {
+				window := &run.ranges[stream].rollups[position]
+				startMs := run.ranges[stream].fromMs + int64(position)*rollupMs
+				if window.isStale && window.file == file && startMs < e.reader.state.HorizonMs {
+					matcher.addWindow(stream, startMs, window, window.sealed)
+				}
+			}
+		}
+		earlier := slices.DeleteFunc(slices.Clone(spans), func(span *Span) bool { return span.id.Index > file.index })
+		if err := matcher.matchSamples(ctx, earlier, isRetained); err != nil {
+			return nil, err
+		}
+	}
+	return isRetained, nil
+}
+
+// includesTimes reports whether the first and the last sample of each of parts lie within one of summaries. Both
+// ascend.
+func includesTimes(summaries, parts []Summary) bool {
+	for index := range parts {
+		for _, timeMs := range [...]int64{parts[index].firstMs, parts[index].lastMs} {
+			for len(summaries) > 0 && summaries[0].lastMs < timeMs {
+				summaries = summaries[1:]
+			}
+			if len(summaries) == 0 || summaries[0].firstMs > timeMs {
+				return false
+			}
+		}
+	}
+	return true
+}
+
 // lateMerger joins one stream's late samples with the sealed Summaries of expired ones. A late sample within the times
 // of a Summary can be a copy of one that it has, so it is left out, and the window's completeness does not rise.
 type lateMerger struct {
 	summarizer *summarizer
-	windows    map[*rollup]*lateWindow
+	// outside holds the Summaries of the samples outside each window's sealed ones.
+	outside map[*rollup][]Summary
 	// current is the window of the last sample, and next the index of its first sealed Summary that does not end
 	// before.
 	current *rollup
 	next    int
 }
 
-// lateWindow holds the Summaries of the samples outside a window's sealed ones, and counts the others.
-type lateWindow struct {
-	outside     []Summary
-	insideCount uint64
-}
-
 func (e *extent) newLateMerger(target *rollupRange) *lateMerger {
-	m := &lateMerger{windows: map[*rollup]*lateWindow{}}
+	m := &lateMerger{outside: map[*rollup][]Summary{}}
 	m.summarizer = e.newSummarizer(target.stream, nil, func(summary *Summary) {
-		window := m.windows[target.getRollup(summary.firstMs)]
-		window.outside = append(window.outside, *summary)
+		window := target.getRollup(summary.firstMs)
+		m.outside[window] = append(m.outside[window], *summary)
 	})
 	return m
 }
 
 func (m *lateMerger) addSample(window *rollup, sample Sample) {
 	if window != m.current {
-		m.current, m.next, m.windows[window] = window, 0, &lateWindow{}
+		m.current, m.next = window, 0
 	}
 	for ; m.next < len(window.sealed) && window.sealed[m.next].lastMs < sample.TimeMs; m.next++ {
 		m.summarizer.flush()
 	}
-	if m.next < len(window.sealed) && window.sealed[m.next].firstMs <= sample.TimeMs {
-		m.windows[window].insideCount++
-	} else {
+	if m.next == len(window.sealed) || sample.TimeMs < window.sealed[m.next].firstMs {
 		m.summarizer.addSample(sample)
 	}
 }
 
-// finishWindow replaces the head, which has the retained samples alone, unless those are as many as the sealed ones.
+// finishWindow replaces the head, which has the retained samples alone.
 func (m *lateMerger) finishWindow(window *rollup) {
 	m.summarizer.flush()
-	late := m.windows[window]
-	if late == nil {
-		window.head = window.sealed
-		return
-	} else if late.insideCount >= countSamples(window.sealed) {
-		return
-	}
+	outside := m.outside[window]
 	for index := range window.sealed {
 		// The holes of late samples are stored with them.
-		next, _ := slices.BinarySearchFunc(late.outside, window.sealed[index], compareFirstTimes)
-		if next < len(late.outside) &&
-			(index+1 == len(window.sealed) || late.outside[next].firstMs < window.sealed[index+1].firstMs) {
+		next, _ := slices.BinarySearchFunc(outside, window.sealed[index], compareFirstTimes)
+		if next < len(outside) &&
+			(index+1 == len(window.sealed) || outside[next].firstMs < window.sealed[index+1].firstMs) {
 			window.sealed[index].interruptionMs = 0
 		}
 	}
-	window.head = slices.Concat(late.outside, window.sealed)
+	window.head = slices.Concat(outside, window.sealed)
 	slices.SortStableFunc(window.head, compareFirstTimes)
-}
-
-func countSamples(summaries []Summary) (count uint64) {
-	for index := range summaries {
-		count += summaries[index].getCount()
-	}
-	return count
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"syscall"
 
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/schema"
@@ -29,6 +30,8 @@ type DeviceSource interface {
 	ListDeviceNames() []string
 	// ReadDevice calls read with a Reader of all channels that the device has had.
 	ReadDevice(name string, read func(*Reader) error) error
+	// SetSealedMark replaces ExpiryLimits.Sealed, unless the Store's generation is over.
+	SetSealedMark(mark SealedMark, generation uint64)
 }
 
 // rollupSealer writes the rollups of past times into files. It writes a file again if late rows have changed its range,
@@ -59,16 +62,27 @@ type sealRound struct {
 	files             []rollupFile
 	// due holds the end of each range to seal, by its start.
 	due map[int64]int64
-	// hasDeferred means that a change of a file waits for a later round.
-	hasDeferred bool
+	// hasDeferred means that a change of a file waits for a later round. The files have all changes before
+	// sealedUptimeMs, once the due ranges are written.
+	hasDeferred    bool
+	sealedUptimeMs int64
 	// obsoleteKeys holds the keys of live rollups and of sealed spans that the files of rollups have replaced.
 	obsoleteKeys [][]byte
 	openSpans    map[openSpanKey]int64
+	// err joins the round's errors. isAborted means that one isTransient, and needsRetry that one is not final.
+	err                   error
+	isAborted, needsRetry bool
+}
+
+func (r *sealRound) addError(err error) {
+	r.err = errors.Join(r.err, err)
+	r.isAborted, r.needsRetry = r.isAborted || isTransient(err), r.needsRetry || !r.archive.isFinal(err)
 }
 
 // sealDueRanges runs a round if one is due.
 func (s *rollupSealer) sealDueRanges(ctx context.Context, state *SealState) error {
 	round := sealRound{rollupSealer: s, state: state, due: map[int64]int64{}, openSpans: map[openSpanKey]int64{}}
+	round.sealedUptimeMs = state.UptimeMs
 	round.periodMs = max(min(s.partitionMs, state.RetentionMs/retentionDivisor), 1)
 	round.limitMs = floorTime(state.TimeMs-round.periodMs/2, round.periodMs)
 	if state.Index == 0 || round.limitMs == s.roundMs {
@@ -80,16 +94,21 @@ func (s *rollupSealer) sealDueRanges(ctx context.Context, state *SealState) erro
 	if err != nil || slices.ContainsFunc(round.files, func(file rollupFile) bool { return file.index > state.Index }) {
 		return err
 	}
-	result := round.findDueRanges(ctx)
+	round.findDueRanges(ctx)
 	s.openSpans = round.openSpans
 	for _, fromMs := range slices.Sorted(maps.Keys(round.due)) {
-		if isTransient(result) {
+		if round.isAborted {
 			break
 		}
-		result = errors.Join(result, round.writeFile(ctx, fromMs, round.due[fromMs]))
+		round.addError(round.writeFile(ctx, fromMs, round.due[fromMs]))
 	}
-	if !isTransient(result) {
+	result := round.err
+	if !round.needsRetry {
 		s.roundMs = round.limitMs
+	}
+	// Only expiry frees a full disk.
+	if !round.needsRetry || errors.Is(result, store.ErrNoSpace) || errors.Is(result, syscall.ENOSPC) {
+		result = errors.Join(result, s.writeSealedMark(round.getSealedMark(), state.Generation))
 	}
 	if result == nil && !round.hasDeferred {
 		s.publishWatermark(state)
@@ -97,7 +116,22 @@ func (s *rollupSealer) sealDueRanges(ctx context.Context, state *SealState) erro
 	return errors.Join(result, s.deleteKeys(round.obsoleteKeys, state.Generation))
 }
 
-// isTransient reports whether a round that failed with err is repeated at once. Damage holds up no other range.
+func (r *sealRound) getSealedMark() SealedMark {
+	if r.periodMs < shortFileMs {
+		return SealedMark{r.sealedUptimeMs, GetRollupStart(r.limitMs)}
+	}
+	return SealedMark{r.sealedUptimeMs, floorTime(r.limitMs, shortFileMs)}
+}
+
+// isFinal reports whether another attempt would end with err too: it is nil, or about damage that no peer can repair.
+func (a *Archive) isFinal(err error) bool {
+	if errors.Is(err, store.ErrFileUnavailable) {
+		return len(a.store.Sealed.ListLost()) > 0 && a.store.Sealed.CountRecoverable() == 0
+	}
+	return !isTransient(err)
+}
+
+// isTransient reports whether err ends a round. Damage and a missing file hold up no other range.
 func isTransient(err error) bool {
 	return err != nil && !isDamage(err) && !errors.Is(err, store.ErrFileUnavailable)
 }
@@ -160,14 +194,14 @@ func (r *sealRound) addChange(timeMs int64, isSealed func(*rollupFile) bool) boo
 	if fromMs, toMs, found := r.findRange(timeMs); found && !isRecentMonth {
 		r.due[fromMs] = toMs
 	} else if file != nil {
-		r.hasDeferred = true
+		r.hasDeferred, r.sealedUptimeMs = true, min(r.sealedUptimeMs, file.uptimeMs)
 	}
 	return false
 }
 
-func (r *sealRound) findDueRanges(ctx context.Context) (err error) {
-	if err := r.archive.limiter.maintenance.Acquire(ctx, 1); err != nil {
-		return err
+func (r *sealRound) findDueRanges(ctx context.Context) {
+	if r.addError(r.archive.limiter.maintenance.Acquire(ctx, 1)); r.isAborted {
+		return
 	}
 	defer r.archive.limiter.maintenance.Release(1)
 	settlingMs := min(maxSettlingMs, r.state.RetentionMs/2)
@@ -179,16 +213,16 @@ func (r *sealRound) findDueRanges(ctx context.Context) (err error) {
 		}
 	}
 	for _, name := range r.devices.ListDeviceNames() {
-		if err = errors.Join(err, ctx.Err()); isTransient(err) {
+		if r.addError(ctx.Err()); r.isAborted {
 			break
 		}
-		err = errors.Join(err, r.devices.ReadDevice(name, func(reader *Reader) error {
+		r.addError(r.devices.ReadDevice(name, func(reader *Reader) error {
 			reader.DecodeSerially()
-			return errors.Join(r.addLiveRollups(reader), r.addSpans(ctx, reader),
-				r.addDisputes(reader))
+			r.addError(r.addLiveRollups(reader))
+			r.addError(r.addSpans(ctx, reader))
+			return r.addDisputes(reader)
 		}))
 	}
-	return err
 }
 
 // addLiveRollups adds the live Summaries that no file has. That of a stream which has stopped stays in the state, and
@@ -259,9 +293,9 @@ func (r *sealRound) addSpans(ctx context.Context, reader *Reader) error {
 			changedMs = cmp.Or(r.rollupSealer.openSpans[key], r.state.UptimeMs-1)
 			r.openSpans[key] = changedMs
 		}
-		var timesMs []int64
-		timesMs, err = r.listChangedTimes(ctx, reader, span)
-		isSealed := err == nil && span.isClosed
+		timesMs, scanErr := r.listChangedTimes(ctx, reader, span)
+		r.addError(scanErr)
+		isSealed := scanErr == nil && span.isClosed
 		for _, timeMs := range timesMs {
 			isSealed = r.addChange(timeMs, func(file *rollupFile) bool { return file.uptimeMs > changedMs }) && isSealed
 		}

@@ -51,7 +51,8 @@ func (r *sealRound) writeFile(ctx context.Context, fromMs, toMs int64) error {
 	w := rollupWriter{contents: sha256.New(), file: rollupFile{
 		fromMs: fromMs, toMs: toMs, index: r.state.Index, uptimeMs: r.state.UptimeMs, timeMs: r.state.TimeMs,
 	}}
-	w.isLastChance = fromMs-r.state.HorizonMs < r.state.RetentionMs/retentionDivisor
+	w.isLastChance = fromMs-max(r.state.HorizonMs, r.state.TimeMs-r.state.RetentionMs) <
+		r.state.RetentionMs/retentionDivisor
 	w.contents.Write(binary.AppendVarint(nil, fromMs))
 	err := files.WriteAndName(getRollupNamePrefix(toMs)+"new.sst", func(add store.AddPair) (string, error) {
 		w.add = add
@@ -153,6 +154,10 @@ func (w *rollupWriter) addDay(ctx context.Context, reader *Reader, streams []int
 		}
 		for index := range ranges {
 			block, stream := e.buildBlock(&ranges[index], toMs), ranges[index].stream
+			if err := ranges[index].checkSealedTimes(&block, toMs); err != nil {
+				return fmt.Errorf("channel %q of device %q: %w", reader.state.Streams[stream].Channel.Name,
+					reader.state.Name, err)
+			}
 			if len(block.summaries) == 0 && block.liveEndMs == math.MinInt64 {
 				continue
 			}
@@ -166,6 +171,21 @@ func (w *rollupWriter) addDay(ctx context.Context, reader *Reader, streams []int
 			if err := w.add(key, getCompressor().EncodeAll(w.buffer, nil)); err != nil {
 				return err
 			}
+		}
+	}
+	return nil
+}
+
+// checkSealedTimes asserts that block, of the windows before toMs, covers every Summary of the files that it replaces,
+// except those that a dispute has removed.
+func (r *rollupRange) checkSealedTimes(block *rollupBlock, toMs int64) error {
+	summaries := block.summaries
+	for startMs := r.fromMs; startMs < toMs; startMs += rollupMs {
+		for len(summaries) > 0 && summaries[0].firstMs < startMs {
+			summaries = summaries[1:]
+		}
+		if !includesTimes(summaries, r.getRollup(startMs).sealed) {
+			return fmt.Errorf("the new rollup at %d ms lacks samples of the sealed one", startMs)
 		}
 	}
 	return nil

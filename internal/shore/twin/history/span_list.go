@@ -125,7 +125,7 @@ func (r *Reader) FindSavedStreams(fromMs, toMs int64) ([]bool, error) {
 			if isSaved[stream] {
 				return nil
 			}
-			block, err := parseBlock(value, r.definitions[stream], toMs)
+			block, err := r.parseBlock(&files[index], value, stream, toMs)
 			isSaved[stream] = len(block.summaries) > 0 && block.summaries[len(block.summaries)-1].lastMs >= fromMs
 			return err
 		})

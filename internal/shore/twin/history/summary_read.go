@@ -58,7 +58,7 @@ func (s *summaryRead) readBatch(ctx context.Context, fromMs, toMs int64) error {
 	if err != nil {
 		return err
 	}
-	retainedCounts, err := s.countRetainedSamples(ctx, ranges)
+	isRetained, err := s.matchRetainedSamples(ctx, ranges)
 	if err != nil {
 		return err
 	}
@@ -67,9 +67,8 @@ func (s *summaryRead) readBatch(ctx context.Context, fromMs, toMs int64) error {
 		batches[stream].summaries = make([]*Summary, 0, len(ranges[stream].rollups))
 		for index := range ranges[stream].rollups {
 			window := &ranges[stream].rollups[index]
-			count, hasExpired := retainedCounts[window]
-			s.planWindow(&batches[stream], stream, window, fromMs+int64(index)*rollupMs,
-				hasExpired && count < countSamples(window.head))
+			hasSamples, hasExpired := isRetained[window]
+			s.planWindow(&batches[stream], stream, window, fromMs+int64(index)*rollupMs, hasExpired && !hasSamples)
 		}
 	}
 	err = s.decodeBatch(ctx, batches)
@@ -107,40 +106,29 @@ func (s *summaryRead) planWindow(batch *streamBatch, stream int, window *rollup,
 	}
 }
 
-// countRetainedSamples counts the samples of each sealed window before the horizon that the read would decode. Only
-// those that arrived late are left.
-func (s *summaryRead) countRetainedSamples(ctx context.Context, ranges []rollupRange) (map[*rollup]uint64, error) {
-	var counts map[*rollup]uint64
-	r, times := s.reader, emptyRange
+// matchRetainedSamples tells, for each sealed window before the horizon that the read would decode, whether all of its
+// samples are left. Only those that arrived late are.
+func (s *summaryRead) matchRetainedSamples(ctx context.Context, ranges []rollupRange) (map[*rollup]bool, error) {
+	r, isRetained := s.reader, map[*rollup]bool{}
+	matcher := sampleMatcher{reader: r}
 	for stream := range ranges {
 		target := &ranges[stream]
 		target.visitParts(timeRange{target.fromMs, r.state.HorizonMs - 1}, func(window *rollup, part timeRange) {
 			if window.file != nil && !s.canUseAll(window.head) {
-				if counts == nil {
-					counts = map[*rollup]uint64{}
-				}
-				counts[window] = 0
-				times.includeRange(part)
+				isRetained[window] = false
+				matcher.addWindow(stream, part.minMs, window, window.head)
 			}
 		})
 	}
-	if counts == nil {
+	if len(isRetained) == 0 {
 		return nil, nil
 	}
-	spans, err := s.listSpans(times.minMs, times.maxMs+1)
-	if err != nil || r.isDeferring && r.deferDecoding(spans, r.listStreams(), times.minMs, times.maxMs+1) {
-		return counts, err
+	fromMs, toMs := matcher.times.minMs, matcher.times.maxMs+1
+	spans, err := s.listSpans(fromMs, toMs)
+	if err != nil || r.isDeferring && r.deferDecoding(spans, r.listStreams(), fromMs, toMs) {
+		return isRetained, err
 	}
-	err = r.scanRange(ctx, spans, r.listStreams(), times.minMs, times.maxMs+1,
-		func(stream int, samples []Sample) error {
-			for _, sample := range samples {
-				if window := ranges[stream].getRollup(sample.TimeMs); window.file != nil {
-					counts[window]++
-				}
-			}
-			return nil
-		})
-	return counts, err
+	return isRetained, matcher.matchSamples(ctx, spans, isRetained)
 }
 
 func (s *summaryRead) visitRollupsBefore(stream int, batch *streamBatch, timeMs int64) {

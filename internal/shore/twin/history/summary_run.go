@@ -64,3 +64,14 @@ func (s *Summary) getLastGood() Point {
 	}
 	return s.run.last
 }
+
+// getGoodRun returns the run of all good samples of a Summary that has one, and a run.
+func (s *Summary) getGoodRun() (all run) {
+	if boundary, found := s.getBoundary(); found {
+		all = newRun(boundary)
+	}
+	if s.run.count > 0 {
+		all.add(&s.run)
+	}
+	return all
+}

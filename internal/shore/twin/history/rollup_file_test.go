@@ -1,0 +1,26 @@
+package history
+
+import (
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+// Files of rollups that were written by 0.5.0 hold these hashes.
+func TestHashesOfDefinitionsNeverChange(t *testing.T) {
+	var hashes []uint64
+	for _, channel := range []schema.Channel{
+		{Priority: schema.High},
+		{Priority: schema.Normal, Unit: "deg"},
+		{Priority: schema.Low, Kind: schema.Int, States: "Stopped=0;Running=1"},
+		{Interval: 100 * time.Millisecond, Unit: "kW", TimeResolution: 10 * time.Millisecond},
+		{Interval: 10 * time.Minute, Unit: "kWh", Kind: schema.Uint, IsCounter: true},
+	} {
+		hashes = append(hashes, hashDefinition(&definedChannel{NewDefinition(&channel, 0), &channel}))
+	}
+	expect.Equal(t, "hashes", hashes, []uint64{
+		13266844256956090417, 13994113044149156415, 1462130660833277366, 1386708138378952760, 9151873746154198119,
+	})
+}

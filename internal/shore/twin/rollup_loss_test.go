@@ -1,0 +1,177 @@
+package twin
+
+import (
+	"errors"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"twinsync.example/twinsync/internal/base/calendar"
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/twin/history"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+// encodeConstant returns frames in which every channel has value at every stepMs of a range.
+func (s *testSegment) encodeConstant(value float64, fromMs, toMs, stepMs int64) (messages []protocol.Message) {
+	for timeMs := fromMs; timeMs < toMs; {
+		rows := schema.RowTable{Width: len(s.channels)}
+		for ; timeMs < toMs && len(rows.Times) < 50; timeMs += stepMs {
+			qualities, values := rows.AppendRow(timeMs)
+			for column := range s.channels {
+				if qualities[column] = schema.Good; s.channels[column].Kind == schema.Float {
+					values[column] = schema.FloatValue(value)
+				}
+			}
+		}
+		messages = append(messages, s.encodeRows(&rows))
+	}
+	return messages
+}
+
+func TestLateRowsNeverReplaceTheStatisticsOfExpiredOnes(t *testing.T) {
+	t.Parallel()
+	f, device := newExpiredWindow(t)
+	expected := f.readWindows("speed", startMs, startMs+1, history.RollupLength)[0]
+	// The second batch rewrites a file that was written after the first.
+	for _, offsetMs := range []int64{0, tickMs / 2} {
+		f.save(device.startSegment(schema.High, true).encodeConstant(5, startMs+offsetMs, startMs+4*minuteMs-tickMs/2, tickMs)...)
+		for range 2 {
+			window := f.readWindows("speed", startMs, startMs+1, history.RollupLength)[0]
+			expect.Equal(t, "maximum", window.Maximum, expected.Maximum)
+			divided := f.readWindows("speed", startMs+2*minuteMs, startMs+2*minuteMs+1, 2*time.Minute)[0]
+			expect.Equal(t, "completeness of a part of the window", divided.Completeness, 0)
+			f.endSegments()
+			f.seal()
+		}
+	}
+	f.maintainFor(16 * hourMs)
+	expect.Equal(t, "maximum after the late rows have expired",
+		f.readWindows("speed", startMs, startMs+1, history.RollupLength)[0].Maximum, expected.Maximum)
+}
+
+func TestLateRowsJoinRetainedOnesBetweenWhichTheyLie(t *testing.T) {
+	t.Parallel()
+	const oldMs = startMs - 3*dayMs
+	f := newSealingFixture(t, vfs.NewMem(), rollupOptions)
+	device := f.addUncountedDevice()
+	f.maintainFor(13 * hourMs)
+	for batch := range int64(2) {
+		f.save(device.startSegment(schema.High, true).encodeConstant(float64(batch), oldMs+batch*tickMs, oldMs+minuteMs, 2*tickMs)...)
+		f.endSegments()
+		f.seal()
+		expect.Equal(t, "good count", int64(f.readWindows("speed", oldMs, oldMs+1, time.Hour)[0].GoodCount), 300*(batch+1))
+	}
+}
+
+// newWindowWithUnreadableFrames extends newExpiredWindow by sealed late rows whose file is missing, and by one more
+// minute of late rows. peer has the file.
+func newWindowWithUnreadableFrames(t *testing.T) (f, peer *sealingFixture, name string) {
+	var replicas []*sealingFixture
+	for range 2 {
+		replica, device := newExpiredWindow(t)
+		replica.save(device.startSegment(schema.High, true).encodeRange(startMs+5*minuteMs, startMs+6*minuteMs)...)
+		replica.endSegments()
+		replica.seal()
+		replica.save(device.startSegment(schema.High, true).encodeRange(startMs+7*minuteMs, startMs+8*minuteMs)...)
+		replica.endSegments()
+		replicas = append(replicas, replica)
+	}
+	f, peer = replicas[0], replicas[1]
+	name = f.listFiles()[0]
+	expect.NoError(t, errors.Join(f.fs.Remove("sealed/site/"+name), f.files.Refresh()))
+	return f, peer, name
+}
+
+func TestMissingFileOfFramesPostponesRollupsAndExpiry(t *testing.T) {
+	t.Parallel()
+	f, peer, name := newWindowWithUnreadableFrames(t)
+	for range 4 {
+		_ = f.trySeal() // A round fails while the file is missing.
+		f.skipTime(5 * hourMs)
+	}
+	expect.NoError(t, f.files.Fetch(name, peer.files.ReadPart))
+	f.maintainFor(16 * hourMs)
+	expect.Equal(t, "files of frames", len(f.listFiles()), 0)
+	f.expectFirstWindow(3600, 6*minuteMs-40)
+}
+
+func TestLostFileOfFramesCostsNoSealedStatistics(t *testing.T) {
+	t.Parallel()
+	f, _, name := newWindowWithUnreadableFrames(t)
+	expect.NoError(t, f.files.SetLost([]string{name}))
+	for range 5 {
+		_ = f.trySeal() // A round can fail while the file is listed.
+		f.skipTime(5 * hourMs)
+	}
+	f.seal()
+	expect.Equal(t, "files of frames", len(f.listFiles()), 0)
+	f.expectFirstWindow(3000, 5*minuteMs-40)
+}
+
+func TestReplicaThatCatchesUpSealsRollupsBeforeTheirFramesExpire(t *testing.T) {
+	t.Parallel()
+	f := newSealingFixture(t, vfs.NewMem(), rollupOptions)
+	f.runLive(f.addDevice("a").startSegment(schema.High, false), minuteMs)
+	f.endSegments()
+	f.skipTime(2 * dayMs)
+	expect.NoError(t, f.site.MaintainDevices(t.Context()))
+	snapshot := f.takeSnapshot()
+	f.seal()
+	for range 2 {
+		f.skipTime(minuteMs)
+		expect.Equal(t, "the frames have expired", f.site.GetStatus().HorizonMs > startMs+dayMs, true)
+		f.expectFirstWindow(600, minuteMs)
+		f.restoreSnapshot(snapshot)
+	}
+}
+
+func TestFramesOutliveFailedRollupsUnlessTheDiskIsFull(t *testing.T) {
+	t.Parallel()
+	for errno, goodCount := range map[syscall.Errno]uint64{syscall.EACCES: 600, syscall.ENOSPC: 0} {
+		var isRepaired atomic.Bool
+		f := newSealingFixture(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpCreate && strings.HasPrefix(op.Path, "sealed/site/r-") && !isRepaired.Load() {
+				return errno
+			}
+			return nil
+		})), rollupOptions)
+		f.runLive(f.addDevice("a").startSegment(schema.High, false), minuteMs)
+		f.endSegments()
+		for range 5 {
+			expect.Equal(t, "the round has failed", errors.Is(f.trySeal(), errno), true)
+			f.skipTime(5 * hourMs)
+		}
+		samples, _ := f.readHistory("a", "speed", startMs, startMs+hourMs)
+		expect.Equal(t, "sample count", uint64(len(samples)), goodCount)
+		if isRepaired.Store(true); goodCount > 0 {
+			f.maintainFor(8 * hourMs)
+			expect.Equal(t, "files of frames", len(f.listFiles()), 0)
+			f.expectFirstWindow(goodCount, minuteMs)
+		}
+	}
+}
+
+func TestSealedRollupsOfAnUnknownDefinitionAreRefusedAndKept(t *testing.T) {
+	t.Parallel()
+	f, device := newExpiredWindow(t)
+	expected := f.listRollupFiles()
+	f.save(device.startSegment(schema.High, true).encodeRange(startMs+5*minuteMs, startMs+6*minuteMs)...)
+	// A build that derives the definition in another way has the same effect.
+	speed := &f.site.devices[0].info.Schema.Channels[0]
+	speed.Interval *= 2
+	_, err := f.site.ReadWindows(t.Context(),
+		history.Query{Device: "a", Channels: []string{"speed"}, FromMs: startMs, ToMs: startMs + 1},
+		calendar.Grid{Length: time.Hour})
+	f.endSegments()
+	for _, err := range []error{err, f.trySeal()} {
+		expect.Equal(t, "the error names the cause", err != nil && strings.Contains(err.Error(), "definition"), true)
+	}
+	expect.Equal(t, "files", f.listRollupFiles(), expected)
+}
