@@ -52,7 +52,7 @@ func (k streamKind[Request, Message]) follow(ctx context.Context, c *Client, pat
 	if err != nil {
 		return err
 	}
-	hasWildcard := slices.ContainsFunc(patterns, func(p pattern.Pattern) bool { return !p.Site.IsLiteral() })
+	hasWildcard := slices.ContainsFunc(patterns, isSiteWildcard)
 	group, ctx := errgroup.WithContext(ctx)
 	started := map[string]bool{}
 	for isFirstRound := true; ; isFirstRound = false {
@@ -60,8 +60,9 @@ func (k streamKind[Request, Message]) follow(ctx context.Context, c *Client, pat
 		for _, shared := range groupRoutes(routes, k.isSharable) {
 			// The nodes learn of an added site at different times.
 			f := &follower[Request, Message]{
-				streamKind: k, client: c, route: mergeRoutes(shared), isOptional: !isFirstRound,
-				sites: map[string]*followedSite[Message]{},
+				streamKind: k, client: c, route: mergeRoutes(shared),
+				isOptional: !isFirstRound || shared[0].isDisputed && !shared[0].isNamed,
+				sites:      map[string]*followedSite[Message]{},
 			}
 			for _, r := range shared {
 				started[r.site] = true
@@ -131,6 +132,8 @@ func (f *follower[Request, Message]) run(ctx context.Context) error {
 			if err := f.visitSites(remove); err != nil {
 				return err
 			}
+			// A node that is cut off from its peers never learns of a new site.
+			f.route.pool.SkipPreferred()
 			if !clock.Sleep(ctx, discoveryInterval) {
 				return ctx.Err()
 			}

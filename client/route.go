@@ -37,6 +37,8 @@ type route struct {
 	patterns []string
 	// isNamed means that one of patterns selects only this site, and isListed that ListSites has returned it.
 	isNamed, isListed bool
+	// isDisputed means that some nodes list the site, and others do not.
+	isDisputed bool
 	// hasOtherSites means that the site's absence is no error once it has sent a message.
 	hasOtherSites bool
 }
@@ -144,21 +146,26 @@ func (c *Client) refreshRoutes() {
 	c.routes.table.Store(table)
 }
 
+func isSiteWildcard(p pattern.Pattern) bool { return !p.Site.IsLiteral() }
+
 // findRoutes returns a route to each site that a pattern selects. Each has its own pool, for one stream.
 func (c *Client) findRoutes(ctx context.Context, patterns []pattern.Pattern) ([]route, error) {
 	sites, err := c.ListSites(ctx)
-	if err != nil && !failover.IsUnavailable(err) {
+	hasWildcard := slices.ContainsFunc(patterns, isSiteWildcard)
+	if err != nil && (hasWildcard || !failover.IsUnavailable(err)) {
 		return nil, err
 	}
 	listedCount := len(sites)
+	var listingURLs map[string][]string
+	if hasWildcard {
+		sites, listingURLs = c.addSitesOfOtherNodes(ctx, sites)
+	}
 	for _, p := range patterns {
 		switch {
 		case slices.ContainsFunc(sites, func(site *apiv1.Site) bool { return p.Site.Match(site.GetName()) }):
 		case p.Site.IsLiteral():
 			// The site's own request reports why it is not listed.
 			sites = append(sites, &apiv1.Site{Name: string(p.Site)})
-		case err != nil:
-			return nil, err
 		default:
 			return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("pattern %q matches no site", p))
 		}
@@ -166,6 +173,8 @@ func (c *Client) findRoutes(ctx context.Context, patterns []pattern.Pattern) ([]
 	var routes []route
 	for index, site := range sites {
 		r := route{site: site.GetName(), isListed: index < listedCount}
+		listing := listingURLs[r.site]
+
 		for _, p := range patterns {
 			if p.Site.Match(r.site) {
 				r.patterns, r.isNamed = append(r.patterns, p.String()), r.isNamed || p.Site.IsLiteral()
@@ -177,7 +186,12 @@ func (c *Client) findRoutes(ctx context.Context, patterns []pattern.Pattern) ([]
 		}
 		// A stream can outlast all of the site's present hosts, and any node forwards it.
 		hosts, others := c.splitURLs(site)
-		r.hosts, r.pool = hosts, c.pool.Select(slices.Concat(hosts, others))
+		urls := slices.Concat(hosts, others)
+		if listing != nil {
+			// A node that does not know the site would refuse it.
+			urls = append(listing, slices.DeleteFunc(urls, func(url string) bool { return slices.Contains(listing, url) })...)
+		}
+		r.hosts, r.pool, r.isDisputed = hosts, c.pool.Select(urls), listing != nil
 		routes = append(routes, r)
 	}
 	return routes, nil

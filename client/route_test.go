@@ -85,3 +85,22 @@ func TestSubscriptionTurnsToOtherNodesWhenItsSitesHostsAreUnreachable(t *testing
 	})
 	expect.Equal(t, "whether a row arrived", errors.Is(err, errReceived), true)
 }
+
+func TestWildcardIncludesASiteThatAnIsolatedNodeDoesNotList(t *testing.T) {
+	c := apitest.NewFleet(t, 3, map[string][]int{site: {0, 1, 2}, "holm": {0, 1, 2}})
+	query := client.Query{Patterns: []string{"*/*/speed"}, From: time.UnixMilli(c.NowMs())}
+	for _, name := range []string{site, "holm"} {
+		c.AddDevice(name, "wtg1").Write(readings{"speed": 1.0})
+		c.Nodes[0].SetMode(name, apitest.Isolated)
+	}
+	c.Advance(time.Millisecond)
+	outdatedTokens := apitest.ListTokens()
+	outdatedTokens[0].Sites = []string{site}
+	c.Nodes[0].Server.SetAccounts(outdatedTokens, nil)
+	sampleCounts := map[string]int{}
+	expect.NoError(t, c.NewClient(apitest.ReadToken).ReadHistory(t.Context(), query, func(series *client.Series) error {
+		sampleCounts[series.Site] += len(series.Samples)
+		return nil
+	}))
+	expect.Equal(t, "samples by site", sampleCounts, map[string]int{site: 1, "holm": 1})
+}

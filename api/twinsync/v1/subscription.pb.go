@@ -542,6 +542,7 @@ type SubscribeResponse struct {
 	Values []*Value `protobuf:"bytes,6,rep,name=values,proto3" json:"values,omitempty"`
 	// The streams whose newest value is stale until their next sample, whatever its age: backfill
 	// contradicts it, or the channel has left its device's list or changed its unit, kind or resolution.
+	// Without packed, also those whose channel has got a shorter stale_after.
 	ExpiredStreams []string `protobuf:"bytes,7,rep,name=expired_streams,json=expiredStreams,proto3" json:"expired_streams,omitempty"`
 	// With packed: the names of the devices whose new channel list has no selected channel.
 	RemovedDevices []string `protobuf:"bytes,8,rep,name=removed_devices,json=removedDevices,proto3" json:"removed_devices,omitempty"`

@@ -19,12 +19,16 @@ import (
 	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/protocol/failover"
 	"twinsync.example/twinsync/internal/shore/api/admission"
+	"twinsync.example/twinsync/internal/shore/api/apierror"
 	"twinsync.example/twinsync/internal/shore/api/selection"
 	"twinsync.example/twinsync/internal/shore/api/subscription"
 )
 
 // anySite, which is no site's name, is the queue and the account of requests that span sites.
 const anySite = "*"
+
+// removalReason does not tell a caller whether a site outside its scope exists.
+const removalReason = "the site has left the plan, or the caller's sites"
 
 var errSelectionChanged = errors.New("other devices have the selected labels")
 
@@ -134,9 +138,11 @@ func (r *relay[Request, Message]) serve(
 	ctx context.Context, cursors [][]byte, stream *connect.ServerStream[Message],
 ) error {
 	// A site without a device that has the selected labels can get one later.
-	targets, err := r.server.splitBySite(ctx, r.server.omitRemovedSites(getCaller(ctx), r.patterns))
+	c := getCaller(ctx)
+	patterns := r.server.omitRemovedSites(c, r.patterns, len(cursors) > 0)
+	targets, err := r.server.splitBySite(ctx, patterns)
 	if err == nil && len(cursors) == 0 {
-		err = r.server.checkSelectors(getCaller(ctx), r.patterns)
+		err = r.server.checkSelectors(c, patterns)
 	}
 	if err != nil {
 		return err
@@ -153,7 +159,16 @@ func (r *relay[Request, Message]) serve(
 				group.Go(func() error { return r.server.checkSpanningPatterns(ctx, r.patterns, liveStreams) })
 			}
 			sites := &siteSet{group: group}
-			sites.spansSites.Store(len(targets) > 1 || len(getCaller(ctx).sites) > 1)
+			// The caller waits for the sites of its header, or else for those of its cursors.
+			awaitedSites := c.sites
+			if len(awaitedSites) == 0 {
+				awaitedSites = slices.Sorted(maps.Keys(cursorBySite))
+			}
+			removedSites := slices.DeleteFunc(slices.Compact(slices.Clone(awaitedSites)), func(site string) bool {
+				return r.server.isPlanned(site) && c.mayAccess(site)
+			})
+			sites.spansSites.Store(len(targets)+len(removedSites) > 1 || len(c.sites) > 1 ||
+				len(c.sites) == 0 && len(patterns) < len(r.patterns))
 			var pendingCursors sync.Map
 			sites.follow = func(t *selection.Target) error {
 				// A site that returns to the plan starts anew.
@@ -166,12 +181,8 @@ func (r *relay[Request, Message]) serve(
 					pendingCursors.Store(site, cursor)
 				}
 			}
-			known := slices.AppendSeq(slices.Clone(getCaller(ctx).sites), maps.Keys(cursorBySite))
-			slices.Sort(known)
-			for _, site := range slices.Compact(known) {
-				if sites.spansSites.Load() && !r.server.isPlanned(site) {
-					group.Go(func() error { return r.sendRemoval(site, send) })
-				}
+			for _, site := range removedSites {
+				group.Go(func() error { return r.sendRemoval(site, send) })
 			}
 			for _, t := range targets {
 				sites.startSite(t)
@@ -182,7 +193,7 @@ func (r *relay[Request, Message]) serve(
 }
 
 func (r *relay[Request, Message]) sendRemoval(site string, send func(*Message) error) error {
-	return send(r.newMessage(&apiv1.Progress{Site: site, Unavailable: "the site has left the plan", Removed: true}))
+	return send(r.newMessage(&apiv1.Progress{Site: site, Unavailable: removalReason, Removed: true}))
 }
 
 // followSite relays one site. While the site is unavailable, a stream that has other sites says
@@ -207,6 +218,10 @@ func (r *relay[Request, Message]) followSite(
 	}
 	isOutageReported := false
 	sendAndTrack := func(message *Message) error {
+		// The replicas of a removed site keep running.
+		if !r.server.isPlanned(t.Site) {
+			return apierror.New(connect.CodeUnavailable, removalReason)
+		}
 		if labels := r.server.GetLabels().GetSite(t.Site); labels != relabeled.Labels {
 			if relabeled = t.ResolveLabels(labels); relabeled.MemberHash != t.MemberHash {
 				return errSelectionChanged
@@ -243,6 +258,10 @@ func (r *relay[Request, Message]) followSite(
 		if !found || shouldForward(ctx, t, err) {
 			if err = c.admission.Reserve(admission.Streams, t.Site, max(stateBytes, streamBytes)); err == nil {
 				err = r.forward(ctx, t, &cursor, sendAndTrack)
+			}
+			// No pattern is checked after a cursor, so that node has learned of the site's removal before this one.
+			if t.HasOtherSites && cursor != nil && connect.CodeOf(err) == connect.CodeNotFound {
+				err = apierror.New(connect.CodeUnavailable, removalReason)
 			}
 		}
 		if relabeled.MemberHash != t.MemberHash {

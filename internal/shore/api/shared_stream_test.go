@@ -346,3 +346,52 @@ func TestServingCheckOfReadySitesPassesOneBarrier(t *testing.T) {
 	status, _ = sendRequest(t, "GET", node.URL+"/servingz", "")
 	expect.Equal(t, "status", status, http.StatusServiceUnavailable)
 }
+
+func TestSharedStreamOutlivesTheLastSiteOfAWildcard(t *testing.T) {
+	f := newSharedFleet(t)
+	log := subscribeToPatterns(t, f, "site0*/*/a", "site1*/*/a", "site2*/*/a", "site03*/wtg1/a")
+	log.waitForSites("0 ", nil)
+	f.RemoveSite("site03")
+	f.Nodes[0].Stop()
+	removed := map[string]string{"site03": "0 not_found "}
+	log.waitForSites("0 ", removed)
+	f.writeAll(1)
+	log.waitForSites("0 1 ", removed)
+}
+
+func TestSharedStreamReportsASiteThatLeavesTheTokensScope(t *testing.T) {
+	f := newSharedFleet(t)
+	log := subscribeToFleet(t, f)
+	log.waitForSites("0 ", nil)
+	tokens := apitest.ListTokens()
+	for index := range sharedSiteCount - 1 {
+		tokens[0].Sites = append(tokens[0].Sites, getSharedSite(index))
+	}
+	for _, node := range f.Nodes {
+		node.Server.SetAccounts(tokens, nil)
+	}
+	log.waitForSites("0 ", map[string]string{getSharedSite(sharedSiteCount - 1): "0 not_found "})
+}
+
+func TestPlainStreamMarksARemovedSiteWhenOpenAndWhenResumed(t *testing.T) {
+	f := newSharedFleet(t)
+	ctx, stub := f.Nodes[0].NewStub(apitest.ReadToken)
+	request := &apiv1.SubscribeRequest{Streams: listNamedPatterns()[:2]}
+	stream, cursors := expect.Must(stub.Subscribe(ctx, request)), map[string][]byte{}
+	receiveUntil(t, stream, func(message *apiv1.SubscribeResponse) bool {
+		cursors[message.Progress.Site] = message.Progress.Cursor
+		return len(cursors) == 2
+	})
+	f.RemoveSite("site01")
+	isRemoval := func(message *apiv1.SubscribeResponse) bool {
+		return message.Progress.Removed && message.Progress.Site == "site01"
+	}
+	receiveUntil(t, stream, isRemoval)
+	request.Cursors = [][]byte{cursors["site00"], cursors["site01"]}
+	receiveUntil(t, expect.Must(stub.Subscribe(ctx, request)), isRemoval)
+	request.Cursors = request.Cursors[:1]
+	stream = expect.Must(stub.Subscribe(ctx, request))
+	receiveUntil(t, stream, func(message *apiv1.SubscribeResponse) bool { return message.Progress.Site == "site00" })
+	f.AddRemovedSites()
+	receiveUntil(t, stream, func(message *apiv1.SubscribeResponse) bool { return message.Progress.Site == "site01" })
+}

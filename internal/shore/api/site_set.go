@@ -59,14 +59,21 @@ func (s *siteSet) startNewSites(ctx context.Context, backend Backend, patternTex
 	}
 }
 
-// omitRemovedSites returns those of texts that name no site outside the plan, so that a shared stream outlasts
-// one of its sites. It returns all of texts without a site header, or if none would remain.
-func (s *Server) omitRemovedSites(c *caller, texts []string) []string {
+// omitRemovedSites returns those of texts that still select a site, so that a stream outlasts one of its sites. It
+// returns all of texts for a first request without a site header, or if none would remain.
+func (s *Server) omitRemovedSites(c *caller, texts []string, isResumed bool) []string {
+	placements := s.backend.ListSites()
 	remaining := slices.DeleteFunc(slices.Clone(texts), func(text string) bool {
 		p, err := pattern.Parse(text)
-		return err == nil && p.Site.IsLiteral() && !s.isPlanned(string(p.Site))
+		if err != nil {
+			return false
+		} else if p.Site.IsLiteral() {
+			return !s.isPlanned(string(p.Site))
+		}
+		_, err = matchSites(c, placements, p.Site)
+		return err != nil
 	})
-	if len(remaining) == 0 || len(c.sites) == 0 {
+	if len(remaining) == 0 || len(c.sites) == 0 && !isResumed {
 		return texts
 	}
 	return remaining

@@ -176,3 +176,23 @@ func TestSubscriberThatStopsReadingDelaysNoOneAndLearnsWhatItMissed(t *testing.T
 	expect.Equal(t, "start of the missed range", message.Progress.Missed.AfterIndex, lastIndex)
 	expect.Equal(t, "value count of the snapshot", len(message.Values), len(channels))
 }
+
+func TestUnpackedValueExpiresWhenItsLimitIsShortened(t *testing.T) {
+	c := apitest.New(t)
+	slow := schema.Channel{Name: "slow", Priority: schema.Low, Interval: 10 * time.Minute}
+	kept := schema.Channel{Name: "kept", Priority: schema.Low, Interval: 10 * time.Minute}
+	device := c.AddDevice(site, "wtg1", slow, kept)
+	device.Write(readings{"slow": 1.0, "kept": 1.0})
+	ctx, stub := c.Nodes[0].NewStub(apitest.ReadToken)
+	stream := expect.Must(stub.Subscribe(ctx, &apiv1.SubscribeRequest{Streams: []string{"fenmark/*/*"}}))
+	receiveUntil(t, stream, func(message *apiv1.SubscribeResponse) bool { return message.Progress.Snapshot })
+	slow.Priority, slow.Interval = schema.High, time.Second
+	device.Restart([]schema.Channel{slow, kept})
+	device.Write(readings{"kept": 2.0})
+	var expired []string
+	receiveUntil(t, stream, func(message *apiv1.SubscribeResponse) bool {
+		expired = append(expired, message.ExpiredStreams...)
+		return len(message.Values) > 0
+	})
+	expect.Equal(t, "expired streams", expired, []string{"fenmark/wtg1/slow"})
+}

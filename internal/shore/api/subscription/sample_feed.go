@@ -141,7 +141,8 @@ func (f *sampleFeed) addExpiredStreams(batch *twin.Batch) {
 		for _, channel := range channels {
 			index, found := device.Schema.FindChannel(old.Schema.Channels[channel].Name)
 			if !found || lanes[device.Schema.Channels[index].Priority].
-				Values[device.Schema.LaneIndexes[index]].OriginMs == clock.UnknownOriginMs {
+				Values[device.Schema.LaneIndexes[index]].OriginMs == clock.UnknownOriginMs ||
+				f.holdsLongerLimit(&old.Schema.Channels[channel], &device.Schema.Channels[index]) {
 				addStream(old, channel)
 			}
 		}
@@ -149,6 +150,13 @@ func (f *sampleFeed) addExpiredStreams(batch *twin.Batch) {
 			f.message.RemovedDevices = append(f.message.RemovedDevices, old.Name)
 		}
 	}
+}
+
+// holdsLongerLimit reports whether the subscriber's value of old would stay fresh for longer than next allows. Only a
+// packed subscriber gets a limit without a value.
+func (f *sampleFeed) holdsLongerLimit(old, next *schema.Channel) bool {
+	limits := f.site.Twin.GetConfig().LagLimits
+	return !f.isPacked && next.StaleAfter(limits) < old.StaleAfter(limits)
 }
 
 func (f *sampleFeed) addBatch(batch *twin.Batch) {
