@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"crypto/rsa"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -18,6 +19,7 @@ import (
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/ops/pki"
 	"twinsync.example/twinsync/internal/ops/pki/pkitest"
+	"twinsync.example/twinsync/internal/shore/audit"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
@@ -28,24 +30,41 @@ func newSettings() *config.OIDC {
 	}
 }
 
+// discoverMock gives server the endpoint for user info that the discovery of oidctest lacks.
+func discoverMock(t *testing.T, server *httptest.Server) *discovery {
+	endpoints := oidc.ProviderConfig{
+		IssuerURL: server.URL, AuthURL: server.URL + "/auth", TokenURL: server.URL + "/token",
+		UserInfoURL: server.URL + "/userinfo", JWKSURL: server.URL + "/keys",
+	}
+	return &discovery{endpoints.NewProvider(t.Context()), server.Client()}
+}
+
 func TestFinishAcceptsOnlyTheIDTokenOfItsAttempt(t *testing.T) {
 	key, otherKey := expect.Must(rsa.GenerateKey(rand.Reader, 2048)), expect.Must(rsa.GenerateKey(rand.Reader, 2048))
 	discovery := &oidctest.Server{PublicKeys: []oidctest.PublicKey{{PublicKey: key.Public(), KeyID: "1",
 		Algorithm: oidc.RS256}}}
+	userInfo := `{"sub": "1"}`
 	// This provider takes the code for the ID token.
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path != "/token" {
-			discovery.ServeHTTP(w, r)
-			return
-		}
 		w.Header().Set("Content-Type", "application/json")
-		fmt.Fprintf(w, `{"access_token": "a", "token_type": "bearer", "id_token": %q}`, r.FormValue("code"))
+		switch {
+		case r.URL.Path == "/userinfo":
+			fmt.Fprint(w, userInfo)
+		case r.URL.Path != "/token":
+			discovery.ServeHTTP(w, r)
+		case r.FormValue("code") == "overload":
+			w.WriteHeader(http.StatusServiceUnavailable)
+			fmt.Fprint(w, `{"error": "temporarily_unavailable"}`)
+		default:
+			fmt.Fprintf(w, `{"access_token": "a", "token_type": "bearer", "id_token": %q}`, r.FormValue("code"))
+		}
 	}))
 	defer server.Close()
 	discovery.SetIssuer(server.URL)
 	settings := newSettings()
 	settings.Issuer = server.URL
 	provider, redirectURL := NewProvider(settings), "https://shore1:7401/"
+	provider.discovered.Store(discoverMock(t, server))
 	attempt := expect.Must(provider.Start(t.Context(), redirectURL))
 	finish := func(signer *rsa.PrivateKey, changes map[string]any) (*User, error) {
 		claims := map[string]any{
@@ -62,23 +81,35 @@ func TestFinishAcceptsOnlyTheIDTokenOfItsAttempt(t *testing.T) {
 		"another sign-in": {"nonce": "other"}, "audience": {"aud": "other"},
 		"different provider": {"iss": "https://other"},
 		"expired":            {"exp": 1}, "printable": {"email": "a\nb"}, "oidc.name_claim": {"email": nil},
+		`"azp" other`: {"azp": "other"}, `"azp" <nil>`: {"aud": []string{"twinsync", "other"}},
+		"is absent": {"groups": nil}, "expected a string": {"groups": map[string]any{"shift": 1}},
+		"overage": {
+			"groups": nil, "_claim_names": map[string]any{"groups": "source"},
+			"_claim_sources": map[string]any{"source": map[string]any{"endpoint": server.URL}},
+		},
 	} {
 		_, err := finish(key, changes)
 		expect.Contains(t, fmt.Sprint(err), expected)
 	}
 	_, err := finish(otherKey, nil)
 	expect.Contains(t, fmt.Sprint(err), "signature")
+	expect.Must(finish(key, map[string]any{"aud": []string{"twinsync", "other"}, "azp": "twinsync"}))
+	_, err = provider.Finish(t.Context(), redirectURL, "overload", attempt.Verifier)
+	expect.Equal(t, "whether the provider is unavailable", errors.Is(err, ErrProviderUnavailable), true)
+	userInfo = `{"sub": "1", "email": "not-blocked@example.com", "groups": ["owners"]}`
+	expect.Equal(t, "user with groups from the user info", *expect.Must(finish(key, map[string]any{"groups": nil})),
+		User{"1", "a@example.com", []string{"owners"}})
 }
 
 func TestSessionIsValidOnlyAsATwinOfTheDeploymentHasSignedIt(t *testing.T) {
-	issuer, isNever := pkitest.NewIssuer(t), func(string) bool { return false }
+	issuer, log := pkitest.NewIssuer(t), audit.NewMemoryLog()
 	start := func(signer *pki.Credential) string {
-		bearer, _, err := NewSessions(newSettings(), signer, isNever).Start(&User{Name: "a", Groups: []string{"shift"}})
+		bearer, _, err := NewSessions(newSettings(), signer, log).Start(&User{Name: "a", Groups: []string{"shift"}})
 		expect.NoError(t, err)
 		return bearer
 	}
 	signer, verifier := issuer.Issue(pki.RoleTwin, "", "twin-1"), issuer.Issue(pki.RoleTwin, "", "twin-2")
-	sessions, bearer := NewSessions(newSettings(), verifier, isNever), start(signer)
+	sessions, bearer := NewSessions(newSettings(), verifier, log), start(signer)
 	expect.Equal(t, "role", expect.Must(sessions.Verify(bearer)).GetRole("fenmark"), config.RoleOperator)
 	forgeries := []string{
 		start(issuer.Issue(pki.RoleGateway, "fenmark", "gateway-1")),
@@ -99,10 +130,26 @@ func TestSessionIsValidOnlyAsATwinOfTheDeploymentHasSignedIt(t *testing.T) {
 	} {
 		settings := newSettings()
 		edit(settings)
-		_, err := NewSessions(settings, verifier, isNever).Verify(bearer)
+		_, err := NewSessions(settings, verifier, log).Verify(bearer)
 		expect.Contains(t, fmt.Sprint(err), expected)
 	}
 	verifier.SetRevoked([]string{signer.Serial})
 	_, err := sessions.Verify(bearer)
 	expect.Contains(t, fmt.Sprint(err), "has ended")
+}
+
+func TestSessionsEndOnATwinThatHasMissedTheBlock(t *testing.T) {
+	credential := pkitest.NewIssuer(t).Issue(pki.RoleTwin, "", "twin-1")
+	blockingLog, ownLog := audit.NewMemoryLog(), audit.NewMemoryLog()
+	sessions, user := NewSessions(newSettings(), credential, ownLog), &User{Name: "a", Groups: []string{"shift"}}
+	ended, _, err := sessions.Start(user)
+	// The other twin's clock is an hour ahead.
+	expect.NoError(t, err, blockingLog.Record(audit.Event{
+		Kind: audit.SignOut, Scope: formatUserScope("A"), Through: time.Now().Add(time.Hour),
+	}), ownLog.CopyFrom("twin-2", blockingLog.Answer))
+	_, err = sessions.Verify(ended)
+	expect.Contains(t, fmt.Sprint(err), "has ended")
+	later, _, err := sessions.Start(user)
+	expect.NoError(t, err)
+	expect.Must(sessions.Verify(later))
 }

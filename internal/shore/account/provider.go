@@ -116,7 +116,8 @@ func (p *Provider) Finish(ctx context.Context, redirectURL, code, verifier strin
 	}
 	ctx = oidc.ClientContext(ctx, d.client)
 	token, err := client.Exchange(ctx, code, oauth2.VerifierOption(verifier))
-	if refusal, isRefused := errors.AsType[*oauth2.RetrieveError](err); isRefused && refusal.ErrorCode != "" {
+	if refusal, isRefused := errors.AsType[*oauth2.RetrieveError](err); isRefused && refusal.ErrorCode != "" &&
+		refusal.Response.StatusCode < http.StatusInternalServerError {
 		return nil, fmt.Errorf("the identity provider refuses the sign-in: %s %s", refusal.ErrorCode,
 			refusal.ErrorDescription)
 	} else if err != nil {
@@ -133,15 +134,26 @@ func (p *Provider) Finish(ctx context.Context, redirectURL, code, verifier strin
 	if err := idToken.Claims(&claims); err != nil {
 		return nil, err
 	}
-	// The code flow lets a provider state these claims in either place.
+	// OpenID Connect Core 1.0, 3.1.3.7: a token for several audiences names the client that it was issued to.
+	if party := claims["azp"]; party != p.settings.ClientID && (party != nil || len(idToken.Audience) > 1) {
+		return nil, fmt.Errorf(`the ID token has the audiences %.200q and the claim "azp" %.200v; expected azp %q`,
+			idToken.Audience, party, p.settings.ClientID)
+	}
+	// The code flow lets a provider state these claims in either place. Those of the ID token take precedence.
 	if (claims[p.settings.NameClaim] == nil || claims[p.settings.GroupsClaim] == nil) && d.UserInfoEndpoint() != "" {
+		var infoClaims map[string]any
 		info, err := d.UserInfo(ctx, oauth2.StaticTokenSource(token))
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrProviderUnavailable, err)
 		} else if info.Subject != idToken.Subject {
 			return nil, errors.New("the user info has another subject than the ID token")
-		} else if err := info.Claims(&claims); err != nil {
+		} else if err := info.Claims(&infoClaims); err != nil {
 			return nil, err
+		}
+		for name, value := range infoClaims {
+			if claims[name] == nil {
+				claims[name] = value
+			}
 		}
 	}
 	return p.readUser(idToken.Subject, claims)
@@ -154,14 +166,34 @@ func (p *Provider) readUser(subject string, claims map[string]any) (*User, error
 		return nil, fmt.Errorf("the claim %q is %.200q; expected 1 to %d bytes of printable text; see oidc.name_claim "+
 			"and oidc.scopes", p.settings.NameClaim, user.Name, maxUserNameLength)
 	}
-	groups, isList := claims[p.settings.GroupsClaim].([]any)
+	var err error
+	if user.Groups, err = p.readGroups(claims); err != nil {
+		return nil, fmt.Errorf("the claim %q of user/%s %w", p.settings.GroupsClaim, user.Name, err)
+	}
+	return user, nil
+}
+
+// readGroups returns an error that continues a sentence about the claim.
+func (p *Provider) readGroups(claims map[string]any) (names []string, _ error) {
+	claim := claims[p.settings.GroupsClaim]
+	// OpenID Connect Core 1.0, 5.6.2.
+	if sources, _ := claims["_claim_names"].(map[string]any); claim == nil && sources[p.settings.GroupsClaim] != nil {
+		return nil, errors.New("is only referred to in _claim_names, as after an overage of groups; have the " +
+			"provider send only the groups that are assigned to the application")
+	} else if claim == nil {
+		return nil, errors.New("is absent: the user has no group, or oidc.groups_claim or oidc.scopes is wrong")
+	}
+	groups, isList := claim.([]any)
 	if !isList {
-		groups = []any{claims[p.settings.GroupsClaim]}
+		groups = []any{claim}
 	}
 	for _, group := range groups {
 		if name, isText := group.(string); isText {
-			user.Groups = append(user.Groups, name)
+			names = append(names, name)
 		}
 	}
-	return user, nil
+	if len(names) == 0 && len(groups) > 0 {
+		return nil, fmt.Errorf("is %.200s; expected a string or a list of strings", fmt.Sprint(claim))
+	}
+	return names, nil
 }

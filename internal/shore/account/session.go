@@ -14,6 +14,7 @@ import (
 
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/ops/pki"
+	"twinsync.example/twinsync/internal/shore/audit"
 )
 
 const (
@@ -33,6 +34,9 @@ type session struct {
 	Groups   []string  `json:"groups"`
 	Start    time.Time `json:"start"`
 	End      time.Time `json:"end"`
+	// Issued is later than the end of each of the session's scopes that its signer knew, whatever the twins' clocks.
+	// Release 0.5.0 does not set it.
+	Issued time.Time `json:"issued,omitzero"`
 
 	signer pki.Peer
 }
@@ -41,27 +45,26 @@ type session struct {
 type Sessions struct {
 	settings   *config.OIDC
 	credential *pki.Credential
-	// isSignedOut takes a session's ID.
-	isSignedOut func(string) bool
+	signOuts   *audit.Log
 	// verified maps the hash of a bearer token to its *session.
 	verified      sync.Map
 	verifiedCount atomic.Int64
 }
 
 // NewSessions returns the sessions of a twin with credential.
-func NewSessions(settings *config.OIDC, credential *pki.Credential, isSignedOut func(id string) bool) *Sessions {
-	return &Sessions{settings: settings, credential: credential, isSignedOut: isSignedOut}
+func NewSessions(settings *config.OIDC, credential *pki.Credential, signOuts *audit.Log) *Sessions {
+	return &Sessions{settings: settings, credential: credential, signOuts: signOuts}
 }
 
-func (s *Sessions) getProviderHash() string {
-	return config.HashSecret(s.settings.Issuer + "\x00" + s.settings.ClientID)[:16]
+func getProviderHash(settings *config.OIDC) string {
+	return config.HashSecret(settings.Issuer + "\x00" + settings.ClientID)[:16]
 }
 
 // Start returns the bearer token of a new session for user. With an error, the principal has only a name.
 func (s *Sessions) Start(user *User) (bearer string, _ *Principal, _ error) {
 	now := time.Now().UTC().Truncate(time.Second)
 	started := &session{
-		ID: rand.Text(), Provider: s.getProviderHash(), User: user.Name, Start: now,
+		ID: rand.Text(), Provider: getProviderHash(s.settings), User: user.Name, Start: now,
 		End: now.Add(s.settings.SessionLifetime),
 	}
 	for _, group := range s.settings.Groups {
@@ -69,6 +72,7 @@ func (s *Sessions) Start(user *User) (bearer string, _ *Principal, _ error) {
 			started.Groups = append(started.Groups, group.Name)
 		}
 	}
+	started.Issued = s.chooseIssueTime(started)
 	principal, err := s.authorize(started)
 	if err != nil {
 		return "", principal, err
@@ -88,13 +92,20 @@ func (s *Sessions) authorize(open *session) (*Principal, error) {
 		func(name string) bool { return strings.EqualFold(name, open.User) }) {
 		return p, fmt.Errorf("%v is in oidc.blocked_users", p)
 	}
+	hasListedGroup := false
 	for _, group := range s.settings.Groups {
 		if slices.Contains(open.Groups, group.Name) {
-			p.Grants = append(p.Grants, Grant{group.Role, group.Sites})
+			if hasListedGroup = true; !s.hasEnded(open, formatGroupScope(group.Name)) {
+				p.Grants = append(p.Grants, Grant{group.Role, group.Sites})
+			}
 		}
 	}
-	if len(p.Grants) == 0 {
+	if !hasListedGroup {
 		return p, fmt.Errorf("the claim %q of %v has no group that oidc.groups lists", s.settings.GroupsClaim, p)
+	}
+	if len(p.Grants) == 0 || s.hasEnded(open, formatUserScope(open.User)) ||
+		s.hasEnded(open, formatProviderScope(open.Provider)) {
+		return p, newEndedError(p)
 	}
 	return p, nil
 }
@@ -110,7 +121,7 @@ func (s *Sessions) parse(bearer string) (*session, error) {
 		statement, open.signer, err = s.credential.VerifyStatement(sessionPurpose, statement,
 			pki.Name{Role: pki.RoleTwin})
 	}
-	if err != nil || json.Unmarshal(statement, &open) != nil || open.Provider != s.getProviderHash() {
+	if err != nil || json.Unmarshal(statement, &open) != nil || open.Provider != getProviderHash(s.settings) {
 		return nil, errors.New("the session is not valid; sign in again")
 	}
 	if s.verifiedCount.Add(1)%maxCachedCount == 0 {
@@ -127,8 +138,12 @@ func (s *Sessions) Verify(bearer string) (*Principal, error) {
 		return nil, err
 	}
 	p, err := s.authorize(open)
-	if s.credential.IsRevoked(open.signer) || s.isSignedOut(open.ID) {
-		return p, fmt.Errorf("the session of %v has ended; sign in again", p)
+	if s.credential.IsRevoked(open.signer) || s.signOuts.IsSignedOut(open.ID) {
+		return p, newEndedError(p)
 	}
 	return p, err
+}
+
+func newEndedError(p *Principal) error {
+	return fmt.Errorf("the session of %v has ended; sign in again", p)
 }

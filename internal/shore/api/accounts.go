@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"crypto/subtle"
 	"errors"
 	"math"
@@ -44,14 +45,18 @@ func (s *Server) SetAccounts(tokens []config.Token, oidc *config.OIDC) {
 		}
 		s.metrics.tokenExpiry.WithLabelValues(token.Name).Set(expiry)
 	}
+	previous := cmp.Or(s.accounts.Load(), &accounts{})
 	if oidc != nil {
 		next.provider = account.NewProvider(oidc)
-		if previous := s.accounts.Load(); previous != nil && reflect.DeepEqual(previous.oidc, oidc) {
+		if reflect.DeepEqual(previous.oidc, oidc) {
 			next.provider = previous.provider
 		}
-		next.sessions = account.NewSessions(oidc, s.credential, s.audit.IsSignedOut)
+		next.sessions = account.NewSessions(oidc, s.credential, s.audit)
 	}
 	s.accounts.Store(next)
+	if err := account.RecordEndedSessions(s.audit, previous.oidc, oidc); err != nil {
+		s.logger.Error("the end of sessions is not recorded on this twin", "error", err)
+	}
 }
 
 // findToken compares every token's hash in constant time.
@@ -105,17 +110,18 @@ func (s *Server) reauthenticate(c *caller) (*account.Principal, error) {
 
 // streamGuard repeats the authentication of an open stream whenever its result can have changed.
 type streamGuard struct {
-	checked   *accounts
-	principal *account.Principal
+	checked      *accounts
+	principal    *account.Principal
+	signOutCount uint64
 }
 
 func (g *streamGuard) check(c *caller) (err error) {
-	current := c.server.accounts.Load()
+	current, signOutCount := c.server.accounts.Load(), c.server.audit.GetSignOutCount()
 	if current != g.checked || g.principal.CheckExpiry() != nil ||
-		g.principal.Session != "" && c.server.audit.IsSignedOut(g.principal.Session) {
+		g.principal.Session != "" && signOutCount != g.signOutCount {
 		g.checked = nil
 		if g.principal, err = c.server.reauthenticate(c); err == nil {
-			g.checked = current
+			g.checked, g.signOutCount = current, signOutCount
 		}
 	}
 	return err

@@ -35,7 +35,8 @@ func newAccountFleet(t *testing.T) (*apitest.Cluster, *config.OIDC, func(groups 
 	c.AddDevice(site, "wtg1")
 	c.AddDevice("holm", "wtg1")
 	return c, settings, func(groups ...string) string {
-		bearer, _, err := account.NewSessions(settings, credential, nil).Start(&account.User{Name: "a", Groups: groups})
+		bearer, _, err := account.NewSessions(settings, credential, audit.NewMemoryLog()).
+			Start(&account.User{Name: "a", Groups: groups})
 		expect.NoError(t, err)
 		return bearer
 	}
@@ -145,4 +146,25 @@ func TestChangeThatCannotBeRecordedIsNotMade(t *testing.T) {
 	_, err := control.AddGuard(t.Context(), 1, "fenmark/*/speed")
 	apitest.ExpectError(t, err, connect.CodeUnavailable, "the disk is full")
 	expect.Equal(t, "guards", len(expect.Must(control.ListGuards(t.Context()))), 0)
+}
+
+func TestEndedSessionStaysEndedWhenTheSettingsChangeBack(t *testing.T) {
+	for name, edit := range map[string]func(*config.OIDC){
+		"blocked user":     func(settings *config.OIDC) { settings.BlockedUsers = []string{"A"} },
+		"removed group":    func(settings *config.OIDC) { settings.Groups = settings.Groups[1:] },
+		"other client":     func(settings *config.OIDC) { settings.ClientID = "other" },
+		"shorter lifetime": func(settings *config.OIDC) { settings.SessionLifetime = time.Nanosecond },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, settings, signIn := newAccountFleet(t)
+			ended, edited := c.NewClient(signIn("viewers")), *settings
+			expect.Must(ended.ListSites(t.Context()))
+			edit(&edited)
+			c.Nodes[0].Server.SetAccounts(nil, &edited)
+			c.Nodes[0].Server.SetAccounts(nil, settings)
+			_, err := ended.ListSites(t.Context())
+			apitest.ExpectError(t, err, connect.CodeUnauthenticated, "has ended")
+			expect.Must(c.NewClient(signIn("viewers")).ListSites(t.Context()))
+		})
+	}
 }

@@ -48,6 +48,9 @@ type Event struct {
 	Error     string `json:"error,omitempty"`
 	// OmittedCount is the number of refusals before this one that exceeded the rate limit.
 	OmittedCount uint64 `json:"omitted_count,omitempty"`
+	// A SignOut event without a Session ends what Scope names, in the sessions that were issued up to Through.
+	Scope   string    `json:"scope,omitempty"`
+	Through time.Time `json:"through,omitzero"`
 }
 
 const (
@@ -78,8 +81,7 @@ type Options struct {
 type Log struct {
 	options  Options
 	refusals refusalLimiter
-	// signedOut holds the ID of each session that has a SignOut event.
-	signedOut sync.Map
+	signOuts
 
 	// mutex guards the rest, and each write.
 	mutex sync.Mutex
@@ -157,15 +159,9 @@ func (l *Log) noteLines(name string, offset int64, lines []byte) {
 	}
 	for line := range bytes.Lines(lines) {
 		if event := (Event{}); json.Unmarshal(line, &event) == nil {
-			l.signedOut.Store(event.Session, nil)
+			l.addSignOut(&event)
 		}
 	}
-}
-
-// IsSignedOut reports whether this copy has a SignOut event for session.
-func (l *Log) IsSignedOut(session string) bool {
-	_, found := l.signedOut.Load(session)
-	return found
 }
 
 func (l *Log) syncDirectory(path string) error {
