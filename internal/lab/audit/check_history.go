@@ -128,9 +128,6 @@ func (d *deviceRecord) describeExcuse(r *row, name string, g gap) string {
 	if g.Uncertain && g.Reason == "GAP_REASON_NO_DATA" && d.isLossy() && hasDestroyedEvidence {
 		return " (excused: the gap is uncertain)"
 	}
-	if d.hasRollbacks || d.hasPowerLosses {
-		return " (excused: shore need not know of rows that a rollback or power loss took)"
-	}
 	return ""
 }
 

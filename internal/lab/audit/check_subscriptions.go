@@ -44,6 +44,8 @@ type announcedBound struct {
 	EffectiveTime timestamp
 	Bound         float64
 	Kind          string
+	// messageIndex is that of the message with the announcement.
+	messageIndex int
 }
 
 // subscriber holds what one subscription has received, by stream.
@@ -51,6 +53,7 @@ type subscriber struct {
 	values                  map[string][]liveValue
 	announced               map[string][]announcedBound
 	lastIndex, lastSequence int64
+	messageCount            int
 }
 
 func newSubscriber() *subscriber {
@@ -81,6 +84,7 @@ func (s *subscriber) checkMessage(message *subscriptionMessage, p progress, crea
 	check("API-3", "log index went back", nil, p.Index >= s.lastIndex || p.EpochChanged,
 		"from %d to %+v", s.lastIndex, p)
 	s.lastIndex = p.Index
+	s.messageCount++
 	// A message's values can precede its announcements, and a slow channel's time the announcement's.
 	widest := map[string]float64{}
 	for _, a := range message.Announcements {
@@ -94,7 +98,8 @@ func (s *subscriber) checkMessage(message *subscriptionMessage, p progress, crea
 			if list := s.announced[stream]; len(list) > 0 {
 				widest[stream] = max(widest[stream], list[len(list)-1].Bound)
 			}
-			s.announced[stream] = append(s.announced[stream], announcedBound{a.EffectiveTime, change.NewBound, a.Kind})
+			s.announced[stream] = append(s.announced[stream],
+				announcedBound{a.EffectiveTime, change.NewBound, a.Kind, s.messageCount})
 		}
 	}
 	for _, v := range message.Values {
@@ -103,7 +108,7 @@ func (s *subscriber) checkMessage(message *subscriptionMessage, p progress, crea
 		// The nominal bound applies before the first announcement, even if that precedes the stream's first value.
 		if len(s.announced[v.Stream]) == 0 || s.announced[v.Stream][0].EffectiveTime != 0 {
 			s.announced[v.Stream] = slices.Insert(s.announced[v.Stream], 0,
-				announcedBound{0, v.NominalBound, "nominal"})
+				announcedBound{0, v.NominalBound, "nominal", 0})
 		}
 		s.values[v.Stream] = append(previous, liveValue{v, p.Snapshot, p.Epoch, receivedMs})
 		if len(previous) == 0 || v.AsOf == 0 {
@@ -119,9 +124,13 @@ func (s *subscriber) checkMessage(message *subscriptionMessage, p progress, crea
 			}
 			bound, effectiveBound := max(widest[v.Stream], list[len(list)-1].Bound), 0.0
 			for _, a := range list {
-				// A new channel list applies to the rows that follow it, whatever their timestamps.
-				if a.EffectiveTime <= v.AsOf || a.Kind == "ANNOUNCEMENT_KIND_RECONFIGURE" && a.Bound == v.NominalBound {
+				// A new channel list applies to the rows that follow it, whatever their timestamps. The rows of its
+				// own message can precede it.
+				isNewList := a.Kind == "ANNOUNCEMENT_KIND_RECONFIGURE" && a.Bound == v.NominalBound
+				if a.EffectiveTime <= v.AsOf || isNewList && a.messageIndex < s.messageCount {
 					effectiveBound = a.Bound
+				} else if isNewList {
+					effectiveBound = max(effectiveBound, a.Bound)
 				}
 			}
 			if check("P5", "widening not announced", d, v.Bound <= bound, "%v", lazyText(detail)) &&

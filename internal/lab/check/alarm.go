@@ -19,6 +19,8 @@ type AlarmTransition struct {
 	IsActive bool
 	// MayBeRepeat means that the journal marks the raise as a possible repeat.
 	MayBeRepeat bool
+	// FollowsRemoval means that the alarm was removed after the previous transition.
+	FollowsRemoval bool
 	// HasValue means that the event is a raise that states its reading, as Value and Bound.
 	HasValue     bool
 	Value, Bound float64
@@ -44,6 +46,9 @@ type AlarmJournal struct {
 	IsRemoved   bool
 	// Corrections is in the journal's order.
 	Corrections []AlarmCorrection
+	// DiskChangeIndexes holds the write indexes that follow a replacement of the device's disk, and those of the rows that a
+	// copy which has later replaced it lacked or held unsaved.
+	DiskChangeIndexes []uint32
 }
 
 // LogAlarms makes CheckHistory compare journal with the stream's readings, in the order of their writes.
@@ -90,10 +95,7 @@ func (c *Checker) checkAlarms(
 	raises := check.locateTransitions()
 	check.applyCorrections(raises, len(truth.optional) > 0)
 	check.checkEditRepeats(raises)
-	// Only a fault that can destroy rows leaves their order unknown.
-	check.checkRepeats(slices.DeleteFunc(slices.Clone(raises), func(raise locatedRaise) bool {
-		return raise.mayBeRepeat && len(truth.optional) > 0
-	}))
+	check.checkRepeats(raises, truth.optional)
 	check.checkFinalState()
 	return check.checkExcursions(raises)
 }
@@ -101,9 +103,9 @@ func (c *Checker) checkAlarms(
 // locatedRaise is a raise of the journal, with the indexes of the readings that can have caused it. There are several
 // if timestamps repeat.
 type locatedRaise struct {
-	timeMs      int64
-	indexes     []int
-	mayBeRepeat bool
+	timeMs                      int64
+	indexes                     []int
+	mayBeRepeat, followsRemoval bool
 }
 
 // locateTransitions returns the raises that the readings justify. A clear that only one reading can have caused
@@ -120,7 +122,7 @@ func (c *alarmCheck) locateTransitions() (raises []locatedRaise) {
 		case len(indexes) == 0, event.HasValue && !slices.ContainsFunc(indexes, isWithinBound):
 			c.fail("the readings do not justify %+v", event)
 		case event.IsRaised:
-			raises = append(raises, locatedRaise{event.TimeMs, indexes, event.MayBeRepeat})
+			raises = append(raises, locatedRaise{event.TimeMs, indexes, event.MayBeRepeat, event.FollowsRemoval})
 		case len(indexes) == 1 && !c.readings[indexes[0]].isReevaluated:
 			c.clears[indexes[0]].isCertain = true
 		}
@@ -161,18 +163,52 @@ func (c *alarmCheck) mayClear(index int) bool {
 	return c.clears[index].isPossible() || c.readings[index].isBeforeRemoval
 }
 
-// checkRepeats requires a possible clear between any two raises.
-func (c *alarmCheck) checkRepeats(raises []locatedRaise) {
+// checkRepeats requires a possible clear between any two raises. A raise that is marked as a possible repeat needs none
+// if its excursion touches destroyedTimes or one of DiskChangeIndexes, since only those leave the order of rows
+// unknown.
+func (c *alarmCheck) checkRepeats(raises []locatedRaise, destroyedTimes intervals) {
 	periods := c.numberPeriods(func(index int) bool { return c.mayClear(index) || c.readings[index].isExcluded })
+	touchesFault := func(index int) bool {
+		first, _ := slices.BinarySearch(periods, periods[index])
+		end, _ := slices.BinarySearch(periods, periods[index]+1)
+		times, writes := c.findRanges(first-1, end)
+		isWithin := func(index uint32) bool { return writes.fromMs < int64(index) && int64(index) <= writes.toMs }
+		return destroyedTimes.overlaps(times) || len(destroyedTimes) > 0 && slices.ContainsFunc(c.DiskChangeIndexes, isWithin)
+	}
+	raises = slices.DeleteFunc(slices.Clone(raises), func(raise locatedRaise) bool {
+		return raise.mayBeRepeat && slices.ContainsFunc(raise.indexes, touchesFault)
+	})
 	candidates := make([][]int, len(raises))
 	for index, raise := range raises {
 		for _, readingIndex := range raise.indexes {
 			candidates[index] = append(candidates[index], periods[readingIndex])
+			// A channel can return while its last value is fresh, which then starts the next excursion too.
+			offset := slices.IndexFunc(c.readings[readingIndex:], func(r ruleReading) bool { return r.isBeforeRemoval })
+			if raise.followsRemoval && offset >= 0 {
+				candidates[index] = append(candidates[index], periods[readingIndex+offset]+1)
+			}
 		}
 	}
 	for _, index := range listUnmatched(candidates) {
 		c.fail("it was raised again at %d, within one excursion", raises[index].timeMs)
 	}
+}
+
+// findRanges returns the times and the write indexes of the readings from first to last, inclusive. An index beyond the
+// readings leaves that end open.
+func (c *alarmCheck) findRanges(first, last int) (times, writes interval) {
+	times, writes = interval{math.MaxInt64, math.MinInt64}, interval{math.MaxInt64, math.MinInt64}
+	for _, r := range c.readings[max(first, 0):min(last+1, len(c.readings))] {
+		times = interval{min(times.fromMs, r.timeMs), max(times.toMs, r.timeMs)}
+		writes = interval{min(writes.fromMs, int64(r.writeIndex)), max(writes.toMs, int64(r.writeIndex))}
+	}
+	if first < 0 {
+		times.fromMs, writes.fromMs = math.MinInt64, math.MinInt64
+	}
+	if last >= len(c.readings) {
+		times.toMs, writes.toMs = math.MaxInt64, math.MaxInt64
+	}
+	return times, writes
 }
 
 // checkExcursions requires a raise of its own between any two certain clears that have a certain raise between them.

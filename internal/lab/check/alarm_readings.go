@@ -13,6 +13,7 @@ const staleMarginMs = 100
 // ruleReading is a reading as a rule sees it, with the step to the next one that the device wrote.
 type ruleReading struct {
 	timeMs                  int64
+	writeIndex              uint32
 	number                  float64
 	isAbove, isClear, isBad bool
 	// isCertain means that the site has the reading, with the rule's guards.
@@ -124,7 +125,7 @@ func (c *Checker) listRuleReadings(truth *Truth, channel int, history []Sample, 
 		r := &readings[index]
 		*r = ruleReading{
 			timeMs: current.timeMs, isBad: !isGood, isAbove: isGood && number > journal.Rule.Threshold,
-			number: number, mayBeLost: current.mayBeLost,
+			number: number, writeIndex: current.origin.index, mayBeLost: current.mayBeLost,
 			isClear:   isGood && number <= journal.Rule.ClearThreshold,
 			isCertain: current.isReceived && current.timeMs >= journal.GuardedFromMs,
 		}

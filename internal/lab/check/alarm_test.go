@@ -187,13 +187,15 @@ func TestCheckerFollowsCorrectionsAndTheRaiseOfAnEdit(t *testing.T) {
 func TestNoUnmarkedJournalFitsBothOrdersOfTwoDiskCopies(t *testing.T) {
 	const liveEvents = "raise@200 clear@300"
 	for name, test := range map[string]struct {
-		transitions      string
-		isMarked         bool
-		expectedFailures []bool
+		transitions       string
+		isMarked          bool
+		diskChangeIndexes []uint32
+		expectedFailures  []bool
 	}{
-		"no raise":       {liveEvents, false, []bool{false, true}},
-		"unmarked raise": {liveEvents + " late@100", false, []bool{true, false}},
-		"marked raise":   {liveEvents + " late@100", true, []bool{false, false}},
+		"no raise":                         {liveEvents, false, []uint32{2}, []bool{false, true}},
+		"unmarked raise":                   {liveEvents + " late@100", false, []uint32{2}, []bool{true, false}},
+		"marked raise":                     {liveEvents + " late@100", true, []uint32{2}, []bool{false, false}},
+		"marked raise, with a later fault": {liveEvents + " late@100", true, []uint32{5}, []bool{true, false}},
 	} {
 		var failures []bool
 		for _, readings := range []string{"0 11 11 0 0 !0", "0 11@200 0 11@100 0@400 !0"} {
@@ -201,7 +203,10 @@ func TestNoUnmarkedJournalFitsBothOrdersOfTwoDiskCopies(t *testing.T) {
 			checker, transitions := New([]*Truth{truth}, Options{}), parseTransitions(test.transitions)
 			transitions[len(transitions)-1].MayBeRepeat = test.isMarked
 			checker.checkAlarms(Stream{}, truth, history,
-				&AlarmJournal{Rule: AlarmRule{Threshold: 10, ClearThreshold: 9}, Transitions: transitions})
+				&AlarmJournal{
+					Rule: AlarmRule{Threshold: 10, ClearThreshold: 9}, Transitions: transitions,
+					DiskChangeIndexes: test.diskChangeIndexes,
+				})
 			failures = append(failures, checker.violations.AlarmViolations > 0)
 		}
 		if !slices.Equal(failures, test.expectedFailures) {

@@ -46,6 +46,9 @@ type Interruptions struct {
 	// UnknownLists holds the channel lists that the site lacks, as indexes among the truth's first one and the
 	// arguments of Truth.ChangeChannels.
 	UnknownLists []uint8
+	// UntraceableTimes holds those of the rows that the return of a cleanly closed copy of the disk has undone, before
+	// the site knew of their start. No node can tell that from downtime.
+	UntraceableTimes map[int64]bool
 	// PresentMs, unless it is 0, is the site's time. History has no gap after both that and its last sample.
 	PresentMs int64
 }
@@ -220,7 +223,8 @@ func findFloodTimes(rows []row) intervals {
 }
 
 // checkDestroyedReadings requires a gap between the samples around each reading that history lacks. It must be a lost
-// one, unless the reading was on a disk that was replaced. Then none is needed if the samples show no omission.
+// one, unless the reading was on a disk that was replaced. Then an uncertain one will do, and none is needed if the
+// samples show no omission.
 func (c *gapCheck) checkDestroyedReadings(channel int, readings []writtenReading, history *StreamHistory) {
 	for _, written := range readings {
 		if written.isReceived || written.timeMs < c.truth.horizonMs {
@@ -254,8 +258,10 @@ func (c *gapCheck) checkDestroyedReadings(channel int, readings []writtenReading
 		if mayBeUnknown && around.toMs-getRegularDistanceMs(&c.truth.Channels[channel]) <= around.fromMs {
 			continue
 		}
+		isUntraceable := c.interruptions.UntraceableTimes[written.timeMs]
 		if !slices.ContainsFunc(history.Gaps, func(gap Gap) bool {
-			return gap.FromMs < around.toMs && gap.ToMs > around.fromMs && (gap.Reason == "lost" || mayBeUnknown)
+			return gap.FromMs < around.toMs && gap.ToMs > around.fromMs &&
+				(gap.Reason == "lost" || mayBeUnknown && gap.IsUncertain || isUntraceable)
 		}) {
 			c.fail(channel, "has no lost gap for the destroyed reading at %d, between the samples at %d and %d",
 				written.timeMs, around.fromMs, around.toMs)

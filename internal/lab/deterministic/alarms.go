@@ -98,7 +98,8 @@ func (s *simulation) logAlarms(site *twin.Site) (counts AlarmCounts, err error) 
 		case alarm.EventRaised, alarm.EventCleared:
 			journal.IsRemoved, journal.Transitions = false, append(journal.Transitions, check.AlarmTransition{
 				TimeMs: event.EffectiveMs, IsRaised: event.Kind == alarm.EventRaised, IsActive: event.Alarm.IsActive,
-				MayBeRepeat: !s.ChecksMarkedRepeats && slices.Contains(markedTimesMs[key], event.EffectiveMs),
+				MayBeRepeat:    !s.ChecksMarkedRepeats && slices.Contains(markedTimesMs[key], event.EffectiveMs),
+				FollowsRemoval: journal.IsRemoved,
 				// A summarized raise has no sequence and no value.
 				HasValue: event.Kind == alarm.EventRaised && event.Sequence != 0,
 				Value:    raise.Value, Bound: raise.Bound,
@@ -120,6 +121,7 @@ func (s *simulation) logAlarms(site *twin.Site) (counts AlarmCounts, err error) 
 				key := pointKey{rule.Name, device.name}
 				journal := journals[key]
 				journal.Rule, journal.Edits = rule.Checked, edits[key]
+				journal.DiskChangeIndexes = slices.Concat(device.interruptions.ReplacedIndexes, device.copyIndexes)
 				s.checker.LogAlarms(check.Stream{Device: deviceIndex, Channel: channel}, journal)
 			}
 		}

@@ -30,6 +30,7 @@ func (s *simulation) createClients(duration time.Duration) {
 	}
 	s.checker = check.New(truths, check.Options{
 		StartMs: getTimeMs(s.start), EndMs: getTimeMs(s.start + duration),
+		OnViolation:     s.OnViolation,
 		IsDeviceOffline: truth.NewOfflineSchedule(&s.Scenario, s.Workload.Devices, getTimeMs(s.start)).IsDeviceOffline,
 		WasSpoolReplaced: func(device int, fromMs, toMs int64) bool {
 			return slices.ContainsFunc(s.devices[device].diskReplacedMs, func(atMs int64) bool {
@@ -70,8 +71,9 @@ type subscriber struct {
 	// seenRollbackCount is rollbackCount as of index. epoch is the one that it started, or 0.
 	seenRollbackCount int
 	epoch             protocol.Epoch
-	// epochStartMs is the cluster time at which it first read from the epoch of the last rollback.
-	epochStartMs int64
+	// epochStartMs is the cluster time at which it first read from the epoch of the last rollback, and
+	// epochStartTrueMs the true time.
+	epochStartMs, epochStartTrueMs int64
 }
 
 func (u *subscriber) step() {
@@ -90,6 +92,7 @@ func (u *subscriber) step() {
 		if replica.getStatus().Ready && !isSnapshotWithheld {
 			u.seenRollbackCount, u.index = u.rollbackCount, 0
 			u.epoch, u.epochStartMs = machine.Twin.GetEpoch(), machine.Twin.GetStatus().TimeMs
+			u.epochStartTrueMs = u.getTrueTimeMs()
 			u.client.ResetAnnouncements()
 			machine.Twin.View(u.readSnapshot)
 			u.verifyBeforeRollback(machine.Twin)

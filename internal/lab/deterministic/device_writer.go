@@ -89,7 +89,8 @@ func (d *deviceProcess) writeRow() {
 			d.mayPrecedeReplacedDisk(d.row.Times[0]))
 	mayLag := d.mayUseLaggingTime()
 	// A restore can set cluster time, and so the timestamps of Write, back behind rows that were live.
-	isRefusedByLag := mayLag && (errors.Is(err, session.ErrTimestampFuture) || d.usesOwnClock && d.rollbackCount > 0)
+	isRefusedByLag := mayLag && (errors.Is(err, session.ErrTimestampFuture) ||
+		d.usesOwnClock && d.rollbackCount > 0 && d.mayPrecedeFloor(d.row.Times[0]))
 	isExpected := isRefusedByLag || isBelowFloor || errors.Is(err, session.ErrTimestampBackward) && d.precedesRowAhead()
 	if !isRefused || !d.repeatsTimestamps && !isExpected && !d.hasAction(ActionStepSourceClock) {
 		d.recordFailure(err)
@@ -117,18 +118,33 @@ func (d *deviceProcess) writeRow() {
 	}
 }
 
-// precedesRowAhead reports whether P4 keeps d.row from being live: Write followed a cluster time that was ahead, a
-// rollback has set that back, and clients can have seen a row that is not earlier. A crash leaves that time known only
-// within a margin.
+// precedesRowAhead reports whether P4 keeps d.row from being live: Write followed a cluster time that was ahead, and a
+// rollback has set that back.
 func (d *deviceProcess) precedesRowAhead() bool {
+	return d.usesOwnClock && d.rollbackCount > 0 && d.getMaxClockLeadMs() > 0 && d.mayPrecedeLiveRow(d.row.Times[0])
+}
+
+// mayPrecedeLiveRow reports whether clients can have seen a row that is not earlier than timeMs, the time of the next
+// row.
+func (d *deviceProcess) mayPrecedeLiveRow(timeMs int64) bool {
+	return precedesAcceptedRow(d.writtenRows, timeMs) || d.mayPrecedeEarlierStart(timeMs)
+}
+
+// mayPrecedeFloor reports whether timeMs can be at most the time that the site had reached when its last rollback set
+// cluster time back. No later timestamp can have been live before.
+func (d *deviceProcess) mayPrecedeFloor(timeMs int64) bool {
+	return d.subscriber.seenRollbackCount != d.rollbackCount ||
+		timeMs <= d.subscriber.epochStartTrueMs+d.getMaxClockLeadMs()+clock.MaxSkew.Milliseconds()
+}
+
+// mayPrecedeEarlierStart allows for the margin within which a crash leaves the time of the last live row known.
+func (d *deviceProcess) mayPrecedeEarlierStart(timeMs int64) bool {
 	const crashMarginMs = 2000
-	precedes := func(rows []writtenRow, marginMs int64) bool {
-		return slices.ContainsFunc(rows, func(row writtenRow) bool {
-			return !row.isRefused && row.timeMs+marginMs >= d.row.Times[0]
-		})
-	}
-	return d.usesOwnClock && d.rollbackCount > 0 && d.getMaxClockLeadMs() > 0 &&
-		(precedes(d.writtenRows, 0) || precedes(d.writtenRows[:d.firstRowIndex], crashMarginMs))
+	return precedesAcceptedRow(d.writtenRows[:d.firstRowIndex], timeMs-crashMarginMs)
+}
+
+func precedesAcceptedRow(rows []writtenRow, timeMs int64) bool {
+	return slices.ContainsFunc(rows, func(row writtenRow) bool { return !row.isRefused && row.timeMs >= timeMs })
 }
 
 func (d *deviceProcess) recordRow(row *schema.RowTable, rowAt time.Duration, sampledAtMs int64, isRefused bool) {
@@ -168,9 +184,11 @@ func (d *deviceProcess) isLastRowLive() (isLive bool) {
 	site := d.findNewestSite()
 	// A timestamp that was accepted in one era can be future in the next.
 	// Write's timestamps never step back, so they stay ahead if a restore sets back a cluster time that was ahead.
-	mayStayAhead := d.usesOwnClock && d.rollbackCount > 0 && d.getMaxClockLeadMs() > 0
+	mayStayAhead := d.usesOwnClock && d.rollbackCount > 0 && d.getMaxClockLeadMs() > 0 &&
+		(d.writer.lastAcceptedMs > getTimeMs(d.writer.lastAcceptedAt) || d.mayPrecedeEarlierStart(d.writer.lastAcceptedMs))
 	// A restart looks like a rollback of the disk, after which P4 forbids a timestamp of a time that was set back.
 	isSetBack := d.usesOwnClock && d.rollbackCount > 0 && d.firstRowIndex > 0 &&
+		d.mayPrecedeFloor(d.writer.lastAcceptedMs) &&
 		d.writer.lastAcceptedMs < getTimeMs(d.writer.lastAcceptedAt)-maxClusterTimeLagMs && d.clusterTime.hasLagged
 	// The device cannot know whether a one-way frame was served, so P4 forbids an earlier timestamp in a new epoch.
 	isSetBack = isSetBack || d.rollbackCount > 0 && d.writer.lastAcceptedMs < d.oneWayMs

@@ -4,6 +4,7 @@ package deterministic
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -11,15 +12,20 @@ import (
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
-// An operator acknowledges the alarm of a removed channel, which removes it. The channel returns while its last value
-// is fresh, so that value raises the alarm again. The checker allows one raise per reading.
-func TestCheckerAcceptsASecondRaiseOfAReadingAfterItsAlarmWasRemoved(t *testing.T) {
-	t.Parallel()
-	_, err := runStressed(t.Context(), newAlarmOptions(97000002, func(options *Options) {
-		addDeviceActions(options)
-		options.HasOperators = true
-	}))
-	expect.Failure(t, err != nil && strings.Contains(err.Error(), "raised again"), "%.600v", err)
+// expectOnlyViolations is expect.Failure for a run whose only errors are violations that all contain symptom.
+func expectOnlyViolations(t *testing.T, options Options, symptom string) {
+	t.Helper()
+	violationCount := 0
+	options.OnViolation = func(description string) {
+		if violationCount++; !strings.Contains(description, symptom) {
+			t.Errorf("the violation %q lacks %q", description, symptom)
+		}
+	}
+	result, err := runStressed(t.Context(), options)
+	if violationCount == 0 || err.Error() != fmt.Sprintf("seed %d: %v", options.Seed, result.Err()) {
+		expect.NoError(t, err)
+	}
+	expect.Failure(t, violationCount > 0, "%.600v", err)
 }
 
 // Cluster time lags by 3 s, and steps forward while the device is paused.
@@ -33,12 +39,10 @@ func TestPausedDeviceAcceptsRightTimestampsAfterClusterTimeHasStepped(t *testing
 // which, so it reports an uncertain loss of refused samples for both.
 func TestDamagedAcceptedRowsAmongRefusedOnesLeaveNoOtherLostGap(t *testing.T) {
 	t.Parallel()
-	_, err := runStressed(t.Context(), newAlarmOptions(98000000, addSortedCleanStops))
-	expect.Failure(t, err != nil && strings.Contains(err.Error(), "Reason:lost IsUncertain:true"), "%.600v", err)
+	expectOnlyViolations(t, newAlarmOptions(98000000, addSortedCleanStops), "Reason:lost IsUncertain:true")
 }
 
 func TestPowerLossesInAnOutageLeaveNoLostGapBetweenSavedRows(t *testing.T) {
 	t.Parallel()
-	_, err := runStressed(t.Context(), newPowerLossOptions(99000002))
-	expect.Failure(t, err != nil && strings.Contains(err.Error(), "Reason:lost IsUncertain:true"), "%.600v", err)
+	expectOnlyViolations(t, newPowerLossOptions(99000002), "Reason:lost IsUncertain:true")
 }

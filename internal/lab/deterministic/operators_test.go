@@ -32,3 +32,14 @@ func TestOperatorsExerciseEachRuleOfTheirChecker(t *testing.T) {
 		t.Errorf("the counts are %+v; expected none to be 0", counts)
 	}
 }
+
+// An operator acknowledges the alarm of a removed channel, which removes it. The channel returns while its last value
+// is fresh, so that value raises the alarm again.
+func TestCheckerAcceptsASecondRaiseOfAReadingAfterItsAlarmWasRemoved(t *testing.T) {
+	t.Parallel()
+	_, err := runStressed(t.Context(), newAlarmOptions(97000002, func(options *Options) {
+		addDeviceActions(options)
+		options.HasOperators = true
+	}))
+	expect.NoError(t, err)
+}

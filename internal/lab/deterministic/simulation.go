@@ -103,6 +103,8 @@ type Options struct {
 	RepeatsTimestamps bool
 	// UsesDeviceClocks makes every device leave its timestamps to Write.
 	UsesDeviceClocks bool
+	// OnViolation is check.Options.OnViolation.
+	OnViolation func(description string)
 	// ChecksMarkedRepeats rejects a repeated raise even if the journal marks it as a possible repeat.
 	ChecksMarkedRepeats bool
 	// StatesRestoreTime gives each restore the true time as its --not-before.

@@ -3,7 +3,6 @@ package cluster
 import (
 	"errors"
 	"os"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -46,10 +45,7 @@ func TestWipedReplicaReceivesHistory(t *testing.T) {
 	c := newTestCluster(t, 3)
 	c.start(0, 1, 2)
 	leader := c.waitForLeader()
-	var expected []string
-	for number := range 25 { // several chunks
-		expected = append(expected, c.commit(leader, strconv.Itoa(number)+strings.Repeat("history", 20_000), 1)...)
-	}
+	expected := c.commit(leader, strings.Repeat("history", 20_000), 25) // several chunks
 	c.kill(leader)
 	expect.NoError(t, os.RemoveAll(c.options[leader].DataDirectory))
 	c.start(leader)
