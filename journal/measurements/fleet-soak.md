@@ -59,5 +59,4 @@ which had been compared in full with what the devices wrote: all 36 are there, w
 | 32 | A tag with a period of 60 s, whose next scan fell into a kill, a wipe or a rollback of its device. History's next sample is 120 s later. | `bench`'s live truth holds the scans that the device never made. `Truth.release` keeps only a channel's newest old reading, so the missed scan displaces the one that is still current. |
 | 4 | Point reads of the last values from before an outage of 120 s, on one site. | Probably a race. Subscribers' times jump by 120 s at the return, which voids the margin of 10 s that `truth.Release` leaves for a read in flight. |
 
-**The checker is not corrected.** `TestReleaseKeepsASlowValueWhoseNextScanWasMissed` reproduces the first cause. Until it is, `bench` can report P1 falsely for slow tags with device faults, and after a long outage. A correction must keep a channel's
-last reading from before each stop of its device, and delay a release by the timeout of a read. It needs an independent review.
+The checker was [corrected later](../bugs/operations/bench-reports-right-values.md).

@@ -74,6 +74,9 @@ func (d *deviceProcess) writeRow() {
 	if d.source.RowNumber == len(d.source.Write.Times) {
 		defer d.sender.EndScan(d.getNow())
 	}
+	if epoch := d.spool.GetEpoch(); epoch != d.lastWriteEpoch {
+		d.lastWriteEpoch, d.epochLearnedMs = epoch, d.getTrueTimeMs()
+	}
 	qualities, values := d.selectListedSamples()
 	var err error
 	if d.usesOwnClock {
@@ -131,10 +134,12 @@ func (d *deviceProcess) mayPrecedeLiveRow(timeMs int64) bool {
 }
 
 // mayPrecedeFloor reports whether timeMs can be at most the time that the site had reached when its last rollback set
-// cluster time back. No later timestamp can have been live before.
+// cluster time back. A witness knows only that this happened before it learned of the new epoch.
 func (d *deviceProcess) mayPrecedeFloor(timeMs int64) bool {
-	return d.subscriber.seenRollbackCount != d.rollbackCount ||
-		timeMs <= d.subscriber.epochStartTrueMs+d.getMaxClockLeadMs()+clock.MaxSkew.Milliseconds()
+	const reportDelayMs = 1000
+	learnedMs := max(d.subscriber.epochStartTrueMs, d.epochLearnedMs) + reportDelayMs
+	return d.subscriber.seenRollbackCount != d.rollbackCount || d.spool.GetEpoch() != d.subscriber.epoch ||
+		timeMs <= learnedMs+d.getMaxClockLeadMs()+clock.MaxSkew.Milliseconds()
 }
 
 // mayPrecedeEarlierStart allows for the margin within which a crash leaves the time of the last live row known.

@@ -3,7 +3,6 @@ package deterministic
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"twinsync.example/twinsync/internal/lab/linkemu"
 	"twinsync.example/twinsync/internal/lab/workload"
@@ -17,6 +16,8 @@ type setbackRun struct {
 	// These restart or pause their targets during the restore. Slow clocks are those of the twins.
 	restartsGateways, restartsOtherDevice, wipesOtherDevice, hasSlowSiteClocks bool
 	statesRestoreTime                                                          bool
+	// extraS prolongs both the slow clocks and the run.
+	extraS workload.Seconds
 }
 
 func (r setbackRun) run(t *testing.T) (Result, error) {
@@ -40,13 +41,15 @@ func (r setbackRun) run(t *testing.T) (Result, error) {
 	}
 	for _, target := range slowTargets {
 		events = append(events, workload.Event{
-			AtS: 20.5, Action: workload.ActionClockStep, Target: target, OffsetS: -60, ForS: getSeconds(20),
+			AtS: 20.5, Action: workload.ActionClockStep, Target: target, OffsetS: -60,
+			ForS: getSeconds(20 + r.extraS),
 		})
 	}
 	slices.SortStableFunc(events, compareStarts)
-	farm := expect.Must(workload.Open(workload.Options{Name: "normal", DeviceCount: 2, Duration: time.Minute}))
+	duration := 60 + r.extraS
+	farm := expect.Must(workload.Open(workload.Options{Name: "normal", DeviceCount: 2, Duration: duration.Duration()}))
 	return runStressed(t.Context(), Options{
-		Workload: farm, Scenario: workload.Scenario{DurationS: 60, Link: linkemu.DefaultConditions(), Events: events},
+		Workload: farm, Scenario: workload.Scenario{DurationS: duration, Link: linkemu.DefaultConditions(), Events: events},
 		UsesDeviceClocks: true, StatesRestoreTime: r.statesRestoreTime,
 	})
 }
@@ -70,6 +73,13 @@ func TestP4HoldsWhenARestoreSetsTimeBackAndADiskIsLost(t *testing.T) {
 			})
 		}
 	}
+}
+
+// Cluster time passes the time that the site had reached while the clocks are still slow.
+func TestRowsAreLiveAgainOnceTheirTimesPassTheAsOfFloor(t *testing.T) {
+	t.Parallel()
+	_, err := setbackRun{diskFault: workload.ActionWipe, restartsGateways: true, hasSlowSiteClocks: true, extraS: 30}.run(t)
+	expect.NoError(t, err)
 }
 
 // No process, disk or clock has any trace of the times that were served.
