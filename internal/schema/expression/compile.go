@@ -79,6 +79,9 @@ func (c *compiler) compileText(text string) operand {
 	if len(text) > schema.MaxExpressionLength {
 		return c.fail("it has %d bytes, and the limit is %d", len(text), schema.MaxExpressionLength)
 	}
+	if err := c.checkText(text, c.output.definition.Name); err != nil {
+		return c.fail("%w", err)
+	}
 	tree, err := parser.Parse(text)
 	if err == nil {
 		return c.compile(tree.Node)

@@ -171,6 +171,8 @@ func TestMistakesAreNamed(t *testing.T) {
 		"mean(direction, '1m')":     "circular",
 		"mean(state, '1m')":         "codes",
 		"rate(1, '1m') + state":     "reads no channel",
+		"state // 256":              "floor(a / b)",
+		"state /* 2 */ + 1":         "no comments",
 		"1 + 2":                     "never be sampled",
 		"state / 2":                 "can have a fraction",
 		"[state]":                   "is not a number",
@@ -306,5 +308,18 @@ func BenchmarkEvaluate(b *testing.B) {
 				output.Evaluate(scan, timeMs)
 			}
 		})
+	}
+}
+
+func TestNameThatReadsAsACalculationIsRefused(t *testing.T) {
+	for text, isRefused := range map[string]bool{
+		"wind-1 * 2": true, "(wind-1)": true, "wind - 1": false, "wind-10": false, "wind-1.5": false,
+		"channel('wind-1') * 2": false, "channel('a//b')": false,
+	} {
+		channels := append(listChannels(schema.Float, text), schema.Channel{Name: "wind-1"}, schema.Channel{Name: "a//b"},
+			schema.Channel{Name: "wind-state", Expression: "wind-state"})
+		_, err := Compile(channels)
+		expect.Equal(t, text, []bool{err != nil, strings.Contains(fmt.Sprint(err), "channel('wind-1')")},
+			[]bool{isRefused, isRefused})
 	}
 }

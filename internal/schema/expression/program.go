@@ -65,6 +65,8 @@ func (e *Error) Unwrap() error { return e.Err }
 type listCompiler struct {
 	*Program
 	indexByName map[string]int
+	// unusualNames holds those for which isUnusualName is true.
+	unusualNames []string
 	// outputs is keyed by the channel's index, and path holds the indexes of those that are being compiled.
 	outputs map[int]*Output
 	path    []int
@@ -74,7 +76,10 @@ type listCompiler struct {
 func Compile(channels []schema.Channel) (*Program, error) {
 	c := listCompiler{Program: &Program{channels: channels}, indexByName: map[string]int{}, outputs: map[int]*Output{}}
 	for index := range channels {
-		c.indexByName[channels[index].Name] = index
+		name := channels[index].Name
+		if c.indexByName[name] = index; isUnusualName(name) {
+			c.unusualNames = append(c.unusualNames, name)
+		}
 	}
 	for index := range channels {
 		if channels[index].IsComputed() {
