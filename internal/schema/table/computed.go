@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/expression"
@@ -114,6 +116,7 @@ func AppendRuleChannels(rows []ChannelRow, channels ...RuleChannel) ([]ChannelRo
 	if err != nil {
 		return nil, err
 	}
+	completed := program.CompleteChannels()
 	for _, output := range program.Outputs {
 		row := &rows[output.Channel]
 		if output.Channel < listedCount {
@@ -124,6 +127,23 @@ func AppendRuleChannels(rows []ChannelRow, channels ...RuleChannel) ([]ChannelRo
 		for _, input := range output.Inputs {
 			row.Kind, row.Priority = schema.Int, min(row.Priority, rows[input].Priority)
 		}
+		if completed[output.Channel].Interval == 0 {
+			row.Interval = findRuleInterval(rows, output.Inputs, row.Priority)
+		}
 	}
 	return rows, nil
+}
+
+// findRuleInterval returns the shortest interval of inputs, for a channel of priority. An input of a lower priority that
+// declares none stays fresh for its own lag limit, so it counts with the interval that gives the channel that limit.
+func findRuleInterval(rows []ChannelRow, inputs []int, priority schema.Priority) time.Duration {
+	limits, shortest := schema.DefaultLagLimits(), time.Duration(math.MaxInt64)
+	for _, index := range inputs {
+		interval := rows[index].Interval
+		if own := rows[index].Priority; interval == 0 && own != priority {
+			interval = limits[own] - limits[priority]/2
+		}
+		shortest = min(shortest, interval)
+	}
+	return shortest
 }

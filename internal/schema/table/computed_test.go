@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/expression"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
@@ -31,5 +33,17 @@ func TestMistakeInAnExpressionNamesItsLine(t *testing.T) {
 		if !strings.Contains(fmt.Sprint(err), expected) {
 			t.Errorf("%s: %v, expected %q", row, err, expected)
 		}
+	}
+}
+
+func TestRuleChannelIsStaleNoSoonerThanAllOfItsInputs(t *testing.T) {
+	for inputs, expected := range map[string]time.Duration{
+		"a,0,0,high,7s\nb,0,0,normal,": 8 * time.Second, "a,0,0,high,1m\nb,0,0,normal,": 10 * time.Second,
+		"a,0,0,high,\nb,0,0,normal,7s": 2 * time.Second, "a,0,0,high,1m\nb,0,0,normal,7s": 8 * time.Second,
+	} {
+		rows := expect.Must(ParseChannelRows(strings.NewReader("channel,bound,max_bound,priority,interval\n"+inputs), "list"))
+		rows = expect.Must(AppendRuleChannels(rows, RuleChannel{Name: "rule", Expression: "a == 0 and b > 5"}))
+		channel := expect.Must(expression.Compile(ListChannels(rows))).CompleteChannels()[2]
+		expect.Equal(t, inputs, channel.StaleAfter(schema.DefaultLagLimits()), expected)
 	}
 }
