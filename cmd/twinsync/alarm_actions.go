@@ -12,6 +12,7 @@ import (
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/internal/base/duration"
+	"twinsync.example/twinsync/internal/schema/alarmrule"
 )
 
 // maxListedAlarmCount is the limit of ListAlarmsRequest.Limit.
@@ -31,6 +32,45 @@ func describeAlarmAction(request *apiv1.UpdateAlarmsRequest, response *apiv1.Upd
 	return text
 }
 
+func listFilteredAlarms(r *reader, patterns []string, filter *alarmFilterFlags) ([]*apiv1.Alarm, error) {
+	listing, err := filter.newRequest(patterns)
+	if err != nil {
+		return nil, err
+	}
+	listing.Limit = maxListedAlarmCount
+	matches, err := r.client.ListAlarms(r.ctx, listing)
+	if err == nil && int(matches.TotalCount) > len(matches.Alarms) {
+		err = fmt.Errorf("%d alarms pass the filter; the limit is %d", matches.TotalCount, maxListedAlarmCount)
+	}
+	return matches.GetAlarms(), err
+}
+
+// listCoveredAlarms returns the alarms that pass filter, and that an action on patterns concerns. A listing also has
+// the built-in alarms of a device or a site of which a pattern selects only a part.
+func listCoveredAlarms(r *reader, patterns []string, filter *alarmFilterFlags) ([]*apiv1.Alarm, error) {
+	alarms, err := listFilteredAlarms(r, patterns, filter)
+	wholeDevices := slices.DeleteFunc(slices.Clone(patterns), func(text string) bool {
+		return !strings.HasSuffix(text, "/*")
+	})
+	isCovered := map[string]bool{}
+	if err == nil && len(wholeDevices) > 0 && len(wholeDevices) < len(patterns) {
+		var covered []*apiv1.Alarm
+		covered, err = listFilteredAlarms(r, wholeDevices, filter)
+		for _, alarm := range covered {
+			isCovered[alarm.Stream] = true
+		}
+	}
+	return slices.DeleteFunc(alarms, func(alarm *apiv1.Alarm) bool {
+		switch alarm.Rule {
+		case alarmrule.LinkName:
+			return !slices.Contains(patterns, alarm.Stream)
+		case alarmrule.DeviceName:
+			return len(wholeDevices) < len(patterns) && !isCovered[alarm.Stream]
+		}
+		return false
+	}), err
+}
+
 // updateFilteredAlarms applies request to those of its alarms that pass filter.
 func updateFilteredAlarms(
 	r *reader, request *apiv1.UpdateAlarmsRequest, filter *alarmFilterFlags,
@@ -41,18 +81,13 @@ func updateFilteredAlarms(
 		return nil, errors.New("a filter needs patterns that name one site, and --through with the highest RAISE " +
 			"that 'alarm list' has shown, so that it covers no later raise")
 	}
-	listing, err := filter.newRequest(request.Streams)
-	if err != nil {
-		return nil, err
-	}
-	listing.Limit = maxListedAlarmCount
-	matches, err := r.client.ListAlarms(r.ctx, listing)
+	matches, err := listCoveredAlarms(r, request.Streams, filter)
 	if err != nil {
 		return nil, err
 	}
 	var seen []*apiv1.Alarm
 	var laterCount uint32
-	for _, alarm := range matches.Alarms {
+	for _, alarm := range matches {
 		switch {
 		case request.Rule != "" && alarm.Rule != request.Rule:
 		case alarm.RaiseSequence <= request.ThroughSequence:
@@ -61,9 +96,9 @@ func updateFilteredAlarms(
 			laterCount++
 		}
 	}
-	if int(matches.TotalCount) > len(matches.Alarms) || len(seen) == 0 {
-		return nil, fmt.Errorf("%d alarms pass the filter, %d of them up to --through; expected 1 to %d",
-			matches.TotalCount, len(seen), maxListedAlarmCount)
+	if len(seen) == 0 {
+		return nil, fmt.Errorf("no alarm that passes the filter was raised up to --through %d; %d unacknowledged ones "+
+			"were raised later", request.ThroughSequence, laterCount)
 	}
 	response, err := r.client.UpdateListedAlarms(r.ctx, request, seen)
 	if response.UnacknowledgedCount += laterCount; err != nil {
