@@ -167,7 +167,8 @@ const (
 	// In these two, the alarm has only the rule's fields, and its stream is SITE/*/*.
 	AlarmEventKind_ALARM_EVENT_KIND_RULE_SET     AlarmEventKind = 11
 	AlarmEventKind_ALARM_EVENT_KIND_RULE_REMOVED AlarmEventKind = 12
-	// An action changed no alarm, as a second acknowledgement does. The event keeps its comment.
+	// An action changed no alarm, as a second acknowledgement does. The event keeps its comment. Without a token,
+	// it marks a possible repeat, or says that an active alarm has taken the severity and message of an edit.
 	AlarmEventKind_ALARM_EVENT_KIND_COMMENTED AlarmEventKind = 13
 	// The site was restored or recovered, and later events than the previous one are lost. The stream is SITE/*/*.
 	AlarmEventKind_ALARM_EVENT_KIND_RESTORED AlarmEventKind = 14
@@ -794,7 +795,9 @@ type Alarm struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Rule  string                 `protobuf:"bytes,1,opt,name=rule,proto3" json:"rule,omitempty"`
 	// SITE/*/* for the rule "link", and SITE/DEVICE/* for the rule "device".
-	Stream    string     `protobuf:"bytes,2,opt,name=stream,proto3" json:"stream,omitempty"`
+	Stream string `protobuf:"bytes,2,opt,name=stream,proto3" json:"stream,omitempty"`
+	// While the alarm is active or unacknowledged, severity and message are those of the rule that has raised it. An
+	// active alarm takes those of an edit once the edited rule would raise it too.
 	Severity  Severity   `protobuf:"varint,3,opt,name=severity,proto3,enum=twinsync.v1.Severity" json:"severity,omitempty"`
 	Condition string     `protobuf:"bytes,4,opt,name=condition,proto3" json:"condition,omitempty"`
 	Message   string     `protobuf:"bytes,5,opt,name=message,proto3" json:"message,omitempty"`

@@ -99,6 +99,8 @@ const (
 	// Only in an alarm: the device runs another revision of the plan, so it lacks the rule's channel or computes another
 	// expression.
 	Cause_CAUSE_OTHER_REVISION Cause = 8
+	// Only in an alarm: the readings that have arrived would end its delay, but others between them are missing.
+	Cause_CAUSE_INTERRUPTED Cause = 9
 )
 
 // Enum value maps for Cause.
@@ -113,6 +115,7 @@ var (
 		6: "CAUSE_OTHER_UNIT",
 		7: "CAUSE_HELD",
 		8: "CAUSE_OTHER_REVISION",
+		9: "CAUSE_INTERRUPTED",
 	}
 	Cause_value = map[string]int32{
 		"CAUSE_UNSPECIFIED":    0,
@@ -124,6 +127,7 @@ var (
 		"CAUSE_OTHER_UNIT":     6,
 		"CAUSE_HELD":           7,
 		"CAUSE_OTHER_REVISION": 8,
+		"CAUSE_INTERRUPTED":    9,
 	}
 )
 
@@ -1578,7 +1582,7 @@ const file_twinsync_v1_protection_proto_rawDesc = "" +
 	"\n" +
 	"TRUTH_TRUE\x10\x01\x12\x0f\n" +
 	"\vTRUTH_FALSE\x10\x02\x12\x16\n" +
-	"\x12TRUTH_UNDETERMINED\x10\x03*\xc2\x01\n" +
+	"\x12TRUTH_UNDETERMINED\x10\x03*\xd9\x01\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eCAUSE_STRADDLE\x10\x01\x12\x0f\n" +
@@ -1589,7 +1593,8 @@ const file_twinsync_v1_protection_proto_rawDesc = "" +
 	"\x10CAUSE_OTHER_UNIT\x10\x06\x12\x0e\n" +
 	"\n" +
 	"CAUSE_HELD\x10\a\x12\x18\n" +
-	"\x14CAUSE_OTHER_REVISION\x10\b*\x8d\x01\n" +
+	"\x14CAUSE_OTHER_REVISION\x10\b\x12\x15\n" +
+	"\x11CAUSE_INTERRUPTED\x10\t*\x8d\x01\n" +
 	"\n" +
 	"LeaseState\x12\x1b\n" +
 	"\x17LEASE_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +

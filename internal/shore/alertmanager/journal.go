@@ -136,7 +136,9 @@ func (t *table) addEvent(j *journalReader, event *alarm.Event) {
 	switch present := t.findPresentAlarm(id); {
 	case !event.Alarm.IsUnacknowledged:
 		delete(j.raises, id)
-	case event.Alarm.NoticeSequence == event.Sequence && present != nil && event.Sequence < present.NoticeSequence:
+	case event.Alarm.NoticeSequence != event.Sequence || present == nil:
+	// An active alarm keeps its severity, although a late raise of a former revision can have a higher one.
+	case event.Sequence < present.NoticeSequence || event.Alarm.Severity > present.Severity:
 		j.raises[id], j.raiseCount = append(j.raises[id], new(event.Alarm)), j.raiseCount+1
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"twinsync.example/twinsync/internal/schema/alarmrule"
 	"twinsync.example/twinsync/internal/shore/twin/alarm"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
@@ -118,4 +119,19 @@ func TestNewLeaderPostsTheRaisesOfAnOutageThatItHasNotSeen(t *testing.T) {
 			server.expectFiring(supersededLifetime, "wtg0 4")
 		})
 	}
+}
+
+func TestLateRaiseOfAHigherSeverityGetsAnAlertBesideTheActiveAlarm(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := newFakeServer(t)
+		notifier := server.startNotifier()
+		server.expectFiring(time.Second)
+		late := newDeviceView(0, alarmrule.Critical, newRaise(1, -time.Minute)).Alarms[0]
+		notifier.events.Store(&[]alarm.Event{{Sequence: 1, Alarm: *late}})
+		notifier.view.Store(&alarm.View{
+			Sequence: 1, Devices: []*alarm.DeviceView{newDeviceView(0, alarmrule.Low, newRaise(1, 0))},
+		})
+		server.expectFiring(time.Second, "wtg0 1", "wtg0 1")
+		server.expectFiring(supersededLifetime+time.Second, "wtg0 1")
+	})
 }

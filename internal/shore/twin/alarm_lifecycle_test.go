@@ -9,6 +9,7 @@ import (
 
 	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/protocol/capability"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/alarmrule"
 	"twinsync.example/twinsync/internal/shore/twin/alarm"
@@ -21,7 +22,7 @@ var overspeedRule = alarmrule.Rule{Name: "overspeed", Condition: "speed > 20"}
 // requires that a site which is restored from a snapshot after each entry has the same alarms.
 func newAlarmFixture(t *testing.T, rules ...alarmrule.Rule) (*fixture, *testSegment) {
 	f := newFixture(t, Options{})
-	f.applyInput(Input{Epoch: firstEpoch})
+	f.applyInput(Input{Epoch: firstEpoch, Capabilities: capability.AlarmEpisodes})
 	segment := f.addDevice("a").startSegment(schema.High, false)
 	f.executeAlarmCommand(alarm.Command{Action: alarm.SetRules, Rules: rules})
 	f.nowMs += tickMs

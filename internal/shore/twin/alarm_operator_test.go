@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/protocol/capability"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/alarmrule"
 	"twinsync.example/twinsync/internal/shore/twin/alarm"
@@ -42,6 +43,7 @@ func newChatterDevices(t testing.TB, deviceCount, channelCount int) *chatterFixt
 
 func newChatterFixture(t testing.TB, deviceCount, channelCount int) *chatterFixture {
 	f := newChatterDevices(t, deviceCount, channelCount)
+	f.applyInput(Input{Capabilities: capability.AlarmEpisodes})
 	f.executeAlarmCommand(hotRule)
 	f.seenSequence = 1
 	return f

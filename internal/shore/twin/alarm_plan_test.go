@@ -126,3 +126,18 @@ func TestCommissionedDeviceHasItsAlarmAfterARestoreOrAnEmptyStart(t *testing.T) 
 		}
 	}
 }
+
+func TestOperatorsRuleReturnsWhenThePlanDropsItsName(t *testing.T) {
+	o := newOrderFixture(t, 0)
+	original := o.site.GetAlarms().ListRules()
+	for revision, condition := range []string{"speed > 20", "speed > 30"} {
+		o.commitConfig(SiteConfig{
+			Revision: uint64(1 + revision), Rules: []alarmrule.Rule{{Name: "overspeed", Condition: condition}},
+		})
+	}
+	o.commitConfig(SiteConfig{Revision: 3})
+	expect.Equal(t, "rules", o.site.GetAlarms().ListRules(), original)
+	o.nowMs += tickMs
+	o.runNumber(25, time.Second, o.live)
+	o.expectEvents("raised 1200")
+}

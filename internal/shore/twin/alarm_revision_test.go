@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"twinsync.example/twinsync/internal/protocol/capability"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/alarmrule"
 	"twinsync.example/twinsync/internal/shore/twin/alarm"
@@ -90,4 +91,25 @@ func TestChangedExpressionRuleIgnoresTheFormerExpression(t *testing.T) {
 	f.expectAlarms(t)
 	saveResult(1)
 	f.expectAlarms(t, "a/hot unacknowledged ")
+}
+
+func TestWildcardSkipsTheChannelOfAnExpressionRule(t *testing.T) {
+	f := newFixture(t, Options{})
+	segment := f.addDevice("a", oilChannel, newExpressionChannel("oil > 1")).startSegment(schema.High, false)
+	config, wildcard := newExpressionConfig(1, "oil > 1"), alarmrule.Rule{Name: "low", Condition: "* < 1"}
+	config.Rules = append(config.Rules, wildcard)
+	f.commitConfig(config)
+	saveResult := func() {
+		f.nowMs += tickMs
+		f.save(segment.encodeNumber(f.nowMs, 0))
+	}
+	saveResult()
+	f.expectAlarms(t, "a/hot unacknowledged ")
+	f.applyInput(Input{Capabilities: capability.AlarmEpisodes})
+	saveResult()
+	f.expectAlarms(t)
+	// The device computes the channel until it runs the revision without the rule.
+	f.commitConfig(SiteConfig{Revision: 2, Rules: []alarmrule.Rule{wildcard}})
+	saveResult()
+	f.expectAlarms(t)
 }

@@ -89,7 +89,7 @@ func TestStreamThatReturnsToItsRuleStartsANewExcursion(t *testing.T) {
 					o.setCondition(condition)
 				}
 			}
-			expected := []string{"raised 1100", "raised 13000"}
+			expected := []string{"raised 1100", "cleared 4100", "raised 13000"}
 			if isOutage {
 				o.reconnect()
 				o.runNumber(25, time.Second, o.live)

@@ -222,6 +222,12 @@ func (i *ingester) advanceAlarms() {
 	i.alarms.Advance(i.timeMs)
 }
 
+func (c *controller) activateAlarmEpisodes() {
+	host := alarmHost{ingester: c.ingester}
+	c.alarms.ActivateEpisodes(&host, c.timeMs)
+	c.sendAllControls(host.changed)
+}
+
 func (c *controller) executeAlarmCommand(command *alarm.Command) Result {
 	host := alarmHost{ingester: c.ingester}
 	removesExpiredPoints := command.Action == alarm.Acknowledge && c.alarms.HasVersion(5)

@@ -13,7 +13,9 @@ func (c *controller) setCapabilities(active capability.Set) {
 	if active == c.capabilities {
 		return
 	}
-	c.capabilities = active
+	if c.capabilities = active; active.Has(capability.AlarmEpisodes) {
+		c.activateAlarmEpisodes()
+	}
 	c.sendAllControls(slices.DeleteFunc(slices.Clone(c.devices), func(device *deviceState) bool {
 		return device.isRemoved || c.findMissingCapabilities(&device.owner) == 0
 	}))

@@ -14,7 +14,7 @@ var alarmCauses = [...]apiv1.Cause{
 	alarm.CauseStraddle: apiv1.Cause_CAUSE_STRADDLE, alarm.CauseStale: apiv1.Cause_CAUSE_STALE,
 	alarm.CauseBadQuality: apiv1.Cause_CAUSE_BAD_QUALITY, alarm.CauseDecimated: apiv1.Cause_CAUSE_DECIMATED,
 	alarm.CauseOtherUnit: apiv1.Cause_CAUSE_OTHER_UNIT, alarm.CauseHeld: apiv1.Cause_CAUSE_HELD,
-	alarm.CauseOtherRevision: apiv1.Cause_CAUSE_OTHER_REVISION,
+	alarm.CauseOtherRevision: apiv1.Cause_CAUSE_OTHER_REVISION, alarm.CauseInterrupted: apiv1.Cause_CAUSE_INTERRUPTED,
 }
 
 // AlarmStream returns Alarm.Stream.

@@ -41,7 +41,12 @@ func (e *Engine) bindRules(host Host, infos []DeviceInfo, nowMs, editMs int64, i
 		}
 		unmatched := e.listUnmatchedRules(info)
 		if len(matches)+len(excluded)+len(unmatched) > 0 || e.GetDevice(info.Name) != nil {
+			isNew := e.GetDevice(info.Name) == nil
 			d := e.addDevice(info, nowMs)
+			if isNew && isEdit && e.link.status.IsActive && e.HasVersion(episodesVersion) {
+				// An edit is no sign of life, so it must not clear the link alarm.
+				d.heardMs = min(findNewestOriginMs(host.GetStreams(info.Name), info.Schema), nowMs)
+			}
 			bindings = append(bindings, binding{
 				device: d, info: info, matches: matches, excluded: excluded, unmatched: unmatched,
 			})
@@ -105,6 +110,14 @@ func (e *Engine) addDevice(info DeviceInfo, nowMs int64) *Device {
 	return d
 }
 
+// findNewestOriginMs returns the latest LiveValue.OriginMs of channels, or 0.
+func findNewestOriginMs(streams Streams, channels *schema.Schema) (originMs int64) {
+	for index := range channels.Channels {
+		originMs = max(originMs, streams.GetLiveValue(index).OriginMs)
+	}
+	return originMs
+}
+
 // replacePoints gives d the points of matches on the channel list of info, and retires or removes its other ones.
 func (e *Engine) replacePoints(streams Streams, d *Device, info *DeviceInfo, matches []match, nowMs, editMs int64) {
 	channels := info.Schema
@@ -135,7 +148,7 @@ func (e *Engine) replacePoints(streams Streams, d *Device, info *DeviceInfo, mat
 				p.staleAtMs, p.sampleCause = nowMs+p.staleAfterMs, CauseStale
 			}
 			isEdited := d.newEvaluation(p).setRule(m.rule, editMs)
-			if p.bind(channels, m); isEdited || hasReturned {
+			if p.bind(channels, m); isEdited || hasReturned || p.canAdoptDescription() {
 				p.setLagLimits(e.lagLimits)
 				d.newEvaluation(p).followValue(new(streams.GetLiveValue(m.channel)), nowMs)
 			}

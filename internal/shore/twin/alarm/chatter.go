@@ -40,6 +40,8 @@ type limiter struct {
 	settleAtMs int64
 	// isExceeded means that there is an episode, whose transitions are summarized.
 	isExceeded bool
+	// origin is that of the last raise with an event of its own. An episode has no raise of another origin.
+	origin raiseOrigin
 }
 
 // addOnset reports whether the onset overflows the bucket.
@@ -58,8 +60,8 @@ func (l *limiter) fillBucket(distanceMs int64) bool {
 }
 
 // coversOnset reports whether an onset at timeMs belongs to the episode.
-func (l *limiter) coversOnset(timeMs int64) bool {
-	return l.isExceeded && l.startMs <= timeMs && timeMs <= l.onsetsMs[0]+chatterPeriodMs
+func (l *limiter) coversOnset(timeMs int64, origin raiseOrigin) bool {
+	return l.isExceeded && l.origin == origin && l.startMs <= timeMs && timeMs <= l.onsetsMs[0]+chatterPeriodMs
 }
 
 // chatter limits the events of one point. While an aspect is exceeded, operators see it held: the alarm stays active
@@ -90,14 +92,14 @@ func (p *point) isChattering() bool { return p.isHeldActive() || p.isHeldUndeter
 
 // continueEpisode precedes an onset's change of p.status, and reports whether the onset is to be summarized. Otherwise
 // it ends any episode of aspect, since backfill brings an hour of readings in seconds.
-func (p *point) continueEpisode(r *recorder, aspect int, timeMs int64) bool {
+func (p *point) continueEpisode(r *recorder, aspect int, timeMs int64, origin raiseOrigin) bool {
 	c := p.chatter
 	switch {
 	case c == nil:
-	case c.limiters[aspect].coversOnset(timeMs):
+	case c.limiters[aspect].coversOnset(timeMs, origin):
 		c.limiters[aspect].addOnset(timeMs)
 		return true
-	case aspect == aspectLateActivity && c.limiters[aspectActivity].coversOnset(timeMs):
+	case aspect == aspectLateActivity && c.limiters[aspectActivity].coversOnset(timeMs, origin):
 		return true
 	case c.limiters[aspect].isExceeded:
 		p.settleEpisode(r, aspect, min(timeMs, c.limiters[aspect].onsetsMs[0]+chatterPeriodMs))
@@ -109,14 +111,15 @@ func (p *point) continueEpisode(r *recorder, aspect int, timeMs int64) bool {
 }
 
 // countOnset follows an onset that has an event of its own, and starts an episode if it is one too many.
-func (p *point) countOnset(r *recorder, aspect int, timeMs int64) {
+func (p *point) countOnset(r *recorder, aspect int, timeMs int64, origin raiseOrigin) {
 	if !r.engine.released.limitsChatter {
 		return
 	}
 	if p.chatter == nil {
 		p.chatter = new(chatter)
 	}
-	if l := &p.chatter.limiters[aspect]; l.addOnset(timeMs) {
+	l := &p.chatter.limiters[aspect]
+	if l.origin = origin; l.addOnset(timeMs) {
 		l.startMs = slices.Min(l.onsetsMs[:])
 		p.startEpisode(r, aspect, timeMs)
 	}

@@ -128,16 +128,22 @@ func (e *Engine) changeRules(host Host, change *ruleChange, nowMs int64) (stream
 	if err != nil {
 		return 0, err
 	}
-	rules, devices := newRuleSet(byName), host.ListDevices()
+	devices := host.ListDevices()
 	// CheckGuards has passed a plan before it was written, and schema.MaxSentGuardCount leaves room for jobs' guards.
 	if !change.isPlan && len(change.rules) > 0 {
+		rules := e.newRuleSet(byName)
 		if err := cmp.Or(e.checkLimits(host, &rules, devices), e.checkUnits(&rules, devices)); err != nil {
 			return 0, err
 		}
 	}
 	e.recordRuleChanges(byName, change.Author, nowMs)
-	e.rules, e.lagLimits, e.hasPlan = rules, change.lagLimits, e.hasPlan || change.isPlan
+	e.setRules(byName)
+	e.lagLimits, e.hasPlan = change.lagLimits, e.hasPlan || change.isPlan
 	e.bindRules(host, devices, nowMs, change.editMs, true)
+	if e.link.status.IsActive && e.HasVersion(episodesVersion) && !slices.ContainsFunc(e.devices, (*Device).isSupervised) {
+		// A clear would say that the devices are heard again.
+		e.removePoint(e.link, nowMs)
+	}
 	streamCounts := e.countStreams()
 	for _, definition := range change.rules {
 		streamCount += streamCounts[byName[definition.Name]]
@@ -162,19 +168,42 @@ func (e *Engine) buildRules(change *ruleChange) (map[string]*rule, error) {
 		delete(byName, name)
 	}
 	for _, definition := range change.rules {
-		r := &rule{Compiled: definition, isPlanned: change.isPlan, createdMs: change.editMs}
-		if old := e.rules.byName[r.Name]; old != nil && old.Rule == r.Rule && old.isPlanned == change.isPlan {
-			r = old
-		} else if old != nil && change.dropsUnits {
-			r.createdMs = old.createdMs
-		} else if old != nil {
-			if r.inherit(old); e.HasVersion(6) {
-				r.inheritHistory(old, change.editMs)
-			}
+		byName[definition.Name] = e.buildRule(definition, change.isPlan, change)
+	}
+	for name, old := range e.rules.byName {
+		if old.overridden == nil || byName[name] != nil {
+			continue
 		}
-		byName[r.Name] = r
+		definition, err := old.overridden.definition.Compile()
+		if err != nil {
+			return nil, err
+		}
+		r := e.buildRule(definition, false, change)
+		byName[name], r.firstUnit = r, cmp.Or(old.overridden.firstUnit, r.firstUnit)
 	}
 	return byName, nil
+}
+
+// buildRule returns the rule of definition, which continues any present one with its name.
+func (e *Engine) buildRule(definition *alarmrule.Compiled, isPlanned bool, change *ruleChange) *rule {
+	r, old := &rule{Compiled: definition, isPlanned: isPlanned, createdMs: change.editMs}, e.rules.byName[definition.Name]
+	switch {
+	case old == nil:
+	case old.Rule == r.Rule && old.isPlanned == isPlanned:
+		return old
+	case change.dropsUnits:
+		r.createdMs = old.createdMs
+	default:
+		if r.inherit(old); e.HasVersion(6) {
+			e.inheritHistory(r, old, change.editMs)
+		}
+		if isPlanned && old.isPlanned {
+			r.overridden = old.overridden
+		} else if isPlanned && e.HasVersion(episodesVersion) {
+			r.overridden = &overriddenRule{old.Rule, old.firstUnit}
+		}
+	}
+	return r
 }
 
 // checkUnits refuses a new rule of rules that states no unit and meets several.
@@ -265,11 +294,24 @@ func (e *Engine) recordRuleChanges(byName map[string]*rule, author Author, nowMs
 		}
 		slices.Sort(names)
 		for _, name := range names {
-			e.record(&point{rule: rules[name]}, kind, nowMs, author)
+			event := e.record(&point{rule: rules[name]}, kind, nowMs, author)
+			event.Comment = cmp.Or(event.Comment, describeOverride(e.rules.byName[name], byName[name]))
 		}
 	}
 	recordDifference(EventRuleRemoved, e.rules.byName, func(r *rule) bool { return byName[r.Name] == nil })
 	recordDifference(EventRuleSet, byName, func(r *rule) bool { return e.rules.byName[r.Name] != r })
+}
+
+// describeOverride returns the comment of a change from old to next, which can be nil, if that concerns the rule of an
+// operator.
+func describeOverride(old, next *rule) string {
+	switch {
+	case old == nil || next == nil || old.overridden == next.overridden:
+		return ""
+	case next.isPlanned:
+		return "replaces an operator's rule, which returns when the plan drops this one"
+	}
+	return "the operator's rule returns"
 }
 
 func (e *Engine) countStreams() map[*rule]int {

@@ -65,10 +65,12 @@ func (e *evaluation) addDecision(key *sortKey, change transition) {
 	mayRepeat := change.isActive && e.status.IsActive && followsExclusion && e.firstSender.Lineage > 1 &&
 		e.recorder.engine.HasVersion(6)
 	if change.isActive != e.status.IsActive || change.isActive && followsExclusion {
-		e.applyTransition(e.recorder, change, e.isLate)
+		e.applyTransition(e.recorder, change, e.isLate, e.findOrigin(&added, e.isLate))
 		added.isRaised = change.isActive
 		if added.isRaised {
 			e.describeRaise(eventCount, &added)
+		} else if key.revision == e.revision && e.status.Raise.FormerCondition != "" {
+			e.recorder.commentClear(eventCount, editedComment)
 		}
 	}
 	if mayRepeat {
@@ -95,6 +97,11 @@ func (e *evaluation) addDecision(key *sortKey, change transition) {
 	if key.end.Lineage > 0 && !key.end.SharesBoot(t.decisions[index-1].key.end) {
 		e.noteInsertion(index) // raiseLateAlarms decides whether an excursion spans two starts.
 	}
+}
+
+// raiseLate reports the excursion of d, which does not change the alarm's state.
+func (e *evaluation) raiseLate(d *decision) {
+	e.raise(e.recorder, d.transition, true, e.findOrigin(d, true))
 }
 
 // describeRaise gives the condition of its revision to the raise of d, whose events are the pending ones from
@@ -243,6 +250,11 @@ func (e *evaluation) mergeDecisions(first, next *decision) {
 		first.transition = later.transition
 		e.correctRaise(e.recorder, earlier.timeMs, later.transition)
 	case !first.isActive || earlier.isRaised || !later.isRaised:
+	case earlier.timeMs < later.timeMs && e.findOrigin(&earlier, true).severity > e.findOrigin(&later, true).severity:
+		// A correction would not notify of the severity that the excursion had before an edit.
+		eventCount := len(e.recorder.pending)
+		e.raiseLate(&earlier)
+		e.describeRaise(eventCount, &earlier)
 	case earlier.timeMs < later.timeMs && earlier.key.end.Lineage != 0 && e.recorder.engine.HasVersion(5):
 		e.correctRaise(e.recorder, later.timeMs, earlier.transition)
 		if e.joined != nil && e.joined.timeMs == earlier.timeMs && e.recorder.engine.HasVersion(6) {

@@ -34,6 +34,8 @@ type Device struct {
 	// its last live row. An alarm last explained its silence at cluster time lastSilentMs.
 	silence                              *point
 	silentAfterMs, heardMs, lastSilentMs int64
+	// recoveredMs is the cluster time at which the built-in alarm last cleared, or 0.
+	recoveredMs int64
 	// needsDirective lasts until TakeDirectiveRequest, within one log entry.
 	needsDirective bool
 }

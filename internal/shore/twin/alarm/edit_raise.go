@@ -66,7 +66,7 @@ func (e *evaluation) raiseExcursion(index, end int, unknown unknownOrder) {
 		e.transferEditRaise(first)
 		return
 	}
-	e.raise(e.recorder, first.transition, true)
+	e.raiseLate(first)
 	e.describeRaise(eventCount, first)
 	// Only an unknown order separates an excursion from an active decision.
 	isSeparated := end < len(e.timeline.decisions) && e.timeline.decisions[end].isActive
@@ -117,6 +117,11 @@ func (t *timeline) coversReadings(fromMs int64, key *sortKey) bool {
 func (e *evaluation) transferEditRaise(first *decision) {
 	t, raise, index := e.timeline, e.editRaise, e.findEditRaise()
 	e.editRaise = nil
+	for held := range e.iterateRaises {
+		if held.TimeMs == raise.timeMs {
+			held.setDescription(e.findOrigin(first, true).description, e.rule)
+		}
+	}
 	eventCount := len(e.recorder.pending)
 	e.correctRaise(e.recorder, raise.timeMs, first.transition)
 	e.describeRaise(eventCount, first)
@@ -126,6 +131,6 @@ func (e *evaluation) transferEditRaise(first *decision) {
 	// The active decisions next to it now need a raise of their own.
 	t.decisions, e.laterDecisionCount = slices.Delete(t.decisions, index, index+1), 0
 	if t.hasOnlyExclusionsFrom(index) && !t.decisions[index-1].isActive {
-		e.applyTransition(e.recorder, transition{timeMs: raise.clearMs}, true)
+		e.applyTransition(e.recorder, transition{timeMs: raise.clearMs}, true, raiseOrigin{})
 	}
 }

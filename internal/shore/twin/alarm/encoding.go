@@ -12,8 +12,12 @@ import (
 	"twinsync.example/twinsync/internal/schema/alarmrule"
 )
 
-// formatVersion starts a Command, an Event and an Engine's state; see docs/format/alarms.md.
-const formatVersion = 6
+const (
+	// formatVersion starts a Command, an Event and an Engine's state; see docs/format/alarms.md.
+	formatVersion = 6
+	// episodesVersion is that of the state and the behaviour after Engine.ActivateEpisodes.
+	episodesVersion = 7
+)
 
 // coder writes fields to data, or reads them from reader if that is set, so each layout is stated once.
 type coder struct {
@@ -27,12 +31,13 @@ type coder struct {
 
 func (c *coder) hasFailed() bool { return c.reader != nil && c.reader.Err() != nil }
 
-func (c *coder) codeVersion(format string) {
+// codeVersion writes c.version, or reads one up to maxVersion.
+func (c *coder) codeVersion(format string, maxVersion uint8) {
 	if c.reader == nil {
-		c.data, c.version = append(c.data, formatVersion), formatVersion
-	} else if c.version = c.reader.ReadUint8(); c.version < 1 || c.version > formatVersion {
+		c.data = append(c.data, c.version)
+	} else if c.version = c.reader.ReadUint8(); c.version < 1 || c.version > maxVersion {
 		c.reader.Fail(fmt.Errorf("%s version %d is not supported: this build reads versions 1 to %d", format,
-			c.version, formatVersion))
+			c.version, maxVersion))
 	}
 }
 
@@ -154,6 +159,9 @@ func (c *coder) codeDevice(d *Device) {
 		c.codeVarints(&d.otherCopyMs)
 		c.codePlaceholders(d)
 	}
+	if c.version >= episodesVersion {
+		c.codeVarints(&d.recoveredMs)
+	}
 	c.codeOperatorState(d.silence)
 	for _, p := range d.points {
 		c.codePoint(p)
@@ -161,7 +169,7 @@ func (c *coder) codeDevice(d *Device) {
 }
 
 func (c *coder) codeHeader(e *Engine) {
-	c.codeVersion("alarm state")
+	c.codeVersion("alarm state", episodesVersion)
 	c.codeUvarints(&e.sequence, &e.released.planGeneration)
 	c.codeVarints(&e.lastLinkDownMs, &e.nextCheckMs)
 	c.codeLagLimits(&e.lagLimits)
@@ -170,10 +178,17 @@ func (c *coder) codeHeader(e *Engine) {
 		c.readReleasedFlags(e)
 		return
 	}
-	codeEnum(c, &e.released.version, formatVersion)
+	codeEnum(c, &e.released.version, c.version)
 	c.codeBools(&e.released.limitsChatter, &e.released.awaitsPlannedDevices, &e.hasPlan)
 	codeList(c, &e.watchedChannels, c.codeWatchedChannels)
 	codeList(c, (*[]OutOfService)(&e.outOfService), c.codeOutOfService)
+	if c.version >= episodesVersion {
+		codeList(c, &e.formerRuleChannels, func(former *ruleChannel) { c.codeStrings(&former.name, &former.expression) })
+	}
+}
+
+func (e *Engine) newStateWriter(dst []byte) *coder {
+	return &coder{data: dst, version: max(e.released.version, formatVersion)}
 }
 
 // GetDeviceCount returns the number of devices that have alarms.
@@ -181,7 +196,7 @@ func (e *Engine) GetDeviceCount() int { return len(e.devices) }
 
 // AppendDeviceState appends the part of the state for the device at index. Calls can run concurrently.
 func (e *Engine) AppendDeviceState(dst []byte, index int) []byte {
-	c := &coder{data: dst, version: formatVersion}
+	c := e.newStateWriter(dst)
 	c.codeStrings(&e.devices[index].deviceName)
 	c.codeDevice(e.devices[index])
 	return c.data
@@ -189,7 +204,7 @@ func (e *Engine) AppendDeviceState(dst []byte, index int) []byte {
 
 // AppendSiteState appends the start of the Engine's state between two log entries. The part of each device follows.
 func (e *Engine) AppendSiteState(dst []byte) []byte {
-	c := &coder{data: dst}
+	c := e.newStateWriter(dst)
 	c.codeHeader(e)
 	names := slices.Sorted(maps.Keys(e.rules.byName))
 	codeList(c, &names, func(name *string) {
@@ -223,7 +238,7 @@ func ReadEngine(reader *wire.Reader, findSchema func(device string) *schema.Sche
 		}
 		c.codeHistory(byName[definition.Name])
 	}
-	e.rules = newRuleSet(byName)
+	e.rules = e.newRuleSet(byName)
 	for count := reader.ReadCount(); count > 0 && !c.hasFailed(); count-- {
 		d := &Device{recorder: recorder{deviceName: reader.ReadString(), engine: e}, silence: &point{rule: deviceRule}}
 		d.schema = findSchema(d.deviceName)

@@ -8,7 +8,7 @@ import (
 )
 
 func (c *coder) codeCommand(command *Command) {
-	if c.codeVersion("alarm command"); c.version < 6 {
+	if c.codeVersion("alarm command", formatVersion); c.version < 6 {
 		c.readReleasedCommand(command)
 		return
 	}
@@ -35,7 +35,7 @@ func (c *coder) codeAction(command *Command, limit Action) {
 
 // Append appends the encoding that ReadCommand reads.
 func (command *Command) Append(dst []byte) []byte {
-	c := coder{data: dst}
+	c := coder{data: dst, version: formatVersion}
 	c.codeCommand(command)
 	return c.data
 }
@@ -81,10 +81,13 @@ func (c *coder) codeRaiseValue(raise *Raise) {
 	if c.codeFloats(&raise.Value, &raise.Bound); c.version >= 6 {
 		c.codeStrings(&raise.FormerCondition)
 	}
+	if c.version >= episodesVersion {
+		c.codeDescription(&raise.former)
+	}
 }
 
 func (c *coder) codeEvent(event *Event) {
-	c.codeVersion("alarm event")
+	c.codeVersion("alarm event", formatVersion)
 	c.codeUvarints(&event.Sequence)
 	c.codeVarints(&event.TimeMs, &event.EffectiveMs)
 	codeEnum(c, &event.Kind, EventReturnedToService)
@@ -102,7 +105,7 @@ func (c *coder) codeEvent(event *Event) {
 
 // Append appends the encoding that ReadEvent reads.
 func (event *Event) Append(dst []byte) []byte {
-	c := coder{data: dst}
+	c := coder{data: dst, version: formatVersion}
 	c.codeEvent(event)
 	return c.data
 }
@@ -148,7 +151,10 @@ func (c *coder) codeLimiters(state *chatter) {
 	for aspect := range state.limiters {
 		l := &state.limiters[aspect]
 		c.codeVarints(&l.levelMs, &l.onsetsMs[0], &l.onsetsMs[1], &l.onsetsMs[2], &l.startMs, &l.settleAtMs)
-		c.codeBools(&l.isExceeded)
+		if c.codeBools(&l.isExceeded); c.version >= episodesVersion {
+			c.codeRevision(&l.origin.revision)
+			c.codeDescription(&l.origin.description)
+		}
 	}
 	if c.codeVarints(&state.raise.TimeMs); state.raise.TimeMs != 0 {
 		c.codeBools(&state.raise.IsLate)

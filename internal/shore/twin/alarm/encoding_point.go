@@ -59,7 +59,7 @@ func (c *coder) codeFormerRule(former *formerRule, name string) {
 		c.codeBools(&definition.RequiresMeasured)
 		c.codeStrings(&definition.ChannelExpression)
 	}
-	if c.reader == nil || definition.Condition == "" {
+	if c.codeDescriptions(&former.descriptions); c.reader == nil || definition.Condition == "" {
 		return
 	}
 	if c.formerRules[definition] == nil {
@@ -76,6 +76,19 @@ func (c *coder) codeFormerRule(former *formerRule, name string) {
 func (c *coder) codeHistory(r *rule) {
 	if c.version >= 6 {
 		codeList(c, &r.history, func(former *formerRule) { c.codeFormerRule(former, r.Name) })
+	}
+	if c.codeDescriptions(&r.formerDescriptions); c.version >= episodesVersion {
+		codeOptional(c, &r.overridden, c.codeOverriddenRule)
+	}
+}
+
+func (c *coder) codeOverriddenRule(r *overriddenRule) {
+	c.codeRule(&r.definition)
+	if c.codeStrings(&r.firstUnit); c.reader == nil {
+		return
+	}
+	if _, err := r.definition.Compile(); err != nil {
+		c.reader.Fail(err)
 	}
 }
 
@@ -189,6 +202,9 @@ func (c *coder) codePoint(p *point) {
 	if c.version >= 6 {
 		codeOptional(c, &p.editRaise, c.codeEditRaise)
 		codeList(c, &p.closedGaps, c.codeClosedGap)
+	}
+	if c.version >= episodesVersion {
+		c.codeVarints(&p.contradictedMs)
 	}
 	hasTimeline := p.timeline != nil
 	if c.codeBools(&hasTimeline); !hasTimeline {

@@ -17,6 +17,8 @@ type Engine struct {
 	lagLimits schema.LagLimits
 	// watchedChannels are those of the Plan.
 	watchedChannels []alarmrule.WatchedChannels
+	// formerRuleChannels holds those of the expression rules that were edited or removed, the oldest first.
+	formerRuleChannels []ruleChannel
 	// hasPlan is false until the first Plan of the epoch.
 	hasPlan bool
 	// devices is ordered by name. Each has at least one point or placeholder, or is absent.

@@ -15,10 +15,13 @@ func (d *Device) excludePoint(p *point, present *rule, info *DeviceInfo, nowMs, 
 	if !p.isExcluded {
 		d.newEvaluation(p).endRevision(p.rule, editMs)
 	}
+	d.newEvaluation(p).keepDescriptions(present)
 	p.rule, p.channelIndex, p.isExcluded = present, retiredIndex, true
 	if !p.status.IsUnacknowledged && !p.status.IsSilenced() {
 		d.newEvaluation(p).endExcursion()
 		d.removePoint(p, nowMs)
+	} else if d.engine.HasVersion(episodesVersion) {
+		d.clearExcludedAlarm(p, nowMs)
 	}
 	index, isListed := info.Schema.FindChannel(p.channel.Name)
 	if isListed {
@@ -29,7 +32,19 @@ func (d *Device) excludePoint(p *point, present *rule, info *DeviceInfo, nowMs, 
 	return p.status.IsUnacknowledged || len(p.formerRules) > 0 && (isListed || d.settled.IsBefore(d.retiredBefore))
 }
 
-// endExcursion precedes the removal of an excluded alarm, so that readings in transit do not raise its excursion again.
+// clearExcludedAlarm leaves the alarm of p, which no rule evaluates, neither active nor undetermined.
+func (d *Device) clearExcludedAlarm(p *point, nowMs int64) {
+	if p.status.IsActive {
+		eventCount := len(d.pending)
+		p.updateLastSpan()
+		d.newEvaluation(p).endExcursion()
+		p.applyTransition(&d.recorder, transition{timeMs: nowMs}, false, raiseOrigin{})
+		d.commentClear(eventCount, excludedComment)
+	}
+	p.setCause(&d.recorder, CauseNone, nowMs)
+}
+
+// endExcursion precedes the end of an excluded alarm, so that readings in transit do not raise its excursion again.
 func (e *evaluation) endExcursion() {
 	if e.status.IsActive {
 		e.ensureTimeline()
@@ -75,5 +90,6 @@ func (d *Device) HasExcludedPoints() bool {
 
 // isSupervised reports whether the device's silence concerns a rule in force.
 func (d *Device) isSupervised() bool {
-	return slices.ContainsFunc(d.points, func(p *point) bool { return !p.isExcluded })
+	return slices.ContainsFunc(d.points, func(p *point) bool { return !p.isExcluded }) ||
+		len(d.placeholders) > 0 && d.engine.HasVersion(episodesVersion)
 }

@@ -66,6 +66,7 @@ func newModelDevice(t *rapid.T, values ...float64) *modelDevice {
 // setRule puts m.rule in force, without a limit on chatter.
 func (m *modelDevice) setRule() {
 	m.engine.lagLimits = schema.LagLimits{50e6, 50e6, 50e6}
+	m.engine.ActivateEpisodes(m, m.nowMs)
 	expect.Must(m.engine.Execute(m, &Command{Action: SetRules, Rules: []alarmrule.Rule{m.rule}}, m.nowMs))
 	m.engine.released.limitsChatter = false
 }

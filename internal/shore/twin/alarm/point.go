@@ -31,6 +31,8 @@ type point struct {
 	channelIndex, column int
 	// asOfMs is the timestamp of the live value, and staleAfterMs the age from which it is stale.
 	asOfMs, staleAfterMs int64
+	// contradictedMs counts the milliseconds for which the live values have contradicted status.IsActive.
+	contradictedMs int64
 	// timeline is nil if every reading before end is evaluated. end follows the newest row that a frame has covered.
 	timeline *timeline
 	end      position.Position
@@ -122,7 +124,7 @@ func (p *point) passClearSamples(frame *Frame) (rowCount int) {
 	if lastMs > floorMs {
 		p.last.end, p.last.acceptedMs, p.last.isRefused = frame.Positions.End, lastMs, false
 		p.last.timeMs, p.last.isBad, p.last.isEstimated = lastMs, false, false
-		p.asOfMs, p.staleAtMs = lastMs, frame.getOriginMs(lastMs)+p.staleAfterMs
+		p.asOfMs, p.staleAtMs, p.contradictedMs = lastMs, frame.getOriginMs(lastMs)+p.staleAfterMs, 0
 	}
 	return rowCount
 }
@@ -204,7 +206,8 @@ func (e *evaluation) addLiveFrame(frame *Frame, column int, isNewest bool) {
 		if sample.Quality == schema.Absent || isFuture && frame.Positions.IsInferred {
 			continue
 		}
-		isLiveValue := frame.IsLive && !e.isExcluded && !isFuture && sample.TimeMs >= e.asOfMs
+		distanceMs := sample.TimeMs - e.asOfMs
+		isLiveValue := frame.IsLive && !e.isExcluded && !isFuture && distanceMs >= 0
 		if isLiveValue {
 			e.asOfMs, e.staleAtMs = sample.TimeMs, frame.getOriginMs(sample.TimeMs)+e.staleAfterMs
 		}
@@ -220,6 +223,7 @@ func (e *evaluation) addLiveFrame(frame *Frame, column int, isNewest bool) {
 			e.addSample(&live, &key, &sample, class.zone)
 		}
 		if isLiveValue {
+			e.timeContradiction(class.zone, distanceMs)
 			e.setSampleCause(class, isUnguarded)
 		}
 		if !e.isLate {
@@ -231,6 +235,7 @@ func (e *evaluation) addLiveFrame(frame *Frame, column int, isNewest bool) {
 	}
 	e.last, e.tail = live.last, live.tail
 	e.applyPresentRule(&fresh)
+	e.adoptDescription(&fresh)
 }
 
 // setSampleCause follows a new live value.
@@ -240,6 +245,8 @@ func (e *evaluation) setSampleCause(class classification, isUnguarded bool) {
 		e.sampleCause = CauseDecimated
 	} else if mismatch := e.rule.findMismatch(e.channel); mismatch != CauseNone {
 		e.sampleCause = mismatch
+	} else if e.sampleCause == CauseNone && e.isDelayOverdue() {
+		e.sampleCause = CauseInterrupted
 	}
 	if !e.isLate || e.status.Cause != CauseStale {
 		e.setCause(e.recorder, e.sampleCause, e.asOfMs)
@@ -306,5 +313,6 @@ func (e *evaluation) adoptValue(value *LiveValue, nowMs int64) {
 		e.last, e.tail = live.last, live.tail
 	}
 	e.applyPresentRule(&value.Sample)
+	e.adoptDescription(&value.Sample)
 	e.setSampleCause(class, e.sampleCause == CauseDecimated)
 }

@@ -45,7 +45,11 @@ func (r *recorder) record(p *point, kind EventKind, effectiveMs int64, author Au
 	r.pending = append(r.pending, pendingEvent{
 		Event: Event{EffectiveMs: effectiveMs, Kind: kind, Alarm: r.describePoint(p), Author: author}, source: p,
 	})
-	return &r.pending[len(r.pending)-1]
+	event := &r.pending[len(r.pending)-1]
+	if kind.concernsRaise() {
+		event.Alarm.setDescription(p.status.Raise.former)
+	}
+	return event
 }
 
 // recordNotice adds an event that demands an acknowledgement.
@@ -58,13 +62,14 @@ func (r *recorder) recordNotice(p *point, kind EventKind, effectiveMs int64, aut
 
 // raise reports an excursion that does not change status.IsActive. An active alarm keeps the time and value of a
 // later one.
-func (p *point) raise(r *recorder, change transition, isLate bool) {
+func (p *point) raise(r *recorder, change transition, isLate bool, origin raiseOrigin) {
 	if !r.engine.HasVersion(5) {
 		p.reportTransitionV2(r, EventRaised, change, isLate)
 		return
 	}
-	isSummarized := p.continueEpisode(r, getRaiseAspect(isLate), change.timeMs)
-	p.reportRaise(r, change, isLate, isSummarized, p.status.IsActive && change.timeMs < p.getNewestRaise().TimeMs)
+	isSummarized := p.continueEpisode(r, getRaiseAspect(isLate), change.timeMs, origin)
+	isSuperseded := p.status.IsActive && change.timeMs < p.getNewestRaise().TimeMs
+	p.reportRaise(r, change, origin, isLate, isSummarized, isSuperseded)
 }
 
 func getRaiseAspect(isLate bool) int {
@@ -90,9 +95,9 @@ func (p *point) iterateRaises(yield func(*Raise) bool) {
 }
 
 // reportRaise makes the alarm unacknowledged, unless it is silenced or the raise is summarized.
-func (p *point) reportRaise(r *recorder, change transition, isLate, isSummarized, isSuperseded bool) {
+func (p *point) reportRaise(r *recorder, change transition, origin raiseOrigin, isLate, isSummarized, isSuperseded bool) {
 	raise := Raise{TimeMs: change.timeMs, IsLate: isLate, Value: change.value, Bound: change.bound}
-	if isSummarized {
+	if raise.setDescription(origin.description, p.rule); isSummarized {
 		if !isSuperseded {
 			p.chatter.raise = raise
 		}
@@ -120,7 +125,7 @@ func (p *point) reportRaise(r *recorder, change transition, isLate, isSummarized
 		// Watchers learn that the hold continues.
 		r.record(p, EventChattered, change.timeMs, Author{})
 	}
-	p.countOnset(r, getRaiseAspect(isLate), change.timeMs)
+	p.countOnset(r, getRaiseAspect(isLate), change.timeMs, origin)
 }
 
 // correctRaise reports that the excursion which was raised at raisedMs began with change.
@@ -147,14 +152,15 @@ func (p *point) correctRaise(r *recorder, raisedMs int64, change transition) {
 	record(p, EventCorrected, change.timeMs, Author{Comment: "the true time of the raise at " + raised})
 }
 
-func (p *point) applyTransition(r *recorder, change transition, isLate bool) {
+// applyTransition sets the alarm's state. origin concerns only a raise.
+func (p *point) applyTransition(r *recorder, change transition, isLate bool, origin raiseOrigin) {
 	isSummarized := change.isActive && r.engine.HasVersion(5) &&
-		p.continueEpisode(r, getRaiseAspect(isLate), change.timeMs)
-	switch p.status.IsActive = change.isActive; {
+		p.continueEpisode(r, getRaiseAspect(isLate), change.timeMs, origin)
+	switch p.status.IsActive, p.contradictedMs = change.isActive, 0; {
 	case change.isActive && !r.engine.HasVersion(5):
-		p.raise(r, change, isLate)
+		p.raise(r, change, isLate, origin)
 	case change.isActive:
-		p.reportRaise(r, change, isLate, isSummarized, false)
+		p.reportRaise(r, change, origin, isLate, isSummarized, false)
 	case p.isHeldActive():
 		p.summarizeTransition(r, EventCleared, change.timeMs, isLate)
 	default:
@@ -169,7 +175,7 @@ func (p *point) setCause(r *recorder, cause Cause, effectiveMs int64) {
 	kind, isSummarized := EventDetermined, p.isHeldUndetermined()
 	if cause != CauseNone {
 		kind = EventUndetermined
-		isSummarized = r.engine.HasVersion(5) && p.continueEpisode(r, aspectCause, effectiveMs)
+		isSummarized = r.engine.HasVersion(5) && p.continueEpisode(r, aspectCause, effectiveMs, raiseOrigin{})
 	}
 	if p.status.Cause = cause; !r.engine.HasVersion(5) {
 		p.reportTransitionV2(r, kind, transition{timeMs: effectiveMs}, false)
@@ -181,7 +187,7 @@ func (p *point) setCause(r *recorder, cause Cause, effectiveMs int64) {
 	}
 	r.record(p, kind, effectiveMs, Author{})
 	if kind == EventUndetermined {
-		p.countOnset(r, aspectCause, effectiveMs)
+		p.countOnset(r, aspectCause, effectiveMs, raiseOrigin{})
 	}
 }
 
@@ -191,7 +197,28 @@ func (r *recorder) removePoint(p *point, nowMs int64) {
 	}
 	if status := r.getShownStatus(p); status.GetState() != StateNormal {
 		p.status, p.chatter = Status{Raise: p.status.Raise}, nil
-		r.record(p, EventRemoved, nowMs, Author{})
+		r.record(p, EventRemoved, nowMs, Author{Comment: r.describeRemoval(p)})
+	}
+}
+
+// describeRemoval returns the comment of p's EventRemoved.
+func (r *recorder) describeRemoval(p *point) string {
+	switch {
+	case p.channel == nil || !r.engine.HasVersion(episodesVersion):
+	case r.engine.rules.byName[p.rule.Name] == nil:
+		return removedComment
+	case p.isExcluded:
+		return excludedComment
+	}
+	return ""
+}
+
+// commentClear gives comment to any EventCleared among the pending events from startIndex on.
+func (r *recorder) commentClear(startIndex int, comment string) {
+	for index := startIndex; index < len(r.pending) && r.engine.HasVersion(episodesVersion); index++ {
+		if event := &r.pending[index]; event.Kind == EventCleared {
+			event.Comment = comment
+		}
 	}
 }
 

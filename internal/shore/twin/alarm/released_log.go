@@ -44,6 +44,17 @@ func (command *Command) getVersion() uint8 { return cmp.Or(command.released.vers
 // HasVersion reports whether the behaviour of version has taken effect.
 func (e *Engine) HasVersion(version uint8) bool { return e.released.version >= version }
 
+// ActivateEpisodes follows the activation of the capability AlarmEpisodes, which lasts.
+func (e *Engine) ActivateEpisodes(host Host, nowMs int64) {
+	if e.HasVersion(episodesVersion) {
+		return
+	}
+	e.activateVersion(host, episodesVersion)
+	// Wildcards select fewer channels from now on.
+	e.rules = e.newRuleSet(e.rules.byName)
+	e.BindDevices(host, host.ListDevices(), nowMs)
+}
+
 func (e *Engine) activateVersion(host Host, version uint8) {
 	if version >= 5 && !e.HasVersion(5) {
 		e.upgradeState(host)

@@ -34,7 +34,13 @@ func (d *Device) retirePoint(p *point, info *DeviceInfo, nowMs, editMs int64) bo
 	if !present.selectsStream(d.deviceName, p.channel.Name) {
 		return d.excludePoint(p, present, info, nowMs, editMs)
 	}
-	_, hasOtherUnit := info.Schema.FindChannel(p.channel.Name)
+	index, hasOtherUnit := info.Schema.FindChannel(p.channel.Name)
+	if rules := &d.engine.rules; rules.hidesChannel(present, p.channel) {
+		return false
+	} else if hasOtherUnit && rules.hidesChannel(present, &info.Schema.Channels[index]) {
+		// The channel of an expression rule has only taken the name.
+		hasOtherUnit = false
+	}
 	if hasOtherUnit && !present.appliesTo(p.channel.Unit) && !d.hasFormerUnit(p, present) {
 		return false
 	}
@@ -88,7 +94,7 @@ func (e *Engine) AddRetiredPoints(host Host, info DeviceInfo, lane *FormerLane, 
 			unlisted = append(unlisted, channel)
 		}
 		for _, r := range rules {
-			if !r.Set.Pattern.Channel.Match(channel.Name) {
+			if !r.Set.Pattern.Channel.Match(channel.Name) || e.rules.hidesChannel(r, channel) {
 				continue
 			}
 			r.firstUnit = cmp.Or(r.firstUnit, channel.Unit)

@@ -76,7 +76,7 @@ func (e *evaluation) isClear(sample *Sample) bool {
 // raisePossibleRepeat raises d late, whether its excursion has a raise or not.
 func (e *evaluation) raisePossibleRepeat(d *decision) {
 	eventCount := len(e.recorder.pending)
-	e.raise(e.recorder, d.transition, true)
+	e.raiseLate(d)
 	e.describeRaise(eventCount, d)
 	e.markPossibleRepeat(d.timeMs, eventCount)
 	for _, gap := range e.closedGaps {

@@ -27,13 +27,15 @@ type formerRule struct {
 	fromMs, untilMs int64
 	// end, unless it is zero, precedes only rows that were written after the edit, whatever their timestamps.
 	end position.Position
+	// descriptions is empty for a revision that has ended before episodesVersion. It is immutable.
+	descriptions []datedDescription
 }
 
 func (f *formerRule) hasEnd() bool { return f.end != position.Position{} }
 
 // endRevision starts the point's next revision after cluster time editMs. former was the rule until then.
 func (e *evaluation) endRevision(former *rule, editMs int64) {
-	e.revision, e.editedRun = e.revision+1, nil
+	e.revision, e.editedRun, e.contradictedMs = e.revision+1, nil, 0
 	if !e.recorder.engine.HasVersion(5) {
 		return
 	}
@@ -46,7 +48,7 @@ func (e *evaluation) endRevision(former *rule, editMs int64) {
 		// The live value precedes the edit, even if its clock is ahead.
 		editMs = max(editMs, e.asOfMs)
 	}
-	e.formerRules = appendFormerRule(e.formerRules, formerRule{rule: former, untilMs: editMs})
+	e.formerRules = appendFormerRule(e.formerRules, e.recorder.engine.newFormerRule(former, editMs))
 }
 
 // appendFormerRule appends added to formerRules, within maxFormerRuleCount.
@@ -76,6 +78,7 @@ func (e *evaluation) startRevisions(editMs int64) {
 // setRule reports whether r can evaluate a reading differently than the point's rule, which it replaces.
 func (e *evaluation) setRule(r *rule, editMs int64) (isEdited bool) {
 	old := e.findRule(e.revision)
+	e.keepDescriptions(r)
 	e.rule, e.isExcluded = r, false
 	isEdited = old == nil || !old.evaluatesLike(r) || old != r && !e.recorder.engine.HasVersion(5)
 	if isEdited {

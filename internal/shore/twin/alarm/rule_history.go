@@ -19,10 +19,17 @@ func (r *rule) evaluatesLike(other *rule) bool {
 }
 
 // inheritHistory continues the revisions of old, which r replaces for the readings after editMs.
-func (r *rule) inheritHistory(old *rule, editMs int64) {
-	if r.history = old.history; editMs > 0 && !r.evaluatesLike(old) {
-		former := formerRule{rule: &rule{Compiled: old.Compiled, firstUnit: old.firstUnit}, untilMs: editMs}
+func (e *Engine) inheritHistory(r, old *rule, editMs int64) {
+	switch r.history = old.history; {
+	case editMs == 0:
+	case !r.evaluatesLike(old):
+		former := e.newFormerRule(old, editMs)
+		former.rule = &rule{Compiled: old.Compiled, firstUnit: old.firstUnit}
 		r.history = appendFormerRule(slices.Clone(old.history), former)
+	case r.getDescription() == old.getDescription():
+		r.formerDescriptions = old.formerDescriptions
+	case e.HasVersion(episodesVersion):
+		r.formerDescriptions = old.listDescriptions(editMs)
 	}
 }
 
@@ -73,7 +80,8 @@ func (e *Engine) newExcludedPoints(device string, channels []*schema.Channel) (p
 	retired := e.GetDevice(device).listRetiredPoints()
 	for _, r := range e.rules.withFormerPatterns {
 		for _, channel := range channels {
-			if r.hasExcluded(device, channel.Name) && findRetiredPoint(retired, r, channel.Name) < 0 {
+			if r.hasExcluded(device, channel.Name) && findRetiredPoint(retired, r, channel.Name) < 0 &&
+				!e.rules.ruleChannels[ruleChannel{channel.Name, channel.Expression}] {
 				p := newRetiredPoint(device, r, channel)
 				p.isExcluded, points = true, append(points, p)
 			}

@@ -20,6 +20,16 @@ type rule struct {
 	firstUnit string
 	// history holds the former revisions, the oldest first. It is immutable.
 	history []formerRule
+	// formerDescriptions holds those of the present revision, the oldest first. It is immutable.
+	formerDescriptions []datedDescription
+	// overridden is nil unless the rule is planned, and has replaced one of a Command.
+	overridden *overriddenRule
+}
+
+// overriddenRule is a rule of a Command, which returns when the plan drops its name.
+type overriddenRule struct {
+	definition alarmrule.Rule
+	firstUnit  string
 }
 
 // appliesTo reports whether the rule's thresholds can be compared with a stream that has unit.
@@ -85,6 +95,8 @@ type ruleSet struct {
 	wildcards []*rule
 	// withFormerPatterns holds those for which hasFormerPattern is true.
 	withFormerPatterns []*rule
+	// ruleChannels holds the channels of present and former expression rules.
+	ruleChannels map[ruleChannel]bool
 	// The last call of listMatches found lastRules for its device, and lastMatches on lastSchema.
 	lastRules   []*rule
 	lastSchema  *schema.Schema
@@ -121,7 +133,7 @@ func (s *ruleSet) listMatches(device string, channels *schema.Schema) []match {
 	rules := s.listDeviceRules(device)
 	if channels != s.lastSchema || !slices.Equal(rules, s.lastRules) {
 		s.lastRules, s.lastSchema = rules, channels
-		s.lastMatches = matchChannels(rules, channels)
+		s.lastMatches = s.matchChannels(rules, channels)
 	}
 	return s.lastMatches
 }
@@ -133,7 +145,7 @@ func (s *ruleSet) listDeviceRules(device string) []*rule {
 	})
 }
 
-func matchChannels(rules []*rule, channels *schema.Schema) (matches []match) {
+func (s *ruleSet) matchChannels(rules []*rule, channels *schema.Schema) (matches []match) {
 	for _, r := range rules {
 		switch selection := r.Set.Pattern; {
 		case selection.Channel.IsLiteral():
@@ -142,7 +154,7 @@ func matchChannels(rules []*rule, channels *schema.Schema) (matches []match) {
 			}
 		default:
 			for index := range channels.Channels {
-				if selection.Channel.Match(channels.Channels[index].Name) {
+				if channel := &channels.Channels[index]; selection.Channel.Match(channel.Name) && !s.hidesChannel(r, channel) {
 					matches = append(matches, match{index, r})
 				}
 			}

@@ -148,6 +148,9 @@ func (s *scenario) runCommand(data *datadriven.TestData) error {
 		if s.isVersion2 {
 			command.released = releasedCommand{version: 2, lagLimits: schema.DefaultLagLimits()}
 		}
+		if command.Action == SetRules && !s.isVersion2 {
+			s.engine.ActivateEpisodes(s, s.nowMs)
+		}
 		if command.Action == SetRules {
 			command.Rules = []alarmrule.Rule{{
 				Name: names[0], Condition: data.Input, OnDelay: getDuration("on"), OffDelay: getDuration("off"),

@@ -32,7 +32,7 @@ func (s State) String() string {
 // Cause states why a condition is undetermined.
 type Cause uint8
 
-// The causes, of which all but the last are those of a watched condition.
+// The causes, of which all but the last two are those of a watched condition.
 const (
 	CauseNone Cause = iota
 	CauseStraddle
@@ -43,11 +43,15 @@ const (
 	CauseHeld
 	// CauseOtherRevision means that the device lacks the rule's planned channel, or computes another expression.
 	CauseOtherRevision
-	maxCause = CauseOtherRevision
+	// CauseInterrupted means that missing readings keep a delay from ending; see interrupted_delay.go.
+	CauseInterrupted
+	maxCause = CauseInterrupted
 )
 
 func (c Cause) String() string {
-	return [...]string{"", "straddle", "stale", "bad_quality", "decimated", "other_unit", "held", "other_revision"}[c]
+	return [...]string{
+		"", "straddle", "stale", "bad_quality", "decimated", "other_unit", "held", "other_revision", "interrupted",
+	}[c]
 }
 
 // Status is the part of an Alarm that events change.
@@ -78,6 +82,8 @@ type Raise struct {
 	Value, Bound float64
 	// FormerCondition is that of the revision which has raised the alarm, or empty while that is the rule's.
 	FormerCondition string
+	// former is zero unless an edit has replaced the raise's description. An Alarm has it in its own fields instead.
+	former description
 }
 
 // unknownBound is the bound of a reading that decimation has omitted.

@@ -61,6 +61,9 @@ func (e *Engine) Advance(nowMs int64) {
 		isIndependent := isLinkStable || e.HasVersion(5) && isLinkDown &&
 			d.heardMs-e.link.getNewestRaise().TimeMs >= recoveryMs &&
 			(d.heardMs-d.lastSilentMs >= recoveryMs || d.silence.status.IsActive)
+		// Nor does it explain the second failure of a device whose own alarm has cleared since.
+		isIndependent = isIndependent ||
+			isLinkDown && d.recoveredMs > e.link.getNewestRaise().TimeMs && nowMs-d.recoveredMs >= recoveryMs
 		d.checkSilence(nowMs, isIndependent)
 		d.checkPoints(nowMs, isIndependent)
 		e.CollectEvents(d)
@@ -81,6 +84,9 @@ func (d *Device) checkSilence(nowMs int64, isLinkStable bool) {
 	}
 	isSilent := silenceMs >= narrowDelayMs && isLinkStable || silenceMs >= 0 && d.silence.status.IsActive
 	isSilent = isSilent && (d.isSupervised() || d.isAbsent() && d.engine.rules.selectsDevice(d.deviceName))
+	if d.silence.status.IsActive && !isSilent && d.engine.HasVersion(episodesVersion) {
+		d.recoveredMs = nowMs
+	}
 	d.silence.setActive(&d.recorder, isSilent, nowMs)
 	d.silence.checkTimers(&d.recorder, nowMs)
 }
@@ -95,6 +101,11 @@ func (d *Device) checkPoints(nowMs int64, isLinkStable bool) {
 	for index, p := range d.points {
 		p.checkTimers(&d.recorder, nowMs)
 		d.checkPublishedStaleness(index, nowMs)
+		if p.isExcluded && d.engine.HasVersion(episodesVersion) {
+			// A reading from before the edit can have raised it.
+			d.clearExcludedAlarm(p, nowMs)
+			continue
+		}
 		if nowMs < p.staleAtMs {
 			continue
 		}
@@ -108,7 +119,7 @@ func (d *Device) checkPoints(nowMs int64, isLinkStable bool) {
 // setActive raises or clears a built-in alarm.
 func (p *point) setActive(r *recorder, isActive bool, nowMs int64) {
 	if isActive != p.status.IsActive {
-		p.applyTransition(r, transition{isActive: isActive, timeMs: nowMs}, false)
+		p.applyTransition(r, transition{isActive: isActive, timeMs: nowMs}, false, raiseOrigin{})
 	}
 }
 

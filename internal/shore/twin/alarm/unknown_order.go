@@ -161,7 +161,7 @@ func (e *evaluation) releaseStateOfOtherCopy() {
 	}
 	t.decisions, e.laterDecisionCount, e.wasExcluded = t.decisions[:count], 0, false
 	if last, eventCount := &t.decisions[count-1], len(e.recorder.pending); last.isActive != e.status.IsActive {
-		if e.applyTransition(e.recorder, last.transition, true); last.isActive {
+		if e.applyTransition(e.recorder, last.transition, true, e.findOrigin(last, true)); last.isActive {
 			last.isRaised = true
 			e.markPossibleRepeat(last.timeMs, eventCount)
 		}
@@ -198,7 +198,7 @@ func (e *evaluation) addRowsOfClosedGap(frame *Frame, column int) {
 	// A later restart can have replaced what joined knew of this one. Without the gap, its raise stands for both.
 	if joined.key.end.SharesBoot(frame.Positions.End) || !e.raiseAfterClosedGap(frame.UnexpectedRows) {
 		eventCount := len(e.recorder.pending)
-		e.raise(e.recorder, joined.transition, true)
+		e.raiseLate(joined)
 		e.markPossibleRepeat(joined.timeMs, eventCount)
 		e.joined = nil
 	}

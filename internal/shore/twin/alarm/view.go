@@ -43,6 +43,10 @@ type pointView struct {
 
 func describeAlarm(device string, r *rule, channel *schema.Channel, status Status) Alarm {
 	alarm := r.describe()
+	if status.IsActive || status.IsUnacknowledged {
+		alarm.setDescription(status.Raise.former)
+	}
+	status.Raise.former = description{}
 	alarm.Device, alarm.Status = device, status
 	if channel != nil {
 		alarm.Channel, alarm.Unit = channel.Name, channel.Unit
@@ -75,7 +79,7 @@ func (e *Engine) Publish(nowMs int64) *View {
 }
 
 func (p *point) isStale(nowMs int64) bool {
-	return p.channel != nil && (nowMs >= p.staleAtMs || p.sampleCause == CauseStale)
+	return p.channel != nil && !p.isExcluded && (nowMs >= p.staleAtMs || p.sampleCause == CauseStale)
 }
 
 // checkPublishedStaleness compares the point at index with the device's view.
@@ -114,11 +118,11 @@ func (r *recorder) publish(builtIn *point, points, placeholders []*point, nowMs 
 		if published.journalCause = status.Cause; published.isStale {
 			status.Cause = CauseStale
 		}
-		if index < len(previous) && previous[index].rule == p.rule && previous[index].channel == p.channel &&
-			previous[index].alarm != nil && previous[index].alarm.Status == status {
+		alarm := describeAlarm(r.deviceName, p.rule, p.channel, status)
+		if index < len(previous) && previous[index].alarm != nil && *previous[index].alarm == alarm {
 			published.alarm = previous[index].alarm
 		} else {
-			published.alarm = new(describeAlarm(r.deviceName, p.rule, p.channel, status))
+			published.alarm = new(alarm)
 		}
 		if isShown {
 			view.Alarms = append(view.Alarms, published.alarm)

@@ -1,0 +1,150 @@
+package alarm
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"twinsync.example/twinsync/internal/schema/alarmrule"
+)
+
+// A raise has the severity and message that its rule had at the reading. An edit of only those two starts no revision,
+// because that would restart delays. So each revision has a list of descriptions.
+
+// The comments of the events with which a change of the rules ends an alarm.
+const (
+	editedComment   = "under the edited rule"
+	excludedComment = "the rule no longer selects the stream"
+	removedComment  = "the rule was removed"
+)
+
+// description holds the fields of a rule that evaluate no reading.
+type description struct {
+	severity alarmrule.Severity
+	message  string
+}
+
+// datedDescription covers the readings of its revision through untilMs.
+type datedDescription struct {
+	description
+	untilMs int64
+}
+
+// raiseOrigin identifies the rule that has judged a raise. It is zero for a built-in alarm, and before episodesVersion.
+type raiseOrigin struct {
+	revision uint32
+	description
+}
+
+func (r *rule) getDescription() description { return description{r.Severity, r.Message} }
+
+// listDescriptions returns those of r's revision, with the present one through untilMs. Beyond maxFormerRuleCount, the
+// more severe of the two oldest stands for both.
+func (r *rule) listDescriptions(untilMs int64) []datedDescription {
+	descriptions := append(slices.Clone(r.formerDescriptions), datedDescription{r.getDescription(), untilMs})
+	if len(descriptions) <= maxFormerRuleCount {
+		return descriptions
+	}
+	if descriptions[0].severity > descriptions[1].severity {
+		descriptions[1].description = descriptions[0].description
+	}
+	return descriptions[1:]
+}
+
+// newFormerRule returns the revision of r, which can be nil, that an edit ends after untilMs.
+func (e *Engine) newFormerRule(r *rule, untilMs int64) formerRule {
+	former := formerRule{rule: r, untilMs: untilMs}
+	if r != nil && e.HasVersion(episodesVersion) {
+		former.descriptions = r.listDescriptions(math.MaxInt64)
+	}
+	return former
+}
+
+// findOrigin returns that of the active decision d. Unless isLate, d has the last description of its revision.
+func (e *evaluation) findOrigin(d *decision, isLate bool) raiseOrigin {
+	if !e.recorder.engine.HasVersion(episodesVersion) {
+		return raiseOrigin{}
+	}
+	descriptions, timeMs := e.rule.formerDescriptions, int64(math.MaxInt64)
+	if age := int(e.revision - d.key.revision); 0 < age && age <= len(e.formerRules) {
+		descriptions = e.formerRules[len(e.formerRules)-age].descriptions
+	}
+	if isLate {
+		timeMs = d.timeMs
+	}
+	for _, dated := range descriptions {
+		if timeMs <= dated.untilMs {
+			return raiseOrigin{d.key.revision, dated.description}
+		}
+	}
+	return raiseOrigin{d.key.revision, e.rule.getDescription()}
+}
+
+// setDescription gives raise, of a point with the rule present, the description actual.
+func (raise *Raise) setDescription(actual description, present *rule) {
+	if raise.former = actual; actual == present.getDescription() {
+		raise.former = description{}
+	}
+}
+
+// keepDescriptions precedes the replacement of the point's rule by edited.
+func (e *evaluation) keepDescriptions(edited *rule) {
+	if !e.recorder.engine.HasVersion(episodesVersion) {
+		return
+	}
+	for raise := range e.iterateRaises {
+		if raise.former.severity == 0 {
+			raise.former = e.rule.getDescription()
+		}
+		raise.setDescription(raise.former, edited)
+	}
+}
+
+func (p *point) canAdoptDescription() bool {
+	return p.status.IsActive && p.status.Raise.former.severity != 0
+}
+
+// adoptDescription gives an active alarm the severity and message of its edited rule, once that would raise it too.
+// fresh is the live value, or zero if that is stale.
+func (e *evaluation) adoptDescription(fresh *Sample) {
+	if !e.canAdoptDescription() || e.classify(fresh).zone != zoneAlarm {
+		return
+	}
+	hasLasted := e.last.revision == e.revision && e.tail.zone == zoneAlarm && e.tail.isDecided
+	if e.rule.OnDelay > 0 && !hasLasted {
+		return
+	}
+	for raise := range e.iterateRaises {
+		raise.former = description{}
+	}
+	e.recorder.record(e.point, EventCommented, fresh.TimeMs, Author{
+		Comment: fmt.Sprintf("the alarm is %v %s", e.rule.Severity, editedComment),
+	})
+}
+
+// setDescription gives a the description of its raise, unless former is zero.
+func (a *Alarm) setDescription(former description) {
+	if former.severity != 0 {
+		a.Severity, a.Message = former.severity, former.message
+	}
+}
+
+// concernsRaise reports whether an event of kind k describes the alarm's raise, even if it leaves the alarm normal.
+func (k EventKind) concernsRaise() bool {
+	return k <= EventCleared || k == EventAcknowledged || k == EventRemoved || EventChattered <= k && k <= EventCorrected
+}
+
+func (c *coder) codeDescription(d *description) {
+	if codeEnum(c, &d.severity, alarmrule.Critical); d.severity != 0 {
+		c.codeStrings(&d.message)
+	}
+}
+
+func (c *coder) codeDescriptions(descriptions *[]datedDescription) {
+	if c.version >= episodesVersion {
+		codeList(c, descriptions, func(dated *datedDescription) {
+			c.codeDescription(&dated.description)
+			c.codeVarints(&dated.untilMs)
+		})
+	}
+}

@@ -1,0 +1,54 @@
+package alarm
+
+import (
+	"maps"
+	"slices"
+
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// The channel of an expression rule holds that rule's result, and no measurement. So no wildcard selects it. A device
+// and its backfill keep the channel for a time after the rule has changed.
+
+// maxFormerRuleChannelCount limits Engine.formerRuleChannels.
+const maxFormerRuleChannelCount = 1024
+
+// ruleChannel identifies the channel of an expression rule.
+type ruleChannel struct{ name, expression string }
+
+// setRules replaces the rules by byName.
+func (e *Engine) setRules(byName map[string]*rule) {
+	for _, name := range slices.Sorted(maps.Keys(e.rules.byName)) {
+		former, next := ruleChannel{name, e.rules.byName[name].ChannelExpression}, byName[name]
+		if former.expression != "" && (next == nil || next.ChannelExpression != former.expression) &&
+			e.HasVersion(episodesVersion) {
+			others := slices.DeleteFunc(e.formerRuleChannels, func(c ruleChannel) bool { return c == former })
+			e.formerRuleChannels = append(others[max(len(others)+1-maxFormerRuleChannelCount, 0):], former)
+		}
+	}
+	e.rules = e.newRuleSet(byName)
+}
+
+// newRuleSet is the function of that name, with the channels that wildcards skip.
+func (e *Engine) newRuleSet(byName map[string]*rule) ruleSet {
+	set := newRuleSet(byName)
+	if !e.HasVersion(episodesVersion) {
+		return set
+	}
+	set.ruleChannels = map[ruleChannel]bool{}
+	for _, former := range e.formerRuleChannels {
+		set.ruleChannels[former] = true
+	}
+	for name, r := range byName {
+		if r.ChannelExpression != "" {
+			set.ruleChannels[ruleChannel{name, r.ChannelExpression}] = true
+		}
+	}
+	return set
+}
+
+// hidesChannel reports whether r skips channel, even if its pattern matches.
+func (s *ruleSet) hidesChannel(r *rule, channel *schema.Channel) bool {
+	return channel.IsComputed() && !r.Set.Pattern.Channel.IsLiteral() &&
+		s.ruleChannels[ruleChannel{channel.Name, channel.Expression}]
+}

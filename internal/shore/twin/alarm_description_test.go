@@ -1,0 +1,133 @@
+package twin
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/schema/alarmrule"
+	"twinsync.example/twinsync/internal/shore/twin/alarm"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+// setRule edits the rule "overspeed". Its message is its condition.
+func (o *orderFixture) setRule(condition string, severity alarmrule.Severity, onDelay time.Duration) {
+	o.executeAlarmCommand(alarm.Command{Action: alarm.SetRules, Rules: []alarmrule.Rule{
+		{Name: "overspeed", Condition: condition, Message: condition, Severity: severity, OnDelay: onDelay},
+	}})
+}
+
+func newDescribedFixture(t *testing.T, severity alarmrule.Severity, onDelay time.Duration) *orderFixture {
+	o := newOrderFixture(t, onDelay)
+	o.setRule("speed > 20", severity, onDelay)
+	o.nowMs += tickMs
+	return o
+}
+
+// expectDescriptions compares the rule's raises, clears, removals and comments.
+func (o *orderFixture) expectDescriptions(expected ...string) {
+	o.t.Helper()
+	var actual []string
+	for _, event := range o.readAlarmJournal() {
+		if kind := event.Kind; event.Alarm.Rule == "overspeed" &&
+			(kind <= alarm.EventCleared || kind == alarm.EventRemoved || kind == alarm.EventCommented) {
+			actual = append(actual, fmt.Sprintf("%v %v %s: %s", kind, event.Alarm.Severity, event.Alarm.Message,
+				event.Comment))
+		}
+	}
+	expect.Equal(o.t, "events", actual, expected)
+}
+
+func (o *orderFixture) expectShownAlarm(expected string) {
+	o.t.Helper()
+	shown := o.getAlarm("a", "overspeed")
+	expect.Equal(o.t, "alarm", fmt.Sprint(shown.GetState(), " ", shown.Severity, " ", shown.Message), expected)
+}
+
+func TestLateRaiseHasTheSeverityOfItsTime(t *testing.T) {
+	// The second edit changes no evaluation, so it starts no revision.
+	for _, condition := range []string{"speed > 15", "speed > 20"} {
+		o := newDescribedFixture(t, alarmrule.Critical, 0)
+		o.advance(3000)
+		o.setRule(condition, alarmrule.Low, 0)
+		o.advance(3000)
+		o.reconnect()
+		o.runNumber(10, time.Second, o.live)
+		o.backfill(o.device, startMs+1200, startMs+2000, 25)
+		o.backfill(o.device, startMs+2000, startMs+5000, 10)
+		o.expectShownAlarm("returned critical speed > 20")
+		o.backfill(o.device, startMs+5000, startMs+6000, 25)
+		o.expectDescriptions("raised critical speed > 20: ", "raised low "+condition+": ")
+	}
+}
+
+func TestExcursionThatOutlastsAnEditInAnOutageIsRaisedWithItsHigherSeverity(t *testing.T) {
+	o := newDescribedFixture(t, alarmrule.Critical, 0)
+	o.advance(3000)
+	o.setRule("speed > 15", alarmrule.Low, 0)
+	o.advance(1000)
+	o.reconnect()
+	o.runNumber(25, time.Second, o.live)
+	o.backfill(o.device, startMs+1100, startMs+2000, 10)
+	o.backfill(o.device, startMs+2000, startMs+5200, 25)
+	o.expectDescriptions("raised low speed > 15: ", "raised critical speed > 20: ")
+	o.expectShownAlarm("unacknowledged low speed > 15")
+}
+
+func TestEditLeavesTheDescriptionOfAnEarlierRaise(t *testing.T) {
+	o := newDescribedFixture(t, alarmrule.Low, 0)
+	o.runNumber(25, time.Second, o.live)
+	o.setRule("speed > 30", alarmrule.Critical, 0)
+	o.expectShownAlarm("returned low speed > 20")
+	o.executeAlarmCommand(alarm.Command{Action: alarm.Acknowledge, Streams: []string{"site/a/speed"}})
+	o.expectShownAlarm("normal critical speed > 30")
+	o.expectDescriptions("raised low speed > 20: ", "cleared low speed > 20: under the edited rule")
+}
+
+func TestActiveAlarmTakesTheSeverityOfAnEditThatWouldRaiseIt(t *testing.T) {
+	for _, edit := range []alarmrule.Rule{
+		{Condition: "speed > 20"}, {Condition: "speed > 22"}, {Condition: "speed > 22", OnDelay: 2 * time.Second},
+	} {
+		o := newDescribedFixture(t, alarmrule.Low, 0)
+		o.runNumber(25, time.Second, o.live)
+		if o.setRule(edit.Condition, alarmrule.Critical, edit.OnDelay); edit.OnDelay > 0 {
+			o.runNumber(25, time.Second, o.live)
+			o.expectShownAlarm("unacknowledged low speed > 20")
+			o.runNumber(25, 2*time.Second, o.live)
+		}
+		o.expectShownAlarm("unacknowledged critical " + edit.Condition)
+		o.expectDescriptions("raised low speed > 20: ",
+			"commented critical "+edit.Condition+": the alarm is critical under the edited rule")
+	}
+}
+
+func TestEditOfTheSeverityKeepsARunningDelay(t *testing.T) {
+	o := newDescribedFixture(t, alarmrule.Low, 2*time.Second)
+	o.runNumber(25, time.Second, o.live)
+	o.setRule("speed > 20", alarmrule.High, 2*time.Second)
+	o.runNumber(25, 1500*time.Millisecond, o.live)
+	o.expectDescriptions("raised high speed > 20: ")
+}
+
+func TestAlarmOfANarrowedRuleReturns(t *testing.T) {
+	o := newDescribedFixture(t, alarmrule.Critical, 0)
+	o.runNumber(25, time.Second, o.live)
+	o.setRule("site/b/speed > 20", alarmrule.Low, 0)
+	o.runNumber(10, 10*time.Second, o.live)
+	o.expectShownAlarm("returned critical speed > 20")
+	o.executeAlarmCommand(alarm.Command{Action: alarm.RemoveRules, RuleNames: []string{"overspeed"}})
+	o.expectDescriptions("raised critical speed > 20: ",
+		"cleared critical speed > 20: the rule no longer selects the stream",
+		"removed critical speed > 20: the rule was removed")
+}
+
+func TestChatterOfAFormerRuleAbsorbsNoRaise(t *testing.T) {
+	for _, edited := range []alarmrule.Rule{
+		{Name: "hot", Condition: "* > 95"}, {Name: "hot", Condition: "* > 90", Severity: alarmrule.Critical},
+	} {
+		f := startEpisode(t)
+		f.executeAlarmCommand(alarm.Command{Action: alarm.SetRules, Rules: []alarmrule.Rule{edited}})
+		f.write(1, cold, hot, cold)
+		f.expectEvents(append([]string{"rule_set hot normal", "settled hot normal 1"}, oneExcursion...)...)
+	}
+}
