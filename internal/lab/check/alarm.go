@@ -119,6 +119,7 @@ func (c *alarmCheck) locateTransitions() (raises []locatedRaise) {
 		indexes := locateDelayEnd(ends, event.TimeMs)
 		isWithinBound := func(index int) bool { return math.Abs(c.readings[index].number-event.Value) <= event.Bound }
 		switch {
+		case len(indexes) == 0 && !event.IsRaised && c.isExcludedAt(event.TimeMs):
 		case len(indexes) == 0, event.HasValue && !slices.ContainsFunc(indexes, isWithinBound):
 			c.fail("the readings do not justify %+v", event)
 		case event.IsRaised:
@@ -244,9 +245,15 @@ func (c *alarmCheck) checkFinalState() {
 		return
 	}
 	isActive := c.Transitions[len(c.Transitions)-1].IsActive && !c.IsRemoved
+	if c.isExcludedAt(math.MaxInt64) {
+		if isActive {
+			c.fail("it is still active, although its rule no longer selects the stream")
+		}
+		return
+	}
 	for index := range slices.Backward(c.readings) {
 		switch {
-		case isActive && c.raises[index].isPossible(), !isActive && c.mayClear(index):
+		case isActive && c.raises[index].isPossible(), !isActive && (c.mayClear(index) || c.readings[index].isExcluded):
 			return
 		case isActive && c.clears[index].isCertain:
 			c.fail("it is still active, although the excursion had ended at %d", c.readings[index].timeMs)

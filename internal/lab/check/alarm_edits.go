@@ -14,6 +14,16 @@ type AlarmEdit struct {
 
 func (e AlarmEdit) String() string { return fmt.Sprintf("%+v after %d", e.Rule, e.AfterMs) }
 
+// isExcludedAt reports whether the last edit up to timeMs has taken the stream out of its rule.
+func (j *AlarmJournal) isExcludedAt(timeMs int64) (isExcluded bool) {
+	for _, edit := range j.Edits {
+		if edit.AfterMs <= timeMs {
+			isExcluded = edit.Rule == nil
+		}
+	}
+	return isExcluded
+}
+
 // applyEdits replaces the readings and delays of c by those under c.Edits. A reading that can be the fresh live value
 // at a later edit appears again under that edit, as an uncertain one: at its own position, and at each edit up to
 // that one.
