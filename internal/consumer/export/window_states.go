@@ -1,6 +1,7 @@
 package export
 
 import (
+	"math"
 	"strings"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
@@ -32,9 +33,17 @@ func addStates(records []windowRecord, packed *apiv1.PackedWindows) {
 
 // formatStates returns the seconds in each state, as in "Running=540|Stopped=60".
 func (o *Options) formatStates(states []stateRecord) string {
-	pairs := make([]string, len(states))
-	for index, state := range states {
-		pairs[index] = state.Name + "=" + o.formatFloat(state.Seconds)
+	var pairs []string
+	milliseconds := map[string]float64{}
+	// A state has two codes in the window in which it was renumbered.
+	for _, state := range states {
+		if _, isListed := milliseconds[state.Name]; !isListed {
+			pairs = append(pairs, state.Name)
+		}
+		milliseconds[state.Name] += math.Round(state.Seconds * 1000)
+	}
+	for index, name := range pairs {
+		pairs[index] = name + "=" + o.formatFloat(milliseconds[name]/1000)
 	}
 	return table.EscapeFormula(strings.Join(pairs, "|"))
 }

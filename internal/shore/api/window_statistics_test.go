@@ -38,16 +38,21 @@ func TestIncreasesOfAdjacentWindowsAddUp(t *testing.T) {
 	// The first window has a gap and a reset, and the second ends in a gap.
 	l.writeMinutes(100, 101, gap, gap, 110, 2, 3, 4, 5, 6, 8, 9, 10, 11, 12, 13, 14, 15, gap, gap, gap, 50, 51)
 	for _, test := range []struct {
-		length   time.Duration
-		expected []float64
+		length           time.Duration
+		expected, bounds []float64
 	}{
-		{10 * time.Minute, []float64{18, 7, 1}}, {30 * time.Minute, []float64{61}},
-		{150 * time.Second, []float64{1, 2, 2, 4, 2, 3, 2, 0, 1, 0, 0, 0}},
+		// The bounds hold the 2 after the reset, and each step across a gap at an edge.
+		{10 * time.Minute, []float64{18, 7, 1}, []float64{2, 35, 35}}, {30 * time.Minute, []float64{61}, []float64{2}},
+		{
+			150 * time.Second, []float64{1, 2, 2, 4, 2, 3, 2, 0, 1, 0, 0, 0},
+			[]float64{9, 11, 0, 0, 0, 0, 35, 0, 35, 0, 0, 0},
+		},
 	} {
 		var increases []float64
-		for _, window := range l.readWindows(0, 30*minuteMs, test.length)[0].Windows {
+		for index, window := range l.readWindows(0, 30*minuteMs, test.length)[0].Windows {
 			increases = append(increases, window.Increase.GetValue())
-			expect.Equal(t, "the bound is small", window.Increase.GetBound() < 1e-9, true)
+			expect.Equal(t, fmt.Sprint("bound ", index, " is as expected"),
+				math.Abs(window.Increase.GetBound()-test.bounds[index]) < 1e-9, true)
 		}
 		expect.Equal(t, fmt.Sprint("increases of ", test.length), increases, test.expected)
 	}

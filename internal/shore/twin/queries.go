@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -140,6 +141,13 @@ func (q *querier) openReaderLocked(deviceName string, channels []string) (*histo
 		ListGeneration: device.listGeneration, ExpiredUptimeMs: q.getExpiredUptimeMs(),
 		RollupHorizonMs: q.getRollupHorizonMs(),
 		Streams:         make([]history.Stream, 0, len(channels)),
+	}
+	for _, list := range device.schemas {
+		endMs := int64(math.MaxInt64)
+		if since, isUnused := device.unusedSince[list]; isUnused {
+			endMs = since.timeMs
+		}
+		captured.ListEndsMs = append(captured.ListEndsMs, endMs)
 	}
 	for _, name := range channels {
 		stream, found := device.findStream(name)

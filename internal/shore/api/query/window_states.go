@@ -1,6 +1,8 @@
 package query
 
 import (
+	"cmp"
+	"slices"
 	"strconv"
 	"time"
 
@@ -12,37 +14,67 @@ import (
 	"twinsync.example/twinsync/internal/shore/twin/history"
 )
 
-// stateNames holds the first name of each of a channel's codes.
-type stateNames map[float64]string
+// stateNames names the codes of a series.
+type stateNames struct {
+	// newest is the series' schema.Channel.States.
+	newest string
+	// byNumbering holds the first name of each code, for each schema.Channel.States that has been asked for.
+	byNumbering map[string]map[float64]string
+}
 
 // listStateNames returns nil unless channel is a code.
-func listStateNames(channel *schema.Channel) stateNames {
+func listStateNames(channel *schema.Channel) *stateNames {
 	if !channel.IsCode() {
 		return nil
 	}
-	names := stateNames{}
-	for name, text := range schema.SplitStates(channel.States) {
-		if code, err := table.ParsePlainNumber(text); err == nil && names[code.Float()] == "" {
-			names[code.Float()] = name
+	return &stateNames{channel.States, map[string]map[float64]string{}}
+}
+
+func (n *stateNames) findName(numbering string, code float64) string {
+	if n.byNumbering[numbering] == nil {
+		names := map[float64]string{}
+		for name, text := range schema.SplitStates(numbering) {
+			if code, err := table.ParsePlainNumber(text); err == nil && names[code.Float()] == "" {
+				names[code.Float()] = name
+			}
 		}
+		n.byNumbering[numbering] = names
 	}
-	return names
+	return n.byNumbering[numbering][code]
 }
 
-func (n stateNames) getName(code float64) string {
-	if n[code] == "" {
-		n[code] = strconv.FormatFloat(code, 'f', -1, 64)
-	}
-	return n[code]
+// namedState is the time of one code under one name.
+type namedState struct {
+	name       string
+	code       float64
+	durationMs int64
 }
 
-func (n stateNames) convertStates(window *history.Window) (states []*apiv1.StateTime, unknown *durationpb.Duration) {
-	unknownMs := window.ToMs - window.FromMs
+// nameStates gives each state the name that it was written under. A code that had none takes that of the newest list.
+func (n *stateNames) nameStates(window *history.Window) (states []namedState) {
 	for _, state := range window.States {
-		states = append(states, &apiv1.StateTime{
-			Code: state.Code, Name: n.getName(state.Code), Duration: convertMilliseconds(state.DurationMs),
+		name := cmp.Or(n.findName(state.Numbering, state.Code), n.findName(n.newest, state.Code))
+		if name == "" {
+			name = strconv.FormatFloat(state.Code, 'f', -1, 64)
+		}
+		index := slices.IndexFunc(states, func(other namedState) bool {
+			return other.code == state.Code && other.name == name
 		})
-		unknownMs -= state.DurationMs
+		if index < 0 {
+			index, states = len(states), append(states, namedState{name: name, code: state.Code})
+		}
+		states[index].durationMs += state.DurationMs
+	}
+	return states
+}
+
+func (n *stateNames) convertStates(window *history.Window) (states []*apiv1.StateTime, unknown *durationpb.Duration) {
+	unknownMs := window.ToMs - window.FromMs
+	for _, state := range n.nameStates(window) {
+		states = append(states, &apiv1.StateTime{
+			Code: state.code, Name: state.name, Duration: convertMilliseconds(state.durationMs),
+		})
+		unknownMs -= state.durationMs
 	}
 	return states, convertMilliseconds(unknownMs)
 }
@@ -51,13 +83,14 @@ func convertMilliseconds(durationMs int64) *durationpb.Duration {
 	return durationpb.New(time.Duration(durationMs) * time.Millisecond)
 }
 
-func (n stateNames) packStates(packed *apiv1.PackedWindows, windows []history.Window) {
+func (n *stateNames) packStates(packed *apiv1.PackedWindows, windows []history.Window) {
 	for index := range windows {
-		packed.StateCounts = append(packed.StateCounts, uint32(len(windows[index].States)))
-		for _, state := range windows[index].States {
-			packed.StateCodes = append(packed.StateCodes, state.Code)
-			packed.StateNames = append(packed.StateNames, n.getName(state.Code))
-			packed.StateDurationsMs = append(packed.StateDurationsMs, state.DurationMs)
+		states := n.nameStates(&windows[index])
+		packed.StateCounts = append(packed.StateCounts, uint32(len(states)))
+		for _, state := range states {
+			packed.StateCodes = append(packed.StateCodes, state.code)
+			packed.StateNames = append(packed.StateNames, state.name)
+			packed.StateDurationsMs = append(packed.StateDurationsMs, state.durationMs)
 		}
 	}
 }

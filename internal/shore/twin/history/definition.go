@@ -63,10 +63,13 @@ func (d *Definition) splitDistance(distanceMs int64) (holdMs, gapMs int64) {
 type definedChannel struct {
 	Definition
 	channel *schema.Channel
+	// hasIncrease means that the newest channel of its series is a counter.
+	hasIncrease bool
 }
 
 // listDefinitions returns the channel called name in each of schemas. Lists that agree on its unit, time
-// resolution and Definition share the first one's element, so equal schemaIndex values mean equal definitions.
+// resolution, states and Definition share the first one's element, so equal schemaIndex values mean equal
+// definitions.
 func listDefinitions(schemas []*schema.Schema, name string) []definedChannel {
 	definitions := make([]definedChannel, len(schemas))
 	var distinct []definedChannel
@@ -77,12 +80,12 @@ func listDefinitions(schemas []*schema.Schema, name string) []definedChannel {
 		}
 		channel := &channels.Channels[index]
 		first := slices.IndexFunc(distinct, func(other definedChannel) bool {
-			return other.channel.SharesSeries(channel) &&
+			return other.channel.SharesSeries(channel) && (!other.isCode || other.channel.States == channel.States) &&
 				other.Definition == NewDefinition(channel, int(other.schemaIndex))
 		})
 		if first < 0 {
 			first = len(distinct)
-			distinct = append(distinct, definedChannel{NewDefinition(channel, schemaIndex), channel})
+			distinct = append(distinct, definedChannel{Definition: NewDefinition(channel, schemaIndex), channel: channel})
 		}
 		definitions[schemaIndex] = distinct[first]
 	}
@@ -93,7 +96,12 @@ func listDefinitions(schemas []*schema.Schema, name string) []definedChannel {
 // is a code or a counter describes all of its series, so a list that first declares it corrects the earlier ones.
 func (r *Reader) findNewestChannel(stream int, definition *definedChannel) *schema.Channel {
 	sharesSeries := func(channel *schema.Channel) bool {
-		return channel.SharesSeries(definition.channel) && channel.GetPeriod() == definition.period
+		// An exact channel without a type becomes a float with its first fraction.
+		former := *definition.channel
+		if channel.Kind == schema.Float && channel.MaxBound == 0 {
+			former.Kind = schema.Float
+		}
+		return channel.SharesSeries(&former) && channel.GetPeriod() == definition.period
 	}
 	if newest := r.state.Streams[stream].Channel; sharesSeries(newest) {
 		return newest
@@ -105,4 +113,34 @@ func (r *Reader) findNewestChannel(stream int, definition *definedChannel) *sche
 		}
 	}
 	return definition.channel
+}
+
+// markCounters sets hasIncrease in the stream's definitions.
+func (r *Reader) markCounters(stream int) {
+	definitions := r.definitions[stream]
+	if !slices.ContainsFunc(definitions, func(definition definedChannel) bool { return definition.isCounter }) {
+		return
+	}
+	for index := range definitions {
+		if definition := &definitions[index]; definition.channel != nil {
+			definition.hasIncrease = r.findNewestChannel(stream, definition).IsCounter
+		}
+	}
+}
+
+// hasIncrease reports whether any series of the stream is a counter.
+func (r *Reader) hasIncrease(stream int) bool {
+	return slices.ContainsFunc(r.definitions[stream],
+		func(definition definedChannel) bool { return definition.hasIncrease })
+}
+
+// hasSeveralNumberings reports whether the stream has been a code with different states.
+func (r *Reader) hasSeveralNumberings(stream int) bool {
+	var states string
+	return slices.ContainsFunc(r.definitions[stream], func(definition definedChannel) bool {
+		if definition.isCode && states == "" {
+			states = definition.channel.States
+		}
+		return definition.isCode && definition.channel.States != states
+	})
 }

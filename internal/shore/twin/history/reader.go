@@ -89,8 +89,10 @@ type DeviceState struct {
 	// beyond retention. ListGeneration then changes, because a rebuilt rollup names the first list with its definition.
 	Schemas        []*schema.Schema
 	ListGeneration uint64
-	OpenSpans      []Span
-	Streams        []Stream
+	// ListEndsMs holds, for each of Schemas, the cluster time since which it is not in use, or math.MaxInt64.
+	ListEndsMs []int64
+	OpenSpans  []Span
+	Streams    []Stream
 }
 
 // Reader reads the selected streams of one device as of one log entry.
@@ -131,10 +133,22 @@ func (a *Archive) NewReader(state DeviceState) (*Reader, error) {
 	reader := &Reader{
 		archive: a, pinned: pinned, releaseFiles: releaseFiles, state: state, maxPending: maxPendingSampleCount,
 	}
-	for _, stream := range state.Streams {
+	for index, stream := range state.Streams {
 		reader.definitions = append(reader.definitions, listDefinitions(state.Schemas, stream.Channel.Name))
+		reader.markCounters(index)
 	}
 	return reader, nil
+}
+
+// selectStreams returns a Reader of some of r's streams. It is not closed, and not used concurrently with r.
+func (r *Reader) selectStreams(streams []int) *Reader {
+	selected := &Reader{archive: r.archive, pinned: r.pinned, state: r.state, maxPending: r.maxPending}
+	selected.state.Streams = nil
+	for _, stream := range streams {
+		selected.state.Streams = append(selected.state.Streams, r.state.Streams[stream])
+		selected.definitions = append(selected.definitions, r.definitions[stream])
+	}
+	return selected
 }
 
 // Close releases the Reader's view of the Store.

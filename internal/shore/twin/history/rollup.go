@@ -78,6 +78,8 @@ type rollup struct {
 	sealed            []Summary
 	sealedFingerprint uint64
 	file              *rollupFile
+	// isOutdated means that 0.5.0 has sealed the window without a fact that its samples have; see rollupBlock.
+	isOutdated bool
 }
 
 // markStale makes the times before endMs need a rebuild, for a cause with fingerprint.
@@ -275,13 +277,18 @@ func (e *extent) resolveWindow(window *rollup, stream int, endMs int64) error {
 	case !isExpired && window.holeFingerprint != window.sealedFingerprint, !isSealed && window.holeFingerprint != 0:
 		window.markStale(window.holeEndMs, 0)
 	}
+	if window.isOutdated && !isExpired {
+		window.markStale(endMs, 0)
+	}
 	// Live summaries expire at the horizon, and rows that arrived late outlive them.
 	if isSealed || isExpired {
 		window.markTailStale(len(window.tail))
 	}
 	for index := len(window.tail) - 1; index >= 0; index-- {
-		summary := &window.tail[index]
+		summary, definitions := &window.tail[index], r.definitions[stream]
+		isCounter := int(summary.schemaIndex) < len(definitions) && definitions[summary.schemaIndex].hasIncrease
 		if summary.isUnweighted() || r.isSealing && !summary.isWhole() ||
+			isCounter && summary.canHideIrregularStep() ||
 			window.isStale && summary.firstMs < window.splitMs {
 			window.markTailStale(index + 1)
 			break
@@ -298,6 +305,10 @@ func (e *extent) resolveWindow(window *rollup, stream int, endMs int64) error {
 	}
 	// The low bits count samples.
 	window.fingerprint += window.holeFingerprint + r.state.ListGeneration<<32
+	// 0.5.0 has stored rebuilt rollups that are neither divided at irregular steps nor by numbering.
+	if r.hasIncrease(stream) || r.hasSeveralNumberings(stream) {
+		window.fingerprint += 1 << 31
+	}
 	if isSealed {
 		window.fingerprint += hashIdentity(binary.AppendUvarint(nil, window.file.index))
 	}

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -81,6 +82,12 @@ func hashDefinition(definition *definedChannel) uint64 {
 	return xxhash.Sum64(wire.AppendBool(data, definition.isCounter))
 }
 
+// hashNumbering identifies the states of a code. It follows the code's hashDefinition in a block, where no Summary
+// refers to it, so that 0.5.0 ignores it.
+func hashNumbering(definition *definedChannel) uint64 {
+	return xxhash.Sum64(wire.AppendString(wire.AppendUint64(nil, hashDefinition(definition)), definition.channel.States))
+}
+
 // rollupBlock is the contents of a block.
 type rollupBlock struct {
 	// liveEndMs follows the last live sample that the block has, or is math.MinInt64.
@@ -88,6 +95,9 @@ type rollupBlock struct {
 	// holes holds the holeFingerprint of each window that has one, and a Summary.
 	holes     []windowHoles
 	summaries []Summary
+	// outdatedMs holds a time of each Summary that hides a counter's decrease, or does not state which of several
+	// numberings its codes have. It is not stored.
+	outdatedMs []int64
 }
 
 type windowHoles struct {
@@ -97,18 +107,22 @@ type windowHoles struct {
 
 // append appends the uncompressed encoding of b, whose Summaries it modifies.
 func (b *rollupBlock) append(dst []byte, definitions []definedChannel) []byte {
-	var used []uint16
+	var hashes []uint64
+	positions := map[uint16]uint16{}
 	for index := range b.summaries {
 		summary := &b.summaries[index]
-		position := slices.Index(used, summary.schemaIndex)
-		if position < 0 {
-			position, used = len(used), append(used, summary.schemaIndex)
+		if _, isListed := positions[summary.schemaIndex]; !isListed {
+			definition := &definitions[summary.schemaIndex]
+			positions[summary.schemaIndex] = uint16(len(hashes))
+			if hashes = append(hashes, hashDefinition(definition)); definition.isCode {
+				hashes = append(hashes, hashNumbering(definition))
+			}
 		}
-		summary.schemaIndex = uint16(position)
+		summary.schemaIndex = positions[summary.schemaIndex]
 	}
-	dst = binary.AppendUvarint(binary.AppendVarint(dst, b.liveEndMs), uint64(len(used)))
-	for _, schemaIndex := range used {
-		dst = wire.AppendUint64(dst, hashDefinition(&definitions[schemaIndex]))
+	dst = binary.AppendUvarint(binary.AppendVarint(dst, b.liveEndMs), uint64(len(hashes)))
+	for _, hash := range hashes {
+		dst = wire.AppendUint64(dst, hash)
 	}
 	dst = binary.AppendUvarint(dst, uint64(len(b.holes)))
 	for _, holes := range b.holes {
@@ -124,17 +138,13 @@ func (b *rollupBlock) append(dst []byte, definitions []definedChannel) []byte {
 // parseBlock reads the compressed result of rollupBlock.append for stream in file, up to the Summaries that start at
 // endMs. It leaves out those whose channel list has expired.
 func (r *Reader) parseBlock(file *rollupFile, value []byte, stream int, endMs int64) (block rollupBlock, err error) {
-	definitions := r.definitions[stream]
 	data, err := getDecompressor().DecodeAll(value, nil)
 	reader := wire.NewReader(data)
 	reader.ExpectVersion("rollup block", formatVersion)
 	block.liveEndMs = reader.ReadVarint()
-	schemaIndexes := make([]int, reader.ReadCount())
-	for index := range schemaIndexes {
-		hash := reader.ReadUint64()
-		schemaIndexes[index] = slices.IndexFunc(definitions, func(definition definedChannel) bool {
-			return definition.channel != nil && hashDefinition(&definition) == hash
-		})
+	hashes := make([]uint64, reader.ReadCount())
+	for index := range hashes {
+		hashes[index] = reader.ReadUint64()
 	}
 	block.holes = make([]windowHoles, reader.ReadCount())
 	for index := range block.holes {
@@ -145,26 +155,78 @@ func (r *Reader) parseBlock(file *rollupFile, value []byte, stream int, endMs in
 		summary := &block.summaries[index]
 		if summary.readAfter(reader, reference, rollupMs); summary.firstMs >= endMs {
 			block.summaries = block.summaries[:index]
-		} else if reference = summary; int(summary.schemaIndex) >= len(schemaIndexes) {
+		} else if reference = summary; int(summary.schemaIndex) >= len(hashes) {
 			reader.Fail(errors.New("a summary has no definition"))
 		}
 	}
 	if err := errors.Join(err, reader.Err()); err != nil {
 		return rollupBlock{}, fmt.Errorf("%w: sealed rollups: %w", errCorrupt, err)
 	}
-	if slices.Contains(schemaIndexes, -1) {
-		// While the log is applied again, the Store is ahead of the state.
-		if r.state.ListGeneration == 0 && file.index <= r.state.Index {
-			return rollupBlock{}, fmt.Errorf("%w: %s has rollups of channel %q with a definition that no channel list "+
-				"of device %q has", errCorrupt, file.name, r.state.Streams[stream].Channel.Name, r.state.Name)
-		}
-		block.summaries = slices.DeleteFunc(block.summaries,
-			func(summary Summary) bool { return schemaIndexes[summary.schemaIndex] < 0 })
-	}
-	for index := range block.summaries {
-		block.summaries[index].schemaIndex = uint16(schemaIndexes[block.summaries[index].schemaIndex])
+	// While the log is applied again, the Store is ahead of the state.
+	if !r.resolveDefinitions(&block, stream, hashes) && r.state.ListGeneration == 0 && file.index <= r.state.Index {
+		return rollupBlock{}, fmt.Errorf("%w: %s has rollups of channel %q with a definition that no channel list "+
+			"of device %q has", errCorrupt, file.name, r.state.Streams[stream].Channel.Name, r.state.Name)
 	}
 	return block, nil
+}
+
+// resolveDefinitions replaces each index into hashes in the Summaries of block by that of a channel list. It removes
+// those that no list defines, and reports whether there were none.
+func (r *Reader) resolveDefinitions(block *rollupBlock, stream int, hashes []uint64) (isComplete bool) {
+	definitions, count := r.definitions[stream], 0
+	candidates, hasChoice := make([][]int, len(hashes)), make([]bool, len(hashes))
+	for position := range hashes {
+		candidates[position] = listMatchingDefinitions(definitions, hashes[position:])
+		hasChoice[position] = slices.ContainsFunc(candidates[position], func(index int) bool {
+			return definitions[index].schemaIndex != definitions[candidates[position][0]].schemaIndex
+		})
+	}
+	for index := range block.summaries {
+		summary := &block.summaries[index]
+		position := summary.schemaIndex
+		if len(candidates[position]) == 0 {
+			continue
+		}
+		definition := &definitions[candidates[position][0]]
+		if hasChoice[position] {
+			definition = &definitions[r.findListInUse(candidates[position], summary.lastMs)]
+		}
+		if hasChoice[position] || definition.hasIncrease && summary.hasDecrease() {
+			block.outdatedMs = append(block.outdatedMs, summary.firstMs)
+		}
+		if summary.schemaIndex = definition.schemaIndex; count < index {
+			block.summaries[count] = *summary
+		}
+		count++
+	}
+	isComplete, block.summaries = count == len(block.summaries), block.summaries[:count]
+	return isComplete
+}
+
+// listMatchingDefinitions returns the indexes of the definitions with the first of hashes. If the second is the
+// hashNumbering of one, that is the only one.
+func listMatchingDefinitions(definitions []definedChannel, hashes []uint64) (indexes []int) {
+	for index := range definitions {
+		definition := &definitions[index]
+		if definition.channel == nil || hashDefinition(definition) != hashes[0] {
+			continue
+		} else if !definition.isCode || len(hashes) > 1 && hashNumbering(definition) == hashes[1] {
+			return []int{index}
+		}
+		indexes = append(indexes, index)
+	}
+	return indexes
+}
+
+// findListInUse returns the one of the channel lists at indexes that was the first to end after timeMs, or else the last.
+func (r *Reader) findListInUse(indexes []int, timeMs int64) int {
+	getRank := func(index int) uint64 {
+		if endMs := r.state.ListEndsMs[index]; endMs > timeMs {
+			return uint64(endMs)
+		}
+		return math.MaxUint64 - uint64(r.state.ListEndsMs[index])
+	}
+	return slices.MinFunc(indexes, func(a, b int) int { return cmp.Compare(getRank(a), getRank(b)) })
 }
 
 // iterateBlocks passes the encoded blocks of streams that file has in a range to visit, each with its index in streams.
@@ -227,6 +289,12 @@ func (r *rollupRange) addBlock(block *rollupBlock, file *rollupFile, fromMs, hor
 			window.sealed, window.file = summaries[:count], file
 		}
 		summaries = summaries[count:]
+	}
+	for _, timeMs := range block.outdatedMs {
+		// So many Summaries show that the window has been divided as far as it can be.
+		if timeMs >= fromMs && len(r.getRollup(timeMs).sealed) <= maxDivisionCount {
+			r.getRollup(timeMs).isOutdated = true
+		}
 	}
 	for _, holes := range block.holes {
 		if holes.startMs >= fromMs && holes.startMs < r.getEndMs() {

@@ -212,6 +212,8 @@ func (r *sealRound) findDueRanges(ctx context.Context) {
 			r.due[fromMs] = toMs
 		}
 	}
+	limits, err := r.archive.ReadExpiryLimits()
+	r.addError(err)
 	for _, name := range r.devices.ListDeviceNames() {
 		if r.addError(ctx.Err()); r.isAborted {
 			break
@@ -220,7 +222,31 @@ func (r *sealRound) findDueRanges(ctx context.Context) {
 			reader.DecodeSerially()
 			r.addError(r.addLiveRollups(reader))
 			r.addError(r.addSpans(ctx, reader))
+			if limits.Sealed == (SealedMark{}) {
+				r.addOutdatedFiles(reader)
+			}
 			return r.addDisputes(reader)
+		}))
+	}
+}
+
+// addOutdatedFiles adds the files of 0.5.0 with a rollup that its retained samples improve. It is part of the first
+// round after that release, which stored no SealedMark.
+func (r *sealRound) addOutdatedFiles(reader *Reader) {
+	streams := slices.DeleteFunc(reader.listStreams(), func(stream int) bool {
+		return !reader.hasIncrease(stream) && !reader.hasSeveralNumberings(stream)
+	})
+	for index := range r.files {
+		file := &r.files[index]
+		if len(streams) == 0 || file.toMs <= r.state.HorizonMs || r.due[file.fromMs] != 0 {
+			continue
+		}
+		r.addError(reader.iterateBlocks(file, streams, r.state.HorizonMs, file.toMs, func(index int, value []byte) error {
+			block, err := reader.parseBlock(file, value, streams[index], file.toMs)
+			if count := len(block.outdatedMs); count > 0 && block.outdatedMs[count-1] >= r.state.HorizonMs {
+				r.addChange(block.outdatedMs[count-1], nil)
+			}
+			return err
 		}))
 	}
 }

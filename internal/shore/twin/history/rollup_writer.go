@@ -194,13 +194,14 @@ func (r *rollupRange) checkSealedTimes(block *rollupBlock, toMs int64) error {
 // round rounds the Summaries of b, whose samples have expired. A counter's increases must keep adding up.
 func (b *rollupBlock) round(definitions []definedChannel) {
 	for index := range b.summaries {
-		if summary := &b.summaries[index]; !definitions[summary.schemaIndex].isCounter {
+		if summary := &b.summaries[index]; !definitions[summary.schemaIndex].hasIncrease {
 			summary.round()
 		}
 	}
 }
 
-// buildBlock joins the Summaries of each window of target before toMs, except across a hole or a change of definition.
+// buildBlock joins the Summaries of each window of target before toMs, except across a hole, a change of definition
+// or an irregular step of a counter.
 func (e *extent) buildBlock(target *rollupRange, toMs int64) rollupBlock {
 	block := rollupBlock{liveEndMs: target.findLiveEnd(toMs)}
 	definitions, state := e.reader.definitions[target.stream], e.newCoverage(target.stream)
@@ -219,7 +220,8 @@ func (e *extent) buildBlock(target *rollupRange, toMs int64) rollupBlock {
 		case summary.firstMs >= toMs:
 			return e.addHoles(block, target)
 		case canContinue && block.summaries[count-1].schemaIndex == definition.schemaIndex &&
-			(block.summaries[count-1].flags|summary.flags)&summaryIsRounded == 0:
+			(block.summaries[count-1].flags|summary.flags)&summaryIsRounded == 0 &&
+			!(definition.hasIncrease && summary.followsIrregularStep(&block.summaries[count-1])):
 			block.summaries[count-1].merge(summary, &definition.Definition)
 		default:
 			block.summaries = append(block.summaries, *summary)

@@ -80,26 +80,17 @@ func (r *run) addReset(next Point) {
 	if next.IsResetAfter(r.last) {
 		r.resetSum += r.last.Value
 		r.resetBound += r.last.Bound
-	} else if math.Abs(next.Value) <= 2*next.Bound && next.Bound > 0 {
-		// Next to 0, the bounds can hide a reset.
-		r.resetBound += max(r.last.Value+r.last.Bound, 0)
+	} else {
+		r.resetBound += getHiddenResetBound(r.last, next)
 	}
 }
 
-// getIncrease returns a counter's increase from the first sample to the last. A reset is taken to start from 0.
-func (r *run) getIncrease(kind schema.Kind) Estimate {
-	increase := Estimate{
-		Value: max(r.last.Value-r.first.Value+r.resetSum, 0), Bound: r.first.Bound + r.last.Bound + r.resetBound,
+// getHiddenResetBound covers a reset that the bounds of consecutive samples can hide next to 0.
+func getHiddenResetBound(previous, next Point) float64 {
+	if next.Bound > 0 && math.Abs(next.Value) <= 2*next.Bound {
+		return max(previous.getHigh(), 0)
 	}
-	magnitude := math.Abs(r.first.Value) + math.Abs(r.last.Value) + math.Abs(r.resetSum) + increase.Bound
-	if kind == schema.Float || magnitude >= 1/unitRoundoff {
-		var additionCount uint64
-		if r.resetSum != 0 {
-			additionCount = r.count
-		}
-		increase.Bound += float64(getRelativeError(additionCount) * magnitude)
-	}
-	return increase
+	return 0
 }
 
 func widenInterval(low, high *float64, otherLow, otherHigh float64) {

@@ -99,7 +99,7 @@ func (f *gapFinder) addGap(gap Gap) {
 func ListGaps(channel *schema.Channel, sampleTimesMs []int64, missing []MissingTimes) []Gap {
 	finder := gapFinder{
 		toMs: math.MaxInt64, presentMs: math.MaxInt64,
-		definitions: []definedChannel{{NewDefinition(channel, 0), channel}},
+		definitions: []definedChannel{{Definition: NewDefinition(channel, 0), channel: channel}},
 	}
 	for index := range missing {
 		finder.coverage.waiting = append(finder.coverage.waiting, newHole(&missing[index]))

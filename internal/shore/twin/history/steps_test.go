@@ -15,7 +15,7 @@ import (
 // TestUsableSummaryGivesTheStepsOfItsSamples includes repeated times, and the summaries of the release that had no run.
 func TestUsableSummaryGivesTheStepsOfItsSamples(t *testing.T) {
 	channel := &schema.Channel{Interval: 2 * time.Minute}
-	definitions := []definedChannel{{NewDefinition(channel, 0), channel}}
+	definitions := []definedChannel{{Definition: NewDefinition(channel, 0), channel: channel}}
 	qualities := rapid.SampledFrom([]schema.Quality{schema.Good, schema.Good, schema.SensorFault})
 	rapid.Check(t, func(t *rapid.T) {
 		minutes := rapid.SliceOfN(rapid.Int64Range(0, 9), 1, 8).Draw(t, "minutes")

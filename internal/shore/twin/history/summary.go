@@ -179,6 +179,23 @@ type summarizer struct {
 	// endMs is the end of the window of current.
 	endMs int64
 	emit  func(*Summary)
+	// divisionCount counts the Summaries that an irregular step of a counter has ended in the rollup window at
+	// divisionWindowMs.
+	divisionWindowMs int64
+	divisionCount    int
+}
+
+// takeDivision reports whether current ends because of the step from it to sample, which is of a counter.
+func (s *summarizer) takeDivision(sample Sample) bool {
+	if s.current.goodCount == 0 || !sample.Quality.IsGood() || sample.TimeMs == s.current.lastMs ||
+		!NewPoint(sample).isIrregularAfter(s.current.getLastGood()) {
+		return false
+	}
+	if startMs := GetRollupStart(sample.TimeMs); startMs != s.divisionWindowMs {
+		s.divisionWindowMs, s.divisionCount = startMs, 0
+	}
+	s.divisionCount++
+	return s.divisionCount <= maxDivisionCount
 }
 
 func (s *summarizer) addSample(sample Sample) {
@@ -189,7 +206,7 @@ func (s *summarizer) addSample(sample Sample) {
 		isAtEnd = !s.current.CanAdd(s.endMs-minuteMs, &definition.Definition)
 	}
 	if s.current.getCount() > 0 && (isAtEnd || sample.schemaIndex != s.current.schemaIndex ||
-		s.coverage.measure(sample.TimeMs).isInterrupted) {
+		s.coverage.measure(sample.TimeMs).isInterrupted || definition.hasIncrease && s.takeDivision(sample)) {
 		s.flush()
 	}
 	if s.current.getCount() == 0 && s.getEndMs != nil {

@@ -104,6 +104,8 @@ func (e Estimate) isFinite() bool {
 type StateTime struct {
 	Code       float64
 	DurationMs int64
+	// Numbering is the schema.Channel.States that the samples were written under.
+	Numbering string
 }
 
 // MeanStatus states how a Window's mean was computed, or why it has none.
@@ -140,7 +142,8 @@ type Window struct {
 	// Increase is that of a counter, from its value at FromMs to that at ToMs, if HasIncrease.
 	HasDeviation, HasIncrease bool
 	Deviation, Increase       Estimate
-	// States is set for a code, in ascending order of the codes. The rest of the window can be in any state.
+	// States is set for a code, in ascending order of the codes, each once per Numbering. The rest of the window can
+	// be in any state.
 	States []StateTime
 	// Completeness is the share of the window, from 0 to 1, that has passed and is not in a gap.
 	Completeness float64

@@ -12,9 +12,7 @@ type seriesTotals struct {
 	channel *schema.Channel
 	period  float64
 	windows []windowTotals
-	// lastGood is the last good sample so far of a counter, if hasLastGood.
-	lastGood    Point
-	hasLastGood bool
+	counter counterTrack
 }
 
 // windowBuilder turns one stream's Summaries, in order of time, into windows.
@@ -96,42 +94,14 @@ func (b *windowBuilder) addSummary(summary *Summary) {
 	}
 	b.addStretch(b.coverage.measure(summary.firstMs))
 	series := b.getSeries(definition)
-	if series.channel.IsCounter && summary.goodCount > 0 {
-		b.addCounterSamples(series, summary, &definition.Definition)
-	}
 	b.visitOverlaps(series, summary.firstMs, summary.firstMs+1, func(window *windowTotals, _ int64) {
 		window.addSamples(summary, series.period)
 		if series.channel.IsCode() {
-			window.addStates(summary, &definition.Definition)
+			window.addStates(summary, definition)
 		}
 	})
 	b.previous = *summary
 	b.coverage.advancePast(summary, definition)
-}
-
-// addCounterSamples includes the good samples of summary in the increases. The increase up to a sample belongs to the
-// window that ends at or after it. It counts if the sample before is in that window too, or no gap lies between.
-func (b *windowBuilder) addCounterSamples(series *seriesTotals, summary *Summary, definition *Definition) {
-	first, previous := summary.getFirstGood(), series.lastGood
-	isKnown := summary.hasRun() && (summary.isWhole() && definition.isCounter || summary.maxBound == 0)
-	isAdjacent := first.TimeMs-previous.TimeMs <= definition.gapThresholdMs
-	if isKnown && series.hasLastGood && previous.TimeMs < first.TimeMs && (isAdjacent || series.windows != nil) {
-		b.visitOverlaps(series, first.TimeMs-1, first.TimeMs, func(window *windowTotals, _ int64) {
-			if window.counter == nil && isAdjacent {
-				window.addCounterRun(new(newRun(previous)))
-			}
-			if window.counter != nil {
-				window.counter.addPoint(first)
-			}
-		})
-	}
-	b.visitOverlaps(series, summary.firstMs, summary.firstMs+1, func(window *windowTotals, _ int64) {
-		window.lacksIncrease = window.lacksIncrease || !isKnown
-		if window.addCounterRun(new(newRun(first))); summary.run.count > 0 {
-			window.addCounterRun(&summary.run)
-		}
-	})
-	series.lastGood, series.hasLastGood = summary.getLastGood(), summary.hasRun()
 }
 
 // addStretch includes the time after the previous Summary.
@@ -143,7 +113,7 @@ func (b *windowBuilder) addStretch(measured stretch) {
 	isHeld := b.previous.last.weight != 0
 	b.visitOverlaps(series, startMs, measured.gapStartMs, func(window *windowTotals, overlapMs int64) {
 		if window.coveredMs += overlapMs; isHeld && series.channel.IsCode() {
-			window.addLastState(&b.previous, overlapMs)
+			window.addLastState(&b.previous, b.coverage.definition, overlapMs)
 		}
 	})
 	if !isHeld {
@@ -168,6 +138,7 @@ func (b *windowBuilder) finish(all []WindowSeries) []WindowSeries {
 		if totals.windows == nil {
 			continue
 		}
+		b.finishCounter(totals)
 		series := WindowSeries{Channel: b.stream, Definition: totals.channel}
 		series.Windows = make([]Window, len(totals.windows))
 		for index := range series.Windows {

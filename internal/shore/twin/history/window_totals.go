@@ -17,11 +17,18 @@ type windowTotals struct {
 	valueCount      uint64
 	maxBound        float64
 	isTimeEstimated bool
-	// These two mean that a Summary of a release has left the statistic unknown.
-	lacksDeviation, lacksIncrease bool
-	// counter is nil, or holds the samples between which a counter's increase counts.
-	counter *run
-	states  stateTimes
+	// lacksDeviation means that a Summary of a release has left it unknown.
+	lacksDeviation bool
+	// counter is nil unless the channel is one.
+	counter *counterTotals
+	// states holds the time in each state, for each numbering that the window's samples were written under.
+	states []numberedStates
+}
+
+// numberedStates holds the times of the codes of a schema.Channel.States.
+type numberedStates struct {
+	numbering string
+	times     stateTimes
 }
 
 // addSamples includes summary, except for the hold of its last samples.
@@ -49,34 +56,36 @@ func (t *windowTotals) addValues(summary *Summary, values *weightedValues, weigh
 	t.lacksDeviation = t.lacksDeviation || !summary.isWhole() && values.minimum != values.maximum
 }
 
+// getStateTimes returns the times of the samples with definition.
+func (t *windowTotals) getStateTimes(definition *definedChannel) *stateTimes {
+	numbering := definition.channel.States
+	index := slices.IndexFunc(t.states, func(states numberedStates) bool { return states.numbering == numbering })
+	if index < 0 {
+		index, t.states = len(t.states), append(t.states, numberedStates{numbering: numbering})
+	}
+	return &t.states[index].times
+}
+
 // addStates includes the time in each state between the samples of summary. A code that a float64 rounds has none.
-func (t *windowTotals) addStates(summary *Summary, definition *Definition) {
-	switch held := &summary.held; {
+func (t *windowTotals) addStates(summary *Summary, definition *definedChannel) {
+	switch held, times := &summary.held, t.getStateTimes(definition); {
 	case summary.maxBound != 0:
 	case definition.isCode && summary.isWhole():
-		t.states = t.states.addTimes(summary.getStates())
+		*times = times.addTimes(summary.getStates())
 	case held.minimum == held.maximum:
-		t.states = t.states.addTime(held.minimum, int64(held.weight))
+		*times = times.addTime(held.minimum, int64(held.weight))
 	}
 }
 
 // addLastState includes durationMs in the state of the last sample of summary, which is good.
-func (t *windowTotals) addLastState(summary *Summary, durationMs int64) {
-	switch {
+func (t *windowTotals) addLastState(summary *Summary, definition *definedChannel, durationMs int64) {
+	switch times := t.getStateTimes(definition); {
 	case summary.maxBound != 0:
 	case summary.hasRun():
-		t.states = t.states.addTime(summary.getLastGood().Value, durationMs)
+		*times = times.addTime(summary.getLastGood().Value, durationMs)
 	case summary.last.minimum == summary.last.maximum:
-		t.states = t.states.addTime(summary.last.minimum, durationMs)
+		*times = times.addTime(summary.last.minimum, durationMs)
 	}
-}
-
-// addCounterRun includes the next good samples of a counter.
-func (t *windowTotals) addCounterRun(samples *run) {
-	if t.counter == nil {
-		t.counter = &run{}
-	}
-	t.counter.add(samples)
 }
 
 func (t *windowTotals) getWindow(fromMs, lengthMs int64, channel *schema.Channel, period float64) Window {
@@ -100,18 +109,16 @@ func (t *windowTotals) getWindow(fromMs, lengthMs int64, channel *schema.Channel
 			window.Deviation, window.HasDeviation = deviation, true
 		}
 	}
-	if channel.IsCounter && !t.lacksIncrease && t.counter != nil && t.counter.first.TimeMs < t.counter.last.TimeMs {
-		if increase := t.counter.getIncrease(channel.Kind); increase.isFinite() {
-			window.Increase, window.HasIncrease = increase, true
-		}
-	}
+	window.Increase, window.HasIncrease = t.counter.getIncrease(channel.Kind)
 	return window
 }
 
 func (t *windowTotals) listStates() (states []StateTime) {
-	for code, durationMs := range t.states.iteratePairs() {
-		states = append(states, StateTime{code, durationMs})
+	for _, numbered := range t.states {
+		for code, durationMs := range numbered.times.iteratePairs() {
+			states = append(states, StateTime{code, durationMs, numbered.numbering})
+		}
 	}
-	slices.SortFunc(states, func(a, b StateTime) int { return cmp.Compare(a.Code, b.Code) })
+	slices.SortStableFunc(states, func(a, b StateTime) int { return cmp.Compare(a.Code, b.Code) })
 	return states
 }

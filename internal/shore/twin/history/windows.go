@@ -41,11 +41,20 @@ func (r *Reader) ReadWindows(ctx context.Context, fromMs, toMs int64, grid calen
 		builders[stream] = e.newWindowBuilder(stream, windows)
 		builders[stream].addSummary(e.before[stream])
 	}
-	addSummary := func(stream int, summary *Summary) { builders[stream].addSummary(summary) }
+	if err := r.addCounterNeighbours(ctx, builders, min(e.fromMs, fromMs), true); err != nil {
+		return nil, err
+	}
+	addSummary := func(stream int, summary *Summary) {
+		builders[stream].addCounterSamples(summary)
+		builders[stream].addSummary(summary)
+	}
 	if usesRollups {
 		err = e.summarizeRollups(ctx, windows, addSummary)
 	} else {
 		err = e.summarizeSamples(ctx, r.listStreams(), e.fromMs, e.toMs, windows.getEndMs, addSummary)
+	}
+	if err == nil {
+		err = r.addCounterNeighbours(ctx, builders, max(e.toMs, toMs), false)
 	}
 	if err != nil {
 		return nil, err
@@ -74,7 +83,12 @@ func (e *extent) summarizeRollups(ctx context.Context, grid *windowGrid, visit f
 	if e.toMs-e.fromMs > maxWindowRangeMs {
 		return fmt.Errorf("%w: the windows cover more than 200 years", ErrInvalidQuery)
 	}
-	read := summaryRead{
+	return e.newSummaryRead(grid, visit).readRange(ctx, e.fromMs, e.toMs)
+}
+
+// newSummaryRead returns a read of Summaries that no boundary of grid divides.
+func (e *extent) newSummaryRead(grid *windowGrid, visit func(int, *Summary)) *summaryRead {
+	read := &summaryRead{
 		extent: e, getEndMs: grid.getEndMs, visit: visit,
 		canUse:         func(summary *Summary) bool { return grid.getEndMs(summary.firstMs) > summary.lastMs },
 		getNeededRange: func(_ int, startMs int64) timeRange { return timeRange{startMs, startMs + rollupMs - 1} },
@@ -82,7 +96,7 @@ func (e *extent) summarizeRollups(ctx context.Context, grid *windowGrid, visit f
 	if !slices.ContainsFunc(grid.boundaries, func(boundaryMs int64) bool { return boundaryMs%rollupMs != 0 }) {
 		read.canUse = func(*Summary) bool { return true }
 	}
-	return read.readRange(ctx, e.fromMs, e.toMs)
+	return read
 }
 
 // summarizeSamples decodes a range, and passes the Summaries of each stream to visit in order of time.
@@ -114,6 +128,8 @@ type windowGrid struct {
 	// err is set once the series exceed MaxWindowCount.
 	err error
 }
+
+func (g *windowGrid) getLastBoundaryMs() int64 { return g.boundaries[len(g.boundaries)-1] }
 
 // findEnd returns the index of the first boundary after timeMs, or their number.
 func (g *windowGrid) findEnd(timeMs int64) int {

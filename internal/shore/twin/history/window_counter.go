@@ -1,0 +1,191 @@
+package history
+
+import (
+	"context"
+	"slices"
+)
+
+// counterSearchRangesMs holds how far from a read the good samples of a counter are looked for, in turn.
+var counterSearchRangesMs = [...]int64{maxExcursionMs, blockMs, monthFileMs}
+
+// counterStep is two consecutive good samples.
+type counterStep struct{ from, to Point }
+
+// counterTrack follows the samples of one series of a counter.
+type counterTrack struct {
+	// firstMs and lastMs are the times of the first and the last sample, good or bad, if hasSample.
+	firstMs, lastMs int64
+	// firstGoodMs is valid if hasGood, and lastGood if hasLastGood.
+	firstGoodMs                     int64
+	lastGood                        Point
+	hasSample, hasGood, hasLastGood bool
+	// reset and jump are the last such steps, or nil.
+	reset, jump *counterStep
+}
+
+// visitCounters calls visit with the totals of each window of series that overlaps a range.
+func (b *windowBuilder) visitCounters(series *seriesTotals, fromMs, toMs int64, visit func(*counterTotals)) {
+	b.visitOverlaps(series, fromMs, toMs, func(window *windowTotals, _ int64) {
+		if window.counter == nil {
+			window.counter = &counterTotals{}
+		}
+		visit(window.counter)
+	})
+}
+
+// addChange adds change to each window of series that overlaps a range, unless the series has no samples in any.
+func (b *windowBuilder) addChange(series *seriesTotals, fromMs, toMs int64, change counterChange) {
+	if series.windows != nil || toMs < b.grid.getLastBoundaryMs() {
+		b.visitCounters(series, fromMs, toMs, func(totals *counterTotals) { totals.addChange(change) })
+	}
+}
+
+// addCounterSamples includes the stream's next Summary in the increases, if it is of a counter.
+func (b *windowBuilder) addCounterSamples(summary *Summary) {
+	definition := &b.extent.reader.definitions[b.stream][summary.schemaIndex]
+	if !definition.hasIncrease || summary.getCount() == 0 {
+		return
+	}
+	series := b.getSeries(definition)
+	track := &series.counter
+	if !track.hasSample {
+		track.firstMs, track.hasSample = summary.firstMs, true
+	}
+	if track.lastMs = summary.lastMs; summary.goodCount == 0 {
+		return
+	}
+	all := summary.getGoodRun()
+	if !track.hasGood {
+		track.firstGoodMs, track.hasGood = max(all.first.TimeMs, summary.firstMs), true
+	}
+	if track.hasLastGood && summary.hasRun() {
+		b.addCounterStep(series, counterStep{track.lastGood, all.first}, definition.gapThresholdMs)
+	}
+	change := explainRun(&all)
+	// Other Summaries lack the bounds of their resets.
+	if !summary.hasRun() || summary.maxBound != 0 && (!summary.isWhole() || !definition.isCounter) {
+		change.isUnexplained = true
+	}
+	b.visitCounters(series, summary.firstMs, summary.firstMs+1, func(totals *counterTotals) {
+		totals.addRange(all.first, all.last, change)
+	})
+	track.lastGood, track.hasLastGood = all.last, summary.hasRun()
+}
+
+// addCounterStep includes a step between two Summaries. It belongs to the window that ends at or after it, if it starts
+// in that window too, or if no gap or bad sample lies within. Otherwise any of its windows can have any part of it.
+func (b *windowBuilder) addCounterStep(series *seriesTotals, step counterStep, gapThresholdMs int64) {
+	fromMs, toMs := step.from.TimeMs, step.to.TimeMs
+	isAdjacent := toMs-fromMs <= gapThresholdMs
+	change := b.followExcursions(series, step, explainStep(step.from, step.to, isAdjacent))
+	if !isAdjacent && b.grid.getEndMs(fromMs) < toMs {
+		size := max(step.to.getHigh()-step.from.getLow()+change.offset, 0)
+		b.addChange(series, fromMs, toMs, counterChange{bound: size + change.bound, isUnexplained: change.isUnexplained})
+		return
+	}
+	toMs = max(toMs, fromMs+1)
+	b.visitCounters(series, toMs-1, toMs, func(totals *counterTotals) { totals.addRange(step.from, step.to, change) })
+}
+
+// followExcursions returns change, that of step, corrected for a step that takes back the last reset or jump. Meters
+// report 0 while they start, and their largest value while they fail.
+func (b *windowBuilder) followExcursions(series *seriesTotals, step counterStep, change counterChange) counterChange {
+	track := &series.counter
+	reset, jump := track.reset, track.jump
+	var undone *counterStep
+	switch {
+	case step.to.IsResetAfter(step.from):
+		track.reset, track.jump = &step, nil
+		if step.undoesJump(jump) && step.to.TimeMs-jump.to.TimeMs <= maxExcursionMs {
+			undone, track.reset = jump, nil
+		}
+	case step.undoesReset(reset) && step.to.TimeMs-reset.to.TimeMs <= maxExcursionMs:
+		undone, track.reset = reset, nil
+	case step.undoesReset(reset):
+		change.bound, track.reset = change.bound+max(reset.from.getHigh()-step.from.getLow(), 0), nil
+	case step.to.isJumpAfter(step.from):
+		track.reset, track.jump = nil, &step
+	}
+	if undone != nil {
+		change.isUnexplained = true
+		b.addChange(series, undone.to.TimeMs-1, step.to.TimeMs, change)
+	}
+	return change
+}
+
+// undoesJump reports whether the decrease s falls from where jump ended, but not below its start. jump may be nil.
+func (s *counterStep) undoesJump(jump *counterStep) bool {
+	return jump != nil && jump.from.getLow() > 0 && s.from.getLow() <= jump.to.getHigh() &&
+		s.to.getHigh() >= jump.from.getLow()
+}
+
+// undoesReset reports whether s jumps from where reset ended to at least its start. reset may be nil.
+func (s *counterStep) undoesReset(reset *counterStep) bool {
+	return reset != nil && s.to.isJumpAfter(s.from) && s.from.getLow() <= reset.to.getHigh() &&
+		s.to.getHigh() >= reset.from.getLow()
+}
+
+// finishCounter leaves no increase in a window at whose edge the samples are bad, if no good one lies beyond.
+func (b *windowBuilder) finishCounter(series *seriesTotals) {
+	track, unknown := &series.counter, counterChange{isUnexplained: true}
+	if track.hasGood && b.grid.getEndMs(track.firstMs-1) < track.firstGoodMs {
+		b.addChange(series, track.firstGoodMs-1, track.firstGoodMs, unknown)
+	}
+	if lastMs := track.lastGood.TimeMs; track.hasLastGood && b.grid.getEndMs(lastMs) <= track.lastMs {
+		b.addChange(series, lastMs, lastMs+1, unknown)
+	}
+}
+
+// addCounterNeighbours gives builders the samples of their counters next to a read that starts at edgeMs if isBefore,
+// and ends there otherwise. Those tell how much lies in a step across its edge, and whether a step is an excursion.
+func (r *Reader) addCounterNeighbours(ctx context.Context, builders []windowBuilder, edgeMs int64, isBefore bool) error {
+	streams := slices.DeleteFunc(r.listStreams(), func(stream int) bool { return !r.hasIncrease(stream) })
+	for _, rangeMs := range counterSearchRangesMs {
+		fromMs, toMs := edgeMs, min(edgeMs+rangeMs, r.state.TimeMs+1)
+		if isBefore {
+			fromMs, toMs = edgeMs-rangeMs, edgeMs
+		}
+		if len(streams) == 0 || fromMs >= toMs {
+			return nil
+		}
+		found, err := r.selectStreams(streams).listSummaries(ctx, fromMs, toMs, edgeMs, isBefore)
+		if err != nil {
+			return err
+		}
+		var remaining []int
+		for index, stream := range streams {
+			isLast := rangeMs == counterSearchRangesMs[len(counterSearchRangesMs)-1] || toMs > r.state.TimeMs
+			if !isLast && !slices.ContainsFunc(found[index], func(s Summary) bool { return s.goodCount > 0 }) {
+				remaining = append(remaining, stream)
+				continue
+			}
+			for position := range found[index] {
+				builders[stream].addCounterSamples(&found[index][position])
+			}
+		}
+		streams = remaining
+	}
+	return nil
+}
+
+// listSummaries returns each stream's Summaries of the rollup windows of a range, on one side of edgeMs. It keeps only
+// those that are within maxExcursionMs of edgeMs, and the nearest other one with a good sample.
+func (r *Reader) listSummaries(ctx context.Context, fromMs, toMs, edgeMs int64, isBefore bool) ([][]Summary, error) {
+	e, err := r.newExtent(ctx, fromMs, toMs, true)
+	if err != nil {
+		return nil, err
+	}
+	found, edge := make([][]Summary, len(r.state.Streams)), windowGrid{boundaries: []int64{edgeMs}}
+	read := e.newSummaryRead(&edge, func(stream int, summary *Summary) {
+		isNear := max(edgeMs-summary.lastMs, summary.firstMs-edgeMs) <= maxExcursionMs
+		hasGood := slices.ContainsFunc(found[stream], func(s Summary) bool { return s.goodCount > 0 })
+		switch {
+		case isBefore != (summary.firstMs < edgeMs):
+		case isNear || summary.goodCount > 0 && !hasGood:
+			found[stream] = append(found[stream], *summary)
+		case isBefore && summary.goodCount > 0:
+			found[stream][0] = *summary
+		}
+	})
+	return found, read.readRange(ctx, fromMs, toMs)
+}
