@@ -15,6 +15,7 @@ import (
 
 	"twinsync.example/twinsync/client"
 	"twinsync.example/twinsync/internal/base/atomicfile"
+	"twinsync.example/twinsync/internal/base/calendar"
 	"twinsync.example/twinsync/internal/base/duration"
 	"twinsync.example/twinsync/internal/consumer/console"
 	"twinsync.example/twinsync/internal/consumer/export"
@@ -45,9 +46,10 @@ func newHistoryCommand() *cobra.Command {
 	flags.BoolVar(&f.HasDecimalComma, "decimal-comma", false, "write CSV with a decimal comma and semicolons")
 	flags.StringVar(&f.window, "window", "",
 		"give the statistics of windows of this length, such as 10m, 1d, 1mo or 1y")
-	flags.StringVar(&f.origin, "origin", "", "start of any one window, as --from (default: midnight, 1 January 1970)")
+	flags.StringVar(&f.origin, "origin", "",
+		"start of any one window, as --from or a time of day such as 06:00 (default: midnight, 1 January 1970)")
 	flags.StringVar(&f.timezone, "timezone", "",
-		"zone of the windows, and of times without one, such as Europe/Berlin or +08:00 (default UTC)")
+		"zone of the windows, the output and times without one, such as Europe/Berlin or +08:00 (default UTC)")
 	command.MarkFlagsMutuallyExclusive("json", "format")
 	return command
 }
@@ -56,6 +58,7 @@ func (f *historyFlags) run(r *reader) (err error) {
 	if f.location, err = table.ParseTimezone(f.timezone); err != nil {
 		return err
 	}
+	f.Location = f.location
 	query, err := f.newQuery(r.arguments)
 	if err != nil {
 		return err
@@ -91,8 +94,24 @@ func (f *historyFlags) newWindowQuery(query client.Query) (windows client.Window
 	} else if windows.Length, err = duration.Parse(f.window); err != nil {
 		return windows, fmt.Errorf("--window: %w, or whole months or years, as in 1mo or 1y", err)
 	}
-	windows.Origin, err = console.ParseTime(f.origin, time.Now(), f.location)
+	windows.Origin, err = f.parseOrigin(&windows)
 	return windows, err
+}
+
+// parseOrigin gives a time of day the date of the default origin, in the zone of the windows.
+func (f *historyFlags) parseOrigin(windows *client.WindowQuery) (time.Time, error) {
+	var dates table.DateFormat
+	timestamp, err := dates.Parse(strings.TrimSpace(f.origin))
+	if err != nil || timestamp.HasDate || !timestamp.HasClock || timestamp.Zone != "" {
+		return console.ParseTime(f.origin, time.Now(), f.location)
+	}
+	location, wall := cmp.Or(f.location, time.UTC), timestamp.Wall
+	// Short windows are elapsed time, and the zone's offset in 1970 can differ by a fraction of their length.
+	if windows.MonthCount == 0 && windows.Length <= time.Hour {
+		year, month, day := windows.From.In(location).Date()
+		wall = wall.AddDate(year-wall.Year(), int(month)-1, day-1)
+	}
+	return calendar.FindInstant(wall, location), nil
 }
 
 func (f *historyFlags) writeExport(r *reader, write func(output io.Writer, report func(float64, int64)) error) error {

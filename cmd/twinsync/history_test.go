@@ -33,3 +33,32 @@ func TestHistoryTakesCalendarWindows(t *testing.T) {
 		}
 	}
 }
+
+func TestHistoryTakesATimeOfDayAsItsOrigin(t *testing.T) {
+	startReadCluster(t)
+	// Kathmandu was 5:30 ahead of UTC in 1970.
+	for arguments, expected := range map[string]string{
+		"--window 8h --origin 06:00 --timezone Europe/Berlin":  "2026-07-01T06:00:00.000+02:00",
+		"--window 1h --origin 06:10 --timezone Asia/Kathmandu": "2026-07-01T06:10:00.000+05:45",
+		"--window 1mo --origin 06:00 --timezone UTC":           "2026-07-01T06:00:00.000Z",
+	} {
+		var output strings.Builder
+		expect.NoError(t, runReadCommand(t.Context(), &output, append([]string{
+			"history", "*/wtg1/speed", "--from", "2026-07-01 07:00", "--to", "2026-07-02", "--format", "csv",
+		}, strings.Fields(arguments)...)...))
+		expect.Equal(t, arguments, strings.Split(strings.Split(output.String(), "\n")[1], ",")[4], expected)
+	}
+}
+
+func TestHistoryWritesSamplesInItsTimeZone(t *testing.T) {
+	c, _ := startReadCluster(t)
+	for _, format := range []string{"csv", "wide-csv", "jsonl"} {
+		var output strings.Builder
+		expect.NoError(t, runReadCommand(t.Context(), &output, "history", "*/wtg1/speed", "--format", format,
+			"--timezone", "Asia/Shanghai", "--from", time.UnixMilli(c.NowMs()).Add(-time.Hour).Format(time.RFC3339),
+			"--to", time.UnixMilli(c.NowMs()).Add(time.Hour).Format(time.RFC3339)))
+		expect.Equal(t, format+" has local times, and none in UTC",
+			[]bool{strings.Contains(output.String(), "+08:00"), strings.Contains(output.String(), "Z")},
+			[]bool{true, false})
+	}
+}

@@ -1,10 +1,12 @@
 package export
 
 import (
+	"cmp"
 	"encoding/csv"
 	"io"
 	"strconv"
 	"strings"
+	"time"
 )
 
 // Options selects the format of an export.
@@ -13,6 +15,8 @@ type Options struct {
 	Format string
 	// HasDecimalComma makes CSV use a decimal comma, and a semicolon between cells.
 	HasDecimalComma bool
+	// Location is the time zone of samples in the text formats, or nil for UTC.
+	Location *time.Location
 
 	labels labelTable
 }
@@ -35,4 +39,8 @@ func (o Options) convertNumber(text string) string {
 
 func (o Options) formatFloat(number float64) string {
 	return o.convertNumber(strconv.FormatFloat(number, 'g', -1, 64))
+}
+
+func (o Options) formatTime(timeMs int64) string {
+	return time.UnixMilli(timeMs).In(cmp.Or(o.Location, time.UTC)).Format(TimeLayout)
 }

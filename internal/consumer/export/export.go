@@ -10,13 +10,12 @@ import (
 	"io"
 	"math"
 	"strings"
-	"time"
 
 	"twinsync.example/twinsync/client"
 	"twinsync.example/twinsync/internal/schema/pattern"
 )
 
-// TimeLayout formats a time in UTC, to the millisecond.
+// TimeLayout formats a time with its offset, to the millisecond.
 const TimeLayout = "2006-01-02T15:04:05.000Z07:00"
 
 // record is a sample, or a gap from TimeMs to gapEndMs.
@@ -37,16 +36,14 @@ type record struct {
 func (r *record) isGap() bool { return r.Quality == client.Absent }
 
 // formatDispute returns the stored number of a disputed held sample, or the start of the range that r ends.
-func (r *record) formatDispute() (value, since string) {
+func (o Options) formatDispute(r *record) (value, since string) {
 	if startMs, endsDispute := r.GetDisputeStartMs(); endsDispute {
-		return "", formatTime(startMs)
+		return "", o.formatTime(startMs)
 	} else if r.Quality == client.Disputed {
 		return r.Number.Format(r.kind), ""
 	}
 	return "", ""
 }
-
-func formatTime(timeMs int64) string { return time.UnixMilli(timeMs).UTC().Format(TimeLayout) }
 
 // encoder writes one format. Its output is complete after close.
 type encoder interface {

@@ -114,7 +114,7 @@ func TestEveryFormatShowsHeldAndDisputedSamples(t *testing.T) {
 				func(float64, int64) {}))
 		return output.Bytes()
 	}
-	since := formatTime(disputedMs)
+	since := Options{}.formatTime(disputedMs)
 	for format, parts := range map[string][]string{
 		"csv":      {",7,0,,good,,0,,true,,\n", ",,,,disputed,,0,,true,7,\n", ",,,,disputed,,0,,false,," + since},
 		"wide-csv": {"a/i bound,fenmark/a/i held\n", ",7,0,true\n", ",disputed,,true\n", ",disputed,,false\n"},
@@ -171,4 +171,18 @@ func TestWideCSVTakesLinearTimeInTheReadingsOfOneTime(t *testing.T) {
 	}
 	expect.NoError(t, target.close())
 	expect.Equal(t, "row count", bytes.Count(output.Bytes(), []byte(",x,,x,\n")), rowCount)
+}
+
+func TestParquetHasOnlyEncodingsThatEveryReaderHas(t *testing.T) {
+	windows, _ := exportWindows(t, Options{Format: "parquet"}, 3)
+	for _, output := range []*bytes.Buffer{exportExample(t, "parquet"), windows} {
+		file := expect.Must(parquet.OpenFile(bytes.NewReader(output.Bytes()), int64(output.Len())))
+		for _, column := range file.Metadata().RowGroups[0].Columns {
+			for _, encoding := range column.MetaData.Encoding {
+				if !slices.Contains([]string{"PLAIN", "RLE", "RLE_DICTIONARY"}, encoding.String()) {
+					t.Errorf("column %v has the encoding %v", column.MetaData.PathInSchema, encoding)
+				}
+			}
+		}
+	}
 }

@@ -14,10 +14,14 @@ const (
 	parquetBatchSize = 4096
 )
 
+// plainText replaces the library's default for text. Every reader has the plain and the dictionary encoding, and
+// fastparquet misreads or refuses the delta encodings.
+var plainText = parquet.DefaultEncodingFor(parquet.ByteArray, &parquet.Plain)
+
 // parquetRow uses pointers for its optional columns, so that 0 is not written as null.
 type parquetRow struct {
 	Stream           string   `parquet:"stream,dict"`
-	Time             int64    `parquet:"time,delta,timestamp(millisecond)"`
+	Time             int64    `parquet:"time,timestamp(millisecond)"`
 	Value            *float64 `parquet:"value"`
 	IntValue         *int64   `parquet:"int_value"`
 	UintValue        *uint64  `parquet:"uint_value"`
@@ -40,7 +44,7 @@ type parquetEncoder struct {
 
 func newParquetEncoder(output io.Writer, _ Options) encoder {
 	return &parquetEncoder{
-		writer: parquet.NewGenericWriter[parquetRow](output, parquet.Compression(&parquet.Zstd),
+		writer: parquet.NewGenericWriter[parquetRow](output, plainText, parquet.Compression(&parquet.Zstd),
 			parquet.MaxRowsPerRowGroup(rowGroupSize)),
 	}
 }

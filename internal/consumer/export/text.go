@@ -31,12 +31,12 @@ func (e csvEncoder) encode(r *record) error {
 	if r.Quality == client.Good {
 		value, bound = e.convertNumber(r.Number.Format(r.kind)), e.formatFloat(r.Bound)
 	} else if r.isGap() {
-		gapEnd, gapUncertain = formatTime(r.gapEndMs), strconv.FormatBool(r.isGapUncertain)
+		gapEnd, gapUncertain = e.formatTime(r.gapEndMs), strconv.FormatBool(r.isGapUncertain)
 	}
-	disputedValue, disputedSince := r.formatDispute()
+	disputedValue, disputedSince := e.formatDispute(r)
 	return e.writer.Write(append([]string{
-		table.EscapeFormula(r.stream), formatTime(r.TimeMs), value, bound, table.EscapeFormula(r.unit), r.label, gapEnd,
-		strconv.FormatInt(r.timeResolutionMs, 10), gapUncertain, strconv.FormatBool(r.IsHeld),
+		table.EscapeFormula(r.stream), e.formatTime(r.TimeMs), value, bound, table.EscapeFormula(r.unit), r.label,
+		gapEnd, strconv.FormatInt(r.timeResolutionMs, 10), gapUncertain, strconv.FormatBool(r.IsHeld),
 		e.convertNumber(disputedValue), disputedSince,
 	}, r.labels.cells...))
 }
@@ -49,11 +49,12 @@ func (e csvEncoder) close() error {
 type jsonEncoder struct {
 	buffer  *bufio.Writer
 	encoder *json.Encoder
+	Options
 }
 
-func newJSONEncoder(output io.Writer, _ Options) encoder {
+func newJSONEncoder(output io.Writer, options Options) encoder {
 	buffer := bufio.NewWriter(output)
-	return jsonEncoder{buffer, json.NewEncoder(buffer)}
+	return jsonEncoder{buffer, json.NewEncoder(buffer), options}
 }
 
 func (e jsonEncoder) encode(r *record) error {
@@ -73,13 +74,13 @@ func (e jsonEncoder) encode(r *record) error {
 		DisputedSince    string          `json:"disputed_since,omitempty"`
 		Labels           json.RawMessage `json:"labels,omitempty"`
 	}{
-		Stream: r.stream, Time: formatTime(r.TimeMs), Unit: r.unit, Quality: r.label,
+		Stream: r.stream, Time: e.formatTime(r.TimeMs), Unit: r.unit, Quality: r.label,
 		TimeResolutionMs: r.timeResolutionMs, IsHeld: r.IsHeld, Labels: json.RawMessage(r.labels.object),
 	}
-	line.DisputedValue, line.DisputedSince = r.formatDispute()
+	line.DisputedValue, line.DisputedSince = e.formatDispute(r)
 	switch {
 	case r.isGap():
-		line.GapEnd, line.IsGapUncertain = formatTime(r.gapEndMs), r.isGapUncertain
+		line.GapEnd, line.IsGapUncertain = e.formatTime(r.gapEndMs), r.isGapUncertain
 	case r.Quality != client.Good:
 	case r.kind == client.Float:
 		line.Value, line.Bound = json.Number(r.Number.Format(r.kind)), &r.Bound

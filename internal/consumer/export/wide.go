@@ -105,7 +105,7 @@ func (e *wideEncoder) close() error {
 			rowCounts[cell.column]++
 			if index == len(rows) {
 				rows = append(rows, make([]string, len(e.header)))
-				rows[index][0] = formatTime(timeMs)
+				rows[index][0] = e.formatTime(timeMs)
 			}
 			rows[index][cell.column], rows[index][cell.column+1] = cell.value, cell.bound
 			if column, hasFlag := heldColumns[cell.column]; hasFlag {

@@ -25,7 +25,7 @@ type windowParquetEncoder struct {
 }
 
 func newWindowParquetEncoder(output io.Writer, labels *labelTable) windowEncoder {
-	e := &windowParquetEncoder{labels: labels, writer: parquet.NewGenericWriter[windowRecord](output,
+	e := &windowParquetEncoder{labels: labels, writer: parquet.NewGenericWriter[windowRecord](output, plainText,
 		parquet.Compression(&zstd.Codec{Level: zstd.SpeedFastest}))}
 	return windowEncoder{encode: e.encode, close: e.close}
 }

@@ -24,8 +24,8 @@ type windowRecord struct {
 	Device  string `parquet:"device,dict" json:"device"`
 	Channel string `parquet:"channel,dict" json:"channel"`
 	Unit    string `parquet:"unit,dict" json:"unit"`
-	FromMs  int64  `parquet:"start,delta,timestamp(millisecond)" json:"-"`
-	ToMs    int64  `parquet:"end,delta,timestamp(millisecond)" json:"-"`
+	FromMs  int64  `parquet:"start,timestamp(millisecond)" json:"-"`
+	ToMs    int64  `parquet:"end,timestamp(millisecond)" json:"-"`
 
 	Mean         *float64 `parquet:"mean" json:"mean"`
 	MeanBound    *float64 `parquet:"mean_bound" json:"mean_bound"`
@@ -33,12 +33,12 @@ type windowRecord struct {
 	Maximum      *float64 `parquet:"maximum" json:"maximum"`
 	ExtremeBound *float64 `parquet:"extreme_bound" json:"extreme_bound"`
 	Completeness float64  `parquet:"completeness" json:"completeness"`
-	GoodCount    int64    `parquet:"good_count,delta" json:"good_count"`
-	BadCount     int64    `parquet:"bad_count,delta" json:"bad_count"`
+	GoodCount    int64    `parquet:"good_count" json:"good_count"`
+	BadCount     int64    `parquet:"bad_count" json:"bad_count"`
 
 	MeanStatus       string `parquet:"mean_status,dict" json:"mean_status"`
 	IsTimeEstimated  bool   `parquet:"time_estimated" json:"time_estimated"`
-	TimeResolutionMs int64  `parquet:"time_resolution_ms,delta" json:"time_resolution_ms"`
+	TimeResolutionMs int64  `parquet:"time_resolution_ms" json:"time_resolution_ms"`
 	Labels           string `parquet:"labels,dict,optional" json:"-"`
 
 	Deviation      *float64 `parquet:"standard_deviation" json:"standard_deviation"`

@@ -308,8 +308,8 @@ func TestFirstFractionOfAnExactChannelStartsNoSeries(t *testing.T) {
 func TestUndividedRollupsOfACounterAreRebuiltWhileTheirSamplesRemain(t *testing.T) {
 	t.Parallel()
 	readings := listMinuteReadings(
-		5000, 5010, 5020, 5019, 5030, 5040, 5050, 5060, 5070, 5080, // a dip
-		5090, 5100, 5110, 2, 12, 22, 32, 42, 52, 62, // a reset
+		9000, 9010, 9020, 9019, 9030, 9040, 9050, 9060, 9070, 9080, // a dip
+		9090, 9100, 9110, 2, 12, 22, 32, 42, 52, 62, // a reset
 		72, 82, 92, 1, 51, 101, 2, 12, 22, 32, // two resets
 		42)
 	for waitMs, expected := range map[int64][]string{
