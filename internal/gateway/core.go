@@ -256,6 +256,9 @@ func (c *Core) HandleDatagram(now time.Duration, index int, datagram []byte) err
 		c.Disconnect(d.id)
 		c.output.CloseDevice(d.id)
 	}
+	if errors.Is(err, send.ErrSessionDiverged) {
+		return err
+	}
 	return nil
 }
 

@@ -49,11 +49,14 @@ type fixture struct {
 	streams      map[protocol.SegmentID]*stream
 	open         []*stream
 	restartCount int
+	restartCause error
 	// These count the frames that verifyFrames has accepted, and its refusals.
 	sharedFrameCount, refusalCount int
 	lastDatagrams                  [linksim.ReplicaCount][]byte
 	// dropsPacket, unless it is nil, selects packets that the uplink loses.
 	dropsPacket func(packet []byte) bool
+	// dropsPart makes the downlink lose the parts of downloads.
+	dropsPart bool
 }
 
 func newFixture(t *testing.T, conditions linkemu.Conditions, seed uint64) *fixture {
@@ -73,10 +76,13 @@ func (f *fixture) SetReplicaConnected(index int, isConnected bool) {
 }
 
 func (f *fixture) HandleDatagram(now time.Duration, index int, datagram []byte) error {
+	if f.dropsPart && link.IsPart(datagram) {
+		return nil
+	}
 	f.lastDatagrams[index] = datagram
 	err := f.sender.HandleDatagram(now, index, datagram)
 	if errors.Is(err, send.ErrSessionDropped) {
-		f.restartCount++
+		f.restartCount, f.restartCause = f.restartCount+1, err
 		return nil
 	}
 	return err

@@ -69,6 +69,9 @@ var (
 	_ core.Scheduled       = (*Machine)(nil)
 )
 
+// MalformedLinkDataMessage is logged for a link command that violates the protocol or a limit.
+const MalformedLinkDataMessage = "skipped malformed link data"
+
 // NewMachine returns the state machine of a site without data.
 func NewMachine(site string, storage store.Store, options twin.Options, logger *slog.Logger) *Machine {
 	m := &Machine{
@@ -119,7 +122,7 @@ func (m *Machine) Apply(entry cluster.Entry) error {
 		for _, command := range linkCommands {
 			var err error
 			if m.messages, err = m.Demux.Apply(m.messages, entry.TimeMs, command); err != nil {
-				m.logger.Warn("skipped malformed link data", "index", entry.Index, "error", err)
+				m.logger.Warn(MalformedLinkDataMessage, "index", entry.Index, "error", err)
 			}
 		}
 		m.statuses = m.Demux.TakeStatuses()

@@ -80,6 +80,15 @@ var plantedBugs = map[string]plantedBug{
 	"ignore a checkpoint":            {"shore/twin/rows.go", "device.ledger.AddCheckpoint(end)", ""},
 	"store a saved row again":        {"shore/twin/rows.go", "if !hasRepeat {", "if true {"},
 	"leave estimated times unmarked": {"edge/spool/time_shift.go", ", shifts[index].isEstimate", ", false"},
+
+	"keep the parity across sessions": {"link/send/sender.go", "u.parity = parityEncoder{}", ""},
+}
+
+// plantedCompanions holds, for a bug that a second defence would hide, the edit that removes that defence.
+var plantedCompanions = map[string]plantedBug{
+	"keep the parity across sessions": {
+		"link/receive/parity.go", "} else if body.Parity != nil {", "}\nif body.Parity != nil {",
+	},
 }
 
 // readSource returns the path and the text of b.file, and asserts that b.correct occurs in it once.
@@ -96,5 +105,8 @@ func (b plantedBug) readSource(t *testing.T) (path, source string) {
 func TestPlantedBugsMatchTheSource(t *testing.T) {
 	for name, bug := range plantedBugs {
 		t.Run(name, func(t *testing.T) { bug.readSource(t) })
+	}
+	for _, companion := range plantedCompanions {
+		companion.readSource(t)
 	}
 }

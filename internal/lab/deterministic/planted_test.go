@@ -32,6 +32,7 @@ var scriptedTests = map[string]string{
 	"skip the shared checksum":               "TestSharedChecksumsForPlantedBugs",
 	"ignore a checkpoint":                    "TestRollbackAfterTheLastRowLeavesNoPendingGap",
 	"give an edit's raise to two excursions": "TestRepeatedEditsOfEveryRuleRaiseEachExcursionOnce",
+	"keep the parity across sessions":        "TestRestoreOnAThinLinkLosesNoRow",
 }
 
 // TestSimulationFindsPlantedBugs builds the simulation with one line of production code replaced,
@@ -39,7 +40,11 @@ var scriptedTests = map[string]string{
 func TestSimulationFindsPlantedBugs(t *testing.T) {
 	for name, bug := range plantedBugs {
 		t.Run(name, func(t *testing.T) {
-			overlay := writeOverlay(t, bug)
+			edits := []plantedBug{bug}
+			if companion, found := plantedCompanions[name]; found {
+				edits = append(edits, companion)
+			}
+			overlay := writeOverlay(t, edits)
 			pattern := cmp.Or(scriptedTests[name],
 				"TestRandomFaults|TestAlarmsUnderRandomFaults|TestRuleEditsUnderRandomFaults")
 			output, _ := exec.CommandContext(t.Context(), "go", "test", "-tags", "faults", "-overlay", overlay,
@@ -53,21 +58,18 @@ func TestSimulationFindsPlantedBugs(t *testing.T) {
 	}
 }
 
-// writeOverlay returns the path of a build overlay that plants bug.
-func writeOverlay(t *testing.T, bug plantedBug) string {
-	file, source := bug.readSource(t)
-	replacement, overlay := filepath.Join(t.TempDir(), "planted.go"), filepath.Join(t.TempDir(), "overlay.json")
-	description, err := json.Marshal(map[string]map[string]string{"Replace": {file: replacement}})
-	if err != nil {
-		t.Fatal(err)
+// writeOverlay returns the path of a build overlay that plants edits, each of which has a file of its own.
+func writeOverlay(t *testing.T, edits []plantedBug) string {
+	replacements := map[string]string{}
+	for _, edit := range edits {
+		file, source := edit.readSource(t)
+		replacements[file] = filepath.Join(t.TempDir(), "planted.go")
+		planted := strings.Replace(source, edit.correct, edit.planted, 1)
+		expect.NoError(t, os.WriteFile(replacements[file], []byte(planted), 0o600))
 	}
-	for path, content := range map[string]string{
-		replacement: strings.Replace(source, bug.correct, bug.planted, 1), overlay: string(description),
-	} {
-		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
-			t.Fatal(err)
-		}
-	}
+	overlay := filepath.Join(t.TempDir(), "overlay.json")
+	description := expect.Must(json.Marshal(map[string]map[string]string{"Replace": replacements}))
+	expect.NoError(t, os.WriteFile(overlay, description, 0o600))
 	return overlay
 }
 

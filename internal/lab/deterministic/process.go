@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/lab/faults"
+	"twinsync.example/twinsync/internal/shore"
 )
 
 // never is later than any virtual time, and can be added to one without overflow.
@@ -63,13 +64,24 @@ func (s *simulation) newProcessLogger(name string) *slog.Logger {
 	return slog.New(virtualTimeHandler{s.Logger.Handler(), s}).With("process", name)
 }
 
-// virtualTimeHandler stamps log records with the simulation's time.
+// virtualTimeHandler stamps log records with the simulation's time. It ends the run on malformed link data, which no
+// simulated fault explains.
 type virtualTimeHandler struct {
 	slog.Handler
 	simulation *simulation
 }
 
+func (h virtualTimeHandler) Enabled(ctx context.Context, level slog.Level) bool {
+	return level >= slog.LevelWarn || h.Handler.Enabled(ctx, level)
+}
+
 func (h virtualTimeHandler) Handle(ctx context.Context, record slog.Record) error {
+	if record.Message == shore.MalformedLinkDataMessage {
+		h.simulation.recordError(fmt.Errorf("a replica %s at %v", record.Message, h.simulation.now))
+	}
+	if !h.Handler.Enabled(ctx, record.Level) {
+		return nil
+	}
 	record.Time = time.UnixMilli(h.simulation.getTrueTimeMs()).UTC()
 	return h.Handler.Handle(ctx, record)
 }

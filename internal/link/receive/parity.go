@@ -15,10 +15,10 @@ type keptBlock struct {
 
 // restoreBlock adds the block that the parity of body restores to its blocks, and keeps them for the next one.
 func (d *parityDecoder) restoreBlock(body *link.Body) {
-	if body.Parity != nil {
-		if *d == nil {
-			*d = make(parityDecoder, 4*link.MaxParityBlockCount)
-		}
+	if body.Parity != nil && *d == nil {
+		// The first parity restores nothing. A gateway of release 0.5.0 can have computed it in its previous session.
+		*d = make(parityDecoder, 4*link.MaxParityBlockCount)
+	} else if body.Parity != nil {
 		// ParseBody returns no block after an error.
 		restored, _ := link.ParseBody(d.findMissingBlock(body.Parity))
 		body.Blocks = append(restored.Blocks, body.Blocks...)

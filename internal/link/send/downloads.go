@@ -140,7 +140,7 @@ func (s *Sender) handlePart(now time.Duration, source *path, datagram []byte) er
 			return nil
 		}
 		if err := s.session.applyBatch(part.Kind, record); err != nil {
-			return s.restartSession(err)
+			return s.restartSession(fmt.Errorf("%w: %w", ErrSessionDiverged, err))
 		}
 	}
 }

@@ -35,8 +35,8 @@ type Flow struct {
 	// unsaved holds the chunks that are in blocks, from the one with index savedIndex.
 	unsaved    []sentChunk
 	savedIndex uint64
-	// openSerials holds the feeds' announced serials at the flow's start. An item up to them is for an
-	// earlier flow with this handle, since the acknowledgement that freed the handle announced it.
+	// openSerials holds the feeds' announced serials at the start of a flow that reuses its handle. An item up to them
+	// is for an earlier flow, since the acknowledgement that freed the handle announced it.
 	openSerials [link.FeedCount]uint64
 	// control is the flow that the binding names, until that is committed. referenceCount counts the flows whose
 	// control is this one.

@@ -77,12 +77,12 @@ type sentBlock struct {
 	isCommitted bool
 }
 
-func (q *classQueue) addFlow(handler FlowHandler) (*Flow, error) {
+func (q *classQueue) addFlow(handler FlowHandler, announcedSerials [link.FeedCount]uint64) (*Flow, error) {
 	flow := &Flow{queue: q, handler: handler}
 	switch last := len(q.freeHandles) - 1; {
 	case last >= 0:
 		flow.handle, q.freeHandles = q.freeHandles[last], q.freeHandles[:last]
-		q.flows[flow.handle] = flow
+		q.flows[flow.handle], flow.openSerials = flow, announcedSerials
 	case len(q.flows) < link.MaxFlowCount:
 		flow.handle, q.flows = uint16(len(q.flows)), append(q.flows, flow)
 	default:

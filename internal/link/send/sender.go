@@ -4,6 +4,7 @@ package send
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -30,6 +31,9 @@ const (
 // ErrSessionDropped means that shore has dropped the Sender's state. The Sender has started a new
 // incarnation and every Flow is void: devices must send their unsaved payloads again.
 var ErrSessionDropped = errors.New("shore no longer holds this gateway's session")
+
+// ErrSessionDiverged accompanies ErrSessionDropped if shore's state is not the result of what the Sender has sent.
+var ErrSessionDiverged = errors.New("shore's state of the session contradicts this gateway's")
 
 // SenderOptions configures a Sender.
 type SenderOptions struct {
@@ -183,11 +187,11 @@ func (s *Sender) SendStatus(status protocol.GatewayStatus) {
 func (s *Sender) OpenFlow(
 	now time.Duration, class link.Class, segment protocol.SegmentID, sequence uint64, handler FlowHandler,
 ) (*Flow, error) {
-	flow, err := s.session.queues[class].addFlow(handler)
+	flow, err := s.session.queues[class].addFlow(handler, s.session.announcedSerials)
 	if err != nil {
 		return nil, err
 	}
-	flow.firstSequence, flow.openSerials = sequence, s.session.announcedSerials
+	flow.firstSequence = sequence
 	s.session.bindFlow(now, flow, link.Binding{Segment: segment, Sequence: sequence})
 	return flow, nil
 }
@@ -234,18 +238,22 @@ func (s *Sender) HandleDatagram(now time.Duration, pathIndex int, datagram []byt
 	if message.Replica.Ready {
 		s.otherDeviceCount, s.otherCapacityKbps = message.OtherDeviceCount, message.OtherCapacityKbps
 	}
-	s.session.applyAck(message)
+	if err := s.session.applyAck(message); err != nil {
+		return s.restartSession(fmt.Errorf("%w: %w", ErrSessionDiverged, err))
+	}
 	return nil
 }
 
+// restartSession discards everything that holds a block, a frame or a number of the session. cause may be nil.
 func (s *Sender) restartSession(cause error) error {
-	s.session = newSenderSession(s.random.Uint64())
+	s.session, s.oneWay = newSenderSession(s.random.Uint64()), oneWayQueue{pacer: s.oneWay.pacer}
 	for _, item := range s.paths {
 		item.reset(item.isConnected)
 		s.stopDownloads(item)
 	}
 	for _, u := range s.links {
 		u.meter.restartSession()
+		u.parity = parityEncoder{}
 	}
 	return errors.Join(ErrSessionDropped, cause)
 }

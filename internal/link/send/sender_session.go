@@ -106,8 +106,15 @@ func (s *senderSession) queueReport(now time.Duration) {
 	s.reportTime, s.status = now, nil
 }
 
-// applyAck takes the committed ranges and the feed serials of an acknowledgement of this session.
-func (s *senderSession) applyAck(message *link.Ack) {
+// applyAck takes the committed ranges and the feed serials of an acknowledgement of this session. It fails if shore
+// has applied a block that was never formed: the block with that number would count as saved without being applied.
+func (s *senderSession) applyAck(message *link.Ack) error {
+	for class, queue := range s.queues {
+		if end := message.Committed[class].GetEnd(); end > queue.nextNumber {
+			return fmt.Errorf("block %d of class %d is acknowledged, but only %d were sent", end-1, class,
+				queue.nextNumber)
+		}
+	}
 	for kind, serial := range message.FeedSerials {
 		s.announcedSerials[kind] = max(s.announcedSerials[kind], serial)
 	}
@@ -120,6 +127,7 @@ func (s *senderSession) applyAck(message *link.Ack) {
 		s.pendingCommits = append(s.pendingCommits, pending)
 	}
 	s.completeCommits()
+	return nil
 }
 
 // completeCommits reports blocks as saved once every rejection that preceded their commit is known.
