@@ -2,6 +2,7 @@ package clusterdriver
 
 import (
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -174,4 +175,41 @@ func changeLeaderOfUpgradedMovingSite(t *testing.T, seed uint64) {
 	s.setIsolated(leader, false)
 	s.start(s.hosts[3:]...)
 	s.runUntil("the site has moved", time.Minute, s.isSettled)
+}
+
+// scheduledMachine requires exactly one turn around each call that uses the scheduler's slot.
+type scheduledMachine struct {
+	*clustertest.Machine
+	s         *simulation
+	turnCount int
+}
+
+func (m *scheduledMachine) BeginTurn() (endTurn func()) {
+	m.turnCount++
+	return func() { m.turnCount-- }
+}
+
+func (m *scheduledMachine) Apply(entry core.Entry) error {
+	expect.Equal(m.s.test, "turns during Apply", m.turnCount, 1)
+	return m.Machine.Apply(entry)
+}
+
+func (m *scheduledMachine) Snapshot() (func(io.Writer) error, error) {
+	expect.Equal(m.s.test, "turns during Snapshot", m.turnCount, 1)
+	return m.Machine.Snapshot()
+}
+
+func TestFingerprintsAndSnapshotsTakeOneTurn(t *testing.T) {
+	s, leader, _, _ := startSite(t, 1)
+	s.crash(s.hosts...)
+	s.hasWorkload = false
+	s.editOptions = func(options *core.Options) {
+		options.ApplyVersion = 1000
+		options.NewStateMachine = func(_ string, store store.Store) core.StateMachine {
+			return &scheduledMachine{Machine: clustertest.NewMachine(store), s: s}
+		}
+	}
+	s.start(s.hosts...)
+	s.waitForConvergence()
+	s.runUntil("a snapshot was taken", time.Minute, func() bool { return s.getStatus(leader, site).SnapshotCount > 0 })
 }

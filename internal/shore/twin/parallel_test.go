@@ -77,3 +77,23 @@ func TestTurnFollowsTheRateOfLiveReadings(t *testing.T) {
 		expect.Equal(t, "turn after "+step.name, meter.getLength(), step.expected)
 	}
 }
+
+// An apply job takes a fingerprint within its turn, where the apply version changes.
+func TestSnapshotWaitsForNoSecondSlot(t *testing.T) {
+	scheduler := NewScheduler(2)
+	f := newFixture(t, Options{Scheduler: scheduler})
+	defer f.site.BeginTurn()()
+	scheduler.acquireSlot() // Another site holds the other slot.
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		f.takeSnapshot()
+	}()
+	select {
+	case <-done:
+	case <-time.After(time.Minute):
+		t.Error("Snapshot has not returned while all slots are taken")
+	}
+	scheduler.releaseSlot()
+	<-done
+}

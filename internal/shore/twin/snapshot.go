@@ -27,9 +27,8 @@ const (
 
 // Snapshot captures the state and returns a function that writes it, which may run concurrently
 // with later Applies. Frames that are not in the Store yet are part of the snapshot, so the
-// Store's content does not depend on when snapshots are taken.
+// Store's content does not depend on when snapshots are taken. Like Apply, it requires BeginTurn.
 func (s *Site) Snapshot() (func(io.Writer) error, error) {
-	defer s.BeginTurn()()
 	s.stateMutex.Lock()
 	defer s.stateMutex.Unlock()
 	if s.err != nil {

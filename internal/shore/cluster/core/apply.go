@@ -111,15 +111,21 @@ func (a *applier) submitBatch() {
 	r, log, batch := a.replica, a.replica.log, new(entryBatch)
 	var result applyResult
 	r.submitMachineJob(&a.queue, func() (err error) {
-		if scheduled, isScheduled := a.machine.(Scheduled); isScheduled {
-			defer scheduled.BeginTurn()()
-		}
+		defer a.beginTurn()()
 		result, err = a.applyEntries(log, batch.entries)
 		return err
 	}, func() {
 		a.finishUpdate(batch.target, func() { a.finishBatch(batch, result) })
 	})
 	batch.job, a.lastBatch = a.queue.jobs[len(a.queue.jobs)-1], batch
+}
+
+// beginTurn is called once per job. A job that waited for a second turn could deadlock the node.
+func (a *applier) beginTurn() (endTurn func()) {
+	if scheduled, isScheduled := a.machine.(Scheduled); isScheduled {
+		return scheduled.BeginTurn()
+	}
+	return func() {}
 }
 
 func (a *applier) finishBatch(batch *entryBatch, result applyResult) {

@@ -111,6 +111,7 @@ func (s *snapshotter) start() {
 	var lastEntryIndex uint64
 	stateBytes, startedAt := 0, n.uptime
 	capture := func() (err error) {
+		defer r.applier.beginTurn()()
 		agreement, lastEntryIndex = r.applier.jobAgreement, r.verifier.gate.startedIndex.Load()
 		writeState, err = r.applier.machine.Snapshot()
 		for index := 0; index < len(exports) && err == nil; index++ {

@@ -86,7 +86,7 @@ type ClockWitness interface {
 
 // Scheduled is a StateMachine that shares processors with those of other sites.
 type Scheduled interface {
-	// BeginTurn precedes each run of consecutive calls of Apply, and can wait. endTurn follows them.
+	// BeginTurn precedes each run of consecutive calls of Apply and Snapshot, and can wait. endTurn follows them.
 	BeginTurn() (endTurn func())
 }
 
