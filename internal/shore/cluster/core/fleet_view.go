@@ -38,8 +38,7 @@ func (n *Node) GetFleetView(now time.Duration) FleetView {
 	n.now = now
 	view := FleetView{Uptime: n.uptime, Topology: n.topology.WithoutCatalog()}
 	view.IsOutdated = slices.ContainsFunc(n.peers, func(p *peer) bool {
-		return n.isHeard(p) && !p.isForeign &&
-			(p.generation > n.topology.Generation || p.state.placementVersion > n.planned.Placement.Version)
+		return n.isHeard(p) && !p.isForeign && n.hasNewerTopology(p)
 	})
 	for _, node := range n.topology.Nodes {
 		if node.Name == n.options.Name || n.isHeard(n.findPeer(node.Name)) ||

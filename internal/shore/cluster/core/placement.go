@@ -58,6 +58,11 @@ func (n *Node) GetNewestGeneration() uint64 {
 	return generation
 }
 
+// hasNewerTopology reports whether p has a newer plan or a newer placement than this node.
+func (n *Node) hasNewerTopology(p *peer) bool {
+	return p.generation > n.topology.Generation || p.state.placementVersion > n.planned.Placement.Version
+}
+
 // GetServingTopology returns the topology with each planned site's replicas followed by the other nodes that are still
 // its voters. Those serve the site until the planned ones have copied it.
 func (n *Node) GetServingTopology() topology.Topology {

@@ -64,8 +64,8 @@ func (c *recovery) finishIfCaughtUp() {
 
 func (c *recovery) receiveAnswer(p *peer, answer report) {
 	r := c.replica
-	// A newer topology may list voters that this node would otherwise take for removed.
-	if c.state == recovered || answer.has(flagUnsettled) || p.generation > r.node.topology.Generation {
+	// A newer topology may list voters that this node would otherwise take for removed, or not know of.
+	if c.state == recovered || answer.has(flagUnsettled) || r.node.hasNewerTopology(p) {
 		return
 	}
 	if r.hasData() && answer.lineage != r.log.Lineage {
@@ -106,19 +106,38 @@ func (c *recovery) getNewestMembership() storage.Membership {
 	return newest
 }
 
-// listMissingAnswers returns the nodes that must still answer: those of the voters, or all if no
-// membership is known. By removing a node from the topology, the operator declares it lost.
-func (c *recovery) listMissingAnswers() []string {
-	n, voters := c.replica.node, c.getNewestMembership().GetAllVoters()
-	var missing []string
+// listMissingAnswers returns the nodes that must still answer. Those of the other voters suffice if each is a witness.
+// Otherwise the site can have moved to any node since the newest known membership, so all must answer. By removing a
+// node from the topology, the operator declares it lost.
+func (c *recovery) listMissingAnswers() (missing []string) {
+	r, n, voters := c.replica, c.replica.node, c.getNewestMembership().GetAllVoters()
+	needsAll := len(voters) == 0 || slices.ContainsFunc(voters, c.isFormerVoter)
+	// The only voter after a restore cannot tell whether the site's other nodes have joined it since.
+	needsPeer := len(voters) == 1 && !slices.ContainsFunc(r.getReplicaNames(), c.hasAnswered)
 	for _, node := range n.topology.Nodes {
-		_, hasAnswered := c.answers[node.Name]
 		hasVoter := slices.ContainsFunc(voters, func(voter uint64) bool { return isMemberOn(voter, node.Name) })
-		if (hasVoter || len(voters) == 0) && !hasAnswered && node.Name != n.options.Name {
+		isNeeded := needsAll || hasVoter || needsPeer && slices.Contains(r.getReplicaNames(), node.Name)
+		if isNeeded && !c.hasAnswered(node.Name) && node.Name != n.options.Name {
 			missing = append(missing, node.Name)
 		}
 	}
 	return missing
+}
+
+func (c *recovery) hasAnswered(name string) bool {
+	_, found := c.answers[name]
+	return found
+}
+
+// isFormerVoter reports whether the node of voter is known to be no witness of what that member has decided: it has
+// left the topology, or has answered without that member ID, as after the deletion of a moved replica.
+func (c *recovery) isFormerVoter(voter uint64) bool {
+	n := c.replica.node
+	name := n.getNodeName(voter)
+	if _, isListed := n.topology.FindNode(name); !isListed {
+		return !isMemberOn(voter, n.options.Name)
+	}
+	return c.hasAnswered(name) && c.answers[name].memberID != voter
 }
 
 // findFloor counts only the logs whose holders can campaign, or no one might ever reach it.

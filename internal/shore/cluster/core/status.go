@@ -125,7 +125,8 @@ func (e statusExplainer) explainUnready() string {
 	case foreign != "" && (!r.raft.hasLeader() || !r.hasRedundancy()):
 		return fmt.Sprintf("this node and %s hold data of different deployments; "+
 			"empty the data directory that is wrong", foreign)
-	case r.recovery.state == awaitingAnswers && len(r.recovery.listMissingAnswers()) == 0:
+	case r.recovery.state == awaitingAnswers &&
+		(len(r.recovery.listMissingAnswers()) == 0 || len(r.recovery.getNewestMembership().GetAllVoters()) == 1):
 		return "the site has no other voter, and accepts data once a second twin has started and copied it"
 	case r.recovery.state == awaitingAnswers:
 		return fmt.Sprintf("restarted, and cannot verify its disk until %s answers; "+

@@ -1,0 +1,125 @@
+package clusterdriver
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/shore/cluster/clustertest"
+	"twinsync.example/twinsync/internal/shore/cluster/core"
+	"twinsync.example/twinsync/internal/shore/cluster/storage"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+// deletionTime covers the delay after which a moved replica is deleted.
+const deletionTime = 11 * time.Second
+
+func (s *simulation) moveSite(nodeIndexes ...int) {
+	s.changeTopology(s.hosts[0], func(topology *config.Topology) {
+		topology.Sites[0] = clustertest.NewSite(site, nodeIndexes...)
+	})
+}
+
+// twin-1 returns with a disk that names twins 2 and 3 as the other voters. Only twin-4 has the last saved entries.
+func TestP3RolledBackReplicaTakesNoFormerVoterForAWitness(t *testing.T) {
+	for name, afterMove := range map[string]func(*simulation){
+		"replicas deleted": func(*simulation) {},
+		"nodes removed": func(s *simulation) {
+			s.changeTopology(s.hosts[0], func(topology *config.Topology) {
+				topology.Nodes = slices.Delete(topology.Nodes, 1, 3)
+			})
+			s.crash(s.hosts[1:3]...)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSimulation(t, 1, 6, clustertest.NewSite(site, 0, 1, 2))
+			s.start(s.hosts...)
+			s.waitForConvergence()
+			s.run(time.Second)
+			first, fourth, fifth := s.hosts[0], s.hosts[3], s.hosts[4]
+			oldDisk := first.driver.CopyDisk()
+			s.moveSite(0, 3, 4)
+			s.waitForConvergence()
+			s.run(deletionTime)
+			afterMove(s)
+			fifth.paused = true
+			s.commit(first)
+			s.crash(first, fourth)
+			first.fs = oldDisk
+			s.start(first)
+			s.run(2 * time.Second)
+			fifth.paused = false
+			s.run(5 * time.Second)
+			s.requireUnavailable(first, "until "+fourth.name+" answers")
+			s.start(fourth)
+			s.checker.checkConvergence()
+		})
+	}
+}
+
+func TestP3OnlyVoterOfAnOldDiskTakesNoSpareNodeForAWitness(t *testing.T) {
+	s := newSimulation(t, 1, 5, clustertest.NewSite(site, 0, 1, 2))
+	s.start(s.hosts...)
+	s.waitForConvergence()
+	s.hasWorkload = false
+	s.run(time.Second)
+	survivor := s.findLeader(site)
+	others := slices.DeleteFunc(slices.Clone(s.hosts[:3]), func(h *host) bool { return h == survivor })
+	s.crash(s.hosts[:3]...)
+	expect.NoError(t, ChangeDisk(survivor.fs, func(disk *storage.Disk) error {
+		return core.ForceRecovery(disk.FindLog(site), s.getWallMs(survivor), 1)
+	}))
+	oldDisk := survivor.fs.CrashClone(vfs.CrashCloneCfg{})
+	s.checker = newChecker(s)
+	s.start(s.hosts...)
+	s.checker.checkConvergence()
+	s.crash(s.hosts[:3]...)
+	survivor.fs = oldDisk
+	s.start(survivor)
+	s.run(5 * time.Second)
+	expect.Equal(t, "role", s.getStatus(survivor, site).Role, core.RoleRecovering)
+	s.start(others...)
+	s.checker.checkConvergence()
+}
+
+// TestRandomRollbacksAcrossMoves starts a replica on a disk from before moves and deletions, while one of the
+// other replicas lags and the third is down.
+func TestRandomRollbacksAcrossMoves(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+(*seedCount+4)/5; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := newSimulation(t, seed, 6, clustertest.NewSite(site, 0, 1, 2))
+			f := &faultInjector{simulation: s, oldDisks: map[*host][]*vfs.MemFS{}}
+			f.start(f.hosts...)
+			f.waitForConvergence()
+			indexes := []int{0, 1, 2}
+			for range 3 {
+				keptIndex := choose(s, indexes)
+				clear(f.oldDisks)
+				for range 1 + f.random.IntN(2) {
+					kept := f.hosts[keptIndex]
+					f.oldDisks[kept] = append(f.oldDisks[kept], kept.driver.CopyDisk())
+					others := slices.DeleteFunc(f.random.Perm(len(f.hosts)), func(i int) bool { return i == keptIndex })
+					indexes = []int{keptIndex, others[0], others[1]}
+					f.moveSite(indexes...)
+					f.waitForConvergence()
+					f.run(choose(s, []time.Duration{time.Second, deletionTime, deletionTime}))
+				}
+				rolledBack, lagging, dying := f.hosts[indexes[0]], f.hosts[indexes[1]], f.hosts[indexes[2]]
+				lagging.paused = true
+				f.commit(rolledBack)
+				f.crash(dying)
+				f.rollBack(rolledBack)
+				f.run(time.Duration(f.random.IntN(2000)) * time.Millisecond)
+				lagging.paused = false
+				f.run(3 * time.Second)
+				f.heal()
+				f.checker.checkConvergence()
+			}
+		})
+	}
+}
