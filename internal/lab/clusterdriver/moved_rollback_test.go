@@ -46,13 +46,13 @@ func TestP3RolledBackReplicaTakesNoFormerVoterForAWitness(t *testing.T) {
 			s.waitForConvergence()
 			s.run(deletionTime)
 			afterMove(s)
-			fifth.paused = true
+			s.setIsolated(fifth, true)
 			s.commit(first)
 			s.crash(first, fourth)
 			first.fs = oldDisk
 			s.start(first)
 			s.run(2 * time.Second)
-			fifth.paused = false
+			s.setIsolated(fifth, false)
 			s.run(5 * time.Second)
 			s.requireUnavailable(first, "until "+fourth.name+" answers")
 			s.start(fourth)
@@ -110,12 +110,12 @@ func TestRandomRollbacksAcrossMoves(t *testing.T) {
 					f.run(choose(s, []time.Duration{time.Second, deletionTime, deletionTime}))
 				}
 				rolledBack, lagging, dying := f.hosts[indexes[0]], f.hosts[indexes[1]], f.hosts[indexes[2]]
-				lagging.paused = true
+				f.setIsolated(lagging, true)
 				f.commit(rolledBack)
 				f.crash(dying)
 				f.rollBack(rolledBack)
 				f.run(time.Duration(f.random.IntN(2000)) * time.Millisecond)
-				lagging.paused = false
+				f.setIsolated(lagging, false)
 				f.run(3 * time.Second)
 				f.heal()
 				f.checker.checkConvergence()

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/shore/cluster/storage"
 )
@@ -13,9 +15,13 @@ import (
 // to ignore every other node until the partner releases it. Once the partner's log covers what the promiser knew at
 // that time, the partner's answer alone holds every vote and acknowledgement that the promiser's disk can have lost.
 //
+// A promise lasts through the replacement of the third voter. A leader that has promised still takes the responses of
+// learners, which count toward no quorum. A learner becomes a voter through a joint configuration, whose end the
+// partner must acknowledge, and with it every entry that the learner's responses cover.
+//
 // Nothing is stored: a restarted promiser learns its promise from its partner's answer, and a restarted partner covers
 // the promise anew. The Raft membership stays at three voters, so a lost disk never ends the quorum.
-// testdata/exclusion.pml is the model of this rule.
+// testdata/exclusion.pml is the model of this rule, and testdata/membership.pml adds changes of the membership.
 type exclusion struct {
 	replica *replica
 	// partners has an element for each peer with which the replica has ever exchanged a promise.
@@ -54,8 +60,8 @@ type partner struct {
 }
 
 type promiseTarget struct {
-	memberID, membershipIndex, term uint64
-	last                            storage.Position
+	memberID, term uint64
+	last           storage.Position
 }
 
 // isBound reports whether the peer may still rely on a promise of the replica.
@@ -102,8 +108,8 @@ func (e *exclusion) listPromises() (promises []promiseReport) {
 		promise := promiseReport{
 			nodeKey: state.peer.key, given: state.given, held: state.held, isBound: state.isBound(),
 		}
-		// A change of the membership can add a voter whose answer the promiser needs.
-		if e.replica.hasStableMembership() && e.replica.getMembership().Index == state.target.membershipIndex {
+		// The promiser's floor counts only the logs of voters.
+		if e.formsQuorumWith(state.coveredMember) {
 			promise.coveredMember = state.coveredMember
 		}
 		promises = append(promises, promise)
@@ -129,14 +135,31 @@ func (e *exclusion) findBoundPeer() *peer {
 	return nil
 }
 
-// isExcluded reports whether the replica must ignore p's messages.
+// isExcluded reports whether the replica has promised to make no decision with p.
 func (e *exclusion) isExcluded(p *peer) bool {
 	return slices.ContainsFunc(e.partners, func(state *partner) bool { return state.isBound() && state.peer != p })
+}
+
+// admitsItem reports whether the replica may handle an item of kind from p. admitsMessage decides on those of Raft.
+func (e *exclusion) admitsItem(p *peer, kind itemKind) bool {
+	isLearnerOnPeer := func(learner uint64) bool { return getMemberNodeKey(learner) == p.key }
+	return !e.isExcluded(p) || kind != itemChunk && e.replica.raft.isLeader() &&
+		slices.ContainsFunc(e.replica.getMembership().Learners, isLearnerOnPeer)
+}
+
+// admitsMessage reports whether m from p cannot lead to a decision without the partner of a promise.
+func (e *exclusion) admitsMessage(p *peer, m *raftpb.Message) bool {
+	kind := m.GetType()
+	isToLeader := kind == raftpb.MsgAppResp || kind == raftpb.MsgHeartbeatResp || kind == raftpb.MsgReadIndex
+	return !e.isExcluded(p) || isToLeader && slices.Contains(e.replica.getMembership().Learners, m.GetFrom())
 }
 
 // findExcludingPeer returns a running peer that ignores this replica, and the member key of that peer's partner.
 func (e *exclusion) findExcludingPeer() (_ *peer, partnerKey uint64) {
 	r := e.replica
+	if slices.Contains(r.getMembership().Learners, r.log.MemberID) {
+		return nil, 0
+	}
 	for _, p := range r.node.peers {
 		report, _ := r.getRecentReport(p)
 		for _, promise := range report.promises {
@@ -188,7 +211,7 @@ func (e *exclusion) receiveReport(p *peer, received report) {
 	isTarget := promise.given == state.held && state.held.isInForce() && received.has(flagRecovered) &&
 		received.lineage == r.log.Lineage && received.membership.IsVoter(received.memberID)
 	if isTarget && state.target.memberID == 0 {
-		state.target = promiseTarget{received.memberID, received.membership.Index, received.term, received.last}
+		state.target = promiseTarget{received.memberID, received.term, received.last}
 	}
 	e.coverPromises()
 }
@@ -245,27 +268,32 @@ func (e *exclusion) maintain() {
 	}
 }
 
-// findAbsentVoter returns the site's third voter, if neither this node nor partner hears it and it is to stay a voter.
-func (e *exclusion) findAbsentVoter(partner *peer) (absent *peer) {
-	r, n := e.replica, e.replica.node
-	if partner == nil || !r.hasStableMembership() {
+// formsQuorumWith reports whether the replica and member are two of three voters, in both halves of a joint
+// configuration.
+func (e *exclusion) formsQuorumWith(member uint64) bool {
+	own, membership := e.replica.log.MemberID, e.replica.getMembership()
+	hasBoth := func(voters []uint64) bool {
+		return len(voters) == 3 && slices.Contains(voters, own) && slices.Contains(voters, member)
+	}
+	return member != own && hasBoth(membership.Voters) &&
+		(len(membership.Outgoing) == 0 || hasBoth(membership.Outgoing))
+}
+
+// findAbsentVoter returns a voter that neither this node nor partner hears, if those two are a quorum without it.
+func (e *exclusion) findAbsentVoter(partner *peer) *peer {
+	n, voters := e.replica.node, e.replica.getMembership().GetAllVoters()
+	if partner == nil || !slices.ContainsFunc(voters, func(voter uint64) bool {
+		return getMemberNodeKey(voter) == partner.key && e.formsQuorumWith(voter)
+	}) {
 		return nil
 	}
-	hasPartner := false
-	for _, voter := range r.getMembership().Voters {
-		switch p := n.findMemberPeer(voter); {
-		case !slices.Contains(r.getReplicaNames(), n.getNodeName(voter)):
-			return nil
-		case p == partner:
-			hasPartner = true
-		case p != nil && !n.isHeard(p) && !n.isHeardBy(p.name, partner.name):
-			absent = p
+	for _, voter := range voters {
+		p := n.findMemberPeer(voter)
+		if p != nil && p != partner && !n.isHeard(p) && !n.isHeardBy(p.name, partner.name) {
+			return p
 		}
 	}
-	if !hasPartner {
-		return nil
-	}
-	return absent
+	return nil
 }
 
 // isDown reports whether p, which is not heard, is more likely down than cut off. A wrong guess costs availability

@@ -197,7 +197,7 @@ func (n *Node) receiveItem(p *peer, i item) error {
 		return n.receiveReports(p, i.payload)
 	}
 	r := n.findReplica(i.site)
-	if r == nil || r.err != nil || r.exclusion.isExcluded(p) || !r.lineage.accept(i.lineage) {
+	if r == nil || r.err != nil || !r.exclusion.admitsItem(p, i.kind) || !r.lineage.accept(i.lineage) {
 		return nil
 	}
 	r.markDirty()

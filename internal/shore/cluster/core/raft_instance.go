@@ -184,7 +184,7 @@ func (i *raftInstance) receiveMessage(p *peer, payload []byte) error {
 		}
 		return fmt.Errorf("member %x is not on node %s", m.GetFrom(), p.name)
 	}
-	if m.GetTo() != r.log.MemberID || !r.recovery.mayStep(m) {
+	if m.GetTo() != r.log.MemberID || !r.exclusion.admitsMessage(p, m) || !r.recovery.mayStep(m) {
 		return nil
 	}
 	if kind == raftpb.MsgReadIndex && r.reads.answerFollower(m) {

@@ -140,8 +140,14 @@ func (c *recovery) isFormerVoter(voter uint64) bool {
 	return c.hasAnswered(name) && c.answers[name].memberID != voter
 }
 
-// findFloor counts only the logs whose holders can campaign, or no one might ever reach it.
+// findFloor counts only the logs whose holders can campaign, or no one might ever reach it. Under a promise that is
+// only the partner's.
 func (c *recovery) findFloor() (floor storage.Position) {
+	for _, p := range c.replica.node.peers {
+		if answer := c.answers[p.name]; c.replica.exclusion.isVouchedBy(p, answer) {
+			return answer.last
+		}
+	}
 	membership := c.getNewestMembership()
 	for _, answer := range c.answers {
 		isVoter := membership.IsVoter(answer.memberID) && answer.membership.IsVoter(answer.memberID)
