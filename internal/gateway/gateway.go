@@ -56,6 +56,7 @@ type Gateway struct {
 	// configured holds the replicas of the configuration, and placement shore's newest list, if any.
 	configured []config.Endpoint
 	placement  *dtls.Placement
+	search     siteSearch
 	isIsolated bool
 }
 
@@ -152,6 +153,7 @@ func (g *Gateway) runTimer() {
 			g.mutex.Lock()
 			g.chargeSockets()
 			g.core.Tick(clock.Now())
+			g.searchSite(clock.Now())
 			g.mutex.Unlock()
 		}
 	}
