@@ -25,7 +25,7 @@ func (s rolloutService) GetPlacement(
 		described := &apiv1.TwinPlacement{
 			Twin: twin.Name, Zone: twin.Zone, Draining: twin.IsDraining, Running: twin.IsRunning,
 			Duration: durationpb.New(twin.Duration), Lost: response.Automatic && twin.IsLost(input.Topology.Controller),
-			ReplicaCount: uint32(twin.ReplicaCount),
+			ReplicaCount: uint32(twin.ReplicaCount + twin.LeavingCount),
 		}
 		if twin.HasUsage {
 			described.LoadFraction, described.DiskFraction = &twin.LoadFraction, &twin.DiskFraction

@@ -48,18 +48,25 @@ func (p Placement) getControllerOptions() topology.ControllerOptions {
 	}
 }
 
-// listUnknownQuorumLosses covers the replicas that the controller can have moved, of which `apply` knows nothing.
-func (r *renderer) listUnknownQuorumLosses() []string {
+// listUnknownQuorumLosses covers the replicas of which `apply` knows nothing: those that the controller can have moved,
+// and those that a draining twin can still hold.
+func (r *renderer) listUnknownQuorumLosses() (effects []string) {
 	previous := &r.previous.Topology
-	var removed []string
+	var draining, active []string
 	for _, node := range previous.Nodes {
-		if _, isKept := r.next.Topology.FindNode(node.Name); !isKept && !node.IsDraining {
-			removed = append(removed, node.Name)
+		if _, isKept := r.next.Topology.FindNode(node.Name); !isKept && node.IsDraining {
+			draining = append(draining, node.Name)
+		} else if !isKept {
+			active = append(active, node.Name)
 		}
 	}
-	if !previous.Controller.IsEnabled() || !previous.HasSpareNode() || len(removed) <= topology.ReplicaCount/2 {
-		return nil
+	if len(draining) > topology.ReplicaCount/2 {
+		effects = append(effects, fmt.Sprintf("a site loses its quorum if two of its replicas are still on %s; "+
+			"check that `twinsync status` shows no replica there", strings.Join(draining, ", ")))
 	}
-	return []string{fmt.Sprintf("a site loses its quorum if the controller has put two of its replicas on %s; "+
-		"drain those twins first, or remove one at a time", strings.Join(removed, ", "))}
+	if previous.Controller.IsEnabled() && previous.HasSpareNode() && len(active) > topology.ReplicaCount/2 {
+		effects = append(effects, fmt.Sprintf("a site loses its quorum if the controller has put two of its replicas "+
+			"on %s; drain those twins first, or remove one at a time", strings.Join(active, ", ")))
+	}
+	return effects
 }

@@ -217,3 +217,17 @@ func BenchmarkDecide(b *testing.B) {
 		Decide(input)
 	}
 }
+
+func TestDrainingTwinCountsTheReplicasThatItStillHolds(t *testing.T) {
+	m := newModel(t, 1, "", "", "", "")
+	m.topology.Controller, m.topology.Nodes[0].IsDraining = topology.ControllerOptions{}, true
+	m.addSites(4, SiteUsage{}, "t1", "t2", "t3")
+	input := m.getInput()
+	// It votes for the first site, and has the files of the second. No twin that runs knows the third.
+	input.Sites[0].Voters, input.Sites[1].Holders, input.Sites[2].Voters = []string{"t0", "t1", "t2"}, []string{"t0"}, nil
+	var counts []int
+	for _, twin := range Decide(input).Twins {
+		counts = append(counts, twin.LeavingCount)
+	}
+	expect.Equal(t, "leaving replicas", counts, []int{3, 0, 0, 0})
+}

@@ -25,6 +25,8 @@ type twin struct {
 	usage            *Usage
 	replicaCount     int
 	cores, usedBytes float64
+	// leavingCount counts the replicas that it can still hold, of sites that are placed elsewhere.
+	leavingCount int
 }
 
 func (t *twin) getLoad(addedCores float64) float64 {
@@ -97,12 +99,24 @@ func newFleet(input *Input) *fleet {
 		for _, name := range s.Replicas {
 			f.twinByName[name].addReplicas(s, 1)
 		}
+		f.countLeavingReplicas(s)
 		if len(s.Voters) > 0 {
 			f.sites = append(f.sites, s)
 			f.findCopies(s)
 		}
 	}
 	return f
+}
+
+// countLeavingReplicas counts a site without a known membership for each draining twin, since any can hold it.
+func (f *fleet) countLeavingReplicas(s *site) {
+	for _, t := range f.twins {
+		isHolder := slices.Contains(s.Voters, t.Name) || slices.Contains(s.Holders, t.Name) ||
+			len(s.Voters) == 0 && t.IsDraining
+		if isHolder && !slices.Contains(s.Replicas, t.Name) {
+			t.leavingCount++
+		}
+	}
 }
 
 // findCopies leaves out what cannot advance, so that it takes no turn from other sites.
@@ -139,7 +153,7 @@ func (f *fleet) getDecision() Decision {
 		f.Sites = append(f.Sites, s.Site)
 	}
 	for _, t := range f.twins {
-		load := TwinLoad{Node: t.Node, Presence: t.Presence, ReplicaCount: t.replicaCount}
+		load := TwinLoad{Node: t.Node, Presence: t.Presence, ReplicaCount: t.replicaCount, LeavingCount: t.leavingCount}
 		if load.HasUsage = t.usage != nil; load.HasUsage {
 			load.LoadFraction, load.DiskFraction = t.getLoad(0), t.getDiskUse(0)
 		}

@@ -83,6 +83,8 @@ type TwinLoad struct {
 	topology.Node
 	Presence
 	ReplicaCount int
+	// LeavingCount counts the replicas that it still holds, and that earlier moves have placed elsewhere.
+	LeavingCount int
 	// LoadFraction is the estimated share of its cores, and DiskFraction that of its disk. Both need HasUsage.
 	HasUsage                   bool
 	LoadFraction, DiskFraction float64

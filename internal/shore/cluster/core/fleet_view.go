@@ -27,6 +27,8 @@ type SiteView struct {
 	Voters []string
 	// ReadyVoters holds the voters that have verified their disks and are up to date.
 	ReadyVoters []string
+	// Holders holds the running twins with data of the site. A former voter keeps it until its successor has all files.
+	Holders []string
 	// LackingFiles holds the twins whose replica lacks sealed files.
 	LackingFiles []string
 	// UnreachedTwins holds the running ones that some gateway with devices does not reach, although it reaches another.
@@ -69,6 +71,9 @@ func (n *Node) getSiteView(site string) (view SiteView) {
 		}
 		if report.has(flagReadyVoter) && slices.Contains(voters, report.memberID) {
 			view.ReadyVoters = append(view.ReadyVoters, node.Name)
+		}
+		if report.last.Index > 0 {
+			view.Holders = append(view.Holders, node.Name)
 		}
 		if report.has(flagLacksFiles) {
 			view.LackingFiles = append(view.LackingFiles, node.Name)
