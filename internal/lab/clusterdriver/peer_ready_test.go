@@ -26,3 +26,16 @@ func TestRefusedReadSaysWhetherAPeerIsReady(t *testing.T) {
 	s.setIsolated(third, true)
 	waitForRefusal(false)
 }
+
+func TestTargetOfAMoveForwardsReadsWhileItCopies(t *testing.T) {
+	s := startRepair(t, 1)
+	target := s.hosts[3]
+	target.jobLatencies = map[core.JobKind]time.Duration{core.JobTransfer: time.Minute}
+	s.run(3 * time.Second)
+	var result error
+	s.checker.read(target, site, func(err error) { result = err })
+	s.runUntil("the read was refused", time.Second, func() bool { return result != nil })
+	if !errors.Is(result, core.ErrCutOff) {
+		t.Errorf("the read failed with %v, expected an ErrCutOff", result)
+	}
+}

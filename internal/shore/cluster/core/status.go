@@ -104,12 +104,21 @@ func (r *replica) findUnavailableCause() error {
 		if report, _ := r.getRecentReport(p); !report.has(flagReady) || r.lineage.isForeign(report) {
 			continue
 		}
-		if r.err == nil && r.recovery.state == recovered && r.applier.hasAgreedState() && r.node.isResponsive(p) {
+		isIntact := r.recovery.state == recovered && r.applier.hasAgreedState()
+		if r.err == nil && (isIntact || r.isMoveTarget()) && r.node.isResponsive(p) {
 			return ErrCutOff
 		}
 		cause = ErrPeerReady
 	}
 	return cause
+}
+
+// isMoveTarget reports whether the site has no voter on this node. The node then forwards the site's requests, as it
+// did before the move.
+func (r *replica) isMoveTarget() bool {
+	return !slices.ContainsFunc(r.node.findNewestMembership(r.site).GetAllVoters(), func(voter uint64) bool {
+		return isMemberOn(voter, r.node.options.Name)
+	})
 }
 
 func joinNames(names []string) string { return strings.Join(names, " and ") }

@@ -20,7 +20,8 @@ var ErrUnavailable = errors.New("unavailable")
 // ErrPeerReady is the ErrUnavailable of a replica whose peer has lately reported that it serves the site.
 var ErrPeerReady = fmt.Errorf("%w", ErrUnavailable)
 
-// ErrCutOff is the ErrPeerReady of an intact replica that lacks its leader or lags, and has a good path to that peer.
+// ErrCutOff is the ErrPeerReady of a replica with a good path to that peer, if it is the target of a move, or is intact
+// but lacks its leader or lags.
 var ErrCutOff = fmt.Errorf("%w", ErrPeerReady)
 
 // ErrDiskSlow is the ErrUnavailable of a replica that leaves reads to a peer with a much faster disk.
