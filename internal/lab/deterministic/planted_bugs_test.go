@@ -82,6 +82,9 @@ var plantedBugs = map[string]plantedBug{
 	"leave estimated times unmarked": {"edge/spool/time_shift.go", ", shifts[index].isEstimate", ", false"},
 
 	"keep the parity across sessions": {"link/send/sender.go", "u.parity = parityEncoder{}", ""},
+	"trust a former voter": {
+		"shore/cluster/core/recovery.go", " || slices.ContainsFunc(voters, c.isFormerVoter)", "",
+	},
 }
 
 // plantedCompanions holds, for a bug that a second defence would hide, the edit that removes that defence.

@@ -33,7 +33,11 @@ var scriptedTests = map[string]string{
 	"ignore a checkpoint":                    "TestRollbackAfterTheLastRowLeavesNoPendingGap",
 	"give an edit's raise to two excursions": "TestRepeatedEditsOfEveryRuleRaiseEachExcursionOnce",
 	"keep the parity across sessions":        "TestRestoreOnAThinLinkLosesNoRow",
+	"trust a former voter":                   "TestRandomRollbacksAcrossMoves",
 }
+
+// scriptedPackages names the package of a test in scriptedTests, if it is another. This simulation moves no replica.
+var scriptedPackages = map[string]string{"trust a former voter": "../clusterdriver"}
 
 // TestSimulationFindsPlantedBugs builds the simulation with one line of production code replaced,
 // and requires that a seed fails, or the bug's test in scriptedTests.
@@ -48,8 +52,8 @@ func TestSimulationFindsPlantedBugs(t *testing.T) {
 			pattern := cmp.Or(scriptedTests[name],
 				"TestRandomFaults|TestAlarmsUnderRandomFaults|TestRuleEditsUnderRandomFaults")
 			output, _ := exec.CommandContext(t.Context(), "go", "test", "-tags", "faults", "-overlay", overlay,
-				"-run", pattern, "-failfast", "-seeds", "200", ".").CombinedOutput()
-			failures := regexp.MustCompile(`seed \d+: .*`).FindAll(output, -1)
+				cmp.Or(scriptedPackages[name], "."), "-run", pattern, "-failfast", "-seeds", "200").CombinedOutput()
+			failures := regexp.MustCompile(`seed \d+( at \S+)?: .*`).FindAll(output, -1)
 			if len(failures) == 0 {
 				t.Fatalf("no seed failed:\n%s", output)
 			}

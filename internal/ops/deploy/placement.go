@@ -37,12 +37,22 @@ func PlaceReplicas(siteNames []string, nodes []config.Node, previous []config.Si
 			site.Replicas = append(site.Replicas, node)
 			replicaCounts[node]++
 		}
+		keepFirstReplica(&sites[index], previous)
 	}
 	for index, isMoved := 0, true; isMoved; {
 		index, isMoved = moveReplica(sites, index, names, zones, replicaCounts)
 	}
 	balanceLeaders(sites)
 	return sites
+}
+
+// keepFirstReplica puts a new replica first if the first one has left. After the replacement of a twin, `restore` then
+// loads each site once, although the other twins still have the former revision.
+func keepFirstReplica(site *config.Site, previous []config.Site) {
+	old, found := (&config.Topology{Sites: previous}).FindSite(site.Name)
+	if last := len(site.Replicas) - 1; found && !slices.Contains(site.Replicas, old.Replicas[0]) {
+		site.Replicas = slices.Concat(site.Replicas[last:], site.Replicas[:last])
+	}
 }
 
 func compareCounts(counts map[string]int) func(a, b string) int {

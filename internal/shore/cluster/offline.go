@@ -91,7 +91,15 @@ func RestoreBackup(
 		if len(topology.Sites) > 0 && slices.Contains(restored, topology.Sites[0].Name) {
 			imports = append(imports, catalogs...)
 		}
-		return installBackup(disk, name, imports)
+		// The twins' revisions can differ, so a skipped site may be restored nowhere.
+		awaited := slices.DeleteFunc(slices.Clone(skipped), func(site string) bool {
+			_, isListed := topology.FindStoredSite(site)
+			return !isListed
+		})
+		if len(catalogs) > 0 && len(topology.Sites) > 0 && slices.Contains(awaited, topology.Sites[0].Name) {
+			awaited = append(awaited, catalogs[0].Site)
+		}
+		return installBackup(disk, name, imports, awaited)
 	})
 	return restored, skipped, err
 }
@@ -191,12 +199,34 @@ func hasSiteData(disk *storage.Disk, site string) bool {
 	return log != nil && log.Snapshot.Index > 0
 }
 
-func installBackup(disk *storage.Disk, name string, imports []*storage.Import) error {
+// preventCreation durably records that sites exist. A site that is then restored on no twin stays unavailable.
+func preventCreation(disk *storage.Disk, name string, sites []string) error {
+	for _, site := range sites {
+		log := disk.FindLog(site)
+		if log == nil {
+			log = disk.CreateLog(site)
+		}
+		if log.Snapshot.Index == 0 {
+			core.PreventCreation(log, name, rand.Uint64())
+		}
+	}
+	write := disk.Seal(disk.Clock)
+	defer write.Finish()
+	return write.Commit()
+}
+
+// installBackup installs imports. awaited holds the backup's sites that other twins restore.
+func installBackup(disk *storage.Disk, name string, imports []*storage.Import, awaited []string) error {
 	for _, staged := range imports {
 		if hasSiteData(disk, staged.Site) {
 			return fmt.Errorf("the data directory already holds site %q; restore into a new cluster's empty "+
 				"directory, or see --replace-site", staged.Site)
 		}
+		awaited = append(awaited, staged.Site)
+	}
+	// The stores are installed before their logs are committed.
+	if err := preventCreation(disk, name, awaited); err != nil {
+		return err
 	}
 	for _, staged := range imports {
 		// This backup can be the only copy of the history, and no site is serving.
@@ -206,11 +236,7 @@ func installBackup(disk *storage.Disk, name string, imports []*storage.Import) e
 		if err := staged.Install(); err != nil {
 			return fmt.Errorf("install site %q: %w", staged.Site, err)
 		}
-		log := disk.FindLog(staged.Site)
-		if log == nil {
-			log = disk.CreateLog(staged.Site)
-		}
-		core.AdoptBackup(log, name, staged.Snapshot, rand.Uint64())
+		core.AdoptBackup(disk.FindLog(staged.Site), name, staged.Snapshot, rand.Uint64())
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -17,9 +18,14 @@ type lineageTracker struct{ replica *replica }
 
 // findBootstrapVoters returns the initial voters of a new site, or the reason why the site must
 // not be created now. Every node in the topology must have denied having data, because an empty
-// disk cannot tell a new site from a lost one.
+// disk cannot tell a new site from a lost one, and no running node that has left it may have any.
 func (l lineageTracker) findBootstrapVoters() (voters []uint64, reason string) {
 	r, n := l.replica, l.replica.node
+	for _, p := range n.peers {
+		if report, _ := r.getRecentReport(p); report.last.Index > 0 {
+			return nil, fmt.Sprintf("waiting for a leader to send the site's data, which %s has", p.name)
+		}
+	}
 	for _, node := range n.topology.Nodes {
 		report, isRecent := r.getReport(), true
 		if p := n.findPeer(node.Name); p != nil {
@@ -29,10 +35,10 @@ func (l lineageTracker) findBootstrapVoters() (voters []uint64, reason string) {
 		}
 		switch isReplica := slices.Contains(r.getReplicaNames(), node.Name); {
 		case report.last.Index > 0:
-			return nil, fmt.Sprintf("waiting for a leader to send the site's data, which %s has", node.Name)
+			return nil, "receiving the site's data"
 		case report.has(flagWasDiscarded) && (report.lineage != storage.Lineage{} || !l.hasIntactMajority()):
-			reason = fmt.Sprintf("has no data, and %s has lost its copy; if no other node has one, restore a backup",
-				node.Name)
+			reason = fmt.Sprintf("has no data, and %s has lost its copy, or has not received or restored one; "+
+				"if no other node has one, restore a backup", node.Name)
 		case !isRecent || isReplica && report.memberID == 0:
 			reason = fmt.Sprintf("has no data, and %s has not said whether it has any", node.Name)
 		case isReplica:
@@ -82,6 +88,27 @@ func (l lineageTracker) bootstrapIfNew() {
 		Membership: storage.Membership{Index: bootstrapIndex, Voters: voters},
 	})
 	r.raft.start()
+}
+
+// createLog returns the log of a site that is new on this node. A store without a log is from an interrupted restore.
+func (n *Node) createLog(site string) *storage.Log {
+	log := n.disk.CreateLog(site)
+	isEmpty, err := log.IsStoreEmpty()
+	if err != nil {
+		n.Fail(err)
+	} else if !isEmpty {
+		markExisting(log, n.random.Uint64())
+	}
+	return log
+}
+
+// recordMove makes the target of a move remember that the site exists, since the operator can delete its sources.
+func (l lineageTracker) recordMove(p *peer, received report) {
+	r := l.replica
+	if !r.hasData() && !r.log.WasDiscarded && received.has(flagHasCommitted) && !p.isForeign &&
+		!slices.Contains(r.getReplicaNames(), p.name) && l.accept(received.lineage) {
+		markExisting(r.log, received.lineage.Origin)
+	}
 }
 
 // reset starts lineage at snapshot, which has no state. No apply job may be running.
@@ -153,6 +180,19 @@ func DiscardStoppedLog(log *storage.Log, name string, random uint32) {
 	log.Reset(storage.Snapshot{})
 	log.ClearAppliedMark()
 	log.MemberID, log.WasDiscarded = newMemberID(name, random), true
+}
+
+// markExisting records in log, which has no data, that its site exists, so that no node creates it anew. The replica
+// still follows whichever lineage is active.
+func markExisting(log *storage.Log, random uint64) {
+	log.WasDiscarded, log.Lineage.Origin = true, cmp.Or(log.Lineage.Origin, random, 1)
+	log.MarkChanged()
+}
+
+// PreventCreation is markExisting for the stopped node called name.
+func PreventCreation(log *storage.Log, name string, random uint64) {
+	DiscardStoppedLog(log, name, uint32(random))
+	markExisting(log, random)
 }
 
 // AdoptBackup makes log, which has no data, the only voter of a new lineage that starts at

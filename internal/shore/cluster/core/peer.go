@@ -217,6 +217,7 @@ func (n *Node) receiveItem(p *peer, i item) error {
 
 func (r *replica) observeReport(p *peer, received report) {
 	r.lineage.discardIfSuperseded(received)
+	r.lineage.recordMove(p, received)
 	r.exclusion.receiveReport(p, received)
 	r.recovery.receiveAnswer(p, received)
 	r.verifier.receiveReport(p, received)

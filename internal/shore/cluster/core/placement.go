@@ -170,7 +170,7 @@ func (n *Node) adoptTopology(next topology.Topology) {
 	}
 	for _, site := range next.ListStoredSites() {
 		if slices.Contains(site.Replicas, n.options.Name) && n.findReplica(site.Name) == nil {
-			n.addReplica(n.disk.CreateLog(site.Name))
+			n.addReplica(n.createLog(site.Name))
 		}
 	}
 }

@@ -21,7 +21,7 @@ const (
 	flagHasCommitted
 	// flagUnsettled: membership omits a change that the replica knows to be committed.
 	flagUnsettled
-	// flagWasDiscarded: the replica has dropped a log of this site.
+	// flagWasDiscarded: the site exists; see storage.Metadata.WasDiscarded.
 	flagWasDiscarded
 	// flagHasLeader: the replica leads or follows a leader.
 	flagHasLeader

@@ -44,3 +44,13 @@ func (d *Disk) finishInstalls() error {
 	defer write.Finish()
 	return write.Commit()
 }
+
+// IsStoreEmpty reports whether the store of l's site has no key.
+func (l *Log) IsStoreEmpty() (bool, error) {
+	isEmpty := true
+	err := scanPrefix(l.disk.db, getSitePrefix(keyStore, l.Site), nil, func(_, _ []byte) (bool, error) {
+		isEmpty = false
+		return false, nil
+	})
+	return isEmpty, err
+}

@@ -143,7 +143,8 @@ type Metadata struct {
 	LastChangeIndex uint64
 	// Snapshot.Index is 0 for a replica that has not received the site's data yet.
 	Snapshot Snapshot
-	// WasDiscarded means that the replica has dropped a log, so the site exists even if no node has one.
+	// WasDiscarded means that the site exists even if no node has a log: the replica has dropped one, is the target of
+	// a move, or has seen the site in a backup.
 	WasDiscarded bool
 }
 
