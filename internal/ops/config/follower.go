@@ -116,6 +116,27 @@ func (f *Follower[Settings, Pointer]) ReloadFile() error {
 	return f.Reload(next)
 }
 
+// Load returns the settings that the node would have under source. It applies nothing, and takes no lock, so the
+// functions of FollowerOptions can call it. The node must have a file.
+func (f *Follower[Settings, Pointer]) Load(source *revision.Revision) (settings Settings, err error) {
+	err = f.load(&settings, source)
+	return settings, err
+}
+
+// Revoke applies the revocations of source, a revision that the node does not use.
+func (f *Follower[Settings, Pointer]) Revoke(source *revision.Revision) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.options.Revoke(listRevoked(source, Pointer(&f.current).getRole()))
+}
+
+// Refuse reports why the node does not use the revision with number.
+func (f *Follower[Settings, Pointer]) Refuse(number uint64, reason error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.refuse(number, reason)
+}
+
 // Deliveries passes encoded revisions to Follower.Run.
 type Deliveries chan []byte
 
@@ -216,7 +237,7 @@ func (f *Follower[Settings, Pointer]) renewCredential(settings *Settings, source
 		f.options.Logger.Error("the credential was not renewed", "revision", source.Number, "error", err)
 		f.renewal.Problem = protocol.LimitRevisionProblem(err.Error())
 	}
-	if err == nil || request.Key != "" {
+	if err == nil && !request.IsExempt || request.Key != "" {
 		f.renewal.Rotation, f.renewal.NextKey, f.renewal.KeyProof = source.Rotation, request.Key, request.Proof
 	}
 }

@@ -146,6 +146,7 @@ func (r *renderer) prepare(directory string, plan *Plan) (*Change, error) {
 			return nil, err
 		}
 	}
+	r.archiveRevocations(change.files, signed.Number)
 	change.Warnings, change.interimState = r.warnings, r.previous
 	change.interimState.Revoked, change.interimState.RevokedRoles = r.next.Revoked, r.next.RevokedRoles
 	change.interimState.RevokedSites = r.next.RevokedSites

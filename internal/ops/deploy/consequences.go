@@ -56,6 +56,10 @@ func (r *renderer) listRetentionLosses() (effects []string) {
 	if change := describeReduction(r.previous.AlarmRetention, r.next.AlarmRetention, describeDuration); change != "" {
 		effects = append(effects, "alarm_retention "+change+", and older alarm events are deleted")
 	}
+	change := describeReduction(r.previous.getAuditRetention(), r.next.getAuditRetention(), describeDuration)
+	if change != "" {
+		effects = append(effects, "audit_retention "+change+", and older audit events are deleted")
+	}
 	return append(effects, r.listHistoryLosses()...)
 }
 

@@ -38,6 +38,8 @@ func TestPrepareListsIrreversibleEffects(t *testing.T) {
 		{nil, []string{"read.token", "fenmark/wtg1"}, ""},
 		{[]string{"tokens:", "retention: 1m\ntokens:"}, nil, "retention falls from 30d to 1m (m is minutes"},
 		{[]string{"tokens:", "alarm_retention: 90d\ntokens:"}, nil, "alarm_retention falls from 400d to 90d"},
+		{[]string{"tokens:", "audit_retention: 90d\ntokens:"}, nil, "audit_retention falls from 400d to 90d"},
+		{[]string{"tokens:", "audit_retention: 800d\ntokens:"}, nil, ""},
 		{[]string{"tokens:", "rollup_retention: 1825d\ntokens:"}, nil, "rollup_retention falls from 9132d to 1825d"},
 		{[]string{"tokens:", "rollup_retention: 10000d\ntokens:"}, nil, ""},
 		{[]string{"  gateways:", "  retention: 7d\n  gateways:"}, nil,
@@ -56,6 +58,20 @@ func TestPrepareListsIrreversibleEffects(t *testing.T) {
 		if !strings.Contains(actual, test.expected) || (actual == "") != (test.expected == "") {
 			t.Errorf("%q has the irreversible effects %q; expected %q", test.pairs, actual, test.expected)
 		}
+	}
+}
+
+func TestUndoAndADeletedKeyAskBeforeTheyShortenTheAuditRetention(t *testing.T) {
+	directory := expect.Must(createDeployment(t, channelList))
+	editFile(t, filepath.Join(directory, PlanName), "tokens:", "audit_retention: 800d\ntokens:")
+	expect.Must(Apply(directory, nil))
+	undo := expect.Must(PrepareEarlier(directory, 1, expect.Must(LoadApplied(directory)).Revision, true))
+	editFile(t, filepath.Join(directory, PlanName), "audit_retention: 800d", "")
+	for _, twin := range []string{"twin-1", "twin-2", "twin-3"} {
+		expect.NoError(t, os.RemoveAll(filepath.Join(directory, twin)))
+	}
+	for _, change := range []*Change{undo, expect.Must(Prepare(directory, nil))} {
+		expectText(t, strings.Join(change.Irreversible, "\n"), "audit_retention falls from 800d to 400d")
 	}
 }
 

@@ -25,6 +25,13 @@ func (s *state) mergeGeneratedFiles(directory string, authority *pki.Authority) 
 		return config.LoadFirst(filepath.Join(directory, file), settings, authority, name) == nil
 	}
 	var twinSettings []*config.Twin
+	// The twins' directories can have been moved to their machines.
+	if applied, err := config.ReadRevision(filepath.Join(directory, revisionName), authority); err == nil {
+		var settings config.Twin
+		if config.DecodePart(applied, applied.Settings, &settings) == nil {
+			s.auditRetention = settings.AuditRetention
+		}
+	}
 	for _, file := range twins {
 		if settings := new(config.Twin); load(file, settings) {
 			s.addKnownRevision(settings.GetRevision())
@@ -40,6 +47,9 @@ func (s *state) mergeGeneratedFiles(directory string, authority *pki.Authority) 
 		return cmp.Compare(b.Topology.Generation, a.Topology.Generation)
 	})
 	for _, settings := range twinSettings {
+		if settings.Topology.Generation > s.Topology.Generation {
+			s.mergeHolders(settings.GetRevision())
+		}
 		s.mergeTwin(settings)
 	}
 	for _, file := range siteNodes {
@@ -75,6 +85,7 @@ func (s *state) mergeTwin(settings *config.Twin) {
 		s.Retention, s.AlarmRetention = settings.Retention, settings.AlarmRetention
 		s.SiteRetentions, s.RollupRetention = settings.SiteRetentions, settings.RollupRetention
 	}
+	s.auditRetention = settings.AuditRetention
 	s.Retention = max(s.Retention, settings.Retention)
 	s.AlarmRetention = max(s.AlarmRetention, settings.AlarmRetention)
 }

@@ -130,9 +130,14 @@ func newEarlierRenderer(directory string, planNumber uint64, inForce *revision.R
 	settings.Retention = cmp.Or(settings.Retention, config.DefaultRetention)
 	settings.AlarmRetention = config.ResolveAlarmRetention(settings.AlarmRetention,
 		config.FindLongestRetention(settings.Retention, settings.SiteRetentions))
+	r.previous.addRevoked(settings.Revoked...)
+	if !r.previous.newHeader().IsDescendedFrom(inForce.Number) {
+		if err := r.mergeForeignRevision(directory, inForce, &settings); err != nil {
+			return nil, nil, err
+		}
+	}
 	// What is in force counts, although this directory can have a higher number.
 	r.previous.Topology.Generation = 0
-	r.previous.addRevoked(settings.Revoked...)
 	r.previous.addKnownRevision(inForce)
 	r.previous.mergeTwin(&settings)
 	r.earlierPlan = planNumber

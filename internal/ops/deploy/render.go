@@ -141,7 +141,7 @@ func (r *renderer) render(plan *Plan) error {
 		}
 	}
 	r.addRotation()
-	return r.addYAML(inventoryName, newInventory(plan))
+	return errors.Join(r.addHolders(), r.addYAML(inventoryName, newInventory(plan)))
 }
 
 func (r *renderer) issueCredentials(plan *Plan) error {
@@ -212,7 +212,7 @@ func (r *renderer) issueCredential(name pki.Name, host string) error {
 	if err != nil {
 		return err
 	}
-	r.files[path.Join(node, credentialName)] = text
+	r.files[path.Join(node, credentialName)] = pki.ExemptFromRotation(text, r.next.Rotation)
 	r.next.Credentials[node] = issuedCredential{
 		Serial: credential.Serial, Host: host, Role: name.Role, PublicKey: getPublicKey(credential),
 		TrustsNextAuthority: r.nextAuthority != nil, Installation: old.Installation,

@@ -20,9 +20,13 @@ func (r *renderer) updateRetentions(plan *Plan, removedSites []config.Site) {
 	}
 	maps.DeleteFunc(bySite, func(_ string, retention time.Duration) bool { return retention == 0 })
 	r.next.Retention, r.next.SiteRetentions = cmp.Or(plan.Retention, config.DefaultRetention), bySite
-	r.next.RollupRetention = plan.RollupRetention
+	r.next.RollupRetention, r.next.auditRetention = plan.RollupRetention, plan.AuditRetention
 	r.next.AlarmRetention = config.ResolveAlarmRetention(plan.AlarmRetention,
 		config.FindLongestRetention(plan.Retention, bySite))
+}
+
+func (s *state) getAuditRetention() time.Duration {
+	return (&config.Twin{AuditRetention: s.auditRetention}).GetAuditRetention()
 }
 
 // listHistoryLosses describes a shorter retention of the rollups, and of each site that has or had its own.

@@ -53,6 +53,8 @@ type state struct {
 	// SiteRetentions and RollupRetention are config.Twin's.
 	SiteRetentions  map[string]time.Duration `yaml:"site_retentions,omitempty"`
 	RollupRetention time.Duration            `yaml:"rollup_retention,omitempty"`
+	// auditRetention is that of the last applied revision, which is its only record, or 0 for the default.
+	auditRetention time.Duration
 	// Spools maps a device's directory to its limits, if they are known.
 	Spools map[string]spoolLimits `yaml:"spools,omitempty"`
 	// TokenHashes maps a token's name to the hash of its secret.

@@ -71,6 +71,8 @@ type Credential struct {
 	InstalledTrust Trust
 	DeploymentID   []byte
 	renewal        renewal
+	// exemptRotation is the argument of ExemptFromRotation, or 0.
+	exemptRotation uint64
 	refreshed      atomic.Pointer[Credential]
 }
 
@@ -115,7 +117,7 @@ func Parse(text []byte) (*Credential, error) {
 	pair.Certificate = pair.Certificate[:1]
 	return &Credential{
 		Peer: GetPeer(pair.Leaf), Certificate: pair, Roots: trust.newPool(), Trust: trust, InstalledTrust: trust,
-		DeploymentID: pair.Leaf.AuthorityKeyId,
+		DeploymentID: pair.Leaf.AuthorityKeyId, exemptRotation: parseExemptRotation(text),
 	}, nil
 }
 

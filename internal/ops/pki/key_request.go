@@ -19,6 +19,8 @@ type KeyRequest struct {
 	Key string
 	// Proof holds the signature, and the present certificate if the authority needs it.
 	Proof string
+	// IsExempt means that the node takes no part in the rotation.
+	IsExempt bool
 }
 
 // EncodePublicKey returns the uncompressed point of a P-256 key, or "" for any other.

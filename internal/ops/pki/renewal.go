@@ -59,6 +59,23 @@ func (c *Credential) loadRenewal() {
 	}
 }
 
+// exemptionPrefix starts a line of a credential's file. Readers of PEM skip such a line.
+const exemptionPrefix = "# issued during rotation: "
+
+// ExemptFromRotation returns the text of a credential that was issued during rotation, which can be 0. Its node asks
+// for no other key in that rotation: a second key in its name would pass for that of a copied credential.
+func ExemptFromRotation(text []byte, rotation uint64) []byte {
+	if rotation == 0 {
+		return text
+	}
+	return append(fmt.Appendf(nil, "%s%d\n", exemptionPrefix, rotation), text...)
+}
+
+func parseExemptRotation(text []byte) (rotation uint64) {
+	_, _ = fmt.Sscanf(string(text), exemptionPrefix+"%d", &rotation) // Most files lack the line.
+	return rotation
+}
+
 // Renewal is what a revision asks of a node's credential.
 type Renewal struct {
 	Revision uint64
@@ -86,7 +103,9 @@ func Renew(path string, order Renewal) (request KeyRequest, _ error) {
 		}
 		next.Authorities, next.AuthoritiesRevision = order.Authorities, order.Revision
 	}
-	if order.Rotation > next.CompletedRotation && order.Rotation >= next.NextRotation {
+	if order.Rotation != 0 && order.Rotation == c.exemptRotation {
+		request.IsExempt = true
+	} else if order.Rotation > next.CompletedRotation && order.Rotation >= next.NextRotation {
 		request, err = c.rotate(&next, order)
 	}
 	before, _ := json.Marshal(c.renewal) // Neither value can fail to encode.

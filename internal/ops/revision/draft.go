@@ -15,10 +15,10 @@ type Draft struct {
 	// Settings names the twins' YAML.
 	Settings Hash
 	Credentials
-	// Certificates is the twins'.
-	Certificates Hash
-	Sites        map[string]*SiteDraft
-	objects      Objects
+	// Certificates is the twins'. No node uses Holders.
+	Certificates, Holders Hash
+	Sites                 map[string]*SiteDraft
+	objects               Objects
 }
 
 // SiteDraft is the content of one site's Manifest.
@@ -38,7 +38,7 @@ func (r *Revision) NewDraft(verifier Verifier) (*Draft, error) {
 		return nil, err
 	}
 	draft := &Draft{
-		Settings: r.Settings, Credentials: r.Credentials, Certificates: r.Certificates,
+		Settings: r.Settings, Credentials: r.Credentials, Certificates: r.Certificates, Holders: r.Holders,
 		Sites: map[string]*SiteDraft{}, objects: maps.Clone(r.Objects),
 	}
 	for name, site := range sites {
@@ -96,7 +96,7 @@ func (d *Draft) Sign(header Header, signer Signer) (*Revision, error) {
 	header.Ancestors = header.Ancestors[max(len(header.Ancestors)-MaxAncestorCount, 0):]
 	root := &Revision{Objects: Objects{}, Manifest: Manifest{
 		Header: header, Credentials: d.Credentials, Certificates: d.Certificates, Settings: d.Settings,
-		Sites: map[string]Hash{},
+		Holders: d.Holders, Sites: map[string]Hash{},
 	}}
 	for _, hash := range root.ListHashes() {
 		root.Objects[hash] = d.objects[hash]

@@ -89,6 +89,8 @@ type Manifest struct {
 	Credentials
 	// Certificates names those that the rotation in progress has issued to the twins, or to the site's nodes.
 	Certificates Hash `json:"certificates,omitempty"`
+	// Holders names, in the twins' manifest, the credential of each node. It is empty if release 0.5.0 has signed.
+	Holders Hash `json:"holders,omitempty"`
 	// Site is empty in the twins' manifest.
 	Site string `json:"site,omitempty"`
 	// Settings names the YAML of the twins, or of the site's gateways.
@@ -146,8 +148,10 @@ func (m *Manifest) ListHashes() []Hash {
 	for _, group := range m.Groups {
 		hashes = append(hashes, group.ListHashes()...)
 	}
-	if m.Certificates != "" {
-		hashes = append(hashes, m.Certificates)
+	for _, hash := range []Hash{m.Certificates, m.Holders} {
+		if hash != "" {
+			hashes = append(hashes, hash)
+		}
 	}
 	return hashes
 }
