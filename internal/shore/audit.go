@@ -15,7 +15,6 @@ import (
 )
 
 const (
-	auditDirectoryName = "audit"
 	// auditCopyInterval is how long an event, and so a sign-out, can be on one twin only.
 	auditCopyInterval = 2 * time.Second
 	// auditRequestTimeout covers a TLS handshake between zones, and one chunk.
@@ -24,7 +23,7 @@ const (
 
 func (n *Node) openAuditLog(fs vfs.FS) (err error) {
 	n.audit, err = audit.Open(audit.Options{
-		FS: fs, Directory: fs.PathJoin(n.inForce.Load().DataDirectory, auditDirectoryName), Twin: n.credential.Node,
+		FS: fs, Directory: n.inForce.Load().GetAuditDirectory(), Twin: n.credential.Node,
 		GetRetention: func() time.Duration { return n.inForce.Load().GetAuditRetention() },
 	})
 	return err

@@ -53,6 +53,7 @@ type Node struct {
 	alertMetrics   *alertmanager.Metrics
 	follower       *config.Follower[config.Twin, *config.Twin]
 	startGate      startGate
+	installed      installedRevision
 	controller     controller
 	// inForce holds the settings of the last reload or revision.
 	inForce atomic.Pointer[config.Twin]
@@ -82,9 +83,11 @@ func StartOnFS(settings config.Twin, fs vfs.FS, logger *slog.Logger) (*Node, err
 	}
 	n := &Node{credential: credential, logger: logger}
 	n.controller.node, n.controller.usages = n, map[string]timedUsage{}
-	if err := n.checkRevision(&settings); err != nil {
+	if err := errors.Join(n.checkRevision(&settings), settings.RemoveDetachedCache()); err != nil {
 		return nil, err
 	}
+	meanRetention := settings.GetMeanRetention()
+	settings = n.holdInstalledRevision(settings)
 	n.inForce.Store(&settings)
 	n.labels.Store(new(settings.BuildLabelIndex(nil)))
 	if err := n.openAuditLog(fs); err != nil {
@@ -101,7 +104,7 @@ func StartOnFS(settings config.Twin, fs vfs.FS, logger *slog.Logger) (*Node, err
 	n.Cluster, err = cluster.Open(cluster.Options{
 		DataDirectory: settings.DataDirectory, Topology: settings.Topology, Credential: credential,
 		ListenAddress: settings.Listen.Peer, Clock: &n.Clock, Logger: logger, ExpectsGatewayTimes: true,
-		Retention: settings.GetMeanRetention(), FS: fs, HasCatalog: true, Answer: n.answerPeer,
+		Retention: meanRetention, FS: fs, HasCatalog: true, Answer: n.answerPeer,
 		AnswerForAuditLog: n.audit.Answer,
 		NewStateMachine: func(site string, storage store.Store) cluster.StateMachine {
 			return n.newStateMachine(site, storage, limiter, scheduler)
@@ -110,6 +113,8 @@ func StartOnFS(settings config.Twin, fs vfs.FS, logger *slog.Logger) (*Node, err
 	if err != nil {
 		return nil, err
 	}
+	// Without it, the next start asks the peers about the cached revision.
+	_ = fs.MkdirAll(settings.GetAuditDirectory(), 0o700)
 	n.directory.Store(newDirectory(n.credential.Node, n.Cluster.GetServingTopology(), n.Cluster.Groups()))
 	n.setPlannedConfigs(&settings)
 	if err := n.listen(settings); err != nil {
@@ -125,6 +130,7 @@ func StartOnFS(settings config.Twin, fs vfs.FS, logger *slog.Logger) (*Node, err
 	n.workers.Go(func() { n.proposeConfigs(ctx) })
 	n.workers.Go(func() { n.maintainAuditLog(ctx) })
 	n.workers.Go(func() { n.followRevisions(ctx) })
+	n.workers.Go(func() { n.confirmInstalledRevisions(ctx) })
 	n.workers.Go(func() { n.journalOwnRevision(ctx) })
 	n.workers.Go(func() { n.controller.measureUsage(ctx) })
 	n.workers.Go(func() { n.controller.run(ctx) })
@@ -221,9 +227,6 @@ func completeListen(settings *config.Twin, nodeName string) {
 	settings.Listen.Link = cmp.Or(settings.Listen.Link, self.LinkAddress)
 	settings.Listen.Peer = cmp.Or(settings.Listen.Peer, self.PeerAddress)
 }
-
-// Reload applies settings, which the node's directory has given, or after an error none of them.
-func (n *Node) Reload(settings config.Twin) error { return n.follower.Reload(settings) }
 
 // applySettings is config.FollowerOptions.Apply.
 func (n *Node) applySettings(settings config.Twin) (restartKeys []string, _ error) {

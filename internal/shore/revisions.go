@@ -57,28 +57,29 @@ func (n *Node) checkRevision(settings *config.Twin) (err error) {
 const (
 	requestRevision = iota + 1
 	requestUsage
+	requestWitness
 )
 
 func (n *Node) answerPeer(request []byte) ([]byte, error) {
+	if n.directory.Load() == nil {
+		return nil, errors.New("the twin is starting")
+	}
 	reader := wire.NewReader(request)
 	switch kind := reader.ReadUint8(); kind {
 	case requestRevision:
 		return n.answerRevision(reader)
 	case requestUsage:
 		return n.controller.answerUsage()
+	case requestWitness:
+		return n.answerWitness()
 	default:
 		return nil, fmt.Errorf("the twin answers no request of kind %d", kind)
 	}
 }
 
-// answerRevision returns the node's state, and its revision if that is above the requested number.
+// answerRevision returns the node's state, and its newest revision if that is above the requested number.
 func (n *Node) answerRevision(reader *wire.Reader) ([]byte, error) {
-	served := n.served.Load()
-	answer := served.state.Append(nil)
-	if served.inUse.GetNumber() > reader.ReadUvarint() {
-		answer = append(answer, served.inUse.Encode()...)
-	}
-	return answer, reader.Err()
+	return append(n.served.Load().state.Append(nil), n.encodeNewestRevision(reader.ReadUvarint())...), reader.Err()
 }
 
 // askPeer is the other end of answerRevision.
@@ -98,7 +99,8 @@ func (n *Node) revoke(serials []string) {
 	saveRevoked := n.credential.AddRevoked(serials, n.logger)
 	defer saveRevoked()
 	settings := n.inForce.Load()
-	n.api.SetAccounts(n.selectValidTokens(settings.Tokens), settings.OIDC)
+	accounts := n.selectAccounts(settings)
+	n.api.SetAccounts(n.selectValidTokens(accounts.Tokens), accounts.OIDC)
 	_, refreshErr := n.credential.Refresh()
 	certificate, err := n.loadAPICredential(settings.APICertificate)
 	if err = errors.Join(refreshErr, err); err != nil {
@@ -120,6 +122,9 @@ func (n *Node) followRevisions(ctx context.Context) {
 	var fetcher catalog.Fetcher
 	for clock.Sleep(ctx, directoryInterval) {
 		n.awaitsRevision() // Without a request too, the gate must open before the next rollout.
+		if n.isProvisional() && n.installed.settings.Load() != nil {
+			continue // The revision in force can have addresses that the installed one has replaced.
+		}
 		switch view := n.getRevisionView(); fetcher.ChooseSource(clock.Now(), view) {
 		case catalog.SourceNone:
 			continue

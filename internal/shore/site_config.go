@@ -63,6 +63,9 @@ func NewPlannedConfig(settings *config.Twin, site string) (*PlannedConfig, error
 func (n *Node) setPlannedConfigs(settings *config.Twin) {
 	bySite := map[string]*PlannedConfig{}
 	for _, site := range settings.Topology.Sites {
+		if settings.IsProvisional() {
+			break
+		}
 		planned, err := NewPlannedConfig(settings, site.Name)
 		if err != nil {
 			n.logger.Error("the site's configuration is too large to apply", "site", site.Name, "error", err)
@@ -75,7 +78,8 @@ func (n *Node) setPlannedConfigs(settings *config.Twin) {
 // ConfigStatus is what a replica knows of its site's configuration.
 type ConfigStatus struct {
 	inForce *twin.SiteConfig
-	// planned is nil if a peer has brought a topology with the site, which the node's settings lack.
+	// planned is nil if a peer has brought a topology with the site, which the node's settings lack, or if those are
+	// provisional.
 	planned *PlannedConfig
 	// isNewSite means that the site has neither been restored nor had an alarm event.
 	isNewSite bool

@@ -25,7 +25,8 @@ type startGate struct {
 // awaitsRevision reports whether the API must refuse every token for now.
 func (n *Node) awaitsRevision() bool {
 	gate, state := &n.startGate, n.follower.GetState()
-	if gate.isOpen.Load() || state.Number == 0 {
+	isProvisional := n.isProvisional()
+	if gate.isOpen.Load() || state.Number == 0 && !isProvisional {
 		return false
 	}
 	// A ready replica has heard its leader, so a generation that is read afterwards is at least the leader's.
@@ -34,6 +35,10 @@ func (n *Node) awaitsRevision() bool {
 	head := n.getCatalogState().GetHead().Number
 	isBehind := max(head, n.Cluster.GetNewestGeneration()) > max(state.Number, state.RefusedNumber)
 	lacksCatalog := isServing && head == 0 && n.Cluster.GetCatalog() != nil
+	if isProvisional {
+		// After a refusal the twin has the tokens of the revision in force.
+		isBehind, lacksCatalog = state.RefusedNumber == 0, false
+	}
 	if !isBehind && !lacksCatalog {
 		// A twin without replicas only forwards, and the target checks the token again.
 		if isServing || len(groups) == 0 {

@@ -30,6 +30,9 @@ type Origin struct {
 	inUse *revision.Revision
 	// state describes inUse, and a higher revision on the node's disk that it cannot use.
 	state protocol.RevisionState
+	// lastUsed is the cached revision, unless hasDetachedCache. See Twin.isCacheDetached.
+	lastUsed                        *revision.Revision
+	hasDetachedCache, isProvisional bool
 }
 
 // GetRevision returns the revision that the settings are from, or nil.
@@ -127,6 +130,12 @@ func loadNode(path string, file NodeFile) error {
 	if l.firstPath == "" && cached == nil {
 		return completeFile(path, file)
 	}
+	twin, isTwin := file.(*Twin)
+	hasDetachedCache := isTwin && l.first != nil && l.checkAncestry(l.first, cached) != nil &&
+		twin.isCacheDetached(filepath.Dir(path))
+	if hasDetachedCache {
+		cached = nil
+	}
 	candidates := []*revision.Revision{cached, l.first}
 	refusal, refusedNumber := l.firstErr, uint64(0)
 	if l.first.GetNumber() > cached.GetNumber() {
@@ -137,7 +146,9 @@ func loadNode(path string, file NodeFile) error {
 			err = l.loadRevision(candidate, file)
 		}
 		if err == nil {
-			file.getOrigin().noteRefusal(refusedNumber, refusal)
+			origin := file.getOrigin()
+			origin.noteRefusal(refusedNumber, refusal)
+			origin.lastUsed, origin.hasDetachedCache = cached, hasDetachedCache
 			return nil
 		} else if refusal == nil {
 			refusal, refusedNumber = err, candidate.Number

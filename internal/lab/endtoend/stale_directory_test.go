@@ -1,0 +1,165 @@
+//go:build faults
+
+package endtoend_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/ops/deploy"
+	"twinsync.example/twinsync/internal/testutil/expect"
+	"twinsync.example/twinsync/internal/testutil/peertest"
+)
+
+const staleRefusal = "was made without knowledge of"
+
+// newStaleOperator returns a copy of the directory, after which o lengthens the retention and replaces admin.token.
+func (o *operator) newStaleOperator(beforeRollout func()) *operator {
+	stale := o.newOperator()
+	beforeRollout()
+	o.plan.Sites[0].Devices[0].Channels, o.plan.Retention = "channels.csv", 365*24*time.Hour
+	o.applyPlan()
+	o.run("Revoked: admin.token", "apply", "--revoke", "admin.token")
+	o.run("is published", "rollout")
+	o.plan.Retention = 0
+	return stale
+}
+
+// eraseTwin stops the twin, and leaves what a new machine has after `install`.
+func (o *operator) eraseTwin(name string) {
+	o.stopNode(name, syscall.SIGKILL)
+	for _, file := range []string{"data", "credential.pem.revision", "credential.pem.revoked"} {
+		o.requireSuccess(os.RemoveAll(o.getPath(name, file)))
+	}
+}
+
+// expectOverwrite requires that the stale revision comes into force only with --overwrite and consent, and that the
+// token stays revoked.
+func (o *operator) expectOverwrite() {
+	o.waitForStatus("the bearer token is not valid")
+	number := regexp.MustCompile(`--overwrite (\d+)`).FindStringSubmatch(o.expectRefusal("is not from", "rollout"))[1]
+	o.expectRefusal("retention falls from 365d to 30d", "rollout", "--overwrite", number)
+	o.run("3 of 3 twins, 1 of 1 gateways, 1 of 1 devices", "rollout", "--overwrite", number, "--yes")
+	expect.Equal(o.t, "the journal has an unknowing revision",
+		strings.Contains(o.run("", "rollout", "status"), "made without knowledge"), false)
+	o.waitForStatus("the bearer token is not valid")
+}
+
+func TestReplacementTwinFromAStaleDirectoryChangesNothing(t *testing.T) {
+	o, _ := startRolloutSite(t)
+	stale := o.newStaleOperator(func() {})
+	o.eraseTwin("twin-3")
+	o.plan.Twins[2].Port = peertest.ReservePortNumber(t)
+	stale.applyPlan()
+	stale.install("twin-3")
+	// It hears of the revision in force only after its start.
+	others := []string{"twin-1", "twin-2"}
+	for _, name := range others {
+		o.requireSuccess(o.processes[name].Process.Signal(syscall.SIGSTOP))
+	}
+	o.startTwin("twin-3")
+	o.waitForLog("twin-3", "twin started")
+	for _, name := range others {
+		o.requireSuccess(o.processes[name].Process.Signal(syscall.SIGCONT))
+	}
+	o.waitForLog("twin-3", staleRefusal)
+	stale.expectOverwrite()
+}
+
+func TestTwinThatMissedARolloutTakesNoStaleDirectory(t *testing.T) {
+	o, _ := startRolloutSite(t)
+	stale := o.newStaleOperator(func() { o.stopNode("twin-3", syscall.SIGTERM) })
+	stale.applyBound(1)
+	stale.install("twin-3")
+	o.startTwin("twin-3")
+	o.waitForLog("twin-3", staleRefusal)
+	stale.expectOverwrite()
+}
+
+func TestRestoreOnNewMachinesFromAStaleDirectoryKeepsTheBackupsRevision(t *testing.T) {
+	o, _ := startRolloutSite(t)
+	stale, backup := o.newStaleOperator(func() {}), filepath.Join(t.TempDir(), "backup")
+	o.runOperatorCommand("backup", "twin-1", backup)
+	o.plan.Twins[2].Port = peertest.ReservePortNumber(t)
+	stale.applyPlan()
+	for _, twin := range o.plan.Twins {
+		o.eraseTwin(twin.Name)
+		stale.install(twin.Name)
+	}
+	o.runOperatorCommand("restore", "twin-1", backup)
+	for _, twin := range o.plan.Twins {
+		o.startTwin(twin.Name)
+	}
+	for _, twin := range o.plan.Twins {
+		o.waitUntilReady(twin)
+		_, err := o.newClient(twin).ListSites(t.Context())
+		expect.Equal(t, "the revoked token is accepted by "+twin.Name, err == nil, false)
+	}
+	stale.expectOverwrite()
+}
+
+func TestRestoreAndRecoveryOnNewMachinesTakeACurrentDirectory(t *testing.T) {
+	for _, isRestore := range []bool{true, false} {
+		t.Run(fmt.Sprint("restore=", isRestore), func(t *testing.T) {
+			o, _ := startRolloutSite(t)
+			o.applyBound(1)
+			o.run("3 of 3 twins", "rollout")
+			backup, lost := filepath.Join(t.TempDir(), "backup"), o.plan.Twins[1:]
+			if o.runOperatorCommand("backup", "twin-1", backup); isRestore {
+				lost = o.plan.Twins
+			}
+			for index := range lost {
+				o.eraseTwin(lost[index].Name)
+				lost[index].Port = peertest.ReservePortNumber(t)
+			}
+			o.plan.Sites[0].Devices[0].Channels = "channels.csv"
+			o.applyPlan()
+			for _, twin := range lost {
+				o.install(twin.Name)
+			}
+			if isRestore {
+				o.runOperatorCommand("restore", "twin-1", backup)
+			} else {
+				o.stopNode("twin-1", syscall.SIGTERM)
+				o.runOperatorCommand("recover", "twin-1", siteName)
+			}
+			// The third machine is late.
+			o.startTwin("twin-1")
+			o.startTwin("twin-2")
+			revisionText := fmt.Sprint(expect.Must(deploy.LoadApplied(o.directory)).Revision.Number)
+			waitUntil(t, func() error {
+				output, _ := o.tryCommand("rollout", "status")
+				return findText(output, "Revision "+revisionText+": 2 of 3 twins")
+			})
+			o.startTwin("twin-3")
+			o.waitUntilReady(o.plan.Twins[2])
+		})
+	}
+}
+
+func TestCachedRevisionOfDiscardedDataYieldsToTheInstalledOne(t *testing.T) {
+	o, _ := startRolloutSite(t)
+	stale := o.newStaleOperator(func() {})
+	stale.applyBound(1)
+	for _, twin := range o.plan.Twins {
+		o.stopNode(twin.Name, syscall.SIGKILL)
+		o.requireSuccess(os.RemoveAll(o.getPath(twin.Name, "data")))
+		stale.install(twin.Name)
+	}
+	for _, twin := range o.plan.Twins {
+		o.startTwin(twin.Name)
+	}
+	expected := fmt.Sprint("Revision ", expect.Must(deploy.LoadApplied(stale.directory)).Revision.Number, ": 3 of 3")
+	waitUntil(t, func() error {
+		output, err := stale.tryCommand("rollout", "status")
+		return errors.Join(err, findText(output, expected))
+	})
+	o.waitForStatus("the bearer token is not valid")
+}
