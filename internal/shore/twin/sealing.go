@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"maps"
 	"sync/atomic"
+	"time"
 
 	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/shore/twin/history"
@@ -18,19 +19,24 @@ func (m *maintainer) RunSealing(ctx context.Context, logger *slog.Logger, errorC
 		return
 	}
 	for interval := min(maintenanceInterval, m.sealer.GetPartitionLength()/2); clock.Sleep(ctx, interval); {
-		if err := m.SealHistory(ctx); err != nil && ctx.Err() == nil {
+		if err := m.sealHistoryAt(ctx, time.Now().UnixMilli()); err != nil && ctx.Err() == nil {
 			errorCount.Add(1)
 			logger.Error("maintenance of sealed history failed", "site", m.name, "error", err)
 		}
 	}
 }
 
-// SealHistory is one history.Sealer.Step. It does nothing if the Store has no sealed files. Calls must not overlap.
-func (m *maintainer) SealHistory(ctx context.Context) error {
+// SealHistory is one round of RunSealing, at the time of the last applied entry. It does nothing if the Store has no
+// sealed files. Calls must not overlap.
+func (m *maintainer) SealHistory(ctx context.Context) error { return m.sealHistoryAt(ctx, 0) }
+
+// sealHistoryAt verifies files by wallMs too, because a removed or idle site applies no entries.
+func (m *maintainer) sealHistoryAt(ctx context.Context, wallMs int64) error {
 	if m.sealer == nil {
 		return nil
 	}
-	return m.sealer.Step(ctx, m.captureSealState())
+	state := m.captureSealState()
+	return errors.Join(m.sealer.Step(ctx, state), m.sealer.Scrub(ctx, state.TimeMs, max(state.TimeMs, wallMs)))
 }
 
 // MaintainDevices is one round of RunMaintenance over the devices, without pauses.

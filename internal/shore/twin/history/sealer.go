@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -54,6 +55,8 @@ type Sealer struct {
 	// Pebble.
 	undecodable map[string]bool
 	rollups     *rollupSealer
+	// scrubbedMs is the nowMs of the last Scrub, or 0.
+	scrubbedMs int64
 }
 
 // NewSealer returns the Sealer of a, whose Store must have sealed files.
@@ -96,16 +99,12 @@ func (s *Sealer) Step(ctx context.Context, current *SealState) error {
 
 // advance does the work of s.pending, which a durable snapshot covers.
 func (s *Sealer) advance(ctx context.Context, current *SealState) (err error) {
-	previous := s.state
 	s.state, s.pending = s.pending, current
 	if err = s.enqueueEarlierSpans(ctx); err == nil {
 		err = s.sealPartitions(ctx)
 	}
 	if ctx.Err() == nil {
 		err = errors.Join(err, s.expireFiles())
-	}
-	if previous != nil {
-		err = errors.Join(err, s.scrubFiles(ctx, previous.TimeMs))
 	}
 	return err
 }
@@ -273,14 +272,19 @@ func (s *Sealer) expireFiles() error {
 	return siteStore.Sealed.RemoveUnlisted(s.state.Generation, syncManifest, keptNames...)
 }
 
-// scrubFiles verifies the files whose turn has come since cluster time sinceMs. The turn follows from the name, so
-// restarts neither repeat nor starve a file.
-func (s *Sealer) scrubFiles(ctx context.Context, sinceMs int64) error {
+// Scrub verifies the files whose turn has come between its last call and nowMs. The first call begins at appliedMs, the
+// time of the last applied entry. The turn follows from the name, so restarts do not starve a file.
+func (s *Sealer) Scrub(ctx context.Context, appliedMs, nowMs int64) error {
+	sinceMs := cmp.Or(s.scrubbedMs, appliedMs)
+	if sinceMs == 0 {
+		return nil
+	}
+	s.scrubbedMs = nowMs
 	files, periodMs := s.archive.store.Sealed, scrubPartitionCount*s.lengthMs
 	names, err := files.ListManifest()
 	for _, name := range names {
 		phaseMs := int64(xxhash.Sum64String(name) % uint64(periodMs))
-		isDue := floorTime(sinceMs+phaseMs, periodMs) != floorTime(s.state.TimeMs+phaseMs, periodMs)
+		isDue := floorTime(sinceMs+phaseMs, periodMs) != floorTime(nowMs+phaseMs, periodMs)
 		if isDue && ctx.Err() == nil && !slices.Contains(files.ListLacking(), name) {
 			err = errors.Join(err, files.Verify(name))
 		}
