@@ -39,6 +39,12 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "The last complete backup is over 36 hours old. Read the log of 'twinsync backup'."}
+      # The age is NaN on new and restored twins until their first backup.
+      - alert: TwinsyncBackupMissing
+        expr: absent(twinsync_backup_age_seconds >= 0)
+        for: 36h
+        labels: {severity: warning}
+        annotations: {summary: "No twin has known of a complete backup for 36 hours. Check the backup timer and its log."}
       # The second term covers a site whose nodes are all down, so that it has no series.
       - alert: TwinsyncSiteUnavailable
         expr: >

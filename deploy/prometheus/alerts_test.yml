@@ -562,6 +562,25 @@ tests:
         exp_samples:
           - {labels: '{alertname="TwinsyncBackupOld"}', value: 1}
 
+  - name: restored twins get their first backup after 38 hours
+    interval: 2m
+    input_series:
+      - series: 'twinsync_backup_age_seconds{instance="a"}'
+        values: 'NaN+0x1140 0+120x60'
+      - series: 'twinsync_backup_age_seconds{instance="b"}'
+        values: 'NaN+0x1200'
+    alert_rule_test:
+      - eval_time: 35h
+        alertname: TwinsyncBackupMissing
+      - eval_time: 37h
+        alertname: TwinsyncBackupMissing
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: No twin has known of a complete backup for 36 hours. Check the backup timer and its log.
+      - eval_time: 39h
+        alertname: TwinsyncBackupMissing
+
   - name: sealing fails once on one twin, and in every round on another
     interval: 1h
     input_series:
