@@ -3,14 +3,11 @@ package main
 import (
 	"errors"
 	"fmt"
-	"io"
-	"os"
 	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"twinsync.example/twinsync/internal/base/atomicfile"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/ops/pki"
 	"twinsync.example/twinsync/internal/shore/cluster"
@@ -55,73 +52,8 @@ this twin, with all of their history.`,
 				Topology: settings.Topology, KeepCount: *keepCount,
 			})
 		}
-		node, found := settings.Topology.FindNode(credential.Node)
-		if !found {
-			return fmt.Errorf("node %q is not in the topology", credential.Node)
-		}
-		err := saveBackup(command, settings.Topology, arguments[0], func(writer io.Writer) ([]string, error) {
-			return cluster.FetchBackup(command.Context(), credential, node.PeerAddress, writer)
-		})
-		if !errors.Is(err, cluster.ErrSiteOmitted) {
-			return err
-		}
-		// OUTPUT keeps the omitted site's last backup, and no script takes this file for a complete one.
-		path := arguments[0] + ".partial"
-		if partialErr := saveBackup(command, settings.Topology, path, func(writer io.Writer) ([]string, error) {
-			return cluster.FetchPartialBackup(command.Context(), credential, node.PeerAddress, writer)
-		}); partialErr != nil {
-			return errors.Join(err, partialErr)
-		}
-		return fmt.Errorf("%w; the ready sites are in %s", err, path)
+		return saveBackupFile(command, settings.Topology, credential, arguments[0])
 	})
-}
-
-// saveBackup replaces the file at path with what fetch writes, and prints which sites of topology it holds.
-func saveBackup(
-	command *cobra.Command, topology config.Topology, path string, fetch func(io.Writer) ([]string, error),
-) error {
-	var sites []string
-	err := atomicfile.Stream(path, 0o600, func(writer io.Writer) (err error) {
-		if sites, err = fetch(writer); err != nil {
-			return err
-		}
-		return checkBackupReplacement(path, sites)
-	})
-	if err != nil {
-		return err
-	}
-	for _, site := range sites {
-		command.Printf("backed up site %s\n", site)
-	}
-	for _, site := range topology.ListStoredSites() {
-		if !slices.Contains(sites, site.Name) {
-			command.Printf("not in this backup: site %s, which has no ready replica on this twin\n", site.Name)
-		}
-	}
-	return nil
-}
-
-// checkBackupReplacement fails if the file at path is a backup with a site that is not in sites.
-func checkBackupReplacement(path string, sites []string) error {
-	previous, err := os.Open(path)
-	if errors.Is(err, os.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	defer func() { _ = previous.Close() }()
-	previousSites, err := cluster.ListBackupSites(previous)
-	// A malformed file cannot be restored, but one whose read has failed can be whole.
-	if _, isReadError := errors.AsType[*os.PathError](err); isReadError {
-		return fmt.Errorf("%s is unchanged, because its sites are unknown: %w", path, err)
-	}
-	for _, site := range previousSites {
-		if !slices.Contains(sites, site) {
-			return fmt.Errorf("%s is unchanged, because it holds site %s and this node has no ready replica of it; "+
-				"move that file away or choose another OUTPUT", path, site)
-		}
-	}
-	return nil
 }
 
 func newRestoreCommand() *cobra.Command {
@@ -136,6 +68,9 @@ what the backup lacks, as far as their spools hold it.
 
 Cluster time starts from the twins' clocks. If those can be behind the times that the old
 twins served, and the site has restarted too, give the true time with --not-before.
+Without that flag, a user at a terminal has to confirm this machine's clock.
+
+If a directory holds several epochs of a site, choose one with --before.
 
 To roll back one site of a running cluster, stop any one of its twins, run this on it with
 --replace-site, and start it again. The site's other replicas then discard their data and
@@ -166,6 +101,11 @@ copy it. The other sites are unchanged.`,
 			}
 			command.Printf("restored site %s; start the node\n", *replacedSite)
 			return nil
+		}
+		if notBefore.IsZero() {
+			if err := confirmClock(command); err != nil {
+				return err
+			}
 		}
 		restored, skipped, err := cluster.RestoreBackup(settings.DataDirectory, credential.Node, settings.Topology,
 			backup)
@@ -199,6 +139,19 @@ copy it. The other sites are unchanged.`,
 		}
 		return nil
 	})
+}
+
+// confirmClock asks a user at a terminal whether the machine's clock is right. Without a terminal it returns nil.
+func confirmClock(command *cobra.Command) error {
+	if !isTerminal(command.InOrStdin()) || !isTerminal(command.OutOrStdout()) || !isTerminal(command.ErrOrStderr()) {
+		return nil
+	}
+	command.PrintErrf("This machine's clock reads %s. If that is behind the true time, as-of times will move back.\n"+
+		"Compare it with a clock that you trust.\n", time.Now().UTC().Format(time.RFC3339))
+	if !askForConfirmation(command) {
+		return errors.New("nothing was restored; repair the twins' clocks, or give the true time with --not-before")
+	}
+	return nil
 }
 
 func newRecoverCommand() *cobra.Command {

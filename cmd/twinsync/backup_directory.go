@@ -13,7 +13,7 @@ import (
 	"twinsync.example/twinsync/internal/shore/cluster"
 )
 
-var errBackupDamaged = errors.New("the backup is damaged; delete the files named above, and take another backup")
+var errBackupDamaged = errors.New("the backup is damaged; take another one, which copies damaged sealed files again")
 
 // isDirectoryPath reports whether path is a directory, or ends with a slash.
 func isDirectoryPath(path string) bool {
@@ -49,12 +49,16 @@ func saveBackupDirectory(command *cobra.Command, writer cluster.BackupWriter) er
 				describeSite(result.Site), result.Node, float64(result.CopiedBytes)/1e6,
 				result.NewFileCount, result.FileCount)
 		}
+		if len(result.RepairedNames) > 0 {
+			command.PrintErrf("warning: the sealed files %q of %s were damaged, and are copied again; check this "+
+				"disk\n", result.RepairedNames, describeSite(result.Site))
+		}
 		printLostFiles(command, describeSite(result.Site), result.LostNames)
 		if result.Err != nil {
 			command.PrintErrf("failed for %s: %v\n", describeSite(result.Site), result.Err)
 		}
 		for _, checkpoint := range result.OtherEpochCheckpoints {
-			command.Printf("kept %s, which is of another epoch; delete it once you no longer need it\n",
+			command.Printf("kept %s, which is of another epoch; until you delete it, `restore` needs --before\n",
 				checkpoint.Path)
 		}
 	})

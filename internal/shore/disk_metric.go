@@ -38,7 +38,7 @@ func (n *Node) registerDiskMetric() {
 		Name: "twinsync_history_sealing_errors_total", Help: "Failed attempts to seal, verify or expire history.",
 	}, func() float64 { return float64(n.sealingErrorCount.Load()) })
 	promauto.With(n.api.GetMetricsRegisterer()).NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "twinsync_backup_age_seconds", Help: "Time since the last complete backup to a directory, or NaN.",
+		Name: "twinsync_backup_age_seconds", Help: "Time since the last backup of all sites, or NaN.",
 	}, func() float64 {
 		age, err := n.Cluster.GetBackupAge()
 		if err != nil {

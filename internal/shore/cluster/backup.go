@@ -146,11 +146,6 @@ func readBackup(reader io.Reader, handleOmission func(reason error) error, handl
 	}
 }
 
-// ListBackupSites reads a backup and returns the names of its sites. After an error, those are the ones read so far.
-func ListBackupSites(backup io.Reader) ([]string, error) {
-	return readBackupSites(backup, ignoreOmission)
-}
-
 func readBackupSites(backup io.Reader, handleOmission func(error) error) (sites []string, err error) {
 	err = readBackup(bufio.NewReader(backup), handleOmission, func(chunk []byte) error {
 		if site, isHeader := storage.ParseChunkSite(chunk); isHeader && site != topology.CatalogName {

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -88,14 +89,25 @@ func (d BackupDirectory) ListCheckpoints() (bySite [][]Checkpoint, _ error) {
 
 // SelectCheckpoints returns those that a restore uses: the newest of each site.
 func (d BackupDirectory) SelectCheckpoints() (selected []Checkpoint, _ error) {
+	bySite, err := d.listVisibleCheckpoints()
+	for _, checkpoints := range bySite {
+		selected = append(selected, checkpoints[len(checkpoints)-1])
+	}
+	return selected, err
+}
+
+// listVisibleCheckpoints is ListCheckpoints without those that d.Before hides.
+func (d BackupDirectory) listVisibleCheckpoints() (visible [][]Checkpoint, _ error) {
 	bySite, err := d.ListCheckpoints()
 	for _, checkpoints := range bySite {
 		checkpoints = slices.DeleteFunc(checkpoints, func(checkpoint Checkpoint) bool {
 			return !d.Before.IsZero() && !checkpoint.Time.Before(d.Before)
 		})
-		selected = append(selected, checkpoints[max(len(checkpoints)-1, 0):]...)
+		if len(checkpoints) > 0 {
+			visible = append(visible, checkpoints)
+		}
 	}
-	return selected, err
+	return visible, err
 }
 
 // read passes the checkpoint's chunks to handleChunk.
@@ -136,14 +148,28 @@ func checkChunks(readChunks func(handleChunk func([]byte) error) error) (*storag
 type CheckpointFiles struct {
 	// Names holds those that the backup directory must have.
 	Names []string
-	// LostNames holds those that no twin had, and that the directory lacks too.
+	// LostNames holds those that no twin had, and of which the directory has no intact copy either.
 	LostNames []string
 }
 
 func (d BackupDirectory) listCheckpointFiles(site string, chunks *storage.ChunkReader) (CheckpointFiles, error) {
 	presentNames, err := d.getFiles(site).ListDirectory()
-	names, lostNames := chunks.SplitFileNames(presentNames)
+	intactNames := slices.DeleteFunc(store.IntersectNames(chunks.LostNames, presentNames), func(name string) bool {
+		return isFileDamage(d.verifyFile(site, name))
+	})
+	names, lostNames := chunks.SplitFileNames(intactNames)
 	return CheckpointFiles{names, lostNames}, err
+}
+
+func (d BackupDirectory) verifyFile(site, name string) error {
+	return store.VerifyFile(vfs.Default, filepath.Join(d.getFiles(site).Directory, name), name)
+}
+
+// isFileDamage reports whether err, from the reading of a file in a backup directory, means that its content is gone.
+// Of the operating system's errors, only a missing file and a failed medium do.
+func isFileDamage(err error) bool {
+	_, isSystemError := errors.AsType[syscall.Errno](err)
+	return err != nil && (!isSystemError || errors.Is(err, os.ErrNotExist) || errors.Is(err, syscall.EIO))
 }
 
 // Verify checks every checksum of one site's checkpoints and of their files. It passes each checkpoint to report, with
@@ -155,58 +181,10 @@ func (d BackupDirectory) Verify(checkpoints []Checkpoint, report func(Checkpoint
 		files, listErr := d.listCheckpointFiles(checkpoint.Site, chunks)
 		for _, name := range files.Names {
 			if _, isVerified := fileErrors[name]; !isVerified {
-				path := filepath.Join(filepath.Dir(checkpoint.Path), name)
-				fileErrors[name] = store.VerifyFile(vfs.Default, path, name)
+				fileErrors[name] = d.verifyFile(checkpoint.Site, name)
 			}
 			err = errors.Join(err, fileErrors[name])
 		}
 		report(checkpoint, files, errors.Join(err, listErr))
 	}
-}
-
-// stage implements Backup.
-func (d BackupDirectory) stage(
-	disk *storage.Disk, isSelected func(site string) bool,
-) (imports []*storage.Import, _ error) {
-	checkpoints, err := d.SelectCheckpoints()
-	if err != nil {
-		return nil, err
-	}
-	for _, checkpoint := range checkpoints {
-		if !isSelected(checkpoint.Site) {
-			continue
-		}
-		staged := disk.BeginImport()
-		err := checkpoint.read(func(chunk []byte) error {
-			_, err := staged.WriteChunk(chunk)
-			return err
-		})
-		if err == nil && !staged.IsComplete() {
-			err = errEndsInsideSite
-		}
-		if err == nil {
-			err = d.stageFiles(disk, staged)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("load the backup of site %s: %w", checkpoint.Site, err)
-		}
-		imports = append(imports, staged)
-	}
-	return imports, nil
-}
-
-func (d BackupDirectory) stageFiles(disk *storage.Disk, staged *storage.Import) error {
-	files := d.getFiles(staged.Site)
-	listed, err := d.listCheckpointFiles(staged.Site, &staged.ChunkReader)
-	if err != nil {
-		return err
-	} else if !d.DefersFiles {
-		return staged.FetchFiles(listed.Names, files.ReadPart)
-	}
-	for _, name := range listed.Names {
-		if _, err := os.Stat(filepath.Join(files.Directory, name)); err != nil {
-			return err
-		}
-	}
-	return addRestoreSource(disk.GetDirectory(), d.Path)
 }

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -123,19 +124,22 @@ func TestDeploymentThatHasLostItsDataCannotReplaceItsBackup(t *testing.T) {
 	}
 	checkpoints := expect.Must(directory.listCheckpoints(testSite))
 	expect.Equal(t, "checkpoint count", len(checkpoints), 3)
-	directory.Before = checkpoints[1].Time
 	c := newTestCluster(t, 3)
+	_, err := c.restore(0, directory)
+	directory.Before = checkpoints[0].Time.Add(time.Millisecond)
+	requireErrorText(t, err, "--before "+directory.Before.Format(time.RFC3339Nano)+" for epoch "+checkpoints[0].Epoch)
 	expect.Must(c.restore(0, directory))
 	c.startWithCatalog()
 	c.requireCommands(1, expected)
 	c.waitForFiles(1, "a.sst")
 }
 
-func TestBackupDirectoryWithADamagedOrMissingFileIsRefusedAndRepaired(t *testing.T) {
+func TestDamagedFileOfABackupDirectoryCostsOnlyThatFileAndIsRepaired(t *testing.T) {
 	t.Parallel()
 	c, directory := newTestCluster(t, 3), BackupDirectory{Path: t.TempDir()}
 	c.startWithCatalog()
 	c.sealFile("a.sst", 0, 1, 2)
+	c.sealFile("b.sst", 0, 1, 2)
 	c.backUp(directory)
 	sealedPath := filepath.Join(directory.getFiles(testSite).Directory, "a.sst")
 	for _, path := range []string{expect.Must(directory.listCheckpoints(testSite))[0].Path, sealedPath} {
@@ -145,8 +149,15 @@ func TestBackupDirectoryWithADamagedOrMissingFileIsRefusedAndRepaired(t *testing
 		for _, data := range [][]byte{damaged, intact[:len(intact)-1]} {
 			expect.NoError(t, os.WriteFile(path, data, 0o600))
 			requireErrorText(t, verifyDirectory(directory), filepath.Base(path))
-			_, err := newTestCluster(t, 3).restore(0, directory)
-			requireErrorText(t, err, filepath.Base(path))
+			restored := newTestCluster(t, 3)
+			if _, err := restored.restore(0, directory); path != sealedPath {
+				requireErrorText(t, err, filepath.Base(path))
+				continue
+			}
+			expect.Equal(t, "the restored files", expect.Must(filepath.Glob(restored.getSealedPath(0, "*"))),
+				[]string{restored.getSealedPath(0, "b.sst")})
+			expect.Equal(t, "the repaired files", c.backUp(directory).RepairedNames, []string{"a.sst"})
+			expect.NoError(t, verifyDirectory(directory))
 		}
 		expect.NoError(t, os.WriteFile(path, intact, 0o600))
 	}
@@ -154,6 +165,20 @@ func TestBackupDirectoryWithADamagedOrMissingFileIsRefusedAndRepaired(t *testing
 	requireErrorText(t, verifyDirectory(directory), "a.sst")
 	c.backUp(directory)
 	expect.NoError(t, verifyDirectory(directory))
+}
+
+func TestRestoreTakesTheEarlierCheckpointIfTheNewestIsDamaged(t *testing.T) {
+	t.Parallel()
+	old, directory := newTestCluster(t, 3), BackupDirectory{Path: t.TempDir()}
+	old.startWithCatalog()
+	expected := old.commit(0, "history", 3)
+	old.backUp(directory)
+	old.backUp(directory)
+	expect.NoError(t, os.Truncate(expect.Must(directory.listCheckpoints(testSite))[1].Path, 30))
+	c := newTestCluster(t, 3)
+	expect.Must(c.restore(0, directory))
+	c.startWithCatalog()
+	c.requireCommands(1, expected)
 }
 
 func TestBackupDirectoryUsesAnotherReplicaAndKeepsTheLastBackupWithoutOne(t *testing.T) {
@@ -182,11 +207,6 @@ func TestRestoreThatDefersHistoryServesFirstAndThenCopiesIt(t *testing.T) {
 	old.backUp(directory)
 
 	c := newTestCluster(t, 3)
-	path := filepath.Join(directory.getFiles(testSite).Directory, "a.sst")
-	expect.NoError(t, os.Rename(path, path+".moved"))
-	_, err := c.restore(0, directory)
-	requireErrorText(t, err, "a.sst")
-	expect.NoError(t, os.Rename(path+".moved", path))
 	expect.Must(c.restore(0, directory))
 	isBlocked := c.blockFetches(0)
 	c.startWithCatalog()

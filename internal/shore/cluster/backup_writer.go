@@ -46,6 +46,8 @@ type SiteBackup struct {
 	NewFileCount, FileCount int
 	// LostNames is CheckpointFiles.LostNames.
 	LostNames []string
+	// RepairedNames holds the files that were damaged in the directory, and have been copied again.
+	RepairedNames []string
 	// OtherEpochCheckpoints holds the checkpoints that only an operator deletes.
 	OtherEpochCheckpoints []Checkpoint
 }
@@ -72,10 +74,7 @@ func (w BackupWriter) Write(ctx context.Context, report func(SiteBackup)) error 
 	if len(failedSites) > 0 {
 		return fmt.Errorf("the backup has failed for the sites %q, whose earlier backups remain", failedSites)
 	}
-	for _, node := range w.Topology.Nodes {
-		// The alert takes the newest time that any twin knows.
-		_, _ = w.ask(ctx, node, []byte{requestBackupDone})
-	}
+	ReportBackup(ctx, w.Credential, w.Topology.Nodes)
 	return nil
 }
 
@@ -103,7 +102,7 @@ func (w BackupWriter) writeSite(ctx context.Context, site config.Site) SiteBacku
 		epoch, err := w.writeCheckpoint(ctx, node, &result)
 		if err == nil {
 			result.Node, result.Err = name, nil
-			result.OtherEpochCheckpoints, result.Err = w.deleteObsolete(site.Name, epoch)
+			result.OtherEpochCheckpoints, result.Err = w.deleteObsolete(&result, epoch)
 			break
 		}
 		result.Err = errors.Join(result.Err, fmt.Errorf("from %s: %w", name, err))
@@ -157,46 +156,59 @@ func (w BackupWriter) writeCheckpoint(
 	})
 }
 
-// fetchFiles fetches the oldest first, because retention is about to unlink those.
+// fetchFiles fetches the files that the directory lacks, and then those that fail their verification. It takes the
+// oldest first, because retention is about to unlink those.
 func (w BackupWriter) fetchFiles(ctx context.Context, node config.Node, names []string, result *SiteBackup) error {
 	files, limiter := w.Directory.getFiles(result.Site), newFetchLimiter()
 	present, err := files.ListDirectory()
 	if err != nil {
 		return err
 	}
-	for _, name := range names {
-		if slices.Contains(present, name) {
-			continue
+	readPart := func(name string, offset int64) ([]byte, error) {
+		part, err := parseAnswer(w.ask(ctx, node, appendPartRequest(result.Site, name, offset)))
+		result.CopiedBytes += int64(len(part))
+		return part, errors.Join(err, limiter.WaitN(ctx, len(part)))
+	}
+	for _, expectsFile := range []bool{false, true} {
+		for _, name := range names {
+			if _, isPresent := slices.BinarySearch(present, name); isPresent != expectsFile ||
+				isPresent && w.Directory.verifyFile(result.Site, name) == nil {
+				continue
+			}
+			if err := files.Fetch(name, readPart); err != nil {
+				return fmt.Errorf("fetch %s: %w", name, err)
+			}
+			if result.NewFileCount++; expectsFile {
+				result.RepairedNames = append(result.RepairedNames, name)
+			}
 		}
-		err := files.Fetch(name, func(name string, offset int64) ([]byte, error) {
-			part, err := parseAnswer(w.ask(ctx, node, appendPartRequest(result.Site, name, offset)))
-			result.CopiedBytes += int64(len(part))
-			return part, errors.Join(err, limiter.WaitN(ctx, len(part)))
-		})
-		if err != nil {
-			return fmt.Errorf("fetch %s: %w", name, err)
-		}
-		result.NewFileCount++
 	}
 	return nil
 }
 
-// deleteObsolete deletes the surplus checkpoints of epoch, and then the files that no checkpoint lists.
-func (w BackupWriter) deleteObsolete(site, epoch string) (otherEpochs []Checkpoint, _ error) {
-	files := w.Directory.getFiles(site)
-	checkpoints, err := w.Directory.listCheckpoints(site)
+// deleteObsolete deletes the surplus checkpoints of epoch, and then the files that no checkpoint lists. The last one
+// from before the loss of a file stays while later ones lack that: it can have the file's predecessor.
+func (w BackupWriter) deleteObsolete(result *SiteBackup, epoch string) (otherEpochs []Checkpoint, _ error) {
+	files := w.Directory.getFiles(result.Site)
+	checkpoints, err := w.Directory.listCheckpoints(result.Site)
 	if err != nil {
 		return nil, err
 	}
-	keptCount, isListed := 0, map[string]bool{}
+	keptCount, isListed, lostNames := 0, map[string]bool{}, result.LostNames
 	for _, checkpoint := range slices.Backward(checkpoints) {
+		chunks, readErr := checkChunks(checkpoint.read)
 		if checkpoint.Epoch != epoch {
 			otherEpochs = append(otherEpochs, checkpoint)
-		} else if keptCount++; keptCount > w.KeepCount {
-			err = errors.Join(err, os.Remove(checkpoint.Path))
-			continue
+		} else {
+			lostCount := len(lostNames)
+			if readErr == nil {
+				lostNames = store.IntersectNames(lostNames, chunks.LostNames)
+			}
+			if keptCount++; keptCount > w.KeepCount && len(lostNames) == lostCount {
+				err = errors.Join(err, os.Remove(checkpoint.Path))
+				continue
+			}
 		}
-		chunks, readErr := checkChunks(checkpoint.read)
 		for _, name := range append(chunks.FileNames, filepath.Base(checkpoint.Path)) {
 			isListed[name] = true
 		}

@@ -26,6 +26,8 @@ const (
 	requestManifest
 	// requestUnobtainable asks for the result of Node.listUnobtainableFiles.
 	requestUnobtainable
+	// requestRollback is that of AskIsRollback.
+	requestRollback
 )
 
 var errIsolated = errors.New("the node is isolated")
@@ -61,6 +63,8 @@ func (n *Node) answer(request []byte) ([]byte, error) {
 		return n.answerManifestRequest(reader)
 	case kind == requestUnobtainable:
 		return n.answerUnobtainableRequest(reader)
+	case kind == requestRollback:
+		return n.answerRollbackRequest(reader)
 	case kind == requestBackupDone:
 		return encodeAnswer(nil, n.recordBackup()), nil
 	case kind == requestAnswer && n.options.Answer != nil:

@@ -16,19 +16,25 @@ import (
 func (g *Group) CountLostFiles() int { return len(g.node.disk.GetSealedFiles(g.site).ListLost()) }
 
 // listUnobtainableFiles returns the sorted names of the files that the replica of site lacks, and that the backup
-// directories of a deferred restore lack too. A directory that is unreadable or not mounted may have any file.
+// directories of a deferred restore have no intact copy of. A directory that is unreadable or not mounted may have any
+// file.
 func (n *Node) listUnobtainableFiles(site string) []string {
 	names := slices.Clone(n.disk.GetSealedFiles(site).ListLacking())
 	paths, err := readRestoreSources(n.options.DataDirectory)
-	if err != nil {
+	damagedPaths, damagedErr := readPathList(filepath.Join(n.options.DataDirectory, damagedSourcesName))
+	if err != nil || damagedErr != nil {
 		return nil
 	}
 	for _, path := range paths {
-		presentNames, err := BackupDirectory{Path: path}.getFiles(site).ListDirectory()
+		files := BackupDirectory{Path: path}.getFiles(site)
+		presentNames, err := files.ListDirectory()
 		if _, statErr := os.Stat(filepath.Join(path, sitesDirectoryName)); err != nil || statErr != nil {
 			return nil
 		}
-		names = slices.DeleteFunc(names, func(name string) bool { return slices.Contains(presentNames, name) })
+		names = slices.DeleteFunc(names, func(name string) bool {
+			return slices.Contains(presentNames, name) &&
+				!slices.Contains(damagedPaths, filepath.Join(files.Directory, name))
+		})
 	}
 	return names
 }
@@ -58,6 +64,29 @@ func (f *fileFetcher) askUnobtainableFiles(
 	return store.ReadNames(reader), hasReplica, reader.Finish()
 }
 
+// addRenamedFiles returns peerNames, the files that are unobtainable for peer, with those of candidates that it has
+// lost under another name. Replicas have different files of rollups while one of them lacks late rows.
+func (f *fileFetcher) addRenamedFiles(
+	ctx context.Context, peer config.Node, site string, candidates, peerNames []string,
+) []string {
+	// A peer whose lost files are all listed here can have the others in the directory of a deferred restore.
+	listed, err := f.node.disk.GetSealedFiles(site).ListManifest()
+	if err != nil || len(store.IntersectNames(peerNames, listed)) == len(peerNames) {
+		return peerNames
+	}
+	ctx, cancel := context.WithTimeout(ctx, partTimeout)
+	defer cancel()
+	for _, name := range candidates {
+		// A part beyond the end of a file is empty, and that of a missing file is an error.
+		if answer, err := f.node.ask(ctx, peer, appendPartRequest(site, name, maxPartOffset)); err == nil {
+			if _, err := parseAnswer(answer, nil); err != nil {
+				peerNames = append(peerNames, name)
+			}
+		}
+	}
+	return slices.Sorted(slices.Values(peerNames))
+}
+
 // updateLostFiles marks as lost the files that are unobtainable for every replica of site. While a twin of the topology
 // does not answer, no further file becomes lost, because that twin can have the last copy. It removes the sources that
 // do not answer.
@@ -73,6 +102,8 @@ func (f *fileFetcher) updateLostFiles(ctx context.Context, site string, sources 
 			removeSource(sources, peer)
 			_, hasReplica = topology.FindNode(peer.Name)
 			names = previousNames
+		} else {
+			names = f.addRenamedFiles(ctx, peer, site, lostNames, names)
 		}
 		if hasReplica {
 			lostNames = store.IntersectNames(lostNames, names)

@@ -3,10 +3,13 @@ package cluster
 import (
 	"bytes"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"twinsync.example/twinsync/internal/shore/store"
 	"twinsync.example/twinsync/internal/testutil/expect"
@@ -48,6 +51,9 @@ func TestFileThatIsLostEverywhereStopsNeitherMaintenanceNorBackups(t *testing.T)
 	var file bytes.Buffer
 	source := old.options[0]
 	expect.Must(FetchBackup(t.Context(), source.Credential, source.Topology.Nodes[0].PeerAddress, &file))
+	sites := expect.Must(SummarizeBackup(bytes.NewReader(file.Bytes()),
+		func(io.Reader) (uint64, error) { return 7, nil }))
+	expect.Equal(t, "the file's sites", sites, []SiteSummary{{testSite, 7, []string{"b.sst"}, []string{"a.sst"}}})
 	for _, backup := range []Backup{BackupFile{&file}, directory} {
 		expect.Must(newTestCluster(t, 3).restore(0, backup))
 	}
@@ -99,4 +105,51 @@ func TestFileIsNotLostWhileAStoppedTwinCanHaveIt(t *testing.T) {
 	expect.Equal(t, "lost file count", c.nodes[0].Group(testSite).CountLostFiles(), 0)
 	c.start(2)
 	c.waitForFiles(0, "a.sst")
+}
+
+func TestDamagedFileOfADeferredRestoreBecomesLost(t *testing.T) {
+	t.Parallel()
+	old, directory := newTestCluster(t, 3), BackupDirectory{Path: t.TempDir(), DefersFiles: true}
+	old.startWithCatalog()
+	old.sealFile("a.sst", 0, 1, 2)
+	old.sealFile("b.sst", 0, 1, 2)
+	old.backUp(directory)
+	expect.NoError(t, os.Truncate(filepath.Join(directory.getFiles(testSite).Directory, "a.sst"), 1000))
+	c := newTestCluster(t, 3)
+	expect.Must(c.restore(0, directory))
+	c.startWithCatalog()
+	c.waitForLostFiles(1)
+	expect.Equal(t, "lost files of the next backup", c.backUp(directory).LostNames, []string{"a.sst"})
+}
+
+func TestFileThatIsLostUnderTwoNamesIsLost(t *testing.T) {
+	t.Parallel()
+	c, directory := newTestCluster(t, 3), BackupDirectory{Path: t.TempDir()}
+	c.startWithCatalog()
+	c.sealFile("earlier.sst", 0, 1, 2)
+	c.backUp(directory)
+	for index := range 2 {
+		siteStore := c.nodes[index].disk.GetStore(testSite)
+		expect.NoError(t, siteStore.DB.Delete(siteStore.Sealed.GetManifestKey("earlier.sst"), pebble.Sync))
+	}
+	c.sealFile("later.sst", 0, 1)
+	c.removeSealedFile("earlier.sst", 0, 1, 2)
+	c.removeSealedFile("later.sst", 0, 1)
+	c.waitForLostFiles(1)
+	for range 3 {
+		expect.Equal(t, "lost files of the backup", c.backUp(directory).LostNames, []string{"later.sst"})
+	}
+	expect.Equal(t, "files of the backup", listSealedNames(t, directory), []string{"earlier.sst"})
+	expect.Equal(t, "checkpoint count", len(expect.Must(directory.listCheckpoints(testSite))), 3)
+}
+
+func TestFileIsNotLostIfAPeerWithAnotherLostFileHasIt(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3)
+	c.start(0, 1, 2)
+	c.waitForLeader()
+	c.sealFile("a.sst", 0, 1, 2)
+	fetcher, peer := fileFetcher{node: c.nodes[0]}, c.options[0].Topology.Nodes[1]
+	names := fetcher.addRenamedFiles(t.Context(), peer, testSite, []string{"a.sst", "b.sst"}, []string{"c.sst"})
+	expect.Equal(t, "the peer's unobtainable files", names, []string{"b.sst", "c.sst"})
 }

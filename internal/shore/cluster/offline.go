@@ -179,6 +179,7 @@ func (backup BackupFile) stage(disk *storage.Disk, isSelected func(site string) 
 		if names := staged.ListAwaitedFiles(); err == nil && len(names) > 0 {
 			err = fmt.Errorf("the backup is incomplete: it lacks the file %s of site %q", names[0], staged.Site)
 		}
+		warnOfOmittedFiles(staged.Site, staged.LostNames)
 	}
 	return imports, err
 }

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -23,6 +25,7 @@ const (
 	// A file that no peer has supplied is requested again after fetchRetryInterval.
 	fetchInterval, fetchRetryInterval = time.Second, 10 * time.Second
 	partTimeout                       = 30 * time.Second
+	maxPartOffset                     = 1 << 62
 )
 
 // CountLackingFiles returns the number of sealed files that this node's replica lists, and that are missing or damaged.
@@ -33,7 +36,7 @@ func appendPartRequest(site, name string, offset int64) []byte {
 }
 
 func (n *Node) answerPartRequest(request *wire.Reader) ([]byte, error) {
-	site, name, offset := request.ReadString(), request.ReadString(), int64(request.ReadUvarintMax(1<<62))
+	site, name, offset := request.ReadString(), request.ReadString(), int64(request.ReadUvarintMax(maxPartOffset))
 	if err := request.Finish(); err != nil {
 		return nil, err
 	}
@@ -149,9 +152,9 @@ func (f *fileFetcher) fetchSite(ctx context.Context, group *Group) {
 	if lastErr != nil && ctx.Err() == nil {
 		logger.Warn("files of sealed history are missing or damaged, and no peer has supplied them",
 			"count", group.CountLackingFiles(), "error", lastErr)
-		files.OfferManifests(f.fetchManifests(ctx, group.site, sources)...)
 	}
 	if lastErr != nil || len(files.ListLost()) > 0 {
+		files.OfferManifests(f.fetchManifests(ctx, group.site, sources)...)
 		f.retryTimes[group.site] = clock.Now() + fetchRetryInterval
 	}
 }
@@ -196,6 +199,12 @@ func (f *fileFetcher) fetchFile(ctx context.Context, site, name string, sources 
 		})
 		if err == nil {
 			return nil
+		}
+		// A missing file can be in a directory that is not mounted.
+		backup := BackupDirectory{Path: path}
+		if damage := backup.verifyFile(site, name); isFileDamage(damage) && !errors.Is(damage, os.ErrNotExist) {
+			err = errors.Join(err, appendToPathList(filepath.Join(f.node.options.DataDirectory, damagedSourcesName),
+				filepath.Join(backup.getFiles(site).Directory, name)))
 		}
 		result = fmt.Errorf("%w; from the backup: %w", result, err)
 	}

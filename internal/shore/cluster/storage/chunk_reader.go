@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"slices"
 
 	"twinsync.example/twinsync/internal/base/wire"
@@ -45,10 +46,15 @@ func (c *ChunkReader) SplitFileNames(presentNames []string) (requiredNames, omit
 }
 
 // CheckChunk reads the next chunk.
-func (c *ChunkReader) CheckChunk(chunk []byte) error {
-	return c.readChunk(chunk, func(body *wire.Reader) error {
-		body.ReadRest()
-		return nil
+func (c *ChunkReader) CheckChunk(chunk []byte) error { return c.CopyStateFile(chunk, io.Discard) }
+
+// CopyStateFile is CheckChunk, and writes the chunk's part of the snapshot file, if it has one, to stateFile.
+func (c *ChunkReader) CopyStateFile(chunk []byte, stateFile io.Writer) error {
+	return c.readChunk(chunk, func(body *wire.Reader) (err error) {
+		if data := body.ReadRest(); c.kind == chunkState {
+			_, err = stateFile.Write(data)
+		}
+		return err
 	})
 }
 

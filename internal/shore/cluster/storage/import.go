@@ -113,17 +113,14 @@ func (i *Import) ListAwaitedFiles() []string {
 	return slices.DeleteFunc(names, func(name string) bool { return slices.Contains(i.copiedFiles, name) })
 }
 
-// FetchFiles copies through readPart those files of names that the disk does not already hold intact.
-func (i *Import) FetchFiles(names []string, readPart func(name string, offset int64) ([]byte, error)) error {
-	files := i.disk.GetSealedFiles(i.Site)
-	for _, name := range names {
-		if files.Verify(name) != nil {
-			if err := files.Fetch(name, readPart); err != nil {
-				return fmt.Errorf("copy %s: %w", name, err)
-			}
+// FetchFile copies the file called name through readPart, unless the disk already holds it intact.
+func (i *Import) FetchFile(name string, readPart func(name string, offset int64) ([]byte, error)) error {
+	if files := i.disk.GetSealedFiles(i.Site); files.Verify(name) != nil {
+		if err := files.Fetch(name, readPart); err != nil {
+			return fmt.Errorf("copy %s: %w", name, err)
 		}
-		i.copiedFiles = append(i.copiedFiles, name)
 	}
+	i.copiedFiles = append(i.copiedFiles, name)
 	return nil
 }
 

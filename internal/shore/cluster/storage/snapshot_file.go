@@ -147,22 +147,29 @@ func verifyState(file vfs.File, agreement *Agreement) (io.Reader, error) {
 		return nil, fmt.Errorf("%w: it is truncated", ErrDamaged)
 	}
 	checksum := crc32.New(castagnoli)
-	version := make([]byte, 1)
 	trailer := make([]byte, crc32.Size)
 	_, copyErr := io.Copy(checksum, io.NewSectionReader(file, 0, size))
-	_, versionErr := file.ReadAt(version, 0)
 	_, trailerErr := io.ReadFull(io.NewSectionReader(file, size, crc32.Size), trailer)
-	state := io.NewSectionReader(file, 1, size-1)
-	switch err := errors.Join(copyErr, versionErr, trailerErr); {
+	state := io.NewSectionReader(file, 0, size)
+	switch err := errors.Join(copyErr, trailerErr); {
 	case err != nil:
 		return nil, err
 	case !bytes.Equal(trailer, binary.LittleEndian.AppendUint32(nil, checksum.Sum32())):
 		return nil, fmt.Errorf("%w: checksum mismatch", ErrDamaged)
-	case version[0] == versionWithoutAgreement:
-		return state, nil
-	case version[0] != snapshotFileVersion && version[0] != versionWithoutDigest:
-		return nil, fmt.Errorf("version %d is not supported: this build reads version %d", version[0],
-			snapshotFileVersion)
 	}
-	return state, agreement.read(state, version[0])
+	return state, readStateHeader(state, agreement)
+}
+
+// SkipStateHeader reads a snapshot file up to the start of the state machine's bytes. It verifies no checksum.
+func SkipStateHeader(file io.Reader) error { return readStateHeader(file, new(Agreement)) }
+
+func readStateHeader(file io.Reader, agreement *Agreement) error {
+	var version uint8
+	switch err := binary.Read(file, binary.LittleEndian, &version); {
+	case err != nil || version == versionWithoutAgreement:
+		return err
+	case version != snapshotFileVersion && version != versionWithoutDigest:
+		return fmt.Errorf("version %d is not supported: this build reads version %d", version, snapshotFileVersion)
+	}
+	return agreement.read(file, version)
 }
