@@ -24,3 +24,17 @@ func (d *Device) HasEarlierSample(
 	return !d.isClosed &&
 		d.spool.GetRepeatFilter().HasEarlierSample(channelIndex, timeMs, tolerance.Milliseconds(), sample)
 }
+
+// ListEarlierTimes returns the times within tolerance of timeMs at which an earlier session wrote an equal sample.
+// Unlike HasEarlierSample, it leaves it to the caller to tell a repeat from a return to an earlier value.
+func (d *Device) ListEarlierTimes(
+	channelIndex int, timeMs int64, tolerance time.Duration, quality Quality, value Value,
+) []int64 {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.isClosed {
+		return nil
+	}
+	sample := schema.QualifiedValue{Quality: quality, Value: value}
+	return d.spool.GetRepeatFilter().ListEarlierTimes(channelIndex, timeMs, tolerance.Milliseconds(), sample)
+}

@@ -31,6 +31,9 @@ const (
 	maxChunkOverhead = 128
 )
 
+// busyCodes say that a server may accept the same request later.
+var busyCodes = []ua.StatusCode{ua.StatusBadTCPServerTooBusy, ua.StatusBadResourceUnavailable, ua.StatusBadOutOfMemory}
+
 // Options configures a Client.
 type Options struct {
 	URL                string
@@ -66,7 +69,8 @@ type Client struct {
 	limits         serverLimits
 	// valueSize is a power of two that covers the encoding of each notification so far.
 	valueSize atomic.Int64
-	types     typeCache
+	// types holds the newest definitions.
+	types atomic.Pointer[typeCache]
 	receiver
 }
 
@@ -74,6 +78,7 @@ type Client struct {
 func New(options Options) *Client {
 	c := &Client{options: options}
 	c.valueSize.Store(minValueSize)
+	c.types.Store(new(typeCache))
 	c.loadSession()
 	return c
 }
@@ -95,7 +100,14 @@ func (c *Client) Connect(ctx context.Context) (err error) {
 		err = c.activateSession(ctx, identity)
 	}
 	if isNew = isNew || isRefusal(err); isNew {
-		err = c.createSession(ctx, identity)
+		isPermanent := err != nil && !hasCode(err, busyCodes...)
+		// The old session may be what leaves no room, and each request that names it restarts its timeout.
+		if err = c.createSession(ctx, identity); isPermanent && hasCode(err, ua.StatusBadTooManySessions) {
+			c.session.credentials = credentials{}
+		}
+	}
+	if hasCode(err, ua.StatusBadTooManySessions) {
+		return fmt.Errorf("the server has no room for a session; an earlier one expires after %v: %w", Lifetime, err)
 	}
 	if err != nil {
 		return fmt.Errorf("open a session (check the user, and that the server trusts %s): %w",
@@ -110,7 +122,7 @@ func (c *Client) Connect(ctx context.Context) (err error) {
 	if started, _ := GetValue(startTime).(time.Time); !started.Equal(c.session.ServerStartTime) {
 		c.forgetSubscriptions(c.session.Subscriptions...)
 		clear(c.session.Items)
-		clear(c.types.types)
+		c.types.Store(new(typeCache))
 		isForeign := !isNew && !c.session.ServerStartTime.IsZero()
 		if c.session.ServerStartTime = started; isForeign {
 			c.session.Token = nil
@@ -200,7 +212,7 @@ func (c *Client) createSession(ctx context.Context, identity *identity) (err err
 		err = c.activateSession(ctx, identity)
 	}
 	if err != nil {
-		c.closeSession(ctx)
+		c.closeSession(ctx, true)
 	}
 	return err
 }
@@ -236,10 +248,10 @@ func (c *Client) activateSession(ctx context.Context, identity *identity) error 
 }
 
 // closeSession ignores a failure, after which the session expires.
-func (c *Client) closeSession(ctx context.Context) {
+func (c *Client) closeSession(ctx context.Context, deletesSubscriptions bool) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), closeTimeout)
 	defer cancel()
-	_, _ = send[*ua.CloseSessionResponse](ctx, c, &ua.CloseSessionRequest{DeleteSubscriptions: true})
+	_, _ = send[*ua.CloseSessionResponse](ctx, c, &ua.CloseSessionRequest{DeleteSubscriptions: deletesSubscriptions})
 }
 
 func (c *Client) closeChannel() {
@@ -258,11 +270,25 @@ func (c *Client) closeChannel() {
 
 // Disconnect follows each successful Connect. It leaves the session on the server, unless isLast and not KeepsSession.
 func (c *Client) Disconnect(ctx context.Context, isLast bool) {
-	c.stopPoll()
+	c.stopPolls()
 	if c.saveSession(true); isLast && !c.options.KeepsSession {
-		c.closeSession(ctx)
+		c.closeSession(ctx, true)
 	}
 	c.closeChannel()
+}
+
+// ReleaseSession precedes the last Disconnect. It closes the session if a Client with next cannot activate it, so that
+// it leaves room for another. The subscriptions stay if the server may transfer them to that one.
+func (c *Client) ReleaseSession(ctx context.Context, next *Options) {
+	own := &c.options
+	isSameOwner := next.URL == own.URL && next.Username == own.Username
+	if isSameOwner && next.SecurityMode == own.SecurityMode {
+		return
+	}
+	c.stopPolls()
+	// Only a certificate identifies an anonymous user (OPC 10000-4, "TransferSubscriptions").
+	hasCertificates := min(next.SecurityMode, own.SecurityMode) > ua.MessageSecurityModeNone
+	c.closeSession(ctx, !isSameOwner || own.Username == "" && !hasCertificates)
 }
 
 // isRefusal reports whether err is the server's answer to one request, and no failure of the connection.

@@ -41,7 +41,7 @@ func newStructureClient() *Client {
 	}
 	byteType, union := ua.NewNumericNodeID(0, id.Byte), ua.NewNumericNodeID(1, 2)
 	c := New(Options{})
-	c.types.types = map[string]dataType{
+	c.types.Load().types = map[string]dataType{
 		"ns=1;i=1": {definition: &ua.StructureDefinition{
 			StructureType: ua.StructureTypeStructureWithOptionalFields,
 			Fields: []*ua.StructureField{

@@ -53,6 +53,9 @@ type Item struct {
 	isResumed bool
 	// queuedCount counts the notifications since the last reconnection.
 	queuedCount uint32
+	// hasDelivered means that Receive has returned a value, and isGood that the last one has a good status.
+	hasDelivered, isGood bool
+	metadata             metadata
 }
 
 // IsPolled reports whether the item is read once per ScanInterval.
@@ -116,6 +119,9 @@ func (c *Client) SetItems(ctx context.Context, nodes []*ua.NodeID) ([]*Item, err
 	for _, item := range pending {
 		item.SamplingMs = float64(c.options.ScanInterval.Milliseconds())
 		c.session.Items[c.assignHandle(item)] = item
+	}
+	if err := c.readFirstMetadata(ctx, items); err != nil {
+		return nil, fmt.Errorf("read the nodes' units: %w", err)
 	}
 	return items, nil
 }

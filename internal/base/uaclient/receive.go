@@ -28,6 +28,11 @@ type Change struct {
 	Value *ua.DataValue
 	// IsRepeat means that an earlier connection or process may have delivered the value.
 	IsRepeat bool
+	// Unit and types are the metadata that applies to Value.
+	Unit  Unit
+	types *typeCache
+	// followsLoss means that a message before it was lost, and endsBadStatus that the previous value was not good.
+	followsLoss, endsBadStatus bool
 }
 
 // Message is one notification message or keep-alive.
@@ -46,21 +51,12 @@ type receiver struct {
 	messages         []*Message
 	acknowledgements []*ua.SubscriptionAcknowledgement
 	lossCount        uint64
-	// poll is nil unless a Read is in progress or its result is waiting. The next is due at pollAt.
-	poll   *poll
-	pollAt time.Time
+	// valuePoll and metadataCheck are nil unless one is in progress or its result is waiting.
+	valuePoll, metadataCheck *poll
+	// pollAt is when the next valuePoll is due. The others are the starts of the last metadataCheck of each kind.
+	pollAt, allCheckedAt, pendingCheckedAt time.Time
 	// capacityRetryAt is when polled items may be offered to the server again.
 	capacityRetryAt time.Time
-}
-
-// poll is one Read of the items that are polled or need one. It runs beside the Publish requests.
-type poll struct {
-	items  []*Item
-	cancel context.CancelFunc
-	// values and err are set when done is closed.
-	done   chan struct{}
-	values []*ua.DataValue
-	err    error
 }
 
 // TakeLossCount returns the number of lost messages, queue overflows and lost subscriptions since the last call.
@@ -80,14 +76,19 @@ func (c *Client) Receive(ctx context.Context) ([]*Message, error) {
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(closeTimeout, cancel) })()
 	c.messages = nil
-	hasPollResult := c.updatePoll(ctx)
+	hasPollResult, hasCheckResult := c.valuePoll.isDone(), c.metadataCheck.isDone()
+	c.startValuePoll(ctx)
+	c.startMetadataCheck(ctx)
 	first, err := c.receiveRound(requestContext)
-	if first == nil {
+	if c.describeChanges(requestContext); first == nil {
 		return c.messages, err
 	}
 	last := c.messages[len(c.messages)-1]
-	if hasPollResult {
-		err = c.finishPoll(last)
+	if hasCheckResult {
+		c.finishMetadataCheck()
+	}
+	if hasPollResult && c.valuePoll != nil { // A loss in this round has discarded it otherwise.
+		err = c.finishValuePoll(last)
 	}
 	if first != last {
 		c.messages = append(c.messages, &Message{
@@ -261,7 +262,7 @@ func (c *Client) skipMessages(s *subscription, sequence uint32) {
 				item.needsRead, item.hasLoss = true, true
 			}
 		}
-		c.stopPoll() // Its values may precede the loss.
+		stopPoll(&c.valuePoll) // Its values may precede the loss.
 	}
 	s.NextSequence = sequence
 }
@@ -327,64 +328,10 @@ func (m *Message) addChange(item *Item, value *ua.DataValue, isRead bool) {
 		value.Status |= OverflowBits
 	}
 	isRepeat := isRead || isSame && item.queuedCount == 0
-	m.Changes = append(m.Changes, Change{Item: item, Value: value, IsRepeat: isRepeat})
-	item.LastHash, item.needsRead, item.hasLoss = hash, false, false
+	m.Changes = append(m.Changes, Change{
+		Item: item, Value: value, IsRepeat: isRepeat, Unit: item.metadata.Unit, types: item.metadata.types,
+		followsLoss: item.hasLoss, endsBadStatus: IsGood(value.Status) && !item.isGood,
+	})
+	item.LastHash, item.needsRead, item.hasLoss, item.isGood = hash, false, false, IsGood(value.Status)
 	item.IsOrphaned = item.IsOrphaned || hasCode(value.Status, ua.StatusBadNodeIDUnknown, ua.StatusBadNodeIDInvalid)
-}
-
-// updatePoll starts a poll if one is due, and reports whether one has ended.
-func (c *Client) updatePoll(ctx context.Context) (hasResult bool) {
-	if c.poll != nil {
-		select {
-		case <-c.poll.done:
-			return true
-		default:
-			return false
-		}
-	}
-	if time.Now().Before(c.pollAt) {
-		return false
-	}
-	if c.pollAt = c.pollAt.Add(c.options.ScanInterval); time.Now().After(c.pollAt) {
-		c.pollAt = time.Now().Add(c.options.ScanInterval)
-	}
-	p := &poll{done: make(chan struct{})}
-	for _, item := range c.session.Items {
-		if item.IsPolled() || item.needsRead {
-			p.items = append(p.items, item)
-		}
-	}
-	if len(p.items) > 0 {
-		ctx, p.cancel = context.WithCancel(ctx)
-		c.poll = p
-		go func() {
-			defer close(p.done)
-			p.values, p.err = c.ReadValues(ctx, mapSlice(p.items, func(item *Item) *ua.NodeID { return item.Node }))
-		}()
-	}
-	return false
-}
-
-// finishPoll follows a round that began after the poll's end. A monitored item that has had no notification in it has
-// no queued value that precedes the one which was read.
-func (c *Client) finishPoll(message *Message) error {
-	p := c.poll
-	c.stopPoll()
-	for index, value := range p.values {
-		if item := p.items[index]; c.session.Items[item.Handle] == item && (item.IsPolled() || item.needsRead) {
-			message.addChange(item, value, !item.IsPolled())
-		}
-	}
-	if p.err != nil && !hasCode(p.err, ua.StatusBadTimeout) { // The next poll may be faster.
-		return fmt.Errorf("read %d values: %w", len(p.items), p.err)
-	}
-	return nil
-}
-
-func (c *Client) stopPoll() {
-	if c.poll != nil {
-		c.poll.cancel()
-		<-c.poll.done
-		c.poll = nil
-	}
 }

@@ -243,55 +243,6 @@ func (c *Client) ReadNamespaces(ctx context.Context) ([]string, error) {
 	return namespaces, nil
 }
 
-// ReadUnits returns the name of each node's EngineeringUnits, or "" if it has none.
-func (c *Client) ReadUnits(ctx context.Context, nodes []*ua.NodeID) ([]string, error) {
-	path := &ua.RelativePath{Elements: []*ua.RelativePathElement{{
-		ReferenceTypeID: ua.NewNumericNodeID(0, id.HasProperty), IncludeSubtypes: true,
-		TargetName: &ua.QualifiedName{Name: "EngineeringUnits"},
-	}}}
-	results, err := sendBatches(&c.limits.translate, nodes, func(batch []*ua.NodeID) ([]*ua.BrowsePathResult, error) {
-		response, err := send[*ua.TranslateBrowsePathsToNodeIDsResponse](ctx, c,
-			&ua.TranslateBrowsePathsToNodeIDsRequest{
-				BrowsePaths: mapSlice(batch, func(node *ua.NodeID) *ua.BrowsePath {
-					return &ua.BrowsePath{StartingNode: node, RelativePath: path}
-				}),
-			})
-		if err != nil {
-			return nil, err
-		}
-		return response.Results, nil
-	}, func(status ua.StatusCode) *ua.BrowsePathResult { return &ua.BrowsePathResult{StatusCode: status} })
-	if err != nil {
-		return nil, err
-	}
-	var owners []int
-	var properties []*ua.NodeID
-	for index, result := range results {
-		switch status := result.StatusCode; {
-		case IsGood(status) && len(result.Targets) > 0:
-			owners, properties = append(owners, index), append(properties, result.Targets[0].TargetID.NodeID)
-		case !IsGood(status) && !hasCode(status, ua.StatusBadNoMatch, ua.StatusBadNodeIDUnknown):
-			c.options.Logger.Warn("cannot find a node's unit", "node", nodes[index].String(), "error", status)
-		}
-	}
-	values, err := c.Read(ctx, ua.AttributeIDValue, properties)
-	if err != nil {
-		return nil, err
-	}
-	units := make([]string, len(nodes))
-	for position, value := range values {
-		if object, isObject := GetValue(value).(*ua.ExtensionObject); isObject && object != nil {
-			if unit, isUnit := object.Value.(*ua.EUInformation); isUnit && unit.DisplayName != nil {
-				units[owners[position]] = unit.DisplayName.Text
-			}
-		} else if !IsGood(value.Status) {
-			c.options.Logger.Warn("cannot read a node's unit", "node", nodes[owners[position]].String(), "error",
-				value.Status)
-		}
-	}
-	return units, nil
-}
-
 // Browse returns the references of each node that description selects. A result with a Good status is complete.
 func (c *Client) Browse(
 	ctx context.Context, description ua.BrowseDescription, nodes ...*ua.NodeID,

@@ -1,10 +1,12 @@
 package uaclient
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"reflect"
 	"regexp"
 	"slices"
@@ -39,27 +41,41 @@ func IsMemberPath(path string) bool { return memberPath.MatchString(path) }
 type dataType struct {
 	builtIn    ua.TypeID
 	definition *ua.StructureDefinition
+	// node is the data type that has definition.
+	node *ua.NodeID
 	// err says why the type is unknown, until retryAt.
 	err     error
 	retryAt time.Time
 }
 
-// typeCache is keyed by the node of a data type or of its binary encoding.
+// typeCache is keyed by the node of a data type or of its binary encoding. A change of a definition starts another.
 type typeCache struct {
 	mutex sync.Mutex
 	types map[string]dataType
+	// isUnavailable means that the server has replaced the definitions before they were read.
+	isUnavailable bool
 }
 
 // memberDecoder collects the members of one value.
 type memberDecoder struct {
 	client  *Client
+	types   *typeCache
 	members []Member
 }
 
 // Decode lists the members of value in order. A scalar is one member with an empty path. The definition of a
 // structure (OPC 10000-3, "DataTypeDefinition") is requested at its first use.
 func (c *Client) Decode(ctx context.Context, value any) ([]Member, error) {
-	d := &memberDecoder{client: c}
+	return c.decodeValue(ctx, c.types.Load(), value)
+}
+
+// DecodeChange is Decode with the definitions that apply to change, or with the newest if Receive has not returned it.
+func (c *Client) DecodeChange(ctx context.Context, change Change) ([]Member, error) {
+	return c.decodeValue(ctx, cmp.Or(change.types, c.types.Load()), GetValue(change.Value))
+}
+
+func (c *Client) decodeValue(ctx context.Context, types *typeCache, value any) ([]Member, error) {
+	d := &memberDecoder{client: c, types: types}
 	err := d.addValue(ctx, "", value, 0)
 	return d.members, err
 }
@@ -139,7 +155,7 @@ func (r *bodyReader) readUint32() (uint32, error) {
 func (d *memberDecoder) addEncodedStructure(
 	ctx context.Context, path string, value *ua.ExtensionObject, depth int,
 ) error {
-	t := d.client.getType(ctx, value.TypeID.NodeID, true)
+	t := d.client.getType(ctx, d.types, value.TypeID.NodeID, true)
 	if t.err == nil && t.definition == nil {
 		t.err = errors.New("the server has no DataTypeDefinition for it, which needs OPC UA 1.04")
 	}
@@ -175,7 +191,7 @@ func (d *memberDecoder) readStructure(
 		} else if isUnion && selector != uint32(index+1) {
 			continue
 		}
-		t := d.client.getType(ctx, field.DataType, false)
+		t := d.client.getType(ctx, d.types, field.DataType, false)
 		if t.err != nil {
 			return fmt.Errorf("the type %v of the field %s: %w", field.DataType, field.Name, t.err)
 		}
@@ -235,20 +251,47 @@ func (d *memberDecoder) readElements(
 }
 
 // getType keeps a refusal for capacityRetryInterval, and no failure of the connection.
-func (c *Client) getType(ctx context.Context, node *ua.NodeID, isEncoding bool) dataType {
-	c.types.mutex.Lock()
-	defer c.types.mutex.Unlock()
-	t, isKnown := c.types.types[node.String()]
+func (c *Client) getType(ctx context.Context, cache *typeCache, node *ua.NodeID, isEncoding bool) dataType {
+	if cache.isUnavailable {
+		return dataType{err: errors.New("the server has changed its definition since the value")}
+	}
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	t, isKnown := cache.types[node.String()]
 	if !isKnown || t.err != nil && time.Now().After(t.retryAt) {
 		if t = c.resolveType(ctx, node, isEncoding); isRefusal(t.err) {
 			t.retryAt = time.Now().Add(capacityRetryInterval)
 		}
-		if c.types.types == nil {
-			c.types.types = map[string]dataType{}
+		if cache.types == nil {
+			cache.types = map[string]dataType{}
 		}
-		c.types.types[node.String()] = t
+		cache.types[node.String()] = t
 	}
 	return t
+}
+
+// isOutdated reports whether the server states another definition than cache has.
+func (c *Client) isOutdated(ctx context.Context, cache *typeCache) (bool, error) {
+	cache.mutex.Lock()
+	types := slices.DeleteFunc(slices.Collect(maps.Values(cache.types)), func(t dataType) bool { return t.node == nil })
+	cache.mutex.Unlock()
+	values, err := c.Read(ctx, ua.AttributeIDDataTypeDefinition,
+		mapSlice(types, func(t dataType) *ua.NodeID { return t.node }))
+	for index, value := range values {
+		if definition := getDefinition(value); definition != nil &&
+			!reflect.DeepEqual(definition, types[index].definition) {
+			return true, nil
+		}
+	}
+	return false, err
+}
+
+// getDefinition returns nil unless value holds a structure's definition.
+func getDefinition(value *ua.DataValue) (definition *ua.StructureDefinition) {
+	if object, isObject := GetValue(value).(*ua.ExtensionObject); isObject && object != nil {
+		definition, _ = object.Value.(*ua.StructureDefinition)
+	}
+	return definition
 }
 
 func (c *Client) resolveType(ctx context.Context, node *ua.NodeID, isEncoding bool) (t dataType) {
@@ -268,14 +311,12 @@ func (c *Client) resolveType(ctx context.Context, node *ua.NodeID, isEncoding bo
 			if err != nil {
 				return dataType{err: err}
 			}
-			if object, isObject := GetValue(values[0]).(*ua.ExtensionObject); isObject && object != nil {
-				// A subtype has further fields, so the definition of its supertype does not apply.
-				if definition, isStructure := object.Value.(*ua.StructureDefinition); isStructure {
-					if t.err == nil {
-						t.builtIn, t.definition = ua.TypeIDExtensionObject, definition
-					}
-					return t
+			// A subtype has further fields, so the definition of its supertype does not apply.
+			if definition := getDefinition(values[0]); definition != nil {
+				if t.err == nil {
+					t.builtIn, t.definition, t.node = ua.TypeIDExtensionObject, definition, node
 				}
+				return t
 			}
 			reference, t.err = id.HasSubtype, ua.StatusBadDataTypeIDUnknown
 		}

@@ -136,7 +136,7 @@ func (c *Client) deleteSubscription(ctx context.Context, subscriptionID uint32) 
 // Unsubscribe deletes every subscription and item.
 func (c *Client) Unsubscribe(ctx context.Context) error {
 	subscriptions := c.session.Subscriptions
-	c.stopPoll()
+	c.stopPolls()
 	c.session.Subscriptions, c.capacityRetryAt = nil, time.Time{}
 	clear(c.session.Items)
 	for _, s := range subscriptions {
@@ -181,5 +181,6 @@ func (c *Client) resumeSubscriptions(ctx context.Context) error {
 		item.isResumed = !item.IsPolled()
 	}
 	c.session.needsTransfer, c.capacityRetryAt, c.acknowledgements = false, time.Time{}, nil
+	c.allCheckedAt = time.Time{}
 	return nil
 }

@@ -54,7 +54,7 @@ func (c *Client) ListVariables(ctx context.Context, root string) ([]Variable, er
 	ids := mapSlice(nodes, func(node *browsedNode) *ua.NodeID { return node.id })
 	values, valueErr := c.Read(ctx, ua.AttributeIDValue, ids)
 	types, typeErr := c.Read(ctx, ua.AttributeIDDataType, ids)
-	units, unitErr := c.ReadUnits(ctx, ids)
+	units, unitErr := c.readUnits(ctx, ids)
 	if err := cmp.Or(valueErr, typeErr, unitErr); err != nil {
 		return nil, fmt.Errorf("read %d variables: %w", len(ids), err)
 	}
@@ -69,8 +69,13 @@ func (c *Client) ListVariables(ctx context.Context, root string) ([]Variable, er
 		case len(found) == 0:
 			c.options.Logger.Info("leaving out a variable that holds no number", "node", node.id.String())
 		}
+		unit := units[index]
+		if !IsGood(unit.Status) {
+			c.options.Logger.Warn("cannot read a node's unit", "node", node.id.String(), "error", unit.Status)
+		}
 		for _, variable := range found {
-			variable.Path, variable.Address, variable.Unit = node.path, formatAddress(node.id, namespaces), units[index]
+			variable.Path, variable.Address = node.path, formatAddress(node.id, namespaces)
+			variable.Unit = cmp.Or(unit.Name, unit.Symbol)
 			variables = append(variables, variable)
 		}
 	}
@@ -92,7 +97,7 @@ func (c *Client) listMembers(ctx context.Context, value, dataType *ua.DataValue)
 		if !isKnown {
 			return nil, fmt.Errorf("its data type: %w", dataType.Status)
 		}
-		t := c.getType(ctx, node, false)
+		t := c.getType(ctx, c.types.Load(), node, false)
 		if t.err != nil || t.builtIn > ua.TypeIDDouble && t.builtIn != ua.TypeIDVariant {
 			return nil, cmp.Or(t.err, fmt.Errorf("its value: %w", value.Status))
 		}

@@ -46,6 +46,8 @@ type Change struct {
 	UncertaintyMs int64
 	// IsHeld means that the value is older than TimeMs, so that its sample is a held one.
 	IsHeld bool
+	// IsWritten means that an earlier session has its sample, so that it only sets the value.
+	IsWritten bool
 }
 
 func (c *Change) getValue() schema.QualifiedValue {
@@ -88,7 +90,9 @@ type tag struct {
 	intervalMs, samplingMs int64
 	// queue holds the changes that are in no scan yet.
 	queue []pendingChange
-	run   run
+	// initial is the argument of a Hold that waits for queue, or nil.
+	initial *Change
+	run     run
 
 	// held is the value of the last change in a scan, and changedMs its timestamp.
 	held      schema.QualifiedValue
@@ -185,12 +189,19 @@ func (a *Assembler) SetSamplingInterval(channel int, interval time.Duration) {
 func (a *Assembler) Forget(channel int) { a.tags[channel].held = schema.QualifiedValue{} }
 
 // Suspend stops holding a channel's value, or that of a pending change, until its next change.
-func (a *Assembler) Suspend(channel int) { a.tags[channel].isSuperseded = true }
+func (a *Assembler) Suspend(channel int) {
+	a.tags[channel].isSuperseded, a.tags[channel].initial = true, nil
+}
 
-// Hold takes a channel's first value, which the source has had since an unknown time before change.TimeMs.
-// It becomes a sample like any held value.
+// Hold takes a value that the source has had since an unknown time before change.TimeMs. It becomes a sample like any
+// held value, after the channel's pending changes.
 func (a *Assembler) Hold(change Change) {
 	t := &a.tags[change.Channel]
+	if len(t.queue) > 0 {
+		t.initial, t.isSuperseded = &change, true
+		return
+	}
+	t.initial, t.isSuperseded = nil, false
 	t.held, t.changedMs, t.phaseMs, t.unobservedMs = change.getValue(), change.TimeMs, change.TimeMs, change.TimeMs-1
 	if a.heartbeat.addChange(&change); a.scanMs == 0 {
 		a.scanMs = change.TimeMs - a.intervalMs
@@ -201,7 +212,7 @@ func (a *Assembler) Hold(change Change) {
 // Add takes a change that arrived at nowMs. The changes of one channel keep their order, whatever their timestamps.
 func (a *Assembler) Add(nowMs int64, change Change) {
 	t := &a.tags[change.Channel]
-	t.arrivalMs = nowMs
+	t.arrivalMs, t.initial = nowMs, nil
 	a.heartbeat.addChange(&change)
 	// A sampled tag that has a new timestamp and its old value may have had another value in between.
 	if a.decideMode(t, &change) && t.samplingMs > 0 || t.isSuperseded {

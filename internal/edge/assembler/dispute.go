@@ -22,7 +22,9 @@ func (a *Assembler) addLateChange(t *tag, change *Change) {
 	if change.getValue() != t.held {
 		a.disputeHeldSamples(change)
 	}
-	a.late = append(a.late, sample{change.TimeMs, change.Channel, change.getValue()})
+	if !change.IsWritten {
+		a.late = append(a.late, sample{change.TimeMs, change.Channel, change.getValue()})
+	}
 	t.held, t.changedMs = change.getValue(), change.TimeMs
 }
 
@@ -30,7 +32,8 @@ func (a *Assembler) addLateChange(t *tag, change *Change) {
 // pending changes, and neither it nor they are held. endsHeldValue means that it is newer than the last good value.
 func (a *Assembler) AddBackward(change Change, endsHeldValue bool) {
 	t := &a.tags[change.Channel]
-	a.backward, t.isSuperseded = append(a.backward, sample{change.TimeMs, change.Channel, change.getValue()}), true
+	a.Suspend(change.Channel)
+	a.backward = append(a.backward, sample{change.TimeMs, change.Channel, change.getValue()})
 	if endsHeldValue {
 		t.queue = slices.DeleteFunc(t.queue, func(c pendingChange) bool {
 			return c.IsHeld && c.TimeMs >= change.TimeMs

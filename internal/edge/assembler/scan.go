@@ -86,8 +86,7 @@ func (a *Assembler) takeChanges(g *group) {
 	for index := range a.samples {
 		s := &a.samples[index]
 		t := &a.tags[s.channel]
-		isHeld := t.queue[0].IsHeld
-		t.queue = slices.Delete(t.queue, 0, 1)
+		change := t.takeChange()
 		isBackward := s.timeMs <= t.changedMs
 		t.held, t.changedMs, a.changedMs = s.QualifiedValue, s.timeMs, max(a.changedMs, s.timeMs)
 		if t.phaseMs += g.advanceMs; !g.hasTagJitter || !a.isJitter(s.timeMs-t.phaseMs) {
@@ -97,8 +96,14 @@ func (a *Assembler) takeChanges(g *group) {
 		if a.resolutionMs > 0 && !isBackward {
 			s.timeMs = max(g.timeMs, t.writtenMs+1)
 		}
-		if t.writtenMs = s.timeMs; isHeld {
+		if t.writtenMs = s.timeMs; change.IsHeld {
 			t.repeatValue(s)
+		}
+		if change.IsWritten {
+			s.Quality = schema.Absent
+		}
+		if t.initial != nil {
+			a.Hold(*t.initial)
 		}
 	}
 	if len(a.samples) > 0 {
@@ -109,6 +114,18 @@ func (a *Assembler) takeChanges(g *group) {
 		a.hasLaggingTag = g.lastMs <= a.changedMs-a.intervalMs
 		a.spreadMs = max(g.lastMs-g.firstMs, a.spreadMs-int64(a.scanCount&1))
 	}
+	a.samples = slices.DeleteFunc(a.samples, func(s sample) bool { return s.Quality == schema.Absent })
+}
+
+// takeChange removes the head of t.queue in constant time. A queue of one change keeps its storage.
+func (t *tag) takeChange() Change {
+	change := t.queue[0].Change
+	if len(t.queue) == 1 {
+		t.queue = t.queue[:0]
+	} else {
+		t.queue = t.queue[1:]
+	}
+	return change
 }
 
 // finishScan adds the held samples of g.

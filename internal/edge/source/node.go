@@ -205,6 +205,7 @@ func (n *Node) runSource(ctx context.Context, sink *deviceSink) (isReloaded bool
 			request.result <- err
 			continue
 		}
+		source.setSuccessor(request.setup.source)
 		stop()
 		if err := <-result; err != nil {
 			request.result <- nil

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/gopcua/opcua/id"
@@ -40,6 +41,8 @@ type opcuaAdapter struct {
 	// client and subscription outlive a connection, and are nil before the first.
 	client       *uaclient.Client
 	subscription *opcuaSubscription
+	// nextOptions is set before a reload ends this adapter, if another follows it.
+	nextOptions atomic.Pointer[uaclient.Options]
 }
 
 // opcuaTag locates one channel.
@@ -88,6 +91,14 @@ func newOPCUAAdapter(s *Source, options Options) (_ *opcuaAdapter, err error) {
 	return a, nil
 }
 
+// setSuccessor precedes the end of s for a reload to next, which is not running yet.
+func (s *Source) setSuccessor(next *Source) {
+	current, isOPCUA := s.adapter.(*opcuaAdapter)
+	if successor, staysOPCUA := next.adapter.(*opcuaAdapter); isOPCUA && staysOPCUA {
+		current.nextOptions.Store(new(successor.options))
+	}
+}
+
 // runSession keeps the session while the server is suspended, and subscribes anew when it runs again.
 func (a *opcuaAdapter) runSession(ctx context.Context, writer *rowWriter) error {
 	if a.client == nil {
@@ -97,7 +108,12 @@ func (a *opcuaAdapter) runSession(ctx context.Context, writer *rowWriter) error 
 	if err := a.client.Connect(ctx); err != nil {
 		return err
 	}
-	defer func() { a.client.Disconnect(ctx, ctx.Err() != nil) }()
+	defer func() {
+		if next := a.nextOptions.Load(); next != nil && ctx.Err() != nil {
+			a.client.ReleaseSession(ctx, next)
+		}
+		a.client.Disconnect(ctx, ctx.Err() != nil)
+	}()
 	for {
 		state, err := a.client.ReadVariable(ctx, id.Server_ServerStatus_State)
 		if err == nil {

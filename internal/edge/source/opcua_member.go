@@ -17,7 +17,7 @@ import (
 func (s *opcuaSubscription) appendNotifications(
 	ctx context.Context, notifications []*ua.MonitoredItemNotification, change uaclient.Change,
 ) []*ua.MonitoredItemNotification {
-	selectMember, previous := s.newMemberSelector(ctx, change.Value), s.variables[change.Item]
+	selectMember, previous := s.newMemberSelector(ctx, change), s.variables[change.Item]
 	selectPrevious := s.newMemberSelector(ctx, previous)
 	for _, index := range s.channelsByItem[change.Item] {
 		if item := &s.state.items[index]; change.IsRepeat && item.latest == nil {
@@ -29,25 +29,28 @@ func (s *opcuaSubscription) appendNotifications(
 			s.state.writer.warn(index, "cannot read a member", err, "channel", s.state.writer.channels[index].Name)
 		}
 		if tag.member != "" {
-			s.variables[change.Item] = change.Value
+			s.variables[change.Item] = change
 		}
-		if tag.member != "" && previous != nil && s.state.writer.getMode(index) != schema.ModeCyclic &&
-			previous.Status == change.Value.Status && !reflect.DeepEqual(previous.Value, change.Value.Value) {
+		if tag.member != "" && previous.Value != nil && s.state.writer.getMode(index) != schema.ModeCyclic &&
+			previous.Unit == change.Unit && previous.Value.Status == change.Value.Status &&
+			!reflect.DeepEqual(previous.Value.Value, change.Value.Value) {
 			if old, _ := selectPrevious(tag.member); reflect.DeepEqual(old.Value, value.Value) {
 				continue
 			}
 		}
+		value = s.state.applyUnit(index, value, change.Unit)
 		notifications = append(notifications, &ua.MonitoredItemNotification{ClientHandle: uint32(index), Value: value})
 	}
 	return notifications
 }
 
-// newMemberSelector returns a function that gives a member of variable its status and timestamps. It decodes once.
+// newMemberSelector returns a function that gives a member of change its status and timestamps. It decodes once.
 func (a *opcuaAdapter) newMemberSelector(
-	ctx context.Context, variable *ua.DataValue,
+	ctx context.Context, change uaclient.Change,
 ) func(path string) (*ua.DataValue, error) {
+	variable := change.Value
 	decode := sync.OnceValues(func() (map[string]any, error) {
-		members, err := a.client.Decode(ctx, uaclient.GetValue(variable))
+		members, err := a.client.DecodeChange(ctx, change)
 		values := make(map[string]any, len(members))
 		for _, member := range members {
 			values[member.Path] = member.Value
@@ -87,7 +90,7 @@ func (a *opcuaAdapter) readChannels(ctx context.Context, channels []int, nodes [
 		return nil, fmt.Errorf("read %d nodes: %w", len(distinct), err)
 	}
 	for position, variable := range variables {
-		selectors[distinct[position]] = a.newMemberSelector(ctx, variable)
+		selectors[distinct[position]] = a.newMemberSelector(ctx, uaclient.Change{Value: variable})
 	}
 	values := make([]*ua.DataValue, len(nodes))
 	for position, node := range nodes {

@@ -7,6 +7,7 @@ import (
 	"github.com/gopcua/opcua/ua"
 
 	"twinsync.example/twinsync/internal/edge/assembler"
+	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/record"
 )
 
@@ -88,8 +89,11 @@ func (s *subscriptionState) settleBackwardValues() {
 func (s *subscriptionState) settleBackwardValue(channelIndex int) {
 	item := &s.items[channelIndex]
 	item.lastMs = max(item.backward.publishMs, item.lastMs+1)
-	s.changes = append(s.changes, change{uncertaintyMs: assembler.Never, isHeld: true, Sample: record.Sample{
-		Channel: channelIndex, Reading: item.backward.Reading, Time: record.Time{Ms: item.lastMs},
-	}})
+	s.changes = append(s.changes, change{
+		uncertaintyMs: assembler.Never, isHeld: true,
+		// A cyclic channel is never held, so the value only ends the status before it.
+		isInitial: s.writer.getMode(channelIndex) == schema.ModeCyclic,
+		Sample:    record.Sample{Channel: channelIndex, Reading: item.backward.Reading, Time: record.Time{Ms: item.lastMs}},
+	})
 	item.backward = nil
 }

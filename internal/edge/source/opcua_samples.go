@@ -46,8 +46,9 @@ type monitoredItem struct {
 	// pollTime is the server timestamp of the last Read, which has advanced pollCount times without a notification.
 	pollTime  time.Time
 	pollCount int
-	// unitErr says why the unit of latest is not the channel's. nextUnitErr is that of the last check.
-	unitErr, nextUnitErr error
+	// unitErr says why unit, which is the last one of the node, is not the channel's. lastUnitErr is the last such error.
+	unit                 uaclient.Unit
+	unitErr, lastUnitErr error
 	itemClock
 	itemRate
 }
@@ -63,6 +64,8 @@ type subscriptionState struct {
 	clock              serverClock
 	// publishMs is the time of the last complete response, on the sink's clock.
 	publishMs int64
+	// incompleteSinceMs is the arrival of the first response since then, or 0.
+	incompleteSinceMs int64
 	// slowReadsMs holds the start of each read group's last slow Read, and isSlow whether its last Read was one.
 	slowReadsMs [readGroupCount]int64
 	isSlow      [readGroupCount]bool
@@ -174,6 +177,9 @@ func (s *subscriptionState) handlePublish(
 		s.publishMs = publishMs
 		s.scans.measured.SetRequestTime(sentMs)
 		s.scans.measured.Confirm(publishMs)
+		s.incompleteSinceMs = 0
+	} else if s.incompleteSinceMs = cmp.Or(s.incompleteSinceMs, arrivedMs); arrivedMs-s.incompleteSinceMs < maxLatenessMs {
+		return s.writer.sinkError // A server sends its queues item by item, so each scan can still lack some tags.
 	}
 	return s.scans.writeScans()
 }
@@ -191,11 +197,8 @@ func (s *subscriptionState) addNotification(channelIndex int, value, newest *ua.
 	}
 	c := change{Sample: record.Sample{Channel: channelIndex}}
 	c.Reading = convertDataValue(value, channel, &s.writer.tags.numbers[channelIndex])
-	if item.needsUnitCheck(value) {
-		item.unitErr = item.nextUnitErr
-	}
-	if item.unitErr != nil && c.Quality == schema.Good {
-		c.Reading = record.NewFault(item.unitErr)
+	if value.Status&subCodeMask == unitMismatchStatus {
+		c.Problem = cmp.Or(item.lastUnitErr, c.Problem)
 	}
 	if hasFloatType(value) {
 		s.writer.widenKind(channelIndex, schema.Float)

@@ -62,12 +62,17 @@ func (r *itemRate) chooseSamplingInterval(interval time.Duration) time.Duration 
 }
 
 // adjustSampling requests each item's new requestedInterval. The members of a node follow the first of them.
+// It repeats the request of each resumed item once per connection, because a crash or a lost response leaves the
+// server's interval unknown. That waits for the backlog, so that a smaller queue cannot drop it.
 func (s *opcuaSubscription) adjustSampling(ctx context.Context) error {
+	repeatsRequests := !s.hasRepeatedSampling && s.state.incompleteSinceMs == 0
+	s.hasRepeatedSampling = s.hasRepeatedSampling || repeatsRequests
 	intervals := map[*uaclient.Item]time.Duration{}
 	for source, channels := range s.channelsByItem {
 		item := &s.state.items[channels[0]]
 		silence := time.Duration(s.state.publishMs-item.changePublishMs) * time.Millisecond
-		if item.state == monitored && item.updateRequest(s.settings.Interval, silence) {
+		if item.state == monitored &&
+			(item.updateRequest(s.settings.Interval, silence) || repeatsRequests && source.GetBacklog() > 0) {
 			intervals[source] = item.requestedInterval
 		}
 	}

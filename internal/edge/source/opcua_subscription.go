@@ -30,29 +30,24 @@ type opcuaSubscription struct {
 	// channelsByItem has several channels for a node whose members they select.
 	channelsByItem map[*uaclient.Item][]int
 	// variables holds the last value of each such node.
-	variables map[*uaclient.Item]*ua.DataValue
-	// uncheckedChannels have their units checked on the next connection.
-	uncheckedChannels []int
+	variables map[*uaclient.Item]uaclient.Change
+	// hasRepeatedSampling means that the server has each item's requestedInterval in this connection.
+	hasRepeatedSampling bool
 }
 
 // runSubscription returns when the connection fails or the server stops running.
 func (a *opcuaAdapter) runSubscription(ctx context.Context, writer *rowWriter) error {
 	if a.reportLosses(writer) || a.subscription == nil || !a.client.HasItems() {
-		a.subscription = &opcuaSubscription{opcuaAdapter: a, variables: map[*uaclient.Item]*ua.DataValue{}}
+		a.subscription = &opcuaSubscription{opcuaAdapter: a, variables: map[*uaclient.Item]uaclient.Change{}}
 	}
 	s := a.subscription
+	s.hasRepeatedSampling = false
 	if err := s.monitorItems(ctx, writer); err != nil {
 		return err
 	}
 	defer writer.noteStampings()
 	defer s.commitAll(ctx)
 	writer.reportConnected()
-	unchecked := s.uncheckedChannels
-	s.uncheckedChannels = nil
-	s.readUnits(ctx, unchecked)
-	for _, index := range unchecked {
-		s.state.items[index].unitErr = s.state.items[index].nextUnitErr
-	}
 	readContext, stopReader := context.WithCancel(ctx)
 	var reading sync.WaitGroup
 	defer reading.Wait()
@@ -100,7 +95,7 @@ func (a *opcuaAdapter) reportLosses(writer *rowWriter) (hasLoss bool) {
 	return count > 0
 }
 
-// handleMessages checks the units before it passes on any message, so that no request interrupts a backlog.
+// handleMessages decodes all messages before it passes on any, so that no request interrupts a backlog.
 func (s *opcuaSubscription) handleMessages(ctx context.Context, messages []*uaclient.Message) error {
 	notifications := make([][]*ua.MonitoredItemNotification, len(messages))
 	for position, message := range messages {
@@ -108,7 +103,6 @@ func (s *opcuaSubscription) handleMessages(ctx context.Context, messages []*uacl
 			notifications[position] = s.appendNotifications(ctx, notifications[position], change)
 		}
 	}
-	s.checkUnits(ctx, slices.Concat(notifications...))
 	for position, message := range messages {
 		if err := s.state.handlePublish(message, notifications[position]); err != nil {
 			return err
@@ -177,7 +171,7 @@ func (s *opcuaSubscription) monitorItems(ctx context.Context, writer *rowWriter)
 			}
 		}
 	}
-	maps.DeleteFunc(s.variables, func(item *uaclient.Item, _ *ua.DataValue) bool {
+	maps.DeleteFunc(s.variables, func(item *uaclient.Item, _ uaclient.Change) bool {
 		return s.channelsByItem[item] == nil
 	})
 	for index, err := range refusals {

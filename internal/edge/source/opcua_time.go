@@ -76,8 +76,6 @@ func (c *itemClock) isRestored(previous, value *ua.DataValue, times publishTimes
 func (c *itemClock) findFirstTime(timestamp time.Time, times publishTimes) (timeMs int64, isInitial bool) {
 	timeMs = times.convertTime(timestamp)
 	switch {
-	case c.lastMs != 0: // The channel has been held as NoData up to now.
-		timeMs = max(times.publishMs, c.lastMs+1)
 	case timestamp.IsZero() || timeMs > times.publishMs+toleranceMs: // The value's age is unknown.
 		timeMs, isInitial = times.publishMs, true
 	case timeMs < c.startMs || c.startsWithRepeat:
@@ -85,8 +83,8 @@ func (c *itemClock) findFirstTime(timestamp time.Time, times publishTimes) (time
 		c.lastMs = max(timeMs, 1)
 		return times.publishMs, true
 	}
-	c.lastMs = timeMs
-	return timeMs, isInitial
+	c.lastMs = max(timeMs, c.lastMs+1) // The channel can have been NoData up to now.
+	return c.lastMs, isInitial
 }
 
 // findChangeTime returns the time of value, which follows previous. newest is the item's last value in the same

@@ -243,6 +243,10 @@ func (discardSink) HasEarlierSample(int, int64, time.Duration, schema.Quality, s
 	return false
 }
 
+func (discardSink) ListEarlierTimes(int, int64, time.Duration, schema.Quality, schema.Value) []int64 {
+	return nil
+}
+
 func (discardSink) SetSourceError(error) {}
 
 func (discardSink) AddSourceLosses(uint64) {}

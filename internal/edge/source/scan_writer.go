@@ -13,7 +13,7 @@ import (
 // change is a sample that a source has delivered by itself. Its time is on the sink's clock unless it is a UnixTime.
 type change struct {
 	record.Sample
-	// isInitial means that the value is older than its time, which is the start of the subscription.
+	// isInitial means that the value is older than its time, such as the start of the subscription.
 	isInitial bool
 	// isBackward means that the time precedes an earlier change of the channel, so that the value is not held.
 	isBackward bool
@@ -42,6 +42,8 @@ type scanWriter struct {
 	startMs int64
 	// comparedCounts holds how many numbers of each channel disputeEarlierSessions has compared.
 	comparedCounts []int
+	// matchedTimesMs holds the time of each channel's last earlier sample that matchMovedSample has used.
+	matchedTimesMs []int64
 	// serverClock is nil unless the peer is an OPC UA server.
 	serverClock *serverClock
 	rowOffsets  rowOffsets
@@ -57,7 +59,7 @@ func newScanWriter(writer *rowWriter, confirmInterval time.Duration) *scanWriter
 	}
 	options.ConfirmInterval, options.NeedsReads, w.startMs = confirmInterval, true, writer.sink.Now().UnixMilli()
 	w.measured, w.lastPeerChanges = assembler.New(options), make([]assembler.Change, len(writer.channels))
-	w.comparedCounts = make([]int, len(writer.channels))
+	w.comparedCounts, w.matchedTimesMs = make([]int, len(writer.channels)), make([]int64, len(writer.channels))
 	w.applyChannels()
 	return w
 }
@@ -112,6 +114,8 @@ func (w *scanWriter) addBatch(changes []change) {
 			Channel: c.Channel, TimeMs: c.Time.Ms, UncertaintyMs: c.uncertaintyMs, IsHeld: c.isHeld,
 		}
 		batch[index].Quality, batch[index].Value = w.convertSample(c.Sample)
+		batch[index].IsWritten = w.serverClock != nil && c.Time.Kind != record.UnixTime &&
+			w.matchMovedSample(batch[index])
 	}
 	w.disputeEarlierSessions(changes, batch)
 	for index, c := range changes {
@@ -140,7 +144,7 @@ func (w *scanWriter) disputeEarlierSessions(changes []change, batch []assembler.
 	sourceByChange := map[device.Change]change{}
 	for index, c := range changes {
 		if !c.isBeforeSession || batch[index].Quality != schema.Good || w.comparedCounts[c.Channel] >= 2 ||
-			w.isWritten(c.Channel, c.sourceMs, schema.Good, batch[index].Value) {
+			batch[index].IsWritten || w.isWritten(c.Channel, c.sourceMs, schema.Good, batch[index].Value) {
 			continue
 		}
 		w.comparedCounts[c.Channel]++
@@ -161,7 +165,7 @@ func (w *scanWriter) disputeEarlierSessions(changes []change, batch []assembler.
 }
 
 // isWritten reports whether an earlier session has a sample of the sink's clock, which a server has then sent again.
-// The clocks of two sessions differ slightly, and a time resolution moves each session's samples differently.
+// The clocks of two sessions differ slightly.
 func (w *scanWriter) isWritten(channel int, timeMs int64, quality schema.Quality, value schema.Value) bool {
 	if timeMs > w.startMs {
 		return false
@@ -175,6 +179,34 @@ func (w *scanWriter) isWritten(channel int, timeMs int64, quality schema.Quality
 		}
 	}
 	return false
+}
+
+// matchMovedSample is isWritten for a change whose time a resolution has yet to move, as it has moved the earlier
+// session's by another amount. A server republishes in order, so each earlier sample matches one change, and the
+// samples beside it do not matter.
+func (w *scanWriter) matchMovedSample(c assembler.Change) bool {
+	tolerance := min(w.channels[c.Channel].TimeResolution, w.scanInterval)
+	if tolerance == 0 || c.IsHeld || c.TimeMs > w.startMs {
+		return false
+	} else if w.getMode(c.Channel) != schema.ModeCyclic { // No equal reading of the next scan can match.
+		tolerance += time.Duration(w.getOffsetToleranceMs()) * time.Millisecond
+	}
+	serverMs, presentMs := w.convertToServerTime(c.TimeMs)
+	previousMs, nearestMs := w.matchedTimesMs[c.Channel], int64(assembler.Never)
+	for _, offsetMs := range w.rowOffsets.listOffsets(serverMs, presentMs, w.getOffsetToleranceMs()) {
+		expectedMs := serverMs + offsetMs
+		for _, timeMs := range w.sink.ListEarlierTimes(c.Channel, expectedMs, tolerance, c.Quality, c.Value) {
+			if distanceMs := max(timeMs-expectedMs, expectedMs-timeMs); distanceMs < nearestMs && timeMs != previousMs {
+				w.matchedTimesMs[c.Channel], nearestMs = timeMs, distanceMs
+			}
+		}
+	}
+	return nearestMs != assembler.Never
+}
+
+// isWrittenInScan is isWritten for a sample of a scan, unless matchMovedSample has decided that.
+func (w *scanWriter) isWrittenInScan(channel int, timeMs int64, quality schema.Quality, value schema.Value) bool {
+	return (quality != schema.Good || w.matchedTimesMs[channel] == 0) && w.isWritten(channel, timeMs, quality, value)
 }
 
 // setServerClock makes w record the offsets with which it writes the samples of that clock.
@@ -233,7 +265,7 @@ func (w *scanWriter) writeScansAt(nowMs int64) {
 					"delay", w.sink.Now().Sub(time.UnixMilli(scan.Times[0])).Round(time.Millisecond).String())
 			}
 			if w.measureScan(scan); a == w.measured && w.serverClock != nil {
-				if scan.RemoveSamples(w.isWritten); len(scan.Times) > 0 {
+				if scan.RemoveSamples(w.isWrittenInScan); len(scan.Times) > 0 {
 					w.recordRowOffset(scan)
 				}
 			}

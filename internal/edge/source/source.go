@@ -46,6 +46,8 @@ type Sink interface {
 	CanKeepRows() bool
 	// HasEarlierSample is that of device.Device.
 	HasEarlierSample(channel int, timeMs int64, tolerance time.Duration, q schema.Quality, v schema.Value) bool
+	// ListEarlierTimes is that of device.Device.
+	ListEarlierTimes(channel int, timeMs int64, tolerance time.Duration, q schema.Quality, v schema.Value) []int64
 	// ListContradicted is that of device.Device.
 	ListContradicted(changes []device.Change) []device.Change
 	// SetSourceError receives why a session has ended, and nil with the first row of a later one.

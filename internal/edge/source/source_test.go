@@ -74,6 +74,10 @@ func (r *Recorder) HasEarlierSample(int, int64, time.Duration, schema.Quality, s
 	return false
 }
 
+func (r *Recorder) ListEarlierTimes(int, int64, time.Duration, schema.Quality, schema.Value) []int64 {
+	return nil
+}
+
 func (r *Recorder) SetSourceError(error) {}
 
 func (r *Recorder) AddSourceLosses(count uint64) { r.lossCount.Add(count) }

@@ -31,7 +31,6 @@ const (
 	disputeWarning
 	readWarning
 	adaptationWarning
-	unitWarning
 	lossWarning
 	deadLetterWarning
 )

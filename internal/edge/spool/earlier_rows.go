@@ -76,40 +76,47 @@ func (f *RepeatFilter) loadEarlierRows(set *digestSet) *earlierRows {
 // comparison describes the samples that earlier sessions have of one channel at about the time of a new one.
 type comparison struct{ hasEqual, hasOther bool }
 
-// compareWithEarlierRows returns a comparison per channel of row, or nil if no earlier row lies within toleranceMs.
-// Provisional rows count only if row is provisional.
+// compareWithEarlierRows returns a comparison per channel of row, or nil if no earlier sample lies within toleranceMs.
 func (f *RepeatFilter) compareWithEarlierRows(row *Row, toleranceMs int64) (results []comparison) {
+	f.visitEarlierSamples(row, toleranceMs, func(channel int, _ int64, isEqual bool) {
+		if results == nil {
+			results = make([]comparison, len(row.Qualities))
+		}
+		result := &results[channel]
+		result.hasEqual, result.hasOther = result.hasEqual || isEqual, result.hasOther || !isEqual
+	})
+	return results
+}
+
+// visitEarlierSamples visits those within toleranceMs of row whose channels it has. Provisional rows count only if row
+// is provisional.
+func (f *RepeatFilter) visitEarlierSamples(
+	row *Row, toleranceMs int64, visit func(channel int, timeMs int64, isEqual bool),
+) {
 	sets := f.selectEarlierSets(row.TimeMs, toleranceMs)
 	if !f.takeReadCredit(sets) {
-		return nil
+		return
 	}
 	for _, set := range sets {
 		if set.storedRows == nil {
 			set.storedRows = f.loadEarlierRows(set)
 		}
 		earlier, rows := set.storedRows, set.storedRows.rows
-		compareSample := func(index int, quality schema.Quality, value schema.Value) {
-			switch channel := earlier.channels[index]; {
-			case channel < 0 || quality == schema.Absent || row.Qualities[channel] == schema.Absent:
-			case quality == row.Qualities[channel] && isSameNumber(
-				value, earlier.schema.Channels[index].Kind, row.Values[channel], f.schema.Channels[channel].Kind):
-				results[channel].hasEqual = true
-			default:
-				results[channel].hasOther = true
+		index := sort.Search(len(rows), func(index int) bool { return rows[index].timeMs >= row.TimeMs-toleranceMs })
+		visitSample := func(column int, quality schema.Quality, value schema.Value) {
+			channel := earlier.channels[column]
+			if channel >= 0 && quality != schema.Absent && row.Qualities[channel] != schema.Absent {
+				visit(channel, rows[index].timeMs, quality == row.Qualities[channel] && isSameNumber(
+					value, earlier.schema.Channels[column].Kind, row.Values[channel], f.schema.Channels[channel].Kind))
 			}
 		}
-		first := sort.Search(len(rows), func(index int) bool { return rows[index].timeMs >= row.TimeMs-toleranceMs })
-		for index := first; index < len(rows) && rows[index].timeMs <= row.TimeMs+toleranceMs; index++ {
-			if rows[index].provisional && !row.Provisional {
-				continue
-			} else if results == nil {
-				results = make([]comparison, len(row.Qualities))
+		for ; index < len(rows) && rows[index].timeMs <= row.TimeMs+toleranceMs; index++ {
+			if !rows[index].provisional || row.Provisional {
+				f.readDebtBytes += int64(len(rows[index].samples))
+				_ = rows[index].decodeSamples(len(earlier.channels), visitSample) // The record's checksum is valid.
 			}
-			f.readDebtBytes += int64(len(rows[index].samples))
-			_ = rows[index].decodeSamples(len(earlier.channels), compareSample) // The record's checksum is valid.
 		}
 	}
-	return results
 }
 
 func isSameNumber(a schema.Value, aKind schema.Kind, b schema.Value, bKind schema.Kind) bool {
@@ -146,8 +153,28 @@ func (f *RepeatFilter) HasEarlierSample(channel int, timeMs, toleranceMs int64, 
 	if f == nil || len(f.selectEarlierSets(timeMs, toleranceMs)) == 0 {
 		return false
 	}
+	results := f.compareWithEarlierRows(f.newSampleRow(channel, timeMs, sample), toleranceMs)
+	return slices.Contains(results, comparison{hasEqual: true})
+}
+
+// ListEarlierTimes returns the times within toleranceMs of timeMs at which earlier sessions have sample. A provisional
+// row counts with its uncorrected time.
+func (f *RepeatFilter) ListEarlierTimes(
+	channel int, timeMs, toleranceMs int64, sample schema.QualifiedValue,
+) (timesMs []int64) {
+	if f == nil || len(f.selectEarlierSets(timeMs, toleranceMs)) == 0 {
+		return nil
+	}
+	f.visitEarlierSamples(f.newSampleRow(channel, timeMs, sample), toleranceMs, func(_ int, atMs int64, isEqual bool) {
+		if isEqual {
+			timesMs = append(timesMs, atMs)
+		}
+	})
+	return timesMs
+}
+
+func (f *RepeatFilter) newSampleRow(channel int, timeMs int64, sample schema.QualifiedValue) *Row {
 	row := NewRow(f.schema)
-	row.TimeMs = timeMs
-	row.Qualities[channel], row.Values[channel], row.Provisional = sample.Quality, sample.Value, true
-	return slices.Contains(f.compareWithEarlierRows(row, toleranceMs), comparison{hasEqual: true})
+	row.TimeMs, row.Qualities[channel], row.Values[channel], row.Provisional = timeMs, sample.Quality, sample.Value, true
+	return row
 }

@@ -87,15 +87,6 @@ func (x *addressIndex) findChannel(name string) match {
 	return noMatch
 }
 
-var unitAliases = strings.NewReplacer("°", "deg", "º", "deg", " ", "", "1/min", "rpm", "RPM", "rpm", "Deg", "deg",
-	"mbar", "hPa", "knots", "kn", "VAr", "var", "VAR", "var", "kph", "km/h", "kmh", "km/h", "km/hr", "km/h",
-	"kts", "kn", "MPH", "mph", "KW", "kW", "Kw", "kW", "kw", "kW", "KV", "kV", "℃", "degC", "℉", "degF")
-
-// isSameUnit keeps letter case, which distinguishes mW from MW. A channel without a unit accepts any.
-func isSameUnit(channelUnit, unit string) bool {
-	return channelUnit == "" || unitAliases.Replace(channelUnit) == unitAliases.Replace(unit)
-}
-
 // listAddresses returns the first few addresses, for a message.
 func (x *addressIndex) listAddresses() []string {
 	var addresses []string

@@ -63,7 +63,8 @@ type Channel struct {
 	Address string
 	// Origins holds the topic and the names of the machine from which the channel has taken values.
 	Origins []Origin
-	// SourceUnit is the first known unit that the source has stated for a channel with a scale or offset, or empty.
+	// SourceUnit is the first known unit that the source has stated for a channel with a scale, an offset or an
+	// unknown unit, or empty.
 	SourceUnit    string
 	scale, offset table.Number
 	// roundedFaultValues holds what a 32-bit float makes of faultValues.

@@ -50,13 +50,6 @@ var (
 		nanosecondQualifier: regexp.MustCompile(`^(offsetin)?(nanos|nanosec|nanoseconds|nsecs?)$`),
 	}
 	badStatus = regexp.MustCompile(`(?i)^(bad|uncertain|invalid)`)
-
-	// unitFamilies holds units of one quantity that differ in size, spelled as by unitAliases.
-	unitFamilies = []string{
-		" mW W kW MW GW ", " mWh Wh kWh MWh GWh ", " var kvar Mvar ", " VA kVA MVA ", " mV V kV ", " mA A kA ",
-		" Pa hPa kPa MPa bar psi ", " mm/s cm/s m/s km/h mph kn ft/s ", " degC degF K ", " rpm rad/s ", " deg rad ",
-		" Nm kNm MNm ", " N kN MN ", " mm cm m ft ", " ms s min h ",
-	}
 )
 
 func findQualifier(key string) qualifier {
@@ -148,28 +141,4 @@ func (d *Decoder) checkUnit(channelIndex int, unit string) error {
 		d.saveUnit()
 	}
 	return err
-}
-
-// CheckUnit refuses a unit that is known to differ in size from the channel's, or from SourceUnit if scale or offset
-// converts it. An unknown unit may be another spelling of the same one.
-func (c *Channel) CheckUnit(unit string) error {
-	unit = strings.Trim(unit, "[]()")
-	switch family := findUnitFamily(unit); {
-	case family < 0:
-	case c.isScaled() && c.SourceUnit == "":
-		c.SourceUnit = strings.Clone(unit)
-	case c.isScaled() && family == findUnitFamily(c.SourceUnit) && !isSameUnit(c.SourceUnit, unit):
-		return &SettingError{fmt.Sprintf("the input's unit for the channel %q has changed from %q to %q; "+
-			"change the channel's scale or offset", c.Name, c.SourceUnit, unit)}
-	case !c.isScaled() && family == findUnitFamily(c.Unit) && !isSameUnit(c.Unit, unit):
-		return &SettingError{fmt.Sprintf("the input has the unit %q, but the channel %q has %q; "+
-			"set the channel's scale, or change its unit", unit, c.Name, c.Unit)}
-	}
-	return nil
-}
-
-// findUnitFamily returns an index into unitFamilies, or -1.
-func findUnitFamily(unit string) int {
-	word := " " + unitAliases.Replace(unit) + " "
-	return slices.IndexFunc(unitFamilies, func(family string) bool { return strings.Contains(family, word) })
 }

@@ -6,7 +6,8 @@
 
 const readline = require("node:readline");
 const {
-  BrowseResult, OPCUACertificateManager, OPCUAServer, ServerState, StatusCodes, Variant, VariantArrayType, standardUnits,
+  BrowseResult, LocalizedText, OPCUACertificateManager, OPCUAServer, ServerState, StatusCodes, Variant, VariantArrayType,
+  standardUnits,
 } = require("node-opcua");
 
 /**
@@ -21,6 +22,7 @@ const {
  * @typedef {object} Command
  * @property {keyof typeof ServerState} [state] Sets the server's state, and nothing else.
  * @property {boolean} [closeSessions] Closes every session and keeps its subscriptions, and does nothing else.
+ * @property {number} [sessionTimeoutMs] Shortens the timeout of every session, and does nothing else.
  * @property {boolean} [losesNextMessage] Neither sends nor keeps the next changes, and does nothing else.
  * @property {string} name The variable to set. It is created if necessary, in the folder "Turbine".
  * @property {string} [object] An object in that folder, which has the variable under the rest of its name.
@@ -29,6 +31,8 @@ const {
  * @property {unknown} [value]
  * @property {string} [type] An OPC UA data type; "Double" by default.
  * @property {keyof typeof standardUnits} [unit]
+ * @property {string} [unitName] Replaces the DisplayName of unit.
+ * @property {keyof typeof StatusCodes} [unitStatus]
  * @property {number} [minSamplingMs]
  * @property {boolean} [delete] Deletes the variable.
  * @property {number} [clockErrorMs] Makes the variable hold the true time, stamped by a clock with this error.
@@ -48,11 +52,13 @@ function runCommand(server, folder, command) {
     server.setServerState(ServerState[command.state]);
     return;
   }
-  if (command.closeSessions !== undefined || command.losesNextMessage) {
+  if (command.closeSessions !== undefined || command.losesNextMessage || command.sessionTimeoutMs) {
     // The server has no public list of its sessions, and no way to drop a message.
     for (const session of Object.values(/** @type {any} */ (server.engine)._sessions)) {
       if (command.closeSessions) {
         server.engine.closeSession(session.authenticationToken, false, "Timeout");
+      } else if (command.sessionTimeoutMs) {
+        session._watchDogData.timeout = command.sessionTimeoutMs;
       } else if (command.losesNextMessage) {
         const engine = session.publishEngine;
         const sendResponse = engine._send_response;
@@ -103,7 +109,10 @@ function runCommand(server, folder, command) {
   const variable = /** @type {import("node-opcua").UAVariable} */ (namespace.findNode(nodeId) ?? createVariable());
   if (command.unit !== undefined) {
     const property = /** @type {import("node-opcua").UAVariable} */ (variable.getPropertyByName("EngineeringUnits"));
-    property.setValueFromSource({ dataType: "ExtensionObject", value: standardUnits[command.unit] });
+    const value = /** @type {typeof standardUnits.watt} */ (standardUnits[command.unit].clone());
+    value.displayName = new LocalizedText({ text: command.unitName ?? value.displayName.text });
+    const statusCode = /** @type {import("node-opcua").StatusCode} */ (StatusCodes[command.unitStatus ?? "Good"]);
+    property.setValueFromSource({ dataType: "ExtensionObject", value }, statusCode);
   }
   const { clockErrorMs, timeMs } = command;
   if (command.isUnreported) {

@@ -1,13 +1,15 @@
 """An asyncua server on 127.0.0.1 for the interoperability tests. Its argument is the port.
 
 Each line on standard input is a JSON array of updates, with the fields name, value and timeMs. The variable Rotor is
-a structure of the server's own.
+a structure of the server's own. An update of Pair, another structure, has the order of its fields A and B as its value,
+and a status.
 """
 
 import asyncio
 import datetime
 import json
 import logging
+import struct
 import sys
 from typing import Any
 
@@ -34,6 +36,24 @@ async def add_rotor(server: Server) -> None:
     await server.nodes.objects.add_variable("ns=1;s=Rotor", "1:Rotor", ua.Variant(rotor, ua.VariantType.ExtensionObject))
 
 
+async def write_pair(server: Server, field_names: str, status: int) -> None:
+    """Define Pair with field_names, and write 1 to its field A and 2 to B."""
+    type_id, encoding_id, variable_id = (ua.NodeId.from_string(f"ns=1;s={name}") for name in ("PairType", "PairBinary", "Pair"))
+    body = b"".join(struct.pack("<d", {"A": 1, "B": 2}[name]) for name in field_names)
+    value = ua.Variant(ua.ExtensionObject(TypeId=encoding_id, Body=body), ua.VariantType.ExtensionObject)
+    is_new = type_id not in server.iserver.aspace
+    if is_new:
+        data_type = await server.nodes.base_structure_type.add_data_type(type_id, "1:PairType")
+        encoding = await server.nodes.objects.add_object(encoding_id, "0:Default Binary", ua.ObjectIds.DataTypeEncodingType)
+        await data_type.add_reference(encoding, ua.ObjectIds.HasEncoding)
+    fields = [ua.StructureField(Name=name, DataType=ua.NodeId(ua.ObjectIds.Double), ValueRank=-1) for name in field_names]
+    await server.get_node(type_id).write_data_type_definition(ua.StructureDefinition(DefaultEncodingId=encoding_id, Fields=fields))
+    if is_new:
+        await server.nodes.objects.add_variable(variable_id, "1:Pair", value, datatype=type_id)
+    timestamp = ua.DateTime.now(datetime.UTC)
+    await server.write_attribute_value(variable_id, ua.DataValue(value, ua.StatusCode(status), SourceTimestamp=timestamp))
+
+
 async def run_server(port: str) -> None:
     server = Server()
     await server.init()
@@ -46,6 +66,9 @@ async def run_server(port: str) -> None:
     async with server:
         async for line in reader:
             for update in json.loads(line):
+                if update["name"] == "Pair":
+                    await write_pair(server, update["value"], update["status"])
+                    continue
                 name, value = update["name"], float(update["value"])
                 if name not in nodes:
                     nodes[name] = await server.nodes.objects.add_variable(f"ns=1;s={name}", f"1:{name}", value)

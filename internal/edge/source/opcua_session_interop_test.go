@@ -1,0 +1,72 @@
+//go:build interop
+
+package source_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/edge/source"
+	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+const oneSessionLimits = `{"capabilities": {"maxSessions": 1}}`
+
+func (f *recoveryFixture) getSessionPath() string {
+	return filepath.Join(f.deviceDirectory, "data", "opcua", "session.json")
+}
+
+func TestChangeOfSecurityReleasesTheOnlySession(t *testing.T) {
+	options, server := source.StartLimitedOPCUAServer(t, oneSessionLimits)
+	f := startRecovery(t, options.Settings, server, 1)
+	for _, security := range []string{config.SecuritySign, config.SecuritySignAndEncrypt, config.SecurityNone} {
+		f.editSource(func(s *config.Source) { s.Security = security })
+		f.waitForConnection(f.reload)
+	}
+	expect.Equal(t, "whether a session was refused", strings.Contains(f.GetLog(), "TooManySessions"), false)
+}
+
+// A lost response to ActivateSession leaves the device with an outdated nonce.
+func TestSessionThatCannotBeActivatedIsLeftToExpire(t *testing.T) {
+	options, server := source.StartLimitedOPCUAServer(t, oneSessionLimits)
+	options.Settings.Security = config.SecuritySign
+	f := startRecovery(t, options.Settings, server, 1)
+	f.stopNode()
+	var session map[string]any
+	expect.NoError(t, json.Unmarshal(expect.Must(os.ReadFile(f.getSessionPath())), &session))
+	session["Nonce"] = make([]byte, 32)
+	expect.NoError(t, os.WriteFile(f.getSessionPath(), expect.Must(json.Marshal(session)), 0o600))
+	fmt.Fprintln(server.Input, `{"sessionTimeoutMs": 5000}`)
+	f.waitForConnection(f.restartNode)
+}
+
+func TestThrottledTagIsSampledFastAgainAfterACrash(t *testing.T) {
+	options, server := source.StartLimitedOPCUAServer(t, `{"capabilities": {"minSupportedSampleRate": 0}}`)
+	options.Settings.Interval = time.Second
+	f := startRecovery(t, options.Settings, server, 1)
+	unthrottled := expect.Must(os.ReadFile(f.getSessionPath()))
+	for value := range 60 {
+		f.changeTags(1, float64(value+1))
+		time.Sleep(20 * time.Millisecond)
+	}
+	f.stopNode()
+	expect.NoError(t, os.WriteFile(f.getSessionPath(), unthrottled, 0o600)) // A crash does not update it.
+	f.disrupt(f.restartNode)
+	f.waitForLastValues()
+	f.log["c0"] = f.log["c0"][60:]
+	for value := range 6 {
+		f.changeTags(1, float64(value+100))
+		time.Sleep(300 * time.Millisecond)
+	}
+	f.waitForLastValues()
+	expect.WaitUntil(t, func() bool {
+		_, missingCount, _ := f.compareHistory()
+		return missingCount == 0
+	}, func() string { return fmt.Sprintf("history has only %q", f.listRuns("c0")) })
+}
