@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/api/apitest"
 	"twinsync.example/twinsync/internal/shore/api/query"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
@@ -90,4 +91,18 @@ func TestLargestReplyOfWindowsFitsTheDefaultMemory(t *testing.T) {
 	l := newTimeline(t, schema.Channel{})
 	windows := l.readWindows(0, query.MaxWindowCount*1000, time.Second)[0].Windows
 	expect.Equal(t, "window count", len(windows), query.MaxWindowCount)
+}
+
+func TestWholeWindowHasAFormerChannelWithoutRowsInTheRange(t *testing.T) {
+	l := newTimeline(t, schema.Channel{})
+	l.write(0, readings{"x": 1.0})
+	l.device.Restart([]schema.Channel{{Name: "y"}})
+	l.advanceTo(50 * minuteMs)
+	reader := l.cluster.NewClient(apitest.ReadToken)
+	var streams []string
+	for _, series := range expect.Must(reader.GetWindows(t.Context(), l.newQuery("a/*", 40*minuteMs, 41*minuteMs),
+		time.Hour)) {
+		streams = append(streams, series.Stream)
+	}
+	expect.Equal(t, "streams", streams, []string{"fenmark/a/y", "fenmark/a/x"})
 }

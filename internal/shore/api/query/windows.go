@@ -66,7 +66,8 @@ func (s *Site) listWindowDevices(t *selection.Target, span TimeRange, request *W
 		return nil, apierror.New(connect.CodeInvalidArgument,
 			"windows of %v over the range reach beyond the years 1 to 9999", request.Grid)
 	}
-	return s.listHistoryDevices(t, span)
+	// The windows are whole, so a former stream can be in one without rows in span.
+	return s.listHistoryDevices(t, TimeRange{FromMs: startMs, ToMs: endMs})
 }
 
 func countStreams(devices []historyDevice) (count int64) {
