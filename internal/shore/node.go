@@ -216,7 +216,9 @@ func (n *Node) startMaintenance(ctx context.Context, group *cluster.Group) conte
 	ctx, cancel := context.WithCancel(ctx)
 	n.startNotifiers(ctx, group)
 	n.workers.Go(func() { getMachine(group).Twin.RunMaintenance(ctx, n.logger) })
-	n.workers.Go(func() { getMachine(group).Twin.RunSealing(ctx, n.logger, &n.sealingErrorCount) })
+	n.workers.Go(func() {
+		getMachine(group).Twin.RunSealing(ctx, n.logger, &n.sealingErrorCount, group.ListPeerReplicas)
+	})
 	return cancel
 }
 

@@ -16,6 +16,12 @@ type PeerManifest struct {
 	Entries []ManifestEntry
 }
 
+// PeerReplica is the files of another replica. ReadPart is SealedDirectory.ReadPart on its node.
+type PeerReplica struct {
+	PeerManifest
+	ReadPart func(name string, offset int64) ([]byte, error)
+}
+
 // ManifestEntry is a file's name and the value of its key.
 type ManifestEntry struct {
 	Name  string
@@ -54,20 +60,25 @@ func (f *SealedFiles) EncodeManifest() ([]byte, error) {
 	return data, iterator.Close()
 }
 
+// ParsePeerManifest reads the result of EncodeManifest.
+func ParsePeerManifest(encoding []byte) (PeerManifest, error) {
+	reader := wire.NewReader(bytes.Clone(encoding))
+	manifest := PeerManifest{Watermark: reader.ReadBytes()}
+	for reader.Len() > 0 && reader.Err() == nil {
+		entry := ManifestEntry{reader.ReadString(), reader.ReadBytes()}
+		if err := checkName(entry.Name); err != nil {
+			reader.Fail(err)
+		}
+		manifest.Entries = append(manifest.Entries, entry)
+	}
+	return manifest, reader.Err()
+}
+
 // OfferManifests follows a failed fetch. It replaces the result of TakeManifests by those of encodings that are valid.
 func (f *SealedFiles) OfferManifests(encodings ...[]byte) {
 	var manifests []PeerManifest
 	for _, encoding := range encodings {
-		reader := wire.NewReader(bytes.Clone(encoding))
-		manifest := PeerManifest{Watermark: reader.ReadBytes()}
-		for reader.Len() > 0 && reader.Err() == nil {
-			entry := ManifestEntry{reader.ReadString(), reader.ReadBytes()}
-			if err := checkName(entry.Name); err != nil {
-				reader.Fail(err)
-			}
-			manifest.Entries = append(manifest.Entries, entry)
-		}
-		if reader.Err() == nil {
+		if manifest, err := ParsePeerManifest(encoding); err == nil {
 			manifests = append(manifests, manifest)
 		}
 	}

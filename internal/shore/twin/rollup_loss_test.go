@@ -14,6 +14,7 @@ import (
 	"twinsync.example/twinsync/internal/base/calendar"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/store"
 	"twinsync.example/twinsync/internal/shore/twin/history"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
@@ -174,4 +175,60 @@ func TestSealedRollupsOfAnUnknownDefinitionAreRefusedAndKept(t *testing.T) {
 		expect.Equal(t, "the error names the cause", err != nil && strings.Contains(err.Error(), "definition"), true)
 	}
 	expect.Equal(t, "files", f.listRollupFiles(), expected)
+}
+
+// repairFrom compares all expired rollups of f with those of peer, and returns how many files that has changed.
+func (f *sealingFixture) repairFrom(peer *sealingFixture) (repairedCount int) {
+	f.t.Helper()
+	peers := []store.PeerReplica{{
+		PeerManifest: expect.Must(store.ParsePeerManifest(expect.Must(peer.files.EncodeManifest()))),
+		ReadPart:     peer.files.ReadPart,
+	}}
+	for {
+		name, isRepaired, err := f.site.sealer.RepairRollups(f.t.Context(), f.site.captureSealState(), peers)
+		if expect.NoError(f.t, err); name == "" {
+			return repairedCount
+		} else if isRepaired {
+			repairedCount++
+		}
+	}
+}
+
+func TestReplicasTakeTheStatisticsThatTheyLackFromEachOther(t *testing.T) {
+	t.Parallel()
+	var replicas []*sealingFixture
+	// Each replica loses one window of the first day. The last loses the second day, which has a file of its own.
+	for _, lostMs := range []int64{startMs, startMs + 10*minuteMs, startMs + dayMs} {
+		f := newSealingFixture(t, vfs.NewMem(), rollupOptions)
+		device := f.addUncountedDevice()
+		f.skipTime(2 * dayMs)
+		for _, fromMs := range []int64{startMs, startMs + 10*minuteMs, startMs + dayMs} {
+			frames := device.startSegment(schema.High, true).encodeRange(fromMs, fromMs+1000)
+			if fromMs == lostMs {
+				frames = nil
+			}
+			f.save(frames...)
+		}
+		f.endSegments()
+		f.maintainFor(2 * dayMs)
+		replicas = append(replicas, f)
+	}
+	runRound := func() {
+		for _, f := range replicas {
+			f.maintainFor(2 * hourMs)
+		}
+	}
+	expect.Equal(t, "repaired files", []int{replicas[0].repairFrom(replicas[1]), replicas[2].repairFrom(replicas[1])},
+		[]int{1, 1})
+	runRound()
+	expect.Equal(t, "repaired files in the other direction", replicas[1].repairFrom(replicas[0]), 1)
+	runRound()
+	for _, f := range replicas {
+		expect.Equal(t, "repaired files once they agree", f.repairFrom(replicas[0]), 0)
+		expect.Equal(t, "keys of compared files", f.countKeys("c") <= 1, true)
+		expect.Equal(t, "files", expect.Must(f.files.ListManifest()), expect.Must(replicas[0].files.ListManifest()))
+		for _, fromMs := range []int64{startMs, startMs + 10*minuteMs, startMs + dayMs} {
+			expect.Equal(t, "good count", f.readWindows("speed", fromMs, fromMs+1, history.RollupLength)[0].GoodCount, 10)
+		}
+	}
 }

@@ -12,17 +12,21 @@ import (
 	"twinsync.example/twinsync/internal/shore/twin/history"
 )
 
-// RunSealing calls SealHistory until ctx ends, and adds its failures to errorCount. It must return before the Store is
-// closed.
-func (m *maintainer) RunSealing(ctx context.Context, logger *slog.Logger, errorCount *atomic.Uint64) {
+// RunSealing calls SealHistory until ctx ends, and adds its failures to errorCount. It also takes the expired
+// rollups that the replica lacks from its peers. It must return before the Store is closed.
+func (m *maintainer) RunSealing(
+	ctx context.Context, logger *slog.Logger, errorCount *atomic.Uint64, listPeers ListPeerReplicas,
+) {
 	if m.sealer == nil {
 		return
 	}
+	repair := rollupRepair{maintainer: m, listPeers: listPeers}
 	for interval := min(maintenanceInterval, m.sealer.GetPartitionLength()/2); clock.Sleep(ctx, interval); {
 		if err := m.sealHistoryAt(ctx, time.Now().UnixMilli()); err != nil && ctx.Err() == nil {
 			errorCount.Add(1)
 			logger.Error("maintenance of sealed history failed", "site", m.name, "error", err)
 		}
+		repair.repairIfDue(ctx, logger)
 	}
 }
 

@@ -21,6 +21,7 @@ const formatVersion = 1
 // The first byte of a key, after the Store's prefix, selects its table.
 const (
 	tableAnnouncements     = 'a'
+	tableComparedFiles     = 'c'
 	tableDeliveredRows     = 'd'
 	tableDisputes          = 'x'
 	tableFrames            = 'f'

@@ -116,6 +116,8 @@ type Reader struct {
 	isSealing bool
 	// omitsUnreadable leaves out the rollups that need frames which no twin can supply, instead of failing.
 	omitsUnreadable bool
+	// peerFile, which may be nil, supplies the sealed rollups that this replica lacks.
+	peerFile *peerFile
 }
 
 // NewReader returns a Reader of state and the Store. No entry may have been applied since state

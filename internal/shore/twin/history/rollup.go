@@ -192,7 +192,8 @@ func (e *extent) loadRollups(ctx context.Context, streams []int, fromMs, toMs in
 	ranges := newRollupRanges(streams, fromMs, windowCount)
 	disputes, err := r.listDisputes(fromMs, toMs)
 	hasStreamKeys, keyErr := hasKey(r.openIterator, r.archive.newKey(tableRollups, r.state.Name))
-	if err := errors.Join(err, keyErr, e.loadSealedRollups(ranges), r.loadLiveRecords(ranges)); err != nil {
+	err = errors.Join(err, keyErr, e.loadSealedRollups(ranges), e.addPeerRollups(ranges), r.loadLiveRecords(ranges))
+	if err != nil {
 		return nil, err
 	}
 	for index := range ranges {

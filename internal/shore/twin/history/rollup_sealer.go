@@ -69,6 +69,8 @@ type sealRound struct {
 	// obsoleteKeys holds the keys of live rollups and of sealed spans that the files of rollups have replaced.
 	obsoleteKeys [][]byte
 	openSpans    map[openSpanKey]int64
+	// peerFile is nil unless the round is a repair.
+	peerFile *peerFile
 	// err joins the round's errors. isAborted means that one isTransient, and needsRetry that one is not final.
 	err                   error
 	isAborted, needsRetry bool

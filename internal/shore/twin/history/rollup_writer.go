@@ -33,6 +33,7 @@ type rollupWriter struct {
 	buffer   []byte
 	// isLastChance means that the live rollups of all devices expire soon, so that no damaged span may hold them up.
 	isLastChance bool
+	peerFile     *peerFile
 }
 
 // compareKeyNames orders names as the keys that start with them.
@@ -48,7 +49,7 @@ func (r *sealRound) writeFile(ctx context.Context, fromMs, toMs int64) error {
 	defer r.archive.limiter.seals.Release(1)
 	files, devices := r.archive.store.Sealed,
 		slices.SortedFunc(slices.Values(r.devices.ListDeviceNames()), compareKeyNames)
-	w := rollupWriter{contents: sha256.New(), file: rollupFile{
+	w := rollupWriter{contents: sha256.New(), peerFile: r.peerFile, file: rollupFile{
 		fromMs: fromMs, toMs: toMs, index: r.state.Index, uptimeMs: r.state.UptimeMs, timeMs: r.state.TimeMs,
 	}}
 	w.isLastChance = fromMs-max(r.state.HorizonMs, r.state.TimeMs-r.state.RetentionMs) <
@@ -125,7 +126,7 @@ func (r *Reader) listStreamKeys(fromMs, toMs int64) (list [][]byte, err error) {
 // addDevice adds the blocks of all streams of reader.
 func (w *rollupWriter) addDevice(ctx context.Context, reader *Reader) (err error) {
 	reader.DecodeSerially()
-	reader.isSealing, reader.omitsUnreadable = true, w.isLastChance
+	reader.isSealing, reader.omitsUnreadable, reader.peerFile = true, w.isLastChance, w.peerFile
 	for priority := range schema.Priority(schema.PriorityCount) {
 		err = errors.Join(err, reader.iterateLiveRecords(priority, w.file.fromMs, w.file.toMs,
 			func(key []byte, _ int64, _ *wire.Reader) { w.liveKeys = append(w.liveKeys, bytes.Clone(key)) }))
