@@ -88,7 +88,7 @@ func (n *edgeNode) prepareHistorical(d *device, samples []missedSample) bool {
 // publishHistorical sends samples, which complete w up to lastMs. It reports false if they have to wait for a birth,
 // or if w precedes a rewind or another channel list.
 func (n *edgeNode) publishHistorical(d *device, w *window, samples []missedSample, lastMs int64) bool {
-	if n.broker == nil || w.rewindCount != n.rewindCount || n.devices[d.source.Index] != d ||
+	if n.broker == nil || w.rewindCount != n.rewindCount || d.isSuperseded ||
 		len(samples) > 0 && !n.prepareHistorical(d, samples) {
 		return false
 	}

@@ -2,6 +2,7 @@ package sparkplug
 
 import (
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 
@@ -47,14 +48,16 @@ type edgeNode struct {
 	rewindCount   int
 	// startedAt is the publisher's first start, from which on the host needs every sample.
 	startedAt time.Time
-	// restored holds the state file's coverages, by device, until the subscription lists that device.
+	// restored holds the state file's coverages, by device, until the first snapshot.
 	restored         map[string][]coverage
 	host             hostSession
 	hostStartTimeout time.Duration
 	// needsRebirth means that backfill waits for an NBIRTH.
 	needsRebirth bool
-	// devices is indexed by client.Device.Index.
-	devices []*device
+	// devices also holds those that only the state file lists. subscribed is indexed by client.Device.Index.
+	devices, subscribed []*device
+	// indexByName locates the elements of devices.
+	indexByName map[string]int
 	// aliasCount counts the aliases after heartbeatAlias. None is reused, so none changes its meaning.
 	aliasCount uint64
 
@@ -99,6 +102,8 @@ type device struct {
 	// isBornForBackfill keeps a device born that has not been fresh since its DBIRTH at staleBirthAt.
 	isBornForBackfill bool
 	staleBirthAt      time.Time
+	// isSuperseded means that the node has a device with the same name and a later channel list.
+	isSuperseded bool
 	// awaitsRefill lasts from a restore or recovery of the site until the device's next row.
 	awaitsRefill bool
 	// tail belongs to the backfiller, which needs no mutex for it.
@@ -108,7 +113,16 @@ type device struct {
 // applyUpdate publishes the samples of update that change a metric.
 func (n *edgeNode) applyUpdate(update *client.Update) {
 	for _, source := range update.Devices {
-		n.setDevice(source)
+		n.subscribed = append(n.subscribed, make([]*device, max(source.Index+1-len(n.subscribed), 0))...)
+		if previous := n.subscribed[source.Index]; previous == nil || previous.source != source {
+			n.subscribed[source.Index] = n.setDevice(source)
+		}
+	}
+	if update.Snapshot {
+		// History outlives a device, so one that has left the subscription still gets its backfill.
+		for _, name := range slices.Sorted(maps.Keys(n.restored)) {
+			n.setDevice(&client.Device{Site: n.site, Name: name})
+		}
 	}
 	if n.isNewestOnly {
 		return
@@ -123,7 +137,7 @@ func (n *edgeNode) applyUpdate(update *client.Update) {
 	}
 	for index := range update.Rows {
 		row := &update.Rows[index]
-		d := n.devices[row.Device.Index]
+		d := n.subscribed[row.Device.Index]
 		if d.source != row.Device {
 			continue // The row has the channel list that this update replaced.
 		}
@@ -177,12 +191,17 @@ func (d *device) expectSkips(isAll bool, resumed map[laneKey]bool) {
 	}
 }
 
-func (n *edgeNode) setDevice(source *client.Device) {
-	n.devices = append(n.devices, make([]*device, max(source.Index+1-len(n.devices), 0))...)
-	previous := n.devices[source.Index]
-	if previous != nil && previous.source == source {
-		return
+// setDevice adds a device for source, or replaces the one with its name.
+func (n *edgeNode) setDevice(source *client.Device) *device {
+	if n.indexByName == nil {
+		n.indexByName = map[string]int{}
 	}
+	index, found := n.indexByName[source.Name]
+	if !found {
+		index, n.devices = len(n.devices), append(n.devices, nil)
+		n.indexByName[source.Name] = index
+	}
+	previous := n.devices[index]
 	d := &device{
 		source: source, dataTopic: FormatTopic(n.group, DeviceData, n.site, source.Name),
 		metrics: make([]metric, len(source.Channels)), channelByName: map[string]int{},
@@ -199,13 +218,14 @@ func (n *edgeNode) setDevice(source *client.Device) {
 	delete(n.restored, source.Name)
 	if previous != nil {
 		n.publishDeviceDeath(previous)
-		d.state = replaced
+		d.state, previous.isSuperseded = replaced, true
 		for c := range previous.listCoverages() {
 			d.inheritCoverage(*c)
 		}
 	}
 	n.assignAliases(d)
-	n.devices[source.Index] = d
+	n.devices[index] = d
+	return d
 }
 
 func (n *edgeNode) assignAliases(d *device) {

@@ -211,7 +211,7 @@ func TestChangedChannelListCausesRebirth(t *testing.T) {
 
 func TestRowOfReplacedDeviceIsDropped(t *testing.T) {
 	host := newTestHost(t)
-	node := edgeNode{devices: []*device{{source: &client.Device{}}}, broker: host}
+	node := edgeNode{subscribed: []*device{{source: &client.Device{}}}, broker: host}
 	node.applyUpdate(&client.Update{Rows: []client.Row{{Device: &client.Device{}}}})
 	expect.Equal(t, "the number of message types", len(host.messageCounts), 0)
 }

@@ -3,11 +3,15 @@ package sparkplug
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
+	"connectrpc.com/connect"
+
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/client"
+	"twinsync.example/twinsync/internal/schema/label"
 	"twinsync.example/twinsync/internal/schema/pattern"
 )
 
@@ -46,19 +50,24 @@ func (b *backfiller) findTails(ctx context.Context) error {
 		return nil
 	}
 	health, err := b.client.GetFleetHealth(ctx, b.publisher.node.site)
+	if err != nil {
+		return err
+	}
+	healthByName := map[string]*apiv1.DeviceHealth{}
 	for _, reported := range health.GetDevices() {
-		d := due[reported.GetDevice()]
-		if d == nil {
-			continue
-		}
+		healthByName[reported.GetDevice()] = reported
+	}
+	for _, name := range slices.Sorted(maps.Keys(due)) {
+		// A device that has left the plan is not reported.
+		d, reported := due[name], healthByName[name]
 		// minTailDelay covers the time between a message's timestamp and its commit.
-		hasNoNewRows := reported.GetState() != apiv1.ConnectionState_CONNECTION_STATE_CONNECTED &&
+		hasNoNewRows := reported != nil && reported.GetState() != apiv1.ConnectionState_CONNECTION_STATE_CONNECTED &&
 			reported.GetLastHeard().AsDuration()-minTailDelay > time.Since(d.tail.searchedAt)
 		if hasNoNewRows || reported.GetRowsPending() > pendingRowTolerance {
 			d.tail.delay = 0
 			continue
 		}
-		if searchErr := b.findTail(ctx, d); searchErr != nil {
+		if searchErr := b.findTail(ctx, d, reported != nil); searchErr != nil {
 			err = cmp.Or(err, searchErr)
 		} else {
 			d.tail.searchedAt = now
@@ -79,17 +88,25 @@ func (d *device) getStartMs(startedAt time.Time) int64 {
 	return cmp.Or(startMs, startedAt.UnixMilli())
 }
 
-// listChannels returns the selected channels of d that are live or have history.
-func (b *backfiller) listChannels(ctx context.Context, d *device) (names []string, err error) {
+// listChannels returns the selected channels of d that are live or have history. As in the API, a label selector
+// applies to the present labels of a planned device.
+func (b *backfiller) listChannels(ctx context.Context, d *device, isPlanned bool) (names []string, err error) {
 	patterns, err := pattern.ParseList(b.publisher.options.Patterns)
 	if err != nil {
 		return nil, err
 	}
 	query := client.Query{Patterns: []string{pattern.JoinStream(d.source.Site, d.source.Name, "*")}}
 	devices, err := b.client.ListStreams(ctx, query)
+	if !isPlanned && connect.CodeOf(err) == connect.CodeNotFound {
+		return nil, nil
+	}
 	for _, listed := range devices {
+		labels := &label.Site{Devices: []label.Device{{Name: listed.GetDevice(), Labels: listed.GetLabels()}}}
+		applying := slices.DeleteFunc(slices.Clone(patterns), func(p pattern.Pattern) bool {
+			return p.Device.HasLabels() && (!isPlanned || len(p.ResolveLabels(labels)) == 0)
+		})
 		for _, channel := range listed.GetChannels() {
-			if isSelected(patterns, d.source.Site, d.source.Name, channel.GetName()) {
+			if isSelected(applying, d.source.Site, d.source.Name, channel.GetName()) {
 				names = append(names, channel.GetName())
 			}
 		}
@@ -114,8 +131,8 @@ func (d *device) findTailStartMs(channelName string) (afterMs int64) {
 }
 
 // findTail leaves the saved samples after each channel's newest to backfill, unless the channel is born and fresh.
-func (b *backfiller) findTail(ctx context.Context, d *device) error {
-	names, err := b.listChannels(ctx, d)
+func (b *backfiller) findTail(ctx context.Context, d *device, isPlanned bool) error {
+	names, err := b.listChannels(ctx, d, isPlanned)
 	if err != nil {
 		return err
 	}

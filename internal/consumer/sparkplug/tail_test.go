@@ -8,6 +8,7 @@ import (
 	"twinsync.example/twinsync/client"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/label"
 	"twinsync.example/twinsync/internal/shore/api/apitest"
 	"twinsync.example/twinsync/internal/shore/twin"
 	"twinsync.example/twinsync/internal/testutil/expect"
@@ -107,4 +108,34 @@ func TestSilentChannelOfAFreshDeviceIsBackfilled(t *testing.T) {
 			f.waitForLateCode("code")
 		})
 	}
+}
+
+func TestTailsFollowThePresentLabels(t *testing.T) {
+	f := startFixture(t, false)
+	f.addDevice("wtg1", listSlowChannels())
+	f.publisher.options = &Options{Patterns: []string{"*/*{owner=A}/code", "*/wtg1/counter"}}
+	b := newBackfiller(&f.publisher, f.cluster.NewClient(apitest.ReadToken), DefaultBackfillRate)
+	d := &device{source: &client.Device{Site: apitest.Site, Name: "wtg1"}}
+	for owner, expected := range map[string][]string{"A": {"code", "counter"}, "B": {"counter"}} {
+		f.cluster.SetLabels(map[string]label.Set{apitest.Site + "/wtg1": {"owner": owner}})
+		names := expect.Must(b.listChannels(t.Context(), d, true))
+		expect.Equal(t, "channels of owner "+owner, slices.Sorted(slices.Values(names)), expected)
+	}
+}
+
+func TestRestartBackfillsADeviceThatHasLeftThePlan(t *testing.T) {
+	f := startOutageFixture(t)
+	f.publisher.options = &Options{StateDirectory: t.TempDir(), Patterns: []string{"*/*/*"}}
+	f.advanceCheckpoints(time.Minute)
+	expect.NoError(t, f.publisher.saveState())
+	f.cluster.Commit(apitest.Site, f.encodeLateCode())
+	f.cluster.AddDevice(apitest.Site, "wtg2", codeChannel)
+	f.cluster.CommitConfig(apitest.Site, twin.SiteConfig{Revision: 1, RemovedDevices: []string{"wtg1"}})
+	f.cluster.Advance(time.Second)
+	restarted := &outageFixture{fixture: startPublisherFixture(t, f.cluster, false, func(p *sitePublisher) {
+		p.options = f.publisher.options
+		expect.NoError(t, p.loadState())
+	})}
+	restarted.startBackfiller(t)
+	restarted.waitForLateCode("Former/code/int")
 }
