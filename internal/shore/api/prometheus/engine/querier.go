@@ -44,6 +44,7 @@ type querier struct {
 	readingCount uint64
 	// warnedStreams holds the streams of each warning.
 	warnedStreams map[error]map[string]bool
+	presences     []*stepPresence
 	// circular holds the circular channels that the selectors have read, by period.
 	circular map[float64]circularChannels
 }
@@ -142,8 +143,11 @@ func (q *querier) warnOfStreams(warning error, streams ...string) {
 	}
 }
 
-// addWarnings turns the calls of warnOfStreams into annotations.
+// addWarnings turns the calls of warnOfStreams into annotations, once the query has been evaluated.
 func (q *querier) addWarnings() {
+	for _, presence := range q.presences {
+		q.warnOfStreams(errOmitted, presence.listOmittedStreams()...)
+	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for warning, streams := range q.warnedStreams {

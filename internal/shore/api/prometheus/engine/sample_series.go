@@ -35,6 +35,8 @@ type sampleReader struct {
 	isSparse []bool
 	// tables waits for the samples of the device at an index.
 	tables map[int]func() (sampleTable, error)
+	// presence is nil unless the selector is aggregated.
+	presence *stepPresence
 }
 
 // listSampleSeries returns the series of a selector for a function that needs every sample.
@@ -43,12 +45,18 @@ func (r *selectorRead) listSampleSeries(ctx context.Context) (all []storage.Seri
 	if err := reader.chooseRanges(ctx); err != nil {
 		return nil, err
 	}
+	if r.isAggregated {
+		reader.presence = r.addStepPresence()
+	}
 	for index, device := range r.devices {
 		for _, channel := range device.Channels {
 			for _, metric := range r.metrics {
 				key := newSeriesKey(metric, device.Site, device.Device, channel)
 				newIterator := func(reused chunkenc.Iterator) chunkenc.Iterator {
 					series := promql.Series{Floats: reader.getPoints(ctx, index, key)}
+					if reader.presence != nil && metric == r.metrics[0] {
+						reader.presence.addPoints([3]string{device.Site, device.Device, channel.Name}, series.Floats)
+					}
 					return promql.NewStorageSeries(series).Iterator(reused)
 				}
 				all = append(all, &storage.SeriesEntry{Lset: key.buildLabels(device.Labels),
@@ -144,7 +152,7 @@ func (r *sampleReader) readDevice(ctx context.Context, index int) (sampleTable, 
 func (r *sampleReader) addChunk(table sampleTable, device *apiv1.DeviceChannels, chunk *apiv1.Chunk) {
 	stream := pattern.JoinStream(device.Site, device.Device, chunk.Channel)
 	for _, gap := range chunk.Gaps {
-		if gap.Reason == apiv1.GapReason_GAP_REASON_LOST || gap.Reason == apiv1.GapReason_GAP_REASON_PENDING {
+		if gap.Reason != apiv1.GapReason_GAP_REASON_NO_DATA {
 			r.warnOfStreams(errIncomplete, stream)
 		}
 	}

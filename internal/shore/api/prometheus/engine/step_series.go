@@ -11,7 +11,6 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
-	"twinsync.example/twinsync/internal/schema/pattern"
 	"twinsync.example/twinsync/internal/shore/twin/history"
 )
 
@@ -33,7 +32,7 @@ func (r *selectorRead) readStepSeries(ctx context.Context, metric string) ([]sto
 		return nil, err
 	}
 	if r.isAggregated {
-		r.warnOfStreams(errOmitted, r.listOmittedStreams(calls)...)
+		r.addStepPresence().addCalls(calls)
 	}
 	table := map[seriesKey]*stepSeries{}
 	for index, call := range calls {
@@ -60,32 +59,6 @@ func (r *selectorRead) readStepSeries(ctx context.Context, metric string) ([]sto
 	}
 	slices.SortFunc(all, func(a, b storage.Series) int { return labels.Compare(a.Labels(), b.Labels()) })
 	return all, nil
-}
-
-// listOmittedStreams returns the selected streams that lack a value at a step at which another has one.
-func (r *selectorRead) listOmittedStreams(calls []stepCall) (streams []string) {
-	hasValue, stepCount := make([]bool, r.grid.count), 0
-	valueCounts := map[[3]string]int{}
-	for _, call := range calls {
-		callSteps := hasValue[(call.request.StartMs-r.grid.startMs)/r.grid.stepMs:]
-		for _, part := range call.response.Series {
-			valueCounts[[3]string{call.request.Site, part.Device, part.Channel.Name}] += len(part.StepIndexes)
-			for _, index := range part.StepIndexes {
-				if !callSteps[index] {
-					callSteps[index] = true
-					stepCount++
-				}
-			}
-		}
-	}
-	for _, device := range r.devices {
-		for _, channel := range device.Channels {
-			if valueCounts[[3]string{device.Site, device.Device, channel.Name}] < stepCount {
-				streams = append(streams, pattern.JoinStream(device.Site, device.Device, channel.Name))
-			}
-		}
-	}
-	return streams
 }
 
 func (r *selectorRead) addSteps(
