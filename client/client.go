@@ -15,7 +15,6 @@ import (
 	"net/netip"
 	"net/url"
 	"slices"
-	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -102,7 +101,7 @@ func (c *Client) Close() { c.transport.CloseIdleConnections() }
 // restrictToSites returns a context whose requests carry the token and concern only sites.
 func (c *Client) restrictToSites(ctx context.Context, sites ...string) context.Context {
 	header := c.header.Clone()
-	header.Set(api.SiteHeader, strings.Join(sites, ","))
+	header.Set(api.SiteHeader, api.FormatSiteHeader(sites...))
 	return failover.WithHeader(ctx, header)
 }
 

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"crypto/rand"
-	"fmt"
 	"maps"
 	"slices"
 	"strconv"
@@ -209,8 +208,10 @@ func (c *Client) WatchCondition(
 		}
 		return handle(update)
 	})
+	watchCtx, fail := context.WithCancelCause(ctx)
+	var watches []*siteWatch
 	// A result holds only while its own site's heartbeats arrive, so sites share no stream.
-	return streamKind[apiv1.WatchConditionRequest, apiv1.WatchConditionResponse]{
+	err = streamKind[apiv1.WatchConditionRequest, apiv1.WatchConditionResponse]{
 		method: failover.Stub.WatchCondition, getProgress: (*apiv1.WatchConditionResponse).GetProgress,
 		emptySnapshot: &apiv1.WatchConditionResponse{Progress: &apiv1.Progress{Snapshot: true}},
 		newRequest: func(_ []string, cursors [][]byte) *apiv1.WatchConditionRequest {
@@ -219,42 +220,19 @@ func (c *Client) WatchCondition(
 			}
 		},
 		newHandler: func(site string) siteHandler[apiv1.WatchConditionResponse] {
-			return newConditionHandler(site, deliver)
+			w := &siteWatch{site: site, deliver: deliver, fail: fail, streams: watchedStreams{}}
+			watches = append(watches, w)
+			return siteHandler[apiv1.WatchConditionResponse]{handle: w.handleMessage, handleOutage: w.handleOutage}
 		},
-	}.follow(ctx, c, []pattern.Pattern{parsed.Pattern})
-}
-
-func newConditionHandler(site string, deliver func(*ConditionUpdate) error) siteHandler[apiv1.WatchConditionResponse] {
-	streams, isUnavailable := watchedStreams{}, false
-	reportOutage := func(err error) error {
-		if isUnavailable {
-			return nil
-		}
-		isUnavailable = true
-		return deliver(&ConditionUpdate{Site: site, Unavailable: err})
+	}.follow(watchCtx, c, []pattern.Pattern{parsed.Pattern})
+	for _, w := range watches {
+		w.stopTimer()
 	}
-	handle := func(message *apiv1.WatchConditionResponse, createdAt time.Duration) error {
-		lagMs := max(message.GetProgress().GetClusterTimeMs()-message.GetProgress().GetEntryTimeMs(), 0)
-		update := &ConditionUpdate{
-			Site:         site,
-			Delay:        clock.GetElapsed() - createdAt + time.Duration(lagMs)*time.Millisecond,
-			Snapshot:     message.GetProgress().GetSnapshot(),
-			Missed:       message.GetProgress().GetMissed(),
-			EpochChanged: message.GetProgress().GetEpochChanged(),
-			Events:       convertResults(message.GetEvents(), createdAt),
-		}
-		streams.completeUpdate(update)
-		isLate := update.Delay > maxConditionDelay
-		if !isLate || update.Snapshot || len(update.Events) > 0 {
-			isUnavailable = false
-			if err := deliver(update); err != nil || !isLate {
-				return err
-			}
-		}
-		return reportOutage(connect.NewError(connect.CodeUnavailable,
-			fmt.Errorf("site %q: its results arrive %v late", site, update.Delay.Round(time.Millisecond))))
+	fail(err)
+	if ctx.Err() != nil {
+		return err
 	}
-	return siteHandler[apiv1.WatchConditionResponse]{handle: handle, handleOutage: reportOutage}
+	return context.Cause(watchCtx)
 }
 
 // GetAggregate returns the bounded sum, mean, minimum and maximum of streams with one unit.

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"errors"
+	"net"
 	"testing"
 	"time"
 
@@ -63,4 +64,20 @@ func TestWatchIsUnavailableWhileItsMessagesArriveLate(t *testing.T) {
 		})
 	expect.Equal(t, "the watch has continued", errors.Is(err, errDone), true)
 	apitest.ExpectError(t, outage, connect.CodeUnavailable, "late")
+}
+
+// The client needs 300 ms for each silent node, so only the timer can report the outage before it has tried all.
+func TestWatchIsUnavailableWhileItStillSearchesForANode(t *testing.T) {
+	c := apitest.NewFleet(t, 1, map[string][]int{site: {0}})
+	c.AddDevice(site, "wtg1").Write(readings{"speed": 12.0})
+	urls := c.ListURLs()
+	for range 30 {
+		silent := expect.Must((&net.ListenConfig{}).Listen(t.Context(), "tcp", "127.0.0.1:0"))
+		t.Cleanup(func() { expect.NoError(t, silent.Close()) })
+		urls = append(urls, "http://"+silent.Addr().String())
+	}
+	updates := watchCondition(t, c.NewClient(apitest.ReadToken, urls...), "fenmark/*/speed > 13")
+	c.Nodes[0].Stop()
+	outage := waitForUpdate(t, updates, func(u *client.ConditionUpdate) bool { return u.Unavailable != nil })
+	expect.Contains(t, outage.Unavailable.Error(), "its results")
 }

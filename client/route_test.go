@@ -104,3 +104,30 @@ func TestWildcardIncludesASiteThatAnIsolatedNodeDoesNotList(t *testing.T) {
 	}))
 	expect.Equal(t, "samples by site", sampleCounts, map[string]int{site: 1, "holm": 1})
 }
+
+func TestEachSiteNameSelectsOnlyItsOwnHistory(t *testing.T) {
+	names := []string{"plant", "plant 2", "plant ", "plant,2", "Rødsand", "100%25"}
+	hosts, expected := map[string][]int{}, map[string]float64{}
+	for _, name := range names {
+		hosts[name] = []int{1}
+	}
+	c := apitest.NewFleet(t, 2, hosts)
+	query := client.Query{Patterns: []string{"*/*/exact"}, From: time.UnixMilli(c.NowMs())}
+	for index, name := range names {
+		expected[name] = float64(index)
+		c.AddDevice(name, "wtg1").Write(readings{"exact": expected[name]})
+	}
+	c.Advance(time.Millisecond)
+	// The first node forwards each request.
+	for _, node := range c.Nodes {
+		numbers := map[string]float64{}
+		err := c.NewClient(apitest.ReadToken, node.URL).ReadHistory(t.Context(), query, func(series *client.Series) error {
+			for _, sample := range series.Samples {
+				numbers[series.Site] = sample.Number.Float()
+			}
+			return nil
+		})
+		expect.NoError(t, err)
+		expect.Equal(t, "numbers by site", numbers, expected)
+	}
+}

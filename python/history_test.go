@@ -98,3 +98,15 @@ func TestHistoryResumesOnAnotherNodeAndReportsAnUnavailableSite(t *testing.T) {
 	p.expect(read, "PartialError")
 	p.expect(`error.result.stream.nunique(), list(error.reasons)`, "(6, ['holm'])")
 }
+
+func TestHistoryOfSitesWithUnusualNames(t *testing.T) {
+	c := apitest.NewFleet(t, 1, map[string][]int{"a": {0}, "a 2": {0}, "Rødsand": {0}})
+	for index, site := range []string{"Rødsand", "a", "a 2"} {
+		c.AddDevice(site, "wtg1", slowChannel).Write(apitest.Readings{"x": float64(index)})
+	}
+	c.Advance(time.Second)
+	p := startInterpreter(t, filepath.Join(peertest.GetDirectory(t), "conda", "bin", "python"), ".", c.ListURLs())
+	p.expect(`len(frame := twins.read_history("*/*/x", start=datetime.now(UTC) - timedelta(hours=1)).dropna(subset="value"))`,
+		"3")
+	p.expect(`list(zip(frame.stream, frame.value))`, "[('Rødsand/wtg1/x', 0.0), ('a 2/wtg1/x', 2.0), ('a/wtg1/x', 1.0)]")
+}

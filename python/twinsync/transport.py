@@ -29,6 +29,11 @@ def is_loopback(host: str) -> bool:
         return host == "localhost"
 
 
+def format_site_header(site: str) -> bytes:
+    """Percent-encodes a name that has a comma or a space. A twin reads the header as UTF-8."""
+    return (urllib.parse.quote(site, safe="") if {",", " "} & set(site) else site).encode()
+
+
 def read_messages(response: http.client.HTTPResponse) -> Iterator[Message]:
     with response:
         for line in response:
@@ -86,7 +91,7 @@ class Node:
         """Restricts the request to site, unless that is empty."""
         connection.sock.settimeout(timeout_s)
         path = f"{self._address.path.rstrip('/')}/twinsync.v1.TwinService/{method}"
-        headers = self._headers | {SITE_HEADER: site} if site else self._headers
+        headers: dict[str, str | bytes] = {**self._headers, SITE_HEADER: format_site_header(site)} if site else {**self._headers}
         connection.request("POST", path, json.dumps(request, allow_nan=False).encode(), headers)
         response = connection.getresponse()
         if response.status == http.HTTPStatus.OK:

@@ -79,7 +79,7 @@ func (s *Server) RequireRole(role config.Role, next http.Handler) http.Handler {
 		c := &caller{
 			server: s, address: r.RemoteAddr, path: r.URL.Path,
 			authorization: r.Header.Get("Authorization"),
-			sites:         parseSiteHeader(r.Header.Get(publicapi.SiteHeader)),
+			sites:         s.parseSiteHeader(r.Header.Get(publicapi.SiteHeader)),
 			isForwarded:   r.Header.Get(forwardedHeader) != "",
 			receivedAt:    clock.Now(),
 		}

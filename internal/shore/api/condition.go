@@ -122,8 +122,12 @@ func (s *Server) WatchCondition(
 	// Each site's feed checks only its own streams.
 	var units condition.UnitCheck
 	var unitsMutex sync.Mutex
+	requestHash := subscription.HashRequest(arguments...)
+	for _, cursor := range request.Cursors {
+		units.Add(c, subscription.ReadCursorUnit(cursor, requestHash))
+	}
 	r := relay[apiv1.WatchConditionRequest, apiv1.WatchConditionResponse]{
-		server: s, patterns: []string{c.Pattern.String()}, requestHash: subscription.HashRequest(arguments...),
+		server: s, patterns: []string{c.Pattern.String()}, requestHash: requestHash,
 		method: failover.Stub.WatchCondition, getProgress: (*apiv1.WatchConditionResponse).GetProgress,
 		snapshotBytesPerStream: bytesPerValue, stateBytesPerStream: bytesPerWatchedStream,
 		newFeed: func(local *localSite, t *selection.Target) subscription.Feed[apiv1.WatchConditionResponse] {

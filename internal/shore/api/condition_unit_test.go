@@ -114,3 +114,22 @@ func TestAlarmRuleComparesOnlyStreamsInItsUnit(t *testing.T) {
 		"stated fenmark/a/power false CAUSE_OTHER_UNIT", "stated fenmark/b/power true CAUSE_UNSPECIFIED",
 	})
 }
+
+func TestResumedWatchRefusesAnotherUnitOnAnotherSite(t *testing.T) {
+	c := apitest.NewFleet(t, 1, map[string][]int{site: {0}, "holm": {0}})
+	c.AddDevice(site, "a", listPowerChannels("kW")...).Write(readings{"power": 6000.0})
+	ctx, stub := c.Nodes[0].NewStub(apitest.ReadToken)
+	request := &apiv1.WatchConditionRequest{Condition: "*/*/power > 5000"}
+	receiveUntil(t, expect.Must(stub.WatchCondition(ctx, request)), func(message *apiv1.WatchConditionResponse) bool {
+		request.Cursors = [][]byte{message.Progress.Cursor}
+		return len(message.Events) > 0
+	})
+	c.AddDevice("holm", "b", listPowerChannels("MW")...).Write(readings{"power": 6.0})
+	stream := expect.Must(stub.WatchCondition(ctx, request))
+	for stream.Receive() {
+		if len(stream.Msg().Events) > 0 {
+			t.Fatalf("the watch continues with %v, expected an error", stream.Msg().Events)
+		}
+	}
+	apitest.ExpectError(t, stream.Err(), connect.CodeInvalidArgument, `"MW" and "kW"`)
+}

@@ -106,7 +106,8 @@ func (s *Server) prepareForward(ctx context.Context, t *selection.Target) (conte
 		s.forwarders.Store(t.Site, f)
 	}
 	return failover.WithHeader(ctx, http.Header{
-		"Authorization": {c.authorization}, publicapi.SiteHeader: {t.Site}, forwardedHeader: {"1"},
+		"Authorization": {c.authorization}, publicapi.SiteHeader: {publicapi.FormatSiteHeader(t.Site)},
+		forwardedHeader:            {"1"},
 		publicapi.UnverifiedHeader: {strconv.FormatBool(c.isUnverified)},
 	}), f.pool, nil
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -79,9 +80,23 @@ func (s *Server) omitRemovedSites(c *caller, texts []string, isResumed bool) []s
 	return remaining
 }
 
-// parseSiteHeader returns the sites that api.SiteHeader lists, sorted.
-func parseSiteHeader(text string) []string {
-	return slices.Sorted(strings.FieldsFuncSeq(text, func(r rune) bool { return r == ',' || r == ' ' }))
+// parseSiteHeader returns the sites that api.SiteHeader lists, sorted. The name of a planned site stands for itself,
+// and any other is percent-decoded.
+func (s *Server) parseSiteHeader(text string) (sites []string) {
+	if text != "" && s.isPlanned(text) {
+		return []string{text}
+	}
+	for name := range strings.SplitSeq(text, ",") {
+		name = strings.Trim(name, " ")
+		if decoded, err := url.PathUnescape(name); err == nil && !s.isPlanned(name) {
+			name = decoded
+		}
+		if name != "" {
+			sites = append(sites, name)
+		}
+	}
+	slices.Sort(sites)
+	return sites
 }
 
 // concerns reports whether the request's site header, if it has one, lists site.

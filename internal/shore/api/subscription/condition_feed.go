@@ -340,6 +340,16 @@ func (f *conditionFeed) encodeState() (state []byte) {
 	return state
 }
 
+// ReadCursorUnit returns the unit that a site's watch had met when it sent encoded. It is empty without one, and for a
+// cursor that GroupCursors refuses.
+func ReadCursorUnit(encoded []byte, requestHash uint64) string {
+	parsed, err := parseCursor(encoded, requestHash)
+	if err != nil {
+		return ""
+	}
+	return wire.NewReader(parsed.state).ReadString()
+}
+
 func (f *conditionFeed) resume(previous *cursor, isHeld bool) bool {
 	reader, previousMs := wire.NewReader(previous.state), int64(0)
 	f.units.Add(f.condition, reader.ReadString())
