@@ -14,6 +14,7 @@ import (
 	"math"
 	"time"
 
+	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/codec"
 	"twinsync.example/twinsync/internal/edge/spool"
 	"twinsync.example/twinsync/internal/protocol"
@@ -220,7 +221,7 @@ func (s *Sender) hasEarlierRuns() bool { return s.spool.Identity().RunNumber > 1
 // Disconnect ends the gateway connection, if there is one.
 func (s *Sender) Disconnect(now time.Duration) {
 	s.updateReadiness(now)
-	s.connection = connection{}
+	s.connection, s.timeline.heard.gateway = connection{}, clock.Interval{}
 	s.isReady = false
 	s.output = s.output[:0]
 }

@@ -12,7 +12,9 @@ import (
 const (
 	// maxUnmappedOffsetCount bounds the memory of timeline.unmappedRowCounts.
 	maxUnmappedOffsetCount = 4096
-	toleranceMs            = int64(clock.Tolerance / time.Millisecond)
+	// withdrawalMargin covers the rounding of a heartbeat's times to milliseconds.
+	withdrawalMargin = 5 * time.Millisecond
+	toleranceMs      = int64(clock.Tolerance / time.Millisecond)
 )
 
 // timeline maps the monotonic clock to timestamps and to cluster time. An offset is a Unix time
@@ -50,6 +52,10 @@ type heardTime struct {
 	era      clock.Era
 	interval clock.Interval
 	jumpedAt time.Duration
+	// gateway is interval from the heartbeats of the present connection alone.
+	gateway clock.Interval
+	// leastWidth is that of the narrowest interval of the era, or 0.
+	leastWidth time.Duration
 }
 
 // mappingChange is the effect of a heartbeat on a timeline.
@@ -128,6 +134,8 @@ func (t *timeline) observeHeartbeat(now time.Duration, wallMs int64, heartbeat *
 	isBehind := timeMs < targetMs && !t.cluster.Contains(timeMs)
 	switch {
 	case getMagnitude(targetMs-timeMs) <= toleranceMs:
+	case !change.isFirst && !change.isNewEra && t.heard.hasWidened() && t.cluster.Contains(timeMs):
+		// The wider interval can admit a wall clock that the narrower one has refuted.
 	case 0 < leadMs && leadMs <= t.maxDelay.Milliseconds():
 	case change.isFirst || isBehind || t.isFuture(timeMs, now):
 		change.stepMs = targetMs - timeMs
@@ -148,11 +156,24 @@ func (h *heardTime) observe(now time.Duration, heartbeat *lan.Heartbeat) {
 	received := clock.NewInterval(now, heartbeat.ClusterTimeLowerMs, uncertainty)
 	if heartbeat.Era != h.era {
 		h.era, h.interval = heartbeat.Era, clock.Interval{}
+		h.gateway, h.leastWidth = h.interval, 0
 	}
 	if received.Lower-h.interval.Extrapolate(now).Lower > clock.Tolerance {
 		h.jumpedAt = now
 	}
-	h.interval = h.interval.CompensateDelay(received)
+	h.interval, h.gateway = h.interval.CompensateDelay(received), h.gateway.CompensateDelay(received)
+	// A heartbeat cannot have been delayed by more than maxDelay, so the gateway has withdrawn a bound, as it does for
+	// a refuted min_delay.
+	maxDelay := now - time.Duration(heartbeat.DeviceTimeMs)*time.Millisecond
+	if heartbeat.DeviceTimeMs != 0 && h.gateway.Lower-received.Lower > max(maxDelay, 0)+withdrawalMargin {
+		h.interval, h.gateway, h.leastWidth = received, received, 0
+	}
+	h.leastWidth = min(cmp.Or(h.leastWidth, uncertainty), uncertainty)
+}
+
+// hasWidened reports whether an earlier interval was more precise than the present one, as it is after an outage.
+func (h *heardTime) hasWidened() bool {
+	return h.interval.Upper-h.interval.Lower > h.leastWidth+clock.Tolerance
 }
 
 // observeCaller notes a timestamp that the caller supplied.

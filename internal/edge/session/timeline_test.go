@@ -272,3 +272,39 @@ func TestTimestampOfANewEraIsNotFutureBeforeItsMapping(t *testing.T) {
 	observe(9*time.Second, 5000, 1)
 	expect.Equal(t, "whether the return to era 1 is a new era", observe(10*time.Second, 5000, 1).isNewEra, true)
 }
+
+// observeInterval gives line an undelayed heartbeat whose interval is from lowerMs to upperMs around the true time.
+func observeInterval(line *timeline, now time.Duration, trueStartMs, wallLeadMs, lowerMs, upperMs int64) {
+	trueMs := trueStartMs + now.Milliseconds()
+	line.observeHeartbeat(now, trueMs+wallLeadMs, &lan.Heartbeat{
+		ClusterTimeLowerMs: trueMs + lowerMs, UncertaintyMs: uint32(upperMs - lowerMs), DeviceTimeMs: now.Milliseconds(),
+	})
+}
+
+func TestOutageDoesNotAdmitARefutedWallClock(t *testing.T) {
+	const trueStartMs, outageStart = 1_800_000_000_000, 10 * time.Second
+	for _, wallLeadMs := range []int64{250, -250, 3000} {
+		line := newTimeline(0, trueStartMs+wallLeadMs)
+		for now := time.Second; now < time.Hour; now += lan.HeartbeatInterval {
+			errorMs := 5 + clock.GetDriftMargin(max(now-outageStart, 0)).Milliseconds()
+			observeInterval(&line, now, trueStartMs, wallLeadMs, -errorMs, errorMs)
+		}
+		expect.Equal(t, "the error of timestamps", line.getTimeMs(0)-trueStartMs, 0)
+	}
+}
+
+func TestTimelineFollowsAGatewayThatWithdrawsALowerBound(t *testing.T) {
+	const trueStartMs, refutedAt, end = 1_800_000_000_000, 10 * time.Second, 3 * time.Minute
+	line := newTimeline(0, trueStartMs)
+	for now := time.Second; now < end; now += lan.HeartbeatInterval {
+		if now < refutedAt {
+			observeInterval(&line, now, trueStartMs, 0, 350, 600)
+			continue
+		}
+		observeInterval(&line, now, trueStartMs, 0, -200, 200)
+		if leadMs := line.getLowerMs(now) - trueStartMs - now.Milliseconds(); leadMs > 0 {
+			t.Fatalf("at %v the lower bound is %d ms after cluster time", now, leadMs)
+		}
+	}
+	expect.Equal(t, "the error of timestamps", line.getTimeMs(0)-trueStartMs, toleranceMs)
+}
