@@ -109,6 +109,19 @@ func TestRowsOfALaggingLaneArePending(t *testing.T) {
 	f.expectGaps("temperature", f.nowMs, history.Gap{FromMs: startMs + 100, ToMs: f.nowMs, Reason: history.GapPending})
 }
 
+func TestRowsOfALaneThatTrailsOneWayFramesArePending(t *testing.T) {
+	f := newFixture(t, Options{})
+	device := f.addDevice("a")
+	f.save(device.startSegment(schema.Low, false).encodeTimes(startMs))
+	f.nowMs += 120_000
+	high := device.startSegment(schema.High, false)
+	f.save(high.encodeTimes(f.nowMs - tickMs))
+	f.expectGaps("temperature", f.nowMs, history.Gap{FromMs: startMs + 100, ToMs: f.nowMs, Reason: history.GapPending})
+	// A second frame of that segment shows a downlink, with which the lane would send any sample.
+	f.runLive(high, 1000)
+	f.expectGaps("temperature", f.nowMs, history.Gap{FromMs: startMs + 100, ToMs: f.nowMs})
+}
+
 func newChannelsWithHighTemperature() []schema.Channel {
 	channels := newTestChannels()
 	channels[1].Priority = schema.High

@@ -2,6 +2,7 @@ package twin
 
 import (
 	"cmp"
+	"slices"
 
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
@@ -208,7 +209,7 @@ func (d *deviceState) appendUnsentTimes(
 				IsLost: d.isRemoved, IsUncertain: true, IsLabel: true,
 			})
 		}
-	case source.Shed:
+	case source.Shed, config.IsStale(channel, value, nowMs) && d.trailsOneWayFrames(channel.Priority, config, nowMs):
 		dst = last.AppendShedTimes(dst, channel, d.refill.checkpoint.TimeMs, nowMs)
 	case !config.IsStale(channel, value, nowMs):
 		// laterMs is the newest time of the lanes that have later rows.
@@ -221,4 +222,18 @@ func (d *deviceState) appendUnsentTimes(
 		dst = last.AppendLaggingTimes(dst, channel, value.AsOfMs, laterMs, nowMs)
 	}
 	return dst
+}
+
+// trailsOneWayFrames reports whether the lane with priority has sent nothing since High's newest segment, which has one
+// frame and a fresh value. Without a downlink each frame of High is such a segment, and the other lanes only spool.
+func (d *deviceState) trailsOneWayFrames(priority schema.Priority, config *SiteConfig, nowMs int64) bool {
+	high, hasFreshValue := &d.lanes[schema.High], false
+	for column := range high.values {
+		channel := &d.info.Schema.Lanes[schema.High].Channels[column]
+		hasFreshValue = hasFreshValue || !config.IsStale(channel, &high.values[column], nowMs)
+	}
+	return hasFreshValue && d.lanes[priority].minSegment < high.minSegment &&
+		slices.ContainsFunc(d.segments, func(g *segment) bool {
+			return g.span.Priority == schema.High && d.isLive(g) && g.nextSequence == 1
+		})
 }
