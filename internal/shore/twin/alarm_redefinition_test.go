@@ -161,3 +161,15 @@ func TestDelayOfAnEditedRuleStartsAtTheLiveValue(t *testing.T) {
 	o.runNumber(10, time.Second, o.live)
 	o.expectEvents("raised 2000")
 }
+
+func TestReturningChannelDoesNotRaiseItsLastReadingAgain(t *testing.T) {
+	o := newOrderFixture(t, 0)
+	o.runNumber(25, 200*time.Millisecond, o.live)
+	o.restart(func(channels []schema.Channel) []schema.Channel { return channels[1:] })
+	o.sendCheckpoint()
+	o.executeAlarmCommand(alarm.Command{Action: alarm.Acknowledge, Streams: []string{"site/a/speed"}})
+	o.restart(slices.Clone)
+	o.expectEvents("raised 1100", "removed 1300")
+	o.runNumber(25, 200*time.Millisecond, o.live)
+	o.expectEvents("raised 1100", "removed 1300", "raised 1300")
+}

@@ -18,6 +18,8 @@ type binding struct {
 	// unmatched holds the rules that need a placeholder.
 	unmatched []*rule
 	isChanged bool
+	// isEdit means that the rules have changed, and not the device.
+	isEdit bool
 }
 
 // BindDevices applies the rules to devices that are new or have a new channel list. A nil Schema removes
@@ -48,7 +50,7 @@ func (e *Engine) bindRules(host Host, infos []DeviceInfo, nowMs, editMs int64, i
 				d.heardMs = min(findNewestOriginMs(host.GetStreams(info.Name), info.Schema), nowMs)
 			}
 			bindings = append(bindings, binding{
-				device: d, info: info, matches: matches, excluded: excluded, unmatched: unmatched,
+				device: d, info: info, matches: matches, excluded: excluded, unmatched: unmatched, isEdit: isEdit,
 			})
 		}
 	}
@@ -60,7 +62,7 @@ func (e *Engine) bindRules(host Host, infos []DeviceInfo, nowMs, editMs int64, i
 			})
 		streams := host.GetStreams(b.info.Name)
 		if b.isChanged {
-			e.replacePoints(streams, b.device, &b.info, b.matches, nowMs, editMs)
+			e.replacePoints(streams, b, nowMs, editMs)
 		}
 		if len(b.excluded) > 0 {
 			b.device.setPoints(append(b.device.points, b.excluded...))
@@ -118,9 +120,9 @@ func findNewestOriginMs(streams Streams, channels *schema.Schema) (originMs int6
 	return originMs
 }
 
-// replacePoints gives d the points of matches on the channel list of info, and retires or removes its other ones.
-func (e *Engine) replacePoints(streams Streams, d *Device, info *DeviceInfo, matches []match, nowMs, editMs int64) {
-	channels := info.Schema
+// replacePoints gives the device of b the points of its matches, and retires or removes its other ones.
+func (e *Engine) replacePoints(streams Streams, b *binding, nowMs, editMs int64) {
+	d, info, matches, channels := b.device, &b.info, b.matches, b.info.Schema
 	points, isKept := make([]*point, len(matches)), make([]bool, len(d.points))
 	addedCount := len(matches)
 	for index, m := range matches {
@@ -163,7 +165,10 @@ func (e *Engine) replacePoints(streams Streams, d *Device, info *DeviceInfo, mat
 		p.setLagLimits(e.lagLimits)
 		d.continuePlaceholder(p)
 		value := streams.GetLiveValue(m.channel)
-		p.asOfMs = value.TimeMs
+		if p.asOfMs = value.TimeMs; !b.isEdit && e.HasVersion(episodesVersion) {
+			// The stream has returned, and the alarm that was removed with it has evaluated this reading.
+			value.Quality = schema.Absent
+		}
 		d.newEvaluation(p).startRevisions(editMs)
 		d.newEvaluation(p).start(&value, nowMs)
 	}
