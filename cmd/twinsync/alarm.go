@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -125,6 +126,8 @@ func newAlarmListCommand() *cobra.Command {
 			return err
 		}
 		request.All, request.Limit = request.All || includesAll, limit
+		// With a total limit, the alarms of all sites have one order.
+		request.TotalLimit = math.MaxInt32
 		response, err := r.client.ListAlarms(r.ctx, request)
 		r.printer.PrintAlarms(response.GetAlarms(), int(response.GetTotalCount()))
 		r.printer.PrintOutOfService(response.GetOutOfService())

@@ -29,7 +29,8 @@ func TestAlarmCommandsWorkAFloodAndSummarizeIt(t *testing.T) {
 	first.Write(apitest.Readings{"temperature": 95.0})
 	second.Write(apitest.Readings{"temperature": 60.0})
 	checkCommandOutput(t, "alarm ack fenmark/*/* --severity low", "a filter needs .* --through")
-	checkCommandOutput(t, "alarm shelve fenmark/*/* --severity low --through 4", `Changed 1 alarm\(s\)\. 1 were raised later`)
+	checkCommandOutput(t, "alarm shelve fenmark/*/* --severity low --through 4",
+		`Changed 1 alarm\(s\)\. 1 were raised later`)
 	checkCommandOutput(t, "alarm out-of-service fenmark/wtg2/* --comment blade", `Changed 1 device`)
 	checkCommandOutput(t, "alarm list",
 		`(?s)unacknowledged +boiling.*out_of_service .*wtg2/.*shelved .*# fenmark/wtg2 is out .*control: blade`)
@@ -46,7 +47,8 @@ func TestFilteredActionSparesBuiltInAlarmsThatItsPatternsDoNotCover(t *testing.T
 	device.Write(apitest.Readings{"temperature": 95.0})
 	c.RunIdle(10 * time.Second)
 	checkCommandOutput(t, "alarm list", `(?s)link.*hot`)
-	checkCommandOutput(t, "alarm shelve fenmark/wtg1/temperature fenmark/wtg1/* --severity medium,critical --through 99",
+	checkCommandOutput(t,
+		"alarm shelve fenmark/wtg1/temperature fenmark/wtg1/* --severity medium,critical --through 99",
 		`Changed 1 alarm`)
 	checkCommandOutput(t, "alarm list --state shelved --severity critical", `^[^/]*$`)
 	checkCommandOutput(t, "alarm shelve fenmark/*/* --severity critical --through 99", `Changed 1 alarm`)
@@ -65,4 +67,16 @@ func TestFilteredActionOnOneChannelSparesTheDeviceAlarm(t *testing.T) {
 	checkCommandOutput(t, "alarm ack fenmark/wtg1/temperature fenmark/wtg2/*"+filter, `Changed 1 alarm`)
 	checkCommandOutput(t, "alarm list --state unacknowledged", `device +fenmark/wtg1/\*`)
 	checkCommandOutput(t, "alarm ack fenmark/wtg2/temperature fenmark/wtg1/*"+filter, `Changed 1 alarm`)
+}
+
+func TestAlarmListHasOneOrderForAllSites(t *testing.T) {
+	c := apitest.NewFleet(t, 1, map[string][]int{"east": {0}, "west": {0}})
+	t.Setenv("TWINSYNC_API", c.ListURLs()[0])
+	t.Setenv("TWINSYNC_TOKEN", apitest.ControlToken)
+	for site, severity := range map[string]string{"east": "low", "west": "critical"} {
+		device := c.AddDevice(site, "wtg1")
+		checkCommandOutput(t, "alarm rule set hot "+site+"/*/temperature>50 --severity "+severity, "Saved")
+		device.Write(apitest.Readings{"temperature": 95.0})
+	}
+	checkCommandOutput(t, "alarm list", `(?s)west/wtg1.*east/wtg1`)
 }
