@@ -1083,7 +1083,7 @@ func (x *OutOfService) GetComment() string {
 // AlarmCounts counts the alarms of a device or a site that are not normal.
 type AlarmCounts struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The alarms that are shelved, suppressed or out of service. No other count includes them.
+	// The alarms that are shelved, suppressed or out of service. Only the last two counts include any of them.
 	SilencedCount uint32 `protobuf:"varint,1,opt,name=silenced_count,json=silencedCount,proto3" json:"silenced_count,omitempty"`
 	ActiveCount   uint32 `protobuf:"varint,2,opt,name=active_count,json=activeCount,proto3" json:"active_count,omitempty"`
 	// This includes alarms that have returned.
@@ -1094,8 +1094,13 @@ type AlarmCounts struct {
 	CriticalUnacknowledgedCount uint32 `protobuf:"varint,6,opt,name=critical_unacknowledged_count,json=criticalUnacknowledgedCount,proto3" json:"critical_unacknowledged_count,omitempty"`
 	// The highest severity among active_count.
 	ActiveSeverity Severity `protobuf:"varint,7,opt,name=active_severity,json=activeSeverity,proto3,enum=twinsync.v1.Severity" json:"active_severity,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The critical alarms that have returned, and are unacknowledged.
+	CriticalReturnedCount uint32 `protobuf:"varint,8,opt,name=critical_returned_count,json=criticalReturnedCount,proto3" json:"critical_returned_count,omitempty"`
+	// The active alarms among silenced_count, and the critical ones among those.
+	SilencedActiveCount   uint32 `protobuf:"varint,9,opt,name=silenced_active_count,json=silencedActiveCount,proto3" json:"silenced_active_count,omitempty"`
+	CriticalSilencedCount uint32 `protobuf:"varint,10,opt,name=critical_silenced_count,json=criticalSilencedCount,proto3" json:"critical_silenced_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *AlarmCounts) Reset() {
@@ -1175,6 +1180,27 @@ func (x *AlarmCounts) GetActiveSeverity() Severity {
 		return x.ActiveSeverity
 	}
 	return Severity_SEVERITY_UNSPECIFIED
+}
+
+func (x *AlarmCounts) GetCriticalReturnedCount() uint32 {
+	if x != nil {
+		return x.CriticalReturnedCount
+	}
+	return 0
+}
+
+func (x *AlarmCounts) GetSilencedActiveCount() uint32 {
+	if x != nil {
+		return x.SilencedActiveCount
+	}
+	return 0
+}
+
+func (x *AlarmCounts) GetCriticalSilencedCount() uint32 {
+	if x != nil {
+		return x.CriticalSilencedCount
+	}
+	return 0
 }
 
 // AlarmTransition is an event that the journal has summarized.
@@ -2722,7 +2748,7 @@ const file_twinsync_v1_alarm_proto_rawDesc = "" +
 	"\x05since\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x120\n" +
 	"\x05until\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x12\x14\n" +
 	"\x05token\x18\x05 \x01(\tR\x05token\x12\x18\n" +
-	"\acomment\x18\x06 \x01(\tR\acomment\"\xf1\x02\n" +
+	"\acomment\x18\x06 \x01(\tR\acomment\"\x95\x04\n" +
 	"\vAlarmCounts\x12%\n" +
 	"\x0esilenced_count\x18\x01 \x01(\rR\rsilencedCount\x12!\n" +
 	"\factive_count\x18\x02 \x01(\rR\vactiveCount\x121\n" +
@@ -2730,7 +2756,11 @@ const file_twinsync_v1_alarm_proto_rawDesc = "" +
 	"\x12undetermined_count\x18\x04 \x01(\rR\x11undeterminedCount\x122\n" +
 	"\x15critical_active_count\x18\x05 \x01(\rR\x13criticalActiveCount\x12B\n" +
 	"\x1dcritical_unacknowledged_count\x18\x06 \x01(\rR\x1bcriticalUnacknowledgedCount\x12>\n" +
-	"\x0factive_severity\x18\a \x01(\x0e2\x15.twinsync.v1.SeverityR\x0eactiveSeverity\"\xb1\x01\n" +
+	"\x0factive_severity\x18\a \x01(\x0e2\x15.twinsync.v1.SeverityR\x0eactiveSeverity\x126\n" +
+	"\x17critical_returned_count\x18\b \x01(\rR\x15criticalReturnedCount\x122\n" +
+	"\x15silenced_active_count\x18\t \x01(\rR\x13silencedActiveCount\x126\n" +
+	"\x17critical_silenced_count\x18\n" +
+	" \x01(\rR\x15criticalSilencedCount\"\xb1\x01\n" +
 	"\x0fAlarmTransition\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.twinsync.v1.AlarmEventKindR\x04kind\x12A\n" +
 	"\x0eeffective_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\reffectiveTime\x12\x16\n" +

@@ -120,9 +120,12 @@ type SiteOverview struct {
 	// unacknowledged first, then the newest. If it is critical and active, up to two more such alarms follow.
 	WorstAlarms []*Alarm `protobuf:"bytes,12,rep,name=worst_alarms,json=worstAlarms,proto3" json:"worst_alarms,omitempty"`
 	// Without rules, the absence of alarms proves nothing.
-	RuleCount     uint32 `protobuf:"varint,13,opt,name=rule_count,json=ruleCount,proto3" json:"rule_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RuleCount uint32 `protobuf:"varint,13,opt,name=rule_count,json=ruleCount,proto3" json:"rule_count,omitempty"`
+	// Up to three of the critical alarms that are active or unacknowledged, silenced ones too: unacknowledged first,
+	// silenced last, then the newest.
+	CriticalAlarms []*Alarm `protobuf:"bytes,14,rep,name=critical_alarms,json=criticalAlarms,proto3" json:"critical_alarms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SiteOverview) Reset() {
@@ -244,6 +247,13 @@ func (x *SiteOverview) GetRuleCount() uint32 {
 		return x.RuleCount
 	}
 	return 0
+}
+
+func (x *SiteOverview) GetCriticalAlarms() []*Alarm {
+	if x != nil {
+		return x.CriticalAlarms
+	}
+	return nil
 }
 
 type GetFleetOverviewRequest struct {
@@ -380,7 +390,7 @@ const file_twinsync_v1_fleet_proto_rawDesc = "" +
 	"\x05watts\x18\x01 \x01(\v2\x15.twinsync.v1.EstimateR\x05watts\x12!\n" +
 	"\fdevice_count\x18\x02 \x01(\rR\vdeviceCount\x122\n" +
 	"\amax_age\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x06maxAge\x122\n" +
-	"\x15missing_channel_count\x18\x04 \x01(\rR\x13missingChannelCount\"\xea\x04\n" +
+	"\x15missing_channel_count\x18\x04 \x01(\rR\x13missingChannelCount\"\xa7\x05\n" +
 	"\fSiteOverview\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12!\n" +
@@ -397,7 +407,8 @@ const file_twinsync_v1_fleet_proto_rawDesc = "" +
 	"\falarm_counts\x18\v \x01(\v2\x18.twinsync.v1.AlarmCountsR\valarmCounts\x125\n" +
 	"\fworst_alarms\x18\f \x03(\v2\x12.twinsync.v1.AlarmR\vworstAlarms\x12\x1d\n" +
 	"\n" +
-	"rule_count\x18\r \x01(\rR\truleCount\"\x92\x01\n" +
+	"rule_count\x18\r \x01(\rR\truleCount\x12;\n" +
+	"\x0fcritical_alarms\x18\x0e \x03(\v2\x12.twinsync.v1.AlarmR\x0ecriticalAlarms\"\x92\x01\n" +
 	"\x17GetFleetOverviewRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12%\n" +
 	"\x0epower_channels\x18\x02 \x03(\tR\rpowerChannels\x12<\n" +
@@ -448,14 +459,15 @@ var file_twinsync_v1_fleet_proto_depIdxs = []int32{
 	5,  // 7: twinsync.v1.SiteOverview.report_age:type_name -> google.protobuf.Duration
 	10, // 8: twinsync.v1.SiteOverview.alarm_counts:type_name -> twinsync.v1.AlarmCounts
 	11, // 9: twinsync.v1.SiteOverview.worst_alarms:type_name -> twinsync.v1.Alarm
-	5,  // 10: twinsync.v1.GetFleetOverviewRequest.site_timeout:type_name -> google.protobuf.Duration
-	1,  // 11: twinsync.v1.GetFleetOverviewResponse.sites:type_name -> twinsync.v1.SiteOverview
-	12, // 12: twinsync.v1.GetFleetOverviewResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	11, // 10: twinsync.v1.SiteOverview.critical_alarms:type_name -> twinsync.v1.Alarm
+	5,  // 11: twinsync.v1.GetFleetOverviewRequest.site_timeout:type_name -> google.protobuf.Duration
+	1,  // 12: twinsync.v1.GetFleetOverviewResponse.sites:type_name -> twinsync.v1.SiteOverview
+	12, // 13: twinsync.v1.GetFleetOverviewResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_twinsync_v1_fleet_proto_init() }

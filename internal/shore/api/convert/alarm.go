@@ -62,6 +62,9 @@ func AlarmCounts(counts *alarm.Counts) *apiv1.AlarmCounts {
 		UndeterminedCount: counts.Undetermined, CriticalActiveCount: counts.CriticalActive,
 		CriticalUnacknowledgedCount: counts.CriticalUnacknowledged,
 		ActiveSeverity:              apiv1.Severity(counts.ActiveSeverity),
+		CriticalReturnedCount:       counts.CriticalReturned,
+		SilencedActiveCount:         counts.SilencedActive,
+		CriticalSilencedCount:       counts.CriticalSilenced,
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/internal/base/interval"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/alarmrule"
 	"twinsync.example/twinsync/internal/shore/api/convert"
 	"twinsync.example/twinsync/internal/shore/api/selection"
 	"twinsync.example/twinsync/internal/shore/twin"
@@ -122,20 +123,30 @@ func (s *Site) sumPower(readings []deviceReading, nowMs int64) *apiv1.SitePower 
 	return power
 }
 
+// insertWorstAlarm keeps the first maxWorstAlarmCount of alarms and added, in the order of compare.
+func insertWorstAlarm(alarms []*alarm.Alarm, added *alarm.Alarm, compare func(a, b *alarm.Alarm) int) []*alarm.Alarm {
+	index, _ := slices.BinarySearchFunc(alarms, added, compare)
+	return slices.Insert(alarms, index, added)[:min(len(alarms)+1, maxWorstAlarmCount)]
+}
+
 func (s *Site) summarizeAlarms(overview *apiv1.SiteOverview) {
 	view := s.Twin.GetAlarms()
 	var counts alarm.Counts
-	var worst []*alarm.Alarm
+	var worst, critical []*alarm.Alarm
 	for _, device := range view.Devices {
 		counts.Add(device.Alarms)
 		for _, a := range device.Alarms {
-			if !a.IsSilenced() && (a.IsActive || a.IsUnacknowledged) {
-				index, _ := slices.BinarySearchFunc(worst, a, alarm.CompareDanger)
-				worst = slices.Insert(worst, index, a)[:min(len(worst)+1, maxWorstAlarmCount)]
+			isStanding := a.IsActive || a.IsUnacknowledged
+			if isStanding && !a.IsSilenced() {
+				worst = insertWorstAlarm(worst, a, alarm.CompareDanger)
+			}
+			if isStanding && a.Severity == alarmrule.Critical {
+				critical = insertWorstAlarm(critical, a, alarm.CompareUrgency)
 			}
 		}
 	}
 	worst = worst[:min(len(worst), max(int(counts.CriticalActive), 1))]
 	overview.AlarmCounts, overview.WorstAlarms = convert.AlarmCounts(&counts), convert.Alarms(s.Name, worst)
+	overview.CriticalAlarms = convert.Alarms(s.Name, critical)
 	overview.RuleCount, overview.OutOfServiceCount = uint32(view.GetRuleCount()), uint32(len(view.OutOfService))
 }

@@ -8,8 +8,9 @@ import (
 
 // Counts summarizes alarms that are not normal; see AlarmCounts in the API.
 type Counts struct {
-	Silenced, Active, Unacknowledged, Undetermined uint32
-	CriticalActive, CriticalUnacknowledged         uint32
+	Silenced, Active, Unacknowledged, Undetermined     uint32
+	CriticalActive, CriticalUnacknowledged             uint32
+	CriticalReturned, SilencedActive, CriticalSilenced uint32
 	// ActiveSeverity is 0 without an active alarm.
 	ActiveSeverity alarmrule.Severity
 }
@@ -17,11 +18,14 @@ type Counts struct {
 // Add counts alarms.
 func (c *Counts) Add(alarms []*Alarm) {
 	for _, a := range alarms {
+		isCritical := a.Severity == alarmrule.Critical
 		if a.IsSilenced() {
 			c.Silenced++
+			c.SilencedActive += countIf(a.IsActive)
+			c.CriticalSilenced += countIf(isCritical && a.IsActive)
 			continue
 		}
-		isCritical := a.Severity == alarmrule.Critical
+		c.CriticalReturned += countIf(isCritical && a.IsUnacknowledged && !a.IsActive)
 		c.Active += countIf(a.IsActive)
 		c.Unacknowledged += countIf(a.IsUnacknowledged)
 		c.Undetermined += countIf(a.Cause != CauseNone)

@@ -10,7 +10,7 @@ import { notifyChange } from "./changes.js";
 /** @typedef {{rule: string, severity: string, alarms: Alarm[], isIncluded: boolean}} AlarmGroup */
 
 export const DURATION_UNITS_MS = { minutes: 60_000, hours: 3_600_000, days: DAY_MS };
-const MAX_DURATION_MS = 30 * DAY_MS;
+export const MAX_DURATION_MS = 30 * DAY_MS;
 /** A confirmation this soon after the alarms appear is a repeated key or a double click. */
 const MIN_READING_TIME_MS = 700;
 

@@ -14,6 +14,7 @@ import { StableOrder } from "./stable_order.js";
  * @typedef {object} AlarmRow
  * @property {Alarm} alarm The last known state.
  * @property {number} [endedMs] When the page learned that the alarm is normal.
+ * @property {string} [endReason] The change of the rules with which it has ended, if any.
  * @property {boolean} [isUnknown] Its site is unavailable.
  */
 
@@ -22,6 +23,8 @@ const MAX_ROW_COUNT = 500;
 export const MAX_KEY_COUNT = 1000;
 /** The limit of ListAlarmsRequest.limit. */
 const MAX_MATCH_COUNT = 100_000;
+/** More rows than a viewport has. */
+const MAX_EXPLAINED_COUNT = 100;
 const LABEL_WORD = /^[A-Za-z_]\w*=[^=]+$/;
 /** The row of an alarm that has ended has no commands. After this time nobody aims at it. */
 const ENDED_ROW_LIFETIME_MS = 10_000;
@@ -45,6 +48,14 @@ const SORT_KEYS = {
  */
 export function isSilenced({ state }) {
   return ["ALARM_STATE_SHELVED", "ALARM_STATE_SUPPRESSED", "ALARM_STATE_OUT_OF_SERVICE"].includes(state);
+}
+
+/**
+ * @param {Alarm} alarm
+ * @returns {string | undefined} A note, if the rule no longer has the condition that the raise met.
+ */
+export function findEditNote({ raiseCondition, condition }) {
+  return raiseCondition && raiseCondition !== condition ? "rule edited" : undefined;
 }
 
 /** @returns {import("./sorting.js").Sorting} */
@@ -98,6 +109,9 @@ export class AlarmList {
   /** @type {Map<string, Alarm>} The alarms that the operator has ticked, as they were then. */
   selection = new Map();
   #sorting = "";
+  /** The order by severity that is chosen, and the one for which the last reply was cut: 1, -1, or 0 for none. */
+  #severityOrder = 0;
+  #replyOrder = 0;
   #pool;
   /** @type {Filter} */
   #scope;
@@ -137,6 +151,31 @@ export class AlarmList {
   }
 
   /**
+   * The twin cuts a list by urgency, in which an acknowledged or silenced alarm follows all unacknowledged ones.
+   * @param {ListAlarmsResponse} reply It lacks some matches.
+   * @param {number} severityOrder
+   * @returns {Promise<Alarm[]>} As many alarms, with all active critical ones, or the first in an order by severity.
+   */
+  async #addSevereMatches({ alarms }, severityOrder) {
+    const [filter, limits] = [this.#filter, { limit: MAX_ROW_COUNT, totalLimit: MAX_ROW_COUNT }];
+    const isBySeverity = severityOrder !== 0;
+    const ranked = severityOrder < 0 ? SEVERITIES : SEVERITIES.toReversed();
+    const severities = (isBySeverity ? ranked : ["critical"])
+      .map((name) => /** @type {Severity} */ (`SEVERITY_${name.toUpperCase()}`))
+      .filter((severity) => !filter.severities?.length || filter.severities.includes(severity));
+    /** @type {Alarm[]} */
+    const severe = [];
+    for (const severity of severities) {
+      const restriction = { severities: [severity], ...(isBySeverity ? {} : { active: true }) };
+      const request = { ...this.#scope, ...filter, ...restriction, ...limits };
+      severe.push(...(severe.length < MAX_ROW_COUNT ? (await this.#pool.call("ListAlarms", request)).alarms : []));
+    }
+    const keptKeys = new Set([...new Set([...severe, ...alarms].map(getKey))].slice(0, MAX_ROW_COUNT));
+    const alarmByKey = new Map([...alarms, ...severe].map((alarm) => [getKey(alarm), alarm]));
+    return [...alarmByKey].flatMap(([key, alarm]) => (keptKeys.has(key) ? [alarm] : []));
+  }
+
+  /**
    * @param {Filter} restriction
    * @returns {Promise<ListAlarmsResponse>} The matches of the filter that the list shows, beyond its limit too.
    */
@@ -168,6 +207,10 @@ export class AlarmList {
    */
   async #loadRows(filters) {
     const reply = await this.#listMatches(filters);
+    const severityOrder = this.#severityOrder;
+    if (reply.totalCount > reply.alarms.length) {
+      reply.alarms = await this.#addSevereMatches(reply, severityOrder);
+    }
     const listedKeys = new Set(reply.alarms.map(getKey));
     // The viewport is at the end of the pinned rows.
     const absentKeys = this.order
@@ -180,15 +223,44 @@ export class AlarmList {
     const lookup = isPartial ? await this.#pool.call("ListAlarms", { ...this.#scope, keys }) : undefined;
     const failures = [...reply.unavailableSites, ...(lookup?.unavailableSites ?? [])];
     const unavailableSites = new Set(failures.map(({ site }) => site));
+    const present = [...reply.alarms, ...(lookup?.alarms ?? [])];
+    const presentKeys = new Set(present.map(getKey));
+    const ended = absent.flatMap(({ alarm, endedMs }) => (endedMs || presentKeys.has(getKey(alarm)) ? [] : [alarm]));
+    const reasonByKey = await this.#findEndReasons(
+      ended.filter(({ stream }) => !unavailableSites.has(splitStream(stream).site)),
+    );
     const shownKeys = new Set(this.order.keys);
     this.rowByKey = new Map([...this.rowByKey].filter(([key]) => shownKeys.has(key)));
-    for (const { alarm, endedMs = getNowMs() } of absent) {
+    for (const { alarm, endedMs = getNowMs(), endReason = reasonByKey.get(getKey(alarm)) } of absent) {
       const isUnknown = unavailableSites.has(splitStream(alarm.stream).site);
       const last = this.rowByKey.get(getKey(alarm));
-      this.rowByKey.set(getKey(alarm), isUnknown ? { ...last, alarm, isUnknown } : { alarm, endedMs });
+      this.rowByKey.set(getKey(alarm), isUnknown ? { ...last, alarm, isUnknown } : { alarm, endedMs, endReason });
     }
-    [...reply.alarms, ...(lookup?.alarms ?? [])].forEach((alarm) => this.rowByKey.set(getKey(alarm), { alarm }));
+    present.forEach((alarm) => this.rowByKey.set(getKey(alarm), { alarm }));
+    this.#replyOrder = severityOrder;
     return reply;
+  }
+
+  /**
+   * @param {Alarm[]} ended They are no longer listed.
+   * @returns {Promise<Map<string, string | undefined>>} AlarmRow.endReason by key, where that is known.
+   */
+  async #findEndReasons(ended) {
+    const alarms = ended.filter(({ stream }) => !stream.endsWith("/*")).slice(-MAX_EXPLAINED_COUNT);
+    const streams = [...new Set(alarms.map(({ stream }) => stream.replace(/[^/]*$/, "*")))];
+    const request = { streams, all: true, keys: alarms.map(({ rule, stream }) => ({ rule, stream })) };
+    // The request fails if a device has left the plan.
+    const reply = alarms.length > 0 ? await this.#pool.call("ListAlarms", request).catch(() => undefined) : undefined;
+    if (!reply || reply.unavailableSites.length > 0) {
+      return new Map();
+    }
+    const presentByKey = new Map(reply.alarms.map((alarm) => [getKey(alarm), alarm]));
+    return new Map(
+      alarms.map((alarm) => {
+        const present = presentByKey.get(getKey(alarm));
+        return [getKey(alarm), !present && alarm.active ? "no rule covers it" : findEditNote(present ?? alarm)];
+      }),
+    );
   }
 
   /**
@@ -199,10 +271,14 @@ export class AlarmList {
     const sorting = { ...getAlarmSorting(), ...(isSortable ? {} : { column: "state", isReversed: false }) };
     if (this.#sorting !== JSON.stringify(sorting)) {
       this.#sorting = JSON.stringify(sorting);
+      this.#severityOrder = sorting.column !== "severity" ? 0 : sorting.isReversed ? -1 : 1;
       this.order.reset();
     }
+    const { alarms: listed = [], totalCount = 0 } = this.poller.reply ?? {};
+    // Rows keep their position, so none is shown from a list that was cut for another order.
+    const isUsable = totalCount <= listed.length || [0, this.#replyOrder].includes(this.#severityOrder);
     // Equal keys keep the twin's order of urgency.
-    const alarms = sortItems(this.poller.reply?.alarms ?? [], SORT_KEYS[sorting.column], sorting);
+    const alarms = sortItems(isUsable ? listed : [], SORT_KEYS[sorting.column], sorting);
     this.order.update(alarms.map(getKey), (key) => {
       const endedMs = this.rowByKey.get(key)?.endedMs;
       return endedMs !== undefined && getElapsedMs(endedMs) > ENDED_ROW_LIFETIME_MS;

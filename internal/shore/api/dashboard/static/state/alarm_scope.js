@@ -1,5 +1,5 @@
 import { splitStream } from "../api/wire.js";
-import { ActionDraft } from "./action_draft.js";
+import { ActionDraft, DURATION_UNITS_MS, MAX_DURATION_MS } from "./action_draft.js";
 import { AlarmList } from "./alarm_list.js";
 import { Journal } from "./journal.js";
 import { ResourceSlot } from "./poller.js";
@@ -9,6 +9,8 @@ import { RuleList } from "./rules.js";
 /** @import {Site} from "#messages" */
 /** @import {NodePool} from "../api/node_pool.js" */
 /** @import {Action, AlarmCommands} from "./alarm_commands.js" */
+
+const SHIFT_HOURS = 8;
 
 /** The alarms, the rules and the journal of one site or of all, and what the operator has prepared for them. */
 export class AlarmScope {
@@ -84,10 +86,13 @@ export class AlarmScope {
   /**
    * @param {Action} action
    * @param {string} device A turbine of the scope's site.
+   * @param {number} remainingMs The time for which it is already out of service. A command replaces that.
    * @returns {void}
    */
-  draftForTurbine(action, device) {
-    this.draft = Object.assign(new ActionDraft(action, ""), { turbine: { site: this.site, device }, amount: "8" });
+  draftForTurbine(action, device, remainingMs) {
+    const { hours } = DURATION_UNITS_MS;
+    const amount = String(Math.min(Math.ceil(remainingMs / hours) + SHIFT_HOURS, MAX_DURATION_MS / hours));
+    this.draft = Object.assign(new ActionDraft(action, ""), { turbine: { site: this.site, device }, amount });
   }
 
   /**

@@ -8,10 +8,10 @@ import { splitSearch } from "../base/search.js";
 import { notifyChange } from "./changes.js";
 import { findLinkProblem } from "./links.js";
 import { Poller, REPLY_LIFETIME_MS, ResourceSlot, getFleetTiming } from "./poller.js";
-import { GATEWAY_REPORT_LIFETIME_MS } from "./replicas.js";
+import { GATEWAY_REPORT_LIFETIME_MS, STANDBY_REPORT_LIFETIME_MS } from "./replicas.js";
 import { getParameter } from "./route.js";
 
-/** @import {GetFleetOverviewResponse, Site, SiteOverview} from "#messages" */
+/** @import {GatewayTotals, GetFleetOverviewResponse, Site, SiteOverview} from "#messages" */
 /** @import {Badge} from "./values.js" */
 /**
  * @typedef {"unavailable" | "link down" | "stale" | "partly stale" | "degraded" | "fresh"
@@ -37,15 +37,18 @@ export function classifySite({ current, last, ageMs }) {
     const label = last && Number.isFinite(ageMs) ? `Unavailable for ${formatAge(ageMs)}` : "Unavailable";
     return { condition: "unavailable", state: "stale", label };
   }
-  const { deviceCount, staleDeviceCount, lanes, links, reportAge } = current;
+  const { deviceCount, staleDeviceCount, lanes, links, reportAge, gatewayTotals } = current;
   if (deviceCount === 0) {
     return { condition: "no turbines", state: "partial", label: "No turbines" };
   }
+  const silenceMs = parseDuration(reportAge);
+  if (silenceMs > (gatewayTotals ? GATEWAY_REPORT_LIFETIME_MS : STANDBY_REPORT_LIFETIME_MS)) {
+    // Without a downlink, high values still arrive.
+    const state = staleDeviceCount === deviceCount ? "stale" : "partial";
+    return { condition: "link down", state, label: `Link down for ${formatAge(silenceMs + ageMs)}` };
+  }
   if (staleDeviceCount === deviceCount) {
-    const silenceMs = parseDuration(reportAge);
-    return silenceMs > GATEWAY_REPORT_LIFETIME_MS
-      ? { condition: "link down", state: "stale", label: `Link down for ${formatAge(silenceMs + ageMs)}` }
-      : { condition: "stale", state: "stale", label: `All ${deviceCount} stale` };
+    return { condition: "stale", state: "stale", label: `All ${deviceCount} stale` };
   }
   if (staleDeviceCount > 0) {
     return { condition: "partly stale", state: "partial", label: `${staleDeviceCount} of ${deviceCount} stale` };
@@ -62,6 +65,15 @@ export function classifySite({ current, last, ageMs }) {
   return findLinkProblem(links)?.state === "fault"
     ? { condition: "degraded", state: "fault", label: "Fresh, link fault" }
     : { condition: "fresh", state: "fresh", label: "Fresh" };
+}
+
+/**
+ * @param {SiteRow} row
+ * @returns {GatewayTotals | undefined} Those of its gateways, unless a report in them is overdue.
+ */
+export function getCurrentTotals({ current }) {
+  const totals = current?.gatewayTotals;
+  return totals && parseDuration(totals.age) <= GATEWAY_REPORT_LIFETIME_MS ? totals : undefined;
 }
 
 /**

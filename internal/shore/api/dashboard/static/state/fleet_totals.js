@@ -1,6 +1,7 @@
 // Sums over sites. Each says what it leaves out.
 
 import { parseDuration } from "../api/wire.js";
+import { isSilenced } from "./alarm_list.js";
 
 /** @import {Alarm, AlarmCounts} from "#messages" */
 /** @import {SiteRow} from "./fleet.js" */
@@ -8,14 +9,22 @@ import { parseDuration } from "../api/wire.js";
  * @typedef {Record<Exclude<keyof AlarmCounts, "activeSeverity">, number>} Counts
  *
  * @typedef {object} AlarmFacts
- * @property {Alarm[]} critical Some of the active critical alarms, the unacknowledged ones first.
+ * @property {number} criticalCount The critical alarms that are active or unacknowledged, silenced ones too.
+ * @property {Alarm[]} critical Some of those, the unacknowledged ones first and the silenced ones last.
  * @property {string[]} unknownSites Their alarms are in the counts as they were last known.
- * @property {number} lastKnownCriticalCount The part of criticalActiveCount that is of unknownSites.
+ * @property {number} lastKnownCriticalCount The part of criticalCount that is of unknownSites.
  * @property {number} siteCount
  * @property {number} unruledCount The sites without rules, whose lack of alarms proves nothing.
  *
  * @typedef {Counts & AlarmFacts} AlarmTotals
  */
+
+/** No alarm is in two of these counts. */
+const CRITICAL_FIELDS = /** @type {const} */ ([
+  "criticalActiveCount",
+  "criticalSilencedCount",
+  "criticalReturnedCount",
+]);
 
 /**
  * @template Item
@@ -35,9 +44,10 @@ export function sumAlarms(rows) {
   /** @type {(field: keyof Counts, selection?: SiteRow[]) => number} */
   const sumField = (field, selection = rows) => sumTerms(selection, ({ last }) => last?.alarmCounts?.[field]);
   const unknown = rows.filter(({ current }) => !current);
-  const critical = rows
-    .flatMap(({ last }) => last?.worstAlarms ?? [])
-    .filter(({ active, severity }) => active && severity === "SEVERITY_CRITICAL");
+  /** @type {(selection: SiteRow[]) => number} */
+  const countCritical = (selection) => sumTerms([...CRITICAL_FIELDS], (field) => sumField(field, selection));
+  /** @type {(alarm: Alarm) => number} */
+  const getRank = (alarm) => (isSilenced(alarm) ? 2 : Number(!alarm.unacknowledged));
   return {
     silencedCount: sumField("silencedCount"),
     activeCount: sumField("activeCount"),
@@ -45,9 +55,13 @@ export function sumAlarms(rows) {
     undeterminedCount: sumField("undeterminedCount"),
     criticalActiveCount: sumField("criticalActiveCount"),
     criticalUnacknowledgedCount: sumField("criticalUnacknowledgedCount"),
-    critical: critical.sort((a, b) => Number(b.unacknowledged) - Number(a.unacknowledged)),
+    criticalReturnedCount: sumField("criticalReturnedCount"),
+    silencedActiveCount: sumField("silencedActiveCount"),
+    criticalSilencedCount: sumField("criticalSilencedCount"),
+    criticalCount: countCritical(rows),
+    critical: rows.flatMap(({ last }) => last?.criticalAlarms ?? []).sort((a, b) => getRank(a) - getRank(b)),
     unknownSites: unknown.map(({ name }) => name),
-    lastKnownCriticalCount: sumField("criticalActiveCount", unknown),
+    lastKnownCriticalCount: countCritical(unknown),
     siteCount: rows.length,
     unruledCount: rows.filter(({ current }) => current?.ruleCount === 0).length,
   };

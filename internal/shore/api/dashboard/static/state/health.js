@@ -2,7 +2,7 @@ import { describeEnum } from "../api/wire.js";
 import { filterItems, parseSearch } from "../base/search.js";
 import { AnnouncementLog } from "./announcement_log.js";
 import { Poller, ResourceSlot } from "./poller.js";
-import { GATEWAY_REPORT_LIFETIME_MS, getReportAges } from "./replicas.js";
+import { listReports } from "./replicas.js";
 import { getParameter } from "./route.js";
 import { StableOrder } from "./stable_order.js";
 import { filterTurbines } from "./turbines.js";
@@ -61,9 +61,9 @@ export class FleetHealth {
   update(site, isVisible) {
     const { overview, status, replicas, turbines, linkSilenceMs } = site;
     const { reply: { devices = [], gateways = [] } = {}, error } = this.poller;
-    const [isKnown, reportAges] = [!error && !overview.isExpired, getReportAges(status)];
+    const [isKnown, reports] = [!error && !overview.isExpired, listReports(status)];
     this.gateways = gateways.map(({ gateway, reporting }) => {
-      if (isKnown && reporting && (reportAges.get(gateway) ?? 0) <= GATEWAY_REPORT_LIFETIME_MS) {
+      if (isKnown && reporting && !reports.some(({ name, isOverdue }) => name === gateway && isOverdue)) {
         return { state: "fresh", label: gateway };
       }
       return { state: "stale", label: `${gateway} is ${isKnown ? "not reporting" : "unknown"}` };

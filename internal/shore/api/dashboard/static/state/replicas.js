@@ -17,14 +17,20 @@ const ROUND_TRIP_COUNT = 10;
 const NEARER_MARGIN_MS = 10;
 /** A gateway reports every second, unless the link is down. */
 export const GATEWAY_REPORT_LIFETIME_MS = 4000;
+/** One without devices reports every 5 s. */
+export const STANDBY_REPORT_LIFETIME_MS = 8000;
 
 /**
  * @param {AgedStatus | undefined} newest
- * @returns {Map<string, number>} The age of each gateway's report, if newest is current.
+ * @returns {{name: string, ageMs: number, isOverdue: boolean}[]} Each gateway's last report, if newest is current.
  */
-export function getReportAges(newest) {
+export function listReports(newest) {
   const gateways = newest && !newest.isExpired ? newest.status.gateways : [];
-  return new Map(gateways.map(({ name, age }) => [name, parseDuration(age) + (newest?.elapsedMs ?? 0)]));
+  return gateways.map(({ name, age, deviceCount }) => {
+    const ageMs = parseDuration(age) + (newest?.elapsedMs ?? 0);
+    const lifetimeMs = Number(deviceCount) > 0 ? GATEWAY_REPORT_LIFETIME_MS : STANDBY_REPORT_LIFETIME_MS;
+    return { name, ageMs, isOverdue: ageMs > lifetimeMs };
+  });
 }
 
 /**
@@ -32,8 +38,9 @@ export function getReportAges(newest) {
  * @returns {number | undefined} How long no gateway has reported, if a current status shows the link to be down.
  */
 export function getLinkSilenceMs(newest) {
-  const silenceMs = Math.min(...getReportAges(newest).values());
-  return Number.isFinite(silenceMs) && silenceMs > GATEWAY_REPORT_LIFETIME_MS ? silenceMs : undefined;
+  const reports = listReports(newest);
+  const silenceMs = Math.min(...reports.map(({ ageMs }) => ageMs));
+  return reports.some(({ isOverdue }) => isOverdue) && silenceMs > GATEWAY_REPORT_LIFETIME_MS ? silenceMs : undefined;
 }
 
 /** Asks each of a site's replicas for its own status. */

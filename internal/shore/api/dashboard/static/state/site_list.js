@@ -1,6 +1,6 @@
 import { SEVERITIES } from "../api/wire.js";
 import { filterItems, listLabelTags, parseSearch } from "../base/search.js";
-import { getActiveSeverity } from "./fleet.js";
+import { getActiveSeverity, getCurrentTotals } from "./fleet.js";
 import { getParameter } from "./route.js";
 import { getSorting, sortItems } from "./sorting.js";
 import { StableOrder } from "./stable_order.js";
@@ -18,7 +18,8 @@ const getSeverityRank = (row) => SEVERITIES.length - 1 - SEVERITIES.indexOf(getA
  * @returns {number} A site whose alarms cannot be known follows only those with a critical one.
  */
 function getUrgencyRank(row) {
-  const rank = getActiveSeverity(row) === "critical" ? 0 : row.state === "stale" ? 1 : 1 + getSeverityRank(row);
+  const isBlind = row.state === "stale" || row.condition === "link down";
+  const rank = getActiveSeverity(row) === "critical" ? 0 : isBlind ? 1 : 1 + getSeverityRank(row);
   return (rank * 2 + Number(!row.last?.alarmCounts?.unacknowledgedCount)) * 10 + CONDITIONS.indexOf(row.condition);
 }
 
@@ -28,7 +29,10 @@ const SORT_KEYS = {
   name: ({ name }) => name,
   data: ({ condition }) => CONDITIONS.indexOf(condition),
   power: ({ current }) => current?.power?.watts && -current.power.watts.value,
-  link: ({ current: { gatewayTotals: totals } = {} }) => totals && -totals.sendKbps / Number(totals.capacityKbps),
+  link: (row) => {
+    const totals = getCurrentTotals(row);
+    return totals && -totals.sendKbps / Number(totals.capacityKbps);
+  },
   unacknowledged: ({ last }) => -(last?.alarmCounts?.unacknowledgedCount ?? 0),
 };
 

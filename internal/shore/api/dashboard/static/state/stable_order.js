@@ -1,3 +1,5 @@
+import { getNowMs } from "../base/clock.js";
+
 /**
  * The order in which a list is shown. A finger has no position before it touches the screen, so a row that the user
  * can see keeps its index until the user sorts the list. All later rows follow the live order.
@@ -5,8 +7,10 @@
 export class StableOrder {
   /** @type {string[]} */
   keys = [];
-  /** The number of rows from the start of the list to the end of the viewport. The view sets it. */
-  viewportEnd = 0;
+  /** The indexes of the rows whose middle is on the screen, from start up to end. The view sets them. */
+  visible = { start: 0, end: 0 };
+  /** @type {Map<string, number>} When each pinned row has taken the index of a vacant one. */
+  replacedMsByKey = new Map();
   /** The number of rows from the start that keep their index. The view sets it. */
   pinnedCount = 0;
   /** Whether keys is the live order. */
@@ -29,6 +33,10 @@ export class StableOrder {
     const pinnedKeys = new Set(this.listPinnedKeys());
     const waiting = liveKeys.filter((key) => !pinnedKeys.has(key));
     const pinned = [...pinnedKeys].map((key) => (isVacant(key) ? (waiting.shift() ?? key) : key));
+    const replacedMsByKey = this.replacedMsByKey;
+    this.replacedMsByKey = new Map(
+      pinned.map((key) => [key, pinnedKeys.has(key) ? (replacedMsByKey.get(key) ?? -Infinity) : getNowMs()]),
+    );
     this.keys = [...pinned.slice(0, pinned.findLastIndex((key) => !isVacant(key)) + 1), ...waiting];
     this.isSorted = this.keys.length === liveKeys.length && this.keys.every((key, index) => key === liveKeys[index]);
   }

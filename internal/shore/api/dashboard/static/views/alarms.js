@@ -1,5 +1,6 @@
 import { describeError } from "../api/node_pool.js";
 import { describeEnum, parseTimestamp } from "../api/wire.js";
+import { getElapsedMs } from "../base/clock.js";
 import {
   formatAge,
   formatMatchCount,
@@ -9,11 +10,11 @@ import {
   formatTime,
   joinParts,
 } from "../base/format.js";
-import { getAlarmSorting, getKey, isSilenced } from "../state/alarm_list.js";
+import { findEditNote, getAlarmSorting, getKey, isSilenced } from "../state/alarm_list.js";
 import { openAlarmChart } from "../state/chart.js";
 import { h } from "../third_party/preact/preact.mjs";
 import { ACTION_LABELS } from "./action_dialog.js";
-import { CommandButton } from "./command_button.js";
+import { CommandButton, REACTION_TIME_MS } from "./command_button.js";
 import { Badge, SearchField, SeverityChip, StatusLine, describeOmittedSites, getInputValue } from "./controls.js";
 import { SortButton, StableTable, renderCell, renderSortHeading } from "./stable_table.js";
 
@@ -78,13 +79,13 @@ function describeState({ state, active, unacknowledged, cause, shelvedUntil, out
  * @param {AlarmRow} row
  * @returns {string}
  */
-function describeMessage({ alarm, endedMs }) {
+function describeMessage({ alarm, endedMs, endReason = findEditNote(alarm) }) {
   const text = alarm.message || alarm.raiseCondition || alarm.condition;
   if (!alarm.active && !alarm.unacknowledged) {
     const state = describeEnum(alarm.state);
     return isSilenced(alarm) ? `Not active, ${state}` : joinParts(["Not raised", alarm.condition], ": ");
   }
-  return alarm.active && endedMs === undefined ? text : `Ended: ${text}`;
+  return alarm.active && endedMs === undefined ? text : `Ended${endReason ? ` (${endReason})` : ""}: ${text}`;
 }
 
 /**
@@ -103,7 +104,7 @@ function getSilencingCommand({ state, shelvedUntil }) {
  * @param {AlarmRow} row
  * @returns {ComponentChildren}
  */
-function renderButtons({ scope, commands }, { alarm, endedMs }) {
+function renderButtons({ scope, commands, list }, { alarm, endedMs }) {
   const endReason = endedMs === undefined ? "" : "The alarm has ended.";
   const reason = scope.canOperate(alarm) ? endReason : "You can only read this site.";
   const onRefusal = () => commands.refuseClick(alarm);
@@ -115,7 +116,7 @@ function renderButtons({ scope, commands }, { alarm, endedMs }) {
     // The comment belongs to this command from now on, also if it fails.
     scope.comment = "";
   };
-  const [label, action] = getSilencingCommand(alarm);
+  const [[label, action], replacedMs] = [getSilencingCommand(alarm), list.order.replacedMsByKey.get(getKey(alarm))];
   return [
     h(CommandButton, {
       label: "Acknowledge",
@@ -123,6 +124,7 @@ function renderButtons({ scope, commands }, { alarm, endedMs }) {
       // Another raise of an alarm that is still unacknowledged asks the same of the operator.
       command: String(alarm.unacknowledged),
       disabledReason: reason || (alarm.unacknowledged ? "" : "There is nothing to acknowledge."),
+      replacedMs,
       onCommand: () => sendCommand("ACKNOWLEDGE"),
       onRefusal,
     }),
@@ -130,6 +132,7 @@ function renderButtons({ scope, commands }, { alarm, endedMs }) {
       label,
       command: action,
       disabledReason: reason,
+      replacedMs,
       onCommand: () => sendCommand(action),
       onRefusal,
     }),
@@ -174,24 +177,27 @@ function renderRow(context, row) {
         renderCell(hasRaise && alarm.value !== undefined ? reading : "—", "number"),
         h("td", { class: "actions" }, renderButtons(context, row)),
       ];
-  const checkbox = renderCheckbox(context, [getKey(alarm)], `Select ${alarm.rule} of ${alarm.stream}`);
+  const checkbox = renderCheckbox(context, () => [getKey(alarm)], `Select ${alarm.rule} of ${alarm.stream}`);
   const className = endedMs !== undefined ? "ended" : row.isUnknown ? "unknown" : "";
   return h("tr", { class: className }, cells, h("td", { class: "select" }, checkbox));
 }
 
 /**
  * @param {AlarmContext} context
- * @param {string[]} keys
+ * @param {() => string[]} listKeys A scroll can change its result before the next rendering.
  * @param {string} label
- * @returns {ComponentChildren} It clears the selection of keys if any is selected, and otherwise selects all.
+ * @returns {ComponentChildren} It clears the selection of the keys if any is selected, and otherwise selects all.
  */
-function renderCheckbox({ list, scope }, keys, label) {
-  const operableKeys = keys.filter((key) => {
+function renderCheckbox({ list, scope }, listKeys, label) {
+  /** @type {(key: string) => boolean} */
+  const isOperable = (key) => {
     const alarm = list.selection.get(key) ?? list.rowByKey.get(key)?.alarm;
-    return alarm && scope.canOperate(alarm);
-  });
-  const [checked, disabled] = [keys.some((key) => list.selection.has(key)), operableKeys.length === 0];
-  const onClick = () => list.setSelected(operableKeys, !checked);
+    return alarm !== undefined && scope.canOperate(alarm);
+  };
+  const [checked, disabled] = [listKeys().some((key) => list.selection.has(key)), !listKeys().some(isOperable)];
+  /** @type {(key: string) => boolean} */
+  const isSeen = (key) => getElapsedMs(list.order.replacedMsByKey.get(key) ?? -Infinity) >= REACTION_TIME_MS;
+  const onClick = () => list.setSelected(checked ? listKeys() : listKeys().filter(isOperable).filter(isSeen), !checked);
   return h("label", null, h("input", { type: "checkbox", "aria-label": label, checked, disabled, onClick }));
 }
 
@@ -205,12 +211,14 @@ function renderHeadings(context) {
     renderSortHeading(getAlarmSorting(), name, title),
   );
   const headings = isCompact ? ["Severity", "Alarm", "State"] : ["Actions"];
-  // A selection is cleared as a whole, and only the rows in view or above it are selected.
-  const keys = list.selection.size > 0 ? [...list.selection.keys()] : list.order.keys.slice(0, list.order.viewportEnd);
+  // A selection is cleared as a whole, and only the rows in view are selected.
+  const { selection, order } = list;
+  const listKeys = () =>
+    selection.size > 0 ? [...selection.keys()] : order.keys.slice(order.visible.start, order.visible.end);
   return [
     !isCompact && sortable,
     headings.map((title) => h("th", null, title)),
-    h("th", { class: "select" }, renderCheckbox(context, keys, "Select the rows up to the end of the view")),
+    h("th", { class: "select" }, renderCheckbox(context, listKeys, "Select the rows in view")),
   ];
 }
 

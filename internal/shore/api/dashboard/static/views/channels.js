@@ -74,9 +74,12 @@ function TurbineLine({ site, scope, canControl }) {
   const { outOfService, alarmCounts, device = "" } = turbine?.overview ?? {};
   const end = outOfService && formatMinute(parseTimestamp(outOfService.until));
   const service = outOfService && `Out of service until ${end}, by ${outOfService.token}: ${outOfService.comment}`;
+  const remainingMs = outOfService ? Math.max(parseTimestamp(outOfService.until) - site.range.nowMs, 0) : 0;
   /** @type {(id: string, label: string, action: "REMOVE_FROM_SERVICE" | "RETURN_TO_SERVICE") => ComponentChildren} */
-  const renderButton = (id, label, action) =>
-    h("button", { id, disabled: !canControl || !turbine, onClick: () => scope.draftForTurbine(action, device) }, label);
+  const renderButton = (id, label, action) => {
+    const onClick = () => scope.draftForTurbine(action, device, remainingMs);
+    return h("button", { id, disabled: !canControl || !turbine || !site.range.nowMs, onClick }, label);
+  };
   const alarms = describeAlarmCounts(alarmCounts);
   const showAlarms = () => navigate({ site: site.name, view: "alarms", alarms: `/${device}/` });
   return h(

@@ -4,13 +4,14 @@ import { Component, h } from "../third_party/preact/preact.mjs";
 /** @import {ComponentChildren} from "preact" */
 
 /** A click this soon after a button changed its command was meant for the previous one. */
-const REACTION_TIME_MS = 1500;
+export const REACTION_TIME_MS = 1500;
 
 /**
  * A button that sends only a command that the user can have seen, and only once for a double click. It stays
- * focusable while it is disabled, so that the keyboard keeps its position in a list.
+ * focusable while it is disabled, so that the keyboard keeps its position in a list. replacedMs is when its row has
+ * taken the position of another.
  * @extends {Component<{label: string, command: string, className?: string, disabledReason: string,
- *   onCommand: () => void, onRefusal: () => void}>}
+ *   replacedMs?: number, onCommand: () => void, onRefusal: () => void}>}
  */
 export class CommandButton extends Component {
   #command = this.props.command;
@@ -35,10 +36,11 @@ export class CommandButton extends Component {
 
   /** @returns {ComponentChildren} */
   render() {
-    const { label, command, className = "", disabledReason } = this.props;
+    const { label, command, className = "", disabledReason, replacedMs = -Infinity } = this.props;
     if (command !== this.#command) {
       [this.#command, this.#changedMs] = [command, getNowMs()];
     }
+    this.#changedMs = Math.max(this.#changedMs, replacedMs);
     const isChanging = getElapsedMs(Math.max(this.#changedMs, this.#clickedMs)) < REACTION_TIME_MS;
     return h(
       "button",

@@ -1,7 +1,7 @@
 import { describeEnum } from "../api/wire.js";
 import { formatCount, formatMatchCount, formatPower, joinParts } from "../base/format.js";
 import { listLabelTags } from "../base/search.js";
-import { getActiveSeverity } from "../state/fleet.js";
+import { getActiveSeverity, getCurrentTotals } from "../state/fleet.js";
 import { describeLink } from "../state/links.js";
 import { navigate, selectSite } from "../state/route.js";
 import { getSiteSorting } from "../state/site_list.js";
@@ -53,9 +53,9 @@ function renderPower({ current }) {
  * @param {SiteRow} row
  * @returns {ComponentChildren}
  */
-function renderLink({ current, condition }) {
-  const totals = current?.gatewayTotals;
-  if (!current || !totals || condition === "link down") {
+function renderLink(row) {
+  const [{ current, condition }, totals] = [row, getCurrentTotals(row)];
+  if (!current || !totals) {
     return renderLines(condition === "link down" ? "down" : "—", "");
   }
   const badges = current.links.map((link) => describeLink(link, false));
@@ -75,7 +75,7 @@ function renderLink({ current, condition }) {
  * @param {SiteRow} row
  * @returns {string} What stands in place of an alarm. It is "None" only if every alarm is known to be normal.
  */
-function describeAbsence({ current }) {
+function describeAbsence({ current, condition }) {
   if (!current) {
     return "Unknown";
   }
@@ -83,8 +83,14 @@ function describeAbsence({ current }) {
   if (ruleCount === 0) {
     return "No rules";
   }
+  if (alarmCounts?.criticalSilencedCount) {
+    return `${alarmCounts.criticalSilencedCount} critical, silenced`;
+  }
   if (staleDeviceCount > 0) {
     return `Unknown for ${formatCount(staleDeviceCount, "turbine")}`;
+  }
+  if (condition === "link down") {
+    return "Partly unknown";
   }
   return alarmCounts?.undeterminedCount ? `${alarmCounts.undeterminedCount} undetermined` : "None";
 }
@@ -122,9 +128,10 @@ function renderWorstAlarm(row) {
  * @returns {ComponentChildren}
  */
 function renderRow(row) {
-  const { name, labels, state, label, current, last, reason } = row;
+  const { name, labels, condition, state, label, current, last, reason } = row;
   const turbines = joinParts([
-    current?.staleDeviceCount === 0 && formatCount(current.deviceCount, "turbine"),
+    condition === "link down" && state === "partial" && "partly stale",
+    condition !== "link down" && current?.staleDeviceCount === 0 && formatCount(current.deviceCount, "turbine"),
     current?.outOfServiceCount && `${current.outOfServiceCount} out of service`,
   ]);
   return h(

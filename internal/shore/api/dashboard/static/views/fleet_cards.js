@@ -2,6 +2,7 @@
 
 import { parseDuration } from "../api/wire.js";
 import { formatAge, formatCount, formatNumber, formatPower, joinParts } from "../base/format.js";
+import { getCurrentTotals } from "../state/fleet.js";
 import { sumAlarms, sumPower, sumTerms } from "../state/fleet_totals.js";
 import { setParameters } from "../state/route.js";
 import { h } from "../third_party/preact/preact.mjs";
@@ -101,13 +102,10 @@ function renderTurbines(rows) {
  * @returns {ComponentChildren}
  */
 function renderBackfill(rows) {
-  const reports = rows.flatMap(({ current, condition }) =>
-    condition !== "link down" && current?.gatewayTotals ? [current.gatewayTotals] : [],
-  );
+  const reports = rows.flatMap((row) => getCurrentTotals(row) ?? []);
   const waiting = reports.filter(({ backfillPending }) => Number(backfillPending) > 0);
   const unknownCount = rows.filter(
-    ({ current, condition }) =>
-      !current || condition === "link down" || Number(current.gatewayTotals?.deviceCount ?? 0) < current.deviceCount,
+    (row) => !row.current || Number(getCurrentTotals(row)?.deviceCount ?? 0) < row.current.deviceCount,
   ).length;
   const lossCount = reports.filter(({ forecast, spoolLost }) => forecast?.lossIn || Number(spoolLost) > 0).length;
   const durationsMs = waiting.map(({ forecast }) => (forecast?.completeIn ? parseDuration(forecast.completeIn) : NaN));

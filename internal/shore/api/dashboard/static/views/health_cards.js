@@ -66,6 +66,10 @@ function listConditions({ overview, linkSilenceMs, turbines, health, status, ran
   if (stale.length > 0) {
     conditions.unshift({ state: "stale", label: `${formatCount(stale.length, "turbine")} stale${start}` });
   }
+  const badCount = turbines.filter(({ states }) => states.includes("fault")).length;
+  if (badCount > 0) {
+    conditions.push({ state: "fault", label: `${formatCount(badCount, "turbine")} with bad quality` });
+  }
   const { backfillPending, forecast } = status?.status.gatewayTotals ?? {};
   if (Number(backfillPending) > 0) {
     const end = forecast?.completeIn && formatTime(nowMs + parseDuration(forecast.completeIn)).slice(5, -3);

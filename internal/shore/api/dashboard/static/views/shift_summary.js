@@ -94,7 +94,7 @@ function renderOutOfService({ site, device, until, token, comment }) {
 function renderStanding({ standing: { reply, error } }, totals) {
   /** @type {[label: string, filter: string, count: number][]} */
   const counters = [
-    ["Active", "active", totals.activeCount],
+    ["Active", "active", totals.activeCount + totals.silencedActiveCount],
     ["Unacknowledged", "unacknowledged", totals.unacknowledgedCount],
     ["Undetermined", "undetermined", totals.undeterminedCount],
     ["Silenced", "shelved,suppressed,out_of_service", totals.silencedCount],

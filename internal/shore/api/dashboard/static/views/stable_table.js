@@ -98,8 +98,17 @@ export class StableTable extends Component {
     const rowHeight = parseFloat(getComputedStyle(scroller).getPropertyValue("--row-height"));
     this.#viewport = { top: scroller.scrollTop, height: scroller.clientHeight, rowHeight };
     const { order, followsOrder } = this.props;
-    order.viewportEnd = Math.ceil((scroller.scrollTop + scroller.clientHeight) / rowHeight);
-    order.pinnedCount = !followsOrder || this.#hold.hasPointer ? order.viewportEnd : 0;
+    const viewportEnd = Math.ceil((scroller.scrollTop + scroller.clientHeight) / rowHeight);
+    order.pinnedCount = !followsOrder || this.#hold.hasPointer ? viewportEnd : 0;
+    // The headings cover the first rows of a scrolled list, and the window can cut off both ends.
+    const { top } = scroller.getBoundingClientRect();
+    const headingsBottom = top + (scroller.querySelector("thead")?.offsetHeight ?? 0);
+    /** @type {(y: number) => number} */
+    const getRowIndex = (y) => Math.max(Math.round((y - headingsBottom + scroller.scrollTop) / rowHeight), 0);
+    order.visible = {
+      start: getRowIndex(Math.max(headingsBottom, 0)),
+      end: getRowIndex(Math.min(top + scroller.clientHeight, innerHeight)),
+    };
   }
 
   /**

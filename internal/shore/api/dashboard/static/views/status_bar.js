@@ -1,10 +1,13 @@
 // The bar below the header. It has one height whatever it says, so that it never moves the page.
 
 import { describeError } from "../api/node_pool.js";
+import { describeEnum } from "../api/wire.js";
 import { formatCount, formatNames, joinParts } from "../base/format.js";
+import { isSilenced } from "../state/alarm_list.js";
 import { navigate } from "../state/route.js";
 import { h } from "../third_party/preact/preact.mjs";
 
+/** @import {Alarm} from "#messages" */
 /** @import {ComponentChildren} from "preact" */
 /** @import {AlarmTotals} from "../state/fleet_totals.js" */
 /** @import {Session} from "../state/session.js" */
@@ -16,9 +19,9 @@ const MAX_NAMED_COUNT = 3;
  * @returns {string} The window's title.
  */
 export function getTitle(session) {
-  const { criticalActiveCount = 0, unknownSites = [] } = session?.fleet.isLoaded ? session.fleetAlarms : {};
+  const { criticalCount = 0, unknownSites = [] } = session?.fleet.isLoaded ? session.fleetAlarms : {};
   const counts = [
-    criticalActiveCount > 0 && `${criticalActiveCount} critical`,
+    criticalCount > 0 && `${criticalCount} critical`,
     unknownSites.length > 0 && `${formatCount(unknownSites.length, "site")} unknown`,
   ];
   return counts.some(Boolean) ? `(${joinParts(counts, ", ")}) twinsync` : "twinsync";
@@ -52,23 +55,47 @@ function describeOutage({ sites, siteName, isUnverified, spansSites, fleet, flee
 }
 
 /**
+ * @param {Alarm} alarm It is active or unacknowledged.
+ * @returns {string}
+ */
+function describeAlarm(alarm) {
+  const { rule, stream, state, active, unacknowledged } = alarm;
+  const note = isSilenced(alarm) ? describeEnum(state) : !active ? "returned" : !unacknowledged && "acknowledged";
+  return joinParts([rule, stream.replaceAll("/*", ""), note && `(${note})`], " ");
+}
+
+/**
+ * @param {AlarmTotals} totals
+ * @returns {string} The number of the critical alarms, and their states.
+ */
+function describeCriticalCounts(totals) {
+  const { criticalCount, criticalSilencedCount, criticalReturnedCount, lastKnownCriticalCount } = totals;
+  const activeCount = criticalCount - criticalReturnedCount;
+  if (lastKnownCriticalCount === criticalCount) {
+    return `${formatCount(criticalCount, "critical alarm")} when last known`;
+  }
+  const returned = activeCount > 0 ? criticalReturnedCount : formatCount(criticalReturnedCount, "critical alarm");
+  const share = criticalSilencedCount === activeCount ? " and" : `, ${criticalSilencedCount} of them`;
+  const silenced = criticalSilencedCount > 0 ? `${share} silenced` : "";
+  const parts = [
+    activeCount > 0 && `${formatCount(activeCount, "critical alarm")} active${silenced}`,
+    criticalReturnedCount > 0 && `${returned} returned unacknowledged`,
+    lastKnownCriticalCount > 0 && `${lastKnownCriticalCount} of them when last known`,
+  ];
+  return joinParts(parts, ", ");
+}
+
+/**
  * @param {AlarmTotals} totals
  * @returns {string} What is unknown comes first, because the end of the text can be cut off.
  */
 function describeCritical(totals) {
-  const { criticalActiveCount: count, lastKnownCriticalCount, unknownSites, unruledCount, siteCount } = totals;
+  const { criticalCount: count, unknownSites, unruledCount, siteCount } = totals;
   const isPartlyUnknown = unknownSites.length > 0 && unknownSites.length < siteCount;
   const unknown = isPartlyUnknown ? `Alarms are unknown at ${formatNames(unknownSites, MAX_NAMED_COUNT)}. ` : "";
   if (count > 0) {
-    const names = totals.critical
-      .slice(0, MAX_NAMED_COUNT)
-      .map(({ rule, stream, unacknowledged }) =>
-        joinParts([rule, stream.replaceAll("/*", ""), !unacknowledged && "(acknowledged)"], " "),
-      );
-    const partly = lastKnownCriticalCount > 0 ? `, ${lastKnownCriticalCount} of them when last known` : "";
-    const tense = lastKnownCriticalCount === count ? "when last known" : `active${partly}`;
-    const list = joinParts([...names, count > names.length && "…"]);
-    return `${unknown}${formatCount(count, "critical alarm")} ${tense}: ${list}`;
+    const names = totals.critical.slice(0, MAX_NAMED_COUNT).map(describeAlarm);
+    return `${unknown}${describeCriticalCounts(totals)}: ${joinParts([...names, count > names.length && "…"])}`;
   }
   if (unknownSites.length > 0) {
     return isPartlyUnknown ? `${unknown}No other site has an active critical alarm` : "Critical alarms are unknown";
@@ -86,11 +113,12 @@ function describeCritical(totals) {
  */
 function renderCritical({ fleetAlarms: totals, fleet }) {
   let level = totals.unknownSites.length > 0 && fleet.isLoaded ? "unknown" : "none";
-  if (totals.criticalActiveCount > 0) {
-    level = totals.critical[0]?.unacknowledged ? "unacknowledged" : "acknowledged";
+  let alarms = "";
+  if (totals.criticalCount > 0) {
+    level = totals.criticalUnacknowledgedCount > 0 ? "unacknowledged" : "acknowledged";
+    alarms = totals.criticalReturnedCount > 0 ? "critical" : "critical active";
   }
-  const onClick = () =>
-    navigate({ view: "alarms", site: "", alarms: totals.criticalActiveCount > 0 ? "critical active" : "" });
+  const onClick = () => navigate({ view: "alarms", site: "", alarms });
   const text = h("span", null, describeCritical(totals));
   return h("button", { id: "critical", "data-level": level, "aria-live": "polite", onClick }, text);
 }
