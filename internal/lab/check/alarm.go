@@ -253,7 +253,8 @@ func (c *alarmCheck) checkFinalState() {
 	}
 	for index := range slices.Backward(c.readings) {
 		switch {
-		case isActive && c.raises[index].isPossible(), !isActive && (c.mayClear(index) || c.readings[index].isExcluded):
+		case isActive && c.raises[index].isPossible(),
+			!isActive && (c.mayClear(index) || c.readings[index].isExcluded):
 			return
 		case isActive && c.clears[index].isCertain:
 			c.fail("it is still active, although the excursion had ended at %d", c.readings[index].timeMs)

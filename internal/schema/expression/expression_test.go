@@ -316,8 +316,8 @@ func TestNameThatReadsAsACalculationIsRefused(t *testing.T) {
 		"wind-1 * 2": true, "(wind-1)": true, "wind - 1": false, "wind-10": false, "wind-1.5": false,
 		"channel('wind-1') * 2": false, "channel('a//b')": false,
 	} {
-		channels := append(listChannels(schema.Float, text), schema.Channel{Name: "wind-1"}, schema.Channel{Name: "a//b"},
-			schema.Channel{Name: "wind-state", Expression: "wind-state"})
+		channels := append(listChannels(schema.Float, text), schema.Channel{Name: "wind-1"},
+			schema.Channel{Name: "a//b"}, schema.Channel{Name: "wind-state", Expression: "wind-state"})
 		_, err := Compile(channels)
 		expect.Equal(t, text, []bool{err != nil, strings.Contains(fmt.Sprint(err), "channel('wind-1')")},
 			[]bool{isRefused, isRefused})

@@ -134,8 +134,8 @@ func AppendRuleChannels(rows []ChannelRow, channels ...RuleChannel) ([]ChannelRo
 	return rows, nil
 }
 
-// findRuleInterval returns the shortest interval of inputs, for a channel of priority. An input of a lower priority that
-// declares none stays fresh for its own lag limit, so it counts with the interval that gives the channel that limit.
+// findRuleInterval returns the shortest interval of inputs, for a channel of priority. An input of a lower priority
+// without one stays fresh for its own lag limit, so it counts with the interval that gives the channel that limit.
 func findRuleInterval(rows []ChannelRow, inputs []int, priority schema.Priority) time.Duration {
 	limits, shortest := schema.DefaultLagLimits(), time.Duration(math.MaxInt64)
 	for _, index := range inputs {

@@ -41,7 +41,8 @@ func TestRuleChannelIsStaleNoSoonerThanAllOfItsInputs(t *testing.T) {
 		"a,0,0,high,7s\nb,0,0,normal,": 8 * time.Second, "a,0,0,high,1m\nb,0,0,normal,": 10 * time.Second,
 		"a,0,0,high,\nb,0,0,normal,7s": 2 * time.Second, "a,0,0,high,1m\nb,0,0,normal,7s": 8 * time.Second,
 	} {
-		rows := expect.Must(ParseChannelRows(strings.NewReader("channel,bound,max_bound,priority,interval\n"+inputs), "list"))
+		list := strings.NewReader("channel,bound,max_bound,priority,interval\n" + inputs)
+		rows := expect.Must(ParseChannelRows(list, "list"))
 		rows = expect.Must(AppendRuleChannels(rows, RuleChannel{Name: "rule", Expression: "a == 0 and b > 5"}))
 		channel := expect.Must(expression.Compile(ListChannels(rows))).CompleteChannels()[2]
 		expect.Equal(t, inputs, channel.StaleAfter(schema.DefaultLagLimits()), expected)

@@ -91,8 +91,8 @@ func TestNoChangeOfRulesClearsABuiltInAlarm(t *testing.T) {
 		f.commitConfig(config)
 		f.restoreSnapshot(f.takeSnapshot())
 	}
-	first, second := alarmrule.Rule{Name: "x", Condition: "*/d0/c0 > 90"}, alarmrule.Rule{Name: "y", Condition: "*/d1/c0 > 90"}
-	commitRules(first, second)
+	commitRules(alarmrule.Rule{Name: "x", Condition: "*/d0/c0 > 90"},
+		alarmrule.Rule{Name: "y", Condition: "*/d1/c0 > 90"})
 	f.runDevices(2, 0, 1, 2, 3, 4)
 	f.runDevices(10, 1, 2, 3, 4)
 	f.runDevices(10)

@@ -140,7 +140,8 @@ func (e *Engine) changeRules(host Host, change *ruleChange, nowMs int64) (stream
 	e.setRules(byName)
 	e.lagLimits, e.hasPlan = change.lagLimits, e.hasPlan || change.isPlan
 	e.bindRules(host, devices, nowMs, change.editMs, true)
-	if e.link.status.IsActive && e.HasVersion(episodesVersion) && !slices.ContainsFunc(e.devices, (*Device).isSupervised) {
+	if e.link.status.IsActive && e.HasVersion(episodesVersion) &&
+		!slices.ContainsFunc(e.devices, (*Device).isSupervised) {
 		// A clear would say that the devices are heard again.
 		e.removePoint(e.link, nowMs)
 	}
@@ -186,8 +187,8 @@ func (e *Engine) buildRules(change *ruleChange) (map[string]*rule, error) {
 
 // buildRule returns the rule of definition, which continues any present one with its name.
 func (e *Engine) buildRule(definition *alarmrule.Compiled, isPlanned bool, change *ruleChange) *rule {
-	r, old := &rule{Compiled: definition, isPlanned: isPlanned, createdMs: change.editMs}, e.rules.byName[definition.Name]
-	switch {
+	r := &rule{Compiled: definition, isPlanned: isPlanned, createdMs: change.editMs}
+	switch old := e.rules.byName[r.Name]; {
 	case old == nil:
 	case old.Rule == r.Rule && old.isPlanned == isPlanned:
 		return old

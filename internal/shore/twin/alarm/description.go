@@ -131,7 +131,8 @@ func (a *Alarm) setDescription(former description) {
 
 // concernsRaise reports whether an event of kind k describes the alarm's raise, even if it leaves the alarm normal.
 func (k EventKind) concernsRaise() bool {
-	return k <= EventCleared || k == EventAcknowledged || k == EventRemoved || EventChattered <= k && k <= EventCorrected
+	return k <= EventCleared || k == EventAcknowledged || k == EventRemoved ||
+		EventChattered <= k && k <= EventCorrected
 }
 
 func (c *coder) codeDescription(d *description) {

@@ -183,7 +183,9 @@ func (c *coder) codeHeader(e *Engine) {
 	codeList(c, &e.watchedChannels, c.codeWatchedChannels)
 	codeList(c, (*[]OutOfService)(&e.outOfService), c.codeOutOfService)
 	if c.version >= episodesVersion {
-		codeList(c, &e.formerRuleChannels, func(former *ruleChannel) { c.codeStrings(&former.name, &former.expression) })
+		codeList(c, &e.formerRuleChannels, func(former *ruleChannel) {
+			c.codeStrings(&former.name, &former.expression)
+		})
 	}
 }
 

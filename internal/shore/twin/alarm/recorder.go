@@ -95,7 +95,9 @@ func (p *point) iterateRaises(yield func(*Raise) bool) {
 }
 
 // reportRaise makes the alarm unacknowledged, unless it is silenced or the raise is summarized.
-func (p *point) reportRaise(r *recorder, change transition, origin raiseOrigin, isLate, isSummarized, isSuperseded bool) {
+func (p *point) reportRaise(
+	r *recorder, change transition, origin raiseOrigin, isLate, isSummarized, isSuperseded bool,
+) {
 	raise := Raise{TimeMs: change.timeMs, IsLate: isLate, Value: change.value, Bound: change.bound}
 	if raise.setDescription(origin.description, p.rule); isSummarized {
 		if !isSuperseded {

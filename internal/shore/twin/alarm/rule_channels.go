@@ -22,8 +22,9 @@ func (e *Engine) setRules(byName map[string]*rule) {
 		former, next := ruleChannel{name, e.rules.byName[name].ChannelExpression}, byName[name]
 		if former.expression != "" && (next == nil || next.ChannelExpression != former.expression) &&
 			e.HasVersion(episodesVersion) {
-			others := slices.DeleteFunc(e.formerRuleChannels, func(c ruleChannel) bool { return c == former })
-			e.formerRuleChannels = append(others[max(len(others)+1-maxFormerRuleChannelCount, 0):], former)
+			kept := slices.DeleteFunc(e.formerRuleChannels, func(c ruleChannel) bool { return c == former })
+			kept = append(kept, former)
+			e.formerRuleChannels = kept[max(len(kept)-maxFormerRuleChannelCount, 0):]
 		}
 	}
 	e.rules = e.newRuleSet(byName)

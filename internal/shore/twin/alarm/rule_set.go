@@ -154,7 +154,8 @@ func (s *ruleSet) matchChannels(rules []*rule, channels *schema.Schema) (matches
 			}
 		default:
 			for index := range channels.Channels {
-				if channel := &channels.Channels[index]; selection.Channel.Match(channel.Name) && !s.hidesChannel(r, channel) {
+				channel := &channels.Channels[index]
+				if selection.Channel.Match(channel.Name) && !s.hidesChannel(r, channel) {
 					matches = append(matches, match{index, r})
 				}
 			}
