@@ -41,7 +41,8 @@ const (
 	Decimated   = apiv1.Cause_CAUSE_DECIMATED
 	OtherUnit   = apiv1.Cause_CAUSE_OTHER_UNIT
 	NotMeasured = apiv1.Cause_CAUSE_HELD
-	// OtherRevision is a cause of alarms only.
+	// OtherRevision and Interrupted are causes of alarms only.
+	Interrupted   = apiv1.Cause_CAUSE_INTERRUPTED
 	OtherRevision = apiv1.Cause_CAUSE_OTHER_REVISION
 )
 

@@ -321,7 +321,7 @@ func (c *Core) measureStatus(now time.Duration) protocol.GatewayStatus {
 		LeasesAllowed: c.allocation.AllowsLeases,
 		BacklogBytes:  uint64(c.allocation.Backlog),
 		Forecast:      c.forecastHistory(now),
-		Capabilities:  c.options.Capabilities.GetSet(),
+		Capabilities:  c.options.Capabilities.GetGatewaySet(),
 	}
 	status.ModelSavingPercent = c.measureModelSaving(now)
 	for _, class := range linkClasses[:schema.PriorityCount] {

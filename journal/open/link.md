@@ -60,3 +60,9 @@ of delay and 1% loss. Lag is the worst of any `high` stream.
   over 10 s on a backup of 69, in 2 of 3 runs of the black-box audit.
 - `high` is fresh and unflagged for 95.8% after a cut to a backup of 64 kbps, and a metered site of slow tags takes 10.0 kbps. The
   targets are 99% and 8 kbps. Neither was measured again after the changes to [the start](../decisions/real-process-rates.md).
+
+## The lag of `low` after a surge depends on single bytes
+
+With one more byte in each gateway status, `TestLongerLagLimitHoldsAfterALongSurge` had a lag of 80.6 s where it allows 70, and
+`TestBacklogOfThePriorityWithTheShorterLagLimitIsDecimatedInTime` 66.1 s against its limit of 60. The byte was a capability that concerns only twins, which a
+gateway need not state, and no longer does. The allocator's missing slack is the known issue, and the first capability that concerns gateways will meet it.
