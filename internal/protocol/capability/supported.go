@@ -2,15 +2,15 @@ package capability
 
 // The capabilities of this build. docs/format/capabilities.md says what each changes.
 const (
-	Membership    Set = 1 << 0
-	Statistics    Set = 1 << 1
-	Revisions     Set = 1 << 2
-	AlarmEpisodes Set = 1 << 3
+	CompleteChannels Set = 1 << 0
+	Statistics       Set = 1 << 1
+	Revisions        Set = 1 << 2
+	AlarmEpisodes    Set = 1 << 3
 )
 
 // Supported holds those of this build. It is empty in 0.5.0, whose behaviour every later release starts from.
 var Supported = Registry{
-	{Bit: Membership, Name: "membership"},
+	{Bit: CompleteChannels, Name: "complete-channels"},
 	{Bit: Statistics, Name: "statistics"},
 	{Bit: Revisions, Name: "revisions"},
 	{Bit: AlarmEpisodes, Name: "alarm-episodes"},

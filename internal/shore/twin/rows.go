@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/protocol/capability"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin/alarm"
 	"twinsync.example/twinsync/internal/shore/twin/history"
@@ -141,6 +142,7 @@ func (w *worker) countRows(
 		IsBackfill: span.IsBackfill, FollowsLoss: span.IsBackfill && followsSkip,
 	}
 	frame.IsNominal = frame.IsComplete && parameters.Level == 0
+	frame.CountsSamples = w.ingester.capabilities.Has(capability.CompleteChannels)
 	if len(w.rows.Times) == 0 {
 		end := device.ledger.GetLane(span.Priority).GetEnd()
 		frame.Range = position.Range{Start: end, End: end}

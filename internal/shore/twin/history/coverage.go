@@ -36,10 +36,12 @@ func newHole(missing *MissingTimes) hole {
 	} else if missing.IsUncertain {
 		reason = GapNoData
 	}
+	// Shore knows the rows that decimation has skipped, but not whether they had a sample of the channel.
+	isUncertain := missing.IsUncertain || missing.IsLost && missing.FrameMs > 0
 	return hole{
 		timeRange: timeRange{missing.FirstMs, missing.LastMs}.limit(), reason: reason,
 		isSkipped: !missing.HasAcceptedSamples, frameMs: missing.FrameMs, endsAtSample: missing.EndsAtSample,
-		isBetweenSamples: missing.IsBetweenSamples, isUncertain: missing.IsUncertain, isLabel: missing.IsLabel,
+		isBetweenSamples: missing.IsBetweenSamples, isUncertain: isUncertain, isLabel: missing.IsLabel,
 		isInTransit: missing.IsInTransit, startsAtSample: missing.StartsAtSample,
 	}
 }

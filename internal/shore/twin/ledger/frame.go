@@ -19,6 +19,20 @@ type Frame struct {
 	Parameters *schema.Parameters
 	Rows       *schema.RowTable
 	Tags       []protocol.RowTag
+	// CountsSamples means that capability.CompleteChannels is active.
+	CountsSamples bool
+}
+
+// hasEveryRow reports whether the frame has a sample of column for each row of its range. It must have no resumed ones.
+func (f *Frame) hasEveryRow(column int) bool {
+	var sampleCount uint64
+	for row := range f.Rows.Times {
+		if quality := f.Rows.Qualities[row*f.Rows.Width+column]; quality != schema.Absent &&
+			quality != schema.DisputeMark {
+			sampleCount++
+		}
+	}
+	return sampleCount == f.getIndexes().Count()
 }
 
 func (f *Frame) getIndexes() rangeset.Range {
@@ -165,6 +179,7 @@ func (l *lane) addLiveFrame(frame *Frame, first, end int, newestMs int64) {
 	}
 	sent, followsSkip := l.missing[end].limits, parameters.Skip != schema.SkipNone
 	isIncomplete := parameters.Decimated || parameters.Rows.LacksSamples
+	mayCount := frame.CountsSamples && !followsSkip && !parameters.Rows.LacksSamples && frame.Start.Index == l.end
 	for index := end - 1; index >= 0 && !l.missing[index].isPassed; index-- {
 		m, isOwn := &l.missing[index], index >= first
 		if m.isPassed = true; isOwn && !isIncomplete || !frame.hasColumns(m.list) {
@@ -183,7 +198,8 @@ func (l *lane) addLiveFrame(frame *Frame, first, end int, newestMs int64) {
 		m.hasOmissions = len(parameters.Omissions.Channels) > 0
 		m.limits = newLimits(frame.Rows.Width, func(column int) interval {
 			limit, lastMs := m.limits.get(column), frame.findTime(column, true)
-			if !parameters.Omissions.MayInclude(column) && (lastMs == 0 || m.hasAcceptedSamples) {
+			if !parameters.Omissions.MayInclude(column) &&
+				(lastMs == 0 || m.hasAcceptedSamples || isOwn && mayCount && frame.hasEveryRow(column)) {
 				limit.beforeMs = min(limit.beforeMs, sent.get(column).afterMs)
 			} else if lastMs != 0 {
 				limit.beforeMs = min(limit.beforeMs, lastMs)

@@ -190,7 +190,7 @@ func (d *modelDevice) sendLiveFrame(lane schema.Priority) {
 		return
 	}
 	parameters := &schema.Parameters{Omissions: schema.Omissions{IsStated: true}}
-	frame := Frame{Priority: lane, Parameters: parameters}
+	frame := Frame{Priority: lane, Parameters: parameters, CountsSamples: true}
 	frame.Range = position.Range{
 		Start: d.start.WithIndex(rows[0].index),
 		End:   d.start.WithIndex(rows[len(rows)-1].index + 1),

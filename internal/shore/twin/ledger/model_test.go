@@ -81,9 +81,11 @@ func listSampleTimes(rows []*modelRow, channel int) (timesMs []int64) {
 // hasModelReason reports whether gap has the reason of one of times that holds missing. A certain loss has precedence
 // over the uncertain ones, and also replaces those that it overlaps.
 func hasModelReason(gap history.Gap, missing modelGap, times []history.MissingTimes) bool {
+	// The rows of decimated frames need not have had a sample of the channel.
+	isUncertain := func(loss history.MissingTimes) bool { return loss.IsUncertain || loss.FrameMs > 0 }
 	hasCertainLoss := func(firstMs, lastMs int64) bool {
 		return slices.ContainsFunc(times, func(other history.MissingTimes) bool {
-			return other.IsLost && !other.IsUncertain && other.FirstMs <= lastMs && firstMs <= other.LastMs
+			return other.IsLost && !isUncertain(other) && other.FirstMs <= lastMs && firstMs <= other.LastMs
 		})
 	}
 	return slices.ContainsFunc(times, func(holder history.MissingTimes) bool {
@@ -93,7 +95,7 @@ func hasModelReason(gap history.Gap, missing modelGap, times []history.MissingTi
 		case !holder.IsLost:
 			return !holder.IsUncertain && gap.Reason == history.GapPending
 		case gap.IsUncertain:
-			return gap.Reason == history.GapLost && holder.IsUncertain &&
+			return gap.Reason == history.GapLost && isUncertain(holder) &&
 				!hasCertainLoss(missing.timeMs, missing.timeMs)
 		}
 		return gap.Reason == history.GapLost && hasCertainLoss(holder.FirstMs, holder.LastMs)
