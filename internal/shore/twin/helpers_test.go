@@ -92,6 +92,9 @@ func (f *fixture) applyInput(input Input) Output {
 	}
 	input.Index, input.TimeMs = f.index, f.nowMs
 	input.Era = f.era
+	if len(f.log) > 0 {
+		input.Capabilities |= f.log[len(f.log)-1].Capabilities
+	}
 	f.log = append(f.log, input)
 	output, err := f.site.Apply(input)
 	expect.NoError(f.t, err)
