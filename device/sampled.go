@@ -21,3 +21,10 @@ func (d *Device) GetTimestamp(sampled time.Time) time.Time {
 	defer d.mutex.Unlock()
 	return time.UnixMilli(d.sender.GetTimeMs(clock.Convert(sampled)))
 }
+
+// HasClusterTime reports whether the device has measured cluster time, so that the result of GetTimestamp is final.
+func (d *Device) HasClusterTime() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.sender.IsMapped()
+}

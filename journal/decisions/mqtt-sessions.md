@@ -14,7 +14,7 @@ None of the rejected ones was built.
 | Persistent only if a time is declared | A flat object with a timestamp needs no settings, so the default would still lose messages. |
 | One persistent connection, which infers when the queue is empty | A ping does not wait behind the broker's window of unacknowledged messages. The window is not stated, and a broker may pace its queue. No bound on a message's age follows. |
 | Open the second connection at the first message that needs it | That message is lost, or the handover repeats some. |
-| **Two connections** | Each sample has exactly one path. Both decode every message, and a broker that binds the ID to the user refuses the second. Declaring the time removes it, and `probe` declares it. |
+| **Two connections** | Each sample has exactly one path. Both decode every message, and a broker that binds the ID to the user allows only one. Declaring the time removes it, and `probe` declares it. |
 
 Liveness now counts a delivered message as progress, and the read deadline runs only while the client reads. The backlog
 case has a timestamp but no declared time, so it exercises both connections.

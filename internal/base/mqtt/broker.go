@@ -5,8 +5,10 @@ package mqtt
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -47,12 +49,42 @@ func LoadTLSConfig(authorityPath, certificatePath, keyPath string) (*tls.Config,
 	return config, nil
 }
 
+// RemoveShareGroup returns filter without the prefix of a shared subscription, whose members divide its messages.
+func RemoveShareGroup(filter string) string {
+	if levels := strings.SplitN(filter, "/", 3); levels[0] == "$share" && len(levels) == 3 {
+		return levels[2]
+	}
+	return filter
+}
+
+// NewClientID returns a random one. A broker need not accept over 23 characters.
+func NewClientID() string { return "twinsync" + rand.Text()[:15] }
+
+// HasBoundSession reports whether the broker replaces any client ID with one of the user or the certificate, and has a
+// session for that. It has then ended that session's connection (MQTT 5 and 3.1.1, section 3.1.4), but has kept the
+// session, which a clean one would discard. Of options, it uses the times and the size.
+func (b *Broker) HasBoundSession(ctx context.Context, options Options) (bool, error) {
+	if b.Username == "" && (b.TLS == nil || b.TLS.Certificates == nil) {
+		return false, nil
+	}
+	options.ClientID, options.Filters = NewClientID(), nil
+	for _, options.IsPersistent = range []bool{true, false} { // The second connection deletes the first one's session.
+		c, err := b.Connect(ctx, options)
+		if errors.Is(err, errRefused) { // The broker may accept only certain IDs.
+			return false, nil
+		} else if err != nil {
+			return false, err
+		}
+		if c.Close(); c.IsResumed {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
 // MatchesFilter reports whether a subscription to filter receives topic.
 func MatchesFilter(filter, topic string) bool {
-	levels, names := strings.Split(filter, "/"), strings.Split(topic, "/")
-	if levels[0] == "$share" && len(levels) > 2 {
-		levels = levels[2:]
-	}
+	levels, names := strings.Split(RemoveShareGroup(filter), "/"), strings.Split(topic, "/")
 	for index, level := range levels {
 		if level == "#" {
 			return true

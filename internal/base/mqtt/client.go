@@ -22,6 +22,10 @@ import (
 const (
 	// queueLength is the number of received messages that can wait for the caller.
 	queueLength = 1024
+	// maxQueuedSize is the size of their payloads from which the connection is not read.
+	maxQueuedSize, queuePollInterval = 16 << 20, 5 * time.Millisecond
+	// progressSize is the part of a large packet that counts as a sign of life.
+	progressSize = 4 << 10
 	// writeTimeout ends a connection whose broker cannot take batchSize bytes in time.
 	writeTimeout = time.Second
 	batchSize    = 128 << 10
@@ -52,6 +56,8 @@ type Options struct {
 	// Filters are subscribed to with QoS, which is 0 or 1.
 	Filters []string
 	QoS     byte
+	// FormerFilters are removed from a persistent session.
+	FormerFilters []string
 	// KeepsRetainFlag asks an MQTT 5 broker not to clear the retain flag of a message that it forwards live,
 	// which is how a retained message of any age arrives from a bridge.
 	KeepsRetainFlag bool
@@ -148,52 +154,56 @@ func startClient(ctx context.Context, socket net.Conn, version protocol, b *Brok
 	handshakeContext, cancel := context.WithTimeout(ctx, options.Timeout)
 	defer cancel()
 	stopAbort := context.AfterFunc(handshakeContext, func() { c.abort(handshakeContext.Err()) })
-	early, err := c.runHandshake(b)
-	if !stopAbort() || err != nil {
+	if err := c.runHandshake(b); !stopAbort() || err != nil {
 		c.abort(err)
 		return nil, context.Cause(c.Context)
 	}
-	messages := make(chan Message, max(queueLength, len(early)))
-	for _, message := range early {
-		messages <- message
-	}
+	messages := make(chan Message, queueLength)
 	c.Messages = messages
 	c.workers.Go(func() { c.abort(c.receiveMessages(messages)) })
 	c.workers.Go(c.sendPings)
 	return c, nil
 }
 
-// runHandshake returns the messages that precede the SUBACK.
-func (c *Client) runHandshake(b *Broker) ([]Message, error) {
-	var early []Message
-	exchange := func(encodeErr error, responseType byte) error {
-		sentAt := time.Now()
-		c.Flush()
-		for err := encodeErr; ; {
-			packetType, received := byte(0), packet{}
-			if err == nil {
-				packetType, received, err = c.readPacket()
-			}
-			switch {
-			case err != nil:
-				return err
-			case packetType == responseType:
-				c.maxPacketSize = min(c.maxPacketSize, cmp.Or(received.maxPacketSize, maxProtocolPacketSize))
-				c.IsResumed = c.IsResumed || received.isResumed
-				c.confirmResponse(sentAt, received.message.Arrival)
-				return nil
-			case packetType == packets.PUBLISH:
-				early = append(early, received.message)
-			}
+// runHandshake ends at the SUBACK, or before a message that precedes it. A broker can send its whole backlog first, so
+// receiveMessages then takes the SUBACK.
+func (c *Client) runHandshake(b *Broker) error {
+	if err := c.exchangePackets(c.protocol.writeConnect(&c.batch, b, &c.options), packets.CONNACK); err != nil {
+		return err
+	} else if len(c.options.Filters) == 0 {
+		return nil
+	}
+	err := c.protocol.writeSubscribe(&c.batch, &c.options)
+	if err == nil && c.IsResumed && len(c.options.FormerFilters) > 0 {
+		err = c.protocol.writeUnsubscribe(&c.batch, c.options.FormerFilters)
+	}
+	if err := c.exchangePackets(err, packets.SUBACK); err != nil {
+		return fmt.Errorf("%w: subscribe to %q: %w", errRefused, c.options.Filters, err)
+	}
+	return nil
+}
+
+// exchangePackets sends the batch, whose encoding has returned encodeErr, and waits for a packet of responseType.
+func (c *Client) exchangePackets(encodeErr error, responseType byte) error {
+	if encodeErr != nil {
+		return encodeErr
+	}
+	sentAt := time.Now()
+	c.Flush()
+	for {
+		if next, err := c.input.Peek(1); err != nil || responseType == packets.SUBACK && next[0]>>4 == packets.PUBLISH {
+			return err
+		}
+		packetType, received, err := c.readPacket()
+		if err != nil {
+			return err
+		} else if packetType == responseType {
+			c.maxPacketSize = min(c.maxPacketSize, cmp.Or(received.maxPacketSize, maxProtocolPacketSize))
+			c.IsResumed = c.IsResumed || received.isResumed
+			c.confirmResponse(sentAt, received.message.Arrival)
+			return nil
 		}
 	}
-	if err := exchange(c.protocol.writeConnect(&c.batch, b, &c.options), packets.CONNACK); err != nil {
-		return nil, err
-	}
-	if err := exchange(c.protocol.writeSubscribe(&c.batch, &c.options), packets.SUBACK); err != nil {
-		return nil, fmt.Errorf("%w: subscribe to %q: %w", errRefused, c.options.Filters, err)
-	}
-	return early, nil
 }
 
 // confirmResponse takes a response to the request of sentAt. After a stall, a broker responds before it has read
@@ -222,10 +232,7 @@ func (c *Client) readPacket() (packetType byte, received packet, err error) {
 	keptLength := min(int(length), c.options.MaxMessageSize)
 	data := binary.AppendUvarint([]byte{firstByte}, uint64(keptLength))
 	data = append(data, make([]byte, keptLength)...)
-	if _, err := io.ReadFull(c.input, data[len(data)-keptLength:]); err != nil {
-		return 0, packet{}, err
-	}
-	if _, err := c.input.Discard(int(length) - keptLength); err != nil {
+	if err := c.readBody(data[len(data)-keptLength:], int(length)); err != nil {
 		return 0, packet{}, err
 	}
 	received, err = c.protocol.parsePacket(data)
@@ -240,6 +247,24 @@ func (c *Client) readPacket() (packetType byte, received packet, err error) {
 		c.Acknowledge([]uint16{received.packetID})
 	}
 	return firstByte >> 4, received, err
+}
+
+// readBody reads length bytes, and keeps the first in kept. The timeout of a large packet measures its progress.
+func (c *Client) readBody(kept []byte, length int) error {
+	for position := 0; position < length; position += progressSize {
+		if position > 0 {
+			_ = c.socket.SetReadDeadline(time.Now().Add(c.options.KeepAlive)) // It fails only if Read does.
+		}
+		end := min(position+progressSize, length)
+		count, err := io.ReadFull(c.input, kept[min(position, len(kept)):min(end, len(kept))])
+		if err == nil {
+			_, err = c.input.Discard(end - position - count)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Acknowledge lets the broker forget messages. They have to be in the order of their arrival. It can run beside any
@@ -257,6 +282,7 @@ func (c *Client) Acknowledge(packetIDs []uint16) {
 // receiveMessages takes a message as a sign of life, because a ping's response waits behind the broker's backlog.
 // A ping also queues behind the published messages, so its timeout limits their backlog.
 func (c *Client) receiveMessages(messages chan<- Message) error {
+	var queue queueSizes
 	for deliveredAt := time.Now(); ; {
 		timeout := max(time.Until(deliveredAt), time.Until(c.confirmedAt)+c.options.PingInterval) + c.options.KeepAlive
 		_ = c.socket.SetReadDeadline(time.Now().Add(timeout)) // It fails only if Read does.
@@ -276,12 +302,33 @@ func (c *Client) receiveMessages(messages chan<- Message) error {
 		case packetType == packets.PUBLISH:
 			select {
 			case messages <- received.message:
-				deliveredAt = time.Now()
 			case <-c.Context.Done():
 				return nil
 			}
+			for queue.add(len(received.message.Payload)); queue.getSum(len(messages)) >= maxQueuedSize; {
+				if !clock.Sleep(c.Context, queuePollInterval) {
+					return nil
+				}
+			}
+			deliveredAt = time.Now()
 		}
 	}
+}
+
+// queueSizes holds the payload sizes of the messages that can still be in Client.Messages.
+type queueSizes struct {
+	sizes []int
+	sum   int
+}
+
+func (q *queueSizes) add(size int) { q.sizes, q.sum = append(q.sizes, size), q.sum+size }
+
+// getSum returns the size of the last count messages.
+func (q *queueSizes) getSum(count int) int {
+	for ; len(q.sizes) > count; q.sizes = q.sizes[1:] {
+		q.sum -= q.sizes[0]
+	}
+	return q.sum
 }
 
 // sendPings sends one per PingInterval.

@@ -1,6 +1,7 @@
 package mqtt
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -137,4 +138,54 @@ func TestTimeoutSelectsNoOlderVersion(t *testing.T) {
 	if !IsTimeout(err) || strings.Contains(err.Error(), "3.1.1") {
 		t.Errorf("Connect = %v, expected a timeout without an attempt with MQTT 3.1.1", err)
 	}
+}
+
+func TestBacklogBeforeTheSubackIsNoTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const messageCount, payloadSize = 3, 8 * progressSize
+		socket, broker := net.Pipe()
+		go func() {
+			expect.Must(packets.ReadPacket(broker))
+			expect.Must((&packets.Connack{Properties: &packets.Properties{}}).WriteTo(broker))
+			go func() { _, _ = io.Copy(io.Discard, broker) }()
+			var backlog bytes.Buffer
+			for range messageCount {
+				expect.Must((&packets.Publish{Payload: make([]byte, payloadSize), Properties: &packets.Properties{}}).
+					WriteTo(&backlog))
+			}
+			for ; backlog.Len() > 0; time.Sleep(time.Second) { // Each message takes longer than both timeouts.
+				_, _ = broker.Write(backlog.Next(progressSize))
+			}
+		}()
+		c, err := startClient(t.Context(), socket, version5{}, &Broker{}, Options{
+			KeepAlive: 5 * time.Second, PingInterval: time.Second, Timeout: 5 * time.Second, Filters: []string{"#"},
+			MaxMessageSize: 2 * payloadSize,
+		})
+		expect.NoError(t, err)
+		defer c.Close()
+		time.Sleep(messageCount*8*time.Second + 2*time.Second)
+		expect.NoError(t, context.Cause(c.Context))
+		expect.Equal(t, "the number of messages", len(c.Messages), messageCount)
+	})
+}
+
+func TestQueueIsLimitedInBytes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const payloadSize = 1 << 20
+		c, broker := startPipeClient(t)
+		synctest.Wait()
+		c.options.MaxMessageSize = 2 * payloadSize
+		go func() { _, _ = io.Copy(io.Discard, broker) }()
+		go func() {
+			for err := error(nil); err == nil; {
+				_, err = (&packets.Publish{Payload: make([]byte, payloadSize), Properties: &packets.Properties{}}).
+					WriteTo(broker)
+			}
+		}()
+		for range 2 {
+			time.Sleep(time.Second)
+			expect.Equal(t, "the number of messages", len(c.Messages), maxQueuedSize/payloadSize)
+			<-c.Messages
+		}
+	})
 }

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	subscribePacketID = 1
+	subscribePacketID, unsubscribePacketID = 1, 2
 	// minFailureCode is the lowest failure of a SUBACK, and of any MQTT 5 packet.
 	minFailureCode = 0x80
 	// sessionExpirySeconds is how long an MQTT 5 broker keeps a persistent session without a connection.
@@ -26,6 +26,7 @@ type protocol interface {
 	getVersion() string
 	writeConnect(output io.Writer, broker *Broker, options *Options) error
 	writeSubscribe(output io.Writer, options *Options) error
+	writeUnsubscribe(output io.Writer, filters []string) error
 	writePublish(output io.Writer, topic string, payload []byte) error
 	writeDisconnect(output io.Writer) error
 	// parsePacket returns a refusal or a DISCONNECT as an error.
@@ -87,6 +88,13 @@ func (version5) writeSubscribe(output io.Writer, options *Options) error {
 			packets5.SubOptions{Topic: filter, QoS: options.QoS, RetainAsPublished: options.KeepsRetainFlag})
 	}
 	_, err := subscribe.WriteTo(output)
+	return err
+}
+
+func (version5) writeUnsubscribe(output io.Writer, filters []string) error {
+	_, err := (&packets5.Unsubscribe{
+		PacketID: unsubscribePacketID, Topics: filters, Properties: &packets5.Properties{},
+	}).WriteTo(output)
 	return err
 }
 
@@ -159,6 +167,14 @@ func (version311) writeSubscribe(output io.Writer, options *Options) error {
 		MessageID:   subscribePacketID,
 		Topics:      options.Filters,
 		Qoss:        bytes.Repeat([]byte{options.QoS}, len(options.Filters)),
+	}).Write(output)
+}
+
+func (version311) writeUnsubscribe(output io.Writer, filters []string) error {
+	return (&packets3.UnsubscribePacket{
+		FixedHeader: packets3.FixedHeader{MessageType: packets3.Unsubscribe, Qos: 1},
+		MessageID:   unsubscribePacketID,
+		Topics:      filters,
 	}).Write(output)
 }
 

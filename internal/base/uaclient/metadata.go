@@ -89,7 +89,8 @@ func (c *Client) readFirstMetadata(ctx context.Context, items []*Item) error {
 	}
 	for index, item := range items {
 		if item.metadata = (metadata{units[index], c.types.Load()}); !IsGood(item.metadata.Status) {
-			c.options.Logger.Warn("cannot read a node's unit", "node", item.Node.String(), "error", item.metadata.Status)
+			c.options.Logger.Warn("cannot read a node's unit", "node", item.Node.String(),
+				"error", item.metadata.Status)
 		}
 	}
 	return nil

@@ -108,7 +108,8 @@ func (c *Client) readUnitProperties(ctx context.Context, units []nodeUnit) error
 			owners = append(owners, &units[index])
 		}
 	}
-	values, err := c.Read(ctx, ua.AttributeIDValue, mapSlice(owners, func(u *nodeUnit) *ua.NodeID { return u.property }))
+	values, err := c.Read(ctx, ua.AttributeIDValue,
+		mapSlice(owners, func(u *nodeUnit) *ua.NodeID { return u.property }))
 	for position, owner := range owners {
 		if position < len(values) {
 			owner.Unit = convertUnit(values[position])

@@ -29,6 +29,8 @@ type Message struct {
 	Topic string `json:"topic"`
 	// ArrivalMs is 0 unless it can stand for the time of values that have no timestamp.
 	ArrivalMs int64 `json:"arrival_ms,omitempty"`
+	// IsClusterTime means that ArrivalMs is no mere estimate by the device's own clock.
+	IsClusterTime bool `json:"is_cluster_time,omitempty"`
 	// IsCopy means that another Message supplies the values that have a timestamp.
 	IsCopy bool `json:"is_copy,omitempty"`
 	// IsTruncated means that Payload is incomplete.
@@ -40,6 +42,8 @@ type Message struct {
 type file struct {
 	sequence, settingsHash uint64
 	size                   int64
+	// isPostponed means that the file is outdated, but waits for ResumePostponed.
+	isPostponed bool
 }
 
 // Store is a directory of files, each named after the settings that could not read it. It is not safe for concurrent
@@ -94,7 +98,7 @@ func (s *Store) Append(messages []Message) (deletedCount int, err error) {
 		s.files[len(s.files)-1].size += int64(len(text))
 		err = appendFile(s.getPath(last), text)
 	} else if err = atomicfile.CreateDirectory(s.directory); err == nil {
-		next := file{last.sequence + 1, s.settingsHash, int64(len(text))}
+		next := file{sequence: last.sequence + 1, settingsHash: s.settingsHash, size: int64(len(text))}
 		if err = atomicfile.Write(s.getPath(next), text); err == nil {
 			s.files = append(s.files, next)
 		}
@@ -126,7 +130,7 @@ func appendFile(path string, text []byte) error {
 }
 
 func (s *Store) findOutdated() int {
-	return slices.IndexFunc(s.files, func(f file) bool { return f.settingsHash != s.settingsHash })
+	return slices.IndexFunc(s.files, func(f file) bool { return f.settingsHash != s.settingsHash && !f.isPostponed })
 }
 
 // HasOutdated reports whether a file has yet to be tried with the present settings.
@@ -148,10 +152,24 @@ func (s *Store) ReadOutdated() (messages []Message, err error) {
 	return messages, err
 }
 
-// ReplaceOutdated keeps only remaining of the messages that ReadOutdated has returned.
-func (s *Store) ReplaceOutdated(remaining []Message) error {
+// ResumePostponed makes the postponed files outdated again, as Open does.
+func (s *Store) ResumePostponed() {
+	for index := range s.files {
+		s.files[index].isPostponed = false
+	}
+}
+
+// ReplaceOutdated keeps only remaining of the messages that ReadOutdated has returned. isPostponed means that the
+// present settings may still read some of them.
+func (s *Store) ReplaceOutdated(remaining []Message, isPostponed bool) error {
 	f := &s.files[s.findOutdated()]
 	oldPath, text := s.getPath(*f), encodeMessages(remaining)
+	if f.isPostponed = isPostponed; isPostponed && int64(len(text)) == f.size {
+		return nil
+	} else if isPostponed {
+		f.size = int64(len(text))
+		return atomicfile.Write(oldPath, text)
+	}
 	f.settingsHash = s.settingsHash
 	if len(remaining) > 0 {
 		if err := atomicfile.Write(s.getPath(*f), text); err != nil {

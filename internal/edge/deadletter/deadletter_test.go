@@ -20,9 +20,9 @@ func TestOnlyOtherSettingsReadMessagesAgain(t *testing.T) {
 
 	s = expect.Must(Open(directory, 2))
 	expect.Equal(t, "the first file", expect.Must(s.ReadOutdated()), messages[:1])
-	expect.NoError(t, s.ReplaceOutdated(nil))
+	expect.NoError(t, s.ReplaceOutdated(nil, false))
 	expect.Equal(t, "the second file", expect.Must(s.ReadOutdated()), messages[1:])
-	expect.NoError(t, s.ReplaceOutdated(messages[1:]))
+	expect.NoError(t, s.ReplaceOutdated(messages[1:], false))
 	expect.Equal(t, "whether a file is left to read", s.HasOutdated(), false)
 	expect.Equal(t, "the remaining messages", expect.Must(expect.Must(Open(directory, 3)).ReadOutdated()), messages[1:])
 }

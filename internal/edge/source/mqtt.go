@@ -39,8 +39,13 @@ type mqttAdapter struct {
 	// Each sequence of messages has its own decoders, because a local time is read by those before it.
 	persistentDecoders, cleanDecoders, rereadDecoders topicDecoders
 	hasPersistentSession                              bool
+	binding                                           idBinding
+	// savedTopic is the filter that the persistent session has subscribed to, or empty if that is unknown.
+	savedTopic string
 	// deadLetters is nil without a data directory.
 	deadLetters *deadletter.Store
+	// rereadDecisionCount is the decisionCount with which dead letters were last read.
+	rereadDecisionCount int
 	// lastHashes holds those of each topic's last and last retained payload in the persistent connection.
 	lastHashes map[string][2]uint64
 	// retained holds the last message of each topic that has had the retain flag.
@@ -167,8 +172,11 @@ func (a *mqttAdapter) decodePersistentMessage(
 	}
 	a.lastHashes[message.Topic] = hashes
 	records, err := a.decodePayload(a.persistentDecoders, message)
-	if removeSamples(records, hasArrivalTime) && a.settings.RequiresTime() {
+	if lacksTime := removeSamples(records, hasArrivalTime); lacksTime && a.settings.RequiresTime() {
 		err = cmp.Or(err, errors.New("the message has no timestamp; add arrival to source.mapping.time"))
+	} else if lacksTime && a.binding == boundID {
+		err = cmp.Or(err, errors.New("the message has no timestamp, and the broker allows only one connection; "+
+			"set source.time_format to arrival"))
 	}
 	if err != nil {
 		return records, a.rejectMessage(message, err, false, writer)
@@ -187,7 +195,9 @@ func (a *mqttAdapter) decodeCleanMessage(
 	if err != nil && (!a.hasPersistentSession || isUnread && isFresh) {
 		rejected = a.rejectMessage(message, err, a.hasPersistentSession, writer)
 		if rejected != nil && isUnread && isFresh {
-			rejected.ArrivalMs = writer.sink.Now().Add(-time.Since(message.Arrival)).UnixMilli()
+			rejected.IsClusterTime = writer.sink.HasClusterTime()
+			arrival := writer.sink.Now().Add(-time.Since(message.Arrival))
+			rejected.ArrivalMs = writer.sink.GetTimestampMs(arrival.UnixMilli())
 		}
 	}
 	if a.hasPersistentSession {

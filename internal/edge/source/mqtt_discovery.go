@@ -21,7 +21,7 @@ const maxTopicSampleSize, maxSampleSize = 1 << 20, 8 << 20
 type TopicTag struct {
 	record.Tag
 	Topic string
-	// Identities holds the values that each JSON path with the role identity has had on Topic.
+	// Identities holds the values that each field which can name a machine has had beside the reading.
 	Identities map[string][]string
 }
 
@@ -32,7 +32,7 @@ func DiscoverMQTT(ctx context.Context, settings config.Source) (table.Mapping, [
 	if err != nil {
 		return nil, nil, err
 	}
-	client, err := s.adapter.(*mqttAdapter).connect(ctx, "", false)
+	client, err := s.adapter.(*mqttAdapter).connectProbe(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -73,12 +73,8 @@ func DiscoverMQTT(ctx context.Context, settings config.Source) (table.Mapping, [
 				settings.Mapping.Add(table.RoleTime, table.TimeArrival)
 			}
 		}
-		var identities map[string][]string
-		if documents, err := record.ReadDocuments(bytes.NewReader(payloads), topic, settings.Format); err == nil {
-			identities = documents.ListIdentities(settings.Format)
-		}
-		for _, tag := range found {
-			tags = append(tags, TopicTag{tag, topic, identities})
+		for index, identities := range record.ListIdentities(payloads, settings.Format, found) {
+			tags = append(tags, TopicTag{found[index], topic, identities})
 		}
 		err = cmp.Or(err, topicErr)
 	}

@@ -3,7 +3,6 @@ package source
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -14,9 +13,7 @@ import (
 	"twinsync.example/twinsync/internal/base/mqtt"
 	"twinsync.example/twinsync/internal/edge/assembler"
 	"twinsync.example/twinsync/internal/edge/deadletter"
-	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/schema/record"
-	"twinsync.example/twinsync/internal/schema/table"
 )
 
 const (
@@ -33,6 +30,8 @@ const (
 	windowIdleTimeout = 5 * time.Millisecond
 	// maxAssemblyDelay is how long incomplete scans may delay an acknowledgement.
 	maxAssemblyDelay = 500 * time.Millisecond
+	// maxBatchSize is the size of the payloads from which their scans are written before further ones are decoded.
+	maxBatchSize = 256 << 10
 	// maxRejectedCount stops reading until the disk has taken that many invalid messages.
 	maxRejectedCount = 1024
 )
@@ -45,6 +44,8 @@ type commit struct {
 	// isReread means that the oldest outdated file of dead letters has been written, except for remaining.
 	isReread  bool
 	remaining []deadletter.Message
+	// isPostponed means that some of remaining wait for a decision of the live messages.
+	isPostponed bool
 	// err ends the session, and storeErr is a warning.
 	err, storeErr error
 }
@@ -68,22 +69,6 @@ type mqttSession struct {
 	lastMessageTime        time.Time
 }
 
-func (a *mqttAdapter) connect(ctx context.Context, clientID string, isPersistent bool) (*mqtt.Client, error) {
-	return a.broker.Connect(ctx, mqtt.Options{
-		ClientID:        cmp.Or(clientID, "twinsync"+rand.Text()[:15]), // A broker need not accept over 23 characters.
-		IsPersistent:    isPersistent,
-		KeepAlive:       mqttKeepAlive,
-		PingInterval:    mqttPingInterval,
-		StallThreshold:  maxMessageDelay,
-		StalledAt:       a.stalledAt,
-		Timeout:         a.settings.Timeout,
-		Filters:         []string{a.settings.Topic},
-		QoS:             map[bool]byte{true: 1}[isPersistent],
-		MaxMessageSize:  maxMessageSize,
-		KeepsRetainFlag: a.settings.Retained != config.RetainedLive,
-	})
-}
-
 func (a *mqttAdapter) runSession(ctx context.Context, writer *rowWriter) (err error) {
 	defer func() {
 		if a.stalledAt = (time.Time{}); mqtt.IsTimeout(err) {
@@ -93,25 +78,15 @@ func (a *mqttAdapter) runSession(ctx context.Context, writer *rowWriter) (err er
 	a.openState(writer)
 	unused := &mqtt.Client{Context: context.Background()}
 	s := &mqttSession{mqttAdapter: a, persistent: unused, clean: unused}
-	// A probe has no deviceID, and must not take the device's session.
-	isDevice, cleanID := a.deviceID != "", a.settings.ClientID
-	if a.hasPersistentSession = isDevice && a.settings.TimeFormat != table.TimeArrival; a.hasPersistentSession {
-		if s.persistent, err = a.connect(ctx, a.getPersistentClientID(), true); err != nil {
-			return err
+	defer func() {
+		for _, client := range []*mqtt.Client{s.clean, s.persistent} {
+			if client != unused {
+				client.Close()
+			}
 		}
-		defer s.persistent.Close()
-		cleanID += "-live"
-	}
-	if !a.hasPersistentSession || !a.settings.RequiresTime() {
-		if !isDevice || a.settings.ClientID == "" {
-			cleanID = ""
-		}
-		if s.clean, err = a.connect(ctx, cleanID, false); err != nil && a.hasPersistentSession {
-			return fmt.Errorf("open a second connection, which source.mapping.time makes unnecessary: %w", err)
-		} else if err != nil {
-			return err
-		}
-		defer s.clean.Close()
+	}()
+	if err := s.openConnections(ctx); err != nil {
+		return err
 	}
 	a.resetTopics()
 	writer.reportConnected("mqtt_version", cmp.Or(s.persistent.Version, s.clean.Version),
@@ -169,19 +144,26 @@ func (s *mqttSession) readMessages(ctx, commitContext context.Context) error {
 			ended = s.clean
 		}
 		if ended != nil {
-			if persistent != nil {
-				s.addMessages(s.persistent)
-			}
-			s.addMessages(s.clean)
+			s.addLastMessages(ctx, s.persistent, len(persistent))
+			s.addLastMessages(ctx, s.clean, len(s.clean.Messages))
 			return context.Cause(ended.Context)
 		}
 	}
 }
 
-// addMessages takes messages, and those that wait in client.
-func (s *mqttSession) addMessages(client *mqtt.Client, messages ...mqtt.Message) {
-	for range len(client.Messages) {
+// addLastMessages takes at least count messages that wait in client, at the end of the session.
+func (s *mqttSession) addLastMessages(ctx context.Context, client *mqtt.Client, count int) {
+	for count > 0 && ctx.Err() == nil && s.scans.writeScans() == nil {
+		count -= s.addMessages(client, <-client.Messages)
+	}
+}
+
+// addMessages takes first, and up to maxBatchSize of the messages that wait in client. It returns their number.
+func (s *mqttSession) addMessages(client *mqtt.Client, first mqtt.Message) int {
+	messages := []mqtt.Message{first}
+	for size, count := len(first.Payload), len(client.Messages); size < maxBatchSize && count > 0; count-- {
 		messages = append(messages, <-client.Messages)
+		size += len(messages[len(messages)-1].Payload)
 	}
 	var records []record.Record
 	for _, message := range messages {
@@ -202,6 +184,7 @@ func (s *mqttSession) addMessages(client *mqtt.Client, messages ...mqtt.Message)
 		}
 	}
 	s.scans.addRecords(records)
+	return len(messages)
 }
 
 // writeScans passes the written messages to the next commit, and returns when to call it again. The rest of a scan

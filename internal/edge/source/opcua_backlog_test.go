@@ -101,7 +101,7 @@ func TestRepublishedChangeIsSkippedWhereverTheResolutionHasMovedIt(t *testing.T)
 			s.state.scans.drain()
 			samples := slices.DeleteFunc(s.getSamples("a"), func(stored sample) bool { return s.isHeld(0, stored) })
 			if len(samples) != 1 || samples[0].text != "3" {
-				t.Fatalf("after a change at %d ms that was moved by %d ms, the samples are %v", changeMs, moveMs, samples)
+				t.Fatalf("after a change at %d ms, moved by %d ms, the samples are %v", changeMs, moveMs, samples)
 			}
 		}
 	}

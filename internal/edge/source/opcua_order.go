@@ -93,7 +93,9 @@ func (s *subscriptionState) settleBackwardValue(channelIndex int) {
 		uncertaintyMs: assembler.Never, isHeld: true,
 		// A cyclic channel is never held, so the value only ends the status before it.
 		isInitial: s.writer.getMode(channelIndex) == schema.ModeCyclic,
-		Sample:    record.Sample{Channel: channelIndex, Reading: item.backward.Reading, Time: record.Time{Ms: item.lastMs}},
+		Sample: record.Sample{
+			Channel: channelIndex, Reading: item.backward.Reading, Time: record.Time{Ms: item.lastMs},
+		},
 	})
 	item.backward = nil
 }

@@ -46,7 +46,7 @@ type monitoredItem struct {
 	// pollTime is the server timestamp of the last Read, which has advanced pollCount times without a notification.
 	pollTime  time.Time
 	pollCount int
-	// unitErr says why unit, which is the last one of the node, is not the channel's. lastUnitErr is the last such error.
+	// unitErr says why unit, the node's last one, is not the channel's. lastUnitErr is the last such error.
 	unit                 uaclient.Unit
 	unitErr, lastUnitErr error
 	itemClock
@@ -178,7 +178,9 @@ func (s *subscriptionState) handlePublish(
 		s.scans.measured.SetRequestTime(sentMs)
 		s.scans.measured.Confirm(publishMs)
 		s.incompleteSinceMs = 0
-	} else if s.incompleteSinceMs = cmp.Or(s.incompleteSinceMs, arrivedMs); arrivedMs-s.incompleteSinceMs < maxLatenessMs {
+		return s.scans.writeScans()
+	}
+	if s.incompleteSinceMs = cmp.Or(s.incompleteSinceMs, arrivedMs); arrivedMs-s.incompleteSinceMs < maxLatenessMs {
 		return s.writer.sinkError // A server sends its queues item by item, so each scan can still lack some tags.
 	}
 	return s.scans.writeScans()

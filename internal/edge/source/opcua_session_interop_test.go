@@ -68,5 +68,5 @@ func TestThrottledTagIsSampledFastAgainAfterACrash(t *testing.T) {
 	expect.WaitUntil(t, func() bool {
 		_, missingCount, _ := f.compareHistory()
 		return missingCount == 0
-	}, func() string { return fmt.Sprintf("history has only %q", f.listRuns("c0")) })
+	}, func() string { return "history lacks a change:\n" + f.GetLog() })
 }

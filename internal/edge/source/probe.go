@@ -229,6 +229,8 @@ func (discardSink) Now() time.Time { return time.Now() }
 
 func (discardSink) GetTimestampMs(timeMs int64) int64 { return timeMs }
 
+func (discardSink) HasClusterTime() bool { return false }
+
 func (discardSink) WriteScan(*assembler.Scan, bool) error { return nil }
 
 func (discardSink) CanKeepRows() bool { return true }

@@ -33,6 +33,8 @@ type Sink interface {
 	Now() time.Time
 	// GetTimestampMs returns the timestamp that a sample at timeMs of Now gets, after any correction of the clock.
 	GetTimestampMs(timeMs int64) int64
+	// HasClusterTime is that of device.Device.
+	HasClusterTime() bool
 	// WriteScan takes a scan whose storage is reused. Its times are the peer's Unix times if isPeerTime, and are
 	// otherwise derived from Now.
 	WriteScan(scan *assembler.Scan, isPeerTime bool) error
@@ -93,6 +95,8 @@ type Source struct {
 	directory             string
 	hasUnsavedAdaptations bool
 	hasUnsavedOrigins     bool
+	// decisionCount counts the times that the input has set a channel's origins or its source unit.
+	decisionCount int
 	// deviceID is unique among the devices of all deployments, and empty for a probe.
 	deviceID string
 	adapter  adapter
@@ -180,8 +184,8 @@ func (s *Source) setMinInterval(interval time.Duration) {
 func (s *Source) newDecoder(format table.Format, selection []int) (*record.Decoder, error) {
 	return record.NewDecoder(record.Options{
 		Format: format, Channels: s.channels, Selection: selection, Ignore: s.reportIgnored, Documents: s.documents,
-		SaveOrigins: func() { s.hasUnsavedOrigins = true },
-		SaveUnit:    func() { s.hasUnsavedAdaptations = true },
+		SaveOrigins: func() { s.hasUnsavedOrigins, s.decisionCount = true, s.decisionCount+1 },
+		SaveUnit:    func() { s.hasUnsavedAdaptations, s.decisionCount = true, s.decisionCount+1 },
 	})
 }
 

@@ -62,6 +62,8 @@ func (r *Recorder) Now() time.Time {
 
 func (r *Recorder) GetTimestampMs(timeMs int64) int64 { return timeMs }
 
+func (r *Recorder) HasClusterTime() bool { return true }
+
 func (r *Recorder) CanKeepRows() bool { return !r.isFull.Load() }
 
 func (r *Recorder) StartSession() {}

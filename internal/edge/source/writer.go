@@ -53,6 +53,8 @@ type rowWriter struct {
 	saveFailedAt time.Time
 	// estimatedEndMs is the time before which scans are marked as estimated.
 	estimatedEndMs int64
+	// estimatesPeerTimes marks the scans with the peer's own times.
+	estimatesPeerTimes bool
 	// arrivalTimesMs holds each channel's last time that was derived from an arrival.
 	arrivalTimesMs []int64
 	warnings       map[int]warningState
@@ -140,7 +142,7 @@ func (w *rowWriter) writeScan(scan *assembler.Scan, isPeerTime bool) error {
 	if w.hasSourceError {
 		w.setSourceError(nil)
 	}
-	w.sink.SetTimesEstimated(!isPeerTime && scan.Times[0] < w.estimatedEndMs)
+	w.sink.SetTimesEstimated(w.estimatesPeerTimes || !isPeerTime && scan.Times[0] < w.estimatedEndMs)
 	if err := w.sink.WriteScan(scan, isPeerTime); device.IsWarning(err) {
 		w.warn(sinkWarning, "the device took a row with a warning", err)
 	} else {

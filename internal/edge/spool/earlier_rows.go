@@ -175,6 +175,7 @@ func (f *RepeatFilter) ListEarlierTimes(
 
 func (f *RepeatFilter) newSampleRow(channel int, timeMs int64, sample schema.QualifiedValue) *Row {
 	row := NewRow(f.schema)
-	row.TimeMs, row.Qualities[channel], row.Values[channel], row.Provisional = timeMs, sample.Quality, sample.Value, true
+	row.TimeMs, row.Provisional = timeMs, true
+	row.Qualities[channel], row.Values[channel] = sample.Quality, sample.Value
 	return row
 }

@@ -139,6 +139,26 @@ func TestMQTTParkGivesOneListAndAMapping(t *testing.T) {
 			[][2]string{{"park/NAME/wind", "NUMBER"}, {"park/NAME/rotor/state", "3"}},
 			"park/{device}/+/# map[]", "\nrotor.state|0||park/{device}/rotor/state\nwind|+||park/{device}/wind",
 		},
+		"an identity beside a tag": {
+			[][2]string{{"park/all", `{"ts": TIME, "node": "NAME", "name": "wind", "value": NUMBER}`}},
+			" map[node:{device}]", "\nwind|+|wind|park/all",
+		},
+		"an identity column": {
+			[][2]string{{"park/all", "time,deviceId,tags.device,wind\nTIME,gw1,NAME,NUMBER\n"}},
+			" map[tags.device:{device}]", "\nwind|+|wind|park/all",
+		},
+		"more measurements than machines": {
+			[][2]string{
+				{"park/all", `[{"ts": TIME, "group": "a", "rack": "NAME", "wind": NUMBER}, ` +
+					`{"ts": TIME, "group": "b", "rack": "NAME", "x": 1}, ` +
+					`{"ts": TIME, "group": "c", "rack": "NAME", "y": 1}]`},
+			},
+			" map[rack:{device}]", "\nwind|+|wind|park/all\nx|0|x|park/all\ny|0|y|park/all",
+		},
+		"an envelope without a time": {
+			[][2]string{{"park/NAME", `{"seq": 4, "vals": [{"id": "wind", "ts": TIME, "val": NUMBER}]}`}},
+			"park/{device} map[]", "\nwind|+|wind|park/{device}",
+		},
 		"an identity field": {
 			[][2]string{{"park/all", `{"ts": TIME, "turbine": "NAME", "wind": NUMBER}`}},
 			" map[turbine:{device}]", "\nwind|+|wind|park/all",

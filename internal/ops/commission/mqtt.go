@@ -9,6 +9,7 @@ import (
 
 	"twinsync.example/twinsync/internal/edge/source"
 	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/schema/record"
 )
 
 // discoverMessages is discoverTags for MQTT. settings is proposed, completed and with the name of the machine.
@@ -50,15 +51,25 @@ func discoverMessages(
 	return tags, devices, nil
 }
 
-// findIdentity returns the field that has the most values on one topic, and those values, unless none has several. If
-// device is not empty, it must be among them.
+// findIdentity returns a field that has several values beside one tag, and all its values. It prefers one that is named
+// after a machine, and then the one with the most values. If device is not empty, it must be among them.
 func findIdentity(tags []source.TopicTag, device string) (field string, names []string) {
+	valuesByField := map[string][]string{}
 	for _, t := range tags {
-		for _, name := range slices.Sorted(maps.Keys(t.Identities)) {
-			values := t.Identities[name]
-			if len(values) > max(len(names), 1) && (device == "" || slices.Contains(values, device)) {
-				field, names = name, slices.SortedFunc(slices.Values(values), compareNames)
+		for name, values := range t.Identities {
+			if len(values) > 1 {
+				valuesByField[name] = append(valuesByField[name], values...)
 			}
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(valuesByField)) {
+		values := slices.Compact(slices.SortedFunc(slices.Values(valuesByField[name]), compareNames))
+		isBetter := len(values) > len(names)
+		if field != "" && record.IsMachineName(name) != record.IsMachineName(field) {
+			isBetter = record.IsMachineName(name)
+		}
+		if isBetter && (device == "" || slices.Contains(values, device)) {
+			field, names = name, values
 		}
 	}
 	return field, names

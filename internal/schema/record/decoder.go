@@ -67,6 +67,8 @@ type Decoder struct {
 	isIgnored map[string]bool
 	// discoverField, if set, receives each field that no channel reads. It needs ignore.
 	discoverField func(*rawRecord, unusedField)
+	// discoverOrigin, if set, receives the origins of each value, none of which is then refused.
+	discoverOrigin func(channel int, origin Origin)
 	// takesBareValue means that a value without a name belongs to the only selected channel.
 	takesBareValue bool
 
@@ -181,6 +183,8 @@ type unusedField struct {
 	index int
 	// kind is "column" or "field", and address is what a channel would need to read it.
 	kind, address, unit string
+	// hasTime means that a JSON field with the role time describes it.
+	hasTime bool
 }
 
 // fieldError attributes an error to a field of the current record.

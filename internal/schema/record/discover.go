@@ -87,8 +87,12 @@ func (d *discovery) readLine(lines *table.LineReader) (line string, err error) {
 	return line, nil
 }
 
-// addField adds a JSON field that holds a reading.
+// addField adds a JSON field that holds a reading. One without a required time, such as the sequence number of an
+// envelope, would make each document invalid.
 func (d *discovery) addField(r *rawRecord, unused unusedField) {
+	if !unused.hasTime && d.decoder.format.RequiresTime() {
+		return
+	}
 	if text := r.texts[unused.index]; isNumeric(text) || text == "true" || text == "false" {
 		if d.addTag(unused.address); unused.unit != "" && unused.address != "" {
 			d.tags[d.indexByAddress[unused.address]].Unit = unused.unit
@@ -220,6 +224,30 @@ func HasBareValue(payloads []byte, format table.Format) bool {
 		return slices.ContainsFunc(decoder.DecodeMessage("", line, time.Time{}, true), isGood)
 	})
 }
+
+// ListIdentities returns, for each of tags, the sorted values that each field which can name a machine has had beside
+// that tag in payloads.
+func ListIdentities(payloads []byte, format table.Format, tags []Tag) []map[string][]string {
+	identities, channels := make([]map[string][]string, len(tags)), make([]Channel, len(tags))
+	for index, tag := range tags {
+		identities[index], channels[index] = map[string][]string{}, NewTagChannel(tag)
+	}
+	decoder, err := NewDecoder(Options{Format: format, Channels: channels})
+	if err != nil {
+		return identities // Recording the tags reports it.
+	}
+	decoder.discoverOrigin = func(channel int, origin Origin) {
+		texts := identities[channel][origin.Key]
+		if index, found := slices.BinarySearch(texts, origin.Text); !found {
+			identities[channel][origin.Key] = slices.Insert(texts, index, origin.Text)
+		}
+	}
+	decoder.DecodeMessage("", payloads, time.Time{}, true)
+	return identities
+}
+
+// IsMachineName reports whether a field's name or path has a word such as "turbine" or "device".
+func IsMachineName(name string) bool { return machineWord.MatchString(name) }
 
 // NewTagChannel returns a channel that reads tag without scaling.
 func NewTagChannel(tag Tag) Channel {

@@ -61,6 +61,12 @@ func (d *Decoder) checkOrigins(r *rawRecord) error {
 		if position == 0 || b.scope != r.bindings[position-1].scope {
 			origins = d.listOrigins(r, b.scope)
 		}
+		if d.discoverOrigin != nil {
+			for index := 0; index < len(origins) && r.fields[b.field].kind != missingValue; index++ {
+				d.discoverOrigin(b.channel, origins[index])
+			}
+			continue
+		}
 		if slices.Equal(origins, d.addresses.channels[b.channel].Origins) && len(extended) == 0 {
 			continue
 		}
@@ -124,11 +130,19 @@ func compareOrigins(channel *Channel, known, origins []Origin) error {
 			return fmt.Errorf("the channel %q has taken values from the topic %.200q, and takes no second one; "+
 				"put the right topic in source.topic or in its topic column", channel.Name, known[index].Text)
 		default:
-			return fmt.Errorf("the input has rows of both %.40q and %.40q; set filter to {%s: NAME}",
-				known[index].Text, origin.Text, origin.Key)
+			return fmt.Errorf("the input has rows of both %.40q and %.40q; set filter to {%s: NAME}%s",
+				known[index].Text, origin.Text, origin.Key, formatIgnoreAdvice(origin.Key))
 		}
 	}
 	return nil
+}
+
+// formatIgnoreAdvice is empty for a field that is named after a machine.
+func formatIgnoreAdvice(key string) string {
+	if IsMachineName(key) {
+		return ""
+	}
+	return ", or list that field in mapping.ignore if it names no machine"
 }
 
 // getMachineKind returns the last of machineWords in name, with "turbine" for each of turbineWords.
@@ -149,6 +163,8 @@ func (d *Decoder) listOrigins(r *rawRecord, s *scope) (origins []Origin) {
 			continue
 		} else if r.header == nil {
 			origins = append(origins, Origin{f.name, "machine", text})
+			continue
+		} else if found := d.rules.exact[f.name]; found != nil && found.role == table.RoleIgnore {
 			continue
 		}
 		_, unit := splitUnit(f.name)

@@ -316,6 +316,7 @@ func (j *jsonDocument) listUnused() {
 			if d.getRole() == table.RoleUnit {
 				unused.unit = cmp.Or(unused.unit, d.text)
 			}
+			unused.hasTime = unused.hasTime || d.getRole() == table.RoleTime
 		}
 		if !j.addresses.isUnselected[unused.address] {
 			j.record.unused = append(j.record.unused, unused)

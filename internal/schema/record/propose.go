@@ -74,25 +74,6 @@ func (c *Documents) ProposeMapping(format table.Format, channels []Channel) tabl
 	return decoder.proposeMapping(c.roots)
 }
 
-// ListIdentities returns the sorted values of each path that has the role identity in format.
-func (c *Documents) ListIdentities(format table.Format) map[string][]string {
-	identities := map[string][]string{}
-	decoder, err := NewDecoder(Options{Format: format})
-	for index := 0; err == nil && index < len(c.roots); index++ {
-		if j, err := decoder.newDocument(c.roots[index]); err == nil {
-			for _, n := range j.nodes {
-				if n.getRole() == table.RoleIdentity && n.text != "" {
-					identities[n.path] = append(identities[n.path], n.text)
-				}
-			}
-		}
-	}
-	for path, texts := range identities {
-		identities[path] = slices.Compact(slices.Sorted(slices.Values(texts)))
-	}
-	return identities
-}
-
 // proposeMapping completes the decoder's mapping for roots. Of several roles for one entry, the first wins, except
 // over RoleIgnore.
 func (d *Decoder) proposeMapping(roots []any) table.Mapping {
@@ -183,7 +164,9 @@ func (j *jsonDocument) applyDefaultRoles() (unmapped *jsonNode) {
 			n.rule = &rule{role: p.role}
 			j.bindValue(n, j.listAddresses(n))
 			continue
-		case p.role == table.RoleQuality && isNumber && code.Float() == minGoodOPCDA && j.format.GoodQuality == nil:
+		case p.role == table.RoleQuality && isNumber && code.Float() == minGoodOPCDA && j.format.GoodQuality == nil,
+			p.role == table.RoleQuality && isNumber && code.Float() == 1 && successKey.MatchString(n.key),
+			p.role == table.RoleFault && (n.kind == nullValue || n.text == "0") && faultKey.MatchString(n.key):
 			continue
 		}
 		unmapped = cmp.Or(unmapped, n)

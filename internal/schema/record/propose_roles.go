@@ -190,11 +190,12 @@ func (p *proposer) classifyField(n *jsonNode, o *jsonObject) table.Role {
 	case n.field == o.id:
 		return table.RoleTag
 	case p.format.QualityField == table.NoField && qualityNode != nil:
-	case info.qualifier == invalidFlag, faultKey.MatchString(n.key) && (isTag || !isNumber || qualityNode != nil),
+	case info.qualifier == invalidFlag,
+		faultKey.MatchString(n.key) && (isTag || !isNumber || isCode || qualityNode != nil),
 		quality.qualifier == statusCode && (isBadOPCUACode(n.text) || n.text == "0" && n.parent.parent != nil),
 		quality.qualifier == statusCode && n.text == "0" && isTag:
 		return table.RoleFault
-	case successKey.MatchString(n.key) && isVerdict, info.qualifier == validFlag,
+	case successKey.MatchString(n.key) && (isVerdict || n.text == "0" || n.text == "1"), info.qualifier == validFlag,
 		qualityNode != nil && isVerdict, n.field == o.quality && o.value >= 0,
 		quality.isRecordQuality() && (isCode || qualityNode == n && !isNumber),
 		qualityNode != nil && qualityNode != n && isCode && (quality.qualifier != statusText || info.valueRank >= 0):
@@ -210,10 +211,14 @@ func (p *proposer) classifyField(n *jsonNode, o *jsonObject) table.Role {
 		return table.RoleTimezone
 	case info.qualifier == unitQualifier && !isNumber && o.value >= 0:
 		return table.RoleUnit
+	case info.qualifier == machineQualifier,
+		isCode && n.kind != nullValue && !isTag && strings.EqualFold(n.key, "id") &&
+			(n.parent.record == n.parent || headerKey.MatchString(n.parent.key)):
+		return table.RoleIdentity
 	case remarkPath.MatchString(n.path):
 	// Any other text may name a machine, which is safe to assume: the reader then refuses a second one.
-	case info.qualifier == machineQualifier, identityPath.MatchString(n.path),
-		!isNumber && !isTag && !resemblesTime(n.text) && commonWords[strings.ToLower(n.text)] == Reading{}:
+	case identityPath.MatchString(n.path),
+		!isNumber && !resemblesTime(n.text) && commonWords[strings.ToLower(n.text)] == Reading{}:
 		return table.RoleIdentity
 	}
 	if isNumber || resemblesTime(n.text) {

@@ -46,7 +46,8 @@ var (
 		unitQualifier: regexp.MustCompile(`^((eng|engineering)?units?|unitsabbreviation|uom|eu|u|einheit)$`),
 		zoneQualifier: regexp.MustCompile(`^(timezone|tz|tzcd|zeitzone|(utc|gmt|tz)offset)$`),
 		machineQualifier: regexp.MustCompile(
-			`^(` + machineWords + `)(name|id|no|nr|num|number|nummer|idx|index)?$`),
+			`^(host(name)?|node|source|serial(no|nr|num|number)?)$|` +
+				`^(` + machineWords + `)(name|id|no|nr|num|number|nummer|idx|index)?$`),
 		nanosecondQualifier: regexp.MustCompile(`^(offsetin)?(nanos|nanosec|nanoseconds|nsecs?)$`),
 	}
 	badStatus = regexp.MustCompile(`(?i)^(bad|uncertain|invalid)`)

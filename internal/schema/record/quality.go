@@ -5,6 +5,7 @@ import (
 	"math"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"twinsync.example/twinsync/internal/schema"
@@ -57,6 +58,10 @@ type qualityFormat struct {
 func (d *Decoder) parseDeclaredQuality(r *rawRecord, index int, address string) (Reading, error) {
 	text := r.texts[index]
 	if r.fields[index].info.qualifier != faultFlag {
+		if key := getLastKey(r.fields[index].name); (text == "0" || text == "1") && d.format.GoodQuality == nil &&
+			(successKey.MatchString(key) || d.describeName(key).qualifier == validFlag) {
+			text = strconv.FormatBool(text == "1")
+		}
 		return d.qualities.parse(text, "", address)
 	}
 	isSet, isFlag := parseFlag(invalidFlag, text)

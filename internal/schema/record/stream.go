@@ -68,6 +68,8 @@ type Stream struct {
 	hasNonUnicode bool
 	// These mean that there was a record, one that held a channel, and one that was emitted.
 	hasRecord, hasMatch, hasOutput bool
+	// isFiltered means that Format.Filter has excluded a row that holds a channel. That makes a message valid.
+	isFiltered, isMessage bool
 
 	// held is empty, or starts with a record that heldErr keeps from being read.
 	held     []*rawRecord
@@ -148,6 +150,7 @@ func (s *Stream) ReadAll(input io.Reader, arrival time.Time) error {
 
 // pushMessage reads a complete payload, in which a JSON document may span lines in any way.
 func (s *Stream) pushMessage(payload []byte, arrival time.Time) error {
+	s.isMessage = true
 	text := strings.Trim(string(payload), "\ufeff\x00 \t\r\n")
 	s.isJSON = strings.HasPrefix(text, "{") || strings.HasPrefix(text, "[")
 	if s.isJSON && s.decoder.format.Encoding == "" {
@@ -239,7 +242,7 @@ func (s *Stream) Finish() error {
 	switch err := s.flushHeld(); {
 	case err != nil:
 		return err
-	case s.titleCount > 0 && !s.isJSON && s.header == nil, s.hasRecord && !s.hasMatch:
+	case s.titleCount > 0 && !s.isJSON && s.header == nil, s.hasRecord && !s.hasMatch && (!s.isMessage || !s.isFiltered):
 		return s.newNoChannelError()
 	}
 	return nil
@@ -364,6 +367,7 @@ func (s *Stream) pushRecord(r *rawRecord, line int, arrival time.Time) error {
 		return s.newError(line, err)
 	}
 	if !isSelected || len(r.bindings) == 0 {
+		s.isFiltered = s.isFiltered || !isSelected && len(r.bindings) > 0
 		s.decoder.reportUnused(r)
 		return nil
 	}

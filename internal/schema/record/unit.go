@@ -11,13 +11,14 @@ var (
 	unitAliases = strings.NewReplacer("°", "deg", "º", "deg", " ", "", "1/min", "rpm", "RPM", "rpm", "Deg", "deg",
 		"mbar", "hPa", "knots", "kn", "VAr", "var", "VAR", "var", "kph", "km/h", "kmh", "km/h", "km/hr", "km/h",
 		"kts", "kn", "MPH", "mph", "KW", "kW", "Kw", "kW", "kw", "kW", "KV", "kV", "℃", "degC", "℉", "degF",
-		"r/min", "rpm", "U/min", "rpm", "min⁻¹", "rpm", "mile/h", "mph", "lbf/in²", "psi", "·s⁻¹", "/s", "·", "", "⋅", "")
+		"r/min", "rpm", "U/min", "rpm", "min⁻¹", "rpm", "mile/h", "mph", "lbf/in²", "psi",
+		"·s⁻¹", "/s", "·", "", "⋅", "")
 	// unitFamilies holds units of one quantity that differ in size, spelled as by unitAliases.
 	unitFamilies = []string{
 		" mW W kW MW GW ", " mWh Wh kWh MWh GWh ", " var kvar Mvar ", " varh kvarh Mvarh ", " VA kVA MVA ",
 		" VAh kVAh MVAh ", " mV V kV ", " mA A kA ", " mHz Hz kHz ", " Pa hPa kPa MPa bar psi ",
-		" mm/s cm/s m/s km/h mph kn ft/s ", " degC degF K ", " rpm r/s rad/s ", " deg rad ", " Nm kNm MNm ", " N kN MN ",
-		" mm cm m ft ", " ms s min h ",
+		" mm/s cm/s m/s km/h mph kn ft/s ", " degC degF K ", " rpm r/s rad/s ", " deg rad ",
+		" Nm kNm MNm ", " N kN MN ", " mm cm m ft ", " ms s min h ",
 	}
 )
 

@@ -1,0 +1,123 @@
+package source
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	"twinsync.example/twinsync/internal/base/mqtt"
+	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/schema/table"
+)
+
+// idBinding says whether a broker gives all connections of the user one client ID, so that each ends the previous one.
+type idBinding uint8
+
+const (
+	unknownBinding idBinding = iota
+	unboundID
+	boundID
+)
+
+var errBoundProbe = errors.New("the broker binds the client ID to the user, so listening would delete the messages " +
+	"that it has queued for that user's device; use another username or client_certificate")
+
+// getPersistentClientID includes the topic filter, so that another filter starts another session.
+func (a *mqttAdapter) getPersistentClientID() string {
+	return cmp.Or(a.settings.ClientID, fmt.Sprintf("twinsync%.7x", sha256.Sum256([]byte(a.deviceID+a.settings.Topic))))
+}
+
+func (a *mqttAdapter) newClientOptions(clientID, filter string) mqtt.Options {
+	return mqtt.Options{
+		ClientID:        cmp.Or(clientID, mqtt.NewClientID()),
+		KeepAlive:       mqttKeepAlive,
+		PingInterval:    mqttPingInterval,
+		StallThreshold:  maxMessageDelay,
+		StalledAt:       a.stalledAt,
+		Timeout:         a.settings.Timeout,
+		Filters:         []string{filter},
+		MaxMessageSize:  maxMessageSize,
+		KeepsRetainFlag: a.settings.Retained != config.RetainedLive,
+	}
+}
+
+// detectBinding precedes a clean session beside a persistent one, which the broker must have.
+func (a *mqttAdapter) detectBinding(ctx context.Context) error {
+	if a.binding != unknownBinding {
+		return nil
+	}
+	isBound, err := a.broker.HasBoundSession(ctx, a.newClientOptions("", ""))
+	if isBound {
+		a.binding = boundID
+	} else if err == nil {
+		a.binding = unboundID
+	}
+	return err
+}
+
+// connectProbe opens a connection that takes neither a device's session nor its part of a shared subscription.
+func (a *mqttAdapter) connectProbe(ctx context.Context) (*mqtt.Client, error) {
+	if err := a.detectBinding(ctx); err != nil {
+		return nil, err
+	} else if a.binding == boundID {
+		return nil, errBoundProbe
+	}
+	return a.broker.Connect(ctx, a.newClientOptions("", mqtt.RemoveShareGroup(a.settings.Topic)))
+}
+
+// openConnections sets the clients that s needs. The caller closes them, also after an error.
+func (s *mqttSession) openConnections(ctx context.Context) (err error) {
+	var client *mqtt.Client
+	s.hasPersistentSession = s.deviceID != "" && s.settings.TimeFormat != table.TimeArrival
+	switch {
+	case s.deviceID == "":
+		client, err = s.connectProbe(ctx)
+	case !s.hasPersistentSession:
+		client, err = s.broker.Connect(ctx, s.newClientOptions(s.settings.ClientID, s.settings.Topic))
+	default:
+		return s.openPersistentConnections(ctx)
+	}
+	if err == nil {
+		s.clean = client
+	}
+	return err
+}
+
+func (s *mqttSession) openPersistentConnections(ctx context.Context) error {
+	options := s.newClientOptions(s.getPersistentClientID(), s.settings.Topic)
+	options.IsPersistent, options.QoS = true, 1
+	if s.savedTopic != "" && s.savedTopic != s.settings.Topic {
+		options.FormerFilters = []string{s.savedTopic}
+	}
+	client, err := s.broker.Connect(ctx, options)
+	if err != nil {
+		return err
+	}
+	if s.savedTopic != s.settings.Topic {
+		s.savedTopic, s.hasUnsavedOrigins = s.settings.Topic, true
+	}
+	if s.settings.RequiresTime() || s.binding == boundID {
+		s.persistent = client
+		return nil
+	}
+	if err = s.detectBinding(ctx); s.binding == boundID {
+		client.Close()
+		s.logger.Warn("the broker binds the client ID to the user, so only messages with a timestamp are read; " +
+			"if they have none, set source.time_format to arrival")
+		return s.openPersistentConnections(ctx)
+	}
+	if s.persistent = client; err == nil {
+		options = s.newClientOptions("", s.settings.Topic)
+		if s.settings.ClientID != "" {
+			options.ClientID = s.settings.ClientID + "-live"
+		}
+		client, err = s.broker.Connect(ctx, options)
+	}
+	if err != nil {
+		return fmt.Errorf("open a second connection, which source.mapping.time makes unnecessary: %w", err)
+	}
+	s.clean = client
+	return nil
+}
