@@ -178,7 +178,7 @@ func (c *Client) WatchAlarms(ctx context.Context, handle func(*AlarmUpdate) erro
 		newRequest: func(patterns []string, cursors [][]byte) *apiv1.WatchAlarmsRequest {
 			return &apiv1.WatchAlarmsRequest{Streams: patterns, Cursors: cursors}
 		},
-		newHandler: func(site string) siteHandler[apiv1.WatchAlarmsResponse] {
+		newHandler: func(site string, _ bool) siteHandler[apiv1.WatchAlarmsResponse] {
 			return siteHandler[apiv1.WatchAlarmsResponse]{
 				handle: func(message *apiv1.WatchAlarmsResponse, _ time.Duration) error {
 					progress := message.GetProgress()

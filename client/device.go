@@ -12,8 +12,9 @@ import (
 	"twinsync.example/twinsync/internal/schema/pattern"
 )
 
-// outageTimeout is the silence of a site after which all of its held values are stale.
-const outageTimeout = 2 * time.Second
+// outageTimeout is the silence of a site after which all of its held values are stale. An idle site of a shared stream
+// sends a message only every sharedCursorInterval, so it gets that in addition, until an outage is reported.
+const outageTimeout, sharedCursorInterval = 2 * time.Second, 3 * time.Second
 
 // Device is a device as one subscription sees it. Do not modify it.
 type Device struct {
@@ -203,7 +204,7 @@ func (d *Device) newValue(index int, sample newestSample, now time.Duration) Val
 		measuredAt:     d.site.createdAt,
 		staleAfter:     d.layout.staleAfter[index],
 	}
-	value.isStale = value.Shed || now-d.site.createdAt >= outageTimeout
+	value.isStale = value.Shed || now-d.site.createdAt >= d.site.silenceTimeout
 	if sample.quality == Absent {
 		value.Bound = channel.Bound
 	} else {

@@ -35,7 +35,8 @@ type streamKind[Request, Message any] struct {
 	emptySnapshot *Message
 	// isSharable lets many sites share a stream and its heartbeat.
 	isSharable bool
-	newHandler func(site string) siteHandler[Message]
+	// newHandler returns the handler of a site, which shares its stream with others if isShared.
+	newHandler func(site string, isShared bool) siteHandler[Message]
 }
 
 // siteHandler takes what a stream has of one site.
@@ -66,7 +67,9 @@ func (k streamKind[Request, Message]) follow(ctx context.Context, c *Client, pat
 			}
 			for _, r := range shared {
 				started[r.site] = true
-				f.sites[r.site] = &followedSite[Message]{siteHandler: k.newHandler(r.site), isUnchecked: r.isNamed}
+				f.sites[r.site] = &followedSite[Message]{
+					siteHandler: k.newHandler(r.site, len(shared) > 1), isUnchecked: r.isNamed,
+				}
 			}
 			group.Go(func() error { return f.run(ctx) })
 		}

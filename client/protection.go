@@ -220,7 +220,7 @@ func (c *Client) WatchCondition(
 				Condition: text, Cursors: cursors, RequireMeasured: slices.Contains(options, RequireMeasured),
 			}
 		},
-		newHandler: func(site string) siteHandler[apiv1.WatchConditionResponse] {
+		newHandler: func(site string, _ bool) siteHandler[apiv1.WatchConditionResponse] {
 			w := &siteWatch{site: site, deliver: deliver, fail: fail, streams: watchedStreams{}}
 			watches = append(watches, w)
 			return siteHandler[apiv1.WatchConditionResponse]{handle: w.handleMessage, handleOutage: w.handleOutage}

@@ -21,6 +21,8 @@ type siteState struct {
 	// The node read cluster time clusterMs no earlier than monotonic time createdAt.
 	clusterMs int64
 	createdAt time.Duration
+	// silenceTimeout is how long after createdAt all held values are stale.
+	silenceTimeout time.Duration
 
 	decoder packed.Decoder
 	rows    []Row

@@ -78,11 +78,15 @@ func (s *Subscription) Run(ctx context.Context, handle func(*Update) error) erro
 		newRequest: func(patterns []string, cursors [][]byte) *apiv1.SubscribeRequest {
 			return &apiv1.SubscribeRequest{Streams: patterns, Cursors: cursors, Packed: true}
 		},
-		newHandler: func(site string) siteHandler[apiv1.SubscribeResponse] { return s.addSite(site, deliver) },
+		newHandler: func(site string, isShared bool) siteHandler[apiv1.SubscribeResponse] {
+			return s.addSite(site, isShared, deliver)
+		},
 	}.follow(ctx, s.client, patterns)
 }
 
-func (s *Subscription) addSite(name string, deliver func(*Update) error) siteHandler[apiv1.SubscribeResponse] {
+func (s *Subscription) addSite(
+	name string, isShared bool, deliver func(*Update) error,
+) siteHandler[apiv1.SubscribeResponse] {
 	site := newSiteState(name)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -91,13 +95,21 @@ func (s *Subscription) addSite(name string, deliver func(*Update) error) siteHan
 		handle: func(message *apiv1.SubscribeResponse, createdAt time.Duration) error {
 			s.mutex.Lock()
 			update, err := site.applyMessage(message, createdAt)
+			if site.silenceTimeout = outageTimeout; isShared {
+				site.silenceTimeout += sharedCursorInterval
+			}
 			s.mutex.Unlock()
 			if err != nil {
 				return fmt.Errorf("subscription to site %q: %w", name, err)
 			}
 			return deliver(update)
 		},
-		handleOutage: func(err error) error { return deliver(&Update{Site: name, Unavailable: err}) },
+		handleOutage: func(err error) error {
+			s.mutex.Lock()
+			site.silenceTimeout = outageTimeout
+			s.mutex.Unlock()
+			return deliver(&Update{Site: name, Unavailable: err})
+		},
 	}
 }
 
