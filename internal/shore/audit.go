@@ -3,6 +3,7 @@ package shore
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -29,33 +30,62 @@ func (n *Node) openAuditLog(fs vfs.FS) (err error) {
 	return err
 }
 
-// copyAuditLogs takes the events of all other twins, and describes those from which it could not.
-func (n *Node) copyAuditLogs(ctx context.Context) []string {
-	peers := n.Cluster.GetTopology().Nodes
-	failures := make([]string, len(peers))
-	var copies sync.WaitGroup
-	for index, peer := range peers {
-		if peer.Name == n.credential.Node {
-			continue
-		}
-		copies.Go(func() {
-			if err := n.audit.CopyFrom(peer.Name, func(request []byte) ([]byte, error) {
+// listAuditCopies returns, for each other twin, the function that takes its events.
+func (n *Node) listAuditCopies(ctx context.Context) map[string]func() error {
+	copies := map[string]func() error{}
+	for _, peer := range n.Cluster.GetTopology().Nodes {
+		copies[peer.Name] = func() error {
+			return n.audit.CopyFrom(peer.Name, func(request []byte) ([]byte, error) {
 				ctx, cancel := context.WithTimeout(ctx, auditRequestTimeout)
 				defer cancel()
 				return n.Cluster.AskForAuditLog(ctx, peer, request)
-			}); err != nil {
-				failures[index] = fmt.Sprintf("the newest events of %s can be missing: %v", peer.Name, err)
+			})
+		}
+	}
+	delete(copies, n.credential.Node)
+	return copies
+}
+
+// copyAuditLogs takes the events of all other twins, and describes those from which it could not.
+func (n *Node) copyAuditLogs(ctx context.Context) []string {
+	copies := n.listAuditCopies(ctx)
+	failures := make([]string, len(copies))
+	var running sync.WaitGroup
+	for index, peer := range slices.Sorted(maps.Keys(copies)) {
+		running.Go(func() {
+			if err := copies[peer](); err != nil {
+				failures[index] = fmt.Sprintf("the newest events of %s can be missing: %v", peer, err)
 			}
 		})
 	}
-	copies.Wait()
+	running.Wait()
 	return slices.DeleteFunc(failures, func(failure string) bool { return failure == "" })
+}
+
+// peerCopies runs at most one copy from each peer, so that a silent one delays no other.
+type peerCopies struct {
+	sync.WaitGroup
+	busyPeers sync.Map
+}
+
+// startCopies skips each peer whose previous copy still runs.
+func (p *peerCopies) startCopies(copies map[string]func() error) {
+	for peer, copyEvents := range copies {
+		if _, isBusy := p.busyPeers.LoadOrStore(peer, nil); !isBusy {
+			p.Go(func() {
+				defer p.busyPeers.Delete(peer)
+				_ = copyEvents() // Status names a missing twin.
+			})
+		}
+	}
 }
 
 // maintainAuditLog runs until ctx ends.
 func (n *Node) maintainAuditLog(ctx context.Context) {
+	var copies peerCopies
+	defer copies.Wait()
 	for isRunning := true; isRunning; isRunning = clock.Sleep(ctx, auditCopyInterval) {
-		n.copyAuditLogs(ctx) // Status names a missing twin.
+		copies.startCopies(n.listAuditCopies(ctx))
 		if err := n.audit.DeleteExpired(); err != nil {
 			n.logger.Warn("deleting expired audit events failed", "error", err)
 		}
