@@ -63,6 +63,9 @@ func writeLongHistory(t *testing.T) longHistory {
 		Segment:  protocol.SegmentID{Device: "a", Incarnation: 1, Number: protocol.ControlSegment},
 		Sequence: 2, Payload: lost.Append(nil),
 	}}})
+	// Readings expire only once their rollups are sealed.
+	c.SealRollups()
+	c.Advance(time.Minute)
 	h.url = serveDashboard(t, c)
 	return h
 }
