@@ -2,6 +2,7 @@ package deterministic
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -19,6 +20,8 @@ const (
 	// twinPollInterval and twinRequestTimeout are those of a shore node's goroutines.
 	twinPollInterval   = 100 * time.Millisecond
 	twinRequestTimeout = 10 * time.Second
+	// formerRetentionDelay stands in for a twin that gets a revision late, with Options.FormerRetention.
+	formerRetentionDelay = 5 * time.Second
 	// catalogRandomStream keeps these draws from moving those of the faults.
 	catalogRandomStream = 4701
 )
@@ -42,6 +45,9 @@ type twinProcessState struct {
 	// copyDeadline is 0 unless the twin waits for its peers' revisions.
 	copyDeadline time.Duration
 	ownUpload    uploadAttempt
+	// settings has the twin's retention. nextSettings, unless nil, replaces it at reloadTime.
+	settings, nextSettings *config.Twin
+	reloadTime             time.Duration
 }
 
 // uploadAttempt is a barrier on one twin's catalog, and then an upload.
@@ -76,8 +82,12 @@ func (s *simulation) newTwinSettings(base config.Topology, number uint64) *confi
 		nodes.Devices = append(nodes.Devices, device.Name)
 	}
 	base.Generation = number
+	retention := s.Retention
+	if number == 1 {
+		retention = cmp.Or(s.FormerRetention, retention)
+	}
 	return &config.Twin{
-		Topology: base, Planned: map[string]config.PlannedNodes{siteName: nodes}, Retention: s.Retention,
+		Topology: base, Planned: map[string]config.PlannedNodes{siteName: nodes}, Retention: retention,
 	}
 }
 
@@ -221,7 +231,20 @@ func (r *replicaProcess) applyRevision() *config.Twin {
 		v.site, siteErr = v.inUse.GetSite(siteName, digestSigner{})
 	}
 	r.require(errors.Join(err, siteErr))
+	if v.settings == nil || r.FormerRetention == 0 {
+		v.settings = settings
+	} else {
+		v.nextSettings, v.reloadTime = settings, r.now+formerRetentionDelay
+	}
 	return settings
+}
+
+// setRetention gives machine the retention of the revision that the twin runs.
+func (r *replicaProcess) setRetention(machine *shore.Machine) *shore.Machine {
+	if settings := r.revisions.settings; r.UsesCatalog {
+		machine.Twin.SetRetention(settings.Retention, r.RollupRetention, 0, shore.NewRetentionSource(settings, siteName))
+	}
+	return machine
 }
 
 // deliverRevision stands in for config.Follower, which reads and writes files.
@@ -261,6 +284,10 @@ func (r *replicaProcess) stepRevisions(machine *shore.Machine) {
 		return
 	}
 	r.fetchRevision()
+	if v.nextSettings != nil && r.now >= v.reloadTime {
+		v.settings, v.nextSettings = v.nextSettings, nil
+	}
+	r.setRetention(machine)
 	if r.now < v.ownUpload.deadline {
 		_, _ = r.continueUpload(&v.ownUpload, nil) // It is repeated.
 	} else if r.getRevisionView().IsAheadOfCatalog() && r.driver.GetStatus(r.getNow(), topology.CatalogName).IsLeader {

@@ -93,3 +93,25 @@ func TestUpgradesUnderRandomFaults(t *testing.T) {
 		}
 	})
 }
+
+// A rollout lengthens the retention. Twins that lose their disks then start with the plan that precedes it.
+func TestTwinsWithAFormerRevisionExpireNothing(t *testing.T) {
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			_, err := runWithCatalog(45, func(options *Options) {
+				options.Seed, options.Retention, options.FormerRetention = seed, time.Hour, 15*time.Second
+				options.Rollouts = []Rollout{{At: time.Second, BoundFactor: 1}}
+				addEvents(options,
+					workload.Event{
+						AtS: 20, Action: workload.ActionWipe, Target: workload.TargetStandbyReplica,
+						ForS: new(workload.Seconds(1)),
+					},
+					workload.Event{AtS: 28, Action: workload.ActionRestore, AgeS: 2, ForS: new(workload.Seconds(3))})
+			})
+			if err != nil {
+				t.Fatalf("seed %d: %v", seed, err)
+			}
+		})
+	}
+}

@@ -82,6 +82,9 @@ var plantedBugs = map[string]plantedBug{
 	"leave estimated times unmarked": {"edge/spool/time_shift.go", ", shifts[index].isEstimate", ", false"},
 
 	"keep the parity across sessions": {"link/send/sender.go", "u.parity = parityEncoder{}", ""},
+	"expire by the node's retention": {
+		"shore/twin/retention.go", "s.getRetentionPeriods(), retentionMark", "s.policy.own, retentionMark",
+	},
 	"trust a former voter": {
 		"shore/cluster/core/recovery.go", " || slices.ContainsFunc(voters, c.isFormerVoter)", "",
 	},

@@ -33,6 +33,7 @@ var scriptedTests = map[string]string{
 	"ignore a checkpoint":                    "TestRollbackAfterTheLastRowLeavesNoPendingGap",
 	"give an edit's raise to two excursions": "TestRepeatedEditsOfEveryRuleRaiseEachExcursionOnce",
 	"keep the parity across sessions":        "TestRestoreOnAThinLinkLosesNoRow",
+	"expire by the node's retention":         "TestTwinsWithAFormerRevisionExpireNothing",
 	"trust a former voter":                   "TestRandomRollbacksAcrossMoves",
 }
 

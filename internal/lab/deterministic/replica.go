@@ -87,12 +87,12 @@ func (r *replicaProcess) boot() {
 				return catalog.NewMachine()
 			}
 			r.sealedFiles = storage.Sealed
-			return r.serveRevisions(shore.NewMachine(site, storage,
+			return r.setRetention(r.serveRevisions(shore.NewMachine(site, storage,
 				twin.Options{
 					Parallelism: cmp.Or(r.Parallelism, 1), Retention: r.Retention, PartitionLength: r.PartitionLength,
 					RollupRetention: r.RollupRetention,
 					Capabilities:    capabilities,
-				}, logger))
+				}, logger)))
 		}}
 	if r.UsesCatalog {
 		options.Topology, options.HasCatalog = r.loadRevision(), true

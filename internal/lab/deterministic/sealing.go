@@ -23,7 +23,7 @@ type SealingCounts struct {
 
 // maintainHistory does a node's fetching, sealing and expiry between two of its steps.
 func (r *replicaProcess) maintainHistory(machine *shore.Machine) {
-	if r.PartitionLength == 0 || !r.sealingTicker.isDue(r.now, sealingInterval) {
+	if !r.sealsHistory() || !r.sealingTicker.isDue(r.now, sealingInterval) {
 		return
 	}
 	r.fetchSealedFile()
@@ -86,10 +86,14 @@ func (r *replicaProcess) lacksFiles() bool {
 func (r *replicaProcess) isWhole() bool { return r.getStatus().Ready && !r.lacksFiles() }
 
 func (s *simulation) waitForSealedFiles(ctx context.Context) error {
-	if s.PartitionLength == 0 {
+	if !s.sealsHistory() {
 		return nil
 	}
 	return s.runUntil(ctx, "fetch every sealed file", startupTimeout, func() bool {
 		return !slices.ContainsFunc(s.replicas, (*replicaProcess).lacksFiles)
 	})
 }
+
+// sealsHistory reports whether a replica has anything to seal within a run. Readings expire only after their rollups
+// are sealed.
+func (s *simulation) sealsHistory() bool { return s.PartitionLength != 0 || s.Retention != 0 }

@@ -89,9 +89,11 @@ type Options struct {
 	SpoolRetention time.Duration
 	// Retention is the site's, or 0 for the default.
 	Retention time.Duration
+	// FormerRetention, with UsesCatalog, replaces Retention in the plan that precedes the first of Rollouts.
+	FormerRetention time.Duration
 	// RollupRetention is the site's, or 0 for Retention.
 	RollupRetention time.Duration
-	// PartitionLength, unless it is 0, makes the replicas seal history and run its maintenance.
+	// PartitionLength, unless it is 0, makes the replicas seal history and run its maintenance. So does Retention.
 	PartitionLength time.Duration
 	// InitialTime is the virtual time at which the processes start, in whole seconds. At 0 a rollup starts.
 	InitialTime time.Duration
