@@ -242,7 +242,8 @@ func (r *replicaProcess) applyRevision() *config.Twin {
 // setRetention gives machine the retention of the revision that the twin runs.
 func (r *replicaProcess) setRetention(machine *shore.Machine) *shore.Machine {
 	if settings := r.revisions.settings; r.UsesCatalog {
-		machine.Twin.SetRetention(settings.Retention, r.RollupRetention, 0, shore.NewRetentionSource(settings, siteName))
+		machine.Twin.SetRetention(settings.Retention, r.RollupRetention, 0,
+			shore.NewRetentionSource(settings, siteName))
 	}
 	return machine
 }

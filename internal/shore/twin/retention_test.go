@@ -158,7 +158,8 @@ func TestRestoredSiteKeepsItsRetentionUntilAnOperatorShortensIt(t *testing.T) {
 				f.expectExpiry("under the installed revision", false, false, false)
 			}
 			revision, retention := f.site.GetRestoredRetention()
-			expect.Equal(t, "restored revision and retention", []any{revision, retention}, []any{uint64(20), 5 * time.Hour})
+			expect.Equal(t, "restored revision and retention", []any{revision, retention},
+				[]any{uint64(20), 5 * time.Hour})
 			if retention = 2 * time.Hour; isDescendant {
 				retention = time.Hour
 				f.installRetention(retention, newRetentionSource(40, installed, 20))

@@ -42,7 +42,8 @@ func TestLateRowsNeverReplaceTheStatisticsOfExpiredOnes(t *testing.T) {
 	expected := f.readWindows("speed", startMs, startMs+1, history.RollupLength)[0]
 	// The second batch rewrites a file that was written after the first.
 	for _, offsetMs := range []int64{0, tickMs / 2} {
-		f.save(device.startSegment(schema.High, true).encodeConstant(5, startMs+offsetMs, startMs+4*minuteMs-tickMs/2, tickMs)...)
+		f.save(device.startSegment(schema.High, true).
+			encodeConstant(5, startMs+offsetMs, startMs+4*minuteMs-tickMs/2, tickMs)...)
 		for range 2 {
 			window := f.readWindows("speed", startMs, startMs+1, history.RollupLength)[0]
 			expect.Equal(t, "maximum", window.Maximum, expected.Maximum)
@@ -64,10 +65,12 @@ func TestLateRowsJoinRetainedOnesBetweenWhichTheyLie(t *testing.T) {
 	device := f.addUncountedDevice()
 	f.maintainFor(13 * hourMs)
 	for batch := range int64(2) {
-		f.save(device.startSegment(schema.High, true).encodeConstant(float64(batch), oldMs+batch*tickMs, oldMs+minuteMs, 2*tickMs)...)
+		f.save(device.startSegment(schema.High, true).
+			encodeConstant(float64(batch), oldMs+batch*tickMs, oldMs+minuteMs, 2*tickMs)...)
 		f.endSegments()
 		f.seal()
-		expect.Equal(t, "good count", int64(f.readWindows("speed", oldMs, oldMs+1, time.Hour)[0].GoodCount), 300*(batch+1))
+		expect.Equal(t, "good count",
+			int64(f.readWindows("speed", oldMs, oldMs+1, time.Hour)[0].GoodCount), 300*(batch+1))
 	}
 }
 
@@ -228,7 +231,8 @@ func TestReplicasTakeTheStatisticsThatTheyLackFromEachOther(t *testing.T) {
 		expect.Equal(t, "keys of compared files", f.countKeys("c") <= 1, true)
 		expect.Equal(t, "files", expect.Must(f.files.ListManifest()), expect.Must(replicas[0].files.ListManifest()))
 		for _, fromMs := range []int64{startMs, startMs + 10*minuteMs, startMs + dayMs} {
-			expect.Equal(t, "good count", f.readWindows("speed", fromMs, fromMs+1, history.RollupLength)[0].GoodCount, 10)
+			expect.Equal(t, "good count",
+				f.readWindows("speed", fromMs, fromMs+1, history.RollupLength)[0].GoodCount, 10)
 		}
 	}
 }

@@ -153,7 +153,8 @@ func (w *referenceWindow) checkWindow(window *history.Window) string {
 	// The reference's sum of squares loses some digits.
 	case w.held > 0 && math.Abs(window.Deviation.Value-deviation) > window.Deviation.Bound+0.1:
 		return "deviation"
-	case window.HasIncrease && (!isWithin(window.Increase, w.lowIncrease) || !isWithin(window.Increase, w.highIncrease)):
+	case window.HasIncrease &&
+		(!isWithin(window.Increase, w.lowIncrease) || !isWithin(window.Increase, w.highIncrease)):
 		return "increase"
 	case window.HasIncrease && window.Increase.Bound > w.highIncrease-w.lowIncrease+150:
 		return "bound of the increase"
@@ -163,7 +164,9 @@ func (w *referenceWindow) checkWindow(window *history.Window) string {
 
 // expectReferenceWindows reads windows of several lengths, together and each alone. It returns how many have an
 // increase.
-func (f *fixture) expectReferenceWindows(readings []meterReading, intervalMs int64, lengths []time.Duration) (count int) {
+func (f *fixture) expectReferenceWindows(
+	readings []meterReading, intervalMs int64, lengths []time.Duration,
+) (count int) {
 	f.t.Helper()
 	for _, length := range lengths {
 		for _, window := range f.readWindows("meter", startMs, startMs+3*hourMs, length) {
@@ -333,4 +336,14 @@ func TestUndividedRollupsOfACounterAreRebuiltWhileTheirSamplesRemain(t *testing.
 			f.maintainFor(8 * hourMs)
 		}
 	}
+}
+
+func TestTotalThatReturnsAfterHoursOfZerosIsInTheBound(t *testing.T) {
+	t.Parallel()
+	values := slices.Concat([]float64{500_000}, make([]float64, 5*60+4), []float64{500_010, 500_020})
+	f := newFixture(t, Options{})
+	f.saveReadings(f.addMeter(newMeterChannel(time.Minute, 0)), listMinuteReadings(values...), false)
+	window := f.readWindows("meter", startMs+5*hourMs, startMs+5*hourMs+1, time.Hour)[0]
+	expect.Equal(t, "the increase can be 20",
+		!window.HasIncrease || math.Abs(window.Increase.Value-20) <= window.Increase.Bound, true)
 }

@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// maxDipShare is the largest share of its value by which a counter falls without a reset, as when a meter restores a
-	// rounded total.
+	// maxDipShare is the largest share of its value by which a counter falls without a reset, as when a meter restores
+	// a rounded total.
 	maxDipShare = 0.01
 	// maxExcursionMs is how soon a counter must return from a fall or a jump for that to count as a wrong reading.
 	maxExcursionMs = 60 * minuteMs

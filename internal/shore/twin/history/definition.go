@@ -80,7 +80,8 @@ func listDefinitions(schemas []*schema.Schema, name string) []definedChannel {
 		}
 		channel := &channels.Channels[index]
 		first := slices.IndexFunc(distinct, func(other definedChannel) bool {
-			return other.channel.SharesSeries(channel) && (!other.isCode || other.channel.States == channel.States) &&
+			return other.channel.SharesSeries(channel) &&
+				(!other.isCode || other.channel.States == channel.States) &&
 				other.Definition == NewDefinition(channel, int(other.schemaIndex))
 		})
 		if first < 0 {

@@ -46,7 +46,8 @@ func (a *Archive) WriteRestoredRetention(restored RestoredRetention) error {
 	if restored.Revision == 0 {
 		writer.deleteKey(key)
 	} else {
-		writer.setLocalValue(key, binary.AppendVarint(binary.AppendUvarint(nil, restored.Revision), restored.RetentionMs))
+		writer.setLocalValue(key,
+			binary.AppendVarint(binary.AppendUvarint(nil, restored.Revision), restored.RetentionMs))
 	}
 	return writer.Commit()
 }

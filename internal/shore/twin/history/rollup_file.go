@@ -85,7 +85,8 @@ func hashDefinition(definition *definedChannel) uint64 {
 // hashNumbering identifies the states of a code. It follows the code's hashDefinition in a block, where no Summary
 // refers to it, so that 0.5.0 ignores it.
 func hashNumbering(definition *definedChannel) uint64 {
-	return xxhash.Sum64(wire.AppendString(wire.AppendUint64(nil, hashDefinition(definition)), definition.channel.States))
+	data := wire.AppendUint64(nil, hashDefinition(definition))
+	return xxhash.Sum64(wire.AppendString(data, definition.channel.States))
 }
 
 // rollupBlock is the contents of a block.
@@ -218,7 +219,8 @@ func listMatchingDefinitions(definitions []definedChannel, hashes []uint64) (ind
 	return indexes
 }
 
-// findListInUse returns the one of the channel lists at indexes that was the first to end after timeMs, or else the last.
+// findListInUse returns the one of the channel lists at indexes that was the first to end after timeMs, or else the
+// last.
 func (r *Reader) findListInUse(indexes []int, timeMs int64) int {
 	getRank := func(index int) uint64 {
 		if endMs := r.state.ListEndsMs[index]; endMs > timeMs {

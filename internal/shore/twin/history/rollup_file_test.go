@@ -18,7 +18,8 @@ func TestHashesOfDefinitionsNeverChange(t *testing.T) {
 		{Interval: 100 * time.Millisecond, Unit: "kW", TimeResolution: 10 * time.Millisecond},
 		{Interval: 10 * time.Minute, Unit: "kWh", Kind: schema.Uint, IsCounter: true},
 	} {
-		hashes = append(hashes, hashDefinition(&definedChannel{Definition: NewDefinition(&channel, 0), channel: &channel}))
+		definition := definedChannel{Definition: NewDefinition(&channel, 0), channel: &channel}
+		hashes = append(hashes, hashDefinition(&definition))
 	}
 	expect.Equal(t, "hashes", hashes, []uint64{
 		13266844256956090417, 13994113044149156415, 1462130660833277366, 1386708138378952760, 9151873746154198119,

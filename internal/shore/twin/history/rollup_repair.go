@@ -20,7 +20,8 @@ func (s *Sealer) RepairRollups(
 	round := sealRound{rollupSealer: &rollupSealer{archive: archive, devices: s.devices}, state: state}
 	round.files, err = archive.listRollupFiles(archive.store.DB.NewIter, 0, maxTimeMs)
 	isCompared, isOffered := map[string]bool{}, map[string]bool{}
-	err = errors.Join(err, iterate(archive.store.DB.NewIter, getPrefixRange(prefix), func(key []byte, _ *wire.Reader) error {
+	keys := getPrefixRange(prefix)
+	err = errors.Join(err, iterate(archive.store.DB.NewIter, keys, func(key []byte, _ *wire.Reader) error {
 		isCompared[string(key[len(prefix):])] = true
 		return nil
 	}))

@@ -243,9 +243,10 @@ func (r *sealRound) addOutdatedFiles(reader *Reader) {
 		if len(streams) == 0 || file.toMs <= r.state.HorizonMs || r.due[file.fromMs] != 0 {
 			continue
 		}
-		r.addError(reader.iterateBlocks(file, streams, r.state.HorizonMs, file.toMs, func(index int, value []byte) error {
+		fromMs := r.state.HorizonMs
+		r.addError(reader.iterateBlocks(file, streams, fromMs, file.toMs, func(index int, value []byte) error {
 			block, err := reader.parseBlock(file, value, streams[index], file.toMs)
-			if count := len(block.outdatedMs); count > 0 && block.outdatedMs[count-1] >= r.state.HorizonMs {
+			if count := len(block.outdatedMs); count > 0 && block.outdatedMs[count-1] >= fromMs {
 				r.addChange(block.outdatedMs[count-1], nil)
 			}
 			return err

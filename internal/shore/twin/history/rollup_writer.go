@@ -222,7 +222,7 @@ func (e *extent) buildBlock(target *rollupRange, toMs int64) rollupBlock {
 			return e.addHoles(block, target)
 		case canContinue && block.summaries[count-1].schemaIndex == definition.schemaIndex &&
 			(block.summaries[count-1].flags|summary.flags)&summaryIsRounded == 0 &&
-			!(definition.hasIncrease && summary.followsIrregularStep(&block.summaries[count-1])):
+			(!definition.hasIncrease || !summary.followsIrregularStep(&block.summaries[count-1])):
 			block.summaries[count-1].merge(summary, &definition.Definition)
 		default:
 			block.summaries = append(block.summaries, *summary)

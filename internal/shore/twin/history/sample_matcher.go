@@ -67,7 +67,8 @@ func (w *matchedWindow) addSample(sample Sample, definition *definedChannel) {
 	}
 }
 
-// canHaveSameReadings reports whether a and b have the same counts and times, and values that agree within their bounds.
+// canHaveSameReadings reports whether a and b have the same counts and times, and values that agree within their
+// bounds.
 func canHaveSameReadings(a, b Summary) bool {
 	if a.goodCount != b.goodCount || a.badCount != b.badCount || a.firstMs != b.firstMs || a.lastMs != b.lastMs {
 		return false

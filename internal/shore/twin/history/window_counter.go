@@ -80,7 +80,8 @@ func (b *windowBuilder) addCounterStep(series *seriesTotals, step counterStep, g
 	change := b.followExcursions(series, step, explainStep(step.from, step.to, isAdjacent))
 	if !isAdjacent && b.grid.getEndMs(fromMs) < toMs {
 		size := max(step.to.getHigh()-step.from.getLow()+change.offset, 0)
-		b.addChange(series, fromMs, toMs, counterChange{bound: size + change.bound, isUnexplained: change.isUnexplained})
+		b.addChange(series, fromMs, toMs,
+			counterChange{bound: size + change.bound, isUnexplained: change.isUnexplained})
 		return
 	}
 	toMs = max(toMs, fromMs+1)
@@ -138,7 +139,9 @@ func (b *windowBuilder) finishCounter(series *seriesTotals) {
 
 // addCounterNeighbours gives builders the samples of their counters next to a read that starts at edgeMs if isBefore,
 // and ends there otherwise. Those tell how much lies in a step across its edge, and whether a step is an excursion.
-func (r *Reader) addCounterNeighbours(ctx context.Context, builders []windowBuilder, edgeMs int64, isBefore bool) error {
+func (r *Reader) addCounterNeighbours(
+	ctx context.Context, builders []windowBuilder, edgeMs int64, isBefore bool,
+) error {
 	streams := slices.DeleteFunc(r.listStreams(), func(stream int) bool { return !r.hasIncrease(stream) })
 	for _, rangeMs := range counterSearchRangesMs {
 		fromMs, toMs := edgeMs, min(edgeMs+rangeMs, r.state.TimeMs+1)
@@ -155,7 +158,12 @@ func (r *Reader) addCounterNeighbours(ctx context.Context, builders []windowBuil
 		var remaining []int
 		for index, stream := range streams {
 			isLast := rangeMs == counterSearchRangesMs[len(counterSearchRangesMs)-1] || toMs > r.state.TimeMs
-			if !isLast && !slices.ContainsFunc(found[index], func(s Summary) bool { return s.goodCount > 0 }) {
+			isSufficient := hasGoodSample
+			// A meter can report 0 for a whole night, and then its total again.
+			if isBefore && rangeMs < blockMs {
+				isSufficient = hasPositiveSample
+			}
+			if !isLast && !slices.ContainsFunc(found[index], isSufficient) {
 				remaining = append(remaining, stream)
 				continue
 			}
@@ -169,7 +177,8 @@ func (r *Reader) addCounterNeighbours(ctx context.Context, builders []windowBuil
 }
 
 // listSummaries returns each stream's Summaries of the rollup windows of a range, on one side of edgeMs. It keeps only
-// those that are within maxExcursionMs of edgeMs, and the nearest other one with a good sample.
+// those that are within maxExcursionMs of edgeMs, and the nearest other one with a good sample. Before edgeMs, it
+// also keeps the last with a positive one.
 func (r *Reader) listSummaries(ctx context.Context, fromMs, toMs, edgeMs int64, isBefore bool) ([][]Summary, error) {
 	e, err := r.newExtent(ctx, fromMs, toMs, true)
 	if err != nil {
@@ -178,14 +187,19 @@ func (r *Reader) listSummaries(ctx context.Context, fromMs, toMs, edgeMs int64, 
 	found, edge := make([][]Summary, len(r.state.Streams)), windowGrid{boundaries: []int64{edgeMs}}
 	read := e.newSummaryRead(&edge, func(stream int, summary *Summary) {
 		isNear := max(edgeMs-summary.lastMs, summary.firstMs-edgeMs) <= maxExcursionMs
-		hasGood := slices.ContainsFunc(found[stream], func(s Summary) bool { return s.goodCount > 0 })
-		switch {
+		switch kept := found[stream]; {
 		case isBefore != (summary.firstMs < edgeMs):
-		case isNear || summary.goodCount > 0 && !hasGood:
-			found[stream] = append(found[stream], *summary)
+		case isNear || summary.goodCount > 0 && !slices.ContainsFunc(kept, hasGoodSample):
+			found[stream] = append(kept, *summary)
+		case isBefore && summary.goodCount > 0 && !hasPositiveSample(*summary) && hasPositiveSample(kept[0]):
+			found[stream] = append(kept[:1], *summary)
 		case isBefore && summary.goodCount > 0:
-			found[stream][0] = *summary
+			found[stream] = append(kept[:0], *summary)
 		}
 	})
 	return found, read.readRange(ctx, fromMs, toMs)
 }
+
+func hasGoodSample(s Summary) bool { return s.goodCount > 0 }
+
+func hasPositiveSample(s Summary) bool { return s.goodCount > 0 && s.getGoodRun().maximum > s.maxBound }
