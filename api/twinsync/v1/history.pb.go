@@ -899,7 +899,8 @@ type Window struct {
 	// release have been converted.
 	StandardDeviation *Estimate `protobuf:"bytes,11,opt,name=standard_deviation,json=standardDeviation,proto3" json:"standard_deviation,omitempty"`
 	// A counter's increase from its value at from to that at to. After a reset it counts from 0. It includes a gap between
-	// two samples of the window, but none across an edge. Absent unless the channel is a counter with two such samples.
+	// two samples of the window. One across an edge widens the bound, and so does a dip. Absent unless the channel is a
+	// counter with two such samples, and after a fall that is neither a reset nor a dip.
 	Increase *Estimate `protobuf:"bytes,12,opt,name=increase,proto3" json:"increase,omitempty"`
 	// For a channel with states: the time of each code, in ascending order of the codes, and of at most 256.
 	States []*StateTime `protobuf:"bytes,13,rep,name=states,proto3" json:"states,omitempty"`

@@ -1,0 +1,28 @@
+# Irregular steps of counters
+
+A summary keeps a counter's first and last value, and the sum of the values before its decreases. That cannot tell a reset
+from a dip, a rollover or a wrong reading, and people bill from the result.
+
+| Option | Why not |
+| --- | --- |
+| Classify each step in the live summary | It changes `Apply`, the digest and the encoding, so it waits for a capability. It also fixes the rule for 25 years. |
+| Decode the samples of each window with a decrease | It fails once they have expired. |
+| Cover every explanation with the bound | A dip of 0.5 kWh would give a bound of 250,000. |
+| Compare a step with the counter's rate | The rate depends on the range of the read, and an idle counter has none. |
+| **End a rollup at each fall and each doubling** | Chosen. |
+
+A live summary that can hide such a step is rebuilt from its frames, outside `Apply`, as after a backfill. Files could already hold
+several summaries per window. Every irregular step then lies between two summaries, where a read sees both samples, and
+[the rule](../../docs/format/history.md#increases) can change without touching stored data. No format changes, and 0.5.0 reads the files.
+
+The limits of a half, 1% and an hour are judgements, and were not fitted to real meters. A reset's bound has the value after it, so
+a replaced meter that starts below half of the old total is within its bound.
+
+A step across an edge keeps the value that 0.5.0 gave, and goes into the bound. Interpolating it would make windows add up exactly, with
+an invented number.
+
+## What remains
+
+- A meter that reports 0, and then its total again, looks like a counter that has risen. A read that starts over a day after the fall gives the
+  whole total with a small bound. Looking further back would cost every read of a counter that rests at 0.
+- An unsigned rollover loses what was counted between the last sample and the maximum, as any reset does.
