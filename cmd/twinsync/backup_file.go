@@ -141,8 +141,8 @@ func checkBackupReplacement(
 	return compareBackups(previousSites, sites, isRollback)
 }
 
-// compareBackups fails if a backup with previousSites can have data that one with sites lacks. If a site has been rolled
-// back since, as isRollback reports, it returns the site's previous epoch, and the previous backup must be kept.
+// compareBackups fails if a backup with previousSites can have data that one with sites lacks. If a site has been
+// rolled back since, as isRollback reports, it returns the site's previous epoch, and the previous backup must be kept.
 func compareBackups(
 	previousSites, sites []cluster.SiteSummary, isRollback func(site string) (bool, error),
 ) (keptEpoch uint64, _ error) {

@@ -24,6 +24,8 @@ const (
 	witnessBarrierTimeout = peerStateTimeout / 2
 )
 
+var errUnverifiedRevision = errors.New("the twin cannot verify it")
+
 // installedRevision holds back a revision that has come with the twin's directory, until the catalog or the other twins
 // confirm that it succeeds the one in force. The directory can be from an outdated copy of the deployment's.
 type installedRevision struct {
@@ -33,6 +35,8 @@ type installedRevision struct {
 	lastUsed *revision.Revision
 	// conflict is the last revision of which that of settings is no successor, or nil.
 	conflict atomic.Pointer[revision.Revision]
+	// lostNumber is the highest revision of a restored site that no twin can supply, or 0.
+	lostNumber atomic.Uint64
 	// mutex orders the rounds of requests and the reloads.
 	mutex sync.Mutex
 }
@@ -76,6 +80,7 @@ func (n *Node) confirmInstalledRevisions(ctx context.Context) {
 		n.installed.mutex.Lock()
 		_ = n.checkInstalledRevision(ctx) // The follower has logged and reported a refusal.
 		n.installed.mutex.Unlock()
+		n.findLostRevision(ctx)
 		interval = min(2*interval, maxConfirmationInterval)
 	}
 }
@@ -94,24 +99,26 @@ func (n *Node) checkInstalledRevision(ctx context.Context) error {
 		}
 	}
 	answers := n.askWitnesses(ctx, twins)
-	var witnesses []catalog.Witness
-	for _, answer := range answers {
-		witnesses = append(witnesses, answer.Witness)
-	}
-	isConfirmed, conflictNumber := catalog.CheckInstalled(settings.GetRevision().Header, witnesses, len(twins))
+	isConfirmed, conflictNumber := catalog.CheckInstalled(settings.GetRevision().Header, listWitnesses(answers),
+		len(twins))
 	if isConfirmed {
 		n.installed.settings.Store(nil)
 		return n.follower.Reload(*settings)
 	} else if conflictNumber == 0 {
 		return nil
 	}
+	isRunning := slices.ContainsFunc(answers, func(answer witnessAnswer) bool {
+		return answer.runningNumber == conflictNumber
+	})
 	inForce, err := n.fetchConflict(ctx, conflictNumber, answers)
-	if err != nil {
+	// A backup of another deployment brings a catalog that this twin's authority has not signed.
+	if errors.Is(err, errUnverifiedRevision) && !isRunning {
+		n.installed.settings.Store(nil)
+		return n.follower.Reload(*settings)
+	} else if err != nil {
 		return err
 	}
-	return n.resolveConflict(settings, inForce, slices.ContainsFunc(answers, func(answer witnessAnswer) bool {
-		return answer.runningNumber == conflictNumber
-	}))
+	return n.resolveConflict(settings, inForce, isRunning)
 }
 
 // resolveConflict moves the node to inForce, of which the revision of installed is no successor, unless that would cut
@@ -168,12 +175,24 @@ func (n *Node) fetchConflict(ctx context.Context, number uint64, answers []witne
 	if len(encoded) == 0 {
 		_, encoded, err = n.askPeer(ctx, source.twin, number-1)
 	}
-	conflict, parseErr := revision.Parse(encoded, n.credential)
-	if err = errors.Join(err, parseErr); err != nil {
+	if err != nil {
 		return nil, fmt.Errorf("copy revision %d from %s: %w", number, source.twin.Name, err)
+	}
+	conflict, err := revision.Parse(encoded, n.credential)
+	if err != nil {
+		// A twin has supplied it, and the authority can have been replaced since this directory was copied.
+		if unverified, err := revision.Parse(encoded, acceptingVerifier{}); err == nil {
+			n.follower.Revoke(unverified)
+		}
+		return nil, fmt.Errorf("revision %d of %s: %w: %w", number, source.twin.Name, errUnverifiedRevision, err)
 	}
 	return conflict, nil
 }
+
+// acceptingVerifier checks no signature. It serves only to read revocations.
+type acceptingVerifier struct{}
+
+func (acceptingVerifier) VerifySignature(_, _ []byte) error { return nil }
 
 func selectNewer(first, second *revision.Revision) *revision.Revision {
 	if second.GetNumber() > first.GetNumber() {
@@ -199,6 +218,13 @@ type witnessAnswer struct {
 	twin config.Node
 	// runningNumber is the revision that it runs, or 0.
 	runningNumber uint64
+}
+
+func listWitnesses(answers []witnessAnswer) (witnesses []catalog.Witness) {
+	for _, answer := range answers {
+		witnesses = append(witnesses, answer.Witness)
+	}
+	return witnesses
 }
 
 // answerWitness fails while the node's replica of the catalog can hold a revision that is not loaded yet.

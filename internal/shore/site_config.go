@@ -83,7 +83,7 @@ type ConfigStatus struct {
 	planned *PlannedConfig
 	// isNewSite means that the site has neither been restored nor had an alarm event.
 	isNewSite bool
-	// newestGeneration is the highest that the node or one of its peers has.
+	// newestGeneration is the highest that the node or one of its peers has, or that the site's backup had.
 	newestGeneration uint64
 }
 
@@ -94,7 +94,7 @@ func NewConfigStatus(site *twin.Site, planned *PlannedConfig, newestGeneration u
 
 func (n *Node) getConfigStatus(group *cluster.Group) ConfigStatus {
 	return NewConfigStatus(getMachine(group).Twin, (*n.plannedConfigs.Load())[group.Site()],
-		n.Cluster.GetNewestGeneration())
+		max(n.Cluster.GetNewestGeneration(), n.getExpectedRevision(group)))
 }
 
 // needsProposal reports whether the planned configuration is newer than the one in force. After a rollback the site
@@ -111,9 +111,11 @@ func (s ConfigStatus) BlocksLinkData() bool {
 	return !s.inForce.IsCommitted() && (s.needsProposal() || s.planned == nil && s.isNewSite)
 }
 
-// awaitsConfig is ConfigStatus.BlocksLinkData, without a lock in the usual case.
+// awaitsConfig is ConfigStatus.BlocksLinkData, without a lock in the usual case. It also waits for the confirmation of
+// an installed revision, for as long as the start gate does.
 func (n *Node) awaitsConfig(group *cluster.Group) bool {
-	return !getMachine(group).Twin.GetConfig().IsCommitted() && n.getConfigStatus(group).BlocksLinkData()
+	return !getMachine(group).Twin.GetConfig().IsCommitted() &&
+		(n.getConfigStatus(group).BlocksLinkData() || n.isProvisional() && n.awaitsRevision())
 }
 
 // ConfigProposer repeats one replica's proposal of its configuration. The zero value is ready to use.

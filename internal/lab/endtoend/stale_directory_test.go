@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/ops/deploy"
+	"twinsync.example/twinsync/internal/schema/alarmrule"
 	"twinsync.example/twinsync/internal/testutil/expect"
 	"twinsync.example/twinsync/internal/testutil/peertest"
 )
@@ -162,4 +163,41 @@ func TestCachedRevisionOfDiscardedDataYieldsToTheInstalledOne(t *testing.T) {
 		return errors.Join(err, findText(output, expected))
 	})
 	o.waitForStatus("the bearer token is not valid")
+}
+
+func TestRestoredSiteKeepsItsRulesUntilTheCatalogsTwinStarts(t *testing.T) {
+	t.Parallel()
+	planned := planShore(t)
+	planned.plan.Placement.IsManual = true
+	planned.planSite("first")
+	planned.planSite("second")
+	listPath := filepath.Join(t.TempDir(), "channels.csv")
+	expect.NoError(t, os.WriteFile(listPath, []byte(channelList), 0o600))
+	planned.plan.Sites[1].Devices = []deploy.DeviceGroup{{Names: []string{"pump"}, Channels: "channels.csv"}}
+	planned.create(map[string]string{"channels.csv": listPath})
+	planned.plan.Sites[1].Devices[0].Channels = "channels.csv"
+	o := (&site{shore: planned}).newOperator()
+	o.plan.Sites[1].Alarms = []alarmrule.Rule{{Name: "overspeed", Condition: "speed > 900"}}
+	o.applyPlan()
+	o.run("3 of 3 twins", "rollout")
+	_, topology, err := deploy.Load(o.directory)
+	expect.NoError(t, err)
+	late, early, backup := topology.Sites[0].Replicas[0], topology.Sites[1].Replicas[0], t.TempDir()
+	listRules := func() string { return o.runCommand("alarm", "rule", "list", "--site", "second") }
+	waitUntil(t, func() error { return findText(listRules(), "speed > 900") })
+	o.runOperatorCommand("backup", late, backup)
+	for _, twin := range o.plan.Twins {
+		o.eraseTwin(twin.Name)
+	}
+	o.runOperatorCommand("restore", late, backup)
+	o.runOperatorCommand("restore", early, backup)
+	for _, twin := range o.plan.Twins {
+		if twin.Name != late {
+			o.startTwin(twin.Name)
+		}
+	}
+	waitUntil(t, func() error { return findText(listRules(), "speed > 900") })
+	// The revision of `init` would have removed the rule within a few rounds of proposals.
+	time.Sleep(time.Second)
+	waitUntil(t, func() error { return findText(listRules(), "speed > 900") })
 }

@@ -10,16 +10,23 @@ type Witness struct {
 	IsCatalogCurrent bool
 }
 
+// FindNewest returns the highest Number of witnesses, or 0.
+func FindNewest(witnesses []Witness) (number uint64) {
+	for _, witness := range witnesses {
+		number = max(number, witness.Number)
+	}
+	return number
+}
+
 // CheckInstalled decides on a revision that has come with a twin's directory. witnesses holds the twins that have
 // answered, including that twin, of the twinCount in its topology. conflictNumber is the highest revision of which
 // installed is no successor, or 0. Without a conflict, isConfirmed means that no other twin can know of one.
 func CheckInstalled(
 	installed revision.Header, witnesses []Witness, twinCount int,
 ) (isConfirmed bool, conflictNumber uint64) {
-	var newest uint64
-	revisionCount, hasCatalog := 0, false
+	newest, revisionCount, hasCatalog := FindNewest(witnesses), 0, false
 	for _, witness := range witnesses {
-		if newest = max(newest, witness.Number); witness.Number != 0 {
+		if witness.Number != 0 {
 			revisionCount++
 		}
 		hasCatalog = hasCatalog || witness.IsCatalogCurrent

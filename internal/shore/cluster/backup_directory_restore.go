@@ -56,7 +56,8 @@ func (d BackupDirectory) checkEpochChoice(checkpoints []Checkpoint) error {
 		if index == len(checkpoints)-1 || checkpoints[index+1].Epoch != checkpoint.Epoch {
 			chunks, _ := checkChunks(checkpoint.read) // A restore reports the damage.
 			choices = append(choices, fmt.Sprintf("--before %s for epoch %s, which lists %d sealed files",
-				checkpoint.Time.Add(time.Millisecond).Format(time.RFC3339Nano), checkpoint.Epoch, len(chunks.FileNames)))
+				checkpoint.Time.Add(time.Millisecond).Format(time.RFC3339Nano), checkpoint.Epoch,
+				len(chunks.FileNames)))
 		}
 	}
 	if len(choices) == 1 || !d.Before.IsZero() {
