@@ -183,7 +183,7 @@ func TestRestoredSiteKeepsItsRulesUntilTheCatalogsTwinStarts(t *testing.T) {
 	_, topology, err := deploy.Load(o.directory)
 	expect.NoError(t, err)
 	late, early, backup := topology.Sites[0].Replicas[0], topology.Sites[1].Replicas[0], t.TempDir()
-	listRules := func() string { return o.runCommand("alarm", "rule", "list", "--site", "second") }
+	listRules := func() string { return o.runCommand("alarm", "rule", "list", "second") }
 	waitUntil(t, func() error { return findText(listRules(), "speed > 900") })
 	o.runOperatorCommand("backup", late, backup)
 	for _, twin := range o.plan.Twins {
