@@ -86,7 +86,8 @@ func listDefinitions(schemas []*schema.Schema, name string) []definedChannel {
 		})
 		if first < 0 {
 			first = len(distinct)
-			distinct = append(distinct, definedChannel{Definition: NewDefinition(channel, schemaIndex), channel: channel})
+			distinct = append(distinct,
+				definedChannel{Definition: NewDefinition(channel, schemaIndex), channel: channel})
 		}
 		definitions[schemaIndex] = distinct[first]
 	}
