@@ -41,3 +41,20 @@ split a timestamp before the pause, so nothing waited. Such an input is therefor
 
 A running sum with subtraction keeps the rounding error of one outlier for ever. The window is a queue of two stacks, which
 only adds. `TestRateAndMeanEqualTheirDefinitions` has readings of 1e30 among those below 1.
+
+## Pairing by timestamps
+
+With one batch per MQTT topic, each sample was paired with the other input's newest, and 95% of the results were wrong. Each
+output now has a queue per input, and forms its scans from their timestamps. That replaces the separate rules for split and
+interrupted scans, whose tests pass unchanged. What remains to decide is whether an input with an empty queue may still deliver.
+
+| Option | Result |
+| --- | --- |
+| Wait in the source's assembler | Not built. It delays the inputs themselves and their acknowledgements, and covers neither tables nor the Go package. |
+| Wait until every input has a later sample | Not built. A state that is reported once in ten minutes would delay each result, and its alarm, that long. |
+| Keep the greatest lateness as a watermark | Not built. One old retained message would delay all results for good. |
+| **Wait if the input's period says that a sample is due, or if it has recently been out of order** | Chosen. An input that does not come is `no_data`, so the wait only decides between a right result and none. |
+
+An input that is far faster than its `interval` may report by exception, and would block results whenever it comes to rest.
+It is therefore awaited only while it arrives out of order. The first delay of such an input, or of an irregular one, cannot be
+told from rest: its results use the previous value, and only the newest is corrected.

@@ -1,22 +1,26 @@
 package session
 
 import (
+	"cmp"
 	"errors"
-	"math"
 	"slices"
 	"time"
 
+	"twinsync.example/twinsync/internal/edge/spool"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/expression"
 )
 
-// computedChannels decides in which rows the channels with an expression get their samples. Each gets one per scan
-// that samples any of its inputs, at the time of the newest.
+// maxPendingSampleCount limits the samples that wait for another input, in all outputs together, to about 64 MiB.
+const maxPendingSampleCount = 1 << 20
+
+// computedChannels writes the channels that have an expression. Each gets one sample per scan that samples any of its
+// inputs, at the time of the newest.
 type computedChannels struct {
 	program *expression.Program
-	// states has an element per output of program. inputs holds the indexes of all their inputs, ascending.
-	states []computedState
-	inputs []int
+	// outputs has an element per output of program. inputs holds the indexes of all their inputs, ascending.
+	outputs []computedOutput
+	inputs  []int
 	// rowIndex is that of the present row in its scan. isAwaited tells, by row and then by output, whether a later
 	// row of the scan has an input.
 	rowIndex  int
@@ -24,23 +28,21 @@ type computedChannels struct {
 	// A writer's row has minWidth to maxWidth samples, so that it stays valid when computed channels at the end of
 	// the list come and go.
 	minWidth, maxWidth int
-	split              splitScan
-	// histories has an element per output. previousTimesMs holds, by channel, the time of the sample before an input's
-	// newest, and 0 for any other channel.
-	histories       []scanHistory
-	previousTimesMs []int64
-	scan            guardedScan
+	// callerMs is the caller's timestamp of the last row. splitsScans means that two writes in a row have had one.
+	callerMs    int64
+	splitsScans bool
+	// repeated holds, by channel, the newest sample that was skipped because an earlier session has it.
+	repeated []expression.Sample
+	// The other fields are reused.
+	view      sampleView
+	results   []computedResult
+	resultRow *spool.Row
 }
 
-type computedState struct {
-	// isPending means that an input has a sample that no evaluation has seen.
-	isPending bool
-	// isContinued keeps the result pending while those of an earlier timestamp are written.
-	isContinued bool
-	// isCut means that the writer has paused after the pending scan.
-	isCut bool
-	// disputeStartMs is the start of the range in which an input's held samples are disputed, or 0.
-	disputeStartMs int64
+type computedResult struct {
+	expression.Sample
+	channel      int
+	isCallerTime bool
 }
 
 // setComputedChannels follows each change of the channel list.
@@ -52,11 +54,12 @@ func (s *Sender) setComputedChannels() {
 	} else if previous.program != nil {
 		program.InheritWindows(previous.program)
 	}
-	s.computed = computedChannels{program: program, states: make([]computedState, len(program.Outputs))}
-	s.computed.histories = make([]scanHistory, len(program.Outputs))
-	s.computed.previousTimesMs = make([]int64, len(channels))
-	s.computed.split.isUsual = previous.split.isUsual
-	s.computed.minWidth, s.computed.maxWidth = len(schema.TrimComputed(channels)), len(channels)
+	s.computed = computedChannels{
+		program: program, outputs: newComputedOutputs(program, channels), splitsScans: previous.splitsScans,
+		minWidth: len(schema.TrimComputed(channels)), maxWidth: len(channels),
+		repeated: make([]expression.Sample, len(channels)), view: make(sampleView, len(channels)),
+		resultRow: spool.NewRow(s.spool.Schema()),
+	}
 	if s.computed.minWidth == previous.minWidth {
 		s.computed.maxWidth = max(len(channels), previous.maxWidth)
 	}
@@ -67,6 +70,29 @@ func (s *Sender) setComputedChannels() {
 	s.computed.inputs = slices.Compact(s.computed.inputs)
 }
 
+func newComputedOutputs(program *expression.Program, channels []schema.Channel) []computedOutput {
+	outputs, limits := make([]computedOutput, len(program.Outputs)), schema.DefaultLagLimits()
+	for position, output := range program.Outputs {
+		o := &outputs[position]
+		*o = computedOutput{
+			Output: output, staleAfter: channels[output.Channel].StaleAfter(limits),
+			startedAt: Never, deadline: Never, sources: make([]sampleQueue, len(output.Sources)),
+		}
+		for _, index := range output.Inputs {
+			channel := &channels[index]
+			o.inputs = append(o.inputs, computedInput{
+				sampleQueue: sampleQueue{channel: index}, intervalMs: channel.Interval.Milliseconds(),
+				timeout: min(channel.StaleAfter(limits), max(o.staleAfter, limits[channel.Priority])),
+			})
+		}
+		for index, source := range output.Sources {
+			o.sources[index].channel = outputs[source].Channel
+			outputs[source].readers = append(outputs[source].readers, &o.sources[index])
+		}
+	}
+	return outputs
+}
+
 func hasAnySample(qualities []schema.Quality, channels []int) bool {
 	return slices.ContainsFunc(channels, func(channel int) bool {
 		return channel < len(qualities) && qualities[channel] != schema.Absent
@@ -75,7 +101,7 @@ func hasAnySample(qualities []schema.Quality, channels []int) bool {
 
 // planScan fills isAwaited. A second sample of an input begins another scan, so that no expression misses the first.
 func (c *computedChannels) planScan(rows *schema.RowTable) {
-	width := len(c.states)
+	width := len(c.outputs)
 	if c.rowIndex, c.isAwaited = -1, c.isAwaited[:0]; width == 0 || len(rows.Times) < 2 {
 		return
 	}
@@ -102,11 +128,10 @@ func (c *computedChannels) planScan(rows *schema.RowTable) {
 	}
 }
 
-// isDue reports whether the output at position has to be evaluated before the next row.
-func (c *computedChannels) isDue(position int) bool {
-	index := c.rowIndex*len(c.states) + position
-	return c.states[position].isPending && !c.states[position].isContinued &&
-		(index < 0 || index >= len(c.isAwaited) || !c.isAwaited[index])
+// awaitsRow reports whether a later row of the present scan has an input of the output at position.
+func (c *computedChannels) awaitsRow(position int) bool {
+	index := c.rowIndex*len(c.outputs) + position
+	return index >= 0 && index < len(c.isAwaited) && c.isAwaited[index]
 }
 
 // resetWindows follows a step of the timeline.
@@ -116,16 +141,18 @@ func (c *computedChannels) resetWindows() {
 	}
 }
 
-// rowScan is the expression.Scan of a Sender's latest samples, and of those in its row that supersede them.
-type rowScan Sender
-
-func (r *rowScan) GetSample(channel int) expression.Sample {
-	latest := (*Sender)(r).getLatest(channel)
-	if r.row.Qualities[channel] != schema.Absent && r.row.TimeMs > latest.timeMs {
-		value := schema.QualifiedValue{Quality: r.row.Qualities[channel], Value: r.row.Values[channel]}
-		return expression.Sample{TimeMs: r.row.TimeMs, QualifiedValue: value}
+// shiftTimes follows the first mapping, which moves each provisional time.
+func (c *computedChannels) shiftTimes(stepMs int64) {
+	for position := range c.outputs {
+		c.outputs[position].shiftTimes(stepMs)
 	}
-	return expression.Sample{TimeMs: latest.timeMs, QualifiedValue: latest.getValue()}
+}
+
+// forgetNewestTimes follows the discard of a latest sample, behind which no later one is late.
+func (c *computedChannels) forgetNewestTimes() {
+	for position := range c.outputs {
+		c.outputs[position].forgetNewestTime()
+	}
 }
 
 func (s *Sender) getLatest(channel int) *latestSample {
@@ -133,96 +160,182 @@ func (s *Sender) getLatest(channel int) *latestSample {
 	return &s.lanes[current.Channels[channel].Priority].latest[current.LaneIndexes[channel]]
 }
 
-// acceptRow completes s.row with computed samples and stores it.
-func (s *Sender) acceptRow(now time.Duration, isCallerTime bool) error {
-	if len(s.computed.states) > 0 && !s.row.IsCorrection && !s.timeline.isFuture(s.row.TimeMs, now) {
-		s.followSplitScan(now, isCallerTime)
-		s.notePendingInputs()
-		s.addComputedSamples()
+// noteRepeatedInputs keeps the inputs that the repeat filter has removed from s.row. A retained message can be the only
+// sample of a slow channel for a long time after a restart.
+func (s *Sender) noteRepeatedInputs(now time.Duration, qualities []schema.Quality, values []schema.Value) {
+	for _, input := range s.computed.inputs {
+		repeated := &s.computed.repeated[input]
+		if input < len(qualities) && qualities[input] != schema.Absent && s.row.Qualities[input] == schema.Absent &&
+			s.row.TimeMs > repeated.TimeMs && !s.timeline.isFuture(s.row.TimeMs, now) {
+			repeated.TimeMs, repeated.Quality, repeated.Value = s.row.TimeMs, qualities[input], values[input]
+		}
 	}
-	err := s.storeRow(now, isCallerTime)
-	if s.writeComputedRows(now); !s.isInScan {
+}
+
+// refreshQueue makes the channel's latest sample current, unless results have yet to reach it.
+func (s *Sender) refreshQueue(q *sampleQueue) {
+	if len(q.pending) > 0 {
+		return
+	}
+	latest := s.getLatest(q.channel)
+	q.current.Sample = expression.Sample{TimeMs: latest.timeMs, QualifiedValue: latest.getValue()}
+	if repeated := s.computed.repeated[q.channel]; repeated.TimeMs > latest.timeMs {
+		q.current.Sample, q.current.source = repeated, callerTime
+	} else if latest.isCallerTime {
+		q.current.source = callerTime
+	}
+}
+
+// acceptRow stores s.row, with the results at its time, and beside those that have waited for it.
+func (s *Sender) acceptRow(now time.Duration, source timeSource) error {
+	var results []computedResult
+	if c := &s.computed; len(c.outputs) > 0 && !s.row.IsCorrection && !s.timeline.isFuture(s.row.TimeMs, now) {
+		if source == callerTime {
+			c.splitsScans = c.splitsScans || s.row.TimeMs == c.callerMs && (!s.isInScan || c.rowIndex == 0)
+			c.callerMs = s.row.TimeMs
+		}
+		s.refreshQueues()
+		s.queueInputs(now, source)
+		results = s.computeResults(now)
+	}
+	results = s.writeResults(now, results, s.row.TimeMs)
+	for ; len(results) > 0 && results[0].TimeMs == s.row.TimeMs; results = results[1:] {
+		s.row.Qualities[results[0].channel], s.row.Values[results[0].channel] = results[0].Quality, results[0].Value
+	}
+	err := s.storeRow(now, source == callerTime)
+	if s.writeResults(now, results, MaxTimeMs); !s.isInScan {
 		s.EndScan(now)
 	}
 	return err
 }
 
-func (s *Sender) notePendingInputs() {
-	for position, output := range s.computed.program.Outputs {
-		state := &s.computed.states[position]
-		for _, input := range output.Inputs {
-			switch quality := s.row.Qualities[input]; {
-			case quality == schema.DisputeMark:
-				startMs := max(s.row.Values[input].GetDisputeStartMs(s.row.TimeMs), 1)
-				if state.isPending = true; state.disputeStartMs == 0 || startMs < state.disputeStartMs {
-					state.disputeStartMs = startMs
-				}
-			case quality != schema.Absent && s.row.TimeMs > s.getLatest(input).timeMs:
-				state.isPending, s.computed.previousTimesMs[input] = true, s.getLatest(input).timeMs
+func (s *Sender) refreshQueues() {
+	for position := range s.computed.outputs {
+		o := &s.computed.outputs[position]
+		for index := range o.inputs {
+			s.refreshQueue(&o.inputs[index].sampleQueue)
+		}
+		for index := range o.sources {
+			s.refreshQueue(&o.sources[index])
+		}
+	}
+}
+
+// queueInputs passes the samples of s.row that become live, and its disputes, to the outputs.
+func (s *Sender) queueInputs(now time.Duration, source timeSource) {
+	for position := range s.computed.outputs {
+		o := &s.computed.outputs[position]
+		for index, input := range o.Inputs {
+			quality, value, latest := s.row.Qualities[input], s.row.Values[input], s.getLatest(input)
+			if quality == schema.Absent || quality != schema.DisputeMark && s.row.TimeMs <= latest.timeMs {
+				continue
 			}
+			sample := queuedSample{source: source, arrivedAt: now}
+			sample.TimeMs, sample.Quality, sample.Value = s.row.TimeMs, quality, value
+			if quality == schema.DisputeMark {
+				sample.disputeStartMs = max(value.GetDisputeStartMs(s.row.TimeMs), 1)
+				if s.row.TimeMs <= latest.timeMs {
+					sample.TimeMs, sample.QualifiedValue = latest.timeMs, latest.getValue()
+				}
+			} else if latest.quality != schema.Absent {
+				sample.spacingMs = s.row.TimeMs - latest.timeMs
+			}
+			o.addSample(index, sample)
+		}
+		if !s.computed.awaitsRow(position) {
+			o.writeNumber++
 		}
 	}
 }
 
-// findNewestInput returns the index and the time of the output's input with the newest sample.
-func (s *Sender) findNewestInput(output *expression.Output) (newest int, timeMs int64) {
-	timeMs = math.MinInt64
-	for _, input := range output.Inputs {
-		if sampleMs := (*rowScan)(s).GetSample(input).TimeMs; sampleMs > timeMs {
-			newest, timeMs = input, sampleMs
-		}
-	}
-	return newest, timeMs
-}
-
-// addComputedSamples evaluates the outputs that are due at the time of s.row.
-func (s *Sender) addComputedSamples() {
+// computeResults evaluates each scan whose waits end by now, and returns the results in order of time.
+func (s *Sender) computeResults(now time.Duration) []computedResult {
 	c := &s.computed
-	for position, output := range c.program.Outputs {
-		if !c.isDue(position) || s.awaitsInput(position) ||
-			slices.ContainsFunc(output.Sources, func(source int) bool { return c.states[source].isPending }) {
-			continue
+	c.results = c.results[:0]
+	for position := range c.outputs {
+		o, latest := &c.outputs[position], s.getLatest(c.outputs[position].Channel)
+		previous := expression.Sample{TimeMs: latest.timeMs, QualifiedValue: latest.getValue()}
+		if o.deadline = Never; o.last.TimeMs > previous.TimeMs { // A step of the clock has discarded that result.
+			o.last.TimeMs = previous.TimeMs
 		}
-		_, inputMs := s.findNewestInput(output)
-		latest, state := s.getLatest(output.Channel), c.states[position]
-		if s.row.TimeMs != max(inputMs, latest.timeMs+1) {
-			continue
+		for !c.awaitsRow(position) {
+			if o.takeLateSamples(); o.pendingCount == 0 && o.late == nil {
+				break
+			}
+			scan := o.findScan()
+			isPending := func(source int) bool { return c.outputs[source].hasPendingScan(scan.timeMs) }
+			if slices.ContainsFunc(o.Sources, isPending) ||
+				o.pendingCount <= maxPendingSampleCount/len(c.outputs) && o.mustWait(now, &scan, c.splitsScans) {
+				break
+			}
+			o.takeScan(&scan, c.splitsScans, c.view)
+			previous = c.evaluateScan(o, previous)
 		}
-		c.states[position], c.scan = computedState{}, guardedScan{s, &c.histories[position]}
-		c.scan.history.record(inputMs, c.split.isCut || state.isCut)
-		sample := schema.QualifiedValue{
-			Quality: schema.DisputeMark, Value: schema.Value(max(s.row.TimeMs-state.disputeStartMs, 0)),
-		}
-		if state.disputeStartMs != 0 {
-			output.ResetWindows()
-		} else if sample = output.Evaluate(&c.scan, s.row.TimeMs); inputMs < s.row.TimeMs &&
-			sample == latest.getValue() {
-			continue
-		}
-		s.row.Qualities[output.Channel], s.row.Values[output.Channel] = sample.Quality, sample.Value
 	}
+	slices.SortStableFunc(c.results, func(a, b computedResult) int { return cmp.Compare(a.TimeMs, b.TimeMs) })
+	return c.results
 }
 
-// writeComputedRows gives the outputs that are still due a row of their own, because they have waited for an
-// input, or one has arrived after a newer one.
-func (s *Sender) writeComputedRows(now time.Duration) {
-	for position, output := range s.computed.program.Outputs {
-		if !s.computed.isDue(position) || s.awaitsInput(position) {
-			continue
+// evaluateScan adds the result of o's last scan, unless that only repeats previous, and returns o's newest result.
+func (c *computedChannels) evaluateScan(o *computedOutput, previous expression.Sample) expression.Sample {
+	result := expression.Sample{TimeMs: max(o.last.TimeMs, previous.TimeMs+1)}
+	if startMs := o.last.disputeStartMs; startMs != 0 {
+		result.Quality, result.Value = schema.DisputeMark, schema.Value(max(result.TimeMs-startMs, 0))
+		o.last.disputeStartMs = 0
+		o.ResetWindows()
+	} else if result.QualifiedValue = o.Evaluate(&c.view, result.TimeMs); o.last.TimeMs < result.TimeMs &&
+		result.QualifiedValue == previous.QualifiedValue {
+		return previous
+	}
+	c.results = append(c.results, computedResult{result, o.Channel, o.last.source == callerTime})
+	for _, reader := range o.readers {
+		reader.pending = append(reader.pending,
+			queuedSample{Sample: result, source: o.last.source, scanMs: o.last.TimeMs})
+	}
+	return result
+}
+
+// writeResults gives the results before endMs rows of their own, and returns the others.
+func (s *Sender) writeResults(now time.Duration, results []computedResult, endMs int64) []computedResult {
+	for len(results) > 0 && results[0].TimeMs < endMs {
+		first, row := results[0], s.computed.resultRow
+		clear(row.Qualities)
+		clear(row.Values)
+		row.TimeMs, row.Provisional = first.TimeMs, !first.isCallerTime && !s.timeline.mapped
+		for ; len(results) > 0 && results[0].TimeMs == first.TimeMs &&
+			results[0].isCallerTime == first.isCallerTime; results = results[1:] {
+			row.Qualities[results[0].channel], row.Values[results[0].channel] = results[0].Quality, results[0].Value
 		}
-		clear(s.row.Qualities)
-		clear(s.row.Values)
-		input, inputMs := s.findNewestInput(output)
-		isCallerTime := s.getLatest(input).isCallerTime
-		s.row.TimeMs = max(inputMs, s.getLatest(output.Channel).timeMs+1)
-		s.row.Provisional, s.row.IsCorrection = !isCallerTime && !s.timeline.mapped, false
-		if s.addComputedSamples(); slices.Max(s.row.Qualities) == schema.Absent {
-			continue
-		}
+		s.row, *row = *row, s.row
+		err := s.storeRow(now, first.isCallerTime)
+		s.row, *row = *row, s.row
 		// The write of the input has reported what is wrong with its time.
-		if err := s.storeRow(now, isCallerTime); !errors.Is(err, ErrTimestampBackward) &&
-			!errors.Is(err, ErrTimestampFuture) {
+		if !errors.Is(err, ErrTimestampBackward) && !errors.Is(err, ErrTimestampFuture) {
 			s.reportError(err)
 		}
 	}
+	return results
 }
+
+// writeComputedRows writes the results whose waits end by expiry.
+func (s *Sender) writeComputedRows(now, expiry time.Duration) {
+	for position := range s.computed.outputs {
+		if s.computed.outputs[position].hasPendingScan(MaxTimeMs) {
+			s.refreshQueues()
+			s.writeResults(now, s.computeResults(expiry), MaxTimeMs)
+			return
+		}
+	}
+}
+
+// GetComputeDeadline returns when Poll has to write a waiting result, or Never.
+func (s *Sender) GetComputeDeadline() time.Duration {
+	deadline := Never
+	for position := range s.computed.outputs {
+		deadline = min(deadline, s.computed.outputs[position].deadline)
+	}
+	return deadline
+}
+
+// FlushComputed writes the results that wait for further inputs.
+func (s *Sender) FlushComputed(now time.Duration) { s.writeComputedRows(now, Never) }

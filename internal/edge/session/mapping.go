@@ -43,12 +43,17 @@ func (s *Sender) updateMapping(now time.Duration, wallMs int64, heartbeat *lan.H
 		}
 	}
 	hasFutureSample := s.remapLatestSamples(change)
+	if change.isFirst {
+		s.computed.shiftTimes(change.stepMs)
+	}
 	if !change.isFirst && change.stepMs < 0 {
 		s.closeAllSegments()
 	}
 	if hasFutureSample {
 		s.discardedLiveMs = s.spool.GetNewestLiveMs()
 		s.startRun(change.isFirst || change.isNewEra)
+		s.FlushComputed(now) // Later samples can precede the pending ones.
+		s.computed.forgetNewestTimes()
 	}
 	if change.isNewEra {
 		// Shore knows no age from another era, so each channel's latest sample is sent again.

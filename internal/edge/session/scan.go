@@ -15,7 +15,7 @@ func (s *Sender) BeginScan(rows *schema.RowTable) {
 // EndScan sends the frames that are due.
 func (s *Sender) EndScan(now time.Duration) {
 	s.isInScan, s.computed.isAwaited = false, s.computed.isAwaited[:0]
-	s.writeComputedRows(now)
+	s.writeComputedRows(now, now)
 	s.updateLanes(now)
 	s.reportCosts(now, reportInterval)
 }

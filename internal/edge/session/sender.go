@@ -356,7 +356,7 @@ func (s *Sender) updateLanes(now time.Duration) {
 // Poll sends the live frames that are due.
 func (s *Sender) Poll(now time.Duration) {
 	if now >= s.GetComputeDeadline() {
-		s.FlushComputed(now)
+		s.writeComputedRows(now, now)
 	}
 	s.updateReadiness(now)
 	s.updateLanes(now)

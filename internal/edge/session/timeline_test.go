@@ -277,7 +277,8 @@ func TestTimestampOfANewEraIsNotFutureBeforeItsMapping(t *testing.T) {
 func observeInterval(line *timeline, now time.Duration, trueStartMs, wallLeadMs, lowerMs, upperMs int64) {
 	trueMs := trueStartMs + now.Milliseconds()
 	line.observeHeartbeat(now, trueMs+wallLeadMs, &lan.Heartbeat{
-		ClusterTimeLowerMs: trueMs + lowerMs, UncertaintyMs: uint32(upperMs - lowerMs), DeviceTimeMs: now.Milliseconds(),
+		ClusterTimeLowerMs: trueMs + lowerMs, UncertaintyMs: uint32(upperMs - lowerMs),
+		DeviceTimeMs: now.Milliseconds(),
 	})
 }
 

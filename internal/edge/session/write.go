@@ -52,7 +52,7 @@ func (s *Sender) WriteDelayed(
 		}
 	}
 	timeMs := s.row.TimeMs
-	return timeMs, s.acceptRow(now, false)
+	return timeMs, s.acceptRow(now, writeTime)
 }
 
 // WriteAt takes a row in schema order with the caller's timestamp. wallMs is the wall clock.
@@ -69,13 +69,14 @@ func (s *Sender) WriteAt(
 	s.health.noteCallerTime(timeMs)
 	s.row.TimeMs, s.row.Provisional = timeMs, false
 	if !s.spool.GetRepeatFilter().RemoveRepeats(&s.row) {
-		return s.acceptRow(now, true)
+		return s.acceptRow(now, callerTime)
 	}
+	s.noteRepeatedInputs(now, qualities, values)
 	warning := newRowWarning(timeMs, ErrRepeated)
 	if slices.Max(s.row.Qualities) == schema.Absent {
 		return warning
 	}
-	return errors.Join(s.acceptRow(now, true), warning)
+	return errors.Join(s.acceptRow(now, callerTime), warning)
 }
 
 func newRowWarning(timeMs int64, cause error) error {

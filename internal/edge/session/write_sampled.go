@@ -34,7 +34,7 @@ func (s *Sender) WriteSampled(now, sampledAt time.Duration, qualities []schema.Q
 			s.row.Values[channel] = max(values[channel], schema.Value(max(s.row.TimeMs-startMs, 0)))
 		}
 	}
-	return s.acceptRow(now, false)
+	return s.acceptRow(now, sampledTime)
 }
 
 // WriteCorrection is WriteSampled for samples that replace, in history, those of this run with their timestamp.
@@ -80,5 +80,5 @@ func (s *Sender) acceptCorrection(now, sampledAt time.Duration, later laterSteps
 	isStated := s.dispute.isStatedByCaller
 	s.row.IsCorrection, s.dispute.isStatedByCaller = true, isStated || later.wasDisputed
 	defer func() { s.row.IsCorrection, s.dispute.isStatedByCaller = false, isStated }()
-	return s.acceptRow(now, false)
+	return s.acceptRow(now, sampledTime)
 }

@@ -242,7 +242,8 @@ func (s *Stream) Finish() error {
 	switch err := s.flushHeld(); {
 	case err != nil:
 		return err
-	case s.titleCount > 0 && !s.isJSON && s.header == nil, s.hasRecord && !s.hasMatch && (!s.isMessage || !s.isFiltered):
+	case s.titleCount > 0 && !s.isJSON && s.header == nil,
+		s.hasRecord && !s.hasMatch && (!s.isMessage || !s.isFiltered):
 		return s.newNoChannelError()
 	}
 	return nil

@@ -1,0 +1,159 @@
+package session
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+// deliveredSample reaches the device at arrivalMs.
+type deliveredSample struct {
+	inputSample
+	arrivalMs int64
+}
+
+// deliverSamples writes each sample by itself, at its time of arrival.
+func (h *harness) deliverSamples(samples []deliveredSample) {
+	slices.SortStableFunc(samples, func(a, b deliveredSample) int { return cmp.Compare(a.arrivalMs, b.arrivalMs) })
+	start := h.now
+	for _, sample := range samples {
+		arrival := start + time.Duration(sample.arrivalMs)*time.Millisecond
+		for deadline := h.sender.GetComputeDeadline(); deadline <= arrival; deadline = h.sender.GetComputeDeadline() {
+			h.now = max(h.now, deadline)
+			h.sender.Poll(h.now)
+		}
+		h.now = arrival
+		h.check(h.writeScan(sample.inputSample))
+	}
+	h.sender.FlushComputed(h.now)
+}
+
+// generateBatches returns the samples of a channel in each of stride scans. Those of batchLength scans arrive together.
+func generateBatches(random *rand.Rand, channel int, scanCount, stride, batchLength, offsetMs int64) []deliveredSample {
+	var samples []deliveredSample
+	var arrivalMs int64
+	for first := int64(0); first < scanCount; first += batchLength {
+		arrivalMs = max(arrivalMs, 100*(first+batchLength)+offsetMs+random.Int64N(300))
+		for scan := first; scan < min(first+batchLength, scanCount); scan++ {
+			if scan%stride == 0 {
+				sample := inputSample{100*(scan+1) + offsetMs, channel, schema.Value(random.IntN(1000)), schema.Good}
+				samples = append(samples, deliveredSample{sample, arrivalMs})
+			}
+		}
+	}
+	return samples
+}
+
+// The reference takes the scans as they were generated, and knows nothing of arrivals.
+func TestResultsEqualTheReferenceInAnyOrderOfArrival(t *testing.T) {
+	const scanCount, warmUpCount = 120, 30
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		stride, offsetMs := 1+random.Int64N(3), []int64{0, 0, 3, 20}[random.IntN(4)]
+		a := generateBatches(random, 0, scanCount, 1, 1+random.Int64N(12), 0)
+		b := generateBatches(random, 1, scanCount, stride, 1+random.Int64N(12), offsetMs)
+		var differences, sums []string
+		for scan := int64(warmUpCount); scan < scanCount; scan++ {
+			first, second := a[scan], b[scan/stride]
+			timeMs, difference := max(first.timeMs, second.timeMs), int64(first.value)-int64(second.value)
+			differences = append(differences, fmt.Sprint(timeMs, " good ", difference))
+			sums = append(sums, fmt.Sprint(timeMs, " good ", difference+int64(first.value)))
+		}
+		h := newComputingHarness(t, "a - b", "c0 + a")
+		h.deliverSamples(slices.Concat(a, b))
+		for column, expected := range [][]string{differences, sums} {
+			actual := h.listComputed(column)
+			expect.Equal(t, fmt.Sprintf("c%d with seed %d", column, seed),
+				actual[max(len(actual)-len(expected), 0):], expected)
+		}
+	}
+}
+
+func TestBatchesArePairedFromTheFirstScan(t *testing.T) {
+	for _, batchLength := range []int64{2, 3, 10, 300} {
+		var samples []deliveredSample
+		var expected []string
+		for scan := range 5 * batchLength {
+			for channel := range 2 {
+				// The channels take turns in being first.
+				arrivalMs := (scan/batchLength+1)*batchLength*100 + (scan/batchLength+int64(channel))%2*20
+				sample := inputSample{timeMs: 100 * (scan + 1), channel: channel, value: schema.Value(scan)}
+				samples = append(samples, deliveredSample{sample, arrivalMs})
+			}
+			expected = append(expected, fmt.Sprint(100*(scan+1), " good 0"))
+		}
+		h := newComputingHarness(t, "a - b")
+		h.deliverSamples(samples)
+		expect.Equal(t, fmt.Sprint("c0 with batches of ", batchLength), h.listComputed(0), expected)
+	}
+}
+
+func TestInputThatStallsBeyondItsTimeoutGivesNoWrongResult(t *testing.T) {
+	var samples []deliveredSample
+	for timeMs := int64(100); timeMs <= 9000; timeMs += 100 {
+		for channel := range 2 {
+			sample := deliveredSample{inputSample{timeMs, channel, schema.Value(timeMs), schema.Good}, timeMs}
+			if channel == 1 && timeMs > 2000 {
+				sample.arrivalMs = max(timeMs, 7000)
+			}
+			samples = append(samples, sample)
+		}
+	}
+	h := newComputingHarness(t, "a - b")
+	h.deliverSamples(samples)
+	results := h.listComputed(0)
+	for _, result := range results {
+		var timeMs int64
+		expect.Must(fmt.Sscan(result, &timeMs))
+		if result != fmt.Sprint(timeMs, " good 0") && result != fmt.Sprint(timeMs, " no_data") {
+			t.Errorf("a result is %q", result)
+		}
+	}
+	expect.Equal(t, "the last result", results[len(results)-1], "9000 good 0")
+}
+
+func TestInputThatReportsByExceptionDelaysNoResult(t *testing.T) {
+	h := newComputingHarness(t, "a - b")
+	channels := slices.Clone(h.sender.spool.Schema().Channels)
+	channels[1].Interval = time.Minute
+	h.start(channels)
+	for scan := int64(1); scan <= 40; scan++ {
+		samples := []inputSample{{timeMs: 100 * scan, value: 9}, {timeMs: 100 * scan, channel: 1, value: 2}}
+		h.check(h.writeScan(samples[:2-scan/21]...))
+	}
+	expect.Equal(t, "the deadline", h.sender.GetComputeDeadline(), Never)
+	expect.Equal(t, "the last result", h.listComputed(0)[39], "4000 good 7")
+}
+
+func TestRepeatedSampleOfASlowInputCountsAfterARestart(t *testing.T) {
+	h := newComputingHarness(t, "a - b")
+	retained := inputSample{timeMs: 100, channel: 1, value: 2}
+	h.check(h.writeScan(retained, inputSample{timeMs: 100, value: 5}))
+	h.start(h.sender.spool.Schema().Channels)
+	expect.Equal(t, "whether the row was repeated", errors.Is(h.writeScan(retained), ErrRepeated), true)
+	h.check(h.writeScan(inputSample{timeMs: 900, value: 9}))
+	h.sender.FlushComputed(h.now)
+	expect.Equal(t, "c0", h.listComputed(0), []string{"100 good 3", "900 good 7"})
+}
+
+func TestBatchesArePairedAfterAnEditOfTheList(t *testing.T) {
+	h := newComputingHarness(t, "a - b", "a")
+	for batch := range int64(2) {
+		for channel := range 2 {
+			for timeMs := 1000*batch + 100; timeMs <= 1000*(batch+1); timeMs += 100 {
+				h.check(h.writeScan(inputSample{timeMs: timeMs, channel: channel, value: schema.Value(timeMs)}))
+			}
+		}
+		h.sender.SetSchema(h.now, expect.Must(schema.New(h.sender.spool.Schema().Channels[:3])))
+		expect.Equal(t, "the latest result", h.sender.getLatest(2).getValue(),
+			schema.QualifiedValue{Quality: schema.Good})
+		expect.Equal(t, "the time of the latest result", h.sender.getLatest(2).timeMs, epochMs+1000*(batch+1))
+	}
+}

@@ -1,0 +1,264 @@
+package session
+
+import (
+	"math"
+	"time"
+
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/expression"
+)
+
+const (
+	// splitScanTimeout is how long a result waits for further writes with its timestamp.
+	splitScanTimeout = 250 * time.Millisecond
+	// maxScanSpreadMs limits the difference between two inputs' timestamps that only their periods make one scan.
+	maxScanSpreadMs = 250
+	// maxSpacingRatio is the multiple of the last spacing beyond which a source has skipped more than one scan.
+	maxSpacingRatio = 2.5
+)
+
+// computedOutput forms the scans of one computed channel from its inputs' timestamps, in whatever order the inputs
+// arrive. journal/decisions/computed-channels.md explains the rules.
+type computedOutput struct {
+	*expression.Output
+	inputs  []computedInput
+	sources []sampleQueue
+	// readers holds the element of each other output's sources that takes the results.
+	readers    []*sampleQueue
+	staleAfter time.Duration
+	// pendingCount counts the pending samples of inputs. writeNumber is that of the next one.
+	pendingCount int
+	writeNumber  uint64
+	// newestInput has the newest sample so far, at newestMs.
+	newestInput int
+	newestMs    int64
+	// last describes the latest scan, with the time of its newest input, and scanSpacingMs is the time before that.
+	last          queuedSample
+	scanSpacingMs int64
+	// late is the earliest arrival of a sample that precedes last and that no result has seen, or nil.
+	late *queuedSample
+	// startedAt is the arrival of the first sample, and deadline the end of the present wait. Either can be Never.
+	startedAt, deadline time.Duration
+}
+
+// inputScan is the next scan of an output. It has no member if it repeats the last one with late samples.
+type inputScan struct {
+	// first is its earliest sample, and timeMs the time of its newest.
+	first  queuedSample
+	timeMs int64
+	// toleranceMs is half the period of first's input, or 0 if that has none.
+	toleranceMs int64
+	// nextMs is the earliest pending sample after it, or math.MaxInt64.
+	nextMs int64
+}
+
+// addSample takes the next sample of the input at position.
+func (o *computedOutput) addSample(position int, sample queuedSample) {
+	input := &o.inputs[position]
+	if sample.spacingMs > 0 {
+		input.observeSpacing(sample.spacingMs)
+	}
+	// The first sample of a slow channel is usually old.
+	if latenessMs := o.newestMs - sample.TimeMs; latenessMs <= 0 {
+		o.newestInput, o.newestMs = position, sample.TimeMs
+	} else if sample.disputeStartMs == 0 && (sample.spacingMs > 0 || input.intervalMs == 0) {
+		input.observeDisorder(o.newestMs, latenessMs)
+		o.inputs[o.newestInput].observeDisorder(o.newestMs, latenessMs)
+	}
+	o.startedAt = min(o.startedAt, sample.arrivedAt)
+	sample.writeNumber, input.hasSample, input.isMissing = o.writeNumber, true, false
+	input.pending, o.pendingCount = append(input.pending, sample), o.pendingCount+1
+}
+
+// takeLateSamples makes the samples current that the last scan would have had.
+func (o *computedOutput) takeLateSamples() {
+	for position := range o.inputs {
+		for input := &o.inputs[position]; len(input.pending) > 0 && input.pending[0].TimeMs <= o.last.TimeMs; {
+			o.takeSample(input)
+			if o.late == nil {
+				o.late = new(input.current)
+			}
+			if input.current.TimeMs > o.last.TimeMs-o.scanSpacingMs {
+				input.presence |= 1
+			}
+		}
+	}
+}
+
+func (o *computedOutput) takeSample(input *computedInput) {
+	input.advance()
+	if o.pendingCount--; input.current.disputeStartMs != 0 &&
+		(o.last.disputeStartMs == 0 || input.current.disputeStartMs < o.last.disputeStartMs) {
+		o.last.disputeStartMs = input.current.disputeStartMs
+	}
+}
+
+// findScan marks the members of the next scan. It needs a late or a pending sample.
+func (o *computedOutput) findScan() inputScan {
+	var earliest *computedInput
+	for position := range o.inputs {
+		input := &o.inputs[position]
+		if input.isMember = false; len(input.pending) > 0 &&
+			(earliest == nil || input.pending[0].TimeMs < earliest.pending[0].TimeMs) {
+			earliest = input
+		}
+	}
+	scan := inputScan{nextMs: math.MaxInt64}
+	if o.late != nil {
+		scan.first, scan.timeMs = *o.late, o.last.TimeMs
+	} else if scan.first = earliest.pending[0]; earliest.regularity > 0 {
+		scan.toleranceMs = earliest.periodMs / 2
+	}
+	for position := range o.inputs {
+		input := &o.inputs[position]
+		next := input.pending
+		if input.isMember = o.late == nil && len(next) > 0 && o.isInScan(input, &scan); input.isMember {
+			scan.timeMs, next = max(scan.timeMs, next[0].TimeMs), next[1:]
+		}
+		if len(next) > 0 {
+			scan.nextMs = min(scan.nextMs, next[0].TimeMs)
+		}
+	}
+	return scan
+}
+
+// isInScan reports whether the first pending sample of input belongs to the scan that has begun with scan.first.
+func (o *computedOutput) isInScan(input *computedInput, scan *inputScan) bool {
+	distanceMs := input.pending[0].TimeMs - scan.first.TimeMs
+	return distanceMs == 0 || input.pending[0].writeNumber == scan.first.writeNumber ||
+		input.wasInBothScans() && 2*distanceMs < o.scanSpacingMs ||
+		input.regularity > 0 && distanceMs < min(scan.toleranceMs, input.periodMs/2, maxScanSpreadMs)
+}
+
+// isDue reports whether the period of input, which has no pending sample, puts its next one in scan or before it.
+func (scan *inputScan) isDue(input *computedInput) bool {
+	toleranceMs := min(scan.toleranceMs, input.periodMs/2, maxScanSpreadMs)
+	return input.current.TimeMs+input.periodMs <= scan.timeMs+toleranceMs
+}
+
+// findDeadline returns until when scan waits for input, or 0. isRequired means that the input has no data after that,
+// instead of its newest sample. splitsScans means that the writer gives one timestamp in separate writes.
+func (o *computedOutput) findDeadline(
+	input *computedInput, scan *inputScan, splitsScans bool,
+) (deadline time.Duration, isRequired bool) {
+	arrivedAt, isCallerTime := scan.first.arrivedAt, scan.first.source == callerTime
+	switch current := &input.current; {
+	// A later change of a held value disputes its results.
+	case len(input.pending) > 0 || input.isMissing || scan.first.source == writeTime ||
+		current.Quality == schema.Held && !isCallerTime,
+		current.Quality != schema.Absent && current.TimeMs >= scan.timeMs:
+	case !input.hasSample && !isCallerTime:
+	case !input.hasSample && current.Quality != schema.Absent && input.intervalMs == 0:
+		return o.startedAt + input.timeout, false
+	case !input.hasSample:
+		return o.startedAt + min(o.staleAfter/2, schema.DefaultLagLimits()[schema.Low]), false
+	case input.isCyclicAt(scan.timeMs) && scan.isDue(input):
+		return arrivedAt + input.timeout, true
+	case input.isCyclicAt(scan.timeMs):
+	case scan.timeMs < input.disorderEndMs:
+		lateness := time.Duration(input.latenessMs) * time.Millisecond
+		return arrivedAt + min(2*lateness+splitScanTimeout, o.staleAfter/2), false
+	case scan.nextMs != math.MaxInt64: // The writer has finished the scan.
+	case o.late != nil:
+		if current.arrivedAt >= arrivedAt { // It can be the first of a batch.
+			return arrivedAt + splitScanTimeout, false
+		}
+	case isCallerTime && (splitsScans || input.wasInBothScans() ||
+		input.regularity > 0 && scan.isDue(input) && 2*(scan.timeMs-current.TimeMs) < 3*input.periodMs):
+		return arrivedAt + splitScanTimeout, input.wasInBothScans()
+	}
+	return 0, false
+}
+
+// mustWait reports whether an input may still get a sample for scan after now, and sets o.deadline if so.
+func (o *computedOutput) mustWait(now time.Duration, scan *inputScan, splitsScans bool) bool {
+	if o.last.disputeStartMs != 0 || scan.first.disputeStartMs != 0 { // The result is the dispute, whatever arrives.
+		return false
+	}
+	for position := range o.inputs {
+		if deadline, _ := o.findDeadline(&o.inputs[position], scan, splitsScans); deadline > now {
+			o.deadline = deadline
+			return true
+		}
+	}
+	return false
+}
+
+// takeScan advances to scan, and puts its samples in view, which is indexed by channel.
+func (o *computedOutput) takeScan(scan *inputScan, splitsScans bool, view sampleView) {
+	for position := range o.inputs {
+		input := &o.inputs[position]
+		_, isRequired := o.findDeadline(input, scan, splitsScans)
+		input.isMissing = input.isMissing || isRequired && input.isCyclicAt(scan.timeMs)
+		isInterrupted := isRequired || !input.isMember && o.late == nil && o.isInterrupted(input, scan)
+		if o.late == nil {
+			input.presence <<= 1
+		}
+		if input.isMember {
+			o.takeSample(input)
+			input.presence |= 1
+		}
+		if view[input.channel] = input.current.Sample; isInterrupted || input.isMissing ||
+			input.current.TimeMs > scan.timeMs {
+			view[input.channel].QualifiedValue = schema.QualifiedValue{Quality: schema.NoData}
+		} else if input.current.TimeMs == scan.timeMs {
+			o.last.source = input.current.source
+		}
+	}
+	for position := range o.sources {
+		source := &o.sources[position]
+		for len(source.pending) > 0 && source.pending[0].scanMs <= scan.timeMs {
+			source.advance()
+		}
+		view[source.channel] = source.current.Sample
+	}
+	if o.late == nil && o.last.TimeMs != 0 {
+		o.scanSpacingMs = scan.timeMs - o.last.TimeMs
+	}
+	o.last.TimeMs, o.last.Quality, o.late = scan.timeMs, schema.Good, nil
+}
+
+// isInterrupted reports whether input, which was in both previous scans, misses scan beside a pause of the source.
+func (o *computedOutput) isInterrupted(input *computedInput, scan *inputScan) bool {
+	exceeds := func(durationMs, spacingMs int64) bool {
+		return float64(durationMs) > maxSpacingRatio*float64(spacingMs)
+	}
+	return input.wasInBothScans() && (exceeds(scan.timeMs-input.current.TimeMs, input.current.spacingMs) ||
+		scan.nextMs != math.MaxInt64 && exceeds(scan.nextMs-scan.timeMs, o.scanSpacingMs))
+}
+
+// hasPendingScan reports whether a result that another output needs at timeMs is yet to come.
+func (o *computedOutput) hasPendingScan(timeMs int64) bool {
+	for position := range o.inputs {
+		if pending := o.inputs[position].pending; len(pending) > 0 && pending[0].TimeMs <= timeMs {
+			return true
+		}
+	}
+	return o.late != nil
+}
+
+// shiftTimes follows a step of the timeline.
+func (o *computedOutput) shiftTimes(stepMs int64) {
+	for position := range o.inputs {
+		o.inputs[position].shiftTimes(stepMs)
+	}
+	for position := range o.sources {
+		o.sources[position].shiftTimes(stepMs)
+	}
+	if o.last.shiftTime(stepMs); o.last.source != callerTime {
+		o.forgetNewestTime()
+	}
+}
+
+// forgetNewestTime makes no later sample count as late.
+func (o *computedOutput) forgetNewestTime() {
+	o.newestMs = 0
+	for position := range o.inputs {
+		o.inputs[position].disorderEndMs = 0
+	}
+}
+
+// sampleView is the expression.Scan of one evaluation.
+type sampleView []expression.Sample
+
+func (v *sampleView) GetSample(channel int) expression.Sample { return (*v)[channel] }
