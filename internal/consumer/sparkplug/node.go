@@ -371,7 +371,12 @@ func (n *edgeNode) publishDeviceBirth(d *device) {
 	n.addFormerBirths(d, maxSize)
 	d.state = born
 	for channel := range d.metrics {
-		d.metrics[channel].markPublished()
+		// After a change of unit, kind or resolution, no_data stands in for the sample at that time.
+		if m := &d.metrics[channel]; m.value.Quality == client.NoData {
+			m.markMissed()
+		} else {
+			m.markPublished()
+		}
 	}
 	n.sendMetrics(&d.pending, topic)
 }

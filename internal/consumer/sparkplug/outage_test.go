@@ -259,3 +259,13 @@ func TestInvalidStateFileIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestLastSampleBeforeAChangeOfUnitIsBackfilled(t *testing.T) {
+	f := startOutageFixture(t)
+	f.disconnectHost()
+	f.commitCodes(1, 1)
+	f.device.Restart([]schema.Channel{{Name: "code", Kind: schema.Int, Unit: "kW", Interval: time.Hour}})
+	f.waitForDevice("the new unit", func(d *device) bool { return d.source.Channels[0].Unit == "kW" })
+	f.connectHost()
+	f.waitForLateCode("Former/code/int")
+}

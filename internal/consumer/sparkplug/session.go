@@ -25,6 +25,7 @@ const (
 // sitePublisher connects one site's edge node to the broker.
 type sitePublisher struct {
 	options *Options
+	sites   *knownSites
 	// connectCount gives each CONNECT packet its bdSeq.
 	connectCount uint8
 

@@ -75,10 +75,11 @@ func Run(ctx context.Context, options Options) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	subscription, sites := options.Client.NewSubscription(options.Patterns...), map[string]*sitePublisher{}
+	known := readKnownSites(&options)
 	return subscription.Run(ctx, func(update *client.Update) error {
 		site, exists := sites[update.Site]
 		if !exists {
-			site = &sitePublisher{options: &options, node: edgeNode{
+			site = &sitePublisher{options: &options, sites: known, node: edgeNode{
 				group:            options.Group,
 				site:             update.Site,
 				subscription:     subscription,
@@ -86,7 +87,7 @@ func Run(ctx context.Context, options Options) error {
 				logger:           options.Logger.With("site", update.Site),
 				detectionTime:    getDetectionTime(cmp.Or(options.HostKeepAlive, DefaultHostKeepAlive)),
 				hasBackfill:      hasBackfill,
-				startedAt:        startedAt,
+				startedAt:        known.addSite(update.Site, startedAt),
 				hostStartTimeout: cmp.Or(options.HostStartTimeout, DefaultHostStartTimeout),
 			}}
 			if hasBackfill && options.StateDirectory != "" {

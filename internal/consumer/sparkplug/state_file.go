@@ -28,6 +28,8 @@ type stateFile struct {
 	Patterns  []string      `json:"patterns"`
 	Host      hostSession   `json:"host"`
 	Streams   []streamState `json:"streams"`
+	// Sites holds all that the publisher has seen. Release 0.5.0 omits it.
+	Sites []string `json:"sites"`
 }
 
 // streamState holds the result of coverage.getResumeMs, and coverage.fallbackMs.
@@ -38,10 +40,14 @@ type streamState struct {
 	FallbackMs [2]int64 `json:"fallbackMs"`
 }
 
+// getStatePrefix returns the start of the names of all files of one broker and group.
+func (o *Options) getStatePrefix() string {
+	return url.QueryEscape(o.Broker.Address + " " + o.Group + " ")
+}
+
 // getStatePath returns a path for each broker, group and site, of which there is one publisher.
 func (p *sitePublisher) getStatePath() string {
-	name := url.QueryEscape(p.options.Broker.Address + " " + p.options.Group + " " + p.node.site)
-	return filepath.Join(p.options.StateDirectory, name+".json")
+	return filepath.Join(p.options.StateDirectory, p.options.getStatePrefix()+url.QueryEscape(p.node.site)+".json")
 }
 
 func isSelected(patterns []pattern.Pattern, site, device, channel string) bool {
@@ -88,7 +94,7 @@ func (p *sitePublisher) loadState() error {
 }
 
 func (p *sitePublisher) saveState() error {
-	file := stateFile{Version: stateFileVersion, Patterns: p.options.Patterns}
+	file := stateFile{Version: stateFileVersion, Patterns: p.options.Patterns, Sites: p.sites.listNames()}
 	addStream := func(device string, c *coverage) {
 		if c.seenMs != 0 {
 			file.Streams = append(file.Streams, streamState{device, c.channelName, c.getResumeMs(), c.fallbackMs})
