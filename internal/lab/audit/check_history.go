@@ -281,7 +281,8 @@ func (d *deviceRecord) checkFinalGaps(name string, stored *series) {
 		}
 		g := findGap(stored.Gaps, b.Time-1)
 		if g.Reason == "GAP_REASON_LOST" && d.isLossy() && first.run == second.run {
-			check("HIS-5", "lost gap between consecutive rows (excused: the gap of a decimated frame can be empty)", d,
+			excuse := map[bool]string{true: " (excused: the uncertain gap of a decimated frame can be empty)"}[g.Uncertain]
+			check("HIS-5", "lost gap between consecutive rows"+excuse, d,
 				second.index != first.index+1, "%s between %v and %v: %v", name, first, second, g)
 		}
 		if b.Time-a.Time > getGapThresholdMs(d.channels[first.version][name]) {

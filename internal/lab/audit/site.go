@@ -243,5 +243,7 @@ func (s *site) checkReplicaStates() {
 		log := string(requireValue(os.ReadFile("logs/" + twin.name + ".log")))
 		check("REP-2", "replica's state differed or panicked", nil,
 			!strings.Contains(log, "state differs") && !strings.Contains(log, "panic"), "see logs/%s.log", twin.name)
+		check("P3", "a twin skipped link data", nil, !strings.Contains(log, "skipped malformed link data"),
+			"see logs/%s.log", twin.name)
 	}
 }
