@@ -63,8 +63,9 @@ type request struct {
 	// callCount limits the concurrent large calls of api, to the cores that the twin gives large requests.
 	callCount int
 	// limit is the most series or strings of the reply, or 0.
-	limit       int
-	annotations annotations.Annotations
+	limit         int
+	annotations   annotations.Annotations
+	circularReads circularReads
 }
 
 // NewHandler returns a handler that calls the TwinService at baseURL through transport, with each request's token.
@@ -86,6 +87,7 @@ func NewHandler(transport http.RoundTripper, baseURL string) http.Handler {
 			coreCount, _ := strconv.Atoi(r.Header.Get(CoreCountHeader)) // 0 gives one call at a time.
 			state := &request{
 				Request: r, parser: expressionParser, engine: engine, callCount: min(max(coreCount/2, 1), maxCallCount),
+				circularReads: circularReads{},
 				api: twinsyncv1connect.NewTwinServiceClient(tokenClient{transport, r.Header}, baseURL,
 					connect.WithAcceptCompression("gzip", nil, nil)),
 			}

@@ -49,11 +49,14 @@ func (r *selectorRead) readStepSeries(ctx context.Context, metric string) ([]sto
 		// The collector can free the response.
 		calls[index] = stepCall{}
 	}
-	all := make([]storage.Series, 0, len(table))
-	for key, series := range table {
-		if r.rangeMs == 0 {
+	if r.rangeMs == 0 {
+		for _, series := range table {
 			series.endHold()
 		}
+	}
+	r.repeatCircularReads(metric, table)
+	all := make([]storage.Series, 0, len(table))
+	for key, series := range table {
 		metric := key.buildLabels(r.getPlannedLabels(&key))
 		all = append(all, promql.NewStorageSeries(promql.Series{Metric: metric, Floats: series.points}))
 	}
