@@ -94,11 +94,14 @@ type alarmMatcher struct {
 	*alarmFilter
 	site string
 	// wordsByRule holds the words that a rule's own text lacks, so that the stream must have them.
-	wordsByRule map[string][]wordMatcher
+	wordsByRule map[ruleMessage][]wordMatcher
 }
 
+// ruleMessage identifies the text of an alarm, whose raise can have a former message of its rule.
+type ruleMessage struct{ rule, message string }
+
 func (f *alarmFilter) newMatcher(site string) *alarmMatcher {
-	return &alarmMatcher{alarmFilter: f, site: site, wordsByRule: map[string][]wordMatcher{}}
+	return &alarmMatcher{alarmFilter: f, site: site, wordsByRule: map[ruleMessage][]wordMatcher{}}
 }
 
 func (m *alarmMatcher) matches(a *alarm.Alarm) bool {
@@ -112,11 +115,12 @@ func (m *alarmMatcher) matches(a *alarm.Alarm) bool {
 }
 
 func (m *alarmMatcher) hasWords(a *alarm.Alarm) bool {
-	words, isKnown := m.wordsByRule[a.Rule]
+	key := ruleMessage{a.Rule, a.Message}
+	words, isKnown := m.wordsByRule[key]
 	if !isKnown {
 		text := strings.ToLower(a.Rule + "\n" + a.Message + "\n" + a.Condition)
 		words = slices.DeleteFunc(slices.Clone(m.words), func(hasWord wordMatcher) bool { return hasWord(text) })
-		m.wordsByRule[a.Rule] = words
+		m.wordsByRule[key] = words
 	}
 	stream := strings.ToLower(convert.AlarmStream(m.site, a))
 	return !slices.ContainsFunc(words, func(hasWord wordMatcher) bool { return !hasWord(stream) })
