@@ -261,11 +261,13 @@ func TestInvalidStateFileIsRefused(t *testing.T) {
 }
 
 func TestLastSampleBeforeAChangeOfUnitIsBackfilled(t *testing.T) {
-	f := startOutageFixture(t)
+	// The other channel keeps the device fresh.
+	other := schema.Channel{Name: "count", Kind: schema.Int, Priority: schema.Low, Interval: time.Hour}
+	f := startOutageFixture(t, other)
 	f.disconnectHost()
 	f.commitCodes(1, 1)
-	f.device.Restart([]schema.Channel{{Name: "code", Kind: schema.Int, Unit: "kW", Interval: time.Hour}})
-	f.waitForDevice("the new unit", func(d *device) bool { return d.source.Channels[0].Unit == "kW" })
+	f.device.Restart([]schema.Channel{other, {Name: "code", Kind: schema.Int, Unit: "kW", Interval: time.Hour}})
+	f.waitForSample(f.device.Write(apitest.Readings{"count": int64(6)}))
 	f.connectHost()
 	f.waitForLateCode("Former/code/int")
 }

@@ -11,6 +11,9 @@ time, which jumps at the end of an outage.
 release takes effect 10 s later by the clock. Superseded readings of a long outage are kept if the scenario has a device fault. Every report
 goes to a file.
 
+**Result.** Two simulated sites of 8 turbines with 200 tags ran for 200 s, with a kill and a wipe of devices and an outage of 130 s. a4617861 made 8,068
+reports in 2.5 million values, and this made none. That is one run each.
+
 **Options.** Checking unmatched values after the run against the rebuilt truth is exact for P1, but would accept a point read that is
 minutes behind the subscribers. Keeping a reading from before each stop of a device fails when that reading was never sent.
 
