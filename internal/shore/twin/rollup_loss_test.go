@@ -236,3 +236,15 @@ func TestReplicasTakeTheStatisticsThatTheyLackFromEachOther(t *testing.T) {
 		}
 	}
 }
+
+func TestMissingFileOfExpiredRollupsFailsNoRound(t *testing.T) {
+	t.Parallel()
+	f := newSealingFixture(t, vfs.NewMem(), Options{PartitionLength: time.Hour, Retention: 12 * time.Hour})
+	// The stream stops, so its last Summary stays in the state.
+	f.runLive(f.addDevice("a").startSegment(schema.High, false), 30_000)
+	f.maintainFor(8 * hourMs)
+	f.skipTime(8 * hourMs)
+	expect.NoError(t, errors.Join(f.fs.Remove("sealed/site/"+f.listRollupFiles()[0]), f.files.Refresh()))
+	f.seal()
+	expect.Equal(t, "lacking file count", len(f.files.ListLacking()), 0)
+}

@@ -275,6 +275,10 @@ func (r *sealRound) addLiveRollups(reader *Reader) (err error) {
 			}))
 	}
 	for startMs, streams := range streamsByWindow {
+		// No peer keeps the file of an expired window, and Reader.DeleteExpired deletes its keys.
+		if startMs < r.state.RollupHorizonMs {
+			continue
+		}
 		isSealed := false
 		if file := r.findFile(startMs); file != nil && r.due[file.fromMs] == 0 && err == nil {
 			isSealed, err = reader.areLiveRollupsSealed(file, streams, startMs)
