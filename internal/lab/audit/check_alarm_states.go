@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 )
 
@@ -37,6 +38,8 @@ func (d *deviceRecord) hasHeldLive(rule alarmRule, v *value) bool {
 func checkSupervision() {
 	changedMs, newest, linkAlarmMs, previousMs := map[*deviceRecord]int64{}, map[string]timestamp{}, getNowMs(),
 		getNowMs()
+	const holdOffMs = 35000
+	fetchFinalJournal := sync.OnceValue(func() []journalEvent { return fetchJournal(0) })
 	for ; isRecording.Load(); sleepMs(500) {
 		var reply struct{ Values []value }
 		var list struct{ Alarms []alarm }
@@ -64,13 +67,18 @@ func checkSupervision() {
 			}
 		}
 		for d, timeMs := range changedMs {
-			if sentMs-timeMs > 12000 && sentMs-linkAlarmMs > 35000 && !d.isAccelerated && !d.hasClockSteps {
+			if sentMs-timeMs > 12000 && sentMs-linkAlarmMs > holdOffMs && !d.isAccelerated && !d.hasClockSteps {
 				deferCheck(func() {
 					// A device that a restored site lacks has a minute to register.
 					isAwaited := !isListed[d] && rollbacks.containsFunc(func(r rollback) bool {
 						return timeMs < r.servingMs && r.stoppedMs < sentMs && sentMs < r.servingMs+75000
 					})
-					check("ALM-10", "silent device has no alarm", d, isActive[d.getPattern("*")] || isAwaited,
+					// A link alarm can also be shorter than the interval of the requests.
+					isHeldOff := slices.ContainsFunc(fetchFinalJournal(), func(event journalEvent) bool {
+						ageMs := sentMs - int64(event.Time)
+						return event.Alarm.Rule == "link" && event.Kind == "ALARM_EVENT_KIND_RAISED" && 0 <= ageMs && ageMs <= holdOffMs
+					})
+					check("ALM-10", "silent device has no alarm", d, isActive[d.getPattern("*")] || isAwaited || isHeldOff,
 						"silent from %v to %v", timestamp(timeMs), timestamp(sentMs))
 				})
 			}
