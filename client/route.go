@@ -189,7 +189,8 @@ func (c *Client) findRoutes(ctx context.Context, patterns []pattern.Pattern) ([]
 		urls := slices.Concat(hosts, others)
 		if listing != nil {
 			// A node that does not know the site would refuse it.
-			urls = append(listing, slices.DeleteFunc(urls, func(url string) bool { return slices.Contains(listing, url) })...)
+			isListing := func(url string) bool { return slices.Contains(listing, url) }
+			urls = slices.Concat(listing, slices.DeleteFunc(urls, isListing))
 		}
 		r.hosts, r.pool, r.isDisputed = hosts, c.pool.Select(urls), listing != nil
 		routes = append(routes, r)

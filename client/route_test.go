@@ -121,7 +121,8 @@ func TestEachSiteNameSelectsOnlyItsOwnHistory(t *testing.T) {
 	// The first node forwards each request.
 	for _, node := range c.Nodes {
 		numbers := map[string]float64{}
-		err := c.NewClient(apitest.ReadToken, node.URL).ReadHistory(t.Context(), query, func(series *client.Series) error {
+		reader := c.NewClient(apitest.ReadToken, node.URL)
+		err := reader.ReadHistory(t.Context(), query, func(series *client.Series) error {
 			for _, sample := range series.Samples {
 				numbers[series.Site] = sample.Number.Float()
 			}

@@ -26,6 +26,7 @@ func TestIdleSiteOfASharedStreamIsStaleOnlyAfterItsCursorIsOverdue(t *testing.T)
 		isStaleAt := func(now time.Duration) bool { return s.ListDevices()[0].getValue(0, now).isStale }
 		flags := []bool{isStaleAt(4 * time.Second), isStaleAt(5 * time.Second)}
 		expect.NoError(t, handler.handleOutage(errors.New("no node answers")))
-		expect.Equal(t, "stale at 4 s, at 5 s, and at 4 s in an outage", append(flags, isStaleAt(4*time.Second)), expected)
+		flags = append(flags, isStaleAt(4*time.Second))
+		expect.Equal(t, "stale at 4 s, at 5 s, and at 4 s in an outage", flags, expected)
 	}
 }

@@ -106,7 +106,8 @@ func TestHistoryOfSitesWithUnusualNames(t *testing.T) {
 	}
 	c.Advance(time.Second)
 	p := startInterpreter(t, filepath.Join(peertest.GetDirectory(t), "conda", "bin", "python"), ".", c.ListURLs())
-	p.expect(`len(frame := twins.read_history("*/*/x", start=datetime.now(UTC) - timedelta(hours=1)).dropna(subset="value"))`,
-		"3")
-	p.expect(`list(zip(frame.stream, frame.value))`, "[('Rødsand/wtg1/x', 0.0), ('a 2/wtg1/x', 2.0), ('a/wtg1/x', 1.0)]")
+	p.expect(`len(frame := twins.read_history("*/*/x", start=datetime.now(UTC) - timedelta(hours=1))`+
+		`.dropna(subset="value"))`, "3")
+	p.expect(`list(zip(frame.stream, frame.value))`,
+		"[('Rødsand/wtg1/x', 0.0), ('a 2/wtg1/x', 2.0), ('a/wtg1/x', 1.0)]")
 }

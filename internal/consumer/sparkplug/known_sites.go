@@ -30,7 +30,8 @@ func readKnownSites(options *Options) *knownSites {
 		}
 		var file stateFile
 		data, _ := os.ReadFile(filepath.Join(options.StateDirectory, entry.Name()))
-		if json.Unmarshal(data, &file) != nil || len(file.Sites) == 0 || !slices.Equal(file.Patterns, options.Patterns) {
+		if json.Unmarshal(data, &file) != nil || len(file.Sites) == 0 ||
+			!slices.Equal(file.Patterns, options.Patterns) {
 			continue
 		}
 		for _, name := range file.Sites {

@@ -76,9 +76,11 @@ func checkSupervision() {
 					// A link alarm can also be shorter than the interval of the requests.
 					isHeldOff := slices.ContainsFunc(fetchFinalJournal(), func(event journalEvent) bool {
 						ageMs := sentMs - int64(event.Time)
-						return event.Alarm.Rule == "link" && event.Kind == "ALARM_EVENT_KIND_RAISED" && 0 <= ageMs && ageMs <= holdOffMs
+						return event.Alarm.Rule == "link" && event.Kind == "ALARM_EVENT_KIND_RAISED" &&
+							0 <= ageMs && ageMs <= holdOffMs
 					})
-					check("ALM-10", "silent device has no alarm", d, isActive[d.getPattern("*")] || isAwaited || isHeldOff,
+					check("ALM-10", "silent device has no alarm", d,
+						isActive[d.getPattern("*")] || isAwaited || isHeldOff,
 						"silent from %v to %v", timestamp(timeMs), timestamp(sentMs))
 				})
 			}

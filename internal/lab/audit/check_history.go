@@ -281,7 +281,10 @@ func (d *deviceRecord) checkFinalGaps(name string, stored *series) {
 		}
 		g := findGap(stored.Gaps, b.Time-1)
 		if g.Reason == "GAP_REASON_LOST" && d.isLossy() && first.run == second.run {
-			excuse := map[bool]string{true: " (excused: the uncertain gap of a decimated frame can be empty)"}[g.Uncertain]
+			excuse := ""
+			if g.Uncertain {
+				excuse = " (excused: the uncertain gap of a decimated frame can be empty)"
+			}
 			check("HIS-5", "lost gap between consecutive rows"+excuse, d,
 				second.index != first.index+1, "%s between %v and %v: %v", name, first, second, g)
 		}

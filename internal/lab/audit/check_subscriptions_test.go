@@ -23,7 +23,10 @@ func TestAnnouncedWideningHoldsUntilALaterListInTheSameMessage(t *testing.T) {
 			values := []*value{r.createValue(-1), r.createValue(0)}
 			values[1].Bound = test.bound
 			messages := []*subscriptionMessage{{Values: values, Announcements: []announcement{
-				{Sequence: 1, Device: formatDeviceName(0), EffectiveTime: r.middle.time, Changes: []boundChange{{"n0", 0.04}}},
+				{
+					Sequence: 1, Device: formatDeviceName(0), EffectiveTime: r.middle.time,
+					Changes: []boundChange{{"n0", 0.04}},
+				},
 				{
 					Sequence: 2, Device: formatDeviceName(0), EffectiveTime: r.middle.time + 1000,
 					Kind: "ANNOUNCEMENT_KIND_RECONFIGURE", Changes: []boundChange{{"n0", values[1].NominalBound}},

@@ -46,8 +46,8 @@ type AlarmJournal struct {
 	IsRemoved   bool
 	// Corrections is in the journal's order.
 	Corrections []AlarmCorrection
-	// DiskChangeIndexes holds the write indexes that follow a replacement of the device's disk, and those of the rows that a
-	// copy which has later replaced it lacked or held unsaved.
+	// DiskChangeIndexes holds the write indexes that follow a replacement of the device's disk, and those of the rows
+	// that a copy which has later replaced it lacked or held unsaved.
 	DiskChangeIndexes []uint32
 }
 
@@ -174,7 +174,8 @@ func (c *alarmCheck) checkRepeats(raises []locatedRaise, destroyedTimes interval
 		end, _ := slices.BinarySearch(periods, periods[index]+1)
 		times, writes := c.findRanges(first-1, end)
 		isWithin := func(index uint32) bool { return writes.fromMs < int64(index) && int64(index) <= writes.toMs }
-		return destroyedTimes.overlaps(times) || len(destroyedTimes) > 0 && slices.ContainsFunc(c.DiskChangeIndexes, isWithin)
+		return destroyedTimes.overlaps(times) ||
+			len(destroyedTimes) > 0 && slices.ContainsFunc(c.DiskChangeIndexes, isWithin)
 	}
 	raises = slices.DeleteFunc(slices.Clone(raises), func(raise locatedRaise) bool {
 		return raise.mayBeRepeat && slices.ContainsFunc(raise.indexes, touchesFault)

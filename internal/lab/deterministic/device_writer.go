@@ -190,7 +190,8 @@ func (d *deviceProcess) isLastRowLive() (isLive bool) {
 	// A timestamp that was accepted in one era can be future in the next.
 	// Write's timestamps never step back, so they stay ahead if a restore sets back a cluster time that was ahead.
 	mayStayAhead := d.usesOwnClock && d.rollbackCount > 0 && d.getMaxClockLeadMs() > 0 &&
-		(d.writer.lastAcceptedMs > getTimeMs(d.writer.lastAcceptedAt) || d.mayPrecedeEarlierStart(d.writer.lastAcceptedMs))
+		(d.writer.lastAcceptedMs > getTimeMs(d.writer.lastAcceptedAt) ||
+			d.mayPrecedeEarlierStart(d.writer.lastAcceptedMs))
 	// A restart looks like a rollback of the disk, after which P4 forbids a timestamp of a time that was set back.
 	isSetBack := d.usesOwnClock && d.rollbackCount > 0 && d.firstRowIndex > 0 &&
 		d.mayPrecedeFloor(d.writer.lastAcceptedMs) &&

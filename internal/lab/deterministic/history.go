@@ -345,7 +345,8 @@ func (u *subscriber) checkSkip(site *twin.Site, stream check.Stream, timeMs int6
 		return nil
 	}))
 	u.checker.CheckSkippedHistory(stream, afterMs, timeMs, func(timeMs int64) bool {
-		return device.interruptions.UntraceableTimes[timeMs] || slices.ContainsFunc(reported, func(gap history.Gap) bool {
+		isUntraceable := device.interruptions.UntraceableTimes[timeMs]
+		return isUntraceable || slices.ContainsFunc(reported, func(gap history.Gap) bool {
 			return gap.FromMs <= timeMs && timeMs < gap.ToMs
 		})
 	})

@@ -49,7 +49,8 @@ func (r setbackRun) run(t *testing.T) (Result, error) {
 	duration := 60 + r.extraS
 	farm := expect.Must(workload.Open(workload.Options{Name: "normal", DeviceCount: 2, Duration: duration.Duration()}))
 	return runStressed(t.Context(), Options{
-		Workload: farm, Scenario: workload.Scenario{DurationS: duration, Link: linkemu.DefaultConditions(), Events: events},
+		Workload:         farm,
+		Scenario:         workload.Scenario{DurationS: duration, Link: linkemu.DefaultConditions(), Events: events},
 		UsesDeviceClocks: true, StatesRestoreTime: r.statesRestoreTime,
 	})
 }
@@ -78,7 +79,9 @@ func TestP4HoldsWhenARestoreSetsTimeBackAndADiskIsLost(t *testing.T) {
 // Cluster time passes the time that the site had reached while the clocks are still slow.
 func TestRowsAreLiveAgainOnceTheirTimesPassTheAsOfFloor(t *testing.T) {
 	t.Parallel()
-	_, err := setbackRun{diskFault: workload.ActionWipe, restartsGateways: true, hasSlowSiteClocks: true, extraS: 30}.run(t)
+	_, err := setbackRun{
+		diskFault: workload.ActionWipe, restartsGateways: true, hasSlowSiteClocks: true, extraS: 30,
+	}.run(t)
 	expect.NoError(t, err)
 }
 

@@ -4,7 +4,6 @@ package capability
 const (
 	CompleteChannels Set = 1 << 0
 	Statistics       Set = 1 << 1
-	Revisions        Set = 1 << 2
 	AlarmEpisodes    Set = 1 << 3
 )
 
@@ -12,6 +11,5 @@ const (
 var Supported = Registry{
 	{Bit: CompleteChannels, Name: "complete-channels"},
 	{Bit: Statistics, Name: "statistics"},
-	{Bit: Revisions, Name: "revisions"},
 	{Bit: AlarmEpisodes, Name: "alarm-episodes"},
 }

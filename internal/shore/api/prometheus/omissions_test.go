@@ -24,7 +24,8 @@ func TestEveryRangeFunctionNamesAStreamThatItsAggregationOmits(t *testing.T) {
 		"stddev_over_time": "fenmark/stopped/exact",
 	} {
 		result := post(t, c.Nodes[0], apitest.ReadToken, "query", url.Values{
-			"query": {fmt.Sprintf(`sum(%s(twinsync_value{channel="exact"}[5s]))`, function)}, "time": {formatTime(timeMs)},
+			"query": {fmt.Sprintf(`sum(%s(twinsync_value{channel="exact"}[5s]))`, function)},
+			"time":  {formatTime(timeMs)},
 		})
 		expect.Contains(t, fmt.Sprint(function, result.Infos), "without a value of "+omitted)
 	}

@@ -16,6 +16,7 @@ func TestEveryGapThatHadReadingsGivesAWarning(t *testing.T) {
 		reader := &sampleReader{selectorRead: &selectorRead{querier: q}}
 		reader.addChunk(sampleTable{}, &apiv1.DeviceChannels{Site: "north", Device: "wtg1"},
 			&apiv1.Chunk{Channel: "power", Gaps: []*apiv1.Gap{{Reason: reason}}})
-		expect.Equal(t, "a warning for "+reason.String(), q.warnedStreams[errIncomplete]["north/wtg1/power"], hasWarning)
+		isWarned := q.warnedStreams[errIncomplete]["north/wtg1/power"]
+		expect.Equal(t, "a warning for "+reason.String(), isWarned, hasWarning)
 	}
 }
