@@ -37,6 +37,7 @@ type layout struct {
 func newSiteState(name string) *siteState {
 	return &siteState{
 		name: name, layouts: map[uint32]*layout{}, deviceByID: map[uint32]*Device{}, deviceByName: map[string]*Device{},
+		silenceTimeout: outageTimeout,
 	}
 }
 
