@@ -23,6 +23,6 @@ an invented number.
 
 ## What remains
 
-- A meter that reports 0, and then its total again, looks like a counter that has risen. A read that starts over a day after the fall gives the
-  whole total with a small bound. Looking further back would cost every read of a counter that rests at 0.
+- A meter that reports 0, and then its total again, looks like a counter that has risen. A read in which a counter leaves 0 is repeated with a
+  search of 32 days for its former total. After a longer time at 0, the whole total is an increase with a small bound.
 - An unsigned rollover loses what was counted between the last sample and the maximum, as any reset does.

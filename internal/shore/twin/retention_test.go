@@ -171,3 +171,17 @@ func TestRestoredSiteKeepsItsRetentionUntilAnOperatorShortensIt(t *testing.T) {
 		}
 	}
 }
+
+func TestChannelListsOfARestoredSiteOutliveAnOutdatedRetention(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, Options{})
+	f.installRetention(100*time.Hour, newRetentionSource(20))
+	f.commitRetention(20, 100*time.Hour)
+	f.reachListLimit(f.addDevice("a"))
+	f.advance(3 * hourMs)
+	f.installRetention(time.Hour, newRetentionSource(10))
+	f.applyInput(Input{Epoch: 7, IsRollback: true})
+	f.commitRetention(10, time.Hour)
+	f.advance(minuteMs)
+	expect.Failure(t, f.site.retention.horizonMs > startMs, "the expiry of a channel list has moved the horizon")
+}

@@ -338,12 +338,26 @@ func TestUndividedRollupsOfACounterAreRebuiltWhileTheirSamplesRemain(t *testing.
 	}
 }
 
-func TestTotalThatReturnsAfterHoursOfZerosIsInTheBound(t *testing.T) {
+func TestTotalThatReturnsAfterDaysOfZerosIsInTheBound(t *testing.T) {
 	t.Parallel()
-	values := slices.Concat([]float64{500_000}, make([]float64, 5*60+4), []float64{500_010, 500_020})
+	values := slices.Concat([]float64{500_000}, make([]float64, 2*24*60+4), []float64{500_010, 500_020})
 	f := newFixture(t, Options{})
 	f.saveReadings(f.addMeter(newMeterChannel(time.Minute, 0)), listMinuteReadings(values...), false)
-	window := f.readWindows("meter", startMs+5*hourMs, startMs+5*hourMs+1, time.Hour)[0]
+	window := f.readWindows("meter", startMs+2*dayMs, startMs+2*dayMs+1, time.Hour)[0]
 	expect.Equal(t, "the increase can be 20",
 		!window.HasIncrease || math.Abs(window.Increase.Value-20) <= window.Increase.Bound, true)
+}
+
+func TestCompleteWindowHasNoIncreaseUntilItsClosingSampleArrives(t *testing.T) {
+	t.Parallel()
+	f, readings := newFixture(t, Options{}), listMinuteReadings(10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20)
+	device := f.addMeter(newMeterChannel(time.Minute, 0))
+	f.saveReadings(device, readings[:10], false)
+	f.skipTime(minuteMs)
+	for _, expected := range []string{"none", "10.0±0.0"} {
+		windows := f.readWindows("meter", startMs, startMs+1, history.RollupLength)
+		expect.Equal(t, "completeness", windows[0].Completeness, 1)
+		expect.Equal(t, "increase", describeIncreases(windows), []string{expected})
+		f.saveReadings(device, readings[10:], false)
+	}
 }

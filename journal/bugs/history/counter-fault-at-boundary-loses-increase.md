@@ -13,6 +13,6 @@ decision](../../decisions/counter-steps.md).
 **Tests.** `TestIrregularStepsOfACounterWidenTheBoundOrLeaveNoIncrease`,
 `TestWindowsAgreeWithAPlainReferenceBeforeAndAfterTheirSamplesExpire`, `TestIncreasesOfAdjacentWindowsAddUp`.
 
-**Cost.** A read of a counter's windows also reads an hour of rollups on each side, a day if it rests at 0,
-and up to 32 days if that has no
+**Cost.** A read of a counter's windows also reads an hour of rollups on each side, and up to 32 days if that has no
 good sample.
+A read in which a counter leaves 0 runs twice.

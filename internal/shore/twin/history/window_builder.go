@@ -28,6 +28,8 @@ type windowBuilder struct {
 	currentDefinition *definedChannel
 	// index is that of the window that was visited last.
 	index int
+	// needsFormerTotal makes the search before the read go on past the zeros of a counter.
+	needsFormerTotal bool
 }
 
 func (e *extent) newWindowBuilder(stream int, grid *windowGrid) windowBuilder {

@@ -21,6 +21,10 @@ type counterTrack struct {
 	hasSample, hasGood, hasLastGood bool
 	// reset and jump are the last such steps, or nil.
 	reset, jump *counterStep
+	// intervalMs is that of the last sample.
+	intervalMs int64
+	// hasPositive means that a sample was above 0, and hasJumpFromZero that the first such one followed a 0.
+	hasPositive, hasJumpFromZero bool
 }
 
 // visitCounters calls visit with the totals of each window of series that overlaps a range.
@@ -51,7 +55,7 @@ func (b *windowBuilder) addCounterSamples(summary *Summary) {
 	if !track.hasSample {
 		track.firstMs, track.hasSample = summary.firstMs, true
 	}
-	if track.lastMs = summary.lastMs; summary.goodCount == 0 {
+	if track.lastMs, track.intervalMs = summary.lastMs, definition.intervalMs; summary.goodCount == 0 {
 		return
 	}
 	all := summary.getGoodRun()
@@ -60,6 +64,9 @@ func (b *windowBuilder) addCounterSamples(summary *Summary) {
 	}
 	if track.hasLastGood && summary.hasRun() {
 		b.addCounterStep(series, counterStep{track.lastGood, all.first}, definition.gapThresholdMs)
+	}
+	if !track.hasPositive && hasPositiveSample(*summary) {
+		track.hasPositive, track.hasJumpFromZero = true, track.hasLastGood
 	}
 	change := explainRun(&all)
 	// Other Summaries lack the bounds of their resets.
@@ -126,13 +133,16 @@ func (s *counterStep) undoesReset(reset *counterStep) bool {
 		s.to.getHigh() >= reset.from.getLow()
 }
 
-// finishCounter leaves no increase in a window at whose edge the samples are bad, if no good one lies beyond.
+// finishCounter leaves no increase in a window that is complete up to an edge, if the good sample of that edge is
+// missing and none lies beyond.
 func (b *windowBuilder) finishCounter(series *seriesTotals) {
 	track, unknown := &series.counter, counterChange{isUnexplained: true}
 	if track.hasGood && b.grid.getEndMs(track.firstMs-1) < track.firstGoodMs {
 		b.addChange(series, track.firstGoodMs-1, track.firstGoodMs, unknown)
 	}
-	if lastMs := track.lastGood.TimeMs; track.hasLastGood && b.grid.getEndMs(lastMs) <= track.lastMs {
+	lastMs := track.lastGood.TimeMs
+	if endMs := b.grid.getEndMs(lastMs); track.hasLastGood && lastMs+track.intervalMs <= endMs &&
+		endMs <= track.lastMs+track.intervalMs {
 		b.addChange(series, lastMs, lastMs+1, unknown)
 	}
 }
@@ -159,8 +169,7 @@ func (r *Reader) addCounterNeighbours(
 		for index, stream := range streams {
 			isLast := rangeMs == counterSearchRangesMs[len(counterSearchRangesMs)-1] || toMs > r.state.TimeMs
 			isSufficient := hasGoodSample
-			// A meter can report 0 for a whole night, and then its total again.
-			if isBefore && rangeMs < blockMs {
+			if isBefore && builders[stream].needsFormerTotal {
 				isSufficient = hasPositiveSample
 			}
 			if !isLast && !slices.ContainsFunc(found[index], isSufficient) {
@@ -198,6 +207,11 @@ func (r *Reader) listSummaries(ctx context.Context, fromMs, toMs, edgeMs int64, 
 		}
 	})
 	return found, read.readRange(ctx, fromMs, toMs)
+}
+
+// hasJumpFromZero reports whether the counter has left 0, without a sample that shows what it had counted before.
+func (b *windowBuilder) hasJumpFromZero() bool {
+	return slices.ContainsFunc(b.series, func(series *seriesTotals) bool { return series.counter.hasJumpFromZero })
 }
 
 func hasGoodSample(s Summary) bool { return s.goodCount > 0 }

@@ -36,12 +36,37 @@ func (r *Reader) ReadWindows(ctx context.Context, fromMs, toMs int64, grid calen
 	if err != nil {
 		return nil, err
 	}
+	builders, err := e.buildWindows(ctx, windows, usesRollups, nil)
+	// A meter can report 0 for days, and then its total again. Looking that far back for every counter that rests at 0
+	// would cost more than repeating the rare read in which one leaves it.
+	if err == nil && slices.ContainsFunc(builders, func(b windowBuilder) bool { return b.hasJumpFromZero() }) {
+		windows.seriesCount = 0
+		builders, err = e.buildWindows(ctx, windows, usesRollups, builders)
+	}
+	if err != nil {
+		return nil, err
+	}
+	var series []WindowSeries
+	for stream := range builders {
+		builders[stream].addSummary(e.after[stream])
+		series = builders[stream].finish(series)
+	}
+	return series, windows.err
+}
+
+// buildWindows returns a builder for each stream that has all samples of the extent. earlier is nil, or the result of
+// the first attempt.
+func (e *extent) buildWindows(
+	ctx context.Context, windows *windowGrid, usesRollups bool, earlier []windowBuilder,
+) (_ []windowBuilder, err error) {
+	r := e.reader
 	builders := make([]windowBuilder, len(r.state.Streams))
 	for stream := range builders {
 		builders[stream] = e.newWindowBuilder(stream, windows)
+		builders[stream].needsFormerTotal = earlier != nil && earlier[stream].hasJumpFromZero()
 		builders[stream].addSummary(e.before[stream])
 	}
-	if err := r.addCounterNeighbours(ctx, builders, min(e.fromMs, fromMs), true); err != nil {
+	if err := r.addCounterNeighbours(ctx, builders, min(e.fromMs, windows.boundaries[0]), true); err != nil {
 		return nil, err
 	}
 	addSummary := func(stream int, summary *Summary) {
@@ -54,17 +79,9 @@ func (r *Reader) ReadWindows(ctx context.Context, fromMs, toMs int64, grid calen
 		err = e.summarizeSamples(ctx, r.listStreams(), e.fromMs, e.toMs, windows.getEndMs, addSummary)
 	}
 	if err == nil {
-		err = r.addCounterNeighbours(ctx, builders, max(e.toMs, toMs), false)
+		err = r.addCounterNeighbours(ctx, builders, max(e.toMs, windows.getLastBoundaryMs()), false)
 	}
-	if err != nil {
-		return nil, err
-	}
-	var series []WindowSeries
-	for stream := range builders {
-		builders[stream].addSummary(e.after[stream])
-		series = builders[stream].finish(series)
-	}
-	return series, windows.err
+	return builders, err
 }
 
 func checkWindowCount(windowCount int64, seriesCount int) error {
