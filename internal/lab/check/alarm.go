@@ -46,8 +46,8 @@ type AlarmJournal struct {
 	IsRemoved   bool
 	// Corrections is in the journal's order.
 	Corrections []AlarmCorrection
-	// DiskChangeIndexes holds the write indexes that follow a replacement of the device's disk, and those of the rows
-	// that a copy which has later replaced it lacked or held unsaved.
+	// DiskChangeIndexes holds the write indexes at which a replacement of the device's disk, or a copy that has
+	// returned, leaves the order of rows unknown.
 	DiskChangeIndexes []uint32
 }
 

@@ -121,12 +121,21 @@ func (s *simulation) logAlarms(site *twin.Site) (counts AlarmCounts, err error) 
 				key := pointKey{rule.Name, device.name}
 				journal := journals[key]
 				journal.Rule, journal.Edits = rule.Checked, edits[key]
-				journal.DiskChangeIndexes = slices.Concat(device.interruptions.ReplacedIndexes, device.copyIndexes)
+				journal.DiskChangeIndexes = device.listDiskChangeIndexes()
 				s.checker.LogAlarms(check.Stream{Device: deviceIndex, Channel: channel}, journal)
 			}
 		}
 	}
 	return counts, nil
+}
+
+// listDiskChangeIndexes includes the starts after the return of a copy, each of which raises its own excursions if its
+// order is unknown (docs/format/alarm-evaluation.md).
+func (d *deviceProcess) listDiskChangeIndexes() []uint32 {
+	laterStarts := slices.DeleteFunc(slices.Clone(d.interruptions.StartIndexes), func(index uint32) bool {
+		return len(d.copyIndexes) == 0 || index < d.interruptions.ReplacedIndexes[0]
+	})
+	return slices.Concat(d.interruptions.ReplacedIndexes, d.copyIndexes, laterStarts)
 }
 
 func (c *AlarmCounts) add(event *alarm.Event) {
