@@ -60,7 +60,9 @@ type backfiller struct {
 	// until readyAt.
 	readyAt time.Time
 	rate    int
-	states  map[string]*backfillState
+	// slowdown is the node's as of the last batch.
+	slowdown slowdown
+	states   map[string]*backfillState
 }
 
 func newBackfiller(publisher *sitePublisher, c *client.Client, rate int) *backfiller {
@@ -197,6 +199,7 @@ func (b *backfiller) publishSamples(ctx context.Context, d *device, w *window) b
 			// The wait for the mutex is the live data's time, not the batch's.
 			startedAt = time.Now()
 			isBorn = b.publisher.node.publishHistorical(d, w, samples[:count], lastMs)
+			b.slowdown = b.publisher.node.slowdown
 		})
 		b.waitForRate(ctx, count, backfillIdleFactor*time.Since(startedAt))
 		samples = samples[count:]
@@ -211,6 +214,6 @@ func (b *backfiller) waitForRate(ctx context.Context, sampleCount int, minimum t
 	if oldest := time.Now().Add(-maxBackfillCredit); b.readyAt.Before(oldest) {
 		b.readyAt = oldest
 	}
-	b.readyAt = b.readyAt.Add(time.Duration(sampleCount) * time.Second / time.Duration(b.rate))
+	b.readyAt = b.readyAt.Add(time.Duration(sampleCount) * time.Second / time.Duration(b.slowdown.limitRate(b.rate)))
 	clock.Sleep(ctx, max(time.Until(b.readyAt), minimum))
 }

@@ -120,6 +120,9 @@ func (n *edgeNode) publishHistorical(d *device, w *window, samples []missedSampl
 		}
 		list.add(sample.TimeMs, encoded.Append(list.data))
 	}
+	if len(samples) > 0 {
+		n.slowdown.recordBackfill(time.Now(), n.detectionTime)
+	}
 	n.sendMetrics(&list, d.dataTopic)
 	for _, part := range w.parts {
 		part.coverage.removeMissed(min(lastMs, part.missed[len(part.missed)-1].beforeMs-1))

@@ -52,6 +52,7 @@ type edgeNode struct {
 	restored         map[string][]coverage
 	host             hostSession
 	hostStartTimeout time.Duration
+	slowdown         slowdown
 	// needsRebirth means that backfill waits for an NBIRTH.
 	needsRebirth bool
 	// devices also holds those that only the state file lists. subscribed is indexed by client.Device.Index.
@@ -330,6 +331,7 @@ func (n *edgeNode) endSession() {
 
 // publishRebirth answers a host that has restarted or found a gap in seq.
 func (n *edgeNode) publishRebirth() {
+	n.slowdown.recordRebirthRequest(time.Now(), n.detectionTime)
 	n.rewind()
 	n.publishBirths()
 }
