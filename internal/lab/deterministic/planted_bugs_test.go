@@ -53,7 +53,7 @@ var plantedBugs = map[string]plantedBug{
 	},
 	"raise a live alarm again": {"shore/twin/alarm/decision.go", "added.isRaised = change.isActive", ""},
 	"raise no late alarm": {
-		"shore/twin/alarm/edit_raise.go", "e.raise(e.recorder, first.transition, true)", "",
+		"shore/twin/alarm/edit_raise.go", "e.raiseLate(first)", "",
 	},
 	"correct a raise to another time": {
 		"shore/twin/alarm/recorder.go", "record(p, EventCorrected, change.timeMs,",

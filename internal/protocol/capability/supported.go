@@ -3,13 +3,11 @@ package capability
 // The capabilities of this build. docs/format/capabilities.md says what each changes.
 const (
 	CompleteChannels Set = 1 << 0
-	Statistics       Set = 1 << 1
-	AlarmEpisodes    Set = 1 << 3
+	AlarmEpisodes    Set = 1 << 1
 )
 
 // Supported holds those of this build. It is empty in 0.5.0, whose behaviour every later release starts from.
 var Supported = Registry{
 	{Bit: CompleteChannels, Name: "complete-channels"},
-	{Bit: Statistics, Name: "statistics"},
 	{Bit: AlarmEpisodes, Name: "alarm-episodes"},
 }
