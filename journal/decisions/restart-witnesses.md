@@ -1,0 +1,37 @@
+# Who vouches for a restarted replica while a site moves
+
+All results are from the simulation and from `membership.pml`.
+
+## The problem
+
+The rules of recovery and exclusion were proved for three fixed voters. With moves, one was unsafe and the other stopped the site:
+[an old disk trusted former voters](../bugs/cluster/replica-old-disk-trusts-former-voters.md), and
+[a repair ended the exclusion](../bugs/cluster/replica-restart-during-repair-stops-site.md).
+
+## Answers
+
+These were compared by reasoning, and only the last was built.
+
+| Whose answers an old disk needs | Why not |
+| --- | --- |
+| Its voters, and the replicas of the newest placement | The site can be moving back to the first nodes, while its voters are still elsewhere. |
+| Its voters, each of which keeps a tombstone with the membership that replaced it | A retired twin takes its tombstone along. It is also a new stored format. |
+| One voter that still has its member ID | That one can have been cut off during both moves, and is a quorum of the old membership with the old disk. |
+| **Its voters if each still has its member ID, and otherwise every twin** | A wiped voter looks like a moved one, so an unrelated twin that is down can hold a restart back. |
+
+## Promises
+
+A promiser ignored every node but its partner, so it could not copy to a learner. Now a leader under a promise takes the responses of
+learners, and nothing else from them. They count toward no quorum. A learner votes only after a joint configuration, whose end the partner
+acknowledges, so the partner has every entry that those responses cover. Nothing in a report changes, so this needs no capability.
+
+| Wrong guess | What happened | Now |
+| --- | --- | --- |
+| The promise can end when the joint configuration begins. | By reading: the dead twin is still a voter then, so a restart in that moment waits for it. | It lasts while the two are a quorum of both halves. |
+| The floor can count every voter's log. | In 1 of 400 seeds the new voter had the longest log. Both others ignored it, so nobody reached the floor. | Under a promise, the floor is the partner's log. 1,500 seeds pass. |
+
+## The model
+
+`membership.pml` has five nodes, five decisions and one restart: 6.9 million states in 100 s. It fails without the rule on witnesses, and
+without the promiser's ignoring of others. The one-bit logs of `exclusion.pml` cannot order two outdated replicas, which Raft's changes of
+membership rely on, so it is a second model. Six decisions or repeated restarts did not finish within 100 s.
