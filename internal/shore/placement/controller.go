@@ -12,7 +12,11 @@ import (
 
 // PresenceTracker times how long each twin has run or been silent. Every twin keeps one, since any can become the
 // catalog's leader. A restart of its own process only delays a replacement. The zero value is ready to use.
-type PresenceTracker struct{ changes map[string]presenceChange }
+type PresenceTracker struct {
+	changes map[string]presenceChange
+	// breakTimes holds the uptime since which each path has been broken.
+	breakTimes map[core.BrokenPath]time.Duration
+}
 
 type presenceChange struct {
 	isRunning bool
@@ -30,9 +34,20 @@ func (t *PresenceTracker) Observe(view *core.FleetView) map[string]Presence {
 		if !isKnown || change.isRunning != isRunning || isCutOff {
 			change = presenceChange{isRunning, view.Uptime}
 		}
-		changes[node.Name], presences[node.Name] = change, Presence{isRunning, view.Uptime - change.uptime}
+		changes[node.Name] = change
+		presences[node.Name] = Presence{isRunning, view.Uptime - change.uptime, map[string]time.Duration{}}
 	}
-	t.changes = changes
+	breakTimes := map[core.BrokenPath]time.Duration{}
+	for _, path := range view.BrokenPaths {
+		breakTime, isKnown := t.breakTimes[path]
+		if !isKnown {
+			breakTime = view.Uptime
+		}
+		duration := max(view.Uptime-breakTime, presences[path.Twin].PathOutages[path.Source])
+		presences[path.Twin].PathOutages[path.Source], presences[path.Source].PathOutages[path.Twin] = duration, duration
+		breakTimes[path] = breakTime
+	}
+	t.changes, t.breakTimes = changes, breakTimes
 	return presences
 }
 

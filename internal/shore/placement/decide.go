@@ -30,6 +30,7 @@ func Decide(input *Input) Decision {
 		return f.getDecision()
 	}
 	f.cancelMoves()
+	f.redirectStuckMoves()
 	silentCount := 0
 	for _, t := range f.twins {
 		if !t.IsRunning && t.replicaCount > 0 && !t.IsDraining {
@@ -75,6 +76,22 @@ func (f *fleet) cancelMoves() {
 		if targetIndex >= 0 && sourceIndex >= 0 {
 			f.startMove(s, f.twinByName[s.Replicas[targetIndex]], f.twinByName[s.ReadyVoters[sourceIndex]],
 				ReasonCancelled)
+		}
+	}
+}
+
+// redirectStuckMoves gives a copy another target if its own does not reach the site's voters.
+func (f *fleet) redirectStuckMoves() {
+	for _, s := range f.sites {
+		index := slices.IndexFunc(s.Replicas, func(name string) bool { return f.isStuckTarget(s, f.twinByName[name]) })
+		if index < 0 {
+			continue
+		}
+		from := f.twinByName[s.Replicas[index]]
+		if to, _ := f.findTarget(s, from, maxLoad); to == nil || to.isCutOffFrom(s, 0) {
+			f.addObstacle(s, from, "it does not reach the other replicas, and no other twin can take the copy")
+		} else if f.mayStartCopy() {
+			f.startMove(s, from, to, ReasonUnreachable)
 		}
 	}
 }
@@ -154,8 +171,11 @@ func (f *fleet) findTarget(s *site, from *twin, loadLimit float64) (best *twin, 
 	return best, obstacle
 }
 
-// isBetterTarget avoids a disk that would have to be relieved next.
+// isBetterTarget avoids a twin that does not reach the site's voters, and a disk that would have to be relieved next.
 func (t *twin) isBetterTarget(other *twin, s *site) bool {
+	if isCutOff := t.isCutOffFrom(s, 0); isCutOff != other.isCutOffFrom(s, 0) {
+		return !isCutOff
+	}
 	return cmp.Or(
 		cmp.Compare(max(t.getDiskUse(s.bytes), balancedDiskUse), max(other.getDiskUse(s.bytes), balancedDiskUse)),
 		cmp.Compare(t.getLoad(s.cores), other.getLoad(s.cores))) < 0
@@ -173,6 +193,9 @@ func (f *fleet) balance(sources []*twin, reason Reason, getScore func(s *site, f
 				continue
 			}
 			for to := range f.iterateTargets(s, from) {
+				if to.isCutOffFrom(s, 0) {
+					continue
+				}
 				score := getScore(s, from, to)
 				if score > bestScore || best == s && score == bestScore && to.isBetterTarget(bestTarget, s) {
 					best, bestTarget, bestScore = s, to, score

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/protocol/topology"
+	"twinsync.example/twinsync/internal/shore/cluster/core"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
@@ -230,4 +231,35 @@ func TestDrainingTwinCountsTheReplicasThatItStillHolds(t *testing.T) {
 		counts = append(counts, twin.LeavingCount)
 	}
 	expect.Equal(t, "leaving replicas", counts, []int{3, 0, 0, 0})
+}
+
+func TestRepairAvoidsATargetThatAVoterDoesNotReach(t *testing.T) {
+	m := newModel(t, 1, "", "", "", "", "")
+	m.addSites(1, smallSite, "t0", "t1", "t2")
+	m.brokenPaths = []core.BrokenPath{{Source: "t3", Twin: "t0"}}
+	m.stop("t2")
+	m.run(2 * replaceAfter)
+	expect.Equal(t, "replicas", m.topology.Sites[0].Replicas, []string{"t0", "t1", "t4"})
+}
+
+func TestStuckCopyGetsAnotherTargetOrAnObstacle(t *testing.T) {
+	for _, isOtherReached := range []bool{false, true} {
+		m := newModel(t, 1, "", "", "", "", "")
+		m.addSites(1, smallSite, "t0", "t1", "t2")
+		m.topology.Sites[0].Replicas[2] = "t3"
+		m.stop("t2")
+		m.brokenPaths = []core.BrokenPath{{Source: "t3", Twin: "t0"}}
+		if !isOtherReached {
+			m.brokenPaths = append(m.brokenPaths, core.BrokenPath{Source: "t1", Twin: "t4"})
+		}
+		expect.Equal(t, "moves at once", len(Decide(m.getInput()).Moves), 0)
+		m.uptime += replaceAfter / settleDivisor
+		m.decision = Decide(m.getInput())
+		expect.Equal(t, "copies", len(m.decision.Copies), 0)
+		if isOtherReached {
+			expect.Equal(t, "moves", m.decision.Moves, []Move{{"s0", "t3", "t4", ReasonUnreachable}})
+		} else {
+			m.expectObstacle("t3", "does not reach the other replicas")
+		}
+	}
 }

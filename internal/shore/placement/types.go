@@ -33,6 +33,8 @@ type SiteUsage struct {
 type Presence struct {
 	IsRunning bool
 	Duration  time.Duration
+	// PathOutages holds the running twins that it cannot exchange messages with, and for how long that has been so.
+	PathOutages map[string]time.Duration
 }
 
 // IsLost reports whether the twin has been silent for long enough to be replaced.
@@ -55,11 +57,13 @@ type Reason string
 const (
 	// ReasonCancelled returns a replica to the twin that still has it, because its target is silent.
 	ReasonCancelled Reason = "cancelled"
-	ReasonLost      Reason = "lost"
-	ReasonDrain     Reason = "drain"
-	ReasonZone      Reason = "zone"
-	ReasonDisk      Reason = "disk"
-	ReasonLoad      Reason = "load"
+	// ReasonUnreachable replaces a target that does not reach the site's voters.
+	ReasonUnreachable Reason = "unreachable"
+	ReasonLost        Reason = "lost"
+	ReasonDrain       Reason = "drain"
+	ReasonZone        Reason = "zone"
+	ReasonDisk        Reason = "disk"
+	ReasonLoad        Reason = "load"
 )
 
 // Move replaces one replica of a site.

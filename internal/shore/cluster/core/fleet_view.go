@@ -17,6 +17,8 @@ type FleetView struct {
 	IsOutdated bool
 	// RunningTwins holds this node, and each that it or one of its peers hears.
 	RunningTwins []string
+	// BrokenPaths holds the pairs of running twins of which Twin is known not to hear Source.
+	BrokenPaths []BrokenPath
 	// Sites is ordered like Topology.ListStoredSites.
 	Sites []SiteView
 }
@@ -46,6 +48,14 @@ func (n *Node) GetFleetView(now time.Duration) FleetView {
 		if node.Name == n.options.Name || n.isHeard(n.findPeer(node.Name)) ||
 			slices.ContainsFunc(n.peers, func(p *peer) bool { return n.isHeardBy(node.Name, p.name) }) {
 			view.RunningTwins = append(view.RunningTwins, node.Name)
+		}
+	}
+	for _, twin := range view.RunningTwins {
+		for _, source := range view.RunningTwins {
+			isKnown := twin == n.options.Name || n.isHeard(n.findPeer(twin))
+			if isKnown && source != twin && !n.isHeardBy(source, twin) {
+				view.BrokenPaths = append(view.BrokenPaths, BrokenPath{source, twin})
+			}
 		}
 	}
 	for _, site := range view.Topology.ListStoredSites() {
