@@ -61,3 +61,25 @@ func TestRepairEndsDespiteARollbackAtAnyTime(t *testing.T) {
 		})
 	}
 }
+
+// Neither new process has seen the third twin's connection close, and the second stop leaves no promise in force.
+func TestExclusionOutlastsTwoQuickCleanRestarts(t *testing.T) {
+	for seed := range uint64(8) {
+		s, _, _, _ := startSite(t, seed)
+		s.stopCleanly(s.hosts[2])
+		s.run(3 * time.Second)
+		for _, h := range s.hosts[:2] {
+			s.shutDown(h)
+			s.start(h)
+			s.runUntil("both twins were ready", 10*time.Second, func() bool {
+				return s.getStatus(s.hosts[0], site).Ready && s.getStatus(s.hosts[1], site).Ready
+			})
+		}
+		s.run(3 * time.Second)
+		s.kill(s.hosts[0])
+		s.start(s.hosts[0])
+		if !s.servesWithin(s.hosts[0], 3*time.Second) {
+			s.fail("the site has not served within 3 s of the third restart")
+		}
+	}
+}

@@ -258,8 +258,11 @@ func (e *exclusion) maintain() {
 		if absent == nil || !r.hasMemberFlag(voter, flagCanLead) {
 			continue
 		}
-		// After its own restart, the replica has only its partner's word for how long the voter has been gone.
-		if r.node.isDown(absent) || p.findReport(r.site).findPromise(r.log.MemberID).given.isInForce() {
+		// After its own restart, the replica has only its partner's word for how long the voter has been gone. A clean
+		// stop ends the partner's promise, so one that has ended counts too, unless the voter has been heard since.
+		hadPromises := slices.ContainsFunc(e.partners, func(state *partner) bool { return state.peer == p })
+		if r.node.isDown(absent) || p.findReport(r.site).findPromise(r.log.MemberID).given.isInForce() ||
+			hadPromises && absent.bootID == 0 && r.node.uptime >= closedExclusionDelay {
 			e.getPartner(p).given++
 			r.logger.Info("excluding a twin that is down, so that the other two can confirm each other's restart",
 				"excluded", absent.name)
