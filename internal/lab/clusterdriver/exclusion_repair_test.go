@@ -2,6 +2,7 @@ package clusterdriver
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"twinsync.example/twinsync/internal/shore/cluster/clustertest"
 	"twinsync.example/twinsync/internal/shore/cluster/core"
+	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
 // startRepair kills twin-3, and moves its replica to twin-4 once the other two have excluded it.
@@ -82,4 +84,18 @@ func TestExclusionOutlastsTwoQuickCleanRestarts(t *testing.T) {
 			s.fail("the site has not served within 3 s of the third restart")
 		}
 	}
+}
+
+func TestTargetThatTheLeaderDoesNotReachSaysThatItAwaitsItsCopy(t *testing.T) {
+	s := startRepair(t, 1)
+	leader, target := s.findLeader(site), s.hosts[3]
+	follower := s.hosts[1-slices.Index(s.hosts, leader)]
+	listAwaiting := func() []string { return follower.driver.GetFleetView(s.getLocalTime(follower)).Sites[0].AwaitingCopy }
+	s.blockPath(leader, target)
+	s.run(5 * time.Second)
+	expect.Equal(t, "twins that await a copy", listAwaiting(), []string{target.name})
+	target.jobLatencies = map[core.JobKind]time.Duration{core.JobTransfer: 20 * time.Second}
+	clear(s.blocked)
+	s.run(5 * time.Second)
+	expect.Equal(t, "twins that await a copy during the transfer", len(listAwaiting()), 0)
 }

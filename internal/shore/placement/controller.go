@@ -14,9 +14,12 @@ import (
 // catalog's leader. A restart of its own process only delays a replacement. The zero value is ready to use.
 type PresenceTracker struct {
 	changes map[string]presenceChange
-	// breakTimes holds the uptime since which each path has been broken.
-	breakTimes map[core.BrokenPath]time.Duration
+	// waitTimes holds the uptime since which each copy has waited for its transfer.
+	waitTimes map[Copy]time.Duration
 }
+
+// stallTimeout covers a change of the membership, the leader's snapshot, and a few attempts to connect.
+const stallTimeout = 45 * time.Second
 
 type presenceChange struct {
 	isRunning bool
@@ -35,20 +38,40 @@ func (t *PresenceTracker) Observe(view *core.FleetView) map[string]Presence {
 			change = presenceChange{isRunning, view.Uptime}
 		}
 		changes[node.Name] = change
-		presences[node.Name] = Presence{isRunning, view.Uptime - change.uptime, map[string]time.Duration{}}
+		presences[node.Name] = Presence{IsRunning: isRunning, Duration: view.Uptime - change.uptime}
 	}
-	breakTimes := map[core.BrokenPath]time.Duration{}
-	for _, path := range view.BrokenPaths {
-		breakTime, isKnown := t.breakTimes[path]
-		if !isKnown {
-			breakTime = view.Uptime
-		}
-		duration := max(view.Uptime-breakTime, presences[path.Twin].PathOutages[path.Source])
-		presences[path.Twin].PathOutages[path.Source], presences[path.Source].PathOutages[path.Twin] = duration, duration
-		breakTimes[path] = breakTime
-	}
-	t.changes, t.breakTimes = changes, breakTimes
+	t.changes = changes
+	t.observeCopies(view, presences)
 	return presences
+}
+
+// observeCopies sets the StalledSites of presences.
+func (t *PresenceTracker) observeCopies(view *core.FleetView, presences map[string]Presence) {
+	waitTimes := map[Copy]time.Duration{}
+	for index, site := range view.Topology.ListStoredSites() {
+		state := &view.Sites[index]
+		isTarget := func(name string) bool { return !slices.Contains(state.Voters, name) }
+		if len(state.ReadyVoters) == 0 || !slices.ContainsFunc(site.Replicas, isTarget) {
+			continue
+		}
+		for _, node := range view.Topology.Nodes {
+			waitTime, isKnown := t.waitTimes[Copy{site.Name, node.Name}]
+			isPlaced, isStalled := slices.Contains(site.Replicas, node.Name), view.Uptime-waitTime >= stallTimeout
+			isWaiting := isPlaced && isTarget(node.Name) && slices.Contains(state.AwaitingCopy, node.Name)
+			switch {
+			case isWaiting && !isKnown:
+				waitTimes[Copy{site.Name, node.Name}] = view.Uptime
+			case isKnown && isStalled && (isWaiting || !isPlaced):
+				presence := presences[node.Name]
+				presence.StalledSites = append(presence.StalledSites, site.Name)
+				presences[node.Name] = presence
+				fallthrough
+			case isWaiting:
+				waitTimes[Copy{site.Name, node.Name}] = waitTime
+			}
+		}
+	}
+	t.waitTimes = waitTimes
 }
 
 func isSameSite(a, b topology.Site) bool {

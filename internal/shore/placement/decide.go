@@ -30,7 +30,7 @@ func Decide(input *Input) Decision {
 		return f.getDecision()
 	}
 	f.cancelMoves()
-	f.redirectStuckMoves()
+	f.redirectStalledMoves()
 	silentCount := 0
 	for _, t := range f.twins {
 		if !t.IsRunning && t.replicaCount > 0 && !t.IsDraining {
@@ -80,18 +80,19 @@ func (f *fleet) cancelMoves() {
 	}
 }
 
-// redirectStuckMoves gives a copy another target if its own does not reach the site's voters.
-func (f *fleet) redirectStuckMoves() {
+// redirectStalledMoves gives another target to each copy that does not begin.
+func (f *fleet) redirectStalledMoves() {
 	for _, s := range f.sites {
-		index := slices.IndexFunc(s.Replicas, func(name string) bool { return f.isStuckTarget(s, f.twinByName[name]) })
+		index := slices.IndexFunc(s.Replicas, func(name string) bool { return f.twinByName[name].hasStalled(s) })
 		if index < 0 {
 			continue
 		}
 		from := f.twinByName[s.Replicas[index]]
-		if to, _ := f.findTarget(s, from, maxLoad); to == nil || to.isCutOffFrom(s, 0) {
-			f.addObstacle(s, from, "it does not reach the other replicas, and no other twin can take the copy")
+		if to, _ := f.findTarget(s, from, maxLoad); to == nil {
+			f.addObstacle(s, from, "the copy does not begin, and no other twin can take it; check that the site's "+
+				"leader reaches this twin over TCP")
 		} else if f.mayStartCopy() {
-			f.startMove(s, from, to, ReasonUnreachable)
+			f.startMove(s, from, to, ReasonStalled)
 		}
 	}
 }
@@ -148,7 +149,8 @@ func (f *fleet) iterateTargets(s *site, from *twin) iter.Seq[*twin] {
 	return func(yield func(*twin) bool) {
 		others := s.listOthers(from.Name)
 		for _, t := range f.twins {
-			if t != from && t.usage != nil && !t.IsDraining && f.zones.AllowsReplica(others, t.Name) && !yield(t) {
+			isAble := t != from && t.usage != nil && !t.IsDraining && !t.hasStalled(s)
+			if isAble && f.zones.AllowsReplica(others, t.Name) && !yield(t) {
 				return
 			}
 		}
@@ -171,11 +173,8 @@ func (f *fleet) findTarget(s *site, from *twin, loadLimit float64) (best *twin, 
 	return best, obstacle
 }
 
-// isBetterTarget avoids a twin that does not reach the site's voters, and a disk that would have to be relieved next.
+// isBetterTarget avoids a disk that would have to be relieved next.
 func (t *twin) isBetterTarget(other *twin, s *site) bool {
-	if isCutOff := t.isCutOffFrom(s, 0); isCutOff != other.isCutOffFrom(s, 0) {
-		return !isCutOff
-	}
 	return cmp.Or(
 		cmp.Compare(max(t.getDiskUse(s.bytes), balancedDiskUse), max(other.getDiskUse(s.bytes), balancedDiskUse)),
 		cmp.Compare(t.getLoad(s.cores), other.getLoad(s.cores))) < 0
@@ -193,9 +192,6 @@ func (f *fleet) balance(sources []*twin, reason Reason, getScore func(s *site, f
 				continue
 			}
 			for to := range f.iterateTargets(s, from) {
-				if to.isCutOffFrom(s, 0) {
-					continue
-				}
 				score := getScore(s, from, to)
 				if score > bestScore || best == s && score == bestScore && to.isBetterTarget(bestTarget, s) {
 					best, bestTarget, bestScore = s, to, score

@@ -233,33 +233,29 @@ func TestDrainingTwinCountsTheReplicasThatItStillHolds(t *testing.T) {
 	expect.Equal(t, "leaving replicas", counts, []int{3, 0, 0, 0})
 }
 
-func TestRepairAvoidsATargetThatAVoterDoesNotReach(t *testing.T) {
+func TestStalledCopyTriesEachOtherTargetOnce(t *testing.T) {
 	m := newModel(t, 1, "", "", "", "", "")
 	m.addSites(1, smallSite, "t0", "t1", "t2")
-	m.brokenPaths = []core.BrokenPath{{Source: "t3", Twin: "t0"}}
+	m.topology.Sites[0].Replicas[2] = "t3"
 	m.stop("t2")
-	m.run(2 * replaceAfter)
-	expect.Equal(t, "replicas", m.topology.Sites[0].Replicas, []string{"t0", "t1", "t4"})
-}
-
-func TestStuckCopyGetsAnotherTargetOrAnObstacle(t *testing.T) {
-	for _, isOtherReached := range []bool{false, true} {
-		m := newModel(t, 1, "", "", "", "", "")
-		m.addSites(1, smallSite, "t0", "t1", "t2")
-		m.topology.Sites[0].Replicas[2] = "t3"
-		m.stop("t2")
-		m.brokenPaths = []core.BrokenPath{{Source: "t3", Twin: "t0"}}
-		if !isOtherReached {
-			m.brokenPaths = append(m.brokenPaths, core.BrokenPath{Source: "t1", Twin: "t4"})
+	var moves []Move
+	for ; m.uptime < 5*stallTimeout; m.uptime += time.Second {
+		input := &Input{FleetView: core.FleetView{Uptime: m.uptime, Topology: m.topology}, Usages: map[string]Usage{}}
+		for _, name := range []string{"t0", "t1", "t3", "t4"} {
+			input.RunningTwins, input.Usages[name] = append(input.RunningTwins, name), m.getUsage(name)
 		}
-		expect.Equal(t, "moves at once", len(Decide(m.getInput()).Moves), 0)
-		m.uptime += replaceAfter / settleDivisor
-		m.decision = Decide(m.getInput())
-		expect.Equal(t, "copies", len(m.decision.Copies), 0)
-		if isOtherReached {
-			expect.Equal(t, "moves", m.decision.Moves, []Move{{"s0", "t3", "t4", ReasonUnreachable}})
-		} else {
-			m.expectObstacle("t3", "does not reach the other replicas")
+		input.Sites = []core.SiteView{{
+			Voters: []string{"t0", "t1", "t2"}, ReadyVoters: []string{"t0", "t1"},
+			AwaitingCopy: m.topology.Sites[0].Replicas[2:],
+		}}
+		input.Presences = m.tracker.Observe(&input.FleetView)
+		m.decision = Decide(input)
+		m.topology.Sites, moves = m.decision.Sites, append(moves, m.decision.Moves...)
+		if m.uptime < stallTimeout {
+			expect.Equal(t, "copies before the timeout", m.decision.Copies, []Copy{{"s0", "t3"}})
 		}
 	}
+	expect.Equal(t, "moves", moves, []Move{{"s0", "t3", "t4", ReasonStalled}})
+	expect.Equal(t, "copies that take a turn", len(m.decision.Copies), 0)
+	m.expectObstacle("t4", "the copy does not begin")
 }

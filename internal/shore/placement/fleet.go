@@ -40,13 +40,7 @@ func (t *twin) getDiskUse(addedBytes float64) float64 {
 	return (t.usedBytes + addedBytes) / float64(t.usage.DiskBytes)
 }
 
-// isCutOffFrom reports whether the twin has not reached a ready voter of s for at least duration.
-func (t *twin) isCutOffFrom(s *site, duration time.Duration) bool {
-	return slices.ContainsFunc(s.ReadyVoters, func(name string) bool {
-		outage, isBroken := t.PathOutages[name]
-		return isBroken && outage >= duration
-	})
-}
+func (t *twin) hasStalled(s *site) bool { return slices.Contains(t.StalledSites, s.Name) }
 
 // addReplicas takes 1 or -1.
 func (t *twin) addReplicas(s *site, count int) {
@@ -134,17 +128,12 @@ func (f *fleet) findCopies(s *site) {
 	})
 	for _, name := range s.Replicas {
 		isCopying := !slices.Contains(s.Voters, name) || hasWholeCopy && slices.Contains(s.LackingFiles, name)
-		if t := f.twinByName[name]; f.isStuckTarget(s, t) {
+		if t := f.twinByName[name]; f.options.IsEnabled() && t.hasStalled(s) {
 			s.isMoving = true
 		} else if isCopying && t.IsRunning && len(s.ReadyVoters) > 0 {
 			f.Copies, s.isMoving = append(f.Copies, Copy{s.Name, name}), true
 		}
 	}
-}
-
-// isStuckTarget reports whether t, a replica of s, is no voter yet, and has long been cut off from one.
-func (f *fleet) isStuckTarget(s *site, t *twin) bool {
-	return f.options.IsEnabled() && !slices.Contains(s.Voters, t.Name) && t.isCutOffFrom(s, f.settleTime)
 }
 
 func (f *fleet) startMove(s *site, from, to *twin, reason Reason) {

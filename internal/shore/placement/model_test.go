@@ -36,7 +36,6 @@ type model struct {
 	silentSince map[string]time.Duration
 	// unreachedTwins holds those that no gateway reaches.
 	unreachedTwins []string
-	brokenPaths    []core.BrokenPath
 	tracker        PresenceTracker
 	decision       Decision
 	moveCount      int
@@ -110,7 +109,6 @@ func (m *model) getInput() *Input {
 			Voters: site.voters, ReadyVoters: m.listReadyVoters(site), UnreachedTwins: m.unreachedTwins,
 		})
 	}
-	input.BrokenPaths = m.brokenPaths
 	input.Presences = m.tracker.Observe(&input.FleetView)
 	return input
 }

@@ -33,8 +33,9 @@ type SiteUsage struct {
 type Presence struct {
 	IsRunning bool
 	Duration  time.Duration
-	// PathOutages holds the running twins that it cannot exchange messages with, and for how long that has been so.
-	PathOutages map[string]time.Duration
+	// StalledSites holds the sites whose copy to the twin has not begun for stallTimeout. They stay listed until the
+	// site is whole, so that the twin is not chosen again.
+	StalledSites []string
 }
 
 // IsLost reports whether the twin has been silent for long enough to be replaced.
@@ -57,13 +58,13 @@ type Reason string
 const (
 	// ReasonCancelled returns a replica to the twin that still has it, because its target is silent.
 	ReasonCancelled Reason = "cancelled"
-	// ReasonUnreachable replaces a target that does not reach the site's voters.
-	ReasonUnreachable Reason = "unreachable"
-	ReasonLost        Reason = "lost"
-	ReasonDrain       Reason = "drain"
-	ReasonZone        Reason = "zone"
-	ReasonDisk        Reason = "disk"
-	ReasonLoad        Reason = "load"
+	// ReasonStalled replaces a target that runs, but to which the copy does not begin.
+	ReasonStalled Reason = "stalled"
+	ReasonLost    Reason = "lost"
+	ReasonDrain   Reason = "drain"
+	ReasonZone    Reason = "zone"
+	ReasonDisk    Reason = "disk"
+	ReasonLoad    Reason = "load"
 )
 
 // Move replaces one replica of a site.

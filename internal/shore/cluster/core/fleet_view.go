@@ -17,8 +17,6 @@ type FleetView struct {
 	IsOutdated bool
 	// RunningTwins holds this node, and each that it or one of its peers hears.
 	RunningTwins []string
-	// BrokenPaths holds the pairs of running twins of which Twin is known not to hear Source.
-	BrokenPaths []BrokenPath
 	// Sites is ordered like Topology.ListStoredSites.
 	Sites []SiteView
 }
@@ -31,6 +29,8 @@ type SiteView struct {
 	ReadyVoters []string
 	// Holders holds the running twins with data of the site. A former voter keeps it until its successor has all files.
 	Holders []string
+	// AwaitingCopy holds the twins whose replica has no data, and is not receiving any.
+	AwaitingCopy []string
 	// LackingFiles holds the twins whose replica lacks sealed files.
 	LackingFiles []string
 	// UnreachedTwins holds the running ones that some gateway with devices does not reach, although it reaches another.
@@ -48,14 +48,6 @@ func (n *Node) GetFleetView(now time.Duration) FleetView {
 		if node.Name == n.options.Name || n.isHeard(n.findPeer(node.Name)) ||
 			slices.ContainsFunc(n.peers, func(p *peer) bool { return n.isHeardBy(node.Name, p.name) }) {
 			view.RunningTwins = append(view.RunningTwins, node.Name)
-		}
-	}
-	for _, twin := range view.RunningTwins {
-		for _, source := range view.RunningTwins {
-			isKnown := twin == n.options.Name || n.isHeard(n.findPeer(twin))
-			if isKnown && source != twin && !n.isHeardBy(source, twin) {
-				view.BrokenPaths = append(view.BrokenPaths, BrokenPath{source, twin})
-			}
 		}
 	}
 	for _, site := range view.Topology.ListStoredSites() {
@@ -84,6 +76,9 @@ func (n *Node) getSiteView(site string) (view SiteView) {
 		}
 		if report.last.Index > 0 {
 			view.Holders = append(view.Holders, node.Name)
+		}
+		if report.has(flagAwaitsCopy) {
+			view.AwaitingCopy = append(view.AwaitingCopy, node.Name)
 		}
 		if report.has(flagLacksFiles) {
 			view.LackingFiles = append(view.LackingFiles, node.Name)

@@ -31,6 +31,8 @@ const (
 	flagReadyVoter
 	// flagLacksFiles: sealed files are missing or damaged, so the replica is no whole copy of history.
 	flagLacksFiles
+	// flagAwaitsCopy: the replica has no data, and no transfer to it is in progress.
+	flagAwaitsCopy
 )
 
 // report is what a replica tells every peer, within 100 ms of a change. Recovery, bootstrap and
@@ -125,6 +127,7 @@ func (r *replica) getReport() report {
 	result.flags.set(flagWasDiscarded, r.log.WasDiscarded)
 	result.flags.set(flagHasLeader, r.raft.hasLeader())
 	result.flags.set(flagLacksFiles, r.log.LacksSealedFiles())
+	result.flags.set(flagAwaitsCopy, !r.hasData() && !r.receiver.isActive() && r.appender.state != installingSnapshot)
 	result.flags.set(flagReadyVoter, r.isReadyVoter())
 	result.flags.set(flagDivergedByUpgrade, r.applier.isDivergedByUpgrade())
 	return result
