@@ -36,8 +36,10 @@ type lane struct {
 	serial uint64
 
 	state laneState
-	// queueIndex is valid in laneWaiting, and requestedBytes, the expected size of the frame, in laneRequested.
+	// queueIndex is valid in laneWaiting. requestTime and requestedBytes, the expected size of the frame, are valid in
+	// laneRequested.
 	queueIndex     int
+	requestTime    time.Duration
 	requestedBytes float64
 	// requestedSpan is that of a request that no heartbeat has carried yet, or 0.
 	requestedSpan time.Duration
@@ -113,7 +115,8 @@ func (l *lane) handleFrame(now time.Duration, size int) {
 	l.setSentTime(now)
 	if l.state == laneRequested {
 		// A decimated frame is reported for the longest interval, and is smaller whenever it is requested earlier.
-		if !l.Decimated || l.Report.KeyframeSize > 0 {
+		// A lane that answers late had no row, so its frame has a scan that no report could have predicted.
+		if (!l.Decimated || l.Report.KeyframeSize > 0) && now-l.requestTime <= lan.HeartbeatInterval {
 			l.requester.getSizeMeter(l.priority).recordFrame(l.requestedBytes, float64(size+send.ChunkOverhead))
 		}
 		l.setState(laneWaiting)
@@ -133,7 +136,7 @@ func (l *lane) followAllocation() {
 
 func (l *lane) request(now, span time.Duration) {
 	l.setState(laneRequested)
-	l.requestedSpan, l.requestedBytes = span, l.predictSize(now, span)
+	l.requestTime, l.requestedSpan, l.requestedBytes = now, span, l.predictSize(now, span)
 }
 
 // predictSize returns the bytes that a request for span would add to the link's queue.

@@ -3,6 +3,10 @@ package gateway
 import (
 	"math"
 	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
 func TestSizeMeterFollowsTheLatestFrames(t *testing.T) {
@@ -17,5 +21,15 @@ func TestSizeMeterFollowsTheLatestFrames(t *testing.T) {
 		if actual := meter.getError(); math.Abs(actual-expected) > 0.05 {
 			t.Errorf("getError() = %.2f, expected %.2f", actual, expected)
 		}
+	}
+}
+
+func TestScanThatFollowsItsRequestIsNoErrorOfTheReports(t *testing.T) {
+	for delay, isMeasured := range map[time.Duration]bool{TickInterval: true, 7 * time.Second: false} {
+		var r requester
+		scanned := newLane(&r, schema.Normal, &testHello)
+		scanned.request(time.Minute, 3*time.Second)
+		scanned.handleFrame(time.Minute+delay, 700)
+		expect.Equal(t, "whether the frame is measured", r.sizeMeter.getError() > 0, isMeasured)
 	}
 }
