@@ -1,6 +1,7 @@
 package send
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -22,6 +23,11 @@ const (
 	backfillAdvance, maxBackfillShare = 0.1, 0.8
 	// usageTimeout is the age from which the site's total may lack much of what the other gateway has spent.
 	usageTimeout = 4 * time.Second
+	// Without a recent total, a gateway spends less than maxBlindShare of the remaining budget, and half of that in
+	// blindHalfTime. Two gateways so leave half of it for the data that has waited.
+	maxBlindShare, blindHalfTime = 0.25, time.Minute
+	// totalTimeout is how long after its start a gateway waits for a link without a budget to bring a total.
+	totalTimeout = 10 * time.Second
 	// byteRateMemory is the time constant of protocol.LinkStatus.ByteRate.
 	byteRateMemory = 20 * time.Second
 	// typicalAckSize counts from the IP header inward.
@@ -36,6 +42,10 @@ type usageMeter struct {
 	isKnown, isExhausted bool
 	// sessionBytes counts this gateway's bytes in the session. reportedBytes is the last LinkStatus.SessionBytes.
 	sessionBytes, reportedBytes int64
+	// blindBytes have been added since the total became older than usageTimeout.
+	blindBytes int64
+	// totalDeadline ends the wait for the first total. It is 0 until a handshake is due.
+	totalDeadline time.Duration
 	// intervalBytes have been added since measureTime. lastRate is that of the interval before, in bytes per second.
 	intervalBytes      int64
 	measureTime        time.Duration
@@ -45,7 +55,7 @@ type usageMeter struct {
 }
 
 func (m *usageMeter) addBytes(size int) {
-	m.usage = m.usage.Add(int64(size))
+	m.usage, m.blindBytes = m.usage.Add(int64(size)), m.blindBytes+int64(size)
 	m.sessionBytes, m.intervalBytes = m.sessionBytes+int64(size), m.intervalBytes+int64(size)
 }
 
@@ -68,11 +78,36 @@ func (u *uplink) canSpend(now time.Duration) bool {
 	return !u.hasBudget() || now-u.sender.usageTime < usageTimeout+u.ackSlack
 }
 
+// canProbe reports whether the link may carry probes and handshakes. Without a recent total, the other gateway spends
+// unseen, so each only approaches maxBlindShare. It never stops for good, since only a probe can end that state.
+func (u *uplink) canProbe(now time.Duration) bool {
+	m := &u.meter
+	if m.isExhausted || !m.isKnown || u.canSpend(now) {
+		return !m.isExhausted
+	}
+	elapsed := now - u.sender.usageTime
+	share := float64(elapsed) / float64(elapsed+blindHalfTime) * maxBlindShare
+	return !slices.ContainsFunc(u.listBudgetPeriods(), func(period protocol.BudgetPeriod) bool {
+		return float64(m.blindBytes) > share*(period.GetRemainingBytes()+float64(m.blindBytes))
+	})
+}
+
+// awaitsTotal reports whether another link can still say that the budget is used up, before this one is dialed.
+func (u *uplink) awaitsTotal(now time.Duration) bool {
+	m := &u.meter
+	m.totalDeadline = cmp.Or(m.totalDeadline, now+totalTimeout)
+	mayBringTotal := func(other *uplink) bool { return !other.hasBudget() && other.condition != linkFailed }
+	return !m.isKnown && (u.isIdle() || now < m.totalDeadline && slices.ContainsFunc(u.sender.links, mayBringTotal))
+}
+
 // updateUsage starts a new period when cluster time does, and stops a link whose budget is used up.
 func (s *Sender) updateUsage(now time.Duration, u *uplink) {
 	m := &u.meter
 	if clusterTime, _ := s.GetClusterTime(now); s.clusterClock.isMeasured {
 		m.usage = m.usage.MoveTo(clusterTime.Lower.Milliseconds())
+	}
+	if u.canSpend(now) {
+		m.blindBytes = 0
 	}
 	wasExhausted := m.isExhausted
 	m.isExhausted = m.isKnown && slices.ContainsFunc(u.listBudgetPeriods(), func(period protocol.BudgetPeriod) bool {

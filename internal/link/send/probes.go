@@ -36,7 +36,7 @@ const (
 // sendProbes sends the packets without blocks that are due.
 func (u *uplink) sendProbes(now time.Duration, transmit Transmit) {
 	switch {
-	case u.meter.isExhausted:
+	case !u.canProbe(now):
 		return
 	case u.isIdle():
 		u.sendStandbyProbes(now, transmit)
@@ -168,8 +168,7 @@ func (s *Sender) TakeDialPermit(now time.Duration, index int) bool {
 	if !u.hasBudget() {
 		return true
 	}
-	// Another link can say that the budget is used up.
-	if u.meter.isExhausted || u.isIdle() && !u.meter.isKnown {
+	if !u.canProbe(now) || u.awaitsTotal(now) {
 		return false
 	}
 	if item.dialTime > 0 && item.progressTime < item.dialTime {

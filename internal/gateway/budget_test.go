@@ -1,0 +1,43 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/link/send"
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+func TestBudgetHoldsWhileNoGatewayHearsShore(t *testing.T) {
+	t.Parallel()
+	const budget, timeout = 300_000, 5 * time.Minute
+	s := newSiteWithBackup(t, satellite, 0, budget)
+	s.setPrimaryDown(true)
+	dead := satellite
+	dead.DownlinkDown = true
+	s.shore.Backup.SetConditions(s.now, dead)
+	s.run(20 * time.Minute)
+	var spentBytes int64
+	for _, core := range s.cores {
+		spentBytes += int64(core.sender.TakeLinkStatuses(s.now + time.Minute)[1].Usage.DayBytes)
+	}
+	if spentBytes > budget {
+		t.Errorf("the gateways have counted %d bytes, expected at most %d", spentBytes, budget)
+	}
+	s.shore.Backup.SetConditions(s.now, satellite)
+	if elapsed := s.runUntil(timeout, func() bool { return s.cores[0].isLinkUp }); elapsed > timeout {
+		t.Error("the gateway has not noticed the link's return")
+	}
+}
+
+func TestNewGatewayDialsALinkWithABudgetOnlyAfterTheWaitForATotal(t *testing.T) {
+	sender := send.NewSender(send.SenderOptions{RateKbps: 1000, LagLimits: schema.DefaultLagLimits()})
+	sender.SetLinks([]send.LinkOptions{
+		{Name: "lte", RateKbps: 1000, DailyBudget: 300_000}, {Name: protocol.DefaultLinkName, RateKbps: 256},
+	})
+	sender.AssignPath(0, "lte", "twin-1")
+	expect.Equal(t, "permit at the start", sender.TakeDialPermit(time.Second, 0), false)
+	expect.Equal(t, "permit without a total after a minute", sender.TakeDialPermit(time.Minute, 0), true)
+}
