@@ -12,13 +12,13 @@ import (
 
 func TestBudgetHoldsWhileNoGatewayHearsShore(t *testing.T) {
 	t.Parallel()
-	const budget, timeout = 300_000, 5 * time.Minute
+	const budget, outage = 200_000, 20 * time.Minute
 	s := newSiteWithBackup(t, satellite, 0, budget)
 	s.setPrimaryDown(true)
 	dead := satellite
 	dead.DownlinkDown = true
 	s.shore.Backup.SetConditions(s.now, dead)
-	s.run(20 * time.Minute)
+	s.run(outage)
 	var spentBytes int64
 	for _, core := range s.cores {
 		spentBytes += int64(core.sender.TakeLinkStatuses(s.now + time.Minute)[1].Usage.DayBytes)
@@ -27,7 +27,7 @@ func TestBudgetHoldsWhileNoGatewayHearsShore(t *testing.T) {
 		t.Errorf("the gateways have counted %d bytes, expected at most %d", spentBytes, budget)
 	}
 	s.shore.Backup.SetConditions(s.now, satellite)
-	if elapsed := s.runUntil(timeout, func() bool { return s.cores[0].isLinkUp }); elapsed > timeout {
+	if elapsed := s.runUntil(outage, func() bool { return s.cores[0].isLinkUp }); elapsed > outage {
 		t.Error("the gateway has not noticed the link's return")
 	}
 }

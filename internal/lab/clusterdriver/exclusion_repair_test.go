@@ -33,8 +33,8 @@ func TestVotersRestartInTurnDuringTheCopyOfARepair(t *testing.T) {
 	for _, h := range s.hosts[:2] {
 		s.kill(h)
 		s.start(h)
-		if !s.servesWithin(h, 3*time.Second) {
-			s.fail("%s has not served within 3 s of its restart", h.name)
+		if !s.servesWithin(h, 2*time.Second) {
+			s.fail("%s has not served within 2 s of its restart", h.name)
 		}
 		s.run(2 * time.Second)
 	}
@@ -90,7 +90,9 @@ func TestTargetThatTheLeaderDoesNotReachSaysThatItAwaitsItsCopy(t *testing.T) {
 	s := startRepair(t, 1)
 	leader, target := s.findLeader(site), s.hosts[3]
 	follower := s.hosts[1-slices.Index(s.hosts, leader)]
-	listAwaiting := func() []string { return follower.driver.GetFleetView(s.getLocalTime(follower)).Sites[0].AwaitingCopy }
+	listAwaiting := func() []string {
+		return follower.driver.GetFleetView(s.getLocalTime(follower)).Sites[0].AwaitingCopy
+	}
 	s.blockPath(leader, target)
 	s.run(5 * time.Second)
 	expect.Equal(t, "twins that await a copy", listAwaiting(), []string{target.name})

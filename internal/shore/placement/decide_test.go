@@ -225,7 +225,8 @@ func TestDrainingTwinCountsTheReplicasThatItStillHolds(t *testing.T) {
 	m.addSites(4, SiteUsage{}, "t1", "t2", "t3")
 	input := m.getInput()
 	// It votes for the first site, and has the files of the second. No twin that runs knows the third.
-	input.Sites[0].Voters, input.Sites[1].Holders, input.Sites[2].Voters = []string{"t0", "t1", "t2"}, []string{"t0"}, nil
+	input.Sites[0].Voters = []string{"t0", "t1", "t2"}
+	input.Sites[1].Holders, input.Sites[2].Voters = []string{"t0"}, nil
 	var counts []int
 	for _, twin := range Decide(input).Twins {
 		counts = append(counts, twin.LeavingCount)
