@@ -96,8 +96,14 @@ func TestTargetThatTheLeaderDoesNotReachSaysThatItAwaitsItsCopy(t *testing.T) {
 	s.blockPath(leader, target)
 	s.run(5 * time.Second)
 	expect.Equal(t, "twins that await a copy", listAwaiting(), []string{target.name})
-	target.jobLatencies = map[core.JobKind]time.Duration{core.JobTransfer: 20 * time.Second}
+	// The leader's queries now arrive, but its chunks do not.
 	clear(s.blocked)
+	s.bulkBytesPerSecond = 1
+	s.run(10 * time.Second)
+	expect.Equal(t, "twins that await a copy without TCP", listAwaiting(), []string{target.name})
+	target.jobLatencies = map[core.JobKind]time.Duration{core.JobTransfer: 20 * time.Second}
+	s.bulkBytesPerSecond = 0
+	s.runUntil("a chunk arrived", time.Minute, func() bool { return len(listAwaiting()) == 0 })
 	s.run(5 * time.Second)
 	expect.Equal(t, "twins that await a copy during the transfer", len(listAwaiting()), 0)
 }

@@ -35,6 +35,11 @@ type snapshotReceiver struct {
 
 func (s *snapshotReceiver) isActive() bool { return s.state != receiverIdle }
 
+// hasChunk reports whether data has arrived. A query alone starts a transfer too, and needs no TCP.
+func (s *snapshotReceiver) hasChunk() bool {
+	return s.state == writingChunk || s.isActive() && s.nextSequence > 0
+}
+
 func (s *snapshotReceiver) start(transferID uint64) {
 	s.becomeIdle()
 	s.state, s.staged = awaitingChunk, s.replica.node.disk.BeginImport()
