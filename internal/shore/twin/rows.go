@@ -188,6 +188,12 @@ func (s *state) listMissingTimes(device *deviceState, channel *schema.Channel) (
 	if index, found := device.info.Schema.FindChannel(channel.Name); found {
 		times = device.appendUnsentTimes(times, index, s.config, s.timeMs)
 	}
+	for index := 0; device.isRemoved && index < len(times); index++ {
+		// The device is refused, so its pending rows arrive only if it is planned again.
+		if missing := &times[index]; !missing.IsLost && !missing.IsUncertain {
+			missing.IsLost, missing.IsUncertain, missing.IsInTransit = true, true, false
+		}
+	}
 	return times
 }
 
