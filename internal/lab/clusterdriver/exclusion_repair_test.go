@@ -96,7 +96,7 @@ func TestTargetThatTheLeaderDoesNotReachSaysThatItAwaitsItsCopy(t *testing.T) {
 	s.blockPath(leader, target)
 	s.run(5 * time.Second)
 	expect.Equal(t, "twins that await a copy", listAwaiting(), []string{target.name})
-	// The leader's queries now arrive, but its chunks do not.
+	// The leader's reports and entries now arrive, but its chunks do not.
 	clear(s.blocked)
 	s.bulkBytesPerSecond = 1
 	s.run(10 * time.Second)

@@ -18,7 +18,7 @@ type PresenceTracker struct {
 	waitTimes map[Copy]time.Duration
 }
 
-// stallTimeout covers a change of the membership, the leader's snapshot, and a few attempts to connect.
+// stallTimeout exceeds the time that one chunk of a transfer may take.
 const stallTimeout = 45 * time.Second
 
 type presenceChange struct {

@@ -80,7 +80,7 @@ func (f *fleet) cancelMoves() {
 	}
 }
 
-// redirectStalledMoves gives another target to each copy that does not begin.
+// redirectStalledMoves gives another target to each copy that does not advance.
 func (f *fleet) redirectStalledMoves() {
 	for _, s := range f.sites {
 		index := slices.IndexFunc(s.Replicas, func(name string) bool { return f.twinByName[name].hasStalled(s) })
@@ -89,7 +89,7 @@ func (f *fleet) redirectStalledMoves() {
 		}
 		from := f.twinByName[s.Replicas[index]]
 		if to, _ := f.findTarget(s, from, maxLoad); to == nil {
-			f.addObstacle(s, from, "the copy does not begin, and no other twin can take it; check that the site's "+
+			f.addObstacle(s, from, "the copy does not advance, and no other twin can take it; check that the site's "+
 				"leader reaches this twin over TCP")
 		} else if f.mayStartCopy() {
 			f.startMove(s, from, to, ReasonStalled)

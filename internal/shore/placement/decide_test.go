@@ -258,5 +258,5 @@ func TestStalledCopyTriesEachOtherTargetOnce(t *testing.T) {
 	}
 	expect.Equal(t, "moves", moves, []Move{{"s0", "t3", "t4", ReasonStalled}})
 	expect.Equal(t, "copies that take a turn", len(m.decision.Copies), 0)
-	m.expectObstacle("t4", "the copy does not begin")
+	m.expectObstacle("t4", "the copy does not advance")
 }

@@ -33,8 +33,8 @@ type SiteUsage struct {
 type Presence struct {
 	IsRunning bool
 	Duration  time.Duration
-	// StalledSites holds the sites whose copy to the twin has not begun for stallTimeout. They stay listed until the
-	// site is whole, so that the twin is not chosen again.
+	// StalledSites holds the sites whose copy to the twin has not advanced for stallTimeout. They stay listed until
+	// the site is whole, so that the twin is not chosen again.
 	StalledSites []string
 }
 
@@ -58,7 +58,7 @@ type Reason string
 const (
 	// ReasonCancelled returns a replica to the twin that still has it, because its target is silent.
 	ReasonCancelled Reason = "cancelled"
-	// ReasonStalled replaces a target that runs, but to which the copy does not begin.
+	// ReasonStalled replaces a target that runs, but whose copy does not advance.
 	ReasonStalled Reason = "stalled"
 	ReasonLost    Reason = "lost"
 	ReasonDrain   Reason = "drain"

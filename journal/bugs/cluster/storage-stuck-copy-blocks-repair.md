@@ -6,10 +6,11 @@
 
 **Cause:** The controller cancelled a move only if its target was silent, and counted every copy toward `max_moves`.
 
-**Fix:** An empty replica reports that no transfer is in progress. After 45 s of that, the copy goes to a twin on which it has not stalled, or
+**Fix:** An empty replica reports that no chunk has lately arrived. After 45 s of that, the copy goes to a twin on which it has not stalled, or
 `status` names the obstacle. A twin of 0.5.0 never reports it, and so is never passed over.
 
-The first attempt judged the paths between twins by their reports. It failed the reproduction, because reports also travel as datagrams.
+The first attempt judged the paths between twins by their reports. It failed the reproduction, because reports also travel as datagrams. The second asked only
+whether a transfer had begun, and was too slow: the firewall let one chunk through when the connection closed.
 
 **Tests:** `TestStalledCopyTriesEachOtherTargetOnce` and `TestTargetThatTheLeaderDoesNotReachSaysThatItAwaitsItsCopy`.
 

@@ -103,3 +103,6 @@ const (
 	// deletionDelay lets the reads finish that began before a replica was removed.
 	deletionDelay = 10 * time.Second
 )
+
+// progressMemory is how long a replica reports a chunk as progress. The controller reads the reports once a second.
+const progressMemory = 5 * time.Second

@@ -31,7 +31,7 @@ const (
 	flagReadyVoter
 	// flagLacksFiles: sealed files are missing or damaged, so the replica is no whole copy of history.
 	flagLacksFiles
-	// flagAwaitsCopy: the replica has no data, and no chunk of a transfer to it has arrived.
+	// flagAwaitsCopy: the replica has no data, and has not lately received any.
 	flagAwaitsCopy
 )
 
@@ -127,7 +127,7 @@ func (r *replica) getReport() report {
 	result.flags.set(flagWasDiscarded, r.log.WasDiscarded)
 	result.flags.set(flagHasLeader, r.raft.hasLeader())
 	result.flags.set(flagLacksFiles, r.log.LacksSealedFiles())
-	result.flags.set(flagAwaitsCopy, !r.hasData() && !r.receiver.hasChunk() && r.appender.state != installingSnapshot)
+	result.flags.set(flagAwaitsCopy, !r.hasData() && !r.receiver.isAdvancing() && r.appender.state != installingSnapshot)
 	result.flags.set(flagReadyVoter, r.isReadyVoter())
 	result.flags.set(flagDivergedByUpgrade, r.applier.isDivergedByUpgrade())
 	return result

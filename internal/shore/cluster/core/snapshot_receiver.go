@@ -29,15 +29,17 @@ type snapshotReceiver struct {
 	nextSequence uint64
 	staged       *storage.Import
 	heardAt      time.Duration // an uptime
+	// advancingUntil is the uptime progressMemory after the last chunk.
+	advancingUntil time.Duration
 	// spaceErr is the storage.ErrNoSpace of an earlier transfer, until the replica has caught up.
 	spaceErr error
 }
 
 func (s *snapshotReceiver) isActive() bool { return s.state != receiverIdle }
 
-// hasChunk reports whether data has arrived. A query alone starts a transfer too, and needs no TCP.
-func (s *snapshotReceiver) hasChunk() bool {
-	return s.state == writingChunk || s.isActive() && s.nextSequence > 0
+// isAdvancing reports whether a chunk has arrived within progressMemory.
+func (s *snapshotReceiver) isAdvancing() bool {
+	return s.state == writingChunk || s.replica.node.uptime < s.advancingUntil
 }
 
 func (s *snapshotReceiver) start(transferID uint64) {
@@ -150,7 +152,7 @@ func (s *snapshotReceiver) finishChunk(chunk transferMessage, isComplete bool, e
 		s.abort()
 		return
 	}
-	s.state, s.nextSequence = awaitingChunk, chunk.sequence+1
+	s.state, s.nextSequence, s.advancingUntil = awaitingChunk, chunk.sequence+1, r.node.uptime+progressMemory
 	s.acknowledge(chunk, "")
 	if !isComplete {
 		return
