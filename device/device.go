@@ -125,7 +125,9 @@ func (d *Device) openSpool(config Config, channels *schema.Schema) (err error) {
 	options := config.getSpoolOptions()
 	options.InstallationID, options.HostBootID, options.HostUptime = rand.Uint64(), spool.ReadHostBootID(),
 		spool.ReadHostUptime()
-	d.spool, err = spool.Open(d.directory, channels, options, clock.Now())
+	if err = d.checkOwner(); err == nil {
+		d.spool, err = spool.Open(d.directory, channels, options, clock.Now())
+	}
 	if err != nil {
 		return errors.Join(err, d.directory.Close())
 	}

@@ -39,8 +39,8 @@ What each part gains by itself:
   counts as an overflow. That can count a loss where the queue was exactly sufficient.
 - The Read of a silent item can overtake a queued notification. Its result is used only after a further complete round of
   Publish requests has had nothing for the item.
-- gopcua applies the server's receive buffer size to its own receiving, and the send buffer size to its sending. If the
-  two differ, the client connects again with the smaller for both.
+- gopcua applies the server's receive buffer size to its own receiving, and the send buffer size to its sending. The
+  client wraps the socket anew with the right sizes.
 - One oversized variable would halve the size of every later Read down to one node. An operation that fails alone gets a
   bad status, and leaves the limit as it was.
 

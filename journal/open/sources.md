@@ -15,7 +15,5 @@ misread. A spreadsheet's day number beside a time column is refused with a messa
 
 ## Unconfirmed reports of independent tests
 
-- SIGTERM loses the one line that a block-buffered logger has divided, with exit status 0.
-- `probe` mixes two machines that differ only in `tags.device`, beside a constant `deviceId`.
 - From reading: after a restart, an MQTT channel takes whichever of two machines comes first, and a reload does not accept a
-  logger's new ID. An OPC UA unit check that fails accepts the values with a warning.
+  logger's new ID.

@@ -11,6 +11,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -56,6 +57,8 @@ type Options struct {
 	// Filters are subscribed to with QoS, which is 0 or 1.
 	Filters []string
 	QoS     byte
+	// ReportLowerQoS, if set, is called if the broker grants less than QoS. It can run after Connect has returned.
+	ReportLowerQoS func()
 	// FormerFilters are removed from a persistent session.
 	FormerFilters []string
 	// KeepsRetainFlag asks an MQTT 5 broker not to clear the retain flag of a message that it forwards live,
@@ -236,6 +239,10 @@ func (c *Client) readPacket() (packetType byte, received packet, err error) {
 		return 0, packet{}, err
 	}
 	received, err = c.protocol.parsePacket(data)
+	if c.options.ReportLowerQoS != nil && len(received.grantedQoS) > 0 &&
+		slices.Min(received.grantedQoS) < c.options.QoS {
+		c.options.ReportLowerQoS()
+	}
 	message := &received.message
 	message.Arrival, message.IsTruncated = time.Now(), keptLength < int(length)
 	if message.Delay = message.Arrival.Sub(c.confirmedAt); message.Arrival.Before(c.backlogEnd) {

@@ -41,6 +41,8 @@ type packet struct {
 	message       Message
 	// packetID is 0 unless the packet is a PUBLISH that needs a PUBACK.
 	packetID uint16
+	// grantedQoS holds the codes of a SUBACK.
+	grantedQoS []byte
 }
 
 func checkSubscribed(codes []byte) error {
@@ -127,7 +129,7 @@ func (version5) parsePacket(data []byte) (packet, error) {
 		}
 		return packet{isResumed: content.SessionPresent}, nil
 	case *packets5.Suback:
-		return packet{}, checkSubscribed(content.Reasons)
+		return packet{grantedQoS: content.Reasons}, checkSubscribed(content.Reasons)
 	case *packets5.Publish:
 		message := Message{Topic: content.Topic, Payload: content.Payload, IsRetained: content.Retain}
 		return packet{message: message, packetID: content.PacketID}, nil
@@ -196,7 +198,7 @@ func (version311) parsePacket(data []byte) (packet, error) {
 		}
 		return packet{isResumed: content.SessionPresent}, nil
 	case *packets3.SubackPacket:
-		return packet{}, checkSubscribed(content.ReturnCodes)
+		return packet{grantedQoS: content.ReturnCodes}, checkSubscribed(content.ReturnCodes)
 	case *packets3.PublishPacket:
 		message := Message{Topic: content.TopicName, Payload: content.Payload, IsRetained: content.Retain}
 		return packet{message: message, packetID: content.MessageID}, nil

@@ -10,12 +10,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"path/filepath"
 	"sync/atomic"
 	"time"
 
-	"github.com/gopcua/opcua"
 	"github.com/gopcua/opcua/id"
 	"github.com/gopcua/opcua/ua"
 	"github.com/gopcua/opcua/uacp"
@@ -27,8 +25,6 @@ const (
 	Lifetime = time.Minute
 	// closeTimeout limits the requests that follow the end of a context.
 	closeTimeout = time.Second
-	// maxChunkOverhead covers the headers, padding and signature of a chunk.
-	maxChunkOverhead = 128
 )
 
 // busyCodes say that a server may accept the same request later.
@@ -64,13 +60,15 @@ type Client struct {
 	// conn and channel are nil while the client is disconnected.
 	conn    *uacp.Conn
 	channel *uasc.SecureChannel
-	// maxMessageSize is the limit of the connection, in bytes.
+	// maxMessageSize is the server's limit for a request, in bytes.
 	maxMessageSize int
 	limits         serverLimits
 	// valueSize is a power of two that covers the encoding of each notification so far.
 	valueSize atomic.Int64
 	// types holds the newest definitions.
 	types atomic.Pointer[typeCache]
+	// hasSetItems means that SetItems has succeeded.
+	hasSetItems bool
 	receiver
 }
 
@@ -135,44 +133,6 @@ func (c *Client) Connect(ctx context.Context) (err error) {
 		return fmt.Errorf("read the server's limits: %w", err)
 	}
 	return c.resumeSubscriptions(ctx)
-}
-
-// openChannel does not use the endpoint's own URL: servers often advertise a host name that only they can resolve.
-func (c *Client) openChannel(ctx context.Context) (*identity, error) {
-	ctx, cancel := context.WithTimeout(ctx, 2*c.options.Timeout)
-	defer cancel()
-	endpoints, err := opcua.GetEndpoints(ctx, c.options.URL,
-		opcua.DialTimeout(c.options.Timeout), opcua.RequestTimeout(c.options.Timeout))
-	if err != nil {
-		return nil, fmt.Errorf("get the endpoints: %w", err)
-	}
-	identity, err := c.options.prepareIdentity(endpoints)
-	if err != nil {
-		return nil, err
-	}
-	dialer := uacp.Dialer{Dialer: &net.Dialer{Timeout: c.options.Timeout}}
-	c.conn, err = dialer.Dial(ctx, c.options.URL)
-	// gopcua applies each of the server's buffer sizes to the wrong direction, so they must be equal.
-	if err == nil && c.conn.SendBufSize() != c.conn.ReceiveBufSize() {
-		size := min(c.conn.SendBufSize(), c.conn.ReceiveBufSize())
-		_ = c.conn.Close()
-		dialer.ClientACK = &uacp.Acknowledge{ReceiveBufSize: size, SendBufSize: size}
-		c.conn, err = dialer.Dial(ctx, c.options.URL)
-	}
-	if err != nil {
-		return nil, err
-	}
-	c.maxMessageSize = int(min(uint64(c.conn.MaxMessageSize()), 1<<30,
-		uint64(c.conn.MaxChunkCount())*uint64(c.conn.SendBufSize()-maxChunkOverhead)))
-	// A failure of the channel also fails its requests, so nobody receives from the error channel.
-	if c.channel, err = uasc.NewSecureChannel(c.options.URL, c.conn, identity.channel, make(chan error)); err == nil {
-		err = c.channel.Open(ctx)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("open a secure channel (check that the server trusts %s): %w",
-			filepath.Join(c.options.Directory, clientCertificateFile), err)
-	}
-	return identity, nil
 }
 
 // createSession keeps the previous session if it fails, because the refusal of that one may be temporary.
@@ -252,20 +212,6 @@ func (c *Client) closeSession(ctx context.Context, deletesSubscriptions bool) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), closeTimeout)
 	defer cancel()
 	_, _ = send[*ua.CloseSessionResponse](ctx, c, &ua.CloseSessionRequest{DeleteSubscriptions: deletesSubscriptions})
-}
-
-func (c *Client) closeChannel() {
-	if c.conn == nil {
-		return
-	}
-	conn := c.conn
-	timer := time.AfterFunc(closeTimeout, func() { _ = conn.Close() }) // The channel's last message can block.
-	if c.channel != nil {
-		_ = c.channel.Close()
-	}
-	timer.Stop()
-	_ = conn.Close()
-	c.conn, c.channel = nil, nil
 }
 
 // Disconnect follows each successful Connect. It leaves the session on the server, unless isLast and not KeepsSession.

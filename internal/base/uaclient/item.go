@@ -108,6 +108,9 @@ func (c *Client) SetItems(ctx context.Context, nodes []*ua.NodeID) ([]*Item, err
 		return nil, err
 	}
 	pending, err := c.monitorItems(ctx, pending)
+	if err == nil && len(pending) > 0 && hasRoom {
+		pending, err = c.reclaimRoom(ctx, items, pending)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -123,6 +126,7 @@ func (c *Client) SetItems(ctx context.Context, nodes []*ua.NodeID) ([]*Item, err
 	if err := c.readFirstMetadata(ctx, items); err != nil {
 		return nil, fmt.Errorf("read the nodes' units: %w", err)
 	}
+	c.hasSetItems = true
 	return items, nil
 }
 

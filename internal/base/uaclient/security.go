@@ -17,6 +17,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/gopcua/opcua"
@@ -54,7 +55,7 @@ func selectEndpoint(endpoints []*ua.EndpointDescription, mode ua.MessageSecurity
 	}
 	for _, policy := range policies {
 		index := slices.IndexFunc(endpoints, func(e *ua.EndpointDescription) bool {
-			return e != nil && e.SecurityMode == mode && e.SecurityPolicyURI == policy
+			return e != nil && e.SecurityMode == mode && e.SecurityPolicyURI == policy && !isOtherTransport(e)
 		})
 		if index >= 0 {
 			return endpoints[index], nil
@@ -62,6 +63,12 @@ func selectEndpoint(endpoints []*ua.EndpointDescription, mode ua.MessageSecurity
 	}
 	return nil, fmt.Errorf("the server has no endpoint for source.security (%v) with one of the policies %v", mode,
 		policies)
+}
+
+// isOtherTransport reports whether endpoint is for HTTPS or WebSockets, which can have another certificate.
+func isOtherTransport(endpoint *ua.EndpointDescription) bool {
+	scheme, _, hasScheme := strings.Cut(endpoint.EndpointURL, "://")
+	return hasScheme && !strings.EqualFold(scheme, "opc.tcp")
 }
 
 // selectTokenPolicy prefers the policy of a secure channel, which fits the server's key, and otherwise the first.

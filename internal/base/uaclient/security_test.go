@@ -54,3 +54,14 @@ func TestWeakerEndpointIsNeverSelected(t *testing.T) {
 		t.Errorf("selected %v with %s", endpoint.SecurityMode, endpoint.SecurityPolicyURI)
 	}
 }
+
+func TestEndpointOfAnotherTransportIsNeverSelected(t *testing.T) {
+	var endpoints []*ua.EndpointDescription
+	for _, url := range []string{"https://plc", "opc.wss://plc", "opc.tcp://plc"} {
+		endpoints = append(endpoints, &ua.EndpointDescription{
+			EndpointURL: url, SecurityMode: ua.MessageSecurityModeNone, SecurityPolicyURI: ua.SecurityPolicyURINone,
+		})
+	}
+	selected := expect.Must(selectEndpoint(endpoints, ua.MessageSecurityModeNone))
+	expect.Equal(t, "the URL", selected.EndpointURL, "opc.tcp://plc")
+}

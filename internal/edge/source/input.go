@@ -29,6 +29,8 @@ type Input struct {
 	lines        chan inputLine
 	stream       *record.Stream
 	skippedCount int
+	// hasDividedLine means that the stop has lost a line.
+	hasDividedLine bool
 }
 
 // inputLine is a line, or the error that has ended the input.
@@ -123,6 +125,7 @@ func (a *inputAdapter) runSession(ctx context.Context, writer *rowWriter) error 
 		case line, isOpen := <-input.lines:
 			idleTime += time.Since(waitStart)
 			if errors.Is(line.err, errInputStopped) {
+				input.hasDividedLine = errors.Is(line.err, errLineDivided)
 				return input.stream.EndLookAhead()
 			}
 			if !isOpen || line.err != nil {

@@ -64,6 +64,8 @@ type modbusRequest struct {
 	isSlowFailure bool
 	// hasSucceeded means that the server can answer the request as a whole.
 	hasSucceeded bool
+	// isMerged means that it was planned from requests that have succeeded.
+	isMerged bool
 	// fullRetryAt is when a failed request gets maxResponseDelay again, and fullRetryDelay how long it has waited.
 	fullRetryAt    time.Time
 	fullRetryDelay time.Duration
@@ -225,6 +227,9 @@ type modbusPoller struct {
 	// mergesEarly means that a timeout has split a request that had succeeded. Its parts merge once all are healthy.
 	mergesEarly     bool
 	hasSeveralUnits bool
+	sizes           requestSizes
+	// unitRetryAt holds when a unit that answers nothing may get maxResponseDelay again.
+	unitRetryAt [256]time.Time
 }
 
 func (p *modbusPoller) run(ctx context.Context) error {
@@ -249,6 +254,9 @@ func (p *modbusPoller) run(ctx context.Context) error {
 
 // poll sends the healthy requests, and then as many of the others as their share of the time allows.
 func (p *modbusPoller) poll(ctx context.Context) error {
+	if p.sizes == nil {
+		p.sizes = requestSizes{}
+	}
 	if !p.rowTime.Before(p.mergeAt) || p.mergesEarly &&
 		!slices.ContainsFunc(p.requests, func(request modbusRequest) bool { return request.state != healthy }) {
 		p.mergesEarly = false
@@ -259,6 +267,10 @@ func (p *modbusPoller) poll(ctx context.Context) error {
 	p.requests = nil
 	for ; len(queue) > 0; queue = queue[1:] {
 		request := queue[0]
+		if parts := p.sizes.limitRequest(&request, p.rowTime); parts != nil {
+			queue = slices.Replace(queue, 0, 1, parts...)
+			request = queue[0]
+		}
 		if ctx.Err() != nil || request.state != healthy && !p.isRetryDue(&request) {
 			p.requests = append(p.requests, request)
 			continue
@@ -313,7 +325,11 @@ func (p *modbusPoller) mergeHealthyRequests() {
 		}
 		return request.state == healthy
 	})
-	p.requests, p.mergeAt = append(p.requests, planRequests(points, healthy)...), p.rowTime.Add(mergeInterval)
+	for _, request := range planRequests(points, healthy) {
+		request.isMerged = true
+		p.requests = append(p.requests, request)
+	}
+	p.mergeAt = p.rowTime.Add(mergeInterval)
 }
 
 // send puts the request's readings in the writer's row, or returns the halves that replace it.
@@ -337,7 +353,7 @@ func (p *modbusPoller) send(request *modbusRequest) ([]modbusRequest, error) {
 			p.writer.reportConnected()
 		}
 		p.observeResponse(request.sentAt, responseTime)
-		if request.state == failed {
+		if p.sizes.observeAnswer(request); request.state == failed {
 			p.mergeAt = time.Time{}
 		}
 		request.state, request.hasSucceeded = healthy, true
@@ -354,6 +370,7 @@ func (p *modbusPoller) send(request *modbusRequest) ([]modbusRequest, error) {
 	}
 	if request.isUnanswered {
 		p.unansweredCount++
+		p.sizes.observeTimeout(request)
 		if !p.hasHealthyRequest() && timeout == p.timeout {
 			return p.handleTimeout(request), err
 		}
@@ -385,7 +402,9 @@ func (p *modbusPoller) handleTimeout(request *modbusRequest) []modbusRequest {
 	if request.state != healthy && p.hasHealthyRequest() {
 		p.delayRetries(request, max(p.interval, maxHalvingTime))
 	}
-	if len(request.points) > 1 {
+	if parts := p.sizes.limitRequest(request, request.sentAt); parts != nil {
+		return parts
+	} else if len(request.points) > 1 {
 		p.mergesEarly = p.mergesEarly || request.hasSucceeded
 		return request.split()
 	}

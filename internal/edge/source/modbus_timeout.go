@@ -1,6 +1,9 @@
 package source
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// A request's timeout is responseTimeFactor times the slowest recent response, and at least one interval. It is at
@@ -46,9 +49,25 @@ func (p *modbusPoller) chooseTimeout(request *modbusRequest) time.Duration {
 	case !request.isUnanswered, p.slowestAt.IsZero():
 		timeout = max(timeout, maxResponseDelay)
 	case request.state == failed && !request.sentAt.Before(request.fullRetryAt) && p.hasHealthyRequest():
-		timeout = max(timeout, maxResponseDelay)
+		if p.takeUnitRetry(request) {
+			timeout = max(timeout, maxResponseDelay)
+		}
 		request.fullRetryDelay = min(max(2*request.fullRetryDelay, minFullRetryDelay), maxFullRetryDelay)
 		request.fullRetryAt = request.sentAt.Add(request.fullRetryDelay)
 	}
 	return min(timeout, p.timeout)
+}
+
+// takeUnitRetry reports whether request may wait for maxResponseDelay. If its unit answers nothing, one address does so
+// for all of them.
+func (p *modbusPoller) takeUnitRetry(request *modbusRequest) bool {
+	if slices.ContainsFunc(p.requests, func(other modbusRequest) bool {
+		return other.unitID == request.unitID && other.state == healthy
+	}) {
+		return true
+	} else if request.sentAt.Before(p.unitRetryAt[request.unitID]) {
+		return false
+	}
+	p.unitRetryAt[request.unitID] = request.sentAt.Add(minFullRetryDelay)
+	return true
 }

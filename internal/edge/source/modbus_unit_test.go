@@ -72,3 +72,49 @@ func TestEachChannelReadsItsUnitAndADeadUnitSparesTheOthers(t *testing.T) {
 		})
 	}
 }
+
+func TestServerThatIgnoresLargeRequestsKeepsItsRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newModbusFixture(t)
+		read := f.poller.read
+		f.poller.read = func(request *modbusRequest, timeout time.Duration) ([]uint16, error) {
+			if request.end-request.start > 16 {
+				time.Sleep(timeout)
+				return nil, modbus.ErrRequestTimedOut
+			}
+			return read(request, timeout)
+		}
+		f.run(t, time.Minute, nil, -1)
+		if sampleCount := f.run(t, time.Minute, nil, -1); sampleCount < 590 {
+			t.Errorf("a channel has %d of 600 samples", sampleCount)
+		}
+	})
+}
+
+func TestDeadUnitRarelyHoldsAnotherForATimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		channels := ",address,data_type,unit_id\nmeter,0,0,low,holding:0,int16,2"
+		for index := range 20 {
+			channels += fmt.Sprintf("\nc%d,0,0,low,holding:%[1]d,int16,1", index)
+		}
+		s, r := newSource(t, Options{Settings: config.Source{URL: "modbus://127.0.0.1"}}, channels)
+		poller, start := s.adapter.(*modbusAdapter).poller, time.Now()
+		poller.writer = newRowWriter(s, r)
+		longWaitCount := 0
+		poller.read = func(request *modbusRequest, timeout time.Duration) ([]uint16, error) {
+			if time.Sleep(time.Millisecond); request.unitID == 2 || time.Since(start) < time.Second {
+				return make([]uint16, request.end-request.start), nil
+			} else if timeout >= maxResponseDelay {
+				longWaitCount++
+			}
+			time.Sleep(timeout)
+			return nil, modbus.ErrRequestTimedOut
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		expect.NoError(t, poller.run(ctx))
+		if longWaitCount > 3 {
+			t.Errorf("the dead unit has held the other for a second %d times", longWaitCount)
+		}
+	})
+}

@@ -88,6 +88,9 @@ func (s *mqttSession) openConnections(ctx context.Context) (err error) {
 func (s *mqttSession) openPersistentConnections(ctx context.Context) error {
 	options := s.newClientOptions(s.getPersistentClientID(), s.settings.Topic)
 	options.IsPersistent, options.QoS = true, 1
+	options.ReportLowerQoS = func() {
+		s.logger.Warn("the broker grants only QoS 0, so messages are lost while the device is away; allow QoS 1 there")
+	}
 	if s.savedTopic != "" && s.savedTopic != s.settings.Topic {
 		options.FormerFilters = []string{s.savedTopic}
 	}

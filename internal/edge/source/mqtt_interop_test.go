@@ -283,3 +283,18 @@ func TestMQTTScanThatExceedsTheBrokersWindowIsComplete(t *testing.T) {
 	expect.Equal(t, "the sample count", len(r.getSamples(name)), scanCount)
 	t.Logf("%.0f messages a second", topicCount*scanCount/time.Since(start).Seconds())
 }
+
+func TestMQTTBrokerThatGrantsOnlyQoS0IsReported(t *testing.T) {
+	t.Parallel()
+	port, _ := StartOpenBroker(t, "max_qos 0")
+	s, r := newSource(t, Options{Settings: config.Source{URL: "mqtt://127.0.0.1:" + port + "/data"}}, "\na,0,0,low")
+	s.deviceID = "wtg1"
+	ctx, cancel := context.WithCancel(t.Context())
+	result := make(chan error)
+	go func() { result <- s.Run(ctx, r) }()
+	defer func() {
+		cancel()
+		expect.NoError(t, <-result)
+	}()
+	r.waitForLog(t, "grants only QoS 0", 1)
+}

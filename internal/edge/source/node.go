@@ -218,7 +218,9 @@ func (n *Node) runSource(ctx context.Context, sink *deviceSink) (isReloaded bool
 
 // finishInput takes the error that has ended the source, and waits for shore if that is the end of standard input.
 func (n *Node) finishInput(ctx context.Context, sink *deviceSink, err error) error {
-	if !errors.Is(err, io.EOF) {
+	if n.input.hasDividedLine {
+		return errors.Join(err, errLineDivided)
+	} else if !errors.Is(err, io.EOF) {
 		return err
 	}
 	n.logger.Info("standard input has ended; waiting until shore has saved the readings")

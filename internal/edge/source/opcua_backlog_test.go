@@ -106,3 +106,17 @@ func TestRepublishedChangeIsSkippedWhereverTheResolutionHasMovedIt(t *testing.T)
 		}
 	}
 }
+
+func TestStallCountsAsALossOnlyIfChangesAreMissing(t *testing.T) {
+	for firstMs, expected := range map[int64]uint64{3100: 0, 5000: 1} {
+		s := newScriptedServer(t, 0)
+		s.publishTimestamps(100, 3000, 0)
+		var queued [][2]int64
+		for timeMs := firstMs; timeMs <= 5000; timeMs += 100 {
+			queued = append(queued, [2]int64{timeMs, timeMs})
+		}
+		s.publish(5000, 5000, false, queued...)
+		s.publishTimestamps(5100, 6000, 0)
+		expect.Equal(t, "the number of losses", s.lossCount.Load(), expected)
+	}
+}

@@ -66,6 +66,9 @@ type subscriptionState struct {
 	publishMs int64
 	// incompleteSinceMs is the arrival of the first response since then, or 0.
 	incompleteSinceMs int64
+	// stallEndMs and stallMs describe the last time for which the server has kept a request too long, until it has
+	// counted as a loss.
+	stallEndMs, stallMs int64
 	// slowReadsMs holds the start of each read group's last slow Read, and isSlow whether its last Read was one.
 	slowReadsMs [readGroupCount]int64
 	isSlow      [readGroupCount]bool
@@ -162,6 +165,10 @@ func (s *subscriptionState) handlePublish(
 	}
 	if publishMs < s.scans.startMs { // It is republished, and an earlier process has had it without a wait.
 		s.publishMs = publishMs
+	}
+	stallMs := sendMs - sentMs - s.clock.maxHoldMs - s.roundTrip.Milliseconds()
+	if stallMs > assembler.MaxMargin.Milliseconds() {
+		s.stallEndMs, s.stallMs = sendMs, stallMs
 	}
 	times := publishTimes{
 		clock: &s.clock, previousMs: s.publishMs, publishMs: publishMs, arrivedMs: arrivedMs,
@@ -261,6 +268,7 @@ func (s *subscriptionState) addNotification(channelIndex int, value, newest *ua.
 		s.addBackwardSample(c, times.publishMs)
 		return
 	}
+	s.countStallLoss(item, c.Time.Ms)
 	item.countChange(c.Time.Ms)
 	item.backward, s.changes = nil, append(s.changes, c)
 }

@@ -23,7 +23,8 @@ type itemRate struct {
 	// changeInterval is the mean time between rateSampleCount recent changes, or 0.
 	changeInterval time.Duration
 	changeCount    int
-	windowStartMs  int64
+	// lastChangeMs is the time of the last change.
+	windowStartMs, lastChangeMs int64
 }
 
 func (r *itemRate) countChange(timeMs int64) {
@@ -33,7 +34,20 @@ func (r *itemRate) countChange(timeMs int64) {
 		}
 		r.windowStartMs = timeMs
 	}
-	r.changeCount++
+	r.changeCount, r.lastChangeMs = r.changeCount+1, timeMs
+}
+
+// countStallLoss counts a stall of the server once, if a tag that keeps changing lacks its changes of that time. A
+// server that samples reports only the last of them, and sets no overflow bit.
+func (s *subscriptionState) countStallLoss(item *monitoredItem, timeMs int64) {
+	missedMs := min(timeMs, s.stallEndMs) - max(item.lastChangeMs, s.stallEndMs-s.stallMs)
+	periodMs := item.changeInterval.Milliseconds()
+	wasChanging := item.lastChangeMs > s.stallEndMs-s.stallMs-2*periodMs-s.clock.maxHoldMs-maxJitterMs
+	if periodMs > 0 && wasChanging && missedMs > max(2*periodMs, s.stallMs/2) {
+		s.stallEndMs, s.stallMs = 0, 0
+		s.writer.sink.AddSourceLosses(1)
+		s.writer.warn(lossWarning, "the server has stalled and skipped changes, which leaves a gap", nil)
+	}
 }
 
 // updateRequest reports whether requestedInterval has changed. silence is the least time since the last change.

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"twinsync.example/twinsync/internal/base/uaclient"
 	"twinsync.example/twinsync/internal/edge/source"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/testutil/expect"
@@ -69,4 +70,42 @@ func TestThrottledTagIsSampledFastAgainAfterACrash(t *testing.T) {
 		_, missingCount, _ := f.compareHistory()
 		return missingCount == 0
 	}, func() string { return "history lacks a change:\n" + f.GetLog() })
+}
+
+func TestAddedHighChannelTakesTheItemOfALowerOne(t *testing.T) {
+	options, server := source.StartLimitedOPCUAServer(t, `{"capabilities": {"maxMonitoredItems": 2}}`)
+	f := startRecovery(t, options.Settings, server, 2)
+	f.changeTags(3, 1)
+	path := filepath.Join(f.deviceDirectory, "channels.csv")
+	list := append(expect.Must(os.ReadFile(path)), "c2,0,0,high,float\n"...)
+	expect.NoError(t, os.WriteFile(path, list, 0o600))
+	f.waitForConnection(f.reload)
+	f.waitForLastValues()
+	f.stopNode()
+	expect.Equal(t, "the polled nodes", f.listPolledNodes(), []string{"ns=1;s=c1"})
+}
+
+func (f *recoveryFixture) listPolledNodes() (nodes []string) {
+	var session struct{ Items map[string]*uaclient.Item }
+	expect.NoError(f.t, json.Unmarshal(expect.Must(os.ReadFile(f.getSessionPath())), &session))
+	for _, item := range session.Items {
+		if item.IsPolled() {
+			nodes = append(nodes, item.Node.String())
+		}
+	}
+	return nodes
+}
+
+// A lost response to CreateMonitoredItems leaves items that the session's file lacks.
+func TestUnknownItemsDoNotTakeTheServersRoom(t *testing.T) {
+	options, server := source.StartLimitedOPCUAServer(t, `{"capabilities": {"maxMonitoredItems": 3}}`)
+	f := startRecovery(t, options.Settings, server, 2)
+	f.stopNode()
+	var session map[string]any
+	expect.NoError(t, json.Unmarshal(expect.Must(os.ReadFile(f.getSessionPath())), &session))
+	session["Items"] = map[string]any{}
+	expect.NoError(t, os.WriteFile(f.getSessionPath(), expect.Must(json.Marshal(session)), 0o600))
+	f.waitForConnection(f.restartNode)
+	f.stopNode()
+	expect.Equal(t, "the number of polled nodes", len(f.listPolledNodes()), 0)
 }

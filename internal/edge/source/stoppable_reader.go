@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"time"
 )
@@ -11,7 +12,10 @@ import (
 // A stop waits for the rest of a line that has partly been read: byteTimeout for each byte, and lineEndTimeout in all.
 const byteTimeout, lineEndTimeout = time.Second, 5 * time.Second
 
-var errInputStopped = errors.New("the input has been stopped")
+var (
+	errInputStopped = errors.New("the input has been stopped")
+	errLineDivided  = fmt.Errorf("%w within a line whose rest did not arrive, so that line is lost", errInputStopped)
+)
 
 // stoppableReader ends with errInputStopped at the first line ending after stop is closed. It leaves all later bytes
 // in a pipe, for the next process.
@@ -58,14 +62,16 @@ func (r *stoppableReader) Read(buffer []byte) (int, error) {
 		if r.lineDeadline.IsZero() {
 			r.lineDeadline = time.Now().Add(lineEndTimeout)
 		}
-		if !r.isWithinLine || time.Now().After(r.lineDeadline) {
+		if !r.isWithinLine {
 			return 0, errInputStopped
+		} else if time.Now().After(r.lineDeadline) {
+			return 0, errLineDivided
 		}
 		buffer, timeout = buffer[:min(len(buffer), 1)], time.After(byteTimeout)
 	}
 	select {
 	case <-timeout:
-		return 0, errInputStopped
+		return 0, errLineDivided
 	case err := <-ready:
 		if err != nil {
 			return 0, err

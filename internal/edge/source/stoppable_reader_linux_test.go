@@ -2,6 +2,7 @@ package source
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -44,4 +45,19 @@ func TestStopWritesEachLineOrLeavesItInThePipe(t *testing.T) {
 func TestStopWritesNoUnfinishedLine(t *testing.T) {
 	samples, _ := stopAtFirstScan(t, "time,count\n1799323200,1500\n1799323201,15", "00\n")
 	expect.Equal(t, "the samples", samples, []sample{{noonMs, "1500"}})
+}
+
+func TestStopWithinALineIsAnError(t *testing.T) {
+	reader, writer, err := os.Pipe()
+	expect.NoError(t, err)
+	defer func() { _, _ = reader.Close(), writer.Close() }()
+	fmt.Fprint(writer, "time,count\n1799323200,1500\n1799323201,15")
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	node := NewNode("", reader, nil)
+	node.input.stop = ctx.Done()
+	s, r := newSource(t, Options{Input: node.input}, inputChannels)
+	r.onScan = func(*assembler.Scan) { cancel() }
+	err = node.finishInput(ctx, nil, s.Run(ctx, r))
+	expect.Equal(t, "whether the line is reported", errors.Is(err, errLineDivided), true)
 }

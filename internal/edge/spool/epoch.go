@@ -73,11 +73,13 @@ func (l *rowLog) findEvictedRowAfter(timeMs int64) uint64 {
 func (s *Spool) describeEvictedRows(rows rangeset.Range, held *protocol.Checkpoint) (list []extent) {
 	for whole := range s.log.listExtents(rows) {
 		part, _ := whole.cut(rows, nil)
-		isCut := part.GetRows() != whole.GetRows()
-		if isCut && part.IsRefused {
+		switch isCut := part.GetRows() != whole.GetRows(); {
+		case isCut && part.IsRefused:
 			part.IsUncertain = part.IsUncertain || part.MaxMs-part.MinMs > protocol.MaxExtentDistanceMs
-		} else if isCut && !part.IsUncertain && held.EndIndex == rows.Start && held.TimeMs <= part.MaxMs {
+		case isCut && !part.IsUncertain && held.EndIndex == rows.Start && held.TimeMs <= part.MaxMs:
 			part.MinMs = max(part.MinMs, held.TimeMs)
+		case part.IsUncertain && !part.IsRefused && !part.isProvisional && part.Start == rows.Start && held.TimeMs != 0:
+			part.MinMs = min(part.MinMs, held.TimeMs) // Its own start is a guess, and the backup ends there.
 		}
 		list = append(list, part)
 	}

@@ -111,3 +111,15 @@ func TestRefillOfAVersion1BackupLosesNoKeptRow(t *testing.T) {
 	expect.Equal(t, "loss", s.HasUnreportedLosses(), false)
 	expectRows(t, drainLane(t, s, schema.High), 0, 20, 1)
 }
+
+func TestLossAfterARestoreReachesBackToTheBackupIfVersion2HasDeletedTheRows(t *testing.T) {
+	s, backupMs := openTestdata(t, "version2"), newRow(20).TimeMs
+	expect.NoError(t, s.StartEpoch(firstEpoch, protocol.Checkpoint{}))
+	_ = s.StartEpoch(firstEpoch+1, protocol.Checkpoint{TimeMs: backupMs})
+	stated := s.StateExtents(0).List
+	if !slices.ContainsFunc(stated, func(e protocol.Extent) bool {
+		return e.IsLost && e.MinMs <= backupMs && e.MaxMs >= newRow(138).TimeMs
+	}) {
+		t.Errorf("no lost extent of %+v covers the deleted rows after the backup", stated)
+	}
+}

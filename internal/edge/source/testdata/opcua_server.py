@@ -17,6 +17,7 @@ from asyncua import ua
 from asyncua.common.node import Node
 from asyncua.common.structures104 import new_enum, new_struct, new_struct_field
 from asyncua.server.server import Server
+from asyncua.ua.object_ids import ObjectIds
 
 LINE_LIMIT = 1 << 24
 
@@ -40,18 +41,18 @@ async def write_pair(server: Server, field_names: str, status: int) -> None:
     """Define Pair with field_names, and write 1 to its field A and 2 to B."""
     type_id, encoding_id, variable_id = (ua.NodeId.from_string(f"ns=1;s={name}") for name in ("PairType", "PairBinary", "Pair"))
     body = b"".join(struct.pack("<d", {"A": 1, "B": 2}[name]) for name in field_names)
-    value = ua.Variant(ua.ExtensionObject(TypeId=encoding_id, Body=body), ua.VariantType.ExtensionObject)
+    value = ua.Variant(ua.ExtensionObject(TypeId=encoding_id, Body=ua.ByteString(body)), ua.VariantType.ExtensionObject)
     is_new = type_id not in server.iserver.aspace
     if is_new:
         data_type = await server.nodes.base_structure_type.add_data_type(type_id, "1:PairType")
-        encoding = await server.nodes.objects.add_object(encoding_id, "0:Default Binary", ua.ObjectIds.DataTypeEncodingType)
-        await data_type.add_reference(encoding, ua.ObjectIds.HasEncoding)
-    fields = [ua.StructureField(Name=name, DataType=ua.NodeId(ua.ObjectIds.Double), ValueRank=-1) for name in field_names]
+        encoding = await server.nodes.objects.add_object(encoding_id, "0:Default Binary", ObjectIds.DataTypeEncodingType)
+        await data_type.add_reference(encoding, ObjectIds.HasEncoding)
+    fields = [ua.StructureField(Name=name, DataType=ua.NodeId(ua.Int32(ObjectIds.Double)), ValueRank=-1) for name in field_names]
     await server.get_node(type_id).write_data_type_definition(ua.StructureDefinition(DefaultEncodingId=encoding_id, Fields=fields))
     if is_new:
         await server.nodes.objects.add_variable(variable_id, "1:Pair", value, datatype=type_id)
     timestamp = ua.DateTime.now(datetime.UTC)
-    await server.write_attribute_value(variable_id, ua.DataValue(value, ua.StatusCode(status), SourceTimestamp=timestamp))
+    await server.write_attribute_value(variable_id, ua.DataValue(value, ua.StatusCode(ua.UInt32(status)), SourceTimestamp=timestamp))
 
 
 async def run_server(port: str) -> None:
