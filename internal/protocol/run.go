@@ -21,6 +21,11 @@ func DeriveRunID(installationID, bootCount uint64, nonce uint32) RunID {
 	return RunID(max(installationID+bootCount<<32^uint64(nonce), 1))
 }
 
+// IsDerived reports whether id is a DeriveRunID with any nonce.
+func (id RunID) IsDerived(installationID, bootCount uint64) bool {
+	return id>>32 == DeriveRunID(installationID, bootCount, 0)>>32
+}
+
 // RunEnd is what a run knows of the end of its parent.
 type RunEnd uint8
 

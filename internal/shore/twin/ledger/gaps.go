@@ -24,6 +24,7 @@ func (l *Ledger) ListMissingTimes(name string, lists Lists) (times []history.Mis
 				}
 			}
 		}
+		times = l.appendTimesOfUnknownLists(times, index, name, lists)
 	}
 	slices.SortStableFunc(times, func(a, b history.MissingTimes) int {
 		if a.IsLost == b.IsLost {

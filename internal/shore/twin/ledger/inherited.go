@@ -2,10 +2,12 @@ package ledger
 
 import (
 	"cmp"
+	"slices"
 
 	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/twin/history"
 	"twinsync.example/twinsync/internal/shore/twin/position"
 )
 
@@ -61,4 +63,35 @@ func (l *Ledger) Inherit(
 		}
 	}
 	r.addLists(listed.Lists)
+}
+
+// appendTimesOfUnknownLists appends the lost times at the end of l.runs[index], if only the next run is known to have
+// the channel called name. An earlier release's spool states only the first row that it has kept of a run, so the
+// deleted ones count for the run before.
+func (l *Ledger) appendTimesOfUnknownLists(
+	dst []history.MissingTimes, index int, name string, lists Lists,
+) []history.MissingTimes {
+	r, later := l.runs[index], l.runs[index+1:]
+	nextIndex := slices.IndexFunc(later, func(other *run) bool { return len(other.lists) > 0 })
+	if nextIndex < 0 {
+		return dst
+	}
+	next := later[nextIndex]
+	list, nextList := lists[r.getListHash(endless)], lists[next.lists[0].SchemaHash]
+	if list == nil || nextList == nil || !next.id.IsDerived(next.installationID, next.start.BootCount) {
+		return dst
+	}
+	_, isListed := list.FindChannel(name)
+	channel, isAdded := nextList.FindChannel(name)
+	if isListed || !isAdded {
+		return dst
+	}
+	for _, extent := range r.lanes[nextList.Channels[channel].Priority].extents {
+		if extent.IsLost && !extent.IsRefused && extent.GetRows().End == r.knownEnd {
+			dst = history.AppendUnlessEmpty(dst, history.MissingTimes{
+				FirstMs: extent.MinMs, LastMs: extent.MaxMs, IsLost: true, IsUncertain: true, HasAcceptedSamples: true,
+			})
+		}
+	}
+	return dst
 }

@@ -303,3 +303,26 @@ func TestInheritedRunThatTheSpoolLacksMarksNoEarlierRun(t *testing.T) {
 		{FirstMs: 5001, LastMs: 9000, IsLost: true, IsUncertain: true, HasAcceptedSamples: true},
 	})
 }
+
+// The second run has added a channel, and the spool has deleted its first rows.
+func TestDeletedRowsOfAnUpgradedSpoolCanHaveHadAnAddedChannel(t *testing.T) {
+	longerList := expect.Must(schema.New(append(slices.Clone(modelList.Channels), schema.Channel{Name: "added"})))
+	for id, expected := range map[protocol.RunID]history.GapReason{
+		protocol.DeriveRunID(7, 2, 99): history.GapLost, 1 << 60: history.GapNoData,
+	} {
+		var l Ledger
+		start, _ := l.AddRegistration(&protocol.Register{InstallationID: 7, Runs: []protocol.Run{
+			{ID: 1, Number: 1, Lists: []protocol.RunList{{SchemaHash: modelList.Hash}}},
+			{
+				ID: id, ParentID: 1, Number: 2, FirstIndex: 100,
+				Lists: []protocol.RunList{{FirstIndex: 100, SchemaHash: longerList.Hash}},
+			},
+		}}, 53_000)
+		l.AddExtents(start, &protocol.Extents{Rows: rangeset.Range{End: 100}, List: []protocol.Extent{
+			{Ends: [3]uint64{100}, MinMs: 1000, MaxMs: 50_000, IsLost: true, IsUncertain: true},
+		}})
+		gaps := history.ListGaps(&modelList.Channels[0], []int64{50_001},
+			l.ListMissingTimes("added", Lists{modelList.Hash: modelList, longerList.Hash: longerList}))
+		expect.Equal(t, "reason", findGap(gaps, 30_000).Reason, expected)
+	}
+}
