@@ -19,6 +19,11 @@ These were compared by reasoning, and only the last was built.
 | One voter that still has its member ID | That one can have been cut off during both moves, and is a quorum of the old membership with the old disk. |
 | **Its voters if each still has its member ID, and otherwise every twin** | A wiped voter looks like a moved one, so an unrelated twin that is down can hold a restart back. |
 
+At first a voter that had left the topology always made every twin answer. That broke a documented recovery: two intact twins waited for the
+replacement of the third, whose machine was not there yet. Such a voter is now excused while another is still placed. If that one missed a
+move, the site has not had three ready voters since the removal, so an old disk is a second lost one. The exception is a voter that missed
+two moves and was then placed again while it was down, which only a manual placement does.
+
 ## Promises
 
 A promiser ignored every node but its partner, so it could not copy to a learner. Now a leader under a promise takes the responses of

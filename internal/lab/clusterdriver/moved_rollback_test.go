@@ -123,3 +123,42 @@ func TestRandomRollbacksAcrossMoves(t *testing.T) {
 		})
 	}
 }
+
+func TestTwoIntactVotersDoNotWaitForTheReplacementOfTheThird(t *testing.T) {
+	s := newSimulation(t, 1, 4, clustertest.NewSite(site, 0, 1, 2))
+	s.start(s.hosts...)
+	s.waitForConvergence()
+	s.run(time.Second)
+	s.crash(s.hosts[1:]...)
+	s.start(s.hosts[1])
+	s.run(time.Second)
+	s.requireUnavailable(s.hosts[1], "until twin-3 answers")
+	s.changeTopology(s.hosts[0], func(topology *config.Topology) {
+		topology.Nodes, topology.Sites[0] = slices.Delete(topology.Nodes, 2, 3), clustertest.NewSite(site, 0, 1, 3)
+	})
+	s.commit(s.hosts[0])
+}
+
+// twin-2 has missed both moves, and returns with the membership of twin-1's old disk.
+func TestP3RolledBackReplicaTakesNoMovedVoterForTheWitnessOfARemovedOne(t *testing.T) {
+	s := newSimulation(t, 1, 5, clustertest.NewSite(site, 0, 1, 2))
+	s.start(s.hosts...)
+	s.waitForConvergence()
+	s.run(time.Second)
+	first, second := s.hosts[0], s.hosts[1]
+	oldDisk := first.driver.CopyDisk()
+	s.crash(second)
+	s.moveSite(0, 2, 3)
+	s.waitForConvergence()
+	s.changeTopology(first, func(topology *config.Topology) {
+		topology.Nodes, topology.Sites[0] = slices.Delete(topology.Nodes, 2, 3), clustertest.NewSite(site, 0, 3, 4)
+	})
+	s.waitForConvergence()
+	s.crash(s.hosts...)
+	first.fs = oldDisk
+	s.start(first, second)
+	s.run(5 * time.Second)
+	s.requireUnavailable(first, "until twin-4 and twin-5 answers")
+	s.start(s.hosts[3:]...)
+	s.checker.checkConvergence()
+}

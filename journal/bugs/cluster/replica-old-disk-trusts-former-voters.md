@@ -14,4 +14,4 @@ has the options.
 **Tests:** `moved_rollback_test.go` and `membership.pml`. The random test finds the planted bug in 21 of 40 seeds. It found nothing while the
 lagging replica was paused, since that one then read the missing entries from its socket; it is cut off now.
 
-**Cost:** While a site has a lost or removed voter and no exclusion, a restart also waits for the twins without that site.
+**Cost:** While a site has a wiped voter and no exclusion, a restart also waits for the twins without that site.

@@ -129,15 +129,18 @@ func (c *recovery) hasAnswered(name string) bool {
 	return found
 }
 
-// isFormerVoter reports whether the node of voter is known to be no witness of what that member has decided: it has
-// left the topology, or has answered without that member ID, as after the deletion of a moved replica.
+// isFormerVoter reports whether the site can have moved away from voter unnoticed: its node has answered without that
+// member ID, as after the deletion of a moved replica, or has left the topology. The latter is excused while another
+// voter is still placed. That one knows of any move, unless the site has lacked a replica ever since the removal.
 func (c *recovery) isFormerVoter(voter uint64) bool {
-	n := c.replica.node
+	r, n := c.replica, c.replica.node
 	name := n.getNodeName(voter)
-	if _, isListed := n.topology.FindNode(name); !isListed {
-		return !isMemberOn(voter, n.options.Name)
+	if _, isListed := n.topology.FindNode(name); isListed || name == n.options.Name {
+		return c.hasAnswered(name) && c.answers[name].memberID != voter
 	}
-	return c.hasAnswered(name) && c.answers[name].memberID != voter
+	return !slices.ContainsFunc(c.getNewestMembership().GetAllVoters(), func(other uint64) bool {
+		return !isMemberOn(other, n.options.Name) && slices.Contains(r.getReplicaNames(), n.getNodeName(other))
+	})
 }
 
 // findFloor counts only the logs whose holders can campaign, or no one might ever reach it. Under a promise that is
