@@ -41,3 +41,18 @@ func TestNewGatewayDialsALinkWithABudgetOnlyAfterTheWaitForATotal(t *testing.T) 
 	expect.Equal(t, "permit at the start", sender.TakeDialPermit(time.Second, 0), false)
 	expect.Equal(t, "permit without a total after a minute", sender.TakeDialPermit(time.Minute, 0), true)
 }
+
+// Twins that start wait only 10 s for a gateway that has kept cluster time.
+func TestHandshakesOfALongOutageLeaveNoPauseThatMissesAStart(t *testing.T) {
+	sender := send.NewSender(send.SenderOptions{RateKbps: 1000, LagLimits: schema.DefaultLagLimits()})
+	sender.SetLinks([]send.LinkOptions{{Name: "lte", RateKbps: 1000, MonthlyBudget: ampleBudget}})
+	sender.AssignPath(0, "lte", "twin-1")
+	var dialEnd time.Duration
+	for now := time.Second; now < time.Hour; now += redialCheckInterval {
+		if now >= dialEnd && sender.TakeDialPermit(now, 0) {
+			dialEnd = now + dialTimeout
+		} else if now-dialEnd > 3*time.Second {
+			t.Fatalf("no handshake has run for %v at %v", now-dialEnd, now)
+		}
+	}
+}

@@ -26,7 +26,7 @@ const (
 	standbyBackoff   = 4
 	maxDialInterval  = 30 * time.Minute
 	// On a link with a budget that is needed and does not work, the pauses grow to 1/outageBackoff of that time, up to
-	// maxOutageInterval for probes.
+	// maxOutageInterval. Twins that start wait 10 s for a gateway's time, and a handshake is repeated for 8 s.
 	outageBackoff     = 20
 	maxOutageInterval = 10 * time.Second
 	// testPacketInterval is the time between the padded packets that test a recovering link.
@@ -176,7 +176,7 @@ func (s *Sender) TakeDialPermit(now time.Duration, index int) bool {
 		if u.isIdle() {
 			pause = max((item.dialTime-item.firstDialTime)/standbyBackoff, standbyTimeout)
 		} else {
-			pause = min(pause, 2*maxOutageInterval)
+			pause = min(pause, maxOutageInterval)
 		}
 		if now-item.dialTime < min(pause, maxDialInterval) {
 			return false
