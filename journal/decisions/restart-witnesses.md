@@ -20,9 +20,21 @@ These were compared by reasoning, and only the last was built.
 | **Its voters if each still has its member ID, and otherwise every twin** | A wiped voter looks like a moved one, so an unrelated twin that is down can hold a restart back. |
 
 At first a voter that had left the topology always made every twin answer. That broke a documented recovery: two intact twins waited for the
-replacement of the third, whose machine was not there yet. Such a voter is now excused while another is still placed. If that one missed a
-move, the site has not had three ready voters since the removal, so an old disk is a second lost one. The exception is a voter that missed
-two moves and was then placed again while it was down, which only a manual placement does.
+replacement of the third, whose machine was not there yet. Likewise a crash during the copy to a wiped twin waited for any twin that was down.
+A removed voter, or a wiped one that is placed, is now excused while another is intact and placed. If that one missed a move, the site has not
+had three ready voters since the loss, so an old disk is a second lost one. The exception is a replica that is moved away and back while a
+voter stays down, which only a manual placement does.
+
+## The only voter
+
+After a restore, twins 1 and 2 can save rows before twin-3 has ever run. If twin-1 then returns on its image from before that, while twin-2 is
+down, twins 1 and 3 serve without those rows. Both disks are then exactly those of a first start with twins 1 and 3, so no rule can wait in one
+case and serve in the other. It stays, as `TestOnlyVoterOfAnOldDiskWaitsForTheTwinThatHasJoinedIt`.
+
+| Option | Why not |
+| --- | --- |
+| The only voter waits for both other twins, or for a fixed one | A recovery with two machines would fail, always or half of the time. |
+| Each start of an only voter begins an epoch, so that devices send the rows again | Two starts of one image are ordered only by wall clocks. If the earlier one wins, it has no quorum and discards the later one's data. |
 
 ## Promises
 

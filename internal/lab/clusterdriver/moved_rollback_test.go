@@ -162,3 +162,36 @@ func TestP3RolledBackReplicaTakesNoMovedVoterForTheWitnessOfARemovedOne(t *testi
 	s.start(s.hosts[3:]...)
 	s.checker.checkConvergence()
 }
+
+func TestRestartBesideAWipedVoterWaitsForNoUnrelatedTwin(t *testing.T) {
+	s := newSimulation(t, 1, 4, clustertest.NewSite(site, 0, 1, 2))
+	s.start(s.hosts...)
+	s.waitForConvergence()
+	s.run(time.Second)
+	s.crash(s.hosts[0], s.hosts[2], s.hosts[3])
+	s.hosts[2].fs = vfs.NewCrashableMem()
+	s.start(s.hosts[0], s.hosts[2])
+	s.checker.checkConvergence()
+}
+
+// twin-2 is placed, but has been down since before the move, so it is no witness that twin-3 has lost its disk.
+func TestP3RolledBackReplicaTakesNoStaleVoterForTheWitnessOfAMovedOne(t *testing.T) {
+	s := newSimulation(t, 1, 4, clustertest.NewSite(site, 0, 1, 2))
+	s.start(s.hosts...)
+	s.waitForConvergence()
+	s.run(time.Second)
+	first, second, fourth := s.hosts[0], s.hosts[1], s.hosts[3]
+	oldDisk := first.driver.CopyDisk()
+	s.crash(second)
+	s.moveSite(0, 1, 3)
+	s.run(2 * deletionTime)
+	expect.Equal(t, "sites of the former voter", len(s.hosts[2].driver.GetSites()), 0)
+	s.commit(first)
+	s.crash(first, fourth)
+	first.fs = oldDisk
+	s.start(first, second)
+	s.run(5 * time.Second)
+	s.requireUnavailable(first, "until twin-4 answers")
+	s.start(fourth)
+	s.checker.checkConvergence()
+}

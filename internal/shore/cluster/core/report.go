@@ -127,7 +127,8 @@ func (r *replica) getReport() report {
 	result.flags.set(flagWasDiscarded, r.log.WasDiscarded)
 	result.flags.set(flagHasLeader, r.raft.hasLeader())
 	result.flags.set(flagLacksFiles, r.log.LacksSealedFiles())
-	result.flags.set(flagAwaitsCopy, !r.hasData() && !r.receiver.isAdvancing() && r.appender.state != installingSnapshot)
+	result.flags.set(flagAwaitsCopy,
+		!r.hasData() && !r.receiver.isAdvancing() && r.appender.state != installingSnapshot)
 	result.flags.set(flagReadyVoter, r.isReadyVoter())
 	result.flags.set(flagDivergedByUpgrade, r.applier.isDivergedByUpgrade())
 	return result
