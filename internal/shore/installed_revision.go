@@ -91,16 +91,24 @@ func (n *Node) checkInstalledRevision(ctx context.Context) error {
 	if settings == nil {
 		return nil
 	}
-	twins := settings.Topology.Nodes
+	twins, present := settings.Topology.Nodes, n.Cluster.GetTopology()
 	// The installed revision can omit or move the twins that know better.
-	for _, twin := range n.Cluster.GetTopology().Nodes {
+	for _, twin := range present.Nodes {
 		if !slices.ContainsFunc(twins, func(other config.Node) bool { return other.Name == twin.Name }) {
 			twins = append(slices.Clip(twins), twin)
 		}
 	}
 	answers := n.askWitnesses(ctx, twins)
-	isConfirmed, conflictNumber := catalog.CheckInstalled(settings.GetRevision().Header, listWitnesses(answers),
-		len(twins))
+	header := settings.GetRevision().Header
+	isConfirmed, conflictNumber := catalog.CheckInstalled(header, listWitnesses(answers), len(twins))
+	if !isConfirmed && conflictNumber == 0 {
+		// The twins that only the installed revision has need not run yet.
+		presentAnswers := slices.DeleteFunc(slices.Clone(answers), func(answer witnessAnswer) bool {
+			_, isPresent := present.FindNode(answer.twin.Name)
+			return !isPresent
+		})
+		isConfirmed, _ = catalog.CheckInstalled(header, listWitnesses(presentAnswers), len(present.Nodes))
+	}
 	if isConfirmed {
 		n.installed.settings.Store(nil)
 		return n.follower.Reload(*settings)

@@ -9,6 +9,7 @@ import (
 
 	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/ops/revision"
 	"twinsync.example/twinsync/internal/shore/cluster"
 	"twinsync.example/twinsync/internal/shore/cluster/core"
 	"twinsync.example/twinsync/internal/shore/twin"
@@ -22,6 +23,8 @@ type PlannedConfig struct {
 	revision uint64
 	// command is nil if the configuration is too large for the log.
 	command []byte
+	// unconfirmed is the installed revision if the node's settings are provisional, or else nil.
+	unconfirmed *revision.Revision
 }
 
 // EncodeSiteConfig returns the log command that commits the part of settings for site. It fails if that exceeds
@@ -62,17 +65,38 @@ func NewPlannedConfig(settings *config.Twin, site string) (*PlannedConfig, error
 
 func (n *Node) setPlannedConfigs(settings *config.Twin) {
 	bySite := map[string]*PlannedConfig{}
-	for _, site := range settings.Topology.Sites {
-		if settings.IsProvisional() {
-			break
+	defer n.plannedConfigs.Store(&bySite)
+	isProvisional := settings.IsProvisional()
+	if isProvisional {
+		if settings = n.installed.settings.Load(); settings == nil {
+			return
 		}
+	}
+	for _, site := range settings.Topology.Sites {
 		planned, err := NewPlannedConfig(settings, site.Name)
 		if err != nil {
 			n.logger.Error("the site's configuration is too large to apply", "site", site.Name, "error", err)
 		}
+		if isProvisional {
+			planned.unconfirmed = settings.GetRevision()
+		}
 		bySite[site.Name] = planned
 	}
-	n.plannedConfigs.Store(&bySite)
+}
+
+// findPlannedConfig returns nil if the node has none for the site of group. While no catalog answers, a restored site
+// takes that of an unconfirmed revision which its backup's has led to, so that its refill meets the newest rules.
+func (n *Node) findPlannedConfig(group *cluster.Group) *PlannedConfig {
+	planned := (*n.plannedConfigs.Load())[group.Site()]
+	if planned == nil || planned.unconfirmed == nil {
+		return planned
+	}
+	restoredNumber := getMachine(group).Twin.GetRestoredRevision()
+	if restoredNumber == 0 || planned.unconfirmed.CheckSuccessorOf(restoredNumber) != nil ||
+		n.follower.GetState().RefusedNumber != 0 || n.awaitsRevision() {
+		return nil
+	}
+	return planned
 }
 
 // ConfigStatus is what a replica knows of its site's configuration.
@@ -93,7 +117,7 @@ func NewConfigStatus(site *twin.Site, planned *PlannedConfig, newestGeneration u
 }
 
 func (n *Node) getConfigStatus(group *cluster.Group) ConfigStatus {
-	return NewConfigStatus(getMachine(group).Twin, (*n.plannedConfigs.Load())[group.Site()],
+	return NewConfigStatus(getMachine(group).Twin, n.findPlannedConfig(group),
 		max(n.Cluster.GetNewestGeneration(), n.getExpectedRevision(group)))
 }
 
@@ -115,7 +139,7 @@ func (s ConfigStatus) BlocksLinkData() bool {
 // an installed revision, for as long as the start gate does.
 func (n *Node) awaitsConfig(group *cluster.Group) bool {
 	return !getMachine(group).Twin.GetConfig().IsCommitted() &&
-		(n.getConfigStatus(group).BlocksLinkData() || n.isProvisional() && n.awaitsRevision())
+		(n.isProvisional() && n.awaitsRevision() || n.getConfigStatus(group).BlocksLinkData())
 }
 
 // ConfigProposer repeats one replica's proposal of its configuration. The zero value is ready to use.
@@ -157,7 +181,7 @@ func (n *Node) proposeConfigs(ctx context.Context) {
 func (n *Node) proposeConfig(group *cluster.Group, progress configProgress) configProgress {
 	site := getMachine(group).Twin
 	n.followRetention(site, &progress.retention)
-	planned := (*n.plannedConfigs.Load())[group.Site()]
+	planned := n.findPlannedConfig(group)
 	if planned == nil || !site.GetConfig().IsReplacedBy(planned.revision) || !group.GetSummary().Ready {
 		return progress
 	}

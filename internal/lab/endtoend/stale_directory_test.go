@@ -165,8 +165,8 @@ func TestCachedRevisionOfDiscardedDataYieldsToTheInstalledOne(t *testing.T) {
 	o.waitForStatus("the bearer token is not valid")
 }
 
-func TestRestoredSiteKeepsItsRulesUntilTheCatalogsTwinStarts(t *testing.T) {
-	t.Parallel()
+// restoreWithoutTheCatalog backs up a rule, calls afterBackup, and restores. The catalog's twin does not start.
+func restoreWithoutTheCatalog(t *testing.T, afterBackup func(*operator)) (listRules func() string) {
 	planned := planShore(t)
 	planned.plan.Placement.IsManual = true
 	planned.planSite("first")
@@ -183,9 +183,10 @@ func TestRestoredSiteKeepsItsRulesUntilTheCatalogsTwinStarts(t *testing.T) {
 	_, topology, err := deploy.Load(o.directory)
 	expect.NoError(t, err)
 	late, early, backup := topology.Sites[0].Replicas[0], topology.Sites[1].Replicas[0], t.TempDir()
-	listRules := func() string { return o.runCommand("alarm", "rule", "list", "second") }
+	listRules = func() string { return o.runCommand("alarm", "rule", "list", "second") }
 	waitUntil(t, func() error { return findText(listRules(), "speed > 900") })
 	o.runOperatorCommand("backup", late, backup)
+	afterBackup(o)
 	for _, twin := range o.plan.Twins {
 		o.eraseTwin(twin.Name)
 	}
@@ -196,8 +197,49 @@ func TestRestoredSiteKeepsItsRulesUntilTheCatalogsTwinStarts(t *testing.T) {
 			o.startTwin(twin.Name)
 		}
 	}
+	return listRules
+}
+
+func TestRestoredSiteKeepsItsRulesUntilTheCatalogsTwinStarts(t *testing.T) {
+	t.Parallel()
+	listRules := restoreWithoutTheCatalog(t, func(*operator) {})
 	waitUntil(t, func() error { return findText(listRules(), "speed > 900") })
 	// The revision of `init` would have removed the rule within a few rounds of proposals.
 	time.Sleep(time.Second)
 	waitUntil(t, func() error { return findText(listRules(), "speed > 900") })
+}
+
+func TestRestoredSiteTakesTheRulesOfACurrentDirectoryWithoutTheCatalog(t *testing.T) {
+	t.Parallel()
+	listRules := restoreWithoutTheCatalog(t, func(o *operator) {
+		o.plan.Sites[1].Alarms[0].Condition = "speed > 800"
+		o.applyPlan()
+		for _, twin := range o.plan.Twins {
+			o.install(twin.Name)
+		}
+	})
+	waitUntil(t, func() error { return findText(listRules(), "speed > 800") })
+}
+
+func TestTwoTwinsConfirmARevisionThatReplacesTheThird(t *testing.T) {
+	o, _ := startRolloutSite(t)
+	survivors := []string{"twin-1", "twin-2"}
+	for _, twin := range o.plan.Twins {
+		o.stopNode(twin.Name, syscall.SIGKILL)
+	}
+	for _, name := range survivors {
+		o.startTwin(name)
+	}
+	o.waitForStatus("replace it in the topology")
+	o.plan.Sites[0].Devices[0].Channels = "channels.csv"
+	o.plan.Twins[2].Name, o.plan.Twins[2].Port = "twin-4", peertest.ReservePortNumber(t)
+	o.applyPlan()
+	for _, name := range survivors {
+		o.install(name)
+		o.requireSuccess(o.processes[name].Process.Signal(syscall.SIGHUP))
+	}
+	waitUntil(t, func() error {
+		_, err := o.newClient(o.plan.Twins[0]).GetValues(t.Context(), siteName+"/*/*")
+		return err
+	})
 }

@@ -18,9 +18,10 @@ func (d BackupDirectory) stage(
 	disk *storage.Disk, isSelected func(site string) bool,
 ) (imports []*storage.Import, _ error) {
 	bySite, err := d.listVisibleCheckpoints()
+	epochEnds := listEpochEnds(bySite)
 	bySite = slices.DeleteFunc(bySite, func(checkpoints []Checkpoint) bool { return !isSelected(checkpoints[0].Site) })
 	for _, checkpoints := range bySite {
-		err = errors.Join(err, d.checkEpochChoice(checkpoints))
+		err = errors.Join(err, d.checkEpochChoice(checkpoints, epochEnds))
 	}
 	if err != nil {
 		return nil, err
@@ -48,16 +49,37 @@ func (d BackupDirectory) stage(
 	return imports, nil
 }
 
+// listEpochEnds returns, in ascending order, the time of each checkpoint that starts another epoch of its site, and one
+// after all checkpoints. A backup stamps the sites in turn, so only such a time keeps each site's newest of an epoch.
+func listEpochEnds(bySite [][]Checkpoint) (ends []time.Time) {
+	var last time.Time
+	for _, checkpoints := range bySite {
+		for index, checkpoint := range checkpoints {
+			if index > 0 && checkpoints[index-1].Epoch != checkpoint.Epoch {
+				ends = append(ends, checkpoint.Time)
+			}
+			if checkpoint.Time.After(last) {
+				last = checkpoint.Time
+			}
+		}
+	}
+	slices.SortFunc(ends, time.Time.Compare)
+	return append(ends, last.Add(time.Millisecond))
+}
+
 // checkEpochChoice fails if one site's checkpoints are of several epochs, and d.Before is not set. The newest epoch can
 // be that of twins which had started empty.
-func (d BackupDirectory) checkEpochChoice(checkpoints []Checkpoint) error {
+func (d BackupDirectory) checkEpochChoice(checkpoints []Checkpoint, epochEnds []time.Time) error {
 	var choices []string
 	for index, checkpoint := range checkpoints {
 		if index == len(checkpoints)-1 || checkpoints[index+1].Epoch != checkpoint.Epoch {
 			chunks, _ := checkChunks(checkpoint.read) // A restore reports the damage.
+			end := epochEnds[len(epochEnds)-1]
+			if index < len(checkpoints)-1 {
+				end = epochEnds[slices.IndexFunc(epochEnds, checkpoint.Time.Before)]
+			}
 			choices = append(choices, fmt.Sprintf("--before %s for epoch %s, which lists %d sealed files",
-				checkpoint.Time.Add(time.Millisecond).Format(time.RFC3339Nano), checkpoint.Epoch,
-				len(chunks.FileNames)))
+				end.Format(time.RFC3339Nano), checkpoint.Epoch, len(chunks.FileNames)))
 		}
 	}
 	if len(choices) == 1 || !d.Before.IsZero() {

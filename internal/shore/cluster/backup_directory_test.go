@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -126,8 +127,18 @@ func TestDeploymentThatHasLostItsDataCannotReplaceItsBackup(t *testing.T) {
 	expect.Equal(t, "checkpoint count", len(checkpoints), 3)
 	c := newTestCluster(t, 3)
 	_, err := c.restore(0, directory)
-	directory.Before = checkpoints[0].Time.Add(time.Millisecond)
-	requireErrorText(t, err, "--before "+directory.Before.Format(time.RFC3339Nano)+" for epoch "+checkpoints[0].Epoch)
+	// Each choice must give every site, the catalog too, its newest checkpoint of that epoch.
+	bySite := expect.Must(directory.ListCheckpoints())
+	for _, index := range []int{2, 0} {
+		choice := regexp.MustCompile(`--before (\S+) for epoch ` + checkpoints[index].Epoch).
+			FindStringSubmatch(err.Error())
+		directory.Before = expect.Must(time.Parse(time.RFC3339Nano, choice[1]))
+		visible := expect.Must(directory.listVisibleCheckpoints())
+		expect.Equal(t, "sites with a checkpoint", len(visible), len(bySite))
+		for site := range visible {
+			expect.Equal(t, "visible checkpoints", visible[site], bySite[site][:index+1])
+		}
+	}
 	expect.Must(c.restore(0, directory))
 	c.startWithCatalog()
 	c.requireCommands(1, expected)
