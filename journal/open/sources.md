@@ -17,3 +17,11 @@ misread. A spreadsheet's day number beside a time column is refused with a messa
 
 - From reading: after a restart, an MQTT channel takes whichever of two machines comes first, and a reload does not accept a
   logger's new ID.
+
+## A stopped controller with one moving tag
+
+It stays fresh, flagged `held`. A tag that comes to rest and a controller that stops give the device the same
+messages: the last change, and then keep-alives and Reads with the same value, status and timestamp. Taking that for a stop
+makes every channel of a running controller stale while its one moving tag rests.
+Only a declaration tells them apart: `mode: cyclic`, or
+`source.heartbeat`.

@@ -34,10 +34,11 @@ var uneceSymbols = func() map[int32]string {
 var (
 	// absenceCodes say that a node has no unit.
 	absenceCodes = []ua.StatusCode{ua.StatusBadNoMatch, ua.StatusBadNodeIDUnknown, ua.StatusBadNodeIDInvalid}
-	// denialCodes say that the server does not state a unit to this client, however often that asks.
+	// denialCodes say that the server states no unit to this client, or has a property that nobody has configured.
 	denialCodes = []ua.StatusCode{
 		ua.StatusBadUserAccessDenied, ua.StatusBadNotReadable, ua.StatusBadSecurityModeInsufficient,
 		ua.StatusBadServiceUnsupported, ua.StatusBadNotSupported, ua.StatusBadNotImplemented,
+		ua.StatusUncertainInitialValue,
 	}
 )
 

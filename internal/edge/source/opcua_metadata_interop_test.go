@@ -28,9 +28,11 @@ func TestOPCUAValueIsGoodOnlyOnceItsUnitHasBeenRead(t *testing.T) {
 	options, runCommand := startFaultyOPCUAServer(t, fmt.Sprintf(format, "a", "kilowatt", "BadWaitingForInitialData"),
 		fmt.Sprintf(format, "b", "watt", "BadWaitingForInitialData"),
 		fmt.Sprintf(format, "plain", "watt", "BadWaitingForInitialData"),
+		fmt.Sprintf(format, "unset", "kilowatt", "UncertainInitialValue"),
 		fmt.Sprintf(format, "denied", "kilowatt", "BadUserAccessDenied"))
-	r, _ := startSource(t, options, ",unit\na,1,1,low,kW\nb,1,1,low,kW\nplain,1,1,low\ndenied,1,1,low,kW")
-	for name, expected := range map[string]string{"a": "sensor_fault", "plain": "1", "denied": "1"} {
+	r, _ := startSource(t, options,
+		",unit\na,1,1,low,kW\nb,1,1,low,kW\nplain,1,1,low\ndenied,1,1,low,kW\nunset,1,1,low,kW")
+	for name, expected := range map[string]string{"a": "sensor_fault", "plain": "1", "denied": "1", "unset": "1"} {
 		r.waitForValue(t, name, expected)
 	}
 	runCommand(fmt.Sprintf(format, "b", "watt", "Good"))
