@@ -4,10 +4,12 @@ package capability
 const (
 	CompleteChannels Set = 1 << 0
 	AlarmEpisodes    Set = 1 << 1
+	LastingGuardSets Set = 1 << 2
 )
 
 // Supported holds those of this build. It is empty in 0.5.0, whose behaviour every later release starts from.
 var Supported = Registry{
 	{Bit: CompleteChannels, Name: "complete-channels"},
 	{Bit: AlarmEpisodes, Name: "alarm-episodes"},
+	{Bit: LastingGuardSets, Name: "lasting-guard-sets"},
 }

@@ -40,7 +40,7 @@ func (w *worker) encodeControls(device *deviceState) protocol.Reply {
 			w.controls = append(w.controls, control)
 		}
 	}
-	device.recordGuardSets(w.controls)
+	device.recordGuardSets(w.controls, w.ingester.capabilities)
 	return w.encodeDirective(device, device.owner.incarnation, protocol.Directive{
 		Status: protocol.Accepted, Controls: w.controls, FormerGuards: device.alarms.ListFormerGuards(),
 	})

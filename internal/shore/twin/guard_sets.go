@@ -6,14 +6,16 @@ import (
 
 	"twinsync.example/twinsync/internal/codec"
 	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/protocol/capability"
 	"twinsync.example/twinsync/internal/schema"
 )
 
 // maxGuardSetCount is the number of a lane's last guard sets that frames in transit can still name.
 const maxGuardSetCount = 4
 
-// recordGuardSets lets the device's frames name the guards of controls, which a directive carries.
-func (d *deviceState) recordGuardSets(controls []protocol.ChannelControl) {
+// recordGuardSets lets the device's frames name the guards of controls, which a directive carries. With
+// capability.LastingGuardSets in active, those of a lane's last frame stay, since no directive may have arrived since.
+func (d *deviceState) recordGuardSets(controls []protocol.ChannelControl, active capability.Set) {
 	for priority := range d.lanes {
 		// This is on the stack for a typical lane.
 		overrides := make([]schema.Override, 0, 64)
@@ -28,6 +30,14 @@ func (d *deviceState) recordGuardSets(controls []protocol.ChannelControl) {
 			continue
 		}
 		known = slices.DeleteFunc(known, func(other codec.GuardSet) bool { return bytes.Equal(other, set) })
-		d.lanes[priority].guardSets = append(slices.Delete(known, 0, max(len(known)+1-maxGuardSetCount, 0)), set)
+		if len(known) >= maxGuardSetCount {
+			oldest := 0
+			if active.Has(capability.LastingGuardSets) &&
+				bytes.Equal(known[0], codec.NewGuardSet(d.lanes[priority].overrides)) {
+				oldest = 1
+			}
+			known = slices.Delete(known, oldest, oldest+1)
+		}
+		d.lanes[priority].guardSets = append(known, set)
 	}
 }

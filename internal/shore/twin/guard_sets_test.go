@@ -3,12 +3,21 @@ package twin
 import (
 	"testing"
 
+	"twinsync.example/twinsync/internal/protocol/capability"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
-func TestKeyframeNamesItsGuardsUntilTheyAreForgotten(t *testing.T) {
+func TestKeyframeNamesItsGuardsUntilTheyAreForgotten(t *testing.T) { testNamedGuards(t, 0, 1) }
+
+// Without a downlink, each frame is a keyframe that names the guards of the last directive that arrived.
+func TestKeyframeNamesTheGuardsOfTheLastFrameAfterAnyChanges(t *testing.T) {
+	testNamedGuards(t, capability.LastingGuardSets, 0)
+}
+
+func testNamedGuards(t *testing.T, active capability.Set, rejectedCount int) {
 	f := newFixture(t, Options{})
+	f.applyInput(Input{Capabilities: active})
 	channels := newTestChannels()[:1]
 	streams := []Stream{speedStream}
 	for _, name := range []string{"b", "c", "d"} {
@@ -40,7 +49,8 @@ func TestKeyframeNamesItsGuardsUntilTheyAreForgotten(t *testing.T) {
 		f.execute(&Command{Operation: SetGuard, Streams: streams, Threshold: float64(index)})
 	}
 	f.expectCompleteHistory(fromMs, fromMs+1000, channels[0].Bound)
-	expect.Equal(t, "rejected frames", len(f.apply(startSegment(true).encodeTimes(f.nowMs)).Rejected), 1)
+	expect.Equal(t, "rejected frames", len(f.apply(startSegment(true).encodeTimes(f.nowMs)).Rejected), rejectedCount)
 	expect.Equal(t, "divergences", f.site.counters.Divergences, 0)
+	f.advance(tickMs)
 	f.save(startSegment(false).encodeTimes(f.nowMs))
 }
