@@ -38,6 +38,7 @@ func (d *deviceState) recordGuardSets(controls []protocol.ChannelControl, active
 			}
 			known = slices.Delete(known, oldest, oldest+1)
 		}
-		d.lanes[priority].guardSets = append(known, set)
+		known = append(known, set)
+		d.lanes[priority].guardSets = known
 	}
 }
