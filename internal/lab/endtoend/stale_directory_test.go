@@ -148,6 +148,15 @@ func TestRestoreAndRecoveryOnNewMachinesTakeACurrentDirectory(t *testing.T) {
 func TestCachedRevisionOfDiscardedDataYieldsToTheInstalledOne(t *testing.T) {
 	o, _ := startRolloutSite(t)
 	stale := o.newStaleOperator(func() {})
+	// The directory of a release without revisions, to which an abandoned upgrade returns, knows of none.
+	statePath := filepath.Join(stale.directory, "state.yaml")
+	state := regexp.MustCompile(`(?m)^revisions:.*\n`).ReplaceAll(expect.Must(os.ReadFile(statePath)), nil)
+	o.requireSuccess(os.WriteFile(statePath, state, 0o600))
+	for _, pattern := range []string{"revision.signed", "twin-*/*revision*"} {
+		for _, path := range expect.Must(filepath.Glob(filepath.Join(stale.directory, pattern))) {
+			o.requireSuccess(os.Remove(path))
+		}
+	}
 	stale.applyBound(1)
 	for _, twin := range o.plan.Twins {
 		o.stopNode(twin.Name, syscall.SIGKILL)

@@ -72,8 +72,10 @@ type Follower[Settings any, Pointer nodePointer[Settings]] struct {
 func NewFollower[Settings any, Pointer nodePointer[Settings]](
 	settings Settings, options FollowerOptions[Settings],
 ) *Follower[Settings, Pointer] {
-	f := &Follower[Settings, Pointer]{options: options, path: Pointer(&settings).getOrigin().path}
-	f.renewCredential(&settings, Pointer(&settings).getOrigin().inUse)
+	origin := Pointer(&settings).getOrigin()
+	f := &Follower[Settings, Pointer]{options: options, path: origin.path}
+	// A provisional twin needs the installed authorities to reach the twins that can confirm its revision.
+	f.renewCredential(&settings, cmp.Or(origin.inUse, origin.unconfirmed))
 	f.setCurrent(settings, nil)
 	return f
 }

@@ -31,8 +31,10 @@ type Origin struct {
 	// state describes inUse, and a higher revision on the node's disk that it cannot use.
 	state protocol.RevisionState
 	// lastUsed is the cached revision, unless hasDetachedCache. See Twin.isCacheDetached.
-	lastUsed                        *revision.Revision
-	hasDetachedCache, isProvisional bool
+	lastUsed         *revision.Revision
+	hasDetachedCache bool
+	// unconfirmed is the installed revision of the settings from Twin.NewProvisional, and otherwise nil.
+	unconfirmed *revision.Revision
 }
 
 // GetRevision returns the revision that the settings are from, or nil.
@@ -132,7 +134,7 @@ func loadNode(path string, file NodeFile) error {
 	}
 	twin, isTwin := file.(*Twin)
 	hasDetachedCache := isTwin && l.first != nil && l.checkAncestry(l.first, cached) != nil &&
-		twin.isCacheDetached(filepath.Dir(path))
+		!l.first.SharesHistoryWith(cached.Header) && twin.isCacheDetached(filepath.Dir(path))
 	if hasDetachedCache {
 		cached = nil
 	}

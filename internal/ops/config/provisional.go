@@ -19,8 +19,8 @@ const (
 func (c *Twin) GetAuditDirectory() string { return filepath.Join(c.DataDirectory, auditDirectoryName) }
 
 // isCacheDetached reports whether no revision has run on the present content of the data directory, whose path is
-// relative to directory. That content is then empty, restored or of an earlier release, and the cached revision can be
-// from an abandoned upgrade.
+// relative to directory. That content is then empty, restored or of an earlier release, and a cached revision that shares
+// no history with the installed one is from an abandoned upgrade.
 func (c *Twin) isCacheDetached(directory string) bool {
 	resolved := Twin{DataDirectory: c.DataDirectory}
 	_ = ResolvePath("", &resolved.DataDirectory, directory) // Complete reports an empty path.
@@ -53,7 +53,7 @@ func (c *Twin) NewProvisional() Twin {
 	// Revisions after the first are numbered by the clock. Of two provisional topologies, the successor's wins.
 	next.Topology.Generation = uint64(max(len(c.inUse.Ancestors), 1))
 	next.Topology.HoldsCapabilities = true
-	next.inUse, next.state.Number, next.isProvisional = nil, 0, true
+	next.inUse, next.state.Number, next.unconfirmed = nil, 0, c.inUse
 	next.Retention, next.SiteRetentions = provisionalRetention, nil
 	next.RollupRetention, next.AlarmRetention = provisionalRetention, provisionalRetention
 	next.AuditRetention = provisionalRetention
@@ -61,4 +61,4 @@ func (c *Twin) NewProvisional() Twin {
 }
 
 // IsProvisional reports whether the settings are from NewProvisional.
-func (o *Origin) IsProvisional() bool { return o.isProvisional }
+func (o *Origin) IsProvisional() bool { return o.unconfirmed != nil }

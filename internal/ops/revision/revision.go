@@ -73,6 +73,11 @@ func (h Header) IsDescendedFrom(number uint64) bool {
 	return number == 0 || isForgotten || slices.Contains(h.Ancestors, number)
 }
 
+// SharesHistoryWith reports whether the author knew of other, or of any of its ancestors.
+func (h Header) SharesHistoryWith(other Header) bool {
+	return h.IsDescendedFrom(other.Number) || slices.ContainsFunc(other.Ancestors, h.IsDescendedFrom)
+}
+
 // CheckSuccessorOf fails unless the revision may replace the one with number, which is 0 if there is none.
 func (h Header) CheckSuccessorOf(number uint64) error {
 	if h.Number <= number {
