@@ -32,6 +32,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [`probe URL` proposes, and the device only executes](decisions/commissioning.md)
 - [Computed channels run on the device](decisions/computed-channels.md)
 - [The unit of a threshold](decisions/condition-units.md)
+- [Irregular steps of counters](decisions/counter-steps.md)
 - [A crash while another twin is down](decisions/crash-during-maintenance.md)
 - [Figures that equal their data](decisions/dashboard-figures.md)
 - [The dashboard's structure, and rows that never move](decisions/dashboard-structure.md)
@@ -47,6 +48,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [Corrupt and slow disks](decisions/disk-faults.md)
 - [Epochs and the refill from spools](decisions/epochs.md)
 - [Expired channel lists](decisions/expired-channel-lists.md)
+- [Expiry waits for rollups](decisions/expiry-waits-for-rollups.md)
 - [Field sources: what silence means, and whose clock counts](decisions/field-sources.md)
 - [Answers for many sites](decisions/fleet-answers.md)
 - [Fleet health within 1 kbps](decisions/fleet-health.md)
@@ -60,6 +62,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [History layout: frames, checkpoints and what a snapshot holds](decisions/history-layout.md)
 - [Idle sites](decisions/idle-sites.md)
 - [One reader, and what to do with text that has two readings](decisions/input-reader.md)
+- [A twin has an installed revision confirmed](decisions/installed-revisions.md)
 - [Isolation between sites](decisions/isolation.md)
 - [JSON has a declared mapping](decisions/json-mapping.md)
 - [Corruption that no value shows](decisions/latent-divergence.md)
@@ -103,6 +106,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [Several readings with one timestamp](decisions/repeated-timestamps.md)
 - [Recovery of a replica whose disk may be old](decisions/replica-recovery.md)
 - [Log, snapshots and transfer](decisions/replica-storage.md)
+- [Who vouches for a restarted replica while a site moves](decisions/restart-witnesses.md)
 - [Signed revisions, the catalog and rollouts](decisions/revisions.md)
 - [Positions: counting the rows that shore lacks](decisions/row-positions.md): **superseded** by [Gaps from what the device states](decisions/stated-gaps.md).
 - [Each reading has one revision of its rule](decisions/rule-revisions.md)
@@ -215,6 +219,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A late raise replaced the active one](bugs/alarms/alarm-late-raise-replaces-active-alarm.md)
 - [The link alarm hid failures of running devices](bugs/alarms/alarm-link-alarm-hides-other-devices.md)
 - [An absent device's alarm could not be listed by its name](bugs/alarms/alarm-list-refuses-absent-device.md)
+- [`alarm list` sorted each site by itself](bugs/alarms/alarm-list-sorts-per-site.md)
 - [The alarm journal and alarm actions accepted a misspelled pattern](bugs/alarms/alarm-misspelled-pattern-succeeds.md)
 - [A narrowed rule dropped earlier excursions](bugs/alarms/alarm-narrowed-rule-misses-earlier-excursion.md)
 - [A change of leader dropped raises from an outage of Alertmanager](bugs/alarms/alarm-new-leader-omits-raises-of-outage.md)
@@ -253,6 +258,8 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A restore was taken for a rollback if a backlog had over 8 starts](bugs/alarms/core-restore-after-restarts-repeats-alarms.md)
 - [A changed interval missed, or invented, the delayed alarms of a backlog](bugs/alarms/core-shorter-interval-misses-delayed-alarm.md)
 - [A channel that changed with its rule lost its alarms](bugs/alarms/core-unit-change-with-rule-drops-alarms.md)
+- [`word // 256` gave the dividend](bugs/alarms/expression-double-slash-drops-divisor.md)
+- [A hyphenated channel name was read as a subtraction](bugs/alarms/expression-hyphenated-name-is-subtraction.md)
 - [Backfill repeated an edit's raise](bugs/alarms/failed-alarm-lowered-threshold-repeats-raise-in-outage.md): **superseded** by [Each reading has one revision of its rule](bugs/alarms/../../decisions/rule-revisions.md).
 - [Twins disagreed on alarms after an upgrade](bugs/alarms/known-alarm-journals-differ-after-upgrade.md)
 - [A value that returned within one timestamp was dropped](bugs/alarms/known-repeated-reading-misses-alarm.md)
@@ -261,6 +268,19 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [Refused timestamps after a lost live row hid an excursion](bugs/alarms/refused-rows-after-lost-live-row-miss-alarm.md)
 - [Refused timestamps after a lost live row repeated an alarm, unmarked](bugs/alarms/refused-rows-after-lost-live-row-repeat-alarm.md)
 - [An excursion on a returned disk copy raised no alarm during a later one](bugs/alarms/returned-disk-copy-joins-later-excursion.md)
+- [A returning channel raised its last reading again](bugs/alarms/returning-channel-repeats-raise.md)
+- [A late raise had the severity of a later edit](bugs/alarms/rule-edit-lowers-severity-of-late-raise.md)
+- [An edit gave an earlier raise the new severity, and notified again](bugs/alarms/rule-edit-pages-earlier-raise-as-critical.md)
+- [Rolling out an expression rule cleared the link alarm](bugs/alarms/rule-expression-clears-link-alarm.md)
+- [An expression rule with an on delay never fired on slow inputs](bugs/alarms/rule-expression-on-slow-inputs-never-raises.md)
+- [Shelving one stream with a filter also shelved the link alarm](bugs/alarms/rule-filtered-shelve-silences-link-alarm.md)
+- [The chatter of a former rule absorbed the first raise of the edited one](bugs/alarms/rule-former-chatter-hides-edited-rule.md)
+- [A delayed alarm stayed normal without a downlink](bugs/alarms/rule-lost-downlink-hides-delayed-alarm.md)
+- [The alarm of a narrowed rule stayed active and stale](bugs/alarms/rule-narrowed-alarm-stays-active.md)
+- [A second failure under a standing link alarm was never reported](bugs/alarms/rule-standing-link-alarm-hides-second-failure.md)
+- [`rollout undo` deleted an operator's rule](bugs/alarms/rule-undo-deletes-rule-set-by-operator.md)
+- [Extending a rule in an outage cleared the link alarm](bugs/alarms/rule-widened-rule-clears-link-alarm.md)
+- [A wildcard rule compared another rule's channel](bugs/alarms/rule-wildcard-matches-expression-rule.md)
 - [Two copies of a disk missed alarms, and repeated others unmarked](bugs/alarms/two-disk-copies-miss-and-repeat-alarms.md)
 
 ### Cluster
@@ -282,6 +302,11 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A paused device accepted future timestamps](bugs/cluster/pause-admits-future-timestamps.md)
 - [The race detector stalled a burst of commands until they expired](bugs/cluster/race-detector-stalls-a-burst.md)
 - [After a link outage, repaired clocks took effect only after 5 minutes](bugs/cluster/repair-of-slow-clocks-waits-after-outage.md)
+- [A draining twin showed 0 replicas while it held the only copies](bugs/cluster/replica-drained-twin-shows-no-replicas.md)
+- [After two moves, one rolled-back disk lost saved readings](bugs/cluster/replica-old-disk-trusts-former-voters.md)
+- [The automatic repair took every twin out of the load balancer](bugs/cluster/replica-repair-fails-servingz-everywhere.md)
+- [A restart during the automatic repair stopped the site](bugs/cluster/replica-restart-during-repair-stops-site.md)
+- [After two quick clean restarts, a third restart stopped the site](bugs/cluster/replica-rolling-restart-ends-exclusion.md)
 - [Replicas that disagreed about a frame did so for good](bugs/cluster/replicas-disagree-about-a-frame.md): **superseded** by [Verifying each entry with a peer](bugs/cluster/../../decisions/output-verification.md).
 - [A site committed nothing after a rollback and a further failure](bugs/cluster/rolled-back-replica-blocks-commits.md)
 - [A twin whose disk was over half full could not catch up](bugs/cluster/shore-catch-up-needs-second-copy.md)
@@ -296,33 +321,74 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [After a shorter retention, saved rows read as `no_data`](bugs/cluster/shore-shorter-retention-reads-no-data.md)
 - [A snapshot transfer congested itself](bugs/cluster/shore-snapshot-transfer-floods-itself.md)
 - [A running twin ignored a truncated table](bugs/cluster/shore-truncated-table-keeps-node-ready.md)
+- [After an interrupted `restore`, sealing deleted new readings](bugs/cluster/storage-interrupted-restore-deletes-later-readings.md)
+- [With a replaced twin, `restore` loaded one site twice and another never](bugs/cluster/storage-restore-misses-site-after-twin-replacement.md)
+- [A repair waited without end for a target that the leader could not reach](bugs/cluster/storage-stuck-copy-blocks-repair.md)
+- [An upgrade deadlocked twins that held several sites](bugs/cluster/storage-upgrade-deadlocks-twins.md)
 
 ### Dashboard
 
 - [The dashboard called an active lease ended](bugs/dashboard/dashboard-active-lease-reads-ended.md)
+- [The bar omitted silenced and returned critical alarms](bugs/dashboard/dashboard-bar-omits-critical-alarms.md)
 - [A click acted on another alarm, or with another action](bugs/dashboard/dashboard-click-acts-on-other-alarm.md): **superseded** by [The dashboard's structure, and rows that never move](bugs/dashboard/../../decisions/dashboard-structure.md).
 - [The dashboard's clock, connection, axes and demo controls were wrong in five cases](bugs/dashboard/dashboard-clock-axes-and-demo.md)
 - [A chart drew only the last reading of a timestamp](bugs/dashboard/dashboard-drops-readings-with-repeated-timestamps.md)
+- [An edit changed the message of an earlier raise](bugs/dashboard/dashboard-edit-misstates-raise.md)
+- ["Extend…" shortened the time out of service](bugs/dashboard/dashboard-extend-shortens-service.md)
+- [Fleet showed a site without a downlink as fresh](bugs/dashboard/dashboard-fleet-fresh-without-downlink.md)
 - [Charts and exports mislabelled gaps](bugs/dashboard/dashboard-gap-labels.md)
+- [The heading's box ticked rows that were out of view](bugs/dashboard/dashboard-heading-ticks-unseen-row.md)
+- [Health was green while a turbine sent NaN](bugs/dashboard/dashboard-health-omits-bad-quality.md)
 - [A lease on turbines with different bounds made the dashboard call another one ended](bugs/dashboard/dashboard-lease-on-other-turbines-ends-active-lease.md)
+- [The limit of the list cut an active critical alarm](bugs/dashboard/dashboard-limit-cuts-critical-alarm.md)
 - [The dashboard lost or misstated the outcome of a command, and missed alarms in a search](bugs/dashboard/dashboard-notices-and-search.md)
 - [The farm view omitted a turbine that had never connected](bugs/dashboard/dashboard-omits-planned-turbine.md)
 - [An open row of the dashboard's announcements closed by itself](bugs/dashboard/dashboard-open-announcement-closes.md)
+- [Health called a healthy standby not reporting](bugs/dashboard/dashboard-standby-not-reporting.md)
+- [A tap hit a row that had just replaced another](bugs/dashboard/dashboard-tap-hits-replacing-row.md)
 - [A chart's window omitted the readings before a change of type](bugs/dashboard/dashboard-window-omits-readings-before-type-change.md)
+
+### History
+
+- [A bad sample at an edge shortened the hour before](bugs/history/client-bad-sample-shortens-previous-increase.md)
+- [Renumbering states renamed the past](bugs/history/client-renumbered-states-relabel-history.md)
+- [A whole window lacked a removed device](bugs/history/consumer-window-export-omits-removed-device.md)
+- [A fault across midnight was in neither day](bugs/history/counter-fault-at-boundary-loses-increase.md)
+- [A signed rollover gave an increase of 0](bugs/history/counter-signed-rollover-zeroes-increase.md)
+- [A dip of a counter added its whole total](bugs/history/counter-small-decrease-adds-whole-total.md)
+- [A round of sealing needed a file that had expired](bugs/history/expired-rollup-file-fails-rounds.md)
+- [Frames expired although their rollups had failed](bugs/history/frames-expire-after-failed-rollups.md)
+- [A file that one twin briefly lacked erased sealed statistics](bugs/history/operator-damaged-file-erases-sealed-statistics.md)
+- [Late rows replaced the statistics of expired readings](bugs/history/operator-late-rows-replace-expired-statistics.md)
+- [A restore deleted history under a former retention](bugs/history/operator-restore-applies-former-retention.md)
+- [A twin that caught up from the log lacked statistics](bugs/history/operator-returning-twin-lacks-statistics.md)
+- [The manual's --origin 06:00 was refused](bugs/history/origin-time-of-day-is-refused.md)
+- [fastparquet misread exports](bugs/history/parquet-export-misread-by-fastparquet.md)
+- [The month's recipe billed the time of faults](bugs/history/recipe-bills-faults-at-the-mean.md)
+- [Exports of samples ignored --timezone](bugs/history/sample-export-ignores-timezone.md)
+- [Rollups of an unknown definition vanished](bugs/history/unknown-definition-drops-rollups.md)
+- [The first fraction doubled the windows of a channel](bugs/history/windows-split-by-inferred-type.md)
 
 ### Link
 
 - [A collapse of the link made `high` stale after the checksum grew](bugs/link/collapse-repairs-single-row-frames.md)
+- [Gateway restarts spent an exhausted link beyond its budget](bugs/link/limit-restarts-overspend-exhausted-link.md)
+- [While shore was down, each gateway spent the whole remaining budget](bugs/link/limit-shore-outage-overspends-budget.md)
+- [Slow scans stayed widened on an idle link](bugs/link/limit-slow-scans-widen-idle-link.md)
 - [A slow upload of a channel list was repeated](bugs/link/link-channel-list-uploaded-repeatedly.md)
 - [A lane stayed decimated after a storm](bugs/link/link-decimation-outlasts-storm.md)
 - [A channel list within every limit could not register](bugs/link/link-largest-channel-list-never-registers.md)
 - [A long lag limit for `low` made `normal` stale](bugs/link/link-long-low-limit-makes-normal-stale.md)
 - [Two model uploads cancelled each other](bugs/link/link-model-uploads-livelock.md)
 - [Parity starved all retransmissions on the slowest links](bugs/link/link-parity-starves-retransmissions.md)
+- [A previous link session's parity lost saved rows](bugs/link/link-stale-parity-loses-saved-rows.md)
 - [Shed lanes got no turn after a gateway takeover](bugs/link/link-takeover-ends-shed-turns.md)
 - [Unequal lag limits degraded `high` repeatedly](bugs/link/link-unequal-lag-limits-degrade-high-repeatedly.md)
 - [A wide lane defeated decimation and was never shed](bugs/link/link-wide-lane-defeats-decimation.md)
+- [Without a downlink, four new guards stopped `high`](bugs/link/record-guard-changes-stop-one-way-frames.md)
+- [On a link with a budget, a running gateway missed the twins' start](bugs/link/record-metered-gateway-misses-start-of-twins.md)
 - [A refused gateway dialled without a pause](bugs/link/refused-gateway-has-no-backoff.md)
+- [A gateway never found a site that had moved during an outage](bugs/link/replica-gateway-misses-moves-during-outage.md)
 - [A backlog of the priority with the shorter lag limit was not widened](bugs/link/shorter-lag-limit-backlog-is-not-widened.md)
 - [A small backfill lengthened every `high` frame](bugs/link/small-backfill-lengthens-high-frames.md)
 - [Training took calm rows for expensive ones](bugs/link/training-selects-calm-windows.md)
@@ -332,11 +398,30 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 ### Operations
 
 - [Connections without a token had no limit](bugs/operations/anonymous-connections-unlimited.md)
+- [The `--before` that `restore` listed rolled other sites back](bugs/operations/backup-listed-before-restores-former-epoch.md)
+- [A lost rollup file with two names ended a site's backups](bugs/operations/backup-lost-rollup-file-ends-backups.md)
+- [Provisional twins refilled a restored site under the backup's rules](bugs/operations/backup-provisional-twins-miss-refilled-alarm.md)
+- [A twin that was installed again during the authority's rotation never rejoined](bugs/operations/backup-reinstalled-twin-distrusts-next-authority.md)
+- [Replacing a lost twin in the topology did not bring the site back](bugs/operations/backup-replacing-lost-twin-leaves-site-down.md)
+- [After a restore, twins ran an outdated plan that they had refused](bugs/operations/backup-restore-adopts-refused-revision.md)
+- [`restore` selected the empty backup of a later epoch](bugs/operations/backup-restore-selects-empty-epoch.md)
 - [A backup stream outlived a revocation and a paused twin](bugs/operations/backup-stream-never-ends.md)
+- [Backups succeeded although none could be restored](bugs/operations/backup-succeeds-with-damaged-shared-file.md)
 - [`bench` failed if a twin restarted while it read history](bugs/operations/bench-fails-at-restart-during-history-read.md)
+- [`bench` reported right values as violations of P1](bugs/operations/bench-reports-right-values.md)
 - [Without systemd, a second `install` did not reload the node](bugs/operations/install-without-systemd-starts-second-process.md)
 - [An interrupted revocation left the token valid](bugs/operations/interrupted-revocation-leaves-token-valid.md)
 - [A name that changed from a device to a gateway kept its credential](bugs/operations/node-keeps-credential-of-former-role.md)
+- [A shorter `audit_retention` deleted the audit log without consent](bugs/operations/operator-audit-log-deleted-without-consent.md)
+- [The daily backup failed after the guide's first backup](bugs/operations/operator-backup-timer-fails-after-manual-backup.md)
+- [One damaged file in a deferred restore stopped all later backups](bugs/operations/operator-deferred-restore-never-ends.md)
+- [`rollout --overwrite` shortened a spool without consent](bugs/operations/operator-overwrite-deletes-unsent-rows.md)
+- [`apply --revoke` during a rotation made every rollout fail](bugs/operations/operator-reissued-credential-fails-rollouts.md)
+- [A removed site's sealed files were never verified](bugs/operations/operator-removed-site-is-never-scrubbed.md)
+- [A restored site evaluated its refill under older alarm rules](bugs/operations/operator-restore-refills-under-former-rules.md)
+- [A restore from an older deployment directory revived a revoked token](bugs/operations/operator-restore-revives-revoked-token.md)
+- [A revocation from an older deployment directory revoked nothing](bugs/operations/operator-revocation-misses-rotated-credential.md)
+- [A second upgrade ran the plan of the first, abandoned one](bugs/operations/operator-second-upgrade-reverts-plan.md)
 - [An added site's first rules missed its earlier readings](bugs/operations/ops-added-site-misses-early-alarms.md)
 - [`backup` replaced a good file with an empty one](bugs/operations/ops-backup-without-sites-succeeds.md)
 - [A device whose input had ended ignored reloads](bugs/operations/ops-device-ignores-reload-after-input-ends.md)
@@ -379,6 +464,11 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [One stopped site blocked the backup of the others, and could not be restored alone](bugs/operations/panicked-site-blocks-backup-and-restore.md)
 - [`recover` succeeded on a replica without a usable snapshot](bugs/operations/recover-accepts-damaged-snapshot.md)
 - [Rows in a former data directory counted as saved](bugs/operations/reload-to-other-data-directory-reports-saved.md)
+- [`restore` only mentioned the clock, after it had restored](bugs/operations/restore-does-not-confirm-clock.md)
+- [After a restore, missing backups never fired an alert](bugs/operations/storage-backup-alert-never-fires-after-restore.md)
+- [Twins that restarted empty replaced their only backup file](bugs/operations/storage-file-backup-replaced-by-empty-site.md)
+- [A backup to a file replaced the last copy of a lost sealed file](bugs/operations/storage-file-backup-replaces-last-copy.md)
+- [One twin from an older deployment directory deleted history everywhere](bugs/operations/storage-stale-directory-twin-deletes-history.md)
 - [Unfinished handshakes excluded gateways, peers and devices](bugs/operations/unfinished-handshakes-exclude-nodes.md)
 - [`backup` replaced a file that it could not read](bugs/operations/unreadable-backup-is-replaced.md)
 - [The upgrade test failed when it ran long](bugs/operations/upgrade-test-duration.md)
@@ -389,19 +479,30 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [The mean of nearly opposite directions was 180 degrees wrong](bugs/reads/client-circular-mean-points-opposite.md)
 - [`condition --watch` kept showing `false` while its results were late](bugs/reads/client-cli-condition-watch-ignores-delay.md)
 - [More than five concurrent exports almost stopped](bugs/reads/client-concurrent-exports-stall.md)
+- [On nine or more sites, a Go subscription flagged fresh slow values as stale](bugs/reads/client-fleet-subscription-flags-fresh-values.md)
+- [One hung twin delayed sign-outs between the healthy ones](bugs/reads/client-hung-twin-delays-sign-out.md)
 - [The Go client did not age values during a suspension](bugs/reads/client-ignores-suspension.md)
+- [A cut-off twin's site list made an export incomplete](bugs/reads/client-isolated-twin-hides-granted-site.md)
 - [A delayed aggregate was fresh](bugs/reads/client-late-aggregate-is-fresh.md)
 - [A twin without a quorum answered paged reads with empty pages](bugs/reads/client-paged-read-does-not-fail-over.md)
 - [PromQL failed for all sites while its twin rebuilt one](bugs/reads/client-promql-fails-for-all-sites-during-rebuild.md)
+- [An unpacked subscription kept a value fresh after its limit was shortened](bugs/reads/client-python-keeps-old-stale-limit.md)
 - [A read across sites lacked a site that two twins served](bugs/reads/client-read-across-sites-does-not-fail-over.md)
 - [Reads across sites stayed on a twin that was cut off from its peers](bugs/reads/client-read-across-sites-stays-on-cut-off-twin.md)
+- [A site that left a stream silenced the others, or looked healthy](bugs/reads/client-removed-site-silences-shared-subscription.md)
 - [A slow read across sites stayed on a cut-off twin](bugs/reads/client-slow-read-across-sites-stays-on-cut-off-twin.md)
 - [A subscription kept a removed channel as fresh](bugs/reads/client-subscription-keeps-removed-channel.md)
+- [Unblocking a user revived the session that blocking had ended](bugs/reads/client-unblocking-revives-ended-session.md)
 - [A watch kept the result of a planned device after it had connected](bugs/reads/client-watch-keeps-placeholder-of-connected-device.md)
 - [A watch omitted a device that was planned after its start](bugs/reads/client-watch-omits-newly-planned-device.md)
 - [A watch kept the last result of a removed device](bugs/reads/client-watch-omits-removed-device.md)
 - [`watch` printed an as-of time that moved backward](bugs/reads/client-watch-prints-time-backward.md)
 - [A watch looked current while commits lagged](bugs/reads/client-watch-stays-false-while-commits-lag.md): **superseded** by [Three answers that are refused instead of wrong](bugs/reads/../../decisions/refused-answers.md).
+- [A Go watch kept a result for seconds without any message](bugs/reads/consumer-go-watch-outlasts-stale-value.md)
+- [PromQL sometimes averaged live directions across north](bugs/reads/consumer-promql-averages-directions-across-north.md)
+- [PromQL functions of all samples omitted streams and expired readings silently](bugs/reads/consumer-promql-omits-stream-without-info.md)
+- [A resumed watch over several sites accepted a second unit](bugs/reads/consumer-python-watch-accepts-other-unit.md)
+- [An export gave a site with a space in its name another site's readings](bugs/reads/consumer-site-name-with-space-exports-other-site.md)
 - [An aggregate refused `°C` with `degC`](bugs/reads/core-aggregate-refuses-equal-units.md)
 - [`announcements` showed one device's bounds for another](bugs/reads/core-announcements-table-shows-other-devices-bound.md)
 - [A watch repeated one excursion after a device's restart](bugs/reads/core-watch-flaps-after-device-restart.md)
@@ -413,6 +514,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A lease's announced end preceded its start](bugs/reads/lease-ends-before-its-start.md)
 - [The lease of a removed channel had no announced end](bugs/reads/lease-of-removed-channel-never-ends.md)
 - [Leases were listed as active after a widening](bugs/reads/lease-stays-active-after-widening.md)
+- [A sign-in took the wrong name, or gave a false reason](bugs/reads/peer-oidc-group-overage-refuses-member.md)
 - [A sum was fresh without a planned device](bugs/reads/read-aggregate-omits-planned-device.md)
 - [A resumed subscription kept the old lag limit](bugs/reads/read-client-keeps-old-lag-limit.md)
 - [A subscription kept a value when the time resolution became finer](bugs/reads/read-client-keeps-value-at-finer-resolution.md)
@@ -492,10 +594,16 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A loss before a list edit made later pauses read `lost`](bugs/rows/loss-before-list-edit-labels-later-gaps.md)
 - [A slow channel read `lost` among saved rows after a rollback](bugs/rows/loss-report-marks-saved-rows.md)
 - [Dropped rows after a step back of their clock read as `no_data`](bugs/rows/lost-rows-after-step-back-read-no-data.md)
+- [A removed device's backlog stayed `pending` for good](bugs/rows/operator-removed-device-stays-pending.md)
+- [After an upgrade and a restore, an added channel's lost readings read as `no_data`](bugs/rows/operator-restore-hides-loss-of-added-channel.md)
 - [Lost rows after an overtaken live frame lie in no gap](bugs/rows/overtaken-frame-hides-lost-rows.md)
 - [A start that registered again reported a loss of no rows](bugs/rows/own-rows-reported-as-lost.md)
 - [A slow channel's dropped reading read as `no_data`](bugs/rows/partial-resumption-hides-lost-sample.md)
 - [A power loss of a row that a lane had resumed with left a false gap](bugs/rows/power-loss-of-resumed-row-leaves-gap.md)
+- [A channel that lacked no reading had certain `lost` gaps](bugs/rows/record-complete-channel-reads-as-lost.md)
+- [Without a downlink, spooled readings read as a certain `no_data`](bugs/rows/record-lost-downlink-reads-as-no-data.md)
+- [In an outage, `Write` drifted to a wall clock that it had refuted](bugs/rows/record-outage-adopts-wrong-wall-clock.md)
+- [Devices kept using a `min_delay` that had been refuted](bugs/rows/record-refuted-min-delay-keeps-ages-low.md)
 - [A sample with a refused timestamp ended a lost gap](bugs/rows/refused-sample-ends-lost-gap.md)
 - [A restore to before a device's first checkpoint leaves evicted rows in no gap](bugs/rows/restore-before-first-checkpoint.md)
 - [Rows that only a newer copy of a disk had counted as saved](bugs/rows/returned-disk-copy-hides-rows.md)
@@ -541,12 +649,44 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [The Sparkplug host got no backfill of a failed turbine](bugs/sources/connector-sparkplug-stopped-device-not-backfilled.md)
 - [A changed channel lost its Sparkplug backfill](bugs/sources/connector-sparkplug-type-change-drops-backfill.md)
 - [A correction missed its sample across a step of cluster time](bugs/sources/correction-misses-across-step.md)
+- [An added `high` channel was polled on a full server](bugs/sources/device-added-high-channel-is-polled.md)
+- [A backlog of batched messages stalled the device](bugs/sources/device-batched-backlog-stalls-device.md)
+- [One batch per topic made a computed channel wrong](bugs/sources/device-batched-topics-mix-scans-in-computed-channel.md)
+- [A throttled tag stayed throttled after a crash](bugs/sources/device-crash-keeps-tag-throttled.md)
+- [With `time_resolution`, a crash stored changes twice](bugs/sources/device-crash-repeats-moved-samples.md)
+- [A dead letter took over a renamed channel](bugs/sources/device-dead-letter-takes-over-renamed-channel.md)
+- [A silent Modbus unit caused gaps in the others](bugs/sources/device-dead-modbus-unit-causes-gaps-in-others.md)
+- [Tables that `filter` excluded counted as losses](bugs/sources/device-filtered-tables-count-as-losses.md)
+- [A node that appeared late made an old reading fresh](bugs/sources/device-late-node-makes-old-value-fresh.md)
+- [A broker's backlog prevented every connection](bugs/sources/device-mqtt-backlog-prevents-connection.md)
+- [`probe` proposed settings that mixed two machines](bugs/sources/device-probe-mixes-two-machines.md)
+- [`probe` took a device's shared messages](bugs/sources/device-probe-takes-shared-messages.md)
+- [A computed channel ignored a slow input after a restart](bugs/sources/device-restart-forgets-slow-input.md)
+- [A computed channel mixed scans after a restart](bugs/sources/device-restart-mixes-scans-in-computed-channel.md)
+- [SIGTERM dropped a divided line with status 0](bugs/sources/device-sigterm-drops-divided-line.md)
+- [Changes that a stalled server dropped were not counted](bugs/sources/device-stalled-server-loses-changes-uncounted.md)
+- [The unit check missed OPC UA's standard names](bugs/sources/device-standard-unit-names-are-not-checked.md)
+- [A unit that was unreadable once was never checked](bugs/sources/device-unreadable-unit-is-never-checked.md)
 - [Open again: a late OPC UA change leaves an earlier run's held samples](bugs/sources/failed-source-opcua-late-change-misses-earlier-run.md)
 - [Open again: a late OPC UA change misses the previous session's held samples](bugs/sources/failed-source-opcua-late-change-misses-earlier-session.md)
 - [What no device could decide while held values had no flag](bugs/sources/held-values-without-a-flag.md): **superseded** by [held values are flagged](bugs/sources/../../decisions/held-and-disputed.md).
 - [Editing one channel stored the other channels' repeated rows again](bugs/sources/known-repeated-file-after-other-channel-edit.md)
 - [Automatic changes of type used up the channel lists](bugs/sources/known-source-types-exhaust-channel-lists.md)
 - [`1.500` was saved as 1.5, although its file disproved that](bugs/sources/known-unquoted-thousands-read-as-fraction.md)
+- [A former topic filter filled the broker's queue](bugs/sources/mqtt-former-subscription-fills-queue.md)
+- [A moved device sent another's readings as its own](bugs/sources/operator-moved-device-copies-readings.md)
+- [Rows that a restore lost read as `no_data` after an upgrade](bugs/sources/operator-upgraded-spool-hides-lost-rows.md)
+- [A Modbus server that ignored large requests was stale half of the time](bugs/sources/peer-modbus-request-limit-makes-values-stale.md)
+- [No reading arrived from a broker that binds the client ID](bugs/sources/peer-mqtt-bound-client-id-stops-readings.md)
+- [A dead letter had the device's uncorrected time](bugs/sources/peer-mqtt-dead-letter-keeps-wrong-clock.md)
+- [A grant of QoS 0 was ignored](bugs/sources/peer-mqtt-downgraded-qos-is-ignored.md)
+- [The device pinned the certificate of an HTTPS endpoint](bugs/sources/peer-opcua-https-endpoint-prevents-connection.md)
+- [A lost ActivateSession response locked the device out](bugs/sources/peer-opcua-lost-activation-locks-out-device.md)
+- [A lost response leaked monitored items](bugs/sources/peer-opcua-lost-response-leaks-items.md)
+- [A polled tag stayed good after its unit changed](bugs/sources/peer-opcua-polled-tag-misses-unit-change.md)
+- [A change of `source.security` locked the device out](bugs/sources/peer-opcua-security-change-locks-out-device.md)
+- [A structure was decoded with its former definition](bugs/sources/peer-opcua-structure-change-swaps-members.md)
+- [A server's limits were applied in the wrong direction](bugs/sources/peer-opcua-unequal-buffers-prevent-connection.md)
 - [A structured quality was ignored](bugs/sources/source-bad-quality-object-is-good.md)
 - [A bad status code was ignored](bugs/sources/source-bad-status-code-is-good.md)
 - [A batch that needed two types lost readings](bugs/sources/source-batch-needs-int-and-uint.md)
@@ -654,6 +794,11 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 ### Sparkplug
 
 - [One old sample held up its device's Sparkplug backfill](bugs/sparkplug/client-sparkplug-old-sample-blocks-backfill.md)
+- [Sparkplug's backfill flooded a slow host again and again](bugs/sparkplug/consumer-sparkplug-backfill-repeats-without-end.md)
+- [Sparkplug kept publishing a device that had left its label selector](bugs/sparkplug/consumer-sparkplug-publishes-unselected-device.md)
+- [A restarted Sparkplug publisher never backfilled a removed device](bugs/sparkplug/consumer-sparkplug-restart-drops-removed-device.md)
+- [A restarted Sparkplug publisher skipped the downtime of an added site](bugs/sparkplug/consumer-sparkplug-restart-skips-added-site.md)
+- [A change of unit kept a channel's last missed sample from the host](bugs/sparkplug/consumer-sparkplug-unit-change-drops-last-sample.md)
 - [A Sparkplug host lacked a channel that was never live](bugs/sparkplug/sparkplug-omits-channel-that-was-never-live.md)
 - [A Sparkplug host lacked the last samples of a removed channel](bugs/sparkplug/sparkplug-removed-channel-loses-last-samples.md)
 - [Each restart of the Sparkplug publisher left a hole at the host](bugs/sparkplug/sparkplug-restart-loses-downtime.md)

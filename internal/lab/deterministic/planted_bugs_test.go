@@ -74,7 +74,7 @@ var plantedBugs = map[string]plantedBug{
 	},
 	"time a clock step": {"shore/twin/alarm/run.go", "return 0, true", "return max(distanceMs, 0), true"},
 	"drop the alarm of a removed channel": {
-		"shore/twin/alarm/binding.go", "case d.retirePoint(p, info, nowMs, editMs):", "case false:",
+		"shore/twin/alarm/binding.go", "case d.retirePoint(", "case false && d.retirePoint(",
 	},
 	"ignore a loss":                  {"shore/twin/ledger/lane.go", "l.lost.Add(lost)", "_ = lost"},
 	"ignore a checkpoint":            {"shore/twin/rows.go", "device.ledger.AddCheckpoint(end)", ""},
