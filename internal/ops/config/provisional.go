@@ -19,8 +19,8 @@ const (
 func (c *Twin) GetAuditDirectory() string { return filepath.Join(c.DataDirectory, auditDirectoryName) }
 
 // isCacheDetached reports whether no revision has run on the present content of the data directory, whose path is
-// relative to directory. That content is then empty, restored or of an earlier release, and a cached revision that shares
-// no history with the installed one is from an abandoned upgrade.
+// relative to directory. That content is then empty, restored or of an earlier release, and a cached revision that
+// shares no history with the installed one is from an abandoned upgrade.
 func (c *Twin) isCacheDetached(directory string) bool {
 	resolved := Twin{DataDirectory: c.DataDirectory}
 	_ = ResolvePath("", &resolved.DataDirectory, directory) // Complete reports an empty path.
