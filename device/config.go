@@ -1,6 +1,7 @@
 package device
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -146,7 +147,9 @@ func (c *Config) validate() (*schema.Schema, error) {
 		}
 	}
 	if program, err := expression.Compile(channels); err == nil {
-		channels = program.CompleteChannels()
+		if channels = program.CompleteChannels(); program.Ambiguity != nil {
+			cmp.Or(c.Logger, slog.Default()).Warn("a computed channel will have only faults", "error", program.Ambiguity)
+		}
 	} else {
 		problems = append(problems, err)
 	}

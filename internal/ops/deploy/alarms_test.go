@@ -12,6 +12,7 @@ import (
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/alarmrule"
+	"twinsync.example/twinsync/internal/schema/table"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
@@ -150,4 +151,21 @@ func TestExpressionRuleWatchesAComputedChannel(t *testing.T) {
 		Name: "idle", Condition: "fenmark/*/idle != 0", Message: "state != 'Run' and wind > 5",
 		ChannelExpression: "state != 'Run' and wind > 5",
 	}})
+}
+
+func TestAmbiguousExpressionIsRefusedByApplyAndReadByADevice(t *testing.T) {
+	const header = "channel,bound,max_bound,priority,expression\nword,0,0,high,\n"
+	_, err := createDeployment(t, header+"high_byte,0,0,high,word // 256\n")
+	expect.Equal(t, "the list is refused", strings.Contains(fmt.Sprint(err), "floor(a / b)"), true)
+
+	directory := expect.Must(createDeployment(t, header))
+	editFile(t, filepath.Join(directory, PlanName), "  link_kbps:",
+		"  alarms: [{name: odd, condition: word + 1 > 512 // 2}]\n  link_kbps:")
+	_, err = Prepare(directory, nil)
+	expect.Equal(t, "the rule is refused", strings.Contains(fmt.Sprint(err), "floor(a / b)"), true)
+
+	var device config.Device
+	expect.NoError(t, config.Load(filepath.Join(directory, "fenmark", "wtg1", configName), &device))
+	device.RuleChannels = []table.RuleChannel{{Name: "odd", Expression: "word + 1 > 512 // 2"}}
+	expect.Equal(t, "channels of a deployed rule", len(expect.Must(device.ReadChannelRows())), 2)
 }

@@ -316,7 +316,7 @@ func (g *DeviceGroup) readSchema() (*schema.Schema, error) {
 		return nil, err
 	}
 	list, err := schema.New(table.ListChannels(rows))
-	if err != nil {
+	if err = errors.Join(err, table.CheckAmbiguity(rows)); err != nil {
 		return nil, fmt.Errorf("%s: %w", g.Channels, err)
 	}
 	return list, nil

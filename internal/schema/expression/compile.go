@@ -59,6 +59,10 @@ func compileChannel(list *listCompiler, index int) (*Output, error) {
 		return nil, &Error{index, output.definition.Name, c.err}
 	}
 	output.root, output.IsWhole = root.node, root.valueType == wholeType
+	if err := list.findAmbiguity(output.definition.Expression, output.definition.Name); err != nil {
+		list.Ambiguity = errors.Join(list.Ambiguity, &Error{index, output.definition.Name, err})
+		output.root = func(Scan, int64) result { return result{quality: schema.SensorFault} }
+	}
 	output.definition.Interval = cmp.Or(output.definition.Interval, c.minInterval)
 	slices.Sort(output.dependencies)
 	output.dependencies = slices.Compact(output.dependencies)
@@ -78,9 +82,6 @@ func (c *compiler) fail(format string, arguments ...any) operand {
 func (c *compiler) compileText(text string) operand {
 	if len(text) > schema.MaxExpressionLength {
 		return c.fail("it has %d bytes, and the limit is %d", len(text), schema.MaxExpressionLength)
-	}
-	if err := c.checkText(text, c.output.definition.Name); err != nil {
-		return c.fail("%w", err)
 	}
 	tree, err := parser.Parse(text)
 	if err == nil {

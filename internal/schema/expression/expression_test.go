@@ -171,8 +171,6 @@ func TestMistakesAreNamed(t *testing.T) {
 		"mean(direction, '1m')":     "circular",
 		"mean(state, '1m')":         "codes",
 		"rate(1, '1m') + state":     "reads no channel",
-		"state // 256":              "floor(a / b)",
-		"state /* 2 */ + 1":         "no comments",
 		"1 + 2":                     "never be sampled",
 		"state / 2":                 "can have a fraction",
 		"[state]":                   "is not a number",
@@ -311,15 +309,21 @@ func BenchmarkEvaluate(b *testing.B) {
 	}
 }
 
-func TestNameThatReadsAsACalculationIsRefused(t *testing.T) {
-	for text, isRefused := range map[string]bool{
-		"wind-1 * 2": true, "(wind-1)": true, "wind - 1": false, "wind-10": false, "wind-1.5": false,
-		"channel('wind-1') * 2": false, "channel('a//b')": false,
+func TestAmbiguousExpressionFailsOnlyItsOwnChannel(t *testing.T) {
+	for text, advice := range map[string]string{
+		"wind-1 * 2": "channel('wind-1')", "(wind-1)": "channel('wind-1')", "wind // 2": "floor(a / b)",
+		"wind /* it's */ // 2 /* ' */": "floor(a / b)", "wind /* wind-1, see https://example.com */ + 1": "",
+		"wind - 1": "", "wind-10": "", "wind-1.5": "", "channel('wind-1') * 2": "", "channel('a//b')": "",
 	} {
-		channels := append(listChannels(schema.Float, text), schema.Channel{Name: "wind-1"},
-			schema.Channel{Name: "a//b"}, schema.Channel{Name: "wind-state", Expression: "wind-state"})
-		_, err := Compile(channels)
-		expect.Equal(t, text, []bool{err != nil, strings.Contains(fmt.Sprint(err), "channel('wind-1')")},
-			[]bool{isRefused, isRefused})
+		channels := append(listChannels(schema.Float, text), schema.Channel{Name: "wind-1"}, schema.Channel{Name: "a//b"},
+			schema.Channel{Name: "wind-state", Expression: "wind-state"})
+		program, inputs := expect.Must(Compile(channels)), make(samples, len(channels))
+		for index := range inputs {
+			inputs.set(index, 1, schema.Good, 0)
+		}
+		expect.Equal(t, text+" is ambiguous", program.Ambiguity != nil, advice != "")
+		expect.Equal(t, text+" has its advice", strings.Contains(fmt.Sprint(program.Ambiguity), advice), true)
+		expect.Equal(t, text+" is good", program.Outputs[0].Evaluate(inputs, 1).Quality.IsGood(), advice == "")
+		expect.Equal(t, "other channel", formatResult(program.Outputs[1], inputs, 1), "0")
 	}
 }

@@ -45,8 +45,11 @@ type Output struct {
 // Program holds the computed channels of one list, and the state of their rates and means.
 type Program struct {
 	// Outputs has each after those that it reads.
-	Outputs  []*Output
-	channels []schema.Channel
+	Outputs []*Output
+	// Ambiguity joins an *Error for each expression with two possible meanings. Every result of one is a SensorFault.
+	// Compile accepts it, so that a device with such a list records its other channels.
+	Ambiguity error
+	channels  []schema.Channel
 }
 
 // Error is a mistake in the expression of one channel.

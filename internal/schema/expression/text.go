@@ -9,7 +9,7 @@ import (
 	"unicode/utf8"
 )
 
-var quotedText = regexp.MustCompile(`'(\\.|[^'\\])*'|"(\\.|[^"\\])*"|` + "`[^`]*`")
+var quoteOrComment = regexp.MustCompile(`'(\\.|[^'\\])*'|"(\\.|[^"\\])*"|/\*(?s:.*?)\*/|` + "`[^`]*`")
 
 func isNameRune(r rune) bool {
 	return unicode.IsLetter(r) || unicode.IsDigit(r) || r == '_' || r == '$' || r == '.'
@@ -21,11 +21,11 @@ func isUnusualName(name string) bool {
 		strings.ContainsFunc(name, func(r rune) bool { return !isNameRune(r) })
 }
 
-// checkText refuses what the parser would silently read otherwise than the author of the channel ownName can mean.
-func (c *listCompiler) checkText(text, ownName string) error {
-	text = quotedText.ReplaceAllString(text, "''")
-	if strings.Contains(text, "//") || strings.Contains(text, "/*") {
-		return errors.New("it has // or /*, but there are no comments; write floor(a / b) for a whole quotient")
+// findAmbiguity describes what the parser would silently read otherwise than the author of channel ownName can mean.
+func (c *listCompiler) findAmbiguity(text, ownName string) error {
+	text = quoteOrComment.ReplaceAllString(text, "''")
+	if strings.Contains(text, "//") {
+		return errors.New("it has //; write floor(a / b) for a whole quotient, or /* text */ for a comment")
 	}
 	for _, name := range c.unusualNames {
 		if name != ownName && containsName(text, name) {

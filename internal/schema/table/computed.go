@@ -85,6 +85,15 @@ func checkExpressions(rows []ChannelRow) error {
 	return nil
 }
 
+// CheckAmbiguity fails if a device would give a channel of rows only faults; see expression.Program.Ambiguity.
+func CheckAmbiguity(rows []ChannelRow) error {
+	program, err := compileRows(slices.Clone(rows))
+	if err != nil {
+		return err
+	}
+	return program.Ambiguity
+}
+
 // ListMeasuredRows returns the rows that a source has to read.
 func ListMeasuredRows(rows []ChannelRow) []ChannelRow {
 	return slices.DeleteFunc(slices.Clone(rows), func(row ChannelRow) bool { return row.IsComputed() })

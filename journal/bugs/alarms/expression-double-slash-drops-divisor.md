@@ -8,8 +8,8 @@
 
 **Cause:** The parser takes `//` and `/*` for the start of a comment.
 
-**Fix:** Both are refused outside quotes, with the advice `floor(a / b)`.
+**Fix:** `apply` refuses `//` outside quotes and `/* */` comments, with the advice `floor(a / b)`.
 
-**Test:** `TestMistakesAreNamed`.
+**Test:** `TestAmbiguousExpressionFailsOnlyItsOwnChannel`.
 
-**Cost:** A device whose list has such an expression does not start until it is corrected. `apply` names it.
+**Cost:** A deployed channel with such an expression has only faults until it is corrected. `apply` names it.

@@ -13,6 +13,6 @@ message gives both unambiguous forms.
 
 **Rejected:** Preferring the name would silently change the result of a list that means the subtraction.
 
-**Test:** `TestNameThatReadsAsACalculationIsRefused`.
+**Test:** `TestAmbiguousExpressionFailsOnlyItsOwnChannel`.
 
-**Cost:** A device whose list has such an expression does not start until it is corrected. `apply` names it.
+**Cost:** A deployed channel with such an expression has only faults until it is corrected. `apply` names it.
