@@ -169,3 +169,12 @@ func TestAmbiguousExpressionIsRefusedByApplyAndReadByADevice(t *testing.T) {
 	device.RuleChannels = []table.RuleChannel{{Name: "odd", Expression: "word + 1 > 512 // 2"}}
 	expect.Equal(t, "channels of a deployed rule", len(expect.Must(device.ReadChannelRows())), 2)
 }
+
+func TestListedComputedChannelIsWatchedWithoutARule(t *testing.T) {
+	directory := expect.Must(createDeployment(t,
+		"channel,bound,max_bound,priority,expression\noil,1,1,high,\nfault_oil,0,0,high,oil > 80\n"))
+	var twin config.Twin
+	expect.NoError(t, config.Load(filepath.Join(directory, "twin-1", configName), &twin))
+	expect.Equal(t, "watched channels", twin.Planned["fenmark"].WatchedChannels,
+		[]alarmrule.WatchedChannels{{Devices: []string{"wtg1", "wtg2"}, Channels: []string{"fault_oil"}}})
+}

@@ -63,6 +63,11 @@ func (r *renderer) resolveSiteRules(site *Site) error {
 	return errors.Join(problems...)
 }
 
+// isRuleChannel reports whether channel, of the schema of g, is that of an expression rule.
+func (g *DeviceGroup) isRuleChannel(channel *schema.Channel) bool {
+	return slices.Contains(g.ruleChannels, table.RuleChannel{Name: channel.Name, Expression: channel.Expression})
+}
+
 // isComparison reports whether text compares streams with a number, so that shore can evaluate it by itself.
 func isComparison(text string, lists [][]schema.Channel) bool {
 	rule, err := alarmrule.Rule{Name: "rule", Condition: text}.Compile()

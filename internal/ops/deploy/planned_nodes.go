@@ -30,10 +30,10 @@ func listPlannedNodes(plan *Plan) (map[string]config.PlannedNodes, error) {
 	return bySite, nil
 }
 
-// listWatchedChannels merges the groups of site in which the rules name the same channels.
+// listWatchedChannels merges the groups of site that have the same watched channels.
 func listWatchedChannels(site *Site) (result []alarmrule.WatchedChannels, _ error) {
 	rules, err := alarmrule.CompileList(site.Alarms)
-	if err != nil || len(rules) == 0 {
+	if err != nil {
 		return nil, err
 	}
 	for _, group := range site.Devices {
@@ -42,6 +42,11 @@ func listWatchedChannels(site *Site) (result []alarmrule.WatchedChannels, _ erro
 			return nil, err
 		}
 		var channels []string
+		for _, channel := range list.Channels {
+			if channel.IsComputed() && !group.isRuleChannel(&channel) {
+				channels = append(channels, channel.Name)
+			}
+		}
 		for _, rule := range rules {
 			streams := rule.Set.Pattern
 			if _, found := list.FindChannel(string(streams.Channel)); found &&

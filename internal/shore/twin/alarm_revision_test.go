@@ -113,3 +113,21 @@ func TestWildcardSkipsTheChannelOfAnExpressionRule(t *testing.T) {
 	saveResult()
 	f.expectAlarms(t)
 }
+
+func TestWildcardSelectsAListedChannelThatWasAnExpressionRule(t *testing.T) {
+	// The expression moves to the channel list in one revision, or in two.
+	for _, hasRevisionWithoutChannel := range []bool{false, true} {
+		f := newFixture(t, Options{})
+		f.applyInput(Input{Capabilities: capability.AlarmEpisodes})
+		segment := f.addDevice("a", oilChannel, newExpressionChannel("oil > 1")).startSegment(schema.High, false)
+		config, wildcards := newExpressionConfig(1, "oil > 1"), []alarmrule.Rule{{Name: "any", Condition: "h* != 0"}}
+		config.Rules = append(config.Rules, wildcards...)
+		if f.commitConfig(config); hasRevisionWithoutChannel {
+			f.commitConfig(SiteConfig{Revision: 2, Rules: wildcards})
+		}
+		f.commitConfig(SiteConfig{Revision: 3, Rules: wildcards, WatchedChannels: config.WatchedChannels})
+		f.nowMs += tickMs
+		f.save(segment.encodeNumber(f.nowMs, 1))
+		f.expectAlarms(t, "a/hot unacknowledged ")
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/alarmrule"
 )
 
 // The channel of an expression rule holds that rule's result, and no measurement. So no wildcard selects it. A device
@@ -27,7 +28,19 @@ func (e *Engine) setRules(byName map[string]*rule) {
 			e.formerRuleChannels = kept[max(len(kept)-maxFormerRuleChannelCount, 0):]
 		}
 	}
+	e.formerRuleChannels = slices.DeleteFunc(e.formerRuleChannels, func(former ruleChannel) bool {
+		// Unless a rule gives the devices a planned channel, their lists do.
+		present := byName[former.name]
+		return (present == nil || present.ChannelExpression == "") && e.isWatchedChannel(former.name)
+	})
 	e.rules = e.newRuleSet(byName)
+}
+
+func (e *Engine) isWatchedChannel(name string) bool {
+	return slices.ContainsFunc(e.watchedChannels, func(watched alarmrule.WatchedChannels) bool {
+		_, found := slices.BinarySearch(watched.Channels, name)
+		return found
+	})
 }
 
 // newRuleSet is the function of that name, with the channels that wildcards skip.
