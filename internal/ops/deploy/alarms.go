@@ -43,7 +43,7 @@ func (r *renderer) checkAlarmRules(site *Site) error {
 		}
 		for _, reach := range reaches {
 			if slices.ContainsFunc(group.Names, reach.SelectsDevice) {
-				reach.AddChannels(list.Channels)
+				reach.AddChannels(list.Channels, group.isRuleChannel)
 			}
 		}
 	}

@@ -178,3 +178,14 @@ func TestListedComputedChannelIsWatchedWithoutARule(t *testing.T) {
 	expect.Equal(t, "watched channels", twin.Planned["fenmark"].WatchedChannels,
 		[]alarmrule.WatchedChannels{{Devices: []string{"wtg1", "wtg2"}, Channels: []string{"fault_oil"}}})
 }
+
+func TestApplyRefusesAWildcardThatMatchesOnlyExpressionRules(t *testing.T) {
+	for channels, isRefused := range map[string]bool{"fault_*": true, "fault_oil": false, "*oil": false} {
+		directory := expect.Must(createDeployment(t, "channel,bound,max_bound,priority\noil,1,1,high\n"))
+		editFile(t, filepath.Join(directory, PlanName), "  link_kbps:", "  alarms: [{name: any, condition: '"+channels+
+			" != 0'}, {name: fault_oil, condition: oil > 80 and oil < 90}]\n  link_kbps:")
+		_, err := Prepare(directory, nil)
+		expect.Equal(t, channels, []bool{err != nil, strings.Contains(fmt.Sprint(err), "which a wildcard skips")},
+			[]bool{isRefused, isRefused})
+	}
+}

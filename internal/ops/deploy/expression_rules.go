@@ -76,7 +76,7 @@ func isComparison(text string, lists [][]schema.Channel) bool {
 	}
 	reach := rule.NewReach("")
 	for _, channels := range lists {
-		reach.AddChannels(channels)
+		reach.AddChannels(channels, nil)
 	}
 	return reach.CheckForm() == nil
 }

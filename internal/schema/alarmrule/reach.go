@@ -15,6 +15,8 @@ type Reach struct {
 	lists [][]schema.Channel
 	// Each of these holds for at least one device or stream, and implies those before it.
 	hasDevice, hasChannel, hasUnit, canFire bool
+	// skippedChannel names the channel of an expression rule that the rule's wildcard matches.
+	skippedChannel string
 	// otherUnit is that of the first selected stream without the condition's.
 	otherUnit string
 	// inheritedUnit stands in for the condition's unit. firstUnit is that of the first stream that the rule compares.
@@ -36,13 +38,17 @@ func (r *Reach) GetUnit() string { return cmp.Or(r.rule.Set.Unit, r.inheritedUni
 // SelectsDevice reports whether the rule concerns the device called name.
 func (r *Reach) SelectsDevice(name string) bool { return r.rule.Set.Pattern.Device.Match(name) }
 
-// AddChannels adds the channel list of a device that the rule selects.
-func (r *Reach) AddChannels(channels []schema.Channel) {
+// AddChannels adds the channel list of a device that the rule selects. isRuleChannel, which can be nil, identifies the
+// channels of expression rules, which a wildcard skips.
+func (r *Reach) AddChannels(channels []schema.Channel, isRuleChannel func(*schema.Channel) bool) {
 	set := r.rule.Set
 	r.hasDevice, r.lists = true, append(r.lists, channels)
 	for index := range channels {
 		channel := &channels[index]
 		if !set.Pattern.Channel.Match(channel.Name) {
+			continue
+		} else if isRuleChannel != nil && !set.Pattern.Channel.IsLiteral() && isRuleChannel(channel) {
+			r.skippedChannel = channel.Name
 			continue
 		}
 		r.hasChannel = true
@@ -74,6 +80,9 @@ func (r *Reach) Check() error {
 	switch {
 	case !r.hasDevice:
 		problem = fmt.Errorf("no device matches %q", set.Pattern.Device)
+	case !r.hasChannel && r.skippedChannel != "":
+		problem = fmt.Errorf("%q matches only channels of expression rules, which a wildcard skips; name one, such as %q",
+			set.Pattern.Channel, r.skippedChannel)
 	case !r.hasChannel:
 		problem = fmt.Errorf("no channel of the selected devices matches %q", set.Pattern.Channel)
 	case !r.hasUnit && r.inheritedUnit != "":

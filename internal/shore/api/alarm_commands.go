@@ -89,7 +89,7 @@ func checkAlarmRules(local *localSite, rules []*alarmrule.Compiled) (warnings []
 		var added schema.Hash
 		for _, device := range devices {
 			if device.Schema.Hash != added && reach.SelectsDevice(device.Name) {
-				reach.AddChannels(device.Schema.Channels)
+				reach.AddChannels(device.Schema.Channels, local.Twin.GetAlarms().IsRuleChannel)
 				added = device.Schema.Hash
 			}
 		}

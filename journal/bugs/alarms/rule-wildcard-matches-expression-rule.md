@@ -16,4 +16,4 @@ operators.
 
 **Test:** `TestWildcardSkipsTheChannelOfAnExpressionRule`.
 
-**Cost:** `apply` still accepts a wildcard that matches only such channels. It needs the capability `alarm-episodes`.
+**Cost:** It needs the capability `alarm-episodes`.

@@ -218,3 +218,9 @@ func (v *View) ListRules() (rules []RuleStatus) {
 	}
 	return rules
 }
+
+// IsRuleChannel reports whether channel is that of a present expression rule.
+func (v *View) IsRuleChannel(channel *schema.Channel) bool {
+	r := v.rules[channel.Name]
+	return r != nil && channel.IsComputed() && r.ChannelExpression == channel.Expression
+}
