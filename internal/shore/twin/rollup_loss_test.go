@@ -248,3 +248,28 @@ func TestMissingFileOfExpiredRollupsFailsNoRound(t *testing.T) {
 	f.seal()
 	expect.Equal(t, "lacking file count", len(f.files.ListLacking()), 0)
 }
+
+func TestLateRowsJoinRetainedOnesWhileTheirSpanStaysOpen(t *testing.T) {
+	t.Parallel()
+	const oldMs = startMs - 3*dayMs
+	options := rollupOptions
+	options.PartitionLength = 2 * time.Second
+	// The span of the second batch has either the first batch or a row of another day when the file is written.
+	for _, isShared := range []bool{true, false} {
+		f := newSealingFixture(t, vfs.NewMem(), options)
+		device := f.addUncountedDevice()
+		f.maintainFor(13 * hourMs)
+		segment := device.startSegment(schema.High, true)
+		f.save(segment.encodeConstant(0, oldMs, oldMs+minuteMs, 4*tickMs)...)
+		if !isShared {
+			segment = device.startSegment(schema.High, true)
+			f.save(segment.encodeTimes(oldMs - dayMs))
+		}
+		f.maintainFor(decoderTimeoutMs / 2)
+		f.save(segment.encodeConstant(1, oldMs+tickMs, oldMs+minuteMs, 4*tickMs)...)
+		for _, waitMs := range []int64{decoderTimeoutMs / 2, 16 * hourMs, 0} {
+			expect.Equal(t, "good count", f.readWindows("speed", oldMs, oldMs+1, time.Hour)[0].GoodCount, 300)
+			f.maintainFor(waitMs)
+		}
+	}
+}

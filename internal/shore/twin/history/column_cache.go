@@ -72,7 +72,7 @@ func (s *scan) getColumnKey(span *Span, column int) columnKey {
 }
 
 func (s *scan) canCache(selected *selection) bool {
-	return s.reader.archive.limiter.columns != nil && selected.span.isClosed &&
+	return s.reader.archive.limiter.columns != nil && selected.span.isClosed && selected.span.rowLimit == 0 &&
 		len(selected.columns) <= maxCachedColumnCount
 }
 

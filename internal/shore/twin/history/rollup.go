@@ -140,7 +140,7 @@ func (r *rollupRange) visitParts(rows timeRange, visit func(window *rollup, part
 func (r *rollupRange) markSpan(span *Span, rows timeRange, identity []byte) {
 	fingerprint := hashIdentity(identity)
 	r.visitParts(rows, func(window *rollup, part timeRange) {
-		if window.file == nil || !span.isClosed || span.closedMs >= window.file.uptimeMs {
+		if window.file == nil || !span.isClosedBefore(window.file.uptimeMs) {
 			window.markStale(part.maxMs+1, fingerprint)
 		}
 	})

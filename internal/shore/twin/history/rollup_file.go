@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -29,6 +30,22 @@ type rollupFile struct {
 	// The file has all that was saved up to the log entry with index, uptimeMs and timeMs. Replicas differ in those.
 	index            uint64
 	uptimeMs, timeMs int64
+	// rowCounts holds the Span.rowCount that the file has of each span with late rows in its range that was not closed
+	// before uptimeMs. It is nil if 0.5.0 has written the file.
+	rowCounts map[SpanID]uint64
+}
+
+// selectSealedRows returns the parts of spans that can have late samples of the file.
+func (f *rollupFile) selectSealedRows(spans []*Span) (parts []*Span) {
+	for _, span := range spans {
+		if rowCount, isListed := f.rowCounts[span.id]; isListed {
+			part := *span
+			part.rowLimit, parts = rowCount, append(parts, &part)
+		} else if span.isClosedBefore(f.uptimeMs) || f.rowCounts == nil && span.id.Index <= f.index {
+			parts = append(parts, span)
+		}
+	}
+	return parts
 }
 
 // getRollupNamePrefix returns how the name of a file with toMs, which is not negative, starts. Names sort by it.
@@ -36,13 +53,28 @@ func getRollupNamePrefix(toMs int64) string { return fmt.Sprintf("%s%016x-", rol
 
 func (f *rollupFile) append(dst []byte) []byte {
 	dst = binary.AppendUvarint(binary.AppendVarint(binary.AppendVarint(dst, f.fromMs), f.toMs), f.index)
-	return binary.AppendVarint(binary.AppendVarint(dst, f.uptimeMs), f.timeMs)
+	dst = binary.AppendVarint(binary.AppendVarint(dst, f.uptimeMs), f.timeMs)
+	if f.rowCounts != nil {
+		dst = binary.AppendUvarint(dst, uint64(len(f.rowCounts)))
+	}
+	for _, id := range slices.SortedFunc(maps.Keys(f.rowCounts), SpanID.compare) {
+		dst = binary.AppendUvarint(id.append(dst), f.rowCounts[id])
+	}
+	return dst
 }
 
 func readRollupFile(name string, value *wire.Reader) rollupFile {
-	return rollupFile{
-		name, value.ReadVarint(), value.ReadVarint(), value.ReadUvarint(), value.ReadVarint(), value.ReadVarint(),
+	file := rollupFile{
+		name, value.ReadVarint(), value.ReadVarint(), value.ReadUvarint(), value.ReadVarint(), value.ReadVarint(), nil,
 	}
+	if value.Len() > 0 {
+		file.rowCounts = map[SpanID]uint64{}
+		for range value.ReadCount() {
+			id := readSpanID(value)
+			file.rowCounts[id] = value.ReadUvarint()
+		}
+	}
+	return file
 }
 
 // listRollupFiles returns the files that overlap a range, in ascending order.

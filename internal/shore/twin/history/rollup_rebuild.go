@@ -184,7 +184,7 @@ func (e *extent) rebuildRun(ctx context.Context, run staleRun) error {
 }
 
 // findRetainedWindows returns the set of the stale windows of run before the horizon whose sealed samples are all
-// retained, because they arrived late. Only the spans that had begun when a file was written can have its samples.
+// retained, because they arrived late.
 func (e *extent) findRetainedWindows(ctx context.Context, spans []*Span, run staleRun) (map[*rollup]bool, error) {
 	isRetained := map[*rollup]bool{}
 	for index := range e.files {
@@ -198,8 +198,7 @@ func (e *extent) findRetainedWindows(ctx context.Context, spans []*Span, run sta
 				}
 			}
 		}
-		earlier := slices.DeleteFunc(slices.Clone(spans), func(span *Span) bool { return span.id.Index > file.index })
-		if err := matcher.matchSamples(ctx, earlier, isRetained); err != nil {
+		if err := matcher.matchSamples(ctx, file.selectSealedRows(spans), isRetained); err != nil {
 			return nil, err
 		}
 	}

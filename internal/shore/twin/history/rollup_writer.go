@@ -51,6 +51,7 @@ func (r *sealRound) writeFile(ctx context.Context, fromMs, toMs int64) error {
 		slices.SortedFunc(slices.Values(r.devices.ListDeviceNames()), compareKeyNames)
 	w := rollupWriter{contents: sha256.New(), peerFile: r.peerFile, file: rollupFile{
 		fromMs: fromMs, toMs: toMs, index: r.state.Index, uptimeMs: r.state.UptimeMs, timeMs: r.state.TimeMs,
+		rowCounts: map[SpanID]uint64{},
 	}}
 	w.isLastChance = fromMs-max(r.state.HorizonMs, r.state.TimeMs-r.state.RetentionMs) <
 		r.state.RetentionMs/retentionDivisor
@@ -146,6 +147,11 @@ func (w *rollupWriter) addDay(ctx context.Context, reader *Reader, streams []int
 	e, err := reader.newExtent(ctx, fromMs, toMs, true)
 	if err != nil {
 		return err
+	}
+	for _, span := range e.spans {
+		if span.delayMs > 0 && span.rows.overlaps(fromMs, toMs) && !span.isClosedBefore(w.file.uptimeMs) {
+			w.file.rowCounts[span.id] = span.rowCount
+		}
 	}
 	for chunk := range slices.Chunk(streams, maxSealedStreamCount) {
 		// The next window shows whether a hole interrupts the last sample.

@@ -196,8 +196,11 @@ func (s *selection) decodeRange(start, end sampleKey) error {
 		}
 		decoder, err := s.replay.seekStart(s.span, stepCount)
 		if err == nil {
-			err = s.replay.decodeSpan(s.span, decoder,
-				func(frame decodedFrame) bool { return s.collectRows(frame, start, end) })
+			var rowCount uint64
+			err = s.replay.decodeSpan(s.span, decoder, func(frame decodedFrame) bool {
+				rowCount += uint64(max(len(frame.rows.Times), 1))
+				return s.collectRows(frame, start, end) && rowCount != s.span.rowLimit
+			})
 		}
 		if !errors.Is(err, errCorrupt) || stepCount == maxStepCount {
 			return err

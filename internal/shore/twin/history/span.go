@@ -37,6 +37,10 @@ func (id SpanID) appendKey(key []byte) []byte {
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(key, id.Index), uint32(id.Message))
 }
 
+func (id SpanID) append(dst []byte) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(dst, id.Index), id.Message)
+}
+
 func (id SpanID) compare(other SpanID) int {
 	return cmp.Or(cmp.Compare(id.Index, other.Index), cmp.Compare(id.Message, other.Message))
 }
@@ -107,6 +111,8 @@ type Span struct {
 	// closedMs is the uptime at which the span was closed. A listing sets it, with isClosed.
 	closedMs int64
 	isClosed bool
+	// rowLimit is 0, or the earlier rowCount at which a scan of this copy stops. It is not stored.
+	rowLimit uint64
 	// tail holds the length-prefixed frames after the last chunk. It is only appended to.
 	tail []byte
 }
@@ -123,6 +129,8 @@ func NewSpan(id SpanID, identity uint64, channels *schema.Schema, priority schem
 
 // GetID returns the span's ID.
 func (s *Span) GetID() SpanID { return s.id }
+
+func (s *Span) isClosedBefore(uptimeMs int64) bool { return s.isClosed && s.closedMs < uptimeMs }
 
 // GetChannels returns the channels of the span's lane.
 func (s *Span) GetChannels() []schema.Channel { return s.Schema.Lanes[s.Priority].Channels }
@@ -186,8 +194,7 @@ func (s *Span) SharesRollup(summary *Summary) bool {
 
 // Append appends the span's encoding, with the frames that are not in a chunk yet.
 func (s *Span) Append(dst []byte) []byte {
-	dst = binary.AppendUvarint(binary.AppendUvarint(dst, s.id.Index), s.id.Message)
-	dst = s.appendSource(append(append(dst, s.Schema.Hash[:]...), byte(s.Priority)))
+	dst = s.appendSource(append(append(s.id.append(dst), s.Schema.Hash[:]...), byte(s.Priority)))
 	dst = wire.AppendBool(wire.AppendBool(wire.AppendUint64(dst, s.identity), s.hasCheckpoint), s.isUnordered)
 	dst = s.rows.append(binary.AppendUvarint(binary.AppendUvarint(dst, s.rowCount), s.chunkCount))
 	dst = binary.AppendUvarint(s.unsummarized.append(dst), s.unsummarizedCount)
