@@ -18,8 +18,9 @@ The simulation had runs with a retention that never sealed. They would have pass
 ## Repair
 
 Equal contents give a file the same name on every replica, but different names can be harmless, after late rows. Names therefore only select
-what to compare. Taking a peer's whole file fails if each replica lacks another window, so the range is written again with the better of each
-window: one with more samples that covers the other's times and extremes. The peer must have applied at least the log that the own file
+what to compare. Taking a peer's whole file fails if each replica lacks another window, so the range is written again with each window that only
+the peer has. Preferring the window with more samples, if it covered the other's times and extremes,
+[spread a loss](../bugs/history/storage-repair-copies-replaced-statistics.md). The peer must have applied at least the log that the own file
 reflects, or a disputed summary would return. The requests are those that 0.5.0 already answers.
 
 Statistics that all replicas have lost stay lost.

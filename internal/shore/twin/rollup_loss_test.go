@@ -273,3 +273,22 @@ func TestLateRowsJoinRetainedOnesWhileTheirSpanStaysOpen(t *testing.T) {
 		}
 	}
 }
+
+func TestRepairReplacesNoStatistics(t *testing.T) {
+	t.Parallel()
+	var replicas []*sealingFixture
+	// The second replica has more samples, which cover the times and the values of the first's.
+	for _, stepMs := range []int64{2 * tickMs, tickMs} {
+		f := newSealingFixture(t, vfs.NewMem(), rollupOptions)
+		device := f.addUncountedDevice()
+		f.skipTime(hourMs)
+		segment := device.startSegment(schema.High, true)
+		f.save(segment.encodeConstant(3000, startMs, startMs+1000, stepMs)...)
+		f.save(segment.encodeConstant(float64(30*stepMs-3000), startMs+1000, startMs+minuteMs, stepMs)...)
+		f.endSegments()
+		f.maintainFor(2 * dayMs)
+		replicas = append(replicas, f)
+	}
+	expect.Equal(t, "repaired file count", replicas[0].repairFrom(replicas[1]), 0)
+	expect.Equal(t, "good count", replicas[0].readWindows("speed", startMs, startMs+1, time.Hour)[0].GoodCount, 300)
+}

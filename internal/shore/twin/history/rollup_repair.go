@@ -11,7 +11,7 @@ import (
 )
 
 // RepairRollups finds the first file of expired rollups that one of peers has under another name, and that has not been
-// compared yet. It writes the range again with each window in which the peer has further samples. It returns the name
+// compared yet. It writes the range again with each window that only the peer has. It returns the name
 // of the peer's file, or "" if there is none, and whether that has changed a file. It must not overlap Step.
 func (s *Sealer) RepairRollups(
 	ctx context.Context, state *SealState, peers []store.PeerReplica,
@@ -81,7 +81,8 @@ type peerFile struct {
 	isUsed bool
 }
 
-// addPeerRollups replaces each sealed window of ranges by that of the Reader's peerFile, if that has further samples.
+// addPeerRollups fills the windows of ranges that have no sealed Summary from the Reader's peerFile. It replaces none,
+// because no statistic proves that the peer's samples include this replica's.
 func (e *extent) addPeerRollups(ranges []rollupRange) error {
 	peer := e.reader.peerFile
 	if peer == nil {
@@ -97,29 +98,10 @@ func (e *extent) addPeerRollups(ranges []rollupRange) error {
 	}
 	for index := range ranges {
 		for position, window := range offered[index].rollups {
-			if own := &ranges[index].rollups[position]; hasFurtherSamples(window.sealed, own.sealed) {
+			if own := &ranges[index].rollups[position]; len(own.sealed) == 0 && len(window.sealed) > 0 {
 				*own, peer.isUsed = window, true
 			}
 		}
 	}
 	return nil
-}
-
-// hasFurtherSamples reports whether summaries have more samples than others, and cover their times and values.
-func hasFurtherSamples(summaries, others []Summary) bool {
-	count, values := sumSummaries(summaries)
-	otherCount, otherValues := sumSummaries(others)
-	tolerance := values.maxBound + otherValues.maxBound
-	return count > otherCount && includesTimes(summaries, others) && (otherValues.count == 0 || values.count > 0 &&
-		values.minimum <= otherValues.minimum+tolerance && values.maximum >= otherValues.maximum-tolerance)
-}
-
-// sumSummaries returns the number of all samples of sealed summaries, and the run of the good ones.
-func sumSummaries(summaries []Summary) (count uint64, good run) {
-	for index := range summaries {
-		if count += summaries[index].getCount(); summaries[index].goodCount > 0 {
-			good.add(new(summaries[index].getGoodRun()))
-		}
-	}
-	return count, good
 }
