@@ -131,3 +131,21 @@ func TestChatterOfAFormerRuleAbsorbsNoRaise(t *testing.T) {
 		f.expectEvents(append([]string{"rule_set hot normal", "settled hot normal 1"}, oneExcursion...)...)
 	}
 }
+
+func TestOlderLateRaiseKeepsAMoreSevereUnacknowledgedAlarm(t *testing.T) {
+	for isAcknowledged, expected := range map[bool]string{false: "critical", true: "low"} {
+		o := newDescribedFixture(t, alarmrule.Low, 0)
+		o.advance(3000)
+		o.setRule("speed > 20", alarmrule.Critical, 0)
+		o.advance(1000)
+		o.reconnect()
+		o.runNumber(25, time.Second, o.live)
+		if o.runNumber(10, time.Second, o.live); isAcknowledged {
+			o.acknowledgeAll()
+		}
+		o.backfill(o.device, startMs+1200, startMs+2000, 25)
+		o.backfill(o.device, startMs+2000, startMs+5200, 10)
+		o.expectDescriptions("raised critical speed > 20: ", "cleared critical speed > 20: ", "raised low speed > 20: ")
+		o.expectShownAlarm("returned " + expected + " speed > 20")
+	}
+}

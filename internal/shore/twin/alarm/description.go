@@ -1,6 +1,7 @@
 package alarm
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -85,6 +86,11 @@ func (raise *Raise) setDescription(actual description, present *rule) {
 	if raise.former = actual; actual == present.getDescription() {
 		raise.former = description{}
 	}
+}
+
+// getSeverity returns that of raise, of a point with the rule present.
+func (raise *Raise) getSeverity(present *rule) alarmrule.Severity {
+	return cmp.Or(raise.former.severity, present.Severity)
 }
 
 // keepDescriptions precedes the replacement of the point's rule by edited.

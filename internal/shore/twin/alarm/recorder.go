@@ -60,15 +60,17 @@ func (r *recorder) recordNotice(p *point, kind EventKind, effectiveMs int64, aut
 	return event
 }
 
-// raise reports an excursion that does not change status.IsActive. An active alarm keeps the time and value of a
-// later one.
+// raise reports an excursion that does not change status.IsActive. The alarm keeps the time and value of a later one
+// if it is active, or unacknowledged with a higher severity.
 func (p *point) raise(r *recorder, change transition, isLate bool, origin raiseOrigin) {
 	if !r.engine.HasVersion(5) {
 		p.reportTransitionV2(r, EventRaised, change, isLate)
 		return
 	}
 	isSummarized := p.continueEpisode(r, getRaiseAspect(isLate), change.timeMs, origin)
-	isSuperseded := p.status.IsActive && change.timeMs < p.getNewestRaise().TimeMs
+	isLessSevere := origin.severity != 0 && origin.severity < p.status.Raise.getSeverity(p.rule)
+	isSuperseded := (p.status.IsActive || p.status.IsUnacknowledged && isLessSevere) &&
+		change.timeMs < p.getNewestRaise().TimeMs
 	p.reportRaise(r, change, origin, isLate, isSummarized, isSuperseded)
 }
 
