@@ -149,3 +149,42 @@ func TestOlderLateRaiseKeepsAMoreSevereUnacknowledgedAlarm(t *testing.T) {
 		o.expectShownAlarm("returned " + expected + " speed > 20")
 	}
 }
+
+func TestExcursionThatMeetsAMoreSevereEditInAnOutageIsRaisedAgain(t *testing.T) {
+	for _, condition := range []string{"speed > 22", "speed > 20"} {
+		for _, order := range []string{"live first", "backfill first", "starts in the outage", "adopted"} {
+			t.Run(condition+", "+order, func(t *testing.T) {
+				o, critical := newDescribedFixture(t, alarmrule.Low, 0), "raised critical "+condition+": "
+				low := []string{"raised low speed > 20: ", "cleared low speed > 20: "}
+				if condition != "speed > 20" {
+					low[1] += "under the edited rule"
+				}
+				expected, isLive := []string{low[0], low[1], critical}, order != "starts in the outage"
+				o.runNumber(map[bool]float64{true: 25, false: 10}[isLive], time.Second, o.live)
+				o.acknowledgeAll()
+				fromMs := o.nowMs
+				o.advance(4000)
+				o.setRule(condition, alarmrule.Critical, 0)
+				o.advance(2000)
+				toMs := o.nowMs
+				switch o.reconnect(); order {
+				case "backfill first":
+					expected = []string{low[0], critical}
+				case "adopted":
+					o.runNumber(25, time.Second, o.live)
+					expected = []string{low[0],
+						"commented critical " + condition + ": the alarm is critical under the edited rule"}
+				default:
+					if o.runNumber(10, time.Second, o.live); !isLive {
+						expected = []string{low[0], critical}
+					}
+				}
+				o.backfill(o.device, fromMs, toMs, 25)
+				o.expectDescriptions(expected...)
+				shown := o.getAlarm("a", "overspeed")
+				expect.Equal(t, "alarm", []any{shown.Severity, shown.IsUnacknowledged},
+					[]any{alarmrule.Critical, order != "adopted"})
+			})
+		}
+	}
+}

@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"sort"
+
+	"twinsync.example/twinsync/internal/schema/alarmrule"
 )
 
 // transition is the state that a run gives an alarm at timeMs, when its delay ends.
@@ -27,6 +29,8 @@ type decision struct {
 	transition
 	// isRaised means that the journal has this decision as the raise of its excursion.
 	isRaised bool
+	// reportedSeverity is the highest that operators have seen of its excursion through this decision, or 0.
+	reportedSeverity alarmrule.Severity
 	// isRepeated means that backfill will derive the decision again, so appendDecision can drop it.
 	isRepeated bool
 	// followsOmissions means that a state of version 1 has omitted the journaled decisions since the previous one.
@@ -65,13 +69,17 @@ func (e *evaluation) addDecision(key *sortKey, change transition) {
 	mayRepeat := change.isActive && e.status.IsActive && followsExclusion && e.firstSender.Lineage > 1 &&
 		e.recorder.engine.HasVersion(6)
 	if change.isActive != e.status.IsActive || change.isActive && followsExclusion {
-		e.applyTransition(e.recorder, change, e.isLate, e.findOrigin(&added, e.isLate))
+		origin := e.findOrigin(&added, e.isLate)
+		e.applyTransition(e.recorder, change, e.isLate, origin)
 		added.isRaised = change.isActive
 		if added.isRaised {
+			added.reportedSeverity = origin.severity
 			e.describeRaise(eventCount, &added)
 		} else if key.revision == e.revision && e.status.Raise.FormerCondition != "" {
 			e.recorder.commentClear(eventCount, editedComment)
 		}
+	} else if change.isActive && e.isLate {
+		e.raiseIfMoreSevere(&added, new(e.getNewestRaise()).getSeverity(e.rule))
 	}
 	if mayRepeat {
 		e.markPossibleRepeat(added.timeMs, eventCount)
@@ -101,7 +109,9 @@ func (e *evaluation) addDecision(key *sortKey, change transition) {
 
 // raiseLate reports the excursion of d, which does not change the alarm's state.
 func (e *evaluation) raiseLate(d *decision) {
-	e.raise(e.recorder, d.transition, true, e.findOrigin(d, true))
+	origin := e.findOrigin(d, true)
+	d.reportedSeverity = origin.severity
+	e.raise(e.recorder, d.transition, true, origin)
 }
 
 // describeRaise gives the condition of its revision to the raise of d, whose events are the pending ones from
@@ -139,6 +149,7 @@ func (t *timeline) appendDecision(added *decision, engine *Engine) {
 		before, last := &t.decisions[count-2], &t.decisions[count-1]
 		if last.isRepeated && !last.isRaised && before.isActive == last.isActive && last.isActive == added.isActive &&
 			last.key.end.SharesBoot(added.key.end) && (before.isRepeated || !engine.HasVersion(6)) {
+			added.reportedSeverity = max(added.reportedSeverity, last.reportedSeverity)
 			t.decisions = t.decisions[:count-1]
 		}
 	}
@@ -194,6 +205,7 @@ func (e *evaluation) raiseLateAlarms() {
 			e.raiseExcursion(start, end, unknown)
 			decisions = e.timeline.decisions
 		}
+		e.raiseMoreSevereParts(decisions[min(start, len(decisions)):min(end, len(decisions))])
 		start = max(end, start+1)
 	}
 }
@@ -243,18 +255,13 @@ func (e *evaluation) mergeDecisions(first, next *decision) {
 		earlier, later = later, earlier
 	}
 	first.transition, first.isRaised = earlier.transition, first.isRaised || next.isRaised
-	first.isEdit = false
+	first.isEdit, first.reportedSeverity = false, max(first.reportedSeverity, next.reportedSeverity)
 	switch {
 	case first.isActive && earlier.isRaised && !later.isRaised && !later.isRepeated && earlier.timeMs == later.timeMs &&
 		earlier.lacksValueOf(&later.transition) && e.recorder.engine.HasVersion(5):
 		first.transition = later.transition
 		e.correctRaise(e.recorder, earlier.timeMs, later.transition)
 	case !first.isActive || earlier.isRaised || !later.isRaised:
-	case earlier.timeMs < later.timeMs && e.findOrigin(&earlier, true).severity > e.findOrigin(&later, true).severity:
-		// A correction would not notify of the severity that the excursion had before an edit.
-		eventCount := len(e.recorder.pending)
-		e.raiseLate(&earlier)
-		e.describeRaise(eventCount, &earlier)
 	case earlier.timeMs < later.timeMs && earlier.key.end.Lineage != 0 && e.recorder.engine.HasVersion(5):
 		e.correctRaise(e.recorder, later.timeMs, earlier.transition)
 		if e.joined != nil && e.joined.timeMs == earlier.timeMs && e.recorder.engine.HasVersion(6) {

@@ -66,19 +66,28 @@ func (e *evaluation) findOrigin(d *decision, isLate bool) raiseOrigin {
 	if !e.recorder.engine.HasVersion(episodesVersion) {
 		return raiseOrigin{}
 	}
-	descriptions, timeMs := e.rule.formerDescriptions, int64(math.MaxInt64)
-	if age := int(e.revision - d.key.revision); 0 < age && age <= len(e.formerRules) {
-		descriptions = e.formerRules[len(e.formerRules)-age].descriptions
-	}
+	timeMs := int64(math.MaxInt64)
 	if isLate {
 		timeMs = d.timeMs
 	}
-	for _, dated := range descriptions {
+	return raiseOrigin{d.key.revision, e.findDescription(d.key.revision, timeMs)}
+}
+
+// listRevisionDescriptions returns those of revision. The rule's own follows the last.
+func (p *point) listRevisionDescriptions(revision uint32) []datedDescription {
+	if age := int(p.revision - revision); 0 < age && age <= len(p.formerRules) {
+		return p.formerRules[len(p.formerRules)-age].descriptions
+	}
+	return p.rule.formerDescriptions
+}
+
+func (p *point) findDescription(revision uint32, timeMs int64) description {
+	for _, dated := range p.listRevisionDescriptions(revision) {
 		if timeMs <= dated.untilMs {
-			return raiseOrigin{d.key.revision, dated.description}
+			return dated.description
 		}
 	}
-	return raiseOrigin{d.key.revision, e.rule.getDescription()}
+	return p.rule.getDescription()
 }
 
 // setDescription gives raise, of a point with the rule present, the description actual.
@@ -91,6 +100,15 @@ func (raise *Raise) setDescription(actual description, present *rule) {
 // getSeverity returns that of raise, of a point with the rule present.
 func (raise *Raise) getSeverity(present *rule) alarmrule.Severity {
 	return cmp.Or(raise.former.severity, present.Severity)
+}
+
+// activateDescriptions completes the state of p for episodesVersion. Until then, an alarm has its rule's description.
+func (p *point) activateDescriptions() {
+	if p.timeline != nil {
+		for index := range p.timeline.decisions {
+			p.timeline.decisions[index].reportedSeverity = p.rule.Severity
+		}
+	}
 }
 
 // keepDescriptions precedes the replacement of the point's rule by edited.
@@ -122,6 +140,14 @@ func (e *evaluation) adoptDescription(fresh *Sample) {
 	}
 	for raise := range e.iterateRaises {
 		raise.former = description{}
+	}
+	if t := e.timeline; t != nil {
+		for index := len(t.decisions) - 1; index >= 0; index-- {
+			if d := &t.decisions[index]; !d.isExclusion {
+				d.reportedSeverity = max(d.reportedSeverity, e.rule.Severity)
+				break
+			}
+		}
 	}
 	e.recorder.record(e.point, EventCommented, fresh.TimeMs, Author{
 		Comment: fmt.Sprintf("the alarm is %v %s", e.rule.Severity, editedComment),

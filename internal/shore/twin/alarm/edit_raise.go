@@ -116,7 +116,7 @@ func (t *timeline) coversReadings(fromMs int64, key *sortKey) bool {
 // transferEditRaise corrects e.editRaise to first, and withdraws the edit's decision.
 func (e *evaluation) transferEditRaise(first *decision) {
 	t, raise, index := e.timeline, e.editRaise, e.findEditRaise()
-	e.editRaise = nil
+	e.editRaise, first.reportedSeverity = nil, e.findOrigin(first, true).severity
 	for held := range e.iterateRaises {
 		if held.TimeMs == raise.timeMs {
 			held.setDescription(e.findOrigin(first, true).description, e.rule)

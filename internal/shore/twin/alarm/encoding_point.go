@@ -143,6 +143,9 @@ func (c *coder) codeDecision(d *decision) {
 		c.codeDifference(&d.timeMs, d.key.acceptedMs)
 		c.codeFloats(&d.value, &d.bound)
 	}
+	if d.isActive && c.version >= episodesVersion {
+		codeEnum(c, &d.reportedSeverity, alarmrule.Critical)
+	}
 }
 
 func (c *coder) codeClosedGap(gap *closedGap) {

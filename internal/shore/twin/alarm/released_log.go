@@ -50,6 +50,11 @@ func (e *Engine) ActivateEpisodes(host Host, nowMs int64) {
 		return
 	}
 	e.activateVersion(host, episodesVersion)
+	for _, d := range e.devices {
+		for _, p := range d.points {
+			p.activateDescriptions()
+		}
+	}
 	// Wildcards select fewer channels from now on.
 	e.rules = e.newRuleSet(e.rules.byName)
 	e.BindDevices(host, host.ListDevices(), nowMs)

@@ -144,6 +144,9 @@ func (e *evaluation) appendRun(s *summary, first *reading, next *run) {
 		if next.zone == zoneAlarm && next.isDecided && !next.wasSuspended && !tail.isDecided && !first.isBad {
 			e.completeDelay(tail, first, next)
 		}
+		if next.zone == zoneAlarm && tail.isDecided && !next.isDecided && first.exists() {
+			e.decideAtSeverityEdit(&s.last, first, next)
+		}
 		if !tail.isDecided {
 			tail.low, tail.high = min(tail.low, next.low), max(tail.high, next.high)
 		}

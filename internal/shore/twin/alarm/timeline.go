@@ -31,8 +31,11 @@ type span struct {
 func (p *point) newTimeline() *timeline {
 	state := transition{isActive: p.status.IsActive && !p.wasExcluded}
 	return &timeline{
-		spans:     []span{{position.Range{End: p.end}, summary{last: p.last, tail: p.tail}}},
-		decisions: []decision{{transition: state, isRaised: true, isExclusion: p.wasExcluded}},
+		spans: []span{{position.Range{End: p.end}, summary{last: p.last, tail: p.tail}}},
+		decisions: []decision{{
+			transition: state, isRaised: true, isExclusion: p.wasExcluded,
+			reportedSeverity: new(p.getNewestRaise()).getSeverity(p.rule),
+		}},
 	}
 }
 
