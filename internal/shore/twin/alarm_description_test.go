@@ -2,6 +2,7 @@ package twin
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -186,5 +187,21 @@ func TestExcursionThatMeetsAMoreSevereEditInAnOutageIsRaisedAgain(t *testing.T) 
 					[]any{alarmrule.Critical, order != "adopted"})
 			})
 		}
+	}
+}
+
+func TestEditOfTheSeverityReachesAStreamWhoseClockIsBehind(t *testing.T) {
+	for earlier, expected := range map[float64][]string{
+		10: {"raised critical speed > 20: "},
+		25: {"raised low speed > 20: ", "raised critical speed > 20: "},
+	} {
+		o := newDescribedFixture(t, alarmrule.Low, 0)
+		o.advance(hourMs)
+		o.setRule("speed > 20", alarmrule.Critical, 0)
+		for _, number := range append(slices.Repeat([]float64{earlier}, 70), 25) {
+			o.nowMs += 1000
+			o.save(o.live.encodeNumber(o.nowMs-hourMs, number))
+		}
+		o.expectDescriptions(expected...)
 	}
 }

@@ -29,6 +29,8 @@ type decision struct {
 	transition
 	// isRaised means that the journal has this decision as the raise of its excursion.
 	isRaised bool
+	// writtenMs, if it is later than timeMs, selects the description instead; see descriptionEnd.
+	writtenMs int64
 	// reportedSeverity is the highest that operators have seen of its excursion through this decision, or 0.
 	reportedSeverity alarmrule.Severity
 	// isRepeated means that backfill will derive the decision again, so appendDecision can drop it.
@@ -45,7 +47,7 @@ type decision struct {
 
 // addDecision records the decision of the run that has a reading at key. The newest decision is the alarm's state.
 func (e *evaluation) addDecision(key *sortKey, change transition) {
-	added := decision{key: *key, transition: change, isRepeated: e.isRepeated}
+	added := decision{key: *key, transition: change, isRepeated: e.isRepeated, writtenMs: e.findFrameWrittenMs()}
 	if e.isEdit {
 		e.ensureTimeline()
 		added.isEdit, added.followsFormerClear = true, e.tail.zone == zoneClear

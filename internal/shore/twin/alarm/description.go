@@ -68,7 +68,7 @@ func (e *evaluation) findOrigin(d *decision, isLate bool) raiseOrigin {
 	}
 	timeMs := int64(math.MaxInt64)
 	if isLate {
-		timeMs = d.timeMs
+		timeMs = max(d.timeMs, d.writtenMs)
 	}
 	return raiseOrigin{d.key.revision, e.findDescription(d.key.revision, timeMs)}
 }

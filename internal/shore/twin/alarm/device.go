@@ -89,7 +89,7 @@ func (d *Device) AddFrame(frame *Frame) {
 		if frame.IsLive && frame.Parameters.Shed {
 			p.staleAtMs = min(p.staleAtMs, frame.TimeMs)
 		}
-		if len(p.formerRules) > 0 {
+		if len(p.formerRules) > 0 || p.hasOpenDescription() {
 			// A frame without rows has the ledger's end as its position, which can precede the device's backlog.
 			if frame.IsLive && hasRows {
 				p.locateEdits(frame)

@@ -145,6 +145,7 @@ func (c *coder) codeDecision(d *decision) {
 	}
 	if d.isActive && c.version >= episodesVersion {
 		codeEnum(c, &d.reportedSeverity, alarmrule.Critical)
+		c.codeVarints(&d.writtenMs)
 	}
 }
 
@@ -208,6 +209,7 @@ func (c *coder) codePoint(p *point) {
 	}
 	if c.version >= episodesVersion {
 		c.codeVarints(&p.contradictedMs)
+		codeList(c, &p.descriptionEnds, c.codeDescriptionEnd)
 	}
 	hasTimeline := p.timeline != nil
 	if c.codeBools(&hasTimeline); !hasTimeline {

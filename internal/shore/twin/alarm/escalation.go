@@ -36,8 +36,8 @@ func (e *evaluation) decideAtSeverityEdit(previous, first *reading, next *run) {
 	if len(descriptions) == 0 {
 		return
 	}
-	before := e.findDescription(first.revision, previous.timeMs)
-	after := e.findDescription(first.revision, next.endMs)
+	before := e.findDescription(first.revision, max(previous.timeMs, e.findWrittenMs(previous.end)))
+	after := e.findDescription(first.revision, max(next.endMs, e.findFrameWrittenMs()))
 	// The run's last good reading is unknown after a bad one.
 	if after.severity > before.severity || previous.isBad && after != descriptions[0].description {
 		e.addDecision(&first.sortKey,

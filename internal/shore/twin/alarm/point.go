@@ -51,6 +51,8 @@ type point struct {
 	// revision counts the edits of the rule. formerRules holds the revisions before it, the oldest first.
 	revision    uint32
 	formerRules []formerRule
+	// descriptionEnds ascends, and has at most maxFormerRuleCount elements.
+	descriptionEnds []descriptionEnd
 	// editedRun, unless it is nil, is the delay that the present revision has started at an earlier live value.
 	editedRun *run
 	// editRaise is nil without a timeline.

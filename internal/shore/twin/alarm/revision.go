@@ -229,6 +229,7 @@ func (e *evaluation) followsCreation(timeMs int64) bool {
 }
 
 func (p *point) endFormerRules(end position.Position, writtenMs int64) {
+	p.endDescriptions(end, writtenMs)
 	for index := range p.formerRules {
 		if former := &p.formerRules[index]; !former.hasEnd() && former.untilMs < writtenMs {
 			former.end = end
