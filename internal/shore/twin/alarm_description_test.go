@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"twinsync.example/twinsync/internal/protocol/capability"
 	"twinsync.example/twinsync/internal/schema/alarmrule"
 	"twinsync.example/twinsync/internal/shore/twin/alarm"
 	"twinsync.example/twinsync/internal/testutil/expect"
@@ -204,4 +205,15 @@ func TestEditOfTheSeverityReachesAStreamWhoseClockIsBehind(t *testing.T) {
 		}
 		o.expectDescriptions(expected...)
 	}
+}
+
+func TestActivationOfAlarmEpisodesContinuesChatter(t *testing.T) {
+	f := newChatterDevices(t, 1, 1)
+	f.executeAlarmCommand(hotRule)
+	f.write(12, hot, cold)
+	f.applyAction(alarm.Acknowledge, "site/d0/c0")
+	f.seenSequence = f.site.GetAlarms().Sequence
+	f.applyInput(Input{Capabilities: capability.AlarmEpisodes})
+	f.write(3, hot, cold)
+	f.expectEvents()
 }

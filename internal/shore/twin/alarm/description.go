@@ -104,6 +104,10 @@ func (raise *Raise) getSeverity(present *rule) alarmrule.Severity {
 
 // activateDescriptions completes the state of p for episodesVersion. Until then, an alarm has its rule's description.
 func (p *point) activateDescriptions() {
+	if c := p.chatter; c != nil {
+		origin := raiseOrigin{p.revision, p.rule.getDescription()}
+		c.limiters[aspectActivity].origin, c.limiters[aspectLateActivity].origin = origin, origin
+	}
 	if p.timeline != nil {
 		for index := range p.timeline.decisions {
 			p.timeline.decisions[index].reportedSeverity = p.rule.Severity
