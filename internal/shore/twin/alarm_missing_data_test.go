@@ -128,3 +128,19 @@ func TestAlarmEpisodesActivateAlikeOnAReplicaThatRestartsFromSnapshots(t *testin
 		expect.Equal(t, "state", restored.site.captureAlarms(), f.site.captureAlarms())
 	}
 }
+
+func TestRemovalOfTheLastRuleKeepsTheSilencingOfTheLinkAlarm(t *testing.T) {
+	for _, silencing := range []alarm.Command{{Action: alarm.Shelve, Duration: time.Hour}, {Action: alarm.Suppress}} {
+		f := newChatterFixture(t, 5, 1)
+		f.runDevices(2, 0, 1, 2, 3, 4)
+		f.runDevices(20)
+		silencing.Streams, silencing.RuleNames = []string{"site/*/*"}, []string{alarmrule.LinkName}
+		f.executeAlarmCommand(silencing)
+		f.executeAlarmCommand(alarm.Command{Action: alarm.RemoveRules, RuleNames: []string{"hot"}})
+		f.restoreSnapshot(f.takeSnapshot())
+		f.executeAlarmCommand(hotRule)
+		f.runDevices(20)
+		link := f.getAlarm("", alarmrule.LinkName)
+		expect.Equal(t, "active and silenced", []bool{link.IsActive, link.IsSilenced()}, []bool{true, true})
+	}
+}

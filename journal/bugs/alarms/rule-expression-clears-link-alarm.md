@@ -10,6 +10,9 @@
 
 **Fix:** Placeholders count as rules in force. Without any supervised device, `link` is removed and not cleared.
 
+The first version also dropped a shelve or suppression of `link` with the last rule. A reading of the change found that, and
+`TestRemovalOfTheLastRuleKeepsTheSilencingOfTheLinkAlarm` shows it.
+
 **Test:** `TestNoChangeOfRulesClearsABuiltInAlarm`.
 
 **Cost:** It needs the capability `alarm-episodes`.

@@ -143,7 +143,9 @@ func (e *Engine) changeRules(host Host, change *ruleChange, nowMs int64) (stream
 	if e.link.status.IsActive && e.HasVersion(episodesVersion) &&
 		!slices.ContainsFunc(e.devices, (*Device).isSupervised) {
 		// A clear would say that the devices are heard again.
+		former := e.link.status
 		e.removePoint(e.link, nowMs)
+		e.link.status.ShelvedUntilMs, e.link.status.IsSuppressed = former.ShelvedUntilMs, former.IsSuppressed
 	}
 	streamCounts := e.countStreams()
 	for _, definition := range change.rules {
