@@ -217,3 +217,15 @@ func TestActivationOfAlarmEpisodesContinuesChatter(t *testing.T) {
 	f.write(3, hot, cold)
 	f.expectEvents()
 }
+
+func TestReadingsInTransitDoNotLowerTheRaiseOfAnEdit(t *testing.T) {
+	o := newDescribedFixture(t, alarmrule.Low, 0)
+	o.runNumber(18, tickMs*time.Millisecond, o.live)
+	o.advance(1000)
+	o.setRule("speed > 15", alarmrule.Critical, 0)
+	o.reconnect()
+	o.save(o.live.encodeNumber(startMs+2100, 10))
+	o.backfill(o.device, startMs+1300, startMs+2100, 25)
+	expect.Equal(t, "corrections", o.listEventTimes("corrected"), []int64{1300})
+	o.expectShownAlarm("returned critical speed > 15")
+}

@@ -12,6 +12,8 @@ the severity too.
 
 **Fix:** It also leaves an unacknowledged raise that is newer and more severe.
 
-**Test:** `TestOlderLateRaiseKeepsAMoreSevereUnacknowledgedAlarm`.
+Readings in transit that took over an edit's raise lowered its severity in the same way. They no longer do.
+
+**Test:** `TestOlderLateRaiseKeepsAMoreSevereUnacknowledgedAlarm` and `TestReadingsInTransitDoNotLowerTheRaiseOfAnEdit`.
 
 **Cost:** None known. It is part of `alarm-episodes`.

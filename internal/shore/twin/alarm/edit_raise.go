@@ -118,7 +118,8 @@ func (e *evaluation) transferEditRaise(first *decision) {
 	t, raise, index := e.timeline, e.editRaise, e.findEditRaise()
 	e.editRaise, first.reportedSeverity = nil, e.findOrigin(first, true).severity
 	for held := range e.iterateRaises {
-		if held.TimeMs == raise.timeMs {
+		// The raise has notified, so its severity does not fall.
+		if held.TimeMs == raise.timeMs && first.reportedSeverity >= held.getSeverity(e.rule) {
 			held.setDescription(e.findOrigin(first, true).description, e.rule)
 		}
 	}
