@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"twinsync.example/twinsync/internal/base/atomicfile"
 )
@@ -35,4 +37,15 @@ func (d *Device) checkOwner() error {
 			d.dataDirectory, saved.Site, saved.Device, own.Site, own.Device, path)
 	}
 	return nil
+}
+
+// IsFromEarlierRelease reports whether only releases up to 0.5.0 have opened dataDirectory.
+func IsFromEarlierRelease(dataDirectory string) bool {
+	entries, _ := os.ReadDir(dataDirectory) // Open reports a directory that cannot be read.
+	hasFile := func(suffix string) bool {
+		return slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
+			return strings.HasSuffix(entry.Name(), suffix)
+		})
+	}
+	return hasFile(".spool") && !hasFile(ownerFile)
 }

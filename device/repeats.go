@@ -38,3 +38,13 @@ func (d *Device) ListEarlierTimes(
 	sample := schema.QualifiedValue{Quality: quality, Value: value}
 	return d.spool.GetRepeatFilter().ListEarlierTimes(channelIndex, timeMs, tolerance.Milliseconds(), sample)
 }
+
+// GetNewestTimeMs returns the newest accepted timestamp of a channel, also from before Open, or 0 if that is unknown.
+func (d *Device) GetNewestTimeMs(channelIndex int) int64 {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.isClosed {
+		return 0
+	}
+	return d.sender.GetNewestTimeMs(channelIndex)
+}

@@ -44,6 +44,8 @@ type Message struct {
 	Changes               []Change
 	// IsComplete means that every change which the server had noticed by PublishTime has been delivered.
 	IsComplete bool
+	// IsNew means that no earlier connection or process has had a change of it, unless that is a repeat.
+	IsNew bool
 }
 
 // receiver is the state of Receive.
@@ -163,7 +165,7 @@ func (c *Client) publish(ctx context.Context) error {
 	if err := c.updateMessageLimits(ctx); err != nil {
 		return err
 	}
-	message := &Message{SentAt: c.options.Now()}
+	message := &Message{SentAt: c.options.Now(), IsNew: !c.session.followsCrash}
 	response, err := send[*ua.PublishResponse](ctx, c,
 		&ua.PublishRequest{SubscriptionAcknowledgements: c.acknowledgements})
 	c.acknowledgements, message.ArrivedAt = nil, c.options.Now()

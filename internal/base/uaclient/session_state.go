@@ -41,6 +41,8 @@ type sessionState struct {
 	IsFinal bool
 	// needsTransfer means that Subscriptions belong to an earlier session.
 	needsTransfer bool
+	// followsCrash means that each item's LastHash is outdated, and can miss a value that is reported again.
+	followsCrash bool
 }
 
 // loadSession starts without a session if the file is not usable. That loses only the server's queued samples.
@@ -66,6 +68,7 @@ func (c *Client) loadSession() {
 		}
 		s.NextSequence = s.CommittedSequence
 	}
+	saved.followsCrash = !saved.IsFinal
 	c.session = saved
 }
 

@@ -48,6 +48,8 @@ type Change struct {
 	IsHeld bool
 	// IsWritten means that an earlier session has its sample, so that it only sets the value.
 	IsWritten bool
+	// EarlierMs, unless 0, is the time of an earlier session's sample, before which no resolution may move it.
+	EarlierMs int64
 }
 
 func (c *Change) getValue() schema.QualifiedValue {

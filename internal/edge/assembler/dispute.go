@@ -33,7 +33,9 @@ func (a *Assembler) addLateChange(t *tag, change *Change) {
 func (a *Assembler) AddBackward(change Change, endsHeldValue bool) {
 	t := &a.tags[change.Channel]
 	a.Suspend(change.Channel)
-	a.backward = append(a.backward, sample{change.TimeMs, change.Channel, change.getValue()})
+	if !change.IsWritten {
+		a.backward = append(a.backward, sample{change.TimeMs, change.Channel, change.getValue()})
+	}
 	if endsHeldValue {
 		t.queue = slices.DeleteFunc(t.queue, func(c pendingChange) bool {
 			return c.IsHeld && c.TimeMs >= change.TimeMs

@@ -94,7 +94,7 @@ func (a *Assembler) takeChanges(g *group) {
 		}
 		// A backward change keeps its timestamp, and a channel's other samples stay in order.
 		if a.resolutionMs > 0 && !isBackward {
-			s.timeMs = max(g.timeMs, t.writtenMs+1)
+			s.timeMs = max(g.timeMs, t.writtenMs+1, change.EarlierMs+1)
 		}
 		if t.writtenMs = s.timeMs; change.IsHeld {
 			t.repeatValue(s)

@@ -160,13 +160,13 @@ func (s *Sender) getLatest(channel int) *latestSample {
 	return &s.lanes[current.Channels[channel].Priority].latest[current.LaneIndexes[channel]]
 }
 
-// noteRepeatedInputs keeps the inputs that the repeat filter has removed from s.row. A retained message can be the only
-// sample of a slow channel for a long time after a restart.
+// noteRepeatedInputs keeps the inputs that the repeat filter has removed from s.row, unless a later sample has
+// superseded them. A retained message can be the only sample of a slow channel for a long time after a restart.
 func (s *Sender) noteRepeatedInputs(now time.Duration, qualities []schema.Quality, values []schema.Value) {
 	for _, input := range s.computed.inputs {
 		repeated := &s.computed.repeated[input]
 		if input < len(qualities) && qualities[input] != schema.Absent && s.row.Qualities[input] == schema.Absent &&
-			s.row.TimeMs > repeated.TimeMs && !s.timeline.isFuture(s.row.TimeMs, now) {
+			s.row.TimeMs == s.GetNewestTimeMs(input) && !s.timeline.isFuture(s.row.TimeMs, now) {
 			repeated.TimeMs, repeated.Quality, repeated.Value = s.row.TimeMs, qualities[input], values[input]
 		}
 	}
@@ -264,8 +264,11 @@ func (s *Sender) computeResults(now time.Duration) []computedResult {
 			}
 			scan := o.findScan()
 			isPending := func(source int) bool { return c.outputs[source].hasPendingScan(scan.timeMs) }
-			if slices.ContainsFunc(o.Sources, isPending) ||
-				o.pendingCount <= maxPendingSampleCount/len(c.outputs) && o.mustWait(now, &scan, c.splitsScans) {
+			expiry := now
+			if o.pendingCount > maxPendingSampleCount/len(c.outputs) {
+				expiry = Never
+			}
+			if slices.ContainsFunc(o.Sources, isPending) || o.mustWait(expiry, &scan, c.splitsScans, &c.view) {
 				break
 			}
 			o.takeScan(&scan, c.splitsScans, c.view)

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"sort"
 	"time"
 
 	"twinsync.example/twinsync/internal/schema"
@@ -54,6 +55,15 @@ func (q *sampleQueue) advance() {
 	}
 }
 
+// findSample returns the newest sample up to timeMs.
+func (q *sampleQueue) findSample(timeMs int64) expression.Sample {
+	count := sort.Search(len(q.pending), func(index int) bool { return q.pending[index].scanMs > timeMs })
+	if count == 0 {
+		return q.current.Sample
+	}
+	return q.pending[count-1].Sample
+}
+
 // shiftTimes follows a step of the timeline.
 func (q *sampleQueue) shiftTimes(stepMs int64) {
 	q.current.shiftTime(stepMs)
@@ -86,8 +96,9 @@ type computedInput struct {
 	presence uint8
 	// hasSample means that it has had one under this channel list, and isMissing that a wait for the next has expired.
 	hasSample, isMissing bool
-	// isMember means that its first pending sample belongs to the scan that is being formed.
-	isMember bool
+	// isMember means that its first pending sample belongs to the scan that is being formed, and isAwaited that one may
+	// still come for it.
+	isMember, isAwaited bool
 }
 
 func (i *computedInput) observeSpacing(spacingMs int64) {
@@ -107,6 +118,11 @@ func (i *computedInput) observeDisorder(newestMs, latenessMs int64) {
 }
 
 func (i *computedInput) wasInBothScans() bool { return i.presence&3 == 3 }
+
+// isExpectedAt reports whether the scan at timeMs should have a sample too. One within its Interval need not.
+func (i *computedInput) isExpectedAt(timeMs int64) bool {
+	return i.wasInBothScans() && 4*(timeMs-i.current.TimeMs) >= 3*i.intervalMs
+}
 
 // isCyclicAt reports whether a sample is expected in each period. A channel that is much faster than its Interval may
 // report by exception, and is cyclic only while it comes in batches.

@@ -157,3 +157,45 @@ func TestBatchesArePairedAfterAnEditOfTheList(t *testing.T) {
 		expect.Equal(t, "the time of the latest result", h.sender.getLatest(2).timeMs, epochMs+1000*(batch+1))
 	}
 }
+
+func TestSupersededRepeatIsNoInput(t *testing.T) {
+	h := newComputingHarness(t, "a - b")
+	retained := inputSample{timeMs: 100, channel: 1, value: 2}
+	h.check(errors.Join(h.writeScan(retained), h.writeScan(inputSample{timeMs: 200, channel: 1, value: 5})))
+	h.start(h.sender.spool.Schema().Channels)
+	expect.Equal(t, "whether the row was repeated", errors.Is(h.writeScan(retained), ErrRepeated), true)
+	h.check(h.writeScan(inputSample{timeMs: 900, value: 9}))
+	h.sender.FlushComputed(h.now)
+	expect.Equal(t, "the quality of the result", h.sender.getLatest(2).quality, schema.NoData)
+}
+
+func TestChangesOfSlowInputsAreSeparateScans(t *testing.T) {
+	h := newComputingHarness(t, "a - b")
+	channels := slices.Clone(h.sender.spool.Schema().Channels)
+	channels[0].Interval, channels[1].Interval = 1500*time.Millisecond, 1500*time.Millisecond
+	h.start(channels)
+	for timeMs := int64(500); timeMs <= 2000; timeMs += 1500 {
+		h.check(h.writeScan(inputSample{timeMs: timeMs}, inputSample{timeMs: timeMs, channel: 1}))
+	}
+	h.check(errors.Join(h.writeScan(inputSample{timeMs: 2100, value: 1}),
+		h.writeScan(inputSample{timeMs: 2700, channel: 1, value: 1})))
+	expect.Equal(t, "c0", h.listComputed(0)[2:], []string{"2100 good 1", "2700 good 0"})
+}
+
+func TestResultThatOneInputDecidesDoesNotWaitForAnother(t *testing.T) {
+	h := newComputingHarness(t, "a > 5 or b > 5")
+	channels := slices.Clone(h.sender.spool.Schema().Channels)
+	channels[1].Priority, channels[2].Priority = schema.Low, schema.High
+	h.start(channels)
+	// b stops after 2 s. From 2.5 s on, a decides the result.
+	for timeMs := int64(100); timeMs <= 6000; timeMs += 100 {
+		h.now += 100 * time.Millisecond
+		h.sender.Poll(h.now)
+		samples := []inputSample{{timeMs: timeMs, value: schema.Value(timeMs / 2500 * 9)}, {timeMs: timeMs, channel: 1}}
+		h.check(h.writeScan(samples[:2-min(timeMs/2100, 1)]...))
+		if latest := h.sender.getLatest(2); timeMs >= 3500 &&
+			(latest.timeMs != epochMs+timeMs || latest.value.Float() != 1) {
+			t.Fatalf("at %d ms, the latest result is %v of %d ms", timeMs, latest.getValue(), latest.timeMs-epochMs)
+		}
+	}
+}

@@ -11,7 +11,7 @@ import (
 const (
 	// splitScanTimeout is how long a result waits for further writes with its timestamp.
 	splitScanTimeout = 250 * time.Millisecond
-	// maxScanSpreadMs limits the difference between two inputs' timestamps that only their periods make one scan.
+	// maxScanSpreadMs limits the difference between two timestamps of one scan, unless one write has both.
 	maxScanSpreadMs = 250
 	// maxSpacingRatio is the multiple of the last spacing beyond which a source has skipped more than one scan.
 	maxSpacingRatio = 2.5
@@ -32,6 +32,8 @@ type computedOutput struct {
 	// newestInput has the newest sample so far, at newestMs.
 	newestInput int
 	newestMs    int64
+	// decidedMs is the time of the newest sample with which the result needs no awaited input.
+	decidedMs int64
 	// last describes the latest scan, with the time of its newest input, and scanSpacingMs is the time before that.
 	last          queuedSample
 	scanSpacingMs int64
@@ -66,6 +68,7 @@ func (o *computedOutput) addSample(position int, sample queuedSample) {
 		o.inputs[o.newestInput].observeDisorder(o.newestMs, latenessMs)
 	}
 	o.startedAt = min(o.startedAt, sample.arrivedAt)
+	sample.scanMs = sample.TimeMs
 	sample.writeNumber, input.hasSample, input.isMissing = o.writeNumber, true, false
 	input.pending, o.pendingCount = append(input.pending, sample), o.pendingCount+1
 }
@@ -126,7 +129,7 @@ func (o *computedOutput) findScan() inputScan {
 func (o *computedOutput) isInScan(input *computedInput, scan *inputScan) bool {
 	distanceMs := input.pending[0].TimeMs - scan.first.TimeMs
 	return distanceMs == 0 || input.pending[0].writeNumber == scan.first.writeNumber ||
-		input.wasInBothScans() && 2*distanceMs < o.scanSpacingMs ||
+		input.wasInBothScans() && distanceMs < min(o.scanSpacingMs/2, maxScanSpreadMs) ||
 		input.regularity > 0 && distanceMs < min(scan.toleranceMs, input.periodMs/2, maxScanSpreadMs)
 }
 
@@ -165,23 +168,55 @@ func (o *computedOutput) findDeadline(
 		}
 	case isCallerTime && (splitsScans || input.wasInBothScans() ||
 		input.regularity > 0 && scan.isDue(input) && 2*(scan.timeMs-current.TimeMs) < 3*input.periodMs):
-		return arrivedAt + splitScanTimeout, input.wasInBothScans()
+		return arrivedAt + splitScanTimeout, input.isExpectedAt(scan.timeMs)
 	}
 	return 0, false
 }
 
-// mustWait reports whether an input may still get a sample for scan after now, and sets o.deadline if so.
-func (o *computedOutput) mustWait(now time.Duration, scan *inputScan, splitsScans bool) bool {
+// mustWait reports whether scan needs a sample that may still come after now, and sets o.deadline if so. It uses view.
+func (o *computedOutput) mustWait(now time.Duration, scan *inputScan, splitsScans bool, view *sampleView) bool {
 	if o.last.disputeStartMs != 0 || scan.first.disputeStartMs != 0 { // The result is the dispute, whatever arrives.
 		return false
 	}
+	var deadline time.Duration
 	for position := range o.inputs {
-		if deadline, _ := o.findDeadline(&o.inputs[position], scan, splitsScans); deadline > now {
-			o.deadline = deadline
-			return true
+		input := &o.inputs[position]
+		inputDeadline, isRequired := o.findDeadline(input, scan, splitsScans)
+		input.isAwaited, deadline = inputDeadline > now, max(deadline, inputDeadline)
+		input.isMissing = input.isMissing || isRequired && !input.isAwaited && input.isCyclicAt(scan.timeMs)
+	}
+	if deadline <= now || o.isDecidedAt(scan.timeMs, view) {
+		return false
+	}
+	// A result that needs no awaited input must not go stale behind those that do.
+	if o.newestMs > o.decidedMs && o.isDecidedAt(o.newestMs, view) {
+		o.decidedMs = o.newestMs
+	}
+	if scan.timeMs <= o.decidedMs {
+		deadline = min(deadline, scan.first.arrivedAt+o.staleAfter/2)
+	}
+	if deadline > now {
+		o.deadline = deadline
+	}
+	return deadline > now
+}
+
+// isDecidedAt reports whether the result at timeMs is good without the awaited inputs, as an "or" with a true side is.
+// A rate or a mean would start over without them.
+func (o *computedOutput) isDecidedAt(timeMs int64, view *sampleView) bool {
+	if o.HasWindows() {
+		return false
+	}
+	for position := range o.inputs {
+		input := &o.inputs[position]
+		if (*view)[input.channel] = input.findSample(timeMs); input.isAwaited || input.isMissing {
+			(*view)[input.channel].Quality = schema.NoData
 		}
 	}
-	return false
+	for position := range o.sources {
+		(*view)[o.sources[position].channel] = o.sources[position].findSample(timeMs)
+	}
+	return o.Evaluate(view, timeMs).Quality.IsGood()
 }
 
 // takeScan advances to scan, and puts its samples in view, which is indexed by channel.
@@ -189,7 +224,6 @@ func (o *computedOutput) takeScan(scan *inputScan, splitsScans bool, view sample
 	for position := range o.inputs {
 		input := &o.inputs[position]
 		_, isRequired := o.findDeadline(input, scan, splitsScans)
-		input.isMissing = input.isMissing || isRequired && input.isCyclicAt(scan.timeMs)
 		isInterrupted := isRequired || !input.isMember && o.late == nil && o.isInterrupted(input, scan)
 		if o.late == nil {
 			input.presence <<= 1
@@ -223,7 +257,7 @@ func (o *computedOutput) isInterrupted(input *computedInput, scan *inputScan) bo
 	exceeds := func(durationMs, spacingMs int64) bool {
 		return float64(durationMs) > maxSpacingRatio*float64(spacingMs)
 	}
-	return input.wasInBothScans() && (exceeds(scan.timeMs-input.current.TimeMs, input.current.spacingMs) ||
+	return input.isExpectedAt(scan.timeMs) && (exceeds(scan.timeMs-input.current.TimeMs, input.current.spacingMs) ||
 		scan.nextMs != math.MaxInt64 && exceeds(scan.nextMs-scan.timeMs, o.scanSpacingMs))
 }
 
@@ -252,7 +286,7 @@ func (o *computedOutput) shiftTimes(stepMs int64) {
 
 // forgetNewestTime makes no later sample count as late.
 func (o *computedOutput) forgetNewestTime() {
-	o.newestMs = 0
+	o.newestMs, o.decidedMs = 0, 0
 	for position := range o.inputs {
 		o.inputs[position].disorderEndMs = 0
 	}

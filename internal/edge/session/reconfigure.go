@@ -34,7 +34,8 @@ func (s *Sender) SetSchema(now time.Duration, next *schema.Schema) {
 			s.inheritSamples(l, previous, &former)
 		}
 	}
-	s.writeTimesMs, s.earlierRuns.timesMs = remapChannels(s.writeTimesMs, previous, next, 0), nil
+	s.writeTimesMs = remapChannels(s.writeTimesMs, previous, next, 0)
+	s.earlierRuns.timesMs, s.earlierRuns.writtenMs = nil, nil
 	s.steps.remapChannels(previous, next)
 	s.row = *spool.NewRow(next)
 	s.reportError(s.spool.SetSchema(next))

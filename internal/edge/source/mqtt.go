@@ -46,6 +46,7 @@ type mqttAdapter struct {
 	deadLetters *deadletter.Store
 	// rereadDecisionCount is the decisionCount with which dead letters were last read.
 	rereadDecisionCount int
+	hasPostponedLetters bool
 	// lastHashes holds those of each topic's last and last retained payload in the persistent connection.
 	lastHashes map[string][2]uint64
 	// retained holds the last message of each topic that has had the retain flag.

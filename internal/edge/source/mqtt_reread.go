@@ -14,11 +14,11 @@ import (
 
 // rereadDeadLetters writes the readings of one file that other settings could not read.
 func (s *mqttSession) rereadDeadLetters() {
-	if s.deadLetters == nil || s.next.isReread {
+	if s.deadLetters == nil {
 		return
 	}
 	if s.rereadDecisionCount != s.decisionCount {
-		s.rereadDecisionCount = s.decisionCount
+		s.rereadDecisionCount, s.hasPostponedLetters = s.decisionCount, false
 		s.deadLetters.ResumePostponed()
 	}
 	if !s.deadLetters.HasOutdated() {
@@ -45,7 +45,7 @@ func (s *mqttSession) rereadDeadLetters() {
 		switch isUndecided := s.undoDecisions(live); {
 		case !isValid || isUndecided:
 			if s.next.remaining = append(s.next.remaining, message); isUndecided {
-				s.next.isPostponed, postponedCount = true, postponedCount+1
+				s.next.isPostponed, s.hasPostponedLetters, postponedCount = true, true, postponedCount+1
 			}
 		case setArrivalTimes(records, message.ArrivalMs) && !message.IsClusterTime:
 			estimated = append(estimated, records...)

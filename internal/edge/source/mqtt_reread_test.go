@@ -43,8 +43,9 @@ func startScriptedBroker(t *testing.T, directory string, settings config.Source,
 
 func (b *scriptedBroker) commit() {
 	for s := b.session; ; {
-		s.scans.drain()
 		s.rereadDeadLetters()
+		s.addDeferredRecords()
+		s.scans.drain()
 		if s.startCommit(b.t.Context()); s.running == nil {
 			return
 		}
@@ -82,7 +83,7 @@ func TestDeadLetterWaitsUntilALiveMessageHasChosenTheMachine(t *testing.T) {
 	startScriptedBroker(t, directory, settings, "\nwind,0,0,high").checkSamples(t, "wind")
 	b = startScriptedBroker(t, directory, settings, "\nwind,0,0,high")
 	b.deliver("park", formatWind(200, `"rack": "a", "wind": 7`))
-	b.checkSamples(t, "wind", sample{noonMs + 200, "7"}, sample{noonMs + 100, "6"})
+	b.checkSamples(t, "wind", sample{noonMs + 100, "6"}, sample{noonMs + 200, "7"})
 }
 
 func TestDeadLetterHasClusterTimeOrIsEstimated(t *testing.T) {

@@ -60,6 +60,8 @@ type mqttSession struct {
 	// assembling holds the messages since assemblyStart whose samples can be in scans.
 	assembling    []uint16
 	assemblyStart time.Time
+	// deferred holds the records that have made a decision for which dead letters wait. Those are older, and go first.
+	deferred []record.Record
 	// next collects the following commit. running is nil unless one is in progress.
 	next    commit
 	running chan *commit
@@ -96,6 +98,7 @@ func (a *mqttAdapter) runSession(ctx context.Context, writer *rowWriter) (err er
 	defer cancel()
 	err = s.readMessages(ctx, commitContext)
 	defer time.AfterFunc(finalCommitTimeout, cancel).Stop()
+	s.addDeferredRecords()
 	if s.scans.drain(); s.running != nil {
 		err = cmp.Or(err, s.finishCommit(<-s.running))
 	}
@@ -110,8 +113,9 @@ func (a *mqttAdapter) runSession(ctx context.Context, writer *rowWriter) (err er
 
 func (s *mqttSession) readMessages(ctx, commitContext context.Context) error {
 	for {
-		if s.running == nil {
+		if s.running == nil && !s.next.isReread {
 			s.rereadDeadLetters()
+			s.addDeferredRecords()
 		}
 		timeout := min(s.writeScans(), mqttPingInterval) // The result of CanKeepRows must be recent.
 		if s.scans.sinkError != nil {
@@ -119,7 +123,7 @@ func (s *mqttSession) readMessages(ctx, commitContext context.Context) error {
 		}
 		s.startCommit(commitContext)
 		persistent, clean := s.persistent.Messages, s.clean.Messages
-		if len(s.next.rejected) >= maxRejectedCount {
+		if len(s.next.rejected) >= maxRejectedCount || s.deferred != nil {
 			persistent, clean = nil, nil
 		} else if persistent != nil && !s.scans.sink.CanKeepRows() {
 			s.scans.warn(sinkWarning, "the disk is full and shore is out of reach, so messages wait at the broker", nil)
@@ -183,14 +187,26 @@ func (s *mqttSession) addMessages(client *mqtt.Client, first mqtt.Message) int {
 			s.maxUnacknowledgedCount = max(s.maxUnacknowledgedCount, s.unacknowledgedCount.Add(1))
 		}
 	}
-	s.scans.addRecords(records)
+	if s.deferred = append(s.deferred, records...); !s.hasPostponedLetters || s.decisionCount == s.rereadDecisionCount {
+		s.addDeferredRecords()
+	}
 	return len(messages)
+}
+
+func (s *mqttSession) addDeferredRecords() {
+	if s.deferred != nil {
+		s.scans.addRecords(s.deferred)
+		s.deferred = nil
+	}
 }
 
 // writeScans passes the written messages to the next commit, and returns when to call it again. The rest of a scan
 // cannot arrive while the broker's window is full, so it then writes the incomplete scan.
 func (s *mqttSession) writeScans() time.Duration {
 	_ = s.scans.writeScans() // The error stays in sinkError.
+	if s.deferred != nil {
+		return commitInterval
+	}
 	wait := time.Until(s.assemblyStart.Add(maxAssemblyDelay))
 	if s.unacknowledgedCount.Load() >= max(s.maxUnacknowledgedCount, minBrokerWindow) {
 		wait = min(wait, time.Until(s.lastMessageTime.Add(windowIdleTimeout)))

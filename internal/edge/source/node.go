@@ -65,7 +65,9 @@ func NewNode(configPath string, input io.Reader, logger *slog.Logger) *Node {
 }
 
 func (n *Node) loadSetup(loaded device.Config) (*nodeSetup, error) {
-	source, err := newDeviceSource(loaded.GetFile(), Options{Input: n.input, Logger: n.logger})
+	source, err := newDeviceSource(loaded.GetFile(), Options{
+		Input: n.input, Logger: n.logger, ignoresPossibleRoles: keepsFormerRoles(loaded.GetFile(), n.logger),
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -120,3 +120,30 @@ func TestStallCountsAsALossOnlyIfChangesAreMissing(t *testing.T) {
 		expect.Equal(t, "the number of losses", s.lossCount.Load(), expected)
 	}
 }
+
+func (s spooledSink) GetNewestTimeMs(int) int64 { return s.earlier[len(s.earlier)-1].timeMs }
+
+// listChangesAfterARestart delivers the changes that a server has queued, to a device whose spool has earlier.
+func listChangesAfterARestart(t *testing.T, resolution time.Duration, earlier sample, changes ...[2]int64) []sample {
+	s := startScriptedList(t, resolution, ",mode\na,1,1,high,on_change")
+	s.writer.sink = spooledSink{s.Recorder, []sample{earlier}}
+	s.subscribe(3000)
+	s.state.items[0].startMs = noonMs
+	s.publish(3010, 3010, false, changes...)
+	s.state.scans.drain()
+	return slices.DeleteFunc(s.getSamples("a"), func(stored sample) bool { return s.isHeld(0, stored) })
+}
+
+func TestReturnToAnEarlierValueIsNoRepeat(t *testing.T) {
+	for _, resolution := range []time.Duration{0, 50 * time.Millisecond} {
+		changes := listChangesAfterARestart(t, resolution, sample{noonMs + 1000, "1"},
+			[2]int64{1034, 0}, [2]int64{1044, 1})
+		expect.Equal(t, "the number of changes", len(changes), 2)
+	}
+}
+
+func TestResolutionMovesNoChangeBeforeAnEarlierSessionsSample(t *testing.T) {
+	earlier := sample{noonMs + 1079, "2"}
+	changes := listChangesAfterARestart(t, 50*time.Millisecond, earlier, [2]int64{1063, 3})
+	expect.Equal(t, "whether the change follows the earlier one", changes[0].timeMs > earlier.timeMs, true)
+}

@@ -172,8 +172,8 @@ func (s *subscriptionState) handlePublish(
 	}
 	times := publishTimes{
 		clock: &s.clock, previousMs: s.publishMs, publishMs: publishMs, arrivedMs: arrivedMs,
-		replacesOldTimes: s.replacesOldTimes,
-		isOverdue:        publishMs-s.publishMs > s.clock.maxHoldMs+(s.roundTrip+assembler.MaxMargin).Milliseconds(),
+		replacesOldTimes: s.replacesOldTimes, isNew: message.IsNew,
+		isOverdue: publishMs-s.publishMs > s.clock.maxHoldMs+(s.roundTrip+assembler.MaxMargin).Milliseconds(),
 	}
 	for _, notification := range notifications {
 		s.addNotification(int(notification.ClientHandle), notification.Value, newest[notification.ClientHandle], times)
@@ -204,7 +204,7 @@ func (s *subscriptionState) addNotification(channelIndex int, value, newest *ua.
 	if item.pollTime = (time.Time{}); item.pollCount < minPollCount {
 		item.pollCount = 0
 	}
-	c := change{Sample: record.Sample{Channel: channelIndex}}
+	c := change{Sample: record.Sample{Channel: channelIndex}, isNew: times.isNew}
 	c.Reading = convertDataValue(value, channel, &s.writer.tags.numbers[channelIndex])
 	if value.Status&subCodeMask == unitMismatchStatus {
 		c.Problem = cmp.Or(item.lastUnitErr, c.Problem)

@@ -25,6 +25,8 @@ type publishTimes struct {
 	replacesOldTimes bool
 	// isOverdue means that the response's changes can have waited in the server's queues since previousMs.
 	isOverdue bool
+	// isNew is that of uaclient.Message.
+	isNew bool
 }
 
 func (t publishTimes) convertTime(timestamp time.Time) int64 {

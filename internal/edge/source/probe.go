@@ -249,6 +249,8 @@ func (discardSink) ListEarlierTimes(int, int64, time.Duration, schema.Quality, s
 	return nil
 }
 
+func (discardSink) GetNewestTimeMs(int) int64 { return 0 }
+
 func (discardSink) SetSourceError(error) {}
 
 func (discardSink) AddSourceLosses(uint64) {}

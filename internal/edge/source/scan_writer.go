@@ -24,6 +24,8 @@ type change struct {
 	sourceMs        int64
 	// isDeferred means that the change only ends the held value, and can become a sample later.
 	isDeferred bool
+	// isNew means that an OPC UA server has not sent it before.
+	isNew bool
 	// These are the fields of assembler.Change.
 	uncertaintyMs int64
 	isHeld        bool
@@ -42,8 +44,7 @@ type scanWriter struct {
 	startMs int64
 	// comparedCounts holds how many numbers of each channel disputeEarlierSessions has compared.
 	comparedCounts []int
-	// matchedTimesMs holds the time of each channel's last earlier sample that matchMovedSample has used.
-	matchedTimesMs []int64
+	repeats        []repeatState
 	// serverClock is nil unless the peer is an OPC UA server.
 	serverClock *serverClock
 	rowOffsets  rowOffsets
@@ -59,7 +60,7 @@ func newScanWriter(writer *rowWriter, confirmInterval time.Duration) *scanWriter
 	}
 	options.ConfirmInterval, options.NeedsReads, w.startMs = confirmInterval, true, writer.sink.Now().UnixMilli()
 	w.measured, w.lastPeerChanges = assembler.New(options), make([]assembler.Change, len(writer.channels))
-	w.comparedCounts, w.matchedTimesMs = make([]int, len(writer.channels)), make([]int64, len(writer.channels))
+	w.comparedCounts, w.repeats = make([]int, len(writer.channels)), make([]repeatState, len(writer.channels))
 	w.applyChannels()
 	return w
 }
@@ -114,8 +115,7 @@ func (w *scanWriter) addBatch(changes []change) {
 			Channel: c.Channel, TimeMs: c.Time.Ms, UncertaintyMs: c.uncertaintyMs, IsHeld: c.isHeld,
 		}
 		batch[index].Quality, batch[index].Value = w.convertSample(c.Sample)
-		batch[index].IsWritten = w.serverClock != nil && c.Time.Kind != record.UnixTime &&
-			w.matchMovedSample(batch[index])
+		w.compareWithEarlierSessions(&c, &batch[index])
 	}
 	w.disputeEarlierSessions(changes, batch)
 	for index, c := range changes {
@@ -127,10 +127,9 @@ func (w *scanWriter) addBatch(changes []change) {
 		case c.isInitial:
 			w.measured.Hold(converted)
 		case c.Time.Kind == record.UnixTime:
-			if !w.isMovedRepeat(converted) {
+			if !converted.IsWritten {
 				w.peer.Add(nowMs, converted)
 			}
-			w.lastPeerChanges[c.Channel] = converted
 		default:
 			w.measured.Add(nowMs, converted)
 		}
@@ -144,7 +143,8 @@ func (w *scanWriter) disputeEarlierSessions(changes []change, batch []assembler.
 	sourceByChange := map[device.Change]change{}
 	for index, c := range changes {
 		if !c.isBeforeSession || batch[index].Quality != schema.Good || w.comparedCounts[c.Channel] >= 2 ||
-			batch[index].IsWritten || w.isWritten(c.Channel, c.sourceMs, schema.Good, batch[index].Value) {
+			batch[index].IsWritten ||
+			w.isWritten(c.Channel, c.sourceMs, w.scanInterval/2, schema.Good, batch[index].Value) {
 			continue
 		}
 		w.comparedCounts[c.Channel]++
@@ -162,51 +162,6 @@ func (w *scanWriter) disputeEarlierSessions(changes []change, batch []assembler.
 			assembler.Change{Channel: late.Channel, TimeMs: c.sourceMs, Quality: schema.Good, Value: late.Value},
 			w.startMs, c.Time.Ms != c.sourceMs && late.TimeMs > w.tags.definitions[c.Channel].SinceMs)
 	}
-}
-
-// isWritten reports whether an earlier session has a sample of the sink's clock, which a server has then sent again.
-// The clocks of two sessions differ slightly.
-func (w *scanWriter) isWritten(channel int, timeMs int64, quality schema.Quality, value schema.Value) bool {
-	if timeMs > w.startMs {
-		return false
-	}
-	serverMs, presentMs := w.convertToServerTime(timeMs)
-	for _, offsetMs := range w.rowOffsets.listOffsets(serverMs, presentMs, w.getOffsetToleranceMs()) {
-		for _, tolerance := range [...]time.Duration{0, w.scanInterval / 2} {
-			if w.sink.HasEarlierSample(channel, serverMs+offsetMs, tolerance, quality, value) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// matchMovedSample is isWritten for a change whose time a resolution has yet to move, as it has moved the earlier
-// session's by another amount. A server republishes in order, so each earlier sample matches one change, and the
-// samples beside it do not matter.
-func (w *scanWriter) matchMovedSample(c assembler.Change) bool {
-	tolerance := min(w.channels[c.Channel].TimeResolution, w.scanInterval)
-	if tolerance == 0 || c.IsHeld || c.TimeMs > w.startMs {
-		return false
-	} else if w.getMode(c.Channel) != schema.ModeCyclic { // No equal reading of the next scan can match.
-		tolerance += time.Duration(w.getOffsetToleranceMs()) * time.Millisecond
-	}
-	serverMs, presentMs := w.convertToServerTime(c.TimeMs)
-	previousMs, nearestMs := w.matchedTimesMs[c.Channel], int64(assembler.Never)
-	for _, offsetMs := range w.rowOffsets.listOffsets(serverMs, presentMs, w.getOffsetToleranceMs()) {
-		expectedMs := serverMs + offsetMs
-		for _, timeMs := range w.sink.ListEarlierTimes(c.Channel, expectedMs, tolerance, c.Quality, c.Value) {
-			if distanceMs := max(timeMs-expectedMs, expectedMs-timeMs); distanceMs < nearestMs && timeMs != previousMs {
-				w.matchedTimesMs[c.Channel], nearestMs = timeMs, distanceMs
-			}
-		}
-	}
-	return nearestMs != assembler.Never
-}
-
-// isWrittenInScan is isWritten for a sample of a scan, unless matchMovedSample has decided that.
-func (w *scanWriter) isWrittenInScan(channel int, timeMs int64, quality schema.Quality, value schema.Value) bool {
-	return (quality != schema.Good || w.matchedTimesMs[channel] == 0) && w.isWritten(channel, timeMs, quality, value)
 }
 
 // setServerClock makes w record the offsets with which it writes the samples of that clock.
@@ -232,16 +187,6 @@ func (w *scanWriter) recordRowOffset(scan *assembler.Scan) {
 	if err := w.rowOffsets.recordOffset(fromMs, nowMs, offsetMs, w.getOffsetToleranceMs()); err != nil {
 		w.warn(adaptationWarning, "cannot write "+rowOffsetsName+", so a crash can repeat some samples", err)
 	}
-}
-
-// isMovedRepeat reports whether c repeats a reading whose timestamp a time resolution has moved. The copies would get
-// different timestamps, so neither the device nor history could match them.
-func (w *scanWriter) isMovedRepeat(c assembler.Change) bool {
-	channel := &w.channels[c.Channel]
-	// Half an interval keeps the next reading of a constant channel from matching.
-	tolerance := min(channel.TimeResolution, max(channel.Interval, w.scanInterval)/2)
-	return channel.TimeResolution > 0 && (c == w.lastPeerChanges[c.Channel] ||
-		w.sink.HasEarlierSample(c.Channel, c.TimeMs, tolerance, c.Quality, c.Value))
 }
 
 // writeScans writes the scans that are complete.

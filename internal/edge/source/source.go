@@ -50,6 +50,8 @@ type Sink interface {
 	HasEarlierSample(channel int, timeMs int64, tolerance time.Duration, q schema.Quality, v schema.Value) bool
 	// ListEarlierTimes is that of device.Device.
 	ListEarlierTimes(channel int, timeMs int64, tolerance time.Duration, q schema.Quality, v schema.Value) []int64
+	// GetNewestTimeMs is that of device.Device.
+	GetNewestTimeMs(channel int) int64
 	// ListContradicted is that of device.Device.
 	ListContradicted(changes []device.Change) []device.Change
 	// SetSourceError receives why a session has ended, and nil with the first row of a later one.
@@ -74,6 +76,8 @@ type Options struct {
 	Logger *slog.Logger
 	// Documents, if set, receives the JSON documents.
 	Documents *record.Documents
+	// ignoresPossibleRoles is that of record.Options.
+	ignoresPossibleRoles bool
 }
 
 // adapter is the client of one protocol.
@@ -113,9 +117,10 @@ type Source struct {
 	tags *tagStates
 	// probe, if set, sees every reading and everything that is ignored.
 	probe *Report
-	// format and documents are those of the Options.
-	format    table.Format
-	documents *record.Documents
+	// These are those of the Options.
+	format               table.Format
+	documents            *record.Documents
+	ignoresPossibleRoles bool
 }
 
 // New validates the channels' addresses. It does not connect.
@@ -128,6 +133,7 @@ func New(options Options) (*Source, error) {
 	s := &Source{reconnects: address.Scheme != "", canRepeat: true, scanInterval: options.Settings.Interval}
 	s.inputs = sourceInputs{settings: options.Settings, rows: options.Channels}
 	s.format, s.documents = options.Settings.Format, options.Documents
+	s.ignoresPossibleRoles = options.ignoresPossibleRoles
 	s.logger = options.Logger.With("source", cmp.Or(options.Settings.URL, inputName))
 	if s.channels, err = record.ParseChannels(options.Channels); err != nil {
 		return nil, err
@@ -184,8 +190,9 @@ func (s *Source) setMinInterval(interval time.Duration) {
 func (s *Source) newDecoder(format table.Format, selection []int) (*record.Decoder, error) {
 	return record.NewDecoder(record.Options{
 		Format: format, Channels: s.channels, Selection: selection, Ignore: s.reportIgnored, Documents: s.documents,
-		SaveOrigins: func() { s.hasUnsavedOrigins, s.decisionCount = true, s.decisionCount+1 },
-		SaveUnit:    func() { s.hasUnsavedAdaptations, s.decisionCount = true, s.decisionCount+1 },
+		IgnoresPossibleRoles: s.ignoresPossibleRoles,
+		SaveOrigins:          func() { s.hasUnsavedOrigins, s.decisionCount = true, s.decisionCount+1 },
+		SaveUnit:             func() { s.hasUnsavedAdaptations, s.decisionCount = true, s.decisionCount+1 },
 	})
 }
 

@@ -80,6 +80,8 @@ func (r *Recorder) ListEarlierTimes(int, int64, time.Duration, schema.Quality, s
 	return nil
 }
 
+func (r *Recorder) GetNewestTimeMs(int) int64 { return 0 }
+
 func (r *Recorder) SetSourceError(error) {}
 
 func (r *Recorder) AddSourceLosses(count uint64) { r.lossCount.Add(count) }

@@ -175,3 +175,6 @@ func (o *Output) ResetWindows() {
 		w.reset(schema.NoData)
 	}
 }
+
+// HasWindows reports whether the expression has a rate or a mean. Without one, Evaluate changes nothing.
+func (o *Output) HasWindows() bool { return len(o.windows) > 0 }

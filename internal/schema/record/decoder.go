@@ -45,6 +45,9 @@ type Options struct {
 	// IsTrace applies the trace format's rules: a time is required and may be elapsed seconds, the default
 	// time zone is UTC, a row may omit its last cells, and a column may have its channel's name.
 	IsTrace bool
+	// IgnoresPossibleRoles ignores the unread numbers and columns that only may be a machine or an error code, such as
+	// id, host or err.
+	IgnoresPossibleRoles bool
 	// Ignore, if set, is called once for each field or row that is left out, with a description.
 	Ignore func(description string)
 	// Documents, if set, receives the JSON documents. One that lacks a role then never ends a Stream.
@@ -57,14 +60,14 @@ type Options struct {
 
 // Decoder holds the channels of one input and what the input has shown about its spelling.
 type Decoder struct {
-	format    table.Format
-	isTrace   bool
-	addresses *addressIndex
-	rules     *ruleSet
-	documents *Documents
-	names     map[string]*nameInfo
-	ignore    func(description string)
-	isIgnored map[string]bool
+	format                        table.Format
+	isTrace, ignoresPossibleRoles bool
+	addresses                     *addressIndex
+	rules                         *ruleSet
+	documents                     *Documents
+	names                         map[string]*nameInfo
+	ignore                        func(description string)
+	isIgnored                     map[string]bool
 	// discoverField, if set, receives each field that no channel reads. It needs ignore.
 	discoverField func(*rawRecord, unusedField)
 	// discoverOrigin, if set, receives the origins of each value, none of which is then refused.
@@ -111,6 +114,7 @@ func NewDecoder(options Options) (*Decoder, error) {
 			isOPCDAField: map[string]bool{}, hasGoodZero: map[string]bool{}, isAssumedField: map[string]bool{},
 		},
 	}
+	d.ignoresPossibleRoles = options.IgnoresPossibleRoles
 	d.saveOrigins, d.saveUnit, d.documents = options.SaveOrigins, options.SaveUnit, options.Documents
 	d.conventions = conventions{
 		numbers: table.NewNumberFormat(options.Format.DecimalMark),

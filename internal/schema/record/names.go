@@ -142,10 +142,8 @@ func (d *Decoder) describeName(name string) *nameInfo {
 		valueRank:    findRole(d.format.ValueField, valueNames),
 		qualityRank:  findRole(d.format.QualityField, qualityNames),
 	}
-	if lastKey := getLastKey(bare); info.qualifier == noQualifier && lastKey != bare &&
-		(identityPath.MatchString(bare) ||
-			findQualifier(nameFiller.ReplaceAllString(strings.ToLower(lastKey), "")) == machineQualifier) {
-		info.qualifier = machineQualifier // The column is a flattened path, such as tags.device.
+	if info.qualifier == noQualifier && !d.ignoresPossibleRoles && mayNameMachine(bare) {
+		info.qualifier = machineQualifier
 	}
 	for rank := possibleTime; rank <= plainTime; rank++ {
 		if timePatterns[rank].MatchString(key) {

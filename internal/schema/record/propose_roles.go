@@ -185,17 +185,19 @@ func (p *proposer) classifyField(n *jsonNode, o *jsonObject) table.Role {
 	qualityNode, quality := p.findQualityNode(n)
 	isNumber := n.kind == nullValue || n.text == "NaN" || isNumeric(n.text)
 	isCode, isTag := isNumber && !strings.Contains(n.text, "."), o.value >= 0 || o.id >= 0
+	mayBeCode := isCode && !p.ignoresPossibleRoles
 	isVerdict := goodQuality.MatchString(n.text) || badQuality.MatchString(n.text)
 	switch {
 	case n.field == o.id:
 		return table.RoleTag
 	case p.format.QualityField == table.NoField && qualityNode != nil:
 	case info.qualifier == invalidFlag,
-		faultKey.MatchString(n.key) && (isTag || !isNumber || isCode || qualityNode != nil),
+		faultKey.MatchString(n.key) && (isTag || !isNumber || mayBeCode || qualityNode != nil),
 		quality.qualifier == statusCode && (isBadOPCUACode(n.text) || n.text == "0" && n.parent.parent != nil),
 		quality.qualifier == statusCode && n.text == "0" && isTag:
 		return table.RoleFault
-	case successKey.MatchString(n.key) && (isVerdict || n.text == "0" || n.text == "1"), info.qualifier == validFlag,
+	case successKey.MatchString(n.key) && (isVerdict || mayBeCode && (n.text == "0" || n.text == "1")),
+		info.qualifier == validFlag,
 		qualityNode != nil && isVerdict, n.field == o.quality && o.value >= 0,
 		quality.isRecordQuality() && (isCode || qualityNode == n && !isNumber),
 		qualityNode != nil && qualityNode != n && isCode && (quality.qualifier != statusText || info.valueRank >= 0):
@@ -211,8 +213,8 @@ func (p *proposer) classifyField(n *jsonNode, o *jsonObject) table.Role {
 		return table.RoleTimezone
 	case info.qualifier == unitQualifier && !isNumber && o.value >= 0:
 		return table.RoleUnit
-	case info.qualifier == machineQualifier,
-		isCode && n.kind != nullValue && !isTag && strings.EqualFold(n.key, "id") &&
+	case info.qualifier == machineQualifier && (!p.ignoresPossibleRoles || !remarkPath.MatchString(n.path)),
+		mayBeCode && n.kind != nullValue && !isTag && strings.EqualFold(n.key, "id") &&
 			(n.parent.record == n.parent || headerKey.MatchString(n.parent.key)):
 		return table.RoleIdentity
 	case remarkPath.MatchString(n.path):

@@ -46,10 +46,11 @@ var (
 		unitQualifier: regexp.MustCompile(`^((eng|engineering)?units?|unitsabbreviation|uom|eu|u|einheit)$`),
 		zoneQualifier: regexp.MustCompile(`^(timezone|tz|tzcd|zeitzone|(utc|gmt|tz)offset)$`),
 		machineQualifier: regexp.MustCompile(
-			`^(host(name)?|node|source|serial(no|nr|num|number)?)$|` +
-				`^(` + machineWords + `)(name|id|no|nr|num|number|nummer|idx|index)?$`),
+			`^(` + machineWords + `)(name|id|no|nr|num|number|nummer|idx|index)?$`),
 		nanosecondQualifier: regexp.MustCompile(`^(offsetin)?(nanos|nanosec|nanoseconds|nsecs?)$`),
 	}
+	// hostKey can name a machine too.
+	hostKey   = regexp.MustCompile(`^(host(name)?|node|source|serial(no|nr|num|number)?)$`)
 	badStatus = regexp.MustCompile(`(?i)^(bad|uncertain|invalid)`)
 )
 
@@ -57,6 +58,16 @@ func findQualifier(key string) qualifier {
 	return qualifier(max(0, slices.IndexFunc(qualifierPatterns[:], func(pattern *regexp.Regexp) bool {
 		return pattern != nil && pattern.MatchString(key)
 	})))
+}
+
+// mayNameMachine reports whether name, or the end of a flattened path such as tags.device, can name a machine.
+func mayNameMachine(name string) bool {
+	isMachineKey := func(text string) bool {
+		key := nameFiller.ReplaceAllString(strings.ToLower(text), "")
+		return hostKey.MatchString(key) || findQualifier(key) == machineQualifier
+	}
+	return isMachineKey(name) || strings.Contains(name, ".") &&
+		(identityPath.MatchString(name) || isMachineKey(getLastKey(name)))
 }
 
 // listEnclosingFields returns the fields of s and of the scopes that enclose it, the innermost first.

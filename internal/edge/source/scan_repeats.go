@@ -1,0 +1,108 @@
+package source
+
+import (
+	"time"
+
+	"twinsync.example/twinsync/internal/edge/assembler"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/record"
+)
+
+// repeatState is how far a channel's changes have passed the samples of earlier sessions.
+type repeatState struct {
+	// matchedMs is the time of the last earlier sample that matchMovedSample has used.
+	matchedMs int64
+	// hasNewChange means that a change was no repeat. A server repeats in order, so no later one is either.
+	hasNewChange bool
+}
+
+// compareWithEarlierSessions sets IsWritten and EarlierMs of converted, which is c.
+func (w *scanWriter) compareWithEarlierSessions(c *change, converted *assembler.Change) {
+	state, isPeerTime := &w.repeats[c.Channel], c.Time.Kind == record.UnixTime
+	resolution := min(w.channels[c.Channel].TimeResolution, w.scanInterval)
+	switch {
+	case c.isInitial || c.isHeld || c.isDeferred:
+		return
+	case isPeerTime:
+		converted.IsWritten = w.isMovedRepeat(*converted)
+		w.lastPeerChanges[c.Channel] = *converted
+	case w.serverClock == nil:
+		return
+	case c.isNew || state.hasNewChange || c.isBackward:
+		converted.IsWritten = w.isWritten(c.Channel, c.Time.Ms, 0, converted.Quality, converted.Value)
+	case resolution > 0:
+		converted.IsWritten = w.matchMovedSample(converted, resolution)
+	default:
+		converted.IsWritten = w.isWritten(c.Channel, c.Time.Ms, w.scanInterval/2, converted.Quality, converted.Value)
+	}
+	if converted.IsWritten || state.hasNewChange || converted.Quality != schema.Good {
+		return
+	}
+	// A resolution can have moved the previous session's last sample beyond this change.
+	if state.hasNewChange = true; resolution > 0 {
+		earlierMs := w.sink.GetNewestTimeMs(c.Channel)
+		if !isPeerTime {
+			earlierMs -= w.sink.GetTimestampMs(c.Time.Ms) - c.Time.Ms
+		}
+		if earlierMs < c.Time.Ms+resolution.Milliseconds() {
+			converted.EarlierMs = earlierMs
+		}
+	}
+}
+
+// isWritten reports whether an earlier session has a sample of the sink's clock, which a server has then sent again.
+// The clocks of two sessions differ by up to tolerance.
+func (w *scanWriter) isWritten(
+	channel int, timeMs int64, tolerance time.Duration, quality schema.Quality, value schema.Value,
+) bool {
+	if timeMs > w.startMs {
+		return false
+	}
+	serverMs, presentMs := w.convertToServerTime(timeMs)
+	for _, offsetMs := range w.rowOffsets.listOffsets(serverMs, presentMs, w.getOffsetToleranceMs()) {
+		if w.sink.HasEarlierSample(channel, serverMs+offsetMs, 0, quality, value) ||
+			tolerance > 0 && w.sink.HasEarlierSample(channel, serverMs+offsetMs, tolerance, quality, value) {
+			return true
+		}
+	}
+	return false
+}
+
+// isWrittenInScan is isWritten for a held sample or a status. compareWithEarlierSessions has decided on each number.
+func (w *scanWriter) isWrittenInScan(channel int, timeMs int64, quality schema.Quality, value schema.Value) bool {
+	return quality != schema.Good && w.isWritten(channel, timeMs, w.scanInterval/2, quality, value)
+}
+
+// matchMovedSample is isWritten for a change that a resolution has yet to move by up to tolerance, as it has moved the
+// earlier session's copy. The samples beside that do not matter, and it matches no two consecutive changes.
+func (w *scanWriter) matchMovedSample(c *assembler.Change, tolerance time.Duration) bool {
+	if c.TimeMs > w.startMs {
+		return false
+	} else if w.getMode(c.Channel) != schema.ModeCyclic { // No equal reading of the next scan can match.
+		tolerance += time.Duration(w.getOffsetToleranceMs()) * time.Millisecond
+	}
+	serverMs, presentMs := w.convertToServerTime(c.TimeMs)
+	state := &w.repeats[c.Channel]
+	previousMs, nearestMs := state.matchedMs, int64(assembler.Never)
+	for _, offsetMs := range w.rowOffsets.listOffsets(serverMs, presentMs, w.getOffsetToleranceMs()) {
+		expectedMs := serverMs + offsetMs
+		for _, timeMs := range w.sink.ListEarlierTimes(c.Channel, expectedMs, tolerance, c.Quality, c.Value) {
+			if distanceMs := max(timeMs-expectedMs, expectedMs-timeMs); distanceMs < nearestMs && timeMs > previousMs {
+				state.matchedMs, nearestMs = timeMs, distanceMs
+			}
+		}
+	}
+	return nearestMs != assembler.Never
+}
+
+// isMovedRepeat reports whether c repeats a reading whose timestamp a time resolution has moved. The copies would get
+// different timestamps, so neither the device nor history could match them.
+func (w *scanWriter) isMovedRepeat(c assembler.Change) bool {
+	channel := &w.channels[c.Channel]
+	// Half an interval keeps the next reading of a constant channel from matching.
+	tolerance := min(channel.TimeResolution, max(channel.Interval, w.scanInterval)/2)
+	last := &w.lastPeerChanges[c.Channel]
+	isLast := c.TimeMs == last.TimeMs && c.Quality == last.Quality && c.Value == last.Value
+	return channel.TimeResolution > 0 && (isLast ||
+		w.sink.HasEarlierSample(c.Channel, c.TimeMs, tolerance, c.Quality, c.Value))
+}
