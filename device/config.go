@@ -148,7 +148,8 @@ func (c *Config) validate() (*schema.Schema, error) {
 	}
 	if program, err := expression.Compile(channels); err == nil {
 		if channels = program.CompleteChannels(); program.Ambiguity != nil {
-			cmp.Or(c.Logger, slog.Default()).Warn("a computed channel will have only faults", "error", program.Ambiguity)
+			cmp.Or(c.Logger, slog.Default()).Warn("a computed channel will have only faults",
+				"error", program.Ambiguity)
 		}
 	} else {
 		problems = append(problems, err)

@@ -315,7 +315,8 @@ func TestAmbiguousExpressionFailsOnlyItsOwnChannel(t *testing.T) {
 		"wind /* it's */ // 2 /* ' */": "floor(a / b)", "wind /* wind-1, see https://example.com */ + 1": "",
 		"wind - 1": "", "wind-10": "", "wind-1.5": "", "channel('wind-1') * 2": "", "channel('a//b')": "",
 	} {
-		channels := append(listChannels(schema.Float, text), schema.Channel{Name: "wind-1"}, schema.Channel{Name: "a//b"},
+		channels := append(listChannels(schema.Float, text),
+			schema.Channel{Name: "wind-1"}, schema.Channel{Name: "a//b"},
 			schema.Channel{Name: "wind-state", Expression: "wind-state"})
 		program, inputs := expect.Must(Compile(channels)), make(samples, len(channels))
 		for index := range inputs {
