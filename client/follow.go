@@ -131,6 +131,10 @@ func (f *follower[Request, Message]) run(ctx context.Context) error {
 		case isHandlerErr:
 			return err
 		case connect.CodeOf(err) == connect.CodeNotFound && f.isOptional:
+			if f.hasCursor() && f.continueSearch(clock.GetElapsed()) {
+				f.route.pool.SkipPreferred()
+				continue
+			}
 			remove := func(site *followedSite[Message]) error { return f.removeSite(site, err) }
 			if err := f.visitSites(remove); err != nil {
 				return err
@@ -149,6 +153,12 @@ func (f *follower[Request, Message]) run(ctx context.Context) error {
 			}
 		}
 	}
+}
+
+func (f *follower[Request, Message]) hasCursor() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(f.sites)), func(site *followedSite[Message]) bool {
+		return site.cursor != nil
+	})
 }
 
 func (f *follower[Request, Message]) visitSites(visit func(*followedSite[Message]) error) error {
@@ -214,23 +224,31 @@ func (f *follower[Request, Message]) receive(
 	return isHandlerErr, err
 }
 
-// handleUnavailable takes a shared stream's report that its node cannot read site. Only a node that is cut off does so
-// while another could, so the stream tries the others before it reports an outage.
+// handleUnavailable takes a shared stream's report that its node cannot read site, or has no such site. Only
+// a node that is cut off does so while another could serve, so the stream tries the others before it reports that.
 func (f *follower[Request, Message]) handleUnavailable(
 	site *followedSite[Message], progress *apiv1.Progress, now time.Duration,
 ) error {
 	cause := errors.New(progress.GetUnavailable())
-	if progress.GetRemoved() {
+	switch isRemoved := progress.GetRemoved(); {
+	case (isRemoved && site.cursor != nil || !isRemoved && !site.isOutageReported) && f.continueSearch(now):
+		return errSkipNode
+	case isRemoved:
 		return f.removeSite(site, connect.NewError(connect.CodeNotFound, cause))
 	}
+	return site.reportOutage(connect.NewError(connect.CodeUnavailable, cause))
+}
+
+// continueSearch counts the present node as skipped, unless all others have just been.
+func (f *follower[Request, Message]) continueSearch(now time.Duration) bool {
 	if now-f.searchStartedAt > searchInterval {
 		f.skippedCount = 0
 	}
-	if !site.isOutageReported && f.skippedCount < f.route.pool.Len()-1 {
-		f.skippedCount, f.searchStartedAt = f.skippedCount+1, now
-		return errSkipNode
+	if f.skippedCount >= f.route.pool.Len()-1 {
+		return false
 	}
-	return site.reportOutage(connect.NewError(connect.CodeUnavailable, cause))
+	f.skippedCount, f.searchStartedAt = f.skippedCount+1, now
+	return true
 }
 
 // removeSite ends all that the handler holds of site, and reports cause as an outage.

@@ -155,11 +155,11 @@ func (c *Client) findRoutes(ctx context.Context, patterns []pattern.Pattern) ([]
 	if err != nil && (hasWildcard || !failover.IsUnavailable(err)) {
 		return nil, err
 	}
-	listedCount := len(sites)
 	var listingURLs map[string][]string
 	if hasWildcard {
-		sites, listingURLs = c.addSitesOfOtherNodes(ctx, sites)
+		sites, listingURLs = c.reconcileSites(ctx, sites)
 	}
+	listedCount := len(sites)
 	for _, p := range patterns {
 		switch {
 		case slices.ContainsFunc(sites, func(site *apiv1.Site) bool { return p.Site.Match(site.GetName()) }):
@@ -172,9 +172,8 @@ func (c *Client) findRoutes(ctx context.Context, patterns []pattern.Pattern) ([]
 	}
 	var routes []route
 	for index, site := range sites {
-		r := route{site: site.GetName(), isListed: index < listedCount}
-		listing := listingURLs[r.site]
-
+		listing := listingURLs[site.GetName()]
+		r := route{site: site.GetName(), isListed: index < listedCount && listing == nil}
 		for _, p := range patterns {
 			if p.Site.Match(r.site) {
 				r.patterns, r.isNamed = append(r.patterns, p.String()), r.isNamed || p.Site.IsLiteral()

@@ -105,6 +105,27 @@ func TestWildcardIncludesASiteThatAnIsolatedNodeDoesNotList(t *testing.T) {
 	expect.Equal(t, "samples by site", sampleCounts, map[string]int{site: 1, "holm": 1})
 }
 
+func TestWildcardOmitsASiteThatOnlyAnIsolatedNodeLists(t *testing.T) {
+	c := apitest.NewFleet(t, 3, map[string][]int{site: {0, 1, 2}, "holm": {0, 1, 2}})
+	query := client.Query{Patterns: []string{"*/*/speed"}, From: time.UnixMilli(c.NowMs())}
+	for _, name := range []string{site, "holm"} {
+		c.AddDevice(name, "wtg1").Write(readings{"speed": 1.0})
+		c.Nodes[0].SetMode(name, apitest.Isolated)
+	}
+	c.Advance(time.Millisecond)
+	narrowedTokens := apitest.ListTokens()
+	narrowedTokens[0].Sites = []string{site}
+	for _, node := range c.Nodes[1:] {
+		node.Server.SetAccounts(narrowedTokens, nil)
+	}
+	sampleCounts := map[string]int{}
+	expect.NoError(t, c.NewClient(apitest.ReadToken).ReadHistory(t.Context(), query, func(series *client.Series) error {
+		sampleCounts[series.Site] += len(series.Samples)
+		return nil
+	}))
+	expect.Equal(t, "samples by site", sampleCounts, map[string]int{site: 1})
+}
+
 func TestEachSiteNameSelectsOnlyItsOwnHistory(t *testing.T) {
 	names := []string{"plant", "plant 2", "plant ", "plant,2", "Rødsand", "100%25"}
 	hosts, expected := map[string][]int{}, map[string]float64{}

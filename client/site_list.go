@@ -12,9 +12,9 @@ import (
 // siteListTimeout limits the wait for the nodes' lists while half of the nodes are silent.
 const siteListTimeout = 2 * time.Second
 
-// addSitesOfOtherNodes extends one node's list by those of most nodes, because a node that is cut off from its peers
-// answers from an outdated plan. listingURLs holds, for each added site, the nodes that list it.
-func (c *Client) addSitesOfOtherNodes(
+// reconcileSites adds the other nodes' sites to one node's list, and removes those that most nodes omit, because a node
+// that is cut off from its peers answers from an outdated plan. listingURLs holds the nodes that list each added site.
+func (c *Client) reconcileSites(
 	ctx context.Context, sites []*apiv1.Site,
 ) (_ []*apiv1.Site, listingURLs map[string][]string) {
 	urls := c.options.URLs
@@ -36,24 +36,34 @@ func (c *Client) addSitesOfOtherNodes(
 			replies <- reply{url, response}
 		}()
 	}
-	isKnown, listingURLs := map[string]bool{}, map[string][]string{}
+	listingURLs, firstCount := map[string][]string{}, len(sites)
 	for _, site := range sites {
-		isKnown[site.GetName()] = true
+		listingURLs[site.GetName()] = nil
 	}
-	for pendingCount, answerCount := len(urls), 0; pendingCount > 0 && answerCount <= len(urls)/2; pendingCount-- {
+	answerCount, majority := 0, len(urls)/2+1
+	isOmitted := func(site *apiv1.Site) bool { return answerCount-len(listingURLs[site.GetName()]) >= majority }
+	isUndecided := func(site *apiv1.Site) bool {
+		return len(listingURLs[site.GetName()]) < majority && !isOmitted(site)
+	}
+	for range urls {
+		if answerCount >= majority && !slices.ContainsFunc(sites, isUndecided) {
+			break
+		}
 		next := <-replies
 		if next.response != nil {
 			answerCount++
 		}
 		for _, site := range next.response.GetSites() {
 			name := site.GetName()
-			if isKnown[name] {
-				continue
-			} else if listingURLs[name] == nil {
+			if _, isKnown := listingURLs[name]; !isKnown {
 				sites = append(slices.Clip(sites), site)
 			}
 			listingURLs[name] = append(listingURLs[name], next.url)
 		}
 	}
-	return sites, listingURLs
+	agreed := slices.DeleteFunc(slices.Clone(sites), isOmitted)
+	for _, site := range sites[:firstCount] {
+		delete(listingURLs, site.GetName())
+	}
+	return agreed, listingURLs
 }

@@ -395,3 +395,18 @@ func TestPlainStreamMarksARemovedSiteWhenOpenAndWhenResumed(t *testing.T) {
 	f.AddRemovedSites()
 	receiveUntil(t, stream, func(message *apiv1.SubscribeResponse) bool { return message.Progress.Site == "site01" })
 }
+
+func TestStreamLeavesANodeThatAloneReportsARemovedSite(t *testing.T) {
+	f := newSharedFleet(t)
+	log := subscribeToFleet(t, f)
+	log.waitForSites("0 ", nil)
+	outdatedTokens := apitest.ListTokens()
+	for index := range sharedSiteCount - 1 {
+		outdatedTokens[0].Sites = append(outdatedTokens[0].Sites, getSharedSite(index))
+	}
+	// The stream leaves the first node, and meets the second.
+	f.Nodes[1].Server.SetAccounts(outdatedTokens, nil)
+	f.Nodes[0].Stop()
+	f.writeAll(1)
+	log.waitForSites("0 1 ", nil)
+}
