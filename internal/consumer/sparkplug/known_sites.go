@@ -9,6 +9,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 )
 
 // knownSites holds the sites that this run and earlier ones with its patterns have seen. It tells a site that was added
@@ -20,8 +22,9 @@ type knownSites struct {
 	firstStartedAt time.Time
 }
 
-// readKnownSites skips the files that it cannot read, which loadState reports.
-func readKnownSites(options *Options) *knownSites {
+// readKnownSites skips the files that it cannot read, which loadState reports, and those of a publisher that has seen
+// none of ownSites, whose token is then another. Without ownSites, every file counts.
+func readKnownSites(options *Options, ownSites []*apiv1.Site) *knownSites {
 	known := &knownSites{names: map[string]bool{}}
 	entries, _ := os.ReadDir(options.StateDirectory)
 	for _, entry := range entries {
@@ -32,6 +35,10 @@ func readKnownSites(options *Options) *knownSites {
 		data, _ := os.ReadFile(filepath.Join(options.StateDirectory, entry.Name()))
 		if json.Unmarshal(data, &file) != nil || len(file.Sites) == 0 ||
 			!slices.Equal(file.Patterns, options.Patterns) {
+			continue
+		}
+		isSeen := func(site *apiv1.Site) bool { return slices.Contains(file.Sites, site.GetName()) }
+		if len(ownSites) > 0 && !slices.ContainsFunc(ownSites, isSeen) {
 			continue
 		}
 		for _, name := range file.Sites {

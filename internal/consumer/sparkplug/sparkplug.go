@@ -75,8 +75,12 @@ func Run(ctx context.Context, options Options) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	subscription, sites := options.Client.NewSubscription(options.Patterns...), map[string]*sitePublisher{}
-	known := readKnownSites(&options)
+	var known *knownSites
 	return subscription.Run(ctx, func(update *client.Update) error {
+		if known == nil {
+			ownSites, _ := options.Client.ListSites(ctx) // A failure can only lengthen a backfill.
+			known = readKnownSites(&options, ownSites)
+		}
 		site, exists := sites[update.Site]
 		if !exists {
 			site = &sitePublisher{options: &options, sites: known, node: edgeNode{

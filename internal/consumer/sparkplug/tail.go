@@ -89,7 +89,7 @@ func (d *device) getStartMs(startedAt time.Time) int64 {
 }
 
 // listChannels returns the selected channels of d that are live or have history. As in the API, a label selector
-// applies to the present labels of a planned device.
+// applies to the present labels of a planned device. A removed one has none, and keeps its published channels.
 func (b *backfiller) listChannels(ctx context.Context, d *device, isPlanned bool) (names []string, err error) {
 	patterns, err := pattern.ParseList(b.publisher.options.Patterns)
 	if err != nil {
@@ -105,11 +105,14 @@ func (b *backfiller) listChannels(ctx context.Context, d *device, isPlanned bool
 		applying := slices.DeleteFunc(slices.Clone(patterns), func(p pattern.Pattern) bool {
 			return p.Device.HasLabels() && (!isPlanned || len(p.ResolveLabels(labels)) == 0)
 		})
-		for _, channel := range listed.GetChannels() {
-			if isSelected(applying, d.source.Site, d.source.Name, channel.GetName()) {
-				names = append(names, channel.GetName())
+		b.publisher.updateNode(func() {
+			for _, channel := range listed.GetChannels() {
+				if name := channel.GetName(); isSelected(applying, d.source.Site, d.source.Name, name) ||
+					!isPlanned && d.findCoverage(name) != nil {
+					names = append(names, name)
+				}
 			}
-		}
+		})
 	}
 	return slices.Compact(names), err
 }

@@ -121,6 +121,9 @@ func TestTailsFollowThePresentLabels(t *testing.T) {
 		names := expect.Must(b.listChannels(t.Context(), d, true))
 		expect.Equal(t, "channels of owner "+owner, slices.Sorted(slices.Values(names)), expected)
 	}
+	d.removed = map[string]*coverage{"code": {}}
+	names := expect.Must(b.listChannels(t.Context(), d, false))
+	expect.Equal(t, "channels after its removal", slices.Sorted(slices.Values(names)), []string{"code", "counter"})
 }
 
 func TestRestartBackfillsADeviceThatHasLeftThePlan(t *testing.T) {
