@@ -269,9 +269,11 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [Refused timestamps after a lost live row repeated an alarm, unmarked](bugs/alarms/refused-rows-after-lost-live-row-repeat-alarm.md)
 - [An excursion on a returned disk copy raised no alarm during a later one](bugs/alarms/returned-disk-copy-joins-later-excursion.md)
 - [A returning channel raised its last reading again](bugs/alarms/returning-channel-repeats-raise.md)
+- [`apply` accepted a wildcard that matched only expression rules](bugs/alarms/rule-apply-accepts-wildcard-that-cannot-fire.md)
 - [A late raise had the severity of a later edit](bugs/alarms/rule-edit-lowers-severity-of-late-raise.md)
 - [An edit gave an earlier raise the new severity, and notified again](bugs/alarms/rule-edit-pages-earlier-raise-as-critical.md)
 - [Rolling out an expression rule cleared the link alarm](bugs/alarms/rule-expression-clears-link-alarm.md)
+- [An upgraded device exited on a deployed expression](bugs/alarms/rule-expression-comment-stops-upgraded-device.md)
 - [An expression rule with an on delay never fired on slow inputs](bugs/alarms/rule-expression-on-slow-inputs-never-raises.md)
 - [Shelving one stream with a filter also shelved the link alarm](bugs/alarms/rule-filtered-shelve-silences-link-alarm.md)
 - [The chatter of a former rule absorbed the first raise of the edited one](bugs/alarms/rule-former-chatter-hides-edited-rule.md)
@@ -281,6 +283,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [`rollout undo` deleted an operator's rule](bugs/alarms/rule-undo-deletes-rule-set-by-operator.md)
 - [Extending a rule in an outage cleared the link alarm](bugs/alarms/rule-widened-rule-clears-link-alarm.md)
 - [A wildcard rule compared another rule's channel](bugs/alarms/rule-wildcard-matches-expression-rule.md)
+- [A wildcard skipped a listed channel that was once an expression rule](bugs/alarms/rule-wildcard-skips-listed-computed-channel.md)
 - [Two copies of a disk missed alarms, and repeated others unmarked](bugs/alarms/two-disk-copies-miss-and-repeat-alarms.md)
 
 ### Cluster
@@ -479,6 +482,8 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [The mean of nearly opposite directions was 180 degrees wrong](bugs/reads/client-circular-mean-points-opposite.md)
 - [`condition --watch` kept showing `false` while its results were late](bugs/reads/client-cli-condition-watch-ignores-delay.md)
 - [More than five concurrent exports almost stopped](bugs/reads/client-concurrent-exports-stall.md)
+- [A cut-off twin's site list failed the export of the remaining sites](bugs/reads/client-cut-off-twin-fails-export-of-remaining-sites.md)
+- [A cut-off twin told a subscription that a granted site was removed](bugs/reads/client-cut-off-twin-reports-granted-site-as-removed.md)
 - [On nine or more sites, a Go subscription flagged fresh slow values as stale](bugs/reads/client-fleet-subscription-flags-fresh-values.md)
 - [One hung twin delayed sign-outs between the healthy ones](bugs/reads/client-hung-twin-delays-sign-out.md)
 - [The Go client did not age values during a suspension](bugs/reads/client-ignores-suspension.md)
@@ -490,6 +495,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A read across sites lacked a site that two twins served](bugs/reads/client-read-across-sites-does-not-fail-over.md)
 - [Reads across sites stayed on a twin that was cut off from its peers](bugs/reads/client-read-across-sites-stays-on-cut-off-twin.md)
 - [A site that left a stream silenced the others, or looked healthy](bugs/reads/client-removed-site-silences-shared-subscription.md)
+- [A returning twin ended sessions that began while it was down](bugs/reads/client-returning-twin-ends-lengthened-sessions.md)
 - [A slow read across sites stayed on a cut-off twin](bugs/reads/client-slow-read-across-sites-stays-on-cut-off-twin.md)
 - [A subscription kept a removed channel as fresh](bugs/reads/client-subscription-keeps-removed-channel.md)
 - [Unblocking a user revived the session that blocking had ended](bugs/reads/client-unblocking-revives-ended-session.md)
@@ -793,6 +799,8 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 
 ### Sparkplug
 
+- [Under a label selector, the host lacked the downtime of a removed device](bugs/sparkplug/client-sparkplug-drops-removed-device-under-label-selector.md)
+- [A publisher's first start replayed history back to another publisher's](bugs/sparkplug/client-sparkplug-first-start-replays-history.md)
 - [One old sample held up its device's Sparkplug backfill](bugs/sparkplug/client-sparkplug-old-sample-blocks-backfill.md)
 - [Sparkplug's backfill flooded a slow host again and again](bugs/sparkplug/consumer-sparkplug-backfill-repeats-without-end.md)
 - [Sparkplug kept publishing a device that had left its label selector](bugs/sparkplug/consumer-sparkplug-publishes-unselected-device.md)

@@ -14,6 +14,7 @@ import (
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/ops/revision"
 	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/shore/account"
 	"twinsync.example/twinsync/internal/shore/catalog"
 	"twinsync.example/twinsync/internal/shore/cluster"
 )
@@ -92,6 +93,13 @@ func (n *Node) askPeer(
 	}
 	reader := wire.NewReader(answer)
 	return protocol.ReadRevisionState(reader), reader.ReadRest(), reader.Err()
+}
+
+// recordEndedSessions skips provisional settings, since the record is irreversible.
+func (n *Node) recordEndedSessions(settings *config.Twin) {
+	if !settings.IsProvisional() {
+		n.api.RecordEndedSessions(account.Settings{OIDC: settings.OIDC, Revision: settings.GetRevision()})
+	}
 }
 
 // revoke is config.FollowerOptions.Revoke.

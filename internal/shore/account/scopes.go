@@ -9,6 +9,7 @@ import (
 	"golang.org/x/text/cases"
 
 	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/ops/revision"
 	"twinsync.example/twinsync/internal/shore/audit"
 )
 
@@ -40,32 +41,84 @@ func (s *Sessions) chooseIssueTime(started *session) time.Time {
 	return getTimeAfter(s.signOuts, scopes...)
 }
 
-// RecordEndedSessions records in log which sessions a change from previous to next ends. Either can be nil.
-func RecordEndedSessions(log *audit.Log, previous, next *config.OIDC) (err error) {
+// Settings are a twin's identity provider and the revision that has it. Either can be nil.
+type Settings struct {
+	OIDC     *config.OIDC
+	Revision *revision.Revision
+}
+
+// findChangeTime returns the earliest time at which a revision can have replaced previous, which is nil at a start. A
+// twin that was down applies a change long after the others have, and must not end the sessions of the meantime.
+func findChangeTime(previous *Settings, next Settings) time.Time {
+	if next.Revision == nil {
+		return time.Now().UTC()
+	}
+	number := next.Revision.Number
+	if previous != nil {
+		isLater := func(ancestor uint64) bool { return ancestor > previous.Revision.GetNumber() }
+		if index := slices.IndexFunc(next.Revision.Ancestors, isLater); index >= 0 {
+			number = next.Revision.Ancestors[index]
+		}
+	}
+	// A revision's number is its Unix time in milliseconds.
+	return time.UnixMilli(int64(number)).UTC()
+}
+
+// RecordEndedSessions records in log which sessions a change from previous, which is nil at a start, to next ends. It
+// also records the end of a restriction, because the twins can have taken its beginning at their start.
+func RecordEndedSessions(log *audit.Log, previous *Settings, next Settings) (err error) {
 	record := func(scope string, through time.Time, details string) {
-		err = errors.Join(err, log.Record(audit.Event{
-			Kind: audit.SignOut, Scope: scope, Through: through, Details: details,
-		}))
-	}
-	hasProvider := previous != nil
-	previous, next = cmp.Or(previous, &config.OIDC{}), cmp.Or(next, &config.OIDC{})
-	for _, name := range next.BlockedUsers {
-		if scope := formatUserScope(name); !slices.Contains(previous.BlockedUsers, name) {
-			record(scope, getTimeAfter(log, scope), scope+" is in oidc.blocked_users")
+		if through.After(log.GetScopeEnd(scope)) {
+			err = errors.Join(err, log.Record(audit.Event{
+				Kind: audit.SignOut, Scope: scope, Through: through, Details: details,
+			}))
 		}
 	}
-	for _, group := range previous.Groups {
-		isSame := func(other config.Group) bool { return other.Name == group.Name }
-		if scope := formatGroupScope(group.Name); !slices.ContainsFunc(next.Groups, isSame) {
-			record(scope, getTimeAfter(log, scope), scope+" has left oidc.groups")
+	changeTime, after := findChangeTime(previous, next), listScopes(next.OIDC)
+	if previous == nil {
+		for _, scope := range after.refused {
+			record(scope, changeTime, scope+" is refused")
+		}
+		return err
+	}
+	before := listScopes(previous.OIDC)
+	for _, scope := range listNewlyRefused(before, after) {
+		record(scope, getTimeAfter(log, scope), scope+" is refused")
+	}
+	// Without a revision, nothing tells when other twins began to accept the scope.
+	if next.Revision != nil {
+		for _, scope := range listNewlyRefused(after, before) {
+			record(scope, changeTime, scope+" was refused")
 		}
 	}
-	switch scope := formatProviderScope(getProviderHash(previous)); {
-	case !hasProvider:
-	case getProviderHash(next) != getProviderHash(previous):
-		record(scope, getTimeAfter(log, scope), "oidc.issuer or oidc.client_id has changed")
-	case next.SessionLifetime > previous.SessionLifetime:
-		record(scope, time.Now().UTC().Add(-previous.SessionLifetime), "the former oidc.session_lifetime has ended")
+	if previous.OIDC != nil && next.OIDC != nil && next.OIDC.SessionLifetime > previous.OIDC.SessionLifetime {
+		record(formatProviderScope(getProviderHash(next.OIDC)), changeTime.Add(-previous.OIDC.SessionLifetime),
+			"the former oidc.session_lifetime has ended")
 	}
 	return err
+}
+
+// scopeLists holds the blocked users as refused, and the provider and its groups as accepted.
+type scopeLists struct{ refused, accepted []string }
+
+func listScopes(settings *config.OIDC) (lists scopeLists) {
+	if settings == nil {
+		return lists
+	}
+	for _, name := range settings.BlockedUsers {
+		lists.refused = append(lists.refused, formatUserScope(name))
+	}
+	for _, group := range settings.Groups {
+		lists.accepted = append(lists.accepted, formatGroupScope(group.Name))
+	}
+	lists.accepted = append(lists.accepted, formatProviderScope(getProviderHash(settings)))
+	return lists
+}
+
+func listNewlyRefused(before, after scopeLists) []string {
+	return slices.Concat(subtract(after.refused, before.refused), subtract(before.accepted, after.accepted))
+}
+
+func subtract(scopes, others []string) []string {
+	return slices.DeleteFunc(slices.Clone(scopes), func(scope string) bool { return slices.Contains(others, scope) })
 }

@@ -54,7 +54,11 @@ func (s *Server) SetAccounts(tokens []config.Token, oidc *config.OIDC) {
 		next.sessions = account.NewSessions(oidc, s.credential, s.audit)
 	}
 	s.accounts.Store(next)
-	if err := account.RecordEndedSessions(s.audit, previous.oidc, oidc); err != nil {
+}
+
+// RecordEndedSessions makes lasting what next, which follows the settings of the last call, has done to sessions.
+func (s *Server) RecordEndedSessions(next account.Settings) {
+	if err := account.RecordEndedSessions(s.audit, s.recordedSettings.Swap(&next), next); err != nil {
 		s.logger.Error("the end of sessions is not recorded on this twin", "error", err)
 	}
 }

@@ -160,8 +160,10 @@ func TestEndedSessionStaysEndedWhenTheSettingsChangeBack(t *testing.T) {
 			ended, edited := c.NewClient(signIn("viewers")), *settings
 			expect.Must(ended.ListSites(t.Context()))
 			edit(&edited)
-			c.Nodes[0].Server.SetAccounts(nil, &edited)
-			c.Nodes[0].Server.SetAccounts(nil, settings)
+			for _, next := range []*config.OIDC{settings, &edited, settings} {
+				c.Nodes[0].Server.SetAccounts(nil, next)
+				c.Nodes[0].Server.RecordEndedSessions(account.Settings{OIDC: next})
+			}
 			_, err := ended.ListSites(t.Context())
 			apitest.ExpectError(t, err, connect.CodeUnauthenticated, "has ended")
 			expect.Must(c.NewClient(signIn("viewers")).ListSites(t.Context()))

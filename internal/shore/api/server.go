@@ -29,6 +29,7 @@ import (
 	"twinsync.example/twinsync/internal/ops/pki"
 	"twinsync.example/twinsync/internal/protocol/failover"
 	"twinsync.example/twinsync/internal/schema/label"
+	"twinsync.example/twinsync/internal/shore/account"
 	"twinsync.example/twinsync/internal/shore/api/admission"
 	"twinsync.example/twinsync/internal/shore/api/apierror"
 	"twinsync.example/twinsync/internal/shore/api/jsoncodec"
@@ -93,11 +94,13 @@ type Server struct {
 	copyAuditLogs func(context.Context) []string
 	logger        *slog.Logger
 	accounts      atomic.Pointer[accounts]
-	labels        atomic.Pointer[label.Index]
-	mux           *http.ServeMux
-	http          *http.Server
-	metrics       *metrics
-	prometheus    *prometheus.Handler
+	// recordedSettings are those of the last RecordEndedSessions.
+	recordedSettings atomic.Pointer[account.Settings]
+	labels           atomic.Pointer[label.Index]
+	mux              *http.ServeMux
+	http             *http.Server
+	metrics          *metrics
+	prometheus       *prometheus.Handler
 	// lifetime ends at Shutdown, and with it every stream.
 	lifetime    context.Context
 	endLifetime context.CancelFunc

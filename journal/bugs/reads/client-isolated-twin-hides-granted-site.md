@@ -14,5 +14,4 @@ error. A stream that a twin refuses tries another at its next attempt.
 
 **Test.** `TestWildcardIncludesASiteThatAnIsolatedNodeDoesNotList`.
 
-**Cost.** One more round trip before an export or a stream with a wildcard site, and 2 s if half of the twins are silent. While a cut-off
-twin lists a removed site, such an export fails.
+**Cost.** One more round trip before an export or a stream with a wildcard site, and 2 s if half of the twins are silent.

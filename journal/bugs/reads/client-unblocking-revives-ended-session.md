@@ -15,5 +15,5 @@ knows, so a twin whose clock is ahead locks nobody out.
 
 **Test.** `TestEndedSessionStaysEndedWhenTheSettingsChangeBack`, `TestSessionsEndOnATwinThatHasMissedTheBlock`.
 
-**Cost.** One audit event per blocked user at each start of a twin. A twin with 0.5.0 copies the events but ignores them. A group that is
+**Cost.** A twin with 0.5.0 copies the events but ignores them. A group that is
 removed and restored while every twin is down ends no session.

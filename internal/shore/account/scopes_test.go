@@ -1,0 +1,34 @@
+package account
+
+import (
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/ops/revision"
+	"twinsync.example/twinsync/internal/shore/audit"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+func TestTwinThatStartsLateEndsOnlyTheSessionsFromBeforeAChange(t *testing.T) {
+	base := time.Now().Add(-100 * time.Hour).Truncate(time.Second)
+	getTime := func(hour int) time.Time { return base.Add(time.Duration(hour) * time.Hour) }
+	// The revisions are from the hours 0, 10 and 20. The twin starts on the first, and then gets the last.
+	getNumber := func(hour int) uint64 { return uint64(getTime(hour).UnixMilli()) }
+	numbers, provider := []uint64{getNumber(0), getNumber(10), getNumber(20)}, getProviderHash(newSettings())
+	withRevision := func(oidc *config.OIDC, index int) Settings {
+		header := revision.Header{Number: numbers[index], Ancestors: numbers[:index]}
+		return Settings{oidc, &revision.Revision{Manifest: revision.Manifest{Header: header}}}
+	}
+	for scope, editFormer := range map[string]func(*config.OIDC){
+		formatUserScope("a"):          func(former *config.OIDC) { former.BlockedUsers = []string{"a"} },
+		formatGroupScope("shift"):     func(former *config.OIDC) { former.Groups = nil },
+		formatProviderScope(provider): func(former *config.OIDC) { former.SessionLifetime = 0 },
+	} {
+		log, former := audit.NewMemoryLog(), newSettings()
+		editFormer(former)
+		first, last := withRevision(former, 0), withRevision(newSettings(), 2)
+		expect.NoError(t, RecordEndedSessions(log, nil, first), RecordEndedSessions(log, &first, last))
+		expect.Equal(t, "the end of "+scope, log.GetScopeEnd(scope).Unix(), getTime(10).Unix())
+	}
+}
