@@ -18,4 +18,4 @@ raises.
 
 **Test:** `TestExcursionThatMeetsAMoreSevereEditInAnOutageIsRaisedAgain`.
 
-**Cost:** Such an excursion has two raises, and the page waits for backfill. One more byte per active decision in state version 7.
+**Cost:** Such an excursion has two raises, and the page waits for backfill. One more byte per decision in state version 7.

@@ -143,7 +143,7 @@ func (c *coder) codeDecision(d *decision) {
 		c.codeDifference(&d.timeMs, d.key.acceptedMs)
 		c.codeFloats(&d.value, &d.bound)
 	}
-	if d.isActive && c.version >= episodesVersion {
+	if c.version >= episodesVersion {
 		codeEnum(c, &d.reportedSeverity, alarmrule.Critical)
 		c.codeVarints(&d.writtenMs)
 	}
