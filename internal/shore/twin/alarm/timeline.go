@@ -28,20 +28,20 @@ type span struct {
 	summary
 }
 
-func (p *point) newTimeline() *timeline {
-	state := transition{isActive: p.status.IsActive && !p.wasExcluded}
+func (e *evaluation) newTimeline() *timeline {
+	state := decision{isRaised: true, isExclusion: e.wasExcluded}
+	if state.isActive = e.status.IsActive && !e.wasExcluded; e.recorder.engine.HasVersion(episodesVersion) {
+		state.reportedSeverity = new(e.getNewestRaise()).getSeverity(e.rule)
+	}
 	return &timeline{
-		spans: []span{{position.Range{End: p.end}, summary{last: p.last, tail: p.tail}}},
-		decisions: []decision{{
-			transition: state, isRaised: true, isExclusion: p.wasExcluded,
-			reportedSeverity: new(p.getNewestRaise()).getSeverity(p.rule),
-		}},
+		spans:     []span{{position.Range{End: e.end}, summary{last: e.last, tail: e.tail}}},
+		decisions: []decision{state},
 	}
 }
 
-func (p *point) ensureTimeline() {
-	if p.timeline == nil {
-		p.timeline = p.newTimeline()
+func (e *evaluation) ensureTimeline() {
+	if e.timeline == nil {
+		e.timeline = e.newTimeline()
 	}
 }
 
