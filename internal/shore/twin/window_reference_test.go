@@ -290,6 +290,30 @@ func TestStatesKeepTheNumberingThatTheyWereWrittenUnder(t *testing.T) {
 	}
 }
 
+func TestExpiredStatesWithoutANumberingSurviveAnUndoneRolloutOfAnEarlierList(t *testing.T) {
+	t.Parallel()
+	f := newSealingFixture(t, vfs.NewMem(), rollupOptions)
+	device := f.addDevice("a", schema.Channel{Name: "meter", Interval: time.Minute, States: "Fault=1"})
+	rollOutStates := func(states string) {
+		device = device.restart(t, []schema.Channel{{Name: "meter", Interval: time.Minute, States: states}})
+		f.register(device)
+		f.maintainFor(4 * hourMs)
+	}
+	rollOutStates("Running=1")
+	fromMs := f.nowMs
+	f.saveReadings(device, []meterReading{{timeMs: fromMs, value: 1}}, false)
+	f.endSegments()
+	f.maintainFor(2 * dayMs)
+	// No list then matches the file's numbering, as if 0.5.0 had written none.
+	f.site.devices[0].info.Schema.Channels[0].States = "Running=1;Idle=2"
+	expect.NoError(t, f.store.DB.Delete(f.store.NewKey('S'), nil))
+	f.maintainFor(4 * hourMs)
+	rollOutStates("Fault=1")
+	rollOutStates("Running=1")
+	expect.Equal(t, "numbering", f.readWindows("meter", fromMs, fromMs+1, time.Hour)[0].States[0].Numbering,
+		"Running=1;Idle=2")
+}
+
 func TestFirstFractionOfAnExactChannelStartsNoSeries(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, Options{})

@@ -251,16 +251,12 @@ func listMatchingDefinitions(definitions []definedChannel, hashes []uint64) (ind
 	return indexes
 }
 
-// findListInUse returns the one of the channel lists at indexes that was the first to end after timeMs, or else the
-// last.
+// findListInUse returns the oldest of the channel lists at indexes that had not ended by timeMs, or else the last to
+// end. A list that was used again thus also covers the time of those in between, whose starts are unknown.
 func (r *Reader) findListInUse(indexes []int, timeMs int64) int {
-	getRank := func(index int) uint64 {
-		if endMs := r.state.ListEndsMs[index]; endMs > timeMs {
-			return uint64(endMs)
-		}
-		return math.MaxUint64 - uint64(r.state.ListEndsMs[index])
-	}
-	return slices.MinFunc(indexes, func(a, b int) int { return cmp.Compare(getRank(a), getRank(b)) })
+	return slices.MaxFunc(indexes, func(a, b int) int {
+		return cmp.Compare(min(r.state.ListEndsMs[a], timeMs+1), min(r.state.ListEndsMs[b], timeMs+1))
+	})
 }
 
 // iterateBlocks passes the encoded blocks of streams that file has in a range to visit, each with its index in streams.

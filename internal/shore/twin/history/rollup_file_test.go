@@ -1,6 +1,7 @@
 package history
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -24,4 +25,20 @@ func TestHashesOfDefinitionsNeverChange(t *testing.T) {
 	expect.Equal(t, "hashes", hashes, []uint64{
 		13266844256956090417, 13994113044149156415, 1462130660833277366, 1386708138378952760, 9151873746154198119,
 	})
+}
+
+func TestRollupsWithoutANumberingTakeNoListThatWasUndone(t *testing.T) {
+	for name, test := range map[string]struct {
+		endsMs   []int64
+		expected int
+	}{
+		"undone":                {[]int64{math.MaxInt64, 200}, 0},
+		"undone and replaced":   {[]int64{300, 200, math.MaxInt64}, 0},
+		"replaced later":        {[]int64{200, math.MaxInt64}, 0},
+		"replaced earlier":      {[]int64{50, math.MaxInt64}, 1},
+		"all have ended before": {[]int64{60, 50}, 0},
+	} {
+		reader := Reader{state: DeviceState{ListEndsMs: test.endsMs}}
+		expect.Equal(t, name, reader.findListInUse([]int{0, 1, 2}[:len(test.endsMs)], 100), test.expected)
+	}
 }

@@ -225,29 +225,30 @@ func (r *sealRound) findDueRanges(ctx context.Context) {
 			r.addError(r.addLiveRollups(reader))
 			r.addError(r.addSpans(ctx, reader))
 			if limits.Sealed == (SealedMark{}) {
-				r.addOutdatedFiles(reader)
+				r.addOutdatedFiles(reader, reader.hasIncrease, r.state.HorizonMs)
+				// Expired rollups get their numbering too, before a rollout changes the ends of the lists.
+				r.addOutdatedFiles(reader, reader.hasSeveralNumberings, r.state.RollupHorizonMs)
 			}
 			return r.addDisputes(reader)
 		}))
 	}
 }
 
-// addOutdatedFiles adds the files of 0.5.0 with a rollup that its retained samples improve. It is part of the first
-// round after that release, which stored no SealedMark.
-func (r *sealRound) addOutdatedFiles(reader *Reader) {
-	streams := slices.DeleteFunc(reader.listStreams(), func(stream int) bool {
-		return !reader.hasIncrease(stream) && !reader.hasSeveralNumberings(stream)
-	})
+// addOutdatedFiles adds the files of 0.5.0 with an outdated rollup from fromMs on, of a stream that isAffected. It is
+// part of the first round after that release, which stored no SealedMark.
+func (r *sealRound) addOutdatedFiles(reader *Reader, isAffected func(stream int) bool, fromMs int64) {
+	streams := slices.DeleteFunc(reader.listStreams(), func(stream int) bool { return !isAffected(stream) })
 	for index := range r.files {
 		file := &r.files[index]
-		if len(streams) == 0 || file.toMs <= r.state.HorizonMs || r.due[file.fromMs] != 0 {
+		if len(streams) == 0 || file.toMs <= fromMs || r.due[file.fromMs] != 0 {
 			continue
 		}
-		fromMs := r.state.HorizonMs
 		r.addError(reader.iterateBlocks(file, streams, fromMs, file.toMs, func(index int, value []byte) error {
 			block, err := reader.parseBlock(file, value, streams[index], file.toMs)
 			if count := len(block.outdatedMs); count > 0 && block.outdatedMs[count-1] >= fromMs {
-				r.addChange(block.outdatedMs[count-1], nil)
+				if startMs, endMs, found := r.findRange(block.outdatedMs[count-1]); found {
+					r.due[startMs] = endMs
+				}
 			}
 			return err
 		}))
