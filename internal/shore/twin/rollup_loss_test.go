@@ -292,3 +292,39 @@ func TestRepairReplacesNoStatistics(t *testing.T) {
 	expect.Equal(t, "repaired file count", replicas[0].repairFrom(replicas[1]), 0)
 	expect.Equal(t, "good count", replicas[0].readWindows("speed", startMs, startMs+1, time.Hour)[0].GoodCount, 300)
 }
+
+// loseFile removes a sealed file, and returns a function that puts it back.
+func (f *sealingFixture) loseFile(name string) (restoreFile func()) {
+	path := "sealed/site/" + name
+	expect.NoError(f.t, errors.Join(f.fs.Rename(path, "lost"), f.files.Refresh(), f.files.SetLost([]string{name})))
+	return func() { expect.NoError(f.t, errors.Join(f.fs.Rename("lost", path), f.files.Refresh())) }
+}
+
+func TestLostFileOfRollupsCostsNoStatisticsOfOtherRanges(t *testing.T) {
+	t.Parallel()
+	f := newSealingFixture(t, vfs.NewMem(), rollupOptions)
+	device := f.addMeter(schema.Channel{Name: "meter", Interval: history.RollupLength})
+	const rangeMs = (startMs/dayMs + 1) * dayMs
+	saveWindow := func(fromMs int64) {
+		f.saveReadings(device, []meterReading{{timeMs: fromMs}, {timeMs: fromMs + 9*minuteMs}}, false)
+		f.endSegments()
+	}
+	saveWindow(rangeMs)
+	f.maintainFor(hourMs + 40*minuteMs)
+	restoreFile := f.loseFile(f.listRollupFiles()[0])
+	// The first of these windows is next to the lost two hours, and the last ends the day.
+	startsMs := []int64{rangeMs + 2*hourMs, rangeMs + 5*hourMs, rangeMs + dayMs - 10*minuteMs}
+	for _, fromMs := range startsMs {
+		saveWindow(fromMs)
+	}
+	for range 8 {
+		f.skipTime(5 * hourMs)
+		expect.NoError(t, f.site.MaintainDevices(t.Context()))
+		_ = f.trySeal() // A round can fail while the file is lost.
+	}
+	expect.Equal(t, "files of frames", len(f.listFiles()), 0)
+	restoreFile()
+	for _, fromMs := range append(startsMs, rangeMs) {
+		expect.Equal(t, "good count", f.readWindows("meter", fromMs, fromMs+1, history.RollupLength)[0].GoodCount, 2)
+	}
+}

@@ -68,6 +68,10 @@ func (r *Reader) newExtent(ctx context.Context, fromMs, toMs int64, isAligned bo
 	if err != nil {
 		return nil, err
 	}
+	// A lost file in the margins must not keep the range from being sealed.
+	e.files = slices.DeleteFunc(e.files, func(file rollupFile) bool {
+		return r.isSealing && (file.toMs <= fromMs || file.fromMs >= toMs) && r.archive.isLost(&file)
+	})
 	// Only rows that arrived late are retained before that. From there on, a sample that is not found did not exist.
 	floorMs = min(e.sealedFromMs, GetRollupStart(e.rows.minMs))
 	e.fromMs, e.toMs = widenRange(min(marginMs, maxScanMarginMs))

@@ -99,6 +99,11 @@ func (a *Archive) listRollupFiles(source iteratorSource, fromMs, toMs int64) (li
 	return list, err
 }
 
+// isLost reports whether no twin has file.
+func (a *Archive) isLost(file *rollupFile) bool {
+	return slices.Contains(a.store.Sealed.ListLost(), file.name)
+}
+
 // getBlockKey returns the key of a block. A device's blocks of one day are adjacent, since they are written together.
 func getBlockKey(device string, dayStartMs int64, channel string) []byte {
 	return wire.AppendString(appendKeyTime(wire.AppendString([]byte{tableRollups}, device), dayStartMs), channel)

@@ -60,6 +60,8 @@ type sealRound struct {
 	// periodMs is the time between rounds, and no range ends after limitMs.
 	periodMs, limitMs int64
 	files             []rollupFile
+	// lostRanges holds the ranges of the files that no twin has.
+	lostRanges []timeRange
 	// due holds the end of each range to seal, by its start.
 	due map[int64]int64
 	// hasDeferred means that a change of a file waits for a later round. The files have all changes before
@@ -95,6 +97,11 @@ func (s *rollupSealer) sealDueRanges(ctx context.Context, state *SealState) erro
 	// While the log is applied again, a file can be ahead of the state.
 	if err != nil || slices.ContainsFunc(round.files, func(file rollupFile) bool { return file.index > state.Index }) {
 		return err
+	}
+	for _, file := range round.files {
+		if s.archive.isLost(&file) {
+			round.lostRanges = append(round.lostRanges, timeRange{file.fromMs, file.toMs - 1})
+		}
 	}
 	round.findDueRanges(ctx)
 	s.openSpans = round.openSpans
@@ -175,6 +182,8 @@ func (r *sealRound) findRange(timeMs int64) (fromMs, toMs int64, found bool) {
 		case file != nil && file.toMs-file.fromMs == lengthMs:
 			return fromMs, toMs, true
 		case toMs > r.limitMs:
+		// The parts of a range stay in their own files while one is lost.
+		case slices.ContainsFunc(r.lostRanges, func(lost timeRange) bool { return lost.overlaps(fromMs, toMs) }):
 		// A month is too large to write again for each late row.
 		case lengthMs == monthFileMs && toMs > r.state.HorizonMs:
 		case lengthMs > rollupMs || r.periodMs < shortFileMs:
