@@ -328,3 +328,25 @@ func TestLostFileOfRollupsCostsNoStatisticsOfOtherRanges(t *testing.T) {
 		expect.Equal(t, "good count", f.readWindows("meter", fromMs, fromMs+1, history.RollupLength)[0].GoodCount, 2)
 	}
 }
+
+func TestLostFileOfRollupsFailsNoWindowsOfOtherDays(t *testing.T) {
+	t.Parallel()
+	f := newSealingFixture(t, vfs.NewMem(), rollupOptions)
+	device := f.addMeter(newMeterChannel(time.Minute, 0))
+	const laterMs = startMs + 3*dayMs
+	f.saveReadings(device, listMinuteReadings(500_000, 500_010), false)
+	f.endSegments()
+	f.maintainFor(2 * dayMs)
+	f.loseFile(f.listRollupFiles()[0])
+	// Only the lost file shows that the meter returns to its total.
+	readings := listMinuteReadings(make([]float64, 241)...)
+	for index := range readings {
+		if readings[index].timeMs += laterMs - startMs; index > 130 {
+			readings[index].value = 500_000 + float64(index)
+		}
+	}
+	f.saveReadings(device, readings, false)
+	windows := f.readWindows("meter", laterMs, laterMs+4*hourMs, time.Hour)
+	expect.Equal(t, "good count", windows[0].GoodCount, 60)
+	expect.Equal(t, "increases", describeIncreases(windows), []string{"none", "none", "none", "60.0±0.0"})
+}

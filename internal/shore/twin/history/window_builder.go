@@ -30,6 +30,8 @@ type windowBuilder struct {
 	index int
 	// needsFormerTotal makes the search before the read go on past the zeros of a counter.
 	needsFormerTotal bool
+	// lacksBefore and lacksAfter mean that the search for a counter's samples on that side needed an unavailable file.
+	lacksBefore, lacksAfter bool
 }
 
 func (e *extent) newWindowBuilder(stream int, grid *windowGrid) windowBuilder {

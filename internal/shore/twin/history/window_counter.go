@@ -2,7 +2,10 @@ package history
 
 import (
 	"context"
+	"errors"
 	"slices"
+
+	"twinsync.example/twinsync/internal/shore/store"
 )
 
 // counterSearchRangesMs holds how far from a read the good samples of a counter are looked for, in turn.
@@ -25,6 +28,8 @@ type counterTrack struct {
 	intervalMs int64
 	// hasPositive means that a sample was above 0, and hasJumpFromZero that the first such one followed a 0.
 	hasPositive, hasJumpFromZero bool
+	// firstPositiveEndMs is the last time of the first Summary with such a sample.
+	firstPositiveEndMs int64
 }
 
 // visitCounters calls visit with the totals of each window of series that overlaps a range.
@@ -66,7 +71,7 @@ func (b *windowBuilder) addCounterSamples(summary *Summary) {
 		b.addCounterStep(series, counterStep{track.lastGood, all.first}, definition.gapThresholdMs)
 	}
 	if !track.hasPositive && hasPositiveSample(*summary) {
-		track.hasPositive, track.hasJumpFromZero = true, track.hasLastGood
+		track.hasPositive, track.hasJumpFromZero, track.firstPositiveEndMs = true, track.hasLastGood, summary.lastMs
 	}
 	change := explainRun(&all)
 	// Other Summaries lack the bounds of their resets.
@@ -134,7 +139,7 @@ func (s *counterStep) undoesReset(reset *counterStep) bool {
 }
 
 // finishCounter leaves no increase in a window that is complete up to an edge, if the good sample of that edge is
-// missing and none lies beyond.
+// missing and none lies beyond, nor in the windows that depend on unavailable samples beyond an edge.
 func (b *windowBuilder) finishCounter(series *seriesTotals) {
 	track, unknown := &series.counter, counterChange{isUnexplained: true}
 	if track.hasGood && b.grid.getEndMs(track.firstMs-1) < track.firstGoodMs {
@@ -144,6 +149,12 @@ func (b *windowBuilder) finishCounter(series *seriesTotals) {
 	if endMs := b.grid.getEndMs(lastMs); track.hasLastGood && lastMs+track.intervalMs <= endMs &&
 		endMs <= track.lastMs+track.intervalMs {
 		b.addChange(series, lastMs, lastMs+1, unknown)
+	}
+	if track.hasGood && b.lacksBefore {
+		b.addChange(series, track.firstGoodMs, max(track.firstGoodMs+maxExcursionMs, track.firstPositiveEndMs), unknown)
+	}
+	if track.hasGood && b.lacksAfter {
+		b.addChange(series, lastMs-maxExcursionMs, lastMs+1, unknown)
 	}
 }
 
@@ -162,7 +173,13 @@ func (r *Reader) addCounterNeighbours(
 			return nil
 		}
 		found, err := r.selectStreams(streams).listSummaries(ctx, fromMs, toMs, edgeMs, isBefore)
-		if err != nil {
+		if errors.Is(err, store.ErrFileUnavailable) {
+			for _, stream := range streams {
+				builder := &builders[stream]
+				builder.lacksBefore, builder.lacksAfter = builder.lacksBefore || isBefore, !isBefore
+			}
+			return nil
+		} else if err != nil {
 			return err
 		}
 		var remaining []int
