@@ -56,5 +56,5 @@ interrupted scans, whose tests pass unchanged. What remains to decide is whether
 | **Wait if the input's period says that a sample is due, or if it has recently been out of order** | Chosen. An input that does not come is `no_data`, so the wait only decides between a right result and none. |
 
 An input that is far faster than its `interval` may report by exception, and would block results whenever it comes to rest.
-It is therefore awaited only while it arrives out of order. The first delay of such an input, or of an irregular one, cannot be
+It is therefore awaited only while it arrives out of order or in batches. The first delay of such an input, or of an irregular one, cannot be
 told from rest: its results use the previous value, and only the newest is corrected.

@@ -64,7 +64,7 @@ func NewClientID() string { return "twinsync" + rand.Text()[:15] }
 // session for that. It has then ended that session's connection (MQTT 5 and 3.1.1, section 3.1.4), but has kept the
 // session, which a clean one would discard. Of options, it uses the times and the size.
 func (b *Broker) HasBoundSession(ctx context.Context, options Options) (bool, error) {
-	if b.Username == "" && (b.TLS == nil || b.TLS.Certificates == nil) {
+	if !b.hasIdentity() {
 		return false, nil
 	}
 	options.ClientID, options.Filters = NewClientID(), nil
@@ -80,6 +80,32 @@ func (b *Broker) HasBoundSession(ctx context.Context, options Options) (bool, er
 		}
 	}
 	return false, nil
+}
+
+// BindsClientID is HasBoundSession for a user that has no session. It creates one, and deletes it again.
+func (b *Broker) BindsClientID(ctx context.Context, options Options) (isBound bool, _ error) {
+	if !b.hasIdentity() {
+		return false, nil
+	}
+	options.ClientID, options.Filters = NewClientID(), nil
+	for _, options.IsPersistent = range []bool{true, false} {
+		c, err := b.Connect(ctx, options)
+		if errors.Is(err, errRefused) {
+			return isBound, nil
+		} else if err != nil {
+			return false, err
+		}
+		if c.Close(); options.IsPersistent {
+			if isBound, err = b.HasBoundSession(ctx, options); err != nil {
+				return false, err
+			}
+		}
+	}
+	return isBound, nil
+}
+
+func (b *Broker) hasIdentity() bool {
+	return b.Username != "" || b.TLS != nil && b.TLS.Certificates != nil
 }
 
 // MatchesFilter reports whether a subscription to filter receives topic.

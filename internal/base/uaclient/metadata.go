@@ -162,8 +162,6 @@ func (c *Client) describeChanges(ctx context.Context) {
 			delete(nextByItem, item)
 		case isPending && item.isResumed && !item.hasDelivered: // Its metadata was read after the value was queued.
 			item.metadata.forget(bitsByItem[item])
-		case isPending && next.Unit == item.metadata.Unit:
-			item.metadata.forget(bits & structureChangedBit)
 		case isPending:
 			item.metadata.forget(bits)
 		}

@@ -92,6 +92,9 @@ type computedInput struct {
 	regularity int
 	// latenessMs is how far it was behind or ahead of another input, which applies to the scans before disorderEndMs.
 	latenessMs, disorderEndMs int64
+	// arrivedAt is that of its newest sample. isBatched means that this came much sooner than its spacing.
+	arrivedAt time.Duration
+	isBatched bool
 	// presence has a bit for each of the last scans, with the latest lowest, that says whether it had a sample in it.
 	presence uint8
 	// hasSample means that it has had one under this channel list, and isMissing that a wait for the next has expired.

@@ -125,6 +125,7 @@ func TestInputThatReportsByExceptionDelaysNoResult(t *testing.T) {
 	channels[1].Interval = time.Minute
 	h.start(channels)
 	for scan := int64(1); scan <= 40; scan++ {
+		h.now += 100 * time.Millisecond
 		samples := []inputSample{{timeMs: 100 * scan, value: 9}, {timeMs: 100 * scan, channel: 1, value: 2}}
 		h.check(h.writeScan(samples[:2-scan/21]...))
 	}
@@ -198,4 +199,41 @@ func TestResultThatOneInputDecidesDoesNotWaitForAnother(t *testing.T) {
 			t.Fatalf("at %d ms, the latest result is %v of %d ms", timeMs, latest.getValue(), latest.timeMs-epochMs)
 		}
 	}
+}
+
+// expectOnlyZeros delivers samples to "a - b", whose inputs have intervals.
+func expectOnlyZeros(t *testing.T, intervals [2]time.Duration, samples []deliveredSample) {
+	h := newComputingHarness(t, "a - b")
+	channels := slices.Clone(h.sender.spool.Schema().Channels)
+	channels[0].Interval, channels[1].Interval = intervals[0], intervals[1]
+	h.start(channels)
+	h.deliverSamples(samples)
+	results := h.listComputed(0)
+	expect.Equal(t, "the number of results", len(results), 100)
+	for index, result := range results {
+		expect.Equal(t, "a result", result, fmt.Sprint(100*(index+1), " good 0"))
+	}
+}
+
+func TestBatchesThatAreRarelySeparateArePaired(t *testing.T) {
+	var samples []deliveredSample
+	for scan := range int64(100) {
+		for channel := range 2 {
+			sample := inputSample{100 * (scan + 1), channel, schema.Value(scan), schema.Good}
+			samples = append(samples, deliveredSample{sample, (scan/10+1)*1000 + scan/90*20*int64(channel)})
+		}
+	}
+	expectOnlyZeros(t, [2]time.Duration{time.Second, time.Second}, samples)
+}
+
+func TestLateInputIsAwaitedByItsInterval(t *testing.T) {
+	var samples []deliveredSample
+	for scan := range int64(100) {
+		sample := inputSample{100 * (scan + 1), 0, schema.Value(scan / 10), schema.Good}
+		if samples = append(samples, deliveredSample{sample, sample.timeMs}); scan%10 == 0 {
+			sample.channel = 1
+			samples = append(samples, deliveredSample{sample, sample.timeMs + 300})
+		}
+	}
+	expectOnlyZeros(t, [2]time.Duration{100 * time.Millisecond, time.Second}, samples)
 }

@@ -60,6 +60,8 @@ func (o *computedOutput) addSample(position int, sample queuedSample) {
 	if sample.spacingMs > 0 {
 		input.observeSpacing(sample.spacingMs)
 	}
+	input.isBatched = 2*(sample.arrivedAt-input.arrivedAt).Milliseconds() < sample.spacingMs
+	input.arrivedAt = sample.arrivedAt
 	// The first sample of a slow channel is usually old.
 	if latenessMs := o.newestMs - sample.TimeMs; latenessMs <= 0 {
 		o.newestInput, o.newestMs = position, sample.TimeMs
@@ -133,10 +135,16 @@ func (o *computedOutput) isInScan(input *computedInput, scan *inputScan) bool {
 		input.regularity > 0 && distanceMs < min(scan.toleranceMs, input.periodMs/2, maxScanSpreadMs)
 }
 
-// isDue reports whether the period of input, which has no pending sample, puts its next one in scan or before it.
-func (scan *inputScan) isDue(input *computedInput) bool {
-	toleranceMs := min(scan.toleranceMs, input.periodMs/2, maxScanSpreadMs)
-	return input.current.TimeMs+input.periodMs <= scan.timeMs+toleranceMs
+// isDue reports whether periodMs puts the next sample of input, which has no pending one, in scan or before it.
+func (scan *inputScan) isDue(input *computedInput, periodMs int64) bool {
+	return input.current.TimeMs+periodMs <= scan.timeMs+min(scan.toleranceMs, periodMs/2, maxScanSpreadMs)
+}
+
+// isOverdue reports whether input must have a further sample for scan, by its period or by its Interval. With the
+// device's own timestamps, an Interval can be only an allowance for held values.
+func (scan *inputScan) isOverdue(input *computedInput) bool {
+	return input.isCyclicAt(scan.timeMs) && scan.isDue(input, input.periodMs) ||
+		input.intervalMs > 0 && scan.first.source == callerTime && scan.isDue(input, input.intervalMs)
 }
 
 // findDeadline returns until when scan waits for input, or 0. isRequired means that the input has no data after that,
@@ -155,9 +163,11 @@ func (o *computedOutput) findDeadline(
 		return o.startedAt + input.timeout, false
 	case !input.hasSample:
 		return o.startedAt + min(o.staleAfter/2, schema.DefaultLagLimits()[schema.Low]), false
-	case input.isCyclicAt(scan.timeMs) && scan.isDue(input):
+	case scan.isOverdue(input):
 		return arrivedAt + input.timeout, true
 	case input.isCyclicAt(scan.timeMs):
+	case input.isBatched && input.regularity >= cyclicScore && scan.isDue(input, input.periodMs): // It may also rest.
+		return input.arrivedAt + input.timeout, false
 	case scan.timeMs < input.disorderEndMs:
 		lateness := time.Duration(input.latenessMs) * time.Millisecond
 		return arrivedAt + min(2*lateness+splitScanTimeout, o.staleAfter/2), false
@@ -167,7 +177,8 @@ func (o *computedOutput) findDeadline(
 			return arrivedAt + splitScanTimeout, false
 		}
 	case isCallerTime && (splitsScans || input.wasInBothScans() ||
-		input.regularity > 0 && scan.isDue(input) && 2*(scan.timeMs-current.TimeMs) < 3*input.periodMs):
+		input.regularity > 0 && scan.isDue(input, input.periodMs) &&
+			2*(scan.timeMs-current.TimeMs) < 3*input.periodMs):
 		return arrivedAt + splitScanTimeout, input.isExpectedAt(scan.timeMs)
 	}
 	return 0, false
@@ -183,7 +194,7 @@ func (o *computedOutput) mustWait(now time.Duration, scan *inputScan, splitsScan
 		input := &o.inputs[position]
 		inputDeadline, isRequired := o.findDeadline(input, scan, splitsScans)
 		input.isAwaited, deadline = inputDeadline > now, max(deadline, inputDeadline)
-		input.isMissing = input.isMissing || isRequired && !input.isAwaited && input.isCyclicAt(scan.timeMs)
+		input.isMissing = input.isMissing || isRequired && !input.isAwaited && scan.isOverdue(input)
 	}
 	if deadline <= now || o.isDecidedAt(scan.timeMs, view) {
 		return false

@@ -34,6 +34,8 @@ type mqttAdapter struct {
 	*Source
 	settings config.Source
 	broker   mqtt.Broker
+	// dataDirectory is the device's, also for a probe.
+	dataDirectory string
 	// topics holds each channel's topic column.
 	topics []string
 	// Each sequence of messages has its own decoders, because a local time is read by those before it.
@@ -73,7 +75,7 @@ func newMQTTAdapter(s *Source, options Options, address *url.URL) (*mqttAdapter,
 		persistentDecoders: topicDecoders{}, cleanDecoders: topicDecoders{}, rereadDecoders: topicDecoders{},
 		broker:   mqtt.Broker{Address: address.Host, Username: options.Settings.Username, Password: password},
 		retained: map[string]retainedMessage{},
-		seed:     maphash.MakeSeed(),
+		seed:     maphash.MakeSeed(), dataDirectory: options.DataDirectory,
 	}
 	selections := map[string][]int{}
 	for index := range options.Channels {

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"path/filepath"
 
 	"twinsync.example/twinsync/internal/base/mqtt"
 	"twinsync.example/twinsync/internal/ops/config"
@@ -21,8 +22,8 @@ const (
 	boundID
 )
 
-var errBoundProbe = errors.New("the broker binds the client ID to the user, so listening would delete the messages " +
-	"that it has queued for that user's device; use another username or client_certificate")
+var errBoundProbe = errors.New("the broker binds the client ID to the user, so listening would disconnect " +
+	"that user's device and delete its queued messages; use another username or client_certificate")
 
 // getPersistentClientID includes the topic filter, so that another filter starts another session.
 func (a *mqttAdapter) getPersistentClientID() string {
@@ -43,23 +44,32 @@ func (a *mqttAdapter) newClientOptions(clientID, filter string) mqtt.Options {
 	}
 }
 
-// detectBinding precedes a clean session beside a persistent one, which the broker must have.
-func (a *mqttAdapter) detectBinding(ctx context.Context) error {
+// detectBinding runs test, which is a method of the broker, unless the result is known.
+func (a *mqttAdapter) detectBinding(ctx context.Context, test func(context.Context, mqtt.Options) (bool, error)) error {
 	if a.binding != unknownBinding {
 		return nil
 	}
-	isBound, err := a.broker.HasBoundSession(ctx, a.newClientOptions("", ""))
+	isBound, err := test(ctx, a.newClientOptions("", ""))
 	if isBound {
 		a.binding = boundID
 	} else if err == nil {
 		a.binding = unboundID
 	}
+	a.hasUnsavedOrigins = true
 	return err
 }
 
-// connectProbe opens a connection that takes neither a device's session nor its part of a shared subscription.
+// describeUser identifies the broker and what it can bind a client ID to.
+func (a *mqttAdapter) describeUser() string {
+	return fmt.Sprintf("%s %s %s", a.broker.Address, a.settings.Username, filepath.Base(a.settings.ClientCertificate))
+}
+
+// connectProbe opens a connection that takes neither a device's session nor its part of a shared subscription. Any
+// connection would end that of a device with a bound ID, so it first reads what the device has found.
 func (a *mqttAdapter) connectProbe(ctx context.Context) (*mqtt.Client, error) {
-	if err := a.detectBinding(ctx); err != nil {
+	if saved, _ := readOrigins(a.dataDirectory); saved.BoundUser == a.describeUser() {
+		return nil, errBoundProbe
+	} else if err := a.detectBinding(ctx, a.broker.HasBoundSession); err != nil {
 		return nil, err
 	} else if a.binding == boundID {
 		return nil, errBoundProbe
@@ -75,7 +85,9 @@ func (s *mqttSession) openConnections(ctx context.Context) (err error) {
 	case s.deviceID == "":
 		client, err = s.connectProbe(ctx)
 	case !s.hasPersistentSession:
-		client, err = s.broker.Connect(ctx, s.newClientOptions(s.settings.ClientID, s.settings.Topic))
+		if err = s.detectBinding(ctx, s.broker.BindsClientID); err == nil {
+			client, err = s.broker.Connect(ctx, s.newClientOptions(s.settings.ClientID, s.settings.Topic))
+		}
 	default:
 		return s.openPersistentConnections(ctx)
 	}
@@ -105,7 +117,7 @@ func (s *mqttSession) openPersistentConnections(ctx context.Context) error {
 		s.persistent = client
 		return nil
 	}
-	if err = s.detectBinding(ctx); s.binding == boundID {
+	if err = s.detectBinding(ctx, s.broker.HasBoundSession); s.binding == boundID {
 		client.Close()
 		s.logger.Warn("the broker binds the client ID to the user, so only messages with a timestamp are read; " +
 			"if they have none, set source.time_format to arrival")

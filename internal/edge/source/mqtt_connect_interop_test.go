@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -13,6 +14,7 @@ import (
 
 	"twinsync.example/twinsync/internal/edge/source"
 	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/schema/table"
 	"twinsync.example/twinsync/internal/testutil/expect"
 	"twinsync.example/twinsync/internal/testutil/peertest"
 )
@@ -92,4 +94,18 @@ func TestMQTTFormerFilterDoesNotFillTheQueue(t *testing.T) {
 	publishSpeeds(t, port, start, 1, 5)
 	site.startDeviceProcess()
 	site.waitForSpeeds(start, 5)
+}
+
+func TestMQTTProbeLeavesTheOnlyConnectionOfABoundDevice(t *testing.T) {
+	t.Parallel()
+	port, _ := source.StartOpenBroker(t, "use_username_as_clientid true")
+	site := startSite(t, "mqtt://127.0.0.1:"+port+"/data")
+	site.editSource(func(s *config.Source) { s.Username, s.TimeFormat = "wtg1", table.TimeArrival })
+	site.waitForConnection(func() { site.startDeviceProcess() })
+	site.WaitUntil(t, "the device's state", func() bool {
+		_, err := os.Stat(filepath.Join(site.deviceDirectory, "data", "mqtt-origins.json"))
+		return err == nil
+	})
+	site.startProbe("use another username")()
+	expect.Equal(t, "the number of connections", strings.Count(site.GetLog(), "connected to the source"), 1)
 }

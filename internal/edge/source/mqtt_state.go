@@ -27,6 +27,8 @@ type savedOrigins struct {
 	Filter map[string]string `json:"filter"`
 	// Topic is mqttAdapter.savedTopic.
 	Topic string `json:"topic,omitempty"`
+	// BoundUser is the describeUser of a device whose client ID the broker binds, or empty.
+	BoundUser string `json:"bound_user,omitempty"`
 	// Channels is keyed by getOriginKey.
 	Channels map[string][]record.Origin `json:"channels"`
 }
@@ -41,18 +43,24 @@ func removeChannelName(key string) string {
 	return location
 }
 
+// readOrigins returns an empty result if directory is empty or has no such file.
+func readOrigins(directory string) (saved savedOrigins, _ error) {
+	text, err := os.ReadFile(filepath.Join(directory, originsName))
+	if directory == "" || errors.Is(err, fs.ErrNotExist) {
+		return saved, nil
+	} else if err != nil {
+		return saved, err
+	}
+	err = json.Unmarshal(text, &saved)
+	return saved, err
+}
+
 // openState reads the data directory in the first session, which follows the last commit before a reload.
 func (a *mqttAdapter) openState(writer *rowWriter) {
 	if a.deadLetters != nil || a.directory == "" {
 		return
 	}
-	var saved savedOrigins
-	text, err := os.ReadFile(filepath.Join(a.directory, originsName))
-	if err == nil {
-		err = json.Unmarshal(text, &saved)
-	} else if errors.Is(err, fs.ErrNotExist) {
-		err = nil
-	}
+	saved, err := readOrigins(a.directory)
 	a.savedTopic = saved.Topic
 	originsByLocation := map[string][]record.Origin{}
 	for key, origins := range saved.Channels {
@@ -81,6 +89,9 @@ func (a *mqttAdapter) openState(writer *rowWriter) {
 
 func (a *mqttAdapter) encodeOrigins() []byte {
 	saved := savedOrigins{Filter: a.settings.Filter, Topic: a.savedTopic, Channels: map[string][]record.Origin{}}
+	if a.binding == boundID {
+		saved.BoundUser = a.describeUser()
+	}
 	for index := range a.channels {
 		saved.Channels[a.getOriginKey(index)] = a.channels[index].Origins
 	}

@@ -355,8 +355,8 @@ func TestLateChangeDisputesHistoryAcrossAnOutageAndARestart(t *testing.T) {
 			f.disrupt(restart)
 			gateway.SetMode(peertest.Forward)
 			expected := []string{"good 0", "good 7", "disputed 0", "good 7"}
-			expect.WaitUntil(t, func() bool { return slices.Equal(f.listRuns("c0"), expected) },
-				func() string { return fmt.Sprintf("history is %q, expected %q", f.listRuns("c0"), expected) })
+			expect.WaitUntil(t, func() bool { return slices.Equal(f.listRuns(), expected) },
+				func() string { return fmt.Sprintf("history is %q, expected %q", f.listRuns(), expected) })
 		})
 	}
 }
@@ -369,12 +369,12 @@ func TestEditedChannelKeepsItsHeldHistory(t *testing.T) {
 	expect.NoError(t, os.WriteFile(filepath.Join(f.deviceDirectory, "channels.csv"), []byte(list), 0o600))
 	f.disrupt(f.reload)
 	f.waitForTwin("c0", func(v *client.Value) bool { return v.GetFloat() == 5 })
-	expect.Equal(t, "history", f.listRuns("c0"), []string{"good 0", "good 5"})
+	expect.Equal(t, "history", f.listRuns(), []string{"good 0", "good 5"})
 }
 
-// listRuns returns the quality and the number of each run of equal samples in history, apart from a dispute's end.
-func (f *recoveryFixture) listRuns(channel string) (runs []string) {
-	query := client.Query{Patterns: []string{"plant/wtg1/" + channel}, From: time.UnixMilli(f.log["c0"][0].TimeMs)}
+// listRuns returns the quality and the number of each run of equal samples of c0, apart from a dispute's end.
+func (f *recoveryFixture) listRuns() (runs []string) {
+	query := client.Query{Patterns: []string{"plant/wtg1/c0"}, From: time.UnixMilli(f.log["c0"][0].TimeMs)}
 	expect.NoError(f.t, f.reader.ReadHistory(f.t.Context(), query, func(series *client.Series) error {
 		for _, sample := range series.Samples {
 			if _, endsDispute := sample.GetDisputeStartMs(); !endsDispute {

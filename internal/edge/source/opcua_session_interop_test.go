@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"twinsync.example/twinsync/client"
 	"twinsync.example/twinsync/internal/base/uaclient"
 	"twinsync.example/twinsync/internal/edge/source"
 	"twinsync.example/twinsync/internal/ops/config"
@@ -108,4 +110,21 @@ func TestUnknownItemsDoNotTakeTheServersRoom(t *testing.T) {
 	f.waitForConnection(f.restartNode)
 	f.stopNode()
 	expect.Equal(t, "the number of polled nodes", len(f.listPolledNodes()), 0)
+}
+
+func TestValueBetweenTwoChangesOfItsUnitIsAFault(t *testing.T) {
+	options, server := source.StartLimitedOPCUAServer(t, "{}")
+	fmt.Fprintln(server.Input, `{"name": "c0", "value": 0, "unit": "kilowatt"}`)
+	f := startRecovery(t, options.Settings, server, 1)
+	list := "channel,bound,max_bound,priority,type,unit\nc0,0,0,normal,float,kW\n"
+	expect.NoError(t, os.WriteFile(filepath.Join(f.deviceDirectory, "channels.csv"), []byte(list), 0o600))
+	f.disrupt(f.reload)
+	f.breakConnection(func() {
+		for _, members := range []string{`1000, "unit": "watt"`, `2, "unit": "kilowatt"`} {
+			fmt.Fprintf(server.Input, `{"name": "c0", "value": %s}`+"\n", members)
+			time.Sleep(500 * time.Millisecond)
+		}
+	})
+	f.waitForTwin("c0", func(v *client.Value) bool { return v.GetFloat() == 2 })
+	expect.Equal(t, "whether a value in W is good", slices.Contains(f.listRuns(), "good 1000"), false)
 }
