@@ -269,6 +269,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [Refused timestamps after a lost live row repeated an alarm, unmarked](bugs/alarms/refused-rows-after-lost-live-row-repeat-alarm.md)
 - [An excursion on a returned disk copy raised no alarm during a later one](bugs/alarms/returned-disk-copy-joins-later-excursion.md)
 - [A returning channel raised its last reading again](bugs/alarms/returning-channel-repeats-raise.md)
+- [The activation of `alarm-episodes` paged acknowledged chatter again](bugs/alarms/rule-activation-repeats-pages-of-acknowledged-chatter.md)
 - [`apply` accepted a wildcard that matched only expression rules](bugs/alarms/rule-apply-accepts-wildcard-that-cannot-fire.md)
 - [A late raise had the severity of a later edit](bugs/alarms/rule-edit-lowers-severity-of-late-raise.md)
 - [An edit gave an earlier raise the new severity, and notified again](bugs/alarms/rule-edit-pages-earlier-raise-as-critical.md)
@@ -279,6 +280,9 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [The chatter of a former rule absorbed the first raise of the edited one](bugs/alarms/rule-former-chatter-hides-edited-rule.md)
 - [A delayed alarm stayed normal without a downlink](bugs/alarms/rule-lost-downlink-hides-delayed-alarm.md)
 - [The alarm of a narrowed rule stayed active and stale](bugs/alarms/rule-narrowed-alarm-stays-active.md)
+- [An older late raise turned an unacknowledged critical alarm into a low one](bugs/alarms/rule-older-late-raise-hides-critical-alarm.md)
+- [Readings that met an edited, critical rule in an outage never paged](bugs/alarms/rule-outage-hides-raised-severity.md)
+- [An edit of the severity did not reach a stream whose clock is behind](bugs/alarms/rule-severity-edit-skips-stream-with-slow-clock.md)
 - [A second failure under a standing link alarm was never reported](bugs/alarms/rule-standing-link-alarm-hides-second-failure.md)
 - [`rollout undo` deleted an operator's rule](bugs/alarms/rule-undo-deletes-rule-set-by-operator.md)
 - [Extending a rule in an outage cleared the link alarm](bugs/alarms/rule-widened-rule-clears-link-alarm.md)
@@ -369,6 +373,8 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [fastparquet misread exports](bugs/history/parquet-export-misread-by-fastparquet.md)
 - [The month's recipe billed the time of faults](bugs/history/recipe-bills-faults-at-the-mean.md)
 - [Exports of samples ignored --timezone](bugs/history/sample-export-ignores-timezone.md)
+- [Late rows missed the statistics if their span was open at the sealing](bugs/history/storage-interleaved-late-rows-miss-statistics.md)
+- [The repair copied replaced statistics over right ones](bugs/history/storage-repair-copies-replaced-statistics.md)
 - [Rollups of an unknown definition vanished](bugs/history/unknown-definition-drops-rollups.md)
 - [The first fraction doubled the windows of a channel](bugs/history/windows-split-by-inferred-type.md)
 
@@ -499,6 +505,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A slow read across sites stayed on a cut-off twin](bugs/reads/client-slow-read-across-sites-stays-on-cut-off-twin.md)
 - [A subscription kept a removed channel as fresh](bugs/reads/client-subscription-keeps-removed-channel.md)
 - [Unblocking a user revived the session that blocking had ended](bugs/reads/client-unblocking-revives-ended-session.md)
+- [A label selector that matched no stream succeeded](bugs/reads/client-unmatched-label-selector-succeeds.md)
 - [A watch kept the result of a planned device after it had connected](bugs/reads/client-watch-keeps-placeholder-of-connected-device.md)
 - [A watch omitted a device that was planned after its start](bugs/reads/client-watch-omits-newly-planned-device.md)
 - [A watch kept the last result of a removed device](bugs/reads/client-watch-omits-removed-device.md)
@@ -656,23 +663,30 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A changed channel lost its Sparkplug backfill](bugs/sources/connector-sparkplug-type-change-drops-backfill.md)
 - [A correction missed its sample across a step of cluster time](bugs/sources/correction-misses-across-step.md)
 - [An added `high` channel was polled on a full server](bugs/sources/device-added-high-channel-is-polled.md)
+- [A computed channel merged two changes that were 20 s apart](bugs/sources/device-backlog-skips-computed-excursion.md)
 - [A backlog of batched messages stalled the device](bugs/sources/device-batched-backlog-stalls-device.md)
 - [One batch per topic made a computed channel wrong](bugs/sources/device-batched-topics-mix-scans-in-computed-channel.md)
 - [A throttled tag stayed throttled after a crash](bugs/sources/device-crash-keeps-tag-throttled.md)
 - [With `time_resolution`, a crash stored changes twice](bugs/sources/device-crash-repeats-moved-samples.md)
 - [A dead letter took over a renamed channel](bugs/sources/device-dead-letter-takes-over-renamed-channel.md)
+- [Postponed dead letters gave no computed results](bugs/sources/device-dead-letters-skip-computed-channels.md)
 - [A silent Modbus unit caused gaps in the others](bugs/sources/device-dead-modbus-unit-causes-gaps-in-others.md)
 - [Tables that `filter` excluded counted as losses](bugs/sources/device-filtered-tables-count-as-losses.md)
 - [A node that appeared late made an old reading fresh](bugs/sources/device-late-node-makes-old-value-fresh.md)
+- [A result waited for an input that it did not need](bugs/sources/device-low-input-makes-high-result-stale.md)
 - [A broker's backlog prevented every connection](bugs/sources/device-mqtt-backlog-prevents-connection.md)
 - [`probe` proposed settings that mixed two machines](bugs/sources/device-probe-mixes-two-machines.md)
 - [`probe` took a device's shared messages](bugs/sources/device-probe-takes-shared-messages.md)
+- [A superseded retained message became an input](bugs/sources/device-restart-computes-from-superseded-input.md)
+- [A restart dropped a change back to an earlier value](bugs/sources/device-restart-drops-change-back-to-earlier-value.md)
 - [A computed channel ignored a slow input after a restart](bugs/sources/device-restart-forgets-slow-input.md)
 - [A computed channel mixed scans after a restart](bugs/sources/device-restart-mixes-scans-in-computed-channel.md)
+- [`time_resolution` swapped two changes across a restart](bugs/sources/device-restart-swaps-moved-changes.md)
 - [SIGTERM dropped a divided line with status 0](bugs/sources/device-sigterm-drops-divided-line.md)
 - [Changes that a stalled server dropped were not counted](bugs/sources/device-stalled-server-loses-changes-uncounted.md)
 - [The unit check missed OPC UA's standard names](bugs/sources/device-standard-unit-names-are-not-checked.md)
 - [A unit that was unreadable once was never checked](bugs/sources/device-unreadable-unit-is-never-checked.md)
+- [The upgrade stopped a device whose `id` counts messages](bugs/sources/device-upgrade-refuses-message-counter.md)
 - [Open again: a late OPC UA change leaves an earlier run's held samples](bugs/sources/failed-source-opcua-late-change-misses-earlier-run.md)
 - [Open again: a late OPC UA change misses the previous session's held samples](bugs/sources/failed-source-opcua-late-change-misses-earlier-session.md)
 - [What no device could decide while held values had no flag](bugs/sources/held-values-without-a-flag.md): **superseded** by [held values are flagged](bugs/sources/../../decisions/held-and-disputed.md).

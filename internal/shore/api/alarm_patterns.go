@@ -14,7 +14,7 @@ import (
 // checkAlarmPatterns fails for a pattern that selects no present or former stream, and no device's own alarm.
 // A misspelled pattern must not look like a stream without alarms.
 func (s *localSite) checkAlarmPatterns(t *selection.Target) error {
-	unmatched := selection.ListUnmatched(t.Required, s.Twin, recordedStreams)
+	unmatched := selection.ListUnmatched(t.Required, s.Twin, t.Labels, recordedStreams)
 	if len(unmatched) == 0 {
 		return nil
 	}

@@ -85,6 +85,9 @@ func (s *Server) EvaluateCondition(
 			return response, nil
 		},
 	}.gather(ctx, s, targets)
+	if err == nil {
+		err = s.checkSpanningPatterns(ctx, []string{c.Pattern.String()}, recordedStreams, unavailable...)
+	}
 	if err != nil {
 		return nil, err
 	}

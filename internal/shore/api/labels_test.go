@@ -72,6 +72,27 @@ func TestWrongLabelSelectorsAreRefused(t *testing.T) {
 	apitest.ExpectError(t, err, connect.CodeNotFound, `label "feedr"`)
 }
 
+func TestSelectorIsRefusedIfOnlyOtherDevicesHaveItsChannel(t *testing.T) {
+	c, labels := newLabeledFleet(t)
+	c.AddDevice(site, "d", schema.Channel{Name: "gear", Interval: time.Hour}).Write(readings{"gear": 1.0})
+	labels["fenmark/d"], labels["holm/uninstalled"] = label.Set{"model": "V112"}, label.Set{"model": "V150"}
+	c.SetLabels(labels)
+	for _, node := range c.Nodes {
+		reader := c.NewClient(apitest.ReadToken, node.URL)
+		for _, pattern := range []string{"*/*{model=V90}/gear", "fenmark/*{model=V90}/gear", "*/*{feeder=A}/gear"} {
+			_, err := reader.GetValues(t.Context(), pattern)
+			apitest.ExpectError(t, err, connect.CodeNotFound, "gear")
+			_, err = reader.EvaluateCondition(t.Context(), pattern+" > 1")
+			apitest.ExpectError(t, err, connect.CodeNotFound, "gear")
+			query := client.Query{Patterns: []string{pattern}, From: time.UnixMilli(c.NowMs() - 1000)}
+			err = reader.ReadHistory(t.Context(), query, func(*client.Series) error { return nil })
+			apitest.ExpectError(t, err, connect.CodeNotFound, "gear")
+		}
+		expect.Must(reader.GetValues(t.Context(), "*/*{model=V112}/gear"))
+		expect.Must(reader.EvaluateCondition(t.Context(), "*/*{model=V150}/gear > 1"))
+	}
+}
+
 func TestLabelsStayWithinATokensSites(t *testing.T) {
 	c, _ := newLabeledFleet(t)
 	scoped := c.NewClient(apitest.ScopedToken)

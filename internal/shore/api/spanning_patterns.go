@@ -17,22 +17,28 @@ import (
 // The values of ListUnmatchedPatternsRequest.IncludeFormer.
 const liveStreams, recordedStreams = false, true
 
-// checkSpanningPatterns fails if every site of a pattern that spans several refuses it, which no
-// single site can tell. It ignores the site header, because the Go client asks each site
+// checkSpanningPatterns fails if every site refuses a pattern that spans several, or several labeled devices, which no
+// single one can tell. It ignores the site header, because the Go client asks each site
 // separately. A site that is unavailable or has no devices yet may still match. It asks the sites only for patterns
 // that no ready replica on this node matches, all at once, and none of unavailable.
 func (s *Server) checkSpanningPatterns(
 	ctx context.Context, texts []string, includeFormer bool, unavailable ...*apiv1.SiteError,
 ) error {
 	c, placements := getCaller(ctx), s.backend.ListSites()
-	if c.isForwarded || len(placements) < 2 {
+	if c.isForwarded {
 		return nil
 	}
 	var unmatched []pattern.Pattern
 	for _, text := range texts {
 		p, err := pattern.Parse(text)
-		if p = p.DropLabels(); err != nil || p.Site.IsLiteral() || p.Device == "*" && p.Channel == "*" {
-			continue // findTargets has reported an error.
+		if err != nil {
+			continue // findTargets has reported it.
+		}
+		if p.Device.HasLabels() && p.Channel != "*" {
+			unmatched = append(unmatched, p)
+		}
+		if p = p.DropLabels(); p.Site.IsLiteral() || p.Device == "*" && p.Channel == "*" {
+			continue
 		}
 		if matches, _ := matchSites(c, placements, p.Site); len(matches) > 1 {
 			unmatched = append(unmatched, p)
@@ -61,7 +67,7 @@ func (s *Server) checkSpanningPatterns(
 		targets = append(targets, t)
 		// Even an outdated match shows that the pattern is not misspelled, so it needs no barrier.
 		if local, found := s.findSite(t.Site); found && local.Replica.MayReadLocally() {
-			dropMatched(t.Site, formatPatterns(selection.ListUnmatched(t.Patterns, local.Twin, includeFormer)))
+			dropMatched(t.Site, s.listUnmatchedLocally(local, t, includeFormer))
 		}
 	}
 	if len(unmatched) == 0 {
@@ -101,7 +107,13 @@ func (s *Server) ListUnmatchedPatterns(
 	if err != nil {
 		return nil, err
 	}
-	return s.listUnmatchedPatterns(ctx, t, request.IncludeFormer)
+	return s.listUnmatchedPatterns(ctx, &selection.Target{Site: t.Site, Patterns: t.ListUnresolved()},
+		request.IncludeFormer)
+}
+
+// listUnmatchedLocally takes a target whose label selectors are unresolved.
+func (s *Server) listUnmatchedLocally(local *localSite, t *selection.Target, includeFormer bool) []string {
+	return formatPatterns(selection.ListUnmatched(t.Patterns, local.Twin, s.GetLabels().GetSite(t.Site), includeFormer))
 }
 
 func (s *Server) listUnmatchedPatterns(
@@ -113,8 +125,7 @@ func (s *Server) listUnmatchedPatterns(
 		answer: func(
 			_ context.Context, local *localSite, t *selection.Target,
 		) (*apiv1.ListUnmatchedPatternsResponse, error) {
-			unmatched := selection.ListUnmatched(t.Patterns, local.Twin, includeFormer)
-			return &apiv1.ListUnmatchedPatternsResponse{Streams: formatPatterns(unmatched)}, nil
+			return &apiv1.ListUnmatchedPatternsResponse{Streams: s.listUnmatchedLocally(local, t, includeFormer)}, nil
 		},
 	}.run(ctx, s, t)
 }

@@ -3,6 +3,7 @@ package selection
 import (
 	"slices"
 
+	"twinsync.example/twinsync/internal/schema/label"
 	"twinsync.example/twinsync/internal/schema/pattern"
 	"twinsync.example/twinsync/internal/shore/twin"
 )
@@ -48,20 +49,41 @@ func (s *Selector) ListFormerStreams(devices []*twin.Device) (streams []twin.Str
 	return streams
 }
 
-// ListUnmatched returns the patterns that CheckRequired refuses for site. With includeFormer, former channels and
-// removed devices match too.
-func ListUnmatched(patterns []pattern.Pattern, site *twin.Site, includeFormer bool) []pattern.Pattern {
-	patterns = slices.Clone(patterns)
+// ListUnmatched returns the patterns that CheckRequired refuses for site, and the label selectors whose devices have
+// all registered without such a channel. With includeFormer, former channels and removed devices match too.
+func ListUnmatched(
+	patterns []pattern.Pattern, site *twin.Site, labels *label.Site, includeFormer bool,
+) []pattern.Pattern {
 	var devices []*twin.Device
+	formerChannels := map[string][]string{}
 	if includeFormer {
 		for _, device := range site.ListRecordedDevices() {
 			devices = append(devices, device.Device)
-			patterns = DropMatched(patterns, device.Name, device.ListFormerChannels())
+			if channels := device.ListFormerChannels(); len(channels) > 0 {
+				formerChannels[device.Name] = channels
+			}
 		}
 	} else {
 		site.View(func(view *twin.View) { devices = view.Devices() })
 	}
-	return slices.DeleteFunc(patterns, func(p pattern.Pattern) bool {
-		return CheckRequired([]pattern.Pattern{p}, devices) == nil
+	isMatched := func(p pattern.Pattern) bool {
+		if CheckRequired([]pattern.Pattern{p}, devices) == nil {
+			return true
+		}
+		for device, channels := range formerChannels {
+			if p.Device.Match(device) && slices.ContainsFunc(channels, p.Channel.Match) {
+				return true
+			}
+		}
+		return false
+	}
+	return slices.DeleteFunc(slices.Clone(patterns), func(p pattern.Pattern) bool {
+		if !hasLabels(p) {
+			return isMatched(p)
+		}
+		return slices.ContainsFunc(p.ResolveLabels(labels), func(member pattern.Pattern) bool {
+			_, isRegistered := FindDevice(devices, string(member.Device))
+			return !isRegistered || isMatched(member)
+		})
 	})
 }

@@ -43,6 +43,14 @@ func (t *Target) ResolveLabels(labels *label.Site) *Target {
 	return &resolved
 }
 
+// ListUnresolved returns t's patterns as the request has them.
+func (t *Target) ListUnresolved() []pattern.Pattern {
+	if t.unresolved == nil {
+		return t.Patterns
+	}
+	return t.unresolved
+}
+
 // IsEmpty reports whether t, which is resolved, has only label selectors without a device.
 func (t *Target) IsEmpty() bool {
 	return !slices.ContainsFunc(t.Patterns, func(p pattern.Pattern) bool { return !hasLabels(p) })
