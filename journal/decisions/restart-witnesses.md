@@ -19,11 +19,15 @@ These were compared by reasoning, and only the last was built.
 | One voter that still has its member ID | That one can have been cut off during both moves, and is a quorum of the old membership with the old disk. |
 | **Its voters if each still has its member ID, and otherwise every twin** | A wiped voter looks like a moved one, so an unrelated twin that is down can hold a restart back. |
 
-At first a voter that had left the topology always made every twin answer. That broke a documented recovery: two intact twins waited for the
-replacement of the third, whose machine was not there yet. Likewise a crash during the copy to a wiped twin waited for any twin that was down.
-A removed voter, or a wiped one that is placed, is now excused while another is intact and placed. If that one missed a move, the site has not
-had three ready voters since the loss, so an old disk is a second lost one. The exception is a replica that is moved away and back while a
-voter stays down, which only a manual placement does.
+That wait had three costs, which independent, model-made tests found. For a while, a removed or wiped voter was therefore excused if another was
+intact and placed. That lost readings again (`replica-old-disk-excuses-retired-twin`): the other had been down during the move, and a retired twin
+is no lost disk.
+
+| Cost | Now |
+| --- | --- |
+| A crash during the copy to a wiped twin waited for any twin that was down. | The wiped twin's new ID is a learner in the membership, which proves that no move has taken its replica. |
+| A second crash after the removal of a dead twin waited for its replacement. | The exclusion of a removed voter outlasts restarts. |
+| If both other twins crash together, they wait until the replacement runs. | It stays. Their disks equal an old one and one that has missed the move to that replacement. |
 
 ## The only voter
 

@@ -124,19 +124,50 @@ func TestRandomRollbacksAcrossMoves(t *testing.T) {
 	}
 }
 
-func TestTwoIntactVotersDoNotWaitForTheReplacementOfTheThird(t *testing.T) {
+func TestTwoVotersRestartInTurnBeforeTheReplacementOfTheThirdRuns(t *testing.T) {
 	s := newSimulation(t, 1, 4, clustertest.NewSite(site, 0, 1, 2))
 	s.start(s.hosts...)
 	s.waitForConvergence()
 	s.run(time.Second)
-	s.crash(s.hosts[1:]...)
-	s.start(s.hosts[1])
+	s.kill(s.hosts[2])
+	s.crash(s.hosts[3])
 	s.run(time.Second)
-	s.requireUnavailable(s.hosts[1], "until twin-3 answers")
 	s.changeTopology(s.hosts[0], func(topology *config.Topology) {
 		topology.Nodes, topology.Sites[0] = slices.Delete(topology.Nodes, 2, 3), clustertest.NewSite(site, 0, 1, 3)
 	})
-	s.commit(s.hosts[0])
+	for index := range 6 {
+		s.run(3 * time.Second)
+		h := s.hosts[index/2%2]
+		s.kill(h)
+		s.start(h)
+		s.commit(h)
+	}
+}
+
+// twin-2 is still placed, but has missed the move, after which twin-3 was retired.
+func TestP3RolledBackReplicaTakesNoStaleVoterForTheWitnessOfARetiredOne(t *testing.T) {
+	s := newSimulation(t, 1, 4, clustertest.NewSite(site, 0, 1, 2))
+	s.start(s.hosts...)
+	s.waitForConvergence()
+	s.run(time.Second)
+	first, second, fourth := s.hosts[0], s.hosts[1], s.hosts[3]
+	oldDisk := first.driver.CopyDisk()
+	s.crash(second)
+	s.moveSite(0, 1, 3)
+	s.run(5 * time.Second)
+	s.crash(s.hosts[2])
+	s.changeTopology(first, func(topology *config.Topology) { topology.Nodes = slices.Delete(topology.Nodes, 2, 3) })
+	s.commit(first)
+	s.crash(first)
+	first.fs = oldDisk
+	s.start(second)
+	s.blockPath(fourth, first)
+	s.blockPath(fourth, second)
+	s.start(first)
+	s.run(5 * time.Second)
+	s.requireUnavailable(first, "until twin-4 answers")
+	clear(s.blocked)
+	s.checker.checkConvergence()
 }
 
 // twin-2 has missed both moves, and returns with the membership of twin-1's old disk.
@@ -168,10 +199,14 @@ func TestRestartBesideAWipedVoterWaitsForNoUnrelatedTwin(t *testing.T) {
 	s.start(s.hosts...)
 	s.waitForConvergence()
 	s.run(time.Second)
-	s.crash(s.hosts[0], s.hosts[2], s.hosts[3])
-	s.hosts[2].fs = vfs.NewCrashableMem()
-	s.start(s.hosts[0], s.hosts[2])
-	s.checker.checkConvergence()
+	first, wiped := s.hosts[0], s.hosts[2]
+	s.crash(wiped, s.hosts[3])
+	wiped.fs, wiped.jobLatencies = vfs.NewCrashableMem(), map[core.JobKind]time.Duration{core.JobTransfer: time.Minute}
+	s.start(wiped)
+	s.run(3 * time.Second)
+	s.kill(first)
+	s.start(first)
+	s.commit(first)
 }
 
 // twin-2 is placed, but has been down since before the move, so it is no witness that twin-3 has lost its disk.

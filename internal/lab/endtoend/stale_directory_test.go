@@ -247,6 +247,10 @@ func TestTwoTwinsConfirmARevisionThatReplacesTheThird(t *testing.T) {
 		o.install(name)
 		o.requireSuccess(o.processes[name].Process.Signal(syscall.SIGHUP))
 	}
+	// Only the new revision has twin-4, which an old disk cannot tell from a twin that has the site.
+	o.waitForStatus("until twin-4 answers")
+	o.install("twin-4")
+	o.startTwin("twin-4")
 	waitUntil(t, func() error {
 		_, err := o.newClient(o.plan.Twins[0]).GetValues(t.Context(), siteName+"/*/*")
 		return err

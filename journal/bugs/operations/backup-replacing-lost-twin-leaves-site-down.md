@@ -9,3 +9,6 @@ replaced the third twin. They waited for the new machine. The confirmation of in
 **Fix.** A majority of the running topology confirms too. A conflict from any twin still refuses.
 
 **Test.** `TestTwoTwinsConfirmARevisionThatReplacesTheThird`.
+
+**Limit.** The two twins now take the revision, but if both have crashed they still wait until the replacement runs, and say so. See
+[the decision](../../decisions/restart-witnesses.md).

@@ -240,7 +240,7 @@ func (e *exclusion) maintain() {
 	e.partners = slices.DeleteFunc(e.partners, func(state *partner) bool { return r.node.isRemoved(state.peer) })
 	e.coverPromises()
 	for _, state := range e.partners {
-		if state.given.isInForce() && e.findAbsentVoter(state.peer) == nil {
+		if state.given.isInForce() && e.findAbsentVoter(state.peer) == 0 {
 			state.given = state.given.end()
 		}
 		if r.node.stopping {
@@ -254,18 +254,21 @@ func (e *exclusion) maintain() {
 	}
 	for _, voter := range r.getMembership().Voters {
 		p := r.node.findMemberPeer(voter)
-		absent := e.findAbsentVoter(p)
-		if absent == nil || !r.hasMemberFlag(voter, flagCanLead) {
+		absentVoter := e.findAbsentVoter(p)
+		if absentVoter == 0 || !r.hasMemberFlag(voter, flagCanLead) {
 			continue
 		}
+		// A node that had left the topology before this process started is no peer.
+		absent := r.node.findMemberPeer(absentVoter)
 		// After its own restart, the replica has only its partner's word for how long the voter has been gone. A clean
 		// stop ends the partner's promise, so one that has ended counts too, unless the voter has been heard since.
 		hadPromises := slices.ContainsFunc(e.partners, func(state *partner) bool { return state.peer == p })
-		if r.node.isDown(absent) || p.findReport(r.site).findPromise(r.log.MemberID).given.isInForce() ||
+		if absent == nil || r.node.isDown(absent) ||
+			p.findReport(r.site).findPromise(r.log.MemberID).given.isInForce() ||
 			hadPromises && absent.bootID == 0 && r.node.uptime >= closedExclusionDelay {
 			e.getPartner(p).given++
 			r.logger.Info("excluding a twin that is down, so that the other two can confirm each other's restart",
-				"excluded", absent.name)
+				"excluded", r.node.getNodeName(absentVoter))
 			return
 		}
 	}
@@ -282,21 +285,21 @@ func (e *exclusion) formsQuorumWith(member uint64) bool {
 		(len(membership.Outgoing) == 0 || hasBoth(membership.Outgoing))
 }
 
-// findAbsentVoter returns a voter that neither this node nor partner hears, if those two are a quorum without it.
-func (e *exclusion) findAbsentVoter(partner *peer) *peer {
+// findAbsentVoter returns a voter that neither this node nor partner hears, if those two are a quorum without it, or 0.
+func (e *exclusion) findAbsentVoter(partner *peer) uint64 {
 	n, voters := e.replica.node, e.replica.getMembership().GetAllVoters()
 	if partner == nil || !slices.ContainsFunc(voters, func(voter uint64) bool {
 		return getMemberNodeKey(voter) == partner.key && e.formsQuorumWith(voter)
 	}) {
-		return nil
+		return 0
 	}
 	for _, voter := range voters {
-		p := n.findMemberPeer(voter)
-		if p != nil && p != partner && !n.isHeard(p) && !n.isHeardBy(p.name, partner.name) {
-			return p
+		p, name := n.findMemberPeer(voter), n.getNodeName(voter)
+		if name != n.options.Name && p != partner && !n.isHeard(p) && !n.isHeardBy(name, partner.name) {
+			return voter
 		}
 	}
-	return nil
+	return 0
 }
 
 // isDown reports whether p, which is not heard, is more likely down than cut off. A wrong guess costs availability

@@ -129,26 +129,16 @@ func (c *recovery) hasAnswered(name string) bool {
 	return found
 }
 
-// isGone reports whether the node of voter has left the topology, or has answered without that member ID.
-func (c *recovery) isGone(voter uint64) bool {
+// isFormerVoter reports whether the site can have moved away from voter unnoticed: its node has left the topology, or
+// has answered without that member ID, as after the deletion of a moved replica. If the node's new ID is a learner
+// beside voter, the node has lost its disk instead, and every later change has needed both other voters.
+func (c *recovery) isFormerVoter(voter uint64) bool {
 	n := c.replica.node
 	name := n.getNodeName(voter)
-	_, isListed := n.topology.FindNode(name)
-	return !isListed && name != n.options.Name || c.hasAnswered(name) && c.answers[name].memberID != voter
-}
-
-// isFormerVoter reports whether the site can have moved away from voter unnoticed, as when its node has deleted a moved
-// replica. One that is gone although it is placed, or that has left the topology, has lost its disk instead. A placed
-// witness then knows of any move, unless the site has lacked a replica ever since that loss.
-func (c *recovery) isFormerVoter(voter uint64) bool {
-	r, n := c.replica, c.replica.node
-	isPlaced := func(member uint64) bool { return slices.Contains(r.getReplicaNames(), n.getNodeName(member)) }
-	isWitness := func(other uint64) bool {
-		return !isMemberOn(other, n.options.Name) && isPlaced(other) && !c.isGone(other)
+	if _, isListed := n.topology.FindNode(name); !isListed {
+		return name != n.options.Name
 	}
-	_, isListed := n.topology.FindNode(n.getNodeName(voter))
-	return c.isGone(voter) &&
-		(isListed && !isPlaced(voter) || !slices.ContainsFunc(c.getNewestMembership().GetAllVoters(), isWitness))
+	return c.hasAnswered(name) && !hasMember(c.getNewestMembership(), c.answers[name].memberID)
 }
 
 // findFloor counts only the logs whose holders can campaign, or no one might ever reach it. Under a promise that is

@@ -139,7 +139,7 @@ func (e statusExplainer) explainUnready() string {
 		return "the site has no other voter, and accepts data once a second twin has started and copied it"
 	case r.recovery.state == awaitingAnswers:
 		return fmt.Sprintf("restarted, and cannot verify its disk until %s answers; "+
-			"if that machine is lost, replace it in the topology",
+			"if that machine is lost, replace it in the topology, and start the replacement",
 			joinNames(r.recovery.listMissingAnswers()))
 	case r.exclusion.explainBlockage() != "":
 		return r.exclusion.explainBlockage()

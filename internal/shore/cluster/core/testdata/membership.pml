@@ -3,8 +3,8 @@
  *
  * A log is the number of decisions that it holds, and a decision is an election with a commit. A move takes two: one
  * enters a joint configuration, and one leaves it. A follower learns of a commit late, so its configuration can lack
- * the last decision of its log. A node that is no voter can delete its replica, and later join as a new member. No
- * node leaves the topology, which would count as a second lost disk.
+ * the last decision of its log. A node that is no voter can delete its replica, and later join as a new member. That
+ * also stands for a node that has left the topology.
  *
  * By symmetry only node 0 restarts, once, on its present disk or an older one, and it promises only to node 1. It reads
  * its answers in one step, and the first move is to node 3. exclusion.pml covers the reports that begin and end a
