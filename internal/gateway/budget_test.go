@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"twinsync.example/twinsync/internal/lab/linksim"
 	"twinsync.example/twinsync/internal/link/send"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
@@ -12,13 +13,13 @@ import (
 
 func TestBudgetHoldsWhileNoGatewayHearsShore(t *testing.T) {
 	t.Parallel()
-	const budget, outage = 200_000, 20 * time.Minute
+	const budget = 200_000
 	s := newSiteWithBackup(t, satellite, 0, budget)
 	s.setPrimaryDown(true)
 	dead := satellite
 	dead.DownlinkDown = true
 	s.shore.Backup.SetConditions(s.now, dead)
-	s.run(outage)
+	s.run(20 * time.Minute)
 	var spentBytes int64
 	for _, core := range s.cores {
 		spentBytes += int64(core.sender.TakeLinkStatuses(s.now + time.Minute)[1].Usage.DayBytes)
@@ -26,9 +27,25 @@ func TestBudgetHoldsWhileNoGatewayHearsShore(t *testing.T) {
 	if spentBytes > budget {
 		t.Errorf("the gateways have counted %d bytes, expected at most %d", spentBytes, budget)
 	}
+}
+
+// The ration can be overdrawn by the handshakes themselves, so the total must follow them without one.
+func TestRationedLinkIsUpSoonAfterItsHandshakes(t *testing.T) {
+	t.Parallel()
+	s := newSiteWithBackup(t, satellite, 0, 400_000)
+	s.setPrimaryDown(true)
+	dead := satellite
+	dead.UplinkDown = true
+	s.shore.Backup.SetConditions(s.now, dead)
+	s.run(time.Minute)
+	core := s.cores[0]
+	core.sender.ChargeBudget("backup", 150_000)
+	s.run(time.Second)
+	expect.Equal(t, "permit", core.TakeDialPermit(s.now, linksim.ReplicaCount), false)
 	s.shore.Backup.SetConditions(s.now, satellite)
-	if elapsed := s.runUntil(outage, func() bool { return s.cores[0].isLinkUp }); elapsed > outage {
-		t.Error("the gateway has not noticed the link's return")
+	s.shore.Restart(0)
+	if elapsed := s.runUntil(15*time.Second, func() bool { return core.isLinkUp }); elapsed > 15*time.Second {
+		t.Error("the link is still down after a handshake")
 	}
 }
 

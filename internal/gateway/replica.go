@@ -258,6 +258,7 @@ func (s *replicaSession) delayNextDial() {
 // handleDatagram takes an acknowledgement or a placement. The caller holds the lock.
 func (s *replicaSession) handleDatagram(datagram []byte) error {
 	g := s.gateway
+	g.search.isAnswered = true
 	placement, err := dtls.ParsePlacement(datagram)
 	if err != nil {
 		return err

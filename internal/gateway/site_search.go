@@ -7,41 +7,56 @@ import (
 	"twinsync.example/twinsync/internal/ops/config"
 )
 
+// The time per twin is 1/searchBackoff of the outage so far, from dialTimeout to maxSearchInterval.
+const searchBackoff, maxSearchInterval = 4, 5 * time.Minute
+
 // siteSearch finds a site that has moved while the link was down. Any twin can say where it is, and each costs the link
 // a handshake, so the configured twins that the placement omits are dialed one at a time.
 type siteSearch struct {
-	// dueTime is when the next twin is dialed.
-	dueTime time.Duration
+	// upTime is when the link was last up, and dueTime when the next twin is dialed.
+	upTime, dueTime time.Duration
+	// isAnswered means that a twin has sent a datagram since the last searchSite, and so knows where the site is.
+	isAnswered bool
 	// nextIndex is an index of Gateway.configured. twinName is that of the twin being dialed, or empty.
 	nextIndex int
 	twinName  string
 }
 
-// searchSite dials the next twin after each dialTimeout of an outage. The caller holds the lock.
+// searchSite dials the next twin while the link is down and no twin answers. The caller holds the lock.
 func (g *Gateway) searchSite(now time.Duration) {
 	search := &g.search
-	if g.core.isLinkUp {
-		search.dueTime, search.twinName = now+dialTimeout, ""
+	if g.core.isLinkUp || search.upTime == 0 {
+		search.upTime, search.isAnswered = now, true
 	}
-	if now < search.dueTime {
+	if !search.isAnswered && now < search.dueTime {
 		return
 	}
-	search.dueTime = now + dialTimeout
-	replicas := g.listReplicas()
-	isReplica := func(name string) bool {
-		return slices.ContainsFunc(replicas, func(replica config.Endpoint) bool { return replica.Name == name })
-	}
-	for _, session := range g.replicas {
-		if session != nil && session.route.Name == search.twinName && !isReplica(search.twinName) {
-			session.stop()
-		}
+	search.dueTime = now + min(max((now-search.upTime)/searchBackoff, dialTimeout), maxSearchInterval)
+	g.stopSearchSessions()
+	if search.isAnswered {
+		search.isAnswered = false
+		return
 	}
 	for range g.configured {
 		next := g.configured[search.nextIndex%len(g.configured)]
-		if search.nextIndex++; !isReplica(next.Name) {
+		if search.nextIndex++; !g.isReplica(next.Name) {
 			search.twinName = next.Name
 			g.startSessions([]config.Endpoint{next})
 			return
 		}
 	}
+}
+
+// stopSearchSessions leaves the twin that was being dialed, unless it has the site. The caller holds the lock.
+func (g *Gateway) stopSearchSessions() {
+	for _, session := range g.replicas {
+		if session != nil && session.route.Name == g.search.twinName && !g.isReplica(g.search.twinName) {
+			session.stop()
+		}
+	}
+	g.search.twinName = ""
+}
+
+func (g *Gateway) isReplica(name string) bool {
+	return slices.ContainsFunc(g.listReplicas(), func(replica config.Endpoint) bool { return replica.Name == name })
 }

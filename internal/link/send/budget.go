@@ -23,9 +23,11 @@ const (
 	backfillAdvance, maxBackfillShare = 0.1, 0.8
 	// usageTimeout is the age from which the site's total may lack much of what the other gateway has spent.
 	usageTimeout = 4 * time.Second
-	// Without a recent total, a gateway spends less than maxBlindShare of the remaining budget, and half of that in
-	// blindHalfTime. Two gateways so leave half of it for the data that has waited.
-	maxBlindShare, blindHalfTime = 0.25, time.Minute
+	// Without a recent total, the other gateway spends unseen. Each spends freeBlindShare of the remaining budget as
+	// usual, and then only approaches twice that. It never stops for good, since only shore can end that state.
+	freeBlindShare = 0.25
+	// greetingTime is how long a new connection is probed even so, to bring a total.
+	greetingTime = 3 * time.Second
 	// totalTimeout is how long after its start a gateway waits for a link without a budget to bring a total.
 	totalTimeout = 10 * time.Second
 	// byteRateMemory is the time constant of protocol.LinkStatus.ByteRate.
@@ -44,6 +46,8 @@ type usageMeter struct {
 	sessionBytes, reportedBytes int64
 	// blindBytes have been added since the total became older than usageTimeout.
 	blindBytes int64
+	// freeBlindTime is the age of the total at which they exceeded freeBlindShare, or 0.
+	freeBlindTime time.Duration
 	// totalDeadline ends the wait for the first total. It is 0 until a handshake is due.
 	totalDeadline time.Duration
 	// intervalBytes have been added since measureTime. lastRate is that of the interval before, in bytes per second.
@@ -78,18 +82,26 @@ func (u *uplink) canSpend(now time.Duration) bool {
 	return !u.hasBudget() || now-u.sender.usageTime < usageTimeout+u.ackSlack
 }
 
-// canProbe reports whether the link may carry probes and handshakes. Without a recent total, the other gateway spends
-// unseen, so each only approaches maxBlindShare. It never stops for good, since only a probe can end that state.
-func (u *uplink) canProbe(now time.Duration) bool {
-	m := &u.meter
-	if m.isExhausted || !m.isKnown || u.canSpend(now) {
-		return !m.isExhausted
-	}
-	elapsed := now - u.sender.usageTime
-	share := float64(elapsed) / float64(elapsed+blindHalfTime) * maxBlindShare
+// hasBlindBytesLeft reports whether meter.blindBytes is within share of the budget that remained at the last total.
+func (u *uplink) hasBlindBytesLeft(share float64) bool {
+	blindBytes := float64(u.meter.blindBytes)
 	return !slices.ContainsFunc(u.listBudgetPeriods(), func(period protocol.BudgetPeriod) bool {
-		return float64(m.blindBytes) > share*(period.GetRemainingBytes()+float64(m.blindBytes))
+		return blindBytes > share*(period.GetRemainingBytes()+blindBytes)
 	})
+}
+
+// isRationed reports whether the link has spent its freeBlindShare.
+func (u *uplink) isRationed() bool { return u.meter.freeBlindTime > 0 }
+
+// hasRation reports whether the link may carry a probe or a handshake.
+func (u *uplink) hasRation(now time.Duration) bool {
+	return !u.isRationed() ||
+		u.hasBlindBytesLeft(freeBlindShare*(2-float64(u.meter.freeBlindTime)/float64(now-u.sender.usageTime)))
+}
+
+// mayProbe leaves the ration of a silent path to handshakes, which also reach a twin that has restarted.
+func (u *uplink) mayProbe(now time.Duration, item *path) bool {
+	return !u.isRationed() || now < item.greetingEnd || !item.isSilent(now) && u.hasRation(now)
 }
 
 // awaitsTotal reports whether another link can still say that the budget is used up, before this one is dialed.
@@ -106,8 +118,13 @@ func (s *Sender) updateUsage(now time.Duration, u *uplink) {
 	if clusterTime, _ := s.GetClusterTime(now); s.clusterClock.isMeasured {
 		m.usage = m.usage.MoveTo(clusterTime.Lower.Milliseconds())
 	}
-	if u.canSpend(now) {
-		m.blindBytes = 0
+	switch {
+	case u.canSpend(now) || !m.isKnown:
+		m.blindBytes, m.freeBlindTime = 0, 0
+	case u.hasBlindBytesLeft(freeBlindShare):
+		m.freeBlindTime = 0
+	case m.freeBlindTime == 0:
+		m.freeBlindTime = now - s.usageTime
 	}
 	wasExhausted := m.isExhausted
 	m.isExhausted = m.isKnown && slices.ContainsFunc(u.listBudgetPeriods(), func(period protocol.BudgetPeriod) bool {

@@ -36,12 +36,12 @@ const (
 // sendProbes sends the packets without blocks that are due.
 func (u *uplink) sendProbes(now time.Duration, transmit Transmit) {
 	switch {
-	case !u.canProbe(now):
+	case u.meter.isExhausted:
 		return
 	case u.isIdle():
 		u.sendStandbyProbes(now, transmit)
 		return
-	case u.condition == linkRecovering && u != u.sender.active:
+	case u.condition == linkRecovering && u != u.sender.active && !u.isRationed():
 		u.sendTestPacket(now, transmit)
 	}
 	for _, item := range u.paths {
@@ -63,6 +63,12 @@ func (u *uplink) sendProbes(now time.Duration, transmit Transmit) {
 }
 
 func (u *uplink) sendProbe(now time.Duration, item *path, transmit Transmit) {
+	if item.greetingEnd == 0 {
+		item.greetingEnd = now + greetingTime
+	}
+	if !u.mayProbe(now, item) {
+		return
+	}
 	if item.isSilent(now) {
 		// The replica may hear it, and answer in vain.
 		u.meter.addBytes(typicalAckSize)
@@ -93,7 +99,7 @@ func (u *uplink) getProbeInterval(now time.Duration, item *path) time.Duration {
 
 // sendStandbyProbes finds out, with as few bytes as possible, whether an idle link works.
 func (u *uplink) sendStandbyProbes(now time.Duration, transmit Transmit) {
-	if u.mtu.raiseTime == 0 && u.hasAnswered && u.condition != linkFailed {
+	if u.mtu.raiseTime == 0 && u.hasAnswered && u.condition != linkFailed && !u.isRationed() {
 		// The blocks that another link has lost should fit this one's packets.
 		u.sendMTUProbe(now, transmit)
 	}
@@ -168,7 +174,7 @@ func (s *Sender) TakeDialPermit(now time.Duration, index int) bool {
 	if !u.hasBudget() {
 		return true
 	}
-	if !u.canProbe(now) || u.awaitsTotal(now) {
+	if u.meter.isExhausted || !u.hasRation(now) || u.awaitsTotal(now) {
 		return false
 	}
 	if item.dialTime > 0 && item.progressTime < item.dialTime {

@@ -150,7 +150,7 @@ func (s *Sender) Poll(now time.Duration, transmit Transmit) {
 	s.updateStall(now)
 	s.sendOneWayFrames(now, transmit)
 	s.assistUrgently(now, transmit)
-	if u := s.active; len(u.paths) > 0 && u.canProbe(now) {
+	if u := s.active; len(u.paths) > 0 && !u.meter.isExhausted && !u.isRationed() {
 		s.sendRequests(now, transmit)
 		u.sendMTUProbe(now, transmit)
 		u.sendTrial(now, transmit)

@@ -6,10 +6,13 @@
 
 **Cause:** Each gateway probed until its own count reached the budget, and that count lacked the other's bytes.
 
-**Fix:** Without a recent total, a gateway's bytes only approach a quarter of what remained. The same outage now ends at 125 kB.
+**Fix:** Without a recent total, a gateway spends a quarter of what remained as usual, and then only approaches half. That ration goes to
+handshakes, and a new connection is probed without one.
 
-Stopping at a fixed share was rejected, because only a probe can bring a new total. With a half for each, the link was exhausted when it returned.
+Stopping at a fixed share was rejected, because only shore can bring a new total. The first fix rationed from the start, on a curve with a fixed
+time constant, and made a new connection's probe wait too. An independent, model-made test found a link down for 233 s after an outage of 150 s
+(`replica-metered-link-stays-down-after-outage`).
 
-**Test:** `TestBudgetHoldsWhileNoGatewayHearsShore`.
+**Tests:** `TestBudgetHoldsWhileNoGatewayHearsShore` and `TestRationedLinkIsUpSoonAfterItsHandshakes`.
 
-**Cost:** With little budget left, the link's return is noticed late: 15 minutes after a simulated outage of 20, on a budget of 200 kB.
+**Cost:** Once an outage has used that quarter, the link's return is noticed later and later.
