@@ -232,6 +232,10 @@ func TestRestoredSiteTakesTheRulesOfACurrentDirectoryWithoutTheCatalog(t *testin
 
 func TestTwoTwinsConfirmARevisionThatReplacesTheThird(t *testing.T) {
 	o, _ := startRolloutSite(t)
+	// A catalog that has committed no revision yet confirms none without a quorum.
+	o.plan.Sites[0].Devices[0].Channels = "channels.csv"
+	o.applyBound(1)
+	o.run("3 of 3 twins", "rollout")
 	survivors := []string{"twin-1", "twin-2"}
 	for _, twin := range o.plan.Twins {
 		o.stopNode(twin.Name, syscall.SIGKILL)
@@ -240,7 +244,6 @@ func TestTwoTwinsConfirmARevisionThatReplacesTheThird(t *testing.T) {
 		o.startTwin(name)
 	}
 	o.waitForStatus("replace it in the topology")
-	o.plan.Sites[0].Devices[0].Channels = "channels.csv"
 	o.plan.Twins[2].Name, o.plan.Twins[2].Port = "twin-4", peertest.ReservePortNumber(t)
 	o.applyPlan()
 	for _, name := range survivors {
