@@ -341,7 +341,7 @@ func TestUndividedRollupsOfACounterAreRebuiltWhileTheirSamplesRemain(t *testing.
 		42)
 	for waitMs, expected := range map[int64][]string{
 		4 * hourMs:  {"90.0±1.0", "92.0±2.0", "163.0±3.0"},
-		16 * hourMs: {"90.0±80.0", "92.0±62.0", "none"},
+		16 * hourMs: {"90.0±80.0", "92.0±2.0", "163.0±193.0"},
 	} {
 		f, channel := newSealingFixture(t, vfs.NewMem(), rollupOptions), newMeterChannel(time.Minute, 0)
 		channel.IsCounter = false

@@ -10,7 +10,7 @@ const (
 	// maxDipShare is the largest share of its value by which a counter falls without a reset, as when a meter restores
 	// a rounded total.
 	maxDipShare = 0.01
-	// maxExcursionMs is how soon a counter must return from a fall or a jump for that to count as a wrong reading.
+	// maxExcursionMs is how soon a counter must return from a fall for that to count as a wrong reading.
 	maxExcursionMs = 60 * minuteMs
 	// maxDivisionCount limits the irregular steps at which a counter's Summaries end in one rollup window.
 	maxDivisionCount = 16
@@ -33,11 +33,6 @@ func (p Point) isIrregularAfter(previous Point) bool {
 // followsIrregularStep reports whether the step from the last good sample of previous to the first of s is irregular.
 func (s *Summary) followsIrregularStep(previous *Summary) bool {
 	return s.goodCount > 0 && previous.goodCount > 0 && s.getFirstGood().isIrregularAfter(previous.getLastGood())
-}
-
-// hasDecrease reports whether a value of s is certainly below the one before.
-func (s *Summary) hasDecrease() bool {
-	return s.hasRun() && s.goodCount > 1 && s.getGoodRun().resetSum != 0
 }
 
 // canHideIrregularStep reports whether two consecutive good samples of s can be an irregular step.
@@ -79,12 +74,15 @@ func explainRun(all *run) counterChange {
 		return counterChange{bound: all.resetBound}
 	case all.minimum > 0 && width <= maxDipShare*all.minimum:
 		return counterChange{bound: math.Ceil(all.resetSum/all.maximum) * width}
-	case all.resetSum == all.maximum && all.minimum+all.maxBound >= 0 && all.last.Value <= all.first.Value/2 &&
-		all.maximum <= 2*all.first.Value:
-		// A single reset from the maximum, to at most the last value.
-		return counterChange{offset: all.resetSum, bound: all.resetBound + all.last.getHigh()}
+	case all.minimum+all.maxBound < 0:
+		return counterChange{isUnexplained: true}
+	case all.resetSum == all.maximum && all.minimum < all.first.Value && all.minimum <= all.maximum/2 &&
+		all.last.getHigh() < all.maximum-all.maxBound:
+		// A single reset from the maximum to the minimum, which the run does not take back.
+		return counterChange{offset: all.resetSum, bound: all.resetBound + all.minimum + all.maxBound}
 	}
-	return counterChange{isUnexplained: true}
+	// Each fall can be a reset, a dip or a part of an excursion.
+	return counterChange{offset: all.resetSum, bound: all.resetBound + all.resetSum}
 }
 
 // counterTotals accumulates the increase of one window, from first to last, if hasSample.

@@ -133,8 +133,8 @@ type rollupBlock struct {
 	// holes holds the holeFingerprint of each window that has one, and a Summary.
 	holes     []windowHoles
 	summaries []Summary
-	// outdatedMs holds a time of each Summary that hides a counter's decrease, or does not state which of several
-	// numberings its codes have. It is not stored.
+	// outdatedMs holds a time of each Summary that can hide a counter's irregular step, or does not state which of
+	// several numberings its codes have. It is not stored.
 	outdatedMs []int64
 }
 
@@ -229,7 +229,7 @@ func (r *Reader) resolveDefinitions(block *rollupBlock, stream int, hashes []uin
 		if hasChoice[position] {
 			definition = &definitions[r.findListInUse(candidates[position], summary.lastMs)]
 		}
-		if hasChoice[position] || definition.hasIncrease && summary.hasDecrease() {
+		if hasChoice[position] || definition.hasIncrease && summary.canHideIrregularStep() {
 			block.outdatedMs = append(block.outdatedMs, summary.firstMs)
 		}
 		if summary.schemaIndex = definition.schemaIndex; count < index {

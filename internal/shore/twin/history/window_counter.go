@@ -3,6 +3,7 @@ package history
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	"twinsync.example/twinsync/internal/shore/store"
@@ -11,8 +12,14 @@ import (
 // counterSearchRangesMs holds how far from a read the good samples of a counter are looked for, in turn.
 var counterSearchRangesMs = [...]int64{maxExcursionMs, blockMs, monthFileMs}
 
-// counterStep is two consecutive good samples.
-type counterStep struct{ from, to Point }
+// counterStep is two consecutive good samples, or the limits of such a step within a Summary.
+type counterStep struct {
+	from, to Point
+	// isHidden means that the step lies within a Summary, and isUncertain that this can also have risen steadily.
+	isHidden, isUncertain bool
+	// isInBound means that the step's size has been added to the bound of its window.
+	isInBound bool
+}
 
 // counterTrack follows the samples of one series of a counter.
 type counterTrack struct {
@@ -68,12 +75,22 @@ func (b *windowBuilder) addCounterSamples(summary *Summary) {
 		track.firstGoodMs, track.hasGood = max(all.first.TimeMs, summary.firstMs), true
 	}
 	if track.hasLastGood && summary.hasRun() {
-		b.addCounterStep(series, counterStep{track.lastGood, all.first}, definition.gapThresholdMs)
+		b.addCounterStep(series, counterStep{from: track.lastGood, to: all.first}, definition.gapThresholdMs)
 	}
 	if !track.hasPositive && hasPositiveSample(*summary) {
 		track.hasPositive, track.hasJumpFromZero, track.firstPositiveEndMs = true, track.hasLastGood, summary.lastMs
 	}
+	if jump := track.jump; jump != nil && !jump.isInBound && !jump.isUncertain && jump.from.getLow() > 0 &&
+		all.last.TimeMs > jump.to.TimeMs && all.last.getLow() <= jump.to.getHigh() {
+		// A counter that rests after a jump can be reporting an error value, whose fall lies beyond the read.
+		jump.isInBound = true
+		b.addChange(series, jump.to.TimeMs-1, jump.to.TimeMs,
+			counterChange{bound: jump.to.getHigh() - jump.from.getLow()})
+	}
 	change := explainRun(&all)
+	if step, found := findHiddenStep(&all); found && summary.hasRun() {
+		change = b.followExcursions(series, step, change)
+	}
 	// Other Summaries lack the bounds of their resets.
 	if !summary.hasRun() || summary.maxBound != 0 && (!summary.isWhole() || !definition.isCounter) {
 		change.isUnexplained = true
@@ -100,6 +117,18 @@ func (b *windowBuilder) addCounterStep(series *seriesTotals, step counterStep, g
 	b.visitCounters(series, toMs-1, toMs, func(totals *counterTotals) { totals.addRange(step.from, step.to, change) })
 }
 
+// findHiddenStep returns the fall that all has, or else the jump that it can have.
+func findHiddenStep(all *run) (step counterStep, found bool) {
+	step = counterStep{from: all.first, to: all.last, isHidden: true}
+	if all.resetSum != 0 {
+		step.from.Value = min(all.resetSum, all.maximum)
+		return step, step.to.IsResetAfter(step.from)
+	}
+	// Without a jump, each step at most doubles the value.
+	step.isUncertain = all.last.getLow() <= math.Ldexp(all.first.Value+2*all.maxBound, int(all.count-1))
+	return step, all.last.isJumpAfter(all.first)
+}
+
 // followExcursions returns change, that of step, corrected for a step that takes back the last reset or jump. Meters
 // report 0 while they start, and their largest value while they fail.
 func (b *windowBuilder) followExcursions(series *seriesTotals, step counterStep, change counterChange) counterChange {
@@ -109,7 +138,7 @@ func (b *windowBuilder) followExcursions(series *seriesTotals, step counterStep,
 	switch {
 	case step.to.IsResetAfter(step.from):
 		track.reset, track.jump = &step, nil
-		if step.undoesJump(jump) && step.to.TimeMs-jump.to.TimeMs <= maxExcursionMs {
+		if step.undoesJump(jump) {
 			undone, track.reset = jump, nil
 		}
 	case step.undoesReset(reset) && step.to.TimeMs-reset.to.TimeMs <= maxExcursionMs:
@@ -128,14 +157,14 @@ func (b *windowBuilder) followExcursions(series *seriesTotals, step counterStep,
 
 // undoesJump reports whether the decrease s falls from where jump ended, but not below its start. jump may be nil.
 func (s *counterStep) undoesJump(jump *counterStep) bool {
-	return jump != nil && jump.from.getLow() > 0 && s.from.getLow() <= jump.to.getHigh() &&
-		s.to.getHigh() >= jump.from.getLow()
+	return jump != nil && (!jump.isUncertain || s.isHidden) && jump.from.getLow() > 0 &&
+		s.from.getLow() <= jump.to.getHigh() && s.to.getHigh() >= jump.from.getLow()
 }
 
 // undoesReset reports whether s jumps from where reset ended to at least its start. reset may be nil.
 func (s *counterStep) undoesReset(reset *counterStep) bool {
-	return reset != nil && s.to.isJumpAfter(s.from) && s.from.getLow() <= reset.to.getHigh() &&
-		s.to.getHigh() >= reset.from.getLow()
+	return reset != nil && (!s.isUncertain || reset.isHidden) && s.to.isJumpAfter(s.from) &&
+		s.from.getLow() <= reset.to.getHigh() && s.to.getHigh() >= reset.from.getLow()
 }
 
 // finishCounter leaves no increase in a window that is complete up to an edge, if the good sample of that edge is

@@ -1,0 +1,84 @@
+package twin
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/twin/history"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+// listFaultyReadings returns minuteCount minutes of a meter that counts 10 a minute, and that reports faultValue from
+// firstMinute to lastMinute.
+func listFaultyReadings(minuteCount, firstMinute, lastMinute int, faultValue float64) []meterReading {
+	values := make([]float64, minuteCount+1)
+	for minute := range values {
+		if values[minute] = 50_000 + 10*float64(minute); firstMinute <= minute && minute <= lastMinute {
+			values[minute] = faultValue
+		}
+	}
+	return listMinuteReadings(values...)
+}
+
+func isIncreaseWithinBound(window history.Window, expected float64) bool {
+	return window.HasIncrease && math.Abs(window.Increase.Value-expected) <= window.Increase.Bound
+}
+
+// newUndividedCounter seals readings as 0.5.0 did, with one Summary per window, and lets waitMs pass before that
+// channel becomes a counter.
+func newUndividedCounter(t *testing.T, readings []meterReading, waitMs int64) *sealingFixture {
+	f, channel := newSealingFixture(t, vfs.NewMem(), rollupOptions), newMeterChannel(time.Minute, 0)
+	channel.IsCounter = false
+	device := f.addMeter(channel)
+	f.saveReadings(device, readings, false)
+	f.endSegments()
+	f.maintainFor(waitMs)
+	channel.IsCounter = true
+	f.register(device.restart(t, []schema.Channel{channel}))
+	return f
+}
+
+func TestErrorValueThatLastsForHoursIsNoIncrease(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, Options{})
+	f.saveReadings(f.addMeter(newMeterChannel(time.Minute, 0)), listFaultyReadings(360, 30, 270, math.MaxUint32), false)
+	expect.Equal(t, "increases of a read with the jump and the fall",
+		describeIncreases(f.readWindows("meter", startMs, startMs+6*hourMs, time.Hour)),
+		[]string{"none", "none", "none", "none", "none", "600.0±0.0"})
+	window := f.readWindows("meter", startMs, startMs+1, time.Hour)[0]
+	expect.Equal(t, "the jump alone is in the bound", isIncreaseWithinBound(window, 600), true)
+}
+
+func TestExcursionAcrossUndividedRollupsIsNoIncrease(t *testing.T) {
+	t.Parallel()
+	for _, waitMs := range []int64{4 * hourMs, 24 * hourMs} {
+		for _, faultValue := range []float64{0, 1000, 1e6, math.MaxUint32} {
+			f := newUndividedCounter(t, listFaultyReadings(40, 8, 12, faultValue), waitMs)
+			expect.Equal(t, "increases",
+				describeIncreases(f.readWindows("meter", startMs, startMs+30*minuteMs, history.RollupLength)),
+				[]string{"none", "none", "100.0±0.0"})
+		}
+	}
+}
+
+func TestExpiredUndividedRollupsWithResetsKeepTheirIncrease(t *testing.T) {
+	t.Parallel()
+	for _, periodMinutes := range []int{5, 10, 12, 15, 20} {
+		values, total := make([]float64, 121), 0.0
+		for minute := 1; minute < len(values); minute++ {
+			step := float64(20 + (minute-1)/periodMinutes%2*10)
+			values[minute], total = float64((minute-1)%periodMinutes+1)*step, total+step
+		}
+		f := newUndividedCounter(t, listMinuteReadings(values...), 24*hourMs)
+		windows := f.readWindows("meter", startMs, startMs+2*hourMs, time.Hour)
+		sum := windows[0]
+		sum.Increase.Value += windows[1].Increase.Value
+		sum.Increase.Bound += windows[1].Increase.Bound
+		expect.Equal(t, "the increase is within its bound",
+			windows[1].HasIncrease && isIncreaseWithinBound(sum, total), true)
+	}
+}
