@@ -10,6 +10,9 @@ Journal's count "Active" differed from its list.
 **Fix:** It also counts those two kinds, and names up to three critical alarms of any kind. The bar, the title, Fleet and the
 Journal use that.
 
+The first version named no alarm while a twin of a4617861 answered, which sends no `criticalAlarms`. The bar then takes
+`worstAlarms`; `fleet_totals.test.js` shows it.
+
 **Test:** `TestDashboardCountsASilencedCriticalAlarm`, `TestDashboardNamesACriticalAlarmThatHasReturnedUnacknowledged`.
 
 **Cost:** Four fields in the API.

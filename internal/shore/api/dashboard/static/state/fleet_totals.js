@@ -37,6 +37,17 @@ export function sumTerms(items, getTerm) {
 }
 
 /**
+ * @param {SiteRow} row
+ * @returns {Alarm[]} During an upgrade, the site's twin can be of a release without criticalAlarms.
+ */
+function listCriticalAlarms({ last }) {
+  if (last?.criticalAlarms?.length) {
+    return last.criticalAlarms;
+  }
+  return (last?.worstAlarms ?? []).filter(({ active, severity }) => active && severity === "SEVERITY_CRITICAL");
+}
+
+/**
  * @param {SiteRow[]} rows
  * @returns {AlarmTotals}
  */
@@ -59,7 +70,7 @@ export function sumAlarms(rows) {
     silencedActiveCount: sumField("silencedActiveCount"),
     criticalSilencedCount: sumField("criticalSilencedCount"),
     criticalCount: countCritical(rows),
-    critical: rows.flatMap(({ last }) => last?.criticalAlarms ?? []).sort((a, b) => getRank(a) - getRank(b)),
+    critical: rows.flatMap(listCriticalAlarms).sort((a, b) => getRank(a) - getRank(b)),
     unknownSites: unknown.map(({ name }) => name),
     lastKnownCriticalCount: countCritical(unknown),
     siteCount: rows.length,
