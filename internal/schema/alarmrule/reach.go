@@ -81,8 +81,8 @@ func (r *Reach) Check() error {
 	case !r.hasDevice:
 		problem = fmt.Errorf("no device matches %q", set.Pattern.Device)
 	case !r.hasChannel && r.skippedChannel != "":
-		problem = fmt.Errorf("%q matches only channels of expression rules, which a wildcard skips; name one, such as %q",
-			set.Pattern.Channel, r.skippedChannel)
+		problem = fmt.Errorf("%q matches only channels of expression rules, which a wildcard skips; "+
+			"name one, such as %q", set.Pattern.Channel, r.skippedChannel)
 	case !r.hasChannel:
 		problem = fmt.Errorf("no channel of the selected devices matches %q", set.Pattern.Channel)
 	case !r.hasUnit && r.inheritedUnit != "":
