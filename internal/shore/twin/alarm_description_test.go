@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/protocol/capability"
+	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/alarmrule"
 	"twinsync.example/twinsync/internal/shore/twin/alarm"
 	"twinsync.example/twinsync/internal/testutil/expect"
@@ -228,4 +229,21 @@ func TestReadingsInTransitDoNotLowerTheRaiseOfAnEdit(t *testing.T) {
 	o.backfill(o.device, startMs+1300, startMs+2100, 25)
 	expect.Equal(t, "corrections", o.listEventTimes("corrected"), []int64{1300})
 	o.expectShownAlarm("returned critical speed > 15")
+}
+
+func TestActiveAlarmTakesTheSeverityOfAnEditWithinAFrame(t *testing.T) {
+	o := newDescribedFixture(t, alarmrule.Low, 0)
+	o.runNumber(25, time.Second, o.live)
+	o.executeAlarmCommand(alarm.Command{Action: alarm.SetRules, Rules: []alarmrule.Rule{
+		{Name: "overspeed", Condition: "speed > 30", Message: "edited", Severity: alarmrule.Critical, Deadband: 10},
+	}})
+	rows := schema.RowTable{Width: len(o.live.channels)}
+	for _, number := range []float64{40, 25} {
+		o.nowMs += tickMs
+		qualities, values := rows.AppendRow(o.nowMs)
+		qualities[0], values[0] = schema.Good, schema.FloatValue(number)
+	}
+	o.save(o.live.encodeRows(&rows))
+	o.expectDescriptions("raised low speed > 20: ",
+		"commented critical edited: the alarm is critical under the edited rule")
 }

@@ -16,4 +16,4 @@ Readings in transit that took over an edit's raise lowered its severity in the s
 
 **Test:** `TestOlderLateRaiseKeepsAMoreSevereUnacknowledgedAlarm` and `TestReadingsInTransitDoNotLowerTheRaiseOfAnEdit`.
 
-**Cost:** None known. It is part of `alarm-episodes`.
+**Cost:** The older raise notifies again with the severity of the alarm, as in a4617861. It is part of `alarm-episodes`.

@@ -13,6 +13,9 @@ returned. Nothing paged as critical.
 This replaces the special case for a more severe start. An edit of only the severity starts no run, so the first reading after it
 gets a decision.
 
+A live reading that is not the last of its frame gave no severity either, or a late raise. Its decision now takes the severity of the edit
+(`TestActiveAlarmTakesTheSeverityOfAnEditWithinAFrame`).
+
 **Rejected:** Taking the higher severity at the edit, as a4617861 does, pages as critical for readings that the edited rule never
 raises.
 

@@ -82,6 +82,8 @@ func (e *evaluation) addDecision(key *sortKey, change transition) {
 		}
 	} else if change.isActive && e.isLate {
 		e.raiseIfMoreSevere(&added, new(e.getNewestRaise()).getSeverity(e.rule))
+	} else if change.isActive && key.revision == e.revision && e.canAdoptDescription() {
+		e.takePresentDescription(change.timeMs)
 	}
 	if mayRepeat {
 		e.markPossibleRepeat(added.timeMs, eventCount)

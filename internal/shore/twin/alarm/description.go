@@ -139,9 +139,13 @@ func (e *evaluation) adoptDescription(fresh *Sample) {
 		return
 	}
 	hasLasted := e.last.revision == e.revision && e.tail.zone == zoneAlarm && e.tail.isDecided
-	if e.rule.OnDelay > 0 && !hasLasted {
-		return
+	if e.rule.OnDelay == 0 || hasLasted {
+		e.takePresentDescription(fresh.TimeMs)
 	}
+}
+
+// takePresentDescription follows a live reading at timeMs at which the present rule would raise the active alarm.
+func (e *evaluation) takePresentDescription(timeMs int64) {
 	for raise := range e.iterateRaises {
 		raise.former = description{}
 	}
@@ -153,7 +157,7 @@ func (e *evaluation) adoptDescription(fresh *Sample) {
 			}
 		}
 	}
-	e.recorder.record(e.point, EventCommented, fresh.TimeMs, Author{
+	e.recorder.record(e.point, EventCommented, timeMs, Author{
 		Comment: fmt.Sprintf("the alarm is %v %s", e.rule.Severity, editedComment),
 	})
 }
