@@ -70,7 +70,8 @@ func (e *evaluation) addDecision(key *sortKey, change transition) {
 	// Such an exclusion can be that of keepStateOfOtherCopy.
 	mayRepeat := change.isActive && e.status.IsActive && followsExclusion && e.firstSender.Lineage > 1 &&
 		e.recorder.engine.HasVersion(6)
-	if change.isActive != e.status.IsActive || change.isActive && followsExclusion {
+	switch {
+	case change.isActive != e.status.IsActive || change.isActive && followsExclusion:
 		origin := e.findOrigin(&added, e.isLate)
 		e.applyTransition(e.recorder, change, e.isLate, origin)
 		added.isRaised = change.isActive
@@ -80,9 +81,9 @@ func (e *evaluation) addDecision(key *sortKey, change transition) {
 		} else if key.revision == e.revision && e.status.Raise.FormerCondition != "" {
 			e.recorder.commentClear(eventCount, editedComment)
 		}
-	} else if change.isActive && e.isLate {
+	case change.isActive && e.isLate:
 		e.raiseIfMoreSevere(&added, new(e.getNewestRaise()).getSeverity(e.rule))
-	} else if change.isActive && key.revision == e.revision && e.canAdoptDescription() {
+	case change.isActive && key.revision == e.revision && e.canAdoptDescription():
 		e.takePresentDescription(change.timeMs)
 	}
 	if mayRepeat {
