@@ -82,3 +82,18 @@ func TestExpiredUndividedRollupsWithResetsKeepTheirIncrease(t *testing.T) {
 			windows[1].HasIncrease && isIncreaseWithinBound(sum, total), true)
 	}
 }
+
+func TestErrorValueInTheNewestSampleIsNoIncrease(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, Options{})
+	f.saveReadings(f.addMeter(newMeterChannel(time.Minute, 0)), listFaultyReadings(5, 5, 5, math.MaxUint32), false)
+	window := f.readWindows("meter", startMs, startMs+1, time.Hour)[0]
+	expect.Failure(t, window.HasIncrease && !isIncreaseWithinBound(window, 50), "the increase is %v", window.Increase)
+}
+
+func TestFallBetweenExpiredUndividedRollupsAndItsReturnAreNoIncrease(t *testing.T) {
+	t.Parallel()
+	f := newUndividedCounter(t, listFaultyReadings(40, 10, 12, 1000), 24*hourMs)
+	window := f.readWindows("meter", startMs, startMs+1, 30*time.Minute)[0]
+	expect.Failure(t, window.HasIncrease && !isIncreaseWithinBound(window, 300), "the increase is %v", window.Increase)
+}

@@ -12,7 +12,7 @@ saw no step within a rollup.
 fall or jump takes part in that search. A rollup that doubles can also have risen steadily, so it counts as a jump only
 if its samples are too few for that, or if the matching fall is hidden in a rollup too.
 
-**Still open.** In expired rollups of 0.5.0, a fast counter's excursion to another value than 0 is missed if its fall
+**Still open.** In expired rollups of 0.5.0, an excursion to another value than 0 can be missed if its fall
 lies exactly between two rollups.
 
 **Test.** `TestExcursionAcrossUndividedRollupsIsNoIncrease`.
