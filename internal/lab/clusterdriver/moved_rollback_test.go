@@ -230,3 +230,26 @@ func TestP3RolledBackReplicaTakesNoStaleVoterForTheWitnessOfAMovedOne(t *testing
 	s.start(fourth)
 	s.checker.checkConvergence()
 }
+
+// twin-3 is placed again, and is empty because of a move that twin-2 has missed.
+func TestP3RolledBackReplicaTakesNoMovedVoterForAWipedOne(t *testing.T) {
+	s := newSimulation(t, 1, 4, clustertest.NewSite(site, 0, 1, 2))
+	s.start(s.hosts...)
+	s.waitForConvergence()
+	s.run(time.Second)
+	first, second, third, fourth := s.hosts[0], s.hosts[1], s.hosts[2], s.hosts[3]
+	oldDisk := first.driver.CopyDisk()
+	s.crash(second)
+	s.moveSite(0, 1, 3)
+	s.run(2 * deletionTime)
+	s.crash(third)
+	s.moveSite(0, 1, 2)
+	s.commit(first)
+	s.crash(first, fourth)
+	first.fs = oldDisk
+	s.start(first, second, third)
+	s.run(5 * time.Second)
+	s.requireUnavailable(first, "until twin-4 answers")
+	s.start(fourth)
+	s.checker.checkConvergence()
+}
