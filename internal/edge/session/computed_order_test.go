@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
@@ -236,4 +237,51 @@ func TestLateInputIsAwaitedByItsInterval(t *testing.T) {
 		}
 	}
 	expectOnlyZeros(t, [2]time.Duration{100 * time.Millisecond, time.Second}, samples)
+}
+
+func TestFalseResultDoesNotEndTheWaitOfEarlierOnes(t *testing.T) {
+	h := newComputingHarness(t, "a > 5 and b > 5")
+	channels := slices.Clone(h.sender.spool.Schema().Channels)
+	channels[1].Priority, channels[2].Priority = schema.Low, schema.High
+	h.start(channels)
+	var samples []deliveredSample
+	for timeMs := int64(100); timeMs <= 6000; timeMs += 100 {
+		a, b := inputSample{timeMs: timeMs}, deliveredSample{inputSample{timeMs: timeMs, channel: 1, value: 9}, timeMs}
+		if timeMs == 2500 {
+			a.value = 9
+		}
+		if timeMs > 2000 {
+			b.arrivalMs = 6000
+		}
+		samples = append(samples, deliveredSample{a, timeMs}, b)
+	}
+	h.deliverSamples(samples)
+	block := h.readLane(schema.High)
+	index := slices.IndexFunc(block.Times, func(timeMs int64) bool { return timeMs == epochMs+2500 })
+	var isTrue bool
+	for ; index < len(block.Times); index++ {
+		qualities, values := block.Row(index)
+		isTrue = isTrue || qualities[1] == schema.Good && values[1] != 0
+	}
+	expect.Equal(t, "whether a result is true", isTrue, true)
+}
+
+func (h *harness) readLane(priority schema.Priority) (block schema.RowTable) {
+	rows := rangeset.Range{End: h.sender.spool.EndIndex()}
+	expect.Must(h.sender.spool.NewReader(priority).Read(rows, int(rows.End), &block))
+	return block
+}
+
+func TestInputThatRestsAfterABatchDelaysResultsOnlyBriefly(t *testing.T) {
+	h := newComputingHarness(t, "a - b")
+	channels := slices.Clone(h.sender.spool.Schema().Channels)
+	channels[1].Priority, channels[1].Interval, channels[2].Priority = schema.Normal, time.Minute, schema.High
+	h.start(channels)
+	for scan := int64(1); scan <= 21; scan++ {
+		samples := []inputSample{{timeMs: 100 * scan, value: 9}, {timeMs: 100 * scan, channel: 1, value: 2}}
+		h.check(h.writeScan(samples[:2-scan/21]...))
+	}
+	h.sender.Poll(h.now + time.Second)
+	latest := h.sender.getLatest(2)
+	expect.Equal(t, "the latest result", fmt.Sprint(latest.timeMs-epochMs, latest.value.Float()), "2100 7")
 }

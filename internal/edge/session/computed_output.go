@@ -32,7 +32,7 @@ type computedOutput struct {
 	// newestInput has the newest sample so far, at newestMs.
 	newestInput int
 	newestMs    int64
-	// decidedMs is the time of the newest sample with which the result needs no awaited input.
+	// decidedMs is the time of the newest sample with which the result is true without any awaited input.
 	decidedMs int64
 	// last describes the latest scan, with the time of its newest input, and scanSpacingMs is the time before that.
 	last          queuedSample
@@ -167,7 +167,7 @@ func (o *computedOutput) findDeadline(
 		return arrivedAt + input.timeout, true
 	case input.isCyclicAt(scan.timeMs):
 	case input.isBatched && input.regularity >= cyclicScore && scan.isDue(input, input.periodMs): // It may also rest.
-		return input.arrivedAt + input.timeout, false
+		return min(arrivedAt+o.staleAfter/4, input.arrivedAt+input.timeout), false
 	case scan.timeMs < input.disorderEndMs:
 		lateness := time.Duration(input.latenessMs) * time.Millisecond
 		return arrivedAt + min(2*lateness+splitScanTimeout, o.staleAfter/2), false
@@ -196,12 +196,14 @@ func (o *computedOutput) mustWait(now time.Duration, scan *inputScan, splitsScan
 		input.isAwaited, deadline = inputDeadline > now, max(deadline, inputDeadline)
 		input.isMissing = input.isMissing || isRequired && !input.isAwaited && scan.isOverdue(input)
 	}
-	if deadline <= now || o.isDecidedAt(scan.timeMs, view) {
+	if deadline <= now || o.evaluateWithoutAwaited(scan.timeMs, view).Quality.IsGood() {
 		return false
 	}
-	// A result that needs no awaited input must not go stale behind those that do.
-	if o.newestMs > o.decidedMs && o.isDecidedAt(o.newestMs, view) {
-		o.decidedMs = o.newestMs
+	// A true condition must not go stale behind earlier results. A false one can, because those may be true.
+	if o.IsWhole && o.newestMs > o.decidedMs {
+		if newest := o.evaluateWithoutAwaited(o.newestMs, view); newest.Quality.IsGood() && newest.Value != 0 {
+			o.decidedMs = o.newestMs
+		}
 	}
 	if scan.timeMs <= o.decidedMs {
 		deadline = min(deadline, scan.first.arrivedAt+o.staleAfter/2)
@@ -212,11 +214,11 @@ func (o *computedOutput) mustWait(now time.Duration, scan *inputScan, splitsScan
 	return deadline > now
 }
 
-// isDecidedAt reports whether the result at timeMs is good without the awaited inputs, as an "or" with a true side is.
-// A rate or a mean would start over without them.
-func (o *computedOutput) isDecidedAt(timeMs int64, view *sampleView) bool {
+// evaluateWithoutAwaited returns the result at timeMs, which is good if it needs no awaited input, as an "or" with a
+// true side does. It returns none for a rate or a mean, which would start over.
+func (o *computedOutput) evaluateWithoutAwaited(timeMs int64, view *sampleView) schema.QualifiedValue {
 	if o.HasWindows() {
-		return false
+		return schema.QualifiedValue{}
 	}
 	for position := range o.inputs {
 		input := &o.inputs[position]
@@ -227,7 +229,7 @@ func (o *computedOutput) isDecidedAt(timeMs int64, view *sampleView) bool {
 	for position := range o.sources {
 		(*view)[o.sources[position].channel] = o.sources[position].findSample(timeMs)
 	}
-	return o.Evaluate(view, timeMs).Quality.IsGood()
+	return o.Evaluate(view, timeMs)
 }
 
 // takeScan advances to scan, and puts its samples in view, which is indexed by channel.

@@ -12,6 +12,13 @@ import (
 	"twinsync.example/twinsync/internal/schema/record"
 )
 
+// rereadBeforeDeferredRecords reads one file, and adds the deferred records if there was none or their time is up.
+func (s *mqttSession) rereadBeforeDeferredRecords() {
+	if s.rereadDeadLetters(); !s.next.isReread || time.Since(s.deferredAt) > maxDeferral {
+		s.addDeferredRecords()
+	}
+}
+
 // rereadDeadLetters writes the readings of one file that other settings could not read.
 func (s *mqttSession) rereadDeadLetters() {
 	if s.deadLetters == nil {

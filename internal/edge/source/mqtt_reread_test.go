@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"twinsync.example/twinsync/internal/base/mqtt"
@@ -43,8 +44,7 @@ func startScriptedBroker(t *testing.T, directory string, settings config.Source,
 
 func (b *scriptedBroker) commit() {
 	for s := b.session; ; {
-		s.rereadDeadLetters()
-		s.addDeferredRecords()
+		s.rereadBeforeDeferredRecords()
 		s.scans.drain()
 		if s.startCommit(b.t.Context()); s.running == nil {
 			return
@@ -112,4 +112,19 @@ func TestBacklogIsDecodedInBatches(t *testing.T) {
 	b.session.addLastMessages(t.Context(), b.session.clean, len(messages))
 	b.commit()
 	expect.Equal(t, "the number of samples", len(b.getSamples("wind")), cap(messages))
+}
+
+func TestAllFilesOfDeadLettersPrecedeTheMessageThatReleasesThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory, settings := t.TempDir(), config.Source{Topic: "t1/#"}
+		for index := range int64(3) { // Each start begins a file.
+			b := startScriptedBroker(t, directory, settings, "\nwind,0,0,high")
+			b.deliver("t1/data", formatWind(100*index, `"note": "automatic", "wind": 7`))
+		}
+		settings.Mapping = table.Mapping{table.RoleIgnore: {"note"}}
+		b := startScriptedBroker(t, directory, settings, "\nwind,0,0,high")
+		b.deliver("t1/data", formatWind(300, `"wind": 8`))
+		b.checkSamples(t, "wind",
+			sample{noonMs, "7"}, sample{noonMs + 100, "7"}, sample{noonMs + 200, "7"}, sample{noonMs + 300, "8"})
+	})
 }

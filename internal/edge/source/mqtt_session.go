@@ -32,6 +32,8 @@ const (
 	maxAssemblyDelay = 500 * time.Millisecond
 	// maxBatchSize is the size of the payloads from which their scans are written before further ones are decoded.
 	maxBatchSize = 256 << 10
+	// maxDeferral is how long live messages wait for the dead letters that they have released.
+	maxDeferral = 5 * time.Second
 	// maxRejectedCount stops reading until the disk has taken that many invalid messages.
 	maxRejectedCount = 1024
 )
@@ -61,7 +63,8 @@ type mqttSession struct {
 	assembling    []uint16
 	assemblyStart time.Time
 	// deferred holds the records that have made a decision for which dead letters wait. Those are older, and go first.
-	deferred []record.Record
+	deferred   []record.Record
+	deferredAt time.Time
 	// next collects the following commit. running is nil unless one is in progress.
 	next    commit
 	running chan *commit
@@ -114,8 +117,7 @@ func (a *mqttAdapter) runSession(ctx context.Context, writer *rowWriter) (err er
 func (s *mqttSession) readMessages(ctx, commitContext context.Context) error {
 	for {
 		if s.running == nil && !s.next.isReread {
-			s.rereadDeadLetters()
-			s.addDeferredRecords()
+			s.rereadBeforeDeferredRecords()
 		}
 		timeout := min(s.writeScans(), mqttPingInterval) // The result of CanKeepRows must be recent.
 		if s.scans.sinkError != nil {
@@ -187,7 +189,8 @@ func (s *mqttSession) addMessages(client *mqtt.Client, first mqtt.Message) int {
 			s.maxUnacknowledgedCount = max(s.maxUnacknowledgedCount, s.unacknowledgedCount.Add(1))
 		}
 	}
-	if s.deferred = append(s.deferred, records...); !s.hasPostponedLetters || s.decisionCount == s.rereadDecisionCount {
+	s.deferred, s.deferredAt = append(s.deferred, records...), time.Now()
+	if !s.hasPostponedLetters || s.decisionCount == s.rereadDecisionCount {
 		s.addDeferredRecords()
 	}
 	return len(messages)

@@ -144,6 +144,6 @@ func TestReturnToAnEarlierValueIsNoRepeat(t *testing.T) {
 
 func TestResolutionMovesNoChangeBeforeAnEarlierSessionsSample(t *testing.T) {
 	earlier := sample{noonMs + 1079, "2"}
-	changes := listChangesAfterARestart(t, 50*time.Millisecond, earlier, [2]int64{1063, 3})
+	changes := listChangesAfterARestart(t, 50*time.Millisecond, earlier, [2]int64{1040, 3})
 	expect.Equal(t, "whether the change follows the earlier one", changes[0].timeMs > earlier.timeMs, true)
 }
