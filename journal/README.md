@@ -177,6 +177,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [Gaps in the project's own checks](open/checks.md)
 - [Reports about clients and queries that led to no change of code](open/clients.md)
 - [Open points of the cluster and the link](open/cluster.md)
+- [Open bugs of the dashboard](open/dashboard.md)
 - [Open points of the link and the allocator](open/link.md)
 - [Rows: what cannot be known, and what is still open](open/rows.md)
 - [Open questions of the sources](open/sources.md)
@@ -374,7 +375,10 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [The month's recipe billed the time of faults](bugs/history/recipe-bills-faults-at-the-mean.md)
 - [Exports of samples ignored --timezone](bugs/history/sample-export-ignores-timezone.md)
 - [Late rows missed the statistics if their span was open at the sealing](bugs/history/storage-interleaved-late-rows-miss-statistics.md)
+- [A lost file of rollups failed windows up to 32 days away](bugs/history/storage-lost-file-fails-windows-of-other-days.md)
+- [A lost file of rollups erased the statistics of other ranges](bugs/history/storage-lost-rollup-file-erases-later-statistics.md)
 - [The repair copied replaced statistics over right ones](bugs/history/storage-repair-copies-replaced-statistics.md)
+- [An undone renumbering renamed the expired states of 0.5.0](bugs/history/storage-undone-rollout-relabels-released-states.md)
 - [Rollups of an unknown definition vanished](bugs/history/unknown-definition-drops-rollups.md)
 - [The first fraction doubled the windows of a channel](bugs/history/windows-split-by-inferred-type.md)
 
@@ -666,6 +670,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A computed channel merged two changes that were 20 s apart](bugs/sources/device-backlog-skips-computed-excursion.md)
 - [A backlog of batched messages stalled the device](bugs/sources/device-batched-backlog-stalls-device.md)
 - [One batch per topic made a computed channel wrong](bugs/sources/device-batched-topics-mix-scans-in-computed-channel.md)
+- [Batches that were rarely separate still mixed scans](bugs/sources/device-batches-mix-scans-with-longer-interval.md)
 - [A throttled tag stayed throttled after a crash](bugs/sources/device-crash-keeps-tag-throttled.md)
 - [With `time_resolution`, a crash stored changes twice](bugs/sources/device-crash-repeats-moved-samples.md)
 - [A dead letter took over a renamed channel](bugs/sources/device-dead-letter-takes-over-renamed-channel.md)
@@ -673,8 +678,10 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A silent Modbus unit caused gaps in the others](bugs/sources/device-dead-modbus-unit-causes-gaps-in-others.md)
 - [Tables that `filter` excluded counted as losses](bugs/sources/device-filtered-tables-count-as-losses.md)
 - [A node that appeared late made an old reading fresh](bugs/sources/device-late-node-makes-old-value-fresh.md)
+- [A late slow input gave wrong results after each start](bugs/sources/device-late-slow-input-gives-wrong-results-after-start.md)
 - [A result waited for an input that it did not need](bugs/sources/device-low-input-makes-high-result-stale.md)
 - [A broker's backlog prevented every connection](bugs/sources/device-mqtt-backlog-prevents-connection.md)
+- [`probe` disconnected a device with a bound client ID](bugs/sources/device-probe-evicts-device-with-arrival-times.md)
 - [`probe` proposed settings that mixed two machines](bugs/sources/device-probe-mixes-two-machines.md)
 - [`probe` took a device's shared messages](bugs/sources/device-probe-takes-shared-messages.md)
 - [A superseded retained message became an input](bugs/sources/device-restart-computes-from-superseded-input.md)
@@ -685,6 +692,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [SIGTERM dropped a divided line with status 0](bugs/sources/device-sigterm-drops-divided-line.md)
 - [Changes that a stalled server dropped were not counted](bugs/sources/device-stalled-server-loses-changes-uncounted.md)
 - [The unit check missed OPC UA's standard names](bugs/sources/device-standard-unit-names-are-not-checked.md)
+- [Values between two changes of a unit stayed good](bugs/sources/device-unit-excursion-in-backlog-stays-good.md)
 - [A unit that was unreadable once was never checked](bugs/sources/device-unreadable-unit-is-never-checked.md)
 - [The upgrade stopped a device whose `id` counts messages](bugs/sources/device-upgrade-refuses-message-counter.md)
 - [Open again: a late OPC UA change leaves an earlier run's held samples](bugs/sources/failed-source-opcua-late-change-misses-earlier-run.md)

@@ -13,3 +13,7 @@
 ## Open
 
 - A query of over 5 s keeps a cut-off twin's partial reply, because the client cannot tell a slow node from a silent one.
+- A Python subscription is one stream, so no twin serves it whole while a partition divides its sites. Trying the other twins, as Go does,
+  did not help in `client-python-stays-on-partitioned-twin`. It needs a stream per group of sites.
+- [A shorter limit](../bugs/reads/client-python-keeps-old-stale-limit.md) flags an unpacked subscriber's fresh value until its next sample. A field
+  with the new limit would end that, but would leave released clients calling a stale value fresh. So the safe error stays.

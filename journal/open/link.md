@@ -66,3 +66,9 @@ of delay and 1% loss. Lag is the worst of any `high` stream.
 With one more byte in each gateway status, `TestLongerLagLimitHoldsAfterALongSurge` had a lag of 80.6 s where it allows 70, and
 `TestBacklogOfThePriorityWithTheShorterLagLimitIsDecimatedInTime` 66.1 s against its limit of 60. The byte was a capability that concerns only twins, which a
 gateway need not state, and no longer does. The allocator's missing slack is the known issue, and the first capability that concerns gateways will meet it.
+
+## Backfill of many sites
+
+With three twins on one core and eleven simulated sites, ten of which return from an outage of 40 minutes, the eleventh was stale or unavailable
+for 44 to 49 of 60 s (`limit-backfill-of-other-sites-blinds-site`). Each site's limiter has floors that no delay of `Apply` lowers, and shore
+has no shared limit. No fix was attempted. The script depends on the core's speed and passed in a later run, so CI does not run it.

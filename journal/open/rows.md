@@ -26,7 +26,12 @@ In each case, two executions leave the same bytes on the device and on shore.
 
 Seen once in three runs on real processes, and not traced: after a restore and a clean restart of a device, 18 rows read `no_data`
 instead of `pending`. The final history had them. In 180 simulated timings of that sequence, with a read of history every 200 ms, it
-did not recur.
+did not recur. The black-box checkers have since reported it in two runs with restores, and, after rollbacks of a device's disk, destroyed
+readings in a certain `no_data`. Neither is traced. The second may be the closed copy of the table above.
+
+A slow `high` lane's first frame after a rollout looks like a [one-way frame](../bugs/rows/record-lost-downlink-reads-as-no-data.md), so a channel that is no
+longer sampled reads `pending` until the second. Shore would need a mark on such frames, and so a capability. Undoing that rule would bring
+back a certain `no_data` for rows that exist.
 
 A live sample that has expired between two retained late ones leaves no gap if those are at most 1.5 intervals apart
 (`TestLiveSampleThatHasExpiredBetweenCloseLateOnesIsInAGap`, an expected failure). A mark would have to outlive the retention of its row.
