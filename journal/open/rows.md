@@ -36,12 +36,11 @@ back a certain `no_data` for rows that exist.
 A live sample that has expired between two retained late ones leaves no gap if those are at most 1.5 intervals apart
 (`TestLiveSampleThatHasExpiredBetweenCloseLateOnesIsInAGap`, an expected failure). A mark would have to outlive the retention of its row.
 
-Three seeds of `-run RandomFaults` are expected failures in `open_seeds_test.go`. The causes of the first two are read from logs and
+Three seeds of `-run RandomFaults` are expected failures in `open_seeds_test.go`. The causes of two are read from logs and
 code, and no fix has confirmed them.
 
 | Seed | What is known |
 | --- | --- |
-| 97000002 of the operators' test | An acknowledgement removes the alarm of a removed channel. The channel returns while its last value is fresh, and that value raises the alarm again. The checker allows one raise per reading, and should allow one after each removal. |
 | 97000079 | Cluster time lags by 3 s and steps forward while a device is paused. The device then refuses a right timestamp as future, with a warning, so the reading goes to history only. Its new era seems to be unmapped yet, and `isFuture` adds no delay for the heartbeats that have waited. |
 | 98000000 of the clean stops' test | An extent of refused samples spans accepted rows, and damage takes rows of both kinds. The spool has only the count of the refused ones, so it reports a loss of refused samples at the accepted rows too. That gap lies between samples that lack nothing. It is uncertain, but the checker allows such a one only in a flood. An exact answer needs the indexes of the refused rows. |
 
