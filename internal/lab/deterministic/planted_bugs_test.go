@@ -70,7 +70,7 @@ var plantedBugs = map[string]plantedBug{
 		"shore/twin/alarm/edit_raise.go", "raise.endMs = min(raise.endMs, sample.TimeMs)", "",
 	},
 	"give an edit's raise to two excursions": {
-		"shore/twin/alarm/edit_raise.go", "e.editRaise = nil", "",
+		"shore/twin/alarm/edit_raise.go", "e.editRaise, first.reportedSeverity = nil,", "first.reportedSeverity =",
 	},
 	"time a clock step": {"shore/twin/alarm/run.go", "return 0, true", "return max(distanceMs, 0), true"},
 	"drop the alarm of a removed channel": {
