@@ -311,6 +311,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [The race detector stalled a burst of commands until they expired](bugs/cluster/race-detector-stalls-a-burst.md)
 - [After a link outage, repaired clocks took effect only after 5 minutes](bugs/cluster/repair-of-slow-clocks-waits-after-outage.md)
 - [A draining twin showed 0 replicas while it held the only copies](bugs/cluster/replica-drained-twin-shows-no-replicas.md)
+- [The rule on witnesses first waited too long, and then lost readings again](bugs/cluster/replica-old-disk-excuses-retired-twin.md)
 - [After two moves, one rolled-back disk lost saved readings](bugs/cluster/replica-old-disk-trusts-former-voters.md)
 - [The automatic repair took every twin out of the load balancer](bugs/cluster/replica-repair-fails-servingz-everywhere.md)
 - [A restart during the automatic repair stopped the site](bugs/cluster/replica-restart-during-repair-stops-site.md)
@@ -375,10 +376,13 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [The month's recipe billed the time of faults](bugs/history/recipe-bills-faults-at-the-mean.md)
 - [Exports of samples ignored --timezone](bugs/history/sample-export-ignores-timezone.md)
 - [Late rows missed the statistics if their span was open at the sealing](bugs/history/storage-interleaved-late-rows-miss-statistics.md)
+- [A meter's error value counted as energy if it lasted over an hour](bugs/history/storage-long-counter-fault-counts-as-energy.md)
 - [A lost file of rollups failed windows up to 32 days away](bugs/history/storage-lost-file-fails-windows-of-other-days.md)
 - [A lost file of rollups erased the statistics of other ranges](bugs/history/storage-lost-rollup-file-erases-later-statistics.md)
+- [A meter's return from 0 counted as energy in the rollups of 0.5.0](bugs/history/storage-released-rollup-hides-counter-jump.md)
 - [The repair copied replaced statistics over right ones](bugs/history/storage-repair-copies-replaced-statistics.md)
 - [An undone renumbering renamed the expired states of 0.5.0](bugs/history/storage-undone-rollout-relabels-released-states.md)
+- [The upgrade removed the increases of a counter that is reset regularly](bugs/history/storage-upgrade-removes-increase-of-reset-counter.md)
 - [Rollups of an unknown definition vanished](bugs/history/unknown-definition-drops-rollups.md)
 - [The first fraction doubled the windows of a channel](bugs/history/windows-split-by-inferred-type.md)
 
