@@ -87,6 +87,7 @@ func newComputedOutputs(program *expression.Program, channels []schema.Channel) 
 		}
 		for index, source := range output.Sources {
 			o.sources[index].channel = outputs[source].Channel
+			o.sourceInputs = append(o.sourceInputs, outputs[source].Inputs)
 			outputs[source].readers = append(outputs[source].readers, &o.sources[index])
 		}
 	}
@@ -160,14 +161,25 @@ func (s *Sender) getLatest(channel int) *latestSample {
 	return &s.lanes[current.Channels[channel].Priority].latest[current.LaneIndexes[channel]]
 }
 
-// noteRepeatedInputs keeps the inputs that the repeat filter has removed from s.row, unless a later sample has
+// noteRepeatedInputs keeps the samples that the repeat filter has removed from s.row, unless a later sample has
 // superseded them. A retained message can be the only sample of a slow channel for a long time after a restart.
 func (s *Sender) noteRepeatedInputs(now time.Duration, qualities []schema.Quality, values []schema.Value) {
-	for _, input := range s.computed.inputs {
-		repeated := &s.computed.repeated[input]
-		if input < len(qualities) && qualities[input] != schema.Absent && s.row.Qualities[input] == schema.Absent &&
-			s.row.TimeMs == s.GetNewestTimeMs(input) && !s.timeline.isFuture(s.row.TimeMs, now) {
-			repeated.TimeMs, repeated.Quality, repeated.Value = s.row.TimeMs, qualities[input], values[input]
+	for channel, quality := range qualities {
+		if quality != schema.Absent && s.row.Qualities[channel] == schema.Absent &&
+			s.row.TimeMs == s.GetNewestTimeMs(channel) && !s.timeline.isFuture(s.row.TimeMs, now) {
+			repeated := &s.computed.repeated[channel]
+			repeated.TimeMs, repeated.Quality, repeated.Value = s.row.TimeMs, quality, values[channel]
+		}
+	}
+}
+
+// inheritRepeated takes the repeated samples under the channel list previous that mean the same in next.
+func (c *computedChannels) inheritRepeated(repeated []expression.Sample, previous, next *schema.Schema) {
+	for index := range next.Channels {
+		channel := &next.Channels[index]
+		if former, wasListed := previous.FindChannel(channel.Name); wasListed && !channel.IsComputed() &&
+			channel.CanHoldValueOf(&previous.Channels[former]) {
+			c.repeated[index] = repeated[former]
 		}
 	}
 }

@@ -102,6 +102,8 @@ type computedInput struct {
 	// isMember means that its first pending sample belongs to the scan that is being formed, and isAwaited that one may
 	// still come for it.
 	isMember, isAwaited bool
+	// isHidden means that the present evaluation must not use its newest sample, which a later one may supersede.
+	isHidden bool
 }
 
 func (i *computedInput) observeSpacing(spacingMs int64) {

@@ -67,9 +67,10 @@ func TestResultsEqualTheReferenceInAnyOrderOfArrival(t *testing.T) {
 			differences = append(differences, fmt.Sprint(timeMs, " good ", difference))
 			sums = append(sums, fmt.Sprint(timeMs, " good ", difference+int64(first.value)))
 		}
-		h := newComputingHarness(t, "a - b", "c0 + a")
+		// c2 reads b only through another computed channel.
+		h := newComputingHarness(t, "a - b", "c0 + a", "a - c3", "b + 0")
 		h.deliverSamples(slices.Concat(a, b))
-		for column, expected := range [][]string{differences, sums} {
+		for column, expected := range [][]string{differences, sums, differences} {
 			actual := h.listComputed(column)
 			expect.Equal(t, fmt.Sprintf("c%d with seed %d", column, seed),
 				actual[max(len(actual)-len(expected), 0):], expected)
@@ -143,6 +144,12 @@ func TestRepeatedSampleOfASlowInputCountsAfterARestart(t *testing.T) {
 	h.check(h.writeScan(inputSample{timeMs: 900, value: 9}))
 	h.sender.FlushComputed(h.now)
 	expect.Equal(t, "c0", h.listComputed(0), []string{"100 good 3", "900 good 7"})
+
+	added := schema.Channel{Name: "added", Expression: "a"}
+	h.sender.SetSchema(h.now, expect.Must(schema.New(append(slices.Clone(h.sender.spool.Schema().Channels), added))))
+	h.check(h.writeScan(inputSample{timeMs: 1000, value: 10}))
+	h.sender.FlushComputed(h.now)
+	expect.Equal(t, "the result after an edit of the list", h.sender.getLatest(2).value.Float(), 8)
 }
 
 func TestBatchesArePairedAfterAnEditOfTheList(t *testing.T) {

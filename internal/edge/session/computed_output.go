@@ -2,6 +2,7 @@ package session
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"twinsync.example/twinsync/internal/schema"
@@ -23,6 +24,8 @@ type computedOutput struct {
 	*expression.Output
 	inputs  []computedInput
 	sources []sampleQueue
+	// sourceInputs holds the Output.Inputs of each of sources.
+	sourceInputs [][]int
 	// readers holds the element of each other output's sources that takes the results.
 	readers    []*sampleQueue
 	staleAfter time.Duration
@@ -222,14 +225,30 @@ func (o *computedOutput) evaluateWithoutAwaited(timeMs int64, view *sampleView) 
 	}
 	for position := range o.inputs {
 		input := &o.inputs[position]
-		if (*view)[input.channel] = input.findSample(timeMs); input.isAwaited || input.isMissing {
+		input.isHidden = input.isAwaited || input.isMissing
+		if (*view)[input.channel] = input.findSample(timeMs); input.isHidden {
 			(*view)[input.channel].Quality = schema.NoData
 		}
 	}
 	for position := range o.sources {
 		(*view)[o.sources[position].channel] = o.sources[position].findSample(timeMs)
 	}
+	o.hideSources(timeMs, *view)
 	return o.Evaluate(view, timeMs)
+}
+
+// hideSources gives no data to each source whose result precedes startMs and rests on a hidden input.
+func (o *computedOutput) hideSources(startMs int64, view sampleView) {
+	isHidden := func(channel int) bool {
+		position, _ := slices.BinarySearch(o.Inputs, channel)
+		return o.inputs[position].isHidden
+	}
+	for position := range o.sources {
+		if sample := &view[o.sources[position].channel]; sample.TimeMs < startMs &&
+			slices.ContainsFunc(o.sourceInputs[position], isHidden) {
+			sample.QualifiedValue = schema.QualifiedValue{Quality: schema.NoData}
+		}
+	}
 }
 
 // takeScan advances to scan, and puts its samples in view, which is indexed by channel.
@@ -245,8 +264,8 @@ func (o *computedOutput) takeScan(scan *inputScan, splitsScans bool, view sample
 			o.takeSample(input)
 			input.presence |= 1
 		}
-		if view[input.channel] = input.current.Sample; isInterrupted || input.isMissing ||
-			input.current.TimeMs > scan.timeMs {
+		input.isHidden = isInterrupted || input.isMissing
+		if view[input.channel] = input.current.Sample; input.isHidden || input.current.TimeMs > scan.timeMs {
 			view[input.channel].QualifiedValue = schema.QualifiedValue{Quality: schema.NoData}
 		} else if input.current.TimeMs == scan.timeMs {
 			o.last.source = input.current.source
@@ -259,6 +278,7 @@ func (o *computedOutput) takeScan(scan *inputScan, splitsScans bool, view sample
 		}
 		view[source.channel] = source.current.Sample
 	}
+	o.hideSources(scan.first.TimeMs, view)
 	if o.late == nil && o.last.TimeMs != 0 {
 		o.scanSpacingMs = scan.timeMs - o.last.TimeMs
 	}

@@ -39,7 +39,9 @@ func (s *Sender) SetSchema(now time.Duration, next *schema.Schema) {
 	s.steps.remapChannels(previous, next)
 	s.row = *spool.NewRow(next)
 	s.reportError(s.spool.SetSchema(next))
+	repeated := s.computed.repeated
 	s.setComputedChannels()
+	s.computed.inheritRepeated(repeated, previous, next)
 
 	c := &s.control
 	c.listSequence, c.needsRegister, c.modelState = unsentSequence, true, modelState{}

@@ -34,3 +34,17 @@ func TestRepeatsAreSkippedBeforeTheResolutionMovesThem(t *testing.T) {
 	}
 	expect.Equal(t, fmt.Sprint("the length of ", r.samples["state"]), len(r.samples["state"]), 2)
 }
+
+// retainingSink has the sample of restartedSink as its channel's newest.
+type retainingSink struct{ restartedSink }
+
+func (retainingSink) GetNewestTimeMs(int) int64 { return noonMs + 3 }
+
+func TestRepeatOfTheNewestSampleReachesTheSinkAtItsStoredTime(t *testing.T) {
+	s, r := newSource(t, Options{Settings: config.Source{Interval: time.Second}}, "\nstate,0,0,high")
+	s.channels[0].TimeResolution = 50 * time.Millisecond
+	newScanWriter(newRowWriter(s, retainingSink{restartedSink{r}}), 0).addChanges([]change{{Sample: record.Sample{
+		Reading: record.NewReading(table.NewInt(1)), Time: record.Time{Kind: record.UnixTime, Ms: noonMs},
+	}}})
+	r.checkSamples(t, "state", sample{noonMs + 3, "1"})
+}

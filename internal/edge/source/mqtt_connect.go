@@ -85,8 +85,11 @@ func (s *mqttSession) openConnections(ctx context.Context) (err error) {
 	case s.deviceID == "":
 		client, err = s.connectProbe(ctx)
 	case !s.hasPersistentSession:
-		if err = s.detectBinding(ctx, s.broker.BindsClientID); err == nil {
-			client, err = s.broker.Connect(ctx, s.newClientOptions(s.settings.ClientID, s.settings.Topic))
+		// Only a probe needs the result, and a broker may close the test's connections.
+		_ = s.detectBinding(ctx, s.broker.BindsClientID)
+		client, err = s.broker.Connect(ctx, s.newClientOptions(s.settings.ClientID, s.settings.Topic))
+		if err == nil && s.binding == unknownBinding {
+			s.binding = unboundID
 		}
 	default:
 		return s.openPersistentConnections(ctx)
@@ -122,6 +125,10 @@ func (s *mqttSession) openPersistentConnections(ctx context.Context) error {
 		s.logger.Warn("the broker binds the client ID to the user, so only messages with a timestamp are read; " +
 			"if they have none, set source.time_format to arrival")
 		return s.openPersistentConnections(ctx)
+	}
+	// A broker may close a connection with another ID than client_id's, without a response.
+	if s.settings.ClientID != "" && !mqtt.IsTimeout(err) && client.Context.Err() == nil {
+		err = nil
 	}
 	if s.persistent = client; err == nil {
 		options = s.newClientOptions("", s.settings.Topic)

@@ -15,11 +15,15 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/eclipse/paho.golang/packets"
+
 	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/schema/table"
 	"twinsync.example/twinsync/internal/testutil/expect"
 	"twinsync.example/twinsync/internal/testutil/peertest"
 )
@@ -287,14 +291,53 @@ func TestMQTTScanThatExceedsTheBrokersWindowIsComplete(t *testing.T) {
 func TestMQTTBrokerThatGrantsOnlyQoS0IsReported(t *testing.T) {
 	t.Parallel()
 	port, _ := StartOpenBroker(t, "max_qos 0")
-	s, r := newSource(t, Options{Settings: config.Source{URL: "mqtt://127.0.0.1:" + port + "/data"}}, "\na,0,0,low")
+	r, _ := startMQTTDevice(t, config.Source{URL: "mqtt://127.0.0.1:" + port + "/data"})
+	r.waitForLog(t, "grants only QoS 0", 1)
+}
+
+func TestMQTTBrokerThatClosesOtherClientIDsIsRead(t *testing.T) {
+	t.Parallel()
+	port, _ := StartOpenBroker(t, "")
+	listener := expect.Must(net.Listen("tcp", "127.0.0.1:0"))
+	t.Cleanup(func() { _ = listener.Close() })
+	serve := func(client net.Conn) {
+		defer func() { _ = client.Close() }()
+		connect, err := packets.ReadPacket(client)
+		if err != nil || !strings.HasPrefix(connect.Content.(*packets.Connect).ClientID, "wtg1") {
+			return
+		}
+		if broker, err := net.Dial("tcp", "127.0.0.1:"+port); err == nil {
+			defer func() { _ = broker.Close() }()
+			_, _ = connect.WriteTo(broker)
+			go func() { _, _ = io.Copy(client, broker) }()
+			_, _ = io.Copy(broker, client)
+		}
+	}
+	go func() {
+		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
+			go serve(client)
+		}
+	}()
+	for _, timeFormat := range []string{"", table.TimeArrival} {
+		settings := config.Source{URL: "mqtt://" + listener.Addr().String() + "/data", ClientID: "wtg1", Username: "a"}
+		settings.TimeFormat = timeFormat
+		r, stop := startMQTTDevice(t, settings)
+		r.waitForLog(t, "connected to the source", 1)
+		stop()
+	}
+}
+
+// startMQTTDevice is startSource with the connections of a device instead of a probe's.
+func startMQTTDevice(t *testing.T, settings config.Source) (r *Recorder, stop func()) {
+	s, r := newSource(t, Options{Settings: settings}, "\na,0,0,low")
 	s.deviceID = "wtg1"
 	ctx, cancel := context.WithCancel(t.Context())
 	result := make(chan error)
 	go func() { result <- s.Run(ctx, r) }()
-	defer func() {
+	stop = sync.OnceFunc(func() {
 		cancel()
 		expect.NoError(t, <-result)
-	}()
-	r.waitForLog(t, "grants only QoS 0", 1)
+	})
+	t.Cleanup(stop)
+	return r, stop
 }

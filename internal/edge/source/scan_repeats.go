@@ -106,3 +106,19 @@ func (w *scanWriter) isMovedRepeat(c assembler.Change) bool {
 	return channel.TimeResolution > 0 && (isLast ||
 		w.sink.HasEarlierSample(c.Channel, c.TimeMs, tolerance, c.Quality, c.Value))
 }
+
+// repeatNewestSample writes c at its stored time if it repeats the channel's newest sample, from before this session.
+// The sink then skips it, and takes it as an input of computed channels.
+func (w *scanWriter) repeatNewestSample(c assembler.Change) {
+	if w.repeats[c.Channel].hasNewChange || w.sinkError != nil {
+		return
+	}
+	timeMs := w.sink.GetNewestTimeMs(c.Channel)
+	if isWithin(timeMs-c.TimeMs, w.channels[c.Channel].TimeResolution.Milliseconds()) &&
+		w.sink.HasEarlierSample(c.Channel, timeMs, 0, c.Quality, c.Value) {
+		w.row.Reset(len(w.channels))
+		qualities, values := w.row.AppendRow(timeMs)
+		qualities[c.Channel], values[c.Channel] = c.Quality, c.Value
+		_ = w.writeScan(&w.row, true) // The error stays in sinkError.
+	}
+}

@@ -127,7 +127,9 @@ func (w *scanWriter) addBatch(changes []change) {
 		case c.isInitial:
 			w.measured.Hold(converted)
 		case c.Time.Kind == record.UnixTime:
-			if !converted.IsWritten {
+			if converted.IsWritten {
+				w.repeatNewestSample(converted)
+			} else {
 				w.peer.Add(nowMs, converted)
 			}
 		default:
