@@ -15,12 +15,12 @@ type AlarmRule struct {
 type AlarmTransition struct {
 	TimeMs   int64
 	IsRaised bool
+	// MaxRecordedMs is the latest time at which the site can have recorded the event.
+	MaxRecordedMs int64
 	// IsActive is the alarm's state after the event. A late alarm need not change it.
 	IsActive bool
 	// MayBeRepeat means that the journal marks the raise as a possible repeat.
 	MayBeRepeat bool
-	// FollowsRemoval means that the alarm was removed after the previous transition.
-	FollowsRemoval bool
 	// HasValue means that the event is a raise that states its reading, as Value and Bound.
 	HasValue     bool
 	Value, Bound float64
@@ -103,15 +103,15 @@ func (c *Checker) checkAlarms(
 // locatedRaise is a raise of the journal, with the indexes of the readings that can have caused it. There are several
 // if timestamps repeat.
 type locatedRaise struct {
-	timeMs                      int64
-	indexes                     []int
-	mayBeRepeat, followsRemoval bool
+	timeMs      int64
+	indexes     []int
+	mayBeRepeat bool
 }
 
 // locateTransitions returns the raises that the readings justify. A clear that only one reading can have caused
 // becomes certain.
 func (c *alarmCheck) locateTransitions() (raises []locatedRaise) {
-	for _, event := range c.Transitions {
+	for transitionIndex, event := range c.Transitions {
 		ends := c.clears
 		if event.IsRaised {
 			ends = c.raises
@@ -119,11 +119,11 @@ func (c *alarmCheck) locateTransitions() (raises []locatedRaise) {
 		indexes := locateDelayEnd(ends, event.TimeMs)
 		isWithinBound := func(index int) bool { return math.Abs(c.readings[index].number-event.Value) <= event.Bound }
 		switch {
-		case len(indexes) == 0 && !event.IsRaised && c.isExcludedAt(event.TimeMs):
+		case len(indexes) == 0 && !event.IsRaised && c.isClearOfExclusion(transitionIndex):
 		case len(indexes) == 0, event.HasValue && !slices.ContainsFunc(indexes, isWithinBound):
 			c.fail("the readings do not justify %+v", event)
 		case event.IsRaised:
-			raises = append(raises, locatedRaise{event.TimeMs, indexes, event.MayBeRepeat, event.FollowsRemoval})
+			raises = append(raises, locatedRaise{event.TimeMs, indexes, event.MayBeRepeat})
 		case len(indexes) == 1 && !c.readings[indexes[0]].isReevaluated:
 			c.clears[indexes[0]].isCertain = true
 		}
@@ -184,11 +184,6 @@ func (c *alarmCheck) checkRepeats(raises []locatedRaise, destroyedTimes interval
 	for index, raise := range raises {
 		for _, readingIndex := range raise.indexes {
 			candidates[index] = append(candidates[index], periods[readingIndex])
-			// A channel can return while its last value is fresh, which then starts the next excursion too.
-			offset := slices.IndexFunc(c.readings[readingIndex:], func(r ruleReading) bool { return r.isBeforeRemoval })
-			if raise.followsRemoval && offset >= 0 {
-				candidates[index] = append(candidates[index], periods[readingIndex+offset]+1)
-			}
 		}
 	}
 	for _, index := range listUnmatched(candidates) {
@@ -246,7 +241,7 @@ func (c *alarmCheck) checkFinalState() {
 		return
 	}
 	isActive := c.Transitions[len(c.Transitions)-1].IsActive && !c.IsRemoved
-	if c.isExcludedAt(math.MaxInt64) {
+	if len(c.Edits) > 0 && c.Edits[len(c.Edits)-1].Rule == nil {
 		if isActive {
 			c.fail("it is still active, although its rule no longer selects the stream")
 		}

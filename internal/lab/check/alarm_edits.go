@@ -14,14 +14,21 @@ type AlarmEdit struct {
 
 func (e AlarmEdit) String() string { return fmt.Sprintf("%+v after %d", e.Rule, e.AfterMs) }
 
-// isExcludedAt reports whether the last edit up to timeMs has taken the stream out of its rule.
-func (j *AlarmJournal) isExcludedAt(timeMs int64) (isExcluded bool) {
+// isClearOfExclusion reports whether the clear at transitionIndex has the time of an edit that takes the stream out of
+// its rule, or follows a raise that can have been recorded while the stream was out of it.
+func (j *AlarmJournal) isClearOfExclusion(transitionIndex int) bool {
+	timeMs := j.Transitions[transitionIndex].TimeMs
+	isExcluded, excludedFromMs := false, int64(0)
 	for _, edit := range j.Edits {
-		if edit.AfterMs <= timeMs {
-			isExcluded = edit.Rule == nil
+		if edit.AfterMs <= timeMs && isExcluded != (edit.Rule == nil) {
+			isExcluded, excludedFromMs = !isExcluded, edit.AfterMs
 		}
 	}
-	return isExcluded
+	if !isExcluded || transitionIndex == 0 {
+		return false
+	}
+	previous := j.Transitions[transitionIndex-1]
+	return timeMs == excludedFromMs || previous.IsRaised && previous.MaxRecordedMs >= excludedFromMs
 }
 
 // applyEdits replaces the readings and delays of c by those under c.Edits. A reading that can be the fresh live value

@@ -141,6 +141,23 @@ func TestOnlyARemovedChannelJustifiesARemovedAlarm(t *testing.T) {
 	}
 }
 
+func TestExclusionJustifiesOnlyAClearAtItsTime(t *testing.T) {
+	for transitions, expected := range map[string]string{
+		"raise@0 clear@150": "[]", "raise@0": "still active", "raise@0 clear@100": "do not justify",
+		"raise@0 clear@200": "do not justify",
+	} {
+		truth, history := parseReadings("11 11 0 0")
+		checker := New([]*Truth{truth}, Options{})
+		checker.checkAlarms(Stream{}, truth, history, &AlarmJournal{
+			Rule: AlarmRule{Threshold: 10, ClearThreshold: 9}, Edits: []AlarmEdit{{AfterMs: 150}},
+			Transitions: parseTransitions(transitions),
+		})
+		if found := fmt.Sprint(checker.examples); !strings.Contains(found, expected) {
+			t.Errorf("%s: found %s; expected %q", transitions, found, expected)
+		}
+	}
+}
+
 func TestCheckerFollowsCorrectionsAndTheRaiseOfAnEdit(t *testing.T) {
 	// The edit lowers the threshold from 10 to 5 after the last reading, and raises the first.
 	const ramp = "7 8 11 12 0 0"

@@ -261,7 +261,7 @@ func (c *gapCheck) checkDestroyedReadings(channel int, readings []writtenReading
 		isUntraceable := c.interruptions.UntraceableTimes[written.timeMs]
 		if !slices.ContainsFunc(history.Gaps, func(gap Gap) bool {
 			return gap.FromMs < around.toMs && gap.ToMs > around.fromMs &&
-				(gap.Reason == "lost" || mayBeUnknown && gap.IsUncertain || isUntraceable)
+				(gap.Reason == "lost" || mayBeUnknown && (gap.IsUncertain || isUntraceable))
 		}) {
 			c.fail(channel, "has no lost gap for the destroyed reading at %d, between the samples at %d and %d",
 				written.timeMs, around.fromMs, around.toMs)

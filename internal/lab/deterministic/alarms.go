@@ -1,6 +1,7 @@
 package deterministic
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -98,11 +99,11 @@ func (s *simulation) logAlarms(site *twin.Site) (counts AlarmCounts, err error) 
 		case alarm.EventRaised, alarm.EventCleared:
 			journal.IsRemoved, journal.Transitions = false, append(journal.Transitions, check.AlarmTransition{
 				TimeMs: event.EffectiveMs, IsRaised: event.Kind == alarm.EventRaised, IsActive: event.Alarm.IsActive,
-				MayBeRepeat:    !s.ChecksMarkedRepeats && slices.Contains(markedTimesMs[key], event.EffectiveMs),
-				FollowsRemoval: journal.IsRemoved,
-				// A summarized raise has no sequence and no value.
-				HasValue: event.Kind == alarm.EventRaised && event.Sequence != 0,
-				Value:    raise.Value, Bound: raise.Bound,
+				MayBeRepeat: !s.ChecksMarkedRepeats && slices.Contains(markedTimesMs[key], event.EffectiveMs),
+				// A summarized raise has no sequence, no time of its recording and no value.
+				MaxRecordedMs: cmp.Or(event.TimeMs, math.MaxInt64),
+				HasValue:      event.Kind == alarm.EventRaised && event.Sequence != 0,
+				Value:         raise.Value, Bound: raise.Bound,
 			})
 		case alarm.EventCorrected:
 			correction, err := truth.ParseCorrection(event.Comment, event.EffectiveMs, shownRaises[key], shown)

@@ -34,8 +34,8 @@ func TestOperatorsExerciseEachRuleOfTheirChecker(t *testing.T) {
 }
 
 // An operator acknowledges the alarm of a removed channel, which removes it. The channel returns while its last value
-// is fresh, so that value raises the alarm again.
-func TestCheckerAcceptsASecondRaiseOfAReadingAfterItsAlarmWasRemoved(t *testing.T) {
+// is fresh.
+func TestReadingIsNotRaisedAgainAfterItsAlarmWasRemoved(t *testing.T) {
 	t.Parallel()
 	_, err := runStressed(t.Context(), newAlarmOptions(97000002, func(options *Options) {
 		addDeviceActions(options)
