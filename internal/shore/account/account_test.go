@@ -30,13 +30,10 @@ func newSettings() *config.OIDC {
 	}
 }
 
-// discoverMock gives server the endpoint for user info that the discovery of oidctest lacks.
-func discoverMock(t *testing.T, server *httptest.Server) *discovery {
-	endpoints := oidc.ProviderConfig{
-		IssuerURL: server.URL, AuthURL: server.URL + "/auth", TokenURL: server.URL + "/token",
-		UserInfoURL: server.URL + "/userinfo", JWKSURL: server.URL + "/keys",
-	}
-	return &discovery{endpoints.NewProvider(t.Context()), server.Client()}
+// writeProviderMetadata has the endpoint for user info that the discovery of oidctest lacks.
+func writeProviderMetadata(w http.ResponseWriter, issuer string) {
+	fmt.Fprintf(w, `{"issuer": %q, "authorization_endpoint": "%[1]s/auth", "token_endpoint": "%[1]s/token",
+		"userinfo_endpoint": "%[1]s/userinfo", "jwks_uri": "%[1]s/keys"}`, issuer)
 }
 
 func TestFinishAcceptsOnlyTheIDTokenOfItsAttempt(t *testing.T) {
@@ -48,6 +45,8 @@ func TestFinishAcceptsOnlyTheIDTokenOfItsAttempt(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
 		switch {
+		case r.URL.Path == "/.well-known/openid-configuration":
+			writeProviderMetadata(w, "http://"+r.Host)
 		case r.URL.Path == "/userinfo":
 			fmt.Fprint(w, userInfo)
 		case r.URL.Path != "/token":
@@ -60,11 +59,9 @@ func TestFinishAcceptsOnlyTheIDTokenOfItsAttempt(t *testing.T) {
 		}
 	}))
 	defer server.Close()
-	discovery.SetIssuer(server.URL)
 	settings := newSettings()
 	settings.Issuer = server.URL
 	provider, redirectURL := NewProvider(settings), "https://shore1:7401/"
-	provider.discovered.Store(discoverMock(t, server))
 	attempt := expect.Must(provider.Start(t.Context(), redirectURL))
 	finish := func(signer *rsa.PrivateKey, changes map[string]any) (*User, error) {
 		claims := map[string]any{

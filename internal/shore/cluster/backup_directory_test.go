@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"errors"
+	"log"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -176,6 +177,23 @@ func TestDamagedFileOfABackupDirectoryCostsOnlyThatFileAndIsRepaired(t *testing.
 	requireErrorText(t, verifyDirectory(directory), "a.sst")
 	c.backUp(directory)
 	expect.NoError(t, verifyDirectory(directory))
+}
+
+// It is not parallel, because it replaces the default logger.
+func TestRestoreLeavesOutAMissingFileAndNamesIt(t *testing.T) {
+	defer log.SetOutput(log.Writer())
+	old, directory := newTestCluster(t, 3), BackupDirectory{Path: t.TempDir()}
+	old.startWithCatalog()
+	old.sealFile("a.sst", 0, 1, 2)
+	old.sealFile("b.sst", 0, 1, 2)
+	old.backUp(directory)
+	expect.NoError(t, os.Remove(filepath.Join(directory.getFiles(testSite).Directory, "a.sst")))
+	for _, directory.DefersFiles = range []bool{false, true} {
+		c, output := newTestCluster(t, 3), expect.Must(os.Create(filepath.Join(t.TempDir(), "log")))
+		log.SetOutput(output)
+		expect.Must(c.restore(0, directory))
+		expect.Contains(t, string(expect.Must(os.ReadFile(output.Name()))), "files=[a.sst]")
+	}
 }
 
 func TestRestoreTakesTheEarlierCheckpointIfTheNewestIsDamaged(t *testing.T) {
