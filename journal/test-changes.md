@@ -650,3 +650,57 @@ replacement looks in the gateway's log. It shows the bug with 23608a3, and passe
 A second model accepted that from the diff.
 
 `ops-downgrade-copy-is-taken-after-apply` now finds the changelog's steps under `## Upgrading`, one level higher. Its check is the same. A second model accepted that from the diff.
+
+## Changes after a4617861
+
+An independent, model-made review covered each change. "By reading" means that the verdict rests on the diff alone. The reviewer wrote
+the corrections in the first table, and ran each on the product with and without the planted fault.
+
+### Weaker, and corrected
+
+| Commit | Change | Was the old test wrong? | Experiment | Correction |
+| --- | --- | --- | --- | --- |
+| af4ccb31 | `FollowsRemoval` lets a reading be raised again after its alarm was removed. Seed 97000002 of the operators' test must pass. | No. The repeat was a [bug of the twin](bugs/alarms/returning-channel-repeats-raise.md). | With that fix undone, the seed passes with the exemption, and fails without it. | The exemption is gone. The seed is `TestReadingIsNotRaisedAgainAfterItsAlarmWasRemoved`, and the alarm tests pass with `-seeds 500`. |
+| ae54c7db, f7d03a56 | The checker accepts a clear while the rule excludes the stream, and fails an alarm that stays active. An excluded reading justifies an inactive end. | Yes: it expected an alarm that no rule evaluates to stay active. | A twin that never clears it fails. One that dates the clear 50 ms late passed 200 seeds. | The clear must have the edit's time, or follow a raise that can have been recorded during the exclusion. The late clear now fails. |
+| 94b41956 | `.ci/run-known-bugs` runs a reproduction up to three times, for 600 s each instead of 570 s in all. | Only for a race, and no known bug was one. | With a stub, a set-up error, a timeout, a pass and a failed control each passed CI if the next run was as expected. The former script fails all four. | Only a pass is repeated, and only if the reproduction's directory has a file `race`. The others fail again. |
+| d352422d | Two tests of directory backups no longer expect a restore to refuse a damaged or missing sealed file. | Yes: one file cost the whole backup. | A restore that stops at a damaged file fails. One that stops at a missing file, or omits a file without naming it, passed the package's tests of backups and restores. | `TestRestoreLeavesOutAMissingFileAndNamesIt` fails both. |
+| 5c02ae08 | The test of ID tokens installs its provider's endpoints, and gains cases. | No, but its mock had no endpoint for user info. | Discovery no longer ran: one that expects another issuer's tokens passed. | The mock serves its metadata, and that fault fails. |
+| ff86e61a | `TestUpgradeFromRelease` runs every new twin with `GOMAXPROCS=1`. | It could not show the deadlock. | By reading, no twin then applied a release's log in parallel. | Only the first twin has one core. The four releases pass, and the upgrade from 23608a3 fails with the deadlock planted. |
+| af4ccb31 | A reading on a replaced disk needs an uncertain gap instead of any gap, unless the return of a closed copy has made it untraceable. | Too lenient. | By reading: stricter, except that an untraceable timestamp also excused a later row with the same time. | That excuse needs a replaced disk too. The tests of disks, clean stops and dense faults pass with `-seeds 500`. |
+
+### As strict or stricter
+
+| Commit | Change | Was the old test wrong? | Review |
+| --- | --- | --- | --- |
+| 214c4ae7 | The truth of `bench` keeps each reading from a subscriber's held value on, for 10 s after its replacement. With a fault of a device, it keeps those of an outage too. One test of the release is replaced, and an expected failure must pass. | Yes: it freed readings that were still served, and reported them under P1. | As strict. By reading, it only keeps more true readings, and the comparison is the same. Its tests plant a wrong number, the next scan's number, a time without a scan and a value that was replaced 10 s before, and each is reported. |
+| af4ccb31, d653fe16 | A marked repeat is excused only if its excursion touches destroyed rows or `DiskChangeIndexes`. After seed 520313, those include each start after the return of a copy. | Too lenient: any destroyed row excused every marked raise. | Stricter than the release, by reading: both new conditions need a destroyed row. The widening follows the [documented case](../docs/format/alarm-evaluation.md) of starts whose order is unknown, and covers all later starts of that device. A marked raise before a later fault now fails its unit test. |
+| af4ccb31 | The rows that a closed copy undoes are untraceable only if shore's present state knows no start among them. | Too lenient: any rollback in the scenario excused them. | Stricter, by reading: equal without a rollback, and a subset with one. |
+| af4ccb31, dfc43b95 | A row may be refused or not live after a restore only below the as-of floor, or while its time is ahead. | Too lenient. | Stricter, by reading: three excuses each gain a condition, and the fourth is the same. The existing runs keep their durations. |
+| af4ccb31 | The audit lets a widening hold for the values of the message that also has a later channel list. | Yes: those rows can precede the list. | As strict. Its test plants a wider bound, and the same bound in a later message, and both are reported. |
+| 72518266 | The audit takes a `link` alarm from the journal too, before it demands a `device` alarm (ALM-10). | Yes: its polls missed a short one, after which the documented hold-off applies. | As strict, by reading: the same 35 s, counted from a recorded raise. |
+| af4ccb31, bd926bc3 | The audit excuses no gap for a rollback or power loss, and an empty `lost` gap only if it is uncertain. It reports skipped link data. | Too lenient. | Stricter, by reading. |
+| af4ccb31 | Two open seeds must fail with only their own violation. | Too lenient. | Stricter, by reading. |
+| af4ccb31 | `TestWipedReplicaReceivesHistory` sends its 25 large commands as a burst again. | No. | Stricter, by reading: it undoes ba9c786b, and the helper still waits for every command. |
+| 39e4d877 | The ledger's model expects an uncertain gap for lost decimated rows, and its frames count samples. | Yes: such rows need not have had a sample of the channel. | As strict. It fails a certain gap there, uncertain gaps for all losses, and a channel that is wrongly taken for complete. It also passes without the counts. |
+| 9d22be80, 1aa4e1b5 | The alarm fixtures activate `alarm-episodes`, and capabilities stay active. Two scenarios gain `undetermined` and `determined` events, and one test expects the clear of an exclusion. | Yes for the expectations, which recorded the bugs. | As strict. The scenarios' raises, clears and corrections keep their times. The former fixtures reach no statement of the twin, alarm and ledger packages that the new ones miss. A hash from the release now checks the behaviour before the activation, and the model tests do not. |
+| 0d7a52e6 | Simulations with `Retention` also seal. | It relied on expiry before sealing, which was a bug. | Needed: in five seeds, history expires for 15 devices with it, and for none without it. |
+| 994270f1, 21c80c8b | Four tests of sealing, and the dashboard's long history, seal rollups before their readings expire. | Yes, for the same reason. | As strict, by reading: the same assertions, and the four keep their total time. |
+| ee4e3508 | The increases of adjacent windows have exact expected bounds instead of 0. | Yes: 18 + 7 + 1 and 61 cannot both be exact. | As strict, by reading: the same values, and each bound within 1e-9. |
+| 8007f898 | `TestDeploymentThatHasLostItsDataCannotReplaceItsBackup` takes `--before` from the restore's refusal. | No. | Stricter. It fails a restore that asks for no epoch, and one that ignores `--before`. |
+| 55071037 | `TestRowOfReplacedDeviceIsDropped` fills the field that now indexes devices. | No. | As strict: it fails without the comparison of the row's device. |
+| 191acfa7, 5fcc2ee8 | The planted bugs "raise no late alarm" and "drop the alarm of a removed channel" follow the source. | They no longer matched it. | As strict: both compile, and 33 and 34 seeds fail. |
+| cd670ed8, 3a99a234 | A planted bug can have two edits, or a test in another package. Malformed link data ends a simulation. | No. | Stricter, by reading. |
+| 3c4aba89 | The test of named guards shares its body, and advances one tick before its last frame. | No. | As strict: its assertions are the same, and the release's version still passes. |
+| 94b41956 | CI gains a short audit and the release's modules, and runs the known bugs in a later group. | No. | Stricter, by reading: no step is removed. |
+| 4c64ae7f, 82cb39c2, b7e3c40d, ae37625d, fad2ad15, 684edccb, 857fc28b, d352422d, 1b286a7b | Tests follow new signatures, the release's number and a longer message. Helpers and tests move, lines are wrapped, and the OPC UA servers gain commands. | No. | As strict, by reading. |
+| 958b6f45, 622eac65, 5582ecc5, da93ebaa, ff70ad8b, a0cdf7a0, afb71b86, 7806e806, d458979d, b4b60599 | Tests that are newer than the release follow later fixes. | | By reading, they remove no check that the release had. |
+
+### Reproductions
+
+Each changed script shows its bug with a4617861, and passes with 52bb6bdb.
+
+| Reproduction | Change | Was the old one wrong? | Review |
+| --- | --- | --- | --- |
+| `consumer-sparkplug-restart-drops-removed-device` | It also counts the samples of `Former/n/int`. | Yes: its report expects them "as those of a removed channel", which go to that metric. | As strict for the removed device: each of its 150 timestamps must arrive. |
+| `operator-moved-device-copies-readings` | After a refusal that names the directory's owner, it empties the directory and writes again. | Yes: it took the right refusal for a failed set-up. | As strict: the same check, which would also find readings that were sent before the refusal. |
+| `operator-removed-site-is-never-scrubbed` | It damages a file that a backup lists, and not the first that it sees. | Yes: that one can have been replaced. | As strict: the same damage, timeout and check. |
