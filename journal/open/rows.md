@@ -26,8 +26,11 @@ In each case, two executions leave the same bytes on the device and on shore.
 
 Seen once in three runs on real processes, and not traced: after a restore and a clean restart of a device, 18 rows read `no_data`
 instead of `pending`. The final history had them. In 180 simulated timings of that sequence, with a read of history every 200 ms, it
-did not recur. The black-box checkers have since reported it in two runs with restores, and, after rollbacks of a device's disk, destroyed
-readings in a certain `no_data`. Neither is traced. The second may be the closed copy of the table above.
+did not recur. A black-box checker has since reported it in two runs with restores.
+
+`audit -seed 1` with all profiles reports destroyed readings in a certain `no_data`. By its log of faults, all twins had started empty, and
+then one device's disk was replaced before shore had heard of it, and another returned to a cleanly closed copy. Both look like rows of the
+table above, which the audit does not excuse. It also reports the first 150 ms after a power loss in no gap, which is not traced.
 
 A slow `high` lane's first frame after a rollout looks like a [one-way frame](../bugs/rows/record-lost-downlink-reads-as-no-data.md), so a channel that is no
 longer sampled reads `pending` until the second. Shore would need a mark on such frames, and so a capability. Undoing that rule would bring
