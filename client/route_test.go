@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -105,25 +106,37 @@ func TestWildcardIncludesASiteThatAnIsolatedNodeDoesNotList(t *testing.T) {
 	expect.Equal(t, "samples by site", sampleCounts, map[string]int{site: 1, "holm": 1})
 }
 
-func TestWildcardOmitsASiteThatOnlyAnIsolatedNodeLists(t *testing.T) {
-	c := apitest.NewFleet(t, 3, map[string][]int{site: {0, 1, 2}, "holm": {0, 1, 2}})
-	query := client.Query{Patterns: []string{"*/*/speed"}, From: time.UnixMilli(c.NowMs())}
-	for _, name := range []string{site, "holm"} {
-		c.AddDevice(name, "wtg1").Write(readings{"speed": 1.0})
-		c.Nodes[0].SetMode(name, apitest.Isolated)
+func TestWildcardFollowsTheNodeWithTheLatestRevision(t *testing.T) {
+	for _, test := range []struct {
+		// Only the first node lists holm.
+		revisions []uint64
+		expected  map[string]int
+	}{
+		{[]uint64{1, 2, 2}, map[string]int{site: 1}},
+		{[]uint64{2, 1, 1}, map[string]int{site: 1, "holm": 1}},
+		{[]uint64{0, 1, 1}, map[string]int{site: 1, "holm": 1}},
+	} {
+		c := apitest.NewFleet(t, 3, map[string][]int{site: {0, 1, 2}, "holm": {0, 1, 2}})
+		query := client.Query{Patterns: []string{"*/*/speed"}, From: time.UnixMilli(c.NowMs())}
+		for _, name := range []string{site, "holm"} {
+			c.AddDevice(name, "wtg1").Write(readings{"speed": 1.0})
+		}
+		c.Advance(time.Millisecond)
+		narrowedTokens := apitest.ListTokens()
+		narrowedTokens[0].Sites = []string{site}
+		for index, node := range c.Nodes {
+			if node.Server.SetRevision(test.revisions[index]); index > 0 {
+				node.Server.SetAccounts(narrowedTokens, nil)
+			}
+		}
+		sampleCounts := map[string]int{}
+		err := c.NewClient(apitest.ReadToken).ReadHistory(t.Context(), query, func(series *client.Series) error {
+			sampleCounts[series.Site] += len(series.Samples)
+			return nil
+		})
+		expect.NoError(t, err)
+		expect.Equal(t, fmt.Sprint("samples with the revisions ", test.revisions), sampleCounts, test.expected)
 	}
-	c.Advance(time.Millisecond)
-	narrowedTokens := apitest.ListTokens()
-	narrowedTokens[0].Sites = []string{site}
-	for _, node := range c.Nodes[1:] {
-		node.Server.SetAccounts(narrowedTokens, nil)
-	}
-	sampleCounts := map[string]int{}
-	expect.NoError(t, c.NewClient(apitest.ReadToken).ReadHistory(t.Context(), query, func(series *client.Series) error {
-		sampleCounts[series.Site] += len(series.Samples)
-		return nil
-	}))
-	expect.Equal(t, "samples by site", sampleCounts, map[string]int{site: 1})
 }
 
 func TestEachSiteNameSelectsOnlyItsOwnHistory(t *testing.T) {

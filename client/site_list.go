@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -12,8 +14,8 @@ import (
 // siteListTimeout limits the wait for the nodes' lists while half of the nodes are silent.
 const siteListTimeout = 2 * time.Second
 
-// reconcileSites adds the other nodes' sites to one node's list, and removes those that most nodes omit, because a node
-// that is cut off from its peers answers from an outdated plan. listingURLs holds the nodes that list each added site.
+// reconcileSites adds the other nodes' sites to one node's list, and removes those that a later revision lacks, because
+// a node that is cut off answers from an outdated plan. listingURLs holds the nodes that list each added site.
 func (c *Client) reconcileSites(
 	ctx context.Context, sites []*apiv1.Site,
 ) (_ []*apiv1.Site, listingURLs map[string][]string) {
@@ -40,28 +42,31 @@ func (c *Client) reconcileSites(
 	for _, site := range sites {
 		listingURLs[site.GetName()] = nil
 	}
-	answerCount, majority := 0, len(urls)/2+1
-	isOmitted := func(site *apiv1.Site) bool { return answerCount-len(listingURLs[site.GetName()]) >= majority }
-	isUndecided := func(site *apiv1.Site) bool {
-		return len(listingURLs[site.GetName()]) < majority && !isOmitted(site)
-	}
+	// newestListings holds the highest revision that has each site. An unknown one can be any.
+	newestListings, newestRevision, answerCount := map[string]uint64{}, uint64(0), 0
+	isUnlisted := func(site *apiv1.Site) bool { return listingURLs[site.GetName()] == nil }
 	for range urls {
-		if answerCount >= majority && !slices.ContainsFunc(sites, isUndecided) {
+		if answerCount > len(urls)/2 && !slices.ContainsFunc(sites, isUnlisted) {
 			break
 		}
 		next := <-replies
 		if next.response != nil {
 			answerCount++
 		}
+		revision := next.response.GetRevision()
+		newestRevision = max(newestRevision, revision)
 		for _, site := range next.response.GetSites() {
 			name := site.GetName()
 			if _, isKnown := listingURLs[name]; !isKnown {
 				sites = append(slices.Clip(sites), site)
 			}
 			listingURLs[name] = append(listingURLs[name], next.url)
+			newestListings[name] = max(newestListings[name], cmp.Or(revision, math.MaxUint64))
 		}
 	}
-	agreed := slices.DeleteFunc(slices.Clone(sites), isOmitted)
+	agreed := slices.DeleteFunc(slices.Clone(sites), func(site *apiv1.Site) bool {
+		return !isUnlisted(site) && newestListings[site.GetName()] < newestRevision
+	})
 	for _, site := range sites[:firstCount] {
 		delete(listingURLs, site.GetName())
 	}

@@ -120,7 +120,7 @@ func StartOnFS(settings config.Twin, fs vfs.FS, logger *slog.Logger) (*Node, err
 	if err := n.listen(settings); err != nil {
 		return nil, errors.Join(err, n.Cluster.Close())
 	}
-	n.recordEndedSessions(&settings)
+	n.confirmAccounts(&settings)
 	ctx, stop := context.WithCancel(context.Background())
 	n.stop = stop
 	n.registerDiskMetric()
@@ -247,7 +247,7 @@ func (n *Node) applySettings(settings config.Twin) (restartKeys []string, _ erro
 	defer saveRevoked()
 	n.setPlannedConfigs(&settings)
 	n.api.SetAccounts(n.selectValidTokens(settings.Tokens), settings.OIDC)
-	n.recordEndedSessions(&settings)
+	n.confirmAccounts(&settings)
 	n.labels.Store(new(settings.BuildLabelIndex(*n.labels.Load())))
 	n.api.SetLabels(*n.labels.Load())
 	n.setAPICredential(credential)

@@ -95,9 +95,10 @@ func (n *Node) askPeer(
 	return protocol.ReadRevisionState(reader), reader.ReadRest(), reader.Err()
 }
 
-// recordEndedSessions skips provisional settings, since the record is irreversible.
-func (n *Node) recordEndedSessions(settings *config.Twin) {
+// confirmAccounts skips provisional settings, since the record of ended sessions is irreversible.
+func (n *Node) confirmAccounts(settings *config.Twin) {
 	if !settings.IsProvisional() {
+		n.api.SetRevision(settings.GetRevision().GetNumber())
 		n.api.RecordEndedSessions(account.Settings{OIDC: settings.OIDC, Revision: settings.GetRevision()})
 	}
 }

@@ -271,7 +271,9 @@ type ListSitesResponse struct {
 	// A token's name, or "user/" and a user's.
 	Caller string `protobuf:"bytes,3,opt,name=caller,proto3" json:"caller,omitempty"`
 	// Absent if the token never expires.
-	ExpiresIn     *durationpb.Duration `protobuf:"bytes,4,opt,name=expires_in,json=expiresIn,proto3" json:"expires_in,omitempty"`
+	ExpiresIn *durationpb.Duration `protobuf:"bytes,4,opt,name=expires_in,json=expiresIn,proto3" json:"expires_in,omitempty"`
+	// The revision of the plan that the list follows, or 0 if that is unknown. A cut-off twin's can be outdated.
+	Revision      uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,6 +334,13 @@ func (x *ListSitesResponse) GetExpiresIn() *durationpb.Duration {
 		return x.ExpiresIn
 	}
 	return nil
+}
+
+func (x *ListSitesResponse) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 // Member is one member of a site's Raft group.
@@ -2130,14 +2139,15 @@ const file_twinsync_v1_status_proto_rawDesc = "" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x12\n" +
-	"\x10ListSitesRequest\"\xaf\x01\n" +
+	"\x10ListSitesRequest\"\xcb\x01\n" +
 	"\x11ListSitesResponse\x12'\n" +
 	"\x05sites\x18\x01 \x03(\v2\x11.twinsync.v1.SiteR\x05sites\x12\x1f\n" +
 	"\vcan_control\x18\x02 \x01(\bR\n" +
 	"canControl\x12\x16\n" +
 	"\x06caller\x18\x03 \x01(\tR\x06caller\x128\n" +
 	"\n" +
-	"expires_in\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\texpiresIn\"6\n" +
+	"expires_in\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\texpiresIn\x12\x1a\n" +
+	"\brevision\x18\x05 \x01(\x04R\brevision\"6\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\alearner\x18\x02 \x01(\bR\alearner\"\x98\x05\n" +

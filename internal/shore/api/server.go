@@ -94,6 +94,8 @@ type Server struct {
 	copyAuditLogs func(context.Context) []string
 	logger        *slog.Logger
 	accounts      atomic.Pointer[accounts]
+	// revision is that of the last SetRevision.
+	revision atomic.Uint64
 	// recordedSettings are those of the last RecordEndedSessions.
 	recordedSettings atomic.Pointer[account.Settings]
 	labels           atomic.Pointer[label.Index]

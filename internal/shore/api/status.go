@@ -12,11 +12,15 @@ import (
 	"twinsync.example/twinsync/internal/shore/api/selection"
 )
 
+// SetRevision states the revision that the accounts and the backend's sites follow.
+func (s *Server) SetRevision(number uint64) { s.revision.Store(number) }
+
 // ListSites implements TwinService.
 func (s *Server) ListSites(ctx context.Context, _ *apiv1.ListSitesRequest) (*apiv1.ListSitesResponse, error) {
 	principal := getCaller(ctx).principal
 	response := &apiv1.ListSitesResponse{
 		CanControl: principal.GetHighestRole().Includes(config.RoleControl), Caller: principal.Name,
+		Revision: s.revision.Load(),
 	}
 	if !principal.Expiry.IsZero() {
 		response.ExpiresIn = durationpb.New(time.Until(principal.Expiry))

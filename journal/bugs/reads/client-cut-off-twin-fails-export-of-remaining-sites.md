@@ -6,10 +6,12 @@ is `client-cut-off-twin-fails-export-of-remaining-sites`.
 
 **Cause.** A site that any twin listed was read.
 
-**Fix.** The client waits until most twins list or omit each site, and drops those that most omit.
+**Fix.** `ListSites` states its revision, and the client drops a site that only earlier revisions have.
 
-**Options.** Ignoring `not_found` for a disputed site would omit a granted one without an error.
+**Options.** Ignoring `not_found` for a disputed site would omit a granted one without an error. The first fix dropped the sites that most
+twins omit. A further test broke that: with five twins, three outdated ones outvoted the catalog's quorum, and an export lacked a site and
+exited 0 (`second-shore-cut-off-twins-outvote-granted-site`).
 
-**Test.** `TestWildcardOmitsASiteThatOnlyAnIsolatedNodeLists`.
+**Test.** `TestWildcardFollowsTheNodeWithTheLatestRevision`.
 
-**Cost.** While two twins disagree and the third is silent, the lookup takes 2 s, and the export can still fail.
+**Cost.** One field in the API. While a cut-off twin with 0.5.0 lists a removed site, the export still fails.
