@@ -160,7 +160,10 @@ func (s *Server) ListAlarmEvents(
 	size, sizeErr := query.ResolveLimit("page_size", request.PageSize, defaultAlarmEventCount, maxAlarmEventCount)
 	span, spanErr := query.ParseRange(request.From, request.To)
 	filter, filterErr := newEventFilter(request.Filter)
-	if err = cmp.Or(err, sizeErr, spanErr, filterErr); err != nil {
+	if err = cmp.Or(err, sizeErr, spanErr, filterErr); err == nil {
+		err = s.checkSpanningPatterns(ctx, request.Streams, recordedStreams)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return siteCall[apiv1.ListAlarmEventsRequest, apiv1.ListAlarmEventsResponse]{

@@ -82,6 +82,10 @@ func TestSelectorIsRefusedIfOnlyOtherDevicesHaveItsChannel(t *testing.T) {
 		for _, pattern := range []string{"*/*{model=V90}/gear", "fenmark/*{model=V90}/gear", "*/*{feeder=A}/gear"} {
 			_, err := reader.GetValues(t.Context(), pattern)
 			apitest.ExpectError(t, err, connect.CodeNotFound, "gear")
+			stubContext, stub := node.NewStub(apitest.ReadToken)
+			_, err = stub.ListAlarmEvents(stubContext,
+				&apiv1.ListAlarmEventsRequest{Streams: []string{"fenmark/*{model=V90}/gear"}})
+			apitest.ExpectError(t, err, connect.CodeNotFound, "gear")
 			_, err = reader.EvaluateCondition(t.Context(), pattern+" > 1")
 			apitest.ExpectError(t, err, connect.CodeNotFound, "gear")
 			query := client.Query{Patterns: []string{pattern}, From: time.UnixMilli(c.NowMs() - 1000)}
