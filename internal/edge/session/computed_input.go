@@ -95,6 +95,8 @@ type computedInput struct {
 	// arrivedAt is that of its newest sample. isBatched means that this came much sooner than its spacing.
 	arrivedAt time.Duration
 	isBatched bool
+	// hasBeenLate means that a sample has arrived after a later one of another input.
+	hasBeenLate bool
 	// presence has a bit for each of the last scans, with the latest lowest, that says whether it had a sample in it.
 	presence uint8
 	// hasSample means that it has had one under this channel list, and isMissing that a wait for the next has expired.

@@ -292,3 +292,42 @@ func TestInputThatRestsAfterABatchDelaysResultsOnlyBriefly(t *testing.T) {
 	latest := h.sender.getLatest(2)
 	expect.Equal(t, "the latest result", fmt.Sprint(latest.timeMs-epochMs, latest.value.Float()), "2100 7")
 }
+
+func TestInputThatOmitsAnUnchangedValueMakesNoResultStale(t *testing.T) {
+	h := newComputingHarness(t, "a - b")
+	channels := slices.Clone(h.sender.spool.Schema().Channels)
+	channels[1].Priority, channels[1].Interval, channels[2].Priority = schema.Normal, time.Second, schema.High
+	h.start(channels)
+	for scan := range int64(140) {
+		h.now += 100 * time.Millisecond
+		h.sender.Poll(h.now)
+		timeMs := 100 * (scan + 1)
+		h.check(h.writeScan([]inputSample{{timeMs: timeMs}, {timeMs: timeMs, channel: 1}}[:2-min(scan%70, 1)]...))
+		if latest := h.sender.getLatest(2); latest.timeMs < epochMs+timeMs-1100 || latest.quality != schema.Good {
+			t.Fatalf("at %d ms, the latest result is %v of %d ms", timeMs, latest.getValue(), latest.timeMs-epochMs)
+		}
+	}
+}
+
+func TestTrueResultDoesNotEndTheWaitForAnInputThatComesInBatches(t *testing.T) {
+	h := newComputingHarness(t, "a > 5 or b > 5")
+	channels := slices.Clone(h.sender.spool.Schema().Channels)
+	channels[1].Priority, channels[2].Priority = schema.Low, schema.High
+	h.start(channels)
+	var samples []deliveredSample
+	for timeMs := int64(100); timeMs <= 10_000; timeMs += 100 {
+		a, b := inputSample{timeMs: timeMs, value: 9}, inputSample{timeMs: timeMs, channel: 1}
+		if timeMs == 6000 {
+			a.value = 0
+		}
+		samples = append(samples, deliveredSample{a, timeMs}, deliveredSample{b, (timeMs + 4900) / 5000 * 5000})
+	}
+	h.deliverSamples(samples)
+	block, falseCount := h.readLane(schema.High), 0
+	for index := range block.Times {
+		if qualities, values := block.Row(index); qualities[1] == schema.Good && values[1] == 0 {
+			falseCount++
+		}
+	}
+	expect.Equal(t, "the number of false results", falseCount, 1)
+}

@@ -69,6 +69,7 @@ func (o *computedOutput) addSample(position int, sample queuedSample) {
 	if latenessMs := o.newestMs - sample.TimeMs; latenessMs <= 0 {
 		o.newestInput, o.newestMs = position, sample.TimeMs
 	} else if sample.disputeStartMs == 0 && (sample.spacingMs > 0 || input.intervalMs == 0) {
+		input.hasBeenLate = true
 		input.observeDisorder(o.newestMs, latenessMs)
 		o.inputs[o.newestInput].observeDisorder(o.newestMs, latenessMs)
 	}
@@ -143,11 +144,16 @@ func (scan *inputScan) isDue(input *computedInput, periodMs int64) bool {
 	return input.current.TimeMs+periodMs <= scan.timeMs+min(scan.toleranceMs, periodMs/2, maxScanSpreadMs)
 }
 
-// isOverdue reports whether input must have a further sample for scan, by its period or by its Interval. With the
-// device's own timestamps, an Interval can be only an allowance for held values.
+// isOverdue reports whether input must have a further sample for scan. Its Interval shows that only if it has been
+// late before, because a source can omit an unchanged value.
 func (scan *inputScan) isOverdue(input *computedInput) bool {
 	return input.isCyclicAt(scan.timeMs) && scan.isDue(input, input.periodMs) ||
-		input.intervalMs > 0 && scan.first.source == callerTime && scan.isDue(input, input.intervalMs)
+		input.hasBeenLate && scan.isDueByInterval(input)
+}
+
+// isDueByInterval is false with the device's own timestamps, where an Interval can be an allowance for held values.
+func (scan *inputScan) isDueByInterval(input *computedInput) bool {
+	return input.intervalMs > 0 && scan.first.source == callerTime && scan.isDue(input, input.intervalMs)
 }
 
 // findDeadline returns until when scan waits for input, or 0. isRequired means that the input has no data after that,
@@ -169,6 +175,9 @@ func (o *computedOutput) findDeadline(
 	case scan.isOverdue(input):
 		return arrivedAt + input.timeout, true
 	case input.isCyclicAt(scan.timeMs):
+	case scan.isDueByInterval(input):
+		dueAt := input.arrivedAt + time.Duration(input.intervalMs)*time.Millisecond
+		return min(arrivedAt, dueAt) + o.staleAfter/2, false
 	case input.isBatched && input.regularity >= cyclicScore && scan.isDue(input, input.periodMs): // It may also rest.
 		return min(arrivedAt+o.staleAfter/4, input.arrivedAt+input.timeout), false
 	case scan.timeMs < input.disorderEndMs:
@@ -193,22 +202,25 @@ func (o *computedOutput) mustWait(now time.Duration, scan *inputScan, splitsScan
 		return false
 	}
 	var deadline time.Duration
+	var awaitsLateInput bool
 	for position := range o.inputs {
 		input := &o.inputs[position]
 		inputDeadline, isRequired := o.findDeadline(input, scan, splitsScans)
 		input.isAwaited, deadline = inputDeadline > now, max(deadline, inputDeadline)
+		awaitsLateInput = awaitsLateInput || input.isAwaited && input.hasBeenLate
 		input.isMissing = input.isMissing || isRequired && !input.isAwaited && scan.isOverdue(input)
 	}
 	if deadline <= now || o.evaluateWithoutAwaited(scan.timeMs, view).Quality.IsGood() {
 		return false
 	}
-	// A true condition must not go stale behind earlier results. A false one can, because those may be true.
+	// A true condition must not go stale behind earlier results whose input may have stopped. An input that has been
+	// late before is expected to come, and its results can raise an alarm themselves.
 	if o.IsWhole && o.newestMs > o.decidedMs {
 		if newest := o.evaluateWithoutAwaited(o.newestMs, view); newest.Quality.IsGood() && newest.Value != 0 {
 			o.decidedMs = o.newestMs
 		}
 	}
-	if scan.timeMs <= o.decidedMs {
+	if scan.timeMs <= o.decidedMs && !awaitsLateInput {
 		deadline = min(deadline, scan.first.arrivedAt+o.staleAfter/2)
 	}
 	if deadline > now {

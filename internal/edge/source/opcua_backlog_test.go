@@ -147,3 +147,14 @@ func TestResolutionMovesNoChangeBeforeAnEarlierSessionsSample(t *testing.T) {
 	changes := listChangesAfterARestart(t, 50*time.Millisecond, earlier, [2]int64{1040, 3})
 	expect.Equal(t, "whether the change follows the earlier one", changes[0].timeMs > earlier.timeMs, true)
 }
+
+func TestRepublishedPulseIsSkippedWhole(t *testing.T) {
+	s := startScriptedList(t, 50*time.Millisecond, ",mode\na,1,1,high,on_change")
+	s.writer.sink = spooledSink{s.Recorder, []sample{{noonMs + 960, "1"}, {noonMs + 980, "0"}, {noonMs + 1000, "1"}}}
+	s.subscribe(3000)
+	s.state.items[0].startMs = noonMs
+	s.publish(3010, 3010, false, [2]int64{1000, 1}, [2]int64{1013, 0}, [2]int64{1035, 1})
+	s.state.scans.drain()
+	changes := slices.DeleteFunc(s.getSamples("a"), func(stored sample) bool { return s.isHeld(0, stored) })
+	expect.Equal(t, "the number of changes", len(changes), 0)
+}

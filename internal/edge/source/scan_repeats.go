@@ -78,21 +78,28 @@ func (w *scanWriter) isWrittenInScan(channel int, timeMs int64, quality schema.Q
 func (w *scanWriter) matchMovedSample(c *assembler.Change, tolerance time.Duration) bool {
 	if c.TimeMs > w.startMs {
 		return false
-	} else if w.getMode(c.Channel) != schema.ModeCyclic { // No equal reading of the next scan can match.
+	}
+	isCyclic := w.getMode(c.Channel) == schema.ModeCyclic
+	if !isCyclic { // No equal reading of the next scan can match.
 		tolerance += time.Duration(w.getOffsetToleranceMs()) * time.Millisecond
 	}
 	serverMs, presentMs := w.convertToServerTime(c.TimeMs)
 	state := &w.repeats[c.Channel]
-	previousMs, nearestMs := state.matchedMs, int64(assembler.Never)
+	previousMs, bestMs := state.matchedMs, int64(assembler.Never)
 	for _, offsetMs := range w.rowOffsets.listOffsets(serverMs, presentMs, w.getOffsetToleranceMs()) {
 		expectedMs := serverMs + offsetMs
 		for _, timeMs := range w.sink.ListEarlierTimes(c.Channel, expectedMs, tolerance, c.Quality, c.Value) {
-			if distanceMs := max(timeMs-expectedMs, expectedMs-timeMs); distanceMs < nearestMs && timeMs > previousMs {
-				state.matchedMs, nearestMs = timeMs, distanceMs
+			// The earliest match leaves the later samples of a pulse to the later changes. A cyclic tag has equal ones.
+			rankMs := timeMs - expectedMs
+			if isCyclic {
+				rankMs = max(rankMs, -rankMs)
+			}
+			if rankMs < bestMs && timeMs > previousMs {
+				state.matchedMs, bestMs = timeMs, rankMs
 			}
 		}
 	}
-	return nearestMs != assembler.Never
+	return bestMs != assembler.Never
 }
 
 // isMovedRepeat reports whether c repeats a reading whose timestamp a time resolution has moved. The copies would get
