@@ -25,3 +25,9 @@ messages: the last change, and then keep-alives and Reads with the same value, s
 makes every channel of a running controller stale while its one moving tag rests.
 Only a declaration tells them apart: `mode: cyclic`, or
 `source.heartbeat`.
+
+## A change back to an earlier value after a crash
+
+With `time_resolution`, a tag's first new change after a crash can match an equal stored sample, if the server does not repeat
+the changes between them. It is then lost without a gap. An independent test saw that for 2 of 120 tags, in one run. A fix has
+to compare a channel's whole backlog with the end of its stored sequence, instead of one change at a time.

@@ -11,7 +11,7 @@ import (
 	"twinsync.example/twinsync/internal/schema/expression"
 )
 
-// maxPendingSampleCount limits the samples that wait for another input, in all outputs together, to about 64 MiB.
+// maxPendingSampleCount limits the samples that wait for another input, in all outputs together, to about 100 MiB.
 const maxPendingSampleCount = 1 << 20
 
 // computedChannels writes the channels that have an expression. Each gets one sample per scan that samples any of its
@@ -303,9 +303,14 @@ func (c *computedChannels) evaluateScan(o *computedOutput, previous expression.S
 		return previous
 	}
 	c.results = append(c.results, computedResult{result, o.Channel, o.last.source == callerTime})
+	queued := queuedSample{Sample: result, source: o.last.source, scanMs: o.last.TimeMs}
+	for position := 0; position < len(o.inputs) && len(o.readers) > 0; position++ {
+		if o.inputs[position].isHidden {
+			queued.hiddenInputs = append(queued.hiddenInputs, o.inputs[position].channel)
+		}
+	}
 	for _, reader := range o.readers {
-		reader.pending = append(reader.pending,
-			queuedSample{Sample: result, source: o.last.source, scanMs: o.last.TimeMs})
+		reader.pending = append(reader.pending, queued)
 	}
 	return result
 }

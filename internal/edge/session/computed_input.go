@@ -37,6 +37,8 @@ type queuedSample struct {
 	arrivedAt   time.Duration
 	// disputeStartMs is the start of the range in which the channel's held samples are disputed, or 0.
 	disputeStartMs int64
+	// hiddenInputs holds the channels without which a result was evaluated.
+	hiddenInputs []int
 }
 
 // sampleQueue follows one channel for one output. current is the newest sample that its results have reached.
@@ -56,12 +58,12 @@ func (q *sampleQueue) advance() {
 }
 
 // findSample returns the newest sample up to timeMs.
-func (q *sampleQueue) findSample(timeMs int64) expression.Sample {
+func (q *sampleQueue) findSample(timeMs int64) *queuedSample {
 	count := sort.Search(len(q.pending), func(index int) bool { return q.pending[index].scanMs > timeMs })
 	if count == 0 {
-		return q.current.Sample
+		return &q.current
 	}
-	return q.pending[count-1].Sample
+	return &q.pending[count-1]
 }
 
 // shiftTimes follows a step of the timeline.

@@ -331,3 +331,31 @@ func TestTrueResultDoesNotEndTheWaitForAnInputThatComesInBatches(t *testing.T) {
 	}
 	expect.Equal(t, "the number of false results", falseCount, 1)
 }
+
+func TestDecidedResultCountsForItsReaderWhileAnInputIsSilent(t *testing.T) {
+	h := newComputingHarness(t, "a")
+	h.start([]schema.Channel{
+		{Name: "a", Kind: schema.Int}, {Name: "b", Kind: schema.Int}, {Name: "power", Kind: schema.Int},
+		{Name: "trip", Kind: schema.Int, Expression: "a > 5 or b > 5"},
+		{Name: "rule", Expression: "trip and power > 0"},
+	})
+	write := func(timeMs int64, qualities ...schema.Quality) {
+		h.check(h.sender.WriteAt(h.now, h.getWallMs(), epochMs+timeMs, qualities, []schema.Value{9, 0, 1}))
+	}
+	// b stops after 2 s. a has a sample in each fifth scan of power.
+	for timeMs := int64(100); timeMs <= 9000; timeMs += 100 {
+		h.now += 100 * time.Millisecond
+		h.sender.Poll(h.now)
+		qualities := []schema.Quality{schema.Absent, schema.Absent, schema.Good}
+		if timeMs%500 == 100 {
+			qualities[0] = schema.Good
+		}
+		if timeMs <= 2000 {
+			qualities[1] = schema.Good
+		}
+		write(timeMs, qualities...)
+	}
+	latest := h.sender.getLatest(4)
+	expect.Equal(t, "the latest result", fmt.Sprint(latest.timeMs-epochMs, latest.quality, latest.value.Float()),
+		"9000 good 1")
+}

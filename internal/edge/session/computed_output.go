@@ -238,12 +238,12 @@ func (o *computedOutput) evaluateWithoutAwaited(timeMs int64, view *sampleView) 
 	for position := range o.inputs {
 		input := &o.inputs[position]
 		input.isHidden = input.isAwaited || input.isMissing
-		if (*view)[input.channel] = input.findSample(timeMs); input.isHidden {
+		if (*view)[input.channel] = input.findSample(timeMs).Sample; input.isHidden {
 			(*view)[input.channel].Quality = schema.NoData
 		}
 	}
 	for position := range o.sources {
-		(*view)[o.sources[position].channel] = o.sources[position].findSample(timeMs)
+		(*view)[o.sources[position].channel] = o.sources[position].findSample(timeMs).Sample
 	}
 	o.hideSources(timeMs, *view)
 	return o.Evaluate(view, timeMs)
@@ -251,13 +251,14 @@ func (o *computedOutput) evaluateWithoutAwaited(timeMs int64, view *sampleView) 
 
 // hideSources gives no data to each source whose result precedes startMs and rests on a hidden input.
 func (o *computedOutput) hideSources(startMs int64, view sampleView) {
-	isHidden := func(channel int) bool {
-		position, _ := slices.BinarySearch(o.Inputs, channel)
-		return o.inputs[position].isHidden
-	}
 	for position := range o.sources {
-		if sample := &view[o.sources[position].channel]; sample.TimeMs < startMs &&
-			slices.ContainsFunc(o.sourceInputs[position], isHidden) {
+		source := &o.sources[position]
+		needsHiddenInput := func(channel int) bool {
+			index, _ := slices.BinarySearch(o.Inputs, channel)
+			return o.inputs[index].isHidden && !slices.Contains(source.findSample(startMs).hiddenInputs, channel)
+		}
+		if sample := &view[source.channel]; sample.TimeMs < startMs &&
+			slices.ContainsFunc(o.sourceInputs[position], needsHiddenInput) {
 			sample.QualifiedValue = schema.QualifiedValue{Quality: schema.NoData}
 		}
 	}
