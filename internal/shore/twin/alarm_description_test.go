@@ -247,3 +247,26 @@ func TestActiveAlarmTakesTheSeverityOfAnEditWithinAFrame(t *testing.T) {
 	o.expectDescriptions("raised low speed > 20: ",
 		"commented critical edited: the alarm is critical under the edited rule")
 }
+
+func TestMoreSevereRaiseIsNotCorrectedToAnEarlierEdit(t *testing.T) {
+	o := newDescribedFixture(t, alarmrule.Low, 0)
+	o.runNumber(25, time.Second, o.live)
+	// Without a gap, the point drops its timeline, and so the decision of the low raise.
+	o.sendCheckpoint()
+	o.runNumber(25, time.Second, o.live)
+	fromMs := o.nowMs
+	o.advance(4000)
+	o.setRule("speed > 22", alarmrule.Low, 0)
+	o.advance(4000)
+	editMs := o.nowMs
+	o.setRule("speed > 22", alarmrule.Critical, 0)
+	o.advance(2000)
+	toMs := o.nowMs
+	o.reconnect()
+	o.runNumber(10, time.Second, o.live)
+	o.backfill(o.device, fromMs, toMs, 25)
+	expect.Equal(t, "corrections", o.listEventTimes("corrected"), nil)
+	shown := o.getAlarm("a", "overspeed")
+	expect.Equal(t, "severity", shown.Severity, alarmrule.Critical)
+	expect.Equal(t, "the raise follows the edit of the severity", shown.Raise.TimeMs >= editMs, true)
+}

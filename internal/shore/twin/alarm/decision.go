@@ -233,7 +233,7 @@ func (e *evaluation) compactDecisions(s *summary) {
 	for _, next := range t.decisions[start:end] {
 		switch last := len(kept) - 1; {
 		case last >= 0 && kept[last].isActive == next.isActive:
-			e.mergeDecisions(&kept[last], &next)
+			e.mergeDecisions(&kept[last], &next, t.decisions[start+last-1].isActive)
 		case last >= 1 && !next.isActive:
 			kept = kept[:last]
 		default:
@@ -250,8 +250,8 @@ func (e *evaluation) compactDecisions(s *summary) {
 }
 
 // mergeDecisions makes first stand for next too, which continues its state. If the journal has their excursion with a
-// later time than its true one, it gets a correction.
-func (e *evaluation) mergeDecisions(first, next *decision) {
+// later time than its true one, it gets a correction. followsActive means that the excursion began before first.
+func (e *evaluation) mergeDecisions(first, next *decision, followsActive bool) {
 	if e.editRaise.isAt(first) || e.editRaise.isAt(next) {
 		e.editRaise = nil
 	}
@@ -267,6 +267,10 @@ func (e *evaluation) mergeDecisions(first, next *decision) {
 		first.transition = later.transition
 		e.correctRaise(e.recorder, earlier.timeMs, later.transition)
 	case !first.isActive || earlier.isRaised || !later.isRaised:
+	case followsActive && e.recorder.engine.HasVersion(episodesVersion) &&
+		e.findOrigin(&earlier, true).severity < later.reportedSeverity:
+		// earlier starts neither the excursion nor the more severe part that later has raised.
+		first.transition = later.transition
 	case earlier.timeMs < later.timeMs && earlier.key.end.Lineage != 0 && e.recorder.engine.HasVersion(5):
 		e.correctRaise(e.recorder, later.timeMs, earlier.transition)
 		if e.joined != nil && e.joined.timeMs == earlier.timeMs && e.recorder.engine.HasVersion(6) {
