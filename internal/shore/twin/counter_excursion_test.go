@@ -97,3 +97,12 @@ func TestFallBetweenExpiredUndividedRollupsAndItsReturnAreNoIncrease(t *testing.
 	window := f.readWindows("meter", startMs, startMs+1, 30*time.Minute)[0]
 	expect.Failure(t, window.HasIncrease && !isIncreaseWithinBound(window, 300), "the increase is %v", window.Increase)
 }
+
+func TestRiseBetweenTwoSimilarErrorValuesIsNoIncrease(t *testing.T) {
+	t.Parallel()
+	f, readings := newFixture(t, Options{}), listFaultyReadings(10, 4, 5, math.MaxUint32)
+	readings[4].value = 1 << 31
+	f.saveReadings(f.addMeter(newMeterChannel(time.Minute, 0)), readings, false)
+	window := f.readWindows("meter", startMs, startMs+1, time.Hour)[0]
+	expect.Failure(t, window.HasIncrease && !isIncreaseWithinBound(window, 100), "the increase is %v", window.Increase)
+}

@@ -210,6 +210,57 @@ func TestWindowsAgreeWithAPlainReferenceBeforeAndAfterTheirSamplesExpire(t *test
 	}
 }
 
+// generateFaultyReadings returns eight hours of a meter that counts 10 a minute. Its one fault is a random sequence of
+// zeros and error values, each for up to maxRunLength samples.
+func generateFaultyReadings(random *rand.Rand, maxRunLength int) []meterReading {
+	readings := make([]meterReading, 8*60+1)
+	for minute := range readings {
+		total := 10 * float64(minute)
+		readings[minute] = meterReading{startMs + int64(minute)*minuteMs, 5_000_000 + total, total}
+	}
+	minute := 20 + random.IntN(20)
+	for range 2 + random.IntN(4) {
+		value := []float64{0, 0, math.MaxUint16, 999_999_999, math.MaxUint32}[random.IntN(5)]
+		for range 1 + random.IntN(2)*random.IntN(maxRunLength) {
+			readings[minute].value = value
+			minute++
+		}
+	}
+	return readings
+}
+
+func TestSequencesOfZerosAndErrorValuesAddNoIncrease(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(60) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			isShort := seed%2 == 0
+			readings := generateFaultyReadings(rand.New(rand.NewPCG(seed, 2)), map[bool]int{true: 10, false: 85}[isShort])
+			f := newSealingFixture(t, vfs.NewMem(), rollupOptions)
+			f.saveReadings(f.addMeter(newMeterChannel(time.Minute, 0.5*float64(seed/2%2))), readings, true)
+			for range 2 {
+				windows := f.readWindows("meter", startMs, startMs+8*hourMs, history.RollupLength)
+				expect.Equal(t, "increase before the fault", isIncreaseWithinBound(windows[0], 100), true)
+				expect.Equal(t, "increase after the fault", isIncreaseWithinBound(windows[47], 100), true)
+				for _, together := range windows {
+					alone := f.readWindows("meter", together.FromMs, together.FromMs+1, history.RollupLength)[0]
+					reference := computeReferenceWindow(readings, minuteMs, alone.FromMs, alone.ToMs)
+					for _, window := range []history.Window{together, alone} {
+						// A long fault can be a reset and a standstill. What the meter counted in it shows at its end.
+						excess := window.Increase.Value - window.Increase.Bound - readings[len(readings)-1].total
+						if window.HasIncrease &&
+							(excess > 0 || isShort && !isIncreaseWithinBound(window, reference.lowIncrease)) {
+							t.Fatalf("minute %d has the increase %+v", (window.FromMs-startMs)/minuteMs, window.Increase)
+						}
+					}
+				}
+				f.endSegments()
+				f.maintainFor(dayMs)
+			}
+		})
+	}
+}
+
 // listMinuteReadings returns values a minute apart.
 func listMinuteReadings(values ...float64) (readings []meterReading) {
 	for minute, value := range values {

@@ -12,6 +12,9 @@ import (
 // counterSearchRangesMs holds how far from a read the good samples of a counter are looked for, in turn.
 var counterSearchRangesMs = [...]int64{maxExcursionMs, blockMs, monthFileMs}
 
+// maxIrregularStepCount limits counterTrack.irregularSteps. A longer sequence keeps its first and its last steps.
+const maxIrregularStepCount = 16
+
 // counterStep is two consecutive good samples, or the limits of such a step within a Summary.
 type counterStep struct {
 	from, to Point
@@ -29,8 +32,10 @@ type counterTrack struct {
 	firstGoodMs                     int64
 	lastGood                        Point
 	hasSample, hasGood, hasLastGood bool
-	// reset and jump are the last such steps, or nil.
-	reset, jump *counterStep
+	// irregularSteps holds the last falls and jumps between which the counter has not risen.
+	irregularSteps []counterStep
+	// hasRisen means that the counter was seen counting before irregularSteps, so they start at a true total.
+	hasRisen bool
 	// intervalMs is that of the last sample.
 	intervalMs int64
 	// hasPositive means that a sample was above 0, and hasJumpFromZero that the first such one followed a 0.
@@ -80,17 +85,16 @@ func (b *windowBuilder) addCounterSamples(summary *Summary) {
 	if !track.hasPositive && hasPositiveSample(*summary) {
 		track.hasPositive, track.hasJumpFromZero, track.firstPositiveEndMs = true, track.hasLastGood, summary.lastMs
 	}
-	if jump := track.jump; jump != nil && !jump.isInBound && !jump.isUncertain && jump.from.getLow() > 0 &&
-		all.last.TimeMs > jump.to.TimeMs && all.last.getLow() <= jump.to.getHigh() {
+	if last := track.getLastIrregularStep(); last != nil && all.last.TimeMs > last.to.TimeMs &&
+		all.last.getLow() <= last.to.getHigh() {
 		// A counter that rests after a jump can be reporting an error value, whose fall lies beyond the read.
-		jump.isInBound = true
-		b.addChange(series, jump.to.TimeMs-1, jump.to.TimeMs,
-			counterChange{bound: jump.to.getHigh() - jump.from.getLow()})
+		b.addJumpsToBounds(series)
 	}
 	change := explainRun(&all)
 	if step, found := findHiddenStep(&all); found && summary.hasRun() {
 		change = b.followExcursions(series, step, change)
 	}
+	track.hasRisen = all.resetSum == 0 && (track.hasRisen || all.first.IsResetAfter(all.last))
 	// Other Summaries lack the bounds of their resets.
 	if !summary.hasRun() || summary.maxBound != 0 && (!summary.isWhole() || !definition.isCounter) {
 		change.isUnexplained = true
@@ -129,42 +133,70 @@ func findHiddenStep(all *run) (step counterStep, found bool) {
 	return step, all.last.isJumpAfter(all.first)
 }
 
-// followExcursions returns change, that of step, corrected for a step that takes back the last reset or jump. Meters
-// report 0 while they start, and their largest value while they fail.
+// followExcursions returns change, that of step, corrected for a step that takes back earlier falls or jumps. Meters
+// report 0 while they start, and an error value while they fail, in any order.
 func (b *windowBuilder) followExcursions(series *seriesTotals, step counterStep, change counterChange) counterChange {
-	track := &series.counter
-	reset, jump := track.reset, track.jump
-	var undone *counterStep
-	switch {
-	case step.to.IsResetAfter(step.from):
-		track.reset, track.jump = &step, nil
-		if step.undoesJump(jump) {
-			undone, track.reset = jump, nil
-		}
-	case step.undoesReset(reset) && step.to.TimeMs-reset.to.TimeMs <= maxExcursionMs:
-		undone, track.reset = reset, nil
-	case step.undoesReset(reset):
-		change.bound, track.reset = change.bound+max(reset.from.getHigh()-step.from.getLow(), 0), nil
-	case step.to.isJumpAfter(step.from):
-		track.reset, track.jump = nil, &step
+	track, isFall := &series.counter, step.to.IsResetAfter(step.from)
+	if !step.to.isIrregularAfter(step.from) {
+		track.hasRisen = track.hasRisen || step.from.IsResetAfter(step.to)
+		return change
 	}
-	if undone != nil {
+	last := track.getLastIrregularStep()
+	if last != nil && step.from.getLow() > last.to.getHigh() {
+		track.irregularSteps = track.irregularSteps[:0]
+	}
+	switch index := slices.IndexFunc(track.irregularSteps, step.undoesStep); {
+	case index >= 0 && (isFall || step.to.TimeMs-last.to.TimeMs <= maxExcursionMs):
 		change.isUnexplained = true
-		b.addChange(series, undone.to.TimeMs-1, step.to.TimeMs, change)
+		b.addChange(series, track.irregularSteps[index].to.TimeMs-1, step.to.TimeMs, change)
+	case !isFall && !step.isUncertain && !track.hasRisen && track.hasPositive:
+		// The read starts within a possible fault, so step can return to a total that it has not seen.
+		change.bound, step.isInBound = change.bound+step.to.getHigh()-step.from.getLow(), true
+	case index >= 0:
+		change.bound += track.irregularSteps[index].from.getHigh() - step.from.getLow()
 	}
+	if isFall {
+		b.addJumpsToBounds(series)
+	}
+	if step.isUncertain {
+		track.irregularSteps = track.irregularSteps[:0]
+	} else if len(track.irregularSteps) == maxIrregularStepCount {
+		track.irregularSteps = slices.Delete(track.irregularSteps, maxIrregularStepCount/2, maxIrregularStepCount/2+1)
+	}
+	track.irregularSteps = append(track.irregularSteps, step)
 	return change
 }
 
-// undoesJump reports whether the decrease s falls from where jump ended, but not below its start. jump may be nil.
-func (s *counterStep) undoesJump(jump *counterStep) bool {
-	return jump != nil && (!jump.isUncertain || s.isHidden) && jump.from.getLow() > 0 &&
-		s.from.getLow() <= jump.to.getHigh() && s.to.getHigh() >= jump.from.getLow()
+// getLastIrregularStep returns nil if t.irregularSteps is empty.
+func (t *counterTrack) getLastIrregularStep() *counterStep {
+	if len(t.irregularSteps) == 0 {
+		return nil
+	}
+	return &t.irregularSteps[len(t.irregularSteps)-1]
 }
 
-// undoesReset reports whether s jumps from where reset ended to at least its start. reset may be nil.
-func (s *counterStep) undoesReset(reset *counterStep) bool {
-	return reset != nil && (!s.isUncertain || reset.isHidden) && s.to.isJumpAfter(s.from) &&
-		s.from.getLow() <= reset.to.getHigh() && s.to.getHigh() >= reset.from.getLow()
+// addJumpsToBounds adds each jump among the irregular steps of series to the bound of its window, once.
+func (b *windowBuilder) addJumpsToBounds(series *seriesTotals) {
+	for index := range series.counter.irregularSteps {
+		if step := &series.counter.irregularSteps[index]; step.to.isJumpAfter(step.from) && !step.isInBound &&
+			!step.isUncertain {
+			step.isInBound = true
+			b.addChange(series, step.to.TimeMs-1, step.to.TimeMs,
+				counterChange{bound: step.to.getHigh() - step.from.getLow()})
+		}
+	}
+}
+
+// undoesStep reports whether s returns to at least the positive start of earlier, by a fall or by a jump from below.
+func (s *counterStep) undoesStep(earlier counterStep) bool {
+	if earlier.isUncertain && !s.isHidden || s.isUncertain && !earlier.isHidden || earlier.from.getLow() <= 0 ||
+		s.to.getHigh() < earlier.from.getLow() {
+		return false
+	}
+	if s.to.IsResetAfter(s.from) {
+		return s.from.isJumpAfter(earlier.from)
+	}
+	return s.from.IsResetAfter(earlier.from)
 }
 
 // finishCounter leaves no increase in a window that is complete up to an edge, if the good sample of that edge is
