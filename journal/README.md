@@ -289,6 +289,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [Extending a rule in an outage cleared the link alarm](bugs/alarms/rule-widened-rule-clears-link-alarm.md)
 - [A wildcard rule compared another rule's channel](bugs/alarms/rule-wildcard-matches-expression-rule.md)
 - [A wildcard skipped a listed channel that was once an expression rule](bugs/alarms/rule-wildcard-skips-listed-computed-channel.md)
+- [A late critical raise was corrected to the time of an earlier, low edit](bugs/alarms/second-shore-escalated-raise-corrected-to-earlier-edit.md)
 - [Two copies of a disk missed alarms, and repeated others unmarked](bugs/alarms/two-disk-copies-miss-and-repeat-alarms.md)
 
 ### Cluster
@@ -375,6 +376,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [fastparquet misread exports](bugs/history/parquet-export-misread-by-fastparquet.md)
 - [The month's recipe billed the time of faults](bugs/history/recipe-bills-faults-at-the-mean.md)
 - [Exports of samples ignored --timezone](bugs/history/sample-export-ignores-timezone.md)
+- [A meter that restarted after its fault added its error value or its lifetime total](bugs/history/second-shore-meter-restart-after-fault-counts-total.md)
 - [Late rows missed the statistics if their span was open at the sealing](bugs/history/storage-interleaved-late-rows-miss-statistics.md)
 - [A meter's error value counted as energy if it lasted over an hour](bugs/history/storage-long-counter-fault-counts-as-energy.md)
 - [A lost file of rollups failed windows up to 32 days away](bugs/history/storage-lost-file-fails-windows-of-other-days.md)
@@ -719,6 +721,15 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A change of `source.security` locked the device out](bugs/sources/peer-opcua-security-change-locks-out-device.md)
 - [A structure was decoded with its former definition](bugs/sources/peer-opcua-structure-change-swaps-members.md)
 - [A server's limits were applied in the wrong direction](bugs/sources/peer-opcua-unequal-buffers-prevent-connection.md)
+- [The test for a bound client ID prevented the connection](bugs/sources/second-device-binding-test-prevents-connection.md)
+- [A computed channel that read another mixed scans](bugs/sources/second-device-chained-channel-mixes-scans.md)
+- [With `time_resolution`, a crash stored a pulse twice](bugs/sources/second-device-crash-repeats-or-drops-pulse.md)
+- [A false `and` erased the excursion before it](bugs/sources/second-device-decided-result-erases-excursion.md)
+- [A retained input was forgotten after an edit, or with a resolution](bugs/sources/second-device-list-edit-forgets-slow-input.md)
+- [Only the first file of dead letters gave computed results](bugs/sources/second-device-many-dead-letters-skip-results.md)
+- [A resting input stopped a computed channel for 10 s](bugs/sources/second-device-resting-input-stalls-result.md)
+- [A true result erased the false ones before it](bugs/sources/second-device-true-result-erases-earlier-results.md)
+- [An input that skipped its `interval` made a result stale](bugs/sources/second-device-unchanged-input-makes-result-stale.md)
 - [A structured quality was ignored](bugs/sources/source-bad-quality-object-is-good.md)
 - [A bad status code was ignored](bugs/sources/source-bad-status-code-is-good.md)
 - [A batch that needed two types lost readings](bugs/sources/source-batch-needs-int-and-uint.md)
