@@ -235,7 +235,8 @@ func TestSequencesOfZerosAndErrorValuesAddNoIncrease(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			isShort := seed%2 == 0
-			readings := generateFaultyReadings(rand.New(rand.NewPCG(seed, 2)), map[bool]int{true: 10, false: 85}[isShort])
+			random := rand.New(rand.NewPCG(seed, 2))
+			readings := generateFaultyReadings(random, map[bool]int{true: 10, false: 85}[isShort])
 			f := newSealingFixture(t, vfs.NewMem(), rollupOptions)
 			f.saveReadings(f.addMeter(newMeterChannel(time.Minute, 0.5*float64(seed/2%2))), readings, true)
 			for range 2 {
@@ -250,7 +251,7 @@ func TestSequencesOfZerosAndErrorValuesAddNoIncrease(t *testing.T) {
 						excess := window.Increase.Value - window.Increase.Bound - readings[len(readings)-1].total
 						if window.HasIncrease &&
 							(excess > 0 || isShort && !isIncreaseWithinBound(window, reference.lowIncrease)) {
-							t.Fatalf("minute %d has the increase %+v", (window.FromMs-startMs)/minuteMs, window.Increase)
+							t.Fatalf("minute %d: increase %+v", (window.FromMs-startMs)/minuteMs, window.Increase)
 						}
 					}
 				}
