@@ -13,19 +13,27 @@ import (
 
 func TestBudgetHoldsWhileNoGatewayHearsShore(t *testing.T) {
 	t.Parallel()
-	const budget = 200_000
+	const budget, outage = 200_000, 20 * time.Minute
 	s := newSiteWithBackup(t, satellite, 0, budget)
 	s.setPrimaryDown(true)
 	dead := satellite
 	dead.DownlinkDown = true
 	s.shore.Backup.SetConditions(s.now, dead)
-	s.run(20 * time.Minute)
+	s.run(outage)
 	var spentBytes int64
 	for _, core := range s.cores {
 		spentBytes += int64(core.sender.TakeLinkStatuses(s.now + time.Minute)[1].Usage.DayBytes)
 	}
 	if spentBytes > budget {
 		t.Errorf("the gateways have counted %d bytes, expected at most %d", spentBytes, budget)
+	}
+	// The simulated link has no handshakes, so a restart stands for the one that the gateway permits.
+	s.shore.Backup.SetConditions(s.now, satellite)
+	core := s.cores[0]
+	elapsed := s.runUntil(outage, func() bool { return core.TakeDialPermit(s.now, linksim.ReplicaCount) })
+	s.shore.Restart(0)
+	if elapsed += s.runUntil(outage, func() bool { return core.isLinkUp }); elapsed > outage {
+		t.Error("the gateway has not noticed the link's return")
 	}
 }
 
