@@ -654,7 +654,7 @@ A second model accepted that from the diff.
 ## Changes after a4617861
 
 An independent, model-made review covered each change. "By reading" means that the verdict rests on the diff alone. The reviewer wrote
-the corrections in the first table, and ran each on the product with and without the planted fault.
+the corrections in the first table (1129ce3c, 4a848ddf, 5618d3f3 and the test of the ration), and they have had no second review.
 
 ### Weaker, and corrected
 
@@ -662,11 +662,22 @@ the corrections in the first table, and ran each on the product with and without
 | --- | --- | --- | --- | --- |
 | af4ccb31 | `FollowsRemoval` lets a reading be raised again after its alarm was removed. Seed 97000002 of the operators' test must pass. | No. The repeat was a [bug of the twin](bugs/alarms/returning-channel-repeats-raise.md). | With that fix undone, the seed passes with the exemption, and fails without it. | The exemption is gone. The seed is `TestReadingIsNotRaisedAgainAfterItsAlarmWasRemoved`, and the alarm tests pass with `-seeds 500`. |
 | ae54c7db, f7d03a56 | The checker accepts a clear while the rule excludes the stream, and fails an alarm that stays active. An excluded reading justifies an inactive end. | Yes: it expected an alarm that no rule evaluates to stay active. | A twin that never clears it fails. One that dates the clear 50 ms late passed 200 seeds. | The clear must have the edit's time, or follow a raise that can have been recorded during the exclusion. The late clear now fails. |
-| 94b41956 | `.ci/run-known-bugs` runs a reproduction up to three times, for 600 s each instead of 570 s in all. | Only for a race, and no known bug was one. | With a stub, a set-up error, a timeout, a pass and a failed control each passed CI if the next run was as expected. The former script fails all four. | Only a pass is repeated, and only if the reproduction's directory has a file `race`. The others fail again. |
+| 94b41956 | `.ci/run-known-bugs` runs a reproduction up to three times, for 600 s each instead of 570 s in all. | Only for a race. | With a stub, a set-up error, a timeout, a pass and a failed control each passed CI if the next run was as expected. The former script fails all four. | Only a pass is repeated, and only if the reproduction's directory has a file `race`. The others fail again. |
 | d352422d | Two tests of directory backups no longer expect a restore to refuse a damaged or missing sealed file. | Yes: one file cost the whole backup. | A restore that stops at a damaged file fails. One that stops at a missing file, or omits a file without naming it, passed the package's tests of backups and restores. | `TestRestoreLeavesOutAMissingFileAndNamesIt` fails both. |
 | 5c02ae08 | The test of ID tokens installs its provider's endpoints, and gains cases. | No, but its mock had no endpoint for user info. | Discovery no longer ran: one that expects another issuer's tokens passed. | The mock serves its metadata, and that fault fails. |
 | ff86e61a | `TestUpgradeFromRelease` runs every new twin with `GOMAXPROCS=1`. | It could not show the deadlock. | By reading, no twin then applied a release's log in parallel. | Only the first twin has one core. The four releases pass, and the upgrade from 23608a3 fails with the deadlock planted. |
 | af4ccb31 | A reading on a replaced disk needs an uncertain gap instead of any gap, unless the return of a closed copy has made it untraceable. | Too lenient. | By reading: stricter, except that an untraceable timestamp also excused a later row with the same time. | That excuse needs a replaced disk too. The tests of disks, clean stops and dense faults pass with `-seeds 500`. |
+| 99c5cc81 | `TestBudgetHoldsWhileNoGatewayHearsShore`, which is newer than the release, no longer waits for the link's return. | Yes: the ration now goes to handshakes, which the simulated link lacks. | A ration that stops for good passed every test of the gateway and the link. | The test waits for a permit to dial and then for the link, within the same 20 minutes. That fault fails. |
+
+### Weaker, and not corrected
+
+The release had none of these tests.
+
+| Commit | Change | Was the old test wrong? | Review |
+| --- | --- | --- | --- |
+| 6a6b5f14 | Two tests no longer expect two crashed twins to serve before the third one's replacement runs. A restart beside a wiped twin now follows that twin's admission as a learner. | Yes: that excuse [lost saved readings](decisions/restart-witnesses.md). | Accepted, as availability given up. The first case is the expected failure `backup-replacing-lost-twin-leaves-site-down`. The former set-up of the second still fails: if a twin crashes while another is wiped, the site waits for an unrelated twin that is down. No test shows that. |
+| 3ac806d1 | `TestTwoTwinsConfirmARevisionThatReplacesTheThird` completes a rollout before it kills the twins. | Not shown. It hung once, probably because a catalog without a revision confirms none without a quorum. | Not accepted: the set-up avoids a suspected bug of the product. The former set-up passed 68 of 68 runs, so the cause is unconfirmed. |
+| 23adf6b2 | Removes the expected failure `limit-backfill-of-other-sites-blinds-site`. | It passed twice, although the bug is open. | Not replaced, by reading. The README lists that bug among those without a test. |
 
 ### As strict or stricter
 
@@ -677,7 +688,7 @@ the corrections in the first table, and ran each on the product with and without
 | af4ccb31 | The rows that a closed copy undoes are untraceable only if shore's present state knows no start among them. | Too lenient: any rollback in the scenario excused them. | Stricter, by reading: equal without a rollback, and a subset with one. |
 | af4ccb31, dfc43b95 | A row may be refused or not live after a restore only below the as-of floor, or while its time is ahead. | Too lenient. | Stricter, by reading: three excuses each gain a condition, and the fourth is the same. The existing runs keep their durations. |
 | af4ccb31 | The audit lets a widening hold for the values of the message that also has a later channel list. | Yes: those rows can precede the list. | As strict. Its test plants a wider bound, and the same bound in a later message, and both are reported. |
-| 72518266 | The audit takes a `link` alarm from the journal too, before it demands a `device` alarm (ALM-10). | Yes: its polls missed a short one, after which the documented hold-off applies. | As strict, by reading: the same 35 s, counted from a recorded raise. |
+| 72518266 | The audit takes a `link` alarm from the journal too, before it demands a `device` alarm (ALM-10). | Yes: its polls missed a short one, after which the documented hold-off applies. | As strict: the same 35 s, counted from a recorded raise. With a twin that raises no `device` alarm, a run of 120 s reports 150 violations. |
 | af4ccb31, bd926bc3 | The audit excuses no gap for a rollback or power loss, and an empty `lost` gap only if it is uncertain. It reports skipped link data. | Too lenient. | Stricter, by reading. |
 | af4ccb31 | Two open seeds must fail with only their own violation. | Too lenient. | Stricter, by reading. |
 | af4ccb31 | `TestWipedReplicaReceivesHistory` sends its 25 large commands as a burst again. | No. | Stricter, by reading: it undoes ba9c786b, and the helper still waits for every command. |
@@ -689,11 +700,12 @@ the corrections in the first table, and ran each on the product with and without
 | 8007f898 | `TestDeploymentThatHasLostItsDataCannotReplaceItsBackup` takes `--before` from the restore's refusal. | No. | Stricter. It fails a restore that asks for no epoch, and one that ignores `--before`. |
 | 55071037 | `TestRowOfReplacedDeviceIsDropped` fills the field that now indexes devices. | No. | As strict: it fails without the comparison of the row's device. |
 | 191acfa7, 5fcc2ee8 | The planted bugs "raise no late alarm" and "drop the alarm of a removed channel" follow the source. | They no longer matched it. | As strict: both compile, and 33 and 34 seeds fail. |
+| 67f4da5c | The planted bug "give an edit's raise to two excursions" follows the source. | It no longer matched it. | As strict: 3 seeds fail. |
 | cd670ed8, 3a99a234 | A planted bug can have two edits, or a test in another package. Malformed link data ends a simulation. | No. | Stricter, by reading. |
 | 3c4aba89 | The test of named guards shares its body, and advances one tick before its last frame. | No. | As strict: its assertions are the same, and the release's version still passes. |
 | 94b41956 | CI gains a short audit and the release's modules, and runs the known bugs in a later group. | No. | Stricter, by reading: no step is removed. |
 | 4c64ae7f, 82cb39c2, b7e3c40d, ae37625d, fad2ad15, 684edccb, 857fc28b, d352422d, 1b286a7b | Tests follow new signatures, the release's number and a longer message. Helpers and tests move, lines are wrapped, and the OPC UA servers gain commands. | No. | As strict, by reading. |
-| 958b6f45, 622eac65, 5582ecc5, da93ebaa, ff70ad8b, a0cdf7a0, afb71b86, 7806e806, d458979d, b4b60599 | Tests that are newer than the release follow later fixes. | | By reading, they remove no check that the release had. |
+| 958b6f45, 622eac65, 5582ecc5, da93ebaa, ff70ad8b, a0cdf7a0, afb71b86, 7806e806, d458979d, b4b60599, 21790652, da219e36, 95aedb39, d10c1c70, ac582b33, be881a70, 9192798b, 191085d2, bc31eb5c | Tests that are newer than the release follow later fixes. Two older ones move lines into helpers. | | By reading, they remove no check that the release had. |
 
 ### Reproductions
 
