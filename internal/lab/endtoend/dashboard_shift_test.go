@@ -117,7 +117,8 @@ func TestDashboardHandsOverATurbineThatIsOutOfService(t *testing.T) {
 	p.waitForText(".tile, #device-service",
 		`a Running\|b Out of service\|Out of service until .*, by control: `+comment)
 	f.setTemperature("east/b", 6)
-	p.waitForText("#critical, #alarm-rows .badge", `No critical alarm is active(\|out of service until [^|]*){2}`)
+	p.waitForText("#critical, #alarm-rows .badge", `1 critical alarm active and silenced: trip east/b/temperature `+
+		`\(out of service\)(\|out of service until [^|]*){2}`)
 
 	p.click(`#views [value="fleet"]`)
 	p.waitForText("#reporting-state", "1 out of service")
