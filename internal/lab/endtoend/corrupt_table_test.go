@@ -19,9 +19,9 @@ func TestP3ReplicaWithACorruptTableExitsAndRejoins(t *testing.T) {
 	s := newSite(t, deploy.DeviceGroup{})
 	p := s.startProducer(deviceNode, "speed")
 	s.waitUntilPlaced()
-	// The newest frames are in snapshots, so it takes this many rows to reach the database.
-	for index := range 20_000 {
-		p.writeRow(s.start.Add(time.Duration(index)*100*time.Millisecond), float64(index*index%1601))
+	// The newest frames are in snapshots, so it takes this many rows to fill several blocks of the database.
+	for index := range 200_000 {
+		p.writeRow(s.start.Add(time.Duration(index)*10*time.Millisecond), float64(index*index%1601))
 	}
 	readings := p.finish()
 
@@ -38,7 +38,8 @@ func TestP3ReplicaWithACorruptTableExitsAndRejoins(t *testing.T) {
 		content, err := os.ReadFile(path)
 		s.requireSuccess(err)
 		if bytes.Contains(content, []byte("s"+siteName+"\x00")) {
-			copy(content, bytes.Repeat([]byte{0xa5}, 16))
+			// The first block has keys that the first log entry reads, and only a read of history reaches the middle.
+			copy(content[len(content)/2:], bytes.Repeat([]byte{0xa5}, 16))
 			s.requireSuccess(os.WriteFile(path, content, 0o600))
 		}
 	}
