@@ -408,6 +408,8 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [On a link with a budget, a running gateway missed the twins' start](bugs/link/record-metered-gateway-misses-start-of-twins.md)
 - [A refused gateway dialled without a pause](bugs/link/refused-gateway-has-no-backoff.md)
 - [A gateway never found a site that had moved during an outage](bugs/link/replica-gateway-misses-moves-during-outage.md)
+- [One cut-off twin stopped the search for a moved site](bugs/link/second-core-cut-off-twin-stops-search.md)
+- [The search closed the session in which it had found the site](bugs/link/second-core-search-closes-session-that-found-site.md)
 - [A backlog of the priority with the shorter lag limit was not widened](bugs/link/shorter-lag-limit-backlog-is-not-widened.md)
 - [A small backfill lengthened every `high` frame](bugs/link/small-backfill-lengthens-high-frames.md)
 - [Training took calm rows for expensive ones](bugs/link/training-selects-calm-windows.md)
@@ -728,6 +730,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A retained input was forgotten after an edit, or with a resolution](bugs/sources/second-device-list-edit-forgets-slow-input.md)
 - [Only the first file of dead letters gave computed results](bugs/sources/second-device-many-dead-letters-skip-results.md)
 - [A resting input stopped a computed channel for 10 s](bugs/sources/second-device-resting-input-stalls-result.md)
+- [A silent input hid a result that did not need it](bugs/sources/second-device-silent-input-hides-decided-source.md)
 - [A true result erased the false ones before it](bugs/sources/second-device-true-result-erases-earlier-results.md)
 - [An input that skipped its `interval` made a result stale](bugs/sources/second-device-unchanged-input-makes-result-stale.md)
 - [A structured quality was ignored](bugs/sources/source-bad-quality-object-is-good.md)

@@ -258,7 +258,6 @@ func (s *replicaSession) delayNextDial() {
 // handleDatagram takes an acknowledgement or a placement. The caller holds the lock.
 func (s *replicaSession) handleDatagram(datagram []byte) error {
 	g := s.gateway
-	g.search.isAnswered = true
 	placement, err := dtls.ParsePlacement(datagram)
 	if err != nil {
 		return err
@@ -267,6 +266,9 @@ func (s *replicaSession) handleDatagram(datagram []byte) error {
 		return g.core.HandleDatagram(clock.Now(), s.index, datagram)
 	}
 	g.core.sender.ChargeBudget(s.route.linkName, len(datagram)+link.PacketOverhead)
+	if s.route.Name == g.search.twinName {
+		g.search.isAnswered = true
+	}
 	if g.placement == nil || placement.Generation >= g.placement.Generation {
 		g.placement = placement
 		g.startSessions(g.listReplicas())

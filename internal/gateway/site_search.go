@@ -15,28 +15,30 @@ const searchBackoff, maxSearchInterval = 4, 5 * time.Minute
 type siteSearch struct {
 	// upTime is when the link was last up, and dueTime when the next twin is dialed.
 	upTime, dueTime time.Duration
-	// isAnswered means that a twin has sent a datagram since the last searchSite, and so knows where the site is.
+	// isAnswered means that the twin being dialed has sent its placement since the last searchSite.
 	isAnswered bool
 	// nextIndex is an index of Gateway.configured. twinName is that of the twin being dialed, or empty.
 	nextIndex int
 	twinName  string
 }
 
-// searchSite dials the next twin while the link is down and no twin answers. The caller holds the lock.
+// searchSite dials the next twin while the link is down, even if a replica answers: one that is cut off from its peers
+// has an outdated placement. The caller holds the lock.
 func (g *Gateway) searchSite(now time.Duration) {
 	search := &g.search
-	if g.core.isLinkUp || search.upTime == 0 {
-		search.upTime, search.isAnswered = now, true
+	if search.isAnswered {
+		search.isAnswered = false
+		g.stopSearchSessions()
 	}
-	if !search.isAnswered && now < search.dueTime {
+	if g.core.isLinkUp || search.upTime == 0 {
+		// The link may be up through the twin being dialed, before its placement has arrived.
+		search.upTime, search.dueTime = now, now+dialTimeout
+	}
+	if now < search.dueTime {
 		return
 	}
 	search.dueTime = now + min(max((now-search.upTime)/searchBackoff, dialTimeout), maxSearchInterval)
 	g.stopSearchSessions()
-	if search.isAnswered {
-		search.isAnswered = false
-		return
-	}
 	for range g.configured {
 		next := g.configured[search.nextIndex%len(g.configured)]
 		if search.nextIndex++; !g.isReplica(next.Name) {
