@@ -26,3 +26,8 @@
 | Narrowing a device's last rule removes its unacknowledged `device` alarm. | That alarm says only that the device's alarms are undetermined, and it has none left. The journal has the raise and the removal. |
 | Restoring a backup of 20 s before raised the `link` alarm for 1 to 3 s. | It is true: no stream has a live value until its device has registered in the new epoch. |
 | `alarm-rule-created-in-outage-misses-excursions` once gave 7 raises for 8 excursions, at a load average of 100. | Three more runs at a load of about 100 gave 8 of 8 on all six devices, as did five before. Its writer can skip an excursion of 0.3 s if it stalls. |
+
+## Seen once
+
+One run of `second-shore-escalated-raise-corrected-to-earlier-edit` waited 60 s for the critical raise of an excursion that two edits had met
+during an outage. It did not recur in nine runs, and was not traced. It could be a missed page.

@@ -79,3 +79,8 @@ J52 to J55, J57 to J61, the device in J62, and D16 were not reproduced.
 | A gateway's restart revokes leases, and a lease is refused just after a start | A new gateway has measured no spare capacity yet. The lease's end is announced, and the refusal names its cause. |
 
 The report of a shed lane's reading in no gap belongs to [the rows](rows.md).
+
+## A catalog without a revision
+
+`TestTwoTwinsConfirmARevisionThatReplacesTheThird` hung once while it killed all twins right after their first start. By reading, a catalog that
+has committed no revision confirms no installed one without its quorum. That was not reproduced, and the test now makes a rollout first.

@@ -71,4 +71,4 @@ gateway need not state, and no longer does. The allocator's missing slack is the
 
 With three twins on one core and eleven simulated sites, ten of which return from an outage of 40 minutes, the eleventh was stale or unavailable
 for 44 to 49 of 60 s (`limit-backfill-of-other-sites-blinds-site`). Each site's limiter has floors that no delay of `Apply` lowers, and shore
-has no shared limit. No fix was attempted. The script depends on the core's speed and passed in a later run, so CI does not run it.
+has no shared limit. No fix was attempted. The script depends on the core's speed: on another machine it passes, also with a4617861. So CI does not run it.
