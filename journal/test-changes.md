@@ -654,7 +654,7 @@ A second model accepted that from the diff.
 ## Changes after a4617861
 
 An independent, model-made review covered each change. "By reading" means that the verdict rests on the diff alone. The reviewer wrote
-the corrections in the first table (1129ce3c, 4a848ddf, 5618d3f3 and the test of the ration), and they have had no second review.
+the corrections in the first table (1129ce3c, 4a848ddf, 5618d3f3 and b7655aab), and they have had no second review.
 
 ### Weaker, and corrected
 
@@ -678,6 +678,7 @@ The release had none of these tests.
 | 6a6b5f14 | Two tests no longer expect two crashed twins to serve before the third one's replacement runs. A restart beside a wiped twin now follows that twin's admission as a learner. | Yes: that excuse [lost saved readings](decisions/restart-witnesses.md). | Accepted, as availability given up. The first case is the expected failure `backup-replacing-lost-twin-leaves-site-down`. The former set-up of the second still fails: if a twin crashes while another is wiped, the site waits for an unrelated twin that is down. No test shows that. |
 | 3ac806d1 | `TestTwoTwinsConfirmARevisionThatReplacesTheThird` completes a rollout before it kills the twins. | Not shown. It hung once, probably because a catalog without a revision confirms none without a quorum. | Not accepted: the set-up avoids a suspected bug of the product. The former set-up passed 68 of 68 runs, so the cause is unconfirmed. |
 | 23adf6b2 | Removes the expected failure `limit-backfill-of-other-sites-blinds-site`. | It passed twice, although the bug is open. | Not replaced, by reading. The README lists that bug among those without a test. |
+| 8330485b, 9730d2fe | `TestSequencesOfZerosAndErrorValuesAddNoIncrease` draws the error value 999,999,999 instead of 2,147,483,647. | No. It had found a bug. | Accepted, since `TestRiseBetweenTwoSimilarErrorValuesIsNoIncrease` keeps that bug as an expected failure. With the former value 5 of 60 seeds fail, and none once 4,294,967,295 is not drawn beside it. |
 
 ### As strict or stricter
 
@@ -700,6 +701,10 @@ The release had none of these tests.
 | 8007f898 | `TestDeploymentThatHasLostItsDataCannotReplaceItsBackup` takes `--before` from the restore's refusal. | No. | Stricter. It fails a restore that asks for no epoch, and one that ignores `--before`. |
 | 55071037 | `TestRowOfReplacedDeviceIsDropped` fills the field that now indexes devices. | No. | As strict: it fails without the comparison of the row's device. |
 | 191acfa7, 5fcc2ee8 | The planted bugs "raise no late alarm" and "drop the alarm of a removed channel" follow the source. | They no longer matched it. | As strict: both compile, and 33 and 34 seeds fail. |
+| dc5b7a2e | `TestP3ReplicaWithACorruptTableExitsAndRejoins` writes ten times the rows, and damages the middle of a table instead of its start. | Yes: expiry now reads the first block, so the twin could exit, rightly, before the test saw it ready. | As strict for damage that a read finds: the assertions are the same, and it fails a twin that leaves no marker of the damage. It does not test damage that a log entry finds. |
+| eb8dc534 | The dashboard's bar must name a silenced critical alarm. | Yes: it expected "No critical alarm is active" while one was. | As strict, by reading: an exact text, and the same badges. |
+| 40147680 | `TestWildcardFollowsTheNodeWithTheLatestRevision` replaces the test of the majority rule, and isolates no node. | Yes: outdated twins could outvote the present plan. | As strict. Its first case has the former expectation, and fails a client that never drops a site. |
+| 136e4ec8 | The search for a site must continue while a twin answers. | Yes: a cut-off twin's answers paused it. | As strict, by reading: the limit of 40 dials stays, and the minimum rises to 12. |
 | 67f4da5c | The planted bug "give an edit's raise to two excursions" follows the source. | It no longer matched it. | As strict: 3 seeds fail. |
 | cd670ed8, 3a99a234 | A planted bug can have two edits, or a test in another package. Malformed link data ends a simulation. | No. | Stricter, by reading. |
 | 3c4aba89 | The test of named guards shares its body, and advances one tick before its last frame. | No. | As strict: its assertions are the same, and the release's version still passes. |
