@@ -49,7 +49,7 @@ type siteHandler[Message any] struct {
 
 // follow handles the messages of each site that a pattern selects, now or later, until a handler or a request fails.
 func (k streamKind[Request, Message]) follow(ctx context.Context, c *Client, patterns []pattern.Pattern) error {
-	routes, err := c.findRoutes(ctx, patterns)
+	routes, err := c.findRoutes(ctx, patterns, false)
 	if err != nil {
 		return err
 	}
@@ -77,7 +77,7 @@ func (k streamKind[Request, Message]) follow(ctx context.Context, c *Client, pat
 			return group.Wait()
 		}
 		// The running sites report a lasting failure; a transient one is retried next time.
-		routes, _ = c.findRoutes(ctx, patterns)
+		routes, _ = c.findRoutes(ctx, patterns, false)
 	}
 }
 

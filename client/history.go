@@ -67,7 +67,7 @@ func (c *Client) ReadHistory(ctx context.Context, query Query, visit func(*Serie
 	if err != nil {
 		return err
 	}
-	routes, err := c.findRoutes(ctx, patterns)
+	routes, err := c.findRoutes(ctx, patterns, true)
 	var partial PartialError
 	for index, r := range routes {
 		reader := historyReader{series: Series{Site: r.site}, visit: func(series *Series) error {

@@ -149,7 +149,7 @@ func (c *Client) refreshRoutes() {
 func isSiteWildcard(p pattern.Pattern) bool { return !p.Site.IsLiteral() }
 
 // findRoutes returns a route to each site that a pattern selects. Each has its own pool, for one stream.
-func (c *Client) findRoutes(ctx context.Context, patterns []pattern.Pattern) ([]route, error) {
+func (c *Client) findRoutes(ctx context.Context, patterns []pattern.Pattern, waitsForAll bool) ([]route, error) {
 	sites, err := c.ListSites(ctx)
 	hasWildcard := slices.ContainsFunc(patterns, isSiteWildcard)
 	if err != nil && (hasWildcard || !failover.IsUnavailable(err)) {
@@ -157,7 +157,7 @@ func (c *Client) findRoutes(ctx context.Context, patterns []pattern.Pattern) ([]
 	}
 	var listingURLs map[string][]string
 	if hasWildcard {
-		sites, listingURLs = c.reconcileSites(ctx, sites)
+		sites, listingURLs = c.reconcileSites(ctx, sites, waitsForAll)
 	}
 	listedCount := len(sites)
 	for _, p := range patterns {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -137,6 +139,45 @@ func TestWildcardFollowsTheNodeWithTheLatestRevision(t *testing.T) {
 		expect.NoError(t, err)
 		expect.Equal(t, fmt.Sprint("samples with the revisions ", test.revisions), sampleCounts, test.expected)
 	}
+}
+
+func TestExportIncludesASiteThatOnlyTheLastNodeToAnswerLists(t *testing.T) {
+	c := apitest.NewFleet(t, 3, map[string][]int{site: {0, 1, 2}, "holm": {0, 1, 2}})
+	query := client.Query{Patterns: []string{"*/*/speed"}, From: time.UnixMilli(c.NowMs())}
+	for _, name := range []string{site, "holm"} {
+		c.AddDevice(name, "wtg1").Write(readings{"speed": 1.0})
+	}
+	c.Advance(time.Millisecond)
+	outdatedTokens := apitest.ListTokens()
+	outdatedTokens[0].Sites = []string{site}
+	c.Nodes[0].Server.SetAccounts(outdatedTokens, nil)
+	c.Nodes[1].Server.SetAccounts(outdatedTokens, nil)
+	distantURL := startDelayProxy(t, c.Nodes[2].URL)
+	reader, sites := c.NewClient(apitest.ReadToken, c.Nodes[0].URL, c.Nodes[1].URL, distantURL), map[string]bool{}
+	err := reader.ReadHistory(t.Context(), query, func(series *client.Series) error {
+		sites[series.Site] = true
+		return nil
+	})
+	expect.Equal(t, "the export is complete, or fails", err != nil || len(sites) == 2, true)
+}
+
+// startDelayProxy returns a URL whose connections reach the node at url after 100 ms.
+func startDelayProxy(t *testing.T, url string) string {
+	listener := expect.Must(net.Listen("tcp", "127.0.0.1:0"))
+	t.Cleanup(func() { _ = listener.Close() })
+	go func() {
+		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
+			go func() {
+				defer connection.Close()
+				time.Sleep(100 * time.Millisecond)
+				if node, err := net.Dial("tcp", strings.TrimPrefix(url, "http://")); err == nil {
+					go func() { _, _ = io.Copy(node, connection); _ = node.Close() }()
+					_, _ = io.Copy(connection, node)
+				}
+			}()
+		}
+	}()
+	return "http://" + listener.Addr().String()
 }
 
 func TestEachSiteNameSelectsOnlyItsOwnHistory(t *testing.T) {

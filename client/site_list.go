@@ -11,13 +11,14 @@ import (
 	"twinsync.example/twinsync/internal/protocol/failover"
 )
 
-// siteListTimeout limits the wait for the nodes' lists while half of the nodes are silent.
+// siteListTimeout limits the wait for the lists of silent nodes.
 const siteListTimeout = 2 * time.Second
 
 // reconcileSites adds the other nodes' sites to one node's list, and removes those that a later revision lacks, because
 // a node that is cut off answers from an outdated plan. listingURLs holds the nodes that list each added site.
+// Most nodes can be outdated, so a caller that does not ask again sets waitsForAll.
 func (c *Client) reconcileSites(
-	ctx context.Context, sites []*apiv1.Site,
+	ctx context.Context, sites []*apiv1.Site, waitsForAll bool,
 ) (_ []*apiv1.Site, listingURLs map[string][]string) {
 	urls := c.options.URLs
 	if len(urls) == 1 {
@@ -46,7 +47,7 @@ func (c *Client) reconcileSites(
 	newestListings, newestRevision, answerCount := map[string]uint64{}, uint64(0), 0
 	isUnlisted := func(site *apiv1.Site) bool { return listingURLs[site.GetName()] == nil }
 	for range urls {
-		if answerCount > len(urls)/2 && !slices.ContainsFunc(sites, isUnlisted) {
+		if !waitsForAll && answerCount > len(urls)/2 && !slices.ContainsFunc(sites, isUnlisted) {
 			break
 		}
 		next := <-replies
