@@ -20,9 +20,9 @@ func (p Point) getLow() float64 { return p.Value - p.Bound }
 
 func (p Point) getHigh() float64 { return p.Value + p.Bound }
 
-// isJumpAfter reports whether a counter has more than doubled from previous to p.
+// isJumpAfter reports whether a counter has risen to p, which is more than twice the magnitude of previous.
 func (p Point) isJumpAfter(previous Point) bool {
-	return previous.getHigh() >= 0 && p.getLow() > 2*previous.getHigh()
+	return p.getLow() > 2*math.Abs(previous.getHigh())
 }
 
 // isIrregularAfter reports whether an increase needs both p and previous, so that no Summary may hide the step.
