@@ -385,6 +385,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [The repair copied replaced statistics over right ones](bugs/history/storage-repair-copies-replaced-statistics.md)
 - [An undone renumbering renamed the expired states of 0.5.0](bugs/history/storage-undone-rollout-relabels-released-states.md)
 - [The upgrade removed the increases of a counter that is reset regularly](bugs/history/storage-upgrade-removes-increase-of-reset-counter.md)
+- [A counter's return from -1 added its lifetime total](bugs/history/third-negative-error-value-counts-total.md)
 - [Rollups of an unknown definition vanished](bugs/history/unknown-definition-drops-rollups.md)
 - [The first fraction doubled the windows of a channel](bugs/history/windows-split-by-inferred-type.md)
 
@@ -558,6 +559,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A window was complete before its last seconds had arrived](bugs/reads/read-window-complete-before-arrival.md)
 - [Two answers were rounded to the wrong side](bugs/reads/rounded-answers.md)
 - [One token's subscriptions could starve a node](bugs/reads/subscriptions-take-all-cpu.md)
+- [An export omitted a site if the outdated twins answered first](bugs/reads/third-outdated-twins-answer-first.md)
 - [The exports of two tokens blocked a third token's](bugs/reads/two-tokens-hold-all-scans.md)
 
 ### Rows
