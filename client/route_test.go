@@ -168,7 +168,7 @@ func startDelayProxy(t *testing.T, url string) string {
 	go func() {
 		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
 			go func() {
-				defer connection.Close()
+				defer func() { _ = connection.Close() }()
 				time.Sleep(100 * time.Millisecond)
 				if node, err := net.Dial("tcp", strings.TrimPrefix(url, "http://")); err == nil {
 					go func() { _, _ = io.Copy(node, connection); _ = node.Close() }()

@@ -265,18 +265,18 @@ func TestSequencesOfZerosAndErrorValuesAddNoIncrease(t *testing.T) {
 func TestReturnFromANegativeErrorValueIsNoIncrease(t *testing.T) {
 	t.Parallel()
 	for errorValue, lastMinute := range map[float64]int{-1: 29, -9999: 53} {
-		readings := make([]meterReading, 2*60+1)
-		for minute := range readings {
-			readings[minute] = meterReading{timeMs: startMs + int64(minute)*minuteMs, value: 5_000_000 + 10*float64(minute)}
-			if 29 <= minute && minute <= lastMinute {
-				readings[minute].value = errorValue
+		values := make([]float64, 2*60+1)
+		for minute := range values {
+			if values[minute] = 5_000_000 + 10*float64(minute); 29 <= minute && minute <= lastMinute {
+				values[minute] = errorValue
 			}
 		}
+		readings := listMinuteReadings(values...)
 		f := newSealingFixture(t, vfs.NewMem(), rollupOptions)
 		f.saveReadings(f.addMeter(newMeterChannel(time.Minute, 0)), readings, true)
 		for _, window := range f.readWindows("meter", startMs, startMs+2*hourMs, history.RollupLength) {
 			if window.HasIncrease && !isIncreaseWithinBound(window, 100) {
-				t.Errorf("error value %v, minute %d: increase %+v", errorValue, (window.FromMs-startMs)/minuteMs, window.Increase)
+				t.Errorf("error value %v, at %d: increase %+v", errorValue, window.FromMs, window.Increase)
 			}
 		}
 	}

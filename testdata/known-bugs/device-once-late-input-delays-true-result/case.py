@@ -1,4 +1,4 @@
-import json, time
+import json
 from cluster import *
 from peers import *
 from sources import *
