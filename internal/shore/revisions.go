@@ -99,7 +99,9 @@ func (n *Node) askPeer(
 func (n *Node) confirmAccounts(settings *config.Twin) {
 	if !settings.IsProvisional() {
 		n.api.SetRevision(settings.GetRevision().GetNumber())
-		n.api.RecordEndedSessions(account.Settings{OIDC: settings.OIDC, Revision: settings.GetRevision()})
+		n.api.RecordEndedSessions(account.Settings{
+			OIDC: settings.OIDC, Revision: settings.GetRevision(), RolloutTimes: n.getCatalogState().GetRolloutTimes(),
+		})
 	}
 }
 

@@ -45,6 +45,8 @@ func (s *Sessions) chooseIssueTime(started *session) time.Time {
 type Settings struct {
 	OIDC     *config.OIDC
 	Revision *revision.Revision
+	// RolloutTimes holds when revisions have come into force, by number, as far as the twin knows.
+	RolloutTimes map[uint64]time.Time
 }
 
 // findChangeTime returns the earliest time at which a revision can have replaced previous, which is nil at a start. A
@@ -60,7 +62,11 @@ func findChangeTime(previous *Settings, next Settings) time.Time {
 			number = next.Revision.Ancestors[index]
 		}
 	}
-	// A revision's number is its Unix time in milliseconds.
+	if rolloutTime, found := next.RolloutTimes[number]; found {
+		// Cluster time can be ahead of the clock that dates sessions.
+		return slices.MinFunc([]time.Time{rolloutTime, time.Now()}, time.Time.Compare).UTC()
+	}
+	// A revision's number is the Unix time of its `apply` in milliseconds.
 	return time.UnixMilli(int64(number)).UTC()
 }
 

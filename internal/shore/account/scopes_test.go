@@ -18,7 +18,7 @@ func TestTwinThatStartsLateEndsOnlyTheSessionsFromBeforeAChange(t *testing.T) {
 	numbers, provider := []uint64{getNumber(0), getNumber(10), getNumber(20)}, getProviderHash(newSettings())
 	withRevision := func(oidc *config.OIDC, index int) Settings {
 		header := revision.Header{Number: numbers[index], Ancestors: numbers[:index]}
-		return Settings{oidc, &revision.Revision{Manifest: revision.Manifest{Header: header}}}
+		return Settings{OIDC: oidc, Revision: &revision.Revision{Manifest: revision.Manifest{Header: header}}}
 	}
 	for scope, editFormer := range map[string]func(*config.OIDC){
 		formatUserScope("a"):          func(former *config.OIDC) { former.BlockedUsers = []string{"a"} },
@@ -31,4 +31,17 @@ func TestTwinThatStartsLateEndsOnlyTheSessionsFromBeforeAChange(t *testing.T) {
 		expect.NoError(t, RecordEndedSessions(log, nil, first), RecordEndedSessions(log, &first, last))
 		expect.Equal(t, "the end of "+scope, log.GetScopeEnd(scope).Unix(), getTime(10).Unix())
 	}
+}
+
+func TestLongerLifetimeRevivesNoSessionThatEndedBeforeItsRollout(t *testing.T) {
+	rolloutTime := time.Now().Add(-time.Minute).Truncate(time.Second)
+	number := uint64(rolloutTime.Add(-10 * time.Hour).UnixMilli())
+	previous := Settings{OIDC: newSettings()}
+	previous.OIDC.SessionLifetime = time.Second
+	next := Settings{newSettings(), &revision.Revision{}, map[uint64]time.Time{number: rolloutTime}}
+	next.Revision.Number = number
+	log := audit.NewMemoryLog()
+	expect.NoError(t, RecordEndedSessions(log, &previous, next))
+	expect.Equal(t, "the start of the last ended session",
+		log.GetScopeEnd(formatProviderScope(getProviderHash(next.OIDC))).Unix(), rolloutTime.Unix()-1)
 }

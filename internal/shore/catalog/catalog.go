@@ -24,6 +24,8 @@ const (
 	// maxUploadCount limits the incomplete uploads. A further one replaces the oldest.
 	maxUploadCount  = 4
 	maxJournalCount = 1000
+	// deliveredByDirectory is the Entry.DeliveredBy of a revision that no rollout has published.
+	deliveredByDirectory = "a twin's directory"
 )
 
 // Entry records that a revision has come into force.

@@ -45,7 +45,19 @@ func (v TwinView) IsAheadOfCatalog() bool { return v.InUse.GetNumber() > v.Catal
 
 // NewOwnUpload returns the upload of InUse. A barrier must precede it, because the revision can have been published
 // through another twin, which the journal then says.
-func (v TwinView) NewOwnUpload() *Upload { return NewUpload(v.InUse, "a twin's directory", true) }
+func (v TwinView) NewOwnUpload() *Upload { return NewUpload(v.InUse, deliveredByDirectory, true) }
+
+// GetRolloutTimes returns when each rollout in the journal was published, by revision number. It omits the revisions of
+// twins' directories, which were in force before their upload.
+func (s *State) GetRolloutTimes() map[uint64]time.Time {
+	times := map[uint64]time.Time{}
+	for _, entry := range s.Journal {
+		if entry.DeliveredBy != deliveredByDirectory {
+			times[entry.Number] = time.UnixMilli(entry.TimeMs)
+		}
+	}
+	return times
+}
 
 // Source is where a twin gets its next revision.
 type Source uint8

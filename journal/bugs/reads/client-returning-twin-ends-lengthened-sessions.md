@@ -13,5 +13,5 @@ has missed. A provisional twin records nothing.
 **Test.** `TestTwinThatStartsLateEndsOnlyTheSessionsFromBeforeAChange`.
 
 **Cost.** One audit event for each added group or provider. If the twins take a restriction at their start, a session from between its
-`apply` and that start returns when they also take its end at a start. A longer lifetime also extends the sessions that ended between its
-`apply` and its rollout.
+`apply` and that start returns when they also take its end at a start. A longer lifetime also extended the sessions that ended between its
+`apply` and its rollout, until [a later fix](client-late-rollout-revives-expired-session.md).
