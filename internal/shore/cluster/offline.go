@@ -166,8 +166,11 @@ func (backup BackupFile) stage(disk *storage.Disk, isSelected func(site string) 
 		if complete {
 			imports = append(imports, disk.BeginImport())
 		}
-		complete, err = imports[len(imports)-1].WriteChunk(chunk)
-		if err != nil {
+		staged := imports[len(imports)-1]
+		if staged.SkipDamagedFilePart(chunk) {
+			return nil
+		}
+		if complete, err = staged.WriteChunk(chunk); err != nil {
 			return fmt.Errorf("load the backup: %w", err)
 		}
 		return nil
@@ -179,7 +182,7 @@ func (backup BackupFile) stage(disk *storage.Disk, isSelected func(site string) 
 		if names := staged.ListAwaitedFiles(); err == nil && len(names) > 0 {
 			err = fmt.Errorf("the backup is incomplete: it lacks the file %s of site %q", names[0], staged.Site)
 		}
-		warnOfOmittedFiles(staged.Site, staged.LostNames)
+		warnOfOmittedFiles(staged.Site, slices.Concat(staged.LostNames, staged.DamagedNames))
 	}
 	return imports, err
 }

@@ -24,6 +24,8 @@ type ChunkReader struct {
 	FileNames []string
 	// LostNames holds the files that no node had, which a backup may therefore lack. The last chunk sets it.
 	LostNames []string
+	// DamagedNames holds the files of which SkipDamagedFilePart has skipped a part.
+	DamagedNames []string
 
 	kind  byte   // of the previous chunk
 	count uint64 // of the chunks read
@@ -60,16 +62,11 @@ func (c *ChunkReader) CopyStateFile(chunk []byte, stateFile io.Writer) error {
 
 // readChunk passes the body of the next chunk, which is of c.kind, to readBody.
 func (c *ChunkReader) readChunk(chunk []byte, readBody func(*wire.Reader) error) error {
-	size := len(chunk) - crc32.Size
-	if size < 0 || crc32.Checksum(chunk[:size], castagnoli) != binary.LittleEndian.Uint32(chunk[size:]) {
+	if !hasValidChecksum(chunk) {
 		return fmt.Errorf("chunk %d: checksum mismatch", c.count)
 	}
-	reader := wire.NewReader(chunk[:size])
-	reader.ExpectVersion("snapshot chunk", formatVersion)
-	kind, number := reader.ReadUint8(), reader.ReadUvarint()
-	if number != c.count || !slices.Contains(nextChunkKinds[c.kind], kind) {
-		reader.Fail(fmt.Errorf("number %d of kind %d is out of order", number, kind))
-	}
+	reader := wire.NewReader(chunk[:len(chunk)-crc32.Size])
+	kind := c.readKind(reader)
 	err := reader.Err()
 	if err == nil {
 		c.kind = kind
@@ -88,4 +85,38 @@ func (c *ChunkReader) readChunk(chunk []byte, readBody func(*wire.Reader) error)
 	}
 	c.count++
 	return nil
+}
+
+func hasValidChecksum(chunk []byte) bool {
+	size := len(chunk) - crc32.Size
+	return size >= 0 && crc32.Checksum(chunk[:size], castagnoli) == binary.LittleEndian.Uint32(chunk[size:])
+}
+
+// readKind reads the start of a chunk, and fails reader unless that can be the next.
+func (c *ChunkReader) readKind(reader *wire.Reader) byte {
+	reader.ExpectVersion("snapshot chunk", formatVersion)
+	kind, number := reader.ReadUint8(), reader.ReadUvarint()
+	if number != c.count || !slices.Contains(nextChunkKinds[c.kind], kind) {
+		reader.Fail(fmt.Errorf("number %d of kind %d is out of order", number, kind))
+	}
+	return kind
+}
+
+// SkipDamagedFilePart passes over chunk, and reports true, if it is a part of a sealed file that is in DamagedNames or
+// now joins them by a wrong checksum. Damage cannot give another kind of chunk both the kind and a name of FileNames.
+func (c *ChunkReader) SkipDamagedFilePart(chunk []byte) bool {
+	reader := wire.NewReader(chunk)
+	if c.readKind(reader) != chunkFile {
+		return false
+	}
+	name := reader.ReadString()
+	isKnown := slices.Contains(c.DamagedNames, name)
+	if reader.Err() != nil || !isKnown && (hasValidChecksum(chunk) || !slices.Contains(c.FileNames, name)) {
+		return false
+	} else if !isKnown {
+		c.DamagedNames = append(c.DamagedNames, name)
+	}
+	c.kind = chunkFile
+	c.count++
+	return true
 }

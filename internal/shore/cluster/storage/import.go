@@ -107,10 +107,12 @@ func (i *Import) closeFiles() error {
 }
 
 // ListAwaitedFiles returns the sealed files that the store of a complete import lists, and that it has not brought.
-// It omits the lost ones.
+// It omits the lost and the damaged ones.
 func (i *Import) ListAwaitedFiles() []string {
 	names, _ := i.SplitFileNames(nil)
-	return slices.DeleteFunc(names, func(name string) bool { return slices.Contains(i.copiedFiles, name) })
+	return slices.DeleteFunc(names, func(name string) bool {
+		return slices.Contains(i.copiedFiles, name) || slices.Contains(i.DamagedNames, name)
+	})
 }
 
 // FetchFile copies the file called name through readPart, unless the disk already holds it intact.
