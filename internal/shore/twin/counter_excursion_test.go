@@ -28,6 +28,13 @@ func isIncreaseWithinBound(window history.Window, expected float64) bool {
 	return window.HasIncrease && math.Abs(window.Increase.Value-expected) <= window.Increase.Bound
 }
 
+func requireNoWrongIncrease(t *testing.T, window history.Window, expected float64) {
+	t.Helper()
+	if window.HasIncrease && !isIncreaseWithinBound(window, expected) {
+		t.Errorf("the increase is %v, expected %v or none", window.Increase, expected)
+	}
+}
+
 // newUndividedCounter seals readings as 0.5.0 did, with one Summary per window, and lets waitMs pass before that
 // channel becomes a counter.
 func newUndividedCounter(t *testing.T, readings []meterReading, waitMs int64) *sealingFixture {
@@ -88,14 +95,14 @@ func TestErrorValueInTheNewestSampleIsNoIncrease(t *testing.T) {
 	f := newFixture(t, Options{})
 	f.saveReadings(f.addMeter(newMeterChannel(time.Minute, 0)), listFaultyReadings(5, 5, 5, math.MaxUint32), false)
 	window := f.readWindows("meter", startMs, startMs+1, time.Hour)[0]
-	expect.Failure(t, window.HasIncrease && !isIncreaseWithinBound(window, 50), "the increase is %v", window.Increase)
+	requireNoWrongIncrease(t, window, 50)
 }
 
 func TestFallBetweenExpiredUndividedRollupsAndItsReturnAreNoIncrease(t *testing.T) {
 	t.Parallel()
 	f := newUndividedCounter(t, listFaultyReadings(40, 10, 12, 1000), 24*hourMs)
 	window := f.readWindows("meter", startMs, startMs+1, 30*time.Minute)[0]
-	expect.Failure(t, window.HasIncrease && !isIncreaseWithinBound(window, 300), "the increase is %v", window.Increase)
+	requireNoWrongIncrease(t, window, 300)
 }
 
 func TestRiseBetweenTwoSimilarErrorValuesIsNoIncrease(t *testing.T) {
@@ -104,5 +111,59 @@ func TestRiseBetweenTwoSimilarErrorValuesIsNoIncrease(t *testing.T) {
 	readings[4].value = 1 << 31
 	f.saveReadings(f.addMeter(newMeterChannel(time.Minute, 0)), readings, false)
 	window := f.readWindows("meter", startMs, startMs+1, time.Hour)[0]
-	expect.Failure(t, window.HasIncrease && !isIncreaseWithinBound(window, 100), "the increase is %v", window.Increase)
+	requireNoWrongIncrease(t, window, 100)
+}
+
+func TestRiseBetweenErrorValuesThatLastForHoursIsNoIncrease(t *testing.T) {
+	t.Parallel()
+	f, readings := newFixture(t, Options{}), listFaultyReadings(480, 30, 330, math.MaxUint32)
+	for minute := 30; minute < 150; minute++ {
+		readings[minute].value = 1 << 31
+	}
+	f.saveReadings(f.addMeter(newMeterChannel(time.Minute, 0)), readings, false)
+	for _, window := range f.readWindows("meter", startMs, startMs+8*hourMs, time.Hour) {
+		if window.HasIncrease && window.Increase.Value-window.Increase.Bound > 600 {
+			t.Errorf("the increase is %v, expected at most 600", window.Increase)
+		}
+	}
+}
+
+func TestJumpWithinAnExpiredUndividedRollupAndItsFallAreNoIncrease(t *testing.T) {
+	t.Parallel()
+	f := newUndividedCounter(t, listFaultyReadings(40, 7, 9, 999_999), 24*hourMs)
+	requireNoWrongIncrease(t, f.readWindows("meter", startMs, startMs+1, 30*time.Minute)[0], 300)
+}
+
+func TestTotalOfAMeterThatHasCountedFromZeroInItsFaultIsNoIncrease(t *testing.T) {
+	t.Parallel()
+	f, readings := newFixture(t, Options{}), listFaultyReadings(60, 10, 20, 0)
+	for minute := 10; minute <= 20; minute++ {
+		readings[minute].value = 10 * float64(minute-10)
+	}
+	f.saveReadings(f.addMeter(newMeterChannel(time.Minute, 0)), readings, false)
+	requireNoWrongIncrease(t, f.readWindows("meter", startMs, startMs+1, time.Hour)[0], 600)
+}
+
+func TestTotalOfAMeterAfterOver32DaysOfZerosIsNoIncrease(t *testing.T) {
+	t.Parallel()
+	readReturnDay := func(zeroDayCount int64) history.Window {
+		returnMs := startMs + (zeroDayCount+1)*dayMs + 12*hourMs
+		var readings []meterReading
+		for timeMs, total := int64(startMs), 50_000.0; timeMs <= returnMs+dayMs; timeMs += 6 * hourMs {
+			reading := meterReading{timeMs: timeMs}
+			if timeMs < startMs+dayMs || timeMs >= returnMs {
+				reading.value, total = total, total+10
+			}
+			readings = append(readings, reading)
+		}
+		f := newFixture(t, Options{Retention: 100 * 24 * time.Hour}) // The former total does not expire.
+		f.saveReadings(f.addMeter(newMeterChannel(6*time.Hour, 0)), readings, false)
+		return f.readWindows("meter", returnMs-1, returnMs, 24*time.Hour)[0]
+	}
+	// The meter has counted at most 40 in that day.
+	isWrong := func(window history.Window) bool {
+		return window.HasIncrease && window.Increase.Value-window.Increase.Bound > 40
+	}
+	expect.Equal(t, "whether the increase is wrong after 30 days", isWrong(readReturnDay(30)), false)
+	expect.Equal(t, "whether the increase is wrong after 34 days", isWrong(readReturnDay(34)), false)
 }

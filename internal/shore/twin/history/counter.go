@@ -44,6 +44,19 @@ func (s *Summary) canHideIrregularStep() bool {
 	return all.resetSum != 0 || all.maximum > 0 && all.maximum-all.minBound > 2*(all.minimum+all.minBound)
 }
 
+// hasTwoLevels reports whether nearly all good samples of s lie next to its minimum or its maximum. Only those give the
+// greatest variance that the mean allows, of which a steady rise has a third.
+func (s *Summary) hasTwoLevels() bool {
+	const minVarianceShare = 0.9
+	if !s.isWhole() || s.held.weight == 0 {
+		return false
+	}
+	all := s.held
+	all.add(&s.last, s.held.weight/float64(s.goodCount), 0)
+	mean := all.getScaledMean()
+	return all.squares/all.weight >= minVarianceShare*(all.maximum*sumScale-mean)*(mean-all.minimum*sumScale)
+}
+
 // counterChange is what a counter's increase between two samples has beyond the difference of their values.
 type counterChange struct {
 	// offset is the value before a reset. bound covers its error, and each other explanation of the samples.

@@ -9,8 +9,9 @@ import (
 	"twinsync.example/twinsync/internal/shore/store"
 )
 
-// counterSearchRangesMs holds how far from a read the good samples of a counter are looked for, in turn.
-var counterSearchRangesMs = [...]int64{maxExcursionMs, blockMs, monthFileMs}
+// counterSearchRangesMs holds how far from a read the good samples of a counter are looked for, in turn. The ranges
+// beyond monthFileMs serve only windowBuilder.needsFormerTotal.
+var counterSearchRangesMs = [...]int64{maxExcursionMs, blockMs, monthFileMs, 12 * monthFileMs, maxWindowRangeMs}
 
 // maxIrregularStepCount limits counterTrack.irregularSteps. A longer sequence keeps its first and its last steps.
 const maxIrregularStepCount = 16
@@ -20,6 +21,8 @@ type counterStep struct {
 	from, to Point
 	// isHidden means that the step lies within a Summary, and isUncertain that this can also have risen steadily.
 	isHidden, isUncertain bool
+	// isAbrupt means that the Summary hasTwoLevels, which a steady rise does not give.
+	isAbrupt bool
 	// isInBound means that the step's size has been added to the bound of its window.
 	isInBound bool
 }
@@ -34,6 +37,11 @@ type counterTrack struct {
 	hasSample, hasGood, hasLastGood bool
 	// irregularSteps holds the last falls and jumps between which the counter has not risen.
 	irregularSteps []counterStep
+	// The counter has rested from the last of irregularSteps until restEndMs, and has last risen to risenTo.
+	restEndMs int64
+	risenTo   Point
+	// formerTotal precedes the last sequence of irregular steps that has lowered the counter.
+	formerTotal Point
 	// hasRisen means that the counter was seen counting before irregularSteps, so they start at a true total.
 	hasRisen bool
 	// intervalMs is that of the last sample.
@@ -89,10 +97,15 @@ func (b *windowBuilder) addCounterSamples(summary *Summary) {
 		all.last.getLow() <= last.to.getHigh() {
 		// A counter that rests after a jump can be reporting an error value, whose fall lies beyond the read.
 		b.addJumpsToBounds(series)
+		track.restEndMs = all.last.TimeMs
 	}
 	change := explainRun(&all)
 	if step, found := findHiddenStep(&all); found && summary.hasRun() {
+		step.isAbrupt = step.isUncertain && summary.hasTwoLevels()
 		change = b.followExcursions(series, step, change)
+	}
+	if track.risenTo.IsResetAfter(all.last) {
+		track.risenTo = all.last
 	}
 	track.hasRisen = all.resetSum == 0 && (track.hasRisen || all.first.IsResetAfter(all.last))
 	// Other Summaries lack the bounds of their resets.
@@ -143,14 +156,15 @@ func (b *windowBuilder) followExcursions(series *seriesTotals, step counterStep,
 	}
 	last := track.getLastIrregularStep()
 	if last != nil && step.from.getLow() > last.to.getHigh() {
-		track.irregularSteps = track.irregularSteps[:0]
+		b.endIrregularSteps(series, step)
 	}
 	switch index := slices.IndexFunc(track.irregularSteps, step.undoesStep); {
 	case index >= 0 && (isFall || step.to.TimeMs-last.to.TimeMs <= maxExcursionMs):
 		change.isUnexplained = true
 		b.addChange(series, track.irregularSteps[index].to.TimeMs-1, step.to.TimeMs, change)
-	case !isFall && !step.isUncertain && !track.hasRisen && track.hasPositive:
-		// The read starts within a possible fault, so step can return to a total that it has not seen.
+	case !isFall && !step.isUncertain && (!track.hasRisen && track.hasPositive ||
+		index < 0 && step.undoesStep(counterStep{from: track.formerTotal})):
+		// step can return to a total that the read has not seen, or end a fault in which the meter has counted from 0.
 		change.bound, step.isInBound = change.bound+step.to.getHigh()-step.from.getLow(), true
 	case index >= 0:
 		change.bound += track.irregularSteps[index].from.getHigh() - step.from.getLow()
@@ -164,7 +178,32 @@ func (b *windowBuilder) followExcursions(series *seriesTotals, step counterStep,
 		track.irregularSteps = slices.Delete(track.irregularSteps, maxIrregularStepCount/2, maxIrregularStepCount/2+1)
 	}
 	track.irregularSteps = append(track.irregularSteps, step)
+	track.restEndMs, track.risenTo = step.to.TimeMs, step.to
+	first := track.irregularSteps[0]
+	if first.isUncertain {
+		first = step
+	}
+	if step.to.IsResetAfter(first.from) {
+		track.formerTotal = first.from
+	}
 	return change
+}
+
+// endIrregularSteps clears the irregular steps of series, because the counter has risen between them and next. If next
+// takes them all back, and the rise was brief and less than a jump, it can have led from one error value to another.
+func (b *windowBuilder) endIrregularSteps(series *seriesTotals, next counterStep) {
+	track := &series.counter
+	if last := track.getLastIrregularStep(); !last.isUncertain && next.to.IsResetAfter(next.from) &&
+		!next.from.isJumpAfter(last.to) && track.risenTo.TimeMs-track.restEndMs <= maxExcursionMs &&
+		next.undoesStep(track.irregularSteps[0]) {
+		b.addJumpsToBounds(series)
+		endMs := track.risenTo.TimeMs
+		if next.isHidden {
+			endMs = next.to.TimeMs
+		}
+		b.addChange(series, track.restEndMs, endMs, counterChange{bound: next.from.getHigh() - last.to.getLow()})
+	}
+	track.irregularSteps = track.irregularSteps[:0]
 }
 
 // getLastIrregularStep returns nil if t.irregularSteps is empty.
@@ -187,9 +226,11 @@ func (b *windowBuilder) addJumpsToBounds(series *seriesTotals) {
 	}
 }
 
+func (s *counterStep) canBeSteady() bool { return s.isUncertain && !s.isAbrupt }
+
 // undoesStep reports whether s returns to at least the positive start of earlier, by a fall or by a jump from below.
 func (s *counterStep) undoesStep(earlier counterStep) bool {
-	if earlier.isUncertain && !s.isHidden || s.isUncertain && !earlier.isHidden || earlier.from.getLow() <= 0 ||
+	if earlier.canBeSteady() && !s.isHidden || s.canBeSteady() && !earlier.isHidden || earlier.from.getLow() <= 0 ||
 		s.to.getHigh() < earlier.from.getLow() {
 		return false
 	}
@@ -205,6 +246,10 @@ func (b *windowBuilder) finishCounter(series *seriesTotals) {
 	track, unknown := &series.counter, counterChange{isUnexplained: true}
 	if track.hasGood && b.grid.getEndMs(track.firstMs-1) < track.firstGoodMs {
 		b.addChange(series, track.firstGoodMs-1, track.firstGoodMs, unknown)
+	}
+	if last := track.getLastIrregularStep(); last != nil && track.risenTo == last.to {
+		// No later sample shows that a jump was not to an error value.
+		b.addJumpsToBounds(series)
 	}
 	lastMs := track.lastGood.TimeMs
 	if endMs := b.grid.getEndMs(lastMs); track.hasLastGood && lastMs+track.intervalMs <= endMs &&
@@ -228,7 +273,7 @@ func (r *Reader) addCounterNeighbours(
 	for _, rangeMs := range counterSearchRangesMs {
 		fromMs, toMs := edgeMs, min(edgeMs+rangeMs, r.state.TimeMs+1)
 		if isBefore {
-			fromMs, toMs = edgeMs-rangeMs, edgeMs
+			fromMs, toMs = max(edgeMs-rangeMs, min(edgeMs-monthFileMs, 0)), edgeMs
 		}
 		if len(streams) == 0 || fromMs >= toMs {
 			return nil
@@ -245,11 +290,11 @@ func (r *Reader) addCounterNeighbours(
 		}
 		var remaining []int
 		for index, stream := range streams {
-			isLast := rangeMs == counterSearchRangesMs[len(counterSearchRangesMs)-1] || toMs > r.state.TimeMs
-			isSufficient := hasGoodSample
+			isSufficient, maxRangeMs := hasGoodSample, monthFileMs
 			if isBefore && builders[stream].needsFormerTotal {
-				isSufficient = hasPositiveSample
+				isSufficient, maxRangeMs = hasPositiveSample, maxWindowRangeMs
 			}
+			isLast := rangeMs == maxRangeMs || toMs > r.state.TimeMs
 			if !isLast && !slices.ContainsFunc(found[index], isSufficient) {
 				remaining = append(remaining, stream)
 				continue
