@@ -131,3 +131,30 @@ func TestWildcardSelectsAListedChannelThatWasAnExpressionRule(t *testing.T) {
 		f.expectAlarms(t, "a/hot unacknowledged ")
 	}
 }
+
+func TestDeployedWildcardThatMatchesOnlyExpressionRulesKeepsItsAlarm(t *testing.T) {
+	f := newFixture(t, Options{})
+	segment := f.addDevice("a", oilChannel, newExpressionChannel("oil > 1")).startSegment(schema.High, false)
+	config := newExpressionConfig(1, "oil > 1")
+	config.Rules = append(config.Rules, alarmrule.Rule{Name: "cold", Condition: "h* < 1"})
+	f.commitConfig(config)
+	countAlarms := func() (alarmCount int) {
+		f.nowMs += tickMs
+		f.save(segment.encodeNumber(f.nowMs, 0))
+		for a := range f.site.GetAlarms().IterateAlarms(alarm.SelectAll(), false) {
+			if a.Channel == "hot" {
+				alarmCount++
+			}
+		}
+		return alarmCount
+	}
+	expect.Equal(t, "the number of alarms before the upgrade", countAlarms(), 1)
+	f.applyInput(Input{Capabilities: capability.AlarmEpisodes})
+	expect.Equal(t, "the number of alarms after the upgrade", countAlarms(), 1)
+	f.restoreSnapshot(f.takeSnapshot())
+	expect.Equal(t, "the number of alarms after a restart", countAlarms(), 1)
+	config.Revision++
+	config.Rules[len(config.Rules)-1].Condition = "h* < 2"
+	f.commitConfig(config)
+	expect.Equal(t, "the number of alarms after an edit of the threshold", countAlarms(), 1)
+}

@@ -12,4 +12,4 @@
 
 **Test:** `TestApplyRefusesAWildcardThatMatchesOnlyExpressionRules`.
 
-**Cost:** Such a rule that is already deployed has no stream from the activation of `alarm-episodes` until it names the channel.
+**Cost:** Such a rule that is already deployed had no stream from the activation of `alarm-episodes`, until [a later fix](deployed-wildcard-loses-its-only-streams.md).

@@ -55,8 +55,7 @@ func (e *Engine) ActivateEpisodes(host Host, nowMs int64) {
 			p.activateDescriptions()
 		}
 	}
-	// Wildcards select fewer channels from now on.
-	e.rules = e.newRuleSet(e.rules.byName)
+	e.hideRuleChannels(host.ListDevices())
 	e.BindDevices(host, host.ListDevices(), nowMs)
 }
 

@@ -63,6 +63,22 @@ func (e *Engine) newRuleSet(byName map[string]*rule) ruleSet {
 
 // hidesChannel reports whether r skips channel, even if its pattern matches.
 func (s *ruleSet) hidesChannel(r *rule, channel *schema.Channel) bool {
-	return channel.IsComputed() && !r.Set.Pattern.Channel.IsLiteral() &&
+	return channel.IsComputed() && !r.Set.Pattern.Channel.IsLiteral() && !r.selectsRuleChannels &&
 		s.ruleChannels[ruleChannel{channel.Name, channel.Expression}]
+}
+
+// hideRuleChannels makes wildcards skip the channels of expression rules from now on. It exempts each rule that would
+// then have no stream on devices, because those channels are what its author has meant.
+func (e *Engine) hideRuleChannels(devices []DeviceInfo) {
+	next, hasOtherStream := e.newRuleSet(e.rules.byName), map[*rule]bool{}
+	for _, info := range devices {
+		for _, m := range e.rules.listMatches(info.Name, info.Schema) {
+			hasOtherStream[m.rule] = hasOtherStream[m.rule] ||
+				!next.hidesChannel(m.rule, &info.Schema.Channels[m.channel])
+		}
+	}
+	for r, hasOther := range hasOtherStream {
+		r.selectsRuleChannels = !hasOther
+	}
+	e.rules = next
 }
