@@ -23,13 +23,14 @@ type PlannedConfig struct {
 	revision uint64
 	// command is nil if the configuration is too large for the log.
 	command []byte
+	// content is what command encodes, and source describes its revision.
+	content twin.SiteConfig
+	source  *twin.RetentionSource
 	// unconfirmed is the installed revision if the node's settings are provisional, or else nil.
 	unconfirmed *revision.Revision
 }
 
-// EncodeSiteConfig returns the log command that commits the part of settings for site. It fails if that exceeds
-// core.MaxCommandBytes.
-func EncodeSiteConfig(settings *config.Twin, site string) ([]byte, error) {
+func newSiteConfig(settings *config.Twin, site string) twin.SiteConfig {
 	nodes := settings.Planned[site]
 	siteConfig := twin.SiteConfig{
 		Revision: settings.Topology.Generation, Gateways: nodes.Gateways, RemovedDevices: settings.RemovedDevices[site],
@@ -43,6 +44,13 @@ func EncodeSiteConfig(settings *config.Twin, site string) ([]byte, error) {
 		siteConfig.Devices = append(siteConfig.Devices,
 			twin.PlannedDevice{Name: name, IsCommissioned: !slices.Contains(nodes.Uncommissioned, name)})
 	}
+	return siteConfig
+}
+
+// EncodeSiteConfig returns the log command that commits the part of settings for site. It fails if that exceeds
+// core.MaxCommandBytes.
+func EncodeSiteConfig(settings *config.Twin, site string) ([]byte, error) {
+	siteConfig := newSiteConfig(settings, site)
 	command := WrapConfigCommand(&siteConfig)
 	if len(command) > core.MaxCommandBytes {
 		return nil, fmt.Errorf("the %d devices and %d planned alarm rules take %d bytes, and the limit is %d; "+
@@ -60,7 +68,20 @@ func WrapConfigCommand(siteConfig *twin.SiteConfig) []byte {
 // NewPlannedConfig returns the error of EncodeSiteConfig beside a configuration that is never proposed.
 func NewPlannedConfig(settings *config.Twin, site string) (*PlannedConfig, error) {
 	command, err := EncodeSiteConfig(settings, site)
-	return &PlannedConfig{revision: settings.Topology.Generation, command: command}, err
+	return &PlannedConfig{
+		revision: settings.Topology.Generation, command: command, content: newSiteConfig(settings, site),
+		source: NewRetentionSource(settings, site),
+	}, err
+}
+
+// encodeFor returns p.command, with the retention that site keeps after a restore.
+func (p *PlannedConfig) encodeFor(site *twin.Site) []byte {
+	content := p.content
+	content.RetentionMs = site.ChooseRetentionMs(p.source, content.RetentionMs)
+	if command := WrapConfigCommand(&content); len(command) <= core.MaxCommandBytes {
+		return command
+	}
+	return p.command
 }
 
 func (n *Node) setPlannedConfigs(settings *config.Twin) {
@@ -101,6 +122,7 @@ func (n *Node) findPlannedConfig(group *cluster.Group) *PlannedConfig {
 
 // ConfigStatus is what a replica knows of its site's configuration.
 type ConfigStatus struct {
+	site    *twin.Site
 	inForce *twin.SiteConfig
 	// planned is nil if a peer has brought a topology with the site, which the node's settings lack, or if those are
 	// provisional.
@@ -113,7 +135,7 @@ type ConfigStatus struct {
 
 // NewConfigStatus describes a replica of site.
 func NewConfigStatus(site *twin.Site, planned *PlannedConfig, newestGeneration uint64) ConfigStatus {
-	return ConfigStatus{site.GetConfig(), planned, site.GetAlarms().Sequence == 0, newestGeneration}
+	return ConfigStatus{site, site.GetConfig(), planned, site.GetAlarms().Sequence == 0, newestGeneration}
 }
 
 func (n *Node) getConfigStatus(group *cluster.Group) ConfigStatus {
@@ -152,7 +174,7 @@ func (p *ConfigProposer) TakeCommand(now time.Duration, status ConfigStatus) []b
 		return nil
 	}
 	p.retryTime = now + configRetryInterval
-	return status.planned.command
+	return status.planned.encodeFor(status.site)
 }
 
 // configProgress is what proposeConfigs has done for one replica.

@@ -24,12 +24,12 @@ func TestOutdatedConfigurationReplacesNoNewerOne(t *testing.T) {
 		status                 ConfigStatus
 		isProposed, blocksData bool
 	}{
-		"new site":                 {ConfigStatus{empty, planned, true, 6}, true, true},
-		"site of a later plan":     {ConfigStatus{empty, nil, true, 6}, false, true},
-		"rollback":                 {ConfigStatus{empty, planned, false, 5}, true, true},
-		"rollback, outdated files": {ConfigStatus{empty, planned, false, 6}, false, false},
-		"upgrade":                  {ConfigStatus{&twin.SiteConfig{Revision: 5}, planned, false, 5}, true, true},
-		"upgrade, outdated files":  {ConfigStatus{&twin.SiteConfig{Revision: 6}, planned, true, 6}, false, false},
+		"new site":                 {ConfigStatus{nil, empty, planned, true, 6}, true, true},
+		"site of a later plan":     {ConfigStatus{nil, empty, nil, true, 6}, false, true},
+		"rollback":                 {ConfigStatus{nil, empty, planned, false, 5}, true, true},
+		"rollback, outdated files": {ConfigStatus{nil, empty, planned, false, 6}, false, false},
+		"upgrade":                  {ConfigStatus{nil, &twin.SiteConfig{Revision: 5}, planned, false, 5}, true, true},
+		"upgrade, outdated files":  {ConfigStatus{nil, &twin.SiteConfig{Revision: 6}, planned, true, 6}, false, false},
 	} {
 		expect.Equal(t, name, []bool{test.status.needsProposal(), test.status.BlocksLinkData()},
 			[]bool{test.isProposed, test.blocksData})

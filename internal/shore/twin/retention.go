@@ -116,18 +116,48 @@ func (s *sharedState) keepRetentionOfBackup() {
 	}
 }
 
-// noteRetentionChange precedes the replacement of the SiteConfig by next. An operator who changes the retention after a
-// restore has chosen the new one.
-func (s *sharedState) noteRetentionChange(next *SiteConfig) {
-	if restored := s.policy.stored.Restored; restored.Revision != 0 && s.config.IsCommitted() &&
-		next.Revision > restored.Revision && next.RetentionMs != s.config.RetentionMs {
+// ChooseRetentionMs returns the SiteConfig.RetentionMs to propose for the revision of source, whose plan has plannedMs.
+// It is at least that of a restored backup until an operator consents, because channel lists expire by it.
+func (s *Site) ChooseRetentionMs(source *RetentionSource, plannedMs int64) int64 {
+	s.stateMutex.Lock()
+	defer s.stateMutex.Unlock()
+	if s.loadExpiryLimits() != nil {
+		return plannedMs // The next Apply fails too.
+	}
+	restored := s.policy.stored.Restored
+	if restored.Revision == 0 || source.includesRevision(restored.Revision) ||
+		restored.IsEndedBy(source.Revision, plannedMs) {
+		return plannedMs
+	}
+	return max(plannedMs, restored.RetentionMs)
+}
+
+// noteRetentionChange follows each SiteConfig, and is part of each sweep, because the node can get that revision later.
+// An operator who changes the retention after a restore has chosen the new one.
+func (s *sharedState) noteRetentionChange() {
+	restored, plannedMs := s.policy.stored.Restored, s.config.RetentionMs
+	if restored.Revision == 0 || !s.config.IsCommitted() {
+		return
+	}
+	// That can be a result of ChooseRetentionMs, and only the node's settings then have the plan's.
+	if plannedMs == restored.RetentionMs {
+		if !s.isSourceCommitted() {
+			return
+		}
+		plannedMs = s.policy.own.readingsMs
+	}
+	if restored.IsEndedBy(s.config.Revision, plannedMs) {
 		s.setRestoredRetention(history.RestoredRetention{})
+	} else if restored.PlannedMs != plannedMs {
+		restored.PlannedMs = plannedMs
+		s.setRestoredRetention(restored)
 	}
 }
 
 // advanceHorizons is part of each sweep. Readings stay until their rollups are sealed, which takes longer than their
 // retention if the replica catches up from the log, lacks a file or fails to write one.
 func (s *sharedState) advanceHorizons() {
+	s.noteRetentionChange()
 	if revision, source := s.policy.stored.Restored.Revision, s.policy.source; revision != 0 &&
 		s.isSourceCommitted() && (source == nil || source.includesRevision(revision)) {
 		s.setRestoredRetention(history.RestoredRetention{})

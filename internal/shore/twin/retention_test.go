@@ -181,7 +181,41 @@ func TestChannelListsOfARestoredSiteOutliveAnOutdatedRetention(t *testing.T) {
 	f.advance(3 * hourMs)
 	f.installRetention(time.Hour, newRetentionSource(10))
 	f.applyInput(Input{Epoch: 7, IsRollback: true})
-	f.commitRetention(10, time.Hour)
+	f.proposeRetention()
 	f.advance(minuteMs)
-	expect.Failure(t, f.site.retention.horizonMs > startMs, "the expiry of a channel list has moved the horizon")
+	expect.Equal(t, "whether the horizon has moved", f.site.retention.horizonMs > startMs, false)
+}
+
+// proposeRetention commits the installed revision as the replica proposes it.
+func (f *fixture) proposeRetention() {
+	source := f.options.RetentionSource
+	retentionMs := f.site.ChooseRetentionMs(source, f.options.Retention.Milliseconds())
+	f.commitRetention(source.Revision, time.Duration(retentionMs)*time.Millisecond)
+}
+
+func TestRestoredSiteProposesTheRetentionOfItsBackupUntilAnOperatorConsents(t *testing.T) {
+	for _, consent := range []struct {
+		retention time.Duration
+		source    *RetentionSource
+	}{
+		{2 * time.Hour, newRetentionSource(40, 30)}, {5 * time.Hour, newRetentionSource(40, 30)},
+		{time.Hour, newRetentionSource(40, 30, 20)},
+	} {
+		f := newSiteWithRetention(t)
+		f.installRetention(time.Hour, newRetentionSource(10))
+		f.applyInput(Input{Epoch: 7, IsRollback: true})
+		for _, revision := range []uint64{10, 30} {
+			f.installRetention(time.Hour, newRetentionSource(revision))
+			f.advance(minuteMs)
+			f.proposeRetention()
+			f.expectExpiry("under an outdated plan", false, false, false)
+			expect.Equal(t, "the retention of the outdated plan", f.site.GetConfig().RetentionMs, 5*hourMs)
+		}
+		f.installRetention(consent.retention, consent.source)
+		f.advance(minuteMs)
+		f.proposeRetention()
+		f.advance(minuteMs)
+		expect.Equal(t, "the retention with consent", f.site.GetConfig().RetentionMs, consent.retention.Milliseconds())
+		expect.Equal(t, "the restored revision", f.site.GetRestoredRevision(), 0)
+	}
 }

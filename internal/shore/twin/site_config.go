@@ -33,8 +33,8 @@ type SiteConfig struct {
 	WatchedChannels []alarmrule.WatchedChannels
 	// LagLimits defaults to schema.DefaultLagLimits.
 	LagLimits schema.LagLimits
-	// RetentionMs is what devices are told. Options.Retention cannot serve, because a Directive must be the same on
-	// all replicas.
+	// RetentionMs is what devices are told, and when channel lists expire. Options.Retention cannot serve, because
+	// those must be the same on all replicas. See Site.ChooseRetentionMs.
 	RetentionMs int64
 
 	// isCommitted is false until the log of the present epoch has a SiteConfig.
@@ -156,9 +156,9 @@ func (c *controller) applyConfig(data []byte) {
 
 // setConfig applies all of config but its alarm.Plan.
 func (c *controller) setConfig(config *SiteConfig) {
-	c.noteRetentionChange(config)
 	previous := c.config
 	c.config = config
+	c.noteRetentionChange()
 	// Subscribers hold the stale limits of their streams.
 	c.entry.resetsView = c.entry.resetsView || config.LagLimits != previous.LagLimits
 	for _, device := range c.devices {

@@ -18,6 +18,5 @@ number is higher.
 `TestRemovedSiteFollowsTheDescendantsOfItsLastRevision`, and the simulation's
 `TestTwinsWithAFormerRevisionExpireNothing`, which finds the bug when it is planted again.
 
-**Cost.** A twin that refuses a revision expires no statistics or alarms. One case remains: a device at its limit of
-channel lists loses the unused ones, and the horizon passes their rows, by the committed retention alone, because that
-is part of `Apply`.
+**Cost.** A twin that refuses a revision expires no statistics or alarms. One case needed
+[a later fix](../history/restored-site-expires-channel-lists.md).

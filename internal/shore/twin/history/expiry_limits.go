@@ -11,6 +11,13 @@ import (
 type RestoredRetention struct {
 	Revision    uint64
 	RetentionMs int64
+	// PlannedMs is the retention of the last plan that the site has committed since the restore, or 0 if it is unknown.
+	PlannedMs int64
+}
+
+// IsEndedBy reports whether the plan of a later revision, with plannedMs, changes the retention.
+func (r RestoredRetention) IsEndedBy(revision uint64, plannedMs int64) bool {
+	return revision > r.Revision && r.PlannedMs != 0 && plannedMs != r.PlannedMs
 }
 
 // ExpiryLimits holds what keeps a replica from expiring history. Replicas may differ in it.
@@ -29,7 +36,7 @@ type SealedMark struct{ UptimeMs, TimeMs int64 }
 func (a *Archive) ReadExpiryLimits() (limits ExpiryLimits, err error) {
 	err = iterate(a.store.DB.NewIter, getPrefixRange(a.newKey(tableRestoredRetention)),
 		func(_ []byte, value *wire.Reader) error {
-			limits.Restored = RestoredRetention{value.ReadUvarint(), value.ReadVarint()}
+			limits.Restored = RestoredRetention{value.ReadUvarint(), value.ReadVarint(), value.ReadVarint()}
 			return nil
 		})
 	markErr := iterate(a.store.DB.NewIter, getPrefixRange(a.newKey(tableSealedMark)),
@@ -46,8 +53,8 @@ func (a *Archive) WriteRestoredRetention(restored RestoredRetention) error {
 	if restored.Revision == 0 {
 		writer.deleteKey(key)
 	} else {
-		writer.setLocalValue(key,
-			binary.AppendVarint(binary.AppendUvarint(nil, restored.Revision), restored.RetentionMs))
+		value := binary.AppendVarint(binary.AppendUvarint(nil, restored.Revision), restored.RetentionMs)
+		writer.setLocalValue(key, binary.AppendVarint(value, restored.PlannedMs))
 	}
 	return writer.Commit()
 }
