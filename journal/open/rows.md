@@ -32,10 +32,6 @@ did not recur. A black-box checker has since reported it in two runs with restor
 then one device's disk was replaced before shore had heard of it, and another returned to a cleanly closed copy. Both look like rows of the
 table above, which the audit does not excuse. It also reports the first 150 ms after a power loss in no gap, which is not traced.
 
-A slow `high` lane's first frame after a rollout looks like a [one-way frame](../bugs/rows/record-lost-downlink-reads-as-no-data.md), so a channel that is no
-longer sampled reads `pending` until the second. Shore would need a mark on such frames, and so a capability. Undoing that rule would bring
-back a certain `no_data` for rows that exist.
-
 A live sample that has expired between two retained late ones leaves no gap if those are at most 1.5 intervals apart
 (`TestLiveSampleThatHasExpiredBetweenCloseLateOnesIsInAGap`, an expected failure). A mark would have to outlive the retention of its row.
 

@@ -122,6 +122,16 @@ func TestRowsOfALaneThatTrailsOneWayFramesArePending(t *testing.T) {
 	f.expectGaps("temperature", f.nowMs, history.Gap{FromMs: startMs + 100, ToMs: f.nowMs})
 }
 
+func TestEmptyFirstFrameOfHighMakesNoSilentChannelPending(t *testing.T) {
+	f := newFixture(t, Options{})
+	device := f.addDevice("a")
+	f.save(device.startSegment(schema.Low, false).encodeTimes(startMs))
+	f.nowMs += 120_000
+	f.runLive(device.startSegment(schema.High, false), 1000)
+	f.save(device.startSegment(schema.High, false).encodeTimes())
+	f.expectGaps("temperature", f.nowMs, history.Gap{FromMs: startMs + 100, ToMs: f.nowMs})
+}
+
 func newChannelsWithHighTemperature() []schema.Channel {
 	channels := newTestChannels()
 	channels[1].Priority = schema.High

@@ -233,7 +233,8 @@ func (d *deviceState) appendUnsentTimes(
 }
 
 // trailsOneWayFrames reports whether the lane with priority has sent nothing since High's newest segment, which has one
-// frame and a fresh value. Without a downlink each frame of High is such a segment, and the other lanes only spool.
+// frame with rows and a fresh value. Without a downlink each frame of High is such a segment, and the other lanes only
+// spool. The frame that starts a segment after a rollout has no row.
 func (d *deviceState) trailsOneWayFrames(priority schema.Priority, config *SiteConfig, nowMs int64) bool {
 	high, hasFreshValue := &d.lanes[schema.High], false
 	for column := range high.values {
@@ -242,6 +243,6 @@ func (d *deviceState) trailsOneWayFrames(priority schema.Priority, config *SiteC
 	}
 	return hasFreshValue && d.lanes[priority].minSegment < high.minSegment &&
 		slices.ContainsFunc(d.segments, func(g *segment) bool {
-			return g.span.Priority == schema.High && d.isLive(g) && g.nextSequence == 1
+			return g.span.Priority == schema.High && d.isLive(g) && g.nextSequence == 1 && g.span.HasRows()
 		})
 }

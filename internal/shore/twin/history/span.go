@@ -130,6 +130,9 @@ func NewSpan(id SpanID, identity uint64, channels *schema.Schema, priority schem
 // GetID returns the span's ID.
 func (s *Span) GetID() SpanID { return s.id }
 
+// HasRows reports whether a frame of the span has a row.
+func (s *Span) HasRows() bool { return s.rows != emptyRange }
+
 func (s *Span) isClosedBefore(uptimeMs int64) bool { return s.isClosed && s.closedMs < uptimeMs }
 
 // GetChannels returns the channels of the span's lane.
