@@ -42,6 +42,14 @@ func (d *Device) SetTimesEstimated(isEstimated bool) {
 	d.sender.SetTimesEstimated(isEstimated)
 }
 
+// SetSampledInOrder states whether the sampled rows of all channels are written in order of time. Computed channels
+// then wait for no late input.
+func (d *Device) SetSampledInOrder(isInOrder bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.sender.SetSampledInOrder(isInOrder)
+}
+
 func convertRowTime(origin time.Time, originMs, timeMs int64) time.Duration {
 	return clock.Convert(origin) + time.Duration(timeMs-originMs)*time.Millisecond
 }

@@ -58,3 +58,35 @@ interrupted scans, whose tests pass unchanged. What remains to decide is whether
 An input that is far faster than its `interval` may report by exception, and would block results whenever it comes to rest.
 It is therefore awaited only while it arrives out of order or in batches. The first delay of such an input, or of an irregular one, cannot be
 told from rest: its results use the previous value, and only the newest is corrected.
+
+## Settled or held
+
+Three rounds of independent, model-made tests each broke the guess of "due", in both directions: wrong good results, and `high`
+results that were stale beside fresh inputs.
+
+**No guess can work.** Take `power - setpoint`, with a `high` result and a `normal` setpoint whose last sample is at 12 s. In one run
+the setpoint rests until 19 s, and in another its change at 13 s arrives at 19 s. Up to 19 s the device has received the same. The first run
+requires a number for 14 s by 16 s, and in the second that number is wrong. So a result is either late, or without a number, or open to a later
+correction. Held values already have a flag and a correction for that.
+
+**The rule.** Each input's samples arrive in order. Once it has one at or after a result's time, it is *settled*: its value at that time
+is known. A result is good only from settled inputs, and otherwise held, and a late change disputes the held results from its time on. So the waits
+no longer decide whether a good result is right, but only how often a held one is disputed. The learned period, the score of regularity, and the
+detection of batches, disorder and split scans are gone.
+
+| Option for an unsettled input | Result |
+| --- | --- |
+| `no_data` at the result's lag limit, and the result in history later | Not built. Each result beside a resting input would have no live number. |
+| Held at once | Not built. With one batch per topic, 95% of the live results would be wrong until disputed, and would raise alarms. |
+| One fixed wait, then held | Not built. It fails two existing tests, in which an input in lockstep comes 4 and 5 s late and its results must exist. An input that is always 1.2 s late would have each result disputed. |
+| **Half the time until the result is stale; until the input is stale if it is in lockstep or has just been late** | Chosen. Both exceptions are observations of the last few scans, and expire. |
+
+The randomized oracle has three inputs with random rates, rests, batches and delays of up to 12 s, four chained outputs, and crashes and clean
+restarts. In 12,000 seeds, none of 3.2 million good and 1.2 million undisputed held results differed from it. On the way it found seven
+mistakes, all in chains or restarts, such as a reader that took its source's held result after the dispute.
+
+**Cost.** A result with a slower input is held, where it was good. It is later: by 250 ms within that input's `interval`, and otherwise until its next sample, at most 1 s
+for `high` and 2 s for the others. The reproductions' `high` results had an age of up to 1.2 s. Such a result has a row of its own. The code
+did not shrink, because disputes and the recovery after a crash take what the guesses freed.
+
+**Limit.** Samples with different timestamps that count as one scan are taken as settled up to the scan's end.

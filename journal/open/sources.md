@@ -32,10 +32,8 @@ With `time_resolution`, a tag's first new change after a crash can match an equa
 the changes between them. It is then lost without a gap. An independent test saw that for 2 of 120 tags, in one run. A fix has
 to compare a channel's whole backlog with the end of its stored sequence, instead of one change at a time.
 
-## Computed channels that wait
+## Computed channels with a late input
 
-Waiting for a due input ended results that mixed scans, and made `high` results late where 0.5.0 was punctual. Three rounds of independent,
-model-made tests each found cases in which the rule for "due" guesses wrong. Four are left, and all are flagged stale: `hasBeenLate` is never
-cleared, a reader inherits its source's longer wait, and a cyclic input is awaited for its whole lag limit. The wait stays, because the former
-bug gave wrong values without a flag. Not tried: ending every wait at the result's own lag limit with `no_data`, and adding the result to
-history once the input has come.
+A result that was held, and then disputed, or that had no data because its input timed out, is not computed again. History has
+the inputs. An alarm that a held result has raised stands, as with any held value. [The decision](../decisions/computed-channels.md#settled-or-held)
+shows why no rule can avoid both that and a stale result.

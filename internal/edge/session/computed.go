@@ -28,9 +28,6 @@ type computedChannels struct {
 	// A writer's row has minWidth to maxWidth samples, so that it stays valid when computed channels at the end of
 	// the list come and go.
 	minWidth, maxWidth int
-	// callerMs is the caller's timestamp of the last row. splitsScans means that two writes in a row have had one.
-	callerMs    int64
-	splitsScans bool
 	// repeated holds, by channel, the newest sample that was skipped because an earlier session has it.
 	repeated []expression.Sample
 	// The other fields are reused.
@@ -55,7 +52,7 @@ func (s *Sender) setComputedChannels() {
 		program.InheritWindows(previous.program)
 	}
 	s.computed = computedChannels{
-		program: program, outputs: newComputedOutputs(program, channels), splitsScans: previous.splitsScans,
+		program: program, outputs: newComputedOutputs(program, channels),
 		minWidth: len(schema.TrimComputed(channels)), maxWidth: len(channels),
 		repeated: make([]expression.Sample, len(channels)), view: make(sampleView, len(channels)),
 		resultRow: spool.NewRow(s.spool.Schema()),
@@ -63,8 +60,13 @@ func (s *Sender) setComputedChannels() {
 	if s.computed.minWidth == previous.minWidth {
 		s.computed.maxWidth = max(len(channels), previous.maxWidth)
 	}
-	for _, output := range program.Outputs {
+	heldMsByName := map[string]int64{}
+	for position := range previous.outputs {
+		heldMsByName[previous.outputs[position].GetName()] = previous.outputs[position].heldMs
+	}
+	for position, output := range program.Outputs {
 		s.computed.inputs = append(s.computed.inputs, output.Inputs...)
+		s.computed.outputs[position].heldMs = heldMsByName[output.GetName()]
 	}
 	slices.Sort(s.computed.inputs)
 	s.computed.inputs = slices.Compact(s.computed.inputs)
@@ -76,8 +78,10 @@ func newComputedOutputs(program *expression.Program, channels []schema.Channel) 
 		o := &outputs[position]
 		*o = computedOutput{
 			Output: output, staleAfter: channels[output.Channel].StaleAfter(limits),
-			startedAt: Never, deadline: Never, sources: make([]sampleQueue, len(output.Sources)),
+			deadline: Never, sources: make([]sampleQueue, len(output.Sources)),
 		}
+		o.maxWait = min(o.staleAfter/2, maxInputWait)
+		o.wait = o.maxWait
 		for _, index := range output.Inputs {
 			channel := &channels[index]
 			o.inputs = append(o.inputs, computedInput{
@@ -89,6 +93,11 @@ func newComputedOutputs(program *expression.Program, channels []schema.Channel) 
 			o.sources[index].channel = outputs[source].Channel
 			o.sourceInputs = append(o.sourceInputs, outputs[source].Inputs)
 			outputs[source].readers = append(outputs[source].readers, &o.sources[index])
+		}
+	}
+	for position := range slices.Backward(program.Outputs) {
+		for _, source := range outputs[position].Sources {
+			outputs[source].maxWait = min(outputs[source].maxWait, outputs[position].maxWait)
 		}
 	}
 	return outputs
@@ -189,10 +198,15 @@ func (s *Sender) refreshQueue(q *sampleQueue) {
 	if len(q.pending) > 0 {
 		return
 	}
-	latest := s.getLatest(q.channel)
+	latest, repeated := s.getLatest(q.channel), &s.computed.repeated[q.channel]
+	if q.current.isRestored && max(latest.timeMs, repeated.TimeMs) < q.current.TimeMs {
+		return
+	} else if q.current.TimeMs != latest.timeMs {
+		q.current.scanMs = latest.timeMs
+	}
 	q.current.Sample = expression.Sample{TimeMs: latest.timeMs, QualifiedValue: latest.getValue()}
-	if repeated := s.computed.repeated[q.channel]; repeated.TimeMs > latest.timeMs {
-		q.current.Sample, q.current.source = repeated, callerTime
+	if q.current.isRestored = false; repeated.TimeMs > latest.timeMs {
+		q.current.Sample, q.current.source = *repeated, callerTime
 	} else if latest.isCallerTime {
 		q.current.source = callerTime
 	}
@@ -202,9 +216,8 @@ func (s *Sender) refreshQueue(q *sampleQueue) {
 func (s *Sender) acceptRow(now time.Duration, source timeSource) error {
 	var results []computedResult
 	if c := &s.computed; len(c.outputs) > 0 && !s.row.IsCorrection && !s.timeline.isFuture(s.row.TimeMs, now) {
-		if source == callerTime {
-			c.splitsScans = c.splitsScans || s.row.TimeMs == c.callerMs && (!s.isInScan || c.rowIndex == 0)
-			c.callerMs = s.row.TimeMs
+		if source == sampledTime && s.isSampledInOrder {
+			source = orderedTime
 		}
 		s.refreshQueues()
 		s.queueInputs(now, source)
@@ -235,6 +248,7 @@ func (s *Sender) refreshQueues() {
 
 // queueInputs passes the samples of s.row that become live, and its disputes, to the outputs.
 func (s *Sender) queueInputs(now time.Duration, source timeSource) {
+	delayMs := max(s.timeline.getTimeMs(now)-s.row.TimeMs, 0)
 	for position := range s.computed.outputs {
 		o := &s.computed.outputs[position]
 		for index, input := range o.Inputs {
@@ -242,7 +256,7 @@ func (s *Sender) queueInputs(now time.Duration, source timeSource) {
 			if quality == schema.Absent || quality != schema.DisputeMark && s.row.TimeMs <= latest.timeMs {
 				continue
 			}
-			sample := queuedSample{source: source, arrivedAt: now}
+			sample := queuedSample{source: source, arrivedAt: now, delayMs: delayMs}
 			sample.TimeMs, sample.Quality, sample.Value = s.row.TimeMs, quality, value
 			if quality == schema.DisputeMark {
 				sample.disputeStartMs = max(value.GetDisputeStartMs(s.row.TimeMs), 1)
@@ -251,6 +265,13 @@ func (s *Sender) queueInputs(now time.Duration, source timeSource) {
 				}
 			} else if latest.quality != schema.Absent {
 				sample.spacingMs = s.row.TimeMs - latest.timeMs
+			}
+			if !o.hasResult && s.hasEarlierRuns() && sample.TimeMs > s.GetNewestTimeMs(input) {
+				// The sample can be late for the results of an earlier start.
+				resultMs := s.GetNewestTimeMs(o.Channel)
+				if sample.TimeMs <= resultMs && !s.timeline.isFuture(resultMs, now) {
+					o.floorMs = resultMs
+				}
 			}
 			o.addSample(index, sample)
 		}
@@ -266,8 +287,9 @@ func (s *Sender) computeResults(now time.Duration) []computedResult {
 	c.results = c.results[:0]
 	for position := range c.outputs {
 		o, latest := &c.outputs[position], s.getLatest(c.outputs[position].Channel)
-		previous := expression.Sample{TimeMs: latest.timeMs, QualifiedValue: latest.getValue()}
-		if o.deadline = Never; o.last.TimeMs > previous.TimeMs { // A step of the clock has discarded that result.
+		previous := expression.Sample{TimeMs: max(latest.timeMs, o.floorMs), QualifiedValue: latest.getValue()}
+		// A step of the clock can have discarded the last result, and another channel list can have given it.
+		if o.deadline = Never; o.last.TimeMs > previous.TimeMs || !o.hasResult {
 			o.last.TimeMs = previous.TimeMs
 		}
 		for !c.awaitsRow(position) {
@@ -280,33 +302,47 @@ func (s *Sender) computeResults(now time.Duration) []computedResult {
 			if o.pendingCount > maxPendingSampleCount/len(c.outputs) {
 				expiry = Never
 			}
-			if slices.ContainsFunc(o.Sources, isPending) || o.mustWait(expiry, &scan, c.splitsScans, &c.view) {
+			if o.last.disputeStartMs == 0 && slices.ContainsFunc(o.Sources, isPending) {
 				break
 			}
-			o.takeScan(&scan, c.splitsScans, c.view)
-			previous = c.evaluateScan(o, previous)
+			if !o.mustWait(expiry, &scan, &c.view) {
+				previous = c.evaluateScan(o, &scan, previous)
+				continue
+			}
+			if o.late == nil || o.pendingCount == 0 {
+				break
+			}
+			o.late, o.deadline = nil, Never // The next scan supersedes this one.
 		}
 	}
 	slices.SortStableFunc(c.results, func(a, b computedResult) int { return cmp.Compare(a.TimeMs, b.TimeMs) })
 	return c.results
 }
 
-// evaluateScan adds the result of o's last scan, unless that only repeats previous, and returns o's newest result.
-func (c *computedChannels) evaluateScan(o *computedOutput, previous expression.Sample) expression.Sample {
+// evaluateScan adds the result of scan, unless that only repeats previous, and returns o's newest result.
+func (c *computedChannels) evaluateScan(
+	o *computedOutput, scan *inputScan, previous expression.Sample,
+) expression.Sample {
+	late := o.late
+	o.takeScan(scan, c.view)
 	result := expression.Sample{TimeMs: max(o.last.TimeMs, previous.TimeMs+1)}
 	if startMs := o.last.disputeStartMs; startMs != 0 {
 		result.Quality, result.Value = schema.DisputeMark, schema.Value(max(result.TimeMs-startMs, 0))
-		o.last.disputeStartMs = 0
-		o.ResetWindows()
+		if o.last.disputeStartMs = 0; scan.first.disputeStartMs == 0 {
+			o.late = late // The result with the late samples follows.
+		}
 	} else if result.QualifiedValue = o.Evaluate(&c.view, result.TimeMs); o.last.TimeMs < result.TimeMs &&
-		result.QualifiedValue == previous.QualifiedValue {
+		result.Value == previous.Value && result.Quality.GetReported() == previous.Quality.GetReported() {
 		return previous
+	}
+	if o.hasResult = true; result.Quality == schema.Held {
+		o.heldMs = result.TimeMs
 	}
 	c.results = append(c.results, computedResult{result, o.Channel, o.last.source == callerTime})
 	queued := queuedSample{Sample: result, source: o.last.source, scanMs: o.last.TimeMs}
 	for position := 0; position < len(o.inputs) && len(o.readers) > 0; position++ {
-		if o.inputs[position].isHidden {
-			queued.hiddenInputs = append(queued.hiddenInputs, o.inputs[position].channel)
+		if o.inputs[position].maxQuality != schema.Good {
+			queued.unsettledInputs = append(queued.unsettledInputs, o.inputs[position].channel)
 		}
 	}
 	for _, reader := range o.readers {
@@ -356,6 +392,9 @@ func (s *Sender) GetComputeDeadline() time.Duration {
 	}
 	return deadline
 }
+
+// SetSampledInOrder states whether WriteSampled gets the rows of all channels in order of time.
+func (s *Sender) SetSampledInOrder(isInOrder bool) { s.isSampledInOrder = isInOrder }
 
 // FlushComputed writes the results that wait for further inputs.
 func (s *Sender) FlushComputed(now time.Duration) { s.writeComputedRows(now, Never) }

@@ -1,19 +1,13 @@
 package session
 
 import (
+	"math/bits"
+	"slices"
 	"sort"
 	"time"
 
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/expression"
-)
-
-const (
-	// cyclicScore is the computedInput.regularity from which an input is expected once per period. An irregular spacing
-	// costs irregularPenalty, so that a pause does not end that, and random spacings do not reach it.
-	cyclicScore, maxScore, irregularPenalty = 8, 16, 4
-	// disorderFactor is the multiple of an input's lateness for which further samples are expected out of order.
-	disorderFactor = 3
 )
 
 // timeSource says who has given a row its timestamp.
@@ -22,6 +16,8 @@ type timeSource uint8
 const (
 	// writeTime is the time of the write, so that no earlier sample can follow.
 	writeTime timeSource = iota
+	// orderedTime is a sampledTime of a writer that gives the rows of all channels in order of time.
+	orderedTime
 	sampledTime
 	callerTime
 )
@@ -30,15 +26,19 @@ const (
 type queuedSample struct {
 	expression.Sample
 	source timeSource
-	// scanMs is TimeMs, or for a result the time of its newest input. spacingMs is the time since the previous sample.
-	scanMs, spacingMs int64
+	// isRegular means that spacingMs is within a third of the previous sample's. isRestored means that an earlier start
+	// has written the sample.
+	isRegular, isRestored bool
+	// scanMs is TimeMs, or for a result the time of its newest input. spacingMs is the time since the previous sample,
+	// and delayMs the age at arrivedAt.
+	scanMs, spacingMs, delayMs int64
 	// writeNumber is equal for the samples that the writer has given as one scan.
 	writeNumber uint64
 	arrivedAt   time.Duration
 	// disputeStartMs is the start of the range in which the channel's held samples are disputed, or 0.
 	disputeStartMs int64
-	// hiddenInputs holds the channels without which a result was evaluated.
-	hiddenInputs []int
+	// unsettledInputs holds the channels that were held or missing in the evaluation of a result.
+	unsettledInputs []int
 }
 
 // sampleQueue follows one channel for one output. current is the newest sample that its results have reached.
@@ -57,13 +57,33 @@ func (q *sampleQueue) advance() {
 	}
 }
 
+func (q *sampleQueue) countPending(endMs int64) int {
+	return sort.Search(len(q.pending), func(index int) bool { return q.pending[index].scanMs > endMs })
+}
+
 // findSample returns the newest sample up to timeMs.
 func (q *sampleQueue) findSample(timeMs int64) *queuedSample {
-	count := sort.Search(len(q.pending), func(index int) bool { return q.pending[index].scanMs > timeMs })
-	if count == 0 {
-		return &q.current
+	if count := q.countPending(timeMs); count > 0 {
+		return &q.pending[count-1]
 	}
-	return &q.pending[count-1]
+	return &q.current
+}
+
+// discardHeldResults follows an input's change at startMs that the results in q have not seen.
+func (q *sampleQueue) discardHeldResults(startMs int64) {
+	index := q.countPending(startMs - 1)
+	for later := index; later < len(q.pending); later++ {
+		if q.pending[later].Quality == schema.Held {
+			q.pending[later].Quality = schema.NoData
+		}
+	}
+	if q.current.scanMs < startMs {
+		missing := queuedSample{Sample: expression.Sample{TimeMs: startMs}, source: callerTime, scanMs: startMs}
+		missing.Quality = schema.NoData
+		q.pending = slices.Insert(q.pending, index, missing)
+	} else if q.current.Quality == schema.Held {
+		q.current.Quality = schema.NoData
+	}
 }
 
 // shiftTimes follows a step of the timeline.
@@ -83,47 +103,40 @@ func (s *queuedSample) shiftTime(stepMs int64) {
 	}
 }
 
-// computedInput is a measured channel of one output, and what its samples so far say about the next.
+// computedInput is a measured channel of one output.
 type computedInput struct {
 	sampleQueue
-	// intervalMs is the channel's Interval. timeout limits the wait for a sample that is due.
-	intervalMs int64
-	timeout    time.Duration
-	// periodMs is the usual spacing of its samples, and regularity a score of how many have had it.
-	periodMs   int64
-	regularity int
-	// latenessMs is how far it was behind or ahead of another input, which applies to the scans before disorderEndMs.
-	latenessMs, disorderEndMs int64
-	// arrivedAt is that of its newest sample. isBatched means that this came much sooner than its spacing.
-	arrivedAt time.Duration
-	isBatched bool
-	// hasBeenLate means that a sample has arrived after a later one of another input.
-	hasBeenLate bool
+	// intervalMs is the channel's Interval, and spacingMs that of its newest sample.
+	intervalMs, spacingMs int64
+	// timeout limits the wait for an input that is in lockstep or late. It counts as late until lateUntil.
+	timeout, lateUntil time.Duration
 	// presence has a bit for each of the last scans, with the latest lowest, that says whether it had a sample in it.
 	presence uint8
-	// hasSample means that it has had one under this channel list, and isMissing that a wait for the next has expired.
-	hasSample, isMissing bool
-	// isMember means that its first pending sample belongs to the scan that is being formed, and isAwaited that one may
-	// still come for it.
+	// isSkipped means that a result has been decided without its next sample while it was in lockstep, and isMissing
+	// that the timeout for that sample has expired.
+	isSkipped, isMissing bool
+	// isMember means that its first pending sample belongs to the scan that is being formed, and isAwaited that the
+	// scan waits for one.
 	isMember, isAwaited bool
-	// isHidden means that the present evaluation must not use its newest sample, which a later one may supersede.
-	isHidden bool
+	// maxQuality is Good if its sample in the present evaluation is final, Held if a late one can supersede it, and
+	// NoData if it must not be used.
+	maxQuality schema.Quality
 }
 
-func (i *computedInput) observeSpacing(spacingMs int64) {
-	if errorMs := spacingMs - i.periodMs; 3*max(errorMs, -errorMs) <= i.periodMs {
-		i.regularity, i.periodMs = min(i.regularity+1, maxScore), i.periodMs+errorMs/4
-	} else if i.regularity -= irregularPenalty; i.regularity <= 0 {
-		i.regularity, i.periodMs = 0, spacingMs
-	}
+// isSettledAt reports whether no sample up to the end of scan can still arrive.
+func (i *computedInput) isSettledAt(scan *inputScan) bool {
+	return len(i.pending) > 0 || i.current.Quality != schema.Absent && i.current.TimeMs >= scan.timeMs ||
+		i.isOrderedWith(scan)
 }
 
-// observeDisorder takes the lateness of a sample, of this input or another, behind the one at newestMs.
-func (i *computedInput) observeDisorder(newestMs, latenessMs int64) {
-	latenessMs = min(latenessMs, i.timeout.Milliseconds())
-	if endMs := newestMs + disorderFactor*latenessMs; endMs > i.disorderEndMs {
-		i.latenessMs, i.disorderEndMs = latenessMs, endMs
-	}
+// isOrderedWith reports whether the input has the same writer as scan, which gives its rows in order of time.
+func (i *computedInput) isOrderedWith(scan *inputScan) bool {
+	return scan.first.source <= orderedTime && i.current.source <= orderedTime
+}
+
+// isHeldBySource reports whether the source repeats the input's value, and disputes that itself after a late change.
+func (i *computedInput) isHeldBySource(scan *inputScan) bool {
+	return i.current.Quality == schema.Held && scan.first.source != callerTime
 }
 
 func (i *computedInput) wasInBothScans() bool { return i.presence&3 == 3 }
@@ -133,8 +146,20 @@ func (i *computedInput) isExpectedAt(timeMs int64) bool {
 	return i.wasInBothScans() && 4*(timeMs-i.current.TimeMs) >= 3*i.intervalMs
 }
 
-// isCyclicAt reports whether a sample is expected in each period. A channel that is much faster than its Interval may
-// report by exception, and is cyclic only while it comes in batches.
-func (i *computedInput) isCyclicAt(timeMs int64) bool {
-	return i.regularity >= cyclicScore && 2*i.periodMs >= i.intervalMs || i.regularity > 0 && timeMs < i.disorderEndMs
+// isInLockstep reports whether the input is expected at timeMs, and was in each of the last 8 of scanCount scans.
+func (i *computedInput) isInLockstep(timeMs int64, scanCount int) bool {
+	return i.isSkipped || i.isExpectedAt(timeMs) && bits.OnesCount8(i.presence) == min(scanCount, 8)
+}
+
+// precedesDowntime reports whether an earlier start has written current, and samples between it and scan can be lost.
+func (i *computedInput) precedesDowntime(scan *inputScan) bool {
+	return i.current.isRestored && !scan.first.isRestored && (len(i.pending) == 0 || !i.pending[0].isRestored)
+}
+
+// limitQuality returns sample with no better quality than maxQuality.
+func limitQuality(sample expression.Sample, maxQuality schema.Quality) expression.Sample {
+	if maxQuality == schema.NoData || maxQuality == schema.Held && sample.Quality == schema.Good {
+		sample.Quality = maxQuality
+	}
+	return sample
 }

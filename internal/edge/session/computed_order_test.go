@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -64,8 +65,12 @@ func TestResultsEqualTheReferenceInAnyOrderOfArrival(t *testing.T) {
 		for scan := int64(warmUpCount); scan < scanCount; scan++ {
 			first, second := a[scan], b[scan/stride]
 			timeMs, difference := max(first.timeMs, second.timeMs), int64(first.value)-int64(second.value)
-			differences = append(differences, fmt.Sprint(timeMs, " good ", difference))
-			sums = append(sums, fmt.Sprint(timeMs, " good ", difference+int64(first.value)))
+			quality := " good "
+			if timeMs > b[len(b)-1].timeMs { // No later sample of b settles it.
+				quality = " held "
+			}
+			differences = append(differences, fmt.Sprint(timeMs, quality, difference))
+			sums = append(sums, fmt.Sprint(timeMs, quality, difference+int64(first.value)))
 		}
 		// c2 reads b only through another computed channel.
 		h := newComputingHarness(t, "a - b", "c0 + a", "a - c3", "b + 0")
@@ -121,7 +126,7 @@ func TestInputThatStallsBeyondItsTimeoutGivesNoWrongResult(t *testing.T) {
 	expect.Equal(t, "the last result", results[len(results)-1], "9000 good 0")
 }
 
-func TestInputThatReportsByExceptionDelaysNoResult(t *testing.T) {
+func TestInputThatReportsByExceptionDelaysResultsOnlyBriefly(t *testing.T) {
 	h := newComputingHarness(t, "a - b")
 	channels := slices.Clone(h.sender.spool.Schema().Channels)
 	channels[1].Interval = time.Minute
@@ -131,8 +136,7 @@ func TestInputThatReportsByExceptionDelaysNoResult(t *testing.T) {
 		samples := []inputSample{{timeMs: 100 * scan, value: 9}, {timeMs: 100 * scan, channel: 1, value: 2}}
 		h.check(h.writeScan(samples[:2-scan/21]...))
 	}
-	expect.Equal(t, "the deadline", h.sender.GetComputeDeadline(), Never)
-	expect.Equal(t, "the last result", h.listComputed(0)[39], "4000 good 7")
+	expect.Equal(t, "the last result after splitScanTimeout", h.listComputed(0)[39], "4000 held 7")
 }
 
 func TestRepeatedSampleOfASlowInputCountsAfterARestart(t *testing.T) {
@@ -143,7 +147,7 @@ func TestRepeatedSampleOfASlowInputCountsAfterARestart(t *testing.T) {
 	expect.Equal(t, "whether the row was repeated", errors.Is(h.writeScan(retained), ErrRepeated), true)
 	h.check(h.writeScan(inputSample{timeMs: 900, value: 9}))
 	h.sender.FlushComputed(h.now)
-	expect.Equal(t, "c0", h.listComputed(0), []string{"100 good 3", "900 good 7"})
+	expect.Equal(t, "c0", h.listComputed(0), []string{"100 good 3", "900 held 7"})
 
 	added := schema.Channel{Name: "added", Expression: "a"}
 	h.sender.SetSchema(h.now, expect.Must(schema.New(append(slices.Clone(h.sender.spool.Schema().Channels), added))))
@@ -188,7 +192,8 @@ func TestChangesOfSlowInputsAreSeparateScans(t *testing.T) {
 	}
 	h.check(errors.Join(h.writeScan(inputSample{timeMs: 2100, value: 1}),
 		h.writeScan(inputSample{timeMs: 2700, channel: 1, value: 1})))
-	expect.Equal(t, "c0", h.listComputed(0)[2:], []string{"2100 good 1", "2700 good 0"})
+	h.sender.FlushComputed(h.now)
+	expect.Equal(t, "c0", h.listComputed(0)[2:], []string{"2100 good 1", "2700 held 0"})
 }
 
 func TestResultThatOneInputDecidesDoesNotWaitForAnother(t *testing.T) {
@@ -216,7 +221,7 @@ func expectOnlyZeros(t *testing.T, intervals [2]time.Duration, samples []deliver
 	channels[0].Interval, channels[1].Interval = intervals[0], intervals[1]
 	h.start(channels)
 	h.deliverSamples(samples)
-	results := h.listComputed(0)
+	results := slices.DeleteFunc(h.listComputed(0), func(text string) bool { return strings.HasPrefix(text, "10100 ") })
 	expect.Equal(t, "the number of results", len(results), 100)
 	for index, result := range results {
 		expect.Equal(t, "a result", result, fmt.Sprint(100*(index+1), " good 0"))
@@ -243,6 +248,7 @@ func TestLateInputIsAwaitedByItsInterval(t *testing.T) {
 			samples = append(samples, deliveredSample{sample, sample.timeMs + 300})
 		}
 	}
+	samples = append(samples, deliveredSample{inputSample{10_100, 1, 9, schema.Good}, 10_400})
 	expectOnlyZeros(t, [2]time.Duration{100 * time.Millisecond, time.Second}, samples)
 }
 
@@ -303,7 +309,7 @@ func TestInputThatOmitsAnUnchangedValueMakesNoResultStale(t *testing.T) {
 		h.sender.Poll(h.now)
 		timeMs := 100 * (scan + 1)
 		h.check(h.writeScan([]inputSample{{timeMs: timeMs}, {timeMs: timeMs, channel: 1}}[:2-min(scan%70, 1)]...))
-		if latest := h.sender.getLatest(2); latest.timeMs < epochMs+timeMs-1100 || latest.quality != schema.Good {
+		if latest := h.sender.getLatest(2); latest.timeMs < epochMs+timeMs-1100 || !latest.quality.IsGood() {
 			t.Fatalf("at %d ms, the latest result is %v of %d ms", timeMs, latest.getValue(), latest.timeMs-epochMs)
 		}
 	}
@@ -355,7 +361,8 @@ func TestDecidedResultCountsForItsReaderWhileAnInputIsSilent(t *testing.T) {
 		}
 		write(timeMs, qualities...)
 	}
+	write(9100, schema.Good, schema.Absent, schema.Good)
 	latest := h.sender.getLatest(4)
 	expect.Equal(t, "the latest result", fmt.Sprint(latest.timeMs-epochMs, latest.quality, latest.value.Float()),
-		"9000 good 1")
+		"9100 good 1")
 }

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -10,8 +11,9 @@ import (
 )
 
 const (
-	// splitScanTimeout is how long a result waits for further writes with its timestamp.
-	splitScanTimeout = 250 * time.Millisecond
+	// splitScanTimeout is the shortest wait for an input that is not settled, and maxInputWait the longest, unless the
+	// input is in lockstep or late, or the scan is stale already.
+	splitScanTimeout, maxInputWait = 250 * time.Millisecond, 2 * time.Second
 	// maxScanSpreadMs limits the difference between two timestamps of one scan, unless one write has both.
 	maxScanSpreadMs = 250
 	// maxSpacingRatio is the multiple of the last spacing beyond which a source has skipped more than one scan.
@@ -19,7 +21,8 @@ const (
 )
 
 // computedOutput forms the scans of one computed channel from its inputs' timestamps, in whatever order the inputs
-// arrive. journal/decisions/computed-channels.md explains the rules.
+// arrive. A result is Good only if each input that it needs is settled, and otherwise at most Held. The waits only
+// decide how often that happens. See journal/decisions/computed-channels.md.
 type computedOutput struct {
 	*expression.Output
 	inputs  []computedInput
@@ -27,23 +30,29 @@ type computedOutput struct {
 	// sourceInputs holds the Output.Inputs of each of sources.
 	sourceInputs [][]int
 	// readers holds the element of each other output's sources that takes the results.
-	readers    []*sampleQueue
-	staleAfter time.Duration
+	readers []*sampleQueue
+	// maxWait limits wait for the sake of the readers too. wait is the regular one of the latest scan.
+	staleAfter, maxWait, wait time.Duration
 	// pendingCount counts the pending samples of inputs. writeNumber is that of the next one.
 	pendingCount int
 	writeNumber  uint64
-	// newestInput has the newest sample so far, at newestMs.
-	newestInput int
-	newestMs    int64
+	// newestMs is the time of the newest sample so far, which arrived at newestAt.
+	newestMs int64
+	newestAt time.Duration
 	// decidedMs is the time of the newest sample with which the result is true without any awaited input.
 	decidedMs int64
 	// last describes the latest scan, with the time of its newest input, and scanSpacingMs is the time before that.
-	last          queuedSample
-	scanSpacingMs int64
+	// scanSpreadMs is the time between its first and its newest input.
+	last                        queuedSample
+	scanSpacingMs, scanSpreadMs int64
+	scanCount                   int
+	// heldMs is the time of the newest held result, also of an earlier start. Each new result follows floorMs.
+	heldMs, floorMs int64
+	hasResult       bool
 	// late is the earliest arrival of a sample that precedes last and that no result has seen, or nil.
 	late *queuedSample
-	// startedAt is the arrival of the first sample, and deadline the end of the present wait. Either can be Never.
-	startedAt, deadline time.Duration
+	// deadline is the end of the present wait, or Never.
+	deadline time.Duration
 }
 
 // inputScan is the next scan of an output. It has no member if it repeats the last one with late samples.
@@ -51,8 +60,6 @@ type inputScan struct {
 	// first is its earliest sample, and timeMs the time of its newest.
 	first  queuedSample
 	timeMs int64
-	// toleranceMs is half the period of first's input, or 0 if that has none.
-	toleranceMs int64
 	// nextMs is the earliest pending sample after it, or math.MaxInt64.
 	nextMs int64
 }
@@ -60,45 +67,60 @@ type inputScan struct {
 // addSample takes the next sample of the input at position.
 func (o *computedOutput) addSample(position int, sample queuedSample) {
 	input := &o.inputs[position]
-	if sample.spacingMs > 0 {
-		input.observeSpacing(sample.spacingMs)
+	if errorMs := sample.spacingMs - input.spacingMs; sample.spacingMs > 0 {
+		sample.isRegular = input.spacingMs == 0 || 3*max(errorMs, -errorMs) <= input.spacingMs
+		input.spacingMs = sample.spacingMs
 	}
-	input.isBatched = 2*(sample.arrivedAt-input.arrivedAt).Milliseconds() < sample.spacingMs
-	input.arrivedAt = sample.arrivedAt
+	if sample.TimeMs > o.newestMs {
+		o.newestMs, o.newestAt = sample.TimeMs, sample.arrivedAt
+	}
+	latenessMs := o.newestMs - sample.TimeMs + (sample.arrivedAt - o.newestAt).Milliseconds()
 	// The first sample of a slow channel is usually old.
-	if latenessMs := o.newestMs - sample.TimeMs; latenessMs <= 0 {
-		o.newestInput, o.newestMs = position, sample.TimeMs
-	} else if sample.disputeStartMs == 0 && (sample.spacingMs > 0 || input.intervalMs == 0) {
-		input.hasBeenLate = true
-		input.observeDisorder(o.newestMs, latenessMs)
-		o.inputs[o.newestInput].observeDisorder(o.newestMs, latenessMs)
+	if latenessMs > o.wait.Milliseconds() && sample.disputeStartMs == 0 &&
+		(sample.spacingMs > 0 || input.intervalMs == 0) {
+		input.lateUntil = sample.arrivedAt + input.timeout
 	}
-	o.startedAt = min(o.startedAt, sample.arrivedAt)
-	sample.scanMs = sample.TimeMs
-	sample.writeNumber, input.hasSample, input.isMissing = o.writeNumber, true, false
+	sample.scanMs, sample.writeNumber, input.isSkipped, input.isMissing = sample.TimeMs, o.writeNumber, false, false
 	input.pending, o.pendingCount = append(input.pending, sample), o.pendingCount+1
 }
 
-// takeLateSamples makes the samples current that the last scan would have had.
+// takeLateSamples makes the samples current that the last scan would have had. A change disputes the held results
+// since its time.
 func (o *computedOutput) takeLateSamples() {
 	for position := range o.inputs {
 		for input := &o.inputs[position]; len(input.pending) > 0 && input.pending[0].TimeMs <= o.last.TimeMs; {
-			o.takeSample(input)
-			if o.late == nil {
+			previous := input.current.Sample
+			if o.takeSample(input); o.late == nil {
 				o.late = new(input.current)
 			}
-			if input.current.TimeMs > o.last.TimeMs-o.scanSpacingMs {
+			sample := &input.current
+			if sample.TimeMs > o.last.TimeMs-o.scanSpacingMs {
 				input.presence |= 1
+			}
+			if sample.QualifiedValue == previous.QualifiedValue && !o.HasWindows() {
+				continue
+			}
+			o.ResetHeldWindows(previous.TimeMs)
+			for _, reader := range o.readers {
+				reader.discardHeldResults(sample.TimeMs)
+			}
+			if sample.TimeMs <= o.heldMs {
+				o.addDispute(sample.TimeMs)
+				o.heldMs = sample.TimeMs - 1
 			}
 		}
 	}
 }
 
+func (o *computedOutput) addDispute(startMs int64) {
+	o.last.disputeStartMs = min(cmp.Or(o.last.disputeStartMs, startMs), startMs)
+}
+
 func (o *computedOutput) takeSample(input *computedInput) {
 	input.advance()
-	if o.pendingCount--; input.current.disputeStartMs != 0 &&
-		(o.last.disputeStartMs == 0 || input.current.disputeStartMs < o.last.disputeStartMs) {
-		o.last.disputeStartMs = input.current.disputeStartMs
+	if o.pendingCount--; input.current.disputeStartMs != 0 {
+		o.addDispute(input.current.disputeStartMs)
+		o.ResetWindows()
 	}
 }
 
@@ -115,14 +137,20 @@ func (o *computedOutput) findScan() inputScan {
 	scan := inputScan{nextMs: math.MaxInt64}
 	if o.late != nil {
 		scan.first, scan.timeMs = *o.late, o.last.TimeMs
-	} else if scan.first = earliest.pending[0]; earliest.regularity > 0 {
-		scan.toleranceMs = earliest.periodMs / 2
+		scan.first.TimeMs = scan.timeMs - o.scanSpreadMs
+	} else {
+		scan.first = earliest.pending[0]
+		for position := range o.inputs {
+			if input := &o.inputs[position]; len(input.pending) > 0 && o.isInScan(input, &scan.first) {
+				scan.timeMs = max(scan.timeMs, input.pending[0].TimeMs)
+			}
+		}
 	}
 	for position := range o.inputs {
 		input := &o.inputs[position]
 		next := input.pending
-		if input.isMember = o.late == nil && len(next) > 0 && o.isInScan(input, &scan); input.isMember {
-			scan.timeMs, next = max(scan.timeMs, next[0].TimeMs), next[1:]
+		if input.isMember = len(next) > 0 && next[0].TimeMs <= scan.timeMs; input.isMember {
+			next = next[1:]
 		}
 		if len(next) > 0 {
 			scan.nextMs = min(scan.nextMs, next[0].TimeMs)
@@ -131,97 +159,76 @@ func (o *computedOutput) findScan() inputScan {
 	return scan
 }
 
-// isInScan reports whether the first pending sample of input belongs to the scan that has begun with scan.first.
-func (o *computedOutput) isInScan(input *computedInput, scan *inputScan) bool {
-	distanceMs := input.pending[0].TimeMs - scan.first.TimeMs
-	return distanceMs == 0 || input.pending[0].writeNumber == scan.first.writeNumber ||
-		input.wasInBothScans() && distanceMs < min(o.scanSpacingMs/2, maxScanSpreadMs) ||
-		input.regularity > 0 && distanceMs < min(scan.toleranceMs, input.periodMs/2, maxScanSpreadMs)
+// isInScan reports whether the first pending sample of input belongs to the scan that has begun with first.
+func (o *computedOutput) isInScan(input *computedInput, first *queuedSample) bool {
+	next := &input.pending[0]
+	distanceMs := next.TimeMs - first.TimeMs
+	return distanceMs == 0 || next.writeNumber == first.writeNumber || distanceMs < maxScanSpreadMs &&
+		(input.wasInBothScans() && distanceMs < o.scanSpacingMs/2 ||
+			next.isRegular && first.isRegular && distanceMs < min(next.spacingMs, first.spacingMs)/2)
 }
 
-// isDue reports whether periodMs puts the next sample of input, which has no pending one, in scan or before it.
-func (scan *inputScan) isDue(input *computedInput, periodMs int64) bool {
-	return input.current.TimeMs+periodMs <= scan.timeMs+min(scan.toleranceMs, periodMs/2, maxScanSpreadMs)
-}
-
-// isOverdue reports whether input must have a further sample for scan. Its Interval shows that only if it has been
-// late before, because a source can omit an unchanged value.
-func (scan *inputScan) isOverdue(input *computedInput) bool {
-	return input.isCyclicAt(scan.timeMs) && scan.isDue(input, input.periodMs) ||
-		input.hasBeenLate && scan.isDueByInterval(input)
-}
-
-// isDueByInterval is false with the device's own timestamps, where an Interval can be an allowance for held values.
-func (scan *inputScan) isDueByInterval(input *computedInput) bool {
-	return input.intervalMs > 0 && scan.first.source == callerTime && scan.isDue(input, input.intervalMs)
-}
-
-// findDeadline returns until when scan waits for input, or 0. isRequired means that the input has no data after that,
-// instead of its newest sample. splitsScans means that the writer gives one timestamp in separate writes.
-func (o *computedOutput) findDeadline(
-	input *computedInput, scan *inputScan, splitsScans bool,
-) (deadline time.Duration, isRequired bool) {
-	arrivedAt, isCallerTime := scan.first.arrivedAt, scan.first.source == callerTime
-	switch current := &input.current; {
-	// A later change of a held value disputes its results.
-	case len(input.pending) > 0 || input.isMissing || scan.first.source == writeTime ||
-		current.Quality == schema.Held && !isCallerTime,
-		current.Quality != schema.Absent && current.TimeMs >= scan.timeMs:
-	case !input.hasSample && !isCallerTime:
-	case !input.hasSample && current.Quality != schema.Absent && input.intervalMs == 0:
-		return o.startedAt + input.timeout, false
-	case !input.hasSample:
-		return o.startedAt + min(o.staleAfter/2, schema.DefaultLagLimits()[schema.Low]), false
-	case scan.isOverdue(input):
-		return arrivedAt + input.timeout, true
-	case input.isCyclicAt(scan.timeMs):
-	case scan.isDueByInterval(input):
-		dueAt := input.arrivedAt + time.Duration(input.intervalMs)*time.Millisecond
-		return min(arrivedAt, dueAt) + o.staleAfter/2, false
-	case input.isBatched && input.regularity >= cyclicScore && scan.isDue(input, input.periodMs): // It may also rest.
-		return min(arrivedAt+o.staleAfter/4, input.arrivedAt+input.timeout), false
-	case scan.timeMs < input.disorderEndMs:
-		lateness := time.Duration(input.latenessMs) * time.Millisecond
-		return arrivedAt + min(2*lateness+splitScanTimeout, o.staleAfter/2), false
-	case scan.nextMs != math.MaxInt64: // The writer has finished the scan.
-	case o.late != nil:
-		if current.arrivedAt >= arrivedAt { // It can be the first of a batch.
-			return arrivedAt + splitScanTimeout, false
-		}
-	case isCallerTime && (splitsScans || input.wasInBothScans() ||
-		input.regularity > 0 && scan.isDue(input, input.periodMs) &&
-			2*(scan.timeMs-current.TimeMs) < 3*input.periodMs):
-		return arrivedAt + splitScanTimeout, input.isExpectedAt(scan.timeMs)
+// findWait returns half the time from the arrival of scan until the previous result is stale. A backlog, whose result
+// is stale in any case, waits longer.
+func (o *computedOutput) findWait(scan *inputScan) time.Duration {
+	ageMs := scan.first.delayMs
+	if ageMs >= o.staleAfter.Milliseconds() {
+		return min(o.staleAfter, schema.DefaultLagLimits()[schema.Low])
+	} else if o.last.TimeMs != 0 {
+		ageMs += min(max(scan.first.TimeMs-o.last.TimeMs, 0), o.staleAfter.Milliseconds())
 	}
-	return 0, false
+	return max(min((o.staleAfter-time.Duration(ageMs)*time.Millisecond)/2, o.maxWait), splitScanTimeout)
+}
+
+// findDeadline returns until when scan waits for input, or 0.
+func (o *computedOutput) findDeadline(input *computedInput, scan *inputScan) time.Duration {
+	arrivedAt := scan.first.arrivedAt
+	lateDeadline := min(input.lateUntil, arrivedAt+input.timeout)
+	switch {
+	case input.isOrderedWith(scan) && scan.first.source == orderedTime && len(input.pending) == 0 &&
+		input.isExpectedAt(scan.timeMs) && input.current.TimeMs < scan.timeMs && scan.nextMs == math.MaxInt64:
+		return arrivedAt + splitScanTimeout // The rest of the scan can follow.
+	case input.isSettledAt(scan) || input.isMissing || input.isHeldBySource(scan):
+		return 0
+	case o.late != nil: // It can be the first of a batch.
+		return arrivedAt + splitScanTimeout
+	case input.isInLockstep(scan.timeMs, o.scanCount):
+		return arrivedAt + input.timeout
+	case input.current.Quality != schema.Absent &&
+		input.current.TimeMs+input.intervalMs > scan.timeMs+o.wait.Milliseconds(): // No sample need come in time.
+		return max(arrivedAt+splitScanTimeout, lateDeadline)
+	}
+	return max(arrivedAt+o.wait, lateDeadline)
 }
 
 // mustWait reports whether scan needs a sample that may still come after now, and sets o.deadline if so. It uses view.
-func (o *computedOutput) mustWait(now time.Duration, scan *inputScan, splitsScans bool, view *sampleView) bool {
+func (o *computedOutput) mustWait(now time.Duration, scan *inputScan, view *sampleView) bool {
 	if o.last.disputeStartMs != 0 || scan.first.disputeStartMs != 0 { // The result is the dispute, whatever arrives.
 		return false
+	}
+	if o.late == nil {
+		o.wait = o.findWait(scan)
 	}
 	var deadline time.Duration
 	var awaitsLateInput bool
 	for position := range o.inputs {
 		input := &o.inputs[position]
-		inputDeadline, isRequired := o.findDeadline(input, scan, splitsScans)
+		inputDeadline := o.findDeadline(input, scan)
 		input.isAwaited, deadline = inputDeadline > now, max(deadline, inputDeadline)
-		awaitsLateInput = awaitsLateInput || input.isAwaited && input.hasBeenLate
-		input.isMissing = input.isMissing || isRequired && !input.isAwaited && scan.isOverdue(input)
+		awaitsLateInput = awaitsLateInput || input.isAwaited && input.lateUntil > now
 	}
 	if deadline <= now || o.evaluateWithoutAwaited(scan.timeMs, view).Quality.IsGood() {
 		return false
 	}
-	// A true condition must not go stale behind earlier results whose input may have stopped. An input that has been
-	// late before is expected to come, and its results can raise an alarm themselves.
+	// A true condition must not go stale behind earlier results whose input may have stopped. An input that is
+	// late is expected to come, and its results can raise an alarm themselves.
 	if o.IsWhole && o.newestMs > o.decidedMs {
 		if newest := o.evaluateWithoutAwaited(o.newestMs, view); newest.Quality.IsGood() && newest.Value != 0 {
 			o.decidedMs = o.newestMs
 		}
 	}
 	if scan.timeMs <= o.decidedMs && !awaitsLateInput {
-		deadline = min(deadline, scan.first.arrivedAt+o.staleAfter/2)
+		deadline = min(deadline, scan.first.arrivedAt+o.wait)
 	}
 	if deadline > now {
 		o.deadline = deadline
@@ -237,50 +244,75 @@ func (o *computedOutput) evaluateWithoutAwaited(timeMs int64, view *sampleView) 
 	}
 	for position := range o.inputs {
 		input := &o.inputs[position]
-		input.isHidden = input.isAwaited || input.isMissing
-		if (*view)[input.channel] = input.findSample(timeMs).Sample; input.isHidden {
-			(*view)[input.channel].Quality = schema.NoData
+		if input.maxQuality = schema.Good; input.isAwaited || input.isMissing || input.current.TimeMs > timeMs {
+			input.maxQuality = schema.NoData
 		}
+		(*view)[input.channel] = limitQuality(input.findSample(timeMs).Sample, input.maxQuality)
 	}
 	for position := range o.sources {
-		(*view)[o.sources[position].channel] = o.sources[position].findSample(timeMs).Sample
+		source := &o.sources[position]
+		sample := source.findSample(timeMs)
+		if (*view)[source.channel] = sample.Sample; sample.scanMs > timeMs {
+			(*view)[source.channel].Quality = schema.NoData
+		}
 	}
-	o.hideSources(timeMs, *view)
+	o.limitSources(timeMs, *view)
 	return o.Evaluate(view, timeMs)
 }
 
-// hideSources gives no data to each source whose result precedes startMs and rests on a hidden input.
-func (o *computedOutput) hideSources(startMs int64, view sampleView) {
+// limitSources gives each source whose result precedes startMs the maxQuality of the inputs on which it rests.
+func (o *computedOutput) limitSources(startMs int64, view sampleView) {
 	for position := range o.sources {
 		source := &o.sources[position]
-		needsHiddenInput := func(channel int) bool {
+		sample, result := &view[source.channel], source.findSample(startMs)
+		for _, channel := range o.sourceInputs[position] {
 			index, _ := slices.BinarySearch(o.Inputs, channel)
-			return o.inputs[index].isHidden && !slices.Contains(source.findSample(startMs).hiddenInputs, channel)
-		}
-		if sample := &view[source.channel]; sample.TimeMs < startMs &&
-			slices.ContainsFunc(o.sourceInputs[position], needsHiddenInput) {
-			sample.QualifiedValue = schema.QualifiedValue{Quality: schema.NoData}
+			if input := &o.inputs[index]; result.isRestored && sample.TimeMs < view[channel].TimeMs {
+				sample.Quality = schema.NoData // It has not seen that sample.
+			} else if sample.TimeMs < startMs &&
+				(sample.Quality == schema.Held || !slices.Contains(result.unsettledInputs, channel)) {
+				*sample = limitQuality(*sample, input.maxQuality)
+			}
 		}
 	}
 }
 
+// findMaxQuality returns the computedInput.maxQuality of input in scan, whose waits have ended.
+func (o *computedOutput) findMaxQuality(input *computedInput, scan *inputScan) schema.Quality {
+	switch isSettled := input.isSettledAt(scan); {
+	case input.isMember:
+		return schema.Good
+	case input.isMissing || input.current.TimeMs > scan.timeMs || input.precedesDowntime(scan),
+		o.late == nil && o.isInterrupted(input, scan):
+		return schema.NoData
+	case isSettled && (len(input.pending) == 0 || input.pending[0].Quality != schema.Held):
+		return schema.Good
+	case !isSettled && o.late == nil && !input.isHeldBySource(scan) && input.isExpectedAt(scan.timeMs):
+		return schema.NoData
+	}
+	return schema.Held
+}
+
 // takeScan advances to scan, and puts its samples in view, which is indexed by channel.
-func (o *computedOutput) takeScan(scan *inputScan, splitsScans bool, view sampleView) {
+func (o *computedOutput) takeScan(scan *inputScan, view sampleView) {
+	if o.late == nil || !o.hasResult {
+		o.last.source = scan.first.source
+	}
 	for position := range o.inputs {
 		input := &o.inputs[position]
-		_, isRequired := o.findDeadline(input, scan, splitsScans)
-		isInterrupted := isRequired || !input.isMember && o.late == nil && o.isInterrupted(input, scan)
-		if o.late == nil {
+		if o.late == nil && !input.isSettledAt(scan) && !input.isHeldBySource(scan) &&
+			input.isInLockstep(scan.timeMs, o.scanCount) {
+			input.isSkipped, input.isMissing = true, input.isMissing || !input.isAwaited
+		}
+		if input.maxQuality = o.findMaxQuality(input, scan); o.late == nil {
 			input.presence <<= 1
 		}
 		if input.isMember {
 			o.takeSample(input)
 			input.presence |= 1
 		}
-		input.isHidden = isInterrupted || input.isMissing
-		if view[input.channel] = input.current.Sample; input.isHidden || input.current.TimeMs > scan.timeMs {
-			view[input.channel].QualifiedValue = schema.QualifiedValue{Quality: schema.NoData}
-		} else if input.current.TimeMs == scan.timeMs {
+		view[input.channel] = limitQuality(input.current.Sample, input.maxQuality)
+		if input.current.TimeMs == scan.timeMs {
 			o.last.source = input.current.source
 		}
 	}
@@ -289,11 +321,16 @@ func (o *computedOutput) takeScan(scan *inputScan, splitsScans bool, view sample
 		for len(source.pending) > 0 && source.pending[0].scanMs <= scan.timeMs {
 			source.advance()
 		}
-		view[source.channel] = source.current.Sample
+		if view[source.channel] = source.current.Sample; source.current.scanMs > scan.timeMs {
+			view[source.channel].Quality = schema.NoData
+		}
 	}
-	o.hideSources(scan.first.TimeMs, view)
-	if o.late == nil && o.last.TimeMs != 0 {
-		o.scanSpacingMs = scan.timeMs - o.last.TimeMs
+	o.limitSources(scan.first.TimeMs, view)
+	if o.late == nil {
+		o.scanSpreadMs = scan.timeMs - scan.first.TimeMs
+		if o.scanCount++; o.last.TimeMs != 0 {
+			o.scanSpacingMs = scan.timeMs - o.last.TimeMs
+		}
 	}
 	o.last.TimeMs, o.last.Quality, o.late = scan.timeMs, schema.Good, nil
 }
@@ -326,16 +363,15 @@ func (o *computedOutput) shiftTimes(stepMs int64) {
 		o.sources[position].shiftTimes(stepMs)
 	}
 	if o.last.shiftTime(stepMs); o.last.source != callerTime {
-		o.forgetNewestTime()
+		if o.newestMs, o.decidedMs = 0, 0; o.hasResult && o.heldMs != 0 {
+			o.heldMs += stepMs
+		}
 	}
 }
 
 // forgetNewestTime makes no later sample count as late.
 func (o *computedOutput) forgetNewestTime() {
-	o.newestMs, o.decidedMs = 0, 0
-	for position := range o.inputs {
-		o.inputs[position].disorderEndMs = 0
-	}
+	o.newestMs, o.decidedMs, o.heldMs, o.floorMs = 0, 0, 0, 0
 }
 
 // sampleView is the expression.Scan of one evaluation.

@@ -90,10 +90,11 @@ func TestInputThatArrivesAfterANewerOneUpdatesTheResult(t *testing.T) {
 	} {
 		h.check(h.writeScan(sample))
 	}
+	h.sender.FlushComputed(h.now)
 	expect.Equal(t, "c0", h.listComputed(0),
-		[]string{"90 no_data", "100 good 1", "200 good 1", "201 good 0", "2300 no_data"})
+		[]string{"90 no_data", "100 good 1", "150 good 1", "200 good 0", "2300 no_data"})
 	expect.Equal(t, "c1", h.listComputed(1),
-		[]string{"90 no_data", "100 good 11", "200 good 11", "201 good 10", "2300 no_data"})
+		[]string{"90 no_data", "100 good 11", "150 good 11", "200 good 10", "2300 no_data"})
 }
 
 func TestSampleThatCannotBecomeLiveIsNoInput(t *testing.T) {
@@ -172,9 +173,10 @@ func TestResultWaitsForSeparateWritesOfItsTimestamp(t *testing.T) {
 	} {
 		h.check(h.writeScan(sample))
 	}
-	expect.Equal(t, "the deadline", h.sender.GetComputeDeadline(), h.now+splitScanTimeout)
+	expect.Equal(t, "the deadline", h.sender.GetComputeDeadline(), h.now+maxInputWait)
+	h.sender.Poll(h.now + maxInputWait)
 	expect.Equal(t, "c0", h.listComputed(0),
-		[]string{"100 good 0", "200 good 0", "300 good -1", "400 good 0", "500 good 2"})
+		[]string{"100 good 0", "200 good 0", "300 good -1", "400 good 0", "500 held 2"})
 }
 
 func TestPauseWithinAScanMixesNoTwoScans(t *testing.T) {
@@ -182,7 +184,8 @@ func TestPauseWithinAScanMixesNoTwoScans(t *testing.T) {
 	for scan := range int64(5) {
 		h.check(h.writeScan(inputSample{timeMs: 100 + 100*scan, value: schema.Value(scan + 7)}))
 		if scan >= 3 {
-			h.sender.Poll(h.now + splitScanTimeout)
+			h.now += time.Minute
+			h.sender.Poll(h.now)
 		}
 		h.check(h.writeScan(inputSample{timeMs: 100 + 100*scan, channel: 1, value: schema.Value(scan)}))
 	}

@@ -87,6 +87,8 @@ type Sender struct {
 	writeTimesMs []int64
 	isInScan     bool
 	computed     computedChannels
+	// isSampledInOrder is the argument of SetSampledInOrder.
+	isSampledInOrder bool
 	// retired holds each channel that SetSchema has removed.
 	retired map[string]*retiredChannel
 	// unreportedFutureCount counts the rows from before the first mapping that the writer has yet to hear of.
@@ -151,6 +153,7 @@ func New(options Options, now time.Duration, wallMs int64) *Sender {
 	}
 	s.loadEarlierSamples()
 	s.setComputedChannels()
+	s.restorePendingScans(now)
 	return s
 }
 

@@ -28,6 +28,7 @@ func openSink(setup *nodeSetup) (*deviceSink, error) {
 	if err != nil {
 		return nil, err
 	}
+	opened.SetSampledInOrder(setup.source.tags == nil)
 	start := time.Now()
 	return &deviceSink{
 		Device: opened, setup: setup, start: start, startTimestamp: opened.GetTimestamp(start),
@@ -50,6 +51,7 @@ func (s *deviceSink) replaceSource(next *nodeSetup) error {
 		return err
 	}
 	s.setup = next
+	s.SetSampledInOrder(next.source.tags == nil)
 	s.SetSourceError(nil)
 	s.SetResolutionAdvice(0, 0)
 	return nil

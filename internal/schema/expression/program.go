@@ -176,5 +176,17 @@ func (o *Output) ResetWindows() {
 	}
 }
 
+// ResetHeldWindows is ResetWindows for those that have a held sample from startMs on.
+func (o *Output) ResetHeldWindows(startMs int64) {
+	for _, w := range o.windows {
+		if w.heldMs != 0 && w.heldMs >= startMs {
+			w.reset(schema.NoData)
+		}
+	}
+}
+
+// GetName returns the channel's name.
+func (o *Output) GetName() string { return o.definition.Name }
+
 // HasWindows reports whether the expression has a rate or a mean. Without one, Evaluate changes nothing.
 func (o *Output) HasWindows() bool { return len(o.windows) > 0 }

@@ -1,0 +1,80 @@
+package session
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"twinsync.example/twinsync/internal/edge/spool"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// replayedSampleCount is how many samples before the newest result show an input's spacing and presence.
+const replayedSampleCount = 8
+
+// restorePendingScans queues the spool's input samples whose results were waiting when the last start ended.
+func (s *Sender) restorePendingScans(now time.Duration) {
+	c := &s.computed
+	if len(c.outputs) == 0 || !s.hasEarlierRuns() {
+		return
+	}
+	channels := slices.Clone(c.inputs)
+	for position := range c.outputs {
+		channels = append(channels, c.outputs[position].Channel)
+	}
+	stored := s.spool.ReadLastSamples(channels)
+	for position := range c.outputs {
+		o := &c.outputs[position]
+		for _, result := range stored[o.Channel] {
+			if result.Quality == schema.Held {
+				o.heldMs = result.TimeMs
+			}
+		}
+		resultMs := s.GetNewestTimeMs(o.Channel)
+		if !slices.ContainsFunc(o.Inputs, func(input int) bool {
+			return len(stored[input]) > 0 && stored[input][len(stored[input])-1].TimeMs > resultMs
+		}) {
+			continue
+		}
+		for index := range o.inputs {
+			for _, sample := range convertStoredSamples(now, stored[o.inputs[index].channel], resultMs) {
+				o.addSample(index, sample)
+				o.writeNumber++
+			}
+			o.inputs[index].lateUntil = 0
+		}
+		for index := range o.sources {
+			source := &o.sources[index]
+			source.pending = convertStoredSamples(now, stored[source.channel], resultMs)
+			for _, result := range slices.Clone(source.pending) {
+				if result.disputeStartMs != 0 {
+					source.discardHeldResults(result.disputeStartMs)
+				}
+			}
+		}
+		for scan := o.findScan(); scan.first.TimeMs <= resultMs; scan = o.findScan() {
+			if o.takeScan(&scan, c.view); o.pendingCount == 0 {
+				break
+			}
+		}
+		o.last.disputeStartMs, o.deadline = 0, now
+	}
+}
+
+// convertStoredSamples returns those of stored that follow resultMs, and replayedSampleCount before them.
+func convertStoredSamples(now time.Duration, stored []spool.StoredSample, resultMs int64) (samples []queuedSample) {
+	start := sort.Search(len(stored), func(index int) bool { return stored[index].TimeMs > resultMs })
+	for index := max(start-replayedSampleCount, 0); index < len(stored); index++ {
+		// The source has yet to reconnect, so the scans wait as those of a backlog do.
+		sample := queuedSample{source: callerTime, isRestored: true, arrivedAt: now, delayMs: MaxTimeMs}
+		sample.TimeMs, sample.scanMs = stored[index].TimeMs, stored[index].TimeMs
+		if sample.QualifiedValue = stored[index].QualifiedValue; index > 0 {
+			sample.spacingMs = sample.TimeMs - stored[index-1].TimeMs
+		}
+		if sample.Quality == schema.DisputeMark {
+			sample.disputeStartMs = max(sample.Value.GetDisputeStartMs(sample.TimeMs), 1)
+		}
+		samples = append(samples, sample)
+	}
+	return samples
+}
