@@ -39,9 +39,8 @@ type inputVector [maxInputCount]float32
 // filter predicts a channel's change as a weighted sum of inputs. Both ends adapt the weights by
 // recursive least squares, so only the choice of inputs is ever sent.
 type filter struct {
-	// numbers holds the weights, padded with zeros to whole vectors, then their covariance in
-	// panels. A panel has one vector of columns, and the rows from its first column to the last
-	// input; symmetry gives the rest.
+	// numbers holds the weights, padded with zeros to whole vectors, then their covariance row by row.
+	// A row ends with the vector that holds its diagonal element; symmetry gives the rest.
 	numbers     []float32
 	extraInputs []input
 	// growth is the factor by which forgetting has scaled the covariance since limitCovariance.
@@ -52,11 +51,10 @@ type filter struct {
 
 func (f *filter) getInputCount() int { return baseInputCount + len(f.extraInputs) }
 
-// getCovarianceIndex requires that row is not above the panel of column.
+// getCovarianceIndex requires that column does not follow the vector of the diagonal element of row.
 func (f *filter) getCovarianceIndex(row, column int) int {
-	inputCount, start := f.getInputCount(), column&^(numeric.VectorLength-1)
-	panelIndex := numeric.RoundUpToVector(inputCount) + start*inputCount - start*(start-numeric.VectorLength)/2
-	return panelIndex + (row-start)*numeric.VectorLength + column - start
+	start := row &^ (numeric.VectorLength - 1)
+	return numeric.RoundUpToVector(f.getInputCount()) + (row-start/2)*(start+numeric.VectorLength) + column
 }
 
 func (f *filter) getNumberCount() int {

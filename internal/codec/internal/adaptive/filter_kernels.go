@@ -54,12 +54,16 @@ func computeGainsGeneric(samples []filterSample, mask uint32) {
 		width := numeric.RoundUpToVector(inputCount)
 		gain, rows := s.gain[:width], s.filter.numbers[width:]
 		clear(gain)
-		for start := 0; start < inputCount; start += numeric.VectorLength {
-			for index := start; index < inputCount; index, rows = index+1, rows[numeric.VectorLength:] {
-				numeric.SubtractScaledGeneric(gain[start:][:numeric.VectorLength], rows, -s.inputs[index])
-				if index >= start+numeric.VectorLength {
-					gain[index] += numeric.DotProductGeneric(rows[:numeric.VectorLength], s.inputs[start:])
+		for first := 0; first < inputCount; first += numeric.VectorLength {
+			length, end := first+numeric.VectorLength, min(first+numeric.VectorLength, inputCount)
+			for index := first; index < end; index++ {
+				row := rows[(index-first)*length:]
+				for start := 0; start < first; start += numeric.VectorLength {
+					gain[index] += numeric.DotProductGeneric(row[start:][:numeric.VectorLength], s.inputs[start:])
 				}
+			}
+			for index := first; index < end; index, rows = index+1, rows[length:] {
+				numeric.SubtractScaledGeneric(gain[:length], rows, -s.inputs[index])
 			}
 		}
 		s.leverage, s.squaredGain = numeric.DotProductGeneric(gain, s.inputs[:]), numeric.DotProductGeneric(gain, gain)
@@ -77,13 +81,12 @@ func applyGainsGeneric(samples []filterSample, mask uint32) {
 		for index := range gain {
 			gain[index] = float32(gain[index] * s.gainFactor)
 		}
-		for start := 0; start < inputCount; start += numeric.VectorLength {
-			for index := start; index < inputCount; index, rows = index+1, rows[numeric.VectorLength:] {
-				row := (*numeric.Vector)(rows)
-				for column, element := range (*numeric.Vector)(gain[start:]) {
-					row[column] = float32((row[column] - float32(element*gain[index])) * s.growth)
-				}
+		for index := range inputCount {
+			row := rows[:numeric.RoundUpToVector(index+1)]
+			for column, element := range gain[:len(row)] {
+				row[column] = float32((row[column] - float32(element*gain[index])) * s.growth)
 			}
+			rows = rows[len(row):]
 		}
 	}
 }

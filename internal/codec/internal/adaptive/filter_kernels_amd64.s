@@ -71,92 +71,111 @@ channel:
 	ANDQ   $-8, AX;                       \
 	LEAQ   (DI)(AX*4), R8
 
-// BASE_ROWS unrolls the eight rows that every filter has. Afterwards AX is the panel's first
-// input, BX the next row's input and R8 that row's address.
-#define BASE_ROWS(STEP) \
-	STEP(0); STEP(1); STEP(2); STEP(3); STEP(4); STEP(5); STEP(6); STEP(7); \
-	ADDQ $256, R8; \
-	XORL AX, AX;   \
-	MOVL $8, BX
+// ROW is the vector at index in a row of the covariance. Each row in a block of eight has block+1 vectors.
+#define ROW(block, row, index) (32*((block+1)*(4*block+row)+index))(R8)
 
-#define ADD_GAIN(input, row) \
-	VBROADCASTSS input, Y1;   \
-	VMULPS       row, Y1, Y1; \
-	VADDPS       Y1, Y0, Y0
+#define EXIT_AT(inputCount, exit) \
+	CMPL CX, $(inputCount); \
+	JLE  exit
 
-#define ADD_BASE_GAIN(index) ADD_GAIN((filterSample_inputs+4*index)(SI), (32*index)(R8))
+// Every filter has the base rows. The others are unrolled too, so that the CPU mispredicts only the jump to exit.
+#define BASE_ROWS(STEP, exit) \
+	STEP(0, 0); STEP(0, 1); STEP(0, 2); STEP(0, 3); \
+	STEP(0, 4); STEP(0, 5); STEP(0, 6); STEP(0, 7); \
+	EXIT_AT(8, exit)
 
-// The vector at offset 28 - 4*i of elementMasks has all bits set in element i only.
-DATA  elementMasks<>+28(SB)/4, $-1
-GLOBL elementMasks<>(SB), RODATA|NOPTR, $64
+#define EXTRA_ROWS(STEP, block, exit) \
+	STEP(block, 0); EXIT_AT(8*block+1, exit); \
+	STEP(block, 1); EXIT_AT(8*block+2, exit); \
+	STEP(block, 2); EXIT_AT(8*block+3, exit); \
+	STEP(block, 3); EXIT_AT(8*block+4, exit); \
+	STEP(block, 4); EXIT_AT(8*block+5, exit); \
+	STEP(block, 5); EXIT_AT(8*block+6, exit); \
+	STEP(block, 6); EXIT_AT(8*block+7, exit); \
+	STEP(block, 7); EXIT_AT(8*block+8, exit)
+
+// ADD_DOTS adds to gain the dot products of the inputs and the rows of block, over their vectors at index. Y6 to Y9
+// and Y10 to Y13 are four rows each. Elements without a row get +0 added, and none of them is -0.
+#define ADD_DOTS(block, index, gain, sumHigh, sumLow) \
+	VMOVUPS    (filterSample_inputs+32*index)(SI), Y4;                     \
+	VXORPS     Y7, Y7, Y7; VXORPS Y8, Y8, Y8;                              \
+	VXORPS     Y9, Y9, Y9; VXORPS Y10, Y10, Y10;                           \
+	VMULPS     ROW(block, 0, index), Y4, Y6; EXIT_AT(8*block+1, sumLow);   \
+	VMULPS     ROW(block, 1, index), Y4, Y7; EXIT_AT(8*block+2, sumLow);   \
+	VMULPS     ROW(block, 2, index), Y4, Y8; EXIT_AT(8*block+3, sumLow);   \
+	VMULPS     ROW(block, 3, index), Y4, Y9; EXIT_AT(8*block+4, sumLow);   \
+	VXORPS     Y11, Y11, Y11; VXORPS Y12, Y12, Y12; VXORPS Y13, Y13, Y13;  \
+	VMULPS     ROW(block, 4, index), Y4, Y10; EXIT_AT(8*block+5, sumHigh); \
+	VMULPS     ROW(block, 5, index), Y4, Y11; EXIT_AT(8*block+6, sumHigh); \
+	VMULPS     ROW(block, 6, index), Y4, Y12; EXIT_AT(8*block+7, sumHigh); \
+	VMULPS     ROW(block, 7, index), Y4, Y13;                              \
+sumHigh:                                                                   \
+	VHADDPS    Y11, Y10, Y10;                                              \
+	VHADDPS    Y13, Y12, Y12;                                              \
+	VHADDPS    Y12, Y10, Y10;                                              \
+sumLow:                                                                    \
+	VHADDPS    Y7, Y6, Y6;                                                 \
+	VHADDPS    Y9, Y8, Y8;                                                 \
+	VHADDPS    Y8, Y6, Y6;                                                 \
+	VPERM2F128 $0x21, Y10, Y6, Y7;                                         \
+	VBLENDPS   $0xf0, Y10, Y6, Y6;                                         \
+	VADDPS     Y7, Y6, Y6;                                                 \
+	VADDPS     Y6, gain, gain
+
+#define ADD_GAIN(block, row, index, gain) \
+	VMULPS ROW(block, row, index), Y4, Y5; \
+	VADDPS Y5, gain, gain
+
+#define ADD_GAIN_1(block, row) \
+	VBROADCASTSS (filterSample_inputs+4*(8*block+row))(SI), Y4; \
+	ADD_GAIN(block, row, 0, Y0)
+
+#define ADD_GAIN_2(block, row) ADD_GAIN_1(block, row); ADD_GAIN(block, row, 1, Y1)
+#define ADD_GAIN_3(block, row) ADD_GAIN_2(block, row); ADD_GAIN(block, row, 2, Y2)
+#define ADD_GAIN_4(block, row) ADD_GAIN_3(block, row); ADD_GAIN(block, row, 3, Y3)
+
+// STORE_GAIN accumulates leverage in Y6 and squaredGain in Y7.
+#define STORE_GAIN(index, gain) \
+	VMOVUPS gain, (filterSample_gain+32*index)(SI);       \
+	VMULPS  (filterSample_inputs+32*index)(SI), gain, Y4; \
+	VMULPS  gain, gain, Y5;                               \
+	VADDPS  Y4, Y6, Y6;                                   \
+	VADDPS  Y5, Y7, Y7
 
 // func computeGainsAVX(samples []filterSample, mask uint32)
-// Y0 is a panel's part of the gain and Y7 of the inputs. Y2 accumulates leverage and Y3 squaredGain.
+// Y0 to Y3 are the gain.
 TEXT ·computeGainsAVX(SB), NOSPLIT, $0-28
 	MOVQ samples_base+0(FP), R12
 	MOVL mask+24(FP), R11
-	LEAQ elementMasks<>(SB), R9
 
 sample:
 	NEXT_SAMPLE
-	VXORPS  Y0, Y0, Y0
-	VXORPS  Y2, Y2, Y2
-	VXORPS  Y3, Y3, Y3
-	VMOVUPS Y0, (filterSample_gain+32)(SI)
-	VMOVUPS Y0, (filterSample_gain+64)(SI)
-	VMOVUPS Y0, (filterSample_gain+96)(SI)
-	VMOVUPS filterSample_inputs(SI), Y7
-	BASE_ROWS(ADD_BASE_GAIN)
-	MOVL    $8, R10
-	JMP     testRow
+	VXORPS Y0, Y0, Y0
+	BASE_ROWS(ADD_GAIN_1, store)
+	VXORPS Y1, Y1, Y1
+	ADD_DOTS(1, 0, Y1, sumHigh10, sumLow10)
+	EXTRA_ROWS(ADD_GAIN_2, 1, store)
+	VXORPS Y2, Y2, Y2
+	ADD_DOTS(2, 0, Y2, sumHigh20, sumLow20)
+	ADD_DOTS(2, 1, Y2, sumHigh21, sumLow21)
+	EXTRA_ROWS(ADD_GAIN_3, 2, store)
+	VXORPS Y3, Y3, Y3
+	ADD_DOTS(3, 0, Y3, sumHigh30, sumLow30)
+	ADD_DOTS(3, 1, Y3, sumHigh31, sumLow31)
+	ADD_DOTS(3, 2, Y3, sumHigh32, sumLow32)
+	EXTRA_ROWS(ADD_GAIN_4, 3, store)
 
-panel:
-	VMOVUPS filterSample_gain(SI)(AX*4), Y0
-	VMOVUPS filterSample_inputs(SI)(AX*4), Y7
-	MOVQ    AX, BX
-	LEAQ    8(AX), R10
+store:
+	VXORPS Y6, Y6, Y6
+	VXORPS Y7, Y7, Y7
+	STORE_GAIN(0, Y0); EXIT_AT(8, sum)
+	STORE_GAIN(1, Y1); EXIT_AT(16, sum)
+	STORE_GAIN(2, Y2); EXIT_AT(24, sum)
+	STORE_GAIN(3, Y3)
 
-row:
-	ADD_GAIN(filterSample_inputs(SI)(BX*4), (R8))
-	CMPQ BX, R10
-	JLT  nextRow
-
-	// A vector load of a scalar store would stall, so the other elements get +0 added. None is -0.
-	VMULPS     (R8), Y7, Y1
-	VPERMILPS  $0xb1, Y1, Y4
-	VADDPS     Y4, Y1, Y1
-	VPERMILPS  $0x4e, Y1, Y4
-	VADDPS     Y4, Y1, Y1
-	VPERM2F128 $1, Y1, Y1, Y4
-	VADDPS     Y4, Y1, Y1
-	MOVL       BX, DX
-	NOTL       DX
-	ANDL       $7, DX
-	VANDPS     (R9)(DX*4), Y1, Y1
-	MOVL       BX, DX
-	ANDL       $-8, DX
-	VADDPS     filterSample_gain(SI)(DX*4), Y1, Y1
-	VMOVUPS    Y1, filterSample_gain(SI)(DX*4)
-
-nextRow:
-	ADDQ $32, R8
-	INCQ BX
-
-testRow:
-	CMPQ BX, CX
-	JLT  row
-
-	VMOVUPS Y0, filterSample_gain(SI)(AX*4)
-	VMULPS  Y7, Y0, Y1
-	VADDPS  Y1, Y2, Y2
-	VMULPS  Y0, Y0, Y1
-	VADDPS  Y1, Y3, Y3
-	MOVQ    R10, AX
-	CMPQ    AX, CX
-	JLT     panel
-
-	VSHUFPS      $0x88, Y3, Y2, Y0
-	VSHUFPS      $0xdd, Y3, Y2, Y1
+sum:
+	VSHUFPS      $0x88, Y7, Y6, Y0
+	VSHUFPS      $0xdd, Y7, Y6, Y1
 	VADDPS       Y1, Y0, Y0
 	VMOVSHDUP    Y0, Y1
 	VADDPS       Y1, Y0, Y0
@@ -169,57 +188,56 @@ testRow:
 	VZEROUPPER
 	RET
 
-#define UPDATE_ROW(gain, row) \
-	VBROADCASTSS gain, Y1;   \
-	VMULPS       Y0, Y1, Y1; \
-	VMOVUPS      row, Y2;    \
-	VSUBPS       Y1, Y2, Y2; \
-	VMULPS       Y6, Y2, Y2; \
-	VMOVUPS      Y2, row
+// UPDATE_WEIGHTS expects weightFactor in Y6, gainFactor in Y7 and -0 in Y9. It scales the gain's vector at index, and
+// leaves that in negatedGain too.
+#define UPDATE_WEIGHTS(index, negatedGain) \
+	VMOVUPS (filterSample_gain+32*index)(SI), Y4; \
+	VMULPS  Y6, Y4, Y5;                           \
+	VADDPS  (32*index)(DI), Y5, Y5;               \
+	VMOVUPS Y5, (32*index)(DI);                   \
+	VMULPS  Y7, Y4, Y4;                           \
+	VMOVUPS Y4, (filterSample_gain+32*index)(SI); \
+	VXORPS  Y9, Y4, negatedGain
 
-#define UPDATE_BASE_ROW(index) UPDATE_ROW((filterSample_gain+4*index)(SI), (32*index)(R8))
+// UPDATE_ROW expects the growth in Y8.
+#define UPDATE_ROW(block, row, index, negatedGain) \
+	VMULPS  negatedGain, Y4, Y5;            \
+	VADDPS  ROW(block, row, index), Y5, Y5; \
+	VMULPS  Y8, Y5, Y5;                     \
+	VMOVUPS Y5, ROW(block, row, index)
+
+#define UPDATE_ROW_1(block, row) \
+	VBROADCASTSS (filterSample_gain+4*(8*block+row))(SI), Y4; \
+	UPDATE_ROW(block, row, 0, Y0)
+
+#define UPDATE_ROW_2(block, row) UPDATE_ROW_1(block, row); UPDATE_ROW(block, row, 1, Y1)
+#define UPDATE_ROW_3(block, row) UPDATE_ROW_2(block, row); UPDATE_ROW(block, row, 2, Y2)
+#define UPDATE_ROW_4(block, row) UPDATE_ROW_3(block, row); UPDATE_ROW(block, row, 3, Y3)
+
+DATA  signMask<>(SB)/4, $0x80000000
+GLOBL signMask<>(SB), RODATA|NOPTR, $4
 
 // func applyGainsAVX(samples []filterSample, mask uint32)
 TEXT ·applyGainsAVX(SB), NOSPLIT, $0-28
-	MOVQ samples_base+0(FP), R12
-	MOVL mask+24(FP), R11
+	MOVQ         samples_base+0(FP), R12
+	MOVL         mask+24(FP), R11
+	VBROADCASTSS signMask<>(SB), Y9
 
 sample:
 	NEXT_SAMPLE
-	VBROADCASTSS filterSample_weightFactor(SI), Y4
-	VBROADCASTSS filterSample_gainFactor(SI), Y5
-	VBROADCASTSS (filterSample_observation+observation_growth)(SI), Y6
-	XORL         AX, AX
+	VBROADCASTSS filterSample_weightFactor(SI), Y6
+	VBROADCASTSS filterSample_gainFactor(SI), Y7
+	VBROADCASTSS (filterSample_observation+observation_growth)(SI), Y8
+	UPDATE_WEIGHTS(0, Y0)
+	BASE_ROWS(UPDATE_ROW_1, next)
+	UPDATE_WEIGHTS(1, Y1)
+	EXTRA_ROWS(UPDATE_ROW_2, 1, next)
+	UPDATE_WEIGHTS(2, Y2)
+	EXTRA_ROWS(UPDATE_ROW_3, 2, next)
+	UPDATE_WEIGHTS(3, Y3)
+	EXTRA_ROWS(UPDATE_ROW_4, 3, next)
 
-weights:
-	VMOVUPS filterSample_gain(SI)(AX*4), Y0
-	VMULPS  Y4, Y0, Y1
-	VADDPS  (DI)(AX*4), Y1, Y1
-	VMOVUPS Y1, (DI)(AX*4)
-	VMULPS  Y5, Y0, Y0
-	VMOVUPS Y0, filterSample_gain(SI)(AX*4)
-	ADDQ    $8, AX
-	CMPQ    AX, CX
-	JLT     weights
-	VMOVUPS filterSample_gain(SI), Y0
-	BASE_ROWS(UPDATE_BASE_ROW)
-	JMP     testRow
-
-panel:
-	VMOVUPS filterSample_gain(SI)(AX*4), Y0
-	MOVQ    AX, BX
-
-row:
-	UPDATE_ROW(filterSample_gain(SI)(BX*4), (R8))
-	ADDQ $32, R8
-	INCQ BX
-
-testRow:
-	CMPQ  BX, CX
-	JLT   row
-	ADDQ  $8, AX
-	CMPQ  AX, CX
-	JLT   panel
+next:
 	TESTL R11, R11
 	JNE   sample
 	VZEROUPPER
