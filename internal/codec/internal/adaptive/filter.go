@@ -90,9 +90,10 @@ func (f *filter) predict(h *history, sample *filterSample) float32 {
 	if len(f.extraInputs) > 0 {
 		*(*numeric.Vector)(x[numeric.RoundUpToVector(len(f.extraInputs)):]) = numeric.Vector{}
 		weights, inputs := f.numbers[baseInputCount:][:len(f.extraInputs)], x[baseInputCount:][:len(f.extraInputs)]
+		numbers := h.numbers
 		for slot, extra := range f.extraInputs {
-			inputs[slot] = h.getNumber(extra)
-			change += float32(weights[slot] * inputs[slot])
+			number := numbers[h.getIndex(extra)]
+			inputs[slot], change = number, change+float32(weights[slot]*number)
 		}
 	}
 	if !(math.Abs(float64(change)) <= residual.MaxChange) {

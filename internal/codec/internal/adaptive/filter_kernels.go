@@ -30,16 +30,12 @@ type filterSample struct {
 // the lane's bounded channel at index first.
 func predictBaseGeneric(samples []filterSample, channels []boundedChannel, h *history, first int) {
 	for index := range channels {
-		own, starts := h.series[changeSeries].numbers[first+index:], &h.baseStarts
+		own, starts := h.numbers[first+index:], &h.starts
 		x, w := &samples[index].inputs, (*numeric.Vector)(channels[index].filter.numbers)
-		x[0] = h.series[deviationSeries].numbers[starts[0]+first+index]
-		x[1] = own[starts[1]]
-		x[2] = own[starts[2]]
-		x[3] = own[starts[3]]
-		x[4] = own[starts[4]]
-		x[5] = own[starts[5]]
-		x[6] = own[starts[6]]
-		x[7] = own[starts[7]]
+		x[0] = own[starts[deviationRow+1]]
+		for lag := 1; lag < baseInputCount; lag++ {
+			x[lag] = own[starts[changeRow+lag]]
+		}
 		samples[index].baseChange = (float32(w[0]*x[0]) + float32(w[1]*x[1]) +
 			(float32(w[2]*x[2]) + float32(w[3]*x[3]))) +
 			(float32(w[4]*x[4]) + float32(w[5]*x[5]) + (float32(w[6]*x[6]) + float32(w[7]*x[7])))

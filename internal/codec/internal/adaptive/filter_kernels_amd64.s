@@ -3,12 +3,10 @@
 
 // filter_kernels.go specifies each function. There is no fused multiply-add, because it rounds differently.
 
-// LOAD_ROW points pointer at the first channel's number in the row of the base input at index.
-#define LOAD_ROW(kind, index, pointer) \
-	MOVQ (history_baseStarts+8*index)(AX), pointer; \
-	ADDQ CX, pointer;                               \
-	SHLQ $2, pointer;                               \
-	ADDQ (history_series+kind*ring__size+ring_numbers)(AX), pointer
+// LOAD_ROW points pointer at the first channel's number in row. CX is the address of that number in history.numbers.
+#define LOAD_ROW(row, pointer) \
+	MOVL (history_starts+4*(row))(AX), pointer; \
+	LEAQ (CX)(pointer*4), pointer
 
 #define GATHER(a, b, c, d, result) \
 	VMOVSS    (a)(CX*4), result;                \
@@ -22,14 +20,16 @@ TEXT ·predictBaseAVX(SB), NOSPLIT, $0-64
 	MOVQ channels_base+24(FP), SI
 	MOVQ h+48(FP), AX
 	MOVQ first+56(FP), CX
-	LOAD_ROW(const_deviationSeries, 0, BX)
-	LOAD_ROW(const_changeSeries, 1, DX)
-	LOAD_ROW(const_changeSeries, 2, R8)
-	LOAD_ROW(const_changeSeries, 3, R9)
-	LOAD_ROW(const_changeSeries, 4, R10)
-	LOAD_ROW(const_changeSeries, 5, R11)
-	LOAD_ROW(const_changeSeries, 6, R12)
-	LOAD_ROW(const_changeSeries, 7, R13)
+	SHLQ $2, CX
+	ADDQ history_numbers(AX), CX
+	LOAD_ROW(const_deviationRow+1, BX)
+	LOAD_ROW(const_changeRow+1, DX)
+	LOAD_ROW(const_changeRow+2, R8)
+	LOAD_ROW(const_changeRow+3, R9)
+	LOAD_ROW(const_changeRow+4, R10)
+	LOAD_ROW(const_changeRow+5, R11)
+	LOAD_ROW(const_changeRow+6, R12)
+	LOAD_ROW(const_changeRow+7, R13)
 	XORQ CX, CX
 
 channel:

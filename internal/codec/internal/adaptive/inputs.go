@@ -176,8 +176,8 @@ func (p *Predictor) codeInput(c *entropy.Coder, index int, extra input) input {
 	if isOwn == 0 {
 		channel = int(c.CodeRawBits(uint64(extra.channel), bits.Len(uint(len(p.channels)-1))))
 	}
-	series, firstLag := c.CodeSymbol(model.series[isOwn][:], int(extra.series)), getFirstLag(channel, index)
-	extra = newInput(series, channel, firstLag+c.CodeSymbol(model.lag[isOwn][:], int(extra.lag)-firstLag))
+	series, firstLag := c.CodeSymbol(model.series[isOwn][:], extra.getSeries()), getFirstLag(channel, index)
+	extra = newInput(series, channel, firstLag+c.CodeSymbol(model.lag[isOwn][:], extra.getLag()-firstLag))
 	if !extra.isValid(index, len(p.channels)) {
 		c.Fail(errInvalidInput)
 		return newInput(changeSeries, index, 1)
@@ -187,6 +187,6 @@ func (p *Predictor) codeInput(c *entropy.Coder, index int, extra input) input {
 
 // isValid reports whether the history holds the input when the channel at index is coded.
 func (i input) isValid(index, channelCount int) bool {
-	return int(i.channel) < channelCount && i.series < seriesCount &&
-		getFirstLag(int(i.channel), index) <= int(i.lag) && int(i.lag) <= maxLags[i.series]
+	return int(i.channel) < channelCount && i.getSeries() < seriesCount &&
+		getFirstLag(int(i.channel), index) <= i.getLag() && i.getLag() <= maxLags[i.getSeries()]
 }

@@ -34,9 +34,7 @@ func TestBasePredictionMatchesTheGenericOne(t *testing.T) {
 	channels := make([]boundedChannel, channelCount)
 	for range 2 * replayRowCount {
 		h.advance()
-		for _, series := range h.series {
-			copy(series.numbers, noise.GetNumbers(len(series.numbers), 10))
-		}
+		copy(h.numbers, noise.GetNumbers(len(h.numbers), 10))
 		for index := range channels {
 			channels[index].filter.numbers = noise.GetNumbers(baseInputCount, 1)
 		}

@@ -167,9 +167,7 @@ func (p *Predictor) copyFrom(other *Predictor) {
 	p.channels, p.selector = copyInto(storage.channels, other.channels), nil
 	p.filterNumbers = copyInto(storage.filterNumbers, other.filterNumbers)
 	p.filterInputs = copyInto(storage.filterInputs, other.filterInputs)
-	for index, series := range other.history.series {
-		p.history.series[index].numbers = copyInto(storage.history.series[index].numbers, series.numbers)
-	}
+	p.history.numbers = copyInto(storage.history.numbers, other.history.numbers)
 	numbers, inputs := p.filterNumbers, p.filterInputs
 	for index := range p.channels {
 		f := &p.channels[index].filter

@@ -58,9 +58,7 @@ func (p *Predictor) Allocate(quantizers []residual.Quantizer) {
 	}
 	p.residuals = residual.NewModel()
 	p.history = newHistory(len(quantizers))
-	for _, series := range p.history.series {
-		clear(series.numbers)
-	}
+	clear(p.history.numbers)
 	p.mixer = newScaleMixer(len(quantizers))
 	p.allocateFilters()
 }
@@ -147,11 +145,11 @@ func (p *Predictor) SkipSample(index int) { p.history.record(index, 0, 0) }
 // removeSkippedSample follows a row in which the channel at index had no number. Its base inputs
 // in the next row are then its own last samples, however many rows lie between them.
 func (p *Predictor) removeSkippedSample(index int) {
-	changes, deviations := &p.history.series[changeSeries], &p.history.series[deviationSeries]
+	h := &p.history
 	for lag := range baseInputCount - 1 {
-		changes.getRow(lag)[index] = changes.getRow(lag + 1)[index]
+		h.numbers[h.getIndex(newInput(changeSeries, index, lag))] = h.getNumber(newInput(changeSeries, index, lag+1))
 	}
-	deviations.getRow(0)[index] = deviations.getRow(1)[index]
+	h.numbers[h.getIndex(newInput(deviationSeries, index, 0))] = h.getNumber(newInput(deviationSeries, index, 1))
 }
 
 // CodeSample returns the decoded value of reading, and whether it needed a correction. Between
@@ -241,12 +239,12 @@ func (p *Predictor) GetEstimate(index int) (float64, bool) {
 
 // GetChange returns, in units, the channel's change lag rows before the last row. lag is at most 16.
 func (p *Predictor) GetChange(index, lag int) float32 {
-	return p.history.series[changeSeries].getRow(lag)[index]
+	return p.history.getRow(changeSeries, lag)[index]
 }
 
 // GetDeviation returns the distance of the channel's estimate from its recent mean, in units.
 func (p *Predictor) GetDeviation(index int) float32 {
-	return p.history.series[deviationSeries].getRow(0)[index] / deviationGain
+	return p.history.getRow(deviationSeries, 0)[index] / deviationGain
 }
 
 // GetMagnitude returns the mean magnitude of the channel's recent residuals, in steps.
@@ -259,8 +257,8 @@ func (p *Predictor) Resume(index int, estimate float64, deviation, magnitude flo
 	channel.estimate, channel.escapes.HasSample = estimate, true
 	channel.scale = scale{fast: magnitude, medium: magnitude, slow: magnitude}
 	channel.scale.multiply(1)
-	p.history.series[deviationSeries].getRow(0)[index] = float32(deviation * deviationGain)
+	p.history.getRow(deviationSeries, 0)[index] = float32(deviation * deviationGain)
 	for lag := range maxLag {
-		p.history.series[changeSeries].getRow(lag)[index] = getChange(lag)
+		p.history.getRow(changeSeries, lag)[index] = getChange(lag)
 	}
 }

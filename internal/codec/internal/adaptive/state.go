@@ -23,16 +23,15 @@ func (p *Predictor) VisitState(v *entropy.StateVisitor, guardedValues []float64)
 	}
 	if v.Reader != nil {
 		p.allocateFilters()
-		p.history.findBaseStarts()
 	}
 	for index := range p.channels {
 		if channel := &p.channels[index]; channel.isFiltering {
 			channel.filter.visitState(v)
 		}
 	}
-	for _, series := range p.history.series {
-		for lag := 0; lag*int(series.width) < len(series.numbers); lag++ {
-			v.VisitSparseNumbers(series.getRow(lag))
+	for series, r := range p.history.rings {
+		for lag := 0; uint32(lag)*p.history.width < r.end-r.first; lag++ {
+			v.VisitSparseNumbers(p.history.getRow(series, lag))
 		}
 	}
 }
@@ -58,10 +57,14 @@ func (b *boundedChannel) visitState(v *entropy.StateVisitor, index, channelCount
 	entropy.VisitLength(v, &b.filter.extraInputs, maxExtraCount)
 	for slot := range b.filter.extraInputs {
 		extra := &b.filter.extraInputs[slot]
-		entropy.VisitUnsigned(v, &extra.channel, math.MaxUint16)
-		entropy.VisitUnsigned(v, &extra.series, math.MaxUint8)
-		entropy.VisitUnsigned(v, &extra.lag, math.MaxUint8)
-		if v.Reader != nil && !extra.isValid(index, channelCount) {
+		channel, series, lag := int(extra.channel), extra.getSeries(), extra.getLag()
+		entropy.VisitUnsigned(v, &channel, math.MaxUint16)
+		entropy.VisitUnsigned(v, &series, seriesCount-1)
+		entropy.VisitUnsigned(v, &lag, maxLag)
+		if v.Reader == nil {
+			continue
+		}
+		if *extra = newInput(series, channel, lag); !extra.isValid(index, channelCount) {
 			v.Reader.Fail(errInvalidInput)
 		}
 	}
