@@ -96,7 +96,7 @@ func (f *filter) predict(h *history, sample *filterSample) float32 {
 			inputs[slot], change = number, change+float32(weights[slot]*number)
 		}
 	}
-	if !(math.Abs(float64(change)) <= residual.MaxChange) {
+	if !numeric.IsWithin(change, residual.MaxChange) {
 		clear(f.numbers)
 		f.resetCovariance()
 		return 0

@@ -212,8 +212,8 @@ func (p *Predictor) learnResidual(
 		channel.scale.update(0)
 		return 0
 	}
-	distribution, multiplier := residual.GetDistribution(class)
-	magnitude, expected := float32(int64(numeric.GetMagnitude(coded))), float32(distribution.Magnitude*multiplier)
+	distribution := residual.GetDistribution(class)
+	magnitude, expected := float32(int64(numeric.GetMagnitude(coded))), distribution.Magnitude
 	p.mixer.update(features, residual.GetGradient(magnitude, expected))
 	channel.scale.update(min(magnitude, float32(4*expected)+3))
 	if coded != 0 {
@@ -223,7 +223,7 @@ func (p *Predictor) learnResidual(
 	}
 	switch {
 	case channel.isFiltering && (coded != 0 || class >= minLearningClass):
-		errorScale := float32(float32(distribution.ErrorScale*multiplier) * channel.StepInUnits)
+		errorScale := float32(distribution.ErrorScale * channel.StepInUnits)
 		channel.filter.prepareUpdate(&group.samples[slot], innovation, errorScale, distribution.Information)
 		group.updateMask |= 1 << slot
 	case coded != 0:

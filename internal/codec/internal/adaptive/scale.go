@@ -58,11 +58,8 @@ func (s *scale) multiply(factor float32) {
 }
 
 // getDistribution returns the typical distribution of the channel's recent errors.
-func (s *scale) getDistribution() residual.Distribution {
-	distribution, multiplier := residual.GetDistribution(residual.ToClass(numeric.GetLog2(s.medium)))
-	result := *distribution
-	result.ErrorScale = float32(result.ErrorScale * multiplier)
-	return result
+func (s *scale) getDistribution() *residual.Distribution {
+	return residual.GetDistribution(residual.ToClass(numeric.GetLog2(s.medium)))
 }
 
 // scaleFeatures holds corrections to a channel's medium average, in octaves.

@@ -120,9 +120,13 @@ func (c *Coder) shiftByte() {
 	c.position++
 }
 
-// CodeBit codes a bit that is true with the given probability, which is in (0, 1<<probabilityBits).
-func (c *Coder) CodeBit(probability uint32, bit bool) bool {
-	split := c.width - uint32(uint64(c.width)*uint64(probability)>>probabilityBits)
+// getSplit returns the part of the width that belongs to false.
+func (c *Coder) getSplit(probability uint32) uint32 {
+	return c.width - uint32(uint64(c.width)*uint64(probability)>>probabilityBits)
+}
+
+// narrow codes bit, and leaves the width for normalize.
+func (c *Coder) narrow(split uint32, bit bool) bool {
 	offset := uint64(split)
 	if c.IsDecoding {
 		bit, offset = c.low >= offset, -offset
@@ -131,10 +135,34 @@ func (c *Coder) CodeBit(probability uint32, bit bool) bool {
 	mask := -uint64(numeric.ToInt(bit))
 	c.low += offset & mask
 	c.width = split + (c.width-2*split)&uint32(mask)
+	return bit
+}
+
+func (c *Coder) normalize() {
 	for c.width < minRangeWidth {
 		c.shiftByte()
 	}
+}
+
+// CodeBit codes a bit that is true with the given probability, which is in (0, 1<<probabilityBits).
+func (c *Coder) CodeBit(probability uint32, bit bool) bool {
+	bit = c.narrow(c.getSplit(probability), bit)
+	c.normalize()
 	return bit
+}
+
+// TryFalse is CodeBit for a false bit that needs no byte. Otherwise it codes nothing, and returns false. The compiler
+// inlines it.
+func (c *Coder) TryFalse(probability uint32, bit bool) bool {
+	split := c.getSplit(probability)
+	if c.IsDecoding {
+		bit = c.low >= uint64(split)
+	}
+	if bit || split < minRangeWidth {
+		return false
+	}
+	c.width = split
+	return true
 }
 
 // CodeRawBits codes the low bitCount bits of value with a uniform distribution.

@@ -32,13 +32,24 @@ func NewBitModel(probability float64, count int32) BitModel {
 	return BitModel((int32(float64(probability*(2*half-1)))-half)<<countBits | count)
 }
 
-// CodeFlag codes bit with model and adapts model.
-func (c *Coder) CodeFlag(model *BitModel, bit bool) bool {
-	offset, count := int32(*model)>>countBits, int32(*model)&maxCount
-	bit = c.CodeBit(uint32(offset+half)>>(32-countBits-probabilityBits)|1, bit)
+// GetProbability returns that of true, for Coder.CodeBit.
+func (m BitModel) GetProbability() uint32 {
+	return uint32(int32(m)>>countBits+half)>>(32-countBits-probabilityBits) | 1
+}
+
+// Adapt follows a coded bit.
+func (m *BitModel) Adapt(bit bool) {
+	offset, count := int32(*m)>>countBits, int32(*m)&maxCount
 	target := -int32(numeric.ToInt(bit))&(2*half-1) - half
 	offset += int32(int64(target-offset) * int64(adaptationRates[count]) >> 16)
-	*model = BitModel(offset<<countBits | min(count+1, maxCount))
+	*m = BitModel(offset<<countBits | min(count+1, maxCount))
+}
+
+// CodeFlag codes bit with model and adapts model.
+func (c *Coder) CodeFlag(model *BitModel, bit bool) bool {
+	bit = c.narrow(c.getSplit(model.GetProbability()), bit)
+	model.Adapt(bit)
+	c.normalize()
 	return bit
 }
 

@@ -5,8 +5,8 @@ import (
 	"slices"
 )
 
-// minNumber is the least magnitude that FlushToZero keeps.
-const minNumber = 1.0 / (1 << 16)
+// minNumber is the least magnitude that FlushToZero keeps, and minNumberBits is that as a float32.
+const minNumber, minNumberBits = 1.0 / (1 << 16), (127 - 16) << 23
 
 // GetMagnitude returns the absolute value.
 func GetMagnitude(value int64) uint64 { return uint64(ApplySign(uint64(value), value < 0)) }
@@ -40,9 +40,12 @@ func GetExp2(exponent float32) float32 {
 	return math.Float32frombits(uint32(int32(float32(exponent*(1<<23))) + 127<<23))
 }
 
+// IsWithin reports whether the magnitude of number is at most limit, which is positive. It is false for NaN.
+func IsWithin(number, limit float32) bool { return math.Float32bits(number)<<1 <= math.Float32bits(limit)<<1 }
+
 // FlushToZero ends a decay before it reaches subnormal numbers, which are slow on some CPUs.
 func FlushToZero(number float32) float32 {
-	if GetAbsolute(number) < minNumber {
+	if math.Float32bits(number)<<1 < minNumberBits<<1 {
 		return 0
 	}
 	return number

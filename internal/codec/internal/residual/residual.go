@@ -22,11 +22,18 @@ type Model struct {
 // NewModel returns a Model with the prior probabilities.
 func NewModel() Model { return Model{exceeds: initialDigitModels} }
 
-// GetDistribution returns the distribution of class, and the factor by which its magnitude and scale grow.
-func GetDistribution(class int) (*Distribution, float32) {
-	row, shift := splitClass(class)
-	return &distributions[row], float32(int32(1) << shift)
-}
+// GetDistribution returns the distribution of class.
+func GetDistribution(class int) *Distribution { return &classDistributions[class] }
+
+var classDistributions = func() (table [MaxClass + 1]Distribution) {
+	for class := range table {
+		row, shift := splitClass(class)
+		d, multiplier := distributions[row], float32(int32(1)<<shift)
+		d.Magnitude, d.ErrorScale = float32(d.Magnitude*multiplier), float32(d.ErrorScale*multiplier)
+		table[class] = d
+	}
+	return table
+}()
 
 // GetCentroid returns the mean error, in steps, of the readings that have residual, which is not 0.
 func (d *Distribution) GetCentroid(residual int64) float32 {

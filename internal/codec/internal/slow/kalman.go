@@ -30,7 +30,7 @@ const maxVariance = 1 << 60
 // isValid reports whether the numbers of p are finite and in range.
 func (p *projection) isValid() bool {
 	return p.variance >= 0 && p.variance+p.squaredGain <= maxVariance &&
-		numeric.GetAbsolute(p.mean) <= residual.MaxChange
+		numeric.IsWithin(p.mean, residual.MaxChange)
 }
 
 // projectGeneric specifies project.

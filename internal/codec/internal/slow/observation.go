@@ -18,7 +18,7 @@ type observation struct {
 
 // set takes the residual coded, and the class and the variance that were predicted for it.
 func (o *observation) set(class int, coded int64, stepInUnits, variance float32) {
-	distribution, _ := residual.GetDistribution(class)
+	distribution := residual.GetDistribution(class)
 	o.innovation, o.variance, o.precision = 0, variance, 1/variance
 	o.revealed, o.information = revealedShares[class][numeric.ToInt(coded != 0)], distribution.Information
 	if coded != 0 {
@@ -28,8 +28,8 @@ func (o *observation) set(class int, coded int64, stepInUnits, variance float32)
 
 // getClassVariance returns the variance of the errors of class, in squared steps.
 func getClassVariance(class int) float32 {
-	distribution, multiplier := residual.GetDistribution(class)
-	scale := float32(distribution.ErrorScale * multiplier)
+	distribution := residual.GetDistribution(class)
+	scale := distribution.ErrorScale
 	return float32(scale * scale)
 }
 

@@ -176,7 +176,7 @@ func (p *Predictor) codeSample(
 
 // limitChange keeps the predictor's products finite and normal. It replaces NaN too with 0.
 func limitChange(change float32) float32 {
-	if !(numeric.GetAbsolute(change) <= residual.MaxChange) {
+	if !numeric.IsWithin(change, residual.MaxChange) {
 		return 0
 	}
 	return numeric.FlushToZero(change)

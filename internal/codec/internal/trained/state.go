@@ -288,8 +288,8 @@ func (s *State) codeSample(c *entropy.Coder, e *Expert, f *Frame, cell, channel 
 		s.restartChannel(channel, f.Values[cell])
 		return true
 	}
-	distribution, multiplier := residual.GetDistribution(class)
-	magnitude, expected := float32(int32(numeric.GetMagnitude(coded))), float32(distribution.Magnitude*multiplier)
+	distribution := residual.GetDistribution(class)
+	magnitude, expected := float32(int32(numeric.GetMagnitude(coded))), distribution.Magnitude
 	s.learnMagnitude(channel, magnitude, expected, class)
 	var steps float32
 	if coded != 0 {
