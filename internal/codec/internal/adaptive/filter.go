@@ -33,8 +33,11 @@ const (
 	maxGain = 64
 )
 
-// inputVector holds a filter's inputs, followed by zeros up to the next multiple of numeric.VectorLength.
+// inputVector holds a filter's inputs. Finite numbers without weight or covariance follow, up to a whole vector.
 type inputVector [maxInputCount]float32
+
+// indexGroup holds the indexes of inputs in history.numbers. A filter's last group repeats its last input.
+type indexGroup [4]uint32
 
 // filter predicts a channel's change as a weighted sum of inputs. Both ends adapt the weights by
 // recursive least squares, so only the choice of inputs is ever sent.
@@ -43,6 +46,8 @@ type filter struct {
 	// A row ends with the vector that holds its diagonal element; symmetry gives the rest.
 	numbers     []float32
 	extraInputs []input
+	// extraIndexes never changes, so copies share it.
+	extraIndexes []indexGroup
 	// growth is the factor by which forgetting has scaled the covariance since limitCovariance.
 	growth float32
 	// errorScale is a slow average of the error's standard deviation, in units.
@@ -86,15 +91,12 @@ func (f *filter) resetCovariance() {
 // predict adds the extra inputs to what predictBase left in sample, and returns the channel's
 // predicted change in the current row.
 func (f *filter) predict(h *history, sample *filterSample) float32 {
-	x, change := &sample.inputs, sample.baseChange
-	if len(f.extraInputs) > 0 {
-		*(*numeric.Vector)(x[numeric.RoundUpToVector(len(f.extraInputs)):]) = numeric.Vector{}
-		weights, inputs := f.numbers[baseInputCount:][:len(f.extraInputs)], x[baseInputCount:][:len(f.extraInputs)]
-		numbers := h.numbers
-		for slot, extra := range f.extraInputs {
-			number := numbers[h.getIndex(extra)]
-			inputs[slot], change = number, change+float32(weights[slot]*number)
-		}
+	numbers, w, x, change := h.numbers, (*inputVector)(f.numbers), &sample.inputs, sample.baseChange
+	for group := range f.extraIndexes {
+		indexes, slot := &f.extraIndexes[group], (baseInputCount+4*group)&(maxInputCount-4)
+		x0, x1, x2, x3 := numbers[indexes[0]], numbers[indexes[1]], numbers[indexes[2]], numbers[indexes[3]]
+		x[slot], x[slot+1], x[slot+2], x[slot+3] = x0, x1, x2, x3
+		change = change + float32(x0*w[slot]) + float32(x1*w[slot+1]) + float32(x2*w[slot+2]) + float32(x3*w[slot+3])
 	}
 	if !numeric.IsWithin(change, residual.MaxChange) {
 		clear(f.numbers)

@@ -26,15 +26,15 @@ type filterSample struct {
 	weightFactor, gainFactor float32
 }
 
-// predictBaseGeneric sets the base inputs and baseChange of one sample per channel. channels[0] is
-// the lane's bounded channel at index first.
+// predictBaseGeneric sets the base inputs and baseChange of one sample per channel, and clears the extra inputs.
+// channels[0] is the lane's bounded channel at index first.
 func predictBaseGeneric(samples []filterSample, channels []boundedChannel, h *history, first int) {
 	for index := range channels {
-		own, starts := h.numbers[first+index:], &h.starts
+		own := h.numbers[first+index:]
 		x, w := &samples[index].inputs, (*numeric.Vector)(channels[index].filter.numbers)
-		x[0] = own[starts[deviationRow+1]]
+		*x = inputVector{own[(deviationRow+1)*h.width]}
 		for lag := 1; lag < baseInputCount; lag++ {
-			x[lag] = own[starts[changeRow+lag]]
+			x[lag] = own[(changeRow+lag)*h.width]
 		}
 		samples[index].baseChange = (float32(w[0]*x[0]) + float32(w[1]*x[1]) +
 			(float32(w[2]*x[2]) + float32(w[3]*x[3]))) +

@@ -3,10 +3,10 @@
 
 // filter_kernels.go specifies each function. There is no fused multiply-add, because it rounds differently.
 
-// LOAD_ROW points pointer at the first channel's number in row. CX is the address of that number in history.numbers.
+// LOAD_ROW points pointer at the first channel's number in row. CX is the address of that number in row 0.
 #define LOAD_ROW(row, pointer) \
-	MOVL (history_starts+4*(row))(AX), pointer; \
-	LEAQ (CX)(pointer*4), pointer
+	IMUL3Q $(4*(row)), history_width(AX), pointer; \
+	ADDQ   CX, pointer
 
 #define GATHER(a, b, c, d, result) \
 	VMOVSS    (a)(CX*4), result;                \
@@ -31,12 +31,16 @@ TEXT ·predictBaseAVX(SB), NOSPLIT, $0-64
 	LOAD_ROW(const_changeRow+6, R12)
 	LOAD_ROW(const_changeRow+7, R13)
 	XORQ CX, CX
+	VXORPS Y3, Y3, Y3
 
 channel:
 	GATHER(BX, DX, R8, R9, X0)
 	GATHER(R10, R11, R12, R13, X1)
 	VMOVUPS   X0, filterSample_inputs(DI)
 	VMOVUPS   X1, (filterSample_inputs+16)(DI)
+	VMOVUPS   Y3, (filterSample_inputs+32)(DI)
+	VMOVUPS   Y3, (filterSample_inputs+64)(DI)
+	VMOVUPS   Y3, (filterSample_inputs+96)(DI)
 	MOVQ      (boundedChannel_filter+filter_numbers)(SI), AX
 	VMULPS    (AX), X0, X0
 	VMULPS    16(AX), X1, X1
@@ -53,6 +57,7 @@ channel:
 	INCQ      CX
 	CMPQ      CX, channels_len+32(FP)
 	JLT       channel
+	VZEROUPPER
 	RET
 
 // NEXT_SAMPLE takes the lowest bit of the mask R11. It sets SI to that sample of R12, DI to its

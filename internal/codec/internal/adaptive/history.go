@@ -8,6 +8,8 @@ import (
 const (
 	// maxLag is the age in rows of the oldest input.
 	maxLag = 16
+	// The inputs from the other series are newer.
+	maxDeviationLag, maxInnovationLag = 1, 3
 	// replayRowCount is the number of rows on which a changed filter is trained.
 	replayRowCount = 32
 
@@ -29,137 +31,102 @@ const (
 )
 
 // maxLags holds the largest lag at which each series can be an input.
-var maxLags = [seriesCount]int{maxLag, 1, 3}
-
-// lagBits holds any lag up to maxLag.
-const lagBits = 5
+var maxLags = [seriesCount]int{maxLag, maxDeviationLag, maxInnovationLag}
 
 // input identifies one input of a filter. channel is an index into the lane's bounded channels.
 type input struct {
-	channel uint16
-	// row holds the series, followed by lagBits for the lag.
-	row uint8
+	channel     uint16
+	series, lag uint8
 }
 
 func newInput(series, channel, lag int) input {
-	return input{uint16(channel), uint8(series<<lagBits | lag)}
+	return input{uint16(channel), uint8(series), uint8(lag)}
 }
 
-func (i input) getSeries() int { return int(i.row >> lagBits) }
-func (i input) getLag() int    { return int(i.row & (1<<lagBits - 1)) }
+// The rows of each series, from the newest to the oldest. They suffice for a replay, except for the deviations, which
+// rewind derives.
+const (
+	changeRow       = 0
+	innovationRow   = changeRow + maxLag + replayRowCount + 1
+	deviationRow    = innovationRow + maxInnovationLag + replayRowCount + 1
+	historyRowCount = deviationRow + maxDeviationLag + 1
+	// spareRowCount is the number of calls of advance between those that move all rows.
+	spareRowCount = 15
+)
 
-// ring is the range of history.numbers with the most recent rows of one series.
-type ring struct{ first, end uint32 }
+var (
+	firstRows = [seriesCount]int{changeRow, deviationRow, innovationRow}
+	endRows   = [seriesCount]int{innovationRow, historyRowCount, deviationRow}
+)
 
 // history holds everything that filters take their inputs from. A row has one number per channel.
 type history struct {
-	numbers []float32
-	width   uint32
-	rings   [seriesCount]ring
-	// starts holds the index in numbers of each input.row up to maxLags. Its length is a power of two.
-	starts [4 << lagBits]uint32
+	// numbers is the end of storage. It grows at its start, so an input keeps its index.
+	numbers, storage []float32
+	width            int
 }
 
-// The indexes in history.starts of the current rows.
-const (
-	changeRow     = changeSeries << lagBits
-	deviationRow  = deviationSeries << lagBits
-	innovationRow = innovationSeries << lagBits
-)
-
-// newHistory keeps enough rows for a replay, except of the deviations, which rewind derives.
 func newHistory(channelCount int) history {
-	h, end := history{width: uint32(channelCount)}, uint32(0)
-	for series, replayedCount := range [seriesCount]int{changeSeries: replayRowCount, innovationSeries: replayRowCount} {
-		h.rings[series] = ring{end, end + h.width*uint32(maxLags[series]+replayedCount+1)}
-		h.setCurrentRow(series, end)
-		end = h.rings[series].end
-	}
-	h.numbers = make([]float32, end)
-	return h
+	storage := make([]float32, (spareRowCount+historyRowCount)*channelCount)
+	return history{numbers: storage[spareRowCount*channelCount:], storage: storage, width: channelCount}
 }
 
-func (h *history) setCurrentRow(series int, start uint32) {
-	h.starts[series<<lagBits] = start
-	for lag := 1; lag <= maxLags[series]; lag++ {
-		h.starts[series<<lagBits+lag] = h.findStart(series, lag)
-	}
+// getIndex returns the index of an input in numbers.
+func (h *history) getIndex(of input) int {
+	return (firstRows[of.series]+int(of.lag))*h.width + int(of.channel)
 }
 
-// findStart returns the index in numbers of the row that precedes the current one by lag rows, which the ring holds.
-func (h *history) findStart(series, lag int) uint32 {
-	r, start, distance := h.rings[series], h.starts[series<<lagBits], uint32(lag)*h.width
-	if start-r.first < distance {
-		start += r.end - r.first
-	}
-	return start - distance
-}
+func (h *history) getNumber(of input) float32 { return h.numbers[h.getIndex(of)] }
 
 func (h *history) getRow(series, lag int) []float32 {
-	return h.numbers[h.findStart(series, lag):][:h.width]
+	return h.numbers[(firstRows[series]+lag)*h.width:][:h.width]
 }
 
-// findNextStart returns the index in numbers of the oldest row.
-func (h *history) findNextStart(series int) uint32 {
-	if start := h.starts[series<<lagBits] + h.width; start < h.rings[series].end {
-		return start
-	}
-	return h.rings[series].first
-}
-
-// advance makes the oldest rows the current ones, without clearing them.
+// advance starts a row of each series, without clearing it.
 func (h *history) advance() {
+	start := len(h.storage) - len(h.numbers) - h.width
+	if start < 0 {
+		start = spareRowCount * h.width
+		copy(h.storage[start+h.width:], h.numbers)
+	}
+	h.numbers = h.storage[start:]
+}
+
+// prefetchRows requests the rows that inputs come from, and the next ones.
+func (h *history) prefetchRows() {
+	start := len(h.storage) - len(h.numbers)
 	for series, lastLag := range maxLags {
-		starts := h.starts[series<<lagBits:][:lastLag+1]
-		copy(starts[1:], starts)
-		starts[0] = h.findNextStart(series)
+		first := start + firstRows[series]*h.width
+		prefetch.LoadSlice(h.storage[max(first-h.width, 0) : first+lastLag*h.width])
 	}
 }
 
-// prefetchRows requests the next row, and the rows that most inputs come from.
-func (h *history) prefetchRows() {
-	for series, rowCount := range [seriesCount]int{baseInputCount, 2, 2} {
-		r, start := h.rings[series], h.starts[series<<lagBits]
-		first := h.starts[series<<lagBits+rowCount-2]
-		if first > start {
-			prefetch.LoadSlice(h.numbers[first:r.end])
-			first = r.first
-		}
-		prefetch.LoadSlice(h.numbers[first:min(start+2*h.width, r.end)])
-	}
+// copyFrom reuses the storage of h.
+func (h *history) copyFrom(other *history) {
+	h.storage, h.width = copyInto(h.storage, other.storage), other.width
+	h.numbers = h.storage[len(h.storage)-len(other.numbers):]
 }
 
 // rewind returns a copy in buffer, from which replayRowCount calls of advance reach the row before the current one.
 func (h history) rewind(buffer *[]float32) history {
-	lastDeviations, end := h.getRow(deviationSeries, 1), uint32(len(h.numbers))
-	*buffer = append(append((*buffer)[:0], h.numbers...), make([]float32, h.width*(replayRowCount+2))...)
-	h.numbers, h.rings[deviationSeries], h.starts[deviationRow] = *buffer, ring{end, uint32(len(*buffer))}, end
-	copy(h.getRow(deviationSeries, 1), lastDeviations)
+	*buffer = append(append((*buffer)[:0], h.numbers[:historyRowCount*h.width]...),
+		make([]float32, replayRowCount*h.width)...)
+	h.numbers, h.storage = *buffer, *buffer
 	for lag := 1; lag <= replayRowCount; lag++ {
 		earlier, later := h.getRow(deviationSeries, lag+1), h.getRow(deviationSeries, lag)
 		for channel, change := range h.getRow(changeSeries, lag) {
 			earlier[channel] = (later[channel] - float32(change*deviationGain)) / deviationDecay
 		}
 	}
-	for series := range h.rings {
-		h.setCurrentRow(series, h.findStart(series, replayRowCount+1))
-	}
+	h.numbers = h.numbers[(replayRowCount+1)*h.width:]
 	return h
 }
 
-// getIndex returns the index in numbers of an input.
-func (h *history) getIndex(of input) uint32 {
-	return h.starts[of.row%uint8(len(h.starts))] + uint32(of.channel)
-}
-
-func (h *history) getNumber(of input) float32 { return h.numbers[h.getIndex(of)] }
-
 // record fills a channel's numbers in the current row.
-func (h *history) record(index int, change, innovation float32) {
-	numbers, channel := h.numbers, uint32(index)
-	numbers[h.starts[changeRow]+channel] = change
-	numbers[h.starts[innovationRow]+channel] = innovation
-	numbers[h.starts[deviationRow]+channel] = getNextDeviation(numbers[h.starts[deviationRow+1]+channel], change)
+func (h *history) record(channel int, change, innovation float32) {
+	numbers, deviation := h.numbers, deviationRow*h.width+channel
+	numbers[channel], numbers[innovationRow*h.width+channel] = change, innovation
+	numbers[deviation] = getNextDeviation(numbers[deviation+h.width], change)
 }
 
 func getNextDeviation(previous, change float32) float32 {

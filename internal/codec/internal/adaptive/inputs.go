@@ -64,6 +64,27 @@ func (p *Predictor) allocateFilters() {
 		f.numbers, numbers = numbers[:numberCount], numbers[numberCount:]
 		f.extraInputs, extraInputs = extraInputs[:extraCount], extraInputs[extraCount:]
 	}
+	p.findInputIndexes()
+}
+
+func (p *Predictor) findInputIndexes() {
+	const groupLength = len(indexGroup{})
+	groupCount := 0
+	for index := range p.channels {
+		groupCount += (len(p.channels[index].filter.extraInputs) + groupLength - 1) / groupLength
+	}
+	p.filterIndexes = make([]indexGroup, 0, groupCount)
+	for index := range p.channels {
+		f, first := &p.channels[index].filter, len(p.filterIndexes)
+		for inputs := range slices.Chunk(f.extraInputs, groupLength) {
+			var group indexGroup
+			for slot := range group {
+				group[slot] = uint32(p.history.getIndex(inputs[min(slot, len(inputs)-1)]))
+			}
+			p.filterIndexes = append(p.filterIndexes, group)
+		}
+		f.extraIndexes = p.filterIndexes[first:]
+	}
 }
 
 // codeFilterStart lets the device leave the hold predictor after a correction.
@@ -176,8 +197,8 @@ func (p *Predictor) codeInput(c *entropy.Coder, index int, extra input) input {
 	if isOwn == 0 {
 		channel = int(c.CodeRawBits(uint64(extra.channel), bits.Len(uint(len(p.channels)-1))))
 	}
-	series, firstLag := c.CodeSymbol(model.series[isOwn][:], extra.getSeries()), getFirstLag(channel, index)
-	extra = newInput(series, channel, firstLag+c.CodeSymbol(model.lag[isOwn][:], extra.getLag()-firstLag))
+	series, firstLag := c.CodeSymbol(model.series[isOwn][:], int(extra.series)), getFirstLag(channel, index)
+	extra = newInput(series, channel, firstLag+c.CodeSymbol(model.lag[isOwn][:], int(extra.lag)-firstLag))
 	if !extra.isValid(index, len(p.channels)) {
 		c.Fail(errInvalidInput)
 		return newInput(changeSeries, index, 1)
@@ -187,6 +208,6 @@ func (p *Predictor) codeInput(c *entropy.Coder, index int, extra input) input {
 
 // isValid reports whether the history holds the input when the channel at index is coded.
 func (i input) isValid(index, channelCount int) bool {
-	return int(i.channel) < channelCount && i.getSeries() < seriesCount &&
-		getFirstLag(int(i.channel), index) <= i.getLag() && i.getLag() <= maxLags[i.getSeries()]
+	return int(i.channel) < channelCount && i.series < seriesCount &&
+		getFirstLag(int(i.channel), index) <= int(i.lag) && int(i.lag) <= maxLags[i.series]
 }

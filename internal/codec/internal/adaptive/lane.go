@@ -132,16 +132,18 @@ func (l *Lane) Code(c *entropy.Coder, samples *residual.Samples, pathCount int) 
 			}
 			group.plan = ahead.plan[scan%plannedScanCount*width:]
 		}
-		values := samples.Values[scan*width:][:width]
-		for index, reading := range samples.Readings[scan*width:][:width] {
+		readings, values := samples.Readings[scan*width:][:width], samples.Values[scan*width:][:width]
+		for index, reading := range readings {
 			if !math.IsNaN(reading) {
-				value, isCorrection := p.CodeSample(c, &group, index, reading)
-				values[index], l.isSkipped[index] = value, false
-				correctionCount += numeric.ToInt(isCorrection)
+				l.isSkipped[index] = false
 			} else if !samples.IsContinued {
 				p.SkipSample(index)
 				l.isSkipped[index] = true
 			}
+		}
+		for first := 0; first < width; first += groupSize {
+			p.startGroup(&group, first)
+			correctionCount += p.codeSamples(c, &group, first, readings[first:group.end], values[first:])
 		}
 		group.FinishGroup()
 	}
@@ -167,7 +169,8 @@ func (p *Predictor) copyFrom(other *Predictor) {
 	p.channels, p.selector = copyInto(storage.channels, other.channels), nil
 	p.filterNumbers = copyInto(storage.filterNumbers, other.filterNumbers)
 	p.filterInputs = copyInto(storage.filterInputs, other.filterInputs)
-	p.history.numbers = copyInto(storage.history.numbers, other.history.numbers)
+	p.history = storage.history
+	p.history.copyFrom(&other.history)
 	numbers, inputs := p.filterNumbers, p.filterInputs
 	for index := range p.channels {
 		f := &p.channels[index].filter

@@ -116,10 +116,11 @@ func (l *planner) predictChange(p *Predictor, row, index int) []float32 {
 		return l.series[((series*l.rowCount+row)*count+channel)*l.vectorLength:][:l.vectorLength]
 	}
 	addInput := func(target []float32, of input, weight float32) {
-		if lag := of.getLag(); lag > row {
-			target[count] += float32(weight * p.history.getNumber(newInput(of.getSeries(), int(of.channel), lag-row)))
+		if lag := int(of.lag); lag > row {
+			of.lag -= uint8(row)
+			target[count] += float32(weight * p.history.getNumber(of))
 		} else {
-			numeric.AddScaled(target, getVector(of.getSeries(), row-lag, int(of.channel)), weight)
+			numeric.AddScaled(target, getVector(int(of.series), row-lag, int(of.channel)), weight)
 		}
 	}
 	change, deviation := getVector(changeSeries, row, index), getVector(deviationSeries, row, index)

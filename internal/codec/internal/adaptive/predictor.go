@@ -20,9 +20,10 @@ const minLearningClass = 20
 // for each channel, then FinishGroup.
 type Predictor struct {
 	channels []boundedChannel
-	// filterNumbers and filterInputs back the slices of all filters.
+	// These back the slices of all filters.
 	filterNumbers []float32
 	filterInputs  []input
+	filterIndexes []indexGroup
 	// selector chooses predictors. It is nil in a decoder.
 	selector *selector
 	// initialWeight is the weight of the deviation in a new filter.
@@ -58,7 +59,7 @@ func (p *Predictor) Allocate(quantizers []residual.Quantizer) {
 	}
 	p.residuals = residual.NewModel()
 	p.history = newHistory(len(quantizers))
-	clear(p.history.numbers)
+	clear(p.history.storage)
 	p.mixer = newScaleMixer(len(quantizers))
 	p.allocateFilters()
 }
@@ -95,7 +96,7 @@ func (p *Predictor) SetQuantizers(quantizers []residual.Quantizer) {
 // is cached, and waiting for one miss after the other would take longer than the coding.
 func (p *Predictor) Prefetch() {
 	prefetch.LoadSlice(p.channels)
-	prefetch.LoadSlice(p.filterInputs)
+	prefetch.LoadSlice(p.filterIndexes)
 	p.history.prefetchRows()
 	if p.selector != nil {
 		prefetch.LoadSlice(p.selector.current)
@@ -156,80 +157,112 @@ func (p *Predictor) removeSkippedSample(index int) {
 // calls of FinishGroup, index ascends.
 func (p *Predictor) CodeSample(c *entropy.Coder, group *Group, index int, reading float64) (float64, bool) {
 	if index >= group.end {
-		group.FinishGroup()
-		first := index &^ (groupSize - 1)
-		group.end = min(first+groupSize, len(p.channels))
-		predictBase(group.samples[:], p.channels[first:group.end], &p.history, first)
+		p.startGroup(group, index&^(groupSize-1))
 	}
-	channel, slot := &p.channels[index], uint(index)%groupSize
-	prediction, change := channel.estimate, float32(0)
-	if channel.isFiltering {
-		change = channel.filter.predict(&p.history, &group.samples[slot])
-		prediction += float64(float64(change) * channel.Unit)
-	}
-	var actual int64
-	var overlap residual.Overlap
-	if group.hasOverlap {
-		overlap = channel.getOverlap()
-	}
-	if !c.IsDecoding && overlap > 0 {
-		actual = overlap.Quantize(&channel.Quantizer, prediction, reading, int64(group.plan[index]))
-	} else if !c.IsDecoding {
-		actual = channel.Quantize(prediction, reading)
-	}
-	class, features := p.mixer.predictClass(&channel.scale)
-	coded, isJump := p.residuals.CodeSample(c, &channel.escapes, class, actual, channel.StepInUnits)
-	value := prediction
-	if coded == residual.Exact {
-		value = c.CodeRawFloat(reading)
-	} else if coded != 0 {
-		value += float64(overlap.GetSteps(coded) * channel.Step)
-	}
-	var innovation, estimateError float32
-	if isJump {
-		channel.estimate = value
-	} else {
-		channel.estimate = prediction
-		innovation = p.learnResidual(c, group, slot, channel, class, features, coded, overlap)
-		if p.selector != nil {
-			estimateError = float32((reading - channel.estimate) / channel.Unit)
-		}
-	}
-	p.history.record(index, change+innovation, innovation)
-	if p.selector != nil {
-		p.selector.current[index] = newRecordedSample(change+innovation, innovation, estimateError)
-	}
-	return value, coded != 0
+	values := []float64{0}
+	correctionCount := p.codeSamples(c, group, index, []float64{reading}, values)
+	return values[0], correctionCount > 0
 }
 
-// learnResidual moves the channel's estimate from the prediction to the centroid of the cell of
-// coded, adapts the models, and returns that move in units.
-func (p *Predictor) learnResidual(
-	c *entropy.Coder, group *Group, slot uint, channel *boundedChannel, class int, features scaleFeatures, coded int64,
-	overlap residual.Overlap,
-) (innovation float32) {
-	if coded == 0 && class == 0 {
-		channel.scale.update(0)
+// startGroup finishes the previous group, and starts that of the channels from the index first on.
+func (p *Predictor) startGroup(group *Group, first int) {
+	group.FinishGroup()
+	group.end = min(first+groupSize, len(p.channels))
+	predictBase(group.samples[:], p.channels[first:group.end], &p.history, first)
+}
+
+// codeSamples codes the readings other than NaN, of the group's channels from the index first on. It returns the number
+// that needed a correction. The loop is one function because Go saves every live register at a call.
+func (p *Predictor) codeSamples(
+	c *entropy.Coder, group *Group, first int, readings, values []float64,
+) (correctionCount int) {
+	for offset, reading := range readings {
+		if math.IsNaN(reading) {
+			continue
+		}
+		index := first + offset
+		channel, slot := &p.channels[index], uint(index)%groupSize
+		sample := &group.samples[slot]
+		value, change := channel.estimate, float32(0)
+		if channel.isFiltering {
+			change = channel.filter.predict(&p.history, sample)
+			value += float64(float64(change) * channel.Unit)
+		}
+		channel.estimate = value
+		var coded int64
+		var overlap residual.Overlap
+		if group.hasOverlap {
+			overlap = channel.getOverlap()
+		}
+		if !c.IsDecoding && overlap > 0 {
+			coded = overlap.Quantize(&channel.Quantizer, value, reading, int64(group.plan[index]))
+		} else if !c.IsDecoding {
+			coded = channel.Quantize(value, reading)
+		}
+		class, features := 0, scaleFeatures{}
+		if !channel.scale.isIdle() {
+			medium := channel.scale.getMediumLog()
+			features = p.mixer.getFeatures(&channel.scale, medium)
+			class = p.mixer.predictClass(medium, features)
+		}
+		coded, isJump := p.residuals.CodeSample(c, &channel.escapes, class, coded, channel.StepInUnits)
+		distribution := residual.GetDistribution(class)
+		var innovation, magnitude, limitedMagnitude float32
+		if coded != 0 {
+			correctionCount++
+			value, innovation = channel.correct(c, distribution, overlap, coded, isJump, reading)
+			magnitude = float32(int64(numeric.GetMagnitude(coded)))
+			limitedMagnitude = min(magnitude, float32(4*distribution.Magnitude)+3)
+		}
+		values[offset] = value
+		p.history.record(index, change+innovation, innovation)
+		if p.selector != nil {
+			p.selector.current[index] = newRecordedSample(change+innovation, innovation, channel.getError(reading, isJump))
+		}
+		if isJump {
+			continue
+		}
+		channel.scale.update(limitedMagnitude)
+		if coded == 0 && class == 0 {
+			continue
+		}
+		p.mixer.update(features, residual.GetGradient(magnitude, distribution.Magnitude))
+		if channel.isFiltering && (class >= minLearningClass || coded != 0) {
+			errorScale := float32(distribution.ErrorScale * channel.StepInUnits)
+			channel.filter.prepareUpdate(sample, innovation, errorScale, distribution.Information)
+			group.updateMask |= 1 << slot
+		} else if coded != 0 {
+			p.codeFilterStart(c, channel)
+		}
+	}
+	return correctionCount
+}
+
+// correct follows a residual coded other than 0. It moves the estimate from the prediction to the centroid of that
+// cell, or after a jump to the value. It returns the decoded value, and the move to a centroid in units.
+func (b *boundedChannel) correct(
+	c *entropy.Coder, d *residual.Distribution, overlap residual.Overlap, coded int64, isJump bool, reading float64,
+) (value float64, innovation float32) {
+	if coded == residual.Exact {
+		value = c.CodeRawFloat(reading)
+	} else {
+		value = b.estimate + float64(overlap.GetSteps(coded)*b.Step)
+	}
+	if isJump {
+		b.estimate = value
+		return value, 0
+	}
+	steps := overlap.GetCentroid(d, coded)
+	b.estimate += float64(float64(steps) * b.Step)
+	return value, float32(steps * b.StepInUnits)
+}
+
+// getError returns the distance from the estimate to reading in units, or 0 after a jump.
+func (b *boundedChannel) getError(reading float64, isJump bool) float32 {
+	if isJump {
 		return 0
 	}
-	distribution := residual.GetDistribution(class)
-	magnitude, expected := float32(int64(numeric.GetMagnitude(coded))), distribution.Magnitude
-	p.mixer.update(features, residual.GetGradient(magnitude, expected))
-	channel.scale.update(min(magnitude, float32(4*expected)+3))
-	if coded != 0 {
-		steps := overlap.GetCentroid(distribution, coded)
-		innovation = float32(steps * channel.StepInUnits)
-		channel.estimate += float64(float64(steps) * channel.Step)
-	}
-	switch {
-	case channel.isFiltering && (coded != 0 || class >= minLearningClass):
-		errorScale := float32(distribution.ErrorScale * channel.StepInUnits)
-		channel.filter.prepareUpdate(&group.samples[slot], innovation, errorScale, distribution.Information)
-		group.updateMask |= 1 << slot
-	case coded != 0:
-		p.codeFilterStart(c, channel)
-	}
-	return innovation
+	return float32((reading - b.estimate) / b.Unit)
 }
 
 // GetEstimate returns the expected value of the last reading of the channel at index, and whether it had one.

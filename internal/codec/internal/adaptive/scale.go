@@ -82,18 +82,22 @@ func newScaleMixer(channelCount int) scaleMixer {
 	}
 }
 
-func (m *scaleMixer) predictClass(s *scale) (int, scaleFeatures) {
-	if s.medium+s.slow < idleMagnitude {
-		return 0, scaleFeatures{}
-	}
-	medium := numeric.GetLog2(s.medium + averageFloor)
-	x := scaleFeatures{
+// isIdle reports whether the channel's class is 0, whatever the mixer says.
+func (s *scale) isIdle() bool { return s.medium+s.slow < idleMagnitude }
+
+func (s *scale) getMediumLog() float32 { return numeric.GetLog2(s.medium + averageFloor) }
+
+// getFeatures takes the result of getMediumLog.
+func (m *scaleMixer) getFeatures(s *scale, medium float32) scaleFeatures {
+	return scaleFeatures{
 		numeric.GetLog2(s.fast+float32(s.medium*fastFloorShare)+fastFloor) - medium,
 		numeric.GetLog2(s.slow+averageFloor) - medium, m.laneExcess,
 	}
-	w := &m.weights
-	return residual.ToClass((medium + m.bias + float32(w.lane*x.lane)) +
-		(float32(w.fast*x.fast) + float32(w.slow*x.slow))), x
+}
+
+func (m *scaleMixer) predictClass(medium float32, x scaleFeatures) int {
+	return residual.ToClass((medium + m.bias + float32(m.weights.lane*x.lane)) +
+		(float32(m.weights.fast*x.fast) + float32(m.weights.slow*x.slow)))
 }
 
 func (m *scaleMixer) update(x scaleFeatures, gradient float32) {

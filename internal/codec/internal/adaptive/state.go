@@ -29,8 +29,8 @@ func (p *Predictor) VisitState(v *entropy.StateVisitor, guardedValues []float64)
 			channel.filter.visitState(v)
 		}
 	}
-	for series, r := range p.history.rings {
-		for lag := 0; uint32(lag)*p.history.width < r.end-r.first; lag++ {
+	for series := range seriesCount {
+		for lag := range endRows[series] - firstRows[series] {
 			v.VisitSparseNumbers(p.history.getRow(series, lag))
 		}
 	}
@@ -57,15 +57,12 @@ func (b *boundedChannel) visitState(v *entropy.StateVisitor, index, channelCount
 	entropy.VisitLength(v, &b.filter.extraInputs, maxExtraCount)
 	for slot := range b.filter.extraInputs {
 		extra := &b.filter.extraInputs[slot]
-		channel, series, lag := int(extra.channel), extra.getSeries(), extra.getLag()
-		entropy.VisitUnsigned(v, &channel, math.MaxUint16)
-		entropy.VisitUnsigned(v, &series, seriesCount-1)
-		entropy.VisitUnsigned(v, &lag, maxLag)
-		if v.Reader == nil {
-			continue
-		}
-		if *extra = newInput(series, channel, lag); !extra.isValid(index, channelCount) {
+		entropy.VisitUnsigned(v, &extra.channel, math.MaxUint16)
+		entropy.VisitUnsigned(v, &extra.series, math.MaxUint8)
+		entropy.VisitUnsigned(v, &extra.lag, math.MaxUint8)
+		if v.Reader != nil && !extra.isValid(index, channelCount) {
 			v.Reader.Fail(errInvalidInput)
+			*extra = input{}
 		}
 	}
 }

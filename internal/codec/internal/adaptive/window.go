@@ -139,17 +139,17 @@ func (w *window) loadWeights(from *recording) {
 	}
 }
 
-func (w *window) getColumn(of input) int { return of.getSeries()*w.channelCount + int(of.channel) }
+func (w *window) getColumn(of input) int { return int(of.series)*w.channelCount + int(of.channel) }
 
 func (w *window) getStart(of input) int32 {
-	return int32(w.getColumn(of)*(warmUpRowCount+w.rowCount) + warmUpRowCount - of.getLag())
+	return int32(w.getColumn(of)*(warmUpRowCount+w.rowCount) + warmUpRowCount - int(of.lag))
 }
 
 func (w *window) getSeries(of input) []float32 { return w.Data[w.getStart(of):][:w.rowCount] }
 
 // getEnergy returns a positive number.
 func (w *window) getEnergy(of input) float32 {
-	energy := &w.energies[w.getColumn(of)*(maxLag+1)+of.getLag()]
+	energy := &w.energies[w.getColumn(of)*(maxLag+1)+int(of.lag)]
 	if *energy == 0 {
 		*energy = numeric.DotProduct(w.ApplyWeights(w.getSeries(of)), w.getSeries(of)) + 1e-20
 	}
