@@ -3,6 +3,7 @@ package codec
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/codec/internal/entropy"
@@ -27,8 +28,8 @@ type CodeString struct {
 	Data []byte
 	// position is the number of bits that have been added, or decoded.
 	position int
-	// rest is the storage of getRest.
-	rest []byte
+	// shifted caches Data without its first 0 to 7 bits, for getRest.
+	shifted [8][]byte
 }
 
 // AddFrame appends the code of frame, whose GetCodeBitCount must not be negative.
@@ -45,14 +46,18 @@ func (s *CodeString) AddFrame(frame []byte) {
 	s.Data = s.Data[:(s.position+7)/8]
 }
 
-// getRest returns the bits of s from its position on, followed by zeros. They are valid until the next call.
+// getRest returns the bits of s from its position on. Data must not change between calls.
 func (s *CodeString) getRest() []byte {
-	rest, shift := append(append(s.rest[:0], s.Data[s.position/8:]...), 0), s.position%8
-	for index := range len(rest) - 1 {
-		rest[index] = rest[index]<<shift | rest[index+1]>>(8-shift)
+	shift := s.position % 8
+	if s.shifted[shift] == nil {
+		shifted := make([]byte, len(s.Data))
+		var next byte
+		for index, value := range slices.Backward(s.Data) {
+			shifted[index], next = value<<shift|next>>(8-shift), value
+		}
+		s.shifted[shift] = shifted
 	}
-	s.rest = rest
-	return rest
+	return s.shifted[shift][s.position/8:]
 }
 
 // DecodeNextCode is DecodeBody for the next code of codes. It returns the whole frame, whose checksum the caller must
