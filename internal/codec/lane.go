@@ -154,7 +154,7 @@ func (l *lane) codeFrame(w *workspace, p schema.Parameters, chooser *chooser, at
 		l.codeGrids(w, chooser)
 		l.codeBoundedSamples(w, chooser, attachment)
 		l.grids.Snap(l.bounds.Quantizers, w.values)
-		l.codeIntervals(w)
+		l.bounds.CodeIntervals(c, &table.RowTable, w.values)
 	}
 	if l.reference.ring != nil && c.Err() == nil {
 		l.recordReference(table)
@@ -204,33 +204,22 @@ func (l *lane) codeExactSamples(table *scan.Table) {
 	}
 }
 
-// codeIntervals moves w.values into the table, with their bounds, and codes what guards demand.
-func (l *lane) codeIntervals(w *workspace) {
-	table, width := &w.table, len(l.bounds.Columns)
-	for scan := 0; scan < len(table.Times) && l.coder.Err() == nil; scan++ {
-		qualities, values := table.Row(scan)
-		bounds, quantized := table.Bounds[scan*table.Width:][:table.Width], w.values[scan*width:][:width]
-		for index, column := range l.bounds.Columns {
-			value, bound := 0.0, l.bounds.Quantizers[index].Bound
-			if qualities[column] == schema.Good {
-				value, bound = l.bounds.CodeInterval(&l.coder, index, quantized[index], values[column].Float())
-			}
-			values[column], bounds[column] = schema.FloatValue(value), bound
-		}
+// hashTable adds everything that the frame decodes to.
+func (l *lane) hashTable(table *scan.Table) {
+	for scan, timeMs := range table.Times {
+		l.checksum.Add(uint64(timeMs))
+		l.checksum = hashCells(l.checksum, table, scan*table.Width, (scan+1)*table.Width)
 	}
+	l.checksum.Add(uint64(len(table.Times)))
 }
 
-// hashTable adds everything that the frame decodes to. The products do not wait for each other.
-func (l *lane) hashTable(table *scan.Table) {
-	checksum := l.checksum
-	for scan, timeMs := range table.Times {
-		checksum.Add(uint64(timeMs))
-		for cell := scan * table.Width; cell < (scan+1)*table.Width; cell++ {
-			bound := bits.RotateLeft64(math.Float64bits(table.Bounds[cell])*0xd6e8feb86659fd93, 23)
-			stamp := (uint64(table.SampleTimes[cell]) ^ uint64(table.Qualities[cell])<<62) * 0xbf58476d1ce4e5b9
-			checksum.Add(uint64(table.Values[cell]) + bound + bits.RotateLeft64(stamp, 41))
-		}
+// hashCells returns checksum with the cells of table from first to below end. The products do not wait for each other.
+func hashCells(checksum entropy.Checksum, table *scan.Table, first, end int) entropy.Checksum {
+	bounds, times, qualities := table.Bounds[first:end], table.SampleTimes[first:end], table.Qualities[first:end]
+	for cell, value := range table.Values[first:end] {
+		bound := bits.RotateLeft64(math.Float64bits(bounds[cell])*0xd6e8feb86659fd93, 23)
+		stamp := (uint64(times[cell]) ^ uint64(qualities[cell])<<62) * 0xbf58476d1ce4e5b9
+		checksum = checksum.With(uint64(value) + bound + bits.RotateLeft64(stamp, 41))
 	}
-	checksum.Add(uint64(len(table.Times)))
-	l.checksum = checksum
+	return checksum
 }

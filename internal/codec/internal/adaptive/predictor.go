@@ -76,8 +76,11 @@ func (p *Predictor) EnableSelection(identity uint64) {
 
 // SetQuantizers changes the bounds.
 func (p *Predictor) SetQuantizers(quantizers []residual.Quantizer) {
-	for index, quantizer := range quantizers {
-		channel := &p.channels[index]
+	for index := range quantizers {
+		channel, quantizer := &p.channels[index], &quantizers[index]
+		if quantizer.Bound == channel.Bound {
+			continue
+		}
 		if p.selector != nil && quantizer.Bound > max(channel.Bound, quantizer.Unit/2/residual.StepMargin) {
 			p.selector.wideningStart = p.selector.rowCount
 		}
@@ -88,7 +91,7 @@ func (p *Predictor) SetQuantizers(quantizers []residual.Quantizer) {
 				channel.filter.errorScale = max(channel.filter.errorScale, float32(quantizer.StepInUnits*0.5))
 			}
 		}
-		channel.Quantizer = quantizer
+		channel.Quantizer = *quantizer
 	}
 }
 

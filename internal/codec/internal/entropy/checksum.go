@@ -14,8 +14,11 @@ var ErrChecksum = errors.New("frame checksum mismatch")
 type Checksum uint64
 
 // Add is a bijection of the state for every word, so a divergence never heals by itself.
-func (h *Checksum) Add(word uint64) {
-	*h = Checksum(bits.RotateLeft64((uint64(*h)^word)*checksumFactor, checksumRotation))
+func (h *Checksum) Add(word uint64) { *h = h.With(word) }
+
+// With returns the result of Add. A loop can keep it in a register.
+func (h Checksum) With(word uint64) Checksum {
+	return Checksum(bits.RotateLeft64((uint64(h)^word)*checksumFactor, checksumRotation))
 }
 
 // GetDigest returns the bits that a frame carries.

@@ -81,16 +81,63 @@ func (b *Bounds) CodeInterval(c *entropy.Coder, index int, value, reading float6
 	return value, bound
 }
 
+// CodeIntervals moves quantized, as in residual.Samples, to the bounded columns of scans with their bounds, and codes
+// what guards demand. It overwrites quantized.
+func (b *Bounds) CodeIntervals(c *entropy.Coder, scans *schema.RowTable, quantized []float64) {
+	for scan := 0; scan < len(scans.Times) && c.Err() == nil; scan++ {
+		qualities, values := scans.Row(scan)
+		bounds, row := scans.Bounds[scan*scans.Width:][:len(values)], quantized[scan*len(b.Columns):]
+		b.storeBounds(bounds)
+		for index, thresholds := range b.thresholds {
+			if column := b.Columns[index]; thresholds != nil && qualities[column] == schema.Good {
+				row[index], bounds[column] = b.CodeInterval(c, index, row[index], values[column].Float())
+			}
+		}
+		if !storeValues(values, qualities, b.Columns, row) {
+			c.Fail(ErrNotFinite)
+		}
+	}
+}
+
+// These loops over a row are functions of their own, so that their variables stay in registers.
+
+//go:noinline
+func (b *Bounds) storeBounds(bounds []float64) {
+	quantizers := b.Quantizers[:len(b.Columns)]
+	for index, column := range b.Columns {
+		bounds[column] = quantizers[index].Bound
+	}
+}
+
+//go:noinline
+func storeValues(values []schema.Value, qualities []schema.Quality, columns []uint16, row []float64) (areFinite bool) {
+	qualities, row = qualities[:len(values)], row[:len(columns)]
+	for index, column := range columns {
+		if qualities[column] != schema.Good {
+			values[column] = 0
+		} else if values[column] = schema.FloatValue(row[index]); !numeric.IsFinite(row[index]) {
+			return false
+		}
+	}
+	return true
+}
+
+//go:noinline
+func loadReadings(row []float64, values []schema.Value, qualities []schema.Quality, columns []uint16) {
+	qualities, row = qualities[:len(values)], row[:len(columns)]
+	for index, column := range columns {
+		if qualities[column] == schema.Good {
+			row[index] = values[column].Float()
+		} else {
+			row[index] = math.NaN()
+		}
+	}
+}
+
 // LoadReadings fills readings from the bounded columns of scans, as residual.Samples describes.
 func (b *Bounds) LoadReadings(readings []float64, scans *schema.RowTable) {
 	for scan := range scans.Times {
 		qualities, values := scans.Row(scan)
-		row := readings[scan*len(b.Columns):][:len(b.Columns)]
-		for index, column := range b.Columns {
-			row[index] = values[column].Float()
-			if qualities[column] != schema.Good {
-				row[index] = math.NaN()
-			}
-		}
+		loadReadings(readings[scan*len(b.Columns):], values, qualities, b.Columns)
 	}
 }

@@ -40,6 +40,11 @@ func (p *SamplingPattern) Update(quality schema.Quality) {
 	}
 }
 
+// IsSteadyAt reports whether p predicts quality, and Update would leave it as it is.
+func (p *SamplingPattern) IsSteadyAt(quality schema.Quality) bool {
+	return quality != schema.Absent && p.quality == quality && p.absentCount|p.previousAbsentCount == 0
+}
+
 // VisitState visits every field.
 func (p *SamplingPattern) VisitState(v *entropy.StateVisitor) {
 	entropy.VisitUnsigned(v, &p.absentCount, math.MaxUint16)

@@ -41,7 +41,9 @@ func GetExp2(exponent float32) float32 {
 }
 
 // IsWithin reports whether the magnitude of number is at most limit, which is positive. It is false for NaN.
-func IsWithin(number, limit float32) bool { return math.Float32bits(number)<<1 <= math.Float32bits(limit)<<1 }
+func IsWithin(number, limit float32) bool {
+	return math.Float32bits(number)<<1 <= math.Float32bits(limit)<<1
+}
 
 // FlushToZero ends a decay before it reaches subnormal numbers, which are slow on some CPUs.
 func FlushToZero(number float32) float32 {
@@ -62,4 +64,4 @@ func ResizeAndClear[T any](slice []T, length int) []T {
 }
 
 // IsFinite reports whether number is neither infinite nor NaN.
-func IsFinite(number float64) bool { return math.Abs(number) <= math.MaxFloat64 }
+func IsFinite(number float64) bool { return math.Float64bits(number)<<1 < 0x7ff<<53 }

@@ -85,19 +85,19 @@ func (k *clock) visitState(v *entropy.StateVisitor) {
 // maxOffsetCount is the number of samples that a channel's mean offset remembers.
 const maxOffsetCount = 64
 
-// offset predicts the time of a channel's sample, relative to its scan's.
+// offset predicts the time of a channel's sample, relative to its scan's. Its methods take the channel's
+// element of Model.sampleCounts.
 type offset struct {
 	// heldMs is the first offset, or the last one that occurred twice in a row.
 	heldMs, previousMs int64
 	mean               int64
-	sampleCount        uint8
 	// misses has one bit for each recent sample, set if its offset was not heldMs.
 	misses uint8
 }
 
 // getContext returns 0 for a constant offset, 1 for one that seldom differs, and 2 for a random one.
-func (o *offset) getContext() int {
-	if o.sampleCount == 0 {
+func (o *offset) getContext(sampleCount uint8) int {
+	if sampleCount == 0 {
 		return 2
 	}
 	return min((bits.OnesCount8(o.misses)+2)/3, 2)
@@ -110,19 +110,19 @@ func (o *offset) predict() int64 {
 	return o.heldMs
 }
 
-func (o *offset) update(offsetMs int64) {
-	if o.sampleCount == 0 || offsetMs == o.previousMs {
+func (o *offset) update(offsetMs int64, sampleCount uint8) {
+	if sampleCount == 0 || offsetMs == o.previousMs {
 		o.heldMs = offsetMs
 	}
 	o.misses = o.misses<<1 | uint8(numeric.ToInt(offsetMs != o.heldMs))
-	o.previousMs, o.sampleCount = offsetMs, min(o.sampleCount+1, maxOffsetCount)
+	o.previousMs = offsetMs
 	if difference := toFixed(offsetMs) - o.mean; difference != 0 {
-		o.mean += difference / int64(o.sampleCount)
+		o.mean += difference / int64(min(sampleCount+1, maxOffsetCount))
 	}
 }
 
-func (o *offset) visitState(v *entropy.StateVisitor) {
+func (o *offset) visitState(v *entropy.StateVisitor, sampleCount *uint8) {
 	entropy.VisitSigned(v, &o.heldMs, &o.previousMs, &o.mean)
-	entropy.VisitUnsigned(v, &o.sampleCount, maxOffsetCount)
+	entropy.VisitUnsigned(v, sampleCount, maxOffsetCount)
 	entropy.VisitUnsigned(v, &o.misses, math.MaxUint8)
 }

@@ -19,7 +19,12 @@ type Model struct {
 	// hasPriors is no part of the state either.
 	hasPriors bool
 	patterns  []field.SamplingPattern
-	offsets   []offset
+	// offsets is nil while all are zero, which they stay as long as each sample has the time of its scan.
+	offsets []offset
+	// sampleCounts holds each channel's number of samples, up to maxOffsetCount.
+	sampleCounts []uint8
+	// isSteady caches checkSteady.
+	isSteady bool
 	// current holds the qualities of the last scan, which the next frame can continue.
 	current                             []schema.Quality
 	scanMs, firstSampleMs, lastSampleMs int64
@@ -58,7 +63,7 @@ type rateModel struct {
 // NewModel returns the Model of a segment's start.
 func NewModel(channelCount int) Model {
 	m := Model{
-		patterns: field.NewSamplingPatterns(channelCount), offsets: make([]offset, channelCount),
+		patterns: field.NewSamplingPatterns(channelCount), sampleCounts: make([]uint8, channelCount),
 		current: make([]schema.Quality, channelCount),
 	}
 	entropy.InitializeRare(&m.isContinued[0], &m.isCut, &m.hasMisses[0], &m.hasDeviations)
@@ -98,7 +103,10 @@ func (m *Model) GetUnitMs() int64 { return cmp.Or(m.rates[0].clock.intervalMs, m
 
 // Prefetch requests the state of the channels.
 func (m *Model) Prefetch() {
-	prefetch.LoadSlice(m.patterns)
+	if !m.isSteady {
+		prefetch.LoadSlice(m.patterns)
+		prefetch.LoadSlice(m.sampleCounts)
+	}
 	prefetch.LoadSlice(m.offsets)
 	prefetch.LoadSlice(m.current)
 }
@@ -130,15 +138,8 @@ func (m *Model) CodeScans(c *entropy.Coder, t *Table, isDecimated bool, interval
 	clock, continuedCount := &m.rates[numeric.ToInt(isDecimated)].clock, numeric.ToInt(t.IsContinued)
 	for scan := range t.Times {
 		isNew := scan >= continuedCount
-		if isNew {
-			m.startScan()
-		}
 		qualities, times := t.Qualities[scan*t.Width:][:t.Width], t.SampleTimes[scan*t.Width:][:t.Width]
-		cutMs := int64(math.MaxInt64)
-		if scan == len(t.Times)-1 {
-			cutMs = m.codeCut(c, qualities)
-		}
-		m.codeQualities(c, qualities, cutMs, !isNew || cutMs != math.MaxInt64)
+		m.codeQualities(c, qualities, isNew, scan == len(t.Times)-1)
 		if isNew {
 			predictedMs, deviation := clock.predictDifference(), &clock.deviation
 			if len(intervalsMs) > 0 {
@@ -164,21 +165,31 @@ func (m *Model) CodeScans(c *entropy.Coder, t *Table, isDecimated bool, interval
 		t.Times[scan] = m.scanMs
 		m.codeSampleTimes(c, qualities, times)
 	}
+	t.hasRowPerScan = m.offsets == nil
+	if !slices.ContainsFunc(m.offsets, func(o offset) bool { return o != offset{} }) {
+		m.offsets = nil
+	}
 }
 
+// startScan follows the last scan, whose qualities are in current.
 func (m *Model) startScan() {
-	if m.HasScan() {
-		for column, quality := range m.current {
-			m.patterns[column].Update(quality)
-		}
+	patterns := m.patterns[:len(m.current)]
+	for column, quality := range m.current {
+		patterns[column].Update(quality)
 	}
 	clear(m.current)
-	m.scanCount++
+}
+
+func (m *Model) predictOffset(column int) int64 {
+	if m.offsets == nil {
+		return 0
+	}
+	return m.offsets[column].predict()
 }
 
 // predictQuality expects no second sample of a channel in a scan, and none with an offset above cutMs.
 func (m *Model) predictQuality(column int, cutMs int64) schema.Quality {
-	if m.current[column] != schema.Absent || cutMs != math.MaxInt64 && m.offsets[column].predict() > cutMs {
+	if m.current[column] != schema.Absent || cutMs != math.MaxInt64 && m.predictOffset(column) > cutMs {
 		return schema.Absent
 	}
 	return m.patterns[column].PredictQuality()
@@ -191,27 +202,50 @@ func (m *Model) countMisses(qualities []schema.Quality, cutMs int64) (count int)
 	return count
 }
 
-// codeCut returns the offset at which the frame ends within its last scan, or math.MaxInt64.
-func (m *Model) codeCut(c *entropy.Coder, qualities []schema.Quality) int64 {
-	cutMs, isCut := int64(math.MinInt64), false
-	if !c.IsDecoding {
-		for column, quality := range qualities {
-			if quality != schema.Absent {
-				cutMs = max(cutMs, m.offsets[column].predict())
-			}
+// findCut returns the offset at which an encoder's frame ends within its last scan, or math.MaxInt64 and false.
+func (m *Model) findCut(qualities []schema.Quality) (cutMs int64, isCut bool) {
+	missCount := m.countMisses(qualities, math.MaxInt64)
+	if missCount == 0 || !hasSample(qualities) {
+		return math.MaxInt64, false
+	}
+	cutMs = math.MinInt64
+	for column, quality := range qualities {
+		if quality != schema.Absent {
+			cutMs = max(cutMs, m.predictOffset(column))
 		}
-		isCut = hasSample(qualities) && m.countMisses(qualities, cutMs) < m.countMisses(qualities, math.MaxInt64)
 	}
-	m.wasCut = c.CodeFlag(&m.isCut, isCut)
-	if !m.wasCut {
-		return math.MaxInt64
+	if m.countMisses(qualities, cutMs) >= missCount {
+		return math.MaxInt64, false
 	}
-	return c.CodeFineInteger(&m.cutOffset, cutMs)
+	return cutMs, true
 }
 
-func (m *Model) codeQualities(c *entropy.Coder, qualities []schema.Quality, cutMs int64, isPartial bool) {
-	partial := numeric.ToInt(isPartial)
-	hasMisses := c.CodeFlag(&m.hasMisses[partial], !c.IsDecoding && m.countMisses(qualities, cutMs) > 0)
+// codeQualities starts a scan if isNew. Only a frame's last scan can be cut.
+func (m *Model) codeQualities(c *entropy.Coder, qualities []schema.Quality, isNew, isLast bool) {
+	// While isSteady, startScan is put off until the scan turns out to differ from the last.
+	m.isSteady = m.isSteady && isNew && (c.IsDecoding || slices.Equal(qualities, m.current))
+	if isNew && m.HasScan() && !m.isSteady {
+		m.startScan()
+	}
+	m.scanCount += uint64(numeric.ToInt(isNew))
+	cutMs, isCut, isChoosing := int64(math.MaxInt64), false, !c.IsDecoding && !m.isSteady
+	if isLast {
+		if isChoosing {
+			cutMs, isCut = m.findCut(qualities)
+		}
+		if m.wasCut = c.CodeFlag(&m.isCut, isCut); m.wasCut {
+			cutMs = c.CodeFineInteger(&m.cutOffset, cutMs)
+		}
+	}
+	partial := numeric.ToInt(!isNew || cutMs != math.MaxInt64)
+	hasMisses := c.CodeFlag(&m.hasMisses[partial], isChoosing && m.countMisses(qualities, cutMs) > 0)
+	if m.isSteady {
+		if m.isSteady = !hasMisses && partial == 0; m.isSteady {
+			copy(qualities, m.current)
+			return
+		}
+		m.startScan()
+	}
 	isMiss := false
 	for column := range qualities {
 		if m.current[column] != schema.Absent {
@@ -231,13 +265,24 @@ func (m *Model) codeQualities(c *entropy.Coder, qualities []schema.Quality, cutM
 	}
 }
 
+// checkSteady reports whether patterns predict the qualities of the last scan again, and such a scan would change
+// neither them nor sampleCounts.
+func (m *Model) checkSteady() bool {
+	for column, quality := range m.current {
+		if !m.patterns[column].IsSteadyAt(quality) || m.sampleCounts[column] < maxOffsetCount {
+			return false
+		}
+	}
+	return len(m.current) > 0
+}
+
 // selectTime returns the encoder's reference time for a scan: the one that most samples agree on, or
 // predictedMs if their scatter does not contradict it.
 func (m *Model) selectTime(t *Table, scan int, predictedMs int64) int64 {
 	t.times = t.times[:0]
 	for column, quality := range t.Qualities[scan*t.Width:][:t.Width] {
-		if offset := &m.offsets[column]; quality != schema.Absent && offset.sampleCount > 0 {
-			t.times = append(t.times, t.SampleTimes[scan*t.Width+column]-offset.predict())
+		if quality != schema.Absent && m.sampleCounts[column] > 0 {
+			t.times = append(t.times, t.SampleTimes[scan*t.Width+column]-m.predictOffset(column))
 		}
 	}
 	count := len(t.times)
@@ -256,30 +301,62 @@ func (m *Model) selectTime(t *Table, scan int, predictedMs int64) int64 {
 func (m *Model) codeSampleTimes(c *entropy.Coder, qualities []schema.Quality, times []int64) {
 	hasDeviations := false
 	for column := 0; column < len(qualities) && !c.IsDecoding && !hasDeviations; column++ {
-		hasDeviations = qualities[column] != schema.Absent && times[column] != m.scanMs+m.offsets[column].predict()
+		hasDeviations = qualities[column] != schema.Absent && times[column] != m.scanMs+m.predictOffset(column)
 	}
 	hasDeviations = c.CodeFlag(&m.hasDeviations, hasDeviations)
-	for column, quality := range qualities {
-		if quality == schema.Absent {
+	if hasDeviations && m.offsets == nil {
+		m.offsets = make([]offset, len(qualities))
+	}
+	times, counts, scanMs := times[:len(qualities)], m.sampleCounts[:len(qualities)], m.scanMs
+	if m.offsets == nil {
+		for column, quality := range qualities {
+			if quality != schema.Absent {
+				times[column] = scanMs
+			}
+		}
+		if hasSample(qualities) {
+			m.firstSampleMs, m.lastSampleMs = min(m.firstSampleMs, scanMs), max(m.lastSampleMs, scanMs)
+		}
+	}
+	for column := range m.offsets {
+		if qualities[column] == schema.Absent {
 			continue
 		}
 		offset := &m.offsets[column]
 		offsetMs := offset.predict()
 		if hasDeviations {
-			offsetMs += c.CodeFineInteger(&m.deviations[offset.getContext()], times[column]-m.scanMs-offsetMs)
+			model := &m.deviations[offset.getContext(counts[column])]
+			offsetMs += c.CodeFineInteger(model, times[column]-scanMs-offsetMs)
 		}
-		offset.update(offsetMs)
-		times[column] = m.scanMs + offsetMs
+		offset.update(offsetMs, counts[column])
+		times[column] = scanMs + offsetMs
 		m.firstSampleMs, m.lastSampleMs = min(m.firstSampleMs, times[column]), max(m.lastSampleMs, times[column])
 	}
+	if m.isSteady {
+		return
+	}
+	for column, quality := range qualities {
+		counts[column] += uint8(numeric.ToInt(quality != schema.Absent) & numeric.ToInt(counts[column] < maxOffsetCount))
+	}
+	m.isSteady = m.checkSteady()
 }
 
 // VisitState visits every field.
 func (m *Model) VisitState(v *entropy.StateVisitor) {
 	for column := range m.patterns {
 		m.patterns[column].VisitState(v)
-		m.offsets[column].visitState(v)
+		var o offset
+		if m.offsets != nil {
+			o = m.offsets[column]
+		}
+		if o.visitState(v, &m.sampleCounts[column]); v.Reader != nil && o != (offset{}) {
+			m.offsets = append(m.offsets, make([]offset, len(m.patterns)-len(m.offsets))...)
+			m.offsets[column] = o
+		}
 		entropy.VisitUnsigned(v, &m.current[column], schema.NoData)
+	}
+	if v.Reader != nil {
+		m.isSteady = m.checkSteady()
 	}
 	entropy.VisitSigned(v, &m.scanMs, &m.firstSampleMs, &m.lastSampleMs)
 	entropy.VisitUnsigned(v, &m.scanCount, math.MaxUint64)

@@ -25,6 +25,9 @@ type Table struct {
 	// Marks holds, in an encoder, the samples that differ from their base quality in Qualities.
 	Marks []Mark
 
+	// hasRowPerScan means that each sample is known to have the time of its scan.
+	hasRowPerScan bool
+
 	// These are scratch space.
 	isSampled []bool
 	order     []uint64
@@ -39,7 +42,7 @@ type Mark struct {
 
 // resize makes scanCount scans of Absent samples.
 func (t *Table) resize(width, scanCount int) {
-	t.Width, t.Marks = width, t.Marks[:0]
+	t.Width, t.Marks, t.hasRowPerScan = width, t.Marks[:0], false
 	t.Times = numeric.Resize(t.Times, scanCount)
 	t.Qualities = numeric.Resize(t.Qualities, scanCount*width)
 	t.Values = numeric.Resize(t.Values, scanCount*width)
@@ -140,6 +143,11 @@ func (t *Table) findEnd(rows *schema.RowTable, start int, earlier []schema.Quali
 
 // Expand appends the rows that Group made t from to the empty block out. It fails if there are more than rowLimit.
 func (t *Table) Expand(out *schema.RowTable, rowLimit int) error {
+	if t.hasRowPerScan && len(out.Times)+len(t.Times) <= rowLimit {
+		out.AppendRows(&t.RowTable, 0, len(t.Times))
+		out.Bounds = append(out.Bounds, t.Bounds...)
+		return nil
+	}
 	for scan, timeMs := range t.Times {
 		first := scan * t.Width
 		t.sortSamples(first)
