@@ -220,7 +220,8 @@ func (p *Predictor) codeSamples(
 		values[offset] = value
 		p.history.record(index, change+innovation, innovation)
 		if p.selector != nil {
-			p.selector.current[index] = newRecordedSample(change+innovation, innovation, channel.getError(reading, isJump))
+			estimateError := channel.getError(reading, isJump)
+			p.selector.current[index] = newRecordedSample(change+innovation, innovation, estimateError)
 		}
 		if isJump {
 			continue

@@ -336,7 +336,7 @@ func (m *Model) codeSampleTimes(c *entropy.Coder, qualities []schema.Quality, ti
 		return
 	}
 	for column, quality := range qualities {
-		counts[column] += uint8(numeric.ToInt(quality != schema.Absent) & numeric.ToInt(counts[column] < maxOffsetCount))
+		counts[column] = min(counts[column]+uint8(numeric.ToInt(quality != schema.Absent)), maxOffsetCount)
 	}
 	m.isSteady = m.checkSteady()
 }
