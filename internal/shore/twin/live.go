@@ -143,11 +143,8 @@ func (w *worker) applyLiveRow(device *deviceState, update *LaneUpdate, row int) 
 		if !summary.CanAdd(minuteStartMs, &target.definitions[column]) {
 			w.writer.AddRollup(device.getHistoryLane(update.Priority), column, summary)
 		}
-		sample := history.Sample{
-			TimeMs: timeMs, Value: values[column], Bound: bounds[column], Quality: quality,
-			IsTimeEstimated: update.Parameters.IsTimeEstimated,
-		}
-		summary.Add(sample, &target.definitions[column])
+		summary.AddValue(timeMs, values[column], bounds[column], quality, update.Parameters.IsTimeEstimated,
+			&target.definitions[column])
 	}
 	return liveCount, lateCount
 }

@@ -30,14 +30,13 @@ type weightedValues struct {
 	arc circular.Arc
 }
 
-func newWeightedValue(number, bound, period float64) weightedValues {
-	values := weightedValues{
-		weight: 1, sum: number * sumScale, boundSum: bound * sumScale, minimum: number, maximum: number,
-	}
+// setValue makes v hold one value of weight 1.
+func (v *weightedValues) setValue(number, bound, period float64) {
+	v.weight, v.sum, v.boundSum, v.squares = 1, number*sumScale, bound*sumScale, 0
+	v.minimum, v.maximum, v.arc = number, number, circular.Arc{}
 	if period != 0 {
-		values.arc = circular.Arc{Low: number, High: number}
+		v.arc = circular.Arc{Low: number, High: number}
 	}
-	return values
 }
 
 // add includes the values of other, whose weights together count as weight.

@@ -75,23 +75,32 @@ func (s *Summary) CanAdd(minuteStartMs int64, definition *Definition) bool {
 
 // Add includes sample, which is not before any earlier one. Samples with one time share their hold equally.
 func (s *Summary) Add(sample Sample, definition *Definition) {
+	s.AddValue(sample.TimeMs, sample.Value, sample.Bound, sample.Quality, sample.IsTimeEstimated, definition)
+}
+
+// AddValue is Add for the fields of a Sample. It runs for every live reading, and so builds no struct that it would
+// then copy: a wide load of narrow stores stalls the processor.
+func (s *Summary) AddValue(
+	timeMs int64, value schema.Value, bound float64, quality schema.Quality, isTimeEstimated bool,
+	definition *Definition,
+) {
 	if s.getCount() == 0 {
-		s.firstMs, s.schemaIndex = sample.TimeMs, definition.schemaIndex
+		s.firstMs, s.schemaIndex = timeMs, definition.schemaIndex
 		s.flags = summaryHasRun | summaryIsWhole
-	} else if sample.TimeMs > s.lastMs {
-		s.endHold(sample.TimeMs, definition)
+	} else if timeMs > s.lastMs {
+		s.endHold(timeMs, definition)
 	}
-	if sample.IsTimeEstimated {
+	if isTimeEstimated {
 		s.flags |= summaryHasEstimatedTime | summaryEndsWithEstimatedTime
 	}
-	s.lastMs = sample.TimeMs
-	if !sample.Quality.IsGood() {
+	s.lastMs = timeMs
+	if !quality.IsGood() {
 		s.badCount++
 		return
 	}
-	number, bound := sample.Value.Float(), sample.Bound
+	number := value.Float()
 	if definition.kind != schema.Float {
-		number, bound = convertInteger(sample.Value, definition.kind)
+		number, bound = convertInteger(value, definition.kind)
 	}
 	if bound > s.maxBound {
 		s.maxBound = bound
@@ -99,14 +108,16 @@ func (s *Summary) Add(sample Sample, definition *Definition) {
 	if s.openStateMs != 0 && number != s.getLastGood().Value {
 		s.states, s.openStateMs = s.getStates(), 0
 	}
-	s.addToRun(Point{sample.TimeMs, number, bound})
+	s.addToRun(Point{timeMs, number, bound})
 	s.trimRun(definition)
 	s.goodCount++
 	if s.last.weight == 0 {
-		s.last = newWeightedValue(number, bound, definition.period)
+		s.last.setValue(number, bound, definition.period)
 		return
 	}
-	s.last.add(new(newWeightedValue(number, bound, definition.period)), 1, definition.period)
+	var added weightedValues
+	added.setValue(number, bound, definition.period)
+	s.last.add(&added, 1, definition.period)
 }
 
 // endHold includes the time from the last samples to the next one, at nextMs.
