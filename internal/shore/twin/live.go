@@ -26,6 +26,7 @@ func (w *worker) applyLiveRows(device *deviceState, source *segment, parameters 
 		live.Bounds = takeSlice(&w.arena.rows.Bounds, len(rows.Bounds))
 	}
 	previousNewestMs := target.newestMs
+	w.applyRegularSamples(target, &result.update)
 	for row, timeMs := range rows.Times {
 		qualities, values := rows.Row(row)
 		if clock.IsFuture(timeMs, w.ingester.timeMs) {
@@ -39,7 +40,8 @@ func (w *worker) applyLiveRows(device *deviceState, source *segment, parameters 
 			}
 			continue
 		}
-		liveCount, lateCount := w.applyLiveRow(device, &result.update, row)
+		lateCount := w.applyLiveRow(device, &result.update, row)
+		liveCount := countSamples(qualities)
 		w.counters.Readings += liveCount + lateCount
 		if lateCount > 0 {
 			w.counters.LateReadings += lateCount
@@ -103,14 +105,51 @@ func hasOtherBound(rows *schema.RowTable, channels []schema.Channel, parameters 
 	return false
 }
 
-// applyLiveRow updates a lane from one row of w.rows, and makes the row's late samples Absent.
-func (w *worker) applyLiveRow(device *deviceState, update *LaneUpdate, row int) (liveCount, lateCount uint64) {
+// columnPart is the part of a column of worker.rows from startRow on.
+type columnPart struct{ column, startRow int }
+
+// applyRegularSamples does the work of applyLiveRow for each column's leading samples that are in order and end no
+// rollup, a column at a time. It lists the rest in w.irregularParts.
+func (w *worker) applyRegularSamples(target *lane, update *LaneUpdate) {
+	times := w.rows.Times
+	regular := history.RegularRows{RowTable: w.rows}
+	rowCount := 0
+	if len(times) > 0 && len(target.refusedColumns) == 0 && !update.Parameters.IsTimeEstimated {
+		regular.MinuteStartMs = history.GetMinuteStart(times[0])
+		for rowCount < len(times) && history.GetMinuteStart(times[rowCount]) == regular.MinuteStartMs &&
+			!clock.IsFuture(times[rowCount], w.ingester.timeMs) {
+			rowCount++
+		}
+	}
+	regular.Times, w.irregularParts = times[:rowCount], w.irregularParts[:0]
+	for column := range target.values {
+		current := &target.values[column]
+		endRow, lastRow := target.summaries[column].AddRegularSamples(
+			&regular, column, current.AsOfMs, &target.definitions[column])
+		if endRow < len(times) {
+			w.irregularParts = append(w.irregularParts, columnPart{column, endRow})
+		}
+		if lastRow >= 0 {
+			current.setSample(&w.rows, lastRow*w.rows.Width+column, times[lastRow],
+				update.GetOriginMs(times[lastRow], w.ingester.timeMs))
+		}
+	}
+}
+
+func (v *Value) setSample(rows *schema.RowTable, cell int, asOfMs, originMs int64) {
+	v.Value, v.Bound, v.Quality = rows.Values[cell], rows.Bounds[cell], rows.Qualities[cell]
+	v.AsOfMs, v.OriginMs = asOfMs, originMs
+}
+
+// applyLiveRow updates a lane from the samples of one row in w.irregularParts, and makes the late ones Absent.
+func (w *worker) applyLiveRow(device *deviceState, update *LaneUpdate, row int) (lateCount uint64) {
 	target := &device.lanes[update.Priority]
 	timeMs, bounds := w.rows.Times[row], w.rows.Bounds[row*w.rows.Width:]
 	qualities, values := w.rows.Row(row)
 	minuteStartMs, originMs := history.GetMinuteStart(timeMs), update.GetOriginMs(timeMs, w.ingester.timeMs)
-	for column, quality := range qualities {
-		if quality == schema.Absent {
+	for _, part := range w.irregularParts {
+		column, quality := part.column, qualities[part.column]
+		if quality == schema.Absent || row < part.startRow {
 			continue
 		}
 		current := &target.values[column]
@@ -131,11 +170,7 @@ func (w *worker) applyLiveRow(device *deviceState, update *LaneUpdate, row int) 
 			target.refusedColumns.Remove(rangeset.Range{Start: index, End: index + 1})
 			update.Parameters.Skip = schema.SkipInterruption
 		}
-		liveCount++
-		current.Value = values[column]
-		current.Bound = bounds[column]
-		current.Quality = quality
-		current.AsOfMs, current.OriginMs = timeMs, originMs
+		current.setSample(&w.rows, row*w.rows.Width+column, timeMs, originMs)
 		if isRestated {
 			continue
 		}
@@ -146,7 +181,7 @@ func (w *worker) applyLiveRow(device *deviceState, update *LaneUpdate, row int) 
 		summary.AddValue(timeMs, values[column], bounds[column], quality, update.Parameters.IsTimeEstimated,
 			&target.definitions[column])
 	}
-	return liveCount, lateCount
+	return lateCount
 }
 
 func (d *deviceState) getHistoryLane(priority schema.Priority) history.Lane {

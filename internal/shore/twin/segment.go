@@ -55,6 +55,8 @@ type worker struct {
 	positions position.Frame
 	arena     arena
 	buffer    []byte
+	// irregularParts is the result of applyRegularSamples.
+	irregularParts []columnPart
 	// controls and thresholds are the storage of encodeControls.
 	controls   []protocol.ChannelControl
 	thresholds [][]float64
