@@ -5,6 +5,7 @@ const (
 	CompleteChannels Set = 1 << 0
 	AlarmEpisodes    Set = 1 << 1
 	LastingGuardSets Set = 1 << 2
+	FrameDigests     Set = 1 << 4
 )
 
 // Supported holds those of this build. It is empty in 0.5.0, whose behaviour every later release starts from.
@@ -12,4 +13,5 @@ var Supported = Registry{
 	{Bit: CompleteChannels, Name: "complete-channels"},
 	{Bit: AlarmEpisodes, Name: "alarm-episodes"},
 	{Bit: LastingGuardSets, Name: "lasting-guard-sets"},
+	{Bit: FrameDigests, Name: "frame-digests"},
 }

@@ -3,23 +3,27 @@ package twin
 import (
 	"encoding/binary"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 
 	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/base/wordhash"
 	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/protocol/capability"
+	"twinsync.example/twinsync/internal/schema"
 )
 
-// The numbers of devices and of frames that one task hashes, in about 0.2 ms.
-const digestTaskDeviceCount, digestTaskFrameCount = 128, 256
+// digestTaskDeviceCount is the number of devices that one task hashes, in about 0.2 ms.
+const digestTaskDeviceCount = 128
 
-// auditStreamCount keeps the cost of an entry independent of the width of the site's devices.
-const auditStreamCount = 32
+// Each device is audited once in auditPeriodMs of uptime, with at most auditStreamCount of its streams.
+const auditPeriodMs, auditStreamCount = 10_000, 32
 
-// GetDigest summarizes the last entry: its Output, its Batch, its writes to the Store, the state of the devices that
-// it names, and of their streams those in a lane with a live frame. Each entry also covers one device in turn, with
-// some of its streams, so a difference in idle state is found too.
+// GetDigest summarizes the last entry: its Output, its Batch, its writes to the Store, and what it has changed in
+// devices. That is the lane of each live frame, with its streams and its part of the ledger, or after any other change
+// the device's whole record. Devices are also audited in turn, so a difference in idle state is found too.
 // It must not run concurrently with Apply.
 //
 // The digest is the same on all replicas, so it leaves out what depends on Options, and the decoders, which the frames'
@@ -28,27 +32,85 @@ func (s *Site) GetDigest() uint64 { return s.digest }
 
 // computeDigest ends the entry that has produced batch. isSweep is true once in sweepIntervalMs.
 func (i *ingester) computeDigest(batch *Batch, isSweep bool) uint64 {
-	// The writes and the devices are summed, because their order depends on the parallelism.
-	sum := i.hashNamedDevices() + i.hashLiveLanes()
+	// The parts are summed, because their order depends on the parallelism.
+	var sum uint64
+	firstTurn, endTurn := i.index, i.index+1
+	hasFrameDigests := i.capabilities.Has(capability.FrameDigests)
+	if hasFrameDigests {
+		sum = i.hashRecords(i.listChangedDevices())
+	} else {
+		sum = i.hashRecords(i.listNamedDevices()) + i.hashLiveLanes()
+	}
 	for _, w := range i.workers {
-		sum += w.writer.TakeDigest()
+		sum += w.writer.TakeDigest() + w.frameDigest
+		w.frameDigest = 0
 	}
 	w := i.workers[0]
 	w.buffer = batch.appendComparedFields(i.entry.output.appendComparedFields(wire.AppendUint64(w.buffer[:0], sum)))
 	for _, counter := range i.counters.listFields() {
 		w.buffer = binary.AppendUvarint(w.buffer, *counter)
 	}
-	w.buffer = i.appendAuditedState(i.capabilities.AppendTail(w.buffer), isSweep)
+	w.buffer = i.capabilities.AppendTail(w.buffer)
+	for _, audit := range [...]struct {
+		deviceCount int
+		appendTurn  func(dst []byte, turn uint64) []byte
+	}{{len(i.devices), i.appendAuditedDevice}, {i.alarms.GetDeviceCount(), i.appendAuditedAlarms}} {
+		if hasFrameDigests {
+			firstTurn, endTurn = i.selectAuditTurns(audit.deviceCount)
+		}
+		for turn := firstTurn; turn < endTurn && audit.deviceCount > 0; turn++ {
+			w.buffer = audit.appendTurn(w.buffer, turn)
+		}
+	}
+	if isSweep {
+		w.buffer = i.alarms.AppendSiteState(i.appendControls(w.buffer))
+	}
 	return xxhash.Sum64(w.buffer)
 }
 
-func (i *ingester) hashNamedDevices() uint64 {
-	// A control message changes a device's ledgers without touching it.
-	devices := slices.Clip(i.entry.touched)
-	for index := range i.entry.Messages {
-		if device := i.deviceByName[i.entry.Messages[index].Segment.Device]; device != nil && !device.isTouched {
+// hashLiveFrame follows the live frame of the message at index, while its state is in the cache.
+func (w *worker) hashLiveFrame(device *deviceState, priority schema.Priority, index int) {
+	live := &device.lanes[priority]
+	hash := wordhash.New(uint64(index)).Add(uint64(device.lastMessageMs)).Add(uint64(device.health.heardMs))
+	for column := range live.values {
+		// Each stream has a chain of its own, so that the processor overlaps them.
+		value := &live.values[column]
+		stream := wordhash.New(uint64(value.Quality)).Add(uint64(value.Value)).AddFloat(value.Bound).
+			Add(uint64(value.AsOfMs)).Add(uint64(value.OriginMs))
+		hash = hash.Add(uint64(live.summaries[column].HashAccumulators(stream)))
+	}
+	w.buffer = live.appendState(wire.AppendUint64(w.buffer[:0], uint64(hash)))
+	if device.legacy == nil {
+		w.buffer = device.ledger.AppendLane(w.buffer, priority, w.positions.Start, device.schemas)
+	}
+	w.frameDigest += xxhash.Sum64(w.buffer)
+}
+
+// listChangedDevices returns those in which the entry can have changed more than hashLiveFrame covers.
+func (i *ingester) listChangedDevices() []*deviceState {
+	devices := i.entry.changed
+	for index := range i.entry.outcomes {
+		message, result := &i.entry.Messages[index], &i.entry.outcomes[index]
+		// A keyframe starts a segment, and gatherBatch records the causes of announcements.
+		if result.update.Device == nil || message.Sequence == 0 || len(result.announcements) > 0 {
+			if device := i.deviceByName[message.Segment.Device]; device != nil {
+				devices = append(devices, device)
+			}
+		}
+	}
+	for _, reply := range i.entry.output.Replies {
+		if device := i.deviceByName[reply.Device]; device != nil {
 			devices = append(devices, device)
 		}
+	}
+	slices.SortFunc(devices, func(a, b *deviceState) int { return strings.Compare(a.name, b.name) })
+	return slices.Compact(devices)
+}
+
+// hashRecords covers devices, except for their streams.
+func (i *ingester) hashRecords(devices []*deviceState) uint64 {
+	if len(devices) == 0 {
+		return 0
 	}
 	var sum atomic.Uint64
 	tasks := slices.Collect(slices.Chunk(devices, digestTaskDeviceCount))
@@ -61,24 +123,21 @@ func (i *ingester) hashNamedDevices() uint64 {
 	return sum.Load()
 }
 
-// hashLiveLanes covers the streams of each lane that had a live frame.
-func (i *ingester) hashLiveLanes() uint64 {
-	var sum atomic.Uint64
-	tasks := slices.Collect(slices.Chunk(i.entry.outcomes, digestTaskFrameCount))
-	i.runParallel(len(tasks), i.selectWorkerCount(len(tasks)/tasksPerWorker), func(w *worker, index int) {
-		for outcomeIndex := range tasks[index] {
-			if update := &tasks[index][outcomeIndex].update; update.Device != nil {
-				live := &i.deviceByName[update.Device.Name].lanes[update.Priority]
-				w.buffer = w.buffer[:0]
-				for column := range live.values {
-					w.buffer = appendValueWords(w.buffer, &live.values[column])
-					w.buffer = live.summaries[column].AppendAccumulators(w.buffer)
-				}
-				sum.Add(xxhash.Sum64(w.buffer))
-			}
-		}
-	})
-	return sum.Load()
+// selectAuditTurns returns the turns that the entry's step of uptime has made due, at most one for each device.
+func (i *ingester) selectAuditTurns(deviceCount int) (first, end uint64) {
+	firstMs := max(i.entry.previousUptimeMs, i.uptimeMs-auditPeriodMs)
+	return uint64(firstMs * int64(deviceCount) / auditPeriodMs), uint64(i.uptimeMs * int64(deviceCount) / auditPeriodMs)
+}
+
+func (s *state) appendAuditedDevice(dst []byte, turn uint64) []byte {
+	count := uint64(len(s.devices))
+	device := s.devices[turn%count]
+	return appendList(device.appendAuditedStreams(device.appendFields(dst, 0), turn/count), device.segments,
+		func(dst []byte, open *segment) []byte { return open.appendState(dst) })
+}
+
+func (s *state) appendAuditedAlarms(dst []byte, turn uint64) []byte {
+	return s.alarms.AppendDeviceState(dst, int(turn%uint64(s.alarms.GetDeviceCount())))
 }
 
 // appendValueWords has the fields of appendValue, without the cost of its variable lengths.
@@ -86,22 +145,6 @@ func appendValueWords(dst []byte, value *Value) []byte {
 	dst = wire.AppendUint64(wire.AppendUint64(dst, uint64(value.Quality)), uint64(value.Value))
 	dst = wire.AppendUint64(wire.AppendUint64(dst, uint64(value.AsOfMs)), uint64(value.OriginMs))
 	return wire.AppendFloat64(dst, value.Bound)
-}
-
-// appendAuditedState appends the part of the whole state whose turn it is.
-func (s *state) appendAuditedState(dst []byte, isSweep bool) []byte {
-	if count := uint64(len(s.devices)); count > 0 {
-		device := s.devices[s.index%count]
-		dst = appendList(device.appendAuditedStreams(device.appendFields(dst, 0), s.index/count), device.segments,
-			func(dst []byte, open *segment) []byte { return open.appendState(dst) })
-	}
-	if count := uint64(s.alarms.GetDeviceCount()); count > 0 {
-		dst = s.alarms.AppendDeviceState(dst, int(s.index%count))
-	}
-	if isSweep {
-		dst = s.alarms.AppendSiteState(s.appendControls(dst))
-	}
-	return dst
 }
 
 // appendAuditedStreams appends at most auditStreamCount streams, and other ones in each following round.

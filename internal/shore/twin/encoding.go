@@ -32,6 +32,9 @@ func readList[T any](reader *wire.Reader, readItem func(*wire.Reader) T) (items 
 
 // appendMap appends a list of names and items, ordered by name.
 func appendMap[T any](dst []byte, items map[string]T, appendItem func([]byte, T) []byte) []byte {
+	if len(items) == 0 {
+		return append(dst, 0) // Sorting no keys would still allocate.
+	}
 	return appendList(dst, slices.Sorted(maps.Keys(items)), func(dst []byte, name string) []byte {
 		return appendItem(wire.AppendString(dst, name), items[name])
 	})

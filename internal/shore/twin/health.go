@@ -68,7 +68,9 @@ func (c *controller) applyHealthChanges(gateway string, changes []protocol.Healt
 			}
 			c.addDevice(newDeviceState(change.Device))
 		}
-		c.deviceByName[change.Device].health.applyChange(gateway, &change)
+		device := c.deviceByName[change.Device]
+		device.health.applyChange(gateway, &change)
+		c.entry.changed = append(c.entry.changed, device)
 	}
 }
 

@@ -41,6 +41,10 @@ type entry struct {
 	Input
 	output   Output
 	isNewEra bool
+	// previousUptimeMs is the uptime before the entry.
+	previousUptimeMs int64
+	// changed holds devices whose record has changed without a message of their own. It can repeat one.
+	changed []*deviceState
 	// resetsView means that a device left the plan or returned to it, or that the lag limits changed.
 	resetsView bool
 	// outcomes has one element per message.
@@ -106,7 +110,13 @@ func (i *ingester) resetEntry() {
 	i.entry = entry{outcomes: i.entry.outcomes[:0], touched: i.entry.touched[:0]}
 }
 
+// markTouched follows a change of the device's lanes that no frame has caused.
 func (i *ingester) markTouched(device *deviceState) {
+	i.entry.changed = append(i.entry.changed, device)
+	i.addTouchedDevice(device)
+}
+
+func (i *ingester) addTouchedDevice(device *deviceState) {
 	if !device.isTouched {
 		device.isTouched = true
 		i.entry.touched = append(i.entry.touched, device)

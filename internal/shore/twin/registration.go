@@ -62,7 +62,7 @@ func (i *ingester) routeMessage(index int) {
 	}
 	device.queue = append(device.queue, index)
 	i.entry.workBytes += frameOverheadBytes + len(message.Payload)
-	i.markTouched(device)
+	i.addTouchedDevice(device)
 	if w := device.waiting; w != nil && w.incarnation == incarnation && i.schemas[w.SchemaHash] != nil {
 		if i.workers[0].applyQueue(device); !device.lacksPredecessors(w) {
 			i.answerRegistration(device, *w, index)

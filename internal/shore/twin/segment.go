@@ -8,6 +8,7 @@ import (
 
 	"twinsync.example/twinsync/internal/codec"
 	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/protocol/capability"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin/history"
 	"twinsync.example/twinsync/internal/shore/twin/position"
@@ -60,6 +61,8 @@ type worker struct {
 	// controls and thresholds are the storage of encodeControls.
 	controls   []protocol.ChannelControl
 	thresholds [][]float64
+	// frameDigest sums the results of hashLiveFrame until computeDigest.
+	frameDigest uint64
 	// The rest accumulates until finishEntry.
 	counters     Counters
 	localRepairs uint64
@@ -138,6 +141,9 @@ func (w *worker) applyMessage(device *deviceState, index int) bool {
 	}
 	if device.isLive(target) {
 		w.applyLiveRows(device, target, parameters, &w.ingester.entry.outcomes[index])
+		if w.ingester.capabilities.Has(capability.FrameDigests) {
+			w.hashLiveFrame(device, target.span.Priority, index)
+		}
 	} else {
 		w.applyHistoricRows(target)
 		w.ingester.entry.outcomes[index].expired = w.expireSupersededValues(device, target, frame)

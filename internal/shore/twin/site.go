@@ -152,6 +152,7 @@ func (s *Site) startEntry(input Input) (isSweep bool) {
 	s.ingester.entry.Input = input
 	s.ingester.turnEntryCount++
 	previousUptimeMs := s.uptimeMs
+	s.ingester.entry.previousUptimeMs = previousUptimeMs
 	s.uptimeMs += min(max(input.TimeMs-s.timeMs, 0), maxUptimeStepMs)
 	s.index, s.timeMs = input.Index, max(s.timeMs, input.TimeMs)
 	if input.IsRollback && input.Epoch != s.epoch {

@@ -3,10 +3,20 @@ package history
 import (
 	"encoding/binary"
 	"math"
+
+	"twinsync.example/twinsync/internal/base/wordhash"
 )
 
-// AppendAccumulators appends the fields that carry every earlier sample forward, at a tenth of the cost of Append. It
-// has no reader. Equal encodings by Append give equal bytes.
+// HashAccumulators adds to hash the fields that carry every earlier sample forward. Equal encodings by Append give equal
+// results.
+func (s *Summary) HashAccumulators(hash wordhash.Hash) wordhash.Hash {
+	held := &s.held
+	return hash.Add(s.goodCount).Add(s.badCount).Add(uint64(s.lastMs)).Add(uint64(s.gapMs)).Add(uint64(s.openStateMs)).
+		AddFloat(held.weight).AddFloat(held.sum).AddFloat(held.boundSum).AddFloat(held.squares).
+		AddFloat(held.minimum).AddFloat(held.maximum).AddFloat(s.run.sum).AddFloat(s.run.resetSum)
+}
+
+// AppendAccumulators appends those fields for the digest of 0.5.0.
 func (s *Summary) AppendAccumulators(dst []byte) []byte {
 	for _, word := range [...]uint64{
 		s.goodCount, s.badCount, uint64(s.lastMs), uint64(s.gapMs),

@@ -33,6 +33,18 @@ func (l *Ledger) Append(dst []byte, lists []*schema.Schema) []byte {
 	return dst
 }
 
+// AppendLane appends what AddFrame can change for a frame that starts at start. It has no reader. Equal encodings by
+// Append give equal bytes.
+func (l *Ledger) AppendLane(
+	dst []byte, priority schema.Priority, start position.Position, lists []*schema.Schema,
+) []byte {
+	dst = l.settled.Append(l.ends[priority].Append(dst))
+	if r := l.findRun(start); r != nil {
+		dst = r.lanes[priority].append(appendSet(appendNumbers(dst, r.knownEnd, uint64(r.newestMs)), r.statedRows), lists)
+	}
+	return dst
+}
+
 // Read reads what Ledger.Append wrote with the same lists.
 func Read(reader *wire.Reader, lists []*schema.Schema) Ledger {
 	var l Ledger
