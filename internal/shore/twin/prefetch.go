@@ -12,9 +12,13 @@ import (
 func (w *worker) prefetchDevices(devices []*deviceState) {
 	for _, device := range devices {
 		prefetch.Load(device)
-		prefetch.LoadSlice(device.segments)
 	}
 	for _, device := range devices {
+		prefetch.LoadSlice(device.segments)
+		device.ledger.PrefetchRuns()
+	}
+	for _, device := range devices {
+		device.ledger.PrefetchTip()
 		for _, candidate := range device.segments {
 			prefetch.Load(candidate)
 		}
@@ -24,7 +28,10 @@ func (w *worker) prefetchDevices(devices []*deviceState) {
 		prefetch.Load(device.published)
 		for _, index := range device.queue {
 			if target := device.findSegment(w.ingester.entry.Messages[index].Segment); target != nil {
-				target.decoder.PrefetchHeader()
+				if target.verified == nil {
+					target.decoder.PrefetchHeader()
+				}
+				device.ledger.PrefetchLane(target.span.Priority)
 				target.span.PrefetchTail()
 			}
 		}
@@ -36,6 +43,7 @@ func (d *deviceState) prefetchStreams(priority schema.Priority) {
 	prefetch.LoadSlice(d.lanes[priority].values)
 	prefetch.LoadSlice(d.lanes[priority].summaries)
 	prefetch.LoadSlice(d.lanes[priority].definitions)
+	d.ledger.PrefetchLimits(priority)
 	d.alarms.Prefetch(priority)
 }
 
