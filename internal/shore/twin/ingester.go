@@ -104,7 +104,7 @@ func (i *ingester) resetEntry() {
 		device.isTouched = false
 	}
 	for _, w := range i.workers {
-		w.arena.reset()
+		w.releaseArena()
 	}
 	clear(i.entry.outcomes)
 	i.entry = entry{outcomes: i.entry.outcomes[:0], touched: i.entry.touched[:0]}

@@ -12,16 +12,16 @@ import (
 
 // applyLiveRows makes live those samples of w.rows that are later than their stream's as-of time
 // and not in the future. The others are in history only.
-func (w *worker) applyLiveRows(device *deviceState, source *segment, parameters schema.Parameters, result *outcome) {
+func (w *worker) applyLiveRows(device *deviceState, source *segment, parameters *schema.Parameters, result *outcome) {
 	priority, rows := source.span.Priority, &w.rows
 	target := &device.lanes[priority]
 	result.update = LaneUpdate{
-		Device: device.info, Priority: priority, Parameters: parameters,
-		Rows: w.arena.allocateRows(rows.Width, len(rows.Times)),
+		Device: device.info, Priority: priority, Parameters: *parameters,
+		Rows: w.getArena().allocateRows(rows.Width, len(rows.Times)),
 	}
 	live := &result.update.Rows
-	needsBounds := parameters.Skip != schema.SkipNone && target.keepTighterValues(rows, &parameters) ||
-		hasOtherBound(rows, device.info.Schema.Lanes[priority].Channels, &parameters)
+	needsBounds := parameters.Skip != schema.SkipNone && target.keepTighterValues(rows, parameters) ||
+		hasOtherBound(rows, device.info.Schema.Lanes[priority].Channels, parameters)
 	if needsBounds {
 		live.Bounds = takeSlice(&w.arena.rows.Bounds, len(rows.Bounds))
 	}
@@ -59,7 +59,7 @@ func (w *worker) applyLiveRows(device *deviceState, source *segment, parameters 
 	}
 	w.writer.FlushRollups()
 	endsShedding := target.Shed && !parameters.Shed
-	result.isRestated = target.needsRestatement(&parameters)
+	result.isRestated = target.needsRestatement(parameters)
 	result.announcements = target.announceParameters(&result.update, previousNewestMs, w.ingester.timeMs)
 	target.isChanged = true
 	if endsShedding {

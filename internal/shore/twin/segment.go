@@ -51,11 +51,13 @@ type segment struct {
 type worker struct {
 	ingester *ingester
 	writer   *history.Writer
-	// rows and positions are those of the frame that is being applied.
-	rows      schema.RowTable
-	positions position.Frame
-	arena     arena
-	buffer    []byte
+	// rows, parameters and positions are those of the frame that is being applied.
+	rows       schema.RowTable
+	parameters schema.Parameters
+	positions  position.Frame
+	// arena is nil until the worker needs it in an entry.
+	arena  *arena
+	buffer []byte
 	// irregularParts is the result of applyRegularSamples.
 	irregularParts []columnPart
 	// controls and thresholds are the storage of encodeControls.
@@ -106,8 +108,8 @@ func (w *worker) applyMessage(device *deviceState, index int) bool {
 	if device.isLive(target) {
 		device.prefetchStreams(target.span.Priority)
 	}
-	parameters, err := w.decodeFrame(device, target, frame, spanID)
-	if err != nil {
+	var err error
+	if w.parameters, err = w.decodeFrame(device, target, frame, spanID); err != nil {
 		if !errors.Is(err, history.ErrFrameInvalid) {
 			w.err = cmp.Or(w.err,
 				fmt.Errorf("rebuild the decoder of device %q, segment %d: %w", device.name, target.number, err))
@@ -121,7 +123,7 @@ func (w *worker) applyMessage(device *deviceState, index int) bool {
 		w.removeSegment(device, target)
 		return false
 	}
-	if w.lacksGuards(device, target, &parameters) {
+	if w.lacksGuards(device, target, &w.parameters) {
 		w.removeSegment(device, target)
 		return false
 	}
@@ -134,13 +136,13 @@ func (w *worker) applyMessage(device *deviceState, index int) bool {
 	w.writer.WriteDisputes(device.name, spanID, target.span.GetChannels(), &w.rows)
 	target.span.RecordArrival(w.rows.Times, w.ingester.timeMs)
 	w.countExpiredReadings(device)
-	awaited := device.findAwaitedRows(target, &parameters)
-	w.positions = w.countRows(device, target, frame, &parameters)
+	awaited := device.findAwaitedRows(target, &w.parameters)
+	w.positions = w.countRows(device, target, frame, &w.parameters)
 	if device.alarms != nil {
-		w.evaluateAlarms(device, target, frame, &parameters, awaited)
+		w.evaluateAlarms(device, target, frame, &w.parameters, awaited)
 	}
 	if device.isLive(target) {
-		w.applyLiveRows(device, target, parameters, &w.ingester.entry.outcomes[index])
+		w.applyLiveRows(device, target, &w.parameters, &w.ingester.entry.outcomes[index])
 		if w.ingester.capabilities.Has(capability.FrameDigests) {
 			w.hashLiveFrame(device, target.span.Priority, index)
 		}

@@ -77,7 +77,7 @@ func (i *ingester) verifyFrames(
 // locateFrames applies what precedes messages on their devices, and returns their frames. It returns nil unless each
 // is the next frame of a running decoder, and the only one of its device.
 func (i *ingester) locateFrames(messages []protocol.Message) []sharedFrame {
-	frames := make([]sharedFrame, len(messages))
+	frames := takeSlice(&i.workers[0].getArena().frames, len(messages))[:len(messages)]
 	i.sharedGroupCount++
 	for index, message := range messages {
 		device := i.deviceByName[message.Segment.Device]

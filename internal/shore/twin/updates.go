@@ -2,6 +2,7 @@ package twin
 
 import (
 	"iter"
+	"sync"
 	"unsafe"
 
 	"twinsync.example/twinsync/internal/schema"
@@ -98,12 +99,29 @@ func (u *Updates) getSize() int {
 		(len(u.rows.Times)+len(u.rows.Bounds))*8
 }
 
-// maxArenaLength is the most elements of each kind that an arena keeps after an entry: twice what a
-// worker takes from a usual one.
-const maxArenaLength = 32 << 10
+// arena hands out storage that is valid until the entry ends. A node's sites share them, so they stay in the cache.
+type arena struct {
+	rows   schema.RowTable
+	frames []sharedFrame
+}
 
-// arena hands out the storage of an entry's LaneUpdates, which is valid until reset.
-type arena struct{ rows schema.RowTable }
+var arenas = sync.Pool{New: func() any { return new(arena) }}
+
+func (w *worker) getArena() *arena {
+	if w.arena == nil {
+		w.arena = arenas.Get().(*arena)
+	}
+	return w.arena
+}
+
+func (w *worker) releaseArena() {
+	if a := w.arena; a != nil {
+		clear(a.frames)
+		a.rows.Reset(0)
+		a.frames, w.arena = a.frames[:0], nil
+		arenas.Put(a)
+	}
+}
 
 // allocateRows returns an empty RowTable with room for rowCount rows without bounds.
 func (a *arena) allocateRows(width, rowCount int) schema.RowTable {
@@ -112,13 +130,6 @@ func (a *arena) allocateRows(width, rowCount int) schema.RowTable {
 		Width: width, Times: takeSlice(&a.rows.Times, rowCount), Qualities: takeSlice(&a.rows.Qualities, sampleCount),
 		Values: takeSlice(&a.rows.Values, sampleCount),
 	}
-}
-
-func (a *arena) reset() {
-	if cap(a.rows.Values) > maxArenaLength {
-		a.rows = schema.RowTable{}
-	}
-	a.rows.Reset(0)
 }
 
 // takeSlice returns an empty slice with capacity from the unused part of slab, which it replaces if that is too short.
