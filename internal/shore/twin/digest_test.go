@@ -184,6 +184,7 @@ func TestAuditReachesEveryDeviceOncePerPeriod(t *testing.T) {
 				turnCounts[turn%deviceCount]++
 			}
 		}
-		expect.Equal(t, fmt.Sprint("turn counts with steps of ", stepMs), turnCounts[:], slices.Repeat([]int{1}, deviceCount))
+		expect.Equal(t, fmt.Sprint("turn counts with steps of ", stepMs), turnCounts[:],
+			slices.Repeat([]int{1}, deviceCount))
 	}
 }

@@ -7,8 +7,8 @@ import (
 	"twinsync.example/twinsync/internal/base/wordhash"
 )
 
-// HashAccumulators adds to hash the fields that carry every earlier sample forward. Equal encodings by Append give equal
-// results.
+// HashAccumulators adds to hash the fields that carry every earlier sample forward. Equal encodings by Append give
+// equal results.
 func (s *Summary) HashAccumulators(hash wordhash.Hash) wordhash.Hash {
 	held := &s.held
 	return hash.Add(s.goodCount).Add(s.badCount).Add(uint64(s.lastMs)).Add(uint64(s.gapMs)).Add(uint64(s.openStateMs)).

@@ -48,7 +48,7 @@ func TestAddRegularSamplesEqualsAdd(t *testing.T) {
 			random := rand.New(rand.NewPCG(1, 2))
 			var actual, expected Summary
 			regularCount := 0
-			for timeMs := int64(minuteMs - 100); timeMs < 1000*minuteMs; {
+			for timeMs := minuteMs - 100; timeMs < 1000*minuteMs; {
 				rows := drawRows(random, definition, timeMs)
 				timeMs = rows.Times[len(rows.Times)-1]
 				isEstimated := random.IntN(20) == 0

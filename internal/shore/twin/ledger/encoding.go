@@ -40,7 +40,8 @@ func (l *Ledger) AppendLane(
 ) []byte {
 	dst = l.settled.Append(l.ends[priority].Append(dst))
 	if r := l.findRun(start); r != nil {
-		dst = r.lanes[priority].append(appendSet(appendNumbers(dst, r.knownEnd, uint64(r.newestMs)), r.statedRows), lists)
+		dst = appendSet(appendNumbers(dst, r.knownEnd, uint64(r.newestMs)), r.statedRows)
+		dst = r.lanes[priority].append(dst, lists)
 	}
 	return dst
 }
