@@ -88,9 +88,11 @@ func (b *backfiller) run(ctx context.Context) {
 func (b *backfiller) listDevices() (devices []*device) {
 	b.publisher.mutex.Lock()
 	defer b.publisher.mutex.Unlock()
+	now := time.Now()
 	for _, d := range b.publisher.node.devices {
 		hasMissed := false
 		for c := range d.listCoverages() {
+			c.retryLateChanges(now)
 			hasMissed = hasMissed || len(c.missed) > 0
 		}
 		if hasMissed && b.publisher.node.broker != nil && d.state != oversized &&

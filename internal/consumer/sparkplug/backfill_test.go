@@ -102,8 +102,12 @@ func TestSkippedSamplesAreBackfilledOnceAndInOrder(t *testing.T) {
 }
 
 func TestDisputedSamplesAreSentAgainAsBad(t *testing.T) {
-	for name, isMarkLive := range map[string]bool{"live mark": true, "backfilled mark": false} {
+	for name, test := range map[string]struct {
+		isMarkLive bool
+		changeMs   int64
+	}{"live mark": {true, 150}, "backfilled mark": {false, 150}, "change at a held sample's time": {true, 200}} {
 		t.Run(name, func(t *testing.T) {
+			isMarkLive, markValue := test.isMarkLive, schema.Value(301-test.changeMs)
 			f := startFixture(t, false)
 			f.startBackfiller(t)
 			device := f.cluster.AddDevice(apitest.Site, "wtg1", codeChannel)
@@ -120,7 +124,7 @@ func TestDisputedSamplesAreSentAgainAsBad(t *testing.T) {
 			}
 			expected := map[int64]uint64{200: qualityBad, 300: qualityBad}
 			if isMarkLive {
-				commitCode(301, schema.DisputeMark, 151)
+				commitCode(301, schema.DisputeMark, markValue)
 			} else {
 				device.Parameters[schema.High].Skip, expected[301] = schema.SkipInterruption, qualityBad
 			}
@@ -128,7 +132,7 @@ func TestDisputedSamplesAreSentAgainAsBad(t *testing.T) {
 			f.waitForTag("wtg1/code", "4 ±0 192")
 			if !isMarkLive {
 				rows := schema.RowTable{
-					Width: 1, Times: []int64{originMs + 301, originMs + 400}, Values: []schema.Value{151, 4},
+					Width: 1, Times: []int64{originMs + 301, originMs + 400}, Values: []schema.Value{markValue, 4},
 					Qualities: []schema.Quality{schema.DisputeMark, schema.Good},
 				}
 				f.cluster.Commit(apitest.Site,
@@ -143,6 +147,20 @@ func TestDisputedSamplesAreSentAgainAsBad(t *testing.T) {
 				}
 				expect.Equal(t, "the qualities by time", actual, expected)
 				expect.Equal(t, "the sample count", len(f.historical), len(expected))
+				f.historical = nil
+			})
+
+			// The change that has caused the dispute reaches shore last.
+			change := schema.RowTable{
+				Width: 1, Times: []int64{originMs + test.changeMs}, Values: []schema.Value{4},
+				Qualities: []schema.Quality{schema.Good},
+			}
+			f.cluster.Commit(apitest.Site,
+				twin.Input{Messages: []protocol.Message{device.EncodeBackfill(11, schema.High, &change)}})
+			f.waitUntil("the late change", func() bool { return len(f.historical) > 0 })
+			f.withLock(func() {
+				expect.Equal(t, "the time of the late change", f.historical[0].value.TimestampMs-originMs, test.changeMs)
+				expect.Equal(t, "the sample count", len(f.historical), 1)
 			})
 		})
 	}

@@ -29,6 +29,8 @@ type coverage struct {
 	missed []missedRange
 	// newDisputes holds the ranges that addDispute has added since the newest window began to read history.
 	newDisputes []missedRange
+	// lateChanges holds the causes of disputes that the host lacks.
+	lateChanges []lateChange
 	// checkpoints begins with the oldest, and none of them is ever modified.
 	checkpoints [checkpointCount]checkpoint
 	// fallbackMs holds two earlier results of getResumeMs, the older first, while the host's session is unconfirmed.
@@ -64,6 +66,7 @@ func (c *coverage) addSample(value *client.Value, startedAt time.Time) {
 	}
 	if value.Quality == client.Disputed {
 		c.addDispute(getTimestampMs(value.DisputedSince), c.deliveredMs)
+		c.awaitLateChange(getTimestampMs(value.DisputedSince), timeMs)
 	}
 	c.isIncomplete = c.isIncomplete || c.expectsSkip || value.Decimated || c.seenMs != c.deliveredMs
 	c.seenMs, c.expectsSkip = timeMs, value.Decimated

@@ -110,9 +110,12 @@ func (n *edgeNode) publishHistorical(d *device, w *window, samples []missedSampl
 		}
 		encoded.Properties = []payload.Property{newQualityProperty(quality), newBoundProperty("Bound", bound)}
 		flags := state{isHeld: sample.IsHeld, isDisputed: sample.Quality == client.Disputed}
+		part := w.parts[sample.channel.Name]
+		part.coverage.matchLateChanges(&sample.HistorySample)
 		if sinceMs, endsDispute := sample.GetDisputeStartMs(); endsDispute {
 			flags.disputedSinceMs = sinceMs
-			w.parts[sample.channel.Name].addDispute(sinceMs, sample.TimeMs)
+			part.addDispute(sinceMs, sample.TimeMs)
+			w.awaitLateChange(part, sinceMs, sample.TimeMs)
 		}
 		encoded.Properties = appendHeldProperties(encoded.Properties, &flags, &state{})
 		if resolution := sample.channel.TimeResolution; resolution != channel.TimeResolution {

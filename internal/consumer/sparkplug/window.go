@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
@@ -46,6 +47,8 @@ type window struct {
 type windowPart struct {
 	coverage *coverage
 	missed   []missedRange
+	// retriedHeldMs is the result of coverage.listRetriedHeldTimes.
+	retriedHeldMs []int64
 	// hasPendingGap means that the device has yet to send some of the missed samples.
 	hasPendingGap bool
 }
@@ -79,7 +82,7 @@ func newWindow(d *device, lengthMs int64, excluded map[string]bool) *window {
 		fromMs = min(fromMs, c.missed[0].afterMs+1)
 	}
 	for _, c := range coverages {
-		part := &windowPart{coverage: c}
+		part := &windowPart{coverage: c, retriedHeldMs: c.listRetriedHeldTimes()}
 		c.newDisputes = nil
 		for _, r := range c.missed {
 			if r.afterMs+1 < fromMs+lengthMs {
@@ -123,6 +126,17 @@ func (p *windowPart) addDispute(sinceMs, markMs int64) {
 	p.coverage.addDispute(sinceMs, p.missed[index].afterMs)
 }
 
+// awaitLateChange is coverage.awaitLateChange for a mark in w, whose earlier samples the host has.
+func (w *window) awaitLateChange(part *windowPart, sinceMs, markMs int64) {
+	part.coverage.awaitLateChange(sinceMs, markMs)
+	index := sort.Search(len(w.samples), func(index int) bool { return w.samples[index].TimeMs >= sinceMs })
+	for ; index < len(w.samples) && w.samples[index].TimeMs < markMs; index++ {
+		if sample := &w.samples[index]; sample.channel.Name == part.coverage.channelName {
+			part.coverage.matchLateChanges(&sample.HistorySample)
+		}
+	}
+}
+
 func (w *window) addSeries(series *client.Series) error {
 	w.readCount += len(series.Samples)
 	if len(series.Samples) > 0 {
@@ -140,7 +154,8 @@ func (w *window) addSeries(series *client.Series) error {
 		Name: series.Channel, Unit: series.Unit, Kind: series.Kind, TimeResolution: series.TimeResolution,
 	}
 	for _, sample := range series.Samples {
-		if part.overlaps(sample.TimeMs, sample.TimeMs+1) {
+		if part.overlaps(sample.TimeMs, sample.TimeMs+1) &&
+			(!sample.IsHeld || !slices.Contains(part.retriedHeldMs, sample.TimeMs)) {
 			w.samples = append(w.samples, missedSample{sample, channel})
 		}
 	}
