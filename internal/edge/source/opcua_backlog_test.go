@@ -2,6 +2,7 @@ package source
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -80,10 +81,11 @@ func TestBacklogThatComesItemByItemIsWrittenScanByScan(t *testing.T) {
 }
 
 func (s spooledSink) ListEarlierTimes(
-	_ int, timeMs int64, tolerance time.Duration, _ schema.Quality, value schema.Value,
+	_ int, timeMs int64, tolerance time.Duration, quality schema.Quality, value schema.Value,
 ) (timesMs []int64) {
 	for _, stored := range s.earlier {
-		if (spooledSink{earlier: []sample{stored}}).HasEarlierSample(0, timeMs, tolerance, schema.Good, value) {
+		if quality == schema.Good &&
+			(spooledSink{earlier: []sample{stored}}).HasEarlierSample(0, timeMs, tolerance, schema.Good, value) {
 			timesMs = append(timesMs, stored.timeMs)
 		}
 	}
@@ -157,4 +159,28 @@ func TestRepublishedPulseIsSkippedWhole(t *testing.T) {
 	s.state.scans.drain()
 	changes := slices.DeleteFunc(s.getSamples("a"), func(stored sample) bool { return s.isHeld(0, stored) })
 	expect.Equal(t, "the number of changes", len(changes), 0)
+}
+
+// The spool has a pulse of 1.
+func TestChangeBackToARecentValueAfterACrashIsNoRepeat(t *testing.T) {
+	for name, test := range map[string]struct {
+		changes       [][2]int64
+		expectedCount int
+	}{
+		"another pulse":   {[][2]int64{{1055, 1}, {1900, 0}}, 2},
+		"a lasting value": {[][2]int64{{1055, 1}}, 1},
+		"a repeat":        {[][2]int64{{1000, 1}, {1020, 0}, {1900, 1}}, 1},
+	} {
+		for _, resolution := range []time.Duration{0, 50 * time.Millisecond} {
+			s := startScriptedList(t, resolution, ",mode\na,1,1,high,on_change")
+			s.writer.sink = spooledSink{s.Recorder, []sample{{noonMs + 1000, "1"}, {noonMs + 1020, "0"}}}
+			s.subscribe(3000)
+			s.state.items[0].startMs = noonMs
+			s.publish(3010, 3010, false, test.changes...)
+			s.state.scans.drain()
+			changes := slices.DeleteFunc(s.getSamples("a"), func(stored sample) bool { return s.isHeld(0, stored) })
+			expect.Equal(t, fmt.Sprint("the number of changes after ", name, " with the resolution ", resolution),
+				len(changes), test.expectedCount)
+		}
+	}
 }

@@ -179,6 +179,7 @@ func (s *subscriptionState) handlePublish(
 		s.addNotification(int(notification.ClientHandle), notification.Value, newest[notification.ClientHandle], times)
 	}
 	s.settleBackwardValues()
+	s.scans.isRoundIncomplete = !message.IsComplete
 	s.scans.addChanges(s.changes)
 	if s.changes = s.changes[:0]; message.IsComplete {
 		s.publishMs = publishMs

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"slices"
 	"time"
 
 	"twinsync.example/twinsync/internal/edge/assembler"
@@ -19,7 +20,7 @@ type repeatState struct {
 // compareWithEarlierSessions sets IsWritten and EarlierMs of converted, which is c.
 func (w *scanWriter) compareWithEarlierSessions(c *change, converted *assembler.Change) {
 	state, isPeerTime := &w.repeats[c.Channel], c.Time.Kind == record.UnixTime
-	resolution := min(w.channels[c.Channel].TimeResolution, w.scanInterval)
+	resolution := w.getResolution(c.Channel)
 	switch {
 	case c.isInitial || c.isHeld || c.isDeferred:
 		return
@@ -32,22 +33,73 @@ func (w *scanWriter) compareWithEarlierSessions(c *change, converted *assembler.
 		converted.IsWritten = w.isWritten(c.Channel, c.Time.Ms, 0, converted.Quality, converted.Value)
 	case resolution > 0:
 		converted.IsWritten = w.matchMovedSample(converted, resolution)
+		c.isMovedMatch = converted.IsWritten
 	default:
 		converted.IsWritten = w.isWritten(c.Channel, c.Time.Ms, w.scanInterval/2, converted.Quality, converted.Value)
 	}
-	if converted.IsWritten || state.hasNewChange || converted.Quality != schema.Good {
-		return
+	if !converted.IsWritten && !state.hasNewChange && converted.Quality == schema.Good {
+		w.markFirstNewChange(c, converted)
 	}
+}
+
+func (w *scanWriter) getResolution(channel int) time.Duration {
+	return min(w.channels[channel].TimeResolution, w.scanInterval)
+}
+
+// markFirstNewChange sets EarlierMs of converted, which is c.
+func (w *scanWriter) markFirstNewChange(c *change, converted *assembler.Change) {
+	w.repeats[c.Channel].hasNewChange = true
 	// A resolution can have moved the previous session's last sample beyond this change.
-	if state.hasNewChange = true; resolution > 0 {
+	if resolution := w.getResolution(c.Channel); resolution > 0 {
 		earlierMs := w.sink.GetNewestTimeMs(c.Channel)
-		if !isPeerTime {
+		if c.Time.Kind != record.UnixTime {
 			earlierMs -= w.sink.GetTimestampMs(c.Time.Ms) - c.Time.Ms
 		}
 		if earlierMs < c.Time.Ms+resolution.Milliseconds() {
 			converted.EarlierMs = earlierMs
 		}
 	}
+}
+
+// revokeFalseMatches follows compareWithEarlierSessions. A server repeats a channel's changes up to the last stored one,
+// so matches that end with another number are new changes back to a recent value. batch is the converted changes.
+func (w *scanWriter) revokeFalseMatches(changes []change, batch []assembler.Change) {
+	matchesByChannel := map[int][]int{}
+	for index := range changes {
+		if c := &changes[index]; c.isMovedMatch {
+			matchesByChannel[c.Channel] = append(matchesByChannel[c.Channel], index)
+		}
+	}
+	for channel, matches := range matchesByChannel {
+		if w.isRoundIncomplete && !w.repeats[channel].hasNewChange {
+			continue // Further repeats can follow.
+		}
+		// A new change is at most one tolerance before the last stored change, and a match at most one after it.
+		toleranceMs := w.getResolution(channel).Milliseconds() + w.getOffsetToleranceMs()
+		first, minMs := len(matches), batch[matches[len(matches)-1]].TimeMs-2*toleranceMs
+		for first > 0 && batch[matches[first-1]].TimeMs >= minMs && w.endsWithOtherNumber(&batch[matches[first-1]]) {
+			first--
+		}
+		if first == len(matches) || first > 0 && w.endsWithOtherNumber(&batch[matches[first-1]]) {
+			continue // The repeats are complete, or the server has dropped the last ones.
+		}
+		for _, index := range matches[first:] {
+			batch[index].IsWritten = false
+		}
+		w.markFirstNewChange(&changes[matches[first]], &batch[matches[first]])
+	}
+}
+
+// endsWithOtherNumber reports whether the channel's newest sample is from an earlier session, and a number but c's.
+func (w *scanWriter) endsWithOtherNumber(c *assembler.Change) bool {
+	timeMs := w.sink.GetNewestTimeMs(c.Channel)
+	return c.Quality == schema.Good && timeMs > 0 && timeMs <= w.sink.GetTimestampMs(w.startMs) &&
+		!slices.ContainsFunc([]schema.QualifiedValue{
+			{Quality: schema.Good, Value: c.Value}, {Quality: schema.Held, Value: c.Value},
+			{Quality: schema.SensorFault}, {Quality: schema.NoData},
+		}, func(sample schema.QualifiedValue) bool {
+			return len(w.sink.ListEarlierTimes(c.Channel, timeMs, 0, sample.Quality, sample.Value)) > 0
+		})
 }
 
 // isWritten reports whether an earlier session has a sample of the sink's clock, which a server has then sent again.

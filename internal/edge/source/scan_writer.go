@@ -26,6 +26,8 @@ type change struct {
 	isDeferred bool
 	// isNew means that an OPC UA server has not sent it before.
 	isNew bool
+	// isMovedMatch means that matchMovedSample has taken it for a repeat.
+	isMovedMatch bool
 	// These are the fields of assembler.Change.
 	uncertaintyMs int64
 	isHeld        bool
@@ -48,6 +50,8 @@ type scanWriter struct {
 	// serverClock is nil unless the peer is an OPC UA server.
 	serverClock *serverClock
 	rowOffsets  rowOffsets
+	// isRoundIncomplete means that the server has further messages with the changes up to now.
+	isRoundIncomplete bool
 }
 
 // newScanWriter takes the ConfirmInterval of measured.
@@ -115,8 +119,9 @@ func (w *scanWriter) addBatch(changes []change) {
 			Channel: c.Channel, TimeMs: c.Time.Ms, UncertaintyMs: c.uncertaintyMs, IsHeld: c.isHeld,
 		}
 		batch[index].Quality, batch[index].Value = w.convertSample(c.Sample)
-		w.compareWithEarlierSessions(&c, &batch[index])
+		w.compareWithEarlierSessions(&changes[index], &batch[index])
 	}
+	w.revokeFalseMatches(changes, batch)
 	w.disputeEarlierSessions(changes, batch)
 	for index, c := range changes {
 		switch converted := batch[index]; {
