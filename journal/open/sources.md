@@ -28,9 +28,19 @@ Only a declaration tells them apart: `mode: cyclic`, or
 
 ## A change back to an earlier value after a crash
 
-With `time_resolution`, a tag's first new change after a crash can match an equal stored sample, if the server does not repeat
-the changes between them. It is then lost without a gap. An independent test saw that for 2 of 120 tags, in one run. A fix has
-to compare a channel's whole backlog with the end of its stored sequence, instead of one change at a time.
+With `time_resolution`, such a change is told from a repeat by the tag's next change, or by the end of the backlog. If a backlog of several
+messages has neither in the same message, it still counts as a repeat. No test has shown that.
+
+## Unread fields on an upgraded device
+
+A device that has run 0.5.0 ignores an integer `id`, `err` or `status`, until its mapping is edited. No rule can both keep its readings and
+refuse wrong ones, because the inputs are equal: `{"id": 1}, {"id": 2}` is a message counter in `TestFormerRolesRefuseNoFieldThatOnlyMayHaveARole`
+and two machines in the expected failure, and a code that goes from 0 to 7 is a turbine's trip in one and a failed reading in the other.
+
+| Option | Result |
+| --- | --- |
+| Refuse an `id` that returns to an earlier value | Not built. The second machine's first reading is stored by then, and a counter that wraps stops the device. |
+| Refuse a code that was 0 at the upgrade | Not built. A turbine's own error code would blind it at its first trip. |
 
 ## Computed channels with a late input
 

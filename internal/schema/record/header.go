@@ -157,6 +157,26 @@ func (d *Decoder) newHeader(columns []string) (*header, error) {
 
 const encodingAdvice = "for Excel's default CSV, set encoding to windows-1252"
 
+// markPossibleRoles gives a qualifier to each unread column that may name a machine or mark a failed reading.
+func (d *Decoder) markPossibleRoles(h *header) {
+	for _, index := range h.unbound {
+		f := &h.fields[index]
+		info, found := *f.info, d.rules.exact[f.name]
+		switch {
+		case info.qualifier != noQualifier || h.isLong() && (index == h.tag.id || index == h.tag.value):
+			continue
+		case faultKey.MatchString(f.name) || successKey.MatchString(f.name) ||
+			found != nil && found.role == table.RoleFault:
+			info.qualifier = errorColumn
+		case strings.EqualFold(f.name, "id") && !h.isLong() && !d.ignoresPossibleRoles && !d.isTrace:
+			info.qualifier = machineQualifier
+		default:
+			continue
+		}
+		f.info = &info
+	}
+}
+
 // assignOtherColumns gives each binding its quality and time columns.
 func (d *Decoder) assignOtherColumns(h *header, columnByChannel map[int]int) {
 	isBound := map[int]bool{}
@@ -185,6 +205,7 @@ func (d *Decoder) assignOtherColumns(h *header, columnByChannel map[int]int) {
 		}
 	}
 	h.tag = findTagFields(h.fields, h.unbound, false)
+	d.markPossibleRoles(h)
 	if len(h.bindings) == 0 {
 		return
 	}

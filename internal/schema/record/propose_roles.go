@@ -194,7 +194,8 @@ func (p *proposer) classifyField(n *jsonNode, o *jsonObject) table.Role {
 	case info.qualifier == invalidFlag,
 		faultKey.MatchString(n.key) && (isTag || !isNumber || mayBeCode || qualityNode != nil),
 		quality.qualifier == statusCode && (isBadOPCUACode(n.text) || n.text == "0" && n.parent.parent != nil),
-		quality.qualifier == statusCode && n.text == "0" && isTag:
+		quality.qualifier == statusCode && n.text == "0" && isTag,
+		mayBeCode && info.qualifier == statusText && isBadOPCUACode(n.text):
 		return table.RoleFault
 	case successKey.MatchString(n.key) && (isVerdict || mayBeCode && (n.text == "0" || n.text == "1")),
 		info.qualifier == validFlag,
@@ -202,6 +203,8 @@ func (p *proposer) classifyField(n *jsonNode, o *jsonObject) table.Role {
 		quality.isRecordQuality() && (isCode || qualityNode == n && !isNumber),
 		qualityNode != nil && qualityNode != n && isCode && (quality.qualifier != statusText || info.valueRank >= 0):
 		return table.RoleQuality
+	case mayBeCode && info.qualifier == statusText && !isTag && n.kind != nullValue && n.text != "0":
+		return table.RoleIgnore // It can be a machine's state or a quality, so the mapping has to decide.
 	case qualityNode != nil:
 	case n.field == o.value && (o.id >= 0 || !resemblesTime(n.text)):
 		return table.RoleValue

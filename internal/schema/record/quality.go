@@ -64,12 +64,17 @@ func (d *Decoder) parseDeclaredQuality(r *rawRecord, index int, address string) 
 		}
 		return d.qualities.parse(text, "", address)
 	}
-	isSet, isFlag := parseFlag(invalidFlag, text)
-	isEmpty := text == "" || commonWords[strings.ToLower(text)].Quality == schema.NoData
-	if isSet || !isFlag && !isEmpty && (!goodQuality.MatchString(text) || badQuality.MatchString(text)) {
+	if isFaultSet(text) {
 		return NewFault(fmt.Errorf("the source reports %.40q in the field %.80q", text, r.fields[index].name)), nil
 	}
 	return Reading{Quality: schema.Good}, nil
+}
+
+// isFaultSet reads a field with the role fault.
+func isFaultSet(text string) bool {
+	isSet, isFlag := parseFlag(invalidFlag, text)
+	isEmpty := text == "" || commonWords[strings.ToLower(text)].Quality == schema.NoData
+	return isSet || !isFlag && !isEmpty && (!goodQuality.MatchString(text) || badQuality.MatchString(text))
 }
 
 // errUndecidedZero lasts until qualityFormat.assumesOPCUA.
