@@ -159,7 +159,7 @@ func TestDisputedSamplesAreSentAgainAsBad(t *testing.T) {
 				twin.Input{Messages: []protocol.Message{device.EncodeBackfill(11, schema.High, &change)}})
 			f.waitUntil("the late change", func() bool { return len(f.historical) > 0 })
 			f.withLock(func() {
-				expect.Equal(t, "the time of the late change", f.historical[0].value.TimestampMs-originMs, test.changeMs)
+				expect.Equal(t, "the time of the change", f.historical[0].value.TimestampMs-originMs, test.changeMs)
 				expect.Equal(t, "the sample count", len(f.historical), 1)
 			})
 		})

@@ -61,8 +61,8 @@ func (w *scanWriter) markFirstNewChange(c *change, converted *assembler.Change) 
 	}
 }
 
-// revokeFalseMatches follows compareWithEarlierSessions. A server repeats a channel's changes up to the last stored one,
-// so matches that end with another number are new changes back to a recent value. batch is the converted changes.
+// revokeFalseMatches follows compareWithEarlierSessions. A server repeats a channel's changes up to the last stored
+// one, so matches that end with another number are new changes back to a recent value.
 func (w *scanWriter) revokeFalseMatches(changes []change, batch []assembler.Change) {
 	matchesByChannel := map[int][]int{}
 	for index := range changes {
