@@ -21,3 +21,12 @@ backup directory has, or may have because it is not mounted.
 
 Replicas can have different names for one range of rollups, for one round after late rows. If all of those are lost within that round, they never agree
 that one name is lost, and `/readyz` keeps failing. That has no test.
+
+Late rows in the range of a lost file of rollups expire without statistics, unless the file is repaired within `retention`
+(`TestLateRowsInTheRangeOfALostFileHaveStatisticsAfterItsRepair`, an expected failure).
+
+| Attempt | Result |
+| --- | --- |
+| Expire no readings while such rows wait | Built, in three lines. It fixes that test, and fails `TestLostFileOfRollupsCostsNoStatisticsOfOtherRanges`, because the site's files of frames stay. Without a backup of the file, all three disks would fill. |
+| Keep only those rows | Not built. Spans, partitions, models, holes and channel lists all expire by the one horizon. |
+| Store their rollups beside the lost file | Not built. A summary cannot be divided, so those that overlap one of the repaired file would still be lost. |

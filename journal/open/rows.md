@@ -26,14 +26,25 @@ In each case, two executions leave the same bytes on the device and on shore.
 
 Seen once in three runs on real processes, and not traced: after a restore and a clean restart of a device, 18 rows read `no_data`
 instead of `pending`. The final history had them. In 180 simulated timings of that sequence, with a read of history every 200 ms, it
-did not recur. A black-box checker has since reported it in two runs with restores.
+did not recur. Two later reports of a black-box checker fit [a bug of many channel lists](../bugs/rows/omitted-channel-lists-read-as-no-data.md), which
+is fixed, and which cannot explain this one. Nor did it recur in 80 simulated mixes of restores, restarts, list changes and outages with a read every
+200 ms, or in four more runs of that checker. The checker does take a restarted device's first row for such a one if the device has stamped it,
+because it expects that row up to 64 ms earlier than history has it.
 
 `audit -seed 1` with all profiles reports destroyed readings in a certain `no_data`. By its log of faults, all twins had started empty, and
 then one device's disk was replaced before shore had heard of it, and another returned to a cleanly closed copy. Both look like rows of the
 table above, which the audit does not excuse. It also reports the first 150 ms after a power loss in no gap, which is not traced.
 
 A live sample that has expired between two retained late ones leaves no gap if those are at most 1.5 intervals apart
-(`TestLiveSampleThatHasExpiredBetweenCloseLateOnesIsInAGap`, an expected failure). A mark would have to outlive the retention of its row.
+(`TestLiveSampleThatHasExpiredBetweenCloseLateOnesIsInAGap`, an expected failure). Once its frame is deleted, an execution without that sample leaves
+the same frames, so a fix needs another record. None of these was built:
+
+| Record | Why not |
+| --- | --- |
+| The late rows' positions | The late rows are consecutive with and without the sample. |
+| A mark wherever an expired span overlaps a late one | Every backfill of widened rows does, and would get a gap between all samples. |
+| The counts of the rollups | They tell that a window has lost samples, and not where. The window at each end of an outage has. |
+| The time of each such sample | It is exact, but keeps a key per sample beyond its retention, and needs each sample's origin in the rebuild of rollups. |
 
 Three seeds of `-run RandomFaults` are expected failures in `open_seeds_test.go`. The causes of two are read from logs and
 code, and no fix has confirmed them.

@@ -78,3 +78,28 @@ func TestWipedRowsAreLostAtTheirEstimatedTimes(t *testing.T) {
 	_, err := runStressed(t.Context(), newCombinationOptions(496, 15, addReconfigurations))
 	expect.NoError(t, err)
 }
+
+// A protocol.Run has 16 lists. The channels that return at 7 s are in earlier ones, and not in the last that shore has.
+func TestRowsOfManyListsThatShoreLacksArePending(t *testing.T) {
+	restore := newTimedEvent(19, workload.ActionRestore, workload.TargetAllReplicas, 0.2)
+	restore.AgeS = 14
+	for _, fault := range []workload.Event{restore, newTimedEvent(5, workload.ActionLinkDown, "", 14)} {
+		t.Run(fault.Action, func(t *testing.T) {
+			t.Parallel()
+			farm := expect.Must(workload.Open(workload.Options{
+				Name: "storm", DeviceCount: 1, BoundScale: 0.01, Duration: 35 * time.Second,
+			}))
+			options := Options{Workload: farm, ReconfiguresDevices: true, ChecksWindows: true}
+			options.Scenario = workload.Scenario{DurationS: 35, Link: linkemu.DefaultConditions()}
+			options.Scenario.Link.RateKbps = 30
+			addEvents(&options, fault, newTimedEvent(2, ActionRemoveChannels, "devices:100", 5))
+			for index := range 9 {
+				atS := workload.Seconds(10 + index)
+				addEvents(&options, newTimedEvent(atS, ActionChangePriorities, "devices:100", 0.5))
+			}
+			slices.SortStableFunc(options.Scenario.Events, compareStarts)
+			_, err := runStressed(t.Context(), options)
+			expect.NoError(t, err)
+		})
+	}
+}

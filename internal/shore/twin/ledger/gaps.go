@@ -21,6 +21,7 @@ func (l *Ledger) ListMissingTimes(name string, lists Lists) (times []history.Mis
 			for missing := range r.lanes[priority].missing {
 				if !r.hasOnlyStoredTimes(&r.lanes[priority].missing[missing]) {
 					times = l.appendTimes(times, rangeID{index, priority, missing}, name, lists)
+					times = l.appendTimesOfOmittedLists(times, rangeID{index, priority, missing}, name)
 				}
 			}
 		}
@@ -62,12 +63,13 @@ type channelRows struct {
 }
 
 // appendTimes appends the times in which one missing range can have samples of the channel called name.
+// If lists is nil, its rows can have any channel.
 func (l *Ledger) appendTimes(dst []history.MissingTimes, id rangeID, name string, lists Lists) []history.MissingTimes {
 	r := l.runs[id.run]
 	c := channelRows{run: r, lane: &r.lanes[id.priority], index: -1, limit: unlimited}
 	c.missingRows = &c.lane.missing[id.missing]
 	list := c.list
-	if hash := r.getListHash(c.Start); hash != (schema.Hash{}) {
+	if hash := r.getListHash(c.Start); hash != (schema.Hash{}) || lists == nil {
 		list = lists[hash]
 	}
 	hasUnknownEnd, isInLane := c.End == endless && id.run < len(l.runs)-1 && !c.isArchived, true
@@ -127,6 +129,23 @@ func (l *Ledger) appendTimes(dst []history.MissingTimes, id rangeID, name string
 		return c.appendEndTimes(dst, []history.MissingTimes{{LastMs: r.newestMs}})
 	}
 	return c.appendEndTimes(dst, append(accepted, dst[count:]...))
+}
+
+// appendTimesOfOmittedLists appends the times that a missing range has with any channel list, if it precedes so many
+// lists that a protocol.Run can have omitted its own. Those that are not pending only label the gaps of the channel.
+func (l *Ledger) appendTimesOfOmittedLists(dst []history.MissingTimes, id rangeID, name string) []history.MissingTimes {
+	r := l.runs[id.run]
+	first := len(r.lists) - protocol.MaxRunListCount
+	if first < 0 || r.lists[first].FirstIndex <= r.lanes[id.priority].missing[id.missing].Start {
+		return dst
+	}
+	for _, times := range l.appendTimes(nil, id, name, nil) {
+		if times.IsLost || times.IsUncertain {
+			times.IsUncertain, times.IsLabel = true, true
+		}
+		dst = append(dst, times)
+	}
+	return dst
 }
 
 // precedesBridge reports whether a bridge follows l.runs[index] before any run with rows does. The device has then
