@@ -2,6 +2,7 @@ package uaclient
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -16,6 +17,9 @@ const (
 	metadataInterval = 10 * time.Second
 	// pendingUnitInterval spaces the reads of the units that are pending.
 	pendingUnitInterval = time.Second
+	// unitCheckTimeout limits the time by which checkUnits delays a round. A check is followed by a pause of
+	// unitCheckPauseFactor times its duration, so that it takes a fifth of a slow server's time at most.
+	unitCheckTimeout, unitCheckPauseFactor = 200 * time.Millisecond, 4
 )
 
 // metadata gives an item's values their meaning. Each item has its own, because another's queue can still hold values
@@ -121,6 +125,40 @@ func (c *Client) finishMetadataCheck() {
 func (change *Change) needsMetadataRead() bool {
 	return change.Value.Status&metadataBits != 0 || change.followsLoss ||
 		change.endsBadStatus && change.Item.metadata.IsPending()
+}
+
+// checkUnits reads the units of the items that have changes in the round and announce nothing. One that differs is
+// unknown from this round on, until the periodic read has followed the values of the former unit.
+func (c *Client) checkUnits(ctx context.Context) {
+	startedAt, isAnnounced := time.Now(), map[*Item]bool{}
+	if startedAt.Before(c.unitCheckAt) {
+		return
+	}
+	for _, message := range c.messages {
+		for index := range message.Changes {
+			change := &message.Changes[index]
+			if unit := &change.Item.metadata.nodeUnit; unit.property != nil && IsGood(unit.Status) {
+				isAnnounced[change.Item] = isAnnounced[change.Item] || change.needsMetadataRead()
+			}
+		}
+	}
+	maps.DeleteFunc(isAnnounced, func(_ *Item, isSet bool) bool { return isSet })
+	items := slices.Collect(maps.Keys(isAnnounced))
+	if len(items) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, unitCheckTimeout)
+	defer cancel()
+	units := mapSlice(items, func(item *Item) nodeUnit { return item.metadata.nodeUnit })
+	err := c.readUnitProperties(ctx, units)
+	for index, item := range items {
+		if unit := units[index].Unit; unit != item.metadata.Unit && unit.Name+unit.Symbol != "" {
+			item.metadata.forget(semanticsChangedBit)
+		}
+	}
+	if c.unitCheckAt = time.Now().Add(unitCheckPauseFactor * time.Since(startedAt)); err != nil {
+		c.unitCheckAt = time.Now().Add(metadataInterval)
+	}
 }
 
 // describeChanges gives each change of the round its metadata, and removes its metadataBits. The server states only its

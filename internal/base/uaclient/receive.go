@@ -57,6 +57,8 @@ type receiver struct {
 	valuePoll, metadataCheck *poll
 	// pollAt is when the next valuePoll is due. The others are the starts of the last metadataCheck of each kind.
 	pollAt, allCheckedAt, pendingCheckedAt time.Time
+	// unitCheckAt is the earliest start of the next checkUnits.
+	unitCheckAt time.Time
 	// capacityRetryAt is when polled items may be offered to the server again.
 	capacityRetryAt time.Time
 }
@@ -82,6 +84,7 @@ func (c *Client) Receive(ctx context.Context) ([]*Message, error) {
 	c.startValuePoll(ctx)
 	c.startMetadataCheck(ctx)
 	first, err := c.receiveRound(requestContext)
+	c.checkUnits(requestContext)
 	if c.describeChanges(requestContext); first == nil {
 		return c.messages, err
 	}

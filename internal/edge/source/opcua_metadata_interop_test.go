@@ -73,3 +73,14 @@ func TestStructureIsDecodedWithItsChangedDefinition(t *testing.T) {
 		return latest.timeMs > laterMs && latest.text == "1"
 	})
 }
+
+func TestMonitoredValueWithAnUnannouncedUnitIsAFault(t *testing.T) {
+	options, runCommand := startFaultyOPCUAServer(t, `{"name": "a", "value": 1, "unit": "kilowatt"}`)
+	r, _ := startSource(t, options, ",unit\na,1,1,low,kW")
+	r.waitForValue(t, "a", "1")
+	runCommand(`{"name": "a", "value": 1000, "unit": "watt", "isUnannounced": true}`)
+	r.waitForValue(t, "a", "sensor_fault")
+	runCommand(`{"name": "a", "value": 2, "unit": "kilowatt"}`)
+	r.waitForValue(t, "a", "2")
+	expect.Equal(t, "whether a value in W is good", r.hasSample("a", "1000"), false)
+}

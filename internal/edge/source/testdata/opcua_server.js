@@ -33,6 +33,7 @@ const {
  * @property {keyof typeof standardUnits} [unit]
  * @property {string} [unitName] Replaces the DisplayName of unit.
  * @property {keyof typeof StatusCodes} [unitStatus]
+ * @property {boolean} [isUnannounced] Changes unit without the SemanticsChanged bit.
  * @property {number} [minSamplingMs]
  * @property {boolean} [delete] Deletes the variable.
  * @property {number} [clockErrorMs] Makes the variable hold the true time, stamped by a clock with this error.
@@ -112,6 +113,9 @@ function runCommand(server, folder, command) {
     const value = /** @type {typeof standardUnits.watt} */ (standardUnits[command.unit].clone());
     value.displayName = new LocalizedText({ text: command.unitName ?? value.displayName.text });
     const statusCode = /** @type {import("node-opcua").StatusCode} */ (StatusCodes[command.unitStatus ?? "Good"]);
+    if (command.isUnannounced) {
+      property.removeAllListeners();
+    }
     property.setValueFromSource({ dataType: "ExtensionObject", value }, statusCode);
   }
   const { clockErrorMs, timeMs } = command;
