@@ -1,0 +1,30 @@
+package session
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+// b is in each scan for 2 s, and then rests. A stall of b gives the device the same samples.
+func TestInputThatRestsAfterEveryScanMakesNoHighResultStale(t *testing.T) {
+	getAgeMs := func(interval time.Duration) int64 {
+		h := newComputingHarness(t, "a - b")
+		channels := slices.Clone(h.sender.spool.Schema().Channels)
+		channels[1].Priority, channels[1].Interval, channels[2].Priority = schema.Normal, interval, schema.High
+		h.start(channels)
+		for timeMs := int64(100); timeMs <= 6000; timeMs += 100 {
+			h.now += 100 * time.Millisecond
+			h.sender.Poll(h.now)
+			samples := []inputSample{{timeMs: timeMs}, {timeMs: timeMs, channel: 1}}
+			h.check(h.writeScan(samples[:2-min(timeMs/2100, 1)]...))
+		}
+		return epochMs + 6000 - h.sender.getLatest(2).timeMs
+	}
+	expect.Equal(t, "whether the result is fresh with an interval", getAgeMs(7*time.Second) < 2000, true)
+	ageMs := getAgeMs(0)
+	expect.Failure(t, ageMs >= 2000, "the result is %d ms old", ageMs)
+}
