@@ -2,6 +2,7 @@ package slow
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 
 	"twinsync.example/twinsync/internal/codec/internal/numeric"
@@ -47,8 +48,8 @@ type factorSample struct {
 
 var factorFilters = sync.Pool{New: func() any { return new(factorFilter) }}
 
-func (f *factorFilter) startScan(variances *numeric.Vector) {
-	*f = factorFilter{samples: f.samples[:0]}
+func (f *factorFilter) startScan(variances *numeric.Vector, channelCount int) {
+	f.gaussian, f.samples = gaussian{}, slices.Grow(f.samples[:0], channelCount)
 	for factor, variance := range variances {
 		f.covariance[factor][factor] = variance
 	}
@@ -56,7 +57,7 @@ func (f *factorFilter) startScan(variances *numeric.Vector) {
 
 // projectLoadings sets common to the response of a channel with loadings, or to none if rounding has broken f.
 func (f *factorFilter) projectLoadings(loadings *numeric.Vector, common *projection) {
-	if f.project(loadings, common); !common.isValid() {
+	if project(&f.gaussian, loadings, common); !common.isValid() {
 		*common = projection{}
 	}
 }
@@ -65,13 +66,14 @@ func (f *factorFilter) projectLoadings(loadings *numeric.Vector, common *project
 // ownVariance, that of the errors of the channel's estimate and walk.
 func (f *factorFilter) addSample(index int, o *observation, common *projection, ownVariance float32) float32 {
 	step, shrinkage := float32(o.innovation*o.precision), float32(o.revealed*o.precision)
-	f.update(&common.gain, step, shrinkage, 1)
+	update(&f.gaussian, &common.gain, step, shrinkage, 1)
 	variance := limitBelow(o.variance/o.revealed-common.variance, ownVariance)
 	remaining := 1 - ownVariance/variance
-	f.samples = append(f.samples, factorSample{
-		index: index, measured: common.mean + o.innovation/o.revealed, variance: variance,
-		applied: common.mean + float32(common.variance*step), remaining: remaining,
-	})
+	// The CPU would stall on the copy of a composite literal.
+	f.samples = f.samples[:len(f.samples)+1]
+	s := &f.samples[len(f.samples)-1]
+	s.index, s.measured, s.variance = index, common.mean+o.innovation/o.revealed, variance
+	s.applied, s.remaining = common.mean+float32(common.variance*step), remaining
 	return float32(ownVariance * remaining)
 }
 
@@ -103,7 +105,7 @@ func (f *factorFilter) finishScan(p *Predictor, quantizers []residual.Quantizer)
 			p.selector.recordChange(s.index, ch.series[changeSeries])
 		}
 		rate := ch.loadingVariance / (s.variance + float32(ch.loadingVariance*power))
-		f.adaptLoadings(&ch.loadings, &common.gain, float32((s.measured-common.mean)*rate), rate)
+		adaptLoadings(&f.gaussian, &ch.loadings, &common.gain, float32((s.measured-common.mean)*rate), rate)
 		shrinkage := float32(float32(rate*power) * (1.0 / dimension))
 		ch.loadingVariance = limitAbove(float32(ch.loadingVariance*(loadingGrowth-shrinkage)), maxLoadingVariance)
 	}

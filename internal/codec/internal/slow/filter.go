@@ -87,7 +87,7 @@ func (f *filter) predict(channels []channel, output *projection) {
 	for slot, of := range f.getInputs() {
 		x[slot] = channels[of.getChannel()].series[of.getSeries()]
 	}
-	if f.weights.project(&x, output); !output.isValid() {
+	if project(&f.weights, &x, output); !output.isValid() {
 		f.reset()
 		*output = projection{}
 	}
@@ -108,5 +108,5 @@ func (f *filter) learn(output *projection, o *observation) {
 		growth += float32(o.revealed * forgettingRate)
 	}
 	precision := 1 / variance
-	f.weights.update(&output.gain, float32(o.innovation*precision), float32(o.revealed*precision), growth)
+	update(&f.weights, &output.gain, float32(o.innovation*precision), float32(o.revealed*precision), growth)
 }

@@ -59,7 +59,10 @@ func updateGeneric(g *gaussian, gain *numeric.Vector, step, shrinkage, growth fl
 }
 
 // maxLoading limits the magnitude of a loading.
-const maxLoading = 1 << 16
+const (
+	maxLoadingBits = 16
+	maxLoading     = 1 << maxLoadingBits
+)
 
 // adaptLoadingsGeneric specifies adaptLoadings. It adds step times the mean of g to loadings, and subtracts rate times
 // gain. A result whose magnitude is not below maxLoading becomes 0.

@@ -3,14 +3,20 @@
 #include "go_asm.h"
 #include "textflag.h"
 
+#define REQUIRE_AVX(generic) \
+	CMPB ·hasAVX(SB), $0; \
+	JNE  2(PC);           \
+	JMP  generic(SB)
+
 // ADD_ROW adds a row of the covariance, times its element of x, to sum.
 #define ADD_ROW(row, sum) \
 	VBROADCASTSS (4*row)(SI), Y2; \
 	VMULPS (gaussian_covariance+32*row)(DI), Y2, Y2; \
 	VADDPS Y2, sum, sum
 
-// func projectAVX(state *gaussian, x *numeric.Vector, out *projection)
-TEXT ·projectAVX(SB), NOSPLIT, $0-24
+// func project(state *gaussian, x *numeric.Vector, out *projection)
+TEXT ·project(SB), NOSPLIT, $0-24
+	REQUIRE_AVX(·projectGeneric)
 	MOVQ   state+0(FP), DI
 	MOVQ   x+8(FP), SI
 	MOVQ   out+16(FP), DX
@@ -55,8 +61,9 @@ TEXT ·projectAVX(SB), NOSPLIT, $0-24
 	VMULPS Y3, Y5, Y5; \
 	VMOVUPS Y5, (gaussian_covariance+32*row)(DI)
 
-// func updateAVX(state *gaussian, gain *numeric.Vector, step, shrinkage, growth float32)
-TEXT ·updateAVX(SB), NOSPLIT, $0-28
+// func update(state *gaussian, gain *numeric.Vector, step, shrinkage, growth float32)
+TEXT ·update(SB), NOSPLIT, $0-28
+	REQUIRE_AVX(·updateGeneric)
 	MOVQ         state+0(FP), DI
 	MOVQ         gain+8(FP), SI
 	VMOVUPS      (SI), Y0
@@ -77,14 +84,18 @@ TEXT ·updateAVX(SB), NOSPLIT, $0-28
 	VZEROUPPER
 	RET
 
-// func adaptLoadingsAVX(state *gaussian, loadings, gain *numeric.Vector, step, rate, limit float32)
-TEXT ·adaptLoadingsAVX(SB), NOSPLIT, $0-36
+DATA  maxLoading<>(SB)/4, $((127+const_maxLoadingBits)<<23)
+GLOBL maxLoading<>(SB), RODATA|NOPTR, $4
+
+// func adaptLoadings(state *gaussian, loadings, gain *numeric.Vector, step, rate float32)
+TEXT ·adaptLoadings(SB), NOSPLIT, $0-32
+	REQUIRE_AVX(·adaptLoadingsGeneric)
 	MOVQ         state+0(FP), DI
 	MOVQ         loadings+8(FP), DX
 	MOVQ         gain+16(FP), SI
 	VBROADCASTSS step+24(FP), Y0
 	VBROADCASTSS rate+28(FP), Y1
-	VBROADCASTSS limit+32(FP), Y2
+	VBROADCASTSS maxLoading<>(SB), Y2
 	VMULPS       gaussian_mean(DI), Y0, Y0
 	VMULPS       (SI), Y1, Y1
 	VSUBPS       Y1, Y0, Y0

@@ -4,12 +4,12 @@ package slow
 
 import "twinsync.example/twinsync/internal/codec/internal/numeric"
 
-func (g *gaussian) project(x *numeric.Vector, out *projection) { projectGeneric(g, x, out) }
+func project(g *gaussian, x *numeric.Vector, out *projection) { projectGeneric(g, x, out) }
 
-func (g *gaussian) update(gain *numeric.Vector, step, shrinkage, growth float32) {
+func update(g *gaussian, gain *numeric.Vector, step, shrinkage, growth float32) {
 	updateGeneric(g, gain, step, shrinkage, growth)
 }
 
-func (g *gaussian) adaptLoadings(loadings, gain *numeric.Vector, step, rate float32) {
+func adaptLoadings(g *gaussian, loadings, gain *numeric.Vector, step, rate float32) {
 	adaptLoadingsGeneric(g, loadings, gain, step, rate)
 }

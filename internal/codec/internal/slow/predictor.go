@@ -100,7 +100,7 @@ func (p *Predictor) Code(c *entropy.Coder, samples *residual.Samples) (correctio
 	defer factorFilters.Put(factors)
 	for scan := 0; scan < samples.ScanCount && c.Err() == nil; scan++ {
 		p.codeChanges(c, samples.Quantizers)
-		factors.startScan(&p.factorVariances)
+		factors.startScan(&p.factorVariances, width)
 		filters, values := p.filters, samples.Values[scan*width:][:width]
 		for index, reading := range samples.Readings[scan*width:][:width] {
 			var own *filter

@@ -56,7 +56,7 @@ func (r *Prior) GetChannelCount() int { return len(r.channels) }
 func (p *Predictor) Adopt(prior *Prior) {
 	p.filters, p.factorVariances = slices.Clone(prior.filters), prior.factorVariances
 	for index := range p.filters {
-		p.filters[index].weights.update(new(numeric.Vector), 0, 0, priorDoubt)
+		update(&p.filters[index].weights, new(numeric.Vector), 0, 0, priorDoubt)
 	}
 	for index, learned := range prior.channels {
 		ch := &p.channels[index]

@@ -28,14 +28,14 @@ func TestKernelsMatchTheirSpecification(t *testing.T) {
 		x, factors := drawVector(), noise.GetNumbers(3, 10)
 		expected, expectedX := actual, x
 		var actualOut, expectedOut projection
-		actual.project(&x, &actualOut)
+		project(&actual, &x, &actualOut)
 		projectGeneric(&expected, &x, &expectedOut)
-		actual.update(&actualOut.gain, factors[0], factors[1], factors[2])
+		update(&actual, &actualOut.gain, factors[0], factors[1], factors[2])
 		updateGeneric(&expected, &expectedOut.gain, factors[0], factors[1], factors[2])
 		if noise.Uint64()%10 == 0 {
 			factors[0] = float32(math.NaN())
 		}
-		actual.adaptLoadings(&x, &actualOut.gain, factors[0], factors[1])
+		adaptLoadings(&actual, &x, &actualOut.gain, factors[0], factors[1])
 		adaptLoadingsGeneric(&expected, &expectedX, &expectedOut.gain, factors[0], factors[1])
 		// The text tells 0 from -0.
 		expect.Equal(t, "the results", fmt.Sprint(actual, actualOut, x), fmt.Sprint(expected, expectedOut, expectedX))
