@@ -138,12 +138,12 @@ func (e *Encoder) InjectDivergence() { e.corrupt(1) }
 
 // Decoder decodes one segment of one lane.
 type Decoder struct {
-	lane
 	// frozen replaces lane in a segment of version 1.
 	frozen *v1.Decoder
 	err    error
 	// isAudited is no part of the state.
 	isAudited bool
+	lane
 }
 
 // NewDecoder returns a Decoder that expects the keyframe of the segment with this identity.
@@ -274,5 +274,5 @@ func (d *Decoder) InjectDivergence() { d.corrupt(0x5bd1e996) }
 
 // PrefetchHeader starts loading the fields through which Decode finds the rest of the state. d may be nil.
 func (d *Decoder) PrefetchHeader() {
-	prefetch.Load((*[unsafe.Offsetof(lane{}.parameters)]byte)(unsafe.Pointer(d)))
+	prefetch.Load((*[unsafe.Offsetof(d.parameters)]byte)(unsafe.Pointer(d)))
 }

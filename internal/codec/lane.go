@@ -35,18 +35,19 @@ type lane struct {
 	channels         []schema.Channel
 	exactChannels    []exact.Channel
 	bounds           field.Bounds
+	predictors       predictorSet
 
 	parameters parameterModel
-	scans      scan.Model
 	rows       rowModel
 	exactModel exact.Model
-	reference  referenceModel
-	predictors predictorSet
 	guardSets  guardSetState
 	grids      field.Grids
 	marks      *markModel
 	// events is nil before version 5.
-	events *scan.EventModel
+	events    *scan.EventModel
+	reference referenceModel
+	// scans is last, because it prefetches only the part that it needs.
+	scans scan.Model
 }
 
 // workspace is the temporary storage of one frame.
@@ -182,8 +183,12 @@ func (l *lane) codeGrids(w *workspace, chooser *chooser) {
 // prefetchState requests what the first scan needs all at once. A site's lanes take turns, so none
 // of it is cached, and waiting for one miss after the other would take longer than the coding.
 func (l *lane) prefetchState() {
-	prefetch.Load((*[unsafe.Offsetof(lane{}.predictors)]byte)(unsafe.Pointer(l)))
+	l.predictors.prefetchHeader()
+	const length = unsafe.Offsetof(l.reference) + unsafe.Offsetof(l.reference.offsetChange)
+	prefetch.Load((*[length]byte)(unsafe.Pointer(l)))
+	l.scans.PrefetchModels()
 	prefetch.LoadSlice(l.exactChannels)
+	prefetch.LoadSlice(l.bounds.Columns)
 	prefetch.LoadSlice(l.bounds.Quantizers)
 	l.scans.Prefetch()
 	l.predictors.prefetchState()

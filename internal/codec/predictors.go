@@ -80,6 +80,18 @@ func (s *predictorSet) enableSelection(identity uint64) {
 	}
 }
 
+// prefetchHeader requests the predictor's own fields, through which prefetchState finds the rest.
+func (s *predictorSet) prefetchHeader() {
+	switch {
+	case s.slow != nil:
+		prefetch.Load(s.slow)
+	case s.selection.isTrained:
+		prefetch.Load(s.state)
+	default:
+		prefetch.Load(s.adaptive)
+	}
+}
+
 func (s *predictorSet) prefetchState() {
 	switch {
 	case s.slow != nil:
@@ -87,7 +99,6 @@ func (s *predictorSet) prefetchState() {
 	case s.selection.isTrained:
 		s.state.Prefetch()
 	default:
-		prefetch.Load(s.adaptive.GetActive())
 		s.adaptive.GetActive().Prefetch()
 	}
 }

@@ -78,14 +78,14 @@ type referenceModel struct {
 	tag    uint16
 	offset int64
 
-	startsRing, hasReference, hasNewTag, sharesTimes entropy.BitModel
-	offsetChange, unreferencedCount                  entropy.FineIntegerModel
-
-	// The rest is not shared. source is the high lane for the next frame, whose first sourceEnd scans
+	// These are not shared. source is the high lane for the next frame, whose first sourceEnd scans
 	// are usable. attachment holds the GuardSet that the last frame named, and the levels that it took from source.
 	source     *lane
 	sourceEnd  uint64
 	attachment []byte
+
+	startsRing, hasReference, hasNewTag, sharesTimes entropy.BitModel
+	offsetChange, unreferencedCount                  entropy.FineIntegerModel
 }
 
 // SetReference lets the next frame of e refer to high, the encoder of the device's live high segment, which may be nil.

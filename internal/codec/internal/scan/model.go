@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"unsafe"
 
 	"twinsync.example/twinsync/internal/base/prefetch"
 	"twinsync.example/twinsync/internal/codec/internal/entropy"
@@ -29,14 +30,11 @@ type Model struct {
 	current                             []schema.Quality
 	scanMs, firstSampleMs, lastSampleMs int64
 	scanCount                           uint64
-	// rates is indexed by whether the lane is decimated.
-	rates [2]rateModel
 
 	// isContinued is indexed by wasCut.
 	isContinued [2]entropy.BitModel
 	isCut       entropy.BitModel
 	wasCut      bool
-	cutOffset   entropy.FineIntegerModel
 	// These two are indexed by whether the scan is only a part of one.
 	hasMisses [2]entropy.BitModel
 	// isMiss is then indexed by whether Absent is predicted, whether the previous channel was
@@ -45,6 +43,10 @@ type Model struct {
 	// quality holds a binary tree for each predicted quality.
 	quality       [16]entropy.BitModel
 	hasDeviations entropy.BitModel
+	// rates is indexed by whether the lane is decimated. Most frames need nothing after its first element.
+	rates [2]rateModel
+
+	cutOffset entropy.FineIntegerModel
 	// deviations is indexed by offset.getContext.
 	deviations [3]entropy.FineIntegerModel
 	// intervalDeviation codes the error of an interval that another lane predicts.
@@ -101,13 +103,21 @@ func (m *Model) GetLastSampleMs() int64 { return m.lastSampleMs }
 // GetUnitMs returns the usual interval of the scans that a decimated lane skips, or 0.
 func (m *Model) GetUnitMs() int64 { return cmp.Or(m.rates[0].clock.intervalMs, m.DeclaredIntervalMs) }
 
+// PrefetchModels requests the fields that most frames need.
+func (m *Model) PrefetchModels() {
+	prefetch.Load((*[unsafe.Offsetof(m.rates) + unsafe.Sizeof(m.rates[0])]byte)(unsafe.Pointer(m)))
+}
+
 // Prefetch requests the state of the channels.
 func (m *Model) Prefetch() {
 	if !m.isSteady {
 		prefetch.LoadSlice(m.patterns)
 		prefetch.LoadSlice(m.sampleCounts)
 	}
-	prefetch.LoadSlice(m.offsets)
+	if m.offsets != nil {
+		prefetch.LoadSlice(m.offsets)
+		prefetch.Load(&m.deviations)
+	}
 	prefetch.LoadSlice(m.current)
 }
 

@@ -85,10 +85,9 @@ func (p *Predictor) EnableSelection(identity uint64) {
 	p.selector = newSelector(len(p.channels), identity, devicePolicy)
 }
 
-// Prefetch requests the models and the first channels. The CPU streams the others while it codes those.
+// Prefetch requests the first channels. The CPU streams the others while it codes those.
 func (p *Predictor) Prefetch() {
 	const channelCount, filterCount = 16, 4
-	prefetch.Load(p)
 	prefetch.LoadSlice(p.channels[:min(len(p.channels), channelCount)])
 	prefetch.LoadSlice(p.filters[:min(len(p.filters), filterCount)])
 }

@@ -91,9 +91,8 @@ func (s *State) CopyFrom(other *State) {
 	s.residuals, s.jumps = other.residuals, other.jumps
 }
 
-// Prefetch requests the state.
+// Prefetch requests the numbers of the channels.
 func (s *State) Prefetch() {
-	prefetch.Load(s)
 	prefetch.LoadSlice(s.bases)
 	prefetch.LoadSlice(s.numbers)
 }
