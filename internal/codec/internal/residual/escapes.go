@@ -20,13 +20,12 @@ func (m *Model) CodeSample(
 	c *entropy.Coder, escapes *Escapes, class int, actual int64, stepInUnits float32,
 ) (coded int64, isJump bool) {
 	if escapes.HasSample {
-		// Most residuals are 0, and these few instructions are then all of CodeResidual.
 		if class < directClassCount && c.TryFalse(m.exceeds[class][0].GetProbability(), actual != 0) {
 			m.exceeds[class][0].Adapt(false)
 			escapes.WasEscape = false
 			return 0, false
 		}
-		if coded, isRegular := m.CodeResidual(c, class, actual); isRegular {
+		if coded, isRegular := m.codeDigits(c, class, actual); isRegular {
 			escapes.WasEscape = false
 			return coded, false
 		}

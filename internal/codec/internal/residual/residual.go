@@ -53,6 +53,15 @@ func splitClass(class int) (row, shift int) {
 // CodeResidual codes residual in a Golomb code with adaptive unary digits, or returns false if it
 // is an escape.
 func (m *Model) CodeResidual(c *entropy.Coder, class int, residual int64) (int64, bool) {
+	if class < directClassCount && c.TryFalse(m.exceeds[class][0].GetProbability(), residual != 0) {
+		m.exceeds[class][0].Adapt(false)
+		return 0, true
+	}
+	return m.codeDigits(c, class, residual)
+}
+
+// codeDigits is all of CodeResidual. Its callers first try the few instructions that suffice for most residuals of 0.
+func (m *Model) codeDigits(c *entropy.Coder, class int, residual int64) (int64, bool) {
 	row, shift := splitClass(class)
 	quotient, zigzag := numeric.GetMagnitude(residual), uint64(residual<<1^residual>>63)
 	if row >= directClassCount {

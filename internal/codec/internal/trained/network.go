@@ -51,7 +51,11 @@ func (l *Lane) GetNetworkInputCount(e *Expert) int {
 
 // GetChannelRow returns one of a channel's rows in parameters, which has the shape of n.Parameters.
 func (n *Network) GetChannelRow(parameters []float32, channel, row int) []float32 {
-	return parameters[(len(n.Scales)+1+channel*ChannelRowCount+row)*n.HiddenCount:][:n.HiddenCount]
+	return parameters[n.getChannelStart(channel, row):][:n.HiddenCount]
+}
+
+func (n *Network) getChannelStart(channel, row int) int {
+	return (len(n.Scales) + 1 + channel*ChannelRowCount + row) * n.HiddenCount
 }
 
 // Normalize converts inputs in place.
@@ -65,13 +69,13 @@ func (n *Network) Normalize(inputs []float32) {
 func (n *Network) StartRow(hidden, scales, inputs []float32, channelCount int) {
 	copy(hidden, n.Parameters[len(inputs)*n.HiddenCount:][:n.HiddenCount])
 	numeric.Accumulate(hidden, n.Parameters, inputs)
-	for channel := range channelCount {
-		direct := n.GetChannelRow(n.Parameters, channel, DirectRow)
-		scale := direct[ScaleBiasIndex]
-		for row := range ActivityRowCount {
-			scale += float32(direct[row] * inputs[row*len(scales)+channel])
-		}
-		scales[channel] = scale
+	first, stride := n.getChannelStart(0, DirectRow), ChannelRowCount*n.HiddenCount
+	fast, medium := inputs[:channelCount], inputs[len(scales):][:channelCount]
+	slow := inputs[2*len(scales):][:channelCount]
+	for channel := range scales[:channelCount] {
+		direct := (*[ScaleBiasIndex + 1]float32)(n.Parameters[first+channel*stride:])
+		scales[channel] = direct[ScaleBiasIndex] + float32(direct[0]*fast[channel]) +
+			float32(direct[1]*medium[channel]) + float32(direct[2]*slow[channel])
 	}
 }
 

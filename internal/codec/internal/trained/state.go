@@ -16,10 +16,9 @@ const (
 	activityFloor      = 1.0 / 512
 	// A scale bias learns at scaleBiasRate, up to maxScaleBias octaves.
 	scaleBiasRate, maxScaleBias = 0.005, 4
+	// These are the rates of the averages of a channel's residuals.
+	fastActivityRate, mediumActivityRate, slowActivityRate = 0.35, 0.08, 0.012
 )
-
-// activityRates holds the rate of each average of a channel's residuals.
-var activityRates = [ActivityRowCount]float32{0.35, 0.08, 0.012}
 
 // Frame holds samples and what an expert needs to code them.
 type Frame struct {
@@ -173,7 +172,10 @@ func (s *State) SetExpert(e *Expert, isNewRate bool) {
 func (s *State) followSteps(quantizers []residual.Quantizer) {
 	for channel := range quantizers {
 		previous, step := s.steps[channel], quantizers[channel].StepInUnits
-		for row := 0; row < ActivityRowCount && previous != step && previous > 0; row++ {
+		if previous == step {
+			continue
+		}
+		for row := 0; row < ActivityRowCount && previous > 0; row++ {
 			activity := &s.activities[row*s.Width+channel]
 			*activity = min(float32(*activity*(previous/step)), maxInnovationSteps)
 		}
@@ -226,10 +228,11 @@ func (l *Lane) GetLevel(channel int, value, unit float64) float32 {
 func (s *State) startScan(w *workspace, l *Lane, e *Expert, f *Frame, scan int) {
 	w.networkInputs = numeric.Resize(w.networkInputs, len(e.Network.Scales))
 	inputs, offsets := w.networkInputs, s.GetRow(s.Filter, OffsetRow)
-	for channel := range s.bases {
-		unit := f.Quantizers[channel].Unit
-		s.bases[channel] = s.GetEstimate(channel, unit)
-		offsets[channel] = l.GetLevel(channel, s.bases[channel], unit)
+	quantizers := f.Quantizers[:len(s.bases)]
+	for channel := range quantizers {
+		unit := quantizers[channel].Unit
+		estimate := s.GetEstimate(channel, unit)
+		s.bases[channel], offsets[channel] = estimate, l.GetLevel(channel, estimate, unit)
 	}
 	clear(offsets[s.ChannelCount:])
 	copy(s.GetRow(inputs, ActivityRowCount), offsets)
@@ -237,8 +240,9 @@ func (s *State) startScan(w *workspace, l *Lane, e *Expert, f *Frame, scan int) 
 	w.startChange(l, e, f, scan)
 	s.advance(s.Filter, e.Dynamics, w.change)
 	copy(offsets, w.change)
+	logs := inputs[:len(s.activities)]
 	for index, activity := range s.activities {
-		inputs[index] = numeric.GetLog2(activity + activityFloor)
+		logs[index] = numeric.GetLog2(activity + activityFloor)
 	}
 	copy(inputs[(ActivityRowCount+1)*s.Width:NetworkRowCount*s.Width], s.Filter[ChangeRow*s.Width:])
 	if e.HasReference() {
@@ -338,10 +342,10 @@ func (s *State) learnMagnitude(channel int, magnitude, expected float32, class i
 	}
 	// The floor keeps the averages from decaying to subnormal numbers.
 	magnitude += residual.MinMagnitude / 16
-	for row, rate := range activityRates {
-		activity := &s.activities[row*s.Width+channel]
-		*activity += float32((magnitude - *activity) * rate)
-	}
+	fast, medium, slow := &s.activities[channel], &s.activities[s.Width+channel], &s.activities[2*s.Width+channel]
+	*fast += float32((magnitude - *fast) * fastActivityRate)
+	*medium += float32((magnitude - *medium) * mediumActivityRate)
+	*slow += float32((magnitude - *slow) * slowActivityRate)
 }
 
 // VisitState visits every field.
