@@ -92,8 +92,9 @@ func (f *filter) resetCovariance() {
 // predicted change in the current row.
 func (f *filter) predict(h *history, sample *filterSample) float32 {
 	numbers, w, x, change := h.numbers, (*inputVector)(f.numbers), &sample.inputs, sample.baseChange
-	for group := range f.extraIndexes {
-		indexes, slot := &f.extraIndexes[group], (baseInputCount+4*group)&(maxInputCount-4)
+	groups := f.extraIndexes
+	for group := range groups {
+		indexes, slot := &groups[group], (baseInputCount+4*group)&(maxInputCount-4)
 		x0, x1, x2, x3 := numbers[indexes[0]], numbers[indexes[1]], numbers[indexes[2]], numbers[indexes[3]]
 		x[slot], x[slot+1], x[slot+2], x[slot+3] = x0, x1, x2, x3
 		change = change + float32(x0*w[slot]) + float32(x1*w[slot+1]) + float32(x2*w[slot+2]) + float32(x3*w[slot+3])

@@ -210,11 +210,13 @@ func (p *Predictor) codeSamples(
 		}
 		coded, isJump := p.residuals.CodeSample(c, &channel.escapes, class, coded, channel.StepInUnits)
 		distribution := residual.GetDistribution(class)
-		var innovation, magnitude, limitedMagnitude float32
+		var innovation, limitedMagnitude float32
+		gradient := distribution.ZeroGradient
 		if coded != 0 {
 			correctionCount++
 			value, innovation = channel.correct(c, distribution, overlap, coded, isJump, reading)
-			magnitude = float32(int64(numeric.GetMagnitude(coded)))
+			magnitude := float32(int64(numeric.GetMagnitude(coded)))
+			gradient = residual.GetGradient(magnitude, distribution.Magnitude)
 			limitedMagnitude = min(magnitude, float32(4*distribution.Magnitude)+3)
 		}
 		values[offset] = value
@@ -230,7 +232,7 @@ func (p *Predictor) codeSamples(
 		if coded == 0 && class == 0 {
 			continue
 		}
-		p.mixer.update(features, residual.GetGradient(magnitude, distribution.Magnitude))
+		p.mixer.update(features, gradient)
 		if channel.isFiltering && (class >= minLearningClass || coded != 0) {
 			errorScale := float32(distribution.ErrorScale * channel.StepInUnits)
 			channel.filter.prepareUpdate(sample, innovation, errorScale, distribution.Information)

@@ -34,6 +34,8 @@ type Distribution struct {
 	// Shrinkage is how much closer to 0 than its cell's centre the error is on average, for a
 	// magnitude of 1 and for larger ones.
 	Shrinkage [2]float32
+	// ZeroGradient is the result of GetGradient for a residual of 0.
+	ZeroGradient float32
 	// digitLimit is the number of unary digits from which a residual is an escape.
 	digitLimit uint8
 }

@@ -30,6 +30,7 @@ var classDistributions = func() (table [MaxClass + 1]Distribution) {
 		row, shift := splitClass(class)
 		d, multiplier := distributions[row], float32(int32(1)<<shift)
 		d.Magnitude, d.ErrorScale = float32(d.Magnitude*multiplier), float32(d.ErrorScale*multiplier)
+		d.ZeroGradient = GetGradient(0, d.Magnitude)
 		table[class] = d
 	}
 	return table
