@@ -7,7 +7,7 @@ import (
 )
 
 // Without AVX, the assembly jumps to the generic functions. A branch in Go would cost each sample another call.
-var hasAVX = cpu.X86.HasAVX
+var hasAVX = cpu.X86.HasAVX //nolint:unused // The assembly reads it.
 
 //go:noescape
 func project(state *gaussian, x *numeric.Vector, out *projection)
