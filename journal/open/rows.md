@@ -26,9 +26,10 @@ In each case, two executions leave the same bytes on the device and on shore.
 
 Seen once in three runs on real processes, and not traced: after a restore and a clean restart of a device, 18 rows read `no_data`
 instead of `pending`. The final history had them. In 180 simulated timings of that sequence, with a read of history every 200 ms, it
-did not recur. Two later reports of a black-box checker fit [a bug of many channel lists](../bugs/rows/omitted-channel-lists-read-as-no-data.md), which
-is fixed, and which cannot explain this one. Nor did it recur in 80 simulated mixes of restores, restarts, list changes and outages with a read every
-200 ms, or in four more runs of that checker. The checker does take a restarted device's first row for such a one if the device has stamped it,
+did not recur. Two later reports of a black-box checker led to two fixes, of
+[an empty lane](../bugs/rows/empty-lane-hides-its-skipped-rows.md) and of [many lists](../bugs/rows/omitted-channel-lists-read-as-no-data.md). Both need a changed
+channel list, and neither explains this one. Nor did it recur in 80 simulated mixes of restores, restarts, list changes and outages with a read every
+200 ms, or in five more runs of that checker. The checker does take a restarted device's first row for such a one if the device has stamped it,
 because it expects that row up to 64 ms earlier than history has it.
 
 `audit -seed 1` with all profiles reports destroyed readings in a certain `no_data`. By its log of faults, all twins had started empty, and

@@ -147,13 +147,14 @@ func (s *Sender) markFormerChannelsUnsent() {
 // inheritSamples gives the channels of l what the lanes former have known of them under the list previous. A sample
 // stays in the lane that it was written in.
 func (s *Sender) inheritSamples(l *lane, previous *schema.Schema, former *[schema.PriorityCount]lane) {
+	hasNewChannel := false
 	for column := range l.Channels {
 		channel := &l.Channels[column]
 		index, wasListed := previous.FindChannel(channel.Name)
 		isSameLane := wasListed && previous.Channels[index].Priority == l.priority
 		if !isSameLane {
 			// The lane's frames must not cover rows in which another lane has the channel.
-			l.claimedEnd = s.spool.EndIndex()
+			l.claimedEnd, hasNewChannel = s.spool.EndIndex(), true
 		}
 		if !wasListed {
 			retired := cmp.Or(s.retired[channel.Name], &retiredChannel{hasUnsentSample: s.hasEarlierRuns()})
@@ -169,6 +170,10 @@ func (s *Sender) inheritSamples(l *lane, previous *schema.Schema, former *[schem
 			l.latest[column] = source.latest[sourceColumn].withoutValue()
 			l.hasUnsentSample[column] = source.hasSampleAfterLiveFrames(sourceColumn)
 		}
+	}
+	// No frame has stated the rows that l has skipped, and a channel that returns to l can have samples in them.
+	if hasNewChannel && l.wasSuspended && s.spool.GetPending(l.priority).CountOutside(l.inFlight) > 0 {
+		l.markUnsentSamples()
 	}
 }
 

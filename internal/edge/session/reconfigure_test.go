@@ -181,3 +181,31 @@ func TestChannelThatForbidsDecimationSkipsNoSampleWhenItJoinsADecimatedLane(t *t
 	expect.Equal(t, "decimated after the move", h.getLastFrame(schema.Normal).Decimated, false)
 	h.expectAllLive(first, firstFrame)
 }
+
+// Shore applies what a lane's frame states to all earlier rows of that lane, also to those of an earlier channel list.
+func TestLaneThatWasEmptyAtTheEndOfAnOutageStatesItsSkippedRows(t *testing.T) {
+	h := newLiveHarness(t)
+	original := slices.Clone(h.sender.spool.Schema().Channels)
+	h.hasCredit, h.heartbeat.BackfillCredit, h.heartbeat.LinkUp = false, 0, false
+	h.run(12 * time.Second)
+	h.editChannels(func(channels []schema.Channel) []schema.Channel {
+		for index := range channels {
+			channels[index].Priority = min(channels[index].Priority, schema.Normal)
+		}
+		return channels
+	})
+	h.heartbeat.LinkUp = true
+	h.run(5 * time.Second)
+	expect.Equal(t, "whether Low has pending rows", len(h.sender.spool.GetPending(schema.Low)) > 0, true)
+	first := len(h.shore.Frames)
+	h.editChannels(func([]schema.Channel) []schema.Channel { return original })
+	h.run(5 * time.Second)
+	for _, frame := range h.shore.Frames[first:] {
+		if frame.Priority == schema.Low && !frame.Backfill && len(frame.Times) > 0 {
+			expect.Equal(t, "the skip of the lane's first frame", frame.Skip, schema.SkipInterruption)
+			expect.Equal(t, "whether it may omit the lane's channel", frame.Omissions.MayInclude(0), true)
+			return
+		}
+	}
+	t.Error("the lane has no live frame with rows")
+}

@@ -1,8 +1,6 @@
 # Rows of many channel lists read as a certain `no_data`
 
-**Found by.** A black-box checker, in two runs with restores: written rows of devices that had changed their list lay in a certain `no_data`
-between `pending` gaps, and arrived later. Those runs are gone, so the cause was found by reading, and then shown in the simulation. It fits: the
-checker's devices change their list up to 19 times in a run, and all restores use one early backup.
+**Found by.** Reading the code, in a search for the cause of [a checker's reports](empty-lane-hides-its-skipped-rows.md). The simulation then showed it.
 
 **Cause.** A registration states the last 16 lists of a run. After more changes since a backup, or within an outage, shore took the rows of the
 omitted lists to have the last list that it knew. A channel which that list lacked had no missing rows.
