@@ -109,6 +109,8 @@ type follower[Request, Message any] struct {
 	// skippedCount nodes were left since searchStartedAt, because they did not serve one of the sites.
 	skippedCount    int
 	searchStartedAt time.Duration
+	// isHandlerErr means that this side has ended the last call of receive.
+	isHandlerErr bool
 }
 
 var (
@@ -119,16 +121,17 @@ var (
 func (f *follower[Request, Message]) run(ctx context.Context) error {
 	ctx = f.client.restrictToSites(ctx, slices.Sorted(maps.Keys(f.sites))...)
 	stream := failover.Follower[Request, Message]{
-		Pool: f.route.pool, Method: f.method, Timeout: failover.SilenceTimeout,
+		Pool: f.route.pool, Method: f.method, Timeout: failover.SilenceTimeout, IsHedged: true,
 		HasGap: func(message *Message) bool { return f.getProgress(message).GetMissed() != nil },
 	}
+	defer stream.Close()
 	for {
-		isHandlerErr, err := f.receive(ctx, &stream)
+		err := f.receive(ctx, &stream)
 		switch {
 		case errors.Is(err, errSkipNode):
 			f.route.pool.SkipPreferred()
 		case errors.Is(err, errRenew):
-		case isHandlerErr:
+		case f.isHandlerErr:
 			return err
 		case connect.CodeOf(err) == connect.CodeNotFound && f.isOptional:
 			if f.hasCursor() && f.continueSearch(clock.GetElapsed()) {
@@ -170,10 +173,8 @@ func (f *follower[Request, Message]) visitSites(visit func(*followedSite[Message
 	return nil
 }
 
-// receive handles the messages of one request. isHandlerErr is set if this side has ended it.
-func (f *follower[Request, Message]) receive(
-	ctx context.Context, stream *failover.Follower[Request, Message],
-) (isHandlerErr bool, err error) {
+// receive handles the messages of one request, or of an earlier one that resumes first.
+func (f *follower[Request, Message]) receive(ctx context.Context, stream *failover.Follower[Request, Message]) error {
 	var cursors [][]byte
 	isChecked := f.hasReceived
 	for _, site := range f.sites {
@@ -216,12 +217,12 @@ func (f *follower[Request, Message]) receive(
 		}
 		return nil
 	}
-	err = stream.Receive(ctx, f.newRequest(f.route.patterns, cursors), func(message *Message) error {
+	f.isHandlerErr = false
+	return stream.Receive(ctx, f.newRequest(f.route.patterns, cursors), func(message *Message) error {
 		err := handle(message)
-		isHandlerErr = err != nil
+		f.isHandlerErr = err != nil
 		return err
 	})
-	return isHandlerErr, err
 }
 
 // handleUnavailable takes a shared stream's report that its node cannot read site, or has no such site. Only

@@ -192,6 +192,9 @@ func (c *Client) findRoutes(ctx context.Context, patterns []pattern.Pattern, wai
 			urls = slices.Concat(listing, slices.DeleteFunc(urls, isListing))
 		}
 		r.hosts, r.pool, r.isDisputed = hosts, c.pool.Select(urls), listing != nil
+		if listing == nil {
+			r.pool.HostCount = len(hosts)
+		}
 		routes = append(routes, r)
 	}
 	return routes, nil

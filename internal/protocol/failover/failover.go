@@ -47,6 +47,8 @@ type Pool struct {
 	// RoundTrips can be set before the first call.
 	RoundTrips   *RoundTrips
 	appliedTable atomic.Pointer[roundTripTable]
+	// HostCount can be set before the first call. That many of the first nodes have a replica, and the others forward.
+	HostCount int
 
 	urls      []string
 	stubs     []Stub
@@ -81,6 +83,18 @@ func (p *Pool) Len() int { return len(p.stubs) }
 
 // SkipPreferred makes the next node the preferred one.
 func (p *Pool) SkipPreferred() { p.preferred.Store(int32((p.getPreferred() + 1) % len(p.stubs))) }
+
+// listNodesFrom returns first, and then the others in the order in which to try them. Hosts precede, because they are
+// in different zones, and a node that forwards may have failed with first or be waiting for it.
+func (p *Pool) listNodesFrom(first int) []int {
+	order := make([]int, len(p.stubs))
+	for offset := range order {
+		order[offset] = (first + offset) % len(order)
+	}
+	getRank := func(index int) int { return min(max(index+1-p.HostCount, 0), 1) }
+	slices.SortStableFunc(order[1:], func(a, b int) int { return getRank(a) - getRank(b) })
+	return order
+}
 
 // GetKey returns a text that is equal for pools of the same nodes in the same order.
 func (p *Pool) GetKey() string { return strings.Join(p.urls, " ") }
@@ -142,12 +156,9 @@ func Call[Request, Response any](
 	results := make(chan result[Response], len(pool.stubs))
 	hedge := time.NewTimer(hedgeDelay)
 	defer hedge.Stop()
-	// idle holds the nodes without a request in flight, in the order of their next attempt.
-	idle, failures := make([]int, len(pool.stubs)), make([]string, len(pool.stubs))
 	first := pool.getPreferred()
-	for offset := range idle {
-		idle[offset] = (first + offset) % len(idle)
-	}
+	// idle holds the nodes without a request in flight, in the order of their next attempt.
+	idle, failures := pool.listNodesFrom(first), make([]string, len(pool.stubs))
 	for isDue := false; slices.Contains(failures, ""); {
 		if len(idle) > 0 && (isDue || failures[idle[0]] == "") {
 			index := idle[0]

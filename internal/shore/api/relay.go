@@ -313,7 +313,11 @@ func (r *relay[Request, Message]) forward(
 	if err != nil {
 		return err
 	}
-	stream := failover.Follower[Request, Message]{Pool: pool, Method: r.method, Timeout: failover.SilenceTimeout}
+	stream := failover.Follower[Request, Message]{
+		Pool: pool, Method: r.method, Timeout: failover.SilenceTimeout, IsHedged: true,
+	}
+	defer stream.Close()
+	var sendErr error
 	for {
 		var cursors [][]byte
 		if *cursor != nil {
@@ -321,7 +325,6 @@ func (r *relay[Request, Message]) forward(
 		}
 		// The other node counts from this request, which is later than the client's by delay.
 		delay := clock.Now() - getCaller(ctx).receivedAt
-		var sendErr error
 		err := stream.Receive(ctx, r.newRequest(cursors), func(message *Message) error {
 			if progress := r.getProgress(message); progress != nil {
 				progress.ElapsedUs += delay.Microseconds()
