@@ -43,10 +43,14 @@ type Loss struct {
 	furtherCount float64
 	// runRate is the number of runs per packet, and weight the number of packets that both rates average.
 	runRate, weight float64
+	// recentRunCount and recentLossCount decay with each run, however many packets pass without one.
+	recentRunCount, recentLossCount float64
 }
 
 // newLoss assumes the 1% of the link's specification, with the weight of one loss.
-func newLoss() Loss { return Loss{rate: 0.01, runRate: 0.01, weight: 100} }
+func newLoss() Loss {
+	return Loss{rate: 0.01, runRate: 0.01, weight: 100, recentRunCount: 1, recentLossCount: 1}
+}
 
 func (l *Loss) addPacket(packet Packet) {
 	var lostCount, runCount float64
@@ -56,10 +60,13 @@ func (l *Loss) addPacket(packet Packet) {
 			runCount = 1
 			l.burstTime -= l.burstTime / lossMemoryRuns
 			l.furtherCount -= l.furtherCount / lossMemoryRuns
+			l.recentRunCount -= l.recentRunCount / lossMemoryRuns
+			l.recentLossCount -= l.recentLossCount / lossMemoryRuns
 		} else {
 			l.furtherCount += 1.0 / lossMemoryRuns
 		}
 		l.burstTime += packet.RunTime / lossMemoryRuns
+		l.recentRunCount, l.recentLossCount = l.recentRunCount+runCount, l.recentLossCount+1
 	}
 	l.weight = min(l.weight+1, lossMemoryRuns/l.runRate, maxLossMemory)
 	l.rate += (lostCount - l.rate) / l.weight

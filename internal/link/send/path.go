@@ -53,8 +53,9 @@ type path struct {
 	isConnected bool
 	// firstNumber is that of the first packet of the present connection and incarnation.
 	firstNumber, nextNumber uint64
-	// sendTime is that of the last packet, and emptySendTime that of the last empty one.
-	sendTime, emptySendTime time.Duration
+	// sendTime is that of the last packet, emptySendTime that of the last empty one, and blockSendTime that of the last
+	// with a block.
+	sendTime, emptySendTime, blockSendTime time.Duration
 	*measurements
 	// packets holds consecutive numbers up to nextNumber. Those from ackedEnd on are unanswered.
 	packets  []sentPacket

@@ -1,6 +1,7 @@
 package send
 
 import (
+	"cmp"
 	"time"
 
 	"twinsync.example/twinsync/internal/link"
@@ -50,6 +51,9 @@ type repairState struct {
 	// copyCount of the copyLimit copies of that transmission are sent. The first reservedCopyCount
 	// precede new data.
 	copyCount, copyLimit, reservedCopyCount int
+	// needsSecondPath holds until a packet takes the block to another replica than firstPath's.
+	needsSecondPath bool
+	firstPath       *path
 	// holder last reported the block received, at holdTime. It is set in phaseHeld.
 	holder       *path
 	holdTime     time.Duration
@@ -70,7 +74,9 @@ func (r *repairState) recordTransmission(now time.Duration, carrier *uplink) {
 }
 
 // recordPacket counts a packet with the block or a copy of it.
-func (r *repairState) recordPacket() {
+func (r *repairState) recordPacket(destination *path) {
+	r.firstPath = cmp.Or(r.firstPath, destination)
+	r.needsSecondPath = r.needsSecondPath && destination == r.firstPath
 	r.inFlightCount++
 	if r.phase == phaseLost {
 		r.phase = phaseInFlight

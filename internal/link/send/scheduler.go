@@ -31,7 +31,7 @@ func (b *packetBuilder) getFreeBytes() int { return b.maxSize - len(b.data) }
 
 func (b *packetBuilder) addBlock(sent *sentBlock) {
 	b.data, b.blocks = append(b.data, sent.data...), append(b.blocks, sent)
-	sent.recordPacket()
+	sent.recordPacket(b.path)
 }
 
 // sendMTUProbe sends padding of the size that path MTU discovery wants to test, if any.
@@ -64,7 +64,7 @@ func (u *uplink) sendPacket(now time.Duration, packet *packetBuilder, transmit T
 	u.counters.Total += int64(size)
 	u.meter.addBytes(size)
 	if u.sendTime = now; len(packet.blocks) > 0 {
-		u.blockSendTime = now
+		u.blockSendTime, packet.path.blockSendTime = now, now
 		u.recordBlocks(len(packet.data))
 	}
 	packet.path.recordAckMode(now, u.getAckMode(now, packet.path))
@@ -82,7 +82,7 @@ func (u *uplink) buildPacket(now time.Duration) *packetBuilder {
 	if detour := u.buildDetour(now); detour != nil {
 		return detour
 	}
-	packet := u.startPacket(now, u.primary)
+	packet := u.startPacket(now, u.choosePath(now))
 	if u.addLateReport(now, packet) {
 		return packet
 	}
