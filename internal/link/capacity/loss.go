@@ -31,6 +31,8 @@ const (
 	lossMemoryRuns = 25
 	// maxLossMemory, in packets, limits that on a link that loses almost nothing.
 	maxLossMemory = 2500
+	// minBurstShare is the share of the losses that directly follow another, from which they count as bursts.
+	minBurstShare = 0.1
 )
 
 // Loss describes the random loss of the link: what it drops while it is not saturated.
@@ -48,9 +50,7 @@ type Loss struct {
 }
 
 // newLoss assumes the 1% of the link's specification, with the weight of one loss.
-func newLoss() Loss {
-	return Loss{rate: 0.01, runRate: 0.01, weight: 100, recentRunCount: 1, recentLossCount: 1}
-}
+func newLoss() Loss { return Loss{rate: 0.01, runRate: 0.01, weight: 100} }
 
 func (l *Loss) addPacket(packet Packet) {
 	var lostCount, runCount float64

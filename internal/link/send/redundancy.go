@@ -34,21 +34,12 @@ const (
 // divided among the rounds of repair that still fit.
 func (u *uplink) getCopyCount(slack time.Duration) int {
 	roundCount := 1 + max(slack-u.getTransitTime(), 0)/u.getRepairRoundTime()
-	return u.divideAttempts(int(roundCount), u.getCopyLossRate()) - 1
-}
-
-// getCopyLossRate returns the chance that a copy is lost with its predecessor. On a sparse link it is in the very next
-// packet, so it shares each burst. A link with a budget does not pay for the copies that this needs.
-func (u *uplink) getCopyLossRate() float64 {
-	if u.isSparse && !u.hasBudget() {
-		return u.estimator.GetRepeatedLossRate()
-	}
-	return u.getLossRate()
+	return u.divideAttempts(int(roundCount)) - 1
 }
 
 // divideAttempts returns the transmissions in each of roundCount rounds.
-func (u *uplink) divideAttempts(roundCount int, copyLossRate float64) int {
-	attemptCount := max(1+math.Log(maxMissProbability/u.getLossRate())/math.Log(copyLossRate), minAttemptCount)
+func (u *uplink) divideAttempts(roundCount int) int {
+	attemptCount := max(math.Log(maxMissProbability)/math.Log(u.getLossRate()), minAttemptCount)
 	return int(min(math.Ceil(attemptCount/float64(roundCount)), maxAttemptCount))
 }
 
@@ -57,7 +48,7 @@ func (u *uplink) getTimelyCopyCount() int {
 	if u.getLossRate() <= maxSingleRepairLoss {
 		return 0
 	}
-	return u.divideAttempts(1, u.getLossRate()) - 1
+	return u.divideAttempts(1) - 1
 }
 
 // planCopies sets the copies of a High block's transmission at now.
@@ -65,12 +56,11 @@ func (u *uplink) planCopies(now time.Duration, sent *sentBlock, isRepair bool) {
 	sent.copyLimit = u.getCopyCount(sent.deadline - now)
 	sent.reservedCopyCount = sent.copyLimit
 	if !isRepair {
-		sent.needsSecondPath = u.isSparse && !u.hasBudget() && u.findSecondPath(now) != nil &&
-			now+u.primary.getMaxRoundTrip()+urgentMargin+u.getTransitTime() > sent.deadline
 		// Repairs are few, but the copies of all first transmissions take a share that the caller decides.
 		sent.reservedCopyCount = u.sender.policy.CopyCount
 		sent.copyLimit = max(sent.copyLimit, u.sender.policy.CopyCount)
 	}
+	u.planSparseCopies(now, sent)
 }
 
 // getHighDeadline returns when a High message that was written at queueTime must be saved.
@@ -103,12 +93,14 @@ func (u *uplink) getCopySpacing(copyCount int) time.Duration {
 
 // needsCopy reports whether the block's next copy is due. One that is a round trip late is dropped.
 func (u *uplink) needsCopy(now time.Duration, sent *sentBlock, isLinkIdle bool) bool {
-	if sent.copyCount >= sent.copyLimit && !sent.needsSecondPath ||
-		sent.copyCount >= sent.reservedCopyCount && !isLinkIdle {
+	if sent.copyCount >= sent.copyLimit || sent.copyCount >= sent.reservedCopyCount && !isLinkIdle {
 		return false
 	}
 	age := now - sent.sendTime
-	spacing := u.getCopySpacing(max(sent.copyLimit, 1))
+	if sent.hasSpreadCopies && u.isSparse {
+		return sent.phase != phaseHeld && age >= u.getSparseCopyDelay(sent)-u.sender.policy.BatchDelay/2
+	}
+	spacing := u.getCopySpacing(sent.copyLimit)
 	if sent.hasFailed && sent.sendTime+u.getTransitTime() > sent.deadline {
 		// Each millisecond of a late repair's copy is staleness, which outweighs a second entry in the log.
 		spacing = min(spacing, 3*u.estimator.GetBurstTime())
@@ -165,17 +157,4 @@ func (u *uplink) buildClassCopies(now time.Duration, class link.Class, isLinkIdl
 	}
 	u.counters.Optional += int64(len(packet.data) + link.PacketOverhead)
 	return packet
-}
-
-// addCopies adds the copies that are due, and that fit, to a packet of a sparse link.
-func (u *uplink) addCopies(now time.Duration, packet *packetBuilder) {
-	for _, sent := range u.sender.session.queues[link.High].blocks {
-		if !u.needsCopy(now, sent, true) {
-			continue
-		}
-		if sent.copyCount++; len(sent.data) <= packet.getFreeBytes() {
-			packet.addBlock(sent)
-			u.counters.Optional += int64(len(sent.data))
-		}
-	}
 }

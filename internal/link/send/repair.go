@@ -51,6 +51,8 @@ type repairState struct {
 	// copyCount of the copyLimit copies of that transmission are sent. The first reservedCopyCount
 	// precede new data.
 	copyCount, copyLimit, reservedCopyCount int
+	// hasSpreadCopies means that each copy on a sparse link waits twice as long as the one before.
+	hasSpreadCopies bool
 	// needsSecondPath holds until a packet takes the block to another replica than firstPath's.
 	needsSecondPath bool
 	firstPath       *path
@@ -81,6 +83,11 @@ func (r *repairState) recordPacket(destination *path) {
 	if r.phase == phaseLost {
 		r.phase = phaseInFlight
 	}
+}
+
+// isAwaitedBy reports whether a packet on destination would give the block its second replica.
+func (r *repairState) isAwaitedBy(destination *path) bool {
+	return r.needsSecondPath && destination != r.firstPath
 }
 
 // recordArrival takes the acknowledgement of a packet with the block.

@@ -89,7 +89,7 @@ func (u *uplink) buildPacket(now time.Duration) *packetBuilder {
 	hasParity := u.addParityOrRetransmissions(now, packet)
 	isProbing := u.estimator.NeedsPadding(now)
 	if u.isSparse {
-		if len(packet.blocks) == 0 && !hasParity && !u.isDue(now, link.Backfill) && !u.isCopyDue(now) {
+		if len(packet.blocks) == 0 && !hasParity && !u.isDue(now, link.Backfill) && !u.isCopyDue(now, packet.path) {
 			return nil
 		}
 		u.addCopies(now, packet)

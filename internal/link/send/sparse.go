@@ -2,7 +2,6 @@ package send
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"twinsync.example/twinsync/internal/link"
@@ -18,9 +17,6 @@ const (
 	blockRateMemory = time.Second
 	// promptTime is how long acknowledgements stay prompt after a start, a fault or a download.
 	promptTime = 3 * time.Second
-	// secondPathInterval is the least time between the packets for a second replica, each of which is acknowledged.
-	// With one Policy.BatchDelay it stays within the 600 ms that 1 Hz rows and 300 ms of delay leave of 2 s.
-	secondPathInterval = 360 * time.Millisecond
 )
 
 // trafficLevel chooses the link.AckMode of the active link.
@@ -103,37 +99,4 @@ func (u *uplink) isRelaxedProbeDue(now time.Duration, item *path, mode link.AckM
 		interval = link.AckRare.GetInterval()
 	}
 	return now-item.sendTime >= interval
-}
-
-// findSecondPath returns the best healthy path but the primary, or nil.
-func (u *uplink) findSecondPath(now time.Duration) *path {
-	if second := u.chooseCopyPath(now, 0); second != u.primary && second.isHealthy(now) {
-		return second
-	}
-	return nil
-}
-
-// choosePath returns the path of the next packet. Where a replica's failure would be noticed after High's deadline,
-// a packet of a sparse link now and then goes to a second replica, with the blocks that only the first has.
-func (u *uplink) choosePath(now time.Duration) *path {
-	isWaiting := func(sent *sentBlock) bool {
-		return sent.needsSecondPath && sent.firstPath == u.primary && u.needsCopy(now, sent, true)
-	}
-	if u.isSparse && slices.ContainsFunc(u.sender.session.queues[link.High].blocks, isWaiting) {
-		if second := u.findSecondPath(now); second != nil && now-second.blockSendTime > secondPathInterval {
-			return second
-		}
-	}
-	return u.primary
-}
-
-// isCopyDue reports whether a copy has waited for as long as a High message may.
-func (u *uplink) isCopyDue(now time.Duration) bool {
-	for _, sent := range u.sender.session.queues[link.High].blocks {
-		if now-sent.sendTime >= time.Duration(sent.copyCount+1)*u.sender.policy.BatchDelay &&
-			u.needsCopy(now, sent, true) {
-			return true
-		}
-	}
-	return false
 }

@@ -1,0 +1,70 @@
+package send
+
+import (
+	"slices"
+	"time"
+
+	"twinsync.example/twinsync/internal/link"
+)
+
+// On a sparse link a High block's copy travels with the next packet, so it shares the original's burst of loss and its
+// replica's failure. A link without a budget pays for further copies against both.
+
+// secondPathInterval is the least time between the packets for a second replica, each of which is acknowledged. With
+// one Policy.BatchDelay it stays within the 600 ms that rows of 1 Hz and a delay of 300 ms leave of a limit of 2 s.
+const secondPathInterval = 360 * time.Millisecond
+
+// planSparseCopies extends the plan of a High block's transmission at now.
+func (u *uplink) planSparseCopies(now time.Duration, sent *sentBlock) {
+	mayAddCopies := u.isSparse && !u.hasBudget()
+	if sent.hasSpreadCopies = mayAddCopies && u.estimator.HasLossBursts(); sent.hasSpreadCopies {
+		sent.copyLimit = maxAttemptCount - 1
+	}
+	detourTime := now + u.primary.getMaxRoundTrip() + urgentMargin
+	sent.needsSecondPath = mayAddCopies && sent.firstPath == nil && detourTime+u.getTransitTime() > sent.deadline
+}
+
+// getSparseCopyDelay returns the time after a block's transmission at which its next copy is sent at the latest.
+func (u *uplink) getSparseCopyDelay(sent *sentBlock) time.Duration {
+	if sent.hasSpreadCopies {
+		return u.sender.policy.BatchDelay << sent.copyCount
+	}
+	return time.Duration(sent.copyCount+1) * u.sender.policy.BatchDelay
+}
+
+// choosePath returns the path of the next packet: a second replica's if a block waits for one, or else the primary.
+func (u *uplink) choosePath(now time.Duration) *path {
+	isWaiting := func(sent *sentBlock) bool { return sent.needsSecondPath && sent.firstPath == u.primary }
+	if u.isSparse && slices.ContainsFunc(u.sender.session.queues[link.High].blocks, isWaiting) {
+		second := u.chooseCopyPath(now, 0)
+		if second.isHealthy(now) && now-second.blockSendTime > secondPathInterval {
+			return second
+		}
+	}
+	return u.primary
+}
+
+// isCopyDue reports whether a copy for destination has waited for as long as a High message may.
+func (u *uplink) isCopyDue(now time.Duration, destination *path) bool {
+	return slices.ContainsFunc(u.sender.session.queues[link.High].blocks, func(sent *sentBlock) bool {
+		return now-sent.sendTime >= u.getSparseCopyDelay(sent) && u.needsCopy(now, sent, true) ||
+			now-sent.sendTime >= u.sender.policy.BatchDelay && sent.isAwaitedBy(destination)
+	})
+}
+
+// addCopies adds the copies that are due, and that fit, to a packet of a sparse link.
+func (u *uplink) addCopies(now time.Duration, packet *packetBuilder) {
+	for _, sent := range u.sender.session.queues[link.High].blocks {
+		if u.needsCopy(now, sent, true) {
+			sent.copyCount++
+		} else if !sent.isAwaitedBy(packet.path) {
+			continue
+		}
+		if len(sent.data) > packet.getFreeBytes() {
+			sent.needsSecondPath = false
+			continue
+		}
+		packet.addBlock(sent)
+		u.counters.Optional += int64(len(sent.data))
+	}
+}
