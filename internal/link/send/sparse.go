@@ -44,8 +44,12 @@ func (u *uplink) updateTrafficLevel(now time.Duration) {
 	if !isCalm {
 		u.promptEnd = now + promptTime
 	}
+	wasSparse := u.isSparse
 	u.isSparse = now >= u.promptEnd && s.policy.BatchDelay >= minCopySpacing && !u.estimator.IsFaded() &&
 		!u.isHolding && u.blockRate < min(maxSparseRate, u.getCapacity()/2)
+	if wasSparse && !u.isSparse {
+		u.restartCopies()
+	}
 }
 
 // getAckMode returns the mode of the next packet on item.

@@ -32,23 +32,40 @@ func (u *uplink) getSparseCopyDelay(sent *sentBlock) time.Duration {
 	return time.Duration(sent.copyCount+1) * u.sender.policy.BatchDelay
 }
 
-// choosePath returns the path of the next packet: a second replica's if a block waits for one, or else the primary.
+// choosePath returns the path of the next packet. That is another replica's if a block waits for one. The others take
+// turns, because a path with such packets needs no probes.
 func (u *uplink) choosePath(now time.Duration) *path {
 	isWaiting := func(sent *sentBlock) bool { return sent.needsSecondPath && sent.firstPath == u.primary }
-	if u.isSparse && slices.ContainsFunc(u.sender.session.queues[link.High].blocks, isWaiting) {
-		second := u.chooseCopyPath(now, 0)
-		if second.isHealthy(now) && now-second.blockSendTime > secondPathInterval {
-			return second
+	chosen := u.primary
+	if !u.isSparse || !slices.ContainsFunc(u.sender.session.queues[link.High].blocks, isWaiting) {
+		return chosen
+	}
+	for _, item := range u.paths {
+		switch {
+		case item == u.primary || !item.isHealthy(now):
+		case now-item.blockSendTime <= secondPathInterval:
+			return u.primary
+		case chosen == u.primary || item.blockSendTime < chosen.blockSendTime:
+			chosen = item
 		}
 	}
-	return u.primary
+	return chosen
 }
 
-// isCopyDue reports whether a copy for destination has waited for as long as a High message may.
+// restartCopies follows the end of the sparse mode, after which copies go to other replicas from the first on.
+func (u *uplink) restartCopies() {
+	for _, sent := range u.sender.session.queues[link.High].blocks {
+		if sent.needsSecondPath {
+			sent.copyCount = 0
+		}
+	}
+}
+
+// isCopyDue reports whether a copy for destination can wait for no other packet.
 func (u *uplink) isCopyDue(now time.Duration, destination *path) bool {
 	return slices.ContainsFunc(u.sender.session.queues[link.High].blocks, func(sent *sentBlock) bool {
 		return now-sent.sendTime >= u.getSparseCopyDelay(sent) && u.needsCopy(now, sent, true) ||
-			now-sent.sendTime >= u.sender.policy.BatchDelay && sent.isAwaitedBy(destination)
+			now-sent.sendTime >= 2*u.sender.policy.BatchDelay && sent.isAwaitedBy(destination)
 	})
 }
 
