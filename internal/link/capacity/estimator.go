@@ -123,11 +123,6 @@ func (e *Estimator) GetState() State { return e.state }
 // GetLossRate returns the share of packets that the link loses at random.
 func (e *Estimator) GetLossRate() float64 { return e.loss.rate }
 
-// HasLossBursts reports whether a loss often takes the next packet too.
-func (e *Estimator) HasLossBursts() bool {
-	return e.loss.recentRunCount < (1-minBurstShare)*e.loss.recentLossCount
-}
-
 // GetBurstTime returns the mean time from the first to the last loss of a run. A burst may last for a time, or for
 // a number of packets, which take longer after a fade.
 func (e *Estimator) GetBurstTime() time.Duration {

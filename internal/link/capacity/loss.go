@@ -31,8 +31,6 @@ const (
 	lossMemoryRuns = 25
 	// maxLossMemory, in packets, limits that on a link that loses almost nothing.
 	maxLossMemory = 2500
-	// minBurstShare is the share of the losses that directly follow another, from which they count as bursts.
-	minBurstShare = 0.1
 )
 
 // Loss describes the random loss of the link: what it drops while it is not saturated.
@@ -45,8 +43,6 @@ type Loss struct {
 	furtherCount float64
 	// runRate is the number of runs per packet, and weight the number of packets that both rates average.
 	runRate, weight float64
-	// recentRunCount and recentLossCount decay with each run, however many packets pass without one.
-	recentRunCount, recentLossCount float64
 }
 
 // newLoss assumes the 1% of the link's specification, with the weight of one loss.
@@ -60,13 +56,10 @@ func (l *Loss) addPacket(packet Packet) {
 			runCount = 1
 			l.burstTime -= l.burstTime / lossMemoryRuns
 			l.furtherCount -= l.furtherCount / lossMemoryRuns
-			l.recentRunCount -= l.recentRunCount / lossMemoryRuns
-			l.recentLossCount -= l.recentLossCount / lossMemoryRuns
 		} else {
 			l.furtherCount += 1.0 / lossMemoryRuns
 		}
 		l.burstTime += packet.RunTime / lossMemoryRuns
-		l.recentRunCount, l.recentLossCount = l.recentRunCount+runCount, l.recentLossCount+1
 	}
 	l.weight = min(l.weight+1, lossMemoryRuns/l.runRate, maxLossMemory)
 	l.rate += (lostCount - l.rate) / l.weight

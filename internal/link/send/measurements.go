@@ -16,6 +16,7 @@ type measurements struct {
 	// roundTripDeviation is the mean difference between consecutive round trips of a path.
 	roundTripDeviation time.Duration
 	disturbances       disturbances
+	bursts             burstDetector
 	trial              trial
 	// adoptedRate is the other gateway's estimate for the link while this one is a standby, and otherwise 0.
 	adoptedRate float64

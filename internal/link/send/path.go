@@ -313,6 +313,7 @@ func (p *path) declareLost(now time.Duration, packet *sentPacket) {
 	if p.lastLoss.state == lost && p.lastLoss.number+1 == packet.number {
 		report.RunTime = max(packet.sendTime-p.lastLoss.sendTime, time.Nanosecond)
 	}
+	p.bursts.recordLoss(now, packet, p.uplink.paths)
 	p.lastLoss = *packet
 	p.disturbances.recordPacket(now, true)
 	p.quality.recordPacket(packet, true)

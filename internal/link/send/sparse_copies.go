@@ -10,14 +10,37 @@ import (
 // On a sparse link a High block's copy travels with the next packet, so it shares the original's burst of loss and its
 // replica's failure. A link without a budget pays for further copies against both.
 
-// secondPathInterval is the least time between the packets for a second replica, each of which is acknowledged. With
-// one Policy.BatchDelay it stays within the 600 ms that rows of 1 Hz and a delay of 300 ms leave of a limit of 2 s.
-const secondPathInterval = 360 * time.Millisecond
+const (
+	// secondPathInterval is the least time between the packets for other replicas, each of which is acknowledged. With
+	// one Policy.BatchDelay it stays within the 600 ms that rows of 1 Hz and a delay of 300 ms leave of a limit of 2 s.
+	secondPathInterval = 360 * time.Millisecond
+	// A burst is remembered for burstMemory, or until maxSingleLossCount losses have had no neighbor.
+	burstMemory, maxSingleLossCount = 10 * time.Minute, 10
+)
+
+// burstDetector tells whether a link loses consecutive packets, which may be those of different paths.
+type burstDetector struct {
+	endTime         time.Duration
+	singleLossCount int
+}
+
+func (d *burstDetector) isRecent(now time.Duration) bool {
+	return now < d.endTime && d.singleLossCount < maxSingleLossCount
+}
+
+// recordLoss takes a lost packet before it becomes the lastLoss of one of paths.
+func (d *burstDetector) recordLoss(now time.Duration, packet *sentPacket, paths []*path) {
+	precedes := func(a, b *sentPacket) bool { return a.state == lost && a.sentTotal+int64(b.size) == b.sentTotal }
+	isNeighbor := func(item *path) bool { return precedes(&item.lastLoss, packet) || precedes(packet, &item.lastLoss) }
+	if d.singleLossCount++; slices.ContainsFunc(paths, isNeighbor) {
+		*d = burstDetector{endTime: now + burstMemory}
+	}
+}
 
 // planSparseCopies extends the plan of a High block's transmission at now.
 func (u *uplink) planSparseCopies(now time.Duration, sent *sentBlock) {
 	mayAddCopies := u.isSparse && !u.hasBudget()
-	if sent.hasSpreadCopies = mayAddCopies && u.estimator.HasLossBursts(); sent.hasSpreadCopies {
+	if sent.hasSpreadCopies = mayAddCopies && u.bursts.isRecent(now); sent.hasSpreadCopies {
 		sent.copyLimit = maxAttemptCount - 1
 	}
 	detourTime := now + u.primary.getMaxRoundTrip() + urgentMargin
@@ -63,8 +86,13 @@ func (u *uplink) restartCopies() {
 
 // isCopyDue reports whether a copy for destination can wait for no other packet.
 func (u *uplink) isCopyDue(now time.Duration, destination *path) bool {
+	var grace time.Duration
+	if !u.hasBudget() && u.canSend(link.High) && !u.bursts.isRecent(now) {
+		// The new messages' own packet is due soon. Waiting for it saves what a second replica's answers cost.
+		grace = u.sender.policy.BatchDelay / 4
+	}
 	return slices.ContainsFunc(u.sender.session.queues[link.High].blocks, func(sent *sentBlock) bool {
-		return now-sent.sendTime >= u.getSparseCopyDelay(sent) && u.needsCopy(now, sent, true) ||
+		return now-sent.sendTime >= u.getSparseCopyDelay(sent)+grace && u.needsCopy(now, sent, true) ||
 			now-sent.sendTime >= 2*u.sender.policy.BatchDelay && sent.isAwaitedBy(destination)
 	})
 }
