@@ -48,7 +48,7 @@ func (u *uplink) updateTrafficLevel(now time.Duration) {
 	u.isSparse = now >= u.promptEnd && s.policy.BatchDelay >= minCopySpacing && !u.estimator.IsFaded() &&
 		!u.isHolding && u.blockRate < min(maxSparseRate, u.getCapacity()/2)
 	if wasSparse && !u.isSparse {
-		u.restartCopies()
+		u.repeatWaitingBlocks()
 	}
 }
 

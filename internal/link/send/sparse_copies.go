@@ -75,11 +75,12 @@ func (u *uplink) choosePath(now time.Duration) *path {
 	return chosen
 }
 
-// restartCopies follows the end of the sparse mode, after which copies go to other replicas from the first on.
-func (u *uplink) restartCopies() {
+// repeatWaitingBlocks follows the end of the sparse mode, which a replica's failure may have caused. The blocks that
+// only one replica has are sent again, with the copies of a link that is not sparse.
+func (u *uplink) repeatWaitingBlocks() {
 	for _, sent := range u.sender.session.queues[link.High].blocks {
-		if sent.needsSecondPath {
-			sent.copyCount = 0
+		if sent.needsSecondPath && sent.phase != phaseRefused {
+			sent.phase, sent.holder = phaseLost, nil
 		}
 	}
 }
