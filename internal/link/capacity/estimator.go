@@ -20,6 +20,8 @@ type Packet struct {
 	IsLost, IsPrimary bool
 	// RunTime is the time since the path's previous packet if both are lost, and otherwise 0.
 	RunTime time.Duration
+	// IsDiverted means that another path carried it in place of the primary. Its fate counts for the random loss.
+	IsDiverted bool
 }
 
 // Sample describes the newest packet of an acknowledgement on the primary path.
@@ -225,7 +227,7 @@ func (e *Estimator) AddPacket(packet Packet) {
 		return
 	}
 	e.history.addPacket(packet)
-	if packet.IsPrimary && e.state != Draining && !e.isProbePacket(packet.SendTime) {
+	if (packet.IsPrimary || packet.IsDiverted) && e.state != Draining && !e.isProbePacket(packet.SendTime) {
 		e.loss.addPacket(packet)
 	}
 }

@@ -40,6 +40,8 @@ type sentPacket struct {
 	sentTotal                      int64
 	state                          packetState
 	isPrimary, isMTUProbe, isTrial bool
+	// isDiverted is capacity.Packet.IsDiverted.
+	isDiverted bool
 	// blocks is nil once the packet is no longer in flight.
 	blocks []*sentBlock
 }
@@ -285,6 +287,7 @@ func (p *path) resolvePacket(now time.Duration, packet *sentPacket, set rangeset
 		} else {
 			p.estimator.AddPacket(capacity.Packet{
 				SendTime: packet.sendTime, Size: packet.size, IsPrimary: packet.isPrimary,
+				IsDiverted: packet.isDiverted,
 			})
 		}
 		p.reportFate(now, packet, fateReceived)
@@ -309,7 +312,10 @@ func (p *path) declareLost(now time.Duration, packet *sentPacket) {
 	if packet.isMTUProbe {
 		return
 	}
-	report := capacity.Packet{SendTime: packet.sendTime, Size: packet.size, IsLost: true, IsPrimary: packet.isPrimary}
+	report := capacity.Packet{
+		SendTime: packet.sendTime, Size: packet.size, IsLost: true, IsPrimary: packet.isPrimary,
+		IsDiverted: packet.isDiverted,
+	}
 	if p.lastLoss.state == lost && p.lastLoss.number+1 == packet.number {
 		report.RunTime = max(packet.sendTime-p.lastLoss.sendTime, time.Nanosecond)
 	}

@@ -71,6 +71,7 @@ func (u *uplink) sendPacket(now time.Duration, packet *packetBuilder, transmit T
 	packet.path.recordPacket(sentPacket{
 		sendTime: now, size: size, sentTotal: u.counters.Total, blocks: packet.blocks,
 		isPrimary: packet.path == u.primary, isMTUProbe: packet.isMTUProbe, isTrial: packet.isTrial,
+		isDiverted: u.isSparse && packet.path != u.primary && len(packet.blocks) > 0,
 	})
 	transmit(packet.path.index, packet.data)
 }
