@@ -64,8 +64,8 @@ func (c *Client) NewSubscription(patterns ...string) *Subscription {
 // Run receives updates until ctx ends, handle fails or a node refuses the request. It calls
 // handle, which may be nil, for one Update at a time, after the held values include it, and at
 // least every 200 ms while a quorum answers. That holds per site for up to 8 sites; among more, an idle one has an
-// Update every 3 s. After 300 ms of silence it resumes on another node, with no sample lost or repeated unless
-// Update.Missed says so.
+// Update every 3 s. After 300 ms of silence it also asks another node, and continues with the first to send. No sample
+// is lost or repeated unless Update.Missed says so.
 func (s *Subscription) Run(ctx context.Context, handle func(*Update) error) error {
 	patterns, err := pattern.ParseList(s.patterns)
 	if err != nil {
