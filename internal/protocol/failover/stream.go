@@ -34,7 +34,7 @@ type Follower[Request, Message any] struct {
 	// first tried on the other nodes, because one that has restarted holds less than they do.
 	HasGap func(*Message) bool
 	// IsHedged leaves a silent stream open until any node sends a message, since its node may only be electing a leader
-	// or be slow to start. Receive can then resume an earlier call's stream and handler. Call Close after the last call.
+	// or be slow to start. Receive can then resume an earlier call's stream and handler. Call Close at the end.
 	IsHedged bool
 
 	// failureCount and timeoutCount count attempts since the last message.

@@ -26,7 +26,8 @@ type (
 func newHedgedFollower(t *testing.T, handlers ...subscribeHandler) *subscribeFollower {
 	var urls []string
 	for _, handler := range handlers {
-		server := httptest.NewServer(connect.NewServerStreamHandlerSimple(twinsyncv1connect.TwinServiceSubscribeProcedure,
+		const procedure = twinsyncv1connect.TwinServiceSubscribeProcedure
+		server := httptest.NewServer(connect.NewServerStreamHandlerSimple(procedure,
 			func(ctx context.Context, _ *apiv1.SubscribeRequest, stream *subscribeStream) error {
 				return handler(ctx, stream)
 			}))
