@@ -43,8 +43,12 @@ func (u *uplink) planSparseCopies(now time.Duration, sent *sentBlock) {
 	if sent.hasSpreadCopies = mayAddCopies && u.bursts.isRecent(now); sent.hasSpreadCopies {
 		sent.copyLimit = maxAttemptCount - 1
 	}
-	detourTime := now + u.primary.getMaxRoundTrip() + urgentMargin
-	sent.needsSecondPath = mayAddCopies && sent.firstPath == nil && detourTime+u.getTransitTime() > sent.deadline
+	sent.needsSecondPath = mayAddCopies && sent.firstPath == nil && u.isDetourLate(sent)
+}
+
+// isDetourLate reports whether the failure of the block's replica would be noticed too late for its deadline.
+func (u *uplink) isDetourLate(sent *sentBlock) bool {
+	return sent.sendTime+u.primary.getMaxRoundTrip()+urgentMargin+u.getTransitTime() > sent.deadline
 }
 
 // getSparseCopyDelay returns the time after a block's transmission at which its next copy is sent at the latest.
@@ -87,14 +91,14 @@ func (u *uplink) repeatWaitingBlocks() {
 
 // isCopyDue reports whether a copy for destination can wait for no other packet.
 func (u *uplink) isCopyDue(now time.Duration, destination *path) bool {
-	var grace time.Duration
-	if !u.hasBudget() && u.canSend(link.High) && !u.bursts.isRecent(now) {
-		// The new messages' own packet is due soon. Waiting for it saves what a second replica's answers cost.
-		grace = u.sender.policy.BatchDelay / 4
-	}
+	batchDelay := u.sender.policy.BatchDelay
 	return slices.ContainsFunc(u.sender.session.queues[link.High].blocks, func(sent *sentBlock) bool {
-		return now-sent.sendTime >= u.getSparseCopyDelay(sent)+grace && u.needsCopy(now, sent, true) ||
-			now-sent.sendTime >= 2*u.sender.policy.BatchDelay && sent.isAwaitedBy(destination)
+		age, delay := now-sent.sendTime, u.getSparseCopyDelay(sent)
+		if !u.hasBudget() && !sent.hasSpreadCopies && u.canSend(link.High) && u.isDetourLate(sent) {
+			// The new messages' own packet is due soon. Waiting for it saves what a second replica's answers cost.
+			delay += batchDelay / 4
+		}
+		return age >= delay && u.needsCopy(now, sent, true) || age >= 2*batchDelay && sent.isAwaitedBy(destination)
 	})
 }
 
