@@ -6,7 +6,6 @@ import (
 
 	"twinsync.example/twinsync/internal/lab/linkemu"
 	"twinsync.example/twinsync/internal/schema"
-	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
 // runSurgeWithLowLimit returns a site 80 s after a surge to ten times its link's rate.
@@ -39,12 +38,10 @@ func TestBacklogOfThePriorityWithTheShorterLagLimitIsDecimatedInTime(t *testing.
 	}
 }
 
-// All decimated lanes of Low are due at once, and restoration fills their whole lag limit with a backlog.
+// All decimated lanes of Low are due at once, and hold rows of the surge when it ends.
 func TestLongerLagLimitHoldsAfterALongSurge(t *testing.T) {
 	t.Parallel()
 	s := runSurgeWithLowLimit(t, time.Minute, 80*time.Second)
 	s.expectLag(schema.Normal, 1, 10*time.Second)
-	s.expectLag(schema.Low, 1, 70*time.Second)
-	lag := s.getLag(schema.Low, 1)
-	expect.Failure(t, lag > time.Minute, "the low lag is %v, expected at most 1m0s", lag)
+	s.expectLag(schema.Low, 1, time.Minute)
 }

@@ -49,11 +49,21 @@ func (p *plan) restore(elapsed float64) {
 	p.restorableLoad = 0
 }
 
-// hasOldRows reports whether item has decimated a lane, and one of its priority has used half of its time. The end of
-// decimation would turn all of a surge's unsent rows into frames at once.
+// hasOldRows reports whether item has decimated a lane, and one of its priority has used half of its time, or their
+// rows from an ended surge would occupy the link for a part of the shorter lag limit. The end of decimation would turn
+// all of them into frames at once.
 func (p *plan) hasOldRows(item stage) bool {
-	return item.action == decimate && item.priority != schema.High &&
-		p.input.Waits[item.priority].Seconds() > p.maxIntervals[item.priority]/2 && len(p.listRestorations(item)) > 0
+	if item.action != decimate || item.priority == schema.High {
+		return false
+	}
+	var surgeSize float64
+	restorations := p.listRestorations(item)
+	for _, next := range restorations {
+		cost := p.getLevelCost(next.lane, next.step.Level)
+		surgeSize += cost.Backlog - maxEstimateError*cost.Rate*(p.now-next.lane.SentTime).Seconds()
+	}
+	return len(restorations) > 0 && (p.input.Waits[item.priority].Seconds() > p.maxIntervals[item.priority]/2 ||
+		surgeSize > minSpan*p.rate*p.horizons[len(p.horizons)-1].interval)
 }
 
 // isRestorable excludes a lane that cannot get a turn, which must not keep all others degraded. A shed lane keeps its

@@ -178,16 +178,16 @@ func (u *uplink) isDue(now time.Duration, last link.Class) bool {
 	return false
 }
 
-// orderClasses serves Normal and Low by earliest deadline, so that both can use their whole lag
-// limit as a buffer, and the frame that announces a shedding does not starve. High precedes Control
+// orderClasses serves Normal and Low in the order of their arrival. The gateway requests their frames by earliest
+// deadline, so a queued frame has used up its lag limit, however long that is. High precedes Control
 // because after a takeover every device registers again, which its frames need not wait for, unless shore rejects them.
 func (s *Sender) orderClasses(now time.Duration) [link.ClassCount]link.Class {
-	limits, queues := s.options.LagLimits, s.session.queues
+	queues := s.session.queues
 	order := [...]link.Class{link.High, link.Control, link.Normal, link.Low, link.Backfill}
 	if s.session.isControlFirst || s.hasStarvedRegistration(now) {
 		order[0], order[1] = order[1], order[0]
 	}
-	if limits[schema.Low]-queues[link.Low].getWait(now) < limits[schema.Normal]-queues[link.Normal].getWait(now) {
+	if queues[link.Low].getWait(now) > queues[link.Normal].getWait(now) {
 		order[2], order[3] = order[3], order[2]
 	}
 	return order
