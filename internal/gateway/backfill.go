@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"twinsync.example/twinsync/internal/link"
@@ -32,14 +33,17 @@ type backfillAccount struct {
 
 // grantBackfill fills the window with grants to the devices that have backfill, in turn.
 func (c *Core) grantBackfill(now time.Duration) {
-	if c.allocation.IsDegraded || !c.sender.AllowsBackfill() {
+	isPending := slices.ContainsFunc(c.devices, func(d *device) bool { return d.status.BackfillPending > 0 })
+	share := c.backfillRamp.update(now, c.allocatorInput.ShoreLoad.GetBackfillShare(),
+		isPending && !c.allocation.IsDegraded || c.sender.GetBacklog(now, link.Backfill) > 0)
+	c.sender.SetMaxBackfillRate(share * c.getBackfillSampleRate() * c.backfillMeter.getSampleSize())
+	if c.allocation.IsDegraded || !c.sender.AllowsBackfill() || c.allocatorInput.ShoreLoad.GetBackfillShare() == 0 {
 		// Frames for unused credit would wait here until their devices give them up.
 		for _, d := range c.devices {
 			d.backfill.credit = min(d.backfill.credit, d.backfill.usedBytes)
 		}
 		return
 	}
-	c.sender.SetMaxBackfillRate(c.getBackfillSampleRate() * c.backfillMeter.getSampleSize())
 	maxBytes := backfillQuantum + int(c.sender.GetBackfillRate()*backfillWindow.Seconds()) - c.sender.GetBacklog(now,
 		link.Backfill)
 	for _, d := range c.devices {

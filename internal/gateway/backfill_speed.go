@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"cmp"
+	"math"
+	"time"
 
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/protocol"
@@ -47,6 +49,33 @@ func (c *Core) isBackfillLimitedByLink() bool {
 	spareRate := max(c.getPayloadRate()-c.allocation.Demand, 0)
 	return c.getBackfillSpeed()*c.allocation.Demand > spareRate &&
 		pendingSampleCount*c.backfillMeter.getSampleSize() > spareRate*backfillWindow.Seconds()
+}
+
+// Backfill starts at initialBackfillShare of its greatest speed, and doubles in each backfillDoublingTime. That exceeds
+// the time in which shore's link.LoadLevel answers, so many sites that start together overshoot by little. Frames that
+// are encoded already leave at minBackfillShare at least.
+const (
+	initialBackfillShare, minBackfillShare = 1.0 / 16, 1.0 / 1024
+	backfillDoublingTime                   = 1500 * time.Millisecond
+)
+
+// backfillRamp holds the share of getBackfillSampleRate that backfill has as of updateTime.
+type backfillRamp struct {
+	share      float64
+	updateTime time.Duration
+}
+
+// update returns the share, which falls to maxShare at once. While backfill is not active, it decays as it has grown.
+func (r *backfillRamp) update(now time.Duration, maxShare float64, isActive bool) float64 {
+	elapsed := now - r.updateTime
+	// The allocation pauses while the link is down.
+	if factor := math.Exp2(elapsed.Seconds() / backfillDoublingTime.Seconds()); isActive && elapsed < backfillWindow {
+		r.share *= factor
+	} else {
+		r.share /= factor
+	}
+	r.share, r.updateTime = max(min(max(r.share, initialBackfillShare), maxShare), minBackfillShare), now
+	return r.share
 }
 
 // backfillMeter holds decaying sums over the site's backfill frames.

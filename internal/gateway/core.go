@@ -30,6 +30,8 @@ const (
 	standbyStatusInterval = 5 * time.Second
 	// nameHoldTimeout is how long a silent connection keeps its name from another incarnation.
 	nameHoldTimeout = 10 * time.Second
+	// rankCount is the resolution of allocator.Lane.Rank.
+	rankCount = 1 << 10
 )
 
 // ConnectionID names a device connection. The caller chooses it and does not use it again.
@@ -90,6 +92,7 @@ type Core struct {
 	health                                               healthReporter
 	nameConflictCount                                    uint64
 	backfillCursor                                       int
+	backfillRamp                                         backfillRamp
 	backfillMeter                                        backfillMeter
 	backfillProgress                                     progressMeter
 	isLinkUp                                             bool
@@ -149,9 +152,10 @@ func (c *Core) closeConnection(d *device, reason error) {
 
 // answerLinkQuery reports no devices to one whose Hello could be refused, so that it stays where it is served.
 func (c *Core) answerLinkQuery(now time.Duration, d *device, query *lan.LinkQuery) {
-	if query.HasLateFrames {
+	switch level := c.sender.GetLoadLevel(now); {
+	case query.HasLateFrames:
 		c.sender.RequestTrial()
-	} else if query.IsStarved {
+	case query.IsStarved && level <= link.StageShedLow.GetStart():
 		c.sender.RequestFadeTrial()
 	}
 	answer := lan.LinkAnswer{
@@ -204,8 +208,11 @@ func (c *Core) activate(now time.Duration, d *device, hello *lan.Hello) error {
 		c.closeConnection(existing, errors.New("a newer connection has taken this device's name"))
 	}
 	d.isActive, d.incarnation = true, hello.Incarnation
+	// An incarnation is random, and outlasts a change of the gateway.
+	rank := float64(protocol.SegmentID{Device: d.name, Incarnation: d.incarnation}.Hash()%rankCount) / rankCount
 	for priority := range schema.Priority(schema.PriorityCount) {
 		d.lanes[priority] = newLane(&c.requester, priority, hello)
+		d.lanes[priority].Rank = rank
 	}
 	c.devices, c.deviceByName[d.name] = append(c.devices, d), d
 	d.heartbeatDue = now + time.Duration(len(c.devices))*TickInterval%lan.HeartbeatInterval

@@ -22,6 +22,8 @@ type ReplicaState struct {
 	// Ready means that the replica expects its proposals to commit.
 	Ready  bool
 	Leader bool
+	// Load must be zero for a gateway without capability.LoadLevels.
+	Load
 }
 
 // Ack tells a Sender what a replica has received and applied. It is complete in itself, so losing one costs time only.
@@ -138,7 +140,7 @@ func (a *Ack) append(dst []byte) []byte {
 	if flags&flagHasUsage != 0 {
 		dst = appendUsage(dst, a.Usage)
 	}
-	return dst
+	return a.Replica.appendTail(dst)
 }
 
 // ParseAck reads what Ack.Encode returned.
@@ -179,6 +181,7 @@ func ParseAck(data []byte) (*Ack, error) {
 	if flags&flagHasUsage != 0 {
 		a.Usage = readUsage(reader)
 	}
+	a.Replica.Load = readLoad(reader)
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("parse acknowledgement: %w", err)
 	}

@@ -65,19 +65,20 @@ func (n *Node) startAPI(settings config.Twin) error {
 		return fmt.Errorf("listen for API clients: %w", err)
 	}
 	n.api = api.New(api.Options{
-		Backend:       n,
-		AwaitsTokens:  n.awaitsTokens,
-		Rollouts:      rolloutService{n},
-		Credential:    n.credential,
-		OIDC:          settings.OIDC,
-		Audit:         n.audit,
-		CopyAuditLogs: n.copyAuditLogs,
-		ToleratesStop: n.toleratesStop,
-		Tokens:        n.selectValidTokens(settings.Tokens),
-		Labels:        *n.labels.Load(),
-		MemoryBytes:   settings.APIMemoryMiB << 20,
-		Fallback:      dashboard.NewHandler(settings.DemoURL),
-		Logger:        n.logger,
+		Backend:         n,
+		AwaitsTokens:    n.awaitsTokens,
+		Rollouts:        rolloutService{n},
+		Credential:      n.credential,
+		OIDC:            settings.OIDC,
+		Audit:           n.audit,
+		CopyAuditLogs:   n.copyAuditLogs,
+		ToleratesStop:   n.toleratesStop,
+		Tokens:          n.selectValidTokens(settings.Tokens),
+		Labels:          *n.labels.Load(),
+		HistoryThrottle: &n.load.historyReads,
+		MemoryBytes:     settings.APIMemoryMiB << 20,
+		Fallback:        dashboard.NewHandler(settings.DemoURL),
+		Logger:          n.logger,
 	})
 	n.setAPICredential(credential)
 	n.workers.Go(func() {

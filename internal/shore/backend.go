@@ -175,7 +175,7 @@ type linkSite struct {
 
 func (s linkSite) Propose(command []byte) {
 	if !s.node.awaitsConfig(s.group) {
-		s.group.Propose(WrapLinkCommand(command))
+		s.node.load.proposeByPriority(command, func(part []byte) { s.group.Propose(WrapLinkCommand(part)) })
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/base/throttle"
 	"twinsync.example/twinsync/internal/link/dtls"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/ops/pki"
@@ -55,6 +56,7 @@ type Node struct {
 	startGate      startGate
 	installed      installedRevision
 	controller     controller
+	load           loadMonitor
 	// inForce holds the settings of the last reload or revision.
 	inForce atomic.Pointer[config.Twin]
 	labels  atomic.Pointer[label.Index]
@@ -100,14 +102,15 @@ func StartOnFS(settings config.Twin, fs vfs.FS, logger *slog.Logger) (*Node, err
 	if _, err := credential.Refresh(); err != nil {
 		return nil, err
 	}
-	limiter, scheduler := history.NewLimiter(runtime.GOMAXPROCS(0)/2), twin.NewScheduler(runtime.GOMAXPROCS(0))
+	limiter := history.NewLimiter(runtime.GOMAXPROCS(0) / 2)
+	n.load.scheduler = twin.NewScheduler(runtime.GOMAXPROCS(0))
 	n.Cluster, err = cluster.Open(cluster.Options{
 		DataDirectory: settings.DataDirectory, Topology: settings.Topology, Credential: credential,
 		ListenAddress: settings.Listen.Peer, Clock: &n.Clock, Logger: logger, ExpectsGatewayTimes: true,
 		Retention: meanRetention, FS: fs, HasCatalog: true, Answer: n.answerPeer,
 		AnswerForAuditLog: n.audit.Answer,
 		NewStateMachine: func(site string, storage store.Store) cluster.StateMachine {
-			return n.newStateMachine(site, storage, limiter, scheduler)
+			return n.newStateMachine(site, storage, limiter)
 		},
 	})
 	if err != nil {
@@ -135,13 +138,15 @@ func StartOnFS(settings config.Twin, fs vfs.FS, logger *slog.Logger) (*Node, err
 	n.workers.Go(func() { n.journalOwnRevision(ctx) })
 	n.workers.Go(func() { n.controller.measureUsage(ctx) })
 	n.workers.Go(func() { n.controller.run(ctx) })
-	n.workers.Go(func() { n.trainModels(ctx, settings.Training, initialModels) })
+	n.workers.Go(func() { n.monitorLoad(ctx) })
+	n.workers.Go(func() { n.load.releaseCommands(ctx) })
+	n.workers.Go(func() {
+		n.trainModels(throttle.WithThrottle(ctx, &n.load.background), settings.Training, initialModels)
+	})
 	return n, nil
 }
 
-func (n *Node) newStateMachine(
-	site string, storage store.Store, limiter *history.Limiter, scheduler *twin.Scheduler,
-) cluster.StateMachine {
+func (n *Node) newStateMachine(site string, storage store.Store, limiter *history.Limiter) cluster.StateMachine {
 	if site == topology.CatalogName {
 		return catalog.NewMachine()
 	}
@@ -149,7 +154,7 @@ func (n *Node) newStateMachine(
 	machine := NewMachine(site, storage, twin.Options{
 		Retention: settings.GetSiteRetention(site), RollupRetention: settings.GetRollupRetention(),
 		AlarmRetention: settings.AlarmRetention, PartitionLength: settings.PartitionLength, Limiter: limiter,
-		Scheduler: scheduler, RetentionSource: NewRetentionSource(settings, site),
+		Scheduler: n.load.scheduler, RetentionSource: NewRetentionSource(settings, site),
 	}, n.logger)
 	machine.SetRevisionSource(func(name string) ([]byte, bool) {
 		return n.served.Load().getSites()[site].FindDownload(name)
@@ -163,6 +168,7 @@ func (n *Node) listen(settings config.Twin) (err error) {
 	n.link, err = dtls.Listen(dtls.ListenerOptions{
 		Address: settings.Listen.Link, Credential: n.credential, Logger: n.logger,
 		GetGatewayCapabilities: n.getGatewayCapabilities,
+		GetLoad:                n.load.getLoad,
 		ObserveGatewayTime:     n.Cluster.ObserveGatewayTime,
 		GetRevision:            func() uint64 { return n.follower.GetRevision().GetNumber() },
 		FindSite:               n.findLinkSite,
@@ -216,6 +222,7 @@ func (n *Node) updateMaintenance(
 func (n *Node) startMaintenance(ctx context.Context, group *cluster.Group) context.CancelFunc {
 	ctx, cancel := context.WithCancel(ctx)
 	n.startNotifiers(ctx, group)
+	ctx = throttle.WithThrottle(ctx, &n.load.background)
 	n.workers.Go(func() { getMachine(group).Twin.RunMaintenance(ctx, n.logger) })
 	n.workers.Go(func() {
 		getMachine(group).Twin.RunSealing(ctx, n.logger, &n.sealingErrorCount, group.ListPeerReplicas)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 
+	"twinsync.example/twinsync/internal/base/throttle"
 	"twinsync.example/twinsync/internal/codec/internal/numeric"
 )
 
@@ -65,7 +66,7 @@ func (l *laneTrainer) fitNoise(ctx context.Context, r *regime) ([]float32, error
 	inputCount, scanCount := 1+2*noiseLagCount*m.Width, 0.0
 	n := newNormalEquations(inputCount + m.Width)
 	for _, w := range r.windows {
-		if err := ctx.Err(); err != nil {
+		if err := throttle.Wait(ctx); err != nil {
 			return nil, err
 		}
 		n.addWindow(w, 1, func(inputs []float32, scan int) { l.setSurroundingChanges(inputs, w.series, scan) })

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"twinsync.example/twinsync/internal/base/throttle"
 	"twinsync.example/twinsync/internal/codec/internal/entropy"
 	"twinsync.example/twinsync/internal/codec/internal/numeric"
 	"twinsync.example/twinsync/internal/codec/internal/residual"
@@ -114,7 +115,7 @@ func (t *expertTrainer) train(ctx context.Context) error {
 	for round := range roundCount {
 		progress := float64(round) / float64(roundCount-1)
 		for batch := range 4 {
-			if err := ctx.Err(); err != nil {
+			if err := throttle.Wait(ctx); err != nil {
 				return err
 			}
 			if round == 0 && batch == 3 {

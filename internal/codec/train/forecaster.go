@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"twinsync.example/twinsync/internal/base/throttle"
 	"twinsync.example/twinsync/internal/codec/internal/entropy"
 	"twinsync.example/twinsync/internal/codec/internal/numeric"
 	"twinsync.example/twinsync/internal/codec/internal/residual"
@@ -145,7 +146,7 @@ func (t *forecasterTrainer) train(ctx context.Context) error {
 	var episodes [batchSize]episode
 	stepCount := t.getScanCount() / batchSize
 	for step := range stepCount {
-		if err := ctx.Err(); err != nil {
+		if err := throttle.Wait(ctx); err != nil {
 			return err
 		}
 		for slot := range episodes {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 
+	"twinsync.example/twinsync/internal/base/throttle"
 	"twinsync.example/twinsync/internal/codec/internal/entropy"
 	"twinsync.example/twinsync/internal/codec/internal/residual"
 	"twinsync.example/twinsync/internal/codec/internal/slow"
@@ -38,7 +39,7 @@ func (l *laneTrainer) trainPrior(ctx context.Context, all []*series) error {
 	for budget := min(maxPriorScanCount*count, maxPriorSampleCount); budget > 0 && len(pieces) > 0; {
 		piece := pieces[0]
 		pieces, budget = pieces[1:], budget-len(piece)
-		if err := ctx.Err(); err != nil {
+		if err := throttle.Wait(ctx); err != nil {
 			return err
 		}
 		predictor.ForgetSamples()

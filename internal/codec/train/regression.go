@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"twinsync.example/twinsync/internal/base/throttle"
 	"twinsync.example/twinsync/internal/codec/internal/numeric"
 	"twinsync.example/twinsync/internal/codec/internal/trained"
 )
@@ -70,7 +71,7 @@ func (l *laneTrainer) fitDynamics(ctx context.Context, r *regime, usesLevel []bo
 	n := newNormalEquations(changeStart + m.Width)
 	var scanCount int
 	for _, w := range r.windows {
-		if err := ctx.Err(); err != nil {
+		if err := throttle.Wait(ctx); err != nil {
 			return err
 		}
 		n.addWindow(w, math.Exp2(-2*w.activity), func(row []float32, scan int) {

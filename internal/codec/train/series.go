@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"twinsync.example/twinsync/internal/base/throttle"
 	"twinsync.example/twinsync/internal/codec/internal/numeric"
 	"twinsync.example/twinsync/internal/codec/internal/residual"
 	"twinsync.example/twinsync/internal/codec/internal/scan"
@@ -51,7 +52,7 @@ func (l *laneTrainer) loadRuns(ctx context.Context, runs []Run) error {
 	var table scan.Table
 	scanCount := 0
 	for index := range runs {
-		if err := ctx.Err(); err != nil {
+		if err := throttle.Wait(ctx); err != nil {
 			return err
 		}
 		groupScans(&table, runs[index][l.channels[0].Priority], l.channels)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"twinsync.example/twinsync/internal/link"
 	"twinsync.example/twinsync/internal/link/capacity"
 	"twinsync.example/twinsync/internal/protocol/lan"
 	"twinsync.example/twinsync/internal/schema"
@@ -33,6 +34,9 @@ type Lane struct {
 	IsTrainingSource bool
 	// SharedSize is the bytes that the link saves of each frame, from MinSharingInterval on.
 	SharedSize float64
+	// Rank, from 0 to below 1, is the lane's place in each stage of Input.ShoreLoad. It must be spread evenly over the
+	// lanes of all sites.
+	Rank float64
 	// Report arrived at ReportTime.
 	Report     lan.LaneReport
 	ReportTime time.Duration
@@ -45,6 +49,8 @@ type Lane struct {
 	Decision uint16
 	// turnStart is when Shed last changed.
 	turnStart time.Duration
+	// leastStep is what Input.ShoreLoad needs of the lane.
+	leastStep lan.Step
 }
 
 // Input is the state of the link and the lanes. Sizes are in bytes, and include ChunkOverhead.
@@ -65,6 +71,8 @@ type Input struct {
 	SavesBytes bool
 	// IsMetered means that bytes cost money, so High may wait longer for a packet to fill.
 	IsMetered bool
+	// ShoreLoad applies whatever the link can carry.
+	ShoreLoad link.LoadLevel
 	// TransitTime is the time from a request until its frame is saved. RepairTime includes the repair of a loss.
 	TransitTime, RepairTime time.Duration
 	// AgeExcess is by how much the age that clients see exceeds the lag.
@@ -150,6 +158,7 @@ func (a *Allocator) GetInitialResult() Result { return a.Allocate(0, &Input{Rate
 // Allocate updates the Step of each lane in input.
 func (a *Allocator) Allocate(now time.Duration, input *Input) Result {
 	p := newPlan(now, a, input)
+	p.followShoreLoad()
 	p.adoptSteps()
 	p.narrowTrainingSources()
 	if p.degrade() {
@@ -166,20 +175,23 @@ func (a *Allocator) Allocate(now time.Duration, input *Input) Result {
 }
 
 func (p *plan) buildResult() Result {
-	result := Result{Demand: p.getTotalRate()}
+	result, isLinkShort := Result{Demand: p.getTotalRate()}, false
 	for _, lanes := range p.input.Lanes {
-		result.IsDegraded = result.IsDegraded ||
-			slices.ContainsFunc(lanes, func(l *Lane) bool { return l.Step != lan.Step{} })
+		for _, lane := range lanes {
+			result.IsDegraded = result.IsDegraded || lane.Step != lan.Step{}
+			isLinkShort = isLinkShort || lane.Step != lane.leastStep
+		}
 	}
-	chosen := p.chooseTier(result.IsDegraded)
+	chosen := p.chooseTier(isLinkShort)
 	// Leases raise demand, so they must not return as soon as their own end has made room.
-	if chosen.copyCount == 0 {
+	if chosen.copyCount == 0 || p.input.ShoreLoad > link.StageLengthenFrames.GetStart() {
 		p.leaseTime = p.now + p.getLongestLimit()
 	}
 	result.AllowsLeases = p.now >= p.leaseTime
 	if p.input.SavesBytes && !result.IsDegraded {
 		chosen = savingTier
 	}
+	chosen = p.lengthenFrames(chosen)
 	if p.input.IsHolding {
 		chosen.highShare = max(chosen.highShare, holdingHighShare)
 	}

@@ -105,7 +105,7 @@ func (p *plan) listRestorations(item stage) []change {
 	p.changes = p.changes[:0]
 	for _, lane := range p.input.Lanes[item.priority] {
 		for step := lane.Step; item.includes(lane); {
-			previous := getPreviousStep(item, step)
+			previous := lane.limitStep(getPreviousStep(item, step))
 			if previous == step {
 				break
 			}

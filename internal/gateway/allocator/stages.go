@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"twinsync.example/twinsync/internal/protocol/lan"
 	"twinsync.example/twinsync/internal/schema"
 )
 
@@ -105,8 +104,8 @@ func (p *plan) narrowTrainingSources() {
 	}
 	for priority := schema.Normal; priority <= schema.Low; priority++ {
 		for _, lane := range p.input.Lanes[priority] {
-			if lane.IsTrainingSource && !lane.Shed && lane.Step != (lan.Step{}) {
-				p.applyChange(priority, change{lane: lane}, schema.ReasonRecovery)
+			if lane.IsTrainingSource && !lane.Shed && lane.Step != lane.leastStep {
+				p.applyChange(priority, change{lane: lane, step: lane.leastStep}, schema.ReasonRecovery)
 			}
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"twinsync.example/twinsync/internal/link"
 	"twinsync.example/twinsync/internal/schema"
 )
 
@@ -81,6 +82,9 @@ func (p *plan) isBufferInUse() bool {
 	// Bindings, registrations and keyframes come before any lane reports a demand.
 	if p.input.Queued[schema.Normal]+p.input.Queued[schema.Low]+p.keyframeSize > p.rate*p.maxIntervals[schema.High] {
 		return true
+	}
+	if p.input.ShoreLoad > link.StageUseLagLimits.GetStart() {
+		return false // The rows wait on purpose, and High must keep its short frames and copies.
 	}
 	for priority := schema.Normal; priority <= schema.Low; priority++ {
 		total, interval := &p.demands[priority], p.maxIntervals[priority]

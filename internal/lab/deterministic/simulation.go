@@ -24,6 +24,7 @@ import (
 	"twinsync.example/twinsync/internal/lab/linkemu"
 	"twinsync.example/twinsync/internal/lab/truth"
 	"twinsync.example/twinsync/internal/lab/workload"
+	"twinsync.example/twinsync/internal/link"
 	"twinsync.example/twinsync/internal/protocol/capability"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin"
@@ -68,6 +69,8 @@ type Options struct {
 	// measurement of a link rate must. Otherwise the devices download them, during which the uplink's queues drain, and
 	// the workload starts at a whole second, 1 to 2 s later.
 	StartsLikeBench bool
+	// GetShoreLoad, which may be nil, returns the level that every replica reports at a virtual time.
+	GetShoreLoad func(now time.Duration) link.LoadLevel
 	// SkipHistory ends the run with the readings, without backfill and the check of history.
 	SkipHistory bool
 	// Stress adds what only a simulation can vary, all drawn from Seed: disk latency, delay and loss

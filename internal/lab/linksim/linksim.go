@@ -79,6 +79,8 @@ type Shore struct {
 	TimeOffset time.Duration
 	// DropsProposals makes replicas that are ready commit nothing.
 	DropsProposals bool
+	// Loads holds what each replica says about its CPU. One that is late is not ready.
+	Loads [ReplicaCount]link.Load
 	// Log holds every applied command.
 	Log [][]byte
 
@@ -181,9 +183,10 @@ func (s *Shore) Step(now time.Duration) error {
 			if s.isDead[destination.getReplica()] {
 				continue
 			}
+			load := s.Loads[destination.getReplica()]
 			state := link.ReplicaState{
-				ClusterTimeMs: s.GetTimeMs(now), Ready: now >= s.electionEnd,
-				Leader: destination.getReplica() == s.leader,
+				ClusterTimeMs: s.GetTimeMs(now), Ready: now >= s.electionEnd && !load.IsLate,
+				Leader: destination.getReplica() == s.leader, Load: load,
 			}
 			s.receivers[gateway][path].Poll(now, s.Demux, state, func(datagram []byte) {
 				links[path/ReplicaCount].Downlink.Send(now, wrapDatagram(destination, datagram))

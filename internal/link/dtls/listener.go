@@ -59,6 +59,8 @@ type ListenerOptions struct {
 	GetRevision func() uint64
 	// GetGatewayCapabilities, which may be nil, returns Placement.Capabilities.
 	GetGatewayCapabilities func(site string) capability.Set
+	// GetLoad, which may be nil, returns link.ReplicaState.Load for one gateway.
+	GetLoad func(site, gateway string) link.Load
 	// ObserveGatewayTime, which may be nil, receives what a gateway passes to SendGatewayTime.
 	ObserveGatewayTime func(timeMs int64)
 	Logger             *slog.Logger
@@ -316,6 +318,9 @@ func (l *Listener) pollSession(session *shoreSession) {
 		return
 	}
 	state := site.GetState()
+	if peer := session.connection.Peer; l.options.GetLoad != nil {
+		state.Load = l.options.GetLoad(peer.Site, peer.Node)
+	}
 	session.mutex.Lock()
 	defer session.mutex.Unlock()
 	session.receiver.Poll(clock.Now(), site.GetDemux(), state, session.connection.Send)

@@ -203,11 +203,17 @@ func (p *path) isHealthy(now time.Duration) bool {
 	return p.isConnected && p.replica.Ready && !p.isSilent(now)
 }
 
+// isCommitting also accepts a replica that is late. Repetitions and more acknowledgements would only add to its load.
+func (p *path) isCommitting(now time.Duration) bool {
+	return p.isConnected && (p.replica.Ready || p.replica.IsLate) && !p.isSilent(now)
+}
+
 // getRank orders the paths; lower is better. A follower keeps what it was sent when the leader
 // dies, and the leader does not.
 func (p *path) getRank(now time.Duration) (rank int) {
 	for _, isWorse := range [...]bool{
-		!p.isConnected, p.isSilent(now), !p.replica.Ready, now < p.backoffUntil, p.replica.Leader,
+		!p.isConnected, p.isSilent(now), !p.replica.Ready, !p.replica.Ready && !p.replica.IsLate,
+		now < p.backoffUntil, p.replica.Leader,
 	} {
 		rank *= 2
 		if isWorse {

@@ -126,10 +126,15 @@ func (r *repairState) needsRetransmission(now time.Duration, active *uplink) boo
 	case r.holder.uplink != active || active.isBypassed:
 		// The commit may have to be reported over another link than the arrival was.
 		return now-r.holdTime > outageTimeout+link.CommitTimeout
-	case !r.holder.isHealthy(now) && active.primary.isHealthy(now):
+	case !r.holder.isCommitting(now) && active.primary.isHealthy(now):
 		return now-r.holdTime > handoverTimeout
 	}
 	timeout := link.CommitTimeout << min(r.timeoutCount, maxCommitBackoff)
+	if replica := r.holder.replica; r.holder.isCommitting(now) &&
+		(replica.IsLate || replica.Level > 0 && !r.isUrgent || replica.Level > link.StageDecimateLow.GetStart()) {
+		// The block waits for CPU time, which a repetition would only take from it.
+		timeout = link.CommitTimeout << maxCommitBackoff
+	}
 	if active.getAckMode(now, r.holder) >= link.AckRelaxed {
 		// The commit is reported only in answer to a later packet.
 		timeout += max(active.ackSlack, link.CommitTimeout)

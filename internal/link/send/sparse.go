@@ -39,7 +39,7 @@ func (u *uplink) updateTrafficLevel(now time.Duration) {
 	s := u.sender
 	u.blockRate *= math.Exp((u.rateTime - now).Seconds() / blockRateMemory.Seconds())
 	u.rateTime = now
-	isCalm := u == s.active && u.isUp(now) && u.primary.isHealthy(now) && !u.isBypassed && !s.isStalled &&
+	isCalm := u == s.active && u.isUp(now) && u.primary.isCommitting(now) && !u.isBypassed && !s.isStalled &&
 		!u.trial.isRequested && len(s.fetches) == 0
 	if !isCalm {
 		u.promptEnd = now + promptTime

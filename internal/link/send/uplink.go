@@ -166,8 +166,9 @@ func (u *uplink) observeAck(now time.Duration, source *path, newest sentPacket, 
 	u.downloadRate.recordAck(now, excess-2*u.roundTripDeviation)
 	u.measureClusterTime(now, message.Replica, source.roundTrip)
 	u.recordAnswer(now)
-	if message.Replica.Ready {
-		if u.progressTime > 0 && !u.isUp(now) && !u.isIdle() {
+	if message.Replica.Ready || message.Replica.IsLate {
+		// A standby shares the delay of a replica that is late, so devices have no reason to move to it.
+		if u.progressTime > 0 && !u.isUp(now) && !u.isIdle() || message.Replica.IsLate {
 			u.disturbances.record(now)
 		}
 		u.progressTime, u.ackSlack = now, u.getAckSlack(now)

@@ -5,6 +5,7 @@ const (
 	CompleteChannels Set = 1 << 0
 	AlarmEpisodes    Set = 1 << 1
 	LastingGuardSets Set = 1 << 2
+	LoadLevels       Set = 1 << 3
 	FrameDigests     Set = 1 << 4
 )
 
@@ -13,5 +14,6 @@ var Supported = Registry{
 	{Bit: CompleteChannels, Name: "complete-channels"},
 	{Bit: AlarmEpisodes, Name: "alarm-episodes"},
 	{Bit: LastingGuardSets, Name: "lasting-guard-sets"},
+	{Bit: LoadLevels, Name: "load-levels", ConcernsGateways: true},
 	{Bit: FrameDigests, Name: "frame-digests"},
 }

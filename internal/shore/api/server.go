@@ -25,6 +25,7 @@ import (
 
 	"twinsync.example/twinsync/api/twinsync/v1/twinsyncv1connect"
 	"twinsync.example/twinsync/internal/base/anonymous"
+	"twinsync.example/twinsync/internal/base/throttle"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/ops/pki"
 	"twinsync.example/twinsync/internal/protocol/failover"
@@ -72,6 +73,8 @@ type Options struct {
 	Rollouts twinsyncv1connect.RolloutServiceHandler
 	// Credential, if set, signs sessions, and makes what its authority has signed a token with the admin role.
 	Credential *pki.Credential
+	// HistoryThrottle, if set, limits the decoding of history.
+	HistoryThrottle *throttle.Throttle
 	// MemoryBytes is the budget of all requests. It defaults to config.DefaultAPIMemoryMiB.
 	MemoryBytes int64
 	// AnonymousConnectionLimit defaults to maxAnonymousConnectionCount.
@@ -148,8 +151,11 @@ func New(options Options) *Server {
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
 	s.http = &http.Server{
-		Handler:        s,
-		Protocols:      protocols,
+		Handler:   s,
+		Protocols: protocols,
+		BaseContext: func(net.Listener) context.Context {
+			return throttle.WithThrottle(context.Background(), options.HistoryThrottle)
+		},
 		ConnContext:    admission.WithConnection,
 		ConnState:      s.trackConnectionState,
 		ReadTimeout:    readTimeout,

@@ -269,6 +269,9 @@ func (n *Node) ObserveGatewayTime(timeMs int64) {
 	n.post(func(now time.Duration) { n.core.GetClock().ObserveGatewayTime(now, timeMs) })
 }
 
+// ReportOverload is core.Node.ReportOverload.
+func (n *Node) ReportOverload() { n.post(func(time.Duration) { n.core.ReportOverload() }) }
+
 // SetGateways is core.Node.SetGateways.
 func (n *Node) SetGateways(bySite map[string][]Gateway) {
 	n.post(func(time.Duration) { n.core.SetGateways(bySite) })

@@ -37,6 +37,16 @@ func (s *sharedState) GetGatewayCapabilities() capability.Set {
 	return capability.Set(s.gatewayCapabilities.Load())
 }
 
+// ListSupportingGateways names the gateways whose last report since the start of the process has bit. It takes no lock.
+func (s *sharedState) ListSupportingGateways(bit capability.Set) (names []string) {
+	for name, reported := range s.reportedCapabilities.Range {
+		if reported.(capability.Set).Has(bit) {
+			names = append(names, name.(string))
+		}
+	}
+	return names
+}
+
 // LackingNodes names, in ascending order, the nodes that a capability concerns and that are not known to support it.
 type LackingNodes struct{ Gateways, Devices []string }
 

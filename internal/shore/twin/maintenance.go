@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/base/throttle"
 	"twinsync.example/twinsync/internal/shore/store"
 	"twinsync.example/twinsync/internal/shore/twin/history"
 )
@@ -72,7 +73,7 @@ func (m *maintainer) listDeviceNames() (names []string) {
 }
 
 func (m *maintainer) maintainDevice(ctx context.Context, name string) error {
-	if err := ctx.Err(); err != nil {
+	if err := throttle.Wait(ctx); err != nil {
 		return err
 	}
 	m.stateMutex.Lock()

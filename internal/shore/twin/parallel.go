@@ -45,27 +45,46 @@ const minBacklogEntryCount = 4
 
 // Scheduler shares processors between the sites of a node, in turn. Go's scheduler has no priorities, so hundreds of
 // sites that catch up would otherwise queue ahead of each message of a peer. A nil Scheduler has no limit.
-type Scheduler struct{ slots *semaphore.Weighted }
+type Scheduler struct {
+	slots     *semaphore.Weighted
+	occupancy occupancyMeter
+}
 
 // NewScheduler returns a Scheduler that leaves a quarter of processorCount, rounded down, to other work.
 func NewScheduler(processorCount int) *Scheduler {
-	return &Scheduler{semaphore.NewWeighted(int64(processorCount - processorCount/4))}
+	slotCount := processorCount - processorCount/4
+	return &Scheduler{slots: semaphore.NewWeighted(int64(slotCount)), occupancy: occupancyMeter{slotCount: slotCount}}
 }
 
 func (s *Scheduler) acquireSlot() {
 	if s != nil {
+		s.occupancy.addUsers(clock.Now(), 1)
 		_ = s.slots.Acquire(context.Background(), 1) // It fails only if its context ends.
 	}
 }
 
 // tryAcquireSlot fails while another site waits.
-func (s *Scheduler) tryAcquireSlot() bool { return s == nil || s.slots.TryAcquire(1) }
+func (s *Scheduler) tryAcquireSlot() bool {
+	if s == nil {
+		return true
+	}
+	isAcquired := s.slots.TryAcquire(1)
+	if isAcquired {
+		s.occupancy.addUsers(clock.Now(), 1)
+	}
+	return isAcquired
+}
 
 func (s *Scheduler) releaseSlot() {
 	if s != nil {
 		s.slots.Release(1)
+		s.occupancy.addUsers(clock.Now(), -1)
 	}
 }
+
+// TakeOccupancy returns the share of the slots that were in use since its last call. A slot's holder also waits for
+// other goroutines and processes, so the result reaches 1 whatever takes the CPU.
+func (s *Scheduler) TakeOccupancy() float64 { return s.occupancy.takeShare(clock.Now()) }
 
 // BeginTurn waits for a slot of Options.Scheduler. Calls of Apply pass it on between their tasks, and endTurn frees it.
 func (s *Site) BeginTurn() (endTurn func()) {
@@ -126,7 +145,7 @@ func (i *ingester) runParallel(taskCount, workerCount int, task func(w *worker, 
 		}
 	}
 	for runNextTask(i.workers[0]) {
-		if len(i.workers) > 1 {
+		if len(i.workers) > 1 || i.scheduler != nil {
 			i.yieldIfDue()
 		}
 	}

@@ -76,7 +76,7 @@ func (b *readBarriers) add(needsFreshEntry bool, callback func(error)) {
 // getConfirmTimeout outlasts a failover, and a round on a slow path to the leader.
 func (b *readBarriers) getConfirmTimeout() time.Duration {
 	r, n := b.replica, b.replica.node
-	timeout := confirmTimeout + 5*n.roundTrip
+	timeout := confirmTimeout + 5*n.roundTrip + n.getTolerance()
 	if p := n.findMemberPeer(r.raft.leader); p != nil {
 		timeout = max(timeout, confirmTimeout+p.path.getDistance())
 	}

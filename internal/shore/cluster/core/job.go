@@ -26,7 +26,7 @@ func (q *jobQueue) isRunning() bool { return !q.isIdle() && !q.hasPanicked }
 
 // submit queues run. complete, which may be nil, follows inside Node.Complete if run succeeds.
 func (n *Node) submit(queue *jobQueue, run func() error, complete func()) {
-	job := &Job{Kind: queue.kind, Run: run, queue: queue, complete: complete}
+	job := &Job{Kind: queue.kind, Run: run, queue: queue, complete: complete, queuedAt: n.now}
 	queue.jobs = append(queue.jobs, job)
 	if len(queue.jobs) == 1 {
 		n.startJob(job)

@@ -56,6 +56,8 @@ type Node struct {
 	load      loadMonitor
 	// awakeUntil is the uptime before which no replica sleeps.
 	awakeUntil time.Duration
+	// overloadEnd is the uptime until which the last ReportOverload counts.
+	overloadEnd time.Duration
 }
 
 // New starts a node on disk, which the caller closes once the node and its jobs are finished.

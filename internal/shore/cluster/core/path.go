@@ -82,7 +82,7 @@ func (n *Node) getDelay(p *peer) delay {
 
 // isResponsive reports whether p, which may be nil, is neither silent nor slow.
 func (n *Node) isResponsive(p *peer) bool {
-	return n.getDelay(p).current <= slowDelay && n.uptime-p.heardAt < n.getLeaderTimeout()
+	return n.getDelay(p).current <= n.getSlowDelay() && n.uptime-p.heardAt < n.getLeaderTimeout()
 }
 
 // tickPaths sends the keepalives, and updates the round trip that the timers follow: the longest to a peer that is not
@@ -107,7 +107,9 @@ func (n *Node) tickPaths() {
 }
 
 // getLeaderTimeout allows for one retransmission's share of the round trip.
-func (n *Node) getLeaderTimeout() time.Duration { return leaderTimeout + n.roundTrip/2 }
+func (n *Node) getLeaderTimeout() time.Duration {
+	return leaderTimeout + n.roundTrip/2 + n.getTolerance()
+}
 
 // GetRoundTrip returns the round trip that the timers follow. It is 0 on a LAN.
 func (n *Node) GetRoundTrip() time.Duration { return n.roundTrip }

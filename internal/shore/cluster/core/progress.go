@@ -30,7 +30,7 @@ func (r *replica) isOutperformed(p *peer, measure delayMeasure, capability repor
 		}
 	}
 	own := measure(r.node, p, voters).current
-	return own > slowDelay && slices.ContainsFunc(voters, func(other *peer) bool {
+	return own > r.node.getSlowDelay() && slices.ContainsFunc(voters, func(other *peer) bool {
 		return other != p && measure(r.node, other, voters).peak <= own/2
 	})
 }

@@ -65,21 +65,26 @@ func (r *replica) getRole() string {
 // mayServe reports whether a barrier has a chance to pass soon. The state machine must have
 // entered the clock's era, or its ages would be differences between two eras.
 func (r *replica) mayServe() bool {
+	return r.hasUsableState() && r.applier.getLagMs() <= maxApplyLagMs+barrierTimeout.Milliseconds()
+}
+
+func (r *replica) hasUsableState() bool {
 	if r.err != nil || r.applier.isSuspended && r.isPlanned() {
 		return false
 	}
 	clock := r.node.clock
 	return r.recovery.state == recovered && r.applier.hasAgreedState() && clock.IsSynchronized() &&
-		r.applier.era == clock.GetEra() && r.applier.getLagMs() <= maxApplyLagMs+barrierTimeout.Milliseconds()
+		r.applier.era == clock.GetEra()
 }
 
 func (r *replica) isReady() bool {
 	return r.mayServe() && r.raft.hasLeader() && r.verifier.getLagMs() <= maxApplyLagMs
 }
 
-func (r *replica) isReadyVoter() bool {
-	return r.isReady() && r.hasRedundancy() && r.isSoleMemberOnNode() && !r.isSlow() &&
-		!r.exclusion.isExcludedByPeer()
+func (r *replica) isReadyVoter() bool { return r.isReady() && r.isUsableVoter() }
+
+func (r *replica) isUsableVoter() bool {
+	return r.hasRedundancy() && r.isSoleMemberOnNode() && !r.isSlow() && !r.exclusion.isExcludedByPeer()
 }
 
 // isSoleMemberOnNode reports whether the replica is a voter and its node's previous member ID is gone.

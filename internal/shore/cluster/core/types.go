@@ -145,6 +145,8 @@ type Job struct {
 
 	queue    *jobQueue
 	complete func()
+	// queuedAt is a monotonic time.
+	queuedAt time.Duration
 }
 
 // Output is what a node asks its caller to do.

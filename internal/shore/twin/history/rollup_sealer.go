@@ -9,6 +9,7 @@ import (
 	"slices"
 	"syscall"
 
+	"twinsync.example/twinsync/internal/base/throttle"
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/store"
@@ -226,7 +227,7 @@ func (r *sealRound) findDueRanges(ctx context.Context) {
 	limits, err := r.archive.ReadExpiryLimits()
 	r.addError(err)
 	for _, name := range r.devices.ListDeviceNames() {
-		if r.addError(ctx.Err()); r.isAborted {
+		if r.addError(throttle.Wait(ctx)); r.isAborted {
 			break
 		}
 		r.addError(r.devices.ReadDevice(name, func(reader *Reader) error {

@@ -11,6 +11,7 @@ import (
 	"math"
 	"slices"
 
+	"twinsync.example/twinsync/internal/base/throttle"
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/store"
@@ -156,7 +157,7 @@ func (w *rollupWriter) addDay(ctx context.Context, reader *Reader, streams []int
 	for chunk := range slices.Chunk(streams, maxSealedStreamCount) {
 		// The next window shows whether a hole interrupts the last sample.
 		ranges, err := e.loadRollups(ctx, chunk, fromMs, toMs+rollupMs)
-		if err := errors.Join(err, ctx.Err()); err != nil {
+		if err := errors.Join(err, throttle.Wait(ctx)); err != nil {
 			return err
 		}
 		for index := range ranges {

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"twinsync.example/twinsync/internal/base/throttle"
 	"twinsync.example/twinsync/internal/schema"
 )
 
@@ -134,6 +135,9 @@ func (s *scan) selectGroup(spans []*Span) (group []*selection, rest []*Span) {
 // decodeGroup decodes in parallel. A group that is a whole pass may burst; see Limiter.
 func (s *scan) decodeGroup(ctx context.Context, group []*selection, isWholePass bool) error {
 	tasks, err := s.assignReplayers(slices.DeleteFunc(slices.Clone(group), s.loadCached))
+	if err == nil && len(tasks) > 0 {
+		err = throttle.Wait(ctx)
+	}
 	if err != nil {
 		return err
 	}

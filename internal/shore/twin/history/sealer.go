@@ -14,6 +14,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 
+	"twinsync.example/twinsync/internal/base/throttle"
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/store"
@@ -203,7 +204,7 @@ func (s *Sealer) sealPartition(ctx context.Context, target *partition) error {
 func (s *Sealer) writeChains(ctx context.Context, spans []*queuedSpan, add store.AddPair) error {
 	builder := &chainBuilder{}
 	for index, span := range spans {
-		if err := ctx.Err(); err != nil {
+		if err := throttle.Wait(ctx); err != nil {
 			return err
 		}
 		if index == 0 || span.device != spans[index-1].device || span.identity != spans[index-1].identity {
@@ -285,7 +286,7 @@ func (s *Sealer) Scrub(ctx context.Context, appliedMs, nowMs int64) error {
 	for _, name := range names {
 		phaseMs := int64(xxhash.Sum64String(name) % uint64(periodMs))
 		isDue := floorTime(sinceMs+phaseMs, periodMs) != floorTime(nowMs+phaseMs, periodMs)
-		if isDue && ctx.Err() == nil && !slices.Contains(files.ListLacking(), name) {
+		if isDue && throttle.Wait(ctx) == nil && !slices.Contains(files.ListLacking(), name) {
 			err = errors.Join(err, files.Verify(name))
 		}
 	}

@@ -1,0 +1,105 @@
+// Package load turns a twin's shortage of CPU into a link.LoadLevel. It performs no I/O and reads no clock;
+// journal/decisions/shore-overload.md has the measurements behind its constants.
+package load
+
+import (
+	"time"
+
+	"twinsync.example/twinsync/internal/link"
+)
+
+// Interval is the time between calls of Controller.Update.
+const Interval = 100 * time.Millisecond
+
+const (
+	// targetOccupancy leaves slack for bursts, and for a replica that has to catch up.
+	targetOccupancy = 0.85
+	// smoothingTime spreads the burst of one scan of all sources over the rest of its second.
+	smoothingTime = 500 * time.Millisecond
+	// occupancyGain is the stages per second by which each unit of occupancy above the target raises the level.
+	occupancyGain = 10
+	// Lanes give way only while entries wait for over maxDelay. The delay's error counts the further multiples of it, up
+	// to maxDelayError.
+	maxDelay, maxDelayError = 100 * time.Millisecond, 3
+	// responseTime is how long the stages before shedding take to show: the time until each lane's next frame.
+	responseTime = 8 * time.Second
+)
+
+// getDelayGain returns the stages per second by which each unit of the delay's error raises the level. Each change of a
+// lane costs shore several frames' time, and shedding saves little more than the stages before it, so it comes slowly.
+func getDelayGain(stage link.LoadStage) float64 {
+	switch {
+	case stage < link.StageDecimateLow:
+		return 5
+	case stage < link.StageShedLow:
+		return 2
+	}
+	return 0.05
+}
+
+// Sample describes the last Interval.
+type Sample struct {
+	// Occupancy is the share of the capacity to apply entries that was in use, from 0 to 1.
+	Occupancy float64
+	// Delay is how long committed entries now wait to be applied.
+	Delay time.Duration
+}
+
+// IsSaturated reports whether the sample is above the target.
+func (s Sample) IsSaturated() bool { return s.Occupancy > targetOccupancy }
+
+// Controller holds the level at which the occupancy stays at its target. The zero value has level 0.
+type Controller struct {
+	// stage is the level in stages.
+	stage float64
+	// occupancy and delay, in seconds, are smoothed.
+	occupancy, delay float64
+	// timeAtShedding is how long the level has been at the start of link.StageShedLow or above.
+	timeAtShedding time.Duration
+}
+
+// Update takes the next sample. It counts as one Interval however late it is, so a pause of the process adds nothing.
+func (c *Controller) Update(sample Sample) {
+	const weight = float64(Interval) / float64(smoothingTime)
+	// A backlog that shrinks shows that the level is high enough already.
+	isDraining := sample.Delay.Seconds() < c.delay
+	c.occupancy += (sample.Occupancy - c.occupancy) * weight
+	c.delay += (sample.Delay.Seconds() - c.delay) * weight
+	if c.timeAtShedding += Interval; c.stage < float64(link.StageShedLow) {
+		c.timeAtShedding = 0
+	}
+	excess, delayGain := c.occupancy-targetOccupancy, getDelayGain(link.LoadStage(c.stage))
+	delayError := min(float64(sample.Delay)/float64(maxDelay)-1, maxDelayError)
+	if excess > 0 {
+		c.raise(occupancyGain*excess, link.StageDecimateLow)
+	}
+	switch {
+	case excess < 0 && (!sample.IsSaturated() || delayError <= 0):
+		// The square makes the level creep up to the limit, and drop quickly once the load has gone.
+		c.stage = max(c.stage-excess*excess*Interval.Seconds(), 0)
+	case delayError <= 0 || isDraining:
+	case excess < 0:
+		// This may be the start of an overload, which the smoothing would show a second late, or only a burst.
+		c.raise(delayGain*delayError, link.StageDecimateLow)
+	case c.timeAtShedding < responseTime:
+		c.raise(delayGain*delayError, link.StageShedLow)
+	default:
+		c.raise(delayGain*delayError, link.LoadStageCount)
+	}
+}
+
+// raise adds one Interval at rate stages per second, up to the start of limit.
+func (c *Controller) raise(rate float64, limit link.LoadStage) {
+	c.stage = max(c.stage, min(c.stage+rate*Interval.Seconds(), float64(limit)))
+}
+
+// GetLevel returns the level as of the last Update.
+func (c *Controller) GetLevel() link.LoadLevel { return link.LoadLevel(c.stage * link.LevelsPerStage) }
+
+// siteBacklogLimit is the backlog at which one site counts as fully occupied, although other cores may be idle.
+const siteBacklogLimit = 300 * time.Millisecond
+
+// NewSiteSample returns the Sample of one site whose oldest unapplied entry has waited for backlog.
+func NewSiteSample(backlog time.Duration) Sample {
+	return Sample{Occupancy: min(float64(backlog)/float64(siteBacklogLimit), 1), Delay: backlog - siteBacklogLimit}
+}
