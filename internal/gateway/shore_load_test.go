@@ -94,7 +94,7 @@ func TestOneLoadedReplicaDegradesLanesOnlyWhileTheSiteNeedsIt(t *testing.T) {
 	s.shore.Kill(s.now, 2)
 	s.run(10 * time.Second)
 	if counts := s.countDecimated(); counts != [...]int{0, loadedDeviceCount, loadedDeviceCount} {
-		t.Errorf("%v lanes are decimated; expected those of normal and low, since only one idle replica is left", counts)
+		t.Errorf("%v lanes are decimated; expected those of normal and low, with one idle replica left", counts)
 	}
 }
 
@@ -107,7 +107,7 @@ func TestBackfillFollowsShoreLoadWithoutAFloor(t *testing.T) {
 	s.run(20 * time.Second)
 	fullRate := s.measureBackfill(10 * time.Second)
 	if initialRate > fullRate/4 {
-		t.Errorf("backfill started with %.0f of %.0f bytes per second; expected at most a quarter", initialRate, fullRate)
+		t.Errorf("backfill started with %.0f of %.0f B/s; expected at most a quarter", initialRate, fullRate)
 	}
 	late := link.Load{Level: link.StageShedLow.GetStart(), IsLate: true}
 	slow, stopped := link.Load{Level: link.StageStopBackfill.GetStart()}, link.Load{Level: late.Level}

@@ -33,7 +33,6 @@ of delay and 1% loss. Lag is the worst of any `high` stream.
 
 | Test | Cause | Tried |
 | --- | --- | --- |
-| `TestLongerLagLimitHoldsAfterALongSurge` | With limits of 10 and 60 s, `low` is up to 5 s late. Its decimated lanes are all due at once and yield to `normal`, and restoration then fills the whole limit with a backlog. | Shortening its interval by that of `normal` made it 13.5 s late. |
 | `TestCutToASmallBackupKeepsNormalAndLowFresh` | Frames that were encoded for the primary link precede all newer ones. `normal` and `low` lag by 31 s, against under 10 s on a site that stays on the backup. | Nothing. [New segments](../decisions/decimated-forecasts.md#what-is-left) would take about as many bytes. |
 
 ## Checked by a run
@@ -60,15 +59,3 @@ of delay and 1% loss. Lag is the worst of any `high` stream.
   over 10 s on a backup of 69, in 2 of 3 runs of the black-box audit.
 - `high` is fresh and unflagged for 95.8% after a cut to a backup of 64 kbps, and a metered site of slow tags takes 10.0 kbps. The
   targets are 99% and 8 kbps. Neither was measured again after the changes to [the start](../decisions/real-process-rates.md).
-
-## The lag of `low` after a surge depends on single bytes
-
-With one more byte in each gateway status, `TestLongerLagLimitHoldsAfterALongSurge` had a lag of 80.6 s where it allows 70, and
-`TestBacklogOfThePriorityWithTheShorterLagLimitIsDecimatedInTime` 66.1 s against its limit of 60. The byte was a capability that concerns only twins, which a
-gateway need not state, and no longer does. The allocator's missing slack is the known issue, and the first capability that concerns gateways will meet it.
-
-## Backfill of many sites
-
-With three twins on one core and eleven simulated sites, ten of which return from an outage of 40 minutes, the eleventh was stale or unavailable
-for 44 to 49 of 60 s (`limit-backfill-of-other-sites-blinds-site`). Each site's limiter has floors that no delay of `Apply` lowers, and shore
-has no shared limit. No fix was attempted. The script depends on the core's speed: on another machine it passes, also with a4617861. So CI does not run it.

@@ -46,8 +46,9 @@ func (p *plan) followShoreLoad() {
 		sheddingStage, isSheddable := sheddingStages[priority]
 		for _, lane := range p.input.Lanes[priority] {
 			least := &lane.leastStep
-			least.Decimated = lane.AllowsDecimation && isSelected(decimationStages[priority], lane.Rank, least.Decimated) &&
-				(least.Decimated || lane.Report.RowRate*p.getInterval(shoreTier, priority) > 1)
+			least.Decimated = lane.AllowsDecimation &&
+				(least.Decimated || lane.Report.RowRate*p.getInterval(shoreTier, priority) > 1) &&
+				isSelected(decimationStages[priority], lane.Rank, least.Decimated)
 			least.Shed = isSheddable && isSelected(sheddingStage, math.Mod(lane.Rank+turn, 1), least.Shed)
 			if step := lane.limitStep(lane.Step); step != lane.Step {
 				p.applyChange(priority, change{lane: lane, step: step}, schema.ReasonOverload)

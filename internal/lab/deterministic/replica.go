@@ -280,8 +280,8 @@ func (r *replicaProcess) tick() {
 	state := shore.GetLinkState(status, timeMs, isTimeValid)
 	r.hasLostDisk = r.hasLostDisk && (!state.Ready || r.lacksFiles() || !r.isCatalogReady())
 	state.Ready = state.Ready && !r.awaitsConfig(machine)
-	if r.Options.GetShoreLoad != nil {
-		state.Level = r.Options.GetShoreLoad(r.now)
+	if r.GetShoreLoad != nil {
+		state.Level = r.GetShoreLoad(r.now)
 	}
 	for _, session := range r.sessions {
 		session.receiver.Poll(r.getNow(), machine.Demux, state, func(datagram []byte) {

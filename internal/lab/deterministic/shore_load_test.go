@@ -16,7 +16,8 @@ func TestAnyShoreLoadKeepsHighFreshAndLosesNothing(t *testing.T) {
 	for _, name := range []string{"normal", "tags-200"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			farm := expect.Must(workload.Open(workload.Options{Name: name, DeviceCount: 8, Seed: 1, Duration: time.Minute}))
+			options := workload.Options{Name: name, DeviceCount: 8, Seed: 1, Duration: time.Minute}
+			farm := expect.Must(workload.Open(options))
 			result, err := Run(t.Context(), Options{
 				Workload: farm, Scenario: workload.Scenario{DurationS: 60, Link: linkemu.DefaultConditions()}, Seed: 1,
 				GetShoreLoad: func(now time.Duration) link.LoadLevel {

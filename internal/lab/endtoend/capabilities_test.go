@@ -26,9 +26,12 @@ const (
 	refusalText        = "is active, and release 0.5.1"
 )
 
+// sourceEdit inserts addition after anchor in the file at path.
+type sourceEdit struct{ path, anchor, addition string }
+
 // nextReleaseEdits turn the source into a release with one more capability, which concerns every node. While that is
 // active, Apply has another digest, so a replica that changed at another index would be outvoted.
-var nextReleaseEdits = []struct{ path, anchor, addition string }{
+var nextReleaseEdits = []sourceEdit{
 	{"cmd/twinsync/main.go", "\nimport (", `"twinsync.example/twinsync/internal/protocol/capability"`},
 	{"cmd/twinsync/main.go", "\nfunc main() {", `capability.Supported = append(capability.Supported,
 		capability.Definition{Bit: 1 << 63, Name: "next", ConcernsGateways: true, ConcernsDevices: true})`},
@@ -37,20 +40,23 @@ var nextReleaseEdits = []struct{ path, anchor, addition string }{
 }
 
 // getNextRelease builds that release once, and returns its binary.
-var getNextRelease = sync.OnceValue(func() string {
+var getNextRelease = sync.OnceValue(func() string { return buildEditedRelease("next", nextReleaseEdits) })
+
+// buildEditedRelease returns a binary of the source with edits.
+func buildEditedRelease(name string, edits []sourceEdit) string {
 	directory, texts, replacements := filepath.Dir(executable), map[string]string{}, map[string]string{}
-	for index, edit := range nextReleaseEdits {
+	for index, edit := range edits {
 		path := expect.Must(filepath.Abs(filepath.Join("../../..", edit.path)))
 		if texts[path] == "" {
 			texts[path] = string(expect.Must(os.ReadFile(path)))
-			replacements[path] = filepath.Join(directory, fmt.Sprint(index, ".go"))
+			replacements[path] = filepath.Join(directory, fmt.Sprint(name, index, ".go"))
 		}
 		if !strings.Contains(texts[path], edit.anchor) {
 			panic(fmt.Sprintf("%s lacks %q", edit.path, edit.anchor))
 		}
 		texts[path] = strings.Replace(texts[path], edit.anchor, edit.anchor+"\n"+edit.addition, 1)
 	}
-	overlayPath, binaryPath := filepath.Join(directory, "overlay.json"), filepath.Join(directory, "twinsync-next")
+	overlayPath, binaryPath := filepath.Join(directory, name+".json"), filepath.Join(directory, "twinsync-"+name)
 	err := os.WriteFile(overlayPath, expect.Must(json.Marshal(map[string]any{"Replace": replacements})), 0o600)
 	for path, text := range texts {
 		err = errors.Join(err, os.WriteFile(replacements[path], []byte(text), 0o600))
@@ -59,10 +65,10 @@ var getNextRelease = sync.OnceValue(func() string {
 		"-X twinsync.example/twinsync/internal/base/build.release=99.0.0",
 		"twinsync.example/twinsync/cmd/twinsync").CombinedOutput()
 	if err = errors.Join(err, buildErr); err != nil {
-		panic(fmt.Sprintf("build the next release: %v\n%s", err, output))
+		panic(fmt.Sprintf("build the release %q: %v\n%s", name, err, output))
 	}
 	return binaryPath
-})
+}
 
 // switchRelease restarts a twin, a gateway or a turbine with binary.
 func (f *farm) switchRelease(node, binary string) {

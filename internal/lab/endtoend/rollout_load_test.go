@@ -85,7 +85,11 @@ type farm struct {
 
 func startFarm(t *testing.T) *farm {
 	t.Parallel()
-	s, count := &site{shore: planShore(t)}, *rolloutTurbineCount
+	return startFarmOn(planShore(t))
+}
+
+func startFarmOn(twins *shore) *farm {
+	t, s, count := twins.t, &site{shore: twins}, *rolloutTurbineCount
 	s.planSite(siteName)
 	planned, listPath := &s.plan.Sites[0], filepath.Join(t.TempDir(), "list.csv")
 	planned.Devices = []deploy.DeviceGroup{{Channels: "channels.csv"}}

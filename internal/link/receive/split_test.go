@@ -10,7 +10,8 @@ import (
 func buildCommand(classes ...link.Class) []byte {
 	command := startCommand(link.Identity{Incarnation: 7, SessionID: 9}, 0)
 	for _, class := range classes {
-		block := link.Block{Class: class, Number: 3, IndexWidth: 2, Chunks: []link.Chunk{{Payload: []byte{byte(class)}}}}
+		chunks := []link.Chunk{{Payload: []byte{byte(class)}}}
+		block := link.Block{Class: class, Number: 3, IndexWidth: 2, Chunks: chunks}
 		command = block.Append(command)
 	}
 	return command

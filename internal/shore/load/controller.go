@@ -18,8 +18,8 @@ const (
 	smoothingTime = 500 * time.Millisecond
 	// occupancyGain is the stages per second by which each unit of occupancy above the target raises the level.
 	occupancyGain = 10
-	// Lanes give way only while entries wait for over maxDelay. The delay's error counts the further multiples of it, up
-	// to maxDelayError.
+	// Lanes give way only while entries wait for over maxDelay. The delay's error counts the further multiples of it,
+	// up to maxDelayError.
 	maxDelay, maxDelayError = 100 * time.Millisecond, 3
 	// responseTime is how long the stages before shedding take to show: the time until each lane's next frame.
 	responseTime = 8 * time.Second

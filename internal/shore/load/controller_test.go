@@ -22,7 +22,8 @@ func (w *testTwin) run(duration time.Duration) (maxLevel link.LoadLevel, maxBack
 	for range duration / Interval {
 		w.levels = append(w.levels, w.GetLevel())
 		level := w.levels[max(len(w.levels)-int(time.Second/Interval), 0)]
-		remaining := (1 - 0.8*level.GetProgress(link.StageDecimateNormal)) * (1 - level.GetProgress(link.StageShedNormal))
+		remaining := (1 - 0.8*level.GetProgress(link.StageDecimateNormal)) *
+			(1 - level.GetProgress(link.StageShedNormal))
 		w.backfillShare = min(max(1.05*w.backfillShare, 0.01), level.GetBackfillShare())
 		work := w.highWork + w.otherWork*remaining + w.backfillWork*w.backfillShare
 		pending := w.backlog + time.Duration(work*float64(Interval))

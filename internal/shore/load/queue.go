@@ -13,7 +13,7 @@ const (
 	// maxQueueTime is below the time after which a gateway repeats the blocks that a loaded replica holds. It also
 	// bounds a Queue's memory.
 	maxQueueTime = 2 * time.Second
-	// queueDelayDivisor converts the wait of a Queue to a Sample.Delay. Its lanes have five times the lag limit of High.
+	// queueDelayDivisor converts the wait of a Queue to a Sample.Delay. Its lanes have five times High's lag limit.
 	queueDelayDivisor = 5
 )
 

@@ -52,7 +52,8 @@ func (r *replica) publishSummary() {
 	var backlogStart time.Duration
 	if r.err == nil && r.node.err == nil && r.node.findReplica(r.site) == r {
 		summary = Summary{
-			r.isReadyVoter(), r.raft.isLeader(), r.applier.hasAgreedState(), r.mayReadLocally(), r.isLate(), r.raft.term,
+			r.isReadyVoter(), r.raft.isLeader(), r.applier.hasAgreedState(), r.mayReadLocally(), r.isLate(),
+			r.raft.term,
 		}
 		if queue := &r.applier.queue; r.verifier.hasCaughtUp && queue.isRunning() {
 			backlogStart = queue.jobs[0].queuedAt
